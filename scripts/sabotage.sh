@@ -506,7 +506,7 @@ guard "a half's wait for a missed cut" internal/testing/sim TestASplitIsReplayed
 	internal/node/replica/chain.go 'missed || r.base == nil' 'missed && false || r.base == nil'
 
 guard "the first shard's split at a missed seal" internal/node/replica TestASplitOutlasts \
-	internal/node/replica/vet.go 'string(b.Body.SplitAt) == string(r.state.Lo)' 'string(b.least) == string(r.state.Lo)'
+	internal/node/replica/vet.go 'split != nil && string(split.At) == string(r.state.Lo)' 'split != nil && string(b.least) == string(r.state.Lo)'
 
 guard "leaving a displaced WAL segment" internal/node/wal TestNoAppendGoes \
 	internal/node/wal/wal.go '!durable.Displaced(l.fs, l.filePath, l.file, l.fileBytes)' 'true || !durable.Displaced(l.fs, l.filePath, l.file, l.fileBytes)'

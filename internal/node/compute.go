@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
@@ -40,7 +41,7 @@ func newTask(s *shard, keepTerms bool) *task {
 		t.writes = from.Version.SlotsUsed() / coldSlotsPerWrite
 	}
 	for _, batch := range batches {
-		t.writes += max(1, len(batch.Body.Writes))
+		t.writes += max(1, len(batch.Body.Writes()))
 	}
 	return t
 }
@@ -64,12 +65,15 @@ func (c *computer) apply(t *task) (err error) {
 	t.results = make([]replica.Computed, len(t.batches))
 	version := t.from.Version
 	for i, batch := range t.batches {
-		r, b := &t.results[i], &batch.Body
-		if b.SplitTo == 0 {
-			r.Version, r.Applied, err = c.store.Apply(version, b.Seq, b.Writes)
-		} else if err = c.checkHalf(t, version, b.SplitAt); err == nil {
-			r.Child = new(replica.Computed)
-			r.Version, r.Child.Version, err = c.store.Split(version, b.Seq, b.SplitAt, b.SplitTo)
+		r := &t.results[i]
+		switch action := batch.Body.Action.(type) {
+		case *wire.Requests:
+			r.Version, r.Applied, err = c.store.Apply(version, batch.Seq, action.Writes)
+		case *wire.SplitOff:
+			if err = c.checkHalf(t, version, action.At); err == nil {
+				r.Child = new(replica.Computed)
+				r.Version, r.Child.Version, err = c.store.Split(version, batch.Seq, action.At, action.To)
+			}
 		}
 		if err != nil {
 			return err

@@ -51,7 +51,7 @@ func TestAReplayKeepsNoBatchThatTheStoreHas(t *testing.T) {
 	n := &Node{shardTable: shardTable{shards: map[uint32]*shard{}}}
 	n.shard(3).storedSeq = 2
 	for seq := uint64(1); seq <= 4; seq++ {
-		if err := n.replay(codec.Append([]byte{batchRecord}, &wire.Batch{Shard: 3, Seq: seq, SplitTo: 1, SplitAt: []byte("k")})); err != nil {
+		if err := n.replay(codec.Append([]byte{batchRecord}, &wire.Batch{Shard: 3, Seq: seq, Action: &wire.SplitOff{To: 1, At: []byte("k")}})); err != nil {
 			t.Fatal(err)
 		}
 	}

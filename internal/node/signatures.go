@@ -129,11 +129,11 @@ func (c *signatures) check(arrivals []arrival) {
 		}
 		// An honest primary leaves them out once it knows the batch to be sealed, which this
 		// node may not know yet. So their lack keeps a batch from being attested, and is no fault.
-		if a.batch.Evidence.Checked = len(a.Proofs) == len(a.batch.Body.Writes); !a.batch.Evidence.Checked {
+		if a.batch.Evidence.Checked = len(a.Proofs) == len(a.batch.Body.Writes()); !a.batch.Evidence.Checked {
 			continue
 		}
 		for j := range a.Proofs {
-			w := &a.batch.Body.Writes[j]
+			w := &a.batch.Body.Writes()[j]
 			w.Proof, writes = a.Proofs[j], append(writes, w)
 		}
 		proven = append(proven, a.batch)
@@ -143,7 +143,7 @@ func (c *signatures) check(arrivals []arrival) {
 		w.Proof = wire.WriteProof{}
 	}
 	for _, batch := range proven {
-		n := len(batch.Body.Writes)
+		n := len(batch.Body.Writes())
 		if slices.Contains(publishers[:n], nil) {
 			batch.Evidence.Fault = errForged
 		} else {
@@ -172,7 +172,7 @@ func (n *Node) onChecked(a *arrival) {
 	}
 	if s := n.shards[a.batch.Body.Shard]; s != nil && s.listed && s.chore != outrun && !n.declines(s) {
 		n.writes.heldBytes += a.batch.MemoryBytes() - int64(len(a.Raw))
-		n.heat.followed += uint64(len(a.batch.Body.Writes))
+		n.heat.followed += uint64(len(a.batch.Body.Writes()))
 		if s.Receive(a.batch) && !s.Leads() {
 			n.feed(s, a.batch)
 		}

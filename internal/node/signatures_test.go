@@ -11,7 +11,7 @@ import (
 )
 
 func TestACheckedBatchKeepsNoProof(t *testing.T) {
-	raw := codec.Append(nil, &wire.Batch{Seq: 1, Writes: []wire.Write{{Key: []byte("k"), Value: []byte("v")}}})
+	raw := codec.Append(nil, &wire.Batch{Seq: 1, Action: &wire.Requests{Writes: []wire.Write{{Key: []byte("k"), Value: []byte("v")}}}})
 	arrivals := []arrival{{from: &peer{id: 2}, ProvenBatch: wire.ProvenBatch{
 		Raw: raw, Proofs: []wire.WriteProof{{Group: &wire.Group{Signer: new(wire.Signer)}}},
 	}}}
@@ -20,7 +20,7 @@ func TestACheckedBatchKeepsNoProof(t *testing.T) {
 		t.Fatal(err)
 	}
 	(&signatures{checker: checker}).check(arrivals)
-	if w := arrivals[0].batch.Body.Writes[0]; w.Proof.Group != nil {
+	if w := arrivals[0].batch.Body.Writes()[0]; w.Proof.Group != nil {
 		t.Errorf("got %+v, want a write without its proof", w)
 	}
 }

@@ -59,8 +59,8 @@ func focusOf(v *store.Version, writes []wire.Write) focus {
 // or the shard is about to split.
 func (n *Node) closeBatch(s *shard) *replica.Batch {
 	before, batch := s.Head(), s.Close()
-	if batch != nil && (len(batch.Body.Writes) >= focusKeys || s.State().SplitTo != 0) {
-		s.focus = focusOf(before.Version, batch.Body.Writes)
+	if batch != nil && (len(batch.Body.Writes()) >= focusKeys || s.State().SplitTo != 0) {
+		s.focus = focusOf(before.Version, batch.Body.Writes())
 	}
 	return batch
 }

@@ -10,54 +10,6 @@ import (
 
 func init() { register(1, &Replicate{}, &WantIDs{}, &IDs{}) }
 
-// A Batch is one link of a shard's history. Its chain hash is the SHA-256 of
-// its encoding, which is also what the WAL holds.
-type Batch struct {
-	Shard      uint32
-	Generation uint64
-	Seq        uint64
-	Previous   Hash
-	// Judged is the epoch by whose revocations the primary found the writes allowed.
-	// The backups judge them by the same epoch, and so reach the same verdict.
-	Judged uint64
-	Writes []Write
-	// A batch with SplitTo has no writes, and is the last of its generation. It
-	// gives the keys from SplitAt up to that shard.
-	SplitTo uint32
-	SplitAt []byte
-}
-
-// BatchVersion is the format version of new batches.
-const BatchVersion = 2
-
-// Walk implements codec.Walker. It also decodes version 1, which a WAL may still
-// hold. Such a batch has no Judged epoch, and a checksum after each write.
-func (b *Batch) Walk(c *codec.C) {
-	version := uint8(BatchVersion)
-	c.Versions(&version, BatchVersion)
-	codec.Uint(c, &b.Shard)
-	codec.Uint(c, &b.Generation)
-	codec.Uint(c, &b.Seq)
-	c.Fixed(b.Previous[:])
-	if version == BatchVersion {
-		codec.Uint(c, &b.Judged)
-		codec.List(c, &b.Writes)
-	} else {
-		codec.Each(c, &b.Writes, func(c *codec.C, w *Write) {
-			w.Walk(c)
-			codec.Uint(c, new(uint32))
-		})
-	}
-	codec.Uint(c, &b.SplitTo)
-	c.Bytes(&b.SplitAt)
-}
-
-// ChildPosition returns the first position of the shard that a split made,
-// given the position of the batch that split its parent.
-func ChildPosition(parent Position, child uint32) Position {
-	return Position{Seq: parent.Seq, Hash: sha256.Sum256(binary.BigEndian.AppendUint32(parent.Hash[:], child))}
-}
-
 // A Resend asks a primary for its batches after Seq.
 type Resend struct {
 	Shard uint32

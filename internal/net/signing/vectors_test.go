@@ -93,7 +93,7 @@ func makeVectors(t *testing.T) *vectors {
 		g := writes[0].Proof.Group
 		v.WriteKey, v.Voucher = g.Signer.Key[:], g.Signer.Voucher
 		group := groupVector{Salt: g.Salt[:], Signature: g.Signature[:], Request: encode(writes)}
-		batch := wire.Batch{Shard: 3, Generation: 2, Seq: 1, Judged: 301}
+		batch := new(wire.Requests)
 		for _, w := range writes {
 			vector := writeVector{w.ID.Epoch, w.ID.Nonce[:], w.Delete, uint8(w.Condition), nil, w.Key, w.Value, new(w.Digest())[:], w.Proof.Path}
 			if w.Condition == wire.IfValueHash {
@@ -101,7 +101,7 @@ func makeVectors(t *testing.T) *vectors {
 			}
 			group.Writes, batch.Writes = append(group.Writes, vector), append(batch.Writes, *w)
 		}
-		group.Batch = codec.Append(nil, &batch)
+		group.Batch = codec.Append(nil, &wire.Batch{Shard: 3, Generation: 2, Seq: 1, Judged: 301, Action: batch})
 		group.ChainHash = new(sha256.Sum256(group.Batch))[:]
 		v.Groups = append(v.Groups, group)
 	}

@@ -60,7 +60,7 @@ const DecodedWriteBytes = int64(unsafe.Sizeof(wire.Write{}))
 
 // MemoryBytes returns what the batch takes, encoded and decoded.
 func (b *Batch) MemoryBytes() int64 {
-	return int64(len(b.Raw)) + int64(len(b.Body.Writes))*DecodedWriteBytes
+	return int64(len(b.Raw)) + int64(len(b.Body.Writes()))*DecodedWriteBytes
 }
 
 func (b *Batch) computed() bool { return b.Version != nil }
@@ -73,25 +73,38 @@ func Parse(raw []byte, from wire.Peer) (*Batch, error) {
 	if err := codec.Decode(raw, body); err != nil {
 		return nil, fmt.Errorf("batch: %w", err)
 	}
-	if (body.SplitTo == 0) != (len(body.SplitAt) == 0) || (body.SplitTo == 0) == (len(body.Writes) == 0) || len(body.SplitAt) > wire.MaxKeyBytes {
-		return nil, fmt.Errorf("shard %d, batch %d: it must have either writes or a split", body.Shard, body.Seq)
-	}
-	b.least, b.greatest = body.SplitAt, body.SplitAt
-	for i := range body.Writes {
-		w := &body.Writes[i]
-		if err := w.Validate(); err != nil {
-			return nil, fmt.Errorf("shard %d, batch %d, write %d: %w", body.Shard, body.Seq, i, err)
-		}
-		w.Hash()
-		if i == 0 || bytes.Compare(w.Key, b.least) < 0 {
-			b.least = w.Key
-		}
-		if bytes.Compare(w.Key, b.greatest) > 0 {
-			b.greatest = w.Key
+	switch action := body.Action.(type) {
+	case *wire.SplitOff:
+		b.cover(action.At)
+	case *wire.Requests:
+		if err := b.parseRequests(action); err != nil {
+			return nil, fmt.Errorf("shard %d, batch %d: %w", body.Shard, body.Seq, err)
 		}
 	}
 	b.Position = wire.Position{Seq: body.Seq, Hash: sha256.Sum256(raw)}
 	return b, nil
+}
+
+func (b *Batch) parseRequests(requests *wire.Requests) error {
+	for i := range requests.Writes {
+		w := &requests.Writes[i]
+		if err := w.Validate(); err != nil {
+			return fmt.Errorf("write %d: %w", i, err)
+		}
+		w.Hash()
+		b.cover(w.Key)
+	}
+	return nil
+}
+
+// cover widens the batch's bounds to a key.
+func (b *Batch) cover(key []byte) {
+	if b.least == nil || bytes.Compare(key, b.least) < 0 {
+		b.least = key
+	}
+	if bytes.Compare(key, b.greatest) > 0 {
+		b.greatest = key
+	}
 }
 
 // adopt takes from the primary's copy of a batch what b, an earlier copy, lacks. So

@@ -92,7 +92,7 @@ func (r *Replica) extends(b, head *Batch) bool {
 
 // splitting reports whether head ended the current generation with a split.
 func (r *Replica) splitting(head *Batch) bool {
-	return head.Body.SplitTo != 0 && head.Body.Generation == r.state.Generation
+	return head.Body.Split() != nil && head.Body.Generation == r.state.Generation
 }
 
 func (r *Replica) link(b *Batch) {
@@ -196,8 +196,8 @@ func (r *Replica) Splits() (children []uint32) {
 		batches = slices.Concat(batches, r.loose)
 	}
 	for _, b := range batches {
-		if b.Body.SplitTo != 0 {
-			children = append(children, b.Body.SplitTo)
+		if split := b.Body.Split(); split != nil {
+			children = append(children, split.To)
 		}
 	}
 	return children
@@ -208,10 +208,11 @@ func (r *Replica) Splits() (children []uint32) {
 // two copies of that half, and a repair would skip them.
 func (r *Replica) LearnSplits(stateOf func(shard uint32) *wire.ShardState) {
 	for _, b := range r.loose {
-		if b.Body.SplitTo == 0 || b.Seq <= r.replay.Seq {
+		split := b.Body.Split()
+		if split == nil || b.Seq <= r.replay.Seq {
 			continue
 		}
-		if child := stateOf(b.Body.SplitTo); child != nil && child.Cut == wire.ChildPosition(b.Position, child.Shard) {
+		if child := stateOf(split.To); child != nil && child.Cut == wire.ChildPosition(b.Position, child.Shard) {
 			r.Replay(Mark{wire.Mark{Seq: b.Seq, Epoch: child.CutEpoch}, unknownSeq}, b.Position)
 			r.relink()
 			return

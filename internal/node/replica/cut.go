@@ -151,13 +151,14 @@ func (r *Replica) draftOf(n int) *draft {
 
 // add takes the next batch. Of the applied writes to a key, only the last is Sealed.
 func (d *draft) add(b *Batch) {
-	wire.PrefetchWrites(b.Body.Writes)
+	writes := b.Body.Writes()
+	wire.PrefetchWrites(writes)
 	var room [64]idEntry
-	fresh := append(room[:0], make([]idEntry, len(b.Body.Writes))...)
+	fresh := append(room[:0], make([]idEntry, len(writes))...)
 	var superseded []wire.Fingerprint
 	d.lastTo.reserve(len(d.entries) + len(fresh))
-	for i := range b.Body.Writes {
-		w := &b.Body.Writes[i]
+	for i := range writes {
+		w := &writes[i]
 		fresh[i] = idEntry{w.Fingerprint(), wire.Refused}
 		if b.Applied[i] {
 			if earlier := d.lastTo.swap(w); earlier != nil {

@@ -38,13 +38,14 @@ func TestOnlyTheLastWriteToAKeyIsSealed(t *testing.T) {
 	var d draft
 	var writes []wire.Write
 	for seq := range uint64(12) {
-		s := new(Batch)
+		requests := new(wire.Requests)
+		s := &Batch{Body: wire.Batch{Action: requests}}
 		for i := range 1 << seq {
 			w := writeOf(fmt.Sprint(random.IntN(2000)), seq<<32|uint64(i))
-			s.Body.Writes, s.Applied, last[string(w.Key)] = append(s.Body.Writes, w), append(s.Applied, true), w.Fingerprint()
+			requests.Writes, s.Applied, last[string(w.Key)] = append(requests.Writes, w), append(s.Applied, true), w.Fingerprint()
 		}
 		d.add(s)
-		writes = append(writes, s.Body.Writes...)
+		writes = append(writes, s.Body.Writes()...)
 	}
 	for _, w := range writes {
 		if got := d.entries.find(w.Fingerprint()).outcome; (got == wire.Sealed) != (last[string(w.Key)] == w.Fingerprint()) {

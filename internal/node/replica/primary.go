@@ -82,8 +82,8 @@ func (r *Replica) Close() *Batch {
 	if r.pending == nil {
 		r.pending = make(map[wire.Fingerprint]place, len(r.intake))
 	}
-	b := &Batch{waiters: make([]waiter, 0, len(r.intake))}
-	b.Body.Writes = make([]wire.Write, 0, len(r.intake))
+	requests := &wire.Requests{Writes: make([]wire.Write, 0, len(r.intake))}
+	b := &Batch{Body: wire.Batch{Action: requests}, waiters: make([]waiter, 0, len(r.intake))}
 	size, taken, held, oldest := 0, 0, 0, r.host.OldestID(r.epoch)
 	var proofs wire.ProofMeter
 	for ; taken < len(r.intake) && size < MaxBatchBytes && proofs.Bytes < maxProofBytes; taken++ {
@@ -117,9 +117,9 @@ func (r *Replica) Close() *Batch {
 				r.host.Decide(t, tooOld)
 			}
 		} else {
-			r.pending[id] = place{b, len(b.Body.Writes)}
-			b.waiters = append(b.waiters, waiter{len(b.Body.Writes), t})
-			b.Body.Writes = append(b.Body.Writes, *w)
+			r.pending[id] = place{b, len(requests.Writes)}
+			b.waiters = append(b.waiters, waiter{len(requests.Writes), t})
+			requests.Writes = append(requests.Writes, *w)
 			size += w.Size()
 			proofs.Add(&w.Proof)
 		}
@@ -130,7 +130,7 @@ func (r *Replica) Close() *Batch {
 		r.intake = nil
 	}
 	r.mostPending = max(r.mostPending, len(r.pending))
-	if len(b.Body.Writes) == 0 {
+	if len(requests.Writes) == 0 {
 		return nil
 	}
 	b.Evidence.ProofBytes = proofs.Bytes
@@ -143,16 +143,17 @@ func (r *Replica) CloseSplit(at []byte) *Batch {
 	if r.state.SplitTo == 0 || !r.mayExtend() || !r.state.Covers(at) || string(at) == string(r.state.Lo) {
 		return nil
 	}
-	return r.extend(&Batch{Body: wire.Batch{SplitTo: r.state.SplitTo, SplitAt: at}}, len(at))
+	return r.extend(&Batch{Body: wire.Batch{Action: &wire.SplitOff{To: r.state.SplitTo, At: at}}}, len(at))
 }
 
 func (r *Replica) extend(b *Batch, size int) *Batch {
 	head, body := r.Head(), &b.Body
 	body.Shard, body.Generation, body.Seq, body.Previous = r.Shard(), r.state.Generation, head.Seq+1, head.Hash
 	body.Judged, b.vetted = r.epoch, true
-	b.Evidence.Proofs = make([]wire.WriteProof, len(body.Writes))
-	for i := range body.Writes {
-		b.Evidence.Proofs[i] = body.Writes[i].Proof
+	writes := body.Writes()
+	b.Evidence.Proofs = make([]wire.WriteProof, len(writes))
+	for i := range writes {
+		b.Evidence.Proofs[i] = writes[i].Proof
 	}
 	b.Raw = codec.Append(make([]byte, 0, size+batchHeaderBytes), body)
 	b.Position = wire.Position{Seq: body.Seq, Hash: sha256.Sum256(b.Raw)}
@@ -166,7 +167,7 @@ func (r *Replica) extend(b *Batch, size int) *Batch {
 func (r *Replica) release(b *Batch, dead bool) {
 	r.answer(b, func(w waiter) {
 		if dead {
-			r.host.Readmit(w.ticket, &b.Body.Writes[w.index])
+			r.host.Readmit(w.ticket, &b.Body.Writes()[w.index])
 		} else {
 			r.host.Decide(w.ticket, wire.Result{Outcome: wire.Unknown, Reason: wire.NotPrimary})
 		}
@@ -176,11 +177,11 @@ func (r *Replica) release(b *Batch, dead bool) {
 func (r *Replica) answer(b *Batch, f func(waiter)) {
 	waiters := b.waiters
 	if len(waiters) > 0 {
-		wire.PrefetchWrites(b.Body.Writes)
+		wire.PrefetchWrites(b.Body.Writes())
 	}
 	b.waiters = nil
 	for _, w := range waiters {
-		delete(r.pending, b.Body.Writes[w.index].Fingerprint())
+		delete(r.pending, b.Body.Writes()[w.index].Fingerprint())
 		f(w)
 	}
 	if len(r.pending) == 0 && r.mostPending > keptWrites {

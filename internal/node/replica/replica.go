@@ -214,8 +214,8 @@ func (r *Replica) Attest(to []wire.Attestation) []wire.Attestation {
 			Shard: r.Shard(), Generation: b.Body.Generation,
 			Base: r.state.Cut, Head: b.Position, Commitment: b.Commitment, Judged: d.judged, IDs: d.sum,
 		}
-		if b.Child != nil {
-			a.Split = &wire.Split{Child: b.Body.SplitTo, At: b.Body.SplitAt, Commitment: b.Child.Commitment}
+		if split := b.Body.Split(); split != nil {
+			a.Split = &wire.Split{Child: split.To, At: split.At, Commitment: b.Child.Commitment}
 		}
 		to = append(to, a)
 	}

@@ -62,7 +62,7 @@ func (b *bench) compute() {
 	_, batches := b.Uncomputed()
 	for _, s := range batches {
 		s.Version = new(store.Version)
-		for _, w := range s.Body.Writes {
+		for _, w := range s.Body.Writes() {
 			s.Applied = append(s.Applied, w.Condition == wire.Always)
 		}
 	}

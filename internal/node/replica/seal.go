@@ -165,7 +165,7 @@ func (r *Replica) Retire() (*Retirement, error) {
 	}
 	out.Steps = []store.Step{storeStep(r.base, &r.ids, mark.Epoch, note)}
 	if last.Child != nil {
-		out.Child = &Batch{Position: wire.ChildPosition(last.Position, last.Body.SplitTo), Computed: *last.Child}
+		out.Child = &Batch{Position: wire.ChildPosition(last.Position, last.Body.Split().To), Computed: *last.Child}
 		out.ChildIDs = r.ids.split(mark.Epoch)
 		out.Steps = append(out.Steps, storeStep(out.Child, &out.ChildIDs, mark.Epoch, nil))
 	}
@@ -185,7 +185,7 @@ func (r *Replica) decide(batches []*Batch, epoch uint64) *cutIDs {
 	r.draft = draft{}
 	for _, b := range batches {
 		r.answer(b, func(w waiter) {
-			r.host.Decide(w.ticket, cut.entries.find(b.Body.Writes[w.index].Fingerprint()).result(epoch))
+			r.host.Decide(w.ticket, cut.entries.find(b.Body.Writes()[w.index].Fingerprint()).result(epoch))
 		})
 	}
 	return cut

@@ -64,13 +64,14 @@ func (r *Replica) Accusation() error {
 // fits reports whether a batch of the current generation can be applied to this
 // shard at all. One that cannot is kept away from the store.
 func (r *Replica) fits(b *Batch) bool {
+	split := b.Body.Split()
 	if b.least != nil && (!r.state.Covers(b.least) || !r.state.Covers(b.greatest)) ||
-		b.Body.SplitTo != 0 && string(b.Body.SplitAt) == string(r.state.Lo) {
+		split != nil && string(split.At) == string(r.state.Lo) {
 		r.Accuse(b.from, b.Seq, errOutOfRange)
 		return false
 	}
 	// The primary may have heard of the reservation first.
-	return b.Body.SplitTo == 0 || b.Body.SplitTo == r.state.SplitTo
+	return split == nil || split.To == r.state.SplitTo
 }
 
 // vet reports whether a computed batch may be attested, given the draft that ends
@@ -109,8 +110,9 @@ func (r *Replica) judge(b *Batch, d *draft) (known bool, _ error) {
 		}
 	}
 	oldest := r.host.OldestID(body.Judged)
-	for i := range body.Writes {
-		w := &body.Writes[i]
+	writes := body.Writes()
+	for i := range writes {
+		w := &writes[i]
 		switch _, sealed := r.ids.find(w.Fingerprint(), w.ID.Epoch); {
 		case w.ID.Epoch > body.Judged:
 			// It could be sealed no later than its id's epoch, where no lookup would find it.

@@ -57,7 +57,7 @@ func TestR17ABackupAttestsOnlyWhatAnHonestPrimaryWouldSend(t *testing.T) {
 		"an id from the future": {writes: []wire.Write{writeOf("early", 6)}, accusing: errEarlyID},
 		"another shard's key":   {writes: []wire.Write{writeOf("z", 5)}, accusing: errOutOfRange},
 		"a split outside": {change: func(_ *bench, batch *wire.Batch, _ *Evidence) {
-			*batch = wire.Batch{Judged: 5, SplitTo: 1, SplitAt: []byte("z")}
+			*batch = wire.Batch{Judged: 5, Action: &wire.SplitOff{To: 1, At: []byte("z")}}
 		}, accusing: errOutOfRange},
 		// A backup cannot tell yet, or cannot blame anyone.
 		"an expired certificate": {change: func(b *bench, _ *wire.Batch, _ *Evidence) { b.standing = Expired }},
@@ -65,18 +65,18 @@ func TestR17ABackupAttestsOnlyWhatAnHonestPrimaryWouldSend(t *testing.T) {
 		"a later epoch":          {change: func(_ *bench, batch *wire.Batch, _ *Evidence) { batch.Judged++ }},
 		"an id before the table": {writes: []wire.Write{writeOf("old", 2)}},
 		"an unreserved split": {change: func(_ *bench, batch *wire.Batch, _ *Evidence) {
-			*batch = wire.Batch{Judged: 5, SplitTo: 1, SplitAt: []byte("m")}
+			*batch = wire.Batch{Judged: 5, Action: &wire.SplitOff{To: 1, At: []byte("m")}}
 		}},
 	} {
 		b := newBench(t, 2)
 		b.state.Hi, b.epoch, b.oldestID = []byte("y"), 4, 2
 		b.SetBase(b.Base(), NoIDs(3))
 		b.hear()
-		b.offer(wire.Batch{Judged: 4, Writes: []wire.Write{sealed}}, signed)
+		b.offer(wire.Batch{Judged: 4, Action: &wire.Requests{Writes: []wire.Write{sealed}}}, signed)
 		b.seal(b.Head())
-		b.offer(wire.Batch{Judged: 5, Writes: []wire.Write{unsealed}}, signed)
+		b.offer(wire.Batch{Judged: 5, Action: &wire.Requests{Writes: []wire.Write{unsealed}}}, signed)
 
-		batch, evidence := wire.Batch{Judged: 5, Writes: append(test.writes, fresh)}, signed
+		batch, evidence := wire.Batch{Judged: 5, Action: &wire.Requests{Writes: append(test.writes, fresh)}}, signed
 		if test.change != nil {
 			test.change(b, &batch, &evidence)
 		}

@@ -292,9 +292,9 @@ func flipInMemory(c *cluster, p *process) func() {
 	flipped := false
 	c.afterCheck(p, func(raw []byte) {
 		var b wire.Batch
-		if !flipped && codec.Decode(raw, &b) == nil && !b.Writes[0].Delete {
+		if !flipped && codec.Decode(raw, &b) == nil && len(b.Writes()) > 0 && !b.Writes()[0].Delete {
 			c.Tell("%v has a bit flipped in batch %d of shard %d", p.ID, b.Seq, b.Shard)
-			part := pick(c, [][]byte{b.Writes[0].Key, b.Writes[0].Value})
+			part := pick(c, [][]byte{b.Writes()[0].Key, b.Writes()[0].Value})
 			part[len(part)-1] ^= 1 // It aliases the message, as the node's copy does.
 			flipped = true
 		}

@@ -199,8 +199,8 @@ func (c *cluster) chain(old, now *ledger.Shard) (batches []*batch) {
 func (c *cluster) apply(e *sealedEpoch, batches []*batch) {
 	lastTo := map[string]*write{}
 	for _, b := range batches {
-		for i := range b.Writes {
-			w := c.writes[b.Writes[i].Fingerprint()]
+		for i := range b.Writes() {
+			w := c.writes[b.Writes()[i].Fingerprint()]
 			switch {
 			case w == nil:
 				c.Failf("shard %d sealed a write that nobody made", b.Shard)

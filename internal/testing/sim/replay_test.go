@@ -14,7 +14,8 @@ import (
 func (c *cluster) sendAsPrimary(w *write) *batch {
 	s := shardOf(c.current, w.Key)
 	raw := codec.Append(nil, &wire.Batch{
-		Shard: s.Shard, Generation: s.Generation, Seq: s.Cut.Seq + 1, Previous: s.Cut.Hash, Judged: c.epoch(), Writes: []wire.Write{w.Write},
+		Shard: s.Shard, Generation: s.Generation, Seq: s.Cut.Seq + 1, Previous: s.Cut.Hash, Judged: c.epoch(),
+		Action: &wire.Requests{Writes: []wire.Write{w.Write}},
 	})
 	for _, id := range s.Members {
 		if id != s.Primary {

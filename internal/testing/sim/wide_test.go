@@ -111,8 +111,8 @@ func TestMirrorsServeNothingThatTheirFeederForges(t *testing.T) {
 func (c *cluster) forgeBatch(raw []byte, forgeries map[wire.Hash]wire.Hash) []byte {
 	var b wire.Batch
 	c.must(codec.Decode(raw, &b))
-	for i := range b.Writes {
-		if w := &b.Writes[i]; !w.Delete {
+	for i := range b.Writes() {
+		if w := &b.Writes()[i]; !w.Delete {
 			w.Value = []byte("forged")
 		}
 	}

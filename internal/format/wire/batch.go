@@ -1,0 +1,100 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+)
+
+// A Batch is one link of a shard's history. Its chain hash is the SHA-256 of its encoding, which is
+// also what the WAL holds. What only helps to check or apply it goes beside it, in a ProvenBatch.
+type Batch struct {
+	Shard      uint32
+	Generation uint64
+	Seq        uint64
+	Previous   Hash
+	// Judged is the epoch by whose revocations the primary found the writes allowed.
+	// The backups judge them by the same epoch, and so reach the same verdict.
+	Judged uint64
+	Action Action
+}
+
+// An Action is the one thing that a batch does: *Requests or *SplitOff.
+type Action interface{ isAction() }
+
+// Requests are what publishers sent. There is at least one.
+type Requests struct {
+	Writes []Write
+}
+
+// A SplitOff gives the keys from At upward to the shard To. Its batch is the last of its generation.
+type SplitOff struct {
+	To uint32
+	At []byte
+}
+
+func (*Requests) isAction() {}
+func (*SplitOff) isAction() {}
+
+// Writes returns the batch's plain writes, if it has any.
+func (b *Batch) Writes() []Write {
+	if r, ok := b.Action.(*Requests); ok {
+		return r.Writes
+	}
+	return nil
+}
+
+// Split returns the batch's action if that is a split, and otherwise nil.
+func (b *Batch) Split() *SplitOff {
+	split, _ := b.Action.(*SplitOff)
+	return split
+}
+
+// BatchVersion is the newest format version of batches.
+const BatchVersion = 2
+
+// Walk implements codec.Walker. It also decodes version 1, which a WAL may still
+// hold. Such a batch has no Judged epoch, and a checksum after each write.
+func (b *Batch) Walk(c *codec.C) {
+	version := uint8(BatchVersion)
+	c.Versions(&version, BatchVersion)
+	codec.Uint(c, &b.Shard)
+	codec.Uint(c, &b.Generation)
+	codec.Uint(c, &b.Seq)
+	c.Fixed(b.Previous[:])
+	if version > 1 {
+		codec.Uint(c, &b.Judged)
+	}
+	b.walkWritesOrSplit(c, version)
+}
+
+// walkWritesOrSplit walks the fields of both actions, of which one is empty.
+func (b *Batch) walkWritesOrSplit(c *codec.C, version uint8) {
+	writes, split := b.Writes(), SplitOff{}
+	if s := b.Split(); s != nil {
+		split = *s
+	}
+	codec.Each(c, &writes, func(c *codec.C, w *Write) {
+		if w.Walk(c); version == 1 {
+			codec.Uint(c, new(uint32))
+		}
+	})
+	codec.Uint(c, &split.To)
+	c.Bytes(&split.At)
+	switch {
+	case !c.Decoding():
+	case len(writes) > 0 && split.To == 0 && len(split.At) == 0:
+		b.Action = &Requests{Writes: writes}
+	case len(writes) == 0 && split.To != 0 && len(split.At) > 0 && len(split.At) <= MaxKeyBytes:
+		b.Action = new(split)
+	default:
+		c.Fail("a batch must have either writes or a split")
+	}
+}
+
+// ChildPosition returns the first position of the shard that a split made,
+// given the position of the batch that split its parent.
+func ChildPosition(parent Position, child uint32) Position {
+	return Position{Seq: parent.Seq, Hash: sha256.Sum256(binary.BigEndian.AppendUint32(parent.Hash[:], child))}
+}
