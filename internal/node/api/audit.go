@@ -16,7 +16,7 @@ func (s *Server) commitments(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	shards, err := s.cfg.Reads.Commitments(epoch)
+	shards, err := s.prover.Commitments(epoch)
 	if err != nil {
 		return err
 	}
@@ -40,11 +40,11 @@ func (s *Server) commitments(x *exchange) error {
 
 var errNoShard = httpwire.Errorf(httpwire.BadInput, "give shard")
 
-func (s *Server) shard(x *exchange) error { return s.proveShard(x, s.cfg.Reads.Shard) }
+func (s *Server) shard(x *exchange) error { return s.proveShard(x, s.prover.Shard) }
 
 func (s *Server) changes(x *exchange) error {
 	return s.proveShard(x, func(dst []byte, epoch uint64, shard uint32) ([]byte, error) {
-		return s.cfg.Reads.Changes(dst, x.q.Since, epoch, shard)
+		return s.prover.Changes(dst, x.q.Since, epoch, shard)
 	})
 }
 
@@ -82,7 +82,7 @@ func (s *Server) diff(x *exchange) (err error) {
 	if x.q.Since > epoch {
 		return httpwire.Errorf(httpwire.BadInput, "since is later than epoch %d", epoch)
 	}
-	if x.proof, err = s.cfg.Reads.Diff(x.proof, x.q.Since, epoch, asked.Spans, x.q.KeysOnly); err != nil {
+	if x.proof, err = s.prover.Diff(x.proof, x.q.Since, epoch, asked.Spans, x.q.KeysOnly); err != nil {
 		return err
 	}
 	return s.sendProof(x, epoch)
@@ -112,7 +112,7 @@ func (s *Server) pages(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	pages, next, err := s.cfg.Reads.Pages(epoch, uint32(q.Shard.N), q.Start, q.KeysOnly)
+	pages, next, err := s.prover.Pages(epoch, uint32(q.Shard.N), q.Start, q.KeysOnly)
 	if err != nil {
 		return err
 	}

@@ -43,7 +43,7 @@ func (s *Server) refusalOf(r *holderReply) (referred []httpwire.Node, _ error) {
 		return nil, errHolderFailed
 	}
 	for _, named := range e.Nodes[:min(len(e.Nodes), maxAsked)] {
-		if node, ok := s.cfg.Reads.Address(named.ID); ok && node.ID != s.cfg.Self {
+		if node, ok := s.prover.Address(named.ID); ok && node.ID != s.cfg.Self {
 			referred = append(referred, node)
 		}
 	}

@@ -21,7 +21,7 @@ var errNoKey = httpwire.Errorf(httpwire.BadInput, "give key or key_hex, with 1 t
 // is one, decides whom a node that is behind recommends in its place.
 func (s *Server) epoch(x *exchange, key []byte) (uint64, error) {
 	x.immutable = namesOneAnswer(&x.q)
-	epoch, err := s.cfg.Reads.Await(x.r.Context(), key, x.q.Epoch, x.q.MinEpoch)
+	epoch, err := s.prover.Await(x.r.Context(), key, x.q.Epoch, x.q.MinEpoch)
 	if err != nil {
 		return 0, err
 	}
@@ -38,19 +38,19 @@ func namesOneAnswer(q *httpwire.Query) bool { return q.Epoch.Set && q.Registry !
 func (s *Server) head(x *exchange, epoch uint64) (httpwire.Head, error) {
 	h := httpwire.Head{Epoch: epoch}
 	if !x.q.Epoch.Set {
-		h.MapVersion = s.cfg.Reads.Newest().MapVersion
+		h.MapVersion = s.prover.Newest().MapVersion
 	}
 	behind := x.q.Have.Set && x.q.Have.N < epoch
 	if !behind && !x.q.Signed {
 		return h, nil
 	}
-	root, err := s.cfg.Reads.Root(epoch)
+	root, err := s.prover.Root(epoch)
 	if err != nil {
 		return h, err
 	}
 	h.SignedRoot = root.Signed
 	if behind {
-		h.Consistency, err = s.cfg.Reads.Consistency(x.q.Have.N+1, root.LogSize)
+		h.Consistency, err = s.prover.Consistency(x.q.Have.N+1, root.LogSize)
 	}
 	return h, err
 }
@@ -60,7 +60,7 @@ func (s *Server) headJSON(x *exchange, epoch uint64) (httpwire.RootJSON, error) 
 	if err != nil {
 		return httpwire.RootJSON{}, err
 	}
-	root, err := s.cfg.Reads.Root(epoch)
+	root, err := s.prover.Root(epoch)
 	if err != nil {
 		return httpwire.RootJSON{}, err
 	}
@@ -109,10 +109,10 @@ func (s *Server) consistency(x *exchange) error {
 		return httpwire.Errorf(httpwire.BadInput, "give old_size and new_size, with 1 <= old_size <= new_size")
 	}
 	x.immutable = q.Registry != ""
-	if _, err := s.cfg.Reads.Await(x.r.Context(), nil, httpwire.Some(q.NewSize-1), 0); err != nil {
+	if _, err := s.prover.Await(x.r.Context(), nil, httpwire.Some(q.NewSize-1), 0); err != nil {
 		return err
 	}
-	hashes, err := s.cfg.Reads.Consistency(q.OldSize, q.NewSize)
+	hashes, err := s.prover.Consistency(q.OldSize, q.NewSize)
 	if err != nil {
 		return err
 	}
@@ -123,7 +123,7 @@ func (s *Server) consistency(x *exchange) error {
 }
 
 func (s *Server) registryKey(x *exchange) error {
-	key := s.cfg.Reads.RegistryKey().Bytes()
+	key := s.prover.RegistryKey().Bytes()
 	if x.q.Binary {
 		return x.send(http.StatusOK, typeBinary, key)
 	}
@@ -144,8 +144,8 @@ func (s *Server) key(x *exchange) error {
 // findKey proves the query's key, in the memory of x.proof.
 func (s *Server) findKey(ctx context.Context, x *exchange) (epoch uint64, found reads.Found, err error) {
 	x.immutable = namesOneAnswer(&x.q)
-	if epoch, err = s.cfg.Reads.Await(ctx, x.q.Key, x.q.Epoch, x.q.MinEpoch); err == nil {
-		found, err = s.cfg.Reads.Key(x.proof, epoch, x.q.Key)
+	if epoch, err = s.prover.Await(ctx, x.q.Key, x.q.Epoch, x.q.MinEpoch); err == nil {
+		found, err = s.prover.Key(x.proof, epoch, x.q.Key)
 	}
 	if err == nil {
 		x.proof = found.Proof
@@ -211,7 +211,7 @@ func (s *Server) keys(x *exchange) error {
 // answerAll answers a batch, in the memory of x.proof. If this node holds none of its
 // keys, it is redirected as its first key would be.
 func (s *Server) answerAll(ctx context.Context, x *exchange, questions []httpwire.Question) (*httpwire.Answers, error) {
-	epoch, err := s.cfg.Reads.Await(ctx, questions[0].Key, x.q.Epoch, x.q.MinEpoch)
+	epoch, err := s.prover.Await(ctx, questions[0].Key, x.q.Epoch, x.q.MinEpoch)
 	if err != nil {
 		return nil, err
 	}
@@ -226,7 +226,7 @@ func (s *Server) answerAll(ctx context.Context, x *exchange, questions []httpwir
 		}
 		if len(q.Key) == 0 || len(q.Key) > wire.MaxKeyBytes {
 			lookups[i].Err = errNoKey
-		} else if q.Epoch.Set && x.q.AtHand && !s.cfg.Reads.AtHand(q.Epoch.N, q.Key) {
+		} else if q.Epoch.Set && x.q.AtHand && !s.prover.AtHand(q.Epoch.N, q.Key) {
 			lookups[i].Err = errNotAtHand
 		}
 	}
@@ -251,7 +251,7 @@ var (
 // lookUp answers as many of the lookups as fit a reply. Their proofs are in x.proof.
 func (s *Server) lookUp(x *exchange, lookups []reads.Lookup) {
 	total := 0
-	x.proof = s.cfg.Reads.Keys(x.proof, lookups, func(bytes int) error {
+	x.proof = s.prover.Keys(x.proof, lookups, func(bytes int) error {
 		if total >= fullAnswersBytes {
 			return errAnswersFull
 		}
@@ -273,7 +273,7 @@ func (s *Server) segment(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if x.proof, err = s.cfg.Reads.Range(x.proof, epoch, question); err != nil {
+	if x.proof, err = s.prover.Range(x.proof, epoch, question); err != nil {
 		return err
 	}
 	if err := x.holdProof(); err != nil {

@@ -28,7 +28,7 @@ func (s *Server) refuse(x *exchange, err error) {
 		}
 		refusal = asRefusal(err)
 	}
-	refusal.Epoch = s.cfg.Reads.Newest().Epoch
+	refusal.Epoch = s.prover.Newest().Epoch
 	s.meters.refusals.WithLabelValues(string(refusal.Code)).Inc()
 	status := refusal.Code.HTTPStatus()
 	if !x.publishing() && s.redirect(x, refusal.Nodes) {

@@ -8,6 +8,7 @@ package api
 import (
 	"cmp"
 	"crypto/x509"
+	"maps"
 	"net/http"
 	"strings"
 	"sync"
@@ -56,6 +57,7 @@ type Config struct {
 // A Server is the http.Handler of a node.
 type Server struct {
 	cfg         Config
+	prover      Prover
 	routes      map[string]*route
 	keyRoute    *route
 	keysRoute   *route
@@ -83,39 +85,53 @@ type route struct {
 
 // New returns a node's Server.
 func New(cfg Config) *Server {
-	s := &Server{cfg: cfg, replyBytes: newAllowance(cfg.MemoryBytes), senders: newSenders(cfg)}
+	s := newServer(cfg, cfg.Reads)
+	s.senders, s.meters = newSenders(cfg), newMeters(s.metrics)
+	s.publishers.time, s.publishers.revoked, s.publishers.mustSign = cfg.Reads.RegistryTime, cfg.Revoked, cfg.MustSign
+	s.keyRoute.change = s.writeOne
+	s.addRoutes(map[string]*route{
+		httpwire.PathMap:    {get: inTurn(s.shardMap), line: line.New(routeTurns)},
+		httpwire.PathStatus: {get: inTurn(s.status), line: line.New(routeTurns), jsonOnly: true},
+		httpwire.PathStats:  {get: s.stats, jsonOnly: true},
+		httpwire.PathWrites: {post: s.writeBatch},
+		httpwire.PathStream: {get: s.writeStream},
+		pathCheckpoint:      {get: s.checkpoint},
+		pathTiles:           {get: inTurn(s.tile), line: line.New(routeTurns)},
+		httpwire.PathReady:  {get: s.ready},
+	})
+	return s
+}
+
+// newServer returns a Server with the routes that need only a Prover. It lacks its meters, and a call of addRoutes.
+func newServer(cfg Config, prover Prover) *Server {
+	s := &Server{cfg: cfg, prover: prover, replyBytes: newAllowance(cfg.MemoryBytes)}
 	files := openfiles.Node()
 	s.liveness, s.forwarder = newLiveness(files.Probes), newPeerClient(files.Forwards, forwardTimeout)
-	s.publishers.time, s.publishers.revoked, s.publishers.mustSign = cfg.Reads.RegistryTime, cfg.Revoked, cfg.MustSign
-	s.verifier = sync.OnceValue(func() *verify.Verifier { return verify.NewVerifier(cfg.Reads.RegistryKey()) })
-	s.fingerprint = sync.OnceValue(func() string { return cfg.Reads.RegistryKey().Fingerprint() })
-	s.meters = newMeters(s.metrics)
+	s.verifier = sync.OnceValue(func() *verify.Verifier { return verify.NewVerifier(prover.RegistryKey()) })
+	s.fingerprint = sync.OnceValue(func() string { return prover.RegistryKey().Fingerprint() })
 	s.routes = map[string]*route{
-		httpwire.PathKey:         {get: s.key, change: s.writeOne},
+		httpwire.PathKey:         {get: s.key},
 		httpwire.PathKeys:        {post: s.postKeys},
 		httpwire.PathRange:       {get: s.segment},
 		httpwire.PathRoot:        {get: s.root},
 		httpwire.PathConsistency: {get: s.consistency},
 		httpwire.PathRegistryKey: {get: s.registryKey},
-		httpwire.PathMap:         {get: inTurn(s.shardMap), line: line.New(routeTurns)},
 		httpwire.PathCommitments: {get: s.commitments, line: line.New(routeTurns)},
 		httpwire.PathShard:       {get: s.shard},
 		httpwire.PathChanges:     {get: s.changes},
 		httpwire.PathDiff:        {post: s.diff},
 		httpwire.PathPages:       {get: s.pages, line: line.New(routeTurns)},
-		httpwire.PathStatus:      {get: inTurn(s.status), line: line.New(routeTurns), jsonOnly: true},
-		httpwire.PathStats:       {get: s.stats, jsonOnly: true},
-		httpwire.PathWrites:      {post: s.writeBatch},
-		httpwire.PathStream:      {get: s.writeStream},
-		pathCheckpoint:           {get: s.checkpoint},
-		pathTiles:                {get: inTurn(s.tile), line: line.New(routeTurns)},
-		httpwire.PathReady:       {get: s.ready},
-	}
-	for path, r := range s.routes {
-		r.meter = s.meters.durations.WithLabelValues(path)
 	}
 	s.keyRoute, s.keysRoute = s.routes[httpwire.PathKey], s.routes[httpwire.PathKeys]
 	return s
+}
+
+// addRoutes completes the routes, and gives each its meter.
+func (s *Server) addRoutes(more map[string]*route) {
+	maps.Copy(s.routes, more)
+	for path, r := range s.routes {
+		r.meter = s.meters.durations.WithLabelValues(path)
+	}
 }
 
 // ServeHTTP implements http.Handler.

@@ -26,7 +26,7 @@ func (s *Server) ServeBrief(b *server.Brief) {
 	x.replyBytes, x.q.KeyRoom = s.replyBytes, x.keyRoom[:]
 	// A read that has to wait for its epoch needs a context, to notice a client that goes.
 	if s.parseQuery(&x.q, b.Method, b.Path, b.Query) != nil || !x.q.Binary || x.q.Shared || one && len(x.q.Key) == 0 ||
-		max(x.q.Epoch.N, x.q.MinEpoch) > s.cfg.Reads.Newest().Epoch {
+		max(x.q.Epoch.N, x.q.MinEpoch) > s.prover.Newest().Epoch {
 		return
 	}
 	if s.keepFresh(); one {
