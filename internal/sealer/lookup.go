@@ -38,6 +38,8 @@ type public struct {
 
 type lookups struct {
 	history history
+	// reportedAt has the epoch in which each archive's report was last offered to the log.
+	reportedAt sync.Map
 
 	mapsMu sync.Mutex
 	maps   map[uint64]wire.Message // of mapsOf, by the version asked from
@@ -149,6 +151,12 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.M
 			return nil, err
 		}
 		return s.answerRoot(p, r)
+	case *wire.CutsRequest:
+		return s.answerCuts(p, from, r)
+	case *wire.ArchivesRequest:
+		return p.state.Directory(), nil
+	case *wire.ArchiveReport:
+		return s.answerReport(p, from, r)
 	case *wire.TileRequest:
 		return s.answerTile(p, r)
 	case *wire.MapRequest:
@@ -194,14 +202,18 @@ func (p *public) tooNew(epoch uint64) error {
 	return wire.Failf(wire.TooNew, "epoch %d is not sealed; the newest is %d", epoch, p.shown.state.Epoch)
 }
 
-func (s *Sealer) answerEpoch(p *public, r *wire.EpochRequest) (wire.Message, error) {
-	if err := p.tooNew(r.Epoch); err != nil {
+func (s *Sealer) provableEpoch(p *public, epoch uint64) (*pastEpoch, error) {
+	if err := p.tooNew(epoch); err != nil {
 		return nil, err
 	}
-	if !p.shown.state.Provable(r.Epoch) && !p.state.Provable(r.Epoch) {
-		return nil, wire.Failf(wire.TooOld, "epoch %d has left the proof window", r.Epoch)
+	if !p.shown.state.Provable(epoch) && !p.state.Provable(epoch) {
+		return nil, wire.Failf(wire.TooOld, "epoch %d has left the proof window", epoch)
 	}
-	e, err := s.recall(r.Epoch)
+	return s.recall(epoch)
+}
+
+func (s *Sealer) answerEpoch(p *public, r *wire.EpochRequest) (wire.Message, error) {
+	e, err := s.provableEpoch(p, r.Epoch)
 	if err != nil {
 		return nil, err
 	}

@@ -82,6 +82,7 @@ type Status struct {
 	Pins                  []PinStatus         `json:"pins"`
 	Awaited               []AwaitedEpoch      `json:"awaited"`          // at most one for each node
 	Detail                []ShardStatus       `json:"detail,omitempty"` // with Query.Detail
+	Archiving
 }
 
 // A PinStatus counts the shards of which a pinned epoch has too few copies on nodes that are up.

@@ -36,6 +36,8 @@ type Amendment struct {
 	Lapsed []Hash
 	// OfOperators says that all of Revoke are operators', which have room that publishers' cannot take.
 	OfOperators bool
+	// Archive goes with an archive's Invite, or stands alone.
+	Archive *ArchiveChange
 }
 
 // A Grantor has the fingerprints of an operator's key and name, either of which may be revoked.
@@ -52,6 +54,7 @@ func (a *Amendment) Walk(c *codec.C) {
 	a.WalkFirst(c)
 	codec.Each(c, &a.Unsigned, (*codec.C).Bytes)
 	a.WalkLast(c)
+	codec.Optional(c, &a.Archive)
 }
 
 // WalkLast walks the parts that the fifth version of a log entry added.
@@ -137,7 +140,7 @@ func (l *Lease) Walk(c *codec.C) {
 // An Invite lets whoever knows a secret become one node, or replace one sealer.
 type Invite struct {
 	Digest   Hash     // of the secret
-	Place    PeerInfo // its ID is the sealer to replace, or zero for a new node
+	Place    PeerInfo // its ID is the sealer to replace, NewArchive, or zero for a new node
 	ValidFor time.Duration
 }
 

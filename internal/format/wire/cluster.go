@@ -15,10 +15,19 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 )
 
-// A Peer names a node or a sealer. Zero is nobody.
+// A Peer names a node, a sealer or an archive. Zero is nobody.
 type Peer uint32
 
-const sealerBit Peer = 1 << 31
+const sealerBit, archiveBit Peer = 1 << 31, 1 << 30
+
+// NewArchive stands for an archive that has been invited, and has no number yet.
+const NewArchive = archiveBit
+
+// Archive returns the name of archive n, counted from 1.
+func Archive(n int) Peer { return Peer(n) | archiveBit }
+
+// IsArchive reports whether p is an archive.
+func (p Peer) IsArchive() bool { return p&(sealerBit|archiveBit) == archiveBit }
 
 // Node returns the name of node n, counted from 1.
 func Node(n int) Peer { return Peer(n) }
@@ -30,11 +39,13 @@ func Sealer(n int) Peer { return Peer(n) | sealerBit }
 func (p Peer) IsSealer() bool { return p&sealerBit != 0 }
 
 // Number returns p's number among its kind.
-func (p Peer) Number() int { return int(p &^ sealerBit) }
+func (p Peer) Number() int { return int(p &^ (sealerBit | archiveBit)) }
 
 func (p Peer) String() string {
 	if p.IsSealer() {
 		return fmt.Sprintf("sealer-%d", p.Number())
+	} else if p.IsArchive() {
+		return fmt.Sprintf("archive-%d", p.Number())
 	}
 	return fmt.Sprintf("node-%d", p.Number())
 }
@@ -43,7 +54,7 @@ func (p Peer) String() string {
 func ParsePeer(name string) (Peer, error) {
 	_, digits, _ := strings.Cut(name, "-")
 	if n, err := strconv.ParseUint(digits, 10, 31); err == nil && n > 0 {
-		for _, p := range []Peer{Node(int(n)), Sealer(int(n))} {
+		for _, p := range []Peer{Node(int(n)), Sealer(int(n)), Archive(int(n))} {
 			if p.String() == name {
 				return p, nil
 			}

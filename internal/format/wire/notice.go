@@ -58,6 +58,8 @@ type Notice struct {
 	// epochs the window is longer than Settings.WindowEpochs, for those that lie in it.
 	Interims       Interims
 	WindowInterims uint64
+	// Archives says that the registry has some. The epochs that are held for them count among WindowInterims.
+	Archives bool
 	// Standby asks the node to keep a connection open to a second sealer.
 	Standby bool
 	// TellKept asks for a Report as soon as this root is kept, since absent nodes wait for that (R14).
@@ -88,6 +90,7 @@ func (n *Notice) Walk(c *codec.C) {
 	c.Bool(&n.Interim)
 	n.Interims.Walk(c)
 	codec.Uint(c, &n.WindowInterims)
+	c.Bool(&n.Archives)
 	c.Bool(&n.Standby)
 	c.Bool(&n.TellKept)
 	codec.Uint(c, &n.JudgedLag)

@@ -65,6 +65,7 @@ type Roster struct {
 	Epoch    uint64
 	Nodes    []Member
 	Sealers  []PeerInfo
+	Archives Archives
 	Pins     []Pin
 	Revoked  []Revocation // only when all nodes were asked for, as is Unsigned
 	Unsigned [][]byte     // as in Amendment
@@ -75,6 +76,7 @@ func (r *Roster) Walk(c *codec.C) {
 	codec.Uint(c, &r.Epoch)
 	codec.List(c, &r.Nodes)
 	codec.List(c, &r.Sealers)
+	r.Archives.Walk(c)
 	codec.List(c, &r.Pins)
 	codec.List(c, &r.Revoked)
 	codec.Each(c, &r.Unsigned, (*codec.C).Bytes)

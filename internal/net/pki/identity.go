@@ -5,6 +5,7 @@
 //
 //	shardroot://v1/node/7
 //	shardroot://v1/sealer/2
+//	shardroot://v1/archive/1
 //	shardroot://v1/operator/alice
 //	shardroot://v1/publisher/acme?prefix=61636d652f&rate=1000
 //	shardroot://v1/publisher/releases?only=create
@@ -37,6 +38,7 @@ type Role string
 const (
 	Node      Role = "node"
 	Sealer    Role = "sealer"
+	Archive   Role = "archive"
 	Publisher Role = "publisher"
 	Operator  Role = "operator"
 )
@@ -65,13 +67,15 @@ type Identity struct {
 func PeerIdentity(p wire.Peer) Identity {
 	if p.IsSealer() {
 		return Identity{Role: Sealer, Name: strconv.Itoa(p.Number())}
+	} else if p.IsArchive() {
+		return Identity{Role: Archive, Name: strconv.Itoa(p.Number())}
 	}
 	return Identity{Role: Node, Name: strconv.Itoa(p.Number())}
 }
 
 // Peer returns the node or sealer that id names, or zero if it names neither.
 func (id Identity) Peer() wire.Peer {
-	n, err := strconv.ParseInt(id.Name, 10, 32)
+	n, err := strconv.ParseInt(id.Name, 10, 31)
 	switch {
 	case err != nil || n < 1 || strconv.Itoa(int(n)) != id.Name:
 		return 0
@@ -79,6 +83,8 @@ func (id Identity) Peer() wire.Peer {
 		return wire.Node(int(n))
 	case id.Role == Sealer:
 		return wire.Sealer(int(n))
+	case id.Role == Archive:
+		return wire.Archive(int(n))
 	}
 	return 0
 }
@@ -97,7 +103,7 @@ func (id Identity) String() string { return string(id.Role) + "-" + id.Name }
 // Validate returns why no certificate can name id, or nil.
 func (id Identity) Validate() error {
 	switch {
-	case !slices.Contains([]Role{Node, Sealer, Publisher, Operator}, id.Role):
+	case !slices.Contains([]Role{Node, Sealer, Archive, Publisher, Operator}, id.Role):
 		return fmt.Errorf("unknown role %q", id.Role)
 	case !validName.MatchString(id.Name):
 		return fmt.Errorf("the name %q is not 1 to 64 letters, digits and ._@-", id.Name)
@@ -109,7 +115,7 @@ func (id Identity) Validate() error {
 	return nil
 }
 
-func (id Identity) serves() bool { return id.Role == Node || id.Role == Sealer }
+func (id Identity) serves() bool { return id.Role == Node || id.Role == Sealer || id.Role == Archive }
 
 func (id Identity) uri() *url.URL {
 	query := url.Values{}

@@ -52,7 +52,12 @@ func (s *Server) status(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	archives, err := s.cfg.Reads.Archives()
+	if err != nil {
+		return err
+	}
 	reply := summarize(status, m, x.q.Detail)
+	reply.Archiving = DescribeArchives(archives)
 	now := s.cfg.Reads.RegistryTime()
 	if now.IsZero() {
 		now = time.Now()

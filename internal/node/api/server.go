@@ -236,7 +236,7 @@ func preflight(x *exchange) error {
 // keepFresh finds out, off the reader's path, whether a node that has heard of
 // no epoch for a while is the only one.
 func (s *Server) keepFresh() {
-	if s.cfg.Reads.NeedsRefresh() && s.refreshing.CompareAndSwap(false, true) {
+	if s.cfg.Reads != nil && s.cfg.Reads.NeedsRefresh() && s.refreshing.CompareAndSwap(false, true) {
 		go func() {
 			defer s.refreshing.Store(false)
 			s.cfg.Reads.Refresh()

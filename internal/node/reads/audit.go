@@ -24,7 +24,7 @@ type listing struct {
 // and which add up to the root. The caller must not change them.
 func (s *Service) Commitments(epoch uint64) ([]httpwire.ShardCommitment, error) {
 	if err := s.provable(s.view.Load(), epoch); err != nil {
-		return nil, err
+		return nil, s.orArchivedWhole(err, epoch)
 	}
 	l := &s.listed
 	l.mu.Lock()
@@ -34,7 +34,7 @@ func (s *Service) Commitments(epoch uint64) ([]httpwire.ShardCommitment, error) 
 	}
 	reply, err := ask[*wire.EpochReply](s, &wire.EpochRequest{Epoch: epoch, All: true})
 	if err != nil {
-		return nil, err
+		return nil, s.orArchivedWhole(err, epoch)
 	}
 	claims := make([]commitment.Claim, len(reply.Shards))
 	for i := range claims {

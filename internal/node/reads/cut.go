@@ -73,7 +73,7 @@ func (s *Service) source(epoch uint64, key []byte) (source, error) {
 func (s *Service) findSource(epoch uint64, key []byte, oneKey bool) (source, error) {
 	v := s.view.Load()
 	if err := s.provable(v, epoch); err != nil {
-		return source{}, err
+		return source{}, s.orArchived(err, epoch, key)
 	}
 	state, i := v.state(epoch), -1
 	if state != nil {
@@ -146,7 +146,7 @@ func (s *Service) fetchCut(v *view, epoch uint64, key []byte) (*cut, error) {
 	if refusal, ok := errors.AsType[*httpwire.Error](err); ok && refusal.Code != httpwire.OutsideWindow {
 		return nil, s.elsewhere(key, s.likelyHolders(v, epoch, key), refusal.Code, "%s", refusal.Message)
 	} else if err != nil {
-		return nil, err
+		return nil, s.orArchived(err, epoch, key)
 	}
 	root, err := s.checkRoot(reply.SignedRoot, epoch)
 	if err == nil && (len(reply.Shards) != 1 || !reply.Shards[0].Covers(key)) {
@@ -276,7 +276,7 @@ func (s *Service) inTurn(l *line.Line, src source, key []byte, work func(*line.T
 func (s *Service) failed(src source, key []byte, err error) error {
 	v := s.view.Load()
 	if gone := s.provable(v, src.epoch); gone != nil {
-		return gone // Pruning overtook the reader.
+		return s.orArchived(gone, src.epoch, key) // Pruning overtook the reader.
 	}
 	if refusal, ok := errors.AsType[*httpwire.Error](err); ok {
 		return refusal // It is the caller's own.
@@ -290,7 +290,8 @@ func (s *Service) failed(src source, key []byte, err error) error {
 	code := httpwire.Unavailable
 	switch {
 	case errors.Is(err, store.ErrNotKept), errors.Is(err, store.ErrNotFound):
-		return s.elsewhere(key, s.formerHolders(src.cut, key), httpwire.NotHeld, "this node lacks shard %d as of epoch %d", src.shard, src.epoch)
+		err = s.elsewhere(key, s.formerHolders(src.cut, key), httpwire.NotHeld, "this node lacks shard %d as of epoch %d", src.shard, src.epoch)
+		return s.andArchives(err, src.epoch, key)
 	case errors.Is(err, store.ErrDamaged), errors.Is(err, commitment.ErrMismatch):
 		code = httpwire.NotHeld
 		if newest := v.newestCut(src.shard); newest != nil && newest.seq == src.seq {

@@ -232,6 +232,8 @@ func (s *Service) Primary(key []byte) (httpwire.Node, bool) {
 func (s *Service) Address(p wire.Peer) (httpwire.Node, bool) {
 	if p == 0 {
 		return httpwire.Node{}, false
+	} else if p.IsArchive() {
+		return s.archiveAddress(p)
 	}
 	if info, ok := s.view.Load().peers[p]; ok {
 		return httpwire.NodeOf(info), true

@@ -30,7 +30,7 @@ func (s *Service) Publish(n *wire.Notice, versions []*store.Version) error {
 	}
 	v := &view{
 		epoch: n.Epoch, windowStart: n.WindowStart(&s.cfg.Settings), mapVersion: n.MapVersion, pins: n.Pins, replaced: make(chan struct{}),
-		peers: make(map[wire.Peer]wire.PeerInfo, len(n.Peers)),
+		peers: make(map[wire.Peer]wire.PeerInfo, len(n.Peers)), archived: n.Archives,
 	}
 	for _, p := range n.Peers {
 		v.peers[p.ID] = p

@@ -79,6 +79,7 @@ type Service struct {
 	tail      *rootlog.Tail
 	past      *past
 	directory directory
+	archives  archiveList
 	lines     lines
 	large     largePages
 	heat      heat

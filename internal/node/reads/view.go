@@ -21,6 +21,7 @@ type view struct {
 	replaced    chan struct{} // closed when the next epoch's view is in place
 	mapVersion  uint64
 	pins        []uint64
+	archived    bool // the registry has archives
 	peers       map[wire.Peer]wire.PeerInfo
 
 	holdings []*holding     // one for each span of the latest layout

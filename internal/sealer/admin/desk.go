@@ -155,6 +155,11 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	if a.Invite != nil && a.Invite.ValidFor > wire.MaxInvitationLife {
 		return nil, wire.Failf(wire.Invalid, "an invitation is valid for at most %v", wire.MaxInvitationLife)
 	}
+	if change := a.Archive; change != nil && (change.Report != nil || change.Release) {
+		return nil, wire.Failf(wire.Denied, "only archives and sealers say that")
+	} else if change != nil {
+		change.EpochInterval = d.Welcome.Settings.EpochInterval
+	}
 	var err error
 	if a.Lapsed, err = d.checkUnsigned(state, a.Unsigned); err != nil {
 		return nil, err
@@ -166,7 +171,7 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	if a.Unchecked, a.By = 0, by; a.Force && holdsShards(state, a.Remove) {
 		state, err = d.removeByForce(ctx, *a, state.Epoch)
 	} else {
-		a.Force = false // The ledger then refuses a node that has been given a shard meanwhile.
+		a.Force = a.Force && a.Remove.IsArchive() // The ledger then refuses a node that has been given a shard meanwhile.
 		state, err = d.commit(ctx, *a)
 	}
 	if err != nil {
@@ -200,6 +205,9 @@ func describe(a *wire.Amendment) (attributes []any) {
 	add(a.Drain != 0, "drain", a.Drain.String())
 	add(a.Undrain != 0, "undrain", a.Undrain.String())
 	add(a.Remove != 0, "remove", a.Remove.String())
+	if a.Archive != nil && a.Archive.Retain != nil {
+		add(true, "retain", fmt.Sprintf("%+v", *a.Archive.Retain))
+	}
 	for _, p := range a.Nodes {
 		add(true, "readdress", p.ID.String()+" "+p.Addr)
 	}
@@ -210,7 +218,7 @@ func describe(a *wire.Amendment) (attributes []any) {
 }
 
 func roster(state *ledger.State, only wire.Peer) (*wire.Roster, error) {
-	r := &wire.Roster{Epoch: state.Epoch, Sealers: state.Sealers, Pins: state.Pinned, Revoked: state.Revoked}
+	r := &wire.Roster{Epoch: state.Epoch, Sealers: state.Sealers, Archives: *state.Directory(), Pins: state.Pinned, Revoked: state.Revoked}
 	nodes := state.Nodes
 	if only != 0 {
 		n, err := state.Member(only)

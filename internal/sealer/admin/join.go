@@ -86,13 +86,13 @@ func (d *Desk) welcome(state *ledger.State, p wire.Peer, key crypto.PublicKey, f
 	return &welcome, nil
 }
 
-// use commits the first use of an invitation, which is for seat unless that is zero.
+// use commits the first use of an invitation, which is for seat if that is a sealer's.
 func (d *Desk) use(ctx context.Context, seat wire.Peer, join *wire.Join, lost bool) (state *ledger.State, _ *ledger.Invitation, err error) {
 	// Nobody is retired for a newcomer that may get no certificate.
 	if _, err := d.deputy(); err != nil {
 		return nil, nil, err
 	}
-	if seat != 0 {
+	if seat.IsSealer() {
 		state, err = d.replace(ctx, wire.Amendment{Join: join}, seat, lost)
 	} else {
 		state, err = d.commit(ctx, wire.Amendment{Join: join})
@@ -117,12 +117,7 @@ func (d *Desk) renew(state *ledger.State, id pki.Identity, old *x509.Certificate
 
 // certify signs a certificate for p, if the ledger knows p by that key.
 func (d *Desk) certify(state *ledger.State, p wire.Peer, key crypto.PublicKey, fingerprint wire.Hash) (info wire.PeerInfo, _ []byte, _ error) {
-	if n, err := state.Member(p); err == nil {
-		info = n.PeerInfo
-	} else if seat := state.Seat(p); seat >= 0 {
-		info = state.Sealers[seat]
-	}
-	if info.Key != fingerprint {
+	if info, _ = state.Peer(p); info.Key != fingerprint {
 		return info, nil, wire.Failf(wire.Denied, "%v is not known by that key", p)
 	}
 	deputy, err := d.deputy()

@@ -48,7 +48,7 @@ func (l *Ledger) amend(a *wire.Amendment) error {
 		before = l.locations(0)
 	}
 	for _, info := range a.Nodes {
-		if known, ok := l.Peer(info.ID); ok && (info.ID.IsSealer() || known.Addr != info.Addr) {
+		if known, ok := l.Peer(info.ID); ok && (info.ID.IsSealer() || info.ID.IsArchive() || known.Addr != info.Addr) {
 			if err := l.readdress(known, info, before); err != nil {
 				return err
 			}
@@ -78,6 +78,7 @@ func (l *Ledger) amend(a *wire.Amendment) error {
 		{a.Undrain != 0, func() error { return l.setStanding(a.Undrain, Active) }},
 		{a.Remove != 0, func() error { return l.remove(a.Remove, a.Force, a.Unchecked) }},
 		{a.Invite != nil, func() error { return l.invite(a.Invite, a.UnixMilli, a.By) }},
+		{a.Archive != nil, func() error { return l.changeArchiving(a.Archive, a.Invite) }},
 		{a.Join != nil, func() error { return l.join(a.Join, a.UnixMilli, a.Unchecked) }},
 		{a.Consent != nil, func() error { return l.consent(*a.Consent) }},
 	} {
@@ -90,10 +91,12 @@ func (l *Ledger) amend(a *wire.Amendment) error {
 	return nil
 }
 
-// Peer returns a sealer, or a node that has not been removed.
+// Peer returns a sealer, or a node or archive that has not been removed.
 func (s *State) Peer(p wire.Peer) (wire.PeerInfo, bool) {
 	if seat := s.Seat(p); seat >= 0 {
 		return s.Sealers[seat], true
+	} else if i := s.archive(p); i >= 0 {
+		return s.Archives[i].PeerInfo, true
 	}
 	if n, err := s.Member(p); err == nil {
 		return n.PeerInfo, true
@@ -116,7 +119,10 @@ func (l *Ledger) readdress(p, to wire.PeerInfo, before []placement.Location) err
 	if err := placement.CheckMove(placement.LocationOf(p), placement.LocationOf(to).Host, before, l.locations(0)); err != nil && !l.earlier {
 		return err
 	}
-	if p.Addr, p.URL, p.WriteURL = to.Addr, to.URL, to.WriteURL; !p.ID.IsSealer() {
+	if p.Addr, p.URL, p.WriteURL = to.Addr, to.URL, to.WriteURL; p.ID.IsArchive() {
+		l.editArchive(l.archive(p.ID)).PeerInfo = p
+		return nil
+	} else if !p.ID.IsSealer() {
 		l.putNode(p)
 		return nil
 	}
@@ -131,7 +137,7 @@ func (l *Ledger) lease(lease *wire.Lease) error {
 	if lease.Holder == 0 {
 		return errors.New("a lease needs a holder")
 	}
-	if lease.Epochs == 0 {
+	if lease.Epochs == 0 || l.isArchived(lease.Epoch) {
 		l.dropPins(func(p wire.Pin) bool { return p.Holder == lease.Holder })
 		return nil
 	}
@@ -260,6 +266,9 @@ func (l *Ledger) canSpare(n *Node) error {
 
 // remove ends a node's boot, so that nothing it has said counts, and revokes its key.
 func (l *Ledger) remove(p wire.Peer, force bool, unchecked uint64) error {
+	if p.IsArchive() {
+		return l.removeArchive(p, force)
+	}
 	n, err := l.Member(p)
 	if err != nil {
 		if l.Node(p) != nil {

@@ -26,10 +26,11 @@ type Invitation struct {
 	// Until then its Tenure is the one that the seat had when it was made.
 	Place            wire.PeerInfo
 	ExpiresUnixMilli int64
-	By               wire.Grantor // zero if it is from before that was recorded
+	By               wire.Grantor  // zero if it is from before that was recorded
+	Keys             wire.KeyRange // an archive's
 }
 
-// Walk implements codec.Walker. It leaves By to the State.
+// Walk implements codec.Walker. It leaves By and Keys to the State.
 func (i *Invitation) Walk(c *codec.C) {
 	i.Digest.Walk(c)
 	i.Place.Walk(c)
@@ -42,7 +43,7 @@ func (i *Invitation) used() bool { return i.Place.Key != wire.Hash{} }
 // node that has never started, or a sealer, whose starts the ledger does not know.
 func (s *State) mayFinish(i *Invitation) bool {
 	p, ok := s.Peer(i.Place.ID)
-	return ok && i.used() && p.Key == i.Place.Key && (p.ID.IsSealer() || s.Node(p.ID).BootCount == 0)
+	return ok && i.used() && p.Key == i.Place.Key && (p.ID.IsSealer() || p.ID.IsArchive() || s.Node(p.ID).BootCount == 0)
 }
 
 // Invitation returns the invitation that j may use at the given time, or why there is none.
@@ -80,6 +81,7 @@ func (l *Ledger) invite(invite *wire.Invite, unixMilli int64, by wire.Grantor) e
 		return nil
 	case len(l.Invitations) >= MaxInvitations:
 		return fmt.Errorf("a registry has at most %d invitations that have not expired", MaxInvitations)
+	case place.ID == wire.NewArchive:
 	case place.ID != 0 && l.Seat(place.ID) < 0:
 		return fmt.Errorf("there is no sealer called %v", place.ID)
 	case place.ID != 0 && len(l.Sealers) == 1:
@@ -92,10 +94,10 @@ func (l *Ledger) invite(invite *wire.Invite, unixMilli int64, by wire.Grantor) e
 		return err
 	}
 	place.Key, place.Tenure = wire.Hash{}, 0
-	if place.ID != 0 {
+	if place.ID.IsSealer() {
 		place.Tenure = l.Sealers[l.Seat(place.ID)].Tenure
 	}
-	l.Invitations = with(l.Invitations, Invitation{invite.Digest, place, unixMilli + invite.ValidFor.Milliseconds(), by})
+	l.Invitations = with(l.Invitations, Invitation{Digest: invite.Digest, Place: place, ExpiresUnixMilli: unixMilli + invite.ValidFor.Milliseconds(), By: by})
 	return nil
 }
 
@@ -144,6 +146,9 @@ func (l *Ledger) vacant(place wire.PeerInfo) error {
 			peers = append(peers, n.PeerInfo)
 		}
 	}
+	for _, a := range l.Archives {
+		peers = append(peers, a.PeerInfo)
+	}
 	if l.IsRevoked(place.Key) && place.Key != (wire.Hash{}) {
 		return errors.New("that key was revoked")
 	}
@@ -178,6 +183,8 @@ func (l *Ledger) join(j *wire.Join, unixMilli int64, unchecked uint64) error {
 	if place.ID.IsSealer() {
 		place.Tenure = l.Sealers[l.Seat(place.ID)].Tenure + 1
 		err = l.startHandover(place, j.Signer, unchecked)
+	} else if place.ID.IsArchive() {
+		place.ID, err = l.addArchive(place, invitation.Keys)
 	} else if place.ID = wire.Node(max(1, len(l.Nodes))); !l.putNode(place) {
 		err = fmt.Errorf("all %d node numbers are used", MaxNodeNumber)
 	}

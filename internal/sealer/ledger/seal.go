@@ -16,6 +16,7 @@ func (l *Ledger) seal(e *Seal) {
 	before := *l.Freeze()
 	l.Epoch++
 	l.countSeal(e.Interim)
+	l.holdWindow(before.WindowStart(), e.Interim)
 	l.changeRoll(&e.Roll)
 	// The root moves by what each cut adds and removes, in one batched sum.
 	sum := curve.SmallSum{Points: make([]bn254.G1Affine, 0, 1+2*len(e.Cuts))}

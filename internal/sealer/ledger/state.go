@@ -101,6 +101,8 @@ type State struct {
 	Pinned       []wire.Pin
 	Pins         []uint64 // the epochs in Pinned, ascending
 
+	Archiving
+
 	RegistryKey    []byte // with every succession
 	Sealers        []wire.PeerInfo
 	SealersVersion uint64 // the MapVersion when Sealers last changed
@@ -123,7 +125,7 @@ func (s *State) Shard(number uint32) *Shard {
 
 // Node returns a node's record, or nil.
 func (s *State) Node(p wire.Peer) *Node {
-	if p.IsSealer() || p.Number() >= len(s.Nodes) {
+	if p.IsSealer() || p.IsArchive() || p.Number() >= len(s.Nodes) {
 		return nil
 	}
 	return s.Nodes[p.Number()]
@@ -136,7 +138,7 @@ func (s *State) Provable(epoch uint64) bool {
 }
 
 // WindowStart returns the oldest epoch of the window.
-func (s *State) WindowStart() uint64 { return s.Interims.Back(s.Epoch, s.WindowEpochs) }
+func (s *State) WindowStart() uint64 { return s.Interims.Back(s.Epoch, s.WindowEpochs) - s.HeldEpochs }
 
 // IsCurrent reports whether v is the current boot of its node.
 func (s *State) IsCurrent(v NodeBoot) bool {
@@ -207,4 +209,5 @@ func (s *State) Walk(c *codec.C) {
 		return
 	}
 	codec.List(c, &s.Lapses)
+	s.walkArchiving(c)
 }

@@ -1,0 +1,188 @@
+// Package archivist runs an archive: a process outside every quorum that pulls each sealed epoch of
+// a range of keys, checks it against the signed root, keeps it for the retention, and proves reads of it.
+//
+// One routine, in pull.go, adds an epoch to a volume, and trusts nobody whom it asks. With it the
+// follower keeps up with the nodes, and the filler gets from other archives what this one has missed
+// or lost. Nothing waits for an archive but the window, which stays open for it within the hold (R18).
+package archivist
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"github.com/shardroot/shardroot/internal/archivist/volume"
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/crypto/setup"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/reads"
+	"github.com/shardroot/shardroot/internal/sys/line"
+	"github.com/shardroot/shardroot/internal/sys/wait"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// defaultVolumeBytes keeps a small registry from having many volumes.
+const defaultVolumeBytes = 1 << 30
+
+// The parts of Config.MemoryBytes, in sixteenths. The rest is for the followed shards' lists and keys.
+const (
+	shelfShare   = 4
+	proversShare = 3
+	termsShare   = 1
+	listsShare   = 1
+	pullsShare   = 2
+)
+
+// Config is what an Archive needs of its process. The functions are called from any goroutine.
+type Config struct {
+	Self     wire.Peer
+	Settings wire.Settings
+	Keys     *setup.Folder
+	// Dir is a folder of FS for the volumes.
+	FS  vfs.FS
+	Dir string
+	// VolumeBytes, unless zero, is the least that a volume takes before the next is begun.
+	VolumeBytes int64
+
+	MemoryBytes  int64
+	Cores, Files int
+	Log          *slog.Logger
+
+	// Call sends a request to a peer, and waits for a bounded time.
+	Call func(to wire.Peer, request wire.Message) (wire.Message, error)
+	// Learn is told where peers are, and Hear who the sealers are. Sealers returns those.
+	Learn   func([]wire.PeerInfo)
+	Hear    func(*wire.Introduction)
+	Sealers func() []wire.PeerInfo
+	// Fail ends the process (R13).
+	Fail func(error)
+}
+
+// An Archive is safe for concurrent use. It serves what it has from Open on, and adds to it during Run.
+type Archive struct {
+	cfg     Config
+	params  scheme.Params
+	checker *commitment.Checker
+	key     atomic.Pointer[verify.RegistryKey]
+	shelf   *volume.Shelf
+	peers   peers
+
+	// directory is the sealers' last word. It is nil until one has answered, and then always lists this archive.
+	directory atomic.Pointer[wire.Archives]
+	reported  atomic.Bool // the last report was answered
+	// next is the epoch that the follower is at, and oldest the first that the retention leaves.
+	next, oldest atomic.Uint64
+	overBudget   atomic.Bool
+	urge         chan struct{} // asks for a report now
+
+	turns   *line.Line
+	terms   *commitment.Budget
+	roots   *cache[uint64, *reads.Root]
+	cuts    *cache[cutName, *cut]
+	lists   *cache[listName, *volume.List]
+	provers *cache[uint32, *commitment.Prover]
+
+	proofs, storedEpochs, pulledBytes, scrubbedBytes, badReplies atomic.Uint64
+}
+
+// Open returns the archive that a folder holds, which may be empty.
+func Open(cfg Config) (*Archive, error) {
+	key, err := verify.ParseRegistryKey(cfg.Settings.RegistryKey)
+	if err != nil {
+		return nil, fmt.Errorf("archivist: %w", err)
+	}
+	const smallCacheBytes = 2 << 20
+	part := cfg.MemoryBytes / 16
+	cfg.VolumeBytes = cmp.Or(cfg.VolumeBytes, defaultVolumeBytes)
+	a := &Archive{
+		cfg: cfg, params: key.Params(), checker: cfg.Keys.Checker(), urge: make(chan struct{}, 1),
+		turns:   line.New(cfg.Cores),
+		terms:   commitment.NewBudget(part * termsShare),
+		roots:   newCache[uint64, *reads.Root](smallCacheBytes, nil),
+		cuts:    newCache[cutName, *cut](smallCacheBytes, nil),
+		lists:   newCache[listName, *volume.List](part*listsShare, nil),
+		provers: newCache[uint32](part*proversShare, (*commitment.Prover).Close),
+	}
+	a.key.Store(key)
+	a.shelf, err = volume.Open(volume.Config{
+		FS: cfg.FS, Dir: cfg.Dir, Params: a.params, MemoryBytes: part * shelfShare, Files: cfg.Files, Log: cfg.Log, Fail: cfg.Fail,
+	})
+	return a, err
+}
+
+// Run follows the registry until ctx ends.
+func (a *Archive) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { a.scrub(ctx) })
+	for warnings := newWarnings(); a.askDirectory(&wire.ArchivesRequest{}) != nil; {
+		warnings.Do(func() { a.cfg.Log.Warn("waiting for a sealer that knows this archive") })
+		if !wait.For(ctx, a.pause()) {
+			return
+		}
+	}
+	f, u := a.newFollower(), a.newUpkeep()
+	running.Go(func() { f.run(ctx) })
+	running.Go(func() { u.run(ctx) })
+}
+
+// Close ends an Archive that no longer runs or serves.
+func (a *Archive) Close() error { return a.shelf.Close() }
+
+// pause is how long to wait for an epoch, or after a failure.
+func (a *Archive) pause() time.Duration {
+	return min(a.cfg.Settings.EpochInterval/4, 250*time.Millisecond)
+}
+
+func newWarnings() *rate.Sometimes { return &rate.Sometimes{Interval: time.Minute} }
+
+// end returns the epoch after the newest that is stored, or zero.
+func (a *Archive) end() uint64 {
+	if last := a.shelf.Last(); last != nil {
+		return last.Epochs().End
+	}
+	return 0
+}
+
+// lagEpochs is how far an archive may be behind, and still count as following.
+const lagEpochs = 2 * wire.ReportEpochs
+
+// InService reports whether the sealers still take this archive's reports.
+func (a *Archive) InService() bool { return a.reported.Load() }
+
+// Ready returns why the archive is not following the registry, or nil. It may serve the past all the same.
+func (a *Archive) Ready() error {
+	switch d, end := a.directory.Load(), a.end(); {
+	case a.shelf.Room() != nil:
+		return httpwire.Errorf(httpwire.Stale, "this archive's disk is full")
+	case d == nil || end == 0:
+		return httpwire.Errorf(httpwire.Recovering, "this archive has yet to hear from a sealer, or to copy its first epoch")
+	case end+lagEpochs <= d.Epoch:
+		return httpwire.Errorf(httpwire.Stale, "this archive is at epoch %d, and the registry at %d", end-1, d.Epoch)
+	}
+	return nil
+}
+
+// Stats are an archive's figures. The totals are since Open.
+type Stats struct {
+	Volumes                                                      int
+	Bytes                                                        int64
+	Proofs, StoredEpochs, PulledBytes, ScrubbedBytes, BadReplies uint64
+}
+
+// Stats returns the archive's figures.
+func (a *Archive) Stats() Stats {
+	return Stats{
+		Volumes: len(a.shelf.All()), Bytes: a.shelf.Bytes(), Proofs: a.proofs.Load(), StoredEpochs: a.storedEpochs.Load(),
+		PulledBytes: a.pulledBytes.Load(), ScrubbedBytes: a.scrubbedBytes.Load(), BadReplies: a.badReplies.Load(),
+	}
+}

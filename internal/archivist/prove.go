@@ -1,0 +1,191 @@
+package archivist
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/archivist/volume"
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/curve"
+	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/reads"
+	"github.com/shardroot/shardroot/internal/sys/line"
+)
+
+// This file finds the state that answers a read, and opens its pages. As on a node (R15), the top opening is
+// checked against the signed root, the page list against the sealed data, and each page against the list.
+
+// A cut is one shard at one epoch.
+type cut struct {
+	wire.SealedShard
+	epoch  uint64
+	volume *volume.Volume
+}
+
+type cutName struct {
+	volume *volume.Volume
+	epoch  uint64
+	shard  uint32
+}
+
+// A listName lets the epochs in which a shard did not change share its list.
+type listName struct {
+	shard uint32
+	data  curve.Compressed
+}
+
+// cutOf returns the shard that had key at an epoch, or the refusal.
+func (a *Archive) cutOf(epoch uint64, key []byte) (*cut, error) {
+	return a.findCut(epoch, key, func(s wire.SealedShard) bool { return s.Covers(key) })
+}
+
+// numberedCut is cutOf for a shard's number.
+func (a *Archive) numberedCut(epoch uint64, shard uint32) (*cut, error) {
+	return a.findCut(epoch, nil, func(s wire.SealedShard) bool { return s.Shard == shard })
+}
+
+// findCut returns the wanted shard, with a top opening that has been checked. key is nil if it is wanted by its number.
+func (a *Archive) findCut(epoch uint64, key []byte, wanted func(wire.SealedShard) bool) (*cut, error) {
+	v := a.shelf.Find(epoch, epoch)
+	if v == nil || epoch < a.oldest.Load() {
+		return nil, a.lacks(epoch, key)
+	}
+	layout, err := v.Layout(epoch)
+	if err != nil {
+		return nil, a.failed(err, epoch, key)
+	}
+	i := slices.IndexFunc(layout, wanted)
+	if i < 0 && len(layout[0].Lo) == 0 && len(layout[len(layout)-1].Hi) == 0 {
+		return nil, httpwire.Errorf(httpwire.NotFound, "epoch %d has no such shard", epoch)
+	} else if i < 0 {
+		return nil, a.elsewhere(epoch, key, httpwire.NotHeld, "this archive does not keep that shard")
+	}
+	c, err := a.cuts.load(cutName{v, epoch, layout[i].Shard}, func() (*cut, int64, error) {
+		const cutBytes = 1024
+		one := []wire.SealedShard{layout[i]}
+		one[0].Lo, one[0].Hi = bytes.Clone(one[0].Lo), bytes.Clone(one[0].Hi) // Let go of the layout.
+		root, err := a.Root(epoch)
+		if err == nil {
+			err = v.Fill(epoch, one)
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		if err := a.checkTops(root.Root, one); err != nil {
+			return nil, 0, v.Condemn(err)
+		}
+		return &cut{one[0], epoch, v}, int64(cutBytes + len(one[0].Lo) + len(one[0].Hi)), nil
+	})
+	return c, a.failed(err, epoch, key)
+}
+
+// lacks returns the refusal for an epoch that no volume has, or that has expired.
+func (a *Archive) lacks(epoch uint64, key []byte) error {
+	d := a.directory.Load()
+	switch {
+	case d == nil:
+		return httpwire.Errorf(httpwire.Unavailable, "this archive lacks epoch %d, and no sealer has said who has it", epoch)
+	case epoch > d.Epoch && epoch >= a.end():
+		return httpwire.Errorf(httpwire.FutureEpoch, "this archive has yet to store epoch %d", epoch)
+	case epoch >= d.WindowStart && epoch >= a.oldest.Load():
+		return a.elsewhere(epoch, key, httpwire.NotHeld, "this archive lacks epoch %d, which the nodes may have", epoch)
+	}
+	refusal := a.elsewhere(epoch, key, httpwire.NotHeld, "this archive lacks epoch %d", epoch)
+	if len(refusal.Nodes) == 0 || epoch < a.oldest.Load() && !a.overBudget.Load() {
+		return httpwire.Errorf(httpwire.OutsideWindow, "epoch %d has expired, or lies in a gap of the archives", epoch)
+	}
+	return refusal
+}
+
+// elsewhere returns a refusal that names the other archives which have key at an epoch.
+func (a *Archive) elsewhere(epoch uint64, key []byte, code httpwire.Code, format string, args ...any) *httpwire.Error {
+	refusal := httpwire.Errorf(code, format, args...)
+	if d := a.directory.Load(); d != nil && key != nil {
+		refusal.Nodes = slices.DeleteFunc(reads.ArchivesWith(d, key, epoch), func(n httpwire.Node) bool { return n.ID == a.cfg.Self })
+	}
+	return refusal
+}
+
+// failed returns the refusal for err, which may be nil.
+func (a *Archive) failed(err error, epoch uint64, key []byte) error {
+	if _, isRefusal := errors.AsType[*httpwire.Error](err); err == nil || isRefusal {
+		return err
+	} else if errors.Is(err, line.ErrBusy) {
+		return a.elsewhere(epoch, key, httpwire.Overloaded, "%v", err)
+	}
+	return a.elsewhere(epoch, key, httpwire.Unavailable, "epoch %d: %v", epoch, err)
+}
+
+// inTurn runs work on a cut's list when a core is free, and returns the refusal for its error.
+func (a *Archive) inTurn(c *cut, work func(list *volume.List) error) error {
+	var turn line.Turn
+	defer turn.Leave()
+	err := turn.Enter(a.turns)
+	var list *volume.List
+	if err == nil {
+		list, err = a.list(c)
+	}
+	if err == nil {
+		err = work(list)
+	}
+	return a.failed(err, c.epoch, append([]byte{}, c.Lo...))
+}
+
+// list returns a cut's page list, which open checks.
+func (a *Archive) list(c *cut) (*volume.List, error) {
+	return a.lists.load(listName{c.Shard, c.Data.Bytes()}, func() (*volume.List, int64, error) {
+		list, err := c.volume.List(c.epoch, &c.SealedShard)
+		if err != nil {
+			return nil, 0, err
+		}
+		return list, list.Bytes(), nil
+	})
+}
+
+// open returns the whole openings of some slots. The first of a cut derives its terms, which costs tens of milliseconds.
+func (a *Archive) open(c *cut, list *volume.List, slots []uint32) (map[uint32]*proof.Opening, error) {
+	prover, err := a.provers.load(c.Shard, func() (*commitment.Prover, int64, error) {
+		const pointBytes = 64
+		slice, err := a.cfg.Keys.Slice(c.Shard)
+		if err != nil {
+			return nil, 0, err
+		}
+		return commitment.NewProver(slice, a.terms), int64(a.params.Slots() * (2 + a.params.Levels()) * pointBytes), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	state := commitment.State{Prover: prover, Seq: c.Cut.Seq, Data: c.Data}
+	r := commitment.Request{State: state, Values: list.Values, TopB: c.TopB, Slots: slices.Compact(slices.Sorted(slices.Values(slots)))}
+	if commitment.OpenSlowly(&r); errors.Is(r.Err, commitment.ErrMismatch) {
+		a.lists.drop(listName{c.Shard, c.Data.Bytes()})
+		return nil, c.volume.Condemn(r.Err)
+	} else if r.Err != nil {
+		return nil, r.Err
+	}
+	openings := make(map[uint32]*proof.Opening, len(r.Slots))
+	for i, slot := range r.Slots {
+		openings[slot] = new(proof.Compress(scheme.Opening{A: slices.Concat(c.TopA, r.Openings[i].A), B: r.Openings[i].B}))
+	}
+	return openings, nil
+}
+
+// checkList is open for the answers that carry no opening.
+func (a *Archive) checkList(c *cut, list *volume.List) error {
+	_, err := a.open(c, list, []uint32{list.PageInfo(0).Slot})
+	return err
+}
+
+// pageOf returns the page that holds key, without its opening.
+func (c *cut) pageOf(list *volume.List, key []byte) (*proof.Opened, error) {
+	i := list.Find(key)
+	p, err := c.volume.Page(c.epoch, list, i)
+	if err != nil {
+		return nil, err
+	}
+	return &proof.Opened{Shard: c.Shard, Slot: list.PageInfo(i).Slot, DeedLo: c.Lo, DeedHi: c.Hi, Page: p, Tree: p.Tree()}, nil
+}

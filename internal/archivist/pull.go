@@ -1,0 +1,374 @@
+package archivist
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardroot/shardroot/internal/archivist/volume"
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file adds one epoch to a volume, after three checks (R18). The shards' top openings fit the signed
+// root. Each changed page list moves its shard's commitment to the sealed one. And each changed page, read
+// back from the volume, has the digest in that list.
+
+const (
+	// shardBytes is about the memory that pulling one shard takes, and maxShardsAtOnce hides the round trips.
+	shardBytes, maxShardsAtOnce = 4 * wire.PullBytes, 32
+	// maxPageRecords ends a reply that would never end. No node has the memory for such a page.
+	maxPageRecords = 1 << 22
+)
+
+// A puller adds a run of epochs to one volume. It is not safe for concurrent use.
+type puller struct {
+	*Archive
+	keys   wire.KeyRange
+	epoch  uint64         // the next to add
+	writer *volume.Writer // nil until a new volume's first page lists have come
+
+	last   []wire.SealedShard // of the epoch before, in key order
+	slices map[uint32]*commitment.Slice
+	// changes has what earlier attempts at the epoch have done.
+	changes map[uint32]*change
+	// resumed says that the last process may have left rows of the epoch.
+	resumed bool
+}
+
+// A change takes a shard to its cut at the epoch.
+type change struct {
+	*wire.SealedShard
+	sources []wire.Peer
+	slice   *commitment.Slice
+	// before is the shard that had its first key in the last epoch, or nil, and older the list that it had.
+	before *wire.SealedShard
+	older  *volume.List
+
+	list           *volume.List // nil until it has passed its check
+	lister         wire.Peer
+	begun, checked bool // the volume has some of its rows, or the right ones
+}
+
+// A shardError says which shard kept an epoch from being added.
+type shardError struct {
+	shard *wire.SealedShard
+	error
+}
+
+func (e shardError) Error() string { return fmt.Sprintf("shard %d: %v", e.shard.Shard, e.error) }
+func (e shardError) Unwrap() error { return e.error }
+
+// newPuller returns a puller whose volume is to start at an epoch.
+func (a *Archive) newPuller(epoch uint64) *puller {
+	keys := a.directory.Load().Find(a.cfg.Self).Keys
+	return &puller{Archive: a, keys: keys, epoch: epoch, slices: map[uint32]*commitment.Slice{}}
+}
+
+// pullerAt returns a puller for an epoch, which goes on with the volume that ends before it if there is a sound one.
+func (a *Archive) pullerAt(epoch uint64) (*puller, error) {
+	p := a.newPuller(epoch)
+	for _, v := range slices.Backward(a.shelf.All()) {
+		if has := v.Epochs(); has.End != epoch || has.First == epoch || v.Damaged() || v.BeingWritten() {
+			continue
+		}
+		writer, last, err := v.Extend()
+		if err == nil {
+			p.writer, p.last, p.resumed = writer, last, true
+			break
+		} else if !errors.Is(err, volume.ErrDamaged) {
+			return nil, err
+		}
+	}
+	return p, nil
+}
+
+// close may be called on a nil puller.
+func (p *puller) close() {
+	if p != nil && p.writer != nil {
+		if err := p.writer.Close(); err != nil {
+			p.cfg.Log.Warn("a volume was not closed cleanly, so the next start will open it", "err", err)
+		}
+	}
+}
+
+// pull adds the next epoch. After an error it may be called again, and keeps what it has checked.
+func (p *puller) pull(ctx context.Context) error {
+	if err := p.shelf.Room(); err != nil {
+		return err
+	}
+	s, err := p.sealedAt(p.epoch, p.keys)
+	if err != nil {
+		return err
+	}
+	changes := p.changesTo(s)
+	if err := p.each(ctx, changes, p.fetchList); err != nil {
+		for _, teller := range s.tellers {
+			p.peers.avoid(teller)
+		}
+		return err
+	}
+	if p.writer == nil {
+		if p.writer, err = p.shelf.Create(p.epoch); err != nil {
+			return err
+		}
+	}
+	if err := p.each(ctx, changes, p.fetchRows); err != nil {
+		return err
+	}
+	lists := make(map[uint32]*volume.List, len(changes))
+	for _, c := range changes {
+		lists[c.Shard], p.slices[c.Shard] = c.list, c.slice
+	}
+	if err := p.writer.Commit(s.root.Bytes(), s.shards, lists); err != nil {
+		return err
+	}
+	p.epoch, p.last, p.changes, p.resumed = p.epoch+1, s.shards, nil, false
+	p.storedEpochs.Add(1)
+	return nil
+}
+
+// changesTo returns a change for each shard that is not as it was in the last epoch.
+func (p *puller) changesTo(s *sealed) (changes []*change) {
+	if p.changes == nil {
+		p.changes = map[uint32]*change{}
+	}
+	for i := range s.shards {
+		shard := &s.shards[i]
+		c := &change{SealedShard: shard, slice: p.slices[shard.Shard]}
+		if at := sort.Search(len(p.last), func(i int) bool { return page.Below(shard.Lo, p.last[i].Hi) }); at < len(p.last) && p.last[at].Covers(shard.Lo) {
+			c.before, c.older = &p.last[at], p.writer.LastList(p.last[at].Shard)
+		}
+		if c.continues() && c.before.Data == shard.Data && c.older.HasRange(shard) {
+			continue
+		}
+		if earlier := p.changes[shard.Shard]; earlier != nil {
+			if c.slice, c.begun = earlier.slice, earlier.begun; earlier.Data == shard.Data && earlier.list != nil && earlier.list.HasRange(shard) {
+				c.list, c.lister, c.checked = earlier.list, earlier.lister, earlier.checked
+			}
+		}
+		c.sources = p.sourcesOf(shard, p.epoch, p.keys)
+		changes, p.changes[shard.Shard] = append(changes, c), c
+	}
+	return changes
+}
+
+// continues reports whether the last epoch had the shard too.
+func (c *change) continues() bool { return c.before != nil && c.before.Shard == c.Shard }
+
+// sourcesOf returns whom to ask for a cut: this archive, the backups, the other holders, the primary, and other archives.
+func (a *Archive) sourcesOf(shard *wire.SealedShard, epoch uint64, keys wire.KeyRange) []wire.Peer {
+	if a.sound(epoch) != nil {
+		return a.archivesWith(page.MaxKey(shard.Lo, keys.Lo), epoch, true)
+	}
+	backups := slices.DeleteFunc(slices.Clone(shard.Members), func(p wire.Peer) bool { return p == shard.Primary })
+	first := a.cfg.Self.Number() % max(1, len(backups))
+	all := slices.Concat(backups[first:], backups[:first], shard.Learners, shard.Mirrors, shard.Leaving)
+	if shard.Primary != 0 {
+		all = append(all, shard.Primary)
+	}
+	return append(all, a.archivesWith(page.MaxKey(shard.Lo, keys.Lo), epoch, false)...)
+}
+
+func (p *puller) each(ctx context.Context, changes []*change, do func(context.Context, *change) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(int(min(max(2, p.cfg.MemoryBytes/16*pullsShare/shardBytes), maxShardsAtOnce)))
+	for _, c := range changes {
+		group.Go(func() error {
+			if err := cmp.Or(ctx.Err(), do(ctx, c)); err != nil {
+				return shardError{c.SealedShard, err}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (p *puller) pullOf(c *change, withBase bool) wire.Pull {
+	pull := wire.Pull{Shard: c.Shard, Cut: wire.Mark{Seq: c.Cut.Seq, Epoch: p.epoch}}
+	if withBase {
+		pull.Base = &wire.Mark{Seq: c.before.Cut.Seq, Epoch: p.epoch - 1}
+	}
+	return pull
+}
+
+func (p *puller) fetchList(ctx context.Context, c *change) (err error) {
+	if c.list != nil || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if c.slice == nil {
+		if c.slice, err = p.cfg.Keys.Slice(c.Shard); err != nil {
+			return own(err)
+		}
+	}
+	return p.firstOf(c.sources, func(peer wire.Peer) (err error) {
+		c.lister = peer
+		// The base's seq may have come from an archive, and nothing vouches for it.
+		if c.list, err = p.listFrom(peer, c, c.continues()); errors.Is(err, errBadReply) && c.continues() {
+			c.list, err = p.listFrom(peer, c, false)
+		}
+		return err
+	})
+}
+
+// listFrom returns a peer's page list, if that gives the sealed commitment.
+func (p *puller) listFrom(peer wire.Peer, c *change, withBase bool) (list *volume.List, err error) {
+	request := &wire.PagesRequest{Pull: p.pullOf(c, withBase)}
+	var pages []wire.PageInfo
+	reply := &wire.PageEdits{More: true}
+	for reply.More {
+		if reply, err = ask[*wire.PageEdits](p.Archive, peer, request); err != nil {
+			return nil, err
+		}
+		pages = append(pages, reply.Pages...)
+		if reply.More && len(reply.Pages) == 0 || len(pages) > p.params.Slots() || !reply.Whole && request.Base == nil {
+			return nil, errBadReply
+		}
+		request = &wire.PagesRequest{Pull: p.pullOf(c, false), Skip: uint32(len(pages))}
+	}
+	move := commitment.Move{Slice: c.slice}
+	if c.continues() {
+		move.Data, move.From = c.before.Data, c.older.Values
+	}
+	if reply.Whole {
+		list, err = volume.NewList(p.params.Shape, c.SealedShard, pages)
+	} else {
+		list, err = c.older.With(p.params.Shape, c.SealedShard, pages)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errBadReply, err)
+	}
+	move.To = list.Values
+	data, err := commitment.MoveData([]commitment.Move{move})
+	if err != nil {
+		return nil, own(err)
+	} else if data[0] != c.Data {
+		return nil, fmt.Errorf("%w: the page list gives another commitment", errBadReply)
+	}
+	return list, nil
+}
+
+// fetchRows gives the changed pages their rows. It first asks for the keys that were written, which are only
+// a hint. A page that they do not make right is fetched whole, as is every page of a volume's first epoch.
+func (p *puller) fetchRows(ctx context.Context, c *change) (err error) {
+	if c.checked || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if c.begun || p.resumed {
+		if err := p.writer.Undo(wire.KeyRange{Lo: c.Lo, Hi: c.Hi}); err != nil {
+			return own(err)
+		}
+	}
+	wrong := c.list.Unlike(c.older)
+	if c.begun = true; c.before != nil {
+		err := p.firstOf(c.sources, func(peer wire.Peer) error {
+			return p.records(ctx, peer, p.pullOf(c, true), c.list, wrong, func(_ wire.KeyRange, written []wire.Written) error { return p.writer.Write(written) })
+		})
+		if _, isOwn := errors.AsType[ownError](err); isOwn || someSaid(err, wire.TooNew) {
+			return err
+		}
+		if wrong, err = p.writer.Check(c.list, c.older, wrong); err != nil {
+			return own(err)
+		}
+	}
+	if len(wrong) > 0 {
+		err = p.firstOf(c.sources, func(peer wire.Peer) error {
+			if err := p.records(ctx, peer, p.pullOf(c, false), c.list, wrong, p.writer.Replace); err != nil {
+				return err
+			}
+			if wrong, err = p.writer.Check(c.list, c.older, wrong); err != nil {
+				return own(err)
+			} else if len(wrong) > 0 {
+				return fmt.Errorf("%w: %d pages do not match their digests", errBadReply, len(wrong))
+			}
+			return nil
+		})
+	}
+	if c.checked = err == nil; !c.checked {
+		// The commitment does not bind the list's fences, so those may be what is false.
+		p.peers.avoid(c.lister)
+		c.list = nil
+	}
+	return err
+}
+
+// rangesOf returns the keys of some ascending pages, with neighbours joined.
+func rangesOf(list *volume.List, indexes []int) (ranges []wire.KeyRange) {
+	for n, i := range indexes {
+		if n > 0 && indexes[n-1] == i-1 {
+			ranges[len(ranges)-1].Hi = list.Keys(i).Hi
+		} else {
+			ranges = append(ranges, list.Keys(i))
+		}
+	}
+	return ranges
+}
+
+// records asks a peer for the records of some pages. It passes store each range, or part of one, with those that lie in it.
+func (p *puller) records(ctx context.Context, peer wire.Peer, pull wire.Pull, list *volume.List, indexes []int,
+	store func(wire.KeyRange, []wire.Written) error,
+) error {
+	for left, count := rangesOf(list, indexes), 0; len(left) > 0; {
+		if ctx.Err() != nil {
+			return own(ctx.Err())
+		}
+		request := &wire.RecordsRequest{Pull: pull, Ranges: slices.Clone(left[:min(len(left), wire.MaxPulledRanges)])}
+		reply, err := ask[*wire.Records](p.Archive, peer, request)
+		if err != nil {
+			return err
+		}
+		done, parts, ok := divide(reply, request.Ranges)
+		if count += len(reply.Written); !ok || count > maxPageRecords*len(indexes) {
+			return fmt.Errorf("%w: records are out of order, or were not asked for", errBadReply)
+		}
+		if pull.Base != nil {
+			done, parts = done[:1], [][]wire.Written{reply.Written} // Hints need no range, and go in one batch.
+		}
+		for i := range done {
+			if err := store(done[i], parts[i]); err != nil {
+				return own(err)
+			}
+		}
+		for _, w := range reply.Written {
+			p.pulledBytes.Add(uint64(len(w.Key) + len(w.Value)))
+		}
+		if len(reply.Next) == 0 {
+			left = left[len(request.Ranges):]
+		} else {
+			left = left[slices.IndexFunc(left, func(r wire.KeyRange) bool { return r.Has(reply.Next) }):]
+			left[0].Lo = bytes.Clone(reply.Next)
+		}
+	}
+	return nil
+}
+
+// divide returns the ranges that a reply covers, and the records of each. It reports whether the reply is well formed.
+func divide(reply *wire.Records, asked []wire.KeyRange) (done []wire.KeyRange, parts [][]wire.Written, ok bool) {
+	left, cutShort := reply.Written, len(reply.Next) > 0
+	for i, w := range left {
+		if len(w.Key) == 0 || len(w.Key) > wire.MaxKeyBytes || len(w.Value) > wire.MaxValueBytes || i > 0 && bytes.Compare(left[i-1].Key, w.Key) >= 0 {
+			return nil, nil, false
+		}
+	}
+	for _, keys := range asked {
+		last := cutShort && keys.Has(reply.Next)
+		if last {
+			keys.Hi = reply.Next
+		}
+		n := 0
+		for n < len(left) && keys.Has(left[n].Key) {
+			n++
+		}
+		if done, parts, left = append(done, keys), append(parts, left[:n]), left[n:]; last {
+			return done, parts, len(left) == 0 && len(reply.Written) > 0 && len(reply.Next) <= wire.MaxKeyBytes
+		}
+	}
+	return done, parts, len(left) == 0 && !cutShort
+}

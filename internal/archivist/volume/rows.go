@@ -1,0 +1,294 @@
+package volume
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file reads records. A row is one key's value, or its deletion, from an epoch on.
+
+// The first byte of each of the database's keys. An epoch is counted from the volume's first, in four bytes.
+const (
+	emptyKind    = 'e' // and a page's digest: its long stretches of deleted keys
+	rootKind     = 'h' // and an epoch: its signed root
+	layoutKind   = 'l' // and an epoch: the shards' ranges, from then on
+	openingsKind = 'o' // and an epoch: their top openings, from then on
+	progressKind = 'p' // a summary
+	rowKind      = 'r' // and an escaped key, and an epoch with its bits flipped, so that the newest comes first
+	stepKind     = 's' // and a shard and an epoch: a step
+	valueKind    = 'v' // and a large value's hash: that value
+)
+
+const (
+	epochBytes = 4
+	// A value of more than maxInlineBytes lies apart, so that checking its page does not read it.
+	maxInlineBytes = 512
+	// seekAfter is how many rows of one key are passed over before a seek is cheaper.
+	seekAfter = 8
+	// longStretch is how many deleted keys in a row are worth noting.
+	longStretch = 256
+)
+
+// The first byte of a row's value. A deletion has none.
+const inline, apart = 1, 2
+
+func (v *Volume) offset(epoch uint64) uint32 { return uint32(epoch - v.first) }
+
+// appendRowPrefix appends what all of key's rows start with. It sorts as key does, and starts no other key's rows.
+func appendRowPrefix(dst, key []byte) []byte {
+	dst = append(dst, rowKind)
+	for _, b := range key {
+		if dst = append(dst, b); b == 0 {
+			dst = append(dst, 0xff)
+		}
+	}
+	return append(dst, 0, 0)
+}
+
+func (v *Volume) appendRowKey(dst, key []byte, epoch uint64) []byte {
+	return binary.BigEndian.AppendUint32(appendRowPrefix(dst, key), ^v.offset(epoch))
+}
+
+// splitRowKey returns the prefix and the offset of the epoch.
+func splitRowKey(rowKey []byte) (prefix []byte, offset uint32) {
+	n := len(rowKey) - epochBytes
+	return rowKey[:n], ^binary.BigEndian.Uint32(rowKey[n:])
+}
+
+// keyOf is the inverse of appendRowPrefix, in new memory.
+func keyOf(prefix []byte) []byte {
+	return bytes.ReplaceAll(prefix[1:len(prefix)-2], []byte{0, 0xff}, []byte{0})
+}
+
+// epochMapper lets Pebble skip the blocks that have no row of the epochs wanted. An old
+// page's range may cover any number of keys that were added later.
+type epochMapper struct{}
+
+const epochProperty = "shardroot.epoch"
+
+func (epochMapper) MapPointKey(k sstable.InternalKey, _ []byte) (sstable.BlockInterval, error) {
+	if k.UserKey[0] != rowKind {
+		return sstable.BlockInterval{}, nil
+	}
+	_, offset := splitRowKey(k.UserKey)
+	return sstable.BlockInterval{Lower: uint64(offset), Upper: uint64(offset) + 1}, nil
+}
+
+func (epochMapper) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) {
+	return sstable.BlockInterval{}, nil
+}
+
+// A row is the value that the database has for one.
+type row []byte
+
+func (r row) deleted() bool { return len(r) == 0 }
+
+func (r row) hash() (hash [sha256.Size]byte) {
+	if r[0] == inline {
+		return sha256.Sum256(r[1:])
+	}
+	copy(hash[:], r[1:])
+	return hash
+}
+
+func (r row) value(db *pebble.DB) ([]byte, error) {
+	if r.deleted() || r[0] == inline {
+		return r[min(1, len(r)):], nil
+	}
+	return getBytes(db, append([]byte{valueKind}, r[1:]...))
+}
+
+// A scan goes through the keys of a range that have a row among some epochs, and stops at each one's newest.
+type scan struct {
+	*pebble.Iterator
+	first, last uint32
+	prefix      []byte // of the current row
+}
+
+func (v *Volume) scan(db *pebble.DB, keys wire.KeyRange, first, last uint64, read func(s *scan) error) error {
+	s := &scan{first: v.offset(max(first, v.first)), last: v.offset(last)}
+	o := &pebble.IterOptions{LowerBound: appendRowPrefix(nil, keys.Lo), UpperBound: []byte{rowKind + 1}}
+	if len(keys.Hi) > 0 {
+		o.UpperBound = appendRowPrefix(nil, keys.Hi)
+	}
+	o.PointKeyFilters = []pebble.BlockPropertyFilter{sstable.NewBlockIntervalFilter(epochProperty, uint64(s.first), uint64(s.last)+1, nil)}
+	return iterate(db, o, func(it *pebble.Iterator) error {
+		s.Iterator = it
+		return read(s)
+	})
+}
+
+// from moves to the first key at or after key, and reports whether there is one.
+func (s *scan) from(key []byte) bool {
+	s.prefix = s.prefix[:0]
+	s.SeekGE(binary.BigEndian.AppendUint32(appendRowPrefix(nil, key), ^s.last))
+	return s.settle()
+}
+
+// next moves to the next key.
+func (s *scan) next() bool {
+	s.Next()
+	return s.settle()
+}
+
+func (s *scan) settle() bool {
+	for passed := 0; s.Valid(); passed++ {
+		prefix, offset := splitRowKey(s.Key())
+		spent := offset < s.first || bytes.Equal(prefix, s.prefix)
+		switch {
+		case !spent && offset <= s.last:
+			s.prefix = append(s.prefix[:0], prefix...)
+			return true
+		case passed < seekAfter:
+			s.Next()
+		case spent:
+			passed = 0
+			s.SeekGE(append(slices.Clone(prefix[:len(prefix)-1]), 1))
+		default:
+			passed = 0
+			s.SeekGE(binary.BigEndian.AppendUint32(slices.Clone(prefix), ^s.last))
+		}
+	}
+	return false
+}
+
+func (s *scan) key() []byte { return keyOf(s.prefix) }
+
+// row lends the current row. An error ends the scan, and comes from its Close.
+func (s *scan) row() row {
+	value, _ := s.ValueAndErr()
+	return value
+}
+
+// stretches are ranges of a page in which all keys are deleted. They are hints, which the page's digest checks.
+type stretches []wire.KeyRange
+
+func (e *stretches) Walk(c *codec.C) { codec.List(c, (*[]wire.KeyRange)(e)) }
+
+func emptyKey(digest scheme.Scalar) []byte {
+	return append([]byte{emptyKind}, new(digest.Bytes())[:]...)
+}
+
+// readPage returns the records in a range at an epoch, and its long stretches. At the first
+// of those it looks up the stretches of the pages with some digests, and from then on skips them.
+func (v *Volume) readPage(epoch uint64, keys wire.KeyRange, like []scheme.Scalar) (p *page.Page, found stretches, err error) {
+	p = &page.Page{Lo: keys.Lo, Hi: keys.Hi}
+	err = v.use(func(db *pebble.DB) error {
+		return v.scan(db, keys, 0, epoch, func(s *scan) error {
+			var known stretches
+			var start []byte // of the deleted keys that have just been passed
+			passed := 0
+			for ok := s.from(keys.Lo); ok; {
+				key := s.key()
+				if r := s.row(); !r.deleted() {
+					p.Records, passed, ok = append(p.Records, page.Record{Key: key, ValueHash: r.hash()}), 0, s.next()
+					continue
+				}
+				switch passed++; {
+				case passed == 1:
+					start = key
+				case passed == longStretch:
+					found = append(found, wire.KeyRange{Lo: start})
+					for ; len(like) > 0; like = like[1:] {
+						var more stretches
+						if err := get(db, emptyKey(like[0]), &more); err != nil && !errors.Is(err, pebble.ErrNotFound) {
+							return err
+						}
+						known = append(known, more...)
+					}
+				}
+				if passed >= longStretch {
+					found[len(found)-1].Hi = key
+					if i := slices.IndexFunc(known, func(r wire.KeyRange) bool { return r.Has(key) }); i >= 0 {
+						ok = s.from(known[i].Hi)
+						continue
+					}
+				}
+				ok = s.next()
+			}
+			return nil
+		})
+	})
+	return p, found, err
+}
+
+// checkedPage returns the i'th page of l from the rows of an epoch, or nil if they do not give its digest.
+func (v *Volume) checkedPage(epoch uint64, l *List, i int, like []scheme.Scalar) (*page.Page, stretches, error) {
+	info := l.PageInfo(i)
+	p, found, err := v.readPage(epoch, l.Keys(i), like)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case page.Digest(v.shelf.cfg.Params, l.Shard, info.Slot, p) == info.Digest:
+		return p, found, nil
+	case len(found) > 0 && len(like) > 0:
+		return v.checkedPage(epoch, l, i, nil)
+	}
+	return nil, nil, nil
+}
+
+// Page returns the i'th page of l, which is a list of that epoch, checked against its digest.
+func (v *Volume) Page(epoch uint64, l *List, i int) (*page.Page, error) {
+	p, _, err := v.checkedPage(epoch, l, i, []scheme.Scalar{l.PageInfo(i).Digest})
+	if p == nil && err == nil {
+		err = v.Condemn(fmt.Errorf("page %d of shard %d at epoch %d does not match its digest", i, l.Shard, epoch))
+	}
+	return p, err
+}
+
+// EachValue lends yield the values that records had at an epoch, each checked against its hash, until it returns false.
+func (v *Volume) EachValue(epoch uint64, records []page.Record, yield func(value []byte) bool) error {
+	return v.use(func(db *pebble.DB) error {
+		return v.scan(db, wire.KeyRange{}, 0, epoch, func(s *scan) error {
+			for _, r := range records {
+				if !s.from(r.Key) {
+					return fmt.Errorf("key %q has no row at epoch %d", r.Key, epoch)
+				}
+				value, err := s.row().value(db)
+				if err == nil && sha256.Sum256(value) != r.ValueHash {
+					err = fmt.Errorf("the value of %q at epoch %d does not match its hash", r.Key, epoch)
+				}
+				if err != nil || !yield(value) {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// Records answers another archive, which checks the reply.
+func (v *Volume) Records(r *wire.RecordsRequest) (*wire.Records, error) {
+	reply, first := new(wire.Records), uint64(0)
+	if r.Base != nil {
+		first = r.Base.Epoch + 1
+	}
+	return reply, v.use(func(db *pebble.DB) (err error) {
+		for i := 0; i < len(r.Ranges) && reply.Next == nil && err == nil; i++ {
+			err = v.scan(db, r.Ranges[i], first, r.Cut.Epoch, func(s *scan) error {
+				for ok := s.from(r.Ranges[i].Lo); ok; ok = s.next() {
+					if s.row().deleted() && r.Base == nil {
+						continue
+					}
+					if value, err := s.row().value(db); err != nil || !reply.Add(s.key(), value, s.row().deleted()) {
+						return err
+					}
+				}
+				return nil
+			})
+		}
+		return err
+	})
+}

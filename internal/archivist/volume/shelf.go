@@ -1,0 +1,253 @@
+// Package volume stores an archive's epochs.
+//
+// A Volume is one Pebble database, with a run of epochs that has no gap. It starts with a copy of
+// every live record, so it needs no other volume, and expiry deletes it whole. An epoch is in a
+// volume once Commit has returned, and what an unfinished one has written is never read.
+// docs/formats.md gives the keys.
+package volume
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+const (
+	// maxOpen is how many volumes stay open for reading, beside those that are being written.
+	maxOpen = 4
+	// Writing waits while less than reserveBytes is free, or one part in reserveShare of a small
+	// disk. That leaves room for the flushes and compactions that are under way.
+	reserveBytes, reserveShare = 1 << 30, 8
+
+	deletedSuffix = ".deleted"
+)
+
+// ErrFull means that the disk is short of room. Try again later.
+var ErrFull = errors.New("the disk is full")
+
+// Config is what a Shelf needs.
+type Config struct {
+	FS          vfs.FS
+	Dir         string
+	Params      scheme.Params
+	MemoryBytes int64 // for caches and unflushed writes
+	Files       int   // the most to hold open
+	Log         *slog.Logger
+	// Fail ends the process after a failed write to a log, whose outcome is unknown (R13).
+	Fail func(error)
+}
+
+// A Shelf holds the volumes in one folder. It is safe for concurrent use.
+type Shelf struct {
+	cfg   Config
+	cache *pebble.Cache
+	uses  atomic.Int64 // orders the uses of volumes
+
+	mu      sync.Mutex
+	volumes []*Volume // by ascending first epoch; replaced and never changed
+	made    int       // the highest number in a volume's name
+}
+
+// Open finds the volumes in a folder. Of those that were closed it reads only the summaries.
+func Open(cfg Config) (*Shelf, error) {
+	if err := durable.MakeDir(cfg.FS, cfg.Dir); err != nil {
+		return nil, err
+	}
+	names, err := cfg.FS.List(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	s := &Shelf{cfg: cfg, cache: pebble.NewCache(cfg.MemoryBytes / 2)}
+	for _, name := range names {
+		if err := s.load(name); err != nil {
+			return nil, errors.Join(fmt.Errorf("volume %s: %w", name, err), s.Close())
+		}
+	}
+	return s, nil
+}
+
+func nameOf(first uint64, number int) string { return fmt.Sprintf("%012d-%d", first, number) }
+
+func (s *Shelf) load(name string) error {
+	path := s.cfg.FS.PathJoin(s.cfg.Dir, name)
+	if strings.HasSuffix(name, deletedSuffix) {
+		return s.cfg.FS.RemoveAll(path)
+	}
+	var number int
+	v := &Volume{shelf: s, dir: path}
+	if _, err := fmt.Sscanf(name, "%d-%d", &v.first, &number); err != nil || nameOf(v.first, number) != name {
+		return nil // It is somebody else's, such as lost+found.
+	}
+	s.made = max(s.made, number)
+	files, err := s.cfg.FS.List(path)
+	if err == nil && (len(files) == 0 || slices.Contains(files, unfinishedFile)) {
+		return s.erase(path)
+	}
+	v.summary.Store(&summary{End: v.first})
+	if err := v.load(); errors.Is(err, codec.ErrVersion) {
+		return fmt.Errorf("run the release that wrote it: %w", err)
+	}
+	s.add(v)
+	return nil
+}
+
+func (s *Shelf) add(v *Volume) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.volumes = append(slices.Clone(s.volumes), v)
+	slices.SortStableFunc(s.volumes, func(a, b *Volume) int { return cmp.Compare(a.first, b.first) })
+}
+
+// All returns the volumes, by ascending first epoch. Their epochs may overlap.
+func (s *Shelf) All() []*Volume {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.volumes
+}
+
+// Find returns a volume that has all of some epochs, or nil. It is a damaged one only if no other has them.
+func (s *Shelf) Find(first, last uint64) (found *Volume) {
+	for _, v := range slices.Backward(s.All()) {
+		if has := v.Epochs(); has.Has(first) && has.Has(last) && (found == nil || found.Damaged()) {
+			found = v
+		}
+	}
+	return found
+}
+
+// Epochs returns those of the volumes that count.
+func (s *Shelf) Epochs(counts func(*Volume) bool) wire.EpochSet {
+	var all []wire.Epochs
+	for _, v := range s.All() {
+		if counts(v) {
+			all = append(all, v.Epochs())
+		}
+	}
+	return wire.SetOf(all...)
+}
+
+// Last returns the volume with the newest epoch, or nil if none has any.
+func (s *Shelf) Last() (last *Volume) {
+	for _, v := range s.All() {
+		if has := v.Epochs(); has.End > has.First && (last == nil || has.End >= last.Epochs().End) {
+			last = v
+		}
+	}
+	return last
+}
+
+// Bytes returns the room that the volumes take.
+func (s *Shelf) Bytes() (bytes int64) {
+	for _, v := range s.All() {
+		bytes += v.Bytes()
+	}
+	return bytes
+}
+
+// Room returns ErrFull while nothing may be written.
+func (s *Shelf) Room() error {
+	// A file system that cannot say is full when a write says so.
+	if usage, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir); err == nil && usage.AvailBytes < min(reserveBytes, usage.TotalBytes/reserveShare) {
+		return ErrFull
+	}
+	return nil
+}
+
+// Create makes a volume whose first epoch is yet to be written. Until then a restart deletes it.
+func (s *Shelf) Create(first uint64) (*Writer, error) {
+	if err := s.Room(); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	s.made++
+	v := &Volume{shelf: s, first: first, dir: s.cfg.FS.PathJoin(s.cfg.Dir, nameOf(first, s.made))}
+	s.mu.Unlock()
+	v.summary.Store(&summary{End: first})
+	err := durable.MakeDir(s.cfg.FS, v.dir)
+	if err == nil {
+		err = v.mark(unfinishedFile)
+	}
+	if err == nil {
+		v.db, err = pebble.Open(v.dir, v.options(create))
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.erase(v.dir))
+	}
+	v.written.Store(true)
+	s.add(v)
+	return &Writer{Volume: v}, nil
+}
+
+// Delete removes a volume for good, unless it is being written.
+func (s *Shelf) Delete(v *Volume) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.written.Load() || v.deleted {
+		return nil
+	}
+	v.deleted = true
+	_ = v.close() // Nothing in it is wanted.
+	s.mu.Lock()
+	s.volumes = slices.DeleteFunc(slices.Clone(s.volumes), func(other *Volume) bool { return other == v })
+	s.mu.Unlock()
+	return s.erase(v.dir)
+}
+
+// erase renames a folder first, so that a crash leaves nothing that looks like a damaged volume.
+func (s *Shelf) erase(dir string) error {
+	if err := s.cfg.FS.Rename(dir, dir+deletedSuffix); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := durable.SyncDir(s.cfg.FS, s.cfg.Dir); err != nil {
+		return err
+	}
+	return s.cfg.FS.RemoveAll(dir + deletedSuffix)
+}
+
+// trim closes the volumes that were read longest ago, and are not being read now.
+func (s *Shelf) trim() {
+	type use struct {
+		volume *Volume
+		at     int64
+	}
+	var open []use
+	for _, v := range s.All() {
+		if at := v.usedAt.Load(); at != 0 && !v.written.Load() {
+			open = append(open, use{v, at})
+		}
+	}
+	slices.SortFunc(open, func(a, b use) int { return cmp.Compare(a.at, b.at) })
+	for _, u := range open[:max(0, len(open)-maxOpen)] {
+		if v := u.volume; v.mu.TryLock() {
+			if !v.written.Load() {
+				_ = v.close() // It was only read.
+			}
+			v.mu.Unlock()
+		}
+	}
+}
+
+// Close closes every volume. No other call may overlap or follow it.
+func (s *Shelf) Close() (err error) {
+	for _, v := range s.All() {
+		err = errors.Join(err, v.close())
+	}
+	s.cache.Unref()
+	return err
+}

@@ -1,0 +1,282 @@
+package volume
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/frame"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+// The files that a volume's folder has beside Pebble's.
+const (
+	unfinishedFile = "unfinished" // until its first epoch is whole
+	summaryFile    = "summary"    // while it is closed, so that a start need not open it
+	damagedFile    = "damaged"    // from a failed check until a scrub passes
+)
+
+const formatVersion = 1
+
+var (
+	// ErrDamaged means that a volume gave something that failed a check, or nothing. Ask another archive.
+	ErrDamaged = errors.New("the volume is damaged")
+	// ErrDeleted means that a volume has expired, or been replaced, since it was found.
+	ErrDeleted = errors.New("the volume was deleted")
+)
+
+// A summary says how far a volume has come.
+type summary struct {
+	End uint64
+	// BaseBytes were written for its first epoch, and Bytes for all.
+	BaseBytes, Bytes int64
+	DiskBytes        int64
+}
+
+func (s *summary) Walk(c *codec.C) {
+	c.Version(formatVersion)
+	codec.Uint(c, &s.End)
+	for _, bytes := range []*int64{&s.BaseBytes, &s.Bytes, &s.DiskBytes} {
+		codec.Int(c, bytes)
+	}
+}
+
+// A Volume is safe for concurrent use. It opens its database when that is needed.
+type Volume struct {
+	shelf *Shelf
+	dir   string
+	first uint64
+
+	summary          atomic.Pointer[summary]
+	damaged, written atomic.Bool
+	usedAt           atomic.Int64 // zero while it is closed
+
+	mu      sync.RWMutex // held for reading to use db, and for writing to open or close it
+	db      *pebble.DB
+	deleted bool
+}
+
+// Epochs returns those that v has. There are none if it is new, or too damaged to say.
+func (v *Volume) Epochs() wire.Epochs { return wire.Epochs{First: v.first, End: v.summary.Load().End} }
+
+// Bytes returns about how much room v takes.
+func (v *Volume) Bytes() int64 { return v.summary.Load().DiskBytes }
+
+// Damaged reports whether v has failed a check. It still gives what passes.
+func (v *Volume) Damaged() bool { return v.damaged.Load() }
+
+// BeingWritten reports whether v has a Writer.
+func (v *Volume) BeingWritten() bool { return v.written.Load() }
+
+func (v *Volume) path(name string) string { return v.shelf.cfg.FS.PathJoin(v.dir, name) }
+
+// mark durably makes an empty file.
+func (v *Volume) mark(name string) error {
+	f, err := v.shelf.cfg.FS.Create(v.path(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Close(), durable.SyncDir(v.shelf.cfg.FS, v.dir))
+}
+
+// remove durably deletes a file, if it is there.
+func (v *Volume) remove(name string) error {
+	if err := v.shelf.cfg.FS.Remove(v.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.SyncDir(v.shelf.cfg.FS, v.dir)
+}
+
+// Condemn records that v has failed a check, and returns that as an ErrDamaged.
+func (v *Volume) Condemn(why error) error {
+	if errors.Is(why, ErrDamaged) || durable.IsShortage(why) {
+		return why
+	}
+	if !v.damaged.Swap(true) {
+		v.shelf.cfg.Log.Error("a volume is damaged, and stays until other archives have replaced it", "volume", v.dir, "err", why)
+		_ = v.mark(damagedFile) // Otherwise the next start's scrub finds it again.
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, why)
+}
+
+// load finds out which epochs v has.
+func (v *Volume) load() error {
+	_, err := v.shelf.cfg.FS.Stat(v.path(damagedFile))
+	v.damaged.Store(err == nil)
+	found := new(summary)
+	data, err := durable.ReadFile(v.shelf.cfg.FS, v.path(summaryFile))
+	if err == nil {
+		_, err = frame.Next(data, found)
+	}
+	if err != nil && !errors.Is(err, codec.ErrVersion) {
+		found = new(summary)
+		err = v.use(func(db *pebble.DB) error {
+			err := get(db, []byte{progressKind}, found)
+			found.DiskBytes = int64(db.Metrics().DiskSpaceUsage())
+			return err
+		})
+	}
+	if err == nil {
+		v.summary.Store(found)
+	}
+	return err
+}
+
+// use lends read the database, and takes any error for damage. Calls must not nest.
+func (v *Volume) use(read func(db *pebble.DB) error) error {
+	for v.mu.RLock(); v.db == nil; v.mu.RLock() {
+		v.mu.RUnlock()
+		if err := v.openToRead(); err != nil {
+			return err
+		}
+		v.shelf.trim()
+	}
+	defer v.mu.RUnlock()
+	v.usedAt.Store(v.shelf.uses.Add(1))
+	err := read(v.db)
+	if err == nil || errors.Is(err, codec.ErrVersion) {
+		return err
+	}
+	return v.Condemn(err)
+}
+
+func (v *Volume) openToRead() (err error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.deleted {
+		return ErrDeleted
+	} else if v.db == nil {
+		if v.db, err = pebble.Open(v.dir, v.options(readOnly)); err != nil {
+			return v.Condemn(err)
+		}
+	}
+	v.usedAt.Store(v.shelf.uses.Add(1))
+	return nil
+}
+
+// close is called with mu held.
+func (v *Volume) close() (err error) {
+	if v.usedAt.Store(0); v.db != nil {
+		err, v.db = v.db.Close(), nil
+	}
+	return err
+}
+
+// Scrub has Pebble check about so many bytes of v, from one of its keys on. It returns the key to go on from, or
+// nil at the end. A whole pass without an error is the caller's reason to call Acquit.
+func (v *Volume) Scrub(from []byte, budgetBytes int) (next []byte, err error) {
+	if has := v.Epochs(); has.First == has.End && !v.BeingWritten() {
+		if err := v.load(); err != nil {
+			return nil, err
+		}
+	}
+	err = v.iterate(&pebble.IterOptions{LowerBound: from}, func(it *pebble.Iterator) error {
+		for it.First(); it.Valid(); it.Next() {
+			if budgetBytes <= 0 {
+				next = bytes.Clone(it.Key())
+				break
+			}
+			value, err := it.ValueAndErr()
+			if budgetBytes -= len(it.Key()) + len(value); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return next, err
+}
+
+// Acquit takes back Condemn, since reads may have failed only for a while.
+func (v *Volume) Acquit() {
+	if v.damaged.Swap(false) {
+		_ = v.remove(damagedFile) // Otherwise the next start's scrub clears it again.
+	}
+}
+
+func (v *Volume) iterate(o *pebble.IterOptions, read func(it *pebble.Iterator) error) error {
+	return v.use(func(db *pebble.DB) error { return iterate(db, o, read) })
+}
+
+func iterate(db *pebble.DB, o *pebble.IterOptions, read func(it *pebble.Iterator) error) error {
+	it, err := db.NewIter(o)
+	if err != nil {
+		return err
+	}
+	return errors.Join(read(it), it.Close())
+}
+
+func getBytes(db *pebble.DB, key []byte) ([]byte, error) {
+	value, closer, err := db.Get(key)
+	if err != nil {
+		return nil, err
+	}
+	return bytes.Clone(value), closer.Close()
+}
+
+func get(db *pebble.DB, key []byte, into codec.Walker) error {
+	value, err := getBytes(db, key)
+	if err != nil {
+		return err
+	}
+	return codec.Decode(value, into)
+}
+
+type access uint8
+
+const (
+	readOnly access = iota
+	extend
+	create
+)
+
+const (
+	blockBytes, tableBytes = 32 << 10, 32 << 20
+	// Each memtable has a log of its size, which stays on the disk to be used again.
+	minMemTableBytes, maxMemTableBytes, memTableShare = 1 << 20, 16 << 20, 16
+	// maxWriters are the follower's, its successor's and the one that fills gaps.
+	maxWriters = 3
+)
+
+func (v *Volume) options(how access) *pebble.Options {
+	cfg := &v.shelf.cfg
+	log := &pebbleLog{volume: v, errors: rate.Sometimes{Interval: time.Minute}}
+	o := &pebble.Options{
+		FS: cfg.FS, Cache: v.shelf.cache, Logger: log, ReadOnly: how == readOnly, ErrorIfNotExists: how != create,
+		FormatMajorVersion: pebble.FormatWALSyncChunks, MaxOpenFiles: cfg.Files / (maxOpen + maxWriters), DisableTableStats: true,
+		MemTableSize:  uint64(min(max(cfg.MemoryBytes/memTableShare, minMemTableBytes), maxMemTableBytes)),
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { _ = v.Condemn(info.Details) }},
+		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{func() pebble.BlockPropertyCollector {
+			return sstable.NewBlockIntervalCollector(epochProperty, epochMapper{}, nil)
+		}},
+	}
+	for i := range o.Levels {
+		o.Levels[i].BlockSize, o.TargetFileSizes[i] = blockBytes, tableBytes
+	}
+	return o
+}
+
+type pebbleLog struct {
+	volume *Volume
+	errors rate.Sometimes // A compaction that fails is tried again at once.
+}
+
+func (*pebbleLog) Infof(string, ...any) {}
+
+func (l *pebbleLog) Errorf(format string, args ...any) {
+	l.errors.Do(func() { l.volume.shelf.cfg.Log.Warn(fmt.Sprintf(format, args...), "volume", l.volume.dir) })
+}
+
+func (l *pebbleLog) Fatalf(format string, args ...any) {
+	l.volume.shelf.cfg.Fail(fmt.Errorf("%s: %s", l.volume.dir, fmt.Sprintf(format, args...)))
+}

@@ -1,0 +1,305 @@
+package volume
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/frame"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+const (
+	// A volume takes baseTimes as many bytes as its first epoch did, so that the copies are a small part of all.
+	baseTimes = 5
+	// maxEpochs keeps an epoch's offset within its bytes.
+	maxEpochs = 1 << 31
+	// batchBytes is the size at which rows are handed to Pebble.
+	batchBytes = 1 << 20
+	// flushTimeout ends the wait for a flush that keeps failing.
+	flushTimeout = time.Minute
+)
+
+// A Writer adds epochs to a Volume, one after another. Rows go in first, and are then read back and
+// hashed, so an epoch of any size takes little memory. Write, Replace and Check may run at once for
+// different shards. After an error or a crash, Undo comes before they are repeated.
+type Writer struct {
+	*Volume
+	addedBytes atomic.Int64 // since the last Commit
+
+	// What the last epoch has.
+	layout, tops []byte
+	lists        map[uint32]*List
+}
+
+// Extend returns the one Writer of v, and the shards of its last epoch.
+func (v *Volume) Extend() (*Writer, []wire.SealedShard, error) {
+	if err := v.shelf.Room(); err != nil {
+		return nil, nil, err
+	}
+	w, last := &Writer{Volume: v, lists: map[uint32]*List{}}, v.Epochs().End-1
+	shards, err := v.Layout(last)
+	if err == nil {
+		err = v.Fill(last, shards)
+	}
+	for i := 0; i < len(shards) && err == nil; i++ {
+		w.lists[shards[i].Shard], err = v.List(last, &shards[i])
+	}
+	if err == nil {
+		w.layout, w.tops = encodeShards(shards)
+		err = v.openToWrite()
+	}
+	return w, shards, err
+}
+
+func (v *Volume) openToWrite() (err error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.deleted {
+		return ErrDeleted
+	} else if v.written.Load() {
+		return errors.New("the volume has a writer")
+	}
+	if err := errors.Join(v.close(), v.remove(summaryFile)); err != nil {
+		return err
+	}
+	if v.db, err = pebble.Open(v.dir, v.options(extend)); durable.IsFull(err) {
+		return ErrFull
+	} else if err != nil {
+		return v.Condemn(err)
+	}
+	v.written.Store(true)
+	return nil
+}
+
+// Next returns the epoch that is being written.
+func (w *Writer) Next() uint64 { return w.Epochs().End }
+
+// LastList returns a shard's list in the last epoch, or nil.
+func (w *Writer) LastList(shard uint32) *List { return w.lists[shard] }
+
+// Outgrown reports whether it is time for another volume, given the least bytes and the most epochs that one should have.
+func (v *Volume) Outgrown(leastBytes int64, mostEpochs uint64) bool {
+	s := v.summary.Load()
+	return s.Bytes >= max(leastBytes, baseTimes*s.BaseBytes) || s.End-v.first >= min(mostEpochs, maxEpochs)
+}
+
+// A rowBatch gathers rows of the next epoch.
+type rowBatch struct {
+	*pebble.Batch
+	w          *Writer
+	key, value []byte
+}
+
+func (b *rowBatch) put(r *wire.Written) error {
+	b.key, b.value = b.w.appendRowKey(b.key[:0], r.Key, b.w.Next()), b.value[:0]
+	switch {
+	case r.Deleted:
+	case len(r.Value) <= maxInlineBytes:
+		b.value = append(append(b.value, inline), r.Value...)
+	default:
+		hash := sha256.Sum256(r.Value)
+		b.value = append(append(b.value, apart), hash[:]...)
+		_ = b.Set(append([]byte{valueKind}, hash[:]...), r.Value, nil) // Only an indexed batch can fail.
+	}
+	if _ = b.Set(b.key, b.value, nil); b.Len() < batchBytes {
+		return nil
+	}
+	return b.flush()
+}
+
+func (b *rowBatch) flush() error {
+	if b.Empty() {
+		return nil
+	}
+	defer b.Reset()
+	b.w.addedBytes.Add(int64(b.Len()))
+	return b.Commit(pebble.NoSync)
+}
+
+func (w *Writer) addRows(add func(db *pebble.DB, b *rowBatch) error) error {
+	if err := w.shelf.Room(); err != nil {
+		return err
+	}
+	return w.use(func(db *pebble.DB) error {
+		b := &rowBatch{Batch: db.NewBatch(), w: w}
+		return errors.Join(add(db, b), b.flush(), b.Close())
+	})
+}
+
+// Write gives some keys new rows.
+func (w *Writer) Write(written []wire.Written) error {
+	return w.addRows(func(_ *pebble.DB, b *rowBatch) (err error) {
+		for i := 0; i < len(written) && err == nil; i++ {
+			err = b.put(&written[i])
+		}
+		return err
+	})
+}
+
+// Replace makes some ascending records the only ones in a range. It adds rows only for what differs.
+func (w *Writer) Replace(keys wire.KeyRange, records []wire.Written) error {
+	return w.addRows(func(db *pebble.DB, b *rowBatch) error {
+		return w.scan(db, keys, 0, w.Next(), func(s *scan) (err error) {
+			for ok := s.from(keys.Lo); ok && err == nil; ok = s.next() {
+				if s.row().deleted() {
+					continue
+				}
+				key := s.key()
+				for ; len(records) > 0 && bytes.Compare(records[0].Key, key) < 0 && err == nil; records = records[1:] {
+					err = b.put(&records[0])
+				}
+				if len(records) == 0 || !bytes.Equal(records[0].Key, key) {
+					err = errors.Join(err, b.put(&wire.Written{Key: key, Deleted: true}))
+				} else if !records[0].Deleted && sha256.Sum256(records[0].Value) == s.row().hash() {
+					records = records[1:]
+				}
+			}
+			for i := 0; i < len(records) && err == nil; i++ {
+				err = b.put(&records[i])
+			}
+			return err
+		})
+	})
+}
+
+// Undo removes the rows that an earlier attempt at the next epoch has left in a range. They may lie
+// in pages that only a false list called changed, and that Check would never be asked about.
+func (w *Writer) Undo(keys wire.KeyRange) error {
+	return w.addRows(func(db *pebble.DB, b *rowBatch) error {
+		return w.scan(db, keys, w.Next(), w.Next(), func(s *scan) (err error) {
+			for ok := s.from(keys.Lo); ok && err == nil; ok = s.next() {
+				if _ = b.Delete(s.Key(), nil); b.Len() >= batchBytes {
+					err = b.flush()
+				}
+			}
+			return err
+		})
+	})
+}
+
+// Check returns those of some pages of l whose rows do not give their digests. older, unless nil, had the same keys last.
+func (w *Writer) Check(l, older *List, indexes []int) (wrong []int, err error) {
+	for _, i := range indexes {
+		var like []scheme.Scalar
+		if keys := l.Keys(i); older != nil {
+			for j := older.Find(keys.Lo); j < older.SlotsUsed() && page.Below(older.Keys(j).Lo, keys.Hi); j++ {
+				like = append(like, older.PageInfo(j).Digest)
+			}
+		}
+		p, found, err := w.checkedPage(w.Next(), l, i, like)
+		if err == nil && len(found) > 0 {
+			err = w.addRows(func(_ *pebble.DB, b *rowBatch) error {
+				return b.Set(emptyKey(l.PageInfo(i).Digest), codec.Append(nil, &found), nil)
+			})
+		}
+		if err != nil {
+			return nil, err
+		} else if p == nil {
+			wrong = append(wrong, i)
+		}
+	}
+	return wrong, nil
+}
+
+func encodeShards(shards []wire.SealedShard) (layoutBytes, topsBytes []byte) {
+	return codec.Append(nil, (*layout)(&shards)), codec.Append(nil, new(topsOf(shards)))
+}
+
+// Commit makes the next epoch part of the volume. changed has the list of each shard that is not as
+// in the last epoch, and every page that is Unlike the last list's has passed Check.
+func (w *Writer) Commit(signedRoot []byte, shards []wire.SealedShard, changed map[uint32]*List) error {
+	if err := w.shelf.Room(); err != nil {
+		return err
+	}
+	epoch, next, lists := w.Next(), *w.summary.Load(), make(map[uint32]*List, len(shards))
+	layoutBytes, topsBytes := encodeShards(shards)
+	err := w.use(func(db *pebble.DB) error {
+		b := db.NewBatch()
+		defer b.Close()
+		set := func(key, value []byte) { _ = b.Set(key, value, nil) } // Only an indexed batch can fail.
+		if set(w.epochKey(rootKind, epoch), signedRoot); !bytes.Equal(layoutBytes, w.layout) {
+			set(w.epochKey(layoutKind, epoch), layoutBytes)
+		}
+		if !bytes.Equal(topsBytes, w.tops) {
+			set(w.epochKey(openingsKind, epoch), topsBytes)
+		}
+		for i := range shards {
+			number := shards[i].Shard
+			if lists[number] = w.lists[number]; changed[number] != nil {
+				var s *step
+				s, lists[number] = stepTo(&shards[i], w.lists[number], changed[number])
+				set(binary.BigEndian.AppendUint32(stepPrefix(number), w.offset(epoch)), codec.Append(nil, s))
+			}
+		}
+		next.End, next.Bytes = epoch+1, next.Bytes+w.addedBytes.Swap(0)+int64(b.Len())
+		if epoch == w.first {
+			next.BaseBytes = next.Bytes
+		}
+		set([]byte{progressKind}, codec.Append(nil, &next))
+		// The sync covers the rows too. A crash before it leaves some of them, which no epoch of the volume reads.
+		err := b.Commit(pebble.Sync)
+		next.DiskBytes = int64(db.Metrics().DiskSpaceUsage())
+		return err
+	})
+	if err == nil && epoch == w.first {
+		err = w.remove(unfinishedFile)
+	}
+	if err != nil {
+		return err
+	}
+	w.layout, w.tops, w.lists = layoutBytes, topsBytes, lists
+	w.summary.Store(&next)
+	return nil
+}
+
+// Close ends the Writer. It deletes a volume that has no epoch. An error costs the next start only time.
+func (w *Writer) Close() error {
+	if w.Next() == w.first {
+		w.written.Store(false)
+		return w.shelf.Delete(w.Volume)
+	}
+	flushed := w.shelf.Room() == nil && !w.Damaged() && w.flush()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	defer w.written.Store(false)
+	if err := w.close(); err != nil || !flushed {
+		return err
+	}
+	fs, closed := w.shelf.cfg.FS, *w.summary.Load()
+	names, err := fs.List(w.dir)
+	closed.DiskBytes = 0
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if strings.HasSuffix(name, ".log") { // The tables have all that these have.
+			err = errors.Join(err, fs.Remove(w.path(name)))
+		} else if info, failed := fs.Stat(w.path(name)); failed == nil {
+			closed.DiskBytes += info.Size()
+		}
+	}
+	w.summary.Store(&closed)
+	return errors.Join(err, durable.WriteFile(fs, w.path(summaryFile), frame.Append(nil, &closed)))
+}
+
+func (w *Writer) flush() bool {
+	done, err := w.db.AsyncFlush()
+	if err != nil {
+		return false
+	}
+	select {
+	case <-done:
+		return true
+	case <-time.After(flushTimeout):
+		return false
+	}
+}

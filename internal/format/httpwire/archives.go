@@ -1,0 +1,36 @@
+package httpwire
+
+// Archiving is the part of a Status that is about them. It rests on their own reports, which are a few epochs old.
+type Archiving struct {
+	Archives []Archive `json:"archives"`
+	// ThinRanges are followed in fewer than two failure domains. A registry without archives has none.
+	ThinRanges []ThinRange `json:"archive_thin_ranges"`
+}
+
+// An Archive keeps the past of the keys in [Lo, Hi).
+type Archive struct {
+	Node
+	Lo             Hex        `json:"lo_hex"`
+	Hi             Hex        `json:"hi_hex"` // empty if it has no bound
+	Up             bool       `json:"up"`
+	Epochs         []EpochRun `json:"epochs"`
+	LagEpochs      uint64     `json:"lag_epochs"`
+	Gaps           []EpochRun `json:"gaps"` // epochs that it should have, and that have left the window
+	Bytes          int64      `json:"bytes"`
+	DamagedVolumes int        `json:"damaged_volumes"`
+	DiskFull       bool       `json:"disk_full"`
+	OverBudget     bool       `json:"over_budget"` // the disk budget cuts the retention short
+}
+
+// An EpochRun is the epochs from First to Last, both included.
+type EpochRun struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
+// A ThinRange is the keys in [Lo, Hi).
+type ThinRange struct {
+	Lo     Hex `json:"lo_hex"`
+	Hi     Hex `json:"hi_hex"`
+	Copies int `json:"copies"`
+}

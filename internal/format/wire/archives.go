@@ -1,0 +1,300 @@
+package wire
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/codec"
+)
+
+// This file holds what the sealers know of the archives.
+
+func init() { register(200, &ArchiveReport{}, &ArchivesRequest{}, &Archives{}) }
+
+// A KeyRange is the keys in [Lo, Hi). An empty Hi has no bound.
+type KeyRange struct{ Lo, Hi []byte }
+
+// Walk implements codec.Walker.
+func (r *KeyRange) Walk(c *codec.C) {
+	c.Bytes(&r.Lo)
+	c.Bytes(&r.Hi)
+}
+
+// Has reports whether key lies in r.
+func (r KeyRange) Has(key []byte) bool { return page.Within(key, r.Lo, r.Hi) }
+
+// Overlaps reports whether some key lies in r and in [lo, hi).
+func (r KeyRange) Overlaps(lo, hi []byte) bool { return page.Below(lo, r.Hi) && page.Below(r.Lo, hi) }
+
+// Valid reports whether r has a key, and bounds no longer than one.
+func (r KeyRange) Valid() bool {
+	return page.Below(r.Lo, r.Hi) && max(len(r.Lo), len(r.Hi)) <= MaxKeyBytes
+}
+
+// Epochs are those from First up to End, which is not among them.
+type Epochs struct{ First, End uint64 }
+
+// Walk implements codec.Walker.
+func (e *Epochs) Walk(c *codec.C) {
+	codec.Uint(c, &e.First)
+	codec.Uint(c, &e.End)
+}
+
+// Has reports whether epoch is one of e.
+func (e Epochs) Has(epoch uint64) bool { return e.First <= epoch && epoch < e.End }
+
+// An EpochSet ascends, and its parts are not empty and do not touch.
+type EpochSet []Epochs
+
+// SetOf returns the set of the epochs in any of parts.
+func SetOf(parts ...Epochs) (set EpochSet) {
+	for _, p := range slices.SortedFunc(slices.Values(parts), func(a, b Epochs) int { return cmp.Compare(a.First, b.First) }) {
+		if n := len(set) - 1; n >= 0 && p.First <= set[n].End {
+			set[n].End = max(set[n].End, p.End)
+		} else if p.First < p.End {
+			set = append(set, p)
+		}
+	}
+	return set
+}
+
+// Walk implements codec.Walker.
+func (s *EpochSet) Walk(c *codec.C) {
+	if codec.List(c, (*[]Epochs)(s)); c.Decoding() && !slices.Equal(*s, SetOf(*s...)) {
+		c.Fail("epochs out of order")
+	}
+}
+
+// Has reports whether epoch is in s.
+func (s EpochSet) Has(epoch uint64) bool {
+	return slices.ContainsFunc(s, func(e Epochs) bool { return e.Has(epoch) })
+}
+
+// Lacks returns those of want that are not in s.
+func (s EpochSet) Lacks(want Epochs) (lacked EpochSet) {
+	for _, have := range s {
+		if end := min(have.First, want.End); want.First < end {
+			lacked = append(lacked, Epochs{want.First, end})
+		}
+		want.First = max(want.First, have.End)
+	}
+	if want.First < want.End {
+		lacked = append(lacked, want)
+	}
+	return lacked
+}
+
+// Within returns those of s that are among want.
+func (s EpochSet) Within(want Epochs) EpochSet { return s.Lacks(want).Lacks(want) }
+
+// Forever is the Retention.For under which nothing expires.
+const Forever = time.Duration(math.MaxInt64)
+
+// MaxHold bounds Retention.Hold, since nodes and sealers pay for the window in memory.
+const MaxHold = 24 * time.Hour
+
+// A Retention says what the archives keep.
+type Retention struct {
+	For time.Duration
+	// Hold is by how much the window may be lengthened for an archive that is behind.
+	Hold time.Duration
+	// DiskBytes, unless zero, is the most that each archive keeps, whatever For says.
+	DiskBytes int64
+}
+
+// DefaultRetention is in force until an operator sets another.
+var DefaultRetention = Retention{For: 30 * 24 * time.Hour, Hold: time.Hour}
+
+// Walk implements codec.Walker.
+func (r *Retention) Walk(c *codec.C) {
+	codec.Int(c, &r.For)
+	codec.Int(c, &r.Hold)
+	codec.Int(c, &r.DiskBytes)
+}
+
+// MaxReportedParts bounds the parts of ArchiveReport.Kept.
+const MaxReportedParts = 256
+
+// An ArchiveReport is what an archive says of itself to a sealer, which answers with Archives.
+type ArchiveReport struct {
+	Seen uint64 // the newest epoch that it knows of, which orders its reports
+	Next uint64 // the epoch that it is to store next, for which the window stays open
+	// Oldest is the first epoch that the retention lets it keep.
+	Oldest uint64
+	Kept   EpochSet
+	Bytes  int64
+	// DamagedVolumes counts those that have failed a check, and have yet to be replaced.
+	DamagedVolumes uint32
+	// Full says that it waits for room on its disk, and OverBudget that the disk budget cuts the retention short.
+	Full, OverBudget bool
+}
+
+// Walk implements codec.Walker.
+func (r *ArchiveReport) Walk(c *codec.C) {
+	for _, epoch := range []*uint64{&r.Seen, &r.Next, &r.Oldest} {
+		codec.Uint(c, epoch)
+	}
+	if r.Kept.Walk(c); len(r.Kept) > MaxReportedParts {
+		c.Fail("too many gaps")
+	}
+	codec.Int(c, &r.Bytes)
+	codec.Uint(c, &r.DamagedVolumes)
+	c.Bool(&r.Full)
+	c.Bool(&r.OverBudget)
+}
+
+// An ArchiveInfo is one archive, with the last report that the log has committed.
+type ArchiveInfo struct {
+	PeerInfo
+	// Keys is its range. At each epoch it keeps the shards that overlap it, whole.
+	Keys   KeyRange
+	Joined uint64 // the start of the window when it joined
+	ArchiveReport
+}
+
+// Walk implements codec.Walker.
+func (a *ArchiveInfo) Walk(c *codec.C) {
+	a.PeerInfo.Walk(c)
+	a.Keys.Walk(c)
+	codec.Uint(c, &a.Joined)
+	a.ArchiveReport.Walk(c)
+}
+
+// An ArchiveChange is the part of an Amendment that is about archives.
+type ArchiveChange struct {
+	// EpochInterval is the registry's. The sealer that offers the change sets it, since no ledger is founded with it.
+	EpochInterval time.Duration
+	// Keys is the range for an Invite whose Place has the ID NewArchive.
+	Keys KeyRange
+	// Retain replaces the parts of the retention that it does not leave negative.
+	Retain *Retention
+	// Report is that of the archive From.
+	Report *ArchiveReport
+	From   Peer
+	// Release brings the window back to its usual length, because a node is short of room.
+	Release bool
+}
+
+// Walk implements codec.Walker.
+func (a *ArchiveChange) Walk(c *codec.C) {
+	codec.Int(c, &a.EpochInterval)
+	a.Keys.Walk(c)
+	codec.Optional(c, &a.Retain)
+	codec.Optional(c, &a.Report)
+	codec.Uint(c, &a.From)
+	c.Bool(&a.Release)
+}
+
+// An ArchivesRequest asks a sealer for Archives.
+type ArchivesRequest struct{}
+
+// Walk implements codec.Walker.
+func (*ArchivesRequest) Walk(*codec.C) {}
+
+// Archives lists the archives as of an epoch.
+type Archives struct {
+	Epoch, WindowStart uint64
+	EpochInterval      time.Duration
+	Retention          Retention
+	All                []ArchiveInfo
+	// Seats, unless nil, tells an archive who the sealers now are, as a notice tells a node.
+	Seats *Introduction
+}
+
+// Walk implements codec.Walker.
+func (d *Archives) Walk(c *codec.C) {
+	codec.Uint(c, &d.Epoch)
+	codec.Uint(c, &d.WindowStart)
+	codec.Int(c, &d.EpochInterval)
+	d.Retention.Walk(c)
+	codec.List(c, &d.All)
+	codec.Optional(c, &d.Seats)
+}
+
+// Find returns an archive, or nil.
+func (d *Archives) Find(p Peer) *ArchiveInfo {
+	if i := slices.IndexFunc(d.All, func(a ArchiveInfo) bool { return a.ID == p }); i >= 0 {
+		return &d.All[i]
+	}
+	return nil
+}
+
+// An archive reports at least every ReportEpochs. It counts as down after three such spans, and reportSlack.
+const ReportEpochs, reportSlack = 4, 5 * time.Second
+
+// Up reports whether a has been heard from lately.
+func (d *Archives) Up(a *ArchiveInfo) bool {
+	return a.Seen+3*ReportEpochs+uint64(reportSlack/max(1, d.EpochInterval)) >= d.Epoch
+}
+
+// Lag returns how many sealed epochs a has yet to store.
+func (d *Archives) Lag(a *ArchiveInfo) uint64 { return d.Epoch + 1 - min(a.Next, d.Epoch+1) }
+
+// Gaps returns the epochs that a should have, and can no longer get from the nodes.
+func (d *Archives) Gaps(a *ArchiveInfo) EpochSet {
+	return a.Kept.Lacks(Epochs{max(a.Joined, a.Oldest), max(a.Next, d.WindowStart)})
+}
+
+// Keeping returns the archives that have key as of an epoch, those that are up first.
+func (d *Archives) Keeping(key []byte, epoch uint64) []PeerInfo {
+	var up, down []PeerInfo
+	for i := range d.All {
+		switch a := &d.All[i]; {
+		case !a.Keys.Has(key) || !a.Kept.Has(epoch):
+		case d.Up(a):
+			up = append(up, a.PeerInfo)
+		default:
+			down = append(down, a.PeerInfo)
+		}
+	}
+	first := int(epoch % uint64(max(1, len(up)))) // The readers of one epoch share one archive's work.
+	return slices.Concat(up[first:], up[:first], down)
+}
+
+// Pieces cuts keys at the bounds of the archives' ranges, so that each archive has all of a piece or none.
+func (d *Archives) Pieces(keys KeyRange) (pieces []KeyRange) {
+	for {
+		piece := keys
+		for i := range d.All {
+			for _, bound := range [][]byte{d.All[i].Keys.Lo, d.All[i].Keys.Hi} {
+				if bytes.Compare(bound, piece.Lo) > 0 {
+					piece.Hi = page.MinBound(piece.Hi, bound)
+				}
+			}
+		}
+		if pieces, keys.Lo = append(pieces, piece), piece.Hi; bytes.Equal(piece.Hi, keys.Hi) {
+			return pieces
+		}
+	}
+}
+
+// Whole returns the epochs at which the archives, leaving one out, have all of keys among them.
+func (d *Archives) Whole(keys KeyRange, without Peer) EpochSet {
+	always := Epochs{End: NoEpoch}
+	var lacked []Epochs
+	for _, piece := range d.Pieces(keys) {
+		var kept []Epochs
+		for i := range d.All {
+			if a := &d.All[i]; a.ID != without && a.Keys.Has(piece.Lo) {
+				kept = append(kept, a.Kept...)
+			}
+		}
+		lacked = append(lacked, SetOf(kept...).Lacks(always)...)
+	}
+	return SetOf(lacked...).Lacks(always)
+}
+
+// Copies returns in how many failure domains an archive that is up follows key.
+func (d *Archives) Copies(key []byte) int {
+	domains := map[string]bool{}
+	for i := range d.All {
+		if a := &d.All[i]; a.Keys.Has(key) && d.Up(a) && !a.Full {
+			domains[cmp.Or(a.Domain, a.ID.String())] = true
+		}
+	}
+	return len(domains)
+}

@@ -1,0 +1,98 @@
+package reads
+
+import (
+	"errors"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
+)
+
+// This file gives archives the cuts that they pull. It makes no opening and
+// vouches for nothing, since the archive checks all against the root (R18).
+
+// Pull answers a *wire.PagesRequest or a *wire.RecordsRequest.
+func (s *Service) Pull(request wire.Message) (reply wire.Message, err error) {
+	switch r := request.(type) {
+	case *wire.PagesRequest:
+		reply, err = s.pullPages(r)
+	case *wire.RecordsRequest:
+		reply, err = s.pullRecords(r)
+	default:
+		err = wire.Failf(wire.Denied, "a node does not answer an archive's %T", request)
+	}
+	switch {
+	case errors.Is(err, store.ErrNotYet):
+		return nil, wire.Failf(wire.TooNew, "%v", err)
+	case errors.Is(err, store.ErrNotKept), errors.Is(err, store.ErrNotFound):
+		return nil, wire.Failf(wire.NotHeld, "%v", err)
+	case err != nil:
+		return nil, err
+	}
+	return reply, nil
+}
+
+// pulled returns a shard's version. Those of the last few epochs are in memory.
+func (s *Service) pulled(shard uint32, at wire.Mark) (*store.Version, error) {
+	v := s.view.Load()
+	if v.empty() || at.Epoch > v.epoch {
+		return nil, store.ErrNotYet // Until then the batch may not be the one that was sealed.
+	}
+	if state := v.state(at.Epoch); state != nil {
+		for i := range state.cuts {
+			if c := &state.cuts[i]; c.shard == shard && c.seq == at.Seq {
+				return s.versionOf(c)
+			}
+		}
+	}
+	return s.cfg.Store.At(shard, at.Seq)
+}
+
+func (s *Service) pullPages(r *wire.PagesRequest) (wire.Message, error) {
+	version, err := s.pulled(r.Shard, r.Cut)
+	if err != nil {
+		return nil, err
+	}
+	if r.Base != nil {
+		if base, err := s.pulled(r.Shard, *r.Base); err == nil {
+			return wire.EditsOf(version, r.Skip, version.EditsSince(base), true), nil
+		}
+	}
+	return wire.EditsOf(version, r.Skip, nil, false), nil
+}
+
+func (s *Service) pullRecords(r *wire.RecordsRequest) (wire.Message, error) {
+	version, err := s.pulled(r.Shard, r.Cut)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.Validate(version.Range()); err != nil {
+		return nil, err
+	}
+	reply := new(wire.Records)
+	if r.Base != nil {
+		return reply, s.cfg.Store.EachWritten(version, r.Base.Seq, r.Ranges, func(c store.Change) bool {
+			return reply.Add(c.Key, c.Value, c.Deleted)
+		})
+	}
+	for _, keys := range r.Ranges {
+		for more := true; more && reply.Next == nil; {
+			_, p, err := s.cfg.Store.Page(version, keys.Lo)
+			if err != nil {
+				return nil, err
+			}
+			records := p.Within(keys.Lo, keys.Hi)
+			left := records
+			err = s.cfg.Store.EachValue(version, records, func(value []byte) bool {
+				key := left[0].Key
+				left = left[1:]
+				return reply.Add(key, value, false)
+			})
+			if err != nil {
+				return nil, err
+			}
+			keys.Lo, more = p.Hi, len(p.Hi) > 0 && page.Below(p.Hi, keys.Hi)
+		}
+	}
+	return reply, nil
+}

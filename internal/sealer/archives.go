@@ -1,0 +1,70 @@
+package sealer
+
+import (
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file answers the archives, and those who ask about them.
+
+// answerReport offers an archive's report to the log, and returns the list of archives.
+func (s *Sealer) answerReport(p *public, from wire.Peer, report *wire.ArchiveReport) (wire.Message, error) {
+	d := p.state.Directory()
+	known := d.Find(from)
+	if known == nil {
+		return nil, wire.Failf(wire.Unavailable, "%v knows no archive called %v", s.Self, from)
+	}
+	// An archive is not trusted with more of the log than an entry an epoch.
+	if last, _ := s.reportedAt.Swap(from, d.Epoch); last != d.Epoch {
+		s.Amend(wire.Amendment{Archive: &wire.ArchiveChange{EpochInterval: s.Settings.EpochInterval, From: from, Report: report}})
+	}
+	d.Seats = s.Introduction()
+	return d, nil
+}
+
+func (s *Sealer) answerCuts(p *public, from wire.Peer, r *wire.CutsRequest) (wire.Message, error) {
+	if err := p.withheld(from, r.Epoch); err != nil {
+		return nil, err
+	}
+	e, err := s.provableEpoch(p, r.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	var numbers []uint32
+	var holders []wire.Peer
+	for _, shard := range e.byKey() {
+		if r.Keys.Overlaps(shard.Lo, shard.Hi) {
+			numbers, holders = append(numbers, shard.Shard), shard.AppendHolders(holders)
+		}
+	}
+	reply, ascending := &wire.Cuts{SignedRoot: e.signedRoot}, slices.Sorted(slices.Values(numbers))
+	openings := e.top.Open(ascending)
+	for _, number := range numbers {
+		i, _ := slices.BinarySearch(ascending, number)
+		reply.Shards = append(reply.Shards, sealedShard(e.shards[number], openings[i]))
+	}
+	slices.Sort(holders)
+	for _, holder := range slices.Compact(holders) {
+		if info, ok := p.state.Peer(holder); ok {
+			reply.Peers = append(reply.Peers, info)
+		}
+	}
+	return reply, nil
+}
+
+// ReviewHold gives up the epochs that are held for archives, if this sealer leads and a node is short
+// of room (R18). It is to be called once an epoch, from anywhere, and returns that node or zero.
+func (s *Sealer) ReviewHold() wire.Peer {
+	p := s.public.Load()
+	if !p.informed || p.state == nil || p.state.HeldEpochs == 0 {
+		return 0
+	}
+	for _, n := range p.state.Nodes {
+		if n != nil && len(n.Holds) > 0 && s.health.Room(n.ID) < 0 && s.health.Answers(p.state, n.ID) {
+			s.Amend(wire.Amendment{Archive: &wire.ArchiveChange{EpochInterval: s.Settings.EpochInterval, Release: true}})
+			return n.ID
+		}
+	}
+	return 0
+}

@@ -1,0 +1,181 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file keeps the archives, and holds the window open for those that are behind (R18).
+
+// MaxArchives bounds a list that nodes fetch whole.
+const MaxArchives = 1024
+
+// Archiving is the part of a State that is about archives. Its lists are replaced and never changed.
+type Archiving struct {
+	Archives []Archive // by ascending number
+	// ArchivesJoined counts all that ever did, so that no number is used again.
+	ArchivesJoined uint32
+	// HeldEpochs is by how much the window is longer than usual.
+	HeldEpochs uint64
+
+	retention     *wire.Retention // nil for the default
+	epochInterval time.Duration
+}
+
+// An Archive is one archive's record.
+type Archive struct {
+	wire.ArchiveInfo
+	// interims counts the interim seals since it fell behind the usual window. They use up none of the hold.
+	interims uint64
+}
+
+// Walk implements codec.Walker.
+func (a *Archive) Walk(c *codec.C) {
+	a.ArchiveInfo.Walk(c)
+	codec.Uint(c, &a.interims)
+}
+
+func (s *State) walkArchiving(c *codec.C) {
+	codec.List(c, &s.Archives)
+	codec.Uint(c, &s.ArchivesJoined)
+	codec.Uint(c, &s.HeldEpochs)
+	codec.Optional(c, &s.retention)
+	codec.Int(c, &s.epochInterval)
+	for i := range s.Invitations {
+		s.Invitations[i].Keys.Walk(c)
+	}
+}
+
+// Retention returns what the archives keep.
+func (s *State) Retention() wire.Retention { return *cmp.Or(s.retention, &wire.DefaultRetention) }
+
+// Directory returns the archives as nodes, operators and they themselves are told of them.
+func (s *State) Directory() *wire.Archives {
+	d := &wire.Archives{Epoch: s.Epoch, WindowStart: s.WindowStart(), EpochInterval: s.epochInterval, Retention: s.Retention()}
+	for i := range s.Archives {
+		d.All = append(d.All, s.Archives[i].ArchiveInfo)
+	}
+	return d
+}
+
+func (s *State) archive(p wire.Peer) int {
+	return slices.IndexFunc(s.Archives, func(a Archive) bool { return a.ID == p })
+}
+
+// editArchive returns a record that may be changed.
+func (l *Ledger) editArchive(i int) *Archive {
+	l.Archives = slices.Clone(l.Archives)
+	return &l.Archives[i]
+}
+
+func (l *Ledger) changeArchiving(change *wire.ArchiveChange, invite *wire.Invite) error {
+	if change.EpochInterval <= 0 {
+		return errors.New("a change to the archives needs the epoch interval")
+	}
+	if l.epochInterval = change.EpochInterval; change.Release {
+		l.HeldEpochs = 0
+	}
+	if invite != nil {
+		if !change.Keys.Valid() || invite.Place.ID != wire.NewArchive {
+			return fmt.Errorf("an archive's range must start before it ends, with keys of at most %d bytes", wire.MaxKeyBytes)
+		}
+		l.Invitations = slices.Clone(l.Invitations)
+		l.Invitations[l.invitation(invite.Digest)].Keys = wire.KeyRange{Lo: bytes.Clone(change.Keys.Lo), Hi: bytes.Clone(change.Keys.Hi)}
+	}
+	if i := l.archive(change.From); i >= 0 && change.Report != nil {
+		if r := change.Report; r.Seen >= l.Archives[i].Seen && r.Seen <= l.Epoch && r.Next <= l.Epoch+1 {
+			l.editArchive(i).ArchiveReport = *r
+		}
+	}
+	if change.Retain == nil {
+		return nil
+	}
+	r, to := l.Retention(), change.Retain
+	r = wire.Retention{For: unlessNegative(to.For, r.For), Hold: unlessNegative(to.Hold, r.Hold), DiskBytes: unlessNegative(to.DiskBytes, r.DiskBytes)}
+	if r.For == 0 || r.Hold > wire.MaxHold {
+		return fmt.Errorf("a retention is longer than zero, and a hold at most %v", wire.MaxHold)
+	}
+	l.retention = &r
+	return nil
+}
+
+func unlessNegative[T ~int64](v, otherwise T) T {
+	if v < 0 {
+		return otherwise
+	}
+	return v
+}
+
+// addArchive admits an archive, whose history begins with the window. It returns the archive's name.
+func (l *Ledger) addArchive(place wire.PeerInfo, keys wire.KeyRange) (wire.Peer, error) {
+	if len(l.Archives) >= MaxArchives {
+		return 0, fmt.Errorf("a registry has at most %d archives", MaxArchives)
+	}
+	l.ArchivesJoined++
+	place.ID = wire.Archive(int(l.ArchivesJoined))
+	start := l.WindowStart()
+	l.Archives = with(l.Archives, Archive{ArchiveInfo: wire.ArchiveInfo{
+		PeerInfo: place, Keys: keys, Joined: start, ArchiveReport: wire.ArchiveReport{Seen: l.Epoch, Next: start},
+	}})
+	return place.ID, nil
+}
+
+// removeArchive revokes an archive's key. Without force, the others must have all that it has.
+func (l *Ledger) removeArchive(p wire.Peer, force bool) error {
+	i := l.archive(p)
+	if i < 0 && p != wire.NewArchive && p.Number() <= int(l.ArchivesJoined) {
+		return nil // The request was repeated.
+	} else if i < 0 {
+		return fmt.Errorf("there is no archive called %v", p)
+	}
+	a := &l.Archives[i]
+	others := l.Directory().Whole(a.Keys, p)
+	var oldest uint64 // Each archive lets epochs expire at its own moment.
+	for _, other := range l.Archives {
+		if !other.OverBudget {
+			oldest = max(oldest, other.Oldest)
+		}
+	}
+	for _, kept := range a.Kept.Within(wire.Epochs{First: oldest, End: l.WindowStart()}) {
+		if alone := others.Lacks(kept); len(alone) > 0 && !force {
+			return fmt.Errorf("only %v has some keys as of epochs %d to %d: add an archive and wait until it has them, or give them up with --force",
+				p, alone[0].First, alone[0].End-1)
+		}
+	}
+	if !l.IsRevoked(a.Key) {
+		l.addRevocation(a.Key)
+	}
+	l.Archives = slices.Concat(l.Archives[:i], l.Archives[i+1:])
+	return nil
+}
+
+// isArchived reports whether an epoch that has left the window can be proven all the same.
+func (s *State) isArchived(epoch uint64) bool {
+	return !s.Provable(epoch) && len(s.Archives) > 0 && s.Directory().Whole(wire.KeyRange{}, 0).Has(epoch)
+}
+
+// holdWindow follows a seal, before which the window started at start. It keeps the epoch from which each
+// archive is to go on, unless that is further behind the usual window than the hold. The start never moves back.
+func (l *Ledger) holdWindow(start uint64, interim bool) {
+	usual := l.Interims.Back(l.Epoch, l.WindowEpochs)
+	held := usual
+	for i, a := range l.Archives {
+		base := max(a.Next, 1) - 1
+		if base >= usual && a.interims > 0 {
+			l.editArchive(i).interims = 0
+		} else if base < usual && interim {
+			l.editArchive(i).interims++
+		}
+		if base+uint64(l.Retention().Hold/max(1, l.epochInterval))+l.Archives[i].interims >= usual {
+			held = min(held, max(base, start))
+		}
+	}
+	l.HeldEpochs = usual - held
+}
