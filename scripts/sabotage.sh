@@ -2,11 +2,13 @@
 # Shows that the tests' checks can fail. It removes one safeguard at a time, through a
 # build overlay that leaves the checkout as it is, and requires that the tests then
 # report a broken rule. An argument is a pattern, for the safeguards to remove.
+# With --stale it runs no test, and only requires that each safeguard is still where a case expects it.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
-only=${1:-}
+only=${1:-} stale_only=
+[ "$only" != --stale ] || { only='' stale_only=1; }
 status=0
 
 # sabotage NAME RULE [FILE OLD NEW]... replaces each OLD with NEW, and requires a
@@ -27,6 +29,7 @@ sabotage() {
 		printf '%s\n' "${text//"$2"/"$3"}" >"$copy"
 		shift 3
 	done
+	[ -z "$stale_only" ] || return 0
 	echo "{\"Replace\":{$overlay}}" >"$work/overlay.json"
 	# GOFLAGS also reaches the program that a test of real processes builds.
 	GOFLAGS="${GOFLAGS:-} -overlay=$work/overlay.json" go test -vet=off -count=1 "${judges[@]}" >"$work/out" 2>&1 || true

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs every test: each Go module, real clusters included, and then each npm
-# package if Node.js is installed. Arguments go to `go test`; -short leaves out
+# Runs every test: each Go module, real clusters included, and the TypeScript
+# client if Node.js is installed. Arguments go to `go test`; -short leaves out
 # the tests that start processes. With CI set, nothing is skipped for want of a tool,
 # and the scripts that show known bugs run last; they need Linux and root.
 set -euo pipefail
@@ -9,31 +9,56 @@ cd "$(dirname "$0")/.."
 # A test cluster is eight processes that mostly wait for epochs to pass.
 cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 parallel=$((3 + cores / 4))
+# Go's cache of results does not know that tests build and run the program.
+flags=(-count 1 "$@")
 
-# folders_with prints the folders that hold a file of the given name.
-folders_with() {
-	find . -name node_modules -prune -o -name "$1" -exec dirname {} \; | sort
+go_modules() {
+	local module status=0
+	for module in "$@"; do
+		echo "== go test: $module"
+		go -C "$module" test -parallel "$parallel" -timeout 20m "${flags[@]}" ./... || status=1
+	done
+	return $status
 }
 
-status=0
-for module in $(folders_with go.mod); do
-	echo "== go test: $module"
-	# Go's cache of results does not know that tests build and run the program.
-	go -C "$module" test -count 1 -parallel "$parallel" -timeout 20m "$@" ./... || status=1
-done
-
-for package in $(folders_with package-lock.json); do
-	if ! command -v npm >/dev/null; then
-		echo "== skipped $package: npm is not installed"
-		[ -z "${CI:-}" ] || status=1
-		continue
-	fi
-	echo "== npm test: $package"
-	(cd "$package" && npm ci --no-audit --no-fund && npm test) || status=1
-done
-
-if [ -n "${CI:-}" ]; then
+known_bugs() {
 	echo "== known bugs"
-	go test -count 1 -parallel $((1 + cores / 4)) -timeout 60m -v -run TestScripts ./internal/testing/known -scripts "$@" | grep -v '^=== ' || status=1
-fi
-exit $status
+	go test -parallel $((1 + cores / 4)) -timeout 60m -v -run TestScripts ./internal/testing/known -scripts "${flags[@]}" |
+		grep -v '^=== '
+}
+
+# The scripts of known bugs need a fairly quiet machine, so they wait for the product's tests.
+product() {
+	local status=0
+	go_modules . || status=1
+	[ -z "${CI:-}" ] || known_bugs || status=1
+	return $status
+}
+
+other_modules() {
+	local modules
+	read -ra modules <<<"$(find internal research -name go.mod -exec dirname {} \; | sort | xargs)"
+	go_modules "${modules[@]}"
+}
+
+typescript() {
+	if ! command -v npm >/dev/null; then
+		echo "== skipped js: npm is not installed"
+		[ -z "${CI:-}" ]
+		return
+	fi
+	echo "== npm test: js"
+	cd js && npm ci --no-audit --no-fund && npm test
+}
+
+# The suites run side by side where there are cores for that. The first prints as it goes.
+logs=$(mktemp -d)
+trap 'rm -rf "$logs"' EXIT
+for suite in other_modules typescript; do
+	{ $suite || touch "$logs/failed"; } >"$logs/$suite.log" 2>&1 &
+	[ "$cores" -ge 16 ] || wait
+done
+product || touch "$logs/failed"
+wait
+cat "$logs"/*.log
+[ ! -e "$logs/failed" ]

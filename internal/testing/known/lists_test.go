@@ -37,7 +37,7 @@ func TestEachOpenBugHasATestARowAndAJournalFile(t *testing.T) {
 		tested = append(tested, nameOf(script))
 	}
 	e2e.Check(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Name() == "node_modules" {
+		if err == nil && entry.Name() == "js" {
 			return fs.SkipDir
 		} else if err == nil && strings.HasSuffix(path, "_test.go") {
 			tested = append(tested, captured(mark, read(t, path))...)
