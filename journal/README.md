@@ -536,6 +536,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One limit on reads](read-limits.md)
 - [The read path](read-path.md)
 - [Moving replicas](rebalancing.md)
+- [A replica's recovery as a package](recovery-package.md)
 - [Repair](repair.md)
 - [Replication without shard elections](replication.md)
 - [Request ids that a backup can rely on](request-ids.md)

@@ -69,7 +69,7 @@ sabotage "the recovery check" ': R10:' \
 	internal/node/replica/seal.go 'last.Data != r.state.Data' 'false'
 
 sabotage "the check of a loaded shard's pages" 'serves damaged pages' \
-	internal/node/shard.go '!s.unchecked &&' ''
+	internal/node/recovery/attempt.go 'c.state = Unchecked' 'c.state = Replaying'
 
 sabotage "the check for a retried write" ': R7:' \
 	internal/node/replica/ids.go 'cut.epoch <= idEpoch {' 'true {'
@@ -121,7 +121,7 @@ sabotage "keeping logged batches until a store has them" 'FAIL' \
 	internal/node/replica/chain.go ' && (!b.Logged || b.Seq <= storedSeq)' ''
 
 sabotage "going back to a replica's own store" 'FAIL' \
-	internal/node/fallback.go 'now < f.dueAt ||' 'true ||'
+	internal/node/recovery/fallback.go 'now < f.dueAt ||' 'true ||'
 
 sabotage "keeping a WAL segment that could not be read" 'FAIL' \
 	internal/node/wal/wal.go ' && !slices.Contains(l.kept, s)' ''
@@ -132,7 +132,7 @@ sabotage "two other holders before a stale copy goes" 'FAIL.*one_other_holder' \
 	internal/node/reserve.go 'holders >= 2' 'holders >= 1'
 
 sabotage "keeping a stale copy for a pin" 'FAIL.*pinned' \
-	internal/node/reserve.go 'pin <= s.staleSince' 'false'
+	internal/node/recovery/gaps.go 'pin <= c.staleSince' 'false'
 
 judges=(./internal/crypto/commitment -run Packed)
 
@@ -272,23 +272,23 @@ sabotage "the records that a backfill stores again" 'has changed a version' \
 judges=(./internal/testing/sim -run 'Pin')
 
 sabotage "the copying of pins" 'still lack copies' \
-	internal/node/pins.go '&& w.mayCopy.Load() &&' '&& false &&'
+	internal/node/recovery/pins.go '&& w.mayCopy.Load() &&' '&& false &&'
 
 sabotage "keeping a pin by its batch" 'lacks shard 0 at the pinned epoch' \
 	internal/node/store/prune.go 'slices.Contains(h.pinned, st.seq) ||' '' \
-	internal/node/upkeep.go 'n.unplaced(s)}' 'n.pins}' \
+	internal/node/recovery/pins.go 'm.pinnedSeqs(c), m.unplaced(c)' 'm.pinnedSeqs(c), m.pins' \
 	internal/node/store/prune.go 'wanted[k] = true' ''
 
 sabotage "the doubt of a pin that was copied beside unread rows" 'the copy counts' \
 	internal/node/store/backfill.go 'record.link = exposed' ''
 
 sabotage "the scrub of pins" 'node-3 to find the damage' \
-	internal/node/pins.go 'n.upkeep.pins.scrubber.tick(n.pinnedVersions)' ''
+	internal/node/recovery/pins.go ', m.pinWork.scrubber.tick(m.pinnedVersions)' ''
 
 judges=(./internal/testing/sim -run 'SplitIsReplayed|AHalfWaits|AParent')
 
 sabotage "a half's wait for all its parents" 'FAIL: TestAHalfWaits' \
-	internal/node/recover.go 's.state == stored || s.state == absent && n.awaitsSplit(s)' 's.state == stored'
+	internal/node/recovery/queue.go 'c.state == Stored || c.state == Absent && m.awaitsSplit(c)' 'c.state == Stored'
 
 sabotage "a half's word that its split was sealed" 'FAIL: .*MissedItsSeal' \
 	internal/node/notice.go 'sh.LearnSplits(n.stateOf)' ''
@@ -300,7 +300,7 @@ sabotage "the replay of a half whose parent has left" 'FAIL: TestAParentThatLeft
 	internal/node/notice.go 'sh.Unlist()' ''
 
 sabotage "a parent's stay until it has made its half" 'FAIL: TestAParentIsNotDropped' \
-	internal/node/upkeep.go ' && (s.Splits() == nil || !n.replays(s))' ''
+	internal/node/recovery/found.go ' && (c.Splits() == nil || !m.replays(c))' ''
 
 judges=(./internal/node/reads -run ReadySlot)
 
@@ -349,18 +349,18 @@ guard "the memory of recent amendments" internal/sealer/ledger TestALateCopy \
 	internal/sealer/ledger/amend.go 'slices.Contains(l.Recent, a.ID)' 'false'
 
 guard "keeping a shard that was released unseen" internal/testing/sim TestAShardComesBack \
-	internal/node/found.go 's.listing.released || s.state == absent' 'true'
+	internal/node/recovery/found.go 'c.listing.released || c.state == Absent' 'true'
 
 # Ranking lives by their batches guards the same copy, so that goes too.
 guard "holding back a pin while the store is unread" internal/testing/sim TestAnOldPinDoesNotOutrank \
-	internal/node/pins.go 's.repair.vital || n.upkeep.unread.err != nil' 's.repair.vital' \
+	internal/node/recovery/pins.go 'c.repair.vital || m.unread.kept' 'c.repair.vital' \
 	internal/node/store/lives.go 'r.seq >= l.seq' 'r.set >= l.current'
 
 guard "doubting the window beside unread rows" internal/testing/sim TestAWindowThatMayNeedUnreadRows \
-	internal/node/pins.go 'n.readableFrom(s); first < end' 'n.readableFrom(s); false'
+	internal/node/recovery/gaps.go 'm.readableFrom(c); first < end' 'm.readableFrom(c); false'
 
 guard "the check of a pinned cut against the sealed one" internal/testing/sim TestAPinnedCutThatIsNot \
-	internal/node/builder.go 'err = b.checker(a, &a.state)(version.Values())' '_ = version'
+	internal/node/recovery/builder.go 'err = b.checker(a, &a.state)(version.Values())' '_ = version'
 
 guard "blind pages in a repair in place" internal/node/store TestARepairInPlaceStaysWholeIfOnlySome \
 	internal/node/store/blind.go 'files > 1' 'false'
@@ -497,13 +497,13 @@ guard "a known copy before a pin" internal/sealer/admin TestAPinNeedsACopyOfEver
 	internal/sealer/health/history.go 'case 0:' 'case -1:'
 
 guard "asking for a missed cut" internal/testing/sim TestACutIsReplayedByANode \
-	internal/node/review.go 'n.askMissed()' ''
+	internal/node/review.go 'n.run(n.recovery.AskMissed())' ''
 
 guard "a repair's wait for a missed cut" internal/testing/sim TestACutIsReplayedThough \
-	internal/node/recover.go 's.Missed(); missed {' 's.Missed(); missed && false {'
+	internal/node/recovery/queue.go 'c.Missed(); missed {' 'c.Missed(); missed && false {'
 
 guard "asking for a missed cut that is pinned" internal/testing/sim TestAPinnedCutIsReplayed \
-	internal/node/missed.go 'n.pins[i] < n.session.windowStart' 'false'
+	internal/node/recovery/missed.go 'm.pins[i] < m.windowStart' 'false'
 
 guard "a half's wait for a missed cut" internal/testing/sim TestASplitIsReplayedAfterBoth \
 	internal/node/replica/chain.go 'missed || r.base == nil' 'missed && false || r.base == nil'
@@ -539,7 +539,7 @@ guard "noticing a displaced log of the store" internal/testing/sim TestANodeEnds
 	internal/node/store/disk/write.go 'durable.Displaced(f.dir.fs,' 'false && durable.Displaced(f.dir.fs,'
 
 guard "the scrub's look for displaced files" internal/testing/sim TestTheScrubFindsThatAnOpenFile \
-	internal/node/scrub.go 'c.store.Reopen()' ''
+	internal/node/recovery/scrub.go 's.store.Reopen()' ''
 
 guard "the check of a sealer's root" internal/node/reads TestNothingFalseFromASealer \
 	internal/node/reads/roots.go 's.key.Load().CheckSignedRoot(data)' 'verify.ParseSignedRoot(data)'

@@ -60,7 +60,7 @@ func (n *Node) reopen(s *shard) {
 }
 
 func (n *Node) onLikelyCut(from wire.Peer, m *wire.LikelyCut) {
-	if s := n.shards[m.Shard]; s != nil && s.ready() && s.State().Primary == from {
+	if s := n.shards[m.Shard]; s != nil && s.Ready() && s.State().Primary == from {
 		s.turn.outlook.likelySeq = m.Seq
 		n.anticipate(s)
 	}
@@ -69,7 +69,7 @@ func (n *Node) onLikelyCut(from wire.Peer, m *wire.LikelyCut) {
 // anticipate readies a shard's newest state for its readers, if it is hot and that is its likely cut.
 func (n *Node) anticipate(s *shard) {
 	head, began := s.Head(), n.env.Now()
-	if !s.ready() || head.Seq != s.turn.outlook.likelySeq || head.Version == nil {
+	if !s.Ready() || head.Seq != s.turn.outlook.likelySeq || head.Version == nil {
 		return
 	}
 	for _, job := range n.reads.Anticipate(head.Version, head.Data) {

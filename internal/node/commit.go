@@ -57,7 +57,7 @@ func (n *Node) retire(s *shard) {
 	for {
 		r, err := s.Retire()
 		if err != nil {
-			n.damage(s, err)
+			n.recovery.Damage(s.Copy, err)
 		}
 		if r == nil {
 			return
@@ -65,9 +65,9 @@ func (n *Node) retire(s *shard) {
 		r.Steps[0].Served = s.Leads()
 		n.keepSealed(s, r.Raw)
 		q := retired{Retirement: r, shard: s, prover: s.prover}
-		s.commits++
+		s.Commits++
 		if r.Child != nil {
-			if q.child = n.adopt(r); q.child != nil {
+			if q.child = n.adopt(s, r); q.child != nil {
 				q.child.focus = s.focus // Appends go on in the upper half.
 				n.commits.halfBytes += r.Child.Version.StoredBytes()
 			}
@@ -87,15 +87,12 @@ func (n *Node) retire(s *shard) {
 
 // adopt starts the upper half of a split from its parent's result, and returns
 // it. A half that has moved on without it is left out of the commit.
-func (n *Node) adopt(r *replica.Retirement) *shard {
+func (n *Node) adopt(parent *shard, r *replica.Retirement) *shard {
 	child := n.shards[r.Child.Version.Shard()]
-	if child == nil || child.state != absent || child.chore != idle || child.Base() != nil {
+	if child == nil || !n.recovery.Adopt(child.Copy, parent.Copy, r) {
 		r.Steps = r.Steps[:1]
 		return nil
 	}
-	child.commits++
-	child.unchecked = n.shards[r.Steps[0].To.Shard()].unchecked
-	n.setBase(child, r.Child, r.ChildIDs)
 	return child
 }
 
@@ -138,27 +135,27 @@ func (c *committer) start() {
 func (c *committer) settle(q retired) {
 	c.outstanding--
 	c.bytes -= q.Bytes
-	q.shard.commits--
+	q.shard.Commits--
 	c.settleHalf(q)
 }
 
 func (c *committer) settleHalf(q retired) {
 	if q.child != nil {
 		c.halfBytes -= q.Child.Version.StoredBytes()
-		q.child.commits--
+		q.child.Commits--
 	}
 }
 
 // deletable reports whether no job uses s, and withdraw would leave none to come. Cuts that wait for
 // room must not keep a shard whose deletion makes it. An upper half that is read from s does, and goes first.
 func (c *committer) deletable(s *shard) bool {
-	return s.atRest() || s.chore == idle && !c.running &&
+	return s.AtRest() || s.Idle() && !c.running &&
 		!slices.ContainsFunc(c.queue, func(q retired) bool { return q.shard == s && q.child != nil })
 }
 
 // withdraw takes the cuts of a deletable shard out of the queue. The WAL still waits for all others (R9).
 func (c *committer) withdraw(s *shard) {
-	for i := len(c.queue) - 1; s.commits > 0; i-- {
+	for i := len(c.queue) - 1; s.Commits > 0; i-- {
 		switch q := &c.queue[i]; s {
 		case q.child:
 			c.settleHalf(*q)

@@ -3,6 +3,7 @@ package node
 import (
 	"testing"
 
+	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
@@ -13,15 +14,15 @@ func TestTheWALAwaitsTheCutsThatAreNotWithdrawn(t *testing.T) {
 	}{
 		{"gk", 2, 1}, {"kg", 1, 1}, {"gk", 1, 0}, {"gkgkg", 4, 2}, {"kgg", 0, 0}, {"kkgg", 2, 2},
 	} {
-		gone, kept := new(shard), new(shard)
+		gone, kept := &shard{Copy: new(recovery.Copy)}, &shard{Copy: new(recovery.Copy)}
 		c := committer{awaited: tc.awaited, outstanding: len(tc.queue), bytes: int64(len(tc.queue))}
 		for _, name := range tc.queue {
 			s := map[rune]*shard{'g': gone, 'k': kept}[name]
-			s.commits++
+			s.Commits++
 			c.queue = append(c.queue, retired{Retirement: &replica.Retirement{Bytes: 1}, shard: s})
 		}
-		left := kept.commits
-		if c.withdraw(gone); c.awaited != tc.want || len(c.queue) != left || c.outstanding != left || c.bytes != int64(left) || kept.commits != left {
+		left := kept.Commits
+		if c.withdraw(gone); c.awaited != tc.want || len(c.queue) != left || c.outstanding != left || c.bytes != int64(left) || kept.Commits != left {
 			t.Errorf("%+v: got %d awaited of %d cuts, %d outstanding and %d bytes", tc, c.awaited, len(c.queue), c.outstanding, c.bytes)
 		}
 	}

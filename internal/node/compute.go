@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
@@ -30,11 +31,11 @@ type task struct {
 // newTask returns the work that s has, or nil.
 func newTask(s *shard, keepTerms bool) *task {
 	from, batches := s.Uncomputed()
-	if len(batches) == 0 || s.state == damaged {
+	if len(batches) == 0 || s.Is(recovery.Damaged) {
 		return nil
 	}
 	t := &task{
-		shard: s, slice: s.slice, prover: s.prover, prepare: keepTerms, attests: s.Leads(), replays: s.state != serving,
+		shard: s, slice: s.Slice(), prover: s.prover, prepare: keepTerms, attests: s.Leads(), replays: !s.Serves(),
 		fromSeq: from.Seq, from: from.Computed, batches: batches,
 	}
 	if t.prepare && !t.prover.Ready(!t.attests) {

@@ -95,18 +95,19 @@ func (n *Node) reviewLastSealed(s *shard) {
 		n.resendSealed(s, k.early.by, k.early.seq)
 		k.early.by = nil
 	}
-	if !s.listed || !s.Member() || s.Base() == nil || s.Linked() || k.asked == s.Head().Seq+1 {
+	if !s.Listed() || !s.Member() || s.Base() == nil || s.Linked() || k.asked == s.Head().Seq+1 {
 		return
 	}
 	quiet := func(id wire.Peer) bool {
 		p := n.peers.byID[id]
 		return p != nil && p.pulse.Boot != 0 && (p.broken || now-p.heardAt > p.pulse.Next+quietAfter)
 	}
-	if s.state == serving && !slices.ContainsFunc(state.Members, quiet) {
+	if s.Serves() && !slices.ContainsFunc(state.Members, quiet) {
 		return
 	}
 	// The wait before a repair starts again, but only once for each gap, or it might never end.
-	k.asked, s.behindSince = s.Head().Seq+1, 0
+	k.asked = s.Head().Seq + 1
+	s.ExpectBatches()
 	for _, id := range state.Members {
 		if p := n.peers.byID[id]; p != nil && !quiet(id) {
 			p.out.Resends = append(p.out.Resends, wire.Resend{Shard: s.Shard(), Seq: s.Base().Seq})

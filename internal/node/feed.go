@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
@@ -47,7 +48,7 @@ func (n *Node) liveFeeder(state *wire.ShardState) wire.Peer {
 func (n *Node) askForFeeds() {
 	wanted := map[wire.Peer][]uint32{}
 	for _, s := range n.ordered {
-		if !s.listed || !n.mirrors(s) {
+		if !s.Listed() || !n.mirrors(s) {
 			continue
 		}
 		if id := n.liveFeeder(s.State()); id != feeder(s.State(), n.config.Self) {
@@ -67,7 +68,7 @@ func (n *Node) onWantFeed(from wire.Peer, m *wire.WantFeed) {
 	}
 	var begun []*shard
 	for _, number := range m.Shards {
-		if s := n.shards[number]; s != nil && s.listed && !n.feeds(s, p) {
+		if s := n.shards[number]; s != nil && s.Listed() && !n.feeds(s, p) {
 			begun = append(begun, s)
 		}
 	}
@@ -146,7 +147,7 @@ func (n *Node) welcome(newcomers []newcomer) {
 		state := c.shard.State()
 		if p := n.peers.byID[c.id]; p != nil && feeder(state, c.id) == n.config.Self {
 			n.resend(c.shard, p, state.Cut.Seq)
-		} else if c.id == n.config.Self && c.shard.state != absent {
+		} else if c.id == n.config.Self && !c.shard.Is(recovery.Absent) {
 			n.askResend(c.shard, state.Cut.Seq)
 		}
 	}

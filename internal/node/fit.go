@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
@@ -98,7 +99,7 @@ func (n *Node) weigh() *OutgrownError {
 	fenceBytes := 0
 	for _, s := range n.ordered {
 		var largeBytes int64
-		if s.measure(s.newestVersion()); s.state == absent {
+		if s.measure(s.newestVersion()); s.Is(recovery.Absent) {
 			s.extent = extent{}
 		} else if largeBytes = n.store.LargestPageBytes(s.Shard()); largeBytes > 0 {
 			largest = append(largest, largeBytes)

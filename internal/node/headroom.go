@@ -2,23 +2,16 @@ package node
 
 import (
 	"errors"
-	"slices"
 	"sync/atomic"
-	"time"
 
+	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
 
 // This file keeps a node from copying a shard that larger nodes have let grow past its memory. A repair
 // brings all of that growth at once, so it is weighed as it comes, and given up before it does harm.
 
-// oversizedWait is how long a node leaves a shard that did not fit, before it looks whether that has shrunk.
-const oversizedWait = 16 * time.Second
-
-var (
-	errOversized = errors.New("the shard does not fit this node's memory budget")
-	errNoTurn    = errors.New("other copies have the memory that this one needs")
-)
+var errNoTurn = errors.New("other copies have the memory that this one needs")
 
 // mostShardBytes is how far copies may take a node past its limit. Writes under way take it about as far.
 func (n *Node) mostShardBytes() int64 { return n.config.MaxShardBytes / 2 * 3 }
@@ -74,16 +67,16 @@ func (n *Node) newReservation(s *shard) *reservation {
 	return r
 }
 
-// fitsPinned is fits for a pinned cut.
-func (r *reservation) fitsPinned(v *store.Version, pageBytes int64) error {
+// FitsPinned is Fits for a pinned cut.
+func (r *reservation) FitsPinned(v *store.Version, pageBytes int64) error {
 	if r != nil && r.pinBytes > 0 && r.added(v, pageBytes) > r.pinBytes {
-		return errOversized
+		return recovery.ErrOversized
 	}
-	return r.fits(v, pageBytes)
+	return r.Fits(v, pageBytes)
 }
 
-// fits is repair.Target.Fits.
-func (r *reservation) fits(v *store.Version, pageBytes int64) error {
+// Fits is repair.Target.Fits.
+func (r *reservation) Fits(v *store.Version, pageBytes int64) error {
 	if r == nil || r.pinBytes > 0 {
 		return nil
 	}
@@ -92,19 +85,19 @@ func (r *reservation) fits(v *store.Version, pageBytes int64) error {
 		return nil
 	}
 	if addedBytes > r.mostBytes {
-		r.end(false)
-		return errOversized
+		r.End(false)
+		return recovery.ErrOversized
 	}
 	allBytes := r.room.takenBytes.Add(addedBytes - r.takenBytes)
 	if r.takenBytes = addedBytes; allBytes > r.room.leftBytes.Load() {
-		r.end(false)
+		r.End(false)
 		return errNoTurn
 	}
 	return nil
 }
 
-// end gives the reservation back. What is kept stays counted until the next review weighs it.
-func (r *reservation) end(kept bool) {
+// End gives the reservation back. What is kept stays counted until the next review weighs it.
+func (r *reservation) End(kept bool) {
 	if r == nil {
 		return
 	}
@@ -113,18 +106,4 @@ func (r *reservation) end(kept bool) {
 	}
 	r.room.takenBytes.Add(-r.takenBytes)
 	r.takenBytes = 0
-}
-
-// noteOversized follows a repair of s that has failed for its size.
-func (n *Node) noteOversized(s *shard) {
-	if !s.oversized {
-		n.env.Log().Warn("a shard has grown past this node's memory budget, and is not copied until it shrinks", "shard", s.Shard())
-	}
-	s.Shed(s.storedSeq) // What gathered meanwhile would take the other shards' room.
-	s.oversized, s.retryAt = true, n.env.Now()+oversizedWait
-}
-
-// pinTooLarge reports whether the copy of a pinned cut of s was given up for its size.
-func (n *Node) pinTooLarge(s *shard) bool {
-	return slices.ContainsFunc(n.pinnedCuts(s), func(c *pinnedCut) bool { return c.oversized })
 }

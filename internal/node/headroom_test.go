@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
 
@@ -16,7 +17,7 @@ func TestOnlyItsOwnSizeMakesACopyTooLarge(t *testing.T) {
 	}
 	take := func(c *reservation, pageBytes int64, want error) {
 		t.Helper()
-		if err := c.fits(nil, pageBytes); !errors.Is(err, want) {
+		if err := c.Fits(nil, pageBytes); !errors.Is(err, want) {
 			t.Fatalf("a page of %d bytes: got %v, want %v", pageBytes, err, want)
 		}
 	}
@@ -25,9 +26,9 @@ func TestOnlyItsOwnSizeMakesACopyTooLarge(t *testing.T) {
 	take(second, 40, nil)
 	take(second, 70, errNoTurn)
 	take(first, 70, nil)
-	first.end(true)
+	first.End(true)
 	take(second, 70, errNoTurn)
-	take(second, leftBytes+1, errOversized)
+	take(second, leftBytes+1, recovery.ErrOversized)
 	room.leftBytes.Store(leftBytes) // A review finds that the first has added nothing.
 	take(second, 70, nil)
 }

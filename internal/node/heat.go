@@ -120,7 +120,7 @@ func (n *Node) reportHeat() {
 	}
 	h.at, h.writes, h.rates = now, 0, rates
 	sign.Late = len(h.overrun) > 0 && slices.ContainsFunc(n.ordered, func(s *shard) bool {
-		return s.chore == computing && s.state == serving && now-s.turn.enqueuedAt > lateAfter
+		return s.Computing() && s.Serves() && now-s.turn.enqueuedAt > lateAfter
 	})
 	copier := wire.Peer(h.copier.Swap(0))
 	sign.Copying = slices.ContainsFunc(h.overrun, func(s *shard) bool { return n.copyWaits(s, copier) }) && crowded

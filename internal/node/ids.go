@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
@@ -34,7 +35,7 @@ func (n *Node) askForIDs() {
 			n.touch(s) // Its writes wait only for so long.
 		}
 		switch {
-		case now < s.idsAt || !s.ready() || !s.Member() || !wanted && s.IDsFrom() <= n.oldestKeptID(n.epoch):
+		case now < s.idsAt || !s.Ready() || !s.Member() || !wanted && s.IDsFrom() <= n.oldestKeptID(n.epoch):
 		case wanted:
 			urgent = append(urgent, s)
 		case s.Leads() || s.State().Members[0] == n.config.Self:
@@ -92,13 +93,13 @@ func recallStored(notesOf func(lo []byte, firstEpoch, lastEpoch uint64) [][]byte
 }
 
 // recallFrom asks sources in turn until one has the next cuts of rc, and returns those that had none.
-func recallFrom(env machine.Env, sources []source, rc *replica.Recall) (lacking []wire.Peer) {
+func recallFrom(env machine.Env, sources []recovery.Source, rc *replica.Recall) (lacking []wire.Peer) {
 	for _, source := range sources {
-		reply, err := wire.As[*wire.IDs](source.call(env, new(rc.WantIDs)))
+		reply, err := wire.As[*wire.IDs](source.Call(env, new(rc.WantIDs)))
 		if err == nil && rc.Add(reply.Cuts) {
 			break
 		} else if err == nil {
-			lacking = append(lacking, source.id)
+			lacking = append(lacking, source.ID)
 		}
 	}
 	return lacking
@@ -106,15 +107,15 @@ func recallFrom(env machine.Env, sources []source, rc *replica.Recall) (lacking 
 
 // skippedIDs returns the note of a repair: the unexpired ids that the shard's own steps lack. Without it, each repair
 // would leave one copy fewer of them. It repeats those in another shard's notes, which NotesOf may cease to give.
-func (b *builder) skippedIDs(a *attempt) []byte {
-	rc := replica.NewRecall(&wire.WantIDs{Lo: a.state.Lo, After: a.oldestID, Through: a.state.IDChain()})
+func (n *Node) skippedIDs(state *wire.ShardState, after uint64, sources []recovery.Source) []byte {
+	rc := replica.NewRecall(&wire.WantIDs{Lo: state.Lo, After: after, Through: state.IDChain()})
 	var note replica.Note
 	for through := rc.Through; !rc.Done() && rc.Bytes() < maxRepairIDBytes; through = rc.Through {
-		if recallStored(b.store.OwnNotesOf, rc) {
+		if recallStored(n.store.OwnNotesOf, rc) {
 			continue
 		}
-		if !recallStored(b.store.NotesOf, rc) {
-			recallFrom(b.env, a.sources, rc)
+		if !recallStored(n.store.NotesOf, rc) {
+			recallFrom(n.env, sources, rc)
 		}
 		if rc.Through == through {
 			break

@@ -110,7 +110,7 @@ func (n *Node) replay(record []byte) error {
 			return err
 		}
 		// Neither a load nor a repair has any use for a batch that the store has.
-		if s := n.shard(batch.Body.Shard); batch.Seq > s.storedSeq {
+		if s := n.shard(batch.Body.Shard); batch.Seq > s.StoredSeq() {
 			s.Receive(batch)
 		}
 		return nil
@@ -121,7 +121,7 @@ func (n *Node) replay(record []byte) error {
 			return err
 		}
 		for _, s := range e {
-			n.shard(s.shard).checkpointSeq = s.seq
+			n.shard(s.shard).Checkpointed(s.seq)
 		}
 		return nil
 	}

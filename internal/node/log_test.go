@@ -10,11 +10,17 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/wal"
 )
 
 // Nodes are tested as a whole in packages sim and e2e.
+
+// bareNode returns a node that has a table of shards, and nothing else.
+func bareNode() *Node {
+	return &Node{shardTable: shardTable{shards: map[uint32]*shard{}}, recovery: recovery.New(recovery.Config{Builder: &recovery.Builder{}})}
+}
 
 func TestARecordOfAnotherReleaseStopsTheStart(t *testing.T) {
 	for _, test := range []struct {
@@ -48,8 +54,8 @@ func TestARecordOfAnotherReleaseStopsTheStart(t *testing.T) {
 }
 
 func TestAReplayKeepsNoBatchThatTheStoreHas(t *testing.T) {
-	n := &Node{shardTable: shardTable{shards: map[uint32]*shard{}}}
-	n.shard(3).storedSeq = 2
+	n := bareNode()
+	n.shard(3).FoundStored(2)
 	for seq := uint64(1); seq <= 4; seq++ {
 		if err := n.replay(codec.Append([]byte{batchRecord}, &wire.Batch{Shard: 3, Seq: seq, Action: &wire.SplitOff{To: 1, At: []byte("k")}})); err != nil {
 			t.Fatal(err)
@@ -67,7 +73,7 @@ func FuzzReplay(f *testing.F) {
 	f.Add(codec.Append([]byte{batchRecord}, &wire.Batch{Shard: 3, Seq: 1}))
 	f.Add(codec.Append([]byte{epochRecord}, &epochEntry{7, []byte("root"), []shardMark{{shard: 3}}}))
 	f.Fuzz(func(t *testing.T, record []byte) {
-		n := &Node{shardTable: shardTable{shards: map[uint32]*shard{}}}
+		n := bareNode()
 		if err := n.replay(record); err != nil && (len(n.shards) > 0 || n.session.witness != nil) {
 			t.Errorf("a record was refused with %v, and left something behind", err)
 		}

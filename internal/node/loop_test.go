@@ -13,19 +13,23 @@ import (
 
 // waits matches the calls that may wait for a disk, a peer or a lock that is held
 // across either.
-var waits = regexp.MustCompile(`\.(store\.\w+|fs\.\w+|wal\.(Append|Rotate)|[kK]eys\.(Slice|Remove)|env\.(Call|Parallel)|service\.Publish)$`)
+var waits = regexp.MustCompile(`\.([sS]tore\.\w+|Cuts|build|fs\.\w+|wal\.(Append|Rotate)|[kK]eys\.(Slice|Remove)|env\.(Call|Parallel)|service\.Publish)$`)
 
 // inMemory matches those of the store that take only its locks on the lists of steps and of shards.
 var inMemory = regexp.MustCompile(`\.store\.(StoredSeq|Has|Gaps|LargestPageBytes|CopiesAfterTrust|Vouches|MayHidePast|StepEpoch)$`)
 
+// ofRecovery matches the calls between a node, its recovery and its copies.
+var ofRecovery = regexp.MustCompile(`^(n\.recovery|m\.host|[mc])\.\w+$`)
+
 // TestTheLoopCallsNothingThatCanWait follows every path of calls from the loop's
-// entry points. It goes by names, within this package.
+// entry points. It goes by names, within this package and recovery.
 func TestTheLoopCallsNothingThatCanWait(t *testing.T) {
 	files := token.NewFileSet()
 	bodies := map[string][]ast.Node{}
 	var posted []ast.Node
 	names, _ := filepath.Glob("*.go")
-	for _, name := range names {
+	more, _ := filepath.Glob("recovery/*.go")
+	for _, name := range append(names, more...) {
 		if strings.HasSuffix(name, "_test.go") {
 			continue
 		}
@@ -59,14 +63,14 @@ func TestTheLoopCallsNothingThatCanWait(t *testing.T) {
 			}
 		case *ast.CallExpr:
 			callee := types.ExprString(node.Fun)
-			if strings.HasSuffix(callee, "env.Go") {
+			if strings.HasSuffix(callee, "env.Go") || callee == "job" {
 				ast.Inspect(node.Args[2], visit) // Only the job's end runs on the loop.
 				return false
 			}
 			if waits.MatchString(callee) && !inMemory.MatchString(callee) {
 				t.Errorf("%v: the loop can wait in %s", files.Position(node.Pos()), callee)
 			}
-			if name := callee[strings.LastIndex(callee, ".")+1:]; !ast.IsExported(name) {
+			if name := callee[strings.LastIndex(callee, ".")+1:]; !ast.IsExported(name) || ofRecovery.MatchString(callee) {
 				follow(name)
 			}
 		}
@@ -78,7 +82,9 @@ func TestTheLoopCallsNothingThatCanWait(t *testing.T) {
 	for _, f := range posted {
 		ast.Inspect(f, visit)
 	}
-	if bodies["advance"] != nil {
-		t.Error("the test did not get as far as advance")
+	for _, name := range []string{"advance", "finishRepair", "Based", "tended"} {
+		if bodies[name] != nil {
+			t.Errorf("the test did not get as far as %s", name)
+		}
 	}
 }

@@ -25,7 +25,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	s.witness, s.witnessEpoch = bytes.Clone(m.SignedRoot), m.Epoch
 	n.keepWitness()
 	s.report.Attestations = nil
-	n.epoch, n.pins = m.Epoch, m.Pins
+	n.epoch = m.Epoch
 	n.revoked.Extend(m.RevokedFrom, m.Revoked)
 	n.signatures.unsigned.Store(new(m.Unsigned))
 	n.reads.Heard(m.Epoch)
@@ -33,9 +33,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 
 	changed := len(m.Shards) != len(n.ordered)
 	var newcomers []newcomer
-	for _, sh := range n.ordered {
-		sh.listed = false
-	}
+	n.recovery.Sealed(m.Epoch, s.windowStart, m.Pins)
 	for i := range m.Shards {
 		sh := n.shard(m.Shards[i].Shard)
 		newcomers = appendNewcomers(newcomers, sh, &m.Shards[i].ShardState)
@@ -46,7 +44,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		n.meetPeers()
 	}
 	for _, sh := range n.ordered {
-		if !sh.listed {
+		if !sh.Listed() {
 			sh.Unlist()
 			n.touch(sh)
 		}
@@ -60,7 +58,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	n.advanceTouched()
 	if changed {
 		n.welcome(newcomers)
-		n.startMirrors()
+		n.recovery.ReviewMirrors()
 	}
 	n.logEpoch()
 	n.readers.publish(m, &n.shardTable)
@@ -78,7 +76,7 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 	for i := range m.Shards {
 		state := &m.Shards[i]
 		s := n.shards[state.Shard]
-		if listed := s != nil && s.listed; listed && supersedes(state, s.State()) || !listed && slices.Contains(state.Mirrors, n.config.Self) {
+		if listed := s != nil && s.Listed(); listed && supersedes(state, s.State()) || !listed && slices.Contains(state.Mirrors, n.config.Self) {
 			s = n.shard(state.Shard)
 			if s.Member() && len(state.Mirrors) > len(s.State().Mirrors) {
 				n.heat.expectCopy(n.env.Now())
@@ -91,7 +89,7 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 		n.reorder()
 		n.meetPeers()
 		n.welcome(newcomers)
-		n.startMirrors()
+		n.recovery.ReviewMirrors()
 	}
 	n.reads.Assign(m)
 }
@@ -106,7 +104,7 @@ func supersedes(next, old *wire.ShardState) bool {
 // holders changed. A shard that has come back may have missed such changes.
 func (n *Node) setState(s *shard, state *wire.ShardState) bool {
 	old, followed := *s.State(), s.Follows()
-	s.listed = true
+	s.List()
 	s.SetState(state, n.epoch)
 	n.touch(s)
 	if slices.ContainsFunc(state.Mirrors, func(p wire.Peer) bool { return !slices.Contains(old.Mirrors, p) }) {
@@ -130,20 +128,17 @@ func (n *Node) setState(s *shard, state *wire.ShardState) bool {
 func (n *Node) reportHealth() {
 	r := &n.session.report
 	r.HasHealth, r.Stuck, r.Unready, r.Stalled, r.Loads = true, n.unfit(), nil, nil, nil
-	r.Cores, r.Found = uint32(n.env.Cores()), n.reviewListings()
+	r.Cores, r.Found = uint32(n.env.Cores()), n.recovery.ReviewListings()
 	r.Room = n.roomLeft()
 	reads := n.heat.takeEpoch()
-	r.Gaps = nil
+	r.Gaps = n.recovery.Gaps()
 	for _, s := range n.ordered {
-		if n.keepsPins(s) {
-			r.Gaps = n.appendGaps(r.Gaps, s)
-		}
-		if !s.listed || !s.Follows() {
+		if !s.Listed() || !s.Follows() {
 			continue
 		}
 		read := reads[s.Shard()]
-		unready := !s.ready() || !s.Linked()
-		if unready && n.copyStalled(s) || s.Member() && n.pinTooLarge(s) {
+		unready := !s.Ready() || !s.Linked()
+		if unready && n.copyStalled(s) || s.Member() && n.recovery.PinTooLarge(s.Copy) {
 			r.Stalled = append(r.Stalled, s.Shard())
 		}
 		if unready {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"sync"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -65,12 +64,4 @@ func (n *Node) logDropped(numbers []uint32) {
 	for _, number := range numbers {
 		n.log.add(storedRecord, codec.Append(nil, &storedEntry{{shard: number}}))
 	}
-}
-
-// noticeLoss follows an attempt, and tells if the store has less of the shard than before the start.
-func (n *Node) noticeLoss(s *shard) {
-	if s.storedSeq < s.checkpointSeq {
-		n.upkeep.noticed.add(fmt.Errorf("it had shard %d as of batch %d, and has lost what came after batch %d", s.Shard(), s.checkpointSeq, s.storedSeq))
-	}
-	s.checkpointSeq = 0
 }

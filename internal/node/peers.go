@@ -130,7 +130,7 @@ func (n *Node) hearSilent(p *peer, id wire.Peer) {
 		return
 	}
 	if slices.ContainsFunc(n.ordered, func(s *shard) bool {
-		return s.listed && slices.Contains(s.State().Members, p.id) && slices.Contains(s.State().Members, id)
+		return s.Listed() && slices.Contains(s.State().Members, p.id) && slices.Contains(s.State().Members, id)
 	}) {
 		other.givenUpBy, n.peers.reviewAt = p, 0
 	}
@@ -140,7 +140,7 @@ func (n *Node) hearSilent(p *peer, id wire.Peer) {
 func (n *Node) meetPeers() {
 	met := map[wire.Peer]*peer{}
 	for _, s := range n.ordered {
-		if !s.listed || !s.Follows() {
+		if !s.Listed() || !s.Follows() {
 			continue
 		}
 		for _, id := range s.State().Followers() {
@@ -280,7 +280,7 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 	}
 	n.onRefunds(p, m.Refunds)
 	for _, r := range m.Resends {
-		if s := n.shards[r.Shard]; s != nil && s.listed {
+		if s := n.shards[r.Shard]; s != nil && s.Listed() {
 			n.answerResend(s, p, r.Seq, m.Epoch)
 		}
 	}
@@ -352,10 +352,10 @@ func (n *Node) tickPeers() {
 		}
 	}
 	for _, s := range n.ordered {
-		if !s.listed {
+		if !s.Listed() {
 			continue
 		}
-		unready, leads := !s.ready() || s.Abdicated() || n.declines(s), s.State().Primary == n.config.Self || n.mirrors(s)
+		unready, leads := !s.Ready() || s.Abdicated() || n.declines(s), s.State().Primary == n.config.Self || n.mirrors(s)
 		if !unready && (busy || !leads) {
 			continue
 		}

@@ -58,7 +58,7 @@ func (n *Node) startJobs() {
 	n.writes.speed.Running(n.computer.running, n.env.Now())
 	n.writes.sizeWindow(n.commits.bytes)
 	n.commits.trim()
-	if n.commits.start(); !n.commits.checkpointing && n.session.informed && n.recovery.loading == 0 && n.checkpointDue() {
+	if n.commits.start(); !n.commits.checkpointing && n.session.informed && !n.recovery.Loading() && n.checkpointDue() {
 		n.checkpoint()
 	}
 }
@@ -66,16 +66,14 @@ func (n *Node) startJobs() {
 // keepsTerms reports whether s is computed with its opening terms. Other
 // members are sent them, but the preferred one is about to be handed the shard.
 func (n *Node) keepsTerms(s *shard) bool {
-	return s.Leads() || n.mirrors(s) || s.listed && s.State().Members[0] == n.config.Self
+	return s.Leads() || n.mirrors(s) || s.Listed() && s.State().Members[0] == n.config.Self
 }
 
 // finishTask takes what a job computed for a shard.
 func (n *Node) finishTask(t *task) {
 	switch s := t.shard; {
-	case passing(t.err):
-		n.tryLater(s, t.err)
 	case t.err != nil:
-		n.damage(s, t.err)
+		n.recovery.Failed(s.Copy, t.err)
 	default:
 		for i, batch := range t.batches {
 			batch.Computed = t.results[i]
@@ -104,5 +102,5 @@ func (n *Node) stuckIn(s *shard) bool { return n.stuck() || n.declines(s) }
 
 // unfit reports whether they do so in any shard, so that the node's replicas should go elsewhere if that lasts.
 func (n *Node) unfit() bool {
-	return n.stuck() || n.upkeep.space.growing || slices.ContainsFunc(n.routes, func(s *shard) bool { return s.oversized })
+	return n.stuck() || n.upkeep.space.growing || slices.ContainsFunc(n.routes, (*shard).Oversized)
 }

@@ -45,12 +45,13 @@ type waitingShard struct {
 
 // enqueue has the new batches of an idle shard computed.
 func (c *computer) enqueue(s *shard, needed bool) {
-	s.chore, s.turn.enqueuedAt = computing, c.env.Now()
+	s.BeginComputing()
+	s.turn.enqueuedAt = c.env.Now()
 	queue := &c.spare
 	if needed {
 		queue = &c.needed
 	}
-	*queue = append(*queue, waitingShard{s, c.env.Now(), s.state != serving})
+	*queue = append(*queue, waitingShard{s, c.env.Now(), !s.Serves()})
 }
 
 // delay returns for how long the oldest shard has been waiting for a core, replays aside.
@@ -101,6 +102,6 @@ func (c *computer) start() {
 }
 
 func (c *computer) release(s *shard) {
-	s.chore = idle
+	s.EndComputing()
 	c.touch(s)
 }

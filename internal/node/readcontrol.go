@@ -65,7 +65,7 @@ func (c *readControl) close(s *shard) {
 
 // offer gives readers a shard's sealed state, for the epochs that were published without it.
 func (c *readControl) offer(s *shard) {
-	if s.state == serving && s.Holds() {
+	if s.Serves() && s.Holds() {
 		c.service.Offer(s.Base().Version)
 	}
 }
@@ -74,7 +74,7 @@ func (c *readControl) offer(s *shard) {
 func (c *readControl) publish(m *wire.Notice, table *shardTable) {
 	p := publication{m, make([]*store.Version, len(m.Shards))}
 	for i := range m.Shards {
-		if s := table.shards[m.Shards[i].Shard]; s.ready() && s.Holds() {
+		if s := table.shards[m.Shards[i].Shard]; s.Ready() && s.Holds() {
 			p.versions[i] = s.Base().Version
 		}
 	}

@@ -72,7 +72,7 @@ type owedRefunds struct {
 
 // giveRefunds follows the computing of another node's batches.
 func (n *Node) giveRefunds(s *shard, batches []*replica.Batch) {
-	if p := n.peers.byID[s.State().Primary]; p != nil && s.Member() && s.state == serving && !n.silent(p) {
+	if p := n.peers.byID[s.State().Primary]; p != nil && s.Member() && s.Serves() && !n.silent(p) {
 		for _, batch := range batches {
 			p.refunds.list = append(p.refunds.list, wire.Refund{Shard: s.Shard(), Seq: batch.Seq})
 			p.refunds.bytes += len(batch.Raw)

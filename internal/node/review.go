@@ -15,7 +15,7 @@ const resendDelay = 200 * time.Millisecond
 func (n *Node) review() {
 	n.countHeld()
 	n.askForIDs()
-	n.askMissed()
+	n.run(n.recovery.AskMissed())
 	n.session.report.Complaints = nil
 	n.reviewPeers()
 	n.reviewDebts()
@@ -28,12 +28,12 @@ func (n *Node) review() {
 			status.Primaries++
 		}
 		n.reviewLastSealed(s)
-		n.reviewRecovery(s)
-		if !s.listed || !s.Follows() {
+		n.recovery.Review(s.Copy)
+		if !s.Listed() || !s.Follows() {
 			continue
 		}
 		status.Replicas++
-		if !s.ready() {
+		if !s.Ready() {
 			status.Unready++
 		}
 		n.reviewGaps(s)
@@ -43,7 +43,7 @@ func (n *Node) review() {
 		if suspect := s.Member() && n.suspects(s); suspect || s.Member() && n.hopeless(s) {
 			n.session.report.Complaints = append(n.session.report.Complaints, wire.Complaint{
 				Shard: s.Shard(), Generation: s.State().Generation,
-				Able:  s.ready() && s.Holds() && !n.stuckIn(s) && s.quorum && (suspect || s.Leads() || !n.behind(s)),
+				Able:  s.Ready() && s.Holds() && !n.stuckIn(s) && s.quorum && (suspect || s.Leads() || !n.behind(s)),
 				Holds: s.State().Cut, Accuses: s.Accusation() != nil,
 			})
 		}

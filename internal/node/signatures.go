@@ -170,7 +170,7 @@ func (n *Node) onChecked(a *arrival) {
 		}
 		return
 	}
-	if s := n.shards[a.batch.Body.Shard]; s != nil && s.listed && s.chore != outrun && !n.declines(s) {
+	if s := n.shards[a.batch.Body.Shard]; s != nil && s.Listed() && !s.Outrun() && !n.declines(s) {
 		n.writes.heldBytes += a.batch.MemoryBytes() - int64(len(a.Raw))
 		n.heat.followed += uint64(len(a.batch.Body.Writes()))
 		if s.Receive(a.batch) && !s.Leads() {

@@ -83,7 +83,7 @@ func (n *Node) splitKey(v *store.Version, f focus) []byte {
 // chooseSplit picks the key at which a shard will split, and fetches the new
 // half's slice of the opening key.
 func (n *Node) chooseSplit(s *shard) {
-	if !s.ready() || s.split.choosing {
+	if !s.Ready() || s.split.choosing {
 		return
 	}
 	s.split.choosing = true

@@ -3,19 +3,17 @@ package node
 import (
 	"time"
 
+	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
 
 // Counts are totals since the process started.
 type Counts struct {
-	Sealed           uint64 // writes acknowledged
-	Refused          uint64 // writes refused before they reached a batch
-	Batches          uint64 // batches closed
-	LateBatches      uint64 // batches that missed the seal they were closed for
-	Damaged          uint64 // times a replica was found damaged
-	Repairs          uint64 // repairs finished
-	FailedRecoveries uint64 // attempts to load or repair a replica that failed
-	ScrubbedBytes    uint64
+	recovery.Counts
+	Sealed      uint64 // writes acknowledged
+	Refused     uint64 // writes refused before they reached a batch
+	Batches     uint64 // batches closed
+	LateBatches uint64 // batches that missed the seal they were closed for
 }
 
 // Status is a node's state as of a moment ago.

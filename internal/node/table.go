@@ -25,7 +25,7 @@ func (t *shardTable) reorder() {
 	for _, number := range slices.Sorted(maps.Keys(t.shards)) {
 		s := t.shards[number]
 		t.ordered = append(t.ordered, s)
-		if s.listed && s.Member() {
+		if s.Listed() && s.Member() {
 			t.routes = append(t.routes, s)
 		}
 	}
@@ -38,7 +38,7 @@ func (t *shardTable) reorder() {
 
 // stateOf returns the sealers' record of a shard that lists this node, or nil.
 func (t *shardTable) stateOf(number uint32) *wire.ShardState {
-	if s := t.shards[number]; s != nil && s.listed {
+	if s := t.shards[number]; s != nil && s.Listed() {
 		return s.State()
 	}
 	return nil

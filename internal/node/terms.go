@@ -42,7 +42,7 @@ func (n *Node) flushTerms(p *peer) {
 func (n *Node) onTerms(from wire.Peer, m *wire.Terms) {
 	for i := range m.Shards {
 		t := &m.Shards[i]
-		if s := n.shards[t.Shard]; s != nil && s.ready() && s.State().Primary == from {
+		if s := n.shards[t.Shard]; s != nil && s.Ready() && s.State().Primary == from {
 			s.prover.Receive((*commitment.Copy)(&t.Copy))
 			if t.Copy.Seq == s.turn.outlook.likelySeq {
 				n.anticipate(s)

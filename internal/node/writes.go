@@ -191,7 +191,7 @@ func (n *Node) refusal(s *shard, w *wire.Write, busy wire.Reason) wire.Reason {
 		return busy
 	case n.declines(s):
 		return wire.MemoryFull
-	case !s.ready() || !s.Linked():
+	case !s.Ready() || !s.Linked():
 		return wire.Recovering
 	case w.ID.Epoch > n.epoch+n.epochsIn(longestLag):
 		return wire.BadInput

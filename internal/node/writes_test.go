@@ -7,12 +7,13 @@ import (
 )
 
 func TestRouteFindsTheShardWhateverItsBoundsShare(t *testing.T) {
-	n := &Node{config: Config{Self: 1}, shardTable: shardTable{shards: map[uint32]*shard{}}}
+	n := bareNode()
+	n.config.Self = 1
 	bounds := []string{"", "a", "a\x00", "long-prefix/1", "long-prefix/2", "long-prefix/3", "m", "z", ""}
 	const elsewhere = 4
 	for i := range uint32(len(bounds) - 1) {
 		if i != elsewhere {
-			n.shard(i).listed = true
+			n.shard(i).List()
 			n.shard(i).SetState(&wire.ShardState{Shard: i, Lo: []byte(bounds[i]), Hi: []byte(bounds[i+1]), Members: []wire.Peer{1}}, 0)
 		}
 	}

@@ -1,4 +1,4 @@
-package node
+package recovery
 
 import (
 	"errors"
@@ -37,34 +37,34 @@ func passing(err error) bool {
 }
 
 // tryLater has a shard repeat the work that met such an error.
-func (n *Node) tryLater(s *shard, err error) {
-	now := n.env.Now()
-	if s.retryAt = now + retryWait; now >= s.warnAt {
-		s.warnAt = now + warnInterval
-		n.env.Log().Warn("a replica is held up, and will try again", "shard", s.Shard(), "error", err)
+func (m *Manager) tryLater(c *Copy, err error) {
+	now := m.env.Now()
+	if c.retryAt = now + retryWait; now >= c.warnAt {
+		c.warnAt = now + warnInterval
+		m.env.Log().Warn("a replica is held up, and will try again", "shard", c.Shard(), "error", err)
 	}
 }
 
 // fallBack follows a repair that failed, and reports whether its shard is now to be loaded instead.
-func (n *Node) fallBack(a *attempt) bool {
-	s, f, now := a.shard, &a.shard.fallback, n.env.Now()
+func (m *Manager) fallBack(a *attempt) bool {
+	c, f, now := a.copy, &a.copy.fallback, m.env.Now()
 	if f.dueAt == 0 {
 		f.wait = min(max(2*f.wait, minFallbackWait), maxFallbackWait)
 		f.dueAt = now + f.wait
 	}
-	if now < f.dueAt || !a.stored || s.state == damaged || !s.Reaches(a.storedSeq) {
+	if now < f.dueAt || !a.stored || c.state == Damaged || !c.Reaches(a.storedSeq) {
 		return false
 	}
-	f.dueAt, f.replayTo, s.state = 0, s.State().Cut.Seq, stored
-	n.readers.close(s)
+	f.dueAt, f.replayTo, c.state = 0, c.State().Cut.Seq, Stored
+	m.host.Withdrawn(c)
 	return true
 }
 
-// halfIsBusy reports whether a shard that s would split off is in the midst of a repair. The
+// halfIsBusy reports whether a shard that c would split off is in the midst of a repair. The
 // replay would leave that half out, and the repair may fail for the reason that its parent's did.
-func (n *Node) halfIsBusy(s *shard) bool {
-	return slices.ContainsFunc(s.Splits(), func(number uint32) bool {
-		half := n.shards[number]
-		return half != nil && half.state == absent && !half.atRest()
+func (m *Manager) halfIsBusy(c *Copy) bool {
+	return slices.ContainsFunc(c.Splits(), func(number uint32) bool {
+		half := m.find(number)
+		return half != nil && half.state == Absent && !half.AtRest()
 	})
 }

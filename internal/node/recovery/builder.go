@@ -1,4 +1,4 @@
-package node
+package recovery
 
 import (
 	"errors"
@@ -16,29 +16,53 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// A builder gives replicas their bases. It runs in jobs, and has none of the loop's state.
-type builder struct {
-	env          machine.Env
-	config       *Config
-	store        *store.Store
-	relay        *repair.Relay
-	oldestKeptID func(epoch uint64) uint64
+// A Builder gives copies their bases. It runs in jobs, and has none of the loop's state.
+type Builder struct {
+	Self  wire.Peer
+	Env   machine.Env
+	Keys  *setup.Folder
+	Store *store.Store
+	Relay *repair.Relay
+	// LastResort, unless nil, is asked for a shard that no peer supplied.
+	// It calls run with any source that it has, and reports whether that succeeded.
+	LastResort func(shard *wire.ShardState, run func(repair.Call) error) bool
+	// OldestKeptID returns from which epoch on a table of request ids keeps them in memory.
+	OldestKeptID func(epoch uint64) uint64
+	// SkippedIDs returns the note of a repair: the ids after an epoch that the shard's own steps lack.
+	SkippedIDs func(shard *wire.ShardState, after uint64, sources []Source) []byte
+}
+
+// A Source is a node to repair from.
+type Source struct {
+	ID wire.Peer
+	// Gone, unless nil, says that it is taken for dead.
+	Gone *atomic.Bool
+}
+
+var errGone = errors.New("it has gone silent")
+
+// Call is Env.Call, but does not wait for a source that is gone.
+func (s Source) Call(env machine.Env, request wire.Message) (wire.Message, error) {
+	if s.Gone != nil && s.Gone.Load() {
+		return nil, errGone
+	}
+	return env.Call(s.ID, request)
 }
 
 // An attempt is one try at giving a shard a base.
 type attempt struct {
-	shard   *shard
+	copy    *Copy
 	state   wire.ShardState
 	chore   chore
 	empty   bool // the store has nothing of the shard
-	sources []source
+	sources []Source
 	// pin, unless nil, is a pinned cut to copy before the newest.
 	pin *wire.ShardState
 	// unread are pinned cuts that the store may have in what its start could not read.
 	unread []*wire.ShardState
 	// mayGoOn, unless nil, ends the copy of a pinned cut once it is false.
 	mayGoOn     *atomic.Bool
-	reservation *reservation
+	reservation Reservation
 	slice       *commitment.Slice
 	stages      *stages
 	beside      int  // other repairs
@@ -63,16 +87,16 @@ type attempt struct {
 
 // build makes the attempts. What it builds is durable before anything can be attested
 // on top of it (R1).
-func (b *builder) build(attempts []*attempt) error {
+func (b *Builder) build(attempts []*attempt) error {
 	var founded []store.Step
 	for _, a := range attempts {
 		a.stages.end("wait")
-		a.storedSeq, a.stored = b.store.StoredSeq(a.state.Shard)
+		a.storedSeq, a.stored = b.Store.StoredSeq(a.state.Shard)
 		switch {
 		case a.chore == loading:
 			a.err = b.load(a)
 		case a.chore == checking:
-			_, _, a.err = b.store.Load(a.state.Shard)
+			_, _, a.err = b.Store.Load(a.state.Shard)
 		case a.state.Cut.Seq > 0:
 			a.err = b.repair(a)
 		default:
@@ -83,19 +107,19 @@ func (b *builder) build(attempts []*attempt) error {
 			}
 		}
 	}
-	return b.store.Commit(founded)
+	return b.Store.Commit(founded)
 }
 
 // load computes a shard's commitment from its stored page list. Before the replica
 // attests or serves, it compares that with the sealers', and a check or a repair
 // compares the list with the stored keys and value hashes (R10).
-func (b *builder) load(a *attempt) error {
+func (b *Builder) load(a *attempt) error {
 	if err := b.fetchKey(a); err != nil {
 		return err
 	}
-	number, head := a.state.Shard, b.store.Head
+	number, head := a.state.Shard, b.Store.Head
 	if a.replayTo > a.storedSeq {
-		head = b.store.UncheckedHead
+		head = b.Store.UncheckedHead
 	}
 	version, rawMeta, err := head(number)
 	if err != nil {
@@ -105,7 +129,7 @@ func (b *builder) load(a *attempt) error {
 	if err := codec.Decode(rawMeta, &meta); err != nil {
 		return fmt.Errorf("stored position: %w", err)
 	}
-	notes, since, err := b.store.Notes(number, b.oldestKeptID(meta.Epoch))
+	notes, since, err := b.Store.Notes(number, b.OldestKeptID(meta.Epoch))
 	if err != nil {
 		return err
 	}
@@ -118,11 +142,11 @@ func (b *builder) load(a *attempt) error {
 }
 
 // found makes the empty state of a shard that has never been written.
-func (b *builder) found(a *attempt) error {
+func (b *Builder) found(a *attempt) error {
 	if err := b.fetchKey(a); err != nil {
 		return err
 	}
-	version := b.store.Empty(a.state.Shard, a.state.Lo, a.state.Hi)
+	version := b.Store.Empty(a.state.Shard, a.state.Lo, a.state.Hi)
 	data, err := dataOf(a.slice, version.Values())
 	if err != nil {
 		return err
@@ -134,7 +158,7 @@ func (b *builder) found(a *attempt) error {
 // repair brings a shard to the cut in a notice of this boot (R11), from
 // whichever peer has it. Peers are not trusted: their pages must give the
 // sealed commitment.
-func (b *builder) repair(a *attempt) error {
+func (b *Builder) repair(a *attempt) error {
 	state := &a.state
 	if err := b.checkOutranked(a); err != nil {
 		return err
@@ -145,13 +169,13 @@ func (b *builder) repair(a *attempt) error {
 	target := repair.Target{
 		Shard: state.Shard, Lo: state.Lo, Hi: state.Hi, Seq: state.Cut.Seq, Epoch: state.CutEpoch,
 		Meta:    codec.Append(nil, &replica.Meta{Position: state.Cut, Epoch: state.CutEpoch, IDsFrom: state.CutEpoch, IDChain: new(state.IDChain())}),
-		Reached: a.stages.end, Beside: a.beside, Patient: a.patient, Fits: a.reservation.fits,
+		Reached: a.stages.end, Beside: a.beside, Patient: a.patient, Fits: a.reservation.Fits,
 	}
-	if !slices.Contains(state.Mirrors, b.config.Self) {
-		target.Note = func() []byte { return b.skippedIDs(a) }
+	if !slices.Contains(state.Mirrors, b.Self) {
+		target.Note = func() []byte { return b.SkippedIDs(state, a.oldestID, a.sources) }
 	}
 	run := func(call repair.Call) error {
-		version, err := repair.Run(b.store, target, b.checker(a, state), call)
+		version, err := repair.Run(b.Store, target, b.checker(a, state), call)
 		if err == nil {
 			a.base = newBase(state.Cut, version, state.Data, a.slice)
 			a.ids = replica.IDsAt(state)
@@ -160,28 +184,28 @@ func (b *builder) repair(a *attempt) error {
 	}
 	errs, early := errors.New("no peer supplied the sealed cut"), false
 	for _, source := range a.sources {
-		target.Supply = b.supply(a, source.id)
-		err := run(func(m wire.Message) (wire.Message, error) { return source.call(b.env, m) })
+		target.Supply = b.supply(a, source.ID)
+		err := run(func(m wire.Message) (wire.Message, error) { return source.Call(b.Env, m) })
 		if err == nil || errors.Is(err, setup.ErrUnavailable) {
 			return err
 		}
-		errs, early = fmt.Errorf("%w; %v: %w", errs, source.id, err), early || repair.TooEarly(err)
+		errs, early = fmt.Errorf("%w; %v: %w", errs, source.ID, err), early || repair.TooEarly(err)
 	}
-	if target.Supply = nil; b.config.LastResort != nil && b.config.LastResort(state, run) {
+	if target.Supply = nil; b.LastResort != nil && b.LastResort(state, run) {
 		return nil
 	}
-	a.early = early && !errors.Is(errs, errOversized) // It would be as large from a peer that has yet to store it.
+	a.early = early && !errors.Is(errs, ErrOversized) // It would be as large from a peer that has yet to store it.
 	return errs
 }
 
 // checkOutranked returns an error if a repair would outrank what may be the last copy of a pinned cut.
-func (b *builder) checkOutranked(a *attempt) error {
-	if len(a.unread) == 0 || b.store.Continues(a.state.Shard) {
+func (b *Builder) checkOutranked(a *attempt) error {
+	if len(a.unread) == 0 || b.Store.Continues(a.state.Shard) {
 		return nil
 	}
 	for _, cut := range a.unread {
-		if !slices.ContainsFunc(a.sources, func(from source) bool {
-			_, err := from.call(b.env, &wire.RepairRequest{Shard: cut.Shard, Seq: cut.Cut.Seq, Part: wire.PagesPart})
+		if !slices.ContainsFunc(a.sources, func(from Source) bool {
+			_, err := from.Call(b.Env, &wire.RepairRequest{Shard: cut.Shard, Seq: cut.Cut.Seq, Part: wire.PagesPart})
 			return err == nil
 		}) {
 			return fmt.Errorf("no peer has the pinned batch %d, which may be in files that the disk does not give", cut.Cut.Seq)
@@ -191,7 +215,7 @@ func (b *builder) checkOutranked(a *attempt) error {
 }
 
 // checker returns the test that slot values are those of a sealed cut.
-func (b *builder) checker(a *attempt, state *wire.ShardState) func(commitment.Vector) error {
+func (b *Builder) checker(a *attempt, state *wire.ShardState) func(commitment.Vector) error {
 	return func(values commitment.Vector) error {
 		if err := b.fetchKey(a); err != nil {
 			return err
@@ -205,12 +229,12 @@ func (b *builder) checker(a *attempt, state *wire.ShardState) func(commitment.Ve
 }
 
 // checkPinned returns store.ErrDamaged unless the store has a pinned cut whole, and it is the sealed one (R10).
-func (b *builder) checkPinned(a *attempt) error {
+func (b *Builder) checkPinned(a *attempt) error {
 	number, seq := a.state.Shard, a.state.Cut.Seq
-	if err := b.store.Check(number, seq); err != nil {
+	if err := b.Store.Check(number, seq); err != nil {
 		return err
 	}
-	version, err := b.store.At(number, seq)
+	version, err := b.Store.At(number, seq)
 	if err == nil {
 		err = b.checker(a, &a.state)(version.Values())
 	}
@@ -221,50 +245,50 @@ func (b *builder) checkPinned(a *attempt) error {
 }
 
 // copyPinned stores a pinned cut from whichever peer has it. With past, the store has a later one.
-func (b *builder) copyPinned(a *attempt, cut *wire.ShardState, past bool) error {
+func (b *Builder) copyPinned(a *attempt, cut *wire.ShardState, past bool) error {
 	target := repair.Target{
 		Shard: cut.Shard, Lo: cut.Lo, Hi: cut.Hi, Seq: cut.Cut.Seq, Epoch: cut.CutEpoch, Past: past,
 		Meta:   codec.Append(nil, &replica.Meta{Position: cut.Cut, Epoch: cut.CutEpoch, IDsFrom: cut.CutEpoch}),
-		Beside: a.beside, Patient: a.patient, Fits: a.reservation.fitsPinned,
+		Beside: a.beside, Patient: a.patient, Fits: a.reservation.FitsPinned,
 	}
 	errs := errors.New("no peer supplied the pinned cut")
 	for _, source := range a.sources {
-		target.Supply = b.supply(a, source.id)
-		_, err := repair.Run(b.store, target, b.checker(a, cut), func(m wire.Message) (wire.Message, error) {
+		target.Supply = b.supply(a, source.ID)
+		_, err := repair.Run(b.Store, target, b.checker(a, cut), func(m wire.Message) (wire.Message, error) {
 			if a.mayGoOn != nil && !a.mayGoOn.Load() {
 				return nil, errors.New("the node has no room for it now")
 			}
-			return source.call(b.env, m)
+			return source.Call(b.Env, m)
 		})
 		if err == nil || errors.Is(err, setup.ErrUnavailable) || errors.Is(err, store.ErrFolding) {
 			return err
 		}
-		errs = fmt.Errorf("%w; %v: %w", errs, source.id, err)
+		errs = fmt.Errorf("%w; %v: %w", errs, source.ID, err)
 	}
 	return errs
 }
 
 // supply returns where a replica that has nothing of its shard gets whole pages,
 // and nil for any other.
-func (b *builder) supply(a *attempt, source wire.Peer) repair.Supply {
+func (b *Builder) supply(a *attempt, source wire.Peer) repair.Supply {
 	switch mirrors := a.state.Mirrors; {
 	case !a.empty:
 		return nil
-	case len(mirrors) > 1 && slices.Contains(mirrors, b.config.Self):
+	case len(mirrors) > 1 && slices.Contains(mirrors, b.Self):
 		// Every mirror waits for the slowest holder, and the primary has the writes to take.
 		holders := slices.Clone(a.state.Members)
 		if i := slices.Index(holders, a.state.Primary); i >= 0 {
 			holders = append(slices.Delete(holders, i, i+1), a.state.Primary)
 		}
-		return b.relay.Supply(b.config.Self, holders, mirrors)
+		return b.Relay.Supply(b.Self, holders, mirrors)
 	}
-	return b.relay.Supply(b.config.Self, []wire.Peer{source}, nil)
+	return b.Relay.Supply(b.Self, []wire.Peer{source}, nil)
 }
 
 // fetchKey gives a its slice of the opening key, which may mean waiting for a peer.
-func (b *builder) fetchKey(a *attempt) (err error) {
+func (b *Builder) fetchKey(a *attempt) (err error) {
 	if a.slice == nil {
-		a.slice, err = b.config.Keys.Slice(a.state.Shard)
+		a.slice, err = b.Keys.Slice(a.state.Shard)
 		a.stages.end("key")
 	}
 	return err

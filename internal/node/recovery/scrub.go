@@ -1,4 +1,4 @@
-package node
+package recovery
 
 import (
 	"cmp"
@@ -21,7 +21,7 @@ const (
 // A scrubber reads versions piece by piece, checking values against their hashes. A node has one
 // for its newest cuts and one for its pinned ones, so that pins do not put the others off.
 type scrubber struct {
-	env   machine.Env
+	env   Env
 	store *store.Store
 	// failed is called in a job, with store.ErrDamaged or store.ErrNotKept.
 	failed func(v scrubbed, err error)
@@ -53,57 +53,58 @@ func (p *scrubPlace) compare(v scrubbed) int {
 	return cmp.Or(cmp.Compare(p.shard, v.shard), cmp.Compare(p.seq, v.seq))
 }
 
-func (n *Node) connectScrubbers() {
-	n.upkeep.scrubber = scrubber{env: n.env, store: n.store, counts: &n.counts, reopens: true, failed: func(v scrubbed, err error) {
+func (m *Manager) connectScrubbers() {
+	m.scrubber = scrubber{env: m.env, store: m.builder.Store, counts: m.counts, reopens: true, failed: func(v scrubbed, err error) {
 		if errors.Is(err, store.ErrDamaged) {
-			n.reportDamage(v.shard, err)
+			m.env.Post(func() { m.FoundDamaged(v.shard, err) })
 		}
 	}}
-	n.upkeep.pins.scrubber = scrubber{env: n.env, store: n.store, counts: &n.counts, failed: func(v scrubbed, _ error) {
-		n.reportFailedRead(v.shard, v.seq, nil)
+	m.pinWork.scrubber = scrubber{env: m.env, store: m.builder.Store, counts: m.counts, failed: func(v scrubbed, _ error) {
+		m.env.Post(func() { m.DoubtPin(v.shard, v.seq) })
 	}}
 }
 
 // newestVersions lists for the scrub the bases of the shards.
-func (n *Node) newestVersions() (list []scrubbed) {
-	for _, s := range n.ordered {
-		if s.ready() {
-			list = append(list, scrubbed{shard: s.Shard(), version: s.Base().Version, sizeBytes: s.Base().Version.Bytes()})
+func (m *Manager) newestVersions() (list []scrubbed) {
+	for _, c := range m.copies {
+		if c.Ready() {
+			list = append(list, scrubbed{shard: c.Shard(), version: c.Base().Version, sizeBytes: c.Base().Version.Bytes()})
 		}
 	}
 	return list
 }
 
 // tick reads the next piece of the versions that list gives in order, if it is time to.
-func (c *scrubber) tick(list func() []scrubbed) {
-	now := c.env.Now()
-	if c.running || now < c.dueAt {
-		return
+func (s *scrubber) tick(list func() []scrubbed) []Job {
+	now := s.env.Now()
+	if s.running || now < s.dueAt {
+		return nil
 	}
 	var versions []scrubbed
 	var bytes, storedBytes int64
 	for _, v := range list() {
-		if storedBytes += v.sizeBytes; c.next.compare(v) <= 0 && bytes < scrubBytes {
+		if storedBytes += v.sizeBytes; s.next.compare(v) <= 0 && bytes < scrubBytes {
 			versions, bytes = append(versions, v), bytes+v.sizeBytes
 		}
 	}
 	if len(versions) == 0 {
-		c.next, c.dueAt = scrubPlace{}, now+minScrubRest
-		return
+		s.next, s.dueAt = scrubPlace{}, now+minScrubRest
+		return nil
 	}
-	c.running, c.dueAt = true, now+min(max(scrubPeriod/time.Duration(1+storedBytes/scrubBytes), minScrubRest), maxScrubRest)
-	at := c.next
+	s.running, s.dueAt = true, now+min(max(scrubPeriod/time.Duration(1+storedBytes/scrubBytes), minScrubRest), maxScrubRest)
+	at := s.next
 	// A piece of small pages is thousands of reads. Writes must not wait for a core meanwhile.
-	c.env.Go(machine.Patient, func() { at = c.scrub(versions, at) }, func() {
-		c.running, c.next = false, at
-		c.counts.ScrubbedBytes += uint64(min(bytes, scrubBytes))
+	return job(machine.Patient, func() { at = s.scrub(versions, at) }, func() []Job {
+		s.running, s.next = false, at
+		s.counts.ScrubbedBytes += uint64(min(bytes, scrubBytes))
+		return nil
 	})
 }
 
 // scrub runs in a job. It reads from a place on, and returns where to go on.
-func (c *scrubber) scrub(versions []scrubbed, at scrubPlace) scrubPlace {
-	if c.reopens && at.shard == 0 && at.seq == 0 && at.key == nil {
-		c.store.Reopen()
+func (s *scrubber) scrub(versions []scrubbed, at scrubPlace) scrubPlace {
+	if s.reopens && at.shard == 0 && at.seq == 0 && at.key == nil {
+		s.store.Reopen()
 	}
 	for _, v := range versions {
 		if at.compare(v) != 0 {
@@ -111,16 +112,16 @@ func (c *scrubber) scrub(versions []scrubbed, at scrubPlace) scrubPlace {
 		}
 		var err error
 		if v.version == nil {
-			v.version, err = c.store.At(v.shard, v.seq)
+			v.version, err = s.store.At(v.shard, v.seq)
 		}
 		if err == nil {
-			at.key, err = c.store.Scrub(v.version, at.key, scrubBytes)
+			at.key, err = s.store.Scrub(v.version, at.key, scrubBytes)
 		}
 		switch {
 		case errors.Is(err, store.ErrDamaged), errors.Is(err, store.ErrNotKept):
-			c.failed(v, err)
+			s.failed(v, err)
 		case err != nil:
-			c.env.Log().Warn("a shard could not be scrubbed", "shard", v.shard, "error", err)
+			s.env.Log().Warn("a shard could not be scrubbed", "shard", v.shard, "error", err)
 		case at.key != nil:
 			return at
 		}

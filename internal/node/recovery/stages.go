@@ -1,4 +1,4 @@
-package node
+package recovery
 
 import (
 	"slices"
@@ -29,11 +29,11 @@ func (t *stages) end(name string) {
 	t.fields[i+1], t.ended = (now - t.ended).Round(time.Millisecond), now
 }
 
-// logStart says how long each stage took, if s is a new mirror that has begun to serve.
-func (n *Node) logStart(s *shard) {
-	if t := s.start; t != nil {
+// logStart says how long each stage took, if c is a new mirror that has begun to serve.
+func (m *Manager) logStart(c *Copy) {
+	if t := c.start; t != nil {
 		t.end("catch_up")
-		n.env.Log().Info("a mirror serves", append([]any{"shard", s.Shard(), "after", (t.now() - t.began).Round(time.Millisecond)}, t.fields...)...)
-		s.start = nil
+		m.env.Log().Info("a mirror serves", append([]any{"shard", c.Shard(), "after", (t.now() - t.began).Round(time.Millisecond)}, t.fields...)...)
+		c.start = nil
 	}
 }

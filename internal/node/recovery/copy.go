@@ -1,0 +1,245 @@
+package recovery
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/node/replica"
+)
+
+// A State is how far a copy has come. Only one that has reproduced the sealed commitment
+// from pages that were checked is served (R10).
+//
+//	Stored ──loaded──> Unchecked ──checked──┐
+//	                                        v
+//	Absent, Unusable ──────repaired────> Replaying ──reproduces the commitment──> Serving <──> Behind
+//	           ^
+//	           └──no job uses it── Damaged <── any copy that is loaded, computed or read
+//
+// A repair begins by giving up the base, which makes a copy Unusable, or Behind if it serves. One that no
+// peer repairs is Stored again, if its store and its batches lead to the sealed cut. The upper half of a
+// split starts as Unchecked if its parent is, and otherwise as Replaying.
+type State uint8
+
+// The states of a copy.
+const (
+	Absent    State = iota // the store has nothing of it
+	Stored                 // the store has it, and it has yet to be loaded
+	Unchecked              // it has a base, whose pages have not been compared with their list
+	Unusable               // the store may have some of it, but only a repair can give it a base
+	Replaying              // it has a sound base, and has yet to reproduce the sealed commitment
+	Serving                // it is offered to readers, and takes batches
+	Behind                 // it is offered to readers for the epochs that it has, and is being repaired
+	Damaged                // it is to be reset as soon as no job uses it
+)
+
+func (s State) String() string {
+	return [...]string{"absent", "stored", "unchecked", "unusable", "replaying", "serving", "behind", "damaged"}[s]
+}
+
+// A chore is what a job is doing to a copy, or is queued to. A copy has one at a time.
+type chore uint8
+
+const (
+	idle chore = iota
+	computing
+	loading  // its page list, which is quick
+	checking // all its pages against that list
+	repairing
+	outrun // repairing, but it has given up the batches since its cut, and takes no more
+)
+
+// A Copy is a replica, with how far it has recovered.
+type Copy struct {
+	*replica.Replica
+	// Commits counts its retirements that have not reached the store.
+	Commits int
+
+	state   State
+	chore   chore
+	slice   *commitment.Slice // set with the first base
+	listed  bool
+	retryAt time.Duration // when a chore that failed may be tried again
+	warnAt  time.Duration // when an error that may pass is next logged
+	// oversized says that its last repair was given up for want of memory. That can happen in any state.
+	oversized bool
+
+	// storedSeq is the last batch that the store had of it at the start or its last attempt, and
+	// checkpointSeq at the last checkpoint before the start.
+	storedSeq, checkpointSeq uint64
+
+	lag      lag
+	listing  listing
+	repair   repairPlan
+	fallback fallback
+	// pins has its cut at the pinned epochs for which that is known, or nil if it was made later.
+	pins        map[uint64]*pinnedCut
+	staleSince  uint64  // the epoch since which it has lacked the sealed cut, or zero
+	servesSince uint64  // the epoch since which it has served beside unread files, or zero
+	start       *stages // of a mirror that does not serve yet
+}
+
+// Is reports whether c is in the given state.
+func (c *Copy) Is(state State) bool { return c.state == state }
+
+// Ready reports whether c can take the next batch.
+func (c *Copy) Ready() bool { return c.state == Serving }
+
+// Serves reports whether readers may use c.
+func (c *Copy) Serves() bool { return c.state == Serving || c.state == Behind }
+
+// Slice returns the shard's part of the opening key, once c has had a base.
+func (c *Copy) Slice() *commitment.Slice { return c.slice }
+
+// Listed reports whether the newest notice names this node for the shard.
+func (c *Copy) Listed() bool { return c.listed }
+
+// List notes that it does.
+func (c *Copy) List() { c.listed = true }
+
+// Idle reports whether no job computes, loads, checks or repairs c, or is queued to.
+func (c *Copy) Idle() bool { return c.chore == idle }
+
+// AtRest reports whether no job at all uses c, or will.
+func (c *Copy) AtRest() bool { return c.chore == idle && c.Commits == 0 }
+
+// Resting reports whether c waits to repeat a chore that failed.
+func (c *Copy) Resting(now time.Duration) bool { return c.chore == idle && now < c.retryAt }
+
+// Computing reports whether the node applies batches of c, or is about to.
+func (c *Copy) Computing() bool { return c.chore == computing }
+
+// BeginComputing keeps other jobs from an idle copy until EndComputing.
+func (c *Copy) BeginComputing() { c.chore = computing }
+
+// EndComputing leaves c idle.
+func (c *Copy) EndComputing() { c.chore = idle }
+
+// Outrun reports whether c takes no batches until its repair has ended.
+func (c *Copy) Outrun() bool { return c.chore == outrun }
+
+// Oversized reports whether the last repair of c found the shard too large for the node.
+func (c *Copy) Oversized() bool { return c.oversized }
+
+// FoundStored notes that the store has an absent copy, as of a batch.
+func (c *Copy) FoundStored(seq uint64) { c.state, c.storedSeq = Stored, seq }
+
+// StoredSeq returns the last batch that the store had of c at the start or its last attempt.
+func (c *Copy) StoredSeq() uint64 { return c.storedSeq }
+
+// Checkpointed notes, from the WAL, which batch the store had of c before the start.
+func (c *Copy) Checkpointed(seq uint64) { c.checkpointSeq = seq }
+
+// Advance makes the changes of state that need no job, and reports whether c has begun to serve.
+func (m *Manager) Advance(c *Copy) (opened bool) {
+	switch {
+	case c.state == Damaged && c.AtRest():
+		c.Reset()
+		c.state = Unusable
+	// A copy that is leaving is no longer told the sealed commitment, and is checked read by read.
+	case c.state == Replaying && c.listed && (c.Holds() || !c.Follows()):
+		c.state = Serving
+		m.logStart(c)
+		return true
+	}
+	m.reviewCheck(c)
+	return false
+}
+
+// Damage takes a copy out of service until it is repaired.
+func (m *Manager) Damage(c *Copy, err error) {
+	if c.state == Damaged {
+		return
+	}
+	m.env.Log().Warn("a replica is damaged, and will be repaired", "shard", c.Shard(), "error", err)
+	m.counts.Damaged++
+	c.state = Damaged
+	m.doubtPins(c)
+	m.host.Withdrawn(c)
+	m.host.Touch(c)
+}
+
+// FoundDamaged takes the word of a reader, which counts only for a copy that still serves.
+func (m *Manager) FoundDamaged(number uint32, err error) {
+	if c := m.find(number); c != nil && c.Serves() {
+		m.Damage(c, err)
+	}
+}
+
+// Failed takes the error of a job that read c. Unless the fault is the machine's, c is damaged.
+func (m *Manager) Failed(c *Copy, err error) {
+	if passing(err) {
+		m.tryLater(c, err)
+	} else {
+		m.Damage(c, err)
+	}
+}
+
+// Adopt starts the upper half of a split from its parent's result. It
+// returns false if that half has moved on without it.
+func (m *Manager) Adopt(half, parent *Copy, r *replica.Retirement) bool {
+	if half.state != Absent || half.chore != idle {
+		return false
+	}
+	if parent.state == Unchecked {
+		half.state = Unchecked
+	}
+	half.Commits++
+	m.setBase(half, r.Child, r.ChildIDs)
+	return true
+}
+
+// Erase notes that the store's copy is about to be deleted.
+func (m *Manager) Erase(c *Copy) {
+	m.host.Withdrawn(c)
+	c.Reset()
+	c.state, c.storedSeq = Absent, 0
+}
+
+// PartlyErased notes that the deletion of a shard that had left has failed. What is left is not loaded,
+// since a part may be gone. It is deleted again, or repaired if the shard has come back.
+func (c *Copy) PartlyErased() {
+	if c.state == Absent {
+		c.state, c.listing.released = Unusable, true
+	}
+}
+
+// dropBase begins a repair.
+func (c *Copy) dropBase() {
+	c.Reset()
+	switch c.state {
+	case Serving:
+		c.state = Behind
+	case Unchecked, Replaying:
+		c.state = Unusable
+	}
+}
+
+func (m *Manager) setBase(c *Copy, base *replica.Batch, ids replica.IDs) {
+	// Terms left from a damaged state are not built upon.
+	fresh := !c.Serves()
+	if fresh {
+		c.slice = base.Slice
+	}
+	switch c.state {
+	case Absent, Unusable:
+		c.state = Replaying
+	case Behind:
+		c.state = Serving
+	}
+	c.oversized = false
+	c.SetBase(base, ids)
+	m.host.Based(c, fresh)
+	m.host.Touch(c)
+}
+
+// noticeLoss follows an attempt, and tells if the store has less of the shard than before the start.
+// A store that has lost its newest steps cannot tell that from a crash by itself.
+func (m *Manager) noticeLoss(c *Copy) {
+	if c.storedSeq < c.checkpointSeq {
+		m.host.Noticed(fmt.Errorf("it had shard %d as of batch %d, and has lost what came after batch %d",
+			c.Shard(), c.checkpointSeq, c.storedSeq))
+	}
+	c.checkpointSeq = 0
+}

@@ -1,0 +1,95 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+// This file asks the sealers for the cuts that replicas have logged, but whose seals they missed. A replica
+// stores those before it is repaired, and also if it has since been replaced (R9, R16).
+
+// missedEpochs is for how many epochs repairs wait for sealers that go on sealing, but do not name a past cut.
+const missedEpochs = 8
+
+type missedWork struct {
+	asking   bool
+	askAt    time.Duration
+	giveUpAt uint64 // an epoch, or zero if the last requests were answered
+}
+
+// nextMissed returns the next provable epoch to ask about for c, and whether there is one.
+func (m *Manager) nextMissed(c *Copy) (epoch uint64, ok bool) {
+	epoch, ok = c.Missed()
+	if i, _ := slices.BinarySearch(m.pins, epoch); i < len(m.pins) && m.pins[i] < m.windowStart {
+		return m.pins[i], ok
+	}
+	return max(epoch, m.windowStart), ok
+}
+
+// AskMissed returns the job that asks for them, if one is due.
+func (m *Manager) AskMissed() []Job {
+	w := &m.missed
+	if w.asking || m.env.Now() < w.askAt {
+		return nil
+	}
+	// The window may have moved on when the answers come, so each shard takes the one that was asked for it.
+	var epochs []uint64
+	asked := map[*Copy]uint64{}
+	for _, c := range m.copies {
+		if epoch, ok := m.nextMissed(c); ok {
+			if asked[c] = epoch; !slices.Contains(epochs, epoch) {
+				epochs = append(epochs, epoch)
+			}
+		}
+	}
+	if len(epochs) == 0 {
+		w.giveUpAt = 0
+		return nil
+	}
+	// The read path keeps each answer as its record of that epoch, so it is asked for every shard.
+	numbers := make([]uint32, len(m.copies))
+	for i, c := range m.copies {
+		numbers[i] = c.Shard()
+	}
+	got := map[uint64][]wire.SealedShard{}
+	w.asking = true
+	return job(machine.Urgent, func() {
+		for _, epoch := range epochs {
+			if shards, err := m.config.Cuts(epoch, numbers); err == nil {
+				got[epoch] = shards
+			}
+		}
+	}, func() []Job {
+		if w.asking = false; len(got) == len(epochs) {
+			w.giveUpAt = 0
+		} else if w.askAt = m.env.Now() + retryWait; w.giveUpAt == 0 {
+			w.giveUpAt = m.epoch + missedEpochs
+		}
+		for _, c := range m.copies {
+			if epoch, ok := asked[c]; ok {
+				m.learnMissed(c, epoch, got)
+			}
+		}
+		return m.AskMissed()
+	})
+}
+
+// learnMissed takes the cut of c at an epoch from the sealers' answers, unless c has got past that meanwhile.
+func (m *Manager) learnMissed(c *Copy, epoch uint64, got map[uint64][]wire.SealedShard) {
+	if first, ok := c.Missed(); !ok || first > epoch {
+		return
+	}
+	shards, answered := got[epoch]
+	i := slices.IndexFunc(shards, func(then wire.SealedShard) bool { return then.Shard == c.Shard() })
+	switch giveUpAt := m.missed.giveUpAt; {
+	case i >= 0:
+		c.LearnCut(&shards[i].ShardState, epoch)
+		m.host.Touch(c)
+	case answered || c.Follows() && giveUpAt != 0 && m.epoch >= giveUpAt: // No repair waits for a former holder.
+		m.env.Log().Warn("the sealers do not name a past cut, so this replica may not prove it", "shard", c.Shard(), "epoch", epoch)
+		c.SkipMissed()
+	}
+}
