@@ -56,6 +56,9 @@ type Status struct {
 	Pins []PinStatus `json:"pins"`
 	// Awaited has an entry for each node for whose sake no other should be taken down.
 	Awaited []AwaitedEpoch `json:"awaited"`
+	// Both of these are empty in a registry without archives.
+	Archives   []Archive   `json:"archives"`
+	ThinRanges []ThinRange `json:"archive_thin_ranges"`
 }
 
 // A PinStatus counts the shards of which a pinned epoch has too few copies on nodes that are up.

@@ -2,7 +2,6 @@ package archivist
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -182,7 +181,7 @@ func (p *puller) each(ctx context.Context, changes []*change, do func(context.Co
 	group.SetLimit(int(min(max(2, p.cfg.MemoryBytes/16*pullsShare/shardBytes), maxShardsAtOnce)))
 	for _, c := range changes {
 		group.Go(func() error {
-			if err := cmp.Or(ctx.Err(), do(ctx, c)); err != nil {
+			if err := do(ctx, c); err != nil {
 				return shardError{c.SealedShard, err}
 			}
 			return nil

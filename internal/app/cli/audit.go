@@ -25,7 +25,7 @@ func auditCommand(a *app) *cobra.Command {
 			"may then outlast the proof window. A mismatch exits with 5.",
 		Args: cobra.NoArgs,
 	}
-	when := addWhenFlags(cmd, true)
+	when := a.addWhenFlags(cmd, true)
 	var options audit.Options
 	cmd.Flags().BoolVar(&options.Full, "full", false, "recompute the commitments from the records")
 	cmd.Flags().BoolVar(&options.KeysOnly, "keys-only", false, "with --full, fetch each value's hash in place of the value")

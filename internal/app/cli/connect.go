@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -87,10 +88,13 @@ type whenFlags struct {
 	cmd   *cobra.Command
 	epoch uint64
 	root  string
+	at    string
+	app   *app
 }
 
-func addWhenFlags(cmd *cobra.Command, withRoot bool) *whenFlags {
-	f := &whenFlags{cmd: cmd}
+func (a *app) addWhenFlags(cmd *cobra.Command, withRoot bool) *whenFlags {
+	f := &whenFlags{cmd: cmd, app: a}
+	cmd.Flags().StringVar(&f.at, "at", "", "use the epoch that was the latest at this `time`, such as 2026-03-01T12:00:00Z, or 36h for that long ago")
 	cmd.Flags().Uint64Var(&f.epoch, "epoch", 0, "use this `epoch` in place of the latest")
 	if withRoot {
 		cmd.Flags().StringVar(&f.root, "root", "", "check against this root of --epoch, in `hex`, in place of the signed one")
@@ -101,15 +105,54 @@ func addWhenFlags(cmd *cobra.Command, withRoot bool) *whenFlags {
 func (f *whenFlags) options() ([]client.ReadOption, error) {
 	named := f.cmd.Flags().Changed("epoch")
 	switch {
+	case f.at != "" && named:
+		return nil, usageErrorf("give --at or --epoch, not both")
 	case f.cmd.Flags().Changed("root") && !named:
 		return nil, usageErrorf("--root needs --epoch, since a root does not name its epoch")
 	case f.cmd.Flags().Changed("root"):
 		root, err := parseRootFlag(f.root)
 		return []client.ReadOption{client.AtRoot(f.epoch, root)}, err
+	case f.at != "":
+		err := f.findEpoch()
+		return []client.ReadOption{client.AtEpoch(f.epoch)}, err
 	case named:
 		return []client.ReadOption{client.AtEpoch(f.epoch)}, nil
 	}
 	return nil, nil
+}
+
+// findEpoch sets the epoch that --at stands for.
+func (f *whenFlags) findEpoch() error {
+	at, err := parseMoment(f.at, time.Now())
+	if err != nil {
+		return err
+	}
+	c, err := f.app.connect(client.Options{})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	signed, err := c.RootAt(f.cmd.Context(), at)
+	if err == nil {
+		f.epoch = signed.Epoch
+	} else if errors.Is(err, client.ErrFutureEpoch) || errors.Is(err, client.ErrOutsideWindow) {
+		return withCode(exitRefused, err)
+	}
+	return clientError(err)
+}
+
+// parseMoment reads a time with its zone, a date for the start of that day in UTC, or a length of time before now.
+func parseMoment(text string, now time.Time) (time.Time, error) {
+	for _, layout := range []string{time.RFC3339, "2006-01-02 15:04:05Z07:00", "2006-01-02T15:04Z07:00", time.DateOnly} {
+		if at, err := time.Parse(layout, text); err == nil {
+			return at, nil
+		}
+	}
+	ago, err := parseLongDuration(text)
+	if err != nil {
+		return now, usageErrorf("--at takes a time with its zone, such as 2026-03-01T12:00:00Z, a date in UTC, or an age such as 36h or 7d, and not %q", text)
+	}
+	return now.Add(-ago), nil
 }
 
 func parseRootFlag(text string) (verify.Root, error) {

@@ -51,14 +51,20 @@ func devCommand(a *app) *cobra.Command {
 	flags.StringVar(&options.Dir, "dir", "", "the cluster's `folder` (default ~/.shardroot/dev)")
 	flags.IntVar(&options.Nodes, "nodes", devcluster.DefaultNodes, "node processes")
 	flags.IntVar(&options.Sealers, "sealers", devcluster.DefaultSealers, "sealer processes")
+	flags.IntVar(&options.Archives, "archives", 0, "archive processes, which keep past epochs provable; a reopened cluster can get more")
 	flags.IntVar(&options.Port, "port", registry.DefaultPort, "the first port; a node takes 3 and a sealer 2, and 0 finds free ones")
 	flags.IntVar(&options.ProfilePort, "pprof-port", 0, profilePortsUsage)
 	return cmd
 }
 
+const maxDevArchives = 64
+
 // checkDevFlags refuses flags that can make no cluster, or that differ from
 // those of the cluster being reopened.
 func checkDevFlags(flags *pflag.FlagSet, o *devcluster.Options) error {
+	if o.Archives < 0 || o.Archives > maxDevArchives {
+		return usageErrorf("--archives takes 0 to %d", maxDevArchives)
+	}
 	have, err := devcluster.ReadSpec(o.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err := o.Validate(); err != nil {

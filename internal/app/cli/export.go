@@ -43,7 +43,7 @@ func exportCommand(a *app) *cobra.Command {
 		Example: "  shardroot export backups/monday\n  shardroot export --epoch 4100 --share 2/8 backups/4100",
 		Args:    cobra.ExactArgs(1),
 	}
-	when, share := addWhenFlags(cmd, false), addShareFlag(cmd)
+	when, share := a.addWhenFlags(cmd, false), addShareFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		at, err := when.options()
 		if err != nil {

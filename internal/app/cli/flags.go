@@ -22,7 +22,7 @@ var (
 		"export", "verify-export", "restore", "issue", "bench", "record",
 	}
 	// tunedCommands have flags that tune and ask nothing, so a script may override its own defaults.
-	tunedCommands = []string{"dev", "init", "serve", "node", "sealer", "join", "chaos", "bench", "record", "ready"}
+	tunedCommands = []string{"dev", "init", "serve", "node", "sealer", "archive", "join", "chaos", "bench", "record", "ready"}
 	// mayBeEmpty are the flags for which the empty string is a value like any other.
 	mayBeEmpty = []string{"prefix", "bind"}
 

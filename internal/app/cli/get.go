@@ -25,7 +25,7 @@ func getCommand(a *app) *cobra.Command {
 		Example: "  shardroot get pkg/left-pad --save left-pad.receipt\n  shardroot get --keys-from names.txt --json",
 		Args:    cobra.MaximumNArgs(1),
 	}
-	when := addWhenFlags(cmd, true)
+	when := a.addWhenFlags(cmd, true)
 	save := addSaveFlag(cmd)
 	node := cmd.Flags().String("node", "", "ask only the own replica of the node at this `URL`")
 	raw := cmd.Flags().Bool("raw", false, "write the value's bytes and nothing else")

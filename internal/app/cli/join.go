@@ -20,13 +20,15 @@ const defaultInvitationLife = time.Hour
 
 func inviteCommand(a *app) *cobra.Command {
 	var (
-		machine  registry.Machine
-		replaces string
-		validFor time.Duration
+		machine    registry.Machine
+		replaces   string
+		validFor   time.Duration
+		archive    bool
+		start, end string
 	)
 	cmd := withOperator(&cobra.Command{
 		Use:   "invite HOST",
-		Short: "Print an invitation with which one machine joins as a node, or replaces a sealer",
+		Short: "Print an invitation with which one machine joins as a node or an archive, or replaces a sealer",
 		Long: "Print an invitation for the machine that the others and the clients will reach as HOST. It works\n" +
 			"once, for whoever has it first, so pass it on as you would a password.",
 		Example: "  ssh 10.0.0.7 shardroot join /var/lib/shardroot $(shardroot invite 10.0.0.7)",
@@ -37,6 +39,16 @@ func inviteCommand(a *app) *cobra.Command {
 				if seat, err = wire.ParsePeer(replaces); err != nil || !seat.IsSealer() {
 					return usageErrorf("--replace takes a sealer's name, such as sealer-2, not %q", replaces)
 				}
+			}
+			var keys wire.KeyRange
+			if archive {
+				seat = wire.NewArchive
+				keys, err = a.archiveKeys(cmd, start, end)
+			} else {
+				err = refuseFlags(cmd, "without --archive", "start", "end")
+			}
+			if err != nil {
+				return err
 			}
 			if validFor <= 0 || validFor > wire.MaxInvitationLife {
 				return usageErrorf("--valid must be positive and at most %v", wire.MaxInvitationLife)
@@ -51,7 +63,12 @@ func inviteCommand(a *app) *cobra.Command {
 				return err
 			}
 			expires := time.Now().Add(validFor).UTC()
-			invitation, err := op.Invite(cmd.Context(), place, validFor)
+			var invitation *operator.Invitation
+			if archive {
+				invitation, err = op.InviteArchive(cmd.Context(), place, keys, validFor)
+			} else {
+				invitation, err = op.Invite(cmd.Context(), place, validFor)
+			}
 			if err != nil {
 				return operatorError(err)
 			}
@@ -59,7 +76,10 @@ func inviteCommand(a *app) *cobra.Command {
 		},
 	})
 	flags := cmd.Flags()
-	flags.IntVar(&machine.Port, "port", registry.DefaultPort, "the first of its ports; a node takes 3 and a sealer 2")
+	flags.IntVar(&machine.Port, "port", registry.DefaultPort, "the first of its ports; a node takes 3, and a sealer or an archive 2")
+	flags.BoolVar(&archive, "archive", false, "become an archive, which keeps past epochs provable, in place of a node")
+	flags.StringVar(&start, "start", "", "with --archive, keep the keys from this `key` on (default all)")
+	flags.StringVar(&end, "end", "", "with --archive, keep the keys before this `key`")
 	flags.StringVar(&machine.Domain, "domain", "", "its failure `domain` (default that of the processes on HOST, or HOST)")
 	flags.StringVar(&machine.Site, "site", "", "its `site` (default that of its domain, or the registry's only one)")
 	flags.StringVar(&replaces, "replace", "", "take the place of this `sealer`, in place of becoming a node")

@@ -50,6 +50,14 @@ func (a *app) printTargets(cmd *cobra.Command) error {
 			groups = append(groups, map[string]any{"targets": []string{strings.TrimPrefix(p.URL, "http://")}, "labels": map[string]string{"process": p.Name}})
 		}
 	}
+	status, err := c.Status(cmd.Context())
+	if err != nil {
+		a.warn("any archives are left out, since no sealer reports them: %v", err)
+		status = &client.Status{}
+	}
+	for _, p := range status.Archives {
+		groups = append(groups, map[string]any{"targets": []string{strings.TrimPrefix(p.URL, "http://")}, "labels": map[string]string{"process": p.Name}})
+	}
 	a.json = true
 	return a.print(groups, "")
 }
@@ -201,16 +209,19 @@ func (a *app) drain(cmd *cobra.Command, nodes []wire.Peer, undo, wait bool) erro
 func removeCommand(a *app) *cobra.Command {
 	var force bool
 	cmd := withOperator(&cobra.Command{
-		Use:   "remove NODE",
-		Short: "Take an empty node out of the registry for good",
-		Long:  "Take an empty node out of the registry for good. Every other process then refuses its key.",
-		Args:  cobra.ExactArgs(1),
+		Use:   "remove NODE | ARCHIVE",
+		Short: "Take an empty node, or an archive, out of the registry for good",
+		Long: "Take an empty node out of the registry for good, or an archive whose epochs other archives have too.\n" +
+			"Every other process then refuses its key.",
+		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			node, err := parseNode(args[0])
-			if err != nil {
-				return err
+			node, err := wire.ParsePeer(args[0])
+			if !node.IsArchive() {
+				if node, err = parseNode(args[0]); err == nil {
+					err = a.keepASeed(cmd, node)
+				}
 			}
-			if err := a.keepASeed(cmd, node); err != nil {
+			if err != nil {
 				return err
 			}
 			if _, err := a.amend(cmd, wire.Amendment{Remove: node, Force: force}); err != nil {
@@ -219,6 +230,6 @@ func removeCommand(a *app) *cobra.Command {
 			return a.print(map[string]any{"name": node.String(), "state": "removed"}, "%v is removed, and stops by itself; delete its folder", node)
 		},
 	})
-	cmd.Flags().BoolVar(&force, "force", false, "remove a node that still holds shards, if each has two other healthy replicas")
+	cmd.Flags().BoolVar(&force, "force", false, "remove a node that still holds shards, if each has two other healthy replicas;\nor an archive, and lose the epochs that only it has")
 	return cmd
 }

@@ -83,7 +83,7 @@ func operatorError(err error) error {
 
 func parseNode(name string) (wire.Peer, error) {
 	p, err := wire.ParsePeer(name)
-	if err != nil || p.IsSealer() {
+	if err != nil || p.IsSealer() || p.IsArchive() {
 		return 0, usageErrorf("%q is not a node's name, such as node-7", name)
 	}
 	return p, nil

@@ -25,7 +25,7 @@ func rangeCommand(a *app) *cobra.Command {
 			"Records are printed as they are proven; the last line says that none is missing.",
 		Example: "  shardroot range --prefix pkg/ --limit 20\n  shardroot range '' '' --keys-only",
 	}
-	when := addWhenFlags(cmd, true)
+	when := a.addWhenFlags(cmd, true)
 	save := addSaveFlag(cmd)
 	prefix := cmd.Flags().String("prefix", "", "prove only the keys that start with `P`")
 	limit := cmd.Flags().Int("limit", 0, "stop after `N` records; 0 means all")

@@ -17,7 +17,7 @@ func readdressCommand(a *app) *cobra.Command {
 	return withOperator(&cobra.Command{
 		Use:   "readdress OLD NEW",
 		Short: "Tell the registry that a machine is reached at another host name or address",
-		Long: "Record the host NEW for every node and sealer at the host OLD, or for the one process that OLD names.\n" +
+		Long: "Record the host NEW for every process at the host OLD, or for the one process that OLD names.\n" +
 			"They keep their ports, keys, data and failure domain.",
 		Example: "  shardroot readdress 10.0.0.3 10.0.0.9",
 		Args:    cobra.ExactArgs(2),
@@ -29,6 +29,9 @@ func readdressCommand(a *app) *cobra.Command {
 			all := roster.Sealers
 			for _, m := range roster.Nodes {
 				all = append(all, m.PeerInfo)
+			}
+			for _, archive := range roster.Archives.All {
+				all = append(all, archive.PeerInfo)
 			}
 			var moved []wire.PeerInfo
 			for _, p := range all {

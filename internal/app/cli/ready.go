@@ -13,6 +13,7 @@ import (
 	"github.com/shardroot/shardroot/internal/app/daemon"
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/net/pki"
 )
 
 func init() { register(groupOperate, readyCommand) }
@@ -91,7 +92,7 @@ func awaitReady(ctx context.Context, folders []*registry.Process, deadline time.
 
 // probeHistory returns an error if one of the nodes lacks a past epoch that the next machine may have the last copy of.
 func probeHistory(ctx context.Context, folders []*registry.Process) error {
-	i := slices.IndexFunc(folders, func(p *registry.Process) bool { return !p.Self.ID.IsSealer() })
+	i := slices.IndexFunc(folders, func(p *registry.Process) bool { return p.Role() == pki.Node })
 	if i < 0 {
 		return nil
 	}

@@ -16,7 +16,7 @@ func signedRootCommand(a *app) *cobra.Command {
 		Short: "Print a root that the sealers have signed",
 		Args:  cobra.NoArgs,
 	}
-	when := addWhenFlags(cmd, false)
+	when := a.addWhenFlags(cmd, false)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		options, err := when.options()
 		if err != nil {

@@ -98,6 +98,8 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	open := p.openNode
 	if p.Self.ID.IsSealer() {
 		open = p.openSealer
+	} else if p.Self.ID.IsArchive() {
+		open = p.openArchive
 	} else {
 		config.QueueBytes = int(p.MemoryBytes / queueShare)
 	}

@@ -101,7 +101,7 @@ func (e *env) Fail(err error) {
 
 func (e *env) Receive(from wire.Peer, message wire.Message, sizeBytes int) {
 	m := e.hosted.Load()
-	if m == nil {
+	if m == nil || from.IsArchive() { // Archives only ask.
 		return
 	}
 	if from.IsSealer() {
@@ -124,7 +124,7 @@ func (e *env) Receive(from wire.Peer, message wire.Message, sizeBytes int) {
 func (e *env) inCrowd(p wire.Peer) bool { return e.self.IsSealer() && !p.IsSealer() }
 
 func (e *env) PeerDown(p wire.Peer) {
-	if m := e.hosted.Load(); m != nil {
+	if m := e.hosted.Load(); m != nil && !p.IsArchive() {
 		e.Post(func() { (*m).PeerDown(p) })
 	}
 }
@@ -145,7 +145,9 @@ func (e *env) Answer(from wire.Peer, request wire.Message) (wire.Message, error)
 		if answer = (*m).Answer; listsEveryShard(request) {
 			pacer = e.mapPacer
 		}
-		if r, ok := request.(*wire.RepairRequest); ok {
+		if from.IsArchive() && !e.self.IsSealer() && !e.self.IsArchive() {
+			answer = e.gate.answerArchive
+		} else if r, ok := request.(*wire.RepairRequest); ok {
 			defer e.repairs.take(r)()
 		}
 	}

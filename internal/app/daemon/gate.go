@@ -150,6 +150,9 @@ func (g *gate) admit(p wire.Peer, key wire.Hash) error {
 		}
 	} else if state := g.ledger(); state != nil && state.Node(p) != nil {
 		want, known = state.Node(p).Key, true
+	} else if state != nil && p.IsArchive() {
+		info, listed := state.Peer(p)
+		want, known = info.Key, listed
 	}
 	if revoked := g.revoked.Load(); revoked != nil && revoked.Has(key) {
 		return fmt.Errorf("%v was removed or replaced", p)

@@ -36,6 +36,11 @@ func (p *process) strangers(s *sealer.Sealer) []wire.PeerInfo {
 			peers = append(peers, n.PeerInfo)
 		}
 	}
+	for d, i := state.Directory(), 0; i < len(d.All) && s.Leading(); i++ {
+		if !d.Up(&d.All[i]) {
+			peers = append(peers, d.All[i].PeerInfo)
+		}
+	}
 	return peers
 }
 

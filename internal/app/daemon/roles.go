@@ -56,6 +56,11 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 			rest = n.Reads().KeepMap()
 		}
 	}()
+	go func() {
+		for rest := n.Reads().FirstMapDelay(); wait.For(ctx, rest); {
+			rest = n.Reads().KeepArchives()
+		}
+	}()
 	go p.keepPast(ctx, n.Reads())
 	go collectAfterSeals(ctx, sealed)
 	p.gate.revoked.Store(n.Revocations())
@@ -118,6 +123,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	p.gate.desk.Store(desk)
 	go p.watchStanding(ctx, s.Ready)
 	go p.watchReach(ctx, s)
+	go p.reviewHold(ctx, s)
 	go p.introduceSealers(ctx, s)
 	go p.watchSeat(ctx, s, signer)
 	go p.env.key.Keep(ctx)
@@ -131,7 +137,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	return s, api.NewProcess(api.Process{
 		Self: p.Self.ID, Epoch: epoch,
 		Metrics: func() []api.Metric {
-			return append(slices.Concat(p.metrics(), p.hostMetrics(disk), cluster.metrics()),
+			return append(slices.Concat(p.metrics(), p.hostMetrics(disk), cluster.metrics(), archivesMetrics(s.State())),
 				api.Metric{Name: "sealed_epoch", Help: "The newest epoch that this sealer knows.", Value: float64(epoch())},
 				api.Metric{Name: "clock_error_seconds", Help: "How far this machine's clock is ahead of the time that the sealers agree on.", Value: s.ClockError().Seconds()},
 				api.Metric{Name: "sealer_lost", Help: "Old roots, shard tables and slices of the opening key that no sealer has.", Value: float64(s.LostRecords() + p.env.key.Lost())},

@@ -23,13 +23,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/app/daemon"
-	"github.com/shardroot/shardroot/internal/app/operator"
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/lockfile"
-	"github.com/shardroot/shardroot/internal/sys/userfile"
 	"github.com/shardroot/shardroot/internal/testing/netfault"
 )
 
@@ -56,6 +54,8 @@ type Options struct {
 	// and a zero Port means any free ones.
 	Spec                 registry.Spec
 	Nodes, Sealers, Port int
+	// Archives is the least number of archives to run, also in a cluster that is reopened.
+	Archives int
 	// Signed leaves out what lets curl write with the first publisher's credential.
 	Signed   bool
 	Progress func(done, total int) // of the opening key; may be nil
@@ -74,14 +74,16 @@ type Options struct {
 type Cluster struct {
 	Dir            string
 	Spec           registry.Spec
-	Nodes, Sealers []*Process      // in order of their numbers
+	Nodes, Sealers []*Process // in order of their numbers
+	Archives       []*Process
 	Network        *netfault.Proxy // nil without Options.Partitions
 
-	ctx    context.Context // ends at Close, which stops every child
-	stop   context.CancelFunc
-	exited func(*Process, error)
-	lock   io.Closer
-	mu     sync.Mutex // guards each Process's PID and ended, changes to Nodes, and processes.json
+	ctx         context.Context // ends at Close, which stops every child
+	stop        context.CancelFunc
+	exited      func(*Process, error)
+	lock        io.Closer
+	profilePort int
+	mu          sync.Mutex // guards each Process's PID and ended, changes to Nodes, and processes.json
 }
 
 // ReadSpec returns how the cluster in dir was created, or fs.ErrNotExist.
@@ -99,7 +101,7 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	if err := os.MkdirAll(filepath.Join(dir, logsDir), 0o700); err != nil {
 		return nil, err
 	}
-	c := &Cluster{Dir: dir, exited: o.Exited}
+	c := &Cluster{Dir: dir, exited: o.Exited, profilePort: o.ProfilePort}
 	if c.lock, err = lockfile.Lock(dir); err != nil {
 		return nil, fmt.Errorf("a cluster is already running here: %w", err)
 	}
@@ -123,7 +125,7 @@ func (c *Cluster) start(ctx context.Context, o Options) error {
 	if err := checkPorts(c.Spec.Machines[0].Port, c.Spec.Machines[0].Ports()); err != nil {
 		return err
 	}
-	for _, p := range slices.Concat(c.Sealers, c.Nodes) {
+	for _, p := range slices.Concat(c.Sealers, c.Nodes, c.Archives) {
 		if err := p.spawn(); err != nil {
 			return err
 		}
@@ -131,7 +133,10 @@ func (c *Cluster) start(ctx context.Context, o Options) error {
 	if err := c.writeProcesses(); err != nil {
 		return err
 	}
-	if err := c.WaitReady(ctx); err != nil || c.Spec.UnsignedFounder || o.Signed {
+	if err := c.WaitReady(ctx); err != nil {
+		return err
+	}
+	if err := c.addArchives(ctx, o); err != nil || c.Spec.UnsignedFounder || o.Signed {
 		return err
 	}
 	return c.allowCurl(ctx)
@@ -148,11 +153,7 @@ func (c *Cluster) allowCurl(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	credential, err := userfile.ReadText(filepath.Join(c.RegistryDir(), registry.OperatorFile))
-	if err != nil {
-		return err
-	}
-	op, err := operator.Open(ctx, config, credential)
+	op, err := c.operator(ctx)
 	if err == nil {
 		_, err = op.Amend(ctx, wire.Amendment{Unsigned: [][]byte{cert.Raw}})
 	}
@@ -221,6 +222,8 @@ func (c *Cluster) load(o Options) (err error) {
 		}
 		if p := newProcess(c, f, command); f.Self.ID.IsSealer() {
 			c.Sealers = append(c.Sealers, p)
+		} else if f.Self.ID.IsArchive() {
+			c.Archives = append(c.Archives, p)
 		} else {
 			c.Nodes = append(c.Nodes, p)
 		}
@@ -239,8 +242,8 @@ func (c *Cluster) RegistryDir() string { return filepath.Join(c.Dir, registryDir
 // ConfigPath returns the path of a client's config that can write.
 func (c *Cluster) ConfigPath() string { return filepath.Join(c.Dir, registry.ClientFile) }
 
-// Processes returns the nodes and then the sealers.
-func (c *Cluster) Processes() []*Process { return slices.Concat(c.Nodes, c.Sealers) }
+// Processes returns the nodes, then the sealers, and then the archives.
+func (c *Cluster) Processes() []*Process { return slices.Concat(c.Nodes, c.Sealers, c.Archives) }
 
 // writeProcesses replaces processes.json in one step, since scripts may be reading it.
 func (c *Cluster) writeProcesses() error {

@@ -56,10 +56,19 @@ func ParseInvitation(text string) (*Invitation, error) {
 // Invite returns an invitation that works once, within validFor. It makes a new
 // node at place, or with a sealer's ID there, hands that sealer's seat over.
 func (o *Operator) Invite(ctx context.Context, place wire.PeerInfo, validFor time.Duration) (*Invitation, error) {
+	return o.invite(ctx, place, validFor, nil)
+}
+
+// InviteArchive is Invite for an archive of some keys. The ID of its place is wire.NewArchive.
+func (o *Operator) InviteArchive(ctx context.Context, place wire.PeerInfo, keys wire.KeyRange, validFor time.Duration) (*Invitation, error) {
+	return o.invite(ctx, place, validFor, &wire.ArchiveChange{Keys: keys})
+}
+
+func (o *Operator) invite(ctx context.Context, place wire.PeerInfo, validFor time.Duration, archive *wire.ArchiveChange) (*Invitation, error) {
 	i := new(Invitation)
 	rand.Read(i.Secret[:])
 	invite := &wire.Invite{Digest: i.Digest(), Place: place, ValidFor: validFor}
-	done, err := ask[*wire.Done](ctx, o, &wire.Amendment{Invite: invite})
+	done, err := ask[*wire.Done](ctx, o, &wire.Amendment{Invite: invite, Archive: archive})
 	if err != nil {
 		return nil, err
 	}

@@ -106,7 +106,7 @@ func (a *Applicant) Admit(w *wire.Welcome) (*Process, error) {
 	return p, errors.Join(err, os.Remove(p.Path(applicantKeyFile)), syncPath(machineDir))
 }
 
-// Place returns where an invited process will be on m: a new node, or with a
+// Place returns where an invited process will be on m: a new node, wire.NewArchive, or with a
 // seat that sealer's successor. The sealers fill in the domain and site that m leaves out.
 func (m Machine) Place(seat wire.Peer) (wire.PeerInfo, error) {
 	if m.Nodes, m.Sealers = 1, 0; seat != 0 {

@@ -77,7 +77,7 @@ func (p *Process) Heard() (*wire.Introduction, error) {
 // Path returns the path of a file in the process's folder.
 func (p *Process) Path(name string) string { return filepath.Join(p.Dir, name) }
 
-// Role returns pki.Node or pki.Sealer, which is also the command that runs p.
+// Role returns pki.Node, pki.Sealer or pki.Archive, which is also the command that runs p.
 func (p *Process) Role() pki.Role { return pki.PeerIdentity(p.Self.ID).Role }
 
 // Write creates the process's folder, with its certificate and private key.

@@ -29,6 +29,9 @@ func (p *Process) SyncIdentity() (err error) {
 
 // SyncStored makes durable all that it can of what peers have too: the process's data, opening key and deputy.
 func (p *Process) SyncStored() error {
+	if p.Self.ID.IsArchive() {
+		return nil // Its start must not grow with its retention, and Pebble syncs what it goes on from.
+	}
 	// With the slash, a link to a volume is followed.
 	return errors.Join(syncEach(p.Path(DataDir)+"/", ifOurs), syncEach(p.Path(KeyDir)+"/", ifOurs), ifOurs(syncPath(p.Path(DeputyFile))))
 }

@@ -1,0 +1,128 @@
+package daemon
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/archivist"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/api"
+	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/sys/openfiles"
+	"github.com/shardroot/shardroot/internal/sys/wait"
+)
+
+// This file runs an archive, and what nodes and sealers do for archives beside their loops.
+
+// volumesDir is where an archive's data folder has its volumes.
+const volumesDir = "volumes"
+
+func (p *process) openArchive(ctx context.Context) (machine.Machine, http.Handler, error) {
+	data := p.Path(registry.DataDir)
+	keys, err := p.env.key.Open(ctx, vfs.Default, filepath.Join(data, registry.KeyDir), p.ManifestHash)
+	if err != nil {
+		return nil, nil, err
+	}
+	disk := newTimedDisk(vfs.Default, data)
+	a, err := archivist.Open(archivist.Config{
+		Self: p.Self.ID, Settings: p.Settings, Keys: keys, FS: disk, Dir: filepath.Join(data, volumesDir),
+		MemoryBytes: p.liveBytes(), Cores: p.Cores, Files: openfiles.Node().StoreFiles, Log: p.Log,
+		Call: p.env.Call, Learn: p.env.Learn, Sealers: p.gate.seats.Seats, Fail: p.env.Fail,
+		Hear: func(word *wire.Introduction) { _ = p.env.seated(p.gate.seats.Hear(word)) }, // It may be an old one.
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	go a.Run(ctx)
+	go p.watchStanding(ctx, a.InService)
+	site := api.NewArchive(api.Process{
+		Self: p.Self.ID, Epoch: func() uint64 { return a.Newest().Epoch }, Ready: a.Ready,
+		Metrics: func() []api.Metric { return slices.Concat(p.metrics(), p.hostMetrics(disk), archiveMetrics(a)) },
+	}, a, p.MemoryBytes)
+	return archiveMachine{a}, site, nil
+}
+
+// An archiveMachine takes no stream messages, and leaves its loop idle.
+type archiveMachine struct{ archive *archivist.Archive }
+
+func (archiveMachine) Receive(wire.Peer, wire.Message) {}
+func (archiveMachine) PeerDown(wire.Peer)              {}
+func (archiveMachine) Tick()                           {}
+
+func (m archiveMachine) Answer(_ wire.Peer, request wire.Message) (wire.Message, error) {
+	return m.archive.Answer(request)
+}
+
+// answerArchive gives a node's answer to an archive, which reaches only its read path.
+func (g *gate) answerArchive(_ wire.Peer, request wire.Message) (wire.Message, error) {
+	if service := g.reads.Load(); service != nil {
+		return service.Pull(request)
+	}
+	return nil, errStarting
+}
+
+func (p *process) reviewHold(ctx context.Context, s *sealer.Sealer) {
+	for last := wire.Peer(0); wait.For(ctx, p.Settings.EpochInterval); {
+		if short := s.ReviewHold(); short != 0 && short != last {
+			p.Log.Warn("giving up the epochs that were held for an archive, since a node is short of room", "node", short.String())
+			last = short
+		}
+	}
+}
+
+func archiveMetrics(a *archivist.Archive) []api.Metric {
+	s := a.Stats()
+	return []api.Metric{
+		{Name: "archive_epoch", Help: "The newest epoch that this archive has stored.", Value: float64(a.Newest().Epoch)},
+		{Name: "archive_volumes", Help: "Volumes on its disk.", Value: float64(s.Volumes)},
+		{Name: "archive_disk_bytes", Help: "Room that they take.", Value: float64(s.Bytes)},
+		{Name: "archive_proofs_total", Help: "Key proofs and range segments made.", Counter: true, Value: float64(s.Proofs)},
+		{Name: "archive_stored_epochs_total", Help: "Epochs added to a volume.", Counter: true, Value: float64(s.StoredEpochs)},
+		{Name: "archive_pulled_bytes_total", Help: "Keys and values pulled.", Counter: true, Value: float64(s.PulledBytes)},
+		{Name: "archive_bad_replies_total", Help: "Replies of peers that did not fit the root.", Counter: true, Value: float64(s.BadReplies)},
+		{Name: "archive_scrubbed_bytes_total", Help: "Bytes checked by the background scrub.", Counter: true, Value: float64(s.ScrubbedBytes)},
+	}
+}
+
+// archivesMetrics returns a sealer's view of all the archives. state is nil while it has none.
+func archivesMetrics(state *ledger.State) []api.Metric {
+	var lag time.Duration
+	var count, down, gaps, damaged, full, thin, bare, held float64
+	if state != nil {
+		d := state.Directory()
+		described := api.DescribeArchives(d)
+		for _, a := range described.Archives {
+			lag = max(lag, time.Duration(a.LagEpochs)*d.EpochInterval)
+			count, down, gaps = count+1, down+oneIf(!a.Up), gaps+float64(len(a.Gaps))
+			damaged, full = damaged+float64(a.DamagedVolumes), full+oneIf(a.DiskFull || a.OverBudget)
+		}
+		for _, r := range described.ThinRanges {
+			thin, bare = thin+oneIf(r.Copies == 1), bare+oneIf(r.Copies == 0)
+		}
+		held = float64(state.HeldEpochs)
+	}
+	all := []api.Metric{
+		{Name: "archives", Help: "Archives that have joined.", Value: count},
+		{Name: "archives_down", Help: "Archives that have stopped reporting.", Value: down},
+		{Name: "archives_lag_seconds", Help: "How far the slowest archive is behind, by its last report.", Value: lag.Seconds()},
+		{Name: "archives_held_epochs", Help: "By how much the window is lengthened for archives.", Value: held},
+		{Name: "archives_gaps", Help: "Runs of epochs that an archive should have, and lacks.", Value: gaps},
+		{Name: "archives_damaged_volumes", Help: "Volumes that failed a check, and are not yet replaced.", Value: damaged},
+		{Name: "archives_short_of_room", Help: "Archives whose disk is full, or whose budget cuts the retention short.", Value: full},
+		{Name: "archives_ranges_with_one_copy", Help: "Key ranges that archives follow in one failure domain only.", Value: thin},
+		{Name: "archives_ranges_without_copy", Help: "Key ranges that no archive follows, if there are archives.", Value: bare},
+	}
+	for i := 0; i < len(all) && state == nil; i++ {
+		all[i].Value = math.NaN()
+	}
+	return all
+}
