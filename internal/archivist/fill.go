@@ -2,7 +2,6 @@ package archivist
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -15,10 +14,11 @@ import (
 // outage or a lost disk, and those of a damaged volume. It pulls them as the follower does, with the same checks.
 
 const (
-	// After maxFailures in a row the filler passes over some epochs, and twice as many each time.
+	// Once the others have refused an epoch maxFailures times in a row, as a damaged one does, the filler
+	// passes over some, and twice as many each time.
 	maxFailures = 20
-	// passFor is how long until it comes back to them.
-	passFor = 10 * time.Minute
+	// It comes back to them after passEpochs.
+	passEpochs = 300
 )
 
 type filler struct {
@@ -63,7 +63,7 @@ func (f *filler) wanted(among wire.Epochs) (wanted wire.EpochSet) {
 
 // step stores one epoch, and reports whether there was one to try.
 func (f *filler) step(ctx context.Context) (busy bool, err error) {
-	if time.Since(f.passedAt) > passFor {
+	if time.Since(f.passedAt) > passEpochs*f.cfg.Settings.EpochInterval {
 		f.passed, f.stride = nil, 0
 	}
 	oldest := f.oldest.Load()
@@ -90,7 +90,7 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 		}
 	case err == nil:
 		f.failures, f.stride = 0, 0
-	case !errors.Is(err, volume.ErrFull):
+	case someSaid(err, wire.Unavailable), someSaid(err, wire.NotHeld):
 		if f.failures++; f.failures >= maxFailures || p.epoch < oldest {
 			f.leave()
 			f.stride = 2*f.stride + 1

@@ -98,6 +98,8 @@ func (s *Shelf) load(name string) error {
 		return s.erase(path)
 	}
 	v.summary.Store(&summary{End: v.first})
+	v.unread.Store(slices.Contains(files, unreadFile))
+	v.wrong.Store(slices.Contains(files, wrongFile))
 	if err := v.load(); errors.Is(err, codec.ErrVersion) {
 		return fmt.Errorf("run the release that wrote it: %w", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,7 +25,8 @@ import (
 const (
 	unfinishedFile = "unfinished" // until its first epoch is whole
 	summaryFile    = "summary"    // while it is closed, so that a start need not open it
-	damagedFile    = "damaged"    // from a failed check until a scrub passes
+	unreadFile     = "unread"     // from a failed read until a scrub passes
+	wrongFile      = "wrong"      // after it has given something false under good checksums
 )
 
 const formatVersion = 1
@@ -58,9 +60,9 @@ type Volume struct {
 	dir   string
 	first uint64
 
-	summary          atomic.Pointer[summary]
-	damaged, written atomic.Bool
-	usedAt           atomic.Int64 // zero while it is closed
+	summary                atomic.Pointer[summary]
+	unread, wrong, written atomic.Bool
+	usedAt                 atomic.Int64 // zero while it is closed
 
 	mu      sync.RWMutex // held for reading to use db, and for writing to open or close it
 	db      *pebble.DB
@@ -74,7 +76,7 @@ func (v *Volume) Epochs() wire.Epochs { return wire.Epochs{First: v.first, End: 
 func (v *Volume) Bytes() int64 { return v.summary.Load().DiskBytes }
 
 // Damaged reports whether v has failed a check. It still gives what passes.
-func (v *Volume) Damaged() bool { return v.damaged.Load() }
+func (v *Volume) Damaged() bool { return v.unread.Load() || v.wrong.Load() }
 
 // BeingWritten reports whether v has a Writer.
 func (v *Volume) BeingWritten() bool { return v.written.Load() }
@@ -98,22 +100,25 @@ func (v *Volume) remove(name string) error {
 	return durable.SyncDir(v.shelf.cfg.FS, v.dir)
 }
 
-// Condemn records that v has failed a check, and returns that as an ErrDamaged.
-func (v *Volume) Condemn(why error) error {
+// Condemn records that v has given something false, and returns that as an ErrDamaged.
+func (v *Volume) Condemn(why error) error { return v.note(&v.wrong, wrongFile, why) }
+
+// suspect is Condemn for a read that has failed, which may work again.
+func (v *Volume) suspect(why error) error { return v.note(&v.unread, unreadFile, why) }
+
+func (v *Volume) note(flag *atomic.Bool, file string, why error) error {
 	if errors.Is(why, ErrDamaged) || durable.IsShortage(why) {
 		return why
 	}
-	if !v.damaged.Swap(true) {
-		v.shelf.cfg.Log.Error("a volume is damaged, and stays until other archives have replaced it", "volume", v.dir, "err", why)
-		_ = v.mark(damagedFile) // Otherwise the next start's scrub finds it again.
+	if !flag.Swap(true) {
+		v.shelf.cfg.Log.Error("a volume is damaged, and stays until other archives have replaced it", "volume", v.dir, "err", why.Error())
+		_ = v.mark(file) // Otherwise it is found again.
 	}
 	return fmt.Errorf("%w: %w", ErrDamaged, why)
 }
 
 // load finds out which epochs v has.
 func (v *Volume) load() error {
-	_, err := v.shelf.cfg.FS.Stat(v.path(damagedFile))
-	v.damaged.Store(err == nil)
 	found := new(summary)
 	data, err := durable.ReadFile(v.shelf.cfg.FS, v.path(summaryFile))
 	if err == nil {
@@ -148,6 +153,9 @@ func (v *Volume) use(read func(db *pebble.DB) error) error {
 	if err == nil || errors.Is(err, codec.ErrVersion) {
 		return err
 	}
+	if _, ofSystem := errors.AsType[syscall.Errno](err); ofSystem || pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
+		return v.suspect(err)
+	}
 	return v.Condemn(err)
 }
 
@@ -158,7 +166,7 @@ func (v *Volume) openToRead() (err error) {
 		return ErrDeleted
 	} else if v.db == nil {
 		if v.db, err = pebble.Open(v.dir, v.options(readOnly)); err != nil {
-			return v.Condemn(err)
+			return v.suspect(err)
 		}
 	}
 	v.usedAt.Store(v.shelf.uses.Add(1))
@@ -197,10 +205,10 @@ func (v *Volume) Scrub(from []byte, budgetBytes int) (next []byte, err error) {
 	return next, err
 }
 
-// Acquit takes back Condemn, since reads may have failed only for a while.
+// Acquit clears a volume whose reads have failed only for a while.
 func (v *Volume) Acquit() {
-	if v.damaged.Swap(false) {
-		_ = v.remove(damagedFile) // Otherwise the next start's scrub clears it again.
+	if v.unread.Swap(false) {
+		_ = v.remove(unreadFile) // Otherwise the next start's scrub clears it again.
 	}
 }
 
@@ -255,7 +263,7 @@ func (v *Volume) options(how access) *pebble.Options {
 		FS: cfg.FS, Cache: v.shelf.cache, Logger: log, ReadOnly: how == readOnly, ErrorIfNotExists: how != create,
 		FormatMajorVersion: pebble.FormatWALSyncChunks, MaxOpenFiles: cfg.Files / (maxOpen + maxWriters), DisableTableStats: true,
 		MemTableSize:  uint64(min(max(cfg.MemoryBytes/memTableShare, minMemTableBytes), maxMemTableBytes)),
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { _ = v.Condemn(info.Details) }},
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { _ = v.suspect(info.Details) }},
 		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{func() pebble.BlockPropertyCollector {
 			return sstable.NewBlockIntervalCollector(epochProperty, epochMapper{}, nil)
 		}},

@@ -77,7 +77,7 @@ func (v *Volume) openToWrite() (err error) {
 	if v.db, err = pebble.Open(v.dir, v.options(extend)); durable.IsFull(err) {
 		return ErrFull
 	} else if err != nil {
-		return v.Condemn(err)
+		return v.suspect(err)
 	}
 	v.written.Store(true)
 	return nil

@@ -159,3 +159,6 @@ func (c *Cluster) answerRoot(r *wire.RootRequest, newest uint64) (wire.Message, 
 	reply.Consistency, err = rootlog.ProveConsistency(r.OldSize, r.NewSize, c.log)
 	return reply, err
 }
+
+// Ask answers a request as a sealer does.
+func (c *Cluster) Ask(request wire.Message) (wire.Message, error) { return c.ask(request) }

@@ -1,0 +1,315 @@
+package archivist
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/reads/readstest"
+)
+
+// lies change a reply, and report whether they did.
+var lies = map[string]func(request, reply wire.Message) bool{
+	"a wrong value": func(_, reply wire.Message) bool {
+		r, ok := reply.(*wire.Records)
+		if ok = ok && len(r.Written) > 0; ok {
+			r.Written[0].Value, r.Written[0].Deleted = []byte("false"), false
+		}
+		return ok
+	},
+	"a record left out": func(_, reply wire.Message) bool {
+		r, ok := reply.(*wire.Records)
+		if ok = ok && len(r.Written) > 0; ok {
+			r.Written = nil
+		}
+		return ok
+	},
+	"a record that never was": func(request, reply wire.Message) bool {
+		r, ok := reply.(*wire.Records)
+		if ok {
+			r.Written = []wire.Written{{Key: append(request.(*wire.RecordsRequest).Ranges[0].Lo, 0, 0, 0, 0, 0)}}
+		}
+		return ok
+	},
+	"a record of another page": func(_, reply wire.Message) bool {
+		r, ok := reply.(*wire.Records)
+		if ok {
+			r.Written = append(r.Written, wire.Written{Key: []byte("zzz")})
+		}
+		return ok
+	},
+	"no end": func(request, reply wire.Message) bool {
+		r, ok := reply.(*wire.Records)
+		if ok {
+			r.Written, r.Next = nil, append(request.(*wire.RecordsRequest).Ranges[0].Lo, 0)
+		}
+		return ok
+	},
+	"a wrong digest": func(_, reply wire.Message) bool {
+		r, ok := reply.(*wire.PageEdits)
+		if ok {
+			r.Pages[0].Digest.SetUint64(7)
+		}
+		return ok
+	},
+	"an edit left out": func(_, reply wire.Message) bool {
+		r, ok := reply.(*wire.PageEdits)
+		if ok {
+			r.Pages = r.Pages[1:]
+		}
+		return ok
+	},
+	"a slot that the key lacks": func(_, reply wire.Message) bool {
+		r, ok := reply.(*wire.PageEdits)
+		if ok {
+			r.Pages[0].Slot = 1 << 31
+		}
+		return ok
+	},
+	// The commitment is right. The false fences make unchanged pages look changed, and false records then land in those.
+	"false fences, and records for them": func(request, reply wire.Message) bool {
+		switch r := reply.(type) {
+		case *wire.PageEdits:
+			for i := range r.Pages {
+				if lo := r.Pages[i].Lo; len(lo) > 1 {
+					r.Pages[i].Lo = append(slices.Clip(lo), 0, 0, 0, 0)
+				}
+			}
+		case *wire.Records:
+			r.Written = nil
+			for _, keys := range request.(*wire.RecordsRequest).Ranges {
+				r.Written = append(r.Written, wire.Written{Key: append(keys.Lo, 0, 0, 0, 0, 0)})
+			}
+		default:
+			return false
+		}
+		return true
+	},
+	"a wrong top opening": func(_, reply wire.Message) bool {
+		r, ok := reply.(*wire.Cuts)
+		if ok {
+			r.Shards[0].TopB = r.Shards[0].Data
+		}
+		return ok
+	},
+	"a shard left out": func(_, reply wire.Message) bool {
+		r, ok := reply.(*wire.Cuts)
+		if ok {
+			r.Shards = slices.Delete(r.Shards, 1, 2)
+		}
+		return ok
+	},
+	"an unsigned root": func(_, reply wire.Message) bool {
+		r, ok := reply.(*wire.Cuts)
+		if ok {
+			r.SignedRoot[5] ^= 1
+		}
+		return ok
+	},
+}
+
+// While everyone lies, an epoch that changed something is not stored. Afterwards no trace of the lies is left.
+func TestNothingFalseIsStored(t *testing.T) {
+	for name, lie := range lies {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, readstest.Options{PageRecords: 4})
+			m := w.join(wire.KeyRange{}).start()
+			var writes []wire.Write
+			for i := range 30 {
+				writes = append(writes, readstest.Put(fmt.Sprintf("a%02d", i), "first"))
+			}
+			w.seal(writes...)
+			m.keeps(0, 1)
+			var told atomic.Int64
+			w.setTamper(func(_ wire.Peer, request, reply wire.Message) (wire.Message, error) {
+				if lie(request, reply) {
+					told.Add(1)
+				}
+				return reply, nil
+			})
+			w.seal(readstest.Put("a15", "second"))
+			w.eventually("the lie has been told often, or believed", func() bool { return told.Load() > 30 || m.end() > 2 })
+			if m.end() > 2 && m.Stats().BadReplies == 0 {
+				t.Fatal("the epoch was stored")
+			}
+			w.setTamper(nil)
+			w.sealRandom(3)
+			m.keeps(0, w.epoch())
+			m.proves(0, w.epoch())
+		})
+	}
+}
+
+func TestOneLiarCostsOnlyTime(t *testing.T) {
+	for name, lie := range lies {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, readstest.Options{PageRecords: 4})
+			liar, honest := w.join(wire.KeyRange{}).start(), w.join(wire.KeyRange{}).start()
+			w.setTamper(func(from wire.Peer, request, reply wire.Message) (wire.Message, error) {
+				if edits, ok := reply.(*wire.PageEdits); (from == wire.Node(2) || from == liar.id) && (!ok || len(edits.Pages) > 0) {
+					lie(request, reply)
+				}
+				return reply, nil
+			})
+			w.sealRandom(8)
+			liar.keeps(0, w.epoch())
+			honest.keeps(0, w.epoch())
+			w.closeWindow()
+			late := w.join(wire.KeyRange{}).start()
+			late.keeps(0, w.epoch())
+			late.proves(0, w.epoch())
+			honest.proves(0, w.epoch())
+		})
+	}
+}
+
+func TestAnOutageBeyondTheWindowLeavesAGapUntilAnotherArchiveFillsIt(t *testing.T) {
+	w := newWorld(t, readstest.Options{})
+	m, other := w.join(wire.KeyRange{}).start(), w.join(wire.KeyRange{}).start()
+	w.sealRandom(5)
+	m.keeps(0, 5)
+	m.halt()
+	w.sealRandom(5)
+	other.keeps(0, 10)
+	other.halt()
+	w.sealRandom(3)
+	w.closeWindow()
+
+	m.start().keeps(0, 5, 13, 13)
+	if got, want := w.listed().Gaps(m.reported()), (wire.EpochSet{{First: 6, End: 13}}); !slices.Equal(got, want) {
+		t.Errorf("got the gaps %v, want %v", got, want)
+	}
+	m.refuses(7, httpwire.NotHeld)
+	m.refuses(12, httpwire.OutsideWindow)
+
+	other.start().keeps(0, 10, 13, 13)
+	w.sealRandom(2)
+	m.keeps(0, 10, 13, 15)
+	m.proves(0, 10)
+	m.proves(13, 15)
+	if got := m.Stats().Volumes; got != 2 {
+		t.Errorf("got %d volumes, want the first to go on into the gap", got)
+	}
+}
+
+func TestAnArchiveCatchesUpFromAnother(t *testing.T) {
+	w := newWorld(t, readstest.Options{})
+	m, other := w.join(wire.KeyRange{}).start(), w.join(wire.KeyRange{}).start()
+	m.keeps(0, 0)
+	m.halt()
+	w.sealRandom(10)
+	other.keeps(0, 10)
+	w.closeWindow()
+	m.start().keeps(0, 10)
+	if m.proves(0, 10); m.Stats().Volumes != 1 {
+		t.Errorf("got %d volumes, want no new copy", m.Stats().Volumes)
+	}
+}
+
+// withhold makes every node fail the requests for some epochs of shard 0.
+func withhold(w *world, epochs wire.Epochs, err error) (asked *atomic.Int64) {
+	asked = new(atomic.Int64)
+	w.setTamper(func(_ wire.Peer, request, reply wire.Message) (wire.Message, error) {
+		if r, ok := request.(*wire.PagesRequest); ok && r.Shard == 0 && epochs.Has(r.Cut.Epoch) {
+			asked.Add(1)
+			return nil, err
+		}
+		return reply, nil
+	})
+	return asked
+}
+
+func sealInShardZero(w *world, epochs int) {
+	for range epochs {
+		w.seal(readstest.Put("a", fmt.Sprint(w.epoch())))
+	}
+}
+
+func TestACutThatNoHolderHasIsTheWholeGap(t *testing.T) {
+	w := newWorld(t, readstest.Options{})
+	withhold(w, wire.Epochs{First: 3, End: 6}, wire.Failf(wire.NotHeld, "repaired past it"))
+	sealInShardZero(w, 12)
+	m := w.join(wire.KeyRange{}).start()
+	m.keeps(0, 2, 6, 12)
+	m.proves(6, 12)
+}
+
+// The holders may come back with the cut, so the follower waits for half of what is left of the hold.
+func TestACutOfSilentHoldersIsAwaited(t *testing.T) {
+	w := newWorld(t, readstest.Options{Window: 2})
+	asked := withhold(w, wire.Epochs{First: 3, End: 6}, errDown)
+	sealInShardZero(w, 12)
+	m := w.join(wire.KeyRange{}).start()
+	w.eventually("the cut has been asked for often", func() bool { return asked.Load() > 300 })
+	m.keeps(0, 2)
+	w.edit(func(d *wire.Archives) { d.Retention.Hold = 20 * interval })
+	sealInShardZero(w, 1)
+	m.keeps(0, 2, 6, 13)
+}
+
+func TestAnArchiveThatReachesNoNodeSkipsNothing(t *testing.T) {
+	w := newWorld(t, readstest.Options{Window: 2})
+	w.edit(func(d *wire.Archives) { d.Retention.Hold = 0 })
+	asked := withhold(w, wire.Epochs{First: 3, End: wire.NoEpoch}, errDown)
+	sealInShardZero(w, 12)
+	m := w.join(wire.KeyRange{}).start()
+	w.eventually("the cut has been asked for often", func() bool { return asked.Load() > 300 })
+	w.setTamper(nil)
+	m.keeps(0, 12)
+}
+
+func TestEpochsExpire(t *testing.T) {
+	w := newWorld(t, readstest.Options{})
+	const kept = 20
+	w.edit(func(d *wire.Archives) { d.Retention.For = kept * interval })
+	m := w.join(wire.KeyRange{}).start()
+	for w.epoch() < 5*kept {
+		w.sealRandom(1)
+		m.keeps(max(w.epoch(), kept)-kept, w.epoch())
+	}
+	w.closeWindow()
+	m.proves(w.epoch()-kept, w.epoch())
+	m.refuses(w.epoch()-kept-1, httpwire.OutsideWindow)
+	if first := m.shelf.All()[0].Epochs().First; first < w.epoch()-2*kept {
+		t.Errorf("the disk still has epoch %d of %d", first, w.epoch())
+	}
+
+	// Roots that are dated years ahead do not let more expire, and epochs that come early let less.
+	w.RootTime = w.RootTime.Add(1000 * 24 * time.Hour)
+	w.seal()
+	m.keeps(w.epoch()-kept, w.epoch())
+	jumped := w.epoch()
+	for range 2 * kept {
+		w.RootTime = w.RootTime.Add(-interval / 2)
+		w.seal()
+	}
+	m.keeps(jumped, w.epoch())
+}
+
+func TestTheDiskBudgetOverridesTheRetention(t *testing.T) {
+	w := newWorld(t, readstest.Options{})
+	const budget = 200 << 10
+	m := w.join(wire.KeyRange{}).start()
+	w.edit(func(d *wire.Archives) { d.Retention.DiskBytes = budget })
+	for !m.reported().OverBudget || m.reported().Oldest == 0 {
+		value := make([]byte, 4000)
+		for i := range value {
+			value[i] = byte(w.random.Uint32())
+		}
+		w.seal(wire.Write{Key: []byte("a"), Value: value})
+		w.eventually("the epoch is stored", func() bool { return m.reported().Next > w.epoch() })
+	}
+	w.closeWindow()
+	w.eventually("the budget is met", func() bool { return m.reported().Bytes <= budget })
+	oldest := m.reported().Oldest
+	m.proves(oldest, w.epoch())
+	if gaps := w.listed().Gaps(m.reported()); len(gaps) > 0 || m.prove(oldest-1) == nil {
+		t.Errorf("got the gaps %v, or a proof of an epoch that was given up", gaps)
+	}
+}

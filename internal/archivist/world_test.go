@@ -1,0 +1,364 @@
+package archivist
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment/committest"
+	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/reads/readstest"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// interval is what the archives take for the epoch interval, and by how much each root is dated after the last.
+const interval = 4 * time.Millisecond
+
+// A world is real nodes' read paths and stores, under a stand-in for the sealers, and real archives.
+type world struct {
+	*readstest.Cluster
+	tb      testing.TB
+	options readstest.Options
+	random  *rand.Rand
+	// states has the records of each epoch.
+	states []map[string]string
+
+	mu        sync.Mutex
+	directory wire.Archives
+	members   map[wire.Peer]*member
+	// tamper, unless nil, returns what an archive gets in place of a reply.
+	tamper func(from wire.Peer, request, reply wire.Message) (wire.Message, error)
+}
+
+// A member is one archive, which may be stopped.
+type member struct {
+	*Archive
+	world       *world
+	id          wire.Peer
+	fs          vfs.FS
+	dir         string
+	volumeBytes int64
+	memoryBytes int64
+	serving     sync.RWMutex
+	stop        func()
+}
+
+func newWorld(tb testing.TB, o readstest.Options) *world {
+	if o.Shape.Top == nil {
+		o.Shape = committest.Small()
+	}
+	w := &world{
+		Cluster: readstest.New(tb, o), tb: tb, options: o, random: rand.New(rand.NewPCG(1, 2)), states: []map[string]string{{}},
+		directory: wire.Archives{EpochInterval: interval, Retention: wire.DefaultRetention}, members: map[wire.Peer]*member{},
+	}
+	w.RootTime = time.Now()
+	return w
+}
+
+func (w *world) must(err error) {
+	if err != nil {
+		w.tb.Helper()
+		w.tb.Fatal(err)
+	}
+}
+
+func (w *world) edit(change func(d *wire.Archives)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.directory.All = slices.Clone(w.directory.All)
+	change(&w.directory)
+}
+
+func (w *world) setTamper(tamper func(from wire.Peer, request, reply wire.Message) (wire.Message, error)) {
+	w.edit(func(*wire.Archives) { w.tamper = tamper })
+}
+
+func (w *world) listed() *wire.Archives {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return new(w.directory)
+}
+
+func (w *world) epoch() uint64 { return uint64(len(w.states) - 1) }
+
+// closeWindow leaves only the newest epoch to the sealers and nodes.
+func (w *world) closeWindow() { w.edit(func(d *wire.Archives) { d.WindowStart = d.Epoch }) }
+
+func (w *world) record(sealed func(), writes []wire.Write) {
+	state := maps.Clone(w.states[w.epoch()])
+	for _, write := range writes {
+		if state[string(write.Key)] = string(write.Value); write.Delete {
+			delete(state, string(write.Key))
+		}
+	}
+	w.RootTime = w.RootTime.Add(interval)
+	sealed()
+	w.states = append(w.states, state)
+	w.edit(func(d *wire.Archives) { d.Epoch = w.epoch() })
+}
+
+func (w *world) seal(writes ...wire.Write) { w.record(func() { w.Seal(writes...) }, writes) }
+
+func (w *world) split(shard uint32, at string) { w.record(func() { w.Split(shard, at) }, nil) }
+
+// randomKey makes keys that are each other's prefixes, and that have the bytes which rows escape.
+func (w *world) randomKey() []byte {
+	key := []byte{"ahou"[w.random.IntN(4)] + byte(w.random.IntN(3))}
+	for range w.random.IntN(4) {
+		key = append(key, "\x00\x01\xff"[w.random.IntN(3)])
+	}
+	return key
+}
+
+// sealRandom seals so many epochs, of which some are idle.
+func (w *world) sealRandom(epochs int) {
+	for range epochs {
+		writes := map[string]wire.Write{}
+		for range w.random.IntN(4) * w.random.IntN(12) {
+			write := wire.Write{Key: w.randomKey(), Delete: w.random.IntN(4) == 0}
+			if !write.Delete {
+				write.Value = bytes.Repeat([]byte{byte(w.random.Uint32())}, []int{0, 1, 40, 512, 513, 3000}[w.random.IntN(6)])
+			}
+			writes[string(write.Key)] = write
+		}
+		w.seal(slices.Collect(maps.Values(writes))...)
+	}
+}
+
+// join adds an archive, and does not start it.
+func (w *world) join(keys wire.KeyRange) *member {
+	m := &member{world: w, fs: vfs.NewMem(), dir: "volumes", memoryBytes: 32 << 20}
+	w.edit(func(d *wire.Archives) {
+		m.id = wire.Archive(len(d.All) + 1)
+		w.members[m.id] = m
+		d.All = append(d.All, wire.ArchiveInfo{
+			PeerInfo: wire.PeerInfo{ID: m.id, URL: "http://" + m.id.String() + ".invalid"}, Keys: keys, Joined: d.WindowStart,
+			ArchiveReport: wire.ArchiveReport{Seen: d.Epoch, Next: d.WindowStart},
+		})
+	})
+	w.tb.Cleanup(m.halt)
+	return m
+}
+
+func (m *member) open() *member {
+	w, settings := m.world, m.world.Settings
+	settings.EpochInterval = interval
+	a, err := Open(Config{
+		Self: m.id, Settings: settings, Keys: committest.New(w.tb, w.options.Shape).Folder, FS: m.fs, Dir: m.dir, VolumeBytes: m.volumeBytes,
+		MemoryBytes: m.memoryBytes, Cores: 2, Files: 256, Log: slog.New(slog.NewTextHandler(w.tb.Output(), &slog.HandlerOptions{Level: slog.LevelError})),
+		Call:    func(to wire.Peer, request wire.Message) (wire.Message, error) { return w.call(m.id, to, request) },
+		Learn:   func([]wire.PeerInfo) {},
+		Sealers: func() []wire.PeerInfo { return []wire.PeerInfo{{ID: wire.Sealer(1)}} },
+		Fail:    func(err error) { panic(err) },
+	})
+	w.must(err)
+	m.serving.Lock()
+	defer m.serving.Unlock()
+	m.Archive, m.stop = a, func() {}
+	return m
+}
+
+func (m *member) start() *member {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	a := m.open().Archive
+	running.Go(func() { a.Run(ctx) })
+	m.stop = func() {
+		cancel()
+		running.Wait()
+	}
+	return m
+}
+
+func (m *member) halt() {
+	if m.Archive == nil {
+		return
+	}
+	m.stop()
+	m.serving.Lock()
+	defer m.serving.Unlock()
+	m.world.must(m.Close())
+	m.Archive = nil
+}
+
+func (m *member) reported() *wire.ArchiveInfo { return m.world.listed().Find(m.id) }
+
+// eventually waits for something to hold. Its limit only turns a hang into a failure.
+func (w *world) eventually(what string, holds func() bool) {
+	w.tb.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			for _, a := range w.listed().All {
+				w.tb.Logf("%v: %+v", a.ID, a.ArchiveReport)
+			}
+			w.tb.Fatalf("at epoch %d, still waiting until %s", w.epoch(), what)
+		}
+	}
+}
+
+// keeps waits until m has reported exactly some epochs. Each pair is a first and a last.
+func (m *member) keeps(pairs ...uint64) {
+	m.world.tb.Helper()
+	var want wire.EpochSet
+	for pair := range slices.Chunk(pairs, 2) {
+		want = append(want, wire.Epochs{First: pair[0], End: pair[1] + 1})
+	}
+	m.world.eventually(fmt.Sprint(m.id, " keeps ", want), func() bool { return slices.Equal(m.reported().Kept, want) })
+}
+
+// call passes each message through its encoding.
+func (w *world) call(from, to wire.Peer, request wire.Message) (wire.Message, error) {
+	request, err := wire.Decode(wire.Append(nil, request))
+	if err != nil {
+		panic(err)
+	}
+	reply, err := w.answer(from, to, request)
+	if err != nil {
+		return nil, err
+	}
+	if reply, err = wire.Decode(wire.Append(nil, reply)); err != nil {
+		panic(err)
+	}
+	w.mu.Lock()
+	tamper := w.tamper
+	w.mu.Unlock()
+	if tamper != nil {
+		return tamper(to, request, reply)
+	}
+	return reply, nil
+}
+
+var errDown = errors.New("it is down")
+
+func (w *world) answer(from, to wire.Peer, request wire.Message) (wire.Message, error) {
+	switch {
+	case to.IsArchive():
+		w.mu.Lock()
+		m := w.members[to]
+		w.mu.Unlock()
+		m.serving.RLock()
+		defer m.serving.RUnlock()
+		if m.Archive == nil {
+			return nil, errDown
+		}
+		reply, err := m.Answer(request)
+		if _, ok := errors.AsType[*wire.Failure](err); err != nil && !ok {
+			err = wire.Failf(wire.Unavailable, "%v", err)
+		}
+		return reply, err
+	case !to.IsSealer():
+		return w.Nodes[to.Number()-1].Reads.Pull(request)
+	case w.SealersDown.Load():
+		return nil, errDown
+	}
+	switch r := request.(type) {
+	case *wire.ArchiveReport:
+		w.edit(func(d *wire.Archives) { d.Find(from).ArchiveReport = *r })
+		return w.listed(), nil
+	case *wire.ArchivesRequest:
+		return w.listed(), nil
+	case *wire.CutsRequest:
+		if d := w.listed(); r.Epoch < d.WindowStart {
+			return nil, wire.Failf(wire.TooOld, "too old")
+		} else if r.Epoch > d.Epoch {
+			return nil, wire.Failf(wire.TooNew, "too new")
+		}
+		all, err := wire.As[*wire.EpochReply](w.Ask(&wire.EpochRequest{Epoch: r.Epoch, All: true}))
+		if err != nil {
+			return nil, err
+		}
+		shards := slices.DeleteFunc(all.Shards, func(s wire.SealedShard) bool { return !r.Keys.Overlaps(s.Lo, s.Hi) })
+		return &wire.Cuts{SignedRoot: all.SignedRoot, Shards: shards}, nil
+	}
+	return w.Ask(request)
+}
+
+func codeOf(err error) httpwire.Code {
+	if refusal, ok := errors.AsType[*httpwire.Error](err); ok {
+		return refusal.Code
+	}
+	return ""
+}
+
+// readRange proves all of a range at an epoch, segment by segment.
+func (m *member) readRange(epoch uint64, q verify.Question) (records []verify.Record, _ error) {
+	for {
+		segment, err := m.Range(nil, epoch, proof.Question(q))
+		if err != nil {
+			return nil, err
+		}
+		r, err := m.world.Verifier.CheckSegment(m.world.Root(epoch), q, segment)
+		if err != nil {
+			m.world.tb.Fatalf("epoch %d: the proof of %+v: %v", epoch, q, err)
+		}
+		switch records = append(records, r.Records...); {
+		case len(r.Records) == q.Limit && q.Descending:
+			q.End = r.Records[len(r.Records)-1].Key
+		case len(r.Records) == q.Limit:
+			q.Start = append(slices.Clone(r.Records[len(r.Records)-1].Key), 0)
+		case r.Complete:
+			return records, nil
+		case q.Descending:
+			q.End = r.Next
+		default:
+			q.Start = r.Next
+		}
+		if q.Validate() != nil || len(q.End) > 0 && bytes.Compare(q.Start, q.End) >= 0 {
+			return records, nil
+		}
+	}
+}
+
+// prove returns the refusal if m does not prove all its keys at an epoch, and fails the test if it proves something wrong.
+func (m *member) prove(epoch uint64) error {
+	w, keys := m.world, m.reported().Keys
+	records, err := m.readRange(epoch, verify.Question{Start: keys.Lo, End: keys.Hi, Limit: 1000})
+	if err != nil {
+		return err
+	}
+	got, want := map[string]string{}, maps.Clone(w.states[epoch])
+	for _, r := range records {
+		got[string(r.Key)] = string(r.Value)
+	}
+	if maps.DeleteFunc(want, func(key, _ string) bool { return !keys.Has([]byte(key)) }); !maps.Equal(got, want) {
+		w.tb.Fatalf("epoch %d: proved %d records that are not the %d written", epoch, len(got), len(want))
+	}
+	return nil
+}
+
+func (m *member) proves(first, last uint64) {
+	m.world.tb.Helper()
+	for epoch := first; epoch <= last; epoch++ {
+		if err := m.prove(epoch); err != nil {
+			m.world.tb.Fatalf("%v at epoch %d: %v", m.id, epoch, err)
+		}
+	}
+}
+
+func (m *member) refuses(epoch uint64, want httpwire.Code) {
+	m.world.tb.Helper()
+	m.world.eventually(fmt.Sprint(m.id, " refuses epoch ", epoch, " with ", want), func() bool { return codeOf(m.prove(epoch)) == want })
+}
+
+// held returns what a watcher holds of an epoch.
+func (w *world) held(epoch uint64, span verify.Span) (held []verify.Record) {
+	for _, key := range slices.Sorted(maps.Keys(w.states[epoch])) {
+		if (wire.KeyRange{Lo: span.Start, Hi: span.End}).Has([]byte(key)) {
+			held = append(held, verify.Record{Key: []byte(key), ValueHash: sha256.Sum256([]byte(w.states[epoch][key]))})
+		}
+	}
+	return held
+}
