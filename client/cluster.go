@@ -48,6 +48,8 @@ type Status struct {
 	SpareShards           uint32    `json:"spare_shards"` // numbers left for splits
 	// Down has the first hundred shards, in key order, that cannot take writes.
 	Down []DownShard `json:"shards_down"`
+	// AtRisk counts the shards that lack a healthy member, the gravest first.
+	AtRisk []ShardsAtRisk `json:"shards_at_risk"`
 	// Faulty has the nodes that were caught sending a bad batch, and no longer lead.
 	Faulty []FaultyNode `json:"faulty_nodes"`
 	// Unsigned has the credentials in force whose writes need no signature.
@@ -56,6 +58,15 @@ type Status struct {
 	Pins []PinStatus `json:"pins"`
 	// Awaited has an entry for each node for whose sake no other should be taken down.
 	Awaited []AwaitedEpoch `json:"awaited"`
+}
+
+// ShardsAtRisk counts shards that lack a healthy member, and are alike in their copies and their repair.
+type ShardsAtRisk struct {
+	// Risk is no_copy, last_copy, two_copies or three_copies. A learner's copy counts once it is whole.
+	Risk string `json:"risk"`
+	// Repair is copying or recovering, or why they wait: grace, standby, outage, bandwidth, no_node or no_source.
+	Repair string `json:"repair"`
+	Shards int    `json:"shards"`
 }
 
 // A PinStatus counts the shards of which a pinned epoch has too few copies on nodes that are up.

@@ -20,6 +20,20 @@ groups:
         for: 20s
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} shards have no quorum, and refuse writes."}
+      - alert: ShardrootLastCopy
+        expr: >-
+          max by (risk, repair) (shardroot_cluster_shards_at_risk{risk=~"no_copy|last_copy"}
+          and on (instance) shardroot_cluster_status_age_seconds < 30) > 0
+        for: 20s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} shards are at the risk {{ $labels.risk }}, and their repair is at {{ $labels.repair }}."}
+      - alert: ShardrootRepairWaits
+        expr: >-
+          max by (risk, repair) (shardroot_cluster_shards_at_risk{risk="two_copies",repair=~"outage|bandwidth|no_node"}
+          and on (instance) shardroot_cluster_status_age_seconds < 30) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} shards have two copies, and get no third because of {{ $labels.repair }}."}
       - alert: ShardrootNoPrimary
         expr: max(shardroot_cluster_shards_without_primary and on (instance) shardroot_cluster_status_age_seconds < 30) > 0
         for: 1m

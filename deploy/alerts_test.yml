@@ -27,6 +27,24 @@ tests:
     promql_expr_test:
       - {eval_time: 5m, expr: ALERTS, exp_samples: []}
       - {eval_time: 7m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootQuorumLost"}', value: 1}]}
+  - name: LastCopy
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_cluster_shards_at_risk{job="shardroot",instance="c",process="sealer-1",risk="two_copies",repair="copying"}', values: 2x52}
+      - {series: 'shardroot_cluster_shards_at_risk{job="shardroot",instance="c",process="sealer-1",risk="last_copy",repair="no_node"}', values: 0x10 2x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 7m, expr: 'count by (alertname, risk, repair) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootLastCopy",risk="last_copy",repair="no_node"}', value: 1}]}
+  - name: RepairWaits
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_cluster_shards_at_risk{job="shardroot",instance="c",process="sealer-1",risk="two_copies",repair="copying"}', values: 2x52}
+      - {series: 'shardroot_cluster_shards_at_risk{job="shardroot",instance="c",process="sealer-1",risk="two_copies",repair="outage"}', values: 0x10 2x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 8m, expr: 'count by (alertname, risk, repair) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootRepairWaits",risk="two_copies",repair="outage"}', value: 1}]}
   - name: NoPrimary
     interval: 30s
     input_series:

@@ -61,10 +61,11 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (404)
+## Bugs: fixed (406)
 
 ### Lost data
 
+- [Nodes that came and went lost shards for good, though a copy takes seconds](bugs/churn-outruns-repair.md)
 - [`serve` runs a copy such as `node-1.bak` in place of `node-1` about every second time, and acknowledged writes are lost with the copies](bugs/copied-folder-runs-in-place-of-its-original.md)
 - [A log that was deleted on every running member lost their shards, though each had it open](bugs/deleted-log-on-every-member.md)
 - [A repair that was cut short destroyed a shard's tables, if the start had read its steps and none of its rows](bugs/empty-looking-shard-outranks-its-tables.md)
@@ -110,6 +111,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A repair beside reads that failed left a copy that went bad once the disk was well](bugs/repair-beside-failed-reads.md)
 - [A node that missed no write is repaired beside two unread logs, and goes bad if only the first comes back](bugs/repair-in-place-ends-no-unread-rows.md)
 - [A node that could not read its store fetched the newest cut, which then ended the last copy of a pin](bugs/repair-outranks-an-unread-pin.md)
+- [Nodes that had been replaced still counted as an outage, so the next to die were not replaced](bugs/replaced-nodes-count-as-outage.md)
 - [Replacing the sealers in turn could destroy the opening key, since `ready` did not wait for a newcomer to fetch it](bugs/replacing-sealers-loses-opening-key.md)
 - [A node goes on confirming writes in files that were deleted under it](bugs/running-node-misses-deleted-files.md)
 - [When running nodes' logs are replaced by exact copies, the next write is confirmed and then lost, with its shard](bugs/same-size-copy-loses-a-write.md)
@@ -497,6 +499,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Placement by measured capacity](capacity.md)
 - [Catching up after a restart or a wipe](catching-up.md)
 - [Proofs that are cheap at any epoch and on any replica](cheap-proofs.md)
+- [Repair by risk](churn.md)
 - [The client: retries, freshness and speed](client.md)
 - [Whose clock dates a root](clocks.md)
 - [What a read of the registry mix costs under writes](cold-reads.md)

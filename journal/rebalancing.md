@@ -23,7 +23,7 @@ outward, copying each shard several times. In the model the worst node had 28 to
 26, so a hard limit of 48 was added.
 
 **An outage is waited out, not rationed.** Copying a lost site slowly would still fill the other sites with data that
-must later go back. So the wait grows twelvefold, and an operator who knows better removes the nodes.
+must later go back. So the wait grows twelvefold, and an operator who knows better removes the nodes. That rule lost shards, and [repair by risk](churn.md) has replaced it.
 
 The model is a real ledger and health tracker with nodes that copy a shard in one epoch
 (`go test ./internal/sealer/planner -v`). With 16 copies a node at a time:

@@ -493,6 +493,18 @@ guard "the advised disk's room for the node's reserve" internal/node TestTheAdvi
 guard "a pin's copies before a holder's release" internal/testing/sim TestAFormerHolderStays \
 	internal/sealer/plan.go 's.health.KeepingIn(state, shard, p) != nil' 'false'
 
+guard "a last copy's haste" internal/testing/sim TestALastCopyGetsItsQuorumBack \
+	internal/sealer/planner/repair.go '(h.overdue || s.lastCopy)' 'h.overdue'
+
+guard "a learner before a member is given up" internal/testing/sim TestAShardOutlivesItsMembers \
+	internal/sealer/planner/repair.go '(h.overdue || s.lastCopy)' 'false'
+
+guard "the wait for a whole registry's restart" internal/sealer/planner TestRestartsCopyNothing \
+	internal/sealer/planner/repair.go '&& !r.startingAgain(s)' ''
+
+guard "the deposing of a dead primary" internal/testing/sim TestALearnerReplacesADeadPrimary \
+	internal/sealer/ledger/change.go 'ok = next.Primary == h.Node' 'ok = false'
+
 guard "a known copy before a pin" internal/sealer/admin TestAPinNeedsACopyOfEveryShard \
 	internal/sealer/health/history.go 'case 0:' 'case -1:'
 

@@ -87,7 +87,7 @@ func clusterMetrics(status *wire.Status, age time.Duration) []api.Metric {
 	for _, pin := range status.Pins {
 		pinsLost += oneIf(pin.Lost > 0)
 	}
-	return []api.Metric{
+	metrics := []api.Metric{
 		{Name: "cluster_status_age_seconds", Help: "Age of the other cluster_ figures, which come from the leading sealer.", Value: age.Seconds()},
 		{Name: "cluster_shards", Help: "Shards in use.", Value: float64(sum.Shards)},
 		{Name: "cluster_shards_without_quorum", Help: "Shards with under two healthy members, which refuse writes.", Value: float64(sum.ShardsWithoutQuorum)},
@@ -103,6 +103,13 @@ func clusterMetrics(status *wire.Status, age time.Duration) []api.Metric {
 		{Name: "cluster_nodes_slow", Help: "Nodes that stall, or whose disk or processor is slower than the others'.", Value: slow},
 		{Name: "cluster_sealers_down", Help: "Sealers that have fallen silent or behind.", Value: sealersDown},
 	}
+	for _, r := range api.CountRisks(status) {
+		metrics = append(metrics, api.Metric{
+			Name: "cluster_shards_at_risk", Help: "Shards that lack a healthy member, by their copies and how their repair stands.",
+			Labels: map[string]string{"risk": r.Risk, "repair": r.Repair}, Value: float64(r.Shards),
+		})
+	}
+	return metrics
 }
 
 func oneIf(b bool) float64 {

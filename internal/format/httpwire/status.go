@@ -76,12 +76,20 @@ type Status struct {
 	ShardsUnderReplicated int                 `json:"shards_under_replicated"` // includes those without a quorum
 	ShardsWithoutPrimary  int                 `json:"shards_without_primary"`
 	SpareShards           uint32              `json:"spare_shards"`
-	Down                  []DownShard         `json:"shards_down"` // the first, in key order
+	Down                  []DownShard         `json:"shards_down"`    // the first, in key order
+	AtRisk                []ShardsAtRisk      `json:"shards_at_risk"` // the gravest first
 	Faulty                []FaultyNode        `json:"faulty_nodes"`
 	Unsigned              []UnsignedPublisher `json:"unsigned"`
 	Pins                  []PinStatus         `json:"pins"`
 	Awaited               []AwaitedEpoch      `json:"awaited"`          // at most one for each node
 	Detail                []ShardStatus       `json:"detail,omitempty"` // with Query.Detail
+}
+
+// ShardsAtRisk counts shards that lack a healthy member, and are alike in their copies and their repair.
+type ShardsAtRisk struct {
+	Risk   string `json:"risk"`
+	Repair string `json:"repair"`
+	Shards int    `json:"shards"`
 }
 
 // A PinStatus counts the shards of which a pinned epoch has too few copies on nodes that are up.

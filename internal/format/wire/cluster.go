@@ -232,7 +232,7 @@ type Scaling struct {
 	// MirrorReads is the reads a second, for each core of a shard's holders, beyond
 	// which it gets mirrors.
 	MirrorReads int `json:"mirror_reads,omitempty"`
-	// ReplaceAfter is how long a node is down before its replicas are made anew.
+	// ReplaceAfter is how long a node is down before it is given up, and learners take its seats.
 	ReplaceAfter time.Duration `json:"replace_after_ns,omitempty"`
 }
 

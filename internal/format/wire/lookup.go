@@ -157,6 +157,8 @@ type ShardStatus struct {
 	Led       bool   // its primary is one of them
 	Unhealthy []Peer // the other members
 	CopiesPin bool   // a member has yet to copy a pinned epoch from another holder
+	Copies    uint8  // as Healthy, with the learners
+	Repair    Repair // if a member is not healthy
 }
 
 // Walk implements codec.Walker.
@@ -166,6 +168,8 @@ func (s *ShardStatus) Walk(c *codec.C) {
 	c.Bool(&s.Led)
 	codec.Each(c, &s.Unhealthy, codec.Uint[Peer])
 	c.Bool(&s.CopiesPin)
+	codec.Uint(c, &s.Copies)
+	codec.Uint(c, &s.Repair)
 }
 
 // A Fault says that both backups of Shard accused its primary, Node, of a bad batch,

@@ -156,6 +156,7 @@ func nodeLoads(status *wire.Status, m *wire.Map) map[wire.Peer]httpwire.NodeLoad
 func summarize(status *wire.Status, m *wire.Map, detail bool) httpwire.Status {
 	sum := CountShards(status)
 	sum.Epoch, sum.Leader, sum.Down = status.Epoch, status.Leader.String(), downShards(status, m)
+	sum.AtRisk = shardsAtRisk(status)
 	sum.Faulty, sum.Unsigned = faultyNodes(status), unsignedPublishers(status)
 	sum.Pins = []httpwire.PinStatus{}
 	for _, pin := range status.Pins {

@@ -23,6 +23,7 @@ type Metric struct {
 	Name    string // without the prefix "shardroot_"
 	Help    string
 	Counter bool // it only rises; otherwise it is a gauge
+	Labels  map[string]string
 	Value   float64
 }
 
@@ -41,7 +42,7 @@ func (sample sampled) Collect(out chan<- prometheus.Metric) {
 		if m.Counter {
 			kind = prometheus.CounterValue
 		}
-		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(namespace+"_"+m.Name, m.Help, nil, nil), kind, m.Value)
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(namespace+"_"+m.Name, m.Help, nil, m.Labels), kind, m.Value)
 	}
 }
 

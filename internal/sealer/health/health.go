@@ -64,8 +64,9 @@ type Tracker struct {
 	now     func() time.Duration
 	silence time.Duration
 
-	mu    sync.Mutex
-	nodes []node // by number
+	mu      sync.Mutex
+	nodes   []node        // by number
+	repairs []wire.Repair // by shard number; replaced and never changed
 }
 
 // NewTracker returns a Tracker that has heard nothing.
@@ -264,20 +265,37 @@ func (n *node) ready(shard uint32) bool {
 	return n.known && !n.stuck && !unready
 }
 
+// NoteRepairs takes how each shard's repair stands, by shard number, for Shards to show.
+func (t *Tracker) NoteRepairs(repairs []wire.Repair) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.repairs = repairs
+}
+
 // Shards returns the health and load of each shard in use, by ascending number.
 // SlotsUsed is zero for a shard whose size no holder has reported.
 func (t *Tracker) Shards(s *ledger.State) []wire.ShardStatus {
 	all := make([]wire.ShardStatus, len(s.Shards))
 	sizedAt := make([]uint64, len(s.Shards))
 	counted := make([]bool, len(s.Nodes))
+	t.mu.Lock()
+	repairs := t.repairs
+	t.mu.Unlock()
 	for i, shard := range s.Shards {
 		if shard == nil {
 			continue
 		}
-		all[i].Shard = shard.Shard
+		if all[i].Shard = shard.Shard; i < len(repairs) {
+			all[i].Repair = repairs[i]
+		}
 		for rank, p := range shard.Followers() {
 			n, ok := t.up(s, p)
-			if ok && rank < len(shard.Members) && n.ready(shard.Shard) && n.epoch+silentEpochs >= s.Epoch {
+			healthy := ok && n.ready(shard.Shard) && n.epoch+silentEpochs >= s.Epoch
+			// A learner that has yet to hear of the shard does not name it as unready either.
+			if healthy && (rank < len(shard.Members) || rank < len(shard.Members)+len(shard.Learners) && (n.epoch == s.Epoch || all[i].Repair == wire.RepairStandby)) {
+				all[i].Copies++
+			}
+			if healthy && rank < len(shard.Members) {
 				all[i].Healthy++
 				all[i].Led = all[i].Led || p == shard.Primary && s.Node(p).Boot == shard.PrimaryBoot
 			} else if rank < len(shard.Members) {

@@ -128,7 +128,7 @@ func (r *round) relieveSlowNodes() {
 	taken := map[*host]uint64{}
 	for s := range inTurn(r, r.shards) {
 		from := r.host(s.Members[0])
-		if r.paces[from.ID.Number()].handicap == 0 || s.changing || len(s.Learners) > 0 {
+		if r.paces[from.ID.Number()].handicap == 0 || s.changing || s.moving {
 			continue
 		}
 		if r.full() {

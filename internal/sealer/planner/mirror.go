@@ -165,7 +165,7 @@ func (r *round) trimMirrors(s *shard) (capacity float64) {
 		if unfit {
 			r.shun(s, h)
 		}
-		if needless && due || unfit || h.unwanted() || r.downFor[p.Number()] > learnerSilence {
+		if needless && due || unfit || h.unwanted() || h.downFor > learnerSilence {
 			r.propose(s, ledger.Change{Kind: ledger.Dismiss, Node: p})
 		} else {
 			capacity += r.capacity(h)

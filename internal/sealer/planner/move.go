@@ -25,6 +25,7 @@ const (
 	calmShare = 0.25
 	maxShare  = 2
 	// A shard that changes fast gets fastShare, which lets a log's past keep up with its end.
+	// Last copies get as much, whatever else is being copied.
 	fastShare = 4
 	// A learner is dismissed when it has been down for learnerSilence epochs, or
 	// has not caught up in learnerPatience. So is one that is stalled for learnerSilence
@@ -33,22 +34,22 @@ const (
 	learnerPatience = 15 * time.Minute
 )
 
-// finishMoves takes each move that is under way one step further.
-func (r *round) finishMoves() {
-	for _, s := range r.shards {
-		if len(s.Learners) == 0 {
-			s.moveEpochs, s.stalledEpochs = 0, 0
-			continue
-		}
-		s.moveEpochs++
-		var seated []wire.Peer
-		for _, learner := range s.Learners {
-			if r.finishMove(s, r.host(learner)) {
-				seated = append(seated, learner)
-			}
-		}
-		r.unseat(s, seated...)
+// finishMoves takes each move of s one step further.
+func (r *round) finishMoves(s *shard) {
+	if len(s.Learners) == 0 {
+		return
 	}
+	s.moveEpochs++
+	var seated []wire.Peer
+	for _, learner := range s.Learners {
+		if r.finishMove(s, r.host(learner)) {
+			seated = append(seated, learner)
+		}
+	}
+	if !s.moving {
+		s.moveEpochs, s.stalledEpochs = 0, 0
+	}
+	r.unseat(s, seated...)
 }
 
 // finishMove reports whether the plan gives a learner its seat.
@@ -57,9 +58,13 @@ func (r *round) finishMove(s *shard, to *host) bool {
 	if i := slices.IndexFunc(s.Members, func(p wire.Peer) bool { return s.successors[p] == to.ID }); i >= 0 {
 		meant = s.Members[i]
 		delete(s.successors, meant)
+	} else if slices.ContainsFunc(s.Members, func(p wire.Peer) bool { return r.host(p).lapse.Down > 0 }) {
+		s.repairing = true // That is what the last leader most likely added it for.
 	}
 	from := r.outgoing(s, to, meant)
-	if from == nil || to.unwanted() || r.downFor[to.ID.Number()] > learnerSilence || r.givesUp(s, from, to) {
+	standsBy := from != nil && r.awaits(s, from, meant)
+	silent := to.downFor > learnerSilence || s.lastCopy && !to.up
+	if from == nil || to.unwanted() || silent || s.repairing && !standsBy && !from.unwanted() || r.givesUp(s, from, to) {
 		r.propose(s, ledger.Change{Kind: ledger.Dismiss, Node: to.ID})
 		return false
 	}
@@ -67,14 +72,31 @@ func (r *round) finishMove(s *shard, to *host) bool {
 		r.befriend(s, from, to)
 	}
 	nodeBoot, holds := r.health.Holds(r.state, s.Shard.Shard, to.ID)
-	if r.account(s, from, to); !holds {
+	r.account(s, from, to)
+	if s.repairing = s.repairing || standsBy; !holds && !r.health.Stalled(to.ID, s.Shard.Shard) {
 		r.accountCopy(s, to)
 	}
-	if !holds || from.ID == s.Primary {
+	if holds && standsBy && !s.quorumLost() && !from.dead && (!from.unwanted() || !r.keepsSites(s, from, to)) {
 		return false
 	}
+	if s.moving, s.copying = true, s.copying || !holds; !holds {
+		return false
+	}
+	if from.ID == s.Primary {
+		if from.up || !s.quorumLost() {
+			return false // It hands the shard over, or its backups take it.
+		}
+		r.propose(s, ledger.Change{Kind: ledger.Depose, Node: from.ID})
+	}
+	s.copying = true
 	r.propose(s, ledger.Change{Kind: ledger.Swap, Node: from.ID, Holders: []ledger.NodeBoot{nodeBoot}, HoldsSeq: s.Cut.Seq})
 	return true
+}
+
+// awaits reports whether a learner that was meant for some member is to stand by for h. It does so
+// until h has the shard again, which is some time after it is up.
+func (r *round) awaits(s *shard, h *host, meant wire.Peer) bool {
+	return s.misses(h) || s.repairing && (h.ID == meant || h.downFor > 0) && !r.holds(s, h.ID)
 }
 
 // givesUp reports whether a learner is to be dismissed for not catching up, and if so has
@@ -84,7 +106,7 @@ func (r *round) givesUp(s *shard, from, to *host) bool {
 		s.stalledEpochs++
 	}
 	stalled := s.stalledEpochs > learnerSilence<<min(len(s.shunned), 16) && r.searchesLeft > 0 &&
-		r.recipient(s, from, func(other *host) bool { return other != to && (from.lost() || r.keepsSites(s, from, other)) }) != nil
+		r.recipient(s, from, func(other *host) bool { return other != to && r.allowsSite(s, from, other) }) != nil
 	if !stalled && s.moveEpochs <= r.epochsIn(learnerPatience) {
 		return false
 	}
@@ -109,12 +131,15 @@ func (r *round) outgoing(s *shard, to *host, meant wire.Peer) (from *host) {
 		case s.successors[h.ID] != 0:
 			return -1
 		case !r.keepsSites(s, h, to):
-			// A copy in the wrong site is better than none, so rescue may have chosen one.
-			if h.lost() && (h.ID == meant || meant == 0) {
+			if (h.lost() || r.awaits(s, h, meant)) && (h.ID == meant || meant == 0) {
 				return 3
 			}
 			return -1
 		case h.unwanted() && !h.up && h.ID != s.Primary:
+			return 7
+		case h.unwanted() && !h.up:
+			return 6
+		case r.awaits(s, h, meant):
 			return 5
 		case h.unwanted():
 			return 4
@@ -156,11 +181,18 @@ func (r *round) accountCopy(s *shard, to *host) {
 		cost *= calmCount
 	}
 	cost = max(cost, r.size(s)/maxCopyBytes)
-	to.copying, to.room = to.copying+cost, to.room-r.diskFor(s)
+	to.room -= r.diskFor(s)
+	to.copy(s, cost)
 	for _, p := range s.Members {
 		if h := r.host(p); h.up {
-			h.copying += cost / float64(len(s.Members))
+			h.copy(s, cost/float64(max(1, s.copies)))
 		}
+	}
+}
+
+func (h *host) copy(s *shard, cost float64) {
+	if h.copying += cost; s.lastCopy {
+		h.saving += cost
 	}
 }
 
@@ -191,6 +223,9 @@ func (r *round) unseat(s *shard, seated ...wire.Peer) {
 
 // busy reports whether h has no room to send or take a copy of s.
 func (r *round) busy(h *host, s *shard) bool {
+	if s.lastCopy {
+		return h.saving >= fastShare
+	}
 	share := calmShare
 	for _, p := range s.Members {
 		excess := max(1, r.host(p).forecast()/r.meanForecast-1)
@@ -213,8 +248,11 @@ func (r *round) movable(s *shard) bool {
 // hasRoom reports whether the plan and the members can take another move of s.
 // A learner that came with a split's seal would get only the lower half.
 func (r *round) hasRoom(s *shard) bool {
-	return s.SplitTo == 0 && !r.full() && r.searchesLeft > 0 &&
-		!slices.ContainsFunc(s.Members, func(p wire.Peer) bool { return r.busy(r.host(p), s) })
+	return s.SplitTo == 0 && !r.full() && r.searchesLeft > 0 && !r.sourcesBusy(s)
+}
+
+func (r *round) sourcesBusy(s *shard) bool {
+	return slices.ContainsFunc(s.Members, func(p wire.Peer) bool { return r.busy(r.host(p), s) })
 }
 
 // move begins to move one of a shard's replicas, if it can.
@@ -235,45 +273,4 @@ func (r *round) addLearner(s *shard, from, to *host) bool {
 	r.accountCopy(s, to)
 	r.propose(s, ledger.Change{Kind: ledger.AddLearner, Node: to.ID})
 	return true
-}
-
-// rescue moves replicas off the nodes that are dead or are being drained. The
-// shards with the fewest members up come first.
-func (r *round) rescue() {
-	type loss struct {
-		*shard
-		from *host
-		up   int
-	}
-	var losses []loss
-	for s := range inTurn(r, r.shards) {
-		l := loss{shard: s}
-		for _, p := range s.Members {
-			h := r.host(p)
-			if h.up {
-				l.up++
-			}
-			if h.unwanted() && (l.from == nil || l.from.up && !h.up || l.from.ID == s.Primary && l.from.up == h.up) {
-				l.from = h
-			}
-		}
-		// With no member up there may still be a full one, a leaving holder or a mirror to copy from.
-		if l.from != nil && (l.up > 0 || slices.ContainsFunc(s.Holders(), func(p wire.Peer) bool { return r.health.Answers(r.state, p) })) {
-			losses = append(losses, l)
-		}
-	}
-	slices.SortStableFunc(losses, func(a, b loss) int { return cmp.Compare(a.up, b.up) })
-	for _, l := range losses {
-		if !r.movable(l.shard) {
-			continue
-		}
-		to := r.recipient(l.shard, l.from, func(to *host) bool { return r.fitsSite(l.shard, l.from, to) })
-		if to == nil {
-			to = r.recipient(l.shard, l.from, func(to *host) bool { return l.from.lost() || r.keepsSites(l.shard, l.from, to) })
-		}
-		if to == nil {
-			clear(l.shunned) // A node that failed before is better than none.
-		}
-		r.move(l.shard, l.from, to)
-	}
 }

@@ -4,7 +4,8 @@
 // It only proposes. The ledger tests every change when it is applied, so a bad
 // plan costs time and never a promise. A plan depends on nothing but the states
 // and the health that the Planner was shown: it has no clock, randomness or I/O.
-// What it remembers is soft, and a new leading sealer starts without it.
+// What it remembers is soft, and a new leading sealer starts without it. The ledger
+// keeps the one thing that must outlast a leader: for how long each node has been down.
 package planner
 
 import (
@@ -39,9 +40,8 @@ type Planner struct {
 
 	first, last   uint64 // the run of epochs that it has planned for, with no long gap
 	lastUnixMilli int64
-	trends        []trend  // by shard number; nil before the first plan
-	downFor       []uint64 // by node number, the epochs since it was last steady
-	paces         []pace   // by node number
+	trends        []trend // by shard number; nil before the first plan
+	paces         []pace  // by node number
 	latest        *round
 
 	peerSlack int // added to the limits on peers
@@ -66,15 +66,14 @@ func New(settings wire.Settings, shape scheme.Shape) *Planner {
 func (p *Planner) Plan(state *ledger.State, heard *health.Tracker) []ledger.Change {
 	// Interim seals come without a plan, and are no gap.
 	if p.trends == nil || state.Epoch > p.last+settleEpochs && time.Duration(state.UnixMilli-p.lastUnixMilli)*time.Millisecond > settleEpochs*p.interval {
-		p.first, p.trends, p.downFor = state.Epoch, make([]trend, len(state.Shards)), nil
+		p.first, p.trends = state.Epoch, make([]trend, len(state.Shards))
 	}
 	p.last, p.lastUnixMilli = state.Epoch, state.UnixMilli
 
 	r := p.survey(state, heard)
 	p.latest = r
-	r.finishMoves()
+	r.repair()
 	r.planMirrors()
-	r.rescue()
 	r.planSplits()
 	r.relieveSlowNodes()
 	if state.Epoch >= p.first+settleEpochs && !r.outage {
@@ -100,7 +99,7 @@ func (r *round) propose(s *shard, change ledger.Change) {
 	}
 }
 
-func (r *round) full() bool { return len(r.changes) == MaxChanges }
+func (r *round) full() bool { return len(r.changes) >= MaxChanges-r.reserved }
 
 // turnStride is a prime above any list's length, so that in time every item is first.
 const turnStride = 2654435761

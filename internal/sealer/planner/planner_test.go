@@ -88,61 +88,6 @@ func TestGrowingAndDraining(t *testing.T) {
 	}
 }
 
-func TestADeadNodeIsReplacedButNotOneThatReturns(t *testing.T) {
-	w := newWorld(t, 12, 256)
-	w.run(5)
-	w.down[1], w.down[2] = true, true
-	w.run(replaceEpochs - 10)
-	w.down[2] = false
-	if w.run(10); len(w.plans) > 0 {
-		t.Fatalf("got the changes %v before the wait was over", w.counts)
-	}
-	held := w.seats(1)
-	if w.run(40); w.seats(1) != 0 || w.counts[ledger.AddLearner] != held {
-		t.Errorf("the dead node has %d of its %d shards after %v", w.seats(1), held, w.counts)
-	}
-}
-
-func TestAShardWithOneMemberLeftGetsItsQuorumBack(t *testing.T) {
-	w := newWorld(t, 20, 64)
-	w.run(5)
-	members := w.Shard(0).Members
-	w.down[members[0]], w.down[members[1]] = true, true
-	w.run(replaceEpochs + 30)
-	if s := w.Shard(0); len(w.nodeBoots(s.Members)) != 3 || w.down[s.Primary] {
-		t.Errorf("got the members %v under %v, want none of %v", s.Members, s.Primary, members[:2])
-	}
-}
-
-func TestALostSiteSetsOffNoCopyingAndGetsItsShareBack(t *testing.T) {
-	const nodes = 12
-	w := newWorld(t, nodes, 48, func(n *wire.PeerInfo) { n.Site, n.Domain = fmt.Sprint(n.ID.Number()%3), fmt.Sprint(n.ID.Number()%6) })
-	setSite := func(down bool) {
-		for n := 3; n <= nodes; n += 3 {
-			w.down[wire.Node(n)] = down
-		}
-	}
-	w.run(5)
-	setSite(true)
-	if w.run(outagePatience * replaceEpochs); len(w.plans) > 0 {
-		t.Fatalf("got the changes %v in an outage", w.counts)
-	}
-	if w.run(100); w.seats(3) > 0 {
-		t.Fatalf("a node of the site still has %d shards after an hour", w.seats(3))
-	}
-	setSite(false)
-	w.settle(100)
-	for _, s := range w.used() {
-		var sites []string
-		for _, p := range s.Members {
-			sites = append(sites, w.Node(p).Site)
-		}
-		if slices.Sort(sites); len(slices.Compact(sites)) != 3 {
-			t.Fatalf("shard %d is on %v, want one node in each site", s.Shard, s.Members)
-		}
-	}
-}
-
 func TestWhatSplits(t *testing.T) {
 	hot := uint64(3 * Defaults().SplitWrites)
 	for name, test := range map[string]struct {

@@ -28,8 +28,10 @@ const (
 	peerCost = 0.05
 	// crowdCost is the same for a pair that takes a node past usualPeers.
 	crowdCost = 1
-	// tightCost is the same for a node without room, and outweighs all else.
-	tightCost = 1e6
+	// tightCost is the same for a node without room, and outweighs all else. doubtCost, for one that was just long away, comes next.
+	tightCost, doubtCost = 1e6, 1e4
+	// formerGain favours a former holder as a learner that may be dismissed again. It copies only what has changed.
+	formerGain = 1e3
 )
 
 // fitsDomain reports whether R12 lets to take from's seat, whichever of the shard's
@@ -56,6 +58,11 @@ func (r *round) fitsSite(s *shard, from, to *host) bool {
 // keepsSites reports whether to may take from's seat without making one site's loss cost more.
 func (r *round) keepsSites(s *shard, from, to *host) bool {
 	return to.Site == from.Site || r.fitsSite(s, from, to)
+}
+
+// allowsSite is keepsSites for a seat that may be empty. A copy in the wrong site is better than none.
+func (r *round) allowsSite(s *shard, from, to *host) bool {
+	return from.lost() || s.misses(from) || r.keepsSites(s, from, to)
 }
 
 // partners yields the hosts that have or will have the seats beside from's. Any
@@ -151,19 +158,28 @@ func (r *round) recipient(s *shard, from *host, accept func(*host) bool) (best *
 		}
 		// A node without room is taken only to save a replica, and only if there is no other.
 		tight := to.room < r.diskFor(s) || s.outgrows(to)
-		if tight && !from.unwanted() {
+		if tight && !from.unwanted() && !s.lastCopy {
+			return false
+		}
+		// So is one that may be about to go again.
+		if r.longAway(to) && !from.unwanted() && !s.misses(from) {
 			return false
 		}
 		pairs, crowding := r.newPeers(s, from, to)
 		cost := to.forecast() + r.meanForecast*(peerCost*float64(pairs)+crowdCost*float64(crowding))
+		if s.misses(from) && slices.Contains(s.Leaving, to.ID) {
+			cost -= formerGain * r.meanForecast
+		}
 		if tight {
 			cost += tightCost * r.meanForecast
+		} else if r.longAway(to) {
+			cost += doubtCost * r.meanForecast
 		}
 		// Ties go by number, so the order of a map decides nothing.
 		if best == nil || cost < bestCost || cost == bestCost && to.ID < best.ID {
 			best, bestCost = to, cost
 		}
-		return !tight
+		return !tight && !r.longAway(to)
 	}
 	found := 0
 	for i := 0; i < len(r.lightest) && found < strangers; i++ {
@@ -172,6 +188,11 @@ func (r *round) recipient(s *shard, from *host, accept func(*host) bool) (best *
 		}
 		if i%hostsPerSearch == hostsPerSearch-1 {
 			r.searchesLeft--
+		}
+	}
+	for _, p := range s.Leaving {
+		if s.misses(from) {
+			consider(r.host(p))
 		}
 	}
 	for h := range r.partners(s, from) {

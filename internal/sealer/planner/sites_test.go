@@ -101,7 +101,7 @@ func TestADrainEndsThoughItsSiteNeverReturns(t *testing.T) {
 	for _, p := range []wire.Peer{3, 6, 9, 12} {
 		w.down[p] = true
 	}
-	w.run(outagePatience*(replaceEpochs+settleEpochs) + 60)
+	w.run(outageEpochs + 60)
 	w.wantEmpty(3, 6, 9, 12)
 }
 

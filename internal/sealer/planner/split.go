@@ -44,7 +44,7 @@ func (r *round) planSplits() {
 		}
 		s.splitEpochs = 0
 		// A young shard cannot wait for its moves to end. Both halves keep its learners.
-		if !s.fresh || (s.changing || len(s.Learners) > 0) && !r.young(s) || r.state.Epoch < s.splitAfter {
+		if !s.fresh || (s.changing || s.moving) && !r.young(s) || r.state.Epoch < s.splitAfter {
 			continue
 		}
 		if need := r.needToSplit(s); need >= 1 {

@@ -31,12 +31,6 @@ const (
 	readCost = 0.5
 	// loadShare is what a mean node's load weighs, when its data weighs 1.
 	loadShare = 0.5
-
-	// More than one node in outageShare down, in several failure domains, is an
-	// outage: a site or a switch has gone, and the disks will most likely return.
-	outageShare = 5
-	// In an outage, nodes get outagePatience times as long before they are replaced.
-	outagePatience = 12
 )
 
 // A trend is what the Planner remembers of a shard.
@@ -63,7 +57,10 @@ type trend struct {
 	splitEpochs uint64 // for which a split has been reserved
 	splitAfter  uint64 // the epoch before which none is tried again
 
-	moveEpochs uint64                  // for which it has had learners
+	shortEpochs uint64 // in a row in which under two members held its cut
+	repairing   bool   // its learners are for members that were away, and go if those return
+
+	moveEpochs uint64                  // for which it has had learners that do not just stand by
 	successors map[wire.Peer]wire.Peer // by member, the learner that is to replace it
 	// stalledEpochs are those in which a learner made no progress, and shunned has the epoch
 	// at which each node was dismissed for not catching up, or for lack of room.
@@ -79,7 +76,7 @@ func (t *trend) seat(member wire.Peer) wire.Peer { return cmp.Or(t.successors[me
 // divide makes t the trend of the lower half of a split, and returns the upper's.
 func (t *trend) divide() (upper trend) {
 	t.reports, t.outgrown = 0, false
-	upper = trend{growth: t.growth, strain: t.strain, needs: t.needs, successors: maps.Clone(t.successors)}
+	upper = trend{repairing: t.repairing, growth: t.growth, strain: t.strain, needs: t.needs, successors: maps.Clone(t.successors)}
 	if t.fromLog, upper.fromLog = t.narrow, t.narrow; t.narrow {
 		t.load, t.growth = 0, 0 // Appends go on in the upper half.
 	} else {
@@ -99,16 +96,27 @@ type shard struct {
 	weight   float64 // what a replica adds to a host's
 	coming   float64 // what it will add beyond that, within foresight
 	changing bool    // the plan has a change for it
+	moving   bool    // it has a learner that does not just stand by
+	copying  bool    // it has one that has yet to hold it, or that the plan seats
+	copies   int     // its members and learners that are up and hold the sealed cut
+	lastCopy bool    // it is to be copied ahead of all else
 }
 
 // A host is a node, during one round.
 type host struct {
 	*ledger.Node
 	up     bool // with a working disk
+	steady bool // it has been so for a while; one in a crash loop never is
 	usable bool // it may be given shards
-	dead   bool // it is to be replaced
-	cores  int
-	room   float64 // the bytes that it can take without running short; negative if it is short already
+
+	lapse    ledger.Lapse
+	downFor  uint64 // the count of that, unless it is back
+	inOutage bool
+	overdue  bool // its shards wait for it no longer
+	dead     bool // it is given up
+
+	cores int
+	room  float64 // the bytes that it can take without running short; negative if it is short already
 
 	// weight and leads are of the shards that it is a member of, and that it is
 	// the preferred primary of, once the moves under way have ended.
@@ -118,6 +126,7 @@ type host struct {
 	coming        float64            // the weight that those shards will gain within foresight
 	hotReads      float64            // that it serves a second for shards that are much read
 	copying       float64            // the share of its room for copies that is taken
+	saving        float64            // the part of that which is for last copies
 	peers         map[wire.Peer]bool // made on first use
 }
 
@@ -150,7 +159,8 @@ type round struct {
 	prefers      int
 	peerBound    bool // a move was turned down only for the peers that it would make
 
-	changes []ledger.Change
+	changes  []ledger.Change
+	reserved int // places in it that are kept for last copies
 }
 
 func (r *round) host(p wire.Peer) *host { return &r.hosts[p.Number()] }
@@ -175,10 +185,6 @@ func byWeight(a, b *host) int {
 // surveyHosts returns how many nodes are to hold shards.
 func (r *round) surveyHosts() (wanted int) {
 	r.hosts = make([]host, len(r.state.Nodes))
-	r.downFor = append(r.downFor, make([]uint64, len(r.hosts)-len(r.downFor))...)
-	var holding, down int
-	var downDomain string
-	severalDomains := false
 	for i, n := range r.state.Nodes {
 		if n == nil {
 			continue
@@ -186,32 +192,16 @@ func (r *round) surveyHosts() (wanted int) {
 		steady := r.health.Steady(r.state, n.ID)
 		h := &r.hosts[i]
 		*h = host{Node: n, up: steady > 0 && n.Standing != ledger.Gone, cores: r.health.Cores(n.ID), room: float64(r.health.Room(n.ID))}
-		// A node in a crash loop is never steady, and so counts as down throughout.
-		if r.downFor[i]++; h.up && steady >= min(settleEpochs, time.Duration(r.last-r.first))*r.interval {
-			r.downFor[i] = 0
-			if h.usable = n.Standing == ledger.Active; h.usable {
-				r.lightest = append(r.lightest, h)
-			}
-		}
-		// Nodes that were replaced long ago hold nothing, and are no outage.
-		if len(n.Holds) == 0 && !h.up || n.Standing == ledger.Gone {
-			continue
-		}
-		if holding++; r.downFor[i] > 0 {
-			severalDomains = severalDomains || down > 0 && (n.Domain == "" || n.Domain != downDomain)
-			down, downDomain = down+1, n.Domain
+		h.steady = h.up && steady >= min(settleEpochs, time.Duration(r.last-r.first))*r.interval
+		if h.usable = h.steady && n.Standing == ledger.Active; h.usable {
+			r.lightest = append(r.lightest, h)
 		}
 	}
-	patience := r.epochsIn(r.policy.ReplaceAfter) + settleEpochs
-	if r.outage = severalDomains && down*outageShare > holding; r.outage {
-		patience *= outagePatience
-	}
+	r.noteLapses()
+	r.judgeLapses()
 	sites := map[string]bool{}
 	for i := range r.hosts {
-		if h := &r.hosts[i]; h.Node != nil {
-			if h.dead = r.downFor[i] > patience || h.Standing == ledger.Gone; h.unwanted() {
-				continue
-			}
+		if h := &r.hosts[i]; h.Node != nil && !h.unwanted() {
 			if sites[h.Site] = true; h.up || len(h.Holds) > 0 {
 				wanted++
 			}
@@ -229,6 +219,7 @@ func (r *round) surveyShards() {
 		s := &r.numbered[status.Shard]
 		*s = shard{Shard: r.state.Shards[status.Shard], trend: &r.trends[status.Shard], reads: r.perSecond(status.Reads), heat: heat[status.Shard]}
 		s.healthy = status.Led && int(status.Healthy) == len(s.Members)
+		r.assess(s, int(status.Copies))
 		if status.Led && status.SlotsUsed > 0 {
 			_, s.fresh = r.health.Holds(r.state, status.Shard, s.Primary)
 		}

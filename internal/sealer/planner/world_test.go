@@ -26,6 +26,8 @@ const (
 	fullRecords = testSlots * testPage * 7 / 10
 	// replaceEpochs is the default wait for a node that is down.
 	replaceEpochs = 150
+	// The same for a restart, and for an outage. An epoch more may pass before a plan is sealed.
+	graceEpochs, outageEpochs = 15, 450
 )
 
 // A world is a real ledger and tracker, with nodes that do as they are told: a
@@ -44,10 +46,11 @@ type world struct {
 	down     map[wire.Peer]bool
 	room     map[wire.Peer]int64 // as reported
 	copying  map[wire.Peer][]uint32
+	slow     map[wire.Peer]bool     // its copies as a learner do not end
 	stalled  map[wire.Peer][]uint32 // the shards that it cannot copy as a mirror, or whose pin it cannot as a member
 	counts   map[ledger.ChangeKind]int
 	copied   uint64          // records, by learners
-	plans    []ledger.Change // all so far
+	plans    []ledger.Change // all so far that name a shard
 	late     time.Duration   // into the epoch
 }
 
@@ -136,6 +139,11 @@ func (w *world) report() {
 				}
 			}
 		}
+		for _, number := range n.Holds {
+			if w.slow[n.ID] && slices.Contains(w.Shard(number).Learners, n.ID) {
+				r.Unready = append(slices.Clone(r.Unready), number)
+			}
+		}
 		if w.pace != nil {
 			r.Pace = new(w.pace(n.ID))
 		}
@@ -168,8 +176,11 @@ func (w *world) run(epochs int, before ...func()) {
 		if len(plan) > MaxChanges {
 			w.tb.Fatalf("epoch %d: a plan of %d changes", w.Epoch, len(plan))
 		}
-		w.plans, w.copying = append(w.plans, plan...), map[wire.Peer][]uint32{}
+		w.copying = map[wire.Peer][]uint32{}
 		for _, c := range plan {
+			if c.Kind < ledger.NoteDown {
+				w.plans = append(w.plans, c)
+			}
 			if c.Kind == ledger.AddLearner {
 				w.copied += w.loads[c.Shard].Records
 			}

@@ -82,7 +82,7 @@ func TestPrometheusFindsEachFault(t *testing.T) {
 		e2e.Lacks(t, "Prometheus", err)
 	}
 	t.Parallel()
-	w := watch(t)
+	w := watch(t, func(o *devcluster.Options) { o.Nodes = 3 }) // With no spare node, a quorum stays lost.
 	p := startPrometheus(t, w.Cluster)
 	p.await(`count(up == 1) == %d`, len(w.Processes()))
 	checkReference(t, w.Nodes[0], w.Sealers[0])
@@ -118,6 +118,7 @@ func TestPrometheusFindsEachFault(t *testing.T) {
 	paused.Kill()
 	p.await(`min(shardroot_cluster_nodes_down) == 2`) // What fires from here on is not left over.
 	p.awaitAlert("QuorumLost", "")
+	p.await(`ALERTS{alertname="ShardrootLastCopy", risk="last_copy", repair="no_node", alertstate="firing"}`)
 	p.awaitAlert("ProcessDown", slow.Name)
 	p.awaitAlert("WritesFailing", "")
 	var dashboard struct {

@@ -120,7 +120,7 @@ func TestKillingAnyOneProcessLosesNoWrite(t *testing.T) {
 
 func TestShardWithOneReplicaLeftRefusesWritesAndServesProofs(t *testing.T) {
 	t.Parallel()
-	c := Start(t)
+	c := Start(t, func(o *devcluster.Options) { o.Nodes = 3 }) // A spare node would get a copy at once.
 	written := seal(t, c.Client, 0, 50)[0]
 	_, holders := c.Holders(t, written.Key)
 	survivor := holders[2]
@@ -143,6 +143,10 @@ func TestShardWithOneReplicaLeftRefusesWritesAndServesProofs(t *testing.T) {
 		}
 		return err
 	})
+	c.awaitStatus(t, func(s *client.Status) bool {
+		return slices.Equal(s.AtRisk, []client.ShardsAtRisk{{Risk: "last_copy", Repair: "no_node", Shards: s.Shards}})
+	})
+	c.awaitPrinted(t, " shards with one copy left: waiting for a node with room in another failure domain")
 
 	c.Restart(t, holders[0], holders[1])
 	seal(t, c.Client, 50, 100)

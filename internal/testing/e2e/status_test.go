@@ -43,6 +43,13 @@ func TestStatusCountsEveryShardOrSaysThatItCannot(t *testing.T) {
 	seal(t, c.Client, 0, records)
 	c.awaitStatus(t, func(s *client.Status) bool { return s.Records == records })
 	shard, holders := c.Holders(t, record(0).Key)
+	for _, p := range c.Nodes {
+		if !slices.Contains(holders, p) { // It is not to get a copy of the shard.
+			if out := c.Run(t, "", "drain", "--no-wait", p.Name); out.Code != 0 {
+				t.Fatalf("drain: got %+v", out)
+			}
+		}
+	}
 	loseWithTheSealer := func(nodes ...*devcluster.Process) {
 		c.Sealers[0].Kill()
 		for _, p := range nodes {

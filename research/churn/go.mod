@@ -1,0 +1,16 @@
+module github.com/shardroot/shardroot/research/churn
+
+go 1.26.8
+
+require (
+	github.com/consensys/gnark-crypto v0.22.0
+	github.com/shardroot/shardroot v0.0.0
+)
+
+require (
+	github.com/bits-and-blooms/bitset v1.25.0 // indirect
+	golang.org/x/mod v0.44.0 // indirect
+	golang.org/x/sys v0.51.0 // indirect
+)
+
+replace github.com/shardroot/shardroot => ../..
