@@ -52,6 +52,7 @@ func chaosCommand(a *app) *cobra.Command {
 	flags.StringVar(&cluster.Dir, "dir", "", "a `folder` for the cluster, which is kept (default a temporary one)")
 	flags.IntVar(&cluster.Nodes, "nodes", devcluster.DefaultNodes, "node processes")
 	flags.IntVar(&cluster.Sealers, "sealers", devcluster.DefaultSealers, "sealer processes")
+	flags.IntVar(&cluster.Archives, "archives", 0, "archive processes; two also get faults of their own, and a short --window sends more reads to them")
 	flags.IntVar(&cluster.Port, "port", 0, "the first port (default any free ones)")
 	return cmd
 }

@@ -57,13 +57,11 @@ func devCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-const maxDevArchives = 64
-
 // checkDevFlags refuses flags that can make no cluster, or that differ from
 // those of the cluster being reopened.
 func checkDevFlags(flags *pflag.FlagSet, o *devcluster.Options) error {
-	if o.Archives < 0 || o.Archives > maxDevArchives {
-		return usageErrorf("--archives takes 0 to %d", maxDevArchives)
+	if err := o.ValidateArchives(); err != nil {
+		return withCode(exitUsage, err)
 	}
 	have, err := devcluster.ReadSpec(o.Dir)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -15,6 +16,15 @@ import (
 
 // archivePorts is how many ports an archive takes.
 const archivePorts = 2
+
+// ValidateArchives returns why no cluster, new or reopened, can have the archives that o says.
+func (o *Options) ValidateArchives() error {
+	const most = 64
+	if o.Archives < 0 || o.Archives > most {
+		return fmt.Errorf("a local cluster has 0 to %d archives", most)
+	}
+	return nil
+}
 
 func (c *Cluster) operator(ctx context.Context) (*operator.Operator, error) {
 	config, err := c.foundersConfig()

@@ -163,7 +163,7 @@ func (c *Cluster) allowCurl(ctx context.Context) error {
 // Validate returns why no new cluster can be made as o says, or nil.
 func (o *Options) Validate() error {
 	spec := o.newSpec()
-	return spec.Validate()
+	return errors.Join(spec.Validate(), o.ValidateArchives())
 }
 
 func (o *Options) newSpec() registry.Spec {

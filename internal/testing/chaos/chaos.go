@@ -66,6 +66,8 @@ func (o *Options) Validate() error {
 	for _, name := range o.Faults {
 		if !slices.Contains(FaultNames(), name) {
 			return fmt.Errorf("there is no fault %q; there are %v", name, FaultNames())
+		} else if !slices.ContainsFunc(o.possibleFaults(), func(f fault) bool { return f.name == name }) {
+			return fmt.Errorf("the fault %q needs %d archives", name, minArchives)
 		}
 	}
 	if o.Cluster.Sealers < minSealers {
@@ -166,6 +168,7 @@ func (r *runner) heal() error {
 		return fmt.Errorf("%w: %w", errStalled, err)
 	}
 	r.recorder.DemandWrites(r.ctx, shardsProbed)
+	r.recorder.DemandArchives(r.ctx, true)
 	layout, err := r.client.Layout(r.ctx)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errStalled, err)

@@ -71,7 +71,7 @@ func forEachRole(name string, inject func(*runner, process) error, traits trait)
 
 // FaultNames lists the faults.
 func FaultNames() (names []string) {
-	for _, f := range faults {
+	for _, f := range slices.Concat(faults, archiveFaults) {
 		names = append(names, f.name)
 	}
 	return names

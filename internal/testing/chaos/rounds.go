@@ -10,7 +10,7 @@ import (
 
 // injectAll deals faults from a shuffled deck, so that a long run has them all. Each leads a round.
 func (r *runner) injectAll() error {
-	chosen := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return len(r.Faults) > 0 && !slices.Contains(r.Faults, f.name) })
+	chosen := slices.DeleteFunc(r.possibleFaults(), func(f fault) bool { return len(r.Faults) > 0 && !slices.Contains(r.Faults, f.name) })
 	companions := slices.DeleteFunc(slices.Clone(chosen), func(f fault) bool { return !f.is(companion) })
 	var deck []fault
 	dealer := rand.New(rand.NewPCG(r.Seed, 0))

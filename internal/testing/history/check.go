@@ -99,6 +99,8 @@ func (r *run) take(e *Event) error {
 		r.violatef(BadProof, "line %d: %s", r.line, e.Lie)
 	case e.Failure != "":
 		r.violatef(NoProgress, "line %d: %s", r.line, e.Failure)
+	case e.Unarchived != "":
+		r.violatef(Unarchived, "line %d: %s", r.line, e.Unarchived)
 	case e.End:
 		r.ended = true
 	}

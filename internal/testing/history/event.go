@@ -31,20 +31,21 @@ type Hex = httpwire.Hex
 type Event struct {
 	Ms int64 `json:"ms"` // since the start; for figures, and to judge the roots' dates and the service
 
-	Start   *Start   `json:"start,omitempty"`
-	Sent    *Sent    `json:"sent,omitempty"`
-	Result  *Result  `json:"result,omitempty"`
-	Read    *Read    `json:"read,omitempty"`
-	Root    *Root    `json:"root,omitempty"`
-	Audit   *Audit   `json:"audit,omitempty"`
-	Pages   *Pages   `json:"pages,omitempty"`
-	Demand  *Demand  `json:"demand,omitempty"`
-	Release *Release `json:"release,omitempty"`
-	Lie     string   `json:"lie,omitempty"`      // an answer that could not be parsed, or that the client rejected
-	Failure string   `json:"failure,omitempty"`  // a crash or a stall
-	StallMs int64    `json:"stall_ms,omitempty"` // for how long the registry's machine has just been short of processor or disk time
-	Note    string   `json:"note,omitempty"`     // such as a fault; not checked
-	End     bool     `json:"end,omitempty"`
+	Start      *Start   `json:"start,omitempty"`
+	Sent       *Sent    `json:"sent,omitempty"`
+	Result     *Result  `json:"result,omitempty"`
+	Read       *Read    `json:"read,omitempty"`
+	Root       *Root    `json:"root,omitempty"`
+	Audit      *Audit   `json:"audit,omitempty"`
+	Pages      *Pages   `json:"pages,omitempty"`
+	Demand     *Demand  `json:"demand,omitempty"`
+	Release    *Release `json:"release,omitempty"`
+	Lie        string   `json:"lie,omitempty"`        // an answer that could not be parsed, or that the client rejected
+	Failure    string   `json:"failure,omitempty"`    // a crash or a stall
+	Unarchived string   `json:"unarchived,omitempty"` // what an archive failed to do when that was demanded
+	StallMs    int64    `json:"stall_ms,omitempty"`   // for how long the registry's machine has just been short of processor or disk time
+	Note       string   `json:"note,omitempty"`       // such as a fault; not checked
+	End        bool     `json:"end,omitempty"`
 }
 
 // Start is the first event.

@@ -67,6 +67,7 @@ type Recorder struct {
 	patient, hasty *client.Client
 	http           *http.Client
 	layout         atomic.Pointer[client.Layout]
+	archives       atomic.Pointer[[]client.Archive]
 
 	keys      keyring
 	roots     rootBook
@@ -116,6 +117,9 @@ func Record(ctx context.Context, config client.Config, w io.Writer, options Opti
 	r.loading.Go(func() { r.drive(load, maxWritesUnderWay, r.randomWrite) })
 	r.loading.Go(func() { r.drive(load, maxReadsUnderWay, r.randomRead) })
 	r.loading.Go(func() { every(load, options.AuditInterval, func() { _ = r.audit(load, options.AuditShards) }) })
+	if len(r.refreshArchives(ctx)) > 0 {
+		r.loading.Go(func() { r.drive(load, maxReadsUnderWay, r.randomPastRead) })
+	}
 	r.watching.Go(func() { every(r.ctx, retryInterval, r.followRoots) })
 	r.watching.Go(func() { every(r.ctx, retryInterval, r.proveAcknowledged) })
 	r.watching.Go(func() {
@@ -156,6 +160,7 @@ func (r *Recorder) Finish(ctx context.Context) {
 	r.DemandWrites(ctx, max(shards, minShardsProbed))
 	r.DemandCopies(ctx, maxKeys)
 	r.insist(ctx, r.unproven.empty)
+	r.DemandArchives(ctx, false)
 	var err error
 	if !r.insist(ctx, func() bool { err = r.audit(ctx, shards); return err == nil }) {
 		r.Fail(fmt.Errorf("the last audit could not be finished: %w", err))

@@ -26,6 +26,7 @@ const (
 	LateRoot        Kind = "late_root"        // roots paused where service is promised
 	RefusedWrite    Kind = "refused_write"    // a write was refused or left in doubt there
 	RefusedRead     Kind = "refused_read"     // a read inside the window was refused there, or called outside it anywhere
+	Unarchived      Kind = "unarchived"       // an archive did not catch up, or did not prove an epoch that it keeps
 )
 
 // A Violation is one broken promise.
