@@ -13,6 +13,9 @@ func fill(v reflect.Value) {
 	if p, ok := v.Addr().Interface().(*bn254.G1Affine); ok {
 		_, _, *p, _ = bn254.Generators()
 		return
+	} else if set, ok := v.Addr().Interface().(*EpochSet); ok {
+		*set = EpochSet{{1, 2}, {3, 4}}
+		return
 	}
 	switch v.Kind() {
 	case reflect.Bool:

@@ -48,6 +48,8 @@ type Cluster struct {
 	SealersDown atomic.Bool
 	// SealersBusy makes them refuse it as one too many.
 	SealersBusy atomic.Bool
+	// Archives, if set, is the sealers' list of them. Tamper must then say so in each Notice.
+	Archives *wire.Archives
 	// RootTime, if set, dates the roots in place of the machine's clock.
 	RootTime time.Time
 	// Tamper, if set, changes each Notice on its way.

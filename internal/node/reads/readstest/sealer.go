@@ -108,6 +108,8 @@ func (c *Cluster) answer(request wire.Message) (wire.Message, error) {
 		return c.answerRoot(r, newest)
 	case *wire.TileRequest:
 		return c.answerTile(r.Tile)
+	case *wire.ArchivesRequest:
+		return c.Archives, nil
 	case *wire.MapRequest:
 		m := &wire.Map{Version: c.mapVersion, Peers: slices.Clone(c.peers)}
 		for _, s := range c.shards {

@@ -1,0 +1,136 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+const holdEpochs = 10
+
+func aboutArchives(change wire.ArchiveChange) wire.Amendment {
+	change.EpochInterval = time.Second
+	return wire.Amendment{Archive: &change}
+}
+
+func joinArchive(t *testing.T, l *Ledger, keys wire.KeyRange) wire.Peer {
+	t.Helper()
+	n := byte(l.ArchivesJoined + 1)
+	a := aboutArchives(wire.ArchiveChange{Keys: keys, Retain: &wire.Retention{For: -1, Hold: holdEpochs * time.Second, DiskBytes: -1}})
+	a.Invite = invite(n, wire.PeerInfo{ID: wire.NewArchive, Addr: fmt.Sprint("archive", n, ":1")}).Invite
+	amend(t, l, a, "")
+	amend(t, l, wire.Amendment{Join: &wire.Join{Digest: wire.Hash{n}, Key: wire.Hash{n}}}, "")
+	return wire.Archive(int(n))
+}
+
+// keeps has an archive report the epochs from first up to next.
+func keeps(t *testing.T, l *Ledger, p wire.Peer, first, next uint64) {
+	t.Helper()
+	r := &wire.ArchiveReport{Seen: l.Epoch, Next: next, Kept: wire.SetOf(wire.Epochs{First: first, End: next})}
+	amend(t, l, aboutArchives(wire.ArchiveChange{From: p, Report: r}), "")
+}
+
+// sealUntil seals up to an epoch, and checks that the window's start never moves back, and survives a snapshot.
+func sealUntil(t *testing.T, l *Ledger, epoch uint64, interim bool, wantStart uint64) {
+	t.Helper()
+	for l.Epoch < epoch {
+		start := l.WindowStart()
+		apply(t, l, &Entry{Seal: &Seal{Epoch: l.Epoch + 1, Interim: interim}})
+		restored, err := Restore(params, codec.Append(nil, &l.State))
+		if err != nil || l.WindowStart() < start || restored.WindowStart() != l.WindowStart() {
+			t.Fatalf("epoch %d: the window's start went from %d to %d (%v)", l.Epoch, start, l.WindowStart(), err)
+		}
+		*l = *restored
+	}
+	if l.WindowStart() != wantStart {
+		t.Fatalf("epoch %d: the window starts at %d, want %d", l.Epoch, l.WindowStart(), wantStart)
+	}
+}
+
+func TestTheWindowIsHeldForTheSlowestArchiveWithinTheHold(t *testing.T) {
+	l := started(t)
+	sealUntil(t, l, 10, false, 7)
+	slow, quick := joinArchive(t, l, wire.KeyRange{}), joinArchive(t, l, wire.KeyRange{})
+	sealUntil(t, l, 14, false, 7) // Their history begins with the window.
+	keeps(t, l, slow, 7, 10)
+	keeps(t, l, quick, 7, 15)
+	sealUntil(t, l, 9+holdEpochs+window, false, 9)
+	sealUntil(t, l, l.Epoch+1, false, 14)
+	if gaps := l.Directory().Gaps(l.Directory().Find(slow)); len(gaps) != 1 || gaps[0] != (wire.Epochs{First: 10, End: 14}) {
+		t.Errorf("got the gaps %v, want epochs 10 to 13", gaps)
+	}
+
+	// Neither a longer hold nor an archive that wants what is gone brings any of it back.
+	amend(t, l, aboutArchives(wire.ArchiveChange{Retain: &wire.Retention{For: -1, Hold: time.Hour, DiskBytes: -1}}), "")
+	sealUntil(t, l, 40, false, 14)
+	amend(t, l, wire.Amendment{Remove: slow}, "")
+	keeps(t, l, quick, 7, 41)
+	sealUntil(t, l, 41, false, 38)
+}
+
+func TestInterimSealsUseUpNoneOfTheHold(t *testing.T) {
+	l := started(t)
+	keeps(t, l, joinArchive(t, l, wire.KeyRange{}), 0, 1)
+	sealUntil(t, l, window+2, false, 0)
+	sealUntil(t, l, 100, true, 0)
+	sealUntil(t, l, 100+holdEpochs-2, false, 0)
+	sealUntil(t, l, 100+holdEpochs-1, false, 100+holdEpochs-1-window)
+}
+
+func TestANodeShortOfRoomEndsTheHold(t *testing.T) {
+	l := started(t)
+	joinArchive(t, l, wire.KeyRange{})
+	sealUntil(t, l, 8, false, 0)
+	amend(t, l, aboutArchives(wire.ArchiveChange{Release: true}), "")
+	sealUntil(t, l, 8, false, 8-window)
+}
+
+func TestReportsThatAreLateOrOfTheFutureAreIgnored(t *testing.T) {
+	l := started(t)
+	p := joinArchive(t, l, wire.KeyRange{})
+	sealUntil(t, l, 5, false, 0)
+	keeps(t, l, p, 0, 5)
+	for _, r := range []wire.ArchiveReport{{Seen: 4, Next: 1}, {Seen: 6, Next: 1}, {Seen: 5, Next: 7}} {
+		if amend(t, l, aboutArchives(wire.ArchiveChange{From: p, Report: &r}), ""); l.Archives[0].Next != 5 {
+			t.Errorf("the report %+v was taken", r)
+		}
+	}
+}
+
+func TestTheLastCopyOfAnEpochIsRemovedOnlyByForce(t *testing.T) {
+	l := started(t)
+	whole, lower := joinArchive(t, l, wire.KeyRange{}), joinArchive(t, l, wire.KeyRange{Hi: []byte("k")})
+	sealUntil(t, l, 10, false, 0)
+	keeps(t, l, whole, 0, 11)
+	keeps(t, l, lower, 0, 11)
+	sealUntil(t, l, 11, false, 8)
+	amend(t, l, wire.Amendment{Remove: whole}, "only archive-1 has")
+	upper := joinArchive(t, l, wire.KeyRange{Lo: []byte("k")})
+	keeps(t, l, upper, 3, 12)
+	amend(t, l, wire.Amendment{Remove: whole}, "epochs 0 to 2")
+	keeps(t, l, upper, 0, 12)
+	amend(t, l, wire.Amendment{Lease: &wire.Lease{Holder: 1, Epoch: 2, Epochs: 5}}, "") // An export needs no pin.
+	amend(t, l, wire.Amendment{Remove: whole}, "")
+	amend(t, l, wire.Amendment{Remove: whole}, "")
+	amend(t, l, wire.Amendment{Remove: upper, Force: true}, "")
+	amend(t, l, wire.Amendment{Lease: &wire.Lease{Holder: 1, Epoch: 2, Epochs: 5}}, "left the proof window")
+	amend(t, l, wire.Amendment{Remove: wire.Archive(4)}, "no archive called")
+	if next := joinArchive(t, l, wire.KeyRange{}); !l.IsRevoked(wire.Hash{1}) || l.Archives[1].ID != next || len(l.Pins) > 0 || l.Node(lower) != nil {
+		t.Errorf("got the archives %+v and the pins %v", l.Archives, l.Pins)
+	}
+}
+
+func TestBadRangesAndRetentionsAreRefused(t *testing.T) {
+	l := started(t)
+	a := aboutArchives(wire.ArchiveChange{Keys: wire.KeyRange{Lo: []byte("b"), Hi: []byte("a")}})
+	a.Invite = invite(1, wire.PeerInfo{ID: wire.NewArchive}).Invite
+	amend(t, l, a, "must start before it ends")
+	amend(t, l, aboutArchives(wire.ArchiveChange{Retain: &wire.Retention{}}), "longer than zero")
+	amend(t, l, aboutArchives(wire.ArchiveChange{Retain: &wire.Retention{For: 1, Hold: wire.MaxHold + 1}}), "hold at most")
+	if len(l.Invitations) > 0 || l.Retention() != wire.DefaultRetention {
+		t.Errorf("got %v and %+v after refusals", l.Invitations, l.Retention())
+	}
+}
