@@ -129,6 +129,14 @@ groups:
           or shardroot_damaged_replicas_total > 0 and shardroot_serving_seconds < 600
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.process }} found damage on its disk."}
+      - alert: ShardrootDiskFailsReads
+        expr: shardroot_disk_failing_seconds > 30
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.process }} has waited {{ $value | humanize }} s for its disk to read a file."}
+      - alert: ShardrootStoreSetAside
+        expr: shardroot_store_folders_aside > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.process }} has set its store aside, since its disk went on failing reads."}
       - alert: ShardrootCertificateExpiring
         expr: shardroot_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -181,6 +181,22 @@ tests:
       - {eval_time: 5m, expr: ALERTS, exp_samples: []}
       - {eval_time: 7m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootDataDamaged",process="node-1"}', value: 1}]}
       - {eval_time: 17m, expr: ALERTS, exp_samples: []}
+  - name: DiskFailsReads
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_disk_failing_seconds{job="shardroot",instance="a",process="node-1"}', values: 0x10 0+30x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 7m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootDiskFailsReads",process="node-1"}', value: 1}]}
+  - name: StoreSetAside
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_store_folders_aside{job="shardroot",instance="a",process="node-1"}', values: 0x10 1x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 7m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootStoreSetAside",process="node-1"}', value: 1}]}
   - name: CertificateExpiring
     interval: 30s
     input_series:

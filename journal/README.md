@@ -3,16 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (30)
-
-### Lost data
-
-- [When unread steps come back, the copy that is behind goes with its pinned and past epochs](bugs/outranked-copy-takes-its-past.md)
-- [A node that missed no write is repaired beside one unread log, and goes bad if only a part of it comes back](bugs/part-of-an-unread-log-comes-back.md)
-- [Batches that are stored below an unread repair spoil its version when the read comes back](bugs/replay-below-an-unread-repair.md)
-- [When failed reads come back, a node can keep the copy of a shard that lacks its pins](bugs/resumed-copy-ends-a-pin.md)
-- [On a full disk, an unread mark that a shard once left can still end its idle copy](bugs/unread-drop-on-a-full-disk.md)
-- [A replica that replays past an unread repair loses the rows which that repair replaced](bugs/void-of-an-unread-repair.md)
+## Bugs: open (23)
 
 ### Wrong answer
 
@@ -42,7 +33,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In a network split, a publisher behind a front fails writes to healthy shards](bugs/front-passes-a-cut-off-nodes-map.md)
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
-- [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [A segment of a Go client's range can take twice `ReadTimeout` to fail](bugs/range-segment-gets-two-timeouts.md)
 - [With witnesses that take 9 s, a Go client's first read can time out](bugs/slowest-witnesses-outlast-reads.md)
@@ -61,7 +51,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (406)
+## Bugs: fixed (413)
 
 ### Lost data
 
@@ -86,6 +76,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Once no sealer had one old root, a new disk fetched no later one, so changing disks in turn lost the whole history](bugs/one-lost-root-loses-all-later-ones.md)
 - [An open that failed while the nodes started made them throw away sealed batches from intact WALs](bugs/open-error-at-start-drops-the-wal.md)
 - [A node whose shards had outgrown its memory copied no pins](bugs/outgrown-node-copies-no-pins.md)
+- [When unread steps come back, the copy that is behind goes with its pinned and past epochs](bugs/outranked-copy-takes-its-past.md)
+- [A node that missed no write is repaired beside one unread log, and goes bad if only a part of it comes back](bugs/part-of-an-unread-log-comes-back.md)
 - [A paused sealer could be replaced while it had the last copy of a slice of the opening key](bugs/paused-sealer-is-replaced.md)
 - [`pin` counts a new learner as a copy](bugs/pin-counts-a-new-learner.md)
 - [A node whose store could not be read at its start copied an old pin, which then outranked and deleted the last copy of the shard](bugs/pin-outranks-unread-shard.md)
@@ -113,6 +105,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node that could not read its store fetched the newest cut, which then ended the last copy of a pin](bugs/repair-outranks-an-unread-pin.md)
 - [Nodes that had been replaced still counted as an outage, so the next to die were not replaced](bugs/replaced-nodes-count-as-outage.md)
 - [Replacing the sealers in turn could destroy the opening key, since `ready` did not wait for a newcomer to fetch it](bugs/replacing-sealers-loses-opening-key.md)
+- [Batches that are stored below an unread repair spoil its version when the read comes back](bugs/replay-below-an-unread-repair.md)
+- [When failed reads come back, a node can keep the copy of a shard that lacks its pins](bugs/resumed-copy-ends-a-pin.md)
 - [A node goes on confirming writes in files that were deleted under it](bugs/running-node-misses-deleted-files.md)
 - [When running nodes' logs are replaced by exact copies, the next write is confirmed and then lost, with its shard](bugs/same-size-copy-loses-a-write.md)
 - [A `--save` that failed on a full disk destroyed the receipt that the file held](bugs/save-destroys-earlier-receipt.md)
@@ -128,10 +122,12 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Two starts that cannot read the store give their copies one life, which goes bad when the reads come back](bugs/two-unread-starts-share-a-life.md)
 - [When failed reads come back, a node can delete the newer of its two copies of a shard](bugs/unread-copy-outranks-a-later-one.md)
 - [If a start cannot read that a shard once left the node, the node deletes its later copy when the read comes back](bugs/unread-drop-ends-a-later-copy.md)
+- [On a full disk, an unread mark that a shard once left can still end its idle copy](bugs/unread-drop-on-a-full-disk.md)
 - [After a start with unread bytes, a repair can leave a copy that goes bad when they come back](bugs/unread-rows-beyond-the-last-step.md)
 - [Beside unread steps a node does not replay the only copy of a confirmed write, and the shard stays down](bugs/unread-steps-withhold-the-wal.md)
 - [If the old tables could not be read for a moment, the upgrade converted nothing and deleted the store of v0.1.0](bugs/upgrade-deletes-unread-store.md)
 - [One flipped bit in the footer of an old table made the upgrade drop the node's whole store](bugs/upgrade-one-bit-drops-store.md)
+- [A replica that replays past an unread repair loses the rows which that repair replaced](bugs/void-of-an-unread-repair.md)
 
 ### Wrong answer
 
@@ -372,6 +368,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`invite` takes `127.4` or `127.0.0.04` for a new host](bugs/odd-address-counts-as-a-new-host.md)
 - [An earlier release's `join` tried for 30 s, and ended with EOF](bugs/old-join-ends-with-eof.md)
 - [One lying node kept a watch from resuming past the window](bugs/one-liar-ends-a-watch.md)
+- [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
 - [After a restart, an outgrown node copies the shard that it had stopped following, and takes 2.5 times its --memory](bugs/outgrown-node-repairs-past-memory.md)
 - [Two nodes that went on outgrowing their memory left the shards that they share without a quorum](bugs/outgrown-nodes-lose-a-shared-quorum.md)
 - [Nodes whose pages have outgrown their memory refused deletes too, so the shard could never shrink](bugs/outgrown-nodes-refuse-deletes.md)
@@ -547,6 +544,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Many small nodes](scale.md)
 - [A sealer that comes back](sealer-recovery.md)
 - [The sealers](sealers.md)
+- [Setting the store aside](setting-aside.md)
 - [Signed writes](signed-writes.md)
 - [Simulating the cluster](simulation.md)
 - [Speed: the bottlenecks, in the order they were met](speed.md)

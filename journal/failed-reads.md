@@ -1,5 +1,7 @@
 # Failed reads
 
+This first design has been replaced by [setting the store aside](setting-aside.md), except for the WAL and the cleaning of steps.
+
 The store and the WAL took `EIO` for lost bytes, went on without them, and then deleted the files. On one node a repair hid that.
 Replicas take the same writes, though, and often share storage or a power supply, so an error that passes can meet them all.
 

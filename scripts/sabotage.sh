@@ -121,7 +121,7 @@ sabotage "keeping logged batches until a store has them" 'FAIL' \
 	internal/node/replica/chain.go ' && (!b.Logged || b.Seq <= storedSeq)' ''
 
 sabotage "going back to a replica's own store" 'FAIL' \
-	internal/node/recovery/fallback.go 'now < f.dueAt ||' 'true ||'
+	internal/node/recovery/fallback.go '!f.due(now) ||' 'true ||'
 
 sabotage "keeping a WAL segment that could not be read" 'FAIL' \
 	internal/node/wal/wal.go ' && !slices.Contains(l.kept, s)' ''
@@ -175,32 +175,50 @@ sabotage "a split's upper half before its parent" "$lost" \
 sabotage "the end of writing after a failed fsync" 'failures told' \
 	internal/node/store/disk/write.go 'd.failure.CompareAndSwap(nil, &err)' 'true'
 
-sabotage "keeping the files of a start that could not read" 'FAIL: TestAStartThatCannotRead' \
-	internal/node/store/rows/db.go 'db.beginDoubt()' ''
-
 sabotage "keeping a step that could not be copied" 'FAIL: TestFoldsAndCleaning' \
-	internal/node/store/tidy.go 'needed[segment] > 0 ||' 'len(needed) < 0 ||'
+	internal/node/store/tidy.go 'needed[segment] > 0' 'len(needed) < 0'
 
-sabotage "the check of what replaces an unread block" 'outranked before' \
+sabotage "the check of what replaces a damaged block" 'FAIL: TestABlockThatReadsWrong' \
 	internal/node/store/rows/loss.go 'without.omitted = r.losses' ''
-
-sabotage "keeping unread history that is needed" 'FAIL: TestUnreadHistoryGoes' \
-	internal/node/store/rows/loss.go 'if r.Failure() == nil {' 'if true {'
 
 sabotage "numbering new files past the unread ones" 'did not outlast' \
 	internal/node/store/rows/table.go 'db.log.Pass(seglog.Start(uint32(number >> segmentShift)))' ''
 
-guard "numbering new lives apart from the unread ones" internal/node/store TestTheLastVersionOutlasts \
-	internal/node/store/doubt.go ' + s.dir.NamesHash()/2' ''
+guard "ending a start at a failed read" internal/node/store TestAStartThatCannotRead \
+	internal/node/store/disk/holes.go 'cmp.Or(err, b.failure)' 'cmp.Or(err, nil)'
 
-guard "ranking lives by their batches" internal/node/store TestTheLastVersionOutlasts \
+guard "ending a fold at a failed read" internal/node/store TestUnreadHistoryGoes \
+	internal/node/store/rows/loss.go 'r.Failure() != nil' 'false'
+
+guard "ending a repair at a failed read" internal/node/store TestWhatARepairCouldNotRead \
+	internal/node/store/rebuild.go 'failure = g.Failure()' ''
+
+guard "syncing the links before files are given up" internal/node/store TestAPowerCutWhileTheStoreIsSetAside \
+	internal/node/store/aside.go 'return durable.SyncDir(a.fs, folder)' 'return nil'
+
+guard "checking values after files were given up" internal/node/store TestOneBadSectorCostsOneValue \
+	internal/node/store/aside.go 'h.badValue = len(s.asides) > 0' 'h.badValue = false'
+
+guard "an earlier release's voids" internal/node/store TestFoldersOfRelease \
+	internal/node/store/rows/amendments.go 's.take(deletions, v.at, 0)' ''
+
+guard "an earlier release's retractions" internal/node/store TestFoldersOfRelease \
+	internal/node/store/rows/amendments.go 's.retract(after)' ''
+
+guard "refilling a store for its WAL" internal/testing/sim TestEveryMemberSetsItsStoreAside \
+	internal/node/recovery/builder.go 'a.refill && ' 'false && '
+
+guard "reporting shards that only a folder has" internal/testing/sim TestAShardThatOnlyAFolderHas \
+	internal/node/unread.go 'n.shard(number).FoundAside()' ''
+
+guard "keeping a folder until the registry is whole" internal/testing/sim TestAShardThatOnlyAFolderHas \
+	internal/node/unread.go 'whole && nodeWhole' 'nodeWhole'
+
+guard "keeping a pin's tables on a full disk" internal/testing/sim TestAFullDiskGivesUpAFolder \
+	internal/node/unread.go ' && s.PinCopiesLacking == 0' ''
+
+guard "ranking lives by their batches" internal/node/store TestFoldersOfRelease \
 	internal/node/store/lives.go 'r.seq >= l.seq' 'r.set >= l.current'
-
-guard "keeping all lives beside unread steps" internal/node/store TestTheLastVersionOutlasts \
-	internal/node/store/store.go ' && !s.dir.UnreadIn(stepsSuffix)' ''
-
-guard "logging which lives go on beside unread steps" internal/node/store TestTheLastVersionOutlasts \
-	internal/node/store/doubt.go 'err := s.moveSteps(doubted)' 'err := error(nil)'
 
 sabotage "the check of a page against its digest" 'want ErrDamaged|Load gave' \
 	internal/node/store/gather.go 'if h.matches(params, v, i, e) {' 'if h.matches(params, v, i, e) || true {'
@@ -272,15 +290,12 @@ sabotage "the records that a backfill stores again" 'has changed a version' \
 judges=(./internal/testing/sim -run 'Pin')
 
 sabotage "the copying of pins" 'still lack copies' \
-	internal/node/recovery/pins.go '&& w.mayCopy.Load() &&' '&& false &&'
+	internal/node/recovery/pins.go '&& w.mayCopy.Load():' '&& false :'
 
 sabotage "keeping a pin by its batch" 'lacks shard 0 at the pinned epoch' \
 	internal/node/store/prune.go 'slices.Contains(h.pinned, st.seq) ||' '' \
 	internal/node/recovery/pins.go 'm.pinnedSeqs(c), m.unplaced(c)' 'm.pinnedSeqs(c), m.pins' \
 	internal/node/store/prune.go 'wanted[k] = true' ''
-
-sabotage "the doubt of a pin that was copied beside unread rows" 'the copy counts' \
-	internal/node/store/backfill.go 'record.link = exposed' ''
 
 sabotage "the scrub of pins" 'node-3 to find the damage' \
 	internal/node/recovery/pins.go ', m.pinWork.scrubber.tick(m.pinnedVersions)' ''
@@ -351,22 +366,11 @@ guard "the memory of recent amendments" internal/sealer/ledger TestALateCopy \
 guard "keeping a shard that was released unseen" internal/testing/sim TestAShardComesBack \
 	internal/node/recovery/found.go 'c.listing.released || c.state == Absent' 'true'
 
-# Ranking lives by their batches guards the same copy, so that goes too.
-guard "holding back a pin while the store is unread" internal/testing/sim TestAnOldPinDoesNotOutrank \
-	internal/node/recovery/pins.go 'c.repair.vital || m.unread.kept' 'c.repair.vital' \
-	internal/node/store/lives.go 'r.seq >= l.seq' 'r.set >= l.current'
-
 guard "doubting the window beside unread rows" internal/testing/sim TestAWindowThatMayNeedUnreadRows \
 	internal/node/recovery/gaps.go 'm.readableFrom(c); first < end' 'm.readableFrom(c); false'
 
 guard "the check of a pinned cut against the sealed one" internal/testing/sim TestAPinnedCutThatIsNot \
 	internal/node/recovery/builder.go 'err = b.checker(a, &a.state)(version.Values())' '_ = version'
-
-guard "blind pages in a repair in place" internal/node/store TestARepairInPlaceStaysWholeIfOnlySome \
-	internal/node/store/blind.go 'files > 1' 'false'
-
-guard "remembering blind pages between attempts" internal/node/store TestARepairInPlaceStaysWholeIfOnlySome \
-	internal/node/store/blind.go 'maps.Copy(lacking, h.lacking)' ''
 
 guard "undoing a flipped bit in a block" internal/node/store TestAFlippedBitInAnyFile \
 	internal/node/store/rows/loss.go '!disk.Mend(rows, sum)' 'true'

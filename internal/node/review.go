@@ -49,6 +49,7 @@ func (n *Node) review() {
 		}
 	}
 	status.UnsealedBytes, status.ComputeDelay = n.writes.heldBytes, n.computer.delay()
+	status.ReadsFailingFor, status.FoldersAside = n.upkeep.failures.lastedFor(n.env.Now()), n.upkeep.unread.folders
 	status.ShortOfMemory = n.short.Load() || n.outgrown != nil
 	if n.writes.full() {
 		status.WriteLimit = n.writes.speed.PerSecond()

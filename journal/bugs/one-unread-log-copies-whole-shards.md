@@ -1,5 +1,5 @@
 # One small log that a start cannot read makes a node copy whole shards into memory, past its --memory
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the store
 
@@ -36,5 +36,6 @@ its digest while only the first could be read, and was whole with both. It is th
 - A record that hides the unread stretches of the log from the new version on. That would need no copy, and could replace `Retract`. But each reader must pass over those rows, and each fold must store
   again the older row that shows in their place, also where the stretch has a `Void` of its own. It changes the format and the path of reads, and was not tried.
 
-**Test.** The tester's script, among the known issues. In the control the file can be read. `TestARepairBesideAnUnreadLogFetchesOnlyWhatItLacks` is expected to fail.
-`TestABlindPageStaysWholeIfOnlySomeUnreadLogsComeBack` passes, and failed with the attempt.
+**Fix.** The store [never writes beside a file that it could not read](../setting-aside.md). No page is blind any more, and folds go on at once. In the test the repair fetches at most 200 values of 2,000.
+
+**Test.** `TestARepairBesideAnUnreadLogFetchesOnlyWhatItLacks`.

@@ -1,5 +1,5 @@
 # When unread steps come back, the copy that is behind goes with its pinned and past epochs
-State: open
+State: fixed
 Kind: lost data
 Found by: reading the code
 
@@ -10,4 +10,6 @@ It harms one node's past. An epoch is lost only if no peer has it.
 **Cause.** A shard has one life at a time. `Open` keeps the one that has come furthest (`node/store/lives.go`), and deletes the other before it is told of any pin or of the window.
 A fix must read past versions from a second life, and was not tried.
 
-**Test.** `TestAPinOutlastsALifeThatBeganBesideIt` is expected to fail.
+**Fix.** The store [never writes beside a file that it could not read](../setting-aside.md). The old copy stays in the folder that is set aside, and supplies the pin.
+
+**Test.** `TestAPinOutlastsALifeThatBeganBesideIt`.

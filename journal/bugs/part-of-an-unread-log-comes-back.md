@@ -1,5 +1,5 @@
 # A node that missed no write is repaired beside one unread log, and goes bad if only a part of it comes back
-State: open
+State: fixed
 Kind: lost data
 Found by: reading the code
 
@@ -15,4 +15,6 @@ By reading, a crash between a repair's rows and its `Void` leaves the same state
 In that bug's script, with no write missed, the node had 210 MiB resident in place of 107, its store grew by 140 MiB in place of 2, and the shard was not whole after 90 s.
 A record that hides the unread stretches from the newest version on would need no copy. It changes the format, and was not tried.
 
-**Test.** `TestARepairInPlaceStaysWholeIfAPartOfALogComesBack` is expected to fail.
+**Fix.** The store [never writes beside a file that it could not read](../setting-aside.md). Nothing comes back into the store's own folder, which has zeros for those bytes for good.
+
+**Test.** `TestARepairInPlaceStaysWholeIfAPartOfALogComesBack`.

@@ -1,5 +1,5 @@
 # Batches that are stored below an unread repair spoil its version when the read comes back
-State: open
+State: fixed
 Kind: lost data
 Found by: reading the code
 
@@ -10,4 +10,6 @@ With the read back, a page of batch 3 did not match its digest. Without that com
 
 **Cause.** A repair stores only how its version differs from the rows that it sees, so it has no deletion of that key. The start goes on in the same life, and cannot know of the later version. No fix was tried.
 
-**Test.** `TestBatchesReplayedBelowAnUnreadRepairDoNotShowInIt` is expected to fail.
+**Fix.** The store [never writes beside a file that it could not read](../setting-aside.md). The replayed batches and the unread repair are now in different folders.
+
+**Test.** `TestBatchesReplayedBelowAnUnreadRepairDoNotShowInIt`.

@@ -1,5 +1,5 @@
 # When failed reads come back, a node can keep the copy of a shard that lacks its pins
-State: open
+State: fixed
 Kind: lost data
 Found by: an independent tester of the store
 
@@ -13,4 +13,6 @@ By reading, `checkOutranked` (`node/builder.go`) does not guard even a pin's las
 as `TestOfTwoLivesAtOneBatchTheOneRepairedLastIsKept` shows. By reading, the choice would also flip once the mark is cleaned from the log. A fix has to keep both lives until one has been checked.
 Removing `Continues` from `checkOutranked` is not enough either, since `unreadPins` lists pins only for a shard that looks absent.
 
-**Test.** The tester's script, among the known issues. In the control the files can be read.
+**Fix.** The store [never writes beside a file that it could not read](../setting-aside.md). No later start has to choose between the two copies. The unread one is set aside, and supplies the pins.
+
+**Test.** `TestAPinOutlastsALifeThatWasResumedBesideIt`.

@@ -1,5 +1,5 @@
 # On a full disk, an unread mark that a shard once left can still end its idle copy
-State: open
+State: fixed
 Kind: lost data
 Found by: reading the code
 
@@ -10,4 +10,6 @@ This is what is left of [the bug with an unread mark](unread-drop-ends-a-later-c
 **Cause.** `resume` (`node/store/doubt.go`) appends the last step again to outrank the mark. Without room it goes on, and does not try again.
 Failing instead would keep a full node from serving any shard beside unread steps. A fix must serve the copy without counting it, and was not tried.
 
-**Test.** `TestAnIdleCopyOnAFullDiskOutlastsAnUnreadDrop` is expected to fail.
+**Fix.** The store [never writes beside a file that it could not read](../setting-aside.md). The unread mark leaves the store's own folder, which takes no room.
+
+**Test.** `TestAnIdleCopyOnAFullDiskOutlastsAnUnreadDrop`.

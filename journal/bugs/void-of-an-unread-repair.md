@@ -1,5 +1,5 @@
 # A replica that replays past an unread repair loses the rows which that repair replaced
-State: open
+State: fixed
 Kind: lost data
 Found by: a seeded test of the store
 
@@ -11,4 +11,6 @@ A start could read the void, but neither the repair's step nor most of its rows.
 **Cause.** A void does not touch versions before its batch, so the check of the start passes. Once commits reach that batch, it ends all older rows, though those that replace them are unread.
 Only a repair calls `Retract`, which takes later voids back. The seed passes if that void is taken out, or if those rows can be read. No fix was tried.
 
-**Test.** `TestBatchesReplayedPastAnUnreadRepairOutlastItsVoid` is expected to fail.
+**Fix.** The store [never writes beside a file that it could not read](../setting-aside.md). Repairs no longer write voids, since they never run beside unread rows.
+
+**Test.** `TestBatchesReplayedPastAnUnreadRepairStayWhole`.

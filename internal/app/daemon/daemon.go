@@ -48,6 +48,7 @@ type process struct {
 	env        *env
 	gate       *gate
 	credential *pki.Credential
+	site       lateHandler
 }
 
 // Run runs a node or a sealer until ctx ends. The program must exit after it,
@@ -106,8 +107,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	p.env.Learn(nil)
 	go p.watchDataLock(ctx, dataLock)
 	go p.env.Serve(ports.peers)
-	var site lateHandler
-	p.serveHTTP(ports, &site)
+	p.serveHTTP(ports, &p.site)
 	m, handler, err := open(ctx)
 	if err == nil {
 		err = dataLock.Label()
@@ -119,7 +119,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 		return fmt.Errorf("start %v: %w", p.Self.ID, err)
 	}
 	p.env.hosted.Store(&m)
-	site.Store(&handler)
+	p.site.Store(&handler)
 	p.Log.Info("started", "url", p.Self.URL, "cores", p.Cores, "memory_mib", p.MemoryBytes>>20)
 	p.env.run(ctx, m, p.env.Now)
 	p.Log.Info("stopped")

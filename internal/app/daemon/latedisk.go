@@ -2,34 +2,67 @@ package daemon
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/node"
+	"github.com/shardroot/shardroot/internal/node/api"
+	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
-// A start whose reads fail is made again after lateDiskRest, for up to lateDiskWait.
 const (
-	lateDiskWait = 10 * time.Second
+	// A start whose reads fail is made again after lateDiskRest, or after as long as it took.
 	lateDiskRest = time.Second
+	// lateLogWait is how long a node waits for its WAL. That is safe to read late, unlike the store.
+	lateLogWait = 10 * time.Second
 )
 
-// newNode is node.New, but gives a disk that fails reads some time. Storage that is only late
-// then costs neither repairs nor another start, and a bad sector costs that time.
-func (p *process) newNode(ctx context.Context, disk vfs.FS, dir string, config node.Config) (*node.Node, error) {
-	for began := time.Now(); ; {
-		n, err := node.New(p.env, disk, dir, config)
-		if err != nil || n.Unread() == nil || time.Since(began) >= lateDiskWait {
+// newNode is node.New, but gives a disk that fails reads some time. Storage that is only late then
+// costs no repair. A bad sector in the store costs store.Lasting, after which the store is set aside.
+func (p *process) newNode(ctx context.Context, disk *timedDisk, config node.Config) (*node.Node, error) {
+	warnings := rate.Sometimes{Interval: 30 * time.Second}
+	for since := time.Now(); ; {
+		began := time.Now()
+		config.SetAside = began.Sub(since) >= store.Lasting
+		n, err := node.New(p.env, disk, disk.dir, config)
+		if _, failed := errors.AsType[*store.ReadError](err); failed {
+			err = fmt.Errorf("%w; the store is set aside once that has lasted for %v", err, store.Lasting)
+		} else if err != nil || n.Unread() == nil || time.Since(since) >= lateLogWait {
 			return n, err
+		} else if failure := n.Close(); failure != nil {
+			return nil, failure
+		} else {
+			err = n.Unread()
 		}
-		p.Log.Warn("the disk fails reads, so the node waits for it", "error", n.Unread())
-		if err := n.Close(); err != nil {
-			return nil, err
-		}
-		if !wait.For(ctx, lateDiskRest) {
+		p.site.Store(new(p.waitingSite(disk, since, err)))
+		warnings.Do(func() { p.Log.Warn("the disk fails reads, so the node waits for it", "error", err) })
+		if !wait.For(ctx, max(lateDiskRest, min(time.Since(began), lateLogWait))) {
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// waitingSite tells operators and clients why a node has yet to start.
+func (p *process) waitingSite(disk *timedDisk, since time.Time, cause error) http.Handler {
+	reason := func() error {
+		return fmt.Errorf("the node has waited %v for its disk: %w", time.Since(since).Round(time.Second), cause)
+	}
+	own := api.NewProcess(api.Process{Self: p.Self.ID, Ready: reason, Metrics: func() []api.Metric {
+		return slices.Concat(p.metrics(), p.hostMetrics(disk), []api.Metric{failingMetric(time.Since(since))})
+	}})
+	return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case httpwire.PathLive, httpwire.PathReady, httpwire.PathMetrics:
+			own.ServeHTTP(out, r)
+		default:
+			api.WriteRefusal(out, httpwire.Errorf(httpwire.Recovering, "the node waits for its disk"))
+		}
+	})
 }

@@ -134,12 +134,18 @@ func storeMetrics(s store.Stats) []api.Metric {
 	}
 }
 
+func failingMetric(lasted time.Duration) api.Metric {
+	return api.Metric{Name: "disk_failing_seconds", Help: "For how long the disk has failed a read that the node waits for; 0 while it fails none.", Value: lasted.Seconds()}
+}
+
 func nodeMetrics(s node.Status) []api.Metric {
 	return []api.Metric{
 		{Name: "replicas", Help: "Replicas that the node holds.", Value: float64(s.Replicas)},
 		{Name: "replicas_unready", Help: "Replicas that are recovering or being repaired.", Value: float64(s.Unready)},
 		{Name: "primaries", Help: "Shards that the node leads.", Value: float64(s.Primaries)},
 		{Name: "disk_stuck", Help: "1 while the disk is full or does not finish fsyncs, or the shards have outgrown the memory budget.", Value: oneIf(s.Stuck)},
+		failingMetric(s.ReadsFailingFor),
+		{Name: "store_folders_aside", Help: "Folders that are set aside because the disk failed reads.", Value: float64(s.FoldersAside)},
 		{Name: "memory_short", Help: "1 while the node takes fewer writes, or none, for lack of memory.", Value: oneIf(s.ShortOfMemory)},
 		{Name: "unsealed_bytes", Help: "Writes that are held and not yet sealed.", Value: float64(s.UnsealedBytes)},
 		{Name: "compute_delay_seconds", Help: "How long batches wait for curve work.", Value: s.ComputeDelay.Seconds()},

@@ -40,7 +40,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	disk := newTimedDisk(vfs.Default, data)
 	spares := &backup.Spares{Dir: p.Path(registry.RestoreDir), Params: keys.Manifest().Params, Log: p.Log}
 	sealed := make(chan struct{})
-	n, err := p.newNode(ctx, disk, data, node.Config{
+	n, err := p.newNode(ctx, disk, node.Config{
 		Self: p.Self.ID, Settings: p.Settings, Keys: keys, Authority: []byte(p.Authority), MemoryBytes: p.liveBytes(), LastResort: spares.Repair,
 		Crowded: new(crowding).crowded, Busy: (&busyMeter{cores: p.env.Cores()}).busy, Stalled: p.env.stalledFor,
 		MaxShardBytes: p.shardBytes(), Outgrown: p.logOutgrown, Sealed: sealed, Within: wait.Within,

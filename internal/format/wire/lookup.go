@@ -159,6 +159,8 @@ type ShardStatus struct {
 	CopiesPin bool   // a member has yet to copy a pinned epoch from another holder
 	Copies    uint8  // as Healthy, with the learners
 	Repair    Repair // if a member is not healthy
+	// PinCopiesLacking is how many of two known copies its scarcest pin lacks.
+	PinCopiesLacking uint8
 }
 
 // Walk implements codec.Walker.
@@ -170,6 +172,7 @@ func (s *ShardStatus) Walk(c *codec.C) {
 	c.Bool(&s.CopiesPin)
 	codec.Uint(c, &s.Copies)
 	codec.Uint(c, &s.Repair)
+	codec.Uint(c, &s.PinCopiesLacking)
 }
 
 // A Fault says that both backups of Shard accused its primary, Node, of a bad batch,

@@ -65,11 +65,10 @@ func (m *Manager) newAttempt(c *Copy) *attempt {
 		a.slice = c.slice
 	}
 	if c.chore == loading || c.chore == checking {
-		a.replayTo = c.fallback.replayTo
 		return a
 	}
 	a.chore, a.sources = repairing, m.host.Sources(c)
-	a.unread, a.reservation = m.unreadPins(c), m.host.Reserve(c)
+	a.reservation, a.refill = m.host.Reserve(c), c.fallback.due(m.env.Now())
 	a.beside = min(m.queue.running+len(m.queue.waiting), m.turns()) - 1
 	if plan := &c.repair; plan.target != nil {
 		a.state = *plan.target
@@ -89,7 +88,7 @@ func (m *Manager) finishAttempt(a *attempt, err error) {
 	c.storedSeq = a.storedSeq
 	m.noticeLoss(c)
 	if a.chore == repairing {
-		if a.reservation.End(err == nil); a.pinned && c.state == Absent {
+		if a.reservation.End(err == nil); a.partly && c.state == Absent {
 			c.state = Unusable
 		}
 		if fellBack := err != nil && m.fallBack(a); a.early && !fellBack && m.keepTarget(a) {

@@ -18,11 +18,12 @@ import (
 
 // A Builder gives copies their bases. It runs in jobs, and has none of the loop's state.
 type Builder struct {
-	Self  wire.Peer
-	Env   machine.Env
-	Keys  *setup.Folder
-	Store *store.Store
-	Relay *repair.Relay
+	Self   wire.Peer
+	Env    machine.Env
+	Keys   *setup.Folder
+	Store  *store.Store
+	Relay  *repair.Relay
+	Asides *repair.Asides
 	// LastResort, unless nil, is asked for a shard that no peer supplied.
 	// It calls run with any source that it has, and reports whether that succeeded.
 	LastResort func(shard *wire.ShardState, run func(repair.Call) error) bool
@@ -58,8 +59,6 @@ type attempt struct {
 	sources []Source
 	// pin, unless nil, is a pinned cut to copy before the newest.
 	pin *wire.ShardState
-	// unread are pinned cuts that the store may have in what its start could not read.
-	unread []*wire.ShardState
 	// mayGoOn, unless nil, ends the copy of a pinned cut once it is false.
 	mayGoOn     *atomic.Bool
 	reservation Reservation
@@ -69,8 +68,8 @@ type attempt struct {
 	patient     bool // no reader or writer waits for it
 	// oldestID is the oldest epoch that a request id may still name.
 	oldestID uint64
-	// replayTo, unless 0, is a cut that the WAL reaches and no peer has supplied.
-	replayTo uint64
+	// refill has a repair that fails take what it can from the folders that are set aside, for the WAL to go on from.
+	refill bool
 
 	// stored says that the store has the shard, as of the batch storedSeq.
 	stored    bool
@@ -81,8 +80,8 @@ type attempt struct {
 	err  error
 	// early says that a repair failed, and that some peer has yet to store its cut.
 	early bool
-	// pinned says that the store has the pin now.
-	pinned bool
+	// partly says that the store has an earlier cut now, whatever came of the repair.
+	partly bool
 }
 
 // build makes the attempts. What it builds is durable before anything can be attested
@@ -117,11 +116,8 @@ func (b *Builder) load(a *attempt) error {
 	if err := b.fetchKey(a); err != nil {
 		return err
 	}
-	number, head := a.state.Shard, b.Store.Head
-	if a.replayTo > a.storedSeq {
-		head = b.Store.UncheckedHead
-	}
-	version, rawMeta, err := head(number)
+	number := a.state.Shard
+	version, rawMeta, err := b.Store.Head(number)
 	if err != nil {
 		return err
 	}
@@ -160,11 +156,8 @@ func (b *Builder) found(a *attempt) error {
 // sealed commitment.
 func (b *Builder) repair(a *attempt) error {
 	state := &a.state
-	if err := b.checkOutranked(a); err != nil {
-		return err
-	}
 	if a.pin != nil && !a.stored && b.copyPinned(a, a.pin, false) == nil {
-		a.empty, a.pinned = false, true
+		a.empty, a.partly = false, true
 	}
 	target := repair.Target{
 		Shard: state.Shard, Lo: state.Lo, Hi: state.Hi, Seq: state.Cut.Seq, Epoch: state.CutEpoch,
@@ -191,27 +184,16 @@ func (b *Builder) repair(a *attempt) error {
 		}
 		errs, early = fmt.Errorf("%w; %v: %w", errs, source.ID, err), early || repair.TooEarly(err)
 	}
-	if target.Supply = nil; b.LastResort != nil && b.LastResort(state, run) {
+	target.Supply = nil
+	if b.Asides.Offer(state.Shard, state.Cut.Seq, run) || b.LastResort != nil && b.LastResort(state, run) {
 		return nil
+	}
+	if a.refill && b.Asides.Refill(state.Shard) {
+		a.storedSeq, a.stored = b.Store.StoredSeq(state.Shard)
+		a.partly = true
 	}
 	a.early = early && !errors.Is(errs, ErrOversized) // It would be as large from a peer that has yet to store it.
 	return errs
-}
-
-// checkOutranked returns an error if a repair would outrank what may be the last copy of a pinned cut.
-func (b *Builder) checkOutranked(a *attempt) error {
-	if len(a.unread) == 0 || b.Store.Continues(a.state.Shard) {
-		return nil
-	}
-	for _, cut := range a.unread {
-		if !slices.ContainsFunc(a.sources, func(from Source) bool {
-			_, err := from.Call(b.Env, &wire.RepairRequest{Shard: cut.Shard, Seq: cut.Cut.Seq, Part: wire.PagesPart})
-			return err == nil
-		}) {
-			return fmt.Errorf("no peer has the pinned batch %d, which may be in files that the disk does not give", cut.Cut.Seq)
-		}
-	}
-	return nil
 }
 
 // checker returns the test that slot values are those of a sealed cut.
@@ -251,19 +233,26 @@ func (b *Builder) copyPinned(a *attempt, cut *wire.ShardState, past bool) error 
 		Meta:   codec.Append(nil, &replica.Meta{Position: cut.Cut, Epoch: cut.CutEpoch, IDsFrom: cut.CutEpoch}),
 		Beside: a.beside, Patient: a.patient, Fits: a.reservation.FitsPinned,
 	}
-	errs := errors.New("no peer supplied the pinned cut")
-	for _, source := range a.sources {
-		target.Supply = b.supply(a, source.ID)
+	run := func(call repair.Call) error {
 		_, err := repair.Run(b.Store, target, b.checker(a, cut), func(m wire.Message) (wire.Message, error) {
 			if a.mayGoOn != nil && !a.mayGoOn.Load() {
 				return nil, errors.New("the node has no room for it now")
 			}
-			return source.Call(b.Env, m)
+			return call(m)
 		})
+		return err
+	}
+	errs := errors.New("no peer supplied the pinned cut")
+	for _, source := range a.sources {
+		target.Supply = b.supply(a, source.ID)
+		err := run(func(m wire.Message) (wire.Message, error) { return source.Call(b.Env, m) })
 		if err == nil || errors.Is(err, setup.ErrUnavailable) || errors.Is(err, store.ErrFolding) {
 			return err
 		}
 		errs = fmt.Errorf("%w; %v: %w", errs, source.ID, err)
+	}
+	if target.Supply = nil; b.Asides.Offer(cut.Shard, cut.Cut.Seq, run) {
+		return nil
 	}
 	return errs
 }

@@ -30,6 +30,9 @@ type fallback struct {
 	replayTo uint64
 }
 
+// due reports whether the next repair that fails will have the shard loaded instead, if its store leads to the sealed cut.
+func (f *fallback) due(now time.Duration) bool { return f.dueAt != 0 && now >= f.dueAt }
+
 // passing reports whether an error is the machine's, and so says nothing of the replica's data.
 func passing(err error) bool {
 	_, system := errors.AsType[syscall.Errno](err)
@@ -52,7 +55,7 @@ func (m *Manager) fallBack(a *attempt) bool {
 		f.wait = min(max(2*f.wait, minFallbackWait), maxFallbackWait)
 		f.dueAt = now + f.wait
 	}
-	if now < f.dueAt || !a.stored || c.state == Damaged || !c.Reaches(a.storedSeq) {
+	if !f.due(now) || !a.stored || c.state == Damaged || !c.Reaches(a.storedSeq) {
 		return false
 	}
 	f.dueAt, f.replayTo, c.state = 0, c.State().Cut.Seq, Stored

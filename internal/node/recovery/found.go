@@ -43,7 +43,7 @@ func (c *Copy) disposable() bool { return c.listing.released || c.state == Absen
 // It stays while its replay may split off a half that has not left.
 func (m *Manager) Gone(c *Copy) bool {
 	if m.unread.kept && !c.listing.released {
-		return false // It may seem absent only because its steps could not be read.
+		return false // It may seem absent only because its steps could not be read, and the WAL may have its last batches.
 	}
 	return !c.listed && c.disposable() && (c.Splits() == nil || !m.replays(c))
 }

@@ -22,7 +22,7 @@ func (m *Manager) Gaps() (gaps []wire.Gap) {
 // ProvesNothing reports whether c is sure to prove no pin and no epoch from the given one on, and
 // to bring no such cut out of its batches.
 func (m *Manager) ProvesNothing(c *Copy, oldestEpoch uint64) bool {
-	if c.staleSince == 0 || c.staleSince >= oldestEpoch || m.unread.kept {
+	if c.staleSince == 0 || c.staleSince >= oldestEpoch {
 		return false
 	}
 	return !slices.ContainsFunc(m.pins, func(pin uint64) bool { return pin <= c.staleSince }) &&
@@ -66,9 +66,9 @@ func (m *Manager) appendGaps(gaps []wire.Gap, c *Copy) []wire.Gap {
 			continue // It is on its way to the store.
 		case p.seq() > storedSeq:
 			gap.Unsure = unsure || !former
-		case p.standing == presumed && p.seq() < storedSeq && m.store.Has(number, p.seq()) && m.store.MayHidePast(number):
+		case p.standing == presumed && p.seq() < storedSeq && m.store.Has(number, p.seq()) && m.unread.aside:
 			gap.Unsure = true
-		case m.store.Has(number, p.seq()) && p.standing <= sound && m.store.Vouches(number, p.seq(), p.standing == sound):
+		case m.store.Has(number, p.seq()) && p.standing <= sound:
 			continue
 		case former && p.standing != spoiled && m.store.Has(number, p.seq()):
 			gap.Unsure = true

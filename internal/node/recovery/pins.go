@@ -88,12 +88,10 @@ func (m *Manager) pinnedSeqs(c *Copy) (seqs []uint64) {
 }
 
 // hasCheckedPins reports whether this boot has read all of each pinned cut of c before its newest.
-// With onlyStored it passes over those that the store has no step for.
-func (m *Manager) hasCheckedPins(c *Copy, onlyStored bool) bool {
+func (m *Manager) hasCheckedPins(c *Copy) bool {
 	storedSeq, _ := m.store.StoredSeq(c.Shard())
 	return !m.keepsPins(c) || len(m.unplaced(c)) == 0 && !slices.ContainsFunc(m.pinnedCuts(c), func(p *pinnedCut) bool {
-		has := m.store.Has(c.Shard(), p.seq())
-		return p.seq() < storedSeq && (has && p.standing != sound || !has && !onlyStored)
+		return p.seq() < storedSeq && (!m.store.Has(c.Shard(), p.seq()) || p.standing != sound)
 	})
 }
 
@@ -183,8 +181,7 @@ func (m *Manager) PinTooLarge(c *Copy) bool {
 // firstPin returns the cut that a repair of c is to begin with, or nil. Rows serve only the versions from their
 // own on, so a replica that copied a pinned cut after the newest would store twice what the two share.
 func (m *Manager) firstPin(c *Copy) *wire.ShardState {
-	// A shard that the start could not read looks absent, and only the newest cut may outrank it.
-	if c.state != Absent || !m.keepsPins(c) || c.repair.vital || m.unread.kept {
+	if c.state != Absent || !m.keepsPins(c) || c.repair.vital {
 		return nil
 	}
 	for _, p := range m.pinnedCuts(c) {
@@ -195,10 +192,10 @@ func (m *Manager) firstPin(c *Copy) *wire.ShardState {
 	return nil
 }
 
-// awaitsPins reports whether the first copy of c should wait until firstPin and unreadPins are known.
+// awaitsPins reports whether the first copy of c should wait until firstPin is known.
 func (m *Manager) awaitsPins(c *Copy) bool {
 	return c.State().Cut.Seq > 0 && m.keepsPins(c) && !m.pinWork.unanswered && len(m.unplaced(c)) > 0 &&
-		(!m.host.Vital(c) || m.unread.kept)
+		!m.host.Vital(c)
 }
 
 // tendPins starts the next copy or check, and takes the checks that nothing has called for last.
@@ -220,8 +217,7 @@ func (m *Manager) tendPins() []Job {
 			case has && p.standing == doubted:
 				return m.checkPin(c, p)
 			case p.seq() == storedSeq: // It is looked after as the newest.
-			case !has && m.store.CopiesAfterTrust(c.Shard()):
-			case (!has || p.standing == spoiled) && c.Follows() && w.mayCopy.Load() && !m.mayHideNext(c, p):
+			case (!has || p.standing == spoiled) && c.Follows() && w.mayCopy.Load():
 				return m.copyPin(c, p)
 			case has && p.standing == presumed && later == nil && now >= w.checkAt:
 				later = func() []Job { return m.checkPin(c, p) }

@@ -83,9 +83,6 @@ type Index interface {
 	StoredSeq(shard uint32) (seq uint64, ok bool)
 	Has(shard uint32, seq uint64) bool
 	Gaps(shard uint32, first uint64, gap func(first, last uint64)) (newest uint64)
-	CopiesAfterTrust(shard uint32) bool
-	Vouches(shard uint32, seq uint64, checked bool) bool
-	MayHidePast(shard uint32) bool
 	StepEpoch(shard uint32, epoch uint64) uint64
 }
 

@@ -67,9 +67,6 @@ func (f *fake) Withdrawn(*Copy)                              { f.open = false }
 
 func (f *fake) Has(_ uint32, seq uint64) bool                          { return slices.Contains(f.steps, seq) }
 func (f *fake) Gaps(_ uint32, _ uint64, _ func(uint64, uint64)) uint64 { return 0 }
-func (f *fake) Vouches(uint32, uint64, bool) bool                      { return true }
-func (f *fake) MayHidePast(uint32) bool                                { return false }
-
 func (f *fake) StoredSeq(uint32) (uint64, bool) {
 	if len(f.steps) == 0 {
 		return 0, false
@@ -128,7 +125,7 @@ var events = map[string]func(*fake){
 	"ok":         func(f *fake) { f.finish(nil, nil) },
 	"fails":      func(f *fake) { f.finish(errNoPeer, nil) },
 	"early":      func(f *fake) { f.finish(errNoPeer, func(a *attempt) { a.early = true }) },
-	"pin-only":   func(f *fake) { f.finish(errNoPeer, func(a *attempt) { a.pinned = true }) },
+	"pin-only":   func(f *fake) { f.finish(errNoPeer, func(a *attempt) { a.partly = true }) },
 	"corrupt":    func(f *fake) { f.finish(store.ErrDamaged, nil) },
 	"no-files":   func(f *fake) { f.finish(syscall.EMFILE, nil) },
 	"newer":      func(f *fake) { f.finish(codec.ErrVersion, nil) },

@@ -154,7 +154,7 @@ func filesOf(tb testing.TB, fs vfs.FS, suffix string) (paths []string) {
 	names, err := fs.List("store")
 	check(tb, err)
 	for _, name := range slices.Sorted(slices.Values(names)) {
-		if strings.HasSuffix(name, suffix) {
+		if strings.HasSuffix(name, suffix) && name != AsideDir {
 			paths = append(paths, "store/"+name)
 		}
 	}

@@ -26,7 +26,7 @@ const readBytes = 256 << 10
 func (l *Log) read(segment segment, replay func([]byte) error) (err error) {
 	info, err := l.fs.Stat(l.path(segment))
 	if err != nil {
-		return err
+		return l.passOver(hole{segment, 0}, err)
 	}
 	f, err := l.fs.OpenReadWrite(l.path(segment), vfs.WriteCategoryUnspecified)
 	if err != nil {

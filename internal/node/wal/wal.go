@@ -304,6 +304,9 @@ func (l *Log) ReadsAgain(turn int) bool {
 		return false
 	}
 	h := l.holes[turn%len(l.holes)]
+	if _, err := l.fs.Stat(l.path(h.segment)); err != nil {
+		return false
+	}
 	f, err := l.fs.Open(l.path(h.segment))
 	if err != nil {
 		return false

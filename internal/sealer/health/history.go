@@ -120,6 +120,9 @@ func (t *Tracker) AddHistory(s *ledger.State, status *wire.Status) {
 					status.Pins[k].Lost++
 				}
 			}
+			if e.Pinned {
+				sum.PinCopiesLacking = max(sum.PinCopiesLacking, uint8(2-min(2, copiesBesides(0, holders, e))))
+			}
 			for _, h := range holders {
 				sum.CopiesPin = sum.CopiesPin || e.Pinned && h.member && h.proves(e) == lacks && copiesBesides(h.id, holders, e) > 0
 				if e.Node = h.id; h.awaited(e, holders) && !awaited[h.id] {

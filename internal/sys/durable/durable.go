@@ -18,11 +18,22 @@ import (
 // IsFull reports whether a write failed for lack of room.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
-// IsUnreadable reports whether the device, or the file system's checksum of it, failed a read.
-// A bad sector does that for ever, and storage that is out of reach does it for a while. The error
+// IsUnreadable reports whether the device or the file system failed a read. Drivers have dozens of errors for that,
+// so every error of the system counts, unless it is about the process or the name that it gave.
+// A bad sector fails for ever, and storage that is out of reach does so for a while. The error
 // does not say which, so the bytes may be intact, and must not be taken for damaged or absent.
 func IsUnreadable(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.ENODATA) || errors.Is(err, syscall.EILSEQ)
+	errno, ok := errors.AsType[syscall.Errno](err)
+	return ok && !IsShortage(errno) && !IsFull(errno) && !isMisuse(errno)
+}
+
+// isMisuse reports whether a call was refused for who made it or what it named, which no wait or repair changes.
+func isMisuse(errno syscall.Errno) bool {
+	switch errno {
+	case syscall.ENOENT, syscall.ENOTDIR, syscall.EISDIR, syscall.ELOOP, syscall.ENAMETOOLONG, syscall.EACCES, syscall.EPERM, syscall.EROFS:
+		return true
+	}
+	return false
 }
 
 // IsShortage reports whether a call failed because the machine was out of descriptors or

@@ -91,7 +91,7 @@ func TestAPinIsCopiedAroundBadSectors(t *testing.T) {
 			if f.failOldFiles(p, ".table"); atStart {
 				p.Kill()
 			}
-			left := func(path string) bool { return slices.Contains(bad, path) }
+			left := func(path string) bool { return slices.Contains(bad, ownPath(path)) }
 			for end := f.Now() + store.Lasting + patience; slices.ContainsFunc(p.Disk.Files.Paths(), left); f.Run(4 * f.interval) {
 				if f.putSome(); f.Now() > end {
 					t.Fatalf("some of the tables are still there\n%s", f.describe())
@@ -124,6 +124,7 @@ func TestARepairDoesNotOutrankTheLastCopyOfAPin(t *testing.T) {
 			c.put(keyName(1))
 			if c.seals(10); unpinned {
 				c.leadingSealer().sealer().Amend(wire.Amendment{Unpin: []uint64{pin}})
+				c.Run(store.Lasting)
 				c.everyReplicaServes()
 				return
 			}

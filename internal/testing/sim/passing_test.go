@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -81,6 +82,11 @@ func (f *fragile) putSome() {
 	f.put(keys(first, first+keyCount/4)...)
 }
 
+var asidePart = regexp.MustCompile(store.AsideDir + `/[^/]+/`)
+
+// ownPath returns the path that a link in a folder which is set aside was made from, and any other as it is.
+func ownPath(path string) string { return asidePart.ReplaceAllString(path, "") }
+
 // failCalls has some percentage of the calls of one kind fail, on the paths that contain part.
 func (c *cluster) failCalls(victims []*process, l lapse, part string, percent int) {
 	c.Tell("%d%% of the calls to %s %q give %v", percent, l.call, part, l.err)
@@ -93,7 +99,7 @@ func (c *cluster) failCalls(victims []*process, l lapse, part string, percent in
 			exited(err)
 		}
 		p.Disk.Fault = func(call sim.Call, path string) error {
-			if call == l.call && strings.Contains(path, part) && c.Chance(percent) {
+			if call == l.call && strings.Contains(ownPath(path), part) && c.Chance(percent) {
 				return l.err
 			}
 			return nil
@@ -249,7 +255,7 @@ func TestReplicasThatNoPeerCanRepairGoBackToTheirOwnBatches(t *testing.T) {
 	}
 }
 
-func TestABadSectorKeepsNoNodeDown(t *testing.T) {
+func TestABadSectorKeepsNoNodeDownForLong(t *testing.T) {
 	t.Parallel()
 	for _, part := range []string{".table", ".rows", ".steps", ".wal"} {
 		for when, atStart := range map[string]bool{"at the start": true, "later": false} {
@@ -259,14 +265,17 @@ func TestABadSectorKeepsNoNodeDown(t *testing.T) {
 				p := f.harm(f.nodes[0])
 				paths := p.Disk.Files.Paths()
 				bad := paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, part) })]
+				isBad := func(path string) bool { return ownPath(path) == bad }
 				if f.failCalls([]*process{p}, lapses[0], bad, 100); atStart {
 					p.Kill()
 				}
-				f.putSome()
+				if f.putSome(); part != ".wal" {
+					f.writeFor(store.Lasting)
+				}
 				f.everyReplicaServes()
 				// Only the pin may need the file, and then it stays.
 				f.sealers[0].sealer().Amend(wire.Amendment{Unpin: []uint64{f.pinned}})
-				for end := f.Now() + store.Lasting + patience; slices.Contains(p.Disk.Files.Paths(), bad); f.Run(4 * f.interval) {
+				for end := f.Now() + store.Lasting + patience; slices.ContainsFunc(p.Disk.Files.Paths(), isBad); f.Run(4 * f.interval) {
 					if f.putSome(); f.Now() > end {
 						t.Fatalf("%s is still there\n%s", bad, f.describe())
 					}

@@ -166,6 +166,15 @@ func (l *Log) create() {
 	l.next, l.fresh = l.next+1, true
 }
 
+// Rescue syncs the segment that is being written. If that was deleted, this puts it back, and ends all writing.
+func (l *Log) Rescue() {
+	l.Lock()
+	defer l.Unlock()
+	if l.writer != nil {
+		_ = l.writer.Sync() // The folder has reported it.
+	}
+}
+
 // Roll closes the last segment, so that the next record starts one. The caller holds the lock.
 func (l *Log) Roll() {
 	if l.writer != nil {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"syscall"
@@ -12,8 +13,9 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
+
+// In these tests a store is repaired after it has given up some files, whose bytes then come back.
 
 // The store has batch 2 and is repaired to batch 3, which undoes a part of that.
 func TestWhatARepairCouldNotReadStaysOutOfItsVersion(t *testing.T) {
@@ -39,6 +41,10 @@ func TestWhatARepairCouldNotReadStaysOutOfItsVersion(t *testing.T) {
 			v = seal(t, source, seal(t, source, v, c.stored), c.later)
 			if d.fail(syscall.EIO, filesOf(t, d, c.hidden)...); c.atStart {
 				s = d.open(t)
+			} else if err := copyVersion(s, s.Rebuild, source, v); errors.Is(err, syscall.EIO) {
+				s = d.giveUp(t, s)
+			} else {
+				t.Fatalf("the repair gave %v, want the disk's error", err)
 			}
 			repairTo(t, s, source, v)
 			d.pass(t, s, time.Minute)
@@ -52,7 +58,8 @@ func TestWhatARepairCouldNotReadStaysOutOfItsVersion(t *testing.T) {
 				}
 			}
 			s = d.open(t)
-			whole("once the disk is well")
+			check(t, s.Check(0, 3))
+			recall(t, s, 0, 1, 2, 3)
 			tidy(t, s)
 			logs := filesOf(t, d, rows.LogSuffix)
 			whole("after folds")
@@ -80,8 +87,8 @@ func TestAPastVersionIsNotCopiedBesideRowsThatMayComeBack(t *testing.T) {
 		seal(t, s, s.Empty(0, nil, nil), puts(0, 600, []byte("first")))
 		tidy(t, s)
 		pinned := seal(t, source, seal(t, source, source.Empty(0, nil, nil), puts(0, 600, []byte("first"))), puts(10, 12, nil))
-		d.fail(syscall.EIO, filesOf(t, d, rows.TableSuffix)...)
 		repairTo(t, s, source, seal(t, source, pinned, puts(20, 22, nil)))
+		d.fail(syscall.EIO, filesOf(t, d, rows.TableSuffix)...)
 		s.Pin(0, []uint64{2})
 		s.Prune(0, 3, nil)
 		if err := copyVersion(s, s.Backfill, source, pinned); !errors.Is(err, syscall.EIO) {
@@ -89,6 +96,10 @@ func TestAPastVersionIsNotCopiedBesideRowsThatMayComeBack(t *testing.T) {
 		}
 		if passes {
 			d.bad = nil
+		} else {
+			s = d.giveUp(t, s)
+			s.Pin(0, []uint64{2})
+			repairTo(t, s, source, source.Newest(0))
 		}
 		d.pass(t, s, time.Minute)
 		check(t, copyVersion(s, s.Backfill, source, pinned))
@@ -119,33 +130,17 @@ func TestAPastVersionIsNotCopiedBesideRowsThatAStartMissed(t *testing.T) {
 		repairTo(t, s, source, seal(t, source, pinned, puts(20, 22, nil)))
 		s.Pin(0, []uint64{2})
 		s.Prune(0, 3, nil)
-		err := copyVersion(s, s.Backfill, source, pinned)
-		if errors.Is(err, ErrFolding) && s.CopiesAfterTrust(0) {
-			s.Trust(0)
-			tidy(t, s)
-			err = copyVersion(s, s.Backfill, source, pinned)
-		}
-		// Beside unread steps the copy comes first, and counts once the folds have followed.
-		if check(t, err); len(hidden) > 1 && !s.Vouches(0, 2, true) {
-			s.Trust(0)
-			tidy(t, s)
-		}
-		if !s.Vouches(0, 2, true) {
-			t.Errorf("%s: the copy does not count", hidden)
-		}
+		check(t, copyVersion(s, s.Backfill, source, pinned))
 		d.bad = nil
 		s = d.open(t)
 		if err := errors.Join(s.Check(0, 2), s.Check(0, 3)); err != nil {
 			t.Errorf("%s: %v", hidden, err)
 		}
-		if got := s.Vouches(0, 2, false); got != (len(hidden) == 1) {
-			t.Errorf("%s: whether the copy counts before it is checked: %v", hidden, got)
-		}
 	}
 }
 
 // The annex has a record that the skipped batch 4 deletes.
-func TestAPastVersionBesideAnUnreadAnnexCountsOnceThatIsGone(t *testing.T) {
+func TestAPastVersionBesideAnUnreadAnnexStaysWhole(t *testing.T) {
 	d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
 	s := d.open(t)
 	own, v := s.Empty(0, nil, nil), source.Empty(0, nil, nil)
@@ -162,14 +157,6 @@ func TestAPastVersionBesideAnUnreadAnnexCountsOnceThatIsGone(t *testing.T) {
 	s.Pin(0, []uint64{4})
 	s.Prune(0, 5, nil)
 	check(t, copyVersion(s, s.Backfill, source, pinned))
-	s.Trust(0)
-	if tidy(t, s); !s.Vouches(0, 4, true) {
-		s.GiveUpUnread()
-		tidy(t, s)
-	}
-	if !s.Vouches(0, 4, true) {
-		t.Error("the copy does not count")
-	}
 	d.bad = nil
 	check(t, d.open(t).Check(0, 4))
 }
@@ -201,7 +188,7 @@ func TestRowsOfARepairThatWasCutShortStayOutOfALaterVersion(t *testing.T) {
 			}
 			hidden := slices.DeleteFunc(filesOf(t, d, c.hidden), func(path string) bool { return slices.Contains(old, path) })
 			d.fail(syscall.EIO, hidden...)
-			if s = d.open(t); s.Unread() == nil {
+			if s = d.open(t); len(s.Asides()) == 0 {
 				t.Fatal("the start read everything")
 			}
 			repairTo(t, s, source, seal(t, source, v, c.later))
@@ -216,7 +203,8 @@ func TestRowsOfARepairThatWasCutShortStayOutOfALaterVersion(t *testing.T) {
 			for range 2 {
 				writeElsewhere()
 				s = d.open(t)
-				check(t, errors.Join(s.Check(0, 1), s.Check(0, 3)))
+				check(t, s.Check(0, 3))
+				recall(t, s, 0, 1, 3)
 			}
 			if left := filesOf(t, d, c.hidden); slices.Contains(left, hidden[0]) {
 				t.Errorf("the store keeps %s", hidden[0])
@@ -240,8 +228,8 @@ func TestARepairBesideAnotherShardsUnreadFilesStoresOnlyWhatChanged(t *testing.T
 	s = d.open(t)
 	before := s.Stats().PendingBytes
 	repairTo(t, s, source, seal(t, source, seal(t, source, source.Empty(0, nil, nil), puts(0, 600, []byte("first"))), puts(10, 11, nil)))
-	if got := s.Stats().PendingBytes - before; got > 2*rows.KeyAt || !s.dir.UnreadIn(rows.LogSuffix) || !s.dir.UnreadIn(rows.TableSuffix) {
-		t.Errorf("the repair stored %d bytes beside %v, want one row beside an unread log and table", got, s.Unread())
+	if got := s.Stats().PendingBytes - before; got > 2*rows.KeyAt || len(s.Asides()) == 0 {
+		t.Errorf("the repair stored %d bytes beside %d folders, want one row and one folder", got, len(s.Asides()))
 	}
 }
 
@@ -281,12 +269,14 @@ func TestARepairInPlaceStaysWholeIfOnlySomeFilesComeBack(t *testing.T) {
 				check(t, err)
 			}
 			repairTo(t, s, source, v)
+			copies := maps.Clone(d.copies)
 			for _, still := range [][]string{files[1], files[0], nil} {
-				d.bad = nil
 				d.fail(syscall.EIO, still...)
+				maps.Copy(d.copies, copies)
 				s = d.open(t)
 				check(t, s.Check(0, 3))
 			}
+			recall(t, s, 0, 1, 2, 3)
 			for range 2 {
 				check(t, errors.Join(s.Check(0, 1), s.Check(0, 2), s.Check(0, 3)))
 				tidy(t, s)
@@ -312,14 +302,13 @@ func TestARepairInPlaceStaysWholeIfAPartOfALogComesBack(t *testing.T) {
 	d.fail(syscall.EIO, slices.Max(filesOf(t, d, rows.LogSuffix)))
 	repairTo(t, d.open(t), source, seal(t, source, seal(t, source, v, done), undone))
 	d.spared = func(offset int64) bool { return 200<<10 < offset && offset < 600<<10 }
-	shown := d.open(t).Check(0, 3)
+	check(t, d.open(t).Check(0, 3))
 	d.bad = nil
 	check(t, d.open(t).Check(0, 3))
-	known.Bug(t, "part-of-an-unread-log-comes-back", shown)
 }
 
 // The step of batch 2 stays only for the page list of batch 3.
-func TestAPrunedVersionThatIsCopiedBesideUnreadRowsDoesNotCount(t *testing.T) {
+func TestAPrunedVersionThatIsCopiedBesideUnreadRowsStaysWhole(t *testing.T) {
 	d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
 	s := d.open(t)
 	seal(t, s, seal(t, s, seal(t, s, s.Empty(0, nil, nil), puts(0, 600, []byte("first"))), done), undone)
@@ -330,11 +319,8 @@ func TestAPrunedVersionThatIsCopiedBesideUnreadRowsDoesNotCount(t *testing.T) {
 	s = d.open(t)
 	s.Prune(0, 3, nil)
 	s.Pin(0, []uint64{2})
-	if check(t, copyVersion(s, s.Backfill, source, pinned)); s.Vouches(0, 2, true) {
-		t.Error("the copy counts")
-	}
-	s.Trust(0)
-	if tidy(t, s); !s.Vouches(0, 2, true) {
-		t.Error("the copy does not count after the folds")
-	}
+	check(t, copyVersion(s, s.Backfill, source, pinned))
+	d.bad = nil
+	s = d.open(t)
+	check(t, errors.Join(s.Check(0, 2), s.Check(0, 3)))
 }

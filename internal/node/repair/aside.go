@@ -1,0 +1,318 @@
+package repair
+
+import (
+	"errors"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
+)
+
+// idleTime is how long an open folder keeps its memory after its last use.
+const idleTime = 30 * time.Second
+
+// Asides makes sources of the folders that a store has set aside. They are trusted no more than a peer is.
+//
+// All its methods may wait for the disk. Offer, Serve and Refill may run beside any call, and the others one at a time.
+type Asides struct {
+	own *store.Store
+	now func() time.Duration
+
+	// mu guards the rest, and all that the folders have. It is never held while a file is changed.
+	mu      sync.Mutex
+	folders []*folder // oldest first
+	// refilled has the batch to which Refill has brought each shard.
+	refilled map[uint32]uint64
+}
+
+type folder struct {
+	*store.Aside
+	// heads has the last batch of each shard, and gaps what could not be read, when it was last opened.
+	heads map[uint32]uint64 // nil before that
+	gaps  []store.Gap
+	turn  int
+	// thinned has the shards whose tables have been deleted.
+	thinned map[uint32]bool
+	open    *opened // nil while it is closed
+}
+
+// An opened store is closed when its last user leaves. Its folder is one.
+type opened struct {
+	*store.Store
+	users  int
+	usedAt time.Duration
+}
+
+// NewAsides returns the sources that own has. It opens none of them.
+func NewAsides(own *store.Store, now func() time.Duration) *Asides {
+	a := &Asides{own: own, now: now, refilled: map[uint32]uint64{}}
+	for _, aside := range own.Asides() {
+		a.folders = append(a.folders, &folder{Aside: aside, thinned: map[uint32]bool{}})
+	}
+	return a
+}
+
+func (f *folder) ensureOpen(now time.Duration) error {
+	if f.open == nil {
+		s, gaps, err := f.Open()
+		if err != nil {
+			return err
+		}
+		f.open, f.gaps, f.heads = &opened{Store: s, users: 1}, gaps, map[uint32]uint64{}
+		for _, shard := range s.Shards() {
+			f.heads[shard], _ = s.StoredSeq(shard)
+		}
+	}
+	f.open.usedAt = now
+	return nil
+}
+
+func (f *folder) shut() {
+	if f.open != nil {
+		f.open.leave()
+		f.open = nil
+	}
+}
+
+func (o *opened) leave() {
+	if o.users--; o.users == 0 {
+		_ = o.Close() // It was only read.
+	}
+}
+
+func (a *Asides) list() []*folder {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.folders
+}
+
+var errNotAside = errors.New("the folder that was set aside does not have it")
+
+// mayHave reports whether a folder may have a shard as of a batch or a later one.
+func (a *Asides) mayHave(f *folder, shard uint32, seq uint64) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	head, ok := f.heads[shard]
+	return f.heads == nil || ok && head >= seq
+}
+
+// use lends a folder's store to work.
+func (a *Asides) use(f *folder, work func(old *store.Store) error) error {
+	a.mu.Lock()
+	err := errNotAside
+	if slices.Contains(a.folders, f) {
+		err = f.ensureOpen(a.now())
+	}
+	if err != nil {
+		a.mu.Unlock()
+		return err
+	}
+	o := f.open
+	o.users++
+	a.mu.Unlock()
+	defer func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		o.leave()
+	}()
+	return work(o.Store)
+}
+
+// Offer calls run with each folder that may have a version, newest first, and reports whether that succeeded.
+func (a *Asides) Offer(shard uint32, seq uint64, run func(Call) error) bool {
+	for _, f := range slices.Backward(a.list()) {
+		// If the store has the page list, any other version may share the pages and values that it lacks.
+		if (a.own.Has(shard, seq) || a.mayHave(f, shard, seq)) && a.use(f, func(old *store.Store) error { return run(a.callOf(old)) }) == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// Serve answers a peer's request that the store itself could not.
+func (a *Asides) Serve(request *wire.RepairRequest) (reply wire.Message, ok bool) {
+	ok = a.Offer(request.Shard, request.Seq, func(call Call) (err error) {
+		reply, err = call(request)
+		return err
+	})
+	return reply, ok
+}
+
+// callOf answers from old, or else with whichever of the two stores has each page and value.
+func (a *Asides) callOf(old *store.Store) Call {
+	return func(m wire.Message) (wire.Message, error) {
+		request, err := wire.As[*wire.RepairRequest](m, nil)
+		if err != nil {
+			return nil, err
+		}
+		if reply, err := Serve(old, request); err == nil {
+			return reply, nil
+		}
+		v, err := a.own.At(request.Shard, request.Seq)
+		if err != nil {
+			if v, err = old.At(request.Shard, request.Seq); err != nil {
+				return nil, err
+			}
+		}
+		switch request.Part {
+		case wire.PagesPart:
+			return servePages(v, int(request.Skip)), nil
+		case wire.ChangesPart:
+			return NoChanges(), nil
+		}
+		// One item is asked for at a time, since each store may lack others.
+		first := *request
+		first.Pages, first.Records = first.Pages[:min(1, len(first.Pages))], first.Records[:min(1, len(first.Records))]
+		if reply, err := Serve(a.own, &first); err == nil {
+			return reply, nil
+		}
+		return serveAlike(old, v, &first)
+	}
+}
+
+// serveAlike answers a request for one page or value of v from any version in old that has the same.
+// A value may be in another shard there, from which v has split off since.
+func serveAlike(old *store.Store, v *store.Version, request *wire.RepairRequest) (wire.Message, error) {
+	for other := range likeliest(old, request) {
+		switch lo, hi := other.Range(); {
+		case request.Part == wire.ValuesPart && len(request.Records) > 0 && page.Within(request.Records[0].Key, lo, hi):
+			if reply, err := serveValues(old, other, request.Records); err == nil {
+				return reply, nil
+			}
+		case request.Part == wire.RecordsPart && len(request.Pages) > 0 && int(request.Pages[0]) < v.SlotsUsed():
+			want := v.PageInfo(int(request.Pages[0]))
+			if !page.Within(want.Lo, lo, hi) || other.PageInfo(other.PageOf(want.Lo)).Digest != want.Digest {
+				continue
+			}
+			if reply, err := serveRecords(old, other, []uint32{uint32(other.PageOf(want.Lo))}, int(request.Skip)); err == nil {
+				return reply, nil
+			}
+		}
+	}
+	return nil, errNotAside
+}
+
+// likeliest yields the version that a request names if old has it, and then old's newest of that shard, or else of each.
+func likeliest(old *store.Store, request *wire.RepairRequest) iter.Seq[*store.Version] {
+	return func(yield func(*store.Version) bool) {
+		if v, err := old.Hold(request.Shard, request.Seq); err == nil && !yield(v) {
+			return
+		}
+		shards := old.Shards()
+		if slices.Contains(shards, request.Shard) {
+			shards = []uint32{request.Shard}
+		}
+		for _, shard := range shards {
+			seq, _ := old.StoredSeq(shard)
+			if v, err := old.Hold(shard, seq); err == nil && !yield(v) {
+				return
+			}
+		}
+	}
+}
+
+// Refill is for a shard whose sealed cut no source has. It makes whole the newest version that the store or a folder
+// has a page list of, so that the WAL can be replayed on it. The caller checks what comes of that (R10).
+func (a *Asides) Refill(shard uint32) (refilled bool) {
+	for _, f := range slices.Backward(a.list()) {
+		if _, stored := a.own.StoredSeq(shard); stored || a.mayHave(f, shard, 0) {
+			refilled = a.use(f, func(old *store.Store) error { return a.refill(old, shard) }) == nil || refilled
+		}
+	}
+	return refilled
+}
+
+func (a *Asides) refill(old *store.Store, shard uint32) error {
+	from := old
+	seq, has := old.StoredSeq(shard)
+	if ownSeq, stored := a.own.StoredSeq(shard); stored && (!has || ownSeq > seq) {
+		from, seq = a.own, ownSeq
+	}
+	a.mu.Lock()
+	done, ok := a.refilled[shard]
+	a.mu.Unlock()
+	if ok && done == seq && a.own.Has(shard, seq) {
+		return nil
+	}
+	v, meta, err := from.Head(shard)
+	if err != nil {
+		return err
+	}
+	target := Target{Shard: shard, Seq: v.Seq(), Epoch: from.StepEpoch(shard, wire.NoEpoch), Meta: meta}
+	target.Lo, target.Hi = v.Range()
+	if _, err := Run(a.own, target, func(commitment.Vector) error { return nil }, a.callOf(old)); err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.refilled[shard] = v.Seq()
+	return nil
+}
+
+// Review returns the shards that the folders are known to have, in order. It opens anew a
+// folder of which the disk gives more than it did, and closes one that is idle.
+func (a *Asides) Review() (shards []uint32, err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, f := range a.folders {
+		if f.turn++; f.heads == nil || len(f.gaps) > 0 && f.ReadsAgain(f.gaps[f.turn%len(f.gaps)]) {
+			f.shut()
+			err = errors.Join(err, f.ensureOpen(a.now()))
+		} else if f.open != nil && f.open.users == 1 && a.now()-f.open.usedAt >= idleTime {
+			f.shut()
+		}
+		shards = slices.AppendSeq(shards, maps.Keys(f.heads))
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards), err
+}
+
+// Thin is for a disk that is short of room. It deletes the tables of the shards that are spare. If all that the
+// folder is known to have are, and others says that any other shard would be, the logs go too.
+func (a *Asides) Thin(spare func(shard uint32) bool, others bool) (err error) {
+	for _, f := range a.list() {
+		a.mu.Lock()
+		shards, all := slices.Sorted(maps.Keys(f.heads)), others && f.heads != nil
+		a.mu.Unlock()
+		for _, shard := range shards {
+			if !spare(shard) {
+				all = false
+			} else if !f.thinned[shard] {
+				failure := a.use(f, func(old *store.Store) error { return f.Remove(old.Files(shard)) })
+				f.thinned[shard], err = failure == nil, errors.Join(err, failure)
+			}
+		}
+		if all {
+			err = errors.Join(err, f.Empty())
+		}
+		a.mu.Lock()
+		f.shut() // An open file keeps its room.
+		a.mu.Unlock()
+	}
+	return err
+}
+
+// Delete deletes all the folders. It may be repeated.
+func (a *Asides) Delete() (err error) {
+	a.Close()
+	for _, aside := range a.own.Asides() {
+		err = errors.Join(err, aside.Delete())
+	}
+	return err
+}
+
+// Close ends all use of the folders, once the calls under way have.
+func (a *Asides) Close() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, f := range a.folders {
+		f.shut()
+	}
+	a.folders = nil
+}

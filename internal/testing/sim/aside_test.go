@@ -1,0 +1,221 @@
+package sim_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node"
+	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+	"github.com/shardroot/shardroot/internal/testing/sim"
+)
+
+// In these scenarios reads fail for so long that nodes set their stores aside.
+
+// spoilSectors has p fail to read some of its files, under any link. A file that takes the name of one lies elsewhere.
+func (c *cluster) spoilSectors(p *process, paths ...string) {
+	p.harmedAt = c.Now()
+	c.failCalls([]*process{p}, lapses[0], "", 100)
+	replaced := map[string]bool{}
+	p.Disk.Fault = func(call sim.Call, path string) error {
+		if call == sim.Create {
+			replaced[strings.TrimSuffix(path, durable.TempSuffix)] = true
+		} else if call == sim.Read && slices.Contains(paths, ownPath(path)) && !replaced[path] {
+			return lapses[0].err
+		}
+		return nil
+	}
+}
+
+// storeFiles returns those of p's own store whose paths contain part.
+func (p *process) storeFiles(part string) []string {
+	return slices.DeleteFunc(p.Disk.Files.Paths(), func(path string) bool {
+		return filepath.Base(filepath.Dir(path)) != node.StoreDir || !strings.Contains(path, part)
+	})
+}
+
+// asideFiles returns those that p has set aside and whose paths contain part.
+func (p *process) asideFiles(part string) []string {
+	return slices.DeleteFunc(p.Disk.Files.Paths(), func(path string) bool { return ownPath(path) == path || !strings.Contains(path, part) })
+}
+
+func (c *cluster) awaitAside(p *process) {
+	c.t.Helper()
+	c.await("a folder that is set aside", func() bool { return p.node() != nil && p.node().Status().FoldersAside > 0 })
+}
+
+func (c *cluster) awaitNoneAside() {
+	c.t.Helper()
+	c.await("the end of the folders that were set aside", func() bool {
+		c.Run(c.interval)
+		return !slices.ContainsFunc(c.nodes, func(p *process) bool {
+			return p.node() == nil || p.node().Status().FoldersAside > 0 || len(p.asideFiles("")) > 0
+		})
+	})
+}
+
+// All three start into the failure, with the last cut only in their WALs. Nothing but their own folders can repair them.
+func TestEveryMemberSetsItsStoreAsideAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+max(1, *seeds/16); seed++ {
+		for i, part := range []string{".table", ".rows", ".steps", ""} {
+			t.Run(fmt.Sprint(seed, part), func(t *testing.T) {
+				t.Parallel()
+				f := newFragile(t, 4*seed+uint64(i))
+				f.splits = f.Chance(30)
+				f.putSome()
+				for _, p := range f.nodes {
+					if f.spoilSectors(p, p.storeFiles(part)...); f.Chance(75) {
+						f.crashOf(p)()
+					}
+				}
+				f.writeFor(5 * time.Second)
+				f.Run(store.Lasting)
+				for range 3 {
+					f.writeFor(f.UpTo(10 * time.Second))
+					f.crashOf(pick(f.cluster, f.nodes))()
+				}
+				f.losesNothing()
+			})
+		}
+	}
+}
+
+// Each node has another bad table, for good. None may wait for the others.
+func TestThreeBadSectorsAreRepairedAndTheirFoldersGo(t *testing.T) {
+	t.Parallel()
+	f := newFragile(t, *firstSeed)
+	for i, p := range f.nodes {
+		tables := p.storeFiles(".table")
+		f.spoilSectors(p, tables[i*len(tables)/3])
+		p.Kill()
+	}
+	f.Run(store.Lasting - 10*time.Second)
+	if slices.ContainsFunc(f.nodes, func(p *process) bool { return p.node() != nil || len(p.asideFiles("")) > 0 }) {
+		t.Fatal("a node did not wait for its disk")
+	}
+	f.awaitAside(f.nodes[0])
+	f.everyReplicaServes()
+	f.awaitNoneAside()
+	f.membersProve(f.pinned)
+	f.losesNothing()
+}
+
+func TestARunningNodeTellsOfItsFailingReadsAndThenSetsItsStoreAside(t *testing.T) {
+	t.Parallel()
+	f := newFragile(t, *firstSeed)
+	p, boots := f.nodes[0], f.nodes[0].boots
+	f.spoilSectors(p, p.storeFiles(".table")...)
+	f.writeFor(20 * time.Second)
+	f.Run(store.Lasting - 30*time.Second)
+	if got := p.node().Status().ReadsFailingFor; got < store.Lasting-30*time.Second || p.boots > boots {
+		t.Fatalf("the node tells of %v of failures, and has started %d times", got, p.boots-boots)
+	}
+	f.awaitAside(p)
+	f.everyReplicaServes()
+	f.awaitNoneAside()
+	if p.boots != boots+1 {
+		t.Errorf("it took %d starts, want 1", p.boots-boots)
+	}
+	f.membersProve(f.pinned)
+}
+
+func TestANodeStartsWhateverErrorItsDiskGives(t *testing.T) {
+	t.Parallel()
+	for _, l := range []lapse{{sim.Read, syscall.ETIMEDOUT}, {sim.Open, syscall.ESTALE}, {sim.Stat, syscall.EBADMSG}} {
+		for _, part := range []string{".wal", "root.", "/past/", ".steps"} {
+			t.Run(fmt.Sprint(l, part), func(t *testing.T) {
+				c := scenario(t, oneShard)
+				p := c.harm(c.nodes[2])
+				p.stop()
+				bad := slices.DeleteFunc(p.Disk.Files.Paths(), func(path string) bool { return !strings.Contains(path, part) })
+				c.failCalls([]*process{p}, l, "", 100)
+				p.Disk.Fault = func(call sim.Call, path string) error {
+					if call == l.call && slices.Contains(bad, ownPath(path)) {
+						return l.err
+					}
+					return nil
+				}
+				if p.resume(); part == ".steps" {
+					c.Run(store.Lasting)
+				}
+				c.everyReplicaServes()
+				c.put(keyName(0))
+				c.finish()
+			})
+		}
+	}
+}
+
+// Node 3 was released while it was away. It has the last copy, and only in the folder that it has set aside.
+func TestAShardThatOnlyAFolderHasIsFound(t *testing.T) {
+	l := oneShard
+	l.nodes, l.window = 4, 4
+	l.planner = func(c *cluster) sealer.Planner { return plannerFunc(c.move) }
+	c := scenario(t, l)
+	c.seals(62) // The WAL lets go of the batches.
+	p := c.nodes[2]
+	p.stop()
+	c.mover = p.ID
+	c.await("the release", func() bool { return !slices.Contains(c.shard().Holders(), p.ID) })
+	c.mover = 0
+	for _, id := range c.shard().Members {
+		c.replaceDisk(c.process(id), sim.NewFiles())
+	}
+	c.spoilSectors(p, p.storeFiles("")...)
+	p.resume()
+	c.Run(store.Lasting + 30*time.Second)
+	c.awaitAside(p)
+	boots := p.boots
+	p.Disk.Fault = nil
+	c.everyReplicaServes()
+	if c.awaitNoneAside(); p.boots > boots {
+		t.Error("it took a restart")
+	}
+	c.finish()
+}
+
+// The disk has no room for a repair until the folder has gone, and the folder would otherwise wait for that repair.
+func TestAFullDiskGivesUpAFolderOnlyIfOthersHoldItsShardsAndPins(t *testing.T) {
+	t.Parallel()
+	f := newFragile(t, *firstSeed)
+	p, other, then := f.nodes[0], f.nodes[1], f.epochs[f.pinned].shards[0]
+	f.Blocked = func(_, _ wire.Peer, m wire.Message) bool {
+		r, ok := m.(*wire.RepairRequest)
+		return ok && r.Shard == then.Shard && r.Seq == then.Cut.Seq
+	}
+	p.stop()
+	tables := p.storeFiles(".table")
+	f.spoilSectors(p, append(p.storeFiles(".rows"), tables[len(tables)/4], tables[len(tables)/2], tables[len(tables)-1])...)
+	p.Disk.FreeBytes = func() uint64 {
+		if len(p.asideFiles(".table")) > 0 {
+			return 8 << 20
+		}
+		return 1 << 30
+	}
+	other.stop()
+	p.resume()
+	f.Run(store.Lasting)
+	f.awaitAside(p)
+	keeps := func(when string, want func(kept int) bool) {
+		t.Helper()
+		if f.seals(20); !want(len(p.asideFiles(".table"))) {
+			t.Fatalf("%s, the folder has %d of %d tables", when, len(p.asideFiles(".table")), len(tables))
+		}
+	}
+	keeps("while one other member holds the shards", func(kept int) bool { return kept == len(tables) })
+	f.replaceDisk(other, sim.NewFiles())
+	other.resume()
+	keeps("while one shard's pin has one copy", func(kept int) bool { return 0 < kept && kept < len(tables) })
+	f.Blocked = nil
+	f.everyReplicaServes()
+	f.awaitNoneAside()
+	f.membersProve(f.pinned)
+}

@@ -1,0 +1,53 @@
+# Setting the store aside
+
+## The problem
+
+The [first design](failed-reads.md) let a store run without the bytes that it could not read, and write beside them. The store has no manifest, so a start infers
+its state from the files that it can read. A repair stores only how its version differs from the rows that it sees. When hidden bytes came back, two histories were mixed in one folder.
+
+About 25 fixes each made one mixture safe: voids, retractions, blind pages, trust, exposed steps and drawn numbers. But any subset of sectors can come back, and each fix bred the next bug.
+Six that lose a copy were open, with a seventh that the fixes had caused: one unread log made a node copy whole shards into memory.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Go on making mixtures safe | The seeded test failed at 1 seed of 12,000, and reading the code found five more ways. Nothing suggested an end |
+| End the process and copy everything from peers, as FoundationDB does | Safe with one bad disk. It copies the whole store, and loses data if the same outage meets all three members |
+| Move the store away and start empty | As safe as what was chosen, but it needs room for the store twice. An empty store also cannot replay a batch that only the WAL has |
+| Set one shard aside | Impossible, since all shards share two logs |
+| Take zeros for a failed read in place, as TigerBeetle does | It works there because every block is named by its checksum. Here a row that returns changes what other rows mean |
+| **Link everything into another folder, and make the loss permanent** | Chosen. It costs one link for each file and a copy of each bad one, and the rest is ordinary repair |
+
+The [manual](../docs/store.md#reads-that-fail) has the rules. The wait of 4 minutes is what it costs: a bad sector used to keep a starting node down for 10 s.
+Setting aside at once would lose no record or pin, but an outage of one minute on all members would then cost the proof window, and a read of every value.
+
+## What was learned in building it
+
+- **A folder must be able to refill the store.** If all members start into the failure, the sealed cut is only in their WALs, and no source has it. Without the refill every such run hung.
+  A replica whose repairs keep failing now makes its newest stored version whole, page by page from either folder, and replays the WAL on that.
+- **The folder lies inside `pages`.** The prototype had it beside that, where links fail if `pages` is a volume of its own.
+- **Opening the folder for each request was too slow to keep.** A start reads every index and both logs. It now stays open for 30 s after its last use, with a sixteenth of the store's caches.
+  Once a second the node repeats one read that the opening missed, and opens it anew if that succeeds.
+- **Giving up one file for each try takes a start for each file.** One pass with zeros for failed reads now finds them all.
+- **A file that fails again becomes an empty file**, and is unlinked only if that fails too. Otherwise the log would use its name again, and a fault that goes with the name would never end.
+- **A folder is renamed twice.** Between the renames a start goes on from the same folder. Otherwise each start that failed half-way would add one.
+- **A deleted file is not waited for.** Under the first rules a repair's write used to put a deleted log back from its open handle. Repairs now stop at the failed read, so the probe does it.
+- **The prototype dropped a safeguard that is still needed.** A block that reads wrong once must not vouch for its own replacement, although no read failed.
+- **On a full disk the folder and the repair wait for each other**, since the links keep every file that a fold lets go. The sealers now say how many copies each shard's scarcest pin has, so that a shard's tables can go early.
+
+## Which errors count
+
+The list was `EIO`, `EBADMSG`, `ENODATA` and `EILSEQ`, and `ETIMEDOUT`, `ENOLINK`, `EREMOTEIO` and `EUCLEAN` each ended the start. No such list is ever complete. Now every error of the system
+counts, in opening a file and asking its size too, unless it is about the process or the name: a shortage, a full disk, a permission or a wrong path. A wrong guess on this side costs only a wait and a folder.
+
+A file that the file system cannot even link or unlink keeps the node waiting, with that error in its log. Renaming the whole folder would get round it, but not for a folder that is a mount point.
+
+## Folders of release b9282241
+
+They may have voids, retractions and exposed steps. A start turns a void into the deletions that it stands for, applies a retraction, and has the tables folded. That needs no room on the disk,
+and no reader knows of either record.
+
+The prototype took the copy of a shard with the highest number for the current one. That would have deleted a whole copy for an unfinished repair with a drawn number, so the old rule stays.
+
+Seven folders that the release wrote are a fixture. Once, 3,000 more were written by its seeded test, and each version that it found whole in them was whole here: on a full disk, between folds, and without the old log.
