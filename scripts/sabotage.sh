@@ -217,8 +217,8 @@ guard "keeping a folder until the registry is whole" internal/testing/sim TestAS
 guard "keeping a pin's tables on a full disk" internal/testing/sim TestAFullDiskGivesUpAFolder \
 	internal/node/unread.go ' && s.PinCopiesLacking == 0' ''
 
-guard "ranking lives by their batches" internal/node/store TestFoldersOfRelease \
-	internal/node/store/lives.go 'r.seq >= l.seq' 'r.set >= l.current'
+guard "ranking incarnations by their batches" internal/node/store TestFoldersOfRelease \
+	internal/node/store/incarnations.go 'r.seq >= l.seq' 'r.set >= l.current'
 
 sabotage "the check of a page against its digest" 'want ErrDamaged|Load gave' \
 	internal/node/store/gather.go 'if h.matches(params, v, i, e) {' 'if h.matches(params, v, i, e) || true {'

@@ -12,4 +12,4 @@ A fix must read past versions from a second life, and was not tried.
 
 **Fix.** The store [never writes beside a file that it could not read](../setting-aside.md). The old copy stays in the folder that is set aside, and supplies the pin.
 
-**Test.** `TestAPinOutlastsALifeThatBeganBesideIt`.
+**Test.** `TestAPinOutlastsAnIncarnationThatBeganBesideIt`.

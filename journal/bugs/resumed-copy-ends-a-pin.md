@@ -10,9 +10,9 @@ With the reads back, the node deleted its copies of both pins. The other two mem
 By reading, `checkOutranked` (`node/builder.go`) does not guard even a pin's last copy here, since it takes a life that is continued to outrank nothing.
 
 **What failed.** On a tie, having a life that a `dropped` mark names lose to one that none does. If the unread life has lost rows, that deletes the only whole copy of the newest batch,
-as `TestOfTwoLivesAtOneBatchTheOneRepairedLastIsKept` shows. By reading, the choice would also flip once the mark is cleaned from the log. A fix has to keep both lives until one has been checked.
+as `TestOfTwoIncarnationsAtOneBatchTheOneRepairedLastIsKept` shows. By reading, the choice would also flip once the mark is cleaned from the log. A fix has to keep both lives until one has been checked.
 Removing `Continues` from `checkOutranked` is not enough either, since `unreadPins` lists pins only for a shard that looks absent.
 
 **Fix.** The store [never writes beside a file that it could not read](../setting-aside.md). No later start has to choose between the two copies. The unread one is set aside, and supplies the pins.
 
-**Test.** `TestAPinOutlastsALifeThatWasResumedBesideIt`.
+**Test.** `TestAPinOutlastsAnIncarnationThatWasResumedBesideIt`.

@@ -173,7 +173,7 @@ func (s *Store) Drop(shard uint32) error {
 	return nil
 }
 
-// appendSteps is the log's Append, after the marks of the lives that have been dropped. The caller holds its lock.
+// appendSteps is the log's Append, after the marks of dropped incarnations. The caller holds its lock.
 func (s *Store) appendSteps(write func()) error {
 	err := s.steps.Append(func() {
 		for _, id := range s.unmarked {

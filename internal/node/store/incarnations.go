@@ -10,14 +10,14 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store/seglog"
 )
 
-// This file tells a start which life of each shard is the current one. Their numbers do not, since a start that
-// has lost some steps goes on with whichever life it finds. Only sealed history is stored, so it is the life
-// that has reached the latest batch since the shard was last dropped, and of two such the one that said so last.
+// This file tells a start which incarnation of each shard is the current one. Their numbers do not, since a start
+// that has lost some steps goes on with whichever it finds. Only sealed history is stored, so it is the one that has
+// reached the latest batch since the shard was last dropped, and of two such the one that said so last.
 
-// lives is what the log of steps says of a shard.
-type lives struct {
+// incarnations is what the log of steps says of a shard.
+type incarnations struct {
 	steps map[rows.SetID][]foundStep
-	// current has reached seq, or else is the life that was dropped last.
+	// current has reached seq, or else is the incarnation that was dropped last.
 	current rows.SetID
 	seq     uint64
 	dropped bool
@@ -29,8 +29,8 @@ type foundStep struct {
 	lo, hi      []byte
 }
 
-func (s *Store) replaySteps(damaged func(error)) (map[uint32]*lives, error) {
-	found := map[uint32]*lives{}
+func (s *Store) replaySteps(damaged func(error)) (map[uint32]*incarnations, error) {
+	found := map[uint32]*incarnations{}
 	return found, s.steps.Replay(func(at seglog.Position, body []byte) {
 		var r storedStep
 		if codec.Decode(body, &r) != nil || int(shardOf(r.set)) >= s.params.Shards() {
@@ -38,10 +38,10 @@ func (s *Store) replaySteps(damaged func(error)) (map[uint32]*lives, error) {
 		}
 		l := found[shardOf(r.set)]
 		if l == nil {
-			l = &lives{steps: map[rows.SetID][]foundStep{}}
+			l = &incarnations{steps: map[rows.SetID][]foundStep{}}
 			found[shardOf(r.set)] = l
 		}
-		s.lastLife = max(s.lastLife, lifeOf(r.set))
+		s.lastIncarnation = max(s.lastIncarnation, incarnationOf(r.set))
 		if r.link == dropped || r.seq >= l.seq {
 			l.current, l.seq, l.dropped = r.set, r.seq, r.link == dropped
 		}
@@ -51,8 +51,9 @@ func (s *Store) replaySteps(damaged func(error)) (map[uint32]*lives, error) {
 	}, damaged)
 }
 
-// ended reports whether a life is neither the current one, nor a repair that may have begun since. l may be nil.
-func (l *lives) ended(id rows.SetID) bool {
+// ended reports whether an incarnation is neither the current one, nor a repair that may have
+// begun since. l may be nil.
+func (l *incarnations) ended(id rows.SetID) bool {
 	if l == nil {
 		return false
 	} else if id == l.current {
@@ -62,8 +63,8 @@ func (l *lives) ended(id rows.SetID) bool {
 }
 
 // adopt makes the histories from what both logs and the tables hold.
-func (s *Store) adopt(found map[uint32]*lives) {
-	// A life that has rows and no step is an unfinished repair, and ends only a life that has no step either.
+func (s *Store) adopt(found map[uint32]*incarnations) {
+	// An incarnation that has rows and no step is an unfinished repair, and ends only another such.
 	sets := slices.SortedFunc(slices.Values(s.db.Sets()), func(a, b *rows.Set) int { return cmp.Compare(a.ID, b.ID) })
 	for _, set := range sets {
 		shard := shardOf(set.ID)
@@ -87,7 +88,7 @@ func (s *Store) adopt(found map[uint32]*lives) {
 	}
 }
 
-// adoptSteps gives h those of its life's steps whose page lists can be made.
+// adoptSteps gives h those of its incarnation's steps whose page lists can be made.
 func (s *Store) adoptSteps(h *history, steps []foundStep) {
 	// Cleaning moves steps within the log. Of two with one seq, the later is a copy or a mend, and replaces the other.
 	slices.SortStableFunc(steps, func(a, b foundStep) int { return cmp.Compare(a.seq, b.seq) })

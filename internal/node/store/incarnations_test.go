@@ -41,7 +41,7 @@ type saga struct {
 func (g *saga) newest(shard uint32) *Version { return g.sealed[shard][len(g.sealed[shard])-1].to }
 
 func (g *saga) serve(how string, v *Version) {
-	g.Logf("%s shard %d at batch %d in life %x", how, v.shard, v.Seq(), lifeOf(g.s.shards[v.shard].set.ID))
+	g.Logf("%s shard %d at batch %d in incarnation %x", how, v.shard, v.Seq(), incarnationOf(g.s.shards[v.shard].set.ID))
 	g.serving[v.shard], g.owed[v.shard] = v, append(g.owed[v.shard], v.Seq())
 }
 
@@ -246,8 +246,8 @@ func TestUnreadStepsGoWithTheirFolder(t *testing.T) {
 	}
 }
 
-// The shard has left and come back. A start cannot read that, and repairs the life that had ended.
-func TestAPinOutlastsALifeThatWasResumedBesideIt(t *testing.T) {
+// The shard has left and come back. A start cannot read that, and repairs the incarnation that had ended.
+func TestAPinOutlastsAnIncarnationThatWasResumedBesideIt(t *testing.T) {
 	d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
 	first := seal(t, source, source.Empty(0, nil, nil), puts(0, 20, []byte("first")))
 	pinned := seal(t, source, first, puts(0, 20, []byte("pinned")))
@@ -259,14 +259,14 @@ func TestAPinOutlastsALifeThatWasResumedBesideIt(t *testing.T) {
 	repairTo(t, s, source, newest)
 	d.fail(syscall.EIO, slices.DeleteFunc(filesOf(t, d, ""), func(path string) bool { return slices.Contains(earlier, path) })...)
 	if s = d.open(t); !s.Has(0, first.Seq()) {
-		t.Fatal("the start has not gone on with the first life")
+		t.Fatal("the start has not gone on with the first incarnation")
 	}
 	repairTo(t, s, source, newest)
 	d.bad = nil
 	recall(t, d.open(t), 0, pinned.Seq(), newest.Seq())
 }
 
-func TestAPinOutlastsALifeThatBeganBesideIt(t *testing.T) {
+func TestAPinOutlastsAnIncarnationThatBeganBesideIt(t *testing.T) {
 	d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
 	s, pinned := d.open(t), puts(0, 20, []byte("pinned"))
 	seal(t, s, s.Empty(0, nil, nil), pinned)
@@ -344,8 +344,8 @@ func TestBatchesReplayedPastAnUnreadRepairStayWhole(t *testing.T) {
 	}
 }
 
-// The later life has lost its rows, so it must not win just because no Drop has named it.
-func TestOfTwoLivesAtOneBatchTheOneRepairedLastIsKept(t *testing.T) {
+// The later incarnation has lost its rows, so it must not win just because no Drop has named it.
+func TestOfTwoIncarnationsAtOneBatchTheOneRepairedLastIsKept(t *testing.T) {
 	d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
 	first := apply(t, source, source.Empty(0, nil, nil), puts(0, 10, []byte("first")))
 	second := apply(t, source, first, puts(5, 15, []byte("second")))
