@@ -146,3 +146,28 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The clock of {{ $labels.process }} is {{ $value | humanize }} s out."}
+      - alert: ShardrootArchiveBehind
+        expr: max(shardroot_archives_lag_seconds and on (instance) shardroot_cluster_status_age_seconds < 30) > 120
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "An archive is {{ $value | humanizeDuration }} behind. Past the hold it will have a gap."}
+      - alert: ShardrootArchiveGap
+        expr: max(shardroot_archives_gaps and on (instance) shardroot_cluster_status_age_seconds < 30) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Archives lack {{ $value }} runs of epochs that they should have."}
+      - alert: ShardrootArchiveOneCopy
+        expr: max((shardroot_archives_ranges_with_one_copy + shardroot_archives_ranges_without_copy) and on (instance) shardroot_cluster_status_age_seconds < 30) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} key ranges are archived in fewer than two failure domains."}
+      - alert: ShardrootArchiveDamaged
+        expr: max(shardroot_archives_damaged_volumes and on (instance) shardroot_cluster_status_age_seconds < 30) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Archives have {{ $value }} damaged volumes."}
+      - alert: ShardrootArchiveShortOfRoom
+        expr: max(shardroot_archives_short_of_room and on (instance) shardroot_cluster_status_age_seconds < 30) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} archives have a full disk, or a budget that cuts the retention short."}

@@ -237,3 +237,44 @@ tests:
     promql_expr_test:
       - {eval_time: 5m, expr: ALERTS, exp_samples: []}
       - {eval_time: 8m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootPinWithoutCopy"}', value: 1}]}
+  - name: ArchiveBehind
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_archives_lag_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 0x10 300x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 8m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootArchiveBehind"}', value: 1}]}
+  - name: ArchiveGap
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_archives_gaps{job="shardroot",instance="c",process="sealer-1"}', values: 0x10 1x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 8m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootArchiveGap"}', value: 1}]}
+  - name: ArchiveOneCopy
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_archives_ranges_with_one_copy{job="shardroot",instance="c",process="sealer-1"}', values: 0x10 1x40}
+      - {series: 'shardroot_archives_ranges_without_copy{job="shardroot",instance="c",process="sealer-1"}', values: 0x52}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 11m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootArchiveOneCopy"}', value: 1}]}
+  - name: ArchiveDamaged
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_archives_damaged_volumes{job="shardroot",instance="c",process="sealer-1"}', values: 0x10 1x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 8m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootArchiveDamaged"}', value: 1}]}
+  - name: ArchiveShortOfRoom
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_archives_short_of_room{job="shardroot",instance="c",process="sealer-1"}', values: 0x10 1x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 8m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootArchiveShortOfRoom"}', value: 1}]}

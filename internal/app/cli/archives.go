@@ -55,6 +55,27 @@ func archivesCommand(a *app) *cobra.Command {
 	}
 }
 
+// describeArchives gives the line of 'status', if there are any.
+func describeArchives(archives []client.Archive) string {
+	var all []client.Process
+	for _, archive := range archives {
+		p := client.Process{Name: archive.Name, Up: archive.Up}
+		switch {
+		case archive.DiskFull:
+			p.Trouble = "disk_full"
+		case archive.DamagedVolumes > 0:
+			p.Trouble = "damaged"
+		case len(archive.Gaps) > 0:
+			p.Trouble = "gaps"
+		}
+		all = append(all, p)
+	}
+	if len(all) == 0 {
+		return ""
+	}
+	return "\narchives " + describeProcesses(all)
+}
+
 func (a *app) describeKeys(loHex, hiHex string) string {
 	lo, _ := hex.DecodeString(loHex) // A status is only a node's word in any case.
 	hi, _ := hex.DecodeString(hiHex)

@@ -14,8 +14,8 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/userfile"
 )
 
-// archivePorts is how many ports an archive takes.
-const archivePorts = 2
+// ArchivePorts is how many ports an archive takes.
+const ArchivePorts = 2
 
 // ValidateArchives returns why no cluster, new or reopened, can have the archives that o says.
 func (o *Options) ValidateArchives() error {
@@ -44,9 +44,9 @@ func (c *Cluster) addArchives(ctx context.Context, o Options) error {
 		return nil
 	}
 	for m := c.Spec.Machines[0]; len(c.Archives) < o.Archives; {
-		port := m.Port + m.Ports() + archivePorts*len(c.Archives)
+		port := m.Port + m.Ports() + ArchivePorts*len(c.Archives)
 		if o.Port != m.Port {
-			port = FreePorts(archivePorts)
+			port = FreePorts(ArchivePorts)
 		}
 		if _, err := c.AddArchive(ctx, port, wire.KeyRange{}); err != nil {
 			return err
@@ -57,7 +57,7 @@ func (c *Cluster) addArchives(ctx context.Context, o Options) error {
 
 // AddArchive has an archive join, and starts it with the same flags as the nodes. It does not wait for it to be ready.
 func (c *Cluster) AddArchive(ctx context.Context, port int, keys wire.KeyRange) (*Process, error) {
-	if err := checkPorts(port, archivePorts); err != nil {
+	if err := checkPorts(port, ArchivePorts); err != nil {
 		return nil, err
 	}
 	place, err := registry.Machine{Host: host, Port: port}.Place(wire.NewArchive)

@@ -3,7 +3,6 @@
 // A Volume is one Pebble database, with a run of epochs that has no gap. It starts with a copy of
 // every live record, so it needs no other volume, and expiry deletes it whole. An epoch is in a
 // volume once Commit has returned, and what an unfinished one has written is never read.
-// docs/formats.md gives the keys.
 package volume
 
 import (

@@ -223,11 +223,11 @@ func TestALateCopyOfAnAmendmentUndoesNothing(t *testing.T) {
 // A log that is applied again must give the state that it gave under the release that wrote it.
 func TestEntriesOfAnEarlierVersionKeepTheirRules(t *testing.T) {
 	l := started(t)
-	data := codec.Append(nil, &Entry{Amendment: wire.Amendment{Pin: []uint64{0}, Drain: 9}})
-	added := len(codec.Append(nil, codec.Func(new(wire.Amendment).WalkLast)))
-	data[0] = signedVersion
+	amendment := wire.Amendment{Pin: []uint64{0}, Drain: 9}
+	// No registrations, grants, seal, reliefs or unsigned prefixes follow.
+	data := append(codec.Append([]byte{signedVersion}, codec.Func(amendment.WalkFirst)), 0, 0, 0, 0, 0)
 	var e Entry
-	if err := codec.Decode(data[:len(data)-added], &e); err != nil {
+	if err := codec.Decode(data, &e); err != nil {
 		t.Fatal(err)
 	}
 	if apply(t, l, &e).Refusal == nil || len(l.Pins) != 1 {

@@ -85,7 +85,6 @@ func TestPrometheusFindsEachFault(t *testing.T) {
 	w := watch(t, func(o *devcluster.Options) { o.Nodes = 3 }) // With no spare node, a quorum stays lost.
 	p := startPrometheus(t, w.Cluster)
 	p.await(`count(up == 1) == %d`, len(w.Processes()))
-	checkReference(t, w.Nodes[0], w.Sealers[0])
 	// How full this machine's own disk is says nothing of the rules.
 	p.await(`absent(ALERTS{alertname!="ShardrootDiskFilling"})`)
 
@@ -149,6 +148,12 @@ func TestEachAlertFiresForItsOwnFault(t *testing.T) {
 	if out, err := cmd.CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, out)
 	}
+}
+
+func TestTheManualListsEveryMetricAndAlert(t *testing.T) {
+	t.Parallel()
+	c := e2e.Start(t, func(o *devcluster.Options) { o.Nodes, o.Sealers, o.Archives = 3, 1, 1 })
+	checkReference(t, c.Nodes[0], c.Sealers[0], c.Archives[0])
 }
 
 // checkReference requires that the manual lists exactly the metrics that the processes

@@ -57,7 +57,7 @@ func (r *runner) drain() error {
 func (r *runner) replace() error {
 	old := r.node()
 	machine := r.cluster.Spec.Machines[0]
-	machine.Port += machine.Ports() + r.joins*registry.Machine{Nodes: 1}.Ports()
+	machine.Port += machine.Ports() + len(r.cluster.Archives)*devcluster.ArchivePorts + r.joins*registry.Machine{Nodes: 1}.Ports()
 	if r.joins++; r.Cluster.Port == 0 {
 		machine.Port = devcluster.FreePorts(registry.Machine{Nodes: 1}.Ports())
 	}

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"testing"
+
+	"github.com/shardroot/shardroot/internal/app/devcluster"
 )
 
 func TestRegistryGuideRunsAsWritten(t *testing.T) {
@@ -18,7 +20,9 @@ func TestRegistryGuideRunsAsWritten(t *testing.T) {
 	}
 	program := filepath.Join(t.TempDir(), "main.go")
 	Check(t, os.WriteFile(program, []byte(blocks["go"]), 0o600))
-	printed, err := exec.CommandContext(t.Context(), "go", "run", program, Start(t).ConfigPath()).CombinedOutput()
+	// With so short a window, only the archive has the lockfile's epoch.
+	c := Start(t, func(o *devcluster.Options) { o.Archives, o.Spec.WindowEpochs = 1, 2 })
+	printed, err := exec.CommandContext(t.Context(), "go", "run", program, c.ConfigPath()).CombinedOutput()
 	if err != nil || string(printed) != blocks["text"] {
 		t.Errorf("got %v and\n%s\nwant\n%s", err, printed, blocks["text"])
 	}
