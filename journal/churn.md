@@ -35,7 +35,8 @@ Its nodes go on counting for a minute after they return. Otherwise the last of t
 
 The wait was an hour, and is now 15 minutes. An hour at two copies is too long for participants who may have gone for good, and a second constant for learners and for giving up bought little.
 
-A whole registry that starts again looks like thousands of last copies, since one member of each shard is up first. Such a shard waits half a minute if all its members went down together.
+A whole registry that starts again looks like thousands of last copies, since one member of each shard is up first. If all its holders went down together, such a shard waits half a minute,
+and then for as long as other nodes of that outage keep returning. With the half minute alone, a start that took two minutes copied shards.
 
 ## Wrong guesses
 

@@ -292,7 +292,8 @@ func (t *Tracker) Shards(s *ledger.State) []wire.ShardStatus {
 			n, ok := t.up(s, p)
 			healthy := ok && n.ready(shard.Shard) && n.epoch+silentEpochs >= s.Epoch
 			// A learner that has yet to hear of the shard does not name it as unready either.
-			if healthy && (rank < len(shard.Members) || rank < len(shard.Members)+len(shard.Learners) && (n.epoch == s.Epoch || all[i].Repair == wire.RepairStandby)) {
+			learned := rank < len(shard.Members)+len(shard.Learners) && (n.epoch == s.Epoch || all[i].Repair == wire.RepairStandby)
+			if healthy && (rank < len(shard.Members) || learned) {
 				all[i].Copies++
 			}
 			if healthy && rank < len(shard.Members) {

@@ -98,7 +98,7 @@ func (r *round) missedHosts() (missed []*host, members int) {
 	return missed, members
 }
 
-// A crowd is the missed hosts of one site, of one failure domain, or of the whole registry.
+// A crowd is some hosts that have lapses, such as the missed ones of a site.
 type crowd struct {
 	ages []uint64 // of their lapses, ascending
 	down int      // those that are not back
@@ -123,7 +123,7 @@ func (r *round) findOutages(limit uint64) {
 		return
 	}
 	slices.SortFunc(missed, func(a, b *host) int { return cmp.Compare(a.age(), b.age()) })
-	var all crowd
+	var all, returning crowd
 	sites, domains, ending := map[string]crowd{}, map[string]crowd{}, false
 	for _, h := range missed {
 		all, sites[h.Site], domains[h.Domain] = all.with(h), sites[h.Site].with(h), domains[h.Domain].with(h)
@@ -133,15 +133,19 @@ func (r *round) findOutages(limit uint64) {
 	for i := range r.hosts {
 		if h := &r.hosts[i]; h.up {
 			upIn[h.Site]++
-			up++
+			if up++; h.lapse.Down > 0 && h.lapse.Back <= r.restartEpochs() {
+				returning = returning.with(h)
+			}
 		}
 	}
+	slices.Sort(returning.ages)
 	for _, h := range missed {
 		together, site := r.together(all, h), sites[h.Site]
 		wide := together >= minOutage && together*outageShare > members && (h.Domain == "" || together > r.together(domains[h.Domain], h))
 		// A site may also be shut down node by node.
 		dark := up > upIn[h.Site] && 2*max(site.down, r.together(site, h)) > max(2, site.down+upIn[h.Site])
 		h.inOutage = (wide || dark) && h.downFor > 0 && (h.downFor <= limit || ending)
+		h.expected = h.inOutage && r.together(returning, h) > 0
 		r.outage = r.outage || h.inOutage
 	}
 }

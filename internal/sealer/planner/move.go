@@ -123,14 +123,15 @@ func (r *round) shun(s *shard, h *host) {
 }
 
 // outgoing returns the member whose seat a learner should take, or nil if R12, the sites
-// and maxPeers let it take none. That is the one it was meant for, unless another has
-// to go or a new leader does not know.
+// and maxPeers let it take none. That is the one it was meant for, unless another is
+// down or has to go, or a new leader does not know.
 func (r *round) outgoing(s *shard, to *host, meant wire.Peer) (from *host) {
 	rank := func(h *host) int {
 		switch {
 		case s.successors[h.ID] != 0:
 			return -1
 		case !r.keepsSites(s, h, to):
+			// A copy in the wrong site is better than none, so repair may have chosen one.
 			if (h.lost() || r.awaits(s, h, meant)) && (h.ID == meant || meant == 0) {
 				return 3
 			}
@@ -154,7 +155,10 @@ func (r *round) outgoing(s *shard, to *host, meant wire.Peer) (from *host) {
 	}
 	for _, p := range s.Members {
 		h := r.host(p)
-		if r.fitsDomain(s, h, to) && rank(h) >= 0 && (from == nil || cmp.Or(cmp.Compare(rank(h), rank(from)), byWeight(h, from)) > 0) {
+		if !r.fitsDomain(s, h, to) || rank(h) < 0 {
+			continue
+		}
+		if from == nil || cmp.Or(cmp.Compare(rank(h), rank(from)), cmp.Compare(h.downFor, from.downFor), byWeight(h, from)) > 0 {
 			from = h
 		}
 	}

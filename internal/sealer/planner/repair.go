@@ -42,23 +42,28 @@ func (r *round) holds(s *shard, p wire.Peer) bool {
 	return holds
 }
 
-// startingAgain reports whether all the members of s went down together, and the first has just come
+// startingAgain reports whether all the holders of s went down together, and they are only now coming
 // back. That is how a whole registry restarts, and every shard would seem to be at its last copy.
 func (r *round) startingAgain(s *shard) bool {
 	var downFor []uint64
-	backFor := r.restartEpochs() + 1
+	expected := true
 	for _, p := range s.Members {
-		switch h := r.host(p); {
-		case !h.up:
-			downFor = append(downFor, h.downFor)
-		case h.lapse.Down > 0:
-			backFor = min(backFor, h.lapse.Back)
-		case h.BootCount > 1:
-			backFor = min(backFor, r.state.Epoch-h.BootEpoch)
+		if h := r.host(p); !h.up {
+			downFor, expected = append(downFor, h.downFor), expected && h.expected
 		}
 	}
-	return len(downFor) > 1 && slices.Max(downFor)-slices.Min(downFor) <= r.restartEpochs() &&
-		backFor <= min(r.restartEpochs(), slices.Min(downFor)+settleEpochs)
+	if len(downFor) < 2 || slices.Max(downFor)-slices.Min(downFor) > r.restartEpochs() {
+		return false
+	}
+	lately := slices.Min(downFor) + settleEpochs
+	if !expected {
+		lately = min(lately, r.restartEpochs())
+	}
+	return !slices.ContainsFunc(s.Holders(), func(p wire.Peer) bool {
+		h := r.host(p)
+		back := h.lapse.Down > 0 && h.lapse.Back <= lately || h.BootCount > 1 && r.state.Epoch-h.BootEpoch <= lately
+		return h.up && !back
+	})
 }
 
 // misses reports whether s is to have a learner in place of the member h, which may yet return.

@@ -168,14 +168,37 @@ func TestALastCopyIsCopiedAtOnceAndGetsItsQuorumBack(t *testing.T) {
 }
 
 func TestALearnerThatStandsByIsSeatedWhenTheQuorumIsLost(t *testing.T) {
-	w := newWorld(t, 12, 64)
-	w.run(5)
-	members := w.Shard(0).Members
-	w.stop(members[1])
-	w.run(2 * graceEpochs)
-	w.stop(members[0])
-	if w.run(quorumLostEpochs + 1); len(w.nodeBoots(w.Shard(0).Members)) != 2 || w.down[w.Shard(0).Primary] {
-		t.Errorf("got the members %v under %v", w.Shard(0).Members, w.Shard(0).Primary)
+	for number := range uint32(8) {
+		w := newWorld(t, 12, 64)
+		w.run(5)
+		members := w.Shard(number).Members
+		w.stop(members[1])
+		w.run(2 * graceEpochs)
+		w.stop(members[0])
+		w.run(quorumLostEpochs + 1)
+		if s := w.Shard(number); len(w.nodeBoots(s.Members)) != 2 || w.down[s.Primary] {
+			t.Errorf("got the members %v under %v", s.Members, s.Primary)
+		}
+	}
+}
+
+func TestALearnerThatEndsLateReplacesTheMemberThatWentFirst(t *testing.T) {
+	for number := range uint32(8) {
+		w := newWorld(t, 12, 64)
+		w.run(5)
+		members := w.Shard(number).Members
+		w.stop(members[1])
+		w.slow = map[wire.Peer]bool{}
+		for n := range wire.Peer(12) {
+			w.slow[n+1] = true
+		}
+		w.run(2 * graceEpochs)
+		w.stop(members[2])
+		w.run(2 * lastCopyEpochs)
+		w.slow = nil
+		if w.run(2); slices.Contains(w.Shard(number).Members, members[1]) {
+			t.Errorf("shard %d: got the members %v, want %v replaced", number, w.Shard(number).Members, members[1])
+		}
 	}
 }
 
@@ -224,24 +247,45 @@ func TestRestartsCopyNothing(t *testing.T) {
 		w.run(graceEpochs)
 		w.wantNoCopies()
 	})
-	for _, pause := range []int{0, 5, 100, 2 * outageEpochs} {
-		t.Run(fmt.Sprint("all, for ", pause, " epochs"), func(t *testing.T) {
+	// All nodes are down for a pause, and then some start after each gap.
+	for _, test := range []struct{ pause, gap int }{{0, 1}, {5, 1}, {100, 1}, {2 * outageEpochs, 1}, {0, 8}, {100, 8}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			w := newWorld(t, nodes, 256)
-			w.run(graceEpochs)
+			// The shards of the last node have a former learner, which may be the first to start.
+			w.WindowEpochs = 1 << 20
+			w.stop(nodes)
+			w.run(2 * graceEpochs)
+			w.start(nodes)
+			w.run(3 * graceEpochs)
+			clear(w.counts)
 			for n := range wire.Peer(nodes) {
 				w.stop(n + 1)
 			}
-			if w.run(pause); pause == 0 {
+			if w.run(test.pause); test.pause == 0 {
 				w.changeLeader()
 			}
 			for n := wire.Peer(1); n <= nodes; n += 3 {
 				w.start(n, n+1, n+2)
-				w.run(1)
+				w.run(test.gap)
 			}
 			w.run(3 * graceEpochs)
 			w.wantNoCopies()
 		})
 	}
+}
+
+func TestALastCopyIsCopiedWhenARestartEndsWithoutTheOthers(t *testing.T) {
+	w := newWorld(t, 24, 256)
+	w.run(5)
+	for n := range wire.Peer(24) {
+		w.stop(n + 1)
+	}
+	w.run(100)
+	for n := range wire.Peer(12) {
+		w.start(n + 1)
+	}
+	w.run(graceEpochs + lastCopyEpochs)
+	w.wantShort(2, w.short(1))
 }
 
 func TestANodeThatIsMostlyDownIsGivenUp(t *testing.T) {

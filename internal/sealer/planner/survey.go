@@ -112,6 +112,7 @@ type host struct {
 	lapse    ledger.Lapse
 	downFor  uint64 // the count of that, unless it is back
 	inOutage bool
+	expected bool // others of its outage have just returned
 	overdue  bool // its shards wait for it no longer
 	dead     bool // it is given up
 
