@@ -599,6 +599,30 @@ guard "the refusal of a listed key with a byte-order mark" internal/testing/e2e 
 guard "the refusal of a row with bare NULs" internal/tools/importer TestALineIsReadAsItStandsOrNamed \
 	internal/tools/importer/table.go 'case r.strayNUL:' 'case false:'
 
+guard "an archive's check of top openings" internal/archivist TestNothingFalseIsStored \
+	internal/archivist/cuts.go 'a.checkTops(root.Root, reply.Shards); err != nil' 'error(nil); err != nil'
+
+guard "an archive's check of a page list" internal/archivist TestNothingFalseIsStored \
+	internal/archivist/pull.go 'data[0] != c.Data' 'len(data) == 0'
+
+guard "an archive's check of pages" internal/archivist TestNothingFalseIsStored \
+	internal/archivist/volume/writer.go 'wrong = append(wrong, i)' ''
+
+guard "the undoing of an archive's failed attempt" internal/archivist TestNothingFalseIsStored \
+	internal/archivist/pull.go 'c.begun || p.resumed' 'false'
+
+guard "a volume's fsync" internal/archivist TestAPowerCutAtAnyWriteLosesNothingReported \
+	internal/archivist/volume/writer.go 'b.Commit(pebble.Sync)' 'b.Commit(pebble.NoSync)'
+
+guard "the hold's limit" internal/sealer/ledger TestTheWindowIsHeldForTheSlowestArchiveWithinTheHold \
+	internal/sealer/ledger/archives.go '.interims >= usual {' '.interims >= 0 {'
+
+guard "a window that only moves on" internal/sealer/ledger TestTheWindowIsHeldForTheSlowestArchiveWithinTheHold \
+	internal/sealer/ledger/archives.go 'max(base, start)' 'base'
+
+guard "the referral to archives" internal/node/reads TestReadersOfThePastAreSentToTheArchivesThatHaveIt \
+	internal/node/reads/archives.go 'httpwire.NotHeld, "epoch %d has left' 'httpwire.OutsideWindow, "epoch %d has left'
+
 # The simulation's seeds must notice these by themselves.
 judges=(./internal/testing/sim -run TestSeeds -seeds 100)
 

@@ -126,8 +126,11 @@ func TestNothingFalseIsStored(t *testing.T) {
 			w.seal(writes...)
 			m.keeps(0, 1)
 			var told atomic.Int64
+			var ending atomic.Bool
 			w.setTamper(func(_ wire.Peer, request, reply wire.Message) (wire.Message, error) {
-				if lie(request, reply) {
+				if _, begins := request.(*wire.CutsRequest); begins && ending.Load() {
+					w.setTamper(nil) // Honest records for a false list would mend what its attempt has left.
+				} else if lie(request, reply) {
 					told.Add(1)
 				}
 				return reply, nil
@@ -137,7 +140,7 @@ func TestNothingFalseIsStored(t *testing.T) {
 			if m.end() > 2 && m.Stats().BadReplies == 0 {
 				t.Fatal("the epoch was stored")
 			}
-			w.setTamper(nil)
+			ending.Store(true)
 			w.sealRandom(3)
 			m.keeps(0, w.epoch())
 			m.proves(0, w.epoch())
