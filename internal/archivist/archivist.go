@@ -36,7 +36,7 @@ const defaultVolumeBytes = 1 << 30
 // The parts of Config.MemoryBytes, in sixteenths. The rest is for the followed shards' lists and keys.
 const (
 	shelfShare   = 4
-	proversShare = 3
+	openersShare = 3
 	termsShare   = 1
 	listsShare   = 1
 	pullsShare   = 2
@@ -89,7 +89,7 @@ type Archive struct {
 	roots   *cache[uint64, *reads.Root]
 	cuts    *cache[cutName, *cut]
 	lists   *cache[listName, *volume.List]
-	provers *cache[uint32, *commitment.Prover]
+	openers *cache[uint32, *opener]
 
 	proofs, storedEpochs, pulledBytes, scrubbedBytes, badReplies atomic.Uint64
 }
@@ -110,7 +110,7 @@ func Open(cfg Config) (*Archive, error) {
 		roots:   newCache[uint64, *reads.Root](smallCacheBytes, nil),
 		cuts:    newCache[cutName, *cut](smallCacheBytes, nil),
 		lists:   newCache[listName, *volume.List](part*listsShare, nil),
-		provers: newCache[uint32](part*proversShare, (*commitment.Prover).Close),
+		openers: newCache[uint32](part*openersShare, (*opener).Close),
 	}
 	a.key.Store(key)
 	a.shelf, err = volume.Open(volume.Config{

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/archivist/volume"
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -146,22 +147,46 @@ func (a *Archive) list(c *cut) (*volume.List, error) {
 	})
 }
 
-// open returns the whole openings of some slots. The first of a cut derives its terms, which costs tens of milliseconds.
+// An opener opens one shard's slots.
+type opener struct {
+	*commitment.Prover
+	last atomic.Pointer[commitment.Vector] // of the last read
+}
+
+// isNear notes a read, and reports whether most pages are as in the last. Then terms are worth deriving, since
+// a reader of one epoch or of successive ones is at work, and each state's terms are a short way from the last's.
+func (o *opener) isNear(list *volume.List) bool {
+	last, changed := o.last.Swap(new(list.Values)), 0
+	if last == nil {
+		return false
+	}
+	for range last.Diff(list.Values) {
+		changed++
+	}
+	return 2*changed <= list.SlotsUsed()
+}
+
+// open returns the whole openings of some slots. The first of a cut costs tens of milliseconds.
 func (a *Archive) open(c *cut, list *volume.List, slots []uint32) (map[uint32]*proof.Opening, error) {
-	prover, err := a.provers.load(c.Shard, func() (*commitment.Prover, int64, error) {
+	o, err := a.openers.load(c.Shard, func() (*opener, int64, error) {
 		const pointBytes = 64
 		slice, err := a.cfg.Keys.Slice(c.Shard)
 		if err != nil {
 			return nil, 0, err
 		}
-		return commitment.NewProver(slice, a.terms), int64(a.params.Slots() * (2 + a.params.Levels()) * pointBytes), nil
+		return &opener{Prover: commitment.NewProver(slice, a.terms)}, int64(a.params.Slots() * (2 + a.params.Levels()) * pointBytes), nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	state := commitment.State{Prover: prover, Seq: c.Cut.Seq, Data: c.Data}
+	state := commitment.State{Prover: o.Prover, Seq: c.Cut.Seq, Data: c.Data}
 	r := commitment.Request{State: state, Values: list.Values, TopB: c.TopB, Slots: slices.Compact(slices.Sorted(slices.Values(slots)))}
-	if commitment.OpenSlowly(&r); errors.Is(r.Err, commitment.ErrMismatch) {
+	if o.isNear(list) {
+		commitment.OpenSlowly(&r)
+	} else {
+		commitment.OpenOnce(&r)
+	}
+	if errors.Is(r.Err, commitment.ErrMismatch) {
 		a.lists.drop(listName{c.Shard, c.Data.Bytes()})
 		return nil, c.volume.Condemn(r.Err)
 	} else if r.Err != nil {
