@@ -29,7 +29,7 @@ bench() { "$program" bench --seed $$ "${load_flags[@]}" "$@" | tail -1; }
 pids() { jq ".[] | select(.role == \"$1\") | .pid" "$work/c/processes.json"; }
 ticks() { for pid; do awk '{ print $14 + $15 }' "/proc/$pid/stat"; done | awk '{ sum += $1 } END { print sum + 0 }'; }
 # shellcheck disable=SC2046,SC2086 # Each is a list of numbers.
-all_ticks() { echo "$(ticks $(pids node)) $(ticks $(pids sealer)) $(ticks $archive)"; }
+all_ticks() { echo "$(ticks $(pids node)) $(ticks $(pids sealer)) $(ticks ${archive:+$(pgrep -P $archive)})"; }
 
 run() {
 	local before profiles=() sealed share
