@@ -14,8 +14,12 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store"
 )
 
-// idleTime is how long an open folder keeps its memory after its last use.
-const idleTime = 30 * time.Second
+const (
+	// idleTime is how long an open folder keeps its memory after its last use.
+	idleTime = 30 * time.Second
+	// A disk whose failures come and go has a folder opened anew only after reopenRest times as long as that took.
+	reopenRest = 10
+)
 
 // Asides makes sources of the folders that a store has set aside. They are trusted no more than a peer is.
 //
@@ -24,7 +28,7 @@ type Asides struct {
 	own *store.Store
 	now func() time.Duration
 
-	// mu guards the rest, and all that the folders have. It is never held while a file is changed.
+	// mu guards the rest, and what the folders know of their stores. It is never held while a file is changed.
 	mu      sync.Mutex
 	folders []*folder // oldest first
 	// refilled has the batch to which Refill has brought each shard.
@@ -34,11 +38,13 @@ type Asides struct {
 type folder struct {
 	*store.Aside
 	// heads has the last batch of each shard, and gaps what could not be read, when it was last opened.
-	heads map[uint32]uint64 // nil before that
-	gaps  []store.Gap
-	turn  int
-	// thinned has the shards whose tables have been deleted.
+	heads   map[uint32]uint64 // nil before that
+	gaps    []store.Gap
+	turn    int
+	probeAt time.Duration
+	// thinned has the shards whose tables have been deleted, and emptied says that all its files have been. Only Thin uses them.
 	thinned map[uint32]bool
+	emptied bool
 	open    *opened // nil while it is closed
 }
 
@@ -58,18 +64,20 @@ func NewAsides(own *store.Store, now func() time.Duration) *Asides {
 	return a
 }
 
-func (f *folder) ensureOpen(now time.Duration) error {
+func (f *folder) ensureOpen(now func() time.Duration) error {
 	if f.open == nil {
+		began := now()
 		s, gaps, err := f.Open()
 		if err != nil {
 			return err
 		}
 		f.open, f.gaps, f.heads = &opened{Store: s, users: 1}, gaps, map[uint32]uint64{}
+		f.probeAt = now() + reopenRest*(now()-began)
 		for _, shard := range s.Shards() {
 			f.heads[shard], _ = s.StoredSeq(shard)
 		}
 	}
-	f.open.usedAt = now
+	f.open.usedAt = now()
 	return nil
 }
 
@@ -107,7 +115,7 @@ func (a *Asides) use(f *folder, work func(old *store.Store) error) error {
 	a.mu.Lock()
 	err := errNotAside
 	if slices.Contains(a.folders, f) {
-		err = f.ensureOpen(a.now())
+		err = f.ensureOpen(a.now)
 	}
 	if err != nil {
 		a.mu.Unlock()
@@ -261,9 +269,9 @@ func (a *Asides) Review() (shards []uint32, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, f := range a.folders {
-		if f.turn++; f.heads == nil || len(f.gaps) > 0 && f.ReadsAgain(f.gaps[f.turn%len(f.gaps)]) {
+		if f.turn++; f.heads == nil || len(f.gaps) > 0 && a.now() >= f.probeAt && f.ReadsAgain(f.gaps[f.turn%len(f.gaps)]) {
 			f.shut()
-			err = errors.Join(err, f.ensureOpen(a.now()))
+			err = errors.Join(err, f.ensureOpen(a.now))
 		} else if f.open != nil && f.open.users == 1 && a.now()-f.open.usedAt >= idleTime {
 			f.shut()
 		}
@@ -277,24 +285,38 @@ func (a *Asides) Review() (shards []uint32, err error) {
 // folder is known to have are, and others says that any other shard would be, the logs go too.
 func (a *Asides) Thin(spare func(shard uint32) bool, others bool) (err error) {
 	for _, f := range a.list() {
-		a.mu.Lock()
-		shards, all := slices.Sorted(maps.Keys(f.heads)), others && f.heads != nil
-		a.mu.Unlock()
-		for _, shard := range shards {
-			if !spare(shard) {
-				all = false
-			} else if !f.thinned[shard] {
-				failure := a.use(f, func(old *store.Store) error { return f.Remove(old.Files(shard)) })
-				f.thinned[shard], err = failure == nil, errors.Join(err, failure)
-			}
-		}
-		if all {
-			err = errors.Join(err, f.Empty())
-		}
-		a.mu.Lock()
-		f.shut() // An open file keeps its room.
-		a.mu.Unlock()
+		err = errors.Join(err, a.thin(f, spare, others))
 	}
+	return err
+}
+
+func (a *Asides) thin(f *folder, spare func(shard uint32) bool, others bool) (err error) {
+	a.mu.Lock()
+	shards, all := slices.Sorted(maps.Keys(f.heads)), others && f.heads != nil && !f.emptied
+	a.mu.Unlock()
+	all = all && !slices.ContainsFunc(shards, func(shard uint32) bool { return !spare(shard) })
+	shards = slices.DeleteFunc(shards, func(shard uint32) bool { return !spare(shard) || f.thinned[shard] || f.emptied })
+	switch {
+	case all:
+		err = f.Empty()
+		f.emptied = err == nil
+	case len(shards) == 0:
+		return nil
+	default:
+		err = a.use(f, func(old *store.Store) error {
+			var names []string
+			for _, shard := range shards {
+				names = append(names, old.Files(shard)...)
+			}
+			return f.Remove(names)
+		})
+		for _, shard := range shards {
+			f.thinned[shard] = err == nil
+		}
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	f.shut() // An open file keeps its room.
 	return err
 }
 

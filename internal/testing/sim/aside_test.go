@@ -88,6 +88,63 @@ func TestEveryMemberSetsItsStoreAsideAndLosesNothing(t *testing.T) {
 	}
 }
 
+// Any files fail on any nodes, from any moment and some only at times. They come back in parts, amid writes, pins and crashes.
+func TestStoresThatAreSetAsideAtRandomLoseNothing(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+max(1, *seeds/8); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := newFragile(t, seed)
+			f.splits = f.Chance(30)
+			spoil := func(p *process) {
+				percent, often := pick(f.cluster, []int{5, 30, 100}), pick(f.cluster, []int{100, 100, 100, 70})
+				f.spoilSectors(p, slices.DeleteFunc(p.storeFiles(""), func(string) bool { return !f.Chance(percent) })...)
+				fault := p.Disk.Fault
+				p.Disk.Fault = func(call sim.Call, path string) error {
+					if err := fault(call, path); err != nil && f.Chance(often) {
+						return err
+					}
+					return nil
+				}
+			}
+			pins := []uint64{f.pinned}
+			for range 1 + f.Rand.IntN(2) {
+				f.writeFor(2 * time.Second)
+				if f.Chance(70) && f.leadingSealer() != nil {
+					pins = append(pins, f.pin(f.epoch()))
+				}
+				for _, p := range f.nodes {
+					if f.writeFor(f.UpTo(3 * time.Second)); f.Chance(80) {
+						spoil(p)
+					}
+					if f.Chance(50) {
+						f.crashOf(p)()
+					}
+				}
+				f.writeFor(5 * time.Second)
+				f.Run(store.Lasting - 15*time.Second)
+				for range 6 {
+					switch p := pick(f.cluster, f.nodes); f.Rand.IntN(5) {
+					case 0:
+						p.Disk.CrashAfter(1+f.Rand.IntN(100), f.crashOf(p))
+					case 1:
+						f.crashOf(p)()
+					case 2:
+						p.Disk.Fault = nil
+					}
+					f.writeFor(f.UpTo(10 * time.Second))
+				}
+			}
+			f.losesNothing()
+			f.awaitNoneAside()
+			f.awaitPins()
+			for _, pin := range pins {
+				f.membersProve(pin)
+			}
+		})
+	}
+}
+
 // Each node has another bad table, for good. None may wait for the others.
 func TestThreeBadSectorsAreRepairedAndTheirFoldersGo(t *testing.T) {
 	t.Parallel()

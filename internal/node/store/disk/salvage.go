@@ -22,8 +22,9 @@ type Salvage struct {
 
 // A Gap is a place in a file that a Salvage could not read.
 type Gap struct {
-	Path string
-	At   int64
+	Path   string
+	At     int64
+	Length int
 }
 
 // ReadsAgain reports whether the disk now gives that place.
@@ -36,8 +37,8 @@ func (g Gap) ReadsAgain(fs vfs.FS) bool {
 		return false
 	}
 	defer f.Close()
-	n, _ := f.ReadAt(make([]byte, 1), g.At)
-	return n == 1
+	n, _ := f.ReadAt(make([]byte, g.Length), g.At)
+	return n == g.Length
 }
 
 // TakeGaps returns the gaps so far. Later ones are not remembered.
@@ -49,14 +50,14 @@ func (s *Salvage) TakeGaps() []Gap {
 }
 
 // forgives reports whether err is a failed read, and if so notes its place.
-func (s *Salvage) forgives(err error, path string, at int64) bool {
+func (s *Salvage) forgives(err error, place Gap) bool {
 	if !IsFailedRead(err) {
 		return false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.taken {
-		s.gaps = append(s.gaps, Gap{path, at})
+		s.gaps = append(s.gaps, place)
 	}
 	return true
 }
@@ -78,7 +79,7 @@ func (s *Salvage) ReadFile(path string) ([]byte, error) {
 // Stat takes a file that the disk will not describe for an empty one.
 func (s *Salvage) Stat(path string) (vfs.FileInfo, error) {
 	info, err := s.FS.Stat(path)
-	if !errors.Is(err, os.ErrNotExist) && s.forgives(err, path, 0) {
+	if !errors.Is(err, os.ErrNotExist) && s.forgives(err, Gap{Path: path}) {
 		return emptyInfo{}, nil
 	}
 	return info, err
@@ -169,7 +170,7 @@ func (f *salvagedFile) ReadAt(p []byte, at int64) (int, error) {
 		end := min(len(p), done+blockBytes-int(place%blockBytes))
 		if err := f.fill(p[done:end], place); err == nil {
 			badBytes = 0
-		} else if f.from.forgives(err, f.path, place) {
+		} else if f.from.forgives(err, Gap{f.path, place, end - done}) {
 			end = min(len(p), end+badBytes/8/blockBytes*blockBytes)
 			clear(p[done:end])
 			badBytes += end - done
