@@ -19,9 +19,8 @@ after two epochs in which under two members have reported the sealed cut, withou
 the roots' dates jump over a full stop, and epoch numbers run fast in interim seals, which churn causes. The first idea was to keep the epoch at which the node fell silent, and let the
 wait run on through a short return. Two quick restarts in a minute would then have started copies. Now time up is taken off time down, so a node that is down more than up is given up in the end.
 
-**A dead primary can be replaced without a grant.** A grant needs two members, and a swap could not take the primary's seat. If the only spare node shares the dead primary's failure domain,
-the shard would never get its quorum back. `Depose` ends the generation and leaves no primary, the swap follows in the same seal, and the two members then complain as at a founding.
-No rule of safety changes: the learner has reported the sealed cut, and two members attest each later one.
+**The quorum comes back by the rules that were there.** The learner reports the sealed cut, and a swap seats it in a new generation. If its seat is the dead primary's, the last
+member is first preferred and handed the shard, which takes no complaints. Two members attest every later cut.
 
 **One copy of a shard at a time.** Two learners of a last copy would share its link, and the second copy would exist twice as late.
 
@@ -40,6 +39,8 @@ and then for as long as other nodes of that outage keep returning. With the half
 
 ## Wrong guesses
 
+- A grant needs two members, and a swap cannot take the primary's seat. So a shard whose only spare node shares the dead primary's failure domain seemed stuck, and the ledger got a change
+  that deposes a primary. Its test still passed when it was sabotaged: a hand-back does the same. The change was deleted, and the test stays.
 - A node that was up for 20 s in every 100 was given up, as intended. Evening out then gave it shards each time that it was up: 431 learners for its 16 shards in half an hour.
   Now a node that was long away gets only copies that nobody else can take, until it has been back for a minute.
 - A learner that is dismissed keeps its copy for the window. Choosing it again, ahead of lighter nodes, makes a node that keeps leaving cost one whole copy and then only the changes.

@@ -506,9 +506,6 @@ guard "a learner before a member is given up" internal/testing/sim TestAShardOut
 guard "the wait for a whole registry's restart" internal/sealer/planner TestRestartsCopyNothing \
 	internal/sealer/planner/repair.go '&& !r.startingAgain(s)' ''
 
-guard "the deposing of a dead primary" internal/testing/sim TestALearnerReplacesADeadPrimary \
-	internal/sealer/ledger/change.go 'ok = next.Primary == h.Node' 'ok = false'
-
 guard "a known copy before a pin" internal/sealer/admin TestAPinNeedsACopyOfEveryShard \
 	internal/sealer/health/history.go 'case 0:' 'case -1:'
 

@@ -200,16 +200,17 @@ func (m *model) serve(s *ledger.Shard, grants *ledger.Entry, seal *ledger.Seal) 
 			m.lastCopies++
 		}
 	}
-	if m.left[s.Shard], m.all = left, m.all+1; len(up) < 2 {
-		m.noQuorumEpochs++
-		return
-	}
+	m.left[s.Shard], m.all = left, m.all+1
 	change := ledger.Change{Shard: s.Shard, Generation: s.Generation}
-	if s.Primary == 0 || m.nodes[s.Primary].down {
+	if len(up) >= 2 && (s.Primary == 0 || m.nodes[s.Primary].down) {
 		grants.Grants = append(grants.Grants, ledger.Grant{Shard: s.Shard, Generation: s.Generation, To: up[0], Supporter: up[1]})
-	} else if s.Primary != s.Members[0] && up[0].Node == s.Members[0] {
+	} else if len(up) > 0 && s.Primary != s.Members[0] && up[0].Node == s.Members[0] {
 		change.Kind, change.Holders = ledger.HandBack, up[:1]
 		seal.Changes = append(seal.Changes, change)
+	}
+	if len(up) < 2 {
+		m.noQuorumEpochs++
+		return
 	}
 	if len(s.Leaving) > 0 && m.Outlived(s.Left[0]) {
 		change.Kind, change.Node, change.Holders = ledger.Release, s.Leaving[0], up[:2]

@@ -44,9 +44,6 @@ func (l *Ledger) changeHalf(next Shard, h *Change, was *Shard) {
 		}
 	case HandBack:
 		ok = l.handBack(&next, h)
-	case Depose:
-		ok = next.Primary == h.Node
-		next.Primary, next.PrimaryBoot = 0, 0
 	case Release:
 		ok = l.release(&next, h)
 	case Relist:
@@ -58,7 +55,7 @@ func (l *Ledger) changeHalf(next Shard, h *Change, was *Shard) {
 	if !ok {
 		return
 	}
-	if h.Kind == CancelSplit || h.Kind == Swap || h.Kind == HandBack || h.Kind == Depose {
+	if h.Kind == CancelSplit || h.Kind == Swap || h.Kind == HandBack {
 		next.Generation = was.Generation + 1
 	}
 	l.place(&next)

@@ -197,7 +197,7 @@ func (s *Split) Walk(c *codec.C) {
 // A ChangeKind says what a Change does.
 type ChangeKind uint8
 
-// The kinds of Change. CancelSplit, Swap, HandBack and Depose start a new generation,
+// The kinds of Change. CancelSplit, Swap and HandBack start a new generation,
 // which ends the batches that are not yet sealed. The others change nothing
 // that a cut is tested against, and leave writes undisturbed.
 const (
@@ -223,9 +223,6 @@ const (
 	Release
 	// Relist puts Node in Leaving, since it has found the shard on its disk. No epoch waits for it.
 	Relist
-	// Depose leaves the shard without a primary until the next grant, so that a Swap can replace one
-	// which is down while too few members are up to complain of it.
-	Depose
 	// NoteDown, NoteBack and ForgetLapse begin, halt and delete the Lapse of each of Holders. They name no shard.
 	NoteDown
 	NoteBack

@@ -37,19 +37,3 @@ func TestALapseCountsRegularSeals(t *testing.T) {
 		}
 	}
 }
-
-func TestADeposedPrimarySealsNothingAndCanBeReplaced(t *testing.T) {
-	l := started(t)
-	seal(t, l, nil, Change{Kind: AddLearner, Node: 4})
-	if s := seal(t, l, nil, Change{Kind: Depose, Node: 2}); s.Primary != 1 {
-		t.Fatalf("deposing a backup left the primary %v", s.Primary)
-	}
-	late := nextCut(l)
-	s := seal(t, l, nil, Change{Kind: Depose, Node: 1}, Change{Kind: Swap, Node: 1, Holders: []NodeBoot{nodeBoot(4)}})
-	if s.Primary != 0 || !slices.Equal(s.Members, []wire.Peer{4, 2, 3}) || s.Generation != late.Generation+1 {
-		t.Fatalf("got %v under %v in generation %d", s.Members, s.Primary, s.Generation)
-	}
-	if s := seal(t, l, []Cut{late}); s.Cut == late.Head {
-		t.Error("the old primary's cut was sealed")
-	}
-}

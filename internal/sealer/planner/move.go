@@ -83,10 +83,7 @@ func (r *round) finishMove(s *shard, to *host) bool {
 		return false
 	}
 	if from.ID == s.Primary {
-		if from.up || !s.quorumLost() {
-			return false // It hands the shard over, or its backups take it.
-		}
-		r.propose(s, ledger.Change{Kind: ledger.Depose, Node: from.ID})
+		return false // The shard is handed to another member first, which takes no quorum.
 	}
 	s.copying = true
 	r.propose(s, ledger.Change{Kind: ledger.Swap, Node: from.ID, Holders: []ledger.NodeBoot{nodeBoot}, HoldsSeq: s.Cut.Seq})
@@ -153,12 +150,14 @@ func (r *round) outgoing(s *shard, to *host, meant wire.Peer) (from *host) {
 		}
 		return 0
 	}
+	// Of those that went down together, the primary is last: it must be handed over first.
+	absence := func(h *host) uint64 { return 2*h.downFor - min(h.downFor, uint64(oneIf(h.ID == s.Primary))) }
 	for _, p := range s.Members {
 		h := r.host(p)
 		if !r.fitsDomain(s, h, to) || rank(h) < 0 {
 			continue
 		}
-		if from == nil || cmp.Or(cmp.Compare(rank(h), rank(from)), cmp.Compare(h.downFor, from.downFor), byWeight(h, from)) > 0 {
+		if from == nil || cmp.Or(cmp.Compare(rank(h), rank(from)), cmp.Compare(absence(h), absence(from)), byWeight(h, from)) > 0 {
 			from = h
 		}
 	}

@@ -199,13 +199,13 @@ func (w *world) run(epochs int, before ...func()) {
 // serve adds to seal what the shard's nodes and the sealer would.
 func (w *world) serve(s *ledger.Shard, seal *ledger.Seal) {
 	up := w.nodeBoots(s.Members)
-	if len(up) < 2 {
-		return
-	}
 	change := ledger.Change{Shard: s.Shard, Generation: s.Generation, HoldsSeq: s.Cut.Seq}
-	if s.Primary != s.Members[0] && up[0].Node == s.Members[0] {
+	if s.Primary != 0 && s.Primary != s.Members[0] && !w.down[s.Members[0]] {
 		change.Kind, change.Holders = ledger.HandBack, up[:1]
 		seal.Changes = append(seal.Changes, change)
+	}
+	if len(up) < 2 {
+		return
 	}
 	if len(s.Leaving) > 0 {
 		change.Kind, change.Node, change.Holders = ledger.Release, s.Leaving[0], up[:2]
