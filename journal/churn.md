@@ -37,6 +37,54 @@ The wait was an hour, and is now 15 minutes. An hour at two copies is too long f
 A whole registry that starts again looks like thousands of last copies, since one member of each shard is up first. If all its holders went down together, such a shard waits half a minute,
 and then for as long as other nodes of that outage keep returning. With the half minute alone, a start that took two minutes copied shards.
 
+## On the real programs
+
+Each run is on four cores that other tests shared, with 200 writes a second and every answer checked. Each node that dies is replaced by a new one, and one that leaves returns after 20 to 120 s.
+
+| Nodes, shards | Dying and leaving, each minute | For | Shards lost | Writes refused |
+|---|---|--:|--:|--:|
+| 60, 1,024, by the old rule | 2.5% and 2.5% | 15 min | 10 and 36 | |
+| 60, 1,024 | 2.5% and 2.5% | 15 min | 0 | 16 of 180,139 |
+| 60, 1,024, the leader restarted every 50 s | 2.5% and 2.5% | 12 min | 0 | 18 of 144,600 |
+| 15 in three sites, 128 | 10% and 10% | 7 min | 0 | 79 of 84,559 |
+
+Nearly all refusals are `no_quorum`. A shard that loses a second member before it has a learner takes longer to get its quorum back than a client's 10 s of patience.
+
+For the bytes, 18 nodes in three sites held about 11 MB each, under 50 writes a second. The figures are all that the nodes received from peers and sealers. At rest that is 0.18 MB a second.
+
+| What happened | Seconds | MB received | MB at rest, in as long |
+|---|--:|--:|--:|
+| One node was killed, and started after 20 s | 34 | 6.4 | 6.0 |
+| All were restarted in turn | 128 | 27 | 23 |
+| All processes were killed, and started over 15 s | 35 | 4.7 | 6.2 |
+| One node was off for 90 s, so its 21 shards got learners | 104 | 30 | 18 |
+| A site with a third of the replicas was off for ten minutes | 672 | 99 | 119 |
+
+## A year of churn
+
+A year is 16 million plans, and one plan for 30,000 nodes takes about 0.1 s. So `research/churn` runs hours at far higher rates. Losses are too rare to count even there. But a shard is lost exactly
+when its last copy dies, so the time at one copy, times the rate of deaths, is the losses to expect. A copy that has missed a write does not count. Shards have 93 MB, and links 100 Mbit/s.
+
+| Nodes, shards | Dying, and as many leaving, each minute | Hours | Last copies | Each lasted | Losses expected | Lost | Expected in a year |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 30,000, 8,192 | 0.25% | 2 | 34 | 12 s | 0.018 | 0 | 77 |
+| 30,000, 8,192 | 0.5% | 1 | 90 | 12 s | 0.087 | 0 | 765 |
+| 30,000, 8,192 | 1% | 0.5 | 179 | 11 s | 0.33 | 0 | 5,700 |
+| 3,000, 819 | 5% | 1 | 631 | 11 s | 5.8 | 8 | |
+| 3,000, 819, a new leader every 30 s | 1% | 1 | 46 | 11 s | 0.08 | 0 | |
+| 3,000, 819, by the old rule | 1% | 1 | 177 | 148 s | 4.4 | 5 | |
+
+The rows with losses check the method. A loss takes three failures, and the expected losses do grow with the cube of the rate: about 5,600 r³ a year, for r percent a minute.
+One loss in a hundred years is then 0.012% a minute, or 17% a day. The node numbers end first: 1,048,576 last a year at 9.3% a day, where the expectation is 0.0015.
+
+That is 40 times below the lowest rate that was run. Failures that come together, such as a provider's, are not in the model, and neither is the time to compute a copy's commitment.
+The dead also stay in the ledger: with a million numbers spent, a plan took 0.46 s of processor time, which is nearly all that it has before the seal.
+
+## What is left
+
+- A member that is up but never gets its copy back, because it reaches the sealers and no peer, gets no learner. `status` says `recovering`, and `UnderReplicated` fires.
+- A new leader forgets for how long a learner has been stalled, so that wait of eight epochs starts again.
+
 ## Wrong guesses
 
 - A grant needs two members, and a swap cannot take the primary's seat. So a shard whose only spare node shares the dead primary's failure domain seemed stuck, and the ledger got a change
