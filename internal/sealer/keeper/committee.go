@@ -1,0 +1,103 @@
+package keeper
+
+import (
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// A committee has MinKeepers to MaxKeepers, unless the registry has fewer failure domains.
+const MinKeepers, MaxKeepers = 3, 24
+
+// A Quorum says how many of so many keepers are enough.
+type Quorum func(keepers int) int
+
+// Majority is the quorum that keeps an entry.
+func Majority(keepers int) int { return keepers/2 + 1 }
+
+// Founding is the quorum that a founder claims its ballot from: two thirds, and at least three. It shares two or
+// more keepers with every Majority, so that one may go back.
+func Founding(keepers int) int { return min(keepers, max(MinKeepers, (2*keepers+2)/3)) }
+
+// Meeting is the least number that shares a keeper with every Founding quorum. It keeps an entry that every
+// sealer has marked too.
+func Meeting(keepers int) int { return keepers - Founding(keepers) + 1 }
+
+// MayGoBack returns how many keepers may forget at once, by old disks, twins or lies, or be named as lost.
+func MayGoBack(keepers int) int { return Majority(keepers) + Founding(keepers) - keepers - 1 }
+
+// A Committee names the keepers at one point of the log. Its lists ascend, and are never changed in place.
+type Committee struct {
+	// Version counts the changes. It is zero in a ledger from before there were keepers.
+	Version uint64
+	Keepers []wire.Peer
+	// Former is the committee before, while an exchange is under way. Every quorum is then needed in both.
+	Former []wire.Peer
+}
+
+// Walk implements codec.Walker.
+func (c *Committee) Walk(w *codec.C) {
+	codec.Uint(w, &c.Version)
+	codec.Each(w, &c.Keepers, codec.Uint[wire.Peer])
+	codec.Each(w, &c.Former, codec.Uint[wire.Peer])
+}
+
+// All returns everyone whose answer counts, ascending.
+func (c Committee) All() []wire.Peer {
+	all := slices.Concat(c.Keepers, c.Former)
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// Has reports whether the keepers that agree make a quorum. An empty committee has none.
+func (c Committee) Has(need Quorum, agrees func(wire.Peer) bool) bool {
+	short, _ := c.Lacks(need, agrees)
+	return len(c.Keepers) > 0 && short == 0
+}
+
+// Lacks returns how many more keepers must agree at the least, and those that could.
+func (c Committee) Lacks(need Quorum, agrees func(wire.Peer) bool) (short int, among []wire.Peer) {
+	for _, keepers := range [][]wire.Peer{c.Keepers, c.Former} {
+		silent := slices.DeleteFunc(slices.Clone(keepers), agrees)
+		if missing := need(len(keepers)) - (len(keepers) - len(silent)); len(keepers) > 0 && missing > 0 {
+			short, among = max(short, missing), append(among, silent...)
+		}
+	}
+	slices.Sort(among)
+	return short, slices.Compact(among)
+}
+
+// Begin returns the committee that starts an exchange for keepers.
+func (c Committee) Begin(keepers []wire.Peer) *Committee {
+	return &Committee{Version: c.Version + 1, Keepers: slices.Sorted(slices.Values(keepers)), Former: c.Keepers}
+}
+
+// End returns the committee that ends the exchange under way.
+func (c Committee) End() *Committee { return &Committee{Version: c.Version + 1, Keepers: c.Keepers} }
+
+// After returns the committee that follows an entry which proposes next, or nil. It needs nothing else of the
+// ledger, so it can judge entries that are not yet applied. Only c's own Begin or End changes it. A leader makes
+// those from what it has applied, so each change was kept before the next was proposed.
+func (c Committee) After(next *Committee) Committee {
+	if next == nil || next.Version != c.Version+1 {
+		return c
+	}
+	ends := len(c.Former) > 0 && len(next.Former) == 0 && slices.Equal(next.Keepers, c.Keepers)
+	begins := len(c.Former) == 0 && slices.Equal(next.Former, c.Keepers) && isCommittee(next.Keepers)
+	if ends || begins {
+		return *next
+	}
+	return c
+}
+
+func isCommittee(keepers []wire.Peer) bool {
+	var last wire.Peer
+	for _, p := range keepers {
+		if p <= last || p.IsSealer() {
+			return false
+		}
+		last = p
+	}
+	return len(keepers) > 0 && len(keepers) <= MaxKeepers
+}

@@ -1,0 +1,158 @@
+package keeper
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/frame"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+// FileName is that of a keeper's file in its folder.
+//
+// The file has two slots, each a frame in a block of its own, which are overwritten in turn. So a write needs
+// no room, and a crash tears only a register that nobody was shown.
+const FileName = "keeper"
+
+const (
+	fileVersion = 1
+	slotBytes   = 4096
+	fileBytes   = 2 * slotBytes
+)
+
+// errSync is the one error of a running keeper that ends the process (R13).
+var errSync = errors.New("sync the keeper's file")
+
+// A record is the content of a slot.
+type record struct {
+	writes uint64 // in this file, before this one
+	wire.Register
+}
+
+func (r *record) Walk(c *codec.C) {
+	c.Version(fileVersion)
+	codec.Uint(c, &r.writes)
+	r.Register.Walk(c)
+}
+
+type file struct {
+	fs     vfs.FS
+	dir    string
+	handle vfs.File // nil while the file must be made anew
+	writes uint64   // as in its newest record
+}
+
+func (f *file) path() string { return f.fs.PathJoin(f.dir, FileName) }
+
+func (f *file) ready() bool { return f.handle != nil }
+
+// open returns the newest register that the file has. A keeper that has lost it is one that has gone back,
+// which the quorums allow for.
+func (f *file) open(log *slog.Logger) (wire.Register, error) {
+	newest, whole, err := f.read()
+	if durable.IsUnreadable(err) {
+		log.Warn("the keeper starts without a copy of its mark", "error", err.Error())
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return wire.Register{}, fmt.Errorf("%s: %w", f.path(), err)
+	}
+	if f.writes = newest.writes; whole {
+		// The process that wrote it may have been killed before its sync, or by the failure of that,
+		// after which the bytes are readable and no later sync writes them.
+		if f.handle, err = f.fs.OpenReadWrite(f.path(), vfs.WriteCategoryUnspecified); err == nil {
+			err = f.overwrite(newest)
+		}
+	} else {
+		err = f.create(newest.Register)
+	}
+	if errors.Is(err, errSync) {
+		return wire.Register{}, err
+	} else if err != nil {
+		// The first request tries again.
+		return newest.Register, f.close()
+	}
+	return newest.Register, nil
+}
+
+// read returns the newest intact record, and whether the file can go on being used.
+func (f *file) read() (newest record, whole bool, err error) {
+	handle, err := f.fs.Open(f.path())
+	if err != nil {
+		return newest, false, err
+	}
+	defer handle.Close()
+	total, found := 0, false
+	for slot := range 2 {
+		data := make([]byte, slotBytes)
+		n, readErr := handle.ReadAt(data, int64(slot)*slotBytes)
+		if total += n; readErr != nil && !errors.Is(readErr, io.EOF) {
+			err = readErr
+			continue
+		}
+		var r record
+		if _, err := frame.Next(data[:n], &r); errors.Is(err, codec.ErrVersion) {
+			return record{}, false, err
+		} else if err == nil && (!found || r.writes > newest.writes) {
+			newest, found = r, true
+		}
+	}
+	return newest, found && total == fileBytes && err == nil, err
+}
+
+// write blocks until r is on the disk.
+func (f *file) write(r wire.Register) error {
+	if f.handle == nil || durable.Displaced(f.fs, f.path(), f.handle, fileBytes) {
+		return f.create(r)
+	}
+	err := f.overwrite(record{f.writes + 1, r})
+	if err == nil {
+		f.writes++
+	} else if durable.IsUnreadable(err) {
+		err = errors.Join(err, f.close()) // A new file avoids a bad block.
+	}
+	return err
+}
+
+func (f *file) overwrite(r record) error {
+	if _, err := f.handle.WriteAt(frame.Append(nil, &r), int64(r.writes%2)*slotBytes); err != nil {
+		return err
+	}
+	err := f.handle.SyncData()
+	if err != nil && !durable.IsFull(err) {
+		err = fmt.Errorf("%w: %w", errSync, err)
+	}
+	return err
+}
+
+func (f *file) create(r wire.Register) error {
+	_ = f.close() // Nothing that was written through it counts any more.
+	data := make([]byte, fileBytes)
+	copy(data, frame.Append(nil, &record{0, r}))
+	err := durable.MakeDir(f.fs, f.dir)
+	if err == nil {
+		err = durable.WriteFile(f.fs, f.path(), data)
+	}
+	if err != nil && !durable.IsFull(err) && !durable.IsShortage(err) {
+		return fmt.Errorf("%w: %w", errSync, err) // A device that fails a new file may have failed its sync.
+	} else if err != nil {
+		return err
+	}
+	handle, err := f.fs.OpenReadWrite(f.path(), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		f.handle, f.writes = handle, 0
+	}
+	return err
+}
+
+func (f *file) close() (err error) {
+	if f.handle != nil {
+		err, f.handle = f.handle.Close(), nil
+	}
+	return err
+}

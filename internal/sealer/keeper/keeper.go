@@ -1,0 +1,142 @@
+// Package keeper records the end of the sealers' log outside the sealers' disks (R14).
+//
+// A keeper stores a promise and a mark. Nothing in the log is applied until enough keepers have marked it, and
+// no group is founded until enough keepers have promised to mark nothing more for the earlier ones. The two
+// quorums meet, so a founder learns of all that was ever applied, whatever its own disk has forgotten.
+//
+// [Keeper] is the side that answers, [Notary] signs what sealers ask and checks the answers, and [Committee]
+// says whose answers are enough.
+package keeper
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+// maxWaiting bounds the requests that wait for the disk. Sealers repeat theirs, so the oldest are dropped.
+const maxWaiting = 32
+
+// Step is the whole rule of a keeper. It ignores a request below its promise, and otherwise keeps the higher
+// claim or mark. It reports whether m is a request to a keeper at all.
+func Step(r *wire.Register, m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.KeeperSurvey:
+	case *wire.KeeperClaim:
+		if r.Promise().Less(m.Claim.Ballot) {
+			r.Claim = m.Claim
+		}
+	case *wire.KeeperMark:
+		if !m.Mark.Ballot.Less(r.Promise()) && r.Mark.Less(m.Mark.LogMark) {
+			r.Mark = m.Mark
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// IsRequest reports whether m is meant for a keeper.
+func IsRequest(m wire.Message) bool { return Step(new(wire.Register), m) }
+
+// Answer returns what a keeper says to a request, once r is on its disk. root is its node's newest signed root.
+func Answer(r wire.Register, request wire.Message, root []byte) *wire.KeeperAnswer {
+	switch request := request.(type) {
+	case *wire.KeeperSurvey:
+		return &wire.KeeperAnswer{Register: r, Round: request.Round, Root: root}
+	case *wire.KeeperClaim:
+		return &wire.KeeperAnswer{Register: r, Round: request.Round, Root: root}
+	}
+	return &wire.KeeperAnswer{Register: r}
+}
+
+// A Keeper answers sealers from a register on disk. Its methods run on the loop of its Env.
+type Keeper struct {
+	env  machine.Env
+	file *file
+	root func() []byte
+
+	wanted, stored wire.Register
+	waiting        []waiter
+	writing        bool
+	failing        bool // the last write failed
+}
+
+type waiter struct {
+	request wire.Message
+	reply   func(*wire.KeeperAnswer)
+}
+
+// Open reads the register in dir, and blocks. root, unless nil, returns the node's newest signed root.
+func Open(env machine.Env, fs vfs.FS, dir string, root func() []byte) (*Keeper, error) {
+	k := &Keeper{env: env, file: &file{fs: fs, dir: dir}, root: root}
+	if root == nil {
+		k.root = func() []byte { return nil }
+	}
+	var err error
+	if k.stored, err = k.file.open(env.Log()); err != nil {
+		return nil, errors.Join(err, k.Close())
+	}
+	k.wanted = k.stored
+	return k, nil
+}
+
+// Close releases the file, after the loop and its jobs have stopped.
+func (k *Keeper) Close() error { return k.file.close() }
+
+// Stored returns the register as it is on the disk.
+func (k *Keeper) Stored() wire.Register { return k.stored }
+
+// Receive takes a stream message, and answers it if it is a sealer's request to a keeper.
+func (k *Keeper) Receive(from wire.Peer, m wire.Message) {
+	if from.IsSealer() {
+		k.Ask(m, func(a *wire.KeeperAnswer) { k.env.Send(from, a) })
+	}
+}
+
+// Ask takes a request, and calls reply once its effect is on the disk: at once, later or never. A survey waits
+// for earlier writes too, so that no founder counts on a keeper whose disk is stuck.
+func (k *Keeper) Ask(request wire.Message, reply func(*wire.KeeperAnswer)) {
+	if !Step(&k.wanted, request) {
+		return
+	}
+	k.waiting = append(slices.Delete(k.waiting, 0, max(0, len(k.waiting)+1-maxWaiting)), waiter{request, reply})
+	k.flush()
+}
+
+func (k *Keeper) flush() {
+	if k.writing || len(k.waiting) == 0 {
+		return
+	}
+	register, batch := k.wanted, k.waiting
+	if k.waiting = nil; register == k.stored && k.file.ready() {
+		k.answer(batch)
+		return
+	}
+	var err error
+	k.writing = true
+	k.env.Go(machine.Urgent, func() { err = k.file.write(register) }, func() {
+		if errors.Is(err, errSync) {
+			k.env.Fail(err)
+			return
+		}
+		if err != nil && !k.failing {
+			k.env.Log().Warn("the keeper cannot write its file, and is silent until it can", "error", err.Error())
+		}
+		if k.writing, k.failing = false, err != nil; err == nil {
+			k.stored = register
+			k.answer(batch)
+		}
+		k.flush()
+	})
+}
+
+func (k *Keeper) answer(batch []waiter) {
+	for _, w := range batch {
+		w.reply(Answer(k.stored, w.request, k.root()))
+	}
+}
