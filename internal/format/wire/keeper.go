@@ -9,7 +9,7 @@ import (
 
 // This file holds the messages between sealers and keepers (R14). All are small, and overtake any bulk.
 
-func init() { register(160, &KeeperSurvey{}, &KeeperClaim{}, &KeeperMark{}, &KeeperAnswer{}) }
+func init() { register(160, &KeeperSurvey{}, &KeeperPrepare{}, &KeeperMark{}, &KeeperAnswer{}) }
 
 // A Ballot names a group: one instance of Raft among the sealers. The zero Ballot is below every group's.
 type Ballot struct {
@@ -53,7 +53,7 @@ func (m *LogMark) Walk(c *codec.C) {
 	m.Hash.Walk(c)
 }
 
-// A SignedMark is a LogMark with the signature of the sealer that sent it. One that has only a ballot is a claim.
+// A SignedMark is a LogMark with the signature of the sealer that sent it. One with only a ballot prepares that.
 type SignedMark struct {
 	LogMark
 	Signer    [ed25519.PublicKeySize]byte
@@ -67,20 +67,20 @@ func (m *SignedMark) Walk(c *codec.C) {
 	c.Fixed(m.Signature[:])
 }
 
-// A Register is all that a keeper stores: the highest claim and the highest mark that it has taken, or zeros.
-type Register struct{ Claim, Mark SignedMark }
+// A Register is all that a keeper stores: the highest ballot that was prepared and the highest mark, or zeros.
+type Register struct{ Prepared, Mark SignedMark }
 
 // Promise returns the ballot below which the keeper takes nothing.
 func (r *Register) Promise() Ballot {
-	if r.Claim.Ballot.Less(r.Mark.Ballot) {
+	if r.Prepared.Ballot.Less(r.Mark.Ballot) {
 		return r.Mark.Ballot
 	}
-	return r.Claim.Ballot
+	return r.Prepared.Ballot
 }
 
 // Walk implements codec.Walker.
 func (r *Register) Walk(c *codec.C) {
-	r.Claim.Walk(c)
+	r.Prepared.Walk(c)
 	r.Mark.Walk(c)
 }
 
@@ -95,19 +95,19 @@ func (*KeeperSurvey) IsHeartbeat() bool { return true }
 // Walk implements codec.Walker.
 func (m *KeeperSurvey) Walk(c *codec.C) { codec.Uint(c, &m.Round) }
 
-// A KeeperClaim asks a keeper to take nothing more from the groups below a ballot.
-type KeeperClaim struct {
-	Round uint64 // as in a KeeperSurvey
-	Claim SignedMark
+// A KeeperPrepare asks a keeper to take nothing more from the groups below a ballot.
+type KeeperPrepare struct {
+	Round    uint64 // as in a KeeperSurvey
+	Prepared SignedMark
 }
 
 // IsHeartbeat implements Heartbeat.
-func (*KeeperClaim) IsHeartbeat() bool { return true }
+func (*KeeperPrepare) IsHeartbeat() bool { return true }
 
 // Walk implements codec.Walker.
-func (m *KeeperClaim) Walk(c *codec.C) {
+func (m *KeeperPrepare) Walk(c *codec.C) {
 	codec.Uint(c, &m.Round)
-	m.Claim.Walk(c)
+	m.Prepared.Walk(c)
 }
 
 // A KeeperMark asks a keeper to record the end of the log.

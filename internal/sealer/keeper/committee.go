@@ -16,7 +16,7 @@ type Quorum func(keepers int) int
 // Majority is the quorum that keeps an entry.
 func Majority(keepers int) int { return keepers/2 + 1 }
 
-// Founding is the quorum that a founder claims its ballot from: two thirds, and at least three. It shares two or
+// Founding is the quorum that a founder prepares its ballot with: two thirds, and at least three. It shares two or
 // more keepers with every Majority, so that one may go back.
 func Founding(keepers int) int { return min(keepers, max(MinKeepers, (2*keepers+2)/3)) }
 

@@ -22,13 +22,13 @@ import (
 const maxWaiting = 32
 
 // Step is the whole rule of a keeper. It ignores a request below its promise, and otherwise keeps the higher
-// claim or mark. It reports whether m is a request to a keeper at all.
+// ballot or mark. It reports whether m is a request to a keeper at all.
 func Step(r *wire.Register, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.KeeperSurvey:
-	case *wire.KeeperClaim:
-		if r.Promise().Less(m.Claim.Ballot) {
-			r.Claim = m.Claim
+	case *wire.KeeperPrepare:
+		if r.Promise().Less(m.Prepared.Ballot) {
+			r.Prepared = m.Prepared
 		}
 	case *wire.KeeperMark:
 		if !m.Mark.Ballot.Less(r.Promise()) && r.Mark.Less(m.Mark.LogMark) {
@@ -48,7 +48,7 @@ func Answer(r wire.Register, request wire.Message, root []byte) *wire.KeeperAnsw
 	switch request := request.(type) {
 	case *wire.KeeperSurvey:
 		return &wire.KeeperAnswer{Register: r, Round: request.Round, Root: root}
-	case *wire.KeeperClaim:
+	case *wire.KeeperPrepare:
 		return &wire.KeeperAnswer{Register: r, Round: request.Round, Root: root}
 	}
 	return &wire.KeeperAnswer{Register: r}

@@ -12,7 +12,7 @@ import (
 // maxKnown is how many marks a Notary remembers. Keepers show the same few, so most checks cost no signature.
 const maxKnown = 32
 
-// A Notary signs one sealer's claims and marks, and checks those that keepers show. A keeper can thus
+// A Notary signs one sealer's ballots and marks, and checks those that keepers show. A keeper can thus
 // withhold what it was told, as one that forgot does, but make nothing up. It is not safe for concurrent use.
 type Notary struct {
 	key    func() *verify.RegistryKey
@@ -26,9 +26,9 @@ func NewNotary(key func() *verify.RegistryKey, signer ed25519.PrivateKey) *Notar
 	return &Notary{key: key, signer: signer}
 }
 
-// Claim returns the request that claims a ballot.
-func (n *Notary) Claim(round uint64, b wire.Ballot) *wire.KeeperClaim {
-	return &wire.KeeperClaim{Round: round, Claim: n.sign(wire.LogMark{Ballot: b})}
+// Prepare returns the request that prepares a ballot.
+func (n *Notary) Prepare(round uint64, b wire.Ballot) *wire.KeeperPrepare {
+	return &wire.KeeperPrepare{Round: round, Prepared: n.sign(wire.LogMark{Ballot: b})}
 }
 
 // Mark returns the request that records m.
@@ -52,8 +52,8 @@ func (n *Notary) text(m wire.LogMark) []byte {
 // Check reports whether sealers have signed all that a register holds. An answer that fails is no answer.
 // A sealer that has since retired counts, as a keeper may have heard nothing later.
 func (n *Notary) Check(r *wire.Register) bool {
-	return r.Claim.LogMark == wire.LogMark{Ballot: r.Claim.Ballot} && (r.Mark.Index != 0 || r.Mark.LogMark == wire.LogMark{}) &&
-		n.signed(&r.Claim) && n.signed(&r.Mark)
+	return r.Prepared.LogMark == wire.LogMark{Ballot: r.Prepared.Ballot} && (r.Mark.Index != 0 || r.Mark.LogMark == wire.LogMark{}) &&
+		n.signed(&r.Prepared) && n.signed(&r.Mark)
 }
 
 func (n *Notary) signed(m *wire.SignedMark) bool {

@@ -5,12 +5,13 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/keeper"
 )
 
 // The second version of an entry added Reliefs, the third stood for Seal.StepsBack, and
 // the later ones have the rest at their end. The rules of Apply are part of the format: a log
 // that is replayed under others gives other roots.
-const reliefVersion, stepBackVersion, signedVersion, entryVersion = 2, 3, 4, 5
+const reliefVersion, stepBackVersion, signedVersion, rollVersion, entryVersion = 2, 3, 4, 5, 6
 
 // An Entry is one step of the sealers' log. Its parts apply in the order of its
 // fields, and each part that does not fit the state at that moment is skipped.
@@ -20,6 +21,7 @@ type Entry struct {
 	Grants        []Grant
 	Seal          *Seal
 	Reliefs       []FirstMirrors
+	Committee     *keeper.Committee // as in Committee.After
 
 	earlier bool // it was read in a version before the fifth, and keeps the rules of that
 }
@@ -29,7 +31,7 @@ func (e *Entry) Walk(c *codec.C) {
 	version := uint8(entryVersion)
 	c.Versions(&version, entryVersion)
 	if c.Decoding() {
-		e.earlier = version < entryVersion
+		e.earlier = version < rollVersion
 	}
 	e.WalkFirst(c)
 	codec.List(c, &e.Registrations)
@@ -54,12 +56,15 @@ func (e *Entry) Walk(c *codec.C) {
 			e.Seal.Cuts[i].IDs.Walk(c)
 		}
 	}
-	if version == entryVersion {
+	if version >= rollVersion {
 		e.WalkLast(c)
 		if e.Seal != nil {
 			c.Bool(&e.Seal.Interim)
 			e.Seal.Roll.Walk(c)
 		}
+	}
+	if version >= entryVersion {
+		codec.Optional(c, &e.Committee)
 	}
 }
 

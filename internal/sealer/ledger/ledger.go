@@ -76,6 +76,7 @@ func Found(params scheme.Params, g *wire.Genesis) (*Ledger, error) {
 	for i := len(g.Shards); i < len(l.Shards); i++ {
 		l.Spare = append(l.Spare, uint32(i))
 	}
+	l.Committee = l.FirstCommittee()
 	l.Root = l.Sum.FromJacobian(&root).Bytes()
 	return l, errors.Join(l.allowUnsigned(g.Unsigned, wire.Grantor{}), l.index())
 }
@@ -178,6 +179,7 @@ func (l *Ledger) Apply(e *Entry) Effects {
 			effects.Granted = append(effects.Granted, e.Reliefs[i].Shard)
 		}
 	}
+	l.Committee = l.Committee.After(e.Committee)
 	return effects
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/keeper"
 )
 
 // A Shard is one shard's record. It is never changed once a State holds it, so
@@ -104,6 +105,7 @@ type State struct {
 	Sealers        []wire.PeerInfo
 	SealersVersion uint64 // the MapVersion when Sealers last changed
 	Handover       *Handover
+	Committee      keeper.Committee
 	Invitations    []Invitation
 	Revoked        []wire.Revocation // it only grows, so a node's knowledge of it is a length
 	Unsigned       []Unsigned
@@ -152,7 +154,7 @@ func (s *State) twoMembers(shard *Shard, a, b NodeBoot) bool {
 	return a.Node != b.Node && s.speaks(a, shard.Members) && s.speaks(b, shard.Members)
 }
 
-const signedSnapshotVersion, snapshotVersion = 2, 3
+const signedSnapshotVersion, rollSnapshotVersion, snapshotVersion = 2, 3, 4
 
 // Walk implements codec.Walker; the encoding is the log's snapshot. Version 1 ends
 // with the revocations, and lacks their epochs. Version 2 ends with the shards' IDs.
@@ -184,7 +186,7 @@ func (s *State) Walk(c *codec.C) {
 			shard.IDs.Walk(c)
 		}
 	}
-	if version < snapshotVersion {
+	if version < rollSnapshotVersion {
 		for i := range s.Unsigned {
 			s.Unsigned[i].Until = wire.NoEpoch
 		}
@@ -201,4 +203,7 @@ func (s *State) Walk(c *codec.C) {
 	codec.Each(c, &s.Recent, codec.Uint[uint64])
 	s.Interims.Walk(c)
 	codec.List(c, &s.Absences)
+	if version >= snapshotVersion {
+		s.Committee.Walk(c)
+	}
 }

@@ -1,0 +1,79 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/keeper"
+)
+
+// KeeperAbsence is how long a silent keeper stays when no node can take its place. Then the committee shrinks.
+const KeeperAbsence = 10 * time.Minute
+
+// FirstCommittee returns the keepers of a ledger that has none: a new registry's, or one from before there were
+// keepers. It leaves out nodes that have never run, unless too few have.
+func (s *State) FirstCommittee() keeper.Committee {
+	var candidates []keeper.Candidate
+	for _, n := range s.Nodes {
+		if n == nil || n.Standing == Gone {
+			continue
+		}
+		candidate := n.candidate()
+		if s.Epoch > 0 && n.BootCount == 0 {
+			candidate.Fitness = keeper.Absent
+		}
+		candidates = append(candidates, candidate)
+	}
+	var none keeper.Committee
+	var keepers []wire.Peer
+	for _, chosen := range none.Choose(candidates, s.Sealers, 0) {
+		keepers = append(keepers, chosen.ID)
+	}
+	return *none.Begin(keepers)
+}
+
+// NextCommittee returns what the leader should propose as Entry.Committee, or nil. s must be applied state, and
+// proposing twice does no harm.
+//
+// silence says for how long a node has been silent. It is zero for a keeper that answers its marks, and for
+// any other node only if that is known to be up with a working disk.
+func (s *State) NextCommittee(silence func(wire.Peer) time.Duration) *keeper.Committee {
+	c := s.Committee
+	if len(c.Former) > 0 {
+		return c.End()
+	}
+	var candidates []keeper.Candidate
+	present, fit := map[wire.Peer]bool{}, 0
+	for _, p := range c.Keepers {
+		n := s.Node(p)
+		if present[p] = true; n == nil || n.Standing == Gone {
+			continue
+		}
+		candidate := n.candidate()
+		if silent := silence(p); silent >= KeeperAbsence {
+			candidate.Fitness = keeper.Absent
+		} else if silent > 0 {
+			candidate.Fitness = keeper.Silent
+		} else if candidate.Fitness == keeper.Fit {
+			fit++
+		}
+		candidates = append(candidates, candidate)
+	}
+	// A full committee in good order spares a large registry the look at every node.
+	if fit == keeper.MaxKeepers && len(c.Choose(candidates, s.Sealers, s.Epoch)) == fit {
+		return nil
+	}
+	for _, n := range s.Nodes {
+		if n != nil && n.Standing != Gone && !present[n.ID] && silence(n.ID) == 0 {
+			candidates = append(candidates, n.candidate())
+		}
+	}
+	return c.Toward(c.Choose(candidates, s.Sealers, s.Epoch))
+}
+
+func (n *Node) candidate() keeper.Candidate {
+	if n.Standing == Draining {
+		return keeper.Candidate{PeerInfo: &n.PeerInfo, Fitness: keeper.Leaving}
+	}
+	return keeper.Candidate{PeerInfo: &n.PeerInfo}
+}
