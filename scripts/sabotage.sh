@@ -115,7 +115,7 @@ sabotage "an emptied sealer's wait for all" 'FAIL: TestEmptiedSealersWait' \
 judges=(./internal/testing/sim -run 'ForAWhile|LacksDescriptors|NoPeerCanRepair')
 
 sabotage "keeping logged batches until a store has them" 'FAIL' \
-	internal/node/replica/chain.go ' && (!s.Logged || s.Seq <= storedSeq)' ''
+	internal/node/replica/chain.go ' && (!b.Logged || b.Seq <= storedSeq)' ''
 
 sabotage "going back to a replica's own store" 'FAIL' \
 	internal/node/fallback.go 'now < f.dueAt ||' 'true ||'
@@ -285,7 +285,7 @@ sabotage "the scrub of pins" 'node-3 to find the damage' \
 judges=(./internal/testing/sim -run 'SplitIsReplayed|AHalfWaits|AParent')
 
 sabotage "a half's wait for all its parents" 'FAIL: TestAHalfWaits' \
-	internal/node/recover.go 's.life == stored || s.life == absent && n.awaitsSplit(s)' 's.life == stored'
+	internal/node/recover.go 's.state == stored || s.state == absent && n.awaitsSplit(s)' 's.state == stored'
 
 sabotage "a half's word that its split was sealed" 'FAIL: .*MissedItsSeal' \
 	internal/node/notice.go 'sh.LearnSplits(n.stateOf)' ''
@@ -346,7 +346,7 @@ guard "the memory of recent amendments" internal/sealer/ledger TestALateCopy \
 	internal/sealer/ledger/amend.go 'slices.Contains(l.Recent, a.ID)' 'false'
 
 guard "keeping a shard that was released unseen" internal/testing/sim TestAShardComesBack \
-	internal/node/found.go 's.listing.released || s.life == absent' 'true'
+	internal/node/found.go 's.listing.released || s.state == absent' 'true'
 
 # Ranking lives by their batches guards the same copy, so that goes too.
 guard "holding back a pin while the store is unread" internal/testing/sim TestAnOldPinDoesNotOutrank \
@@ -372,7 +372,7 @@ guard "undoing a flipped bit in an old table" internal/testing/fixtures TestAFli
 	internal/node/upgrade/tables.go '!mend(data)' 'true'
 
 guard "the label on a data folder" internal/app/registry TestALabelledDataFolder \
-	internal/app/registry/claim.go 'entry.Name() != c.label' 'false'
+	internal/app/registry/datalock.go 'entry.Name() != l.label' 'false'
 
 guard "the width of a check's weights" internal/crypto/commitment TestTheWeightsOf \
 	internal/crypto/commitment/checker.go 'rand.Int64N(1<<62)' 'rand.Int64N(1<<8)'
@@ -506,7 +506,7 @@ guard "a half's wait for a missed cut" internal/testing/sim TestASplitIsReplayed
 	internal/node/replica/chain.go 'missed || r.base == nil' 'missed && false || r.base == nil'
 
 guard "the first shard's split at a missed seal" internal/node/replica TestASplitOutlasts \
-	internal/node/replica/vet.go 'string(s.Batch.SplitAt) == string(r.state.Lo)' 'string(s.least) == string(r.state.Lo)'
+	internal/node/replica/vet.go 'string(b.Body.SplitAt) == string(r.state.Lo)' 'string(b.least) == string(r.state.Lo)'
 
 guard "leaving a displaced WAL segment" internal/node/wal TestNoAppendGoes \
 	internal/node/wal/wal.go '!durable.Displaced(l.fs, l.filePath, l.file, l.fileBytes)' 'true || !durable.Displaced(l.fs, l.filePath, l.file, l.fileBytes)'

@@ -89,7 +89,7 @@ func (n *Node) retire(s *shard) {
 // it. A half that has moved on without it is left out of the commit.
 func (n *Node) adopt(r *replica.Retirement) *shard {
 	child := n.shards[r.Child.Version.Shard()]
-	if child == nil || child.life != absent || child.chore != idle || child.Base() != nil {
+	if child == nil || child.state != absent || child.chore != idle || child.Base() != nil {
 		r.Steps = r.Steps[:1]
 		return nil
 	}
@@ -202,9 +202,9 @@ func (n *Node) checkpoint() {
 	n.commits.checkpointing, n.commits.checkpointAt, n.log.next.checkpoint = true, n.env.Now(), true
 	n.commits.awaited = n.commits.outstanding
 	for _, s := range n.ordered {
-		s.Steps(func(step *replica.Step) {
-			if step.Logged {
-				n.log.add(batchRecord, step.Raw)
+		s.Batches(func(batch *replica.Batch) {
+			if batch.Logged {
+				n.log.add(batchRecord, batch.Raw)
 			}
 		})
 	}

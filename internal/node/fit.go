@@ -82,9 +82,9 @@ func (s *shard) newestVersion() *store.Version {
 	if s.Base() == nil {
 		return nil
 	}
-	for _, step := range slices.Backward(s.After(0)) {
-		if step.Version != nil {
-			return step.Version
+	for _, batch := range slices.Backward(s.After(0)) {
+		if batch.Version != nil {
+			return batch.Version
 		}
 	}
 	return s.Base().Version
@@ -98,7 +98,7 @@ func (n *Node) weigh() *OutgrownError {
 	fenceBytes := 0
 	for _, s := range n.ordered {
 		var largeBytes int64
-		if s.measure(s.newestVersion()); s.life == absent {
+		if s.measure(s.newestVersion()); s.state == absent {
 			s.extent = extent{}
 		} else if largeBytes = n.store.LargestPageBytes(s.Shard()); largeBytes > 0 {
 			largest = append(largest, largeBytes)
