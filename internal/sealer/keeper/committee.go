@@ -20,9 +20,12 @@ func Majority(keepers int) int { return keepers/2 + 1 }
 // more keepers with every Majority, so that one may go back.
 func Founding(keepers int) int { return min(keepers, max(MinKeepers, (2*keepers+2)/3)) }
 
-// Meeting is the least number that shares a keeper with every Founding quorum. It keeps an entry that every
-// sealer has marked too.
-func Meeting(keepers int) int { return keepers - Founding(keepers) + 1 }
+// Meeting is the quorum that keeps an entry which every sealer has marked too, so that roots go on with two nodes
+// of three, four or five down. It shares a keeper with every Founding quorum. A larger committee bears two such
+// losses anyway, and is given no such relief, which would let fewer of its keepers go back.
+func Meeting(keepers int) int {
+	return max(keepers-Founding(keepers)+1, min(keepers-2, Majority(keepers)))
+}
 
 // MayGoBack returns how many keepers may forget at once, by old disks, twins or lies, or be named as lost.
 func MayGoBack(keepers int) int { return Majority(keepers) + Founding(keepers) - keepers - 1 }

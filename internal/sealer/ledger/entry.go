@@ -33,6 +33,9 @@ func (e *Entry) Walk(c *codec.C) {
 	if c.Decoding() {
 		e.earlier = version < rollVersion
 	}
+	if version >= entryVersion {
+		codec.Optional(c, &e.Committee)
+	}
 	e.WalkFirst(c)
 	codec.List(c, &e.Registrations)
 	codec.List(c, &e.Grants)
@@ -63,9 +66,15 @@ func (e *Entry) Walk(c *codec.C) {
 			e.Seal.Roll.Walk(c)
 		}
 	}
-	if version >= entryVersion {
-		codec.Optional(c, &e.Committee)
+}
+
+// PeekCommittee returns the Committee of an encoded Entry. It costs nothing for the many that have none.
+func PeekCommittee(data []byte) *keeper.Committee {
+	var e Entry
+	if len(data) < 2 || data[0] < entryVersion || data[1] == 0 || codec.Decode(data, &e) != nil {
+		return nil
 	}
+	return e.Committee
 }
 
 // A FirstMirrors gives a shard its first mirrors, without waiting for a seal.
