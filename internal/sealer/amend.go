@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
-	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
@@ -18,7 +17,7 @@ import (
 
 // This file carries amendments to the log, and follows what they change about
 // the sealers themselves. A seat keeps its number when another machine takes
-// it. To raft the newcomer is that sealer with an empty disk, which R14 covers.
+// it. To the log the newcomer is a boot of that sealer with an empty disk (R14).
 
 // consentInterval is how often a sealer repeats its consent to a handover.
 const consentInterval = 100 * time.Millisecond
@@ -47,11 +46,11 @@ func (s *Sealer) Amend(a wire.Amendment) {
 // Revocations returns the committed revocations. It may be called from anywhere.
 func (s *Sealer) Revocations() *pki.Revocations { return &s.revoked }
 
-// Introduction returns the word that this sealer has on the seats, even before it is admitted, or
+// Introduction returns the word that this sealer has on the seats, even before it is current, or
 // nil if they have never changed. It may be called from anywhere.
 func (s *Sealer) Introduction() *wire.Introduction { return s.Seats.Introduction() }
 
-// Nodes returns the nodes as this sealer last knew them, even before it is admitted, with
+// Nodes returns the nodes as this sealer last knew them, even before it is current, with
 // nil for unused numbers. It may be called from anywhere.
 func (s *Sealer) Nodes() []*ledger.Node {
 	if state := s.lastSealed.Load(); state != nil {
@@ -115,14 +114,7 @@ func (s *Sealer) recallKey() {
 		return
 	}
 	s.recalled = seats
-	snapshot, entries := s.group.Stored()
-	trial, err := ledger.Restore(s.key().Params(), snapshot)
-	for ; err == nil && len(entries) > 0 && !slices.Equal(trial.Sealers, seats); entries = entries[1:] {
-		var entry ledger.Entry
-		if err = codec.Decode(entries[0], &entry); err == nil {
-			trial.Apply(&entry)
-		}
-	}
+	trial, err := s.try(s.log.Unapplied(), func(state *ledger.State) bool { return slices.Equal(state.Sealers, seats) })
 	if err != nil || !slices.Equal(trial.Sealers, seats) {
 		return // Restore and Apply report what is damaged.
 	}
@@ -167,42 +159,13 @@ func (e seatedEnv) Send(to wire.Peer, m wire.Message) {
 	e.Env.Send(to, m)
 }
 
-// hearLog gives the log a message, unless only one of the two sealers knows of a successor that has started.
-// The other is told the seats first. So none hears of a successor's boot while it still admits the retired
-// sealer, which would outrank that boot.
-//
-// Before the successor has started, only a sealer that polls is told, since it needs the newcomer's answer (R14).
-// Any other may yet need the retired one to learn that the handover is committed, and to welcome the newcomer.
+// hearLog gives the log a message. A sender that is troubled is told the seats if it has others, since its
+// transport may be refusing a successor that leads, or that a founding needs.
 func (s *Sealer) hearLog(from wire.Peer, m *wire.Consensus) {
-	boots := s.group.Boots()
-	if len(m.Boots) != len(boots) {
-		return
+	if word := s.Seats.Introduction(); word != nil && m.Kind == wire.Survey && !slices.Equal(m.Tenures, wire.Tenures(word.Sealers)) {
+		s.env.Send(from, &wire.Relay{Seats: word})
 	}
-	var tell, ask, drop bool
-	seats := s.Seats.Seats()
-	for i, seat := range seats {
-		var tenure uint32
-		if i < len(m.Tenures) {
-			tenure = m.Tenures[i]
-		}
-		switch {
-		case tenure < seat.Tenure && boots[i].After(m.Boots[i]):
-			tell, drop = true, true
-		case tenure < seat.Tenure && m.Kind == wire.Poll:
-			tell = true
-		case tenure > seat.Tenure && m.Boots[i].After(boots[i]):
-			ask, drop = true, true
-		}
-	}
-	if tell {
-		s.env.Send(from, &wire.Relay{Seats: s.Seats.Introduction()})
-	} else if ask {
-		s.env.Send(from, &wire.Consensus{Kind: wire.BootsOnly, Boots: boots, Tenures: wire.Tenures(seats)})
-	}
-	if !drop {
-		s.group.Receive(from, m)
-		s.meet(from, m)
-	}
+	s.log.Receive(from, m)
 }
 
 // consent signs the handover that the log has committed, if there is one.

@@ -49,10 +49,10 @@ func (s *Sealer) archive() {
 	states, tallies, found := s.unarchived, s.signedTallies, s.unsynced
 	s.unarchived, s.signedTallies, s.unsynced, s.writing, s.writingSince = nil, nil, nil, true, s.env.Now()
 	var compacted *ledger.State
-	if s.group.WantsSnapshot() {
+	if s.log.WantsSnapshot() {
 		compacted = s.ledger.Freeze()
 	}
-	index, newest := s.group.Applied(), s.sealed
+	index, newest := s.log.Applied(), s.sealed
 	var snapshot []byte
 	var err error
 	s.background(machine.Urgent, func() {
@@ -76,7 +76,7 @@ func (s *Sealer) archive() {
 			s.takeStock(found)
 		}
 		if snapshot != nil {
-			s.group.Compact(index, snapshot)
+			s.log.Compact(index, snapshot)
 		}
 	})
 }

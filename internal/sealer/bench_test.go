@@ -17,6 +17,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -77,6 +78,9 @@ type fleet struct {
 	other   []wire.Commitment // a second state of each shard; they alternate
 	inbox   chan delivery
 	notices []*wire.Notice // the newest of each node
+
+	keeping   sync.Mutex
+	registers map[wire.Peer]*wire.Register
 }
 
 type delivery struct {
@@ -88,6 +92,7 @@ type delivery struct {
 func newFleet(b *testing.B, r *registry) *fleet {
 	ctx, stop := context.WithCancel(context.Background())
 	f := &fleet{registry: r, ctx: ctx, inbox: make(chan delivery, 1<<17), notices: make([]*wire.Notice, len(r.genesis.Nodes))}
+	f.registers = map[wire.Peer]*wire.Register{}
 	for _, s := range r.genesis.Shards {
 		f.other = append(f.other, r.commitment(s.Shard, 1, true))
 	}
@@ -228,6 +233,7 @@ func (e *liveEnv) Send(to wire.Peer, m wire.Message) {
 		e.inbox <- delivery{to, m, time.Now()}
 	}
 	if !to.IsSealer() {
+		e.keep(to, m)
 		return
 	}
 	link, peer := &e.links[to.Number()-1], e.sealers[to.Number()-1]
@@ -242,6 +248,21 @@ func (e *liveEnv) Send(to wire.Peer, m wire.Message) {
 		})
 	}
 	*link <- data
+}
+
+// keep answers for a keeper, whose disk takes no time.
+func (e *liveEnv) keep(node wire.Peer, m wire.Message) {
+	if !keeper.IsRequest(m) {
+		return
+	}
+	e.keeping.Lock()
+	defer e.keeping.Unlock()
+	if e.registers[node] == nil {
+		e.registers[node] = new(wire.Register)
+	}
+	keeper.Step(e.registers[node], m)
+	answer := keeper.Answer(*e.registers[node], m, nil)
+	e.Post(func() { e.sealer.Receive(node, answer) })
 }
 
 func (e *liveEnv) Call(to wire.Peer, request wire.Message) (wire.Message, error) {

@@ -32,7 +32,7 @@ type calling struct {
 
 // callLeader starts a call, if one is due.
 func (s *Sealer) callLeader() {
-	leader := s.group.Leader()
+	leader := s.log.Leader()
 	if s.callRunning || s.env.Now() < s.callAt || leader == 0 || leader == s.Self {
 		return
 	}
@@ -54,7 +54,7 @@ func (s *Sealer) callLeader() {
 // hearCannotCall gives way once every sealer that is heard has complained.
 func (s *Sealer) hearCannotCall(from wire.Peer) {
 	now := s.env.Now()
-	if s.group.Leading() == 0 || now < s.giveWayAt {
+	if s.log.Leading() == 0 || now < s.giveWayAt {
 		return
 	}
 	if s.cannotCall == nil {
@@ -67,5 +67,5 @@ func (s *Sealer) hearCannotCall(from wire.Peer) {
 		}
 	}
 	s.giveWayAt = now + giveWayInterval
-	s.group.Resign("the others cannot reach it at its recorded address")
+	s.log.Resign("the others cannot reach it at its recorded address")
 }

@@ -3,7 +3,6 @@ package sealer
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -31,6 +30,8 @@ const (
 	// A sealer whose own clock is over maxClockError out says so every clockWarningInterval.
 	maxClockError        = 5 * time.Second
 	clockWarningInterval = time.Minute
+	// One that cannot tell the time says so every disputeWarningInterval.
+	disputeWarningInterval = 5 * time.Second
 )
 
 // A checkIn is another process's newest answer. It was made between Asked and received.
@@ -91,7 +92,7 @@ func (s *Sealer) checkIn() {
 	}
 	if known {
 		s.clockError, s.datedAt = s.env.Wall().Sub(agreed), now
-	} else if s.disputed && now-s.datedAt > rollCallLogInterval {
+	} else if s.disputed && now-s.datedAt > disputeWarningInterval {
 		s.datedAt = now
 		s.env.Log().Warn("the sealers' clocks disagree, and the nodes' do not settle it; set the wrong ones, or start the sealers that are down", "ahead_of_this", s.clockOffsets())
 	}
@@ -112,18 +113,9 @@ func (s *Sealer) clockOffsets() (offsets []string) {
 }
 
 func (s *Sealer) answerCheckIn(from wire.Peer, m *wire.CheckInRequest) {
-	answer := &wire.CheckIn{Asked: m.Asked, UnixMilli: s.env.Wall().UnixMilli(), TimerMilli: s.timerMilli(), Boots: s.boots, Whole: s.whole, Kept: s.kept}
-	answer.Heard = slices.Sorted(maps.Keys(s.heardAt))
-	for _, seat := range s.Seats.Seats() {
-		if seat.ID == s.Self {
-			answer.Tenure = seat.Tenure
-		}
-	}
-	if s.whole {
+	answer := &wire.CheckIn{Asked: m.Asked, UnixMilli: s.env.Wall().UnixMilli(), TimerMilli: s.timerMilli()}
+	if s.current {
 		answer.Epoch = s.ledger.Epoch
-	}
-	if !s.vouched {
-		answer.Lost = s.Lost
 	}
 	s.env.Send(from, answer)
 }
@@ -131,8 +123,7 @@ func (s *Sealer) answerCheckIn(from wire.Peer, m *wire.CheckInRequest) {
 func (s *Sealer) takeCheckIn(from wire.Peer, m *wire.CheckIn) {
 	if now := s.env.Now(); m.Asked <= now && m.Asked >= s.checkIns[from].Asked {
 		s.checkIns[from] = checkIn{*m, now}
-		s.learnKept(m.Kept)
-		s.group.TimedRoundTrip(from, now-m.Asked)
+		s.log.TimedRoundTrip(from, now-m.Asked)
 	}
 }
 

@@ -26,12 +26,15 @@ func readdressed(seat wire.PeerInfo, host string) wire.Amendment {
 // a log in which it has kept its seat and moved twice. It returns the first sealer, still cut off.
 func (w *world) falseLog() (misled *process) {
 	leader, misled, retired := w.leader(), w.followers()[0], w.followers()[1]
-	var boots []wire.SealerBoot
+	var ballot wire.Ballot
+	ids := map[wire.Peer]uint64{}
 	var last wire.LogPosition
 	w.Sent = func(from, _ wire.Peer, m wire.Message) {
 		var r raftpb.Message
-		if c, ok := m.(*wire.Consensus); ok && from == misled.ID && proto.Unmarshal(c.Raft, &r) == nil && r.GetType() == raftpb.MsgAppResp {
-			boots, last = c.Boots, wire.LogPosition{Term: r.GetTerm(), Index: r.GetIndex()}
+		if c, ok := m.(*wire.Consensus); ok && proto.Unmarshal(c.Raft, &r) == nil && r.GetType() == raftpb.MsgAppResp {
+			if ids[from] = r.GetFrom(); from == misled.ID {
+				ballot, last = c.Ballot, wire.LogPosition{Term: r.GetTerm(), Index: r.GetIndex()}
+			}
 		}
 	}
 	w.seals(1)
@@ -42,7 +45,7 @@ func (w *world) falseLog() (misled *process) {
 	w.seatSuccessor(retired, leader)
 
 	lie := &raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), From: new(uint64(retired.ID.Number())), To: new(uint64(misled.ID.Number())),
+		Type: raftpb.MsgApp.Enum(), From: new(ids[retired.ID]), To: new(ids[misled.ID]),
 		Term: new(last.Term + 1), LogTerm: new(last.Term), Index: new(last.Index), Commit: new(last.Index + 2),
 	}
 	for i := range uint64(2) {
@@ -53,7 +56,7 @@ func (w *world) falseLog() (misled *process) {
 	if err != nil {
 		w.Fatal(err)
 	}
-	misled.Receive(retired.ID, &wire.Consensus{Kind: wire.RaftLog, Boots: boots, Raft: data})
+	misled.Receive(retired.ID, &wire.Consensus{Kind: wire.RaftLog, Ballot: ballot, Kept: last.Index + 2, Raft: data})
 	w.await("it to sign the false seats", interval, func() bool { return misled.Seats.Introduction() != nil })
 	return misled
 }
@@ -81,30 +84,15 @@ func TestASealerThatWasGivenAFalseLogIsCorrected(t *testing.T) {
 	known.Bug(t, "seats-outlive-the-log-that-had-them", shown)
 }
 
-func TestSeatsChangeAgainAfterTheOverrideHasDroppedAReaddress(t *testing.T) {
+func TestAReaddressOutlastsTheDisksOfMostSealers(t *testing.T) {
 	w := agreeing(t)
 	leader, other, lagging := w.leader(), w.followers()[0], w.followers()[1]
-	seat := func(p *process) wire.PeerInfo { return w.genesis.Sealers[p.ID.Number()-1] }
 	w.isolate(lagging.ID)
-	leader.Amend(readdressed(seat(leader), "first.example"))
+	leader.Amend(readdressed(w.genesis.Sealers[leader.ID.Number()-1], "first.example"))
 	w.await("the new address", interval/2, func() bool { return other.Seats.Introduction() != nil })
-	for _, p := range []*process{leader, other} {
-		p.wipe()
-		p.trustDisk = true
-	}
+	leader.wipe()
+	other.wipe()
 	w.Blocked = nil
 	startAll(leader, other)
-	w.seals(3)
-	w.offer(readdressed(seat(other), "second.example"))
-	w.seals(2)
-	state := w.leader().State()
-	moved := state.Sealers[state.Seat(other.ID)]
-	if moved.Tenure == 0 {
-		t.Fatal("the second sealer was not readdressed")
-	}
-	var shown error
-	if !slices.Contains(leader.Seats.Seats(), moved) {
-		shown = errors.New("a sealer does not take the address that its own log has")
-	}
-	known.Bug(t, "seats-outlive-the-log-that-had-them", shown)
+	w.waitsForTheLog()
 }

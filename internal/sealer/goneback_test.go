@@ -5,34 +5,153 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sealer"
-	"github.com/shardroot/shardroot/internal/testing/known"
+	"github.com/shardroot/shardroot/internal/sealer/consensus"
+	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
-// This file shows how two sealers that have gone back at once can still give an epoch two roots.
+// This file tests sealers that return from old disks, or run twice (R14). The world fails each
+// test as soon as an epoch is signed or shown with a second root, unless the test is of a limit.
 
-// The network has one process for each name, so the two sides of the cut run in turn.
-func TestCopiesOfTwoRunningMachinesGiveNoEpochTwoRoots(t *testing.T) {
-	w := forkable(t)
-	w.mayFork = true
+func TestOldDisksWaitForTheLogThatWasKept(t *testing.T) {
+	t.Parallel()
+	for _, sealers := range []int{1, 3, 5} {
+		for _, age := range []string{"first", "older", "one entry older"} {
+			t.Run(fmt.Sprint(sealers, " sealers, ", age), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t, sealers, 1)
+				w.hideRoots()
+				old, register := w.copyDisks(), w.nodes[0].register
+				startAll(w.sealers...)
+				w.seals(3)
+				if w.run(interval / 4); age != "first" {
+					old, register = w.copyDisks(), w.nodes[0].register
+				}
+				w.leader().Amend(wire.Amendment{Pin: []uint64{2}})
+				if w.run(interval / 4); age != "one entry older" {
+					w.seals(3)
+				}
+				newer := w.coldStart(old)
+				w.stalls()
+				// One node is as old as the sealers, and another stays off.
+				w.nodes[0].register = register
+				startNodes(w.nodes[:3]...)
+				w.waitsForTheLog()
+
+				w.sealers[0].restartFrom(newer[0])
+				w.seals(3)
+				w.sealers[sealers-1].servesHistory(2)
+				if pins := w.sealers[sealers-1].State().Pins; len(pins) != 1 {
+					t.Errorf("the pins are %v, want the one that was applied", pins)
+				}
+			})
+		}
+	}
+}
+
+// A sealer that never stopped, but was cut off, is as far behind as the old disks.
+func TestALaggingSealerDoesNotVouchForOldDisks(t *testing.T) {
+	w := running(t, 3)
+	w.hideRoots()
+	lagging := w.followers()[0]
+	old := w.copyDisks()
+	w.isolate(lagging.ID)
+	w.seals(4)
+	for i, p := range w.sealers {
+		if p != lagging {
+			p.restartFrom(old[i])
+		}
+	}
+	w.Blocked = nil
+	w.waitsForTheLog()
+}
+
+// The old disk of a leader ends with a seal that the others never got, and replaced.
+func TestASealThatWasNeverCommittedIsNotSigned(t *testing.T) {
+	w := running(t, 3)
+	w.hideRoots()
+	w.run(interval - 100*time.Millisecond)
+	w.isolate(w.leader().ID)
+	w.run(200 * time.Millisecond)
+	old, epoch := w.copyDisks(), w.newest
+	w.seals(1)
+	w.Blocked = nil
+	w.coldStart(old)
+	startNodes(w.nodes...)
+	w.waitsForTheLog()
+	for _, p := range w.sealers {
+		p.refuses(&wire.RootRequest{Epoch: epoch + 1}, wire.Unavailable)
+	}
+}
+
+// Two keepers of four were down, so the entries were kept by the other two and by every sealer.
+func TestWhatFewKeepersHaveMarkedOutlastsOneMachine(t *testing.T) {
+	w := agreeing(t)
+	w.hideRoots()
+	w.run(interval / 2)
+	old, register := w.copyDisks(), w.nodes[0].register
+	stopNodes(w.nodes[2:]...)
+	w.seals(3)
+	killAll(w.sealers...)
+	stopNodes(w.nodes[1])
+	w.nodes[0].register, w.nodes[0].witness = register, nil
+	startNodes(w.nodes[0], w.nodes[2], w.nodes[3])
+	w.sealers[0].restartFrom(old[0])
+	// The second has lost its log, and remembers only as a keeper.
+	if err := w.sealers[1].fs().RemoveAll(dataDir + "/raft"); err != nil {
+		t.Fatal(err)
+	}
+	w.sealers[1].start()
+	w.waitsForTheLog()
+	w.sealers[2].start()
+	w.seals(3)
+}
+
+// The keepers of an old log may have been exchanged long ago, and have lost their files since.
+func TestOldDisksDoNotGoOnBesideANodeThatHoldsALaterRoot(t *testing.T) {
+	w := agreeing(t)
+	old := w.copyDisks()
+	w.seals(3)
+	w.coldStart(old)
+	for _, n := range w.nodes {
+		n.register = wire.Register{}
+	}
+	for _, n := range w.nodes[1:] {
+		n.witness = nil
+	}
+	startNodes(w.nodes...)
+	w.waitsFor("the newest root that the nodes hold")
+}
+
+func TestAKeeperCannotMakeUpAMarkOrARoot(t *testing.T) {
+	w := agreeing(t)
+	w.nodes[0].register.Mark.Index += 1000
+	w.nodes[0].register.Prepared.Ballot.Count += 1000
+	forged := w.sawRoot(w.newestRoot)
+	forged.Epoch, forged.Checkpoint.Size = forged.Epoch+100, forged.Checkpoint.Size+100
+	w.coldStart(w.copyDisks())
+	w.nodes[1].witness = forged.Bytes()
+	startNodes(w.nodes...)
+	w.resumesWithin(10 * time.Second)
+}
+
+// copyTwoMachines has copies of two sealers and of their machines' nodes run behind a cut, and then the originals. The
+// network has one process for each name, so the two sides run in turn. The other nodes are with the copies.
+func (w *world) copyTwoMachines() {
 	w.run(interval / 2)
 	a, b, third := w.leader(), w.followers()[0], w.followers()[1]
-	copied := w.nodes[:2] // They are on the machines of a and b.
+	copied := w.nodes[:2]
 	originals := []standIn{*copied[0], *copied[1]}
 	w.cut()
 	twinA, twinB := a.fork(a.Disk.Files), b.fork(b.Disk.Files)
-	for _, n := range copied {
-		n.start()
-	}
+	startNodes(copied...)
 	w.seals(3)
 
 	killAll(twinA, twinB)
-	w.cut(third.ID, w.nodes[2].id, w.nodes[3].id)
-	for _, n := range copied {
-		n.down = true
-	}
+	w.cut(third.ID)
+	stopNodes(w.nodes...)
 	w.run(interval / 10) // Their last messages would tell of the copies.
 	a.oust(twinA)
 	b.oust(twinB)
@@ -42,86 +161,151 @@ func TestCopiesOfTwoRunningMachinesGiveNoEpochTwoRoots(t *testing.T) {
 		n.resume()
 	}
 	w.run(5 * interval)
-	known.Bug(t, "copied-majority-signs-twice", w.forked)
 }
 
-func TestARootThatNoNodeHadKeptIsNotShownOnceItIsReplaced(t *testing.T) {
+func TestCopiesOfTwoRunningMachinesGiveNoEpochTwoRoots(t *testing.T) {
 	t.Parallel()
-	for _, underWay := range []bool{false, true} {
-		t.Run(fmt.Sprint("its notice is under way: ", underWay), func(t *testing.T) {
-			w := forkable(t)
-			w.mayFork = true
-			w.run(interval / 2)
-			stale, other, third := w.leader(), w.followers()[0], w.followers()[1]
-			old, late := w.copyDisks(), w.nodes[0]
-			late.home = stale.ID.Number() - 1
-			var held *wire.Notice
-			w.Blocked = func(from, to wire.Peer, m wire.Message) bool {
-				notice, isNotice := m.(*wire.Notice)
-				if isNotice && from == stale.ID && to == late.id {
-					held = notice
+	for _, nodes := range []int{4, 5, 9} {
+		agreeingOf(t, 3, nodes, 1).copyTwoMachines()
+	}
+}
+
+// This is a limit. Neither side can tell the other from a third machine that is down.
+func TestCopiesOfTwoMachinesOfThreeAreTwoRegistries(t *testing.T) {
+	t.Parallel()
+	w := agreeingOf(t, 3, 3, 1)
+	w.Sent, w.mayFork = nil, true
+	if w.copyTwoMachines(); w.forked == nil {
+		t.Error("no epoch has two roots, so the threat model can promise more")
+	}
+}
+
+// No node gets the root before two sealers go back. The one that signed it may show it at any later time.
+func TestARootThatNoNodeHasSeenIsNotReplaced(t *testing.T) {
+	w := agreeing(t)
+	w.run(interval / 2)
+	stale, other, third := w.leader(), w.followers()[0], w.followers()[1]
+	old, late := w.copyDisks(), w.nodes[0]
+	late.home = stale.ID.Number() - 1
+	var held *wire.Notice
+	w.Blocked = func(from, to wire.Peer, m wire.Message) bool {
+		notice, isNotice := m.(*wire.Notice)
+		if isNotice && from == stale.ID && to == late.id {
+			held = notice
+		}
+		return isNotice || from == third.ID || to == third.ID
+	}
+	w.await("a root that no node gets", 2*interval, func() bool { return held != nil })
+
+	w.cut()
+	other.kill()
+	twin := stale.fork(old[stale.ID.Number()-1])
+	other.restartFrom(old[other.ID.Number()-1])
+	w.waitsForTheLog()
+
+	stale.oust(twin)
+	late.receive(stale.ID, held)
+	w.seals(3)
+}
+
+// A twin seals with another sealer, while the original runs on behind a cut. Then both of those are gone.
+func TestAStaleTwinSealsNothing(t *testing.T) {
+	t.Parallel()
+	for _, fate := range []string{"dead", "cut off"} {
+		w := agreeingOf(t, 3, 4, 1)
+		w.hideRoots()
+		stale, third, other := w.leader(), w.followers()[0], w.followers()[1]
+		if w.cut(third.ID); fate == "dead" {
+			third.Kill()
+		}
+		w.run(interval / 2)
+		old := other.Disk.Files.Clone()
+		twin := stale.fork(stale.Disk.Files)
+		w.seals(4)
+		killAll(twin, other)
+		newest := other.Disk.Files.Clone()
+		w.run(interval / 10) // Their last messages would tell of the twin.
+		stale.oust(twin)
+		other.restartFrom(old)
+		w.cut()
+		w.waitsForTheLog()
+		other.restartFrom(newest)
+		w.seals(3)
+	}
+}
+
+func TestATwinIsOutlivedOrStopsASealer(t *testing.T) {
+	w := running(t, 3)
+	leader, p := w.leader(), w.followers()[0]
+	p.mayFail = true
+	for surveys := 1; p.failure == nil; surveys++ {
+		if !p.Ready() || surveys > 4 {
+			t.Fatalf("before the twin's survey %d, ready = %v", surveys, p.Ready())
+		}
+		twin := &wire.Stance{Boot: 1<<63 | 1<<8 | wire.Boot(p.ID.Number()-1), Troubled: true}
+		w.Send(p.ID, leader.ID, &wire.Consensus{Kind: wire.Survey, Stance: twin})
+		if w.seals(3); surveys < 4 && p.failure != nil {
+			t.Fatalf("%d late surveys stopped it", surveys)
+		}
+	}
+	if !errors.Is(p.failure, consensus.ErrTwin) {
+		t.Errorf("it ended with %v, want ErrTwin", p.failure)
+	}
+}
+
+// This is a limit: all but one of the copies of the later roots and marks are destroyed, and that one is away.
+func TestOldDisksSignAgainIfAFoundingQuorumHasGoneBackToo(t *testing.T) {
+	w := agreeing(t)
+	w.run(interval / 2)
+	old, before, last := w.copyDisks(), *w.nodes[0], w.nodes[3]
+	w.seals(3)
+	w.coldStart(old)
+	w.Sent, w.mayFork = nil, true
+	for _, n := range w.nodes[:3] {
+		n.register, n.witness = before.register, before.witness
+		n.start()
+		n.registered = 0
+	}
+	w.await("a second root", 10*interval, func() bool { return w.forked != nil })
+	last.start()
+	last.registered = 0
+	w.await("a sealer to stop", 10*interval, w.historyLost)
+}
+
+// Nodes come, go and join, and then every sealer returns from an earlier copy of its disk, with one node that
+// has gone back as far. Whatever was signed must keep its root.
+func TestRandomOldDisksGiveNoEpochTwoRoots(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := agreeingOf(t, 3, 5, seed)
+		var copies [][]*sim.Files
+		var registers []wire.Register
+		for range 1 + w.Rand.IntN(6) {
+			for _, n := range w.nodes {
+				if !n.down {
+					n.down = w.Chance(30)
+				} else if w.Chance(50) {
+					n.start()
 				}
-				return isNotice || from == third.ID || to == third.ID
 			}
-			w.await("a root that no node gets", 2*interval, func() bool { return held != nil })
-
-			// One node answers the roll call, and gets no root after it.
-			w.Blocked = func(from, to wire.Peer, m wire.Message) bool {
-				_, isNotice := m.(*wire.Notice)
-				return from == nowhere || isNotice && to == late.id
+			copies, registers = append(copies, w.copyDisks()), append(registers, w.nodes[0].register)
+			if w.run(w.UpTo(5 * interval)); w.Chance(50) && !slices.ContainsFunc(w.nodes[1:5], func(n *standIn) bool { return n.down }) {
+				w.admit().start()
 			}
-			other.kill()
-			twin := stale.fork(old[stale.ID.Number()-1])
-			other.restartFrom(old[other.ID.Number()-1])
+		}
+		away := slices.DeleteFunc(slices.Clone(w.nodes), func(n *standIn) bool { return !n.down })
+		back := max(0, len(copies)-1-w.Rand.IntN(2))
+		newest := w.coldStart(copies[back])
+		w.nodes[0].register, w.nodes[0].witness = registers[back], nil
+		// Those that know least come first.
+		startNodes(append(away, w.nodes[0])...)
+		w.run(8 * interval)
+		startNodes(w.nodes...)
+		if want := w.newest + 2; !w.RunUntil(10*interval, func() bool { return w.newest >= want }) {
+			w.waitsForTheLog()
+			for i, p := range w.sealers {
+				p.restartFrom(newest[i])
+			}
 			w.seals(2)
-
-			stale.oust(twin)
-			w.isolate(stale.ID, late.id)
-			if underWay {
-				late.receive(stale.ID, held)
-			}
-			w.run(5 * interval)
-			known.Bug(t, "unkept-root-is-shown-late", w.forked)
-		})
-	}
-}
-
-// The promises except these: every copy of the later roots is destroyed, or the operator says so.
-func TestOldDisksSignAgainOnlyOnceTheLastNodeWithALaterRootIsGone(t *testing.T) {
-	t.Parallel()
-	for _, named := range []bool{false, true} {
-		t.Run(fmt.Sprint("it is named as lost: ", named), func(t *testing.T) {
-			w := forkable(t)
-			w.run(interval / 2)
-			old, oldRoot, last := w.copyDisks(), w.newestRoot, w.nodes[3]
-			w.seals(3)
-			w.run(interval / 2)
-			laterRoot := last.witness
-			w.coldStart(old)
-			for _, n := range w.nodes[:3] {
-				n.witness = oldRoot
-				n.start()
-				n.registered = 0
-			}
-			w.stalls()
-
-			if w.mayFork = true; named {
-				w.sealers[0].kill()
-				w.sealers[0].lost = []wire.Peer{last.id}
-				w.sealers[0].start()
-			} else {
-				last.witness = oldRoot
-				last.start()
-				last.registered = 0
-			}
-			w.await("a second root", 10*interval, func() bool { return w.forked != nil })
-
-			last.witness = laterRoot
-			last.start()
-			last.registered = 0
-			w.await("a sealer to stop", 10*interval, func() bool {
-				return slices.ContainsFunc(w.sealers, func(p *process) bool { return errors.Is(p.failure, sealer.ErrHistoryLost) })
-			})
-		})
-	}
+		}
+	})
 }

@@ -95,7 +95,7 @@ func (s *Sealer) host(from wire.Peer, m wire.Message) {
 			return
 		}
 		s.session(from)
-		s.outbox.add(wire.Relayed{Node: from, Hello: &wire.Hello{Boot: m.Boot, Replaces: m.Replaces, First: m.First}, Kept: s.keptEpoch(wire.NoEpoch, m.Witness)})
+		s.outbox.add(wire.Relayed{Node: from, Hello: &wire.Hello{Boot: m.Boot, Replaces: m.Replaces}})
 	case *wire.Report:
 		if m.Boot == 0 || m.Boot != node.Boot {
 			s.tellBoot(node)
@@ -147,7 +147,6 @@ func (s *Sealer) takeReport(g *nodeSession, r *wire.Report) {
 		g.boot, g.next = r.Boot, next
 	}
 	g.revocations = r.Revocations
-	s.learnKept(r.Kept)
 	s.markDue(g)
 
 	// A complaint of a past generation means that an Assignment was lost.
@@ -161,7 +160,7 @@ func (s *Sealer) takeReport(g *nodeSession, r *wire.Report) {
 
 	relayed := *r
 	relayed.Witness = nil
-	s.outbox.add(wire.Relayed{Node: g.node, Report: &relayed, Kept: s.keptEpoch(r.Epoch, r.Witness)})
+	s.outbox.add(wire.Relayed{Node: g.node, Report: &relayed})
 }
 
 // assign tells nodes of the grants that have just committed.
@@ -207,7 +206,7 @@ func (s *Sealer) relay() {
 	if s.outbox.items+s.recent.items == 0 || s.env.Now()-s.relayedAt < relayInterval {
 		return
 	}
-	leader := s.group.Leader()
+	leader := s.log.Leader()
 	if leader == 0 {
 		s.relayedTo = 0
 		return
@@ -225,7 +224,7 @@ func (s *Sealer) relay() {
 		if r := m.Report; r != nil && (len(r.Attestations) > 0 || r.HasHealth) {
 			lasting := *r
 			lasting.Complaints = nil
-			s.recent.add(wire.Relayed{Node: m.Node, Report: &lasting, Kept: wire.NoEpoch})
+			s.recent.add(wire.Relayed{Node: m.Node, Report: &lasting})
 		}
 	}
 	s.relayAll(outbox)
@@ -242,7 +241,7 @@ func (s *Sealer) relayAll(messages []wire.Relayed) {
 }
 
 func (s *Sealer) toLeader(r *wire.Relay) {
-	switch leader := s.group.Leader(); leader {
+	switch leader := s.log.Leader(); leader {
 	case 0:
 	case s.Self:
 		s.gather(r)

@@ -36,12 +36,15 @@ const (
 )
 
 type leadership struct {
-	term      uint64        // in which this sealer leads, or zero
+	term      uint64        // numbers this stretch of leadership, or is zero
 	ledSince  time.Duration // since when it has heard the homes
 	ledUntil  time.Duration
 	sealAt    time.Duration // when the next epoch is due, whoever leads
 	notBefore time.Duration
 	proposed  uint64 // the epoch that is on its way through the log
+
+	reviewAt time.Duration // when to look at the keepers again
+	reviewed uint64        // the version of the committee that was last looked at
 
 	pool     pool
 	checking bool
@@ -69,7 +72,6 @@ func (s *Sealer) gather(r *wire.Relay) {
 	state := &s.ledger.State
 	for _, m := range r.Messages {
 		node := state.Node(m.Node)
-		s.hearKept(&m)
 		switch {
 		case node == nil:
 		case m.Hello != nil:
@@ -77,7 +79,6 @@ func (s *Sealer) gather(r *wire.Relay) {
 				s.pending.Registrations = append(s.pending.Registrations, ledger.Registration{Node: m.Node, Hello: *m.Hello})
 			}
 		case m.Report != nil && m.Report.Boot == node.Boot:
-			s.learnKept(m.Report.Kept)
 			s.health.Hear(node.CurrentBoot(), m.Report)
 			for i := range m.Report.Attestations {
 				s.pool.add(state, node.CurrentBoot(), &m.Report.Attestations[i], s.judgedLag())
@@ -94,15 +95,15 @@ func (s *Sealer) gather(r *wire.Relay) {
 
 // amend dates a change and proposes it. One that comes too early is offered again.
 func (s *Sealer) amend(a wire.Amendment) {
-	if now, ok := s.timeOfDay(); ok && s.group.Leading() != 0 && s.callRoll() {
+	if now, ok := s.timeOfDay(); ok && s.log.Leading() != 0 && !s.lacksWitness() {
 		a.UnixMilli = now.UnixMilli()
-		s.group.Propose(codec.Append(nil, &ledger.Entry{Amendment: a}))
+		s.log.Propose(codec.Append(nil, &ledger.Entry{Amendment: a}))
 	}
 }
 
 // lead does the leader's work for one tick.
 func (s *Sealer) lead() {
-	now, term, pending := s.env.Now(), s.group.Leading(), s.pending
+	now, term, pending := s.env.Now(), s.log.Leading(), s.pending
 	s.pending = ledger.Entry{}
 	if term == 0 {
 		s.term = 0
@@ -115,13 +116,14 @@ func (s *Sealer) lead() {
 		}
 	}
 	s.ledUntil = now
-	if !s.callRoll() {
+	if s.lacksWitness() {
 		s.pending.Registrations = pending.Registrations
 		return
 	}
 	if len(pending.Registrations)+len(pending.Grants) > 0 {
-		s.group.Propose(codec.Append(nil, &pending))
+		s.log.Propose(codec.Append(nil, &pending))
 	}
+	s.reviewKeepers()
 	s.relieve()
 	s.pace()
 }
@@ -231,13 +233,12 @@ func (s *Sealer) seal() {
 // propose makes seal the next epoch, dated so long ago, and reports whether it is in the log.
 func (s *Sealer) propose(seal *ledger.Seal, ago time.Duration) bool {
 	now, dated := s.timeOfDay()
-	if s.group.Leading() != s.term || !s.callRoll() || !dated {
+	if s.log.Leading() != s.term || s.lacksWitness() || !dated {
 		return false
 	}
 	seal.Epoch, seal.UnixMilli = s.ledger.Epoch+1, now.Add(-ago).UnixMilli()
-	seal.Roll = s.rollChange()
 	seal.StepsBack = s.ledger.UnixMilli-seal.UnixMilli > maxRootLead.Milliseconds()
-	if !s.group.Propose(codec.Append(make([]byte, 0, len(seal.Cuts)*usualCutBytes), &ledger.Entry{Seal: seal})) {
+	if !s.log.Propose(codec.Append(make([]byte, 0, len(seal.Cuts)*usualCutBytes), &ledger.Entry{Seal: seal})) {
 		return false
 	}
 	s.proposed = seal.Epoch

@@ -80,8 +80,6 @@ func TestLogsThatCannotBeReadForAWhileLoseNothing(t *testing.T) {
 					for _, p := range w.sealers {
 						before = append(before, p.file(liveLog))
 						p.failReads(c.nth, c.cause, func() bool { return failing })
-						// The operator's word does not reach what nobody has read.
-						p.trustDisk = durable.IsUnreadable(c.cause) && restart
 						p.start()
 					}
 					w.stalls()
@@ -122,7 +120,6 @@ func TestAFirstStartOutlastsReadErrors(t *testing.T) {
 	}
 }
 
-// The others need its answer, since all start together.
 func TestASealerWithABadSectorRejoins(t *testing.T) {
 	t.Parallel()
 	for _, nth := range []int{1, 3} {
@@ -150,6 +147,7 @@ func TestADamagedLogStaysUntilItIsReplaced(t *testing.T) {
 	p := w.sealers[0]
 	p.damage("raft/log", func(b []byte) []byte { b[20] ^= 1; return b })
 	damaged := p.file(liveLog)
+	w.sealers[1].wipe()
 	startAll(p, w.sealers[1])
 	if w.stalls(); !bytes.Equal(p.file(liveLog), damaged) {
 		t.Error("the log was replaced before there was another")
@@ -234,45 +232,6 @@ func TestALogThatStartsAsAnotherRegistrysIsDamaged(t *testing.T) {
 	}
 }
 
-// trustEmptyDisks leaves the sealers down, each with a live log that holds nothing and a founding log beside it.
-func (w *world) trustEmptyDisks(sealers ...*process) {
-	w.Helper()
-	for _, p := range sealers {
-		p.wipe()
-	}
-	for _, p := range sealers {
-		p.trustDisk = true
-		p.start()
-	}
-	w.stalls()
-	killAll(sealers...)
-	for _, p := range sealers {
-		p.trustDisk = false
-		if err := sealer.Create(p.fs(), "first", w.genesis); err != nil {
-			w.Fatal(err)
-		}
-		p.putFile(firstLog, p.file("first/log"))
-	}
-}
-
-func TestFoundingLogsBesideEmptyOnesDoNotVoteInARegistryThatHasMovedOn(t *testing.T) {
-	w := running(t, 5)
-	leader, lost, behind := w.leader(), w.followers()[:2], w.followers()[2:]
-	w.run(interval / 10)
-	killAll(behind...)
-	leader.Amend(wire.Amendment{Pin: []uint64{2}})
-	w.await("the pin", interval/2, func() bool { return len(leader.State().Pins) > 0 })
-	leader.kill()
-	w.trustEmptyDisks(lost...)
-	startAll(slices.Concat(lost, behind)...)
-	w.stalls()
-	leader.start()
-	w.seals(3)
-	if pins := behind[0].State().Pins; len(pins) != 1 {
-		t.Errorf("the pins are %v, want the one that was committed", pins)
-	}
-}
-
 // refound leaves the sealers down, each with the disk of its first folder.
 func (w *world) refound(sealers ...*process) {
 	w.Helper()
@@ -285,45 +244,13 @@ func (w *world) refound(sealers ...*process) {
 	}
 }
 
-func startTrusting(sealers ...*process) {
-	for _, p := range sealers {
-		p.trustDisk = true
-		p.start()
-	}
-}
-
-func TestTrustedFoundingLogsWaitForTheLastLog(t *testing.T) {
-	t.Parallel()
-	for name, lose := range map[string]func(*world, ...*process){
-		"first folders":        (*world).refound,
-		"after an empty start": (*world).trustEmptyDisks,
-		"after an empty start and a plain one": func(w *world, lost ...*process) {
-			w.trustEmptyDisks(lost...)
-			startAll(lost...)
-			w.stalls()
-			killAll(lost...)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := running(t, 5)
-			killAll(w.sealers...)
-			lose(w, w.sealers[:4]...)
-			startTrusting(w.sealers[:4]...)
-			w.stalls()
-			w.sealers[4].start()
-			w.seals(3)
-		})
-	}
-}
-
-func TestAFirstStartTakesTrustDisk(t *testing.T) {
-	t.Parallel()
-	for _, size := range []int{1, 3, 5} {
-		w := newWorld(t, size, 1)
-		startTrusting(w.sealers[1:]...)
-		w.run(5 * time.Second)
-		killAll(w.sealers[1:]...)
-		startTrusting(w.sealers...)
-		w.seals(3)
-	}
+func TestFirstFoldersWaitForTheLastLog(t *testing.T) {
+	w := running(t, 5)
+	w.hideRoots()
+	killAll(w.sealers...)
+	w.refound(w.sealers[:4]...)
+	startAll(w.sealers[:4]...)
+	w.waitsForTheLog()
+	w.sealers[4].start()
+	w.seals(3)
 }

@@ -25,13 +25,9 @@ type public struct {
 	applied, archivedEnd uint64
 	lack                 wire.Lack
 	lost                 int
-	kept                 uint64 // as in absences
 	// informed is set on a leader that has had time to hear every node.
 	informed bool
 	silent   []wire.Peer // sealers that say nothing or lag, if informed
-	// An informed leader has these during its roll call.
-	awaited   []wire.Peer
-	answering map[wire.Peer]bool
 
 	clockError time.Duration
 }
@@ -48,16 +44,14 @@ type lookups struct {
 const maxMaps = 64
 
 func (s *Sealer) publish() {
-	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.group.Leader(), clockError: s.clockError, kept: s.kept}
+	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.log.Leader(), clockError: s.clockError}
 	s.watchProgress()
-	p.applied, p.lack, p.lost = s.group.Applied(), s.lack(), s.stock.lost
+	p.applied, p.lack, p.lost = s.log.Applied(), s.lack(), s.stock.lost
 	if s.archived != nil {
 		p.archivedEnd = s.archived.Epoch + 1
 	}
 	if p.informed = s.term != 0 && s.env.Now()-s.ledSince > s.interval(); p.informed {
-		if p.silent = s.idleSealers(); !s.vouched {
-			p.awaited, p.answering = s.awaited, s.answering()
-		}
+		p.silent = s.idleSealers()
 	}
 	s.public.Store(p)
 }
@@ -140,14 +134,8 @@ func (s *Sealer) Answer(from wire.Peer, request wire.Message) (wire.Message, err
 func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.Message, error) {
 	switch r := request.(type) {
 	case *wire.EpochRequest:
-		if err := p.withheld(from, r.Epoch); err != nil {
-			return nil, err
-		}
 		return s.answerEpoch(p, r)
 	case *wire.RootRequest:
-		if err := p.withheld(from, r.Epoch); err != nil {
-			return nil, err
-		}
 		return s.answerRoot(p, r)
 	case *wire.TileRequest:
 		return s.answerTile(p, r)
@@ -288,16 +276,16 @@ func (s *Sealer) answerMap(state *ledger.State, since uint64) wire.Message {
 }
 
 func (s *Sealer) answerStatus(p *public, from wire.Peer) (wire.Message, error) {
-	switch {
-	case p.shown == nil && len(p.awaited) > 0:
-		return nil, wire.Failf(wire.Unavailable, "%v leads, and shows no root until it has heard from %v", s.Self, wire.Names(p.awaited))
+	switch waiting := s.Waiting(); {
+	case waiting != "":
+		return nil, wire.Failf(wire.Unavailable, "%s", waiting)
 	case p.shown == nil && (p.leader == 0 || p.leader == s.Self):
 		return nil, wire.Failf(wire.Unavailable, "%v is starting", s.Self)
 	case p.informed && p.shown != nil:
 		nodes, _ := s.health.Nodes(p.state)
 		status := &wire.Status{
 			Nodes: nodes,
-			Epoch: p.shown.state.Epoch, Leader: s.Self, Down: slices.DeleteFunc(s.missing(p), func(n wire.Peer) bool { return p.answering[n] }),
+			Epoch: p.shown.state.Epoch, Leader: s.Self, Down: s.missing(p),
 			Shards: s.health.Shards(p.state), SpareShards: uint32(s.Settings.Scaling.Spare(len(p.state.Shards), len(p.state.Spare))),
 			Faulty: p.state.Faults, Unsigned: s.unsignedInForce(p.state),
 		}

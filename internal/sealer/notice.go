@@ -140,7 +140,7 @@ func (s *Sealer) show() {
 		return
 	}
 	t := s.tallies[s.built.state.Epoch]
-	if t == nil || t.signedRoot == nil || !s.mayShow(t) {
+	if t == nil || t.signedRoot == nil {
 		return
 	}
 	s.shown = &epoch{state: s.built.state, view: s.built.view, signedRoot: t.signedRoot, interim: s.built.interim}
@@ -165,7 +165,7 @@ func (s *Sealer) owes(g *nodeSession) bool {
 		return false
 	}
 	n := s.shown.state.Node(g.node)
-	return n != nil && n.Boot == g.boot && n.BootEpoch < s.shown.state.Epoch && s.mayNotify(g.node)
+	return n != nil && n.Boot == g.boot && n.BootEpoch < s.shown.state.Epoch
 }
 
 // notify sends the shown epoch to the nodes that are due, unless another sealer would do that better.
@@ -198,12 +198,7 @@ func (s *Sealer) notify() {
 	}, func() {
 		s.notifying = false
 		age := s.estimateTime().Sub(time.UnixMilli(e.state.UnixMilli))
-		tellers := 0
 		for i, n := range nodes {
-			if len(e.state.Absences) > 0 && tellers < keptTellers && e.state.Absence(n.ID) == nil {
-				out[i].TellKept = true
-				tellers++
-			}
 			out[i].Seats = s.seatsSignature(e.state)
 			out[i].Age, out[i].JudgedLag, out[i].Standby = age, s.judgedLag(), s.wantsStandbys(len(e.state.Nodes))
 			s.env.Send(n.ID, out[i])

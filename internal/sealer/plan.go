@@ -97,7 +97,7 @@ func (s *Sealer) relieve() {
 	var entry ledger.Entry
 	s.background(machine.Urgent, func() { entry.Reliefs = reliever.Relieve(state, s.health) }, func() {
 		if s.draft.running = false; len(entry.Reliefs) > 0 {
-			s.group.Propose(codec.Append(nil, &entry))
+			s.log.Propose(codec.Append(nil, &entry))
 		}
 	})
 }

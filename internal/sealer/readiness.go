@@ -57,7 +57,7 @@ func (s *Sealer) watchProgress() {
 // be late, so this one also counts how long ago it asked for the leader's last answer.
 func (s *Sealer) lag(p wire.Peer) time.Duration {
 	lag := max(s.goals[p].took, s.env.Now()-s.goals[p].since)
-	if leader := s.group.Leader(); p == s.Self && leader != 0 && leader != s.Self {
+	if leader := s.log.Leader(); p == s.Self && leader != 0 && leader != s.Self {
 		lag = max(lag, s.env.Now()-s.checkIns[leader].Asked-checkInInterval)
 	}
 	return lag
@@ -68,23 +68,23 @@ func (s *Sealer) lags(p wire.Peer) bool { return s.lag(p) > maxLag }
 // trails reports whether this sealer is too late to be a home. It then gives no notices, and its nodes
 // go to another. They would not notice a delay that grows slowly, though their writes miss their seals.
 func (s *Sealer) trails() bool {
-	leader := s.group.Leader()
+	leader := s.log.Leader()
 	return leader != 0 && leader != s.Self && s.lag(s.Self) > max(s.interval(), minTrail)
 }
 
 // idleSealers returns those that a leader does not hear, or that do not keep up with it.
 func (s *Sealer) idleSealers() []wire.Peer {
-	silent := s.group.Silent()
+	silent := s.log.Silent()
 	return slices.DeleteFunc(slices.Clone(s.others), func(p wire.Peer) bool { return !s.lags(p) && !slices.Contains(silent, p) })
 }
 
 // lack returns what keeps the log or the archive from being ready.
 func (s *Sealer) lack() wire.Lack {
 	switch {
-	case s.group.Leader() == 0:
+	case s.Waiting() != "":
+		return wire.Lack{What: s.Waiting()}
+	case s.log.Leader() == 0:
 		return wire.Lack{What: "it knows no leader"}
-	case !s.whole:
-		return wire.Lack{What: "the sealers have committed nothing since it started"}
 	case s.lags(s.Self):
 		return wire.Lack{What: fmt.Sprintf("it is stuck at epoch %d behind the others, as when its disk hangs", s.ledger.Epoch)}
 	case s.writing && s.env.Now()-s.writingSince > maxArchiveWait:

@@ -5,18 +5,26 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer"
-	"github.com/shardroot/shardroot/internal/sealer/consensus"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
 var seeds = flag.Uint64("seeds", 6, "how many seeds each random test runs")
+
+func eachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
+	t.Parallel()
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, seed)
+		})
+	}
+}
 
 func eachSize(t *testing.T, test func(*testing.T, *world)) {
 	t.Parallel()
@@ -119,7 +127,6 @@ func TestCreatingARegistryIsExplicit(t *testing.T) {
 	}
 	for _, p := range w.sealers {
 		p.wipe()
-		p.trustDisk = true
 		p.start()
 	}
 	w.stalls()
@@ -240,7 +247,7 @@ func TestForgetfulAndLaggingSealersElectNobody(t *testing.T) {
 			w.stalls()
 			forgetful.refuses(&wire.RootRequest{Epoch: wire.NoEpoch}, wire.Unavailable)
 
-			// The leader answers the poll and dies before it can campaign.
+			// The leader founds a group, and none of its entries gets through.
 			leader.start()
 			w.Blocked = func(from, _ wire.Peer, m wire.Message) bool { return from == leader.ID && isRaft(m) }
 			w.stalls()
@@ -309,63 +316,6 @@ func TestForgottenAcknowledgementIsNotCounted(t *testing.T) {
 	w.seals(3)
 }
 
-// TestFloorFallsWhenItsHolderDies admits a sealer whose furthest answer came from
-// a leader with an uncommitted seal, which then dies for good.
-func TestFloorFallsWhenItsHolderDies(t *testing.T) {
-	w := running(t, 5)
-	leader, rest := w.leader(), w.followers()
-	w.run(interval - 100*time.Millisecond)
-	w.Blocked = func(_, _ wire.Peer, m wire.Message) bool { return isRaft(m) }
-	w.run(200 * time.Millisecond)
-	killAll(rest...)
-	startAll(rest[:3]...)
-	w.run(time.Second)
-	leader.kill()
-	w.Blocked = nil
-	w.stalls()
-	rest[3].start()
-	w.seals(3)
-}
-
-func TestTwinOfASealerIsOutlivedOrStopsIt(t *testing.T) {
-	w := running(t, 3)
-	p, peer := w.sealers[0], w.sealers[1]
-	p.mayFail = true
-	var boots []wire.SealerBoot
-	w.Blocked = func(from, _ wire.Peer, m wire.Message) bool {
-		if c, ok := m.(*wire.Consensus); ok && from == peer.ID {
-			boots = slices.Clone(c.Boots)
-		}
-		return false
-	}
-	for twins := 1; p.failure == nil; twins++ {
-		w.seals(2)
-		if !p.Ready() || twins > 10 {
-			t.Fatalf("before the twin's poll %d, ready = %v", twins, p.Ready())
-		}
-		boots[0].Count++
-		w.Send(p.ID, peer.ID, &wire.Consensus{Kind: wire.Poll, Boots: boots})
-		if w.seals(1); twins == 1 && p.failure != nil {
-			t.Fatal("one late poll stopped it")
-		}
-	}
-	if !errors.Is(p.failure, consensus.ErrTwin) {
-		t.Errorf("it ended with %v, want ErrTwin", p.failure)
-	}
-}
-
-func TestColdStartNeedsAllButOneOfFive(t *testing.T) {
-	eachSize(t, func(_ *testing.T, w *world) {
-		killAll(w.sealers...)
-		majority := len(w.sealers)/2 + 1
-		startAll(w.sealers[:majority]...)
-		w.stalls()
-		w.sealers[majority].start()
-		w.seals(3)
-		w.sealers[0].servesHistory()
-	})
-}
-
 func TestColdStartWithOneEmptyDisk(t *testing.T) {
 	w := running(t, 3)
 	wiped := w.leader()
@@ -374,57 +324,6 @@ func TestColdStartWithOneEmptyDisk(t *testing.T) {
 	startAll(w.sealers...)
 	w.seals(3)
 	wiped.servesHistory()
-}
-
-func TestOverrideStartsABareMajority(t *testing.T) {
-	eachSize(t, func(_ *testing.T, w *world) {
-		w.run(interval / 2)
-		killAll(w.sealers...)
-		for _, p := range w.sealers[:len(w.sealers)/2+1] {
-			for _, lost := range w.sealers[len(w.sealers)/2+1:] {
-				p.lost = append(p.lost, lost.ID)
-			}
-			p.start()
-		}
-		w.seals(3)
-		w.sealers[0].servesHistory()
-	})
-}
-
-func TestTwoEmptyDisksNeedTheOverride(t *testing.T) {
-	w := running(t, 3)
-	w.run(interval / 2)
-	for _, p := range w.sealers[1:] {
-		p.wipe()
-		p.start()
-	}
-	w.stalls()
-	for _, p := range w.sealers[1:] {
-		p.kill()
-		p.trustDisk = true
-		p.start()
-	}
-	w.seals(3)
-	w.sealers[1].servesHistory()
-}
-
-func TestSealersStopWhenANodeShowsARootTheyLack(t *testing.T) {
-	eachSize(t, func(t *testing.T, w *world) {
-		var old []*sim.Files
-		for _, p := range w.sealers {
-			old = append(old, p.Disk.Files.Clone())
-		}
-		w.seals(3)
-		killAll(w.sealers...)
-		for i, p := range w.sealers {
-			p.Disk.Files, p.mayFail = old[i], true
-			p.start()
-		}
-		w.stalls() // The world would also fail on a second signature for an epoch.
-		if !slices.ContainsFunc(w.sealers, func(p *process) bool { return errors.Is(p.failure, sealer.ErrHistoryLost) }) {
-			t.Error("no sealer stopped with ErrHistoryLost")
-		}
-	})
 }
 
 func TestForgedWitnessStopsNobody(t *testing.T) {

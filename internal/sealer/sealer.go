@@ -22,6 +22,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/archive"
 	"github.com/shardroot/shardroot/internal/sealer/consensus"
 	"github.com/shardroot/shardroot/internal/sealer/health"
+	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/seating"
 	"github.com/shardroot/shardroot/internal/sys/machine"
@@ -37,10 +38,8 @@ type Config struct {
 	Deeds    []bn254.G1Affine // the deed keys of the opening key's manifest
 	// Seats, if set, is the process's own record of them, which may have heard more than Settings.
 	Seats *seating.Record
-	// Lost has the nodes and sealers that are gone for good, and are not waited for (R14).
+	// Lost has those that are gone for good, and are not waited for; see consensus.Config.
 	Lost []wire.Peer
-	// TrustDisk lets a sealer vote that has lost entries; see consensus.Config.
-	TrustDisk bool
 	// MaxConnections, unless zero, is how many connections of nodes the process accepts.
 	MaxConnections int
 	// Planner, if set, decides splits and moves.
@@ -65,21 +64,22 @@ type Sealer struct {
 	// newestKey is the registry key with every succession that this sealer knows.
 	newestKey atomic.Pointer[verify.RegistryKey]
 
-	group  *consensus.Group
+	log    *consensus.Replica
 	ledger *ledger.Ledger // nil until an empty sealer gets a snapshot
-	// current is the group's Current, as of the last step.
+	// current is the log's Current, as of the last step.
 	current bool
 	// stirred says that more than heartbeats and check-ins has happened since the last tick.
 	stirred bool
-	// public is all that Answer may see of the above.
-	public atomic.Pointer[public]
+	// located has the version of each keeper's address that the transport was given.
+	located map[wire.Peer]uint64
+	// public and waiting are all that Answer may see of the above.
+	public  atomic.Pointer[public]
+	waiting atomic.Pointer[wait]
 
 	home
 	signing
 	notices
 	witnesses
-	rollCall
-	absences
 	clocks
 	failover
 	archiving
@@ -88,7 +88,6 @@ type Sealer struct {
 	amending
 	progress
 	calling
-	knocking
 }
 
 // Create makes the first disk of a founding sealer (R13). It is the same for each.
@@ -118,30 +117,31 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	s.sessions, s.tallies = map[wire.Peer]*nodeSession{}, map[uint64]*tally{}
 	s.pool = make(pool, key.Params().Shards())
 	s.complaintsByShard, s.handbacks = map[uint32]*complaints{}, map[uint32]handback{}
-	s.checkIns, s.heardAt, s.met = map[wire.Peer]checkIn{}, map[wire.Peer]time.Duration{}, map[wire.Peer]holder{}
+	s.checkIns, s.heardAt, s.located = map[wire.Peer]checkIn{}, map[wire.Peer]time.Duration{}, map[wire.Peer]uint64{}
 	s.standbys = map[wire.Peer]wire.Peer{}
 	if err := s.openSeats(key); err != nil {
 		return nil, err
 	}
 	s.newestKey.Store(key)
 	s.public.Store(&public{})
+	s.waiting.Store(&wait{})
 	s.history.tail = rootlog.NewTail(maxHistory)
-	group := consensus.Config{Self: config.Self, Lost: config.Lost, TrustDisk: config.TrustDisk}
-	group.CheckEntry = func(data []byte) error { return codec.Decode(data, new(ledger.Entry)) }
-	group.Foreign = func(snapshot []byte) bool { return isForeign(key, snapshot) }
+	log := consensus.Config{Self: config.Self, Lost: config.Lost, Notary: keeper.NewNotary(s.key, config.Signer), Exchange: ledger.PeekCommittee}
+	log.Checks.Entry = func(data []byte) error { return codec.Decode(data, new(ledger.Entry)) }
+	log.Checks.Foreign = func(snapshot []byte) bool { return isForeign(key, snapshot) }
 	for _, p := range config.Settings.Sealers {
-		if group.Sealers = append(group.Sealers, p.ID); p.ID != config.Self {
+		if log.Sealers = append(log.Sealers, p.ID); p.ID != config.Self {
 			s.others = append(s.others, p.ID)
 		}
 	}
 	// Opening the archive writes to it, and only the log tells whose folder this is.
-	group.Accepted = func() (err error) {
+	log.Accepted = func() (err error) {
 		if s.tables, err = archive.OpenTables(fs, fs.PathJoin(dir, "tables")); err == nil {
 			s.roots, err = archive.OpenRoots(fs, fs.PathJoin(dir, "roots"), s.key)
 		}
 		return err
 	}
-	if s.group, err = consensus.Open(seatedEnv{env, s.Seats}, fs, dir, group, (*replicated)(s)); err != nil {
+	if s.log, err = consensus.Open(seatedEnv{env, s.Seats}, fs, dir, log, (*replicated)(s)); err != nil {
 		if s.roots != nil {
 			err = errors.Join(err, s.roots.Close())
 		}
@@ -177,14 +177,15 @@ func (c *Config) check() (*verify.RegistryKey, error) {
 }
 
 // Close releases the files, after the loop and its jobs have stopped.
-func (s *Sealer) Close() error { return errors.Join(s.group.Close(), s.roots.Close()) }
+func (s *Sealer) Close() error { return errors.Join(s.log.Close(), s.roots.Close()) }
 
 // Receive implements machine.Machine.
 func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 	defer s.step()
 	if !from.IsSealer() {
-		s.stirred = true
-		s.host(from, m)
+		if s.stirred = true; !s.log.Receive(from, m) {
+			s.host(from, m)
+		}
 		return
 	}
 	if !slices.Contains(s.others, from) {
@@ -208,23 +209,26 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 		s.takeWitness(m.Witness)
 		s.learnSeats(m.Seats)
 		s.gather(m)
+	default:
+		s.log.Receive(from, m)
 	}
 }
 
 // PeerDown implements machine.Machine.
 func (s *Sealer) PeerDown(p wire.Peer) {
 	if p.IsSealer() {
-		s.group.PeerDown(p)
+		s.log.PeerDown(p)
 	}
 }
 
 // Tick implements machine.Machine.
 func (s *Sealer) Tick() {
 	s.stirred = false
-	s.group.Tick()
+	s.log.Tick()
 	s.step()
 	s.checkIn()
 	s.watchSealers()
+	s.publishWait()
 	if !s.current {
 		s.recallKey()
 		return
@@ -234,7 +238,6 @@ func (s *Sealer) Tick() {
 	s.consent()
 	s.lead()
 	s.callLeader()
-	s.endDeadSealer()
 	s.backfill()
 	s.publish()
 }
@@ -242,10 +245,10 @@ func (s *Sealer) Tick() {
 // TickDue implements machine.Sleeper. Retries and checks ahead of a seal ride on the
 // ticks that the log needs, which are at most a tenth of a second apart.
 func (s *Sealer) TickDue() time.Duration {
-	if s.stirred || !s.current || s.outbox.items > 0 || s.group.Leader() != s.public.Load().leader || s.group.Leading() != s.term {
+	if s.stirred || !s.current || s.outbox.items > 0 || s.log.Leader() != s.public.Load().leader || s.log.Leading() != s.term {
 		return 0
 	}
-	due := s.group.TickDue()
+	due := s.log.TickDue()
 	for _, at := range s.heardAt {
 		due = min(due, at+sealerSilence)
 	}
@@ -260,11 +263,8 @@ func (s *Sealer) TickDue() time.Duration {
 
 // step starts whatever the last event made possible.
 func (s *Sealer) step() {
-	s.watchBoots()
-	if !s.current && s.group.Current() {
-		if s.current = true; s.group.Attested() {
-			s.group.Outlive()
-		}
+	if !s.current && s.log.Current() {
+		s.current = true
 		s.awaitWitnesses()
 		s.show()
 	}
@@ -310,7 +310,6 @@ func (r *replicated) Apply(data []byte) error {
 		return errors.New("sealer: an entry came before any snapshot")
 	}
 	s.stirred = true
-	s.heedEntry()
 	s.noteGrants(entry.Grants)
 	effects := s.ledger.Apply(&entry)
 	s.pool.ledgerChanged()

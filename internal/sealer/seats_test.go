@@ -6,7 +6,6 @@ import (
 	"flag"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -57,7 +56,7 @@ func (e seatWatcher) Learn(peers []wire.PeerInfo) {
 // hand gives p a message about the log or the seats, unless admitted has turned false on the way.
 func (w *world) hand(p *process, from wire.Peer, m wire.Message, admitted func() bool) {
 	switch m.(type) {
-	case *wire.Consensus, *wire.Relay:
+	case *wire.Consensus, *wire.Relay, *wire.KeeperSurvey, *wire.KeeperPrepare, *wire.KeeperMark, *wire.KeeperAnswer:
 		copied, err := wire.Decode(wire.Append(nil, m))
 		if err != nil {
 			w.Fatal(err)
@@ -218,25 +217,6 @@ func TestAMisledSealerDoesNotMisleadOneThatStarts(t *testing.T) {
 		w.run(10 * time.Second)
 		w.corrects(misled)
 	})
-}
-
-func TestALeaderNamesTheNodesThatItsRollCallMisses(t *testing.T) {
-	w := running(t, 3)
-	w.Blocked = func(from, to wire.Peer, _ wire.Message) bool { return from.IsSealer() != to.IsSealer() }
-	w.run(3 * interval) // The sealers make roots that no node gets.
-	killAll(w.sealers...)
-	missing := w.nodes[0].id
-	w.isolate(missing)
-	startAll(w.sealers...)
-	w.stalls()
-	if _, err := w.leader().Answer(0, &wire.StatusRequest{}); err == nil {
-		t.Fatal("the leader shows a root")
-	} else if !strings.Contains(err.Error(), missing.String()) {
-		t.Errorf("the refusal %q does not name %v", err, missing)
-	}
-	if down := w.leader().Missing(); !slices.Contains(down, missing) {
-		t.Errorf("down = %v, want %v among them", down, missing)
-	}
 }
 
 // An earlier release saved new seats in the settings, beside the registry key from before them.

@@ -28,7 +28,6 @@ type tally struct {
 	own        wire.Signature   // zero if the epoch is from before this sealer joined
 	early      []wire.Signature // those that came before head
 	signedRoot []byte           // set once a majority has signed
-	witnessed  bool             // a node has shown this very root
 }
 
 type signing struct {

@@ -17,6 +17,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -143,8 +144,7 @@ type standIn struct {
 	epoch      uint64
 	witness    []byte
 	greeted    bool
-	first      bool // no earlier boot has spoken
-	spoke      bool
+	register   wire.Register
 	shards     []wire.ShardState
 	registered uint64 // the newest epoch that anyone had seen when this boot began
 
@@ -154,7 +154,6 @@ type standIn struct {
 func (n *standIn) start() {
 	boot := wire.Boot(n.Rand.Uint64() | 1)
 	n.down, n.boot, n.known, n.epoch, n.shards, n.greeted = false, boot, wire.BootIs{}, wire.NoEpoch, nil, false
-	n.first = !n.spoke
 	n.home, n.switchAt, n.registered = n.id.Number(), n.Now()+time.Second, n.newest
 	n.resume()
 }
@@ -179,16 +178,12 @@ func (n *standIn) resume() {
 }
 
 func (n *standIn) report(full bool) {
-	n.spoke = true
 	home := wire.Sealer(n.home%len(n.sealers) + 1)
 	if n.known.Boot != n.boot {
-		n.Send(n.id, home, &wire.Hello{Boot: n.boot, Replaces: n.known.Boot, Witness: n.shown(), First: n.first})
+		n.Send(n.id, home, &wire.Hello{Boot: n.boot, Replaces: n.known.Boot, Witness: n.shown()})
 		return
 	}
 	r := &wire.Report{Boot: n.boot, Epoch: n.epoch, HasHealth: full}
-	if root, err := verify.ParseSignedRoot(n.witness); err == nil {
-		r.Kept = root.Epoch
-	}
 	if !n.greeted {
 		r.Witness = n.witness
 	}
@@ -238,6 +233,9 @@ func (n *standIn) shown() []byte {
 func (n *standIn) receive(from wire.Peer, m wire.Message) {
 	if n.down {
 		return
+	}
+	if keeper.Step(&n.register, m) {
+		n.Send(n.id, from, keeper.Answer(n.register, m, n.shown()))
 	}
 	switch m := m.(type) {
 	case *wire.CheckInRequest:

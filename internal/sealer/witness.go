@@ -12,8 +12,8 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-// If most sealers come back with old disks, only the signed roots that nodes keep
-// can show it (R14). This file checks those, and rollcall.go waits for them.
+// The keepers stop sealers that have lost part of their log (R14). If too many of those have gone back as well,
+// only the signed roots that nodes hold can show it. This file checks those.
 
 const (
 	// maxSuspects bounds the shown roots that wait to be checked.
@@ -57,8 +57,6 @@ func (s *Sealer) takeWitness(signedRoot []byte) {
 		return
 	}
 	if t := s.tallies[shown.Epoch]; t != nil && t.head != nil && !s.contradicts(shown) {
-		t.witnessed = true
-		s.show()
 		return
 	}
 	if bytes.Equal(signedRoot, s.witness) {
@@ -131,7 +129,7 @@ func (s *Sealer) heedWitness() {
 	switch {
 	case s.witnessRoot != nil && s.contradicts(s.witnessRoot): // It was shown before the log got there.
 		s.env.Fail(errOtherRoot(s.witnessEpoch))
-	case !s.lacksWitness() || s.group.Leading() == 0:
+	case !s.lacksWitness() || s.log.Leading() == 0:
 		s.lackedSince = 0
 	case s.lackedSince == 0:
 		s.lackedSince = now

@@ -39,12 +39,13 @@ type world struct {
 	newest     uint64
 	newestRoot []byte
 	newestAt   time.Duration
+	newestDate time.Time
 	longestGap time.Duration
 
 	// anyClock says that a root may be dated by any sealer's clock. No two agree on the hour, so
 	// that is so whenever the one in the middle is not heard.
 	anyClock bool
-	// mayFork has a second root for an epoch only noted in forked, for the test of a known bug.
+	// mayFork has a second root for an epoch only noted in forked, for the test of a limit.
 	mayFork bool
 	forked  error
 }
@@ -168,7 +169,7 @@ func (w *world) sawRoot(data []byte) *verify.SignedRoot {
 	w.roots[signed.Epoch] = signed.Leaf()
 	if signed.Epoch > w.newest {
 		w.longestGap = max(w.longestGap, w.Now()-w.newestAt)
-		w.newest, w.newestRoot, w.newestAt = signed.Epoch, data, w.Now()
+		w.newest, w.newestRoot, w.newestAt, w.newestDate = signed.Epoch, data, w.Now(), signed.Time
 	}
 	return signed
 }
@@ -179,7 +180,6 @@ type process struct {
 	*sim.Process
 	*sealer.Sealer // of its last boot
 	lost           []wire.Peer
-	trustDisk      bool
 	mount          func(vfs.FS) vfs.FS // unless nil, comes between the sealer and its disk
 	mayFail        bool
 	failure        error
@@ -201,7 +201,7 @@ func (w *world) addSealer(id wire.Peer) *process {
 			config.Settings.RegistryKey, config.Settings.Sealers = p.successor.RegistryKey, p.successor.Sealers
 			config.Signer = successorKey(id)
 		}
-		config.Lost, config.TrustDisk, config.Planner = p.lost, p.trustDisk, w.planner
+		config.Lost, config.Planner = p.lost, w.planner
 		if p.seats == nil {
 			if p.seats, err = seating.New(&config.Settings); err != nil {
 				return nil, err

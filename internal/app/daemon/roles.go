@@ -104,7 +104,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	desk := &admin.Desk{Log: p.Log, Welcome: wire.Welcome{Settings: p.Settings, ManifestHash: p.ManifestHash, Authority: []byte(p.Authority), Issuer: deputy}}
 	disk := newTimedDisk(vfs.Default, p.Path(registry.DataDir))
 	s, err := sealer.New(p.env, disk, disk.dir, sealer.Config{
-		Self: p.Self.ID, Settings: p.Settings, Seats: p.gate.seats, Signer: signer, Deeds: keys.Manifest().DeedKeys, Lost: p.Lost, TrustDisk: p.TrustDisk,
+		Self: p.Self.ID, Settings: p.Settings, Seats: p.gate.seats, Signer: signer, Deeds: keys.Manifest().DeedKeys, Lost: p.Lost,
 		Amended: desk.Amended, MaxConnections: openfiles.Of(true).Nodes,
 		Planner: planner.New(p.Settings, keys.Manifest().Params.Shape), KeyShare: p.env.key.Lack,
 	})

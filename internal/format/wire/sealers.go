@@ -14,25 +14,7 @@ func init() {
 		&CheckInRequest{}, &CheckIn{}, &UnawareRequest{}, &Unaware{})
 }
 
-// A SealerBoot names one run of a sealer (R14). Count orders the runs, so that
-// only the newest of each sealer need be remembered. A zero ID says that the last run has ended.
-type SealerBoot struct {
-	Count uint64
-	ID    Boot
-}
-
-// After reports whether b replaces other.
-func (b SealerBoot) After(other SealerBoot) bool {
-	return cmp.Or(cmp.Compare(b.Count, other.Count), cmp.Compare(b.ID, other.ID)) > 0
-}
-
-// Walk implements codec.Walker.
-func (b *SealerBoot) Walk(c *codec.C) {
-	codec.Uint(c, &b.Count)
-	codec.Uint(c, &b.ID)
-}
-
-// A LogPosition names an entry of the sealers' log.
+// A LogPosition names an entry of the log of a release without keepers.
 type LogPosition struct{ Term, Index uint64 }
 
 // Compare orders the ends of two logs as raft's elections do.
@@ -54,9 +36,7 @@ type ConsensusKind uint8
 
 // The kinds of Consensus message.
 const (
-	BootsOnly  ConsensusKind = iota // the receiver's last message lacked a boot
-	Poll                            // asks that the sender's boot be recorded
-	PollAnswer                      // Boots are durable; Term and Last are set
+	Survey     ConsensusKind = iota // Stance is set; a sealer that is not troubled answers one that is
 	Resigned                        // the sender has stopped leading
 	RaftLog                         // Raft holds entries or a snapshot
 	RaftSignal                      // Raft holds any other raft message
@@ -64,13 +44,12 @@ const (
 
 // Consensus is the stream message that keeps the sealers' log.
 type Consensus struct {
-	Kind  ConsensusKind
-	Boots []SealerBoot // of every sealer, as far as the sender knows
-	Raft  []byte
-	Term  uint64
-	Last  LogPosition
-	// Indispensable says, in a PollAnswer, that nothing has been committed which the sender lacks.
-	Indispensable bool
+	Kind ConsensusKind
+	// Ballot names the sender's group, if it has one, and Kept is how far it knows the log of that to be kept.
+	Ballot Ballot
+	Kept   uint64
+	Raft   []byte
+	Stance *Stance
 	// Tenures are those of the seats as the sender knows them, or none while all are zero.
 	Tenures []uint32
 }
@@ -81,12 +60,40 @@ func (m *Consensus) IsHeartbeat() bool { return m.Kind != RaftLog }
 // Walk implements codec.Walker.
 func (m *Consensus) Walk(c *codec.C) {
 	codec.Uint(c, &m.Kind)
-	codec.List(c, &m.Boots)
+	m.Ballot.Walk(c)
+	codec.Uint(c, &m.Kept)
 	c.Bytes(&m.Raft)
-	codec.Uint(c, &m.Term)
-	m.Last.Walk(c)
-	c.Bool(&m.Indispensable)
+	codec.Optional(c, &m.Stance)
 	codec.Each(c, &m.Tenures, codec.Uint[uint32])
+}
+
+// A Stance is what one boot of a sealer says of itself in a survey (R14).
+type Stance struct {
+	Boot Boot
+	// Floor is the ballot below which it enters no group, and Promise the highest that it knows to be prepared.
+	Floor, Promise Ballot
+	Kept           LogMark // the last entry in its log that it knows to be kept
+	// Troubled says that it has no group that works. Busy says that it is founding one, or that its own can still elect a leader.
+	Troubled, Busy bool
+	// Earlier is where its log ends, if a release without keepers wrote that. Partial says that entries may be missing.
+	Earlier LogPosition
+	Partial bool
+	Lost    []Peer // those that its operator has called gone for good
+	Holder  Boot   // from a leader, the boot that has the receiver's seat
+}
+
+// Walk implements codec.Walker.
+func (s *Stance) Walk(c *codec.C) {
+	codec.Uint(c, &s.Boot)
+	s.Floor.Walk(c)
+	s.Promise.Walk(c)
+	s.Kept.Walk(c)
+	c.Bool(&s.Troubled)
+	c.Bool(&s.Busy)
+	s.Earlier.Walk(c)
+	c.Bool(&s.Partial)
+	codec.Each(c, &s.Lost, codec.Uint[Peer])
+	codec.Uint(c, &s.Holder)
 }
 
 // Relayed is one message that a node sent to its home sealer.
@@ -94,9 +101,6 @@ type Relayed struct {
 	Node   Peer
 	Hello  *Hello
 	Report *Report
-	// Kept is the newest epoch of which the node has the root: zero if it has
-	// none, and NoEpoch if the message is too old to tell (R14).
-	Kept uint64
 }
 
 // Walk implements codec.Walker.
@@ -104,7 +108,6 @@ func (r *Relayed) Walk(c *codec.C) {
 	codec.Uint(c, &r.Node)
 	codec.Optional(c, &r.Hello)
 	codec.Optional(c, &r.Report)
-	codec.Uint(c, &r.Kept)
 }
 
 // A Relay carries nodes' messages from their home to the leading sealer.
@@ -205,24 +208,13 @@ func (*CheckInRequest) IsHeartbeat() bool { return true }
 // Walk implements codec.Walker.
 func (r *CheckInRequest) Walk(c *codec.C) { codec.Int(c, &r.Asked) }
 
-// A CheckIn gives its sender's clock. A sealer's also says how much of the log it can vouch for.
+// A CheckIn gives its sender's clock.
 type CheckIn struct {
 	Asked     time.Duration // as in the request
 	UnixMilli int64
 	// TimerMilli is the time on which the sealers last agreed plus what the sender has counted since, or zero.
 	TimerMilli int64
-	// Boots are the newest that the sender knows.
-	Boots []SealerBoot
-	// Whole says that the sender has signed no epoch after Epoch, in any of its boots.
-	Whole bool
-	Epoch uint64
-	Kept  uint64 // the newest epoch that it knows to be on some node's disk
-	// Lost has those that the sender's operator has called gone for good, while a roll call lasts.
-	Lost []Peer
-	// Heard has the sealers that are not silent for the sender.
-	Heard []Peer
-	// Tenure is that of the sender's seat, as it knows it. Two followers hear it from each other in no other way.
-	Tenure uint32
+	Epoch      uint64 // the newest that a sealer has applied, or zero until it is current
 }
 
 // IsHeartbeat lets the answer overtake the bulk that waits before it.
@@ -233,13 +225,7 @@ func (m *CheckIn) Walk(c *codec.C) {
 	codec.Int(c, &m.Asked)
 	codec.Int(c, &m.UnixMilli)
 	codec.Int(c, &m.TimerMilli)
-	codec.List(c, &m.Boots)
-	c.Bool(&m.Whole)
 	codec.Uint(c, &m.Epoch)
-	codec.Uint(c, &m.Kept)
-	codec.Each(c, &m.Lost, codec.Uint[Peer])
-	codec.Each(c, &m.Heard, codec.Uint[Peer])
-	codec.Uint(c, &m.Tenure)
 }
 
 // An UnawareRequest asks the leader which nodes may still take writes without

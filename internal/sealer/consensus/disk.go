@@ -1,172 +1,127 @@
 package consensus
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"math"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/shardroot/shardroot/internal/format/codec"
-	"github.com/shardroot/shardroot/internal/format/frame"
-	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sys/durable"
+	"github.com/shardroot/shardroot/internal/sealer/consensus/logfile"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// The log is one file of framed records, each written by one fsync. The first
-// record holds the snapshot. Compaction replaces the whole file.
-//
-// A sealer writes it in liveDir, which no first folder has, so that unpacking one
-// again replaces nothing. The log beside liveDir is the founding one, or that of
-// an earlier release. It is read only while there is no other.
-const (
-	logName     = "log"
-	liveDir     = "raft"
-	diskVersion = 1
-)
+// This file moves the log to the disk, one job at a time, and reads a flawed file again.
 
-// founding is where a new registry's log ends.
-var founding = wire.LogPosition{Term: 1, Index: 1}
+// rereadInterval is how often a flawed file is read again.
+const rereadInterval = time.Second
 
-// facts are what a sealer remembers beside its entries. Each record has them all.
-type facts struct {
-	Term, Vote, Commit uint64
-	Boots              []wire.SealerBoot // the newest known boot of each sealer
-	// Learner is set while the sealer knows that it has lost entries.
-	Learner bool
+type disk struct {
+	file *logfile.File
+	// flaw and partial are those of the last reading, until a group has given the sealer its log.
+	flaw    error
+	partial bool
+
+	busy      bool // a job has the file
+	busySince time.Duration
+	rereading bool
+	rereadAt  time.Duration
+	durable   uint64 // the last index that was written
 }
 
-type record struct {
-	facts
-	SnapshotAt wire.LogPosition // zero without a snapshot
-	Snapshot   []byte
-	Entries    []*raftpb.Entry // each replaces those at and after its index
-}
-
-func (r *record) Walk(c *codec.C) {
-	c.Version(diskVersion)
-	codec.Uint(c, &r.Term)
-	codec.Uint(c, &r.Vote)
-	codec.Uint(c, &r.Commit)
-	codec.List(c, &r.Boots)
-	c.Bool(&r.Learner)
-	r.SnapshotAt.Walk(c)
-	c.Bytes(&r.Snapshot)
-	codec.Each(c, &r.Entries, func(c *codec.C, e **raftpb.Entry) {
-		if c.Decoding() {
-			*e = &raftpb.Entry{Term: new(uint64), Index: new(uint64), Type: raftpb.EntryNormal.Enum()}
-		}
-		codec.Uint(c, (*e).Term)
-		codec.Uint(c, (*e).Index)
-		c.Bytes(&(*e).Data)
-	})
-}
-
-// Create writes the log of a founding sealer, whose state is snapshot (R13). It
-// refuses to replace a log.
-func Create(disk vfs.FS, dir string, snapshot []byte) error {
-	path := disk.PathJoin(dir, logName)
-	for _, taken := range []string{path, disk.PathJoin(dir, liveDir)} {
-		if _, err := disk.Stat(taken); err == nil {
-			return fmt.Errorf("%s: %w", taken, fs.ErrExist)
+// adopt starts from what was read, which has every entry that the state does.
+func (r *Replica) adopt(reading logfile.Reading) error {
+	r.log, r.disk.flaw, r.disk.partial = reading.Log, reading.Flaw, reading.Partial
+	if index, snapshot := r.log.Snapshot(); index > r.applied {
+		r.applied = index
+		if err := r.state.Restore(snapshot); err != nil {
+			return fmt.Errorf("sealer log: %w", err)
 		}
 	}
-	if err := durable.MakeDir(disk, dir); err != nil {
-		return err
+	if r.log.Earlier().Index == 0 {
+		return nil
 	}
-	first := record{facts: facts{Term: 1, Commit: 1}, SnapshotAt: founding, Snapshot: snapshot}
-	return durable.WriteFile(disk, path, frame.Append(nil, &first))
-}
-
-// A memory is the log as raft reads it. It may be one write ahead of the disk.
-type memory struct {
-	*raft.MemoryStorage
-	voters *raftpb.ConfState
-}
-
-func newMemory(sealers []wire.Peer) memory {
-	m := memory{raft.NewMemoryStorage(), &raftpb.ConfState{}}
-	for _, p := range sealers {
-		m.voters.Voters = append(m.voters.Voters, raftID(p))
-	}
-	return m
-}
-
-// The methods of a MemoryStorage fail only for indexes out of range.
-func must[T any](v T, err error) T {
+	entry, err := r.state.Upgrade(r.Unapplied())
 	if err != nil {
-		panic(fmt.Sprintf("consensus: %v", err))
+		return fmt.Errorf("sealer log: %w", err)
 	}
-	return v
-}
-
-func (m memory) last() wire.LogPosition {
-	index := must(m.LastIndex())
-	return wire.LogPosition{Term: must(m.Term(index)), Index: index}
-}
-
-func (m memory) snapshotIndex() uint64 { return must(m.Snapshot()).GetMetadata().GetIndex() }
-
-// image returns one record that holds the whole log.
-func (m memory) image(f facts) *record {
-	snap := must(m.Snapshot())
-	at := wire.LogPosition{Term: snap.GetMetadata().GetTerm(), Index: snap.GetMetadata().GetIndex()}
-	r := &record{facts: f, SnapshotAt: at, Snapshot: snap.GetData()}
-	if last := m.last().Index; last > at.Index {
-		r.Entries = must(m.Entries(at.Index+1, last+1, math.MaxUint64))
-	}
-	return r
-}
-
-// replay adds a record read from the disk.
-func (m memory) replay(r *record) error {
-	if at := r.SnapshotAt; at.Index != 0 {
-		meta := &raftpb.SnapshotMetadata{ConfState: m.voters, Index: &at.Index, Term: &at.Term}
-		if err := m.ApplySnapshot(&raftpb.Snapshot{Data: r.Snapshot, Metadata: meta}); err != nil {
-			return err
-		}
-	}
-	for i, e := range r.Entries {
-		if e.GetIndex() > m.last().Index+1 {
-			return fmt.Errorf("entry %d follows a gap", e.GetIndex())
-		}
-		if err := m.Append(r.Entries[i : i+1]); err != nil {
-			return err
-		}
-	}
+	r.log.Upgrade(entry)
 	return nil
 }
 
-// load replays a log file up to its first broken record. Dropping the rest is
-// safe whatever broke it: the result is an old disk, and every start is treated
-// as one (R14). It returns frame.ErrBroken for a break that no crash explains.
-func (m memory) load(data []byte) (f facts, err error) {
-	for first := true; first || len(data) > 0; first = false {
-		var r record
-		rest, err := frame.Next(data, &r)
-		if errors.Is(err, frame.ErrBroken) && !first && len(rest) == 0 && !holdsFrame(data) {
-			break
+// reread tries a flawed file again, unless a leader is about to replace it.
+func (r *Replica) reread() {
+	d := &r.disk
+	if d.flaw == nil || d.rereading || r.timing.clock < d.rereadAt || !r.troubled() {
+		return
+	}
+	var reading logfile.Reading
+	var err error
+	d.rereading = true
+	r.env.Go(machine.Urgent, func() { reading, err = d.file.Read(r.Checks) }, func() {
+		if d.rereading, d.rereadAt = false, r.timing.clock+rereadInterval; d.flaw == nil || r.failed {
+			return
+		}
+		if err == nil && reading.Kept() >= r.log.Kept() && (reading.Flaw == nil || reading.Last() > r.log.Last()) {
+			r.env.Log().Info("more of the sealer's log has been read")
+			err = r.adopt(reading)
 		}
 		if err != nil {
-			return f, err
+			r.fail(err)
 		}
-		if err := m.replay(&r); err != nil {
-			return f, fmt.Errorf("%w: a record is out of place: %w", frame.ErrBroken, err)
-		}
-		f, data = r.facts, rest
-	}
-	return f, nil
+	})
 }
 
-// holdsFrame reports whether an intact frame starts anywhere in data. None follows a torn one.
-func holdsFrame(data []byte) bool {
-	for at := range data {
-		if _, _, err := frame.Cut(data[at:]); err == nil {
-			return true
+// WantsSnapshot reports whether the log has grown enough to call Compact.
+func (r *Replica) WantsSnapshot() bool {
+	return r.group != nil && r.group.members != nil && r.log.WantsSnapshot()
+}
+
+// Compact replaces the entries up to index, which was Applied when the log wanted
+// that, with a snapshot of the state at that index.
+func (r *Replica) Compact(index uint64, snapshot []byte) {
+	// Raft keeps one more stretch, so that a slow follower needs no snapshot.
+	if previous, _ := r.log.Snapshot(); r.group.members != nil && previous >= must(r.group.memory.FirstIndex()) {
+		check(r.group.memory.Compact(previous))
+	}
+	r.log.Compact(index, snapshot)
+	r.advance()
+}
+
+// flush starts one write of all that waits, and reports whether it has answered Raft without one.
+func (r *Replica) flush() bool {
+	g, d := r.group, &r.disk
+	if g == nil || d.busy {
+		return false
+	}
+	if g.members != nil {
+		// The next boot applies this much at once, and so knows where the keepers are that later entries name.
+		r.log.Keep(min(g.kept, g.raft.BasicStatus().GetCommit()))
+	}
+	requests, last := g.appends, r.log.Last()
+	g.appends = nil
+	respond := func() {
+		for _, request := range requests {
+			if r.group == g {
+				r.respond(request)
+			}
 		}
 	}
+	save := d.file.Save(r.log, r.env.Log())
+	if save == nil { // A term or a vote lasts only as long as the boot.
+		respond()
+		return len(requests) > 0
+	}
+	var err error
+	d.busy, d.busySince = true, r.timing.clock
+	r.env.Go(machine.Urgent, func() { err = save() }, func() {
+		if d.busy, d.durable = false, last; err != nil {
+			r.fail(fmt.Errorf("sealer log: %w", err)) // R13
+			return
+		}
+		respond()
+		r.advance()
+	})
 	return false
+}
+
+func (r *Replica) diskStalled() bool {
+	return r.disk.busy && r.timing.clock-r.disk.busySince > diskTimeout
 }

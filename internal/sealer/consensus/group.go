@@ -1,27 +1,25 @@
-// Package consensus keeps the sealers' replicated log: etcd's raft, its file,
-// its timing, and the admission of restarted sealers (R14).
-//
-// A Group is part of a machine.Machine, and all its methods run on the loop.
-// Raft never counts election ticks here, because it would draw its timeouts from
-// a source that no seed controls.
 package consensus
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"log"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// Limits on what raft sends and holds.
+// This file runs Raft. It lives in memory alone, and never counts election ticks, because
+// it would draw its timeouts from a source that no seed controls.
+
+// Limits on what Raft sends and holds.
 const (
 	maxAppendBytes      = 1 << 20
 	maxInflightMessages = 64
@@ -29,331 +27,330 @@ const (
 	maxUncommittedBytes = 64 << 20
 )
 
-// A State is what the log replicates. An error from it ends the process.
-type State interface {
-	// Apply takes the next committed entry.
-	Apply(entry []byte) error
-	// Restore replaces the state with a snapshot.
-	Restore(snapshot []byte) error
+// baseTerm is the term of the snapshot that a group starts from. Its first leader has a higher one.
+const baseTerm = 1
+
+// ErrContradicted means that a group lacks an entry which this sealer knows to be kept.
+var ErrContradicted = errors.New("the other sealers have gone on from an older log than this sealer's, as they can if too many keepers have lost their disks or were named as lost")
+
+// quietLogger drops Raft's commentary; the Replica logs what an operator needs.
+var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+// A boot is a sealer's id in Raft. Its low byte is the seat, and its top bit is set.
+func newBoot(random uint64, seat int) wire.Boot {
+	return wire.Boot((random|1<<63)&^0xff | uint64(seat))
 }
 
-// Config names a group's members.
-type Config struct {
-	Self    wire.Peer
-	Sealers []wire.Peer // in the same order on every sealer
-	// Lost is the operator's word that these peers are gone for good, and that the other
-	// sealers hold everything that was committed. Those then suffice to admit this one.
-	Lost []wire.Peer
-	// TrustDisk is the operator's word that what this sealer has lost is held by another.
-	// It then votes for the furthest log, once all that are not Lost have answered.
-	TrustDisk bool
-	// CheckEntry, unless nil, is shown each stored entry before Open rewrites the log.
-	CheckEntry func(entry []byte) error
-	// Foreign, unless nil, reports whether a stored snapshot is another group's. It may run in a job.
-	Foreign func(snapshot []byte) bool
-	// Accepted, unless nil, is called once Open has not refused the log, before it writes or restores anything.
-	Accepted func() error
+// vacant returns the id of a seat that no boot has.
+func vacant(seat int) uint64 { return 1<<8 | uint64(seat) }
+
+func seatOf(id uint64) int { return int(id & 0xff) }
+
+// A group is this boot's part in one instance of Raft. No boot enters the same group twice.
+type group struct {
+	ballot  wire.Ballot
+	id      uint64
+	raft    *raft.RawNode
+	memory  *raft.MemoryStorage
+	members *raftpb.ConfState // nil until the snapshot comes; the log is then the group's
+	role    raft.StateType
+
+	appends []*raftpb.Message // Raft's requests to store, which wait for the next write
+	held    []held            // and its requests to apply, which wait for the keepers
+
+	committed, kept uint64
+	appliedTerm     uint64
+	swapping        bool // this leader has proposed a swap that it has not applied
+
+	heard, snapshotSent map[uint64]time.Duration // a leader's
 }
 
-// Check refuses a Config with which no group could work.
-func (c *Config) Check() error {
-	if !slices.Contains(c.Sealers, c.Self) {
-		return fmt.Errorf("%v is not one of this registry's sealers", c.Self)
-	}
-	for _, p := range c.Lost {
-		if p == c.Self {
-			return fmt.Errorf("%v is called lost, but is the sealer that starts here", p)
-		} else if p.IsSealer() && !slices.Contains(c.Sealers, p) {
-			return fmt.Errorf("%v is called lost, but is not one of this registry's sealers", p)
+type held struct {
+	*raftpb.Message
+	since time.Duration
+}
+
+func (g *group) leader() uint64 { return g.raft.BasicStatus().Lead }
+func (g *group) term() uint64   { return g.raft.BasicStatus().GetTerm() }
+func (g *group) leads() bool    { return g.leader() == g.id }
+
+func (g *group) appliedFromLeader() bool {
+	return g.leader() != 0 && g.appliedTerm == g.term() && g.appliedTerm > baseTerm
+}
+
+// voters returns the members of both halves of a joint configuration.
+func (g *group) voters() []uint64 {
+	return slices.Concat(g.members.GetVoters(), g.members.GetVotersOutgoing())
+}
+
+// most reports whether something holds for most members, in both halves of a joint configuration.
+func (g *group) most(holds func(id uint64) bool) bool {
+	for _, half := range [][]uint64{g.members.GetVoters(), g.members.GetVotersOutgoing()} {
+		count := 0
+		for _, id := range half {
+			if id == g.id || holds(id) {
+				count++
+			}
+		}
+		if len(half) > 0 && count <= len(half)/2 {
+			return false
 		}
 	}
-	left := slices.DeleteFunc(slices.Clone(c.Sealers), func(p wire.Peer) bool { return slices.Contains(c.Lost, p) })
-	if len(left) <= len(c.Sealers)/2 {
-		return fmt.Errorf("only %d of %d sealers are not called lost, and a root needs most of them", len(left), len(c.Sealers))
-	}
-	return nil
+	return g.members != nil
 }
 
-// A Group is one sealer's part in the replicated log.
-type Group struct {
-	Config
-	env   machine.Env
-	state State
-
-	raft    *raft.RawNode // nil until this boot is admitted
-	log     memory
-	facts   facts
-	applied wire.LogPosition
-	current bool
-	busy    bool // advance is on the stack
-
-	writer
-	sparing
-	admission
-	ending
-	timing
+// A storage makes Raft's snapshots when they are needed. So each is of applied state and
+// lists the present members, without which its receiver would ignore it.
+type storage struct {
+	*raft.MemoryStorage
+	r *Replica
 }
 
-// Open reads the log in dir, restores state from its snapshot, and starts to
-// ask for admission. Without a whole log the sealer starts as a learner.
-func Open(env machine.Env, disk vfs.FS, dir string, config Config, state State) (*Group, error) {
-	if err := config.Check(); err != nil {
-		return nil, err
+func (s storage) Snapshot() (*raftpb.Snapshot, error) {
+	r, g := s.r, s.r.group
+	if r.applying {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
-	g := &Group{Config: config, env: env, state: state}
-	g.disk, g.path, g.firstPath = disk, disk.PathJoin(dir, liveDir, logName), disk.PathJoin(dir, logName)
-	r, err := g.read()
-	if err == nil && g.Accepted != nil {
-		err = g.Accepted()
-	}
-	if err != nil {
-		return nil, err
-	}
-	if r.flaw != nil {
-		env.Log().Warn("the sealer's log is missing, unreadable or damaged; it stays as it is, and the sealer catches up from the others before it votes", "err", r.flaw.Error())
-	}
-	g.clockAt, g.roundTrips = env.Now(), map[wire.Peer]*[4]time.Duration{}
-	if err := g.adopt(r); err != nil || g.flaw != nil {
-		return g, err
-	}
-	// What was read may never have been synced, and may end in a torn record.
-	return g, g.write(g.log.image(g.facts), true)
+	hash := r.log.Mark(r.applied).Hash
+	return &raftpb.Snapshot{
+		Data:     append(r.state.Snapshot(), hash[:]...),
+		Metadata: &raftpb.SnapshotMetadata{Index: new(r.applied), Term: new(g.appliedTerm), ConfState: g.members},
+	}, nil
 }
 
-// Close releases the log file. No job may be running.
-func (g *Group) Close() error {
-	if g.file == nil {
-		return nil
+// enter starts Raft afresh. A founder gives the members, and its state is at the base. Any other
+// leaves its log alone until the snapshot comes.
+func (r *Replica) enter(ballot wire.Ballot, members *raftpb.ConfState) {
+	g := &group{
+		ballot: ballot, id: uint64(r.boot), memory: raft.NewMemoryStorage(), members: members,
+		heard: map[uint64]time.Duration{}, snapshotSent: map[uint64]time.Duration{},
 	}
-	return g.file.Close()
-}
-
-func raftID(p wire.Peer) uint64 { return uint64(p.Number()) }
-
-// Leader returns the sealer that this one follows or is, or zero.
-func (g *Group) Leader() wire.Peer {
-	if g.raft == nil || g.raft.BasicStatus().Lead == raft.None {
-		return 0
+	if members != nil {
+		g.committed, g.kept, g.appliedTerm = r.applied, r.applied, baseTerm
+		check(g.memory.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(r.applied), Term: new(g.appliedTerm), ConfState: members}}))
+		check(g.memory.SetHardState(&raftpb.HardState{Term: new(g.appliedTerm), Commit: new(r.applied)}))
 	}
-	return wire.Sealer(int(g.raft.BasicStatus().Lead))
-}
-
-// Leading returns the term in which this sealer leads, once it has applied
-// everything that earlier leaders committed, and otherwise zero.
-func (g *Group) Leading() uint64 {
-	if g.Leader() != g.Self || g.applied.Term != g.raft.BasicStatus().GetTerm() {
-		return 0
-	}
-	return g.applied.Term
-}
-
-// Current reports whether the state holds everything that was committed before
-// this process started. Until then it must be shown to nobody (R14).
-func (g *Group) Current() bool { return g.current }
-
-// AppliedFromLeader reports whether the present leader proposed the last entry that was applied.
-func (g *Group) AppliedFromLeader() bool { return g.fromLeader(g.applied.Term) }
-
-// Applied returns the index of the last entry that the state holds.
-func (g *Group) Applied() uint64 { return g.applied.Index }
-
-// Stored returns the log's snapshot and the entries after it, which need not be committed.
-func (g *Group) Stored() (snapshot []byte, entries [][]byte) {
-	whole := g.log.image(g.facts)
-	for _, e := range whole.Entries {
-		if len(e.GetData()) > 0 {
-			entries = append(entries, e.GetData())
-		}
-	}
-	return whole.Snapshot, entries
-}
-
-// Propose offers an entry, which must not be empty. It reports whether this
-// sealer put it in its log; if so it is applied unless the leadership ends.
-func (g *Group) Propose(entry []byte) bool {
-	if g.Leading() == 0 {
-		return false
-	}
-	defer g.advance()
-	return g.raft.Propose(entry) == nil
-}
-
-// Receive takes a message from another sealer.
-func (g *Group) Receive(from wire.Peer, m *wire.Consensus) {
-	seat := slices.Index(g.Sealers, from)
-	if seat < 0 || from == g.Self || len(m.Boots) != len(g.Sealers) {
-		return
-	}
-	defer g.advance()
-	g.runClock()
-	g.learnBoots(m.Boots)
-	switch {
-	case m.Boots[seat] != g.facts.Boots[seat]: // The sender has been replaced.
-		g.tellBoots(from, m)
-	case m.Kind == wire.Poll:
-		g.answerPoll(from)
-	case m.Kind == wire.PollAnswer:
-		g.takeAnswer(from, m)
-	case !slices.Equal(m.Boots, g.facts.Boots):
-		g.tellBoots(from, m)
-	case m.Kind == wire.Resigned:
-		g.PeerDown(from)
-	case (m.Kind == wire.RaftLog || m.Kind == wire.RaftSignal) && g.raft != nil:
-		g.step(from, m.Raft)
+	g.raft = must(raft.NewRawNode(&raft.Config{
+		ID: g.id, Storage: storage{g.memory, r}, Applied: g.committed,
+		HeartbeatTick: 1, ElectionTick: math.MaxInt32 / 2, PreVote: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
+		MaxCommittedSizePerReady: maxInflightBytes, MaxUncommittedEntriesSize: maxUncommittedBytes,
+		Logger: quietLogger,
+	}))
+	r.group = g
+	r.timing.entered()
+	r.keepers.See(ballot, wire.LogMark{})
+	if _, attempt := r.founder.Phase(); !ballot.Less(attempt.Ballot) {
+		r.founder.Reset()
 	}
 }
 
-// step gives raft a peer's message, unless R14 or a living leader forbids it.
-func (g *Group) step(from wire.Peer, data []byte) {
+// floor returns the ballot below which this boot enters no group.
+func (r *Replica) floor() wire.Ballot {
+	if r.group != nil && r.log.Ballot().Less(r.group.ballot) {
+		return r.group.ballot
+	}
+	return r.log.Ballot()
+}
+
+// hearRaft gives Raft a peer's message. One that addresses this boot from a higher group brings it into that.
+func (r *Replica) hearRaft(from wire.Peer, c *wire.Consensus) {
 	m := new(raftpb.Message)
-	if proto.Unmarshal(data, m) != nil || m.GetFrom() != raftID(from) || m.GetTo() != raftID(g.Self) || !g.wellFormed(m) {
+	if c.Ballot.Less(r.floor()) || c.Ballot.Count == 0 || proto.Unmarshal(c.Raft, m) != nil || m.GetTo() != uint64(r.boot) ||
+		seatOf(m.GetFrom()) != slices.Index(r.Sealers, from) || !wellFormed(m, len(r.Sealers)) {
 		return
 	}
+	if r.group == nil || r.group.ballot != c.Ballot {
+		r.env.Log().Info("the sealer enters a group", "ballot", c.Ballot.Count, "by", from.String())
+		r.enter(c.Ballot, nil)
+	}
+	g := r.group
+	r.sight(wire.Boot(m.GetFrom()))
 	switch m.GetType() {
-	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if !g.mayVoteFor(wire.LogPosition{Term: m.GetLogTerm(), Index: m.GetIndex()}) ||
-			m.GetType() == raftpb.MsgPreVote && g.Loyal(from) {
+	case raftpb.MsgPreVote:
+		if r.loyal(m.GetFrom()) {
 			return
 		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
-		if m.GetTerm() >= g.raft.BasicStatus().GetTerm() {
-			g.followLeader(from)
+		if m.GetTerm() >= g.term() {
+			r.timing.follow(seatOf(m.GetFrom()))
+			r.surveys.seated = true
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		// Only a reply shows that the link works both ways. A sealer that cannot
 		// hear its leader still sends it requests for votes.
-		g.heard[from] = g.clock
-	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-	default:
-		return
+		g.heard[m.GetFrom()] = r.timing.clock
 	}
-	defer func() {
-		// Raft panics when a peer contradicts what is committed here, as after a
-		// mistaken override.
-		if problem := recover(); problem != nil {
-			g.fail(fmt.Errorf("the log of %v contradicts this sealer's: %v", from, problem))
-		}
-	}()
-	g.stepRaft(m)
+	r.guard(func() { r.step(m) })
 	// A vote that is refused must leave a rival's own timeout as it is.
 	if m.GetType() == raftpb.MsgVote && g.raft.BasicStatus().GetVote() == m.GetFrom() {
-		g.campaignIn(electionTimeout, electionSpread)
+		r.timing.campaignIn(electionTimeout, electionSpread)
 	}
 }
 
-func (g *Group) stepRaft(m *raftpb.Message) {
-	if err := g.raft.Step(m); err != nil {
-		g.env.Log().Debug("raft dropped a message", "type", m.GetType(), "error", err)
-	}
-}
-
-// startRaft begins to take part, from the log as it is in memory.
-func (g *Group) startRaft() {
-	f := &g.facts
-	f.Commit = min(max(f.Commit, g.applied.Index, g.log.snapshotIndex()), g.log.last().Index)
-	err := g.log.SetHardState(&raftpb.HardState{Term: new(f.Term), Vote: new(f.Vote), Commit: new(f.Commit)})
-	if err == nil {
-		g.raft, err = raft.NewRawNode(&raft.Config{
-			ID: raftID(g.Self), Storage: g.log, Applied: g.applied.Index,
-			HeartbeatTick: 1, ElectionTick: math.MaxInt32 / 2, PreVote: true,
-			AsyncStorageWrites: true, DisableProposalForwarding: true,
-			MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
-			MaxCommittedSizePerReady: maxInflightBytes, MaxUncommittedEntriesSize: maxUncommittedBytes,
-			Logger: quietLogger,
-		})
-	}
-	if err != nil {
-		g.fail(err)
-	}
-	g.heard, g.snapshotSent = map[wire.Peer]time.Duration{}, map[wire.Peer]time.Duration{}
-	g.leaderHeard = never
-	g.campaignIn(firstCampaign, retrySpread)
-}
-
-// advance does whatever raft has asked for.
-func (g *Group) advance() {
-	if g.busy {
-		return
-	}
-	g.busy = true
-	for g.raft != nil && g.raft.HasReady() {
-		ready := g.raft.Ready()
-		if ready.SoftState != nil {
-			g.roleChanged(ready.RaftState)
+// guard ends the process with an error if Raft panics, as it does when a peer contradicts what is committed.
+func (r *Replica) guard(call func()) {
+	defer func() {
+		if problem := recover(); problem != nil {
+			r.fail(fmt.Errorf("another sealer has broken the rules of Raft: %v", problem))
 		}
-		var committed []*raftpb.Message
-		for _, m := range ready.Messages {
-			switch m.GetTo() {
-			case raft.LocalAppendThread:
-				g.queue = append(g.queue, m)
-			case raft.LocalApplyThread:
-				committed = append(committed, m)
-			default:
-				g.deliver(m)
+	}()
+	call()
+}
+
+func (r *Replica) step(m *raftpb.Message) {
+	if err := r.group.raft.Step(m); err != nil {
+		r.env.Log().Debug("raft dropped a message", "type", m.GetType(), "error", err)
+	}
+}
+
+// takeReady sorts what Raft has asked for, and reports whether there was anything.
+func (r *Replica) takeReady() bool {
+	g := r.group
+	if g == nil || !g.raft.HasReady() {
+		return false
+	}
+	ready := g.raft.Ready()
+	if ready.SoftState != nil {
+		r.roleChanged(ready.RaftState)
+	}
+	for _, m := range ready.Messages {
+		switch {
+		case r.failed:
+		case m.GetTo() == raft.LocalAppendThread:
+			if err := r.absorb(m); err != nil {
+				r.fail(err)
 			}
-		}
-		g.flush()
-		for _, m := range committed {
-			g.apply(m)
+			g.appends = append(g.appends, m)
+		case m.GetTo() == raft.LocalApplyThread:
+			g.held = append(g.held, held{m, r.timing.clock})
+			g.committed = max(g.committed, m.GetEntries()[len(m.GetEntries())-1].GetIndex())
+		default:
+			r.deliver(m)
 		}
 	}
-	g.busy = false
-	g.flush()
+	return true
 }
 
-func (g *Group) apply(m *raftpb.Message) {
+// absorb puts a request to store into memory, where the next write finds it.
+func (r *Replica) absorb(m *raftpb.Message) error {
+	g := r.group
+	if snapshot := m.GetSnapshot(); !raft.IsEmptySnap(snapshot) {
+		meta, data := snapshot.GetMetadata(), snapshot.GetData()
+		state := data[:len(data)-len(wire.Hash{})]
+		if err := r.continueFrom(wire.LogMark{Ballot: g.ballot, Index: meta.GetIndex(), Hash: wire.Hash(data[len(state):])}, state); err != nil {
+			return err
+		}
+		check(g.memory.ApplySnapshot(&raftpb.Snapshot{Metadata: meta}))
+		g.members, g.appliedTerm, g.committed, g.kept = meta.GetConfState(), meta.GetTerm(), r.applied, max(g.kept, r.applied)
+		r.current = r.current || g.appliedFromLeader()
+	}
+	if g.members == nil && len(m.GetEntries()) > 0 {
+		return errors.New("another sealer has sent entries before any snapshot")
+	}
+	check(g.memory.Append(m.GetEntries()))
 	for _, e := range m.GetEntries() {
-		if g.raft == nil {
-			return
+		if e.GetIndex() <= r.log.Kept() {
+			return ErrContradicted
 		}
-		if e.GetIndex() <= g.applied.Index {
-			continue
-		}
-		g.applied = wire.LogPosition{Term: e.GetTerm(), Index: e.GetIndex()}
-		g.current = g.current || g.fromLeader(e.GetTerm())
-		if len(e.GetData()) > 0 {
-			if err := g.state.Apply(e.GetData()); err != nil {
-				g.fail(fmt.Errorf("apply entry %d: %w", e.GetIndex(), err))
-			}
+		// A swap is no part of the state, and means nothing to a later group.
+		if e.GetType() == raftpb.EntryNormal {
+			r.log.Append(e.GetIndex(), e.GetData())
+		} else {
+			r.log.Append(e.GetIndex(), nil)
 		}
 	}
-	for _, response := range m.GetResponses() {
-		g.deliver(response)
+	return nil
+}
+
+// continueFrom makes the log that of m's group, up to m, which is kept. The sealer's own entries are
+// applied if they lead there, since its archive may lack their epochs. Otherwise it takes state.
+func (r *Replica) continueFrom(m wire.LogMark, state []byte) error {
+	r.disk.flaw, r.disk.partial = nil, false
+	switch {
+	case r.log.Reaches(m):
+		r.log.Continue(m)
+		return r.applyUpTo(m.Index)
+	case m.Index <= r.log.Kept() && r.log.Earlier().Index == 0:
+		return ErrContradicted
+	}
+	r.log.Replace(m, state)
+	r.applied = m.Index
+	return r.state.Restore(state)
+}
+
+// deliver passes on a message that Raft made.
+func (r *Replica) deliver(m *raftpb.Message) {
+	g, seat := r.group, seatOf(m.GetTo())
+	switch {
+	case m.GetTo() == g.id:
+		r.guard(func() { r.step(m) })
+	case m.GetTo() == vacant(seat) || r.Sealers[seat] == r.Self:
+	case m.GetType() == raftpb.MsgSnap:
+		g.snapshotSent[m.GetTo()] = r.timing.clock
+		fallthrough
+	case m.GetType() == raftpb.MsgApp:
+		r.send(r.Sealers[seat], &wire.Consensus{Kind: wire.RaftLog, Raft: must(proto.Marshal(m))})
+	default:
+		r.send(r.Sealers[seat], &wire.Consensus{Kind: wire.RaftSignal, Raft: must(proto.Marshal(m))})
 	}
 }
 
-func (g *Group) restore(snap *raftpb.Snapshot) error {
-	g.applied = wire.LogPosition{Term: snap.GetMetadata().GetTerm(), Index: snap.GetMetadata().GetIndex()}
-	return g.state.Restore(snap.GetData())
+// respond tells Raft that one of its requests is done.
+func (r *Replica) respond(request *raftpb.Message) {
+	for _, m := range request.GetResponses() {
+		r.deliver(m)
+	}
 }
 
-// deliver passes on a message that raft made.
-func (g *Group) deliver(m *raftpb.Message) {
-	if g.raft == nil {
+// swapIn has the group give a seat to the boot that now speaks from it. One swap runs at a time.
+func (r *Replica) swapIn(boot wire.Boot) {
+	g, id := r.group, uint64(boot)
+	if r.Leading() == 0 || r.stalled() || g.swapping || len(g.members.GetVotersOutgoing()) > 0 || slices.Contains(g.members.GetVoters(), id) {
 		return
 	}
-	to := wire.Sealer(int(m.GetTo()))
-	if to == g.Self {
-		g.stepRaft(m)
-		return
-	}
-	kind := wire.RaftSignal
-	switch m.GetType() {
-	case raftpb.MsgSnap:
-		kind, g.snapshotSent[to] = wire.RaftLog, g.clock
-	case raftpb.MsgApp:
-		kind = wire.RaftLog
-	}
-	g.send(to, &wire.Consensus{Kind: kind, Raft: must(proto.Marshal(m))})
+	g.swapping = g.raft.ProposeConfChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{
+		{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id},
+		{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(g.holder(seatOf(id)))},
+	}}) == nil
 }
 
-func (g *Group) send(to wire.Peer, m *wire.Consensus) {
-	m.Boots = g.facts.Boots
-	g.env.Send(to, m)
+// holder returns the member that has a seat, or will once the swap under way is complete.
+func (g *group) holder(seat int) uint64 {
+	for _, id := range g.members.GetVoters() {
+		if seatOf(id) == seat {
+			return id
+		}
+	}
+	return vacant(seat)
 }
 
-// fail ends the process, and takes no further part if Fail returns.
-func (g *Group) fail(err error) {
-	g.raft, g.failed = nil, true
-	g.env.Fail(err)
+// applySwap takes either entry of a swap.
+func (r *Replica) applySwap(e *raftpb.Entry) {
+	g, change := r.group, new(raftpb.ConfChangeV2)
+	check(proto.Unmarshal(e.GetData(), change)) // wellFormed has tried that.
+	before := g.voters()
+	r.guard(func() { g.members, g.swapping = g.raft.ApplyConfChange(change), false })
+	after := g.voters()
+	for _, id := range slices.Concat(before, after) {
+		if !slices.Contains(after, id) {
+			delete(g.heard, id)
+			delete(g.snapshotSent, id)
+		} else if !slices.Contains(before, id) {
+			g.heard[id] = r.timing.clock
+		}
+	}
+}
+
+// must and check are for calls that fail only if this package is wrong, such as those of a MemoryStorage.
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("consensus: %v", err))
+	}
 }

@@ -2,16 +2,20 @@ package consensus
 
 import (
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
-// maxCount bounds terms and indexes, so that raft can go on adding one to them.
+// maxCount bounds terms and indexes, so that Raft can go on adding one to them.
 const maxCount = math.MaxInt64
 
-// wellFormed reports whether raft could have made m. Raft takes that on trust: given entries that are
-// out of order it loops without end, or panics long after the message.
-func (g *Group) wellFormed(m *raftpb.Message) bool {
+// wellFormed reports whether another sealer's Raft could have made m. Raft takes that on trust: given
+// entries that are out of order it loops without end, or panics long after the message.
+func wellFormed(m *raftpb.Message, seats int) bool {
 	if m.GetTerm() == 0 || max(m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint()) > maxCount {
 		return false
 	}
@@ -19,15 +23,42 @@ func (g *Group) wellFormed(m *raftpb.Message) bool {
 	case raftpb.MsgApp:
 		term := m.GetLogTerm()
 		for i, e := range m.GetEntries() {
-			if e.GetType() != raftpb.EntryNormal || e.GetIndex() != m.GetIndex()+1+uint64(i) || e.GetTerm() < term {
+			if e.GetIndex() != m.GetIndex()+1+uint64(i) || e.GetTerm() < term || e.GetType() != raftpb.EntryNormal && !isSwap(e, seats) {
 				return false
 			}
 			term = e.GetTerm()
 		}
-		return term <= m.GetTerm()
+		return m.GetIndex() != 0 && term <= m.GetTerm()
 	case raftpb.MsgSnap:
 		meta := m.GetSnapshot().GetMetadata()
-		return meta.GetIndex() <= maxCount && meta.GetTerm() != 0 && meta.GetTerm() <= m.GetTerm() && meta.GetConfState().Equivalent(g.log.voters) == nil
+		return meta.GetIndex() <= maxCount && meta.GetTerm() != 0 && meta.GetTerm() <= m.GetTerm() &&
+			len(m.GetSnapshot().GetData()) > len(wire.Hash{}) && areMembers(meta.GetConfState(), seats)
+	case raftpb.MsgHeartbeat, raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
+		return true
 	}
-	return true
+	return false
+}
+
+// isSwap reports whether e gives one seat to another boot, or is the empty change with which Raft completes that.
+func isSwap(e *raftpb.Entry, seats int) bool {
+	change := new(raftpb.ConfChangeV2)
+	if e.GetType() != raftpb.EntryConfChangeV2 || proto.Unmarshal(e.GetData(), change) != nil || change.GetTransition() != raftpb.ConfChangeTransitionAuto {
+		return false
+	}
+	c := change.GetChanges()
+	return len(c) == 0 || len(c) == 2 && c[0].GetType() == raftpb.ConfChangeAddNode && c[1].GetType() == raftpb.ConfChangeRemoveNode &&
+		seatOf(c[0].GetNodeId()) == seatOf(c[1].GetNodeId()) && seatOf(c[0].GetNodeId()) < seats
+}
+
+// areMembers reports whether each half of a configuration has one member in each seat.
+func areMembers(c *raftpb.ConfState, seats int) bool {
+	fills := func(half []uint64) bool {
+		for seat := range seats {
+			if !slices.ContainsFunc(half, func(id uint64) bool { return id != 0 && seatOf(id) == seat }) {
+				return false
+			}
+		}
+		return len(half) == seats
+	}
+	return fills(c.GetVoters()) && (len(c.GetVotersOutgoing()) == 0 || fills(c.GetVotersOutgoing())) && len(c.GetLearners())+len(c.GetLearnersNext()) == 0
 }

@@ -4,10 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -24,14 +20,14 @@ const (
 	briefLead, calmLead = 5 * time.Second, 30 * time.Second
 	maxPatience         = 4 * electionTimeout
 	// A failed campaign is repeated after retryTimeout plus a random part of
-	// retrySpread. One that has reached the real vote waits for fsyncs, and gets
+	// retrySpread. One that has reached the real vote may wait behind a write, and gets
 	// a timeout that doubles up to maxVoteTimeout.
 	retryTimeout   = 100 * time.Millisecond
 	retrySpread    = 200 * time.Millisecond
 	maxVoteTimeout = 8 * time.Second
 	// maxRoundTrip bounds what distance adds to these timeouts; see campaignIn.
 	maxRoundTrip = 2 * time.Second
-	// firstCampaign leaves a sitting leader time to greet an admitted sealer.
+	// firstCampaign leaves the founder or the leader time to give a new member its snapshot.
 	firstCampaign = 200 * time.Millisecond
 	// quorumTimeout is how long a leader lasts without hearing from a majority.
 	quorumTimeout = 3 * time.Second
@@ -48,89 +44,84 @@ const (
 	never = -time.Hour
 )
 
+// A timing says when a sealer campaigns and beats. It knows the sealers by their seats.
 type timing struct {
+	env         machine.Env
+	seat, seats int
+
 	clock    time.Duration // the time for which this process was responsive, until clockAt
 	clockAt  time.Duration
 	lastTick time.Duration
 
-	role        raft.StateType
 	nextBeat    time.Duration // by Env.Now, so that a starved leader beats at once
 	campaignAt  time.Duration
 	voteTimeout time.Duration
 	leaderHeard time.Duration
+	// ledAt is when this sealer last heard its leader, or as the leader most members, or else entered its group.
+	ledAt time.Duration
 
-	followed     wire.Peer // the last leader, this sealer included
+	followed     int // the last leader, this sealer included, or -1
 	followedFrom time.Duration
 	briefLeaders int
 
-	roundTrips map[wire.Peer]*[4]time.Duration // the last few to each sealer
-
-	heard        map[wire.Peer]time.Duration
-	snapshotSent map[wire.Peer]time.Duration
+	roundTrips []*[4]time.Duration // the last few to each sealer
 }
 
-// Tick lets time pass.
-func (g *Group) Tick() {
-	if g.failed {
-		return
-	}
-	g.runClock()
-	g.lastTick = g.clockAt
-	g.poll()
-	g.reread()
+func newTiming(env machine.Env, seat, seats int) timing {
+	return timing{env: env, seat: seat, seats: seats, clockAt: env.Now(), followed: -1, roundTrips: make([]*[4]time.Duration, seats)}
+}
+
+// run moves the clock on.
+func (t *timing) run() {
+	now := t.env.Now()
+	t.clock, t.clockAt = t.clock+min(now-t.clockAt, maxClockStep), now
+}
+
+func (t *timing) tick() {
+	t.run()
+	t.lastTick = t.clockAt
+}
+
+// tickDue is for a sealer that leads or has a leader.
+func (t *timing) tickDue(leads bool) time.Duration {
 	switch {
-	case g.raft == nil:
-	case g.Leader() == g.Self:
-		g.lead()
-	case g.clock >= g.campaignAt:
-		g.campaign()
-	}
-	g.advance()
-}
-
-func (g *Group) runClock() {
-	now := g.env.Now()
-	g.clock, g.clockAt = g.clock+min(now-g.clockAt, maxClockStep), now
-}
-
-// TickDue returns the Env.Now before which no Tick is needed.
-func (g *Group) TickDue() time.Duration {
-	switch leader := g.Leader(); {
-	case leader == g.Self:
-		return g.nextBeat
-	case leader == 0, g.leaderHeard == g.clock && g.clockAt-g.lastTick > heartbeatInterval/2:
+	case leads:
+		return t.nextBeat
+	case t.leaderHeard == t.clock && t.clockAt-t.lastTick > heartbeatInterval/2:
 		return 0
 	}
-	return min(g.lastTick+maxTickGap, g.clockAt+g.campaignAt-g.clock)
+	return min(t.lastTick+maxTickGap, t.clockAt+t.campaignAt-t.clock)
 }
 
-// PeerDown takes a hint that a sealer is gone. If it was the leader, this
-// sealer stops waiting for it; others that still hear it will not join in.
-// The hint is repeated with each failed dial, and never puts a campaign off.
-func (g *Group) PeerDown(p wire.Peer) {
-	delete(g.roundTrips, p) // No election waits for the dead.
-	if p != g.Self && p == g.Leader() && g.leaderHeard != never {
-		g.runClock()
-		due := g.campaignAt
-		g.campaignIn(0, retrySpread)
-		g.leaderHeard, g.campaignAt = never, min(due, g.campaignAt)
+// beatDue reports whether a leader should send heartbeats now, and takes it that it does.
+func (t *timing) beatDue() bool {
+	if t.lastTick < t.nextBeat {
+		return false
 	}
+	t.nextBeat = t.lastTick + heartbeatInterval
+	return true
 }
 
-// TimedRoundTrip takes how long a sealer took to answer a message that needed no disk.
-func (g *Group) TimedRoundTrip(p wire.Peer, took time.Duration) {
-	if g.roundTrips[p] == nil {
-		g.roundTrips[p] = &[4]time.Duration{took, took, took, took}
+func (t *timing) campaignDue() bool { return t.clock >= t.campaignAt }
+
+func (t *timing) entered() {
+	t.ledAt, t.leaderHeard, t.voteTimeout = t.clock, never, 0
+	t.campaignIn(firstCampaign, retrySpread)
+}
+
+func (t *timing) timed(seat int, took time.Duration) {
+	if t.roundTrips[seat] == nil {
+		t.roundTrips[seat] = &[4]time.Duration{took, took, took, took}
 	}
-	last := g.roundTrips[p]
+	last := t.roundTrips[seat]
 	copy(last[1:], last[:])
 	last[0] = took
 }
 
 // roundTrip returns the distance to the furthest sealer. A passing stall is no part of it.
-func (g *Group) roundTrip() (furthest time.Duration) {
-	for _, p := range g.Sealers {
-		if last := g.roundTrips[p]; last != nil && p != g.followed {
+func (t *timing) roundTrip() (furthest time.Duration) {
+	for seat, last := range t.roundTrips {
+		if last != nil && seat != t.followed {
 			furthest = max(furthest, slices.Min(last[:]))
 		}
 	}
@@ -140,128 +131,51 @@ func (g *Group) roundTrip() (furthest time.Duration) {
 // campaignIn sets when to campaign. Chance alone does not part sealers that are further from each
 // other than spread. So they also take turns, from the seat after the last leader's, and each turn is long
 // enough for the one before to ask for its votes.
-func (g *Group) campaignIn(least, spread time.Duration) {
-	turn := (g.seat() + len(g.Sealers) - 1 - slices.Index(g.Sealers, g.followed)) % len(g.Sealers)
-	g.campaignAt = g.clock + least + time.Duration(1+2*turn)*g.roundTrip() + time.Duration(g.env.Rand().Uint64()%uint64(spread))
+func (t *timing) campaignIn(least, spread time.Duration) {
+	turn := (t.seat + t.seats - 1 - t.followed) % t.seats
+	t.campaignAt = t.clock + least + time.Duration(1+2*turn)*t.roundTrip() + time.Duration(t.env.Rand().Uint64()%uint64(spread))
 }
 
-func (g *Group) campaign() {
-	g.campaignIn(retryTimeout, retrySpread)
-	if g.diskStalled() || !g.mayVoteFor(g.log.last()) {
-		return
-	}
-	if err := g.raft.Campaign(); err != nil {
-		g.env.Log().Debug("cannot campaign", "error", err)
+// leaderGone stops waiting for the leader. It may be repeated, and never puts a campaign off.
+func (t *timing) leaderGone() {
+	if t.leaderHeard != never {
+		t.run()
+		due := t.campaignAt
+		t.campaignIn(0, retrySpread)
+		t.leaderHeard, t.campaignAt = never, min(due, t.campaignAt)
 	}
 }
 
-func (g *Group) followLeader(leader wire.Peer) {
-	g.leaderHeard, g.voteTimeout = g.clock, 0
-	g.noteLeader(leader)
-	g.campaignIn(electionTimeout+g.patience(), electionSpread)
+func (t *timing) follow(leader int) {
+	t.leaderHeard = t.clock
+	t.noteLeader(leader)
+	t.campaignIn(electionTimeout+t.patience(), electionSpread)
 }
 
 // noteLeader counts the leaders that did not last.
-func (g *Group) noteLeader(leader wire.Peer) {
-	lasted := g.clock - g.followedFrom
+func (t *timing) noteLeader(leader int) {
+	t.ledAt, t.voteTimeout = t.clock, 0
+	lasted := t.clock - t.followedFrom
 	if lasted > calmLead {
-		g.briefLeaders = 0
+		t.briefLeaders = 0
 	}
-	if leader == g.followed {
+	if leader == t.followed {
 		return
 	}
-	if g.followed != 0 && lasted < briefLead {
-		g.briefLeaders++
+	if t.followed >= 0 && lasted < briefLead {
+		t.briefLeaders++
 	}
-	g.followed, g.followedFrom = leader, g.clock
+	t.followed, t.followedFrom = leader, t.clock
 }
 
-func (g *Group) patience() time.Duration {
-	return min(time.Duration(max(0, g.briefLeaders-1))*electionTimeout, maxPatience)
+func (t *timing) patience() time.Duration {
+	return min(time.Duration(max(0, t.briefLeaders-1))*electionTimeout, maxPatience)
 }
 
-// Loyal reports whether a living leader should outrank the candidate.
-func (g *Group) Loyal(candidate wire.Peer) bool {
-	leader := g.Leader()
-	return leader == g.Self || leader != 0 && leader != candidate && g.clock-g.leaderHeard < loyaltyTimeout+g.patience()
-}
+func (t *timing) leaderLives() bool { return t.clock-t.leaderHeard < loyaltyTimeout+t.patience() }
 
-func (g *Group) diskStalled() bool { return g.writing && g.clock-g.writingSince > diskTimeout }
-
-func (g *Group) roleChanged(role raft.StateType) {
-	switch role {
-	case g.role:
-	case raft.StateLeader:
-		g.env.Log().Info("this sealer leads", "term", g.raft.BasicStatus().GetTerm())
-		g.voteTimeout = 0
-		g.noteLeader(g.Self)
-		for _, p := range g.Sealers {
-			g.heard[p] = g.clock
-		}
-	case raft.StateCandidate:
-		g.voteTimeout = min(max(2*g.voteTimeout, retrySpread), maxVoteTimeout)
-		g.campaignIn(g.voteTimeout, g.voteTimeout)
-	}
-	g.role = role
-}
-
-// lead sends heartbeats, and resigns if this sealer cannot do a leader's work.
-func (g *Group) lead() {
-	for _, p := range g.Sealers {
-		if sent, ok := g.snapshotSent[p]; ok && g.clock-sent > snapshotTimeout {
-			delete(g.snapshotSent, p)
-			g.raft.ReportSnapshot(raftID(p), raft.SnapshotFailure)
-		}
-	}
-	// A follower that cannot be heard gets no more entries. It would go on giving
-	// notices, and so keep nodes whose reports it cannot pass on.
-	silent := g.Silent()
-	for _, p := range silent {
-		g.raft.ReportUnreachable(raftID(p))
-	}
-	switch {
-	case len(g.Sealers)-len(silent) < g.majority():
-		g.resign("it hears no majority")
-	case g.diskStalled() && g.raft.BasicStatus().GetCommit() > g.durable.Index:
-		// The followers have committed without it, so their disks are better.
-		g.resign("its disk is stalled")
-	case g.lastTick >= g.nextBeat:
-		g.nextBeat = g.lastTick + heartbeatInterval
-		g.raft.Tick()
-	}
-}
-
-func (g *Group) resign(why string) {
-	g.env.Log().Warn("this sealer stops leading: " + why)
-	g.standDown()
-	g.campaignIn(electionTimeout, electionSpread)
-	for _, p := range g.Sealers {
-		if p != g.Self {
-			g.send(p, &wire.Consensus{Kind: wire.Resigned})
-		}
-	}
-}
-
-// standDown ends any campaign or leadership, and campaigns afresh on the next
-// tick. Raft has no call for it, but obeys news of a later term.
-func (g *Group) standDown() {
-	if g.raft == nil {
-		return
-	}
-	status := g.raft.BasicStatus()
-	if status.RaftState == raft.StateLeader || status.RaftState == raft.StateCandidate {
-		self := raftID(g.Self)
-		g.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &self, To: &self, Term: new(status.GetTerm() + 1)})
-		g.campaignAt = g.clock
-	}
-}
-
-// Silent returns the sealers that a leader has not heard from lately.
-func (g *Group) Silent() (silent []wire.Peer) {
-	for _, p := range g.Sealers {
-		if p != g.Self && g.clock-g.heard[p] >= quorumTimeout {
-			silent = append(silent, p)
-		}
-	}
-	return silent
+// askedForVotes gives the real vote its timeout.
+func (t *timing) askedForVotes() {
+	t.voteTimeout = min(max(2*t.voteTimeout, retrySpread), maxVoteTimeout)
+	t.campaignIn(t.voteTimeout, t.voteTimeout)
 }

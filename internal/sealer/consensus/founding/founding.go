@@ -1,0 +1,285 @@
+// Package founding decides when a sealer starts a new group, and from which entry (R14). It does no I/O.
+//
+// A founder takes three steps with the keepers. It surveys them, which changes nothing, until it sees that the
+// rest would succeed. It prepares a higher ballot, which stops every earlier group and shows the highest mark:
+// the base. It then marks the base under its own ballot, and starts the group once that is kept.
+//
+// Safety rests on the last two steps alone. All else here only keeps a founder from stopping a group that could go on.
+package founding
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/consensus/quorum"
+	"github.com/shardroot/shardroot/internal/sealer/keeper"
+)
+
+const (
+	// StanceLife is how long a sealer's word counts. A troubled one repeats it far more often.
+	StanceLife = time.Second
+	// surveyLife is how long a keeper's answer to a survey counts.
+	surveyLife = 2 * time.Second
+	// stragglerWait is how long a founder waits for the keepers beyond its quorum. Each may remember what others forgot.
+	stragglerWait = time.Second
+	// A step is given up after minTimeout. That doubles with each failure, for slow disks, up to maxTimeout.
+	minTimeout, maxTimeout = 3 * time.Second, 12 * time.Second
+	// A founder that has failed leaves the field to others for retryPause, and a random part of as much again.
+	retryPause = 1500 * time.Millisecond
+)
+
+const electing = "the sealers to choose a leader"
+
+// A Log is what a founder asks of its sealer's log.
+type Log interface {
+	// CommitteeAt returns the committee that the log up to m names, and whether the sealer has that log.
+	CommitteeAt(m wire.LogMark) (keeper.Committee, bool)
+	// Lacks reports whether any of some signed roots is genuine, and lies beyond the log up to m.
+	Lacks(m wire.LogMark, signedRoots [][]byte) bool
+	// End returns the mark of the last entry.
+	End() wire.LogMark
+}
+
+// A Phase is the step that a founder is at.
+type Phase uint8
+
+// The phases.
+const (
+	Surveying Phase = iota
+	Preparing
+	Marking
+	// Founded means that the base is kept, and that the sealer should start the group and call Reset.
+	Founded
+)
+
+// A Founder is one boot's attempts to found a group.
+type Founder struct {
+	self    wire.Peer
+	sealers []wire.Peer
+	log     Log
+	keepers *quorum.Tracker
+	random  rand.Source
+
+	stances map[wire.Peer]stance
+
+	phase     Phase
+	since     time.Duration
+	timeout   time.Duration
+	notBefore time.Duration
+	base      wire.LogMark // its ballot is set from Preparing on, and the rest from Marking on
+
+	awaited string
+	among   []wire.Peer
+}
+
+type stance struct {
+	wire.Stance
+	at time.Duration
+}
+
+// New returns a Founder that is Surveying. The caller gives keepers their answers.
+func New(self wire.Peer, sealers []wire.Peer, log Log, keepers *quorum.Tracker, random rand.Source) *Founder {
+	return &Founder{self: self, sealers: sealers, log: log, keepers: keepers, random: random, stances: map[wire.Peer]stance{}, timeout: minTimeout, awaited: electing}
+}
+
+// Hear takes a sealer's stance, this one's included.
+func (f *Founder) Hear(from wire.Peer, s *wire.Stance, now time.Duration) {
+	f.stances[from] = stance{*s, now}
+	f.keepers.See(s.Promise, s.Kept)
+	f.keepers.NameLost(s.Lost, now+StanceLife)
+}
+
+func (f *Founder) stance(p wire.Peer, now time.Duration) (wire.Stance, bool) {
+	if s, ok := f.stances[p]; ok && now-s.at <= StanceLife {
+		return s.Stance, true
+	}
+	return wire.Stance{}, false
+}
+
+// Boots returns the boot that has lately spoken from each seat, or zero.
+func (f *Founder) Boots(now time.Duration) (boots []wire.Boot) {
+	for _, p := range f.sealers {
+		s, _ := f.stance(p, now)
+		boots = append(boots, s.Boot)
+	}
+	return boots
+}
+
+// Phase returns the present step, with the ballot to prepare or the base to mark.
+func (f *Founder) Phase() (Phase, wire.LogMark) { return f.phase, f.base }
+
+// Awaited says what the last Step waited for, as the end of a sentence, and whose answers were missing.
+func (f *Founder) Awaited() (string, []wire.Peer) { return f.awaited, f.among }
+
+// Reset ends any attempt, as the sealer has entered a group that is at least as high.
+func (f *Founder) Reset() {
+	f.phase, f.base, f.timeout, f.notBefore = Surveying, wire.LogMark{}, minTimeout, 0
+}
+
+// Step moves on if what has been heard allows that, and reports whether the phase has changed.
+func (f *Founder) Step(now time.Duration) bool {
+	before := f.phase
+	f.among = nil
+	switch promise, _ := f.keepers.Highest(); {
+	case f.phase == Surveying:
+		f.survey(now)
+	case f.base.Ballot.Less(promise):
+		f.giveUp(now)
+	case now-f.since > f.timeout:
+		f.timeout = min(2*f.timeout, maxTimeout)
+		f.giveUp(now)
+	case f.phase == Preparing:
+		f.prepare(now)
+	case f.phase == Marking:
+		f.mark(now)
+	}
+	if f.phase != before {
+		f.since = now
+	}
+	return f.phase != before
+}
+
+func (f *Founder) giveUp(now time.Duration) {
+	f.phase, f.base = Surveying, wire.LogMark{}
+	f.notBefore = now + retryPause + time.Duration(f.random.Uint64()%uint64(retryPause))
+}
+
+func (f *Founder) survey(now time.Duration) {
+	var calm, busy []wire.Peer
+	for _, p := range f.sealers {
+		s, _ := f.stance(p, now)
+		if !s.Troubled {
+			calm = append(calm, p)
+		}
+		if s.Busy {
+			busy = append(busy, p)
+		}
+	}
+	if short := keeper.Majority(len(f.sealers)) - (len(f.sealers) - len(calm)); short > 0 {
+		f.enough(quorum.Lack{Short: short, Among: calm})
+		return
+	}
+	if len(busy) > 0 {
+		f.awaited = electing
+		return
+	}
+	base, committee, ok := f.findBase(now)
+	if !ok || !f.enough(f.keepers.ToFound(committee, func(r quorum.Record) bool { return r.Surveyed && now-r.SurveyedAt <= surveyLife }, now)) {
+		return
+	}
+	if now < f.notBefore {
+		return
+	}
+	if f.lacksRoot(base, committee) {
+		f.giveUp(now)
+		return
+	}
+	promise, _ := f.keepers.Highest()
+	f.phase, f.base = Preparing, wire.LogMark{Ballot: wire.Ballot{Count: promise.Count + 1, Founder: f.stances[f.self].Boot}}
+	f.keepers.See(f.base.Ballot, wire.LogMark{})
+	f.awaited = electing
+}
+
+func (f *Founder) prepare(now time.Duration) {
+	base, committee, ok := f.findBase(now)
+	if !ok {
+		f.giveUp(now)
+		return
+	}
+	promised := func(r quorum.Record) bool { return r.Promise == f.base.Ballot }
+	straggles := func(p wire.Peer) bool { return !promised(f.keepers.Record(p)) && !f.keepers.Excused(p, now) }
+	switch {
+	case !f.enough(f.keepers.ToFound(committee, promised, now)):
+	case now-f.since < stragglerWait && slices.ContainsFunc(committee.All(), straggles):
+	case f.lacksRoot(base, committee):
+		f.giveUp(now)
+	default:
+		f.phase, f.base.Index, f.base.Hash = Marking, base.Index, base.Hash
+	}
+}
+
+// mark waits until the base is kept. Otherwise a later founder could miss it, and choose an older group's mark that
+// this one has not seen, after the new group had built on the base.
+func (f *Founder) mark(now time.Duration) {
+	if committee, ok := f.log.CommitteeAt(f.base); !ok {
+		f.giveUp(now)
+	} else if f.enough(f.keepers.ToKeep(committee, f.base, now)) {
+		f.phase = Founded
+	}
+}
+
+// findBase returns the highest mark that is known, if the log has it.
+func (f *Founder) findBase(now time.Duration) (base wire.LogMark, committee keeper.Committee, ok bool) {
+	if _, base = f.keepers.Highest(); base.Index == 0 {
+		if !f.mayUpgrade(now) {
+			return base, committee, false
+		}
+		base = f.log.End()
+	}
+	if committee, ok = f.log.CommitteeAt(base); !ok {
+		f.awaited = fmt.Sprintf("a sealer whose disk has the log up to entry %d", base.Index)
+	}
+	return base, committee, ok
+}
+
+// mayUpgrade reports whether this sealer has the furthest of the logs that a release without keepers has left.
+// No mark vouches for those, so every sealer must show its own, and most must have a whole one.
+func (f *Founder) mayUpgrade(now time.Duration) bool {
+	own := f.stances[f.self].Earlier
+	var silent, partial []wire.Peer
+	further := own.Index == 0
+	for _, p := range f.sealers {
+		s, heard := f.stance(p, now)
+		switch further = further || own.Before(s.Earlier); {
+		case f.keepers.NamedLost(p, now):
+		case !heard:
+			silent = append(silent, p)
+		case s.Partial:
+			partial = append(partial, p)
+		}
+	}
+	switch {
+	case further:
+		f.awaited = "a sealer whose disk has the log"
+	case len(silent) > 0:
+		f.awaited = wire.Names(silent) + ", since an upgrade compares the logs of all sealers"
+	case len(f.sealers)-len(partial) < keeper.Majority(len(f.sealers)):
+		f.awaited = "the disks of " + wire.Names(partial) + ", since an upgrade needs whole logs on most sealers"
+	default:
+		return true
+	}
+	return false
+}
+
+// lacksRoot reports whether a keeper's node has seen a later epoch than the base has. The base's
+// committee may have been exchanged since, and have lost its registers.
+func (f *Founder) lacksRoot(base wire.LogMark, committee keeper.Committee) bool {
+	var roots [][]byte
+	for _, p := range committee.All() {
+		roots = append(roots, f.keepers.Record(p).Root)
+	}
+	if !f.log.Lacks(base, roots) {
+		return false
+	}
+	f.awaited = "a sealer whose disk has the newest root that the nodes hold"
+	return true
+}
+
+func (f *Founder) enough(lack quorum.Lack) bool {
+	if lack.Short > 0 {
+		f.awaited, f.among = Awaiting(lack), lack.Among
+	}
+	return lack.Short == 0
+}
+
+// Awaiting says who is waited for, as the end of a sentence.
+func Awaiting(lack quorum.Lack) string {
+	kind := "keepers"
+	if len(lack.Among) > 0 && lack.Among[0].IsSealer() {
+		kind = "sealers"
+	}
+	return fmt.Sprintf("%d more of the %s %s", lack.Short, kind, wire.Names(lack.Among))
+}

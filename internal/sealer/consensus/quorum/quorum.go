@@ -1,0 +1,181 @@
+// Package quorum counts what the keepers have told one boot of a sealer. It does no I/O.
+//
+// The keepers are the nodes of a committee, and the sealers themselves. Whatever keeps an entry shares two or more
+// of them, on different machines, with whatever lets a group be founded:
+//
+//	kept:    a majority of the committee, or enough of it to meet each founding quorum and every sealer
+//	founded: a founding quorum of the committee, and a majority of the sealers
+package quorum
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/keeper"
+)
+
+const (
+	// patience is how long a majority is waited for, where fewer would do.
+	patience = 500 * time.Millisecond
+	// lostSilence is how long a keeper that is named as lost must fail to answer, before it counts as agreeing.
+	lostSilence = time.Second
+	// forgetAfter is when the silence of a keeper that is no longer asked stops being held against it.
+	forgetAfter = 5 * time.Minute
+)
+
+// A Record is what one keeper has said. Its promise and mark are the highest that it has shown.
+type Record struct {
+	Promise wire.Ballot
+	Mark    wire.LogMark
+	// Root is the newest signed root that it last showed, which nobody has checked.
+	Root []byte
+	// Surveyed says that it has answered a survey or a prepare, last at SurveyedAt.
+	Surveyed   bool
+	SurveyedAt time.Duration
+
+	owes               bool // it has not answered since owesSince
+	owesSince, askedAt time.Duration
+}
+
+// A Tracker takes answers whose signatures have been checked. Each of its calls gives the time.
+type Tracker struct {
+	sealers []wire.Peer
+	records map[wire.Peer]*Record
+	lost    map[wire.Peer]time.Duration // until when
+
+	promise wire.Ballot
+	mark    wire.LogMark
+}
+
+// New returns a Tracker that has heard nothing. lost are those that the operator has called gone for good.
+func New(sealers, lost []wire.Peer) *Tracker {
+	t := &Tracker{sealers: sealers, records: map[wire.Peer]*Record{}, lost: map[wire.Peer]time.Duration{}}
+	t.NameLost(lost, math.MaxInt64)
+	return t
+}
+
+// NameLost takes an operator's word that some are gone for good, until the given time.
+func (t *Tracker) NameLost(lost []wire.Peer, until time.Duration) {
+	for _, p := range lost {
+		t.lost[p] = max(t.lost[p], until)
+	}
+}
+
+// NamedLost reports whether an operator has called p gone for good.
+func (t *Tracker) NamedLost(p wire.Peer, now time.Duration) bool { return now < t.lost[p] }
+
+// Asked notes that a request was sent to a keeper.
+func (t *Tracker) Asked(p wire.Peer, now time.Duration) {
+	r := t.records[p]
+	if r == nil {
+		r = new(Record)
+		t.records[p] = r
+	}
+	if !r.owes || now-r.askedAt > forgetAfter {
+		r.owes, r.owesSince = true, now
+	}
+	r.askedAt = now
+}
+
+// Expects reports whether p has been asked anything. Another's answer is not worth checking.
+func (t *Tracker) Expects(p wire.Peer) bool { return t.records[p] != nil }
+
+// Hear takes the answer of a keeper that it Expects.
+func (t *Tracker) Hear(from wire.Peer, a *wire.KeeperAnswer, now time.Duration) {
+	r := t.records[from]
+	if r.owes = false; r.Promise.Less(a.Promise()) {
+		r.Promise = a.Promise()
+	}
+	if r.Mark.Less(a.Mark.LogMark) {
+		r.Mark = a.Mark.LogMark
+	}
+	if a.Round != 0 {
+		r.Root, r.Surveyed, r.SurveyedAt = bytes.Clone(a.Root), true, now
+	}
+	t.See(r.Promise, r.Mark)
+}
+
+// See takes a ballot that some sealer has prepared, and a mark of what some group has committed.
+func (t *Tracker) See(promise wire.Ballot, mark wire.LogMark) {
+	if t.mark.Less(mark) {
+		t.mark = mark
+	}
+	t.promise = slices.MaxFunc([]wire.Ballot{t.promise, promise, mark.Ballot}, wire.Ballot.Compare)
+}
+
+// Highest returns the highest ballot and mark that have been seen.
+func (t *Tracker) Highest() (wire.Ballot, wire.LogMark) { return t.promise, t.mark }
+
+// Record returns what p has said.
+func (t *Tracker) Record(p wire.Peer) Record {
+	if r := t.records[p]; r != nil {
+		return *r
+	}
+	return Record{}
+}
+
+// Silence returns for how long p has left requests unanswered.
+func (t *Tracker) Silence(p wire.Peer, now time.Duration) time.Duration {
+	if r := t.Record(p); r.owes && now-r.askedAt <= forgetAfter {
+		return now - r.owesSince
+	}
+	return 0
+}
+
+// Excused reports whether p is a node that counts as agreeing to everything (rule 11). A name that
+// was given in error, or left in a unit file, thus weakens nothing while that node answers.
+func (t *Tracker) Excused(p wire.Peer, now time.Duration) bool {
+	return !p.IsSealer() && t.NamedLost(p, now) && t.Silence(p, now) >= lostSilence
+}
+
+// A Lack says how many more must agree at the least, and who could. It is zero if enough have.
+type Lack struct {
+	Short int
+	Among []wire.Peer
+}
+
+// Marked reports whether p has shown a mark of m's group, at or past m.
+func (t *Tracker) Marked(p wire.Peer, m wire.LogMark) bool {
+	own := t.Record(p).Mark
+	return own.Ballot == m.Ballot && own.Index >= m.Index
+}
+
+// ToKeep returns what m lacks to be kept, given the committee that the log up to m names.
+func (t *Tracker) ToKeep(c keeper.Committee, m wire.LogMark, now time.Duration) Lack {
+	marked := func(p wire.Peer) bool { return t.Marked(p, m) }
+	// The second way bears fewer lost disks, so it is taken only when the first is closed.
+	mayMark := func(p wire.Peer) bool { return marked(p) || t.Silence(p, now) < patience }
+	if c.Has(keeper.Meeting, marked) && len(t.failing(marked)) == 0 && !c.Has(keeper.Majority, mayMark) {
+		return Lack{}
+	}
+	return t.lack(c, keeper.Majority, marked, now)
+}
+
+// ToFound returns what the keepers that agree lack for a founding: first of the committee, and then of the sealers.
+func (t *Tracker) ToFound(c keeper.Committee, agrees func(Record) bool, now time.Duration) Lack {
+	agreed := func(p wire.Peer) bool { return agrees(t.Record(p)) }
+	if lack := t.lack(c, keeper.Founding, agreed, now); lack.Short > 0 {
+		return lack
+	}
+	failing := t.failing(agreed)
+	if short := keeper.Majority(len(t.sealers)) - (len(t.sealers) - len(failing)); short > 0 {
+		return Lack{short, failing}
+	}
+	return Lack{}
+}
+
+func (t *Tracker) lack(c keeper.Committee, need keeper.Quorum, agreed func(wire.Peer) bool, now time.Duration) Lack {
+	if len(c.Keepers) == 0 {
+		return Lack{Short: 1}
+	}
+	short, among := c.Lacks(need, func(p wire.Peer) bool { return agreed(p) || t.Excused(p, now) })
+	return Lack{short, among}
+}
+
+// failing returns the sealers that have not agreed.
+func (t *Tracker) failing(agreed func(wire.Peer) bool) []wire.Peer {
+	return slices.DeleteFunc(slices.Clone(t.sealers), agreed)
+}
