@@ -18,12 +18,12 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		return
 	}
 	now := n.env.Now()
-	s.informed, s.noticeAt, s.interim, s.tellKept = true, now, m.Interim, m.TellKept
+	s.informed, s.noticeAt, s.interim = true, now, m.Interim
 	s.judgedLag.Store(m.JudgedLag)
 	s.interims, s.windowStart = m.Interims, m.WindowStart(&n.config.Settings)
 	s.link.Notice(from, m, now)
 	s.witness, s.witnessEpoch = bytes.Clone(m.SignedRoot), m.Epoch
-	n.keepWitness()
+	n.storeWitness()
 	s.report.Attestations = nil
 	n.epoch, n.pins = m.Epoch, m.Pins
 	n.revoked.Extend(m.RevokedFrom, m.Revoked)

@@ -245,7 +245,6 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 		return
 	}
 	p.hear(n.env.Now())
-	n.hearKept(m.Kept)
 	if pulse := m.Pulse; pulse != nil && (pulse.Boot != p.pulse.Boot || pulse.Count > p.pulse.Count) {
 		if !p.pulse.Deaf {
 			p.hearsAt = n.env.Now()
@@ -305,7 +304,7 @@ func (n *Node) sendTo(p *peer) {
 	n.attachRefunds(p, leaving)
 	if m := p.out; leaving || len(m.Refunds) > 0 {
 		p.out, p.outSize = wire.Replicate{}, 0
-		m.Epoch, m.Kept = n.epoch, n.kept.own.Load()
+		m.Epoch = n.epoch
 		n.env.Send(p.id, &m)
 	}
 }

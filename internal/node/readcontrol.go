@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -19,27 +18,17 @@ const maxPublications = 8
 type readControl struct {
 	env       machine.Env
 	service   *reads.Service
-	published func()         // called on the loop when more epochs are readable
-	kept      *atomic.Uint64 // no later epoch may be shown (R14)
+	published func() // called on the loop when more epochs are readable
 
 	provers    []atomic.Pointer[commitment.Prover] // by shard number, while the shard serves (R10)
 	queue      []publication
 	publishing bool
-	begun      uint64 // the last epoch that has left the queue
 }
 
 // A publication is an epoch on its way to the read path.
 type publication struct {
 	notice   *wire.Notice
 	versions []*store.Version
-}
-
-// unkept returns the first epoch that has not begun to be published, or wire.NoEpoch.
-func (c *readControl) unkept() uint64 {
-	if len(c.queue) == 0 {
-		return wire.NoEpoch
-	}
-	return c.begun + 1
 }
 
 // prover returns the Prover of a shard that serves, or nil. Any goroutine may call it.
@@ -83,18 +72,13 @@ func (c *readControl) publish(m *wire.Notice, table *shardTable) {
 	c.startPublishing()
 }
 
-// startPublishing checks the waiting epochs' top openings and makes them readable,
-// as far as their roots have been kept.
+// startPublishing checks the waiting epochs' top openings and makes them readable.
 func (c *readControl) startPublishing() {
-	due := 0
-	for due < len(c.queue) && c.queue[due].notice.Epoch <= c.kept.Load() {
-		due++
-	}
-	if c.publishing || due == 0 {
+	if c.publishing || len(c.queue) == 0 {
 		return
 	}
-	queue := c.queue[:due]
-	c.queue, c.publishing, c.begun = slices.Clone(c.queue[due:]), true, queue[due-1].notice.Epoch
+	queue := c.queue
+	c.queue, c.publishing = nil, true
 	c.env.Go(machine.Urgent, func() {
 		for _, p := range queue {
 			if err := c.service.Publish(p.notice, p.versions); err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/home"
+	"github.com/shardroot/shardroot/internal/node/keeping"
 )
 
 // ErrReplaced ends a process when a later one has registered as the same node.
@@ -19,7 +20,6 @@ type session struct {
 	judgedLag   atomic.Uint64 // as in that notice; jobs read it too
 	interims    wire.Interims // as in that notice
 	windowStart uint64
-	tellKept    bool // as in that notice, until it is done
 	interim     bool // that notice was of an interim seal
 
 	// witness is the newest signed root, which is on its way to the keeper and the WAL (R14).
@@ -29,10 +29,17 @@ type session struct {
 	report wire.Report // being gathered
 }
 
-// witnessed takes a root that did not come in a notice.
-func (s *session) witnessed(root keptRoot) {
-	if root.epoch > s.witnessEpoch {
-		s.witness, s.witnessEpoch = root.signedRoot, root.epoch
+// recallWitness follows the replay of the WAL, which has the newest root too, or had it alone in earlier releases.
+func (n *Node) recallWitness() {
+	if k := n.config.Keeper; k != nil && k.Newest().Epoch > n.session.witnessEpoch {
+		n.session.witness, n.session.witnessEpoch = k.Newest().Signed, k.Newest().Epoch
+	}
+	n.storeWitness()
+}
+
+func (n *Node) storeWitness() {
+	if k := n.config.Keeper; k != nil {
+		k.Store(keeping.Root{Epoch: n.session.witnessEpoch, Signed: n.session.witness})
 	}
 }
 
@@ -63,22 +70,15 @@ func (n *Node) onBootIs(m *wire.BootIs) {
 // sendReport sends what has gathered for the sealers, or a sign of life.
 func (n *Node) sendReport() {
 	s := &n.session
-	if s.tellKept && n.kept.anywhere.Load() >= n.epoch {
-		s.tellKept = false
-		s.link.Hurry()
-	}
 	to, m := s.link.Next(&s.report, s.witness, n.env.Now())
 	if r, ok := m.(*wire.Report); ok {
 		r.Epoch, r.Revocations, r.SlowDisk = wire.NoEpoch, n.revoked.Len(), n.slowDisk()
-		if r.Kept = n.kept.anywhere.Load(); s.informed {
+		if s.informed {
 			r.Epoch = n.epoch
 		}
 		if s.witnessEpoch > n.epoch {
 			r.Witness = s.witness
 		}
-	}
-	if hello, ok := m.(*wire.Hello); ok {
-		hello.First = n.kept.first
 	}
 	if m != nil {
 		n.env.Send(to, m)

@@ -230,17 +230,11 @@ func (n *Node) releaseAnswers() {
 	if n.readers.publishing {
 		return
 	}
-	// A refusal names no epoch, and does not wait for a disk that may hang.
-	unkept, held := n.readers.unkept(), n.writes.answers[:0]
 	for _, a := range n.writes.answers {
-		if a.result.Epoch >= unkept {
-			held = append(held, a)
-		} else {
-			a.ticket.Request.(*request).decided(int(a.ticket.Index), a.result)
-		}
+		a.ticket.Request.(*request).decided(int(a.ticket.Index), a.result)
 	}
-	clear(n.writes.answers[len(held):])
-	n.writes.answers = held
+	clear(n.writes.answers)
+	n.writes.answers = n.writes.answers[:0]
 }
 
 // published is called when more epochs are readable.

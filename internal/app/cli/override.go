@@ -9,17 +9,17 @@ import (
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
-	"github.com/shardroot/shardroot/internal/sealer/consensus"
 )
 
 // An override is the operator's word to sealers that cannot start by themselves (R14).
 type override struct {
-	lost      []wire.Peer
-	trustDisk bool
+	lost []wire.Peer
 }
 
+const lostUsage = "as a last resort, count these `names` that status waits for, such as node-3, as gone for good"
+
 func (o *override) add(flags *pflag.FlagSet) {
-	flags.Func("lost", "do not wait for these `names`, such as node-3,sealer-3, which are gone for good; what only they hold is lost", func(list string) error {
+	flags.Func("lost", lostUsage, func(list string) error {
 		for name := range strings.SplitSeq(list, ",") {
 			p, err := wire.ParsePeer(strings.TrimSpace(name))
 			if err != nil {
@@ -31,8 +31,6 @@ func (o *override) add(flags *pflag.FlagSet) {
 		}
 		return nil
 	})
-	flags.BoolVar(&o.trustDisk, "trust-disk", false,
-		"let a sealer that has lost its log vote, once all the others have answered; what none of them holds is lost")
 }
 
 // check refuses a word that is for none of the processes, or that their sealers cannot take.
@@ -43,16 +41,22 @@ func (o *override) check(folders ...*registry.Process) error {
 			continue
 		}
 		heeded = true
-		config := consensus.Config{Self: folder.Self.ID, Lost: o.lost}
-		for _, p := range folder.Settings.Sealers {
-			config.Sealers = append(config.Sealers, p.ID)
+		for _, p := range o.lost {
+			seated := slices.ContainsFunc(folder.Settings.Sealers, func(seat wire.PeerInfo) bool { return seat.ID == p })
+			if p == folder.Self.ID {
+				return usageErrorf("%v is called lost, but is the sealer that starts here", p)
+			} else if p.IsSealer() && !seated {
+				return usageErrorf("%v is called lost, but is not one of this registry's sealers", p)
+			}
 		}
-		if err := config.Check(); err != nil {
-			return usageErrorf("%v", err)
+		seats := folder.Settings.Sealers
+		left := slices.DeleteFunc(slices.Clone(seats), func(p wire.PeerInfo) bool { return slices.Contains(o.lost, p.ID) })
+		if len(left) <= len(seats)/2 {
+			return usageErrorf("only %d of %d sealers are not called lost, and a root needs most of them", len(left), len(seats))
 		}
 	}
 	if !heeded {
-		return usageErrorf("--lost and --trust-disk are for a machine with a sealer, and this one has none")
+		return usageErrorf("--lost is for a machine with a sealer, and this one has none")
 	}
 	return nil
 }
@@ -61,9 +65,6 @@ func (o *override) check(folders ...*registry.Process) error {
 func (o *override) args() (args []string) {
 	if len(o.lost) > 0 {
 		args = append(args, "--lost="+wire.Names(o.lost))
-	}
-	if o.trustDisk {
-		args = append(args, "--trust-disk")
 	}
 	return args
 }

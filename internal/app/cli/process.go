@@ -48,7 +48,7 @@ func processCommand(a *app, role pki.Role) *cobra.Command {
 			if err := word.check(folder); err != nil {
 				return err
 			}
-			options.Log, options.Lost, options.TrustDisk = a.logger(level), word.lost, word.trustDisk
+			options.Log, options.Lost = a.logger(level), word.lost
 			return daemon.Run(cmd.Context(), folder, options)
 		},
 	}

@@ -36,9 +36,8 @@ type Options struct {
 	ProfilePort int
 	// ClockOffset is added to the time of day that the machine sees, for fault tests.
 	ClockOffset time.Duration
-	// Lost and TrustDisk are the operator's word to a sealer (R14); see sealer.Config.
-	Lost      []wire.Peer
-	TrustDisk bool
+	// Lost is the operator's word to a sealer (R14); see sealer.Config.
+	Lost []wire.Peer
 }
 
 // A process is what Run has set up by the time that a role's own code starts.

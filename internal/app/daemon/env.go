@@ -46,6 +46,7 @@ type env struct {
 	repairs            repairTurns
 	// hosted is nil while the process fetches the manifest and opens its disk.
 	hosted atomic.Pointer[machine.Machine]
+	keeper atomic.Pointer[keeperEnv] // only a node's
 }
 
 func newEnv(ctx context.Context, r Resources, config transport.Config) *env {
@@ -101,7 +102,7 @@ func (e *env) Fail(err error) {
 
 func (e *env) Receive(from wire.Peer, message wire.Message, sizeBytes int) {
 	m := e.hosted.Load()
-	if m == nil {
+	if e.tookForKeeper(from, message, sizeBytes) || m == nil {
 		return
 	}
 	if from.IsSealer() {
@@ -113,7 +114,7 @@ func (e *env) Receive(from wire.Peer, message wire.Message, sizeBytes int) {
 			e.key.Assignment(message)
 		}
 	}
-	if receive := func() { (*m).Receive(from, message) }; e.inCrowd(from) {
+	if receive := func() { (*m).Receive(from, message) }; e.inCrowd(from) && !e.isKeepersAnswer(from, message) {
 		e.deliverLast(e.ctx, receive, sizeBytes)
 	} else {
 		e.deliver(e.ctx, receive, sizeBytes)

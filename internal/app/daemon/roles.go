@@ -30,6 +30,11 @@ import (
 
 func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, error) {
 	data := p.Path(registry.DataDir)
+	disk := newTimedDisk(vfs.Default, data)
+	keeper, err := p.startKeeper(ctx, disk)
+	if err != nil {
+		return nil, nil, err
+	}
 	keys, err := p.env.key.Open(ctx, vfs.Default, filepath.Join(data, registry.KeyDir), p.ManifestHash)
 	if err != nil {
 		return nil, nil, err
@@ -37,13 +42,12 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	if err := p.convertStore(ctx, keys.Manifest().Params); err != nil {
 		return nil, nil, err
 	}
-	disk := newTimedDisk(vfs.Default, data)
 	spares := &backup.Spares{Dir: p.Path(registry.RestoreDir), Params: keys.Manifest().Params, Log: p.Log}
 	sealed := make(chan struct{})
 	n, err := p.newNode(ctx, disk, data, node.Config{
 		Self: p.Self.ID, Settings: p.Settings, Keys: keys, Authority: []byte(p.Authority), MemoryBytes: p.liveBytes(), LastResort: spares.Repair,
 		Crowded: new(crowding).crowded, Busy: (&busyMeter{cores: p.env.Cores()}).busy, Stalled: p.env.stalledFor,
-		MaxShardBytes: p.shardBytes(), Outgrown: p.logOutgrown, Sealed: sealed, Within: wait.Within,
+		MaxShardBytes: p.shardBytes(), Outgrown: p.logOutgrown, Sealed: sealed, Keeper: keeper, Within: wait.Within,
 	})
 	if outgrown, ok := errors.AsType[*node.OutgrownError](err); ok {
 		return nil, nil, withAdvice(outgrown)
@@ -104,7 +108,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	desk := &admin.Desk{Log: p.Log, Welcome: wire.Welcome{Settings: p.Settings, ManifestHash: p.ManifestHash, Authority: []byte(p.Authority), Issuer: deputy}}
 	disk := newTimedDisk(vfs.Default, p.Path(registry.DataDir))
 	s, err := sealer.New(p.env, disk, disk.dir, sealer.Config{
-		Self: p.Self.ID, Settings: p.Settings, Seats: p.gate.seats, Signer: signer, Deeds: keys.Manifest().DeedKeys, Lost: p.Lost, TrustDisk: p.TrustDisk,
+		Self: p.Self.ID, Settings: p.Settings, Seats: p.gate.seats, Signer: signer, Deeds: keys.Manifest().DeedKeys, Lost: p.Lost,
 		Amended: desk.Amended, MaxConnections: openfiles.Of(true).Nodes,
 		Planner: planner.New(p.Settings, keys.Manifest().Params.Shape), KeyShare: p.env.key.Lack,
 	})

@@ -99,7 +99,6 @@ type ProvenBatch struct {
 // sender has for the receiver, over all the shards they share.
 type Replicate struct {
 	Epoch   uint64 // the newest that the sender knew to be sealed
-	Kept    uint64 // the newest whose root is on the sender's disk (R14)
 	Pulse   *Pulse
 	Batches []ProvenBatch
 	Resends []Resend
@@ -109,7 +108,6 @@ type Replicate struct {
 // Walk implements codec.Walker.
 func (r *Replicate) Walk(c *codec.C) {
 	codec.Uint(c, &r.Epoch)
-	codec.Uint(c, &r.Kept)
 	codec.Optional(c, &r.Pulse)
 	var proofs ProofCodec
 	codec.Each(c, &r.Batches, func(c *codec.C, b *ProvenBatch) {

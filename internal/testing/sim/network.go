@@ -101,7 +101,7 @@ func (w *World) loses(from, to wire.Peer, m wire.Message) bool {
 }
 
 func (w *World) deliver(from, to wire.Peer, m wire.Message) {
-	p := w.Find(to)
+	p := w.find(to, func(p *Process) bool { return p.Machine != nil || p.First != nil })
 	if p == nil {
 		if w.Outside != nil {
 			w.Outside(from, to, m)
@@ -109,6 +109,12 @@ func (w *World) deliver(from, to wire.Peer, m wire.Message) {
 		return
 	}
 	p.boot.loop(func() {
+		if p.First != nil {
+			p.First.Receive(from, m)
+		}
+		if p.Machine == nil {
+			return
+		}
 		if p.Machine.Receive(from, m); w.Received != nil {
 			w.Received(p, m)
 		}
@@ -116,9 +122,13 @@ func (w *World) deliver(from, to wire.Peer, m wire.Message) {
 }
 
 // Find returns a process that is running as a peer, or nil. Of two, it returns either.
-func (w *World) Find(peer wire.Peer) (found *Process) {
+func (w *World) Find(peer wire.Peer) *Process {
+	return w.find(peer, func(p *Process) bool { return p.Machine != nil })
+}
+
+func (w *World) find(peer wire.Peer, runs func(*Process) bool) (found *Process) {
 	for _, p := range w.processes {
-		if p.ID == peer && p.Machine != nil && (found == nil || w.Chance(50)) {
+		if p.ID == peer && runs(p) && (found == nil || w.Chance(50)) {
 			found = p
 		}
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/binary"
+	"errors"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -30,6 +31,10 @@ type Process struct {
 	Disk Disk
 	// Machine is nil while the process is down or opening its disk.
 	Machine machine.Machine
+	// OpenFirst, if set, makes a second machine, as a node's keeper is. That is First, which is opened before
+	// Machine and is given the stream messages from then on, but no ticks or requests.
+	OpenFirst Opener
+	First     machine.Machine
 	// Skew is how far its time of day is out. DriftPercent is how much faster its
 	// timers run, from the next start on.
 	Skew         time.Duration
@@ -86,6 +91,9 @@ func (p *Process) Start() {
 	var err error
 	p.Go(func() {
 		var m machine.Machine
+		if err = b.openFirst(fs); err != nil {
+			return
+		}
 		if m, err = p.open(b, fs); err == nil {
 			b.machine = m
 		}
@@ -98,6 +106,26 @@ func (p *Process) Start() {
 		b.tick()
 	})
 }
+
+func (b *boot) openFirst(fs vfs.FS) error {
+	if b.OpenFirst == nil {
+		return nil
+	}
+	m, err := b.OpenFirst(b, fs)
+	if err != nil {
+		return err
+	}
+	if b.first = m; b.ended.Load() {
+		return errEnded
+	}
+	b.First = m
+	return nil
+}
+
+// FirstOf returns the machine that OpenFirst made for the boot that an Opener is given.
+func FirstOf(env machine.Env) machine.Machine { return env.(*boot).first }
+
+var errEnded = errors.New("the boot ended as it began")
 
 // Kill ends the process as kill -9 does. Its connections break, and what it has
 // not synced stays in the operating system's cache.
@@ -135,14 +163,14 @@ func (p *Process) Go(work, done func()) { p.boot.Go(machine.Urgent, work, done) 
 // jobs then run to their ends unseen, so that its files can be closed.
 type boot struct {
 	*Process
-	machine machine.Machine
-	started time.Duration
-	drift   int
-	rand    *rand.ChaCha8
-	log     *slog.Logger
-	held    []func() // events that came during a pause
-	jobs    []*job
-	dialing []wire.Peer
+	machine, first machine.Machine
+	started        time.Duration
+	drift          int
+	rand           *rand.ChaCha8
+	log            *slog.Logger
+	held           []func() // events that came during a pause
+	jobs           []*job
+	dialing        []wire.Peer
 
 	ended atomic.Bool
 	cause error
@@ -181,7 +209,7 @@ func (b *boot) tick() {
 
 func (b *boot) end(cause error) {
 	b.ended.Store(true)
-	b.cause, b.boot, b.Machine, b.closed = cause, nil, nil, true
+	b.cause, b.boot, b.Machine, b.First, b.closed = cause, nil, nil, nil, true
 	b.Disk.Files, b.Disk.crashIn = b.Disk.Files.Clone(), 0
 	b.world.corpses = append(b.world.corpses, b)
 }
@@ -194,8 +222,10 @@ func (w *World) bury() {
 		for len(b.jobs) > 0 {
 			b.jobs[0].resume()
 		}
-		if c, ok := b.machine.(io.Closer); ok {
-			_ = c.Close() // Nobody will read that copy of the disk.
+		for _, m := range []machine.Machine{b.machine, b.first} {
+			if c, ok := m.(io.Closer); ok {
+				_ = c.Close() // Nobody will read that copy of the disk.
+			}
 		}
 		if b.Exited != nil {
 			b.Exited(b.cause)
