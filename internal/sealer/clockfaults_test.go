@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 // This file has the wrong clocks that a median alone does not outvote.
@@ -114,13 +116,14 @@ func TestWrongClocksAfterAFullStop(t *testing.T) {
 	}
 }
 
-// The timers still agree, so no node is needed.
-func TestAClockJumpsWhileASealerAndMostNodesAreDown(t *testing.T) {
+// The timers still agree, so no node's clock is needed.
+func TestAClockJumpsWhileASealerIsDownAndNoNodeTellsTheTime(t *testing.T) {
 	w := running(t, 3)
 	w.rightClocks()
 	w.followers()[0].kill()
-	for _, n := range w.nodes[1:] {
-		n.down = true
+	w.Blocked = func(from, _ wire.Peer, m wire.Message) bool {
+		_, tells := m.(*wire.CheckIn)
+		return tells && !from.IsSealer()
 	}
 	for _, skew := range []time.Duration{day, -day, 0} {
 		w.leader().Skew = skew

@@ -285,10 +285,9 @@ func isRaft(m wire.Message) bool {
 	return ok && len(c.Raft) > 0
 }
 
-// TestForgottenAcknowledgementIsNotCounted has a sealer acknowledge a seal, lose
-// it, and be admitted by three that never saw it. If the leader then committed
-// with one more acknowledgement, only two disks of five would hold the epoch.
-func TestForgottenAcknowledgementIsNotCounted(t *testing.T) {
+// A sealer acknowledges a seal and loses it. The leader commits that with one more
+// acknowledgement, so only two disks of five hold the epoch, and then both are gone.
+func TestAnEpochThatRestsOnAForgottenAcknowledgementIsNotReplaced(t *testing.T) {
 	w := running(t, 5)
 	leader, forgetful, third := w.leader(), w.followers()[0], w.followers()[1]
 	old, epoch := forgetful.Disk.Files.Clone(), w.newest
@@ -308,11 +307,12 @@ func TestForgottenAcknowledgementIsNotCounted(t *testing.T) {
 	forgetful.Disk.Files = old
 	forgetful.start()
 	w.run(200 * time.Millisecond)
-	linked(third.ID)
-	if w.run(time.Second); leader.State().Epoch != epoch {
-		t.Error("the leader counted the acknowledgement of a replaced boot")
-	}
+	w.Blocked = func(from, to wire.Peer, m wire.Message) bool { return isRaft(m) && from != third.ID && to != third.ID }
+	w.await("the seal", time.Second, func() bool { return leader.State().Epoch > epoch })
+	killAll(leader, third)
 	w.Blocked = nil
+	w.run(10 * interval) // The world fails on a second signature for the epoch.
+	third.start()
 	w.seals(3)
 }
 

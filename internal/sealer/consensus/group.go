@@ -48,12 +48,12 @@ func seatOf(id uint64) int { return int(id & 0xff) }
 
 // A group is this boot's part in one instance of Raft. No boot enters the same group twice.
 type group struct {
-	ballot  wire.Ballot
-	id      uint64
-	raft    *raft.RawNode
-	memory  *raft.MemoryStorage
-	members *raftpb.ConfState // nil until the snapshot comes; the log is then the group's
-	role    raft.StateType
+	ballot   wire.Ballot
+	id, host uint64 // this boot, and the member that first addressed it
+	raft     *raft.RawNode
+	memory   *raft.MemoryStorage
+	members  *raftpb.ConfState // nil until the snapshot comes; the log is then the group's
+	role     raft.StateType
 
 	appends []*raftpb.Message // Raft's requests to store, which wait for the next write
 	held    []held            // and its requests to apply, which wait for the keepers
@@ -164,6 +164,7 @@ func (r *Replica) hearRaft(from wire.Peer, c *wire.Consensus) {
 	if r.group == nil || r.group.ballot != c.Ballot {
 		r.env.Log().Info("the sealer enters a group", "ballot", c.Ballot.Count, "by", from.String())
 		r.enter(c.Ballot, nil)
+		r.group.host = m.GetFrom()
 	}
 	g := r.group
 	r.sight(wire.Boot(m.GetFrom()))

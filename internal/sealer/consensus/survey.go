@@ -59,13 +59,15 @@ func (r *Replica) stopped() bool {
 
 func (r *Replica) troubled() bool { return r.stopped() || r.leaderless() }
 
-// mayElect reports whether most members of the group are still there, so that it needs no founding.
+// mayElect reports whether most members of the group are still there, so that it needs no founding. A
+// member that has no snapshot does not know the others, and leaves that judgement to the one that brought it in.
 func (r *Replica) mayElect() bool {
-	now := r.timing.clock
-	return !r.stopped() && now-r.timing.ledAt < electionBackstop && r.group.most(func(id uint64) bool {
+	g, now := r.group, r.timing.clock
+	runs := func(id uint64) bool {
 		seen := r.surveys.seen[seatOf(id)]
-		return uint64(seen.boot) == id && now-seen.at <= founding.StanceLife
-	})
+		return uint64(seen.boot) == id && now-seen.at <= troubleTimeout+2*r.timing.distance(seatOf(id))
+	}
+	return !r.stopped() && now-r.timing.ledAt < electionBackstop && (g.most(runs) || g.members == nil && runs(g.host))
 }
 
 func (r *Replica) stance() *wire.Stance {

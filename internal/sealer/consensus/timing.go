@@ -118,14 +118,22 @@ func (t *timing) timed(seat int, took time.Duration) {
 	last[0] = took
 }
 
-// roundTrip returns the distance to the furthest sealer. A passing stall is no part of it.
+// distance returns the round trip to a sealer. A passing stall is no part of it.
+func (t *timing) distance(seat int) time.Duration {
+	if last := t.roundTrips[seat]; last != nil {
+		return min(slices.Min(last[:]), maxRoundTrip)
+	}
+	return 0
+}
+
+// roundTrip returns the distance to the furthest sealer that an election may need.
 func (t *timing) roundTrip() (furthest time.Duration) {
-	for seat, last := range t.roundTrips {
-		if last != nil && seat != t.followed {
-			furthest = max(furthest, slices.Min(last[:]))
+	for seat := range t.seats {
+		if seat != t.followed {
+			furthest = max(furthest, t.distance(seat))
 		}
 	}
-	return min(furthest, maxRoundTrip)
+	return furthest
 }
 
 // campaignIn sets when to campaign. Chance alone does not part sealers that are further from each
