@@ -8,7 +8,10 @@ import (
 )
 
 // A committee has MinKeepers to MaxKeepers, unless the registry has fewer failure domains.
-const MinKeepers, MaxKeepers = 3, 24
+const (
+	MinKeepers = 3
+	MaxKeepers = 24
+)
 
 // A Quorum says how many of so many keepers are enough.
 type Quorum func(keepers int) int

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,20 +16,21 @@ import (
 
 // FileName is that of a keeper's file in its folder.
 //
-// The file has two slots, each a frame in a block of its own, which are overwritten in turn. So a write needs
-// no room, and a crash tears only a register that nobody was shown.
+// The file has four blocks with a frame in each. Writes go in turn to the even blocks and to the odd ones, in
+// place. So a write needs no room, a crash tears only a register that nobody was shown, and a bad block loses nothing.
 const FileName = "keeper"
 
 const (
 	fileVersion = 1
-	slotBytes   = 4096
-	fileBytes   = 2 * slotBytes
+	blockBytes  = 4096
+	blocks      = 4
+	fileBytes   = blocks * blockBytes
 )
 
 // errSync is the one error of a running keeper that ends the process (R13).
 var errSync = errors.New("sync the keeper's file")
 
-// A record is the content of a slot.
+// A record is the content of a block.
 type record struct {
 	writes uint64 // in this file, before this one
 	wire.Register
@@ -54,12 +54,10 @@ func (f *file) path() string { return f.fs.PathJoin(f.dir, FileName) }
 func (f *file) ready() bool { return f.handle != nil }
 
 // open returns the newest register that the file has. A keeper that has lost it is one that has gone back,
-// which the quorums allow for.
-func (f *file) open(log *slog.Logger) (wire.Register, error) {
+// which the quorums allow for. A failed read is no such loss, since it may meet every keeper at once.
+func (f *file) open() (wire.Register, error) {
 	newest, whole, err := f.read()
-	if durable.IsUnreadable(err) {
-		log.Warn("the keeper starts without a copy of its mark", "error", err.Error())
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return wire.Register{}, fmt.Errorf("%s: %w", f.path(), err)
 	}
 	if f.writes = newest.writes; whole {
@@ -74,8 +72,7 @@ func (f *file) open(log *slog.Logger) (wire.Register, error) {
 	if errors.Is(err, errSync) {
 		return wire.Register{}, err
 	} else if err != nil {
-		// The first request tries again.
-		return newest.Register, f.close()
+		_ = f.close() // The first request makes the file anew.
 	}
 	return newest.Register, nil
 }
@@ -87,22 +84,26 @@ func (f *file) read() (newest record, whole bool, err error) {
 		return newest, false, err
 	}
 	defer handle.Close()
+	var failed [blocks]error
 	total, found := 0, false
-	for slot := range 2 {
-		data := make([]byte, slotBytes)
-		n, readErr := handle.ReadAt(data, int64(slot)*slotBytes)
-		if total += n; readErr != nil && !errors.Is(readErr, io.EOF) {
-			err = readErr
+	for block := range blocks {
+		data := make([]byte, blockBytes)
+		n, err := handle.ReadAt(data, int64(block)*blockBytes)
+		if err != nil && !errors.Is(err, io.EOF) {
+			if failed[block] = err; failed[block^2] != nil {
+				return record{}, false, err
+			}
 			continue
 		}
 		var r record
+		total += n
 		if _, err := frame.Next(data[:n], &r); errors.Is(err, codec.ErrVersion) {
 			return record{}, false, err
 		} else if err == nil && (!found || r.writes > newest.writes) {
 			newest, found = r, true
 		}
 	}
-	return newest, found && total == fileBytes && err == nil, err
+	return newest, found && total == fileBytes, nil
 }
 
 // write blocks until r is on the disk.
@@ -120,8 +121,10 @@ func (f *file) write(r wire.Register) error {
 }
 
 func (f *file) overwrite(r record) error {
-	if _, err := f.handle.WriteAt(frame.Append(nil, &r), int64(r.writes%2)*slotBytes); err != nil {
-		return err
+	for block := int64(r.writes % 2); block < blocks; block += 2 {
+		if _, err := f.handle.WriteAt(frame.Append(nil, &r), block*blockBytes); err != nil {
+			return err
+		}
 	}
 	err := f.handle.SyncData()
 	if err != nil && !durable.IsFull(err) {
@@ -133,7 +136,9 @@ func (f *file) overwrite(r record) error {
 func (f *file) create(r wire.Register) error {
 	_ = f.close() // Nothing that was written through it counts any more.
 	data := make([]byte, fileBytes)
-	copy(data, frame.Append(nil, &record{0, r}))
+	for block := 0; block < blocks; block += 2 {
+		copy(data[block*blockBytes:], frame.Append(nil, &record{0, r}))
+	}
 	err := durable.MakeDir(f.fs, f.dir)
 	if err == nil {
 		err = durable.WriteFile(f.fs, f.path(), data)

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -62,8 +63,9 @@ type Keeper struct {
 
 	wanted, stored wire.Register
 	waiting        []waiter
-	writing        bool
-	failing        bool // the last write failed
+	read           bool // stored is what the file had; until then the keeper is silent
+	busy           bool // a job is using the file
+	failing        bool // the last one failed
 }
 
 type waiter struct {
@@ -77,12 +79,38 @@ func Open(env machine.Env, fs vfs.FS, dir string, root func() []byte) (*Keeper, 
 	if root == nil {
 		k.root = func() []byte { return nil }
 	}
-	var err error
-	if k.stored, err = k.file.open(env.Log()); err != nil {
+	if err := k.opened(k.file.open()); err != nil {
 		return nil, errors.Join(err, k.Close())
 	}
-	k.wanted = k.stored
 	return k, nil
+}
+
+// opened takes the outcome of an attempt to read the file, and returns an error that must end the process.
+func (k *Keeper) opened(stored wire.Register, err error) error {
+	if err != nil && (errors.Is(err, errSync) || !durable.IsUnreadable(err) && !durable.IsShortage(err)) {
+		return err
+	}
+	if err != nil && !k.failing {
+		k.env.Log().Warn("the keeper is silent until it can read its file; if this disk alone fails for good, delete that",
+			"error", err.Error())
+	}
+	k.wanted, k.stored, k.read, k.failing = stored, stored, err == nil, err != nil
+	return nil
+}
+
+func (k *Keeper) readAgain() {
+	if k.busy {
+		return
+	}
+	var stored wire.Register
+	var err error
+	k.busy = true
+	k.env.Go(machine.Urgent, func() { stored, err = k.file.open() }, func() {
+		k.busy = false
+		if err := k.opened(stored, err); err != nil {
+			k.env.Fail(err)
+		}
+	})
 }
 
 // Close releases the file, after the loop and its jobs have stopped.
@@ -101,15 +129,19 @@ func (k *Keeper) Receive(from wire.Peer, m wire.Message) {
 // Ask takes a request, and calls reply once its effect is on the disk: at once, later or never. A survey waits
 // for earlier writes too, so that no founder counts on a keeper whose disk is stuck.
 func (k *Keeper) Ask(request wire.Message, reply func(*wire.KeeperAnswer)) {
-	if !Step(&k.wanted, request) {
+	if !IsRequest(request) {
+		return
+	} else if !k.read {
+		k.readAgain()
 		return
 	}
+	Step(&k.wanted, request)
 	k.waiting = append(slices.Delete(k.waiting, 0, max(0, len(k.waiting)+1-maxWaiting)), waiter{request, reply})
 	k.flush()
 }
 
 func (k *Keeper) flush() {
-	if k.writing || len(k.waiting) == 0 {
+	if k.busy || len(k.waiting) == 0 {
 		return
 	}
 	register, batch := k.wanted, k.waiting
@@ -118,7 +150,7 @@ func (k *Keeper) flush() {
 		return
 	}
 	var err error
-	k.writing = true
+	k.busy = true
 	k.env.Go(machine.Urgent, func() { err = k.file.write(register) }, func() {
 		if errors.Is(err, errSync) {
 			k.env.Fail(err)
@@ -127,7 +159,7 @@ func (k *Keeper) flush() {
 		if err != nil && !k.failing {
 			k.env.Log().Warn("the keeper cannot write its file, and is silent until it can", "error", err.Error())
 		}
-		if k.writing, k.failing = false, err != nil; err == nil {
+		if k.busy, k.failing = false, err != nil; err == nil {
 			k.stored = register
 			k.answer(batch)
 		}

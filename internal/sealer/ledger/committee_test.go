@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/keeper"
+)
+
+// settleKeepers applies what a leader would propose until that is nothing, and returns the keepers.
+func settleKeepers(t *testing.T, l *Ledger, silent map[wire.Peer]time.Duration) []wire.Peer {
+	t.Helper()
+	for range 20 {
+		next := l.NextCommittee(func(p wire.Peer) time.Duration { return silent[p] })
+		if next == nil {
+			return l.Committee.Keepers
+		}
+		before, data := l.Committee, codec.Append(nil, &Entry{Committee: next})
+		apply(t, l, &Entry{Committee: PeekCommittee(data)})
+		if l.Committee.Version != before.Version+1 {
+			t.Fatalf("%v was not taken after %v", next, before)
+		}
+		newcomers := len(slices.DeleteFunc(slices.Clone(next.Keepers), func(p wire.Peer) bool { return slices.Contains(before.Keepers, p) }))
+		if proven := len(next.Keepers) - newcomers; newcomers > 1 && len(next.Keepers) > keeper.MinKeepers && proven < keeper.Majority(len(next.Keepers)) {
+			t.Fatalf("%v rests on newcomers", next)
+		}
+	}
+	t.Fatalf("the committee does not settle: %v", l.Committee)
+	return nil
+}
+
+func TestTheCommitteeFollowsTheNodes(t *testing.T) {
+	l := started(t)
+	want := func(silent map[wire.Peer]time.Duration, keepers ...wire.Peer) {
+		t.Helper()
+		if got := settleKeepers(t, l, silent); !slices.Equal(got, keepers) {
+			t.Fatalf("with %v silent the keepers are %v, want %v", silent, got, keepers)
+		}
+	}
+	// Nodes 2 and 5 share a domain.
+	want(map[wire.Peer]time.Duration{5: time.Second}, 1, 2, 3, 4)
+	want(nil, 1, 2, 3, 4)
+	want(map[wire.Peer]time.Duration{2: time.Second, 3: time.Second}, 1, 3, 4, 5)
+	want(map[wire.Peer]time.Duration{3: KeeperAbsence}, 1, 4, 5)
+	want(map[wire.Peer]time.Duration{3: KeeperAbsence, 4: KeeperAbsence}, 1, 4, 5)
+	want(nil, 1, 3, 4, 5)
+	amend(t, l, wire.Amendment{Drain: 5}, "")
+	want(nil, 1, 2, 3, 4)
+	gone := *l.Node(4)
+	gone.Standing = Gone
+	l.setNode(&gone)
+	want(nil, 1, 2, 3)
+
+	for i := 6; i <= 60; i++ {
+		l.putNode(wire.PeerInfo{ID: wire.Node(i), Domain: fmt.Sprint(i)})
+	}
+	if got := settleKeepers(t, l, nil); len(got) != keeper.MaxKeepers || !slices.Equal(reopened(t, l).Committee.Keepers, got) {
+		t.Errorf("the keepers are %v, and %v in a snapshot", got, reopened(t, l).Committee.Keepers)
+	}
+	left := l.Committee.Keepers[7]
+	if got := settleKeepers(t, l, map[wire.Peer]time.Duration{left: time.Second}); len(got) != keeper.MaxKeepers || slices.Contains(got, left) {
+		t.Errorf("the keepers are %v, want another for %v", got, left)
+	}
+}
+
+func TestAnUpgradeDrawsNoKeeperThatHasNeverRun(t *testing.T) {
+	l := started(t)
+	seal(t, l, nil)
+	l.putNode(wire.PeerInfo{ID: 6, Domain: "new"})
+	if got := l.FirstCommittee().Keepers; len(got) != 4 || slices.Contains(got, 6) {
+		t.Errorf("the keepers are %v, want one of each domain but the new one", got)
+	}
+}
