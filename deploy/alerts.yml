@@ -47,6 +47,16 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} sealers are silent or behind."}
+      - alert: ShardrootSealerWaits
+        expr: shardroot_sealing_waits > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.process }} waits for keepers or sealers. Its log and `shardroot status` name them."}
+      - alert: ShardrootKeepersScarce
+        expr: max(shardroot_keepers_spare) < 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "So many keepers are silent that roots would not resume if most sealers restarted."}
       - alert: ShardrootSealerDataLost
         expr: shardroot_sealer_lost > 0
         for: 1m

@@ -203,3 +203,19 @@ tests:
     promql_expr_test:
       - {eval_time: 5m, expr: ALERTS, exp_samples: []}
       - {eval_time: 8m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootPinWithoutCopy"}', value: 1}]}
+  - name: SealerWaits
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_sealing_waits{job="shardroot",instance="c",process="sealer-1"}', values: 0x10 1x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 7m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootSealerWaits",process="sealer-1"}', value: 1}]}
+  - name: KeepersScarce
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_keepers_spare{job="shardroot",instance="c",process="sealer-1"}', values: '0x10 -1x40'}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 7m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootKeepersScarce"}', value: 1}]}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -123,6 +124,9 @@ type wait struct {
 // publishWait shows the log's wait to other goroutines.
 func (s *Sealer) publishWait() {
 	what, among := s.log.Waiting()
+	if what == "" && s.disputed && s.env.Now()-s.sealedAt > s.interval()+disputeWarningInterval {
+		what = "the sealers' clocks, which disagree"
+	}
 	if what == "" && s.waiting.Load().what == "" {
 		return
 	}
@@ -135,11 +139,32 @@ func (s *Sealer) publishWait() {
 	s.waiting.Store(w)
 }
 
+// A keeperCount says how many keepers there are, and how many answer beyond a founding quorum.
+type keeperCount struct{ all, spare atomic.Int32 }
+
+func (s *Sealer) countKeepers() {
+	keepers := s.ledger.Committee.Keepers
+	spare := len(keepers) - keeper.Founding(len(keepers))
+	for _, p := range keepers {
+		if s.log.Silence(p) > s.interval()+keeperGrace {
+			spare--
+		}
+	}
+	s.keeperCount.all.Store(int32(len(keepers)))
+	s.keeperCount.spare.Store(int32(spare))
+}
+
+// Keepers returns how many keepers there were at the last seal, and how many more could have fallen silent before
+// a founding lacked its quorum. That is negative if it did already. It may be called from anywhere.
+func (s *Sealer) Keepers() (all, spare int) {
+	return int(s.keeperCount.all.Load()), int(s.keeperCount.spare.Load())
+}
+
 // Waiting returns a line that says what sealing waits for, as far as this sealer
 // can tell, or an empty one. It may be called from anywhere.
 func (s *Sealer) Waiting() string {
 	if what := s.waiting.Load().what; what != "" {
-		return "sealing waits for " + what
+		return wire.SealingWaits + what
 	}
 	return ""
 }

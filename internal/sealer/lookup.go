@@ -278,7 +278,7 @@ func (s *Sealer) answerMap(state *ledger.State, since uint64) wire.Message {
 func (s *Sealer) answerStatus(p *public, from wire.Peer) (wire.Message, error) {
 	switch waiting := s.Waiting(); {
 	case waiting != "":
-		return nil, wire.Failf(wire.Unavailable, "%s", waiting)
+		return nil, wire.Failf(wire.Waiting, "%s", waiting)
 	case p.shown == nil && (p.leader == 0 || p.leader == s.Self):
 		return nil, wire.Failf(wire.Unavailable, "%v is starting", s.Self)
 	case p.informed && p.shown != nil:

@@ -73,8 +73,9 @@ type Sealer struct {
 	// located has the version of each keeper's address that the transport was given.
 	located map[wire.Peer]uint64
 	// public and waiting are all that Answer may see of the above.
-	public  atomic.Pointer[public]
-	waiting atomic.Pointer[wait]
+	public      atomic.Pointer[public]
+	waiting     atomic.Pointer[wait]
+	keeperCount keeperCount
 
 	home
 	signing
@@ -329,6 +330,9 @@ func (r *replicated) Apply(data []byte) error {
 		return nil
 	}
 	s.noteSeal(entry.Seal)
+	if s.current {
+		s.countKeepers()
+	}
 	s.rhythm(s.env.Now())
 	s.sealedEpoch()
 	s.build()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -27,7 +28,8 @@ func statusCommand(a *app) *cobra.Command {
 		Use:   "status",
 		Short: "Show the epoch, the root's age, and the health of nodes and shards",
 		Long: "Show the epoch, the root's age, and the health of nodes and shards. The root is verified;\n" +
-			"the rest is the leading sealer's view, and is not proven.",
+			"the rest is the leading sealer's view, and is not proven. While sealing is stopped, it says what\n" +
+			"that waits for, and exits with 1.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			c, err := a.connect(client.Options{MaxRootAge: -1})
@@ -41,7 +43,9 @@ func statusCommand(a *app) *cobra.Command {
 				return clientError(err)
 			}
 			status, err := c.Status(cmd.Context())
-			if err != nil && signed == nil {
+			if r, ok := errors.AsType[*client.Refusal](err); ok && strings.HasPrefix(r.Message, wire.SealingWaits) {
+				return sealingWaits(r.Message, signed)
+			} else if err != nil && signed == nil {
 				// Any other refusal is about the request, and says nothing of the sealers.
 				if r, ok := errors.AsType[*client.Refusal](err); ok && r.Code != string(httpwire.Unavailable) && r.Code != string(httpwire.Recovering) {
 					return clientError(err)
@@ -67,6 +71,14 @@ func statusCommand(a *app) *cobra.Command {
 				describeProcesses(status.Nodes), describeRecords(status), describeShards(status), a.describeDown(status.Down)+describePins(status.Pins)+a.describeTrust(status))
 		},
 	}
+}
+
+// sealingWaits returns the one line that status has to say while sealing is stopped. signed may be nil.
+func sealingWaits(line string, signed *verify.SignedRoot) error {
+	if line = inline([]byte(line)); signed == nil {
+		return errors.New(line)
+	}
+	return fmt.Errorf("%s; the latest root is of epoch %d and %v old", line, signed.Epoch, ageOf(signed))
 }
 
 func ageOf(root *verify.SignedRoot) time.Duration {

@@ -22,12 +22,12 @@ import (
 // neither find them nor trust their certificates, so a sealer goes to it with the signed seats.
 
 // strangers returns those that may need to hear of the seats. A leader goes to all that are
-// down. While there is none, each sealer goes to the others, since an election may need them.
+// down. While there is none, each sealer goes to the others, and to the keepers that sealing waits for.
 func (p *process) strangers(s *sealer.Sealer) []wire.PeerInfo {
 	peers := slices.DeleteFunc(slices.Clone(p.gate.seats.Seats()), func(peer wire.PeerInfo) bool { return peer.ID == p.Self.ID })
 	state := s.State()
-	if state == nil || s.Leader() == 0 {
-		return peers
+	if awaited := s.AwaitedKeepers(); state == nil || s.Leader() == 0 || len(awaited) > 0 {
+		return append(peers, awaited...)
 	}
 	down := s.Missing()
 	peers = slices.DeleteFunc(peers, func(peer wire.PeerInfo) bool { return !slices.Contains(down, peer.ID) })

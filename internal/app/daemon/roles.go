@@ -135,10 +135,14 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	return s, api.NewProcess(api.Process{
 		Self: p.Self.ID, Epoch: epoch,
 		Metrics: func() []api.Metric {
+			keepers, spare := s.Keepers()
 			return append(slices.Concat(p.metrics(), p.hostMetrics(disk), cluster.metrics()),
 				api.Metric{Name: "sealed_epoch", Help: "The newest epoch that this sealer knows.", Value: float64(epoch())},
 				api.Metric{Name: "clock_error_seconds", Help: "How far this machine's clock is ahead of the time that the sealers agree on.", Value: s.ClockError().Seconds()},
 				api.Metric{Name: "sealer_lost", Help: "Old roots, shard tables and slices of the opening key that no sealer has.", Value: float64(s.LostRecords() + p.env.key.Lost())},
+				api.Metric{Name: "keepers", Help: "Nodes that record the end of the sealers' log.", Value: float64(keepers)},
+				api.Metric{Name: "keepers_spare", Help: "How many more keepers could fall silent before a founding lacks its quorum.", Value: float64(spare)},
+				api.Metric{Name: "sealing_waits", Help: "1 while this sealer waits for keepers or other sealers.", Value: oneIf(s.Waiting() != "")},
 				api.Metric{Name: "sealer_leading", Help: "1 while this sealer leads.", Value: oneIf(s.Leading())})
 		},
 		Ready: s.Unready,

@@ -27,7 +27,11 @@ const (
 	Denied                         // the sender may not ask this
 	Invalid                        // the request makes no sense
 	Busy                           // too many are asking; wait, and ask no other sealer meanwhile
+	Waiting                        // sealing has stopped, and the detail says for what, starting with SealingWaits
 )
+
+// SealingWaits starts the line that says why sealing has stopped.
+const SealingWaits = "sealing waits for "
 
 // A Failure is the reply to a request that was not answered. The caller gets
 // it as an error.

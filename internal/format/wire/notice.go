@@ -60,8 +60,6 @@ type Notice struct {
 	WindowInterims uint64
 	// Standby asks the node to keep a connection open to a second sealer.
 	Standby bool
-	// TellKept asks for a Report as soon as this root is kept, since absent nodes wait for that (R14).
-	TellKept bool
 	// JudgedLag is that of the Settings, with the interim seals of that time added.
 	JudgedLag uint64
 	// Shards are all that list the node as a member, learner, mirror or leaving,
@@ -89,7 +87,6 @@ func (n *Notice) Walk(c *codec.C) {
 	n.Interims.Walk(c)
 	codec.Uint(c, &n.WindowInterims)
 	c.Bool(&n.Standby)
-	c.Bool(&n.TellKept)
 	codec.Uint(c, &n.JudgedLag)
 	codec.List(c, &n.Shards)
 	codec.List(c, &n.Peers)

@@ -18,8 +18,6 @@ func init() { register(10, &Hello{}, &Report{}) }
 type Hello struct {
 	Boot, Replaces Boot
 	Witness        []byte // as in Report
-	// First says that no earlier boot has run on the node's disk.
-	First bool
 }
 
 // Walk implements codec.Walker.
@@ -27,7 +25,6 @@ func (h *Hello) Walk(c *codec.C) {
 	codec.Uint(c, &h.Boot)
 	codec.Uint(c, &h.Replaces)
 	c.Bytes(&h.Witness)
-	c.Bool(&h.First)
 }
 
 // A Report is everything that a registered node tells the sealers. One goes
@@ -41,8 +38,6 @@ type Report struct {
 	// Witness is the newest signed root on the node's disk. It comes with the
 	// reports to a new home, until that home has sent a Notice (R14).
 	Witness []byte
-	// Kept is the newest epoch that the node knows to be on its own disk or a peer's (R14).
-	Kept uint64
 	// Revocations is how many of them this boot knows.
 	Revocations uint64
 	SlowDisk    bool // as in Pulse
@@ -72,7 +67,6 @@ func (r *Report) Walk(c *codec.C) {
 	codec.Uint(c, &r.Boot)
 	codec.Uint(c, &r.Epoch)
 	c.Bytes(&r.Witness)
-	codec.Uint(c, &r.Kept)
 	codec.Uint(c, &r.Revocations)
 	c.Bool(&r.SlowDisk)
 	codec.List(c, &r.Attestations)

@@ -70,6 +70,8 @@ func askPatiently[T wire.Message](s *Service, request wire.Message) (T, error) {
 		return reply, nil
 	case refused && failure.Code == wire.TooOld:
 		return none, httpwire.Errorf(httpwire.OutsideWindow, "%v", err)
+	case refused && failure.Code == wire.Waiting:
+		return none, httpwire.Errorf(httpwire.Unavailable, "%v", err)
 	case refused && failure.Code == wire.Busy:
 		return none, httpwire.Errorf(httpwire.Overloaded, "%v", err)
 	}

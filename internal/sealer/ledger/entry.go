@@ -63,7 +63,9 @@ func (e *Entry) Walk(c *codec.C) {
 		e.WalkLast(c)
 		if e.Seal != nil {
 			c.Bool(&e.Seal.Interim)
-			e.Seal.Roll.Walk(c)
+			if version == rollVersion {
+				skipRollChange(c)
+			}
 		}
 	}
 }
@@ -146,7 +148,6 @@ type Seal struct {
 	Interim bool
 	Cuts    []Cut
 	Changes []Change
-	Roll    RollChange
 }
 
 // Walk implements codec.Walker.

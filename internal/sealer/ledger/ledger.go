@@ -97,12 +97,6 @@ func (l *Ledger) index() error {
 	if len(l.Shards) != l.params.Shards() {
 		return errors.New("ledger: the snapshot belongs to a registry of another shape")
 	}
-	if slices.ContainsFunc(l.Absences, func(a Absence) bool { return l.Node(a.Node) == nil }) {
-		return errors.New("ledger: an unknown node is absent")
-	}
-	if slices.ContainsFunc(l.Lapses, func(a Lapse) bool { return l.Node(a.Node) == nil }) {
-		return errors.New("ledger: an unknown node is down")
-	}
 	for i, s := range l.Shards {
 		if s == nil {
 			continue
@@ -164,7 +158,6 @@ func (l *Ledger) Apply(e *Entry) Effects {
 			next := *n
 			next.Boot, next.BootCount, next.BootEpoch = r.Boot, n.BootCount+1, l.Epoch
 			l.setNode(&next)
-			l.enrol(n)
 		}
 	}
 	for i := range e.Grants {

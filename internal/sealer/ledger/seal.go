@@ -16,7 +16,6 @@ func (l *Ledger) seal(e *Seal) {
 	before := *l.Freeze()
 	l.Epoch++
 	l.countSeal(e.Interim)
-	l.changeRoll(&e.Roll)
 	// The root moves by what each cut adds and removes, in one batched sum.
 	sum := curve.SmallSum{Points: make([]bn254.G1Affine, 0, 1+2*len(e.Cuts))}
 	add := func(p bn254.G1Affine, weight int64) {

@@ -94,11 +94,10 @@ type State struct {
 	WindowEpochs uint64         // in regular seals
 	Interims     wire.Interims  // those in the window, and at least in the last MinInterimSpan regular seals
 	MapVersion   uint64
-	Shards       []*Shard  // by number; nil if unused
-	Nodes        []*Node   // by number; nil if unused
-	Absences     []Absence // by ascending node
-	Lapses       []Lapse   // by ascending node
-	Spare        []uint32  // the shard numbers that are neither used nor reserved
+	Shards       []*Shard // by number; nil if unused
+	Nodes        []*Node  // by number; nil if unused
+	Lapses       []Lapse  // by ascending node
+	Spare        []uint32 // the shard numbers that are neither used nor reserved
 	Pinned       []wire.Pin
 	Pins         []uint64 // the epochs in Pinned, ascending
 
@@ -204,8 +203,8 @@ func (s *State) Walk(c *codec.C) {
 	codec.List(c, &s.Revokers)
 	codec.Each(c, &s.Recent, codec.Uint[uint64])
 	s.Interims.Walk(c)
-	codec.List(c, &s.Absences)
 	if version < snapshotVersion {
+		skipAbsences(c)
 		return
 	}
 	s.Committee.Walk(c)
