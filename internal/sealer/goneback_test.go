@@ -3,13 +3,16 @@ package sealer_test
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/consensus"
+	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/internal/testing/sim"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // This file tests sealers that return from old disks, or run twice (R14). The world fails each
@@ -135,6 +138,61 @@ func TestAKeeperCannotMakeUpAMarkOrARoot(t *testing.T) {
 	w.nodes[1].witness = forged.Bytes()
 	startNodes(w.nodes...)
 	w.resumesWithin(10 * time.Second)
+}
+
+// A lying keeper has the key of a sealer that was replaced. With a high ballot on the entry before
+// the last, it could have the last dropped. With one on an entry that nobody has, it could stop every founding.
+func TestARetiredKeyMakesNoMarkThatCounts(t *testing.T) {
+	t.Parallel()
+	for name, forge := range map[string]func(before, last wire.LogMark) wire.LogMark{
+		"an old entry":   func(before, _ wire.LogMark) wire.LogMark { before.Ballot.Count += 5; return before },
+		"no entry":       func(_, last wire.LogMark) wire.LogMark { last.Index += 5; return last },
+		"the last count": func(_, last wire.LogMark) wire.LogMark { last.Ballot.Count = math.MaxUint64; return last },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := agreeingOf(t, 3, 4, 1)
+			w.hideRoots()
+			retired, liar := w.followers()[0], w.nodes[0]
+			retired.kill()
+			w.seatSuccessor(retired, w.leader())
+			w.seals(3)
+			w.run(interval / 4)
+			before := liar.register.Mark.LogMark
+			w.seals(1)
+			w.run(interval / 4)
+			stolen := keeper.NewNotary(func() *verify.RegistryKey { return w.key }, retired.Signer)
+			liar.register.Mark = stolen.Mark(forge(before, liar.register.Mark.LogMark)).Mark
+			killAll(w.sealers...)
+			for _, p := range w.sealers[:3] {
+				if p != retired {
+					p.start()
+				}
+			}
+			w.resumesWithin(10 * time.Second)
+		})
+	}
+}
+
+// The last marks before a full stop may be those of a sealer that has just retired.
+func TestARetiredSealersTrueMarksStillCount(t *testing.T) {
+	w := agreeing(t)
+	retired := w.followers()[0]
+	retired.kill()
+	w.seatSuccessor(retired, w.leader())
+	w.seals(3)
+	w.run(interval / 4)
+	killAll(w.sealers...)
+	old := keeper.NewNotary(func() *verify.RegistryKey { return w.key }, retired.Signer)
+	for _, n := range w.nodes {
+		n.register = wire.Register{Prepared: old.Prepare(1, n.register.Prepared.Ballot).Prepared, Mark: old.Mark(n.register.Mark.LogMark).Mark}
+	}
+	for _, p := range w.sealers[:3] {
+		if p != retired {
+			_ = p.fs().Remove(dataDir + "/" + keeper.FileName)
+			p.start()
+		}
+	}
+	w.resumesWithin(5 * time.Second)
 }
 
 // copyTwoMachines has copies of two sealers and of their machines' nodes run behind a cut, and then the originals. The

@@ -81,10 +81,10 @@ func (s *Sealer) idleSealers() []wire.Peer {
 // lack returns what keeps the log or the archive from being ready.
 func (s *Sealer) lack() wire.Lack {
 	switch {
-	case s.Waiting() != "":
-		return wire.Lack{What: s.Waiting()}
 	case s.log.Leader() == 0:
 		return wire.Lack{What: "it knows no leader"}
+	case s.log.Swapping():
+		return wire.Lack{What: "a sealer that has started is still taking its seat"}
 	case s.lags(s.Self):
 		return wire.Lack{What: fmt.Sprintf("it is stuck at epoch %d behind the others, as when its disk hangs", s.ledger.Epoch)}
 	case s.writing && s.env.Now()-s.writingSince > maxArchiveWait:
@@ -96,7 +96,9 @@ func (s *Sealer) lack() wire.Lack {
 }
 
 func (s *Sealer) allLacks(p *public) wire.Lack {
-	switch {
+	switch waiting := s.Waiting(); {
+	case waiting != "":
+		return wire.Lack{What: waiting}
 	case p.shown == nil:
 		return wire.Lack{What: "it has not caught up with the others"}
 	case s.KeyShare == nil:

@@ -155,7 +155,6 @@ func TestAQuickRollingRestartNeedsNoFounding(t *testing.T) {
 				p.kill()
 				p.start()
 				w.await("it to be ready", 5*interval, p.Ready)
-				w.run(interval / 2) // The swap has a second entry.
 			}
 		}
 		w.seals(2)

@@ -53,9 +53,20 @@ func (r *Replica) askToMark(m wire.LogMark) {
 }
 
 func (r *Replica) hearKeeper(from wire.Peer, a *wire.KeeperAnswer) {
-	if r.keepers.Expects(from) && r.Notary.Check(&a.Register) {
+	credible := func(m wire.LogMark) bool { return from.IsSealer() || r.harmless(m) }
+	if r.keepers.Expects(from) && r.Notary.Check(&a.Register, credible) {
 		r.keepers.Hear(from, a, r.timing.clock)
 	}
+}
+
+// harmless reports whether a mark or a prepared ballot could do no harm if it were false. It must stop no group,
+// and may move a base only further along this sealer's log. A high ballot on an old entry would drop later ones.
+func (r *Replica) harmless(m wire.LogMark) bool {
+	promise, highest := r.keepers.Highest()
+	if m.Index == 0 {
+		return !promise.Less(m.Ballot)
+	}
+	return !highest.Less(m) || m.Ballot == highest.Ballot && r.log.Reaches(m)
 }
 
 // mark sends the keepers the newest entry that is committed, and reports whether it did. Only such an entry

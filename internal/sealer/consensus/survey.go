@@ -33,7 +33,8 @@ var ErrTwin = errors.New("another process is running as this sealer")
 
 type surveys struct {
 	nextAt, logAt time.Duration
-	seen          []sighting // by seat
+	ledUntil      time.Duration // a leader has answered a survey until then
+	seen          []sighting    // by seat
 
 	seated        bool // a leader has addressed this boot since it was last displaced
 	displacements int
@@ -102,16 +103,19 @@ func (r *Replica) hearStance(from wire.Peer, m *wire.Consensus) {
 	}
 	// A troubled sealer's own surveys are its answers.
 	if own := r.stance(); !own.Troubled {
-		if r.Leading() != 0 {
+		if r.Leading() != 0 && !r.stalled() {
 			own.Holder = wire.Boot(g.holder(seatOf(uint64(s.Boot))))
 		}
 		r.send(from, &wire.Consensus{Kind: wire.Survey, Stance: own})
 	}
 }
 
-// noteHolder counts the times that a leader has given this boot's seat to another.
+// noteHolder takes a leader's answer, and counts the times that it has given this boot's seat to another.
 func (r *Replica) noteHolder(answer *wire.Stance) {
 	s := &r.surveys
+	if answer.Holder != 0 {
+		s.ledUntil = r.timing.clock + founding.StanceLife
+	}
 	if !s.seated || !r.leaderless() || answer.Holder == r.boot || answer.Holder != newBoot(uint64(answer.Holder), seatOf(uint64(r.boot))) {
 		return
 	}
@@ -182,10 +186,16 @@ func (r *Replica) startGroup(base wire.LogMark) {
 	r.campaign()
 }
 
+// Swapping reports whether a swap has yet to be completed. Until then the group cannot spare another member.
+func (r *Replica) Swapping() bool {
+	return r.group != nil && len(r.group.members.GetVotersOutgoing()) > 0
+}
+
 // Waiting says what keeps this sealer from applying entries, as in "sealing waits for ...". It is
 // empty if nothing does. The peers are those that could end the wait.
 func (r *Replica) Waiting() (string, []wire.Peer) {
 	switch {
+	case r.timing.clock < r.surveys.ledUntil: // The others go on, and this sealer is about to be swapped in.
 	case r.troubled() && (r.Leader() == 0 || r.group.leads() && r.leaderless() || r.stalled()):
 		return r.founder.Awaited()
 	case r.stalled():

@@ -123,7 +123,7 @@ func TestAKeeperCanMakeNothingUp(t *testing.T) {
 	notary := func(seed byte) *Notary { return NewNotary(func() *verify.RegistryKey { return key }, signer(seed)) }
 	at := wire.LogMark{Ballot: wire.Ballot{Count: 2, Founder: 7}, Index: 9, Hash: wire.Hash{1}}
 	good := wire.Register{Prepared: notary(1).Prepare(1, wire.Ballot{Count: 3}).Prepared, Mark: notary(1).Mark(at).Mark}
-	if !notary(2).Check(&good) || !notary(2).Check(new(wire.Register)) {
+	if !notary(2).Check(&good, nil) || !notary(2).Check(new(wire.Register), nil) {
 		t.Error("a true register is refused")
 	}
 	for name, forge := range map[string]func(*wire.Register){
@@ -135,7 +135,7 @@ func TestAKeeperCanMakeNothingUp(t *testing.T) {
 		"promise as the mark": func(r *wire.Register) { r.Mark = r.Prepared },
 	} {
 		r := good
-		if forge(&r); notary(2).Check(&r) {
+		if forge(&r); notary(2).Check(&r, nil) {
 			t.Errorf("a false %s is taken", name)
 		}
 	}

@@ -50,17 +50,19 @@ func (n *Notary) text(m wire.LogMark) []byte {
 }
 
 // Check reports whether sealers have signed all that a register holds. An answer that fails is no answer.
-// A sealer that has since retired counts, as a keeper may have heard nothing later.
-func (n *Notary) Check(r *wire.Register) bool {
+// A keeper may have heard nothing since a sealer retired, but a retired key may be in any hands. So what
+// such a key has signed counts only if the caller finds it credible.
+func (n *Notary) Check(r *wire.Register, credible func(wire.LogMark) bool) bool {
 	return r.Prepared.LogMark == wire.LogMark{Ballot: r.Prepared.Ballot} && (r.Mark.Index != 0 || r.Mark.LogMark == wire.LogMark{}) &&
-		n.signed(&r.Prepared) && n.signed(&r.Mark)
+		n.signed(&r.Prepared, credible) && n.signed(&r.Mark, credible)
 }
 
-func (n *Notary) signed(m *wire.SignedMark) bool {
+func (n *Notary) signed(m *wire.SignedMark, credible func(wire.LogMark) bool) bool {
 	if m.LogMark == (wire.LogMark{}) || slices.Contains(n.known, m.LogMark) {
 		return true
 	}
-	if !everSeated(n.key(), m.Signer[:]) || !ed25519.Verify(m.Signer[:], n.text(m.LogMark), m.Signature[:]) {
+	present := slices.ContainsFunc(n.key().Sealers(wire.NoEpoch), func(k ed25519.PublicKey) bool { return k.Equal(ed25519.PublicKey(m.Signer[:])) })
+	if !present && !(everSeated(n.key(), m.Signer[:]) && credible(m.LogMark)) || !ed25519.Verify(m.Signer[:], n.text(m.LogMark), m.Signature[:]) {
 		return false
 	}
 	n.remember(m.LogMark)
