@@ -68,8 +68,8 @@ func (r *Replica) heardWithin(limit time.Duration) func(id uint64) bool {
 func (r *Replica) lead() {
 	g, now, heard := r.group, r.timing.clock, r.heardWithin(quorumTimeout)
 	for _, id := range g.voters() {
-		if sent, ok := g.snapshotSent[id]; ok && now-sent > snapshotTimeout {
-			delete(g.snapshotSent, id)
+		if sent := g.snapshots[id]; sent.lostAt != 0 && now > sent.lostAt {
+			g.snapshots[id] = transfer{timeout: sent.timeout}
 			g.raft.ReportSnapshot(id, raft.SnapshotFailure)
 		}
 		// A follower that cannot be heard gets no more entries. It would go on giving

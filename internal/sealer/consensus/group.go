@@ -62,7 +62,15 @@ type group struct {
 	appliedTerm     uint64
 	swapping        bool // this leader has proposed a swap that it has not applied
 
-	heard, snapshotSent map[uint64]time.Duration // a leader's
+	// A leader has these for each member.
+	heard     map[uint64]time.Duration
+	snapshots map[uint64]transfer
+}
+
+// A transfer is the last snapshot that a member was sent.
+type transfer struct {
+	lostAt  time.Duration // when it counts as lost, or zero once it has
+	timeout time.Duration
 }
 
 type held struct {
@@ -123,7 +131,7 @@ func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 func (r *Replica) enter(ballot wire.Ballot, members *raftpb.ConfState) {
 	g := &group{
 		ballot: ballot, id: uint64(r.boot), memory: raft.NewMemoryStorage(), members: members,
-		heard: map[uint64]time.Duration{}, snapshotSent: map[uint64]time.Duration{},
+		heard: map[uint64]time.Duration{}, snapshots: map[uint64]transfer{},
 	}
 	if members != nil {
 		g.committed, g.kept, g.appliedTerm = r.applied, r.applied, baseTerm
@@ -289,7 +297,8 @@ func (r *Replica) deliver(m *raftpb.Message) {
 		r.guard(func() { r.step(m) })
 	case m.GetTo() == vacant(seat) || r.Sealers[seat] == r.Self:
 	case m.GetType() == raftpb.MsgSnap:
-		g.snapshotSent[m.GetTo()] = r.timing.clock
+		timeout := min(max(2*g.snapshots[m.GetTo()].timeout, snapshotTimeout), maxSnapshotTimeout)
+		g.snapshots[m.GetTo()] = transfer{r.timing.clock + timeout, timeout}
 		fallthrough
 	case m.GetType() == raftpb.MsgApp:
 		r.send(r.Sealers[seat], &wire.Consensus{Kind: wire.RaftLog, Raft: must(proto.Marshal(m))})
@@ -337,7 +346,7 @@ func (r *Replica) applySwap(e *raftpb.Entry) {
 	for _, id := range slices.Concat(before, after) {
 		if !slices.Contains(after, id) {
 			delete(g.heard, id)
-			delete(g.snapshotSent, id)
+			delete(g.snapshots, id)
 		} else if !slices.Contains(before, id) {
 			g.heard[id] = r.timing.clock
 		}

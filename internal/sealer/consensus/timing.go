@@ -33,8 +33,9 @@ const (
 	quorumTimeout = 3 * time.Second
 	// diskTimeout is how long a leader's fsync may lag behind its followers'.
 	diskTimeout = 800 * time.Millisecond
-	// snapshotTimeout is when an unanswered snapshot counts as lost.
-	snapshotTimeout = 2 * time.Second
+	// An unanswered snapshot counts as lost after snapshotTimeout. That doubles for each that
+	// a member is sent, so that copies do not pile up on a narrow link.
+	snapshotTimeout, maxSnapshotTimeout = 2 * time.Second, 8 * time.Second
 	// A follower ticks when a heartbeat wakes it anyway, and at least every maxTickGap.
 	maxTickGap = heartbeatInterval + machine.TickInterval
 	// maxClockStep is the most that the clock moves at once. A process that was

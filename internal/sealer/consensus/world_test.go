@@ -242,7 +242,7 @@ func (t *tally) add(entry []byte) {
 func (m *member) shown() error {
 	if w := m.w; int(m.entries) == len(w.history) {
 		w.history = append(w.history, m.hash)
-	} else if w.history[m.entries] != m.hash {
+	} else if m.entries > uint64(len(w.history)) || w.history[m.entries] != m.hash {
 		return errFork
 	}
 	return nil

@@ -12,7 +12,8 @@ import (
 // The file is a row of framed records, each written by one fsync. The first starts with the
 // snapshot, and each later one replaces the entries from some index on:
 //
-//	version, ballot, kept, whether it starts with a snapshot, the first index, and (hash, data) from that on
+//	version, ballot, kept, whether it starts with a snapshot, the first index,
+//	the hash before that, and a hash and data for each index
 const earlierVersion, diskVersion = 1, 2
 
 type record struct {
@@ -20,6 +21,7 @@ type record struct {
 	kept     uint64
 	snapshot bool
 	from     uint64
+	after    wire.Hash // of the entry before from, unless that is the snapshot's index
 	links    []link
 
 	// A record of the earlier version has the term of each link, and no hashes.
@@ -39,6 +41,7 @@ func (r *record) Walk(c *codec.C) {
 	codec.Uint(c, &r.kept)
 	c.Bool(&r.snapshot)
 	codec.Uint(c, &r.from)
+	r.after.Walk(c)
 	codec.List(c, &r.links)
 }
 
@@ -84,7 +87,11 @@ func (r *record) readEarlier(c *codec.C) {
 // tail returns the record that has the log from an index on. From the snapshot's on, that is the whole file.
 func (l *Log) tail(from uint64) *record {
 	from = max(from, l.first)
-	return &record{ballot: l.ballot, kept: l.kept, snapshot: from == l.first, from: from, links: l.chain[from-l.first:]}
+	r := &record{ballot: l.ballot, kept: l.kept, snapshot: from == l.first, from: from, links: l.chain[from-l.first:]}
+	if !r.snapshot {
+		r.after = l.chain[from-1-l.first].hash
+	}
+	return r
 }
 
 // replay adds a record that was read from the file, and reports whether it fits there.
@@ -102,6 +109,9 @@ func (l *Log) replay(r *record) bool {
 	case r.snapshot:
 		*l = Log{first: r.from, kept: r.from}
 	case l.Empty() || r.from <= l.kept || r.from > l.Last()+1:
+		return false
+	case !r.earlier && r.after != l.chain[r.from-1-l.first].hash:
+		// A disk that loses a write may show what an earlier file had in that place.
 		return false
 	}
 	l.chain = append(l.chain[:r.from-l.first], r.links...)
