@@ -1,13 +1,15 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
 )
 
-// KeeperAbsence is how long a silent keeper stays when no node can take its place. Then the committee shrinks.
+// KeeperAbsence is how long a silent keeper stays when no node can take its place, and the others make a
+// founding quorum. Then the committee shrinks.
 const KeeperAbsence = 10 * time.Minute
 
 // FirstCommittee returns the keepers of a ledger that has none: a new registry's, or one from before there were
@@ -68,7 +70,18 @@ func (s *State) NextCommittee(silence func(wire.Peer) time.Duration) *keeper.Com
 			candidates = append(candidates, n.candidate())
 		}
 	}
-	return c.Toward(c.Choose(candidates, s.Sealers, s.Epoch))
+	chosen := c.Choose(candidates, s.Sealers, s.Epoch)
+	isSilent := func(candidate keeper.Candidate) bool { return candidate.Fitness >= keeper.Silent }
+	if len(slices.DeleteFunc(slices.Clone(chosen), isSilent)) < keeper.Founding(len(chosen)) {
+		// A restart of the sealers would now stop sealing, so the silent ones are given no more time.
+		for i := range candidates {
+			if isSilent(candidates[i]) {
+				candidates[i].Fitness = keeper.Absent
+			}
+		}
+		chosen = c.Choose(candidates, s.Sealers, s.Epoch)
+	}
+	return c.Toward(chosen)
 }
 
 func (n *Node) candidate() keeper.Candidate {

@@ -48,14 +48,19 @@ func TestTheCommitteeFollowsTheNodes(t *testing.T) {
 	want(map[wire.Peer]time.Duration{3: KeeperAbsence}, 1, 4, 5)
 	want(map[wire.Peer]time.Duration{3: KeeperAbsence, 4: KeeperAbsence}, 1, 4, 5)
 	want(nil, 1, 3, 4, 5)
+	l.putNode(wire.PeerInfo{ID: 6, Domain: "6"})
+	want(nil, 1, 3, 4, 5, 6)
+	want(map[wire.Peer]time.Duration{6: time.Second}, 1, 3, 4, 5, 6)
+	want(map[wire.Peer]time.Duration{6: time.Second, 3: time.Second}, 1, 4, 5)
+	want(map[wire.Peer]time.Duration{6: time.Second}, 1, 3, 4, 5)
 	amend(t, l, wire.Amendment{Drain: 5}, "")
-	want(nil, 1, 2, 3, 4)
+	want(nil, 1, 2, 3, 4, 6)
 	gone := *l.Node(4)
 	gone.Standing = Gone
 	l.setNode(&gone)
-	want(nil, 1, 2, 3)
+	want(nil, 1, 2, 3, 6)
 
-	for i := 6; i <= 60; i++ {
+	for i := 7; i <= 60; i++ {
 		l.putNode(wire.PeerInfo{ID: wire.Node(i), Domain: fmt.Sprint(i)})
 	}
 	if got := settleKeepers(t, l, nil); len(got) != keeper.MaxKeepers || !slices.Equal(reopened(t, l).Committee.Keepers, got) {

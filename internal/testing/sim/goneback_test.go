@@ -2,13 +2,11 @@ package sim_test
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 func TestARestartedNodeFetchesNoRootThatWasReplaced(t *testing.T) {
@@ -30,7 +28,7 @@ func TestARestartedNodeFetchesNoRootThatWasReplaced(t *testing.T) {
 	}
 	c.Run(c.interval)
 
-	// The late node answers the roll call, and gets no root after it.
+	// The late node gets no root from here on.
 	stale.ID = wire.Sealer(9)
 	c.Blocked = func(from, to wire.Peer, m wire.Message) bool {
 		_, isNotice := m.(*wire.Notice)
@@ -52,10 +50,8 @@ func TestARestartedNodeFetchesNoRootThatWasReplaced(t *testing.T) {
 	c.Run(c.interval / 10) // Messages for the twin would tell of it.
 	stale.ID = twin.ID
 	late.resume()
-	var forked error
 	err := c.ask(late, func(s *reads.Service) (err error) { shown, err = s.Root(epoch); return err })
 	if err == nil && !bytes.Equal(shown.Leaf(), logged.Leaf()) {
-		forked = fmt.Errorf("epoch %d has two roots", epoch)
+		t.Errorf("epoch %d has two roots", epoch)
 	}
-	known.Bug(t, "unkept-root-is-shown-late", forked)
 }
