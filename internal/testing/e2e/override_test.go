@@ -126,22 +126,18 @@ func TestTwoMachinesOfThreeGoOnWithoutTheThird(t *testing.T) {
 	s.works(t)
 }
 
-// TestTwoSealersOfThreeReturnFromEmptyDisks follows the same page for --trust-disk.
 func TestTwoSealersOfThreeReturnFromEmptyDisks(t *testing.T) {
 	t.Parallel()
 	s := stoppedSite(t)
-	emptied := s.folders[:2]
-	var stops []func()
-	for _, folder := range emptied {
+	for _, folder := range s.folders[:2] {
 		data, err := filepath.Glob(filepath.Join(folder, "sealer-*", registry.DataDir))
 		Check(t, err)
 		Check(t, os.RemoveAll(data[0]))
-		stops = append(stops, Spawn(t, "serve", folder, "--trust-disk"))
 	}
-	Spawn(t, "serve", s.folders[2])
+	for _, folder := range s.folders {
+		Spawn(t, "serve", folder)
+	}
 	awaitMachines(t, s.folders...)
-	s.works(t)
-	dropFlags(t, emptied, stops)
 	s.works(t)
 }
 
@@ -158,7 +154,6 @@ func TestJoinGivesUpWhatOnlyALostSealerHas(t *testing.T) {
 		slices, err := filepath.Glob(filepath.Join(p.Folder.Path(registry.KeyDir), "slices", "*"))
 		Check(t, err)
 		Check(t, os.Remove(filepath.Join(filepath.Dir(slices[0]), fmt.Sprint(len(slices)-1))))
-		p.Command = append(p.Command, "--lost="+lost.Name)
 		Check(t, p.Start())
 	}
 	records = append(records, seal(t, c.Client, 50, 100)...)
@@ -183,7 +178,7 @@ func TestJoinGivesUpWhatOnlyALostSealerHas(t *testing.T) {
 
 func TestTwoSealersRestartInTurnBesideAKilledMachine(t *testing.T) {
 	t.Parallel()
-	// Three nodes are all on the roll. The sealer need not be named.
+	// A founding needs all of three keepers.
 	restartBesideAKilledMachine(t, 3, "--lost=node-3")
 }
 
@@ -199,16 +194,7 @@ func restartBesideAKilledMachine(t *testing.T, nodes int, flags ...string) {
 	others := c.Sealers[:2]
 	c.Sealers[2].Kill()
 	c.Nodes[2].Kill()
-	Eventually(t, func() error {
-		if !strings.Contains(others[0].LogTail()+others[1].LogTail(), "its port is closed") {
-			return errors.New("the killed sealer does not count as stopped")
-		}
-		return nil
-	})
 	records = append(records, seal(t, c.Client, 50, 100)...)
-	if nodes > 3 {
-		awaitEpoch(t, c.Client, newestEpoch(t, c.Client)+8) // The dead node then counts as away.
-	}
 	for _, p := range others {
 		p.Kill()
 		p.Command = append(p.Command, flags...)

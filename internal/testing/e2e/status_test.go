@@ -64,11 +64,26 @@ func TestStatusCountsEveryShardOrSaysThatItCannot(t *testing.T) {
 	c.awaitPrinted(t, "records  at least ")
 }
 
-// No node has a root to give until the sealers have heard from all.
-func TestStatusNamesTheNodeThatAFullStartWaitsFor(t *testing.T) {
+// awaitWaiting waits until status fails with one line, which says that sealing waits for what.
+func (c *Cluster) awaitWaiting(t *testing.T, what string) {
+	t.Helper()
+	Eventually(t, func() error {
+		out := c.Run(t, "", "status")
+		if out.Code == 1 && strings.Contains(out.Stderr, "sealing waits for "+what) && strings.Count(out.Stdout+out.Stderr, "\n") == 1 {
+			return nil
+		}
+		return fmt.Errorf("status exited with %d after\n%s%s", out.Code, out.Stdout, out.Stderr)
+	})
+}
+
+func TestStatusSaysWhatSealingWaitsFor(t *testing.T) {
 	t.Parallel()
-	c := Start(t, func(o *devcluster.Options) { o.Nodes = 4 })
+	c := Start(t, func(o *devcluster.Options) { o.Nodes = 3 })
 	seal(t, c.Client, 0, 10)
+	c.Sealers[1].Kill()
+	c.Sealers[2].Kill()
+	c.awaitWaiting(t, "1 more of the sealers sealer-2,sealer-3; the latest root is of epoch")
+
 	all := slices.Concat(c.Sealers, c.Nodes)
 	for _, p := range all {
 		p.Kill()
@@ -76,15 +91,9 @@ func TestStatusNamesTheNodeThatAFullStartWaitsFor(t *testing.T) {
 	for _, p := range all[:len(all)-1] {
 		Check(t, p.Start())
 	}
-	Eventually(t, func() error {
-		out := c.Run(t, "", "status")
-		// The sealers may have died with a last root that no node has, and then show none.
-		if out.Code == 1 && strings.Contains(out.Stderr, "until it has heard from node-4") ||
-			out.Code == 0 && strings.Contains(out.Stdout, "3 of 3 up;") && strings.Contains(out.Stdout, "3 of 4 up (down: node-4)") {
-			return nil
-		}
-		return fmt.Errorf("status exited with %d after\n%s%s", out.Code, out.Stdout, out.Stderr)
-	})
+	c.awaitWaiting(t, "1 more of the keepers node-3")
+	Check(t, c.Nodes[2].Start())
+	c.awaitPrinted(t, "nodes    3 of 3 up")
 }
 
 func TestStatusIsRefusedByTheFrontOfAnotherRegistry(t *testing.T) {

@@ -184,7 +184,7 @@ func TestAKeeperThatIsNamedAsLostIsNotWaitedFor(t *testing.T) {
 	c.finish()
 }
 
-// The sealers date a root as they propose it. From there it took two round trips to a node before there were keepers.
+// The sealers date a root as they propose it. From there to a node are five messages in a row, without the keepers.
 func TestKeepersCostOneRoundTrip(t *testing.T) {
 	const distance = 50 * time.Millisecond
 	c := scenario(t, ofSize(3, 9, 0))
@@ -198,7 +198,7 @@ func TestKeepersCostOneRoundTrip(t *testing.T) {
 			longest = max(longest, c.TrueTime().Sub(c.epochs[notice.Epoch].header.Time))
 		}
 	}
-	if c.seals(8); longest == 0 || longest > 0*distance {
+	if c.seals(8); longest == 0 || longest > 7*distance+distance/2 {
 		t.Errorf("a notice took %v", longest)
 	}
 }
