@@ -34,7 +34,7 @@ const (
 
 // The versions of registry.json and process.json. The second stands for the whole folder of
 // a process: earlier releases would take today's data for damage, but start only on their own versions.
-const specVersion, folderVersion = 1, 3
+const specVersion, folderVersion = 1, 4
 
 // A Process is the content of a process.json: what a node or sealer is told
 // before it has heard from any other.

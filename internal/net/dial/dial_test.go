@@ -159,31 +159,6 @@ func TestADialIsRefusedOnlyIfNoAddressLeavesDoubt(t *testing.T) {
 	}
 }
 
-func TestARedialFailsAsTheAddressOfItsLastConnectionDoes(t *testing.T) {
-	for other, want := range map[string]error{silent: syscall.ECONNREFUSED, refusing: syscall.ETIMEDOUT} {
-		t.Run(other, func(t *testing.T) {
-			w := newWorld(t, other, sound)
-			var lost atomic.Bool
-			r := dial.Redialer{Dialer: w.Dialer}
-			r.Dialer.ControlContext = func(ctx context.Context, network, address string, c syscall.RawConn) error {
-				if lost.Load() && address == sound+w.port {
-					return want
-				}
-				return w.ControlContext(ctx, network, address, c)
-			}
-			conn, err := r.DialContext(t.Context(), "tcp", w.address)
-			if err != nil {
-				t.Fatal(err)
-			}
-			conn.Close()
-			lost.Store(true)
-			if _, err := r.DialContext(t.Context(), "tcp", w.address); !errors.Is(err, want) {
-				t.Errorf("dial: %v, want %v", err, want)
-			}
-		})
-	}
-}
-
 func TestADialHoldsFewSockets(t *testing.T) {
 	w := newWorld(t, "127.0.0.4", "127.0.0.5", "127.0.0.6", "127.0.0.7", "127.0.0.8", "127.0.0.9")
 	var open, tried atomic.Int32

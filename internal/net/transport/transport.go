@@ -86,7 +86,7 @@ type Transport struct {
 	config   Config
 	ctx      context.Context
 	warnings rate.Sometimes
-	dialer   dial.Redialer
+	dialer   dial.Dialer
 	// An inbound connection holds a place in one of these, unless it is a sealer's,
 	// so that a process with more callers than files can still write its log.
 	strangers     conns.Limits
@@ -116,7 +116,7 @@ func New(ctx context.Context, config Config) *Transport {
 	config.QueueBytes = cmp.Or(config.QueueBytes, defaultOrderedBytes)
 	files := openfiles.Of(config.Credential.Identity().Peer().IsSealer())
 	return &Transport{
-		dialer: dial.Redialer{Dialer: dial.Dialer{Timeout: connectTimeout}},
+		dialer: dial.Dialer{Timeout: connectTimeout},
 		config: config, ctx: ctx, warnings: rate.Sometimes{Interval: warningInterval},
 		strangers: conns.Limits{Connections: files.Handshakes, MemoryBytes: cmp.Or(config.StrangerBytes, defaultStrangerBytes)},
 		nodes:     semaphore.NewWeighted(int64(files.Nodes)),

@@ -68,7 +68,7 @@ func TestFilesOfALaterReleaseStopTheProgramAndStay(t *testing.T) {
 		kept            string // the part of the folder that must not change; empty for all of it
 		later           func([]byte) []byte
 	}{
-		{node.Folder.Dir, "process.json", "", replacing(`"version": 3`, fmt.Sprint(`"version": `, laterVersion))},
+		{node.Folder.Dir, "process.json", "", replacing(`"version": 4`, fmt.Sprint(`"version": `, laterVersion))},
 		{node.Folder.Dir, "data/key/manifest", "", laterManifest},
 		{node.Folder.Dir, "data/wal/*.wal", "data/wal", laterRecord},
 		{node.Folder.Dir, "data/pages/*", "data/pages", laterFrame},

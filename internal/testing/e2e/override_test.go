@@ -15,7 +15,7 @@ import (
 
 const portsEach = 5
 
-// A site is three machines with a node and a sealer each, which have sealed some records and stopped.
+// A site is three machines with a node and a sealer each.
 type site struct {
 	folders   []string
 	config    string
@@ -24,7 +24,8 @@ type site struct {
 	sparePort int // the first of portsEach
 }
 
-func stoppedSite(t *testing.T) *site {
+// newSite returns a site that has never run.
+func newSite(t *testing.T) *site {
 	dir, machines := filepath.Join(t.TempDir(), "registry"), "host,domain,port\n"
 	first := devcluster.FreePorts(4 * portsEach)
 	for i := range 3 {
@@ -35,12 +36,17 @@ func stoppedSite(t *testing.T) *site {
 	Run(t, "", "init", "--dir", dir, "--machines", list, "--shards=4", "--slots=16", "--epoch-interval="+EpochInterval.String()).want(t, 0, "")
 	folders, err := filepath.Glob(filepath.Join(dir, "machines", "*"))
 	Check(t, err)
-	s := &site{folders: folders, config: filepath.Join(dir, "client.json"), sparePort: first + 3*portsEach}
+	return &site{folders: folders, config: filepath.Join(dir, "client.json"), sparePort: first + 3*portsEach}
+}
+
+// stoppedSite returns a site that has sealed some records and stopped.
+func stoppedSite(t *testing.T) *site {
+	s := newSite(t)
 	var stops []func()
-	for _, folder := range folders {
+	for _, folder := range s.folders {
 		stops = append(stops, Spawn(t, "serve", folder))
 	}
-	awaitMachines(t, folders...)
+	awaitMachines(t, s.folders...)
 	s.client = Open(t, s.config)
 	s.records = seal(t, s.client, 0, 50)
 	for _, stop := range stops {
@@ -179,21 +185,26 @@ func TestJoinGivesUpWhatOnlyALostSealerHas(t *testing.T) {
 func TestTwoSealersRestartInTurnBesideAKilledMachine(t *testing.T) {
 	t.Parallel()
 	// A founding needs all of three keepers.
-	restartBesideAKilledMachine(t, 3, "--lost=node-3")
+	restartBesideADeadMachine(t, 3, (*devcluster.Process).Kill, "--lost=node-3")
 }
 
 func TestWithAFourthNodeRestartsBesideAKilledMachineNeedNoOperator(t *testing.T) {
 	t.Parallel()
-	restartBesideAKilledMachine(t, 4)
+	restartBesideADeadMachine(t, 4, (*devcluster.Process).Kill)
 }
 
-// restartBesideAKilledMachine kills sealer-3 and node-3, and restarts the other sealers in turn with the flags.
-func restartBesideAKilledMachine(t *testing.T, nodes int, flags ...string) {
+func TestRestartsBesideASilentMachineNeedNoOperator(t *testing.T) {
+	t.Parallel()
+	restartBesideADeadMachine(t, 4, (*devcluster.Process).Pause)
+}
+
+// restartBesideADeadMachine ends sealer-3 and node-3, and restarts the other sealers in turn with the flags.
+func restartBesideADeadMachine(t *testing.T, nodes int, end func(*devcluster.Process), flags ...string) {
 	c := Start(t, func(o *devcluster.Options) { o.Nodes = nodes })
 	records := seal(t, c.Client, 0, 50)
 	others := c.Sealers[:2]
-	c.Sealers[2].Kill()
-	c.Nodes[2].Kill()
+	end(c.Sealers[2])
+	end(c.Nodes[2])
 	records = append(records, seal(t, c.Client, 50, 100)...)
 	for _, p := range others {
 		p.Kill()
@@ -204,5 +215,7 @@ func restartBesideAKilledMachine(t *testing.T, nodes int, flags ...string) {
 	for _, w := range append(records, seal(t, c.Client, 100, 150)...) {
 		Check(t, prove(t, c.Client, w))
 	}
+	c.Sealers[2].Kill()
+	c.Nodes[2].Kill()
 	c.Restart(t, c.Sealers[2], c.Nodes[2])
 }

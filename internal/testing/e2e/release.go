@@ -7,10 +7,11 @@ import (
 	"testing"
 )
 
-// The commits of the releases with formats 1 (v0.1.0) and 2. Not every clone has the tags.
+// The commits of the releases with formats 1 (v0.1.0), 2 and 3. Not every clone has the tags.
 const (
 	FirstRelease  = "167632a"
 	SecondRelease = "4e21f80"
+	ThirdRelease  = "b9282241"
 )
 
 // Release builds the program of a release from this repository's history.

@@ -65,10 +65,10 @@ func TestStatusCountsEveryShardOrSaysThatItCannot(t *testing.T) {
 }
 
 // awaitWaiting waits until status fails with one line, which says that sealing waits for what.
-func (c *Cluster) awaitWaiting(t *testing.T, what string) {
+func awaitWaiting(t *testing.T, config, what string) {
 	t.Helper()
 	Eventually(t, func() error {
-		out := c.Run(t, "", "status")
+		out := Run(t, "", "--config", config, "status")
 		if out.Code == 1 && strings.Contains(out.Stderr, "sealing waits for "+what) && strings.Count(out.Stdout+out.Stderr, "\n") == 1 {
 			return nil
 		}
@@ -82,7 +82,7 @@ func TestStatusSaysWhatSealingWaitsFor(t *testing.T) {
 	seal(t, c.Client, 0, 10)
 	c.Sealers[1].Kill()
 	c.Sealers[2].Kill()
-	c.awaitWaiting(t, "1 more of the sealers sealer-2,sealer-3; the latest root is of epoch")
+	awaitWaiting(t, c.ConfigPath(), "1 more of the sealers sealer-2,sealer-3; the latest root is of epoch")
 
 	all := slices.Concat(c.Sealers, c.Nodes)
 	for _, p := range all {
@@ -91,7 +91,7 @@ func TestStatusSaysWhatSealingWaitsFor(t *testing.T) {
 	for _, p := range all[:len(all)-1] {
 		Check(t, p.Start())
 	}
-	c.awaitWaiting(t, "1 more of the keepers node-3")
+	awaitWaiting(t, c.ConfigPath(), "1 more of the keepers node-3")
 	Check(t, c.Nodes[2].Start())
 	c.awaitPrinted(t, "nodes    3 of 3 up")
 }

@@ -162,30 +162,12 @@ func TestABareMajorityStartsWithoutALostSealer(t *testing.T) {
 	for _, p := range survivors {
 		Check(t, p.Start())
 	}
-	for _, p := range survivors {
-		Eventually(t, func() error {
-			if !strings.Contains(p.LogTail(), "waiting for other sealers to confirm this start") {
-				return fmt.Errorf("%s does not say that it waits", p.Name)
-			}
-			return nil
-		})
-		if p.Ready(t.Context()) == nil {
-			t.Fatalf("%s started on the word of one other sealer", p.Name)
-		}
-	}
-	for _, p := range survivors {
-		p.Kill()
-		p.Command = append(p.Command, "--lost=sealer-1")
-		Check(t, p.Start())
-	}
 	awaitEpoch(t, c.Client, newestEpoch(t, c.Client)+2)
 	records = append(records, seal(t, c.Client, 100, 200)...)
 
-	// With the third seat filled again, each survivor can do without the flag.
 	c.replace(t, c.Sealers[0])
 	for _, p := range survivors {
 		p.Kill()
-		p.Command = p.Command[:len(p.Command)-1]
 		Check(t, p.Start())
 		awaitReady(t, p.URL)
 	}

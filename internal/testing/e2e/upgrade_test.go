@@ -19,6 +19,7 @@ import (
 
 func TestARegistryOfTheFirstReleaseIsUpgraded(t *testing.T)  { testUpgrade(t, FirstRelease) }
 func TestARegistryOfTheSecondReleaseIsUpgraded(t *testing.T) { testUpgrade(t, SecondRelease) }
+func TestARegistryOfTheThirdReleaseIsUpgraded(t *testing.T)  { testUpgrade(t, ThirdRelease) }
 
 func testUpgrade(t *testing.T, release string) {
 	t.Parallel()
@@ -94,7 +95,7 @@ func testUpgrade(t *testing.T, release string) {
 
 	before := Files(t, filepath.Join(dir, "registry"))
 	for _, command := range [][]string{{old, "dev", "--dir", dir}, processes[0].Command, processes[len(processes)-1].Command} {
-		if out, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput(); err == nil || !bytes.Contains(out, []byte("format version 3")) {
+		if out, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput(); err == nil || !bytes.Contains(out, []byte("format version 4")) {
 			t.Errorf("%q: got %v, %s; want a refusal", command, err, out)
 		}
 	}
@@ -149,4 +150,47 @@ func TestAnUnfinishedJoinIsFinishedAfterTheUpgrade(t *testing.T) {
 	Spawn(t, "serve", newcomer)
 	awaitMachines(t, append(machines, newcomer)...)
 	seal(t, Open(t, config), 0, 20)
+}
+
+// The old disks have no marks, so this one start compares the logs of all sealers that are not named as lost.
+func TestAnUpgradeGoesOnWithoutADeadMachineOnceItsSealerIsNamed(t *testing.T) {
+	t.Parallel()
+	old, dir := Release(t, ThirdRelease), t.TempDir()
+	config := filepath.Join(dir, "client.json")
+	dev, stdout := background(t, old, "dev", "--dir", dir, "--port=0", "--shards=4", "--slots=16",
+		"--nodes=4", "--sealers=3", "--memory=128MiB", "--epoch-interval="+EpochInterval.String())
+	if line, err := stdout.ReadString('\n'); !strings.HasPrefix(line, "ready") {
+		t.Fatalf("dev printed %q, %v", line, err)
+	}
+	records := seal(t, Open(t, config), 0, 20)
+	Check(t, dev.Process.Signal(os.Interrupt))
+	Check(t, dev.Wait())
+
+	machines, err := filepath.Glob(filepath.Join(dir, "registry/machines/*"))
+	Check(t, err)
+	var stops []func()
+	for _, machine := range machines {
+		Check(t, errors.Join(os.RemoveAll(filepath.Join(machine, "sealer-3")), os.RemoveAll(filepath.Join(machine, "node-3"))))
+	}
+	folders, err := filepath.Glob(filepath.Join(dir, "registry/machines/*/*-[124]"))
+	Check(t, err)
+	start := func(folder string, flags ...string) func() {
+		role, _, _ := strings.Cut(filepath.Base(folder), "-")
+		return Spawn(t, append([]string{role, "--dir", folder, "--memory=128MiB"}, flags...)...)
+	}
+	for _, folder := range folders {
+		stops = append(stops, start(folder))
+	}
+	awaitWaiting(t, config, "sealer-3, since an upgrade compares")
+	for i, folder := range folders {
+		if filepath.Base(folder) == "sealer-1" {
+			stops[i]()
+			start(folder, "--lost=sealer-3")
+		}
+	}
+	c := Open(t, config)
+	succeeds(t, "--config", config, "status")
+	for _, w := range append(records, seal(t, c, 20, 40)...) {
+		Check(t, prove(t, c, w))
+	}
 }

@@ -102,7 +102,8 @@ func TestANodeTakesLittleMoreWhileNothingIsSealed(t *testing.T) {
 	c.Blocked = func(from, to wire.Peer, _ wire.Message) bool { return from.IsSealer() && to.IsSealer() }
 	c.flood(3 * time.Second)
 	before := c.nodes[0].node().Window()
-	if c.flood(3 * time.Second); c.nodes[0].node().Window() > before {
+	// The measured speed wavers by a few percent. Unsealed writes that made room would add three quarters.
+	if c.flood(3 * time.Second); c.nodes[0].node().Window() > before+before/10 {
 		t.Errorf("the window grew from %d to %d bytes", before, c.nodes[0].node().Window())
 	}
 }

@@ -37,8 +37,14 @@ func (c *cluster) node2IsReleased() {
 }
 
 func TestAFormerHolderStaysWhileItMayHaveAPin(t *testing.T) {
-	for name, test := range map[string]struct{ away, back func(*cluster) }{
-		"that it has yet to replay": {
+	type story struct {
+		away, back func(*cluster)
+		mayReplay  bool // and then give the members the pin
+	}
+	// Node 2 asks the same question twice at once, for the pinned cut and for the missed one, in either order.
+	// The sealers answer only one. So in one of the two stories it knows of the pin and cannot replay it.
+	answerOnly := func(question int) story {
+		return story{
 			away: func(c *cluster) {
 				c.nodes[2].stop()
 				c.seals(2)
@@ -47,7 +53,6 @@ func TestAFormerHolderStaysWhileItMayHaveAPin(t *testing.T) {
 				c.onSend = nil
 				c.nodes[2].resume()
 			},
-			// The sealers answer only its second question, which is for the pinned cut and not for the missed one.
 			back: func(c *cluster) {
 				asked := 0
 				c.Blocked = func(from, _ wire.Peer, m wire.Message) bool {
@@ -55,10 +60,15 @@ func TestAFormerHolderStaysWhileItMayHaveAPin(t *testing.T) {
 						return false
 					}
 					asked++
-					return asked != 2
+					return asked != question
 				}
 			},
-		},
+			mayReplay: true,
+		}
+	}
+	for name, test := range map[string]story{
+		"that it has yet to replay, first":  answerOnly(1),
+		"that it has yet to replay, second": answerOnly(2),
 		"that it cannot read": {
 			away: func(c *cluster) {
 				c.put(keys(0, keyCount)...)
@@ -75,7 +85,9 @@ func TestAFormerHolderStaysWhileItMayHaveAPin(t *testing.T) {
 			c.seals(c.window)
 			test.back(c)
 			c.nodes[1].resume()
-			if c.seals(c.window); !slices.Contains(c.shard().Leaving, 2) {
+			c.seals(c.window)
+			copied := test.mayReplay && c.health().Pins[0].Short == 0
+			if !copied && !slices.Contains(c.shard().Leaving, 2) {
 				t.Errorf("node 2 was released, and the pins are %+v", c.health().Pins)
 			}
 			c.heal()
