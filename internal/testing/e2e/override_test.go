@@ -15,7 +15,7 @@ import (
 
 const portsEach = 5
 
-// A site is three machines with a node and a sealer each, which have sealed some records and stopped.
+// A site is three machines with a node and a sealer each.
 type site struct {
 	folders   []string
 	config    string
@@ -24,7 +24,8 @@ type site struct {
 	sparePort int // the first of portsEach
 }
 
-func stoppedSite(t *testing.T) *site {
+// newSite returns a site that has never run.
+func newSite(t *testing.T) *site {
 	dir, machines := filepath.Join(t.TempDir(), "registry"), "host,domain,port\n"
 	first := devcluster.FreePorts(4 * portsEach)
 	for i := range 3 {
@@ -35,12 +36,17 @@ func stoppedSite(t *testing.T) *site {
 	Run(t, "", "init", "--dir", dir, "--machines", list, "--shards=4", "--slots=16", "--epoch-interval="+EpochInterval.String()).want(t, 0, "")
 	folders, err := filepath.Glob(filepath.Join(dir, "machines", "*"))
 	Check(t, err)
-	s := &site{folders: folders, config: filepath.Join(dir, "client.json"), sparePort: first + 3*portsEach}
+	return &site{folders: folders, config: filepath.Join(dir, "client.json"), sparePort: first + 3*portsEach}
+}
+
+// stoppedSite returns a site that has sealed some records and stopped.
+func stoppedSite(t *testing.T) *site {
+	s := newSite(t)
 	var stops []func()
-	for _, folder := range folders {
+	for _, folder := range s.folders {
 		stops = append(stops, Spawn(t, "serve", folder))
 	}
-	awaitMachines(t, folders...)
+	awaitMachines(t, s.folders...)
 	s.client = Open(t, s.config)
 	s.records = seal(t, s.client, 0, 50)
 	for _, stop := range stops {
@@ -126,22 +132,18 @@ func TestTwoMachinesOfThreeGoOnWithoutTheThird(t *testing.T) {
 	s.works(t)
 }
 
-// TestTwoSealersOfThreeReturnFromEmptyDisks follows the same page for --trust-disk.
 func TestTwoSealersOfThreeReturnFromEmptyDisks(t *testing.T) {
 	t.Parallel()
 	s := stoppedSite(t)
-	emptied := s.folders[:2]
-	var stops []func()
-	for _, folder := range emptied {
+	for _, folder := range s.folders[:2] {
 		data, err := filepath.Glob(filepath.Join(folder, "sealer-*", registry.DataDir))
 		Check(t, err)
 		Check(t, os.RemoveAll(data[0]))
-		stops = append(stops, Spawn(t, "serve", folder, "--trust-disk"))
 	}
-	Spawn(t, "serve", s.folders[2])
+	for _, folder := range s.folders {
+		Spawn(t, "serve", folder)
+	}
 	awaitMachines(t, s.folders...)
-	s.works(t)
-	dropFlags(t, emptied, stops)
 	s.works(t)
 }
 
@@ -158,7 +160,6 @@ func TestJoinGivesUpWhatOnlyALostSealerHas(t *testing.T) {
 		slices, err := filepath.Glob(filepath.Join(p.Folder.Path(registry.KeyDir), "slices", "*"))
 		Check(t, err)
 		Check(t, os.Remove(filepath.Join(filepath.Dir(slices[0]), fmt.Sprint(len(slices)-1))))
-		p.Command = append(p.Command, "--lost="+lost.Name)
 		Check(t, p.Start())
 	}
 	records = append(records, seal(t, c.Client, 50, 100)...)
@@ -183,32 +184,28 @@ func TestJoinGivesUpWhatOnlyALostSealerHas(t *testing.T) {
 
 func TestTwoSealersRestartInTurnBesideAKilledMachine(t *testing.T) {
 	t.Parallel()
-	// Three nodes are all on the roll. The sealer need not be named.
-	restartBesideAKilledMachine(t, 3, "--lost=node-3")
+	// A founding needs all of three keepers.
+	restartBesideADeadMachine(t, 3, (*devcluster.Process).Kill, "--lost=node-3")
 }
 
 func TestWithAFourthNodeRestartsBesideAKilledMachineNeedNoOperator(t *testing.T) {
 	t.Parallel()
-	restartBesideAKilledMachine(t, 4)
+	restartBesideADeadMachine(t, 4, (*devcluster.Process).Kill)
 }
 
-// restartBesideAKilledMachine kills sealer-3 and node-3, and restarts the other sealers in turn with the flags.
-func restartBesideAKilledMachine(t *testing.T, nodes int, flags ...string) {
+func TestRestartsBesideASilentMachineNeedNoOperator(t *testing.T) {
+	t.Parallel()
+	restartBesideADeadMachine(t, 4, (*devcluster.Process).Pause)
+}
+
+// restartBesideADeadMachine ends sealer-3 and node-3, and restarts the other sealers in turn with the flags.
+func restartBesideADeadMachine(t *testing.T, nodes int, end func(*devcluster.Process), flags ...string) {
 	c := Start(t, func(o *devcluster.Options) { o.Nodes = nodes })
 	records := seal(t, c.Client, 0, 50)
 	others := c.Sealers[:2]
-	c.Sealers[2].Kill()
-	c.Nodes[2].Kill()
-	Eventually(t, func() error {
-		if !strings.Contains(others[0].LogTail()+others[1].LogTail(), "its port is closed") {
-			return errors.New("the killed sealer does not count as stopped")
-		}
-		return nil
-	})
+	end(c.Sealers[2])
+	end(c.Nodes[2])
 	records = append(records, seal(t, c.Client, 50, 100)...)
-	if nodes > 3 {
-		awaitEpoch(t, c.Client, newestEpoch(t, c.Client)+8) // The dead node then counts as away.
-	}
 	for _, p := range others {
 		p.Kill()
 		p.Command = append(p.Command, flags...)
@@ -218,5 +215,7 @@ func restartBesideAKilledMachine(t *testing.T, nodes int, flags ...string) {
 	for _, w := range append(records, seal(t, c.Client, 100, 150)...) {
 		Check(t, prove(t, c.Client, w))
 	}
+	c.Sealers[2].Kill()
+	c.Nodes[2].Kill()
 	c.Restart(t, c.Sealers[2], c.Nodes[2])
 }
