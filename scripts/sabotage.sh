@@ -77,9 +77,6 @@ sabotage "the check for a retried write" ': R7:' \
 sabotage "waiting for a backup that lags" 'and its backup has' \
 	internal/node/allowance.go '-a.overdueBytes' ''
 
-sabotage "the sealers' roll call" ': R4:' \
-	internal/sealer/rollcall.go 's.vouched = s.sealersVouch() ||' 's.vouched = true ||'
-
 sabotage "keeping a root before it is shown" 'R14:' \
 	internal/node/readcontrol.go '<= c.kept.Load()' '<= c.kept.Load()+wire.NoEpoch/2'
 
@@ -91,29 +88,47 @@ sabotage "the majority's clock" 'is dated' \
 
 judges=(./internal/sealer -skip RandomFaults)
 
-sabotage "sparing a log that cannot be read" 'FAIL: TestLogsThatCannotBeRead' \
-	internal/sealer/consensus/reading.go 'g.TrustDisk && !durable.IsUnreadable(r.flaw)' 'true'
+sabotage "reading a flawed log again" 'FAIL: TestLogsThatCannotBeRead' \
+	internal/sealer/consensus/disk.go 'd.flaw == nil || d.rereading' 'true || d.rereading'
 
 sabotage "noticing a displaced log" 'FAIL: TestFilesPutOverALiveLog' \
-	internal/sealer/consensus/writer.go 'return errDisplaced' 'return nil'
+	internal/sealer/consensus/logfile/file.go '!durable.Displaced(f.disk, f.path, f.file, f.size)' 'true'
 
-sabotage "the silence of a first folder" 'FAIL: TestFirstFoldersDoNotVote' \
-	internal/sealer/consensus/admission.go 'g.facts.Learner, g.returned = true, true' 'g.returned = false'
+guard "holding an entry until it is kept" internal/sealer/consensus TestNoStormForks \
+	internal/sealer/consensus/keeping.go 'index > g.kept && r.keepers.ToKeep(committee, r.log.Mark(index), r.timing.clock).Short == 0' 'index > g.kept'
 
-sabotage "waiting for every node" 'signed two roots' \
-	internal/sealer/rollcall.go 'len(awaited) == 0 ||' 'len(awaited) < roll/2 ||'
+guard "a founder's regard for the hash of a mark" internal/sealer TestASealThatWasNeverCommitted \
+	internal/sealer/consensus/logfile/log.go ' && own.Hash == m.Hash' ''
+
+guard "the keepers' promise before a founding" internal/sealer/consensus/founding TestFounding \
+	internal/sealer/consensus/founding/founding.go 'case !f.enough(f.keepers.ToFound(committee, promised, now)):' 'case false:'
+
+guard "keeping the base before a group starts" internal/sealer/consensus/founding TestFounding \
+	internal/sealer/consensus/founding/founding.go 'f.enough(f.keepers.ToKeep(committee, f.base, now))' 'len(committee.Keepers) > 0'
+
+guard "the sealers' marks beside few keepers'" internal/sealer/consensus/quorum TestQuorums \
+	internal/sealer/consensus/quorum/quorum.go ' && len(t.failing(marked)) == 0' ''
+
+guard "the sealers' own keepers in a founding" internal/sealer TestWhatFewKeepersHaveMarked \
+	internal/sealer/consensus/keeping.go 'r.keepers.Hear(from, a, r.timing.clock)' 'if from.IsSealer() && a.Round != 0 { a.Mark = wire.SignedMark{} }; r.keepers.Hear(from, a, r.timing.clock)'
+
+guard "the roots in the keepers' answers" internal/sealer TestOldDisksDoNotGoOnBeside \
+	internal/sealer/keepers.go 'root.Epoch > epoch {' 'root.Epoch > epoch+100 {'
+
+guard "the doubt of a retired sealer's marks" internal/sealer TestARetiredKeyMakesNoMark \
+	internal/sealer/consensus/keeping.go 'from.IsSealer() || r.harmless(m)' 'true'
+
+guard "a new member's patience with its founder" internal/sealer TestSealersThatAreVeryFarApart \
+	internal/sealer/consensus/survey.go ' || g.members == nil && runs(g.host)' ''
+
+guard "the end of a swap before a sealer is ready" internal/sealer TestAQuickRollingRestart \
+	internal/sealer/readiness.go 'case s.log.Swapping():' 'case false:'
+
+guard "an upgrade's wait for every log" internal/sealer/consensus TestAnUpgradeWaitsForEveryLog \
+	internal/sealer/consensus/founding/founding.go 'case len(silent) > 0:' 'case false:'
 
 guard "a newcomer's wait for a kept root" internal/sealer TestANewcomerIsNotTheFirst \
 	internal/sealer/ledger/absence.go '!found && before.BootCount == 0 &&' 'false && !found &&'
-
-guard "the return of an ended sealer" internal/sealer TestASealerThatWasTakenForDead \
-	internal/sealer/consensus/ended.go ' && boots[g.outlivedSeat] == g.outlived' ''
-
-sabotage "holding back a seal of an old disk" 'FAIL: TestASealThatWasNeverCommitted' \
-	internal/sealer/rollcall.go 'return s.vouched || t.witnessed' 'return true'
-
-sabotage "an emptied sealer's wait for all" 'FAIL: TestEmptiedSealersWait' \
-	internal/sealer/consensus/admission.go 'g.trusting() && len(g.awaited()) == 0' 'g.trusting()'
 
 judges=(./internal/testing/sim -run 'ForAWhile|LacksDescriptors|NoPeerCanRepair')
 
@@ -324,7 +339,7 @@ guard "the bound on a raft message's term" internal/sealer/consensus TestNoRaftM
 	internal/sealer/consensus/messages.go 'const maxCount = math.MaxInt64' 'const maxCount = math.MaxUint64'
 
 guard "a folder of its own for the live log" internal/sealer TestFilesPutOverALiveLog \
-	internal/sealer/consensus/reading.go 'if errors.Is(flaw, fs.ErrNotExist) {' 'if _, err := g.disk.Stat(g.firstPath); err == nil {'
+	internal/sealer/consensus/logfile/read.go 'if errors.Is(flaw, fs.ErrNotExist) {' 'if _, err := f.disk.Stat(f.firstPath); err == nil {'
 
 guard "the nodes' word on a disputed time" internal/sealer TestWrongClocksAfterAFullStop \
 	internal/sealer/clock.go 'best, ok := s.jury.choose(now, walls, best)' 'ok := true'
@@ -423,29 +438,8 @@ guard "the doubt of a retry that was not sent" internal/testing/e2e TestExitCode
 guard "withholding a root from a node that no log has" internal/sealer TestANewcomerIsNotTheFirst \
 	internal/sealer/ledger/absence.go 'n.BootCount > 0 && ' ''
 
-guard "the roll's doubt of an emptied node" internal/sealer TestAnEmptyNodeDoesNotAnswer \
-	internal/sealer/rollcall.go 'if emptied {' 'if false {'
-
-guard "the roll's doubt of a lost node" internal/sealer TestALostNodeDoesNotAnswer \
-	internal/sealer/rollcall.go 'emptied = emptied || !s.offRoll(n, shown)' ''
-
 guard "an emptied node's wait for a notice's root" internal/testing/sim TestNoReaderGivesAnEmptied \
 	internal/node/kept.go 'n.kept.own.Load() == 0' 'false'
-
-guard "the roll's doubt of an epoch without its root" internal/sealer TestANodeThatOnlyNamesItsEpoch \
-	internal/sealer/rollcall.go '!s.settled(epoch)' 'false'
-
-guard "a new boot's doubt of what its process knew" internal/sealer TestAStaleTwinThatTakesItsNameBack \
-	internal/sealer/rollcall.go 's.boots[seat] == s.group.Boots()[seat]' 'seat >= 0'
-
-guard "the roll's doubt of a sealer that knows other boots" internal/sealer TestASealerThatWasGivenUpDoesNotVouch \
-	internal/sealer/rollcall.go ' && slices.Equal(c.Boots, s.boots)' ' && c.Asked >= s.calledAt'
-
-guard "a later term before a sealer is indispensable" internal/sealer/consensus TestOnlyAnEntryOfALaterTerm \
-	internal/sealer/consensus/ended.go ' && g.applied.Term > g.endedIn' ''
-
-guard "a closed port before a sealer counts as dead" internal/sealer TestASealerThatIsOnlyCutOff \
-	internal/sealer/deadsealer.go 'errors.Is(err, syscall.ECONNREFUSED) &&' '(errors.Is(err, syscall.ECONNREFUSED) || err != nil) &&'
 
 guard "the end of a sealer whose mend was not synced" internal/sealer TestFailedSyncOfAMend \
 	internal/sealer/mendroots.go '!errors.Is(err, archive.ErrSync)' '(true || errors.Is(err, archive.ErrSync))'
