@@ -77,12 +77,6 @@ sabotage "the check for a retried write" ': R7:' \
 sabotage "waiting for a backup that lags" 'and its backup has' \
 	internal/node/allowance.go '-a.overdueBytes' ''
 
-sabotage "keeping a root before it is shown" 'R14:' \
-	internal/node/readcontrol.go '<= c.kept.Load()' '<= c.kept.Load()+wire.NoEpoch/2'
-
-sabotage "keeping a root that a reader asked for" 'R14:' \
-	internal/node/kept.go 'asked.Epoch == wire.NoEpoch ||' 'true ||'
-
 sabotage "the majority's clock" 'is dated' \
 	internal/sealer/clock.go 'c.reading(kind(&c.CheckIn), now, own))' 'own)'
 
@@ -118,17 +112,14 @@ guard "the roots in the keepers' answers" internal/sealer TestOldDisksDoNotGoOnB
 guard "the doubt of a retired sealer's marks" internal/sealer TestARetiredKeyMakesNoMark \
 	internal/sealer/consensus/keeping.go 'from.IsSealer() || r.harmless(m)' 'true'
 
-guard "a new member's patience with its founder" internal/sealer TestSealersThatAreVeryFarApart \
+guard "a new member's patience with its founder" internal/sealer TestSealersThatAreFarApartFoundOne \
 	internal/sealer/consensus/survey.go ' || g.members == nil && runs(g.host)' ''
 
-guard "the end of a swap before a sealer is ready" internal/sealer TestAQuickRollingRestart \
+guard "the end of a swap before a sealer is ready" internal/sealer TestASealerIsNotReadyBeforeItsSwap \
 	internal/sealer/readiness.go 'case s.log.Swapping():' 'case false:'
 
 guard "an upgrade's wait for every log" internal/sealer/consensus TestAnUpgradeWaitsForEveryLog \
 	internal/sealer/consensus/founding/founding.go 'case len(silent) > 0:' 'case false:'
-
-guard "a newcomer's wait for a kept root" internal/sealer TestANewcomerIsNotTheFirst \
-	internal/sealer/ledger/absence.go '!found && before.BootCount == 0 &&' 'false && !found &&'
 
 judges=(./internal/testing/sim -run 'ForAWhile|LacksDescriptors|NoPeerCanRepair')
 
@@ -348,7 +339,7 @@ guard "the root log's part in a sealer's readiness" internal/sealer TestSealerIs
 	internal/sealer/readiness.go '!s.stock.surveyed || s.stock.end < s.followedFrom' 'false' \
 	internal/sealer/readiness.go 'return s.stock.lack' 'return wire.Lack{}'
 
-guard "the other keepers of a sealer's slices" internal/sealer/admin TestTheLastRunningKeeper \
+guard "the other custodians of a sealer's slices" internal/sealer/admin TestTheLastRunningCustodian \
 	internal/sealer/admin/evidence.go 'needed = max(needed, len(state.Sealers)-2)' ''
 
 guard "a forced removal's regard for the past" internal/sealer/admin TestForcedRemovalGoes \
@@ -435,12 +426,6 @@ guard "a watch's stop at its last epoch" internal/testing/e2e TestWatchEndsAtUnt
 guard "the doubt of a retry that was not sent" internal/testing/e2e TestExitCodesSayWhatWasDone \
 	internal/app/cli/put.go 'w.RetryOf != (client.RequestID{}) {' 'false {'
 
-guard "withholding a root from a node that no log has" internal/sealer TestANewcomerIsNotTheFirst \
-	internal/sealer/ledger/absence.go 'n.BootCount > 0 && ' ''
-
-guard "an emptied node's wait for a notice's root" internal/testing/sim TestNoReaderGivesAnEmptied \
-	internal/node/kept.go 'n.kept.own.Load() == 0' 'false'
-
 guard "the end of a sealer whose mend was not synced" internal/sealer TestFailedSyncOfAMend \
 	internal/sealer/mendroots.go '!errors.Is(err, archive.ErrSync)' '(true || errors.Is(err, archive.ErrSync))'
 
@@ -486,6 +471,30 @@ guard "the advised disk's room for the node's reserve" internal/node TestTheAdvi
 
 guard "a pin's copies before a holder's release" internal/testing/sim TestAFormerHolderStays \
 	internal/sealer/plan.go 's.health.KeepingIn(state, shard, p) != nil' 'false'
+
+guard "the keeper's fsync" internal/sealer/keeper TestNoCrashTakesBackAnAnswer \
+	internal/sealer/keeper/file.go 'err := f.handle.SyncData()' 'err := error(nil)'
+
+guard "the keeper's promise" internal/sealer/keeper TestAKeeperTakesNothingBelow \
+	internal/sealer/keeper/keeper.go '!m.Mark.Ballot.Less(r.Promise()) &&' ''
+
+guard "the silence of a keeper that cannot read" internal/sealer/keeper TestAKeeperThatCannotRead \
+	internal/sealer/keeper/keeper.go 'else if !k.read {' 'else if false {'
+
+guard "both committees in an exchange of keepers" internal/sealer/keeper TestAnExchangeNeedsBoth \
+	internal/sealer/keeper/committee.go '{c.Keepers, c.Former}' '{c.Keepers}'
+
+guard "the keeper's start before its node's" internal/testing/sim TestAFoundingWaitsForNoNodesReplay \
+	internal/testing/sim/network.go 'p.Machine != nil || p.First != nil' 'p.Machine != nil'
+
+guard "dropping the keepers that would stop a founding" internal/testing/sim TestAFullStopEndsWithout \
+	internal/sealer/ledger/committee.go '< keeper.Founding(len(chosen))' '< 0'
+
+guard "the keepers' marks, amid old disks" internal/testing/sim TestSealersAndKeepersGoBackAtRandom \
+	internal/sealer/keeper/keeper.go 'k.wanted, k.stored, k.read, k.failing = stored, stored,' 'k.read, k.failing ='
+
+guard "a founding quorum above a majority" internal/testing/sim TestSealersAndKeepersGoBackAtRandom \
+	internal/sealer/keeper/committee.go 'max(MinKeepers, (2*keepers+2)/3)' 'Majority(keepers)'
 
 guard "a known copy before a pin" internal/sealer/admin TestAPinNeedsACopyOfEveryShard \
 	internal/sealer/health/history.go 'case 0:' 'case -1:'

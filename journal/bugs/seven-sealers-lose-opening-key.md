@@ -9,6 +9,6 @@ Found by: an independent tester of membership
 
 **Fix** (`admin/evidence.go`). A sealer that answers is replaced only while at most one other is not ready. For a silent one a majority still does, or three dead sealers of seven could never be replaced.
 
-**Test.** `TestTheLastRunningKeeperOfASliceIsNotReplaced`. On the real programs the third `join` is refused.
+**Test.** `TestTheLastRunningCustodianOfASliceIsNotReplaced`. On the real programs the third `join` is refused.
 
 **Cost.** With seven or more sealers, dead ones must be replaced before running ones. A silent one has since come to need [the operator's word](paused-sealer-is-replaced.md).

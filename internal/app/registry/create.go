@@ -132,15 +132,15 @@ func (f *founding) dealOpeningKey() error {
 	first := f.sealers[0]
 	keys := setup.NewFolder(vfs.Default, first.Path(KeyDir), f.manifest, nil)
 	for shard := range uint32(f.shape.Shards()) {
-		keepers := keyshare.Keepers(f.genesis.Sealers, shard)
+		custodians := keyshare.Custodians(f.genesis.Sealers, shard)
 		var err error
 		for _, p := range f.sealers[1:] {
-			dealt := len(keepers) < len(f.sealers) || filepath.Dir(p.Dir) == filepath.Dir(first.Dir)
-			if err == nil && dealt && slices.Contains(keepers, p.Self.ID) {
+			dealt := len(custodians) < len(f.sealers) || filepath.Dir(p.Dir) == filepath.Dir(first.Dir)
+			if err == nil && dealt && slices.Contains(custodians, p.Self.ID) {
 				err = keys.Link(shard, p.Path(KeyDir))
 			}
 		}
-		if err == nil && !slices.Contains(keepers, first.Self.ID) {
+		if err == nil && !slices.Contains(custodians, first.Self.ID) {
 			err = keys.Remove(shard)
 		}
 		if err != nil {

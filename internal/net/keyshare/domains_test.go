@@ -20,8 +20,8 @@ func TestNoDomainOrSiteHasAllCopiesOfASlice(t *testing.T) {
 		}
 		for shard := range uint32(len(places)) {
 			apart := map[byte]bool{}
-			for _, keeper := range Keepers(sealers, shard) {
-				apart[places[keeper.Number()-1]] = true
+			for _, custodian := range Custodians(sealers, shard) {
+				apart[places[custodian.Number()-1]] = true
 			}
 			if len(apart) < 2 {
 				t.Errorf("one %s has every copy of slice %d", name, shard)

@@ -66,21 +66,21 @@ func (f *Fetcher) Learn(peers []wire.PeerInfo) {
 	}
 }
 
-func (f *Fetcher) keepers(shard uint32) []wire.Peer {
+func (f *Fetcher) custodians(shard uint32) []wire.Peer {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return Keepers(f.sealers, shard)
+	return Custodians(f.sealers, shard)
 }
 
-func (f *Fetcher) keeps(shard uint32) bool { return slices.Contains(f.keepers(shard), f.self) }
+func (f *Fetcher) keeps(shard uint32) bool { return slices.Contains(f.custodians(shard), f.self) }
 
-// inTurn returns the other sealers among keepers, starting from one that depends on this
+// inTurn returns the other sealers among custodians, starting from one that depends on this
 // process so that they share the work, and then the rest, which may have what they need not.
-func (f *Fetcher) inTurn(keepers []wire.Peer) []wire.Peer {
+func (f *Fetcher) inTurn(custodians []wire.Peer) []wire.Peer {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	first := f.self.Number() % max(len(keepers), 1)
-	order := slices.Concat(keepers[first:], keepers[:first])
+	first := f.self.Number() % max(len(custodians), 1)
+	order := slices.Concat(custodians[first:], custodians[:first])
 	for _, p := range f.sealers {
 		if !slices.Contains(order, p.ID) {
 			order = append(order, p.ID)
@@ -115,14 +115,14 @@ func (f *Fetcher) Assignment(m *wire.Assignment) {
 // Manifest asks for the manifest's file until accept takes one or ctx ends.
 func (f *Fetcher) Manifest(ctx context.Context, accept func(data []byte) error) error {
 	return f.retry(ctx, "the opening key's manifest", func() error {
-		return f.ask(f.inTurn(f.keepers(uint32(f.self.Number()))), &wire.ManifestRequest{Brief: !f.self.IsSealer()}, accept)
+		return f.ask(f.inTurn(f.custodians(uint32(f.self.Number()))), &wire.ManifestRequest{Brief: !f.self.IsSealer()}, accept)
 	})
 }
 
 // Piece is a setup.Fetch. During a back-off it fails at once.
 func (f *Fetcher) Piece(shard uint32, offset uint64) (piece []byte, err error) {
 	before, after := f.around(shard)
-	err = f.ask(slices.Concat(before, f.inTurn(f.keepers(shard)), after), &wire.SliceRequest{Shard: shard, Offset: offset}, func(data []byte) error {
+	err = f.ask(slices.Concat(before, f.inTurn(f.custodians(shard)), after), &wire.SliceRequest{Shard: shard, Offset: offset}, func(data []byte) error {
 		piece = data
 		return nil
 	})

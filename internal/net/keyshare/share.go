@@ -13,7 +13,7 @@ import (
 )
 
 // This file keeps a sealer's share whole. The key's secrets are gone, so a slice
-// that all its keepers lose can never be made again.
+// that all its custodians lose can never be made again.
 
 // scrubGap is the time between two slices of the scrub.
 const scrubGap = time.Second

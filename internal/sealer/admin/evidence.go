@@ -145,7 +145,7 @@ func judgeReplacement(state *ledger.State, seat wire.Peer, applied uint64, said 
 	}
 	needed := len(state.Sealers)/2 + 1
 	if !lost || answers(seat) {
-		// A slice of the opening key may have only three keepers, and one of the other two must be ready.
+		// A slice of the opening key may have only three custodians, and one of the other two must be ready.
 		needed = max(needed, len(state.Sealers)-2)
 	}
 	if ready := len(state.Sealers) - 1 - len(unready); ready < needed {

@@ -234,7 +234,7 @@ func TestWhatOnlyTwoDeadSealersMayHaveKeepsNeitherSeatEmpty(t *testing.T) {
 	}
 }
 
-func TestTheLastRunningKeeperOfASliceIsNotReplaced(t *testing.T) {
+func TestTheLastRunningCustodianOfASliceIsNotReplaced(t *testing.T) {
 	seat := wire.Sealer(7)
 	for name, c := range map[string]struct {
 		up      []int
@@ -271,7 +271,7 @@ func TestSilenceAloneGivesUpNoLastCopy(t *testing.T) {
 		"it or another may have a root":  {sealers: 5, up: 3, sources: []wire.Peer{seat, other}, refusal: "join --lost"},
 		"only the other may have a root": {sealers: 5, up: 3, sources: []wire.Peer{other}},
 		"two of seven are silent":        {sealers: 7, up: 5},
-		"three keepers may be silent":    {sealers: 7, up: 4, refusal: "join --lost"},
+		"three custodians may be silent":    {sealers: 7, up: 4, refusal: "join --lost"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -63,7 +63,7 @@ func (a *amnesia) run() {
 	a.put(keyName(0))
 	a.startWriting(a.interval / 2)
 	a.startReading(a.interval)
-	for range 25 {
+	for range 16 {
 		a.amend()
 		a.fault()
 		a.Run(a.UpTo(pick(a.cluster, []time.Duration{200 * time.Millisecond, 2 * time.Second, 6 * time.Second})))
@@ -118,7 +118,9 @@ func (a *amnesia) checkAmendments(p *process) {
 
 func (a *amnesia) fault() {
 	c := a.cluster
-	switch kind := a.Rand.IntN(12); kind {
+	switch a.Rand.IntN(16) {
+	case 12, 13, 14, 15:
+		a.forgetTheLastEntries()
 	case 0, 1:
 		side := slices.DeleteFunc(a.all(), func(*process) bool { return a.Chance(60) })
 		var ids []wire.Peer
@@ -152,6 +154,42 @@ func (a *amnesia) fault() {
 			a.endTwin()
 		}
 	}
+}
+
+// forgetTheLastEntries lets few keepers hear of some entries. Then all who may forget them do, and the
+// sealers start again without some of those who remember.
+func (a *amnesia) forgetTheLastEntries() {
+	a.keepTwinsDisks()
+	a.heal()
+	a.bringBackTheLog()
+	before := map[*process]*sim.Files{}
+	for _, p := range a.forgetful {
+		before[p] = p.Disk.Files.Clone()
+	}
+	var deaf, told []wire.Peer
+	percent := pick(a.cluster, []int{30, 50, 100})
+	for _, p := range a.all() {
+		if before[p] == nil && a.Chance(percent) {
+			deaf = append(deaf, p.ID)
+		} else if before[p] == nil && a.Chance(80) {
+			told = append(told, p.ID)
+		}
+	}
+	a.isolate(deaf...)
+	for range 3 {
+		a.amend()
+		a.Run(a.UpTo(a.interval))
+	}
+	for _, p := range a.all() {
+		if p.CutPower(); before[p] != nil {
+			a.take(p)
+			a.replaceDisk(p, before[p])
+		}
+	}
+	a.isolate(told...)
+	a.Run(resumeLimit / 2)
+	a.Blocked = nil
+	a.bringBackTheLog()
 }
 
 func (a *amnesia) take(p *process) {

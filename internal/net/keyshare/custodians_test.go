@@ -22,7 +22,7 @@ func fiveSealers(hosts ...string) (all []wire.PeerInfo) {
 }
 
 func TestSealersThatShareAMachineKeepEverything(t *testing.T) {
-	if got := Keepers(fiveSealers("a", "b", "c", "a", "b"), 7); len(got) != 5 {
+	if got := Custodians(fiveSealers("a", "b", "c", "a", "b"), 7); len(got) != 5 {
 		t.Errorf("got %v, want all five", got)
 	}
 }

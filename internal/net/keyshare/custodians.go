@@ -11,24 +11,24 @@ import (
 // copies is how many sealers keep each slice, so that any two machines can be lost.
 const copies = 3
 
-// Keepers returns the sealers that keep a shard number's slice. If some sealers share a
+// Custodians returns the sealers that keep a shard number's slice. If some sealers share a
 // machine, three might be lost with two machines, and so all keep everything. They also do
 // if one of several domains or sites could have all three.
-func Keepers(sealers []wire.PeerInfo, shard uint32) (keepers []wire.Peer) {
+func Custodians(sealers []wire.PeerInfo, shard uint32) (custodians []wire.Peer) {
 	hosts, domains, sites := map[string]int{}, map[string]int{}, map[string]int{}
 	for _, p := range sealers {
 		host, _, _ := net.SplitHostPort(p.Addr) // Without one, they count as sharing a machine.
 		hosts[host]++
 		domains[p.Domain]++
 		sites[p.Site]++
-		keepers = append(keepers, p.ID)
+		custodians = append(custodians, p.ID)
 	}
 	crowded := func(places map[string]int) bool {
 		return len(places) > 1 && slices.Max(slices.Collect(maps.Values(places))) >= copies
 	}
-	if slices.Sort(keepers); len(keepers) <= copies || len(hosts) < len(keepers) || crowded(domains) || crowded(sites) {
-		return keepers
+	if slices.Sort(custodians); len(custodians) <= copies || len(hosts) < len(custodians) || crowded(domains) || crowded(sites) {
+		return custodians
 	}
-	first := int(shard) % len(keepers)
-	return slices.Concat(keepers[first:], keepers[:first])[:copies]
+	first := int(shard) % len(custodians)
+	return slices.Concat(custodians[first:], custodians[:first])[:copies]
 }
