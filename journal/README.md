@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (30)
+## Bugs: open (22)
 
 ### Lost data
 
@@ -14,11 +14,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [On a full disk, an unread mark that a shard once left can still end its idle copy](bugs/unread-drop-on-a-full-disk.md)
 - [A replica that replays past an unread repair loses the rows which that repair replaced](bugs/void-of-an-unread-repair.md)
 
-### Wrong answer
-
-- [Copies of most sealers, started while the originals run on unheard, give an epoch two roots](bugs/copied-majority-signs-twice.md)
-- [After two sealers have gone back at once, one that was cut off can show a root that they have replaced](bugs/unkept-root-is-shown-late.md)
-
 ### Security
 
 - [A node that was paused as the roots' time stepped back takes writes of an expired credential, and they are sealed](bugs/late-notice-after-roots-step-back.md)
@@ -27,13 +22,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Hang
 
-- [Sealers that return from first folders elect each other, and never take the last whole log if it comes late](bugs/founding-logs-outvote-the-last-log.md)
-- [A killed sealer that had started after the leader does not count as stopped if its name also has a silent address](bugs/late-sealer-has-a-silent-address.md)
-- [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
-- [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
 - [A process that has heard of seats which the sealers' log does not have takes no further change of seats](bugs/seats-outlive-the-log-that-had-them.md)
-- [After `--trust-disk` on emptied founding logs, the manual's steps do not start the registry](bugs/trust-disk-hides-the-founding-log.md)
-- [After a first start with `--trust-disk` has waited for a sealer, no start without the flag gives a root](bugs/trust-disk-outlasts-a-first-start.md)
 
 ### Broken promise
 
@@ -61,7 +50,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (404)
+## Bugs: fixed (412)
 
 ### Lost data
 
@@ -137,6 +126,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Sealers that came back quickly from old disks showed a second root for the last epoch](bugs/bare-epoch-answers-the-roll-call.md)
 - [A cached page could be used for a key outside it, which gave a proof that does not verify](bugs/cached-page-proves-a-key-outside-it.md)
 - [With bounds given as text, the TypeScript verifier took an unrelated proof to show that a range is empty](bugs/check-range-text-bounds-accept-any-proof.md)
+- [Copies of most sealers, started while the originals run on unheard, give an epoch two roots](bugs/copied-majority-signs-twice.md)
 - [Ctrl-C on `producer | shardroot import -` could replace a good record with half of its value](bugs/ctrl-c-seals-half-a-line.md)
 - [A cache that revalidates served one old epoch as the latest, for as long as the key's value stayed the same](bugs/etag-freezes-latest-in-caches.md)
 - [`join` could call a fresh invitation expired](bugs/fresh-invitation-called-expired.md)
@@ -164,6 +154,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The status page says that sealing has stopped when only the nodes are cut off from the sealers](bugs/status-page-without-sealers-in-reach.md)
 - [TypeScript's `checkDiff` proved a key that does not exist, given a held value hash of over 32 bytes](bugs/ts-diff-false-with-long-held-hash.md)
 - [The Node.js publisher dropped a condition that was undefined, and could call an applied write refused](bugs/ts-publisher-drops-conditions.md)
+- [After two sealers have gone back at once, one that was cut off can show a root that they have replaced](bugs/unkept-root-is-shown-late.md)
 - [`watch --until E` printed changes made after E, and exited with 0 at a later epoch](bugs/watch-passes-until.md)
 - [A witnessed `get` took the old value of a node that was cut off](bugs/witnessed-first-read-is-stale.md)
 
@@ -219,6 +210,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A sealer that returned from its first folder while no sealer led was never let in, and roots stopped](bugs/first-folder-sealer-stops-roots.md)
 - [After a full stop no root comes, if a node returns from its first folder and the first sealers have all been replaced](bugs/first-folder-waits-on-roll-call.md)
 - [The first shard sealed nothing for 8 s when its split just missed a seal](bugs/first-shard-stalls-in-a-split.md)
+- [Sealers that return from first folders elect each other, and never take the last whole log if it comes late](bugs/founding-logs-outvote-the-last-log.md)
 - [Nobody can copy a shard from nodes whose disks filled during a write, so it is never made anew](bugs/full-members-keep-the-last-cut.md)
 - [A full node never learned of deletes, and stayed out of service](bugs/full-node-misses-deletes.md)
 - [A full node that was restarted never freed its old values](bugs/full-node-never-frees.md)
@@ -228,6 +220,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One false acknowledgement that named a far epoch blocked a Go client's reads for five minutes](bugs/k22-false-ack-blocks-reads.md)
 - [While roots have stopped, a node that missed the last one holds up a watch that resumes from before the window](bugs/lagging-node-holds-a-watch.md)
 - [A replica was never repaired while the sealers' answers took longer than an epoch](bugs/late-answers-keep-a-replica-from-repair.md)
+- [A killed sealer that had started after the leader does not count as stopped if its name also has a silent address](bugs/late-sealer-has-a-silent-address.md)
 - [The manual's steps do not mend emptied files behind a symbolic link](bugs/linked-folder-stays-empty.md)
 - [A sealer that was passed over with `--lost` never counts as stopped, so a plain restart during its replacement stops roots](bugs/lost-sealer-never-counts-as-stopped.md)
 - [A malformed raft message from another sealer sent a sealer into an endless loop, or made it panic](bugs/malformed-raft-message-hangs-a-sealer.md)
@@ -243,7 +236,9 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [If one sealer was far away, a killed leader got no successor](bugs/redials-put-off-elections.md)
 - [A repair kept the old values until it had all the new ones, and so filled a disk that had room for the records](bugs/repair-needs-twice-the-room.md)
 - [A repair that filled the disk took the room that the store needs to empty its log](bugs/repair-takes-the-room-for-folds.md)
+- [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
 - [A restart while a dead sealer of three was being replaced stopped roots until the operator named the dead one](bugs/restart-during-replacement-k16.md)
+- [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
 - [A watcher that resumed from outside the window could start over for ever](bugs/resumed-watch-never-catches-up.md)
 - [A sealer that was paused or cut off during a replacement stays out for as long as the successor leads](bugs/sealer-misses-a-replacement.md)
 - [A sealer whose disk hung stayed ready and up, so replacing another was allowed and stopped all roots](bugs/sealer-with-hung-disk-counts-as-up.md)
@@ -257,6 +252,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node whose log was not being read froze at its next line](bugs/stalled-log-reader-freezes-node.md)
 - [Repeating the manual's start loop made sealers forget a replacement, so no root came after the next full stop](bugs/start-loop-forgets-a-replacement.md)
 - [A killed sealer does not count as stopped if its name also has a silent address](bugs/stopped-sealer-has-a-silent-address.md)
+- [After `--trust-disk` on emptied founding logs, the manual's steps do not start the registry](bugs/trust-disk-hides-the-founding-log.md)
+- [After a first start with `--trust-disk` has waited for a sealer, no start without the flag gives a root](bugs/trust-disk-outlasts-a-first-start.md)
 - [With `--trust-disk`, sealers back from first folders do not wait for the last whole log](bugs/trust-disk-passes-over-a-founding-log.md)
 - [After a short outage, a TypeScript client's reads of large values waited for a silent seed a few at a time](bugs/ts-gets-queue-for-a-silent-seed.md)
 - [One lying seed failed every read of a TypeScript client that also had an honest one](bugs/ts-liar-uses-up-honest-seed.md)
@@ -518,6 +515,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The hot shard at 100,000 proofs a second: the rate, but not the latency](hot-shard.md)
 - [Requests that were half understood](http-preconditions.md)
 - [The cost of HTTP](http.md)
+- [Keepers: a few nodes record the end of the sealers' log](keepers.md)
 - [Reading the code against its libraries](library-review.md)
 - [Many keys against one root, and the newest N](many-keys.md)
 - [Membership](membership.md)

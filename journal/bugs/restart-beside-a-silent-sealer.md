@@ -1,11 +1,11 @@
 # While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first
-State: open
+State: fixed
 Kind: hang
 Found by: reading the code; it is what is left of [the restart during a replacement](restart-during-replacement-k16.md)
 
-**How it shows.** C's machine loses power, and no successor has been invited. B restarts with its disk whole, and waits for C. It is the same if B restarts within 3 s of C's end.
+**How it showed.** C's machine loses power, and no successor has been invited. B restarts with its disk whole, and waits for C. It is the same if B restarts within 3 s of C's end.
 
-**Why the sealers cannot settle it.** Take two histories, which begin alike: C falls silent, and A and B go on for any length of time.
+**Why the sealers alone cannot settle it.** Take two histories, which begin alike: C falls silent, and A and B go on for any length of time.
 
 | | First | Second |
 |---|---|---|
@@ -25,8 +25,8 @@ One of the two pairs must wait.
   consensus, with its own restarts and old disks, on which elections would depend. It was not built.
 - *Mark a clean stop on the disk.* That covers no crash, and processes have no other way to stop.
 
-**Meanwhile.** `invite --replace` as soon as the machine is known to be dead. After the restart, `--lost` with its name lets B go on; see [the override](override-steps-stop-the-nodes.md). With five sealers no word is needed.
-
-**Test.** `TestARestartBesideADeadSealerOfThreeNeedsNoOperator` is expected to fail, and `TestARestartWhileADeadSealerIsReplaced` takes the way on.
-
 **Cost.** Roots stop from the restart until the operator acts.
+
+**Fix.** The nodes now hold the decision after all. The [keepers](../keepers.md) have marked the revocation in the second history, and not in the first, so A and B can tell the two apart.
+
+**Tests.** `TestTwoSealersRestartInTurnBesideADeadMachine`, and on real processes `TestRestartsBesideASilentMachineNeedNoOperator`.

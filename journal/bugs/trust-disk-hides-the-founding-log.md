@@ -1,5 +1,5 @@
 # After `--trust-disk` on emptied founding logs, the manual's steps do not start the registry
-State: open
+State: fixed
 Kind: hang
 Found by: an independent tester of joins and first starts
 
@@ -9,7 +9,9 @@ After that flag, [the steps for a lost disk](../../docs/operations.md#a-lost-dis
 **Cause.** With the flag, `adopt` (`sealer/consensus/reading.go`) forgets the flaw, so `Open` writes a valid `data/raft/log` that has no snapshot.
 From then on `read` takes that file in place of `data/log`, and `replace` (`writer.go`) deletes the latter.
 
-**Test.** The tester's script, among the known issues. It runs the manual's own line. The control leaves the flag out.
-
 **An attempt that failed.** `read` took a founding log in place of a live one that held nothing and knew of no election. But sealers that lose their logs in a registry
 with roots leave the same files. They then [outvoted the last whole log](founding-logs-outvote-the-last-log.md), for which they had waited before. That is worse, so it was undone.
+
+**Fix.** The flag went with the coming of [keepers](../keepers.md). A sealer writes no log until a group has given it one.
+
+**Test.** `TestAFirstStartOutlastsEmptiedLogsAndAnEarlyStop`.

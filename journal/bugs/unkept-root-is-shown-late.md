@@ -1,9 +1,9 @@
 # After two sealers have gone back at once, one that was cut off can show a root that they have replaced
-State: open
+State: fixed
 Kind: wrong answer
 Found by: reading the code, and then shown in the simulation
 
-**How it shows.** A and B sign an epoch without C, and A is cut off before any node has the root. A copy of A starts, and B restarts, both from disks of before that seal. Every node answers their roll call,
+**How it showed.** A and B sign an epoch without C, and A is cut off before any node has the root. A copy of A starts, and B restarts, both from disks of before that seal. Every node answers their roll call,
 and they give the epoch another root. A node that has answered, and has no newer root yet, then hears the first A and takes its root, from a notice or when it fetches one for a reader.
 
 Of five sealers, two old disks would do without a copy. That destroys a second copy before the first is rebuilt, which the manual excepts. The history above destroys only one.
@@ -24,8 +24,8 @@ Of five sealers, two old disks would do without a copy. That destroys a second c
 - *Both later attempts, with kept roots named by their hash,* and with replies that only mark a root as not known to be kept, for the node to judge. That may serve. It changes every fetch of a root, and the rule for nodes that are away.
 - *A new boot for each node at a roll call.* That voids old notices, but not a fetch. And every shard would need a new primary.
 
-**Meanwhile.** Bring one sealer back from a copy at a time, each until it is `ready`, and stop the original first.
-
-**Tests.** `TestARootThatNoNodeHadKeptIsNotShownOnceItIsReplaced` is expected to fail, with and without a notice under way. So is `TestARestartedNodeFetchesNoRootThatWasReplaced`, with the nodes' own code.
-
 **Cost.** That node can acknowledge writes under a root that the log does not have. Clients and witnesses that hold the one root refuse the other.
+
+**Fix.** The first option, for a few nodes only: [keepers](../keepers.md) store a promise, and mark an entry before it is signed. A founder therefore learns of every root that was ever signed, and waits for the log that has it.
+
+**Tests.** `TestARootThatNoNodeHasSeenIsNotReplaced`, and with the nodes' own code `TestARestartedNodeFetchesNoRootThatWasReplaced`.

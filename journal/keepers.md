@@ -1,0 +1,71 @@
+# Keepers: a few nodes record the end of the sealers' log
+
+## The problem
+
+Sealers signed a root first, and after a restart asked every node whether it had a later one. Two open bugs gave an epoch two roots, and seven stopped the sealers. All came from that order: an answer
+to the roll call promised nothing, and any one node could hold the only copy. It also could not work where some node is always gone. On b9282241:
+
+- With one site of three cut off, a power cut of two seconds on one more machine stopped roots for 52 s, until the site returned.
+- After a power cut everywhere, one node of nine stayed off, and no root came.
+- With a node leaving each second, `--lost` failed five times of five, since each restart called the roll again.
+
+## The options
+
+| Design | For | Against |
+|---|---|---|
+| Raft on trusted disks | No new code | It panics or diverges after a rollback |
+| Keepers as Raft voters | One protocol | They would need the log, and could not lose a disk either |
+| A BFT library among the sealers | Bears a liar | It needs four sealers, forks if most are restored together, and runs its own goroutines, so the simulation could not replay it |
+| Tendermint's two votes among sealers and keepers, modelled in [`research/voting`](../research/voting/DESIGN.md) | Bears a lying sealer. 190,000 histories, no fork | Elections, replication and catching up would be home-made, and every block would need two thirds of the keepers |
+| **Raft among boots, under keepers**, modelled in [`research/sealing`](../research/sealing) | Raft stays, and its recovery runs at every full start | Sealers must not lie |
+
+The chosen model runs the real Raft library. In 9,500 histories of 40 faults, with 39,641 foundings, none forked. 1,891 ended in a stop, all where most sealers had gone back and the marked log was gone.
+Sixteen weakened rules each fail: fifteen in those histories, and founding without a survey in a test of its own. The rarest, a group that starts before its base is kept, first forks in history 8,864.
+
+## Two nodes of three down
+
+A majority of keepers would stop roots with two nodes of three or four down, which promise 3 forbids. So every sealer is a keeper too, and an entry is also kept by all of them and enough nodes to meet each founding quorum.
+
+| Variant | In the model |
+|---|---|
+| Most sealers, in place of all | Forks when one machine goes back, in history 27 |
+| A founder that counts only the nodes' marks | Stuck in history 14 |
+| One keeper of four | Forks when an only sealer goes back, in history 22 |
+| The same relief for five keepers or more | Forks when an only sealer and one node go back, in history 112 |
+
+The design had proposed the relief for five keepers. But three of five are a majority anyway, so it would have bought nothing, and cost the promise that all sealers and a keeper may go back together. With three or four
+keepers that promise is lost: three sealers and one node that go back fork in history 73. One wrong guess was that marks on the sealers would let all three *nodes* go back. That forks in history 59.
+
+## Choosing the keepers
+
+The rule is one sentence: a site that the sealers can outlive gets at most a third of the keepers, or failing that less than half. That gives thirds for three sites, and two thirds to the larger of two, with no case for either.
+It can make a committee small. Sites of 20, 3 and 2 domains get six keepers, since a seventh would tie foundings to the first site.
+
+- **An exchange is judged by the committee alone.** The entry has the whole next committee and a version. A leader makes it from applied state, so it cannot follow a change that was not kept, and a repeat does nothing.
+- **Newcomers are unproven.** Going from 3 to 24 at once would stop sealing for good if most of the 21 were mute, as with full disks. So keepers that answer stay a majority, and growth takes four exchanges.
+- **Silent keepers stay for ten minutes** if nobody can replace them. Dropping a cut-off site at once would leave three keepers of six when the cut moved to another site.
+- **That alone was a step back.** The roll had excused silent nodes after three epochs, so a full stop with two nodes of five down resumed. `TestAFullStopEndsWithoutTheNodesThatWereDownBefore` hung. Now the silent ones go at once
+  if the others are no founding quorum.
+
+## The keeper's file
+
+The first version took a file that it could not read for a lost one, since one keeper may forget. But failed reads can meet every disk at once, and all would have forgotten. Now such a keeper is silent, and tries again at each
+request. So that one bad sector does not silence it for ever, each register is written to two blocks, under one fsync.
+
+## What it costs, and what was measured
+
+In the simulation, with real nodes and 1 s epochs. *Resumed* is when a node has the second root after the fault.
+
+| Case | Before | Now |
+|---|---|---|
+| From a seal's proposal to the last notice, 50 ms each way | 258 ms | 364 ms |
+| A site is cut off, and another sealer's machine loses power for 2 s | Waits for the site | Resumed 5.2 to 7.5 s after that loss |
+| A sealer and a tenth of 4, 9 or 30 nodes never return from a full stop | Waits for ever | Resumed after 4.0 to 4.1 s |
+| A keeper leaves each second, of 24 among 40 nodes | | No root is 0.1 s late |
+| The same, and all sealers restart | | Resumed after 6.1 s |
+
+## A test that could not fail
+
+`TestSealersAndKeepersGoBackAtRandom` first drew partitions, old disks and twins independently, and passed 400 seeds. It also passed 40 with sealers that applied entries before they were kept, and with a bare majority as the
+founding quorum. A fork needs four things in a row: few keepers hear of an entry, all who may forget it do, everything restarts, and the founder misses those who remember. With that as one fault, the two weakened rules fail in
+7 and 4 seeds of 24.
