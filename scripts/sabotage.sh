@@ -118,10 +118,10 @@ guard "the roots in the keepers' answers" internal/sealer TestOldDisksDoNotGoOnB
 guard "the doubt of a retired sealer's marks" internal/sealer TestARetiredKeyMakesNoMark \
 	internal/sealer/consensus/keeping.go 'from.IsSealer() || r.harmless(m)' 'true'
 
-guard "a new member's patience with its founder" internal/sealer TestSealersThatAreVeryFarApart \
+guard "a new member's patience with its founder" internal/sealer TestSealersThatAreFarApartFoundOne \
 	internal/sealer/consensus/survey.go ' || g.members == nil && runs(g.host)' ''
 
-guard "the end of a swap before a sealer is ready" internal/sealer TestAQuickRollingRestart \
+guard "the end of a swap before a sealer is ready" internal/sealer TestASealerIsNotReadyBeforeItsSwap \
 	internal/sealer/readiness.go 'case s.log.Swapping():' 'case false:'
 
 guard "an upgrade's wait for every log" internal/sealer/consensus TestAnUpgradeWaitsForEveryLog \

@@ -2,8 +2,11 @@ package sealer_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 func TestSealersThatAreFarApartElectALeaderAtOnce(t *testing.T) { testElections(t, 5*time.Second, 0) }
@@ -71,4 +74,30 @@ func TestSealersThatAreVeryFarApartAgreeOnTheTime(t *testing.T) {
 	w.Distance = 600 * time.Millisecond
 	startAll(w.sealers...)
 	w.await("an epoch", time.Minute, func() bool { return w.sealers[0].State() != nil && w.sealers[0].State().Epoch > 2 })
+}
+
+// An election then takes longer than a sealer does to be troubled.
+func TestSealersThatAreFarApartFoundOneGroup(t *testing.T) {
+	t.Parallel()
+	for _, oneWay := range []time.Duration{200, 400, 600, 800} {
+		for seed := range uint64(3) {
+			w := newWorld(t, 3+2*int(seed%2), seed)
+			var story strings.Builder
+			w.Distance, w.Story = oneWay*time.Millisecond, &story
+			// The founder's word that it is busy may come too late, or never.
+			var founder wire.Peer
+			w.Blocked = func(from, _ wire.Peer, m wire.Message) bool {
+				if founder == 0 && isRaft(m) {
+					founder = from
+				}
+				c, ok := m.(*wire.Consensus)
+				return ok && from == founder && c.Kind == wire.Survey
+			}
+			startAll(w.sealers...)
+			w.await("a leader's entry", time.Minute, func() bool { return w.sealers[0].State() != nil })
+			if got := strings.Count(story.String(), "founds a group"); got != 1 {
+				t.Errorf("%v apart, they founded %d groups", w.Distance, got)
+			}
+		}
+	}
 }

@@ -160,6 +160,7 @@ func (w *world) resumesWithin(limit time.Duration) {
 	w.Helper()
 	since := w.TrueTime()
 	w.await("a new root", limit, func() bool { return w.newestDate.After(since) })
+	w.Logf("roots resumed after %v", w.TrueTime().Sub(since))
 	w.seals(2)
 }
 

@@ -76,8 +76,13 @@ func TestASealThatWasNeverCommittedIsNotSigned(t *testing.T) {
 	w := running(t, 3)
 	w.hideRoots()
 	w.run(interval - 100*time.Millisecond)
-	w.isolate(w.leader().ID)
+	leader := w.leader()
+	w.isolate(leader.ID)
 	w.run(200 * time.Millisecond)
+	for i := range 20 { // Its log is as long as the true one.
+		leader.Amend(wire.Amendment{Revoke: []wire.Hash{{byte(i)}}})
+	}
+	w.run(50 * time.Millisecond)
 	old, epoch := w.copyDisks(), w.newest
 	w.seals(1)
 	w.Blocked = nil

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
@@ -150,6 +153,7 @@ func TestTheWordThatKeepersAreLostCoversOnlyThoseNamed(t *testing.T) {
 func TestAQuickRollingRestartNeedsNoFounding(t *testing.T) {
 	eachSize(t, func(_ *testing.T, w *world) {
 		stopNodes(w.nodes[:2]...)
+		w.Distance = 75 * time.Millisecond
 		for range 3 {
 			for _, p := range w.sealers {
 				p.kill()
@@ -159,6 +163,25 @@ func TestAQuickRollingRestartNeedsNoFounding(t *testing.T) {
 		}
 		w.seals(2)
 	})
+}
+
+// Until the second entry of a swap is committed, the group needs both sealers that did not restart.
+func TestASealerIsNotReadyBeforeItsSwapIsComplete(t *testing.T) {
+	w := running(t, 3)
+	restarted, slow := w.followers()[0], w.followers()[1]
+	completes := func(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChangeV2 && len(e.GetData()) == 0 }
+	w.Blocked = func(_, to wire.Peer, m wire.Message) bool {
+		var r raftpb.Message
+		c, ok := m.(*wire.Consensus)
+		return ok && to == slow.ID && proto.Unmarshal(c.Raft, &r) == nil && slices.ContainsFunc(r.GetEntries(), completes)
+	}
+	restarted.kill()
+	restarted.start()
+	if w.RunUntil(interval, restarted.Ready) || restarted.State() == nil {
+		t.Fatalf("it has the state: %v; it is not ready because: %v", restarted.State() != nil, restarted.Unready())
+	}
+	w.Blocked = nil
+	w.await("it to be ready", interval, restarted.Ready)
 }
 
 func TestAFirstStartNeedsAFoundingQuorum(t *testing.T) {

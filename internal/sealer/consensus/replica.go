@@ -264,7 +264,8 @@ func (r *Replica) advance() {
 		return
 	}
 	r.busy = true
-	for !r.failed && (r.takeReady() || r.flush() || r.mark() || r.applyKept() || r.found()) {
+	for moved := true; moved && !r.failed; {
+		moved = r.takeReady() || r.flush() || r.mark() || r.applyKept() || r.found()
 	}
 	r.busy = false
 }

@@ -75,7 +75,7 @@ func (s storm) blow(t *testing.T, seed uint64) *world {
 	start(w.sealers()...)
 	w.World.Run(time.Second)
 	for range 40 {
-		switch fault, any := w.Rand.IntN(21), w.originals()[w.Rand.IntN(len(w.originals()))]; {
+		switch fault, victim := w.Rand.IntN(21), w.originals()[w.Rand.IntN(len(w.originals()))]; {
 		case fault < 4:
 			w.Tell("the network is cut")
 			for _, m := range w.members {
@@ -86,7 +86,7 @@ func (s storm) blow(t *testing.T, seed uint64) *world {
 		case fault < 9:
 			w.sealers()[w.Rand.IntN(s.sealers)].CutPower()
 		case fault < 10:
-			any.Kill()
+			victim.Kill()
 		case fault < 12:
 			for _, m := range w.members {
 				if w.Chance(50) {
@@ -116,9 +116,9 @@ func (s storm) blow(t *testing.T, seed uint64) *world {
 				}
 			}
 		case fault < 20:
-			any.Pause(w.UpTo(4 * time.Second))
+			victim.Pause(w.UpTo(4 * time.Second))
 		default:
-			any.Disk.SyncTime = w.UpTo(time.Second)
+			victim.Disk.SyncTime = w.UpTo(time.Second)
 		}
 		if s.namedLost {
 			w.at(w.lost[0]).CutPower()
@@ -178,8 +178,8 @@ func TestNoStormForksTheLog(t *testing.T) {
 				}
 				// An entry is marked once most sealers have it. If most go back or die, it may be on no disk.
 				mayLack := s.backSealers+s.deadSealers > s.sealers/2
-				lacks := func(reason string) bool { return strings.Contains(reason, "whose disk has the log") }
-				if reasons := w.reasons(); !resumed && !(mayLack && len(slices.DeleteFunc(slices.Clone(reasons), lacks)) == 0) {
+				another := func(reason string) bool { return !strings.Contains(reason, "whose disk has the log") }
+				if reasons := w.reasons(); !resumed && (!mayLack || slices.ContainsFunc(reasons, another)) {
 					t.Errorf("nothing is applied, and the sealers wait for %q", reasons)
 				}
 			})

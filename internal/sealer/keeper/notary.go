@@ -62,7 +62,8 @@ func (n *Notary) signed(m *wire.SignedMark, credible func(wire.LogMark) bool) bo
 		return true
 	}
 	present := slices.ContainsFunc(n.key().Sealers(wire.NoEpoch), func(k ed25519.PublicKey) bool { return k.Equal(ed25519.PublicKey(m.Signer[:])) })
-	if !present && !(everSeated(n.key(), m.Signer[:]) && credible(m.LogMark)) || !ed25519.Verify(m.Signer[:], n.text(m.LogMark), m.Signature[:]) {
+	counts := present || everSeated(n.key(), m.Signer[:]) && credible(m.LogMark)
+	if !counts || !ed25519.Verify(m.Signer[:], n.text(m.LogMark), m.Signature[:]) {
 		return false
 	}
 	n.remember(m.LogMark)
