@@ -271,7 +271,7 @@ func TestSilenceAloneGivesUpNoLastCopy(t *testing.T) {
 		"it or another may have a root":  {sealers: 5, up: 3, sources: []wire.Peer{seat, other}, refusal: "join --lost"},
 		"only the other may have a root": {sealers: 5, up: 3, sources: []wire.Peer{other}},
 		"two of seven are silent":        {sealers: 7, up: 5},
-		"three custodians may be silent":    {sealers: 7, up: 4, refusal: "join --lost"},
+		"three custodians may be silent": {sealers: 7, up: 4, refusal: "join --lost"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
