@@ -31,10 +31,11 @@ A majority of keepers would stop roots with two nodes of three or four down, whi
 | Most sealers, in place of all | Forks when one machine goes back, in history 27 |
 | A founder that counts only the nodes' marks | Stuck in history 14 |
 | One keeper of four | Forks when an only sealer goes back, in history 22 |
-| The same relief for five keepers or more | Forks when an only sealer and one node go back, in history 112 |
+| The same relief for six keepers or more | Forks when an only sealer and one node go back, in history 238 |
 
-The design had proposed the relief for five keepers. But three of five are a majority anyway, so it would have bought nothing, and cost the promise that all sealers and a keeper may go back together. With three or four
-keepers that promise is lost: three sealers and one node that go back fork in history 73. One wrong guess was that marks on the sealers would let all three *nodes* go back. That forks in history 59.
+The relief costs the promise that all sealers and a keeper may go back together: among three keepers, that forks in history 73. So it ends at five keepers, and is used only while a majority is silent.
+For a while it ended at four, since two nodes of five down leave a majority anyway. But the last release also sealed a shard's writes with three of five down, and the real-process story of
+[an epoch signed twice](bugs/one-epoch-signed-twice-k1.md), which begins so, no longer got its write. One wrong guess was that marks on the sealers would let all three *nodes* go back. That forks in history 59.
 
 ## Choosing the keepers
 

@@ -45,8 +45,13 @@ func (s Set) Has(i int) bool { return s>>i&1 == 1 }
 func keepQuorum(k int) int     { return k/2 + 1 }
 func foundingQuorum(k int) int { return max(3, (2*k+2)/3) }
 
-// meetingQuorum suffices once every sealer has the mark too. It is below keepQuorum only for three and four.
-func meetingQuorum(k int) int { return max(k-foundingQuorum(k)+1, min(k-2, keepQuorum(k))) }
+// meetingQuorum suffices once every sealer has the mark too.
+func meetingQuorum(k int) int {
+	if k > 5 {
+		return keepQuorum(k)
+	}
+	return k - foundingQuorum(k) + 1
+}
 
 // A Ballot names a group.
 type Ballot struct{ N, Boot uint64 }

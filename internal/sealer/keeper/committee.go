@@ -23,11 +23,14 @@ func Majority(keepers int) int { return keepers/2 + 1 }
 // more keepers with every Majority, so that one may go back.
 func Founding(keepers int) int { return min(keepers, max(MinKeepers, (2*keepers+2)/3)) }
 
-// Meeting is the quorum that keeps an entry which every sealer has marked too, so that roots go on with two nodes
-// of three, four or five down. It shares a keeper with every Founding quorum. A larger committee bears two such
-// losses anyway, and is given no such relief, which would let fewer of its keepers go back.
+// Meeting is the quorum that keeps an entry which every sealer has marked too. Among up to five keepers it is the
+// least that shares one with every Founding quorum, so that roots go on while any shard can take writes. A
+// larger committee is given no such relief, which would let fewer of its keepers go back.
 func Meeting(keepers int) int {
-	return max(keepers-Founding(keepers)+1, min(keepers-2, Majority(keepers)))
+	if keepers > 5 {
+		return Majority(keepers)
+	}
+	return keepers - Founding(keepers) + 1
 }
 
 // MayGoBack returns how many keepers may forget at once, by old disks, twins or lies, or be named as lost.

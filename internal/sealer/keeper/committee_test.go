@@ -15,7 +15,7 @@ import (
 
 func TestQuorums(t *testing.T) {
 	for k, want := range map[int][4]int{
-		3: {2, 1, 3, 1}, 4: {3, 2, 3, 1}, 5: {3, 3, 4, 1}, 6: {4, 4, 4, 1}, 9: {5, 5, 6, 1}, 12: {7, 7, 8, 2}, 24: {13, 13, 16, 4},
+		3: {2, 1, 3, 1}, 4: {3, 2, 3, 1}, 5: {3, 2, 4, 1}, 6: {4, 4, 4, 1}, 9: {5, 5, 6, 1}, 12: {7, 7, 8, 2}, 24: {13, 13, 16, 4},
 	} {
 		if got := [4]int{Majority(k), Meeting(k), Founding(k), MayGoBack(k)}; got != want {
 			t.Errorf("%d keepers: %v, want %v", k, got, want)

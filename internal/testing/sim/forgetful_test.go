@@ -36,7 +36,7 @@ func TestSealersAndKeepersGoBackAtRandom(t *testing.T) {
 	t.Parallel()
 	// So many sealers and nodes go back. Only one of those nodes holds the shard.
 	sizes := []struct{ sealers, nodes, sites, sealersBack, nodesBack int }{
-		{3, 3, 0, 1, 1}, {3, 3, 0, 3, 0}, {3, 4, 0, 1, 1}, {3, 5, 0, 3, 1}, {5, 9, 3, 5, 1}, {3, 14, 0, 3, 2},
+		{3, 3, 0, 1, 1}, {3, 3, 0, 3, 0}, {3, 4, 0, 1, 1}, {3, 5, 0, 3, 0}, {3, 7, 0, 3, 1}, {5, 9, 3, 5, 1}, {3, 14, 0, 3, 2},
 	}
 	for seed := *firstSeed; seed < *firstSeed+max(*seeds/3, uint64(len(sizes))); seed++ {
 		size := sizes[seed%uint64(len(sizes))]

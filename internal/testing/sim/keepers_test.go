@@ -105,6 +105,29 @@ func TestRootsKeepTimeWithTwoNodesDown(t *testing.T) {
 	}
 }
 
+// Only the two nodes and the sealers know of the write, and then the sealers forget it.
+func TestTwoNodesOfFiveGoOnAndAreWaitedFor(t *testing.T) {
+	c := scenario(t, ofSize(3, 5, 0))
+	old := c.sealersDisks()
+	for _, p := range c.nodes[2:] {
+		p.stop()
+	}
+	c.put(keyName(1))
+	c.fullStop()
+	newer, epoch := c.sealersDisks(), c.epoch()
+	for i, p := range c.sealers {
+		c.replaceDisk(p, old[i])
+	}
+	c.startAllBut(c.nodes[:2]...)
+	if c.Run(3 * resumeLimit); c.epoch() != epoch || slices.ContainsFunc(c.sealers, func(p *process) bool { return p.sealer().Ready() }) {
+		t.Errorf("R14: the old disks go on\n%s", c.describe())
+	}
+	for i, p := range c.sealers {
+		c.replaceDisk(p, newer[i])
+	}
+	c.finish()
+}
+
 func TestASiteIsCutOffAndAnotherMachineLosesPower(t *testing.T) {
 	for _, machine := range []int{1, 2, 4, 8} {
 		t.Run(fmt.Sprint(machine), func(t *testing.T) {
