@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -71,17 +70,28 @@ func (s *State) NextCommittee(silence func(wire.Peer) time.Duration) *keeper.Com
 		}
 	}
 	chosen := c.Choose(candidates, s.Sealers, s.Epoch)
-	isSilent := func(candidate keeper.Candidate) bool { return candidate.Fitness >= keeper.Silent }
-	if len(slices.DeleteFunc(slices.Clone(chosen), isSilent)) < keeper.Founding(len(chosen)) {
-		// A restart of the sealers would now stop sealing, so the silent ones are given no more time.
+	if !couldFound(chosen) {
+		// A restart of the sealers would now stop sealing, so the silent ones get no more time, if that helps.
 		for i := range candidates {
-			if isSilent(candidates[i]) {
+			if candidates[i].Fitness == keeper.Silent {
 				candidates[i].Fitness = keeper.Absent
 			}
 		}
-		chosen = c.Choose(candidates, s.Sealers, s.Epoch)
+		if fewer := c.Choose(candidates, s.Sealers, s.Epoch); couldFound(fewer) {
+			chosen = fewer
+		}
 	}
 	return c.Toward(chosen)
+}
+
+func couldFound(committee []keeper.Candidate) bool {
+	answering := 0
+	for _, candidate := range committee {
+		if candidate.Fitness < keeper.Silent {
+			answering++
+		}
+	}
+	return answering >= keeper.Founding(len(committee))
 }
 
 func (n *Node) candidate() keeper.Candidate {

@@ -51,6 +51,7 @@ func TestTheCommitteeFollowsTheNodes(t *testing.T) {
 	l.putNode(wire.PeerInfo{ID: 6, Domain: "6"})
 	want(nil, 1, 3, 4, 5, 6)
 	want(map[wire.Peer]time.Duration{6: time.Second}, 1, 3, 4, 5, 6)
+	want(map[wire.Peer]time.Duration{6: time.Second, 3: time.Second, 1: time.Second}, 1, 3, 4, 5, 6)
 	want(map[wire.Peer]time.Duration{6: time.Second, 3: time.Second}, 1, 4, 5)
 	want(map[wire.Peer]time.Duration{6: time.Second}, 1, 3, 4, 5)
 	amend(t, l, wire.Amendment{Drain: 5}, "")
