@@ -106,6 +106,9 @@ guard "the sealers' marks beside few keepers'" internal/sealer/consensus/quorum 
 guard "the sealers' own keepers in a founding" internal/sealer TestWhatFewKeepersHaveMarked \
 	internal/sealer/consensus/keeping.go 'r.keepers.Hear(from, a, r.timing.clock)' 'if from.IsSealer() && a.Round != 0 { a.Mark = wire.SignedMark{} }; r.keepers.Hear(from, a, r.timing.clock)'
 
+guard "the doubt of a group's marks that the log lacks" internal/sealer TestSealersThatArePutBack \
+	internal/sealer/consensus/keeping.go ' && highest.Index > r.applied &&' ' && false &&'
+
 guard "the roots in the keepers' answers" internal/sealer TestOldDisksDoNotGoOnBeside \
 	internal/sealer/keepers.go 'root.Epoch > epoch {' 'root.Epoch > epoch+100 {'
 

@@ -56,7 +56,7 @@ func (w *world) falseLog() (misled *process) {
 	if err != nil {
 		w.Fatal(err)
 	}
-	misled.Receive(retired.ID, &wire.Consensus{Kind: wire.RaftLog, Ballot: ballot, Kept: last.Index + 2, Raft: data})
+	misled.Receive(retired.ID, &wire.Consensus{Kind: wire.RaftLog, Ballot: ballot, Kept: wire.LogMark{Ballot: ballot, Index: last.Index + 2}, Raft: data})
 	w.await("it to sign the false seats", interval, func() bool { return misled.Seats.Introduction() != nil })
 	return misled
 }

@@ -200,6 +200,32 @@ func TestARetiredSealersTrueMarksStillCount(t *testing.T) {
 	w.resumesWithin(5 * time.Second)
 }
 
+// A machine that is put back with its memory keeps its boot. To the keepers, its own marks are then from the future.
+func TestSealersThatArePutBackWithTheirMemorySignNothingAgain(t *testing.T) {
+	t.Parallel()
+	for _, sealers := range []int{1, 3} {
+		for _, ahead := range []uint64{1, 2, 100} {
+			w := agreeingOf(t, sealers, 4, 1)
+			w.run(interval / 2)
+			future := w.nodes[0].register.Mark.LogMark
+			future.Index, future.Hash = future.Index+ahead, wire.Hash{1}
+			for _, p := range w.sealers {
+				p.mayFail = true
+				for _, n := range w.nodes {
+					keeper.Step(&n.register, keeper.NewNotary(func() *verify.RegistryKey { return w.key }, p.Signer).Mark(future))
+				}
+			}
+			w.stalls()
+			if got := w.nodes[0].register.Mark.LogMark; got != future {
+				t.Errorf("a keeper's mark went from %+v to %+v", future, got)
+			}
+			if ended := errors.Is(w.sealers[0].failure, consensus.ErrRewound); !ended {
+				w.waitsForTheLog()
+			}
+		}
+	}
+}
+
 // copyTwoMachines has copies of two sealers and of their machines' nodes run behind a cut, and then the originals. The
 // network has one process for each name, so the two sides run in turn. The other nodes are with the copies.
 func (w *world) copyTwoMachines() {

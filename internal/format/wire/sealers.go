@@ -45,9 +45,9 @@ const (
 // Consensus is the stream message that keeps the sealers' log.
 type Consensus struct {
 	Kind ConsensusKind
-	// Ballot names the sender's group, if it has one, and Kept is how far it knows the log of that to be kept.
+	// Ballot names the sender's group, if it has one, and Kept is the last entry of its log that it knows to be kept.
 	Ballot Ballot
-	Kept   uint64
+	Kept   LogMark
 	Raft   []byte
 	Stance *Stance
 	// Tenures are those of the seats as the sender knows them, or none while all are zero.
@@ -61,7 +61,7 @@ func (m *Consensus) IsHeartbeat() bool { return m.Kind != RaftLog }
 func (m *Consensus) Walk(c *codec.C) {
 	codec.Uint(c, &m.Kind)
 	m.Ballot.Walk(c)
-	codec.Uint(c, &m.Kept)
+	m.Kept.Walk(c)
 	c.Bytes(&m.Raft)
 	codec.Optional(c, &m.Stance)
 	codec.Each(c, &m.Tenures, codec.Uint[uint32])

@@ -84,7 +84,8 @@ func hearOddMessages(t *testing.T, seed uint64, data []byte) (heeded bool) {
 				data[random.IntN(len(data))] ^= 1 << random.IntN(8)
 			}
 		}
-		odd := &wire.Consensus{Kind: wire.RaftLog, Ballot: c.Ballot, Kept: c.Kept + random.Uint64N(3), Raft: data, Tenures: []uint32{1}}
+		odd := &wire.Consensus{Kind: wire.RaftLog, Ballot: c.Ballot, Kept: c.Kept, Raft: data, Tenures: []uint32{1}}
+		odd.Kept.Index += random.Uint64N(3)
 		odd.Ballot.Count += uint64(random.IntN(60) / 59)
 		data = nil
 		w.After(0, func() { w.Send(sender, to, odd) })

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -20,6 +21,9 @@ const (
 	// stallTimeout is how long an entry may wait for the keepers before sealing counts as stopped.
 	stallTimeout = 2 * time.Second
 )
+
+// ErrRewound means that the keepers have recorded another entry than this sealer's group has committed.
+var ErrRewound = errors.New("the keepers have another entry than this sealer, as if its machine had been put back with its memory; start it again")
 
 // committeeAt returns the keepers that the log names up to an index, which is at least the applied one.
 func (r *Replica) committeeAt(index uint64) keeper.Committee {
@@ -69,6 +73,22 @@ func (r *Replica) harmless(m wire.LogMark) bool {
 	return !highest.Less(m) || m.Ballot == highest.Ballot && r.log.Reaches(m)
 }
 
+// astray reports whether the group has marked an entry that this sealer's log does not have. The sealer is then
+// behind, and goes by its leader's word. Or its machine was put back together with its memory, the one way in which a
+// boot can forget. The group's true marks must then neither count for what it has made up since, nor be overwritten.
+func (r *Replica) astray() bool {
+	_, highest := r.keepers.Highest()
+	return highest.Ballot == r.group.ballot && highest.Index > r.applied && r.log.Mark(highest.Index) != highest
+}
+
+// hearKept takes another sealer's word that an entry is kept, so that one which cannot reach
+// the keepers goes on. Of an entry that it has yet to be sent, it takes only its leader's.
+func (r *Replica) hearKept(from wire.Peer, m wire.LogMark) {
+	if g := r.group; g != nil && g.ballot == m.Ballot && (r.log.Mark(m.Index) == m || m.Index > r.log.Last() && from == r.Leader()) {
+		g.kept = max(g.kept, m.Index)
+	}
+}
+
 // mark sends the keepers the newest entry that is committed, and reports whether it did. Only such an entry
 // is on most sealers' disks, so that the next founder is sure to find it.
 func (r *Replica) mark() bool {
@@ -77,7 +97,7 @@ func (r *Replica) mark() bool {
 		return false
 	}
 	m := r.log.Mark(g.committed)
-	if m == r.asked && r.timing.clock < r.askAgain {
+	if m == r.asked && r.timing.clock < r.askAgain || r.astray() {
 		return false
 	}
 	r.asked, r.askAgain = m, r.timing.clock+askInterval
@@ -95,9 +115,14 @@ func (r *Replica) applyKept() bool {
 		}
 		return behind
 	}
+	astray := r.astray()
+	if _, highest := r.keepers.Highest(); astray && highest.Index <= g.committed {
+		r.fail(ErrRewound)
+		return false
+	}
 	// Each entry is judged by its own committee, and brings all before it along.
 	committee := r.state.Committee()
-	for index := r.applied + 1; index <= g.committed; index++ {
+	for index := r.applied + 1; index <= g.committed && !astray; index++ {
 		if entry := r.log.Entry(index); len(entry) > 0 {
 			committee = committee.After(r.Exchange(entry))
 		}

@@ -221,14 +221,12 @@ func (r *Replica) hearSealer(from wire.Peer, m *wire.Consensus) {
 			r.PeerDown(from)
 		}
 	}
-	if g := r.group; g != nil && g.ballot == m.Ballot {
-		g.kept = max(g.kept, m.Kept)
-	}
+	r.hearKept(from, m.Kept)
 }
 
 func (r *Replica) send(to wire.Peer, m *wire.Consensus) {
 	if r.group != nil {
-		m.Ballot, m.Kept = r.group.ballot, r.group.kept
+		m.Ballot, m.Kept = r.group.ballot, r.log.Mark(r.log.Kept())
 	}
 	r.env.Send(to, m)
 }

@@ -220,7 +220,7 @@ func (f *Founder) findBase(now time.Duration) (base wire.LogMark, committee keep
 		base = f.log.End()
 	}
 	if committee, ok = f.log.CommitteeAt(base); !ok {
-		f.awaited = fmt.Sprintf("a sealer whose disk has the log up to entry %d", base.Index)
+		f.awaited = AwaitingLog(base)
 	}
 	return base, committee, ok
 }
@@ -273,6 +273,11 @@ func (f *Founder) enough(lack quorum.Lack) bool {
 		f.awaited, f.among = Awaiting(lack), lack.Among
 	}
 	return lack.Short == 0
+}
+
+// AwaitingLog says that no sealer at hand has the log up to m, as the end of a sentence.
+func AwaitingLog(m wire.LogMark) string {
+	return fmt.Sprintf("a sealer whose disk has the log up to entry %d", m.Index)
 }
 
 // Awaiting says who is waited for, as the end of a sentence.
