@@ -69,7 +69,7 @@ sabotage "the recovery check" ': R10:' \
 	internal/node/replica/seal.go 'last.Data != r.state.Data' 'false'
 
 sabotage "the check of a loaded shard's pages" 'serves damaged pages' \
-	internal/node/shard.go '!s.unchecked &&' ''
+	internal/node/recovery/attempt.go 'c.state = Unchecked' 'c.state = Replaying'
 
 sabotage "the check for a retried write" ': R7:' \
 	internal/node/replica/ids.go 'cut.epoch <= idEpoch {' 'true {'
@@ -130,7 +130,7 @@ sabotage "keeping logged batches until a store has them" 'FAIL' \
 	internal/node/replica/chain.go ' && (!b.Logged || b.Seq <= storedSeq)' ''
 
 sabotage "going back to a replica's own store" 'FAIL' \
-	internal/node/fallback.go 'now < f.dueAt ||' 'true ||'
+	internal/node/recovery/fallback.go '!f.due(now) ||' 'true ||'
 
 sabotage "keeping a WAL segment that could not be read" 'FAIL' \
 	internal/node/wal/wal.go ' && !slices.Contains(l.kept, s)' ''
@@ -141,7 +141,7 @@ sabotage "two other holders before a stale copy goes" 'FAIL.*one_other_holder' \
 	internal/node/reserve.go 'holders >= 2' 'holders >= 1'
 
 sabotage "keeping a stale copy for a pin" 'FAIL.*pinned' \
-	internal/node/reserve.go 'pin <= s.staleSince' 'false'
+	internal/node/recovery/gaps.go 'pin <= c.staleSince' 'false'
 
 judges=(./internal/crypto/commitment -run Packed)
 
@@ -184,32 +184,50 @@ sabotage "a split's upper half before its parent" "$lost" \
 sabotage "the end of writing after a failed fsync" 'failures told' \
 	internal/node/store/disk/write.go 'd.failure.CompareAndSwap(nil, &err)' 'true'
 
-sabotage "keeping the files of a start that could not read" 'FAIL: TestAStartThatCannotRead' \
-	internal/node/store/rows/db.go 'db.beginDoubt()' ''
-
 sabotage "keeping a step that could not be copied" 'FAIL: TestFoldsAndCleaning' \
-	internal/node/store/tidy.go 'needed[segment] > 0 ||' 'len(needed) < 0 ||'
+	internal/node/store/tidy.go 'needed[segment] > 0' 'len(needed) < 0'
 
-sabotage "the check of what replaces an unread block" 'outranked before' \
+sabotage "the check of what replaces a damaged block" 'FAIL: TestABlockThatReadsWrong' \
 	internal/node/store/rows/loss.go 'without.omitted = r.losses' ''
-
-sabotage "keeping unread history that is needed" 'FAIL: TestUnreadHistoryGoes' \
-	internal/node/store/rows/loss.go 'if r.Failure() == nil {' 'if true {'
 
 sabotage "numbering new files past the unread ones" 'did not outlast' \
 	internal/node/store/rows/table.go 'db.log.Pass(seglog.Start(uint32(number >> segmentShift)))' ''
 
-guard "numbering new lives apart from the unread ones" internal/node/store TestTheLastVersionOutlasts \
-	internal/node/store/doubt.go ' + s.dir.NamesHash()/2' ''
+guard "ending a start at a failed read" internal/node/store TestAStartThatCannotRead \
+	internal/node/store/disk/holes.go 'cmp.Or(err, b.failure)' 'cmp.Or(err, nil)'
 
-guard "ranking lives by their batches" internal/node/store TestTheLastVersionOutlasts \
-	internal/node/store/lives.go 'r.seq >= l.seq' 'r.set >= l.current'
+guard "ending a fold at a failed read" internal/node/store TestUnreadHistoryGoes \
+	internal/node/store/rows/loss.go 'r.Failure() != nil' 'false'
 
-guard "keeping all lives beside unread steps" internal/node/store TestTheLastVersionOutlasts \
-	internal/node/store/store.go ' && !s.dir.UnreadIn(stepsSuffix)' ''
+guard "ending a repair at a failed read" internal/node/store TestWhatARepairCouldNotRead \
+	internal/node/store/rebuild.go 'failure = g.Failure()' ''
 
-guard "logging which lives go on beside unread steps" internal/node/store TestTheLastVersionOutlasts \
-	internal/node/store/doubt.go 'err := s.moveSteps(doubted)' 'err := error(nil)'
+guard "syncing the links before files are given up" internal/node/store TestAPowerCutWhileTheStoreIsSetAside \
+	internal/node/store/aside.go 'return durable.SyncDir(a.fs, folder)' 'return nil'
+
+guard "checking values after files were given up" internal/node/store TestOneBadSectorCostsOneValue \
+	internal/node/store/aside.go 'h.badValue = len(s.asides) > 0' 'h.badValue = false'
+
+guard "an earlier release's voids" internal/node/store TestFoldersOfRelease \
+	internal/node/store/rows/amendments.go 's.take(deletions, v.at, 0)' ''
+
+guard "an earlier release's retractions" internal/node/store TestFoldersOfRelease \
+	internal/node/store/rows/amendments.go 's.retract(after)' ''
+
+guard "refilling a store for its WAL" internal/testing/sim TestEveryMemberSetsItsStoreAside \
+	internal/node/recovery/builder.go 'a.refill && ' 'false && '
+
+guard "reporting shards that only a folder has" internal/testing/sim TestAShardThatOnlyAFolderHas \
+	internal/node/unread.go 'n.shard(number).FoundAside()' ''
+
+guard "keeping a folder until the registry is whole" internal/testing/sim TestAShardThatOnlyAFolderHas \
+	internal/node/unread.go 'whole && nodeWhole' 'nodeWhole'
+
+guard "keeping a pin's tables on a full disk" internal/testing/sim TestAFullDiskGivesUpAFolder \
+	internal/node/unread.go ' && s.PinCopiesLacking == 0' ''
+
+guard "ranking incarnations by their batches" internal/node/store TestFoldersOfRelease \
+	internal/node/store/incarnations.go 'r.seq >= l.seq' 'r.set >= l.current'
 
 sabotage "the check of a page against its digest" 'want ErrDamaged|Load gave' \
 	internal/node/store/gather.go 'if h.matches(params, v, i, e) {' 'if h.matches(params, v, i, e) || true {'
@@ -281,23 +299,20 @@ sabotage "the records that a backfill stores again" 'has changed a version' \
 judges=(./internal/testing/sim -run 'Pin')
 
 sabotage "the copying of pins" 'still lack copies' \
-	internal/node/pins.go '&& w.mayCopy.Load() &&' '&& false &&'
+	internal/node/recovery/pins.go '&& w.mayCopy.Load():' '&& false :'
 
 sabotage "keeping a pin by its batch" 'lacks shard 0 at the pinned epoch' \
 	internal/node/store/prune.go 'slices.Contains(h.pinned, st.seq) ||' '' \
-	internal/node/upkeep.go 'n.unplaced(s)}' 'n.pins}' \
+	internal/node/recovery/pins.go 'm.pinnedSeqs(c), m.unplaced(c)' 'm.pinnedSeqs(c), m.pins' \
 	internal/node/store/prune.go 'wanted[k] = true' ''
 
-sabotage "the doubt of a pin that was copied beside unread rows" 'the copy counts' \
-	internal/node/store/backfill.go 'record.link = exposed' ''
-
 sabotage "the scrub of pins" 'node-3 to find the damage' \
-	internal/node/pins.go 'n.upkeep.pins.scrubber.tick(n.pinnedVersions)' ''
+	internal/node/recovery/pins.go ', m.pinWork.scrubber.tick(m.pinnedVersions)' ''
 
 judges=(./internal/testing/sim -run 'SplitIsReplayed|AHalfWaits|AParent')
 
 sabotage "a half's wait for all its parents" 'FAIL: TestAHalfWaits' \
-	internal/node/recover.go 's.state == stored || s.state == absent && n.awaitsSplit(s)' 's.state == stored'
+	internal/node/recovery/queue.go 'c.state == Stored || c.state == Absent && m.awaitsSplit(c)' 'c.state == Stored'
 
 sabotage "a half's word that its split was sealed" 'FAIL: .*MissedItsSeal' \
 	internal/node/notice.go 'sh.LearnSplits(n.stateOf)' ''
@@ -309,7 +324,7 @@ sabotage "the replay of a half whose parent has left" 'FAIL: TestAParentThatLeft
 	internal/node/notice.go 'sh.Unlist()' ''
 
 sabotage "a parent's stay until it has made its half" 'FAIL: TestAParentIsNotDropped' \
-	internal/node/upkeep.go ' && (s.Splits() == nil || !n.replays(s))' ''
+	internal/node/recovery/found.go ' && (c.Splits() == nil || !m.replays(c))' ''
 
 judges=(./internal/node/reads -run ReadySlot)
 
@@ -358,24 +373,13 @@ guard "the memory of recent amendments" internal/sealer/ledger TestALateCopy \
 	internal/sealer/ledger/amend.go 'slices.Contains(l.Recent, a.ID)' 'false'
 
 guard "keeping a shard that was released unseen" internal/testing/sim TestAShardComesBack \
-	internal/node/found.go 's.listing.released || s.state == absent' 'true'
-
-# Ranking lives by their batches guards the same copy, so that goes too.
-guard "holding back a pin while the store is unread" internal/testing/sim TestAnOldPinDoesNotOutrank \
-	internal/node/pins.go 's.repair.vital || n.upkeep.unread.err != nil' 's.repair.vital' \
-	internal/node/store/lives.go 'r.seq >= l.seq' 'r.set >= l.current'
+	internal/node/recovery/found.go 'c.listing.released || c.state == Absent' 'true'
 
 guard "doubting the window beside unread rows" internal/testing/sim TestAWindowThatMayNeedUnreadRows \
-	internal/node/pins.go 'n.readableFrom(s); first < end' 'n.readableFrom(s); false'
+	internal/node/recovery/gaps.go 'm.readableFrom(c); first < end' 'm.readableFrom(c); false'
 
 guard "the check of a pinned cut against the sealed one" internal/testing/sim TestAPinnedCutThatIsNot \
-	internal/node/builder.go 'err = b.checker(a, &a.state)(version.Values())' '_ = version'
-
-guard "blind pages in a repair in place" internal/node/store TestARepairInPlaceStaysWholeIfOnlySome \
-	internal/node/store/blind.go 'files > 1' 'false'
-
-guard "remembering blind pages between attempts" internal/node/store TestARepairInPlaceStaysWholeIfOnlySome \
-	internal/node/store/blind.go 'maps.Copy(lacking, h.lacking)' ''
+	internal/node/recovery/builder.go 'err = b.checker(a, &a.state)(version.Values())' '_ = version'
 
 guard "undoing a flipped bit in a block" internal/node/store TestAFlippedBitInAnyFile \
 	internal/node/store/rows/loss.go '!disk.Mend(rows, sum)' 'true'
@@ -499,17 +503,29 @@ guard "the keepers' marks, amid old disks" internal/testing/sim TestSealersAndKe
 guard "a founding quorum above a majority" internal/testing/sim TestSealersAndKeepersGoBackAtRandom \
 	internal/sealer/keeper/committee.go 'max(MinKeepers, (2*keepers+2)/3)' 'Majority(keepers)'
 
+guard "a last copy's haste" internal/testing/sim TestALastCopyGetsItsQuorumBack \
+	internal/sealer/planner/repair.go '(h.overdue || s.lastCopy)' 'h.overdue'
+
+guard "a learner before a member is given up" internal/testing/sim TestAShardOutlivesItsMembers \
+	internal/sealer/planner/repair.go '(h.overdue || s.lastCopy)' 'false'
+
+guard "the wait for a whole registry's restart" internal/sealer/planner TestRestartsCopyNothing \
+	internal/sealer/planner/repair.go '&& !r.startingAgain(s)' ''
+
+guard "the deposing of a dead primary" internal/testing/sim TestALearnerReplacesADeadPrimary \
+	internal/sealer/ledger/change.go 'ok = next.Primary == h.Node' 'ok = false'
+
 guard "a known copy before a pin" internal/sealer/admin TestAPinNeedsACopyOfEveryShard \
 	internal/sealer/health/history.go 'case 0:' 'case -1:'
 
 guard "asking for a missed cut" internal/testing/sim TestACutIsReplayedByANode \
-	internal/node/review.go 'n.askMissed()' ''
+	internal/node/review.go 'n.run(n.recovery.AskMissed())' ''
 
 guard "a repair's wait for a missed cut" internal/testing/sim TestACutIsReplayedThough \
-	internal/node/recover.go 's.Missed(); missed {' 's.Missed(); missed && false {'
+	internal/node/recovery/queue.go 'c.Missed(); missed {' 'c.Missed(); missed && false {'
 
 guard "asking for a missed cut that is pinned" internal/testing/sim TestAPinnedCutIsReplayed \
-	internal/node/missed.go 'n.pins[i] < n.session.windowStart' 'false'
+	internal/node/recovery/missed.go 'm.pins[i] < m.windowStart' 'false'
 
 guard "a half's wait for a missed cut" internal/testing/sim TestASplitIsReplayedAfterBoth \
 	internal/node/replica/chain.go 'missed || r.base == nil' 'missed && false || r.base == nil'
@@ -545,7 +561,7 @@ guard "noticing a displaced log of the store" internal/testing/sim TestANodeEnds
 	internal/node/store/disk/write.go 'durable.Displaced(f.dir.fs,' 'false && durable.Displaced(f.dir.fs,'
 
 guard "the scrub's look for displaced files" internal/testing/sim TestTheScrubFindsThatAnOpenFile \
-	internal/node/scrub.go 'c.store.Reopen()' ''
+	internal/node/recovery/scrub.go 's.store.Reopen()' ''
 
 guard "the check of a sealer's root" internal/node/reads TestNothingFalseFromASealer \
 	internal/node/reads/roots.go 's.key.Load().CheckSignedRoot(data)' 'verify.ParseSignedRoot(data)'

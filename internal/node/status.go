@@ -3,19 +3,17 @@ package node
 import (
 	"time"
 
+	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
 
 // Counts are totals since the process started.
 type Counts struct {
-	Sealed           uint64 // writes acknowledged
-	Refused          uint64 // writes refused before they reached a batch
-	Batches          uint64 // batches closed
-	LateBatches      uint64 // batches that missed the seal they were closed for
-	Damaged          uint64 // times a replica was found damaged
-	Repairs          uint64 // repairs finished
-	FailedRecoveries uint64 // attempts to load or repair a replica that failed
-	ScrubbedBytes    uint64
+	recovery.Counts
+	Sealed      uint64 // writes acknowledged
+	Refused     uint64 // writes refused before they reached a batch
+	Batches     uint64 // batches closed
+	LateBatches uint64 // batches that missed the seal they were closed for
 }
 
 // Status is a node's state as of a moment ago.
@@ -31,6 +29,9 @@ type Status struct {
 	UnsealedBytes int64
 	ComputeDelay  time.Duration
 	WriteLimit    float64 // the writes a second that it takes while overloaded, or zero
+	// ReadsFailingFor is for how long the disk has failed to read some file of the store, or zero.
+	ReadsFailingFor time.Duration
+	FoldersAside    int // the times that the store has been set aside, of those that are still kept
 }
 
 // Ready reports whether every replica on the node is in service.
