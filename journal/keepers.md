@@ -47,6 +47,7 @@ It can make a committee small. Sites of 20, 3 and 2 domains get six keepers, sin
 - **Silent keepers stay for ten minutes** if nobody can replace them. Dropping a cut-off site at once would leave three keepers of six when the cut moved to another site.
 - **That alone was a step back.** The roll had excused silent nodes after three epochs, so a full stop with two nodes of five down resumed. `TestAFullStopEndsWithoutTheNodesThatWereDownBefore` hung. Now the silent ones go at once
   if the others are no founding quorum.
+- **Four of six are both quorums, with none to spare.** Two nodes of six died, a third 12 s later, and roots stopped for good (`TestALastCopyGetsItsQuorumBackInSeconds`). So two of six also go at once, unless they are one site.
 
 ## The keeper's file
 

@@ -495,7 +495,7 @@ guard "the keeper's start before its node's" internal/testing/sim TestAFoundingW
 	internal/testing/sim/network.go 'p.Machine != nil || p.First != nil' 'p.Machine != nil'
 
 guard "dropping the keepers that would stop a founding" internal/testing/sim TestAFullStopEndsWithout \
-	internal/sealer/ledger/committee.go 'if !couldFound(chosen)' 'if false'
+	internal/sealer/ledger/committee.go 'if !couldFound(chosen) || keeper.Dwindling(chosen)' 'if false'
 
 guard "the keepers' marks, amid old disks" internal/testing/sim TestSealersAndKeepersGoBackAtRandom \
 	internal/sealer/keeper/keeper.go 'k.wanted, k.stored, k.read, k.failing = stored, stored,' 'k.read, k.failing ='

@@ -107,6 +107,19 @@ func (c Committee) Toward(chosen []Candidate) *Committee {
 	return c.Begin(next)
 }
 
+// Dwindling reports whether a committee has no keeper to spare for a Majority, and not because one site is away.
+func Dwindling(committee []Candidate) bool {
+	answering, silentSites := 0, map[place]bool{}
+	for _, candidate := range committee {
+		if candidate.Fitness < Silent {
+			answering++
+		} else {
+			silentSites[siteOf(candidate.PeerInfo)] = true
+		}
+	}
+	return answering <= Majority(len(committee)) && len(silentSites) > 1
+}
+
 // A place is a site or a failure domain. A process without a site is in a site of its domain alone, and one
 // without a domain in a domain of its own.
 type place struct {

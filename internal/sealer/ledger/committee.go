@@ -70,8 +70,8 @@ func (s *State) NextCommittee(silence func(wire.Peer) time.Duration) *keeper.Com
 		}
 	}
 	chosen := c.Choose(candidates, s.Sealers, s.Epoch)
-	if !couldFound(chosen) {
-		// A restart of the sealers would now stop sealing, so the silent ones get no more time, if that helps.
+	if !couldFound(chosen) || keeper.Dwindling(chosen) {
+		// A restart of the sealers, or the next death, would now stop sealing. So the silent ones get no more time, if that helps.
 		for i := range candidates {
 			if candidates[i].Fitness == keeper.Silent {
 				candidates[i].Fitness = keeper.Absent

@@ -73,6 +73,20 @@ func TestTheCommitteeFollowsTheNodes(t *testing.T) {
 	}
 }
 
+func TestTwoSilentKeepersOfSixStayOnlyIfTheyAreOneSite(t *testing.T) {
+	for silent, want := range map[[2]wire.Peer]int{{1, 4}: 6, {1, 2}: 4} {
+		l := started(t)
+		for i := range 6 {
+			next := Node{PeerInfo: wire.PeerInfo{ID: wire.Node(i + 1), Domain: fmt.Sprint(i), Site: fmt.Sprint(i % 3)}}
+			l.setNode(&next)
+		}
+		settleKeepers(t, l, nil)
+		if got := settleKeepers(t, l, map[wire.Peer]time.Duration{silent[0]: time.Second, silent[1]: time.Second}); len(got) != want {
+			t.Errorf("with %v silent the keepers are %v, want %d", silent, got, want)
+		}
+	}
+}
+
 func TestAnUpgradeDrawsNoKeeperThatHasNeverRun(t *testing.T) {
 	l := started(t)
 	seal(t, l, nil)
