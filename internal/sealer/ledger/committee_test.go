@@ -78,6 +78,9 @@ func TestTwoSilentKeepersOfSixStayOnlyIfTheyAreOneSite(t *testing.T) {
 		l := started(t)
 		for i := range 6 {
 			next := Node{PeerInfo: wire.PeerInfo{ID: wire.Node(i + 1), Domain: fmt.Sprint(i), Site: fmt.Sprint(i % 3)}}
+			if old := l.Node(next.ID); old != nil {
+				next.Holds = old.Holds
+			}
 			l.setNode(&next)
 		}
 		settleKeepers(t, l, nil)
