@@ -131,9 +131,9 @@ type newcomer struct {
 	id    wire.Peer
 }
 
-func appendNewcomers(all []newcomer, s *shard, next *wire.ShardState) []newcomer {
+func appendNewcomers(all []newcomer, s *shard, was, next *wire.ShardState) []newcomer {
 	for _, id := range slices.Concat(next.Learners, next.Mirrors) {
-		if was := s.State(); !was.Follows(id) || feeder(was, id) != feeder(next, id) {
+		if !was.Follows(id) || feeder(was, id) != feeder(next, id) {
 			all = append(all, newcomer{s, id})
 		}
 	}

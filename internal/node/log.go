@@ -15,9 +15,10 @@ import (
 
 // The kinds of WAL record.
 const (
-	batchRecord  = 1 // an encoded wire.Batch
-	epochRecord  = 2 // an encoded epochEntry
-	storedRecord = 3 // an encoded storedEntry
+	batchRecord   = 1 // an encoded wire.Batch
+	epochRecord   = 2 // an encoded epochEntry
+	storedRecord  = 3 // an encoded storedEntry
+	noticesRecord = 4 // an encoded noticesEntry
 )
 
 var errUnknownKind = fmt.Errorf("%w: unknown kind of record", codec.ErrVersion)
@@ -125,6 +126,10 @@ func (n *Node) replay(record []byte) error {
 		}
 		return nil
 	}
+	if body, ok := bytes.CutPrefix(record, []byte{noticesRecord}); ok {
+		n.hearsay.logged = bytes.Clone(body)
+		return nil
+	}
 	body, ok := bytes.CutPrefix(record, []byte{epochRecord})
 	if !ok {
 		return errUnknownKind
@@ -157,9 +162,10 @@ func (l *writeAhead) addBatch(s *shard, batch *replica.Batch) {
 	l.next.batches = append(l.next.batches, loggedBatch{s, batch})
 }
 
-// logEpoch is logCuts, unless the record would only pile up before a stuck disk.
+// logEpoch logs the newest notices and cuts, unless the records would only pile up before a stuck disk.
 func (n *Node) logEpoch() {
 	if !n.stuck() || n.log.next.checkpoint {
+		n.logNotices()
 		n.logCuts()
 	}
 	n.log.cuts = nil

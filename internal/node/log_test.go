@@ -29,7 +29,7 @@ func TestARecordOfAnotherReleaseStopsTheStart(t *testing.T) {
 	}{
 		{batchRecord, wire.BatchVersion + 1, codec.ErrVersion},
 		{epochRecord, wire.Version + 1, codec.ErrVersion},
-		{storedRecord + 1, wire.Version, errUnknownKind},
+		{noticesRecord + 1, wire.Version, errUnknownKind},
 	} {
 		fs := vfs.NewMem()
 		log, err := wal.Open(fs, "wal", 7, nil)

@@ -13,7 +13,7 @@ import (
 
 // waits matches the calls that may wait for a disk, a peer or a lock that is held
 // across either.
-var waits = regexp.MustCompile(`\.([sS]tore\.\w+|Cuts|build|fs\.\w+|wal\.(Append|Rotate)|[kK]eys\.(Slice|Remove)|env\.(Call|Parallel)|service\.Publish)$`)
+var waits = regexp.MustCompile(`\.([sS]tore\.\w+|Cuts|build|fs\.\w+|wal\.(Append|Rotate)|[kK]eys\.(Slice|Remove)|env\.(Call|Parallel)|service\.Publish\w*)$`)
 
 // inMemory matches those of the store that take only its locks on the lists of steps and of shards.
 var inMemory = regexp.MustCompile(`\.store\.(StoredSeq|Has|Gaps|LargestPageBytes|CopiesAfterTrust|Vouches|MayHidePast|StepEpoch)$`)

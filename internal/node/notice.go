@@ -14,10 +14,10 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		s.link.Current(from)
 	}
 	// A sealer that is behind this node's own disk is not believed (R14).
-	if m.Boot != n.boot || m.Epoch < s.witnessEpoch || s.informed && m.Epoch <= n.epoch {
+	if m.Boot != n.boot || n.defersToHearsay(m) || m.Epoch < s.witnessEpoch || s.informed && m.Epoch <= n.epoch {
 		return
 	}
-	now := n.env.Now()
+	now, first := n.env.Now(), !s.informed
 	s.informed, s.noticeAt, s.interim, s.tellKept = true, now, m.Interim, m.TellKept
 	s.judgedLag.Store(m.JudgedLag)
 	s.interims, s.windowStart = m.Interims, m.WindowStart(&n.config.Settings)
@@ -30,14 +30,19 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	n.signatures.unsigned.Store(new(m.Unsigned))
 	n.reads.Heard(m.Epoch)
 	n.env.Learn(m.Peers)
+	n.hearsay.record.Sealed(m)
 
-	changed := len(m.Shards) != len(n.ordered)
+	changed := first || len(m.Shards) != len(n.ordered)
 	var newcomers []newcomer
 	n.recovery.Sealed(m.Epoch, s.windowStart, m.Pins)
 	for i := range m.Shards {
 		sh := n.shard(m.Shards[i].Shard)
-		newcomers = appendNewcomers(newcomers, sh, &m.Shards[i].ShardState)
-		changed = n.setState(sh, &m.Shards[i].ShardState) || changed
+		was := *sh.State()
+		if first {
+			was = wire.ShardState{} // The node has not acted on what it had by hearsay.
+		}
+		newcomers = appendNewcomers(newcomers, sh, &was, &m.Shards[i].ShardState)
+		changed = n.setState(sh, was, &m.Shards[i].ShardState) || changed
 	}
 	if changed {
 		n.reorder()
@@ -81,8 +86,8 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 			if s.Member() && len(state.Mirrors) > len(s.State().Mirrors) {
 				n.heat.expectCopy(n.env.Now())
 			}
-			newcomers = appendNewcomers(newcomers, s, state)
-			changed = n.setState(s, state) || changed
+			newcomers = appendNewcomers(newcomers, s, s.State(), state)
+			changed = n.setState(s, *s.State(), state) || changed
 		}
 	}
 	if changed || len(newcomers) > 0 {
@@ -102,8 +107,8 @@ func supersedes(next, old *wire.ShardState) bool {
 
 // setState gives a shard committed state, and reports whether its range or its
 // holders changed. A shard that has come back may have missed such changes.
-func (n *Node) setState(s *shard, state *wire.ShardState) bool {
-	old, followed := *s.State(), s.Follows()
+func (n *Node) setState(s *shard, old wire.ShardState, state *wire.ShardState) bool {
+	followed := s.Follows()
 	s.List()
 	s.SetState(state, n.epoch)
 	n.touch(s)

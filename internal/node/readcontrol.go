@@ -32,6 +32,7 @@ type readControl struct {
 type publication struct {
 	notice   *wire.Notice
 	versions []*store.Version
+	hearsay  []*wire.Notice // if the epoch is known only by these
 }
 
 // unkept returns the first epoch that has not begun to be published, or wire.NoEpoch.
@@ -72,12 +73,21 @@ func (c *readControl) offer(s *shard) {
 
 // publish queues an epoch, with the states of the shards that hold it already.
 func (c *readControl) publish(m *wire.Notice, table *shardTable) {
-	p := publication{m, make([]*store.Version, len(m.Shards))}
+	p := publication{notice: m, versions: make([]*store.Version, len(m.Shards))}
 	for i := range m.Shards {
 		if s := table.shards[m.Shards[i].Shard]; s.Ready() && s.Holds() {
 			p.versions[i] = s.Base().Version
 		}
 	}
+	c.enqueue(p)
+}
+
+// publishHearsay queues what the peers have confirmed. Readers find its states in the store.
+func (c *readControl) publishHearsay(notices []*wire.Notice) {
+	c.enqueue(publication{notice: notices[len(notices)-1], hearsay: notices})
+}
+
+func (c *readControl) enqueue(p publication) {
 	c.queue = append(c.queue, p)
 	c.queue = c.queue[max(0, len(c.queue)-maxPublications):]
 	c.startPublishing()
@@ -97,7 +107,13 @@ func (c *readControl) startPublishing() {
 	c.queue, c.publishing, c.begun = slices.Clone(c.queue[due:]), true, queue[due-1].notice.Epoch
 	c.env.Go(machine.Urgent, func() {
 		for _, p := range queue {
-			if err := c.service.Publish(p.notice, p.versions); err != nil {
+			var err error
+			if p.hearsay != nil {
+				err = c.service.PublishHearsay(p.hearsay)
+			} else {
+				err = c.service.Publish(p.notice, p.versions)
+			}
+			if err != nil {
 				c.env.Log().Error("an epoch cannot be served", "epoch", p.notice.Epoch, "error", err)
 			}
 		}

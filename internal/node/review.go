@@ -36,6 +36,9 @@ func (n *Node) review() {
 		if !s.Ready() {
 			status.Unready++
 		}
+		if !n.session.informed {
+			continue // It goes by hearsay, and only serves reads.
+		}
 		n.reviewGaps(s)
 		if s.quorum = n.hasQuorum(s); !s.quorum && s.IntakeBytes() > 0 {
 			n.touch(s)

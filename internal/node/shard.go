@@ -68,7 +68,7 @@ func (n *Node) advance(s *shard) {
 	if s.Idle() && s.Advances() && s.Head().Version == nil && !s.Resting(n.env.Now()) {
 		n.computer.enqueue(s, s.Serves() && !n.standsBy(s))
 	}
-	if s.Serves() {
+	if s.Serves() && n.session.informed {
 		before := len(n.session.report.Attestations)
 		n.session.report.Attestations = s.Attest(n.session.report.Attestations)
 		if len(n.session.report.Attestations) > before && s.turn.expectedSeq != 0 {

@@ -207,9 +207,9 @@ func (h host) Standing(signer *wire.Signer, judged uint64) replica.Standing {
 		}
 		return replica.Barred
 	}
-	sealedAt := n.reads.Newest().Time
-	switch over := sealedAt.Sub(p.Expires); {
-	case sealedAt.IsZero():
+	newest := n.reads.Newest()
+	switch over := newest.Time.Sub(p.Expires); {
+	case newest.Time.IsZero(), newest.Hearsay:
 		return replica.Undated
 	case over > expiryGrace:
 		return replica.Expired

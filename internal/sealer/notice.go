@@ -184,7 +184,7 @@ func (s *Sealer) notify() {
 		}
 	}
 	s.due, s.notifying = nil, true
-	out := make([]*wire.Notice, len(nodes))
+	out, origin := make([]*wire.Notice, len(nodes)), s.key().Origin()
 	s.background(machine.Urgent, func() {
 		var wanted []uint32
 		for _, n := range nodes {
@@ -195,6 +195,8 @@ func (s *Sealer) notify() {
 			out[i] = s.notice(e, nodes[i], openings)
 			out[i].RevokedFrom, out[i].Revoked = revocations[i], e.state.Revoked[revocations[i]:]
 		})
+		groups := slices.Collect(slices.Chunk(out, wire.NoticesPerSignature))
+		s.env.Parallel(len(groups), func(i int) { wire.SignNotices(origin, s.Signer, groups[i]) })
 	}, func() {
 		s.notifying = false
 		age := s.estimateTime().Sub(time.UnixMilli(e.state.UnixMilli))

@@ -77,6 +77,8 @@ type Notice struct {
 	Unsigned    []Allowance
 	// Seats is the sender's signature of the sealers in Peers, once any has changed.
 	Seats *SeatsSignature
+	// Signature lets the node store and pass on the Signed part.
+	Signature *NoticeSignature
 }
 
 // Walk implements codec.Walker.
@@ -99,6 +101,7 @@ func (n *Notice) Walk(c *codec.C) {
 	codec.List(c, &n.Revoked)
 	codec.List(c, &n.Unsigned)
 	codec.Optional(c, &n.Seats)
+	codec.Optional(c, &n.Signature)
 }
 
 // WindowStart returns the oldest epoch of the window (R16).

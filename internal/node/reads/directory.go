@@ -83,6 +83,10 @@ func (m *shardMap) route(key []byte) wire.Route {
 
 type directory struct {
 	current atomic.Pointer[shardMap]
+	// spare stands in until a sealer has given the current one. Only KeepPast sets it, and the two fields after it.
+	spare    atomic.Pointer[shardMap]
+	stored   *shardMap // on disk
+	borrowed bool      // a peer has been asked for its own
 
 	fetching sync.Mutex
 	retryAt  time.Time
@@ -94,6 +98,9 @@ type directory struct {
 	statusErr     error
 	statusExpires time.Time
 }
+
+// atHand returns the best map that needs no request, or nil.
+func (d *directory) atHand() *shardMap { return cmp.Or(d.current.Load(), d.spare.Load()) }
 
 func (s *Service) mapVersion(v *view) uint64 { return max(v.mapVersion, s.assigned.Load()) }
 
@@ -133,8 +140,8 @@ func (s *Service) KeepMap() time.Duration {
 // reach that is an old one, and only one caller at a time waits for them.
 func (s *Service) shardMap() (*shardMap, error) {
 	d := &s.directory
-	v, m := s.view.Load(), d.current.Load()
-	if s.fresh(m, v) {
+	v, m := s.view.Load(), d.atHand()
+	if s.fresh(d.current.Load(), v) || m != nil && (v.empty() || v.hearsay) {
 		return m, nil
 	}
 	if m == nil {
@@ -145,13 +152,12 @@ func (s *Service) shardMap() (*shardMap, error) {
 	defer d.fetching.Unlock()
 	if m = d.current.Load(); !s.fresh(m, v) && !s.cfg.Now().Before(d.retryAt) {
 		d.err = d.fetch(s, ask[*wire.Map])
-		m = d.current.Load()
 		d.retryAt = s.cfg.Now().Add(mapRetryInterval)
 		if refusal, ok := errors.AsType[*httpwire.Error](d.err); ok && refusal.Code == httpwire.Overloaded {
 			d.retryAt = d.retryAt.Add(mapBusyInterval + rand.N(mapBusyInterval))
 		}
 	}
-	if m == nil {
+	if m = d.atHand(); m == nil {
 		return nil, d.err
 	}
 	return m, nil
@@ -160,7 +166,7 @@ func (s *Service) shardMap() (*shardMap, error) {
 // Map returns the routes and peers that changed after version since, and
 // perhaps more; since 0 asks for all. The caller must not change them.
 func (s *Service) Map(since uint64) (*wire.Map, error) {
-	if since > 0 && s.directory.current.Load() == nil {
+	if v := s.view.Load(); since > 0 && s.directory.current.Load() == nil && !v.hearsay {
 		if changes := s.mapChanges(since); changes != nil {
 			return changes, nil
 		}
@@ -169,6 +175,11 @@ func (s *Service) Map(since uint64) (*wire.Map, error) {
 	if err != nil {
 		return nil, err
 	}
+	return m.changes(since), nil
+}
+
+// changes returns what changed in m after a version, or all of it after 0.
+func (m *shardMap) changes(since uint64) *wire.Map {
 	out := &wire.Map{Version: m.version}
 	for _, r := range m.routes {
 		if since == 0 || r.version > since {
@@ -181,7 +192,7 @@ func (s *Service) Map(since uint64) (*wire.Map, error) {
 		}
 	}
 	slices.SortFunc(out.Peers, func(a, b wire.PeerInfo) int { return cmp.Compare(a.ID, b.ID) })
-	return out, nil
+	return out
 }
 
 // mapChanges answers a client that polls for changes without fetching the whole

@@ -45,7 +45,7 @@ func (s *Service) behind(v *view) bool { return v.empty() || s.heard.Load() > v.
 
 // overdue reports whether an epoch should have been published by now.
 func (s *Service) overdue(v *view) bool {
-	return s.cfg.Now().Sub(v.published) > time.Duration(s.lagEpochs)*s.cfg.Settings.EpochInterval
+	return v.hearsay || s.cfg.Now().Sub(v.published) > time.Duration(s.lagEpochs)*s.cfg.Settings.EpochInterval
 }
 
 // NeedsRefresh reports whether it is time to call Refresh.
@@ -91,6 +91,8 @@ func (s *Service) Await(ctx context.Context, key []byte, named httpwire.Optional
 		return 0, s.elsewhere(key, nil, httpwire.Stale, "this node is at epoch %d, and the registry at %d", v.epoch, s.heard.Load())
 	case want > v.epoch:
 		return 0, futureEpoch(want)
+	case v.hearsay && len(key) > 0:
+		return s.lastKnown(v, key, want), nil
 	case want < v.epoch && s.late(v, key):
 		return v.epoch - 1, nil
 	}

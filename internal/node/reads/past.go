@@ -86,6 +86,8 @@ func newPast() *past {
 // refused. Calls must not overlap. No reader waits for it.
 func (s *Service) KeepPast() (rest time.Duration, err error) {
 	p, v := s.past, s.view.Load()
+	s.findSpareMap()
+	s.storeMap()
 	if rest = min(maxPastRest, s.cfg.Settings.EpochInterval); v.empty() {
 		return rest, nil
 	}

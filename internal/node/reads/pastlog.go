@@ -166,7 +166,7 @@ func (s *Service) keepTiles(v *view, wanted tileSet) (diskErr error) {
 		if files[name] >= width {
 			continue
 		}
-		if !load(name, s.localTile) {
+		if !load(name, s.localTile) && (!v.hearsay || !load(name, s.borrowTile)) {
 			if !s.mayAsk(tileGap) {
 				break
 			}

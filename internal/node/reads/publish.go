@@ -24,9 +24,40 @@ func (s *Service) Publish(n *wire.Notice, versions []*store.Version) error {
 	if !old.empty() && n.Epoch <= old.epoch {
 		return nil
 	}
+	v, err := s.extend(old, n, versions)
+	if v == nil {
+		return err
+	}
+	err = errors.Join(err, s.adoptCopies(n, v))
+	s.openings.age()
+	s.pages.age()
+
+	// A root that is dated before the last shows that the earlier estimates were wrong.
+	sealedAt := v.latest().root.Time
+	if !old.empty() && !sealedAt.Before(old.latest().root.Time) {
+		v.clock = old.clock
+	}
+	v.clock = v.clock.hear(sealedAt.Add(max(0, n.Age)), s.cfg.Uptime(), s.cfg.Settings.EpochInterval)
+	v.published = s.cfg.Now()
+	s.install(v)
+	return err
+}
+
+// install shows v to readers.
+func (s *Service) install(v *view) {
+	old := s.view.Swap(v)
+	s.Heard(v.epoch)
+	close(old.replaced)
+	if v.mapVersion > old.mapVersion {
+		s.tellOfMap()
+	}
+}
+
+// extend returns old with one more epoch. It returns a view beside an error if only the top openings failed.
+func (s *Service) extend(old *view, n *wire.Notice, versions []*store.Version) (*view, error) {
 	root, err := s.learnRoot(n.SignedRoot, n.Epoch)
 	if err != nil {
-		return fmt.Errorf("reads: the notice of epoch %d: %w", n.Epoch, err)
+		return nil, fmt.Errorf("reads: the notice of epoch %d: %w", n.Epoch, err)
 	}
 	v := &view{
 		epoch: n.Epoch, windowStart: n.WindowStart(&s.cfg.Settings), mapVersion: n.MapVersion, pins: n.Pins, replaced: make(chan struct{}),
@@ -48,30 +79,16 @@ func (s *Service) Publish(n *wire.Notice, versions []*store.Version) error {
 		at := v.index[sealed.Shard]
 		v.holdings[at] = h
 		state.cuts[at].fill(state.layout[at], n.Epoch, sealed, h)
-		state.cuts[at].attach(versions[i])
+		if versions != nil {
+			state.cuts[at].attach(versions[i])
+		}
 	}
 	if err = s.checkTops(root, n.Shards); err != nil {
 		state.cuts = nil
 		err = fmt.Errorf("reads: the top openings of epoch %d: %w", n.Epoch, err)
 	}
 	s.remember(v, old.epochs, state)
-	err = errors.Join(err, s.adoptCopies(n, v))
-	s.openings.age()
-	s.pages.age()
-
-	// A root that is dated before the last shows that the earlier estimates were wrong.
-	if !old.empty() && !root.Time.Before(old.latest().root.Time) {
-		v.clock = old.clock
-	}
-	v.clock = v.clock.hear(root.Time.Add(max(0, n.Age)), s.cfg.Uptime(), s.cfg.Settings.EpochInterval)
-	v.published = s.cfg.Now()
-	s.view.Store(v)
-	s.Heard(n.Epoch)
-	close(old.replaced)
-	if v.mapVersion > old.mapVersion {
-		s.tellOfMap()
-	}
-	return err
+	return v, err
 }
 
 // fewCopies is the number below which the pairing is most of what it costs to check copies.

@@ -43,6 +43,8 @@ type Config struct {
 
 	// Ask sends a request to a sealer.
 	Ask func(wire.Message) (wire.Message, error)
+	// AskPeer sends one to a node that has told this one of an epoch. It is used only after PublishHearsay.
+	AskPeer func(wire.Message) (wire.Message, error)
 	// Within, unless nil, is wait.Within. It bounds a reader's wait for Ask.
 	Within func(time.Duration, func()) bool
 	// Replica returns a shard's prover, or nil unless the replica has recovered
@@ -132,6 +134,7 @@ func New(cfg Config) (*Service, error) {
 type Newest struct {
 	Epoch, MapVersion uint64
 	Time              time.Time // when it was sealed
+	Hearsay           bool      // it is known only from peers, and may be long past
 }
 
 // Newest returns the last epoch published.
@@ -140,14 +143,14 @@ func (s *Service) Newest() Newest {
 	if v.empty() {
 		return Newest{}
 	}
-	return Newest{Epoch: v.epoch, MapVersion: s.mapVersion(v), Time: v.latest().root.Time}
+	return Newest{Epoch: v.epoch, MapVersion: s.mapVersion(v), Time: v.latest().root.Time, Hearsay: v.hearsay}
 }
 
-// RegistryTime returns the time of day by the sealers' clocks, or zero before the first epoch is published.
+// RegistryTime returns the time of day by the sealers' clocks, or zero before the first Publish.
 // It counts on from recent notices by this machine's uptime, so a suspension counts, and a step of its clock does not.
 func (s *Service) RegistryTime() time.Time {
 	v := s.view.Load()
-	if v.empty() {
+	if v.empty() || v.hearsay {
 		return time.Time{}
 	}
 	return v.clock.at(s.cfg.Uptime())

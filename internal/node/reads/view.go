@@ -16,6 +16,7 @@ import (
 type view struct {
 	epoch       uint64
 	windowStart uint64
+	hearsay     bool // it is from PublishHearsay, and has no time of publication and no clock
 	published   time.Time
 	clock       clock
 	replaced    chan struct{} // closed when the next epoch's view is in place

@@ -137,8 +137,8 @@ func (m *Manager) Advance(c *Copy) (opened bool) {
 	case c.state == Damaged && c.AtRest():
 		c.Reset()
 		c.state = Unusable
-	// A copy that is leaving is no longer told the sealed commitment, and is checked read by read.
-	case c.state == Replaying && c.listed && (c.Holds() || !c.Follows()):
+	// A copy that is leaving or ahead is not told the commitment of its cut, and is checked read by read.
+	case c.state == Replaying && c.listed && (c.Holds() || !c.Follows() || m.ahead(c)):
 		c.state = Serving
 		m.logStart(c)
 		return true

@@ -42,7 +42,9 @@ func (c *Copy) disposable() bool { return c.listing.released || c.state == Absen
 // Gone reports whether committed state no longer gives the node c in any role, so that it may be deleted.
 // It stays while its replay may split off a half that has not left.
 func (m *Manager) Gone(c *Copy) bool {
-	if m.unread.kept && !c.listing.released {
+	if !m.informed {
+		return false // A shard is not listed until its members have answered.
+	} else if m.unread.kept && !c.listing.released {
 		return false // It may seem absent only because its steps could not be read.
 	}
 	return !c.listed && c.disposable() && (c.Splits() == nil || !m.replays(c))

@@ -93,3 +93,33 @@ func (m *Manager) learnMissed(c *Copy, epoch uint64, got map[uint64][]wire.Seale
 		c.SkipMissed()
 	}
 }
+
+// Missing returns the shards whose repairs wait for word of a missed cut.
+func (m *Manager) Missing() (numbers []uint32) {
+	for _, c := range m.copies {
+		if _, ok := c.Missed(); ok {
+			numbers = append(numbers, c.Shard())
+		}
+	}
+	return numbers
+}
+
+// SkipMissed is for a node that no sealer answers. It gives up the missed cuts that have enough copies without its own.
+func (m *Manager) SkipMissed(provenElsewhere func(s *wire.ShardState, epoch uint64) bool) {
+	for _, c := range m.copies {
+		if epoch, ok := m.nextMissed(c); ok && provenElsewhere(c.State(), epoch) {
+			c.SkipMissed()
+		}
+	}
+}
+
+// ProvesFrom returns the epoch from which c proves every pin and all of the window, or wire.NoEpoch.
+func (m *Manager) ProvesFrom(c *Copy) (epoch uint64) {
+	if !m.keepsPins(c) {
+		return wire.NoEpoch
+	}
+	for _, gap := range m.appendGaps(nil, c) {
+		epoch = max(epoch, min(gap.Last, wire.NoEpoch-1)+1)
+	}
+	return epoch
+}

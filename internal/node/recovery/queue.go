@@ -61,7 +61,7 @@ func (m *Manager) rank(c *Copy) int {
 
 // reviewCheck queues the check of a loaded copy, once it is clear that no repair will make one.
 func (m *Manager) reviewCheck(c *Copy) {
-	if c.state == Unchecked && c.AtRest() && c.listed && (c.Linked() || !c.Follows()) &&
+	if c.state == Unchecked && c.AtRest() && c.listed && (c.Linked() || !c.Follows() || m.ahead(c)) &&
 		m.env.Now() >= c.retryAt && c.Base().Seq >= min(c.fallback.replayTo, c.Head().Seq) {
 		m.queue.add(c, checking)
 	}
@@ -95,7 +95,7 @@ func (m *Manager) Review(c *Copy) {
 		return
 	case c.state == Stored:
 		chore = loading
-	case !c.listed || !c.Follows() || !m.host.MayRepair(c):
+	case !c.listed || !c.Follows() || !m.host.MayRepair(c) || m.ahead(c):
 		return
 	case c.Base() != nil && !m.leftBehind(c):
 		return
@@ -116,6 +116,13 @@ func (m *Manager) ReviewMirrors() {
 			m.Review(c)
 		}
 	}
+}
+
+// ahead reports whether c has a later cut than any notice on the node's disk or its peers' tells of.
+// It is not repaired, since that never goes back (R11), and it serves the earlier cut from its store.
+func (m *Manager) ahead(c *Copy) bool {
+	seq := c.State().Cut.Seq
+	return !m.informed && (seq < c.storedSeq || c.Base() != nil && seq < c.Base().Seq)
 }
 
 // leftBehind reports whether a copy lacks sealed batches that will not come.

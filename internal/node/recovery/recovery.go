@@ -122,8 +122,8 @@ type Manager struct {
 
 	copies []*Copy // by shard number
 
+	informed bool // a sealer has sent a notice since the start
 	// The newest notice gave these.
-	informed           bool
 	epoch, windowStart uint64
 	pins               []uint64
 
@@ -172,7 +172,13 @@ func (m *Manager) find(number uint32) *Copy {
 
 // Sealed moves to a new epoch, with its window and pins. No copy is listed until [Copy.List] says so again.
 func (m *Manager) Sealed(epoch, windowStart uint64, pins []uint64) {
-	m.informed, m.epoch, m.windowStart, m.pins = true, epoch, windowStart, pins
+	m.informed = true
+	m.Heard(epoch, windowStart, pins)
+}
+
+// Heard is Sealed for an epoch that is known by hearsay, which may be older than what the store has.
+func (m *Manager) Heard(epoch, windowStart uint64, pins []uint64) {
+	m.epoch, m.windowStart, m.pins = epoch, windowStart, pins
 	for _, c := range m.copies {
 		c.listed = false
 	}

@@ -1,0 +1,215 @@
+package node
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/hearsay"
+)
+
+// This file lets a node that has started serve reads while no sealer sends it a notice (R10). It catches up with
+// the notices that its shards' other members have. It sends no pulse, and attests and leads nothing, and deletes no shard.
+
+const (
+	// A node asks its peers once its first notice is askInterval late, and then that often.
+	askInterval = 500 * time.Millisecond
+	// offerInterval is how often a peer that neither speaks nor asks is sent the notices.
+	offerInterval = 2 * time.Second
+	// maxAsked is how many peers one request of the read path tries.
+	maxAsked = 3
+)
+
+// secondhand is the node's talk with its peers about notices.
+type secondhand struct {
+	record *hearsay.Record
+	// logged has the WAL's last record of notices, until the start has read it.
+	logged []byte
+
+	askAt, offerAt time.Duration
+	// It has asked once, and given all peers the time to answer. So a quick one with an old disk does not speak for them.
+	asked bool
+	// changed says that the record has, since the replicas were told of it.
+	changed bool
+	epoch   uint64 // the newest that they were told of
+	// askedAt has when each node last asked this one.
+	askedAt map[wire.Peer]time.Duration
+	// witnesses are the peers that have answered. Jobs and readers ask them too.
+	witnesses atomic.Pointer[[]wire.Peer]
+	turn      atomic.Uint32
+}
+
+// A noticesEntry is the WAL's copy of the newest notices. One that a release cannot read is only passed over.
+type noticesEntry []wire.Notice
+
+func (e *noticesEntry) Walk(c *codec.C) { codec.List(c, (*[]wire.Notice)(e)) }
+
+// openHearsay must follow the replay of the WAL.
+func (n *Node) openHearsay() {
+	h := &n.hearsay
+	h.record, h.askedAt = hearsay.New(n.config.Self, n.reads.RegistryKey()), map[wire.Peer]time.Duration{}
+	h.askAt = n.env.Now() + n.config.Settings.EpochInterval + askInterval
+	var notices noticesEntry
+	if codec.Decode(h.logged, &notices) == nil {
+		for i := range slices.Backward(notices) {
+			_, _ = h.record.Add(&notices[i]) // The peers have what fails.
+		}
+	}
+	h.logged = nil
+}
+
+func (n *Node) logNotices() {
+	if told := n.hearsay.record.Tell(wire.Hash{}); told != nil {
+		n.log.add(noticesRecord, codec.Append(nil, (*noticesEntry)(&told.Notices)))
+	}
+}
+
+// learnHolders takes the other nodes' addresses from the notices.
+func (n *Node) learnHolders() {
+	var peers []wire.PeerInfo
+	for _, notice := range slices.Backward(n.hearsay.record.Notices()) {
+		known := map[wire.Peer]bool{n.config.Self: true}
+		for _, p := range peers {
+			known[p.ID] = true
+		}
+		for _, p := range notice.Peers {
+			if !known[p.ID] && !p.ID.IsSealer() {
+				peers = append(peers, p)
+			}
+		}
+	}
+	n.env.Learn(peers)
+}
+
+func (n *Node) tickHearsay() {
+	h, now := &n.hearsay, n.env.Now()
+	if !n.session.informed && now >= h.askAt {
+		if h.askAt = now + askInterval; h.asked {
+			n.followHearsay()
+		} else {
+			n.learnHolders()
+		}
+		missed := n.recovery.Missing()
+		for _, id := range h.record.Witnesses() {
+			h.asked = true
+			n.env.Send(id, &wire.WantHearsay{Stamp: h.record.Stamp(id), Missed: missed})
+		}
+	}
+	if now-n.session.noticeAt > 2*n.config.Settings.EpochInterval+askInterval && now >= h.offerAt {
+		h.offerAt = now + offerInterval
+		n.offerHearsay()
+	}
+}
+
+// offerHearsay is for a node whose disk is empty, and so does not know whom to ask.
+func (n *Node) offerHearsay() {
+	h := &n.hearsay
+	for _, id := range h.record.Witnesses() {
+		mute := !h.record.Answered(id)
+		if n.session.informed {
+			p := n.peers.byID[id]
+			mute = p != nil && n.silent(p)
+		}
+		if mute && n.env.Now()-h.askedAt[id] > offerInterval {
+			n.env.Send(id, h.record.Tell(wire.Hash{}))
+		}
+	}
+}
+
+func (n *Node) onWantHearsay(from wire.Peer, m *wire.WantHearsay) {
+	h := &n.hearsay
+	told := h.record.Tell(m.Stamp)
+	if told == nil {
+		return
+	}
+	h.askedAt[from] = n.env.Now()
+	for _, number := range m.Missed[:min(len(m.Missed), len(n.ordered))] {
+		if s := n.shards[number]; s != nil {
+			told.Proven = append(told.Proven, wire.Proven{Shard: number, Epoch: n.recovery.ProvesFrom(s.Copy)})
+		}
+	}
+	n.env.Send(from, told)
+}
+
+func (n *Node) onHearsay(from wire.Peer, m *wire.Hearsay) {
+	if n.session.informed {
+		return
+	}
+	h := &n.hearsay
+	changed, err := h.record.Hear(from, m)
+	if err != nil {
+		n.env.Log().Debug("a peer's notice is not believed", "peer", from, "error", err)
+	}
+	if changed {
+		h.changed = true
+		n.learnHolders()
+	}
+}
+
+// followHearsay brings the replicas and the read path to what the peers have confirmed.
+func (n *Node) followHearsay() {
+	h := &n.hearsay
+	n.recovery.SkipMissed(h.record.ProvenElsewhere)
+	if !h.changed {
+		return
+	}
+	confirmed := h.record.Confirmed()
+	if h.changed = false; confirmed == nil {
+		return
+	}
+	newest := confirmed[len(confirmed)-1]
+	if h.epoch == 0 {
+		n.env.Log().Warn("no sealer has sent an epoch, so this node serves reads by what its peers have", "epoch", newest.Epoch)
+	}
+	h.epoch, n.epoch, n.session.interims = newest.Epoch, newest.Epoch, newest.Interims
+	h.witnesses.Store(new(slices.DeleteFunc(h.record.Witnesses(), func(id wire.Peer) bool { return !h.record.Answered(id) })))
+	n.session.witnessed(keptRoot{newest.Epoch, bytes.Clone(newest.SignedRoot)})
+	n.keepWitness()
+	n.reads.Heard(n.session.witnessEpoch)
+	n.recovery.Heard(newest.Epoch, newest.WindowStart(&n.config.Settings), newest.Pins)
+	for _, notice := range confirmed {
+		for i := range notice.Shards {
+			s := n.shard(notice.Shards[i].Shard)
+			s.List()
+			s.SetState(&notice.Shards[i].ShardState, notice.Epoch)
+		}
+	}
+	n.reorder()
+	for _, s := range n.ordered {
+		if !s.Listed() {
+			s.Unlist()
+		}
+		s.LearnSplits(n.stateOf)
+		n.touch(s)
+	}
+	n.advanceTouched()
+	n.logEpoch()
+	n.readers.publishHearsay(confirmed)
+	n.ageShards()
+}
+
+// defersToHearsay reports whether a sealer's notice is no newer than what the peers have told. The replicas
+// cannot go back to it, so the node asks them nothing more until the next has had the time to come.
+func (n *Node) defersToHearsay(m *wire.Notice) bool {
+	h := &n.hearsay
+	if n.session.informed || m.Epoch > h.epoch || h.epoch == 0 {
+		return false
+	}
+	h.askAt = n.env.Now() + 2*n.config.Settings.EpochInterval
+	return true
+}
+
+// askWitness sends the read path's request to a peer, if the node goes by hearsay. It is called off the loop.
+func (n *Node) askWitness(request wire.Message) (reply wire.Message, err error) {
+	err = wire.Failf(wire.Unavailable, "no peer has answered this node")
+	if witnesses := n.hearsay.witnesses.Load(); witnesses != nil {
+		first := int(n.hearsay.turn.Add(1))
+		for i := 0; i < min(len(*witnesses), maxAsked) && err != nil; i++ {
+			reply, err = n.env.Call((*witnesses)[(first+i)%len(*witnesses)], request)
+		}
+	}
+	return reply, err
+}

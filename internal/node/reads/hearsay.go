@@ -1,0 +1,123 @@
+package reads
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/shardroot/shardroot/internal/format/frame"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+// This file is for a node that has started while no sealer answers. It has its epochs from its peers'
+// notices, the map from its disk or a peer, and the root log's hashes from either.
+
+// PublishHearsay replaces all that was published since the start. The notices are ascending, and each may have
+// only some of the node's shards. It must not follow Publish. The errors are those of Publish.
+func (s *Service) PublishHearsay(notices []*wire.Notice) (err error) {
+	v := new(view)
+	for _, n := range notices {
+		next, e := s.extend(v, n, nil)
+		if err = errors.Join(err, e); next == nil {
+			return err
+		}
+		for id, p := range v.peers {
+			if _, ok := next.peers[id]; !ok {
+				next.peers[id] = p
+			}
+		}
+		v = next
+	}
+	v.hearsay = true
+	s.install(v)
+	return err
+}
+
+// lastKnown returns the latest epoch at which a node that goes by hearsay knows key's shard, or else the
+// newest. When all stop at once, a notice may have reached the members of one shard and none of another's.
+func (s *Service) lastKnown(v *view, key []byte, minEpoch uint64) uint64 {
+	for i := len(v.epochs) - 1; i >= 0; i-- {
+		state := v.epochs[i]
+		if epoch := state.root.Epoch; epoch >= minEpoch && epoch+s.lagEpochs >= s.heard.Load() && state.layout.find(key) >= 0 {
+			return epoch
+		}
+	}
+	return v.epoch
+}
+
+// mapFile is in the folder of KeepPast.
+const mapFile = "map"
+
+// storeMap writes the sealers' map to disk, unless that has it.
+func (s *Service) storeMap() {
+	d := &s.directory
+	m := d.current.Load()
+	if m == nil || m == d.stored {
+		return
+	}
+	data := frame.Append(nil, &wire.Envelope{Message: m.changes(0)})
+	if s.cfg.FS.MkdirAll(s.cfg.Dir, 0o755) == nil && durable.WriteFile(s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.Dir, mapFile), data) == nil {
+		d.stored = m
+	}
+}
+
+// findSpareMap gives a node that has had no map from a sealer the one on its disk, or else a peer's.
+func (s *Service) findSpareMap() {
+	d := &s.directory
+	if d.current.Load() != nil {
+		d.spare.Store(nil)
+		return
+	}
+	spare := d.spare.Load()
+	if spare == nil {
+		var e wire.Envelope
+		if data, err := durable.ReadFile(s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.Dir, mapFile)); err == nil {
+			_, _ = frame.Next(data, &e)
+		}
+		if m, ok := e.Message.(*wire.Map); ok {
+			spare = new(shardMap).with(m)
+			d.spare.Store(spare)
+		}
+	}
+	if v := s.view.Load(); v.hearsay && !d.borrowed && (spare == nil || spare.version < v.mapVersion) {
+		m, err := wire.As[*wire.Map](s.cfg.AskPeer(&wire.MapRequest{}))
+		if d.borrowed = err == nil; d.borrowed && (spare == nil || m.Version > spare.version) {
+			// Nothing vouches for it. Under this version, a client asks for every route again once the sealers are back.
+			d.spare.Store(new(shardMap).with(&wire.Map{Version: 1, Routes: m.Routes, Peers: m.Peers}))
+		}
+	}
+}
+
+// AnswerPeer serves a request that a peer would send to a sealer, from what this node has itself.
+func (s *Service) AnswerPeer(request wire.Message) (wire.Message, error) {
+	switch r := request.(type) {
+	case *wire.MapRequest:
+		if m := s.directory.atHand(); m != nil {
+			return m.changes(0), nil
+		}
+	case *wire.TileRequest:
+		if t := r.Tile; t.H == wire.TileHeight && t.L >= 0 && t.L < maxTileLevels && t.N >= 0 && t.N < maxTiles>>(t.L*wire.TileHeight) && t.W > 0 && t.W <= tileWidth {
+			if data, err := readPast(s, func() ([]byte, error) { return s.localTile(t) }); err == nil {
+				return &wire.TileReply{Data: data}, nil
+			}
+		}
+	}
+	return nil, wire.Failf(wire.NotHeld, "this node does not have that")
+}
+
+// A peer's request for a tile is within these, so that no index of a hash overflows.
+const maxTileLevels, maxTiles = 6, 1 << 48
+
+// borrowTile returns a peer's hashes of a tile, unchecked.
+func (s *Service) borrowTile(tile tlog.Tile) ([]byte, error) {
+	if data, err := s.localTile(tile); err == nil {
+		return data, nil
+	}
+	reply, err := wire.As[*wire.TileReply](s.cfg.AskPeer(&wire.TileRequest{Tile: tile}))
+	if err != nil {
+		return nil, fmt.Errorf("asking a peer: %w", err)
+	}
+	return reply.Data, nil
+}
