@@ -166,8 +166,10 @@ func (n *Node) followHearsay() {
 	}
 	h.epoch, n.epoch, n.session.interims = newest.Epoch, newest.Epoch, newest.Interims
 	h.witnesses.Store(new(slices.DeleteFunc(h.record.Witnesses(), func(id wire.Peer) bool { return !h.record.Answered(id) })))
-	n.session.witnessed(keptRoot{newest.Epoch, bytes.Clone(newest.SignedRoot)})
-	n.keepWitness()
+	if newest.Epoch > n.session.witnessEpoch {
+		n.session.witness, n.session.witnessEpoch = bytes.Clone(newest.SignedRoot), newest.Epoch
+		n.storeWitness()
+	}
 	n.reads.Heard(n.session.witnessEpoch)
 	n.recovery.Heard(newest.Epoch, newest.WindowStart(&n.config.Settings), newest.Pins)
 	for _, notice := range confirmed {
