@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -17,8 +18,6 @@ import (
 const (
 	// A node asks its peers once its first notice is askInterval late, and then that often.
 	askInterval = 500 * time.Millisecond
-	// offerInterval is how often a peer that neither speaks nor asks is sent the notices.
-	offerInterval = 2 * time.Second
 	// maxAsked is how many peers one request of the read path tries.
 	maxAsked = 3
 )
@@ -29,14 +28,14 @@ type secondhand struct {
 	// logged has the WAL's last record of notices, until the start has read it.
 	logged []byte
 
-	askAt, offerAt time.Duration
+	askAt time.Duration
 	// It has asked once, and given all peers the time to answer. So a quick one with an old disk does not speak for them.
 	asked bool
 	// changed says that the record has, since the replicas were told of it.
 	changed bool
 	epoch   uint64 // the newest that they were told of
-	// askedAt has when each node last asked this one.
-	askedAt map[wire.Peer]time.Duration
+	// callers are the nodes that have spoken to this one since it last asked. Its disk may be too old to name any of them.
+	callers map[wire.Peer]bool
 	// witnesses are the peers that have answered. Jobs and readers ask them too.
 	witnesses atomic.Pointer[[]wire.Peer]
 	turn      atomic.Uint32
@@ -50,7 +49,7 @@ func (e *noticesEntry) Walk(c *codec.C) { codec.List(c, (*[]wire.Notice)(e)) }
 // openHearsay must follow the replay of the WAL.
 func (n *Node) openHearsay() {
 	h := &n.hearsay
-	h.record, h.askedAt = hearsay.New(n.config.Self, n.reads.RegistryKey()), map[wire.Peer]time.Duration{}
+	h.record, h.callers = hearsay.New(n.config.Self, n.reads.RegistryKey()), map[wire.Peer]bool{}
 	h.askAt = n.env.Now() + n.config.Settings.EpochInterval + askInterval
 	var notices noticesEntry
 	if codec.Decode(h.logged, &notices) == nil {
@@ -86,46 +85,36 @@ func (n *Node) learnHolders() {
 
 func (n *Node) tickHearsay() {
 	h, now := &n.hearsay, n.env.Now()
-	if !n.session.informed && now >= h.askAt {
-		if h.askAt = now + askInterval; h.asked {
-			n.followHearsay()
-		} else {
-			n.learnHolders()
-		}
-		missed := n.recovery.Missing()
-		for _, id := range h.record.Witnesses() {
-			h.asked = true
-			n.env.Send(id, &wire.WantHearsay{Stamp: h.record.Stamp(id), Missed: missed})
-		}
+	if n.session.informed || now < h.askAt {
+		return
 	}
-	if now-n.session.noticeAt > 2*n.config.Settings.EpochInterval+askInterval && now >= h.offerAt {
-		h.offerAt = now + offerInterval
-		n.offerHearsay()
+	if h.askAt = now + askInterval; h.asked {
+		n.followHearsay()
+	} else {
+		n.learnHolders()
 	}
+	for _, id := range h.record.Witnesses() {
+		h.callers[id], h.asked = true, true
+	}
+	missed := n.recovery.Missing()
+	for _, id := range slices.Sorted(maps.Keys(h.callers)) {
+		n.env.Send(id, &wire.WantHearsay{Stamp: h.record.Stamp(id), Missed: missed})
+	}
+	clear(h.callers)
 }
 
-// offerHearsay is for a node whose disk is empty, and so does not know whom to ask.
-func (n *Node) offerHearsay() {
-	h := &n.hearsay
-	for _, id := range h.record.Witnesses() {
-		mute := !h.record.Answered(id)
-		if n.session.informed {
-			p := n.peers.byID[id]
-			mute = p != nil && n.silent(p)
-		}
-		if mute && n.env.Now()-h.askedAt[id] > offerInterval {
-			n.env.Send(id, h.record.Tell(wire.Hash{}))
-		}
+// noteCaller follows any message from a node.
+func (n *Node) noteCaller(from wire.Peer) {
+	if h := &n.hearsay; !n.session.informed && !h.record.Answered(from) {
+		h.callers[from] = true
 	}
 }
 
 func (n *Node) onWantHearsay(from wire.Peer, m *wire.WantHearsay) {
-	h := &n.hearsay
-	told := h.record.Tell(m.Stamp)
+	told := n.hearsay.record.Tell(m.Stamp)
 	if told == nil {
 		return
 	}
-	h.askedAt[from] = n.env.Now()
 	for _, number := range m.Missed[:min(len(m.Missed), len(n.ordered))] {
 		if s := n.shards[number]; s != nil {
 			told.Proven = append(told.Proven, wire.Proven{Shard: number, Epoch: n.recovery.ProvesFrom(s.Copy)})

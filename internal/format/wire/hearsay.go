@@ -82,7 +82,7 @@ func (w *WantHearsay) Walk(c *codec.C) {
 	codec.Each(c, &w.Missed, codec.Uint[uint32])
 }
 
-// Hearsay answers a WantHearsay. It also goes unasked to a silent peer, whose disk may be empty.
+// Hearsay answers a WantHearsay.
 type Hearsay struct {
 	// Stamp names the sender's notices. They are left out if the receiver has said that it has them.
 	Stamp   Hash

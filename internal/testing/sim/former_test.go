@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"bytes"
+	"runtime/debug"
 	"slices"
 	"testing"
 
@@ -47,16 +48,23 @@ func TestAFormerHolderStaysWhileItMayHaveAPin(t *testing.T) {
 				c.onSend = nil
 				c.nodes[2].resume()
 			},
-			// The sealers answer only its second question, which is for the pinned cut and not for the missed one.
+			// The sealers answer its questions for the pinned cut, and none for the missed one.
 			back: func(c *cluster) {
-				asked := 0
+				placed := false
 				c.Blocked = func(from, _ wire.Peer, m wire.Message) bool {
 					if _, asks := m.(*wire.EpochRequest); !asks || from != 2 {
 						return false
 					}
-					asked++
-					return asked != 2
+					// The two are the same message, so only the job that sends one tells them apart.
+					placing := bytes.Contains(debug.Stack(), []byte("placePins"))
+					placed = placed || placing
+					return !placing
 				}
+				c.t.Cleanup(func() {
+					if !placed {
+						c.t.Error("node 2 never asked for the pinned cut")
+					}
+				})
 			},
 		},
 		"that it cannot read": {
