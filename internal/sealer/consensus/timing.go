@@ -33,8 +33,9 @@ const (
 	quorumTimeout = 3 * time.Second
 	// diskTimeout is how long a leader's fsync may lag behind its followers'.
 	diskTimeout = 800 * time.Millisecond
-	// snapshotTimeout is when an unanswered snapshot counts as lost.
-	snapshotTimeout = 2 * time.Second
+	// An unanswered snapshot counts as lost after snapshotTimeout. That doubles for each that
+	// a member is sent, so that copies do not pile up on a narrow link.
+	snapshotTimeout, maxSnapshotTimeout = 2 * time.Second, 8 * time.Second
 	// A follower ticks when a heartbeat wakes it anyway, and at least every maxTickGap.
 	maxTickGap = heartbeatInterval + machine.TickInterval
 	// maxClockStep is the most that the clock moves at once. A process that was
@@ -118,14 +119,22 @@ func (t *timing) timed(seat int, took time.Duration) {
 	last[0] = took
 }
 
-// roundTrip returns the distance to the furthest sealer. A passing stall is no part of it.
+// distance returns the round trip to a sealer. A passing stall is no part of it.
+func (t *timing) distance(seat int) time.Duration {
+	if last := t.roundTrips[seat]; last != nil {
+		return min(slices.Min(last[:]), maxRoundTrip)
+	}
+	return 0
+}
+
+// roundTrip returns the distance to the furthest sealer that an election may need.
 func (t *timing) roundTrip() (furthest time.Duration) {
-	for seat, last := range t.roundTrips {
-		if last != nil && seat != t.followed {
-			furthest = max(furthest, slices.Min(last[:]))
+	for seat := range t.seats {
+		if seat != t.followed {
+			furthest = max(furthest, t.distance(seat))
 		}
 	}
-	return min(furthest, maxRoundTrip)
+	return furthest
 }
 
 // campaignIn sets when to campaign. Chance alone does not part sealers that are further from each

@@ -7,7 +7,8 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
 )
 
-// KeeperAbsence is how long a silent keeper stays when no node can take its place. Then the committee shrinks.
+// KeeperAbsence is how long a silent keeper stays when no node can take its place, and the others make a
+// founding quorum. Then the committee shrinks.
 const KeeperAbsence = 10 * time.Minute
 
 // FirstCommittee returns the keepers of a ledger that has none: a new registry's, or one from before there were
@@ -68,7 +69,29 @@ func (s *State) NextCommittee(silence func(wire.Peer) time.Duration) *keeper.Com
 			candidates = append(candidates, n.candidate())
 		}
 	}
-	return c.Toward(c.Choose(candidates, s.Sealers, s.Epoch))
+	chosen := c.Choose(candidates, s.Sealers, s.Epoch)
+	if !couldFound(chosen) {
+		// A restart of the sealers would now stop sealing, so the silent ones get no more time, if that helps.
+		for i := range candidates {
+			if candidates[i].Fitness == keeper.Silent {
+				candidates[i].Fitness = keeper.Absent
+			}
+		}
+		if fewer := c.Choose(candidates, s.Sealers, s.Epoch); couldFound(fewer) {
+			chosen = fewer
+		}
+	}
+	return c.Toward(chosen)
+}
+
+func couldFound(committee []keeper.Candidate) bool {
+	answering := 0
+	for _, candidate := range committee {
+		if candidate.Fitness < keeper.Silent {
+			answering++
+		}
+	}
+	return answering >= keeper.Founding(len(committee))
 }
 
 func (n *Node) candidate() keeper.Candidate {
