@@ -499,6 +499,16 @@ guard "a founding quorum above a majority" internal/testing/sim TestSealersAndKe
 guard "a known copy before a pin" internal/sealer/admin TestAPinNeedsACopyOfEveryShard \
 	internal/sealer/health/history.go 'case 0:' 'case -1:'
 
+guard "the signature of a peer's notice" internal/testing/sim TestWithoutSealersALiar \
+	internal/node/hearsay/hearsay.go '!n.SignedBy(key.Origin(), key.Sealers(wire.NoEpoch))' 'false'
+
+guard "another member's answer before a node serves" internal/testing/sim TestWithoutSealersANodeServesNothing \
+	internal/node/hearsay/hearsay.go 'return ok && id != r.self' 'return ok || true' \
+	internal/node/hearsay.go 'if !h.changed {' 'if !h.changed && h.epoch != 0 {'
+
+guard "a node's silence until its own notice" internal/testing/sim TestANodeThatGoesByHearsay \
+	internal/node/review.go 'if !n.session.informed {' 'if false {'
+
 guard "asking for a missed cut" internal/testing/sim TestACutIsReplayedByANode \
 	internal/node/review.go 'n.run(n.recovery.AskMissed())' ''
 

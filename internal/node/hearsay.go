@@ -16,7 +16,7 @@ import (
 // the notices that its shards' other members have. It sends no pulse, and attests and leads nothing, and deletes no shard.
 
 const (
-	// A node asks its peers once its first notice is askInterval late, and then that often.
+	// A node asks its peers once the sealers' first answer or notice is askInterval late, and then that often.
 	askInterval = 500 * time.Millisecond
 	// maxAsked is how many peers one request of the read path tries.
 	maxAsked = 3
@@ -29,6 +29,8 @@ type secondhand struct {
 	logged []byte
 
 	askAt time.Duration
+	// Until deferUntil a sealer is about to send a notice.
+	deferUntil time.Duration
 	// It has asked once, and given all peers the time to answer. So a quick one with an old disk does not speak for them.
 	asked bool
 	// changed says that the record has, since the replicas were told of it.
@@ -50,7 +52,7 @@ func (e *noticesEntry) Walk(c *codec.C) { codec.List(c, (*[]wire.Notice)(e)) }
 func (n *Node) openHearsay() {
 	h := &n.hearsay
 	h.record, h.callers = hearsay.New(n.config.Self, n.reads.RegistryKey()), map[wire.Peer]bool{}
-	h.askAt = n.env.Now() + n.config.Settings.EpochInterval + askInterval
+	h.askAt = n.env.Now() + askInterval
 	var notices noticesEntry
 	if codec.Decode(h.logged, &notices) == nil {
 		for i := range slices.Backward(notices) {
@@ -85,7 +87,7 @@ func (n *Node) learnHolders() {
 
 func (n *Node) tickHearsay() {
 	h, now := &n.hearsay, n.env.Now()
-	if n.session.informed || now < h.askAt {
+	if n.session.informed || now < max(h.askAt, h.deferUntil) {
 		return
 	}
 	if h.askAt = now + askInterval; h.asked {
@@ -132,9 +134,13 @@ func (n *Node) onHearsay(from wire.Peer, m *wire.Hearsay) {
 	if err != nil {
 		n.env.Log().Debug("a peer's notice is not believed", "peer", from, "error", err)
 	}
-	if changed {
-		h.changed = true
-		n.learnHolders()
+	if !changed {
+		return
+	}
+	h.changed = true
+	n.learnHolders()
+	if len(h.record.Unanswered()) == 0 && n.env.Now() >= h.deferUntil {
+		n.followHearsay()
 	}
 }
 
@@ -182,6 +188,18 @@ func (n *Node) followHearsay() {
 	n.ageShards()
 }
 
+// noteBootIs gives the sealers the time for one notice, once they have registered this boot.
+func (n *Node) noteBootIs(m *wire.BootIs) {
+	if m.Boot == n.boot && n.hearsay.deferUntil == 0 {
+		n.expectNotice()
+	}
+}
+
+// expectNotice follows a sign that the sealers are at work.
+func (n *Node) expectNotice() {
+	n.hearsay.deferUntil = n.env.Now() + n.config.Settings.EpochInterval + askInterval
+}
+
 // defersToHearsay reports whether a sealer's notice is no newer than what the peers have told. The replicas
 // cannot go back to it, so the node asks them nothing more until the next has had the time to come.
 func (n *Node) defersToHearsay(m *wire.Notice) bool {
@@ -189,7 +207,7 @@ func (n *Node) defersToHearsay(m *wire.Notice) bool {
 	if n.session.informed || m.Epoch > h.epoch || h.epoch == 0 {
 		return false
 	}
-	h.askAt = n.env.Now() + 2*n.config.Settings.EpochInterval
+	n.expectNotice()
 	return true
 }
 

@@ -129,6 +129,9 @@ func (r *Record) Answered(id wire.Peer) bool {
 	return ok && id != r.self
 }
 
+// Unanswered returns the Witnesses that have not.
+func (r *Record) Unanswered() []wire.Peer { return slices.DeleteFunc(r.Witnesses(), r.Answered) }
+
 // Stamp returns what a request to a peer names, so that it need not repeat its notices.
 func (r *Record) Stamp(of wire.Peer) wire.Hash { return r.answers[of].stamp }
 

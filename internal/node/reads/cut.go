@@ -142,7 +142,12 @@ func (s *Service) fetchCut(v *view, epoch uint64, key []byte) (*cut, error) {
 	if len(key) == 0 {
 		request.Shards = []uint32{0} // The first shard keeps its number.
 	}
-	reply, err := ask[*wire.EpochReply](s, request)
+	var reply *wire.EpochReply
+	var err error = errSealersSilent
+	// While sealing has stopped, Refresh finds out when a sealer is back. The reader has other holders to go to.
+	if s.silentUntil.Load() == nil || !s.overdue(v) {
+		reply, err = ask[*wire.EpochReply](s, request)
+	}
 	if refusal, ok := errors.AsType[*httpwire.Error](err); ok && refusal.Code != httpwire.OutsideWindow {
 		return nil, s.elsewhere(key, s.likelyHolders(v, epoch, key), refusal.Code, "%s", refusal.Message)
 	} else if err != nil {

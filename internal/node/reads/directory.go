@@ -83,10 +83,11 @@ func (m *shardMap) route(key []byte) wire.Route {
 
 type directory struct {
 	current atomic.Pointer[shardMap]
-	// spare stands in until a sealer has given the current one. Only KeepPast sets it, and the two fields after it.
+	// spare stands in until a sealer has given the current one. Only KeepPast sets it, and the three fields after it.
 	spare    atomic.Pointer[shardMap]
 	stored   *shardMap // on disk
-	borrowed bool      // a peer has been asked for its own
+	storeAt  time.Time
+	borrowed bool // a peer has been asked for its own
 
 	fetching sync.Mutex
 	retryAt  time.Time

@@ -3,6 +3,7 @@ package reads
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -30,7 +31,9 @@ func (s *Service) PublishHearsay(notices []*wire.Notice) (err error) {
 		}
 		v = next
 	}
-	v.hearsay = true
+	if v.hearsay = true; s.view.Load().empty() {
+		s.silentUntil.CompareAndSwap(nil, new(s.cfg.Now()))
+	}
 	s.install(v)
 	return err
 }
@@ -47,16 +50,23 @@ func (s *Service) lastKnown(v *view, key []byte, minEpoch uint64) uint64 {
 	return v.epoch
 }
 
-// mapFile is in the folder of KeepPast.
-const mapFile = "map"
+const (
+	// mapFile is in the folder of KeepPast. It holds a message, so a release with another form of the map passes it over.
+	mapFile = "map"
+	// It is written at most once in storeGap for each node, which is about 20 KB a second.
+	storeGap = 10 * time.Millisecond
+	// A peer's request for a tile is within these, so that no index of a hash overflows.
+	maxTileLevels, maxTiles = 6, 1 << 48
+)
 
-// storeMap writes the sealers' map to disk, unless that has it.
+// storeMap writes the sealers' map to disk, unless that has it or has just been given one.
 func (s *Service) storeMap() {
 	d := &s.directory
 	m := d.current.Load()
-	if m == nil || m == d.stored {
+	if m == nil || m == d.stored || s.cfg.Now().Before(d.storeAt) {
 		return
 	}
+	d.storeAt = s.cfg.Now().Add(time.Duration(len(m.peers)) * storeGap)
 	data := frame.Append(nil, &wire.Envelope{Message: m.changes(0)})
 	if s.cfg.FS.MkdirAll(s.cfg.Dir, 0o755) == nil && durable.WriteFile(s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.Dir, mapFile), data) == nil {
 		d.stored = m
@@ -98,7 +108,7 @@ func (s *Service) AnswerPeer(request wire.Message) (wire.Message, error) {
 			return m.changes(0), nil
 		}
 	case *wire.TileRequest:
-		if t := r.Tile; t.H == wire.TileHeight && t.L >= 0 && t.L < maxTileLevels && t.N >= 0 && t.N < maxTiles>>(t.L*wire.TileHeight) && t.W > 0 && t.W <= tileWidth {
+		if t := r.Tile; isHashTile(t) {
 			if data, err := readPast(s, func() ([]byte, error) { return s.localTile(t) }); err == nil {
 				return &wire.TileReply{Data: data}, nil
 			}
@@ -107,8 +117,9 @@ func (s *Service) AnswerPeer(request wire.Message) (wire.Message, error) {
 	return nil, wire.Failf(wire.NotHeld, "this node does not have that")
 }
 
-// A peer's request for a tile is within these, so that no index of a hash overflows.
-const maxTileLevels, maxTiles = 6, 1 << 48
+func isHashTile(t tlog.Tile) bool {
+	return t.H == wire.TileHeight && t.L >= 0 && t.L < maxTileLevels && t.N >= 0 && t.N < maxTiles>>(t.L*t.H) && t.W > 0 && t.W <= tileWidth
+}
 
 // borrowTile returns a peer's hashes of a tile, unchecked.
 func (s *Service) borrowTile(tile tlog.Tile) ([]byte, error) {

@@ -30,6 +30,7 @@ type fake struct {
 	now         time.Duration
 	epoch       uint64
 	state       wire.ShardState
+	hearsay     bool
 	full        bool
 	delivering  bool
 	steps       []uint64 // the batches that the store has
@@ -85,7 +86,11 @@ func (unlimited) End(bool) {}
 func (f *fake) seal(seq uint64, pins ...uint64) {
 	f.epoch++
 	f.state.Cut.Seq, f.state.CutEpoch = seq, f.epoch
-	f.Sealed(f.epoch, 0, pins)
+	if f.hearsay {
+		f.Heard(f.epoch, 0, pins)
+	} else {
+		f.Sealed(f.epoch, 0, pins)
+	}
 	f.copy.List()
 	f.copy.SetState(&f.state, f.epoch)
 }
@@ -121,6 +126,7 @@ var events = map[string]func(*fake){
 	"seal6":      func(f *fake) { f.seal(6) },
 	"replaced":   func(f *fake) { f.state.Members, f.state.Leaving = []wire.Peer{2, 3, 4}, []wire.Peer{self} },
 	"unlisted":   func(f *fake) { f.epoch++; f.Sealed(f.epoch, 0, nil); f.copy.Unlist() },
+	"hearsay":    func(f *fake) { f.hearsay = true },
 	"full":       func(f *fake) { f.full = true },
 	"delivering": func(f *fake) { f.delivering = true },
 	"1s":         func(f *fake) { f.now += time.Second },
@@ -180,6 +186,9 @@ func TestTransitions(t *testing.T) {
 		{"a copy serves while it is repaired", serving + "seal6 1s", Behind, repairing},
 		{"and afterwards", serving + "seal6 1s ok", Serving, idle},
 		{"repair never goes back", "found ok seal4 20s", Unchecked, idle},
+		{"hearsay leads to repairs too", "hearsay found ok seal6 1s ok", Serving, idle},
+		{"a copy that is ahead of it is checked, and serves", "hearsay found ok seal4 ok", Serving, idle},
+		{"and is not repaired, even if it is damaged", "hearsay found corrupt seal4 20s", Unusable, idle},
 		{"damage waits for the jobs", serving + "commit bad-read", Damaged, idle},
 		{"and is then repaired", serving + "commit bad-read committed", Unusable, repairing},
 		{"damage outlasts a repair under way", serving + "seal6 1s bad-read ok", Unusable, repairing},

@@ -1,16 +1,21 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/app/daemon"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 )
@@ -55,6 +60,71 @@ func TestAWatchResumesAndAnExportIsMadeWithoutSealers(t *testing.T) {
 		reader.text(t, 0, "export", dir, fmt.Sprint("--epoch=", epoch))
 		reader.last(t, 0, "verify-export", dir).want(t, "ok", true, "epoch", epoch, "records", records)
 	}
+}
+
+func TestNodesRestartAndServeWithoutSealers(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Sealers, o.Spec.WindowEpochs = 4, 1, 1000 })
+	behind, emptied := c.Nodes[0], c.Nodes[1]
+	want := map[string]string{}
+	putAll := func(value string) (epoch uint64) {
+		var group errgroup.Group
+		for first := 0; first < 256; first += 16 {
+			key := []byte{byte(first), 'k'}
+			want[string(key)] = value
+			group.Go(func() error { _, err := c.Client.Put(t.Context(), key, []byte(value)); return err })
+		}
+		Check(t, group.Wait())
+		// Two more epochs, so that the nodes have stored the openings of this one.
+		root, err := c.Client.Root(t.Context())
+		Check(t, err)
+		Eventually(t, func() error { return nodeHasEpoch(t, c.Nodes[3], root.Epoch+2) })
+		return root.Epoch
+	}
+	past := putAll("old")
+	wantThen := maps.Clone(want)
+	follower := Open(t, c.ConfigPath())
+	contents(t, follower)
+	behind.Kill()
+	putAll("new")
+	holders := map[string][]*devcluster.Process{}
+	for key := range want {
+		_, holders[key] = c.Holders(t, []byte(key))
+	}
+	Eventually(t, func() error { _, err := os.Stat(filepath.Join(c.Nodes[3].DataDir, "past", "map")); return err })
+	for _, p := range slices.Concat(c.Sealers, c.Nodes[1:]) {
+		p.Kill()
+	}
+	for _, name := range []string{"pages", "wal", "past", "root.0", "root.1"} {
+		Check(t, os.RemoveAll(filepath.Join(emptied.DataDir, name)))
+	}
+	for _, p := range c.Nodes {
+		Check(t, p.Start())
+	}
+
+	for key, nodes := range holders {
+		for _, p := range nodes {
+			Eventually(t, func() error {
+				body, err := daemon.Probe(t.Context(), fmt.Sprintf("%s%s?key_hex=%x&local=1", p.URL, httpwire.PathKey, key))
+				if err == nil && !bytes.Contains(body, []byte(`"new"`)) {
+					t.Fatalf("%s serves %s", p.Name, body)
+				}
+				return err
+			})
+		}
+	}
+	Eventually(t, func() error { _, err := daemon.Probe(t.Context(), emptied.URL+httpwire.PathMap); return err })
+	fresh := Open(t, shell{config: c.ConfigPath()}.changeConfig(t, func(config *client.Config) { config.Seeds = []string{emptied.URL} }).config)
+	for name, reader := range map[string]*client.Client{"fresh": fresh, "earlier": follower} {
+		if got := contents(t, reader); !maps.Equal(got, want) {
+			t.Errorf("the %s client reads %v, want %v", name, got, want)
+		}
+	}
+	if got := contents(t, fresh, client.AtEpoch(past)); !maps.Equal(got, wantThen) {
+		t.Errorf("epoch %d has %v, want %v", past, got, wantThen)
+	}
+	c.Restart(t, c.Sealers...)
+	putAll("later")
 }
 
 // Without a sealer, that is what nodes say that were given a shard after the older epoch.
