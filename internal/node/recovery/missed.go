@@ -119,7 +119,10 @@ func (m *Manager) ProvesFrom(c *Copy) (epoch uint64) {
 		return wire.NoEpoch
 	}
 	for _, gap := range m.appendGaps(nil, c) {
-		epoch = max(epoch, min(gap.Last, wire.NoEpoch-1)+1)
+		// Only a sealer names a pin's cut, but the window's gaps speak for the pins in it.
+		if !gap.Pinned || !gap.Unsure || gap.First < m.windowStart {
+			epoch = max(epoch, min(gap.Last, wire.NoEpoch-1)+1)
+		}
 	}
 	return epoch
 }

@@ -252,7 +252,7 @@ func TestWithoutSealersAFreshClientGetsTheMapAndThePast(t *testing.T) {
 }
 
 // blackout stops the sealers amid writes, splits and moves, and restarts nodes meanwhile. One of those
-// may have been down for long, or come back with an old or empty disk. Every member must serve all the same.
+// may have been down for long, or come back with an old or empty disk. Their shards must be served all the same.
 func (c *cluster) blackout() {
 	c.t.Helper()
 	c.startWriting(c.interval / 3)
@@ -278,15 +278,36 @@ func (c *cluster) blackout() {
 		}
 	}
 	p.resume()
+	// Then some of them end again in the midst of catching up, or messages are lost.
+	undo := pick(c, []fault{crashInsideAJob, crashAtAMessage, crashLoop, loseMessages, partition})(c, pick(c, c.nodes))
+	if c.Run(c.UpTo(hearsayTime / 2)); undo != nil {
+		undo()
+	}
+	// One that may have the second copy of a cut only as logged batches waits for a sealer.
+	waits := map[wire.Peer]bool{}
+	c.onSend = func(from, _ wire.Peer, m wire.Message) {
+		if want, ok := m.(*wire.WantHearsay); ok {
+			waits[from] = len(want.Missed) > 0
+		}
+	}
 	c.Run(hearsayTime)
 	c.readGap = 0
 	// The last seal may have reached no node, and a node that kept running does not catch up.
 	for _, s := range c.epochs[c.epoch()-1].shards {
-		key, now := append(slices.Clone(s.Lo), '!'), shardOf(c.current, s.Lo)
+		key, now, served := append(slices.Clone(s.Lo), '!'), shardOf(c.current, s.Lo), false
+		read := c.latest(key, c.epoch()-2)
 		for _, id := range s.Members {
-			if n := c.process(id).node(); n != nil && !n.Status().Informed && slices.Contains(now.Members, id) && now.Covers(key) {
-				c.serves(c.process(id), c.latest(key, c.epoch()-2))
+			p := c.process(id)
+			c.await("a start", func() bool { return p.node() != nil })
+			if p.node().Status().Informed || waits[id] || !slices.Contains(now.Members, id) || !now.Covers(key) {
+				served = c.ask(p, read) == nil || served
+			} else {
+				c.serves(p, read)
+				served = true
 			}
+		}
+		if !served {
+			c.t.Errorf("at %v: no member serves shard %d\n%s", c.Now(), s.Shard, c.describe())
 		}
 	}
 	c.finish()

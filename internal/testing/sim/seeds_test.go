@@ -105,6 +105,9 @@ func runLayout(t *testing.T, seed uint64, l layout) *cluster {
 	if c.Chance(25) {
 		c.oldSealers(old)
 	}
+	if seed%4 == 1 {
+		c.blackout()
+	}
 	if c.Chance(50) {
 		c.outlast(c.victim())
 	}
