@@ -71,7 +71,7 @@ func main() {
 func nodesOf(spec *registry.Spec) int { return (len(spec.Machines) - 1) * nodesPerMachine }
 func partsOf(spec *registry.Spec) int { return (nodesOf(spec) + crowdSize - 1) / crowdSize }
 
-// create makes a registry whose first machine has the sealers. Nothing listens at the nodes' addresses.
+// create makes a registry whose first machine has the sealers.
 func create(ctx context.Context) (registry.Spec, error) {
 	spec, began := registry.DefaultSpec(), time.Now()
 	spec.Shards, spec.Slots = *shards, *slots

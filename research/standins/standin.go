@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"os"
 	"slices"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/net/transport"
 	"github.com/shardroot/shardroot/internal/node/home"
+	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -35,13 +37,14 @@ type standIn struct {
 	net *transport.Transport
 	key *keyshare.Fetcher
 
-	mu      sync.Mutex
-	timer   *time.Timer
-	link    *home.Link
-	report  wire.Report
-	epoch   uint64
-	witness []byte
-	shards  []wire.ShardState
+	mu       sync.Mutex
+	timer    *time.Timer
+	link     *home.Link
+	report   wire.Report
+	epoch    uint64
+	witness  []byte
+	shards   []wire.ShardState
+	register wire.Register // a stand-in is a keeper with no disk
 
 	// A batch has the number of the epoch that follows the last regular seal, so that all
 	// members agree on it. head is the newest, and next is closed at roundAt.
@@ -66,6 +69,12 @@ func (c *crowd) newStandIn(ctx context.Context, p *registry.Process) (*standIn, 
 	n.key = keyshare.NewFetcher(n.id, n.net.Call, slog.New(slog.DiscardHandler))
 	n.net.Learn(p.Settings.Sealers)
 	n.key.Learn(p.Settings.Sealers)
+	// The sealers dial their keepers.
+	listener, err := net.Listen("tcp", p.Self.Addr)
+	if err != nil {
+		return nil, err
+	}
+	go n.net.Serve(listener)
 	c.all = append(c.all, n)
 	return n, nil
 }
@@ -153,6 +162,9 @@ func (n *standIn) complain(now time.Duration) {
 // Receive implements transport.Handler.
 func (n *standIn) Receive(from wire.Peer, m wire.Message, _ int) {
 	n.step(func(now time.Duration) {
+		if keeper.Step(&n.register, m) {
+			n.net.Send(from, keeper.Answer(n.register, m, n.witness))
+		}
 		switch m := m.(type) {
 		case *wire.BootIs:
 			if err := n.link.BootIs(m, now); err != nil {

@@ -1,0 +1,67 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/app/daemon"
+	"github.com/shardroot/shardroot/internal/app/devcluster"
+)
+
+// The copies listen on another address, and dial the same keepers and the originals.
+func TestCopiesOfAllSealersRunBesideTheOriginals(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Spec.WindowEpochs = 10_000 })
+	flow := startFlow(t, c.Client)
+	flow.awaitProgress(t)
+	dir := t.TempDir()
+	for _, p := range c.Sealers {
+		p.Pause()
+	}
+	var stops []func()
+	for _, p := range c.Sealers {
+		Check(t, os.CopyFS(filepath.Join(dir, p.Name), os.DirFS(p.Folder.Dir)))
+	}
+	for _, p := range c.Sealers {
+		p.Resume()
+		args := append(slices.Clone(p.Command[1:]), "--dir", filepath.Join(dir, p.Name), "--bind", "127.0.0.2")
+		stops = append(stops, Spawn(t, args...))
+	}
+	for _, p := range c.Sealers {
+		Eventually(t, func() error {
+			_, err := daemon.Probe(t.Context(), strings.Replace(p.URL, "127.0.0.1", "127.0.0.2", 1)+"/metrics")
+			return err
+		})
+	}
+	time.Sleep(4 * time.Second) // They take the seats from each other.
+	flow.awaitProgress(t)
+	for i, p := range c.Sealers {
+		stops[i]()
+		p.Kill()
+	}
+
+	// Either set of disks may have the end of the log. The sealers say if it is not theirs.
+	startEach(t, c.Sealers...)
+	var status Output
+	Eventually(t, func() error {
+		if status = c.Run(t, "", "status"); status.Code != 0 && !strings.Contains(status.Stderr, "a sealer whose disk has") {
+			return errors.New(status.Stderr)
+		}
+		return nil
+	})
+	if status.Code != 0 {
+		for _, p := range c.Sealers {
+			p.Kill()
+			Check(t, os.RemoveAll(p.DataDir))
+			Check(t, os.Rename(filepath.Join(dir, p.Name, filepath.Base(p.DataDir)), p.DataDir))
+		}
+		startEach(t, c.Sealers...)
+	}
+	flow.awaitProgress(t)
+	flow.check(t, c.Client)
+}
