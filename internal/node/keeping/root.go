@@ -93,8 +93,10 @@ func (f *rootFiles) writeSlot(slot int, root Root) (err error) {
 	}
 	size := max(len(data), f.sizes[slot])
 	if f.epochs[slot] = 0; fresh {
+		if err = durable.MakeDir(f.fs, f.dir); err == nil {
+			err = durable.WriteFile(f.fs, f.path(slot), data)
+		}
 		// A device that fails a new file may have failed its sync.
-		err = durable.WriteFile(f.fs, f.path(slot), data)
 		if err != nil && !durable.IsFull(err) && !durable.IsShortage(err) {
 			err = fmt.Errorf("%w: %w", errSync, err)
 		}

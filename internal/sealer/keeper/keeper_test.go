@@ -155,6 +155,21 @@ func TestAKeeperThatCannotReadIsSilentAndForgetsNothing(t *testing.T) {
 	}
 }
 
+func TestAKeeperStartsOnAnEmptyDiskWhoseReadsFail(t *testing.T) {
+	b := newBench(t, 1)
+	b.CutPower()
+	b.Disk = sim.Disk{Files: sim.NewFiles(), Fault: func(call sim.Call, name string) error {
+		if call == sim.Open && name == path {
+			return syscall.EIO
+		}
+		return nil
+	}}
+	b.start()
+	b.Disk.Fault = nil
+	b.ask(survey)
+	b.want(mark(1, 1), 1)
+}
+
 func TestAKeeperWhoseDiskHangsAnswersNoSurvey(t *testing.T) {
 	b := newBench(t, 1)
 	b.Disk.Stalled = true
