@@ -71,3 +71,6 @@ In the simulation, with real nodes and 1 s epochs. *Resumed* is when a node has 
 `TestSealersAndKeepersGoBackAtRandom` first drew partitions, old disks and twins independently, and passed 400 seeds. It also passed 40 with sealers that applied entries before they were kept, and with a bare majority as the
 founding quorum. A fork needs four things in a row: few keepers hear of an entry, all who may forget it do, everything restarts, and the founder misses those who remember. With that as one fault, the two weakened rules fail in
 7 and 4 seeds of 24.
+
+It then found two forks in 1,000 seeds of the unchanged code, both with five nodes. The committee had shrunk to three, one keeper and the sealers had kept an entry, and exactly those went back. That is the limit of three
+keepers, reached in a larger registry. Shrinking stays, since without it the silent nodes would stop the next restart, but the threat model's limits go by the committee at the time, and so does the test.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/keeper"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -16,9 +18,10 @@ import (
 // An amnesia is one such run.
 type amnesia struct {
 	*cluster
-	forgetful []*process
-	copies    map[*process][]*sim.Files // what each may go back to
-	taken     []takenDisk
+	forgetful   []*process // the first sealersBack are sealers
+	sealersBack int
+	copies      map[*process][]*sim.Files // what each may go back to
+	taken       []takenDisk
 
 	revoked []wire.Revocation
 	// These have the epoch by which each revocation was applied, and each epoch pinned.
@@ -45,6 +48,7 @@ func TestSealersAndKeepersGoBackAtRandom(t *testing.T) {
 			a := &amnesia{cluster: newCluster(t, seed, ofSize(size.sealers, size.nodes, size.sites))}
 			a.copies, a.pinnedBy = map[*process][]*sim.Files{}, map[uint64]uint64{}
 			a.forgetful = slices.Concat(a.sealers[:size.sealersBack], a.nodes[2:2+size.nodesBack])
+			a.sealersBack = size.sealersBack
 			a.run()
 		})
 	}
@@ -55,6 +59,7 @@ func (a *amnesia) run() {
 		p.Stepped = func() {
 			a.follow(p.sealer().State())
 			a.checkAmendments(p)
+			a.keepWithinLimits(p.sealer().State())
 		}
 	}
 	for _, p := range a.forgetful {
@@ -78,6 +83,22 @@ func (a *amnesia) run() {
 	a.bringBackTheLog()
 	a.settle()
 	a.t.Logf("%d epochs, %d revocations, %d pins, %d changes of keepers", a.epoch(), len(a.revoked), len(a.pinnedBy), a.committee().Version-1)
+}
+
+// keepWithinLimits spares the nodes for good if most sealers go back, once the committee has shrunk so far
+// that it relies on the sealers' marks.
+func (a *amnesia) keepWithinLimits(s *ledger.State) {
+	if s == nil || a.sealersBack <= len(a.sealers)/2 || len(a.forgetful) == a.sealersBack {
+		return
+	}
+	if keepers := len(s.Committee.Keepers); keeper.Meeting(keepers) < keeper.Majority(keepers) || keeper.MayGoBack(keepers) < len(a.forgetful)-a.sealersBack {
+		a.forgetful = a.forgetful[:a.sealersBack]
+		a.After(0, func() {
+			if a.twin != nil && !a.twin.ID.IsSealer() {
+				a.endTwin()
+			}
+		})
+	}
 }
 
 func (a *amnesia) amend() {
@@ -181,7 +202,7 @@ func (a *amnesia) forgetTheLastEntries() {
 		a.Run(a.UpTo(a.interval))
 	}
 	for _, p := range a.all() {
-		if p.CutPower(); before[p] != nil {
+		if p.CutPower(); slices.Contains(a.forgetful, p) {
 			a.take(p)
 			a.replaceDisk(p, before[p])
 		}
@@ -207,9 +228,8 @@ func (a *amnesia) keepTwinsDisks() {
 
 // bringBackTheLog does what the sealers ask for if most have gone back, and none is left with the marked log.
 func (a *amnesia) bringBackTheLog() {
-	sealersBack := slices.IndexFunc(append(slices.Clone(a.forgetful), a.nodes[0]), func(p *process) bool { return !p.ID.IsSealer() })
 	for epoch := a.epoch(); !a.RunUntil(2*resumeLimit, func() bool { return a.epoch() > epoch+1 }); {
-		if len(a.taken) == 0 || sealersBack <= len(a.sealers)/2 {
+		if len(a.taken) == 0 || a.sealersBack <= len(a.sealers)/2 {
 			a.t.Fatalf("at %v: sealing does not resume\n%s", a.Now(), a.describe())
 		}
 		last := a.taken[len(a.taken)-1]
