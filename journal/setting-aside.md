@@ -36,6 +36,18 @@ Setting aside at once would lose no record or pin, but an outage of one minute o
 - **The prototype dropped a safeguard that is still needed.** A block that reads wrong once must not vouch for its own replacement, although no read failed.
 - **On a full disk the folder and the repair wait for each other**, since the links keep every file that a fold lets go. The sealers now say how many copies each shard's scarcest pin has, so that a shard's tables can go early.
 
+## What was measured
+
+The script that showed the memory bug ran on real processes: one shard of 290 MiB, `--memory 128MiB`, and `EIO` on the newest log.
+
+| | Before | Now |
+|---|---|---|
+| Most memory resident | 201 MiB | 111 MiB |
+| Growth of the store | 137 MiB | None |
+| Whole again after | About 4 minutes | 258 s, of which 240 are the wait |
+
+The figures from before are those in [that bug's file](bugs/one-unread-log-copies-whole-shards.md). A store of 100 GB was not tried. By estimate it takes 12,000 links, and one read of all its values.
+
 ## Which errors count
 
 The list was `EIO`, `EBADMSG`, `ENODATA` and `EILSEQ`, and `ETIMEDOUT`, `ENOLINK`, `EREMOTEIO` and `EUCLEAN` each ended the start. No such list is ever complete. Now every error of the system

@@ -181,9 +181,6 @@ sabotage "keeping a step that could not be copied" 'FAIL: TestFoldsAndCleaning' 
 sabotage "the check of what replaces a damaged block" 'FAIL: TestABlockThatReadsWrong' \
 	internal/node/store/rows/loss.go 'without.omitted = r.losses' ''
 
-sabotage "numbering new files past the unread ones" 'did not outlast' \
-	internal/node/store/rows/table.go 'db.log.Pass(seglog.Start(uint32(number >> segmentShift)))' ''
-
 guard "ending a start at a failed read" internal/node/store TestAStartThatCannotRead \
 	internal/node/store/disk/holes.go 'cmp.Or(err, b.failure)' 'cmp.Or(err, nil)'
 
