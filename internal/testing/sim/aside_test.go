@@ -211,6 +211,20 @@ func TestANodeStartsWhateverErrorItsDiskGives(t *testing.T) {
 	}
 }
 
+// It has written nothing since its start, so no sync tells it.
+func TestAnIdleNodeStartsAgainOnceItsStoreIsRemoved(t *testing.T) {
+	c := scenario(t, oneShard)
+	p := c.harm(c.nodes[2])
+	c.seals(62) // The WAL lets go of the batches.
+	p.Kill()
+	c.everyReplicaServes()
+	c.failCalls([]*process{p}, lapse{sim.Open, syscall.ENOENT}, "", 0)
+	boots := p.boots
+	c.must(p.Disk.Files.FS().RemoveAll(filepath.Join(dataDir, node.StoreDir)))
+	c.await("a start", func() bool { return p.boots > boots })
+	c.finish()
+}
+
 // Node 3 was released while it was away. It has the last copy, and only in the folder that it has set aside.
 func TestAShardThatOnlyAFolderHasIsFound(t *testing.T) {
 	l := oneShard
