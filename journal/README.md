@@ -509,6 +509,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The final checks](final-check.md)
 - [What a nearly idle node pays](fixed-costs.md)
 - [Credit from the socket to the store](flow-control.md)
+- [Raft among boots: the sealers' side of the keepers](founding.md)
 - [Reading through one URL](front.md)
 - [Toward 3 billion records](full-size.md)
 - [The history checker and the fault runner](history-checker.md)

@@ -1,5 +1,7 @@
 # A sealer that comes back
 
+This is the design of the first three releases. [Keepers](keepers.md) and [foundings](founding.md) have replaced all of it but the root log.
+
 Raft assumes that a disk remembers. The design study showed a restored member and a lagging one electing a leader
 and dropping a committed write. No process can tell an old disk from an honest restart, so R14 treats every start as
 one: the sealer takes a new boot id, polls its peers, and stays silent until enough have recorded it.

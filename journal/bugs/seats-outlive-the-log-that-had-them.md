@@ -3,7 +3,7 @@ State: open
 Kind: hang
 Found by: reading the code, and then shown in the simulation
 
-**How it shows.** In two ways.
+**How it shows.** In two ways, of which the first ended with `--trust-disk`: [keepers](../keepers.md) now stop sealers that lack a `readdress`.
 - A sealer's `readdress` is committed, and then dropped by a mistaken `--trust-disk`. Those that had heard of it ignore the next sealer's new address, though their own log has it.
 - A sealer misses a retirement, and [is given a false log](false-log-undoes-a-retirement.md) by the retired sealer. It keeps that log's seats after it has heard a present sealer.
 
@@ -22,6 +22,6 @@ And the log would rest on one sealer's word, which a false log can have shaped. 
 **Meanwhile.** Repeat each `readdress` that was dropped, in order. On the real programs a sealer that was moved next then became `ready`, and every process had its address. It did not without
 the repetition, or if only the last of two was repeated. Or replace the sealer that was misled: in the simulation all five were then ready, with the log's seats.
 
-**Tests.** `TestSeatsChangeAgainAfterTheOverrideHasDroppedAReaddress` and `TestASealerThatWasGivenAFalseLogIsCorrected` are expected to fail.
+**Tests.** `TestASealerThatWasGivenAFalseLogIsCorrected` is expected to fail. `TestAReaddressOutlastsTheDisksOfMostSealers` covers the first way.
 
 **Cost.** Those processes cannot reach a sealer that is moved or replaced later.
