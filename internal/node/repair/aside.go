@@ -42,7 +42,8 @@ type folder struct {
 	gaps    []store.Gap
 	turn    int
 	probeAt time.Duration
-	// thinned has the shards whose tables have been deleted, and emptied says that all its files have been. Only Thin uses them.
+	// thinned has the shards whose tables have been deleted, and emptied says that all its files have been.
+	// Only Thin uses them.
 	thinned map[uint32]bool
 	emptied bool
 	open    *opened // nil while it is closed
@@ -136,7 +137,8 @@ func (a *Asides) use(f *folder, work func(old *store.Store) error) error {
 func (a *Asides) Offer(shard uint32, seq uint64, run func(Call) error) bool {
 	for _, f := range slices.Backward(a.list()) {
 		// If the store has the page list, any other version may share the pages and values that it lacks.
-		if (a.own.Has(shard, seq) || a.mayHave(f, shard, seq)) && a.use(f, func(old *store.Store) error { return run(a.callOf(old)) }) == nil {
+		likely := a.own.Has(shard, seq) || a.mayHave(f, shard, seq)
+		if likely && a.use(f, func(old *store.Store) error { return run(a.callOf(old)) }) == nil {
 			return true
 		}
 	}

@@ -290,3 +290,28 @@ func TestAFullDiskGivesUpAFolderOnlyIfOthersHoldItsShardsAndPins(t *testing.T) {
 	f.awaitNoneAside()
 	f.membersProve(f.pinned)
 }
+
+// A start does not read those values, and the copy of the upper half does.
+func TestABadSectorAmongTheValuesOfASplitKeepsNoNodeDown(t *testing.T) {
+	t.Parallel()
+	f := newFragile(t, *firstSeed)
+	p := f.nodes[2]
+	f.put(keyName(keyCount/2 - 1))
+	f.seals(2)
+	f.spoilSectors(p, p.storeFiles(".rows")...)
+	fault := p.Disk.Fault
+	p.Disk.Fault = func(call sim.Call, path string) error {
+		if call == sim.Read && p.node() == nil && ownPath(path) == path {
+			return nil
+		}
+		return fault(call, path)
+	}
+	f.splits = true
+	f.await("the split", func() bool { return len(f.current) == 3 })
+	f.Run(store.Lasting)
+	f.everyReplicaServes()
+	if p.boots > 2 {
+		t.Errorf("the node started %d times, want once for the split and once to set its store aside", p.boots)
+	}
+	f.losesNothing()
+}
