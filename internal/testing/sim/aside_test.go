@@ -211,6 +211,20 @@ func TestANodeStartsWhateverErrorItsDiskGives(t *testing.T) {
 	}
 }
 
+// It has written nothing since its start, so no sync tells it.
+func TestAnIdleNodeStartsAgainOnceItsStoreIsRemoved(t *testing.T) {
+	c := scenario(t, oneShard)
+	p := c.harm(c.nodes[2])
+	c.seals(62) // The WAL lets go of the batches.
+	p.Kill()
+	c.everyReplicaServes()
+	c.failCalls([]*process{p}, lapse{sim.Open, syscall.ENOENT}, "", 0)
+	boots := p.boots
+	c.must(p.Disk.Files.FS().RemoveAll(filepath.Join(dataDir, node.StoreDir)))
+	c.await("a start", func() bool { return p.boots > boots })
+	c.finish()
+}
+
 // Node 3 was released while it was away. It has the last copy, and only in the folder that it has set aside.
 func TestAShardThatOnlyAFolderHasIsFound(t *testing.T) {
 	l := oneShard
@@ -275,4 +289,29 @@ func TestAFullDiskGivesUpAFolderOnlyIfOthersHoldItsShardsAndPins(t *testing.T) {
 	f.everyReplicaServes()
 	f.awaitNoneAside()
 	f.membersProve(f.pinned)
+}
+
+// A start does not read those values, and the copy of the upper half does.
+func TestABadSectorAmongTheValuesOfASplitKeepsNoNodeDown(t *testing.T) {
+	t.Parallel()
+	f := newFragile(t, *firstSeed)
+	p := f.nodes[2]
+	f.put(keyName(keyCount/2 - 1))
+	f.seals(2)
+	f.spoilSectors(p, p.storeFiles(".rows")...)
+	fault := p.Disk.Fault
+	p.Disk.Fault = func(call sim.Call, path string) error {
+		if call == sim.Read && p.node() == nil && ownPath(path) == path {
+			return nil
+		}
+		return fault(call, path)
+	}
+	f.splits = true
+	f.await("the split", func() bool { return len(f.current) == 3 })
+	f.Run(store.Lasting)
+	f.everyReplicaServes()
+	if p.boots > 2 {
+		t.Errorf("the node started %d times, want once for the split and once to set its store aside", p.boots)
+	}
+	f.losesNothing()
 }
