@@ -23,10 +23,7 @@ func (s *Sealer) answerReport(p *public, from wire.Peer, report *wire.ArchiveRep
 	return d, nil
 }
 
-func (s *Sealer) answerCuts(p *public, from wire.Peer, r *wire.CutsRequest) (wire.Message, error) {
-	if err := p.withheld(from, r.Epoch); err != nil {
-		return nil, err
-	}
+func (s *Sealer) answerCuts(p *public, r *wire.CutsRequest) (wire.Message, error) {
 	e, err := s.provableEpoch(p, r.Epoch)
 	if err != nil {
 		return nil, err

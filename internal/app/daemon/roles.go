@@ -30,6 +30,11 @@ import (
 
 func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, error) {
 	data := p.Path(registry.DataDir)
+	disk := newTimedDisk(vfs.Default, data)
+	keeper, err := p.startKeeper(ctx, disk)
+	if err != nil {
+		return nil, nil, err
+	}
 	keys, err := p.env.key.Open(ctx, vfs.Default, filepath.Join(data, registry.KeyDir), p.ManifestHash)
 	if err != nil {
 		return nil, nil, err
@@ -37,13 +42,12 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	if err := p.convertStore(ctx, keys.Manifest().Params); err != nil {
 		return nil, nil, err
 	}
-	disk := newTimedDisk(vfs.Default, data)
 	spares := &backup.Spares{Dir: p.Path(registry.RestoreDir), Params: keys.Manifest().Params, Log: p.Log}
 	sealed := make(chan struct{})
 	n, err := p.newNode(ctx, disk, node.Config{
 		Self: p.Self.ID, Settings: p.Settings, Keys: keys, Authority: []byte(p.Authority), MemoryBytes: p.liveBytes(), LastResort: spares.Repair,
 		Crowded: new(crowding).crowded, Busy: (&busyMeter{cores: p.env.Cores()}).busy, Stalled: p.env.stalledFor,
-		MaxShardBytes: p.shardBytes(), Outgrown: p.logOutgrown, Sealed: sealed, Within: wait.Within,
+		MaxShardBytes: p.shardBytes(), Outgrown: p.logOutgrown, Sealed: sealed, Keeper: keeper, Within: wait.Within,
 	})
 	if outgrown, ok := errors.AsType[*node.OutgrownError](err); ok {
 		return nil, nil, withAdvice(outgrown)
@@ -109,7 +113,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	desk := &admin.Desk{Log: p.Log, Welcome: wire.Welcome{Settings: p.Settings, ManifestHash: p.ManifestHash, Authority: []byte(p.Authority), Issuer: deputy}}
 	disk := newTimedDisk(vfs.Default, p.Path(registry.DataDir))
 	s, err := sealer.New(p.env, disk, disk.dir, sealer.Config{
-		Self: p.Self.ID, Settings: p.Settings, Seats: p.gate.seats, Signer: signer, Deeds: keys.Manifest().DeedKeys, Lost: p.Lost, TrustDisk: p.TrustDisk,
+		Self: p.Self.ID, Settings: p.Settings, Seats: p.gate.seats, Signer: signer, Deeds: keys.Manifest().DeedKeys, Lost: p.Lost,
 		Amended: desk.Amended, MaxConnections: openfiles.Of(true).Nodes,
 		Planner: planner.New(p.Settings, keys.Manifest().Params.Shape), KeyShare: p.env.key.Lack,
 	})
@@ -137,10 +141,14 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	return s, api.NewProcess(api.Process{
 		Self: p.Self.ID, Epoch: epoch,
 		Metrics: func() []api.Metric {
+			keepers, spare := s.Keepers()
 			return append(slices.Concat(p.metrics(), p.hostMetrics(disk), cluster.metrics(), archivesMetrics(s.State())),
 				api.Metric{Name: "sealed_epoch", Help: "The newest epoch that this sealer knows.", Value: float64(epoch())},
 				api.Metric{Name: "clock_error_seconds", Help: "How far this machine's clock is ahead of the time that the sealers agree on.", Value: s.ClockError().Seconds()},
 				api.Metric{Name: "sealer_lost", Help: "Old roots, shard tables and slices of the opening key that no sealer has.", Value: float64(s.LostRecords() + p.env.key.Lost())},
+				api.Metric{Name: "keepers", Help: "Nodes that record the end of the sealers' log.", Value: float64(keepers)},
+				api.Metric{Name: "keepers_spare", Help: "How many more keepers could fall silent before a founding lacks its quorum.", Value: float64(spare)},
+				api.Metric{Name: "sealing_waits", Help: "1 while this sealer waits for keepers or other sealers.", Value: oneIf(s.Waiting() != "")},
 				api.Metric{Name: "sealer_leading", Help: "1 while this sealer leads.", Value: oneIf(s.Leading())})
 		},
 		Ready: s.Unready,

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/keeper"
 )
 
 // The second version of an entry added Reliefs, the third stood for Seal.StepsBack, and
@@ -20,6 +21,7 @@ type Entry struct {
 	Grants        []Grant
 	Seal          *Seal
 	Reliefs       []FirstMirrors
+	Committee     *keeper.Committee // as in Committee.After
 
 	earlier bool // it was read in a version before the fifth, and keeps the rules of that
 }
@@ -30,6 +32,9 @@ func (e *Entry) Walk(c *codec.C) {
 	c.Versions(&version, entryVersion)
 	if c.Decoding() {
 		e.earlier = version < rollVersion
+	}
+	if version >= entryVersion {
+		codec.Optional(c, &e.Committee)
 	}
 	e.WalkFirst(c)
 	codec.List(c, &e.Registrations)
@@ -58,12 +63,23 @@ func (e *Entry) Walk(c *codec.C) {
 		e.WalkLast(c)
 		if e.Seal != nil {
 			c.Bool(&e.Seal.Interim)
-			e.Seal.Roll.Walk(c)
+			if version == rollVersion {
+				skipRollChange(c)
+			}
 		}
 	}
 	if version >= entryVersion {
 		codec.Optional(c, &e.Archive)
 	}
+}
+
+// PeekCommittee returns the Committee of an encoded Entry. It costs nothing for the many that have none.
+func PeekCommittee(data []byte) *keeper.Committee {
+	var e Entry
+	if len(data) < 2 || data[0] < entryVersion || data[1] == 0 || codec.Decode(data, &e) != nil {
+		return nil
+	}
+	return e.Committee
 }
 
 // A FirstMirrors gives a shard its first mirrors, without waiting for a seal.
@@ -135,7 +151,6 @@ type Seal struct {
 	Interim bool
 	Cuts    []Cut
 	Changes []Change
-	Roll    RollChange
 }
 
 // Walk implements codec.Walker.
@@ -200,7 +215,7 @@ func (s *Split) Walk(c *codec.C) {
 // A ChangeKind says what a Change does.
 type ChangeKind uint8
 
-// The kinds of Change. CancelSplit, Swap, HandBack and Depose start a new generation,
+// The kinds of Change. CancelSplit, Swap and HandBack start a new generation,
 // which ends the batches that are not yet sealed. The others change nothing
 // that a cut is tested against, and leave writes undisturbed.
 const (
@@ -226,9 +241,6 @@ const (
 	Release
 	// Relist puts Node in Leaving, since it has found the shard on its disk. No epoch waits for it.
 	Relist
-	// Depose leaves the shard without a primary until the next grant, so that a Swap can replace one
-	// which is down while too few members are up to complain of it.
-	Depose
 	// NoteDown, NoteBack and ForgetLapse begin, halt and delete the Lapse of each of Holders. They name no shard.
 	NoteDown
 	NoteBack

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/keeper"
 )
 
 // A Shard is one shard's record. It is never changed once a State holds it, so
@@ -93,11 +94,10 @@ type State struct {
 	WindowEpochs uint64         // in regular seals
 	Interims     wire.Interims  // those in the window, and at least in the last MinInterimSpan regular seals
 	MapVersion   uint64
-	Shards       []*Shard  // by number; nil if unused
-	Nodes        []*Node   // by number; nil if unused
-	Absences     []Absence // by ascending node
-	Lapses       []Lapse   // by ascending node
-	Spare        []uint32  // the shard numbers that are neither used nor reserved
+	Shards       []*Shard // by number; nil if unused
+	Nodes        []*Node  // by number; nil if unused
+	Lapses       []Lapse  // by ascending node
+	Spare        []uint32 // the shard numbers that are neither used nor reserved
 	Pinned       []wire.Pin
 	Pins         []uint64 // the epochs in Pinned, ascending
 
@@ -107,6 +107,7 @@ type State struct {
 	Sealers        []wire.PeerInfo
 	SealersVersion uint64 // the MapVersion when Sealers last changed
 	Handover       *Handover
+	Committee      keeper.Committee
 	Invitations    []Invitation
 	Revoked        []wire.Revocation // it only grows, so a node's knowledge of it is a length
 	Unsigned       []Unsigned
@@ -204,10 +205,11 @@ func (s *State) Walk(c *codec.C) {
 	codec.List(c, &s.Revokers)
 	codec.Each(c, &s.Recent, codec.Uint[uint64])
 	s.Interims.Walk(c)
-	codec.List(c, &s.Absences)
 	if version < snapshotVersion {
+		skipAbsences(c)
 		return
 	}
+	s.Committee.Walk(c)
 	codec.List(c, &s.Lapses)
 	s.walkArchiving(c)
 }

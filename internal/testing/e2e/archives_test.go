@@ -63,7 +63,7 @@ func sealOne(t *testing.T, c *Cluster, w client.Write) uint64 {
 
 func TestAReleasedProgramReadsThePastFromArchivesThatDivideTheKeys(t *testing.T) {
 	t.Parallel()
-	released := Release(t, "b9282241")
+	released := Release(t, ThirdRelease)
 	c := Start(t, withArchives(0), func(o *devcluster.Options) { o.Spec.Slots, o.Spec.PageRecords, o.Spec.Shards = 16, 4, 12 })
 	for _, bound := range []string{"--end", "--start"} {
 		port := strconv.Itoa(devcluster.FreePorts(2))
