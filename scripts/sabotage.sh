@@ -528,6 +528,9 @@ guard "another member's answer before a node serves" internal/testing/sim TestWi
 guard "a node's silence until its own notice" internal/testing/sim TestANodeThatGoesByHearsay \
 	internal/node/review.go 'if !n.session.informed {' 'if false {'
 
+guard "pruning by hearsay" internal/testing/sim TestANodeThatFollowsItsPeers \
+	internal/node/hearsay.go 'n.ageShards()' ''
+
 guard "asking for a missed cut" internal/testing/sim TestACutIsReplayedByANode \
 	internal/node/review.go 'n.run(n.recovery.AskMissed())' ''
 

@@ -13,7 +13,7 @@ import (
 )
 
 // This file lets a node that has started serve reads while no sealer sends it a notice (R10). It catches up with
-// the notices that its shards' other members have. It sends no pulse, and attests and leads nothing, and deletes no shard.
+// the notices that its shards' other members have. It sends no pulse, attests and leads nothing, and deletes no shard.
 
 const (
 	// A node asks its peers once the sealers' first answer or notice is askInterval late, and then that often.
@@ -31,7 +31,7 @@ type secondhand struct {
 	askAt time.Duration
 	// Until deferUntil a sealer is about to send a notice.
 	deferUntil time.Duration
-	// It has asked once, and given all peers the time to answer. So a quick one with an old disk does not speak for them.
+	// asked says that the members have had a round in which to answer. A quick one with an old disk must not speak for all.
 	asked bool
 	// changed says that the record has, since the replicas were told of it.
 	changed bool
@@ -159,14 +159,15 @@ func (n *Node) followHearsay() {
 	if h.epoch == 0 {
 		n.env.Log().Warn("no sealer has sent an epoch, so this node serves reads by what its peers have", "epoch", newest.Epoch)
 	}
-	h.epoch, n.epoch, n.session.interims = newest.Epoch, newest.Epoch, newest.Interims
+	h.epoch, n.epoch = newest.Epoch, newest.Epoch
+	n.session.interims, n.session.windowStart = newest.Interims, newest.WindowStart(&n.config.Settings)
 	h.witnesses.Store(new(slices.DeleteFunc(h.record.Witnesses(), func(id wire.Peer) bool { return !h.record.Answered(id) })))
 	if newest.Epoch > n.session.witnessEpoch {
 		n.session.witness, n.session.witnessEpoch = bytes.Clone(newest.SignedRoot), newest.Epoch
 		n.storeWitness()
 	}
 	n.reads.Heard(n.session.witnessEpoch)
-	n.recovery.Heard(newest.Epoch, newest.WindowStart(&n.config.Settings), newest.Pins)
+	n.recovery.Heard(newest.Epoch, n.session.windowStart, newest.Pins)
 	for _, notice := range confirmed {
 		for i := range notice.Shards {
 			s := n.shard(notice.Shards[i].Shard)

@@ -17,6 +17,9 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
+// maxNotices bounds the work of one answer. An honest one has a notice for each shard at most, and mostly one in all.
+const maxNotices = 1024
+
 // A Record holds the newest word on each of a node's shards, and which peers have answered.
 type Record struct {
 	self wire.Peer
@@ -159,13 +162,16 @@ func (r *Record) Hear(from wire.Peer, h *wire.Hearsay) (changed bool, err error)
 	if len(h.Notices) == 0 && (!answered || h.Stamp != last.stamp) {
 		return false, nil // It is for an earlier boot.
 	}
+	if len(h.Notices) > maxNotices {
+		return false, fmt.Errorf("%d notices are too many", len(h.Notices))
+	}
 	for i := range slices.Backward(h.Notices) {
 		news, err := r.Add(&h.Notices[i])
 		if changed = changed || news; err != nil {
 			return changed, err
 		}
 	}
-	r.answers[from] = answer{h.Stamp, h.Proven}
+	r.answers[from] = answer{h.Stamp, slices.Clone(h.Proven[:min(len(h.Proven), len(r.ours))])}
 	return changed || !answered, nil
 }
 

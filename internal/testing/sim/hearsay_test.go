@@ -219,6 +219,24 @@ func TestANodeThatGoesByHearsayAttestsAndLeadsNothing(t *testing.T) {
 	c.finish()
 }
 
+func TestANodeThatFollowsItsPeersByHearsayForLongPrunesItsStore(t *testing.T) {
+	l := oneShard
+	l.window = 4
+	c := scenario(t, l)
+	p, first := c.nodes[2], c.shard().Cut.Seq
+	c.cutFrom(p.ID, true)
+	p.CutPower()
+	c.startWriting(c.interval)
+	c.seals(40)
+	c.writeGap = 0
+	c.seals(3)
+	c.servesSoon(p, c.latest(keyName(0), c.epoch()-2))
+	if _, err := p.node().Answer(1, &wire.RepairRequest{Seq: first, Part: wire.PagesPart}); err == nil {
+		t.Errorf("batch %d is still stored, of %d", first, c.shard().Cut.Seq)
+	}
+	c.finish()
+}
+
 func TestWithoutSealersAFreshClientGetsTheMapAndThePast(t *testing.T) {
 	c := scenario(t, oneShard)
 	w := c.newWrite(keyName(0))
