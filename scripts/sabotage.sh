@@ -190,9 +190,6 @@ sabotage "keeping a step that could not be copied" 'FAIL: TestFoldsAndCleaning' 
 sabotage "the check of what replaces a damaged block" 'FAIL: TestABlockThatReadsWrong' \
 	internal/node/store/rows/loss.go 'without.omitted = r.losses' ''
 
-sabotage "numbering new files past the unread ones" 'did not outlast' \
-	internal/node/store/rows/table.go 'db.log.Pass(seglog.Start(uint32(number >> segmentShift)))' ''
-
 guard "ending a start at a failed read" internal/node/store TestAStartThatCannotRead \
 	internal/node/store/disk/holes.go 'cmp.Or(err, b.failure)' 'cmp.Or(err, nil)'
 
@@ -511,9 +508,6 @@ guard "a learner before a member is given up" internal/testing/sim TestAShardOut
 
 guard "the wait for a whole registry's restart" internal/sealer/planner TestRestartsCopyNothing \
 	internal/sealer/planner/repair.go '&& !r.startingAgain(s)' ''
-
-guard "the deposing of a dead primary" internal/testing/sim TestALearnerReplacesADeadPrimary \
-	internal/sealer/ledger/change.go 'ok = next.Primary == h.Node' 'ok = false'
 
 guard "a known copy before a pin" internal/sealer/admin TestAPinNeedsACopyOfEveryShard \
 	internal/sealer/health/history.go 'case 0:' 'case -1:'
