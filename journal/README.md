@@ -534,6 +534,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Publishers](publishers.md)
 - [One limit on reads](read-limits.md)
 - [The read path](read-path.md)
+- [Serving reads after a restart while no sealer is up](reads-without-sealers.md)
 - [Moving replicas](rebalancing.md)
 - [A replica's recovery as a package](recovery-package.md)
 - [Repair](repair.md)
