@@ -19,7 +19,7 @@ to the roll call promised nothing, and any one node could hold the only copy. It
 | Tendermint's two votes among sealers and keepers, modelled in [`research/voting`](../research/voting/DESIGN.md) | Bears a lying sealer. 190,000 histories, no fork | Elections, replication and catching up would be home-made, and every block would need two thirds of the keepers |
 | **Raft among boots, under keepers**, modelled in [`research/sealing`](../research/sealing) | Raft stays, and its recovery runs at every full start | Sealers must not lie |
 
-The chosen model runs the real Raft library. In 9,500 histories of 40 faults, with 39,641 foundings, none forked. 1,891 ended in a stop, all where most sealers had gone back and the marked log was gone.
+The chosen model runs the real Raft library. In 9,300 histories of 40 faults, with 39,551 foundings, none forked. 1,586 ended in a stop, all where most sealers had gone back and the marked log was gone.
 Sixteen weakened rules each fail: fifteen in those histories, and founding without a survey in a test of its own. The rarest, a group that starts before its base is kept, first forks in history 8,864.
 
 ## Two nodes of three down
@@ -65,6 +65,17 @@ In the simulation, with real nodes and 1 s epochs. *Resumed* is when a node has 
 | A sealer and a tenth of 4, 9 or 30 nodes never return from a full stop | Waits for ever | Resumed after 4.0 to 4.1 s |
 | A keeper leaves each second, of 24 among 40 nodes | | No root is 0.1 s late |
 | The same, and all sealers restart | | Resumed after 6.1 s |
+
+On real processes with 2 s epochs, on four shared cores:
+
+| Case | Result |
+|---|---|
+| 18 nodes and 5 sealers in three sites. One site goes dark, and another sealer restarts | Longest gap between roots 7.7 s, and no read or write failed |
+| A full stop of 40 nodes and 5 sealers, after which two nodes never return | Roots 3.2 s after the start |
+| 40 nodes, of which 24 a minute leave until half are away, and the leader restarts every 15 s | Longest gap 2.04 s |
+| `chaos` with the sealers' faults, on 3, 5 and 9 nodes | 77 faults, no violation |
+
+The notice to 30,000 stand-ins and the time of a failover were not measured again. With 600 stand-ins the last notice came after 105 ms.
 
 ## A test that could not fail
 
