@@ -85,3 +85,6 @@ founding quorum. A fork needs four things in a row: few keepers hear of an entry
 
 It then found two forks in 1,000 seeds of the unchanged code, both with five nodes. The committee had shrunk to three, one keeper and the sealers had kept an entry, and exactly those went back. That is the limit of three
 keepers, reached in a larger registry. Shrinking stays, since without it the silent nodes would stop the next restart, but the threat model's limits go by the committee at the time, and so does the test.
+
+After that, 1,400 seeds had no fork and lost no amendment. Two of them, 78 and 1263 at that commit, failed the last check that the window is provable: an epoch was in no sealer's archive. In both, all three sealers had gone back, so
+every copy of it was probably on a disk that the test had taken away. That was not traced.
