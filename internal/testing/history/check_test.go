@@ -79,9 +79,10 @@ func record(t *testing.T, c *e2e.Cluster) (*Recorder, *bytes.Buffer) {
 	return r, out
 }
 
-// recordOutage records a real cluster that loses two nodes and gets them back.
+// recordOutage records a real cluster that loses two nodes and gets them back. It has no
+// spare node, which would give the shards their quorum back at once.
 func recordOutage(t *testing.T) (*e2e.Cluster, []byte) {
-	c := e2e.Start(t, func(o *devcluster.Options) { o.Spec.WindowEpochs = 10_000 })
+	c := e2e.Start(t, func(o *devcluster.Options) { o.Nodes, o.Spec.WindowEpochs = 3, 10_000 })
 	r, out := record(t, c)
 	release := r.DemandService(0)
 	r.DemandWrites(t.Context(), maxShards)
