@@ -33,6 +33,8 @@ Setting aside at once would lose no record or pin, but an outage of one minute o
 - **A file that fails again becomes an empty file**, and is unlinked only if that fails too. Otherwise the log would use its name again, and a fault that goes with the name would never end.
 - **A folder is renamed twice.** Between the renames a start goes on from the same folder. Otherwise each start that failed half-way would add one.
 - **A deleted file is not waited for.** Under the first rules a repair's write used to put a deleted log back from its open handle. Repairs now stop at the failed read, so the probe does it.
+- **Only the first wait is long.** A repair stops at its first failed read, so several bad files of one shard were found one after another, at 4 minutes each.
+- **A former holder cannot be required to be whole.** Nothing repairs it, and an older pin keeps it listed, so its folder stayed for good.
 - **The prototype dropped a safeguard that is still needed.** A block that reads wrong once must not vouch for its own replacement, although no read failed.
 - **On a full disk the folder and the repair wait for each other**, since the links keep every file that a fold lets go. The sealers now say how many copies each shard's scarcest pin has, so that a shard's tables can go early.
 

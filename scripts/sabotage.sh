@@ -220,6 +220,9 @@ guard "reporting shards that only a folder has" internal/testing/sim TestAShardT
 guard "keeping a folder until the registry is whole" internal/testing/sim TestAShardThatOnlyAFolderHas \
 	internal/node/unread.go 'whole && nodeWhole' 'nodeWhole'
 
+guard "excusing a former holder from being whole" internal/testing/sim TestAFormerHolderThatIsDamaged \
+	internal/node/recovery/unread.go 'c.listed && !c.Follows() &&' 'false &&'
+
 guard "keeping a pin's tables on a full disk" internal/testing/sim TestAFullDiskGivesUpAFolder \
 	internal/node/unread.go ' && s.PinCopiesLacking == 0' ''
 

@@ -211,6 +211,29 @@ func TestANodeStartsWhateverErrorItsDiskGives(t *testing.T) {
 	}
 }
 
+// An older pin keeps node 3 listed after the shard has left it, and nothing repairs its copy.
+func TestAFormerHolderThatIsDamagedDeletesItsFolder(t *testing.T) {
+	l := oneShard
+	l.nodes, l.window = 4, 4
+	l.planner = func(c *cluster) sealer.Planner { return plannerFunc(c.move) }
+	c := scenario(t, l)
+	p, pin := c.nodes[2], c.pin(c.epoch())
+	c.put(keys(0, keyCount)...)
+	c.seals(62) // The WAL lets go of the batches.
+	p.stop()
+	c.mover = p.ID
+	c.await("the move", func() bool { return slices.Contains(c.shard().Leaving, p.ID) })
+	c.mover = 0
+	c.spoilSectors(p, slices.Concat(p.storeFiles(".rows"), p.storeFiles(".table"))...)
+	p.resume()
+	c.Run(store.Lasting - 10*time.Second)
+	c.awaitAside(p)
+	if c.awaitNoneAside(); !slices.Contains(c.shard().Leaving, p.ID) {
+		t.Error("the node has been released")
+	}
+	c.membersProve(pin)
+}
+
 // It has written nothing since its start, so no sync tells it.
 func TestAnIdleNodeStartsAgainOnceItsStoreIsRemoved(t *testing.T) {
 	c := scenario(t, oneShard)
@@ -298,7 +321,8 @@ func TestABadSectorAmongTheValuesOfASplitKeepsNoNodeDown(t *testing.T) {
 	p := f.nodes[2]
 	f.put(keyName(keyCount/2 - 1))
 	f.seals(2)
-	f.spoilSectors(p, p.storeFiles(".rows")...)
+	bad := p.storeFiles(".rows")
+	f.spoilSectors(p, bad...)
 	fault := p.Disk.Fault
 	p.Disk.Fault = func(call sim.Call, path string) error {
 		if call == sim.Read && p.node() == nil && ownPath(path) == path {
@@ -310,8 +334,8 @@ func TestABadSectorAmongTheValuesOfASplitKeepsNoNodeDown(t *testing.T) {
 	f.await("the split", func() bool { return len(f.current) == 3 })
 	f.Run(store.Lasting)
 	f.everyReplicaServes()
-	if p.boots > 2 {
-		t.Errorf("the node started %d times, want once for the split and once to set its store aside", p.boots)
+	if p.boots > 1+len(bad) {
+		t.Errorf("the node started %d times, want once for the split and at most once for each file", p.boots)
 	}
 	f.losesNothing()
 }
