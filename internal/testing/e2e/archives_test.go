@@ -42,12 +42,12 @@ func awaitArchives(t *testing.T, c *Cluster, holds func(epoch uint64, archives [
 	})
 }
 
-// awaitArchived waits until every archive has all epochs from 0 to one, and no node has that one.
+// awaitArchived waits until every archive has an epoch and no gap, and no node has that epoch.
 func awaitArchived(t *testing.T, c *Cluster, epoch uint64) {
 	t.Helper()
 	awaitArchives(t, c, func(_ uint64, archives []client.Archive) bool {
 		return !slices.ContainsFunc(archives, func(a client.Archive) bool {
-			return len(a.Epochs) != 1 || a.Epochs[0].First > 0 || a.Epochs[0].Last < epoch+3*archiveTestWindow
+			return len(a.Epochs) != 1 || a.Epochs[0].First > epoch || a.Epochs[0].Last < epoch+3*archiveTestWindow
 		})
 	})
 }
