@@ -509,6 +509,12 @@ guard "a learner before a member is given up" internal/testing/sim TestAShardOut
 guard "the wait for a whole registry's restart" internal/sealer/planner TestRestartsCopyNothing \
 	internal/sealer/planner/repair.go '&& !r.startingAgain(s)' ''
 
+guard "a learner for a member that reaches no peer" internal/testing/sim TestAShardOutlivesTwoDeathsBeside \
+	internal/sealer/planner/repair.go '|| slices.Contains(s.stranded, h.ID)' ''
+
+guard "no lapse from a change of leader" internal/testing/sim TestAChangeOfLeaderHoldsUpNoLastCopy \
+	internal/sealer/planner/lapses.go '!h.unbroken && ' ''
+
 guard "a known copy before a pin" internal/sealer/admin TestAPinNeedsACopyOfEveryShard \
 	internal/sealer/health/history.go 'case 0:' 'case -1:'
 

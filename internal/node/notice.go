@@ -136,20 +136,27 @@ func (n *Node) reportHealth() {
 	r.Cores, r.Found = uint32(n.env.Cores()), n.recovery.ReviewListings()
 	r.Room = n.roomLeft()
 	reads := n.heat.takeEpoch()
-	r.Gaps = n.recovery.Gaps()
+	r.Gaps, r.Lags = n.recovery.Gaps(), nil
+	elapsed := min(n.env.Now()-n.session.healthAt, n.config.Settings.EpochInterval)
+	n.session.healthAt = n.env.Now()
 	for _, s := range n.ordered {
 		if !s.Listed() || !s.Follows() {
+			s.lag = wire.Lag{}
 			continue
 		}
 		read := reads[s.Shard()]
 		unready := !s.Ready() || !s.Linked()
-		if unready && n.copyStalled(s) || s.Member() && n.recovery.PinTooLarge(s.Copy) {
+		if unready && n.copyStalled(s) {
+			r.Stalled, s.lag.Stalled = append(r.Stalled, s.Shard()), s.lag.Stalled+elapsed
+		} else if !unready && s.Member() && n.recovery.PinTooLarge(s.Copy) {
 			r.Stalled = append(r.Stalled, s.Shard())
 		}
 		if unready {
-			r.Unready = append(r.Unready, s.Shard())
+			s.lag.Shard, s.lag.For = s.Shard(), s.lag.For+elapsed
+			r.Unready, r.Lags = append(r.Unready, s.Shard()), append(r.Lags, s.lag)
 			continue
 		}
+		s.lag = wire.Lag{}
 		// Backups give the size too, so that a shard is counted while it has no primary.
 		if v := s.Base().Version; read > 0 || slices.Contains(s.State().Members, n.config.Self) {
 			r.Loads = append(r.Loads, wire.Load{

@@ -26,7 +26,8 @@ type session struct {
 	witness      []byte
 	witnessEpoch uint64
 
-	report wire.Report // being gathered
+	report   wire.Report   // being gathered
+	healthAt time.Duration // when it last had the once-an-epoch part
 }
 
 // recallWitness follows the replay of the WAL, which has the newest root too, or had it alone in earlier releases.

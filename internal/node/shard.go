@@ -22,6 +22,7 @@ type shard struct {
 	idsAt      time.Duration // when it may next ask for request ids
 	idRest     time.Duration
 	lastSealed lastSealed
+	lag        wire.Lag // as last reported
 
 	quorum bool        // another member can attest
 	lack   wire.Reason // why it takes no puts for want of room, if so

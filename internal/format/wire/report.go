@@ -54,7 +54,8 @@ type Report struct {
 	Pace      *Pace    // nil after an interim seal
 	Unready   []uint32 // the shards it follows whose cut at Epoch it does not hold
 	Found     []uint32 // some shards on its disk that it is not listed for, and did not see released
-	Stalled   []uint32 // those that it finds no source for or has just failed to copy; as a member, those with a pin too large for it
+	Stalled   []uint32 // those that it finds no source for or has just failed to copy, or holds but for a pin too large for it
+	Lags      []Lag    // one for each of Unready
 	Loads     []Load   // the shards that it is a member of, or that were read
 	Gaps      []Gap    // of the shards that it holds, except as a mirror
 }
@@ -80,6 +81,7 @@ func (r *Report) Walk(c *codec.C) {
 	codec.Each(c, &r.Unready, codec.Uint[uint32])
 	codec.Each(c, &r.Found, codec.Uint[uint32])
 	codec.Each(c, &r.Stalled, codec.Uint[uint32])
+	codec.List(c, &r.Lags)
 	codec.List(c, &r.Loads)
 	codec.List(c, &r.Gaps)
 }

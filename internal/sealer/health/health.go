@@ -49,8 +49,9 @@ type node struct {
 	stuck   bool
 	cores   int
 	paces   paces
-	unready []uint32 // ascending
-	stalled []uint32
+	unready []uint32   // ascending
+	stalled []uint32   // ascending
+	lags    []wire.Lag // by ascending shard
 	room    int64
 	found   []uint32
 	gaps    []wire.Gap // by ascending shard
@@ -111,7 +112,8 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 		}
 		n.known, n.epoch, n.stuck, n.loads = true, r.Epoch, r.Stuck, r.Loads
 		n.room = r.Room
-		n.cores, n.stalled, n.found = int(r.Cores), r.Stalled, r.Found
+		n.cores, n.stalled, n.found = int(r.Cores), slices.Sorted(slices.Values(r.Stalled)), r.Found
+		n.lags = slices.SortedStableFunc(slices.Values(r.Lags), func(a, b wire.Lag) int { return cmp.Compare(a.Shard, b.Shard) })
 		n.unready = slices.Sorted(slices.Values(r.Unready))
 		n.gaps = slices.SortedStableFunc(slices.Values(r.Gaps), func(a, b wire.Gap) int { return cmp.Compare(a.Shard, b.Shard) })
 	}
@@ -166,12 +168,29 @@ func (t *Tracker) Answers(s *ledger.State, p wire.Peer) bool {
 	return ok
 }
 
+// Known reports whether p is up, and has said which shards it holds.
+func (t *Tracker) Known(s *ledger.State, p wire.Peer) bool {
+	n, ok := t.up(s, p)
+	return ok && n.known
+}
+
 // Unreachable reports whether p's ports for clients have been found not to answer.
 func (t *Tracker) Unreachable(p wire.Peer) bool { return t.last(p).missedProbes >= unreachableProbes }
 
-// Stalled reports whether p last said that its copy of the shard makes no progress. For a member that is the copy of a pin which outgrows its memory.
+// Stalled reports whether p last said that its copy of the shard makes no progress.
+// For a member that holds the shard, that is the copy of a pin which outgrows its memory.
 func (t *Tracker) Stalled(p wire.Peer, shard uint32) bool {
-	return slices.Contains(t.last(p).stalled, shard)
+	_, stalled := slices.BinarySearch(t.last(p).stalled, shard)
+	return stalled
+}
+
+// Lag returns for how long p last said that it has lacked the shard's sealed cut, which is zero if it has that.
+func (t *Tracker) Lag(p wire.Peer, shard uint32) wire.Lag {
+	lags := t.last(p).lags
+	if i, found := slices.BinarySearchFunc(lags, shard, func(l wire.Lag, shard uint32) int { return cmp.Compare(l.Shard, shard) }); found {
+		return lags[i]
+	}
+	return wire.Lag{}
 }
 
 // Unsettle has p, which has just failed as a primary, count as steady only from its next

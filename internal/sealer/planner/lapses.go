@@ -15,6 +15,8 @@ import (
 const (
 	// restartTime is how long a member may be away before its shards get learners.
 	restartTime = 30 * time.Second
+	// A node whose reports went through the last leader reaches the new one within rehomeEpochs.
+	rehomeEpochs = 2
 	// A lapse is kept for lapseMemory after the node is back, in case it goes again.
 	lapseMemory = time.Minute
 	// An outage is at least minOutage members, and over one in outageShare, that went down within
@@ -39,7 +41,7 @@ func (r *round) noteLapses() {
 		switch noted := h.lapse.Down > 0 && h.lapse.Back == 0; {
 		case !h.steady && noted:
 			h.downFor = h.lapse.Down
-		case !h.steady && r.last > r.first: // A new leader has yet to hear the nodes.
+		case !h.steady && !h.unbroken && r.earlier > 0: // A new leader has yet to hear the nodes.
 			down.Holders = append(down.Holders, h.CurrentBoot())
 		case noted && h.BootCount == 1 && r.state.Epoch-h.BootEpoch <= h.lapse.Down: // It had yet to start.
 			h.lapse, forget.Holders = ledger.Lapse{}, append(forget.Holders, h.CurrentBoot())

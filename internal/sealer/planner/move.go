@@ -47,7 +47,7 @@ func (r *round) finishMoves(s *shard) {
 		}
 	}
 	if !s.moving {
-		s.moveEpochs, s.stalledEpochs = 0, 0
+		s.moveEpochs = 0
 	}
 	r.unseat(s, seated...)
 }
@@ -58,6 +58,9 @@ func (r *round) finishMove(s *shard, to *host) bool {
 	if i := slices.IndexFunc(s.Members, func(p wire.Peer) bool { return s.successors[p] == to.ID }); i >= 0 {
 		meant = s.Members[i]
 		delete(s.successors, meant)
+	} else if slices.ContainsFunc(s.Members, r.unheard) {
+		s.moving, s.copying = true, true
+		return false
 	} else if slices.ContainsFunc(s.Members, func(p wire.Peer) bool { return r.host(p).lapse.Down > 0 }) {
 		s.repairing = true // That is what the last leader most likely added it for.
 	}
@@ -76,7 +79,7 @@ func (r *round) finishMove(s *shard, to *host) bool {
 	if s.repairing = s.repairing || standsBy; !holds && !r.health.Stalled(to.ID, s.Shard.Shard) {
 		r.accountCopy(s, to)
 	}
-	if holds && standsBy && !s.quorumLost() && !from.dead && (!from.unwanted() || !r.keepsSites(s, from, to)) {
+	if holds && standsBy && !s.quorumLost() && !r.givenUp(s, from) && (!from.unwanted() || !r.keepsSites(s, from, to)) {
 		return false
 	}
 	if s.moving, s.copying = true, s.copying || !holds; !holds {
@@ -90,6 +93,11 @@ func (r *round) finishMove(s *shard, to *host) bool {
 	return true
 }
 
+// unheard reports whether a new leader has yet to learn how p is, and so whom a learner may be for.
+func (r *round) unheard(p wire.Peer) bool {
+	return r.earlier < rehomeEpochs && r.host(p).downFor == 0 && !r.health.Known(r.state, p)
+}
+
 // awaits reports whether a learner that was meant for some member is to stand by for h. It does so
 // until h has the shard again, which is some time after it is up.
 func (r *round) awaits(s *shard, h *host, meant wire.Peer) bool {
@@ -99,12 +107,10 @@ func (r *round) awaits(s *shard, h *host, meant wire.Peer) bool {
 // givesUp reports whether a learner is to be dismissed for not catching up, and if so has
 // the next search pass it over. One that is stalled stays while no other could take its place.
 func (r *round) givesUp(s *shard, from, to *host) bool {
-	if r.health.Stalled(to.ID, s.Shard.Shard) {
-		s.stalledEpochs++
-	}
-	stalled := s.stalledEpochs > learnerSilence<<min(len(s.shunned), 16) && r.searchesLeft > 0 &&
+	lag := r.health.Lag(to.ID, s.Shard.Shard)
+	stalled := uint64(lag.Stalled/r.interval) > learnerSilence<<min(len(s.shunned), 16) && r.searchesLeft > 0 &&
 		r.recipient(s, from, func(other *host) bool { return other != to && r.allowsSite(s, from, other) }) != nil
-	if !stalled && s.moveEpochs <= r.epochsIn(learnerPatience) {
+	if !stalled && lag.For <= learnerPatience && s.moveEpochs <= r.epochsIn(learnerPatience) {
 		return false
 	}
 	r.shun(s, to)

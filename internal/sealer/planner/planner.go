@@ -40,6 +40,7 @@ type Planner struct {
 
 	first, last   uint64 // the run of epochs that it has planned for, with no long gap
 	lastUnixMilli int64
+	earlier       int     // its plans in that run before the last, which interim seals do not hasten
 	trends        []trend // by shard number; nil before the first plan
 	paces         []pace  // by node number
 	latest        *round
@@ -66,7 +67,9 @@ func New(settings wire.Settings, shape scheme.Shape) *Planner {
 func (p *Planner) Plan(state *ledger.State, heard *health.Tracker) []ledger.Change {
 	// Interim seals come without a plan, and are no gap.
 	if p.trends == nil || state.Epoch > p.last+settleEpochs && time.Duration(state.UnixMilli-p.lastUnixMilli)*time.Millisecond > settleEpochs*p.interval {
-		p.first, p.trends = state.Epoch, make([]trend, len(state.Shards))
+		p.first, p.earlier, p.trends = state.Epoch, 0, make([]trend, len(state.Shards))
+	} else {
+		p.earlier++
 	}
 	p.last, p.lastUnixMilli = state.Epoch, state.UnixMilli
 

@@ -24,7 +24,9 @@ func (r *round) assess(s *shard, copies int) {
 			holding++
 			answering++
 		} else if r.health.Answers(r.state, p) {
-			answering++
+			if answering++; copies > 0 && r.strands(s, p) {
+				s.stranded = append(s.stranded, p)
+			}
 		}
 	}
 	if s.shortEpochs++; holding >= 2 {
@@ -33,6 +35,19 @@ func (r *round) assess(s *shard, copies int) {
 	// A member that answers is mending its own copy, or has one that it cannot add to.
 	s.copies = copies
 	s.lastCopy = copies < 2 && s.quorumLost() && (answering < 2 || s.shortEpochs > r.restartEpochs()) && !r.startingAgain(s)
+}
+
+// strands reports whether the member p has been unable to copy s for as long as a restart takes, as when it
+// reaches no peer. One that is copying gets as long as a learner would.
+func (r *round) strands(s *shard, p wire.Peer) bool {
+	lag := r.health.Lag(p, s.Shard.Shard)
+	stalled := lag.Stalled >= restartTime && (len(s.Learners) > 0 || r.health.Stalled(p, s.Shard.Shard))
+	return r.host(p).up && (stalled || lag.For > learnerPatience)
+}
+
+// givenUp reports whether s waits no longer for its member h.
+func (r *round) givenUp(s *shard, h *host) bool {
+	return h.dead || slices.Contains(s.stranded, h.ID) && r.health.Lag(h.ID, s.Shard.Shard).Stalled > r.policy.ReplaceAfter
 }
 
 func (s *shard) quorumLost() bool { return s.shortEpochs >= quorumLostEpochs }
@@ -48,7 +63,7 @@ func (r *round) startingAgain(s *shard) bool {
 	var downFor []uint64
 	expected := true
 	for _, p := range s.Members {
-		if h := r.host(p); !h.up {
+		if h := r.host(p); !r.health.Answers(r.state, p) {
 			downFor, expected = append(downFor, h.downFor), expected && h.expected
 		}
 	}
@@ -61,22 +76,22 @@ func (r *round) startingAgain(s *shard) bool {
 	}
 	return !slices.ContainsFunc(s.Holders(), func(p wire.Peer) bool {
 		h := r.host(p)
-		back := h.lapse.Down > 0 && h.lapse.Back <= lately || h.BootCount > 1 && r.state.Epoch-h.BootEpoch <= lately
-		return h.up && !back
+		back := h.up && h.lapse.Down > 0 && h.lapse.Back <= lately || h.BootCount > 1 && r.state.Epoch-h.BootEpoch <= lately
+		return r.health.Answers(r.state, p) && !back
 	})
 }
 
 // misses reports whether s is to have a learner in place of the member h, which may yet return.
 // An unwritten shard has nothing to lose by waiting for a founding node's first start.
 func (s *shard) misses(h *host) bool {
-	return !h.up && (h.overdue || s.lastCopy) && (h.BootCount > 0 || s.Cut.Seq > 0)
+	return !h.up && (h.overdue || s.lastCopy) && (h.BootCount > 0 || s.Cut.Seq > 0) || slices.Contains(s.stranded, h.ID)
 }
 
 // byRisk returns the shards that have learners or may need them, those with the fewest copies first.
 func (r *round) byRisk() (shards []*shard) {
 	for s := range inTurn(r, r.shards) {
 		if len(s.Learners) == 0 {
-			s.moveEpochs, s.stalledEpochs, s.repairing = 0, 0, false
+			s.moveEpochs, s.repairing = 0, false
 		}
 		if len(s.Learners) > 0 || !s.healthy || slices.ContainsFunc(s.Members, func(p wire.Peer) bool { return r.host(p).unwanted() }) {
 			shards = append(shards, s)

@@ -62,10 +62,8 @@ type trend struct {
 
 	moveEpochs uint64                  // for which it has had learners that do not just stand by
 	successors map[wire.Peer]wire.Peer // by member, the learner that is to replace it
-	// stalledEpochs are those in which a learner made no progress, and shunned has the epoch
-	// at which each node was dismissed for not catching up, or for lack of room.
-	stalledEpochs uint64
-	shunned       map[wire.Peer]uint64
+	// shunned has the epoch at which each node was dismissed for not catching up, or for lack of room.
+	shunned map[wire.Peer]uint64
 	// tooSmall has the last epoch at which each node said that it cannot hold a pin of the shard.
 	tooSmall map[ledger.NodeBoot]uint64
 }
@@ -100,6 +98,8 @@ type shard struct {
 	copying  bool    // it has one that has yet to hold it, or that the plan seats
 	copies   int     // its members and learners that are up and hold the sealed cut
 	lastCopy bool    // it is to be copied ahead of all else
+	// stranded has its members that are up, and have long been unable to get the sealed cut.
+	stranded []wire.Peer
 }
 
 // A host is a node, during one round.
@@ -108,6 +108,8 @@ type host struct {
 	up     bool // with a working disk
 	steady bool // it has been so for a while; one in a crash loop never is
 	usable bool // it may be given shards
+	// unbroken says that it has been up since about when this leader began to plan.
+	unbroken bool
 
 	lapse    ledger.Lapse
 	downFor  uint64 // the count of that, unless it is back
@@ -193,7 +195,8 @@ func (r *round) surveyHosts() (wanted int) {
 		steady := r.health.Steady(r.state, n.ID)
 		h := &r.hosts[i]
 		*h = host{Node: n, up: steady > 0 && n.Standing != ledger.Gone, cores: r.health.Cores(n.ID), room: float64(r.health.Room(n.ID))}
-		h.steady = h.up && steady >= min(settleEpochs, time.Duration(r.last-r.first))*r.interval
+		h.steady = h.up && steady >= min(settleEpochs, time.Duration(r.earlier))*r.interval
+		h.unbroken = h.up && steady >= time.Duration(r.earlier-rehomeEpochs)*r.interval
 		if h.usable = h.steady && n.Standing == ledger.Active; h.usable {
 			r.lightest = append(r.lightest, h)
 		}

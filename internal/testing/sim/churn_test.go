@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -165,6 +166,111 @@ func TestShardsSurviveRandomChurn(t *testing.T) {
 			}
 			c.Run(130 * time.Second)
 			c.wholeAmongTheLiving(3)
+		})
+	}
+}
+
+// cutFromNodes leaves the given nodes their links to the sealers alone.
+func (c *cluster) cutFromNodes(cut func(wire.Peer) bool) {
+	c.Blocked = func(from, to wire.Peer, _ wire.Message) bool {
+		return !from.IsSealer() && !to.IsSealer() && (cut(from) || cut(to))
+	}
+}
+
+// keepChangingLeaders restarts the leading sealer more often than any wait of the planner ends.
+func (c *cluster) keepChangingLeaders() {
+	c.After(12*time.Second, func() {
+		if c.leadingSealer() != nil {
+			c.restartLeader()
+		}
+		c.keepChangingLeaders()
+	})
+}
+
+func TestAMemberThatReachesNoPeerIsReplaced(t *testing.T) {
+	t.Parallel()
+	for name, circumstance := range map[string]func(*cluster){"plain": func(*cluster) {}, "new leaders": (*cluster).keepChangingLeaders} {
+		t.Run(name, func(t *testing.T) {
+			c := scenario(t, churnLayout(5, 1))
+			c.startWriting(c.interval)
+			circumstance(c)
+			c.cutFromNodes(func(p wire.Peer) bool { return p == 3 })
+			if c.Run(25 * time.Second); len(c.shard().Learners) > 0 {
+				t.Fatalf("a copy began early\n%s", c.describe())
+			}
+			if c.Run(25 * time.Second); len(c.shard().Learners) != 1 || len(c.shard().Leaving) > 0 {
+				t.Fatalf("no learner stands by\n%s", c.describe())
+			}
+			c.Blocked = nil
+			c.await("the learner's dismissal", func() bool { return len(c.shard().Learners) == 0 })
+			c.cutFromNodes(func(p wire.Peer) bool { return p == 3 })
+			if c.Run(6 * time.Minute); slices.Contains(c.shard().Members, 3) {
+				t.Fatalf("the member was not given up\n%s", c.describe())
+			}
+		})
+	}
+}
+
+// Were it counted as a copy, the next death would lose every write since it was cut off.
+func TestAShardOutlivesTwoDeathsBesideAMemberThatReachesNoPeer(t *testing.T) {
+	c := scenario(t, churnLayout(8, 1))
+	c.startWriting(c.interval)
+	c.cutFromNodes(func(p wire.Peer) bool { return p == 3 })
+	c.Run(time.Minute)
+	c.bury(c.nodes[0])
+	c.bury(c.nodes[1])
+	c.Run(time.Minute)
+	c.Blocked = nil
+	c.wholeAmongTheLiving(2)
+}
+
+func TestAStalledLearnerIsPassedOverWhateverLeads(t *testing.T) {
+	c := scenario(t, churnLayout(6, 1))
+	c.startWriting(c.interval)
+	var first wire.Peer
+	c.cutFromNodes(func(p wire.Peer) bool {
+		if first == 0 && len(c.shard().Learners) > 0 {
+			first = c.shard().Learners[0]
+		}
+		return p == first
+	})
+	c.keepChangingLeaders()
+	c.bury(c.nodes[2])
+	if c.Run(70 * time.Second); first == 0 || len(c.shard().Learners) != 1 || c.shard().Learners[0] == first {
+		t.Fatalf("the first learner was %v\n%s", first, c.describe())
+	}
+}
+
+// The last copy is on a full disk, which fills as the other two members die. That is no registry that starts again.
+func TestALastCopyOnAFullDiskIsCopiedAtOnce(t *testing.T) {
+	c := scenario(t, churnLayout(9, 1))
+	c.nodes[0].Disk.FreeBytes = func() uint64 { return 1 << 20 }
+	c.bury(c.nodes[1])
+	c.bury(c.nodes[2])
+	if c.Run(12 * time.Second); len(c.shard().Learners) == 0 && c.shard().Generation == 1 {
+		t.Fatalf("no copy has begun\n%s", c.describe())
+	}
+	c.Run(20 * time.Second)
+	c.bury(c.nodes[0])
+	c.wholeAmongTheLiving(2)
+}
+
+// A new leader hears each node a little later than its first plan. That is no lapse, which would make
+// the last holder look as if it were only now starting again.
+func TestAChangeOfLeaderHoldsUpNoLastCopy(t *testing.T) {
+	t.Parallel()
+	for survivor := range 3 {
+		t.Run(fmt.Sprint(survivor), func(t *testing.T) {
+			c := scenario(t, churnLayout(9, 1))
+			c.startWriting(c.interval)
+			c.Run(70 * time.Second) // The lapses of the first start are forgotten.
+			c.restartLeader()
+			c.Run(c.interval)
+			c.bury(c.nodes[(survivor+1)%3])
+			c.bury(c.nodes[(survivor+2)%3])
+			if !c.RunUntil(12*time.Second, func() bool { return len(c.shard().Learners) > 0 }) {
+				t.Errorf("no copy has begun, and the lapses are %v", c.leadingSealer().sealer().State().Lapses)
+			}
 		})
 	}
 }

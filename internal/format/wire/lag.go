@@ -1,0 +1,23 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+)
+
+// A Lag says for how long a node has lacked the sealed cut of a shard that it follows. The
+// node keeps that time, so that no change of leader restarts a wait. It stands still while the sealers do.
+type Lag struct {
+	Shard uint32
+	For   time.Duration
+	// Stalled is the part of that in which it found no source, or had just failed to copy the shard.
+	Stalled time.Duration
+}
+
+// Walk implements codec.Walker.
+func (l *Lag) Walk(c *codec.C) {
+	codec.Uint(c, &l.Shard)
+	codec.Int(c, &l.For)
+	codec.Int(c, &l.Stalled)
+}
