@@ -19,7 +19,7 @@ to the roll call promised nothing, and any one node could hold the only copy. It
 | Tendermint's two votes among sealers and keepers, modelled in [`research/voting`](../research/voting/DESIGN.md) | Bears a lying sealer. 190,000 histories, no fork | Elections, replication and catching up would be home-made, and every block would need two thirds of the keepers |
 | **Raft among boots, under keepers**, modelled in [`research/sealing`](../research/sealing) | Raft stays, and its recovery runs at every full start | Sealers must not lie |
 
-The chosen model runs the real Raft library. In 9,500 histories of 40 faults, with 39,641 foundings, none forked. 1,891 ended in a stop, all where most sealers had gone back and the marked log was gone.
+The chosen model runs the real Raft library. In 9,300 histories of 40 faults, with 39,551 foundings, none forked. 1,586 ended in a stop, all where most sealers had gone back and the marked log was gone.
 Sixteen weakened rules each fail: fifteen in those histories, and founding without a survey in a test of its own. The rarest, a group that starts before its base is kept, first forks in history 8,864.
 
 ## Two nodes of three down
@@ -66,6 +66,17 @@ In the simulation, with real nodes and 1 s epochs. *Resumed* is when a node has 
 | A keeper leaves each second, of 24 among 40 nodes | | No root is 0.1 s late |
 | The same, and all sealers restart | | Resumed after 6.1 s |
 
+On real processes with 2 s epochs, on four shared cores:
+
+| Case | Result |
+|---|---|
+| 18 nodes and 5 sealers in three sites. One site goes dark, and another sealer restarts | Longest gap between roots 7.7 s, and no read or write failed |
+| A full stop of 40 nodes and 5 sealers, after which two nodes never return | Roots 3.2 s after the start |
+| 40 nodes, of which 24 a minute leave until half are away, and the leader restarts every 15 s | Longest gap 2.04 s |
+| `chaos` with the sealers' faults, on 3, 5 and 9 nodes | 77 faults, no violation |
+
+The notice to 30,000 stand-ins and the time of a failover were not measured again. With 600 stand-ins the last notice came after 105 ms.
+
 ## A test that could not fail
 
 `TestSealersAndKeepersGoBackAtRandom` first drew partitions, old disks and twins independently, and passed 400 seeds. It also passed 40 with sealers that applied entries before they were kept, and with a bare majority as the
@@ -74,3 +85,6 @@ founding quorum. A fork needs four things in a row: few keepers hear of an entry
 
 It then found two forks in 1,000 seeds of the unchanged code, both with five nodes. The committee had shrunk to three, one keeper and the sealers had kept an entry, and exactly those went back. That is the limit of three
 keepers, reached in a larger registry. Shrinking stays, since without it the silent nodes would stop the next restart, but the threat model's limits go by the committee at the time, and so does the test.
+
+After that, 1,400 seeds had no fork and lost no amendment. Two of them, 78 and 1263 at that commit, failed the last check that the window is provable: an epoch was in no sealer's archive. In both, all three sealers had gone back, so
+every copy of it was probably on a disk that the test had taken away. That was not traced.
