@@ -108,7 +108,9 @@ func (c *Copy) AtRest() bool { return c.chore == idle && c.Commits == 0 }
 func (c *Copy) Resting(now time.Duration) bool { return c.chore == idle && now < c.retryAt }
 
 // FailedSince reports whether it has at any time since the given one. A repair that came too early has not failed.
-func (c *Copy) FailedSince(then time.Duration) bool { return then < c.retryAt && c.repair.target == nil }
+func (c *Copy) FailedSince(then time.Duration) bool {
+	return then < c.retryAt && c.repair.target == nil
+}
 
 // Computing reports whether the node applies batches of c, or is about to.
 func (c *Copy) Computing() bool { return c.chore == computing }
