@@ -184,11 +184,13 @@ const (
 	IDTooOld               // with Unknown: the table of ids does not reach back to this one (R7)
 	TimedOut               // with Unknown: the wait ended first
 	MemoryFull             // as DiskFull, for their memory budgets
+	Conflict               // a transaction was not taken in time, for others' keys or a missing part; retry
 )
 
 var reasonNames = [...]string{
 	"", "not_primary", "no_quorum", "overloaded", "recovering", "disk_full",
 	"condition_failed", "bad_input", "forbidden", "rate_limited", "id_too_old", "timed_out", "memory_full",
+	"conflict",
 }
 
 func (r Reason) String() string { return name(reasonNames[:], r) }

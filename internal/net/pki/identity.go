@@ -92,6 +92,16 @@ func (id Identity) MayWrite(w *wire.Write) bool {
 	return len(id.Prefixes) == 0 || slices.ContainsFunc(id.Prefixes, covers)
 }
 
+// MayCommit reports whether id may make every write of a transaction. Anyone may check any key.
+func (id Identity) MayCommit(t *wire.Txn) bool {
+	for i := range t.Ops {
+		if w := t.Ops[i].Write(t.ID); t.Ops[i].Kind != wire.OpCheck && !id.MayWrite(&w) {
+			return false
+		}
+	}
+	return true
+}
+
 func (id Identity) String() string { return string(id.Role) + "-" + id.Name }
 
 // Validate returns why no certificate can name id, or nil.

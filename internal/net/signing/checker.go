@@ -125,13 +125,24 @@ type groupCheck struct {
 // certificate is still in force is for the caller to judge.
 // Check changes nothing that it is given, so concurrent calls may share groups.
 func (c *Checker) Check(writes []*wire.Write) []*Publisher {
+	return checkLeaves(c, writes, func(p *Publisher, w *wire.Write) bool { return p.MayWrite(w) })
+}
+
+// CheckTxns is Check for parts of transactions. A part passes only if it is signed, and its
+// publisher may make all the transaction's writes, so every shard reaches the same verdict.
+func (c *Checker) CheckTxns(parts []*wire.Txn) []*Publisher {
+	return checkLeaves(c, parts, func(p *Publisher, t *wire.Txn) bool { return p.Signs() && p.MayCommit(t) })
+}
+
+func checkLeaves[L wire.Leaf](c *Checker, writes []L, allowed func(*Publisher, L) bool) []*Publisher {
 	roots, checks := climb(writes), make([]*groupCheck, len(writes))
 	byGroup := map[*wire.Group]*groupCheck{}
 	byRoot := map[signedRoot]*groupCheck{}
 	var equations []*equation
 	for i, w := range writes {
-		g := w.Proof.Group
-		if !wellFormed(&w.Proof) {
+		proof := w.LeafProof()
+		g := proof.Group
+		if !wellFormed(proof) {
 			checks[i] = new(groupCheck)
 			continue
 		}
@@ -165,7 +176,7 @@ func (c *Checker) Check(writes []*wire.Write) []*Publisher {
 				c.roots.put(check.signedRoot, struct{}{})
 			}
 		}
-		if check.good && check.publisher.MayWrite(writes[i]) {
+		if check.good && allowed(check.publisher, writes[i]) {
 			publishers[i] = check.publisher
 		}
 	}

@@ -47,16 +47,30 @@ func NewSigner(authority, keyPair []byte) (*Signer, error) {
 
 // Sign sets the Proof of each write. A node verifies one signature for each call
 // that it gets writes of, so the more that are signed together the better.
-func (s *Signer) Sign(writes []*wire.Write) {
+func (s *Signer) Sign(writes []*wire.Write) { sign(s, writes) }
+
+// SignTxns is Sign for transactions. Cut their parts afterwards, so that each has the Proof.
+func (s *Signer) SignTxns(txns []*wire.Txn) { sign(s, txns) }
+
+func sign[L wire.Leaf](s *Signer, writes []L) {
 	for group := range slices.Chunk(writes, 1<<wire.MaxGroupDepth) {
 		var salt treeHash
 		_, _ = rand.Read(salt[:]) // It never fails.
-		s.SignGroup(group, salt)
+		signGroup(s, group, salt)
 	}
 }
 
 // SignGroup is Sign for 1 to 4,096 writes, with a salt that nobody could foresee.
 func (s *Signer) SignGroup(writes []*wire.Write, salt [wire.GroupHashBytes]byte) {
+	signGroup(s, writes, salt)
+}
+
+// SignTxnGroup is SignGroup for transactions.
+func (s *Signer) SignTxnGroup(txns []*wire.Txn, salt [wire.GroupHashBytes]byte) {
+	signGroup(s, txns, salt)
+}
+
+func signGroup[L wire.Leaf](s *Signer, writes []L, salt treeHash) {
 	g := &wire.Group{Signer: &s.public, Salt: salt, Depth: uint8(bits.Len(uint(len(writes) - 1)))}
 	root := plant(g, writes)
 	g.Signature = [ed25519.SignatureSize]byte(ed25519.Sign(s.key, appendGroupMessage(nil, &s.registry, g, &root)))

@@ -51,11 +51,11 @@ func wellFormed(p *wire.WriteProof) bool {
 }
 
 // hashLeaves has h hash the leaves of up to page.Lanes writes.
-func hashLeaves(h *page.LaneHasher, writes []*wire.Write) {
+func hashLeaves[L wire.Leaf](h *page.LaneHasher, writes []L) {
 	for lane, w := range writes {
 		in, digest := inputOf(h, lane), w.Digest()
-		in.setSalt(w.Proof.Group)
-		in.set(leafNumber(&w.Proof), digest[:], digest[hashBytes:])
+		in.setSalt(w.LeafProof().Group)
+		in.set(leafNumber(w.LeafProof()), digest[:], digest[hashBytes:])
 	}
 	h.Hash(len(writes))
 }
@@ -80,7 +80,7 @@ func (c *climber) joins(other *climber) bool {
 // climb returns the root that each write's proof leads to. It takes the paths up level by
 // level, so that they are hashed side by side. A path that has joined the one before it gets
 // that one's root, so a run of neighbouring leaves costs two hashes each, whatever the depth.
-func climb(writes []*wire.Write) []treeHash {
+func climb[L wire.Leaf](writes []L) []treeHash {
 	h := page.NewLaneHasher(len(nodeInput{}))
 	defer h.Release()
 	roots := make([]treeHash, len(writes))
@@ -92,12 +92,13 @@ func climb(writes []*wire.Write) []treeHash {
 	return roots
 }
 
-func climbSome(h *page.LaneHasher, writes []*wire.Write, roots []treeHash, climbers []climber) {
+func climbSome[L wire.Leaf](h *page.LaneHasher, writes []L, roots []treeHash, climbers []climber) {
 	var leaders [climbersAtOnce]int // the earlier write whose root each gets, or else itself
 	for i, w := range writes {
-		if leaders[i] = i; wellFormed(&w.Proof) {
-			prefetch.Slice(w.Proof.Path)
-			climbers = append(climbers, climber{i, leafNumber(&w.Proof), w.Proof.Group, w.Digest(), w.Proof.Path})
+		leaders[i] = i
+		if p := w.LeafProof(); wellFormed(p) {
+			prefetch.Slice(p.Path)
+			climbers = append(climbers, climber{i, leafNumber(p), p.Group, w.Digest(), p.Path})
 		}
 	}
 	for len(climbers) > 0 {
@@ -134,7 +135,7 @@ func climbSome(h *page.LaneHasher, writes []*wire.Write, roots []treeHash, climb
 
 // plant gives each write its place and path in g's tree, and returns the root.
 // Leaves without a write are zero.
-func plant(g *wire.Group, writes []*wire.Write) treeHash {
+func plant[L wire.Leaf](g *wire.Group, writes []L) treeHash {
 	h := page.NewLaneHasher(len(nodeInput{}))
 	defer h.Release()
 	tree, leaves := make([]treeHash, 2<<g.Depth), 1<<g.Depth
@@ -144,7 +145,7 @@ func plant(g *wire.Group, writes []*wire.Write) treeHash {
 		}
 	}
 	for i, w := range writes {
-		w.Proof = wire.WriteProof{Group: g, Index: uint16(i)}
+		*w.LeafProof() = wire.WriteProof{Group: g, Index: uint16(i)}
 	}
 	for first := 0; first < len(writes); first += page.Lanes {
 		n := min(page.Lanes, len(writes)-first)
@@ -167,7 +168,7 @@ func plant(g *wire.Group, writes []*wire.Write) treeHash {
 		for number := leaves + i; number > 1; number /= 2 {
 			paths = append(paths, tree[number^1][:]...)
 		}
-		w.Proof.Path = paths[start:len(paths):len(paths)]
+		w.LeafProof().Path = paths[start:len(paths):len(paths)]
 	}
 	return tree[1]
 }

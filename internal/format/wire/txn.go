@@ -1,0 +1,226 @@
+package wire
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+)
+
+// This file holds a transaction as its publisher signs and sends it (T1).
+
+// Limits on a transaction.
+const (
+	MaxTxnKeys  = 128
+	MaxTxnBytes = 2 << 20 // of keys and values
+)
+
+// txnTag starts what a transaction's digest covers. A write's digest starts with its id's epoch,
+// and no registry reaches the epoch that these bytes spell.
+const txnTag = "shardroot txn 1\n"
+
+// An OpKind is what an operation does to its key.
+type OpKind uint8
+
+// The kinds of operation.
+const (
+	OpPut OpKind = iota
+	OpDelete
+	OpCheck // it only tests its condition
+)
+
+// An Op is what a transaction does to one key, and requires of it.
+type Op struct {
+	Kind      OpKind
+	Condition Condition
+	ValueHash Hash // only with IfValueHash
+	Key       []byte
+	Value     []byte // only with OpPut, unless Withheld is set
+	// Withheld is the SHA-256 of a put's value, in a part that is for another shard than the key's.
+	Withheld *Hash
+}
+
+// Walk implements codec.Walker.
+func (o *Op) Walk(c *codec.C) {
+	codec.Uint(c, &o.Kind)
+	codec.Uint(c, &o.Condition)
+	if o.Condition == IfValueHash {
+		c.Fixed(o.ValueHash[:])
+	}
+	c.Bytes(&o.Key)
+	if codec.Optional(c, &o.Withheld); o.Withheld == nil {
+		c.Bytes(&o.Value)
+	}
+}
+
+// ValueSum returns the SHA-256 of the operation's own value, which is empty unless it is a put.
+func (o *Op) ValueSum() Hash {
+	if o.Withheld != nil {
+		return *o.Withheld
+	}
+	return sha256.Sum256(o.Value)
+}
+
+// Write returns the plain write with the operation's key, condition and effect.
+// For an OpCheck, only the key and the condition have a meaning.
+func (o *Op) Write(id RequestID) Write {
+	return Write{
+		ID: id, Key: o.Key, Value: o.Value, Delete: o.Kind == OpDelete, Condition: o.Condition, ValueHash: o.ValueHash,
+	}
+}
+
+func (o *Op) validate() error {
+	switch {
+	case o.Kind > OpCheck:
+		return errors.New("unknown operation")
+	case o.Kind != OpPut && (len(o.Value) > 0 || o.Withheld != nil):
+		return errors.New("only a put has a value")
+	case o.Kind == OpCheck && o.Condition == Always:
+		return errors.New("a check needs a condition")
+	}
+	return new(o.Write(RequestID{})).Validate()
+}
+
+// A Txn is a transaction, or one part of it. A part is what one shard gets: every operation,
+// but only the values of that shard's keys. All parts have the Digest and Proof of the whole.
+type Txn struct {
+	ID  RequestID
+	Ops []Op // in ascending order of their keys
+
+	// These are what Hash last computed.
+	hashed bool
+	digest Hash
+
+	// Proof is as in a Write.
+	Proof WriteProof
+}
+
+// Walk implements codec.Walker. It leaves out the Proof.
+func (t *Txn) Walk(c *codec.C) {
+	t.ID.Walk(c)
+	codec.List(c, &t.Ops)
+}
+
+// Hash computes the Digest and keeps it. Call it again after any change to the transaction.
+func (t *Txn) Hash() {
+	t.hashed = false
+	t.digest, t.hashed = t.Digest(), true
+}
+
+// Digest returns the hash of all that the transaction says, which its publisher signs.
+func (t *Txn) Digest() Hash {
+	if t.hashed {
+		return t.digest
+	}
+	var room [512]byte
+	in := append(binary.BigEndian.AppendUint64(append(room[:0], txnTag...), t.ID.Epoch), t.ID.Nonce[:]...)
+	in = binary.AppendUvarint(in, uint64(len(t.Ops)))
+	for i := range t.Ops {
+		o := &t.Ops[i]
+		if in = append(in, byte(o.Kind), byte(o.Condition)); o.Condition == IfValueHash {
+			in = append(in, o.ValueHash[:]...)
+		}
+		sum := o.ValueSum()
+		in = append(binary.AppendUvarint(append(in, sum[:]...), uint64(len(o.Key))), o.Key...)
+	}
+	return sha256.Sum256(in)
+}
+
+// Fingerprint returns the transaction's name in a table of request ids, and among the sealers.
+func (t *Txn) Fingerprint() Fingerprint {
+	digest := t.Digest()
+	return Fingerprint(digest[:])
+}
+
+// Validate returns why no replica would accept t, or nil.
+func (t *Txn) Validate() error {
+	if len(t.Ops) > MaxTxnKeys {
+		return fmt.Errorf("the transaction has %d keys; transactions have at most %d", len(t.Ops), MaxTxnKeys)
+	}
+	size, writes := 0, false
+	for i := range t.Ops {
+		o := &t.Ops[i]
+		if err := o.validate(); err != nil {
+			return fmt.Errorf("key %.80q: %w", o.Key, err)
+		}
+		if i > 0 {
+			switch bytes.Compare(t.Ops[i-1].Key, o.Key) {
+			case 0:
+				return fmt.Errorf("the transaction has key %.80q twice", o.Key)
+			case 1:
+				return errors.New("the transaction's keys are not in ascending order")
+			}
+		}
+		size, writes = size+len(o.Key)+len(o.Value), writes || o.Kind != OpCheck
+	}
+	switch {
+	case !writes:
+		return errors.New("the transaction writes nothing")
+	case size > MaxTxnBytes:
+		return fmt.Errorf("the transaction has %d bytes of keys and values; transactions have at most %d",
+			size, MaxTxnBytes)
+	}
+	return nil
+}
+
+// Size returns about how many bytes t takes when encoded.
+func (t *Txn) Size() int {
+	const opOverheadBytes = 8 + 2*sha256.Size
+	size := writeOverheadBytes
+	for i := range t.Ops {
+		size += len(t.Ops[i].Key) + len(t.Ops[i].Value) + opOverheadBytes
+	}
+	return size
+}
+
+// In returns the operations of a valid transaction whose keys are from lo up to hi, which is
+// empty for no end. They are a run of t.Ops.
+func (t *Txn) In(lo, hi []byte) []Op {
+	first, end := t.before(lo), len(t.Ops)
+	if len(hi) > 0 {
+		end = max(first, t.before(hi))
+	}
+	return t.Ops[first:end:end]
+}
+
+func (t *Txn) before(key []byte) int {
+	n, _ := slices.BinarySearchFunc(t.Ops, key, func(o Op, key []byte) int { return bytes.Compare(o.Key, key) })
+	return n
+}
+
+// Serves reports whether a shard with that range can act on the part: it has a key there,
+// and withholds no value of those keys.
+func (t *Txn) Serves(lo, hi []byte) bool {
+	own := t.In(lo, hi)
+	return len(own) > 0 && !slices.ContainsFunc(own, func(o Op) bool { return o.Withheld != nil })
+}
+
+// Part returns t with the values of other keys than those from lo up to hi withheld.
+func (t *Txn) Part(lo, hi []byte) Txn {
+	part := *t
+	part.Ops = slices.Clone(t.Ops)
+	for i := range part.Ops {
+		o := &part.Ops[i]
+		if o.Kind == OpPut && (bytes.Compare(o.Key, lo) < 0 || len(hi) > 0 && bytes.Compare(o.Key, hi) >= 0) {
+			o.Value, o.Withheld = nil, new(o.ValueSum())
+		}
+	}
+	return part
+}
+
+// A Leaf is what a publisher signs as one leaf of a Group.
+type Leaf interface {
+	Digest() Hash
+	// LeafProof returns where its Proof is kept.
+	LeafProof() *WriteProof
+}
+
+// LeafProof implements Leaf.
+func (t *Txn) LeafProof() *WriteProof { return &t.Proof }
+
+// LeafProof implements Leaf.
+func (w *Write) LeafProof() *WriteProof { return &w.Proof }
