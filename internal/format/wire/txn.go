@@ -90,6 +90,9 @@ func (o *Op) validate() error {
 type Txn struct {
 	ID  RequestID
 	Ops []Op // in ascending order of their keys
+	// Before and After count the operations on either side of those that the part is for.
+	// The Digest does not cover them.
+	Before, After uint8
 
 	// These are what Hash last computed.
 	hashed bool
@@ -103,6 +106,8 @@ type Txn struct {
 func (t *Txn) Walk(c *codec.C) {
 	t.ID.Walk(c)
 	codec.List(c, &t.Ops)
+	codec.Uint(c, &t.Before)
+	codec.Uint(c, &t.After)
 }
 
 // Hash computes the Digest and keeps it. Call it again after any change to the transaction.
@@ -147,6 +152,9 @@ func (t *Txn) Validate() error {
 		if err := o.validate(); err != nil {
 			return fmt.Errorf("key %.80q: %w", o.Key, err)
 		}
+		if own := i >= int(t.Before) && i < len(t.Ops)-int(t.After); o.Kind == OpPut && own == (o.Withheld != nil) {
+			return errors.New("a part has the values of its own operations, and no others")
+		}
 		if i > 0 {
 			switch bytes.Compare(t.Ops[i-1].Key, o.Key) {
 			case 0:
@@ -160,6 +168,8 @@ func (t *Txn) Validate() error {
 	switch {
 	case !writes:
 		return errors.New("the transaction writes nothing")
+	case int(t.Before)+int(t.After) >= len(t.Ops):
+		return errors.New("the part is for no operation")
 	case size > MaxTxnBytes:
 		return fmt.Errorf("the transaction has %d bytes of keys and values; transactions have at most %d",
 			size, MaxTxnBytes)
@@ -192,20 +202,22 @@ func (t *Txn) before(key []byte) int {
 	return n
 }
 
-// Serves reports whether a shard with that range can act on the part: it has a key there,
-// and withholds no value of those keys.
+// Own returns the operations that a valid part is for. There is at least one.
+func (t *Txn) Own() []Op { return t.Ops[t.Before : len(t.Ops)-int(t.After)] }
+
+// Serves reports whether a valid part is for exactly the operations in a shard's range.
 func (t *Txn) Serves(lo, hi []byte) bool {
-	own := t.In(lo, hi)
-	return len(own) > 0 && !slices.ContainsFunc(own, func(o Op) bool { return o.Withheld != nil })
+	return t.before(lo) == int(t.Before) && len(t.In(lo, hi)) == len(t.Own())
 }
 
-// Part returns t with the values of other keys than those from lo up to hi withheld.
+// Part returns the part for a range in which t has some keys, and all their values.
 func (t *Txn) Part(lo, hi []byte) Txn {
 	part := *t
-	part.Ops = slices.Clone(t.Ops)
+	first := t.before(lo)
+	end := first + len(t.In(lo, hi))
+	part.Ops, part.Before, part.After = slices.Clone(t.Ops), uint8(first), uint8(len(t.Ops)-end)
 	for i := range part.Ops {
-		o := &part.Ops[i]
-		if o.Kind == OpPut && (bytes.Compare(o.Key, lo) < 0 || len(hi) > 0 && bytes.Compare(o.Key, hi) >= 0) {
+		if o := &part.Ops[i]; o.Kind == OpPut && o.Withheld == nil && (i < first || i >= end) {
 			o.Value, o.Withheld = nil, new(o.ValueSum())
 		}
 	}

@@ -38,7 +38,7 @@ func TestTheDigestCoversEveryFieldOfATransaction(t *testing.T) {
 	}
 }
 
-func TestAPartServesOnlyTheRangesWhoseValuesItHas(t *testing.T) {
+func TestAPartServesOnlyARangeWithExactlyItsOperations(t *testing.T) {
 	whole := sampleTxn()
 	var part Txn
 	if err := codec.Decode(codec.Append(nil, new(whole.Part([]byte("b"), []byte("t")))), &part); err != nil {
@@ -51,7 +51,10 @@ func TestAPartServesOnlyTheRangesWhoseValuesItHas(t *testing.T) {
 		lo, hi string
 		ops    int
 		serves bool
-	}{{"b", "t", 2, true}, {"", "g", 2, true}, {"m", "n", 1, true}, {"m", "", 2, false}, {"g", "m", 0, false}} {
+	}{
+		{"b", "t", 2, true}, {"f", "n", 2, true}, {"", "g", 2, false}, {"b", "g", 1, false}, {"b", "", 3, false},
+		{"g", "m", 0, false},
+	} {
 		lo, hi := []byte(c.lo), []byte(c.hi)
 		if ops, serves := len(part.In(lo, hi)), part.Serves(lo, hi); ops != c.ops || serves != c.serves {
 			t.Errorf("%+v: got %d operations, and %v", c, ops, serves)
@@ -78,6 +81,9 @@ func TestValidateNamesWhatIsWrongWithATransaction(t *testing.T) {
 		"keys have 1":       func(x *Txn) { x.Ops[0].Key = nil },
 		"only a put":        func(x *Txn) { x.Ops[0].Withheld = new(Hash) },
 		"needs a condition": func(x *Txn) { x.Ops[2].Condition = Always },
+		"no operation":      func(x *Txn) { x.Ops, x.Before = x.Ops[:1], 1 },
+		"and no others":     func(x *Txn) { x.After = 1 },
+		"values of its own": func(x *Txn) { x.Ops[1].Value, x.Ops[1].Withheld = nil, new(Hash) },
 		"unknown operation": func(x *Txn) { x.Ops[2].Kind++ },
 		"unknown condition": func(x *Txn) { x.Ops[2].Condition++ },
 	} {
