@@ -43,6 +43,7 @@ type fake struct {
 	records map[string]string
 	ids     map[wire.RequestID]wire.Result
 	applied int
+	parts   []wire.Txn // that came to their primaries
 }
 
 type fakeNode struct {
@@ -78,6 +79,8 @@ type faults struct {
 	// write, unless nil, replaces the results of a message. It calls apply to
 	// act honestly, and the writes beyond its results time out. If it returns nil, the connection is cut.
 	write func(writes []wire.Write, apply func() []wire.Result) []wire.Result
+	// part, unless nil, gives the result of a part of a transaction, in place of sealed.
+	part func(*wire.Txn) wire.Result
 }
 
 func newFake(t testing.TB, records map[string]string) *fake {

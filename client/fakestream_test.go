@@ -35,7 +35,12 @@ func (n *fakeNode) serveStream(w http.ResponseWriter) {
 			_, _ = io.Copy(io.Discard, buffered) // It ends when the client gives up.
 			return
 		}
-		if runs = n.answer(number, message.Writes); runs == nil {
+		if len(message.Parts) > 0 {
+			runs = n.answerParts(number, message.Parts)
+		} else {
+			runs = n.answer(number, message.Writes)
+		}
+		if runs == nil {
 			return
 		}
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
@@ -58,9 +59,16 @@ func (w *writer) flush() {
 // depart signs messages together, and launches them.
 func (w *writer) depart(departures []departure) {
 	var all []*wire.Write
+	var parts []*wire.Txn
 	epoch := w.client.log.signed.Load()
+	departures = separateParts(departures)
 	for _, d := range departures {
 		for _, p := range d.writes {
+			if p.isPart() {
+				p.part.leave(epoch)
+				parts = append(parts, &p.part.Txn)
+				continue
+			}
 			if !p.left && p.ID.Epoch+maxIDEpochLag < epoch {
 				p.renew(epoch) // It has waited long, and nodes forget old ids.
 			}
@@ -68,13 +76,18 @@ func (w *writer) depart(departures []departure) {
 		}
 	}
 	w.signer.Sign(all)
+	w.signer.SignTxns(parts)
 	// Once the writes can be answered or recalled, their owners may reuse the keys and values.
 	var message httpwire.Writes
 	for i := range departures {
 		d, size := &departures[i], signerBytes
-		message.Writes = message.Writes[:0]
+		message.Writes, message.Parts = message.Writes[:0], message.Parts[:0]
 		for _, p := range d.writes {
-			message.Writes, size = append(message.Writes, p.Write), size+p.Size()+proofBytes
+			if size += p.Size() + proofBytes; p.isPart() {
+				message.Parts, p.part.Proof = append(message.Parts, p.part.Txn), wire.WriteProof{}
+				continue
+			}
+			message.Writes = append(message.Writes, p.Write)
 			p.Proof = wire.WriteProof{} // Another attempt is signed anew.
 		}
 		d.frame = httpwire.AppendFrame(make([]byte, 0, size), &message)
@@ -96,6 +109,28 @@ func (w *writer) depart(departures []departure) {
 	if len(unsent) > 0 {
 		go w.settle(unsent)
 	}
+}
+
+// separateParts gives the parts of transactions messages of their own.
+func separateParts(departures []departure) []departure {
+	for i, d := range departures {
+		var parts []*pending
+		writes := slices.DeleteFunc(d.writes, func(p *pending) bool {
+			if p.isPart() {
+				parts = append(parts, p)
+			}
+			return p.isPart()
+		})
+		switch {
+		case len(parts) == 0:
+		case len(writes) == 0:
+			departures[i].writes = parts
+		default:
+			departures[i].writes = writes
+			departures = append(departures, departure{stream: d.stream, writes: parts})
+		}
+	}
+	return departures
 }
 
 // lingerAfter returns the wait after writes that took so long to gather. A lone write

@@ -29,6 +29,7 @@ type submission struct {
 // time: whichever took it from a lane or a flight.
 type pending struct {
 	wire.Write
+	part    *part // nil unless it is one of a transaction
 	from    *submission
 	index   int
 	invalid error
@@ -62,6 +63,14 @@ func verdictOf(r wire.Result) verdict {
 }
 
 func reasonOf(r wire.Reason) Reason { return Reason(r.String()) }
+
+// Size returns the credit that p takes.
+func (p *pending) Size() int {
+	if p.isPart() {
+		return p.part.Size()
+	}
+	return p.Write.Size()
+}
 
 func (p *pending) weight() int64 { return int64(len(p.Key)+len(p.Value)) + pendingOverheadBytes }
 
@@ -101,6 +110,9 @@ func (p *pending) mayHaveMoved() bool {
 func (p *pending) record(v verdict, patience time.Duration) (retry bool) {
 	p.last = v
 	p.attempts++
+	if p.isPart() {
+		p.inDoubt = p.part.of.shareDoubt(!p.decided() && v.outcome != Refused && v.reason != IDTooOld)
+	}
 	switch {
 	case p.decided(), v.reason == Forbidden:
 		return false
@@ -139,11 +151,14 @@ func (p *pending) deadline(patience time.Duration) time.Duration {
 	return p.startedAt + patience
 }
 
-func (p *pending) result() Result {
-	r := Result{Outcome: Refused, Reason: p.last.reason, Detail: p.last.detail, ID: RequestID(p.ID), Attempts: p.attempts}
-	if p.decided() {
-		r.Outcome, r.Epoch = p.last.outcome, p.last.epoch
-	} else if p.inDoubt {
+func (p *pending) result() Result { return p.last.result(p.ID, p.attempts, p.inDoubt) }
+
+// result returns how a write ends whose last attempt ended as v.
+func (v *verdict) result(id wire.RequestID, attempts int, inDoubt bool) Result {
+	r := Result{Outcome: Refused, Reason: v.reason, Detail: v.detail, ID: RequestID(id), Attempts: attempts}
+	if v.decides() {
+		r.Outcome, r.Epoch = v.outcome, v.epoch
+	} else if inDoubt {
 		r.Outcome = Unknown
 	}
 	return r

@@ -166,6 +166,11 @@ func (r *router) witnessWrites(writes []*pending) {
 			if route.floor.raise(p.Key, epoch); route.failingSince.Load() != 0 {
 				route.failingSince.Store(0)
 			}
+			if p.isPart() {
+				for _, op := range p.part.of.whole.Ops {
+					t.find(op.Key).floor.raise(op.Key, epoch)
+				}
+			}
 		}
 	}
 }

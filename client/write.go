@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/hex"
@@ -19,7 +20,7 @@ const (
 )
 
 // A Write puts or deletes one record. Writes that are under way together are
-// neither atomic nor ordered, even if they have one key.
+// neither atomic nor ordered, even if they have one key. Those of a Txn are atomic.
 type Write struct {
 	Key, Value []byte
 	Delete     bool
@@ -89,6 +90,7 @@ const (
 	MemoryFull      Reason = "memory_full" // likewise
 	RateLimited     Reason = "rate_limited"
 	IDTooOld        Reason = "id_too_old" // the nodes may have forgotten the write's id
+	Conflict        Reason = "conflict"   // others kept a transaction from its keys, or one of its shards lacked its part
 	Forbidden       Reason = "forbidden"
 	BadInput        Reason = "bad_input"
 	Unreachable     Reason = "unreachable" // the connection to the primary failed
@@ -181,21 +183,37 @@ func increment(nonce *[16]byte) {
 
 func (p *pending) prepare(w *Write, id wire.RequestID) error {
 	p.Write = wire.Write{ID: id, Key: w.Key, Value: w.Value, Delete: w.Delete}
-	if w.RetryOf != (RequestID{}) {
-		p.ID, p.inDoubt, p.left = wire.RequestID(w.RetryOf), true, true
-	} else if w.ResendOf != (RequestID{}) {
-		p.ID, p.left = wire.RequestID(w.ResendOf), true
+	earlier, err := earlierID(w.RetryOf, w.ResendOf)
+	if earlier != (RequestID{}) {
+		p.ID, p.inDoubt, p.left = wire.RequestID(earlier), w.RetryOf != RequestID{}, true
 	}
-	switch {
-	case w.ResendOf != (RequestID{}) && w.ResendOf != RequestID(p.ID):
-		return errors.New("RetryOf and ResendOf name different ids")
-	case w.IfAbsent && w.IfValueHash != nil:
-		return errors.New("a write has at most one condition")
-	case w.IfAbsent:
-		p.Condition = wire.IfAbsent
-	case w.IfValueHash != nil:
-		p.Condition, p.ValueHash = wire.IfValueHash, *w.IfValueHash
+	if err != nil {
+		return err
+	}
+	if p.Condition, p.ValueHash, err = w.condition(); err != nil {
+		return err
 	}
 	p.Hash()
 	return p.Validate()
+}
+
+// earlierID returns the id under which something was sent before, or zero.
+func earlierID(retryOf, resendOf RequestID) (RequestID, error) {
+	id := cmp.Or(retryOf, resendOf)
+	if resendOf != (RequestID{}) && resendOf != id {
+		return id, errors.New("RetryOf and ResendOf name different ids")
+	}
+	return id, nil
+}
+
+func (w *Write) condition() (wire.Condition, wire.Hash, error) {
+	switch {
+	case w.IfAbsent && w.IfValueHash != nil:
+		return 0, wire.Hash{}, errors.New("a write has at most one condition")
+	case w.IfAbsent:
+		return wire.IfAbsent, wire.Hash{}, nil
+	case w.IfValueHash != nil:
+		return wire.IfValueHash, *w.IfValueHash, nil
+	}
+	return wire.Always, wire.Hash{}, nil
 }

@@ -60,14 +60,19 @@ func newWriter(c *Client, signer *signing.Signer, settings *tls.Config) *writer 
 	}
 }
 
-// submit admits writes piece by piece, as there is room.
-func (w *writer) submit(s *submission, all []pending) {
-	s.undecided.Store(int64(len(all)))
+// follow watches the context of a submission until it has had so many results.
+func (w *writer) follow(s *submission, results int) {
+	s.undecided.Store(int64(results))
 	s.unwatch = context.AfterFunc(s.ctx, func() {
 		s.canceled.Store(true)
 		w.sweepDue.Store(true)
 		w.wakeSoon()
 	})
+}
+
+// submit admits writes piece by piece, as there is room.
+func (w *writer) submit(s *submission, all []pending) {
+	w.follow(s, len(all))
 	for len(all) > 0 {
 		var piece []*pending
 		var weight int64
@@ -95,11 +100,13 @@ func (w *writer) submit(s *submission, all []pending) {
 	}
 }
 
-func (p *pending) deliver() {
-	if p.from.undecided.Add(-1) == 0 {
-		p.from.unwatch()
+func (p *pending) deliver() { p.from.deliver(p.index, p.result()) }
+
+func (s *submission) deliver(index int, r Result) {
+	if s.undecided.Add(-1) == 0 {
+		s.unwatch()
 	}
-	p.from.done(p.index, p.result())
+	s.done(index, r)
 }
 
 // finish gives admitted writes their results.
@@ -107,6 +114,10 @@ func (w *writer) finish(writes []*pending) {
 	var weight int64
 	w.client.router.witnessWrites(writes)
 	for _, p := range writes {
+		if p.isPart() {
+			weight += p.finishPart()
+			continue
+		}
 		weight += p.weight()
 		p.deliver()
 	}
@@ -131,6 +142,7 @@ func (w *writer) lane(url string) *lane {
 // route queues writes for their primaries.
 func (w *writer) route(writes []*pending) {
 	t := w.client.router.current.Load()
+	writes = w.fitParts(writes, t)
 	for _, p := range writes {
 		p.routeIn(t) // This is the slow part, so it is done outside the lock.
 	}
@@ -175,11 +187,11 @@ func (w *writer) wakeSoon() {
 // settle finishes or schedules writes whose attempts have ended, each as its
 // last field says.
 func (w *writer) settle(writes []*pending) {
-	var final, again []*pending
+	var final, again, conflicting []*pending
 	attempts, suspect := 0, false
 	t, at := w.client.router.current.Load(), int64(now())
 	for _, p := range writes {
-		if !p.decided() && !w.abandoned(p) {
+		if !p.decided() && !w.abandoned(p) && p.last.reason != Conflict {
 			since := &p.routeIn(t).failingSince
 			since.CompareAndSwap(0, at)
 			suspect = suspect || at-since.Load() > int64(suspectMapAfter)
@@ -190,6 +202,10 @@ func (w *writer) settle(writes []*pending) {
 		case w.abandoned(p):
 			p.last.reason = Canceled
 			final = append(final, p)
+		case p.isPart() && p.part.of.isOver():
+			final = append(final, p)
+		case p.last.reason == Conflict:
+			conflicting = append(conflicting, p)
 		default:
 			again, attempts = append(again, p), max(attempts, p.attempts)
 		}
@@ -197,6 +213,10 @@ func (w *writer) settle(writes []*pending) {
 	w.finish(final)
 	if suspect {
 		w.client.doubtRoutes()
+	}
+	if len(conflicting) > 0 {
+		// Another shard may be about to say that a condition has failed.
+		w.retryLater(conflicting, maxDoublings)
 	}
 	if len(again) == 0 {
 		return

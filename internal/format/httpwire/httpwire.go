@@ -33,6 +33,7 @@ const (
 	PathStatus      = "/v1/status"       // Status, in JSON only
 	PathStats       = "/v1/stats"        // Stats, in JSON only; sealers serve it too
 	PathWrites      = "/v1/writes"       // POST Writes to a node's WriteURL; frames of Results
+	PathTxns        = "/v1/txns"         // the same, for Writes that has Parts
 	PathLive        = "/livez"
 	PathReady       = "/readyz"
 	PathMetrics     = "/metrics"
@@ -59,4 +60,6 @@ const (
 	// DefaultWait and MaxWait bound how long a write waits for its seal.
 	DefaultWait = 10 * time.Second
 	MaxWait     = 30 * time.Second
+	// DefaultTxnWait is DefaultWait for a part, which its shard may offer for four epochs.
+	DefaultTxnWait = 2 * DefaultWait
 )

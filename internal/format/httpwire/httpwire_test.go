@@ -90,6 +90,10 @@ func FuzzBodies(f *testing.F) {
 		&Commitments{Head: head, Shards: make([]ShardCommitment, 1)},
 		&Pages{Head: head, Pages: []Page{{Records: []Record{{Key: []byte("k")}}}}},
 		&Writes{Writes: []wire.Write{{Key: []byte("k")}}},
+		&Writes{Parts: []wire.Txn{{
+			Ops:   []wire.Op{{Key: []byte("k")}, {Key: []byte("l"), Withheld: new(wire.Hash)}},
+			Proof: wire.WriteProof{Group: &wire.Group{Signer: new(wire.Signer)}},
+		}}},
 		&Results{Decided: make([]Decided, 2)},
 		&CosignedRequest{MinSize: 3, Need: 1, KeyHashes: make([][4]byte, 2)},
 	}

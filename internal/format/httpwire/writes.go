@@ -8,23 +8,50 @@ import (
 )
 
 // The versions of Writes.
-const unsignedWrites, signedWrites = 1, 2
+const unsignedWrites, signedWrites, signedParts = 1, 2, 3
 
 // Writes is a batch of at most MaxBatchWrites writes, for shards that the
 // receiving node leads. The others are refused with wire.NotPrimary. Either all
 // have a Proof, or none has.
-type Writes struct{ Writes []wire.Write }
+type Writes struct {
+	Writes []wire.Write
+	// Parts are those of transactions, each with a Proof. A batch with any has no Writes.
+	Parts []wire.Txn
+}
+
+// Len returns how many results the batch gets.
+func (m *Writes) Len() int { return len(m.Writes) + len(m.Parts) }
+
+// Size returns the credit that one write or part takes.
+func (m *Writes) Size(i int) int {
+	if len(m.Parts) > 0 {
+		return m.Parts[i].Size()
+	}
+	return m.Writes[i].Size()
+}
 
 // Walk implements codec.Walker. An unsigned write carries a checksum in place of
 // a proof. If that is wrong the write is decoded without its key, so that it is
 // refused and the others are not.
 func (m *Writes) Walk(c *codec.C) {
 	version := uint8(unsignedWrites)
-	if len(m.Writes) > 0 && m.Writes[0].Proof.Group != nil {
+	if len(m.Parts) > 0 {
+		version = signedParts
+	} else if len(m.Writes) > 0 && m.Writes[0].Proof.Group != nil {
 		version = signedWrites
 	}
-	c.Versions(&version, signedWrites)
+	c.Versions(&version, signedParts)
 	var proofs wire.ProofCodec
+	if version == signedParts {
+		walkAtMost(c, &m.Parts, MaxBatchWrites, func(t *wire.Txn, c *codec.C) {
+			t.Walk(c)
+			proofs.Walk(c, &t.Proof)
+		})
+		if len(m.Parts) == 0 {
+			c.Fail("the batch is empty")
+		}
+		return
+	}
 	walkAtMost(c, &m.Writes, MaxBatchWrites, func(w *wire.Write, c *codec.C) {
 		if w.Walk(c); version == signedWrites {
 			proofs.Walk(c, &w.Proof)

@@ -212,9 +212,15 @@ func (t *Txn) Serves(lo, hi []byte) bool {
 
 // Part returns the part for a range in which t has some keys, and all their values.
 func (t *Txn) Part(lo, hi []byte) Txn {
-	part := *t
 	first := t.before(lo)
-	end := first + len(t.In(lo, hi))
+	return t.part(first, first+len(t.In(lo, hi)))
+}
+
+// Bare returns t with every value withheld.
+func (t *Txn) Bare() Txn { return t.part(0, 0) }
+
+func (t *Txn) part(first, end int) Txn {
+	part := *t
 	part.Ops, part.Before, part.After = slices.Clone(t.Ops), uint8(first), uint8(len(t.Ops)-end)
 	for i := range part.Ops {
 		if o := &part.Ops[i]; o.Kind == OpPut && o.Withheld == nil && (i < first || i >= end) {

@@ -1,0 +1,169 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file sends a transaction as one pending write for each of its shards. The parts are routed
+// and retried as any writes are. They share an id and their doubt, and end in one result (T9).
+
+// A transaction is one call of Commit.
+type transaction struct {
+	whole  wire.Txn // without its id
+	bare   wire.Txn // the same with all values withheld, so that each is hashed once for all parts
+	weight int64    // of the writer's room
+
+	mu sync.Mutex
+	id wire.RequestID
+	// left and inDoubt are as in a pending, for all the parts together (R6).
+	left, inDoubt bool
+	unfinished    int // parts
+	attempts      int // the most of any part
+	// over is set once a part has finished. The others are then not sent again: either the
+	// outcome is known, or they would wait in vain for that one.
+	over, delivered bool
+	failure         verdict // of a part that was given up
+}
+
+// A part is what a pending sends in place of its Write, whose Key is only for routing.
+type part struct {
+	wire.Txn
+	of *transaction
+}
+
+func newTransaction(whole wire.Txn, inDoubt bool) *transaction {
+	return &transaction{
+		whole: whole, bare: whole.Bare(), id: whole.ID, left: whole.ID != wire.RequestID{}, inDoubt: inDoubt,
+	}
+}
+
+// cut returns the part for a shard in which t has keys.
+func (t *transaction) cut(r *route) *part {
+	p := &part{Txn: t.bare.Part(r.lo, r.hi), of: t}
+	copy(p.Own(), t.whole.In(r.lo, r.hi))
+	return p
+}
+
+// commit admits a transaction, once there is room for all of it.
+func (w *writer) commit(s *submission, t *transaction) {
+	w.follow(s, 1)
+	p := &pending{from: s, part: &part{Txn: t.whole, of: t}}
+	p.Key, t.unfinished = t.whole.Ops[0].Key, 1
+	parts := p.divide(nil, w.client.router.current.Load())
+	for _, p := range parts {
+		t.weight += int64(p.Size()) + pendingOverheadBytes
+	}
+	t.weight = min(t.weight, w.client.options.MaxPendingBytes)
+	if w.room.Acquire(s.ctx, t.weight) != nil {
+		t.failure = verdict{reason: Canceled}
+		s.deliver(0, t.result(t.failure))
+		return
+	}
+	for _, p := range parts {
+		p.startedAt = now()
+	}
+	w.underWay.Add(int64(len(parts)))
+	w.route(parts)
+}
+
+// divide appends p, which is a part, as the parts for the shards that have its keys now.
+func (p *pending) divide(parts []*pending, routes *table) []*pending {
+	t := p.part.of
+	if r := p.routeIn(routes); p.part.Serves(r.lo, r.hi) {
+		return append(parts, p)
+	}
+	added := -1
+	for next, end := int(p.part.Before), len(t.whole.Ops)-int(p.part.After); next < end; added++ {
+		q := *p
+		q.Key = t.whole.Ops[next].Key
+		q.route = routes.find(q.Key)
+		q.part = t.cut(q.route)
+		parts, next = append(parts, &q), len(t.whole.Ops)-int(q.part.After)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.unfinished += added
+	return parts
+}
+
+// fitParts returns writes with the parts among them divided by the map, or finished if they are no longer needed.
+func (w *writer) fitParts(writes []*pending, routes *table) []*pending {
+	if !slices.ContainsFunc(writes, (*pending).isPart) {
+		return writes
+	}
+	var fitted, needless []*pending
+	for _, p := range writes {
+		switch {
+		case !p.isPart():
+			fitted = append(fitted, p)
+		case p.part.of.isOver():
+			needless = append(needless, p)
+		default:
+			fitted = p.divide(fitted, routes)
+		}
+	}
+	w.underWay.Add(int64(len(fitted) + len(needless) - len(writes)))
+	w.finish(needless)
+	return fitted
+}
+
+func (p *pending) isPart() bool { return p.part != nil }
+
+func (t *transaction) isOver() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.over
+}
+
+// shareDoubt adds one part's doubt to the transaction's, and returns that.
+func (t *transaction) shareDoubt(inDoubt bool) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.inDoubt = t.inDoubt || inDoubt
+	return t.inDoubt
+}
+
+// leave gives p the id under which it is about to be signed. The first to leave may renew that.
+func (p *part) leave(sealedEpoch uint64) {
+	t := p.of
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.left && t.id.Epoch+maxIDEpochLag < sealedEpoch {
+		t.id.Epoch = sealedEpoch
+	}
+	p.ID, t.left = t.id, true
+}
+
+// finishPart takes the end of one part, and returns the room that this frees. The first part that
+// is decided speaks for the transaction. Without one, the result must wait for every attempt.
+func (p *pending) finishPart() (weight int64) {
+	t := p.part.of
+	t.mu.Lock()
+	t.over, t.unfinished = true, t.unfinished-1
+	t.attempts = max(t.attempts, p.attempts)
+	// A conflict is what the other shards see of any trouble at one.
+	if p.last.reason != "" && cmp.Or(t.failure.reason, Conflict) == Conflict {
+		t.failure = p.last
+	}
+	if t.unfinished == 0 {
+		weight = t.weight
+	}
+	deliver, result := !t.delivered && (p.decided() || t.unfinished == 0), t.result(p.last)
+	t.delivered = t.delivered || deliver
+	t.mu.Unlock()
+	if deliver {
+		p.from.deliver(0, result)
+	}
+	return weight
+}
+
+func (t *transaction) result(last verdict) Result {
+	if !last.decides() {
+		last = t.failure
+	}
+	return last.result(t.id, t.attempts, t.inDoubt)
+}

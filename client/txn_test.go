@@ -1,0 +1,220 @@
+package client_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/signing"
+)
+
+// answerParts checks each part as a primary would, and applies none.
+func (n *fakeNode) answerParts(number uint64, parts []wire.Txn) (runs []httpwire.Run) {
+	checker := must(signing.NewChecker([]byte(n.config.CA)))
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for i := range parts {
+		part, result := &parts[i], wire.Result{Outcome: wire.Sealed, Epoch: uint64(len(n.states) - 1)}
+		if err := part.Validate(); err != nil || checker.CheckTxns([]*wire.Txn{part})[0] == nil {
+			n.t.Errorf("the client sent a part that is unsigned or invalid (%v): %+v", err, part)
+			return nil
+		}
+		if r := n.route(part.Own()[0].Key); r.Primary != n.id || !part.Serves(r.Lo, r.Hi) {
+			result = wire.Result{Outcome: wire.Refused, Reason: wire.NotPrimary}
+		} else if n.parts = append(n.parts, *part); n.faults.part != nil {
+			result = n.faults.part(part)
+		}
+		runs = append(runs, httpwire.Run{Message: number, First: uint32(i), Count: 1, Result: result})
+	}
+	return runs
+}
+
+func puts(keys ...string) (t client.Txn) {
+	for _, key := range keys {
+		t.Writes = append(t.Writes, client.Write{Key: []byte(key), Value: []byte("value of " + key)})
+	}
+	return t
+}
+
+func refusal(reason wire.Reason) wire.Result {
+	return wire.Result{Outcome: wire.Refused, Reason: reason}
+}
+
+// byFirstKey gives each shard's part one result for each attempt, and repeats the last.
+func byFirstKey(results map[string][]wire.Result) faults {
+	return faults{part: func(part *wire.Txn) wire.Result {
+		key := string(part.Own()[0].Key)
+		next := results[key][0]
+		if len(results[key]) > 1 {
+			results[key] = results[key][1:]
+		}
+		return next
+	}}
+}
+
+func TestATransactionEndsInOneOutcome(t *testing.T) {
+	type attempts = []wire.Result
+	sealed, timedOut := wire.Result{Outcome: wire.Sealed, Epoch: 1}, wire.Result{Reason: wire.TimedOut}
+	conflict, noQuorum := refusal(wire.Conflict), refusal(wire.NoQuorum)
+	failed := wire.Result{Outcome: wire.Refused, Reason: wire.ConditionFailed, Epoch: 1}
+	for _, test := range []struct {
+		name    string
+		a, z    attempts
+		retry   bool
+		outcome client.Outcome
+		reason  client.Reason
+	}{
+		{"sealed", attempts{sealed}, attempts{sealed}, false, client.Sealed, ""},
+		{"one shard's word settles it", attempts{timedOut}, attempts{noQuorum, sealed}, false, client.Sealed, ""},
+		{"a failed condition settles it", attempts{timedOut}, attempts{failed}, false, client.Refused, client.ConditionFailed},
+		{"a conflict is retried", attempts{conflict, sealed}, attempts{conflict, sealed}, false, client.Sealed, ""},
+		{"only conflicts", attempts{conflict}, attempts{conflict}, false, client.Refused, client.Conflict},
+		{"the cause of a conflict", attempts{conflict}, attempts{noQuorum}, false, client.Refused, client.NoQuorum},
+		{"R6: doubt at another shard", attempts{timedOut, conflict}, attempts{noQuorum}, false, client.Unknown, client.NoQuorum},
+		{"R6: doubt from before", attempts{conflict}, attempts{conflict}, true, client.Unknown, client.Conflict},
+		{"forbidden is final", attempts{refusal(wire.Forbidden), sealed}, attempts{conflict}, false, client.Refused, client.Forbidden},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			f, txn, patience := newFake(t, nil), puts("a", "z"), time.Minute
+			f.nodes[0].set(byFirstKey(map[string]attempts{"a": test.a, "z": test.z}))
+			if test.reason == client.Conflict || test.reason == client.NoQuorum {
+				patience = 500 * time.Millisecond
+			}
+			if test.retry {
+				txn.RetryOf = client.RequestID{Nonce: [16]byte{7}}
+			}
+			got := must(f.client(client.Options{WritePatience: patience}).Commit(t.Context(), txn))
+			if got.Outcome != test.outcome || got.Reason != test.reason || test.retry && got.ID != txn.RetryOf {
+				t.Errorf("got %+v, want %v, %q", got, test.outcome, test.reason)
+			}
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			for _, part := range f.parts {
+				if part.Digest() != f.parts[0].Digest() || client.RequestID(part.ID) != got.ID {
+					t.Errorf("the parts %+v and %+v differ", part, f.parts[0])
+				}
+			}
+		})
+	}
+}
+
+func TestPartsFollowTheMap(t *testing.T) {
+	for name, fences := range map[string][]string{"a split": {"b", "g", "p"}, "wider shards": {"x"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFake(t, nil)
+			c := f.client(client.Options{})
+			must(c.Put(t.Context(), []byte("k"), nil))
+			f.place([]wire.Peer{2, 3, 1}, fences...)
+			// It is sealed once every operation has come.
+			seen := map[string]bool{}
+			f.setAll(faults{part: func(part *wire.Txn) wire.Result {
+				for _, op := range part.Own() {
+					seen[string(op.Key)] = true
+				}
+				if len(seen) < len(part.Ops) {
+					return refusal(wire.Conflict)
+				}
+				return wire.Result{Outcome: wire.Sealed, Epoch: 1}
+			}})
+			txn := puts("z", "a", "h")
+			txn.Checks = []client.Check{{Key: []byte("c")}}
+			if got := must(c.Commit(t.Context(), txn)); got.Outcome != client.Sealed {
+				t.Errorf("got %+v", got)
+			}
+		})
+	}
+}
+
+func TestACheckOfAWrittenKeyBecomesItsCondition(t *testing.T) {
+	f := newFake(t, map[string]string{"a": "old"})
+	c, txn := f.client(client.Options{}), puts("a", "b")
+	for _, key := range []string{"a", "b", "c"} {
+		txn.Checks = append(txn.Checks, client.Unchanged(must(c.Get(t.Context(), []byte(key)))))
+	}
+	must(c.Commit(t.Context(), txn))
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	want := wire.Txn{ID: f.parts[0].ID, Ops: []wire.Op{
+		{Key: []byte("a"), Value: []byte("value of a"), Condition: wire.IfValueHash, ValueHash: sha256.Sum256([]byte("old"))},
+		{Key: []byte("b"), Value: []byte("value of b"), Condition: wire.IfAbsent},
+		{Kind: wire.OpCheck, Key: []byte("c"), Condition: wire.IfAbsent},
+	}}
+	if f.parts[0].Digest() != want.Digest() {
+		t.Errorf("got %+v, want %+v", f.parts[0], want)
+	}
+}
+
+func TestABadTransactionIsNotSent(t *testing.T) {
+	f := newFake(t, nil)
+	c, id := f.client(client.Options{}), client.RequestID{Epoch: 1}
+	for want, change := range map[string]func(*client.Txn){
+		"writes nothing":   func(x *client.Txn) { x.Writes, x.Checks = nil, []client.Check{{Key: []byte("a")}} },
+		`key "a" twice`:    func(x *client.Txn) { x.Writes = append(x.Writes, x.Writes[0]) },
+		`key "z" twice`:    func(x *client.Txn) { x.Checks = []client.Check{{Key: []byte("z")}, {Key: []byte("z")}} },
+		"one condition":    func(x *client.Txn) { x.Writes[0].IfAbsent, x.Writes[0].IfValueHash = true, new([32]byte) },
+		"no id of its own": func(x *client.Txn) { x.Writes[0].RetryOf = id },
+		"different ids":    func(x *client.Txn) { x.RetryOf, x.ResendOf = id, client.RequestID{Epoch: 2} },
+		"two different conditions": func(x *client.Txn) {
+			x.Writes[0].IfAbsent, x.Checks = true, []client.Check{{Key: []byte("a"), ValueHash: new([32]byte)}}
+		},
+		"at most 2097152": func(x *client.Txn) {
+			x.Writes[0].Value, x.Writes[1].Value = make([]byte, client.MaxValueBytes), make([]byte, client.MaxValueBytes)
+		},
+		"has 129 keys": func(x *client.Txn) {
+			for i := range client.MaxTxnKeys - 1 {
+				x.Checks = append(x.Checks, client.Check{Key: fmt.Append(nil, i)})
+			}
+		},
+	} {
+		txn := puts("a", "z")
+		change(&txn)
+		got := must(c.Commit(t.Context(), txn))
+		if got.Outcome != client.Refused || got.Reason != client.BadInput || !strings.Contains(got.Detail, want) {
+			t.Errorf("got %+v, want %q", got, want)
+		}
+	}
+	if len(f.parts) > 0 {
+		t.Errorf("a node got %+v", f.parts)
+	}
+}
+
+func TestTransactionsAndWritesShareLittleRoom(t *testing.T) {
+	f := newFake(t, nil)
+	c := f.client(client.Options{MaxPendingBytes: 1})
+	var all sync.WaitGroup
+	for i := range 12 {
+		all.Go(func() {
+			txn := puts("a", "h", "z")
+			txn.Writes[i%3].Value = make([]byte, client.MaxValueBytes)
+			results := append(must(c.Write(t.Context(), puts("b", "y").Writes...)), must(c.Commit(t.Context(), txn)))
+			if slices.ContainsFunc(results, func(r client.Result) bool { return r.Outcome != client.Sealed }) {
+				t.Errorf("got %+v", results)
+			}
+		})
+	}
+	all.Wait()
+}
+
+func TestACanceledTransactionEnds(t *testing.T) {
+	f := newFake(t, nil)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	f.setAll(faults{part: func(*wire.Txn) wire.Result {
+		cancel()
+		return wire.Result{Reason: wire.TimedOut}
+	}})
+	got := must(f.client(client.Options{WritePatience: time.Hour}).Commit(ctx, puts("a", "z")))
+	if got.Outcome != client.Unknown || got.Reason != client.Canceled {
+		t.Errorf("got %+v", got)
+	}
+}
