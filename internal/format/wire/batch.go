@@ -20,12 +20,22 @@ type Batch struct {
 	Action Action
 }
 
-// An Action is the one thing that a batch does: *Requests or *SplitOff.
+// An Action is the one thing that a batch does: *Requests, *Commit or *SplitOff.
 type Action interface{ isAction() }
 
 // Requests are what publishers sent. There is at least one.
 type Requests struct {
 	Writes []Write
+	// Parts change no record. They become offers after the writes, and a Commit may then take them (T3).
+	Parts []Txn
+	// CutSeq, with Parts, is the seq of the sealed cut that the batch was closed on. No offer overwrites
+	// a plain write of a later batch.
+	CutSeq uint64
+}
+
+// A Commit applies some parts of the batch before it. Only the sealers make one (T7).
+type Commit struct {
+	Taken Bitmap
 }
 
 // A SplitOff gives the keys from At upward to the shard To. Its batch is the last of its generation.
@@ -35,6 +45,7 @@ type SplitOff struct {
 }
 
 func (*Requests) isAction() {}
+func (*Commit) isAction()   {}
 func (*SplitOff) isAction() {}
 
 // Writes returns the batch's plain writes, if it has any.
@@ -45,6 +56,20 @@ func (b *Batch) Writes() []Write {
 	return nil
 }
 
+// Parts returns the batch's parts of transactions, if it has any.
+func (b *Batch) Parts() []Txn {
+	if r, ok := b.Action.(*Requests); ok {
+		return r.Parts
+	}
+	return nil
+}
+
+// Commit returns the batch's action if that is a commit, and otherwise nil.
+func (b *Batch) Commit() *Commit {
+	commit, _ := b.Action.(*Commit)
+	return commit
+}
+
 // Split returns the batch's action if that is a split, and otherwise nil.
 func (b *Batch) Split() *SplitOff {
 	split, _ := b.Action.(*SplitOff)
@@ -52,12 +77,29 @@ func (b *Batch) Split() *SplitOff {
 }
 
 // BatchVersion is the newest format version of batches.
-const BatchVersion = 2
+const BatchVersion = 3
+
+// Version 3 has the kind of action after the header. It is used only for what version 2 cannot
+// say, so each batch still has one encoding.
+const (
+	plainVersion = 2
+
+	partsKind  = 1
+	commitKind = 2
+)
 
 // Walk implements codec.Walker. It also decodes version 1, which a WAL may still
 // hold. Such a batch has no Judged epoch, and a checksum after each write.
 func (b *Batch) Walk(c *codec.C) {
-	version := uint8(BatchVersion)
+	version, kind := uint8(BatchVersion), uint8(0)
+	switch {
+	case len(b.Parts()) > 0:
+		kind = partsKind
+	case b.Commit() != nil:
+		kind = commitKind
+	default:
+		version = plainVersion
+	}
 	c.Versions(&version, BatchVersion)
 	codec.Uint(c, &b.Shard)
 	codec.Uint(c, &b.Generation)
@@ -66,7 +108,34 @@ func (b *Batch) Walk(c *codec.C) {
 	if version > 1 {
 		codec.Uint(c, &b.Judged)
 	}
-	b.walkWritesOrSplit(c, version)
+	if version <= plainVersion {
+		b.walkWritesOrSplit(c, version)
+		return
+	}
+	switch codec.Uint(c, &kind); kind {
+	case partsKind:
+		r := actionOf[Requests](c, b)
+		codec.List(c, &r.Writes)
+		codec.List(c, &r.Parts)
+		if codec.Uint(c, &r.CutSeq); len(r.Parts) == 0 || len(r.Parts) > MaxParts || r.CutSeq >= b.Seq {
+			c.Fail("a batch has no parts or too many, or does not follow its cut")
+		}
+	case commitKind:
+		actionOf[Commit](c, b).Taken.Walk(c)
+	default:
+		c.Fail("unknown action")
+	}
+}
+
+// actionOf returns the action that c is to walk, which is a new one if c decodes.
+func actionOf[T any, P interface {
+	*T
+	Action
+}](c *codec.C, b *Batch) P {
+	if c.Decoding() {
+		b.Action = P(new(T))
+	}
+	return b.Action.(P)
 }
 
 // walkWritesOrSplit walks the fields of both actions, of which one is empty.

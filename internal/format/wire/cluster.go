@@ -180,12 +180,21 @@ type ShardState struct {
 	Earlier  []Mark         // the cuts just before it, oldest first
 	// IDs is the IDChain.Hash of the cuts so far. Both halves of a split inherit it.
 	IDs Hash
+
+	// Commit is the encoding of the batch at Cut, if that is a commit batch (T7).
+	Commit []byte
+	// Favoured and Doomed are hints about the parts of the cut's last batch of requests, for a primary
+	// that hears of CutEpoch. It offers the first kind ahead of others, and gives up the second (T5).
+	Favoured, Doomed Bitmap
 }
 
 // Walk implements codec.Walker.
 func (s *ShardState) Walk(c *codec.C) {
 	s.WalkStored(c)
 	s.IDs.Walk(c)
+	c.Bytes(&s.Commit)
+	s.Favoured.Walk(c)
+	s.Doomed.Walk(c)
 }
 
 // WalkStored walks what the sealers' archive keeps, which is all but IDs.

@@ -118,6 +118,8 @@ type Attestation struct {
 	// batches' request ids and outcomes.
 	Judged uint64
 	IDs    Hash
+	// Offers is nil unless Head has parts, and can still be sealed in the epoch that they need.
+	Offers *Offers
 }
 
 // Walk implements codec.Walker.
@@ -130,6 +132,7 @@ func (a *Attestation) Walk(c *codec.C) {
 	codec.Optional(c, &a.Split)
 	codec.Uint(c, &a.Judged)
 	a.IDs.Walk(c)
+	codec.Optional(c, &a.Offers)
 }
 
 // A Split is the upper half of a shard whose last batch split it.

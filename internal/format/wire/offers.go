@@ -1,0 +1,110 @@
+package wire
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+)
+
+// This file holds what nodes and sealers tell each other of transactions (T4 to T7).
+
+// MaxParts is how many parts one batch may have.
+const MaxParts = 1024
+
+// An Offer says what one part would do to its shard, if the sealers took it.
+type Offer struct {
+	Part        uint16 // its index in the batch
+	Fingerprint Fingerprint
+	// Here is how many of the transaction's operations lie in this shard, and Total how many it has.
+	Here, Total uint8
+	// Needs has the earlier parts that were the last to write its pages, ascending. Delta is right only with them.
+	Needs []uint16
+	Delta Commitment
+}
+
+// Walk implements codec.Walker.
+func (o *Offer) Walk(c *codec.C) {
+	codec.Uint(c, &o.Part)
+	c.Fixed(o.Fingerprint[:])
+	codec.Uint(c, &o.Here)
+	codec.Uint(c, &o.Total)
+	codec.Each(c, &o.Needs, codec.Uint[uint16])
+	o.Delta.Walk(c)
+}
+
+// Offers are those of an attestation's head. They count only in a seal of that head in Epoch, and
+// only if both attesters give the same Epoch and Hash (T4).
+type Offers struct {
+	Epoch uint64
+	Hash  Hash // HashOffers of the List
+	// The rest comes from the primary only. List is ascending by Part, and may be empty.
+	List []Offer
+	// Failed has the batch's parts whose conditions are false. It is a hint, and not attested.
+	Failed []Fingerprint
+}
+
+// Walk implements codec.Walker.
+func (o *Offers) Walk(c *codec.C) {
+	codec.Uint(c, &o.Epoch)
+	o.Hash.Walk(c)
+	codec.List(c, &o.List)
+	codec.Each(c, &o.Failed, func(c *codec.C, f *Fingerprint) { c.Fixed(f[:]) })
+}
+
+// HashOffers returns the hash of all that a backup computes of some offers, which is all but their terms.
+func HashOffers(offers []Offer) Hash {
+	h, buf := sha256.New(), make([]byte, 0, 256)
+	for _, o := range offers {
+		o.Delta.Terms = nil
+		buf = codec.Append(buf[:0], &o)
+		h.Write(buf)
+	}
+	return Hash(h.Sum(nil))
+}
+
+// A Bitmap is a set of a batch's parts. Part i is bit i%8 of byte i/8, and the last byte is not zero.
+type Bitmap []byte
+
+// Add puts part i in the set.
+func (m *Bitmap) Add(i int) {
+	*m = append(*m, make([]byte, max(0, i/8+1-len(*m)))...)
+	(*m)[i/8] |= 1 << (i % 8)
+}
+
+// Has reports whether part i is in the set.
+func (m Bitmap) Has(i int) bool { return i/8 < len(m) && m[i/8]>>(i%8)&1 == 1 }
+
+// Walk implements codec.Walker.
+func (m *Bitmap) Walk(c *codec.C) { c.Bytes((*[]byte)(m)) }
+
+// CommitBatch returns the encoding and position of the batch that the sealers append to a cut with
+// the given head, when they take some of its offers in epoch (T7).
+func CommitBatch(shard uint32, generation uint64, head Position, epoch uint64, taken Bitmap) ([]byte, Position) {
+	raw := codec.Append(nil, &Batch{
+		Shard: shard, Generation: generation, Seq: head.Seq + 1, Previous: head.Hash, Judged: epoch - 1,
+		Action: &Commit{Taken: taken},
+	})
+	return raw, Position{Seq: head.Seq + 1, Hash: sha256.Sum256(raw)}
+}
+
+// SortFingerprints puts fingerprints in the order that CommittedIDs needs.
+func SortFingerprints(list []Fingerprint) { slices.SortFunc(list, CompareFingerprints) }
+
+// CompareFingerprints orders fingerprints by their bytes.
+func CompareFingerprints(a, b Fingerprint) int { return bytes.Compare(a[:], b[:]) }
+
+// CommittedIDs returns what a cut with a commit batch adds to its shard's IDChain, in place of the
+// attested hash of its ids. taken has the fingerprints of the parts that were taken, sorted (T8).
+func CommittedIDs(attested Hash, taken []Fingerprint) Hash {
+	if len(taken) == 0 {
+		return attested
+	}
+	// The attested hash is one of entries of 17 bytes whose last is at most 3, so none starts like this.
+	in := append(append(make([]byte, 0, 64+16*len(taken)), "shardroot taken 1\n"...), attested[:]...)
+	for i := range taken {
+		in = append(in, taken[i][:]...)
+	}
+	return sha256.Sum256(in)
+}
