@@ -140,6 +140,7 @@ func (s *Sealer) sealInterim() {
 }
 
 func (s *Sealer) noteSeal(seal *ledger.Seal) {
+	s.offers.Sealed(seal.Epoch)
 	s.interim, s.interimAt = seal.Interim, max(s.interimAt, s.env.Now()+s.interval()/interimPart)
 }
 

@@ -70,6 +70,9 @@ func items(m wire.Relayed) int {
 		if n += 1 + len(a.Terms)/8; a.Split != nil {
 			n += 1 + len(a.Split.Terms)/8 + len(a.Split.At)/256
 		}
+		if a.Offers != nil {
+			n += len(a.Offers.List) + len(a.Offers.Failed)/16
+		}
 	}
 	return n
 }

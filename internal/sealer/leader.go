@@ -9,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/offers"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -44,6 +45,7 @@ type leadership struct {
 	proposed  uint64 // the epoch that is on its way through the log
 
 	pool     pool
+	offers   offers.Book
 	checking bool
 	checkAt  time.Duration
 	// How long the checks took for the coming seal, and for the last.
@@ -75,12 +77,14 @@ func (s *Sealer) gather(r *wire.Relay) {
 		case m.Hello != nil:
 			if m.Hello.Replaces == node.Boot && len(s.pending.Registrations) < maxPending {
 				s.pending.Registrations = append(s.pending.Registrations, ledger.Registration{Node: m.Node, Hello: *m.Hello})
+				s.offers.Reboots(node.CurrentBoot())
 			}
 		case m.Report != nil && m.Report.Boot == node.Boot:
 			s.learnKept(m.Report.Kept)
 			s.health.Hear(node.CurrentBoot(), m.Report)
 			for i := range m.Report.Attestations {
 				s.pool.add(state, node.CurrentBoot(), &m.Report.Attestations[i], s.judgedLag())
+				s.offers.Hear(state, node.CurrentBoot(), &m.Report.Attestations[i])
 			}
 			if s.hearHeat(m.Report.Heat); m.Report.SlowDisk {
 				s.hearSlowDisk(m.Node)
@@ -155,8 +159,9 @@ func (s *Sealer) rhythm(now time.Duration) {
 	}
 }
 
-// check gives a verdict to each shard's best candidate, and then calls done.
-func (s *Sealer) check(done func()) {
+// check gives a verdict to each shard's best candidate, next to offers, and calls then.
+func (s *Sealer) check(then func()) {
+	done := func() { s.checkOffers(then) }
 	candidates := s.pool.unchecked(&s.ledger.State)
 	if len(candidates) == 0 {
 		done()
@@ -235,6 +240,7 @@ func (s *Sealer) propose(seal *ledger.Seal, ago time.Duration) bool {
 		return false
 	}
 	seal.Epoch, seal.UnixMilli = s.ledger.Epoch+1, now.Add(-ago).UnixMilli()
+	s.offers.Choose(&s.ledger.State, seal, s.granting)
 	seal.Roll = s.rollChange()
 	seal.StepsBack = s.ledger.UnixMilli-seal.UnixMilli > maxRootLead.Milliseconds()
 	if !s.group.Propose(codec.Append(make([]byte, 0, len(seal.Cuts)*usualCutBytes), &ledger.Entry{Seal: seal})) {

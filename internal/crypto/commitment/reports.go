@@ -11,10 +11,9 @@ import (
 // or P's do not fit their data and shard number (condition 8). The senders must
 // be unable to predict random. It says nothing of who sent a report, or when.
 func (c *Checker) CheckReports(shards []uint32, reports []Report, random *rand.ChaCha8) (bad []int) {
-	limit := int64(c.params.Shards())
 	suspects := make([]int, 0, len(reports))
 	for i, r := range reports {
-		if int64(shards[i]) < limit && len(r.Terms) == 1+len(c.top) && onCurve(r.Data) && onCurve(r.Terms...) {
+		if c.wellFormed(shards[i], r) {
 			suspects = append(suspects, i)
 		} else {
 			bad = append(bad, i)

@@ -197,7 +197,7 @@ func (s *ShardState) Walk(c *codec.C) {
 	s.Doomed.Walk(c)
 }
 
-// WalkStored walks what the sealers' archive keeps, which is all but IDs.
+// WalkStored walks what every version of the sealers' files has, which is all up to Earlier.
 func (s *ShardState) WalkStored(c *codec.C) {
 	codec.Uint(c, &s.Shard)
 	c.Bytes(&s.Lo)

@@ -20,7 +20,7 @@ import (
 func stateAt(epoch uint64) *ledger.State {
 	s := &ledger.State{Head: ledger.Head{Epoch: epoch}, WindowEpochs: 3, Pins: []uint64{5}}
 	for i, changed := range []uint64{0, epoch} {
-		state := wire.ShardState{Shard: uint32(i), Members: []wire.Peer{1}, CutEpoch: changed}
+		state := wire.ShardState{Shard: uint32(i), Members: []wire.Peer{1}, CutEpoch: changed, Commit: []byte{byte(changed)}}
 		s.Shards = append(s.Shards, &ledger.Shard{ShardState: state, ChangedEpoch: changed})
 	}
 	return s
@@ -37,7 +37,8 @@ func TestTablesKeepTheWindowAndThePins(t *testing.T) {
 	}
 	for epoch := range uint64(41) {
 		shards, err := tables.Get(epoch, 2)
-		if stateAt(40).Provable(epoch) && (err != nil || shards[0] == nil || shards[1].CutEpoch != epoch) {
+		if stateAt(40).Provable(epoch) && (err != nil || shards[0] == nil || shards[1].CutEpoch != epoch ||
+			!slices.Equal(shards[1].Commit, []byte{byte(epoch)})) {
 			t.Errorf("epoch %d: got %v, %v", epoch, shards, err)
 		}
 	}
@@ -57,7 +58,7 @@ func (r raw) Walk(c *codec.C) { c.Fixed(r) }
 
 func TestAnotherVersionIsRefusedButDamageIsNot(t *testing.T) {
 	const size = slotOverhead + 42
-	newer := frame.Append(nil, raw{formatVersion + 1, 0})
+	newer := frame.Append(nil, raw{tableVersion + 1, 0})
 	damaged := frame.Append(nil, raw{formatVersion, 0})
 	damaged[frame.Overhead]++
 	for record, want := range map[string]error{string(newer): codec.ErrVersion, string(damaged): nil} {

@@ -36,8 +36,8 @@ var ErrUnread = fmt.Errorf("%w while its disk fails to read it", ErrMissing)
 
 // checkVersion returns an error if data starts with an intact frame of another
 // format version.
-func checkVersion(data []byte) error {
-	_, err := frame.Next(data, codec.Func(func(c *codec.C) { c.Version(formatVersion) }))
+func checkVersion(data []byte, newest uint8) error {
+	_, err := frame.Next(data, codec.Func(func(c *codec.C) { c.Versions(new(uint8), newest) }))
 	if errors.Is(err, codec.ErrVersion) {
 		return fmt.Errorf("archive: a record is in another format; run the release that wrote it: %w", err)
 	}
@@ -109,7 +109,7 @@ func (s slots) checkVersion() error {
 	for _, number := range []int64{0, max(0, info.Size()-1) / size} {
 		data := make([]byte, 2*size)
 		n, _ := s.file.ReadAt(data, number*size) // A bad sector must not stop the start.
-		if err := checkVersion(data[:n]); err != nil {
+		if err := checkVersion(data[:n], formatVersion); err != nil {
 			return err
 		}
 	}

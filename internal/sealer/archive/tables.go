@@ -31,18 +31,24 @@ type table struct {
 	Shards []*ledger.Shard
 }
 
-func walkTableStart(c *codec.C, epoch *uint64) {
-	c.Version(formatVersion)
+// tableVersion 2 added each shard's commit batch.
+const tableVersion = 2
+
+func walkTableStart(c *codec.C, version *uint8, epoch *uint64) {
+	c.Versions(version, tableVersion)
 	codec.Uint(c, epoch)
 }
 
 func (t *table) Walk(c *codec.C) {
-	walkTableStart(c, &t.Epoch)
+	version := uint8(tableVersion)
+	walkTableStart(c, &version, &t.Epoch)
 	codec.Each(c, &t.Shards, func(c *codec.C, s **ledger.Shard) {
 		if c.Decoding() {
 			*s = new(ledger.Shard)
 		}
-		(*s).Walk(c)
+		if (*s).Walk(c); version >= tableVersion {
+			c.Bytes(&(*s).Commit)
+		}
 	})
 }
 
@@ -56,11 +62,13 @@ func parseTable(epoch uint64, file []byte) (*table, error) {
 
 // checkTable tests a file's checksum, and that it starts as the epoch's table does.
 func checkTable(epoch uint64, file []byte) error {
-	start := codec.Append(nil, codec.Func(func(c *codec.C) { walkTableStart(c, &epoch) }))
-	if payload, rest, err := frame.Cut(file); err != nil || len(rest) > 0 || !bytes.HasPrefix(payload, start) {
-		return errDamaged(epoch)
+	payload, rest, err := frame.Cut(file)
+	for version := uint8(1); version <= tableVersion && err == nil && len(rest) == 0; version++ {
+		if bytes.HasPrefix(payload, codec.Append(nil, codec.Func(func(c *codec.C) { walkTableStart(c, &version, &epoch) }))) {
+			return nil
+		}
 	}
-	return nil
+	return errDamaged(epoch)
 }
 
 func errDamaged(epoch uint64) error {
@@ -108,7 +116,7 @@ func (t *Tables) checkVersion() error {
 	for _, epoch := range slices.Backward(slices.Sorted(maps.Keys(t.held))) {
 		file, _ := durable.ReadFile(t.fs, t.path(epoch)) // A bad sector must not stop the start.
 		if _, _, err := frame.Cut(file); err == nil {
-			return checkVersion(file)
+			return checkVersion(file, tableVersion)
 		}
 	}
 	return nil

@@ -10,7 +10,7 @@ import (
 // The second version of an entry added Reliefs, the third stood for Seal.StepsBack, and
 // the later ones have the rest at their end. The rules of Apply are part of the format: a log
 // that is replayed under others gives other roots.
-const reliefVersion, stepBackVersion, signedVersion, entryVersion = 2, 3, 4, 5
+const reliefVersion, stepBackVersion, signedVersion, rollVersion, entryVersion = 2, 3, 4, 5, 6
 
 // An Entry is one step of the sealers' log. Its parts apply in the order of its
 // fields, and each part that does not fit the state at that moment is skipped.
@@ -29,7 +29,7 @@ func (e *Entry) Walk(c *codec.C) {
 	version := uint8(entryVersion)
 	c.Versions(&version, entryVersion)
 	if c.Decoding() {
-		e.earlier = version < entryVersion
+		e.earlier = version < rollVersion
 	}
 	e.WalkFirst(c)
 	codec.List(c, &e.Registrations)
@@ -54,12 +54,15 @@ func (e *Entry) Walk(c *codec.C) {
 			e.Seal.Cuts[i].IDs.Walk(c)
 		}
 	}
-	if version == entryVersion {
+	if version >= rollVersion {
 		e.WalkLast(c)
 		if e.Seal != nil {
 			c.Bool(&e.Seal.Interim)
 			e.Seal.Roll.Walk(c)
 		}
+	}
+	if version >= entryVersion && e.Seal != nil {
+		e.Seal.walkOffers(c)
 	}
 }
 
@@ -166,6 +169,10 @@ type Cut struct {
 	Sums
 	Split *Split
 	IDs   wire.Hash // as in wire.Attestation; zero in an entry from before they were attested
+
+	// Second, unless nil, is sealed in its place if all such cuts of the Seal fit (T6).
+	Second           *Outcome
+	Favoured, Doomed wire.Bitmap // as in wire.ShardState
 }
 
 // Walk implements codec.Walker.

@@ -325,6 +325,7 @@ func FuzzEntry(f *testing.F) {
 		change := Change{Kind: kind, Generation: cut.Generation, Node: 3, Holders: []NodeBoot{nodeBoot(4)}}
 		f.Add(codec.Append(nil, &Entry{Seal: &Seal{Epoch: 2, Cuts: []Cut{cut}, Changes: []Change{change}}}))
 	}
+	f.Add(codec.Append(nil, &Entry{Seal: &Seal{Epoch: 2, Cuts: []Cut{offeringCut(started(f), 0)}}}))
 	f.Add(codec.Append(nil, &Entry{Amendment: wire.Amendment{Nodes: []wire.PeerInfo{{ID: 9}}, Pin: []uint64{1}}}))
 	f.Add(codec.Append(nil, &Entry{Reliefs: []FirstMirrors{{Mirrors: []wire.Peer{1, 4, 4, 99}}, {Shard: 1, Mirrors: []wire.Peer{4}}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -23,6 +23,7 @@ func (l *Ledger) seal(e *Seal) {
 		sum.Points, sum.Weights = append(sum.Points, p), append(sum.Weights, weight)
 	}
 	add(l.Sum, 1)
+	seconds := l.secondsFit(e.Cuts)
 	for i := range e.Cuts {
 		cut := &e.Cuts[i]
 		old := l.Shard(cut.Shard)
@@ -30,6 +31,10 @@ func (l *Ledger) seal(e *Seal) {
 			continue
 		}
 		next := *old
+		next.Commit, next.Favoured, next.Doomed = nil, bytes.Clone(cut.Favoured), bytes.Clone(cut.Doomed)
+		if seconds && cut.Second != nil {
+			cut, next.Commit = l.withSecond(*cut)
+		}
 		next.Earlier = with(old.Earlier[max(0, len(old.Earlier)+1-wire.MaxEarlier):], wire.Mark{Seq: old.Cut.Seq, Epoch: old.CutEpoch})
 		next.Cut, next.CutEpoch, next.Data, next.Top = cut.Head, l.Epoch, cut.Data, cut.Top
 		if cut.IDs != (wire.Hash{}) {

@@ -26,7 +26,7 @@ type Shard struct {
 	MapVersion   uint64 // when its route last changed
 }
 
-// Walk implements codec.Walker. It leaves out IDs, which only a State keeps.
+// Walk implements codec.Walker. It leaves out what wire.ShardState.WalkStored does.
 func (s *Shard) Walk(c *codec.C) {
 	s.WalkStored(c)
 	codec.Each(c, &s.Top, (*codec.C).Point)
@@ -207,4 +207,5 @@ func (s *State) Walk(c *codec.C) {
 		return
 	}
 	codec.List(c, &s.Lapses)
+	s.walkOffers(c)
 }

@@ -1,0 +1,174 @@
+// Package offers is the leading sealer's part in transactions (T5). It keeps what the shards
+// offer for the coming epoch, has their deltas checked, and chooses the transactions that are taken.
+//
+// A transaction is taken at all its shards or at none. If shard A offers X and then Y on one page,
+// and shard B offers only Y, then X is incomplete, and Y is dropped too, since its delta needs X's.
+// Y is then favoured, so that A offers it ahead of X in the next epoch.
+//
+// Nothing here outlives a change of leader, and only hints are lost by that.
+package offers
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+)
+
+// A Book is what a leader has heard of offers. The zero value is empty.
+type Book struct {
+	heard  map[uint32][]*List // for each shard, at most one from each node
+	shards []uint32           // those in heard, in order of arrival
+	// rebooting has the boots whose successors have asked to be registered since the last seal.
+	rebooting map[ledger.NodeBoot]bool
+	hints
+}
+
+// A List is what one member has attested of its shard's offers.
+type List struct {
+	*wire.Attestation
+	By      ledger.NodeBoot
+	verdict verdict
+}
+
+type verdict uint8
+
+const (
+	unchecked verdict = iota
+	checking
+	good
+	bad
+)
+
+// Hear takes an attestation from a node's current boot.
+func (b *Book) Hear(s *ledger.State, by ledger.NodeBoot, a *wire.Attestation) {
+	// A new leader may have yet to apply the last seal.
+	if o := a.Offers; o == nil || o.Epoch <= s.Epoch || o.Epoch > s.Epoch+2 || len(o.List)+len(o.Failed) > wire.MaxParts {
+		return
+	}
+	if shard := s.Shard(a.Shard); shard == nil || !slices.Contains(shard.Members, by.Node) {
+		return
+	}
+	if b.heard == nil {
+		b.heard = map[uint32][]*List{}
+	}
+	lists := b.heard[a.Shard]
+	if lists == nil {
+		b.shards = append(b.shards, a.Shard)
+	}
+	next := &List{Attestation: a, By: by}
+	switch i := slices.IndexFunc(lists, func(l *List) bool { return l.By.Node == by.Node }); {
+	case i < 0:
+		b.heard[a.Shard] = append(lists, next)
+	case lists[i].Offers.Epoch > a.Offers.Epoch:
+	case lists[i].By != by || !lists[i].agrees(next) || len(lists[i].Offers.List) == 0:
+		lists[i] = next
+	}
+}
+
+// Reboots notes that a boot is about to be replaced, after which its cuts no longer fit.
+func (b *Book) Reboots(old ledger.NodeBoot) {
+	if b.rebooting == nil {
+		b.rebooting = map[ledger.NodeBoot]bool{}
+	}
+	b.rebooting[old] = true
+}
+
+// Sealed forgets what was only good up to that epoch.
+func (b *Book) Sealed(epoch uint64) {
+	b.shards = slices.DeleteFunc(b.shards, func(shard uint32) bool {
+		b.heard[shard] = slices.DeleteFunc(b.heard[shard], func(l *List) bool { return l.Offers.Epoch <= epoch })
+		if len(b.heard[shard]) > 0 {
+			return false
+		}
+		delete(b.heard, shard)
+		return true
+	})
+	b.rebooting = nil
+	b.forget(epoch)
+}
+
+func (l *List) agrees(m *List) bool {
+	return l.Base == m.Base && l.Head == m.Head && l.Offers.Epoch == m.Offers.Epoch && l.Offers.Hash == m.Offers.Hash
+}
+
+// primary returns the list of a shard's primary for the coming epoch, or nil.
+func (b *Book) primary(s *ledger.State, number uint32) *List {
+	for _, l := range b.heard[number] {
+		if l.By.Node == s.Shard(number).Primary && s.IsCurrent(l.By) && l.Offers.Epoch == s.Epoch+1 {
+			return l
+		}
+	}
+	return nil
+}
+
+// seconded reports whether another member has attested the same offers as l (T4).
+func (b *Book) seconded(s *ledger.State, l *List) bool {
+	return slices.ContainsFunc(b.heard[l.Shard], func(m *List) bool {
+		return m.By.Node != l.By.Node && m.agrees(l) && slices.Contains(s.Shard(l.Shard).Members, m.By.Node)
+	})
+}
+
+// Unchecked returns lists that would count in the next seal, if they were checked. It stops
+// once they have so many offers. They must then be passed to Misfits, and the result to Judge.
+func (b *Book) Unchecked(s *ledger.State, mostOffers int) (lists []*List, offers int) {
+	for _, shard := range b.shards {
+		if offers >= mostOffers {
+			break
+		}
+		if l := b.primary(s, shard); l != nil && l.verdict == unchecked && len(l.Offers.List) > 0 && b.seconded(s, l) {
+			l.verdict, lists, offers = checking, append(lists, l), offers+len(l.Offers.List)
+		}
+	}
+	return lists, offers
+}
+
+// Misfits returns the lists that are not the attested ones, or have a delta that fails condition 8.
+// It may run in a job.
+func Misfits(checker *commitment.Checker, lists []*List, random *rand.ChaCha8) (failed []*List) {
+	var attested []*List
+	var shards []uint32
+	var deltas [][]commitment.Report
+	for _, l := range lists {
+		offers := l.Offers.List
+		if !wellFormed(offers) || wire.HashOffers(offers) != l.Offers.Hash {
+			failed = append(failed, l)
+			continue
+		}
+		reports := make([]commitment.Report, len(offers))
+		for i := range offers {
+			reports[i] = commitment.Report(offers[i].Delta)
+		}
+		attested, shards, deltas = append(attested, l), append(shards, l.Shard), append(deltas, reports)
+	}
+	for _, i := range checker.CheckLists(shards, deltas, random) {
+		failed = append(failed, attested[i])
+	}
+	return failed
+}
+
+// wellFormed reports whether offers ascend, and need only earlier ones.
+func wellFormed(offers []wire.Offer) bool {
+	var offered [wire.MaxParts]bool
+	for i := range offers {
+		o := &offers[i]
+		if o.Part >= wire.MaxParts || i > 0 && o.Part <= offers[i-1].Part || o.Here == 0 ||
+			slices.ContainsFunc(o.Needs, func(part uint16) bool { return part >= o.Part || !offered[part] }) {
+			return false
+		}
+		offered[o.Part] = true
+	}
+	return true
+}
+
+// Judge records that of the lists which were checked, all but failed are good.
+func Judge(checked, failed []*List) {
+	for _, l := range checked {
+		l.verdict = good
+	}
+	for _, l := range failed {
+		l.verdict = bad
+	}
+}

@@ -1,0 +1,131 @@
+package offers
+
+import (
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/curve"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+)
+
+// A txn is one transaction, as the offers of one epoch show it.
+type txn struct {
+	shards []uint32 // that offer it
+	// missing is how many of its operations no shard offers. It is not zero if the offers disagree on their total.
+	missing, total int
+	neededBy       []*txn
+	dropped        bool
+}
+
+// An offering is a cut of the seal whose offers count.
+type offering struct {
+	cut    *ledger.Cut
+	offers []wire.Offer
+	txns   []*txn // of each offer
+}
+
+// Choose gives the cuts of a seal their second outcomes and their hints. The seal must follow s,
+// and have all its cuts and changes. granting reports whether a shard's next generation is on its way.
+func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.Shard) bool) {
+	if len(b.shards) == 0 && len(b.favoured) == 0 {
+		return
+	}
+	// The new primary must hold the very cut that is sealed (R8), and nobody holds a commit batch yet.
+	handedBack := map[uint32]bool{}
+	for _, h := range seal.Changes {
+		handedBack[h.Shard] = handedBack[h.Shard] || h.Kind == ledger.HandBack
+	}
+	var offerings []offering
+	for i := range seal.Cuts {
+		cut := &seal.Cuts[i]
+		l := b.primary(s, cut.Shard)
+		if l == nil || l.Head != cut.Head || l.Base.Seq != cut.BaseSeq || cut.Split != nil {
+			continue
+		}
+		b.noteFailed(l.Offers.Failed, seal.Epoch)
+		// One cut that has ceased to fit would cost the epoch all its transactions (T6).
+		doubtful := granting(s.Shard(cut.Shard)) || b.rebooting[cut.Primary] || b.rebooting[cut.Backup]
+		if l.verdict == good && !doubtful && !handedBack[cut.Shard] {
+			offerings = append(offerings, offering{cut: cut, offers: l.Offers.List})
+		}
+	}
+	b.hint(seal, offerings, choose(offerings))
+	take(offerings)
+}
+
+// choose drops each transaction that is not wholly offered, and each that needs a dropped one.
+func choose(offerings []offering) map[wire.Fingerprint]*txn {
+	txns := map[wire.Fingerprint]*txn{}
+	var byPart [wire.MaxParts]*txn
+	for i := range offerings {
+		f := &offerings[i]
+		f.txns = make([]*txn, len(f.offers))
+		for j := range f.offers {
+			o := &f.offers[j]
+			t := txns[o.Fingerprint]
+			if t == nil {
+				t = &txn{missing: int(o.Total), total: int(o.Total)}
+				txns[o.Fingerprint] = t
+			}
+			if t.missing -= int(o.Here); int(o.Total) != t.total || slices.Contains(t.shards, f.cut.Shard) {
+				t.missing = -1
+			}
+			t.shards, f.txns[j], byPart[o.Part] = append(t.shards, f.cut.Shard), t, t
+			for _, part := range o.Needs {
+				byPart[part].neededBy = append(byPart[part].neededBy, t)
+			}
+		}
+	}
+	var falling []*txn
+	for _, t := range txns { // The order does not change what is dropped.
+		if t.missing != 0 {
+			falling = append(falling, t)
+		}
+	}
+	for len(falling) > 0 {
+		t := falling[len(falling)-1]
+		if falling = falling[:len(falling)-1]; !t.dropped {
+			t.dropped, falling = true, append(falling, t.neededBy...)
+		}
+	}
+	return txns
+}
+
+// take gives each cut that has offers left the outcome with all of those.
+func take(offerings []offering) {
+	var outcomes []*ledger.Outcome
+	var sums []curve.SmallSum // for each outcome, its data and then its P's
+	ones := slices.Repeat([]int64{1}, 1+wire.MaxParts)
+	for _, f := range offerings {
+		outcome, points := new(ledger.Outcome), [][]curve.Point{{f.cut.Data}}
+		for _, p := range f.cut.Top {
+			points = append(points, []curve.Point{p})
+		}
+		var taken []wire.Fingerprint
+		for i, o := range f.offers {
+			if f.txns[i].dropped {
+				continue
+			}
+			outcome.Taken.Add(int(o.Part))
+			taken, points[0] = append(taken, o.Fingerprint), append(points[0], o.Delta.Data)
+			for level := 1; level < len(points); level++ { // The first term is the tag, which has done its job.
+				points[level] = append(points[level], o.Delta.Terms[level])
+			}
+		}
+		if len(taken) == 0 {
+			continue
+		}
+		wire.SortFingerprints(taken)
+		outcome.IDs, outcome.Top = wire.CommittedIDs(f.cut.IDs, taken), make([]curve.Point, len(f.cut.Top))
+		f.cut.Second, outcomes = outcome, append(outcomes, outcome)
+		for _, terms := range points {
+			sums = append(sums, curve.SmallSum{Points: terms, Weights: ones[:len(terms)]})
+		}
+	}
+	results := make([]curve.Point, len(sums))
+	curve.SmallSums(results, sums)
+	for _, outcome := range outcomes {
+		outcome.Data = results[0]
+		results = results[1+copy(outcome.Top, results[1:]):]
+	}
+}

@@ -1,0 +1,243 @@
+package offers_test
+
+import (
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/commitment/committest"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/offers"
+)
+
+const shards = 3
+
+// A desk is a leader's book, for shards that node 1 leads and nodes 2 and 3 back.
+type desk struct {
+	*testing.T
+	offers.Book
+	setup *committest.Setup
+	units []commitment.Report // of each shard with 1 in slot 0
+	state ledger.State
+}
+
+func newDesk(t *testing.T) *desk {
+	d := &desk{T: t, setup: committest.New(t, committest.Small())}
+	var jobs []commitment.Job
+	one := commitment.Vector{}.With([]commitment.Change{{Value: *new(commitment.Scalar).SetOne()}})
+	for shard := range uint32(shards) {
+		jobs = append(jobs, commitment.Job{Prover: d.setup.Prover(t, shard), Values: one})
+		state := wire.ShardState{Shard: shard, Primary: 1, Members: []wire.Peer{1, 2, 3}}
+		d.state.Shards = append(d.state.Shards, &ledger.Shard{ShardState: state})
+	}
+	d.state.Nodes = []*ledger.Node{nil, {Boot: 1}, {Boot: 1}, {Boot: 1}, {Boot: 1}}
+	var err error
+	if d.units, err = commitment.Prepare(jobs); err != nil {
+		t.Fatal(err)
+	}
+	return d
+}
+
+// times returns the commitment of a shard with n in slot 0.
+func (d *desk) times(shard uint32, n int64) wire.Commitment {
+	scale := func(p commitment.Point) commitment.Point { return *p.ScalarMultiplication(&p, big.NewInt(n)) }
+	m := wire.Commitment{Data: scale(d.units[shard].Data)}
+	for _, p := range d.units[shard].Terms {
+		m.Terms = append(m.Terms, scale(p))
+	}
+	return m
+}
+
+// parse reads a shard's parts. "a1/2" offers one of the two operations of transaction a, "b1/2<a" also needs
+// a, and "c!" has failed its condition. Part i adds i to slot 0, so the first has the delta of a check.
+func (d *desk) parse(shard uint32, text string) *wire.Offers {
+	o, names := &wire.Offers{Epoch: d.state.Epoch + 1}, ""
+	for i, word := range strings.Fields(text) {
+		if names += word[:1]; word[1] == '!' {
+			o.Failed = append(o.Failed, wire.Fingerprint{word[0]})
+			continue
+		}
+		offer := wire.Offer{
+			Part: uint16(i), Fingerprint: wire.Fingerprint{word[0]}, Here: word[1] - '0', Total: word[3] - '0',
+			Delta: d.times(shard, int64(i)),
+		}
+		for _, name := range strings.TrimPrefix(word[4:], "<") {
+			offer.Needs = append(offer.Needs, uint16(strings.IndexRune(names, name)))
+		}
+		o.List = append(o.List, offer)
+	}
+	o.Hash = wire.HashOffers(o.List)
+	return o
+}
+
+// A round is all that goes into one seal. A test may spoil it.
+type round struct {
+	seal            ledger.Seal
+	primary, backup [shards]wire.Attestation
+	backer          wire.Peer
+	mostOffers      int
+	granting        bool
+	book            *offers.Book
+}
+
+// seal takes the shards' parts, between bars. It returns what became of each shard's, between bars: a taken
+// transaction's name, with + if it is favoured instead, or with - if it is doomed.
+func (d *desk) seal(parts string, spoil func(*round)) string {
+	d.Helper()
+	r := round{seal: ledger.Seal{Epoch: d.state.Epoch + 1}, backer: 2, mostOffers: 100, book: &d.Book}
+	texts := strings.Split(parts, "|")
+	for i, text := range texts {
+		shard, head, plain := uint32(i), wire.Position{Seq: r.seal.Epoch}, d.times(uint32(i), 100)
+		o := d.parse(shard, text)
+		r.primary[i] = wire.Attestation{Shard: shard, Head: head, Offers: o}
+		r.backup[i] = wire.Attestation{Shard: shard, Head: head, Offers: &wire.Offers{Epoch: o.Epoch, Hash: o.Hash}}
+		r.seal.Cuts = append(r.seal.Cuts, ledger.Cut{
+			Shard: shard, Head: head, Primary: ledger.NodeBoot{Node: 1}, Backup: ledger.NodeBoot{Node: 2},
+			Sums: ledger.Sums{Data: plain.Data, Top: plain.Terms[1:]}, IDs: wire.Hash{1},
+		})
+	}
+	if spoil != nil {
+		spoil(&r)
+	}
+	for i := range texts {
+		d.Hear(&d.state, ledger.NodeBoot{Node: 1}, &r.primary[i])
+		d.Hear(&d.state, ledger.NodeBoot{Node: r.backer}, &r.backup[i])
+	}
+	lists, _ := d.Unchecked(&d.state, r.mostOffers)
+	offers.Judge(lists, offers.Misfits(d.setup.Checker, lists, rand.NewChaCha8([32]byte{1})))
+	d.Choose(&d.state, &r.seal, func(s *ledger.Shard) bool { return r.granting && s.Shard == 1 })
+	d.state.Epoch++
+	d.Sealed(d.state.Epoch)
+	fates := make([]string, len(texts))
+	for _, cut := range r.seal.Cuts {
+		fates[cut.Shard] = d.fates(&cut, strings.Fields(texts[cut.Shard]))
+	}
+	return strings.Join(fates, "|")
+}
+
+// fates also requires that a second outcome is the sum of what it takes.
+func (d *desk) fates(cut *ledger.Cut, words []string) (fates string) {
+	d.Helper()
+	sum, taken := int64(100), []wire.Fingerprint(nil)
+	for i, word := range words {
+		if cut.Second != nil && cut.Second.Taken.Has(i) {
+			fates, sum, taken = fates+word[:1], sum+int64(i), append(taken, wire.Fingerprint{word[0]})
+		}
+		if cut.Favoured.Has(i) {
+			fates += word[:1] + "+"
+		}
+		if cut.Doomed.Has(i) {
+			fates += word[:1] + "-"
+		}
+	}
+	wire.SortFingerprints(taken)
+	if got, want := cut.Second, d.times(cut.Shard, sum); got != nil && (len(taken) == 0 || got.Data != want.Data ||
+		!slices.Equal(got.Top, want.Terms[1:]) || got.IDs != wire.CommittedIDs(cut.IDs, taken)) {
+		d.Errorf("shard %d: the second outcome is not that of %q", cut.Shard, fates)
+	}
+	return fates
+}
+
+func TestOnlyWholeTransactionsAreTaken(t *testing.T) {
+	for _, c := range []struct{ name, parts, want string }{
+		{"one shard", "b2/2 a1/1", "ba"},
+		{"three shards", "a1/4 b1/2|b1/2 a2/4|a1/4", "ab|ba|a"},
+		{"a part is missing", "a1/3 b1/2|a1/3 b1/2", "b|b"},
+		{"operations count, not shards", "a1/3|a1/3|", "||"},
+		{"too many operations", "a1/2|a1/2|a1/2", "||"},
+		{"totals that differ", "a1/2|a1/3", "|"},
+		{"one part twice", "a1/2 a1/2", ""},
+		{"a need that is met", "a1/2 b1/2<a|a1/2 b1/2", "ab|ab"},
+		{"a need that is not", "a1/2 b1/2<a c1/1|b1/2", "b+c|b+"},
+		{"one of two needs", "a1/1 b1/2 c1/1<ab", "ac+"},
+		{"a drop goes back and forth", "c1/2 d1/1<c|b1/2 c1/2<b|a1/2 b1/2<a", "c+d+|b+c+|b+"},
+		{"a circle of needs", "a1/2 b1/2<a|b1/2 a1/2<b", "ab|ba"},
+		{"a failed condition", "a! b1/2|a1/2 b1/2<a", "b+|a-b+"},
+		{"a false word of failure", "a1/2|a1/2|a!", "a|a|"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			if got := newDesk(t).seal(c.parts, nil); got != c.want {
+				t.Errorf("got %q, want %q", got, c.want)
+			}
+		})
+	}
+}
+
+func TestOffersThatMustNotCount(t *testing.T) {
+	rehash := func(r *round) {
+		hash := wire.HashOffers(r.primary[1].Offers.List)
+		r.primary[1].Offers.Hash, r.backup[1].Offers.Hash = hash, hash
+	}
+	for name, spoil := range map[string]func(*round){
+		"no cut":            func(r *round) { r.seal.Cuts = r.seal.Cuts[:1] },
+		"a later batch":     func(r *round) { r.seal.Cuts[1].Head.Seq++ },
+		"another base":      func(r *round) { r.seal.Cuts[1].BaseSeq++ },
+		"a split":           func(r *round) { r.seal.Cuts[1].Split = new(ledger.Split) },
+		"a past epoch":      func(r *round) { r.primary[1].Offers.Epoch--; r.backup[1].Offers.Epoch-- },
+		"a later epoch":     func(r *round) { r.primary[1].Offers.Epoch++; r.backup[1].Offers.Epoch++ },
+		"no backup":         func(r *round) { r.backup[1].Offers = nil },
+		"a backup's epoch":  func(r *round) { r.backup[1].Offers.Epoch++ },
+		"a backup's head":   func(r *round) { r.backup[1].Head.Hash[0]++ },
+		"a backup's hash":   func(r *round) { r.backup[1].Offers.Hash[0]++ },
+		"an unattested one": func(r *round) { r.primary[1].Offers.List[1].Fingerprint[1]++ },
+		"false terms":       func(r *round) { slices.Reverse(r.primary[1].Offers.List[1].Delta.Terms) },
+		"no terms":          func(r *round) { r.primary[1].Offers.List[1].Delta.Terms = nil },
+		"a later need":      func(r *round) { r.primary[1].Offers.List[0].Needs = []uint16{1}; rehash(r) },
+		"a part too high":   func(r *round) { r.primary[1].Offers.List[1].Part = wire.MaxParts; rehash(r) },
+		"unchecked":         func(r *round) { r.mostOffers = 2 },
+		"a grant":           func(r *round) { r.granting = true },
+		"a hand-back":       func(r *round) { r.seal.Changes = []ledger.Change{{Kind: ledger.HandBack, Shard: 1}} },
+		"a new boot": func(r *round) {
+			r.seal.Cuts[1].Backup.Node = 3
+			r.book.Reboots(r.seal.Cuts[1].Backup)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, parts := newDesk(t), "a1/2 b1/1|a1/2 c1/1"
+			if got, want := d.seal(parts, spoil), "b|"; got != want {
+				t.Errorf("got %q, want %q", got, want)
+			}
+			d.seal("", nil)
+			if got, want := d.seal(parts, nil), "ab|ac"; got != want {
+				t.Errorf("later: got %q, want %q", got, want)
+			}
+		})
+	}
+	for _, backer := range []wire.Peer{1, 4} {
+		if got := newDesk(t).seal("a1/1", func(r *round) { r.backer = backer }); got != "" {
+			t.Errorf("with the word of %v, %q was taken", backer, got)
+		}
+	}
+}
+
+func TestHintsAcrossEpochs(t *testing.T) {
+	type epoch struct {
+		parts, want string
+		interim     bool
+	}
+	stuck := epoch{parts: "x1/2 c1/2<x d1/2<x|c1/2|d1/2", want: "c+d+|c+|d+"}
+	for name, epochs := range map[string][]epoch{
+		"a favoured part that is offered": {stuck, {parts: "c1/2 d1/2|c1/2|d1/2", want: "cd|c|d"}, stuck},
+		"one that is withheld": slices.Concat(
+			[]epoch{stuck, {parts: "c1/2 d1/2||d1/2", want: "d||d"}},
+			slices.Repeat([]epoch{{parts: stuck.parts, want: "d+||d+"}}, 15), []epoch{stuck}),
+		"one whose condition fails": {stuck, {parts: "c1/2 d1/2|c!|d1/2", want: "c-d||d"}, {parts: "x1/2 e1/2<x|e1/2", want: "e+|e+"}},
+		"an interim seal":           {stuck, {parts: "||", want: "||", interim: true}, stuck},
+		"a failure is remembered, for a while": slices.Concat(
+			[]epoch{{parts: "a!|", want: "|"}}, slices.Repeat([]epoch{{parts: "|a1/2", want: "|a-"}}, 5),
+			[]epoch{{parts: "|a1/2", want: "|"}}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDesk(t)
+			for i, e := range epochs {
+				if got := d.seal(e.parts, func(r *round) { r.seal.Interim = e.interim }); got != e.want {
+					t.Fatalf("epoch %d: got %q, want %q", i+1, got, e.want)
+				}
+			}
+		})
+	}
+}
