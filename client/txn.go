@@ -50,20 +50,21 @@ func (c *Client) Commit(ctx context.Context, t Txn) (Result, error) {
 		return Result{}, err
 	}
 	whole, err := t.encode()
+	inDoubt := t.RetryOf != RequestID{}
 	if err != nil {
-		return Result{Outcome: Refused, Reason: BadInput, Detail: err.Error(), ID: RequestID(whole.ID)}, nil
+		return (&verdict{reason: BadInput, detail: err.Error()}).result(whole.ID, 0, inDoubt), nil
 	}
-	flight := newTransaction(whole, t.RetryOf != RequestID{})
+	sent := newTransaction(whole, inDoubt)
 	epoch, err := c.recentEpoch(ctx)
 	if err != nil {
 		return Result{}, err
 	}
-	if !flight.left {
-		flight.id.Epoch = epoch
-		_, _ = rand.Read(flight.id.Nonce[:]) // It never fails.
+	if !sent.left {
+		sent.id.Epoch = epoch
+		_, _ = rand.Read(sent.id.Nonce[:]) // It never fails.
 	}
 	result := make(chan Result, 1)
-	c.writer.commit(&submission{ctx: ctx, done: c.rights.explain(func(_ int, r Result) { result <- r })}, flight)
+	c.writer.commit(&submission{ctx: ctx, done: c.rights.explain(func(_ int, r Result) { result <- r })}, sent)
 	return <-result, nil
 }
 

@@ -179,7 +179,8 @@ func TestABadTransactionIsNotSent(t *testing.T) {
 		txn := puts("a", "z")
 		change(&txn)
 		got := must(c.Commit(t.Context(), txn))
-		if got.Outcome != client.Refused || got.Reason != client.BadInput || !strings.Contains(got.Detail, want) {
+		// A retry that is not sent says nothing of the attempt that it repeats.
+		if (got.Outcome == client.Refused) == (txn.RetryOf == id) || got.Reason != client.BadInput || !strings.Contains(got.Detail, want) {
 			t.Errorf("got %+v, want %q", got, want)
 		}
 	}

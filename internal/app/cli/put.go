@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/verify"
 )
 
 func init() {
@@ -73,9 +74,10 @@ func deleteCommand(a *app) *cobra.Command {
 }
 
 type writeFlags struct {
-	cmd                        *cobra.Command
-	ifAbsent                   *bool
-	ifValueHash, retryOf, save *string
+	cmd               *cobra.Command
+	ifAbsent          *bool
+	ifValueHash, save *string
+	retryOf           func() (client.RequestID, error)
 }
 
 func addWriteFlags(cmd *cobra.Command) writeFlags {
@@ -83,7 +85,7 @@ func addWriteFlags(cmd *cobra.Command) writeFlags {
 		cmd:         cmd,
 		ifAbsent:    cmd.Flags().Bool("if-absent", false, "only if the key has no record"),
 		ifValueHash: cmd.Flags().String("if-value-hash", "", "only if the SHA-256 of the key's value is this, in `hex`"),
-		retryOf:     cmd.Flags().String("retry-of", "", "repeat the same write, whose outcome was unknown, under its request `id`"),
+		retryOf:     addRetryFlag(cmd, "write"),
 		save:        addSaveFlag(cmd),
 	}
 	cmd.MarkFlagsMutuallyExclusive("if-absent", "if-value-hash")
@@ -100,15 +102,27 @@ func (f writeFlags) write(a *app, key string) (w client.Write, err error) {
 		}
 		w.IfValueHash = (*[sha256.Size]byte)(hash)
 	}
-	if f.cmd.Flags().Changed("retry-of") {
-		if w.RetryOf, err = client.ParseRequestID(*f.retryOf); err != nil {
-			return w, usageErrorf("--retry-of: %w", err)
-		} else if w.RetryOf == (client.RequestID{}) {
-			return w, usageErrorf("--retry-of: no write has an id of zeros")
-		}
+	if w.RetryOf, err = f.retryOf(); err != nil {
+		return w, err
 	}
 	w.Key, err = a.key(key)
 	return w, err
+}
+
+// addRetryFlag returns the function that reads the flag. Without it, the id is zero.
+func addRetryFlag(cmd *cobra.Command, noun string) func() (client.RequestID, error) {
+	text := cmd.Flags().String("retry-of", "", "repeat the same "+noun+", whose outcome was unknown, under its request `id`")
+	return func() (id client.RequestID, err error) {
+		if !cmd.Flags().Changed("retry-of") {
+			return id, nil
+		}
+		if id, err = client.ParseRequestID(*text); err != nil {
+			return id, usageErrorf("--retry-of: %w", err)
+		} else if id == (client.RequestID{}) {
+			return id, usageErrorf("--retry-of: no write has an id of zeros")
+		}
+		return id, nil
+	}
 }
 
 // isRegularFile reports whether the end of r is that of a file, and not of a pipe, socket or terminal.
@@ -175,34 +189,71 @@ func (o outcomeJSON) String() string {
 	return text
 }
 
-// writeOne returns an error only if w was never sent, by this command or an earlier one.
-func writeOne(ctx context.Context, c *client.Client, w client.Write) (client.Result, error) {
-	results, err := c.Write(ctx, w)
+// A change is a write or a transaction, as the command line sends and confirms it.
+type change struct {
+	noun    string
+	retryOf client.RequestID
+	send    func(*client.Client) (client.Result, error)
+	// prove returns the receipt that shows the change in epoch, or errNotShown.
+	prove func(c *client.Client, epoch uint64) (*verify.Receipt, client.Basis, error)
+}
+
+var errNotShown = fmt.Errorf("%w: the root of that epoch shows something else", client.ErrBadProof)
+
+func shows(answer *verify.Answer, w client.Write) bool {
+	return answer.Present != w.Delete && bytes.Equal(answer.Value, w.Value)
+}
+
+func (a *app) writeAndConfirm(ctx context.Context, w client.Write, save string) error {
+	return a.sendAndConfirm(ctx, save, change{
+		noun: "write", retryOf: w.RetryOf,
+		send: func(c *client.Client) (client.Result, error) {
+			results, err := c.Write(ctx, w)
+			if err != nil {
+				return client.Result{}, err
+			}
+			return results[0], nil
+		},
+		prove: func(c *client.Client, epoch uint64) (*verify.Receipt, client.Basis, error) {
+			answer, err := c.Get(ctx, w.Key, client.AtEpoch(epoch))
+			if err != nil {
+				return nil, client.Basis{}, err
+			} else if !shows(&answer.Answer, w) {
+				return nil, client.Basis{}, errNotShown
+			}
+			return answer.Receipt(), answer.Basis, nil
+		},
+	})
+}
+
+// outcome returns an error only if the change was never sent, by this command or an earlier one.
+func (h change) outcome(ctx context.Context, c *client.Client) (client.Result, error) {
+	result, err := h.send(c)
 	if err == nil {
-		return results[0], nil
+		return result, nil
 	}
-	result := client.Result{Outcome: client.Refused, Reason: client.Unreachable, Detail: err.Error()}
+	result = client.Result{Outcome: client.Refused, Reason: client.Unreachable, Detail: err.Error()}
 	if errors.Is(err, client.ErrReadOnly) {
 		result.Reason = client.Forbidden
 	} else if ctx.Err() != nil {
 		result.Reason = client.Canceled
 	}
-	if w.RetryOf != (client.RequestID{}) {
+	if h.retryOf != (client.RequestID{}) {
 		// That this attempt was not sent says nothing of the one that it repeats.
-		result.Outcome, result.ID = client.Unknown, w.RetryOf
+		result.Outcome, result.ID = client.Unknown, h.retryOf
 	} else if result.Reason != client.Forbidden {
 		return result, clientError(fmt.Errorf("nothing was written: %w", err))
 	}
 	return result, nil
 }
 
-func (a *app) writeAndConfirm(ctx context.Context, w client.Write, save string) error {
+func (a *app) sendAndConfirm(ctx context.Context, save string, h change) error {
 	c, err := a.connect(client.Options{})
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	result, err := writeOne(ctx, c, w)
+	result, err := h.outcome(ctx, c)
 	if err != nil {
 		return err
 	}
@@ -210,13 +261,16 @@ func (a *app) writeAndConfirm(ctx context.Context, w client.Write, save string) 
 	var failure error
 	switch result.Outcome {
 	case client.Sealed:
-		var answer *client.Answer
-		if answer, failure = confirm(ctx, c, w, result.Epoch); failure == nil {
-			object.Root = new(answer.Root.String())
-			failure = saveReceipt(ctx, c, save, answer.Receipt(), answer.Basis)
+		receipt, at, err := h.prove(c, result.Epoch)
+		if err != nil {
+			failure = h.unconfirmed(err)
+			break
 		}
+		object.Root = new(at.Root.String())
+		failure = saveReceipt(ctx, c, save, receipt, at)
 	case client.Unknown:
-		remark = "\nThe write may have been applied, or may yet be. To apply it at most once, repeat the command with --retry-of " + result.ID.String()
+		remark = fmt.Sprintf("\nThe %s may have been applied, or may yet be. "+
+			"To apply it at most once, repeat the command with --retry-of %v", h.noun, result.ID)
 	case client.Superseded:
 		remark = "\nA later write to the key landed in the same epoch."
 	case client.Refused:
@@ -232,19 +286,11 @@ func (a *app) writeAndConfirm(ctx context.Context, w client.Write, save string) 
 	return withCode(outcomeCodes[result.Outcome], nil)
 }
 
-// confirm proves that the root of epoch shows w. Its errors never have the exit
-// code of a refusal, which would say that the write was not applied.
-func confirm(ctx context.Context, c *client.Client, w client.Write, epoch uint64) (*client.Answer, error) {
-	answer, err := c.Get(ctx, w.Key, client.AtEpoch(epoch))
-	if err == nil && (answer.Present == w.Delete || !bytes.Equal(answer.Value, w.Value)) {
-		err = fmt.Errorf("%w: the root of that epoch shows something else", client.ErrBadProof)
-	}
-	if err == nil {
-		return answer, nil
-	}
-	err = fmt.Errorf("the primary acknowledged the write, but it is not confirmed: %w", err)
+// unconfirmed never has the exit code of a refusal, which would say that the change was not applied.
+func (h change) unconfirmed(err error) error {
+	err = fmt.Errorf("the primary acknowledged the %s, but it is not confirmed: %w", h.noun, err)
 	if errors.Is(err, client.ErrBadProof) {
-		return nil, withCode(exitBadProof, err)
+		return withCode(exitBadProof, err)
 	}
-	return nil, err
+	return err
 }
