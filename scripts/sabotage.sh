@@ -115,7 +115,7 @@ sabotage "an emptied sealer's wait for all" 'FAIL: TestEmptiedSealersWait' \
 judges=(./internal/testing/sim -run 'ForAWhile|LacksDescriptors|NoPeerCanRepair')
 
 sabotage "keeping logged batches until a store has them" 'FAIL' \
-	internal/node/replica/chain.go ' && (!b.Logged || b.Seq <= storedSeq)' ''
+	internal/node/replica/chain.go ' && (!b.Logged && b.Body.Commit() == nil || b.Seq <= storedSeq)' ''
 
 sabotage "going back to a replica's own store" 'FAIL' \
 	internal/node/fallback.go 'now < f.dueAt ||' 'true ||'
@@ -590,7 +590,7 @@ sabotage "an id's two minutes" 'R7: .* too old' \
 judges=(./internal/testing/e2e -run TestDishonestNodes/one)
 
 sabotage "backups' check of signatures" 'has .* = "forged"' \
-	internal/node/signatures.go 'slices.Contains(publishers[:n], nil)' 'false' \
+	internal/node/signatures.go 'slices.Contains(publishers, nil)' 'false' \
 	internal/node/signatures.go '!seen[p] {' 'p != nil && !seen[p] {'
 
 sabotage "backups' check for a replay" 'has .* = "honest, and old"' \

@@ -39,6 +39,9 @@ func (n *Node) nameCut(s *shard) {
 		return
 	}
 	s.turn.outlook.naming, s.turn.outlook.named = false, true
+	if s.Offering() {
+		return // The cut depends on which offers the sealers take.
+	}
 	m := &wire.LikelyCut{Shard: s.Shard(), Seq: s.Head().Seq}
 	for _, id := range s.State().Followers() {
 		if p := n.peers.byID[id]; p != nil && !n.silent(p) {

@@ -76,7 +76,7 @@ func (a *allowance) post(bytes int64) bool {
 func (a *allowance) count(shards []*shard, ownBytes, othersBytes int64) {
 	a.ownBytes, a.heldBytes = ownBytes, ownBytes+othersBytes
 	for _, s := range shards {
-		size := int64(s.IntakeBytes())
+		size := int64(s.IntakeBytes() + s.Backlog().Bytes)
 		a.heldBytes += size
 		s.Batches(func(batch *replica.Batch) {
 			size, a.heldBytes = size+int64(len(batch.Raw)), a.heldBytes+batch.MemoryBytes()

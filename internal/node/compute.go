@@ -12,16 +12,17 @@ import (
 
 // A task applies one shard's new batches and moves its commitment.
 type task struct {
-	shard   *shard
-	slice   *commitment.Slice
-	prover  *commitment.Prover
-	prepare bool // keep opening terms too
-	attests bool // and report the top ones
-	replays bool // the shard does not serve yet
-	fromSeq uint64
-	from    replica.Computed
-	batches []*replica.Batch // a job reads only their bodies
-	writes  int              // or as many as would take as long
+	shard    *shard
+	slice    *commitment.Slice
+	prover   *commitment.Prover
+	prepare  bool // keep opening terms too
+	attests  bool // and report the top ones
+	replays  bool // the shard does not serve yet
+	fromSeq  uint64
+	from     replica.Computed
+	batches  []*replica.Batch // a job reads only their bodies
+	offering offering
+	writes   int // or as many as would take as long
 
 	results []replica.Computed
 	err     error
@@ -41,8 +42,9 @@ func newTask(s *shard, keepTerms bool) *task {
 		t.writes = from.Version.SlotsUsed() / coldSlotsPerWrite
 	}
 	for _, batch := range batches {
-		t.writes += max(1, len(batch.Body.Writes()))
+		t.writes += max(1, batch.Work())
 	}
+	t.planOffers(from)
 	return t
 }
 
@@ -68,7 +70,13 @@ func (c *computer) apply(t *task) (err error) {
 		r := &t.results[i]
 		switch action := batch.Body.Action.(type) {
 		case *wire.Requests:
-			r.Version, r.Applied, err = c.store.Apply(version, batch.Seq, action.Writes)
+			if len(action.Parts) == 0 {
+				r.Version, r.Applied, err = c.store.Apply(version, batch.Seq, action.Writes)
+			} else {
+				err = c.applyParts(t, i, version, action)
+			}
+		case *wire.Commit:
+			r.Version, err = c.applyCommit(t, i, version, action)
 		case *wire.SplitOff:
 			if err = c.checkHalf(t, version, action.At); err == nil {
 				r.Child = new(replica.Computed)

@@ -26,7 +26,7 @@ type lobby struct {
 func (l *lobby) enter(r *request) (company []*request) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.requests, l.writes, l.arrivals = append(l.requests, r), l.writes+len(r.writes), l.arrivals+1
+	l.requests, l.writes, l.arrivals = append(l.requests, r), l.writes+r.count(), l.arrivals+1
 	if l.bytes += r.bytes; l.writes >= lobbyWrites || l.bytes >= checkBytesPerCore || l.crowded == 0 {
 		company, l.requests, l.writes, l.bytes = l.requests, nil, 0, 0
 	}

@@ -107,7 +107,9 @@ func supersedes(next, old *wire.ShardState) bool {
 func (n *Node) setState(s *shard, state *wire.ShardState) bool {
 	old, followed := *s.State(), s.Follows()
 	s.listed = true
-	s.SetState(state, n.epoch)
+	// A follower that misses this notice could otherwise get the commit batch only by asking the sealers.
+	n.feed(s, s.SetState(state, n.epoch))
+	s.turn.offers = false // Parts that were closed now would hold up the shard for a whole epoch.
 	n.touch(s)
 	if slices.ContainsFunc(state.Mirrors, func(p wire.Peer) bool { return !slices.Contains(old.Mirrors, p) }) {
 		s.mirroredAt = n.env.Now()

@@ -79,7 +79,7 @@ func (n *Node) finishTask(t *task) {
 	default:
 		for i, batch := range t.batches {
 			batch.Computed = t.results[i]
-			n.writes.speed.Computed(len(batch.Body.Writes()), t.attests)
+			n.writes.speed.Computed(batch.Work(), t.attests)
 		}
 		n.giveRefunds(s, t.batches)
 		n.sendTerms(s, t.batches[len(t.batches)-1].Seq)

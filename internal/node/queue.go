@@ -33,8 +33,9 @@ type computer struct {
 	finished   func(*task)
 
 	// A seal needs two of a shard's replicas. The third's work is spare, as is a replay.
-	needed, spare []waitingShard
-	running       int // jobs
+	// Commit batches go ahead of both, since an epoch's readers and answers wait for them.
+	sealed, needed, spare []waitingShard
+	running               int // jobs
 }
 
 type waitingShard struct {
@@ -47,7 +48,9 @@ type waitingShard struct {
 func (c *computer) enqueue(s *shard, needed bool) {
 	s.chore, s.turn.enqueuedAt = computing, c.env.Now()
 	queue := &c.spare
-	if needed {
+	if s.AwaitsCommit() {
+		queue = &c.sealed
+	} else if needed {
 		queue = &c.needed
 	}
 	*queue = append(*queue, waitingShard{s, c.env.Now(), s.state != serving})
@@ -68,14 +71,16 @@ func (c *computer) delayOf(queue []waitingShard) time.Duration {
 // next takes the shard to compute next off its queue.
 func (c *computer) next() (s *shard) {
 	queue := &c.spare
-	if len(c.needed) > 0 && (len(c.spare) == 0 || c.spare[0].since+maxYield > c.needed[0].since) {
+	if len(c.sealed) > 0 {
+		queue = &c.sealed
+	} else if len(c.needed) > 0 && (len(c.spare) == 0 || c.spare[0].since+maxYield > c.needed[0].since) {
 		queue = &c.needed
 	}
 	s, *queue = (*queue)[0].shard, (*queue)[1:]
 	return s
 }
 
-func (c *computer) waiting() bool { return len(c.needed)+len(c.spare) > 0 }
+func (c *computer) waiting() bool { return len(c.sealed)+len(c.needed)+len(c.spare) > 0 }
 
 func (c *computer) start() {
 	for c.waiting() && c.running < c.env.Cores() {

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -32,7 +33,14 @@ type readControl struct {
 type publication struct {
 	notice   *wire.Notice
 	versions []*store.Version
+	// awaited has the places of the shards whose commit batches are being computed. The epoch waits for them
+	// until the given time, or its first readers would be turned away from all replicas at once.
+	awaited map[*shard]int
+	until   time.Duration
 }
+
+// maxCommitWait is far more than commit batches take, unless their disk or node is in trouble.
+const maxCommitWait = 250 * time.Millisecond
 
 // unkept returns the first epoch that has not begun to be published, or wire.NoEpoch.
 func (c *readControl) unkept() uint64 {
@@ -67,15 +75,24 @@ func (c *readControl) close(s *shard) {
 func (c *readControl) offer(s *shard) {
 	if s.state == serving && s.Holds() {
 		c.service.Offer(s.Base().Version)
+		for _, p := range c.queue {
+			if i, ok := p.awaited[s]; ok && p.notice.Shards[i].Cut == s.Base().Position {
+				p.versions[i] = s.Base().Version
+				delete(p.awaited, s)
+				c.startPublishing()
+			}
+		}
 	}
 }
 
 // publish queues an epoch, with the states of the shards that hold it already.
 func (c *readControl) publish(m *wire.Notice, table *shardTable) {
-	p := publication{m, make([]*store.Version, len(m.Shards))}
+	p := publication{m, make([]*store.Version, len(m.Shards)), map[*shard]int{}, c.env.Now() + maxCommitWait}
 	for i := range m.Shards {
 		if s := table.shards[m.Shards[i].Shard]; s.ready() && s.Holds() {
 			p.versions[i] = s.Base().Version
+		} else if s.ready() && s.AwaitsCommit() {
+			p.awaited[s] = i
 		}
 	}
 	c.queue = append(c.queue, p)
@@ -87,7 +104,10 @@ func (c *readControl) publish(m *wire.Notice, table *shardTable) {
 // as far as their roots have been kept.
 func (c *readControl) startPublishing() {
 	due := 0
-	for due < len(c.queue) && c.queue[due].notice.Epoch <= c.kept.Load() {
+	for _, p := range c.queue {
+		if p.notice.Epoch > c.kept.Load() || len(p.awaited) > 0 && c.env.Now() < p.until {
+			break
+		}
 		due++
 	}
 	if c.publishing || due == 0 {

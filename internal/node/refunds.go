@@ -123,7 +123,9 @@ func (n *Node) inLine(s *shard, batch *replica.Batch) bool {
 // countFinished brings the allowance up to date with a shard that has advanced.
 func (n *Node) countFinished(s *shard) {
 	var bytes int64
-	if s.Leads() {
+	if n.countBacklog(s); s.Leads() {
+		// Otherwise parts whose partner is dead would take the room of plain writes.
+		bytes = int64(s.Backlog().TriedBytes)
 		for _, batch := range s.After(0) {
 			if batch.Version != nil && batch.Seq <= s.flow.refundSeq {
 				bytes += int64(len(batch.Raw))

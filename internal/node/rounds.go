@@ -17,6 +17,7 @@ type turn struct {
 	expectedSeq uint64        // the batch that the next seal should take, or zero
 	warm        bool          // it has taken a write since this node came to lead it
 	enqueuedAt  time.Duration // when its computing was last asked for
+	offers      bool          // its next batch is that of the main round, and is to have its parts
 	outlook     outlook
 }
 
@@ -61,6 +62,9 @@ func (n *Node) tickRounds() {
 		if before == pace.Closing {
 			n.reopen(s)
 		}
+		if n.rounds.Phase() == pace.Closing && n.mayOffer(s) {
+			n.takeTurn(s, true)
+		}
 		if !s.Leads() || s.State().SplitTo == 0 {
 			continue
 		}
@@ -91,11 +95,12 @@ func (n *Node) awaitTurn(s *shard, bytes int) {
 // takeTurn has the next pass close what a shard has gathered.
 func (n *Node) takeTurn(s *shard, main bool) {
 	n.rounds.Emptied(&s.turn.intake)
-	if s.due = s.Leads() && s.IntakeBytes() > 0; !s.due {
+	s.turn.offers = s.turn.offers || main && n.mayOffer(s)
+	if s.due = s.Leads() && (s.IntakeBytes() > 0 || s.turn.offers); !s.due {
 		return
 	}
-	// A hot shard has had its main turn ahead of the others.
-	if main && s.Head() != nil && !s.turn.outlook.named {
+	// A shard that is hot or has parts has had its main turn ahead of the others.
+	if main && s.Head() != nil && !s.turn.outlook.named && !s.Offering() {
 		s.turn.expectedSeq = s.Head().Seq + 1
 	}
 	n.touch(s)
@@ -103,19 +108,21 @@ func (n *Node) takeTurn(s *shard, main bool) {
 
 // closeBatches closes what is due on a shard that this node leads.
 func (n *Node) closeBatches(s *shard) {
-	if !s.quorum {
+	if s.Lapse(); !s.quorum {
 		s.Evict()
 		return
 	}
 	closed := false
 	if s.due && !s.rests() {
-		batch := n.closeBatch(s)
+		offers := s.turn.offers && s.MayClose()
+		s.turn.offers = s.turn.offers && !offers
+		batch := n.closeBatch(s, offers)
 		if closed = batch != nil; closed {
 			n.counts.Batches++
 			n.expectRefunds(s, batch)
 		}
 		n.feed(s, batch)
-		s.due = s.IntakeBytes() > 0
+		s.due = s.IntakeBytes() > 0 || s.turn.offers
 	}
 	n.nameCut(s)
 	// A split does not wait for the intake to empty, which under a flood it never does.

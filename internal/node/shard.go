@@ -190,6 +190,6 @@ func (h host) Decide(t replica.Ticket, result wire.Result) {
 }
 
 func (h host) Readmit(t replica.Ticket, w *wire.Write) {
-	h.n.writes.readmitted = append(h.n.writes.readmitted, readmission{t, w})
+	h.n.writes.readmitted = append(h.n.writes.readmitted, readmission{ticket: t, write: w})
 	h.n.soon()
 }

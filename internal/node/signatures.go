@@ -53,26 +53,50 @@ type signatures struct {
 	}
 }
 
-// screen hashes and checks the writes that publishers sent. It refuses those that no
+// screen hashes and checks the writes and parts that publishers sent. It refuses those that no
 // backup would accept, and notes the others as valid. It may be called from anywhere.
 func (c *signatures) screen(requests []*request) {
-	var writes []*wire.Write
+	screenLeaves(requests, func(r *request) []wire.Write { return r.writes }, c.checker.Check)
+	screenLeaves(requests, func(r *request) []wire.Txn { return r.parts }, c.checker.CheckTxns)
+}
+
+// A leaf is a *wire.Write or a *wire.Txn.
+type leaf[T any] interface {
+	*T
+	wire.Leaf
+	Validate() error
+	Hash()
+}
+
+// screenLeaves is screen for one of the two kinds. A request has only one.
+func screenLeaves[T any, L leaf[T]](requests []*request, of func(*request) []T, check func([]L) []*signing.Publisher) {
+	var leaves []L
 	for _, r := range requests {
-		r.valid, writes = make([]uint32, 0, len(r.writes)), slices.Grow(writes, len(r.writes))
-		for i := range r.writes {
-			switch w := &r.writes[i]; {
-			case w.Validate() != nil:
+		sent := of(r)
+		if len(sent) == 0 {
+			continue
+		}
+		r.valid, leaves = make([]uint32, 0, len(sent)), slices.Grow(leaves, len(sent))
+		for i := range sent {
+			switch l := L(&sent[i]); {
+			case l.Validate() != nil:
 				r.refuse(i, wire.BadInput)
-			case w.Proof.Group == nil:
+			case l.LeafProof().Group == nil:
 				r.refuse(i, wire.Forbidden)
 			default:
-				w.Hash()
-				writes, r.valid = append(writes, w), append(r.valid, uint32(i))
+				l.Hash()
+				leaves, r.valid = append(leaves, l), append(r.valid, uint32(i))
 			}
 		}
 	}
-	publishers := c.checker.Check(writes)
+	if len(leaves) == 0 {
+		return
+	}
+	publishers := check(leaves)
 	for _, r := range requests {
+		if len(of(r)) == 0 {
+			continue
+		}
 		signed := r.valid[:0]
 		for j, i := range r.valid {
 			p := publishers[j]
@@ -83,10 +107,10 @@ func (c *signatures) screen(requests []*request) {
 			// With one copy of a signer, a message to a backup spells it out once. Only this
 			// request has the group, unless it stands in for missing signatures.
 			if signed = append(signed, i); p.Signs() {
-				r.writes[i].Proof.Group.Signer = p.Signer()
+				leaves[j].LeafProof().Group.Signer = p.Signer()
 			}
 		}
-		publishers, r.valid = publishers[len(r.valid):], signed
+		publishers, leaves, r.valid = publishers[len(r.valid):], leaves[len(r.valid):], signed
 	}
 }
 
@@ -121,6 +145,7 @@ func (c *signatures) start() {
 // A batch keeps no proof, since that would keep the whole message alive.
 func (c *signatures) check(arrivals []arrival) {
 	var writes []*wire.Write
+	var parts []*wire.Txn
 	var proven []*replica.Batch
 	for i := range arrivals {
 		a := &arrivals[i]
@@ -129,33 +154,51 @@ func (c *signatures) check(arrivals []arrival) {
 		}
 		// An honest primary leaves them out once it knows the batch to be sealed, which this
 		// node may not know yet. So their lack keeps a batch from being attested, and is no fault.
-		if a.batch.Evidence.Checked = len(a.Proofs) == len(a.batch.Body.Writes()); !a.batch.Evidence.Checked {
+		if a.batch.Evidence.Checked = len(a.Proofs) == a.batch.Requests(); !a.batch.Evidence.Checked {
 			continue
 		}
-		for j := range a.Proofs {
-			w := &a.batch.Body.Writes()[j]
-			w.Proof, writes = a.Proofs[j], append(writes, w)
-		}
+		body := &a.batch.Body
+		writes = appendProven(writes, body.Writes(), a.Proofs)
+		parts = appendProven(parts, body.Parts(), a.Proofs[len(body.Writes()):])
 		proven = append(proven, a.batch)
 	}
-	publishers, seen := c.checker.Check(writes), map[*signing.Publisher]bool{}
-	for _, w := range writes {
-		w.Proof = wire.WriteProof{}
-	}
+	ofWrites, ofParts := checkProven(writes, c.checker.Check), checkProven(parts, c.checker.CheckTxns)
+	seen := map[*signing.Publisher]bool{}
 	for _, batch := range proven {
-		n := len(batch.Body.Writes())
-		if slices.Contains(publishers[:n], nil) {
+		n, m := len(batch.Body.Writes()), len(batch.Body.Parts())
+		publishers := append(ofWrites[:n:n], ofParts[:m]...)
+		if ofWrites, ofParts = ofWrites[n:], ofParts[m:]; slices.Contains(publishers, nil) {
 			batch.Evidence.Fault = errForged
-		} else {
-			clear(seen)
-			for _, p := range publishers[:n] {
-				if !seen[p] {
-					seen[p], batch.Evidence.Signers = true, append(batch.Evidence.Signers, p.Signer())
-				}
+			continue
+		}
+		clear(seen)
+		for _, p := range publishers {
+			if !seen[p] {
+				seen[p], batch.Evidence.Signers = true, append(batch.Evidence.Signers, p.Signer())
 			}
 		}
-		publishers = publishers[n:]
 	}
+}
+
+// appendProven gives each of a batch's writes or parts its proof, and appends it to leaves.
+func appendProven[T any, L leaf[T]](leaves []L, of []T, proofs []wire.WriteProof) []L {
+	for i := range of {
+		l := L(&of[i])
+		*l.LeafProof(), leaves = proofs[i], append(leaves, l)
+	}
+	return leaves
+}
+
+// checkProven returns who made each leaf, and takes the proofs away again.
+func checkProven[L wire.Leaf](leaves []L, check func([]L) []*signing.Publisher) []*signing.Publisher {
+	if len(leaves) == 0 {
+		return nil
+	}
+	publishers := check(leaves)
+	for _, l := range leaves {
+		*l.LeafProof() = wire.WriteProof{}
+	}
+	return publishers
 }
 
 // onChecked gives a peer's batch to its shard.
@@ -172,7 +215,7 @@ func (n *Node) onChecked(a *arrival) {
 	}
 	if s := n.shards[a.batch.Body.Shard]; s != nil && s.listed && s.chore != outrun && !n.declines(s) {
 		n.writes.heldBytes += a.batch.MemoryBytes() - int64(len(a.Raw))
-		n.heat.followed += uint64(len(a.batch.Body.Writes()))
+		n.heat.followed += uint64(a.batch.Requests())
 		if s.Receive(a.batch) && !s.Leads() {
 			n.feed(s, a.batch)
 		}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
-	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/machine"
@@ -39,11 +38,17 @@ type focus struct {
 	key    []byte
 }
 
-// focusOf samples the writes of a batch that follows v.
-func focusOf(v *store.Version, writes []wire.Write) focus {
-	keys := make([][]byte, min(len(writes), focusKeys))
+// focusOf samples the requests of a batch that follows v.
+func focusOf(v *store.Version, batch *replica.Batch) focus {
+	writes, parts := batch.Body.Writes(), batch.Body.Parts()
+	keys := make([][]byte, min(batch.Requests(), focusKeys))
 	for i := range keys {
-		keys[i] = writes[i*len(writes)/len(keys)].Key
+		if at := i * batch.Requests() / len(keys); at < len(writes) {
+			keys[i] = writes[at].Key
+		} else {
+			own := parts[at-len(writes)].Own()
+			keys[i] = own[i%len(own)].Key
+		}
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	median := keys[len(keys)/2]
@@ -55,12 +60,12 @@ func focusOf(v *store.Version, writes []wire.Write) focus {
 	return focus{narrow: true, key: bytes.Clone(together[len(together)-1])}
 }
 
-// closeBatch closes a batch of writes, and notes where they go if they are many
+// closeBatch closes a batch of requests, and notes where they go if they are many
 // or the shard is about to split.
-func (n *Node) closeBatch(s *shard) *replica.Batch {
-	before, batch := s.Head(), s.Close()
-	if batch != nil && (len(batch.Body.Writes()) >= focusKeys || s.State().SplitTo != 0) {
-		s.focus = focusOf(before.Version, batch.Body.Writes())
+func (n *Node) closeBatch(s *shard, withParts bool) *replica.Batch {
+	before, batch := s.Head(), s.Close(withParts)
+	if batch != nil && (batch.Requests() >= focusKeys || s.State().SplitTo != 0) {
+		s.focus = focusOf(before.Version, batch)
 	}
 	return batch
 }

@@ -19,23 +19,28 @@ const sealSilence = 6 * time.Second
 // longestLag is more than any node is behind the sealers.
 const longestLag = 365 * 24 * time.Hour
 
-// A request is one call of Submit.
+// A request is one call of Submit or SubmitParts.
 type request struct {
 	decided func(i int, r wire.Result)
 	// These are set until the loop has taken it. valid has the indexes of the writes
-	// that have passed their checks.
+	// or parts that have passed their checks.
 	writes []wire.Write
+	parts  []wire.Txn
 	bytes  int64
 	valid  []uint32
 }
+
+func (r *request) count() int { return len(r.writes) + len(r.parts) }
 
 func (r *request) refuse(i int, why wire.Reason) {
 	r.decided(i, wire.Result{Outcome: wire.Refused, Reason: why})
 }
 
+// A readmission is a write with its ticket, or a part.
 type readmission struct {
 	ticket replica.Ticket
 	write  *wire.Write
+	part   *replica.Part
 }
 
 type answer struct {
@@ -82,8 +87,12 @@ func (n *Node) Submit(writes []wire.Write, decided func(i int, r wire.Result)) {
 	for i := range writes {
 		r.bytes += int64(writes[i].Size())
 	}
+	n.submit(r)
+}
+
+func (n *Node) submit(r *request) {
 	if !n.writes.post(r.bytes) {
-		for i := range writes {
+		for i := range r.count() {
 			r.refuse(i, wire.Overloaded)
 		}
 		return
@@ -107,18 +116,26 @@ func (n *Node) take(requests []*request) {
 	busy := n.busyReason()
 	for _, r := range requests {
 		n.writes.postedBytes.Add(-r.bytes)
-		taken := r.valid[:0]
-		for _, i := range r.valid {
-			if n.admit(&r.writes[i], replica.Ticket{Request: r, Index: i}, busy) {
-				taken = append(taken, i)
-			}
+		if r.parts != nil {
+			n.takeParts(r, busy)
+		} else {
+			n.takeWrites(r, busy)
 		}
-		if 0 < len(taken) && len(taken) < len(r.writes)*3/4 {
-			detach(r.writes, taken)
-		}
-		r.writes, r.valid = nil, nil
+		r.writes, r.parts, r.valid = nil, nil, nil
 	}
 	n.writes.sizeWindow(n.commits.bytes)
+}
+
+func (n *Node) takeWrites(r *request, busy wire.Reason) {
+	taken := r.valid[:0]
+	for _, i := range r.valid {
+		if n.admit(&r.writes[i], replica.Ticket{Request: r, Index: i}, busy) {
+			taken = append(taken, i)
+		}
+	}
+	if 0 < len(taken) && len(taken) < len(r.writes)*3/4 {
+		detach(r.writes, taken)
+	}
 }
 
 // detach copies the writes at the ascending indexes out of their request's body, and
@@ -147,23 +164,20 @@ func (n *Node) readmit() {
 		n.countHeld()
 	}
 	for _, r := range again {
-		n.admit(r.write, r.ticket, wire.NoReason)
+		if r.part != nil {
+			n.admitPart(r.part, wire.NoReason)
+		} else {
+			n.admit(r.write, r.ticket, wire.NoReason)
+		}
 	}
 }
 
 func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) (taken bool) {
 	s := n.route(w.Key)
-	if reason := n.refusal(s, w, busy); reason != wire.NoReason {
-		n.counts.Refused++
-		t.Request.(*request).decided(int(t.Index), wire.Result{Outcome: wire.Refused, Reason: reason})
+	if n.refuses(s, w.ID, !w.Delete, t, busy) {
 		return false
 	}
-	n.writes.ownBytes += int64(w.Size())
-	// A retry is looked for only in the cuts after its id's epoch (R7). A batch is
-	// sealed after the epoch in which it was closed, so the write waits for that epoch.
-	if w.ID.Epoch > n.epoch {
-		n.writes.early = append(n.writes.early, readmission{t, w})
-		n.writes.earlyBytes += int64(w.Size())
+	if n.holdsBack(readmission{ticket: t, write: w}, w.ID, w.Size()) {
 		return true
 	}
 	s.Admit(w, t)
@@ -174,14 +188,35 @@ func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) (taken b
 	return true
 }
 
-// refusal returns why a write is not taken, if it is not.
-func (n *Node) refusal(s *shard, w *wire.Write, busy wire.Reason) wire.Reason {
+// refuses answers a write or a part that s does not take, and reports whether it did.
+func (n *Node) refuses(s *shard, id wire.RequestID, puts bool, t replica.Ticket, busy wire.Reason) bool {
+	reason := n.refusal(s, id, puts, busy)
+	if reason != wire.NoReason {
+		n.counts.Refused++
+		t.Request.(*request).refuse(int(t.Index), reason)
+	}
+	return reason != wire.NoReason
+}
+
+// holdsBack counts a write or a part in, and reports whether it has to wait for its id's epoch. A retry is
+// looked for only in the cuts after that (R7), and a batch is sealed after the epoch in which it was closed.
+func (n *Node) holdsBack(r readmission, id wire.RequestID, sizeBytes int) bool {
+	if n.writes.ownBytes += int64(sizeBytes); id.Epoch <= n.epoch {
+		return false
+	}
+	n.writes.early = append(n.writes.early, r)
+	n.writes.earlyBytes += int64(sizeBytes)
+	return true
+}
+
+// refusal returns why a write or a part is not taken, if it is not.
+func (n *Node) refusal(s *shard, id wire.RequestID, puts bool, busy wire.Reason) wire.Reason {
 	switch {
 	case !n.session.informed:
 		return wire.Recovering
 	case s == nil:
 		return wire.NotPrimary
-	case s.lack != wire.NoReason && (!w.Delete || !s.quorum):
+	case s.lack != wire.NoReason && (puts || !s.quorum):
 		return s.lack
 	case !s.quorum:
 		return wire.NoQuorum
@@ -193,9 +228,9 @@ func (n *Node) refusal(s *shard, w *wire.Write, busy wire.Reason) wire.Reason {
 		return wire.MemoryFull
 	case !s.ready() || !s.Linked():
 		return wire.Recovering
-	case w.ID.Epoch > n.epoch+n.epochsIn(longestLag):
+	case id.Epoch > n.epoch+n.epochsIn(longestLag):
 		return wire.BadInput
-	case w.ID.Epoch > n.epoch+n.epochsIn(sealSilence)+n.config.Settings.JudgedLag():
+	case id.Epoch > n.epoch+n.epochsIn(sealSilence)+n.config.Settings.JudgedLag():
 		return wire.Recovering // The epoch may be sealed: after a pause, a notice that has just come is old.
 	case n.writes.ownBytes >= n.writes.ownLimit(), n.lifeSpent(s) > 0.5:
 		return wire.Overloaded
@@ -218,6 +253,12 @@ func (n *Node) busyReason() wire.Reason {
 }
 
 func (n *Node) epochsIn(d time.Duration) uint64 { return uint64(d / n.config.Settings.EpochInterval) }
+
+// ReadmitPart implements replica.Host.
+func (h host) ReadmitPart(p *replica.Part) {
+	h.n.writes.readmitted = append(h.n.writes.readmitted, readmission{part: p})
+	h.n.soon()
+}
 
 // answer keeps a write's result until releaseAnswers.
 func (a *admission) answer(t replica.Ticket, result wire.Result) {

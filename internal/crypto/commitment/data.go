@@ -43,6 +43,39 @@ func MoveData(moves []Move) ([]Point, error) {
 	return data, nil
 }
 
+// Deltas returns by how much each move changes its shard's report, whatever its Data. They have
+// terms only if asked, since a backup needs none.
+func Deltas(moves []Move, withTerms bool) ([]Report, error) {
+	reports := make([]Report, len(moves))
+	b := batches.Get()
+	for i, m := range moves {
+		k := keyedDifference{difference: b.diff(m.From, m.To)}
+		var err error
+		if withTerms {
+			reports[i].Terms = make([]Point, 1+len(m.Slice.checker.top))
+			k, err = b.keyed(m.Slice, k.difference)
+		} else {
+			k.bases, err = b.columns(m.Slice, Bases, k.slots)
+		}
+		if err != nil {
+			return nil, err
+		}
+		b.move(&reports[i].Data, k.bases, k.deltas)
+		for level := range reports[i].Terms {
+			b.move(&reports[i].Terms[level], k.key(level), k.deltas)
+		}
+	}
+	b.run()
+	batches.Put(b)
+	for i, m := range moves {
+		if !onCurve(reports[i].Data) || !onCurve(reports[i].Terms...) {
+			m.Slice.unload()
+			return nil, fmt.Errorf("shard %d: %w", m.Slice.shard, ErrDamaged)
+		}
+	}
+	return reports, nil
+}
+
 // A difference lists slots in ascending order, with what to add to each.
 type difference struct {
 	slots  []uint32

@@ -48,8 +48,14 @@ const (
 
 // An Intake is what Rounds knows of the writes that wait in one shard.
 type Intake struct {
-	bytes  int64
-	queued bool
+	bytes    int64
+	queued   bool
+	deferred int
+}
+
+// Deferred tells r how much work waits in a shard that only the main round may close, counted in writes.
+func (r *Rounds[S]) Deferred(in *Intake, writes int) {
+	r.deferred, in.deferred = r.deferred+writes-in.deferred, writes
 }
 
 // Emptied tells r that the writes have been closed without it.
@@ -79,6 +85,7 @@ type Rounds[S any] struct {
 
 	queue     []waiting[S] // oldest first
 	openBytes int64
+	deferred  int
 
 	// The main round takes the first shards of the queue, at an even pace.
 	shards, taken   int
@@ -144,7 +151,12 @@ func (r *Rounds[S]) leastLead() time.Duration {
 
 // needed returns how long before a seal the waiting writes must be closed.
 func (r *Rounds[S]) needed() time.Duration {
-	return r.transit() + r.percent(transitPercent) + r.speed.timeFor(r.openBytes)*100/fillPercent
+	return r.transit() + r.percent(transitPercent) + r.work()*100/fillPercent
+}
+
+// work returns how long the main round would take to compute.
+func (r *Rounds[S]) work() time.Duration {
+	return r.speed.timeFor(r.openBytes + int64(float64(r.deferred)*r.speed.WriteBytes()))
 }
 
 func (r *Rounds[S]) lead() time.Duration {
@@ -205,7 +217,7 @@ func (r *Rounds[S]) tooMany() bool {
 
 // light reports whether the waiting writes could be computed twice over, a tick late.
 func (r *Rounds[S]) light() bool {
-	return r.caution < machine.TickInterval && r.slowest < r.leastLead()/2 && r.needed()+r.speed.timeFor(r.openBytes)+machine.TickInterval <= r.leastLead()
+	return r.caution < machine.TickInterval && r.slowest < r.leastLead()/2 && r.needed()+r.work()+machine.TickInterval <= r.leastLead()
 }
 
 // Gathering reports whether batches are worth keeping for company until the next tick. All nodes have

@@ -24,7 +24,7 @@ type Batch struct {
 	Computed
 	Evidence Evidence
 
-	// least and greatest bound the keys of a parsed batch, or are where it splits.
+	// least and greatest bound the keys of a parsed batch's writes, or are where it splits.
 	least, greatest []byte
 	vetted          bool      // it has passed R17, or this node closed it
 	from            wire.Peer // who sent it; zero if it came from this node
@@ -32,12 +32,13 @@ type Batch struct {
 	linkedEpoch     uint64
 	linkedAt        time.Duration
 	waiters         []waiter
+	partWaiters     []partWaiter
 }
 
 // Evidence is what a replica knows of who made a batch's writes. It is not logged,
 // so a batch from the WAL has none until the primary sends it again.
 type Evidence struct {
-	// Proofs has one for each write, on the primary, which sends them to the backups.
+	// Proofs has one for each write and then each part, on the primary, which sends them to the backups.
 	Proofs     []wire.WriteProof
 	ProofBytes int
 	// Checked says that a backup has followed the proofs, and Fault what it found wrong.
@@ -52,15 +53,42 @@ type Computed struct {
 	wire.Commitment
 	Slice   *commitment.Slice // the shard's opening key; on a new base only
 	Applied []bool            // for each write, whether its condition held
+	Met     []bool            // for each part, whether its conditions did
+	Offers  *wire.Offers      // for the parts, unless this replica had no use for them
 	Child   *Computed         // the upper half, after a split
 }
 
 // DecodedWriteBytes is what a Batch holds for each write, beside its encoding.
 const DecodedWriteBytes = int64(unsafe.Sizeof(wire.Write{}))
 
+// A part takes decodedPartBytes, with its offer, and decodedOpBytes for each operation.
+const (
+	decodedPartBytes = int64(unsafe.Sizeof(wire.Txn{}) + unsafe.Sizeof(wire.Offer{}))
+	decodedOpBytes   = int64(unsafe.Sizeof(wire.Op{}) + unsafe.Sizeof(wire.Hash{}))
+)
+
 // MemoryBytes returns what the batch takes, encoded and decoded.
 func (b *Batch) MemoryBytes() int64 {
-	return int64(len(b.Raw)) + int64(len(b.Body.Writes()))*DecodedWriteBytes
+	bytes, parts := int64(len(b.Raw))+int64(len(b.Body.Writes()))*DecodedWriteBytes, b.Body.Parts()
+	for i := range parts {
+		bytes += decodedPartBytes + int64(len(parts[i].Ops))*decodedOpBytes
+	}
+	return bytes
+}
+
+// Requests returns how many writes and parts the batch has. Each has a proof.
+func (b *Batch) Requests() int { return len(b.Body.Writes()) + len(b.Body.Parts()) }
+
+// PartCost is how many plain writes take as long as one operation of a part, which is both tried and taken.
+const PartCost = 2
+
+// Work returns about how many plain writes take as long as the batch, with its commit batch if it gets one.
+func (b *Batch) Work() int {
+	work, parts := len(b.Body.Writes()), b.Body.Parts()
+	for i := range parts {
+		work += PartCost * len(parts[i].Own())
+	}
+	return work
 }
 
 func (b *Batch) computed() bool { return b.Version != nil }
@@ -93,6 +121,17 @@ func (b *Batch) parseRequests(requests *wire.Requests) error {
 		}
 		w.Hash()
 		b.cover(w.Key)
+	}
+	seen := make(map[wire.Fingerprint]bool, len(requests.Parts))
+	for i := range requests.Parts {
+		part := &requests.Parts[i]
+		if err := part.Validate(); err != nil {
+			return fmt.Errorf("part %d: %w", i, err)
+		}
+		if part.Hash(); seen[part.Fingerprint()] {
+			return fmt.Errorf("part %d: %w", i, errReplay)
+		}
+		seen[part.Fingerprint()] = true
 	}
 	return nil
 }

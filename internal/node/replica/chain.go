@@ -52,7 +52,7 @@ func (r *Replica) After(seq uint64) []*Batch {
 
 // Shed drops the batches up to the sealed cut from a replica that is to be repaired past
 // them. It keeps those that it has logged after storedSeq. It may have attested them, and
-// the repair may find that no peer's store has them either (R9).
+// the repair may find that no peer's store has them either (R9). It keeps their commit batches too.
 func (r *Replica) Shed(storedSeq uint64) {
 	r.loose = slices.DeleteFunc(r.loose, func(b *Batch) bool { return r.sheds(b, storedSeq) })
 }
@@ -68,7 +68,7 @@ func (r *Replica) SheddableBytes(storedSeq uint64) (bytes int64) {
 }
 
 func (r *Replica) sheds(b *Batch, storedSeq uint64) bool {
-	return b.Seq <= r.state.Cut.Seq && (!b.Logged || b.Seq <= storedSeq)
+	return b.Seq <= r.state.Cut.Seq && (!b.Logged && b.Body.Commit() == nil || b.Seq <= storedSeq)
 }
 
 // Reaches reports whether a replica without a base has every batch from after storedSeq to the sealed cut.
@@ -86,7 +86,7 @@ func bySeq(b *Batch, seq uint64) int { return cmp.Compare(b.Seq, seq) }
 
 // extends reports whether b is the current primary's next batch after head.
 func (r *Replica) extends(b, head *Batch) bool {
-	return b.follows(head) && b.Body.Generation == r.state.Generation &&
+	return b.follows(head) && b.Body.Generation == r.state.Generation && b.Body.Commit() == nil &&
 		(b.from == 0 || b.from == r.state.Primary || r.passedOn(b)) && !r.splitting(head) && r.fits(b)
 }
 

@@ -126,10 +126,12 @@ func (es entries) merge(more entries) (all entries, repeated bool) {
 // It grows a batch at a time, as the batches are attested.
 type draft struct {
 	base, head wire.Position
-	entries    entries
-	sum        wire.Hash // of the entries
-	judged     uint64    // the oldest of its batches'
-	repeated   bool      // some write is in it twice
+	entries    entries            // its writes, and the parts that have failed their conditions
+	taken      []wire.Fingerprint // the parts that its commit batch takes, sorted
+	parts      []wire.Txn         // of head
+	sum        wire.Hash          // of the entries
+	judged     uint64             // the oldest of its batches'
+	repeated   bool               // some write is in it twice
 	lastTo     lastWrites
 }
 
@@ -165,6 +167,21 @@ func (d *draft) add(b *Batch) {
 				superseded = append(superseded, earlier.Fingerprint())
 			}
 			fresh[i].outcome = wire.Sealed
+		}
+	}
+	if commit := b.Body.Commit(); commit != nil {
+		for i := range d.parts {
+			if commit.Taken.Has(i) {
+				d.taken = append(d.taken, d.parts[i].Fingerprint())
+			}
+		}
+		wire.SortFingerprints(d.taken)
+	}
+	// A part that was only offered leaves no trace, and may come again (T8).
+	d.parts = b.Body.Parts()
+	for i := range d.parts {
+		if !b.Met[i] {
+			fresh = append(fresh, idEntry{d.parts[i].Fingerprint(), wire.Refused})
 		}
 	}
 	d.head, d.judged = b.Position, min(d.judged, b.Body.Judged)

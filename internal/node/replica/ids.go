@@ -63,37 +63,63 @@ func LoadIDs(meta Meta, since uint64, notes [][]byte) (IDs, error) {
 type cutIDs struct {
 	epoch   uint64
 	entries entries
-	sum     wire.Hash     // of the entries
-	before  *wire.IDChain // up to the cut before it; nil if not known
+	taken   []wire.Fingerprint // the parts that its commit batch took, sorted
+	sum     wire.Hash          // of the entries and those
+	before  *wire.IDChain      // up to the cut before it; nil if not known
 	// obsolete marks a note of version 1, whose fingerprints were made another way.
 	obsolete bool
 }
 
-const cutVersion = 2
+// Version 3 is that of a Note. Version 4 adds the taken parts, and is used only if there are any.
+const cutVersion, takenVersion = 2, 4
 
 // Walk implements codec.Walker.
 func (cut *cutIDs) Walk(c *codec.C) {
 	version := uint8(cutVersion)
-	if c.Versions(&version, cutVersion); version != cutVersion {
+	if len(cut.taken) > 0 {
+		version = takenVersion
+	}
+	if c.Versions(&version, takenVersion); version < cutVersion {
 		cut.obsolete = true
+	} else if version == noteVersion {
+		c.Fail("a note is not a cut")
 	}
 	codec.Uint(c, &cut.epoch)
 	codec.Each(c, (*[]idEntry)(&cut.entries), func(c *codec.C, e *idEntry) {
 		c.Fixed(e.id[:])
-		codec.Uint(c, &e.outcome)
+		// Otherwise entries could pose as what wire.CommittedIDs hashes.
+		if codec.Uint(c, &e.outcome); e.outcome > wire.Refused {
+			c.Fail("unknown outcome")
+		}
 	})
 	if !cut.obsolete {
 		codec.Optional(c, &cut.before)
 	}
+	if version == takenVersion {
+		codec.Each(c, &cut.taken, func(c *codec.C, id *wire.Fingerprint) { c.Fixed(id[:]) })
+	}
 	if c.Decoding() {
-		cut.sum = cut.entries.sum()
+		cut.sum = wire.CommittedIDs(cut.entries.sum(), cut.taken)
 	}
 }
+
+// find returns how a write or a transaction ended, if the cut has it.
+func (cut *cutIDs) find(id wire.Fingerprint) (wire.Result, bool) {
+	if e := cut.entries.find(id); e != nil {
+		return e.result(cut.epoch), true
+	}
+	if _, taken := slices.BinarySearchFunc(cut.taken, id, wire.CompareFingerprints); taken {
+		return wire.Result{Outcome: wire.Sealed, Epoch: cut.epoch}, true
+	}
+	return wire.Result{}, false
+}
+
+func (cut *cutIDs) count() int { return len(cut.entries) + len(cut.taken) }
 
 // bytes returns about the length of its encoding.
 func (cut *cutIDs) bytes() int {
 	const headerBytes, entryBytes = 64, 17
-	return headerBytes + entryBytes*len(cut.entries)
+	return headerBytes + entryBytes*cut.count()
 }
 
 func (cut *cutIDs) encode() []byte { return codec.Append(make([]byte, 0, cut.bytes()), cut) }
@@ -122,8 +148,8 @@ func (t *IDs) find(id wire.Fingerprint, idEpoch uint64) (wire.Result, bool) {
 		if cut.epoch <= idEpoch {
 			break
 		}
-		if e := cut.entries.find(id); e != nil {
-			return e.result(cut.epoch), true
+		if result, ok := cut.find(id); ok {
+			return result, true
 		}
 	}
 	return wire.Result{}, false

@@ -23,7 +23,10 @@ func (r *Replica) Missed() (epoch uint64, ok bool) {
 		if !b.Logged {
 			continue
 		}
-		if loggedSeq = max(loggedSeq, b.Seq); b.follows(head) {
+		if loggedSeq = max(loggedSeq, b.Seq); len(b.Body.Parts()) > 0 {
+			loggedSeq = max(loggedSeq, b.Seq+1) // The sealers have its commit batch.
+		}
+		if b.follows(head) {
 			epoch = min(epoch, b.Body.Judged+1)
 		}
 	}
@@ -46,6 +49,7 @@ func (r *Replica) LearnCut(then *wire.ShardState, epoch uint64) {
 	}
 	r.missedFrom = epoch + 1
 	r.addMarks(then)
+	r.takeCommit(then)
 	// Each later cut descends from this one, so none is in reach if it is not.
 	if r.relink(); r.Head().Seq < then.Cut.Seq {
 		r.SkipMissed()

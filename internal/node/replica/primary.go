@@ -26,7 +26,11 @@ const (
 	prefetchAhead = 3
 )
 
-var tooOld = wire.Result{Outcome: wire.Unknown, Reason: wire.IDTooOld}
+var (
+	tooOld      = wire.Result{Outcome: wire.Unknown, Reason: wire.IDTooOld}
+	recovering  = wire.Result{Outcome: wire.Refused, Reason: wire.Recovering}
+	mayBeSealed = wire.Result{Outcome: wire.Unknown, Reason: wire.NotPrimary}
+)
 
 // A Ticket is how the Host knows a write that awaits its answer.
 type Ticket struct {
@@ -59,33 +63,53 @@ func (r *Replica) Admit(w *wire.Write, t Ticket) {
 // IntakeBytes returns the size of the writes that wait for a batch.
 func (r *Replica) IntakeBytes() int { return r.intakeBytes }
 
-// Evict hands every write that waits for a batch back to the Host.
+// Evict hands every write and part that waits for a batch back to the Host.
 func (r *Replica) Evict() {
 	intake := r.intake
 	r.intake, r.intakeBytes = nil, 0
 	for _, q := range intake {
 		r.host.Readmit(q.ticket, q.write)
 	}
+	for _, p := range r.parts.takeAll() {
+		r.host.ReadmitPart(p)
+	}
 }
 
 func (r *Replica) mayExtend() bool {
-	return r.Leads() && r.Holds() && len(r.chain) < maxChain && !r.splitting(r.Head())
+	return r.Leads() && r.Holds() && len(r.chain) < maxChain && !r.splitting(r.Head()) && !r.Offering()
 }
 
-// Close orders the queued writes into a batch, and returns it, or nil if there
-// is none yet. It waits until the batch before is computed, so batches grow,
-// and cost less for each write, when the node is busy.
-func (r *Replica) Close() *Batch {
-	if len(r.intake) == 0 || !r.mayExtend() || !r.Head().computed() {
+// MayClose reports whether Close would do anything about what waits. It does not until the batch
+// before is computed, so batches grow, and cost less for each write, when the node is busy.
+func (r *Replica) MayClose() bool { return r.mayExtend() && r.Head().computed() }
+
+// Close orders the queued writes into a batch, and after them the queued parts if
+// asked. It returns the batch, or nil if there is none yet.
+func (r *Replica) Close(withParts bool) *Batch {
+	withParts = withParts && len(r.parts.waiting) > 0
+	if len(r.intake) == 0 && !withParts || !r.MayClose() {
 		return nil
 	}
+	requests, proofs := new(wire.Requests), new(wire.ProofMeter)
+	b := &Batch{Body: wire.Batch{Action: requests}}
+	size := r.closeWrites(b, requests, proofs)
+	if withParts {
+		size += r.closeParts(b, requests, proofs)
+	}
+	if b.Requests() == 0 {
+		return nil
+	}
+	b.Evidence.ProofBytes = proofs.Bytes
+	return r.extend(b, size)
+}
+
+// closeWrites moves the first of the queued writes into b.
+func (r *Replica) closeWrites(b *Batch, requests *wire.Requests, proofs *wire.ProofMeter) (size int) {
 	if r.pending == nil {
 		r.pending = make(map[wire.Fingerprint]place, len(r.intake))
 	}
-	requests := &wire.Requests{Writes: make([]wire.Write, 0, len(r.intake))}
-	b := &Batch{Body: wire.Batch{Action: requests}, waiters: make([]waiter, 0, len(r.intake))}
-	size, taken, held, oldest := 0, 0, 0, r.host.OldestID(r.epoch)
-	var proofs wire.ProofMeter
+	requests.Writes, b.waiters = make([]wire.Write, 0, len(r.intake)), make([]waiter, 0, len(r.intake))
+	taken, held, oldest := 0, 0, r.host.OldestID(r.epoch)
 	for ; taken < len(r.intake) && size < MaxBatchBytes && proofs.Bytes < maxProofBytes; taken++ {
 		w, t := r.intake[taken].write, r.intake[taken].ticket
 		// The writes lie scattered over their publishers' messages. The batch is encoded from them next.
@@ -97,26 +121,13 @@ func (r *Replica) Close() *Batch {
 		id := w.Fingerprint()
 		if at, ok := r.pending[id]; ok {
 			at.batch.waiters = append(at.batch.waiters, waiter{at.index, t})
-		} else if result, ok := r.ids.find(id, w.ID.Epoch); ok {
-			r.host.Decide(t, result)
-		} else if standing := r.host.Standing(w.Proof.Group.Signer, r.epoch); standing == Undated {
-			r.host.Decide(t, wire.Result{Outcome: wire.Refused, Reason: wire.Recovering})
-		} else if standing != InForce {
-			r.host.Decide(t, wire.Result{Outcome: wire.Refused, Reason: wire.Forbidden})
-		} else if w.ID.Epoch < oldest {
-			r.host.Decide(t, tooOld)
-		} else if w.ID.Epoch < r.ids.from {
-			// It may have been sealed before the table begins (R7).
-			switch waited := r.wantIDs(w.ID.Epoch); {
-			case waited < recallPatience:
-				r.intake[held], held = r.intake[taken], held+1
-				r.intakeBytes += w.Size()
-			case waited < recallHope || !r.want.hopeless:
-				r.host.Decide(t, wire.Result{Outcome: wire.Refused, Reason: wire.Recovering})
-			default:
-				r.host.Decide(t, tooOld)
-			}
-		} else {
+			continue
+		}
+		switch r.screen(id, w.ID.Epoch, oldest, &w.Proof, t) {
+		case heldBack:
+			r.intake[held], held = r.intake[taken], held+1
+			r.intakeBytes += w.Size()
+		case accepted:
 			r.pending[id] = place{b, len(requests.Writes)}
 			b.waiters = append(b.waiters, waiter{len(requests.Writes), t})
 			requests.Writes = append(requests.Writes, *w)
@@ -130,11 +141,43 @@ func (r *Replica) Close() *Batch {
 		r.intake = nil
 	}
 	r.mostPending = max(r.mostPending, len(r.pending))
-	if len(requests.Writes) == 0 {
-		return nil
+	return size
+}
+
+// A screening is what a primary does with a request that is in none of its unsealed batches.
+type screening uint8
+
+const (
+	accepted screening = iota // it may go in the batch
+	heldBack                  // it waits for older ids to be recalled
+	answered
+)
+
+// screen tests a write or a part as the backups will (R17), and answers it if it is not to be ordered.
+func (r *Replica) screen(id wire.Fingerprint, idEpoch, oldest uint64, proof *wire.WriteProof, t Ticket) screening {
+	if result, ok := r.ids.find(id, idEpoch); ok {
+		r.host.Decide(t, result)
+		return answered
 	}
-	b.Evidence.ProofBytes = proofs.Bytes
-	return r.extend(b, size)
+	result := tooOld
+	switch standing := r.host.Standing(proof.Group.Signer, r.epoch); {
+	case standing == Undated:
+		result = recovering
+	case standing != InForce:
+		result = wire.Result{Outcome: wire.Refused, Reason: wire.Forbidden}
+	case idEpoch < oldest:
+	case idEpoch >= r.ids.from:
+		return accepted
+	default:
+		// It may have been sealed before the table begins (R7).
+		if waited := r.wantIDs(idEpoch); waited < recallPatience {
+			return heldBack
+		} else if waited < recallHope || !r.want.hopeless {
+			result = recovering
+		}
+	}
+	r.host.Decide(t, result)
+	return answered
 }
 
 // CloseSplit ends the generation with a batch that gives the keys from at
@@ -150,10 +193,13 @@ func (r *Replica) extend(b *Batch, size int) *Batch {
 	head, body := r.Head(), &b.Body
 	body.Shard, body.Generation, body.Seq, body.Previous = r.Shard(), r.state.Generation, head.Seq+1, head.Hash
 	body.Judged, b.vetted = r.epoch, true
-	writes := body.Writes()
-	b.Evidence.Proofs = make([]wire.WriteProof, len(writes))
+	writes, parts := body.Writes(), body.Parts()
+	b.Evidence.Proofs = make([]wire.WriteProof, b.Requests())
 	for i := range writes {
 		b.Evidence.Proofs[i] = writes[i].Proof
+	}
+	for i := range parts {
+		b.Evidence.Proofs[len(writes)+i] = parts[i].Proof
 	}
 	b.Raw = codec.Append(make([]byte, 0, size+batchHeaderBytes), body)
 	b.Position = wire.Position{Seq: body.Seq, Hash: sha256.Sum256(b.Raw)}
@@ -169,9 +215,10 @@ func (r *Replica) release(b *Batch, dead bool) {
 		if dead {
 			r.host.Readmit(w.ticket, &b.Body.Writes()[w.index])
 		} else {
-			r.host.Decide(w.ticket, wire.Result{Outcome: wire.Unknown, Reason: wire.NotPrimary})
+			r.host.Decide(w.ticket, mayBeSealed)
 		}
 	})
+	r.releaseParts(b, dead)
 }
 
 func (r *Replica) answer(b *Batch, f func(waiter)) {

@@ -124,10 +124,10 @@ func (rc *Recall) follow(cuts []*cutIDs) bool {
 func (rc *Recall) Share() *wire.IDs {
 	reply, count := new(wire.IDs), 0
 	for _, cut := range rc.cuts {
-		if count >= sharedIDs || len(cut.entries) > maxSharedIDs {
+		if count >= sharedIDs || cut.count() > maxSharedIDs {
 			break
 		}
-		reply.Cuts, count = append(reply.Cuts, cut.encode()), count+len(cut.entries)
+		reply.Cuts, count = append(reply.Cuts, cut.encode()), count+cut.count()
 	}
 	return reply
 }

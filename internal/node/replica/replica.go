@@ -22,6 +22,8 @@ type Host interface {
 	Decide(t Ticket, result wire.Result)
 	// Readmit takes back a write that is in no batch that can be sealed.
 	Readmit(t Ticket, w *wire.Write)
+	// ReadmitPart takes back a part that is in no batch from which it can be taken.
+	ReadmitPart(p *Part)
 	// Accused tells of a bad batch from the shard's primary.
 	Accused(r *Replica)
 	// WantsIDs tells that NextRecall has something new.
@@ -73,6 +75,7 @@ type Replica struct {
 	intakeBytes int
 	pending     map[wire.Fingerprint]place // the writes in the chain that this boot closed
 	mostPending int                        // the most that pending has held
+	parts       partQueue
 }
 
 // New returns a replica that holds nothing and knows nothing of the sealers.
@@ -124,16 +127,20 @@ func (r *Replica) Leads() bool {
 // Abdicated reports whether the replica gave up leading the current generation.
 func (r *Replica) Abdicated() bool { return r.abdicated != 0 && r.abdicated == r.state.Generation }
 
-// SetState takes committed state from the sealers, no older than the last.
-func (r *Replica) SetState(state *wire.ShardState, epoch uint64) {
+// SetState takes committed state from the sealers, no older than the last. It returns
+// the commit batch that this brings, unless the replica had it.
+func (r *Replica) SetState(state *wire.ShardState, epoch uint64) (commit *Batch) {
 	unchanged := r.known && state.Cut == r.state.Cut && state.Generation == r.state.Generation && state.SplitTo == r.state.SplitTo
 	r.state, r.known, r.unlisted, r.epoch = *state, true, false, epoch
 	r.Reattest()
+	r.expireParts()
 	if !unchanged {
 		r.passed = append(r.passed[max(0, len(r.passed)-maxChain):], state.Cut)
 		r.addMarks(state)
+		commit = r.takeCommit(state)
 		r.relink()
 	}
+	return commit
 }
 
 // Unlist notes that the shard has left this node. The replica still replays what
@@ -213,6 +220,7 @@ func (r *Replica) Attest(to []wire.Attestation) []wire.Attestation {
 		a := wire.Attestation{
 			Shard: r.Shard(), Generation: b.Body.Generation,
 			Base: r.state.Cut, Head: b.Position, Commitment: b.Commitment, Judged: d.judged, IDs: d.sum,
+			Offers: r.offersOf(b),
 		}
 		if split := b.Body.Split(); split != nil {
 			a.Split = &wire.Split{Child: split.To, At: split.At, Commitment: b.Child.Commitment}

@@ -22,6 +22,7 @@ type bench struct {
 	epoch      uint64
 	results    map[uint32]wire.Result
 	readmitted []uint32
+	again      []*Part
 	passed     time.Duration
 	standing   Standing // of every signer
 	oldestID   uint64
@@ -47,6 +48,7 @@ func (b *bench) WantsIDs(*Replica)                      {}
 func (b *bench) Log(*Replica, *Batch)                   {}
 func (b *bench) Decide(t Ticket, r wire.Result)         { b.results[t.Index] = r }
 func (b *bench) Readmit(t Ticket, _ *wire.Write)        { b.readmitted = append(b.readmitted, t.Index) }
+func (b *bench) ReadmitPart(p *Part)                    { b.again = append(b.again, p) }
 func (b *bench) attestations() []wire.Attestation       { return b.Attest(nil) }
 
 // put admits a write whose request id is id, under ticket.
@@ -65,13 +67,19 @@ func (b *bench) compute() {
 		for _, w := range s.Body.Writes() {
 			s.Applied = append(s.Applied, w.Condition == wire.Always)
 		}
+		for _, part := range s.Body.Parts() {
+			s.Met = append(s.Met, part.Own()[0].Condition == wire.Always)
+		}
+		if len(s.Met) > 0 {
+			s.Offers = &wire.Offers{Epoch: s.Body.Judged + 1}
+		}
 	}
 }
 
 // batch closes and computes a batch of one write.
 func (b *bench) batch(id byte) *Batch {
 	b.put(uint32(id), id, string([]byte{id}))
-	s := b.Close()
+	s := b.Close(false)
 	b.compute()
 	return s
 }
@@ -106,7 +114,7 @@ func (b *bench) outwait() {
 	for b.recall(new(IDPool), func(*Recall) [][]byte { return nil }) {
 	}
 	b.passed += recallHope
-	b.Close()
+	b.Close(false)
 }
 
 func (b *bench) receive(s *Batch, from wire.Peer) {
@@ -170,7 +178,7 @@ func (b *bench) want(ticket uint32, want wire.Result) {
 func TestR1AttestsOnlyWhatIsDurableAndComputed(t *testing.T) {
 	b := newBench(t, 1)
 	b.put(0, 0, "a")
-	s := b.Close()
+	s := b.Close(false)
 	s.Applied = []bool{true}
 	for _, c := range []struct {
 		durable bool
@@ -188,10 +196,10 @@ func TestR5AnswersWaitForTheSeal(t *testing.T) {
 	b := newBench(t, 1)
 	b.put(0, 0, "a")
 	b.put(1, 1, "taken")
-	b.Close()
+	b.Close(false)
 	b.compute()
 	b.put(2, 2, "a")
-	second := b.Close()
+	second := b.Close(false)
 	if b.hear(); len(b.results) > 0 {
 		t.Fatalf("answered %v before any seal", b.results)
 	}
@@ -219,7 +227,7 @@ func TestR7RetriesApplyOnceAcrossAFailover(t *testing.T) {
 	backup.hear()
 	s := primary.batch(9)
 	primary.put(1, 9, "\x09")
-	if primary.Close() != nil {
+	if primary.Close(false) != nil {
 		t.Error("a retry of a pending write made a batch")
 	}
 	backup.receive(s, 1)

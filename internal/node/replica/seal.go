@@ -137,6 +137,8 @@ func (r *Replica) Retire() (*Retirement, error) {
 	batches := r.chain[:1]
 	if exact {
 		batches = r.chain[:mark.Seq-r.base.Seq]
+	} else if len(r.chain) > 1 && r.chain[1].Body.Commit() != nil {
+		batches = r.chain[:2] // The store keeps no parts, so a commit batch could not be applied to it.
 	}
 	last := batches[len(batches)-1]
 	if !last.computed() {
@@ -153,7 +155,7 @@ func (r *Replica) Retire() (*Retirement, error) {
 		r.ids.add(cut)
 		note = cut.encode()
 	} else {
-		r.release(last, false)
+		r.release(batches[0], false)
 		r.ids, r.want = NoIDs(mark.Epoch), want{}
 	}
 	for _, b := range batches {
@@ -181,12 +183,13 @@ func storeStep(b *Batch, ids *IDs, epoch uint64, note []byte) store.Step {
 // decide answers the writes in one cut that are waited for, and returns its ids.
 func (r *Replica) decide(batches []*Batch, epoch uint64) *cutIDs {
 	d := r.draftOf(len(batches))
-	cut := &cutIDs{epoch: epoch, entries: d.entries, sum: d.sum}
+	cut := &cutIDs{epoch: epoch, entries: d.entries, taken: d.taken, sum: wire.CommittedIDs(d.sum, d.taken)}
 	r.draft = draft{}
 	for _, b := range batches {
 		r.answer(b, func(w waiter) {
 			r.host.Decide(w.ticket, cut.entries.find(b.Body.Writes()[w.index].Fingerprint()).result(epoch))
 		})
+		r.decideParts(b, cut)
 	}
 	return cut
 }

@@ -66,7 +66,8 @@ func (r *Replica) Accusation() error {
 func (r *Replica) fits(b *Batch) bool {
 	split := b.Body.Split()
 	if b.least != nil && (!r.state.Covers(b.least) || !r.state.Covers(b.greatest)) ||
-		split != nil && string(split.At) == string(r.state.Lo) {
+		split != nil && string(split.At) == string(r.state.Lo) ||
+		slices.ContainsFunc(b.Body.Parts(), func(part wire.Txn) bool { return !part.Serves(r.state.Lo, r.state.Hi) }) {
 		r.Accuse(b.from, b.Seq, errOutOfRange)
 		return false
 	}
@@ -109,21 +110,26 @@ func (r *Replica) judge(b *Batch, d *draft) (known bool, _ error) {
 			known = false
 		}
 	}
-	oldest := r.host.OldestID(body.Judged)
-	writes := body.Writes()
-	for i := range writes {
-		w := &writes[i]
-		switch _, sealed := r.ids.find(w.Fingerprint(), w.ID.Epoch); {
-		case w.ID.Epoch > body.Judged:
+	oldest, writes, parts := r.host.OldestID(body.Judged), body.Writes(), body.Parts()
+	for i := range b.Requests() {
+		var id wire.Fingerprint
+		var idEpoch uint64
+		if j := i - len(writes); j < 0 {
+			id, idEpoch = writes[i].Fingerprint(), writes[i].ID.Epoch
+		} else if id, idEpoch = parts[j].Fingerprint(), parts[j].ID.Epoch; b.Met[j] && d.entries.find(id) != nil {
+			return true, errReplay // It has failed its condition earlier in this cut.
+		}
+		switch _, sealed := r.ids.find(id, idEpoch); {
+		case idEpoch > body.Judged:
 			// It could be sealed no later than its id's epoch, where no lookup would find it.
 			return true, errEarlyID
-		case w.ID.Epoch < oldest:
+		case idEpoch < oldest:
 			return true, errExpiredID
 		case sealed:
 			return true, errReplay
-		case w.ID.Epoch < r.ids.from:
+		case idEpoch < r.ids.from:
 			// If the store lacks those ids, the primary has them, or it would not have taken the write.
-			r.wantIDs(w.ID.Epoch)
+			r.wantIDs(idEpoch)
 			known = false
 		}
 	}

@@ -18,6 +18,18 @@ import (
 // only on v's pages and the writes, and refers to their keys and values until it
 // is committed. A version that is never committed needs no clean-up.
 func (s *Store) Apply(v *Version, seq uint64, writes []wire.Write) (*Version, []bool, error) {
+	return s.apply(v, seq, writes, manner{visitsFrom: len(writes)})
+}
+
+// A manner is what transactions change about an Apply.
+type manner struct {
+	// The writes from visitsFrom on are visits. One changes no record, but has its page split or merged if that is due.
+	visitsFrom int
+	// keepsFences says that no page is split or merged, so that a write moves its own page's slot and no other.
+	keepsFences bool
+}
+
+func (s *Store) apply(v *Version, seq uint64, writes []wire.Write, how manner) (*Version, []bool, error) {
 	if seq <= v.Seq() || seq > rows.MaxSeq {
 		return nil, nil, v.errorf("batch %d does not follow it", seq)
 	}
@@ -29,7 +41,8 @@ func (s *Store) Apply(v *Version, seq uint64, writes []wire.Write) (*Version, []
 	}
 	b := s.newApplication(v, seq)
 	defer b.end()
-	b.writes, b.applied, b.changes = writes, make([]bool, len(writes)), make([]rows.Change, 0, len(writes))
+	b.manner, b.writes = how, writes
+	b.applied, b.changes = make([]bool, how.visitsFrom), make([]rows.Change, 0, how.visitsFrom)
 	for len(order) > 0 {
 		var group pageGroup
 		order = group.take(v, writes, order, b.cache.sizes.together())
@@ -55,6 +68,7 @@ type application struct {
 	// Replaced records are kept in the cached pages if seq is after horizon.
 	horizon uint64
 
+	manner
 	writes       []wire.Write
 	applied      []bool
 	changes      []rows.Change
@@ -145,7 +159,8 @@ func (b *application) editGroup(g *pageGroup) error {
 			return
 		}
 		b.nextPage.Step()
-		if d.hashed = int(d.count) <= b.store.pageRecords || v.dir.len() == b.store.params.Slots(); d.hashed {
+		d.hashed = b.keepsFences || int(d.count) <= b.store.pageRecords || v.dir.len() == b.store.params.Slots()
+		if d.hashed {
 			b.cache.sizes.note(d.slot, len(d.entries))
 			b.hasher.Add(d.slot, v.dir.fence(d.from), v.dir.fence(d.to), d.entries)
 			if d.present && page.WorthACrown(int(d.count)) {
@@ -306,21 +321,22 @@ func keyOrder(v *Version, writes []wire.Write) ([]int32, error) {
 	return order, nil
 }
 
-// edit applies to d the writes listed in order, and reports whether d changed.
+// edit applies to d the writes listed in order, and reports whether d changed or may have to.
 func (b *application) edit(d *draft, order []int32) bool {
 	first, oldRecords := len(b.changes), b.records
 	old, firstAt := rows.Cursor{From: d.entries}, 0
 	d.appended = d.count > 0
+	visited := false
 	for len(order) > 0 {
 		key, n := b.writes[order[0]].Key, 1
 		for n < len(order) && bytes.Equal(b.writes[order[n]].Key, key) {
 			n++
 		}
-		before, found := rows.Change{Record: page.Record{Key: key}, Deleted: true}, old.Seek(key)
-		if found {
-			before.ValueHash, before.Deleted = *old.From.Row().Hash(), false
+		before := recordAt(&old, key)
+		found, after := !before.Deleted, b.decide(before, order[:n])
+		if int(order[n-1]) >= b.visitsFrom {
+			visited, d.appended = true, d.appended && len(old.From) == 0
 		}
-		after := b.decide(before, order[:n])
 		order = order[n:]
 		if after.Deleted == before.Deleted && after.ValueHash == before.ValueHash {
 			continue
@@ -340,11 +356,12 @@ func (b *application) edit(d *draft, order []int32) bool {
 		}
 	}
 	if len(b.changes) == first {
-		return false
+		d.shrunk = visited
+		return visited && (int(d.count) > b.store.pageRecords || b.store.sparse(d))
 	}
 	b.nextPage.Step()
 	d.count += int32(b.records - oldRecords)
-	d.shrunk, d.asOf = b.records < oldRecords, b.seq
+	d.shrunk, d.asOf = visited || b.records < oldRecords, b.seq
 	if !d.present {
 		b.edited = append(b.cache.sizes.roomFor(b.edited[:0]), d.entries[:firstAt]...).AddChanged(d.entries[firstAt:], b.changes[first:])
 		d.entries = b.edited
@@ -366,13 +383,32 @@ func (b *application) retire(d *draft, e entries) {
 	}
 }
 
+// recordAt moves a cursor on to a key, and returns the key's state.
+func recordAt(c *rows.Cursor, key []byte) rows.Change {
+	state := rows.Change{Record: page.Record{Key: key}, Deleted: !c.Seek(key)}
+	if !state.Deleted {
+		state.ValueHash = *c.From.Row().Hash()
+	}
+	return state
+}
+
+// meets reports whether a key's state meets a condition.
+func meets(state *rows.Change, condition wire.Condition, valueHash *wire.Hash) bool {
+	switch condition {
+	case wire.IfAbsent:
+		return state.Deleted
+	case wire.IfValueHash:
+		return !state.Deleted && state.ValueHash == *valueHash
+	}
+	return true
+}
+
 // decide returns a key's state after the writes listed in order.
 func (b *application) decide(state rows.Change, order []int32) rows.Change {
 	for _, i := range order {
 		w := &b.writes[i]
 		switch {
-		case w.Condition == wire.IfAbsent && !state.Deleted,
-			w.Condition == wire.IfValueHash && (state.Deleted || state.ValueHash != w.ValueHash):
+		case int(i) >= b.visitsFrom || !meets(&state, w.Condition, &w.ValueHash):
 			continue
 		case w.Delete:
 			state = rows.Change{Record: page.Record{Key: w.Key}, Seq: b.seq, Deleted: true}

@@ -17,7 +17,7 @@ type draft struct {
 	cachedPage
 	// hashed says that the digest is that of the new content. The entries are then gone, unless present.
 	hashed   bool
-	shrunk   bool // it has fewer records than before
+	shrunk   bool // it has fewer records than before, or transactions may have left it so
 	appended bool // all its new keys come after all its old ones
 	claim    int  // the free slots that are set aside for it
 }
@@ -32,9 +32,18 @@ func newDraft(v *Version, i int) draft {
 // page, so that the next write does not split it again.
 func (s *Store) roomyRecords() int { return max(1, s.pageRecords*3/4) }
 
+// sparse reports whether d is small enough to be merged.
+func (s *Store) sparse(d *draft) bool { return int(d.count) <= s.pageRecords/4 }
+
 // arrange returns the version with the dirty pages merged, split and hashed.
 func (b *application) arrange() (*Version, error) {
 	v, slots := b.from, b.store.params.Slots()
+	if b.keepsFences {
+		for _, d := range b.dirty {
+			b.pages = append(b.pages, wire.PageInfo{Slot: d.slot, Digest: d.digest})
+		}
+		return &Version{shard: v.shard, dir: v.dir, values: withPages(v.values, b.pages)}, nil
+	}
 	dirty, freed, err := b.mergeSparse(b.dirty)
 	if err != nil {
 		return nil, err
@@ -106,7 +115,7 @@ func (b *application) mergeSparse(dirty []draft) (merged []draft, freed []uint32
 	for len(dirty) > 0 {
 		d := dirty[0]
 		dirty = dirty[1:]
-		for joined := d.shrunk; joined && int(d.count) <= s.pageRecords/4; {
+		for joined := d.shrunk; joined && s.sparse(&d); {
 			if joined, err = join(&d, d.from-1); err == nil && !joined {
 				joined, err = join(&d, d.to)
 			}

@@ -213,7 +213,7 @@ var faults = []fault{
 	func(_ *cluster, p *process) func() { p.Disk.FailSync = true; return nil },
 	func(c *cluster, p *process) func() { c.replaceDisk(c.harm(p), sim.NewFiles()); return nil },
 	restoreOldDisk, damageFile, damageFile, twin, disaster, flipInMemory, forgeStore, drain, crashAtASplit, crashAtASplit,
-	callsFail, callsFail,
+	callsFail, callsFail, lieAboutOffers, lieAboutOffers, forgeCommits, replayATransaction,
 }
 
 func (c *cluster) crashOf(p *process) func() { return pick(c, []func(){p.Kill, p.CutPower}) }

@@ -49,7 +49,9 @@ type batch struct {
 	raw     []byte
 	heardAt time.Duration
 	// attested is the commitment that each member has attested for it.
+	// A sealed commit batch shares those of the batch before it.
 	attested map[wire.Peer]commitment.Point
+	replay   bool // it repeats a transaction
 }
 
 func (m *model) epoch() uint64 { return uint64(len(m.epochs) - 1) }
@@ -75,7 +77,7 @@ func (c *cluster) watch() {
 	}
 	c.epochs = []*sealedEpoch{{first.Header(), c.current, map[string][]byte{}, c.TrueTime(), 0}}
 	c.writes, c.twinned, c.checkedRoots = map[wire.Fingerprint]*write{}, map[wire.Peer]bool{}, map[string]bool{}
-	c.rotten = map[wire.Peer]bool{}
+	c.rotten, c.txns = map[wire.Peer]bool{}, map[wire.Fingerprint]*txn{}
 	c.Sent = c.overhear
 }
 
@@ -123,6 +125,11 @@ func (c *cluster) checkAttestation(from wire.Peer, a *wire.Attestation) {
 		c.Failf("%v attests batch %d of shard %d, which was never sent", from, a.Head.Seq, a.Shard)
 		return
 	}
+	if b.Commit() != nil {
+		c.Failf("T7: %v attests commit batch %d of shard %d", from, a.Head.Seq, a.Shard)
+	} else if b.replay {
+		c.Failf("T8: %v attests batch %d of shard %d, which repeats a transaction", from, a.Head.Seq, a.Shard)
+	}
 	if _, again := b.attested[from]; !again && !c.miscomputes[from] && !c.rots(from) && !c.holdsDurably(from, b.raw) {
 		c.Failf("R1: %v attests batch %d of shard %d, which is not durable on its disk", from, a.Head.Seq, a.Shard)
 	}
@@ -154,13 +161,15 @@ func (c *cluster) seal(s *ledger.State) {
 	last := c.epochs[c.epoch()]
 	e := &sealedEpoch{s.Header(), shardsOf(s), maps.Clone(last.records), c.TrueTime(), c.Now()}
 	c.checkDate(last, e)
+	cuts := &sealing{sealedEpoch: e, plain: map[string]bool{}}
 	for _, old := range c.current {
 		if now := s.Shard(old.Shard); now.Cut != old.Cut {
-			c.apply(e, c.chain(old, now))
+			c.apply(cuts, c.chain(old, now))
 		} else if now.Data != old.Data || !bytes.Equal(now.Hi, old.Hi) {
 			c.Failf("promise 3: shard %d changed in epoch %d without a cut", old.Shard, s.Epoch)
 		}
 	}
+	c.applyTxns(cuts)
 	c.checkSum(e)
 	c.epochs, c.current, c.mapSeen = append(c.epochs, e), e.shards, s.MapVersion
 	if c.Story != nil {
@@ -171,6 +180,9 @@ func (c *cluster) seal(s *ledger.State) {
 // chain returns the batches between two cuts of a shard, which must be of the
 // generation in force (R8) and attested by two members (R2).
 func (c *cluster) chain(old, now *ledger.Shard) (batches []*batch) {
+	if len(now.Commit) > 0 {
+		c.noteBatch(now.Commit)
+	}
 	for at := now.Cut; at != old.Cut; {
 		b := c.batches[at.Hash]
 		if b == nil || b.Seq != at.Seq || at.Seq <= old.Cut.Seq {
@@ -182,9 +194,14 @@ func (c *cluster) chain(old, now *ledger.Shard) (batches []*batch) {
 		}
 		batches, at = append(batches, b), wire.Position{Seq: at.Seq - 1, Hash: b.Previous}
 	}
-	agree := 0
+	last, sealedData, agree := batches[0], now.Data, 0
+	if last.Commit() != nil {
+		// The readers check what the commit batch comes to.
+		last.attested, last.heardAt = batches[1].attested, batches[1].heardAt
+		sealedData = last.attested[old.Primary]
+	}
 	for _, member := range old.Members {
-		if data, ok := batches[0].attested[member]; ok && data == now.Data {
+		if data, ok := last.attested[member]; ok && data == sealedData {
 			agree++
 		}
 	}
@@ -196,9 +213,12 @@ func (c *cluster) chain(old, now *ledger.Shard) (batches []*batch) {
 }
 
 // apply plays one cut's writes, and notes the answer that each must get.
-func (c *cluster) apply(e *sealedEpoch, batches []*batch) {
+func (c *cluster) apply(e *sealing, batches []*batch) {
 	lastTo := map[string]*write{}
-	for _, b := range batches {
+	for k, b := range batches {
+		if b.Commit() != nil {
+			c.takeParts(e, batches[k-1], b)
+		}
 		for i := range b.Writes() {
 			w := c.writes[b.Writes()[i].Fingerprint()]
 			switch {
@@ -220,10 +240,11 @@ func (c *cluster) apply(e *sealedEpoch, batches []*batch) {
 			if earlier := lastTo[key]; earlier != nil {
 				earlier.fate.Outcome = wire.Superseded
 			}
-			if lastTo[key], e.records[key] = w, w.Value; w.Delete {
+			if lastTo[key], e.plain[key], e.records[key] = w, true, w.Value; w.Delete {
 				delete(e.records, key)
 			}
 		}
+		c.tryParts(e, b)
 	}
 }
 

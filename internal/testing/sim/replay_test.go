@@ -1,10 +1,8 @@
 package sim_test
 
 import (
-	"crypto/sha256"
 	"testing"
 
-	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
@@ -13,16 +11,7 @@ import (
 // returns the batch, whose attestations the model notes.
 func (c *cluster) sendAsPrimary(w *write) *batch {
 	s := shardOf(c.current, w.Key)
-	raw := codec.Append(nil, &wire.Batch{
-		Shard: s.Shard, Generation: s.Generation, Seq: s.Cut.Seq + 1, Previous: s.Cut.Hash, Judged: c.epoch(),
-		Action: &wire.Requests{Writes: []wire.Write{w.Write}},
-	})
-	for _, id := range s.Members {
-		if id != s.Primary {
-			c.Send(s.Primary, id, &wire.Replicate{Epoch: c.epoch(), Batches: []wire.ProvenBatch{{Raw: raw, Proofs: []wire.WriteProof{w.Proof}}}})
-		}
-	}
-	return c.batches[sha256.Sum256(raw)]
+	return c.sendForged(s, s.Cut, &wire.Requests{Writes: []wire.Write{w.Write}}, w.Proof)
 }
 
 // TestR17NoBackupAttestsAReplayAfterASplit has the upper half's primary repeat a write that

@@ -83,6 +83,7 @@ func runLayout(t *testing.T, seed uint64, l layout) *cluster {
 		}
 	}
 	c.startWriting(c.interval / 3)
+	c.startTransacting(seed)
 	c.startReading(c.interval / 2)
 	var kinds []fault
 	for range 1 + c.Rand.IntN(6) {
@@ -133,7 +134,7 @@ func (c *cluster) unharmedStoresAreWhole() {
 	}
 }
 
-// outlast requires that every shard takes writes while one process stays faulty.
+// outlast requires that every shard takes writes and transactions while one process stays faulty.
 func (c *cluster) outlast(p *process) {
 	c.t.Helper()
 	c.Run(c.UpTo(c.interval))
@@ -148,6 +149,7 @@ func (c *cluster) outlast(p *process) {
 	}
 	c.Run(c.UpTo(c.interval))
 	c.putToEachShard()
+	c.commitToEachShard()
 }
 
 func (c *cluster) putToEachShard() {
@@ -170,12 +172,13 @@ func (c *cluster) victim() *process {
 	return pick(c, c.sealers)
 }
 
-// settle stops the clients, and requires that every shard takes a write, that
+// settle stops the clients, and requires that every shard takes a write and a transaction, that
 // every process catches up, and that each replica's records are the model's.
 func (c *cluster) settle() {
 	c.t.Helper()
 	c.writeGap, c.readGap = 0, 0
 	c.putToEachShard()
+	c.commitToEachShard()
 	c.everyReplicaServes()
 	c.windowIsProvable()
 }
@@ -243,8 +246,8 @@ func TestSeeds(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := runSeed(t, seed)
-			t.Logf("%d epochs, %d shards, %d writes acknowledged, %d proofs, trace %016x",
-				c.epoch(), len(c.current), c.acknowledged, c.proofs, c.Trace())
+			t.Logf("%d epochs, %d shards, %d writes acknowledged, %d transactions, %d proofs, trace %016x",
+				c.epoch(), len(c.current), c.acknowledged, len(c.taken), c.proofs, c.Trace())
 		})
 	}
 }

@@ -147,7 +147,7 @@ func (c *cluster) checkAnswer(from wire.Peer, w *write, r wire.Result) {
 		c.Failf("promise 1, R5: %v answered %v with %+v; the sealed history gives %+v", from, w, r, w.fate)
 	case r.Outcome == wire.Sealed && !w.decided():
 		c.acknowledged++
-		c.checkDurable(w)
+		c.checkDurable(w, promised{w.Key, w.ID, w.Fingerprint(), w.bornAt, w.fate.Epoch, w.sealedBy})
 	}
 	if w.answers, w.last = w.answers+1, r; !w.decided() {
 		w.answer, w.answeredAt = r, c.Now()
@@ -159,23 +159,32 @@ func (c *cluster) expired(w *write) bool {
 	return c.epoch() > w.ID.Epoch+c.genesis.IDSeals()
 }
 
+// A promised is an acknowledged write, or one operation of a transaction.
+type promised struct {
+	key         []byte
+	id          wire.RequestID
+	fingerprint wire.Fingerprint
+	bornAt      time.Duration
+	epoch       uint64
+	sealedBy    *batch
+}
+
 // checkDurable requires that an acknowledged write is on two disks at this moment
 // (promise 1). A member that attested it also counts if its disk has since been
 // harmed on purpose, or if later cuts may have replaced it there.
-func (c *cluster) checkDurable(w *write) {
-	replaced := shardOf(c.current, w.Key).CutEpoch > w.fate.Epoch
+func (c *cluster) checkDurable(name fmt.Stringer, w promised) {
+	replaced := shardOf(c.current, w.key).CutEpoch > w.epoch
 	// The WAL has the write with its nonce. The store has its fingerprint, in the step that follows its rows.
-	stored := w.Fingerprint()
 	var holders []wire.Peer
 	for _, p := range c.nodes {
 		_, attested := w.sealedBy.attested[p.ID]
 		if attested && (replaced || p.harmedAt >= w.bornAt || c.rots(p.ID)) ||
-			c.holdsDurably(p.ID, w.ID.Nonce[:tagBytes]) || c.holdsDurably(p.ID, stored[:tagBytes]) {
+			c.holdsDurably(p.ID, w.id.Nonce[:tagBytes]) || c.holdsDurably(p.ID, w.fingerprint[:tagBytes]) {
 			holders = append(holders, p.ID)
 		}
 	}
 	if len(holders) < 2 {
-		c.Failf("promise 1: %v is acknowledged, and durable only on %v", w, holders)
+		c.Failf("promise 1: %v is acknowledged, and durable only on %v", name, holders)
 	}
 }
 

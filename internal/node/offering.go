@@ -1,0 +1,76 @@
+package node
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/offers"
+	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/store"
+)
+
+// This file computes the batches that have parts, and their commit batches (T3, T7).
+
+var errNoParts = errors.New("a commit batch follows a state without parts")
+
+// An offering is what a task needs to know of the batches before its own.
+type offering struct {
+	parts []wire.Txn // of the last of them
+	// wanted says that the task's last batch is to get offers. earlier then has the plain writes
+	// that come after its CutSeq, and before the task.
+	wanted  bool
+	earlier []offers.Plain
+}
+
+// planOffers runs on the loop. Only a member needs offers, and only while they may be taken.
+// Nothing else depends on them, so a replay or a mirror does without.
+func (t *task) planOffers(from *replica.Batch) {
+	s, last := t.shard, t.batches[len(t.batches)-1]
+	t.offering.parts = from.Body.Parts()
+	if len(last.Body.Parts()) == 0 || !s.Member() || last.Body.Judged < s.Epoch() {
+		return
+	}
+	cutSeq := last.Body.Action.(*wire.Requests).CutSeq
+	t.offering.wanted = cutSeq >= s.Base().Seq
+	for _, b := range s.After(cutSeq) {
+		if b.Seq <= from.Seq {
+			t.offering.earlier = append(t.offering.earlier, offers.Plain{Writes: b.Body.Writes(), Applied: b.Applied})
+		}
+	}
+}
+
+// applyParts computes the task's i'th batch, which has parts.
+func (c *computer) applyParts(t *task, i int, v *store.Version, requests *wire.Requests) (err error) {
+	r, batch := &t.results[i], t.batches[i]
+	if r.Version, r.Applied, err = c.store.ApplyBefore(v, batch.Seq, requests.Writes, requests.Parts); err != nil {
+		return err
+	}
+	trial, err := c.store.Try(r.Version, requests.Parts)
+	if err != nil {
+		return err
+	}
+	if r.Met = trial.Met; !t.offering.wanted || i < len(t.batches)-1 {
+		return nil
+	}
+	cut := slices.Clip(t.offering.earlier)
+	for k, b := range t.batches {
+		if b.Seq > requests.CutSeq {
+			cut = append(cut, offers.Plain{Writes: b.Body.Writes(), Applied: t.results[k].Applied})
+		}
+	}
+	r.Offers, err = offers.Make(trial, requests.Parts, cut).Attest(t.slice, batch.Body.Judged+1, t.attests)
+	return err
+}
+
+// applyCommit returns the version after the task's i'th batch, which is a commit batch.
+func (c *computer) applyCommit(t *task, i int, v *store.Version, commit *wire.Commit) (*store.Version, error) {
+	parts := t.offering.parts
+	if i > 0 {
+		parts = t.batches[i-1].Body.Parts()
+	}
+	if len(parts) == 0 {
+		return nil, errNoParts
+	}
+	return c.store.Take(v, t.batches[i].Seq, parts, commit.Taken)
+}

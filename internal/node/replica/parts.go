@@ -1,0 +1,204 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file is what a primary does with the parts of transactions (T2, T9).
+//
+// A part in a batch may be taken in the epoch after that batch's judged epoch, and never later. Until
+// the primary has heard of that epoch it answers none. Then it answers those that are decided, and the
+// others are admitted again as if they had just come.
+
+// partEpochs is for how many epochs a part is tried.
+const partEpochs = 4
+
+var conflict = wire.Result{Outcome: wire.Refused, Reason: wire.Conflict}
+
+// A Part is one attempt at a part of a transaction, from its arrival until its answer.
+type Part struct {
+	Txn    *wire.Txn // valid, and hashed
+	Ticket Ticket
+
+	lastEpoch uint64 // the last that may take it; zero until it is admitted
+	tried     bool   // it has been in a batch
+	favoured  bool   // by the seal of that batch (T5)
+}
+
+// A partWaiter awaits the outcome of the part at index in a batch.
+type partWaiter struct {
+	index int
+	*Part
+}
+
+// A Backlog measures the parts that wait for a batch.
+type Backlog struct {
+	Operations int // in this shard
+	Bytes      int
+	// TriedBytes is the size of those that wait for another shard or a rival, and not for this node.
+	TriedBytes int
+}
+
+// partQueue has a primary's parts.
+type partQueue struct {
+	waiting []*Part
+	backlog Backlog
+	pending map[wire.Fingerprint]place // those in the chain that are waited for
+}
+
+func (q *partQueue) add(p *Part) {
+	size := p.Txn.Size()
+	q.waiting = append(q.waiting, p)
+	q.backlog.Operations, q.backlog.Bytes = q.backlog.Operations+len(p.Txn.Own()), q.backlog.Bytes+size
+	if p.tried {
+		q.backlog.TriedBytes += size
+	}
+}
+
+func (q *partQueue) takeAll() (all []*Part) {
+	all, q.waiting, q.backlog = q.waiting, nil, Backlog{}
+	return all
+}
+
+// Backlog returns how many parts wait for a batch.
+func (r *Replica) Backlog() Backlog { return r.parts.backlog }
+
+// AdmitPart queues a part that serves the shard's range.
+func (r *Replica) AdmitPart(p *Part) {
+	if p.lastEpoch == 0 {
+		p.lastEpoch = r.epoch + partEpochs
+	}
+	if r.epoch >= p.lastEpoch {
+		r.host.Decide(p.Ticket, conflict)
+		return
+	}
+	r.parts.add(p)
+}
+
+// expireParts refuses the waiting parts that have had their epochs.
+func (r *Replica) expireParts() {
+	for _, p := range r.parts.takeAll() {
+		r.AdmitPart(p)
+	}
+}
+
+// Offering reports whether the next seal may take parts of the head. No batch follows it until then (T4).
+func (r *Replica) Offering() bool {
+	head := r.Head()
+	return head != nil && len(head.Body.Parts()) > 0 && head.Body.Judged >= r.epoch
+}
+
+// closeParts moves the first of the waiting parts into b. All primaries put them in the same
+// order, so transactions that meet in several shards cannot block each other (T2).
+func (r *Replica) closeParts(b *Batch, requests *wire.Requests, proofs *wire.ProofMeter) (size int) {
+	q := &r.parts
+	waiting, oldest := q.takeAll(), r.host.OldestID(r.epoch)
+	slices.SortStableFunc(waiting, comparePriority)
+	if q.pending == nil {
+		q.pending = map[wire.Fingerprint]place{}
+	}
+	for _, p := range waiting {
+		id := p.Txn.Fingerprint()
+		if at, ok := q.pending[id]; ok {
+			at.batch.partWaiters = append(at.batch.partWaiters, partWaiter{at.index, p})
+			continue
+		}
+		full := len(requests.Parts) == wire.MaxParts || size >= MaxBatchBytes || proofs.Bytes >= 2*maxProofBytes
+		switch verdict := r.screen(id, p.Txn.ID.Epoch, oldest, &p.Txn.Proof, p.Ticket); {
+		case verdict == answered:
+		case verdict == heldBack || full:
+			q.add(p)
+		default:
+			q.pending[id] = place{b, len(requests.Parts)}
+			b.partWaiters = append(b.partWaiters, partWaiter{len(requests.Parts), p})
+			requests.Parts, requests.CutSeq = append(requests.Parts, *p.Txn), r.base.Seq
+			size += p.Txn.Size()
+			proofs.Add(&p.Txn.Proof)
+		}
+	}
+	return size
+}
+
+func comparePriority(a, b *Part) int {
+	if a.favoured != b.favoured {
+		if a.favoured {
+			return -1
+		}
+		return 1
+	}
+	if c := cmp.Compare(a.Txn.ID.Epoch, b.Txn.ID.Epoch); c != 0 {
+		return c
+	}
+	return wire.CompareFingerprints(a.Txn.Fingerprint(), b.Txn.Fingerprint())
+}
+
+// Lapse readmits the parts of batches that have missed their epoch. Such a batch may still be
+// sealed, so the parts that failed their conditions in it go on waiting for that.
+func (r *Replica) Lapse() {
+	if len(r.parts.pending) == 0 || !r.linked {
+		return
+	}
+	for _, b := range r.After(r.state.Cut.Seq) {
+		if b.Body.Judged < r.epoch && b.computed() {
+			r.answerParts(b, func(w partWaiter) (done bool) {
+				if b.Met[w.index] {
+					r.retry(w.Part, false)
+				}
+				return b.Met[w.index]
+			})
+		}
+	}
+}
+
+// decideParts answers the parts of one of a sealed cut's batches, or has them tried again.
+func (r *Replica) decideParts(b *Batch, cut *cutIDs) {
+	var favoured, doomed wire.Bitmap
+	if s := &r.state; s.CutEpoch == cut.epoch && b.Body.Judged+1 == cut.epoch {
+		favoured, doomed = s.Favoured, s.Doomed
+	}
+	r.answerParts(b, func(w partWaiter) bool {
+		if result, ok := cut.find(w.Txn.Fingerprint()); ok {
+			r.host.Decide(w.Ticket, result)
+		} else if doomed.Has(w.index) {
+			// Its condition has failed in another shard, and here it would only block its keys.
+			r.host.Decide(w.Ticket, conflict)
+		} else {
+			r.retry(w.Part, favoured.Has(w.index))
+		}
+		return true
+	})
+}
+
+// releaseParts is release for the parts of b.
+func (r *Replica) releaseParts(b *Batch, dead bool) {
+	r.answerParts(b, func(w partWaiter) bool {
+		if dead {
+			r.retry(w.Part, false)
+		} else {
+			r.host.Decide(w.Ticket, mayBeSealed)
+		}
+		return true
+	})
+}
+
+func (r *Replica) retry(p *Part, favoured bool) {
+	p.tried, p.favoured = true, favoured
+	r.host.ReadmitPart(p)
+}
+
+// answerParts calls f for each part of b that is waited for, and forgets those that f is done with.
+func (r *Replica) answerParts(b *Batch, f func(partWaiter) (done bool)) {
+	b.partWaiters = slices.DeleteFunc(b.partWaiters, func(w partWaiter) bool {
+		done := f(w)
+		if done {
+			delete(r.parts.pending, w.Txn.Fingerprint())
+		}
+		return done
+	})
+	if len(r.parts.pending) == 0 {
+		r.parts.pending = nil
+	}
+}

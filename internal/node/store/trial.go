@@ -1,0 +1,158 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
+)
+
+// This file applies the parts of transactions. A part is first tried, which changes nothing, and may then
+// be taken. In between no page is split or merged, so the trial tells exactly how each slot will move.
+
+// ApplyBefore is Apply for the writes of a batch with parts. It also splits and merges the pages that
+// those would write, since Take does not. Otherwise pages that only transactions write would grow for ever.
+func (s *Store) ApplyBefore(v *Version, seq uint64, writes []wire.Write, parts []wire.Txn) (*Version, []bool, error) {
+	all := slices.Clip(writes)
+	for i := range parts {
+		for _, op := range parts[i].Own() {
+			if op.Kind != wire.OpCheck {
+				all = append(all, wire.Write{Key: op.Key})
+			}
+		}
+	}
+	return s.apply(v, seq, all, manner{visitsFrom: len(writes)})
+}
+
+// Take returns the version after the writes of the parts that are taken. It tests no condition.
+func (s *Store) Take(v *Version, seq uint64, parts []wire.Txn, taken wire.Bitmap) (*Version, error) {
+	var writes []wire.Write
+	for i := range parts {
+		for _, op := range parts[i].Own() {
+			if taken.Has(i) && op.Kind != wire.OpCheck {
+				writes = append(writes, wire.Write{Key: op.Key, Value: op.Value, Delete: op.Kind == wire.OpDelete})
+			}
+		}
+	}
+	next, _, err := s.apply(v, seq, writes, manner{visitsFrom: len(writes), keepsFences: true})
+	return next, err
+}
+
+// A Trial has its own copies of the pages that some parts name. Their offers are worked out on
+// those, so readers and later batches find the cached pages as the version has them.
+type Trial struct {
+	// Met says for each part whether the version meets its conditions.
+	Met []bool
+
+	store   *Store
+	version *Version
+	pages   map[int]*trialPage // by place in key order
+	values  commitment.Vector
+}
+
+type trialPage struct {
+	entries entries
+	added   int // records, less those that were deleted
+}
+
+// Try reads the pages that parts name, and tests their conditions.
+func (s *Store) Try(v *Version, parts []wire.Txn) (*Trial, error) {
+	t := &Trial{Met: make([]bool, len(parts)), store: s, version: v, pages: map[int]*trialPage{}, values: v.values}
+	var places []int
+	for i := range parts {
+		for _, op := range parts[i].Own() {
+			place, err := v.find(op.Key)
+			if err != nil {
+				return nil, err
+			}
+			places = append(places, place)
+		}
+	}
+	slices.Sort(places)
+	if err := t.read(slices.Compact(places)); err != nil {
+		return nil, err
+	}
+	for i := range parts {
+		t.Met[i] = !slices.ContainsFunc(parts[i].Own(), func(op wire.Op) bool {
+			state := recordAt(&rows.Cursor{From: t.pages[v.PageOf(op.Key)].entries}, op.Key)
+			return !meets(&state, op.Condition, &op.ValueHash)
+		})
+	}
+	return t, nil
+}
+
+func (t *Trial) read(places []int) error {
+	b := t.store.newApplication(t.version, t.version.Seq())
+	defer b.end()
+	for group := range slices.Chunk(places, b.cache.sizes.together()) {
+		drafts := make([]draft, len(group))
+		for k, place := range group {
+			drafts[k] = newDraft(t.version, place)
+		}
+		err := b.fetch(drafts, func(_ int, d *draft) {
+			if t.pages[d.from] = (&trialPage{entries: slices.Clone(d.entries)}); d.present {
+				b.cache.offer(d.slot, d.cachedPage) // Take will want it.
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Page returns the place in key order of the page that holds one of the parts' keys, and by how many
+// records the trial has made it grow.
+func (t *Trial) Page(key []byte) (place, added int) {
+	place = t.version.PageOf(key)
+	return place, t.pages[place].added
+}
+
+// Values returns the digest in each slot, after the writes so far.
+func (t *Trial) Values() commitment.Vector { return t.values }
+
+// Write makes the writes of one of the parts.
+func (t *Trial) Write(part *wire.Txn) {
+	v, h := t.version, newHasher()
+	defer h.release()
+	var changes []rows.Change
+	for _, op := range part.Own() {
+		if op.Kind != wire.OpCheck {
+			record := page.Record{Key: op.Key, ValueHash: op.ValueSum()}
+			changes = append(changes, rows.Change{Record: record, Value: op.Value, Deleted: op.Kind == wire.OpDelete})
+		}
+	}
+	var moved []commitment.Change
+	for len(changes) > 0 {
+		place := v.PageOf(changes[0].Key)
+		p, lo, hi := t.pages[place], v.dir.fence(place), v.dir.fence(place+1)
+		own := within(changes, lo, hi)
+		p.edit(own)
+		h.Add(v.dir.slots[place], lo, hi, p.entries)
+		changes, moved = changes[len(own):], append(moved, commitment.Change{Slot: v.dir.slots[place]})
+	}
+	if len(moved) == 0 {
+		return
+	}
+	for i, digest := range h.Digests(&t.store.params, v.shard) {
+		moved[i].Value = digest
+	}
+	h.GiveLeaves()
+	t.values = t.values.With(moved)
+}
+
+func (p *trialPage) edit(changes []rows.Change) {
+	at, roomBytes := rows.Cursor{From: p.entries}, len(p.entries)
+	for i := range changes {
+		c := &changes[i]
+		if at.Seek(c.Key) {
+			p.added--
+		}
+		if !c.Deleted {
+			p.added, roomBytes = p.added+1, roomBytes+rows.EntryBytes+len(c.Key)
+		}
+	}
+	p.entries = make(entries, 0, roomBytes).AddChanged(p.entries, changes)
+}
