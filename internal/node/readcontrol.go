@@ -73,7 +73,7 @@ func (c *readControl) close(s *shard) {
 
 // offer gives readers a shard's sealed state, for the epochs that were published without it.
 func (c *readControl) offer(s *shard) {
-	if s.state == serving && s.Holds() {
+	if s.Serves() && s.Holds() {
 		c.service.Offer(s.Base().Version)
 		for _, p := range c.queue {
 			if i, ok := p.awaited[s]; ok && p.notice.Shards[i].Cut == s.Base().Position {
@@ -89,9 +89,9 @@ func (c *readControl) offer(s *shard) {
 func (c *readControl) publish(m *wire.Notice, table *shardTable) {
 	p := publication{m, make([]*store.Version, len(m.Shards)), map[*shard]int{}, c.env.Now() + maxCommitWait}
 	for i := range m.Shards {
-		if s := table.shards[m.Shards[i].Shard]; s.ready() && s.Holds() {
+		if s := table.shards[m.Shards[i].Shard]; s.Ready() && s.Holds() {
 			p.versions[i] = s.Base().Version
-		} else if s.ready() && s.AwaitsCommit() {
+		} else if s.Ready() && s.AwaitsCommit() {
 			p.awaited[s] = i
 		}
 	}

@@ -226,7 +226,7 @@ func (n *Node) refusal(s *shard, id wire.RequestID, puts bool, busy wire.Reason)
 		return busy
 	case n.declines(s):
 		return wire.MemoryFull
-	case !s.ready() || !s.Linked():
+	case !s.Ready() || !s.Linked():
 		return wire.Recovering
 	case id.Epoch > n.epoch+n.epochsIn(longestLag):
 		return wire.BadInput
