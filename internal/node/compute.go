@@ -6,22 +6,24 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
 
 // A task applies one shard's new batches and moves its commitment.
 type task struct {
-	shard   *shard
-	slice   *commitment.Slice
-	prover  *commitment.Prover
-	prepare bool // keep opening terms too
-	attests bool // and report the top ones
-	replays bool // the shard does not serve yet
-	fromSeq uint64
-	from    replica.Computed
-	batches []*replica.Batch // a job reads only their bodies
-	writes  int              // or as many as would take as long
+	shard    *shard
+	slice    *commitment.Slice
+	prover   *commitment.Prover
+	prepare  bool // keep opening terms too
+	attests  bool // and report the top ones
+	replays  bool // the shard does not serve yet
+	fromSeq  uint64
+	from     replica.Computed
+	batches  []*replica.Batch // a job reads only their bodies
+	offering offering
+	writes   int // or as many as would take as long
 
 	results []replica.Computed
 	err     error
@@ -30,19 +32,20 @@ type task struct {
 // newTask returns the work that s has, or nil.
 func newTask(s *shard, keepTerms bool) *task {
 	from, batches := s.Uncomputed()
-	if len(batches) == 0 || s.state == damaged {
+	if len(batches) == 0 || s.Is(recovery.Damaged) {
 		return nil
 	}
 	t := &task{
-		shard: s, slice: s.slice, prover: s.prover, prepare: keepTerms, attests: s.Leads(), replays: s.state != serving,
+		shard: s, slice: s.Slice(), prover: s.prover, prepare: keepTerms, attests: s.Leads(), replays: !s.Serves(),
 		fromSeq: from.Seq, from: from.Computed, batches: batches,
 	}
 	if t.prepare && !t.prover.Ready(!t.attests) {
 		t.writes = from.Version.SlotsUsed() / coldSlotsPerWrite
 	}
 	for _, batch := range batches {
-		t.writes += max(1, len(batch.Body.Writes()))
+		t.writes += max(1, batch.Work())
 	}
+	t.planOffers(from)
 	return t
 }
 
@@ -68,7 +71,13 @@ func (c *computer) apply(t *task) (err error) {
 		r := &t.results[i]
 		switch action := batch.Body.Action.(type) {
 		case *wire.Requests:
-			r.Version, r.Applied, err = c.store.Apply(version, batch.Seq, action.Writes)
+			if len(action.Parts) == 0 {
+				r.Version, r.Applied, err = c.store.Apply(version, batch.Seq, action.Writes)
+			} else {
+				err = c.applyParts(t, i, version, action)
+			}
+		case *wire.Commit:
+			r.Version, err = c.applyCommit(t, i, version, action)
 		case *wire.SplitOff:
 			if err = c.checkHalf(t, version, action.At); err == nil {
 				r.Child = new(replica.Computed)
