@@ -35,6 +35,7 @@ type site struct {
 
 	mu     sync.Mutex
 	taken  map[wire.Peer][]wire.Write
+	parts  []wire.Txn                                    // that any node took
 	decide func(w wire.Write, decided func(wire.Result)) // by default, seals at once
 }
 

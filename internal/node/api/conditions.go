@@ -36,7 +36,7 @@ func (x *exchange) checkHeaders() error {
 	if x.r.Method == http.MethodGet || x.r.Method == http.MethodHead {
 		return nil // RFC 9110 lets a server answer with the whole, which does no harm.
 	}
-	if path := x.r.URL.Path; x.q.JSON && (path == httpwire.PathWrites || path == httpwire.PathKeys && !x.bodyIsJSON()) {
+	if path := x.r.URL.Path; x.q.JSON && (x.publishingBatch() || path == httpwire.PathKeys && !x.bodyIsJSON()) {
 		return httpwire.Errorf(httpwire.BadInput, "a batch in binary is answered only in binary")
 	}
 	for name, values := range x.r.Header {

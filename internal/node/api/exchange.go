@@ -107,7 +107,11 @@ func (x *exchange) reserve(bytes int64, large bool) error {
 // publishing reports whether the request is a write.
 func (x *exchange) publishing() bool {
 	return x.r.Method == http.MethodPut || x.r.Method == http.MethodDelete ||
-		x.r.URL.Path == httpwire.PathWrites || x.r.URL.Path == httpwire.PathStream
+		x.publishingBatch() || x.r.URL.Path == httpwire.PathStream
+}
+
+func (x *exchange) publishingBatch() bool {
+	return x.r.URL.Path == httpwire.PathWrites || x.r.URL.Path == httpwire.PathTxns
 }
 
 // readBody returns the request's body in new memory, for which the connection is

@@ -119,7 +119,21 @@ func (p *publisher) objection(w *wire.Write) wire.Reason {
 		return wire.BadInput
 	case p.barred, !p.id.MayWrite(w), !bytes.Equal(w.Proof.Group.Signer.Certificate, p.cert.Raw):
 		return wire.Forbidden
-	case p.quota != nil && !p.quota.take(p.now, p.id.WritesPerSecond):
+	case p.quota != nil && !p.quota.take(p.now, p.id.WritesPerSecond, 1):
+		return wire.RateLimited
+	}
+	return wire.NoReason
+}
+
+// objectionToPart is objection for a part of a transaction, which counts as one write for each of its own keys.
+func (p *publisher) objectionToPart(t *wire.Txn) wire.Reason {
+	signer := t.Proof.Group.Signer
+	switch {
+	case t.Validate() != nil:
+		return wire.BadInput
+	case p.barred, !p.id.MayCommit(t), !bytes.Equal(signer.Certificate, p.cert.Raw), len(signer.Voucher) == 0:
+		return wire.Forbidden
+	case p.quota != nil && !p.quota.take(p.now, p.id.WritesPerSecond, len(t.Own())):
 		return wire.RateLimited
 	}
 	return wire.NoReason

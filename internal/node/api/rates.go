@@ -16,17 +16,18 @@ type quota struct {
 }
 
 // take reports whether a write fits in the time that has passed by now. Callers read their
-// clocks at different moments, and one that is late gives no time back.
-func (q *quota) take(now time.Time, writesPerSecond uint32) bool {
+// clocks at different moments, and one that is late gives no time back. If it fits, the time
+// of so many writes is taken, even on credit, or a large transaction would never fit a low rate.
+func (q *quota) take(now time.Time, writesPerSecond uint32, writes int) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if oldest := now.Add(-burstTime); q.usedUntil.Before(oldest) {
 		q.usedUntil = oldest
 	}
-	until := q.usedUntil.Add(time.Second / time.Duration(writesPerSecond))
-	if until.After(now) {
+	each := time.Second / time.Duration(writesPerSecond)
+	if q.usedUntil.Add(each).After(now) {
 		return false
 	}
-	q.usedUntil = until
+	q.usedUntil = q.usedUntil.Add(each * time.Duration(writes))
 	return true
 }

@@ -30,6 +30,8 @@ type Writer interface {
 	// Submit must not block. It calls decided at most once for each write, from any
 	// goroutine, and may keep the writes.
 	Submit(writes []wire.Write, decided func(i int, r wire.Result))
+	// SubmitParts is Submit for valid parts of transactions.
+	SubmitParts(parts []wire.Txn, decided func(i int, r wire.Result))
 	// Window returns how many bytes of undecided writes, by wire.Write.Size, it wants to hold now.
 	Window() int64
 	// Rest returns how long writes may yet take to come and be answered no later, or zero.
@@ -94,6 +96,7 @@ func New(cfg Config) *Server {
 		httpwire.PathStatus: {get: inTurn(s.status), line: line.New(routeTurns), jsonOnly: true},
 		httpwire.PathStats:  {get: s.stats, jsonOnly: true},
 		httpwire.PathWrites: {post: s.writeBatch},
+		httpwire.PathTxns:   {post: s.writeBatch},
 		httpwire.PathStream: {get: s.writeStream},
 		pathCheckpoint:      {get: s.checkpoint},
 		pathTiles:           {get: inTurn(s.tile), line: line.New(routeTurns)},

@@ -95,14 +95,14 @@ func (st *stream) receive(ctx context.Context, in *bufio.Reader, p *publisher, n
 		_ = st.conn.SetReadDeadline(time.Now().Add(bodyTimeout))
 	}
 	var message httpwire.Writes
-	if httpwire.ReadFrameBody(in, size, &message) != nil || len(message.Writes) == 0 {
+	if httpwire.ReadFrameBody(in, size, &message) != nil || message.Len() == 0 {
 		st.account.Return(int64(size))
 		return false
 	}
 	// Of what the frame took, the writes keep their own size, which is what the publisher counts.
-	st.account.Return(int64(size) - sizeOf(message.Writes))
+	st.account.Return(int64(size) - sizeOf(&message))
 	p.barred = st.server.publishers.check(p) != nil
-	st.server.submit(&submission{number: number, account: st.account, ready: st.noteReady}, p, message.Writes, httpwire.DefaultWait)
+	st.server.submit(&submission{number: number, account: st.account, ready: st.noteReady}, p, &message, defaultWait(&message))
 	return true
 }
 

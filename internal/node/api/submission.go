@@ -35,35 +35,47 @@ type slot struct {
 	fresh  bool  // decided and not yet collected
 }
 
-func sizeOf(writes []wire.Write) (bytes int64) {
-	for i := range writes {
-		bytes += int64(writes[i].Size())
+func sizeOf(batch *httpwire.Writes) (bytes int64) {
+	for i := range batch.Len() {
+		bytes += int64(batch.Size(i))
 	}
 	return bytes
 }
 
-// submit passes on the writes to which there is no objection, and reuses the memory of
-// writes. The caller has taken their credit. Each gets a result within patience, which
+func defaultWait(batch *httpwire.Writes) time.Duration {
+	if len(batch.Parts) > 0 {
+		return httpwire.DefaultTxnWait
+	}
+	return httpwire.DefaultWait
+}
+
+// submit passes on the writes or parts to which there is no objection, and reuses the memory of
+// batch. The caller has taken their credit. Each gets a result within patience, which
 // returns its credit whether or not the publisher is still there.
-func (s *Server) submit(sub *submission, p *publisher, writes []wire.Write, patience time.Duration) {
+func (s *Server) submit(sub *submission, p *publisher, batch *httpwire.Writes, patience time.Duration) {
 	s.senders.took()
-	sub.slots, sub.undecided = make([]slot, len(writes)), len(writes)
-	for i := range writes {
-		sub.slots[i].bytes = int32(writes[i].Size())
+	sub.slots, sub.undecided = make([]slot, batch.Len()), batch.Len()
+	for i := range sub.slots {
+		sub.slots[i].bytes = int32(batch.Size(i))
 	}
 	sub.mu.Lock()
 	sub.expiry = time.AfterFunc(patience, sub.expire)
 	sub.mu.Unlock()
+	passOn(sub, batch.Writes, p.objection, s.cfg.Writer.Submit)
+	passOn(sub, batch.Parts, p.objectionToPart, s.cfg.Writer.SubmitParts)
+}
+
+func passOn[W any](sub *submission, writes []W, objection func(*W) wire.Reason, to func([]W, func(int, wire.Result))) {
 	allowed, indexes := writes[:0], make([]int32, 0, len(writes))
 	for i := range writes {
-		if reason := p.objection(&writes[i]); reason != wire.NoReason {
+		if reason := objection(&writes[i]); reason != wire.NoReason {
 			sub.decide(i, wire.Result{Outcome: wire.Refused, Reason: reason})
 		} else {
 			allowed, indexes = append(allowed, writes[i]), append(indexes, int32(i))
 		}
 	}
 	if len(allowed) > 0 {
-		s.cfg.Writer.Submit(allowed, func(i int, r wire.Result) { sub.decide(int(indexes[i]), r) })
+		to(allowed, func(i int, r wire.Result) { sub.decide(int(indexes[i]), r) })
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 type silentWriter struct{ decided func(int, wire.Result) }
 
 func (w *silentWriter) Submit(_ []wire.Write, decided func(int, wire.Result)) { w.decided = decided }
+func (w *silentWriter) SubmitParts([]wire.Txn, func(int, wire.Result))        {}
 func (w *silentWriter) Rest() time.Duration                                   { return 0 }
 func (w *silentWriter) Leeway() time.Duration                                 { return 0 }
 func (w *silentWriter) Window() int64                                         { return 1 << 20 }
@@ -28,7 +29,7 @@ func TestAWriteThatIsNeverDecidedTimesOutAndReturnsItsCreditOnce(t *testing.T) {
 		node := new(silentWriter)
 		s, pool := &Server{cfg: Config{Writer: node}, senders: new(senders)}, credit.NewPool(node.Window)
 		p := &publisher{credential: &credential{id: pki.Identity{Role: pki.Publisher}, cert: new(x509.Certificate), unsigned: signing.Unsigned(nil)}}
-		writes := []wire.Write{readstest.Put("a", "1"), readstest.Put("b", "2"), readstest.Put("c", "3")}
+		writes := &httpwire.Writes{Writes: []wire.Write{readstest.Put("a", "1"), readstest.Put("b", "2"), readstest.Put("c", "3")}}
 		sub := &submission{account: pool.Open(""), ready: func(*submission) {}}
 		sub.account.TryTake(sizeOf(writes))
 		s.submit(sub, p, writes, time.Second)

@@ -24,22 +24,22 @@ type request struct {
 
 // receive reads a publisher's body, waits for credit, and submits the writes that parse
 // finds in it. Unless it fails, the caller must call the request's end.
-func (s *Server) receive(x *exchange, p *publisher, mostBytes int64, parse func([]byte) ([]wire.Write, error)) (*request, error) {
+func (s *Server) receive(x *exchange, p *publisher, mostBytes int64, parse func([]byte) (*httpwire.Writes, error)) (*request, error) {
 	body, err := x.readBody(mostBytes)
 	if err != nil {
 		x.discardBody()
 		return nil, err
 	}
-	writes, err := parse(body)
-	if err == nil && writes[0].Proof.Group == nil && p.id.MayWrite(&writes[0]) {
+	batch, err := parse(body)
+	if err == nil && len(batch.Writes) > 0 && batch.Writes[0].Proof.Group == nil && p.id.MayWrite(&batch.Writes[0]) {
 		err = s.publishers.checkUnsigned(p)
 	}
 	if err != nil {
 		return nil, err
 	}
-	wait := cmp.Or(x.q.Wait, httpwire.DefaultWait)
+	wait := cmp.Or(x.q.Wait, defaultWait(batch))
 	account, leave := s.senders.addRequest(p.id.Name)
-	if err := takeCredit(x.r.Context(), account, sizeOf(writes), wait); err != nil {
+	if err := takeCredit(x.r.Context(), account, sizeOf(batch), wait); err != nil {
 		leave()
 		return nil, errNoCredit
 	}
@@ -54,7 +54,7 @@ func (s *Server) receive(x *exchange, p *publisher, mostBytes int64, parse func(
 		}
 	}
 	p.barred = s.publishers.check(p) != nil // It may have been revoked while it waited.
-	s.submit(&r.submission, p, writes, max(wait, httpwire.DefaultWait))
+	s.submit(&r.submission, p, batch, max(wait, defaultWait(batch)))
 	ctx := x.r.Context()
 	if x.r.ProtoMajor == 1 {
 		// Noticing that the publisher has gone would take a goroutine, and free nothing but its connection.
@@ -100,15 +100,19 @@ func (s *Server) writeBatch(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	sub, err := s.receive(x, p, httpwire.MaxBodyBytes, func(body []byte) ([]wire.Write, error) {
+	sub, err := s.receive(x, p, httpwire.MaxBodyBytes, func(body []byte) (*httpwire.Writes, error) {
 		var batch httpwire.Writes
 		if err := decodeBody(body, &batch); err != nil {
 			return nil, err
 		}
-		if len(batch.Writes) == 0 {
+		if batch.Len() == 0 {
 			return nil, httpwire.Errorf(httpwire.BadInput, "the batch is empty")
 		}
-		return batch.Writes, nil
+		if (len(batch.Parts) > 0) != (x.r.URL.Path == httpwire.PathTxns) {
+			return nil, httpwire.Errorf(httpwire.BadInput, "writes go to %s, and signed parts of transactions to %s",
+				httpwire.PathWrites, httpwire.PathTxns)
+		}
+		return &batch, nil
 	})
 	if err != nil {
 		return err
@@ -155,12 +159,12 @@ func (s *Server) writeOne(x *exchange) error {
 		return reply(http.StatusTemporaryRedirect, wire.Result{Outcome: wire.Refused, Reason: wire.NotPrimary})
 	}
 	var etag string
-	sub, err := s.receive(x, p, wire.MaxValueBytes, func(body []byte) ([]wire.Write, error) {
+	sub, err := s.receive(x, p, wire.MaxValueBytes, func(body []byte) (*httpwire.Writes, error) {
 		w.Value, etag = body, etagOf(body)
 		if err := w.Validate(); err != nil {
 			return nil, httpwire.Errorf(httpwire.BadInput, "%v", err)
 		}
-		return []wire.Write{w}, nil
+		return &httpwire.Writes{Writes: []wire.Write{w}}, nil
 	})
 	if err != nil {
 		return err

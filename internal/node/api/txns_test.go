@@ -1,0 +1,81 @@
+package api_test
+
+import (
+	"bytes"
+	"crypto/tls"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/net/signing"
+)
+
+func (w writer) SubmitParts(parts []wire.Txn, decided func(int, wire.Result)) {
+	w.site.mu.Lock()
+	defer w.site.mu.Unlock()
+	w.site.parts = append(w.site.parts, parts...)
+	for i := range parts {
+		decided(i, wire.Result{Outcome: wire.Refused, Reason: wire.Conflict})
+	}
+}
+
+// signingAs returns a client that shows id's certificate, and the signer of that certificate.
+func (s *site) signingAs(id pki.Identity) (*http.Client, *signing.Signer) {
+	pair, err := s.authority.Issue(id, time.Hour)
+	check(s.t, err)
+	signer, err := signing.NewSigner(s.authority.Certificate(), pair.PEM())
+	check(s.t, err)
+	certificate, err := tls.X509KeyPair(pair.PEM(), pair.PEM())
+	check(s.t, err)
+	client := s.as(id)
+	settings := client.Transport.(*http.Transport).TLSClientConfig
+	settings.Certificates, settings.GetClientCertificate = []tls.Certificate{certificate}, nil
+	return client, signer
+}
+
+func TestOnlyGoodPartsReachTheNode(t *testing.T) {
+	s := newSite(t)
+	id := pki.Identity{Role: pki.Publisher, Name: "slow", Prefixes: [][]byte{[]byte("a/")}, WritesPerSecond: 1}
+	client, signer := s.signingAs(id)
+	_, other := s.signingAs(acme)
+	part := func(by *signing.Signer, keys ...string) wire.Txn {
+		txn := new(wire.Txn)
+		for _, key := range keys {
+			txn.Ops = append(txn.Ops, wire.Op{Key: []byte(key)})
+		}
+		by.SignTxns([]*wire.Txn{txn})
+		return txn.Part(nil, []byte("b"))
+	}
+	unsigned := part(signer, "a/1")
+	unsigned.Proof = signing.Unsigned(unsigned.Proof.Group.Signer.Certificate)
+	var batch httpwire.Writes
+	var want []wire.Reason
+	add := func(part wire.Txn, reason wire.Reason) {
+		batch.Parts, want = append(batch.Parts, part), append(want, reason)
+	}
+	add(part(signer, "a/1", "z"), wire.Forbidden)
+	add(part(other, "a/1"), wire.Forbidden)
+	add(unsigned, wire.Forbidden)
+	add(part(signer, "a/1", "a/1"), wire.BadInput)
+	add(part(signer, "a/1", "a/2", "a/3"), wire.Conflict) // This is the node's answer.
+	add(part(signer, "a/4"), wire.RateLimited)
+
+	body, url := codec.Append(nil, &batch), s.write[0].URL
+	s.do(client, http.MethodPost, url+httpwire.PathWrites, body).refused(httpwire.BadInput)
+	s.do(client, http.MethodPost, url+httpwire.PathTxns, batchOf("a/1")).refused(httpwire.BadInput)
+	s.do(client, http.MethodPost, url+httpwire.PathTxns, body[:len(body)-1]).refused(httpwire.BadInput)
+	s.do(http.DefaultClient, http.MethodPost, s.public[0].URL+httpwire.PathTxns, body).refused(httpwire.Forbidden)
+	got := reasons(t, bytes.NewReader(s.do(client, http.MethodPost, url+httpwire.PathTxns, body).body), len(want))
+	for i, want := range want {
+		if got[uint32(i)] != want {
+			t.Errorf("part %d: got %q, want %q", i, got[uint32(i)], want)
+		}
+	}
+	if len(s.parts) != 1 || len(s.parts[0].Ops) != 3 || len(s.taken) > 0 {
+		t.Errorf("the node took %+v and %+v", s.parts, s.taken)
+	}
+}
