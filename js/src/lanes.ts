@@ -2,8 +2,8 @@
 
 /// <reference types="node" />
 import type { Agent } from "node:https";
-import { decides, post, type Routes, Upload, type Verdict, type Verdicts } from "./primaries.js";
-import { MAX_GROUP_WRITES, type Signed, type Signer } from "./signing.js";
+import { decides, type Path, post, type Routes, Upload, type Verdict, type Verdicts } from "./primaries.js";
+import { MAX_GROUP_WRITES, type Signed, type Signer, sizeOf } from "./signing.js";
 import { QUICK_MS, Uplink } from "./uplink.js";
 
 /** What a write may take beyond its key and value. */
@@ -76,9 +76,9 @@ function board(lane: Lane): [Parcel[], number] {
   let [total, bytes] = [0, 0];
   const parcels = lane.queues.flatMap((queue) => {
     let count = 0;
-    for (const { write: { statement: { key, value } } } of queue) {
+    for (const { write: { statement } } of queue) {
       if (total === MAX_GROUP_WRITES || bytes >= lane.link.requestBytes) break;
-      [count, total, bytes] = [count + 1, total + 1, bytes + key.length + (value?.length ?? 0) + PROOF_BYTES];
+      [count, total, bytes] = [count + 1, total + 1, bytes + sizeOf(statement) + PROOF_BYTES];
     }
     return queue.splice(0, count);
   });
@@ -110,6 +110,7 @@ export class Lanes {
   private silentSince = Infinity;
 
   constructor(
+    private readonly path: Path,
     private readonly agent: Agent,
     private readonly signer: Signer,
     private readonly closed: AbortSignal,
@@ -192,7 +193,7 @@ export class Lanes {
       this.schedule(lane);
     });
     lane.requests.add(upload);
-    const rest = await post(this.agent, lane.url, upload, passage.uploadMs, this.closed, hear);
+    const rest = await post(this.agent, lane.url, this.path, upload, passage.uploadMs, this.closed, hear);
     lane.requests.delete(upload);
     const [answered, tookMs] = [owed.size < parcels.length || rest.reason !== "unreachable", performance.now() - sentAt];
     lane.link.leave(passage, answered);

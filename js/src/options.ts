@@ -10,6 +10,7 @@ const KINDS = {
   number: ["a number", (value) => typeof value === "number" && !Number.isNaN(value)],
   string: ["text", (value) => typeof value === "string"],
   strings: ["an array of text", (value) => Array.isArray(value) && Array.from(value).every((item) => typeof item === "string")],
+  array: ["an array", Array.isArray],
   bytes: ["bytes or text", (value) => typeof value === "string" || isBytes(value)],
   function: ["a function", (value) => typeof value === "function"],
   object: ["an object", isPlain],

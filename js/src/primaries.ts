@@ -13,8 +13,9 @@ import { must, RefusedError } from "./errors.js";
 import { refusal, Reply } from "./http.js";
 import type { Nodes } from "./nodes.js";
 
-/** It runs from when a request has its connection, and outlasts the node's own wait for the seal. */
-const REQUEST_TIMEOUT_MS = 12_000;
+/** For each path, it runs from when a request has its connection, and outlasts the node's own wait for the seal. */
+const REQUEST_TIMEOUTS_MS = { writes: 12_000, txns: 22_000 };
+export type Path = keyof typeof REQUEST_TIMEOUTS_MS;
 /** A node that is paused accepts connections, and this leaves a write time for its successor. It covers TCP and TLS, but no lookup. */
 const HANDSHAKE_TIMEOUT_MS = 4000;
 const MAX_REPLY_BYTES = 1 << 20;
@@ -26,7 +27,7 @@ const REFUSALS = ["bad_input", "too_large", "forbidden", "overloaded", "recoveri
 const OUTCOMES = ["unknown", "sealed", "superseded", "refused"] as const;
 const REASONS = [
   undefined, "not_primary", "no_quorum", "overloaded", "recovering", "disk_full",
-  "condition_failed", "bad_input", "forbidden", "rate_limited", "id_too_old", "timed_out", "memory_full",
+  "condition_failed", "bad_input", "forbidden", "rate_limited", "id_too_old", "timed_out", "memory_full", "conflict",
 ];
 
 /** How a write, or one attempt at it, ended. */
@@ -77,13 +78,18 @@ export class Routes {
 
   /** Returns the write URL of the key's primary, if it has one. */
   primaryOf(key: Uint8Array): string | undefined {
+    return this.shards[this.shardOf(key)]?.url;
+  }
+
+  /** Returns the place of the key's shard, in the order of their keys. */
+  shardOf(key: Uint8Array): number {
     let [first, end] = [0, this.shards.length];
     while (end - first > 1) {
       const middle = (first + end) >> 1;
       if (compare(this.shards[middle]?.lo ?? key, key) <= 0) first = middle;
       else end = middle;
     }
-    return this.shards[first]?.url;
+    return first;
   }
 }
 
@@ -215,7 +221,7 @@ export class Upload {
  * Makes one attempt at the writes in body, which has uploadMs more than usual. It reports
  * the node's verdicts as they come, and returns the one on all other writes that began to leave.
  */
-export async function post(agent: Agent, url: string, body: Upload, uploadMs: number, closed: AbortSignal, hear: (verdicts: Verdicts) => void): Promise<Verdict> {
+export async function post(agent: Agent, url: string, path: Path, body: Upload, uploadMs: number, closed: AbortSignal, hear: (verdicts: Verdicts) => void): Promise<Verdict> {
   let unread = EMPTY;
   let socket: unknown;
   let posted: ClientRequest | undefined;
@@ -232,10 +238,10 @@ export async function post(agent: Agent, url: string, body: Upload, uploadMs: nu
     closed.throwIfAborted();
     const response = await new Promise<IncomingMessage>((resolve, reject) => {
       const headers = { "Content-Length": body.unsentBytes };
-      const sent = (posted = request(`${url}/v1/writes`, { method: "POST", agent, headers, signal: late.signal }, resolve));
+      const sent = (posted = request(`${url}/v1/${path}`, { method: "POST", agent, headers, signal: late.signal }, resolve));
       sent.on("error", reject).on("socket", (given) => {
         socket = given;
-        timer = setTimeout(giveUp, REQUEST_TIMEOUT_MS + uploadMs);
+        timer = setTimeout(giveUp, REQUEST_TIMEOUTS_MS[path] + uploadMs);
       });
       // After some replies, such as an upgrade, this is the only event.
       sent.on("close", () => {

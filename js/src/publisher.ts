@@ -9,14 +9,15 @@ import { randomBytes } from "node:crypto";
 import { setMaxListeners } from "node:events";
 import type { Agent } from "node:https";
 import { setTimeout as sleep } from "node:timers/promises";
-import { type BytesOrText, concat, fromHex, HASH_BYTES, isBytes, MAX_KEY_BYTES, MAX_VALUE_BYTES, toBigInt, toBytes, toHex, uint } from "./bytes.js";
+import { type BytesOrText, concat, fromHex, MAX_VALUE_BYTES, toBigInt, toBytes, toHex, uint } from "./bytes.js";
 import { parseConfig, type PublisherConfig } from "./config.js";
 import { Epochs } from "./epochs.js";
 import { Client, NoAnswerError, RefusedError, StaleRootError, VerificationError } from "./index.js";
 import { type Ending, type Item, Lanes } from "./lanes.js";
 import { type Kinds, parseList, parseOptions } from "./options.js";
-import { decides, lookupFailed, newAgent, Routes, type Verdict } from "./primaries.js";
-import { MAX_GROUP_WRITES, SHORT_BYTES, Signer, type Signed, type Statement } from "./signing.js";
+import { decides, lookupFailed, newAgent, type Path, Routes, type Verdict } from "./primaries.js";
+import { MAX_GROUP_WRITES, type Operation, type Part, SHORT_BYTES, Signer, type Signed, type Statement } from "./signing.js";
+import { type Check, keyAndCondition, operationsOf, partsOf } from "./transaction.js";
 
 const DEFAULT_PATIENCE_MS = 10_000;
 /** A write whose outcome is in doubt is tried this many times as long, since `unknown` is the least useful one. */
@@ -31,7 +32,7 @@ const MIN_ROUTES_AGE_MS = 300;
 /** The refusals of a node that is starting or busy, or of a front before it. */
 const PASSING = /^(recovering|overloaded|unavailable|http_50[234])$/;
 
-export type { PublisherConfig };
+export type { Check, PublisherConfig };
 
 export interface PublisherOptions {
   /** For how long a write is sent again after refusals that may pass. The default is 10 seconds. */
@@ -54,7 +55,16 @@ export interface Write extends WriteOptions {
   delete?: boolean;
 }
 
-/** How a write ended, after all its attempts. */
+/** If all its conditions and checks hold, one root shows all its writes, and otherwise no root shows any. */
+export interface Transaction {
+  /** With the checks, at most 128 keys in any shards, and 2 MiB. No key may be written twice, or checked twice. */
+  writes: readonly Omit<Write, "retryOf">[];
+  checks?: readonly Check[];
+  /** As in a write. */
+  retryOf?: string;
+}
+
+/** How a write or a transaction ended, after all its attempts. */
 export interface WriteResult extends Verdict {
   /** The request id, in hex. */
   id: string;
@@ -64,7 +74,19 @@ const PUBLISHER_OPTIONS: Kinds<PublisherOptions> = { patienceMs: "number" };
 const WRITE_OPTIONS: Kinds<WriteOptions> = { ifAbsent: "boolean!", ifValueHash: "bytes!", retryOf: "string" };
 const WRITE: Kinds<Write> = { ...WRITE_OPTIONS, key: "bytes", value: "bytes", delete: "boolean?" };
 
-/** A write that is under way. */
+const TRANSACTION: Kinds<Transaction> = { writes: "array", checks: "array", retryOf: "string" };
+
+/** A transaction that is under way. Each of its operations is retried as a write is, and they share one id and their doubt. */
+interface Commit {
+  operations: Operation[];
+  pending: Pending[];
+  /** The operations that will have no further attempt. Once there is one, the others would wait for it in vain. */
+  finished: Pending[];
+  /** Ends the call early, since any shard's decision speaks for all. */
+  decide: (p: Pending) => void;
+}
+
+/** A write that is under way, or one operation of a transaction. */
 interface Pending {
   statement: Statement;
   /** An attempt may have been applied, so a refusal of a later one settles nothing. */
@@ -81,17 +103,12 @@ interface Pending {
 
 function pendingOf(write: Write): Pending {
   write = parseOptions(write, WRITE);
-  const { ifAbsent, ifValueHash, retryOf } = write;
-  const [key, value] = [toBytes(write.key), write.value === undefined ? undefined : toBytes(write.value)];
-  if (key.length < 1 || key.length > MAX_KEY_BYTES) throw new RangeError("a key is 1 to 1,024 bytes");
+  const { retryOf } = write;
+  const [{ key, condition }, value] = [keyAndCondition(write), write.value === undefined ? undefined : toBytes(write.value)];
   if (Boolean(write.delete) === Boolean(value)) throw new RangeError("a write has either a value or `delete: true`");
   if (value && value.length > MAX_VALUE_BYTES) throw new RangeError("a value is at most 1 MiB");
-  if (ifValueHash !== undefined && (ifAbsent || !isBytes(ifValueHash) || ifValueHash.length !== HASH_BYTES)) {
-    throw new RangeError("ifValueHash takes 32 bytes, and does not go with ifAbsent");
-  }
   if (retryOf !== undefined && !/^0{4}[0-9a-f]{44}$/.test(retryOf)) throw new RangeError("retryOf takes the id of an earlier result");
   const id = retryOf === undefined ? concat([uint(8, 0), randomBytes(SHORT_BYTES)]) : fromHex(retryOf);
-  const condition = ifAbsent ? "absent" : ifValueHash && toBytes(ifValueHash);
   const statement: Statement = { epoch: Number(toBigInt(id.subarray(0, 8))), nonce: id.subarray(8), key, value, condition };
   return { statement, inDoubt: retryOf !== undefined, left: retryOf !== undefined, wasSigned: false, excusedMs: 0, lookupMs: 0, last: { outcome: "refused" } };
 }
@@ -126,6 +143,21 @@ function resultOf({ statement, inDoubt, last }: Pending): WriteResult {
   return { ...last, outcome, id: toHex(concat([uint(8, statement.epoch), statement.nonce])) };
 }
 
+/** What is sent as one statement, and the pending writes whose attempt that is. */
+type Sending = [Statement, Pending[]];
+
+/** Returns the parts that some of a transaction's operations belong to. From here on its id stays. */
+function sendingsOf({ operations, pending }: Commit, due: Pending[], routes: Routes | undefined): Sending[] {
+  const [parts, sendings] = [partsOf(operations, routes), new Map<Part, Sending>()];
+  for (const p of due) {
+    const i = pending.indexOf(p);
+    const [part, { key }] = [parts[i] as Part, operations[i] as Operation];
+    (sendings.get(part) ?? sendings.set(part, [{ ...p.statement, key, part }, []]).get(part))?.[1].push(p);
+    p.left = true;
+  }
+  return [...sendings.values()];
+}
+
 function* groupsOf(writes: Pending[]): Generator<Pending[]> {
   for (let first = 0, end = 0; first < writes.length; first = end) {
     for (let bytes = 0; end < Math.min(writes.length, first + MAX_GROUP_WRITES) && bytes < GROUP_BYTES; end++) {
@@ -141,7 +173,7 @@ export class Publisher {
   private lastRoutes: Routes | undefined;
   private readonly closing = new AbortController();
   private readonly epochs: Epochs;
-  private readonly lanes: Lanes;
+  private readonly lanes: Record<Path, Lanes>;
 
   private constructor(
     /** Reads the same registry. An acknowledgement is a node's word, and a read at its epoch proves it. */
@@ -152,7 +184,8 @@ export class Publisher {
   ) {
     setMaxListeners(0, this.closing.signal);
     this.epochs = new Epochs(client, this.closing.signal);
-    this.lanes = new Lanes(agent, signer, this.closing.signal);
+    const lanesTo = (path: Path) => new Lanes(path, agent, signer, this.closing.signal);
+    this.lanes = { writes: lanesTo("writes"), txns: lanesTo("txns") };
   }
 
   /** Takes the parsed client.json that `shardroot issue` wrote. It sends no request. */
@@ -187,6 +220,26 @@ export class Publisher {
     return pending.map(resultOf);
   }
 
+  /**
+   * Sends a transaction, and waits for its outcome, which is never `superseded`. It rejects only if nothing
+   * was sent. `client.getMany` at the result's epoch proves all its writes with one receipt.
+   */
+  async commit(transaction: Transaction): Promise<WriteResult> {
+    const { writes, checks = [], retryOf } = parseOptions(transaction, TRANSACTION);
+    const written = parseList("the writes", writes).map(pendingOf);
+    if (written.some((p) => p.inDoubt)) throw new RangeError("a write in a transaction has no retryOf of its own");
+    const operations = operationsOf(written.map((p) => p.statement), parseList("the checks", checks));
+    const shared = pendingOf({ key: (operations[0] as Operation).key, delete: true, retryOf });
+    await this.ready();
+    return resultOf(await new Promise<Pending>((decide, reject) => {
+      const commit: Commit = { operations, pending: operations.map(() => ({ ...shared })), finished: [], decide };
+      this.persist(commit.pending, commit).then(() => {
+        // A conflict is what the other shards see of any trouble at one.
+        decide(commit.finished.find((p) => p.last.reason !== "conflict") ?? (commit.finished[0] as Pending));
+      }, reject);
+    }));
+  }
+
   /** Ends the writes that are under way, each as `refused` if it cannot have been applied, and closes the connections. */
   close(): void {
     this.closing.abort(new Error("the publisher is closed"));
@@ -207,20 +260,26 @@ export class Publisher {
   }
 
   /** Attempts the writes of one group until each is decided or out of time. None waits for another's attempt to end. */
-  private async persist(writes: Pending[]): Promise<void> {
+  private async persist(writes: Pending[], commit?: Commit): Promise<void> {
     const started = performance.now();
     const due = [...writes];
     let open = writes.length;
     let wake: (() => void) | undefined;
+    const finish = (p: Pending) => {
+      open--;
+      commit?.finished.push(p);
+      if (decides(p.last)) commit?.decide(p);
+    };
     const ended = (some: Pending[]) => {
       const waited = performance.now() - started;
+      if (commit && some.some((p) => p.inDoubt)) for (const p of writes) p.inDoubt = true;
       for (const p of some) {
         p.excusedMs = Math.min(p.excusedMs, waited);
         const { last, inDoubt } = p;
         const usedMs = Math.max(0, waited - p.excusedMs - p.lookupMs);
         const again = !decides(last) && last.reason !== "forbidden" && last.reason !== "bad_input" && usedMs < this.patienceMs * (inDoubt ? DOUBT_PATIENCE : 1);
         if (again) due.push(p);
-        else open--;
+        else finish(p);
       }
       if (due.length > 0 || open === 0) wake?.();
     };
@@ -228,10 +287,13 @@ export class Publisher {
       const some = due.splice(0);
       if (this.closing.signal.aborted) {
         for (const p of some) p.last = { outcome: "refused", reason: "canceled" };
-        open -= some.length;
-      } else await this.attempt(some, ended);
+        some.forEach(finish);
+      } else if (commit?.finished.length) some.forEach(finish);
+      else await this.attempt(some, ended, commit);
       if (due.length === 0 && open > 0) await new Promise<void>((resolve) => (wake = resolve));
       if (open === 0) return;
+      // After a conflict, another shard may be about to say that a condition has failed.
+      if (due.some((p) => p.last.reason === "conflict")) pause = Math.max(pause, MAX_PAUSE_MS / 2);
       if (!this.closing.signal.aborted) await sleep(pause * (0.5 + Math.random()));
     }
   }
@@ -239,19 +301,20 @@ export class Publisher {
   private async fetchRoutes(): Promise<Routes | undefined> {
     const routes = await Routes.fetch(this.client.nodes, this.closing.signal, this.lastRoutes, this.epochs.signed).catch(() => undefined);
     this.lastRoutes = routes ?? this.lastRoutes;
-    if (routes) this.lanes.follow(routes);
+    if (routes) for (const lanes of Object.values(this.lanes)) lanes.follow(routes);
     return routes;
   }
 
   /** Starts an attempt at each write, and passes each to `ended` once, when `last` says how it went. */
-  private async attempt(writes: Pending[], ended: (some: Pending[]) => void): Promise<void> {
+  private async attempt(writes: Pending[], ended: (some: Pending[]) => void, commit?: Commit): Promise<void> {
     const fetching = (this.routes ??= this.fetchRoutes());
     const routes = await fetching;
     // A signed write expires two minutes after its id's epoch, so that is chosen as late as can be.
     if (writes.some((p) => !p.left)) await this.epochs.refresh().catch(() => undefined);
     for (const p of writes) if (!p.left && p.statement.epoch !== this.epochs.signed) renew(p, this.epochs.signed);
     for (const p of writes) p.wasSigned = true;
-    const signed = this.signer.sign(writes.map((p) => p.statement), randomBytes(SHORT_BYTES));
+    const sendings = commit ? sendingsOf(commit, writes, routes) : writes.map((p): Sending => [p.statement, [p]]);
+    const signed = this.signer.sign(sendings.map(([statement]) => statement), randomBytes(SHORT_BYTES));
     const end = (some: Pending[]) => {
       // Whatever a node says, it may not be the primary: it may be cut off, or named by a false map. So another seed is asked.
       const doubted = !routes || (performance.now() - routes.fetchedAt > MIN_ROUTES_AGE_MS && some.some((p) => !decides(p.last)));
@@ -264,22 +327,21 @@ export class Publisher {
     const sentAt = performance.now();
     const hear = async (endings: Ending[]) => {
       await this.epochs.confirm(Math.max(0, ...endings.map(({ verdict }) => (decides(verdict) ? (verdict.epoch ?? 0) : 0))));
-      end(endings.map(({ write, verdict, excusedMs }) => {
-        const p = writes[write.index] as Pending;
+      end(endings.flatMap(({ write, verdict, excusedMs }) => (sendings[write.index] as Sending)[1].map((p) => {
         record(p, verdict, this.epochs.signed);
         p.excusedMs += excusedMs;
         if (lookupFailed(verdict)) p.lookupMs = Math.max(p.lookupMs, performance.now() - sentAt);
         return p;
-      }));
+      })));
     };
     const byPrimary = new Map<string, Item[]>();
     const unrouted: Pending[] = [];
-    for (const [i, p] of writes.entries()) {
-      const url = routes?.primaryOf(p.statement.key);
-      if (url === undefined) unrouted.push(p);
-      else (byPrimary.get(url) ?? byPrimary.set(url, []).get(url))?.push({ ...(signed[i] as Signed), urgent: p.left });
+    for (const [i, [{ key }, some]] of sendings.entries()) {
+      const url = routes?.primaryOf(key);
+      if (url === undefined) unrouted.push(...some);
+      else (byPrimary.get(url) ?? byPrimary.set(url, []).get(url))?.push({ ...(signed[i] as Signed), urgent: some.some((p) => p.left) });
     }
-    for (const [url, some] of byPrimary) this.lanes.send(url, some, (endings) => void hear(endings));
+    for (const [url, some] of byPrimary) this.lanes[commit ? "txns" : "writes"].send(url, some, (endings) => void hear(endings));
     for (const p of unrouted) p.last = { outcome: "refused", reason: routes ? "not_primary" : "unreachable" };
     end(unrouted);
   }

@@ -11,6 +11,7 @@ export const MAX_GROUP_WRITES = 4096;
 export const SHORT_BYTES = 16;
 
 const GROUP_TAG = toBytes("shardroot writes 1\n");
+const TXN_TAG = toBytes("shardroot txn 1\n");
 const VOUCHER_TAG = toBytes("shardroot write key 1\n");
 /** What comes before an Ed25519 seed in PKCS #8. */
 const ED25519_PKCS8 = fromHex("302e020100300506032b657004220420");
@@ -25,6 +26,23 @@ export interface Statement {
   value?: Uint8Array;
   /** "absent", or the SHA-256 that the key's value must have. */
   condition?: "absent" | Uint8Array;
+  /** If this is set, it is signed in place of the write, and `key` only shows its shard. */
+  part?: Part;
+}
+
+const KINDS = ["put", "delete", "check"] as const;
+
+/** What a transaction does to one key, and requires of it. */
+export interface Operation extends Pick<Statement, "key" | "value" | "condition"> {
+  kind: (typeof KINDS)[number];
+  valueHash: Uint8Array;
+}
+
+/** What one shard gets of a transaction: all its operations, with the values of those from `first` up to `end`. */
+export interface Part {
+  operations: readonly Operation[];
+  first: number;
+  end: number;
 }
 
 /** A statement, with its way to the root that its group signs. */
@@ -40,14 +58,38 @@ function sha256(...parts: Uint8Array[]): Uint8Array {
   return parts.reduce((state, part) => state.update(part), createHash("sha256")).digest();
 }
 
-/** Encodes the nonce, the operation and the condition, which a digest and a request spell alike. */
-function termsOf({ nonce, value, condition }: Statement): Uint8Array {
-  const kind = condition === undefined ? 0 : condition === "absent" ? 1 : 2;
-  return concat([nonce, Uint8Array.of(value ? 0 : 1, kind), condition instanceof Uint8Array ? condition : EMPTY]);
+export function operationOf(kind: Operation["kind"], { key, value, condition }: Omit<Operation, "kind" | "valueHash">): Operation {
+  return { kind, key, value, condition, valueHash: sha256(value ?? EMPTY) };
 }
 
-function digestOf(s: Statement): Uint8Array {
-  return sha256(uint(8, s.epoch), termsOf(s), sha256(s.value ?? EMPTY), s.key);
+/** Encodes an operation's kind and its condition, which a digest and a request spell alike. */
+function termsOf(kind: Operation["kind"], condition: Statement["condition"]): Uint8Array {
+  const test = condition === undefined ? 0 : condition === "absent" ? 1 : 2;
+  return concat([Uint8Array.of(KINDS.indexOf(kind), test), condition instanceof Uint8Array ? condition : EMPTY]);
+}
+
+function digestOf({ epoch, nonce, key, value, condition, part }: Statement): Uint8Array {
+  if (!part) return sha256(uint(8, epoch), nonce, termsOf(value ? "put" : "delete", condition), sha256(value ?? EMPTY), key);
+  const list = part.operations.flatMap((o) => [termsOf(o.kind, o.condition), o.valueHash, withLength(o.key)]);
+  return sha256(TXN_TAG, uint(8, epoch), nonce, varint(part.operations.length), ...list);
+}
+
+/** Encodes what a request has of a statement between its id and its proof. */
+function bodyOf({ key, value, condition, part }: Statement): Uint8Array[] {
+  if (!part) return [termsOf(value ? "put" : "delete", condition), withLength(key), withLength(value ?? EMPTY)];
+  const { operations, first, end } = part;
+  const list = operations.flatMap((o, i) => {
+    const withheld = o.kind === "put" && (i < first || i >= end);
+    return [termsOf(o.kind, o.condition), withLength(o.key), varint(Number(withheld)), withheld ? o.valueHash : withLength(o.value ?? EMPTY)];
+  });
+  return [varint(operations.length), ...list, varint(first), varint(operations.length - end)];
+}
+
+/** Returns about how many bytes a statement takes in a request, without its id and proof. */
+export function sizeOf({ key, value, part }: Statement): number {
+  if (!part) return key.length + (value?.length ?? 0);
+  const ownBytes = part.operations.slice(part.first, part.end).reduce((bytes, o) => bytes + (o.value?.length ?? 0), 0);
+  return part.operations.reduce((bytes, o) => bytes + o.key.length + 2 * o.valueHash.length, ownBytes);
 }
 
 /** Returns the length of the longest common suffix. */
@@ -97,12 +139,12 @@ export class Signer {
     });
   }
 
-  /** Encodes a request to /v1/writes with any of the writes that this signer signed, in one part for each. */
+  /** Encodes a request with any of the writes that this signer signed, or else any of the parts, in one piece for each. */
   encode(writes: readonly Signed[]): Uint8Array[] {
     const numbers = new Map<Uint8Array, number>();
     return writes.map(({ statement, group, index, path }, i) => {
-      const parts = i === 0 ? [varint(2), varint(writes.length)] : [];
-      parts.push(varint(statement.epoch), termsOf(statement), withLength(statement.key), withLength(statement.value ?? EMPTY));
+      const parts = i === 0 ? [varint(statement.part ? 3 : 2), varint(writes.length)] : [];
+      parts.push(varint(statement.epoch), statement.nonce, ...bodyOf(statement));
       parts.push(varint(numbers.get(group) ?? numbers.size));
       if (!numbers.has(group)) {
         parts.push(varint(0), numbers.size === 0 ? this.identity : EMPTY, group);

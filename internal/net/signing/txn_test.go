@@ -1,8 +1,14 @@
 package signing_test
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"os"
 	"testing"
 
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/signing"
 	"github.com/shardroot/shardroot/internal/net/signing/signingtest"
@@ -41,5 +47,36 @@ func TestEveryPartOfATransactionGetsTheSameVerdict(t *testing.T) {
 				t.Errorf("%s, part %d: got %v, want %v", c.name, i, got, c.want)
 			}
 		}
+	}
+}
+
+const txnVectorPath = "../../../testdata/vectors/writes/txn.json"
+
+// TestTheVectorOfATransaction keeps the file that docs/signed-writes.md describes. Its publisher is that of signed.json.
+func TestTheVectorOfATransaction(t *testing.T) {
+	x := &wire.Txn{ID: wire.RequestID{Epoch: 300, Nonce: [16]byte{1, 15: 2}}, Ops: []wire.Op{
+		{Kind: wire.OpPut, Key: []byte("acme/a"), Value: []byte("one"), Condition: wire.IfAbsent},
+		{Kind: wire.OpDelete, Key: []byte("acme/b")},
+		{Kind: wire.OpPut, Key: []byte("acme/m")},
+		{Kind: wire.OpCheck, Key: []byte("zeta"), Condition: wire.IfValueHash, ValueHash: sha256.Sum256([]byte("old"))},
+	}}
+	signingtest.Signer(t, signingtest.Acme).SignTxnGroup([]*wire.Txn{x}, sampleSalt)
+	var operations []map[string]any
+	for _, o := range x.Ops {
+		operations = append(operations, map[string]any{
+			"kind": o.Kind, "condition": o.Condition, "if_value_hash": o.ValueHash, "key": hex(o.Key), "value": hex(o.Value),
+		})
+	}
+	made, err := json.MarshalIndent(map[string]any{
+		"epoch": x.ID.Epoch, "nonce": hex(x.ID.Nonce[:]), "operations": operations, "digest": x.Digest(),
+		"salt": hex(sampleSalt[:]), "signature": hex(x.Proof.Group.Signature[:]),
+		"request": hex(codec.Append(nil, &httpwire.Writes{Parts: []wire.Txn{x.Part(nil, []byte("acme/c")), x.Part([]byte("acme/c"), nil)}})),
+	}, "", " ")
+	must(t, err)
+	if made = append(made, '\n'); *update {
+		must(t, os.WriteFile(txnVectorPath, made, 0o644))
+	}
+	if kept, err := os.ReadFile(txnVectorPath); err != nil || !bytes.Equal(kept, made) {
+		t.Errorf("%s is not what the code makes today (%v); if that is meant, run this test with -update", txnVectorPath, err)
 	}
 }

@@ -1,0 +1,121 @@
+// Transactions against the Go code's test vector, scripted primaries and a real cluster.
+
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { build } from "esbuild";
+import { fromHex, toHex } from "shardroot";
+import { startCluster } from "./support/cluster.js";
+import { PACKAGE, readVectors, scratchFolder } from "./support/files.js";
+import { TestLog } from "./support/log.js";
+import { configOf, publisherOf, scripted, seal, servePrimary } from "./support/primary.js";
+import { serve } from "./support/server.js";
+
+const text = (bytes) => new TextDecoder().decode(bytes);
+const sha256 = (value) => createHash("sha256").update(value).digest();
+const ended = ({ outcome, reason }) => [outcome, reason];
+const puts = (...keys) => keys.map((key) => ({ key, value: key }));
+
+test("a request of parts matches the vector", async () => {
+  const outfile = join(scratchFolder(), "signing.mjs");
+  await build({ entryPoints: [join(PACKAGE, "src", "signing.ts")], bundle: true, format: "esm", platform: "node", outfile });
+  const { Signer, operationOf } = await import(outfile);
+  const [keys, vector] = ["signed.json", "txn.json"].map((name) => readVectors(join("writes", name)));
+  const operations = vector.operations.map((o) => operationOf(["put", "delete", "check"][o.kind], {
+    key: fromHex(o.key), value: o.kind === 0 ? fromHex(o.value) : undefined, condition: [undefined, "absent", fromHex(o.if_value_hash)][o.condition],
+  }));
+  const [lower, upper] = [0, 2].map((first) => ({ epoch: vector.epoch, nonce: fromHex(vector.nonce), part: { operations, first, end: first + 2 } }));
+  const signer = new Signer(keys.authority, keys.key_pair, keys.key_pair);
+  const [signed] = signer.sign([lower], fromHex(vector.salt));
+  // Node's ECDSA signatures are random, so the voucher alone may differ.
+  const withoutVoucher = (request) => request.replace(new RegExp(`${keys.write_key}.*?${vector.salt}`), "");
+  assert.equal(withoutVoucher(toHex(Buffer.concat(signer.encode([signed, { ...signed, statement: upper }])))), withoutVoucher(vector.request));
+});
+
+test("a bad transaction is rejected before anything is sent", async (t) => {
+  let requests = 0;
+  const { publisher } = await scripted(t, (log) => ++requests && seal(log));
+  const [writes, absent] = [puts("a"), { key: "z", ifAbsent: true }];
+  for (const transaction of [
+    {}, { writes: [] }, { writes: [], checks: [absent] }, { writes: puts("a", "z", "a") }, { writes, check: [absent] }, { writes, checks: absent },
+    { writes, checks: [absent, absent] }, { writes, checks: [{ key: "z" }] }, { writes, checks: [{ key: "z", ifValueHash: undefined }] },
+    { writes, checks: [{ ...absent, value: "" }] }, { writes, retryOf: "1" }, { writes: [{ ...writes[0], retryOf: "0".repeat(48) }] },
+    { writes: [{ ...writes[0], ifAbsent: true }], checks: [{ key: "a", ifValueHash: sha256("") }] },
+    { writes: puts(...Array.from({ length: 128 }, (_, i) => `${i}`)), checks: [absent] },
+    { writes: ["a", "b"].map((key) => ({ key, value: new Uint8Array(2 ** 20) })) },
+  ]) {
+    await assert.rejects(publisher.commit(transaction), RangeError);
+  }
+  assert.equal(requests, 0);
+});
+
+test("the attempts at two shards end in one outcome", { concurrency: true }, async (t) => {
+  const refused = (reason) => ({ outcome: "refused", reason });
+  const [sealed, timedOut, conflict] = [{ outcome: "sealed", epoch: 1 }, { outcome: "unknown", reason: "timed_out" }, refused("conflict")];
+  await Promise.all([
+    [[timedOut], [refused("no_quorum"), sealed], ["sealed", undefined]],
+    [[timedOut], [{ ...refused("condition_failed"), epoch: 1 }], ["refused", "condition_failed"]],
+    [[conflict, sealed], [conflict, sealed], ["sealed", undefined]],
+    [[conflict], [conflict], ["refused", "conflict"]],
+    [[conflict], [refused("no_quorum")], ["refused", "no_quorum"]],
+    [[timedOut, conflict], [refused("no_quorum")], ["unknown", "no_quorum"]],
+    [[refused("forbidden"), sealed], [conflict], ["refused", "forbidden"]],
+  ].map(([lower, upper, want], i) => t.test(`${i}: ${want}`, async (t) => {
+    const [log, ids] = [new TestLog().seal(2), new Set()];
+    const primaries = await Promise.all([lower, upper].map((script) => servePrimary(t, ({ epoch, nonce }) => {
+      ids.add(epoch.toString(16).padStart(16, "0") + nonce);
+      return script.length > 1 ? script.shift() : script[0];
+    })));
+    const seed = await serve((url) => (url.pathname !== "/v1/map" ? log.answer(url) : { body: {
+      version: 1, nodes: primaries.map((primary, id) => ({ id, url: seed.url, write_url: primary.url })),
+      routes: ["", "6d"].map((lo, id) => ({ lo_hex: lo, primary: id, members: [id] })),
+    } }));
+    t.after(seed.close);
+    const publisher = await publisherOf(t, configOf(log, [seed.url]), { patienceMs: want[0] === "sealed" ? 60_000 : 500 });
+    const result = await publisher.commit({ writes: puts("z", "a", "b") });
+    assert.deepEqual([ended(result), [...ids]], [want, [result.id]]);
+  })));
+});
+
+test("on a real cluster", async (t) => {
+  const cluster = await startCluster();
+  t.after(() => cluster.stop());
+  const { config } = await cluster.command(["issue", "publisher", "js", "--prefix=0", "--prefix=a", "--prefix=z", "--out", join(cluster.folder, "js")]);
+  const publisher = await publisherOf(t, JSON.parse(readFileSync(config, "utf8")));
+  const valuesAt = async (keys, epoch) => (await publisher.client.getMany(keys, { epoch })).answers.map(({ value }) => value && text(value));
+
+  await t.test("a publish appears in one root, and only once", async () => {
+    await cluster.load([{ key: "0/draft", value: "soon" }, { key: "owner", value: "ann" }]);
+    const publish = {
+      writes: [{ key: "z/release", value: "1.3" }, { key: "0/draft", delete: true }, { key: "a/latest", value: "" }],
+      checks: [{ key: "owner", ifValueHash: sha256("ann") }, { key: "z/release", ifAbsent: true }],
+    };
+    const [result, keys] = [await publisher.commit(publish), publish.writes.map(({ key }) => key)];
+    assert.equal(result.outcome, "sealed");
+    assert.deepEqual(await valuesAt(keys, result.epoch - 1), [undefined, "soon", undefined]);
+    assert.deepEqual(await valuesAt(keys, result.epoch), ["1.3", undefined, ""]);
+    const receipt = join(cluster.folder, "receipt");
+    writeFileSync(receipt, (await publisher.client.getMany(keys, { epoch: result.epoch })).receipt());
+    assert.equal((await cluster.command(["verify", receipt])).epoch, result.epoch);
+    assert.deepEqual(await publisher.commit({ ...publish, retryOf: result.id }), result);
+    assert.deepEqual(ended(await publisher.commit(publish)), ["refused", "condition_failed"]);
+    assert.deepEqual(ended(await publisher.commit({ writes: puts("a/never", "owner") })), ["refused", "forbidden"]);
+    assert.equal((await publisher.client.get("a/never")).present, false);
+  });
+
+  await t.test("many transactions, while a primary dies", async () => {
+    const map = await (await fetch(`${cluster.urls[0]}/v1/map`)).json();
+    const leader = map.nodes.find((node) => node.id === map.routes.findLast((route) => route.lo_hex <= "61").primary);
+    const lists = Array.from({ length: 200 }, (_, i) => Array.from({ length: i === 0 ? 128 : 3 }, (_, j) => `${"0az"[j % 3]}/${i}/${j}`));
+    const committing = Promise.all(lists.map((keys) => publisher.commit({ writes: puts(...keys) })));
+    process.kill(cluster.nodes.find((node) => node.name === leader.name).pid, "SIGKILL");
+    const results = await committing;
+    assert.deepEqual(results.filter((r) => r.outcome !== "sealed"), []);
+    for (const [i, keys] of lists.slice(0, 20).entries()) {
+      assert.deepEqual(await valuesAt(keys, results[i].epoch), keys);
+      assert.deepEqual(await valuesAt(keys, results[i].epoch - 1), keys.map(() => undefined));
+    }
+  });
+});
