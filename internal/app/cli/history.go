@@ -24,7 +24,7 @@ func init() {
 
 func addRecordFlags(flags *pflag.FlagSet, o *history.Options, fullAudit bool) {
 	defaults := history.DefaultOptions()
-	flags.IntVar(&o.Rate, "rate", defaults.Rate, "writes a second, with about three times as many reads")
+	flags.IntVar(&o.Rate, "rate", defaults.Rate, "writes a second, with about three times as many reads and a tenth as many transactions")
 	flags.DurationVar(&o.AuditInterval, "audit-interval", defaults.AuditInterval, "the time between audits of all shard commitments")
 	flags.IntVar(&o.AuditShards, "audit-shards", defaults.AuditShards, "shards that each audit recomputes from their records")
 	flags.BoolVar(&o.FullAudit, "full-audit", fullAudit, "at the end, write to every shard and recompute it from its records")
@@ -39,8 +39,9 @@ func recordCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "record FILE",
 		Short: "Put a registry under a light load, and record a history for 'check'",
-		Long: "Write and read random new keys, which stay in the registry, and save all that is sent and received\n" +
-			"in FILE. Inject any faults meanwhile. After --duration or one Ctrl-C the registry must be healthy\n" +
+		Long: "Write and read random new keys, which stay in the registry, alone and in transactions, and save all\n" +
+			"that is sent and received in FILE.\n" +
+			"Inject any faults meanwhile. After --duration or one Ctrl-C the registry must be healthy\n" +
 			"again: it is asked for writes, two copies of every key and an audit. Several recorders can run\n" +
 			"at once, on any machines and beside any other load.",
 		Args: cobra.ExactArgs(1),
@@ -110,6 +111,9 @@ func (a *app) showVerdict(object any, r *history.Report, circumstances string) e
 	}
 	fmt.Fprintf(&text, "writes: %d sealed, %d superseded, %d failed their condition, %d refused, %d unknown; %d sent again\n",
 		r.Sealed, r.Superseded, r.ConditionsFailed, r.Refused, r.Unknown, r.Retries)
+	t := r.Transactions
+	fmt.Fprintf(&text, "transactions: %d sealed, %d failed a condition, %d refused, %d unknown; %d sent again; %s added up\n",
+		t.Sealed, t.ConditionsFailed, t.Refused, t.Unknown, t.Retries, count(t.Sums, "epoch"))
 	fmt.Fprintf(&text, "checked: %s of %s, %s, %s, %s recomputed; longest root gap %.1f s\n", count(r.Proofs, "proof"), count(r.Keys, "key"),
 		count(r.Epochs, "root"), count(r.Audits, "audit"), count(r.ShardsRecounted, "shard"), float64(r.MaxRootGapMs)/1000)
 	if r.ServiceMs > 0 {

@@ -36,6 +36,8 @@ type run struct {
 	first, last uint64 // epochs: the oldest that has a root here, and the newest seen in any way
 	writes      map[int]*write
 	keys        map[string]*story
+	txns        []*txn
+	bank        bank
 	ranges      []provenRange
 	unverified  []pendingRead
 	verifyAt    int // how many reads are unverified when the next batch is checked
@@ -78,6 +80,10 @@ func (r *run) take(e *Event) error {
 		return r.start(e.Start)
 	case e.Sent != nil:
 		return r.takeSent(e.Sent, e.Ms)
+	case e.Txn != nil:
+		return r.takeTxn(e.Txn, e.Ms)
+	case e.Bank != nil:
+		r.takeBank(e.Bank)
 	case e.Result != nil:
 		return r.takeResult(e.Result, e.Ms)
 	case e.Read != nil:

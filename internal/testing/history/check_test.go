@@ -264,6 +264,15 @@ func TestCheckerPassesTheTruthAndFailsEachForgery(t *testing.T) {
 	}
 
 	t.Run("service", func(t *testing.T) { testService(t, cluster, truth) })
+	t.Run("a transaction whose write no root shows", func(t *testing.T) {
+		doctored := parse(t, truth)
+		everyShard := func(e *Event) bool { return e.Txn != nil && len(e.Txn.Writes) > cluster.Spec.Shards }
+		doctored[doctored.index(t, everyShard)].Txn.Writes[1].Value = []byte("other")
+		report, err := Check(doctored.reader(t))
+		if e2e.Check(t, err); report.kinds[Torn] == 0 || report.Transactions.Sums == 0 {
+			t.Errorf("got %+v, want a torn transaction and some sums", report)
+		}
+	})
 	t.Run("two recorders that saw different roots", func(t *testing.T) {
 		other := tape{original[0], twin(t, func(h *verify.Header) { h.Root = verify.Root{0x40} })}
 		report, err := Check(bytes.NewReader(truth), other.reader(t))

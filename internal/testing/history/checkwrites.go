@@ -47,6 +47,9 @@ type write struct {
 	requires *value // its condition
 	floor    uint64 // an epoch that was sealed before it was sent
 	sentMs   int64
+	txn      *txn // nil unless it stands for a whole transaction
+	// appliedBy, unless zero, is an epoch by whose end a write in doubt was applied.
+	appliedBy uint64
 
 	results  int
 	fate     fate
@@ -59,6 +62,8 @@ type story struct {
 	key       []byte
 	writes    []*write
 	sightings []sighting
+	claims    []sighting        // what sealed transactions have checked
+	byEpoch   map[uint64]*value // of sightings, once they are all known
 }
 
 func (r *run) story(key []byte) *story {
@@ -74,7 +79,13 @@ func (r *run) takeSent(sent *Sent, ms int64) error {
 	if r.writes[sent.Op] != nil {
 		return fmt.Errorf("a second write %d", sent.Op)
 	}
-	w := &write{op: sent.Op, floor: r.last, sentMs: ms, from: r.line}
+	w, s := r.newWrite(sent.Op, sent, ms), r.story(sent.Key)
+	r.writes[sent.Op], s.writes = w, append(s.writes, w)
+	return nil
+}
+
+func (r *run) newWrite(op int, sent *Sent, ms int64) *write {
+	w := &write{op: op, floor: r.last, sentMs: ms, from: r.line}
 	if !sent.Delete {
 		w.value = sha256.Sum256(sent.Value)
 	}
@@ -82,9 +93,7 @@ func (r *run) takeSent(sent *Sent, ms int64) error {
 		w.requires = new(value)
 		copy(w.requires[:], sent.IfValueHash)
 	}
-	s := r.story(sent.Key)
-	r.writes[sent.Op], s.writes = w, append(s.writes, w)
-	return nil
+	return w
 }
 
 func (r *run) takeResult(result *Result, ms int64) error {
@@ -92,12 +101,12 @@ func (r *run) takeResult(result *Result, ms int64) error {
 	if w == nil {
 		return fmt.Errorf("a result of write %d, which was not sent", result.Op)
 	}
-	if result.GaveUp {
+	if outvied := w.txn != nil && w.txn.contended && result.Reason == client.Conflict; result.GaveUp && !outvied {
 		r.service.failures = append(r.service.failures, failure{span: span{w.sentMs, ms}, line: r.line, result: result})
 	}
 	fate, err := fateOf(result)
 	if w.results++; w.results > 1 {
-		r.Retries++
+		r.outcomesOf(w).Retries++
 	}
 	switch {
 	case err != nil || fate == inDoubt:
@@ -111,7 +120,8 @@ func (r *run) takeResult(result *Result, ms int64) error {
 		return nil
 	}
 	if fate == sealed {
-		r.MaxAckMs = max(r.MaxAckMs, ms-w.sentMs)
+		outcomes := r.outcomesOf(w)
+		outcomes.MaxAckMs = max(outcomes.MaxAckMs, ms-w.sentMs)
 		r.dates.sealed(w.epoch, w.sentMs)
 	}
 	// This ties the order of epochs to real time, so that the order of a key's
@@ -125,17 +135,29 @@ func (r *run) takeResult(result *Result, ms int64) error {
 
 func (r *run) checkKeys() {
 	keys := slices.Sorted(maps.Keys(r.keys))
+	r.enterTxns()
 	r.spreadRanges(keys)
+	r.checkTxns()
 	for _, found := range inParallel(keys, func(key string) Violation { return r.keys[key].judge() }) {
 		if found.Kind != "" {
 			r.violatef(found.Kind, "%s", found.Detail)
 		}
 	}
 	r.Keys += len(keys)
-	counts := [...]*int{inDoubt: &r.Unknown, sealed: &r.Sealed, superseded: &r.Superseded, conditionFailed: &r.ConditionsFailed, refused: &r.Refused}
 	for _, w := range r.writes {
+		o := r.outcomesOf(w)
+		counts := [...]*int{
+			inDoubt: &o.Unknown, sealed: &o.Sealed, superseded: &o.Superseded, conditionFailed: &o.ConditionsFailed, refused: &o.Refused,
+		}
 		*counts[w.fate]++
 	}
+}
+
+func (r *run) outcomesOf(w *write) *Outcomes {
+	if w.txn != nil {
+		return &r.Transactions.Outcomes
+	}
+	return &r.Outcomes
 }
 
 // checkAcknowledged requires that there are acknowledged writes, and for each a

@@ -15,8 +15,8 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-// Version is that of the file format.
-const Version = 1
+// Version is that of the file format. The first had no transactions.
+const Version = 2
 
 // Hex is a byte string that is hex in a file, so that a key can be searched for.
 type Hex = httpwire.Hex
@@ -25,7 +25,7 @@ type Hex = httpwire.Hex
 // the time. A request is written before it is sent and an answer after it has
 // arrived, so the order of lines is evidence of the order in real time.
 //
-//	{"ms":0,"start":{"version":1,"registry_key":"c2hh..."}}
+//	{"ms":0,"start":{"version":2,"registry_key":"c2hh..."}}
 //	{"ms":8,"sent":{"op":1,"key":"9f3c01","value":"MQ==","if_absent":true}}
 //	{"ms":1520,"result":{"op":1,"outcome":"sealed","epoch":7}}
 type Event struct {
@@ -33,6 +33,8 @@ type Event struct {
 
 	Start   *Start   `json:"start,omitempty"`
 	Sent    *Sent    `json:"sent,omitempty"`
+	Txn     *SentTxn `json:"txn,omitempty"`
+	Bank    []Hex    `json:"bank,omitempty"` // accounts, whose values start with balances that must come to zero
 	Result  *Result  `json:"result,omitempty"`
 	Read    *Read    `json:"read,omitempty"`
 	Root    *Root    `json:"root,omitempty"`
@@ -60,7 +62,7 @@ type Start struct {
 // Sent is a write about to be sent for the first time. Its key had no record
 // when the history started, and nobody else writes it.
 type Sent struct {
-	Op          int    `json:"op"`
+	Op          int    `json:"op,omitempty"`
 	Key         Hex    `json:"key"`
 	Value       []byte `json:"value,omitempty"`
 	Delete      bool   `json:"delete,omitempty"`
@@ -68,7 +70,17 @@ type Sent struct {
 	IfValueHash Hex    `json:"if_value_hash,omitempty"`
 }
 
-// Result is how a write ended. It has one more each time that it is sent again
+// SentTxn is a transaction about to be sent for the first time. Its first write is its marker:
+// nothing else writes that key, so the record shows whether the transaction was applied.
+type SentTxn struct {
+	Op     int    `json:"op"`
+	Writes []Sent `json:"writes"`
+	Checks []Sent `json:"checks,omitempty"`
+	// Contended says that plain writes go to its keys too. They always win, so it may end in a conflict.
+	Contended bool `json:"contended,omitempty"`
+}
+
+// Result is how a write or a transaction ended. It has one more each time that it is sent again
 // under its request id.
 type Result struct {
 	Op      int           `json:"op"`
@@ -212,8 +224,8 @@ func events(r io.Reader) iter.Seq2[*Event, error] {
 				err = fmt.Errorf("line %d: %w", line, err)
 			case (line == 1) != (e.Start != nil):
 				err = fmt.Errorf("line %d: a history has one start, on its first line", line)
-			case line == 1 && e.Start.Version != Version:
-				err = fmt.Errorf("the history has version %d, and this program reads %d", e.Start.Version, Version)
+			case line == 1 && (e.Start.Version < 1 || e.Start.Version > Version):
+				err = fmt.Errorf("the history has version %d, and this program reads 1 to %d", e.Start.Version, Version)
 			}
 			if !yield(e, err) || err != nil {
 				return

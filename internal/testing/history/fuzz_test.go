@@ -22,6 +22,7 @@ func FuzzCheck(f *testing.F) {
 	start, err := json.Marshal(Event{Start: &Start{Version: Version, RegistryKey: key.Bytes()}})
 	e2e.Check(f, err)
 	f.Add(`{"sent":{"op":1,"key":"61"}} {"result":{"op":1,"outcome":"sealed","epoch":3}} {"end":true}`)
+	f.Add(`{"bank":["61"]} {"txn":{"op":1,"writes":[{"key":"61"}],"checks":[{"key":"62","if_absent":true}]}} {"end":true}`)
 	f.Add(`{"read":{"key":"61","epoch":3,"proof":"AA=="}} {"root":{"epoch":3,"signed":"AA=="}} {"end":true}`)
 	f.Add(`{"demand":{"id":1,"kind":"freeze","keys":["61"],"shards":[0]}} {"audit":{"epoch":1,"shards":[{"shard":0}]}}
 		{"pages":{"first":true,"last":true,"pages":[{"Slot":99999,"Records":[{"Key":"AA=="}]}]}} {"release":{"id":1}}`)

@@ -30,14 +30,14 @@ const (
 	maxRangeRecords = 12
 )
 
-// drive starts Options.Rate calls a second, open loop, until ctx ends. It leaves
+// drive starts so many calls a second, open loop, until ctx ends. It leaves
 // out those for which there is no room, and waits for the rest.
-func (r *Recorder) drive(ctx context.Context, limit int, do func(context.Context)) {
+func (r *Recorder) drive(ctx context.Context, rate float64, limit int, do func(context.Context)) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	room := make(chan struct{}, limit)
 	for started, done := time.Now(), 0; wait.For(ctx, driveInterval); {
-		for due := int(time.Since(started).Seconds() * float64(r.options.Rate)); done < due; done++ {
+		for due := int(time.Since(started).Seconds() * rate); done < due; done++ {
 			select {
 			case room <- struct{}{}:
 				running.Go(func() {
@@ -63,9 +63,12 @@ func randomValue() []byte {
 }
 
 func (r *Recorder) randomWrite(ctx context.Context) {
-	if r.unproven.full() {
-		return
+	if !r.unproven.full() {
+		r.begin(r.drawWrite()).persist(ctx)
 	}
+}
+
+func (r *Recorder) drawWrite() (*key, client.Write) {
 	k, valueHash := r.keys.forWrite(r.layout.Load())
 	w := client.Write{Key: k.bytes, Delete: oneIn(8)}
 	if !w.Delete {
@@ -76,7 +79,65 @@ func (r *Recorder) randomWrite(ctx context.Context) {
 			w.IfValueHash = valueHash
 		}
 	}
-	o := r.begin(k, w)
+	return k, w
+}
+
+// An op is one write or transaction, however often it is sent.
+type op struct {
+	r      *Recorder
+	number int
+	keys   []*key // of each of writes
+	writes []client.Write
+	// These are of a transaction.
+	isTxn, contended bool
+	checks           []client.Check
+
+	id      client.RequestID
+	last    client.Result
+	settled bool
+}
+
+func (r *Recorder) begin(k *key, w client.Write) *op {
+	return (&op{r: r, keys: []*key{k}, writes: []client.Write{w}}).begin()
+}
+
+func sentOf(w client.Write) Sent {
+	sent := Sent{Key: w.Key, Value: w.Value, Delete: w.Delete, IfAbsent: w.IfAbsent}
+	if w.IfValueHash != nil {
+		sent.IfValueHash = w.IfValueHash[:]
+	}
+	return sent
+}
+
+// begin records o, and returns it.
+func (o *op) begin() *op {
+	r := o.r
+	o.number = int(r.ops.Add(1))
+	r.keys.update(func() {
+		for _, k := range o.keys {
+			k.writes, k.open = k.writes+1, k.open+1
+		}
+	})
+	if !o.isTxn {
+		sent := sentOf(o.writes[0])
+		sent.Op = o.number
+		r.log.add(Event{Sent: &sent})
+		return o
+	}
+	sent := &SentTxn{Op: o.number, Contended: o.contended}
+	for _, w := range o.writes {
+		sent.Writes = append(sent.Writes, sentOf(w))
+	}
+	for _, c := range o.checks {
+		sent.Checks = append(sent.Checks, sentOf(client.Write{Key: c.Key, IfAbsent: c.ValueHash == nil, IfValueHash: c.ValueHash}))
+	}
+	r.log.add(Event{Txn: sent})
+	return o
+}
+
+// persist sends o as a publisher would, and now and then hastily, or once too often.
+func (o *op) persist(ctx context.Context) {
+	r := o.r
 	if oneIn(5) {
 		brief, cancel := context.WithTimeout(ctx, mathrand.N(maxHastyWait))
 		o.send(brief, r.hasty)
@@ -93,35 +154,27 @@ func (r *Recorder) randomWrite(ctx context.Context) {
 	}
 }
 
-// An op is one write, however often it is sent.
-type op struct {
-	r       *Recorder
-	number  int
-	key     *key
-	write   client.Write
-	last    client.Result
-	settled bool
-}
-
-func (r *Recorder) begin(k *key, w client.Write) *op {
-	o := &op{r: r, number: int(r.ops.Add(1)), key: k, write: w}
-	sent := &Sent{Op: o.number, Key: w.Key, Value: w.Value, Delete: w.Delete, IfAbsent: w.IfAbsent}
-	if w.IfValueHash != nil {
-		sent.IfValueHash = w.IfValueHash[:]
+func (o *op) attempt(ctx context.Context, c *client.Client) (client.Result, error) {
+	if o.isTxn {
+		return c.Commit(ctx, client.Txn{Writes: o.writes, Checks: o.checks, RetryOf: o.id})
 	}
-	r.keys.update(func() { k.writes, k.open = k.writes+1, k.open+1 })
-	r.log.add(Event{Sent: sent})
-	return o
+	w := o.writes[0]
+	w.RetryOf = o.id
+	results, err := c.Write(ctx, w)
+	if err != nil {
+		return client.Result{}, err
+	}
+	return results[0], nil
 }
 
-// send sends the write, under its request id if it has one, and records the result.
+// send sends o, under its request id if it has one, and records the result.
 func (o *op) send(ctx context.Context, c *client.Client) client.Outcome {
-	r, k := o.r, o.key
-	results, err := c.Write(ctx, o.write)
+	r := o.r
+	result, err := o.attempt(ctx, c)
 	switch {
 	case err == nil:
-		o.last, o.write.RetryOf = results[0], results[0].ID
-	case o.write.RetryOf == client.RequestID{}:
+		o.last, o.id = result, result.ID
+	case o.id == client.RequestID{}:
 		o.last = client.Result{Outcome: client.Refused, Reason: "not_sent"}
 	default:
 		return client.Unknown
@@ -135,22 +188,26 @@ func (o *op) send(ctx context.Context, c *client.Client) client.Outcome {
 		return o.last.Outcome
 	}
 	o.settled = true
-	r.keys.update(func() {
-		if k.open--; o.last.Outcome != client.Sealed || o.last.Epoch < k.acknowledged {
-			return
+	for i, k := range o.keys {
+		r.keys.update(func() { k.settle(o.writes[i], o.last, c == r.patient) })
+		if o.last.Outcome == client.Sealed {
+			r.unproven.add(&want{key: k.bytes, epoch: o.last.Epoch, exactly: true})
 		}
-		k.acknowledged, k.valueHash = o.last.Epoch, new(sha256.Sum256(o.write.Value))
-		if o.write.Delete {
-			k.valueHash = nil
-		}
-		if c == r.patient {
-			k.patientSaw = max(k.patientSaw, o.last.Epoch)
-		}
-	})
-	if o.last.Outcome == client.Sealed {
-		r.unproven.add(&want{key: k.bytes, epoch: o.last.Epoch, exactly: true})
 	}
 	return o.last.Outcome
+}
+
+func (k *key) settle(w client.Write, result client.Result, patient bool) {
+	if k.open--; result.Outcome != client.Sealed || result.Epoch < k.acknowledged {
+		return
+	}
+	k.acknowledged, k.valueHash = result.Epoch, new(sha256.Sum256(w.Value))
+	if w.Delete {
+		k.valueHash = nil
+	}
+	if patient {
+		k.patientSaw = max(k.patientSaw, result.Epoch)
+	}
 }
 
 // randomRead asks the Go client, or else one node directly, so that the history
@@ -217,14 +274,19 @@ func (r *Recorder) readByClient(ctx context.Context, read *Read) {
 	r.addRead(read)
 }
 
-// readMany has the patient client prove first and some other keys under one root, which
-// is that of at, or else no older than minEpoch. Each node's part is one Read.
+// readMany is proveMany for first and some other keys.
 func (r *Recorder) readMany(ctx context.Context, at *uint64, minEpoch uint64, first []byte) {
 	keys := [][]byte{first}
 	for range 1 + mathrand.N(maxRangeRecords) {
 		k, _ := r.keys.forRead(r.layout.Load())
 		keys = append(keys, k.bytes)
 	}
+	r.proveMany(ctx, at, minEpoch, keys)
+}
+
+// proveMany has the patient client prove keys under one root, which is that of at, or else
+// no older than minEpoch. Each node's part is one Read. It returns nil if that fails.
+func (r *Recorder) proveMany(ctx context.Context, at *uint64, minEpoch uint64, keys [][]byte) *client.Many {
 	var options []client.ReadOption
 	if at != nil {
 		minEpoch, options = 0, append(options, client.AtEpoch(*at))
@@ -232,10 +294,10 @@ func (r *Recorder) readMany(ctx context.Context, at *uint64, minEpoch uint64, fi
 	asked := time.Now()
 	many, err := r.patient.GetMany(ctx, keys, options...)
 	if err != nil {
-		read := &Read{Key: first, At: at}
+		read := &Read{Key: keys[0], At: at}
 		read.fail(ctx, asked, err)
 		r.addRead(read)
-		return
+		return nil
 	}
 	for _, part := range many.Parts {
 		read := &Read{At: at, MinEpoch: minEpoch, Epoch: many.Epoch, Proof: part.Proof}
@@ -244,6 +306,7 @@ func (r *Recorder) readMany(ctx context.Context, at *uint64, minEpoch uint64, fi
 		}
 		r.addRead(read)
 	}
+	return many
 }
 
 // fail notes the patient client's error.

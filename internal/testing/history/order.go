@@ -37,7 +37,7 @@ type state struct {
 
 func (s state) apply(w *write) (bool, state) {
 	if holds := w.requires == nil || *w.requires == s.value; !holds {
-		return w.fate == conditionFailed || w.fate == inDoubt, s
+		return w.fate == conditionFailed || w.fate == inDoubt && w.appliedBy == 0, s
 	}
 	legal := w.fate != conditionFailed && (!s.final || w.value == s.value)
 	return legal, state{value: w.value, final: s.final || w.fate == sealed, awaited: w.fate == superseded}
@@ -62,6 +62,10 @@ func (s *story) judge() Violation {
 		ends[seen.epoch] = &seen.value
 	}
 	var operations []porcupine.Operation
+	for _, claim := range s.claims {
+		end := 2*int64(claim.epoch) + 1
+		operations = append(operations, porcupine.Operation{Input: &claim.value, Call: end, Return: end})
+	}
 	for _, w := range s.writes {
 		during := porcupine.Operation{Input: w, Call: 2 * int64(w.epoch), Return: 2 * int64(w.epoch)}
 		switch {
@@ -73,6 +77,9 @@ func (s *story) judge() Violation {
 			continue
 		case w.fate == inDoubt:
 			during.Call, during.Return = 2*int64(w.floor+1), math.MaxInt64
+			if w.appliedBy != 0 {
+				during.Return = 2 * int64(w.appliedBy)
+			}
 		case ends[w.epoch] == nil:
 			ends[w.epoch] = nil // The epoch ends even if no proof shows how.
 		}

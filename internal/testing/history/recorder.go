@@ -25,7 +25,7 @@ const (
 
 // Options say how hard a Recorder works.
 type Options struct {
-	Rate int // writes a second, with about as many reads
+	Rate int // writes a second, with about as many reads, and a tenth as many transactions
 	// AuditInterval is the time between audits, each of which fetches every
 	// shard's commitment, and the keys of AuditShards shards.
 	AuditInterval time.Duration
@@ -69,6 +69,7 @@ type Recorder struct {
 	layout         atomic.Pointer[client.Layout]
 
 	keys      keyring
+	bank      []*key // the accounts
 	roots     rootBook
 	unproven  backlog
 	auditing  sync.Mutex // keeps each Audit together with its Pages
@@ -110,11 +111,15 @@ func Record(ctx context.Context, config client.Config, w io.Writer, options Opti
 		return nil, errors.Join(err, r.Close())
 	}
 	r.roots.start(first.Epoch)
+	r.openBank()
 
 	var load context.Context
 	load, r.stopLoad = context.WithCancel(r.ctx)
-	r.loading.Go(func() { r.drive(load, maxWritesUnderWay, r.randomWrite) })
-	r.loading.Go(func() { r.drive(load, maxReadsUnderWay, r.randomRead) })
+	rate := float64(options.Rate)
+	r.loading.Go(func() { r.drive(load, rate, maxWritesUnderWay, r.randomWrite) })
+	r.loading.Go(func() { r.drive(load, rate/writesPerTxn, maxWritesUnderWay/writesPerTxn, r.randomTxn) })
+	r.loading.Go(func() { r.watchBank(load) })
+	r.loading.Go(func() { r.drive(load, rate, maxReadsUnderWay, r.randomRead) })
 	r.loading.Go(func() { every(load, options.AuditInterval, func() { _ = r.audit(load, options.AuditShards) }) })
 	r.watching.Go(func() { every(r.ctx, retryInterval, r.followRoots) })
 	r.watching.Go(func() { every(r.ctx, retryInterval, r.proveAcknowledged) })
@@ -144,7 +149,7 @@ func (r *Recorder) NoteRoot(source string, epoch uint64, signed []byte) {
 }
 
 // Finish ends the load, and then demands what a healthy registry owes: writes to
-// its shards, two copies of every key, an audit and every root. Call it once the
+// its shards, a transaction, two copies of every key, an audit and every root. Call it once the
 // faults have ended, and Close after it.
 func (r *Recorder) Finish(ctx context.Context) {
 	r.stopLoad()
@@ -154,6 +159,7 @@ func (r *Recorder) Finish(ctx context.Context) {
 		shards = maxShards
 	}
 	r.DemandWrites(ctx, max(shards, minShardsProbed))
+	r.demandTxn(ctx)
 	r.DemandCopies(ctx, maxKeys)
 	r.insist(ctx, r.unproven.empty)
 	var err error

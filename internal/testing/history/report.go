@@ -16,6 +16,7 @@ const (
 	RefusedAppeared Kind = "refused_appeared" // a refused write was applied
 	AppliedTwice    Kind = "applied_twice"    // one request id had two outcomes
 	Order           Kind = "order"            // no order of a key's writes explains the answers
+	Torn            Kind = "torn"             // an epoch showed a part of a transaction
 	Fork            Kind = "fork"             // an epoch had two roots, or the root log went back
 	Misdated        Kind = "misdated"         // a root did not have the time at which it was sealed
 	Gap             Kind = "gap"              // an epoch had no root
@@ -34,17 +35,28 @@ type Violation struct {
 	Detail string `json:"detail"`
 }
 
-// A Report says what a check covered and found.
-type Report struct {
-	Violations int         `json:"violations"`
-	Found      []Violation `json:"found,omitempty"` // the first few of each kind
-
+// Outcomes counts how writes or transactions ended.
+type Outcomes struct {
 	Sealed           int `json:"sealed"`
 	Superseded       int `json:"superseded"`
 	ConditionsFailed int `json:"conditions_failed"`
 	Refused          int `json:"refused"` // for any other reason
 	Unknown          int `json:"unknown"`
 	Retries          int `json:"retries"`
+
+	MaxAckMs int64 `json:"max_ack_ms"` // from the first attempt
+}
+
+// A Report says what a check covered and found.
+type Report struct {
+	Violations int         `json:"violations"`
+	Found      []Violation `json:"found,omitempty"` // the first few of each kind
+
+	Outcomes     // of plain writes
+	Transactions struct {
+		Outcomes
+		Sums int `json:"sums"` // epochs in which all the accounts were added up
+	} `json:"transactions"`
 
 	Keys            int `json:"keys"`
 	Proofs          int `json:"proofs"`
@@ -54,7 +66,6 @@ type Report struct {
 	ShardsRecounted int `json:"shards_recounted"`
 
 	MaxRootGapMs int64 `json:"max_root_gap_ms"` // by the sealers' clocks
-	MaxAckMs     int64 `json:"max_ack_ms"`      // from a write's first attempt
 	ServiceMs    int64 `json:"service_ms"`      // for how long service was demanded
 	Stalls       int   `json:"stalls"`          // of the machine, near each of which it was not judged
 
