@@ -38,15 +38,15 @@ const (
 )
 
 type benchFlags struct {
-	spec               bench.Spec
-	options            bench.Options
-	load, trace        string
-	keys, prefix, part string
-	startAt            int64
-	keyBytes, epochs   int
-	publishers         int
-	rate               float64
-	zipf               bool
+	spec                bench.Spec
+	options             bench.Options
+	load, trace         string
+	keys, prefix, part  string
+	startAt             int64
+	keyBytes, epochs    int
+	publishers, txnKeys int
+	rate                float64
+	zipf                bool
 }
 
 func benchCommand(a *app) *cobra.Command {
@@ -58,7 +58,7 @@ func benchCommand(a *app) *cobra.Command {
 		RunE:  func(cmd *cobra.Command, _ []string) error { return b.run(cmd, a) },
 	}
 	f := cmd.Flags()
-	f.StringVar(&b.load, "load", "registry", "registry, steady, overwrite, delete, hot-shard or append")
+	f.StringVar(&b.load, "load", "registry", "registry, steady, overwrite, delete, hot-shard, append or transactions")
 	f.StringVar(&b.trace, "trace", "", "replay this `file` instead; - is standard input")
 	f.IntVar(&b.spec.Records, "records", 100_000, "records to preload (hot-shard: 366000)")
 	f.Float64Var(&b.rate, "rate", 2000, "writes a second (hot-shard: reads a second)")
@@ -70,7 +70,8 @@ func benchCommand(a *app) *cobra.Command {
 	f.IntVar(&b.keyBytes, "key-bytes", 32, "size of a random key")
 	f.StringVar(&b.keys, "keys", "random", "random, ascending, or a file of names, one a line, to which versions are added")
 	f.StringVar(&b.prefix, "prefix", "", "start every random or ascending key with this")
-	f.BoolVar(&b.zipf, "zipf", false, "hot-shard: draw records by Zipf's law")
+	f.BoolVar(&b.zipf, "zipf", false, "hot-shard and transactions: draw records by Zipf's law")
+	f.IntVar(&b.txnKeys, "txn-keys", 4, "transactions: the writes in each, all of which count in --rate")
 	f.IntVar(&b.epochs, "epochs", 1, "hot-shard: spread the reads over this many of the newest epochs")
 	f.BoolVar(&b.options.BatchedReads, "batched", false, "let waiting reads share an HTTP request")
 	f.DurationVar(&b.options.WritePatience, "patience", client.DefaultWritePatience, "send a refused write again for this long")
@@ -134,6 +135,8 @@ func (b *benchFlags) build(cmd *cobra.Command, a *app) (bench.Load, error) {
 	switch {
 	case s.Records < s.Parts || b.rate <= 0 || s.WriteRate < 0 || s.ReadRate < 0 || s.PreloadRate < 0 || s.Duration < 0 || s.Round < 0 || b.publishers < 0:
 		return bench.Load{}, usageErrorf("--records and --rate must be positive, and no figure negative")
+	case b.txnKeys < 1 || b.txnKeys > client.MaxTxnKeys:
+		return bench.Load{}, usageErrorf("--txn-keys must be 1 to %d", client.MaxTxnKeys)
 	case b.epochs < 1:
 		return bench.Load{}, usageErrorf("--epochs must be 1 or more")
 	case s.ValueBytes < 0 || s.ValueBytes*3/2 > client.MaxValueBytes:
@@ -169,8 +172,10 @@ func (b *benchFlags) build(cmd *cobra.Command, a *app) (bench.Load, error) {
 		return s.HotShard(b.zipf, b.epochs), nil
 	case "append":
 		return s.Append(), nil
+	case "transactions":
+		return s.Transactions(b.txnKeys, b.zipf), nil
 	}
-	return bench.Load{}, usageErrorf("--load is %q; want registry, steady, overwrite, delete, hot-shard or append", b.load)
+	return bench.Load{}, usageErrorf("--load is %q; want registry, steady, overwrite, delete, hot-shard, append or transactions", b.load)
 }
 
 // refuseIdleFlags refuses the flags that the chosen load does not read.
@@ -178,11 +183,17 @@ func (b *benchFlags) refuseIdleFlags(cmd *cobra.Command) error {
 	hotOnly, whenHot := []string{"zipf", "epochs", "write-rate"}, "with --load hot-shard"
 	switch {
 	case b.trace != "":
-		return refuseFlags(cmd, "on a trace", append(hotOnly, "records", "rate", "read-rate", "value-bytes", "key-bytes", "keys", "prefix", "preload-rate", "hex")...)
+		return refuseFlags(cmd, "on a trace", append(hotOnly, "records", "rate", "read-rate", "value-bytes", "key-bytes", "keys", "prefix", "preload-rate", "hex", "txn-keys")...)
 	case b.keys != "random" && b.keys != "ascending":
 		if err := refuseFlags(cmd, "on a file of names", "prefix", "key-bytes", "hex"); err != nil {
 			return err
 		}
+	}
+	if b.load == "transactions" {
+		return refuseFlags(cmd, "but "+whenHot, "epochs", "write-rate")
+	}
+	if err := refuseFlags(cmd, "but with --load transactions", "txn-keys"); err != nil {
+		return err
 	}
 	if b.load == "hot-shard" {
 		return refuseFlags(cmd, whenHot, "read-rate")

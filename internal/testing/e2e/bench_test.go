@@ -20,4 +20,10 @@ func TestBenchRunsARoundOnlyOnceAndOnAWholePreload(t *testing.T) {
 		}
 	}
 	wantFailure(t, 1, "already run", round...)
+
+	out := Run(t, "", bench("--round=2", "--duration=1s", "--load=transactions", "--txn-keys=5", "--json")...)
+	if out.Code != 0 {
+		t.Fatalf("transactions: got %+v, want success", out)
+	}
+	objectsIn(t, out.Stdout)[0].want(t, "transactions", 10, "sealed", 50, "wrong_answers", 0)
 }

@@ -75,6 +75,25 @@ func TestRegistryLoadHasItsMix(t *testing.T) {
 	}
 }
 
+func TestTransactionsAreWholeInTheirLanes(t *testing.T) {
+	spec := Spec{Seed: 1, Records: 10, Duration: time.Second, WriteRate: 1001, Keys: RandomKeys(nil, 32), Parts: 1, Lanes: 3}
+	txns := 0
+	for _, lane := range spec.Transactions(5, true).Run {
+		for ops := range slices.Chunk(slices.Collect(lane), 5) {
+			var txn client.Txn
+			for _, op := range ops {
+				txn.Writes = append(txn.Writes, op.write())
+			}
+			if txns++; len(ops) != ops[0].TxnKeys || ops[len(ops)-1].At-ops[0].At > 4*time.Millisecond || txn.Validate() != nil {
+				t.Fatalf("got %+v: %v", ops, txn.Validate())
+			}
+		}
+	}
+	if txns != 200 {
+		t.Errorf("got %d transactions, want 200", txns)
+	}
+}
+
 func TestRefusalsAreInfinitelySlow(t *testing.T) {
 	var h histogram
 	for range 98 {

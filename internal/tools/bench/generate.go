@@ -191,9 +191,15 @@ func (s *Spec) lanes(of stream, op func(r *rand.Rand, n int) Op) []iter.Seq[Op] 
 }
 
 func (s *Spec) load(write, read func(r *rand.Rand, n int) Op) Load {
-	paced := func(id int, rate float64, op func(*rand.Rand, int) Op) []iter.Seq[Op] {
+	return s.loadInRuns(1, write, read)
+}
+
+// loadInRuns keeps each run of so many writes together in one lane.
+func (s *Spec) loadInRuns(run int, write, read func(r *rand.Rand, n int) Op) Load {
+	paced := func(id int, rate float64, run int, op func(*rand.Rand, int) Op) []iter.Seq[Op] {
 		rate /= float64(s.Parts)
-		return s.lanes(stream{id: 2*s.Round + id, count: int(rate * s.Duration.Seconds()), rate: rate, lanes: s.Lanes, stretch: 1}, op)
+		count := int(rate*s.Duration.Seconds()) / run * run
+		return s.lanes(stream{id: 2*s.Round + id, count: count, rate: rate, lanes: s.Lanes, stretch: run}, op)
 	}
 	start, end := s.bounds()
 	_, stretch := s.stretches()
@@ -201,7 +207,7 @@ func (s *Spec) load(write, read func(r *rand.Rand, n int) Op) Load {
 	return Load{
 		Start: start, End: end,
 		Preload:      s.lanes(preload, func(r *rand.Rand, n int) Op { return s.put(r, s.preloaded(n)) }),
-		Run:          append(paced(1, s.WriteRate, write), paced(2, s.ReadRate, read)...),
+		Run:          append(paced(1, s.WriteRate, run, write), paced(2, s.ReadRate, 1, read)...),
 		Duration:     s.Duration,
 		PreloadCount: s.ownRecords(),
 		ReadCount:    int(s.ReadRate*s.Duration.Seconds()) / s.Parts,
@@ -248,6 +254,23 @@ func (s *Spec) Steady() Load { return s.load(s.steadyWrite, s.read) }
 // Overwrite returns the registry load with writes that only replace preloaded records, drawn evenly.
 func (s *Spec) Overwrite() Load {
 	return s.load(func(r *rand.Rand, _ int) Op { return s.put(r, s.preloaded(r.IntN(s.ownRecords()))) }, s.read)
+}
+
+// Transactions returns the registry load with its writes in transactions of so many keys. As a publish
+// does, each inserts records and replaces one, which is drawn evenly or by Zipf's law.
+func (s *Spec) Transactions(keys int, zipf bool) Load {
+	return s.loadInRuns(keys, func(r *rand.Rand, n int) (op Op) {
+		switch {
+		case n%keys > 0:
+			op = s.put(r, s.inserted(n))
+		case zipf:
+			op = s.put(r, s.preloaded(s.zipf(r)))
+		default:
+			op = s.put(r, s.preloaded(r.IntN(s.ownRecords())))
+		}
+		op.TxnKeys = keys
+		return op
+	}, s.read)
 }
 
 // Delete returns the registry load with writes that delete the preloaded records in turn.

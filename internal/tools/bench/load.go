@@ -33,6 +33,8 @@ type Op struct {
 	Limit     int
 	// A read names the epoch this many before the newest, unless that is 0.
 	EpochsBehind int
+	// TxnKeys, unless 0, says that the write is one of a transaction of so many, which follow each other in a lane.
+	TxnKeys int
 }
 
 // A Load is what to send. Each of its lanes is in order of time, is sent by its

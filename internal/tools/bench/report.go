@@ -27,7 +27,7 @@ const (
 type meter struct {
 	latency                                  [timings]histogram
 	sealed, superseded, unknown, wrong, read atomic.Uint64
-	verified, proofBytes                     atomic.Uint64
+	verified, proofBytes, committed          atomic.Uint64
 }
 
 // A reading is a meter at one moment.
@@ -104,6 +104,7 @@ type Report struct {
 	Figures
 	StartedAt         int64          `json:"started_at"` // Unix time
 	Sealed            uint64         `json:"sealed"`
+	Transactions      uint64         `json:"transactions,omitempty"` // that were sealed; their writes are in Sealed
 	Reads             uint64         `json:"reads"`
 	ProofsVerified    uint64         `json:"proofs_verified"`
 	MeanProofBytes    uint64         `json:"mean_proof_bytes"` // of records and absences, beyond the value

@@ -99,6 +99,7 @@ func Run(ctx context.Context, config client.Config, load Load, options Options) 
 	}
 	report.Figures = r.meter.reading().total(inTime, max(load.Duration, pace))
 	report.StartedAt, report.Sealed, report.Reads = r.start.Unix(), r.meter.sealed.Load(), r.meter.read.Load()
+	report.Transactions = r.meter.committed.Load()
 
 	r.readBack(ctx, load)
 	wrong, mismatches := r.wrongAnswers(load)
@@ -218,9 +219,9 @@ func (r *runner) send(ctx context.Context, load Load) (inTime *reading) {
 // sendLane sends each operation at its time, whatever has become of the earlier ones.
 func (r *runner) sendLane(ctx context.Context, lane iter.Seq[Op]) {
 	var (
-		writes []client.Write
-		times  []time.Duration
-		now    time.Duration
+		writes, txn []client.Write
+		times       []time.Duration
+		now         time.Duration
 	)
 	for op := range lane {
 		if op.At > now {
@@ -238,6 +239,11 @@ func (r *runner) sendLane(ctx context.Context, lane iter.Seq[Op]) {
 		switch {
 		case op.Kind > Delete:
 			r.startRead(ctx, op)
+		case op.TxnKeys > 0:
+			if txn = append(txn, op.write()); len(txn) == op.TxnKeys {
+				r.commit(ctx, txn, op.At)
+				txn = nil
+			}
 		case len(r.options.Crowd) > 0:
 			r.submit(ctx, []client.Write{op.write()}, []time.Duration{op.At})
 		default:
@@ -254,26 +260,47 @@ func (r *runner) submit(ctx context.Context, writes []client.Write, times []time
 	r.underWay.Add(len(writes))
 	done := func(i int, result client.Result) {
 		defer r.underWay.Done()
-		r.ledger.wrote(&writes[i], result)
-		switch result.Outcome {
-		case client.Sealed:
-			r.meter.sealed.Add(1)
-		case client.Superseded:
-			r.meter.superseded.Add(1)
-		case client.Unknown:
-			r.meter.unknown.Add(1)
-			fallthrough
-		default:
-			r.fail(acks, fmt.Sprintf("write %v: %s", result.Outcome, result.Reason))
-			return
-		}
-		r.meter.latency[acks].add(time.Since(r.start) - times[i])
+		r.count(&writes[i], times[i], result)
 	}
 	if err := r.crowd.nextWriter().Submit(ctx, writes, done); err != nil {
 		for i := range writes {
 			done(i, client.Result{Outcome: client.Refused, Reason: client.Reason(err.Error())})
 		}
 	}
+}
+
+// commit sends writes as one transaction. Each of them counts as a write does.
+func (r *runner) commit(ctx context.Context, writes []client.Write, at time.Duration) {
+	c := r.crowd.nextWriter()
+	r.underWay.Go(func() {
+		result, err := c.Commit(ctx, client.Txn{Writes: writes})
+		if err != nil {
+			result = client.Result{Outcome: client.Refused, Reason: client.Reason(err.Error())}
+		} else if result.Outcome == client.Sealed {
+			r.meter.committed.Add(1)
+		}
+		for i := range writes {
+			r.count(&writes[i], at, result)
+		}
+	})
+}
+
+// count takes the result of a write that was due at that time.
+func (r *runner) count(w *client.Write, at time.Duration, result client.Result) {
+	r.ledger.wrote(w, result)
+	switch result.Outcome {
+	case client.Sealed:
+		r.meter.sealed.Add(1)
+	case client.Superseded:
+		r.meter.superseded.Add(1)
+	case client.Unknown:
+		r.meter.unknown.Add(1)
+		fallthrough
+	default:
+		r.fail(acks, fmt.Sprintf("write %v: %s", result.Outcome, result.Reason))
+		return
+	}
+	r.meter.latency[acks].add(time.Since(r.start) - at)
 }
 
 // Causes of failure are cut to maxCauseBytes, and at most maxCauses are told apart.
