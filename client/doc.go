@@ -8,5 +8,6 @@
 // A write ends in one of four Outcomes, of which only Sealed is an
 // acknowledgement. The client retries with a request id, so a write is applied
 // at most once. Concurrent reads and writes share requests; Client.Submit drives
-// any number of writes without a goroutine for each.
+// any number of writes without a goroutine for each. Client.Commit writes several
+// keys in one root, or none of them.
 package client

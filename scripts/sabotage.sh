@@ -418,7 +418,7 @@ guard "a watch's stop at its last epoch" internal/testing/e2e TestWatchEndsAtUnt
 	client/watch.go 'min(w.latest, last)' 'w.latest'
 
 guard "the doubt of a retry that was not sent" internal/testing/e2e TestExitCodesSayWhatWasDone \
-	internal/app/cli/put.go 'w.RetryOf != (client.RequestID{}) {' 'false {'
+	internal/app/cli/put.go 'h.retryOf != (client.RequestID{}) {' 'false {'
 
 guard "withholding a root from a node that no log has" internal/sealer TestANewcomerIsNotTheFirst \
 	internal/sealer/ledger/absence.go 'n.BootCount > 0 && ' ''
@@ -582,6 +582,27 @@ guard "the refusal of a listed key with a byte-order mark" internal/testing/e2e 
 
 guard "the refusal of a row with bare NULs" internal/tools/importer TestALineIsReadAsItStandsOrNamed \
 	internal/tools/importer/table.go 'case r.strayNUL:' 'case false:'
+
+guard "the test that every second outcome fits" internal/sealer/ledger TestSecondOutcomes \
+	internal/sealer/ledger/seal.go 'seconds && cut.Second' '(seconds || true) && cut.Second'
+
+guard "the count of a transaction's operations" internal/sealer/offers TestOnlyWholeTransactions \
+	internal/sealer/offers/choose.go 'if t.missing != 0 {' 'if t.missing < 0 {'
+
+guard "an offer's needs" internal/sealer/offers TestOnlyWholeTransactions \
+	internal/sealer/offers/choose.go 'append(falling, t.neededBy...)' 'falling'
+
+guard "a backup's word on the offers" internal/sealer/offers TestOffersThatMustNotCount \
+	internal/sealer/offers/book.go ' && b.seconded(s, l)' ''
+
+guard "the check of an offer's terms" internal/sealer/offers TestOffersThatMustNotCount \
+	internal/crypto/commitment/lists.go 'bad = append(bad, suspects[first])' ''
+
+guard "the doubt that a transaction's parts share" client TestATransactionEndsInOneOutcome \
+	client/parts.go 't.inDoubt = t.inDoubt || inDoubt' ''
+
+guard "the right to all of a transaction's writes" internal/net/signing TestEveryPartOfATransaction \
+	internal/net/pki/identity.go 't.Ops[i].Kind != wire.OpCheck &&' 't.Ops[i].Kind != wire.OpCheck && t.Ops[i].Withheld == nil &&'
 
 # The simulation's seeds must notice these by themselves.
 judges=(./internal/testing/sim -run TestSeeds -seeds 100)

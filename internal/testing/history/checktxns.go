@@ -55,7 +55,7 @@ func (r *run) takeTxn(sent *SentTxn, ms int64) error {
 		}
 		t.ops = append(t.ops, o)
 	}
-	t.write.txn, r.writes[sent.Op], r.txns = t, t.write, append(r.txns, t)
+	t.txn, r.writes[sent.Op], r.txns = t, t.write, append(r.txns, t)
 	return nil
 }
 
