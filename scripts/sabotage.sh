@@ -589,6 +589,54 @@ judges=(./internal/testing/sim -run TestSeeds -seeds 100)
 sabotage "an id's two minutes" 'R7: .* too old' \
 	internal/format/wire/interims.go 'from := epoch - min(epoch, seals)' 'from := epoch - min(epoch, seals, 8)'
 
+sabotage "the order of transactions on one key" ': T3:' \
+	internal/node/offers/offers.go 'return u.written || ' 'return '
+
+sabotage "the conflict of a check with a write" ': T3:' \
+	internal/node/offers/offers.go '(u.plain || u.checked)' 'u.plain'
+
+sabotage "a plain write's priority over an offer" ': T3:' \
+	internal/node/offers/offers.go '(u.plain || u.checked)' 'u.checked'
+
+sabotage "taken transactions in the table of ids" ': T8:' \
+	internal/node/replica/ids.go 'wire.CompareFingerprints); taken {' 'wire.CompareFingerprints); taken && false {'
+
+sabotage "the wait for the notice of an offer" ': T[89]:' \
+	internal/node/replica/parts.go 'b.Body.Judged < r.epoch && ' ''
+
+sabotage "the sealers' sole right to commit batches" ': T7:' \
+	internal/node/replica/chain.go ' && b.Body.Commit() == nil &&' ' &&'
+
+guard "the offers that an offer needs" internal/node/offers TestT7TheDeltas \
+	internal/node/offers/offers.go 'offer.Needs = append(offer.Needs, last)' '_ = last'
+
+guard "fixed fences in a commit batch" internal/node/offers TestT7TheDeltas \
+	internal/node/store/trial.go ', keepsFences: true' ''
+
+guard "splitting the pages that parts write" internal/node/offers TestPagesThatOnly \
+	internal/node/store/trial.go 'seq, all, manner' 'seq, all[:len(writes)], manner'
+
+guard "the cut that offers are made on" internal/node/replica TestT4NoOffers \
+	internal/node/replica/commit.go '.CutSeq != r.state.Cut.Seq' '.CutSeq > b.Seq'
+
+guard "storing a commit batch with its parts" internal/node/replica TestT7AnOffering \
+	internal/node/replica/seal.go 'batches = r.chain[:2]' 'batches = r.chain[:1]'
+
+guard "a backup's check for a part that has failed" internal/node/replica TestT8ABackup \
+	internal/node/replica/vet.go 'b.Met[j] && ' 'false && '
+
+guard "asking for a missed commit batch" internal/testing/sim TestT7ANodeThatMissed \
+	internal/node/replica/missed.go 'max(loggedSeq, b.Seq+1)' 'max(loggedSeq, b.Seq)'
+
+guard "passing commit batches on" internal/testing/sim TestT7AMirror \
+	internal/node/notice.go 'n.feed(s, s.SetState(state, n.epoch))' 's.SetState(state, n.epoch)'
+
+guard "an epoch's wait for its commit batches" internal/testing/sim TestATransactionTakesOneEpoch \
+	internal/node/readcontrol.go 'p.awaited[s] = i' ''
+
+guard "a split's priority over offers" internal/testing/sim TestAShardThatOffers \
+	internal/node/parts.go '(s.State().SplitTo == 0 ||' '(true ||'
+
 # The dishonest node is built from the checkout, and the honest ones lack the safeguard.
 judges=(./internal/testing/e2e -run TestDishonestNodes/one)
 

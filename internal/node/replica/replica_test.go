@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"testing"
@@ -23,6 +24,7 @@ type bench struct {
 	results    map[uint32]wire.Result
 	readmitted []uint32
 	again      []*Part
+	allMet     bool // every part's conditions hold
 	passed     time.Duration
 	standing   Standing // of every signer
 	oldestID   uint64
@@ -68,7 +70,7 @@ func (b *bench) compute() {
 			s.Applied = append(s.Applied, w.Condition == wire.Always)
 		}
 		for _, part := range s.Body.Parts() {
-			s.Met = append(s.Met, part.Own()[0].Condition == wire.Always)
+			s.Met = append(s.Met, b.allMet || part.Own()[0].Condition == wire.Always)
 		}
 		if len(s.Met) > 0 {
 			s.Offers = &wire.Offers{Epoch: s.Body.Judged + 1}
@@ -131,6 +133,9 @@ func (b *bench) advance(cut wire.Position) {
 	b.state.Earlier = append(b.state.Earlier, wire.Mark{Seq: b.state.Cut.Seq, Epoch: b.state.CutEpoch})
 	b.state.Earlier = b.state.Earlier[max(0, len(b.state.Earlier)-wire.MaxEarlier):]
 	b.state.Cut, b.state.CutEpoch = cut, b.epoch
+	if sha256.Sum256(b.state.Commit) != cut.Hash {
+		b.state.Commit = nil
+	}
 }
 
 // seal has the replica close, attest and retire a cut, as it is sealed.

@@ -334,8 +334,11 @@ func (b *application) edit(d *draft, order []int32) bool {
 		}
 		before := recordAt(&old, key)
 		found, after := !before.Deleted, b.decide(before, order[:n])
-		if int(order[n-1]) >= b.visitsFrom {
+		if last := int(order[n-1]); last >= b.visitsFrom {
 			visited, d.appended = true, d.appended && len(old.From) == 0
+			if b.writes[last].Delete && !after.Deleted {
+				d.leaving++
+			}
 		}
 		order = order[n:]
 		if after.Deleted == before.Deleted && after.ValueHash == before.ValueHash {

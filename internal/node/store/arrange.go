@@ -18,6 +18,7 @@ type draft struct {
 	// hashed says that the digest is that of the new content. The entries are then gone, unless present.
 	hashed   bool
 	shrunk   bool // it has fewer records than before, or transactions may have left it so
+	leaving  int  // its records that transactions would delete
 	appended bool // all its new keys come after all its old ones
 	claim    int  // the free slots that are set aside for it
 }
@@ -32,8 +33,9 @@ func newDraft(v *Version, i int) draft {
 // page, so that the next write does not split it again.
 func (s *Store) roomyRecords() int { return max(1, s.pageRecords*3/4) }
 
-// sparse reports whether d is small enough to be merged.
-func (s *Store) sparse(d *draft) bool { return int(d.count) <= s.pageRecords/4 }
+// sparse reports whether d is small enough to be merged, or is about to be. A page that a transaction
+// empties may never be written again, so it is left for a neighbour that is emptied later to take in.
+func (s *Store) sparse(d *draft) bool { return int(d.count)-d.leaving <= s.pageRecords/4 }
 
 // arrange returns the version with the dirty pages merged, split and hashed.
 func (b *application) arrange() (*Version, error) {

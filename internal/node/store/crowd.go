@@ -70,7 +70,7 @@ func (b *application) join(left, right draft) (draft, error) {
 	e := slices.Concat(left.entries, right.entries)
 	e.DropLeaves()
 	return draft{
-		from: left.from, to: right.to, slot: min(left.slot, right.slot),
+		from: left.from, to: right.to, slot: min(left.slot, right.slot), leaving: left.leaving + right.leaving,
 		cachedPage: cachedPage{entries: e, count: left.count + right.count, asOf: b.seq, present: true},
 	}, nil
 }

@@ -19,7 +19,7 @@ func (s *Store) ApplyBefore(v *Version, seq uint64, writes []wire.Write, parts [
 	for i := range parts {
 		for _, op := range parts[i].Own() {
 			if op.Kind != wire.OpCheck {
-				all = append(all, wire.Write{Key: op.Key})
+				all = append(all, wire.Write{Key: op.Key, Delete: op.Kind == wire.OpDelete})
 			}
 		}
 	}

@@ -1,0 +1,75 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/hex"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+)
+
+// batchSamples has each action with its bytes after the header. WALs hold these, and chain hashes cover them.
+var batchSamples = []struct {
+	action        Action
+	version, rest string
+}{
+	{&Requests{Writes: []Write{{Key: []byte("k"), Value: []byte("v")}}}, "02", "01" + sampleWrite + "0000"},
+	{&SplitOff{To: 9, At: []byte("m")}, "02", "00" + "09016d"},
+	{&Commit{Taken: Bitmap{5}}, "03", "02" + "0105"},
+	{
+		&Requests{
+			Writes: []Write{{Key: []byte("k"), Value: []byte("v")}}, CutSeq: 2,
+			Parts: []Txn{{Ops: []Op{{Kind: OpDelete, Key: []byte("d")}}}},
+		},
+		"03", "01" + "01" + sampleWrite + "01" + sampleID + "01" + "010001640000" + "0000" + "02",
+	},
+}
+
+var (
+	sampleID    = strings.Repeat("00", 17)
+	sampleWrite = sampleID + "0000016b0176"
+)
+
+func sampleBatch(version, rest string) []byte {
+	raw, _ := hex.DecodeString(version + "010203" + strings.Repeat("00", 32) + "04" + rest)
+	return raw
+}
+
+func TestEachActionKeepsItsEncoding(t *testing.T) {
+	for _, sample := range batchSamples {
+		want, raw := Batch{Shard: 1, Generation: 2, Seq: 3, Judged: 4, Action: sample.action}, sampleBatch(sample.version, sample.rest)
+		if got := codec.Append(nil, &want); !bytes.Equal(got, raw) {
+			t.Errorf("%+v: got %x, want %x", sample.action, got, raw)
+		}
+		if got := new(Batch); codec.Decode(raw, got) != nil || !reflect.DeepEqual(*got, want) {
+			t.Errorf("%x: got %+v, want %+v", raw, got.Action, sample.action)
+		}
+	}
+}
+
+func TestABatchWithoutExactlyOneActionIsMalformed(t *testing.T) {
+	for name, raw := range map[string][]byte{
+		"nothing":            sampleBatch("02", "000000"),
+		"writes and a split": sampleBatch("02", "01"+sampleWrite+"09016d"),
+		"a split at no key":  sampleBatch("02", "000900"),
+		"no parts":           sampleBatch("03", "01"+"01"+sampleWrite+"0002"),
+		"an unknown action":  sampleBatch("03", "03"),
+	} {
+		if codec.Decode(raw, new(Batch)) == nil {
+			t.Errorf("a batch with %s was decoded", name)
+		}
+	}
+}
+
+func FuzzBatch(f *testing.F) {
+	for _, sample := range batchSamples {
+		f.Add(sampleBatch(sample.version, sample.rest))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if b := new(Batch); codec.Decode(data, b) == nil && data[0] > 1 && !bytes.Equal(codec.Append(nil, b), data) {
+			t.Errorf("%x is a second encoding of %+v", data, b)
+		}
+	})
+}
