@@ -634,6 +634,9 @@ guard "passing commit batches on" internal/testing/sim TestT7AMirror \
 guard "an epoch's wait for its commit batches" internal/testing/sim TestATransactionTakesOneEpoch \
 	internal/node/readcontrol.go 'p.awaited[s] = i' ''
 
+guard "early offers from a slow shard" internal/testing/sim TestShardsTooSlow \
+	internal/node/pace/offers.go 'return epoch < o.earlyUntil' 'return false'
+
 guard "a split's priority over offers" internal/testing/sim TestAShardThatOffers \
 	internal/node/parts.go '(s.State().SplitTo == 0 ||' '(true ||'
 

@@ -103,11 +103,13 @@ func supersedes(next, old *wire.ShardState) bool {
 // setState gives a shard committed state, and reports whether its range or its
 // holders changed. A shard that has come back may have missed such changes.
 func (n *Node) setState(s *shard, state *wire.ShardState) bool {
-	old, followed := *s.State(), s.Follows()
+	old, oldEpoch, followed := *s.State(), s.Epoch(), s.Follows()
 	s.List()
 	// A follower that misses this notice could otherwise get the commit batch only by asking the sealers.
 	n.feed(s, s.SetState(state, n.epoch))
-	s.turn.offers = false // Parts that were closed now would hold up the shard for a whole epoch.
+	if s.Epoch() != oldEpoch || old.Generation != state.Generation {
+		n.judgeOffers(s, old.Generation == state.Generation)
+	}
 	n.touch(s)
 	if slices.ContainsFunc(state.Mirrors, func(p wire.Peer) bool { return !slices.Contains(old.Mirrors, p) }) {
 		s.mirroredAt = n.env.Now()

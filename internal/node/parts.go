@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
@@ -49,7 +50,9 @@ func (n *Node) admitPart(p *replica.Part, busy wire.Reason) {
 		return
 	}
 	s.AdmitPart(p)
-	n.countBacklog(s)
+	if n.countBacklog(s); n.offersEarly(s) {
+		n.touch(s)
+	}
 	s.writes, n.heat.writes = s.writes+uint64(len(own)), n.heat.writes+uint64(len(own))
 	work := replica.PartCost * len(own)
 	for range work {
@@ -66,4 +69,32 @@ func (n *Node) countBacklog(s *shard) {
 // them in their epoch, so they give way to one that is ready, or a busy shard would never split.
 func (n *Node) mayOffer(s *shard) bool {
 	return s.Backlog().Operations > 0 && (s.State().SplitTo == 0 || s.split.at == nil || !n.hasRoomToSplit(s))
+}
+
+// offersEarly reports whether s is to close its parts now, without waiting for the main round.
+func (n *Node) offersEarly(s *shard) bool {
+	return s.turn.offering.Early(n.epoch) && n.rounds.Phase() == pace.Opening && n.mayOffer(s)
+}
+
+// partsDue reports whether the batch that s closes next is to have its parts, and if so makes that due.
+func (n *Node) partsDue(s *shard) bool {
+	if !s.MayClose() {
+		return false
+	}
+	early := n.offersEarly(s)
+	if early && len(n.writes.readmitted) > 0 {
+		n.touch(s) // Those of the last batch are on their way back.
+		return false
+	}
+	s.due = s.due || early
+	return early || s.turn.partsDue
+}
+
+// judgeOffers follows each notice of s, and each new generation.
+func (n *Node) judgeOffers(s *shard, sameGeneration bool) {
+	// Parts of a main round that were closed only now would hold up the shard for a whole epoch.
+	if s.turn.partsDue = false; n.session.interim || !sameGeneration {
+		s.turn.offering.Excuse()
+	}
+	s.turn.offering.Sealed(n.epoch, s.State().Cut.Seq)
 }

@@ -17,7 +17,8 @@ type turn struct {
 	expectedSeq uint64        // the batch that the next seal should take, or zero
 	warm        bool          // it has taken a write since this node came to lead it
 	enqueuedAt  time.Duration // when its computing was last asked for
-	offers      bool          // its next batch is that of the main round, and is to have its parts
+	offering    pace.Offers
+	partsDue    bool // its next batch is that of the main round, and is to have its parts
 	outlook     outlook
 }
 
@@ -95,8 +96,8 @@ func (n *Node) awaitTurn(s *shard, bytes int) {
 // takeTurn has the next pass close what a shard has gathered.
 func (n *Node) takeTurn(s *shard, main bool) {
 	n.rounds.Emptied(&s.turn.intake)
-	s.turn.offers = s.turn.offers || main && n.mayOffer(s)
-	if s.due = s.Leads() && (s.IntakeBytes() > 0 || s.turn.offers); !s.due {
+	s.turn.partsDue = s.turn.partsDue || main && n.mayOffer(s)
+	if s.due = s.Leads() && (s.IntakeBytes() > 0 || s.turn.partsDue); !s.due {
 		return
 	}
 	// A shard that is hot or has parts has had its main turn ahead of the others.
@@ -113,16 +114,18 @@ func (n *Node) closeBatches(s *shard) {
 		return
 	}
 	closed := false
-	if s.due && !s.rests() {
-		offers := s.turn.offers && s.MayClose()
-		s.turn.offers = s.turn.offers && !offers
-		batch := n.closeBatch(s, offers)
+	if withParts := n.partsDue(s); s.due && !s.rests() {
+		batch := n.closeBatch(s, withParts)
+		if withParts && s.turn.partsDue && s.Offering() {
+			s.turn.offering.Closed(batch.Seq)
+		}
+		s.turn.partsDue = s.turn.partsDue && !withParts
 		if closed = batch != nil; closed {
 			n.counts.Batches++
 			n.expectRefunds(s, batch)
 		}
 		n.feed(s, batch)
-		s.due = s.IntakeBytes() > 0 || s.turn.offers
+		s.due = s.IntakeBytes() > 0 || s.turn.partsDue
 	}
 	n.nameCut(s)
 	// A split does not wait for the intake to empty, which under a flood it never does.

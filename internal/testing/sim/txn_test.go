@@ -239,3 +239,15 @@ func TestT4NoLieOfAPrimaryGetsHalfATransactionApplied(t *testing.T) {
 		})
 	}
 }
+
+func TestShardsTooSlowForTheirMainRoundsStillCommitTransactions(t *testing.T) {
+	c := scenario(t, apart)
+	c.Distance = c.interval / 10
+	c.seals(8)
+	for range 8 {
+		before := c.epoch()
+		if c.commitToEachShard(); c.epoch() > before+8 {
+			t.Errorf("it took %d epochs", c.epoch()-before)
+		}
+	}
+}

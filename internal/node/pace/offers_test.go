@@ -1,0 +1,28 @@
+package pace
+
+import "testing"
+
+func TestAShardOffersEarlyOnlyWhileItsMainRoundsKeepMissing(t *testing.T) {
+	for name, test := range map[string]struct{ rounds, want string }{
+		"one miss":             {"x...x...", "x...x..."},
+		"two in a row":         {"xx..x", "xxEE..xEE"},
+		"all":                  {"xxxx", "xxEExEEEExEEEEEEEE"},
+		"every other":          {"x.x.x", "x.x.xEE"},
+		"one long after those": {"xx....x.", "xxEE....x."},
+	} {
+		var o Offers
+		var got []byte
+		for rounds, epoch := test.rounds, uint64(0); rounds != "" || o.Early(epoch); epoch++ {
+			if o.Early(epoch) {
+				got = append(got, 'E')
+				continue
+			}
+			o.Closed(2)
+			o.Sealed(epoch+1, map[byte]uint64{'x': 1, '.': 3}[rounds[0]])
+			got, rounds = append(got, rounds[0]), rounds[1:]
+		}
+		if string(got) != test.want {
+			t.Errorf("%s: got %s, want %s", name, got, test.want)
+		}
+	}
+}
