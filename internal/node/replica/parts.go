@@ -75,6 +75,9 @@ func (r *Replica) AdmitPart(p *Part) {
 		r.host.Decide(p.Ticket, conflict)
 		return
 	}
+	if idEpoch := p.Txn.ID.Epoch; idEpoch < r.ids.from && idEpoch >= r.host.OldestID(r.epoch) {
+		r.wantIDs(idEpoch) // In the main round, that would cost the part its epoch.
+	}
 	r.parts.add(p)
 }
 

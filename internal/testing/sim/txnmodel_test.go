@@ -320,9 +320,10 @@ func (c *cluster) applyTxns(e *sealing) {
 	for _, x := range e.taken {
 		x.epoch, c.taken = epoch, append(c.taken, x)
 		for _, op := range x.Ops {
-			if op.Kind == wire.OpPut {
+			switch op.Kind {
+			case wire.OpPut:
 				e.records[string(op.Key)] = op.Value
-			} else if op.Kind == wire.OpDelete {
+			case wire.OpDelete:
 				delete(e.records, string(op.Key))
 			}
 		}

@@ -1,0 +1,3 @@
+module github.com/shardroot/shardroot/research/transactions
+
+go 1.26.8
