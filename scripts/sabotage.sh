@@ -592,6 +592,9 @@ guard "the count of a transaction's operations" internal/sealer/offers TestOnlyW
 guard "an offer's needs" internal/sealer/offers TestOnlyWholeTransactions \
 	internal/sealer/offers/choose.go 'append(falling, t.neededBy...)' 'falling'
 
+guard "the choice between a check and a write" internal/sealer/offers TestOnlyWholeTransactions \
+	internal/sealer/offers/choose.go 'writer.drop()' ''
+
 guard "a backup's word on the offers" internal/sealer/offers TestOffersThatMustNotCount \
 	internal/sealer/offers/book.go ' && b.seconded(s, l)' ''
 
@@ -614,10 +617,10 @@ sabotage "the order of transactions on one key" ': T3:' \
 	internal/node/offers/offers.go 'return u.written || ' 'return '
 
 sabotage "the conflict of a check with a write" ': T3:' \
-	internal/node/offers/offers.go '(u.plain || u.checked)' 'u.plain'
+	internal/node/offers/offers.go 'append(offer.Checkers, u.checkers...)' 'nil'
 
 sabotage "a plain write's priority over an offer" ': T3:' \
-	internal/node/offers/offers.go '(u.plain || u.checked)' 'u.checked'
+	internal/node/offers/offers.go 'wire.OpCheck && u.plain' 'wire.OpCheck && false'
 
 sabotage "taken transactions in the table of ids" ': T8:' \
 	internal/node/replica/ids.go 'wire.CompareFingerprints); taken {' 'wire.CompareFingerprints); taken && false {'

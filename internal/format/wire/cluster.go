@@ -184,8 +184,9 @@ type ShardState struct {
 	// Commit is the encoding of the batch at Cut, if that is a commit batch (T7).
 	Commit []byte
 	// Favoured and Doomed are hints about the parts of the cut's last batch of requests, for a primary
-	// that hears of CutEpoch. It offers the first kind ahead of others, and gives up the second (T5).
-	Favoured, Doomed Bitmap
+	// that hears of CutEpoch. It offers the highest ranks first, and gives up the doomed (T5).
+	Favoured Ranks
+	Doomed   Bitmap
 }
 
 // Walk implements codec.Walker.

@@ -21,7 +21,9 @@ type Offer struct {
 	Here, Total uint8
 	// Needs has the earlier parts that were the last to write its pages, ascending. Delta is right only with them.
 	Needs []uint16
-	Delta Commitment
+	// Checkers has the earlier parts that check a key which it writes, ascending. It can be taken with none of them.
+	Checkers []uint16
+	Delta    Commitment
 }
 
 // Walk implements codec.Walker.
@@ -31,6 +33,7 @@ func (o *Offer) Walk(c *codec.C) {
 	codec.Uint(c, &o.Here)
 	codec.Uint(c, &o.Total)
 	codec.Each(c, &o.Needs, codec.Uint[uint16])
+	codec.Each(c, &o.Checkers, codec.Uint[uint16])
 	o.Delta.Walk(c)
 }
 
@@ -78,6 +81,26 @@ func (m Bitmap) Has(i int) bool { return i/8 < len(m) && m[i/8]>>(i%8)&1 == 1 }
 
 // Walk implements codec.Walker.
 func (m *Bitmap) Walk(c *codec.C) { c.Bytes((*[]byte)(m)) }
+
+// Ranks has a number for each of a batch's parts. Those after its end are zero.
+type Ranks []byte
+
+// Set gives part i a rank.
+func (r *Ranks) Set(i int, rank uint8) {
+	*r = append(*r, make([]byte, max(0, i+1-len(*r)))...)
+	(*r)[i] = rank
+}
+
+// Of returns the rank of part i.
+func (r Ranks) Of(i int) uint8 {
+	if i >= len(r) {
+		return 0
+	}
+	return r[i]
+}
+
+// Walk implements codec.Walker.
+func (r *Ranks) Walk(c *codec.C) { c.Bytes((*[]byte)(r)) }
 
 // CommitBatch returns the encoding and position of the batch that the sealers append to a cut with
 // the given head, when they take some of its offers in epoch (T7).

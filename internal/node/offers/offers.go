@@ -1,8 +1,9 @@
 // Package offers works out what a shard offers the sealers for the parts of a batch (T3).
 //
 // Whichever offers the sealers take, provided that each comes with those that it needs, the sum of
-// their deltas is what [store.Store.Take] then does to the commitment. No two of them share a key that
-// either writes, so they may be thought of as happening in any order. Every replica gets the same list.
+// their deltas is what [store.Store.Take] then does to the commitment. If none comes with one of its
+// checkers, no two share a key that either writes, so they may be thought of as happening in any order.
+// Every replica gets the same list.
 package offers
 
 import (
@@ -32,7 +33,10 @@ type List struct {
 }
 
 // A use is what has been done to a key that some part names.
-type use struct{ plain, written, checked bool }
+type use struct {
+	plain, written bool
+	checkers       []uint16
+}
 
 // Make returns the offers for the parts of a trial, which it spends. cut has the plain writes since the sealed cut.
 func Make(trial *store.Trial, parts []wire.Txn, cut []Plain) *List {
@@ -62,12 +66,16 @@ func Make(trial *store.Trial, parts []wire.Txn, cut []Plain) *List {
 			}
 			lastOn[place] = offer.Part
 		}
-		slices.Sort(offer.Needs)
-		offer.Needs = slices.Compact(offer.Needs)
 		for _, op := range own {
-			u := uses[string(op.Key)]
-			u.checked, u.written = true, op.Kind != wire.OpCheck
+			if u := uses[string(op.Key)]; op.Kind == wire.OpCheck {
+				u.checkers = append(u.checkers, offer.Part)
+			} else {
+				u.written, offer.Checkers = true, append(offer.Checkers, u.checkers...)
+			}
 		}
+		slices.Sort(offer.Needs)
+		slices.Sort(offer.Checkers)
+		offer.Needs, offer.Checkers = slices.Compact(offer.Needs), slices.Compact(offer.Checkers)
 		trial.Write(part)
 		l.offers, l.states = append(l.offers, offer), append(l.states, trial.Values())
 	}
@@ -75,9 +83,10 @@ func Make(trial *store.Trial, parts []wire.Txn, cut []Plain) *List {
 }
 
 // bars reports whether an operation on the key has to wait for another epoch. A plain write must show
-// in the root that acknowledges it, and a check comes after the plain writes.
+// in the root that acknowledges it, and a check comes after the plain writes. A check bars nothing,
+// since anyone may check any key, in a transaction that it never sends whole.
 func (u *use) bars(kind wire.OpKind) bool {
-	return u.written || kind != wire.OpCheck && (u.plain || u.checked)
+	return u.written || kind != wire.OpCheck && u.plain
 }
 
 func usesOf(parts []wire.Txn, cut []Plain) map[string]*use {

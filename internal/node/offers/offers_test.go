@@ -113,7 +113,7 @@ func TestT3WhichPartsAreOffered(t *testing.T) {
 		"one page":              {parts: []string{"+a", "+x", "+b", "+c +y"}, want: "0[] 1[] 2[0] 3[1 2]"},
 		"one key":               {parts: []string{"+a", "-a +x", "+y"}, want: "0[] 2[]"},
 		"a check after a write": {parts: []string{"+a", "?a +x"}, want: "0[]"},
-		"a write after a check": {parts: []string{"?a +x", "+a"}, want: "0[]"},
+		"a write after a check": {parts: []string{"?a ?b +x", "?b", "+a +b", "?a"}, want: "0[] 1[] 2[] not with [0 1]"},
 		"two checks":            {parts: []string{"?a", "?a +x", "+b"}, want: "0[] 1[] 2[]"},
 		"a false condition":     {parts: []string{"+a ?k1", "+a"}, want: "1[]", fails: 1},
 		"over a plain write":    {plain: wire.Write{Key: []byte("a")}, parts: []string{"+a", "+b"}, want: "1[]"},
@@ -141,6 +141,9 @@ func TestT3WhichPartsAreOffered(t *testing.T) {
 			var got []string
 			for _, o := range attested.List {
 				got = append(got, fmt.Sprintf("%d%v", o.Part, o.Needs))
+				if o.Checkers != nil {
+					got = append(got, fmt.Sprint("not with ", o.Checkers))
+				}
 			}
 			if strings.Join(got, " ") != test.want || len(attested.Failed) != test.fails {
 				t.Errorf("got %q, and %d failed; want %q and %d", got, len(attested.Failed), test.want, test.fails)

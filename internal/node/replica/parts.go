@@ -13,7 +13,7 @@ import (
 // the primary has heard of that epoch it answers none. Then it answers those that are decided, and the
 // others are admitted again as if they had just come.
 
-// partEpochs is for how many epochs a part is tried.
+// partEpochs is for how many epochs a part is tried, unless it is still favoured then.
 const partEpochs = 4
 
 var conflict = wire.Result{Outcome: wire.Refused, Reason: wire.Conflict}
@@ -25,7 +25,7 @@ type Part struct {
 
 	lastEpoch uint64 // the last that may take it; zero until it is admitted
 	tried     bool   // it has been in a batch
-	favoured  bool   // by the seal of that batch (T5)
+	rank      uint8  // of the favour that the seal of that batch gave it (T5)
 }
 
 // A partWaiter awaits the outcome of the part at index in a batch.
@@ -126,13 +126,7 @@ func (r *Replica) closeParts(b *Batch, requests *wire.Requests, proofs *wire.Pro
 }
 
 func comparePriority(a, b *Part) int {
-	if a.favoured != b.favoured {
-		if a.favoured {
-			return -1
-		}
-		return 1
-	}
-	if c := cmp.Compare(a.Txn.ID.Epoch, b.Txn.ID.Epoch); c != 0 {
+	if c := cmp.Or(cmp.Compare(b.rank, a.rank), cmp.Compare(a.Txn.ID.Epoch, b.Txn.ID.Epoch)); c != 0 {
 		return c
 	}
 	return wire.CompareFingerprints(a.Txn.Fingerprint(), b.Txn.Fingerprint())
@@ -148,7 +142,7 @@ func (r *Replica) Lapse() {
 		if b.Body.Judged < r.epoch && b.computed() {
 			r.answerParts(b, func(w partWaiter) (done bool) {
 				if b.Met[w.index] {
-					r.retry(w.Part, false)
+					r.retry(w.Part, 0)
 				}
 				return b.Met[w.index]
 			})
@@ -158,7 +152,8 @@ func (r *Replica) Lapse() {
 
 // decideParts answers the parts of one of a sealed cut's batches, or has them tried again.
 func (r *Replica) decideParts(b *Batch, cut *cutIDs) {
-	var favoured, doomed wire.Bitmap
+	var favoured wire.Ranks
+	var doomed wire.Bitmap
 	if s := &r.state; s.CutEpoch == cut.epoch && b.Body.Judged+1 == cut.epoch {
 		favoured, doomed = s.Favoured, s.Doomed
 	}
@@ -169,7 +164,7 @@ func (r *Replica) decideParts(b *Batch, cut *cutIDs) {
 			// Its condition has failed in another shard, and here it would only block its keys.
 			r.host.Decide(w.Ticket, conflict)
 		} else {
-			r.retry(w.Part, favoured.Has(w.index))
+			r.retry(w.Part, favoured.Of(w.index))
 		}
 		return true
 	})
@@ -179,7 +174,7 @@ func (r *Replica) decideParts(b *Batch, cut *cutIDs) {
 func (r *Replica) releaseParts(b *Batch, dead bool) {
 	r.answerParts(b, func(w partWaiter) bool {
 		if dead {
-			r.retry(w.Part, false)
+			r.retry(w.Part, 0)
 		} else {
 			r.host.Decide(w.Ticket, mayBeSealed)
 		}
@@ -187,8 +182,11 @@ func (r *Replica) releaseParts(b *Batch, dead bool) {
 	})
 }
 
-func (r *Replica) retry(p *Part, favoured bool) {
-	p.tried, p.favoured = true, favoured
+func (r *Replica) retry(p *Part, rank uint8) {
+	if p.tried, p.rank = true, rank; rank > 0 {
+		// Giving it up here would drop all that come after it in its other shards.
+		p.lastEpoch = max(p.lastEpoch, r.epoch+1)
+	}
 	r.host.ReadmitPart(p)
 }
 

@@ -84,11 +84,11 @@ func TestT2PrimariesOrderPartsAlikeWithTheFavouredFirst(t *testing.T) {
 		}
 		first := b.mainRound()
 		b.take(first)
-		b.state.Favoured.Add(3)
+		b.state.Favoured = wire.Ranks{0, 0, 1, 2}
 		b.hear()
 		b.readmit()
 		got, before := keysOf(b.mainRound()), keysOf(first)
-		if want := append(before[3:], before[:3]...); before[0] != "old" || !slices.Equal(got, want) {
+		if want := []string{before[3], before[2], before[0], before[1]}; before[0] != "old" || !slices.Equal(got, want) {
 			t.Errorf("after %v: got %v, want %v", before, got, want)
 		}
 		orders = append(orders, before)
@@ -96,6 +96,27 @@ func TestT2PrimariesOrderPartsAlikeWithTheFavouredFirst(t *testing.T) {
 	}
 	if !slices.Equal(orders[0], orders[1]) {
 		t.Errorf("the order depends on that of arrival: %v", orders)
+	}
+}
+
+func TestT9AFavouredPartOutlastsItsEpochs(t *testing.T) {
+	b := newBench(t, 1)
+	b.hear()
+	b.admit(0, partOf("a", 0))
+	for epoch := range partEpochs + 2 {
+		s := b.mainRound()
+		if s == nil {
+			t.Fatalf("it was given up after %d epochs", epoch)
+		}
+		b.take(s)
+		if b.state.Favoured = nil; epoch <= partEpochs {
+			b.state.Favoured.Set(0, 1)
+		}
+		b.hear()
+		b.readmit()
+	}
+	if b.mainRound() != nil {
+		t.Error("it outlasts its favour")
 	}
 }
 

@@ -171,8 +171,10 @@ type Cut struct {
 	IDs   wire.Hash // as in wire.Attestation; zero in an entry from before they were attested
 
 	// Second, unless nil, is sealed in its place if all such cuts of the Seal fit (T6).
-	Second           *Outcome
-	Favoured, Doomed wire.Bitmap // as in wire.ShardState
+	Second *Outcome
+	// These are as in wire.ShardState.
+	Favoured wire.Ranks
+	Doomed   wire.Bitmap
 }
 
 // Walk implements codec.Walker.

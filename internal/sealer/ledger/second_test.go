@@ -13,7 +13,7 @@ func offeringCut(l *Ledger, shard uint32) Cut {
 	s := l.Shard(shard)
 	return Cut{
 		Shard: shard, Generation: s.Generation, BaseSeq: s.Cut.Seq, Head: wire.Position{Seq: s.Cut.Seq + 2},
-		Primary: nodeBoot(s.Primary), Backup: nodeBoot(3), Sums: sums(10), IDs: wire.Hash{1}, Favoured: wire.Bitmap{2},
+		Primary: nodeBoot(s.Primary), Backup: nodeBoot(3), Sums: sums(10), IDs: wire.Hash{1}, Favoured: wire.Ranks{0, 2},
 		Second: &Outcome{Taken: wire.Bitmap{1}, Sums: sums(20), IDs: wire.Hash{2}},
 	}
 }
@@ -57,7 +57,7 @@ func TestSecondOutcomesAreSealedTogetherOrNotAtAll(t *testing.T) {
 			if got.Cut != want.Cut || got.Data != want.Data || got.IDs != want.IDs || !bytes.Equal(got.Commit, want.Commit) {
 				t.Errorf("got %+v, want the cut of %+v", got, want)
 			}
-			if (l.Shard(1).Commit != nil) != (spoil == nil) || !got.Favoured.Has(1) {
+			if (l.Shard(1).Commit != nil) != (spoil == nil) || got.Favoured.Of(1) != 2 {
 				t.Errorf("got %+v and %+v", got, l.Shard(1))
 			}
 			if next := seal(t, l, []Cut{nextCut(l)}); next.Commit != nil || next.Favoured != nil {

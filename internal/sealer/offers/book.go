@@ -149,13 +149,14 @@ func Misfits(checker *commitment.Checker, lists []*List, random *rand.ChaCha8) (
 	return failed
 }
 
-// wellFormed reports whether offers ascend, and need only earlier ones.
+// wellFormed reports whether offers ascend, and name only earlier ones.
 func wellFormed(offers []wire.Offer) bool {
 	var offered [wire.MaxParts]bool
+	unknown := func(part uint16) bool { return part >= wire.MaxParts || !offered[part] }
 	for i := range offers {
 		o := &offers[i]
 		if o.Part >= wire.MaxParts || i > 0 && o.Part <= offers[i-1].Part || o.Here == 0 ||
-			slices.ContainsFunc(o.Needs, func(part uint16) bool { return part >= o.Part || !offered[part] }) {
+			slices.ContainsFunc(o.Needs, unknown) || slices.ContainsFunc(o.Checkers, unknown) {
 			return false
 		}
 		offered[o.Part] = true

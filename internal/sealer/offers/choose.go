@@ -15,6 +15,8 @@ type txn struct {
 	missing, total int
 	neededBy       []*txn
 	dropped        bool
+	// yields says that it checks a key which a whole transaction writes. It must not be favoured over that one.
+	yields bool
 }
 
 // An offering is a cut of the seal whose offers count.
@@ -53,9 +55,11 @@ func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.
 	take(offerings)
 }
 
-// choose drops each transaction that is not wholly offered, and each that needs a dropped one.
+// choose drops each transaction that is not wholly offered, and then each that writes what
+// one that is left has checked.
 func choose(offerings []offering) map[wire.Fingerprint]*txn {
 	txns := map[wire.Fingerprint]*txn{}
+	var clashes [][2]*txn // each of a checker and a writer
 	var byPart [wire.MaxParts]*txn
 	for i := range offerings {
 		f := &offerings[i]
@@ -74,21 +78,33 @@ func choose(offerings []offering) map[wire.Fingerprint]*txn {
 			for _, part := range o.Needs {
 				byPart[part].neededBy = append(byPart[part].neededBy, t)
 			}
+			for _, part := range o.Checkers {
+				clashes = append(clashes, [2]*txn{byPart[part], t})
+			}
 		}
 	}
-	var falling []*txn
 	for _, t := range txns { // The order does not change what is dropped.
 		if t.missing != 0 {
-			falling = append(falling, t)
+			t.drop()
 		}
 	}
-	for len(falling) > 0 {
+	for _, clash := range clashes {
+		checker, writer := clash[0], clash[1]
+		if checker.yields = checker.yields || writer.missing == 0; !checker.dropped {
+			writer.drop()
+		}
+	}
+	return txns
+}
+
+// drop also drops all that need t.
+func (t *txn) drop() {
+	for falling := []*txn{t}; len(falling) > 0; {
 		t := falling[len(falling)-1]
 		if falling = falling[:len(falling)-1]; !t.dropped {
 			t.dropped, falling = true, append(falling, t.neededBy...)
 		}
 	}
-	return txns
 }
 
 // take gives each cut that has offers left the outcome with all of those.

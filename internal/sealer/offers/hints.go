@@ -11,15 +11,22 @@ import (
 // This file keeps transactions that cannot be taken from holding up those that can. Only time depends on it.
 
 const (
-	// blameEpochs is for how long a shard that has let a favoured transaction down earns its others no favour.
+	// blameEpochs is for how long a shard that has let a favoured transaction down is blamed.
 	blameEpochs = 16
+	// unblamed is added to the rank of a transaction that has no blamed shard.
+	unblamed = 128
 	// failedEpochs is for how long a failed condition is remembered. Its other parts are given up by then.
 	failedEpochs = 5
 )
 
+// A favour is that of a transaction which has been whole, and yet dropped, in streak epochs in a row.
+type favour struct {
+	shards []uint32
+	streak uint8
+}
+
 type hints struct {
-	// favoured has the shards of each transaction that the seal of favouredIn favoured.
-	favoured   map[wire.Fingerprint][]uint32
+	favoured   map[wire.Fingerprint]favour // by the seal of favouredIn
 	favouredIn uint64
 	// These have the last epoch in which each entry counts.
 	blamed map[uint32]uint64
@@ -40,14 +47,23 @@ func (h *hints) forget(sealedEpoch uint64) {
 	maps.DeleteFunc(h.failed, func(_ wire.Fingerprint, until uint64) bool { return until <= sealedEpoch })
 }
 
-// hint marks the dropped offers. Those of a transaction whose condition has failed at some shard
-// are doomed. Those of one that was wholly offered are favoured, unless one of its shards is blamed.
+// hint marks the dropped offers. Those of a transaction whose condition has failed at some shard are doomed.
+// Those of one that was wholly offered are favoured, and the more for each epoch in a row in which it was:
+// a transaction that often loses a key to plain writes then falls behind those that it would drop.
 func (h *hints) hint(seal *ledger.Seal, offerings []offering, txns map[wire.Fingerprint]*txn) {
-	// An interim seal comes before most shards have offered anything.
-	if !seal.Interim && h.favouredIn+1 == seal.Epoch {
-		h.blame(seal.Epoch, txns)
+	before := h.favoured
+	if h.favouredIn+1 != seal.Epoch {
+		before = nil
 	}
-	h.favoured, h.favouredIn = map[wire.Fingerprint][]uint32{}, seal.Epoch
+	h.favoured, h.favouredIn = map[wire.Fingerprint]favour{}, seal.Epoch
+	for f, was := range before {
+		switch t := txns[f]; {
+		case !seal.Interim:
+			h.blame(seal.Epoch, f, was.shards, t)
+		case t == nil: // An interim seal comes before most shards have offered anything.
+			h.favoured[f] = was
+		}
+	}
 	isBlamed := func(shard uint32) bool { return h.blamed[shard] >= seal.Epoch }
 	for _, f := range offerings {
 		for i, o := range f.offers {
@@ -55,25 +71,28 @@ func (h *hints) hint(seal *ledger.Seal, offerings []offering, txns map[wire.Fing
 			case !t.dropped:
 			case h.failed[o.Fingerprint] >= seal.Epoch:
 				f.cut.Doomed.Add(int(o.Part))
-			case t.missing == 0 && !slices.ContainsFunc(t.shards, isBlamed):
-				f.cut.Favoured.Add(int(o.Part))
-				h.favoured[o.Fingerprint] = t.shards
+			case t.missing == 0 && !t.yields:
+				rank := min(before[o.Fingerprint].streak+1, unblamed-1)
+				h.favoured[o.Fingerprint] = favour{t.shards, rank}
+				if !slices.ContainsFunc(t.shards, isBlamed) {
+					rank += unblamed
+				}
+				f.cut.Favoured.Set(int(o.Part), rank)
 			}
 		}
 	}
 }
 
-// blame finds the shards that have not offered a favoured part again. Without it, a liar could
-// keep a transaction at the head of a page for ever, by offering it in every other epoch.
-func (h *hints) blame(epoch uint64, txns map[wire.Fingerprint]*txn) {
+// blame finds the shards that have not offered a favoured transaction again. Otherwise a liar could keep
+// a page blocked, by withholding its oldest one in each epoch. Honest shards are blamed too, for a plain
+// write or a missed seal, so it only lowers a rank: where all are blamed, the order is as if none were.
+func (h *hints) blame(epoch uint64, f wire.Fingerprint, shards []uint32, now *txn) {
 	if h.blamed == nil {
 		h.blamed = map[uint32]uint64{}
 	}
-	for f, shards := range h.favoured {
-		for _, shard := range shards {
-			if t := txns[f]; h.failed[f] < epoch && (t == nil || !slices.Contains(t.shards, shard)) {
-				h.blamed[shard] = epoch + blameEpochs - 1
-			}
+	for _, shard := range shards {
+		if h.failed[f] < epoch && (now == nil || !slices.Contains(now.shards, shard)) {
+			h.blamed[shard] = epoch + blameEpochs - 1
 		}
 	}
 }

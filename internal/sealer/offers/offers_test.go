@@ -53,7 +53,8 @@ func (d *desk) times(shard uint32, n int64) wire.Commitment {
 }
 
 // parse reads a shard's parts. "a1/2" offers one of the two operations of transaction a, "b1/2<a" also needs
-// a, and "c!" has failed its condition. Part i adds i to slot 0, so the first has the delta of a check.
+// a, "b1/2?a" writes what a checks, and "c!" has failed its condition.
+// Part i adds i to slot 0, so the first has the delta of a check.
 func (d *desk) parse(shard uint32, text string) *wire.Offers {
 	o, names := &wire.Offers{Epoch: d.state.Epoch + 1}, ""
 	for i, word := range strings.Fields(text) {
@@ -65,8 +66,12 @@ func (d *desk) parse(shard uint32, text string) *wire.Offers {
 			Part: uint16(i), Fingerprint: wire.Fingerprint{word[0]}, Here: word[1] - '0', Total: word[3] - '0',
 			Delta: d.times(shard, int64(i)),
 		}
-		for _, name := range strings.TrimPrefix(word[4:], "<") {
-			offer.Needs = append(offer.Needs, uint16(strings.IndexRune(names, name)))
+		list := &offer.Needs
+		if strings.Contains(word, "?") {
+			list = &offer.Checkers
+		}
+		for _, name := range strings.TrimLeft(word[4:], "<?") {
+			*list = append(*list, uint16(strings.IndexRune(names, name)))
 		}
 		o.List = append(o.List, offer)
 	}
@@ -85,7 +90,7 @@ type round struct {
 }
 
 // seal takes the shards' parts, between bars. It returns what became of each shard's, between bars: a taken
-// transaction's name, with + if it is favoured instead, or with - if it is doomed.
+// transaction's name, with - if it is doomed instead, or with a + for each epoch of its favour, or a ~ if that is blamed.
 func (d *desk) seal(parts string, spoil func(*round)) string {
 	d.Helper()
 	r := round{seal: ledger.Seal{Epoch: d.state.Epoch + 1}, backer: 2, mostOffers: 100, book: &d.Book}
@@ -127,8 +132,8 @@ func (d *desk) fates(cut *ledger.Cut, words []string) (fates string) {
 		if cut.Second != nil && cut.Second.Taken.Has(i) {
 			fates, sum, taken = fates+word[:1], sum+int64(i), append(taken, wire.Fingerprint{word[0]})
 		}
-		if cut.Favoured.Has(i) {
-			fates += word[:1] + "+"
+		if rank := int(cut.Favoured.Of(i)); rank > 0 {
+			fates += word[:1] + strings.Repeat([]string{"~", "+"}[rank/128], rank%128)
 		}
 		if cut.Doomed.Has(i) {
 			fates += word[:1] + "-"
@@ -156,6 +161,11 @@ func TestOnlyWholeTransactionsAreTaken(t *testing.T) {
 		{"one of two needs", "a1/1 b1/2 c1/1<ab", "ac+"},
 		{"a drop goes back and forth", "c1/2 d1/1<c|b1/2 c1/2<b|a1/2 b1/2<a", "c+d+|b+c+|b+"},
 		{"a circle of needs", "a1/2 b1/2<a|b1/2 a1/2<b", "ab|ba"},
+		{"a write after a check", "a1/1 b1/2?a c1/1<b|b1/2", "ab+c+|b+"},
+		{"a check that is not whole", "a1/2 b1/1?a", "b"},
+		{"a check that is dropped", "x1/2 a1/2<x|a1/2 b1/1?a", "|b"},
+		{"a writer is favoured over its checker", "x1/2 a1/2<x b1/2<a|a1/2 b1/2?a", "b+|b+"},
+		{"each checks what the other writes", "a1/2 b1/2?a|b1/2 a1/2?b", "a|a"},
 		{"a failed condition", "a! b1/2|a1/2 b1/2<a", "b+|a-b+"},
 		{"a false word of failure", "a1/2|a1/2|a!", "a|a|"},
 	} {
@@ -187,6 +197,7 @@ func TestOffersThatMustNotCount(t *testing.T) {
 		"false terms":       func(r *round) { slices.Reverse(r.primary[1].Offers.List[1].Delta.Terms) },
 		"no terms":          func(r *round) { r.primary[1].Offers.List[1].Delta.Terms = nil },
 		"a later need":      func(r *round) { r.primary[1].Offers.List[0].Needs = []uint16{1}; rehash(r) },
+		"a later checker":   func(r *round) { r.primary[1].Offers.List[0].Checkers = []uint16{2000}; rehash(r) },
 		"a part too high":   func(r *round) { r.primary[1].Offers.List[1].Part = wire.MaxParts; rehash(r) },
 		"unchecked":         func(r *round) { r.mostOffers = 2 },
 		"a grant":           func(r *round) { r.granting = true },
@@ -222,11 +233,15 @@ func TestHintsAcrossEpochs(t *testing.T) {
 	stuck := epoch{parts: "x1/2 c1/2<x d1/2<x|c1/2|d1/2", want: "c+d+|c+|d+"}
 	for name, epochs := range map[string][]epoch{
 		"a favoured part that is offered": {stuck, {parts: "c1/2 d1/2|c1/2|d1/2", want: "cd|c|d"}, stuck},
-		"one that is withheld": slices.Concat(
-			[]epoch{stuck, {parts: "c1/2 d1/2||d1/2", want: "d||d"}},
-			slices.Repeat([]epoch{{parts: stuck.parts, want: "d+||d+"}}, 15), []epoch{stuck}),
+		"a streak, and its end": {
+			stuck, {parts: stuck.parts, want: "c++d++|c++|d++"},
+			{parts: "x1/2 c1/2<x d1/2<x|c1/2|", want: "c+++|c+++|"}, {parts: stuck.parts, want: "c++++d~|c++++|d~"},
+		},
+		"blame ends": slices.Concat(
+			[]epoch{stuck, {parts: "c1/2 d1/2||d1/2", want: "d||d"}}, slices.Repeat([]epoch{{parts: "", want: ""}}, 14),
+			[]epoch{{parts: stuck.parts, want: "c~d+|c~|d+"}, {parts: stuck.parts, want: "c++d++|c++|d++"}}),
 		"one whose condition fails": {stuck, {parts: "c1/2 d1/2|c!|d1/2", want: "c-d||d"}, {parts: "x1/2 e1/2<x|e1/2", want: "e+|e+"}},
-		"an interim seal":           {stuck, {parts: "||", want: "||", interim: true}, stuck},
+		"an interim seal":           {stuck, {parts: "||", want: "||", interim: true}, {parts: stuck.parts, want: "c++d++|c++|d++"}},
 		"a failure is remembered, for a while": slices.Concat(
 			[]epoch{{parts: "a!|", want: "|"}}, slices.Repeat([]epoch{{parts: "|a1/2", want: "|a-"}}, 5),
 			[]epoch{{parts: "|a1/2", want: "|"}}),

@@ -14,8 +14,9 @@ import (
 // A txn is a transaction. Its own write has only the fate, which each of ops gets at the end.
 type txn struct {
 	*write
-	ops       []txnOp // the first is the marker
-	contended bool
+	ops        []txnOp // the first is the marker
+	contended  bool
+	failedAlso []uint64 // the epochs of a failed condition, as retries gave them
 }
 
 type txnOp struct {
@@ -81,8 +82,10 @@ func (r *run) checkTxns() {
 		case sealed:
 			r.checkWhole(t)
 		case conditionFailed:
-			if !slices.ContainsFunc(t.ops, func(o txnOp) bool { return o.mayFail(t.epoch) }) {
-				r.violatef(Order, "line %d: transaction %d failed in epoch %d, though all its conditions held", t.to, t.op, t.epoch)
+			for _, epoch := range append(t.failedAlso, t.epoch) {
+				if !slices.ContainsFunc(t.ops, func(o txnOp) bool { return o.mayFail(epoch) }) {
+					r.violatef(Order, "line %d: transaction %d failed in epoch %d, though all its conditions held", t.to, t.op, epoch)
+				}
 			}
 		case inDoubt:
 			t.followMarker()
