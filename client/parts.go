@@ -119,12 +119,18 @@ func (t *transaction) isOver() bool {
 	return t.over
 }
 
-// shareDoubt adds one part's doubt to the transaction's, and returns that.
-func (t *transaction) shareDoubt(inDoubt bool) bool {
+// recordPart is what record does for a part alone.
+func (p *pending) recordPart() {
+	t, v := p.part.of, &p.last
+	if v.outcome == Refused && v.reason != Conflict && !p.turnedAway {
+		// It may have waited long for its turn, which must not leave it without time for a split or a failover.
+		p.startedAt, p.turnedAway = now(), true
+	}
+	inDoubt := !p.decided() && v.outcome != Refused && v.reason != IDTooOld
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.inDoubt = t.inDoubt || inDoubt
-	return t.inDoubt
+	p.inDoubt = t.inDoubt
 }
 
 // leave gives p the id under which it is about to be signed. The first to leave may renew that.

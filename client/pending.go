@@ -44,7 +44,9 @@ type pending struct {
 	inDoubt bool
 	// left is set once it has been signed, perhaps in an earlier submission. The id then stays.
 	left bool
-	last verdict
+	// turnedAway is set once a part has been refused for another reason than a conflict.
+	turnedAway bool
+	last       verdict
 	// detours counts the backups tried after the primary stayed unreachable. One
 	// of them can tell whether the shard has a quorum.
 	detours int
@@ -111,7 +113,7 @@ func (p *pending) record(v verdict, patience time.Duration) (retry bool) {
 	p.last = v
 	p.attempts++
 	if p.isPart() {
-		p.inDoubt = p.part.of.shareDoubt(!p.decided() && v.outcome != Refused && v.reason != IDTooOld)
+		p.recordPart()
 	}
 	switch {
 	case p.decided(), v.reason == Forbidden:

@@ -107,6 +107,21 @@ func TestATransactionEndsInOneOutcome(t *testing.T) {
 	}
 }
 
+func TestAPartThatHasWaitedLongStillGetsTimeForAFailover(t *testing.T) {
+	const patience = time.Second
+	f, attempts := newFake(t, nil), 0
+	f.setAll(faults{part: func(*wire.Txn) wire.Result {
+		if attempts++; attempts > 1 {
+			return wire.Result{Outcome: wire.Sealed, Epoch: 1}
+		}
+		time.Sleep(patience)
+		return refusal(wire.NotPrimary)
+	}})
+	if got := must(f.client(client.Options{WritePatience: patience}).Commit(t.Context(), puts("a"))); got.Outcome != client.Sealed {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func TestPartsFollowTheMap(t *testing.T) {
 	for name, fences := range map[string][]string{"a split": {"b", "g", "p"}, "wider shards": {"x"}} {
 		t.Run(name, func(t *testing.T) {

@@ -99,6 +99,8 @@ interface Pending {
   /** Its longest attempt that ended in a failed lookup. That one is excused, or a dead primary's name would leave no time for the successor. */
   lookupMs: number;
   last: Verdict;
+  /** It is an operation, and has been refused for another reason than a conflict. */
+  turnedAway?: boolean;
 }
 
 function pendingOf(write: Write): Pending {
@@ -276,6 +278,8 @@ export class Publisher {
       for (const p of some) {
         p.excusedMs = Math.min(p.excusedMs, waited);
         const { last, inDoubt } = p;
+        // It may have waited long for its turn, which must not leave it without time for a split or a failover.
+        if (commit && !p.turnedAway && last.outcome === "refused" && last.reason !== "conflict") [p.turnedAway, p.excusedMs] = [true, waited];
         const usedMs = Math.max(0, waited - p.excusedMs - p.lookupMs);
         const again = !decides(last) && last.reason !== "forbidden" && last.reason !== "bad_input" && usedMs < this.patienceMs * (inDoubt ? DOUBT_PATIENCE : 1);
         if (again) due.push(p);

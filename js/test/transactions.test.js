@@ -5,6 +5,7 @@ import { createHash } from "node:crypto";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { build } from "esbuild";
 import { fromHex, toHex } from "shardroot";
 import { startCluster } from "./support/cluster.js";
@@ -77,6 +78,13 @@ test("the attempts at two shards end in one outcome", { concurrency: true }, asy
     const result = await publisher.commit({ writes: puts("z", "a", "b") });
     assert.deepEqual([ended(result), [...ids]], [want, [result.id]]);
   })));
+});
+
+test("a part that has waited long still gets time for a failover", async (t) => {
+  let requests = 0;
+  const treat = (log) => (++requests > 1 ? seal(log) : sleep(500, { outcome: "refused", reason: "not_primary" }));
+  const { publisher } = await scripted(t, treat, { patienceMs: 400 });
+  assert.equal((await publisher.commit({ writes: puts("a") })).outcome, "sealed");
 });
 
 test("on a real cluster", async (t) => {

@@ -101,7 +101,7 @@ func (r *run) takeResult(result *Result, ms int64) error {
 	if w == nil {
 		return fmt.Errorf("a result of write %d, which was not sent", result.Op)
 	}
-	if outvied := w.txn != nil && w.txn.contended && result.Reason == client.Conflict; result.GaveUp && !outvied {
+	if result.GaveUp && (w.txn == nil || !w.txn.contended) {
 		r.service.failures = append(r.service.failures, failure{span: span{w.sentMs, ms}, line: r.line, result: result})
 	}
 	fate, err := fateOf(result)

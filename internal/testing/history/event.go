@@ -76,7 +76,7 @@ type SentTxn struct {
 	Op     int    `json:"op"`
 	Writes []Sent `json:"writes"`
 	Checks []Sent `json:"checks,omitempty"`
-	// Contended says that plain writes go to its keys too. They always win, so it may end in a conflict.
+	// Contended says that others write its keys too. They may keep it waiting, so it is promised no service.
 	Contended bool `json:"contended,omitempty"`
 }
 

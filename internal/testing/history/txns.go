@@ -11,8 +11,8 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
-// This file sends transactions. Most are transfers among accounts that nothing else writes, and the
-// rest take their keys from the plain writes.
+// This file sends transactions. Half are transfers among accounts that nothing else writes. The others
+// take their keys from the plain writes, or have only new ones.
 
 const (
 	// writesPerTxn sets the rate of transactions from Options.Rate.
@@ -66,12 +66,26 @@ func (r *Recorder) randomTxn(ctx context.Context) {
 		return
 	}
 	var o *op
-	if oneIn(3) {
+	switch mathrand.N(4) {
+	case 0:
 		o = r.amongWrites()
-	} else if o = r.transfer(ctx); o == nil {
-		return
+	case 1:
+		o = r.ofNewKeys(1 + mathrand.N(maxTxnKeys))
+	default:
+		o = r.transfer(ctx)
 	}
-	o.begin().persist(ctx)
+	if o != nil {
+		o.begin().persist(ctx)
+	}
+}
+
+// ofNewKeys returns a transaction that writes a new key in each of so many shards, or in all.
+func (r *Recorder) ofNewKeys(shards int) *op {
+	o := r.newTxn()
+	for _, k := range r.newKeys(sample(r.layout.Load().Shards, shards)) {
+		o.keys, o.writes = append(o.keys, k), append(o.writes, client.Write{Key: k.bytes, Value: randomValue()})
+	}
+	return o
 }
 
 // amongWrites returns a transaction that vies with plain writes for its keys.
@@ -111,6 +125,7 @@ func (r *Recorder) transfer(ctx context.Context) *op {
 		return nil
 	}
 	o, amount := r.newTxn(), 1+mathrand.Int64N(3)
+	o.contended = true
 	for i, k := range chosen {
 		check := client.Unchanged(&client.Answer{Key: k.bytes, Answer: many.Answers[i]})
 		if i >= 2 {
@@ -131,13 +146,8 @@ func (r *Recorder) transfer(ctx context.Context) *op {
 
 // demandTxn requires that a transaction of new keys is sealed. Call it when all shards have a quorum.
 func (r *Recorder) demandTxn(ctx context.Context) {
-	if !r.insist(ctx, func() bool {
-		o := r.newTxn()
-		for _, k := range r.newKeys(sample(r.layout.Load().Shards, client.MaxTxnKeys-1)) {
-			o.keys, o.writes = append(o.keys, k), append(o.writes, client.Write{Key: k.bytes, Value: randomValue()})
-		}
-		return o.begin().send(ctx, r.patient) == client.Sealed
-	}) {
+	try := func() bool { return r.ofNewKeys(client.MaxTxnKeys-1).begin().send(ctx, r.patient) == client.Sealed }
+	if !r.insist(ctx, try) {
 		r.Fail(errors.New("healthy shards sealed no transaction"))
 	}
 }
