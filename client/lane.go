@@ -18,13 +18,17 @@ const (
 	refusalRest = time.Second
 )
 
+var noCredit = verdict{outcome: Refused, reason: Overloaded, detail: "the node gave no credit for it in time"}
+
 // A lane holds the writes that wait for one node. writer.mu guards it.
 type lane struct {
 	url    string
 	stream *stream // nil unless one is open or being opened
 	// fresh writes have had no attempt. The two queues take turns, so neither a backlog
 	// nor a shard that refuses everything can keep the other's writes waiting.
+	// Parts of transactions are all in again, so that a backlog does not part them.
 	fresh, again queue
+	partBytes    int64 // of those
 
 	restingBytes int64 // of refused writes, as of restedAt
 	restedAt     time.Duration
@@ -56,7 +60,8 @@ func (l *lane) head() *pending {
 }
 
 func (l *lane) add(p *pending, at time.Duration) {
-	if p.queuedAt = at; p.attempts == 0 {
+	l.countPart(p, 1)
+	if p.queuedAt = at; p.attempts == 0 && !p.isPart() {
 		l.fresh = append(l.fresh, p)
 	} else {
 		l.again = append(l.again, p)
@@ -67,6 +72,7 @@ func (l *lane) add(p *pending, at time.Duration) {
 // decided is no failure, so that time does not count against its patience.
 func (l *lane) release(p *pending) *pending {
 	p.startedAt += max(0, l.decidedAt-p.queuedAt)
+	l.countPart(p, -1)
 	return p
 }
 
@@ -150,12 +156,13 @@ func (l *lane) expire(at time.Duration, options *Options) (expired []*pending) {
 	for _, q := range []*queue{&l.again, &l.fresh} {
 		for len(*q) > 0 {
 			p := (*q)[0]
-			v := verdict{outcome: Refused, reason: Overloaded, detail: "the node gave no credit for it in time"}
+			v := noCredit
 			if l.failure != (verdict{}) && at-max(p.queuedAt, l.decidedAt) > stalled {
 				v.reason, v.detail = cmp.Or(l.failure.reason, v.reason), "the node has stopped taking writes"
 			} else if !limited || at-p.queuedAt <= options.MaxCreditWait {
 				break
 			}
+			l.countPart(p, -1)
 			if expired = append(expired, q.pop()); p.attempts == 0 {
 				p.last = v
 			}

@@ -63,11 +63,11 @@ func (w *writer) commit(s *submission, t *transaction) {
 		s.deliver(0, t.result(t.failure))
 		return
 	}
-	for _, p := range parts {
-		p.startedAt = now()
-	}
 	w.underWay.Add(int64(len(parts)))
-	w.route(parts)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.unsent = append(w.unsent, unsentTxn{parts, now()})
+	w.wakeToFlush()
 }
 
 // divide appends p, which is a part, as the parts for the shards that have its keys now.

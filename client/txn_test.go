@@ -221,6 +221,38 @@ func TestTransactionsAndWritesShareLittleRoom(t *testing.T) {
 	all.Wait()
 }
 
+func TestPartsStayTogetherThoughOneNodeIsSlow(t *testing.T) {
+	const txns, valueBytes = 100, 1000
+	f := newFake(t, nil)
+	f.mu.Lock()
+	f.shards.Routes[2].Primary = 2
+	f.mu.Unlock()
+	came, lead := map[byte]int{}, 0
+	count := func(part *wire.Txn) wire.Result {
+		came[part.Own()[0].Key[0]]++
+		lead = max(lead, came['a']-came['z'])
+		return wire.Result{Outcome: wire.Sealed, Epoch: 1}
+	}
+	f.nodes[0].set(faults{part: func(part *wire.Txn) wire.Result { count(part); return wire.Result{Reason: wire.TimedOut} }})
+	f.nodes[1].set(faults{part: count, credit: 4 * valueBytes})
+	c := f.client(client.Options{WritePatience: -1, MaxCreditWait: time.Hour})
+	must(c.Write(t.Context(), puts("a", "z").Writes...))
+	var all sync.WaitGroup
+	for range txns {
+		all.Go(func() {
+			txn := puts("a", "z")
+			txn.Writes[1].Value = make([]byte, valueBytes)
+			must(c.Commit(t.Context(), txn))
+		})
+	}
+	all.Wait()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if came['a'] != txns || lead > txns/4 {
+		t.Errorf("%v parts came, and one node was up to %d ahead", came, lead)
+	}
+}
+
 func TestACanceledTransactionEnds(t *testing.T) {
 	f := newFake(t, nil)
 	ctx, cancel := context.WithCancel(t.Context())

@@ -40,6 +40,7 @@ type writer struct {
 	mu      sync.Mutex
 	lanes   map[string]*lane // by the primary's URL
 	retries []retry
+	unsent  []unsentTxn // oldest first
 	held    map[*decision]bool
 	// Writes last left at flushedAt, and may leave again at flushAt.
 	flushedAt, flushAt time.Duration
@@ -267,6 +268,7 @@ func (w *writer) run() {
 		if watch {
 			w.watch()
 		}
+		w.releaseTxns(t, sweep)
 		w.flush()
 	}
 }

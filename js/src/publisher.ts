@@ -14,9 +14,10 @@ import { parseConfig, type PublisherConfig } from "./config.js";
 import { Epochs } from "./epochs.js";
 import { Client, NoAnswerError, RefusedError, StaleRootError, VerificationError } from "./index.js";
 import { type Ending, type Item, Lanes } from "./lanes.js";
+import { Line } from "./line.js";
 import { type Kinds, parseList, parseOptions } from "./options.js";
 import { decides, lookupFailed, newAgent, type Path, Routes, type Verdict } from "./primaries.js";
-import { MAX_GROUP_WRITES, type Operation, type Part, SHORT_BYTES, Signer, type Signed, type Statement } from "./signing.js";
+import { MAX_GROUP_WRITES, type Operation, type Part, SHORT_BYTES, Signer, type Signed, sizeOf, type Statement } from "./signing.js";
 import { type Check, keyAndCondition, operationsOf, partsOf } from "./transaction.js";
 
 const DEFAULT_PATIENCE_MS = 10_000;
@@ -27,6 +28,11 @@ const [FIRST_PAUSE_MS, MAX_PAUSE_MS] = [50, 1000];
 const GROUP_BYTES = 4 << 20;
 /** How many groups of one call are under way at once. */
 const GROUPS_AT_ONCE = 8;
+/**
+ * Only so many transactions, and about so many bytes of their parts, await their first answer. A shard tries a
+ * part for only a few epochs, so parts that left long queues at different times would never meet.
+ */
+const [TXNS_AT_ONCE, TXN_BYTES_AT_ONCE] = [4096, 4 << 20];
 /** A map is kept for at least this long, however many writes fail. */
 const MIN_ROUTES_AGE_MS = 300;
 /** The refusals of a node that is starting or busy, or of a front before it. */
@@ -84,6 +90,8 @@ interface Commit {
   finished: Pending[];
   /** Ends the call early, since any shard's decision speaks for all. */
   decide: (p: Pending) => void;
+  /** Makes room for another transaction, unless that has been done. */
+  makeRoom?: () => void;
 }
 
 /** A write that is under way, or one operation of a transaction. */
@@ -174,6 +182,7 @@ export class Publisher {
   private routes: Promise<Routes | undefined> | undefined;
   private lastRoutes: Routes | undefined;
   private readonly closing = new AbortController();
+  private readonly txns = new Line(TXNS_AT_ONCE);
   private readonly epochs: Epochs;
   private readonly lanes: Record<Path, Lanes>;
 
@@ -233,9 +242,17 @@ export class Publisher {
     const operations = operationsOf(written.map((p) => p.statement), parseList("the checks", checks));
     const shared = pendingOf({ key: (operations[0] as Operation).key, delete: true, retryOf });
     await this.ready();
+    const parts = new Set(partsOf(operations, await (this.routes ??= this.fetchRoutes())));
+    const bytes = [...parts].reduce((total, part) => total + sizeOf({ ...shared.statement, part }), 0);
+    this.txns.fit = Math.ceil(TXN_BYTES_AT_ONCE / bytes);
+    await this.txns.enter(this.closing.signal);
     return resultOf(await new Promise<Pending>((decide, reject) => {
       const commit: Commit = { operations, pending: operations.map(() => ({ ...shared })), finished: [], decide };
-      this.persist(commit.pending, commit).then(() => {
+      commit.makeRoom = () => {
+        commit.makeRoom = undefined;
+        this.txns.leave();
+      };
+      this.persist(commit.pending, commit).finally(() => commit.makeRoom?.()).then(() => {
         // A conflict is what the other shards see of any trouble at one.
         decide(commit.finished.find((p) => p.last.reason !== "conflict") ?? (commit.finished[0] as Pending));
       }, reject);
@@ -274,6 +291,7 @@ export class Publisher {
     };
     const ended = (some: Pending[]) => {
       const waited = performance.now() - started;
+      if (some.length > 0) commit?.makeRoom?.();
       if (commit && some.some((p) => p.inDoubt)) for (const p of writes) p.inDoubt = true;
       for (const p of some) {
         p.excusedMs = Math.min(p.excusedMs, waited);

@@ -87,6 +87,18 @@ test("a part that has waited long still gets time for a failover", async (t) => 
   assert.equal((await publisher.commit({ writes: puts("a") })).outcome, "sealed");
 });
 
+test("transactions wait whole while many bytes await their answers", async (t) => {
+  let [waiting, most] = [0, 0];
+  const { publisher } = await scripted(t, async (log, _, { count }) => {
+    most = Math.max(most, (waiting += count));
+    await sleep(300);
+    waiting -= count;
+    return seal(log);
+  });
+  const results = await Promise.all(Array.from({ length: 10 }, () => publisher.commit({ writes: [{ key: "a", value: new Uint8Array(2 ** 20) }] })));
+  assert.deepEqual([results.filter((r) => r.outcome !== "sealed"), most <= 4], [[], true]);
+});
+
 test("on a real cluster", async (t) => {
   const cluster = await startCluster();
   t.after(() => cluster.stop());
