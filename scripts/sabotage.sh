@@ -81,7 +81,7 @@ sabotage "the sealers' roll call" ': R4:' \
 	internal/sealer/rollcall.go 's.vouched = s.sealersVouch() ||' 's.vouched = true ||'
 
 sabotage "keeping a root before it is shown" 'R14:' \
-	internal/node/readcontrol.go '<= c.kept.Load()' '<= c.kept.Load()+wire.NoEpoch/2'
+	internal/node/readcontrol.go 'p.notice.Epoch > c.kept.Load() || ' ''
 
 sabotage "keeping a root that a reader asked for" 'R14:' \
 	internal/node/kept.go 'asked.Epoch == wire.NoEpoch ||' 'true ||'

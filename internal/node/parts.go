@@ -65,8 +65,8 @@ func (n *Node) countBacklog(s *shard) {
 	n.rounds.Deferred(&s.turn.intake, replica.PartCost*s.Backlog().Operations)
 }
 
-// mayOffer reports whether the main round is to close the parts that wait in s. A split cannot follow
-// them in their epoch, so they give way to one that is ready, or a busy shard would never split.
+// mayOffer reports whether s is to close its waiting parts in this epoch. They give way to a split that
+// is ready. It could follow them only after the notice, and would then hold up the shard for a whole epoch.
 func (n *Node) mayOffer(s *shard) bool {
 	return s.Backlog().Operations > 0 && (s.State().SplitTo == 0 || s.split.at == nil || !n.hasRoomToSplit(s))
 }

@@ -118,7 +118,7 @@ func TestAPartForAnotherRangeIsRefused(t *testing.T) {
 	}
 }
 
-func TestAShardThatOffersInEveryEpochStillSplits(t *testing.T) {
+func TestAShardThatOffersInEveryEpochSplitsWithoutDelay(t *testing.T) {
 	c, split := splitting(t)
 	var transact func()
 	transact = func() {
@@ -128,7 +128,7 @@ func TestAShardThatOffersInEveryEpochStillSplits(t *testing.T) {
 	transact()
 	c.seals(2)
 	before := c.epoch()
-	if split(); c.epoch() > before+3 {
+	if split(); c.epoch() > before+2 {
 		t.Errorf("the split took %d epochs", c.epoch()-before)
 	}
 }
