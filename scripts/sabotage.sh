@@ -418,7 +418,7 @@ guard "a watch's stop at its last epoch" internal/testing/e2e TestWatchEndsAtUnt
 	client/watch.go 'min(w.latest, last)' 'w.latest'
 
 guard "the doubt of a retry that was not sent" internal/testing/e2e TestExitCodesSayWhatWasDone \
-	internal/app/cli/put.go 'w.RetryOf != (client.RequestID{}) {' 'false {'
+	internal/app/cli/put.go 'h.retryOf != (client.RequestID{}) {' 'false {'
 
 guard "withholding a root from a node that no log has" internal/sealer TestANewcomerIsNotTheFirst \
 	internal/sealer/ledger/absence.go 'n.BootCount > 0 && ' ''
@@ -583,6 +583,30 @@ guard "the refusal of a listed key with a byte-order mark" internal/testing/e2e 
 guard "the refusal of a row with bare NULs" internal/tools/importer TestALineIsReadAsItStandsOrNamed \
 	internal/tools/importer/table.go 'case r.strayNUL:' 'case false:'
 
+guard "the test that every second outcome fits" internal/sealer/ledger TestSecondOutcomes \
+	internal/sealer/ledger/seal.go 'seconds && cut.Second' '(seconds || true) && cut.Second'
+
+guard "the count of a transaction's operations" internal/sealer/offers TestOnlyWholeTransactions \
+	internal/sealer/offers/choose.go 'if t.missing != 0 {' 'if t.missing < 0 {'
+
+guard "an offer's needs" internal/sealer/offers TestOnlyWholeTransactions \
+	internal/sealer/offers/choose.go 'append(falling, t.neededBy...)' 'falling'
+
+guard "the choice between a check and a write" internal/sealer/offers TestOnlyWholeTransactions \
+	internal/sealer/offers/choose.go 'writer.drop()' ''
+
+guard "a backup's word on the offers" internal/sealer/offers TestOffersThatMustNotCount \
+	internal/sealer/offers/book.go ' && b.seconded(s, l)' ''
+
+guard "the check of an offer's terms" internal/sealer/offers TestOffersThatMustNotCount \
+	internal/crypto/commitment/lists.go 'bad = append(bad, suspects[first])' ''
+
+guard "the doubt that a transaction's parts share" client TestATransactionEndsInOneOutcome \
+	client/parts.go 't.inDoubt = t.inDoubt || inDoubt' ''
+
+guard "the right to all of a transaction's writes" internal/net/signing TestEveryPartOfATransaction \
+	internal/net/pki/identity.go 't.Ops[i].Kind != wire.OpCheck &&' 't.Ops[i].Kind != wire.OpCheck && t.Ops[i].Withheld == nil &&'
+
 # The simulation's seeds must notice these by themselves.
 judges=(./internal/testing/sim -run TestSeeds -seeds 100)
 
@@ -593,10 +617,10 @@ sabotage "the order of transactions on one key" ': T3:' \
 	internal/node/offers/offers.go 'return u.written || ' 'return '
 
 sabotage "the conflict of a check with a write" ': T3:' \
-	internal/node/offers/offers.go '(u.plain || u.checked)' 'u.plain'
+	internal/node/offers/offers.go 'append(offer.Checkers, u.checkers...)' 'nil'
 
 sabotage "a plain write's priority over an offer" ': T3:' \
-	internal/node/offers/offers.go '(u.plain || u.checked)' 'u.checked'
+	internal/node/offers/offers.go 'wire.OpCheck && u.plain' 'wire.OpCheck && false'
 
 sabotage "taken transactions in the table of ids" ': T8:' \
 	internal/node/replica/ids.go 'wire.CompareFingerprints); taken {' 'wire.CompareFingerprints); taken && false {'
