@@ -39,6 +39,8 @@ type allowance struct {
 	// while the seal is late, since more work could starve sealers that share the nodes' cores.
 	freedBytes int64
 	sealLate   bool
+	// partsBytes is the size of the unanswered parts that have made room for more.
+	partsBytes int64
 
 	// Any goroutine may use these.
 	windowBytes atomic.Int64
@@ -99,7 +101,7 @@ func (a *allowance) sizeWindow(unstoredBytes int64) {
 	if a.freedBytes = min(a.freedBytes, a.finishedBytes); !a.sealLate {
 		a.freedBytes = a.finishedBytes
 	}
-	a.windowBytes.Store(max(minWindowBytes, min(a.freedBytes+a.speed.Window(), room)-a.overdueBytes))
+	a.windowBytes.Store(max(minWindowBytes, min(a.freedBytes+a.partsBytes+a.speed.Window(), room)-a.overdueBytes))
 }
 
 // full reports whether senders are filling the window.

@@ -50,7 +50,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		}
 		sh.LearnSplits(n.stateOf)
 	}
-	if !m.Interim {
+	if n.judgeOffers(m.Interim); !m.Interim {
 		n.phaseRounds(m)
 		n.measurePace()
 	}
@@ -103,13 +103,10 @@ func supersedes(next, old *wire.ShardState) bool {
 // setState gives a shard committed state, and reports whether its range or its
 // holders changed. A shard that has come back may have missed such changes.
 func (n *Node) setState(s *shard, state *wire.ShardState) bool {
-	old, oldEpoch, followed := *s.State(), s.Epoch(), s.Follows()
+	old, followed := *s.State(), s.Follows()
 	s.List()
 	// A follower that misses this notice could otherwise get the commit batch only by asking the sealers.
 	n.feed(s, s.SetState(state, n.epoch))
-	if s.Epoch() != oldEpoch || old.Generation != state.Generation {
-		n.judgeOffers(s, old.Generation == state.Generation)
-	}
 	n.touch(s)
 	if slices.ContainsFunc(state.Mirrors, func(p wire.Peer) bool { return !slices.Contains(old.Mirrors, p) }) {
 		s.mirroredAt = n.env.Now()
@@ -119,6 +116,7 @@ func (n *Node) setState(s *shard, state *wire.ShardState) bool {
 		// the new primary's first batches may have come too early to be kept.
 		s.Evict()
 		s.split.at, s.split.due, s.quorum = nil, false, n.hasQuorum(s)
+		s.turn.parts.seq = 0
 		s.flow.refundSeq, s.turn.warm = 0, s.turn.warm && old.Primary == state.Primary
 		if s.Leads() {
 			n.tookOver(s, old.Primary)

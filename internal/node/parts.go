@@ -10,6 +10,14 @@ import (
 
 // This file admits the parts of transactions, and gives them their turn in the main round (T2).
 
+// partsFlow is a node's flow control for parts.
+type partsFlow struct {
+	*pace.Budget
+	partLoads // of all shards
+}
+
+type partLoads struct{ backlog, unanswered replica.Load }
+
 // SubmitParts is Submit for parts of transactions. A part gets NotPrimary unless it is for
 // exactly the keys that its transaction has in a shard that this node leads.
 func (n *Node) SubmitParts(parts []wire.Txn, decided func(i int, r wire.Result)) {
@@ -50,51 +58,84 @@ func (n *Node) admitPart(p *replica.Part, busy wire.Reason) {
 		return
 	}
 	s.AdmitPart(p)
-	if n.countBacklog(s); n.offersEarly(s) {
+	if n.countParts(s); n.offersEarly(s) {
 		n.touch(s)
 	}
 	s.writes, n.heat.writes = s.writes+uint64(len(own)), n.heat.writes+uint64(len(own))
-	work := replica.PartCost * len(own)
+	work := replica.WorkOf(p.Txn)
 	for range work {
 		n.writes.speed.Took(size / work)
 	}
 }
 
-// countBacklog brings the rounds up to date with the parts that wait in s.
-func (n *Node) countBacklog(s *shard) {
-	n.rounds.Deferred(&s.turn.intake, replica.PartCost*s.Backlog().Operations)
+// countParts brings the rounds and the window up to date with the parts of s.
+//
+// Parts cannot be closed early to make room, and a refund does not say that they are done with. Instead, as many
+// as one round has time for take no place in the window. That also leaves it to plain writes while parts wait for a
+// dead partner. With more room, a node would run so far ahead of a slower one that their offers never met.
+func (n *Node) countParts(s *shard) {
+	own, was, all := partLoads{s.Backlog(), s.Unanswered()}, &s.turn.parts.counted, &n.offers
+	if own == *was {
+		return
+	}
+	all.backlog = all.backlog.Plus(1, own.backlog).Plus(-1, was.backlog)
+	all.unanswered, *was = all.unanswered.Plus(1, own.unanswered).Plus(-1, was.unanswered), own
+	n.rounds.Defer(all.Allows(all.backlog.Work))
+	free := all.Allows(min(all.unanswered.Work, n.rounds.Capacity()))
+	n.writes.partsBytes = int64(all.unanswered.Bytes) * int64(free) / int64(max(1, all.unanswered.Work))
 }
 
 // mayOffer reports whether s is to close its waiting parts in this epoch. They give way to a split that
 // is ready. It could follow them only after the notice, and would then hold up the shard for a whole epoch.
 func (n *Node) mayOffer(s *shard) bool {
-	return s.Backlog().Operations > 0 && (s.State().SplitTo == 0 || s.split.at == nil || !n.hasRoomToSplit(s))
+	return s.Backlog().Work > 0 && (s.State().SplitTo == 0 || s.split.at == nil || !n.hasRoomToSplit(s))
 }
 
 // offersEarly reports whether s is to close its parts now, without waiting for the main round.
 func (n *Node) offersEarly(s *shard) bool {
-	return s.turn.offering.Early(n.epoch) && n.rounds.Phase() == pace.Opening && n.mayOffer(s)
+	return s.turn.parts.pace.Early(n.epoch) && n.rounds.Phase() == pace.Opening && n.mayOffer(s)
 }
 
-// partsDue reports whether the batch that s closes next is to have its parts, and if so makes that due.
-func (n *Node) partsDue(s *shard) bool {
-	if !s.MayClose() {
-		return false
-	}
+// A partsTurn is where the parts of a shard stand in an epoch.
+type partsTurn struct {
+	pace    pace.Offers
+	counted partLoads
+	due     bool // the next batch is that of the main round, and is to have them
+	// seq, unless zero, is the batch that has them, and work what they make.
+	seq   uint64
+	work  int
+	early bool
+}
+
+// partsDue returns how much work of parts the batch that s closes next is to have, and makes that due.
+func (n *Node) partsDue(s *shard) (work int) {
 	early := n.offersEarly(s)
+	if !early && !s.turn.parts.due || !s.MayClose() || s.rests() {
+		return 0
+	}
 	if early && len(n.writes.readmitted) > 0 {
 		n.touch(s) // Those of the last batch are on their way back.
-		return false
+		return 0
 	}
-	s.due = s.due || early
-	return early || s.turn.partsDue
+	s.due, s.turn.parts.due, s.turn.parts.early = true, false, early
+	return n.offers.Share(s.Backlog().Work, n.offers.backlog.Work)
 }
 
-// judgeOffers follows each notice of s, and each new generation.
-func (n *Node) judgeOffers(s *shard, sameGeneration bool) {
-	// Parts of a main round that were closed only now would hold up the shard for a whole epoch.
-	if s.turn.partsDue = false; n.session.interim || !sameGeneration {
-		s.turn.offering.Excuse()
+// judgeOffers learns from a notice which batches with parts were in time. An interim seal gives them no fair chance.
+func (n *Node) judgeOffers(interim bool) {
+	timely := func(s *shard) bool { return s.State().Cut.Seq >= s.turn.parts.seq }
+	for _, s := range n.routes {
+		if s.turn.parts.seq != 0 && !interim {
+			n.offers.Note(s.turn.parts.work, timely(s))
+		}
 	}
-	s.turn.offering.Sealed(n.epoch, s.State().Cut.Seq)
+	cut := n.offers.Sealed()
+	for _, s := range n.routes {
+		t := &s.turn.parts
+		if t.seq != 0 && !interim && !t.early && !cut {
+			t.pace.Sealed(n.epoch, timely(s))
+		}
+		// Parts of a main round that were closed only now would hold up the shard for a whole epoch.
+		t.seq, t.due = 0, false
+	}
 }

@@ -26,6 +26,7 @@ type pipeline struct {
 	writes     admission
 	signatures signatures
 	rounds     *pace.Rounds[*shard]
+	offers     partsFlow
 	log        writeAhead
 	computer   computer
 	commits    committer
@@ -39,6 +40,7 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 	}
 	n.writes.sizeWindow(0)
 	n.rounds = pace.NewRounds[*shard](n.writes.speed)
+	n.offers.Budget = pace.NewBudget(interval, cores)
 	n.signatures = signatures{agenda: &n.agenda, checker: checker, checked: n.onChecked}
 	n.log = writeAhead{agenda: &n.agenda, noticed: &n.upkeep.noticed}
 	n.computer = computer{

@@ -52,7 +52,7 @@ func (d *debt) add(batch *replica.Batch, now time.Duration) {
 	if d.batches == nil {
 		d.batches = map[wire.Refund]sentBatch{}
 	}
-	d.batches[wire.Refund{Shard: batch.Body.Shard, Seq: batch.Seq}] = sentBatch{now, len(batch.Raw)}
+	d.batches[wire.Refund{Shard: batch.Body.Shard, Seq: batch.Seq}] = sentBatch{now, batch.PlainBytes()}
 }
 
 // expectRefunds notes a batch that this node has just closed.
@@ -123,12 +123,10 @@ func (n *Node) inLine(s *shard, batch *replica.Batch) bool {
 // countFinished brings the allowance up to date with a shard that has advanced.
 func (n *Node) countFinished(s *shard) {
 	var bytes int64
-	if n.countBacklog(s); s.Leads() {
-		// Otherwise parts whose partner is dead would take the room of plain writes.
-		bytes = int64(s.Backlog().TriedBytes)
+	if n.countParts(s); s.Leads() {
 		for _, batch := range s.After(0) {
 			if batch.Version != nil && batch.Seq <= s.flow.refundSeq {
-				bytes += int64(len(batch.Raw))
+				bytes += int64(batch.PlainBytes())
 			}
 		}
 	}

@@ -17,8 +17,7 @@ type turn struct {
 	expectedSeq uint64        // the batch that the next seal should take, or zero
 	warm        bool          // it has taken a write since this node came to lead it
 	enqueuedAt  time.Duration // when its computing was last asked for
-	offering    pace.Offers
-	partsDue    bool // its next batch is that of the main round, and is to have its parts
+	parts       partsTurn
 	outlook     outlook
 }
 
@@ -96,8 +95,8 @@ func (n *Node) awaitTurn(s *shard, bytes int) {
 // takeTurn has the next pass close what a shard has gathered.
 func (n *Node) takeTurn(s *shard, main bool) {
 	n.rounds.Emptied(&s.turn.intake)
-	s.turn.partsDue = s.turn.partsDue || main && n.mayOffer(s)
-	if s.due = s.Leads() && (s.IntakeBytes() > 0 || s.turn.partsDue); !s.due {
+	s.turn.parts.due = s.turn.parts.due || main && n.mayOffer(s)
+	if s.due = s.Leads() && (s.IntakeBytes() > 0 || s.turn.parts.due); !s.due {
 		return
 	}
 	// A shard that is hot or has parts has had its main turn ahead of the others.
@@ -114,18 +113,17 @@ func (n *Node) closeBatches(s *shard) {
 		return
 	}
 	closed := false
-	if withParts := n.partsDue(s); s.due && !s.rests() {
-		batch := n.closeBatch(s, withParts)
-		if withParts && s.turn.partsDue && s.Offering() {
-			s.turn.offering.Closed(batch.Seq)
+	if partWork := n.partsDue(s); s.due && !s.rests() {
+		batch := n.closeBatch(s, partWork)
+		if batch != nil && s.Offering() {
+			s.turn.parts.seq, s.turn.parts.work = batch.Seq, batch.Work()-len(batch.Body.Writes())
 		}
-		s.turn.partsDue = s.turn.partsDue && !withParts
 		if closed = batch != nil; closed {
 			n.counts.Batches++
 			n.expectRefunds(s, batch)
 		}
 		n.feed(s, batch)
-		s.due = s.IntakeBytes() > 0 || s.turn.partsDue
+		s.due = s.IntakeBytes() > 0 || s.turn.parts.due
 	}
 	n.nameCut(s)
 	// A split does not wait for the intake to empty, which under a flood it never does.

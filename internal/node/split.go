@@ -62,8 +62,8 @@ func focusOf(v *store.Version, batch *replica.Batch) focus {
 
 // closeBatch closes a batch of requests, and notes where they go if they are many
 // or the shard is about to split.
-func (n *Node) closeBatch(s *shard, withParts bool) *replica.Batch {
-	before, batch := s.Head(), s.Close(withParts)
+func (n *Node) closeBatch(s *shard, partWork int) *replica.Batch {
+	before, batch := s.Head(), s.Close(partWork)
 	if batch != nil && (batch.Requests() >= focusKeys || s.State().SplitTo != 0) {
 		s.focus = focusOf(before.Version, batch)
 	}

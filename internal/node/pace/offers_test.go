@@ -17,8 +17,7 @@ func TestAShardOffersEarlyOnlyWhileItsMainRoundsKeepMissing(t *testing.T) {
 				got = append(got, 'E')
 				continue
 			}
-			o.Closed(2)
-			o.Sealed(epoch+1, map[byte]uint64{'x': 1, '.': 3}[rounds[0]])
+			o.Sealed(epoch+1, rounds[0] == '.')
 			got, rounds = append(got, rounds[0]), rounds[1:]
 		}
 		if string(got) != test.want {

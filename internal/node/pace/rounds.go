@@ -48,14 +48,16 @@ const (
 
 // An Intake is what Rounds knows of the writes that wait in one shard.
 type Intake struct {
-	bytes    int64
-	queued   bool
-	deferred int
+	bytes  int64
+	queued bool
 }
 
-// Deferred tells r how much work waits in a shard that only the main round may close, counted in writes.
-func (r *Rounds[S]) Deferred(in *Intake, writes int) {
-	r.deferred, in.deferred = r.deferred+writes-in.deferred, writes
+// Defer tells r how much work waits that only the main round may close, counted in writes.
+func (r *Rounds[S]) Defer(writes int) { r.deferred = writes }
+
+// Capacity returns how many writes the longest main round has time for.
+func (r *Rounds[S]) Capacity() int {
+	return int(r.speed.PerSecond() * (r.mostLead() - r.transit()).Seconds() * fillPercent / 100)
 }
 
 // Emptied tells r that the writes have been closed without it.

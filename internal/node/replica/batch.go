@@ -79,16 +79,31 @@ func (b *Batch) MemoryBytes() int64 {
 // Requests returns how many writes and parts the batch has. Each has a proof.
 func (b *Batch) Requests() int { return len(b.Body.Writes()) + len(b.Body.Parts()) }
 
-// PartCost is how many plain writes take as long as one operation of a part, which is both tried and taken.
-const PartCost = 2
+// An operation in the shard is tried and then taken, and costs as much as two plain writes.
+// Every operation of the transaction is sent, parsed, hashed and logged, and othersPerWrite cost as much as one.
+const writesPerOwn, othersPerWrite = 2, 16
+
+// WorkOf returns about how many plain writes take as long as a part.
+func WorkOf(part *wire.Txn) int { return writesPerOwn*len(part.Own()) + len(part.Ops)/othersPerWrite }
 
 // Work returns about how many plain writes take as long as the batch, with its commit batch if it gets one.
 func (b *Batch) Work() int {
 	work, parts := len(b.Body.Writes()), b.Body.Parts()
 	for i := range parts {
-		work += PartCost * len(parts[i].Own())
+		work += WorkOf(&parts[i])
 	}
 	return work
+}
+
+// PlainBytes returns about how much of the batch's encoding is not parts.
+func (b *Batch) PlainBytes() (bytes int) {
+	if len(b.Body.Parts()) == 0 {
+		return len(b.Raw)
+	}
+	for _, w := range b.Body.Writes() {
+		bytes += w.Size()
+	}
+	return bytes
 }
 
 func (b *Batch) computed() bool { return b.Version != nil }

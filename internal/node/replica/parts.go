@@ -13,7 +13,7 @@ import (
 // the primary has heard of that epoch it answers none. Then it answers those that are decided, and the
 // others are admitted again as if they had just come.
 
-// partEpochs is for how many epochs a part is tried, unless it is still favoured then.
+// partEpochs is for how many epochs a part is tried, from its first batch on, unless it is still favoured then.
 const partEpochs = 4
 
 var conflict = wire.Result{Outcome: wire.Refused, Reason: wire.Conflict}
@@ -23,8 +23,8 @@ type Part struct {
 	Txn    *wire.Txn // valid, and hashed
 	Ticket Ticket
 
-	lastEpoch uint64 // the last that may take it; zero until it is admitted
-	tried     bool   // it has been in a batch
+	lastEpoch uint64 // the last that may take it; zero until it has been in a batch
+	seen      bool   // it was waiting when a batch took parts
 	rank      uint8  // of the favour that the seal of that batch gave it (T5)
 }
 
@@ -34,44 +34,48 @@ type partWaiter struct {
 	*Part
 }
 
-// A Backlog measures the parts that wait for a batch.
-type Backlog struct {
-	Operations int // in this shard
-	Bytes      int
-	// TriedBytes is the size of those that wait for another shard or a rival, and not for this node.
-	TriedBytes int
+// A Load measures some parts.
+type Load struct {
+	Work  int // by WorkOf
+	Bytes int
 }
+
+// Plus returns l with sign times o added.
+func (l Load) Plus(sign int, o Load) Load { return Load{l.Work + sign*o.Work, l.Bytes + sign*o.Bytes} }
+
+func (p *Part) load() Load { return Load{WorkOf(p.Txn), p.Txn.Size()} }
 
 // partQueue has a primary's parts.
 type partQueue struct {
 	waiting []*Part
-	backlog Backlog
 	pending map[wire.Fingerprint]place // those in the chain that are waited for
+	// backlog is the load of the first kind, and ordered that of the second.
+	backlog, ordered Load
 }
 
 func (q *partQueue) add(p *Part) {
-	size := p.Txn.Size()
-	q.waiting = append(q.waiting, p)
-	q.backlog.Operations, q.backlog.Bytes = q.backlog.Operations+len(p.Txn.Own()), q.backlog.Bytes+size
-	if p.tried {
-		q.backlog.TriedBytes += size
-	}
+	q.waiting, q.backlog = append(q.waiting, p), q.backlog.Plus(1, p.load())
 }
 
 func (q *partQueue) takeAll() (all []*Part) {
-	all, q.waiting, q.backlog = q.waiting, nil, Backlog{}
+	all, q.waiting, q.backlog = q.waiting, nil, Load{}
 	return all
 }
 
-// Backlog returns how many parts wait for a batch.
-func (r *Replica) Backlog() Backlog { return r.parts.backlog }
+// await has p wait for the outcome of the part at a place.
+func (q *partQueue) await(at place, p *Part) {
+	at.batch.partWaiters, q.ordered = append(at.batch.partWaiters, partWaiter{at.index, p}), q.ordered.Plus(1, p.load())
+}
+
+// Backlog measures the parts that wait for a batch.
+func (r *Replica) Backlog() Load { return r.parts.backlog }
+
+// Unanswered measures those, and the parts that wait for a seal.
+func (r *Replica) Unanswered() Load { return r.parts.backlog.Plus(1, r.parts.ordered) }
 
 // AdmitPart queues a part that serves the shard's range.
 func (r *Replica) AdmitPart(p *Part) {
-	if p.lastEpoch == 0 {
-		p.lastEpoch = r.epoch + partEpochs
-	}
-	if r.epoch >= p.lastEpoch {
+	if p.lastEpoch != 0 && r.epoch >= p.lastEpoch {
 		r.host.Decide(p.Ticket, conflict)
 		return
 	}
@@ -94,9 +98,8 @@ func (r *Replica) Offering() bool {
 	return head != nil && len(head.Body.Parts()) > 0 && head.Body.Judged >= r.epoch
 }
 
-// closeParts moves the first of the waiting parts into b. All primaries put them in the same
-// order, so transactions that meet in several shards cannot block each other (T2).
-func (r *Replica) closeParts(b *Batch, requests *wire.Requests, proofs *wire.ProofMeter) (size int) {
+// closeParts moves the first of the waiting parts into b, until they make so much work.
+func (r *Replica) closeParts(b *Batch, requests *wire.Requests, proofs *wire.ProofMeter, work int) (size int) {
 	q := &r.parts
 	waiting, oldest := q.takeAll(), r.host.OldestID(r.epoch)
 	slices.SortStableFunc(waiting, comparePriority)
@@ -105,27 +108,39 @@ func (r *Replica) closeParts(b *Batch, requests *wire.Requests, proofs *wire.Pro
 	}
 	for _, p := range waiting {
 		id := p.Txn.Fingerprint()
+		p.seen = true
 		if at, ok := q.pending[id]; ok {
-			at.batch.partWaiters = append(at.batch.partWaiters, partWaiter{at.index, p})
+			q.await(at, p)
 			continue
 		}
-		full := len(requests.Parts) == wire.MaxParts || size >= MaxBatchBytes || proofs.Bytes >= 2*maxProofBytes
+		full := work <= 0 || len(requests.Parts) == wire.MaxParts || size >= MaxBatchBytes || proofs.Bytes >= 2*maxProofBytes
 		switch verdict := r.screen(id, p.Txn.ID.Epoch, oldest, &p.Txn.Proof, p.Ticket); {
 		case verdict == answered:
 		case verdict == heldBack || full:
 			q.add(p)
 		default:
 			q.pending[id] = place{b, len(requests.Parts)}
-			b.partWaiters = append(b.partWaiters, partWaiter{len(requests.Parts), p})
+			q.await(q.pending[id], p)
 			requests.Parts, requests.CutSeq = append(requests.Parts, *p.Txn), r.base.Seq
-			size += p.Txn.Size()
+			size, work = size+p.Txn.Size(), work-WorkOf(p.Txn)
 			proofs.Add(&p.Txn.Proof)
 		}
 	}
 	return size
 }
 
+// comparePriority puts parts in the same order on all primaries, so that transactions which meet in several
+// shards cannot go on blocking each other (T2). Only new parts keep their order of arrival, after the rest.
+// The last to come may have missed another shard's round, and would take down all the offers that need them.
 func comparePriority(a, b *Part) int {
+	switch {
+	case !a.seen && !b.seen:
+		return 0
+	case !a.seen:
+		return 1
+	case !b.seen:
+		return -1
+	}
 	if c := cmp.Or(cmp.Compare(b.rank, a.rank), cmp.Compare(a.Txn.ID.Epoch, b.Txn.ID.Epoch)); c != 0 {
 		return c
 	}
@@ -142,7 +157,7 @@ func (r *Replica) Lapse() {
 		if b.Body.Judged < r.epoch && b.computed() {
 			r.answerParts(b, func(w partWaiter) (done bool) {
 				if b.Met[w.index] {
-					r.retry(w.Part, 0)
+					r.retry(w.Part, b, 0)
 				}
 				return b.Met[w.index]
 			})
@@ -164,7 +179,7 @@ func (r *Replica) decideParts(b *Batch, cut *cutIDs) {
 			// Its condition has failed in another shard, and here it would only block its keys.
 			r.host.Decide(w.Ticket, conflict)
 		} else {
-			r.retry(w.Part, favoured.Of(w.index))
+			r.retry(w.Part, b, favoured.Of(w.index))
 		}
 		return true
 	})
@@ -174,7 +189,7 @@ func (r *Replica) decideParts(b *Batch, cut *cutIDs) {
 func (r *Replica) releaseParts(b *Batch, dead bool) {
 	r.answerParts(b, func(w partWaiter) bool {
 		if dead {
-			r.retry(w.Part, 0)
+			r.retry(w.Part, b, 0)
 		} else {
 			r.host.Decide(w.Ticket, mayBeSealed)
 		}
@@ -182,8 +197,9 @@ func (r *Replica) releaseParts(b *Batch, dead bool) {
 	})
 }
 
-func (r *Replica) retry(p *Part, rank uint8) {
-	if p.tried, p.rank = true, rank; rank > 0 {
+func (r *Replica) retry(p *Part, b *Batch, rank uint8) {
+	p.lastEpoch = cmp.Or(p.lastEpoch, b.Body.Judged+partEpochs)
+	if p.rank = rank; rank > 0 {
 		// Giving it up here would drop all that come after it in its other shards.
 		p.lastEpoch = max(p.lastEpoch, r.epoch+1)
 	}
@@ -196,6 +212,7 @@ func (r *Replica) answerParts(b *Batch, f func(partWaiter) (done bool)) {
 		done := f(w)
 		if done {
 			delete(r.parts.pending, w.Txn.Fingerprint())
+			r.parts.ordered = r.parts.ordered.Plus(-1, w.load())
 		}
 		return done
 	})

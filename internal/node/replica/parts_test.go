@@ -9,6 +9,8 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
+const allParts = 1 << 20
+
 // partOf returns a transaction of one put. Its condition fails if the key is "taken".
 func partOf(key string, epoch uint64) wire.Txn {
 	part := wire.Txn{ID: wire.RequestID{Epoch: epoch}, Ops: []wire.Op{{Key: []byte(key)}}}
@@ -35,7 +37,7 @@ func (b *bench) readmit() (tickets []uint32) {
 
 // mainRound closes and computes a batch with the waiting parts.
 func (b *bench) mainRound() *Batch {
-	s := b.Close(true)
+	s := b.Close(allParts)
 	if b.compute(); s != nil {
 		s.Durable = true
 	}
@@ -74,21 +76,31 @@ func TestT2PrimariesOrderPartsAlikeWithTheFavouredFirst(t *testing.T) {
 	var orders [][]string
 	for range 2 {
 		b := newBench(t, 1)
+		b.hear()
 		b.epoch++
 		b.hear()
 		for i, part := range parts {
 			b.admit(uint32(i), part)
 		}
-		if b.Close(false) != nil {
+		if b.Close(0) != nil {
 			t.Fatal("parts were closed outside the main round")
 		}
 		first := b.mainRound()
+		if got := keysOf(first); got[0] != string(parts[0].Ops[0].Key) || got[3] != string(parts[3].Ops[0].Key) {
+			t.Errorf("new parts are not in their order of arrival: %v", got)
+		}
+		b.take(first)
+		b.state.Favoured = nil
+		b.hear()
+		b.readmit()
+		b.admit(9, partOf("new", 1))
+		first = b.mainRound()
 		b.take(first)
 		b.state.Favoured = wire.Ranks{0, 0, 1, 2}
 		b.hear()
 		b.readmit()
 		got, before := keysOf(b.mainRound()), keysOf(first)
-		if want := []string{before[3], before[2], before[0], before[1]}; before[0] != "old" || !slices.Equal(got, want) {
+		if want := []string{before[3], before[2], "old"}; before[4] != "new" || !slices.Equal(got[:3], want) {
 			t.Errorf("after %v: got %v, want %v", before, got, want)
 		}
 		orders = append(orders, before)
@@ -125,8 +137,25 @@ func TestT2ABatchTakesOnlySoManyParts(t *testing.T) {
 	for i := range wire.MaxParts + 1 {
 		b.admit(uint32(i), partOf(string([]byte{byte(i), byte(i >> 8)}), 0))
 	}
-	if got := len(b.mainRound().Body.Parts()); got != wire.MaxParts || b.Backlog().Operations != 1 {
-		t.Errorf("%d parts are in the batch, and %d wait", got, b.Backlog().Operations)
+	if got := len(b.mainRound().Body.Parts()); got != wire.MaxParts || b.Backlog().Work != writesPerOwn {
+		t.Errorf("%d parts are in the batch, and %d wait", got, b.Backlog().Work/writesPerOwn)
+	}
+}
+
+func TestT2PartsThatARoundHasNoTimeForKeepTheirEpochs(t *testing.T) {
+	b := newBench(t, 1)
+	b.hear()
+	for i := range 2 * partEpochs {
+		b.admit(uint32(i), partOf(string(rune('a'+i)), 0))
+	}
+	for epoch := range 2 * partEpochs {
+		s := b.Close(1)
+		if b.compute(); s == nil || len(keysOf(s)) != 1 {
+			t.Fatalf("epoch %d has the batch %+v", epoch, s)
+		}
+		s.Durable = true
+		b.take(s, 0)
+		b.hear()
 	}
 }
 
@@ -134,11 +163,11 @@ func TestT4OffersAreAttestedForOneEpochInWhichNoBatchFollows(t *testing.T) {
 	b := newBench(t, 1)
 	b.admit(0, partOf("a", 0))
 	b.mainRound()
-	if b.put(1, 1, "b"); b.Close(true) != nil || b.attestations()[0].Offers == nil {
+	if b.put(1, 1, "b"); b.Close(allParts) != nil || b.attestations()[0].Offers == nil {
 		t.Error("a batch follows the offers, or they are not attested")
 	}
 	b.epoch++
-	if b.hear(); b.attestations()[0].Offers != nil || b.Close(false) == nil {
+	if b.hear(); b.attestations()[0].Offers != nil || b.Close(0) == nil {
 		t.Error("the offers outlast their epoch")
 	}
 }
@@ -181,8 +210,8 @@ func TestT9EachPartIsAnsweredOrTriedAgain(t *testing.T) {
 	other := b.repaired()
 	other.admit(0, partOf("a", 0))
 	other.admit(1, partOf("taken", 0))
-	other.Close(true)
-	if other.recall(new(IDPool), b.share); other.Close(true) != nil {
+	other.Close(allParts)
+	if other.recall(new(IDPool), b.share); other.Close(allParts) != nil {
 		t.Error("a decided part was ordered again")
 	}
 	other.want(0, sealed)

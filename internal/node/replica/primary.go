@@ -83,10 +83,10 @@ func (r *Replica) mayExtend() bool {
 // before is computed, so batches grow, and cost less for each write, when the node is busy.
 func (r *Replica) MayClose() bool { return r.mayExtend() && r.Head().computed() }
 
-// Close orders the queued writes into a batch, and after them the queued parts if
-// asked. It returns the batch, or nil if there is none yet.
-func (r *Replica) Close(withParts bool) *Batch {
-	withParts = withParts && len(r.parts.waiting) > 0
+// Close orders the queued writes into a batch, and after them queued parts until those
+// make partWork, by WorkOf. It returns the batch, or nil if there is none yet.
+func (r *Replica) Close(partWork int) *Batch {
+	withParts := partWork > 0 && len(r.parts.waiting) > 0
 	if len(r.intake) == 0 && !withParts || !r.MayClose() {
 		return nil
 	}
@@ -94,7 +94,7 @@ func (r *Replica) Close(withParts bool) *Batch {
 	b := &Batch{Body: wire.Batch{Action: requests}}
 	size := r.closeWrites(b, requests, proofs)
 	if withParts {
-		size += r.closeParts(b, requests, proofs)
+		size += r.closeParts(b, requests, proofs, partWork)
 	}
 	if b.Requests() == 0 {
 		return nil

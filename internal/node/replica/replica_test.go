@@ -81,7 +81,7 @@ func (b *bench) compute() {
 // batch closes and computes a batch of one write.
 func (b *bench) batch(id byte) *Batch {
 	b.put(uint32(id), id, string([]byte{id}))
-	s := b.Close(false)
+	s := b.Close(0)
 	b.compute()
 	return s
 }
@@ -116,7 +116,7 @@ func (b *bench) outwait() {
 	for b.recall(new(IDPool), func(*Recall) [][]byte { return nil }) {
 	}
 	b.passed += recallHope
-	b.Close(false)
+	b.Close(0)
 }
 
 func (b *bench) receive(s *Batch, from wire.Peer) {
@@ -183,7 +183,7 @@ func (b *bench) want(ticket uint32, want wire.Result) {
 func TestR1AttestsOnlyWhatIsDurableAndComputed(t *testing.T) {
 	b := newBench(t, 1)
 	b.put(0, 0, "a")
-	s := b.Close(false)
+	s := b.Close(0)
 	s.Applied = []bool{true}
 	for _, c := range []struct {
 		durable bool
@@ -201,10 +201,10 @@ func TestR5AnswersWaitForTheSeal(t *testing.T) {
 	b := newBench(t, 1)
 	b.put(0, 0, "a")
 	b.put(1, 1, "taken")
-	b.Close(false)
+	b.Close(0)
 	b.compute()
 	b.put(2, 2, "a")
-	second := b.Close(false)
+	second := b.Close(0)
 	if b.hear(); len(b.results) > 0 {
 		t.Fatalf("answered %v before any seal", b.results)
 	}
@@ -232,7 +232,7 @@ func TestR7RetriesApplyOnceAcrossAFailover(t *testing.T) {
 	backup.hear()
 	s := primary.batch(9)
 	primary.put(1, 9, "\x09")
-	if primary.Close(false) != nil {
+	if primary.Close(0) != nil {
 		t.Error("a retry of a pending write made a batch")
 	}
 	backup.receive(s, 1)

@@ -90,7 +90,7 @@ func TestR17APrimaryLeavesOutWhatABackupWouldRefuse(t *testing.T) {
 	b := newBench(t, 1)
 	for ticket, standing := range []Standing{Expiring, Expired, Barred} {
 		b.put(uint32(ticket), 0, "a")
-		if b.standing = standing; b.Close(false) != nil {
+		if b.standing = standing; b.Close(0) != nil {
 			t.Errorf("a signer of standing %d got into a batch", standing)
 		}
 		b.want(uint32(ticket), wire.Result{Outcome: wire.Refused, Reason: wire.Forbidden})
@@ -195,7 +195,7 @@ func TestABatchsProofsFitInAMessage(t *testing.T) {
 		w.Proof.Group = &wire.Group{Signer: &wire.Signer{Certificate: certificate}}
 		b.Admit(&w, Ticket{})
 	}
-	s := b.Close(false)
+	s := b.Close(0)
 	m := &wire.Replicate{Batches: []wire.ProvenBatch{{Raw: s.Raw, Proofs: s.Evidence.Proofs}}}
 	if got := len(wire.Append(nil, m)); got > wire.MaxMessageBytes/2 {
 		t.Errorf("a batch takes %d bytes with its proofs", got)
@@ -245,7 +245,7 @@ func TestR7ASlowRecallLeavesARetryOpen(t *testing.T) {
 	for b.IDsFrom() > 0 {
 		b.batch(0)
 		b.passed += recallHope - 1
-		b.Close(false)
+		b.Close(0)
 		b.want(0, wire.Result{Outcome: wire.Refused, Reason: wire.Recovering})
 		if !b.recall(new(IDPool), source.share) {
 			t.Fatal("the ids were not taken")

@@ -1,0 +1,69 @@
+package pace
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A Budget is cut when more than one part in lateShare of the work has missed its seal. It is then
+	// keptPercent of what was in time, but at least one part in deepestCut of all.
+	lateShare   = 8
+	keptPercent = 85
+	deepestCut  = 3
+	// It grows by growth times the square of the epochs since, so it is slow to cause the next cut, and yet soon recovers.
+	growth = 0.003
+	// It never falls below floorPercent of an epoch's work, at the assumed cost.
+	floorPercent = 3
+)
+
+// A Budget is how much work the parts of transactions may give a node in one epoch, counted in writes.
+//
+// Offers that miss their seal are lost, and so are those that depend on them in other shards. A backlog that
+// is too much for one round would therefore never shrink. The backups' time counts as well as this node's,
+// so the limit is found by trying. Each shard gets the same share of its backlog. All order their parts alike,
+// so they choose mostly the same transactions.
+type Budget struct {
+	floor, limit, calmEpochs float64
+
+	// These are of the current epoch.
+	backlog      int // the most that has waited in all shards
+	timely, late int
+}
+
+// NewBudget returns a Budget that limits nothing until some offers are late.
+func NewBudget(interval time.Duration, cores int) *Budget {
+	return &Budget{floor: float64(cores) * float64(interval*floorPercent/100) / float64(assumedWriteCost), limit: math.Inf(1)}
+}
+
+// Share returns how much of its backlog a shard may close now, given that of all shards.
+func (b *Budget) Share(own, all int) int {
+	b.backlog = max(b.backlog, all, own, 1)
+	return int(math.Ceil(float64(own) * min(1, b.limit/float64(b.backlog))))
+}
+
+// Allows returns how much of some work one epoch may have.
+func (b *Budget) Allows(work int) int { return int(min(float64(work), b.limit)) }
+
+// Note counts the work of one batch with parts, which the seal has taken or not.
+func (b *Budget) Note(work int, timely bool) {
+	if timely {
+		b.timely += work
+	} else {
+		b.late += work
+	}
+}
+
+// Sealed ends an epoch whose batches have been noted. It reports whether the limit was cut, which may cure their lateness.
+func (b *Budget) Sealed() (cut bool) {
+	all := float64(b.timely + b.late)
+	switch late := float64(b.late*lateShare) > all; {
+	case !late:
+		b.calmEpochs++
+		b.limit *= 1 + growth*b.calmEpochs*b.calmEpochs
+	case min(all, b.limit) > b.floor:
+		b.limit, b.calmEpochs, cut = max(b.floor, float64(b.timely)*keptPercent/100, min(all, b.limit)/deepestCut), 0, true
+	}
+	b.backlog, b.timely, b.late = 0, 0, 0
+	return cut
+}

@@ -1,0 +1,43 @@
+package pace
+
+import (
+	"testing"
+	"time"
+)
+
+// rounds has ten shards share a backlog, on a node that gets so much work to the sealers in time.
+// It returns the work of the epochs in which all was in time, since a few late shards spoil the rest.
+func rounds(b *Budget, epochs, backlog, capacity int) (done int) {
+	for range epochs {
+		closed := 0
+		for range 10 {
+			work := b.Share(backlog/10, backlog-closed)
+			closed += work
+			b.Note(work, closed <= capacity)
+		}
+		if b.Sealed(); closed <= capacity {
+			done += closed
+		}
+	}
+	return done
+}
+
+func TestABudgetFindsWhatARoundHasTimeFor(t *testing.T) {
+	const capacity, epochs = 10_000, 300
+	for _, backlog := range []int{capacity, 2 * capacity, 100 * capacity} {
+		if got := rounds(NewBudget(2*time.Second, 1), epochs, backlog, capacity); got < epochs*capacity*65/100 {
+			t.Errorf("with a backlog of %d, %d was done in each epoch", backlog, got/epochs)
+		}
+	}
+}
+
+func TestABudgetRecoversFromAStallAndIsNotCutForEver(t *testing.T) {
+	b := NewBudget(2*time.Second, 1)
+	rounds(b, 10, 10_000, 0)
+	if b.Note(b.Share(10_000, 10_000), false); b.Sealed() || b.Allows(10_000) != 300 {
+		t.Errorf("after a stall it allows %d, or is still being cut", b.Allows(10_000))
+	}
+	if rounds(b, 20, 10_000, 10_000); b.Allows(10_000) != 10_000 {
+		t.Errorf("20 epochs later it allows %d", b.Allows(10_000))
+	}
+}
