@@ -3,21 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (30)
-
-### Lost data
-
-- [When unread steps come back, the copy that is behind goes with its pinned and past epochs](bugs/outranked-copy-takes-its-past.md)
-- [A node that missed no write is repaired beside one unread log, and goes bad if only a part of it comes back](bugs/part-of-an-unread-log-comes-back.md)
-- [Batches that are stored below an unread repair spoil its version when the read comes back](bugs/replay-below-an-unread-repair.md)
-- [When failed reads come back, a node can keep the copy of a shard that lacks its pins](bugs/resumed-copy-ends-a-pin.md)
-- [On a full disk, an unread mark that a shard once left can still end its idle copy](bugs/unread-drop-on-a-full-disk.md)
-- [A replica that replays past an unread repair loses the rows which that repair replaced](bugs/void-of-an-unread-repair.md)
-
-### Wrong answer
-
-- [Copies of most sealers, started while the originals run on unheard, give an epoch two roots](bugs/copied-majority-signs-twice.md)
-- [After two sealers have gone back at once, one that was cut off can show a root that they have replaced](bugs/unkept-root-is-shown-late.md)
+## Bugs: open (15)
 
 ### Security
 
@@ -27,13 +13,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Hang
 
-- [Sealers that return from first folders elect each other, and never take the last whole log if it comes late](bugs/founding-logs-outvote-the-last-log.md)
-- [A killed sealer that had started after the leader does not count as stopped if its name also has a silent address](bugs/late-sealer-has-a-silent-address.md)
-- [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
-- [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
 - [A process that has heard of seats which the sealers' log does not have takes no further change of seats](bugs/seats-outlive-the-log-that-had-them.md)
-- [After `--trust-disk` on emptied founding logs, the manual's steps do not start the registry](bugs/trust-disk-hides-the-founding-log.md)
-- [After a first start with `--trust-disk` has waited for a sealer, no start without the flag gives a root](bugs/trust-disk-outlasts-a-first-start.md)
 
 ### Broken promise
 
@@ -42,7 +22,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In a network split, a publisher behind a front fails writes to healthy shards](bugs/front-passes-a-cut-off-nodes-map.md)
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
-- [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [A segment of a Go client's range can take twice `ReadTimeout` to fail](bugs/range-segment-gets-two-timeouts.md)
 - [With witnesses that take 9 s, a Go client's first read can time out](bugs/slowest-witnesses-outlast-reads.md)
@@ -61,10 +40,11 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (404)
+## Bugs: fixed (421)
 
 ### Lost data
 
+- [Nodes that came and went lost shards for good, though a copy takes seconds](bugs/churn-outruns-repair.md)
 - [`serve` runs a copy such as `node-1.bak` in place of `node-1` about every second time, and acknowledged writes are lost with the copies](bugs/copied-folder-runs-in-place-of-its-original.md)
 - [A log that was deleted on every running member lost their shards, though each had it open](bugs/deleted-log-on-every-member.md)
 - [A repair that was cut short destroyed a shard's tables, if the start had read its steps and none of its rows](bugs/empty-looking-shard-outranks-its-tables.md)
@@ -85,6 +65,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Once no sealer had one old root, a new disk fetched no later one, so changing disks in turn lost the whole history](bugs/one-lost-root-loses-all-later-ones.md)
 - [An open that failed while the nodes started made them throw away sealed batches from intact WALs](bugs/open-error-at-start-drops-the-wal.md)
 - [A node whose shards had outgrown its memory copied no pins](bugs/outgrown-node-copies-no-pins.md)
+- [When unread steps come back, the copy that is behind goes with its pinned and past epochs](bugs/outranked-copy-takes-its-past.md)
+- [A node that missed no write is repaired beside one unread log, and goes bad if only a part of it comes back](bugs/part-of-an-unread-log-comes-back.md)
 - [A paused sealer could be replaced while it had the last copy of a slice of the opening key](bugs/paused-sealer-is-replaced.md)
 - [`pin` counts a new learner as a copy](bugs/pin-counts-a-new-learner.md)
 - [A node whose store could not be read at its start copied an old pin, which then outranked and deleted the last copy of the shard](bugs/pin-outranks-unread-shard.md)
@@ -110,7 +92,10 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A repair beside reads that failed left a copy that went bad once the disk was well](bugs/repair-beside-failed-reads.md)
 - [A node that missed no write is repaired beside two unread logs, and goes bad if only the first comes back](bugs/repair-in-place-ends-no-unread-rows.md)
 - [A node that could not read its store fetched the newest cut, which then ended the last copy of a pin](bugs/repair-outranks-an-unread-pin.md)
+- [Nodes that had been replaced still counted as an outage, so the next to die were not replaced](bugs/replaced-nodes-count-as-outage.md)
 - [Replacing the sealers in turn could destroy the opening key, since `ready` did not wait for a newcomer to fetch it](bugs/replacing-sealers-loses-opening-key.md)
+- [Batches that are stored below an unread repair spoil its version when the read comes back](bugs/replay-below-an-unread-repair.md)
+- [When failed reads come back, a node can keep the copy of a shard that lacks its pins](bugs/resumed-copy-ends-a-pin.md)
 - [A node goes on confirming writes in files that were deleted under it](bugs/running-node-misses-deleted-files.md)
 - [When running nodes' logs are replaced by exact copies, the next write is confirmed and then lost, with its shard](bugs/same-size-copy-loses-a-write.md)
 - [A `--save` that failed on a full disk destroyed the receipt that the file held](bugs/save-destroys-earlier-receipt.md)
@@ -126,10 +111,12 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Two starts that cannot read the store give their copies one life, which goes bad when the reads come back](bugs/two-unread-starts-share-a-life.md)
 - [When failed reads come back, a node can delete the newer of its two copies of a shard](bugs/unread-copy-outranks-a-later-one.md)
 - [If a start cannot read that a shard once left the node, the node deletes its later copy when the read comes back](bugs/unread-drop-ends-a-later-copy.md)
+- [On a full disk, an unread mark that a shard once left can still end its idle copy](bugs/unread-drop-on-a-full-disk.md)
 - [After a start with unread bytes, a repair can leave a copy that goes bad when they come back](bugs/unread-rows-beyond-the-last-step.md)
 - [Beside unread steps a node does not replay the only copy of a confirmed write, and the shard stays down](bugs/unread-steps-withhold-the-wal.md)
 - [If the old tables could not be read for a moment, the upgrade converted nothing and deleted the store of v0.1.0](bugs/upgrade-deletes-unread-store.md)
 - [One flipped bit in the footer of an old table made the upgrade drop the node's whole store](bugs/upgrade-one-bit-drops-store.md)
+- [A replica that replays past an unread repair loses the rows which that repair replaced](bugs/void-of-an-unread-repair.md)
 
 ### Wrong answer
 
@@ -137,6 +124,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Sealers that came back quickly from old disks showed a second root for the last epoch](bugs/bare-epoch-answers-the-roll-call.md)
 - [A cached page could be used for a key outside it, which gave a proof that does not verify](bugs/cached-page-proves-a-key-outside-it.md)
 - [With bounds given as text, the TypeScript verifier took an unrelated proof to show that a range is empty](bugs/check-range-text-bounds-accept-any-proof.md)
+- [Copies of most sealers, started while the originals run on unheard, give an epoch two roots](bugs/copied-majority-signs-twice.md)
 - [Ctrl-C on `producer | shardroot import -` could replace a good record with half of its value](bugs/ctrl-c-seals-half-a-line.md)
 - [A cache that revalidates served one old epoch as the latest, for as long as the key's value stayed the same](bugs/etag-freezes-latest-in-caches.md)
 - [`join` could call a fresh invitation expired](bugs/fresh-invitation-called-expired.md)
@@ -164,6 +152,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The status page says that sealing has stopped when only the nodes are cut off from the sealers](bugs/status-page-without-sealers-in-reach.md)
 - [TypeScript's `checkDiff` proved a key that does not exist, given a held value hash of over 32 bytes](bugs/ts-diff-false-with-long-held-hash.md)
 - [The Node.js publisher dropped a condition that was undefined, and could call an applied write refused](bugs/ts-publisher-drops-conditions.md)
+- [After two sealers have gone back at once, one that was cut off can show a root that they have replaced](bugs/unkept-root-is-shown-late.md)
 - [`watch --until E` printed changes made after E, and exited with 0 at a later epoch](bugs/watch-passes-until.md)
 - [A witnessed `get` took the old value of a node that was cut off](bugs/witnessed-first-read-is-stale.md)
 
@@ -219,6 +208,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A sealer that returned from its first folder while no sealer led was never let in, and roots stopped](bugs/first-folder-sealer-stops-roots.md)
 - [After a full stop no root comes, if a node returns from its first folder and the first sealers have all been replaced](bugs/first-folder-waits-on-roll-call.md)
 - [The first shard sealed nothing for 8 s when its split just missed a seal](bugs/first-shard-stalls-in-a-split.md)
+- [Sealers that return from first folders elect each other, and never take the last whole log if it comes late](bugs/founding-logs-outvote-the-last-log.md)
 - [Nobody can copy a shard from nodes whose disks filled during a write, so it is never made anew](bugs/full-members-keep-the-last-cut.md)
 - [A full node never learned of deletes, and stayed out of service](bugs/full-node-misses-deletes.md)
 - [A full node that was restarted never freed its old values](bugs/full-node-never-frees.md)
@@ -228,6 +218,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One false acknowledgement that named a far epoch blocked a Go client's reads for five minutes](bugs/k22-false-ack-blocks-reads.md)
 - [While roots have stopped, a node that missed the last one holds up a watch that resumes from before the window](bugs/lagging-node-holds-a-watch.md)
 - [A replica was never repaired while the sealers' answers took longer than an epoch](bugs/late-answers-keep-a-replica-from-repair.md)
+- [A killed sealer that had started after the leader does not count as stopped if its name also has a silent address](bugs/late-sealer-has-a-silent-address.md)
 - [The manual's steps do not mend emptied files behind a symbolic link](bugs/linked-folder-stays-empty.md)
 - [A sealer that was passed over with `--lost` never counts as stopped, so a plain restart during its replacement stops roots](bugs/lost-sealer-never-counts-as-stopped.md)
 - [A malformed raft message from another sealer sent a sealer into an endless loop, or made it panic](bugs/malformed-raft-message-hangs-a-sealer.md)
@@ -243,7 +234,9 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [If one sealer was far away, a killed leader got no successor](bugs/redials-put-off-elections.md)
 - [A repair kept the old values until it had all the new ones, and so filled a disk that had room for the records](bugs/repair-needs-twice-the-room.md)
 - [A repair that filled the disk took the room that the store needs to empty its log](bugs/repair-takes-the-room-for-folds.md)
+- [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
 - [A restart while a dead sealer of three was being replaced stopped roots until the operator named the dead one](bugs/restart-during-replacement-k16.md)
+- [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
 - [A watcher that resumed from outside the window could start over for ever](bugs/resumed-watch-never-catches-up.md)
 - [A sealer that was paused or cut off during a replacement stays out for as long as the successor leads](bugs/sealer-misses-a-replacement.md)
 - [A sealer whose disk hung stayed ready and up, so replacing another was allowed and stopped all roots](bugs/sealer-with-hung-disk-counts-as-up.md)
@@ -257,6 +250,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node whose log was not being read froze at its next line](bugs/stalled-log-reader-freezes-node.md)
 - [Repeating the manual's start loop made sealers forget a replacement, so no root came after the next full stop](bugs/start-loop-forgets-a-replacement.md)
 - [A killed sealer does not count as stopped if its name also has a silent address](bugs/stopped-sealer-has-a-silent-address.md)
+- [After `--trust-disk` on emptied founding logs, the manual's steps do not start the registry](bugs/trust-disk-hides-the-founding-log.md)
+- [After a first start with `--trust-disk` has waited for a sealer, no start without the flag gives a root](bugs/trust-disk-outlasts-a-first-start.md)
 - [With `--trust-disk`, sealers back from first folders do not wait for the last whole log](bugs/trust-disk-passes-over-a-founding-log.md)
 - [After a short outage, a TypeScript client's reads of large values waited for a silent seed a few at a time](bugs/ts-gets-queue-for-a-silent-seed.md)
 - [One lying seed failed every read of a TypeScript client that also had an honest one](bugs/ts-liar-uses-up-honest-seed.md)
@@ -370,6 +365,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`invite` takes `127.4` or `127.0.0.04` for a new host](bugs/odd-address-counts-as-a-new-host.md)
 - [An earlier release's `join` tried for 30 s, and ended with EOF](bugs/old-join-ends-with-eof.md)
 - [One lying node kept a watch from resuming past the window](bugs/one-liar-ends-a-watch.md)
+- [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
 - [After a restart, an outgrown node copies the shard that it had stopped following, and takes 2.5 times its --memory](bugs/outgrown-node-repairs-past-memory.md)
 - [Two nodes that went on outgrowing their memory left the shards that they share without a quorum](bugs/outgrown-nodes-lose-a-shared-quorum.md)
 - [Nodes whose pages have outgrown their memory refused deletes too, so the shard could never shrink](bugs/outgrown-nodes-refuse-deletes.md)
@@ -497,6 +493,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Placement by measured capacity](capacity.md)
 - [Catching up after a restart or a wipe](catching-up.md)
 - [Proofs that are cheap at any epoch and on any replica](cheap-proofs.md)
+- [Repair by risk](churn.md)
 - [The client: retries, freshness and speed](client.md)
 - [Whose clock dates a root](clocks.md)
 - [What a read of the registry mix costs under writes](cold-reads.md)
@@ -512,12 +509,14 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The final checks](final-check.md)
 - [What a nearly idle node pays](fixed-costs.md)
 - [Credit from the socket to the store](flow-control.md)
+- [Raft among boots: the sealers' side of the keepers](founding.md)
 - [Reading through one URL](front.md)
 - [Toward 3 billion records](full-size.md)
 - [The history checker and the fault runner](history-checker.md)
 - [The hot shard at 100,000 proofs a second: the rate, but not the latency](hot-shard.md)
 - [Requests that were half understood](http-preconditions.md)
 - [The cost of HTTP](http.md)
+- [Keepers: a few nodes record the end of the sealers' log](keepers.md)
 - [Reading the code against its libraries](library-review.md)
 - [Many keys against one root, and the newest N](many-keys.md)
 - [Membership](membership.md)
@@ -544,6 +543,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Many small nodes](scale.md)
 - [A sealer that comes back](sealer-recovery.md)
 - [The sealers](sealers.md)
+- [Setting the store aside](setting-aside.md)
 - [Signed writes](signed-writes.md)
 - [Simulating the cluster](simulation.md)
 - [Speed: the bottlenecks, in the order they were met](speed.md)

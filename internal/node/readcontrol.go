@@ -20,19 +20,18 @@ const maxPublications = 8
 type readControl struct {
 	env       machine.Env
 	service   *reads.Service
-	published func()         // called on the loop when more epochs are readable
-	kept      *atomic.Uint64 // no later epoch may be shown (R14)
+	published func() // called on the loop when more epochs are readable
 
 	provers    []atomic.Pointer[commitment.Prover] // by shard number, while the shard serves (R10)
 	queue      []publication
 	publishing bool
-	begun      uint64 // the last epoch that has left the queue
 }
 
 // A publication is an epoch on its way to the read path.
 type publication struct {
 	notice   *wire.Notice
 	versions []*store.Version
+	hearsay  []*wire.Notice // if the epoch is known only by these
 	// awaited has the places of the shards whose commit batches are being computed. The epoch waits for them
 	// until the given time, or its first readers would be turned away from all replicas at once.
 	awaited map[*shard]int
@@ -42,13 +41,8 @@ type publication struct {
 // maxCommitWait is far more than commit batches take, unless their disk or node is in trouble.
 const maxCommitWait = 250 * time.Millisecond
 
-// unkept returns the first epoch that has not begun to be published, or wire.NoEpoch.
-func (c *readControl) unkept() uint64 {
-	if len(c.queue) == 0 {
-		return wire.NoEpoch
-	}
-	return c.begun + 1
-}
+// behind reports whether an epoch is yet to be readable.
+func (c *readControl) behind() bool { return c.publishing || len(c.queue) > 0 }
 
 // prover returns the Prover of a shard that serves, or nil. Any goroutine may call it.
 func (c *readControl) prover(shard uint32) *commitment.Prover {
@@ -87,37 +81,49 @@ func (c *readControl) offer(s *shard) {
 
 // publish queues an epoch, with the states of the shards that hold it already.
 func (c *readControl) publish(m *wire.Notice, table *shardTable) {
-	p := publication{m, make([]*store.Version, len(m.Shards)), map[*shard]int{}, c.env.Now() + maxCommitWait}
+	p := publication{notice: m, versions: make([]*store.Version, len(m.Shards))}
+	p.awaited, p.until = map[*shard]int{}, c.env.Now()+maxCommitWait
 	for i := range m.Shards {
 		if s := table.shards[m.Shards[i].Shard]; s.Ready() && s.Holds() {
 			p.versions[i] = s.Base().Version
-		} else if s.Ready() && s.AwaitsCommit() {
+		} else if s.Ready() && s.AwaitsCommit() && s.State().CutEpoch == m.Epoch {
 			p.awaited[s] = i
 		}
 	}
+	c.enqueue(p)
+}
+
+// publishHearsay queues what the peers have confirmed. Readers find its states in the store.
+func (c *readControl) publishHearsay(notices []*wire.Notice) {
+	c.enqueue(publication{notice: notices[len(notices)-1], hearsay: notices})
+}
+
+func (c *readControl) enqueue(p publication) {
 	c.queue = append(c.queue, p)
 	c.queue = c.queue[max(0, len(c.queue)-maxPublications):]
 	c.startPublishing()
 }
 
-// startPublishing checks the waiting epochs' top openings and makes them readable,
-// as far as their roots have been kept.
+// startPublishing checks the waiting epochs' top openings and makes them readable, as far as they await nothing.
 func (c *readControl) startPublishing() {
 	due := 0
-	for _, p := range c.queue {
-		if p.notice.Epoch > c.kept.Load() || len(p.awaited) > 0 && c.env.Now() < p.until {
-			break
-		}
+	for due < len(c.queue) && (len(c.queue[due].awaited) == 0 || c.env.Now() >= c.queue[due].until) {
 		due++
 	}
 	if c.publishing || due == 0 {
 		return
 	}
 	queue := c.queue[:due]
-	c.queue, c.publishing, c.begun = slices.Clone(c.queue[due:]), true, queue[due-1].notice.Epoch
+	c.queue, c.publishing = slices.Clone(c.queue[due:]), true
 	c.env.Go(machine.Urgent, func() {
 		for _, p := range queue {
-			if err := c.service.Publish(p.notice, p.versions); err != nil {
+			var err error
+			if p.hearsay != nil {
+				err = c.service.PublishHearsay(p.hearsay)
+			} else {
+				err = c.service.Publish(p.notice, p.versions)
+			}
+			if err != nil {
 				c.env.Log().Error("an epoch cannot be served", "epoch", p.notice.Epoch, "error", err)
 			}
 		}

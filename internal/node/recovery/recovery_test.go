@@ -30,6 +30,7 @@ type fake struct {
 	now         time.Duration
 	epoch       uint64
 	state       wire.ShardState
+	hearsay     bool
 	full        bool
 	delivering  bool
 	steps       []uint64 // the batches that the store has
@@ -67,9 +68,6 @@ func (f *fake) Withdrawn(*Copy)                              { f.open = false }
 
 func (f *fake) Has(_ uint32, seq uint64) bool                          { return slices.Contains(f.steps, seq) }
 func (f *fake) Gaps(_ uint32, _ uint64, _ func(uint64, uint64)) uint64 { return 0 }
-func (f *fake) Vouches(uint32, uint64, bool) bool                      { return true }
-func (f *fake) MayHidePast(uint32) bool                                { return false }
-
 func (f *fake) StoredSeq(uint32) (uint64, bool) {
 	if len(f.steps) == 0 {
 		return 0, false
@@ -85,7 +83,11 @@ func (unlimited) End(bool) {}
 func (f *fake) seal(seq uint64, pins ...uint64) {
 	f.epoch++
 	f.state.Cut.Seq, f.state.CutEpoch = seq, f.epoch
-	f.Sealed(f.epoch, 0, pins)
+	if f.hearsay {
+		f.Heard(f.epoch, 0, pins)
+	} else {
+		f.Sealed(f.epoch, 0, pins)
+	}
 	f.copy.List()
 	f.copy.SetState(&f.state, f.epoch)
 }
@@ -121,6 +123,7 @@ var events = map[string]func(*fake){
 	"seal6":      func(f *fake) { f.seal(6) },
 	"replaced":   func(f *fake) { f.state.Members, f.state.Leaving = []wire.Peer{2, 3, 4}, []wire.Peer{self} },
 	"unlisted":   func(f *fake) { f.epoch++; f.Sealed(f.epoch, 0, nil); f.copy.Unlist() },
+	"hearsay":    func(f *fake) { f.hearsay = true },
 	"full":       func(f *fake) { f.full = true },
 	"delivering": func(f *fake) { f.delivering = true },
 	"1s":         func(f *fake) { f.now += time.Second },
@@ -128,7 +131,7 @@ var events = map[string]func(*fake){
 	"ok":         func(f *fake) { f.finish(nil, nil) },
 	"fails":      func(f *fake) { f.finish(errNoPeer, nil) },
 	"early":      func(f *fake) { f.finish(errNoPeer, func(a *attempt) { a.early = true }) },
-	"pin-only":   func(f *fake) { f.finish(errNoPeer, func(a *attempt) { a.pinned = true }) },
+	"pin-only":   func(f *fake) { f.finish(errNoPeer, func(a *attempt) { a.partly = true }) },
 	"corrupt":    func(f *fake) { f.finish(store.ErrDamaged, nil) },
 	"no-files":   func(f *fake) { f.finish(syscall.EMFILE, nil) },
 	"newer":      func(f *fake) { f.finish(codec.ErrVersion, nil) },
@@ -180,6 +183,9 @@ func TestTransitions(t *testing.T) {
 		{"a copy serves while it is repaired", serving + "seal6 1s", Behind, repairing},
 		{"and afterwards", serving + "seal6 1s ok", Serving, idle},
 		{"repair never goes back", "found ok seal4 20s", Unchecked, idle},
+		{"hearsay leads to repairs too", "hearsay found ok seal6 1s ok", Serving, idle},
+		{"a copy that is ahead of it is checked, and serves", "hearsay found ok seal4 ok", Serving, idle},
+		{"and is not repaired, even if it is damaged", "hearsay found corrupt seal4 20s", Unusable, idle},
 		{"damage waits for the jobs", serving + "commit bad-read", Damaged, idle},
 		{"and is then repaired", serving + "commit bad-read committed", Unusable, repairing},
 		{"damage outlasts a repair under way", serving + "seal6 1s bad-read ok", Unusable, repairing},

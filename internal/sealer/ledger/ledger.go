@@ -76,6 +76,7 @@ func Found(params scheme.Params, g *wire.Genesis) (*Ledger, error) {
 	for i := len(g.Shards); i < len(l.Shards); i++ {
 		l.Spare = append(l.Spare, uint32(i))
 	}
+	l.Committee = l.FirstCommittee()
 	l.Root = l.Sum.FromJacobian(&root).Bytes()
 	return l, errors.Join(l.allowUnsigned(g.Unsigned, wire.Grantor{}), l.index())
 }
@@ -95,12 +96,6 @@ func (l *Ledger) index() error {
 	l.indexRevocations()
 	if len(l.Shards) != l.params.Shards() {
 		return errors.New("ledger: the snapshot belongs to a registry of another shape")
-	}
-	if slices.ContainsFunc(l.Absences, func(a Absence) bool { return l.Node(a.Node) == nil }) {
-		return errors.New("ledger: an unknown node is absent")
-	}
-	if slices.ContainsFunc(l.Lapses, func(a Lapse) bool { return l.Node(a.Node) == nil }) {
-		return errors.New("ledger: an unknown node is down")
 	}
 	for i, s := range l.Shards {
 		if s == nil {
@@ -163,7 +158,6 @@ func (l *Ledger) Apply(e *Entry) Effects {
 			next := *n
 			next.Boot, next.BootCount, next.BootEpoch = r.Boot, n.BootCount+1, l.Epoch
 			l.setNode(&next)
-			l.enrol(n)
 		}
 	}
 	for i := range e.Grants {
@@ -181,6 +175,7 @@ func (l *Ledger) Apply(e *Entry) Effects {
 			effects.Granted = append(effects.Granted, e.Reliefs[i].Shard)
 		}
 	}
+	l.Committee = l.Committee.After(e.Committee)
 	return effects
 }
 

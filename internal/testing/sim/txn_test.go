@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -250,4 +251,28 @@ func TestShardsTooSlowForTheirMainRoundsStillCommitTransactions(t *testing.T) {
 			t.Errorf("it took %d epochs", c.epoch()-before)
 		}
 	}
+}
+
+// The links carry a third of the backlog in a main round, and no timing of the node's own tells it that.
+func TestABacklogTooLargeForOneRoundIsWorkedOff(t *testing.T) {
+	l := oneShard
+	l.memoryBytes, l.pageRecords = 64<<20, 128
+	c := scenario(t, l)
+	const rate = 256 << 10
+	c.Narrow, c.QueueBytes = map[[2]wire.Peer]int{{1, 2}: rate, {1, 3}: rate}, 8<<20
+	sent, txns := c.justAfterASeal(), make([]*txn, 500)
+	for i := range txns {
+		txns[i] = c.newTxn(wire.Op{Key: fmt.Append(nil, "t", i), Value: make([]byte, 400)})
+	}
+	for len(c.taken) < len(txns) {
+		for _, x := range txns {
+			if x.epoch == 0 && x.open[0] == 0 {
+				c.submitTxn(x)
+			}
+		}
+		if c.seals(1); c.epoch() > sent+20 {
+			t.Fatalf("%d transactions have been taken", len(c.taken))
+		}
+	}
+	t.Log(c.epoch() - sent)
 }
