@@ -274,5 +274,4 @@ func TestABacklogTooLargeForOneRoundIsWorkedOff(t *testing.T) {
 			t.Fatalf("%d transactions have been taken", len(c.taken))
 		}
 	}
-	t.Log(c.epoch() - sent)
 }
