@@ -81,7 +81,8 @@ func (n *Node) countParts(s *shard) {
 	all.backlog = all.backlog.Plus(1, own.backlog).Plus(-1, was.backlog)
 	all.unanswered, *was = all.unanswered.Plus(1, own.unanswered).Plus(-1, was.unanswered), own
 	n.rounds.Defer(all.Allows(all.backlog.Work))
-	free := all.Allows(min(all.unanswered.Work, n.rounds.Capacity()))
+	// However slow the node, one transaction must have room for all its parts at once.
+	free := min(all.unanswered.Work, max(all.Allows(n.rounds.Capacity()), replica.MaxTxnWork))
 	n.writes.partsBytes = int64(all.unanswered.Bytes) * int64(free) / int64(max(1, all.unanswered.Work))
 }
 

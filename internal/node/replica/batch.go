@@ -83,6 +83,9 @@ func (b *Batch) Requests() int { return len(b.Body.Writes()) + len(b.Body.Parts(
 // Every operation of the transaction is sent, parsed, hashed and logged, and othersPerWrite cost as much as one.
 const writesPerOwn, othersPerWrite = 2, 16
 
+// MaxTxnWork is the most that all the parts of one transaction make.
+const MaxTxnWork = wire.MaxTxnKeys * (writesPerOwn + wire.MaxTxnKeys/othersPerWrite)
+
 // WorkOf returns about how many plain writes take as long as a part.
 func WorkOf(part *wire.Txn) int { return writesPerOwn*len(part.Own()) + len(part.Ops)/othersPerWrite }
 

@@ -275,3 +275,17 @@ func TestABacklogTooLargeForOneRoundIsWorkedOff(t *testing.T) {
 		}
 	}
 }
+
+func TestT7ANodeThatMissedTheLastSealServesItsTransactionWithoutSealers(t *testing.T) {
+	c := scenario(t, oneShard)
+	c.justAfterASeal()
+	x := c.crossTxn()
+	c.submitTxn(x)
+	c.await("the seal", func() bool { return x.epoch != 0 })
+	c.nodes[1].stop()
+	epoch := c.restEpoch()
+	c.nodes[1].resume()
+	if c.servesSoon(c.nodes[1], c.latest(keyName(lowKey), epoch)); c.nodes[1].node().Status().Repairs > 0 {
+		t.Error("it was repaired")
+	}
+}
