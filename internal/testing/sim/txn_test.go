@@ -243,7 +243,9 @@ func TestT4NoLieOfAPrimaryGetsHalfATransactionApplied(t *testing.T) {
 
 func TestShardsTooSlowForTheirMainRoundsStillCommitTransactions(t *testing.T) {
 	c := scenario(t, apart)
-	c.Distance = c.interval / 10
+	for _, p := range c.nodes {
+		p.JobTime = c.interval / 5
+	}
 	c.seals(8)
 	for range 8 {
 		before := c.epoch()
