@@ -77,43 +77,52 @@ sabotage "the check for a retried write" ': R7:' \
 sabotage "waiting for a backup that lags" 'and its backup has' \
 	internal/node/allowance.go '-a.overdueBytes' ''
 
-sabotage "the sealers' roll call" ': R4:' \
-	internal/sealer/rollcall.go 's.vouched = s.sealersVouch() ||' 's.vouched = true ||'
-
-sabotage "keeping a root before it is shown" 'R14:' \
-	internal/node/readcontrol.go '<= c.kept.Load()' '<= c.kept.Load()+wire.NoEpoch/2'
-
-sabotage "keeping a root that a reader asked for" 'R14:' \
-	internal/node/kept.go 'asked.Epoch == wire.NoEpoch ||' 'true ||'
-
 sabotage "the majority's clock" 'is dated' \
 	internal/sealer/clock.go 'c.reading(kind(&c.CheckIn), now, own))' 'own)'
 
 judges=(./internal/sealer -skip RandomFaults)
 
-sabotage "sparing a log that cannot be read" 'FAIL: TestLogsThatCannotBeRead' \
-	internal/sealer/consensus/reading.go 'g.TrustDisk && !durable.IsUnreadable(r.flaw)' 'true'
+sabotage "reading a flawed log again" 'FAIL: TestLogsThatCannotBeRead' \
+	internal/sealer/consensus/disk.go 'd.flaw == nil || d.rereading' 'true || d.rereading'
 
 sabotage "noticing a displaced log" 'FAIL: TestFilesPutOverALiveLog' \
-	internal/sealer/consensus/writer.go 'return errDisplaced' 'return nil'
+	internal/sealer/consensus/logfile/file.go '!durable.Displaced(f.disk, f.path, f.file, f.size)' 'true'
 
-sabotage "the silence of a first folder" 'FAIL: TestFirstFoldersDoNotVote' \
-	internal/sealer/consensus/admission.go 'g.facts.Learner, g.returned = true, true' 'g.returned = false'
+guard "holding an entry until it is kept" internal/sealer/consensus TestNoStormForks \
+	internal/sealer/consensus/keeping.go 'index > g.kept && r.keepers.ToKeep(committee, r.log.Mark(index), r.timing.clock).Short == 0' 'index > g.kept'
 
-sabotage "waiting for every node" 'signed two roots' \
-	internal/sealer/rollcall.go 'len(awaited) == 0 ||' 'len(awaited) < roll/2 ||'
+guard "a founder's regard for the hash of a mark" internal/sealer TestASealThatWasNeverCommitted \
+	internal/sealer/consensus/logfile/log.go ' && own.Hash == m.Hash' ''
 
-guard "a newcomer's wait for a kept root" internal/sealer TestANewcomerIsNotTheFirst \
-	internal/sealer/ledger/absence.go '!found && before.BootCount == 0 &&' 'false && !found &&'
+guard "the keepers' promise before a founding" internal/sealer/consensus/founding TestFounding \
+	internal/sealer/consensus/founding/founding.go 'case !f.enough(f.keepers.ToFound(committee, promised, now)):' 'case false:'
 
-guard "the return of an ended sealer" internal/sealer TestASealerThatWasTakenForDead \
-	internal/sealer/consensus/ended.go ' && boots[g.outlivedSeat] == g.outlived' ''
+guard "keeping the base before a group starts" internal/sealer/consensus/founding TestFounding \
+	internal/sealer/consensus/founding/founding.go 'f.enough(f.keepers.ToKeep(committee, f.base, now))' 'len(committee.Keepers) > 0'
 
-sabotage "holding back a seal of an old disk" 'FAIL: TestASealThatWasNeverCommitted' \
-	internal/sealer/rollcall.go 'return s.vouched || t.witnessed' 'return true'
+guard "the sealers' marks beside few keepers'" internal/sealer/consensus/quorum TestQuorums \
+	internal/sealer/consensus/quorum/quorum.go ' && len(t.failing(marked)) == 0' ''
 
-sabotage "an emptied sealer's wait for all" 'FAIL: TestEmptiedSealersWait' \
-	internal/sealer/consensus/admission.go 'g.trusting() && len(g.awaited()) == 0' 'g.trusting()'
+guard "the sealers' own keepers in a founding" internal/sealer TestWhatFewKeepersHaveMarked \
+	internal/sealer/consensus/keeping.go 'r.keepers.Hear(from, a, r.timing.clock)' 'if from.IsSealer() && a.Round != 0 { a.Mark = wire.SignedMark{} }; r.keepers.Hear(from, a, r.timing.clock)'
+
+guard "the doubt of a group's marks that the log lacks" internal/sealer TestSealersThatArePutBack \
+	internal/sealer/consensus/keeping.go ' && highest.Index > r.applied &&' ' && false &&'
+
+guard "the roots in the keepers' answers" internal/sealer TestOldDisksDoNotGoOnBeside \
+	internal/sealer/keepers.go 'root.Epoch > epoch {' 'root.Epoch > epoch+100 {'
+
+guard "the doubt of a retired sealer's marks" internal/sealer TestARetiredKeyMakesNoMark \
+	internal/sealer/consensus/keeping.go 'from.IsSealer() || r.harmless(m)' 'true'
+
+guard "a new member's patience with its founder" internal/sealer TestSealersThatAreFarApartFoundOne \
+	internal/sealer/consensus/survey.go ' || g.members == nil && runs(g.host)' ''
+
+guard "the end of a swap before a sealer is ready" internal/sealer TestASealerIsNotReadyBeforeItsSwap \
+	internal/sealer/readiness.go 'case s.log.Swapping():' 'case false:'
+
+guard "an upgrade's wait for every log" internal/sealer/consensus TestAnUpgradeWaitsForEveryLog \
+	internal/sealer/consensus/founding/founding.go 'case len(silent) > 0:' 'case false:'
 
 judges=(./internal/testing/sim -run 'ForAWhile|LacksDescriptors|NoPeerCanRepair')
 
@@ -121,7 +130,7 @@ sabotage "keeping logged batches until a store has them" 'FAIL' \
 	internal/node/replica/chain.go ' && (!b.Logged && b.Body.Commit() == nil || b.Seq <= storedSeq)' ''
 
 sabotage "going back to a replica's own store" 'FAIL' \
-	internal/node/recovery/fallback.go 'now < f.dueAt ||' 'true ||'
+	internal/node/recovery/fallback.go '!f.due(now) ||' 'true ||'
 
 sabotage "keeping a WAL segment that could not be read" 'FAIL' \
 	internal/node/wal/wal.go ' && !slices.Contains(l.kept, s)' ''
@@ -175,32 +184,47 @@ sabotage "a split's upper half before its parent" "$lost" \
 sabotage "the end of writing after a failed fsync" 'failures told' \
 	internal/node/store/disk/write.go 'd.failure.CompareAndSwap(nil, &err)' 'true'
 
-sabotage "keeping the files of a start that could not read" 'FAIL: TestAStartThatCannotRead' \
-	internal/node/store/rows/db.go 'db.beginDoubt()' ''
-
 sabotage "keeping a step that could not be copied" 'FAIL: TestFoldsAndCleaning' \
-	internal/node/store/tidy.go 'needed[segment] > 0 ||' 'len(needed) < 0 ||'
+	internal/node/store/tidy.go 'needed[segment] > 0' 'len(needed) < 0'
 
-sabotage "the check of what replaces an unread block" 'outranked before' \
+sabotage "the check of what replaces a damaged block" 'FAIL: TestABlockThatReadsWrong' \
 	internal/node/store/rows/loss.go 'without.omitted = r.losses' ''
 
-sabotage "keeping unread history that is needed" 'FAIL: TestUnreadHistoryGoes' \
-	internal/node/store/rows/loss.go 'if r.Failure() == nil {' 'if true {'
+guard "ending a start at a failed read" internal/node/store TestAStartThatCannotRead \
+	internal/node/store/disk/holes.go 'cmp.Or(err, b.failure)' 'cmp.Or(err, nil)'
 
-sabotage "numbering new files past the unread ones" 'did not outlast' \
-	internal/node/store/rows/table.go 'db.log.Pass(seglog.Start(uint32(number >> segmentShift)))' ''
+guard "ending a fold at a failed read" internal/node/store TestUnreadHistoryGoes \
+	internal/node/store/rows/loss.go 'r.Failure() != nil' 'false'
 
-guard "numbering new lives apart from the unread ones" internal/node/store TestTheLastVersionOutlasts \
-	internal/node/store/doubt.go ' + s.dir.NamesHash()/2' ''
+guard "ending a repair at a failed read" internal/node/store TestWhatARepairCouldNotRead \
+	internal/node/store/rebuild.go 'failure = g.Failure()' ''
 
-guard "ranking lives by their batches" internal/node/store TestTheLastVersionOutlasts \
-	internal/node/store/lives.go 'r.seq >= l.seq' 'r.set >= l.current'
+guard "syncing the links before files are given up" internal/node/store TestAPowerCutWhileTheStoreIsSetAside \
+	internal/node/store/aside.go 'return durable.SyncDir(a.fs, folder)' 'return nil'
 
-guard "keeping all lives beside unread steps" internal/node/store TestTheLastVersionOutlasts \
-	internal/node/store/store.go ' && !s.dir.UnreadIn(stepsSuffix)' ''
+guard "checking values after files were given up" internal/node/store TestOneBadSectorCostsOneValue \
+	internal/node/store/aside.go 'h.badValue = len(s.asides) > 0' 'h.badValue = false'
 
-guard "logging which lives go on beside unread steps" internal/node/store TestTheLastVersionOutlasts \
-	internal/node/store/doubt.go 'err := s.moveSteps(doubted)' 'err := error(nil)'
+guard "an earlier release's voids" internal/node/store TestFoldersOfRelease \
+	internal/node/store/rows/amendments.go 's.take(deletions, v.at, 0)' ''
+
+guard "an earlier release's retractions" internal/node/store TestFoldersOfRelease \
+	internal/node/store/rows/amendments.go 's.retract(after)' ''
+
+guard "refilling a store for its WAL" internal/testing/sim TestEveryMemberSetsItsStoreAside \
+	internal/node/recovery/builder.go 'a.refill && ' 'false && '
+
+guard "reporting shards that only a folder has" internal/testing/sim TestAShardThatOnlyAFolderHas \
+	internal/node/unread.go 'n.shard(number).FoundAside()' ''
+
+guard "keeping a folder until the registry is whole" internal/testing/sim TestAShardThatOnlyAFolderHas \
+	internal/node/unread.go 'whole && nodeWhole' 'nodeWhole'
+
+guard "keeping a pin's tables on a full disk" internal/testing/sim TestAFullDiskGivesUpAFolder \
+	internal/node/unread.go ' && s.PinCopiesLacking == 0' ''
+
+guard "ranking incarnations by their batches" internal/node/store TestFoldersOfRelease \
+	internal/node/store/incarnations.go 'r.seq >= l.seq' 'r.set >= l.current'
 
 sabotage "the check of a page against its digest" 'want ErrDamaged|Load gave' \
 	internal/node/store/gather.go 'if h.matches(params, v, i, e) {' 'if h.matches(params, v, i, e) || true {'
@@ -272,15 +296,12 @@ sabotage "the records that a backfill stores again" 'has changed a version' \
 judges=(./internal/testing/sim -run 'Pin')
 
 sabotage "the copying of pins" 'still lack copies' \
-	internal/node/recovery/pins.go '&& w.mayCopy.Load() &&' '&& false &&'
+	internal/node/recovery/pins.go '&& w.mayCopy.Load():' '&& false :'
 
 sabotage "keeping a pin by its batch" 'lacks shard 0 at the pinned epoch' \
 	internal/node/store/prune.go 'slices.Contains(h.pinned, st.seq) ||' '' \
 	internal/node/recovery/pins.go 'm.pinnedSeqs(c), m.unplaced(c)' 'm.pinnedSeqs(c), m.pins' \
 	internal/node/store/prune.go 'wanted[k] = true' ''
-
-sabotage "the doubt of a pin that was copied beside unread rows" 'the copy counts' \
-	internal/node/store/backfill.go 'record.link = exposed' ''
 
 sabotage "the scrub of pins" 'node-3 to find the damage' \
 	internal/node/recovery/pins.go ', m.pinWork.scrubber.tick(m.pinnedVersions)' ''
@@ -324,7 +345,7 @@ guard "the bound on a raft message's term" internal/sealer/consensus TestNoRaftM
 	internal/sealer/consensus/messages.go 'const maxCount = math.MaxInt64' 'const maxCount = math.MaxUint64'
 
 guard "a folder of its own for the live log" internal/sealer TestFilesPutOverALiveLog \
-	internal/sealer/consensus/reading.go 'if errors.Is(flaw, fs.ErrNotExist) {' 'if _, err := g.disk.Stat(g.firstPath); err == nil {'
+	internal/sealer/consensus/logfile/read.go 'if errors.Is(flaw, fs.ErrNotExist) {' 'if _, err := f.disk.Stat(f.firstPath); err == nil {'
 
 guard "the nodes' word on a disputed time" internal/sealer TestWrongClocksAfterAFullStop \
 	internal/sealer/clock.go 'best, ok := s.jury.choose(now, walls, best)' 'ok := true'
@@ -333,7 +354,7 @@ guard "the root log's part in a sealer's readiness" internal/sealer TestSealerIs
 	internal/sealer/readiness.go '!s.stock.surveyed || s.stock.end < s.followedFrom' 'false' \
 	internal/sealer/readiness.go 'return s.stock.lack' 'return wire.Lack{}'
 
-guard "the other keepers of a sealer's slices" internal/sealer/admin TestTheLastRunningKeeper \
+guard "the other custodians of a sealer's slices" internal/sealer/admin TestTheLastRunningCustodian \
 	internal/sealer/admin/evidence.go 'needed = max(needed, len(state.Sealers)-2)' ''
 
 guard "a forced removal's regard for the past" internal/sealer/admin TestForcedRemovalGoes \
@@ -351,22 +372,11 @@ guard "the memory of recent amendments" internal/sealer/ledger TestALateCopy \
 guard "keeping a shard that was released unseen" internal/testing/sim TestAShardComesBack \
 	internal/node/recovery/found.go 'c.listing.released || c.state == Absent' 'true'
 
-# Ranking lives by their batches guards the same copy, so that goes too.
-guard "holding back a pin while the store is unread" internal/testing/sim TestAnOldPinDoesNotOutrank \
-	internal/node/recovery/pins.go 'c.repair.vital || m.unread.kept' 'c.repair.vital' \
-	internal/node/store/lives.go 'r.seq >= l.seq' 'r.set >= l.current'
-
 guard "doubting the window beside unread rows" internal/testing/sim TestAWindowThatMayNeedUnreadRows \
 	internal/node/recovery/gaps.go 'm.readableFrom(c); first < end' 'm.readableFrom(c); false'
 
 guard "the check of a pinned cut against the sealed one" internal/testing/sim TestAPinnedCutThatIsNot \
 	internal/node/recovery/builder.go 'err = b.checker(a, &a.state)(version.Values())' '_ = version'
-
-guard "blind pages in a repair in place" internal/node/store TestARepairInPlaceStaysWholeIfOnlySome \
-	internal/node/store/blind.go 'files > 1' 'false'
-
-guard "remembering blind pages between attempts" internal/node/store TestARepairInPlaceStaysWholeIfOnlySome \
-	internal/node/store/blind.go 'maps.Copy(lacking, h.lacking)' ''
 
 guard "undoing a flipped bit in a block" internal/node/store TestAFlippedBitInAnyFile \
 	internal/node/store/rows/loss.go '!disk.Mend(rows, sum)' 'true'
@@ -420,33 +430,6 @@ guard "a watch's stop at its last epoch" internal/testing/e2e TestWatchEndsAtUnt
 guard "the doubt of a retry that was not sent" internal/testing/e2e TestExitCodesSayWhatWasDone \
 	internal/app/cli/put.go 'h.retryOf != (client.RequestID{}) {' 'false {'
 
-guard "withholding a root from a node that no log has" internal/sealer TestANewcomerIsNotTheFirst \
-	internal/sealer/ledger/absence.go 'n.BootCount > 0 && ' ''
-
-guard "the roll's doubt of an emptied node" internal/sealer TestAnEmptyNodeDoesNotAnswer \
-	internal/sealer/rollcall.go 'if emptied {' 'if false {'
-
-guard "the roll's doubt of a lost node" internal/sealer TestALostNodeDoesNotAnswer \
-	internal/sealer/rollcall.go 'emptied = emptied || !s.offRoll(n, shown)' ''
-
-guard "an emptied node's wait for a notice's root" internal/testing/sim TestNoReaderGivesAnEmptied \
-	internal/node/kept.go 'n.kept.own.Load() == 0' 'false'
-
-guard "the roll's doubt of an epoch without its root" internal/sealer TestANodeThatOnlyNamesItsEpoch \
-	internal/sealer/rollcall.go '!s.settled(epoch)' 'false'
-
-guard "a new boot's doubt of what its process knew" internal/sealer TestAStaleTwinThatTakesItsNameBack \
-	internal/sealer/rollcall.go 's.boots[seat] == s.group.Boots()[seat]' 'seat >= 0'
-
-guard "the roll's doubt of a sealer that knows other boots" internal/sealer TestASealerThatWasGivenUpDoesNotVouch \
-	internal/sealer/rollcall.go ' && slices.Equal(c.Boots, s.boots)' ' && c.Asked >= s.calledAt'
-
-guard "a later term before a sealer is indispensable" internal/sealer/consensus TestOnlyAnEntryOfALaterTerm \
-	internal/sealer/consensus/ended.go ' && g.applied.Term > g.endedIn' ''
-
-guard "a closed port before a sealer counts as dead" internal/sealer TestASealerThatIsOnlyCutOff \
-	internal/sealer/deadsealer.go 'errors.Is(err, syscall.ECONNREFUSED) &&' '(errors.Is(err, syscall.ECONNREFUSED) || err != nil) &&'
-
 guard "the end of a sealer whose mend was not synced" internal/sealer TestFailedSyncOfAMend \
 	internal/sealer/mendroots.go '!errors.Is(err, archive.ErrSync)' '(true || errors.Is(err, archive.ErrSync))'
 
@@ -493,8 +476,51 @@ guard "the advised disk's room for the node's reserve" internal/node TestTheAdvi
 guard "a pin's copies before a holder's release" internal/testing/sim TestAFormerHolderStays \
 	internal/sealer/plan.go 's.health.KeepingIn(state, shard, p) != nil' 'false'
 
+guard "the keeper's fsync" internal/sealer/keeper TestNoCrashTakesBackAnAnswer \
+	internal/sealer/keeper/file.go 'err := f.handle.SyncData()' 'err := error(nil)'
+
+guard "the keeper's promise" internal/sealer/keeper TestAKeeperTakesNothingBelow \
+	internal/sealer/keeper/keeper.go '!m.Mark.Ballot.Less(r.Promise()) &&' ''
+
+guard "the silence of a keeper that cannot read" internal/sealer/keeper TestAKeeperThatCannotRead \
+	internal/sealer/keeper/keeper.go 'else if !k.read {' 'else if false {'
+
+guard "both committees in an exchange of keepers" internal/sealer/keeper TestAnExchangeNeedsBoth \
+	internal/sealer/keeper/committee.go '{c.Keepers, c.Former}' '{c.Keepers}'
+
+guard "the keeper's start before its node's" internal/testing/sim TestAFoundingWaitsForNoNodesReplay \
+	internal/testing/sim/network.go 'p.Machine != nil || p.First != nil' 'p.Machine != nil'
+
+guard "dropping the keepers that would stop a founding" internal/testing/sim TestAFullStopEndsWithout \
+	internal/sealer/ledger/committee.go 'if !couldFound(chosen) || keeper.Dwindling(chosen)' 'if false'
+
+guard "the keepers' marks, amid old disks" internal/testing/sim TestSealersAndKeepersGoBackAtRandom \
+	internal/sealer/keeper/keeper.go 'k.wanted, k.stored, k.read, k.failing = stored, stored,' 'k.read, k.failing ='
+
+guard "a founding quorum above a majority" internal/testing/sim TestSealersAndKeepersGoBackAtRandom \
+	internal/sealer/keeper/committee.go 'max(MinKeepers, (2*keepers+2)/3)' 'Majority(keepers)'
+
+guard "a last copy's haste" internal/testing/sim TestALastCopyGetsItsQuorumBack \
+	internal/sealer/planner/repair.go '(h.overdue || s.lastCopy)' 'h.overdue'
+
+guard "a learner before a member is given up" internal/testing/sim TestAShardOutlivesItsMembers \
+	internal/sealer/planner/repair.go '(h.overdue || s.lastCopy)' 'false'
+
+guard "the wait for a whole registry's restart" internal/sealer/planner TestRestartsCopyNothing \
+	internal/sealer/planner/repair.go '&& !r.startingAgain(s)' ''
+
 guard "a known copy before a pin" internal/sealer/admin TestAPinNeedsACopyOfEveryShard \
 	internal/sealer/health/history.go 'case 0:' 'case -1:'
+
+guard "the signature of a peer's notice" internal/testing/sim TestWithoutSealersALiar \
+	internal/node/hearsay/hearsay.go '!n.SignedBy(key.Origin(), key.Sealers(wire.NoEpoch))' 'false'
+
+guard "another member's answer before a node serves" internal/testing/sim TestWithoutSealersANodeServesNothing \
+	internal/node/hearsay/hearsay.go 'return ok && id != r.self' 'return ok || true' \
+	internal/node/hearsay.go 'if !h.changed {' 'if !h.changed && h.epoch != 0 {'
+
+guard "a node's silence until its own notice" internal/testing/sim TestANodeThatGoesByHearsay \
+	internal/node/review.go 'if !n.session.informed {' 'if false {'
 
 guard "asking for a missed cut" internal/testing/sim TestACutIsReplayedByANode \
 	internal/node/review.go 'n.run(n.recovery.AskMissed())' ''
@@ -660,6 +686,9 @@ guard "an epoch's wait for its commit batches" internal/testing/sim TestATransac
 
 guard "early offers from a slow shard" internal/testing/sim TestShardsTooSlow \
 	internal/node/pace/offers.go 'return epoch < o.earlyUntil' 'return false'
+
+guard "a round's budget for parts" internal/testing/sim TestABacklogTooLarge \
+	internal/node/parts.go 'n.offers.Share(s.Backlog().Work, n.offers.backlog.Work)' 's.Backlog().Work'
 
 guard "a split's priority over offers" internal/testing/sim TestAShardThatOffers \
 	internal/node/parts.go '(s.State().SplitTo == 0 ||' '(true ||'

@@ -36,6 +36,9 @@ func (n *Node) review() {
 		if !s.Ready() {
 			status.Unready++
 		}
+		if !n.session.informed {
+			continue // It goes by hearsay, and only serves reads.
+		}
 		n.reviewGaps(s)
 		if s.quorum = n.hasQuorum(s); !s.quorum && s.IntakeBytes() > 0 {
 			n.touch(s)
@@ -49,6 +52,7 @@ func (n *Node) review() {
 		}
 	}
 	status.UnsealedBytes, status.ComputeDelay = n.writes.heldBytes, n.computer.delay()
+	status.ReadsFailingFor, status.FoldersAside = n.upkeep.failures.lastedFor(n.env.Now()), n.upkeep.unread.folders
 	status.ShortOfMemory = n.short.Load() || n.outgrown != nil
 	if n.writes.full() {
 		status.WriteLimit = n.writes.speed.PerSecond()

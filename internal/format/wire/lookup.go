@@ -27,7 +27,11 @@ const (
 	Denied                         // the sender may not ask this
 	Invalid                        // the request makes no sense
 	Busy                           // too many are asking; wait, and ask no other sealer meanwhile
+	Waiting                        // sealing has stopped, and the detail says for what, starting with SealingWaits
 )
+
+// SealingWaits starts the line that says why sealing has stopped.
+const SealingWaits = "sealing waits for "
 
 // A Failure is the reply to a request that was not answered. The caller gets
 // it as an error.
@@ -157,6 +161,10 @@ type ShardStatus struct {
 	Led       bool   // its primary is one of them
 	Unhealthy []Peer // the other members
 	CopiesPin bool   // a member has yet to copy a pinned epoch from another holder
+	Copies    uint8  // as Healthy, with the learners
+	Repair    Repair // if a member is not healthy
+	// PinCopiesLacking is how many of two known copies its scarcest pin lacks.
+	PinCopiesLacking uint8
 }
 
 // Walk implements codec.Walker.
@@ -166,6 +174,9 @@ func (s *ShardStatus) Walk(c *codec.C) {
 	c.Bool(&s.Led)
 	codec.Each(c, &s.Unhealthy, codec.Uint[Peer])
 	c.Bool(&s.CopiesPin)
+	codec.Uint(c, &s.Copies)
+	codec.Uint(c, &s.Repair)
+	codec.Uint(c, &s.PinCopiesLacking)
 }
 
 // A Fault says that both backups of Shard accused its primary, Node, of a bad batch,

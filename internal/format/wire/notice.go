@@ -60,8 +60,6 @@ type Notice struct {
 	WindowInterims uint64
 	// Standby asks the node to keep a connection open to a second sealer.
 	Standby bool
-	// TellKept asks for a Report as soon as this root is kept, since absent nodes wait for that (R14).
-	TellKept bool
 	// JudgedLag is that of the Settings, with the interim seals of that time added.
 	JudgedLag uint64
 	// Shards are all that list the node as a member, learner, mirror or leaving,
@@ -77,6 +75,8 @@ type Notice struct {
 	Unsigned    []Allowance
 	// Seats is the sender's signature of the sealers in Peers, once any has changed.
 	Seats *SeatsSignature
+	// Signature lets the node store and pass on the Signed part.
+	Signature *NoticeSignature
 }
 
 // Walk implements codec.Walker.
@@ -89,7 +89,6 @@ func (n *Notice) Walk(c *codec.C) {
 	n.Interims.Walk(c)
 	codec.Uint(c, &n.WindowInterims)
 	c.Bool(&n.Standby)
-	c.Bool(&n.TellKept)
 	codec.Uint(c, &n.JudgedLag)
 	codec.List(c, &n.Shards)
 	codec.List(c, &n.Peers)
@@ -99,6 +98,7 @@ func (n *Notice) Walk(c *codec.C) {
 	codec.List(c, &n.Revoked)
 	codec.List(c, &n.Unsigned)
 	codec.Optional(c, &n.Seats)
+	codec.Optional(c, &n.Signature)
 }
 
 // WindowStart returns the oldest epoch of the window (R16).

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -118,7 +119,7 @@ func TestAPartForAnotherRangeIsRefused(t *testing.T) {
 	}
 }
 
-func TestAShardThatOffersInEveryEpochStillSplits(t *testing.T) {
+func TestAShardThatOffersInEveryEpochSplitsWithoutDelay(t *testing.T) {
 	c, split := splitting(t)
 	var transact func()
 	transact = func() {
@@ -128,7 +129,7 @@ func TestAShardThatOffersInEveryEpochStillSplits(t *testing.T) {
 	transact()
 	c.seals(2)
 	before := c.epoch()
-	if split(); c.epoch() > before+3 {
+	if split(); c.epoch() > before+2 {
 		t.Errorf("the split took %d epochs", c.epoch()-before)
 	}
 }
@@ -242,12 +243,51 @@ func TestT4NoLieOfAPrimaryGetsHalfATransactionApplied(t *testing.T) {
 
 func TestShardsTooSlowForTheirMainRoundsStillCommitTransactions(t *testing.T) {
 	c := scenario(t, apart)
-	c.Distance = c.interval / 10
+	for _, p := range c.nodes {
+		p.JobTime = c.interval / 5
+	}
 	c.seals(8)
 	for range 8 {
 		before := c.epoch()
 		if c.commitToEachShard(); c.epoch() > before+8 {
 			t.Errorf("it took %d epochs", c.epoch()-before)
 		}
+	}
+}
+
+// The links carry a third of the backlog in a main round, and no timing of the node's own tells it that.
+func TestABacklogTooLargeForOneRoundIsWorkedOff(t *testing.T) {
+	l := oneShard
+	l.memoryBytes, l.pageRecords = 64<<20, 128
+	c := scenario(t, l)
+	const rate = 256 << 10
+	c.Narrow, c.QueueBytes = map[[2]wire.Peer]int{{1, 2}: rate, {1, 3}: rate}, 8<<20
+	sent, txns := c.justAfterASeal(), make([]*txn, 500)
+	for i := range txns {
+		txns[i] = c.newTxn(wire.Op{Key: fmt.Append(nil, "t", i), Value: make([]byte, 400)})
+	}
+	for len(c.taken) < len(txns) {
+		for _, x := range txns {
+			if x.epoch == 0 && x.open[0] == 0 {
+				c.submitTxn(x)
+			}
+		}
+		if c.seals(1); c.epoch() > sent+20 {
+			t.Fatalf("%d transactions have been taken", len(c.taken))
+		}
+	}
+}
+
+func TestT7ANodeThatMissedTheLastSealServesItsTransactionWithoutSealers(t *testing.T) {
+	c := scenario(t, oneShard)
+	c.justAfterASeal()
+	x := c.crossTxn()
+	c.submitTxn(x)
+	c.await("the seal", func() bool { return x.epoch != 0 })
+	c.nodes[1].stop()
+	epoch := c.restEpoch()
+	c.nodes[1].resume()
+	if c.servesSoon(c.nodes[1], c.latest(keyName(lowKey), epoch)); c.nodes[1].node().Status().Repairs > 0 {
+		t.Error("it was repaired")
 	}
 }
