@@ -79,7 +79,7 @@ func (s *Sealer) gather(r *wire.Relay) {
 		case m.Hello != nil:
 			if m.Hello.Replaces == node.Boot && len(s.pending.Registrations) < maxPending {
 				s.pending.Registrations = append(s.pending.Registrations, ledger.Registration{Node: m.Node, Hello: *m.Hello})
-				s.offers.Reboots(node.CurrentBoot())
+				s.offers.HearHello(node, m.Hello)
 			}
 		case m.Report != nil && m.Report.Boot == node.Boot:
 			s.health.Hear(node.CurrentBoot(), m.Report)

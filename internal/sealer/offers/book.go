@@ -68,12 +68,16 @@ func (b *Book) Hear(s *ledger.State, by ledger.NodeBoot, a *wire.Attestation) {
 	}
 }
 
-// Reboots notes that a boot is about to be replaced, after which its cuts no longer fit.
-func (b *Book) Reboots(old ledger.NodeBoot) {
+// HearHello notes that a node's boot is about to be replaced, after which its cuts no longer fit.
+// A Hello that replaces nothing must not count, or a backup could keep its shards from any transaction.
+func (b *Book) HearHello(n *ledger.Node, h *wire.Hello) {
+	if h.Boot == 0 || h.Boot == n.Boot {
+		return
+	}
 	if b.rebooting == nil {
 		b.rebooting = map[ledger.NodeBoot]bool{}
 	}
-	b.rebooting[old] = true
+	b.rebooting[n.CurrentBoot()] = true
 }
 
 // Sealed forgets what was only good up to that epoch.

@@ -204,7 +204,8 @@ func TestOffersThatMustNotCount(t *testing.T) {
 		"a hand-back":       func(r *round) { r.seal.Changes = []ledger.Change{{Kind: ledger.HandBack, Shard: 1}} },
 		"a new boot": func(r *round) {
 			r.seal.Cuts[1].Backup.Node = 3
-			r.book.Reboots(r.seal.Cuts[1].Backup)
+			r.book.HearHello(&ledger.Node{PeerInfo: wire.PeerInfo{ID: 3}, Boot: 1}, &wire.Hello{Boot: 2, Replaces: 1})
+			r.book.HearHello(&ledger.Node{PeerInfo: wire.PeerInfo{ID: 2}, Boot: 1}, &wire.Hello{Boot: 1, Replaces: 1})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
