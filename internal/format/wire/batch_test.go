@@ -39,7 +39,8 @@ func sampleBatch(version, rest string) []byte {
 
 func TestEachActionKeepsItsEncoding(t *testing.T) {
 	for _, sample := range batchSamples {
-		want, raw := Batch{Shard: 1, Generation: 2, Seq: 3, Judged: 4, Action: sample.action}, sampleBatch(sample.version, sample.rest)
+		want := Batch{Shard: 1, Generation: 2, Seq: 3, Judged: 4, Action: sample.action}
+		raw := sampleBatch(sample.version, sample.rest)
 		if got := codec.Append(nil, &want); !bytes.Equal(got, raw) {
 			t.Errorf("%+v: got %x, want %x", sample.action, got, raw)
 		}

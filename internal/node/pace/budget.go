@@ -33,7 +33,8 @@ type Budget struct {
 
 // NewBudget returns a Budget that limits nothing until some offers are late.
 func NewBudget(interval time.Duration, cores int) *Budget {
-	return &Budget{floor: float64(cores) * float64(interval*floorPercent/100) / float64(assumedWriteCost), limit: math.Inf(1)}
+	floor := float64(cores) * float64(interval*floorPercent/100) / float64(assumedWriteCost)
+	return &Budget{floor: floor, limit: math.Inf(1)}
 }
 
 // Share returns how much of its backlog a shard may close now, given that of all shards.

@@ -87,7 +87,7 @@ type Rounds[S any] struct {
 
 	queue     []waiting[S] // oldest first
 	openBytes int64
-	deferred  int
+	deferred  int // writes
 
 	// The main round takes the first shards of the queue, at an even pace.
 	shards, taken   int
@@ -219,7 +219,8 @@ func (r *Rounds[S]) tooMany() bool {
 
 // light reports whether the waiting writes could be computed twice over, a tick late.
 func (r *Rounds[S]) light() bool {
-	return r.caution < machine.TickInterval && r.slowest < r.leastLead()/2 && r.needed()+r.work()+machine.TickInterval <= r.leastLead()
+	return r.caution < machine.TickInterval && r.slowest < r.leastLead()/2 &&
+		r.needed()+r.work()+machine.TickInterval <= r.leastLead()
 }
 
 // Gathering reports whether batches are worth keeping for company until the next tick. All nodes have
