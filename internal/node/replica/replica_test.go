@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"testing"
@@ -22,6 +23,8 @@ type bench struct {
 	epoch      uint64
 	results    map[uint32]wire.Result
 	readmitted []uint32
+	again      []*Part
+	allMet     bool // every part's conditions hold
 	passed     time.Duration
 	standing   Standing // of every signer
 	oldestID   uint64
@@ -47,6 +50,7 @@ func (b *bench) WantsIDs(*Replica)                      {}
 func (b *bench) Log(*Replica, *Batch)                   {}
 func (b *bench) Decide(t Ticket, r wire.Result)         { b.results[t.Index] = r }
 func (b *bench) Readmit(t Ticket, _ *wire.Write)        { b.readmitted = append(b.readmitted, t.Index) }
+func (b *bench) ReadmitPart(p *Part)                    { b.again = append(b.again, p) }
 func (b *bench) attestations() []wire.Attestation       { return b.Attest(nil) }
 
 // put admits a write whose request id is id, under ticket.
@@ -65,13 +69,19 @@ func (b *bench) compute() {
 		for _, w := range s.Body.Writes() {
 			s.Applied = append(s.Applied, w.Condition == wire.Always)
 		}
+		for _, part := range s.Body.Parts() {
+			s.Met = append(s.Met, b.allMet || part.Own()[0].Condition == wire.Always)
+		}
+		if len(s.Met) > 0 {
+			s.Offers = &wire.Offers{Epoch: s.Body.Judged + 1}
+		}
 	}
 }
 
 // batch closes and computes a batch of one write.
 func (b *bench) batch(id byte) *Batch {
 	b.put(uint32(id), id, string([]byte{id}))
-	s := b.Close()
+	s := b.Close(0)
 	b.compute()
 	return s
 }
@@ -106,7 +116,7 @@ func (b *bench) outwait() {
 	for b.recall(new(IDPool), func(*Recall) [][]byte { return nil }) {
 	}
 	b.passed += recallHope
-	b.Close()
+	b.Close(0)
 }
 
 func (b *bench) receive(s *Batch, from wire.Peer) {
@@ -123,6 +133,9 @@ func (b *bench) advance(cut wire.Position) {
 	b.state.Earlier = append(b.state.Earlier, wire.Mark{Seq: b.state.Cut.Seq, Epoch: b.state.CutEpoch})
 	b.state.Earlier = b.state.Earlier[max(0, len(b.state.Earlier)-wire.MaxEarlier):]
 	b.state.Cut, b.state.CutEpoch = cut, b.epoch
+	if sha256.Sum256(b.state.Commit) != cut.Hash {
+		b.state.Commit = nil
+	}
 }
 
 // seal has the replica close, attest and retire a cut, as it is sealed.
@@ -170,7 +183,7 @@ func (b *bench) want(ticket uint32, want wire.Result) {
 func TestR1AttestsOnlyWhatIsDurableAndComputed(t *testing.T) {
 	b := newBench(t, 1)
 	b.put(0, 0, "a")
-	s := b.Close()
+	s := b.Close(0)
 	s.Applied = []bool{true}
 	for _, c := range []struct {
 		durable bool
@@ -188,10 +201,10 @@ func TestR5AnswersWaitForTheSeal(t *testing.T) {
 	b := newBench(t, 1)
 	b.put(0, 0, "a")
 	b.put(1, 1, "taken")
-	b.Close()
+	b.Close(0)
 	b.compute()
 	b.put(2, 2, "a")
-	second := b.Close()
+	second := b.Close(0)
 	if b.hear(); len(b.results) > 0 {
 		t.Fatalf("answered %v before any seal", b.results)
 	}
@@ -219,7 +232,7 @@ func TestR7RetriesApplyOnceAcrossAFailover(t *testing.T) {
 	backup.hear()
 	s := primary.batch(9)
 	primary.put(1, 9, "\x09")
-	if primary.Close() != nil {
+	if primary.Close(0) != nil {
 		t.Error("a retry of a pending write made a batch")
 	}
 	backup.receive(s, 1)
