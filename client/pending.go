@@ -29,6 +29,7 @@ type submission struct {
 // time: whichever took it from a lane or a flight.
 type pending struct {
 	wire.Write
+	part    *part // nil unless it is one of a transaction
 	from    *submission
 	index   int
 	invalid error
@@ -43,7 +44,9 @@ type pending struct {
 	inDoubt bool
 	// left is set once it has been signed, perhaps in an earlier submission. The id then stays.
 	left bool
-	last verdict
+	// turnedAway is set once a part has been refused for another reason than a conflict.
+	turnedAway bool
+	last       verdict
 	// detours counts the backups tried after the primary stayed unreachable. One
 	// of them can tell whether the shard has a quorum.
 	detours int
@@ -62,6 +65,14 @@ func verdictOf(r wire.Result) verdict {
 }
 
 func reasonOf(r wire.Reason) Reason { return Reason(r.String()) }
+
+// Size returns the credit that p takes.
+func (p *pending) Size() int {
+	if p.isPart() {
+		return p.part.Size()
+	}
+	return p.Write.Size()
+}
 
 func (p *pending) weight() int64 { return int64(len(p.Key)+len(p.Value)) + pendingOverheadBytes }
 
@@ -101,6 +112,9 @@ func (p *pending) mayHaveMoved() bool {
 func (p *pending) record(v verdict, patience time.Duration) (retry bool) {
 	p.last = v
 	p.attempts++
+	if p.isPart() {
+		p.recordPart()
+	}
 	switch {
 	case p.decided(), v.reason == Forbidden:
 		return false
@@ -139,11 +153,14 @@ func (p *pending) deadline(patience time.Duration) time.Duration {
 	return p.startedAt + patience
 }
 
-func (p *pending) result() Result {
-	r := Result{Outcome: Refused, Reason: p.last.reason, Detail: p.last.detail, ID: RequestID(p.ID), Attempts: p.attempts}
-	if p.decided() {
-		r.Outcome, r.Epoch = p.last.outcome, p.last.epoch
-	} else if p.inDoubt {
+func (p *pending) result() Result { return p.last.result(p.ID, p.attempts, p.inDoubt) }
+
+// result returns how a write ends whose last attempt ended as v.
+func (v *verdict) result(id wire.RequestID, attempts int, inDoubt bool) Result {
+	r := Result{Outcome: Refused, Reason: v.reason, Detail: v.detail, ID: RequestID(id), Attempts: attempts}
+	if v.decides() {
+		r.Outcome, r.Epoch = v.outcome, v.epoch
+	} else if inDoubt {
 		r.Outcome = Unknown
 	}
 	return r

@@ -55,7 +55,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		}
 		sh.LearnSplits(n.stateOf)
 	}
-	if !m.Interim {
+	if n.judgeOffers(m.Interim); !m.Interim {
 		n.phaseRounds(m)
 		n.measurePace()
 	}
@@ -110,7 +110,8 @@ func supersedes(next, old *wire.ShardState) bool {
 func (n *Node) setState(s *shard, old wire.ShardState, state *wire.ShardState) bool {
 	followed := s.Follows()
 	s.List()
-	s.SetState(state, n.epoch)
+	// A follower that misses this notice could otherwise get the commit batch only by asking the sealers.
+	n.feed(s, s.SetState(state, n.epoch))
 	n.touch(s)
 	if slices.ContainsFunc(state.Mirrors, func(p wire.Peer) bool { return !slices.Contains(old.Mirrors, p) }) {
 		s.mirroredAt = n.env.Now()
@@ -120,6 +121,7 @@ func (n *Node) setState(s *shard, old wire.ShardState, state *wire.ShardState) b
 		// the new primary's first batches may have come too early to be kept.
 		s.Evict()
 		s.split.at, s.split.due, s.quorum = nil, false, n.hasQuorum(s)
+		s.turn.parts.seq = 0
 		s.flow.refundSeq, s.turn.warm = 0, s.turn.warm && old.Primary == state.Primary
 		if s.Leads() {
 			n.tookOver(s, old.Primary)
@@ -136,20 +138,27 @@ func (n *Node) reportHealth() {
 	r.Cores, r.Found = uint32(n.env.Cores()), n.recovery.ReviewListings()
 	r.Room = n.roomLeft()
 	reads := n.heat.takeEpoch()
-	r.Gaps = n.recovery.Gaps()
+	r.Gaps, r.Lags = n.recovery.Gaps(), nil
+	elapsed := min(n.env.Now()-n.session.healthAt, n.config.Settings.EpochInterval)
+	n.session.healthAt = n.env.Now()
 	for _, s := range n.ordered {
 		if !s.Listed() || !s.Follows() {
+			s.lag = wire.Lag{}
 			continue
 		}
 		read := reads[s.Shard()]
 		unready := !s.Ready() || !s.Linked()
-		if unready && n.copyStalled(s) || s.Member() && n.recovery.PinTooLarge(s.Copy) {
+		if unready && n.copyStalled(s) {
+			r.Stalled, s.lag.Stalled = append(r.Stalled, s.Shard()), s.lag.Stalled+elapsed
+		} else if !unready && s.Member() && n.recovery.PinTooLarge(s.Copy) {
 			r.Stalled = append(r.Stalled, s.Shard())
 		}
 		if unready {
-			r.Unready = append(r.Unready, s.Shard())
+			s.lag.Shard, s.lag.For = s.Shard(), s.lag.For+elapsed
+			r.Unready, r.Lags = append(r.Unready, s.Shard()), append(r.Lags, s.lag)
 			continue
 		}
+		s.lag = wire.Lag{}
 		// Backups give the size too, so that a shard is counted while it has no primary.
 		if v := s.Base().Version; read > 0 || slices.Contains(s.State().Members, n.config.Self) {
 			r.Loads = append(r.Loads, wire.Load{

@@ -9,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/offers"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -47,6 +48,7 @@ type leadership struct {
 	reviewed uint64        // the version of the committee that was last looked at
 
 	pool     pool
+	offers   offers.Book
 	checking bool
 	checkAt  time.Duration
 	// How long the checks took for the coming seal, and for the last.
@@ -77,11 +79,13 @@ func (s *Sealer) gather(r *wire.Relay) {
 		case m.Hello != nil:
 			if m.Hello.Replaces == node.Boot && len(s.pending.Registrations) < maxPending {
 				s.pending.Registrations = append(s.pending.Registrations, ledger.Registration{Node: m.Node, Hello: *m.Hello})
+				s.offers.HearHello(node, m.Hello)
 			}
 		case m.Report != nil && m.Report.Boot == node.Boot:
 			s.health.Hear(node.CurrentBoot(), m.Report)
 			for i := range m.Report.Attestations {
 				s.pool.add(state, node.CurrentBoot(), &m.Report.Attestations[i], s.judgedLag())
+				s.offers.Hear(state, node.CurrentBoot(), &m.Report.Attestations[i])
 			}
 			if s.hearHeat(m.Report.Heat); m.Report.SlowDisk {
 				s.hearSlowDisk(m.Node)
@@ -157,8 +161,9 @@ func (s *Sealer) rhythm(now time.Duration) {
 	}
 }
 
-// check gives a verdict to each shard's best candidate, and then calls done.
-func (s *Sealer) check(done func()) {
+// check gives a verdict to each shard's best candidate, next to offers, and calls then.
+func (s *Sealer) check(then func()) {
+	done := func() { s.checkOffers(then) }
 	candidates := s.pool.unchecked(&s.ledger.State)
 	if len(candidates) == 0 {
 		done()
@@ -237,6 +242,7 @@ func (s *Sealer) propose(seal *ledger.Seal, ago time.Duration) bool {
 		return false
 	}
 	seal.Epoch, seal.UnixMilli = s.ledger.Epoch+1, now.Add(-ago).UnixMilli()
+	s.offers.Choose(&s.ledger.State, seal, s.granting)
 	seal.StepsBack = s.ledger.UnixMilli-seal.UnixMilli > maxRootLead.Milliseconds()
 	if !s.log.Propose(codec.Append(make([]byte, 0, len(seal.Cuts)*usualCutBytes), &ledger.Entry{Seal: seal})) {
 		return false

@@ -11,7 +11,7 @@ import (
 // The second version of an entry added Reliefs, the third stood for Seal.StepsBack, and
 // the later ones have the rest at their end. The rules of Apply are part of the format: a log
 // that is replayed under others gives other roots.
-const reliefVersion, stepBackVersion, signedVersion, rollVersion, entryVersion = 2, 3, 4, 5, 6
+const reliefVersion, stepBackVersion, signedVersion, rollVersion, keptVersion, entryVersion = 2, 3, 4, 5, 6, 7
 
 // An Entry is one step of the sealers' log. Its parts apply in the order of its
 // fields, and each part that does not fit the state at that moment is skipped.
@@ -33,7 +33,7 @@ func (e *Entry) Walk(c *codec.C) {
 	if c.Decoding() {
 		e.earlier = version < rollVersion
 	}
-	if version >= entryVersion {
+	if version >= keptVersion {
 		codec.Optional(c, &e.Committee)
 	}
 	e.WalkFirst(c)
@@ -68,6 +68,9 @@ func (e *Entry) Walk(c *codec.C) {
 			}
 		}
 	}
+	if version >= keptVersion && e.Seal != nil {
+		e.Seal.walkOffers(c)
+	}
 	if version >= entryVersion {
 		codec.Optional(c, &e.Archive)
 	}
@@ -76,7 +79,7 @@ func (e *Entry) Walk(c *codec.C) {
 // PeekCommittee returns the Committee of an encoded Entry. It costs nothing for the many that have none.
 func PeekCommittee(data []byte) *keeper.Committee {
 	var e Entry
-	if len(data) < 2 || data[0] < entryVersion || data[1] == 0 || codec.Decode(data, &e) != nil {
+	if len(data) < 2 || data[0] < keptVersion || data[1] == 0 || codec.Decode(data, &e) != nil {
 		return nil
 	}
 	return e.Committee
@@ -184,6 +187,12 @@ type Cut struct {
 	Sums
 	Split *Split
 	IDs   wire.Hash // as in wire.Attestation; zero in an entry from before they were attested
+
+	// Second, unless nil, is sealed in its place if all such cuts of the Seal fit (T6).
+	Second *Outcome
+	// These are as in wire.ShardState.
+	Favoured wire.Ranks
+	Doomed   wire.Bitmap
 }
 
 // Walk implements codec.Walker.

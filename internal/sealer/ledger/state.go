@@ -27,7 +27,7 @@ type Shard struct {
 	MapVersion   uint64 // when its route last changed
 }
 
-// Walk implements codec.Walker. It leaves out IDs, which only a State keeps.
+// Walk implements codec.Walker. It leaves out what wire.ShardState.WalkStored does.
 func (s *Shard) Walk(c *codec.C) {
 	s.WalkStored(c)
 	codec.Each(c, &s.Top, (*codec.C).Point)
@@ -156,11 +156,11 @@ func (s *State) twoMembers(shard *Shard, a, b NodeBoot) bool {
 	return a.Node != b.Node && s.speaks(a, shard.Members) && s.speaks(b, shard.Members)
 }
 
-const signedSnapshotVersion, interimSnapshotVersion, snapshotVersion = 2, 3, 4
+const signedSnapshotVersion, interimSnapshotVersion, keptSnapshotVersion, snapshotVersion = 2, 3, 4, 5
 
 // Walk implements codec.Walker; the encoding is the log's snapshot. Version 1 ends
 // with the revocations, and lacks their epochs. Version 2 ends with the shards' IDs,
-// and version 3 with the absences.
+// version 3 with the absences, and version 4 before the archives.
 func (s *State) Walk(c *codec.C) {
 	version := uint8(snapshotVersion)
 	c.Versions(&version, snapshotVersion)
@@ -205,11 +205,14 @@ func (s *State) Walk(c *codec.C) {
 	codec.List(c, &s.Revokers)
 	codec.Each(c, &s.Recent, codec.Uint[uint64])
 	s.Interims.Walk(c)
-	if version < snapshotVersion {
+	if version < keptSnapshotVersion {
 		skipAbsences(c)
 		return
 	}
 	s.Committee.Walk(c)
 	codec.List(c, &s.Lapses)
-	s.walkArchiving(c)
+	s.walkOffers(c)
+	if version >= snapshotVersion {
+		s.walkArchiving(c)
+	}
 }

@@ -1,0 +1,222 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file is what a primary does with the parts of transactions (T2, T9).
+//
+// A part in a batch may be taken in the epoch after that batch's judged epoch, and never later. Until
+// the primary has heard of that epoch it answers none. Then it answers those that are decided, and the
+// others are admitted again as if they had just come.
+
+// partEpochs is for how many epochs a part is tried, from its first batch on, unless it is still favoured then.
+const partEpochs = 4
+
+var conflict = wire.Result{Outcome: wire.Refused, Reason: wire.Conflict}
+
+// A Part is one attempt at a part of a transaction, from its arrival until its answer.
+type Part struct {
+	Txn    *wire.Txn // valid, and hashed
+	Ticket Ticket
+
+	lastEpoch uint64 // the last that may take it; zero until it has been in a batch
+	seen      bool   // it was waiting when a batch took parts
+	rank      uint8  // of the favour that the seal of that batch gave it (T5)
+}
+
+// A partWaiter awaits the outcome of the part at index in a batch.
+type partWaiter struct {
+	index int
+	*Part
+}
+
+// A Load measures some parts.
+type Load struct {
+	Work  int // by WorkOf
+	Bytes int
+}
+
+// Plus returns l with sign times o added.
+func (l Load) Plus(sign int, o Load) Load { return Load{l.Work + sign*o.Work, l.Bytes + sign*o.Bytes} }
+
+func (p *Part) load() Load { return Load{WorkOf(p.Txn), p.Txn.Size()} }
+
+// partQueue has a primary's parts.
+type partQueue struct {
+	waiting []*Part
+	pending map[wire.Fingerprint]place // those in the chain that are waited for
+	// backlog is the load of the first kind, and ordered that of the second.
+	backlog, ordered Load
+}
+
+func (q *partQueue) add(p *Part) {
+	q.waiting, q.backlog = append(q.waiting, p), q.backlog.Plus(1, p.load())
+}
+
+func (q *partQueue) takeAll() (all []*Part) {
+	all, q.waiting, q.backlog = q.waiting, nil, Load{}
+	return all
+}
+
+// await has p wait for the outcome of the part at a place.
+func (q *partQueue) await(at place, p *Part) {
+	at.batch.partWaiters, q.ordered = append(at.batch.partWaiters, partWaiter{at.index, p}), q.ordered.Plus(1, p.load())
+}
+
+// Backlog measures the parts that wait for a batch.
+func (r *Replica) Backlog() Load { return r.parts.backlog }
+
+// Unanswered measures those, and the parts that wait for a seal.
+func (r *Replica) Unanswered() Load { return r.parts.backlog.Plus(1, r.parts.ordered) }
+
+// AdmitPart queues a part that serves the shard's range.
+func (r *Replica) AdmitPart(p *Part) {
+	if p.lastEpoch != 0 && r.epoch >= p.lastEpoch {
+		r.host.Decide(p.Ticket, conflict)
+		return
+	}
+	if idEpoch := p.Txn.ID.Epoch; idEpoch < r.ids.from && idEpoch >= r.host.OldestID(r.epoch) {
+		r.wantIDs(idEpoch) // In the main round, that would cost the part its epoch.
+	}
+	r.parts.add(p)
+}
+
+// expireParts refuses the waiting parts that have had their epochs.
+func (r *Replica) expireParts() {
+	for _, p := range r.parts.takeAll() {
+		r.AdmitPart(p)
+	}
+}
+
+// Offering reports whether the next seal may take parts of the head. No batch follows it until then (T4).
+func (r *Replica) Offering() bool {
+	head := r.Head()
+	return head != nil && len(head.Body.Parts()) > 0 && head.Body.Judged >= r.epoch
+}
+
+// closeParts moves the first of the waiting parts into b, until they make so much work.
+func (r *Replica) closeParts(b *Batch, requests *wire.Requests, proofs *wire.ProofMeter, work int) (size int) {
+	q := &r.parts
+	waiting, oldest := q.takeAll(), r.host.OldestID(r.epoch)
+	slices.SortStableFunc(waiting, comparePriority)
+	if q.pending == nil {
+		q.pending = map[wire.Fingerprint]place{}
+	}
+	for _, p := range waiting {
+		id := p.Txn.Fingerprint()
+		p.seen = true
+		if at, ok := q.pending[id]; ok {
+			q.await(at, p)
+			continue
+		}
+		full := work <= 0 || len(requests.Parts) == wire.MaxParts || size >= MaxBatchBytes || proofs.Bytes >= 2*maxProofBytes
+		switch verdict := r.screen(id, p.Txn.ID.Epoch, oldest, &p.Txn.Proof, p.Ticket); {
+		case verdict == answered:
+		case verdict == heldBack || full:
+			q.add(p)
+		default:
+			q.pending[id] = place{b, len(requests.Parts)}
+			q.await(q.pending[id], p)
+			requests.Parts, requests.CutSeq = append(requests.Parts, *p.Txn), r.base.Seq
+			size, work = size+p.Txn.Size(), work-WorkOf(p.Txn)
+			proofs.Add(&p.Txn.Proof)
+		}
+	}
+	return size
+}
+
+// comparePriority puts parts in the same order on all primaries, so that transactions which meet in several
+// shards cannot go on blocking each other (T2). Only new parts keep their order of arrival, after the rest.
+// The last to come may have missed another shard's round, and would take down all the offers that need them.
+func comparePriority(a, b *Part) int {
+	switch {
+	case !a.seen && !b.seen:
+		return 0
+	case !a.seen:
+		return 1
+	case !b.seen:
+		return -1
+	}
+	if c := cmp.Or(cmp.Compare(b.rank, a.rank), cmp.Compare(a.Txn.ID.Epoch, b.Txn.ID.Epoch)); c != 0 {
+		return c
+	}
+	return wire.CompareFingerprints(a.Txn.Fingerprint(), b.Txn.Fingerprint())
+}
+
+// Lapse readmits the parts of batches that have missed their epoch. Such a batch may still be
+// sealed, so the parts that failed their conditions in it go on waiting for that.
+func (r *Replica) Lapse() {
+	if len(r.parts.pending) == 0 || !r.linked {
+		return
+	}
+	for _, b := range r.After(r.state.Cut.Seq) {
+		if b.Body.Judged < r.epoch && b.computed() {
+			r.answerParts(b, func(w partWaiter) (done bool) {
+				if b.Met[w.index] {
+					r.retry(w.Part, b, 0)
+				}
+				return b.Met[w.index]
+			})
+		}
+	}
+}
+
+// decideParts answers the parts of one of a sealed cut's batches, or has them tried again.
+func (r *Replica) decideParts(b *Batch, cut *cutIDs) {
+	var favoured wire.Ranks
+	var doomed wire.Bitmap
+	if s := &r.state; s.CutEpoch == cut.epoch && b.Body.Judged+1 == cut.epoch {
+		favoured, doomed = s.Favoured, s.Doomed
+	}
+	r.answerParts(b, func(w partWaiter) bool {
+		if result, ok := cut.find(w.Txn.Fingerprint()); ok {
+			r.host.Decide(w.Ticket, result)
+		} else if doomed.Has(w.index) {
+			// Its condition has failed in another shard, and here it would only block its keys.
+			r.host.Decide(w.Ticket, conflict)
+		} else {
+			r.retry(w.Part, b, favoured.Of(w.index))
+		}
+		return true
+	})
+}
+
+// releaseParts is release for the parts of b.
+func (r *Replica) releaseParts(b *Batch, dead bool) {
+	r.answerParts(b, func(w partWaiter) bool {
+		if dead {
+			r.retry(w.Part, b, 0)
+		} else {
+			r.host.Decide(w.Ticket, mayBeSealed)
+		}
+		return true
+	})
+}
+
+func (r *Replica) retry(p *Part, b *Batch, rank uint8) {
+	p.lastEpoch = cmp.Or(p.lastEpoch, b.Body.Judged+partEpochs)
+	if p.rank = rank; rank > 0 {
+		// Giving it up here would drop all that come after it in its other shards.
+		p.lastEpoch = max(p.lastEpoch, r.epoch+1)
+	}
+	r.host.ReadmitPart(p)
+}
+
+// answerParts calls f for each part of b that is waited for, and forgets those that f is done with.
+func (r *Replica) answerParts(b *Batch, f func(partWaiter) (done bool)) {
+	b.partWaiters = slices.DeleteFunc(b.partWaiters, func(w partWaiter) bool {
+		done := f(w)
+		if done {
+			delete(r.parts.pending, w.Txn.Fingerprint())
+			r.parts.ordered = r.parts.ordered.Plus(-1, w.load())
+		}
+		return done
+	})
+	if len(r.parts.pending) == 0 {
+		r.parts.pending = nil
+	}
+}
