@@ -56,6 +56,6 @@ for ((turn = 1; turn <= TURNS; turn++)); do
 	until curl -fso /dev/null "127.0.0.1:$((PORT + 40))/readyz"; do sleep 1; done
 	run with
 	"$program" remove "archive-$turn" --force >/dev/null
-	kill $archive && wait $archive || true
+	{ kill $archive && wait $archive; } 2>/dev/null || true
 	archive=''
 done

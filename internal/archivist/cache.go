@@ -37,11 +37,11 @@ func (c *cache[K, V]) get(key K) (value V, ok bool) {
 }
 
 // load returns key's value, which it has made if need be. Of two that are made at once, the first is kept.
-func (c *cache[K, V]) load(key K, make func() (_ V, bytes int64, _ error)) (V, error) {
+func (c *cache[K, V]) load(key K, create func() (_ V, bytes int64, _ error)) (V, error) {
 	if value, ok := c.get(key); ok {
 		return value, nil
 	}
-	value, bytes, err := make()
+	value, bytes, err := create()
 	if err != nil {
 		return value, err
 	}

@@ -196,10 +196,10 @@ func (v *Volume) readPage(epoch uint64, keys wire.KeyRange, like []scheme.Scalar
 					p.Records, passed, ok = append(p.Records, page.Record{Key: key, ValueHash: r.hash()}), 0, s.next()
 					continue
 				}
-				switch passed++; {
-				case passed == 1:
+				switch passed++; passed {
+				case 1:
 					start = key
-				case passed == longStretch:
+				case longStretch:
 					found = append(found, wire.KeyRange{Lo: start})
 					for ; len(like) > 0; like = like[1:] {
 						var more stretches

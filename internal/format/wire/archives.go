@@ -223,7 +223,7 @@ func (d *Archives) Find(p Peer) *ArchiveInfo {
 	return nil
 }
 
-// An archive reports at least every ReportEpochs. It counts as down after three such spans, and reportSlack.
+// ReportEpochs is the longest span between an archive's reports. It counts as down after three such spans, and reportSlack.
 const ReportEpochs, reportSlack = 4, 5 * time.Second
 
 // Up reports whether a has been heard from lately.

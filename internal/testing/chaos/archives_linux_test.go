@@ -78,7 +78,7 @@ func TestANodeOnAFullDiskEndsTheHold(t *testing.T) {
 	fill()
 	e2e.Eventually(t, func() error {
 		if err := a.prove(t, "held", held); !errors.Is(err, client.ErrOutsideWindow) {
-			return fmt.Errorf("got %v at epoch %d, want it to have left the window", err, held)
+			return errors.Join(fmt.Errorf("epoch %d has not left the window", held), err)
 		}
 		return nil
 	})
