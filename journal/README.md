@@ -40,7 +40,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (421)
+## Bugs: fixed (422)
 
 ### Lost data
 
@@ -144,6 +144,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`put --retry-of` printed `refused` for an applied write, if the credential had expired meanwhile](bugs/retry-of-expired-credential.md)
 - [A second `export` into a folder spoiled the first, or reported its old epoch as a new backup](bugs/second-export-spoils-first.md)
 - [A dishonest peer could make an honest node serve proofs that do not verify](bugs/short-check-weights.md)
+- [A committee that had dropped its silent keepers let fewer faults give an epoch two roots](bugs/shrunken-committee-forks.md)
 - [A minority of wrong clocks could misdate roots](bugs/slow-clocks-win-after-a-full-stop.md)
 - [A stale twin of one sealer and an old disk of a second signed an epoch twice](bugs/stale-twin-beside-half-of-the-nodes.md)
 - [When sealing had stopped, the status page of a node that missed the last root said that the node was cut off](bugs/status-page-hides-stopped-sealing.md)

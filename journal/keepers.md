@@ -83,8 +83,9 @@ The notice to 30,000 stand-ins and the time of a failover were not measured agai
 founding quorum. A fork needs four things in a row: few keepers hear of an entry, all who may forget it do, everything restarts, and the founder misses those who remember. With that as one fault, the two weakened rules fail in
 7 and 4 seeds of 24.
 
-It then found two forks in 1,000 seeds of the unchanged code, both with five nodes. The committee had shrunk to three, one keeper and the sealers had kept an entry, and exactly those went back. That is the limit of three
-keepers, reached in a larger registry. Shrinking stays, since without it the silent nodes would stop the next restart, but the threat model's limits go by the committee at the time, and so does the test.
+It then found two forks in 1,000 seeds of the unchanged code, both with five nodes. The committee had shrunk to three, one keeper and the sealers had kept an entry, and exactly those went back. That was first taken for the limit of three
+keepers, and the test was narrowed to go by the committee at the time. It was [a bug](bugs/shrunken-committee-forks.md), and the test is as it was.
 
-After that, 1,400 seeds had no fork and lost no amendment. Two of them, 78 and 1263 at that commit, failed the last check that the window is provable: an epoch was in no sealer's archive. In both, all three sealers had gone back, so
-every copy of it was probably on a disk that the test had taken away. That was not traced.
+After that, 1,400 seeds had no fork and lost no amendment. Two of them, 78 and 1263 at that commit, failed the last check that the window is provable: an epoch was in no sealer's archive. In both, two sealers had empty or first disks, and the third founded a group and sent them
+its snapshot. Within 0.6 s, before they had fetched the old roots or called themselves ready, the third went back too. The test then returned a disk with the newest log, which was one of the two, and never the one with the archive.
+The sealers logged the loss and counted it. The test now also returns disks until they lack nothing, and both seeds then pass: the backfill finds the roots with no operator's help.

@@ -492,7 +492,13 @@ guard "the keeper's start before its node's" internal/testing/sim TestAFoundingW
 	internal/testing/sim/network.go 'p.Machine != nil || p.First != nil' 'p.Machine != nil'
 
 guard "dropping the keepers that would stop a founding" internal/testing/sim TestAFullStopEndsWithout \
-	internal/sealer/ledger/committee.go 'if !couldFound(chosen) || keeper.Dwindling(chosen)' 'if false'
+	internal/sealer/ledger/committee.go 'if !couldFound(chosen) || c.Dwindling(chosen)' 'if false'
+
+guard "the limits of a committee that has shrunk" internal/testing/sim TestTheLastKeepersMayGoBack \
+	internal/sealer/ledger/committee.go 'c.Full = min(max(c.Full, len(c.Keepers)),' 'c.Full = min(0,'
+
+guard "more keepers than most sealers' machines have" internal/testing/sim TestCopiesOfMostSealersMachines \
+	internal/sealer/keeper/committee.go 'twice <= c.Full' 'false'
 
 guard "the keepers' marks, amid old disks" internal/testing/sim TestSealersAndKeepersGoBackAtRandom \
 	internal/sealer/keeper/keeper.go 'k.wanted, k.stored, k.read, k.failing = stored, stored,' 'k.read, k.failing ='

@@ -22,6 +22,6 @@ Only something that cannot be copied with a disk tells the histories apart, such
 **Cost.** Writes that one side has acknowledged are missing on the other.
 
 **Fix.** With [keepers](../keepers.md), the originals seal only while most keepers mark their log, and the copies start only with the promise of two thirds. So the argument above holds only where the copied machines alone
-make a quorum of keepers: two machines of three. That is now a limit in [the threat model](../../docs/threat-model.md#old-disks-and-copies), which has the bound for each size. The wrong guess was that a party which each seal waits for must be outside the registry.
+make a quorum of keepers: two machines of three, or three of five with five sealers. That is now a limit in [the threat model](../../docs/threat-model.md#old-disks-and-copies), which has the bound for each size. The wrong guess was that a party which each seal waits for must be outside the registry.
 
 **Tests.** `TestCopiesOfTwoRunningMachinesGiveNoEpochTwoRoots`, and for the limit `TestCopiesOfTwoMachinesOfThreeAreTwoRegistries`.

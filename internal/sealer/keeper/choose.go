@@ -17,7 +17,7 @@ const (
 	Leaving
 	// Silent keepers stay unless another can take their place, since a site that is cut off usually returns.
 	Silent
-	// Absent keepers have been silent for long, and stay only to make up MinKeepers.
+	// Absent keepers have been silent for long, and stay only in a committee that may shrink no further.
 	Absent
 )
 
@@ -31,7 +31,7 @@ type Candidate struct {
 // keepers in one failure domain, and keeps its present members where it can. Lots, drawn by salt, decide the rest.
 //
 // If the sealers can outlive a site, so must the keepers. So a site gets at most a third of them, which leaves a
-// Founding quorum. Failing that it gets less than half, which leaves a Majority.
+// Founding quorum. Failing that it gets less than half, which leaves a Keeping one.
 func (c Committee) Choose(candidates []Candidate, sealers []wire.PeerInfo, salt uint64) []Candidate {
 	rank := func(a Candidate) uint64 {
 		_, present := slices.BinarySearch(c.Keepers, a.ID)
@@ -52,7 +52,8 @@ func (c Committee) Choose(candidates []Candidate, sealers []wire.PeerInfo, salt 
 		pool = append(pool, candidate)
 	}
 	slices.SortFunc(pool, compare)
-	for len(pool) > MinKeepers && pool[len(pool)-1].Fitness == Absent {
+	least := c.least(len(sealers))
+	for len(pool) > least && pool[len(pool)-1].Fitness == Absent {
 		pool = pool[:len(pool)-1]
 	}
 	seats := map[place]int{}
@@ -60,8 +61,9 @@ func (c Committee) Choose(candidates []Candidate, sealers []wire.PeerInfo, salt 
 		seats[siteOf(&sealers[i])]++
 	}
 	outlived := func(site place) bool { return len(sealers)-seats[site] >= Majority(len(sealers)) }
-	for _, left := range []Quorum{Founding, Majority} {
-		for size := min(len(pool), MaxKeepers); size >= MinKeepers; size-- {
+	both := func(size int) int { return max(Founding(size), c.Keeping(size)) }
+	for _, left := range []Quorum{both, c.Keeping} {
+		for size := min(len(pool), MaxKeepers); size >= least; size-- {
 			if chosen := take(pool, size, size-left(size), outlived); len(chosen) == size {
 				return chosen
 			}
@@ -85,8 +87,8 @@ func take(pool []Candidate, size, perSite int, limited func(place) bool) (chosen
 }
 
 // Toward returns the change that brings c nearer to what Choose returned, or nil if it is there. The keepers that
-// are known to answer stay a majority where they can, so that newcomers which turn out mute stop nothing.
-func (c Committee) Toward(chosen []Candidate) *Committee {
+// are known to answer stay a quorum where they can, so that newcomers which turn out mute stop nothing.
+func (c Committee) Toward(chosen []Candidate, sealers int) *Committee {
 	var next, newcomers []wire.Peer
 	answering := 0
 	for _, candidate := range chosen {
@@ -97,7 +99,7 @@ func (c Committee) Toward(chosen []Candidate) *Committee {
 		}
 	}
 	for i, p := range newcomers {
-		if i == 0 || len(next) < MinKeepers || answering >= Majority(len(next)+1) {
+		if i == 0 || len(next) < c.least(sealers) || answering >= c.Keeping(len(next)+1) {
 			next = append(next, p)
 		}
 	}
@@ -107,8 +109,8 @@ func (c Committee) Toward(chosen []Candidate) *Committee {
 	return c.Begin(next)
 }
 
-// Dwindling reports whether a committee has no keeper to spare for a Majority, and not because one site is away.
-func Dwindling(committee []Candidate) bool {
+// Dwindling reports whether a committee has no keeper to spare for Keeping, and not because one site is away.
+func (c Committee) Dwindling(committee []Candidate) bool {
 	answering, silentSites := 0, map[place]bool{}
 	for _, candidate := range committee {
 		if candidate.Fitness < Silent {
@@ -117,7 +119,7 @@ func Dwindling(committee []Candidate) bool {
 			silentSites[siteOf(candidate.PeerInfo)] = true
 		}
 	}
-	return answering <= Majority(len(committee)) && len(silentSites) > 1
+	return answering <= c.Keeping(len(committee)) && len(silentSites) > 1
 }
 
 // A place is a site or a failure domain. A process without a site is in a site of its domain alone, and one

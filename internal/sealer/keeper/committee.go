@@ -16,25 +16,12 @@ const (
 // A Quorum says how many of so many keepers are enough.
 type Quorum func(keepers int) int
 
-// Majority is the quorum that keeps an entry.
+// Majority is more than half.
 func Majority(keepers int) int { return keepers/2 + 1 }
 
 // Founding is the quorum that a founder prepares its ballot with: two thirds, and at least three. It shares two or
 // more keepers with every Majority, so that one may go back.
 func Founding(keepers int) int { return min(keepers, max(MinKeepers, (2*keepers+2)/3)) }
-
-// Meeting is the quorum that keeps an entry which every sealer has marked too. Among up to five keepers it is the
-// least that shares one with every Founding quorum, so that roots go on while any shard can take writes. A
-// larger committee is given no such relief, which would let fewer of its keepers go back.
-func Meeting(keepers int) int {
-	if keepers > 5 {
-		return Majority(keepers)
-	}
-	return keepers - Founding(keepers) + 1
-}
-
-// MayGoBack returns how many keepers may forget at once, by old disks, twins or lies, or be named as lost.
-func MayGoBack(keepers int) int { return Majority(keepers) + Founding(keepers) - keepers - 1 }
 
 // A Committee names the keepers at one point of the log. Its lists ascend, and are never changed in place.
 type Committee struct {
@@ -43,6 +30,38 @@ type Committee struct {
 	Keepers []wire.Peer
 	// Former is the committee before, while an exchange is under way. Every quorum is then needed in both.
 	Former []wire.Peer
+	// Full is how many keepers there were before silent ones were dropped, if that is more than there are.
+	// It sets how many may go back, so that no silence of nodes makes a fork easier.
+	Full int
+}
+
+// MayGoBack returns how many of so many keepers may forget at once, by old disks, twins or lies, or be named as lost.
+func (c Committee) MayGoBack(keepers int) int { return max(1, max(c.Full, keepers)/6) }
+
+// Keeping is the quorum that keeps an entry. It shares more than MayGoBack with every Founding quorum. That takes a
+// Majority of a full committee, and a larger part of one that has shrunk.
+func (c Committee) Keeping(keepers int) int {
+	return min(keepers, max(Majority(keepers), keepers-Founding(keepers)+c.MayGoBack(keepers)+1))
+}
+
+// Meeting is the quorum that keeps an entry which every sealer has marked too. Among up to five keepers it is the
+// least that shares one with every Founding quorum, so that roots go on while any shard can take writes. A committee
+// that is or was larger is given no such relief, which would let fewer of its keepers go back.
+func (c Committee) Meeting(keepers int) int {
+	if max(c.Full, keepers) > 5 {
+		return c.Keeping(keepers)
+	}
+	return keepers - Founding(keepers) + 1
+}
+
+// least returns how far the committee may shrink. Both quorums can then spare a keeper. And unless the full
+// committee is too small for that, the machines of a bare majority of the sealers keep nothing by themselves.
+func (c Committee) least(sealers int) int {
+	least := 2*c.MayGoBack(0) + 2
+	if twice := 2 * Majority(sealers); twice <= c.Full {
+		least = max(least, twice)
+	}
+	return max(MinKeepers, min(least, c.Full))
 }
 
 // Walk implements codec.Walker.
@@ -50,6 +69,7 @@ func (c *Committee) Walk(w *codec.C) {
 	codec.Uint(w, &c.Version)
 	codec.Each(w, &c.Keepers, codec.Uint[wire.Peer])
 	codec.Each(w, &c.Former, codec.Uint[wire.Peer])
+	codec.Int(w, &c.Full)
 }
 
 // All returns everyone whose answer counts, ascending.
@@ -79,11 +99,13 @@ func (c Committee) Lacks(need Quorum, agrees func(wire.Peer) bool) (short int, a
 
 // Begin returns the committee that starts an exchange for keepers.
 func (c Committee) Begin(keepers []wire.Peer) *Committee {
-	return &Committee{Version: c.Version + 1, Keepers: slices.Sorted(slices.Values(keepers)), Former: c.Keepers}
+	return &Committee{Version: c.Version + 1, Keepers: slices.Sorted(slices.Values(keepers)), Former: c.Keepers, Full: c.Full}
 }
 
 // End returns the committee that ends the exchange under way.
-func (c Committee) End() *Committee { return &Committee{Version: c.Version + 1, Keepers: c.Keepers} }
+func (c Committee) End() *Committee {
+	return &Committee{Version: c.Version + 1, Keepers: c.Keepers, Full: c.Full}
+}
 
 // After returns the committee that follows an entry which proposes next, or nil. It needs nothing else of the
 // ledger, so it can judge entries that are not yet applied. Only c's own Begin or End changes it. A leader makes
@@ -94,7 +116,7 @@ func (c Committee) After(next *Committee) Committee {
 	}
 	ends := len(c.Former) > 0 && len(next.Former) == 0 && slices.Equal(next.Keepers, c.Keepers)
 	begins := len(c.Former) == 0 && slices.Equal(next.Former, c.Keepers) && isCommittee(next.Keepers)
-	if ends || begins {
+	if (ends || begins) && next.Full <= MaxKeepers {
 		return *next
 	}
 	return c

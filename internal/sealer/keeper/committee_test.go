@@ -14,16 +14,39 @@ import (
 )
 
 func TestQuorums(t *testing.T) {
+	var c Committee
 	for k, want := range map[int][4]int{
 		3: {2, 1, 3, 1}, 4: {3, 2, 3, 1}, 5: {3, 2, 4, 1}, 6: {4, 4, 4, 1}, 9: {5, 5, 6, 1}, 12: {7, 7, 8, 2}, 24: {13, 13, 16, 4},
 	} {
-		if got := [4]int{Majority(k), Meeting(k), Founding(k), MayGoBack(k)}; got != want {
+		if got := [4]int{c.Keeping(k), c.Meeting(k), Founding(k), c.MayGoBack(k)}; got != want {
 			t.Errorf("%d keepers: %v, want %v", k, got, want)
 		}
 	}
 	for k := MinKeepers; k <= MaxKeepers; k++ {
-		if Meeting(k)+Founding(k) <= k || Meeting(k) > k-2 || MayGoBack(k) < 1 {
+		if c.Meeting(k)+Founding(k) <= k || c.Meeting(k) > k-2 || c.Keeping(k) != Majority(k) {
 			t.Errorf("%d keepers: a founder can miss an entry, or two cannot be down", k)
+		}
+	}
+}
+
+func TestShrinkingLowersNoLimit(t *testing.T) {
+	for full := 4; full <= MaxKeepers; full++ {
+		for _, sealers := range []int{1, 3, 5, 7} {
+			c, back := Committee{Full: full}, Committee{}.MayGoBack(full)
+			for k := c.least(sealers); k <= full; k++ {
+				for flaw, has := range map[string]bool{
+					"fewer may go back":           c.Keeping(k)+Founding(k)-k <= back,
+					"the sealers' marks count":    full > 5 && c.Meeting(k) < c.Keeping(k),
+					"one node keeps an entry":     c.Meeting(k) < 2,
+					"a quorum can spare nobody":   max(c.Keeping(k), Founding(k)) == k,
+					"more must answer":            c.Keeping(k) > Majority(full),
+					"copied machines can suffice": full > sealers && c.Keeping(k) <= Majority(sealers),
+				} {
+					if has {
+						t.Errorf("%d keepers of %d, with %d sealers: %s", k, full, sealers, flaw)
+					}
+				}
+			}
 		}
 	}
 }

@@ -8,22 +8,17 @@ import (
 )
 
 // KeeperAbsence is how long a silent keeper stays when no node can take its place, and the others make a
-// founding quorum. Then the committee shrinks.
+// founding quorum. Then the committee shrinks, if it still can.
 const KeeperAbsence = 10 * time.Minute
 
 // FirstCommittee returns the keepers of a ledger that has none: a new registry's, or one from before there were
 // keepers. It leaves out nodes that have never run, unless too few have.
 func (s *State) FirstCommittee() keeper.Committee {
-	var candidates []keeper.Candidate
-	for _, n := range s.Nodes {
-		if n == nil || n.Standing == Gone {
-			continue
+	candidates := s.everyCandidate()
+	for i := range candidates {
+		if s.Epoch > 0 && s.Node(candidates[i].ID).BootCount == 0 {
+			candidates[i].Fitness = keeper.Absent
 		}
-		candidate := n.candidate()
-		if s.Epoch > 0 && n.BootCount == 0 {
-			candidate.Fitness = keeper.Absent
-		}
-		candidates = append(candidates, candidate)
 	}
 	var none keeper.Committee
 	var keepers []wire.Peer
@@ -69,8 +64,10 @@ func (s *State) NextCommittee(silence func(wire.Peer) time.Duration) *keeper.Com
 			candidates = append(candidates, n.candidate())
 		}
 	}
+	// Only an operator's changes to the registry lower Full, and no silence does.
+	c.Full = min(max(c.Full, len(c.Keepers)), len(keeper.Committee{}.Choose(s.everyCandidate(), s.Sealers, 0)))
 	chosen := c.Choose(candidates, s.Sealers, s.Epoch)
-	if !couldFound(chosen) || keeper.Dwindling(chosen) {
+	if !couldFound(chosen) || c.Dwindling(chosen) {
 		// A restart of the sealers, or the next death, would now stop sealing. So the silent ones get no more time, if that helps.
 		for i := range candidates {
 			if candidates[i].Fitness == keeper.Silent {
@@ -81,7 +78,21 @@ func (s *State) NextCommittee(silence func(wire.Peer) time.Duration) *keeper.Com
 			chosen = fewer
 		}
 	}
-	return c.Toward(chosen)
+	next := c.Toward(chosen, len(s.Sealers))
+	if next == nil && c.Full < s.Committee.Full {
+		return c.Begin(c.Keepers)
+	}
+	return next
+}
+
+// everyCandidate returns the registry's nodes, as if all of them answered.
+func (s *State) everyCandidate() (candidates []keeper.Candidate) {
+	for _, n := range s.Nodes {
+		if n != nil && n.Standing != Gone {
+			candidates = append(candidates, n.candidate())
+		}
+	}
+	return candidates
 }
 
 func couldFound(committee []keeper.Candidate) bool {

@@ -45,14 +45,17 @@ func TestTheCommitteeFollowsTheNodes(t *testing.T) {
 	want(map[wire.Peer]time.Duration{5: time.Second}, 1, 2, 3, 4)
 	want(nil, 1, 2, 3, 4)
 	want(map[wire.Peer]time.Duration{2: time.Second, 3: time.Second}, 1, 3, 4, 5)
-	want(map[wire.Peer]time.Duration{3: KeeperAbsence}, 1, 4, 5)
-	want(map[wire.Peer]time.Duration{3: KeeperAbsence, 4: KeeperAbsence}, 1, 4, 5)
+	want(map[wire.Peer]time.Duration{3: KeeperAbsence}, 1, 3, 4, 5)
+	want(map[wire.Peer]time.Duration{3: KeeperAbsence, 4: KeeperAbsence}, 1, 3, 4, 5)
 	want(nil, 1, 3, 4, 5)
 	l.putNode(wire.PeerInfo{ID: 6, Domain: "6"})
 	want(nil, 1, 3, 4, 5, 6)
 	want(map[wire.Peer]time.Duration{6: time.Second}, 1, 3, 4, 5, 6)
 	want(map[wire.Peer]time.Duration{6: time.Second, 3: time.Second, 1: time.Second}, 1, 3, 4, 5, 6)
-	want(map[wire.Peer]time.Duration{6: time.Second, 3: time.Second}, 1, 4, 5)
+	want(map[wire.Peer]time.Duration{6: time.Second, 3: time.Second}, 1, 3, 4, 5)
+	want(nil, 1, 3, 4, 5, 6)
+	want(map[wire.Peer]time.Duration{3: KeeperAbsence}, 1, 4, 5, 6)
+	want(map[wire.Peer]time.Duration{6: KeeperAbsence}, 1, 3, 4, 5)
 	want(map[wire.Peer]time.Duration{6: time.Second}, 1, 3, 4, 5)
 	amend(t, l, wire.Amendment{Drain: 5}, "")
 	want(nil, 1, 2, 3, 4, 6)
@@ -87,6 +90,30 @@ func TestTwoSilentKeepersOfSixStayOnlyIfTheyAreOneSite(t *testing.T) {
 		if got := settleKeepers(t, l, map[wire.Peer]time.Duration{silent[0]: time.Second, silent[1]: time.Second}); len(got) != want {
 			t.Errorf("with %v silent the keepers are %v, want %d", silent, got, want)
 		}
+	}
+}
+
+func TestOnlyARemovalLowersTheCommitteesLimits(t *testing.T) {
+	l := started(t)
+	for i := 6; i <= 30; i++ {
+		l.putNode(wire.PeerInfo{ID: wire.Node(i), Domain: fmt.Sprint(i)})
+	}
+	settleKeepers(t, l, nil)
+	silent := map[wire.Peer]time.Duration{}
+	for i := 30; i > 3; i-- {
+		silent[wire.Node(i)] = KeeperAbsence
+		settleKeepers(t, l, silent)
+	}
+	if c := reopened(t, l).Committee; len(c.Keepers) != 10 || c.MayGoBack(len(c.Keepers)) != 4 {
+		t.Errorf("with three nodes left, the committee is %+v", c)
+	}
+	for p := range silent {
+		gone := *l.Node(p)
+		gone.Standing = Gone
+		l.setNode(&gone)
+	}
+	if got := settleKeepers(t, l, nil); len(got) != 3 || l.Committee.Meeting(3) != 1 {
+		t.Errorf("with the others removed, the committee is %+v", l.Committee)
 	}
 }
 

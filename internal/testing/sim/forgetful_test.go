@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sealer/keeper"
-	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -18,10 +16,10 @@ import (
 // An amnesia is one such run.
 type amnesia struct {
 	*cluster
-	forgetful   []*process // the first sealersBack are sealers
-	sealersBack int
-	copies      map[*process][]*sim.Files // what each may go back to
-	taken       []takenDisk
+	forgetful        []*process // the first sealersBack are sealers
+	sealersBack      int
+	copies           map[*process][]*sim.Files // what each may go back to
+	taken, everTaken []takenDisk               // the first has those that have not been brought back
 
 	revoked []wire.Revocation
 	// These have the epoch by which each revocation was applied, and each epoch pinned.
@@ -59,7 +57,6 @@ func (a *amnesia) run() {
 		p.Stepped = func() {
 			a.follow(p.sealer().State())
 			a.checkAmendments(p)
-			a.keepWithinLimits(p.sealer().State())
 		}
 	}
 	for _, p := range a.forgetful {
@@ -81,24 +78,9 @@ func (a *amnesia) run() {
 	a.keepTwinsDisks()
 	a.heal()
 	a.bringBackTheLog()
+	a.bringBackTheArchive()
 	a.settle()
 	a.t.Logf("%d epochs, %d revocations, %d pins, %d changes of keepers", a.epoch(), len(a.revoked), len(a.pinnedBy), a.committee().Version-1)
-}
-
-// keepWithinLimits spares the nodes for good if most sealers go back, once the committee has shrunk so far
-// that it relies on the sealers' marks.
-func (a *amnesia) keepWithinLimits(s *ledger.State) {
-	if s == nil || a.sealersBack <= len(a.sealers)/2 || len(a.forgetful) == a.sealersBack {
-		return
-	}
-	if keepers := len(s.Committee.Keepers); keeper.Meeting(keepers) < keeper.Majority(keepers) || keeper.MayGoBack(keepers) < len(a.forgetful)-a.sealersBack {
-		a.forgetful = a.forgetful[:a.sealersBack]
-		a.After(0, func() {
-			if a.twin != nil && !a.twin.ID.IsSealer() {
-				a.endTwin()
-			}
-		})
-	}
 }
 
 func (a *amnesia) amend() {
@@ -216,6 +198,7 @@ func (a *amnesia) forgetTheLastEntries() {
 func (a *amnesia) take(p *process) {
 	if p.ID.IsSealer() {
 		a.taken = append(a.taken, takenDisk{a.process(p.ID), p.Disk.Files.Clone()})
+		a.everTaken = append(a.everTaken, takenDisk{a.process(p.ID), p.Disk.Files.Clone()})
 	}
 }
 
@@ -235,5 +218,23 @@ func (a *amnesia) bringBackTheLog() {
 		last := a.taken[len(a.taken)-1]
 		a.taken = a.taken[:len(a.taken)-1]
 		a.replaceDisk(last.from, last.files)
+	}
+}
+
+// bringBackTheArchive does the same for old roots. A sealer has the log before it has fetched those, so
+// the disk that lets sealing resume need not be the one that has them.
+func (a *amnesia) bringBackTheArchive() {
+	for {
+		a.await("the sealers to take stock", func() bool {
+			return !slices.ContainsFunc(a.sealers, func(p *process) bool { return !a.caughtUp(p) })
+		})
+		lacks := func(p *process) bool { return p.sealer().LostRecords() > 0 }
+		if a.seals(2); a.RunUntil(2*resumeLimit, func() bool { return !slices.ContainsFunc(a.sealers, lacks) }) {
+			return
+		} else if len(a.everTaken) == 0 || a.sealersBack < len(a.sealers) {
+			a.t.Fatalf("at %v: old roots are lost\n%s", a.Now(), a.describe())
+		}
+		a.replaceDisk(a.everTaken[0].from, a.everTaken[0].files)
+		a.everTaken = a.everTaken[1:]
 	}
 }

@@ -148,10 +148,10 @@ func (t *Tracker) ToKeep(c keeper.Committee, m wire.LogMark, now time.Duration) 
 	marked := func(p wire.Peer) bool { return t.Marked(p, m) }
 	// The second way bears fewer lost disks, so it is taken only when the first is closed.
 	mayMark := func(p wire.Peer) bool { return marked(p) || t.Silence(p, now) < patience }
-	if c.Has(keeper.Meeting, marked) && len(t.failing(marked)) == 0 && !c.Has(keeper.Majority, mayMark) {
+	if c.Has(c.Meeting, marked) && len(t.failing(marked)) == 0 && !c.Has(c.Keeping, mayMark) {
 		return Lack{}
 	}
-	return t.lack(c, keeper.Majority, marked, now)
+	return t.lack(c, c.Keeping, marked, now)
 }
 
 // ToFound returns what the keepers that agree lack for a founding: first of the committee, and then of the sealers.
