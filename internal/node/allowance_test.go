@@ -33,3 +33,13 @@ func TestTheWindowNarrowsOnlyWhereItsInsertsCouldPassTheLimit(t *testing.T) {
 		t.Errorf("with a page for each insert, three windows add %.0f bytes", addedBytes)
 	}
 }
+
+func TestFinishedWritesMakeNoRoomWhileTheSealIsLate(t *testing.T) {
+	a := allowance{limitBytes: unsealedLimit(1, 1<<30), short: new(atomic.Bool), speed: pace.NewSpeed(2*time.Second, 1), finishedBytes: 1 << 20}
+	a.sizeWindow(0)
+	before := a.windowBytes.Load()
+	a.sealLate, a.finishedBytes = true, 2<<20
+	if a.sizeWindow(0); a.windowBytes.Load() != before {
+		t.Errorf("the window went from %d to %d bytes", before, a.windowBytes.Load())
+	}
+}

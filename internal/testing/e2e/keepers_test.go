@@ -82,7 +82,7 @@ func TestKeepersThatStaySilentAreLeftOutOfTheNextFounding(t *testing.T) {
 	seal(t, c.Client, 0, 10)
 	c.Nodes[3].Pause()
 	c.Nodes[4].Kill()
-	c.awaitKeepers(t, 3)
+	c.awaitKeepers(t, 4) // The three that answer are a founding quorum of those.
 	rest := slices.Concat(c.Sealers, c.Nodes[:3])
 	for _, p := range rest {
 		p.Kill()
