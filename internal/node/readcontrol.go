@@ -1,7 +1,9 @@
 package node
 
 import (
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -30,7 +32,17 @@ type publication struct {
 	notice   *wire.Notice
 	versions []*store.Version
 	hearsay  []*wire.Notice // if the epoch is known only by these
+	// awaited has the places of the shards whose commit batches are being computed. The epoch waits for them
+	// until the given time, or its first readers would be turned away from all replicas at once.
+	awaited map[*shard]int
+	until   time.Duration
 }
+
+// maxCommitWait is far more than commit batches take, unless their disk or node is in trouble.
+const maxCommitWait = 250 * time.Millisecond
+
+// behind reports whether an epoch is yet to be readable.
+func (c *readControl) behind() bool { return c.publishing || len(c.queue) > 0 }
 
 // prover returns the Prover of a shard that serves, or nil. Any goroutine may call it.
 func (c *readControl) prover(shard uint32) *commitment.Prover {
@@ -57,15 +69,25 @@ func (c *readControl) close(s *shard) {
 func (c *readControl) offer(s *shard) {
 	if s.Serves() && s.Holds() {
 		c.service.Offer(s.Base().Version)
+		for _, p := range c.queue {
+			if i, ok := p.awaited[s]; ok && p.notice.Shards[i].Cut == s.Base().Position {
+				p.versions[i] = s.Base().Version
+				delete(p.awaited, s)
+				c.startPublishing()
+			}
+		}
 	}
 }
 
 // publish queues an epoch, with the states of the shards that hold it already.
 func (c *readControl) publish(m *wire.Notice, table *shardTable) {
 	p := publication{notice: m, versions: make([]*store.Version, len(m.Shards))}
+	p.awaited, p.until = map[*shard]int{}, c.env.Now()+maxCommitWait
 	for i := range m.Shards {
 		if s := table.shards[m.Shards[i].Shard]; s.Ready() && s.Holds() {
 			p.versions[i] = s.Base().Version
+		} else if s.Ready() && s.AwaitsCommit() && s.State().CutEpoch == m.Epoch {
+			p.awaited[s] = i
 		}
 	}
 	c.enqueue(p)
@@ -82,13 +104,17 @@ func (c *readControl) enqueue(p publication) {
 	c.startPublishing()
 }
 
-// startPublishing checks the waiting epochs' top openings and makes them readable.
+// startPublishing checks the waiting epochs' top openings and makes them readable, as far as they await nothing.
 func (c *readControl) startPublishing() {
-	if c.publishing || len(c.queue) == 0 {
+	due := 0
+	for due < len(c.queue) && (len(c.queue[due].awaited) == 0 || c.env.Now() >= c.queue[due].until) {
+		due++
+	}
+	if c.publishing || due == 0 {
 		return
 	}
-	queue := c.queue
-	c.queue, c.publishing = nil, true
+	queue := c.queue[:due]
+	c.queue, c.publishing = slices.Clone(c.queue[due:]), true
 	c.env.Go(machine.Urgent, func() {
 		for _, p := range queue {
 			var err error

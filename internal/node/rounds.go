@@ -17,6 +17,7 @@ type turn struct {
 	expectedSeq uint64        // the batch that the next seal should take, or zero
 	warm        bool          // it has taken a write since this node came to lead it
 	enqueuedAt  time.Duration // when its computing was last asked for
+	parts       partsTurn
 	outlook     outlook
 }
 
@@ -61,6 +62,9 @@ func (n *Node) tickRounds() {
 		if before == pace.Closing {
 			n.reopen(s)
 		}
+		if n.rounds.Phase() == pace.Closing && n.mayOffer(s) {
+			n.takeTurn(s, true)
+		}
 		if !s.Leads() || s.State().SplitTo == 0 {
 			continue
 		}
@@ -91,11 +95,12 @@ func (n *Node) awaitTurn(s *shard, bytes int) {
 // takeTurn has the next pass close what a shard has gathered.
 func (n *Node) takeTurn(s *shard, main bool) {
 	n.rounds.Emptied(&s.turn.intake)
-	if s.due = s.Leads() && s.IntakeBytes() > 0; !s.due {
+	s.turn.parts.due = s.turn.parts.due || main && n.mayOffer(s)
+	if s.due = s.Leads() && (s.IntakeBytes() > 0 || s.turn.parts.due); !s.due {
 		return
 	}
-	// A hot shard has had its main turn ahead of the others.
-	if main && s.Head() != nil && !s.turn.outlook.named {
+	// A shard that is hot or has parts has had its main turn ahead of the others.
+	if main && s.Head() != nil && !s.turn.outlook.named && !s.Offering() {
 		s.turn.expectedSeq = s.Head().Seq + 1
 	}
 	n.touch(s)
@@ -103,19 +108,22 @@ func (n *Node) takeTurn(s *shard, main bool) {
 
 // closeBatches closes what is due on a shard that this node leads.
 func (n *Node) closeBatches(s *shard) {
-	if !s.quorum {
+	if s.Lapse(); !s.quorum {
 		s.Evict()
 		return
 	}
 	closed := false
-	if s.due && !s.rests() {
-		batch := n.closeBatch(s)
+	if partWork := n.partsDue(s); s.due && !s.rests() {
+		batch := n.closeBatch(s, partWork)
+		if batch != nil && s.Offering() {
+			s.turn.parts.seq, s.turn.parts.work = batch.Seq, batch.Work()-len(batch.Body.Writes())
+		}
 		if closed = batch != nil; closed {
 			n.counts.Batches++
 			n.expectRefunds(s, batch)
 		}
 		n.feed(s, batch)
-		s.due = s.IntakeBytes() > 0
+		s.due = s.IntakeBytes() > 0 || s.turn.parts.due
 	}
 	n.nameCut(s)
 	// A split does not wait for the intake to empty, which under a flood it never does.

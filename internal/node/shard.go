@@ -22,6 +22,7 @@ type shard struct {
 	idsAt      time.Duration // when it may next ask for request ids
 	idRest     time.Duration
 	lastSealed lastSealed
+	lag        wire.Lag // as last reported
 
 	quorum bool        // another member can attest
 	lack   wire.Reason // why it takes no puts for want of room, if so
@@ -95,6 +96,6 @@ func (h host) Decide(t replica.Ticket, result wire.Result) {
 }
 
 func (h host) Readmit(t replica.Ticket, w *wire.Write) {
-	h.n.writes.readmitted = append(h.n.writes.readmitted, readmission{t, w})
+	h.n.writes.readmitted = append(h.n.writes.readmitted, readmission{ticket: t, write: w})
 	h.n.soon()
 }
