@@ -666,6 +666,12 @@ guard "the undoing of an archive's failed attempt" internal/archivist TestNothin
 guard "a volume's fsync" internal/archivist TestAPowerCutAtAnyWriteLosesNothingReported \
 	internal/archivist/volume/writer.go 'b.Commit(pebble.Sync)' 'b.Commit(pebble.NoSync)'
 
+guard "an expiry that lasts" internal/archivist TestEpochsExpire \
+	internal/archivist/upkeep.go 'max(u.expired, retained)' 'retained'
+
+guard "the care for an epoch's last sound copy" internal/sealer/ledger TestAnArchiveThatIsDownOrDamagedIsNoCopy \
+	internal/sealer/ledger/archives.go ' || other.DamagedVolumes > 0' ''
+
 guard "the hold's limit" internal/sealer/ledger TestTheWindowIsHeldForTheSlowestArchiveWithinTheHold \
 	internal/sealer/ledger/archives.go '.interims >= usual {' '.interims >= 0 {'
 

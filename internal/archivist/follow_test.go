@@ -293,6 +293,21 @@ func TestEpochsExpire(t *testing.T) {
 		w.seal()
 	}
 	m.keeps(jumped, w.epoch())
+
+	// A longer retention brings nothing back, though the disk may still have it, and makes no gap of it.
+	w.edit(func(d *wire.Archives) { d.Retention.For = wire.Forever })
+	for range 2 {
+		for range 3 {
+			w.seal()
+			w.eventually("the archive has heard of the epoch", func() bool { return m.directory.Load() != nil && m.directory.Load().Epoch == w.epoch() })
+		}
+		m.refuses(jumped-1, httpwire.OutsideWindow)
+		if r := m.reported(); r.Oldest < jumped || len(w.listed().Gaps(r)) > 0 {
+			t.Errorf("got %+v, want no gap and no epoch before %d", r.ArchiveReport, jumped)
+		}
+		m.halt()
+		m.start()
+	}
 }
 
 func TestTheDiskBudgetOverridesTheRetention(t *testing.T) {

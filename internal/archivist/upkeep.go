@@ -57,6 +57,8 @@ type upkeep struct {
 	*Archive
 	// startedAt is the newest epoch at the start. A volume that cannot be opened has none later.
 	startedAt uint64
+	// The epochs before expired stay so if the retention is raised. The sealers' record carries it over a restart.
+	expired uint64
 	// The epochs before floor were deleted to meet budgetBytes, and are not fetched again.
 	floor       uint64
 	budgetBytes int64
@@ -64,8 +66,8 @@ type upkeep struct {
 
 func (a *Archive) newUpkeep() *upkeep {
 	d := a.directory.Load()
-	u := &upkeep{Archive: a, startedAt: d.Epoch, budgetBytes: d.Retention.DiskBytes}
 	last := d.Find(a.cfg.Self)
+	u := &upkeep{Archive: a, startedAt: d.Epoch, expired: last.Expired, budgetBytes: d.Retention.DiskBytes}
 	if a.oldest.Store(last.Oldest); last.OverBudget {
 		u.floor = last.Oldest
 	}
@@ -96,7 +98,10 @@ func (u *upkeep) run(ctx context.Context) {
 }
 
 func (u *upkeep) report() *wire.ArchiveReport {
-	r := &wire.ArchiveReport{Next: u.next.Load(), Oldest: u.oldest.Load(), Bytes: u.shelf.Bytes(), Full: u.shelf.Room() != nil, OverBudget: u.overBudget.Load()}
+	r := &wire.ArchiveReport{
+		Next: u.next.Load(), Expired: u.expired, Oldest: u.oldest.Load(),
+		Bytes: u.shelf.Bytes(), Full: u.shelf.Room() != nil, OverBudget: u.overBudget.Load(),
+	}
 	r.Seen = max(u.directory.Load().Epoch, max(r.Next, 1)-1)
 	r.Kept = u.shelf.Epochs(func(*volume.Volume) bool { return true }).Within(wire.Epochs{First: r.Oldest, End: wire.NoEpoch})
 	r.Kept = r.Kept[max(0, len(r.Kept)-wire.MaxReportedParts):]
@@ -140,12 +145,13 @@ func (u *upkeep) expire() error {
 	if err != nil {
 		return err
 	}
+	u.expired = max(u.expired, retained)
 	if budget := d.Retention.DiskBytes; budget != u.budgetBytes {
 		u.floor, u.budgetBytes = 0, budget
 	}
 	overBudget := func() bool { return u.budgetBytes > 0 && u.shelf.Bytes() > u.budgetBytes }
 	for _, v := range u.shelf.All() {
-		u.oldest.Store(max(retained, u.floor))
+		u.oldest.Store(max(u.expired, u.floor))
 		if v.BeingWritten() || v == u.shelf.Last() && !v.Damaged() {
 			continue
 		}
@@ -165,8 +171,8 @@ func (u *upkeep) expire() error {
 			return err
 		}
 	}
-	u.oldest.Store(max(retained, u.floor))
-	u.overBudget.Store(u.floor > retained || overBudget())
+	u.oldest.Store(max(u.expired, u.floor))
+	u.overBudget.Store(u.floor > u.expired || overBudget())
 	return nil
 }
 

@@ -127,6 +127,7 @@ func membersCommand(a *app) *cobra.Command {
 	cmd := withOperator(&cobra.Command{
 		Use:   "members",
 		Short: "List the sealers and nodes, and each node's records, load and slowness",
+		Long:  "List the sealers and nodes, and each node's records, load and slowness. 'shardroot archives' lists the archives.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if targets {

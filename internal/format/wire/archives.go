@@ -123,10 +123,10 @@ const MaxReportedParts = 256
 type ArchiveReport struct {
 	Seen uint64 // the newest epoch that it knows of, which orders its reports
 	Next uint64 // the epoch that it is to store next, for which the window stays open
-	// Oldest is the first epoch that the retention lets it keep.
-	Oldest uint64
-	Kept   EpochSet
-	Bytes  int64
+	// The epochs before Expired have done so, for good. Oldest is the first that the disk budget leaves as well.
+	Expired, Oldest uint64
+	Kept            EpochSet
+	Bytes           int64
 	// DamagedVolumes counts those that have failed a check, and have yet to be replaced.
 	DamagedVolumes uint32
 	// Full says that it waits for room on its disk, and OverBudget that the disk budget cuts the retention short.
@@ -135,7 +135,7 @@ type ArchiveReport struct {
 
 // Walk implements codec.Walker.
 func (r *ArchiveReport) Walk(c *codec.C) {
-	for _, epoch := range []*uint64{&r.Seen, &r.Next, &r.Oldest} {
+	for _, epoch := range []*uint64{&r.Seen, &r.Next, &r.Expired, &r.Oldest} {
 		codec.Uint(c, epoch)
 	}
 	if r.Kept.Walk(c); len(r.Kept) > MaxReportedParts {
@@ -234,9 +234,16 @@ func (d *Archives) Up(a *ArchiveInfo) bool {
 // Lag returns how many sealed epochs a has yet to store.
 func (d *Archives) Lag(a *ArchiveInfo) uint64 { return d.Epoch + 1 - min(a.Next, d.Epoch+1) }
 
-// Gaps returns the epochs that a should have, and can no longer get from the nodes.
+// Gaps returns the epochs that a should have, and can no longer get from the nodes. Those from before it
+// joined count only if it has earlier ones, and no other archive can give them: it has then inherited a gap.
 func (d *Archives) Gaps(a *ArchiveInfo) EpochSet {
-	return a.Kept.Lacks(Epochs{max(a.Joined, a.Oldest), max(a.Next, d.WindowStart)})
+	gaps := a.Kept.Lacks(Epochs{max(a.Joined, a.Oldest), max(a.Next, d.WindowStart)})
+	if len(a.Kept) > 0 {
+		for _, lacked := range a.Kept.Lacks(Epochs{a.Kept[0].First, a.Joined}) {
+			gaps = append(gaps, d.Whole(a.Keys, a.ID).Lacks(lacked)...)
+		}
+	}
+	return SetOf(gaps...)
 }
 
 // Keeping returns the archives that have key as of an epoch, those that are up first.

@@ -58,6 +58,16 @@ func TestAnEpochIsWholeIfEveryKeyHasAnArchive(t *testing.T) {
 	})
 }
 
+func TestAGapIsInheritedOnlyIfNobodyCanFillIt(t *testing.T) {
+	d := &Archives{Epoch: 99, WindowStart: 95, All: []ArchiveInfo{
+		{PeerInfo: PeerInfo{ID: Archive(1)}, ArchiveReport: ArchiveReport{Next: 100, Kept: EpochSet{{5, 30}, {40, 100}}}},
+		{PeerInfo: PeerInfo{ID: Archive(2)}, Joined: 80, ArchiveReport: ArchiveReport{Next: 100, Kept: EpochSet{{10, 20}, {80, 100}}}},
+	}}
+	if got := d.Gaps(&d.All[1]); !slices.Equal(got, EpochSet{{30, 40}}) {
+		t.Errorf("got %v, want epochs 30 to 39", got)
+	}
+}
+
 func TestEachKindOfPeerHasItsOwnNames(t *testing.T) {
 	for name, want := range map[string]Peer{"node-7": Node(7), "sealer-7": Sealer(7), "archive-7": Archive(7), "archive-0": 0, "node-1073741831": 0} {
 		if got, _ := ParsePeer(name); got != want || got.IsArchive() != (name == "archive-7") {

@@ -127,7 +127,7 @@ func (l *Ledger) addArchive(place wire.PeerInfo, keys wire.KeyRange) (wire.Peer,
 	return place.ID, nil
 }
 
-// removeArchive revokes an archive's key. Without force, the others must have all that it has.
+// removeArchive revokes an archive's key. Without force, others that are up and undamaged must have all that it has.
 func (l *Ledger) removeArchive(p wire.Peer, force bool) error {
 	i := l.archive(p)
 	if i < 0 && p != wire.NewArchive && p.Number() <= int(l.ArchivesJoined) {
@@ -136,16 +136,17 @@ func (l *Ledger) removeArchive(p wire.Peer, force bool) error {
 		return fmt.Errorf("there is no archive called %v", p)
 	}
 	a := &l.Archives[i]
-	others := l.Directory().Whole(a.Keys, p)
+	sound := l.Directory()
+	sound.All = slices.DeleteFunc(sound.All, func(other wire.ArchiveInfo) bool { return !sound.Up(&other) || other.DamagedVolumes > 0 })
+	others := sound.Whole(a.Keys, p)
 	var oldest uint64 // Each archive lets epochs expire at its own moment.
 	for _, other := range l.Archives {
-		if !other.OverBudget {
-			oldest = max(oldest, other.Oldest)
-		}
+		oldest = max(oldest, other.Expired)
 	}
 	for _, kept := range a.Kept.Within(wire.Epochs{First: oldest, End: l.WindowStart()}) {
 		if alone := others.Lacks(kept); len(alone) > 0 && !force {
-			return fmt.Errorf("only %v has some keys as of epochs %d to %d: add an archive and wait until it has them, or give them up with --force",
+			return fmt.Errorf("only %v has some keys as of epochs %d to %d, leaving out archives that are down or damaged: "+
+				"wait until another has them, or give them up with --force",
 				p, alone[0].First, alone[0].End-1)
 		}
 	}

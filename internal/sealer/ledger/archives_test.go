@@ -66,7 +66,7 @@ func TestTheWindowIsHeldForTheSlowestArchiveWithinTheHold(t *testing.T) {
 	// Neither a longer hold nor an archive that wants what is gone brings any of it back.
 	amend(t, l, aboutArchives(wire.ArchiveChange{Retain: &wire.Retention{For: -1, Hold: time.Hour, DiskBytes: -1}}), "")
 	sealUntil(t, l, 40, false, 14)
-	amend(t, l, wire.Amendment{Remove: slow}, "")
+	amend(t, l, wire.Amendment{Remove: slow, Force: true}, "")
 	keeps(t, l, quick, 7, 41)
 	sealUntil(t, l, 41, false, 38)
 }
@@ -121,6 +121,21 @@ func TestTheLastCopyOfAnEpochIsRemovedOnlyByForce(t *testing.T) {
 	if next := joinArchive(t, l, wire.KeyRange{}); !l.IsRevoked(wire.Hash{1}) || l.Archives[1].ID != next || len(l.Pins) > 0 || l.Node(lower) != nil {
 		t.Errorf("got the archives %+v and the pins %v", l.Archives, l.Pins)
 	}
+}
+
+func TestAnArchiveThatIsDownOrDamagedIsNoCopy(t *testing.T) {
+	l := started(t)
+	first, second := joinArchive(t, l, wire.KeyRange{}), joinArchive(t, l, wire.KeyRange{})
+	sealUntil(t, l, 10, false, 0)
+	keeps(t, l, first, 0, 11)
+	keeps(t, l, second, 0, 11)
+	sealUntil(t, l, 40, false, 37)
+	amend(t, l, wire.Amendment{Remove: first}, "only archive-1 has")
+	damaged := &wire.ArchiveReport{Seen: l.Epoch, Next: 11, Kept: l.Archives[1].Kept, DamagedVolumes: 1}
+	amend(t, l, aboutArchives(wire.ArchiveChange{From: second, Report: damaged}), "")
+	amend(t, l, wire.Amendment{Remove: first}, "only archive-1 has")
+	keeps(t, l, second, 0, 11)
+	amend(t, l, wire.Amendment{Remove: first}, "")
 }
 
 func TestBadRangesAndRetentionsAreRefused(t *testing.T) {
