@@ -40,7 +40,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (421)
+## Bugs: fixed (425)
 
 ### Lost data
 
@@ -106,6 +106,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Unpacking the first folders again reset every sealer's log unnoticed, and the registry did not return from its next restart](bugs/start-loop-twice-resets-sealers.md)
 - [Asking an emptied node for the status lets sealers on old disks sign an epoch twice](bugs/status-hides-an-emptied-node.md)
 - [A start forgets steps that pass over one which their own start could not read](bugs/steps-that-bypass-unread-ones.md)
+- [A member that reached the sealers but no peer was never replaced](bugs/stranded-member-counts-as-a-copy.md)
 - [A node that started on another node's `data/` deleted that node's shards at once, so swapped volumes lost every record](bugs/swapped-volumes-erase-shards.md)
 - [Two nodes ran on one `data/`, acknowledged writes, and lost them at the next clean restart](bugs/two-nodes-share-one-data-folder.md)
 - [Two starts that cannot read the store give their copies one life, which goes bad when the reads come back](bugs/two-unread-starts-share-a-life.md)
@@ -197,6 +198,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Hang
 
+- [One bad sector inside the WAL made a node restart for ever](bugs/bad-wal-sector-restarts-for-ever.md)
 - [In a browser far from its seed, a crowd of reads for a silent shard held up reads of all others](bugs/browser-gets-wait-behind-a-silent-shard.md)
 - [Scattered deletes freed no room, so a full registry went on refusing puts](bugs/deleted-room-never-freed.md)
 - [`drain` did not end while a shard was written, if the member chosen to lead it was always the last to attest](bugs/drain-waits-for-a-far-member.md)
@@ -222,6 +224,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The manual's steps do not mend emptied files behind a symbolic link](bugs/linked-folder-stays-empty.md)
 - [A sealer that was passed over with `--lost` never counts as stopped, so a plain restart during its replacement stops roots](bugs/lost-sealer-never-counts-as-stopped.md)
 - [A malformed raft message from another sealer sent a sealer into an endless loop, or made it panic](bugs/malformed-raft-message-hangs-a-sealer.md)
+- [A store whose sectors read now and then was never set aside](bugs/marginal-sectors-are-never-set-aside.md)
 - [Nodes never left a sealer that fell behind gradually, so one slow follower took shards out of service](bugs/nodes-stay-with-a-lagging-sealer.md)
 - [One retried write stopped a shard again and again, when a replica that had missed notices led beside a wiped one](bugs/old-id-stalls-shard.md)
 - [One lying node kept a TypeScript watcher from resuming past the window](bugs/one-liar-holds-a-ts-watch.md)
@@ -341,6 +344,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node that was killed during a repair came back without a value, and counted as whole](bugs/killed-repair-lacks-value.md)
 - [`revoke --file` takes minutes over a file of 2,100 certificates, and then revokes none, at every try](bugs/large-bundle-is-never-revoked.md)
 - [After an outage of 10 s, a Go publisher of large values stays at one write for each node and epoch](bugs/large-values-crawl-after-an-outage.md)
+- [A last copy on a full disk was not copied](bugs/last-copy-on-a-full-disk-waits.md)
 - [Retiring every seed by the manual left all configs unable to find the registry](bugs/last-seed-is-removed.md)
 - [A node that had been paused refused valid writes as `bad_input`](bugs/late-node-calls-an-id-bad-input.md)
 - [A node that was down during an import and its pin stores the records twice, so on the advised disk it never becomes ready](bugs/late-pin-takes-room-twice.md)

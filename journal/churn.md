@@ -80,10 +80,19 @@ One loss in a hundred years is then 0.012% a minute, or 17% a day. The node numb
 That is 40 times below the lowest rate that was run. Failures that come together, such as a provider's, are not in the model, and neither is the time to compute a copy's commitment.
 The dead also stay in the ledger: with a million numbers spent, a plan took 0.46 s of processor time, which is nearly all that it has before the seal.
 
-## What is left
+## What an independent tester found
 
-- A member that is up but never gets its copy back, because it reaches the sealers and no peer, gets no learner. `status` says `recovering`, and `UnderReplicated` fires.
-- A new leader forgets for how long a learner has been stalled, so that wait of eight epochs starts again.
+The first rule knew only members that are up or down, and kept some waits in the leader's memory. The tester wrote none of it.
+
+- **A member that reaches the sealers and no peer** [got no learner](bugs/stranded-member-counts-as-a-copy.md). Each node now reports for how long it has lacked a shard's cut, and for how much
+  of that its copying failed. After 30 s of failures the shard gets a learner, and after `--replace-after` that is seated. A member that is copying gets 15 minutes, since a wiped node may need them.
+- **A new leader restarted a stalled learner's patience.** With one every 12 s it was never passed over. The same report ends that. The ledger could have kept the time, but only with an entry for each learner.
+- **A change of leader gave healthy nodes lapses.** Those that had reported through the old leader reached the new one just after its first plan, and so were not steady. A last holder among them
+  looked like one that was starting again, and its copy waited. A new leader now allows two epochs for that, and judges no learner until it has heard the members.
+- **A last copy on a full disk** [waited as if the registry were starting again](bugs/last-copy-on-a-full-disk-waits.md).
+- **`chaos` no longer judged shards without a quorum**, since they had one again before it looked. It now keeps the other nodes from the last copy meanwhile, and counts the shards that it judged.
+
+The first count of failures asked once an epoch whether a copy was resting between two attempts. It was only some of the time, so the waits ran long. It now asks whether any failed in that epoch.
 
 ## Wrong guesses
 

@@ -35,6 +35,9 @@ Setting aside at once would lose no record or pin, but an outage of one minute o
 - **A deleted file is not waited for.** Under the first rules a repair's write used to put a deleted log back from its open handle. Repairs now stop at the failed read, so the probe does it.
 - **Only the first wait is long.** A repair stops at its first failed read, so several bad files of one shard were found one after another, at 4 minutes each.
 - **A former holder cannot be required to be whole.** Nothing repairs it, and an older pin keeps it listed, so its folder stayed for good.
+- **One good probe must not end the wait.** With sectors that fail nine reads in ten, [it began again every few seconds](bugs/marginal-sectors-are-never-set-aside.md).
+- **A probe must read as the start does**, or [the node restarts for ever](bugs/bad-wal-sector-restarts-for-ever.md). Faults that fail a whole file by its name had hidden both.
+  The simulation now fails stretches of bytes, under any link.
 - **The prototype dropped a safeguard that is still needed.** A block that reads wrong once must not vouch for its own replacement, although no read failed.
 - **On a full disk the folder and the repair wait for each other**, since the links keep every file that a fold lets go. The sealers now say how many copies each shard's scarcest pin has, so that a shard's tables can go early.
 

@@ -220,6 +220,12 @@ guard "reporting shards that only a folder has" internal/testing/sim TestAShardT
 guard "keeping a folder until the registry is whole" internal/testing/sim TestAShardThatOnlyAFolderHas \
 	internal/node/unread.go 'whole && nodeWhole' 'nodeWhole'
 
+guard "a wait that one good probe does not end" internal/testing/sim TestSectorsThatReadNowAndThen \
+	internal/node/unread.go 'now-spellAt >= store.Lasting' 'age >= store.Lasting'
+
+guard "probing the WAL as a start reads it" internal/testing/sim TestABadSectorInsideTheWAL \
+	internal/node/wal/wal.go 'return s.at > h.at' 'return s.at >= h.at'
+
 guard "excusing a former holder from being whole" internal/testing/sim TestAFormerHolderThatIsDamaged \
 	internal/node/recovery/unread.go 'c.listed && !c.Follows() &&' 'false &&'
 

@@ -29,7 +29,7 @@ type Status struct {
 	UnsealedBytes int64
 	ComputeDelay  time.Duration
 	WriteLimit    float64 // the writes a second that it takes while overloaded, or zero
-	// ReadsFailingFor is for how long the disk has failed to read some file of the store, or zero.
+	// ReadsFailingFor is for how long the disk has kept failing to read files of the store, or zero.
 	ReadsFailingFor time.Duration
 	FoldersAside    int // the times that the store has been set aside, of those that are still kept
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
-var sagaSeeds = flag.Uint64("seeds", 1000, "how many seeds TestEveryVersionOutlastsStartsThatCannotReadSomeFiles runs")
+var sagaSeeds = flag.Uint64("seeds", 1500, "how many seeds TestEveryVersionOutlastsStartsThatCannotReadSomeFiles runs")
 
 // A sealedBatch is a version of the source, and the writes or the split that made it.
 type sealedBatch struct {

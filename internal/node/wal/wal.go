@@ -18,7 +18,6 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"slices"
 
@@ -297,14 +296,24 @@ func (l *Log) Detach(before uint64) func() error {
 // Unread returns the error of the first read that failed in Open, or nil.
 func (l *Log) Unread() error { return l.unread }
 
-// ReadsAgain repeats one of the failed reads, each in its turn, and reports whether it now
-// succeeds. It may run beside any other call.
+// ReadsAgain takes one of the failed reads, each in its turn, and reports whether an Open would now get
+// past it. It may run beside any other call.
 func (l *Log) ReadsAgain(turn int) bool {
-	if len(l.holes) == 0 {
-		return false
+	// A sector that reads only now and then would fail the next Open again.
+	const tries = 5
+	for range tries {
+		if len(l.holes) == 0 || !l.readsPast(l.holes[turn%len(l.holes)]) {
+			return false
+		}
 	}
-	h := l.holes[turn%len(l.holes)]
-	if _, err := l.fs.Stat(l.path(h.segment)); err != nil {
+	return true
+}
+
+// readsPast reads as Open does. Some file systems fail a whole read for one sector
+// in it, so a hole may begin with bytes that a shorter read would get.
+func (l *Log) readsPast(h hole) bool {
+	info, err := l.fs.Stat(l.path(h.segment))
+	if err != nil {
 		return false
 	}
 	f, err := l.fs.Open(l.path(h.segment))
@@ -312,8 +321,9 @@ func (l *Log) ReadsAgain(turn int) bool {
 		return false
 	}
 	defer f.Close()
-	_, err = io.CopyN(io.Discard, f, h.at+1)
-	return err == nil
+	s := newScanner(h.segment, f, info.Size())
+	_ = s.scan(func([]byte) error { return nil }) // Only how far it got matters.
+	return s.at > h.at
 }
 
 // Damage returns an error if Open skipped a record that was once durable. It cannot

@@ -163,6 +163,12 @@ func TestALastCopyIsCopiedAtOnceAndGetsItsQuorumBack(t *testing.T) {
 			if w.run(3); len(w.nodeBoots(w.Shards[i].Members)) != 2 || w.down[w.Shards[i].Primary] {
 				t.Errorf("got the members %v under %v, want a quorum without %v", w.Shards[i].Members, w.Shards[i].Primary, members[:2])
 			}
+			if name != "alone" {
+				return
+			}
+			if w.run(replaceEpochs + 30); len(w.nodeBoots(w.Shards[i].Members)) != 3 {
+				t.Errorf("got the members %v, want none of %v", w.Shards[i].Members, members[:2])
+			}
 		})
 	}
 }
@@ -317,7 +323,9 @@ func TestANodeThatIsMostlyDownIsGivenUp(t *testing.T) {
 func TestASiteIsAwaited(t *testing.T) {
 	for _, sites := range []int{3, 8} {
 		const nodes = 48
-		w := newWorld(t, nodes, 192, func(n *wire.PeerInfo) { n.Site = fmt.Sprint(n.ID.Number() % sites) })
+		w := newWorld(t, nodes, 192, func(n *wire.PeerInfo) {
+			n.Site, n.Domain = fmt.Sprint(n.ID.Number()%sites), fmt.Sprint(n.ID.Number()%(2*sites))
+		})
 		var site []wire.Peer
 		for n := sites; n <= nodes; n += sites {
 			site = append(site, wire.Node(n))
@@ -326,7 +334,9 @@ func TestASiteIsAwaited(t *testing.T) {
 		w.stop(site...)
 		w.run(int(10*time.Minute/testInterval), func() { circumstances["new leaders"](w) })
 		w.run(2)
-		w.wantRepair(wire.RepairOutage)
+		if w.wantRepair(wire.RepairOutage); len(w.plans) > 0 {
+			t.Fatalf("got the changes %v in an outage", w.counts)
+		}
 		for _, p := range site {
 			w.start(p)
 			w.run(2)

@@ -55,8 +55,10 @@ type Injected struct {
 // A Result is the checker's report on a run.
 type Result struct {
 	*history.Report
-	Faults int    `json:"faults"`
-	Splits int    `json:"splits"`
+	Faults int `json:"faults"`
+	Splits int `json:"splits"`
+	// Frozen counts the shards that were watched while they had no quorum.
+	Frozen int    `json:"frozen"`
 	Moves  int    `json:"moves"` // replicas that were on a new node after a fault
 	Seed   uint64 `json:"seed"`
 }

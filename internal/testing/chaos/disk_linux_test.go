@@ -62,7 +62,7 @@ func TestFailedFsyncEndsTheProcess(t *testing.T) {
 }
 
 func TestHungFsyncMovesPrimariesAndLeadership(t *testing.T) {
-	w := watch(t)
+	w := watch(t, withPartitions)
 	_, holders := w.Holders(t, []byte("k"))
 	sealer := leader(t, w.Cluster)
 	const hang = "delay_enter=1000s"
@@ -72,7 +72,7 @@ func TestHungFsyncMovesPrimariesAndLeadership(t *testing.T) {
 
 	// With a second member down, only the hung disk could make a second copy.
 	holders[1].Kill()
-	w.recorder.DemandFreeze(t.Context(), []string{holders[0].URL, holders[1].URL})
+	w.demandFreeze(t, holders)
 	releaseNode()
 	releaseSealer()
 	w.finish(t, holders[1])
@@ -108,7 +108,7 @@ func (w *watched) moveToSmallDisk(t *testing.T, p process) (fill, free func()) {
 }
 
 func TestFullDiskRefusesAndPasses(t *testing.T) {
-	w := watch(t)
+	w := watch(t, withPartitions)
 	key := []byte("k")
 	_, holders := w.Holders(t, key)
 	fillFirst, freeFirst := w.moveToSmallDisk(t, holders[0])
@@ -118,7 +118,7 @@ func TestFullDiskRefusesAndPasses(t *testing.T) {
 	w.writeEverywhere(t)
 
 	fillSecond()
-	w.recorder.DemandFreeze(t.Context(), []string{holders[0].URL, holders[1].URL})
+	w.demandFreeze(t, holders)
 	e2e.Eventually(t, func() error {
 		_, err := w.Client.Get(t.Context(), key, client.FromNode(holders[1].URL))
 		return err

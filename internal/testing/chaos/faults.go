@@ -145,10 +145,18 @@ func (r *runner) crashLoop(p process) error {
 	return nil
 }
 
+// loseQuorum kills two members of a shard. It keeps the other nodes from the third at
+// first, since a copy would give the shard its quorum back before it could be judged.
 func (r *runner) loseQuorum() error {
-	victims := r.shuffled(r.members())[:replicas-1]
+	members := r.shuffled(r.members())
+	victims := members[:replicas-1]
 	r.kill(victims...)
-	r.recorder.DemandFreeze(r.ctx, []string{victims[0].URL, victims[1].URL})
+	r.step("cut off from the other nodes", members[replicas-1])
+	r.cut(bothWays(members[replicas-1:], r.cluster.Nodes))
+	r.result.Frozen += r.recorder.DemandFreeze(r.ctx, []string{victims[0].URL, victims[1].URL})
+	r.step("end the cut")
+	r.cut(nil)
+	r.hold()
 	return nil
 }
 

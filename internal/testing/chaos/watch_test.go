@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/testing/e2e"
 	"github.com/shardroot/shardroot/internal/testing/history"
 )
@@ -51,6 +52,22 @@ func (w *watched) finish(t *testing.T, ended ...process) {
 
 // writeEverywhere requires an acknowledgement from every shard.
 func (w *watched) writeEverywhere(t *testing.T) { w.recorder.DemandWrites(t.Context(), w.Spec.Shards) }
+
+func withPartitions(o *devcluster.Options) { o.Partitions = true }
+
+// demandFreeze requires that a shard whose first two holders have just failed stands still. The other
+// nodes are kept from its holders meanwhile, or a copy would give it a quorum.
+func (w *watched) demandFreeze(t *testing.T, holders []process) {
+	t.Helper()
+	holds := func(id wire.Peer) bool {
+		return slices.ContainsFunc(holders, func(p process) bool { return p.Folder.Self.ID == id })
+	}
+	w.Network.Partition(func(from, to wire.Peer) bool { return !from.IsSealer() && !to.IsSealer() && holds(from) != holds(to) })
+	defer w.Network.Partition(nil)
+	if w.recorder.DemandFreeze(t.Context(), []string{holders[0].URL, holders[1].URL}) == 0 {
+		t.Error("no shard stayed without a quorum, so none was judged")
+	}
+}
 
 func (w *watched) awaitNoPrimaryOn(t *testing.T, p process) {
 	t.Helper()

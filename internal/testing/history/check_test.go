@@ -91,7 +91,9 @@ func recordOutage(t *testing.T) (*e2e.Cluster, []byte) {
 	_, holders := c.Holders(t, []byte("k"))
 	holders[0].Kill()
 	holders[1].Kill()
-	r.DemandFreeze(t.Context(), []string{holders[0].URL, holders[1].URL})
+	if r.DemandFreeze(t.Context(), []string{holders[0].URL, holders[1].URL}) == 0 {
+		t.Fatal("no shard stayed without a quorum")
+	}
 	c.Restart(t, holders[:2]...)
 	r.Finish(t.Context())
 	e2e.Check(t, r.Close())

@@ -86,8 +86,9 @@ func (r *Recorder) DemandCopies(ctx context.Context, count int) {
 
 // DemandFreeze requires that roots keep coming, and that the shards which have
 // lost their quorum refuse writes and do not move. Call it when the nodes with the
-// given URLs are dead, and the rest of the cluster is well.
-func (r *Recorder) DemandFreeze(ctx context.Context, dead []string) {
+// given URLs are dead, and the rest of the cluster is well. It returns how many shards were judged: a spare
+// node that can reach a last copy soon gives that shard its quorum back.
+func (r *Recorder) DemandFreeze(ctx context.Context, dead []string) (judged int) {
 	await := func(epoch uint64) { r.insist(ctx, func() bool { return r.roots.latest() >= epoch }) }
 	wait.For(ctx, freezeGrace)
 	await(r.roots.latest() + freezeGraceEpochs)
@@ -109,9 +110,11 @@ func (r *Recorder) DemandFreeze(ctx context.Context, dead []string) {
 	writing.Wait()
 	await(r.roots.latest() + 1)
 	still := r.withoutQuorum(ctx, dead)
-	release(slices.DeleteFunc(d.Shards, func(shard uint32) bool {
+	excused := slices.DeleteFunc(d.Shards, func(shard uint32) bool {
 		return slices.ContainsFunc(still, func(s client.Placement) bool { return s.Number == shard })
-	})...)
+	})
+	release(excused...)
+	return len(frozen) - len(excused)
 }
 
 func (r *Recorder) withoutQuorum(ctx context.Context, dead []string) []client.Placement {

@@ -3,6 +3,7 @@ package sim_test
 import (
 	"fmt"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -338,4 +339,64 @@ func TestABadSectorAmongTheValuesOfASplitKeepsNoNodeDown(t *testing.T) {
 		t.Errorf("the node started %d times, want once for the split and at most once for each file", p.boots)
 	}
 	f.losesNothing()
+}
+
+// A read that meets the sector fails as a whole, as over a network, so the bytes before it can be read by themselves.
+func TestABadSectorInsideTheWALCostsNoFurtherStart(t *testing.T) {
+	t.Parallel()
+	for name, percent := range map[string]int{"always": 100, "mostly": 90} {
+		t.Run(name, func(t *testing.T) {
+			c := scenario(t, oneShard)
+			p := c.harm(c.nodes[2])
+			p.stop()
+			c.failCalls([]*process{p}, lapses[0], "", 0)
+			for _, path := range p.Disk.Files.Paths() {
+				if strings.HasSuffix(path, ".wal") {
+					p.Disk.Files.FailReads(path, 1, c.Rand, c.failing(percent))
+				}
+			}
+			c.Run(c.interval)
+			boots := p.boots
+			p.resume()
+			if c.Run(time.Minute); p.boots > boots {
+				t.Errorf("the node ended itself %d times", p.boots-boots)
+			}
+			c.everyReplicaServes()
+		})
+	}
+}
+
+// failing returns a fault that gives EIO to some percentage of the reads.
+func (c *cluster) failing(percent int) func() error {
+	return func() error {
+		if c.Chance(percent) {
+			return syscall.EIO
+		}
+		return nil
+	}
+}
+
+// The node's probe of a sector succeeds now and then, but no fold or repair, which takes many reads.
+func TestSectorsThatReadNowAndThenAreSetAside(t *testing.T) {
+	t.Parallel()
+	f := newFragile(t, *firstSeed)
+	p := f.harm(f.nodes[2])
+	f.failCalls([]*process{p}, lapses[0], "", 0)
+	for _, path := range p.storeFiles(".table") {
+		p.Disk.Files.FailReads(path, 1<<30, f.Rand, func() error {
+			if f.Chance(10) && strings.Contains(string(debug.Stack()), ".Failing(") {
+				return nil
+			}
+			return syscall.EIO
+		})
+	}
+	f.writeFor(20 * time.Second)
+	f.Run(store.Lasting - 30*time.Second)
+	if got := p.node().Status(); got.ReadsFailingFor < store.Lasting/2 || got.FoldersAside > 0 {
+		t.Errorf("the node tells of %v of failures, and of %d folders", got.ReadsFailingFor, got.FoldersAside)
+	}
+	f.awaitAside(p)
+	f.Run(store.Lasting)
+	f.awaitPins()
+	f.membersProve(f.pinned)
 }

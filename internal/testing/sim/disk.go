@@ -56,6 +56,7 @@ const (
 	List   Call = "list"
 	Rename Call = "rename"
 	Remove Call = "remove"
+	Link   Call = "link"
 )
 
 // CrashAfter has crash end the running boot just before the nth change to the
@@ -79,6 +80,7 @@ func (f *Files) FS() vfs.FS { return &mount{files: f} }
 type inode struct {
 	data, durable []byte
 	writes        []write
+	bad           []badSector
 
 	names, durableNames map[string]*inode // nil for a file
 	edits               []edit
@@ -142,6 +144,7 @@ func (n *inode) clone(copies map[*inode]*inode) *inode {
 	c := &inode{
 		data: bytes.Clone(n.data), durable: bytes.Clone(n.durable), writes: slices.Clone(n.writes),
 		names: maps.Clone(n.names), durableNames: maps.Clone(n.durableNames), edits: slices.Clone(n.edits),
+		bad: slices.Clone(n.bad),
 	}
 	copies[n] = c
 	for _, names := range []map[string]*inode{c.names, c.durableNames} {
@@ -252,6 +255,23 @@ func (f *Files) spoil(name string, random *rand.Rand, change func(data []byte, a
 		if other == name {
 			at := random.IntN(min(len(n.data), len(n.durable)))
 			n.data, n.durable = change(n.data, at), change(n.durable, at)
+		}
+	}
+}
+
+// A badSector is a part of a file whose reads fail with any error that fault returns.
+type badSector struct {
+	from, to int64
+	fault    func() error
+}
+
+// FailReads asks fault before each read that meets a random stretch of one of the Paths, or any of its
+// present bytes if sizeBytes is as many. That holds under any link, and not for a file that takes the name.
+func (f *Files) FailReads(name string, sizeBytes int64, random *rand.Rand, fault func() error) {
+	for other, n := range f.durableFiles() {
+		if length := int64(len(n.durable)); other == name {
+			from := random.Int64N(max(0, length-sizeBytes) + 1)
+			n.bad = append(n.bad, badSector{from, min(length, from+sizeBytes), fault})
 		}
 	}
 }
