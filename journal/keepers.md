@@ -48,6 +48,8 @@ It can make a committee small. Sites of 20, 3 and 2 domains get six keepers, sin
 - **That alone was a step back.** The roll had excused silent nodes after three epochs, so a full stop with two nodes of five down resumed. `TestAFullStopEndsWithoutTheNodesThatWereDownBefore` hung. Now the silent ones go at once
   if the others are no founding quorum.
 - **Four of six are both quorums, with none to spare.** Two nodes of six died, a third 12 s later, and roots stopped for good (`TestALastCopyGetsItsQuorumBackInSeconds`). So two of six also go at once, unless they are one site.
+- **One to spare was too few.** Twelve nodes died in pairs, minutes apart. Eight of twelve were enough for everything, and the next pair stopped roots with six nodes up. So the silent go once two more deaths would do that.
+  It costs no safety, since a committee [keeps its limits](bugs/shrunken-committee-forks.md). It costs time if a cut that follows no site moves to other nodes before the first have become keepers again.
 
 ## The keeper's file
 

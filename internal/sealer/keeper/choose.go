@@ -109,7 +109,7 @@ func (c Committee) Toward(chosen []Candidate, sealers int) *Committee {
 	return c.Begin(next)
 }
 
-// Dwindling reports whether a committee has no keeper to spare for Keeping, and not because one site is away.
+// Dwindling reports whether a committee lacks two keepers to spare for Keeping, and not because one site is away.
 func (c Committee) Dwindling(committee []Candidate) bool {
 	answering, silentSites := 0, map[place]bool{}
 	for _, candidate := range committee {
@@ -119,7 +119,7 @@ func (c Committee) Dwindling(committee []Candidate) bool {
 			silentSites[siteOf(candidate.PeerInfo)] = true
 		}
 	}
-	return answering <= c.Keeping(len(committee)) && len(silentSites) > 1
+	return answering < c.Keeping(len(committee))+2 && len(silentSites) > 1
 }
 
 // A place is a site or a failure domain. A process without a site is in a site of its domain alone, and one

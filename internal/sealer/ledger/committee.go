@@ -68,7 +68,7 @@ func (s *State) NextCommittee(silence func(wire.Peer) time.Duration) *keeper.Com
 	c.Full = min(max(c.Full, len(c.Keepers)), len(keeper.Committee{}.Choose(s.everyCandidate(), s.Sealers, 0)))
 	chosen := c.Choose(candidates, s.Sealers, s.Epoch)
 	if !couldFound(chosen) || c.Dwindling(chosen) {
-		// A restart of the sealers, or the next death, would now stop sealing. So the silent ones get no more time, if that helps.
+		// A restart of the sealers, or two more deaths, would now stop sealing. So the silent ones get no more time, if that helps.
 		for i := range candidates {
 			if candidates[i].Fitness == keeper.Silent {
 				candidates[i].Fitness = keeper.Absent

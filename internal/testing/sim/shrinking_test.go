@@ -77,3 +77,17 @@ func TestATenthOfTheNodesNeverReturnsFromASlowFullStop(t *testing.T) {
 		})
 	}
 }
+
+func TestRootsGoOnWhileNodesDieInPairs(t *testing.T) {
+	for _, size := range []struct{ nodes, left int }{{9, 3}, {12, 6}, {13, 5}, {24, 8}} {
+		t.Run(fmt.Sprint(size.nodes), func(t *testing.T) {
+			c := scenario(t, ofSize(3, size.nodes, 0))
+			for up := size.nodes; up > size.left; up -= 2 {
+				c.nodes[up-1].stop()
+				c.nodes[up-2].stop()
+				c.seals(6)
+			}
+			c.finish()
+		})
+	}
+}
