@@ -119,13 +119,13 @@ func (p *publisher) objection(w *wire.Write) wire.Reason {
 		return wire.BadInput
 	case p.barred, !p.id.MayWrite(w), !bytes.Equal(w.Proof.Group.Signer.Certificate, p.cert.Raw):
 		return wire.Forbidden
-	case p.quota != nil && !p.quota.take(p.now, p.id.WritesPerSecond, 1):
+	case p.quota != nil && !p.quota.take(p.now, p.id.WritesPerSecond):
 		return wire.RateLimited
 	}
 	return wire.NoReason
 }
 
-// objectionToPart is objection for a part of a transaction, which counts as one write for each of its own keys.
+// objectionToPart is objection for a part of a transaction.
 func (p *publisher) objectionToPart(t *wire.Txn) wire.Reason {
 	signer := t.Proof.Group.Signer
 	switch {
@@ -133,7 +133,7 @@ func (p *publisher) objectionToPart(t *wire.Txn) wire.Reason {
 		return wire.BadInput
 	case p.barred, !p.id.MayCommit(t), !bytes.Equal(signer.Certificate, p.cert.Raw), len(signer.Voucher) == 0:
 		return wire.Forbidden
-	case p.quota != nil && !p.quota.take(p.now, p.id.WritesPerSecond, len(t.Own())):
+	case p.quota != nil && !p.quota.takePart(p.now, p.id.WritesPerSecond, t):
 		return wire.RateLimited
 	}
 	return wire.NoReason

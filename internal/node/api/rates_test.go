@@ -57,3 +57,34 @@ func TestANameKeepsItsRateHoweverItConnects(t *testing.T) {
 		t.Errorf("the lower rate alone got %d writes in a second, want %d", got, want)
 	}
 }
+
+func TestATransactionFitsAnyRateAndPaysOnceForEachKey(t *testing.T) {
+	var q quota
+	start := time.Now()
+	parts := func(nonce byte, after time.Duration) (taken int) {
+		txn := wire.Txn{ID: wire.RequestID{Nonce: [16]byte{nonce}}}
+		for key := range byte(100) {
+			txn.Ops = append(txn.Ops, wire.Op{Key: []byte{key}})
+		}
+		for lo := byte(0); lo < 100; lo += 25 {
+			if q.takePart(start.Add(after), 1, new(txn.Part([]byte{lo}, []byte{lo + 25}))) {
+				taken++
+			}
+		}
+		return taken
+	}
+	for send := range passSends {
+		if got := parts(1, time.Duration(send)*time.Second); got != 4 {
+			t.Fatalf("send %d: %d of 4 parts were taken", send, got)
+		}
+	}
+	if again, other := parts(1, 20*time.Second), parts(2, 98*time.Second); again+other > 0 {
+		t.Errorf("in debt, %d parts were taken again and %d of another transaction", again, other)
+	}
+	if got := parts(2, 99*time.Second); got != 4 {
+		t.Errorf("once 100 keys were paid for, %d of 4 parts were taken", got)
+	}
+	if got := parts(2, 99*time.Second+3*passTime); got > 0 {
+		t.Errorf("%d parts were taken on an old pass", got)
+	}
+}

@@ -97,6 +97,13 @@ func testTxnRefusals(t *testing.T, c *Cluster, sh shell) {
 	acme.with(first+put("Zeta", 1)).last(t, exitRefused, "txn", "-").want(t, "reason", "forbidden")
 	acme.with(put("acme/x", 1)+`{"check":"Zeta","if_absent":true}`).last(t, 0, "txn", "-")
 	sh.last(t, 3, "get", "acme/never")
+
+	issued = c.Run(t, "", "issue", "publisher", "slow", "--all-keys", "--rate=1", "--out", filepath.Join(t.TempDir(), "slow"), "--json")
+	var wide string
+	for _, key := range spreadKeys(t, c, "slow", client.MaxTxnKeys) {
+		wide += fmt.Sprintf(`{"put_hex":"%x","value":""}`+"\n", key)
+	}
+	shell{objectsIn(t, issued.Stdout)[0].text("config"), wide}.last(t, 0, "txn", "-")
 }
 
 func testLargestTxn(t *testing.T, c *Cluster) {
