@@ -109,6 +109,12 @@ guard "the sealers' own keepers in a founding" internal/sealer TestWhatFewKeeper
 guard "the doubt of a group's marks that the log lacks" internal/sealer TestSealersThatArePutBack \
 	internal/sealer/consensus/keeping.go ' && highest.Index > r.applied &&' ' && false &&'
 
+guard "a succession for each added seat" internal/sealer/seating TestOnlyASuccessionAdds \
+	internal/sealer/seating/seating.go 'len(seats) != len(key.Sealers(signature.Epoch)) || ' ''
+
+guard "the readiness of all before a seat is added" internal/sealer/admin TestASeatIsAddedOnly \
+	internal/sealer/admin/evidence.go 'if len(unready) > 0 {' 'if false {'
+
 guard "the roots in the keepers' answers" internal/sealer TestOldDisksDoNotGoOnBeside \
 	internal/sealer/keepers.go 'root.Epoch > epoch {' 'root.Epoch > epoch+100 {'
 

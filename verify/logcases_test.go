@@ -94,6 +94,10 @@ func rootVectors() []vector {
 		return v
 	}
 	rival := must(h.key.Succeed(succession(h.key, 6, []int{7, 8, 9}, 1, 2)))
+	grown := must(h.key.Succeed(succession(h.key, 6, []int{1, 2, 3, 4}, 1, 2)))
+	grown = must(grown.Succeed(succession(grown, 10, []int{1, 2, 3, 4, 5}, 1, 2, 4)))
+	twoOfFive := h.signedBy(grown, 12, 13)
+	twoOfFive.Signatures = twoOfFive.Signatures[:2]
 	s := h.signed(4, 5)
 	alice, aliceSigned := h.witness("alice.example", s.Checkpoint)
 	bob, bobSigned := h.witness("bob.example", s.Checkpoint)
@@ -135,6 +139,8 @@ func rootVectors() []vector {
 		forged("succession signed by a minority", 6, func(s *verify.SignedRoot) { s.Successions[0].Signatures = s.Successions[0].Signatures[:1] }),
 		forged("succession moved to another epoch", 6, func(s *verify.SignedRoot) { s.Successions[0].Epoch = 5 }),
 		knowing(vector{Name: "retired sealers sign on", Kind: "signed_root", Data: h.signedBy(h.key, 7, 8).Bytes()}),
+		{Name: "three sealers have become five", Kind: "signed_root", Data: h.signedBy(grown, 12, 13).Bytes(), Want: h.headerResult(12)},
+		{Name: "a majority of the three is none of the five", Kind: "signed_root", Data: twoOfFive.Bytes()},
 		knowing(vector{Name: "rival succession", Kind: "signed_root", Data: h.signedBy(rival, 7, 8).Bytes()}),
 
 		witnessed("two witnesses", []string{alice, bob}, h.headerResult(4), bobSigned, aliceSigned),

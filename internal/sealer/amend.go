@@ -131,12 +131,31 @@ func (s *Sealer) learnSeats(i *wire.Introduction) {
 		return
 	}
 	s.env.Learn(s.Seats.Seats())
-	if s.Seats.Retired(s.Signer) {
+	if s.followSeats(); s.Seats.Retired(s.Signer) {
 		s.env.Fail(ErrRetired)
 	} else if errors.Is(err, seating.ErrMisled) {
 		s.env.Fail(err)
 	}
 }
+
+// followSeats takes up the seats that have been added. The process's record of them may hear of that first.
+func (s *Sealer) followSeats() {
+	if s.log != nil && len(s.Seats.Seats()) > 1+len(s.others) {
+		s.log.AddSeats(s.countSeats())
+	}
+}
+
+// countSeats sets others, and returns all the sealers.
+func (s *Sealer) countSeats() (all []wire.Peer) {
+	for _, seat := range s.Seats.Seats() {
+		all = append(all, seat.ID)
+	}
+	s.others = slices.DeleteFunc(slices.Clone(all), func(p wire.Peer) bool { return p == s.Self })
+	return all
+}
+
+// majority is that of the seats which this sealer knows.
+func (s *Sealer) majority() int { return (1+len(s.others))/2 + 1 }
 
 // seatsSignature returns the signature for a notice of state. One whose seats have changed since gets none.
 func (s *Sealer) seatsSignature(state *ledger.State) *wire.SeatsSignature {

@@ -192,7 +192,7 @@ func (s *Sealer) candidates(own int64, kind func(*wire.CheckIn) int64) []int64 {
 			readings = append(readings, c.reading(kind(&c.CheckIn), now, own))
 		}
 	}
-	majority := s.roots.Majority()
+	majority := s.majority()
 	if len(readings) < majority {
 		return nil
 	}

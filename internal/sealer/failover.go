@@ -57,7 +57,7 @@ func (s *Sealer) watchSealers() {
 		}
 	}
 	// A sealer that hears no majority is more likely cut off than they are.
-	if len(silent) == 0 || 1+len(s.heardAt)-len(silent) < s.roots.Majority() {
+	if len(silent) == 0 || 1+len(s.heardAt)-len(silent) < s.majority() {
 		return
 	}
 	for _, p := range silent {

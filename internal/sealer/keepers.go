@@ -127,6 +127,9 @@ func (s *Sealer) publishWait() {
 	if what == "" && s.disputed && s.env.Now()-s.sealedAt > s.interval()+disputeWarningInterval {
 		what = "the sealers' clocks, which disagree"
 	}
+	if what == "" {
+		what = s.awaitedSignatures()
+	}
 	if what == "" && s.waiting.Load().what == "" {
 		return
 	}

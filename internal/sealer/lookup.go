@@ -123,8 +123,11 @@ func (s *Sealer) Answer(from wire.Peer, request wire.Message) (wire.Message, err
 		return nil, wire.Failf(wire.NotHeld, "%v: %v", s.Self, err)
 	}
 	// The backfill will fetch it; until then another sealer answers.
-	for _, other := range s.others {
-		if reply, err := s.env.Call(other, request); err == nil {
+	for _, other := range s.Seats.Seats() {
+		if other.ID == s.Self {
+			continue
+		}
+		if reply, err := s.env.Call(other.ID, request); err == nil {
 			return reply, nil
 		}
 	}

@@ -143,7 +143,7 @@ func (m *rootMend) take(other *wire.StoredRoot) {
 		m.add(m.tally, signatures...)
 		signatures = m.tally.signatures
 	}
-	if len(root.Signatures) == 0 && len(signatures) == m.roots.Majority() {
+	if len(root.Signatures) == 0 && len(signatures) == m.roots.Majority(m.epoch) {
 		root.Signatures, m.changed = signatures, true
 	}
 }

@@ -55,7 +55,7 @@ type Config struct {
 type Sealer struct {
 	Config
 	env     machine.Env
-	others  []wire.Peer
+	others  []wire.Peer // it grows with the seats, on the loop
 	checker *commitment.Checker
 	health  *health.Tracker
 	roots   *archive.Roots
@@ -130,11 +130,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	log := consensus.Config{Self: config.Self, Lost: config.Lost, Notary: keeper.NewNotary(s.key, config.Signer), Exchange: ledger.PeekCommittee}
 	log.Checks.Entry = func(data []byte) error { return codec.Decode(data, new(ledger.Entry)) }
 	log.Checks.Foreign = func(snapshot []byte) bool { return isForeign(key, snapshot) }
-	for _, p := range config.Settings.Sealers {
-		if log.Sealers = append(log.Sealers, p.ID); p.ID != config.Self {
-			s.others = append(s.others, p.ID)
-		}
-	}
+	log.Sealers = s.countSeats()
 	// Opening the archive writes to it, and only the log tells whose folder this is.
 	log.Accepted = func() (err error) {
 		if s.tables, err = archive.OpenTables(fs, fs.PathJoin(dir, "tables")); err == nil {
@@ -148,6 +144,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 		}
 		return nil, err
 	}
+	s.followSeats()
 	return s, nil
 }
 
@@ -225,6 +222,7 @@ func (s *Sealer) PeerDown(p wire.Peer) {
 // Tick implements machine.Machine.
 func (s *Sealer) Tick() {
 	s.stirred = false
+	s.followSeats()
 	s.log.Tick()
 	s.step()
 	s.checkIn()
@@ -265,7 +263,7 @@ func (s *Sealer) TickDue() time.Duration {
 // step starts whatever the last event made possible.
 func (s *Sealer) step() {
 	if !s.current && s.log.Current() {
-		s.current = true
+		s.current, s.signedAt = true, s.env.Now()
 		s.awaitWitnesses()
 		s.show()
 	}

@@ -8,6 +8,8 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/archive"
+	"github.com/shardroot/shardroot/internal/sealer/consensus/founding"
+	"github.com/shardroot/shardroot/internal/sealer/consensus/quorum"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -31,8 +33,9 @@ type tally struct {
 }
 
 type signing struct {
-	tallies map[uint64]*tally
-	askAt   time.Duration
+	tallies  map[uint64]*tally
+	askAt    time.Duration
+	signedAt time.Duration // when a root last got its majority, or this sealer became current
 }
 
 // newTally starts with this sealer's signature, unless the epoch is from before it joined.
@@ -52,13 +55,14 @@ func signedBy(signatures []wire.Signature, sealer uint8) bool {
 // add keeps the signatures that are new and good, until there are enough, and
 // reports whether there are.
 func (s *Sealer) add(t *tally, signatures ...wire.Signature) bool {
+	majority := s.roots.Majority(t.head.Epoch)
 	for _, signature := range signatures {
-		if len(t.signatures) < s.roots.Majority() && !signedBy(t.signatures, signature.Sealer) &&
+		if len(t.signatures) < majority && !signedBy(t.signatures, signature.Sealer) &&
 			rootlog.Signed(s.key(), t.checkpoint, verify.Signature(signature)) {
 			t.signatures = append(t.signatures, signature)
 		}
 	}
-	return len(t.signatures) >= s.roots.Majority()
+	return len(t.signatures) >= majority
 }
 
 // sign signs a committed epoch, and tells the other sealers.
@@ -89,6 +93,22 @@ func (s *Sealer) askSignatures() {
 		s.askAt = s.env.Now() + askInterval
 		s.sendSignature(t, true, s.others...)
 	}
+}
+
+// awaitedSignatures says whose signatures the roots have long lacked, or nothing. Raft
+// can do without a sealer that was added and has not started, but a majority counts that too.
+func (s *Sealer) awaitedSignatures() string {
+	if !s.current || s.env.Now()-s.signedAt < 2*s.interval()+sealerSilence || s.tallies[s.sealed.Epoch].signedRoot != nil {
+		return ""
+	}
+	silent := slices.DeleteFunc(slices.Clone(s.others), func(p wire.Peer) bool {
+		c, heard := s.checkIns[p]
+		return heard && c.fresh(s.env.Now()) && c.Epoch != 0
+	})
+	if short := s.majority() - (1 + len(s.others) - len(silent)); short > 0 {
+		return founding.Awaiting(quorum.Lack{Short: short, Among: silent})
+	}
+	return ""
 }
 
 func (s *Sealer) takeSignature(from wire.Peer, m *wire.RootSignature) {
@@ -124,6 +144,6 @@ func (s *Sealer) count(t *tally, signatures ...wire.Signature) {
 		s.env.Fail(err)
 		return
 	}
-	s.signedTallies = append(s.signedTallies, t)
+	s.signedTallies, s.signedAt = append(s.signedTallies, t), s.env.Now()
 	s.show()
 }

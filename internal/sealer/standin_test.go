@@ -79,7 +79,11 @@ func newRegistry(tb testing.TB, shape scheme.Shape, sealers, nodes, shards int) 
 }
 
 func (r *registry) config(id wire.Peer) sealer.Config {
-	return sealer.Config{Self: id, Settings: r.genesis.Settings, Signer: r.signers[id.Number()-1], Deeds: r.setup.Manifest.DeedKeys}
+	config := sealer.Config{Self: id, Settings: r.genesis.Settings, Deeds: r.setup.Manifest.DeedKeys}
+	if id.Number() <= len(r.signers) {
+		config.Signer = r.signers[id.Number()-1]
+	}
+	return config
 }
 
 // commitment returns a shard's state after batch seq: seq+1 in slot 0.

@@ -22,18 +22,23 @@ func inviteCommand(a *app) *cobra.Command {
 	var (
 		machine  registry.Machine
 		replaces string
+		adds     bool
 		validFor time.Duration
 	)
 	cmd := withOperator(&cobra.Command{
 		Use:   "invite HOST",
-		Short: "Print an invitation with which one machine joins as a node, or replaces a sealer",
+		Short: "Print an invitation with which one machine joins as a node or a sealer",
 		Long: "Print an invitation for the machine that the others and the clients will reach as HOST. It works\n" +
 			"once, for whoever has it first, so pass it on as you would a password.",
 		Example: "  ssh 10.0.0.7 shardroot join /var/lib/shardroot $(shardroot invite 10.0.0.7)",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			var seat wire.Peer
-			if replaces != "" {
+			if adds && replaces != "" {
+				return usageErrorf("--sealer adds a sealer and --replace takes the place of one: give only one of them")
+			} else if adds {
+				seat = wire.NewSealer
+			} else if replaces != "" {
 				if seat, err = wire.ParsePeer(replaces); err != nil || !seat.IsSealer() {
 					return usageErrorf("--replace takes a sealer's name, such as sealer-2, not %q", replaces)
 				}
@@ -62,6 +67,7 @@ func inviteCommand(a *app) *cobra.Command {
 	flags.IntVar(&machine.Port, "port", registry.DefaultPort, "the first of its ports; a node takes 3 and a sealer 2")
 	flags.StringVar(&machine.Domain, "domain", "", "its failure `domain` (default that of the processes on HOST, or HOST)")
 	flags.StringVar(&machine.Site, "site", "", "its `site` (default that of its domain, or the registry's only one)")
+	flags.BoolVar(&adds, "sealer", false, "become one more sealer, in place of a node; add two, one after the other")
 	flags.StringVar(&replaces, "replace", "", "take the place of this `sealer`, in place of becoming a node")
 	flags.DurationVar(&validFor, "valid", defaultInvitationLife, "how long it can be used")
 	return cmd

@@ -54,7 +54,7 @@ func ParseInvitation(text string) (*Invitation, error) {
 }
 
 // Invite returns an invitation that works once, within validFor. It makes a new
-// node at place, or with a sealer's ID there, hands that sealer's seat over.
+// node at place, or with a sealer's ID there, hands that sealer's seat over. wire.NewSealer adds a seat.
 func (o *Operator) Invite(ctx context.Context, place wire.PeerInfo, validFor time.Duration) (*Invitation, error) {
 	i := new(Invitation)
 	rand.Read(i.Secret[:])

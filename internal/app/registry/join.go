@@ -107,7 +107,7 @@ func (a *Applicant) Admit(w *wire.Welcome) (*Process, error) {
 }
 
 // Place returns where an invited process will be on m: a new node, or with a
-// seat that sealer's successor. The sealers fill in the domain and site that m leaves out.
+// seat that sealer's successor, or one more. The sealers fill in the domain and site that m leaves out.
 func (m Machine) Place(seat wire.Peer) (wire.PeerInfo, error) {
 	if m.Nodes, m.Sealers = 1, 0; seat != 0 {
 		m.Nodes, m.Sealers = 0, 1

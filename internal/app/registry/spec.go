@@ -43,7 +43,6 @@ const (
 	maxPageRecords   = 1024
 	minEpochInterval = 100 * time.Millisecond
 	maxEpochInterval = 2 * time.Second
-	maxSealers       = 7
 	// maxShardNumbers keeps the sealers' snapshot, at about 600 bytes a shard,
 	// within one message (wire.MaxMessageBytes).
 	maxShardNumbers = 1 << 16
@@ -166,6 +165,9 @@ func (s *Spec) planPeers(p *plan) error {
 		p.peers = append(p.peers, peers)
 		g.Nodes, g.Sealers = append(g.Nodes, peers[:m.Nodes]...), append(g.Sealers, peers[m.Nodes:]...)
 	}
+	if len(g.Sealers)%2 == 0 || len(g.Sealers) > wire.MaxSealers {
+		return fmt.Errorf("a registry starts with 1, 3, 5 or 7 sealers, not %d", len(g.Sealers))
+	}
 	return checkSettings(&g.Settings)
 }
 
@@ -178,8 +180,8 @@ func checkSettings(s *wire.Settings) error {
 		return fmt.Errorf("an epoch lasts %v to %v, not %v", minEpochInterval, maxEpochInterval, s.EpochInterval)
 	case s.WindowEpochs < 2:
 		return errors.New("the proof window has at least 2 epochs")
-	case len(s.Sealers)%2 == 0 || len(s.Sealers) > maxSealers:
-		return fmt.Errorf("a registry has 1, 3, 5 or 7 sealers, not %d", len(s.Sealers))
+	case len(s.Sealers) == 0 || len(s.Sealers) > wire.MaxSealers:
+		return fmt.Errorf("a registry has 1 to %d sealers, not %d", wire.MaxSealers, len(s.Sealers))
 	case slices.ContainsFunc(s.Sealers, func(p wire.PeerInfo) bool { return !p.ID.IsSealer() }):
 		return errors.New("one of the sealers does not have a sealer's name")
 	}

@@ -20,6 +20,12 @@ type Peer uint32
 
 const sealerBit Peer = 1 << 31
 
+// NewSealer stands in an invitation for a seat that has yet to be made.
+const NewSealer = sealerBit
+
+// MaxSealers is the most that a registry has.
+const MaxSealers = 7
+
 // Node returns the name of node n, counted from 1.
 func Node(n int) Peer { return Peer(n) }
 
@@ -91,7 +97,7 @@ type PeerInfo struct {
 	Domain   string // failure domain (R12)
 	Site     string // optional group of domains
 	Key      Hash   // the fingerprint of its certificate's key; no other key speaks for it
-	Tenure   uint32 // for a sealer, how often its seat has changed machine or address
+	Tenure   uint32 // for a sealer, how often its seat has changed machine or address; an added one starts at 1
 }
 
 // Removed reports whether p stands for a node that is gone for good.

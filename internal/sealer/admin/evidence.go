@@ -73,8 +73,8 @@ func needed(e *wire.ScarceEpoch) error {
 	return wire.Failf(wire.Invalid, "%v may have the last copy of shard %d as of epoch %d: wait until that has left the proof window", e.Node, e.Shard, e.Epoch)
 }
 
-// replace commits a, which gives seat to a newcomer, if enough other sealers are ready to
-// admit that (R14) and to hand it all that they keep.
+// replace commits a, which gives seat, or a new one, to a newcomer, if enough other sealers are ready to
+// go on without that and to hand it all that they keep.
 func (d *Desk) replace(ctx context.Context, a wire.Amendment, seat wire.Peer, lost bool) (*ledger.State, error) {
 	// A sealer that has applied this entry has a disk that works now.
 	state, err := d.commit(ctx, wire.Amendment{})
@@ -142,6 +142,13 @@ func judgeReplacement(state *ledger.State, seat wire.Peer, applied uint64, said 
 		case r.Applied < applied:
 			unready = append(unready, fmt.Sprintf("%v does not keep up with the others", p.ID))
 		}
+	}
+	if seat == wire.NewSealer {
+		// A larger majority must sign from the next epoch on, before the newcomer can help. Each sealer's share of the opening key changes too.
+		if len(unready) > 0 {
+			return wire.Failf(wire.Invalid, "adding a sealer needs all the others ready: %s", strings.Join(unready, "; "))
+		}
+		return nil
 	}
 	needed := len(state.Sealers)/2 + 1
 	if !lost || answers(seat) {

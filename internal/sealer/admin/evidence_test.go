@@ -289,3 +289,18 @@ func TestSilenceAloneGivesUpNoLastCopy(t *testing.T) {
 		})
 	}
 }
+
+func TestASeatIsAddedOnlyWhileEverySealerIsReady(t *testing.T) {
+	ready := &wire.Readiness{Applied: 50}
+	for refusal, third := range map[string]*wire.Readiness{
+		"":                 ready,
+		"sealer-3 is down": nil,
+		"lacks a root":     {Applied: 50, Lack: wire.Lack{What: "it lacks a root"}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStandIn()
+			s.readiness = map[wire.Peer]*wire.Readiness{wire.Sealer(1): ready, wire.Sealer(2): ready, wire.Sealer(3): third}
+			wantRefusal(t, s.replaceEitherWay(t, wire.NewSealer, refusal, false), refusal)
+		})
+	}
+}

@@ -52,7 +52,10 @@ func (r *Roots) Doubts() []uint64 {
 
 // Read returns whatever is intact of the epochs from first up to end.
 func (r *Roots) Read(first, end uint64) []wire.StoredRoot {
-	headers, signatures := r.headers.run(first, end), r.signatures.run(first, end)
+	if split := r.firstWide(); first < split && split < end {
+		return append(r.Read(first, split), r.Read(split, end)...)
+	}
+	headers, signatures := r.headers.run(first, end), r.signaturesOf(first).run(first, end)
 	hashes := r.hashes.run(firstHash(first), firstHash(end))
 	roots := make([]wire.StoredRoot, end-first)
 	for i := range roots {
@@ -118,7 +121,7 @@ func (r *Roots) Settle() {
 // CheckNames returns an error if a file has been deleted or replaced since it was opened.
 // It would go on passing every other check, and be gone at the next start.
 func (r *Roots) CheckNames() error {
-	for _, s := range r.files()[:3] {
+	for _, s := range r.records() {
 		// Each file grows with every epoch, perhaps at this moment, and one that took its name does not.
 		before, errBefore := s.file.Stat()
 		named, err := r.fs.Stat(s.path)

@@ -49,7 +49,10 @@ type slots struct {
 	file vfs.File
 	path string
 	size int
+	base uint64 // the number of the first
 }
+
+func (s slots) offset(number uint64) int64 { return int64(number-s.base) * int64(s.size) }
 
 // slotOverhead covers a slot's frame, version and number.
 const slotOverhead = frame.Overhead + 1 + 8
@@ -70,7 +73,7 @@ func (s slots) put(number uint64, walk func(*codec.C)) error {
 	if len(frame.Append(data[:0], &slot{number, walk})) > s.size {
 		return fmt.Errorf("archive: record %d does not fit its slot", number)
 	}
-	_, err := s.file.WriteAt(data, int64(number)*int64(s.size))
+	_, err := s.file.WriteAt(data, s.offset(number))
 	return err
 }
 
@@ -81,7 +84,7 @@ func (s slots) get(number uint64, walk func(*codec.C)) error {
 // run reads the slots from first up to end at once, and returns a get for them.
 func (s slots) run(first, end uint64) func(number uint64, walk func(*codec.C)) error {
 	data := make([]byte, int(end-first)*s.size)
-	_, err := s.file.ReadAt(data, int64(first)*int64(s.size))
+	_, err := s.file.ReadAt(data, s.offset(first))
 	switch {
 	case err == nil || errors.Is(err, io.EOF):
 	case end-first > 1:
@@ -122,7 +125,9 @@ type Roots struct {
 	fs                                  vfs.FS
 	key                                 func() *verify.RegistryKey
 	headers, hashes, signatures, marker slots
-	dirty                               atomic.Bool // something was written since the last Sync began
+	// wide has the signatures from the first epoch whose majority is larger than the first sealers'.
+	wide  slots
+	dirty atomic.Bool // something was written since the last Sync began
 	mending
 }
 
@@ -134,8 +139,8 @@ func OpenRoots(fs vfs.FS, dir string, key func() *verify.RegistryKey) (*Roots, e
 	}
 	r := &Roots{fs: fs, key: key}
 	r.headers.size, r.hashes.size, r.marker.size = slotOverhead+32+10, slotOverhead+32, slotOverhead+10
-	r.signatures.size = slotOverhead + 1 + r.Majority()*(1+64)
-	for i, name := range []string{"headers", "hashes", "signatures", "whole"} {
+	r.signatures.size, r.wide.size = signaturesSize(r.Majority(0)), signaturesSize(wire.MaxSealers/2+1)
+	for i, name := range []string{"headers", "hashes", "signatures", "wide-signatures", "whole"} {
 		var err error
 		r.files()[i].path = fs.PathJoin(dir, name)
 		if r.files()[i].file, err = fs.OpenReadWrite(r.files()[i].path, vfs.WriteCategoryUnspecified); err == nil {
@@ -153,10 +158,42 @@ func OpenRoots(fs vfs.FS, dir string, key func() *verify.RegistryKey) (*Roots, e
 	return r, durable.SyncDir(fs, dir)
 }
 
-func (r *Roots) files() []*slots { return []*slots{&r.headers, &r.hashes, &r.signatures, &r.marker} }
+func signaturesSize(count int) int { return slotOverhead + 1 + count*(1+64) }
 
-// Majority returns how many signatures a signed root has.
-func (r *Roots) Majority() int { return len(r.key().Sealers(0))/2 + 1 }
+func (r *Roots) files() []*slots {
+	return []*slots{&r.headers, &r.hashes, &r.signatures, &r.wide, &r.marker}
+}
+
+// records returns the files that may hold parts of epochs.
+func (r *Roots) records() []*slots {
+	if r.firstWide() == wire.NoEpoch {
+		return r.files()[:3]
+	}
+	return r.files()[:4]
+}
+
+// Majority returns how many signatures the signed root of an epoch has.
+func (r *Roots) Majority(epoch uint64) int { return len(r.key().Sealers(epoch))/2 + 1 }
+
+// firstWide returns the first epoch whose signatures do not fit the slots of the first sealers', or wire.NoEpoch.
+func (r *Roots) firstWide() uint64 {
+	first := r.Majority(0)
+	for _, s := range r.key().Successions() {
+		if len(s.Sealers)/2+1 > first {
+			return s.Epoch
+		}
+	}
+	return wire.NoEpoch
+}
+
+// signaturesOf returns the file that has an epoch's signatures.
+func (r *Roots) signaturesOf(epoch uint64) slots {
+	wide := r.wide
+	if wide.base = r.firstWide(); epoch < wide.base {
+		return r.signatures
+	}
+	return wide
+}
 
 // Close releases the files.
 func (r *Roots) Close() (err error) {
@@ -173,7 +210,7 @@ func (r *Roots) Sync() error {
 	if !r.dirty.Swap(false) {
 		return nil
 	}
-	for _, s := range r.files()[:3] {
+	for _, s := range r.records() {
 		if err := s.file.Sync(); err != nil {
 			return err
 		}
@@ -213,7 +250,7 @@ func (r *Roots) Put(h *ledger.Head) error {
 
 // PutSignatures stores good signatures of an epoch by a majority.
 func (r *Roots) PutSignatures(epoch uint64, signatures []wire.Signature) error {
-	return r.write(epoch, &wire.StoredRoot{LoggedRoot: wire.LoggedRoot{Signatures: signatures[:r.Majority()]}})
+	return r.write(epoch, &wire.StoredRoot{LoggedRoot: wire.LoggedRoot{Signatures: signatures[:r.Majority(epoch)]}})
 }
 
 // firstHash returns the index of the first hash that an epoch adds.
@@ -231,7 +268,7 @@ func (r *Roots) write(epoch uint64, root *wire.StoredRoot) (err error) {
 		err = r.headers.put(epoch, walkHeader((*[32]byte)(&root.Root), &root.UnixMilli))
 	}
 	if err == nil && len(root.Signatures) > 0 {
-		err = r.signatures.put(epoch, walkSignatures(&root.Signatures))
+		err = r.signaturesOf(epoch).put(epoch, walkSignatures(&root.Signatures))
 	}
 	return err
 }
@@ -239,7 +276,7 @@ func (r *Roots) write(epoch uint64, root *wire.StoredRoot) (err error) {
 // Get returns an epoch, with a majority's signatures or with none.
 func (r *Roots) Get(epoch uint64) (root wire.LoggedRoot, err error) {
 	err = r.headers.get(epoch, walkHeader((*[32]byte)(&root.Root), &root.UnixMilli))
-	if err != nil || r.signatures.get(epoch, walkSignatures(&root.Signatures)) != nil {
+	if err != nil || r.signaturesOf(epoch).get(epoch, walkSignatures(&root.Signatures)) != nil {
 		root.Signatures = nil
 		r.doubt(epoch)
 	}

@@ -166,7 +166,7 @@ func (r *Replica) floor() wire.Ballot {
 func (r *Replica) hearRaft(from wire.Peer, c *wire.Consensus) {
 	m := new(raftpb.Message)
 	if c.Ballot.Less(r.floor()) || c.Ballot.Count == 0 || proto.Unmarshal(c.Raft, m) != nil || m.GetTo() != uint64(r.boot) ||
-		seatOf(m.GetFrom()) != slices.Index(r.Sealers, from) || !wellFormed(m, len(r.Sealers)) {
+		seatOf(m.GetFrom()) != slices.Index(r.Sealers, from) || !wellFormed(m) {
 		return
 	}
 	if r.group == nil || r.group.ballot != c.Ballot {
@@ -295,7 +295,7 @@ func (r *Replica) deliver(m *raftpb.Message) {
 	switch {
 	case m.GetTo() == g.id:
 		r.guard(func() { r.step(m) })
-	case m.GetTo() == vacant(seat) || r.Sealers[seat] == r.Self:
+	case m.GetTo() == vacant(seat) || seat >= len(r.Sealers) || r.Sealers[seat] == r.Self:
 	case m.GetType() == raftpb.MsgSnap:
 		timeout := min(max(2*g.snapshots[m.GetTo()].timeout, snapshotTimeout), maxSnapshotTimeout)
 		g.snapshots[m.GetTo()] = transfer{r.timing.clock + timeout, timeout}
@@ -320,10 +320,11 @@ func (r *Replica) swapIn(boot wire.Boot) {
 	if r.Leading() == 0 || r.stalled() || g.swapping || len(g.members.GetVotersOutgoing()) > 0 || slices.Contains(g.members.GetVoters(), id) {
 		return
 	}
-	g.swapping = g.raft.ProposeConfChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{
-		{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id},
-		{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(g.holder(seatOf(id)))},
-	}}) == nil
+	changes := []*raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id}}
+	if old := g.holder(seatOf(id)); slices.Contains(g.members.GetVoters(), old) {
+		changes = append(changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &old})
+	}
+	g.swapping = g.raft.ProposeConfChange(&raftpb.ConfChangeV2{Changes: changes}) == nil
 }
 
 // holder returns the member that has a seat, or will once the swap under way is complete.

@@ -49,7 +49,7 @@ type State interface {
 // Config names the sealers.
 type Config struct {
 	Self    wire.Peer
-	Sealers []wire.Peer // in the same order on every sealer
+	Sealers []wire.Peer // by seat; see AddSeats
 	// Lost is the operator's word that these are gone for good. A node then counts as a keeper that agrees
 	// to everything, for as long as it is silent. A sealer is left out when an upgrade compares the logs.
 	Lost []wire.Peer
@@ -67,6 +67,9 @@ type Config struct {
 func (c *Config) Check() error {
 	if !slices.Contains(c.Sealers, c.Self) {
 		return fmt.Errorf("%v is not one of this registry's sealers", c.Self)
+	}
+	if len(c.Sealers) > wire.MaxSealers {
+		return fmt.Errorf("a registry has at most %d sealers", wire.MaxSealers)
 	}
 	for _, p := range c.Lost {
 		if p == c.Self {
@@ -125,8 +128,7 @@ func Open(env machine.Env, fs vfs.FS, dir string, config Config, state State) (*
 	r := &Replica{Config: config, env: env, state: state, boot: newBoot(env.Rand().Uint64(), seat)}
 	r.disk.file, r.timing = logfile.In(fs, dir), newTiming(env, seat, len(r.Sealers))
 	r.keepers = quorum.New(r.Sealers, r.Lost)
-	r.founder = founding.New(r.Self, r.Sealers, (*foundersLog)(r), r.keepers, env.Rand())
-	r.surveys.seen = make([]sighting, len(r.Sealers))
+	r.founder = founding.New(r.Self, (*foundersLog)(r), r.keepers, env.Rand())
 
 	reading, err := r.disk.file.Read(r.Checks)
 	if err == nil && r.Accepted != nil {
@@ -145,6 +147,14 @@ func Open(env machine.Env, fs vfs.FS, dir string, config Config, state State) (*
 		return nil, err
 	}
 	return r, nil
+}
+
+// AddSeats takes the sealers, after an entry that was kept has added to them. The sealer need not have applied
+// that, and others may not know yet. This is safe because seats are added one at a time, and a majority of
+// either count shares two with all of the other. A new seat has no member until its boot is swapped in.
+func (r *Replica) AddSeats(sealers []wire.Peer) {
+	r.Sealers, r.timing.seats = sealers, len(sealers)
+	r.keepers.SetSealers(sealers)
 }
 
 // Close releases the files. No job may be running.

@@ -33,8 +33,8 @@ var ErrTwin = errors.New("another process is running as this sealer")
 
 type surveys struct {
 	nextAt, logAt time.Duration
-	ledUntil      time.Duration // a leader has answered a survey until then
-	seen          []sighting    // by seat
+	ledUntil      time.Duration             // a leader has answered a survey until then
+	seen          [wire.MaxSealers]sighting // by seat
 
 	seated        bool // a leader has addressed this boot since it was last displaced
 	displacements int

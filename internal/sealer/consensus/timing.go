@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -65,11 +66,11 @@ type timing struct {
 	followedFrom time.Duration
 	briefLeaders int
 
-	roundTrips []*[4]time.Duration // the last few to each sealer
+	roundTrips [wire.MaxSealers]*[4]time.Duration // the last few to each sealer
 }
 
 func newTiming(env machine.Env, seat, seats int) timing {
-	return timing{env: env, seat: seat, seats: seats, clockAt: env.Now(), followed: -1, roundTrips: make([]*[4]time.Duration, seats)}
+	return timing{env: env, seat: seat, seats: seats, clockAt: env.Now(), followed: -1}
 }
 
 // run moves the clock on.

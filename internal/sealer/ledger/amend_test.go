@@ -141,3 +141,27 @@ func TestNothingIsSealedUntilAHandoverIsSigned(t *testing.T) {
 		t.Errorf("got epoch %d, successions %+v and revocations %x", l.Epoch, next.Successions(), l.Revoked)
 	}
 }
+
+func TestASeatIsAddedOnlyWhereItWeakensNothing(t *testing.T) {
+	for _, c := range []struct{ domains, sites, domain, site, refusal string }{
+		{"abc", "", "d", "", ""},
+		{"abc", "", "a", "", ""},
+		{"abca", "", "b", "", ""},
+		{"abca", "", "a", "", `the domain "a" would have 3 of 5 sealers`},
+		{"abcd", "xyzx", "e", "x", `the site "x" would have 3 of 5 sealers`},
+		{"abcd", "xyxy", "e", "x", ""},
+		{"aaa", "", "a", "", ""},
+		{"a", "", "b", "", "an only sealer"},
+		{"abcdefg", "", "h", "", "at most 7"},
+	} {
+		l := started(t)
+		for i := range c.domains {
+			seat := wire.PeerInfo{ID: wire.Sealer(i + 1), Domain: c.domains[i : i+1]}
+			if c.sites != "" {
+				seat.Site = c.sites[i : i+1]
+			}
+			l.Sealers = append(l.Sealers, seat)
+		}
+		amend(t, l, invite(1, wire.PeerInfo{ID: wire.NewSealer, Addr: "new:1", Domain: c.domain, Site: c.site}), c.refusal)
+	}
+}

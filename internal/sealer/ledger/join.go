@@ -9,11 +9,12 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/internal/sealer/placement"
 	"github.com/shardroot/shardroot/verify"
 )
 
-// This file admits new nodes, and hands a sealer's seat to a new machine.
+// This file admits new nodes, and gives a machine a sealer's seat: another's, or a new one.
 
 // ErrNoInvitation is the refusal of a secret that the ledger does not know.
 var ErrNoInvitation = errors.New("the invitation has expired, was made by an operator who has been revoked, or is not this registry's")
@@ -66,13 +67,6 @@ func (s *State) Seat(p wire.Peer) int {
 	return slices.IndexFunc(s.Sealers, func(info wire.PeerInfo) bool { return info.ID == p })
 }
 
-// SuccessorInvited reports whether an open invitation was made to replace the sealer that now has p's seat.
-func (s *State) SuccessorInvited(p wire.Peer) bool {
-	return slices.ContainsFunc(s.Invitations, func(i Invitation) bool {
-		return !i.used() && i.Place.ID == p && i.Place.Tenure == s.Sealers[s.Seat(p)].Tenure
-	})
-}
-
 func (l *Ledger) invite(invite *wire.Invite, unixMilli int64, by wire.Grantor) error {
 	place := invite.Place
 	switch {
@@ -80,6 +74,7 @@ func (l *Ledger) invite(invite *wire.Invite, unixMilli int64, by wire.Grantor) e
 		return nil
 	case len(l.Invitations) >= MaxInvitations:
 		return fmt.Errorf("a registry has at most %d invitations that have not expired", MaxInvitations)
+	case place.ID == wire.NewSealer:
 	case place.ID != 0 && l.Seat(place.ID) < 0:
 		return fmt.Errorf("there is no sealer called %v", place.ID)
 	case place.ID != 0 && len(l.Sealers) == 1:
@@ -88,14 +83,42 @@ func (l *Ledger) invite(invite *wire.Invite, unixMilli int64, by wire.Grantor) e
 	if err := l.vacant(place); err != nil {
 		return err
 	}
-	if _, err := l.locate(place, unixMilli); err != nil {
+	located, err := l.locate(place, unixMilli)
+	if err == nil && place.ID == wire.NewSealer {
+		err = l.mayAddSeat(located)
+	}
+	if err != nil {
 		return err
 	}
 	place.Key, place.Tenure = wire.Hash{}, 0
-	if place.ID != 0 {
-		place.Tenure = l.Sealers[l.Seat(place.ID)].Tenure
+	if seat := l.Seat(place.ID); seat >= 0 {
+		place.Tenure = l.Sealers[seat].Tenure
 	}
 	l.Invitations = with(l.Invitations, Invitation{invite.Digest, place, unixMilli + invite.ValidFor.Milliseconds(), by})
+	return nil
+}
+
+// mayAddSeat returns nil if the registry would be no weaker for a new sealer at place.
+func (s *State) mayAddSeat(place wire.PeerInfo) error {
+	switch n := len(s.Sealers); {
+	case n == 1:
+		return errors.New("an only sealer cannot be given a second, since no root would come until that ran; restore an export into a registry with three")
+	case n >= wire.MaxSealers:
+		return fmt.Errorf("a registry has at most %d sealers", wire.MaxSealers)
+	}
+	for _, kind := range []struct {
+		name string
+		of   func(wire.PeerInfo) string
+	}{{"domain", func(p wire.PeerInfo) string { return p.Domain }}, {"site", func(p wire.PeerInfo) string { return p.Site }}} {
+		seats := map[string]int{}
+		for _, p := range s.Sealers {
+			seats[kind.of(p)]++
+		}
+		// Of two places, one has a majority whatever is done.
+		if n, there := len(s.Sealers), seats[kind.of(place)]; len(seats) > 2 && there < keeper.Majority(n) && there+1 >= keeper.Majority(n+1) {
+			return fmt.Errorf("the %s %q would have %d of %d sealers, so that roots would stop without it", kind.name, kind.of(place), there+1, n+1)
+		}
+	}
 	return nil
 }
 
@@ -175,7 +198,13 @@ func (l *Ledger) join(j *wire.Join, unixMilli int64, unchecked uint64) error {
 	if place, err = l.locate(place, unixMilli); err != nil {
 		return err
 	}
-	if place.ID.IsSealer() {
+	if place.ID == wire.NewSealer {
+		// No first folder knows of the seat, and a tenure is how a process tells that it has missed a change.
+		if err = l.mayAddSeat(place); err == nil {
+			place.ID, place.Tenure = wire.Sealer(len(l.Sealers)+1), 1
+			err = l.startHandover(place, j.Signer, unchecked)
+		}
+	} else if place.ID.IsSealer() {
 		place.Tenure = l.Sealers[l.Seat(place.ID)].Tenure + 1
 		err = l.startHandover(place, j.Signer, unchecked)
 	} else if place.ID = wire.Node(max(1, len(l.Nodes))); !l.putNode(place) {
@@ -189,7 +218,8 @@ func (l *Ledger) join(j *wire.Join, unixMilli int64, unchecked uint64) error {
 	return nil
 }
 
-// A Handover is a change of sealer that is decided and not yet signed. Sealers
+// A Handover is a change of sealers, for a seat's successor or a new seat, that is
+// decided and not yet signed. Sealers
 // sign it only now, so no two successions of one registry key are ever signed.
 // It names the next epoch, which is therefore not sealed until it is complete.
 // The majority that could seal it is also enough to sign.
@@ -208,9 +238,17 @@ func (h *Handover) Walk(c *codec.C) {
 
 // Succession returns what the sealers of key sign for the Handover under way.
 func (s *State) Succession(key *verify.RegistryKey) verify.Succession {
-	next := verify.Succession{Epoch: s.Epoch + 1, Sealers: slices.Clone(key.Sealers(s.Epoch))}
-	next.Sealers[s.Seat(s.Handover.To.ID)] = s.Handover.Signer[:]
+	next := verify.Succession{Epoch: s.Epoch + 1, Sealers: key.Sealers(s.Epoch)}
+	next.Sealers = seated(next.Sealers, s.Seat(s.Handover.To.ID), s.Handover.Signer[:])
 	return next
+}
+
+// seated returns a copy of a list by seat, with an item in a seat, or at the end if that is -1.
+func seated[T any](list []T, seat int, item T) []T {
+	if seat < 0 {
+		return with(list, item)
+	}
+	return slices.Concat(list[:seat], []T{item}, list[seat+1:])
 }
 
 // startHandover refuses whatever the registry key would, since a Handover that
@@ -222,9 +260,9 @@ func (l *Ledger) startHandover(to wire.PeerInfo, signer [ed25519.PublicKeySize]b
 	}
 	switch past := key.Successions(); {
 	case l.Handover != nil || len(past) > 0 && past[len(past)-1].Epoch > l.Epoch:
-		return errors.New("another sealer is being replaced")
+		return errors.New("another sealer is being replaced or added")
 	case unchecked != 0 && len(past) > 0 && past[len(past)-1].Epoch >= unchecked:
-		return fmt.Errorf("%w: another sealer was replaced", ErrOvertaken)
+		return fmt.Errorf("%w: another sealer was replaced or added", ErrOvertaken)
 	case len(past) >= verify.MaxSuccessions:
 		return fmt.Errorf("sealers can be replaced at most %d times", verify.MaxSuccessions)
 	case slices.ContainsFunc(key.Sealers(l.Epoch), func(k ed25519.PublicKey) bool { return k.Equal(ed25519.PublicKey(signer[:])) }):
@@ -260,9 +298,11 @@ func (l *Ledger) consent(signature wire.Signature) error {
 	if key, err = key.Succeed(next); err != nil {
 		return err
 	}
-	l.addRevocation(l.Sealers[l.Seat(h.To.ID)].Key) // Past any limit, if need be.
+	seat := l.Seat(h.To.ID)
+	if seat >= 0 {
+		l.addRevocation(l.Sealers[seat].Key) // Past any limit, if need be.
+	}
 	l.MapVersion++
-	l.RegistryKey, l.Sealers, l.SealersVersion, l.Handover = key.Bytes(), slices.Clone(l.Sealers), l.MapVersion, nil
-	l.Sealers[l.Seat(h.To.ID)] = h.To
+	l.RegistryKey, l.Sealers, l.SealersVersion, l.Handover = key.Bytes(), seated(l.Sealers, seat, h.To), l.MapVersion, nil
 	return nil
 }

@@ -1,7 +1,7 @@
 // Package seating decides whose word a process takes on who the sealers are, and where.
 //
 // A word is signed by the sealer that read it in its log, and keeps that signature when others pass
-// it on. Present sealers tell the truth, but perhaps late. Each change of a seat raises its tenure, so of two
+// it on. Present sealers tell the truth, but perhaps late. Each change of a seat raises its tenure, and no seat ends, so of two
 // true words one extends the other, and that one is kept.
 //
 // A retired sealer may say anything, and a process that has missed its retirement cannot tell.
@@ -138,14 +138,17 @@ func (r *Record) hear(chain []verify.Succession, seats []wire.PeerInfo, signatur
 	if err != nil {
 		return err
 	}
-	if !slices.EqualFunc(old.seats, seats, func(a, b wire.PeerInfo) bool { return a.ID == b.ID }) {
+	// Only a succession makes a seat, and that takes most sealers.
+	shared := min(len(old.seats), len(seats))
+	if len(seats) != len(key.Sealers(signature.Epoch)) || !slices.EqualFunc(old.seats[:shared], seats[:shared], func(a, b wire.PeerInfo) bool { return a.ID == b.ID }) ||
+		!numbered(seats, shared) {
 		return errors.New("those are not this registry's seats")
 	}
 	signer := signerOf(key, signature)
 	if !seated(key, wire.NoEpoch, signer) || !ed25519.Verify(signer, text(key, signature.Epoch, seats), signature.By.Bytes[:]) {
 		return errors.New("no present sealer has signed those seats")
 	}
-	extends := slices.EqualFunc(old.seats, seats, func(a, b wire.PeerInfo) bool { return a == b || a.Tenure < b.Tenure })
+	extends := slices.EqualFunc(old.seats, seats[:shared], func(a, b wire.PeerInfo) bool { return a == b || a.Tenure < b.Tenure })
 	later := extends
 	if old.word != nil {
 		last := old.word.Signature
@@ -161,6 +164,16 @@ func (r *Record) hear(chain []verify.Succession, seats []wire.PeerInfo, signatur
 		return ErrMisled
 	}
 	return nil
+}
+
+// numbered reports whether the seats from an index on have the names that added ones are given.
+func numbered(seats []wire.PeerInfo, from int) bool {
+	for i := from; i < len(seats); i++ {
+		if seats[i].ID != wire.Sealer(i+1) || i >= wire.MaxSealers {
+			return false
+		}
+	}
+	return true
 }
 
 // signerOf returns the key that s claims to be by, or nil.

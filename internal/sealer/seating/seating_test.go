@@ -224,3 +224,32 @@ func TestAFolderOfAnEarlierReleaseKeepsItsSeatsAndLearnsTheirSuccessions(t *test
 		}
 	}
 }
+
+func TestOnlyASuccessionAddsASeat(t *testing.T) {
+	l := newLineage(t)
+	next := verify.Succession{Epoch: 20, Sealers: append(slices.Clone(l.keys[2].Sealers(20)), l.signers[5].Public().(ed25519.PublicKey))}
+	for _, signer := range l.signers[:2] {
+		signature, err := rootlog.SignSuccession(l.keys[2], signer, next.Epoch, next.Sealers)
+		l.check(err)
+		next.Signatures = append(next.Signatures, signature)
+	}
+	grown, err := l.keys[2].Succeed(next)
+	l.check(err)
+	named := func(n int) []wire.PeerInfo {
+		return append(slices.Clone(l.seats[2]), wire.PeerInfo{ID: wire.Sealer(n), Key: wire.Hash{9}, Tenure: 1})
+	}
+	r := l.folder(0)
+	for name, word := range map[string]*wire.Introduction{
+		"a seat without a succession": l.word(0, 2, named(4)),
+		"a succession without a seat": seating.Sign(grown, l.seats[2], l.signers[0]),
+		"a seat of another name":      seating.Sign(grown, named(6), l.signers[0]),
+	} {
+		if r.Hear(word) == nil {
+			t.Errorf("%s was taken", name)
+		}
+	}
+	// The newcomer's own word will do, and no earlier one takes its seat away.
+	l.check(r.HearNotice(notice(seating.Sign(grown, named(4), l.signers[5]), grown)))
+	l.check(r.Hear(l.word(0, 2, moved(l.seats[2], 0, "b:1"))))
+	l.wantSeats(r, named(4))
+}

@@ -58,7 +58,6 @@ const (
 // A Founder is one boot's attempts to found a group.
 type Founder struct {
 	self    wire.Peer
-	sealers []wire.Peer
 	log     Log
 	keepers *quorum.Tracker
 	random  rand.Source
@@ -81,8 +80,8 @@ type stance struct {
 }
 
 // New returns a Founder that is Surveying. The caller gives keepers their answers.
-func New(self wire.Peer, sealers []wire.Peer, log Log, keepers *quorum.Tracker, random rand.Source) *Founder {
-	return &Founder{self: self, sealers: sealers, log: log, keepers: keepers, random: random, stances: map[wire.Peer]stance{}, timeout: minTimeout, awaited: electing}
+func New(self wire.Peer, log Log, keepers *quorum.Tracker, random rand.Source) *Founder {
+	return &Founder{self: self, log: log, keepers: keepers, random: random, stances: map[wire.Peer]stance{}, timeout: minTimeout, awaited: electing}
 }
 
 // Hear takes a sealer's stance, this one's included.
@@ -101,7 +100,7 @@ func (f *Founder) stance(p wire.Peer, now time.Duration) (wire.Stance, bool) {
 
 // Boots returns the boot that has lately spoken from each seat, or zero.
 func (f *Founder) Boots(now time.Duration) (boots []wire.Boot) {
-	for _, p := range f.sealers {
+	for _, p := range f.keepers.Sealers() {
 		s, _ := f.stance(p, now)
 		boots = append(boots, s.Boot)
 	}
@@ -149,7 +148,7 @@ func (f *Founder) giveUp(now time.Duration) {
 
 func (f *Founder) survey(now time.Duration) {
 	var calm, busy []wire.Peer
-	for _, p := range f.sealers {
+	for _, p := range f.keepers.Sealers() {
 		s, _ := f.stance(p, now)
 		if !s.Troubled {
 			calm = append(calm, p)
@@ -158,7 +157,7 @@ func (f *Founder) survey(now time.Duration) {
 			busy = append(busy, p)
 		}
 	}
-	if short := keeper.Majority(len(f.sealers)) - (len(f.sealers) - len(calm)); short > 0 {
+	if short := keeper.Majority(len(f.keepers.Sealers())) - (len(f.keepers.Sealers()) - len(calm)); short > 0 {
 		f.enough(quorum.Lack{Short: short, Among: calm})
 		return
 	}
@@ -231,7 +230,7 @@ func (f *Founder) mayUpgrade(now time.Duration) bool {
 	own := f.stances[f.self].Earlier
 	var silent, partial []wire.Peer
 	further := own.Index == 0
-	for _, p := range f.sealers {
+	for _, p := range f.keepers.Sealers() {
 		s, heard := f.stance(p, now)
 		switch further = further || own.Before(s.Earlier); {
 		case f.keepers.NamedLost(p, now):
@@ -246,7 +245,7 @@ func (f *Founder) mayUpgrade(now time.Duration) bool {
 		f.awaited = "a sealer whose disk has the log"
 	case len(silent) > 0:
 		f.awaited = wire.Names(silent) + ", since an upgrade compares the logs of all sealers"
-	case len(f.sealers)-len(partial) < keeper.Majority(len(f.sealers)):
+	case len(f.keepers.Sealers())-len(partial) < keeper.Majority(len(f.keepers.Sealers())):
 		f.awaited = "the disks of " + wire.Names(partial) + ", since an upgrade needs whole logs on most sealers"
 	default:
 		return true

@@ -58,7 +58,7 @@ func (s *scene) upgrading(ends ...uint64) {
 // play returns the founder once it has founded, or before a step could time out.
 func (s *scene) play() *founding.Founder {
 	keepers := quorum.New(sealers, nil)
-	f := founding.New(sealers[0], sealers, s, keepers, rand.NewPCG(1, 1))
+	f := founding.New(sealers[0], s, keepers, rand.NewPCG(1, 1))
 	for ; s.now < 2500*time.Millisecond; s.now += 50 * time.Millisecond {
 		phase, base := f.Phase()
 		if phase == founding.Founded {

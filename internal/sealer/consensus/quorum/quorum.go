@@ -57,6 +57,12 @@ func New(sealers, lost []wire.Peer) *Tracker {
 	return t
 }
 
+// Sealers returns the sealers, by seat.
+func (t *Tracker) Sealers() []wire.Peer { return t.sealers }
+
+// SetSealers takes the sealers after a seat has been added.
+func (t *Tracker) SetSealers(sealers []wire.Peer) { t.sealers = sealers }
+
 // NameLost takes an operator's word that some are gone for good, until the given time.
 func (t *Tracker) NameLost(lost []wire.Peer, until time.Duration) {
 	for _, p := range lost {
