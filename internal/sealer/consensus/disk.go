@@ -77,9 +77,13 @@ func (r *Replica) WantsSnapshot() bool {
 // Compact replaces the entries up to index, which was Applied when the log wanted
 // that, with a snapshot of the state at that index.
 func (r *Replica) Compact(index uint64, snapshot []byte) {
-	// Raft keeps one more stretch, so that a slow follower needs no snapshot.
-	if previous, _ := r.log.Snapshot(); r.group.members != nil && previous >= must(r.group.memory.FirstIndex()) {
-		check(r.group.memory.Compact(previous))
+	// Raft keeps one more stretch, so that a slow follower needs no snapshot. It also reads
+	// the whole of a batch that is only partly applied.
+	previous, _ := r.log.Snapshot()
+	if g := r.group; g.members != nil {
+		if previous = min(previous, g.raft.BasicStatus().Applied); previous >= must(g.memory.FirstIndex()) {
+			check(g.memory.Compact(previous))
+		}
 	}
 	r.log.Compact(index, snapshot)
 	r.advance()

@@ -35,7 +35,8 @@ var storms = map[string]storm{
 	"a dead machine of three is named":          {sealers: 3, keepers: 3, nodes: 3, deadSealers: 1, deadNodes: 1, namedLost: true},
 	"four keepers of eight, one machine back":   {sealers: 3, keepers: 4, nodes: 8, backSealers: 1, backNodes: 1},
 	"one machine dead, and a node goes back":    {sealers: 3, keepers: 4, nodes: 8, backNodes: 1, deadSealers: 1, deadNodes: 1},
-	"all sealers and a node of five go back":    {sealers: 3, keepers: 5, nodes: 7, backSealers: 3, backNodes: 1},
+	"five keepers, and one machine goes back":   {sealers: 3, keepers: 5, nodes: 7, backSealers: 1, backNodes: 1},
+	"all sealers and a node of six go back":     {sealers: 3, keepers: 6, nodes: 8, backSealers: 3, backNodes: 1},
 	"a site is dead, and a node goes back":      {sealers: 5, keepers: 9, nodes: 9, backNodes: 1, deadSealers: 2, deadNodes: 3},
 	"twelve keepers, and two machines go back":  {sealers: 5, keepers: 12, nodes: 16, backSealers: 2, backNodes: 2},
 	"twelve keepers, all sealers and two nodes": {sealers: 5, keepers: 12, nodes: 12, backSealers: 5, backNodes: 2},
@@ -131,7 +132,7 @@ func (s storm) blow(t *testing.T, seed uint64) *world {
 		w.World.Run(w.UpTo([]time.Duration{150 * time.Millisecond, 1500 * time.Millisecond, 5 * time.Second}[w.Rand.IntN(3)]))
 	}
 	w.heal()
-	w.LossPercent, w.lateness, w.exchange = 0, 0, nil
+	w.LossPercent, w.DoublePercent, w.ReorderPercent, w.lateness, w.exchange = 0, 0, 0, 0, nil
 	fullStop := w.Chance(50)
 	for _, m := range w.members {
 		if m.Disk.SyncTime = time.Millisecond; fullStop || slices.Contains(dead, m) || slices.Contains(w.twins(), m) {
@@ -172,7 +173,7 @@ func TestNoStormForksTheLog(t *testing.T) {
 				for _, m := range w.sealers()[:s.sealers-s.deadSealers] {
 					m.Start()
 				}
-				resumed := w.applies(10, 15*time.Second)
+				resumed := w.applies(10, 10*time.Second)
 				if w.forked != nil {
 					t.Fatal(w.forked)
 				}
@@ -184,6 +185,14 @@ func TestNoStormForksTheLog(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// In this history the log is compacted twice while part of one batch of Raft's still waits for the keepers.
+func TestRaftKeepsTheEntriesThatItHasNotSeenApplied(t *testing.T) {
+	t.Parallel()
+	if w := storms["all three sealers go back"].blow(t, 59); w.forked != nil {
+		t.Error(w.forked)
 	}
 }
 
