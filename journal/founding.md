@@ -46,6 +46,18 @@ registry. Raft has made logs that end in one term and index equal, so that mark 
 
 The design had no way around a sealer that dies during the upgrade. `--lost` may still name one, for this comparison alone.
 
+## Adding sealers
+
+The registry key always allowed a succession to name more sealers, so no client changed. Seats come one at a time, and three become five through four.
+
+- **Both at once** would avoid the even count. But the five would need all of the first three until the newcomers ran, and one invitation would have to wait for another.
+- **A seat that counts only once its sealer has caught up** would close the moment in which four bear no loss. The newcomer gets no certificate and no log before it has a seat, so that needs a new kind of peer. `join` instead
+  requires that all are ready, and Raft counts the seat only from its first boot on. If another sealer dies meanwhile, the log goes on, and the newcomer signs those epochs when it starts.
+- **The seats are those that the process knows**, and not those of each entry, as the model had them. A majority of either of two neighbouring counts shares two sealers with all of the other, which is all that the relief for small registries needs.
+- **The archive's slots for signatures** were sized by the first majority. Rewriting the file would cost a copy of the whole history, so wider slots are in a second file, which starts at the first epoch that needs them.
+
+On real processes, a registry of b9282241 was upgraded and grown to seven. That release's client followed, and roots went on with three of the seven down.
+
 ## What was measured
 
 In the simulation, with stand-in nodes and 2 s epochs. Sites are 150 ms apart in the last two rows, which had 100 seeds each.
@@ -64,10 +76,12 @@ three runs, and 389 ms at worst. The runs of b9282241 between those fell behind 
 
 ## Can the tests fail?
 
-`TestNoStormForksTheLog` runs the real log and keepers under a small state, with twins that run beside their originals. It has ten kinds of storm, of 40 faults each. 4,000 histories had no fork, and all resumed
+`TestNoStormForksTheLog` runs the real log and keepers under a small state, with twins that run beside their originals. Each history has 40 faults. 4,000 histories had no fork, and all resumed
 unless most sealers could lose their disks and none had the marked log. With two machines of three going back it does fork, which a second test requires.
+A later run of 5,000 found a panic: two compactions during one batch of Raft's that was only partly kept removed entries which its next campaign read. It also forked six times among five keepers, with all sealers
+and one node going back. That is the price of the relief, which had just been extended to five.
 
-`scripts/sabotage.sh` removes twelve of the new safeguards. Three were not caught at first:
+`scripts/sabotage.sh` removes the new safeguards one at a time. Three were not caught at first:
 
 | Removed | Why the test passed |
 |---|---|

@@ -52,7 +52,7 @@ func oddMessage(random *rand.Rand, model *raftpb.Message, ids []uint64, last uin
 	}
 	if random.IntN(4) > 0 {
 		voters := [][]uint64{ids, ids, ids, ids[:1], ids[1:], {0, 1, 1, math.MaxUint64}, nil}
-		m.Snapshot = &raftpb.Snapshot{Data: make([]byte, []int{1, 68, 68}[random.IntN(3)]), Metadata: &raftpb.SnapshotMetadata{
+		m.Snapshot = &raftpb.Snapshot{Data: make([]byte, []int{1, 69, 69}[random.IntN(3)]), Metadata: &raftpb.SnapshotMetadata{
 			Term: nearly(random, term), Index: nearly(random, last+2),
 			ConfState: &raftpb.ConfState{Voters: voters[random.IntN(len(voters))], VotersOutgoing: voters[4+random.IntN(3)], AutoLeave: new(random.IntN(8) == 0)},
 		}}

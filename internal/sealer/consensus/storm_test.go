@@ -26,20 +26,23 @@ type storm struct {
 	backSealers, backNodes  int
 	deadSealers, deadNodes  int
 	namedLost               bool
+	added                   int // how many of the sealers join on the way
 }
 
 var storms = map[string]storm{
-	"one machine of three goes back":            {sealers: 3, keepers: 3, nodes: 3, backSealers: 1, backNodes: 1},
-	"one sealer, and a node goes back":          {sealers: 1, keepers: 3, nodes: 3, backNodes: 1},
-	"all three sealers go back":                 {sealers: 3, keepers: 3, nodes: 6, backSealers: 3},
-	"a dead machine of three is named":          {sealers: 3, keepers: 3, nodes: 3, deadSealers: 1, deadNodes: 1, namedLost: true},
-	"four keepers of eight, one machine back":   {sealers: 3, keepers: 4, nodes: 8, backSealers: 1, backNodes: 1},
-	"one machine dead, and a node goes back":    {sealers: 3, keepers: 4, nodes: 8, backNodes: 1, deadSealers: 1, deadNodes: 1},
-	"five keepers, and one machine goes back":   {sealers: 3, keepers: 5, nodes: 7, backSealers: 1, backNodes: 1},
-	"all sealers and a node of six go back":     {sealers: 3, keepers: 6, nodes: 8, backSealers: 3, backNodes: 1},
-	"a site is dead, and a node goes back":      {sealers: 5, keepers: 9, nodes: 9, backNodes: 1, deadSealers: 2, deadNodes: 3},
-	"twelve keepers, and two machines go back":  {sealers: 5, keepers: 12, nodes: 16, backSealers: 2, backNodes: 2},
-	"twelve keepers, all sealers and two nodes": {sealers: 5, keepers: 12, nodes: 12, backSealers: 5, backNodes: 2},
+	"three become five, and a machine goes back": {sealers: 5, added: 2, keepers: 3, nodes: 3, backSealers: 1, backNodes: 1},
+	"three become five, and all go back":         {sealers: 5, added: 2, keepers: 4, nodes: 6, backSealers: 5},
+	"one machine of three goes back":             {sealers: 3, keepers: 3, nodes: 3, backSealers: 1, backNodes: 1},
+	"one sealer, and a node goes back":           {sealers: 1, keepers: 3, nodes: 3, backNodes: 1},
+	"all three sealers go back":                  {sealers: 3, keepers: 3, nodes: 6, backSealers: 3},
+	"a dead machine of three is named":           {sealers: 3, keepers: 3, nodes: 3, deadSealers: 1, deadNodes: 1, namedLost: true},
+	"four keepers of eight, one machine back":    {sealers: 3, keepers: 4, nodes: 8, backSealers: 1, backNodes: 1},
+	"one machine dead, and a node goes back":     {sealers: 3, keepers: 4, nodes: 8, backNodes: 1, deadSealers: 1, deadNodes: 1},
+	"five keepers, and one machine goes back":    {sealers: 3, keepers: 5, nodes: 7, backSealers: 1, backNodes: 1},
+	"all sealers and a node of six go back":      {sealers: 3, keepers: 6, nodes: 8, backSealers: 3, backNodes: 1},
+	"a site is dead, and a node goes back":       {sealers: 5, keepers: 9, nodes: 9, backNodes: 1, deadSealers: 2, deadNodes: 3},
+	"twelve keepers, and two machines go back":   {sealers: 5, keepers: 12, nodes: 16, backSealers: 2, backNodes: 2},
+	"twelve keepers, all sealers and two nodes":  {sealers: 5, keepers: 12, nodes: 12, backSealers: 5, backNodes: 2},
 }
 
 // blow runs forty faults, and then lets all that are not dead run on a sound network.
@@ -47,6 +50,10 @@ func (s storm) blow(t *testing.T, seed uint64) *world {
 	w := newWorld(t, seed, s.sealers, s.keepers, s.nodes)
 	if *story {
 		w.Story = os.Stdout
+	}
+	w.firstSeats, w.madeSeats = s.sealers-s.added, s.sealers-s.added
+	for _, m := range w.sealers()[w.firstSeats:] {
+		m.Disk.Files = sim.NewFiles()
 	}
 	back := slices.Concat(w.sealers()[:s.backSealers], w.nodes()[:s.backNodes])
 	dead := slices.Concat(w.sealers()[s.sealers-s.deadSealers:], w.nodes()[s.nodes-s.deadNodes:])
@@ -155,7 +162,7 @@ func (w *world) heal() {
 // reasons returns what each sealer that runs is waiting for.
 func (w *world) reasons() (all []string) {
 	for _, m := range w.sealers() {
-		if m.Machine != nil {
+		if m.Machine != nil && m.log != nil {
 			what, _ := m.log.Waiting()
 			all = append(all, what)
 		}

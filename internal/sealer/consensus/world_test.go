@@ -42,6 +42,8 @@ type world struct {
 	exchange func(keeper.Committee) []wire.Peer
 	// first is the committee that an upgrade names.
 	first keeper.Committee
+	// Only the first of the seats exist at the start, and the leader adds the others now and then.
+	firstSeats, madeSeats int
 	// lateness bounds how long one message in fifty is held back.
 	lateness time.Duration
 
@@ -57,6 +59,7 @@ type member struct {
 	side int
 	log  *consensus.Replica // of a sealer's last boot
 	tally
+	seats   int // how many its boot knows
 	failure error
 }
 
@@ -81,7 +84,7 @@ func newWorld(t *testing.T, seed uint64, sealers, keepers, nodes int) *world {
 	if w.key, err = verify.NewRegistryKey(setup.Params, setup.VerifyingKey, public); err != nil {
 		t.Fatal(err)
 	}
-	w.first.Keepers = names[:keepers]
+	w.first.Keepers, w.firstSeats, w.madeSeats = names[:keepers], sealers, sealers
 	for _, offset := range []wire.Peer{0, twinOffset} {
 		for _, name := range slices.Concat(w.seats, names) {
 			m := &member{w: w, name: name}
@@ -135,12 +138,35 @@ func (m *member) open(env machine.Env, fs vfs.FS) (_ machine.Machine, err error)
 		b.keeper, err = keeper.Open(b.env, fs, dataDir, nil)
 		return b, err
 	}
-	m.tally = tally{}
+	if m.name.Number() > m.w.madeSeats {
+		return &unseated{b}, nil
+	}
+	m.tally, m.log, m.seats = tally{}, nil, max(m.w.firstSeats, m.name.Number())
 	m.log, err = consensus.Open(b.env, fs, dataDir, consensus.Config{
-		Self: m.name, Sealers: m.w.seats, Lost: m.w.lost, Exchange: exchangeOf,
+		Self: m.name, Sealers: m.w.seats[:m.seats], Lost: m.w.lost, Exchange: exchangeOf,
 		Notary: keeper.NewNotary(func() *verify.RegistryKey { return m.w.key }, signer(m.name)),
 	}, m)
+	m.learnSeats(m.w.firstSeats + int(m.added)) // Its snapshot may have more.
 	return b, err
+}
+
+func (m *member) learnSeats(seats int) {
+	if m.w.madeSeats = max(m.w.madeSeats, seats); m.log != nil && seats > m.seats {
+		m.seats = seats
+		m.log.AddSeats(m.w.seats[:seats])
+	}
+}
+
+// An unseated boot only waits for its seat to be made.
+type unseated struct{ *boot }
+
+func (*unseated) Receive(wire.Peer, wire.Message) {}
+func (*unseated) PeerDown(wire.Peer)              {}
+
+func (u *unseated) Tick() {
+	if u.name.Number() <= u.w.madeSeats {
+		u.w.After(0, func() { u.Kill(); u.Start() })
+	}
 }
 
 type twinEnv struct {
@@ -179,11 +205,15 @@ func (b *boot) PeerDown(p wire.Peer) {
 }
 
 func (b *boot) Receive(from wire.Peer, m wire.Message) {
-	if from = b.w.at(from).name; b.keeper != nil {
-		b.keeper.Receive(from, m)
-	} else {
-		b.log.Receive(from, m)
+	sender := b.w.at(from)
+	if b.keeper != nil {
+		b.keeper.Receive(sender.name, m)
+		return
 	}
+	if c, ok := m.(*wire.Consensus); ok && c.Kind == wire.Survey {
+		b.learnSeats(sender.seats)
+	}
+	b.log.Receive(sender.name, m)
 }
 
 func (b *boot) Tick() {
@@ -203,6 +233,10 @@ func (b *boot) Tick() {
 	entry := make([]byte, 9+b.w.Rand.IntN(8000)) // Some hundred make a snapshot due.
 	_, _ = b.env.Rand().Read(entry[1:9])
 	b.log.Propose(entry)
+	// As at the sealers' desk, a seat is added only while all the others are there.
+	if seats := b.w.firstSeats + int(b.added); seats < len(b.w.seats) && b.w.Chance(20) && len(b.log.Silent()) == 0 {
+		b.log.Propose([]byte{2, byte(b.added)})
+	}
 	if len(b.committee.Former) > 0 {
 		b.log.Propose(exchangeEntry(b.committee.End()))
 	} else if b.w.exchange != nil {
@@ -226,16 +260,21 @@ type tally struct {
 	entries   uint64
 	hash      wire.Hash
 	committee keeper.Committee
+	added     uint8 // seats
 }
 
 func (t *tally) Walk(c *codec.C) {
 	codec.Uint(c, &t.entries)
 	t.hash.Walk(c)
 	t.committee.Walk(c)
+	codec.Uint(c, &t.added)
 }
 
 func (t *tally) add(entry []byte) {
-	*t = tally{t.entries + 1, sha256.Sum256(append(t.hash[:], entry...)), t.committee.After(exchangeOf(entry))}
+	*t = tally{t.entries + 1, sha256.Sum256(append(t.hash[:], entry...)), t.committee.After(exchangeOf(entry)), t.added}
+	if bytes.Equal(entry, []byte{2, t.added}) {
+		t.added++
+	}
 }
 
 // shown is the oracle. The hashes are chained, so it also catches the loss of any entry that was applied.
@@ -245,6 +284,7 @@ func (m *member) shown() error {
 	} else if m.entries > uint64(len(w.history)) || w.history[m.entries] != m.hash {
 		return errFork
 	}
+	m.learnSeats(min(m.w.firstSeats+int(m.added), len(m.w.seats)))
 	return nil
 }
 
