@@ -99,6 +99,7 @@ func TestIsolatedLeaderSignsNothing(t *testing.T) {
 	w := running(t, 3)
 	old := w.leader()
 	w.isolate(old.ID)
+	w.anyClock = old == w.sealers[1]
 	epoch := w.newest
 	w.seals(5)
 	if got := old.State().Epoch; got > epoch || old.Leading() {

@@ -235,7 +235,7 @@ func (b *boot) Tick() {
 	b.log.Propose(entry)
 	// As at the sealers' desk, a seat is added only while all the others are there.
 	if seats := b.w.firstSeats + int(b.added); seats < len(b.w.seats) && b.w.Chance(20) && len(b.log.Silent()) == 0 {
-		b.log.Propose([]byte{2, byte(b.added)})
+		b.log.Propose([]byte{2, b.added})
 	}
 	if len(b.committee.Former) > 0 {
 		b.log.Propose(exchangeEntry(b.committee.End()))
