@@ -133,7 +133,7 @@ guard "an upgrade's wait for every log" internal/sealer/consensus TestAnUpgradeW
 judges=(./internal/testing/sim -run 'ForAWhile|LacksDescriptors|NoPeerCanRepair')
 
 sabotage "keeping logged batches until a store has them" 'FAIL' \
-	internal/node/replica/chain.go ' && (!b.Logged || b.Seq <= storedSeq)' ''
+	internal/node/replica/chain.go ' && (!b.Logged && b.Body.Commit() == nil || b.Seq <= storedSeq)' ''
 
 sabotage "going back to a replica's own store" 'FAIL' \
 	internal/node/recovery/fallback.go '!f.due(now) ||' 'true ||'
@@ -437,7 +437,7 @@ guard "a watch's stop at its last epoch" internal/testing/e2e TestWatchEndsAtUnt
 	client/watch.go 'min(w.latest, last)' 'w.latest'
 
 guard "the doubt of a retry that was not sent" internal/testing/e2e TestExitCodesSayWhatWasDone \
-	internal/app/cli/put.go 'w.RetryOf != (client.RequestID{}) {' 'false {'
+	internal/app/cli/put.go 'h.retryOf != (client.RequestID{}) {' 'false {'
 
 guard "the end of a sealer whose mend was not synced" internal/sealer TestFailedSyncOfAMend \
 	internal/sealer/mendroots.go '!errors.Is(err, archive.ErrSync)' '(true || errors.Is(err, archive.ErrSync))'
@@ -621,17 +621,95 @@ guard "the refusal of a listed key with a byte-order mark" internal/testing/e2e 
 guard "the refusal of a row with bare NULs" internal/tools/importer TestALineIsReadAsItStandsOrNamed \
 	internal/tools/importer/table.go 'case r.strayNUL:' 'case false:'
 
+guard "the test that every second outcome fits" internal/sealer/ledger TestSecondOutcomes \
+	internal/sealer/ledger/seal.go 'seconds && cut.Second' '(seconds || true) && cut.Second'
+
+guard "the count of a transaction's operations" internal/sealer/offers TestOnlyWholeTransactions \
+	internal/sealer/offers/choose.go 'if t.missing != 0 {' 'if t.missing < 0 {'
+
+guard "an offer's needs" internal/sealer/offers TestOnlyWholeTransactions \
+	internal/sealer/offers/choose.go 'append(falling, t.neededBy...)' 'falling'
+
+guard "the choice between a check and a write" internal/sealer/offers TestOnlyWholeTransactions \
+	internal/sealer/offers/choose.go 'writer.drop()' ''
+
+guard "a backup's word on the offers" internal/sealer/offers TestOffersThatMustNotCount \
+	internal/sealer/offers/book.go ' && b.seconded(s, l)' ''
+
+guard "the check of an offer's terms" internal/sealer/offers TestOffersThatMustNotCount \
+	internal/crypto/commitment/lists.go 'bad = append(bad, suspects[first])' ''
+
+guard "the doubt that a transaction's parts share" client TestATransactionEndsInOneOutcome \
+	client/parts.go 't.inDoubt = t.inDoubt || inDoubt' ''
+
+guard "the right to all of a transaction's writes" internal/net/signing TestEveryPartOfATransaction \
+	internal/net/pki/identity.go 't.Ops[i].Kind != wire.OpCheck &&' 't.Ops[i].Kind != wire.OpCheck && t.Ops[i].Withheld == nil &&'
+
 # The simulation's seeds must notice these by themselves.
 judges=(./internal/testing/sim -run TestSeeds -seeds 100)
 
 sabotage "an id's two minutes" 'R7: .* too old' \
 	internal/format/wire/interims.go 'from := epoch - min(epoch, seals)' 'from := epoch - min(epoch, seals, 8)'
 
+sabotage "the order of transactions on one key" ': T3:' \
+	internal/node/offers/offers.go 'return u.written || ' 'return '
+
+sabotage "the conflict of a check with a write" ': T3:' \
+	internal/node/offers/offers.go 'append(offer.Checkers, u.checkers...)' 'nil'
+
+sabotage "a plain write's priority over an offer" ': T3:' \
+	internal/node/offers/offers.go 'wire.OpCheck && u.plain' 'wire.OpCheck && false'
+
+sabotage "taken transactions in the table of ids" ': T8:' \
+	internal/node/replica/ids.go 'wire.CompareFingerprints); taken {' 'wire.CompareFingerprints); taken && false {'
+
+sabotage "the wait for the notice of an offer" ': T[89]:' \
+	internal/node/replica/parts.go 'b.Body.Judged < r.epoch && ' ''
+
+sabotage "the sealers' sole right to commit batches" ': T7:' \
+	internal/node/replica/chain.go ' && b.Body.Commit() == nil &&' ' &&'
+
+guard "the offers that an offer needs" internal/node/offers TestT7TheDeltas \
+	internal/node/offers/offers.go 'offer.Needs = append(offer.Needs, last)' '_ = last'
+
+guard "fixed fences in a commit batch" internal/node/offers TestT7TheDeltas \
+	internal/node/store/trial.go ', keepsFences: true' ''
+
+guard "splitting the pages that parts write" internal/node/offers TestPagesThatOnly \
+	internal/node/store/trial.go 'seq, all, manner' 'seq, all[:len(writes)], manner'
+
+guard "the cut that offers are made on" internal/node/replica TestT4NoOffers \
+	internal/node/replica/commit.go '.CutSeq != r.state.Cut.Seq' '.CutSeq > b.Seq'
+
+guard "storing a commit batch with its parts" internal/node/replica TestT7AnOffering \
+	internal/node/replica/seal.go 'batches = r.chain[:2]' 'batches = r.chain[:1]'
+
+guard "a backup's check for a part that has failed" internal/node/replica TestT8ABackup \
+	internal/node/replica/vet.go 'b.Met[j] && ' 'false && '
+
+guard "asking for a missed commit batch" internal/testing/sim TestT7ANodeThatMissed \
+	internal/node/replica/missed.go 'max(loggedSeq, b.Seq+1)' 'max(loggedSeq, b.Seq)'
+
+guard "passing commit batches on" internal/testing/sim TestT7AMirror \
+	internal/node/notice.go 'n.feed(s, s.SetState(state, n.epoch))' 's.SetState(state, n.epoch)'
+
+guard "an epoch's wait for its commit batches" internal/testing/sim TestATransactionTakesOneEpoch \
+	internal/node/readcontrol.go 'p.awaited[s] = i' ''
+
+guard "early offers from a slow shard" internal/testing/sim TestShardsTooSlow \
+	internal/node/pace/offers.go 'return epoch < o.earlyUntil' 'return false'
+
+guard "a round's budget for parts" internal/testing/sim TestABacklogTooLarge \
+	internal/node/parts.go 'n.offers.Share(s.Backlog().Work, n.offers.backlog.Work)' 's.Backlog().Work'
+
+guard "a split's priority over offers" internal/testing/sim TestAShardThatOffers \
+	internal/node/parts.go '(s.State().SplitTo == 0 ||' '(true ||'
+
 # The dishonest node is built from the checkout, and the honest ones lack the safeguard.
 judges=(./internal/testing/e2e -run TestDishonestNodes/one)
 
 sabotage "backups' check of signatures" 'has .* = "forged"' \
-	internal/node/signatures.go 'slices.Contains(publishers[:n], nil)' 'false' \
+	internal/node/signatures.go 'slices.Contains(publishers, nil)' 'false' \
 	internal/node/signatures.go '!seen[p] {' 'p != nil && !seen[p] {'
 
 sabotage "backups' check for a replay" 'has .* = "honest, and old"' \

@@ -55,7 +55,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		}
 		sh.LearnSplits(n.stateOf)
 	}
-	if !m.Interim {
+	if n.judgeOffers(m.Interim); !m.Interim {
 		n.phaseRounds(m)
 		n.measurePace()
 	}
@@ -110,7 +110,8 @@ func supersedes(next, old *wire.ShardState) bool {
 func (n *Node) setState(s *shard, old wire.ShardState, state *wire.ShardState) bool {
 	followed := s.Follows()
 	s.List()
-	s.SetState(state, n.epoch)
+	// A follower that misses this notice could otherwise get the commit batch only by asking the sealers.
+	n.feed(s, s.SetState(state, n.epoch))
 	n.touch(s)
 	if slices.ContainsFunc(state.Mirrors, func(p wire.Peer) bool { return !slices.Contains(old.Mirrors, p) }) {
 		s.mirroredAt = n.env.Now()
@@ -120,6 +121,7 @@ func (n *Node) setState(s *shard, old wire.ShardState, state *wire.ShardState) b
 		// the new primary's first batches may have come too early to be kept.
 		s.Evict()
 		s.split.at, s.split.due, s.quorum = nil, false, n.hasQuorum(s)
+		s.turn.parts.seq = 0
 		s.flow.refundSeq, s.turn.warm = 0, s.turn.warm && old.Primary == state.Primary
 		if s.Leads() {
 			n.tookOver(s, old.Primary)

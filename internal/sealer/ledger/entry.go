@@ -68,6 +68,9 @@ func (e *Entry) Walk(c *codec.C) {
 			}
 		}
 	}
+	if version >= entryVersion && e.Seal != nil {
+		e.Seal.walkOffers(c)
+	}
 }
 
 // PeekCommittee returns the Committee of an encoded Entry. It costs nothing for the many that have none.
@@ -181,6 +184,12 @@ type Cut struct {
 	Sums
 	Split *Split
 	IDs   wire.Hash // as in wire.Attestation; zero in an entry from before they were attested
+
+	// Second, unless nil, is sealed in its place if all such cuts of the Seal fit (T6).
+	Second *Outcome
+	// These are as in wire.ShardState.
+	Favoured wire.Ranks
+	Doomed   wire.Bitmap
 }
 
 // Walk implements codec.Walker.
