@@ -44,6 +44,9 @@ All three then prepare at once, and the highest boot wins, in the same round tri
 Old logs have no hashes, and each sealer's snapshot is at another index. If the first mark hashed the founder's own file, no other sealer could ever match it, and a founder that died after marking would stop the
 registry. Raft has made logs that end in one term and index equal, so that mark hashes the position. No file changes before a group is founded.
 
+That was not enough. The furthest log may end with an entry that no other sealer has, and a tester who lost its founder just after the mark left the other two waiting for ever. Taking the middle log would not help, since
+it may have a tail of its own, and one emptied disk would then cost committed entries. So an upgrade's mark can be told from others, and while it is the highest, sealers that lack it compare their logs again.
+
 The design had no way around a sealer that dies during the upgrade. `--lost` may still name one, for this comparison alone.
 
 ## Adding sealers

@@ -11,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/consensus/logfile/logfiletest"
 	"github.com/shardroot/shardroot/internal/sys/durable"
+	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
 const livePath = dataDir + "/raft/log"
@@ -109,4 +110,37 @@ func TestLogsFromBeforeTheUpgradeAreOldDisksLikeAnyOther(t *testing.T) {
 	w.sealers()[0].Disk.Files = newest
 	w.sealers()[0].Start()
 	w.goesOn()
+}
+
+// The furthest log ends with an entry that was never committed, and its sealer is lost just after it has marked that.
+func TestAnUpgradeOutlastsItsFounder(t *testing.T) {
+	t.Parallel()
+	for _, fate := range []string{"it is named as lost", "it returns empty", "it returns"} {
+		w := newWorld(t, 1, 3, 3, 3)
+		w.giveEarlierLogs()
+		w.history = w.history[:len(w.history)-1]
+		founder, marked := w.sealers()[1], false
+		w.Received = func(p *sim.Process, m wire.Message) {
+			if _, ok := m.(*wire.KeeperMark); ok && !p.ID.IsSealer() && !marked {
+				marked = true
+				w.After(0, founder.CutPower)
+			}
+		}
+		start(w.sealers()...)
+		if w.applies(2, 20*time.Second) || !marked {
+			t.Fatalf("the founder has marked its log: %v; the others wait for %q", marked, w.reasons())
+		}
+		switch fate {
+		case "it is named as lost":
+			w.lost = []wire.Peer{founder.name}
+			w.sealers()[0].Kill()
+			w.sealers()[0].Start()
+		case "it returns empty":
+			founder.Disk.Files = sim.NewFiles()
+			fallthrough
+		default:
+			founder.Start()
+		}
+		w.goesOn()
+	}
 }

@@ -235,6 +235,7 @@ func TestANodeWithoutRoomKeepsItsNewestRoot(t *testing.T) {
 	c.seals(4)
 	c.await("it to show the epoch", func() bool { return p.node().Reads().Newest().Epoch == c.epoch() })
 	shown := c.epoch()
+	c.Run(c.interval / 4) // It shows a root while it writes that.
 	var hello *wire.Hello
 	c.onSend = func(_, _ wire.Peer, m wire.Message) {
 		if h, ok := m.(*wire.Hello); ok && hello == nil {

@@ -33,7 +33,8 @@ func TestInterimSealsShortenNeitherAnIDsLifeNorTheWindow(t *testing.T) {
 		t.Fatalf("only %d epochs have passed", passed)
 	}
 	for _, w := range []*write{sealed, late} {
-		if got := c.attempt(c.shard().Primary, w); got.Outcome != wire.Sealed {
+		// One of the last writes in the background may have the same key.
+		if got := c.attempt(c.shard().Primary, w); got.Outcome != wire.Sealed && (w != late || got.Outcome != wire.Superseded) {
 			t.Errorf("%v got %v/%v after %v", w, got.Outcome, got.Reason, c.TrueTime().Sub(began))
 		}
 	}

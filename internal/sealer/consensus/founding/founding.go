@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/consensus/logfile"
 	"github.com/shardroot/shardroot/internal/sealer/consensus/quorum"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
 )
@@ -212,7 +213,10 @@ func (f *Founder) mark(now time.Duration) {
 
 // findBase returns the highest mark that is known, if the log has it.
 func (f *Founder) findBase(now time.Duration) (base wire.LogMark, committee keeper.Committee, ok bool) {
-	if _, base = f.keepers.Highest(); base.Index == 0 {
+	_, base = f.keepers.Highest()
+	// An upgrade's base may be on its founder's disk alone. While that is the highest mark, no
+	// group has kept anything of its own or shown anything, so the logs may be compared again.
+	if _, has := f.log.CommitteeAt(base); base.Index == 0 || logfile.IsUpgrade(base) && !has {
 		if !f.mayUpgrade(now) {
 			return base, committee, false
 		}
@@ -232,7 +236,7 @@ func (f *Founder) mayUpgrade(now time.Duration) bool {
 	further := own.Index == 0
 	for _, p := range f.keepers.Sealers() {
 		s, heard := f.stance(p, now)
-		switch further = further || own.Before(s.Earlier); {
+		switch further = further || own.Before(s.Earlier) || s.Kept.Index != 0; {
 		case f.keepers.NamedLost(p, now):
 		case !heard:
 			silent = append(silent, p)

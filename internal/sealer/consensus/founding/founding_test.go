@@ -17,7 +17,7 @@ var (
 )
 
 func mark(count, index uint64) wire.LogMark {
-	return wire.LogMark{Ballot: wire.Ballot{Count: count}, Index: index}
+	return wire.LogMark{Ballot: wire.Ballot{Count: count}, Index: index, Hash: wire.Hash{1}}
 }
 
 // A scene is the first sealer's founder, whose log ends at entry 10, with peers that answer at once.
@@ -146,6 +146,14 @@ func TestFounding(t *testing.T) {
 			s.upgrading(9, 0, 0)
 			s.stances[sealers[1]].Partial, s.stances[sealers[2]].Partial = true, true
 		}, awaits: "the disks of sealer-2,sealer-3, since an upgrade needs whole logs on most sealers"},
+		"an upgrade whose founder has lost its disk": {arrange: func(s *scene) {
+			s.upgrading(9, 0, 8)
+			s.stances[sealers[1]].Partial, s.registers[1].Mark.LogMark = true, wire.LogMark{Ballot: wire.Ballot{Count: 1}, Index: 12}
+		}, base: mark(2, 10)},
+		"an upgrade that another sealer has taken": {arrange: func(s *scene) {
+			s.upgrading(9, 0, 8)
+			s.stances[sealers[1]].Kept = wire.LogMark{Ballot: wire.Ballot{Count: 1}, Index: 12}
+		}, awaits: "a sealer whose disk has the log"},
 		"an upgrade that was made before": {arrange: func(s *scene) { s.upgrading(9, 9, 9); s.registers[1].Mark.LogMark = mark(1, 30) }, awaits: "a sealer whose disk has the log up to entry 30"},
 	} {
 		s := newScene()

@@ -154,5 +154,15 @@ func (l *Log) Compact(index uint64, state []byte) {
 // The file stays as it is until a group continues the log.
 func (l *Log) Upgrade(entry []byte) {
 	text := append(codec.Append([]byte("upgrade at "), &l.earlier), entry...)
-	l.chain = append(l.chain, link{sha256.Sum256(text), entry})
+	hash := wire.Hash(sha256.Sum256(text))
+	clear(hash[:upgradeZeros])
+	l.chain = append(l.chain, link{hash, entry})
+}
+
+// upgradeZeros is how many zero bytes start the hash of an Upgrade's entry, so that it is known for one without the log.
+const upgradeZeros = 8
+
+// IsUpgrade reports whether m is the mark of an Upgrade's entry.
+func IsUpgrade(m wire.LogMark) bool {
+	return m.Index != 0 && [upgradeZeros]byte(m.Hash[:]) == [upgradeZeros]byte{}
 }
