@@ -154,7 +154,13 @@ func TestAfterAFullStopEachShardIsServedAtTheNewestEpochThatAMemberHas(t *testin
 	c.Run(c.interval / 4)
 	c.stopSealers()
 	for _, p := range c.nodes {
-		p.CutPower()
+		p.stop()
+	}
+	// Two members that start before it rightly go by each other until it answers.
+	c.nodes[0].resume()
+	c.await("node 1 to start", func() bool { return c.nodes[0].Machine != nil })
+	for _, p := range c.nodes[1:] {
+		p.resume()
 	}
 	for _, p := range c.nodes[:3] {
 		c.servesSoon(p, c.latest(w.Key, epoch))
