@@ -55,7 +55,7 @@ func (r *Roots) Read(first, end uint64) []wire.StoredRoot {
 	if split := r.firstWide(); first < split && split < end {
 		return append(r.Read(first, split), r.Read(split, end)...)
 	}
-	headers, signatures := r.headers.run(first, end), r.signaturesOf(first).run(first, end)
+	headers, signatures := r.headers.run(first, end), r.signatureRun(first, end)
 	hashes := r.hashes.run(firstHash(first), firstHash(end))
 	roots := make([]wire.StoredRoot, end-first)
 	for i := range roots {

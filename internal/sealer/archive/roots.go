@@ -126,7 +126,8 @@ type Roots struct {
 	key                                 func() *verify.RegistryKey
 	headers, hashes, signatures, marker slots
 	// wide has the signatures from the first epoch whose majority is larger than the first sealers'.
-	wide  slots
+	// Most registries have no such epoch, so its file is opened when it is first needed.
+	wide  atomic.Pointer[slots]
 	dirty atomic.Bool // something was written since the last Sync began
 	mending
 }
@@ -139,8 +140,8 @@ func OpenRoots(fs vfs.FS, dir string, key func() *verify.RegistryKey) (*Roots, e
 	}
 	r := &Roots{fs: fs, key: key}
 	r.headers.size, r.hashes.size, r.marker.size = slotOverhead+32+10, slotOverhead+32, slotOverhead+10
-	r.signatures.size, r.wide.size = signaturesSize(r.Majority(0)), signaturesSize(wire.MaxSealers/2+1)
-	for i, name := range []string{"headers", "hashes", "signatures", "wide-signatures", "whole"} {
+	r.signatures.size = signaturesSize(r.Majority(0))
+	for i, name := range []string{"headers", "hashes", "signatures", "whole"} {
 		var err error
 		r.files()[i].path = fs.PathJoin(dir, name)
 		if r.files()[i].file, err = fs.OpenReadWrite(r.files()[i].path, vfs.WriteCategoryUnspecified); err == nil {
@@ -160,16 +161,15 @@ func OpenRoots(fs vfs.FS, dir string, key func() *verify.RegistryKey) (*Roots, e
 
 func signaturesSize(count int) int { return slotOverhead + 1 + count*(1+64) }
 
-func (r *Roots) files() []*slots {
-	return []*slots{&r.headers, &r.hashes, &r.signatures, &r.wide, &r.marker}
-}
+func (r *Roots) files() []*slots { return append(r.records(), &r.marker) }
 
-// records returns the files that may hold parts of epochs.
+// records returns the open files that hold parts of epochs.
 func (r *Roots) records() []*slots {
-	if r.firstWide() == wire.NoEpoch {
-		return r.files()[:3]
+	files := []*slots{&r.headers, &r.hashes, &r.signatures}
+	if wide := r.wide.Load(); wide != nil {
+		files = append(files, wide)
 	}
-	return r.files()[:4]
+	return files
 }
 
 // Majority returns how many signatures the signed root of an epoch has.
@@ -187,12 +187,31 @@ func (r *Roots) firstWide() uint64 {
 }
 
 // signaturesOf returns the file that has an epoch's signatures.
-func (r *Roots) signaturesOf(epoch uint64) slots {
-	wide := r.wide
-	if wide.base = r.firstWide(); epoch < wide.base {
-		return r.signatures
+func (r *Roots) signaturesOf(epoch uint64) (_ *slots, err error) {
+	first := r.firstWide()
+	if epoch < first {
+		return &r.signatures, nil
+	} else if wide := r.wide.Load(); wide != nil {
+		return wide, nil
 	}
-	return wide
+	dir := r.fs.PathDir(r.signatures.path)
+	wide := &slots{path: r.fs.PathJoin(dir, "wide-signatures"), size: signaturesSize(wire.MaxSealers/2 + 1), base: first}
+	if wide.file, err = r.fs.OpenReadWrite(wide.path, vfs.WriteCategoryUnspecified); err != nil {
+		return nil, err
+	}
+	if err = durable.SyncDir(r.fs, dir); err != nil || !r.wide.CompareAndSwap(nil, wide) {
+		err = errors.Join(err, wide.file.Close())
+	}
+	return r.wide.Load(), err
+}
+
+// signatureRun is slots.run for epochs whose signatures are in one file.
+func (r *Roots) signatureRun(first, end uint64) func(uint64, func(*codec.C)) error {
+	file, err := r.signaturesOf(first)
+	if err != nil {
+		return func(uint64, func(*codec.C)) error { return fmt.Errorf("%w: %w", ErrUnread, err) }
+	}
+	return file.run(first, end)
 }
 
 // Close releases the files.
@@ -267,16 +286,20 @@ func (r *Roots) write(epoch uint64, root *wire.StoredRoot) (err error) {
 	if err == nil && root.HasHeader {
 		err = r.headers.put(epoch, walkHeader((*[32]byte)(&root.Root), &root.UnixMilli))
 	}
-	if err == nil && len(root.Signatures) > 0 {
-		err = r.signaturesOf(epoch).put(epoch, walkSignatures(&root.Signatures))
+	if err != nil || len(root.Signatures) == 0 {
+		return err
 	}
-	return err
+	file, err := r.signaturesOf(epoch)
+	if err != nil {
+		return err
+	}
+	return file.put(epoch, walkSignatures(&root.Signatures))
 }
 
 // Get returns an epoch, with a majority's signatures or with none.
 func (r *Roots) Get(epoch uint64) (root wire.LoggedRoot, err error) {
 	err = r.headers.get(epoch, walkHeader((*[32]byte)(&root.Root), &root.UnixMilli))
-	if err != nil || r.signaturesOf(epoch).get(epoch, walkSignatures(&root.Signatures)) != nil {
+	if err != nil || r.signatureRun(epoch, epoch+1)(epoch, walkSignatures(&root.Signatures)) != nil {
 		root.Signatures = nil
 		r.doubt(epoch)
 	}
