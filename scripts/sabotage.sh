@@ -109,6 +109,12 @@ guard "the sealers' own keepers in a founding" internal/sealer TestWhatFewKeeper
 guard "the doubt of a group's marks that the log lacks" internal/sealer TestSealersThatArePutBack \
 	internal/sealer/consensus/keeping.go ' && highest.Index > r.applied &&' ' && false &&'
 
+guard "a succession for each added seat" internal/sealer/seating TestOnlyASuccessionAdds \
+	internal/sealer/seating/seating.go 'len(seats) != len(key.Sealers(signature.Epoch)) || ' ''
+
+guard "the readiness of all before a seat is added" internal/sealer/admin TestASeatIsAddedOnly \
+	internal/sealer/admin/evidence.go 'if len(unready) > 0 {' 'if false {'
+
 guard "the roots in the keepers' answers" internal/sealer TestOldDisksDoNotGoOnBeside \
 	internal/sealer/keepers.go 'root.Epoch > epoch {' 'root.Epoch > epoch+100 {'
 
@@ -219,6 +225,12 @@ guard "reporting shards that only a folder has" internal/testing/sim TestAShardT
 
 guard "keeping a folder until the registry is whole" internal/testing/sim TestAShardThatOnlyAFolderHas \
 	internal/node/unread.go 'whole && nodeWhole' 'nodeWhole'
+
+guard "a wait that one good probe does not end" internal/testing/sim TestSectorsThatReadNowAndThen \
+	internal/node/unread.go 'now-spellAt >= store.Lasting' 'age >= store.Lasting'
+
+guard "probing the WAL as a start reads it" internal/testing/sim TestABadSectorInsideTheWAL \
+	internal/node/wal/wal.go 'return s.at > h.at' 'return s.at >= h.at'
 
 guard "excusing a former holder from being whole" internal/testing/sim TestAFormerHolderThatIsDamaged \
 	internal/node/recovery/unread.go 'c.listed && !c.Follows() &&' 'false &&'

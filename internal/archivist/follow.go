@@ -78,6 +78,9 @@ func (f *follower) step(ctx context.Context) (err error) {
 		// The list of archives is a few epochs old, and may not say yet that another has the epoch.
 		if f.askDirectory(&wire.ArchivesRequest{}) == nil && errors.Is(p.pull(ctx), errGone) {
 			d := f.directory.Load()
+			if p.writer != nil && p.last == nil {
+				f.cfg.Log.Error("the first copy of the records took longer than the hold, and starts over: raise 'retain --hold', or divide the range")
+			}
 			f.skipTo(max(p.epoch+1, min(d.WindowStart+f.slack, d.Epoch)), err)
 			f.slack = 2*f.slack + 1
 		}

@@ -50,6 +50,9 @@ func (s *Sealer) answerCuts(p *public, r *wire.CutsRequest) (wire.Message, error
 	return reply, nil
 }
 
+// holdRoomBytes ends a hold some epochs before it would make a node refuse puts.
+const holdRoomBytes = 96 << 20
+
 // ReviewHold gives up the epochs that are held for archives, if this sealer leads and a node is short
 // of room (R18). It is to be called once an epoch, from anywhere, and returns that node or zero.
 func (s *Sealer) ReviewHold() wire.Peer {
@@ -58,7 +61,7 @@ func (s *Sealer) ReviewHold() wire.Peer {
 		return 0
 	}
 	for _, n := range p.state.Nodes {
-		if n != nil && len(n.Holds) > 0 && s.health.Room(n.ID) < 0 && s.health.Answers(p.state, n.ID) {
+		if n != nil && len(n.Holds) > 0 && s.health.Room(n.ID) < holdRoomBytes && s.health.Answers(p.state, n.ID) {
 			s.Amend(wire.Amendment{Archive: &wire.ArchiveChange{EpochInterval: s.Settings.EpochInterval, Release: true}})
 			return n.ID
 		}

@@ -118,7 +118,7 @@ func (a *app) describeArchive(archive client.Archive) string {
 
 // archiveKeys returns the range that invite's flags give an archive.
 func (a *app) archiveKeys(cmd *cobra.Command, start, end string) (keys wire.KeyRange, err error) {
-	if err = refuseFlags(cmd, "with --archive", "replace"); err == nil {
+	if err = refuseFlags(cmd, "with --archive", "replace", "sealer"); err == nil {
 		keys.Lo, err = a.key(start)
 	}
 	if err == nil {

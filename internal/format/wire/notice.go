@@ -90,8 +90,7 @@ func (n *Notice) Walk(c *codec.C) {
 	c.Bool(&n.Interim)
 	n.Interims.Walk(c)
 	codec.Uint(c, &n.WindowInterims)
-	c.Bool(&n.Archives)
-	c.Bool(&n.Standby)
+	n.walkFlags(c)
 	codec.Uint(c, &n.JudgedLag)
 	codec.List(c, &n.Shards)
 	codec.List(c, &n.Peers)
@@ -102,6 +101,23 @@ func (n *Notice) Walk(c *codec.C) {
 	codec.List(c, &n.Unsigned)
 	codec.Optional(c, &n.Seats)
 	codec.Optional(c, &n.Signature)
+}
+
+// walkFlags puts two in the byte that was Standby's alone, since nodes have stored signed notices with that.
+func (n *Notice) walkFlags(c *codec.C) {
+	const standby, archives = 1, 2
+	var flags uint8
+	if n.Standby {
+		flags |= standby
+	}
+	if n.Archives {
+		flags |= archives
+	}
+	if codec.Uint(c, &flags); flags > standby|archives {
+		c.Fail("a notice has an unknown flag")
+	} else if c.Decoding() {
+		n.Standby, n.Archives = flags&standby != 0, flags&archives != 0
+	}
 }
 
 // WindowStart returns the oldest epoch of the window (R16).

@@ -49,7 +49,10 @@ type slots struct {
 	file vfs.File
 	path string
 	size int
+	base uint64 // the number of the first
 }
+
+func (s slots) offset(number uint64) int64 { return int64(number-s.base) * int64(s.size) }
 
 // slotOverhead covers a slot's frame, version and number.
 const slotOverhead = frame.Overhead + 1 + 8
@@ -70,7 +73,7 @@ func (s slots) put(number uint64, walk func(*codec.C)) error {
 	if len(frame.Append(data[:0], &slot{number, walk})) > s.size {
 		return fmt.Errorf("archive: record %d does not fit its slot", number)
 	}
-	_, err := s.file.WriteAt(data, int64(number)*int64(s.size))
+	_, err := s.file.WriteAt(data, s.offset(number))
 	return err
 }
 
@@ -81,7 +84,7 @@ func (s slots) get(number uint64, walk func(*codec.C)) error {
 // run reads the slots from first up to end at once, and returns a get for them.
 func (s slots) run(first, end uint64) func(number uint64, walk func(*codec.C)) error {
 	data := make([]byte, int(end-first)*s.size)
-	_, err := s.file.ReadAt(data, int64(first)*int64(s.size))
+	_, err := s.file.ReadAt(data, s.offset(first))
 	switch {
 	case err == nil || errors.Is(err, io.EOF):
 	case end-first > 1:
@@ -122,7 +125,10 @@ type Roots struct {
 	fs                                  vfs.FS
 	key                                 func() *verify.RegistryKey
 	headers, hashes, signatures, marker slots
-	dirty                               atomic.Bool // something was written since the last Sync began
+	// wide has the signatures from the first epoch whose majority is larger than the first sealers'.
+	// Most registries have no such epoch, so its file is opened when it is first needed.
+	wide  atomic.Pointer[slots]
+	dirty atomic.Bool // something was written since the last Sync began
 	mending
 }
 
@@ -134,7 +140,7 @@ func OpenRoots(fs vfs.FS, dir string, key func() *verify.RegistryKey) (*Roots, e
 	}
 	r := &Roots{fs: fs, key: key}
 	r.headers.size, r.hashes.size, r.marker.size = slotOverhead+32+10, slotOverhead+32, slotOverhead+10
-	r.signatures.size = slotOverhead + 1 + r.Majority()*(1+64)
+	r.signatures.size = signaturesSize(r.Majority(0))
 	for i, name := range []string{"headers", "hashes", "signatures", "whole"} {
 		var err error
 		r.files()[i].path = fs.PathJoin(dir, name)
@@ -153,10 +159,60 @@ func OpenRoots(fs vfs.FS, dir string, key func() *verify.RegistryKey) (*Roots, e
 	return r, durable.SyncDir(fs, dir)
 }
 
-func (r *Roots) files() []*slots { return []*slots{&r.headers, &r.hashes, &r.signatures, &r.marker} }
+func signaturesSize(count int) int { return slotOverhead + 1 + count*(1+64) }
 
-// Majority returns how many signatures a signed root has.
-func (r *Roots) Majority() int { return len(r.key().Sealers(0))/2 + 1 }
+func (r *Roots) files() []*slots { return append(r.records(), &r.marker) }
+
+// records returns the open files that hold parts of epochs.
+func (r *Roots) records() []*slots {
+	files := []*slots{&r.headers, &r.hashes, &r.signatures}
+	if wide := r.wide.Load(); wide != nil {
+		files = append(files, wide)
+	}
+	return files
+}
+
+// Majority returns how many signatures the signed root of an epoch has.
+func (r *Roots) Majority(epoch uint64) int { return len(r.key().Sealers(epoch))/2 + 1 }
+
+// firstWide returns the first epoch whose signatures do not fit the slots of the first sealers', or wire.NoEpoch.
+func (r *Roots) firstWide() uint64 {
+	first := r.Majority(0)
+	for _, s := range r.key().Successions() {
+		if len(s.Sealers)/2+1 > first {
+			return s.Epoch
+		}
+	}
+	return wire.NoEpoch
+}
+
+// signaturesOf returns the file that has an epoch's signatures.
+func (r *Roots) signaturesOf(epoch uint64) (_ *slots, err error) {
+	first := r.firstWide()
+	if epoch < first {
+		return &r.signatures, nil
+	} else if wide := r.wide.Load(); wide != nil {
+		return wide, nil
+	}
+	dir := r.fs.PathDir(r.signatures.path)
+	wide := &slots{path: r.fs.PathJoin(dir, "wide-signatures"), size: signaturesSize(wire.MaxSealers/2 + 1), base: first}
+	if wide.file, err = r.fs.OpenReadWrite(wide.path, vfs.WriteCategoryUnspecified); err != nil {
+		return nil, err
+	}
+	if err = durable.SyncDir(r.fs, dir); err != nil || !r.wide.CompareAndSwap(nil, wide) {
+		err = errors.Join(err, wide.file.Close())
+	}
+	return r.wide.Load(), err
+}
+
+// signatureRun is slots.run for epochs whose signatures are in one file.
+func (r *Roots) signatureRun(first, end uint64) func(uint64, func(*codec.C)) error {
+	file, err := r.signaturesOf(first)
+	if err != nil {
+		return func(uint64, func(*codec.C)) error { return fmt.Errorf("%w: %w", ErrUnread, err) }
+	}
+	return file.run(first, end)
+}
 
 // Close releases the files.
 func (r *Roots) Close() (err error) {
@@ -173,7 +229,7 @@ func (r *Roots) Sync() error {
 	if !r.dirty.Swap(false) {
 		return nil
 	}
-	for _, s := range r.files()[:3] {
+	for _, s := range r.records() {
 		if err := s.file.Sync(); err != nil {
 			return err
 		}
@@ -213,7 +269,7 @@ func (r *Roots) Put(h *ledger.Head) error {
 
 // PutSignatures stores good signatures of an epoch by a majority.
 func (r *Roots) PutSignatures(epoch uint64, signatures []wire.Signature) error {
-	return r.write(epoch, &wire.StoredRoot{LoggedRoot: wire.LoggedRoot{Signatures: signatures[:r.Majority()]}})
+	return r.write(epoch, &wire.StoredRoot{LoggedRoot: wire.LoggedRoot{Signatures: signatures[:r.Majority(epoch)]}})
 }
 
 // firstHash returns the index of the first hash that an epoch adds.
@@ -230,16 +286,20 @@ func (r *Roots) write(epoch uint64, root *wire.StoredRoot) (err error) {
 	if err == nil && root.HasHeader {
 		err = r.headers.put(epoch, walkHeader((*[32]byte)(&root.Root), &root.UnixMilli))
 	}
-	if err == nil && len(root.Signatures) > 0 {
-		err = r.signatures.put(epoch, walkSignatures(&root.Signatures))
+	if err != nil || len(root.Signatures) == 0 {
+		return err
 	}
-	return err
+	file, err := r.signaturesOf(epoch)
+	if err != nil {
+		return err
+	}
+	return file.put(epoch, walkSignatures(&root.Signatures))
 }
 
 // Get returns an epoch, with a majority's signatures or with none.
 func (r *Roots) Get(epoch uint64) (root wire.LoggedRoot, err error) {
 	err = r.headers.get(epoch, walkHeader((*[32]byte)(&root.Root), &root.UnixMilli))
-	if err != nil || r.signatures.get(epoch, walkSignatures(&root.Signatures)) != nil {
+	if err != nil || r.signatureRun(epoch, epoch+1)(epoch, walkSignatures(&root.Signatures)) != nil {
 		root.Signatures = nil
 		r.doubt(epoch)
 	}

@@ -203,6 +203,25 @@ func TestAnArchivesOutageLeavesAGapOnlyBeyondTheHold(t *testing.T) {
 	Check(t, os.RemoveAll(archive.DataDir))
 	proves(held, "held")
 
+	// Nodes that start while no sealer is up cannot say who has an epoch, and must not say that nobody does.
+	c.Sealers[0].Kill()
+	for _, node := range c.Nodes {
+		node.Kill()
+	}
+	for _, node := range c.Nodes {
+		Check(t, node.Start())
+	}
+	Eventually(t, func() error {
+		_, err := c.Client.Get(t.Context(), key)
+		return err
+	})
+	reply, err := http.Get(fmt.Sprint(c.Nodes[0].URL, "/v1/key?key=key&epoch=", held))
+	Check(t, err)
+	if Check(t, reply.Body.Close()); reply.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("got %s without a sealer", reply.Status)
+	}
+	c.Restart(t, c.Sealers[0])
+
 	c.Run(t, "", "retain", "2s")
 	Eventually(t, func() error {
 		if _, err := c.Client.Get(t.Context(), key, client.AtEpoch(after)); !errors.Is(err, client.ErrOutsideWindow) {
