@@ -57,8 +57,48 @@ and a node fetches the list when it has somebody to refer.
 
 ## Results
 
-RESULTS
+One virtual AMD EPYC machine with AVX-512 IFMA, on four cores, while its other cores were busy. Records have 232 bytes.
+
+`BenchmarkFullShard` fills a shard with 360,000 records and overwrites 1,440,000, as in the life of one volume. Each row is one run.
+
+| Writes an epoch | Disk for a write, with the first copy | Following, with the node's part | First proof after a start, with derived terms |
+|---|--:|--:|--:|
+| 49 | 353 bytes | 331 µs | 44 ms |
+| 2,000 | 336 bytes | 161 µs | 46 ms |
+| 2,000, by Zipf's law | 321 bytes | 164 µs | 41 ms |
+
+That missed the target of 40 ms, so a shard's first read now makes its opening as four sums and keeps no terms. After 180,000 overwrites the median fell from
+42 to 30 ms, in one run each, and the worst of 150 was 44. Of the 30, the sums take 12, loading the shard's keys 9, and its page list 4.
+
+`scripts/archive-cost.sh` gives three nodes 4,000 writes a second for 40 s, without and with an archive in turns. The figures are the nodes' CPU for a write.
+The share that answers pulls is from their profiles, and leaves out the transport.
+
+| Shape | Without, µs | With, µs | Pulls | The archive's own, µs |
+|---|---|---|---|---|
+| Plain: 64 shards, 768,000 records | 145, 148, 178 | 155, 158, 155 | 3.3%, 3.2%, 2.3% | |
+| Dense: 8 shards, 2,928,000 records | 282, 296, 283 | 277, 320, 279 | 1.5%, 1.5%, 1.4% | 150, 181, 175 |
+
+`BenchmarkAging` has one write an epoch, volumes of 2 MiB and a memory budget of 64 MiB.
+
+| Epochs | Volumes | From a start to the next stored epoch | Heap then | After 2,000 proofs at random epochs |
+|--:|--:|--:|--:|--:|
+| 1,000 | 1 | 27 ms | 0.6 MB | 3.4 MB |
+| 10,000 | 6 | 15 ms | 0.4 MB | 5.1 MB |
+| 100,000 | 57 | 18 ms | 2.0 MB | 10.4 MB |
+
+Two runs of `chaos --archives 2 --window 10` had 105 faults, 395 splits, 1,770 moves and 462,000 checked proofs, from nodes and archives, and no violation.
+The second had transactions. A power cut at each of 383 writes of a volume's life lost nothing that had been reported.
+
+A tester found that `remove` counted a damaged archive as a copy, that a longer retention served expired epochs again, and that an inherited gap was not shown.
+The hold also ended only once nodes refused puts, and a node that started without sealers called archived epochs expired. Those are fixed.
 
 ## What is left
 
-LEFT
+- **One shard without a holder stops an archive for all its keys,** and for ever if the shard is lost. A volume should be able to lack a shard.
+- **A first copy that takes longer than the hold starts over,** and may never end. The log says so. Moving the unfinished volume to a later epoch
+  would help only while most pages stay unchanged for that long. Following the shards that are already copied would cure both faults.
+- The hold ends 96 MiB before a node's disk is short, but only once its memory is.
+- An archive that was down for all of a short retention still has, and serves, what the others let expire. So does one that starts, until a sealer answers.
+- A write of Pebble's log that finds no room ends the process. It serves again after its restart.
+- Archives are not in the simulation, and the dashboard has no panel for them. Nothing was measured on several machines, or without AVX-512.
+- `sealer/archive`, which holds the sealers' roots and tables, has nothing to do with archives, and needs another name.

@@ -220,7 +220,8 @@ func TestAnArchivesOutageLeavesAGapOnlyBeyondTheHold(t *testing.T) {
 	if Check(t, reply.Body.Close()); reply.StatusCode != http.StatusServiceUnavailable {
 		t.Errorf("got %s without a sealer", reply.Status)
 	}
-	c.Restart(t, c.Sealers[0])
+	Check(t, c.Sealers[0].Start())
+	put("sealed again")
 
 	c.Run(t, "", "retain", "2s")
 	Eventually(t, func() error {
