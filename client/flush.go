@@ -2,7 +2,6 @@ package client
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
@@ -61,7 +60,6 @@ func (w *writer) depart(departures []departure) {
 	var all []*wire.Write
 	var parts []*wire.Txn
 	epoch := w.client.log.signed.Load()
-	departures = separateParts(departures)
 	for _, d := range departures {
 		for _, p := range d.writes {
 			if p.isPart() {
@@ -109,28 +107,6 @@ func (w *writer) depart(departures []departure) {
 	if len(unsent) > 0 {
 		go w.settle(unsent)
 	}
-}
-
-// separateParts gives the parts of transactions messages of their own.
-func separateParts(departures []departure) []departure {
-	for i, d := range departures {
-		var parts []*pending
-		writes := slices.DeleteFunc(d.writes, func(p *pending) bool {
-			if p.isPart() {
-				parts = append(parts, p)
-			}
-			return p.isPart()
-		})
-		switch {
-		case len(parts) == 0:
-		case len(writes) == 0:
-			departures[i].writes = parts
-		default:
-			departures[i].writes = writes
-			departures = append(departures, departure{stream: d.stream, writes: parts})
-		}
-	}
-	return departures
 }
 
 // lingerAfter returns the wait after writes that took so long to gather. A lone write
@@ -197,7 +173,7 @@ func (w *writer) board() (departures []departure, ended []*pending) {
 	}
 	var narrow []*lane
 	var crowdBytes int64
-	for url, l := range w.lanes {
+	for name, l := range w.lanes {
 		if l.stream != nil && l.stream.narrowBytes > 0 {
 			crowdBytes += l.stream.unansweredBytes
 		}
@@ -207,7 +183,7 @@ func (w *writer) board() (departures []departure, ended []*pending) {
 		}
 		if !l.waiting() {
 			if l.stream == nil {
-				delete(w.lanes, url)
+				delete(w.lanes, name)
 			}
 			continue
 		}

@@ -20,13 +20,17 @@ const (
 
 var noCredit = verdict{outcome: Refused, reason: Overloaded, detail: "the node gave no credit for it in time"}
 
+// partsLane ends the name of a node's second lane, for the parts of transactions. Those may hold their
+// credit for epochs, so they have a stream of their own.
+const partsLane = " parts"
+
 // A lane holds the writes that wait for one node. writer.mu guards it.
 type lane struct {
-	url    string
-	stream *stream // nil unless one is open or being opened
+	name, url string
+	stream    *stream // nil unless one is open or being opened
 	// fresh writes have had no attempt. The two queues take turns, so neither a backlog
 	// nor a shard that refuses everything can keep the other's writes waiting.
-	// Parts of transactions are all in again, so that a backlog does not part them.
+	// Parts of transactions are all in again, where no node's rest parts them.
 	fresh, again queue
 	partBytes    int64 // of those
 

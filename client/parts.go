@@ -66,7 +66,7 @@ func (w *writer) commit(s *submission, t *transaction) {
 	w.underWay.Add(int64(len(parts)))
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.unsent = append(w.unsent, unsentTxn{parts, now()})
+	w.unsent[obstacle{}] = append(w.unsent[obstacle{}], unsentTxn{parts, now()})
 	w.wakeToFlush()
 }
 
@@ -91,27 +91,38 @@ func (p *pending) divide(parts []*pending, routes *table) []*pending {
 }
 
 // fitParts returns writes with the parts among them divided by the map, or finished if they are no longer needed.
+// One that would only wait in vain for a shard that is down waits here instead.
 func (w *writer) fitParts(writes []*pending, routes *table) []*pending {
 	if !slices.ContainsFunc(writes, (*pending).isPart) {
 		return writes
 	}
-	var fitted, needless []*pending
+	var fitted, needless, idle []*pending
 	for _, p := range writes {
 		switch {
 		case !p.isPart():
 			fitted = append(fitted, p)
 		case p.part.of.isOver():
 			needless = append(needless, p)
+		case p.last.reason == Conflict && p.part.of.hasShardDown(routes) && !w.abandoned(p) &&
+			now() < p.deadline(w.client.options.WritePatience):
+			idle = append(idle, p)
 		default:
 			fitted = p.divide(fitted, routes)
 		}
 	}
-	w.underWay.Add(int64(len(fitted) + len(needless) - len(writes)))
+	w.underWay.Add(int64(len(fitted) + len(needless) + len(idle) - len(writes)))
+	if len(idle) > 0 {
+		w.retryLater(idle, maxDoublings)
+	}
 	w.finish(needless)
 	return fitted
 }
 
 func (p *pending) isPart() bool { return p.part != nil }
+
+func (t *transaction) hasShardDown(routes *table) bool {
+	return slices.ContainsFunc(t.whole.Ops, func(op wire.Op) bool { return routes.find(op.Key).down(now()) })
+}
 
 func (t *transaction) isOver() bool {
 	t.mu.Lock()

@@ -95,6 +95,14 @@ func (p *pending) target(t *table) string {
 	return r.writeURL
 }
 
+// laneIn returns the name of the lane for p's next attempt.
+func (p *pending) laneIn(t *table) string {
+	if p.isPart() {
+		return p.target(t) + partsLane
+	}
+	return p.target(t)
+}
+
 // decided reports whether the last attempt speaks for the request id, and so
 // for every attempt.
 func (p *pending) decided() bool { return p.last.decides() }

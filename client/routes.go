@@ -93,6 +93,9 @@ type history struct {
 	roster                     atomic.Pointer[roster]
 	// failingSince is when the attempts at writes began to fail, or zero if one has been decided since.
 	failingSince atomic.Int64
+	failure      atomic.Pointer[verdict] // why the last of them failed
+	failedAt     atomic.Int64
+	probedAt     time.Duration // when a transaction last left for it in spite of them; writer.mu guards it
 }
 
 func raise(v *atomic.Uint64, to uint64) {
@@ -168,7 +171,10 @@ func (r *router) witnessWrites(writes []*pending) {
 			}
 			if p.isPart() {
 				for _, op := range p.part.of.whole.Ops {
-					t.find(op.Key).floor.raise(op.Key, epoch)
+					route := t.find(op.Key)
+					if route.floor.raise(op.Key, epoch); p.last.outcome == Sealed {
+						route.failingSince.Store(0)
+					}
 				}
 			}
 		}

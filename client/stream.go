@@ -102,8 +102,8 @@ func every(*pending) bool { return true }
 func (w *writer) openStream(l *lane) *stream {
 	if l.stream == nil {
 		ctx, end := context.WithCancelCause(w.client.lifetime)
-		l.stream = &stream{end: end, started: make(chan struct{}), usedAt: now(), narrowBytes: w.narrow[l.url]}
-		delete(w.narrow, l.url)
+		l.stream = &stream{end: end, started: make(chan struct{}), usedAt: now(), narrowBytes: w.narrow[l.name]}
+		delete(w.narrow, l.name)
 		go w.runStream(ctx, l, l.stream)
 	}
 	return l.stream
@@ -165,13 +165,13 @@ func (w *writer) runStream(ctx context.Context, l *lane, s *stream) {
 		}
 	}
 	if s.narrowBytes > 0 && (l.waiting() || !errors.Is(err, errIdle)) {
-		w.narrow[l.url] = s.narrowBytes
+		w.narrow[l.name] = s.narrowBytes
 	}
 	s.conn, s.flights, l.stream = nil, nil, nil
 	if l.waiting() {
 		w.wakeToFlush()
 	} else {
-		delete(w.lanes, l.url)
+		delete(w.lanes, l.name)
 	}
 	w.mu.Unlock()
 	w.settle(ended)

@@ -236,7 +236,7 @@ func TestPartsStayTogetherThoughOneNodeIsSlow(t *testing.T) {
 	f.nodes[0].set(faults{part: func(part *wire.Txn) wire.Result { count(part); return wire.Result{Reason: wire.TimedOut} }})
 	f.nodes[1].set(faults{part: count, credit: 4 * valueBytes})
 	c := f.client(client.Options{WritePatience: -1, MaxCreditWait: time.Hour})
-	must(c.Write(t.Context(), puts("a", "z").Writes...))
+	must(c.Commit(t.Context(), puts("a", "z")))
 	var all sync.WaitGroup
 	for range txns {
 		all.Go(func() {
@@ -248,9 +248,70 @@ func TestPartsStayTogetherThoughOneNodeIsSlow(t *testing.T) {
 	all.Wait()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if came['a'] != txns || lead > txns/4 {
+	if came['a'] != 1+txns || lead > txns/4 {
 		t.Errorf("%v parts came, and one node was up to %d ahead", came, lead)
 	}
+}
+
+func TestPartsThatWaitHoldUpNoPlainWrite(t *testing.T) {
+	f := newFake(t, nil)
+	came, written := make(chan struct{}), make(chan struct{})
+	f.setAll(faults{credit: 1, part: func(*wire.Txn) wire.Result {
+		close(came)
+		f.mu.Unlock()
+		defer f.mu.Lock()
+		<-written
+		return wire.Result{Outcome: wire.Sealed, Epoch: 1}
+	}})
+	c := f.client(client.Options{MaxCreditWait: 5 * time.Second})
+	go func() {
+		defer close(written)
+		<-came
+		if got := must(c.Put(t.Context(), []byte("b"), nil)); got.Outcome != client.Sealed || got.Attempts != 1 {
+			t.Errorf("got %+v", got)
+		}
+	}()
+	must(c.Commit(t.Context(), puts("a")))
+	<-written
+}
+
+func TestTransactionsWaitUnsentForAShardThatIsDown(t *testing.T) {
+	t.Parallel()
+	const txns = 50
+	f, down, sentInVain := newFake(t, nil), true, map[wire.RequestID]bool{}
+	f.setAll(faults{part: func(part *wire.Txn) wire.Result {
+		switch last := part.Ops[len(part.Ops)-1].Key[0]; {
+		case !down || last != 'z':
+			return wire.Result{Outcome: wire.Sealed, Epoch: 1}
+		case part.Own()[0].Key[0] == 'z':
+			return refusal(wire.NoQuorum)
+		}
+		sentInVain[part.ID] = true
+		return refusal(wire.Conflict)
+	}})
+	c := f.client(client.Options{WritePatience: 5 * time.Second})
+	commit := func(n int, want client.Reason, keys ...string) {
+		var all sync.WaitGroup
+		for range n {
+			all.Go(func() {
+				if got := must(c.Commit(t.Context(), puts(keys...))); got.Reason != want || got.Outcome == client.Unknown {
+					t.Errorf("%q: got %+v, want %q", keys, got, want)
+				}
+			})
+		}
+		all.Wait()
+	}
+	commit(1, client.NoQuorum, "a", "z")
+	var doomed sync.WaitGroup
+	doomed.Go(func() { commit(txns, client.NoQuorum, "a", "z") })
+	commit(txns, "", "a", "h")
+	doomed.Wait()
+	f.mu.Lock()
+	if down = false; len(sentInVain) > txns/4 {
+		t.Errorf("%d of %d transactions were sent", len(sentInVain), txns)
+	}
+	f.mu.Unlock()
+	commit(txns, "", "a", "z")
 }
 
 func TestACanceledTransactionEnds(t *testing.T) {

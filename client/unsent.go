@@ -1,27 +1,50 @@
 package client
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
 
-// This file keeps a transaction's parts together when nodes are busy. A shard tries a part for only a few
-// epochs, so parts that left long queues at different times would never meet. A transaction therefore
-// waits whole, until each of its nodes has few parts waiting for credit.
+// This file holds a transaction back, whole, while its parts could not all be taken. A shard tries a part
+// for only a few epochs, so parts that left long queues at different times would never meet. And while
+// one of its shards is down, the other parts would only take the room of transactions that can commit.
 
 const (
 	// The parts that wait in a lane may be 1/partBacklogShare of its credit more than it has room for.
 	partBacklogShare = 8
 	// assumedCreditBytes stands for the credit of a node that has yet to name one.
 	assumedCreditBytes = 256 << 10
-	// A transaction may pass up to maxPassed that wait for other nodes.
-	maxPassed = 4096
+	// A shard is down once its attempts have failed for downAfter. One transaction in each probeInterval is sent all the same.
+	downAfter     = 3 * time.Second
+	probeInterval = time.Second
 )
 
 // An unsentTxn is a transaction whose parts are in no lane yet.
 type unsentTxn struct {
 	parts []*pending
 	since time.Duration
+}
+
+// An obstacle is a shard that is down, or else a lane without room. The zero value is none.
+type obstacle struct {
+	shard *history
+	lane  string
+}
+
+func (h *history) noteFailure(v *verdict, at int64) {
+	h.failingSince.CompareAndSwap(0, at)
+	// A credential's limits say nothing of the shard.
+	if v.reason != Forbidden && v.reason != RateLimited && h.failedAt.Load() != at {
+		h.failure.Store(new(*v))
+		h.failedAt.Store(at)
+	}
+}
+
+// down reports whether attempts at the shard keep failing, and none has lately got anywhere.
+func (h *history) down(at time.Duration) bool {
+	since, last := time.Duration(h.failingSince.Load()), time.Duration(h.failedAt.Load())
+	return since != 0 && last-since > downAfter && at-last < silenceTimeout+openTimeout
 }
 
 func (l *lane) countPart(p *pending, sign int64) {
@@ -42,45 +65,99 @@ func (l *lane) partRoom() int64 {
 	return max(0, window-l.stream.unansweredBytes) + max(1, window/partBacklogShare) - l.partBytes
 }
 
-// releaseTxns routes the transactions for which there is room, and ends those that are to wait no longer.
+// A release is one look at the unsent transactions, with writer.mu held.
+type release struct {
+	*writer
+	routes      *table
+	at          time.Duration
+	added       map[string]int64 // bytes, to each lane
+	sent, ended []*pending
+}
+
+// releaseTxns routes the transactions that nothing holds up, and ends those that are to wait no longer.
 // With sweep, some may have been abandoned.
 func (w *writer) releaseTxns(routes *table, sweep bool) {
-	var released, ended []*pending
-	added, passed, at := map[string]int64{}, 0, now()
-	lacksRoom := func(p *pending) bool { url := p.target(routes); return added[url] >= w.lanes[url].partRoom() }
-	end := func(parts []*pending, v verdict) {
-		for _, p := range parts {
-			p.last, ended = v, append(ended, p)
+	r := release{writer: w, routes: routes, at: now(), added: map[string]int64{}}
+	w.mu.Lock()
+	// New ones are under no obstacle, and come last.
+	fresh := w.unsent[obstacle{}]
+	delete(w.unsent, obstacle{})
+	for _, o := range slices.Collect(maps.Keys(w.unsent)) {
+		queue := w.unsent[o]
+		if sweep {
+			queue = slices.DeleteFunc(queue, r.endIfAbandoned)
+		}
+		for len(queue) > 0 && r.leaves(queue[0], o) {
+			queue[0], queue = unsentTxn{}, queue[1:]
+		}
+		if w.unsent[o] = queue; len(queue) == 0 {
+			delete(w.unsent, o)
 		}
 	}
-	w.mu.Lock()
-	w.unsent = slices.DeleteFunc(w.unsent, func(t unsentTxn) bool {
-		switch limit := w.client.options.MaxCreditWait; {
-		case passed >= maxPassed && !sweep:
-			return false
-		case w.abandoned(t.parts[0]):
-			end(t.parts, verdict{reason: Canceled})
-		case !slices.ContainsFunc(t.parts, lacksRoom):
-			for _, p := range t.parts {
-				added[p.target(routes)] += int64(p.Size())
-				p.startedAt, released = at, append(released, p)
-			}
-		case limit > 0 && at-t.since > limit:
-			end(t.parts, noCredit)
-		default:
-			passed++
-			return false
-		}
-		return true
-	})
+	for _, t := range fresh {
+		r.leaves(t, obstacle{})
+	}
 	if len(w.unsent) > 0 {
-		w.wakeBy(at + minLinger)
+		w.wakeBy(r.at + minLinger)
 	}
 	w.mu.Unlock()
-	if len(released) > 0 {
-		w.route(released)
+	if len(r.sent) > 0 {
+		w.route(r.sent)
 	}
-	if len(ended) > 0 {
-		go w.finish(ended)
+	if len(r.ended) > 0 {
+		go w.finish(r.ended)
+	}
+}
+
+// leaves sends t, ends it or queues it behind another obstacle, unless it must stay behind that one.
+func (r *release) leaves(t unsentTxn, behind obstacle) bool {
+	if r.endIfAbandoned(t) {
+		return true
+	}
+	switch o, options := r.obstacleOf(t), &r.client.options; {
+	case o == obstacle{}:
+		for _, p := range t.parts {
+			if r.added[p.laneIn(r.routes)] += int64(p.Size()); p.route.down(r.at) {
+				p.route.probedAt = r.at
+			}
+			p.startedAt, r.sent = r.at, append(r.sent, p)
+		}
+	case o.shard != nil && r.at-t.since > options.WritePatience:
+		r.end(t, *o.shard.failure.Load())
+	case o.shard == nil && options.MaxCreditWait > 0 && r.at-t.since > options.MaxCreditWait:
+		r.end(t, noCredit)
+	case o == behind:
+		return false
+	default:
+		r.unsent[o] = append(r.unsent[o], t)
+	}
+	return true
+}
+
+func (r *release) obstacleOf(t unsentTxn) obstacle {
+	for _, p := range t.parts {
+		if h := p.routeIn(r.routes).history; h.down(r.at) && r.at-h.probedAt < probeInterval {
+			return obstacle{shard: h}
+		}
+	}
+	for _, p := range t.parts {
+		if name := p.laneIn(r.routes); r.added[name] >= r.lanes[name].partRoom() {
+			return obstacle{lane: name}
+		}
+	}
+	return obstacle{}
+}
+
+func (r *release) endIfAbandoned(t unsentTxn) bool {
+	abandoned := r.abandoned(t.parts[0])
+	if abandoned {
+		r.end(t, verdict{reason: Canceled})
+	}
+	return abandoned
+}
+
+func (r *release) end(t unsentTxn, v verdict) {
+	for _, p := range t.parts {
+		p.last, r.ended = v, append(r.ended, p)
 	}
 }

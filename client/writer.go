@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,9 +39,9 @@ type writer struct {
 	sweepDue atomic.Bool  // some submission was canceled
 
 	mu      sync.Mutex
-	lanes   map[string]*lane // by the primary's URL
+	lanes   map[string]*lane // by name
 	retries []retry
-	unsent  []unsentTxn // oldest first
+	unsent  map[obstacle][]unsentTxn // oldest first
 	held    map[*decision]bool
 	// Writes last left at flushedAt, and may leave again at flushAt.
 	flushedAt, flushAt time.Duration
@@ -57,7 +58,8 @@ type writer struct {
 func newWriter(c *Client, signer *signing.Signer, settings *tls.Config) *writer {
 	return &writer{
 		client: c, signer: signer, dialer: newStreamDialer(settings), room: semaphore.NewWeighted(c.options.MaxPendingBytes),
-		settling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)), lanes: map[string]*lane{}, held: map[*decision]bool{}, narrow: map[string]int64{}, alarm: time.NewTimer(0),
+		settling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)), lanes: map[string]*lane{}, held: map[*decision]bool{},
+		unsent: map[obstacle][]unsentTxn{}, narrow: map[string]int64{}, alarm: time.NewTimer(0),
 	}
 }
 
@@ -131,11 +133,11 @@ func (w *writer) abandoned(p *pending) bool {
 }
 
 // lane is called with mu held.
-func (w *writer) lane(url string) *lane {
-	l := w.lanes[url]
+func (w *writer) lane(name string) *lane {
+	l := w.lanes[name]
 	if l == nil {
-		l = &lane{url: url}
-		w.lanes[url] = l
+		l = &lane{name: name, url: strings.TrimSuffix(name, partsLane)}
+		w.lanes[name] = l
 	}
 	return l
 }
@@ -154,8 +156,8 @@ func (w *writer) route(writes []*pending) {
 	var l *lane
 	at := now()
 	for _, p := range writes {
-		if url := p.target(t); l == nil || l.url != url {
-			l = w.lane(url)
+		if name := p.laneIn(t); l == nil || l.name != name {
+			l = w.lane(name)
 		}
 		if l.add(p, at); w.abandoned(p) {
 			w.sweepDue.Store(true) // The last sweep may have come too early for it.
@@ -192,10 +194,12 @@ func (w *writer) settle(writes []*pending) {
 	attempts, suspect := 0, false
 	t, at := w.client.router.current.Load(), int64(now())
 	for _, p := range writes {
-		if !p.decided() && !w.abandoned(p) && p.last.reason != Conflict {
-			since := &p.routeIn(t).failingSince
-			since.CompareAndSwap(0, at)
-			suspect = suspect || at-since.Load() > int64(suspectMapAfter)
+		if p.last.reason == Conflict {
+			p.routeIn(t).failingSince.Store(0) // The trouble is elsewhere.
+		} else if !p.decided() && !w.abandoned(p) {
+			h := p.routeIn(t).history
+			h.noteFailure(&p.last, at)
+			suspect = suspect || at-h.failingSince.Load() > int64(suspectMapAfter)
 		}
 		switch {
 		case !p.record(p.last, w.client.options.WritePatience):
@@ -311,7 +315,8 @@ func (w *writer) watch() {
 			stuck = now()-max(p.startedAt, l.decidedAt) > suspectMapAfter
 		}
 	}
-	listening := func(url string) bool { l := w.lanes[url]; return l != nil && l.stream != nil && l.stream.open() }
+	open := func(l *lane) bool { return l != nil && l.stream != nil && l.stream.open() }
+	listening := func(url string) bool { return open(w.lanes[url]) || open(w.lanes[url+partsLane]) }
 	ask := oldest != nil && (w.newMap > t.version || now()-since > overdueAfter || !slices.ContainsFunc(oldest.backups, listening))
 	w.mu.Unlock()
 	if stuck {

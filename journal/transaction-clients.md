@@ -52,6 +52,8 @@ In TypeScript each operation is a pending write, and those of one shard leave as
 - **Doubt is shared.** A transaction is `refused` only if every attempt at every part was. One shard's refusals would nearly do, but a false map can give one shard two parts.
 - **A part says which operations it is for.** At first only the missing values showed that, and checks and deletes have none.
 - **A transaction waits whole** until each of its nodes has few parts waiting. In a test with one slow node, the other ran 96 of 100 transactions ahead without that.
+- **Parts have their own stream, and wait for a shard that is down.** At first they shared a node's credit with plain writes. With one shard paused and parts of 1 MB, that client's
+  plain writes to healthy shards then took 7 s at the median. One queue for all held transactions made those of other shards take 12 s, so each obstacle now has its own.
 - **The first refusal that is no conflict starts the patience anew.** Under `chaos`, parts that had waited ten seconds for their turn were given up at a split.
 - **A rate lets a transaction in whole.** At first each part paid by itself. At a low rate a node's second part was then refused until the first had expired, and an idle cluster never committed it.
 

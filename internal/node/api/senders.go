@@ -19,17 +19,23 @@ const (
 )
 
 // senders are those who may be sending writes now. Each stream has an account of its
-// own. Requests share one with the others of their publisher.
+// own. Requests share one with the others of their publisher, but parts of transactions, which
+// may hold their credit for epochs, have another.
 type senders struct {
 	pool  *credit.Pool
 	reads *reads.Service
 
 	mu         sync.Mutex
 	streams    map[*stream]struct{}
-	requesters map[string]*requester // by name
+	requesters map[requesterID]*requester
 	reviewer   *time.Timer
 	reviewing  bool        // reviewer is set, or its review is about to run
 	calm       atomic.Bool // no sender is near its limit
+}
+
+type requesterID struct {
+	publisher string
+	parts     bool
 }
 
 type requester struct {
@@ -41,7 +47,7 @@ type requester struct {
 func newSenders(cfg Config) *senders {
 	ss := &senders{
 		pool: credit.NewPool(func() int64 { return cfg.Writer.Window() }), reads: cfg.Reads,
-		streams: map[*stream]struct{}{}, requesters: map[string]*requester{},
+		streams: map[*stream]struct{}{}, requesters: map[requesterID]*requester{},
 	}
 	ss.reviewer = time.AfterFunc(time.Hour, ss.review)
 	ss.reviewer.Stop()
@@ -62,13 +68,13 @@ func (ss *senders) addStream(st *stream, publisher string) (remove func()) {
 	}
 }
 
-func (ss *senders) addRequest(publisher string) (_ *credit.Account, remove func()) {
+func (ss *senders) addRequest(id requesterID) (_ *credit.Account, remove func()) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	r := ss.requesters[publisher]
+	r := ss.requesters[id]
 	if r == nil {
-		r = &requester{Account: ss.pool.Open(publisher)}
-		ss.requesters[publisher] = r
+		r = &requester{Account: ss.pool.Open(id.publisher)}
+		ss.requesters[id] = r
 	}
 	r.requests++
 	ss.startReviewing()

@@ -38,7 +38,7 @@ func (s *Server) receive(x *exchange, p *publisher, mostBytes int64, parse func(
 		return nil, err
 	}
 	wait := cmp.Or(x.q.Wait, defaultWait(batch))
-	account, leave := s.senders.addRequest(p.id.Name)
+	account, leave := s.senders.addRequest(requesterID{p.id.Name, len(batch.Parts) > 0})
 	if err := takeCredit(x.r.Context(), account, sizeOf(batch), wait); err != nil {
 		leave()
 		return nil, errNoCredit
