@@ -46,7 +46,8 @@ No seed has shown half a transaction or a wrong answer. One of the first 1,000 s
 Its nodes were too slow for any main round. A late write gets the next seal, but a late offer is lost, and the models had no clocks.
 
 A shard whose main rounds keep missing now offers as soon as an epoch begins. It does so for two epochs at first, and for up to 32. One limit is left:
-a notice, a batch and its attestation must fit in one epoch. That is about ten hops, and the simulation committed with one-way delays of an eleventh of an epoch, but not of a tenth.
+a notice, a batch and its attestation must fit in one epoch. That is about ten hops, and the simulation committed with one-way delays of an eleventh of an epoch, but not of a tenth,
+and with fsyncs of 28% of an epoch on every node, but seldom with 33%.
 
 ## Collapse under load
 
@@ -73,6 +74,9 @@ The models assumed that a transaction's parts come at about the same time, and t
 - **Nodes that drift apart.** This was the main cause. A node gave credit for every part that it had offered, and so the most when its offers were in vain. It ran
   several rounds ahead of its partners, and gave up its parts before theirs had a turn. The first guess, that parts needed more credit, cured 1,500 a second and made overload worse.
   With credit for just one round, the node that is ahead has to wait, and about 97% of offers were taken in overload.
+
+A tester then sent transactions of 1 MB whose other shard was dead. Their parts were the oldest, and filled each batch, so 28 of 75 transactions of another publisher timed out.
+A batch that cannot have all the parts now gives each publisher an equal share, for the first of its own.
 
 The price is that transactions use the cores only in the main round and just after the seal. Those cores were about a third busy at their limit.
 Offering early under load would raise that limit, but would cost plain writes most of an epoch, so lateness that a smaller budget may cure does not count toward it.

@@ -708,6 +708,9 @@ guard "early offers from a slow shard" internal/testing/sim TestShardsTooSlow \
 guard "a round's budget for parts" internal/testing/sim TestABacklogTooLarge \
 	internal/node/parts.go 'n.offers.Share(s.Backlog().Work, n.offers.backlog.Work)' 's.Backlog().Work'
 
+guard "publishers' shares of a batch" internal/node/replica TestT2OnePublishers \
+	internal/node/replica/parts.go 'cmp.Compare(ahead[i], ahead[j])' 'cmp.Compare(i, j)'
+
 guard "a split's priority over offers" internal/testing/sim TestAShardThatOffers \
 	internal/node/parts.go '(s.State().SplitTo == 0 ||' '(true ||'
 

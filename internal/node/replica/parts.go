@@ -62,9 +62,14 @@ func (q *partQueue) takeAll() (all []*Part) {
 	return all
 }
 
-// await has p wait for the outcome of the part at a place.
-func (q *partQueue) await(at place, p *Part) {
-	at.batch.partWaiters, q.ordered = append(at.batch.partWaiters, partWaiter{at.index, p}), q.ordered.Plus(1, p.load())
+// joins has p wait for the outcome of its transaction's part in the chain, and reports whether there is one.
+func (q *partQueue) joins(p *Part) bool {
+	at, ok := q.pending[p.Txn.Fingerprint()]
+	if ok {
+		at.batch.partWaiters = append(at.batch.partWaiters, partWaiter{at.index, p})
+		q.ordered = q.ordered.Plus(1, p.load())
+	}
+	return ok
 }
 
 // Backlog measures the parts that wait for a batch.
@@ -98,35 +103,75 @@ func (r *Replica) Offering() bool {
 	return head != nil && len(head.Body.Parts()) > 0 && head.Body.Judged >= r.epoch
 }
 
-// closeParts moves the first of the waiting parts into b, until they make so much work.
+// closeParts moves the waiting parts into b, or as many as make so much work.
 func (r *Replica) closeParts(b *Batch, requests *wire.Requests, proofs *wire.ProofMeter, work int) (size int) {
-	q := &r.parts
-	waiting, oldest := q.takeAll(), r.host.OldestID(r.epoch)
-	slices.SortStableFunc(waiting, comparePriority)
+	q, oldest := &r.parts, r.host.OldestID(r.epoch)
 	if q.pending == nil {
 		q.pending = map[wire.Fingerprint]place{}
 	}
-	for _, p := range waiting {
-		id := p.Txn.Fingerprint()
-		p.seen = true
-		if at, ok := q.pending[id]; ok {
-			q.await(at, p)
-			continue
+	waiting := q.takeAll()
+	slices.SortStableFunc(waiting, comparePriority)
+	waiting = slices.DeleteFunc(waiting, func(p *Part) bool {
+		if p.seen = true; q.joins(p) {
+			return true
 		}
-		full := work <= 0 || len(requests.Parts) == wire.MaxParts || size >= MaxBatchBytes || proofs.Bytes >= 2*maxProofBytes
-		switch verdict := r.screen(id, p.Txn.ID.Epoch, oldest, &p.Txn.Proof, p.Ticket); {
-		case verdict == answered:
-		case verdict == heldBack || full:
+		verdict := r.screen(p.Txn.Fingerprint(), p.Txn.ID.Epoch, oldest, &p.Txn.Proof, p.Ticket)
+		if verdict == heldBack {
+			q.add(p)
+		}
+		return verdict != accepted
+	})
+	chosen := choose(waiting, work)
+	for i, p := range waiting {
+		switch {
+		case q.joins(p):
+		case !chosen[i] || proofs.Bytes >= 2*maxProofBytes:
 			q.add(p)
 		default:
-			q.pending[id] = place{b, len(requests.Parts)}
-			q.await(q.pending[id], p)
+			q.pending[p.Txn.Fingerprint()] = place{b, len(requests.Parts)}
+			q.joins(p)
 			requests.Parts, requests.CutSeq = append(requests.Parts, *p.Txn), r.base.Seq
-			size, work = size+p.Txn.Size(), work-WorkOf(p.Txn)
+			size += p.Txn.Size()
 			proofs.Add(&p.Txn.Proof)
 		}
 	}
 	return size
+}
+
+// A share is how much of a batch's room for parts some of them take.
+type share struct {
+	Load
+	parts int
+}
+
+func (s share) plus(p *Part) share { return share{s.Plus(1, p.load()), s.parts + 1} }
+
+// of returns the share of whichever limit is nearest, if the parts may make so much work.
+func (s share) of(work int) float64 {
+	return max(float64(s.Work)/float64(work), float64(s.Bytes)/MaxBatchBytes, float64(s.parts)/wire.MaxParts)
+}
+
+// choose says which parts go in a batch. Each publisher gets an equal share, for the first of its own.
+// Otherwise one whose parts wait in vain for a dead shard would keep all others out.
+func choose(parts []*Part, work int) (chosen []bool) {
+	ahead, order := make([]float64, len(parts)), make([]int, len(parts))
+	shares := map[string]*share{} // by certificate
+	for i, p := range parts {
+		certificate := p.Txn.Proof.Group.Signer.Certificate
+		own := shares[string(certificate)]
+		if own == nil {
+			own = new(share)
+			shares[string(certificate)] = own
+		}
+		order[i], ahead[i] = i, own.of(work)
+		*own = own.plus(p)
+	}
+	slices.SortStableFunc(order, func(i, j int) int { return cmp.Compare(ahead[i], ahead[j]) })
+	chosen = make([]bool, len(parts))
+	for all := (share{}); len(order) > 0 && all.of(work) < 1; order = order[1:] {
+		chosen[order[0]], all = true, all.plus(parts[order[0]])
+	}
+	return chosen
 }
 
 // comparePriority puts parts in the same order on all primaries, so that transactions which meet in several

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -156,6 +157,28 @@ func TestT2PartsThatARoundHasNoTimeForKeepTheirEpochs(t *testing.T) {
 		s.Durable = true
 		b.take(s, 0)
 		b.hear()
+	}
+}
+
+func TestT2OnePublishersBacklogKeepsNoOtherOut(t *testing.T) {
+	for limit, test := range map[string]struct{ parts, valueBytes, work int }{
+		"bytes": {8, wire.MaxValueBytes, allParts}, "parts": {2 * wire.MaxParts, 0, allParts}, "work": {100, 0, 10 * writesPerOwn},
+	} {
+		b := newBench(t, 1)
+		for i := range test.parts {
+			part := partOf(fmt.Sprint(i), 0)
+			part.Ops[0].Value = make([]byte, test.valueBytes)
+			b.admit(0, part)
+		}
+		for _, key := range []string{"x", "y"} {
+			part := partOf(key, 0)
+			part.Proof.Group.Signer.Certificate = []byte("another")
+			b.admit(0, part)
+		}
+		got := keysOf(b.Close(test.work))
+		if len(got) >= test.parts || got[0] != "0" || !slices.Equal(got[len(got)-2:], []string{"x", "y"}) {
+			t.Errorf("at the limit on %s, the batch has %d parts, and ends with %v", limit, len(got), got[len(got)-2:])
+		}
 	}
 }
 

@@ -244,7 +244,7 @@ func TestT4NoLieOfAPrimaryGetsHalfATransactionApplied(t *testing.T) {
 func TestShardsTooSlowForTheirMainRoundsStillCommitTransactions(t *testing.T) {
 	c := scenario(t, apart)
 	for _, p := range c.nodes {
-		p.JobTime = c.interval / 5
+		p.Disk.SyncTime = c.interval / 4
 	}
 	c.seals(8)
 	for range 8 {
