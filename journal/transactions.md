@@ -49,6 +49,10 @@ A shard whose main rounds keep missing now offers as soon as an epoch begins. It
 a notice, a batch and its attestation must fit in one epoch. That is about ten hops, and the simulation committed with one-way delays of an eleventh of an epoch, but not of a tenth,
 and with fsyncs of 28% of an epoch on every node, but seldom with 33%.
 
+Of 5,000 seeds on the merged code, two failed. In one, the leading sealer reached no node, and the detours took the path past an epoch of 0.5 s. The seeds now ask for a transaction
+beside a lasting fault only if twelve hops fit. In the other, a retry got `unknown` inside its two minutes. A replica had been repaired from a peer that could not read its ids,
+and that peer then lost its disk. R7 allows that answer, the cut had no commit batch, and it is not fixed.
+
 ## Collapse under load
 
 Three nodes and three sealers shared three cores, with 96 shards and 600,000 records. Each transaction put four random keys, or 128, for 20 s, or 15 s where marked.

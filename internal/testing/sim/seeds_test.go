@@ -152,7 +152,10 @@ func (c *cluster) outlast(p *process) {
 	}
 	c.Run(c.UpTo(c.interval))
 	c.putToEachShard()
-	c.commitToEachShard()
+	// A notice, a batch and its attestation must fit in one epoch, and around cut links they take about twelve hops.
+	if 12*c.MaxDelay <= c.interval {
+		c.commitToEachShard()
+	}
 }
 
 func (c *cluster) putToEachShard() {
