@@ -82,7 +82,7 @@ three runs, and 389 ms at worst. The runs of b9282241 between those fell behind 
 `TestNoStormForksTheLog` runs the real log and keepers under a small state, with twins that run beside their originals. Each history has 40 faults. 4,000 histories had no fork, and all resumed
 unless most sealers could lose their disks and none had the marked log. With two machines of three going back it does fork, which a second test requires.
 A later run of 5,000 found a panic: two compactions during one batch of Raft's that was only partly kept removed entries which its next campaign read. It also forked six times among five keepers, with all sealers
-and one node going back. That is the price of the relief, which had just been extended to five.
+and one node going back. That is the price of the relief, which had just been extended to five. `TestRandomOldDisksGiveNoEpochTwoRoots` showed the same in 4 seeds of 100, and none in 400 within the stated limits.
 
 `scripts/sabotage.sh` removes the new safeguards one at a time. Three were not caught at first:
 

@@ -362,10 +362,11 @@ func TestOldDisksSignAgainIfAFoundingQuorumHasGoneBackToo(t *testing.T) {
 }
 
 // Nodes come, go and join, and then every sealer returns from an earlier copy of its disk, with one node that
-// has gone back as far. Whatever was signed must keep its root.
+// has gone back as far if there are six. Whatever was signed must keep its root.
 func TestRandomOldDisksGiveNoEpochTwoRoots(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		w := agreeingOf(t, 3, 5, seed)
+		nodes := 5 + int(seed%2)
+		w := agreeingOf(t, 3, nodes, seed)
 		var copies [][]*sim.Files
 		var registers []wire.Register
 		for range 1 + w.Rand.IntN(6) {
@@ -377,14 +378,16 @@ func TestRandomOldDisksGiveNoEpochTwoRoots(t *testing.T) {
 				}
 			}
 			copies, registers = append(copies, w.copyDisks()), append(registers, w.nodes[0].register)
-			if w.run(w.UpTo(5 * interval)); w.Chance(50) && !slices.ContainsFunc(w.nodes[1:5], func(n *standIn) bool { return n.down }) {
+			if w.run(w.UpTo(5 * interval)); w.Chance(50) && !slices.ContainsFunc(w.nodes[1:nodes], func(n *standIn) bool { return n.down }) {
 				w.admit().start()
 			}
 		}
 		away := slices.DeleteFunc(slices.Clone(w.nodes), func(n *standIn) bool { return !n.down })
 		back := max(0, len(copies)-1-w.Rand.IntN(2))
 		newest := w.coldStart(copies[back])
-		w.nodes[0].register, w.nodes[0].witness = registers[back], nil
+		if w.nodes[0].witness = nil; nodes == 6 {
+			w.nodes[0].register = registers[back]
+		}
 		// Those that know least come first.
 		startNodes(append(away, w.nodes[0])...)
 		w.run(8 * interval)

@@ -24,4 +24,5 @@ the repetition, or if only the last of two was repeated. Or replace the sealer t
 
 **Tests.** `TestASealerThatWasGivenAFalseLogIsCorrected` is expected to fail. `TestAReaddressOutlastsTheDisksOfMostSealers` covers the first way.
 
-**Cost.** Those processes cannot reach a sealer that is moved or replaced later.
+**Cost.** Those processes cannot reach a sealer that is moved or replaced later. By reading the code, and not shown in a test, it may be worse: the misled sealer marks the false log with its own key, so it is
+a sealer that lies. Under a high ballot that would stop the true group, and could be the base of the next. So correcting its seats alone would be no fix.
