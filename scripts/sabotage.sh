@@ -226,6 +226,12 @@ guard "reporting shards that only a folder has" internal/testing/sim TestAShardT
 guard "keeping a folder until the registry is whole" internal/testing/sim TestAShardThatOnlyAFolderHas \
 	internal/node/unread.go 'whole && nodeWhole' 'nodeWhole'
 
+guard "a wait that one good probe does not end" internal/testing/sim TestSectorsThatReadNowAndThen \
+	internal/node/unread.go 'now-spellAt >= store.Lasting' 'age >= store.Lasting'
+
+guard "probing the WAL as a start reads it" internal/testing/sim TestABadSectorInsideTheWAL \
+	internal/node/wal/wal.go 'return s.at > h.at' 'return s.at >= h.at'
+
 guard "excusing a former holder from being whole" internal/testing/sim TestAFormerHolderThatIsDamaged \
 	internal/node/recovery/unread.go 'c.listed && !c.Follows() &&' 'false &&'
 
@@ -713,6 +719,9 @@ guard "early offers from a slow shard" internal/testing/sim TestShardsTooSlow \
 
 guard "a round's budget for parts" internal/testing/sim TestABacklogTooLarge \
 	internal/node/parts.go 'n.offers.Share(s.Backlog().Work, n.offers.backlog.Work)' 's.Backlog().Work'
+
+guard "publishers' shares of a batch" internal/node/replica TestT2OnePublishers \
+	internal/node/replica/parts.go 'cmp.Compare(ahead[i], ahead[j])' 'cmp.Compare(i, j)'
 
 guard "a split's priority over offers" internal/testing/sim TestAShardThatOffers \
 	internal/node/parts.go '(s.State().SplitTo == 0 ||' '(true ||'
