@@ -1,0 +1,108 @@
+package archivist
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/reads/readstest"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// This file tests that an archive gets on when it cannot have one whole epoch at once.
+
+// A shard without a quorum carries its last cut forward, so that cut is missing from every later epoch.
+func TestALostShardCostsOnlyItsOwnHistory(t *testing.T) {
+	for _, joinsLate := range []bool{false, true} {
+		t.Run(fmt.Sprint("joins late: ", joinsLate), func(t *testing.T) {
+			const lostAt, hold = 3, 4
+			w := newWorld(t, readstest.Options{Window: 2})
+			w.edit(func(d *wire.Archives) { d.Retention.Hold = hold * interval })
+			asked := withhold(w, wire.Epochs{First: lostAt, End: wire.NoEpoch}, errDown)
+			sealInShardZero(w, lostAt)
+			if joinsLate {
+				w.closeWindow()
+			}
+			m := w.join(wire.KeyRange{}).start()
+			w.eventually("the lost cut has been asked for", func() bool { return asked.Load() > 0 })
+			sound := func(epoch uint64) bool {
+				records, err := m.readRange(epoch, verify.Question{Start: []byte("g"), Limit: 10})
+				if err == nil && (len(records) != 1 || string(records[0].Value) != w.states[epoch]["z"]) {
+					t.Fatalf("epoch %d: got %+v", epoch, records)
+				}
+				return err == nil
+			}
+			for range 3 * hold {
+				w.seal(readstest.Put("z", fmt.Sprint(w.epoch())))
+			}
+			for epoch := uint64(lostAt + 1); epoch <= w.epoch(); epoch++ {
+				w.eventually(fmt.Sprint("the other shards are proven at epoch ", epoch), func() bool { return sound(epoch) })
+			}
+			if _, err := m.Key(nil, w.epoch(), []byte("a")); codeOf(err) == "" {
+				t.Errorf("got %v for the lost shard, want a refusal", err)
+			}
+
+			w.closeWindow()
+			w.setTamper(nil)
+			w.eventually("the shard that came back is proven too", func() bool {
+				w.seal(readstest.Put("z", fmt.Sprint(w.epoch())))
+				time.Sleep(interval)
+				return m.prove(w.epoch()-1) == nil
+			})
+		})
+	}
+}
+
+// In each epoch the nodes can send half of one shard, which is many times what changes, and then that epoch is gone.
+func TestAFirstCopyMayOutlastTheHold(t *testing.T) {
+	const records, valueBytes = 160, 30_000
+	const epochBytes, enoughEpochs = records * valueBytes / 2, 40 // Eight would do.
+	w := newWorld(t, readstest.Options{Window: 2})
+	w.edit(func(d *wire.Archives) { d.Retention.Hold = 0 })
+	writeEach := func(first, end int) {
+		var writes []wire.Write
+		for _, shard := range "ahou" {
+			for i := first; i < end; i++ {
+				writes = append(writes, readstest.Put(fmt.Sprintf("%c%03d", shard, i), fmt.Sprint(w.epoch(), strings.Repeat("v", valueBytes))))
+			}
+		}
+		w.seal(writes...)
+		w.closeWindow()
+	}
+	writeEach(0, records)
+
+	var sentBytes atomic.Int64
+	w.setTamper(func(_ wire.Peer, request, reply wire.Message) (wire.Message, error) {
+		r, ok := request.(*wire.RecordsRequest)
+		if !ok {
+			return reply, nil
+		}
+		for sentBytes.Load() >= epochBytes && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		if r.Cut.Epoch < w.listed().WindowStart {
+			return nil, wire.Failf(wire.NotHeld, "it has left the window")
+		}
+		for _, written := range reply.(*wire.Records).Written {
+			sentBytes.Add(int64(len(written.Value)))
+		}
+		return reply, nil
+	})
+	m := w.join(wire.KeyRange{}).start()
+	for i := range enoughEpochs {
+		whole := false
+		w.eventually("the archive has all, or has used up the epoch", func() bool {
+			whole = m.reported().Next > w.epoch() && m.prove(w.epoch()) == nil
+			return whole || sentBytes.Load() >= epochBytes
+		})
+		if whole {
+			return
+		}
+		writeEach(i, i+1)
+		sentBytes.Store(0)
+	}
+	t.Errorf("it proves no epoch after %d, in which it could have copied everything five times", enoughEpochs)
+}
