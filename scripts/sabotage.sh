@@ -673,7 +673,7 @@ guard "an archive's check of pages" internal/archivist TestNothingFalseIsStored 
 	internal/archivist/volume/writer.go 'wrong = append(wrong, i)' ''
 
 guard "the undoing of an archive's failed attempt" internal/archivist TestNothingFalseIsStored \
-	internal/archivist/pull.go 'c.begun || p.resumed' 'false'
+	internal/archivist/pull.go '(c.begun || p.resumed)' 'false'
 
 guard "a volume's fsync" internal/archivist TestAPowerCutAtAnyWriteLosesNothingReported \
 	internal/archivist/volume/writer.go 'b.Commit(pebble.Sync)' 'b.Commit(pebble.NoSync)'

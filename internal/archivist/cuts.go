@@ -189,7 +189,9 @@ func (a *Archive) stored(epoch uint64, shard uint32) (*volume.Volume, *wire.Seal
 		return nil, nil, err
 	}
 	if i := slices.IndexFunc(layout, func(s wire.SealedShard) bool { return s.Shard == shard }); i >= 0 {
-		return v, &layout[i], nil
+		if lacks, err := v.Lacks(epoch, shard); err != nil || !lacks {
+			return v, &layout[i], err
+		}
 	}
 	return nil, nil, wire.Failf(wire.NotHeld, "%v lacks shard %d at epoch %d", a.cfg.Self, shard, epoch)
 }

@@ -74,7 +74,9 @@ func TestAPowerCutAtAnyWriteLosesNothingReported(t *testing.T) {
 			m.proves(end-1, end-1)
 		}
 		m.halt()
-		w.edit(func(d *wire.Archives) { d.Retention.For, d.Find(m.id).Expired, d.Find(m.id).Oldest = wire.Forever, 0, 0 })
+		w.edit(func(d *wire.Archives) {
+			d.Retention.For, d.Find(m.id).Expired, d.Find(m.id).Oldest = wire.Forever, 0, 0
+		})
 		m.start()
 		w.eventually("the next epoch is stored", func() bool { return m.end() > min(end, w.epoch()) })
 		m.proves(min(end, w.epoch()), min(end, w.epoch()))

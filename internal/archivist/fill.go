@@ -11,7 +11,8 @@ import (
 )
 
 // This file gets from other archives the epochs that this one lacks: those from before it joined, those of an
-// outage or a lost disk, and those of a damaged volume. It pulls them as the follower does, with the same checks.
+// outage or a lost disk, those of a damaged volume, and those in which it lacks a shard.
+// It pulls them as the follower does, with the same checks.
 
 const (
 	// Once the others have refused an epoch maxFailures times in a row, as a damaged one does, the filler
@@ -49,16 +50,15 @@ func (f *filler) leave() {
 	f.puller, f.failures = nil, 0
 }
 
-// wanted returns the epochs of some that no sound volume has, and that other archives which are up do.
-func (f *filler) wanted(among wire.Epochs) (wanted wire.EpochSet) {
+// wanted returns the epochs of some that other archives which are up have more of than the sound volumes do.
+// whole are those in which they lack no shard.
+func (f *filler) wanted(among wire.Epochs) (wanted, whole wire.EpochSet) {
 	d := *f.directory.Load()
 	d.All = slices.DeleteFunc(slices.Clone(d.All), func(other wire.ArchiveInfo) bool { return other.ID != f.cfg.Self && !d.Up(&other) })
-	offered := d.Whole(d.Find(f.cfg.Self).Keys, f.cfg.Self)
-	have := wire.SetOf(slices.Concat(f.passed, f.shelf.Epochs(func(v *volume.Volume) bool { return !v.Damaged() }))...)
-	for _, lacked := range have.Lacks(among) {
-		wanted = append(wanted, offered.Within(lacked)...)
-	}
-	return wanted
+	keys, sound := d.Find(f.cfg.Self).Keys, func(v *volume.Volume) bool { return !v.Damaged() }
+	whole = d.Whole(keys, f.cfg.Self)
+	all := slices.Concat(whole.Without(f.shelf.Complete(sound)), d.Stored(keys, f.cfg.Self).Without(f.shelf.Epochs(sound)))
+	return wire.SetOf(all...).Without(f.passed).Within(among), whole
 }
 
 // step stores one epoch, and reports whether there was one to try.
@@ -67,7 +67,7 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 		f.passed, f.stride = nil, 0
 	}
 	oldest := f.oldest.Load()
-	wanted := f.wanted(wire.Epochs{First: oldest, End: f.next.Load()})
+	wanted, whole := f.wanted(wire.Epochs{First: oldest, End: f.next.Load()})
 	// The start of a gap may expire while it is being copied, and that is no reason to start again.
 	if p := f.puller; p != nil && (!wanted.Has(max(p.epoch, oldest)) || p.writer != nil && p.writer.Damaged()) {
 		f.leave()
@@ -80,12 +80,17 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 			return true, err
 		}
 	}
+	pull := func(p *puller) error {
+		p.mends = whole.Has(p.epoch)
+		p.spares = func(c *change) bool { return !p.mends && noneHolds(c.err) }
+		return p.pull(ctx)
+	}
 	p := f.puller
-	switch err = p.pull(ctx); {
+	switch err = pull(p); {
 	case err == nil && wanted.Has(p.epoch) && f.outgrown(p.writer):
 		f.leave()
 		f.puller = f.newPuller(p.epoch - 1)
-		if err = f.puller.pull(ctx); err != nil {
+		if err = pull(f.puller); err != nil {
 			f.leave()
 		}
 	case err == nil:

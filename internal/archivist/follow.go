@@ -3,7 +3,6 @@ package archivist
 import (
 	"context"
 	"errors"
-	"sort"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/archivist/volume"
@@ -11,13 +10,16 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
-// This file keeps up with the registry. It decides when to begin another volume, and when to leave a gap.
+// This file keeps up with the registry. It decides when to begin another volume, when to go on without a shard,
+// and when to leave a gap.
 
 const (
 	// minVolumeEpochs keeps a very short retention from copying the state all the time.
 	minVolumeEpochs = 8
 	// lostEpochs is how long every holder has to say that it lacks a cut before it is believed.
 	lostEpochs = 3
+	// retryAfterTimes keeps the silent holders of a lacked shard from taking much of the follower's time.
+	retryAfterTimes = 4
 )
 
 type follower struct {
@@ -28,8 +30,12 @@ type follower struct {
 	successor     chan *puller
 	stopSuccessor context.CancelFunc
 
-	giveUpAt time.Time // unless zero, when the follower looks past the epoch that nobody supplies
-	slack    uint64    // how far into the window a volume is to start, since the window may move on
+	failedAt time.Time // unless zero, when a shard of this epoch first failed
+	// No shard is copied before retryAt, nor while resting, which lasts until the follower has caught up.
+	retryAt time.Time
+	resting bool
+	paced   bool   // the puller has its copyUntil for this epoch
+	slack   uint64 // how far into the window a volume is to start, since the window may move on
 }
 
 func (a *Archive) newFollower() *follower {
@@ -67,28 +73,62 @@ func (f *follower) step(ctx context.Context) (err error) {
 		f.leave()
 		return volume.ErrDamaged
 	}
-	switch err = p.pull(ctx); {
+	switch err = f.pull(ctx, nil); {
 	case err == nil:
-		f.next.Store(max(f.next.Load(), p.epoch))
-		f.giveUpAt, f.slack = time.Time{}, 0
 		f.rollOver(ctx)
 	case errors.Is(err, errGone) && p.epoch < f.next.Load():
 		f.leave() // It was a successor, and the volume that it was catching up from has failed.
 	case errors.Is(err, errGone):
 		// The list of archives is a few epochs old, and may not say yet that another has the epoch.
-		if f.askDirectory(&wire.ArchivesRequest{}) == nil && errors.Is(p.pull(ctx), errGone) {
+		if f.askDirectory(&wire.ArchivesRequest{}) == nil && errors.Is(f.pull(ctx, nil), errGone) {
 			d := f.directory.Load()
-			if p.writer != nil && p.last == nil {
-				f.cfg.Log.Error("the first copy of the records took longer than the hold, and starts over: raise 'retain --hold', or divide the range")
-			}
 			f.skipTo(max(p.epoch+1, min(d.WindowStart+f.slack, d.Epoch)), err)
 			f.slack = 2*f.slack + 1
 		}
-		f.next.Store(max(f.next.Load(), p.epoch))
 	default:
 		f.endure(ctx, err)
 	}
 	return err
+}
+
+// pull adds the next epoch, without the shards that were lacked and fail again, and those for which givenUp holds.
+//
+// Copies may take half of what is left of the hold. The follower then catches up without the shards that remain,
+// and goes on with those at the newest epoch. So a copy of any size ends, and the window is never lost to it.
+func (f *follower) pull(ctx context.Context, givenUp func(err error) bool) error {
+	p, d := f.puller, f.directory.Load()
+	if !f.paced {
+		f.paced, f.resting = true, f.resting && p.epoch < d.Epoch
+		switch p.copyUntil = max(p.epoch, d.Epoch) + max(1, f.epochsLeft(d)/2); {
+		case f.sound(p.epoch) != nil:
+			p.copyUntil = wire.NoEpoch
+		case f.resting || time.Now().Before(f.retryAt):
+			p.copyUntil = 0
+		}
+	}
+	p.spares = func(c *change) bool {
+		late := someSaid(c.err, wire.TooNew) && p.epoch >= d.Epoch
+		return c.wasLacked && !late || givenUp != nil && givenUp(c.err)
+	}
+	if err := p.pull(ctx); err != nil {
+		return err
+	}
+	for _, c := range p.lacked {
+		if errors.Is(c.err, errLater) {
+			f.resting = f.resting || p.copyUntil > 0 && p.copyUntil < wire.NoEpoch
+		} else if at := time.Now().Add(retryAfterTimes * c.took); !noneHolds(c.err) && at.After(f.retryAt) {
+			f.retryAt = at
+		}
+	}
+	f.next.Store(max(f.next.Load(), p.epoch))
+	f.failedAt, f.paced, f.slack = time.Time{}, false, 0
+	return nil
+}
+
+// epochsLeft returns how many more may be sealed before the follower's leaves the window.
+func (f *follower) epochsLeft(d *wire.Archives) uint64 {
+	last := f.puller.epoch + uint64(d.Retention.Hold/f.cfg.Settings.EpochInterval) + f.cfg.Settings.WindowEpochs
+	return last - min(last, d.Epoch)
 }
 
 // leave closes the follower's volume, and gives up its successor.
@@ -98,7 +138,8 @@ func (f *follower) leave() {
 		(<-f.successor).close()
 	}
 	f.puller.close()
-	f.puller, f.successor, f.giveUpAt = nil, nil, time.Time{}
+	f.puller, f.successor = nil, nil
+	f.failedAt, f.retryAt, f.resting, f.paced = time.Time{}, time.Time{}, false, false
 }
 
 func (f *follower) skipTo(epoch uint64, why error) {
@@ -109,31 +150,39 @@ func (f *follower) skipTo(epoch uint64, why error) {
 }
 
 // endure follows a failure. The window is held for as long as the hold allows, and then all of it would be lost at
-// once. So half way there, or sooner if no holder has the cut, the follower looks for a later epoch that can be had.
+// once. So half way there, or sooner if no holder has the cut, the follower goes on without the shards that fail.
 func (f *follower) endure(ctx context.Context, err error) {
 	failed, ok := errors.AsType[shardError](err)
-	notHeld, asked := refusals(err, wire.NotHeld)
-	if !ok || asked == 0 {
+	if !ok {
 		return
+	} else if f.failedAt.IsZero() {
+		f.failedAt = time.Now()
 	}
-	p, d, interval := f.puller, f.directory.Load(), f.cfg.Settings.EpochInterval
-	patience := max(lostEpochs*interval, (d.Retention.Hold+interval*time.Duration(f.cfg.Settings.WindowEpochs)-interval*time.Duration(d.Epoch-min(d.Epoch, p.epoch)))/2)
-	if notHeld == asked {
-		patience = lostEpochs * interval
+	p, d := f.puller, f.directory.Load()
+	var givenUp func(error) bool
+	switch waited := uint64(time.Since(f.failedAt) / f.cfg.Settings.EpochInterval); {
+	case waited < lostEpochs || d.Epoch <= p.epoch:
+	case p.epoch < d.WindowStart, waited >= f.epochsLeft(d) && f.reachesNodes(d.Epoch):
+		givenUp = func(error) bool { return true }
+	case noneHolds(err) && f.isSupplied(d.Epoch, failed.shard):
+		givenUp = noneHolds
 	}
-	if at := time.Now().Add(patience); f.giveUpAt.IsZero() || at.Before(f.giveUpAt) {
-		f.giveUpAt = at
+	// The list of archives may not say yet that another has the cut.
+	if givenUp != nil && f.askDirectory(&wire.ArchivesRequest{}) == nil && f.pull(ctx, givenUp) == nil {
+		f.reportSoon()
 	}
-	if time.Now().Before(f.giveUpAt) || d.Epoch <= p.epoch || !f.isSupplied(d.Epoch, failed.shard) {
-		return // If the newest cannot be had either, it may be this archive that is cut off.
+}
+
+// reachesNodes reports whether some shard can be had at an epoch. If not, it may be this archive that is cut off.
+func (f *follower) reachesNodes(epoch uint64) bool {
+	const samples = 8
+	shards := f.puller.sealed.shards
+	for i := 0; i < len(shards); i += 1 + len(shards)/samples {
+		if f.isSupplied(epoch, &shards[i]) {
+			return true
+		}
 	}
-	later := p.epoch + 1 + uint64(sort.Search(int(d.Epoch-p.epoch-1), func(i int) bool { return f.isSupplied(p.epoch+1+uint64(i), failed.shard) }))
-	if again := p.pull(ctx); again == nil {
-		f.next.Store(max(f.next.Load(), p.epoch))
-		f.giveUpAt = time.Time{}
-	} else if ctx.Err() == nil {
-		f.skipTo(max(later, f.next.Load()), again)
-	}
+	return false
 }
 
 // isSupplied reports whether somebody gives a page list for a shard's keys at an epoch.

@@ -241,6 +241,11 @@ func TestACutThatNoHolderHasIsTheWholeGap(t *testing.T) {
 	m := w.join(wire.KeyRange{}).start()
 	m.keeps(0, 2, 6, 12)
 	m.proves(6, 12)
+	w.closeWindow()
+	w.seal()
+	m.refuses(4, httpwire.OutsideWindow)
+	_, err := m.Key(nil, 4, []byte("z"))
+	w.must(err)
 }
 
 // The holders may come back with the cut, so the follower waits for half of what is left of the hold.
@@ -259,10 +264,17 @@ func TestACutOfSilentHoldersIsAwaited(t *testing.T) {
 func TestAnArchiveThatReachesNoNodeSkipsNothing(t *testing.T) {
 	w := newWorld(t, readstest.Options{Window: 2})
 	w.edit(func(d *wire.Archives) { d.Retention.Hold = 0 })
-	asked := withhold(w, wire.Epochs{First: 3, End: wire.NoEpoch}, errDown)
+	var asked atomic.Int64
+	w.setTamper(func(_ wire.Peer, request, reply wire.Message) (wire.Message, error) {
+		if r, ok := request.(*wire.PagesRequest); ok && r.Cut.Epoch >= 3 {
+			asked.Add(1)
+			return nil, errDown
+		}
+		return reply, nil
+	})
 	sealInShardZero(w, 12)
 	m := w.join(wire.KeyRange{}).start()
-	w.eventually("the cut has been asked for often", func() bool { return asked.Load() > 300 })
+	w.eventually("the cut has been asked for often", func() bool { return asked.Load() > 1000 })
 	w.setTamper(nil)
 	m.keeps(0, 12)
 }

@@ -130,6 +130,12 @@ func refusals(err error, code wire.FailureCode) (with, all int) {
 	return with, len(failures)
 }
 
+// noneHolds reports whether every peer that was asked said that it lacks the thing.
+func noneHolds(err error) bool {
+	with, all := refusals(err, wire.NotHeld)
+	return all > 0 && with == all
+}
+
 func someSaid(err error, code wire.FailureCode) bool {
 	with, _ := refusals(err, code)
 	return with > 0

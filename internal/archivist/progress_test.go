@@ -2,6 +2,7 @@ package archivist
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -27,7 +28,7 @@ func TestALostShardCostsOnlyItsOwnHistory(t *testing.T) {
 				w.closeWindow()
 			}
 			m := w.join(wire.KeyRange{}).start()
-			w.eventually("the lost cut has been asked for", func() bool { return asked.Load() > 0 })
+			w.eventually("the lost cut has been asked for in a second attempt", func() bool { return asked.Load() > 3 })
 			sound := func(epoch uint64) bool {
 				records, err := m.readRange(epoch, verify.Question{Start: []byte("g"), Limit: 10})
 				if err == nil && (len(records) != 1 || string(records[0].Value) != w.states[epoch]["z"]) {
@@ -105,4 +106,45 @@ func TestAFirstCopyMayOutlastTheHold(t *testing.T) {
 		sentBytes.Store(0)
 	}
 	t.Errorf("it proves no epoch after %d, in which it could have copied everything five times", enoughEpochs)
+}
+
+// The first archive lacks a shard through a restart, a split and new volumes. A newcomer copies what that has,
+// and both get the rest when an archive that has it returns.
+func TestALackedShardIsMendedFromAnotherArchive(t *testing.T) {
+	w := newWorld(t, readstest.Options{PageRecords: 4})
+	m, other := w.join(wire.KeyRange{}), w.join(wire.KeyRange{}).start()
+	m.volumeBytes = 1
+	for w.epoch() < 30 {
+		if w.seal(readstest.Put(fmt.Sprint("a", w.epoch()), "v"), readstest.Put("c", fmt.Sprint(w.epoch()))); w.epoch() == 9 {
+			w.split(0, "b")
+		}
+		w.sealRandom(1)
+	}
+	last := w.epoch()
+	other.keeps(0, last)
+	other.halt()
+	kept := other.reported().Kept
+	w.edit(func(d *wire.Archives) { d.Find(other.id).Kept = nil })
+	withhold(w, wire.Epochs{First: 3, End: 25}, wire.Failf(wire.NotHeld, "repaired past it"))
+	m.start()
+	w.eventually("it has gone on without the shard", func() bool { return m.end() > 4 })
+	m.halt()
+	m.start().keeps(0, 2, 25, last)
+	m.proves(25, last)
+	w.closeWindow()
+	w.setTamper(nil)
+
+	late := w.join(wire.KeyRange{}).start()
+	w.eventually("the newcomer has as much", func() bool { return slices.Equal(late.reported().Kept, kept) })
+	late.keeps(0, 2, 25, last)
+	_, err := late.Key(nil, 12, []byte("z"))
+	w.must(err)
+
+	other.start()
+	w.eventually("the archive is back", func() bool { return len(other.reported().Kept) > 0 })
+	w.seal()
+	for _, mended := range []*member{m, late} {
+		mended.keeps(0, last+1)
+		mended.proves(0, last+1)
+	}
 }

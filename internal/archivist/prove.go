@@ -9,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/archivist/volume"
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/curve"
+	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
@@ -65,6 +66,11 @@ func (a *Archive) findCut(epoch uint64, key []byte, wanted func(wire.SealedShard
 	} else if i < 0 {
 		return nil, a.elsewhere(epoch, key, httpwire.NotHeld, "this archive does not keep that shard")
 	}
+	if lacks, err := v.Lacks(epoch, layout[i].Shard); err != nil {
+		return nil, a.failed(err, epoch, key)
+	} else if lacks {
+		return nil, a.lacks(epoch, append([]byte{}, page.MaxKey(key, layout[i].Lo)...))
+	}
 	c, err := a.cuts.load(cutName{v, epoch, layout[i].Shard}, func() (*cut, int64, error) {
 		const cutBytes = 1024
 		one := []wire.SealedShard{layout[i]}
@@ -84,7 +90,7 @@ func (a *Archive) findCut(epoch uint64, key []byte, wanted func(wire.SealedShard
 	return c, a.failed(err, epoch, key)
 }
 
-// lacks returns the refusal for an epoch that no volume has, or that has expired.
+// lacks returns the refusal for an epoch that has expired, or at which no volume has key.
 func (a *Archive) lacks(epoch uint64, key []byte) error {
 	d := a.directory.Load()
 	switch {

@@ -2,11 +2,13 @@ package archivist
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sort"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,28 +34,45 @@ type puller struct {
 	*Archive
 	keys   wire.KeyRange
 	epoch  uint64         // the next to add
-	writer *volume.Writer // nil until a new volume's first page lists have come
+	writer *volume.Writer // nil until a new volume's first shards are known
 
 	last   []wire.SealedShard // of the epoch before, in key order
 	slices map[uint32]*commitment.Slice
 	// changes has what earlier attempts at the epoch have done.
 	changes map[uint32]*change
+	sealed  *sealed // what they were told, or nil
 	// resumed says that the last process may have left rows of the epoch.
 	resumed bool
+
+	// The epoch is added without a shard that failed if spares, unless nil, says so. Its records are then
+	// copied afresh at a later epoch. A copy is left for later once the registry has reached copyUntil.
+	spares    func(*change) bool
+	copyUntil uint64
+	// mends has it seek the shards that this archive's other volumes lack.
+	mends bool
+	// lacked has the changes that the last epoch was added without.
+	lacked []*change
 }
+
+// errLater means that a copy has had its time, or has no source.
+var errLater = errors.New("its copy is left for a later epoch")
 
 // A change takes a shard to its cut at the epoch.
 type change struct {
 	*wire.SealedShard
 	sources []wire.Peer
 	slice   *commitment.Slice
-	// before is the shard that had its first key in the last epoch, or nil, and older the list that it had.
-	before *wire.SealedShard
-	older  *volume.List
+	// before is the shard that had its first key in the last epoch, and older the list that it had.
+	// They are nil if there was none, or if it was lacked. The change is then a copy.
+	before    *wire.SealedShard
+	older     *volume.List
+	wasLacked bool
 
 	list           *volume.List // nil until it has passed its check
 	lister         wire.Peer
 	begun, checked bool // the volume has some of its rows, or the right ones
+	err            error
+	took           time.Duration
 }
 
 // A shardError says which shard kept an epoch from being added.
@@ -68,7 +87,7 @@ func (e shardError) Unwrap() error { return e.error }
 // newPuller returns a puller whose volume is to start at an epoch.
 func (a *Archive) newPuller(epoch uint64) *puller {
 	keys := a.directory.Load().Find(a.cfg.Self).Keys
-	return &puller{Archive: a, keys: keys, epoch: epoch, slices: map[uint32]*commitment.Slice{}}
+	return &puller{Archive: a, keys: keys, epoch: epoch, copyUntil: wire.NoEpoch, slices: map[uint32]*commitment.Slice{}}
 }
 
 // pullerAt returns a puller for an epoch, which goes on with the volume that ends before it if there is a sound one.
@@ -104,32 +123,42 @@ func (p *puller) pull(ctx context.Context) error {
 		return err
 	}
 	s, err := p.sealedAt(p.epoch, p.keys)
-	if err != nil {
+	if errors.Is(err, errGone) && p.sealed != nil {
+		s = p.sealed // What has been copied is worth keeping.
+	} else if err != nil {
 		return err
 	}
-	changes := p.changesTo(s)
-	if err := p.each(ctx, changes, p.fetchList); err != nil {
-		for _, teller := range s.tellers {
-			p.peers.avoid(teller)
-		}
-		return err
-	}
-	if p.writer == nil {
+	if p.sealed = s; p.writer == nil {
 		if p.writer, err = p.shelf.Create(p.epoch); err != nil {
 			return err
 		}
 	}
-	if err := p.each(ctx, changes, p.fetchRows); err != nil {
+	changes := p.changesTo(s)
+	if err := p.fetchAll(ctx, changes); err != nil {
 		return err
 	}
+	var lacked []*change
 	lists := make(map[uint32]*volume.List, len(changes))
 	for _, c := range changes {
-		lists[c.Shard], p.slices[c.Shard] = c.list, c.slice
+		switch lists[c.Shard] = nil; {
+		case c.err == nil:
+			lists[c.Shard], p.slices[c.Shard] = c.list, c.slice
+		case errors.Is(c.err, errLater) || p.spares != nil && p.spares(c):
+			lacked = append(lacked, c)
+		default:
+			for i := 0; i < len(s.tellers) && c.list == nil; i++ {
+				p.peers.avoid(s.tellers[i])
+			}
+			return shardError{c.SealedShard, c.err}
+		}
 	}
 	if err := p.writer.Commit(s.root.Bytes(), s.shards, lists); err != nil {
 		return err
 	}
-	p.epoch, p.last, p.changes, p.resumed = p.epoch+1, s.shards, nil, false
+	if i := slices.IndexFunc(lacked, func(c *change) bool { return !c.wasLacked }); i >= 0 {
+		p.cfg.Log.Error("going on without some shards", "epoch", p.epoch, "shards", len(lacked), "first", lacked[i].Shard, "err", lacked[i].err)
+	}
+	p.epoch, p.last, p.lacked, p.changes, p.sealed, p.resumed = p.epoch+1, s.shards, lacked, nil, nil, false
 	p.storedEpochs.Add(1)
 	return nil
 }
@@ -143,7 +172,10 @@ func (p *puller) changesTo(s *sealed) (changes []*change) {
 		shard := &s.shards[i]
 		c := &change{SealedShard: shard, slice: p.slices[shard.Shard]}
 		if at := sort.Search(len(p.last), func(i int) bool { return page.Below(shard.Lo, p.last[i].Hi) }); at < len(p.last) && p.last[at].Covers(shard.Lo) {
-			c.before, c.older = &p.last[at], p.writer.LastList(p.last[at].Shard)
+			if c.older = p.writer.LastList(p.last[at].Shard); c.older != nil {
+				c.before = &p.last[at]
+			}
+			c.wasLacked = c.older == nil
 		}
 		if c.continues() && c.before.Data == shard.Data && c.older.HasRange(shard) {
 			continue
@@ -176,18 +208,49 @@ func (a *Archive) sourcesOf(shard *wire.SealedShard, epoch uint64, keys wire.Key
 	return append(all, a.archivesWith(page.MaxKey(shard.Lo, keys.Lo), epoch, false)...)
 }
 
-func (p *puller) each(ctx context.Context, changes []*change, do func(context.Context, *change) error) error {
+// fetchAll tries each change, and gives it its err. It returns only an error that is this archive's own.
+func (p *puller) fetchAll(ctx context.Context, changes []*change) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(int(min(max(2, p.cfg.MemoryBytes/16*pullsShare/shardBytes), maxShardsAtOnce)))
 	for _, c := range changes {
 		group.Go(func() error {
-			if err := do(ctx, c); err != nil {
-				return shardError{c.SealedShard, err}
+			began := time.Now()
+			c.err = p.fetch(ctx, c)
+			if _, isPeers := errors.AsType[unsupplied](c.err); c.err != nil && !isPeers && !errors.Is(c.err, errLater) {
+				return fmt.Errorf("shard %d: %w", c.Shard, c.err)
 			}
+			c.took = time.Since(began)
 			return nil
 		})
 	}
 	return group.Wait()
+}
+
+func (p *puller) fetch(ctx context.Context, c *change) error {
+	if c.checked {
+		return nil
+	}
+	if v := p.sound(p.epoch); v != nil && !p.mends {
+		if lacks, err := v.Lacks(p.epoch, c.Shard); err != nil || lacks {
+			c.wasLacked = true
+			return cmp.Or(err, errLater)
+		}
+	}
+	if err := p.mayGoOn(ctx, c); err != nil {
+		return err
+	}
+	if err := p.fetchList(c); err != nil {
+		return err
+	}
+	return p.fetchRows(ctx, c)
+}
+
+// mayGoOn returns why work on c must stop, or nil.
+func (p *puller) mayGoOn(ctx context.Context, c *change) error {
+	if c.before == nil && p.directory.Load().Epoch >= p.copyUntil {
+		return own(cmp.Or(ctx.Err(), errLater))
+	}
+	return own(ctx.Err())
 }
 
 func (p *puller) pullOf(c *change, withBase bool) wire.Pull {
@@ -198,9 +261,9 @@ func (p *puller) pullOf(c *change, withBase bool) wire.Pull {
 	return pull
 }
 
-func (p *puller) fetchList(ctx context.Context, c *change) (err error) {
-	if c.list != nil || ctx.Err() != nil {
-		return ctx.Err()
+func (p *puller) fetchList(c *change) (err error) {
+	if c.list != nil {
+		return nil
 	}
 	if c.slice == nil {
 		if c.slice, err = p.cfg.Keys.Slice(c.Shard); err != nil {
@@ -255,12 +318,9 @@ func (p *puller) listFrom(peer wire.Peer, c *change, withBase bool) (list *volum
 }
 
 // fetchRows gives the changed pages their rows. It first asks for the keys that were written, which are only
-// a hint. A page that they do not make right is fetched whole, as is every page of a volume's first epoch.
+// a hint. A page that they do not make right is fetched whole. A copy has no hint, but keeps what earlier ones left.
 func (p *puller) fetchRows(ctx context.Context, c *change) (err error) {
-	if c.checked || ctx.Err() != nil {
-		return ctx.Err()
-	}
-	if c.begun || p.resumed {
+	if c.before != nil && (c.begun || p.resumed) {
 		if err := p.writer.Undo(wire.KeyRange{Lo: c.Lo, Hi: c.Hi}); err != nil {
 			return own(err)
 		}
@@ -268,18 +328,18 @@ func (p *puller) fetchRows(ctx context.Context, c *change) (err error) {
 	wrong := c.list.Unlike(c.older)
 	if c.begun = true; c.before != nil {
 		err := p.firstOf(c.sources, func(peer wire.Peer) error {
-			return p.records(ctx, peer, p.pullOf(c, true), c.list, wrong, func(_ wire.KeyRange, written []wire.Written) error { return p.writer.Write(written) })
+			return p.records(ctx, peer, c, true, wrong, func(_ wire.KeyRange, written []wire.Written) error { return p.writer.Write(written) })
 		})
 		if _, isOwn := errors.AsType[ownError](err); isOwn || someSaid(err, wire.TooNew) {
 			return err
 		}
-		if wrong, err = p.writer.Check(c.list, c.older, wrong); err != nil {
-			return own(err)
-		}
+	}
+	if wrong, err = p.writer.Check(c.list, c.older, wrong); err != nil {
+		return own(err)
 	}
 	if len(wrong) > 0 {
 		err = p.firstOf(c.sources, func(peer wire.Peer) error {
-			if err := p.records(ctx, peer, p.pullOf(c, false), c.list, wrong, p.writer.Replace); err != nil {
+			if err := p.records(ctx, peer, c, false, wrong, p.writer.Replace); err != nil {
 				return err
 			}
 			if wrong, err = p.writer.Check(c.list, c.older, wrong); err != nil {
@@ -290,7 +350,7 @@ func (p *puller) fetchRows(ctx context.Context, c *change) (err error) {
 			return nil
 		})
 	}
-	if c.checked = err == nil; !c.checked {
+	if c.checked = err == nil; !c.checked && !errors.Is(err, errLater) {
 		// The commitment does not bind the list's fences, so those may be what is false.
 		p.peers.avoid(c.lister)
 		c.list = nil
@@ -311,12 +371,13 @@ func rangesOf(list *volume.List, indexes []int) (ranges []wire.KeyRange) {
 }
 
 // records asks a peer for the records of some pages. It passes store each range, or part of one, with those that lie in it.
-func (p *puller) records(ctx context.Context, peer wire.Peer, pull wire.Pull, list *volume.List, indexes []int,
+func (p *puller) records(ctx context.Context, peer wire.Peer, c *change, withBase bool, indexes []int,
 	store func(wire.KeyRange, []wire.Written) error,
 ) error {
-	for left, count := rangesOf(list, indexes), 0; len(left) > 0; {
-		if ctx.Err() != nil {
-			return own(ctx.Err())
+	pull := p.pullOf(c, withBase)
+	for left, count := rangesOf(c.list, indexes), 0; len(left) > 0; {
+		if err := p.mayGoOn(ctx, c); err != nil {
+			return err
 		}
 		request := &wire.RecordsRequest{Pull: pull, Ranges: slices.Clone(left[:min(len(left), wire.MaxPulledRanges)])}
 		reply, err := ask[*wire.Records](p.Archive, peer, request)

@@ -103,8 +103,10 @@ func (u *upkeep) report() *wire.ArchiveReport {
 		Bytes: u.shelf.Bytes(), Full: u.shelf.Room() != nil, OverBudget: u.overBudget.Load(),
 	}
 	r.Seen = max(u.directory.Load().Epoch, max(r.Next, 1)-1)
-	r.Kept = u.shelf.Epochs(func(*volume.Volume) bool { return true }).Within(wire.Epochs{First: r.Oldest, End: wire.NoEpoch})
+	every := func(*volume.Volume) bool { return true }
+	r.Kept = u.shelf.Epochs(every).Within(wire.Epochs{First: r.Oldest, End: wire.NoEpoch})
 	r.Kept = r.Kept[max(0, len(r.Kept)-wire.MaxReportedParts):]
+	r.Partial = r.Kept.Without(u.shelf.Complete(every)).Joined(wire.MaxReportedParts)
 	for _, v := range u.shelf.All() {
 		if v.Damaged() {
 			r.DamagedVolumes++
@@ -159,8 +161,9 @@ func (u *upkeep) expire() error {
 		if has.First == has.End {
 			has.End = u.startedAt + 1
 		}
-		others := u.shelf.Epochs(func(other *volume.Volume) bool { return other != v && !other.Damaged() })
-		if len(others.Lacks(wire.Epochs{First: max(has.First, u.oldest.Load()), End: has.End})) > 0 {
+		others := func(other *volume.Volume) bool { return other != v && !other.Damaged() }
+		needed := wire.Epochs{First: max(has.First, u.oldest.Load()), End: has.End}
+		if len(u.shelf.Epochs(others).Lacks(needed))+len(v.Complete().Within(needed).Without(u.shelf.Complete(others))) > 0 {
 			if !overBudget() {
 				continue
 			}

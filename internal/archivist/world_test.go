@@ -209,14 +209,14 @@ func (w *world) eventually(what string, holds func() bool) {
 	}
 }
 
-// keeps waits until m has reported exactly some epochs. Each pair is a first and a last.
+// keeps waits until m has reported exactly some epochs as complete. Each pair is a first and a last.
 func (m *member) keeps(pairs ...uint64) {
 	m.world.tb.Helper()
 	var want wire.EpochSet
 	for pair := range slices.Chunk(pairs, 2) {
 		want = append(want, wire.Epochs{First: pair[0], End: pair[1] + 1})
 	}
-	m.world.eventually(fmt.Sprint(m.id, " keeps ", want), func() bool { return slices.Equal(m.reported().Kept, want) })
+	m.world.eventually(fmt.Sprint(m.id, " keeps ", want), func() bool { return slices.Equal(m.reported().Complete(), want) })
 }
 
 // call passes each message through its encoding.

@@ -96,8 +96,8 @@ func topsOf(shards []wire.SealedShard) tops {
 type step struct {
 	seq   uint64
 	data  curve.Compressed
-	whole bool // the edits are the whole list
-	edits []byte
+	whole bool   // the edits are the whole list
+	edits []byte // none at all if the volume lacks the shard's records
 }
 
 func (s *step) Walk(c *codec.C) {
@@ -172,7 +172,17 @@ func (v *Volume) Fill(epoch uint64, shards []wire.SealedShard) error {
 	})
 }
 
-// List returns the pages that a shard of an epoch's Layout had, unchecked against its data.
+// Lacks reports whether v is without the records of a shard of an epoch's Layout.
+func (v *Volume) Lacks(epoch uint64, shard uint32) (bool, error) {
+	if !v.Partial().Has(epoch) {
+		return false, nil
+	}
+	var last step
+	err := v.use(func(db *pebble.DB) error { return v.inForce(db, stepPrefix(shard), epoch, &last) })
+	return len(last.edits) == 0, err
+}
+
+// List returns the pages that a shard of an epoch's Layout had, unchecked against its data. v must not lack the shard.
 func (v *Volume) List(epoch uint64, shard *wire.SealedShard) (l *List, err error) {
 	err = v.iterate(v.upTo(stepPrefix(shard.Shard), epoch), func(it *pebble.Iterator) error {
 		l, err = v.replay(it, shard)
@@ -237,8 +247,13 @@ const editsPerPage, stepEdits = 4, 2
 func weightOf(edits int) int { return edits + stepEdits }
 
 // stepTo returns the step from older, which may be nil, to l, and l as it is once that is stored.
+// A nil l stands for records that are lacked.
 func stepTo(shard *wire.SealedShard, older, l *List) (*step, *List) {
-	s, stored := &step{seq: shard.Cut.Seq, data: shard.Data.Bytes(), whole: older == nil}, *l
+	s := &step{seq: shard.Cut.Seq, data: shard.Data.Bytes(), whole: older == nil}
+	if l == nil {
+		return s, nil
+	}
+	stored := *l
 	var all edits
 	if !s.whole {
 		for _, e := range l.EditsSince(older) {

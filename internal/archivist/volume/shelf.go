@@ -3,6 +3,9 @@
 // A Volume is one Pebble database, with a run of epochs that has no gap. It starts with a copy of
 // every live record, so it needs no other volume, and expiry deletes it whole. An epoch is in a
 // volume once Commit has returned, and what an unfinished one has written is never read.
+//
+// An epoch may lack the records of some shards. Rows in their ranges are then unchecked, and are not
+// served until a later epoch has checked every page of the shard.
 package volume
 
 import (
@@ -120,10 +123,16 @@ func (s *Shelf) All() []*Volume {
 	return s.volumes
 }
 
-// Find returns a volume that has all of some epochs, or nil. It is a damaged one only if no other has them.
+// Find returns a volume that has all of some epochs, or nil. It prefers an undamaged one, and then one that lacks no shard.
 func (s *Shelf) Find(first, last uint64) (found *Volume) {
+	better := func(v *Volume) bool {
+		if v.Damaged() != found.Damaged() {
+			return found.Damaged()
+		}
+		return found.Partial().Has(last) && !v.Partial().Has(last)
+	}
 	for _, v := range slices.Backward(s.All()) {
-		if has := v.Epochs(); has.Has(first) && has.Has(last) && (found == nil || found.Damaged()) {
+		if has := v.Epochs(); has.Has(first) && has.Has(last) && (found == nil || better(v)) {
 			found = v
 		}
 	}
@@ -136,6 +145,17 @@ func (s *Shelf) Epochs(counts func(*Volume) bool) wire.EpochSet {
 	for _, v := range s.All() {
 		if counts(v) {
 			all = append(all, v.Epochs())
+		}
+	}
+	return wire.SetOf(all...)
+}
+
+// Complete is Epochs without those in which every such volume lacks a shard.
+func (s *Shelf) Complete(counts func(*Volume) bool) wire.EpochSet {
+	var all []wire.Epochs
+	for _, v := range s.All() {
+		if counts(v) {
+			all = append(all, v.Complete()...)
 		}
 	}
 	return wire.SetOf(all...)

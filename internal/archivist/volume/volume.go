@@ -41,9 +41,10 @@ var (
 // A summary says how far a volume has come.
 type summary struct {
 	End uint64
-	// BaseBytes were written for its first epoch, and Bytes for all.
+	// BaseBytes were written for its first copy of each shard, and Bytes for all.
 	BaseBytes, Bytes int64
 	DiskBytes        int64
+	Partial          wire.EpochSet
 }
 
 func (s *summary) Walk(c *codec.C) {
@@ -52,6 +53,7 @@ func (s *summary) Walk(c *codec.C) {
 	for _, bytes := range []*int64{&s.BaseBytes, &s.Bytes, &s.DiskBytes} {
 		codec.Int(c, bytes)
 	}
+	s.Partial.Walk(c)
 }
 
 // A Volume is safe for concurrent use. It opens its database when that is needed.
@@ -71,6 +73,15 @@ type Volume struct {
 
 // Epochs returns those that v has. There are none if it is new, or too damaged to say.
 func (v *Volume) Epochs() wire.Epochs { return wire.Epochs{First: v.first, End: v.summary.Load().End} }
+
+// Partial returns the epochs in which v may lack a shard.
+func (v *Volume) Partial() wire.EpochSet { return v.summary.Load().Partial }
+
+// Complete returns its other epochs.
+func (v *Volume) Complete() wire.EpochSet {
+	s := v.summary.Load()
+	return s.Partial.Lacks(wire.Epochs{First: v.first, End: s.End})
+}
 
 // Bytes returns about how much room v takes.
 func (v *Volume) Bytes() int64 { return v.summary.Load().DiskBytes }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -25,6 +26,8 @@ const (
 	baseTimes = 5
 	// maxEpochs keeps an epoch's offset within its bytes.
 	maxEpochs = 1 << 31
+	// maxPartialRuns keeps the summary small.
+	maxPartialRuns = 64
 	// batchBytes is the size at which rows are handed to Pebble.
 	batchBytes = 1 << 20
 	// flushTimeout ends the wait for a flush that keeps failing.
@@ -54,7 +57,10 @@ func (v *Volume) Extend() (*Writer, []wire.SealedShard, error) {
 		err = v.Fill(last, shards)
 	}
 	for i := 0; i < len(shards) && err == nil; i++ {
-		w.lists[shards[i].Shard], err = v.List(last, &shards[i])
+		var lacks bool
+		if lacks, err = v.Lacks(last, shards[i].Shard); err == nil && !lacks {
+			w.lists[shards[i].Shard], err = v.List(last, &shards[i])
+		}
 	}
 	if err == nil {
 		w.layout, w.tops = encodeShards(shards)
@@ -86,7 +92,7 @@ func (v *Volume) openToWrite() (err error) {
 // Next returns the epoch that is being written.
 func (w *Writer) Next() uint64 { return w.Epochs().End }
 
-// LastList returns a shard's list in the last epoch, or nil.
+// LastList returns a shard's list in the last epoch, or nil if that had no such shard or lacked it.
 func (w *Writer) LastList(shard uint32) *List { return w.lists[shard] }
 
 // Outgrown reports whether it is time for another volume, given the least bytes and the most epochs that one should have.
@@ -218,7 +224,8 @@ func encodeShards(shards []wire.SealedShard) (layoutBytes, topsBytes []byte) {
 }
 
 // Commit makes the next epoch part of the volume. changed has the list of each shard that is not as
-// in the last epoch, and every page that is Unlike the last list's has passed Check.
+// in the last epoch, and every page that is Unlike the last list's has passed Check. It has
+// nil for each shard that the epoch is to lack.
 func (w *Writer) Commit(signedRoot []byte, shards []wire.SealedShard, changed map[uint32]*List) error {
 	if err := w.shelf.Room(); err != nil {
 		return err
@@ -235,17 +242,23 @@ func (w *Writer) Commit(signedRoot []byte, shards []wire.SealedShard, changed ma
 		if !bytes.Equal(topsBytes, w.tops) {
 			set(w.epochKey(openingsKind, epoch), topsBytes)
 		}
+		copied := epoch == w.first
 		for i := range shards {
 			number := shards[i].Shard
-			if lists[number] = w.lists[number]; changed[number] != nil {
+			lists[number] = w.lists[number]
+			if l, ok := changed[number]; ok {
 				var s *step
-				s, lists[number] = stepTo(&shards[i], w.lists[number], changed[number])
+				s, lists[number] = stepTo(&shards[i], w.lists[number], l)
+				copied = copied || l != nil && w.lists[number] == nil && w.Partial().Has(epoch-1)
 				set(binary.BigEndian.AppendUint32(stepPrefix(number), w.offset(epoch)), codec.Append(nil, s))
 			}
 		}
-		next.End, next.Bytes = epoch+1, next.Bytes+w.addedBytes.Swap(0)+int64(b.Len())
-		if epoch == w.first {
-			next.BaseBytes = next.Bytes
+		addedBytes := w.addedBytes.Swap(0) + int64(b.Len())
+		if next.End, next.Bytes = epoch+1, next.Bytes+addedBytes; copied {
+			next.BaseBytes += addedBytes
+		}
+		if slices.Contains(slices.Collect(maps.Values(lists)), nil) {
+			next.Partial = wire.SetOf(append(slices.Clone(next.Partial), wire.Epochs{First: epoch, End: epoch + 1})...).Joined(maxPartialRuns)
 		}
 		set([]byte{progressKind}, codec.Append(nil, &next))
 		// The sync covers the rows too. A crash before it leaves some of them, which no epoch of the volume reads.

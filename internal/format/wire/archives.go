@@ -91,6 +91,22 @@ func (s EpochSet) Lacks(want Epochs) (lacked EpochSet) {
 // Within returns those of s that are among want.
 func (s EpochSet) Within(want Epochs) EpochSet { return s.Lacks(want).Lacks(want) }
 
+// Without returns those of s that are not in other.
+func (s EpochSet) Without(other EpochSet) (left EpochSet) {
+	for _, part := range s {
+		left = append(left, other.Lacks(part)...)
+	}
+	return left
+}
+
+// Joined returns s with its first parts made one, so that it has at most so many.
+func (s EpochSet) Joined(parts int) EpochSet {
+	if extra := len(s) - parts; extra > 0 {
+		return append(EpochSet{{s[0].First, s[extra].End}}, s[extra+1:]...)
+	}
+	return s
+}
+
 // Forever is the Retention.For under which nothing expires.
 const Forever = time.Duration(math.MaxInt64)
 
@@ -125,8 +141,9 @@ type ArchiveReport struct {
 	Next uint64 // the epoch that it is to store next, for which the window stays open
 	// The epochs before Expired have done so, for good. Oldest is the first that the disk budget leaves as well.
 	Expired, Oldest uint64
-	Kept            EpochSet
-	Bytes           int64
+	// Partial are those of Kept in which it lacks some shard.
+	Kept, Partial EpochSet
+	Bytes         int64
 	// DamagedVolumes counts those that have failed a check, and have yet to be replaced.
 	DamagedVolumes uint32
 	// Full says that it waits for room on its disk, and OverBudget that the disk budget cuts the retention short.
@@ -138,7 +155,8 @@ func (r *ArchiveReport) Walk(c *codec.C) {
 	for _, epoch := range []*uint64{&r.Seen, &r.Next, &r.Expired, &r.Oldest} {
 		codec.Uint(c, epoch)
 	}
-	if r.Kept.Walk(c); len(r.Kept) > MaxReportedParts {
+	r.Kept.Walk(c)
+	if r.Partial.Walk(c); max(len(r.Kept), len(r.Partial)) > MaxReportedParts {
 		c.Fail("too many gaps")
 	}
 	codec.Int(c, &r.Bytes)
@@ -146,6 +164,9 @@ func (r *ArchiveReport) Walk(c *codec.C) {
 	c.Bool(&r.Full)
 	c.Bool(&r.OverBudget)
 }
+
+// Complete returns the epochs in which the archive has all its shards.
+func (r *ArchiveReport) Complete() EpochSet { return r.Kept.Without(r.Partial) }
 
 // An ArchiveInfo is one archive, with the last report that the log has committed.
 type ArchiveInfo struct {
@@ -234,25 +255,26 @@ func (d *Archives) Up(a *ArchiveInfo) bool {
 // Lag returns how many sealed epochs a has yet to store.
 func (d *Archives) Lag(a *ArchiveInfo) uint64 { return d.Epoch + 1 - min(a.Next, d.Epoch+1) }
 
-// Gaps returns the epochs that a should have, and can no longer get from the nodes. Those from before it
+// Gaps returns the epochs in which a lacks something that it no longer asks the nodes for. Those from before it
 // joined count only if it has earlier ones, and no other archive can give them: it has then inherited a gap.
 func (d *Archives) Gaps(a *ArchiveInfo) EpochSet {
-	gaps := a.Kept.Lacks(Epochs{max(a.Joined, a.Oldest), max(a.Next, d.WindowStart)})
+	complete := a.Complete()
+	gaps := complete.Lacks(Epochs{max(a.Joined, a.Oldest), max(a.Next, d.WindowStart)})
 	if len(a.Kept) > 0 {
-		for _, lacked := range a.Kept.Lacks(Epochs{a.Kept[0].First, a.Joined}) {
+		for _, lacked := range complete.Lacks(Epochs{a.Kept[0].First, a.Joined}) {
 			gaps = append(gaps, d.Whole(a.Keys, a.ID).Lacks(lacked)...)
 		}
 	}
 	return SetOf(gaps...)
 }
 
-// Keeping returns the archives that have key as of an epoch, those that are up first.
+// Keeping returns the archives that may have key as of an epoch, first those that are up and lack nothing of it.
 func (d *Archives) Keeping(key []byte, epoch uint64) []PeerInfo {
 	var up, down []PeerInfo
 	for i := range d.All {
 		switch a := &d.All[i]; {
 		case !a.Keys.Has(key) || !a.Kept.Has(epoch):
-		case d.Up(a):
+		case d.Up(a) && !a.Partial.Has(epoch):
 			up = append(up, a.PeerInfo)
 		default:
 			down = append(down, a.PeerInfo)
@@ -281,13 +303,22 @@ func (d *Archives) Pieces(keys KeyRange) (pieces []KeyRange) {
 
 // Whole returns the epochs at which the archives, leaving one out, have all of keys among them.
 func (d *Archives) Whole(keys KeyRange, without Peer) EpochSet {
+	return d.covered(keys, without, (*ArchiveReport).Complete)
+}
+
+// Stored is Whole, with the epochs in which they lack the records of some shard. They still have its commitment.
+func (d *Archives) Stored(keys KeyRange, without Peer) EpochSet {
+	return d.covered(keys, without, func(r *ArchiveReport) EpochSet { return r.Kept })
+}
+
+func (d *Archives) covered(keys KeyRange, without Peer, has func(*ArchiveReport) EpochSet) EpochSet {
 	always := Epochs{End: NoEpoch}
 	var lacked []Epochs
 	for _, piece := range d.Pieces(keys) {
 		var kept []Epochs
 		for i := range d.All {
 			if a := &d.All[i]; a.ID != without && a.Keys.Has(piece.Lo) {
-				kept = append(kept, a.Kept...)
+				kept = append(kept, has(&a.ArchiveReport)...)
 			}
 		}
 		lacked = append(lacked, SetOf(kept...).Lacks(always)...)

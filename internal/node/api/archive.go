@@ -39,7 +39,7 @@ func DescribeArchives(d *wire.Archives) httpwire.Archiving {
 	for i := range d.All {
 		a := &d.All[i]
 		out.Archives = append(out.Archives, httpwire.Archive{
-			Node: httpwire.NodeOf(a.PeerInfo), Lo: a.Keys.Lo, Hi: a.Keys.Hi, Up: d.Up(a), Epochs: runs(a.Kept), LagEpochs: d.Lag(a),
+			Node: httpwire.NodeOf(a.PeerInfo), Lo: a.Keys.Lo, Hi: a.Keys.Hi, Up: d.Up(a), Epochs: runs(a.Complete()), LagEpochs: d.Lag(a),
 			Gaps: runs(d.Gaps(a)), Bytes: a.Bytes, DamagedVolumes: int(a.DamagedVolumes), DiskFull: a.Full, OverBudget: a.OverBudget,
 		})
 	}

@@ -125,7 +125,7 @@ func (s *Service) orArchived(err error, epoch uint64, key []byte) error {
 // orArchivedWhole is orArchived for a question about all shards, which the first key's archives gather from the others.
 func (s *Service) orArchivedWhole(err error, epoch uint64) error {
 	referral := s.orArchived(err, epoch, nil)
-	if f := s.archives.current.Load(); f != nil && epoch < f.WindowStart && !f.Whole(wire.KeyRange{}, 0).Has(epoch) {
+	if f := s.archives.current.Load(); f != nil && epoch < f.WindowStart && !f.Stored(wire.KeyRange{}, 0).Has(epoch) {
 		return err
 	}
 	return referral
