@@ -40,7 +40,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (426)
+## Bugs: fixed (427)
 
 ### Lost data
 
@@ -201,6 +201,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 - [One bad sector inside the WAL made a node restart for ever](bugs/bad-wal-sector-restarts-for-ever.md)
 - [In a browser far from its seed, a crowd of reads for a silent shard held up reads of all others](bugs/browser-gets-wait-behind-a-silent-shard.md)
+- [Steady transactions held up every drain and rolling restart](bugs/commit-batches-hold-up-drains.md)
 - [Scattered deletes freed no room, so a full registry went on refusing puts](bugs/deleted-room-never-freed.md)
 - [`drain` did not end while a shard was written, if the member chosen to lead it was always the last to attest](bugs/drain-waits-for-a-far-member.md)
 - [Sealers that were 100 ms or more apart split the vote again and again, so one dead leader stopped roots for up to a minute](bugs/election-over-long-links.md)

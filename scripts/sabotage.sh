@@ -714,6 +714,9 @@ guard "passing commit batches on" internal/testing/sim TestT7AMirror \
 guard "an epoch's wait for its commit batches" internal/testing/sim TestATransactionTakesOneEpoch \
 	internal/node/readcontrol.go 'p.awaited[s] = i' ''
 
+guard "counting a copy that awaits its commit batch" internal/testing/sim TestAMoveEndsThoughEvery \
+	internal/node/recovery/gaps.go 'c.AwaitsCommit() || ' ''
+
 guard "early offers from a slow shard" internal/testing/sim TestShardsTooSlow \
 	internal/node/pace/offers.go 'return epoch < o.earlyUntil' 'return false'
 

@@ -83,7 +83,8 @@ func (m *Manager) appendGaps(gaps []wire.Gap, c *Copy) []wire.Gap {
 		if end := m.readableFrom(c); first < end {
 			gaps = append(gaps, wire.Gap{Shard: number, First: first, Last: end - 1, Unsure: true})
 		}
-		if first = max(first, newest+1); c.Holds() || storedSeq == c.State().Cut.Seq {
+		// The report goes out before any member has computed the epoch's commit batch (T7).
+		if first = max(first, newest+1); c.Holds() || c.AwaitsCommit() || storedSeq == c.State().Cut.Seq {
 			return gaps
 		}
 	}

@@ -3,6 +3,7 @@ package sim_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -63,4 +64,29 @@ func TestT7ATransactionOutlastsTheDiskOfOneAttester(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A node reports as soon as it hears of an epoch, when it has yet to compute that epoch's commit batches.
+func TestAMoveEndsThoughEveryEpochHasACommitBatch(t *testing.T) {
+	c, _ := splittingWithWindow(t, 10)
+	busy := true
+	var transact func()
+	transact = func() {
+		if busy {
+			c.submitTxn(c.newTxn(putOp(c.Rand.IntN(keyCount))))
+			c.After(c.interval/8, transact)
+		}
+	}
+	transact()
+	c.mover = 2
+	c.await("the move", func() bool { return slices.Contains(c.shard().Leaving, 2) })
+	c.mover = 0
+	c.node2IsReleased()
+	c.nodes[2].stop()
+	c.seals(8)
+	if awaited := c.health().Awaited; len(awaited) > 0 {
+		t.Errorf("with one node of three down, %+v are awaited in epoch %d", awaited, c.epoch())
+	}
+	busy = false
+	c.finish()
 }
