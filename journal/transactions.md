@@ -51,7 +51,8 @@ and with fsyncs of 28% of an epoch on every node, but seldom with 33%.
 
 Of 5,000 seeds on the merged code, two failed. In one, the leading sealer reached no node, and the detours took the path past an epoch of 0.5 s. The seeds now ask for a transaction
 beside a lasting fault only if twelve hops fit. In the other, a retry got `unknown` inside its two minutes. A replica had been repaired from a peer that could not read its ids,
-and that peer then lost its disk. R7 allows that answer, the cut had no commit batch, and it is not fixed.
+and that peer then lost its disk. The cut had no commit batch. The replica had attested it, so a repair now also takes the ids that its own replica had computed.
+They are only in memory, so a restart before the repair still loses them.
 
 ## Collapse under load
 
@@ -93,8 +94,11 @@ Offering early under load would raise that limit, but would cost plain writes mo
 |---|---|---|
 | b9282241 | 8,487, 9,235, 9,299 | 2,399, 2,423, 2,423 |
 | With transactions | 9,138, 10,049, 10,818 | 2,423, 2,376, 2,376 |
+| b9282241, an hour later | 8,734, 7,915, 7,263 | 2,423, 2,423, 2,448 |
+| With the keepers and the changes for load too | 9,017, 7,806, 8,821 | 2,423, 2,448, 2,423 |
 
-The difference is the machine's noise. The second program did not yet have the keepers, or the changes for load.
+The differences are the machine's noise. In the same turns, `--load transactions` at 5,000 keys a second sealed 4,696, 4,197 and 4,439 keys for each CPU-second,
+which is about half as many. Two runs had a p99 of 2.9 s. The third had 7% refused, and reads ten times as slow. We did not find out whether other work on the machine had stalled it.
 
 ## Not done
 

@@ -726,6 +726,9 @@ guard "a round's budget for parts" internal/testing/sim TestABacklogTooLarge \
 guard "publishers' shares of a batch" internal/node/replica TestT2OnePublishers \
 	internal/node/replica/parts.go 'cmp.Compare(ahead[i], ahead[j])' 'cmp.Compare(i, j)'
 
+guard "the outcomes of a replica that is reset" internal/node/replica TestR7AReplicaThatIsReset \
+	internal/node/replica/replica.go 'Computed{Applied: b.Applied, Met: b.Met}' 'Computed{}'
+
 guard "a split's priority over offers" internal/testing/sim TestAShardThatOffers \
 	internal/node/parts.go '(s.State().SplitTo == 0 ||' '(true ||'
 

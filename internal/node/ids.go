@@ -107,14 +107,14 @@ func recallFrom(env machine.Env, sources []recovery.Source, rc *replica.Recall) 
 
 // skippedIDs returns the note of a repair: the unexpired ids that the shard's own steps lack. Without it, each repair
 // would leave one copy fewer of them. It repeats those in another shard's notes, which NotesOf may cease to give.
-func (n *Node) skippedIDs(state *wire.ShardState, after uint64, sources []recovery.Source) []byte {
+func (n *Node) skippedIDs(state *wire.ShardState, after uint64, own [][]byte, sources []recovery.Source) []byte {
 	rc := replica.NewRecall(&wire.WantIDs{Lo: state.Lo, After: after, Through: state.IDChain()})
 	var note replica.Note
 	for through := rc.Through; !rc.Done() && rc.Bytes() < maxRepairIDBytes; through = rc.Through {
 		if recallStored(n.store.OwnNotesOf, rc) {
 			continue
 		}
-		if !recallStored(n.store.NotesOf, rc) {
+		if !rc.Add(own) && !recallStored(n.store.NotesOf, rc) {
 			recallFrom(n.env, sources, rc)
 		}
 		if rc.Through == through {

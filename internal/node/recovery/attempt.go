@@ -71,13 +71,14 @@ func (m *Manager) newAttempt(c *Copy) *attempt {
 	a.reservation, a.refill = m.host.Reserve(c), c.fallback.due(m.env.Now())
 	a.beside = min(m.queue.running+len(m.queue.waiting), m.turns()) - 1
 	if plan := &c.repair; plan.target != nil {
-		a.state = *plan.target
+		a.state, a.ownNotes = *plan.target, c.OwnNotes()
 		return a
 	}
 	a.pin = m.firstPin(c)
 	// Batches after the cut gather meanwhile, so the repair converges however
 	// fast the shard is written.
 	c.dropBase()
+	a.ownNotes = c.OwnNotes()
 	m.host.Repairing(c)
 	return a
 }

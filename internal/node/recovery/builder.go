@@ -30,7 +30,8 @@ type Builder struct {
 	// OldestKeptID returns from which epoch on a table of request ids keeps them in memory.
 	OldestKeptID func(epoch uint64) uint64
 	// SkippedIDs returns the note of a repair: the ids after an epoch that the shard's own steps lack.
-	SkippedIDs func(shard *wire.ShardState, after uint64, sources []Source) []byte
+	// It is given the replica's OwnNotes.
+	SkippedIDs func(shard *wire.ShardState, after uint64, own [][]byte, sources []Source) []byte
 }
 
 // A Source is a node to repair from.
@@ -68,6 +69,7 @@ type attempt struct {
 	patient     bool // no reader or writer waits for it
 	// oldestID is the oldest epoch that a request id may still name.
 	oldestID uint64
+	ownNotes [][]byte
 	// refill has a repair that fails take what it can from the folders that are set aside, for the WAL to go on from.
 	refill bool
 
@@ -165,7 +167,7 @@ func (b *Builder) repair(a *attempt) error {
 		Reached: a.stages.end, Beside: a.beside, Patient: a.patient, Fits: a.reservation.Fits,
 	}
 	if !slices.Contains(state.Mirrors, b.Self) {
-		target.Note = func() []byte { return b.SkippedIDs(state, a.oldestID, a.sources) }
+		target.Note = func() []byte { return b.SkippedIDs(state, a.oldestID, a.ownNotes, a.sources) }
 	}
 	run := func(call repair.Call) error {
 		version, err := repair.Run(b.Store, target, b.checker(a, state), call)

@@ -367,3 +367,19 @@ func TestT7AReplicaUnderRepairKeepsTheCommitBatchOfWhatItHasLogged(t *testing.T)
 		t.Error("its own batches no longer lead to the sealed cut")
 	}
 }
+
+func TestR7AReplicaThatIsResetStillKnowsTheIDsThatItComputed(t *testing.T) {
+	b := newBench(t, 1)
+	b.hear()
+	b.put(0, 0, "a")
+	b.admit(1, partOf("b", 0))
+	b.admit(2, partOf("taken", 0))
+	s := b.mainRound()
+	b.take(s, indexOf(s, "b"))
+	b.Reset()
+	b.SetState(&b.state, b.epoch)
+	rc := NewRecall(&wire.WantIDs{Through: b.state.IDChain()})
+	if rc.Add(b.OwnNotes()); !rc.Done() || rc.cuts[0].count() != 3 {
+		t.Errorf("its notes lead back to epoch %d", rc.Through.Epoch)
+	}
+}

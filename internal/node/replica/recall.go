@@ -174,6 +174,33 @@ func decodeNote(note []byte) Note {
 	return nil
 }
 
+// OwnNotes returns the notes of the sealed cuts that a replica without a base had computed, and not stored.
+// It may be the only one left that knows their ids. A Recall checks them like any others.
+func (r *Replica) OwnNotes() (notes [][]byte) {
+	at, chain := r.lostBase, r.ids.chain
+	for _, mark := range r.marks {
+		if mark.Seq <= at.Seq {
+			continue
+		}
+		if r.base != nil || chain == nil || mark.After != at.Seq {
+			break
+		}
+		var d draft
+		for ; at.Seq < mark.Seq; at = d.head {
+			i := slices.IndexFunc(r.loose, func(b *Batch) bool {
+				return b.Seq == at.Seq+1 && b.Body.Previous == at.Hash && len(b.Applied)+len(b.Met) == b.Requests()
+			})
+			if i < 0 {
+				return notes
+			}
+			d.add(r.loose[i])
+		}
+		cut := &cutIDs{epoch: mark.Epoch, entries: d.entries, taken: d.taken, before: chain}
+		notes, chain = append(notes, cut.encode()), new(chain.Next(cut.epoch, wire.CommittedIDs(d.entries.sum(), d.taken)))
+	}
+	return notes
+}
+
 // start returns a Recall of what the table lacks after an epoch, and the cuts that follow those.
 // It returns nil while the replica knows no link of the chain.
 func (r *Replica) start(after uint64) (rc *Recall, newer []*cutIDs) {

@@ -62,6 +62,8 @@ type Replica struct {
 	// passed holds the latest cuts that the sealers have told of, ascending. They become
 	// replay as their batches come, so a replica that only lags needs no repair.
 	passed []wire.Position
+	// lostBase is the base that was last given up, which is where ids ends until there is another.
+	lostBase wire.Position
 	// missedFrom is the first epoch whose cut may still have to be asked for.
 	missedFrom uint64
 	// unlisted says that the sealers no longer tell this node of the shard.
@@ -164,14 +166,17 @@ func (r *Replica) SetBase(base *Batch, ids IDs) {
 }
 
 // Reset gives up the base and everything computed from it, because it is
-// damaged or about to be repaired. The batches stay (R9).
+// damaged or about to be repaired. The batches stay (R9), with their outcomes for OwnNotes.
 func (r *Replica) Reset() {
 	if r.led != 0 && r.led == r.state.Generation {
 		r.abdicated = r.led
 	}
 	for _, b := range r.chain {
 		r.release(b, false)
-		b.Computed, b.attested = Computed{}, false
+		b.Computed, b.attested = Computed{Applied: b.Applied, Met: b.Met}, false
+	}
+	if r.base != nil {
+		r.lostBase = r.base.Position
 	}
 	r.base, r.linked, r.draft = nil, false, draft{}
 	r.loose, r.chain = append(r.chain, r.loose...), nil
