@@ -400,3 +400,29 @@ func TestSectorsThatReadNowAndThenAreSetAside(t *testing.T) {
 	f.awaitPins()
 	f.membersProve(f.pinned)
 }
+
+// The world fails the test if the node goes on (R13).
+func TestAFailedFsyncEndsANodeThatMakesOrDeletesAFolder(t *testing.T) {
+	t.Parallel()
+	for _, part := range []string{"failing", store.AsideDir} {
+		t.Run(part, func(t *testing.T) {
+			t.Parallel()
+			f := newFragile(t, *firstSeed)
+			p, failed := f.nodes[0], false
+			f.spoilSectors(p, p.storeFiles(".table")...)
+			fault := p.Disk.Fault
+			p.Disk.Fault = func(call sim.Call, path string) error {
+				if call == sim.Sync && !failed && p.node() != nil && strings.Contains(path, part) {
+					failed = true
+					return syscall.EIO
+				}
+				return fault(call, path)
+			}
+			f.writeFor(20 * time.Second)
+			f.Run(store.Lasting - 30*time.Second)
+			f.await("the fsync", func() bool { return failed })
+			f.Run(f.interval)
+			f.losesNothing()
+		})
+	}
+}

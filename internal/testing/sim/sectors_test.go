@@ -178,6 +178,11 @@ func TestBadSectorsAmidChurnLoseNothing(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newSiege(t, seed, 3)
+			for _, p := range s.nodes {
+				if seed%2 == 0 { // With so little room they delete parts of their folders early.
+					p.Disk.FreeBytes = func() uint64 { return 140 << 20 }
+				}
+			}
 			for range 1 + s.Rand.IntN(2) {
 				percent := pick(s.cluster, []int{40, 70, 100})
 				for _, p := range s.nodes {
