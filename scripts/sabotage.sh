@@ -714,11 +714,17 @@ guard "passing commit batches on" internal/testing/sim TestT7AMirror \
 guard "an epoch's wait for its commit batches" internal/testing/sim TestATransactionTakesOneEpoch \
 	internal/node/readcontrol.go 'p.awaited[s] = i' ''
 
+guard "counting a copy that awaits its commit batch" internal/testing/sim TestAMoveEndsThoughEvery \
+	internal/node/recovery/gaps.go 'c.AwaitsCommit() || ' ''
+
 guard "early offers from a slow shard" internal/testing/sim TestShardsTooSlow \
 	internal/node/pace/offers.go 'return epoch < o.earlyUntil' 'return false'
 
 guard "a round's budget for parts" internal/testing/sim TestABacklogTooLarge \
 	internal/node/parts.go 'n.offers.Share(s.Backlog().Work, n.offers.backlog.Work)' 's.Backlog().Work'
+
+guard "publishers' shares of a batch" internal/node/replica TestT2OnePublishers \
+	internal/node/replica/parts.go 'cmp.Compare(ahead[i], ahead[j])' 'cmp.Compare(i, j)'
 
 guard "a split's priority over offers" internal/testing/sim TestAShardThatOffers \
 	internal/node/parts.go '(s.State().SplitTo == 0 ||' '(true ||'
