@@ -744,6 +744,9 @@ guard "passing commit batches on" internal/testing/sim TestT7AMirror \
 guard "an epoch's wait for its commit batches" internal/testing/sim TestATransactionTakesOneEpoch \
 	internal/node/readcontrol.go 'p.awaited[s] = i' ''
 
+guard "counting a copy that awaits its commit batch" internal/testing/sim TestAMoveEndsThoughEvery \
+	internal/node/recovery/gaps.go 'c.AwaitsCommit() || ' ''
+
 guard "early offers from a slow shard" internal/testing/sim TestShardsTooSlow \
 	internal/node/pace/offers.go 'return epoch < o.earlyUntil' 'return false'
 
@@ -752,6 +755,9 @@ guard "a round's budget for parts" internal/testing/sim TestABacklogTooLarge \
 
 guard "publishers' shares of a batch" internal/node/replica TestT2OnePublishers \
 	internal/node/replica/parts.go 'cmp.Compare(ahead[i], ahead[j])' 'cmp.Compare(i, j)'
+
+guard "the outcomes of a replica that is reset" internal/node/replica TestR7AReplicaThatIsReset \
+	internal/node/replica/replica.go 'Computed{Applied: b.Applied, Met: b.Met}' 'Computed{}'
 
 guard "a split's priority over offers" internal/testing/sim TestAShardThatOffers \
 	internal/node/parts.go '(s.State().SplitTo == 0 ||' '(true ||'
