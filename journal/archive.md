@@ -30,8 +30,13 @@ CPU of following once more, and lets a range be divided after the fact.
 **Any range of keys.** The design tied a range to shard boundaries, which merges would remove. An archive keeps each shard that overlaps its range.
 
 **A volume is one unbroken run of epochs, for the whole range.** So a report is a few spans, and a referral needs no table of shards.
-The price is that one cut which nobody can supply is a gap in all of that archive's keys. The next volume copies an epoch in the background,
+The next volume copies an epoch in the background,
 and then catches up from the last, so following never pauses.
+
+**An epoch may lack shards.** At first it was stored whole or not at all. A tester showed that one lost shard then ended the history of all keys, and that
+a first copy which outlasted the hold started over for ever. Moving an unfinished volume to a later epoch would not converge under writes that change
+most pages in an hour. Now a shard that fails, or whose copy has had half the hold, is left out, and the others are followed. Its rows stay, and the next
+attempt hashes them and fetches only the wrong pages. A report says only which epochs are partial, so a reader of a lacked shard may be referred in vain.
 
 **Rows are written first, and read back to be hashed.** That checks the bytes which will be served, and an epoch of any size takes little memory.
 The commitment binds a list's digests but not its fences, so a false list can lead false rows into pages that the true list calls unchanged.
@@ -86,7 +91,18 @@ The share that answers pulls is from their profiles, and leaves out the transpor
 | 10,000 | 6 | 15 ms | 0.4 MB | 5.1 MB |
 | 100,000 | 57 | 18 ms | 2.0 MB | 10.4 MB |
 
-Two runs of `chaos --archives 2 --window 10` had 105 faults, 395 splits, 1,770 moves and 462,000 checked proofs, from nodes and archives, and no violation.
+Real processes were aged too, with epochs of 8 ms, 100 writes a second and `--memory 256MiB`. Each restart is from a kill until `ready`, three times.
+At 30,000 epochs, left out here, other tests had the same cores, and restarts took 4 to 22 s.
+
+| Epochs | Archive's restart, s | Its anonymous memory before and after, MB | A node's restart, s | A node's memory, MB |
+|--:|---|---|---|--:|
+| 10,000 | 0.13 to 0.20 | 35, 32 | 1.5 to 2.0 | 57 |
+| 50,000 | 0.15 to 0.95 | 68, 45 | 2.0 to 5.8 | 89 |
+| 100,000 | 0.10 to 0.15 | 78, 50 | 1.4 to 4.2 | 113 |
+
+Both stayed within their budgets, but neither's memory had levelled off, and there was no run without an archive to compare.
+
+All these figures are from before an epoch could lack shards. Two runs of `chaos --archives 2 --window 10` had 105 faults, 395 splits, 1,770 moves and 462,000 checked proofs, from nodes and archives, and no violation.
 The second had transactions. A power cut at each of 383 writes of a volume's life lost nothing that had been reported.
 
 A tester found that `remove` counted a damaged archive as a copy, that a longer retention served expired epochs again, and that an inherited gap was not shown.
@@ -94,9 +110,8 @@ The hold also ended only once nodes refused puts, and a node that started withou
 
 ## What is left
 
-- **One shard without a holder stops an archive for all its keys,** and for ever if the shard is lost. A volume should be able to lack a shard.
-- **A first copy that takes longer than the hold starts over,** and may never end. The log says so. Moving the unfinished volume to a later epoch
-  would help only while most pages stay unchanged for that long. Following the shards that are already copied would cure both faults.
+- `archives` does not name the shards that are lacked. Mending one copies the whole range into a new volume, and needs an archive that lacks nothing of that epoch.
+- `remove` wants `--force` if no archive has all of an epoch, even if the others lack only the same shard.
 - The hold ends 96 MiB before a node's disk is short, but only once its memory is.
 - An archive that was down for all of a short retention still has, and serves, what the others let expire. So does one that starts, until a sealer answers.
 - A write of Pebble's log that finds no room ends the process. It serves again after its restart.

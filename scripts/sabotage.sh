@@ -678,6 +678,9 @@ guard "the undoing of an archive's failed attempt" internal/archivist TestNothin
 guard "a volume's fsync" internal/archivist TestAPowerCutAtAnyWriteLosesNothingReported \
 	internal/archivist/volume/writer.go 'b.Commit(pebble.Sync)' 'b.Commit(pebble.NoSync)'
 
+guard "the bound on a copy's time" internal/archivist TestACopyGivesWayToFollowing \
+	internal/archivist/pull.go '.Epoch >= p.copyUntil' '.Epoch == wire.NoEpoch'
+
 guard "an expiry that lasts" internal/archivist TestEpochsExpire \
 	internal/archivist/upkeep.go 'max(u.expired, retained)' 'retained'
 

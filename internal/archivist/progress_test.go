@@ -148,3 +148,41 @@ func TestALackedShardIsMendedFromAnotherArchive(t *testing.T) {
 		mended.proves(0, last+1)
 	}
 }
+
+// The window stays open here, so only the follower's own bound can end a copy that is slow.
+func TestACopyGivesWayToFollowing(t *testing.T) {
+	const hold = 8
+	w := newWorld(t, readstest.Options{Window: 2})
+	w.edit(func(d *wire.Archives) { d.Retention.Hold = hold * interval })
+	var writes []wire.Write
+	for i := range 100 {
+		writes = append(writes, readstest.Put(fmt.Sprint("a", i), "v"))
+	}
+	w.seal(writes...)
+	w.closeWindow()
+	var pulled atomic.Int64
+	slow := make(chan struct{})
+	w.setTamper(func(_ wire.Peer, _, reply wire.Message) (wire.Message, error) {
+		if r, ok := reply.(*wire.Records); ok && len(r.Written) > 10 {
+			r.Written, r.Next = r.Written[:10], r.Written[10].Key
+			pulled.Add(1)
+			select {
+			case <-slow:
+			case <-t.Context().Done():
+			}
+		}
+		return reply, nil
+	})
+	m := w.join(wire.KeyRange{}).start()
+	w.eventually("the copy has begun", func() bool { return pulled.Load() > 0 })
+	for range hold {
+		w.seal()
+	}
+	w.eventually("the archive has heard of those epochs", func() bool { return m.directory.Load().Epoch == w.epoch() })
+	close(slow)
+	m.keeps(w.epoch(), w.epoch())
+	m.proves(w.epoch(), w.epoch())
+	if kept := m.reported().Kept; !kept.Has(1) {
+		t.Errorf("got the epochs %v, want the first too", kept)
+	}
+}
