@@ -107,12 +107,14 @@ The second had transactions. A power cut at each of 383 writes of a volume's lif
 
 A tester found that `remove` counted a damaged archive as a copy, that a longer retention served expired epochs again, and that an inherited gap was not shown.
 The hold also ended only once nodes refused puts, and a node that started without sealers called archived epochs expired. Those are fixed.
+A fixed margin of 96 MiB was enough at 2 MB a second on each node. At 12 MB a second on 900 MB the store took 20 s to free what was held, and 178 writes were refused
+as `disk_full`. With half of the node's room as the margin, none was. Each is one run.
 
 ## What is left
 
 - `archives` does not name the shards that are lacked. Mending one copies the whole range into a new volume, and needs an archive that lacks nothing of that epoch.
 - `remove` wants `--force` if no archive has all of an epoch, even if the others lack only the same shard.
-- The hold ends 96 MiB before a node's disk is short, but only once its memory is.
+- The hold ends before a node's disk is short, but only once its memory is.
 - An archive that was down for all of a short retention still has, and serves, what the others let expire. So does one that starts, until a sealer answers.
 - A write of Pebble's log that finds no room ends the process. It serves again after its restart.
 - Archives are not in the simulation, and the dashboard has no panel for them. Nothing was measured on several machines, or without AVX-512.

@@ -1,6 +1,7 @@
 package sealer
 
 import (
+	"math"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -50,19 +51,36 @@ func (s *Sealer) answerCuts(p *public, r *wire.CutsRequest) (wire.Message, error
 	return reply, nil
 }
 
-// holdRoomBytes ends a hold some epochs before it would make a node refuse puts.
-const holdRoomBytes = 96 << 20
+// A hold ends well before it would make a node refuse puts, since a store takes a while to free what was held.
+// It leaves each node half of its room, within these bounds.
+const minLeftBytes, maxLeftBytes = 96 << 20, 8 << 30
 
-// ReviewHold gives up the epochs that are held for archives, if this sealer leads and a node is short
-// of room (R18). It is to be called once an epoch, from anywhere, and returns that node or zero.
+// heldRoom has the most room that each node has had during the present hold.
+type heldRoom map[wire.Peer]int64
+
+// isUsedUp notes a node's room, and reports whether the hold has taken its share of it.
+func (h heldRoom) isUsedUp(node wire.Peer, roomBytes int64) bool {
+	if roomBytes == math.MaxInt64 {
+		return false // It is not known.
+	}
+	h[node] = max(h[node], roomBytes)
+	return roomBytes < min(max(h[node]/2, minLeftBytes), maxLeftBytes)
+}
+
+// ReviewHold gives up the epochs that are held for archives, if this sealer leads and a node is running out
+// of room (R18). One goroutine is to call it once an epoch. It returns that node or zero.
 func (s *Sealer) ReviewHold() wire.Peer {
 	p := s.public.Load()
 	if !p.informed || p.state == nil || p.state.HeldEpochs == 0 {
+		s.heldRoom = nil
 		return 0
+	} else if s.heldRoom == nil {
+		s.heldRoom = heldRoom{}
 	}
 	for _, n := range p.state.Nodes {
-		if n != nil && len(n.Holds) > 0 && s.health.Room(n.ID) < holdRoomBytes && s.health.Answers(p.state, n.ID) {
+		if n != nil && len(n.Holds) > 0 && s.heldRoom.isUsedUp(n.ID, s.health.Room(n.ID)) && s.health.Answers(p.state, n.ID) {
 			s.Amend(wire.Amendment{Archive: &wire.ArchiveChange{EpochInterval: s.Settings.EpochInterval, Release: true}})
+			s.heldRoom = nil // If something else has taken the room, the next hold may have half of what is left.
 			return n.ID
 		}
 	}

@@ -36,6 +36,7 @@ type lookups struct {
 	history history
 	// reportedAt has the epoch in which each archive's report was last offered to the log.
 	reportedAt sync.Map
+	heldRoom   heldRoom // ReviewHold's own
 
 	mapsMu sync.Mutex
 	maps   map[uint64]wire.Message // of mapsOf, by the version asked from
