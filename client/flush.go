@@ -174,7 +174,7 @@ func (w *writer) board() (departures []departure, ended []*pending) {
 	var narrow []*lane
 	var crowdBytes int64
 	for name, l := range w.lanes {
-		if l.stream != nil && l.stream.narrowBytes > 0 {
+		if l.takesTurns() {
 			crowdBytes += l.stream.unansweredBytes
 		}
 		if l.stream != nil && l.stream.overdue(at) {
@@ -191,7 +191,7 @@ func (w *writer) board() (departures []departure, ended []*pending) {
 			continue
 		} else if s.open() && wide && l.ripeAt(at) > at {
 			lingering, nextRipe = true, min(nextRipe, l.ripeAt(at))
-		} else if s.open() && at >= w.flushAt && s.narrowBytes > 0 {
+		} else if s.open() && at >= w.flushAt && l.takesTurns() {
 			narrow = append(narrow, l)
 		} else if s.open() && at >= w.flushAt {
 			for _, writes := range l.board(at) {

@@ -53,6 +53,12 @@ func (q *queue) pop() *pending {
 	return p
 }
 
+// takesTurns reports whether l shares a slow link's window with other lanes. A transaction needs all its parts
+// at their nodes at once, however slow the link, so there the window only limits which are released.
+func (l *lane) takesTurns() bool {
+	return l.stream != nil && l.stream.narrowBytes > 0 && l.name == l.url
+}
+
 func (l *lane) waiting() bool { return len(l.fresh)+len(l.again) > 0 }
 
 // head returns one of the writes that have waited longest. There must be one.
@@ -133,7 +139,11 @@ func (l *lane) urgent() bool {
 // board removes the writes for which the open stream has credit, as messages.
 func (l *lane) board(at time.Duration) (messages [][]*pending) {
 	l.rest(at)
-	room := l.stream.window() - l.stream.unansweredBytes - l.restingBytes
+	room := l.stream.credit
+	if l.takesTurns() {
+		room = l.stream.window()
+	}
+	room -= l.stream.unansweredBytes + l.restingBytes
 	for lead := int64(0); room > 0 && l.waiting(); {
 		var message []*pending
 		for size := int64(0); room > 0 && l.waiting() && size < l.stream.messageBytes() && len(message) < maxMessageWrites; {

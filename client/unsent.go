@@ -62,6 +62,9 @@ func (l *lane) partRoom() int64 {
 		return assumedCreditBytes - l.partBytes
 	}
 	window := l.stream.window()
+	if l.stream.narrowBytes > 0 {
+		return window - l.stream.unansweredBytes - l.partBytes
+	}
 	return max(0, window-l.stream.unansweredBytes) + max(1, window/partBacklogShare) - l.partBytes
 }
 

@@ -54,6 +54,8 @@ In TypeScript each operation is a pending write, and those of one shard leave as
 - **A transaction waits whole** until each of its nodes has few parts waiting. In a test with one slow node, the other ran 96 of 100 transactions ahead without that.
 - **Parts have their own stream, and wait for a shard that is down.** At first they shared a node's credit with plain writes. With one shard paused and parts of 1 MB, that client's
   plain writes to healthy shards then took 7 s at the median. One queue for all held transactions made those of other shards take 12 s, so each obstacle now has its own.
+- **A slow link's window does not part them.** After a node had been silent, a client kept only 128 KiB under way. A transaction in 126 shards then never had all its parts
+  at their nodes, and `chaos` ended with a healthy cluster that refused it for two minutes. We suspected the nodes' credit, and then the moves; a new client committed it at once.
 - **The first refusal that is no conflict starts the patience anew.** Under `chaos`, parts that had waited ten seconds for their turn were given up at a split.
 - **A rate lets a transaction in whole.** At first each part paid by itself. At a low rate a node's second part was then refused until the first had expired, and an idle cluster never committed it.
 

@@ -150,13 +150,18 @@ export class Lanes {
     }, lane.requests.size > 0 ? LINGER_MS : 0);
   }
 
+  /** A transaction needs all its parts at their nodes at once, however slow the link. */
+  private full(lane: Lane): boolean {
+    return this.path === "writes" && lane.link.full;
+  }
+
   /** Lets narrow lanes send. None passes one that waits for the link, or one with small requests might never send. */
   private takeTurns(): void {
     for (const lane of this.turns) {
-      if (waits(lane) && lane.link.full) return;
+      if (waits(lane) && this.full(lane)) return;
       this.turns.delete(lane);
       this.drain(lane);
-      if (waits(lane) && lane.link.full) this.turns.add(lane);
+      if (waits(lane) && this.full(lane)) this.turns.add(lane);
     }
   }
 
@@ -165,7 +170,7 @@ export class Lanes {
     const fresh = renewable.findIndex(({ queuedAt }) => performance.now() - queuedAt < MAX_WAIT_MS);
     // Their patience starts anew, or the pauses between such waits would use it up.
     handBack(renewable.splice(0, fresh < 0 ? Infinity : fresh), "the link had no room for it in time", Infinity);
-    while (waits(lane) && hasRoom(lane) && !lane.link.full) void this.request(lane);
+    while (waits(lane) && hasRoom(lane) && !this.full(lane)) void this.request(lane);
   }
 
   private async request(lane: Lane): Promise<void> {
