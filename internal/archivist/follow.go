@@ -116,7 +116,7 @@ func (f *follower) pull(ctx context.Context, givenUp func(err error) bool) error
 	for _, c := range p.lacked {
 		if errors.Is(c.err, errLater) {
 			f.resting = f.resting || p.copyUntil > 0 && p.copyUntil < wire.NoEpoch
-		} else if at := time.Now().Add(retryAfterTimes * c.took); !noneHolds(c.err) && at.After(f.retryAt) {
+		} else if at := time.Now().Add(retryAfterTimes * c.took); c.took >= callPatience && at.After(f.retryAt) {
 			f.retryAt = at
 		}
 	}
