@@ -123,6 +123,7 @@ ready for the shard. In the last case it refuses writes with `no_quorum`, as doe
 Two complaints within 1.5 s bring a grant at once, without waiting for a seal. A complaint is repeated four times a
 second at first, and once a second when it has stood for four. One that changes is sent at once.
 
+From 128 nodes on, each also keeps a connection to its next home, which tells it when its own falls silent.
 A sealer that is silent for 0.6 s is named to the others' nodes, which tell their peers, and its own nodes move at once.
 For an epoch after either fault the leader makes **interim seals**, a fifth of an epoch apart, and a new primary closes its
 batches at once. They are epochs like any other, and the regular ones keep their times.

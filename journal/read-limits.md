@@ -26,6 +26,9 @@ A read now waits in a `line.Line` for a turn, and is refused after a second. It 
 One line for everything was the first plan. But a derivation takes as long as a hundred reads, so after a restart they would have every turn.
 We also meant to take the turn around the whole request. Then 48 readers waiting for a dead sealer would have stopped all others.
 
+A range counts as many reads, by its records and bytes. Readers give way to a new mirror's copy for its first 30 s. A hot shard's primary closes each epoch's last batch up to 0.3 s early
+and names it to its followers, which ready that state's proofs before the seal.
+
 Two limits remain beside the lines, since they bound something else: the bytes of large replies, and the requests that readers have open to the sealers.
 
 ## Turns alone do not give way
