@@ -87,3 +87,8 @@ more. The runtime's limit is now up to 64 MiB lower: 221 to 223 MiB in four runs
 **A sealer exits on a full disk.** The first test expected it to stay up, as a node does. Exiting is its documented
 behaviour, so that test was replaced by one that requires roots to go on meanwhile, and the sealer to return by
 itself and then carry a majority.
+
+## Stalls of the machine that runs it
+
+A busy machine would break the demand for service as a fault does. So `chaos` times a little work and an fsync ten times a second, records each that is 100 ms late as a stall,
+and does not judge service from then until 10 s later. Its verdict counts the stalls.

@@ -68,3 +68,8 @@ and no reader knows of either record.
 The prototype took the copy of a shard with the highest number for the current one. That would have deleted a whole copy for an unfinished repair with a drawn number, so the old rule stays.
 
 Seven folders that the release wrote are a fixture. Once, 3,000 more were written by its seeded test, and each version that it found whole in them was whole here: on a full disk, between folds, and without the old log.
+
+## The shorter waits
+
+A running node waits only 5 s for a file that was deleted or cut short, and for any that fails while a folder is set aside. A start that cannot read its WAL waits for 10 s, and then runs
+without that part. It keeps the file as it would a folder, and starts again if the read succeeds. A node that cannot read the upper half of a split exits, and replays the split.

@@ -107,7 +107,7 @@ promises cover.
 A disk may be damaged for good, or fail its calls for a while. One that only did that must give its shards without a peer. No id may be called too old
 inside its two minutes, and an epoch of the window may be unprovable only if every node that attested it has since been harmed.
 
-Clients put and delete, with conditions, and retry with the same id. They read keys, ranges in both orders,
+Clients put and delete, with conditions, and retry with the same id. They send transactions, whose transfers must keep their sum, and one node may lie about its offers. They read keys, ranges in both orders,
 diffs, pages and roots, at new and old epochs. A model takes only the order of writes from the cluster, and works out
 every key at every epoch.
 

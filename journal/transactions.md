@@ -105,3 +105,9 @@ which is about half as many. Two runs had a p99 of 2.9 s. The third had 7% refus
 - Every part lists all its transaction's keys, so one of 128 keys in 70 shards sends about a megabyte. A tree over the operations would cut that, but each shard also checks the rights to all keys.
 - A backup that gets only a witness of the plain writes will have to read its own pages for the offers.
 - The leader's checks were timed alone, at 373 ms of one core for 82,000 offers. No large cluster has run transactions.
+
+## The order of parts
+
+Only time depends on these rules. A primary puts up to 1,024 parts in a batch, or as many as have lately been in time. Favoured ones go first, by rank, and then the rest by their ids' epochs and digests.
+New ones go last, as they came. A transaction that was whole and yet dropped is favoured next time, the more for each such epoch in a row, and less if one of its shards has lately let a favoured one down.
+A shard whose offers keep missing their seals makes them as soon as an epoch begins.
