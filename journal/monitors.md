@@ -114,3 +114,8 @@ client moves any header under the cosigned checkpoint by itself, and the result 
 
 Verifiers try only the first cosignature with a given key hash. A relay that passed on whatever a witness sent would
 let one witness hide another's cosignature, so it keeps only the one that verifies under that witness's own key.
+
+## Milestones
+
+A milestone is the first checkpoint of each 10 s. Slow witnesses skip others, but every relay offers them these. While another relay has one of its witnesses, a request for one of several,
+with a least size above 0, gets the newest milestone if one qualifies, so a client can find a checkpoint that both have.
