@@ -77,7 +77,19 @@ On real processes with 2 s epochs, on four shared cores:
 | 40 nodes, of which 24 a minute leave until half are away, and the leader restarts every 15 s | Longest gap 2.04 s |
 | `chaos` with the sealers' faults, on 3, 5 and 9 nodes | 77 faults, no violation |
 
-The notice to 30,000 stand-ins and the time of a failover were not measured again. With 600 stand-ins the last notice came after 105 ms.
+Against b9282241, on four cores of a busy machine, in turns or side by side:
+
+| Case | b9282241 | Now |
+|---|---|---|
+| Slowest write when one node of eight falls silent, 3 times | 2.4 to 3.1 s | 2.5 to 3.4 s |
+| The same with the leading sealer, 11 times | Median 3.6 s, worst 5.0 and 7.4 s | Median 2.9 s, worst 6.3 and 7.4 s |
+| Last notice to 3,000 stand-ins with 1,024 shards, medians of 4 and 3 runs | 185 to 237 ms, worst 485 | 148 to 248 ms, worst 568 |
+
+30,000 stand-ins were not run. Those of b9282241 had to be taught to report what they had kept. In two further runs of the new program, restarts of one registry, not every stand-in and cut was
+reached within 45 s, though the sealers founded a group after 4 s. That was not traced.
+
+A separate recorder ran 4 to 9 nodes through 207 faults: old and empty disks, twins, copies of most sealers' machines beside their cut-off originals, kills, pauses and one-way cuts in foundings and upgrades, `--lost`, and
+sealers that were replaced or added. No epoch had two roots, and none of 28,303 sealed writes, 53 pins and 56 revocations was lost.
 
 ## A test that could not fail
 
