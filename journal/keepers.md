@@ -85,8 +85,8 @@ Against b9282241, on four cores of a busy machine, in turns or side by side:
 | The same with the leading sealer, 11 times | Median 3.6 s, worst 5.0 and 7.4 s | Median 2.9 s, worst 6.3 and 7.4 s |
 | Last notice to 3,000 stand-ins with 1,024 shards, medians of 4 and 3 runs | 185 to 237 ms, worst 485 | 148 to 248 ms, worst 568 |
 
-30,000 stand-ins were not run. Those of b9282241 had to be taught to report what they had kept. In two further runs of the new program, restarts of one registry, not every stand-in and cut was
-reached within 45 s, though the sealers founded a group after 4 s. That was not traced.
+30,000 stand-ins were not run. Those of b9282241 had to be taught to report what they had kept. Two further runs of the new program gave no figure within the 45 s allowed for a restart and the
+measurement, and their output was not kept. Two beside other load were not whole in 26 and 40 s. The same registry, alone on its cores, was then whole 15 s after a restart.
 
 A separate recorder ran 4 to 9 nodes through 207 faults: old and empty disks, twins, copies of most sealers' machines beside their cut-off originals, kills, pauses and one-way cuts in foundings and upgrades, `--lost`, and
 sealers that were replaced or added. No epoch had two roots, and none of 28,303 sealed writes, 53 pins and 56 revocations was lost.
