@@ -103,7 +103,7 @@ At 30,000 epochs, left out here, other tests had the same cores, and restarts to
 Both stayed within their budgets, but neither's memory had levelled off, and there was no run without an archive to compare.
 
 All these figures are from before an epoch could lack shards. Two runs of `chaos --archives 2 --window 10` had 105 faults, 395 splits, 1,770 moves and 462,000 checked proofs, from nodes and archives, and no violation.
-The second had transactions. A power cut at each of 383 writes of a volume's life lost nothing that had been reported.
+The second had transactions. A third, since then, had 39 faults and 125,000 proofs, and none either. A power cut at each of 383 writes of a volume's life lost nothing that had been reported.
 
 A tester found that `remove` counted a damaged archive as a copy, that a longer retention served expired epochs again, and that an inherited gap was not shown.
 The hold also ended only once nodes refused puts, and a node that started without sealers called archived epochs expired. Those are fixed.
@@ -114,6 +114,8 @@ as `disk_full`. With half of the node's room as the margin, none was. Each is on
 
 - `archives` does not name the shards that are lacked. Mending one copies the whole range into a new volume, and needs an archive that lacks nothing of that epoch.
 - `remove` wants `--force` if no archive has all of an epoch, even if the others lack only the same shard.
+- A shard that two archives both lack is refused as `not_held`, since they name each other, and not as `outside_window`.
+- On a bad checksum Pebble searches for a flipped bit, which held the follower for 25 s or more with values of 1 MiB. The default hold covers that.
 - The hold ends before a node's disk is short, but only once its memory is.
 - An archive that was down for all of a short retention still has, and serves, what the others let expire. So does one that starts, until a sealer answers.
 - A write of Pebble's log that finds no room ends the process. It serves again after its restart.
