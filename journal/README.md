@@ -501,6 +501,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Catching up after a restart or a wipe](catching-up.md)
 - [Proofs that are cheap at any epoch and on any replica](cheap-proofs.md)
 - [Repair by risk](churn.md)
+- [Bringing CI under twelve minutes](ci-time.md)
 - [The client: retries, freshness and speed](client.md)
 - [Whose clock dates a root](clocks.md)
 - [What a read of the registry mix costs under writes](cold-reads.md)
@@ -509,6 +510,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Implementing the commitment](commitment.md)
 - [Strangers' connections](connections.md)
 - [What the fixes since 4e21f80 cost](cost-of-the-fixes.md)
+- [What keepers, typed batches and transactions cost a plain write](cost-of-the-redesigns.md)
 - [The curve kernel](curve-kernel.md)
 - [Dense nodes on real machines](dense.md)
 - [Failed reads](failed-reads.md)

@@ -518,7 +518,7 @@ guard "more keepers than most sealers' machines have" internal/testing/sim TestC
 guard "the keepers' marks, amid old disks" internal/testing/sim TestSealersAndKeepersGoBackAtRandom \
 	internal/sealer/keeper/keeper.go 'k.wanted, k.stored, k.read, k.failing = stored, stored,' 'k.read, k.failing ='
 
-guard "a founding quorum above a majority" internal/testing/sim TestSealersAndKeepersGoBackAtRandom \
+guard "a founding quorum above a majority" internal/sealer/keeper TestQuorums \
 	internal/sealer/keeper/committee.go 'max(MinKeepers, (2*keepers+2)/3)' 'Majority(keepers)'
 
 guard "a last copy's haste" internal/testing/sim TestALastCopyGetsItsQuorumBack \

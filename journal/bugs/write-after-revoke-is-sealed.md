@@ -14,3 +14,6 @@ let one dead primary of a shard without a quorum block every `revoke`.
 **Test.** `TestRevokeSucceedsOnlyOnceItHolds`, `TestNothingJudgedBeforeARevocationIsSealedLate`. On the real programs the write is now proven absent.
 
 **Cost.** `revoke` fails, and must be repeated, while a node is unaware and sealing is stopped. One binary search for each seal.
+
+**With keepers.** The original script delays all that the sealers send to nodes by 10 s, and needs the revocation to be confirmed meanwhile. An entry now
+waits for nodes, so `revoke` exits with 1 instead, and says that it may still take effect. Repeated after the delay, it succeeds, and the write is proven absent.
