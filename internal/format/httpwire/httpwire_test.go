@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -101,10 +102,12 @@ func FuzzBodies(f *testing.F) {
 		f.Add(codec.Append(nil, sample))
 	}
 	f.Add(new(Results).AppendFrame(nil))
+	f.Add(codec.Append(nil, &unsignedBody{{Write: wire.Write{Key: []byte("k")}, sum: 1}}))
+	f.Add([]byte{signedWrites, 0})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, sample := range samples {
 			body := reflect.New(reflect.TypeOf(sample).Elem()).Interface().(codec.Walker)
-			if codec.Decode(data, body) == nil && !bytes.Equal(codec.Append(nil, body), data) {
+			if codec.Decode(data, body) == nil && !bytes.Equal(encodeAgain(t, body, data), data) {
 				t.Errorf("a %T has two encodings", body)
 			}
 		}
@@ -112,4 +115,44 @@ func FuzzBodies(f *testing.F) {
 			t.Error("a frame has two encodings")
 		}
 	})
+}
+
+// An unsignedBody is a batch of unsigned writes as it was sent, whether or not its checksums are right.
+type unsignedBody []summedWrite
+
+type summedWrite struct {
+	wire.Write
+	sum uint32
+}
+
+func (b *unsignedBody) Walk(c *codec.C) {
+	c.Versions(new(uint8(unsignedWrites)), unsignedWrites)
+	walkAtMost(c, (*[]summedWrite)(b), MaxBatchWrites, func(w *summedWrite, c *codec.C) {
+		w.Walk(c)
+		codec.Uint(c, &w.sum)
+	})
+}
+
+// encodeAgain encodes a body that was decoded from data. It takes from data only what Writes drops
+// on purpose: the version of an empty batch, and the key and checksum of a damaged write.
+func encodeAgain(t *testing.T, body codec.Walker, data []byte) []byte {
+	m, ok := body.(*Writes)
+	if ok && m.Len() == 0 && data[0] == signedWrites {
+		return append([]byte{signedWrites}, codec.Append(nil, m)[1:]...)
+	}
+	var sent unsignedBody
+	if !ok || codec.Decode(data, &sent) != nil || len(sent) != len(m.Writes) ||
+		!slices.ContainsFunc(sent, func(w summedWrite) bool { return w.sum != checksum(&w.Write) }) {
+		return codec.Append(nil, body)
+	}
+	for i, w := range m.Writes {
+		if sent[i].sum != checksum(&sent[i].Write) {
+			if w.Key != nil {
+				t.Errorf("write %d is damaged, and has kept its key", i)
+			}
+			w.Key = sent[i].Key
+		}
+		sent[i].Write = w
+	}
+	return codec.Append(nil, &sent)
 }
