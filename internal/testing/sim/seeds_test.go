@@ -141,6 +141,7 @@ func (c *cluster) unharmedStoresAreWhole() {
 func (c *cluster) outlast(p *process) {
 	c.t.Helper()
 	c.Run(c.UpTo(c.interval))
+	hopsFit := true
 	switch kind := c.Rand.IntN(8); kind {
 	case 0:
 		p.stop()
@@ -149,11 +150,12 @@ func (c *cluster) outlast(p *process) {
 		p.Disk.Stalled, p.Disk.Full = kind == 1, kind == 2
 	default:
 		c.cutLinks(20+c.Rand.IntN(60), func(from, to wire.Peer) bool { return from == p.ID || to == p.ID })
+		// A notice, a batch and its attestation must fit in one epoch, and around cut links they take about twelve hops.
+		hopsFit = 12*c.MaxDelay <= c.interval
 	}
 	c.Run(c.UpTo(c.interval))
 	c.putToEachShard()
-	// A notice, a batch and its attestation must fit in one epoch, and around cut links they take about twelve hops.
-	if 12*c.MaxDelay <= c.interval {
+	if hopsFit {
 		c.commitToEachShard()
 	}
 }
