@@ -14,6 +14,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/signing"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // answerParts checks each part as a primary would, and applies none.
@@ -273,6 +274,38 @@ func TestPartsThatWaitHoldUpNoPlainWrite(t *testing.T) {
 	}()
 	must(c.Commit(t.Context(), puts("a")))
 	<-written
+}
+
+// The part at "a" waits for a partner that never comes. The other transaction shares only a node with it.
+func TestALargePartThatWaitsHoldsUpNoOtherTransaction(t *testing.T) {
+	t.Parallel()
+	const valueBytes = 1 << 20
+	f := newFake(t, nil)
+	came, over := make(chan struct{}), make(chan struct{})
+	f.setAll(faults{credit: valueBytes, part: func(part *wire.Txn) wire.Result {
+		if key := part.Own()[0].Key[0]; key == 'a' || key == 'z' {
+			if key == 'a' {
+				close(came)
+			}
+			f.mu.Unlock()
+			defer f.mu.Lock()
+			<-over
+		}
+		return wire.Result{Outcome: wire.Sealed, Epoch: 1}
+	}})
+	c := f.client(client.Options{MaxCreditWait: time.Second})
+	large := puts("a", "z")
+	large.Writes[0].Value = make([]byte, valueBytes)
+	var waiting sync.WaitGroup
+	waiting.Go(func() { must(c.Commit(t.Context(), large)) })
+	<-came
+	var shown error
+	if got := must(c.Commit(t.Context(), puts("b"))); got.Outcome == client.Refused && got.Reason == client.Overloaded {
+		shown = fmt.Errorf("got %+v", got)
+	}
+	close(over)
+	waiting.Wait()
+	known.Bug(t, "large-parts-hold-up-other-transactions", shown)
 }
 
 func TestTransactionsWaitUnsentForAShardThatIsDown(t *testing.T) {

@@ -50,9 +50,9 @@ a notice, a batch and its attestation must fit in one epoch. That is about ten h
 and with fsyncs of 28% of an epoch on every node, but seldom with 33%.
 
 Of 5,000 seeds on the merged code, two failed. In one, the leading sealer reached no node, and the detours took the path past an epoch of 0.5 s. The seeds now ask for a transaction
-beside a lasting fault only if twelve hops fit. In the other, a retry got `unknown` inside its two minutes. A replica had been repaired from a peer that could not read its ids,
+beside cut links only if twelve hops fit. In the other, a retry got `unknown` inside its two minutes. A replica had been repaired from a peer that could not read its ids,
 and that peer then lost its disk. The cut had no commit batch. The replica had attested it, so a repair now also takes the ids that its own replica had computed.
-They are only in memory, so a restart before the repair still loses them.
+They are only in memory, so [a restart before the repair still loses them](bugs/restart-before-repair-loses-ids.md).
 
 ## Collapse under load
 
