@@ -33,7 +33,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In Node.js, unanswered lookups of one seed's name keep a publisher from the other seeds](bugs/ts-lookups-queue-behind-a-dead-name.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
-## Bugs: not reproduced (7)
+## Bugs: not reproduced (8)
 
 ### Broken promise
 
@@ -42,6 +42,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Anonymous reads of a hot shard got 11 to 35% of its writes refused](bugs/hot-shard-refuses-writes.md)
 - [Roots stopped for 7 to 9 s, once with no fault](bugs/roots-stop-for-seconds.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
+- [A node that was flooded by strangers, and starved of CPU, passed its memory budget by 3 MiB](bugs/starved-node-passes-its-budget.md)
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
