@@ -2,12 +2,13 @@
 # Starts a cluster on this machine, runs one benchmark on it and stops it. The last
 # line of output is the report, in JSON. It needs jq, and up to 50 GB of disk.
 #
-#   scripts/bench.sh (plain | dense | full | crowd | small | hot-shard) [bench flags]
+#   scripts/bench.sh (plain | six-core | dense | lean | full | crowd | small | hot-shard) [bench flags]
 #
 # The variables of shapes.sh change the cluster and the load. With several RATES, each
-# is run in turn on one preload. PROGRAM is the program to measure, by default this
-# checkout's, and LOADER the one that sends the load, by default the same. On Linux,
-# SERVER_CORES and LOAD_CORES pin them, as in 0-5. DEV_FLAGS go to `shardroot dev`.
+# is run in turn on one preload, until MISSES in a row have broken a service limit.
+# PROGRAM is the program to measure, by default this checkout's, and LOADER the one
+# that sends the load, by default the same. On Linux, SERVER_CORES and LOAD_CORES pin
+# them, as in 0-5. DEV_FLAGS go to `shardroot dev`.
 set -euo pipefail
 scripts=$(dirname "$0") name=${1:-plain}
 shift || true
@@ -58,10 +59,13 @@ if [ "$(uname)" = Linux ]; then
 	started+=($!)
 fi
 
-round=0
+cores=$(${SERVER_CORES:+taskset -c "$SERVER_CORES"} nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+round=0 missed=0
 for rate in $RATES; do
 	status=0
 	bench --rate "$rate" --duration "$DURATION" --round $((++round)) "$@" >"$work/report" || status=$?
-	with_samples "$work/samples" <"$work/report"
+	with_samples "$work/samples" <"$work/report" | jq -c ".offered_per_s = $rate" | with_limits "$cores" | tee "$work/judged"
 	((status == 0)) || exit "$status"
+	missed=$(jq -s "if last.broken_limits == [] then 0 else $missed + 1 end" "$work/judged")
+	[ "$missed" != "${MISSES:-}" ] || break
 done

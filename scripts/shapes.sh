@@ -8,15 +8,19 @@ shape() {
 	load_flags=() server_flags=()
 	case $1 in
 	plain | registry) ;;
+	six-core) # The plain shape, scaled down.
+		: "${NODES:=3}" "${SHARDS:=512}" "${PAGE_RECORDS:=48}" "${RECORDS:=4000000}"
+		;;
 	hot-shard)
 		: "${SHARDS:=1}" "${MAX_SHARDS:=1}" "${SLOTS:=4096}" "${NODES:=3}" "${RECORDS:=366000}" "${PAGE_RECORDS:=128}" "${DURATION:=30s}"
 		load=hot-shard
 		;;
-	dense)
+	dense | lean)
 		: "${NODES:=3}" "${RECORDS:=$((NODES * 32 * 366000))}" "${SLOTS:=4096}" "${PAGE_RECORDS:=128}" "${RATES:=48000}"
 		: "${SHARDS:=$(((RECORDS + 365999) / 366000))}" "${MAX_SHARDS:=$SHARDS}"
-		local held=$((RECORDS * 3 / NODES))
-		: "${MEMORY:=$((256 + (held * 32 >> 20)))MiB}" "${LIMIT_BYTES:=$((held * 64))}"
+		local held=$((RECORDS * 3 / NODES)) record_bytes=64
+		[ "$1" = dense ] || record_bytes=32
+		: "${MEMORY:=$((256 + (held * record_bytes >> 20)))MiB}" "${LIMIT_BYTES:=$((held * 64))}"
 		load_flags=(--sorted)
 		;;
 	full)
@@ -35,7 +39,7 @@ shape() {
 		server_flags=(--cores 1)
 		;;
 	*)
-		echo "there is no shape $1; want plain, dense, full, crowd, small or hot-shard" >&2
+		echo "there is no shape $1; want plain, six-core, dense, lean, full, crowd, small or hot-shard" >&2
 		exit 2
 		;;
 	esac
@@ -62,4 +66,16 @@ with_samples() {
 				peak_memory_bytes: peak(.resident_bytes + .file_cache_bytes), peak_disk_bytes: peak(.disk_bytes)
 			}
 		else . end'
+}
+
+# with_limits CORES adds to the report on standard input the share of so many cores that
+# the servers used, and the service limits that they broke, the furthest first.
+with_limits() {
+	jq -c --argjson cores "$1" '
+		.cores_busy_percent = (.server_cpu_s / ([.seconds, 1] | max) / $cores * 100 | round) |
+		.broken_limits = ({
+			roots: (.max_root_gap_ms / 3000), acks: (.ack_p99_ms / 3000), reads: (.read_p99_ms / 25),
+			old_reads: (.old_read_p99_ms / 100), ranges: (.range_p99_ms / 100),
+			refused: (.refused * 1000 / ([.sealed + .reads + .refused, 1] | max))
+		} | to_entries | map(select(.value > 1)) | sort_by(-.value) | map(.key))'
 }
