@@ -1,0 +1,108 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
+)
+
+// This file gets an Apply its pages, from memory or from the disk.
+
+// fetch gives each draft its entries, and then passes it to use. Unless it has a cached
+// page, they are only lent, so that each such page is worked on in the same few kilobytes.
+func (b *application) fetch(drafts []draft, use func(k int, d *draft)) error {
+	b.cache.mu.Lock()
+	for k := range drafts {
+		drafts[k].find(b.cache)
+	}
+	b.cache.mu.Unlock()
+	var g gatherer
+	for k := range drafts {
+		d := &drafts[k]
+		if d.present {
+			continue
+		}
+		if b.store.recall(b.cache, b.checker, b.from, d.from, entries.DropLeaves) {
+			d.cachedPage = newCachedPage(d.digest, b.checker.spare, b.from.Seq())
+		} else {
+			if g.Reader == nil {
+				g = b.store.newGatherer(b.from)
+				defer g.Release()
+				g.Yield()
+			}
+			g.want(d.from, rows.Heads)
+		}
+	}
+	if g.Reader != nil {
+		if err := g.Run(); err != nil {
+			return g.explain(err)
+		}
+	}
+	number := 0
+	prefetch.Slice(drafts[0].entries)
+	for k := range drafts {
+		// The next page comes from memory while this one is worked on.
+		if k+1 < len(drafts) {
+			b.nextPage.Start(drafts[k+1].entries)
+			prefetch.Value(drafts[k+1].crown)
+		}
+		if d := &drafts[k]; !d.present {
+			if err := b.readPage(&g, d, g.Stretches(number)); err != nil {
+				return g.explain(err)
+			}
+			number++
+		}
+		use(k, &drafts[k])
+		b.nextPage.Finish()
+	}
+	return nil
+}
+
+// readPage gives a draft its entries from the disk, checked against its slot.
+func (b *application) readPage(g *gatherer, d *draft, items []rows.Item) error {
+	s, v, h := b.store, b.from, b.checker
+	s.pageReads.Add(1)
+	b.read = g.page(b.read[:0], h, d.from, items)
+	h.Reset()
+	d.entries, d.count = b.read, int32(h.AddBare(v.dir.fence(d.from), v.dir.fence(d.to), b.read))
+	h.Forest.Hash()
+	if h.GiveLeaves(); !b.cache.knows(d.slot, &d.digest, h.Sums[0]) {
+		if err := h.check(&s.params, v, d.from, d.entries); err != nil {
+			return err
+		}
+	}
+	if b.cache.admits(d.slot, len(d.entries)) {
+		d.cachedPage = newCachedPage(d.digest, d.entries, v.Seq())
+	}
+	return nil
+}
+
+// find gives d the cached page in its slot, if that has d's digest. The caller holds b.mu.
+func (d *draft) find(b *shardCache) {
+	if p := b.at(d.slot); p != nil && p.digest == d.digest {
+		d.cachedPage = *p
+	}
+}
+
+// loadDraft returns a draft of one more page, with entries of its own.
+func (b *application) loadDraft(i int) (draft, error) {
+	drafts := []draft{newDraft(b.from, i)}
+	err := b.fetch(drafts, func(_ int, d *draft) {
+		if !d.present {
+			d.entries, d.present = slices.Clone(d.entries), true
+		}
+	})
+	return drafts[0], err
+}
+
+// restore gives a draft that was hashed and forgotten its entries again.
+func (b *application) restore(d *draft) error {
+	if d.present {
+		return nil
+	}
+	old, err := b.loadDraft(d.from)
+	changes := within(b.changes, b.from.dir.fence(d.from), b.from.dir.fence(d.to))
+	d.entries, d.present = entries(nil).AddChanged(slices.Clone(old.entries), changes), true
+	return err
+}
