@@ -218,7 +218,10 @@ guard "an earlier release's retractions" internal/node/store TestFoldersOfReleas
 	internal/node/store/rows/amendments.go 's.retract(after)' ''
 
 guard "refilling a store for its WAL" internal/testing/sim TestEveryMemberSetsItsStoreAside \
-	internal/node/recovery/builder.go 'a.refill && ' 'false && '
+	internal/node/recovery/builder.go 'if a.refill {' 'if false {'
+
+guard "reloading a former holder for its WAL" internal/testing/sim TestAFormerHolderReplaysItsWAL \
+	internal/node/recovery/queue.go 'case c.stranded() && ' 'case false && '
 
 guard "reporting shards that only a folder has" internal/testing/sim TestAShardThatOnlyAFolderHas \
 	internal/node/unread.go 'n.shard(number).FoundAside()' ''

@@ -1,5 +1,5 @@
 # A former holder is never refilled from the folder that it has set aside
-State: open
+State: fixed
 Kind: broken promise
 Found by: reading the code, and then the simulation
 
@@ -10,4 +10,9 @@ It is the same if a pin keeps the node listed, and a restart of the node does no
 
 **Cause, by reading.** `Asides.Refill` brings a shard back from a folder, for the WAL to go on from. Only a repair that has failed calls it, and a former holder never repairs.
 
-**Test.** `TestAFormerHolderIsRefilledFromItsFolder`, in the simulation.
+**Fix** (`node/recovery/fallback.go`). Going back to one's own store was a step of a failed repair. It is now also a chore of its own, for a former holder that has no base and has batches
+which its store lacks. That copy is refilled, if there are folders, and loaded again, after the same doubling wait.
+
+**Test.** `TestAFormerHolderReplaysItsWALOnceItsDiskReadsAgain`, in the simulation. Its three cases with a folder failed before; a brief fault never did.
+
+**Cost.** A former holder whose damage lasts tries again every 32 s until it is released.

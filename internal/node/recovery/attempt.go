@@ -64,7 +64,7 @@ func (m *Manager) newAttempt(c *Copy) *attempt {
 	if c.Serves() || c.state == Unchecked {
 		a.slice = c.slice
 	}
-	if c.chore == loading || c.chore == checking {
+	if c.chore < repairing {
 		return a
 	}
 	a.chore, a.sources = repairing, m.host.Sources(c)
@@ -103,6 +103,8 @@ func (m *Manager) finishAttempt(a *attempt, err error) {
 		m.finishLoad(a, err)
 	case checking:
 		m.finishCheck(c, err)
+	case refilling:
+		m.finishRefill(a)
 	default:
 		m.finishRepair(a, err)
 	}

@@ -70,7 +70,7 @@ type attempt struct {
 	// oldestID is the oldest epoch that a request id may still name.
 	oldestID uint64
 	ownNotes [][]byte
-	// refill has a repair that fails take what it can from the folders that are set aside, for the WAL to go on from.
+	// refill has a repair that fails go on to [Builder.refill].
 	refill bool
 
 	// stored says that the store has the shard, as of the batch storedSeq.
@@ -98,6 +98,8 @@ func (b *Builder) build(attempts []*attempt) error {
 			a.err = b.load(a)
 		case a.chore == checking:
 			_, _, a.err = b.Store.Load(a.state.Shard)
+		case a.chore == refilling:
+			b.refill(a)
 		case a.state.Cut.Seq > 0:
 			a.err = b.repair(a)
 		default:
@@ -190,12 +192,19 @@ func (b *Builder) repair(a *attempt) error {
 	if b.Asides.Offer(state.Shard, state.Cut.Seq, run) || b.LastResort != nil && b.LastResort(state, run) {
 		return nil
 	}
-	if a.refill && b.Asides.Refill(state.Shard) {
-		a.storedSeq, a.stored = b.Store.StoredSeq(state.Shard)
-		a.partly = true
+	if a.refill {
+		b.refill(a)
 	}
 	a.early = early && !errors.Is(errs, ErrOversized) // It would be as large from a peer that has yet to store it.
 	return errs
+}
+
+// refill takes what it can of the shard from the folders that are set aside, for the WAL to go on from.
+func (b *Builder) refill(a *attempt) {
+	if b.Asides.Refill(a.state.Shard) {
+		a.storedSeq, a.stored = b.Store.StoredSeq(a.state.Shard)
+		a.partly = true
+	}
 }
 
 // checker returns the test that slot values are those of a sealed cut.

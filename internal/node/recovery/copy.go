@@ -18,7 +18,8 @@ import (
 //	           └──no job uses it── Damaged <── any copy that is loaded, computed or read
 //
 // A repair begins by giving up the base, which makes a copy Unusable, or Behind if it serves. One that no
-// peer repairs is Stored again, if its store and its batches lead to the sealed cut. The upper half of a
+// peer repairs is Stored again, if its store and its batches lead to the sealed cut. So is a former holder,
+// which is never repaired, if it has batches that its store lacks. The upper half of a
 // split starts as Unchecked if its parent is, and otherwise as Replaying.
 type State uint8
 
@@ -44,8 +45,9 @@ type chore uint8
 const (
 	idle chore = iota
 	computing
-	loading  // its page list, which is quick
-	checking // all its pages against that list
+	loading   // its page list, which is quick
+	checking  // all its pages against that list
+	refilling // a former holder, from the folders that are set aside
 	repairing
 	outrun // repairing, but it has given up the batches since its cut, and takes no more
 )

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/setup"
+	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
 
@@ -33,6 +34,11 @@ type fallback struct {
 // due reports whether the next repair that fails will have the shard loaded instead, if its store leads to the sealed cut.
 func (f *fallback) due(now time.Duration) bool { return f.dueAt != 0 && now >= f.dueAt }
 
+func (f *fallback) nextWait() time.Duration {
+	f.wait = min(max(2*f.wait, minFallbackWait), maxFallbackWait)
+	return f.wait
+}
+
 // passing reports whether an error is the machine's, and so says nothing of the replica's data.
 func passing(err error) bool {
 	_, system := errors.AsType[syscall.Errno](err)
@@ -52,15 +58,36 @@ func (m *Manager) tryLater(c *Copy, err error) {
 func (m *Manager) fallBack(a *attempt) bool {
 	c, f, now := a.copy, &a.copy.fallback, m.env.Now()
 	if f.dueAt == 0 {
-		f.wait = min(max(2*f.wait, minFallbackWait), maxFallbackWait)
-		f.dueAt = now + f.wait
+		f.dueAt = now + f.nextWait()
 	}
 	if !f.due(now) || !a.stored || c.state == Damaged || !c.Reaches(a.storedSeq) {
 		return false
 	}
-	f.dueAt, f.replayTo, c.state = 0, c.State().Cut.Seq, Stored
-	m.host.Withdrawn(c)
+	m.reload(c)
 	return true
+}
+
+// reload has a copy without a base begin again from its store, as it would after a start.
+func (m *Manager) reload(c *Copy) {
+	c.fallback.dueAt, c.fallback.replayTo, c.state = 0, c.State().Cut.Seq, Stored
+	m.host.Withdrawn(c)
+}
+
+// stranded reports whether c is a former holder with batches that its store lacks, and no base to apply
+// them to. No repair comes for it, yet those batches may be the only way to the shard's sealed cut.
+func (c *Copy) stranded() (found bool) {
+	if c.listed && !c.Follows() && c.Base() == nil {
+		c.Batches(func(b *replica.Batch) { found = found || b.Seq > c.storedSeq })
+	}
+	return found
+}
+
+// finishRefill has a stranded copy loaded, if the store has anything of it by now.
+func (m *Manager) finishRefill(a *attempt) {
+	c := a.copy
+	if c.retryAt = m.env.Now() + c.fallback.nextWait(); a.stored && c.state != Damaged {
+		m.reload(c)
+	}
 }
 
 // halfIsBusy reports whether a shard that c would split off is in the midst of a repair. The

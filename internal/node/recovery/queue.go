@@ -95,6 +95,8 @@ func (m *Manager) Review(c *Copy) {
 		return
 	case c.state == Stored:
 		chore = loading
+	case c.stranded() && !m.replays(c) && m.host.MayRepair(c):
+		chore = refilling
 	case !c.listed || !c.Follows() || !m.host.MayRepair(c) || m.ahead(c):
 		return
 	case c.Base() != nil && !m.leftBehind(c):

@@ -19,8 +19,8 @@ type Quorum func(keepers int) int
 // Majority is more than half.
 func Majority(keepers int) int { return keepers/2 + 1 }
 
-// Founding is the quorum that a founder prepares its ballot with: two thirds, and at least three. It shares two or
-// more keepers with every Majority, so that one may go back.
+// Founding is the quorum that a founder prepares its ballot with: two thirds, and at least three.
+// [Committee.Keeping] is chosen to overlap it.
 func Founding(keepers int) int { return min(keepers, max(MinKeepers, (2*keepers+2)/3)) }
 
 // A Committee names the keepers at one point of the log. Its lists ascend, and are never changed in place.

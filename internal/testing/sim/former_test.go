@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
 // In these scenarios node 2 is replaced, and the shard stands still for some epochs. Its members
@@ -160,4 +163,63 @@ func TestADamagedFormerHolderIsAwaitedOnlyForItsOwnCuts(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The shard has left node 3, and its members lose their disks. Node 3 has the last cut
+// only in its WAL, and starts while its disk fails the reads of the rest.
+func TestAFormerHolderReplaysItsWALOnceItsDiskReadsAgain(t *testing.T) {
+	for name, test := range map[string]struct {
+		files         []string
+		aside, pinned bool
+	}{
+		"set aside":         {files: []string{""}, aside: true},
+		"set aside, pinned": {files: []string{""}, aside: true, pinned: true},
+		"rows set aside":    {files: []string{".rows", ".table"}, aside: true},
+		"rows, briefly":     {files: []string{".rows", ".table"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := oneShard
+			l.nodes, l.window = 4, 4
+			l.planner = func(c *cluster) sealer.Planner { return plannerFunc(c.move) }
+			c := scenario(t, l)
+			p := c.nodes[2]
+			if test.pinned {
+				c.pin(c.epoch())
+			}
+			c.leaveLastCutInWAL(p)
+			c.await("the move", func() bool { return slices.Contains(c.shard().Leaving, p.ID) })
+			if !test.pinned {
+				c.await("the release", func() bool { return !slices.Contains(c.shard().Holders(), p.ID) })
+			}
+			c.mover = 0
+			for _, id := range c.shard().Members {
+				c.replaceDisk(c.process(id), sim.NewFiles())
+			}
+			var failing []string
+			for _, part := range test.files {
+				failing = append(failing, p.storeFiles(part)...)
+			}
+			c.spoilSectors(p, failing...)
+			p.resume()
+			if c.Run(30 * time.Second); test.aside {
+				c.Run(store.Lasting)
+				c.awaitAside(p)
+			}
+			p.Disk.Fault = nil
+			c.Run(2 * time.Minute)
+			c.must(c.ask(c.nodes[0], c.recount(c.epoch()-1, c.shard())))
+		})
+	}
+}
+
+// leaveLastCutInWAL cuts p's power before it hears of a write's seal, and begins to move the shard off it.
+func (c *cluster) leaveLastCutInWAL(p *process) {
+	c.seals(62) // The WAL lets go of the earlier batches.
+	c.Blocked = func(_, to wire.Peer, m wire.Message) bool {
+		_, notice := m.(*wire.Notice)
+		return notice && to == p.ID
+	}
+	c.put(keyName(0))
+	p.stop()
+	c.Blocked, c.mover = nil, p.ID
 }

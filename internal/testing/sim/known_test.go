@@ -4,50 +4,13 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/store"
-	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
 // These scenarios show bugs that are still open.
-
-// The shard has left node 3, and its members lose their disks. Node 3 has the last cut in its WAL,
-// and the rest in a folder that it has set aside.
-func TestAFormerHolderIsRefilledFromItsFolder(t *testing.T) {
-	l := oneShard
-	l.nodes, l.window = 4, 4
-	l.planner = func(c *cluster) sealer.Planner { return plannerFunc(c.move) }
-	c := scenario(t, l)
-	p := c.nodes[2]
-	c.seals(62) // The WAL lets go of the batches.
-	c.Blocked = func(_, to wire.Peer, m wire.Message) bool {
-		_, notice := m.(*wire.Notice)
-		return notice && to == p.ID
-	}
-	c.put(keyName(0))
-	p.stop()
-	c.Blocked, c.mover = nil, p.ID
-	c.await("the release", func() bool { return !slices.Contains(c.shard().Holders(), p.ID) })
-	c.mover = 0
-	for _, id := range c.shard().Members {
-		c.replaceDisk(c.process(id), sim.NewFiles())
-	}
-	c.spoilSectors(p, p.storeFiles("")...)
-	p.resume()
-	c.Run(store.Lasting + 30*time.Second)
-	c.awaitAside(p)
-	p.Disk.Fault = nil
-	c.Run(2 * time.Minute)
-	shown := c.ask(c.nodes[0], c.recount(c.epoch()-1, c.shard()))
-	if shown != nil && len(p.asideFiles("")) == 0 {
-		t.Error("the folder has been deleted")
-	}
-	known.Bug(t, "former-holder-is-not-refilled", shown)
-}
 
 // Nodes 1 and 3 attest a write. Node 3 starts again with a damaged store, and is repaired from node 1,
 // which gives no ids and then loses its disk.

@@ -3,7 +3,7 @@
 // The keepers are the nodes of a committee, and the sealers themselves. Whatever keeps an entry shares two or more
 // of them, on different machines, with whatever lets a group be founded:
 //
-//	kept:    a majority of the committee, or enough of it to meet each founding quorum and every sealer
+//	kept:    a keeping quorum of the committee, or enough of it to meet each founding quorum and every sealer
 //	founded: a founding quorum of the committee, and a majority of the sealers
 package quorum
 
@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// patience is how long a majority is waited for, where fewer would do.
+	// patience is how long a keeping quorum is waited for, where fewer would do.
 	patience = 500 * time.Millisecond
 	// lostSilence is how long a keeper that is named as lost must fail to answer, before it counts as agreeing.
 	lostSilence = time.Second
