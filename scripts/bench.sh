@@ -2,7 +2,7 @@
 # Starts a cluster on this machine, runs one benchmark on it and stops it. The last
 # line of output is the report, in JSON. It needs jq, and up to 50 GB of disk.
 #
-#   scripts/bench.sh (plain | six-core | dense | lean | full | crowd | small | hot-shard) [bench flags]
+#   scripts/bench.sh (plain | six-core | read-heavy | dense | lean | full | crowd | small | hot-shard) [bench flags]
 #
 # The variables of shapes.sh change the cluster and the load. With several RATES, each
 # is run in turn on one preload, until MISSES in a row have broken a service limit.

@@ -8,8 +8,12 @@ shape() {
 	load_flags=() server_flags=()
 	case $1 in
 	plain | registry) ;;
-	six-core) # The plain shape, scaled down.
+	six-core | read-heavy) # The plain shape, scaled down.
 		: "${NODES:=3}" "${SHARDS:=512}" "${PAGE_RECORDS:=48}" "${RECORDS:=4000000}"
+		if [ "$1" = read-heavy ]; then
+			: "${RATES:=16000}"
+			load_flags=(--reads-per-write "${READS_PER_WRITE:-3}")
+		fi
 		;;
 	hot-shard)
 		: "${SHARDS:=1}" "${MAX_SHARDS:=1}" "${SLOTS:=4096}" "${NODES:=3}" "${RECORDS:=366000}" "${PAGE_RECORDS:=128}" "${DURATION:=30s}"
@@ -39,7 +43,7 @@ shape() {
 		server_flags=(--cores 1)
 		;;
 	*)
-		echo "there is no shape $1; want plain, six-core, dense, lean, full, crowd, small or hot-shard" >&2
+		echo "there is no shape $1; want plain, six-core, read-heavy, dense, lean, full, crowd, small or hot-shard" >&2
 		exit 2
 		;;
 	esac

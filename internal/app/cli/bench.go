@@ -45,7 +45,7 @@ type benchFlags struct {
 	startAt             int64
 	keyBytes, epochs    int
 	publishers, txnKeys int
-	rate                float64
+	rate, readsPerWrite float64
 	zipf                bool
 }
 
@@ -63,7 +63,8 @@ func benchCommand(a *app) *cobra.Command {
 	f.IntVar(&b.spec.Records, "records", 100_000, "records to preload (hot-shard: 366000)")
 	f.Float64Var(&b.rate, "rate", 2000, "writes a second (hot-shard: reads a second)")
 	f.Float64Var(&b.spec.WriteRate, "write-rate", 1000, "hot-shard: writes a second")
-	f.Float64Var(&b.spec.ReadRate, "read-rate", 0, "all but hot-shard: reads a second (default a quarter of --rate)")
+	f.Float64Var(&b.spec.ReadRate, "read-rate", 0, "all but hot-shard: reads a second (default by --reads-per-write)")
+	f.Float64Var(&b.readsPerWrite, "reads-per-write", 0.25, "all but hot-shard: reads for each write")
 	f.DurationVar(&b.spec.Duration, "duration", 30*time.Second, "length of the timed run; 0 only preloads")
 	f.Uint64Var(&b.spec.Seed, "seed", 0, "chooses the keys and values (default random)")
 	f.IntVar(&b.spec.ValueBytes, "value-bytes", 200, "mean size of a value")
@@ -86,6 +87,7 @@ func benchCommand(a *app) *cobra.Command {
 	f.IntVar(&b.spec.Round, "round", 0, "1, 2, ...: skip the preload, which an earlier command with this --seed and --duration 0 made")
 	f.DurationVar(&b.options.Interval, "interval", 0, "also report this often")
 	cmd.MarkFlagsMutuallyExclusive("load", "trace")
+	cmd.MarkFlagsMutuallyExclusive("read-rate", "reads-per-write")
 	return cmd
 }
 
@@ -130,7 +132,7 @@ func (b *benchFlags) build(cmd *cobra.Command, a *app) (bench.Load, error) {
 			s.Records = hotShardRecords
 		}
 	} else if s.WriteRate = b.rate; !given("read-rate") {
-		s.ReadRate = b.rate / 4
+		s.ReadRate = b.rate * b.readsPerWrite
 	}
 	switch {
 	case s.Records < s.Parts || b.rate <= 0 || s.WriteRate < 0 || s.ReadRate < 0 || s.PreloadRate < 0 || s.Duration < 0 || s.Round < 0 || b.publishers < 0:
@@ -183,7 +185,7 @@ func (b *benchFlags) refuseIdleFlags(cmd *cobra.Command) error {
 	hotOnly, whenHot := []string{"zipf", "epochs", "write-rate"}, "with --load hot-shard"
 	switch {
 	case b.trace != "":
-		return refuseFlags(cmd, "on a trace", append(hotOnly, "records", "rate", "read-rate", "value-bytes", "key-bytes", "keys", "prefix", "preload-rate", "hex", "txn-keys")...)
+		return refuseFlags(cmd, "on a trace", append(hotOnly, "records", "rate", "read-rate", "reads-per-write", "value-bytes", "key-bytes", "keys", "prefix", "preload-rate", "hex", "txn-keys")...)
 	case b.keys != "random" && b.keys != "ascending":
 		if err := refuseFlags(cmd, "on a file of names", "prefix", "key-bytes", "hex"); err != nil {
 			return err
@@ -196,7 +198,7 @@ func (b *benchFlags) refuseIdleFlags(cmd *cobra.Command) error {
 		return err
 	}
 	if b.load == "hot-shard" {
-		return refuseFlags(cmd, whenHot, "read-rate")
+		return refuseFlags(cmd, whenHot, "read-rate", "reads-per-write")
 	}
 	return refuseFlags(cmd, "but "+whenHot, hotOnly...)
 }
@@ -283,11 +285,12 @@ func (b *benchFlags) report(ctx context.Context, a *app, config client.Config, l
 	}
 	err = a.print(r, "writes   %.0f sealed/s, %.0f superseded/s; acknowledged in %s (p50), %s (p99)\n"+
 		"reads    %.0f/s; %s (p50), %s (p99); p99 for older epochs %s, for ranges %s\n"+
+		"         p99 in the first 2 s %s, in the worst 2 s afterwards %s\n"+
 		"roots    at most %s apart\n%s"+
 		"checks   %d refused, %d wrong answers, %d proofs verified%s",
 		r.SealedPerS, r.SupersededPerS, millis(r.AckP50MS), millis(r.AckP99MS),
 		r.ReadsPerS, millis(r.ReadP50MS), millis(r.ReadP99MS), millis(r.OldReadP99MS), millis(r.RangeP99MS),
-		millis(r.MaxRootGapMS), servers,
+		millis(r.FirstReadP99MS), millis(r.WorstReadP99MS), millis(r.MaxRootGapMS), servers,
 		r.Refused, r.WrongAnswers, r.ProofsVerified, &failures)
 	if r.WrongAnswers > 0 {
 		return errors.Join(err, fmt.Errorf("%d answers were wrong", r.WrongAnswers))

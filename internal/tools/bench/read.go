@@ -33,7 +33,7 @@ func (r *runner) startRead(ctx context.Context, op Op) {
 		timing = rangeReads
 	}
 	if r.reading.Load() >= maxReads {
-		r.fail(timing, "read: too many under way")
+		r.failRead(timing, op.At, "too many under way")
 		return
 	}
 	r.reading.Add(1)
@@ -58,13 +58,22 @@ func (r *runner) endRead(timing int, due time.Duration, check func() *Evidence, 
 	defer r.underWay.Done()
 	r.reading.Add(-1)
 	if err != nil {
-		r.fail(timing, "read: "+err.Error())
+		r.failRead(timing, due, err.Error())
 		return
 	}
-	r.meter.latency[timing].add(time.Since(r.start) - due)
+	latency := time.Since(r.start) - due
+	if r.meter.latency[timing].add(latency); timing != rangeReads {
+		r.meter.stretches.at(due).add(latency)
+	}
 	r.meter.read.Add(1)
 	if rand.Float64() < r.options.VerifyShare {
 		r.underWay.Go(func() { r.verify(check) })
+	}
+}
+
+func (r *runner) failRead(timing int, due time.Duration, cause string) {
+	if r.fail(timing, "read: "+cause); timing != rangeReads {
+		r.meter.stretches.at(due).fail()
 	}
 }
 

@@ -28,6 +28,7 @@ type meter struct {
 	latency                                  [timings]histogram
 	sealed, superseded, unknown, wrong, read atomic.Uint64
 	verified, proofBytes, committed          atomic.Uint64
+	stretches                                stretches
 }
 
 // A reading is a meter at one moment.
@@ -106,6 +107,8 @@ type Report struct {
 	Sealed            uint64         `json:"sealed"`
 	Transactions      uint64         `json:"transactions,omitempty"` // that were sealed; their writes are in Sealed
 	Reads             uint64         `json:"reads"`
+	FirstReadP99MS    float64        `json:"first_2s_read_p99_ms"` // of records and absences, at any epoch
+	WorstReadP99MS    float64        `json:"worst_2s_read_p99_ms"` // of the later stretches of two seconds
 	ProofsVerified    uint64         `json:"proofs_verified"`
 	MeanProofBytes    uint64         `json:"mean_proof_bytes"` // of records and absences, beyond the value
 	ServerCPUSeconds  float64        `json:"server_cpu_s"`

@@ -99,6 +99,7 @@ func Run(ctx context.Context, config client.Config, load Load, options Options) 
 	}
 	report.Figures = r.meter.reading().total(inTime, max(load.Duration, pace))
 	report.StartedAt, report.Sealed, report.Reads = r.start.Unix(), r.meter.sealed.Load(), r.meter.read.Load()
+	report.FirstReadP99MS, report.WorstReadP99MS = r.meter.stretches.firstMS, r.meter.stretches.worstMS
 	report.Transactions = r.meter.committed.Load()
 
 	r.readBack(ctx, load)
@@ -204,6 +205,7 @@ func (r *runner) send(ctx context.Context, load Load) (inTime *reading) {
 	watching, stop := context.WithCancel(ctx)
 	var watchers sync.WaitGroup
 	watchers.Go(func() { r.followRoots(watching) })
+	watchers.Go(func() { r.meter.stretches.follow(watching, r.start) })
 	watchers.Go(func() { r.reportIntervals(watching) })
 	watchers.Go(func() {
 		sleepUntil(watching, r.start.Add(load.Duration+ackLimit))
