@@ -152,7 +152,8 @@ func TestProofsNeedNoNetworkOrDisk(t *testing.T) {
 func TestTheClientBringsNoServer(t *testing.T) {
 	all := packages(t)
 	for _, imported := range reach(all, module+"client") {
-		if p := all[imported]; p != nil && p.layer != "Proofs" && p.layer != "Formats" || strings.Contains(imported, "pebble") {
+		own := strings.HasPrefix(imported, module+"internal/client/")
+		if p := all[imported]; p != nil && !own && p.layer != "Proofs" && p.layer != "Formats" || strings.Contains(imported, "pebble") {
 			t.Errorf("the client depends on %s", imported)
 		}
 	}

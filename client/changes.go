@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 
+	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -21,19 +23,19 @@ func (c *Client) changedSlots(ctx context.Context, shard verify.Shard, older, ne
 	}
 	q := r.query()
 	q.Shard, q.Since = httpwire.Some(uint64(shard.Number)), older.Epoch
-	a := newAsk(r, c.oldKeyPace, httpwire.PathChanges, &q, r.holders(shard.Lo),
-		func(_ context.Context, n *node, reply *httpwire.Answer) (err error) {
+	a := newAsk(r, c.asker.OldKeyPace, httpwire.PathChanges, &q, r.holders(shard.Lo),
+		func(_ context.Context, n *remote.Node, reply *httpwire.Answer) (err error) {
 			if slots, err = c.verifier.CheckChanges(shard.Number, older.Root, newer.Root, reply.Proof); err != nil {
-				return badProof(n, err)
+				return remote.BadProof(n, err)
 			}
 			return nil
 		})
-	a.blameless, a.slowerWay = !c.log.holds(older) || !c.log.holds(newer), slowerWay
-	if err := a.run(ctx, c); err != nil {
+	a.Blameless, a.SlowerWay = !c.log.holds(older) || !c.log.holds(newer), slowerWay
+	if err := a.Run(ctx, c.asker); err != nil {
 		return nil, err
 	}
 	if c.log.holds(newer) {
-		raise(&c.log.shown, newer.Epoch)
+		routing.Raise(&c.log.shown, newer.Epoch)
 	}
 	return slots, nil
 }

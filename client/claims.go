@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 
+	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -23,9 +25,9 @@ func (c *Client) Commitments(ctx context.Context, check func(Basis, []Commitment
 	if err != nil {
 		return err
 	}
-	r.raiseFloor(c.router.highest.Load())
-	return newAsk(r, c.bulkPace, httpwire.PathCommitments, new(r.query()), func(int) []*node { return c.anyNodes() },
-		func(ctx context.Context, n *node, reply *httpwire.Commitments) error {
+	r.raiseFloor(c.router.HighestFloor())
+	return newAsk(r, c.asker.BulkPace, httpwire.PathCommitments, new(r.query()), func(int) []*remote.Node { return c.router.AnyNodes() },
+		func(ctx context.Context, n *remote.Node, reply *httpwire.Commitments) error {
 			at, err := r.basis(ctx, n, &reply.Head)
 			if err != nil {
 				return err
@@ -35,13 +37,13 @@ func (c *Client) Commitments(ctx context.Context, check func(Basis, []Commitment
 				all[i] = Commitment{verify.Shard{Number: s.Shard, Lo: s.Lo, Hi: s.Hi}, s.Data.RawBytes()}
 			}
 			if err := check(at, all); err != nil {
-				return badProof(n, err)
+				return remote.BadProof(n, err)
 			}
 			if at.Signed != nil {
-				raise(&c.log.shown, at.Epoch)
+				routing.Raise(&c.log.shown, at.Epoch)
 			}
 			return nil
-		}).run(ctx, c)
+		}).Run(ctx, c.asker)
 }
 
 // A Page is what a node claims that a slot holds: the records in [Lo, Hi).
@@ -73,9 +75,9 @@ func (c *Client) Pages(ctx context.Context, epoch uint64, shard verify.Shard, st
 	}
 	q := httpwire.Query{Epoch: r.epoch, Shard: httpwire.Some(uint64(shard.Number)), Start: start, KeysOnly: keysOnly, Local: true}
 	piece := new(Pages)
-	err = newAsk(r, c.bulkPace, httpwire.PathPages, &q, r.holders(shard.Lo),
-		func(_ context.Context, n *node, reply *httpwire.Pages) error {
-			*piece = Pages{make([]Page, len(reply.Pages)), reply.Next, n.url}
+	err = newAsk(r, c.asker.BulkPace, httpwire.PathPages, &q, r.holders(shard.Lo),
+		func(_ context.Context, n *remote.Node, reply *httpwire.Pages) error {
+			*piece = Pages{make([]Page, len(reply.Pages)), reply.Next, n.URL}
 			for i, p := range reply.Pages {
 				piece.Pages[i] = Page{p.Slot, p.Lo, p.Hi, make([]PageRecord, len(p.Records))}
 				for j, record := range p.Records {
@@ -83,7 +85,7 @@ func (c *Client) Pages(ctx context.Context, epoch uint64, shard verify.Shard, st
 				}
 			}
 			return nil
-		}).run(ctx, c)
+		}).Run(ctx, c.asker)
 	if err != nil {
 		return nil, err
 	}

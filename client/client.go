@@ -11,6 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shardroot/shardroot/internal/client/asking"
+	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/net/signing"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -24,9 +27,6 @@ const (
 
 	minPendingBytes     = 2 * (maxMessageBytes + MaxValueBytes)
 	impatientCreditWait = 500 * time.Millisecond
-	// firstLatency is assumed until some latencies have been seen. It is long, so
-	// that a new client hears the primary, which has all that it has acknowledged.
-	firstLatency = 100 * time.Millisecond
 )
 
 // Options adjust a client. The zero value of each field means its default.
@@ -63,22 +63,19 @@ type Options struct {
 type Client struct {
 	options  Options
 	verifier *verify.Verifier
-	seeds    []*node
 
 	lifetime context.Context // It ends background work at Close.
 	end      context.CancelFunc
 	closed   atomic.Bool
 
-	directory  directory
-	router     router
-	downlink   link
+	asker      *asking.Asker
+	router     routing.Router
+	batcher    remote.Batcher
 	log        rootLog
 	witnessing witnessing
 	rights     rights
 	writer     *writer             // nil without a credential
 	starting   *semaphore.Weighted // held to fetch the first map and root
-
-	keyPace, hotKeyPace, oldKeyPace, rangePace, rootPace, mapPace, slowPace, bulkPace *pace
 }
 
 // Open returns a client with default options for the config file at path.
@@ -111,24 +108,26 @@ func New(config Config, options Options) (*Client, error) {
 	options.MaxPendingBytes = max(cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes), minPendingBytes)
 	c := &Client{options: options, verifier: verifier, starting: semaphore.NewWeighted(1)}
 	c.lifetime, c.end = context.WithCancel(context.Background())
-	c.directory.lifetime = c.lifetime
+	nodes := remote.NewDirectory(c.lifetime, options.ReadTimeout)
+	seeds, err := config.seeds(nodes, verifier.Key())
+	if err != nil {
+		return nil, fmt.Errorf("client config: %w", err)
+	}
+	c.asker = asking.New(asking.Config{
+		Lifetime: c.lifetime, Timeout: options.ReadTimeout, Directory: nodes, Seeds: seeds,
+		Shards: &c.router, OnBadAnswer: options.OnBadAnswer,
+	})
+	c.router.Start(c.asker, c.log.signed.Load, c.wakeWriter)
+	c.batcher = remote.Batcher{Unbatched: options.UnbatchedReads, Silence: c.asker.KeyPace.Silence, Have: c.log.have}
 	if err := c.useWitnesses(config.Witnesses); err != nil {
 		return nil, fmt.Errorf("client config: %w", err)
 	}
 	if err := c.log.start(verifier.Key(), options.KnownRoot, c.witnessing.policy); err != nil {
 		return nil, fmt.Errorf("known root: %w", err)
 	}
-	if err := c.useSeeds(config); err != nil {
-		return nil, fmt.Errorf("client config: %w", err)
-	}
 	if err := c.useCredential(config); err != nil {
 		return nil, err
 	}
-	for _, p := range []**pace{&c.keyPace, &c.hotKeyPace, &c.oldKeyPace, &c.rangePace, &c.rootPace, &c.mapPace} {
-		*p = newPace(firstLatency, maxHedgeDelay)
-	}
-	c.keyPace.shortest, c.keyPace.cost = minKeyHedgeDelay, keyHedgeCost
-	c.slowPace, c.bulkPace = newPace(maxHedgeDelay, maxHedgeDelay), newPace(maxHedgeDelay/2, maxBulkHedgeDelay)
 	return c, nil
 }
 
@@ -159,6 +158,10 @@ func (c *Client) useCredential(config Config) error {
 func (c *Client) Close() {
 	c.closed.Store(true)
 	c.end()
+	c.wakeWriter()
+}
+
+func (c *Client) wakeWriter() {
 	if c.writer != nil {
 		c.writer.wakeSoon()
 	}
@@ -168,7 +171,7 @@ func (c *Client) Close() {
 func (c *Client) Verifier() *verify.Verifier { return c.verifier }
 
 func (c *Client) isReady(needRoot bool) bool {
-	return c.router.current.Load() != nil && (!needRoot || c.log.have().Set)
+	return c.router.Table() != nil && (!needRoot || c.log.have().Set)
 }
 
 // ready makes sure that the client has a shard map, and with needRoot a root.
@@ -176,15 +179,15 @@ func (c *Client) ready(ctx context.Context, needRoot bool) error {
 	if c.isReady(needRoot) {
 		return nil
 	}
-	limited, cancel := context.WithTimeoutCause(ctx, c.options.ReadTimeout, errOwnTimeout)
+	limited, cancel := context.WithTimeoutCause(ctx, c.options.ReadTimeout, asking.ErrOwnTimeout)
 	defer cancel()
 	if err := c.starting.Acquire(limited, 1); err != nil {
 		return fmt.Errorf("wait for a seed node: %w", err)
 	}
 	defer c.starting.Release(1)
 	var group errgroup.Group
-	if c.router.current.Load() == nil {
-		group.Go(func() error { return c.loadRoutes(limited, true) })
+	if c.router.Table() == nil {
+		group.Go(func() error { return c.router.Load(limited, true) })
 	}
 	if needRoot && !c.log.have().Set {
 		group.Go(func() error { return c.pollRoot(limited) })

@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardroot/shardroot/internal/client/asking"
+	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -116,25 +118,25 @@ type DownShard struct {
 // Status asks any node for the cluster's health.
 func (c *Client) Status(ctx context.Context) (*Status, error) {
 	var status *Status
-	err := ask[Status]{
-		pace:  c.slowPace,
-		nodes: func(int) []*node { return c.anyNodes() },
-		fetch: func(ctx context.Context, n *node) (*Status, error) {
-			data, err := c.fetch(ctx, n, httpwire.PathStatus, &httpwire.Query{}, nil)
+	err := asking.Ask[Status]{
+		Pace:  c.asker.SlowPace,
+		Nodes: func(int) []*remote.Node { return c.router.AnyNodes() },
+		Fetch: func(ctx context.Context, n *remote.Node) (*Status, error) {
+			data, err := n.Fetch(ctx, httpwire.PathStatus, &httpwire.Query{}, nil)
 			if err != nil {
 				return nil, err
 			}
 			s := new(Status)
 			if err := json.Unmarshal(data, s); err != nil {
-				return nil, fmt.Errorf("%s: status: %w", n.url, err)
+				return nil, fmt.Errorf("%s: status: %w", n.URL, err)
 			}
 			return s, nil
 		},
-		accept: func(_ context.Context, _ *node, s *Status) error {
+		Accept: func(_ context.Context, _ *remote.Node, s *Status) error {
 			status = s
 			return nil
 		},
-	}.run(ctx, c)
+	}.Run(ctx, c.asker)
 	return status, err
 }
 
@@ -151,23 +153,23 @@ func (c *Client) Connect(ctx context.Context, start, end []byte) error {
 	var group errgroup.Group
 	group.SetLimit(connectAtOnce)
 	seen := map[string]bool{"": true}
-	t := c.router.current.Load()
-	for _, r := range t.routes[t.index(start):] {
-		if len(end) > 0 && bytes.Compare(r.lo, end) >= 0 {
+	t := c.router.Table()
+	for _, r := range t.Routes[t.Index(start):] {
+		if len(end) > 0 && bytes.Compare(r.Lo, end) >= 0 {
 			break
 		}
-		if seen[r.writeURL] || len(r.holders) == 0 {
+		if seen[r.WriteURL] || len(r.Holders) == 0 {
 			continue
 		}
-		seen[r.writeURL] = true
+		seen[r.WriteURL] = true
 		group.Go(func() error {
-			limited, cancel := context.WithTimeout(ctx, 4*dialTimeout)
+			limited, cancel := context.WithTimeout(ctx, 4*remote.DialTimeout)
 			defer cancel()
-			if !c.behindFront() {
-				_, _ = c.fetch(limited, r.holders[0], httpwire.PathLive, &httpwire.Query{}, nil)
+			if !c.asker.BehindFront() {
+				_, _ = r.Holders[0].Fetch(limited, httpwire.PathLive, &httpwire.Query{}, nil)
 			}
 			if c.writer != nil {
-				c.writer.connect(limited, r.writeURL)
+				c.writer.connect(limited, r.WriteURL)
 			}
 			return ctx.Err()
 		})
@@ -189,19 +191,19 @@ type Layout struct {
 
 // Layout fetches the current shard map.
 func (c *Client) Layout(ctx context.Context) (*Layout, error) {
-	if err := c.loadRoutes(ctx, false); err != nil {
+	if err := c.router.Load(ctx, false); err != nil {
 		return nil, err
 	}
-	t := c.router.current.Load()
-	layout := &Layout{Shards: make([]Placement, len(t.routes))}
-	for i, r := range t.routes {
-		layout.Shards[i].Shard = verify.Shard{Number: r.shard, Lo: slices.Clone(r.lo), Hi: slices.Clone(r.hi)}
-		for _, n := range r.holders {
-			layout.Shards[i].Holders = append(layout.Shards[i].Holders, n.url)
+	t := c.router.Table()
+	layout := &Layout{Shards: make([]Placement, len(t.Routes))}
+	for i, r := range t.Routes {
+		layout.Shards[i].Shard = verify.Shard{Number: r.Shard, Lo: slices.Clone(r.Lo), Hi: slices.Clone(r.Hi)}
+		for _, n := range r.Holders {
+			layout.Shards[i].Holders = append(layout.Shards[i].Holders, n.URL)
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(t.peers)) {
-		p := Process{Name: id.String(), URL: t.peers[id].URL, PeerAddress: t.peers[id].Addr}
+	for _, id := range slices.Sorted(maps.Keys(t.Peers)) {
+		p := Process{Name: id.String(), URL: t.Peers[id].URL, PeerAddress: t.Peers[id].Addr}
 		if id.IsSealer() {
 			layout.Sealers = append(layout.Sealers, p)
 		} else {

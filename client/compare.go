@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
@@ -106,12 +107,12 @@ func (c comparison) divide(ctx context.Context, pages []watchedPage) (same, chan
 // the older. One that was given a shard later needs a sealer for that, and without one says unavailable. Any other
 // refusal may pass, and is no reason to ask for more, least of all from an overloaded node.
 func cannotCompare(err error) bool {
-	return lacksEpoch(err) || codeOf(err) == httpwire.NotFound || codeOf(err) == httpwire.Unavailable
+	return lacksEpoch(err) || remote.CodeOf(err) == httpwire.NotFound || remote.CodeOf(err) == httpwire.Unavailable
 }
 
 // lacksEpoch reports whether err says that no node has one of the two epochs.
 func lacksEpoch(err error) bool {
-	return codeOf(err) == httpwire.OutsideWindow || codeOf(err) == httpwire.NotHeld
+	return remote.CodeOf(err) == httpwire.OutsideWindow || remote.CodeOf(err) == httpwire.NotHeld
 }
 
 func newPageBatch(pages []watchedPage) *pageBatch {
@@ -182,19 +183,19 @@ func (c comparison) diff(ctx context.Context, b *pageBatch) (ranges []verify.Ran
 	}
 	q, body := r.query(), codec.Append(nil, &httpwire.Spans{Spans: b.spans})
 	q.Since, q.KeysOnly = c.older.Epoch, c.keysOnly
-	a := newAsk(r, c.client.bulkPace, httpwire.PathDiff, &q, r.holders(b.spans[0].Start),
-		func(_ context.Context, n *node, reply *httpwire.Answer) (err error) {
+	a := newAsk(r, c.client.asker.BulkPace, httpwire.PathDiff, &q, r.holders(b.spans[0].Start),
+		func(_ context.Context, n *remote.Node, reply *httpwire.Answer) (err error) {
 			if ranges, err = c.client.verifier.CheckDiff(c.newer.Root, b.spans, b.held, c.keysOnly, reply.Proof); err != nil {
-				return badProof(n, err)
+				return remote.BadProof(n, err)
 			}
 			return nil
 		})
-	a.blameless = false // Both roots are signed.
-	a.slowerWay = cannotCompare
-	a.fetch = func(ctx context.Context, n *node) (*httpwire.Answer, error) {
-		return fetchBinary[httpwire.Answer](ctx, c.client, n, httpwire.PathDiff, q, body)
+	a.Blameless = false // Both roots are signed.
+	a.SlowerWay = cannotCompare
+	a.Fetch = func(ctx context.Context, n *remote.Node) (*httpwire.Answer, error) {
+		return remote.FetchBinary[httpwire.Answer](ctx, n, httpwire.PathDiff, q, body)
 	}
-	err = a.run(ctx, c.client)
+	err = a.Run(ctx, c.client.asker)
 	return ranges, err
 }
 

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/jsonobject"
 	"github.com/shardroot/shardroot/internal/net/pki"
@@ -142,4 +143,25 @@ func (c Config) TLS() (*tls.Config, error) {
 		return nil, fmt.Errorf("client config: %w", err)
 	}
 	return credential.ClientConfig(func(id pki.Identity) bool { return id.Role == pki.Node }), nil
+}
+
+// seeds returns the nodes that a client starts from. With a front it has no others.
+func (c Config) seeds(d *remote.Directory, key *verify.RegistryKey) (seeds []*remote.Node, err error) {
+	if c.Front != "" {
+		if seeds, err = d.FrontNodes(c.Front, key.Fingerprint()); err != nil {
+			return nil, fmt.Errorf("front: %w", err)
+		}
+		return seeds, nil
+	}
+	for _, seed := range c.Seeds {
+		n, err := d.Node(seed)
+		if err != nil {
+			return nil, fmt.Errorf("seeds: %w", err)
+		}
+		seeds = append(seeds, n)
+	}
+	if len(seeds) == 0 {
+		return nil, errors.New("it has no seeds and no front")
+	}
+	return seeds, nil
 }

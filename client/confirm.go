@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/shardroot/shardroot/internal/client/asking"
+	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -21,7 +23,7 @@ type decision struct{ writes []*pending }
 func (p *pending) unconfirmed(signed uint64) bool { return p.decided() && p.last.epoch > signed }
 
 // conclude settles writes that a node has answered, each once its epoch is known to be signed.
-func (w *writer) conclude(answered []*pending, from []*node) {
+func (w *writer) conclude(answered []*pending, from []*remote.Node) {
 	held, epoch, signed := new(decision), uint64(0), w.client.log.signed.Load()
 	answered = slices.DeleteFunc(answered, func(p *pending) bool {
 		if !p.unconfirmed(signed) {
@@ -52,7 +54,7 @@ func (w *writer) settleInTurn(writes []*pending) {
 }
 
 // confirm settles a decision whose last epoch is that. A decision that no root bears out resolves nothing.
-func (w *writer) confirm(held *decision, epoch uint64, from []*node) {
+func (w *writer) confirm(held *decision, epoch uint64, from []*remote.Node) {
 	err := w.client.seekSigned(epoch, from)
 	w.mu.Lock()
 	delete(w.held, held)
@@ -84,7 +86,7 @@ func (w *writer) recallHeld() (taken []*pending) {
 
 // seekSigned returns nil once the sealers' signatures show that epoch has come, and waits for no witness.
 // Callers share a search. One that was under way may have been for a false claim, made too early, so it gets a second.
-func (c *Client) seekSigned(epoch uint64, first []*node) (err error) {
+func (c *Client) seekSigned(epoch uint64, first []*remote.Node) (err error) {
 	for tries, led := 0, false; tries < 2 && !led && c.log.signed.Load() < epoch; tries++ {
 		_, err, _ = c.log.seeking.Do(strconv.FormatUint(epoch, 10), func() (any, error) {
 			led = true
@@ -95,26 +97,26 @@ func (c *Client) seekSigned(epoch uint64, first []*node) (err error) {
 }
 
 // askSigned asks for the latest root, until one of that epoch or later is signed and will do.
-func (c *Client) askSigned(ctx context.Context, epoch uint64, first []*node, willDo func(*verify.SignedRoot) bool) error {
-	return ask[httpwire.Answer]{
-		pace:  c.rootPace,
-		nodes: func(int) []*node { return c.anyNodes(first...) },
-		fetch: func(ctx context.Context, n *node) (*httpwire.Answer, error) {
-			return fetchBinary[httpwire.Answer](ctx, c, n, httpwire.PathRoot, httpwire.Query{MinEpoch: epoch, Signed: true, Local: true}, nil)
+func (c *Client) askSigned(ctx context.Context, epoch uint64, first []*remote.Node, willDo func(*verify.SignedRoot) bool) error {
+	return asking.Ask[httpwire.Answer]{
+		Pace:  c.asker.RootPace,
+		Nodes: func(int) []*remote.Node { return c.router.AnyNodes(first...) },
+		Fetch: func(ctx context.Context, n *remote.Node) (*httpwire.Answer, error) {
+			return remote.FetchBinary[httpwire.Answer](ctx, n, httpwire.PathRoot, httpwire.Query{MinEpoch: epoch, Signed: true, Local: true}, nil)
 		},
-		accept: func(_ context.Context, n *node, answer *httpwire.Answer) error {
+		Accept: func(_ context.Context, n *remote.Node, answer *httpwire.Answer) error {
 			s, _, err := c.log.checkSigned(answer.SignedRoot)
 			if err != nil {
-				return badProof(n, err)
+				return remote.BadProof(n, err)
 			}
 			if s.Checkpoint.Size <= epoch {
-				return fmt.Errorf("%w: %s sent a root from before epoch %d", ErrStale, n.url, epoch)
+				return fmt.Errorf("%w: %s sent a root from before epoch %d", ErrStale, n.URL, epoch)
 			}
 			if !willDo(s) {
-				return &Refusal{Node: n.url, Code: string(httpwire.FutureEpoch)} // It has no later one, which may be no fault.
+				return &remote.Refusal{Node: n.URL, Code: string(httpwire.FutureEpoch)} // It has no later one, which may be no fault.
 			}
-			c.log.datedAt.Store(int64(now()))
+			c.log.datedAt.Store(int64(remote.Now()))
 			return nil
 		},
-	}.run(ctx, c)
+	}.Run(ctx, c.asker)
 }

@@ -6,6 +6,8 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/shardroot/shardroot/internal/client/asking"
+	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -25,20 +27,20 @@ func (c *Client) Consistency(ctx context.Context, oldSize, newSize uint64) (proo
 		}
 		ends[i] = endingWith(s)
 	}
-	err = ask[httpwire.Consistency]{
-		pace: c.rootPace, sealed: true,
-		nodes: func(int) []*node { return c.anyNodes() },
-		fetch: func(ctx context.Context, n *node) (*httpwire.Consistency, error) {
-			return fetchBinary[httpwire.Consistency](ctx, c, n, httpwire.PathConsistency, httpwire.Query{OldSize: oldSize, NewSize: newSize}, nil)
+	err = asking.Ask[httpwire.Consistency]{
+		Pace: c.asker.RootPace, Sealed: true,
+		Nodes: func(int) []*remote.Node { return c.router.AnyNodes() },
+		Fetch: func(ctx context.Context, n *remote.Node) (*httpwire.Consistency, error) {
+			return remote.FetchBinary[httpwire.Consistency](ctx, n, httpwire.PathConsistency, httpwire.Query{OldSize: oldSize, NewSize: newSize}, nil)
 		},
-		accept: func(_ context.Context, n *node, reply *httpwire.Consistency) error {
+		Accept: func(_ context.Context, n *remote.Node, reply *httpwire.Consistency) error {
 			if err := verify.CheckConsistency(ends[0], ends[1], reply.Proof); err != nil {
-				return badProof(n, err)
+				return remote.BadProof(n, err)
 			}
 			proof = reply.Proof
 			return nil
 		},
-	}.run(ctx, c)
+	}.Run(ctx, c.asker)
 	return proof, err
 }
 

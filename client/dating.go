@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/asking"
+	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -30,11 +32,11 @@ func (c *Client) recentEpoch(ctx context.Context) (uint64, error) {
 		return 0, ErrClosed
 	}
 	// Nodes that are away or starting get the time that a write would give them.
-	for until := now() + c.options.WritePatience; ; {
+	for until := remote.Now() + c.options.WritePatience; ; {
 		err := c.ready(ctx, true)
 		if err == nil {
 			break
-		} else if !mayPass(err) || now() >= until {
+		} else if !asking.MayPass(err) || remote.Now() >= until {
 			return 0, err
 		}
 		select {
@@ -43,12 +45,12 @@ func (c *Client) recentEpoch(ctx context.Context) (uint64, error) {
 			return 0, ctx.Err()
 		}
 	}
-	if now()-time.Duration(c.log.datedAt.Load()) >= maxIDEpochAge {
+	if remote.Now()-time.Duration(c.log.datedAt.Load()) >= maxIDEpochAge {
 		// After a pause every caller waits for the one poll. If it fails, the primary's stream tells of the epoch.
 		polled := c.log.seeking.DoChan("latest", func() (any, error) {
 			limited, cancel := context.WithTimeout(c.lifetime, followUpTimeout)
 			defer cancel()
-			defer func() { c.log.datedAt.Store(int64(now())) }()
+			defer func() { c.log.datedAt.Store(int64(remote.Now())) }()
 			return nil, c.askSigned(limited, c.log.signed.Load(), nil, isRecent)
 		})
 		select {
@@ -65,9 +67,9 @@ func (w *writer) holdForRoot(l *lane, s *stream, epoch uint64) {
 	if s.heldUntil != 0 || s.undated || epoch <= w.client.log.signed.Load()+maxStreamLead {
 		return
 	}
-	s.heldUntil = now() + maxHold
+	s.heldUntil = remote.Now() + maxHold
 	go func() {
-		err := w.client.seekSigned(epoch, w.client.router.current.Load().readerAt(l.url))
+		err := w.client.seekSigned(epoch, w.client.router.Table().ReaderAt(l.url))
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		if s.heldUntil, s.undated = 0, err != nil; l.waiting() {

@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/signing"
@@ -21,10 +23,9 @@ import (
 // and learns or guesses the second, has the publisher's signature on both.
 func TestAWriteThatWasSignedAndNeverLeftCannotLandTwiceOrAfterARefusal(t *testing.T) {
 	c := &Client{options: Options{WritePatience: time.Hour}}
-	c.router.current.Store(&table{routes: []route{{history: new(history)}}})
-	c.router.failover.busy.Store(true) // There is no node to ask for a map.
+	c.router.Freeze(&routing.Table{Routes: []routing.Route{{History: new(routing.History)}}})
 	w := &writer{client: c, signer: signingtest.Signer(t, signingtest.All), room: semaphore.NewWeighted(0), lanes: map[string]*lane{}, running: true}
-	first, second := &pending{from: new(submission), startedAt: now()}, &pending{from: new(submission), startedAt: now()}
+	first, second := &pending{from: new(submission), startedAt: remote.Now()}, &pending{from: new(submission), startedAt: remote.Now()}
 	for i, p := range []*pending{first, second} {
 		if err := p.prepare(&Write{Key: []byte{byte(i)}}, wire.RequestID{Nonce: [16]byte{byte(i)}}); err != nil {
 			t.Fatal(err)

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
@@ -166,7 +167,7 @@ func (l *lane) noteRest(rest, at time.Duration) {
 func (w *writer) board() (departures []departure, ended []*pending) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	at, blocked, lingering, wide := now(), false, false, len(w.lanes) > wideLanes
+	at, blocked, lingering, wide := remote.Now(), false, false, len(w.lanes) > wideLanes
 	nextRipe := at + maxWideStep
 	if !wide && w.hadCompany && w.flushAt <= at && at < w.flushedAt+maxRest && w.mayRest(at) {
 		w.flushAt = at + maxWideStep

@@ -1,13 +1,11 @@
 package client
 
 import (
-	"context"
-	"errors"
 	"io"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
@@ -24,7 +22,7 @@ func TestQuickAnswersWidenAStreamWhateverTheSizeOfItsValues(t *testing.T) {
 					l.add(p, 0)
 				}
 				var runs []httpwire.Run
-				for i, message := range l.board(now()) {
+				for i, message := range l.board(remote.Now()) {
 					new(writer).launch(s, message, nil)
 					runs = append(runs, httpwire.Run{Message: s.firstFlight + uint64(i), Count: uint32(len(message)), Result: wire.Result{Outcome: wire.Sealed, Epoch: 1}})
 				}
@@ -40,11 +38,11 @@ func TestQuickAnswersWidenAStreamWhateverTheSizeOfItsValues(t *testing.T) {
 }
 
 func TestAWriteThatWasTooSlowToArriveIsTriedOnANarrowStream(t *testing.T) {
-	p, sentAt := new(pending), now()-flightTimeout-time.Second
+	p, sentAt := new(pending), remote.Now()-flightTimeout-time.Second
 	p.startedAt = sentAt
-	s := &stream{heardAt: now(), unansweredBytes: 1 << 20, flights: []*flight{{sentAt: sentAt, writes: []*pending{nil, p}}}}
+	s := &stream{heardAt: remote.Now(), unansweredBytes: 1 << 20, flights: []*flight{{sentAt: sentAt, writes: []*pending{nil, p}}}}
 	if s.narrow(); s.narrowBytes != firstNarrowBytes || !p.record(verdict{reason: Unreachable}, DefaultWritePatience) {
-		t.Errorf("messages have %d bytes, and the write has %v of patience left", s.narrowBytes, p.deadline(DefaultWritePatience)-now())
+		t.Errorf("messages have %d bytes, and the write has %v of patience left", s.narrowBytes, p.deadline(DefaultWritePatience)-remote.Now())
 	}
 }
 
@@ -69,7 +67,7 @@ func TestNarrowStreamsTakeTurnsOnTheLink(t *testing.T) {
 		for range 3 {
 			p := new(pending)
 			p.Value = make([]byte, 200_000)
-			l.add(p, now())
+			l.add(p, remote.Now())
 		}
 	}
 	turns := map[*stream]bool{}
@@ -98,54 +96,6 @@ func TestNarrowStreamsTakeTurnsOnTheLink(t *testing.T) {
 	}
 }
 
-// A read waits for a silent node and for another, which all the while sends large replies to other reads.
-func TestOnlyASlowLinkIsNarrowed(t *testing.T) {
-	refusal := &Refusal{Code: string(httpwire.Overloaded)}
-	for name, test := range map[string]struct {
-		repliesTake time.Duration
-		failure     error // nil if it leaves this read unanswered
-		wantChoked  bool
-	}{
-		"a quick node refuses":              {time.Millisecond, refusal, false},
-		"a slow node refuses":               {time.Second, refusal, false},
-		"a quick front waits for the shard": {time.Millisecond, nil, false},
-		"a slow node has no room for it":    {time.Second, nil, true},
-		"a slow node cannot be dialled":     {time.Second, errors.New("dial: timeout"), true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				time.Sleep(time.Until(processStart) + time.Hour) // The bubble's clock starts long before the process did.
-				c := &Client{lifetime: t.Context(), options: Options{ReadTimeout: 10 * time.Second}, bulkPace: newPace(maxHedgeDelay, maxBulkHedgeDelay)}
-				silent, other := new(node), new(node)
-				go func() {
-					for tick := time.Tick(time.Second); ; {
-						select {
-						case <-tick:
-							other.noteSending(test.repliesTake)
-						case <-t.Context().Done():
-							return
-						}
-					}
-				}()
-				err := ask[int]{
-					pace:  c.bulkPace,
-					nodes: func(int) []*node { return []*node{silent, other} },
-					fetch: func(ctx context.Context, n *node) (*int, error) {
-						if n == other && test.failure != nil {
-							return nil, test.failure
-						}
-						<-ctx.Done()
-						return nil, ctx.Err()
-					},
-				}.run(t.Context(), c)
-				if err == nil || errors.Is(err, errChoked) != test.wantChoked || (c.downlink.width > 0) != test.wantChoked {
-					t.Errorf("got %v and a width of %d, want choked to be %v", err, c.downlink.width, test.wantChoked)
-				}
-			})
-		})
-	}
-}
-
 func TestABacklogWaitsBehindASlowMessageUntilTheNodeFails(t *testing.T) {
 	s := &stream{conn: io.Discard, credit: 1, sending: true}
 	l, options := &lane{stream: s}, &Options{WritePatience: DefaultWritePatience}
@@ -169,14 +119,14 @@ func TestAStreamThatEndsWithWritesIsItsNodesFailureUnlessItWasTooWide(t *testing
 		stream      stream
 		wantFailure bool
 	}{
-		"cut":                 {stream{heardAt: now(), unansweredBytes: 1 << 20}, true},
+		"cut":                 {stream{heardAt: remote.Now(), unansweredBytes: 1 << 20}, true},
 		"silent":              {stream{heardAt: -time.Hour, unansweredBytes: 1 << 20}, false},
 		"silent, with little": {stream{heardAt: -time.Hour, unansweredBytes: 1}, true},
 		"silent and narrow":   {stream{heardAt: -time.Hour, unansweredBytes: 1 << 20, narrowBytes: firstNarrowBytes}, true},
 	} {
 		l := &lane{stream: &test.stream}
-		l.stream.flights = []*flight{{sentAt: now()}}
-		if l.noteEnd(now()); (l.failure != verdict{}) != test.wantFailure {
+		l.stream.flights = []*flight{{sentAt: remote.Now()}}
+		if l.noteEnd(remote.Now()); (l.failure != verdict{}) != test.wantFailure {
 			t.Errorf("%s: got the failure %+v", name, l.failure)
 		}
 	}

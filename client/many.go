@@ -12,6 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shardroot/shardroot/internal/client/asking"
+	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
@@ -78,7 +81,7 @@ func (r *read) pin(ctx context.Context) (Basis, error) {
 	if r.root != nil {
 		return Basis{Epoch: r.epoch.N, Root: *r.root}, nil
 	}
-	r.raiseFloor(r.client.router.highest.Load())
+	r.raiseFloor(r.client.router.HighestFloor())
 	signed, err := r.signedRoot(ctx)
 	if err != nil {
 		return Basis{}, err
@@ -101,7 +104,7 @@ type manyRead struct {
 
 // start divides the keys at indexes among the nodes that are likely to answer.
 func (g *manyRead) start(ctx context.Context, indexes []int) {
-	byNode := map[*node][]int{}
+	byNode := map[*remote.Node][]int{}
 	for _, i := range indexes {
 		n := g.likelyHolder(g.Keys[i])
 		byNode[n] = append(byNode[n], i)
@@ -119,18 +122,18 @@ func (g *manyRead) start(ctx context.Context, indexes []int) {
 func (g *manyRead) mostKeys() int {
 	most := partKeys
 	for range g.cuts.Load() {
-		most = max(1, most/narrowing)
+		most = max(1, most/asking.Narrowing)
 	}
 	return most
 }
 
 // likelyHolder returns the first holder of key that has not failed lately, or nil.
-func (r *read) likelyHolder(key []byte) *node {
-	if r.only != nil || r.client.behindFront() {
+func (r *read) likelyHolder(key []byte) *remote.Node {
+	if r.only != nil || r.client.asker.BehindFront() {
 		return r.only
 	}
-	for _, n := range r.client.router.current.Load().find(key).holders {
-		if !n.shunned() {
+	for _, n := range r.client.router.Table().Find(key).Holders {
+		if !n.Shunned() {
 			return n
 		}
 	}
@@ -153,25 +156,25 @@ func (g *manyRead) prove(ctx context.Context, indexes []int, turns int64) error 
 	q.Shared = true
 	keys := verify.Part{Indexes: indexes}.Of(g.Keys)
 	body := codec.Append(nil, &httpwire.Keys{Keys: keys})
-	a := newAsk(g.read, c.bulkPace, httpwire.PathKeys, &q, g.holders(keys[0]), func(_ context.Context, n *node, reply *httpwire.Parts) error {
+	a := newAsk(g.read, c.asker.BulkPace, httpwire.PathKeys, &q, g.holders(keys[0]), func(_ context.Context, n *remote.Node, reply *httpwire.Parts) error {
 		rest, err := g.add(indexes, keys, reply)
 		if err != nil {
-			return badProof(n, err)
+			return remote.BadProof(n, err)
 		}
 		g.start(ctx, rest)
 		return nil
 	})
-	a.fetch = func(ctx context.Context, n *node) (*httpwire.Parts, error) {
-		return fetchBinary[httpwire.Parts](ctx, c, n, httpwire.PathKeys, q, body)
+	a.Fetch = func(ctx context.Context, n *remote.Node) (*httpwire.Parts, error) {
+		return remote.FetchBinary[httpwire.Parts](ctx, n, httpwire.PathKeys, q, body)
 	}
-	err := a.run(ctx, c)
-	if codeOf(err) == httpwire.Overloaded && turns < maxPartRequests && len(indexes) < len(g.Keys) {
+	err := a.Run(ctx, c.asker)
+	if remote.CodeOf(err) == httpwire.Overloaded && turns < maxPartRequests && len(indexes) < len(g.Keys) {
 		// The load may be this call's own, so the request is put again with none beside it.
 		g.group.Go(func() error { return g.prove(ctx, indexes, maxPartRequests) })
 		return nil
 	}
-	if errors.Is(err, errChoked) && len(indexes) > 1 {
-		raise(&g.cuts, cuts+1)
+	if errors.Is(err, asking.ErrChoked) && len(indexes) > 1 {
+		routing.Raise(&g.cuts, cuts+1)
 		g.start(ctx, indexes)
 		return nil
 	}

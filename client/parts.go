@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -42,9 +44,9 @@ func newTransaction(whole wire.Txn, inDoubt bool) *transaction {
 }
 
 // cut returns the part for a shard in which t has keys.
-func (t *transaction) cut(r *route) *part {
-	p := &part{Txn: t.bare.Part(r.lo, r.hi), of: t}
-	copy(p.Own(), t.whole.In(r.lo, r.hi))
+func (t *transaction) cut(r *routing.Route) *part {
+	p := &part{Txn: t.bare.Part(r.Lo, r.Hi), of: t}
+	copy(p.Own(), t.whole.In(r.Lo, r.Hi))
 	return p
 }
 
@@ -53,7 +55,7 @@ func (w *writer) commit(s *submission, t *transaction) {
 	w.follow(s, 1)
 	p := &pending{from: s, part: &part{Txn: t.whole, of: t}}
 	p.Key, t.unfinished = t.whole.Ops[0].Key, 1
-	parts := p.divide(nil, w.client.router.current.Load())
+	parts := p.divide(nil, w.client.router.Table())
 	for _, p := range parts {
 		t.weight += int64(p.Size()) + pendingOverheadBytes
 	}
@@ -66,21 +68,21 @@ func (w *writer) commit(s *submission, t *transaction) {
 	w.underWay.Add(int64(len(parts)))
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.unsent[obstacle{}] = append(w.unsent[obstacle{}], unsentTxn{parts, now()})
+	w.unsent[obstacle{}] = append(w.unsent[obstacle{}], unsentTxn{parts, remote.Now()})
 	w.wakeToFlush()
 }
 
 // divide appends p, which is a part, as the parts for the shards that have its keys now.
-func (p *pending) divide(parts []*pending, routes *table) []*pending {
+func (p *pending) divide(parts []*pending, routes *routing.Table) []*pending {
 	t := p.part.of
-	if r := p.routeIn(routes); p.part.Serves(r.lo, r.hi) {
+	if r := p.routeIn(routes); p.part.Serves(r.Lo, r.Hi) {
 		return append(parts, p)
 	}
 	added := -1
 	for next, end := int(p.part.Before), len(t.whole.Ops)-int(p.part.After); next < end; added++ {
 		q := *p
 		q.Key = t.whole.Ops[next].Key
-		q.route = routes.find(q.Key)
+		q.route = routes.Find(q.Key)
 		q.part = t.cut(q.route)
 		parts, next = append(parts, &q), len(t.whole.Ops)-int(q.part.After)
 	}
@@ -92,7 +94,7 @@ func (p *pending) divide(parts []*pending, routes *table) []*pending {
 
 // fitParts returns writes with the parts among them divided by the map, or finished if they are no longer needed.
 // One that would only wait in vain for a shard that is down waits here instead.
-func (w *writer) fitParts(writes []*pending, routes *table) []*pending {
+func (w *writer) fitParts(writes []*pending, routes *routing.Table) []*pending {
 	if !slices.ContainsFunc(writes, (*pending).isPart) {
 		return writes
 	}
@@ -104,7 +106,7 @@ func (w *writer) fitParts(writes []*pending, routes *table) []*pending {
 		case p.part.of.isOver():
 			needless = append(needless, p)
 		case p.last.reason == Conflict && p.part.of.hasShardDown(routes) && !w.abandoned(p) &&
-			now() < p.deadline(w.client.options.WritePatience):
+			remote.Now() < p.deadline(w.client.options.WritePatience):
 			idle = append(idle, p)
 		default:
 			fitted = p.divide(fitted, routes)
@@ -120,8 +122,8 @@ func (w *writer) fitParts(writes []*pending, routes *table) []*pending {
 
 func (p *pending) isPart() bool { return p.part != nil }
 
-func (t *transaction) hasShardDown(routes *table) bool {
-	return slices.ContainsFunc(t.whole.Ops, func(op wire.Op) bool { return routes.find(op.Key).down(now()) })
+func (t *transaction) hasShardDown(routes *routing.Table) bool {
+	return slices.ContainsFunc(t.whole.Ops, func(op wire.Op) bool { return routes.Find(op.Key).Down(remote.Now()) })
 }
 
 func (t *transaction) isOver() bool {
@@ -135,7 +137,7 @@ func (p *pending) recordPart() {
 	t, v := p.part.of, &p.last
 	if v.outcome == Refused && v.reason != Conflict && !p.turnedAway {
 		// It may have waited long for its turn, which must not leave it without time for a split or a failover.
-		p.startedAt, p.turnedAway = now(), true
+		p.startedAt, p.turnedAway = remote.Now(), true
 	}
 	inDoubt := !p.decided() && v.outcome != Refused && v.reason != IDTooOld
 	t.mu.Lock()

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -33,8 +35,8 @@ type pending struct {
 	from    *submission
 	index   int
 	invalid error
-	table   *table
-	route   *route // its key's, in table
+	table   *routing.Table
+	route   *routing.Route // its key's, in table
 
 	startedAt time.Duration // from which its patience runs
 	queuedAt  time.Duration // when it entered its lane
@@ -79,24 +81,24 @@ func (p *pending) weight() int64 { return int64(len(p.Key)+len(p.Value)) + pendi
 // maxDetours is how many backups a shard has.
 const maxDetours = 2
 
-func (p *pending) routeIn(t *table) *route {
+func (p *pending) routeIn(t *routing.Table) *routing.Route {
 	if p.table != t {
-		p.table, p.route = t, t.find(p.Key)
+		p.table, p.route = t, t.Find(p.Key)
 	}
 	return p.route
 }
 
 // target returns the URL that p's next attempt goes to.
-func (p *pending) target(t *table) string {
+func (p *pending) target(t *routing.Table) string {
 	r := p.routeIn(t)
-	if p.detours > 0 && p.detours <= len(r.backups) {
-		return r.backups[p.detours-1]
+	if p.detours > 0 && p.detours <= len(r.Backups) {
+		return r.Backups[p.detours-1]
 	}
-	return r.writeURL
+	return r.WriteURL
 }
 
 // laneIn returns the name of the lane for p's next attempt.
-func (p *pending) laneIn(t *table) string {
+func (p *pending) laneIn(t *routing.Table) string {
 	if p.isPart() {
 		return p.target(t) + partsLane
 	}
@@ -135,7 +137,7 @@ func (p *pending) record(v verdict, patience time.Duration) (retry bool) {
 	case v.outcome != Refused:
 		p.inDoubt = true
 	}
-	if now() < p.deadline(patience) {
+	if remote.Now() < p.deadline(patience) {
 		p.detours = 0
 		return true
 	}

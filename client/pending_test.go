@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -12,7 +13,7 @@ import (
 func TestNoRefusalGivesAWriteAnotherID(t *testing.T) {
 	for reason := range wire.TimedOut + 1 {
 		for _, outcome := range []Outcome{Refused, Unknown} {
-			p := &pending{Write: wire.Write{ID: wire.RequestID{Epoch: 7}}, startedAt: now()}
+			p := &pending{Write: wire.Write{ID: wire.RequestID{Epoch: 7}}, startedAt: remote.Now()}
 			before := p.Digest()
 			if p.record(verdict{outcome: outcome, reason: reasonOf(reason)}, time.Minute); p.Digest() != before || p.attempts == 0 {
 				t.Errorf("after %v/%v the write has the id %v and %d attempts", outcome, reason, p.ID, p.attempts)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 
+	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
@@ -90,12 +91,12 @@ func (r *read) witnessSegment(s *Segment) {
 	}
 	start, end := first.Lo, last.Hi
 	r.witness(start, s.Epoch, true)
-	t := r.client.router.current.Load()
+	t := r.client.router.Table()
 	if t == nil {
 		return
 	}
-	for i := t.index(start) + 1; i < len(t.routes) && page.Below(t.routes[i].lo, end); i++ {
-		r.witness(t.routes[i].lo, s.Epoch, true)
+	for i := t.Index(start) + 1; i < len(t.Routes) && page.Below(t.Routes[i].Lo, end); i++ {
+		r.witness(t.Routes[i].Lo, s.Epoch, true)
 	}
 }
 
@@ -104,16 +105,16 @@ func (r *read) witnessSegment(s *Segment) {
 // reached the highest. So a short range first tries to end within its own shard.
 func (r *read) firstSegment(ctx context.Context, q verify.Question) (*Segment, error) {
 	c := r.client
-	highest := c.router.highest.Load()
-	if t := c.router.current.Load(); t != nil && !r.epoch.Set && !q.Descending && q.Limit > 0 && q.Limit <= httpwire.DefaultRangeRecords {
-		first := t.find(q.Start)
-		r.raiseFloor(first.floor.of(nil))
+	highest := c.router.HighestFloor()
+	if t := c.router.Table(); t != nil && !r.epoch.Set && !q.Descending && q.Limit > 0 && q.Limit <= httpwire.DefaultRangeRecords {
+		first := t.Find(q.Start)
+		r.raiseFloor(first.HighestFloor())
 		s, err := r.segment(ctx, q)
 		if err != nil || s.Epoch >= highest {
 			return s, err
 		}
 		_, more := q.After(&s.Range)
-		if last := s.Shards[len(s.Shards)-1].Hi; !more && bytes.Equal(page.MinBound(last, first.hi), last) {
+		if last := s.Shards[len(s.Shards)-1].Hi; !more && bytes.Equal(page.MinBound(last, first.Hi), last) {
 			return s, nil
 		}
 	}
@@ -129,12 +130,12 @@ func (r *read) segment(ctx context.Context, q verify.Question) (*Segment, error)
 	if query.Descending = q.Descending; q.Limit > 0 {
 		query.Limit = min(query.Limit, uint64(q.Limit))
 	}
-	s, p := &Segment{Question: q}, c.rangePace
+	s, p := &Segment{Question: q}, c.asker.RangePace
 	if query.Limit > httpwire.DefaultRangeRecords {
-		p = c.bulkPace
+		p = c.asker.BulkPace
 	}
 	return s, newAsk(r, p, httpwire.PathRange, &query, r.holders(proof.Question(q).First()),
-		func(ctx context.Context, n *node, reply *httpwire.Answer) (err error) {
+		func(ctx context.Context, n *remote.Node, reply *httpwire.Answer) (err error) {
 			if s.Basis, err = r.basis(ctx, n, &reply.Head); err != nil {
 				return err
 			}
@@ -145,11 +146,11 @@ func (r *read) segment(ctx context.Context, q verify.Question) (*Segment, error)
 				proven, err = c.verifier.CheckSegment(s.Root, q, reply.Proof)
 			}
 			if err != nil {
-				return badProof(n, err)
+				return remote.BadProof(n, err)
 			}
 			s.Range, s.Proof = *proven, reply.Proof
 			return nil
-		}).run(ctx, c)
+		}).Run(ctx, c.asker)
 }
 
 // A readAhead fetches and checks the later shards of an ascending range in parallel. It
@@ -194,7 +195,7 @@ func (a *readAhead) take(ctx context.Context, q verify.Question) *Segment {
 // extend starts spans for the shards from q.Start on.
 func (a *readAhead) extend(ctx context.Context, q verify.Question) {
 	a.width = min(a.width+1, maxShardsAhead)
-	t := a.client.router.current.Load()
+	t := a.client.router.Table()
 	for len(a.spans) < a.width {
 		if n := len(a.spans); n > 0 {
 			if q.Start = a.spans[n-1].hi; len(q.Start) == 0 || !page.Below(q.Start, q.End) {
@@ -202,7 +203,7 @@ func (a *readAhead) extend(ctx context.Context, q verify.Question) {
 			}
 		}
 		ctx, stop := context.WithCancel(ctx)
-		s := prefetch{t.find(q.Start).hi, make(chan *Segment, segmentsAhead), stop, make(chan struct{})}
+		s := prefetch{t.Find(q.Start).Hi, make(chan *Segment, segmentsAhead), stop, make(chan struct{})}
 		if len(a.spans) < nearShards {
 			close(s.near)
 		}

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/asking"
+	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -71,7 +73,7 @@ type read struct {
 	root      *verify.Root
 	minEpoch  uint64
 	nodeURL   *string
-	only      *node
+	only      *remote.Node
 	unchecked bool
 	anyAge    bool
 	ofWatch   bool
@@ -98,7 +100,7 @@ func (c *Client) newRead(options []ReadOption) (*read, error) {
 		return r, nil
 	}
 	var err error
-	r.only, err = c.directory.node(*r.nodeURL)
+	r.only, err = c.asker.Directory.Node(*r.nodeURL)
 	return r, err
 }
 
@@ -106,9 +108,9 @@ func (c *Client) newRead(options []ReadOption) (*read, error) {
 func (c *Client) beginRead(ctx context.Context, options []ReadOption) (*read, error) {
 	r, err := c.newRead(options)
 	if err == nil && r.only == nil && !c.isReady(!r.epoch.Set) {
-		began := now()
+		began := remote.Now()
 		err = c.ready(ctx, !r.epoch.Set)
-		r.spent.Store(int64(now() - began))
+		r.spent.Store(int64(remote.Now() - began))
 	}
 	return r, err
 }
@@ -128,13 +130,13 @@ func (r *read) query() httpwire.Query {
 }
 
 // basis checks that head names an epoch that r allows, and finds its root.
-func (r *read) basis(ctx context.Context, n *node, head *httpwire.Head) (Basis, error) {
-	at := Basis{Epoch: head.Epoch, Node: n.url}
+func (r *read) basis(ctx context.Context, n *remote.Node, head *httpwire.Head) (Basis, error) {
+	at := Basis{Epoch: head.Epoch, Node: n.URL}
 	switch {
 	case r.epoch.Set && head.Epoch != r.epoch.N:
-		return at, badProof(n, fmt.Errorf("it answered for epoch %d, not %d", head.Epoch, r.epoch.N))
+		return at, remote.BadProof(n, fmt.Errorf("it answered for epoch %d, not %d", head.Epoch, r.epoch.N))
 	case !r.epoch.Set && head.Epoch < r.minEpoch:
-		return at, fmt.Errorf("%w: %s answered for epoch %d, and epoch %d is known", ErrStale, n.url, head.Epoch, r.minEpoch)
+		return at, fmt.Errorf("%w: %s answered for epoch %d, and epoch %d is known", ErrStale, n.URL, head.Epoch, r.minEpoch)
 	case r.root != nil:
 		at.Root = *r.root
 		return at, nil
@@ -145,27 +147,27 @@ func (r *read) basis(ctx context.Context, n *node, head *httpwire.Head) (Basis, 
 	}
 	if limit := r.client.options.MaxRootAge; !r.epoch.Set && !r.anyAge && limit >= 0 {
 		if err := r.client.log.checkAge(s.Time, limit); err != nil {
-			return at, fmt.Errorf("%w: the latest on %s, of epoch %d, %w", ErrStale, n.url, s.Epoch, err)
+			return at, fmt.Errorf("%w: the latest on %s, of epoch %d, %w", ErrStale, n.URL, s.Epoch, err)
 		}
 	}
 	if r.only == nil {
-		r.client.sawMapVersion(n, head.MapVersion)
+		r.client.router.SawMapVersion(n, head.MapVersion)
 	}
 	at.Root, at.Signed = s.Root, s
 	return at, nil
 }
 
 // newAsk returns the ask that sends q to path on behalf of r.
-func newAsk[T any, P walker[T]](r *read, p *pace, path string, q *httpwire.Query, nodes func(round int) []*node, accept func(context.Context, *node, *T) error) ask[T] {
+func newAsk[T any, P remote.Walker[T]](r *read, p *asking.Pace, path string, q *httpwire.Query, nodes func(round int) []*remote.Node, accept func(context.Context, *remote.Node, *T) error) asking.Ask[T] {
 	known := r.client.log.signed.Load()
-	return ask[T]{
-		pace: p, nodes: nodes, only: r.only, accept: accept,
-		fetch: func(ctx context.Context, n *node) (*T, error) {
-			return fetchShared[T, P](ctx, r.client, n, path, *q)
+	return asking.Ask[T]{
+		Pace: p, Nodes: nodes, Only: r.only, Accept: accept,
+		Fetch: func(ctx context.Context, n *remote.Node) (*T, error) {
+			return remote.FetchShared[T, P](ctx, n, path, *q)
 		},
 		// Behind a front, all attempts of a round may reach one node that is cut off.
-		sealed:    max(q.Epoch.N, q.MinEpoch) <= known || r.client.behindFront(),
-		blameless: r.root != nil, ofShard: true, ofWatch: r.ofWatch, spent: time.Duration(r.spent.Swap(0)),
+		Sealed:    max(q.Epoch.N, q.MinEpoch) <= known || r.client.asker.BehindFront(),
+		Blameless: r.root != nil, OfShard: true, OfWatch: r.ofWatch, Spent: time.Duration(r.spent.Swap(0)),
 	}
 }
 
@@ -191,7 +193,7 @@ func (c *Client) Get(ctx context.Context, key []byte, options ...ReadOption) (*A
 	}
 	a, answer, err := r.keyAsk(key)
 	if err == nil {
-		err = a.run(ctx, c)
+		err = a.Run(ctx, c.asker)
 	}
 	return r.conclude(answer, err)
 }
@@ -202,9 +204,9 @@ func (c *Client) Get(ctx context.Context, key []byte, options ...ReadOption) (*A
 // wait a few milliseconds to share a request, which halves what they cost a node.
 func (c *Client) StartGet(ctx context.Context, key []byte, done func(*Answer, error), options ...ReadOption) {
 	if r, err := c.newRead(options); err == nil && c.isReady(true) && c.lifetime.Err() == nil && ctx.Err() == nil {
-		if a, answer, err := r.keyAsk(key); err == nil && a.start != nil {
+		if a, answer, err := r.keyAsk(key); err == nil && a.Start != nil {
 			quick := func(reply *httpwire.Answer) bool { return r.unchecked && c.log.get(reply.Epoch) != nil }
-			a.launch(ctx, c, quick, func(err error) { done(r.conclude(answer, err)) })
+			a.Launch(ctx, c.asker, quick, func(err error) { done(r.conclude(answer, err)) })
 			return
 		}
 	}
@@ -212,20 +214,20 @@ func (c *Client) StartGet(ctx context.Context, key []byte, done func(*Answer, er
 }
 
 // keyAsk returns the ask for one key, and the answer that it fills in.
-func (r *read) keyAsk(key []byte) (ask[httpwire.Answer], *Answer, error) {
+func (r *read) keyAsk(key []byte) (asking.Ask[httpwire.Answer], *Answer, error) {
 	if len(key) == 0 || len(key) > MaxKeyBytes {
-		return ask[httpwire.Answer]{}, nil, fmt.Errorf("the key has %d bytes; keys have 1 to %d", len(key), MaxKeyBytes)
+		return asking.Ask[httpwire.Answer]{}, nil, fmt.Errorf("the key has %d bytes; keys have 1 to %d", len(key), MaxKeyBytes)
 	}
 	c := r.client
-	t := c.router.current.Load()
-	divided := t != nil && t.find(key).spread.Load() != nil
-	r.raiseFloor(c.router.floorOf(key))
+	t := c.router.Table()
+	divided := t != nil && t.Find(key).Divided()
+	r.raiseFloor(c.router.FloorOf(key))
 	// The caller may reuse its key. It may change the answer's too, while a hedged request outlives the read.
 	answer := &Answer{Key: bytes.Clone(key)}
 	q := r.query()
 	q.Key = bytes.Clone(key)
-	a := newAsk(r, c.keyPace, httpwire.PathKey, &q, r.holders(key),
-		func(ctx context.Context, n *node, reply *httpwire.Answer) (err error) {
+	a := newAsk(r, c.asker.KeyPace, httpwire.PathKey, &q, r.holders(key),
+		func(ctx context.Context, n *remote.Node, reply *httpwire.Answer) (err error) {
 			if answer.Basis, err = r.basis(ctx, n, &reply.Head); err != nil {
 				return err
 			}
@@ -236,27 +238,27 @@ func (r *read) keyAsk(key []byte) (ask[httpwire.Answer], *Answer, error) {
 				answer.Answer, err = c.verifier.CheckKey(answer.Root, key, reply.Proof)
 			}
 			if err != nil {
-				return badProof(n, err)
+				return remote.BadProof(n, err)
 			}
 			return nil
 		})
 	switch {
 	case r.epoch.Set:
-		a.pace = c.oldKeyPace
+		a.Pace = c.asker.OldKeyPace
 	case divided:
 		// Each holder of a hot shard has only its own part of the keys ready, and little time to spare.
-		a.pace = c.hotKeyPace
+		a.Pace = c.asker.HotKeyPace
 	default:
-		a.anyHolder = true
+		a.AnyHolder = true
 	}
 	// A read that may have to wait for its epoch would hold up a whole batch, and
 	// a front can cache no batch.
-	if a.sealed && !c.behindFront() {
-		a.start = func(ctx context.Context, n *node, patient bool, deliver func(reply[httpwire.Answer])) *ticket {
-			return c.enqueueRead(n, keyRead{ctx: ctx, query: &q, patient: patient, deliver: deliver})
+	if a.Sealed && !c.asker.BehindFront() {
+		a.Start = func(ctx context.Context, n *remote.Node, patient bool, deliver func(remote.Reply[httpwire.Answer])) *remote.Ticket {
+			return c.batcher.Enqueue(n, remote.KeyRead{Ctx: ctx, Query: &q, Patient: patient, Deliver: deliver})
 		}
 		if r.only == nil && !r.epoch.Set {
-			a.relief = func(from *node) *node { return c.router.current.Load().find(key).relief(key, from) }
+			a.Relief = func(from *remote.Node) *remote.Node { return c.router.Table().Find(key).Relief(key, from) }
 		}
 	}
 	return a, answer, nil
@@ -274,6 +276,11 @@ func (r *read) conclude(answer *Answer, err error) (*Answer, error) {
 // epoch. An epoch that only the caller vouches for does not count.
 func (r *read) witness(key []byte, epoch uint64, whole bool) {
 	if r.root == nil || epoch <= r.client.log.signed.Load() {
-		r.client.router.witness(key, epoch, whole)
+		r.client.router.Witness(key, epoch, whole)
 	}
+}
+
+// holders returns the nodes to ask about key in each round.
+func (r *read) holders(key []byte) func(round int) []*remote.Node {
+	return func(round int) []*remote.Node { return r.client.router.Holders(key, r.epoch, round) }
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/asking"
+	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
@@ -18,13 +20,13 @@ import (
 // It gives up before ctx ends only if every relay is away or at fault.
 func (c *Client) askRelays(ctx context.Context, key *verify.RegistryKey, request httpwire.CosignedRequest) (*verify.SignedRoot, error) {
 	// The first relay has a head start, until it is slow or has replied in vain.
-	headStart, askAll := context.WithTimeout(ctx, c.slowPace.delay())
+	headStart, askAll := context.WithTimeout(ctx, c.asker.SlowPace.Delay())
 	defer askAll()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	w := &c.witnessing
 	offers := make(chan offer)
-	follow := func(relay *node, request httpwire.CosignedRequest, atOnce bool) {
+	follow := func(relay *remote.Node, request httpwire.CosignedRequest, atOnce bool) {
 		if !atOnce {
 			<-headStart.Done()
 		}
@@ -38,11 +40,11 @@ func (c *Client) askRelays(ctx context.Context, key *verify.RegistryKey, request
 			go follow(relay, anyOne, w.divided.Load())
 		}
 	}
-	pooled, failures, faulty := pool{}, map[*node]failed{}, map[*node]bool{}
-	for ctx.Err() == nil && slices.ContainsFunc(w.relays, func(relay *node) bool { return !faulty[relay] }) {
+	pooled, failures, faulty := pool{}, map[*remote.Node]error{}, map[*remote.Node]bool{}
+	for ctx.Err() == nil && slices.ContainsFunc(w.relays, func(relay *remote.Node) bool { return !faulty[relay] }) {
 		select {
 		case o := <-offers:
-			if s := o.answer; s != nil {
+			if s := o.Answer; s != nil {
 				alone := w.check(key, s) == nil
 				if !alone {
 					pooled.join(key, w.witnesses, s)
@@ -51,11 +53,11 @@ func (c *Client) askRelays(ctx context.Context, key *verify.RegistryKey, request
 					w.divided.Store(!alone)
 					return s, nil
 				} else if o.whole {
-					o.err = badProof(o.from, err)
+					o.Err = remote.BadProof(o.From, err)
 				}
 			}
-			if faulty[o.from] = isFault(o.err); o.err != nil && ctx.Err() == nil && (o.whole || failures[o.from].err == nil) {
-				failures[o.from] = failed{err: o.err}
+			if faulty[o.From] = isFault(o.Err); o.Err != nil && ctx.Err() == nil && (o.whole || failures[o.From] == nil) {
+				failures[o.From] = o.Err
 			}
 			askAll()
 		case <-ctx.Done():
@@ -64,31 +66,31 @@ func (c *Client) askRelays(ctx context.Context, key *verify.RegistryKey, request
 	if len(failures) == 0 {
 		return nil, errors.New("no relay answered in time")
 	}
-	return nil, commonFailure(failures)
+	return nil, asking.CommonFailure(failures)
 }
 
 // An offer is a relay's reply. The sealers have signed its root, which is large enough.
 type offer struct {
-	reply[verify.SignedRoot]
+	remote.Reply[verify.SignedRoot]
 	whole bool // it was asked for all the cosignatures that are needed
 }
 
 // isFault reports whether a relay has done worse than lack cosignatures so far. A witness that has failed may work at its next try.
 func isFault(err error) bool {
-	code := codeOf(err)
+	code := remote.CodeOf(err)
 	return err != nil && code != httpwire.FutureEpoch && code != httpwire.Unavailable && code != httpwire.Overloaded
 }
 
 // followRelay asks a relay again and again until ctx ends. A request for fewer
 // cosignatures than are needed goes on from each checkpoint that it gets to a later one.
-func (c *Client) followRelay(ctx context.Context, relay *node, key *verify.RegistryKey, request httpwire.CosignedRequest, offers chan<- offer) {
+func (c *Client) followRelay(ctx context.Context, relay *remote.Node, key *verify.RegistryKey, request httpwire.CosignedRequest, offers chan<- offer) {
 	asked, whole := request, request.Need == c.witnessing.need
 	for ctx.Err() == nil {
 		s, err := c.askRelay(ctx, relay, key, asked)
-		o := offer{reply[verify.SignedRoot]{relay, s, err}, whole}
-		pause := firstPause // A relay waits before it refuses, unless it lies.
+		o := offer{remote.Reply[verify.SignedRoot]{From: relay, Answer: s, Err: err}, whole}
+		pause := asking.FirstPause // A relay waits before it refuses, unless it lies.
 		if asked = request; isFault(err) {
-			pause = maxHedgeDelay
+			pause = asking.MaxHedgeDelay
 		} else if err == nil && !whole {
 			asked.MinSize, pause = s.Checkpoint.Size+1, 0
 		}
@@ -104,8 +106,8 @@ func (c *Client) followRelay(ctx context.Context, relay *node, key *verify.Regis
 }
 
 // askRelay returns a relay's reply if the sealers signed it, and it is large enough.
-func (c *Client) askRelay(ctx context.Context, relay *node, key *verify.RegistryKey, request httpwire.CosignedRequest) (*verify.SignedRoot, error) {
-	data, err := c.fetch(ctx, relay, httpwire.PathCosigned, &httpwire.Query{}, codec.Append(nil, &request))
+func (c *Client) askRelay(ctx context.Context, relay *remote.Node, key *verify.RegistryKey, request httpwire.CosignedRequest) (*verify.SignedRoot, error) {
+	data, err := relay.Fetch(ctx, httpwire.PathCosigned, &httpwire.Query{}, codec.Append(nil, &request))
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +116,7 @@ func (c *Client) askRelay(ctx context.Context, relay *node, key *verify.Registry
 		err = errors.New("it sent an older checkpoint")
 	}
 	if err != nil {
-		return nil, badProof(relay, err)
+		return nil, remote.BadProof(relay, err)
 	}
 	return s, nil
 }

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/client/remote"
 )
 
 // This file decides when a write is sent again.
@@ -23,7 +25,7 @@ type retry struct {
 // retryLater makes writes wait before they are routed again. None has had more than so many attempts.
 func (w *writer) retryLater(writes []*pending, attempts int) {
 	delay := min(firstRetryDelay<<min(attempts-1, maxDoublings), maxRetryDelay)
-	r := retry{writes: writes, due: now() + delay/2 + rand.N(delay)}
+	r := retry{writes: writes, due: remote.Now() + delay/2 + rand.N(delay)}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.retries = append(w.retries, r)
@@ -34,7 +36,7 @@ func (w *writer) retryLater(writes []*pending, attempts int) {
 func (w *writer) resend(atOnce func([]*pending) bool) {
 	var due []*pending
 	w.mu.Lock()
-	at := now()
+	at := remote.Now()
 	w.retries = slices.DeleteFunc(w.retries, func(r retry) bool {
 		if r.due > at && !atOnce(r.writes) {
 			w.wakeBy(r.due)

@@ -10,6 +10,8 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -65,7 +67,7 @@ func (l *rootLog) checkSigned(data []byte) (*verify.SignedRoot, *verify.Registry
 	key, _ := l.trusted()
 	s, err := key.CheckSignedRoot(data)
 	if err == nil {
-		raise(&l.signed, s.Checkpoint.Size-1)
+		routing.Raise(&l.signed, s.Checkpoint.Size-1)
 	}
 	return s, key, err
 }
@@ -107,14 +109,14 @@ func (l *rootLog) add(s *verify.SignedRoot, key *verify.RegistryKey, linked veri
 		return false
 	}
 	if grows {
-		if l.tip, l.grewAt = s.Checkpoint, now(); linked.Size > 0 {
+		if l.tip, l.grewAt = s.Checkpoint, remote.Now(); linked.Size > 0 {
 			l.settledAt = l.grewAt + settleTime
 		}
 	}
 	if key, err := l.key.Follow(s.Successions); err == nil {
 		l.key = key
 	}
-	raise(&l.signed, s.Checkpoint.Size-1)
+	routing.Raise(&l.signed, s.Checkpoint.Size-1)
 	if l.newest == nil || s.Epoch > l.newest.Epoch {
 		l.newest = s
 	}
@@ -131,13 +133,13 @@ func (l *rootLog) add(s *verify.SignedRoot, key *verify.RegistryKey, linked veri
 
 // rootOf returns the signed root of head's epoch. A new one must pass the sealers, the
 // witnesses and the log that the client follows; n supplies whatever head lacks for that.
-func (c *Client) rootOf(ctx context.Context, n *node, head *httpwire.Head) (*verify.SignedRoot, error) {
+func (c *Client) rootOf(ctx context.Context, n *remote.Node, head *httpwire.Head) (*verify.SignedRoot, error) {
 	if s := c.log.get(head.Epoch); s != nil {
 		return s, nil
 	}
 	signed := head.SignedRoot
 	if len(signed) == 0 {
-		answer, err := followUp[httpwire.Answer](ctx, c, n, httpwire.PathRoot, httpwire.Query{Epoch: httpwire.Some(head.Epoch), Signed: true})
+		answer, err := followUp[httpwire.Answer](ctx, n, httpwire.PathRoot, httpwire.Query{Epoch: httpwire.Some(head.Epoch), Signed: true})
 		if err != nil {
 			return nil, err
 		}
@@ -145,10 +147,10 @@ func (c *Client) rootOf(ctx context.Context, n *node, head *httpwire.Head) (*ver
 	}
 	s, key, err := c.log.checkSigned(signed)
 	if err != nil {
-		return nil, badProof(n, err)
+		return nil, remote.BadProof(n, err)
 	}
 	if s.Epoch != head.Epoch {
-		return nil, badProof(n, fmt.Errorf("it sent the root of epoch %d for epoch %d", s.Epoch, head.Epoch))
+		return nil, remote.BadProof(n, fmt.Errorf("it sent the root of epoch %d for epoch %d", s.Epoch, head.Epoch))
 	}
 	if s, err = c.witnessed(ctx, n, key, s); err != nil {
 		return nil, err
@@ -157,7 +159,7 @@ func (c *Client) rootOf(ctx context.Context, n *node, head *httpwire.Head) (*ver
 		current, tip := c.log.trusted()
 		if current != key {
 			if s, key, err = c.log.checkSigned(s.Bytes()); err != nil {
-				return nil, badProof(n, err)
+				return nil, remote.BadProof(n, err)
 			}
 		}
 		if err := c.link(ctx, n, tip, s.Checkpoint, head.Consistency); err != nil {
@@ -171,7 +173,7 @@ func (c *Client) rootOf(ctx context.Context, n *node, head *httpwire.Head) (*ver
 
 // link shows that one of two checkpoints extends the other, by the offered proof
 // if it fits, and otherwise by one from n.
-func (c *Client) link(ctx context.Context, n *node, a, b verify.Checkpoint, offered []tlog.Hash) error {
+func (c *Client) link(ctx context.Context, n *remote.Node, a, b verify.Checkpoint, offered []tlog.Hash) error {
 	if a.Size > b.Size {
 		a, b = b, a
 	}
@@ -179,28 +181,28 @@ func (c *Client) link(ctx context.Context, n *node, a, b verify.Checkpoint, offe
 		return nil
 	}
 	if a.Size == b.Size {
-		return badProof(n, fmt.Errorf("the sealers have signed two different logs of size %d", a.Size))
+		return remote.BadProof(n, fmt.Errorf("the sealers have signed two different logs of size %d", a.Size))
 	}
-	reply, err := fetchConsistency(ctx, c, n, a.Size, b.Size)
+	reply, err := fetchConsistency(ctx, n, a.Size, b.Size)
 	if err != nil {
 		return err
 	}
 	if err := verify.CheckConsistency(a, b, reply.Proof); err != nil {
-		return badProof(n, err)
+		return remote.BadProof(n, err)
 	}
 	return nil
 }
 
-func fetchConsistency(ctx context.Context, c *Client, n *node, oldSize, newSize uint64) (*httpwire.Consistency, error) {
-	return followUp[httpwire.Consistency](ctx, c, n, httpwire.PathConsistency, httpwire.Query{OldSize: oldSize, NewSize: newSize})
+func fetchConsistency(ctx context.Context, n *remote.Node, oldSize, newSize uint64) (*httpwire.Consistency, error) {
+	return followUp[httpwire.Consistency](ctx, n, httpwire.PathConsistency, httpwire.Query{OldSize: oldSize, NewSize: newSize})
 }
 
 // followUp asks n for what its answer lacked. The time limit is on each request,
 // and not on the whole check of a root, which may rightly wait longer for witnesses.
-func followUp[T any, P walker[T]](ctx context.Context, c *Client, n *node, path string, q httpwire.Query) (*T, error) {
+func followUp[T any, P remote.Walker[T]](ctx context.Context, n *remote.Node, path string, q httpwire.Query) (*T, error) {
 	ctx, cancel := context.WithTimeout(ctx, followUpTimeout)
 	defer cancel()
-	return fetchBinary[T, P](ctx, c, n, path, q, nil)
+	return remote.FetchBinary[T, P](ctx, n, path, q, nil)
 }
 
 // Root returns the latest signed root, or the one that AtEpoch names. With
@@ -214,7 +216,7 @@ func (c *Client) Root(ctx context.Context, options ...ReadOption) (*verify.Signe
 	}
 	held := r.root
 	r.root = nil
-	r.raiseFloor(c.router.highest.Load())
+	r.raiseFloor(c.router.HighestFloor())
 	s, err := r.signedRoot(ctx)
 	if err != nil {
 		return nil, err
@@ -222,7 +224,7 @@ func (c *Client) Root(ctx context.Context, options ...ReadOption) (*verify.Signe
 	if held != nil && *held != s.Root {
 		return nil, fmt.Errorf("%w: the sealers signed the root %v for epoch %d, not %v", ErrBadProof, s.Root, s.Epoch, *held)
 	}
-	raise(&c.log.shown, s.Epoch)
+	routing.Raise(&c.log.shown, s.Epoch)
 	return s, nil
 }
 
@@ -235,15 +237,15 @@ func (r *read) signedRoot(ctx context.Context) (*verify.SignedRoot, error) {
 	waits := r.minEpoch > max(have.N, c.log.signed.Load())
 	r.raiseFloor(have.N)
 	var at Basis
-	a := newAsk(r, c.rootPace, httpwire.PathRoot, new(r.query()), func(int) []*node { return c.anyNodes() },
-		func(ctx context.Context, n *node, answer *httpwire.Answer) (err error) {
+	a := newAsk(r, c.asker.RootPace, httpwire.PathRoot, new(r.query()), func(int) []*remote.Node { return c.router.AnyNodes() },
+		func(ctx context.Context, n *remote.Node, answer *httpwire.Answer) (err error) {
 			at, err = r.basis(ctx, n, &answer.Head)
 			return err
 		})
 	if waits {
-		a.pace, a.blameless = c.slowPace, true
+		a.Pace, a.Blameless = c.asker.SlowPace, true
 	}
-	err := a.run(ctx, c)
+	err := a.Run(ctx, c.asker)
 	return at.Signed, err
 }
 
@@ -252,7 +254,7 @@ func (c *Client) pollRoot(ctx context.Context) error {
 	r := read{client: c, anyAge: true}
 	s, err := r.signedRoot(ctx)
 	if err == nil && isRecent(s) {
-		c.log.datedAt.Store(int64(now()))
+		c.log.datedAt.Store(int64(remote.Now()))
 	}
 	return err
 }

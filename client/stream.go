@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/dial"
@@ -20,7 +21,7 @@ import (
 
 const (
 	// openTimeout covers the connection, the handshake and the node's first frame.
-	openTimeout = 3 * dialTimeout
+	openTimeout = 3 * remote.DialTimeout
 	// A stream ends when a node that owes results is silent for silenceTimeout, or has
 	// left a message unanswered for flightTimeout.
 	silenceTimeout = 2*httpwire.StreamPulse + time.Second
@@ -102,7 +103,7 @@ func every(*pending) bool { return true }
 func (w *writer) openStream(l *lane) *stream {
 	if l.stream == nil {
 		ctx, end := context.WithCancelCause(w.client.lifetime)
-		l.stream = &stream{end: end, started: make(chan struct{}), usedAt: now(), narrowBytes: w.narrow[l.name]}
+		l.stream = &stream{end: end, started: make(chan struct{}), usedAt: remote.Now(), narrowBytes: w.narrow[l.name]}
 		delete(w.narrow, l.name)
 		go w.runStream(ctx, l, l.stream)
 	}
@@ -125,18 +126,18 @@ func (w *writer) runStream(ctx context.Context, l *lane, s *stream) {
 	defer s.end(nil)
 	late := time.AfterFunc(openTimeout, func() { s.end(errSilent) })
 	var delay time.Duration
-	if len(w.client.router.current.Load().nodes) > wideLanes {
+	if len(w.client.router.Table().Nodes) > wideLanes {
 		var release func()
 		delay, release = answerSlots.take()
 		defer release()
 	}
-	dialledAt := now()
+	dialledAt := remote.Now()
 	conn, first, err := w.dialStream(ctx, l.url, delay)
 	late.Stop()
 	opened := err == nil
 	if opened {
 		w.mu.Lock()
-		s.conn, s.credit, s.roundTrip = conn, 1, min((now()-dialledAt)/2, maxRoundTrip) // The dialling took three.
+		s.conn, s.credit, s.roundTrip = conn, 1, min((remote.Now()-dialledAt)/2, maxRoundTrip) // The dialling took three.
 		w.holdForRoot(l, s, first.Epoch)
 		w.mu.Unlock()
 		w.endWhenIdle(s)
@@ -154,7 +155,7 @@ func (w *writer) runStream(ctx context.Context, l *lane, s *stream) {
 	}
 
 	w.mu.Lock()
-	l.noteEnd(now())
+	l.noteEnd(remote.Now())
 	ended := s.takeIf(every, verdict{reason: Unreachable, detail: fmt.Sprintf("%s: %v", l.url, err)})
 	if !opened {
 		// Nothing was sent, so this counts as an attempt that certainly failed.
@@ -182,7 +183,7 @@ var errNoPrimary = errors.New("the shard has no primary")
 func refusalOfStream(url string, err error) verdict {
 	v := verdict{outcome: Refused, reason: Unreachable, detail: fmt.Sprintf("%s: %v", url, err)}
 	alert, isAlert := errors.AsType[*net.OpError](err)
-	switch refusal, isRefusal := errors.AsType[*Refusal](err); {
+	switch refusal, isRefusal := errors.AsType[*remote.Refusal](err); {
 	case isRefusal:
 		v.reason, v.detail = Reason(refusal.Code), refusal.Error()
 	case isAlert && alert.Op == "remote error" && strings.Contains(alert.Err.Error(), "certificate"):
@@ -202,7 +203,7 @@ type streamDialer struct {
 
 func newStreamDialer(settings *tls.Config) streamDialer {
 	settings.DynamicRecordSizingDisabled = true
-	dialer := &dial.Dialer{Timeout: dialTimeout, KeepAlive: -1}
+	dialer := &dial.Dialer{Timeout: remote.DialTimeout, KeepAlive: -1}
 	// A connection that is only closed goes on sending what the system holds of it, which can fill a slow link for long.
 	connect := func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dialer.DialContext(ctx, network, address)
@@ -216,7 +217,7 @@ func newStreamDialer(settings *tls.Config) streamDialer {
 			Proxy: http.ProxyFromEnvironment, DialContext: connect,
 			// A connection that is not upgraded is not kept.
 			TLSClientConfig: settings, TLSHandshakeTimeout: openTimeout, MaxIdleConnsPerHost: -1,
-			MaxResponseHeaderBytes: maxErrorBytes, DisableCompression: true,
+			MaxResponseHeaderBytes: remote.MaxErrorBytes, DisableCompression: true,
 		}
 	}
 	d := streamDialer{newTransport(), newTransport()}
@@ -253,8 +254,8 @@ func (w *writer) dialStream(ctx context.Context, url string, answerDelay time.Du
 	context.AfterFunc(ctx, func() { reply.Body.Close() })
 	conn, upgraded := reply.Body.(io.ReadWriter)
 	if !upgraded {
-		text, _ := io.ReadAll(io.LimitReader(reply.Body, maxErrorBytes))
-		return nil, nil, failure(url, reply.StatusCode, text)
+		text, _ := io.ReadAll(io.LimitReader(reply.Body, remote.MaxErrorBytes))
+		return nil, nil, remote.Failure(url, reply.StatusCode, text)
 	}
 	first := new(httpwire.Progress)
 	return conn, first, httpwire.ReadFrame(conn, httpwire.MaxProgressBytes, first)
@@ -262,10 +263,10 @@ func (w *writer) dialStream(ctx context.Context, url string, answerDelay time.Du
 
 // endWhenIdle ends the stream once it has not been used for idleConnTimeout, or at most twice that.
 func (w *writer) endWhenIdle(s *stream) {
-	time.AfterFunc(idleConnTimeout, func() {
+	time.AfterFunc(remote.IdleConnTimeout, func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		if now()-s.usedAt >= idleConnTimeout {
+		if remote.Now()-s.usedAt >= remote.IdleConnTimeout {
 			s.end(errIdle)
 		} else if s.open() {
 			w.endWhenIdle(s)
@@ -276,7 +277,7 @@ func (w *writer) endWhenIdle(s *stream) {
 // hear settles the writes that a frame answers, and acts on its news.
 func (w *writer) hear(l *lane, s *stream, progress *httpwire.Progress) error {
 	w.mu.Lock()
-	s.heardAt, s.credit = now(), int64(min(max(progress.CreditBytes, 1), math.MaxInt32))
+	s.heardAt, s.credit = remote.Now(), int64(min(max(progress.CreditBytes, 1), math.MaxInt32))
 	narrowBytes := s.narrowBytes
 	answered, err := l.takeAnswered(progress.Runs, s.heardAt)
 	if s.narrowBytes != narrowBytes {
@@ -288,12 +289,12 @@ func (w *writer) hear(l *lane, s *stream, progress *httpwire.Progress) error {
 	}
 	w.holdForRoot(l, s, progress.Epoch)
 	w.mu.Unlock()
-	t := w.client.router.current.Load()
-	if progress.MapVersion > t.version {
-		w.noteNewMap(t.readerAt(l.url), progress.MapVersion)
+	t := w.client.router.Table()
+	if progress.MapVersion > t.Version {
+		w.noteNewMap(t.ReaderAt(l.url), progress.MapVersion)
 	}
 	if len(answered) > 0 {
-		w.conclude(answered, t.readerAt(l.url))
+		w.conclude(answered, t.ReaderAt(l.url))
 	}
 	return err
 }
@@ -333,7 +334,7 @@ func (l *lane) takeAnswered(runs []httpwire.Run, at time.Duration) (answered []*
 
 // launch sends a frame of writes on an open stream. The caller holds mu.
 func (w *writer) launch(s *stream, writes []*pending, frame []byte) {
-	f := &flight{sentAt: now(), writes: writes, bytes: make([]int32, len(writes)), unanswered: len(writes)}
+	f := &flight{sentAt: remote.Now(), writes: writes, bytes: make([]int32, len(writes)), unanswered: len(writes)}
 	for i, p := range writes {
 		f.bytes[i] = int32(p.Size())
 		s.unansweredBytes += int64(f.bytes[i])

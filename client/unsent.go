@@ -4,6 +4,9 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/client/routing"
 )
 
 // This file holds a transaction back, whole, while its parts could not all be taken. A shard tries a part
@@ -15,9 +18,6 @@ const (
 	partBacklogShare = 8
 	// assumedCreditBytes stands for the credit of a node that has yet to name one.
 	assumedCreditBytes = 256 << 10
-	// A shard is down once its attempts have failed for downAfter. One transaction in each probeInterval is sent all the same.
-	downAfter     = 3 * time.Second
-	probeInterval = time.Second
 )
 
 // An unsentTxn is a transaction whose parts are in no lane yet.
@@ -28,23 +28,8 @@ type unsentTxn struct {
 
 // An obstacle is a shard that is down, or else a lane without room. The zero value is none.
 type obstacle struct {
-	shard *history
+	shard *routing.History
 	lane  string
-}
-
-func (h *history) noteFailure(v *verdict, at int64) {
-	h.failingSince.CompareAndSwap(0, at)
-	// A credential's limits say nothing of the shard.
-	if v.reason != Forbidden && v.reason != RateLimited && h.failedAt.Load() != at {
-		h.failure.Store(new(*v))
-		h.failedAt.Store(at)
-	}
-}
-
-// down reports whether attempts at the shard keep failing, and none has lately got anywhere.
-func (h *history) down(at time.Duration) bool {
-	since, last := time.Duration(h.failingSince.Load()), time.Duration(h.failedAt.Load())
-	return since != 0 && last-since > downAfter && at-last < silenceTimeout+openTimeout
 }
 
 func (l *lane) countPart(p *pending, sign int64) {
@@ -71,7 +56,7 @@ func (l *lane) partRoom() int64 {
 // A release is one look at the unsent transactions, with writer.mu held.
 type release struct {
 	*writer
-	routes      *table
+	routes      *routing.Table
 	at          time.Duration
 	added       map[string]int64 // bytes, to each lane
 	sent, ended []*pending
@@ -79,8 +64,8 @@ type release struct {
 
 // releaseTxns routes the transactions that nothing holds up, and ends those that are to wait no longer.
 // With sweep, some may have been abandoned.
-func (w *writer) releaseTxns(routes *table, sweep bool) {
-	r := release{writer: w, routes: routes, at: now(), added: map[string]int64{}}
+func (w *writer) releaseTxns(routes *routing.Table, sweep bool) {
+	r := release{writer: w, routes: routes, at: remote.Now(), added: map[string]int64{}}
 	w.mu.Lock()
 	// New ones are under no obstacle, and come last.
 	fresh := w.unsent[obstacle{}]
@@ -120,13 +105,13 @@ func (r *release) leaves(t unsentTxn, behind obstacle) bool {
 	switch o, options := r.obstacleOf(t), &r.client.options; {
 	case o == obstacle{}:
 		for _, p := range t.parts {
-			if r.added[p.laneIn(r.routes)] += int64(p.Size()); p.route.down(r.at) {
-				p.route.probedAt = r.at
-			}
+			r.added[p.laneIn(r.routes)] += int64(p.Size())
+			p.route.NoteTransaction(r.at)
 			p.startedAt, r.sent = r.at, append(r.sent, p)
 		}
 	case o.shard != nil && r.at-t.since > options.WritePatience:
-		r.end(t, *o.shard.failure.Load())
+		why := o.shard.LastCause()
+		r.end(t, verdict{reason: Reason(why.Reason), detail: why.Detail})
 	case o.shard == nil && options.MaxCreditWait > 0 && r.at-t.since > options.MaxCreditWait:
 		r.end(t, noCredit)
 	case o == behind:
@@ -139,7 +124,7 @@ func (r *release) leaves(t unsentTxn, behind obstacle) bool {
 
 func (r *release) obstacleOf(t unsentTxn) obstacle {
 	for _, p := range t.parts {
-		if h := p.routeIn(r.routes).history; h.down(r.at) && r.at-h.probedAt < probeInterval {
+		if h := p.routeIn(r.routes).History; h.HoldsBack(r.at) {
 			return obstacle{shard: h}
 		}
 	}

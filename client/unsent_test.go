@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -15,7 +16,7 @@ func TestAllPartsOfATransactionCrossANarrowLinkAtOnce(t *testing.T) {
 		l := w.lane(url + partsLane)
 		l.stream = &stream{conn: io.Discard, credit: 1 << 20, narrowBytes: minNarrowBytes}
 		for range parts {
-			l.add(&pending{part: &part{Txn: wire.Txn{Ops: make([]wire.Op, MaxTxnKeys)}}}, now())
+			l.add(&pending{part: &part{Txn: wire.Txn{Ops: make([]wire.Op, MaxTxnKeys)}}}, remote.Now())
 		}
 	}
 	if departures, _ := w.board(); len(departures) != 2*parts {

@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/shardroot/shardroot/internal/client/asking"
+	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -82,7 +85,7 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions, when ...ReadOp
 			state.pages = appendPages(state.pages, &segment.Range)
 		}
 	}
-	raise(&c.log.shown, at.Epoch)
+	routing.Raise(&c.log.shown, at.Epoch)
 	return &Watcher{client: c, keysOnly: options.KeysOnly, state: state, linked: true}, nil
 }
 
@@ -90,7 +93,7 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions, when ...ReadOp
 // first Next proves that the root log has only grown since.
 func (c *Client) ResumeWatch(state *WatchState, keysOnly bool) *Watcher {
 	if s, _, err := c.log.checkSigned(state.Signed.Bytes()); err == nil { // Otherwise Next says what is wrong.
-		raise(&c.log.shown, s.Epoch)
+		routing.Raise(&c.log.shown, s.Epoch)
 	}
 	return &Watcher{client: c, keysOnly: keysOnly, state: state}
 }
@@ -174,14 +177,14 @@ func (c *Client) checkInLog(ctx context.Context, s *verify.SignedRoot) error {
 	if _, err := key.CheckSignedRoot(s.Bytes()); err != nil {
 		return fmt.Errorf("%w: %w", ErrBadProof, err)
 	}
-	return ask[struct{}]{
-		pace: c.rootPace, sealed: true, blameless: true,
-		nodes: func(int) []*node { return c.anyNodes() },
-		fetch: func(ctx context.Context, n *node) (*struct{}, error) {
+	return asking.Ask[struct{}]{
+		Pace: c.asker.RootPace, Sealed: true, Blameless: true,
+		Nodes: func(int) []*remote.Node { return c.router.AnyNodes() },
+		Fetch: func(ctx context.Context, n *remote.Node) (*struct{}, error) {
 			return new(struct{}), c.link(ctx, n, tip, s.Checkpoint, nil)
 		},
-		accept: func(context.Context, *node, *struct{}) error { return nil },
-	}.run(ctx, c)
+		Accept: func(context.Context, *remote.Node, *struct{}) error { return nil },
+	}.Run(ctx, c.asker)
 }
 
 func (w *Watcher) moveTo(ctx context.Context, signed *verify.SignedRoot) (*Update, error) {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
@@ -72,7 +73,7 @@ func (p policy) check(key *verify.RegistryKey, s *verify.SignedRoot) error {
 // witnessing fetches the cosignatures that a client requires.
 type witnessing struct {
 	policy
-	relays []*node
+	relays []*remote.Node
 	newest atomic.Pointer[verify.SignedRoot] // that passed the policy
 	// divided says that the last root needed the cosignatures of several relays.
 	divided atomic.Bool
@@ -86,7 +87,7 @@ func (c *Client) useWitnesses(w Witnesses) (err error) {
 		return errors.New("witnesses: there are keys and no relays")
 	}
 	for _, url := range w.Relays {
-		relay, err := c.directory.node(url)
+		relay, err := c.asker.Directory.Node(url)
 		if err != nil {
 			return fmt.Errorf("witnesses: %w", err)
 		}
@@ -97,7 +98,7 @@ func (c *Client) useWitnesses(w Witnesses) (err error) {
 
 // witnessed returns s under a checkpoint that enough witnesses have cosigned. n
 // sent s, and must show that the witnesses' log holds it.
-func (c *Client) witnessed(ctx context.Context, n *node, key *verify.RegistryKey, s *verify.SignedRoot) (*verify.SignedRoot, error) {
+func (c *Client) witnessed(ctx context.Context, n *remote.Node, key *verify.RegistryKey, s *verify.SignedRoot) (*verify.SignedRoot, error) {
 	if c.witnessing.check(key, s) == nil {
 		return s, nil
 	}
@@ -107,14 +108,14 @@ func (c *Client) witnessed(ctx context.Context, n *node, key *verify.RegistryKey
 	}
 	var consistency []tlog.Hash
 	if s.Epoch+1 < cosigned.Checkpoint.Size {
-		reply, err := fetchConsistency(ctx, c, n, s.Epoch+1, cosigned.Checkpoint.Size)
+		reply, err := fetchConsistency(ctx, n, s.Epoch+1, cosigned.Checkpoint.Size)
 		if err != nil {
 			return nil, err
 		}
 		consistency = reply.Proof
 	}
 	if s, err = key.CheckSignedRoot(rootlog.Move(s, cosigned, consistency).Bytes()); err != nil {
-		return nil, badProof(n, fmt.Errorf("its root is not in the log that the witnesses cosigned: %w", err))
+		return nil, remote.BadProof(n, fmt.Errorf("its root is not in the log that the witnesses cosigned: %w", err))
 	}
 	return s, nil
 }

@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/signing"
 )
@@ -94,7 +96,7 @@ func (w *writer) submit(s *submission, all []pending) {
 			}
 			continue
 		}
-		at := now()
+		at := remote.Now()
 		for _, p := range piece {
 			p.startedAt = at
 		}
@@ -112,10 +114,31 @@ func (s *submission) deliver(index int, r Result) {
 	s.done(index, r)
 }
 
+// witness keeps later reads from going back before the writes that were decided.
+func (w *writer) witness(writes []*pending) {
+	floors := w.client.router.HoldFloors()
+	defer floors.Release()
+	for _, p := range writes {
+		if !p.decided() {
+			continue
+		}
+		floors.Raise(p.routeIn(floors.Table), p.Key, p.last.epoch)
+		p.route.NoteWorking()
+		if p.isPart() {
+			for _, op := range p.part.of.whole.Ops {
+				route := floors.Table.Find(op.Key)
+				if floors.Raise(route, op.Key, p.last.epoch); p.last.outcome == Sealed {
+					route.NoteWorking()
+				}
+			}
+		}
+	}
+}
+
 // finish gives admitted writes their results.
 func (w *writer) finish(writes []*pending) {
 	var weight int64
-	w.client.router.witnessWrites(writes)
+	w.witness(writes)
 	for _, p := range writes {
 		if p.isPart() {
 			weight += p.finishPart()
@@ -144,7 +167,7 @@ func (w *writer) lane(name string) *lane {
 
 // route queues writes for their primaries.
 func (w *writer) route(writes []*pending) {
-	t := w.client.router.current.Load()
+	t := w.client.router.Table()
 	writes = w.fitParts(writes, t)
 	for _, p := range writes {
 		p.routeIn(t) // This is the slow part, so it is done outside the lock.
@@ -152,9 +175,9 @@ func (w *writer) route(writes []*pending) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	// If the table is replaced after this, run will find the writes in their lanes.
-	t = w.client.router.current.Load()
+	t = w.client.router.Table()
 	var l *lane
-	at := now()
+	at := remote.Now()
 	for _, p := range writes {
 		if name := p.laneIn(t); l == nil || l.name != name {
 			l = w.lane(name)
@@ -170,7 +193,7 @@ func (w *writer) route(writes []*pending) {
 func (w *writer) wakeBy(at time.Duration) {
 	if !w.running || at < w.wakeAt {
 		w.wakeAt = at
-		w.alarm.Reset(at - now())
+		w.alarm.Reset(at - remote.Now())
 	}
 	if !w.running {
 		w.running = true
@@ -192,14 +215,15 @@ func (w *writer) wakeSoon() {
 func (w *writer) settle(writes []*pending) {
 	var final, again, conflicting []*pending
 	attempts, suspect := 0, false
-	t, at := w.client.router.current.Load(), int64(now())
+	t, at := w.client.router.Table(), remote.Now()
 	for _, p := range writes {
 		if p.last.reason == Conflict {
-			p.routeIn(t).failingSince.Store(0) // The trouble is elsewhere.
+			p.routeIn(t).NoteWorking() // The trouble is elsewhere.
 		} else if !p.decided() && !w.abandoned(p) {
-			h := p.routeIn(t).history
-			h.noteFailure(&p.last, at)
-			suspect = suspect || at-h.failingSince.Load() > int64(suspectMapAfter)
+			suspect = p.routeIn(t).NoteFailure(at) > suspectMapAfter || suspect
+			if v := &p.last; v.reason != Forbidden && v.reason != RateLimited { // Those say nothing of the shard.
+				p.route.Blame(routing.Cause{Reason: string(v.reason), Detail: v.detail}, at)
+			}
 		}
 		switch {
 		case !p.record(p.last, w.client.options.WritePatience):
@@ -217,7 +241,7 @@ func (w *writer) settle(writes []*pending) {
 	}
 	w.finish(final)
 	if suspect {
-		w.client.doubtRoutes()
+		w.client.router.Doubt()
 	}
 	if len(conflicting) > 0 {
 		// Another shard may be about to say that a condition has failed.
@@ -227,28 +251,19 @@ func (w *writer) settle(writes []*pending) {
 		return
 	}
 	if i := slices.IndexFunc(again, (*pending).mayHaveMoved); i >= 0 {
-		w.askBackups(again[i].Key)
+		w.client.router.AskBackups(again[i].Key)
 	}
 	w.retryLater(again, attempts)
 }
 
-// askBackups fetches the map from the holders of key other than its primary. They are the
-// first to learn who succeeds it.
-func (w *writer) askBackups(key []byte) {
-	holders := w.client.router.current.Load().find(key).holders
-	others := slices.Clone(holders[min(1, len(holders)):])
-	shuffle(others)
-	w.client.router.failover.start(w.client, others)
-}
-
 // run makes steps until no write is under way.
 func (w *writer) run() {
-	var routes *table // The writes in lanes and flights go by this table, or a later one.
-	for watchAt := now() + watchInterval; ; {
+	var routes *routing.Table // The writes in lanes and flights go by this table, or a later one.
+	for watchAt := remote.Now() + watchInterval; ; {
 		<-w.alarm.C
-		watch := now() >= watchAt
+		watch := remote.Now() >= watchAt
 		if watch {
-			watchAt = now() + watchInterval
+			watchAt = remote.Now() + watchInterval
 		}
 		w.mu.Lock()
 		if w.running = w.underWay.Load() > 0; !w.running {
@@ -256,10 +271,10 @@ func (w *writer) run() {
 			return
 		}
 		w.wakeAt = watchAt
-		w.alarm.Reset(watchAt - now())
+		w.alarm.Reset(watchAt - remote.Now())
 		w.mu.Unlock()
 
-		t := w.client.router.current.Load()
+		t := w.client.router.Table()
 		moved, sweep := t != routes, w.sweepDue.Swap(false) || w.client.closed.Load()
 		w.resend(func(writes []*pending) bool { return sweep && slices.ContainsFunc(writes, w.abandoned) })
 		if moved {
@@ -278,29 +293,21 @@ func (w *writer) run() {
 }
 
 // noteNewMap fetches a version of the map that n has.
-func (w *writer) noteNewMap(n []*node, version uint64) {
+func (w *writer) noteNewMap(n []*remote.Node, version uint64) {
 	w.mu.Lock()
 	w.newMap = max(w.newMap, version)
 	w.mu.Unlock()
 	if w.underWay.Load() > 0 {
-		w.client.refreshRoutes(n...)
+		w.client.router.Refresh(n...)
 	}
-}
-
-// readerAt returns the node that has a write URL, if there is one.
-func (t *table) readerAt(writeURL string) []*node {
-	if n := t.byWriteURL[writeURL]; n != nil {
-		return []*node{n}
-	}
-	return nil
 }
 
 // watch asks after the primary that has been silent for longest. It need not while a
 // stream to one of the shard's backups is open, since that would tell of a failover.
 func (w *writer) watch() {
-	var oldest *route
+	var oldest *routing.Route
 	stuck := false
-	t, since := w.client.router.current.Load(), now()
+	t, since := w.client.router.Table(), remote.Now()
 	w.mu.Lock()
 	for _, l := range w.lanes {
 		var p *pending
@@ -312,24 +319,24 @@ func (w *writer) watch() {
 		}
 		if p != nil && at < since {
 			oldest, since = p.routeIn(t), at
-			stuck = now()-max(p.startedAt, l.decidedAt) > suspectMapAfter
+			stuck = remote.Now()-max(p.startedAt, l.decidedAt) > suspectMapAfter
 		}
 	}
 	open := func(l *lane) bool { return l != nil && l.stream != nil && l.stream.open() }
 	listening := func(url string) bool { return open(w.lanes[url]) || open(w.lanes[url+partsLane]) }
-	ask := oldest != nil && (w.newMap > t.version || now()-since > overdueAfter || !slices.ContainsFunc(oldest.backups, listening))
+	ask := oldest != nil && (w.newMap > t.Version || remote.Now()-since > overdueAfter || !slices.ContainsFunc(oldest.Backups, listening))
 	w.mu.Unlock()
 	if stuck {
-		w.client.doubtRoutes()
+		w.client.router.Doubt()
 	}
 	if ask {
-		w.askBackups(oldest.lo)
+		w.client.router.AskBackups(oldest.Lo)
 	}
 }
 
 // followPrimaries moves the writes whose primary has been replaced, without
 // waiting for a paused or cut-off node to say so.
-func (w *writer) followPrimaries(t *table) {
+func (w *writer) followPrimaries(t *routing.Table) {
 	waiting, sent := w.recall(func(l *lane, p *pending) bool { return p.target(t) != l.url }, reasonOf(wire.NotPrimary))
 	if len(waiting) > 0 {
 		w.route(waiting)

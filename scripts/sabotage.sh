@@ -422,7 +422,7 @@ guard "the floor that a shown root sets" client TestNoLatestReadIsOlder \
 	client/floor.go 'floor := l.shown.Load()' 'floor := uint64(0)'
 
 guard "the floor of reads without a map" client TestReadsFromNamedNodes \
-	client/floor.go 'return r.highest.Load()' 'return 0'
+	internal/client/routing/floor.go 'return r.highest.Load()' 'return 0'
 
 guard "an answer's own copy of its key" client TestAnAnswerKeepsItsKey \
 	client/read.go 'Answer{Key: bytes.Clone(key)}' 'Answer{Key: key}'
@@ -628,7 +628,7 @@ guard "dropping a sealer's cosignatures" internal/node/reads TestASealersCosigna
 	internal/node/reads/roots.go 'signed.Cosignatures = nil' ''
 
 guard "a watch's wait for a silent holder of its epoch" client TestRefusalsDoNotMakeAWatchSkip \
-	client/shortcut.go 's.slowerWay == nil || !s.slowerWay(s.failure())' 'len(s.failures) == 0'
+	internal/client/asking/shortcut.go 's.SlowerWay == nil || !s.SlowerWay(s.failure())' 'len(s.failures) == 0'
 
 guard "the bound on a node's messages" internal/net/transport TestNoMessageToOrFromANode \
 	internal/net/transport/conn.go 'peer.IsSealer() && t.config' 'peer.IsSealer() || t.config'

@@ -1,4 +1,4 @@
-package client
+package routing
 
 import (
 	"bytes"

@@ -1,6 +1,10 @@
-package client
+package routing
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/client/remote"
+)
 
 func TestPollsFavourOpenConnectionsButNoSingleNode(t *testing.T) {
 	for _, test := range []struct{ nodes, familiar, leastPercent, mostPercent int }{
@@ -9,15 +13,15 @@ func TestPollsFavourOpenConnectionsButNoSingleNode(t *testing.T) {
 		{40, 1, 0, 25},
 		{5, 1, 10, 30},
 	} {
-		var routes table
+		var routes Table
 		for i := range test.nodes {
-			if routes.nodes = append(routes.nodes, new(node)); i < test.familiar {
-				routes.nodes[i].heard()
+			if routes.Nodes = append(routes.Nodes, new(remote.Node)); i < test.familiar {
+				routes.Nodes[i].Heard()
 			}
 		}
 		hits := 0
 		for range 10_000 {
-			if routes.anyNode(true).familiar() {
+			if routes.anyNode(true).Familiar() {
 				hits++
 			}
 		}

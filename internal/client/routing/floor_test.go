@@ -1,10 +1,11 @@
-package client
+package routing
 
 import (
 	"fmt"
 	"runtime"
 	"testing"
 
+	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -35,7 +36,7 @@ func TestAMirroredShardsKeysHaveFloorsOfTheirOwn(t *testing.T) {
 	f.tellKeysApart(byKey)
 	expect("once they are back", 6, 6, 1000)
 	f.raise(key, 7)
-	raise(&f.all, 8)
+	Raise(&f.all, 8)
 	expect("after a range", 8, 8, 1000)
 }
 
@@ -48,7 +49,7 @@ func TestAMapOfManyMirroredShardsTakesLittleMemory(t *testing.T) {
 	m.Routes[0].Lo, m.Routes[shards-1].Hi = nil, nil
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	err := new(router).install(nil, &m, nil, new(directory), 0)
+	err := new(Router).install(nil, &m, nil, new(remote.Directory), 0)
 	runtime.ReadMemStats(&after)
 	if got := (after.TotalAlloc - before.TotalAlloc) / shards; err != nil || got > mostBytesEach {
 		t.Errorf("got %v and %d bytes for each shard, want at most %d", err, got, mostBytesEach)

@@ -1,8 +1,7 @@
-package client
+package remote
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/url"
 	"strings"
@@ -30,54 +29,37 @@ func (f *front) query(q httpwire.Query) *httpwire.Query {
 	return &q
 }
 
-// fetchShared is fetchBinary, but first asks a front for what it has for all readers of the latest epoch. They
+// FetchShared is fetchBinary, but first asks a front for what it has for all readers of the latest epoch. They
 // have seen different epochs, so they share a cached answer only if they ask without theirs.
-func fetchShared[T any, P walker[T]](ctx context.Context, c *Client, n *node, path string, q httpwire.Query) (*T, error) {
+func FetchShared[T any, P Walker[T]](ctx context.Context, n *Node, path string, q httpwire.Query) (*T, error) {
 	if _, shares := any(P(nil)).(*httpwire.Answer); shares && n.front != nil && !q.Epoch.Set {
 		shared := q
 		shared.MinEpoch, shared.Have, shared.Signed = 0, httpwire.Optional{}, true
-		reply, err := fetchBinary[T, P](ctx, c, n, path, shared, nil)
+		reply, err := FetchBinary[T, P](ctx, n, path, shared, nil)
 		if answer, _ := any(reply).(*httpwire.Answer); err != nil || answer.Epoch >= q.MinEpoch {
 			return reply, err
 		}
 	}
-	return fetchBinary[T, P](ctx, c, n, path, q, nil)
+	return FetchBinary[T, P](ctx, n, path, q, nil)
 }
 
-// useSeeds sets the nodes that the client starts from. With a front it has no others.
-func (c *Client) useSeeds(config Config) error {
-	if config.Front != "" {
-		return c.useFront(config.Front)
-	}
-	for _, seed := range config.Seeds {
-		n, err := c.directory.node(seed)
-		if err != nil {
-			return fmt.Errorf("seeds: %w", err)
-		}
-		c.seeds = append(c.seeds, n)
-	}
-	if len(c.seeds) == 0 {
-		return errors.New("it has no seeds and no front")
-	}
-	return nil
-}
-
-func (c *Client) useFront(address string) error {
+// FrontNodes returns the ways to ask the front at a URL about the registry with that fingerprint.
+func (d *Directory) FrontNodes(address, fingerprint string) (ways []*Node, _ error) {
 	u, err := url.Parse(address)
 	if err != nil || u.User != nil || u.RawQuery != "" || u.Fragment != "" {
-		return fmt.Errorf("front: %.100q is not a URL such as https://host/path", address)
+		return nil, fmt.Errorf("%.100q is not a URL such as https://host/path", address)
 	}
-	registry := c.verifier.Key().Fingerprint()[:httpwire.RegistryDigits]
 	for attempt := range uint64(frontAttempts) {
 		// A directory gives a URL one node, so each attempt has its own.
-		n, err := (&directory{lifetime: c.lifetime}).node(u.Scheme + "://" + u.Host)
+		n, err := NewDirectory(d.lifetime, d.timeout).Node(u.Scheme + "://" + u.Host)
 		if err != nil {
-			return fmt.Errorf("front: %w", err)
+			return nil, err
 		}
-		n.front = &front{strings.TrimSuffix(u.EscapedPath(), "/"), registry, attempt}
-		c.seeds = append(c.seeds, n)
+		n.front = &front{strings.TrimSuffix(u.EscapedPath(), "/"), fingerprint[:httpwire.RegistryDigits], attempt}
+		ways = append(ways, n)
 	}
-	return nil
+	return ways, nil
 }
 
-func (c *Client) behindFront() bool { return c.seeds[0].front != nil }
+// IsFront reports whether n stands for a front, behind which any node may answer.
+func (n *Node) IsFront() bool { return n.front != nil }

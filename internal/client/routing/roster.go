@@ -1,9 +1,12 @@
-package client
+package routing
 
 import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/client/asking"
+	"github.com/shardroot/shardroot/internal/client/remote"
 )
 
 // This file chooses which of a shard's holders a read goes to.
@@ -19,8 +22,6 @@ const (
 	// Members are left to the shard's writes once each has sparingMirrors that are ready.
 	sparingMirrors = 4
 
-	// shortQueue is how many reads may wait for a hot shard's holder in any case.
-	shortQueue = 96
 	// reach is how many holders, from a key's own on, may be given its reads. A holder
 	// is quick only while it is asked about few pages.
 	reach = 4
@@ -34,21 +35,13 @@ const (
 
 // A roster says which holders of a route share its reads. It never changes.
 type roster struct {
-	of      *route
+	of      *Route
 	until   int64
-	serving []*node // in the map's order, so that all clients give each the same keys
-	copying []*node
+	serving []*remote.Node // in the map's order, so that all clients give each the same keys
+	copying []*remote.Node
 	// lag has shedRosters for each strip that a serving member sheds. It is nil once mirrors serve.
 	lag []int
 }
-
-// lags reports whether over so many times more reads wait for n than for the holder next to it.
-func (n *node) lags(next *node, times int32) bool {
-	return n.backlog() > times*next.backlog()+shortQueue
-}
-
-// backlog returns how many reads of single keys wait for n, at any epoch.
-func (n *node) backlog() int32 { return n.latestReads.length.Load() + n.namedReads.length.Load() }
 
 // followLag sets which strips the members shed, given the last roster or nil.
 //
@@ -60,7 +53,7 @@ func (r *roster) followLag(old *roster) {
 		copy(r.lag, old.lag)
 	}
 	for i, n := range r.serving {
-		if n.lags(r.serving[(i+1)%len(r.serving)], shedFactor) {
+		if n.Lags(r.serving[(i+1)%len(r.serving)], shedFactor) {
 			r.lag[i] = min(r.lag[i]+shedRosters, strips*shedRosters)
 		} else {
 			r.lag[i] = max(r.lag[i]-1, 0)
@@ -72,20 +65,20 @@ func (r *roster) followLag(old *roster) {
 // strips of all serving holders are numbered together, and each sheds its last ones first.
 func (r *roster) sheds(strip int, at int64) bool {
 	home := strip / strips
-	return r.lag == nil || strip%strips >= strips-r.lag[home]/shedRosters || at-r.serving[home].heardAt.Load() > int64(maxHedgeDelay)
+	return r.lag == nil || strip%strips >= strips-r.lag[home]/shedRosters || time.Duration(at)-r.serving[home].LastHeard() > asking.MaxHedgeDelay
 }
 
 // rosterAt returns the roster of a route that has holders.
-func (r *route) rosterAt(at int64) *roster {
+func (r *Route) rosterAt(at int64) *roster {
 	old := r.roster.Load()
 	if old != nil && old.of == r && at < old.until {
 		return old
 	}
 	fresh, members := &roster{of: r, until: at + int64(rosterLife)}, 0
-	for i, n := range r.holders {
+	for i, n := range r.Holders {
 		switch {
-		case n.shunned():
-		case n.copying():
+		case n.Shunned():
+		case n.Copying():
 			fresh.copying = append(fresh.copying, n)
 		default:
 			if fresh.serving = append(fresh.serving, n); i < r.members {
@@ -100,7 +93,7 @@ func (r *route) rosterAt(at int64) *roster {
 		fresh.serving = fresh.serving[1:] // The primary has the writes and the new mirrors to see to.
 	}
 	if len(fresh.serving) == 0 {
-		fresh.serving = r.holders[:max(1, r.members)]
+		fresh.serving = r.Holders[:max(1, r.members)]
 	}
 	if len(mirrors) == 0 {
 		fresh.followLag(old)
@@ -110,7 +103,7 @@ func (r *route) rosterAt(at int64) *roster {
 }
 
 // countRead counts a read, and reports whether the shard is hot.
-func (h *history) countRead(at int64) bool {
+func (h *History) countRead(at int64) bool {
 	if at > h.windowEnd.Load() {
 		h.windowEnd.Store(at + int64(hotWindow))
 		h.reads.Store(0)
@@ -127,12 +120,12 @@ func (h *history) countRead(at int64) bool {
 
 // readOrder returns holders in the order to ask them about key. The primary comes
 // first, because it keeps the openings warm, unless the shard is hot or has mirrors.
-func (r *route) readOrder(key []byte) []*node {
-	at := int64(now())
+func (r *Route) readOrder(key []byte) []*remote.Node {
+	at := int64(remote.Now())
 	hot := r.countRead(at)
-	if len(r.holders) == 0 || !hot && !r.mirrored {
-		order := slices.Clone(r.holders)
-		shuffle(order[min(1, len(order)):])
+	if len(r.Holders) == 0 || !hot && !r.mirrored {
+		order := slices.Clone(r.Holders)
+		remote.Shuffle(order[min(1, len(order)):])
 		return order
 	}
 	roster := r.rosterAt(at)
@@ -141,32 +134,32 @@ func (r *route) readOrder(key []byte) []*node {
 		strip = r.spreadOf().place(key, len(serving)*strips)
 	}
 	home := strip / strips
-	order := make([]*node, 0, 1+reach+r.members)
+	order := make([]*remote.Node, 0, 1+reach+r.members)
 	if len(roster.copying) > 0 {
-		if n := roster.copying[rand.N(len(roster.copying))]; n.copying() && n.mayAsk(at) {
+		if n := roster.copying[rand.N(len(roster.copying))]; n.Copying() && n.MayAsk(at) {
 			order = append(order, n)
 		}
 	}
 	first, second := serving[home], serving[(home+1)%len(serving)]
 	// Fixed shares would hold every holder to the pace of the slowest.
-	if first.lags(second, 2) && roster.sheds(strip, at) {
+	if first.Lags(second, 2) && roster.sheds(strip, at) {
 		first, second = second, first
 	}
 	// Members come early, since mirrors lack the epochs from before they came. An
 	// ask passes over the nodes that a list repeats.
-	order = append(append(order, first, second), r.holders[:r.members]...)
+	order = append(append(order, first, second), r.Holders[:r.members]...)
 	for i := 2; i < min(reach, len(serving)); i++ {
 		order = append(order, serving[(home+i)%len(serving)])
 	}
 	return order
 }
 
-// relief returns the holder for which a read of key should wait, if it is now in
+// Relief returns the holder for which a read of key should wait, if it is now in
 // from's queue, or nil if the shard is not hot or that queue is short. The backlog
 // that grew before the mirrors were ready thus reaches each as it has room.
-func (r *route) relief(key []byte, from *node) *node {
-	at := int64(now())
-	if len(r.holders) == 0 || !r.mirrored && at >= r.hotUntil.Load() {
+func (r *Route) Relief(key []byte, from *remote.Node) *remote.Node {
+	at := int64(remote.Now())
+	if len(r.Holders) == 0 || !r.mirrored && at >= r.hotUntil.Load() {
 		return nil
 	}
 	roster := r.rosterAt(at)
@@ -176,7 +169,7 @@ func (r *route) relief(key []byte, from *node) *node {
 		serving, strip = serving[strip/strips:][:1], 0
 	}
 	for i := range min(reach, len(serving)) {
-		if n := serving[(strip/strips+i)%len(serving)]; n.latestReads.length.Load() < shortQueue {
+		if n := serving[(strip/strips+i)%len(serving)]; n.LatestBacklog() < remote.ShortQueue {
 			if n == from {
 				return nil
 			}
@@ -186,7 +179,10 @@ func (r *route) relief(key []byte, from *node) *node {
 	return from
 }
 
-func (h *history) spreadOf() *spread {
+// Divided reports whether the shard is hot, so that each holder is asked about a part of its keys.
+func (h *History) Divided() bool { return h.spread.Load() != nil }
+
+func (h *History) spreadOf() *spread {
 	s := h.spread.Load()
 	if s == nil {
 		s = new(spread)

@@ -1,24 +1,27 @@
-package client
+package routing
 
 import (
-	"context"
 	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/client/asking"
+	"github.com/shardroot/shardroot/internal/client/remote"
 )
 
-const testMembers, testKeys = 3, 256
+const testMembers, testKeys, longQueue = 3, 256, 8 * remote.ShortQueue
 
 // hotRoute returns the route of a shard whose one-byte keys are read evenly. Its
 // mirrors from the given one on are copying, and not to be probed.
-func hotRoute(mirrors, ready int) *route {
-	r := &route{mirrored: true, members: testMembers, history: new(history)}
+func hotRoute(mirrors, ready int) *Route {
+	r := &Route{mirrored: true, members: testMembers, History: new(History)}
 	for i := range testMembers + mirrors {
-		n := new(node)
-		if r.holders = append(r.holders, n); i >= testMembers+ready {
-			n.copyingUntil.Store(math.MaxInt64)
+		n := new(remote.Node)
+		if r.Holders = append(r.Holders, n); i >= testMembers+ready {
+			n.ExpectCopying()
+			n.MayAsk(int64(remote.Now() + time.Hour))
 		}
 	}
 	var sample [][]byte
@@ -31,8 +34,8 @@ func hotRoute(mirrors, ready int) *route {
 	return r
 }
 
-func firstAsked(r *route, key int) int {
-	return slices.Index(r.holders, r.readOrder([]byte{byte(key)})[0])
+func firstAsked(r *Route, key int) int {
+	return slices.Index(r.Holders, r.readOrder([]byte{byte(key)})[0])
 }
 
 func TestKeysAreDividedAmongTheHoldersThatAreReady(t *testing.T) {
@@ -49,7 +52,7 @@ func TestKeysAreDividedAmongTheHoldersThatAreReady(t *testing.T) {
 				t.Fatalf("%d mirrors ready: key %d went to holder %d, want %d", c.ready, key, got, want)
 			}
 		}
-		if order := r.readOrder([]byte{99}); !slices.Equal(order[2:][:testMembers], r.holders[:testMembers]) {
+		if order := r.readOrder([]byte{99}); !slices.Equal(order[2:][:testMembers], r.Holders[:testMembers]) {
 			t.Errorf("%d mirrors ready: the members are not asked after two holders", c.ready)
 		}
 	}
@@ -57,12 +60,12 @@ func TestKeysAreDividedAmongTheHoldersThatAreReady(t *testing.T) {
 
 func TestACopyingMirrorGetsOneReadAtATimeUntilItAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(processStart) + time.Hour)
+		time.Sleep(time.Hour - remote.Now())
 		r := hotRoute(1, 0)
-		mirror := r.holders[testMembers]
-		mirror.copyingUntil.Store(1)
+		mirror := r.Holders[testMembers]
+		mirror.NoteCopying()
 		asked := func() (reads int) {
-			time.Sleep(copyingShun + 1)
+			time.Sleep(200 * time.Millisecond)
 			for key := range testKeys {
 				if firstAsked(r, key) == testMembers {
 					reads++
@@ -73,34 +76,17 @@ func TestACopyingMirrorGetsOneReadAtATimeUntilItAnswers(t *testing.T) {
 		if first, second := asked(), asked(); first != 1 || second != 1 {
 			t.Errorf("it got %d and %d reads while it copied, want one each time", first, second)
 		}
-		mirror.answered()
-		if got, want := asked(), testKeys/len(r.holders); got != want {
+		mirror.Answered()
+		if got, want := asked(), testKeys/len(r.Holders); got != want {
 			t.Errorf("it got %d reads once it had answered, want %d", got, want)
 		}
 	})
 }
 
-// A new mirror knows the shard map long before it has the shard.
-func TestOnlyAnAnswerAboutAShardEndsAMirrorsCopying(t *testing.T) {
-	for _, ofShard := range []bool{false, true} {
-		c, n := &Client{lifetime: t.Context(), options: Options{ReadTimeout: time.Minute}}, new(node)
-		n.copyingUntil.Store(1)
-		n.probed.Store(true)
-		err := ask[int]{
-			pace: newPace(firstLatency, maxHedgeDelay), only: n, ofShard: ofShard,
-			fetch:  func(context.Context, *node) (*int, error) { return new(int), nil },
-			accept: func(context.Context, *node, *int) error { return nil },
-		}.run(t.Context(), c)
-		if err != nil || n.copying() == ofShard {
-			t.Errorf("about a shard: %v: got %v, and copying: %v", ofShard, err, n.copying())
-		}
-	}
-}
-
 func TestCopyingMirrorsGetNoReadsWhenTheMembersAreShunned(t *testing.T) {
 	r := hotRoute(32, 0)
-	for _, n := range r.holders[:testMembers] {
-		n.shunnedUntil.Store(math.MaxInt64)
+	for _, n := range r.Holders[:testMembers] {
+		n.ShunAsLiar()
 	}
 	for key := range testKeys {
 		if got := firstAsked(r, key); got >= testMembers {
@@ -111,44 +97,44 @@ func TestCopyingMirrorsGetNoReadsWhenTheMembersAreShunned(t *testing.T) {
 
 func TestReadsLeaveLongQueuesOnlyForNearbyHolders(t *testing.T) {
 	r, key := hotRoute(32, 32), []byte{0}
-	mirrors, overrun := r.holders[testMembers:], r.holders[0]
-	if r.relief(key, mirrors[0]) != nil {
+	mirrors, overrun := r.Holders[testMembers:], r.Holders[0]
+	if r.Relief(key, mirrors[0]) != nil {
 		t.Error("a read moved from its own holder's short queue")
 	}
 	for i := range reach {
-		if got := r.relief(key, overrun); got != mirrors[i] {
+		if got := r.Relief(key, overrun); got != mirrors[i] {
 			t.Errorf("with %d queues full, a read moved to mirror %d", i, slices.Index(mirrors, got))
 		}
-		mirrors[i].latestReads.length.Store(shortQueue)
+		mirrors[i].PretendBacklog(remote.ShortQueue, 0)
 	}
-	if r.relief(key, overrun) != overrun {
+	if r.Relief(key, overrun) != overrun {
 		t.Error("a read did not stay though no holder near its key had room")
 	}
-	if mirrors[0].latestReads.length.Store(4 * shortQueue); r.readOrder(key)[0] != mirrors[1] {
+	if mirrors[0].PretendBacklog(4*remote.ShortQueue, 0); r.readOrder(key)[0] != mirrors[1] {
 		t.Error("a new read did not pass over a queue four times its neighbour's")
 	}
 }
 
 func TestALaggingMemberShedsItsKeysAStripAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(processStart) + time.Hour)
+		time.Sleep(time.Hour - remote.Now())
 		r := hotRoute(0, 0)
-		lagging, ownKeys := r.holders[0], testKeys/testMembers+1
+		lagging, ownKeys := r.Holders[0], testKeys/testMembers+1
 		// pass lets rosters go by with so many reads waiting, and then counts the keys that a long queue sheds.
 		pass := func(rosters int, waiting int32) (shed, moved int) {
-			lagging.latestReads.length.Store(waiting)
+			lagging.PretendBacklog(waiting, 0)
 			for range rosters {
 				time.Sleep(rosterLife)
-				lagging.heardAt.Store(int64(now()))
-				r.rosterAt(int64(now()))
+				lagging.Heard()
+				r.rosterAt(int64(remote.Now()))
 			}
-			lagging.latestReads.length.Store(longQueue)
+			lagging.PretendBacklog(longQueue, 0)
 			r.hotUntil.Store(math.MaxInt64)
 			for key := range ownKeys {
 				if firstAsked(r, key) != 0 {
 					shed++
 				}
-				if r.relief([]byte{byte(key)}, lagging) != lagging {
+				if r.Relief([]byte{byte(key)}, lagging) != lagging {
 					moved++
 				}
 			}
@@ -170,11 +156,11 @@ func TestALaggingMemberShedsItsKeysAStripAtATime(t *testing.T) {
 				t.Errorf("after %s, %d keys were shed and %d moved, want %d to %d", c.what, shed, moved, c.least, c.most)
 			}
 		}
-		r.holders[1].namedReads.length.Store(shortQueue)
+		r.Holders[1].PretendBacklog(0, remote.ShortQueue)
 		if shed, _ := pass(strips, longQueue); shed > 1 {
 			t.Errorf("%d keys were shed to a member with a queue of its own", shed)
 		}
-		time.Sleep(2 * maxHedgeDelay)
+		time.Sleep(2 * asking.MaxHedgeDelay)
 		if shed, _ := pass(0, 0); shed != ownKeys {
 			t.Errorf("a silent member shed %d of its %d keys", shed, ownKeys)
 		}

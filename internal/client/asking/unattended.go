@@ -1,9 +1,11 @@
-package client
+package asking
 
 import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/client/remote"
 )
 
 // An unattended ask has no goroutine for as long as it goes well. Nearly all
@@ -22,25 +24,25 @@ type unattended[T any] struct {
 	ended bool
 }
 
-// launch is run that returns at once, and later calls done. It needs a.start.
+// Launch is run that returns at once, and later calls done. It needs a.start.
 // That ctx has ended may be noticed only at the time for a hedge.
-func (a ask[T]) launch(ctx context.Context, c *Client, quick func(*T) bool, done func(error)) {
-	u := &unattended[T]{asking: asking[T]{ask: a, client: c, began: now()}, ctx: ctx, quick: quick, done: done}
+func (a Ask[T]) Launch(ctx context.Context, k *Asker, quick func(*T) bool, done func(error)) {
+	u := &unattended[T]{asking: asking[T]{Ask: a, asker: k, began: remote.Now()}, ctx: ctx, quick: quick, done: done}
 	u.deliver, u.patient = u.onReply, true
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.beginRound()
 	u.askNext(ctx)
-	u.timer = time.AfterFunc(u.pace.delay(), u.onTimer)
+	u.timer = time.AfterFunc(u.Pace.Delay(), u.onTimer)
 }
 
-func (u *unattended[T]) onReply(r reply[T]) {
+func (u *unattended[T]) onReply(r remote.Reply[T]) {
 	u.mu.Lock()
 	if u.replies == nil {
 		u.timer.Stop()
-		u.ended = r.err == nil && u.quick(r.answer) && u.accept(u.ctx, r.from, r.answer) == nil
+		u.ended = r.Err == nil && u.quick(r.Answer) && u.Accept(u.ctx, r.From, r.Answer) == nil
 		if !u.ended {
-			u.attend(u.pace.delay())
+			u.attend(u.Pace.Delay())
 		}
 	}
 	ended := u.ended
@@ -49,8 +51,8 @@ func (u *unattended[T]) onReply(r reply[T]) {
 		u.replies <- r
 		return
 	}
-	r.from.answered()
-	u.pace.observe(now() - u.waiting[0].askedAt())
+	r.From.Answered()
+	u.Pace.observe(remote.Now() - u.waiting[0].askedAt())
 	u.done(nil)
 }
 
@@ -61,7 +63,7 @@ func (u *unattended[T]) onTimer() {
 		return
 	}
 	var wait time.Duration
-	if u.ctx.Err() == nil && now()-u.began < u.client.options.ReadTimeout {
+	if u.ctx.Err() == nil && remote.Now()-u.began < u.asker.Timeout {
 		if wait = minHedgeDelay; !u.move(u.ctx) {
 			wait = u.busyFor()
 		}
@@ -75,9 +77,9 @@ func (u *unattended[T]) onTimer() {
 
 // attend hands the ask to a goroutine, whose first silence ends after wait.
 func (u *unattended[T]) attend(wait time.Duration) {
-	u.replies = make(chan reply[T], maxWaitingInAll)
+	u.replies = make(chan remote.Reply[T], maxWaitingInAll)
 	go func() {
-		limited, cancel := context.WithTimeout(u.ctx, u.client.options.ReadTimeout-(now()-u.began))
+		limited, cancel := context.WithTimeout(u.ctx, u.asker.Timeout-(remote.Now()-u.began))
 		defer cancel()
 		u.done(u.orInTurn(u.ctx, orEnded(u.ctx, u.await(limited, wait))))
 	}()

@@ -1,4 +1,4 @@
-package client
+package remote
 
 import (
 	"cmp"
@@ -13,6 +13,9 @@ import (
 )
 
 const (
+	// ShortQueue is how many reads may wait for a hot shard's holder in any case.
+	ShortQueue = 96
+
 	// maxReadRequests is how many requests for keys of one kind may be on their way to one
 	// node. Reads beyond that wait, and then travel together.
 	maxReadRequests = 12
@@ -33,26 +36,36 @@ const (
 	// The quickest latency rises by quickestCreep with each reply, since paths change.
 	quickestCreep = 10 * time.Microsecond
 
-	// A request costs a node more than the proof in it. So a patient read that comes
-	// within twice gatherDelay of the last request waits that long for company. If it has
+	// GatherDelay is how long a patient read waits for company, if it comes within twice that
+	// of the last request, since a request costs a node more than the proof in it. If it has
 	// then found some, but fewer than gatherReads, they wait as long again. They do not if replies
 	// usually take over quickReply, as those of a node that reads its disk do.
-	gatherDelay = 4 * time.Millisecond
+	GatherDelay = 4 * time.Millisecond
 	gatherReads = 16
 	quickReply  = 5 * time.Millisecond
 	// Each reply makes up one part in usualReplies of the usual latency.
 	usualReplies = 16
 	// Reads of named epochs are rarer. They wait up to namedGatherDelay, and leave
 	// with the first gathering of other reads.
-	namedGatherDelay = 3 * gatherDelay
+	namedGatherDelay = 3 * GatherDelay
 	// A node that has stalled is passed over for slowFactor times as long again.
 	slowFactor = 4
 )
 
+// A Batcher sends reads of single keys, together if several wait for one node.
+type Batcher struct {
+	// Unbatched gives each read a request of its own.
+	Unbatched bool
+	// Silence returns how long a node may answer nobody before it counts as stalled.
+	Silence func() time.Duration
+	// Have returns the newest epoch whose root the client has.
+	Have func() httpwire.Optional
+}
+
 // A readQueue holds the reads of single keys that wait for one node.
 type readQueue struct {
 	mu      sync.Mutex
-	reads   []keyRead
+	reads   []KeyRead
 	senders int
 	length  atomic.Int32 // of reads and senders together
 
@@ -66,15 +79,15 @@ type readQueue struct {
 	awaitedSince, slowUntil atomic.Int64
 }
 
-// slow reports whether n is keeping readers of the latest epoch waiting, or has just done so.
-func (n *node) slow(at, silence time.Duration) bool {
+// Slow reports whether n is keeping readers of the latest epoch waiting, or has just done so.
+func (n *Node) Slow(at, silence time.Duration) bool {
 	since := n.latestReads.awaitedSince.Load()
 	return int64(at) < n.latestReads.slowUntil.Load() || since != 0 && at-time.Duration(max(since, n.heardAt.Load())) > silence
 }
 
 // begin notes a request. The caller holds q.mu.
 func (q *readQueue) begin() {
-	if q.sentAt, q.requests = now(), q.requests+1; q.requests == 1 {
+	if q.sentAt, q.requests = Now(), q.requests+1; q.requests == 1 {
 		q.awaitedSince.Store(int64(q.sentAt))
 	}
 }
@@ -84,7 +97,7 @@ func (q *readQueue) begin() {
 func (q *readQueue) end(silence time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	at := now()
+	at := Now()
 	if late := at - time.Duration(q.awaitedSince.Swap(int64(at))) - silence; late > 0 {
 		q.slowUntil.Store(int64(at + min(slowFactor*late, minShun)))
 	}
@@ -94,8 +107,8 @@ func (q *readQueue) end(silence time.Duration) {
 }
 
 // window returns how many requests may be on their way when read is sent.
-func (q *readQueue) window(read *keyRead, most int) int {
-	if read.query.Epoch.Set {
+func (q *readQueue) window(read *KeyRead, most int) int {
+	if read.Query.Epoch.Set {
 		return most
 	}
 	return min(minWindow+q.widened, most)
@@ -114,16 +127,27 @@ func (q *readQueue) observe(took time.Duration, most int) {
 	}
 }
 
-// A ticket stands for a read in a queue. It is taken once: by the queue to send
+// A Ticket stands for a read in a queue. It is taken once: by the queue to send
 // the read, or by the reader to withdraw it. A read that never waited has none.
-type ticket struct {
+type Ticket struct {
 	taken  atomic.Bool
 	leftAt atomic.Int64 // when the queue sent the read, or zero
 }
 
-func (t *ticket) open() bool { return t != nil && !t.taken.Load() }
+// Depart is Take for the queue, which is about to send the read.
+func (t *Ticket) Depart() bool {
+	t.leftAt.Store(int64(Now()))
+	return t.Take()
+}
 
-func (t *ticket) take() bool { return t.open() && !t.taken.Swap(true) }
+// Departure returns when the queue sent the read, or zero.
+func (t *Ticket) Departure() time.Duration { return time.Duration(t.leftAt.Load()) }
+
+// Open reports whether the read is still in its queue.
+func (t *Ticket) Open() bool { return t != nil && !t.taken.Load() }
+
+// Take reports whether the caller is the one who has taken the read from its queue.
+func (t *Ticket) Take() bool { return t.Open() && !t.taken.Swap(true) }
 
 // unlock ends a change of the queue.
 func (q *readQueue) unlock() {
@@ -131,61 +155,62 @@ func (q *readQueue) unlock() {
 	q.mu.Unlock()
 }
 
-type keyRead struct {
-	ctx     context.Context // The queue skips reads that nobody waits for any more.
-	query   *httpwire.Query
-	patient bool
-	deliver func(reply[httpwire.Answer])
-	ticket  *ticket
+// A KeyRead is a read of one key, for a Batcher to send.
+type KeyRead struct {
+	Ctx     context.Context // The queue skips reads that nobody waits for any more.
+	Query   *httpwire.Query
+	Patient bool
+	Deliver func(Reply[httpwire.Answer])
+	ticket  *Ticket
 }
 
-func (r *keyRead) wanted() bool { return r.ticket.open() && r.ctx.Err() == nil }
+func (r *KeyRead) wanted() bool { return r.ticket.Open() && r.Ctx.Err() == nil }
 
 // readLimits returns how many requests may be on their way to a node, and how many keys each may have.
-func (c *Client) readLimits() (requests, keys int) {
-	if c.options.UnbatchedReads {
+func (b *Batcher) readLimits() (requests, keys int) {
+	if b.Unbatched {
 		return maxUnbatchedRequests, 1
 	}
 	return maxReadRequests, maxReadBatch
 }
 
-// enqueueRead never blocks, and delivers at most one reply.
-func (c *Client) enqueueRead(n *node, read keyRead) *ticket {
-	q, delay := &n.latestReads, gatherDelay
-	if read.query.Epoch.Set {
+// Enqueue never blocks, and delivers at most one reply.
+func (b *Batcher) Enqueue(n *Node, read KeyRead) *Ticket {
+	q, delay := &n.latestReads, GatherDelay
+	if read.Query.Epoch.Set {
 		q, delay = &n.namedReads, namedGatherDelay
 	}
 	q.mu.Lock()
 	defer q.unlock()
-	most, keys := c.readLimits()
-	switch gathers := read.patient && keys > 1 && (q.gathering || q.sentAt != 0 && now()-q.sentAt < 2*delay); {
+	most, keys := b.readLimits()
+	switch gathers := read.Patient && keys > 1 && (q.gathering || q.sentAt != 0 && Now()-q.sentAt < 2*delay); {
 	case q.senders >= q.window(&read, most):
 	case !gathers:
 		q.senders++
 		q.begin()
-		go c.sendReads(n, q, []keyRead{read})
+		go b.sendReads(n, q, []KeyRead{read})
 		return nil
 	case !q.gathering:
 		q.senders, q.gathering = q.senders+1, true
-		time.AfterFunc(delay, func() { c.sendReads(n, q, n.gathered(q, most, keys)) })
+		time.AfterFunc(delay, func() { b.sendReads(n, q, n.gathered(q, most, keys)) })
 	case len(q.reads)%keys == keys-1:
 		q.senders++
-		go func() { c.sendReads(n, q, q.take(most, keys)) }()
+		go func() { b.sendReads(n, q, q.take(most, keys)) }()
 	}
 	for len(q.reads) > 0 && !q.reads[0].wanted() {
 		q.reads = q.reads[1:]
 	}
-	read.ticket = new(ticket)
+	read.ticket = new(Ticket)
 	q.reads = append(q.reads, read)
 	return read.ticket
 }
 
 // gathered ends the gathering in one of n's queues, and returns its batch.
-func (n *node) gathered(q *readQueue, requests, keys int) []keyRead {
+func (n *Node) gathered(q *readQueue, requests, keys int) []KeyRead {
 	q.mu.Lock()
 	if q == &n.latestReads && len(q.reads) > 1 && len(q.reads) < gatherReads && q.usual <= quickReply {
 		q.mu.Unlock()
-		time.Sleep(gatherDelay)
+		time.Sleep(GatherDelay)
 		q.mu.Lock()
 	}
 	q.gathering = false
@@ -198,29 +223,28 @@ func (n *node) gathered(q *readQueue, requests, keys int) []keyRead {
 }
 
 // lend fills another queue's batch with the reads that are gathering in q.
-func (q *readQueue) lend(batch []keyRead, keys int) []keyRead {
+func (q *readQueue) lend(batch []KeyRead, keys int) []KeyRead {
 	q.mu.Lock()
 	defer q.unlock()
 	// Even with none to lend, the next read had better wait for the next such batch.
-	if q.sentAt = now(); q.gathering {
+	if q.sentAt = Now(); q.gathering {
 		batch = q.fill(batch, keys)
 	}
 	return batch
 }
 
 // fill moves reads from q to batch, until that has so many keys. The caller holds q.mu.
-func (q *readQueue) fill(batch []keyRead, keys int) []keyRead {
+func (q *readQueue) fill(batch []KeyRead, keys int) []KeyRead {
 	for ; len(q.reads) > 0 && len(batch) < keys; q.reads = q.reads[1:] {
-		if read := &q.reads[0]; read.wanted() && read.ticket.take() {
-			read.ticket.leftAt.Store(int64(now()))
+		if read := &q.reads[0]; read.wanted() && read.ticket.Depart() {
 			batch = append(batch, *read)
 		}
 	}
 	return batch
 }
 
-// take returns the next batch. When that is empty, the caller stops sending.
-func (q *readQueue) take(requests, keys int) (batch []keyRead) {
+// Take returns the next batch. When that is empty, the caller stops sending.
+func (q *readQueue) take(requests, keys int) (batch []KeyRead) {
 	q.mu.Lock()
 	defer q.unlock()
 	if len(q.reads) > 0 && q.senders > q.window(&q.reads[0], requests) || q.gathering && len(q.reads) < keys {
@@ -236,54 +260,65 @@ func (q *readQueue) take(requests, keys int) (batch []keyRead) {
 	return batch
 }
 
-func (c *Client) sendReads(n *node, q *readQueue, batch []keyRead) {
-	for requests, keys := c.readLimits(); len(batch) > 0; batch = q.take(requests, keys) {
+func (b *Batcher) sendReads(n *Node, q *readQueue, batch []KeyRead) {
+	for requests, keys := b.readLimits(); len(batch) > 0; batch = q.take(requests, keys) {
 		// The request outlives a read that another node answers first, so that
 		// hedging does not cost a connection.
-		ctx, began := context.Background(), now()
+		ctx, began := context.Background(), Now()
 		if len(batch) == 1 {
-			c.sendRead(ctx, n, batch[0])
+			b.sendRead(ctx, n, batch[0])
 		} else {
-			c.sendReadBatch(ctx, n, batch)
+			b.sendReadBatch(ctx, n, batch)
 		}
-		q.end(c.keyPace.silence())
-		q.observe(now()-began, requests)
+		q.end(b.Silence())
+		q.observe(Now()-began, requests)
 	}
 }
 
-func (c *Client) sendRead(ctx context.Context, n *node, read keyRead) {
-	answer, err := fetchBinary[httpwire.Answer](ctx, c, n, httpwire.PathKey, *read.query, nil)
-	read.deliver(reply[httpwire.Answer]{n, answer, err})
+func (b *Batcher) sendRead(ctx context.Context, n *Node, read KeyRead) {
+	answer, err := FetchBinary[httpwire.Answer](ctx, n, httpwire.PathKey, *read.Query, nil)
+	read.Deliver(Reply[httpwire.Answer]{n, answer, err})
 }
 
-func (c *Client) sendReadBatch(ctx context.Context, n *node, batch []keyRead) {
+func (b *Batcher) sendReadBatch(ctx context.Context, n *Node, batch []KeyRead) {
 	// Reads of the latest epoch come first, and must not wait for the others.
-	q := httpwire.Query{Local: true, Have: c.log.have(), AtHand: batch[0].query.Epoch.Set != batch[len(batch)-1].query.Epoch.Set}
+	q := httpwire.Query{Local: true, Have: b.Have(), AtHand: batch[0].Query.Epoch.Set != batch[len(batch)-1].Query.Epoch.Set}
 	questions := httpwire.Questions{Items: make([]httpwire.Question, len(batch))}
 	for i := range batch {
-		asked := batch[i].query
+		asked := batch[i].Query
 		questions.Items[i] = httpwire.Question{Key: asked.Key, Epoch: asked.Epoch}
 		q.MinEpoch = max(q.MinEpoch, asked.MinEpoch)
 	}
-	answers, err := fetchBinary[httpwire.Answers](ctx, c, n, httpwire.PathKeys, q, codec.Append(nil, &questions))
+	answers, err := FetchBinary[httpwire.Answers](ctx, n, httpwire.PathKeys, q, codec.Append(nil, &questions))
 	if err == nil && len(answers.Items) != len(batch) {
-		err = badProof(n, errors.New("the reply does not have one item for each key"))
+		err = BadProof(n, errors.New("the reply does not have one item for each key"))
 	}
 	for i, read := range batch {
-		r := reply[httpwire.Answer]{from: n, err: err}
+		r := Reply[httpwire.Answer]{From: n, Err: err}
 		switch {
 		case err != nil:
 		case answers.Items[i].Code == httpwire.TooLarge, answers.Items[i].Code == httpwire.NotHeld:
 			// A reply of its own has room for the value, time for an old epoch, or names who holds the key.
-			go c.sendRead(read.ctx, n, read)
+			go b.sendRead(read.Ctx, n, read)
 			continue
 		case answers.Items[i].Code != "":
-			r.err = &Refusal{Node: n.url, Code: string(answers.Items[i].Code)}
-		case read.query.Epoch.Set:
-			r.answer = &httpwire.Answer{Head: httpwire.Head{Epoch: read.query.Epoch.N}, Proof: answers.Items[i].Proof}
+			r.Err = &Refusal{Node: n.URL, Code: string(answers.Items[i].Code)}
+		case read.Query.Epoch.Set:
+			r.Answer = &httpwire.Answer{Head: httpwire.Head{Epoch: read.Query.Epoch.N}, Proof: answers.Items[i].Proof}
 		default:
-			r.answer = &httpwire.Answer{Head: answers.Head, Proof: answers.Items[i].Proof}
+			r.Answer = &httpwire.Answer{Head: answers.Head, Proof: answers.Items[i].Proof}
 		}
-		read.deliver(r)
+		read.Deliver(r)
 	}
 }
+
+// Lags reports whether over so many times more reads wait for n than for the holder next to it.
+func (n *Node) Lags(next *Node, times int32) bool {
+	return n.backlog() > times*next.backlog()+ShortQueue
+}
+
+// backlog returns how many reads of single keys wait for n, at any epoch.
+func (n *Node) backlog() int32 { return n.latestReads.length.Load() + n.namedReads.length.Load() }
+
+// LatestBacklog returns how many reads of single keys wait for n at the latest epoch.
+func (n *Node) LatestBacklog() int32 { return n.latestReads.length.Load() }

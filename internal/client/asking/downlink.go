@@ -1,4 +1,4 @@
-package client
+package asking
 
 import (
 	"context"
@@ -6,27 +6,25 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/client/remote"
 )
 
 // This file fits large transfers to a slow link. A client starts as if its link were fast. Requests
 // that share a slow one all run out of time together, so then it has fewer under way, and smaller ones.
 
 const (
-	// A node counts as sending if some of a large reply has come from it within flowSilence.
-	flowSilence = 3 * time.Second
-	// A reply that is still arriving crawlTime after its start shows a slow link.
-	crawlTime = 500 * time.Millisecond
-	// A link that chokes gets one part in narrowing of the requests that it had. Each quick one earns
+	// Narrowing divides the requests that a link has once it chokes. Each quick one earns
 	// another, and at maxWidth there is no limit again.
-	narrowing = 8
+	Narrowing = 8
 	maxWidth  = 64
 	// A request is put at most maxChokes times, and maxLoneChokes times with the link to itself.
 	maxChokes     = 6
 	maxLoneChokes = 2
 )
 
-// errChoked marks the failure of a request whose reply was arriving, but too slowly.
-var errChoked = errors.New("the reply was arriving too slowly")
+// ErrChoked marks the failure of a request whose reply was arriving, but too slowly.
+var ErrChoked = errors.New("the reply was arriving too slowly")
 
 // A link bounds the requests with large replies that are under way. The zero value has no limit.
 type link struct {
@@ -39,29 +37,16 @@ type link struct {
 // A passage is how the link stood when a request got its turn.
 type passage struct{ width, narrowings int }
 
-// noteSending notes a piece of a large reply that has been arriving for some time.
-func (n *node) noteSending(arrivingFor time.Duration) {
-	at := int64(now())
-	if n.sendingAt.Store(at); arrivingFor >= crawlTime {
-		n.crawlingAt.Store(at)
-	}
-}
-
-func lately(at int64) bool { return at != 0 && now()-time.Duration(at) < flowSilence }
-
-func (n *node) sending() bool  { return lately(n.sendingAt.Load()) }
-func (n *node) crawling() bool { return lately(n.crawlingAt.Load()) }
-
 // choked reports whether the link is why a read has failed: a node whose replies crawl kept it waiting
 // for longer than quick, or could not be reached. A node that refused it, or that answers others at speed, shows nothing.
 func (s *asking[T]) choked(quick time.Duration) bool {
-	for n, f := range s.failures {
+	for n, err := range s.failures {
 		// A full link also fails the dialling of further connections.
-		if telling(f.err) == 0 && n.crawling() {
+		if telling(err) == 0 && n.Crawling() {
 			return true
 		}
 	}
-	return slices.ContainsFunc(slices.Concat(s.waiting, s.cutOff), func(a attempt) bool { return now()-a.sentAt >= quick && a.to.crawling() })
+	return slices.ContainsFunc(slices.Concat(s.waiting, s.cutOff), func(a attempt) bool { return remote.Now()-a.sentAt >= quick && a.to.Crawling() })
 }
 
 // enter waits for a turn. Each one before it ends within the time of a read.
@@ -109,7 +94,7 @@ func (l *link) leave(p passage, choked, quick bool) {
 	switch {
 	case p.narrowings != l.narrowings:
 	case choked:
-		l.width, l.narrowings = max(1, l.underWay/narrowing), l.narrowings+1
+		l.width, l.narrowings = max(1, l.underWay/Narrowing), l.narrowings+1
 	case quick && l.width > 0:
 		l.width = (l.width + 1) % maxWidth
 	}
@@ -119,51 +104,51 @@ func (l *link) leave(p passage, choked, quick bool) {
 
 // failedForLink reports whether err, with which the ask has just ended, is the link's doing.
 func (s *asking[T]) failedForLink(ctx context.Context, err error) bool {
-	c := s.client
-	return err != nil && ctx.Err() == nil && c.lifetime.Err() == nil &&
-		(now()-s.began >= c.options.ReadTimeout || telling(err) == 0) && s.choked((c.options.ReadTimeout-s.spent)/4)
+	k := s.asker
+	return err != nil && ctx.Err() == nil && k.Lifetime.Err() == nil &&
+		(remote.Now()-s.began >= k.Timeout || telling(err) == 0) && s.choked((k.Timeout-s.Spent)/4)
 }
 
 func (s *asking[T]) shunWaiting() {
 	for _, slow := range s.waiting {
-		slow.to.shun()
+		slow.to.Shun()
 	}
 }
 
 // orInTurn returns err, with which an ask that took no turn has ended. If its reply proved too large for a link
 // that it shared with its hedges or with other reads, it is put again as a large one.
 func (s *asking[T]) orInTurn(ctx context.Context, err error) error {
-	if s.only != nil || !s.failedForLink(ctx, err) {
+	if s.Only != nil || !s.failedForLink(ctx, err) {
 		return err
 	}
 	s.shunWaiting()
-	s.client.downlink.limit()
-	a := s.ask
-	a.pace, a.start, a.relief, a.spent = s.client.bulkPace, nil, nil, 0
-	return a.runBulk(ctx, s.client)
+	s.asker.downlink.limit()
+	a := s.Ask
+	a.Pace, a.Start, a.Relief, a.Spent = s.asker.BulkPace, nil, nil, 0
+	return a.runBulk(ctx, s.asker)
 }
 
 // runBulk is run for a request whose reply may be large. Its time starts with its turn, and it is put
 // again if it chokes. A node that only trickles gains nothing, since it is then asked last.
-func (a ask[T]) runBulk(ctx context.Context, c *Client) error {
+func (a Ask[T]) runBulk(ctx context.Context, k *Asker) error {
 	for tries, lone := 1, 0; ; tries++ {
-		p, err := c.downlink.enter(ctx)
+		p, err := k.downlink.enter(ctx)
 		if err != nil {
 			return err
 		}
 		a.sparing = p.width > 0
-		s, err := a.runOnce(ctx, c)
-		took := now() - s.began
+		s, err := a.runOnce(ctx, k)
+		took := remote.Now() - s.began
 		choked := s.failedForLink(ctx, err)
-		if c.downlink.leave(p, choked, err == nil && took < c.options.ReadTimeout/4); !choked {
+		if k.downlink.leave(p, choked, err == nil && took < k.Timeout/4); !choked {
 			return err
 		}
 		s.shunWaiting()
 		if p.width == 1 {
 			lone++
 		}
-		if a.spent = 0; a.only != nil || tries == maxChokes || lone == maxLoneChokes {
-			return errors.Join(err, errChoked)
+		if a.Spent = 0; a.Only != nil || tries == maxChokes || lone == maxLoneChokes {
+			return errors.Join(err, ErrChoked)
 		}
 	}
 }

@@ -1,8 +1,10 @@
-package client
+package asking
 
 import (
 	"slices"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/client/remote"
 )
 
 // This file gives the seeds their turn when the shard map's nodes give no answer. The map is one
@@ -10,38 +12,36 @@ import (
 
 const (
 	// maxSeeds is how many seeds one read asks, and maxReferrals how many further nodes each may lead it to.
-	maxSeeds     = 2 * spareNodes
+	maxSeeds     = 12
 	maxReferrals = 8
 	// The seeds' turn comes at the latest when one part in seedsShare of a read's time has passed.
 	seedsShare = 3
 	// A read that every node of the map has refused waits this long for a silent seed.
 	lastResortPatience = 3 * time.Second
-	// A node whose map ran ahead of a seed's is asked for one last, for this long.
-	misledShun = time.Minute
 )
 
-// someSeeds returns up to maxSeeds in random order.
-func (c *Client) someSeeds() []*node {
-	seeds := slices.Clone(c.seeds)
-	shuffle(seeds)
+// SomeSeeds returns up to maxSeeds in random order.
+func (k *Asker) SomeSeeds() []*remote.Node {
+	seeds := slices.Clone(k.Seeds)
+	remote.Shuffle(seeds)
 	return seeds[:min(len(seeds), maxSeeds)]
 }
 
 // turnToSeeds begins the seeds' turn, and reports false if they have had it or get none.
 func (s *asking[T]) turnToSeeds() bool {
-	if s.seeds != nil || s.only != nil || len(s.client.seeds) == 0 || s.client.behindFront() {
+	if s.seeds != nil || s.Only != nil || len(s.asker.Seeds) == 0 || s.asker.BehindFront() {
 		return false
 	}
-	s.seeds = s.client.someSeeds()
-	putLast(s.seeds, (*node).shunned)
+	s.seeds = s.asker.SomeSeeds()
+	remote.PutLast(s.seeds, (*remote.Node).Shunned)
 	return true
 }
 
 // reach returns a seed and the nodes that it has led to so far, whoever had them asked.
-func (s *asking[T]) reach(seed *node) []*node {
-	nodes := []*node{seed}
+func (s *asking[T]) reach(seed *remote.Node) []*remote.Node {
+	nodes := []*remote.Node{seed}
 	for i := 0; i < len(nodes); i++ {
-		for _, n := range s.failures[nodes[i]].named {
+		for _, n := range s.named[nodes[i]] {
 			if len(nodes) <= maxReferrals && !slices.Contains(nodes, n) {
 				nodes = append(nodes, n)
 			}
@@ -52,11 +52,11 @@ func (s *asking[T]) reach(seed *node) []*node {
 
 // nextBySeeds returns a node that a seed leads to and that has not been asked, or nil. Each
 // step down a seed's list counts as one down the list of seeds, so neither waits long for the other.
-func (s *asking[T]) nextBySeeds() (next *node) {
+func (s *asking[T]) nextBySeeds() (next *remote.Node) {
 	least := len(s.seeds) + maxReferrals
 	for i, seed := range s.seeds {
 		for depth, n := range s.reach(seed) {
-			if i+depth < least && s.failures[n].err == nil && s.waitingFor(n) < 0 {
+			if i+depth < least && s.failures[n] == nil && s.waitingFor(n) < 0 {
 				next, least = n, i+depth
 			}
 		}
@@ -67,5 +67,5 @@ func (s *asking[T]) nextBySeeds() (next *node) {
 // onlySilentSeedsLeft reports whether the read's last resort has nobody left to ask, and has waited long enough.
 func (s *asking[T]) onlySilentSeedsLeft() bool {
 	return s.lastResort && s.nextBySeeds() == nil &&
-		!slices.ContainsFunc(s.waiting, func(a attempt) bool { return now()-a.sentAt < lastResortPatience || a.to.sending() })
+		!slices.ContainsFunc(s.waiting, func(a attempt) bool { return remote.Now()-a.sentAt < lastResortPatience || a.to.Sending() })
 }

@@ -1,0 +1,410 @@
+package asking
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+)
+
+const (
+	// busyPatience is how long a read waits for a node that is answering others.
+	busyPatience = 3 * time.Second
+	// A node for which longQueue reads wait is overrun, and may be silent for overrunSilence.
+	longQueue      = 8 * remote.ShortQueue
+	overrunSilence = 1500 * time.Millisecond
+
+	// FirstPause is the pause after a read's first round. Each later one is twice as long.
+	FirstPause = 50 * time.Millisecond
+	// A read goes through its nodes at most maxRounds times. A round asks at most maxRoundNodes.
+	maxRounds     = 6
+	maxRoundNodes = 24
+	// A read waits for at most maxWaiting of a round's nodes at a time, and with those
+	// that the seeds lead to, for maxWaitingInAll.
+	maxWaiting      = 6
+	maxWaitingInAll = 24
+)
+
+// An Ask puts one question to node after node until an answer is accepted.
+type Ask[T any] struct {
+	Pace *Pace
+	// Nodes lists whom to ask in a round, best first.
+	Nodes func(round int) []*remote.Node
+	// Only, unless nil, replaces Nodes and is asked once.
+	Only *remote.Node
+	// Fetch gets one node's answer. If Start is set it is used instead, and must
+	// not block. It has deliver called at most once, from another goroutine.
+	Fetch func(ctx context.Context, n *remote.Node) (*T, error)
+	// The question may wait for others to travel with, if it is patient.
+	Start func(ctx context.Context, n *remote.Node, patient bool, deliver func(remote.Reply[T])) *remote.Ticket
+	// Relief, unless nil, returns the node for which a question that is still in
+	// from's queue should wait, which may be from. If it returns nil, the question may be hedged.
+	Relief func(from *remote.Node) *remote.Node
+	// Accept checks an answer. Calls do not overlap.
+	Accept func(ctx context.Context, n *remote.Node, answer *T) error
+	// SlowerWay, unless nil, reports whether after such a failure the caller gets its proof by other questions.
+	SlowerWay func(error) bool
+
+	// OfWatch says that the caller goes on to a later epoch if this one has left the window.
+	OfWatch bool
+	// AnyHolder says that the nodes are about equally quick, so a slow one is passed over.
+	AnyHolder bool
+	// patient says that the caller has many questions under way, and waits for none.
+	patient bool
+	// Sealed says that the epoch asked for exists, or may, so a node that lacks it lags.
+	Sealed bool
+	// Blameless says that a slow or bad answer may be the question's fault.
+	Blameless bool
+	// OfShard says that only a ready replica can answer.
+	OfShard bool
+	// sparing says that the link is slow, so a reply that is arriving is not asked for again.
+	sparing bool
+	// Spent is how much of the read's time had passed before the ask began.
+	Spent time.Duration
+}
+
+// An attempt is a request whose reply has not come yet.
+type attempt struct {
+	to     *remote.Node
+	sentAt time.Duration
+	ticket *remote.Ticket
+}
+
+// askedAt returns when the node's time began. A read's wait for company is not the node's
+// doing, but a longer one means that its queue is full.
+func (a *attempt) askedAt() time.Duration {
+	if a.ticket == nil {
+		return a.sentAt
+	}
+	return min(max(a.sentAt, a.ticket.Departure()), a.sentAt+2*remote.GatherDelay)
+}
+
+// asking is the state of one run of an ask.
+type asking[T any] struct {
+	Ask[T]
+	asker   *Asker
+	replies chan remote.Reply[T]
+	deliver func(remote.Reply[T]) // never blocks
+
+	began     time.Duration
+	round     int
+	queue     []*remote.Node // this round's nodes; those before next have been asked
+	next      int
+	waiting   []attempt
+	cutOff    []attempt // that ended only because the time had run out
+	transient bool      // some failure in this round may pass
+
+	failures   map[*remote.Node]error          // the most telling of each, if it was asked in several rounds
+	named      map[*remote.Node][]*remote.Node // to which each has referred
+	seeds      []*remote.Node                  // nil until their turn begins
+	lastResort bool                            // it began when all the rounds had failed
+}
+
+// Run returns nil once an answer is accepted.
+func (a Ask[T]) Run(ctx context.Context, k *Asker) error {
+	if k.Lifetime.Err() != nil {
+		return remote.ErrClosed
+	}
+	if a.Pace == k.BulkPace || a.Pace == k.RangePace { // Even a short range may have large values.
+		return a.runBulk(ctx, k)
+	}
+	s, err := a.runOnce(ctx, k)
+	return s.orInTurn(ctx, err)
+}
+
+func (a Ask[T]) runOnce(ctx context.Context, k *Asker) (*asking[T], error) {
+	s := &asking[T]{Ask: a, asker: k, began: remote.Now() - a.Spent, replies: make(chan remote.Reply[T], maxWaitingInAll)}
+	limited, cancel := context.WithTimeout(ctx, k.Timeout-a.Spent)
+	defer cancel()
+	s.deliver = func(r remote.Reply[T]) { s.replies <- r }
+	s.beginRound()
+	s.askNext(limited)
+	return s, orEnded(ctx, s.await(limited, s.Pace.Delay()))
+}
+
+// ErrOwnTimeout ends a context that the client, and not its caller, has limited.
+var ErrOwnTimeout = fmt.Errorf("%w", context.DeadlineExceeded)
+
+// orEnded returns err, or in its place the reason that the caller's context has ended.
+func orEnded(ctx context.Context, err error) error {
+	if err != nil && ctx.Err() != nil && !errors.Is(context.Cause(ctx), ErrOwnTimeout) {
+		return ctx.Err()
+	}
+	return err
+}
+
+// await takes replies and asks further nodes, until an answer is accepted or it gives up.
+func (s *asking[T]) await(ctx context.Context, firstSilence time.Duration) error {
+	timer := time.NewTimer(firstSilence)
+	defer timer.Stop()
+	defer s.withdraw()
+	for {
+		select {
+		case r := <-s.replies:
+			if s.receive(ctx, r) {
+				return nil
+			}
+			switch {
+			case s.shortcutFailed():
+				return s.failure()
+			case s.askNext(ctx):
+				timer.Reset(s.Pace.Delay())
+			case len(s.waiting) == 0 && !s.mayRepeat():
+				if s.lastResort = true; !s.turnToSeeds() || !s.askNext(ctx) {
+					return s.giveUp(ctx)
+				}
+				timer.Reset(s.Pace.Delay())
+			default:
+				timer.Reset(FirstPause<<s.round + rand.N(FirstPause))
+			}
+		case <-timer.C:
+			if s.shortcutFailed() {
+				return s.failure()
+			} else if s.onlySilentSeedsLeft() {
+				return s.giveUp(ctx)
+			}
+			timer.Reset(s.onSilence(ctx))
+		case <-s.asker.Lifetime.Done():
+			return remote.ErrClosed
+		case <-ctx.Done():
+			return s.giveUp(ctx)
+		}
+	}
+}
+
+// giveUp never returns nil. No failure is on record when the time ran out
+// before any node had failed for a reason of its own.
+func (s *asking[T]) giveUp(ctx context.Context) error {
+	err := s.failure()
+	if remote.CodeOf(err) == httpwire.NotHeld && ctx.Err() != nil && len(s.waiting)+len(s.cutOff) > 0 {
+		return fmt.Errorf("the nodes that may hold it did not answer in %v: %w; besides, %w", s.asker.Timeout, context.Cause(ctx), err)
+	} else if err != nil {
+		return err
+	}
+	return fmt.Errorf("no node answered in %v: %w", s.asker.Timeout, context.Cause(ctx))
+}
+
+func (s *asking[T]) beginRound() {
+	s.next, s.transient = 0, false
+	if s.Only != nil {
+		s.queue = []*remote.Node{s.Only}
+		return
+	}
+	s.queue = s.Nodes(s.round)
+	if s.AnyHolder {
+		at, silence := remote.Now(), s.Pace.Silence()
+		remote.PutLast(s.queue, func(n *remote.Node) bool { return n.Slow(at, silence) })
+	}
+	remote.PutLast(s.queue, (*remote.Node).Shunned)
+}
+
+func (s *asking[T]) mayRepeat() bool {
+	return s.Only == nil && s.transient && !s.lastResort && s.round+1 < maxRounds
+}
+
+// askNext asks the next node that a seed leads to or the round has, and reports whether there was one.
+func (s *asking[T]) askNext(ctx context.Context) bool {
+	if n := s.nextBySeeds(); n != nil && len(s.waiting) < maxWaitingInAll {
+		s.send(ctx, n, false)
+		return true
+	}
+	for s.next < min(len(s.queue), maxRoundNodes) && len(s.waiting) < maxWaiting {
+		n := s.queue[s.next]
+		repeated := slices.Contains(s.queue[:s.next], n)
+		s.next++
+		if repeated || s.waitingFor(n) >= 0 {
+			continue
+		}
+		if s.next > 1 && !n.MayAsk(int64(remote.Now())) {
+			s.transient = true
+			continue
+		}
+		s.send(ctx, n, s.patient && s.round == 0 && s.next == 1)
+		return true
+	}
+	return false
+}
+
+func (s *asking[T]) send(ctx context.Context, n *remote.Node, patient bool) {
+	s.waiting = append(s.waiting, attempt{to: n, sentAt: remote.Now()})
+	if s.Start != nil {
+		s.waiting[len(s.waiting)-1].ticket = s.Start(ctx, n, patient, s.deliver)
+		return
+	}
+	go func() {
+		answer, err := s.Fetch(ctx, n)
+		s.deliver(remote.Reply[T]{From: n, Answer: answer, Err: err})
+	}()
+}
+
+// withdraw takes the question out of the queues that it is still in. A node that
+// was sent reads whose time has run out would never get to the others.
+func (s *asking[T]) withdraw() {
+	for _, a := range s.waiting {
+		a.ticket.Take()
+	}
+}
+
+// move takes the question from a long queue to a node that has room, or leaves it
+// if none has, and reports whether it did either. Hedging a hot shard's backlog would
+// flood the nodes that are to relieve it.
+func (s *asking[T]) move(ctx context.Context) bool {
+	if s.Relief == nil || len(s.waiting) == 0 {
+		return false
+	}
+	last := &s.waiting[len(s.waiting)-1]
+	if !last.ticket.Open() {
+		return false
+	}
+	n := s.Relief(last.to)
+	if n == nil || s.waitingFor(n) >= 0 || !last.ticket.Take() {
+		return n != nil
+	}
+	s.transient = true // The node that it leaves has not failed, and is worth another round.
+	*last = attempt{n, remote.Now(), s.Start(ctx, n, false, s.deliver)}
+	return true
+}
+
+func (s *asking[T]) waitingFor(n *remote.Node) int {
+	return slices.IndexFunc(s.waiting, func(a attempt) bool { return a.to == n })
+}
+
+// busyFor returns how much longer the node last asked is worth waiting for. One that
+// answers others is only busy, and hedges would make the next as busy.
+func (s *asking[T]) busyFor() time.Duration {
+	if len(s.waiting) == 0 {
+		return 0
+	}
+	last := s.waiting[len(s.waiting)-1]
+	silent := remote.Now() - last.to.LastHeard()
+	switch {
+	case silent < overrunSilence && last.to.LatestBacklog() > longQueue:
+		return minHedgeDelay // A queue grows so long only under overload.
+	case remote.Now()-last.sentAt < busyPatience:
+		return max(0, s.Pace.Silence()-min(silent, remote.Now()-last.askedAt()))
+	}
+	return 0
+}
+
+// onSilence hedges or begins another round, and returns how long to wait next.
+func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
+	if s.move(ctx) {
+		return s.Pace.Delay()
+	}
+	if s.sparing && slices.ContainsFunc(s.waiting, func(a attempt) bool { return a.to.Sending() || remote.Now()-a.sentAt < s.Pace.longest }) {
+		return MaxHedgeDelay
+	}
+	overrun := len(s.waiting) > 0 && s.waiting[0].to.LatestBacklog() > longQueue
+	if !overrun && remote.Now()-s.began > s.asker.Timeout/seedsShare {
+		s.turnToSeeds()
+	}
+	bySeeds := !overrun && s.nextBySeeds() != nil
+	if busy := s.busyFor(); busy > 0 && !bySeeds && (s.next < len(s.queue) || overrun) {
+		return busy
+	}
+	if s.next < len(s.queue) && len(s.waiting) > 0 && !bySeeds {
+		waited := remote.Now() - s.waiting[len(s.waiting)-1].sentAt
+		if waited < s.Pace.longest && !s.Pace.mayHedge() {
+			return min(waited, s.Pace.longest-waited)
+		}
+	}
+	if s.askNext(ctx) {
+		return s.Pace.Delay()
+	}
+	if s.mayRepeat() {
+		s.round++
+		s.beginRound()
+		s.askNext(ctx)
+	}
+	return MaxHedgeDelay
+}
+
+// receive reports whether r holds an acceptable answer.
+func (s *asking[T]) receive(ctx context.Context, r remote.Reply[T]) bool {
+	i := s.waitingFor(r.From)
+	sentAt, askedAt := s.waiting[i].sentAt, s.waiting[i].askedAt()
+	s.waiting = slices.Delete(s.waiting, i, i+1)
+	err := r.Err
+	if err == nil {
+		s.Pace.observe(remote.Now() - askedAt)
+		err = s.Accept(ctx, r.From, r.Answer)
+	}
+	if err != nil {
+		// A node is not to blame when time runs out, but witnesses may be.
+		if ctx.Err() == nil || errors.Is(err, remote.ErrNotWitnessed) {
+			s.fail(r.From, err)
+		} else {
+			s.cutOff = append(s.cutOff, attempt{to: r.From, sentAt: sentAt})
+		}
+		return false
+	}
+	if s.OfShard {
+		r.From.Answered()
+		if s.seeds != nil && !slices.Contains(s.queue[:s.next], r.From) {
+			s.asker.Shards.Doubt() // The map did not lead to it.
+		}
+	}
+	for _, loser := range s.waiting {
+		if !s.Blameless && loser.sentAt < sentAt && loser.to.LastHeard() < min(loser.sentAt, remote.Now()-MaxHedgeDelay) {
+			loser.to.Shun()
+		}
+	}
+	return true
+}
+
+func (s *asking[T]) fail(n *remote.Node, err error) {
+	if s.failures == nil {
+		s.failures, s.named = map[*remote.Node]error{}, map[*remote.Node][]*remote.Node{}
+	}
+	if before := s.failures[n]; before == nil || telling(err) >= telling(before) {
+		s.failures[n] = err
+	}
+	delete(s.named, n)
+	if n.IsFront() && (errors.Is(err, remote.ErrBadProof) && !s.Blameless || errors.Is(err, remote.ErrStale)) {
+		s.transient = true // The next round may reach other nodes.
+	}
+	if errors.Is(err, remote.ErrBadProof) {
+		if !s.Blameless {
+			s.asker.caughtLying(n, err)
+		}
+		return
+	}
+	_, refused := errors.AsType[*remote.Refusal](err)
+	switch code := remote.CodeOf(err); {
+	case errors.Is(err, remote.ErrNotWitnessed):
+		s.transient = true
+	case errors.Is(err, remote.ErrStale):
+		n.Shun()
+	case !refused:
+		n.NoteAway()
+		s.transient = true
+	case code == httpwire.NotHeld && !n.Copying():
+		s.asker.Shards.Refresh(n)
+		s.transient = true
+	case code == httpwire.Recovering, code == httpwire.NotHeld: // A new mirror says that until its first epoch.
+		n.NoteCopying()
+		s.transient = true
+	case code == httpwire.Overloaded, code == httpwire.Unavailable, code == httpwire.TooLarge:
+		s.transient = true
+	case code == httpwire.FutureEpoch:
+		s.transient = s.transient || s.Sealed
+	}
+	if !refused || s.Only != nil {
+		return
+	}
+	others := remote.Referrals(err)
+	for _, other := range others[:min(len(others), maxRoundNodes)] {
+		hinted, err := s.asker.Directory.Node(other.URL)
+		if err != nil {
+			continue
+		}
+		if s.named[n] = append(s.named[n], hinted); !slices.Contains(s.queue, hinted) {
+			s.queue = append(s.queue, hinted)
+		}
+	}
+}

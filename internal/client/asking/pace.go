@@ -1,0 +1,69 @@
+package asking
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A read asks a second node after hedgeFactor times the usual latency, kept
+	// between minHedgeDelay and MaxHedgeDelay, or maxBulkHedgeDelay if its reply
+	// may be large. Any member answers for a key at the latest epoch about as quickly,
+	// so such a read waits as little as minKeyHedgeDelay.
+	hedgeFactor       = 3
+	minKeyHedgeDelay  = 10 * time.Millisecond
+	minHedgeDelay     = 200 * time.Millisecond
+	maxBulkHedgeDelay = 2 * time.Second
+	// MaxHedgeDelay is the longest that a small read waits for a silent node alone.
+	MaxHedgeDelay = 400 * time.Millisecond
+	// Early hedges are limited to one in hedgeCost reads, with a burst, so that they cannot
+	// double the load on a cluster that is slow because of load. Any member answers for a
+	// key at the latest epoch cheaply, so one in keyHedgeCost of those may be hedged.
+	hedgeCost    = 20
+	keyHedgeCost = 5
+	hedgeBurst   = 50
+	// firstLatency is assumed until some latencies have been seen. It is long, so
+	// that a new client hears the primary, which has all that it has acknowledged.
+	firstLatency = 100 * time.Millisecond
+)
+
+// A Pace tracks the latency of one kind of request, to decide when to hedge.
+// Racing updates may be lost, which does no harm.
+type Pace struct {
+	shortest time.Duration // the delay before which no read hedges
+	longest  time.Duration // the delay after which one does in any case
+	cost     int64         // of a hedge, in reads
+	usual    atomic.Int64
+	debt     atomic.Int64
+}
+
+func newPace(usual, longest time.Duration) *Pace {
+	p := &Pace{shortest: minHedgeDelay, longest: longest, cost: hedgeCost}
+	p.usual.Store(int64(usual))
+	return p
+}
+
+func (p *Pace) observe(latency time.Duration) {
+	usual := p.usual.Load()
+	// A few slow replies move it little, or they would put off the hedges that are to cure them.
+	p.usual.Store(usual + (int64(min(latency, p.longest, 2*time.Duration(usual)+time.Millisecond))-usual)/8)
+	if p.debt.Load() > 0 {
+		p.debt.Add(-1)
+	}
+}
+
+// Delay returns how long a read waits before it asks another node.
+func (p *Pace) Delay() time.Duration {
+	return min(max(hedgeFactor*time.Duration(p.usual.Load()), p.shortest), p.longest)
+}
+
+// Silence returns how long a node may answer nobody before it counts as stalled.
+func (p *Pace) Silence() time.Duration { return min(p.Delay(), minHedgeDelay) }
+
+func (p *Pace) mayHedge() bool {
+	if p.debt.Load() >= p.cost*hedgeBurst {
+		return false
+	}
+	p.debt.Add(p.cost)
+	return true
+}

@@ -1,0 +1,83 @@
+package remote
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/net/http1"
+)
+
+const (
+	// DialTimeout bounds one TCP handshake.
+	DialTimeout = 2 * time.Second
+	// IdleConnTimeout is how long a connection is kept unused.
+	IdleConnTimeout = 50 * time.Second
+	// MaxKnownNodes bounds the nodes of a directory.
+	MaxKnownNodes = 1 << 17
+
+	maxConnsPerNode = 256
+)
+
+// A Directory gives each URL one node.
+type Directory struct {
+	lifetime context.Context // It ends the nodes' connections.
+	timeout  time.Duration
+	mu       sync.Mutex
+	nodes    map[string]*Node
+}
+
+// NewDirectory returns a directory whose nodes' requests end with lifetime, or after timeout.
+func NewDirectory(lifetime context.Context, timeout time.Duration) *Directory {
+	return &Directory{lifetime: lifetime, timeout: timeout}
+}
+
+// Node returns the node at a URL without a path.
+func (d *Directory) Node(address string) (*Node, error) {
+	address = strings.TrimSuffix(address, "/")
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if n := d.nodes[address]; n != nil {
+		return n, nil
+	}
+	// Addresses come from nodes that nobody trusts, so they may choose no path.
+	// They also appear in errors, and url.Parse lets any byte above ASCII into a host.
+	u, err := url.Parse(address)
+	if err != nil || u.Host == "" || strings.ContainsFunc(address, func(r rune) bool { return r >= utf8.RuneSelf }) ||
+		address != "http://"+u.Host && address != "https://"+u.Host {
+		return nil, fmt.Errorf("%.100q is not a node's URL, such as http://host:port", address)
+	}
+	if d.nodes == nil || len(d.nodes) >= MaxKnownNodes {
+		d.nodes = map[string]*Node{}
+	}
+	n := &Node{URL: address, timeout: d.timeout, host: http1.NewHost(d.lifetime, u, http1.Limits{
+		Connections: maxConnsPerNode, ReplyBytes: httpwire.MaxReplyBytes, DialTimeout: DialTimeout, IdleTimeout: IdleConnTimeout,
+	})}
+	n.arriving = n.NoteSending
+	d.nodes[address] = n
+	return n, nil
+}
+
+// PutLast moves some nodes behind the others, and keeps the order of each lot.
+func PutLast(nodes []*Node, last func(*Node) bool) {
+	for i, end := 0, len(nodes); i < end; {
+		if n := nodes[i]; last(n) {
+			nodes = append(slices.Delete(nodes, i, i+1), n)
+			end--
+		} else {
+			i++
+		}
+	}
+}
+
+// Shuffle puts nodes in random order.
+func Shuffle(nodes []*Node) {
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+}

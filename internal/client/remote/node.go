@@ -1,0 +1,151 @@
+// Package remote is what a client knows of each node, and how it sends one a read. It chooses no node and checks no proof.
+package remote
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/net/http1"
+)
+
+const (
+	// A node that fails is asked last for minShun, and then for twice as long
+	// each time up to maxShun. One that lies is asked last for liarShun.
+	minShun  = 500 * time.Millisecond
+	maxShun  = 8 * time.Second
+	liarShun = time.Minute
+	// copyingShun is how often a node that is not ready is asked again.
+	copyingShun = 150 * time.Millisecond
+
+	// awayMemory is for how long a node that gave no reply is not waited for again, unless it answers something else.
+	awayMemory = time.Minute
+	// A node counts as sending if some of a large reply has come from it within flowSilence.
+	flowSilence = 3 * time.Second
+	// A reply that is still arriving crawlTime after its start shows a slow link.
+	crawlTime = 500 * time.Millisecond
+)
+
+var processStart = time.Now()
+
+// Now reads a monotonic clock whose values fit in an atomic integer.
+func Now() time.Duration { return time.Since(processStart) }
+
+// A Node is what the client has learned about one server.
+type Node struct {
+	URL     string
+	host    *http1.Host
+	timeout time.Duration
+	front   *front // nil unless it stands for Config.Front
+
+	heardAt      atomic.Int64        // when it last replied to anything
+	awayAt       atomic.Int64        // when it last left a request without a reply
+	sendingAt    atomic.Int64        // when some of a large reply last came
+	crawlingAt   atomic.Int64        // the same, of one that had been arriving for crawlTime
+	arriving     func(time.Duration) // NoteSending, bound once
+	misledUntil  atomic.Int64        // its maps are not wanted before
+	shunnedUntil atomic.Int64
+	lastShun     atomic.Int64
+	copyingUntil atomic.Int64 // unless zero, it is a new mirror or said that a replica is not ready
+	probed       atomic.Bool  // and has been asked again since
+
+	// A read of a named epoch may cost the node ten of the latest, or a request to
+	// a sealer, so the two kinds never wait for each other.
+	latestReads, namedReads readQueue
+}
+
+// Shunned reports whether the node is to be asked last.
+func (n *Node) Shunned() bool { return int64(Now()) < n.shunnedUntil.Load() }
+
+// Shun has the node asked last for a while, which grows with each failure.
+func (n *Node) Shun() {
+	if !n.Shunned() {
+		length := min(max(2*n.lastShun.Load(), int64(minShun)), int64(maxShun))
+		n.lastShun.Store(length)
+		n.shunnedUntil.Store(int64(Now()) + length)
+	}
+}
+
+// Copying reports whether the node has yet to show that it is ready.
+func (n *Node) Copying() bool { return n.copyingUntil.Load() != 0 }
+
+// MayAsk reports whether a read should be put to the node. Refusing a share of a
+// hot shard's reads would leave a new mirror no time to copy it, so only one read
+// at a time finds out whether it is ready, and the caller must then ask.
+func (n *Node) MayAsk(at int64) bool {
+	until := n.copyingUntil.Load()
+	probes := until != 0 && until < at && n.copyingUntil.CompareAndSwap(until, at+int64(copyingShun))
+	if probes {
+		n.probed.Store(true)
+	}
+	return until == 0 || probes
+}
+
+// Answered notes a good answer, which may be to a probe.
+func (n *Node) Answered() {
+	if n.probed.Load() && n.probed.Swap(false) {
+		n.copyingUntil.Store(0)
+	}
+}
+
+// Familiar reports whether the node has replied so lately that its connection is open.
+func (n *Node) Familiar() bool {
+	at := time.Duration(n.heardAt.Load())
+	return at != 0 && Now()-at < IdleConnTimeout/2
+}
+
+// Heard notes a reply.
+func (n *Node) Heard() {
+	n.heardAt.Store(int64(Now()))
+	if !n.Shunned() && n.lastShun.Load() != 0 {
+		n.lastShun.Store(0)
+	}
+}
+
+// NoteAway notes that the node has left a request without a reply.
+func (n *Node) NoteAway() {
+	n.awayAt.Store(int64(Now()))
+	n.Shun()
+}
+
+// Away reports whether the node has lately left a request without a reply, and answered none since.
+func (n *Node) Away() bool {
+	at := n.awayAt.Load()
+	return at > n.heardAt.Load() && Now()-time.Duration(at) < awayMemory && !n.Sending()
+}
+
+// NoteSending notes a piece of a large reply that has been arriving for some time.
+func (n *Node) NoteSending(arrivingFor time.Duration) {
+	at := int64(Now())
+	if n.sendingAt.Store(at); arrivingFor >= crawlTime {
+		n.crawlingAt.Store(at)
+	}
+}
+
+func lately(at int64) bool { return at != 0 && Now()-time.Duration(at) < flowSilence }
+
+// Crawling reports whether a large reply is coming from the node slowly.
+func (n *Node) Crawling() bool { return lately(n.crawlingAt.Load()) }
+
+// Sending reports whether a large reply is coming from the node.
+func (n *Node) Sending() bool { return lately(n.sendingAt.Load()) }
+
+// ShunAsLiar has the node asked last for long.
+func (n *Node) ShunAsLiar() { n.shunnedUntil.Store(int64(Now() + liarShun)) }
+
+// LastHeard returns when the node last replied to anything, or zero.
+func (n *Node) LastHeard() time.Duration { return time.Duration(n.heardAt.Load()) }
+
+// ExpectCopying notes that the node is a new mirror.
+func (n *Node) ExpectCopying() { n.copyingUntil.CompareAndSwap(0, int64(Now())) }
+
+// NoteCopying notes that the node has said that a replica is not ready.
+func (n *Node) NoteCopying() {
+	n.copyingUntil.Store(int64(Now() + copyingShun))
+	n.probed.Store(false)
+}
+
+// NoteMisleading notes that the node's map ran ahead of a seed's.
+func (n *Node) NoteMisleading() { n.misledUntil.Store(int64(Now() + liarShun)) }
+
+// Misleading reports whether the node is to be asked last for a map.
+func (n *Node) Misleading() bool { return int64(Now()) < n.misledUntil.Load() }

@@ -1,0 +1,107 @@
+package routing
+
+import (
+	"hash/maphash"
+	"sync/atomic"
+)
+
+// A shardFloor is the floor of each key of a shard. A mirrored shard's holders get an
+// epoch at different moments, and with one floor for all its keys, an answer from the
+// first would make the reads at all the others wait.
+type shardFloor struct {
+	all atomic.Uint64
+	// byKey is nil unless the shard is mirrored, and newest is the greatest that it has held.
+	byKey  atomic.Pointer[keyFloors]
+	newest atomic.Uint64
+}
+
+// keyFloors are indexed by a hash. Keys that share one only wait more often. All shards
+// share them, since a node may claim that every shard is mirrored.
+type keyFloors [1 << 15]atomic.Uint64
+
+var keyFloorSeed = maphash.MakeSeed()
+
+func (k *keyFloors) of(key []byte) *atomic.Uint64 {
+	return &k[maphash.Bytes(keyFloorSeed, key)%uint64(len(k))]
+}
+
+func (f *shardFloor) raise(key []byte, epoch uint64) {
+	if byKey := f.byKey.Load(); byKey != nil {
+		Raise(&f.newest, epoch)
+		Raise(byKey.of(key), epoch)
+	} else {
+		Raise(&f.all, epoch)
+	}
+}
+
+// tellKeysApart keeps a floor for each key in byKey, or with nil one for them all.
+// It must not overlap raise.
+func (f *shardFloor) tellKeysApart(byKey *keyFloors) {
+	if f.byKey.Load() != byKey {
+		Raise(&f.all, f.newest.Load())
+		f.byKey.Store(byKey)
+	}
+}
+
+// of returns the floor of key, or with nil the greatest of any key.
+func (f *shardFloor) of(key []byte) uint64 {
+	if byKey := f.byKey.Load(); byKey != nil && key != nil {
+		return max(byKey.of(key).Load(), f.all.Load())
+	}
+	return max(f.newest.Load(), f.all.Load())
+}
+
+// FloorOf returns the floor that this client's reads and writes have given key. Without a
+// map it cannot tell one key's from another's.
+func (r *Router) FloorOf(key []byte) uint64 {
+	if t := r.current.Load(); t != nil {
+		return t.Find(key).floor.of(key)
+	}
+	return r.highest.Load()
+}
+
+// Witness records that this client has read key at epoch, or with whole any of its shard's keys.
+func (r *Router) Witness(key []byte, epoch uint64, whole bool) {
+	r.swap.RLock()
+	defer r.swap.RUnlock()
+	Raise(&r.highest, epoch)
+	if t := r.current.Load(); t != nil && whole {
+		Raise(&t.Find(key).floor.all, epoch)
+	} else if t != nil {
+		t.Find(key).floor.raise(key, epoch)
+	}
+}
+
+// Raise makes v at least to.
+func Raise(v *atomic.Uint64, to uint64) {
+	for old := v.Load(); old < to && !v.CompareAndSwap(old, to); {
+		old = v.Load()
+	}
+}
+
+// HeldFloors keeps a table current while the floors of many keys are raised.
+type HeldFloors struct {
+	Table  *Table
+	router *Router
+}
+
+// HoldFloors returns the current table's floors, which the caller must soon release.
+func (r *Router) HoldFloors() HeldFloors {
+	r.swap.RLock()
+	return HeldFloors{r.current.Load(), r}
+}
+
+// Raise records that this client has written key, which is on that route of the table, in epoch.
+func (f HeldFloors) Raise(on *Route, key []byte, epoch uint64) {
+	Raise(&f.router.highest, epoch)
+	on.floor.raise(key, epoch)
+}
+
+// Release lets the table be replaced again.
+func (f HeldFloors) Release() { f.router.swap.RUnlock() }
+
+// HighestFloor returns the greatest floor of any key.
+func (r *Router) HighestFloor() uint64 { return r.highest.Load() }
+
+// HighestFloor returns the greatest floor of any of the shard's keys.
+func (h *History) HighestFloor() uint64 { return h.floor.of(nil) }

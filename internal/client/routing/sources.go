@@ -1,0 +1,153 @@
+package routing
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardroot/shardroot/internal/client/asking"
+	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+)
+
+// This file chooses whom to ask, and keeps the map up to date.
+
+const (
+	minRefreshGap = 50 * time.Millisecond
+	minReloadGap  = 3 * time.Second
+	// spareNodes is how many nodes are asked when the map's choice will not do.
+	spareNodes = 6
+)
+
+// AnyNodes returns first, then a few nodes of the map, then a few seeds.
+func (r *Router) AnyNodes(first ...*remote.Node) []*remote.Node {
+	if r.asker.BehindFront() {
+		return slices.Clone(r.asker.Seeds)
+	}
+	nodes := slices.Clone(first)
+	if t := r.current.Load(); t != nil && len(t.Nodes) > 0 {
+		for range spareNodes {
+			nodes = append(nodes, t.anyNode(len(nodes) < spareNodes/2))
+		}
+	}
+	return append(nodes, r.asker.SomeSeeds()...)
+}
+
+// mapSources returns whom to ask for the map. One that is in doubt must not choose the sources of the next.
+func (r *Router) mapSources(afresh bool, first []*remote.Node) []*remote.Node {
+	if r.asker.BehindFront() {
+		return r.AnyNodes()
+	}
+	var doubted *remote.Node
+	if t := r.current.Load(); afresh && t != nil {
+		doubted, first = t.source, r.asker.SomeSeeds()
+	}
+	nodes := r.AnyNodes(first...)
+	remote.PutLast(nodes, func(n *remote.Node) bool { return n == doubted || n.Misleading() })
+	return nodes
+}
+
+// Load brings the table up to date, from one of first if they answer.
+// With afresh it starts again from nothing, in case a node has lied about the map.
+func (r *Router) Load(ctx context.Context, afresh bool, first ...*remote.Node) error {
+	base := r.current.Load()
+	var q httpwire.Query
+	var reached uint64
+	if base != nil && afresh {
+		// This may go back to a lower version, which a node that is cut off has too.
+		base, reached = nil, r.signed()
+	} else if base != nil {
+		q.Since = base.Version
+	}
+	return asking.Ask[httpwire.Map]{
+		Pace:  r.asker.MapPace,
+		Nodes: func(int) []*remote.Node { return r.mapSources(afresh, first) },
+		Fetch: func(ctx context.Context, n *remote.Node) (*httpwire.Map, error) {
+			return r.fetchMap(ctx, n, q, reached)
+		},
+		Accept: func(_ context.Context, n *remote.Node, m *httpwire.Map) error {
+			if err := r.install(base, &m.Map, n, r.asker.Directory, r.signed()); err != nil {
+				return fmt.Errorf("%s: %w", n.URL, err)
+			}
+			if r.current.Load() != base {
+				r.changed()
+			}
+			return nil
+		},
+	}.Run(ctx, r.asker)
+}
+
+// fetchMap returns n's map, if n has reached an epoch. Its word for that is enough, since a liar could show true roots too.
+func (r *Router) fetchMap(ctx context.Context, n *remote.Node, q httpwire.Query, reached uint64) (*httpwire.Map, error) {
+	var check errgroup.Group
+	if reached > 0 {
+		check.Go(func() error {
+			reply, err := remote.FetchBinary[httpwire.Answer](ctx, n, httpwire.PathRoot, httpwire.Query{MinEpoch: reached}, nil)
+			if err == nil && reply.Epoch < reached {
+				return fmt.Errorf("%s: %w: its shard map is from before epoch %d", n.URL, remote.ErrStale, reached)
+			}
+			return err
+		})
+	}
+	m, err := remote.FetchBinary[httpwire.Map](ctx, n, httpwire.PathMap, q, nil)
+	return m, cmp.Or(err, check.Wait())
+}
+
+// Refresh brings the table up to date in the background, unless that is being done or has just been.
+func (r *Router) Refresh(first ...*remote.Node) { r.changes.start(r, first) }
+
+func (f *refresher) start(r *Router, first []*remote.Node) {
+	if remote.Now()-time.Duration(f.endedAt.Load()) < minRefreshGap || !f.busy.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer f.busy.Store(false)
+		_ = r.Load(r.asker.Lifetime, false, first...) // Whoever needs the map asks again.
+		f.endedAt.Store(int64(remote.Now()))
+	}()
+}
+
+// Doubt has a seed replace the whole table in the background, unless one has lately. It
+// waits for no refresh, which the nodes of a false map could keep under way for ever.
+func (r *Router) Doubt() {
+	if at := r.doubtedAt.Load(); (at == 0 || remote.Now()-time.Duration(at) > minReloadGap) && r.doubtedAt.CompareAndSwap(at, int64(remote.Now())) {
+		go func() { _ = r.Load(r.asker.Lifetime, true) }() // Whoever still doubts the map asks again.
+	}
+}
+
+// SawMapVersion refreshes the table if n knows a newer one.
+func (r *Router) SawMapVersion(n *remote.Node, version uint64) {
+	if t := r.current.Load(); t != nil && version > t.Version {
+		r.Refresh(n)
+	}
+}
+
+// AskBackups fetches the map from the holders of key other than its primary. They are the
+// first to learn who succeeds it.
+func (r *Router) AskBackups(key []byte) {
+	holders := r.current.Load().Find(key).Holders
+	others := slices.Clone(holders[min(1, len(holders)):])
+	remote.Shuffle(others)
+	r.failover.start(r, others)
+}
+
+// Holders returns the nodes to ask about key in a round. If a whole
+// round fails, the map may be out of date, and other nodes can name the holders.
+func (r *Router) Holders(key []byte, epoch httpwire.Optional, round int) []*remote.Node {
+	if r.asker.BehindFront() {
+		return r.AnyNodes()
+	}
+	order := r.current.Load().Find(key).orderAt(key, epoch)
+	if round == 0 && len(order) > 0 {
+		return order
+	}
+	if r.Refresh(); round > 1 {
+		r.Doubt()
+	}
+	others := r.AnyNodes()
+	return append(order, others[0], others[len(others)-1])
+}

@@ -1,0 +1,173 @@
+package routing
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+const (
+	// maxFormer is how many of a shard's earlier primaries are remembered.
+	maxFormer = 4
+
+	// maxFamiliarTries bounds the search for a node that has a connection open.
+	maxFamiliarTries = 128
+	// maxHolders is more members and mirrors than the sealers give a shard.
+	maxHolders = 256
+)
+
+// A Table is one version of the shard map. It never changes, and it is only a
+// hint: a wrong one costs time, never a right answer.
+type Table struct {
+	Version uint64
+	source  *remote.Node // that sent this version
+	Routes  []Route      // in key order; the first starts at the empty key
+	Nodes   []*remote.Node
+	// byWriteURL has the same nodes. After a change of the map each of their streams asks for its own.
+	byWriteURL map[string]*remote.Node
+
+	shards map[uint32]wire.Route
+	Peers  map[wire.Peer]wire.PeerInfo
+}
+
+// A Route says who holds a shard.
+type Route struct {
+	Shard    uint32
+	Lo, Hi   []byte
+	WriteURL string         // the primary's; empty if there is none
+	Backups  []string       // the write URLs of the other members
+	Holders  []*remote.Node // the primary first
+	mirrored bool
+	members  int             // how many of the holders are no mirrors
+	former   []formerPrimary // oldest first
+	*History
+}
+
+// A formerPrimary led a shard's keys up to about an epoch. It alone has the
+// openings of that time ready, and a new holder lacks those epochs altogether.
+type formerPrimary struct {
+	*remote.Node
+	until uint64
+}
+
+// succeed makes r remember who led its keys before epoch, which was says.
+func (r *Route) succeed(was *Route, epoch uint64) {
+	r.former = was.former
+	if was.WriteURL != r.WriteURL && was.WriteURL != "" && len(was.Holders) > 0 {
+		r.former = append(slices.Clip(r.former[max(0, len(r.former)+1-maxFormer):]), formerPrimary{was.Holders[0], epoch})
+	}
+}
+
+// expectCopying marks the holders that a mirrored shard has gained since was.
+func (r *Route) expectCopying(was *Route) {
+	for _, n := range r.Holders {
+		if r.mirrored && !slices.Contains(was.Holders, n) {
+			n.ExpectCopying()
+		}
+	}
+}
+
+// A History is what this client has done with a shard.
+type History struct {
+	floor shardFloor // the newest epochs in which it has read or written the shard
+
+	windowEnd, reads, hotUntil atomic.Int64
+	spread                     atomic.Pointer[spread] // nil unless it is hot
+	roster                     atomic.Pointer[roster]
+	trouble
+}
+
+// Index returns the place of key's route.
+func (t *Table) Index(key []byte) int {
+	return sort.Search(len(t.Routes), func(i int) bool { return bytes.Compare(t.Routes[i].Lo, key) > 0 }) - 1
+}
+
+// Find returns key's route.
+func (t *Table) Find(key []byte) *Route { return &t.Routes[t.Index(key)] }
+
+// orderAt is readOrder, after the node that led the shard at epoch if that is another.
+func (r *Route) orderAt(key []byte, epoch httpwire.Optional) []*remote.Node {
+	order := r.readOrder(key)
+	if i := slices.IndexFunc(r.former, func(f formerPrimary) bool { return epoch.Set && epoch.N <= f.until }); i >= 0 {
+		return slices.Insert(order, 0, r.former[i].Node)
+	}
+	return order
+}
+
+func buildTable(base *Table, changes *wire.Map, d *remote.Directory) (*Table, error) {
+	t := &Table{Version: changes.Version, shards: map[uint32]wire.Route{}, Peers: map[wire.Peer]wire.PeerInfo{}}
+	if base != nil {
+		t.shards, t.Peers = maps.Clone(base.shards), maps.Clone(base.Peers)
+	}
+	for _, r := range changes.Routes {
+		if len(r.Members)+len(r.Mirrors) > maxHolders {
+			return nil, fmt.Errorf("the shard map gives shard %d more than %d holders", r.Shard, maxHolders)
+		}
+		r.Lo, r.Hi = bytes.Clone(r.Lo), bytes.Clone(r.Hi) // Let go of the reply.
+		t.shards[r.Shard] = r
+	}
+	for _, p := range changes.Peers {
+		if t.Peers[p.ID] = p; p.Removed() {
+			delete(t.Peers, p.ID)
+		}
+	}
+	if len(t.Peers) > remote.MaxKnownNodes {
+		return nil, fmt.Errorf("the shard map has more than %d nodes", remote.MaxKnownNodes)
+	}
+	byID := map[wire.Peer]*remote.Node{}
+	t.byWriteURL = make(map[string]*remote.Node, len(t.Peers))
+	for id, p := range t.Peers {
+		if n, err := d.Node(p.URL); err == nil && !id.IsSealer() {
+			byID[id], t.byWriteURL[p.WriteURL], t.Nodes = n, n, append(t.Nodes, n)
+		}
+	}
+	t.Routes = make([]Route, 0, len(t.shards))
+	for _, r := range t.shards {
+		next := Route{Shard: r.Shard, Lo: r.Lo, Hi: r.Hi, WriteURL: t.Peers[r.Primary].WriteURL, mirrored: len(r.Mirrors) > 0}
+		for _, id := range slices.Concat([]wire.Peer{r.Primary}, r.Members, r.Mirrors) {
+			if n := byID[id]; n != nil && !slices.Contains(next.Holders, n) {
+				next.Holders = append(next.Holders, n)
+			}
+		}
+		next.members = min(len(r.Members), len(next.Holders))
+		for _, id := range r.Members {
+			if id != r.Primary {
+				next.Backups = append(next.Backups, t.Peers[id].WriteURL)
+			}
+		}
+		t.Routes = append(t.Routes, next)
+	}
+	slices.SortFunc(t.Routes, func(a, b Route) int { return bytes.Compare(a.Lo, b.Lo) })
+	if err := page.CheckTiling(t.Routes, func(r Route) (uint32, []byte, []byte) { return r.Shard, r.Lo, r.Hi }); err != nil {
+		return nil, fmt.Errorf("the shard map: %w", err)
+	}
+	return t, nil
+}
+
+// anyNode returns a random node. With familiar, it looks through a few for one that has
+// replied lately, since polling a large cluster would otherwise open a connection each
+// time. It never looks through many, so that no one node becomes the client's only source.
+func (t *Table) anyNode(familiar bool) *remote.Node {
+	n := t.Nodes[rand.IntN(len(t.Nodes))]
+	for tries := min(len(t.Nodes)/8, maxFamiliarTries); familiar && tries > 0 && !n.Familiar(); tries-- {
+		n = t.Nodes[rand.IntN(len(t.Nodes))]
+	}
+	return n
+}
+
+// ReaderAt returns the node that has a write URL, if there is one.
+func (t *Table) ReaderAt(writeURL string) []*remote.Node {
+	if n := t.byWriteURL[writeURL]; n != nil {
+		return []*remote.Node{n}
+	}
+	return nil
+}
