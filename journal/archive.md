@@ -120,4 +120,3 @@ as `disk_full`. With half of the node's room as the margin, none was. Each is on
 - An archive that was down for all of a short retention still has, and serves, what the others let expire. So does one that starts, until a sealer answers.
 - A write of Pebble's log that finds no room ends the process. It serves again after its restart.
 - Archives are not in the simulation, and the dashboard has no panel for them. Nothing was measured on several machines, or without AVX-512.
-- `sealer/archive`, which holds the sealers' roots and tables, has nothing to do with archives, and needs another name.

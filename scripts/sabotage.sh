@@ -278,10 +278,10 @@ sabotage "the window's end for a hot shard's ready slots" 'FAIL' \
 judges=(./internal/sealer -run 'RootLog|SyncFailed|FailedReadOfTheArchive')
 
 sabotage "the sync of old roots before a sealer is ready" 'FAIL: TestReadySealerHolds' \
-	internal/sealer/archiving.go '(compacted != nil || found != nil)' 'compacted != nil'
+	internal/sealer/chronicling.go '(compacted != nil || found != nil)' 'compacted != nil'
 
 sabotage "the rewriting of roots whose sync may have failed" 'FAIL: TestRootsWhoseSyncFailed' \
-	internal/sealer/archive/mend.go 'err := r.write(epoch, root); err != nil' 'err := error(nil); err != nil'
+	internal/sealer/chronicle/mend.go 'err := r.write(epoch, root); err != nil' 'err := error(nil); err != nil'
 
 sabotage "the check that the root log keeps its names" 'FAIL: TestRootLogThatLoses' \
 	internal/sealer/backfill.go 'err := r.roots.CheckNames()' 'err := error(nil)'
@@ -449,7 +449,7 @@ guard "the doubt of a retry that was not sent" internal/testing/e2e TestExitCode
 	internal/app/cli/put.go 'h.retryOf != (client.RequestID{}) {' 'false {'
 
 guard "the end of a sealer whose mend was not synced" internal/sealer TestFailedSyncOfAMend \
-	internal/sealer/mendroots.go '!errors.Is(err, archive.ErrSync)' '(true || errors.Is(err, archive.ErrSync))'
+	internal/sealer/mendroots.go '!errors.Is(err, chronicle.ErrSync)' '(true || errors.Is(err, chronicle.ErrSync))'
 
 guard "the signature on seats" internal/sealer/seating TestOnlyAPresentSealer \
 	internal/sealer/seating/seating.go ' || !ed25519.Verify(signer, text(key, signature.Epoch, seats), signature.By.Bytes[:])' ''

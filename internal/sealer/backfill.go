@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sealer/archive"
+	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// This file checks all of the archive after each start and then again and again,
+// This file checks all of the chronicle after each start and then again and again,
 // and fetches from other sealers what it lacks.
 //
 // Something is lost only when every sealer has said that it does not have it. A call
@@ -39,7 +39,7 @@ type backfilling struct {
 	unsynced *stock
 }
 
-// A stock says what the archive holds.
+// A stock says what the chronicle holds.
 type stock struct {
 	// surveyed says that everything before end has been looked at.
 	surveyed bool
@@ -79,12 +79,12 @@ type round struct {
 // backfill starts a round, if it is time for one.
 func (s *Sealer) backfill() {
 	now := s.env.Now()
-	if s.filling || s.archived == nil || s.archived.Epoch < s.followedFrom || now < s.backfillAt && s.stock.end >= s.followedFrom {
+	if s.filling || s.chronicled == nil || s.chronicled.Epoch < s.followedFrom || now < s.backfillAt && s.stock.end >= s.followedFrom {
 		return
 	}
 	s.filling = true
-	end := s.archived.Epoch
-	r := &round{Sealer: s, state: s.archived, due: max(s.followedFrom, end-min(end, tallyEpochs))}
+	end := s.chronicled.Epoch
+	r := &round{Sealer: s, state: s.chronicled, due: max(s.followedFrom, end-min(end, tallyEpochs))}
 	// The rotation is random, so that a dead sealer is not always first.
 	for i, first := 0, s.env.Rand().Uint64()>>1; i < len(s.others); i++ {
 		r.peers = append(r.peers, s.others[(first+uint64(i))%uint64(len(s.others))])
@@ -92,7 +92,7 @@ func (s *Sealer) backfill() {
 	var err error
 	s.background(machine.Urgent, func() { err = r.run(now) }, func() {
 		if err != nil {
-			s.env.Fail(fmt.Errorf("sealer archive: %w", err))
+			s.env.Fail(fmt.Errorf("sealer chronicle: %w", err))
 			return
 		}
 		s.unsynced = &r.found
@@ -118,7 +118,7 @@ func (r *round) run(now time.Duration) error {
 	if v.gaps == nil {
 		v.gaps = map[uint64]gap{}
 	}
-	blocks := slices.DeleteFunc(r.roots.Doubts(), func(block uint64) bool { return block >= v.checked/archive.BlockEpochs })
+	blocks := slices.DeleteFunc(r.roots.Doubts(), func(block uint64) bool { return block >= v.checked/chronicle.BlockEpochs })
 	blocks = append(blocks[:min(len(blocks), maxBlocksChecked)], r.nextToRetry()...)
 	if !r.stock.more {
 		blocks = append(blocks, r.scrub(now)...)
@@ -143,12 +143,12 @@ func (r *round) run(now time.Duration) error {
 // advance checks the epochs that this boot has not yet seen whole or known to be lacking.
 func (r *round) advance() error {
 	for range maxBlocksChecked {
-		block := r.survey.checked / archive.BlockEpochs
+		block := r.survey.checked / chronicle.BlockEpochs
 		fetched, err := r.fillBlock(block)
 		if err != nil {
 			return err
 		}
-		if r.survey.checked = min((block+1)*archive.BlockEpochs, r.due); fetched || r.survey.checked == r.due {
+		if r.survey.checked = min((block+1)*chronicle.BlockEpochs, r.due); fetched || r.survey.checked == r.due {
 			break
 		}
 	}
@@ -169,12 +169,12 @@ func (r *round) nextToRetry() []uint64 {
 
 // scrub checks the next table, and returns the next block to check, if one is due.
 func (r *round) scrub(now time.Duration) []uint64 {
-	v, tables := &r.survey, archive.Wanted(r.state)
+	v, tables := &r.survey, chronicle.Wanted(r.state)
 	i, _ := slices.BinarySearch(tables, v.scrubTable)
 	r.tables.Scrub(tables[i%len(tables)])
 	v.scrubTable = tables[i%len(tables)] + 1
 	// The block that checked lies in is read in every round.
-	if v.scrubBlock >= v.checked/archive.BlockEpochs {
+	if v.scrubBlock >= v.checked/chronicle.BlockEpochs {
 		if now >= v.scrubAt {
 			v.scrubBlock, v.scrubAt = 0, now+minScrubPass
 			r.roots.Uncache()
@@ -230,13 +230,13 @@ func (r *round) fillTables() error {
 func (r *round) fillTable(epoch uint64) (held bool, sources []wire.Peer, _ error) {
 	if err := r.tables.Check(epoch); err == nil {
 		return true, nil, nil
-	} else if errors.Is(err, archive.ErrUnread) {
+	} else if errors.Is(err, chronicle.ErrUnread) {
 		sources = append(sources, r.Self)
 	}
 	for _, p := range r.peers {
 		reply, err := wire.As[*wire.TableReply](r.call(p, &wire.TableRequest{Epoch: epoch}))
 		if err == nil {
-			if err = r.tables.PutFile(epoch, reply.File); !errors.Is(err, archive.ErrMissing) {
+			if err = r.tables.PutFile(epoch, reply.File); !errors.Is(err, chronicle.ErrMissing) {
 				return true, nil, err
 			}
 		}

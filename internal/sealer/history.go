@@ -8,7 +8,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
-	"github.com/shardroot/shardroot/internal/sealer/archive"
+	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -32,7 +32,7 @@ type pastEpoch struct {
 }
 
 type history struct {
-	// tail covers the newest hashes of the root log until the archive has them.
+	// tail covers the newest hashes of the root log until the chronicle has them.
 	tail *rootlog.Tail
 
 	mu     sync.Mutex
@@ -79,7 +79,7 @@ func (s *Sealer) signedRootOf(number uint64) ([]byte, error) {
 	return s.roots.SignedRoot(number)
 }
 
-// recall returns a provable epoch, from the cache or the archive.
+// recall returns a provable epoch, from the cache or the chronicle.
 func (s *Sealer) recall(number uint64) (*pastEpoch, error) {
 	h := &s.history
 	if e := h.get(number); e != nil {
@@ -107,7 +107,7 @@ func (s *Sealer) recall(number uint64) (*pastEpoch, error) {
 	}
 	e := &pastEpoch{number, newView(s.env, h.base, shards), signedRoot}
 	if root := e.top.Root(); root.Bytes() != signed.Root {
-		return nil, fmt.Errorf("%w: the table of epoch %d does not add up to its root", archive.ErrMissing, number)
+		return nil, fmt.Errorf("%w: the table of epoch %d does not add up to its root", chronicle.ErrMissing, number)
 	}
 	h.put(e)
 	return e, nil

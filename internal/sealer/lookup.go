@@ -10,7 +10,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sealer/archive"
+	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
@@ -21,10 +21,10 @@ type public struct {
 	state  *ledger.State // with the newest grants; nil until the sealer is current
 	shown  *epoch
 	leader wire.Peer
-	// applied is the last entry of the log that state holds, and archivedEnd the first epoch that is not yet archived.
-	applied, archivedEnd uint64
-	lack                 wire.Lack
-	lost                 int
+	// applied is the last entry of the log that state holds, and chronicledEnd the first epoch that is not yet chronicled.
+	applied, chronicledEnd uint64
+	lack                   wire.Lack
+	lost                   int
 	// informed is set on a leader that has had time to hear every node.
 	informed bool
 	silent   []wire.Peer // sealers that say nothing or lag, if informed
@@ -50,8 +50,8 @@ func (s *Sealer) publish() {
 	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.log.Leader(), clockError: s.clockError}
 	s.watchProgress()
 	p.applied, p.lack, p.lost = s.log.Applied(), s.lack(), s.stock.lost
-	if s.archived != nil {
-		p.archivedEnd = s.archived.Epoch + 1
+	if s.chronicled != nil {
+		p.chronicledEnd = s.chronicled.Epoch + 1
 	}
 	if p.informed = s.term != 0 && s.env.Now()-s.ledSince > s.interval(); p.informed {
 		p.silent = s.idleSealers()
@@ -117,10 +117,10 @@ func (s *Sealer) Answer(from wire.Peer, request wire.Message) (wire.Message, err
 		return nil, wire.Failf(wire.Unavailable, "%v is starting", s.Self)
 	}
 	reply, err := s.answer(p, from, request)
-	if !errors.Is(err, archive.ErrMissing) {
+	if !errors.Is(err, chronicle.ErrMissing) {
 		return reply, err
 	}
-	if from.IsSealer() && errors.Is(err, archive.ErrUnread) {
+	if from.IsSealer() && errors.Is(err, chronicle.ErrUnread) {
 		return nil, wire.Failf(wire.Unavailable, "%v: %v", s.Self, err)
 	} else if from.IsSealer() {
 		return nil, wire.Failf(wire.NotHeld, "%v: %v", s.Self, err)
@@ -176,10 +176,10 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.M
 		}
 		return nil, wire.Failf(wire.Unavailable, "%v does not lead", s.Self)
 	case *wire.RootsRequest:
-		return s.storedRoots(r, p.archivedEnd), nil
+		return s.storedRoots(r, p.chronicledEnd), nil
 	case *wire.TableRequest:
-		if r.Epoch >= p.archivedEnd {
-			return nil, wire.Failf(wire.TooNew, "%v has not archived epoch %d", s.Self, r.Epoch)
+		if r.Epoch >= p.chronicledEnd {
+			return nil, wire.Failf(wire.TooNew, "%v has not chronicled epoch %d", s.Self, r.Epoch)
 		}
 		file, err := s.tables.File(r.Epoch)
 		return &wire.TableReply{File: file}, err

@@ -7,7 +7,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sealer/archive"
+	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -18,8 +18,8 @@ import (
 // fillBlock checks a block, fetches what is missing from it, and notes the gap that
 // remains. It reports whether it had to ask anyone.
 func (r *round) fillBlock(block uint64) (fetched bool, _ error) {
-	first := block * archive.BlockEpochs
-	own, err := r.roots.Check(first, max(first, min(first+archive.BlockEpochs, r.state.Epoch)))
+	first := block * chronicle.BlockEpochs
+	own, err := r.roots.Check(first, max(first, min(first+chronicle.BlockEpochs, r.state.Epoch)))
 	if err != nil {
 		return false, err
 	}
@@ -42,7 +42,7 @@ func (r *round) fillBlock(block uint64) (fetched bool, _ error) {
 	for _, epoch := range missing {
 		root := &own[epoch-first]
 		switch sources, err := r.fillRoot(epoch, root, offer); {
-		case durable.IsUnreadable(err) && !errors.Is(err, archive.ErrSync):
+		case durable.IsUnreadable(err) && !errors.Is(err, chronicle.ErrSync):
 			// A write into a bad sector fails as the read did, which must not keep a voter down.
 			remains.lack = remains.lack.And(wire.Lack{What: fmt.Sprintf("its disk cannot store the root of epoch %d: %v", epoch, err)})
 		case err != nil:
@@ -122,7 +122,7 @@ func (m *rootMend) take(other *wire.StoredRoot) {
 	}
 	if m.tally == nil && other.HasHeader {
 		if head, err := m.roots.Head(m.epoch, &other.LoggedRoot); err == nil {
-			parts, err := archive.Parts(head)
+			parts, err := chronicle.Parts(head)
 			if err != nil || !root.HasHeader && !m.vouchedFor(head.Checkpoint(), other.Signatures) {
 				return
 			}
@@ -163,7 +163,7 @@ func (s *Sealer) storedRoots(r *wire.RootsRequest, end uint64) *wire.RootsReply 
 	if r.From >= end {
 		return new(wire.RootsReply)
 	}
-	roots := s.roots.Read(r.From, r.From+min(end-r.From, r.Count, archive.BlockEpochs))
+	roots := s.roots.Read(r.From, r.From+min(end-r.From, r.Count, chronicle.BlockEpochs))
 	for i := range roots {
 		if root := &roots[i]; root.HasHeader && root.Signatures == nil {
 			if head, err := s.roots.Head(r.From+uint64(i), &root.LoggedRoot); err == nil {

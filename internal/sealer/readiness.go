@@ -17,8 +17,8 @@ const (
 	maxLag = 4 * time.Second
 	// A sealer trails if it lags by an epoch, and at least by minTrail.
 	minTrail = time.Second
-	// maxArchiveWait is how long one write of the archive may take.
-	maxArchiveWait = 10 * time.Second
+	// maxChronicleWait is how long one write of the chronicle may take.
+	maxChronicleWait = 10 * time.Second
 )
 
 // progress has, for each sealer, the epoch that it is to reach next.
@@ -78,7 +78,7 @@ func (s *Sealer) idleSealers() []wire.Peer {
 	return slices.DeleteFunc(slices.Clone(s.others), func(p wire.Peer) bool { return !s.lags(p) && !slices.Contains(silent, p) })
 }
 
-// lack returns what keeps the log or the archive from being ready.
+// lack returns what keeps the log or the chronicle from being ready.
 func (s *Sealer) lack() wire.Lack {
 	switch {
 	case s.log.Leader() == 0:
@@ -87,7 +87,7 @@ func (s *Sealer) lack() wire.Lack {
 		return wire.Lack{What: "a sealer that has started is still taking its seat"}
 	case s.lags(s.Self):
 		return wire.Lack{What: fmt.Sprintf("it is stuck at epoch %d behind the others, as when its disk hangs", s.ledger.Epoch)}
-	case s.writing && s.env.Now()-s.writingSince > maxArchiveWait:
+	case s.writing && s.env.Now()-s.writingSince > maxChronicleWait:
 		return wire.Lack{What: "its disk does not finish writing old roots"}
 	case !s.stock.surveyed || s.stock.end < s.followedFrom:
 		return wire.Lack{What: "it is still checking or fetching old roots"}

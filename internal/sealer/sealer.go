@@ -1,6 +1,6 @@
 // Package sealer is the sealer's state machine.
 //
-// Every sealer applies the committed log to a ledger, signs each epoch, archives
+// Every sealer applies the committed log to a ledger, signs each epoch, stores
 // it, answers lookups, and is home to the nodes that report to it. The one that
 // leads also gathers what the homes relay, and proposes grants and seals.
 package sealer
@@ -19,7 +19,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sealer/archive"
+	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 	"github.com/shardroot/shardroot/internal/sealer/consensus"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
@@ -58,8 +58,8 @@ type Sealer struct {
 	others  []wire.Peer // it grows with the seats, on the loop
 	checker *commitment.Checker
 	health  *health.Tracker
-	roots   *archive.Roots
-	tables  *archive.Tables
+	roots   *chronicle.Roots
+	tables  *chronicle.Tables
 
 	// newestKey is the registry key with every succession that this sealer knows.
 	newestKey atomic.Pointer[verify.RegistryKey]
@@ -83,7 +83,7 @@ type Sealer struct {
 	witnesses
 	clocks
 	failover
-	archiving
+	chronicling
 	leadership
 	lookups
 	amending
@@ -131,10 +131,10 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	log.Checks.Entry = func(data []byte) error { return codec.Decode(data, new(ledger.Entry)) }
 	log.Checks.Foreign = func(snapshot []byte) bool { return isForeign(key, snapshot) }
 	log.Sealers = s.countSeats()
-	// Opening the archive writes to it, and only the log tells whose folder this is.
+	// Opening the chronicle writes to it, and only the log tells whose folder this is.
 	log.Accepted = func() (err error) {
-		if s.tables, err = archive.OpenTables(fs, fs.PathJoin(dir, "tables")); err == nil {
-			s.roots, err = archive.OpenRoots(fs, fs.PathJoin(dir, "roots"), s.key)
+		if s.tables, err = chronicle.OpenTables(fs, fs.PathJoin(dir, "tables")); err == nil {
+			s.roots, err = chronicle.OpenRoots(fs, fs.PathJoin(dir, "roots"), s.key)
 		}
 		return err
 	}
@@ -270,7 +270,7 @@ func (s *Sealer) step() {
 	s.relay()
 	s.build()
 	s.notify()
-	s.archive()
+	s.writeChronicle()
 }
 
 // background runs work in a job, and then done and step on the loop.
@@ -343,7 +343,7 @@ func (s *Sealer) sealedEpoch() {
 	s.sealed, s.sealedAt = s.ledger.Freeze(), s.env.Now()
 	s.lastSealed.Store(s.sealed)
 	s.recent = queue{}
-	s.toArchive(s.sealed)
+	s.toChronicle(s.sealed)
 	s.sign(&s.sealed.Head)
 }
 

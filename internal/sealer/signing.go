@@ -7,7 +7,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sealer/archive"
+	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 	"github.com/shardroot/shardroot/internal/sealer/consensus/founding"
 	"github.com/shardroot/shardroot/internal/sealer/consensus/quorum"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
@@ -16,7 +16,7 @@ import (
 
 const (
 	// tallyEpochs is how far from the newest epoch signatures are gathered. The
-	// archive's backfill completes what is left unsigned.
+	// chronicle's backfill completes what is left unsigned.
 	tallyEpochs = 16
 	// askInterval is how often missing signatures are asked for.
 	askInterval = 100 * time.Millisecond
@@ -140,7 +140,7 @@ func (s *Sealer) count(t *tally, signatures ...wire.Signature) {
 		return
 	}
 	var err error
-	if t.signedRoot, err = archive.Assemble(s.key(), t.head, t.signatures); err != nil {
+	if t.signedRoot, err = chronicle.Assemble(s.key(), t.head, t.signatures); err != nil {
 		s.env.Fail(err)
 		return
 	}

@@ -31,7 +31,7 @@ func (s *Sealer) answerTile(p *public, r *wire.TileRequest) (wire.Message, error
 	return reply, nil
 }
 
-// headerOf looks in memory first, since the archive lags by an epoch or so.
+// headerOf looks in memory first, since the chronicle lags by an epoch or so.
 func (s *Sealer) headerOf(epoch uint64) (verify.Header, error) {
 	if e := s.history.get(epoch); e != nil {
 		signed, err := verify.ParseSignedRoot(e.signedRoot)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/shardroot/shardroot/internal/sealer/archive"
+	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 )
 
 // This file holds the faults that only sealers can have.
@@ -90,7 +90,7 @@ func (r *runner) oldSealers() error {
 // pass on no root that is older than their own, so clients would not see those.
 func (r *runner) recordLastRoots(p process, last uint64) error {
 	const few = 8
-	roots, err := archive.OpenRoots(vfs.Default, filepath.Join(p.DataDir, "roots"), r.client.Verifier().Key)
+	roots, err := chronicle.OpenRoots(vfs.Default, filepath.Join(p.DataDir, "roots"), r.client.Verifier().Key)
 	if err != nil {
 		return err
 	}

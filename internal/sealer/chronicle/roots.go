@@ -1,12 +1,12 @@
-// Package archive keeps a sealer's past: the signed root log, for ever, and the
+// Package chronicle keeps a sealer's past: the signed root log, for ever, and the
 // shard table of each provable epoch.
 //
-// Every sealer's archive says the same, so nothing here is irreplaceable. What
+// Every sealer's chronicle says the same, so nothing here is irreplaceable. What
 // is missing or fails its checksum reads as ErrMissing, and is fetched from
-// another sealer. An archive that was last written in another format version
+// another sealer. A chronicle that was last written in another format version
 // is refused when it is opened. All methods block, and are safe for concurrent use
 // unless they say otherwise.
-package archive
+package chronicle
 
 import (
 	"errors"
@@ -29,7 +29,7 @@ import (
 const formatVersion = 1
 
 // ErrMissing means that this sealer lacks the record. Ask another.
-var ErrMissing = errors.New("not in this sealer's archive")
+var ErrMissing = errors.New("not in this sealer's chronicle")
 
 // ErrUnread is an ErrMissing that says nothing of the record, which may be intact.
 var ErrUnread = fmt.Errorf("%w while its disk fails to read it", ErrMissing)
@@ -39,7 +39,7 @@ var ErrUnread = fmt.Errorf("%w while its disk fails to read it", ErrMissing)
 func checkVersion(data []byte, newest uint8) error {
 	_, err := frame.Next(data, codec.Func(func(c *codec.C) { c.Versions(new(uint8), newest) }))
 	if errors.Is(err, codec.ErrVersion) {
-		return fmt.Errorf("archive: a record is in another format; run the release that wrote it: %w", err)
+		return fmt.Errorf("chronicle: a record is in another format; run the release that wrote it: %w", err)
 	}
 	return nil
 }
@@ -71,7 +71,7 @@ func (s *slot) Walk(c *codec.C) {
 func (s slots) put(number uint64, walk func(*codec.C)) error {
 	data := make([]byte, s.size)
 	if len(frame.Append(data[:0], &slot{number, walk})) > s.size {
-		return fmt.Errorf("archive: record %d does not fit its slot", number)
+		return fmt.Errorf("chronicle: record %d does not fit its slot", number)
 	}
 	_, err := s.file.WriteAt(data, s.offset(number))
 	return err

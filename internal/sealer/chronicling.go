@@ -9,17 +9,17 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// This file writes each epoch to the archive, and compacts the log behind it.
+// This file writes each epoch to the chronicle, and compacts the log behind it.
 
-// maxUnarchived bounds the epochs that wait for the disk. The backfill
+// maxUnchronicled bounds the epochs that wait for the disk. The backfill
 // fetches any that are dropped.
-const maxUnarchived = 1024
+const maxUnchronicled = 1024
 
-type archiving struct {
-	unarchived    []*ledger.State
+type chronicling struct {
+	unchronicled  []*ledger.State
 	signedTallies []*tally
-	archived      *ledger.State // the newest epoch that was written
-	// From followedFrom on, this boot has archived each epoch as it was sealed.
+	chronicled    *ledger.State // the newest epoch that was written
+	// From followedFrom on, this boot has chronicled each epoch as it was sealed.
 	// Only the backfill can tell whether the earlier ones are there.
 	followedFrom, lastQueued uint64
 
@@ -29,25 +29,25 @@ type archiving struct {
 	backfilling
 }
 
-func (s *Sealer) toArchive(state *ledger.State) {
+func (s *Sealer) toChronicle(state *ledger.State) {
 	if !s.current || state.Epoch > s.lastQueued+1 {
 		s.followedFrom = state.Epoch
 	}
-	if len(s.unarchived) == maxUnarchived {
-		s.unarchived = s.unarchived[1:]
-		s.followedFrom = max(s.followedFrom, s.unarchived[0].Epoch)
+	if len(s.unchronicled) == maxUnchronicled {
+		s.unchronicled = s.unchronicled[1:]
+		s.followedFrom = max(s.followedFrom, s.unchronicled[0].Epoch)
 	}
-	s.unarchived, s.lastQueued = append(s.unarchived, state), state.Epoch
+	s.unchronicled, s.lastQueued = append(s.unchronicled, state), state.Epoch
 }
 
-// archive writes what waits, and syncs what a round of backfill has written.
+// writeChronicle writes what waits, and syncs what a round of backfill has written.
 // It lets the notices of a new epoch go first.
-func (s *Sealer) archive() {
-	if s.writing || len(s.unarchived)+len(s.signedTallies) == 0 && s.unsynced == nil || (s.building || s.notifying) && len(s.unarchived) <= 1 {
+func (s *Sealer) writeChronicle() {
+	if s.writing || len(s.unchronicled)+len(s.signedTallies) == 0 && s.unsynced == nil || (s.building || s.notifying) && len(s.unchronicled) <= 1 {
 		return
 	}
-	states, tallies, found := s.unarchived, s.signedTallies, s.unsynced
-	s.unarchived, s.signedTallies, s.unsynced, s.writing, s.writingSince = nil, nil, nil, true, s.env.Now()
+	states, tallies, found := s.unchronicled, s.signedTallies, s.unsynced
+	s.unchronicled, s.signedTallies, s.unsynced, s.writing, s.writingSince = nil, nil, nil, true, s.env.Now()
 	var compacted *ledger.State
 	if s.log.WantsSnapshot() {
 		compacted = s.ledger.Freeze()
@@ -69,10 +69,10 @@ func (s *Sealer) archive() {
 		}
 	}, func() {
 		if err != nil {
-			s.env.Fail(fmt.Errorf("sealer archive: %w", err)) // R13
+			s.env.Fail(fmt.Errorf("sealer chronicle: %w", err)) // R13
 			return
 		}
-		if s.writing, s.archived = false, newest; found != nil {
+		if s.writing, s.chronicled = false, newest; found != nil {
 			s.takeStock(found)
 		}
 		if snapshot != nil {
