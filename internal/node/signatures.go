@@ -56,8 +56,14 @@ type signatures struct {
 // screen hashes and checks the writes and parts that publishers sent. It refuses those that no
 // backup would accept, and notes the others as valid. It may be called from anywhere.
 func (c *signatures) screen(requests []*request) {
-	screenLeaves(requests, func(r *request) []wire.Write { return r.writes }, c.checker.Check)
-	screenLeaves(requests, func(r *request) []wire.Txn { return r.parts }, c.checker.CheckTxns)
+	screenLeaves(requests, func(r *request) []wire.Write { return r.writes }, wire.HashWrites, c.checker.Check)
+	screenLeaves(requests, func(r *request) []wire.Txn { return r.parts }, hashParts, c.checker.CheckTxns)
+}
+
+func hashParts(parts []*wire.Txn) {
+	for _, part := range parts {
+		part.Hash()
+	}
 }
 
 // A leaf is a *wire.Write or a *wire.Txn.
@@ -65,11 +71,12 @@ type leaf[T any] interface {
 	*T
 	wire.Leaf
 	Validate() error
-	Hash()
 }
 
 // screenLeaves is screen for one of the two kinds. A request has only one.
-func screenLeaves[T any, L leaf[T]](requests []*request, of func(*request) []T, check func([]L) []*signing.Publisher) {
+func screenLeaves[T any, L leaf[T]](
+	requests []*request, of func(*request) []T, hash func([]L), check func([]L) []*signing.Publisher,
+) {
 	var leaves []L
 	for _, r := range requests {
 		sent := of(r)
@@ -84,7 +91,6 @@ func screenLeaves[T any, L leaf[T]](requests []*request, of func(*request) []T, 
 			case l.LeafProof().Group == nil:
 				r.refuse(i, wire.Forbidden)
 			default:
-				l.Hash()
 				leaves, r.valid = append(leaves, l), append(r.valid, uint32(i))
 			}
 		}
@@ -92,6 +98,7 @@ func screenLeaves[T any, L leaf[T]](requests []*request, of func(*request) []T, 
 	if len(leaves) == 0 {
 		return
 	}
+	hash(leaves)
 	publishers := check(leaves)
 	for _, r := range requests {
 		if len(of(r)) == 0 {
@@ -146,12 +153,13 @@ func (c *signatures) start() {
 func (c *signatures) check(arrivals []arrival) {
 	var writes []*wire.Write
 	var parts []*wire.Txn
-	var proven []*replica.Batch
+	var decoded, proven []*replica.Batch
 	for i := range arrivals {
 		a := &arrivals[i]
-		if a.batch, a.err = replica.Parse(a.Raw, a.from.id); a.err != nil {
+		if a.batch, a.err = replica.Decode(a.Raw, a.from.id); a.err != nil {
 			continue
 		}
+		decoded = append(decoded, a.batch)
 		// An honest primary leaves them out once it knows the batch to be sealed, which this
 		// node may not know yet. So their lack keeps a batch from being attested, and is no fault.
 		if a.batch.Evidence.Checked = len(a.Proofs) == a.batch.Requests(); !a.batch.Evidence.Checked {
@@ -162,6 +170,7 @@ func (c *signatures) check(arrivals []arrival) {
 		parts = appendProven(parts, body.Parts(), a.Proofs[len(body.Writes()):])
 		proven = append(proven, a.batch)
 	}
+	replica.Hash(decoded)
 	ofWrites, ofParts := checkProven(writes, c.checker.Check), checkProven(parts, c.checker.CheckTxns)
 	seen := map[*signing.Publisher]bool{}
 	for _, batch := range proven {
@@ -172,8 +181,8 @@ func (c *signatures) check(arrivals []arrival) {
 			continue
 		}
 		clear(seen)
-		for _, p := range publishers {
-			if !seen[p] {
+		for i, p := range publishers {
+			if (i == 0 || p != publishers[i-1]) && !seen[p] {
 				seen[p], batch.Evidence.Signers = true, append(batch.Evidence.Signers, p.Signer())
 			}
 		}

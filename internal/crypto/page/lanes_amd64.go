@@ -29,3 +29,9 @@ func joinLanes(t *Hash, joins *[lanes]join)
 //
 //go:noescape
 func joinTwo(t *Hash, joins *[2]join)
+
+// streamLanes hashes a block of each busy lane's message, again and again until some have ended, and
+// sets the sums of those. Fresh lanes are at their first block. Each argument has a bit for each lane.
+//
+//go:noescape
+func streamLanes(s *laneStreams, fresh, busy uint16) (ended uint16)

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -93,7 +95,12 @@ func (w *Write) Digest() Hash {
 
 func (w *Write) digestWith(valueSum *Hash) Hash {
 	var room [256]byte
-	in := append(binary.BigEndian.AppendUint64(room[:0], w.ID.Epoch), w.ID.Nonce[:]...)
+	return sha256.Sum256(w.appendDigested(room[:0], valueSum))
+}
+
+// appendDigested appends what the Digest is the hash of.
+func (w *Write) appendDigested(in []byte, valueSum *Hash) []byte {
+	in = append(binary.BigEndian.AppendUint64(in, w.ID.Epoch), w.ID.Nonce[:]...)
 	var operation byte
 	if w.Delete {
 		operation = 1
@@ -102,7 +109,39 @@ func (w *Write) digestWith(valueSum *Hash) Hash {
 	if w.Condition == IfValueHash {
 		in = append(in, w.ValueHash[:]...)
 	}
-	return sha256.Sum256(append(append(in, valueSum[:]...), w.Key...))
+	return append(append(in, valueSum[:]...), w.Key...)
+}
+
+// hashedAtOnce is how many writes fill the lanes well, and still fit the processor's cache.
+const hashedAtOnce = 256
+
+type hashRoom struct {
+	messages [hashedAtOnce]page.Message
+	digested []byte
+}
+
+var hashRooms = sync.Pool{New: func() any { return new(hashRoom) }}
+
+// HashWrites is Hash for each of the writes, in about a third of the time.
+func HashWrites(writes []*Write) {
+	room := hashRooms.Get().(*hashRoom)
+	defer hashRooms.Put(room)
+	for some := range slices.Chunk(writes, hashedAtOnce) {
+		messages := room.messages[:len(some)]
+		for i, w := range some {
+			messages[i] = page.Message{Data: w.Value, Sum: (*[sha256.Size]byte)(&w.valueSum)}
+		}
+		page.SumAll(messages)
+		in := room.digested[:0]
+		for i, w := range some {
+			start := len(in)
+			in, w.hashed = w.appendDigested(in, &w.valueSum), true
+			messages[i] = page.Message{Data: in[start:], Sum: (*[sha256.Size]byte)(&w.digest)}
+		}
+		page.SumAll(messages)
+		room.digested = in
+		clear(messages)
+	}
 }
 
 // PrefetchWrites brings writes and their keys into the processor's cache. A batch waits between

@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store"
@@ -114,6 +115,32 @@ func (b *Batch) computed() bool { return b.Version != nil }
 // Parse decodes a batch from a peer, or from the WAL if from is zero, and hashes
 // its writes. It may be called off the loop.
 func Parse(raw []byte, from wire.Peer) (*Batch, error) {
+	b, err := Decode(raw, from)
+	if err == nil {
+		Hash([]*Batch{b})
+	}
+	return b, err
+}
+
+// Hash completes batches that come from Decode. It is faster for several than for each alone.
+func Hash(batches []*Batch) {
+	encodings, count := make([]page.Message, len(batches)), 0
+	for i, b := range batches {
+		encodings[i], count = page.Message{Data: b.Raw, Sum: (*[sha256.Size]byte)(&b.Hash)}, count+len(b.Body.Writes())
+	}
+	page.SumAll(encodings)
+	all := make([]*wire.Write, 0, count)
+	for _, b := range batches {
+		writes := b.Body.Writes()
+		for i := range writes {
+			all = append(all, &writes[i])
+		}
+	}
+	wire.HashWrites(all)
+}
+
+// Decode is the first half of Parse, and Hash the second.
+func Decode(raw []byte, from wire.Peer) (*Batch, error) {
 	b := &Batch{Raw: raw, from: from, Logged: from == 0, Durable: from == 0}
 	body := &b.Body
 	if err := codec.Decode(raw, body); err != nil {
@@ -127,7 +154,7 @@ func Parse(raw []byte, from wire.Peer) (*Batch, error) {
 			return nil, fmt.Errorf("shard %d, batch %d: %w", body.Shard, body.Seq, err)
 		}
 	}
-	b.Position = wire.Position{Seq: body.Seq, Hash: sha256.Sum256(raw)}
+	b.Seq = body.Seq
 	return b, nil
 }
 
@@ -137,7 +164,6 @@ func (b *Batch) parseRequests(requests *wire.Requests) error {
 		if err := w.Validate(); err != nil {
 			return fmt.Errorf("write %d: %w", i, err)
 		}
-		w.Hash()
 		b.cover(w.Key)
 	}
 	seen := make(map[wire.Fingerprint]bool, len(requests.Parts))
