@@ -154,6 +154,15 @@ judges=(./internal/crypto/commitment -run Packed)
 sabotage "the checksum of packed terms" 'seq 3, slot' \
 	internal/crypto/commitment/packed.go 'g.checksum() != g.sum ||' ''
 
+judges=(./internal/crypto/commitment -run 'Unchecked|LiesThatCancel')
+
+sabotage "a reader's check of terms" 'IsNeverServed' \
+	internal/crypto/commitment/prover.go 'v != nil && v.checked.Load()' 'v != nil'
+sabotage "gathering only checked terms" 'does not verify' \
+	internal/crypto/commitment/replaced.go 'v.checked.Load()' 'true'
+sabotage "long weights for copied terms" 'want ErrBadCopy' \
+	internal/crypto/commitment/fit.go 'f.weight = checkWeight' ''
+
 judges=(./internal/node/repair ./internal/node/replica)
 
 sabotage "the check of a peer's changes" 'FAIL: TestFalseChangesAreNotStored' \

@@ -31,7 +31,9 @@ func (w *curveWork) move(slice *commitment.Slice, before, result *replica.Comput
 }
 
 func (w *curveWork) prepare(p *commitment.Prover, result *replica.Computed, report bool) {
-	w.jobs = append(w.jobs, commitment.Job{Prover: p, Seq: result.Version.Seq(), Values: result.Version.Values(), ForReads: !report})
+	w.jobs = append(w.jobs, commitment.Job{
+		Prover: p, Seq: result.Version.Seq(), Values: result.Version.Values(), ForReads: !report, CheckLater: true,
+	})
 	w.prepared = append(w.prepared, result)
 }
 

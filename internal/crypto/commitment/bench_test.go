@@ -110,7 +110,7 @@ func (n *node) epoch(b *testing.B) (states []state) {
 				n.copyTo[i].Seq, n.copyTo[i].Data = j.Seq, reports[i].Data
 				n.copyTo[i].Prover.Receive(&c)
 			}
-			if err := commitment.Adopt(n.copyTo); err != nil {
+			if err := commitment.Check(n.copyTo); err != nil {
 				b.Fatal(err)
 			}
 			for _, s := range n.copyTo {

@@ -64,6 +64,24 @@ func (c *Checker) holds(e *equation) bool {
 	return onCurve(points...) && c.pairing().IsOne(points)
 }
 
+// add makes e the sum of two claims.
+func (e *equation) add(other *equation) {
+	var b sumSet
+	add := func(to *Point, p Point) {
+		if to.IsInfinity() {
+			*to = p
+		} else if !p.IsInfinity() {
+			b.add(to, p)
+		}
+	}
+	add(&e.one, other.one)
+	add(&e.b, other.b)
+	for i := range e.a {
+		add(&e.a[i], other.a[i])
+	}
+	b.run()
+}
+
 // A weighted is a list of points to be added with small weights.
 type weighted struct {
 	points  []Point
@@ -80,6 +98,14 @@ func (w *weighted) reset() { w.points, w.weights = w.points[:0], w.weights[:0] }
 // level and last digit. One pass over them then gives both sums that an
 // equation needs: for each level, and with each point times its digit.
 type byDigit [scheme.MaxLevels][scheme.MaxRadix]weighted
+
+func (d *byDigit) reset() {
+	for level := range d {
+		for digit := range d[level] {
+			d[level][digit].reset()
+		}
+	}
+}
 
 // sum sets e.a[i+1] to the sum of level i's points, and returns the sum of all
 // points times their digits. It also runs what b holds.
@@ -132,10 +158,18 @@ var ErrBadTop = errors.New("a top opening does not fit the root")
 // and data (R15). That guards a node against faults of the sealers. It does not
 // prove the data to someone who distrusts them (condition 9).
 func (c *Checker) CheckTops(root Point, tops []SealedTop) error {
+	if e, ok := c.topsEquation(root, tops); !ok || !c.holds(e) {
+		return ErrBadTop
+	}
+	return nil
+}
+
+// topsEquation returns what CheckTops tests, unless the tops are malformed.
+func (c *Checker) topsEquation(root Point, tops []SealedTop) (_ *equation, ok bool) {
 	shards := c.params.Shards()
 	for _, t := range tops {
 		if int64(t.Shard) >= int64(shards) || len(t.Opening.A) != len(c.top) {
-			return ErrBadTop
+			return nil, false
 		}
 	}
 	var (
@@ -164,10 +198,7 @@ func (c *Checker) CheckTops(root Point, tops []SealedTop) error {
 	timesDigits := a.sum(&work, &e)
 	work.weigh(&e.b, []Point{roots, minus, timesDigits}, []int64{c.l, c.l, 1})
 	work.run()
-	if !c.holds(&e) {
-		return ErrBadTop
-	}
-	return nil
+	return &e, true
 }
 
 // deedPoints returns d_s*g_s for each shard.

@@ -24,7 +24,7 @@ func (v *version) coarsened(c *Checker) *version {
 	if !v.hasGroups(c) || v.isCoarse(c) && v.groups == nil {
 		return nil
 	}
-	return &version{seq: v.seq, span: v.span, upper: slices.Clone(v.upper[:v.coarsePoints(c)])}
+	return v.with(slices.Clone(v.upper[:v.coarsePoints(c)]))
 }
 
 // groupTerms returns the terms of the families in one slot's group of a coarse version. As

@@ -1,7 +1,7 @@
 package commitment
 
 import (
-	"errors"
+	"cmp"
 	"slices"
 	"sync"
 )
@@ -24,18 +24,20 @@ const (
 	// Of the sealed states, one in wholeEvery is copied whole. That is how a replica
 	// that has missed a Copy comes to use them again.
 	wholeEvery = 16
-	// maxUnchecked is how many copies wait for a seal, which takes one of the last batches.
-	maxUnchecked = 3
-	// maxChecked leaves room beside the sealed ones for guesses at the next.
-	maxChecked = liveSealed + 2
+	// maxWaiting is how many copies wait for a seal, which takes one of the last batches.
+	maxWaiting = 3
+	// maxSealed allows for readers that are a few epochs behind.
+	maxSealed = liveSealed + 2
+	// pairingTerms is how many copied terms cost as much to check as a pairing does.
+	pairingTerms = 1 << 10
 )
 
 // copies are the versions that a Prover was sent, oldest first.
 type copies struct {
-	mu                 sync.Mutex // never held while computing, since the node's loop takes it
-	checked, unchecked []*version
-	chargedBytes       int64
-	closed             bool
+	mu              sync.Mutex // never held while computing, since the node's loop takes it
+	sealed, waiting []*version
+	chargedBytes    int64
+	closed          bool
 }
 
 // Copy returns what other replicas need to open the state after batch seq, and
@@ -69,7 +71,7 @@ func changedPlaces(from, to []Point) (places []uint32) {
 	return places
 }
 
-// Receive keeps a Copy until Adopt. It ignores one that is malformed or amends a
+// Receive keeps a Copy, unchecked. It ignores one that is malformed or amends a
 // state that p lacks. It does no curve arithmetic, and waits for none.
 func (p *Prover) Receive(c *Copy) {
 	checker := p.slice.checker
@@ -77,15 +79,19 @@ func (p *Prover) Receive(c *Copy) {
 		return
 	}
 	v := checker.newVersion(c.Seq, int(c.Span))
+	v.copied, v.shares = true, new(shareCache)
+	if p.unread.Add(int64(len(c.Points)/2)) > int64(max(2*v.span, pairingTerms)) {
+		p.kept.Store(nil) // Few of their slots still have the same values.
+	}
 	p.editCopies(func(held *copies) {
-		kept := lastOf(held.unchecked, maxUnchecked-1)
+		kept := lastOf(held.waiting, maxWaiting-1)
 		if !c.Base.IsInfinity() {
 			base := p.base(c.Base)
 			if base == nil || len(base.upper) != len(v.upper) {
 				return
 			}
-			if copy(v.upper, base.upper); slices.Contains(held.unchecked, base) && !slices.Contains(kept, base) {
-				kept = slices.Insert(kept, 0, base) // It is sealed, and nobody has had it checked yet.
+			if copy(v.upper, base.upper); slices.Contains(held.waiting, base) && !slices.Contains(kept, base) {
+				kept = slices.Insert(kept, 0, base) // It is sealed, though KeepCopy has not said so yet.
 			}
 		}
 		for i, place := range c.Places {
@@ -94,18 +100,20 @@ func (p *Prover) Receive(c *Copy) {
 			}
 			v.upper[place] = c.Points[i]
 		}
-		held.unchecked = append(kept, v)
+		held.waiting = append(kept, v)
 	})
 }
 
 // base returns a recent version with the given data, or nil. The caller holds copies.mu.
 func (p *Prover) base(data Point) *version {
-	for _, v := range slices.Concat(p.copies.checked, p.copies.unchecked) {
-		if v.data() == data {
-			return v
+	for _, list := range [...][]*version{p.copies.sealed, p.copies.waiting} {
+		for _, v := range slices.Backward(list) {
+			if v.data() == data {
+				return v
+			}
 		}
 	}
-	for _, e := range lastOf(*p.versions.Load(), liveSealed+maxUnchecked) {
+	for _, e := range lastOf(*p.versions.Load(), liveSealed+maxWaiting) {
 		if e.version.data() == data && !e.version.isCoarse(p.slice.checker) {
 			return e.version
 		}
@@ -121,23 +129,24 @@ func (p *Prover) editCopies(edit func(*copies)) {
 	held.mu.Lock()
 	defer held.mu.Unlock()
 	if edit(held); held.closed {
-		held.checked, held.unchecked = nil, nil
+		held.sealed, held.waiting = nil, nil
+		p.kept.Store(nil)
 	}
-	var bytes int64
-	for _, list := range [...][]*version{held.checked, held.unchecked} {
+	bytes := p.keptBytes()
+	for _, list := range [...][]*version{held.sealed, held.waiting} {
 		for _, v := range list {
-			bytes += int64(versionBytes + len(v.upper)*pointBytes)
+			bytes += int64(versionBytes + len(v.upper)*pointBytes + v.sharesBytes())
 		}
 	}
 	p.budget.usedBytes.Add(bytes - held.chargedBytes)
 	held.chargedBytes = bytes
 }
 
-// findCopy returns the checked copy of a state, or nil.
+// findCopy returns the copy of a state, or nil.
 func (p *Prover) findCopy(seq uint64, data Point) *version {
 	p.copies.mu.Lock()
 	defer p.copies.mu.Unlock()
-	return versionOf(p.copies.checked, seq, data)
+	return cmp.Or(versionOf(p.copies.sealed, seq, data), versionOf(p.copies.waiting, seq, data))
 }
 
 func versionOf(list []*version, seq uint64, data Point) *version {
@@ -149,60 +158,44 @@ func versionOf(list []*version, seq uint64, data Point) *version {
 	return nil
 }
 
-// ErrBadCopy means that a replica was sent terms that are not those of its state.
-var ErrBadCopy = errors.New("copied opening terms fail their check")
-
-// Adopt checks the copies that Provers have received of these states, all with one
-// pairing, and lets readers use them (R15). States with no copy cost nothing. If the
-// check fails all those copies are dropped, and their readers derive the terms.
-func Adopt(states []State) error {
-	var adoptions []adoption
-	for _, s := range states {
-		held := &s.Prover.copies
-		held.mu.Lock()
-		if v := versionOf(held.unchecked, s.Seq, s.Data); v != nil {
-			a := adoption{prover: s.Prover, version: v}
-			if n := len(held.checked); n > 0 && held.checked[n-1].span == v.span {
-				a.known = held.checked[n-1]
-			}
-			adoptions = append(adoptions, a)
-		}
-		held.mu.Unlock()
-	}
-	good := copiesFit(adoptions)
-	for _, a := range adoptions {
-		a.prover.editCopies(func(held *copies) {
-			held.unchecked = slices.DeleteFunc(held.unchecked, func(v *version) bool { return v == a.version || good && v.seq < a.version.seq })
-			if good && !slices.Contains(held.checked, a.version) {
-				held.checked = append(lastOf(held.checked, maxChecked-1), a.version)
-			}
-		})
-	}
-	if !good {
-		return ErrBadCopy
-	}
-	return nil
+// WorthChecking reports whether a sealed state's terms should be checked with the rest of its
+// epoch. Otherwise its first reader pays for a pairing. Most backups have no readers, so a copy is
+// worth it only until the checks since the last read have cost as much as that.
+func (p *Prover) WorthChecking(seq uint64) bool {
+	all := *p.versions.Load()
+	i, found := search(all, seq)
+	return found && !all[i].version.copied || p.read.Load() && p.unread.Load() < pairingTerms
 }
 
-// KeepsCoarseCopies reports whether KeepCopy has a use for the copies that p is being sent, short of keeping them whole.
-func (p *Prover) KeepsCoarseCopies() bool {
-	p.copies.mu.Lock()
-	defer p.copies.mu.Unlock()
-	return slices.ContainsFunc(p.copies.unchecked, func(v *version) bool { return v.hasGroups(p.slice.checker) })
+// noteRead says that a slot is being opened.
+func (p *Prover) noteRead() {
+	if p.unread.Load() != 0 || !p.read.Load() {
+		p.unread.Store(0)
+		p.read.Store(true)
+	}
 }
 
-// KeepCopy keeps the copy of a sealed state, if one was adopted, as long as a primary
+// KeepCopy keeps the copy of a sealed state, if one came, as long as a primary
 // keeps its own terms. Few are ever read, so unless it is to be whole it keeps a coarse
-// one, or of a small shard none.
+// one, or of a small shard none, once a few more have been sealed.
 func (p *Prover) KeepCopy(seq uint64, data Point, whole bool) {
 	v := p.findCopy(seq, data)
-	if _, found := search(*p.versions.Load(), seq); v == nil || found {
+	if v == nil {
 		return
 	}
-	if !whole {
-		if v = v.coarsened(p.slice.checker); v == nil {
-			return
+	p.editCopies(func(held *copies) {
+		if slices.Contains(held.waiting, v) {
+			held.waiting = slices.DeleteFunc(held.waiting, func(w *version) bool { return w.seq <= seq })
+			held.sealed = append(slices.Delete(held.sealed, 0, max(0, len(held.sealed)+1-maxSealed)), v)
 		}
+	})
+	if p.Holds(seq) {
+		return
+	}
+	if whole {
+		v = v.thinned()
+	} else if v = v.coarsened(p.slice.checker); v == nil {
+		return
 	}
 	p.change(func(all []entry) []entry {
 		if _, found := search(all, seq); found {
@@ -212,52 +205,13 @@ func (p *Prover) KeepCopy(seq uint64, data Point, whole bool) {
 	})
 }
 
-// An adoption is a copy to be checked, but for the terms that it shares with known.
-type adoption struct {
-	prover         *Prover
-	version, known *version
-}
-
-// copiesFit tests all that an opening needs of the terms above the slots: that each
-// U is the sum of its children's, and that P = (a_i - digit*b)*U, as one random sum.
-func copiesFit(adoptions []adoption) bool {
-	if len(adoptions) == 0 {
-		return true
-	}
-	c := adoptions[0].prover.slice.checker
-	f := fittings.Get()
-	defer f.release()
-	var parents, totals []*Point
-	for _, a := range adoptions {
-		for depth := 1; depth < len(c.lower); depth++ {
-			radix, t, above := c.lower[depth-1].radix, a.version.level(c, depth), a.version.level(c, depth-1)
-			for parent := range above.u {
-				total := &f.room(1)[0]
-				f.total(total, t.siblings(parent*radix, radix).u)
-				parents, totals = append(parents, &above.u[parent]), append(totals, total)
-			}
-			var known terms
-			if a.known != nil {
-				known = a.known.level(c, depth)
-			}
-			for node := 0; node < len(t.u) && c.hasSiblings(depth, a.version.span); node++ {
-				if known.u == nil || known.u[node] != t.u[node] || known.p[node] != t.p[node] {
-					r := checkWeight()
-					f.us[len(c.top)+depth-1][node%radix].put(t.u[node], r)
-					f.ps.put(t.p[node], r)
-				}
-			}
-		}
-	}
-	f.run()
-	if !slices.EqualFunc(parents, totals, (*Point).Equal) {
-		return false
-	}
-	if len(f.ps.points) == 0 {
-		return true
-	}
-	var e equation
-	f.weigh(&e.one, f.ps.points, f.ps.weights)
-	e.b = f.us.sum(&f.sumSet, &e)
-	return c.holds(&e)
+// dropCopy forgets a copy that has failed its check, and what was kept of it.
+func (p *Prover) dropCopy(bad *version) {
+	same := func(v *version) bool { return v.seq == bad.seq && v.copied && !v.checked.Load() }
+	p.editCopies(func(held *copies) {
+		held.sealed, held.waiting = slices.DeleteFunc(held.sealed, same), slices.DeleteFunc(held.waiting, same)
+	})
+	p.change(func(all []entry) []entry {
+		return slices.DeleteFunc(all, func(e entry) bool { return same(e.version) })
+	})
 }

@@ -36,7 +36,7 @@ func (p *pair) write(slot uint32) commitment.Copy {
 
 func (p *pair) adopt(c commitment.Copy) error {
 	p.backup.Receive(&c)
-	return commitment.Adopt([]commitment.State{{Prover: p.backup, Seq: p.seq, Data: p.Data}})
+	return commitment.Check([]commitment.State{{Prover: p.backup, Seq: p.seq, Data: p.Data}})
 }
 
 // ready reports whether the backup opens a slot without deriving, and checks the opening.

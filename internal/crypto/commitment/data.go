@@ -114,9 +114,6 @@ type keyedDifference struct {
 // key returns each slot's W of a level, counted from 1, or its tag for 0.
 func (d *keyedDifference) key(level int) []Point { return d.keys[level*len(d.slots):][:len(d.slots)] }
 
-// lastKey returns each slot's W of the last level.
-func (d *keyedDifference) lastKey() []Point { return d.keys[len(d.keys)-len(d.slots):] }
-
 func (b *sumSet) keyed(s *Slice, d difference) (k keyedDifference, err error) {
 	k.difference, k.slice = d, s
 	if k.bases, err = b.columns(s, Bases, d.slots); err == nil {

@@ -1,6 +1,10 @@
 package commitment
 
-import "testing"
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+)
 
 // CachedPoints returns every point that p holds in memory, other than the identity.
 func (p *Prover) CachedPoints() (points []*Point) {
@@ -9,6 +13,13 @@ func (p *Prover) CachedPoints() (points []*Point) {
 		for i := range list {
 			if q := &list[i]; !q.IsInfinity() && !seen[q] {
 				seen[q], points = true, append(points, q)
+			}
+		}
+	}
+	addShares := func(cells []atomic.Pointer[share]) {
+		for i := range cells {
+			if s := cells[i].Load(); s != nil {
+				points = append(points, &s.a, &s.minusB)
 			}
 		}
 	}
@@ -30,14 +41,20 @@ func (p *Prover) CachedPoints() (points []*Point) {
 		for _, leaf := range v.live.leaves {
 			add(leaf)
 		}
-		for i := range v.live.shares {
-			if s := v.live.shares[i].Load(); s != nil {
-				points = append(points, &s.a, &s.minusB)
+		addShares(v.shares.upper)
+		for i := range v.shares.families {
+			if cells := v.shares.families[i].Load(); cells != nil {
+				addShares(*cells)
 			}
 		}
 	}
-	for _, v := range p.copies.checked {
+	for _, v := range slices.Concat(p.copies.sealed, p.copies.waiting) {
 		add(v.upper)
+	}
+	for family := range p.slice.checker.slots() / p.slice.checker.familySlots() {
+		if kept := p.keptLeaf(family); kept != nil {
+			add(kept.terms)
+		}
 	}
 	for i := range p.slice.chunks {
 		if combs := p.slice.combs.chunks[i].Load(); combs != nil {

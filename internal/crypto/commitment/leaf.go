@@ -29,7 +29,7 @@ func (p *Prover) leafFor(v *version, values Vector, slot int) ([]Point, error) {
 	family := slot / c.familySlots()
 	total := &v.level(c, c.familyDepth()).u[family]
 	if v.live == nil {
-		return p.makeLeaf(v.seq, values, family, total)
+		return p.makeLeaf(v, values, family, total)
 	}
 	if leaf := v.live.leaves[family]; leaf != nil {
 		return leaf, nil
@@ -44,14 +44,14 @@ func (p *Prover) leafFor(v *version, values Vector, slot int) ([]Point, error) {
 	}
 	leaf := cell.Load()
 	leaf.once.Do(func() {
-		if terms, err := p.makeLeaf(v.seq, v.live.values, family, total); err == nil {
+		if terms, err := p.makeLeaf(v, v.live.values, family, total); err == nil {
 			leaf.values, leaf.terms = v.live.values, terms
 			leaf.good.Store(true)
 		}
 	})
 	if !leaf.good.Load() {
 		// The fault may have passed, so each reader finds out for itself.
-		return p.makeLeaf(v.seq, v.live.values, family, total)
+		return p.makeLeaf(v, v.live.values, family, total)
 	}
 	return leaf.terms, nil
 }
@@ -79,10 +79,14 @@ func (p *Prover) toAdopt(v *version) (leaves []*madeLeaf) {
 // makeLeaf gathers a family's terms from wherever the Prover still has them for
 // these values, and multiplies the other values by their keys. The values are
 // right if their U's add up to the family's total, which was checked.
-func (p *Prover) makeLeaf(seq uint64, values Vector, family int, total *Point) ([]Point, error) {
-	c := p.slice.checker
+func (p *Prover) makeLeaf(v *version, values Vector, family int, total *Point) ([]Point, error) {
+	c, kept := p.slice.checker, p.keptLeaf(family)
+	if kept.fits(values, family, total) {
+		return kept.terms, nil
+	}
 	g := newGathering(values, family, c.familySlots())
-	g.search(*p.versions.Load(), seq)
+	g.takeKept(kept)
+	g.search(*p.versions.Load(), v.seq)
 	if missing := g.missing(); len(missing.slots) > 0 {
 		b := batches.Get()
 		if err := b.fillLeaf(g.leaf, p.slice, missing); err != nil {
@@ -93,6 +97,9 @@ func (p *Prover) makeLeaf(seq uint64, values Vector, family int, total *Point) (
 	}
 	if !addsUp(split(g.leaf).u, total) {
 		return nil, ErrMismatch
+	}
+	if v.copied {
+		p.keepLeaf(v.seq, family, &g, total)
 	}
 	return g.leaf, nil
 }

@@ -30,7 +30,7 @@ type Request struct {
 	Slots []uint32 // neighbours share work, so sort them
 
 	// Openings has one for each slot, unless there is an error. Each has the lower
-	// levels' A's, and a B that includes TopB.
+	// levels' A's, and a B that includes TopB. OpenAll overwrites those of a Request that is used again.
 	Openings []Opening
 	Err      error
 }
@@ -52,10 +52,10 @@ func OpenAll(requests []Request) {
 	o := slotOpeners.Get()
 	for i := range requests {
 		r := &requests[i]
-		r.Openings, r.Err = nil, ErrNoTerms
+		r.Openings, r.Err = r.Openings[:0], ErrNoTerms
 		v := r.Prover.find(r.Seq, r.Data)
 		if v == nil && r.Prover.deriving.TryLock() {
-			_ = Adopt([]State{r.State}) // A bad copy is dropped.
+			_ = Check([]State{r.State}) // Bad terms are dropped.
 			r.Prover.deriving.Unlock()
 			v = r.Prover.find(r.Seq, r.Data)
 		}
@@ -134,11 +134,11 @@ func (p *Prover) derive(seq uint64, values Vector, data Point) (*version, error)
 	}
 	p.deriving.Lock()
 	defer p.deriving.Unlock()
-	_ = Adopt([]State{{p, seq, data}}) // A copy may have come after the seal. A bad one is dropped.
+	_ = Check([]State{{p, seq, data}}) // A copy may have come after the seal. A bad one is dropped.
 	if v := p.find(seq, data); v != nil {
 		return v, nil
 	}
-	s := &versionUpdate{slice: p.slice, from: p.nearest(seq), seq: seq, values: values}
+	s := &versionUpdate{prover: p, from: p.nearest(seq), seq: seq, values: values}
 	s.bare = s.from != nil && s.from.seq > seq
 	if err := s.reach(data); err != nil {
 		return nil, err
@@ -164,11 +164,12 @@ func (p *Prover) startAfresh(seq uint64, values Vector, data Point, failed *vers
 		return v, nil // Another reader has done it.
 	}
 	p.slice.unload()
-	s := &versionUpdate{slice: p.slice, seq: seq, values: values}
+	s := &versionUpdate{prover: p, seq: seq, values: values}
 	if err := s.reach(data); err != nil {
 		return nil, err
 	}
-	p.editCopies(func(held *copies) { held.checked, held.unchecked = nil, nil })
+	p.kept.Store(nil)
+	p.editCopies(func(held *copies) { held.sealed, held.waiting = nil, nil })
 	p.change(func([]entry) []entry {
 		p.sealed.Store(max(p.sealed.Load(), seq))
 		return []entry{entryOf(s.to)}

@@ -28,13 +28,13 @@ func (g *packedGroup) checksum() (sum uint32) {
 }
 
 // packed returns v as a packed version, or nil if it cannot be made coarse. It returns a
-// merely coarse one if a term is damaged, since compressing would hide that.
+// merely coarse one if a term is unchecked or damaged, since compressing would hide that.
 func (v *version) packed(c *Checker) *version {
 	if v.isCoarse(c) {
 		return nil
 	}
 	coarse, families := v.coarsened(c), v.level(c, c.familyDepth())
-	if coarse == nil || !onCurve(families.u...) || !onCurve(families.p...) {
+	if coarse == nil || !coarse.checked.Load() || !onCurve(families.u...) || !onCurve(families.p...) {
 		return coarse
 	}
 	radix := c.lower[c.familyDepth()-1].radix

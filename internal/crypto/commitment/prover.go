@@ -52,6 +52,10 @@ func (b *Budget) UsedBytes() int64 { return b.usedBytes.Load() }
 // firmBytes leaves out the replaced terms, which give way to everything else.
 func (b *Budget) firmBytes() int64 { return b.usedBytes.Load() - b.replacedBytes.Load() }
 
+func (b *Budget) isOverdrawn() bool {
+	return b.firmBytes()-b.combBytes.Load() > b.limitBytes+b.extraBytes.Load()
+}
+
 // A Prover opens the lower levels of one replica's slots. It is a cache: its
 // answers never depend on which versions it was told of, only their cost does.
 // It is safe for concurrent use, and only Prepare and the opening calls read a disk.
@@ -65,6 +69,12 @@ type Prover struct {
 	deriving sync.Mutex
 
 	copies copies
+	kept   atomic.Pointer[keptLeaves]
+	// known is a recent version that has passed its check, and is not coarse.
+	known atomic.Pointer[version]
+	// unread counts the terms that have been moved or received since a slot was last opened.
+	unread atomic.Int64
+	read   atomic.Bool // one ever was
 
 	mu     sync.Mutex    // is held to change the rest
 	sealed atomic.Uint64 // the highest seq known to be sealed
@@ -105,6 +115,8 @@ type Job struct {
 	Values Vector
 	// ForReads leaves the report's terms out, which are half the work.
 	ForReads bool
+	// CheckLater leaves the check of moved terms to Check, or else to the state's first reader.
+	CheckLater bool
 }
 
 // Ready reports whether a job would move p by deltas alone. If not, it costs about
@@ -115,18 +127,21 @@ func (p *Prover) Ready(forReads bool) bool {
 }
 
 // Prepare moves each Prover's terms to its job's state, by deltas from the
-// nearest state that it holds, checks them, and returns the reports for the
-// sealers. The jobs share one pairing check of about 0.6 ms, and must be of one
+// nearest state that it holds, and returns the reports for the sealers. The jobs that
+// are checked at once share one pairing of about 0.6 ms. All must be of one
 // registry. A primary prepares every batch. Other replicas may, to keep reads cheap.
 //
 // A shard starts with the terms above its slots alone, which is all that an
-// attestation or a read must have. It keeps each leaf that a reader then makes.
+// attestation or a read must have. It keeps each leaf that a reader then makes, until
+// moving them has cost, without any read, as much as making them all twice.
 func Prepare(jobs []Job) ([]Report, error) {
 	steps := make([]*versionUpdate, len(jobs))
 	for i, j := range jobs {
-		from := j.Prover.nearest(j.Seq)
-		steps[i] = &versionUpdate{slice: j.Prover.slice, from: from, seq: j.Seq, values: j.Values, report: !j.ForReads, adopt: j.Prover.toAdopt(from)}
-		steps[i].combBudget = j.Prover.budget
+		p, from := j.Prover, j.Prover.nearest(j.Seq)
+		steps[i] = &versionUpdate{
+			prover: p, from: from, seq: j.Seq, values: j.Values, report: !j.ForReads, later: j.CheckLater,
+			adopt: p.toAdopt(from), bare: from != nil && p.unread.Load() > int64(max(2*from.span, pairingTerms)), combBudget: p.budget,
+		}
 	}
 	if err := advance(steps); err != nil {
 		return nil, err
@@ -181,6 +196,7 @@ func (p *Prover) Close() {
 		p.closed = true
 		return all
 	})
+	p.known.Store(nil)
 	p.editCopies(func(held *copies) { held.closed = true })
 }
 
@@ -204,8 +220,16 @@ func insert(all []entry, v *version) []entry {
 	return all
 }
 
-// find returns the version of seq if it has the given data, or nil.
+// find returns what lookUp does if it has passed its check (R15), or nil.
 func (p *Prover) find(seq uint64, data Point) *version {
+	if v := p.lookUp(seq, data); v != nil && v.checked.Load() {
+		return v
+	}
+	return nil
+}
+
+// lookUp returns the best version of seq that has the given data, or nil.
+func (p *Prover) lookUp(seq uint64, data Point) *version {
 	all := *p.versions.Load()
 	var v *version
 	if i, found := search(all, seq); found && all[i].version.data() == data {
@@ -271,7 +295,7 @@ func (p *Prover) change(edit func([]entry) []entry) {
 func thinned(all []entry) entry {
 	v := all[0].version
 	e := entryOf(v.thinned())
-	if i := slices.IndexFunc(all[1:], func(e entry) bool { return e.isLive }); i >= 0 {
+	if i := slices.IndexFunc(all[1:], func(e entry) bool { return e.isLive }); i >= 0 && v.checked.Load() {
 		e.replaced = v.live.replacedBy(all[1+i].version.live)
 	}
 	return e
@@ -334,7 +358,7 @@ func (p *Prover) bytesOf(all []entry) int64 {
 			leaves += int(made.count.Load())
 		}
 		shares = true
-		bytes += int(e.upperBytes) // for its shares, if it is read
+		bytes += max(int(e.upperBytes), v.sharesBytes()) // Readers add shares between two changes.
 		bytes += leaves * 2 * c.familySlots() * pointBytes
 	}
 	return int64(bytes)

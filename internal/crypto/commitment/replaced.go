@@ -77,7 +77,9 @@ func newGathering(values Vector, family, radix int) gathering {
 // changed are in a live version, and each other was replaced at seq or later.
 func (g *gathering) search(all []entry, seq uint64) {
 	for i := len(all) - 1; i >= 0 && g.wanted != 0 && all[i].isLive; i-- {
-		g.takeLive(all[i].version.live)
+		if v := all[i].version; v.checked.Load() {
+			g.takeLive(v.live)
+		}
 	}
 	for i, _ := search(all, seq); i < len(all) && g.wanted != 0; i++ {
 		g.takeReplaced(&all[i].replaced)

@@ -16,6 +16,8 @@ type slotOpener struct {
 	paths []pathStep
 	// cells has, for each share of the weighing, where to cache it, or nil.
 	cells []*atomic.Pointer[share]
+	// spare is the last slot of a busy version that was weighed. Its siblings fill the idle lanes.
+	spare spareFamily
 	// results are the sums that become points: each share's A, each slot's B, and then
 	// the B of each share that is cached.
 	results []curve.Jacobian
@@ -25,6 +27,13 @@ type slotOpener struct {
 type pathStep struct {
 	known  *share // or if that is nil,
 	number int    // which of the weighing it is
+}
+
+type spareFamily struct {
+	leaf  terms
+	digit int
+	cells []atomic.Pointer[share]
+	cache *shareCache
 }
 
 // noShare is the share of a node without siblings.
@@ -40,6 +49,7 @@ func (o *slotOpener) arrange(r *Request, v *version) error {
 	var leaf []Point
 	var group terms // the families around the slot's, if v is coarse
 	coarse := v.isCoarse(c)
+	r.Prover.noteRead()
 	for _, number := range r.Slots {
 		slot := int(number)
 		shared := func(under int) bool { return before >= 0 && before/under == slot/under }
@@ -50,7 +60,7 @@ func (o *slotOpener) arrange(r *Request, v *version) error {
 		switch family := slot / c.familySlots(); {
 		case err != nil || shared(c.familySlots()):
 		case coarse:
-			leaf, err = r.Prover.makeLeaf(v.seq, r.Values, family, &group.u[family%c.lower[last-1].radix])
+			leaf, err = r.Prover.makeLeaf(v, r.Values, family, &group.u[family%c.lower[last-1].radix])
 		default:
 			leaf, err = r.Prover.leafFor(v, r.Values, slot)
 		}
@@ -71,7 +81,7 @@ func (o *slotOpener) arrange(r *Request, v *version) error {
 				o.upperStep(c, v, i, slot/l.under)
 			}
 		}
-		o.weigh(split(leaf), slot%c.familySlots(), c.familySlots(), nil)
+		o.slotStep(c, v, split(leaf), slot)
 		before = slot
 	}
 	return nil
@@ -83,51 +93,76 @@ func (o *slotOpener) weigh(level terms, node, radix int, cell *atomic.Pointer[sh
 	o.add(level, node, radix)
 }
 
-// upperStep adds the step of a node above the slots. All the slots under it have the
-// same share, so a live version keeps it.
+// upperStep adds the step of a node above the slots.
 func (o *slotOpener) upperStep(c *Checker, v *version, level, node int) {
-	var cell *atomic.Pointer[share]
-	known := &noShare
-	if c.hasSiblings(level+1, v.span) {
-		if known = nil; v.live != nil {
-			l := v.live
-			l.reading.Do(func() { l.shares = make([]atomic.Pointer[share], len(v.upper)/2) })
-			cell = &l.shares[c.nodesAbove(level+1, v.span)+node]
-			known = cell.Load()
+	if !c.hasSiblings(level+1, v.span) {
+		o.paths = append(o.paths, pathStep{known: &noShare})
+		return
+	}
+	cell := v.upperCell(c, level+1, node)
+	if cell != nil {
+		if known := cell.Load(); known != nil {
+			o.paths = append(o.paths, pathStep{known: known})
+			return
+		}
+		v.shares.held.Add(1)
+	}
+	o.weigh(v.level(c, level+1), node, c.lower[level].radix, cell)
+}
+
+// slotStep adds the step of a slot itself. Its share is not kept, since the caller keeps the opening.
+func (o *slotOpener) slotStep(c *Checker, v *version, leaf terms, slot int) {
+	radix := c.familySlots()
+	if cells := v.familyCells(c, slot/radix); cells != nil {
+		if known := cells[slot%radix].Load(); known != nil {
+			o.paths = append(o.paths, pathStep{known: known})
+			return
+		}
+		o.spare = spareFamily{leaf, slot % radix, cells, v.shares}
+	}
+	o.weigh(leaf, slot%radix, radix, nil)
+}
+
+// fillLanes gives the lanes that would idle the shares of a slot's nearest siblings, for later readers.
+func (o *slotOpener) fillLanes() {
+	f, lanes := o.spare, curve.Lanes()
+	for flip := 1; flip < lanes/2 && len(o.rows)%lanes != 0; flip++ {
+		if digit := f.digit ^ flip; digit < len(f.cells) && f.cells[digit].Load() == nil {
+			o.cells = append(o.cells, &f.cells[digit])
+			o.add(f.leaf, digit, len(f.cells))
+			f.cache.held.Add(1)
 		}
 	}
-	if known != nil {
-		o.paths = append(o.paths, pathStep{known: known})
-	} else {
-		o.weigh(v.level(c, level+1), node, c.lower[level].radix, cell)
-	}
+	o.spare = spareFamily{}
 }
 
 // finish computes what was arranged, and fills in the requests that have no error.
 func (o *slotOpener) finish(c *Checker, requests []Request) {
 	levels := len(c.lower)
+	o.fillLanes()
 	o.run(c.stencil)
 	o.addUp(requests, levels)
 	o.points = slices.Grow(o.points[:0], len(o.results))[:len(o.results)]
 	curve.Affine(o.points, o.results)
 
-	openings, as := make([]Opening, len(o.paths)/levels), make([]Point, len(o.paths))
-	for i, step := range o.paths {
-		if step.known != nil {
-			as[i] = step.known.a
-		} else {
-			as[i] = o.points[step.number]
-		}
-	}
-	bs := o.points[len(o.cells):]
+	paths, bs := o.paths, o.points[len(o.cells):]
 	for i := range requests {
-		if r := &requests[i]; r.Err == nil {
-			r.Openings, openings = slices.Clip(openings[:len(r.Slots)]), openings[len(r.Slots):]
-			for k := range r.Openings {
-				r.Openings[k], as, bs = Opening{A: as[:levels:levels], B: bs[0]}, as[levels:], bs[1:]
-				if !onCurve(r.Openings[k].B) || !onCurve(r.Openings[k].A...) {
-					r.Err = ErrDamaged
+		r := &requests[i]
+		if r.Err != nil {
+			continue
+		}
+		r.makeRoom(levels)
+		for k := range r.Openings {
+			opening := &r.Openings[k]
+			for level, step := range paths[:levels] {
+				if step.known != nil {
+					opening.A[level] = step.known.a
+				} else {
+					opening.A[level] = o.points[step.number]
 				}
+			}
+			if opening.B, paths, bs = bs[0], paths[levels:], bs[1:]; !opening.B.IsOnCurve() || !onCurve(opening.A...) {
+				r.Err = ErrDamaged
 			}
 		}
 	}
@@ -140,6 +175,20 @@ func (o *slotOpener) finish(c *Checker, requests []Request) {
 	o.paths, o.cells = emptied(o.paths), emptied(o.cells)
 }
 
+// makeRoom gives r an opening for each slot, in the memory of its earlier ones if it had any.
+func (r *Request) makeRoom(levels int) {
+	r.Openings = slices.Grow(r.Openings[:0], len(r.Slots))[:len(r.Slots)]
+	var as []Point
+	for k := range r.Openings {
+		if opening := &r.Openings[k]; len(opening.A) != levels {
+			if len(as) == 0 {
+				as = make([]Point, (len(r.Slots)-k)*levels)
+			}
+			opening.A, as = as[:levels:levels], as[levels:]
+		}
+	}
+}
+
 // addUp turns the sums of the weighing into results.
 func (o *slotOpener) addUp(requests []Request, levels int) {
 	o.results = o.results[:0]
@@ -150,7 +199,7 @@ func (o *slotOpener) addUp(requests []Request, levels int) {
 	for i := range requests {
 		for k := 0; requests[i].Err == nil && k < len(requests[i].Slots); k++ {
 			var b curve.Jacobian
-			// The slot's own share comes first. It is never known, and to start with it saves a full addition.
+			// The slot's own share comes first. It is seldom known, and to start with it saves a full addition.
 			for _, step := range slices.Backward(paths[:levels]) {
 				if step.known != nil {
 					b.AddMixed(&step.known.minusB)

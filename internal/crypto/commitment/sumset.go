@@ -97,7 +97,12 @@ func emptied[T any](s []T) []T {
 // bit does not, nor does any sum that it went into, so this is a checksum that
 // costs three field multiplications and needs no storage.
 func onCurve(points ...Point) bool {
-	return !slices.ContainsFunc(points, func(p Point) bool { return !p.IsOnCurve() })
+	for i := range points {
+		if !points[i].IsOnCurve() {
+			return false
+		}
+	}
+	return true
 }
 
 // runs yields the bounds of each stretch of ascending numbers that have the

@@ -8,32 +8,23 @@ import (
 // A versionUpdate makes a live version by moving the terms of another by deltas. What
 // the other lacks is computed from the values.
 type versionUpdate struct {
-	slice  *Slice
+	prover *Prover
 	from   *version // a live version, or nil to start from nothing
 	seq    uint64
 	values Vector
 	report bool        // the report's terms are needed
 	adopt  []*madeLeaf // leaves for bare families, which are checked as if they had moved
 	bare   bool        // no leaves are kept
+	later  bool        // the terms are checked before they are first read, unless they start from nothing
 	// combBudget, unless nil, pays for combs of the slots that have changed since from.
 	combBudget *Budget
 
 	to *version
-	// The terms that moved are those of these slots, and those above these
-	// families, each named by its first slot.
-	movedSlots, movedFamilies []uint32
-	// A bare family's readers make its leaf without a pairing, so the keys of its
-	// changed slots are checked in place of their terms.
-	bareKeys []slotKey
+	// The terms that moved are in and above these families, each named by its first slot.
+	movedFamilies []uint32
 }
 
-// A slotKey is a slot's h and its W of the last level.
-type slotKey struct {
-	digit     int
-	base, key Point
-}
-
-// advance applies the updates, and checks every term that moved (R15). An update that
+// advance applies the updates, and checks those that are not left for later. An update that
 // fails is taken again from nothing, with its keys read afresh.
 func advance(steps []*versionUpdate) error {
 	failed, err := tryAdvance(steps)
@@ -41,11 +32,11 @@ func advance(steps []*versionUpdate) error {
 		return err
 	}
 	for _, s := range failed {
-		s.slice.unload()
+		s.prover.slice.unload()
 		s.from, s.adopt = nil, nil
 	}
 	if failed, err = tryAdvance(failed); len(failed) > 0 {
-		return fmt.Errorf("shard %d: %w", failed[0].slice.shard, ErrDamaged)
+		return fmt.Errorf("shard %d: %w", failed[0].prover.slice.shard, ErrDamaged)
 	}
 	return err
 }
@@ -61,29 +52,57 @@ func tryAdvance(steps []*versionUpdate) (failed []*versionUpdate, err error) {
 		}
 	}
 	b.run()
-	for depth := len(steps[0].slice.checker.lower) - 1; depth >= 0; depth-- {
+	for depth := len(steps[0].prover.slice.checker.lower) - 1; depth >= 0; depth-- {
 		for _, s := range steps {
 			s.addUp(b, depth)
 		}
 		b.run()
 	}
 	batches.Put(b)
-	return unfit(steps), nil
+	var due []*versionUpdate
+	for _, s := range steps {
+		// The sealers check the reports' terms, so those only have to be undamaged here.
+		if !onCurve(s.to.data()) || !onCurve(s.to.live.report...) {
+			failed = append(failed, s)
+		} else if !s.later || s.from == nil {
+			due = append(due, s)
+		}
+	}
+	return append(failed, unfit(due)...), nil
+}
+
+// unfit returns the steps whose terms fail the check, found by bisection, and passes the others.
+func unfit(steps []*versionUpdate) []*versionUpdate {
+	suspects := make([]suspect, len(steps))
+	for i, s := range steps {
+		if suspects[i] = (suspect{prover: s.prover, version: s.to}); s.from != nil {
+			suspects[i].known = s.prover.known.Load()
+		}
+	}
+	switch {
+	case termsFit(suspects):
+		pass(suspects)
+		return nil
+	case len(steps) == 1:
+		return steps
+	}
+	return slices.Concat(unfit(steps[:len(steps)/2]), unfit(steps[len(steps)/2:]))
 }
 
 // multiply makes s.to, and arranges every product of a delta and a key.
 func (s *versionUpdate) multiply(b *sumSet) error {
-	c, from := s.slice.checker, s.from
+	c, from := s.prover.slice.checker, s.from
 	if from == nil {
 		from = c.newVersion(0, 1)
 		from.live = &liveTerms{report: make([]Point, 1+len(c.top))}
 	}
-	dirty, err := b.keyed(s.slice, b.diff(from.live.values, s.values))
+	dirty, err := b.keyed(s.prover.slice, b.diff(from.live.values, s.values))
 	if err != nil {
 		return err
 	}
 	if s.from != nil {
 		dirty.combBudget = s.combBudget
+		s.prover.unread.Add(int64(len(dirty.slots)))
 	}
 	span := from.span
 	if n := len(dirty.slots); n > 0 {
@@ -92,12 +111,13 @@ func (s *versionUpdate) multiply(b *sumSet) error {
 	keepsUpper, keepsReport := c.levelsWithSiblings(span) == c.levelsWithSiblings(from.span), from.live.report != nil
 	all := dirty
 	if s.from != nil && (!keepsUpper || s.report && !keepsReport) {
-		if all, err = b.keyed(s.slice, b.diff(Vector{}, s.values)); err != nil {
+		if all, err = b.keyed(s.prover.slice, b.diff(Vector{}, s.values)); err != nil {
 			return err
 		}
 	}
 
-	s.to, s.movedSlots, s.movedFamilies, s.bareKeys = c.newVersion(s.seq, span), nil, nil, nil
+	s.to, s.movedFamilies = c.newVersion(s.seq, span), make([]uint32, 0, min(len(all.slots), ceilDiv(span, c.familySlots())))
+	s.to.shares = new(shareCache)
 	s.to.live = &liveTerms{values: s.values, leaves: make([][]Point, ceilDiv(span, c.familySlots()))}
 	switch {
 	case s.report && keepsReport:
@@ -125,7 +145,7 @@ func (s *versionUpdate) multiply(b *sumSet) error {
 }
 
 func (s *versionUpdate) moveReport(b *sumSet, old []Point, d *keyedDifference) {
-	report := make([]Point, 1+len(s.slice.checker.top))
+	report := make([]Point, 1+len(s.prover.slice.checker.top))
 	copy(report, old)
 	for level := range report {
 		b.move(&report[level], d.key(level), d.deltas)
@@ -135,12 +155,11 @@ func (s *versionUpdate) moveReport(b *sumSet, old []Point, d *keyedDifference) {
 
 // moveLeaves shares the leaves that do not change, moves the others, and adopts new ones.
 func (s *versionUpdate) moveLeaves(b *sumSet, old [][]Point, dirty *keyedDifference) error {
-	radix, leaves := s.slice.checker.familySlots(), s.to.live.leaves
+	radix, leaves := s.prover.slice.checker.familySlots(), s.to.live.leaves
 	copy(leaves, old)
 	for lo, hi := range runs(dirty.slots, radix) {
 		if family := int(dirty.slots[lo]) / radix; leaves[family] != nil {
 			b.moveLeaf(s.ownLeaf(family, leaves[family]), dirty, lo, hi)
-			s.movedSlots = append(s.movedSlots, dirty.slots[lo:hi]...)
 		}
 	}
 	for _, made := range s.adopt {
@@ -148,14 +167,11 @@ func (s *versionUpdate) moveLeaves(b *sumSet, old [][]Point, dirty *keyedDiffere
 		if made.family >= len(leaves) || leaves[made.family] != nil {
 			continue
 		}
-		d, err := b.keyed(s.slice, diffWithin(made.values, s.values, lo, hi))
+		d, err := b.keyed(s.prover.slice, diffWithin(made.values, s.values, lo, hi))
 		if err != nil {
 			return err
 		}
 		b.moveLeaf(s.ownLeaf(made.family, made.terms), &d, 0, len(d.slots))
-		for slot := lo; slot < hi; slot++ {
-			s.movedSlots = append(s.movedSlots, uint32(slot))
-		}
 		s.movedFamilies = append(s.movedFamilies, uint32(lo))
 	}
 	return nil
@@ -171,7 +187,7 @@ func (s *versionUpdate) ownLeaf(family int, leaf []Point) []Point {
 
 // moveUpper moves the P's above the slots, and the U's of bare families.
 func (s *versionUpdate) moveUpper(b *sumSet, d *keyedDifference) {
-	c := s.slice.checker
+	c := s.prover.slice.checker
 	last := len(c.lower) - 1
 	for depth := 1; depth <= last; depth++ {
 		if !c.hasSiblings(depth, s.to.span) {
@@ -187,9 +203,6 @@ func (s *versionUpdate) moveUpper(b *sumSet, d *keyedDifference) {
 		family := int(d.slots[lo]) / radix
 		if s.to.live.leaves[family] == nil {
 			b.moveLower(&us[family], d, baseColumn, lo, hi)
-			for i := lo; i < hi; i++ {
-				s.bareKeys = append(s.bareKeys, slotKey{int(d.slots[i]) % radix, d.bases[i], d.lastKey()[i]})
-			}
 		}
 		s.movedFamilies = append(s.movedFamilies, uint32(family*radix))
 	}
@@ -199,7 +212,7 @@ func (s *versionUpdate) moveUpper(b *sumSet, d *keyedDifference) {
 // So a delta meets its base point once, however many levels there are, and the
 // data that is attested vouches for the U's that are served.
 func (s *versionUpdate) addUp(b *sumSet, depth int) {
-	c := s.slice.checker
+	c := s.prover.slice.checker
 	under, radix, us := c.under(depth), c.lower[depth].radix, s.to.level(c, depth).u
 	for lo := range runs(s.movedFamilies, under) {
 		node := int(s.movedFamilies[lo]) / under

@@ -1,12 +1,9 @@
 package commitment
 
-import (
-	"sync"
-	"sync/atomic"
-)
+import "sync/atomic"
 
 // A version holds the opening terms of one state of a shard. Its terms do not
-// change once they have been checked.
+// change once a Prover holds it.
 //
 // The nodes of the shard's tree have depths: 0 for the shard itself, down to
 // the number of lower levels for slots. Slots that share a parent are a family.
@@ -22,6 +19,10 @@ type version struct {
 	groups []packedGroup // nil unless packed
 	live   *liveTerms    // nil if thin
 	made   atomic.Pointer[madeLeaves]
+	shares *shareCache // nil unless it is live or a recent copy
+
+	copied  bool        // another replica computed it
+	checked atomic.Bool // readers may use it (R15)
 }
 
 // liveTerms are what a version loses when it is thinned.
@@ -32,9 +33,6 @@ type liveTerms struct {
 	// share those that are equal.
 	leaves    [][]Point
 	ownLeaves int // how many this version made
-
-	reading sync.Once               // makes shares
-	shares  []atomic.Pointer[share] // of the nodes above the slots, in the order of upper
 }
 
 func (l *liveTerms) heldLeaves() (n int) {
@@ -100,4 +98,19 @@ func (v *version) level(c *Checker, depth int) terms {
 	return split(v.upper[2*c.nodesAbove(depth, v.span) : 2*c.nodesAbove(depth+1, v.span)])
 }
 
-func (v *version) thinned() *version { return &version{seq: v.seq, span: v.span, upper: v.upper} }
+// depths returns how many depths above the slots v has terms of.
+func (v *version) depths(c *Checker) int {
+	if v.isCoarse(c) {
+		return c.familyDepth()
+	}
+	return len(c.lower)
+}
+
+func (v *version) thinned() *version { return v.with(v.upper) }
+
+// with returns a version that has only the given terms of v.
+func (v *version) with(upper []Point) *version {
+	part := &version{seq: v.seq, span: v.span, upper: upper, copied: v.copied}
+	part.checked.Store(v.checked.Load())
+	return part
+}

@@ -63,7 +63,7 @@ func (a *anticipation) step(sealed *store.Version) (more bool) {
 		return false
 	}
 	requests := []commitment.Request{a.next.request()}
-	if commitment.Adopt([]commitment.State{requests[0].State}) != nil {
+	if commitment.Check([]commitment.State{requests[0].State}) != nil {
 		return false
 	}
 	count := min(len(a.slots), stepSlots)

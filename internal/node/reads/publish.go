@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
@@ -18,7 +17,7 @@ import (
 //
 // If the top openings fail their check (R15), Publish reports that and publishes
 // the epoch without them. Readers then get them from a sealer. It also reports
-// copied terms that fail theirs, which readers then derive.
+// opening terms that fail theirs, which readers then derive.
 func (s *Service) Publish(n *wire.Notice, versions []*store.Version) error {
 	old := s.view.Load()
 	if !old.empty() && n.Epoch <= old.epoch {
@@ -28,7 +27,6 @@ func (s *Service) Publish(n *wire.Notice, versions []*store.Version) error {
 	if v == nil {
 		return err
 	}
-	err = errors.Join(err, s.adoptCopies(n, v))
 	s.openings.age()
 	s.pages.age()
 
@@ -53,7 +51,7 @@ func (s *Service) install(v *view) {
 	}
 }
 
-// extend returns old with one more epoch. It returns a view beside an error if only the top openings failed.
+// extend returns old with one more epoch. It returns a view beside an error if only openings or terms failed.
 func (s *Service) extend(old *view, n *wire.Notice, versions []*store.Version) (*view, error) {
 	root, err := s.learnRoot(n.SignedRoot, n.Epoch)
 	if err != nil {
@@ -83,42 +81,16 @@ func (s *Service) extend(old *view, n *wire.Notice, versions []*store.Version) (
 			state.cuts[at].attach(versions[i])
 		}
 	}
-	if err = s.checkTops(root, n.Shards); err != nil {
+	topsErr, termsErr := s.checkEpoch(root, n, v)
+	if topsErr != nil {
 		state.cuts = nil
-		err = fmt.Errorf("reads: the top openings of epoch %d: %w", n.Epoch, err)
+		err = fmt.Errorf("reads: the top openings of epoch %d: %w", n.Epoch, topsErr)
+	}
+	if termsErr != nil {
+		err = errors.Join(err, fmt.Errorf("reads: epoch %d: %w", n.Epoch, termsErr))
 	}
 	s.remember(v, old.epochs, state)
 	return v, err
-}
-
-// fewCopies is the number below which the pairing is most of what it costs to check copies.
-const fewCopies = 16
-
-// adoptCopies checks the terms that primaries have sent of a Notice's cuts, so that
-// a backup's first reader finds them ready. A few that would not be kept are left for that
-// reader to check, since a backup seldom has one.
-func (s *Service) adoptCopies(n *wire.Notice, v *view) error {
-	var states []commitment.State
-	var hot []bool
-	for i := range n.Shards {
-		sealed := &n.Shards[i]
-		if prover := s.cfg.Replica(sealed.Shard); prover != nil && sealed.Primary != s.cfg.Self {
-			states = append(states, commitment.State{Prover: prover, Seq: sealed.Cut.Seq, Data: sealed.Data})
-			hot = append(hot, v.holdingOf(sealed.Shard).isHot())
-		}
-	}
-	kept := slices.Contains(hot, true) || slices.ContainsFunc(states, func(s commitment.State) bool { return s.Prover.KeepsCoarseCopies() })
-	if len(states) < fewCopies && !kept {
-		return nil
-	}
-	if err := commitment.Adopt(states); err != nil {
-		return fmt.Errorf("reads: epoch %d: %w", n.Epoch, err)
-	}
-	for i, state := range states {
-		// A hot shard's readers are spread over all holders, at every epoch.
-		state.Prover.KeepCopy(state.Seq, state.Data, hot[i])
-	}
-	return nil
 }
 
 // layoutOf returns the layout of shards and each one's place in it. They are the
@@ -141,22 +113,6 @@ func layoutOf(shards []wire.SealedShard, last *view) (layout, map[uint32]int) {
 		index[l[i].shard] = i
 	}
 	return l, index
-}
-
-func (s *Service) checkTops(root *Root, shards []wire.SealedShard) error {
-	if len(shards) == 0 {
-		return nil
-	}
-	var point commitment.Point
-	if _, err := point.SetBytes(root.Root[:]); err != nil {
-		return err
-	}
-	tops := make([]commitment.SealedTop, len(shards))
-	for i := range shards {
-		sh := &shards[i]
-		tops[i] = commitment.SealedTop{Shard: sh.Shard, Lo: sh.Lo, Hi: sh.Hi, Data: sh.Data, Opening: commitment.Opening{A: sh.TopA, B: sh.TopB}}
-	}
-	return s.checker.CheckTops(point, tops)
 }
 
 // Offer supplies a sealed state that the node lacked at Publish. It serves each
