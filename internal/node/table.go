@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"maps"
+	"math"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -15,8 +17,8 @@ type shardTable struct {
 	shards  map[uint32]*shard
 	ordered []*shard // by number
 	routes  []*shard // those that this node is a member of, by range
-	// routePrefixes has the prefixOf each route's lower bound.
-	routePrefixes []uint64
+	// routeStarts and routeEnds have the prefixOf each route's bounds. No bound counts as the highest.
+	routeStarts, routeEnds []uint64
 }
 
 // reorder rebuilds the lists of shards after one came, went or changed range.
@@ -30,9 +32,11 @@ func (t *shardTable) reorder() {
 		}
 	}
 	slices.SortFunc(t.routes, func(a, b *shard) int { return compareLo(a, b.State().Lo) })
-	t.routePrefixes = make([]uint64, len(t.routes))
+	t.routeStarts, t.routeEnds = make([]uint64, len(t.routes)), make([]uint64, len(t.routes))
 	for i, s := range t.routes {
-		t.routePrefixes[i] = prefixOf(s.State().Lo)
+		if t.routeStarts[i], t.routeEnds[i] = prefixOf(s.State().Lo), prefixOf(s.State().Hi); len(s.State().Hi) == 0 {
+			t.routeEnds[i] = math.MaxUint64
+		}
 	}
 }
 
@@ -48,8 +52,11 @@ func (t *shardTable) stateOf(number uint32) *wire.ShardState {
 // prefixes settle most of the search without a visit to any shard.
 func (t *shardTable) route(key []byte) *shard {
 	prefix := prefixOf(key)
-	lo, _ := slices.BinarySearch(t.routePrefixes, prefix)
-	same := sort.Search(len(t.routes)-lo, func(i int) bool { return t.routePrefixes[lo+i] > prefix })
+	lo := countBelow(t.routeStarts, prefix)
+	if lo > 0 && prefix < t.routeEnds[lo-1] && (lo == len(t.routes) || prefix < t.routeStarts[lo]) {
+		return t.routes[lo-1]
+	}
+	same := sort.Search(len(t.routes)-lo, func(i int) bool { return t.routeStarts[lo+i] > prefix })
 	i, found := slices.BinarySearchFunc(t.routes[lo:lo+same], key, compareLo)
 	if i += lo; !found {
 		i--
@@ -58,6 +65,15 @@ func (t *shardTable) route(key []byte) *shard {
 		return nil
 	}
 	return t.routes[i]
+}
+
+// countBelow is a binary search without a branch, which random keys would mispredict at each step.
+func countBelow(ascending []uint64, x uint64) (count int) {
+	for n := len(ascending); n > 0; n /= 2 {
+		_, below := bits.Sub64(ascending[count+n/2], x, 0)
+		count += (n - n/2) & -int(below)
+	}
+	return count
 }
 
 func compareLo(s *shard, key []byte) int { return bytes.Compare(s.State().Lo, key) }
