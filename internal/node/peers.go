@@ -269,10 +269,7 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 		if n.full() || !n.makeRoom() {
 			break
 		}
-		// The message has the proofs and other shards' batches too. Without a copy, a
-		// backup that falls behind would hold several times the bytes that it counts.
 		b := &m.Batches[i]
-		b.Raw = slices.Clone(b.Raw)
 		n.writes.heldBytes += int64(len(b.Raw))
 		p.unchecked++
 		n.signatures.add(arrival{ProvenBatch: *b, from: p, epoch: m.Epoch})

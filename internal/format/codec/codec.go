@@ -3,10 +3,11 @@
 //
 // Integers are minimal unsigned varints, byte strings and lists carry their
 // length first, and a point is its two coordinates. Every value has one
-// encoding. Decoded byte strings alias the input.
+// encoding. Decoded byte strings alias the input, except those of DecodeCopy.
 package codec
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -36,8 +37,8 @@ func (f Func) Walk(c *C) { f(c) }
 
 // C is an encoder or a decoder. After a decoding error it reads only zeros.
 type C struct {
-	buf      []byte
-	decoding bool
+	buf               []byte
+	decoding, copying bool
 	// roomBytes is how much more memory the decoded lists may take.
 	roomBytes uint64
 	// joined is room for the strings that BytesAfter puts together.
@@ -53,8 +54,13 @@ func Append(dst []byte, w Walker) []byte {
 }
 
 // Decode fills w, which must be a zero value, from the whole of data.
-func Decode(data []byte, w Walker) error {
-	c := C{buf: data, decoding: true, roomBytes: spareBytes + maxGrowth*uint64(len(data))}
+func Decode(data []byte, w Walker) error { return decode(data, w, false) }
+
+// DecodeCopy is Decode for a caller that will reuse data. No part of w refers to that.
+func DecodeCopy(data []byte, w Walker) error { return decode(data, w, true) }
+
+func decode(data []byte, w Walker, copying bool) error {
+	c := C{buf: data, decoding: true, copying: copying, roomBytes: spareBytes + maxGrowth*uint64(len(data))}
 	w.Walk(&c)
 	if len(c.buf) > 0 {
 		c.Fail("trailing bytes")
@@ -86,6 +92,10 @@ func (c *C) take(n uint64) []byte {
 func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *C, v *T) {
 	if !c.decoding {
 		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		return
+	}
+	if len(c.buf) > 0 && c.buf[0] < 0x80 {
+		*v, c.buf = T(c.buf[0]), c.buf[1:]
 		return
 	}
 	x, n := binary.Uvarint(c.buf)
@@ -166,32 +176,40 @@ func (c *C) Bytes(v *[]byte) {
 	if !c.decoding {
 		c.buf = append(c.buf, *v...)
 	} else if n > 0 {
-		*v = c.take(n)
+		*v = c.keep(c.take(n))
 	}
+}
+
+// keep returns a piece of the input as a decoded value may hold it.
+func (c *C) keep(b []byte) []byte {
+	if c.copying {
+		return slices.Clip(bytes.Clone(b))
+	}
+	return b
 }
 
 // BytesAfter walks a byte string that may end as previous does: the length of their longest
 // common ending, and then the bytes before it. An empty one decodes as nil.
 func (c *C) BytesAfter(v *[]byte, previous []byte) {
-	var kept uint64
-	var head []byte
+	var kept, headBytes uint64
 	if !c.decoding {
 		kept = uint64(sharedEnd(*v, previous))
-		head = (*v)[:uint64(len(*v))-kept]
-	}
-	Uint(c, &kept)
-	if c.Bytes(&head); !c.decoding {
+		Uint(c, &kept)
+		c.Bytes(new((*v)[:uint64(len(*v))-kept]))
 		return
 	}
-	switch dropped := len(previous) - int(kept); {
-	case kept > uint64(len(previous)) || sharedEnd(head, previous[:dropped]) > 0:
+	Uint(c, &kept)
+	Uint(c, &headBytes)
+	head := c.take(headBytes)
+	switch dropped, size := len(previous)-int(kept), len(head)+int(kept); {
+	case kept > uint64(len(previous)) || len(head) > 0 && dropped > 0 && head[len(head)-1] == previous[dropped-1]:
 		c.Fail("not the longest common ending")
-	case kept == 0:
+	case size == 0:
+	case kept == 0 && !c.copying:
 		*v = head
-	case reserve[byte](c, uint64(len(head))+kept):
-		size := len(head) + int(kept)
+	case reserve[byte](c, uint64(size)):
 		if cap(c.joined) < size {
-			c.joined = make([]byte, 0, max(size, joinedBytes))
+			c.joined = make([]byte, 0, max(size, min(joinedBytes, size+len(c.buf))))
 		}
 		whole := append(append(c.joined, head...), previous[dropped:]...)
 		*v, c.joined = whole[:size:size], whole[size:]
@@ -280,9 +298,11 @@ func Each[T any](c *C, list *[]T, walk func(*C, *T)) {
 	if !reserve[T](c, n) {
 		return
 	}
-	*list = slices.Grow(*list, int(min(n, maxPrealloc)))
+	// A list that takes no more memory than twice what is left of its input needs no caution.
+	first := int(min(n, max(maxPrealloc, uint64(2*len(c.buf))/max(1, uint64(reflect.TypeFor[T]().Size())))))
+	*list = slices.Grow(*list, first)
 	for i := 0; i < int(n) && c.err == nil; i++ {
-		if i == maxPrealloc { // The list is real, and growing by quarters would copy it five times.
+		if i == first { // The list is real, and growing by quarters would copy it five times.
 			*list = slices.Grow(*list, int(n)-i)
 		}
 		var zero T

@@ -73,9 +73,14 @@ func (e *Envelope) Walk(c *codec.C) {
 func Append(dst []byte, m Message) []byte { return codec.Append(dst, &Envelope{m}) }
 
 // Decode parses one message, which aliases data.
-func Decode(data []byte) (Message, error) {
+func Decode(data []byte) (Message, error) { return decodeWith(codec.Decode, data) }
+
+// DecodeCopy parses one message, and leaves data free to be reused.
+func DecodeCopy(data []byte) (Message, error) { return decodeWith(codec.DecodeCopy, data) }
+
+func decodeWith(decode func([]byte, codec.Walker) error, data []byte) (Message, error) {
 	var e Envelope
-	if err := codec.Decode(data, &e); err != nil {
+	if err := decode(data, &e); err != nil {
 		return nil, fmt.Errorf("wire: %w", err)
 	}
 	return e.Message, nil

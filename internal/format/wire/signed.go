@@ -90,33 +90,56 @@ func (pc *ProofCodec) Walk(c *codec.C, p *WriteProof) {
 }
 
 // shared numbers the values that a message refers to, in order of first use.
+// Many messages have only one, and most references repeat the one before.
 type shared[T any] struct {
-	values  []*T          // when decoding
-	numbers map[*T]uint32 // when encoding
+	count, lastNumber uint32
+	first, last       *T
+	later             []*T          // when decoding
+	numbers           map[*T]uint32 // of the later ones, when encoding
 }
 
 // walk walks the number of *v, and reports whether the value itself must follow.
-func (s *shared[T]) walk(c *codec.C, v **T) (first bool) {
-	if !c.Decoding() {
-		number, known := s.numbers[*v]
-		if !known {
-			if s.numbers == nil {
-				s.numbers = map[*T]uint32{}
-			}
-			number = uint32(len(s.numbers))
-			s.numbers[*v] = number
+func (s *shared[T]) walk(c *codec.C, v **T) (isNew bool) {
+	before := s.count
+	if c.Decoding() {
+		var number uint32
+		if codec.Uint(c, &number); number > s.count {
+			c.Fail("a reference to a later value")
 		}
-		codec.Uint(c, &number)
-		return !known
+		*v = s.valueOf(number)
+	} else {
+		if *v != s.last {
+			s.last, s.lastNumber = *v, s.numberOf(*v)
+		}
+		codec.Uint(c, &s.lastNumber)
 	}
-	var number uint32
-	if codec.Uint(c, &number); uint64(number) < uint64(len(s.values)) {
-		*v = s.values[number]
-		return false
-	} else if uint64(number) > uint64(len(s.values)) {
-		c.Fail("a reference to a later value")
+	return s.count > before
+}
+
+func (s *shared[T]) valueOf(number uint32) *T {
+	switch {
+	case s.count == 0:
+		s.first, s.count = new(T), 1
+		return s.first
+	case number == 0:
+		return s.first
+	case number < s.count:
+		return s.later[number-1]
 	}
-	*v = new(T)
-	s.values = append(s.values, *v)
-	return true
+	s.later, s.count = append(s.later, new(T)), s.count+1
+	return s.later[len(s.later)-1]
+}
+
+func (s *shared[T]) numberOf(v *T) uint32 {
+	if s.count == 0 {
+		s.first, s.count = v, 1
+	}
+	number, known := s.numbers[v]
+	if !known && v != s.first {
+		if s.numbers == nil {
+			s.numbers = map[*T]uint32{}
+		}
+		number, s.numbers[v], s.count = s.count, s.count, s.count+1
+	}
+	return number
 }

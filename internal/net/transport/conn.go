@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/conns"
 )
 
 const (
@@ -61,6 +62,7 @@ func (l *lane) fill(dst []byte) []byte {
 type conn struct {
 	peer         wire.Peer
 	inbound      bool
+	recycles     bool            // its reader gives each payload back once it is decoded
 	orderedBytes int             // the most that the ordered lane holds
 	payloadBytes uint32          // the most that one message takes
 	ctx          context.Context // ends with the connection, and has the reason as its cause
@@ -145,8 +147,7 @@ func (c *conn) write() {
 			return
 		}
 		c.mu.Unlock()
-		_, err := c.socket.Write(frames)
-		if err != nil {
+		if err := conns.WriteWhole(c.socket, frames); err != nil {
 			c.close(err)
 			return
 		}
@@ -173,7 +174,7 @@ func (c *conn) run(socket *tls.Conn, receive func(payload []byte) error) (heard 
 	defer c.pinger.Stop()
 	c.send(nil, true)
 
-	frames := frameReader{r: socket, maxBytes: c.payloadBytes}
+	frames := frameReader{r: socket, maxBytes: c.payloadBytes, recycled: c.recycles}
 	for {
 		var payload []byte
 		err := socket.SetReadDeadline(time.Now().Add(deadAfter))

@@ -44,7 +44,7 @@ func (t *Transport) dial(to wire.Peer, addr, protocol string) (*tls.Conn, error)
 		config.ServerName = sealerHint
 	}
 	raw = conns.Tune(raw)
-	socket := tls.Client(raw, config)
+	socket := tls.Client(conns.JoinRecords(raw), config)
 	if t.config.Proxy != "" {
 		err = binary.Write(raw, binary.BigEndian, routePreface{routeVersion, Route{t.config.Credential.Identity().Peer(), to}})
 	}

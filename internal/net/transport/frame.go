@@ -48,9 +48,17 @@ func appendFrame(dst, payload []byte, offset int) ([]byte, int) {
 type frameReader struct {
 	r        io.Reader
 	maxBytes uint32 // of a long message
+	recycled bool   // the caller recycles the messages
 	header   [headerBytes]byte
 	long     []byte // the long message in progress
 	missing  int    // how many bytes it lacks
+}
+
+func (f *frameReader) room(n int) []byte {
+	if f.recycled {
+		return newPayload(n)
+	}
+	return make([]byte, 0, n)
 }
 
 // next reads one frame, and returns the message that it completes or nil. The
@@ -63,7 +71,7 @@ func (f *frameReader) next() ([]byte, error) {
 	case n == pingFrame:
 		return nil, nil
 	case n <= pieceBytes:
-		payload := make([]byte, n)
+		payload := f.room(int(n))[:n]
 		_, err := io.ReadFull(f.r, payload)
 		return payload, err
 	case (n == moreFrame) != (f.missing > 0):
@@ -72,7 +80,7 @@ func (f *frameReader) next() ([]byte, error) {
 	case n > f.maxBytes:
 		return nil, fmt.Errorf("a message of %d bytes is over the limit", n)
 	default:
-		f.long, f.missing = make([]byte, 0, min(n, maxPreallocBytes)), int(n)
+		f.long, f.missing = f.room(min(int(n), maxPreallocBytes)), int(n)
 	}
 	have, n := len(f.long), min(f.missing, pieceBytes)
 	f.long = slices.Grow(f.long, n)[:have+n]

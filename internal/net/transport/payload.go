@@ -6,8 +6,8 @@ import (
 )
 
 // Messages with batches were a tenth of all that a loaded node allocated. So those of 2 KiB to
-// 1 MiB use buffers again, whose sizes are powers of two.
-const leastPooledBits, mostPooledBits = 12, 20
+// 2 MiB use buffers again, whose sizes are powers of two.
+const leastPooledBits, mostPooledBits = 12, 21
 
 var payloads [mostPooledBits + 1]sync.Pool
 

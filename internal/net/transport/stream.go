@@ -54,9 +54,10 @@ func (t *Transport) acceptStream(c *conn, socket *tls.Conn) {
 }
 
 func (t *Transport) runStream(c *conn, socket *tls.Conn) (heard bool) {
+	c.recycles = true
 	return t.run(c, socket, func(payload []byte) error {
-		m, err := wire.Decode(payload)
-		if err != nil {
+		m, err := wire.DecodeCopy(payload)
+		if recycle(payload); err != nil {
 			return err
 		}
 		t.replyOn(c)

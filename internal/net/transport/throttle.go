@@ -47,7 +47,7 @@ type throttled struct {
 
 // enter is a tls.Config's GetConfigForClient, for connections that are *throttled.
 func (th *throttle) enter(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	c := hello.Conn.(*throttled)
+	c := hello.Conn.(*conns.Joiner).Conn.(*throttled)
 	if hello.ServerName == sealerHint {
 		return nil, c.Await(th.sealers, nil)
 	}

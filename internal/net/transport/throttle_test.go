@@ -19,7 +19,7 @@ func (th *throttle) greet(name string) (net.Conn, error) {
 	near, far := net.Pipe()
 	far.Close()
 	c := &throttled{UnderTLS: conns.NewUnderTLS(conns.NewPort(conns.Limits{}).Admit(near), conns.NewLine()), throttle: th}
-	_, err := th.enter(&tls.ClientHelloInfo{Conn: c, ServerName: name})
+	_, err := th.enter(&tls.ClientHelloInfo{Conn: conns.JoinRecords(c), ServerName: name})
 	return c, err
 }
 

@@ -171,7 +171,7 @@ func (t *Transport) Serve(l net.Listener) {
 	throttle := newThrottle(t.config.Credential.Identity().Peer())
 	config.GetConfigForClient = throttle.enter
 	_ = conns.ServeTLS(l, t.config.Log, t.strangers, func(c *conns.UnderTLS) { // It ends only when l is closed.
-		t.serveInbound(c, tls.Server(&throttled{UnderTLS: c, throttle: throttle}, config))
+		t.serveInbound(c, tls.Server(conns.JoinRecords(&throttled{UnderTLS: c, throttle: throttle}), config))
 	})
 }
 

@@ -19,7 +19,8 @@ const TickInterval = 20 * time.Millisecond
 // A Machine has methods that run one at a time, on its loop, and must not block.
 // Answer is the exception.
 type Machine interface {
-	// Receive takes a stream message from an authenticated peer.
+	// Receive takes a stream message from an authenticated peer. Keeping one of its
+	// byte strings does not keep the whole message in memory.
 	Receive(from wire.Peer, m wire.Message)
 	// PeerDown hints that the connection to a peer broke, as when it was killed.
 	PeerDown(p wire.Peer)

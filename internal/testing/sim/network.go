@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"syscall"
@@ -89,7 +88,7 @@ func (w *World) encode(m wire.Message) []byte {
 
 // decode gives each receiver bytes of its own, as a socket does.
 func (w *World) decode(data []byte) wire.Message {
-	m, err := wire.Decode(bytes.Clone(data))
+	m, err := wire.DecodeCopy(data)
 	if err != nil {
 		panic(err)
 	}
