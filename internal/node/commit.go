@@ -104,7 +104,7 @@ func (c *committer) start() {
 	queue := c.queue
 	c.queue, c.running = nil, true
 	var err error
-	c.env.Go(machine.Urgent, func() {
+	c.env.Go(machine.ClassFor(c.bytes), func() {
 		var steps []store.Step
 		for _, q := range queue {
 			steps = append(steps, q.Steps...)

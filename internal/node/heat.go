@@ -86,10 +86,10 @@ func (n *Node) reportHeat() {
 	}
 	surplus, hotSurplus := n.reads.TakeSurplus()
 	crowded := (len(counts) > 0 || surplus > 0) && n.config.Crowded != nil && n.config.Crowded()
-	n.reads.Pace(h.flood.Pace(pace.Sign{
-		ReadsPerSecond: (reads + float64(surplus)) / elapsed.Seconds(), Cores: n.env.Cores(),
-		Crowded: n.reads.Queued() || crowded, WindowFull: n.writes.full(),
-	}, now))
+	late := slices.ContainsFunc(n.ordered, func(s *shard) bool {
+		return s.Computing() && s.Serves() && now-s.turn.enqueuedAt > lateAfter
+	})
+	n.paceFlood(pace.Sign{ReadsPerSecond: (reads + float64(surplus)) / elapsed.Seconds(), Crowded: crowded, WritersWait: late})
 	// Mirrors relieve a node only of shards that make most of its work. A pace
 	// may hold their reads below the node's writes.
 	hotWork := hotReads + float64(hotSurplus)
@@ -119,9 +119,7 @@ func (n *Node) reportHeat() {
 		h.quietUntil = now + overrunLogGap
 	}
 	h.at, h.writes, h.rates = now, 0, rates
-	sign.Late = len(h.overrun) > 0 && slices.ContainsFunc(n.ordered, func(s *shard) bool {
-		return s.Computing() && s.Serves() && now-s.turn.enqueuedAt > lateAfter
-	})
+	sign.Late = len(h.overrun) > 0 && late
 	copier := wire.Peer(h.copier.Swap(0))
 	sign.Copying = slices.ContainsFunc(h.overrun, func(s *shard) bool { return n.copyWaits(s, copier) }) && crowded
 	h.yield.Pulse(sign, now)
@@ -129,6 +127,15 @@ func (n *Node) reportHeat() {
 		n.meter.changed = n.holdReaders
 	}
 	n.holdReaders()
+}
+
+// paceFlood sets the pace of the reads of shards that are not hot.
+func (n *Node) paceFlood(s pace.Sign) {
+	s.Cores, s.WritersWait = n.env.Cores(), s.WritersWait || n.writes.full()
+	if s.Many() && n.config.CPU != nil && n.config.Busy != nil { // A quiet node saves the system calls.
+		s.CPU, s.Busy = n.config.CPU(), n.config.Busy()
+	}
+	n.reads.Pace(n.heat.flood.Pace(s, n.env.Now()))
 }
 
 // holdReaders sets the pace of hot shards' reads by the jobs that are under way.

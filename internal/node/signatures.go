@@ -125,7 +125,7 @@ func (c *signatures) start() {
 	}
 	arrivals, cores := c.waiting, min(c.env.Cores(), 1+int(c.bytes/checkBytesPerCore))
 	c.waiting, c.running = nil, true
-	c.env.Go(machine.Urgent, func() {
+	c.env.Go(machine.ClassFor(c.bytes), func() {
 		shares := slices.Collect(slices.Chunk(arrivals, (len(arrivals)+cores-1)/cores))
 		c.env.Parallel(len(shares), func(i int) { c.check(shares[i]) })
 	}, func() {

@@ -3,6 +3,9 @@ package daemon
 import (
 	"runtime/metrics"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/sys/priority"
 )
 
 // crowdedWait is the mean wait for a core from which a process counts as crowded.
@@ -27,4 +30,9 @@ func (c *crowding) crowded() bool {
 		c.seconds += float64(count) * max(0, histogram.Buckets[i])
 	}
 	return c.seconds-before.seconds > crowdedWait.Seconds()*float64(c.waits-before.waits)
+}
+
+// cpu returns what the process and its yielding jobs have used so far.
+func (j *jobs) cpu() pace.CPU {
+	return pace.CPU{Process: priority.ProcessCPU(), Jobs: j.yielding.CPU()}
 }

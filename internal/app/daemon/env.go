@@ -55,9 +55,10 @@ func newEnv(ctx context.Context, r Resources, config transport.Config) *env {
 	e := &env{loop: newLoop(r.MemoryBytes), ctx: ctx, started: time.Now(), random: rand.NewChaCha8(seed), log: config.Log}
 	config.Handler = e
 	e.jobs, e.Transport = newJobs(r.Cores, e.Post), transport.New(ctx, config)
-	e.spare = newSpareThreads(r.Cores)
+	e.spare = newSpareThreads(r.Cores, e.Now)
 	e.repairs = newRepairTurns(r.Cores, func() bool { return 2*len(e.turns) >= r.Cores })
 	e.self = config.Credential.Identity().Peer()
+	e.helpersYield = !e.self.IsSealer()
 	e.key = keyshare.NewHolder(e.self, e.Call, e.log)
 	e.keyPacer, e.mapPacer = newPacer(keyBytesPerSecond), newPacer(mapBytesPerSecond)
 	return e

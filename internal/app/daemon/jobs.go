@@ -11,17 +11,19 @@ import (
 // jobs runs a Machine's work off its loop. Computation needs one of a fixed
 // number of turns, which are given out in order of asking.
 type jobs struct {
-	post  func(func())
-	turns chan struct{}
-	idle  chan func() // hands a job and its turn to a waiting thread
-	spare *spareThreads
-	// One thread stays after its patient job for the next, which comes each epoch.
-	patient chan func()
-	waits   atomic.Bool
+	post     func(func())
+	turns    chan struct{}
+	yielding *priority.Pool
+	spare    *spareThreads
+	// helpersYield is set on a node. Nobody reads from a sealer, and all wait for it.
+	helpersYield bool
 }
 
+// patientThreads stay beside those of the cores: for a commit, a check of signatures and a fold.
+const patientThreads = 3
+
 func newJobs(cores int, post func(func())) *jobs {
-	return &jobs{post: post, turns: make(chan struct{}, cores), idle: make(chan func()), patient: make(chan func())}
+	return &jobs{post: post, turns: make(chan struct{}, cores), yielding: priority.NewPool(cores + patientThreads)}
 }
 
 // Cores implements machine.Env.
@@ -38,42 +40,19 @@ func (j *jobs) Go(class machine.Class, work, done func()) {
 			j.post(done)
 		}
 	}
-	go func() {
-		switch class {
-		case machine.Urgent:
-			job()
-		case machine.Patient:
-			select {
-			case j.patient <- job:
-			default:
-				j.workPatiently(job)
-			}
-		case machine.Bulk:
+	switch class {
+	case machine.Urgent:
+		go job()
+	case machine.Patient:
+		j.yielding.Go(job)
+	case machine.Bulk:
+		go func() {
 			j.turns <- struct{}{}
-			select {
-			case j.idle <- job:
-			default:
-				j.work(job)
-			}
-		}
-	}()
-}
-
-// work runs bulk jobs, from job on, on a thread that yields to reads. The
-// thread stays for later jobs, since it could serve nothing else.
-func (j *jobs) work(job func()) {
-	priority.Lower(priority.Awaited)
-	for ; ; job = <-j.idle {
-		job()
-		<-j.turns
-	}
-}
-
-func (j *jobs) workPatiently(job func()) {
-	priority.Lower(priority.Awaited)
-	for job(); !j.waits.Swap(true); job() {
-		job = <-j.patient
-		j.waits.Store(false)
+			j.yielding.Go(func() {
+				job()
+				<-j.turns
+			})
+		}()
 	}
 }
 
@@ -91,18 +70,24 @@ func (j *jobs) Parallel(n int, f func(i int)) {
 	}
 	var helpers sync.WaitGroup
 	allTaken := make(chan struct{})
-	for range min(n, j.Cores()) - 1 {
-		helpers.Go(func() {
-			for more := true; more; {
-				select {
-				case j.turns <- struct{}{}:
-					more = step()
-					<-j.turns
-				case <-allTaken:
-					return
-				}
+	help := func() {
+		defer helpers.Done()
+		for more := true; more; {
+			select {
+			case j.turns <- struct{}{}:
+				more = step()
+				<-j.turns
+			case <-allTaken:
+				return
 			}
-		})
+		}
+	}
+	for range min(n, j.Cores()) - 1 {
+		if helpers.Add(1); j.helpersYield {
+			j.yielding.Go(help)
+		} else {
+			go help()
+		}
 	}
 	for more := true; more; {
 		more = step()

@@ -46,7 +46,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	sealed := make(chan struct{})
 	n, err := p.newNode(ctx, disk, node.Config{
 		Self: p.Self.ID, Settings: p.Settings, Keys: keys, Authority: []byte(p.Authority), MemoryBytes: p.liveBytes(), LastResort: spares.Repair,
-		Crowded: new(crowding).crowded, Busy: (&busyMeter{cores: p.env.Cores()}).busy, Stalled: p.env.stalledFor,
+		Crowded: new(crowding).crowded, Busy: (&busyMeter{cores: p.env.Cores()}).busy, Stalled: p.env.stalledFor, CPU: p.env.cpu,
 		MaxShardBytes: p.shardBytes(), Outgrown: p.logOutgrown, Sealed: sealed, Keeper: keeper, Within: wait.Within,
 	})
 	if outgrown, ok := errors.AsType[*node.OutgrownError](err); ok {

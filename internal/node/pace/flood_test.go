@@ -7,15 +7,22 @@ import (
 
 func TestOnlyAFloodOfReadsBesideWaitingWritersIsPaced(t *testing.T) {
 	const pulse = 250 * time.Millisecond
-	flood := Sign{ReadsPerSecond: 30_000, Cores: 2, Crowded: true, WindowFull: true}
+	flood := Sign{ReadsPerSecond: 30_000, Cores: 2, Crowded: true, WritersWait: true}
+	flooded := func(s Sign, at time.Duration) Sign {
+		s.CPU = CPU{Process: 2 * at, Jobs: at / 5}
+		return s
+	}
 	for name, test := range map[string]struct {
 		change func(*Sign, int)
 		want   float64
 	}{
 		"a flood":                   {func(*Sign, int) {}, 10_000},
-		"the window fills at times": {func(s *Sign, i int) { s.WindowFull = i == 0 }, 10_000},
-		"no writer waits":           {func(s *Sign, _ int) { s.WindowFull = false }, 0},
+		"the window fills at times": {func(s *Sign, i int) { s.WritersWait = i == 0 }, 10_000},
+		"no writer waits":           {func(s *Sign, _ int) { s.WritersWait = false }, 0},
 		"the reads are served":      {func(s *Sign, _ int) { s.Crowded = false }, 0},
+		"a few costly readers":      {func(s *Sign, _ int) { s.Crowded, s.Busy = false, 1 }, 10_000},
+		"cores to spare":            {func(s *Sign, _ int) { s.Crowded, s.Busy = false, 0.9 }, 0},
+		"writes fill the cores":     {func(s *Sign, _ int) { s.CPU.Jobs = s.CPU.Process / 3 }, 0},
 		"brief stalls":              {func(s *Sign, i int) { s.Crowded = i%floodPulses > 0 }, 0},
 		"few reads":                 {func(s *Sign, _ int) { s.ReadsPerSecond = 4000 }, 0},
 		"slow cores":                {func(s *Sign, _ int) { s.ReadsPerSecond = 7000 }, 4000},
@@ -23,7 +30,7 @@ func TestOnlyAFloodOfReadsBesideWaitingWritersIsPaced(t *testing.T) {
 		var f Flood
 		var got float64
 		for i := range 8 {
-			s := flood
+			s := flooded(flood, time.Duration(i)*pulse)
 			test.change(&s, i)
 			got = f.Pace(s, time.Duration(i)*pulse)
 		}
@@ -36,12 +43,12 @@ func TestOnlyAFloodOfReadsBesideWaitingWritersIsPaced(t *testing.T) {
 	for _, writersWait := range []bool{true, false} {
 		var f Flood
 		at, s := time.Duration(0), flood
-		for f.Pace(s, at) == 0 {
+		for f.Pace(flooded(s, at), at) == 0 {
 			at += pulse
 		}
 		began, want := at, map[bool]time.Duration{true: floodMemory, false: yieldTime}[writersWait]
-		s.ReadsPerSecond, s.WindowFull = 10_000, writersWait
-		for f.Pace(s, at) == 10_000 {
+		s.ReadsPerSecond, s.WritersWait = 10_000, writersWait
+		for f.Pace(flooded(s, at), at) == 10_000 {
 			at += pulse
 		}
 		if at-began != want || f.perSecond != 0 {

@@ -11,9 +11,6 @@ func (s *Service) Pace(perSecond float64) {
 	s.lines.slow.Pace(perSecond / slowShare)
 }
 
-// Queued reports whether such reads have queued for their turns since the last call.
-func (s *Service) Queued() bool { return s.lines.usual.Queued() }
-
 // A read of many records costs as much as one of a key for each recordsPerRead, and for each bytesPerRead.
 const recordsPerRead, bytesPerRead = 16, 16 << 10
 

@@ -19,10 +19,9 @@ var ErrBusy = errors.New("too many reads are waiting for a turn")
 
 // A Line gives out turns in the order of arrival.
 type Line struct {
-	free  chan time.Time // for each turn that nobody has, when it may next begin
-	wait  time.Duration
-	rest  atomic.Int64 // the time that each read adds to that
-	waits atomic.Int64
+	free chan time.Time // for each turn that nobody has, when it may next begin
+	wait time.Duration
+	rest atomic.Int64 // the time that each read adds to that
 }
 
 // New returns a Line in which so many turns can be under way.
@@ -49,9 +48,6 @@ func (l *Line) Pace(perSecond float64) {
 // Paced reports whether the line has a pace.
 func (l *Line) Paced() bool { return l.rest.Load() != 0 }
 
-// Queued reports whether, since the last call, more requests have waited than the line has turns.
-func (l *Line) Queued() bool { return l.waits.Swap(0) > int64(cap(l.free)) }
-
 // A Turn is a request's right to work. The zero Turn is in no line.
 type Turn struct {
 	Reads int // how many the request makes, for a line's pace
@@ -69,7 +65,6 @@ func (t *Turn) Enter(l *Line) error {
 	select {
 	case t.due = <-l.free:
 	default:
-		l.waits.Add(1)
 		timeout := time.NewTimer(l.wait)
 		defer timeout.Stop()
 		select {

@@ -52,6 +52,15 @@ const (
 	Patient
 )
 
+// ClassFor returns the class of a job that must start at once, and goes through so many bytes of writes.
+// Yielding takes a change of threads, which is worth it only for work of a millisecond or so.
+func ClassFor(bytes int64) Class {
+	if bytes < 128<<10 {
+		return Urgent
+	}
+	return Patient
+}
+
 // Env is the world as a Machine sees it.
 type Env interface {
 	// Now returns the time since the process started. It never goes back.

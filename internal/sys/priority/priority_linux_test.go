@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,7 +18,7 @@ func policy(t *testing.T) uint32 {
 	return attr.Policy
 }
 
-func TestOnlyTheCallerIsLowered(t *testing.T) {
+func TestOnlyAPoolsThreadsAreLowered(t *testing.T) {
 	if Enable(); !enabled.Load() {
 		t.Skip("this process's scheduling policy is not the default one")
 	}
@@ -33,9 +34,11 @@ func TestOnlyTheCallerIsLowered(t *testing.T) {
 		started.Done()
 		started.Wait()
 	}
+	pool := NewPool(2)
+	ended.Add(goroutines)
 	for range goroutines {
-		ended.Go(func() {
-			Lower(Awaited)
+		pool.Go(func() {
+			defer ended.Done()
 			if got := policy(t); got != unix.SCHED_BATCH {
 				t.Errorf("a lowered goroutine has policy %d", got)
 			}
@@ -43,4 +46,21 @@ func TestOnlyTheCallerIsLowered(t *testing.T) {
 		})
 	}
 	ended.Wait()
+}
+
+func TestAPoolCountsWorkAndNotWaits(t *testing.T) {
+	const work = 5 * time.Millisecond
+	pool := NewPool(0)
+	pool.Go(func() {
+		time.Sleep(40 * work)
+		for end := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) + work; cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) < end; {
+			continue
+		}
+	})
+	for pool.CPU() == 0 {
+		time.Sleep(work)
+	}
+	if got := pool.CPU(); got < work || got > 40*work || got > ProcessCPU() {
+		t.Errorf("got %v of the process's %v, want about %v", got, ProcessCPU(), work)
+	}
 }

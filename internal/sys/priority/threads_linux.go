@@ -13,6 +13,8 @@ const (
 	// From Linux 6.12, a thread that wakes interrupts one with a longer time slice.
 	shortSlice = 300 * time.Microsecond
 	longSlice  = 3 * time.Millisecond
+	// With yieldNice, a thread gets a quarter of a core that a read wants too.
+	yieldNice  = 5
 	maxNice    = 19
 	timerSlack = time.Millisecond
 )
@@ -37,8 +39,8 @@ func quickenThreads() bool {
 	return true
 }
 
-func lowerThread(to Level) {
-	nice := min(processNice+int32(to), maxNice)
+func lowerThread() {
+	nice := min(processNice+yieldNice, maxNice)
 	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: nice, Runtime: uint64(longSlice)}, 0)
 }
 

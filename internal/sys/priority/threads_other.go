@@ -4,6 +4,6 @@ package priority
 
 func quickenThreads() bool { return false }
 
-func lowerThread(Level) {}
+func lowerThread() {}
 
 func relaxTimers() {}

@@ -1,0 +1,72 @@
+package priority
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Pool runs work on threads that yield to the process's others. It is safe for concurrent use.
+type Pool struct {
+	maxIdle int
+	cpu     atomic.Int64 // nanoseconds
+
+	mu   sync.Mutex
+	idle []chan func() // the last has the warmest cache
+}
+
+// NewPool returns a Pool in which so many threads stay for later work, since they could serve nothing else.
+func NewPool(maxIdle int) *Pool { return &Pool{maxIdle: maxIdle} }
+
+// Go starts work at once.
+func (p *Pool) Go(work func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if last := len(p.idle) - 1; last >= 0 {
+		p.idle[last] <- work
+		p.idle = p.idle[:last]
+	} else {
+		go p.serve(work)
+	}
+}
+
+// CPU returns the CPU time of the work that has ended.
+func (p *Pool) CPU() time.Duration { return time.Duration(p.cpu.Load()) }
+
+// serve takes a thread for good. A priority cannot be raised again, so the thread ends with it.
+func (p *Pool) serve(work func()) {
+	if runtime.LockOSThread(); enabled.Load() {
+		lowerThread()
+	}
+	next, before := make(chan func(), 1), cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)
+	for ; ; work = <-next {
+		work()
+		now := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)
+		p.cpu.Add(int64(now - before))
+		if before = now; !p.keep(next) {
+			return
+		}
+	}
+}
+
+func (p *Pool) keep(thread chan func()) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.idle) == p.maxIdle {
+		return false
+	}
+	p.idle = append(p.idle, thread)
+	return true
+}
+
+// ProcessCPU returns the CPU time of all the process's threads.
+func ProcessCPU() time.Duration { return cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID) }
+
+func cpuTime(clock int32) time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(clock, &t) // It fails only for a clock that the system lacks.
+	return time.Duration(t.Nano())
+}
