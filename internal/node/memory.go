@@ -7,6 +7,7 @@ package node
 // The parts of Config.MemoryBytes, in percent.
 const (
 	storeMemoryPercent = 55
+	ledMemoryPercent   = 55 // more for the store, as far as the others leave it unused
 	termsMemoryPercent = 15
 	readsMemoryPercent = 10
 	batchMemoryPercent = 10
@@ -15,6 +16,14 @@ const (
 )
 
 func (n *Node) memory(percent int64) int64 { return n.config.MemoryBytes * percent / 100 }
+
+// OutsideBytes returns the memory that the node holds outside Go's heap. Any goroutine may call it.
+func (n *Node) OutsideBytes() int64 { return n.store.OutsideBytes() }
+
+// rankShards tells the store whose pages to keep in memory.
+func (n *Node) rankShards() {
+	n.store.Lead(func(shard uint32) bool { return n.shards[shard] != nil && n.shards[shard].Leads() })
+}
 
 // Squeeze tells the node that its process holds overBytes more than is best, or if that is
 // negative how much more it may. If its caches cannot bring that down to slackBytes, it reports

@@ -21,6 +21,7 @@ func (n *Node) review() {
 	n.reviewDebts()
 	n.writes.sealLate = n.env.Now()-n.session.noticeAt > n.config.Settings.EpochInterval*3/2
 	n.reviewFit()
+	n.rankShards()
 	n.reviewRoom()
 	status := Status{Counts: n.counts, Epoch: n.epoch, Informed: n.session.informed, Stuck: n.unfit()}
 	for _, s := range n.ordered {

@@ -27,6 +27,8 @@ const (
 	// With less, the collector runs all the time and then gives up the limit.
 	garbageShare, minGarbageShare = 4, 8
 	minGarbageBytes               = 16 << 20
+	// Those are parts of the heap. However much lies outside it, caches keep one in wholeGarbageShare of both.
+	wholeGarbageShare = 6
 	// A node computes on one core for each coreBytes at most, since each has its scratch memory.
 	// Its reads and repairs compute beside those, so the same limit holds for all long sums together.
 	coreBytes = 64 << 20
@@ -68,30 +70,46 @@ func (p *process) logOutgrown(err *node.OutgrownError) {
 	}
 }
 
-// governMemory tells a node after each collection how far it is over its memory,
-// until ctx ends.
-func (p *process) governMemory(ctx context.Context, n *node.Node) {
+// A signal wakes one goroutine, however often it is raised meanwhile.
+type signal chan struct{}
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// governMemory tells a node after each collection how far it is over its memory, until ctx ends.
+// What the node holds outside the heap comes out of the runtime's limit, as soon as it has grown.
+func (p *process) governMemory(ctx context.Context, n *node.Node, grown signal) {
 	limitBytes := debug.SetMemoryLimit(-1)
-	bestBytes, leastBytes := max(limitBytes/garbageShare, minGarbageBytes), max(limitBytes/minGarbageShare, minGarbageBytes)
 	for {
 		var retry <-chan time.Time
-		held := heldBytes()
-		// At its limit the runtime collects without a pause, and a node that lags would never catch up
-		// and free what it holds. So the collector may always use the margin below the budget.
-		debug.SetMemoryLimit(max(limitBytes, held+limitBytes/overshootShare))
-		short := n.Squeeze(held+bestBytes-limitBytes, bestBytes-leastBytes)
+		held, heapBytes, collected := heldBytes(), limitBytes-n.OutsideBytes(), nextCollection()
+		bestBytes := max(heapBytes/garbageShare, limitBytes/wholeGarbageShare, minGarbageBytes)
+		leastBytes := max(heapBytes/minGarbageShare, minGarbageBytes)
+		short := n.Squeeze(held+bestBytes-heapBytes, bestBytes-leastBytes)
 		if short {
 			retry = time.After(shortRetry) // It takes few writes, so it may make little garbage.
 		}
-		if short || held > limitBytes {
+		if short || held > heapBytes {
 			spare.Shed()
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-nextCollection():
-		case <-retry:
-			runtime.GC()
+		for waiting := true; waiting; {
+			// At its limit the runtime collects without a pause, and a node that lags would never catch up
+			// and free what it holds. So the collector may always use the margin below the budget.
+			debug.SetMemoryLimit(max(limitBytes-n.OutsideBytes(), held+limitBytes/overshootShare))
+			select {
+			case <-ctx.Done():
+				return
+			case <-grown:
+			case <-collected:
+				waiting = false
+			case <-retry:
+				runtime.GC()
+				waiting = false
+			}
 		}
 	}
 }

@@ -43,18 +43,18 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 		return nil, nil, err
 	}
 	spares := &backup.Spares{Dir: p.Path(registry.RestoreDir), Params: keys.Manifest().Params, Log: p.Log}
-	sealed := make(chan struct{})
+	sealed, grown := make(chan struct{}), make(signal, 1)
 	n, err := p.newNode(ctx, disk, node.Config{
 		Self: p.Self.ID, Settings: p.Settings, Keys: keys, Authority: []byte(p.Authority), MemoryBytes: p.liveBytes(), LastResort: spares.Repair,
 		Crowded: new(crowding).crowded, Busy: (&busyMeter{cores: p.env.Cores()}).busy, Stalled: p.env.stalledFor,
-		MaxShardBytes: p.shardBytes(), Outgrown: p.logOutgrown, Sealed: sealed, Keeper: keeper, Within: wait.Within,
+		MaxShardBytes: p.shardBytes(), Outgrown: p.logOutgrown, Sealed: sealed, Keeper: keeper, Within: wait.Within, Grown: grown.raise,
 	})
 	if outgrown, ok := errors.AsType[*node.OutgrownError](err); ok {
 		return nil, nil, withAdvice(outgrown)
 	} else if err != nil {
 		return nil, nil, err
 	}
-	go p.governMemory(ctx, n)
+	go p.governMemory(ctx, n, grown)
 	go func() {
 		for rest := n.Reads().FirstMapDelay(); wait.For(ctx, rest); {
 			rest = n.Reads().KeepMap()

@@ -96,12 +96,12 @@ func (s *Store) newApplication(v *Version, seq uint64) *application {
 	b := applications.Get()
 	b.store, b.cache, b.from, b.seq, b.totals = s, s.cache.shard(v.shard), v, seq, v.totals
 	b.horizon = b.cache.pastHorizon(seq)
-	b.cache.applying.Lock()
+	b.cache.beginApplying()
 	return b
 }
 
 func (b *application) end() {
-	b.cache.applying.Unlock()
+	b.cache.endApplying()
 	b.store.cache.evict()
 	b.hasher.Reset()
 	b.checker.Reset()
@@ -274,8 +274,7 @@ func (b *application) edit(d *draft, order []int32) bool {
 	}
 	b.cache.mu.Lock()
 	defer b.cache.mu.Unlock()
-	d.edit(firstAt, b.changes[first:], b.seq)
-	b.cache.set(d.slot, &d.cachedPage)
+	b.cache.edit(d.slot, &d.cachedPage, firstAt, b.changes[first:], b.seq)
 	return true
 }
 

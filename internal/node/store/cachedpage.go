@@ -38,9 +38,10 @@ type cachedPage struct {
 	present, used bool
 }
 
+// newCachedPage returns a page that only borrows e, for put, offer or keep.
 func newCachedPage(digest scheme.Scalar, e entries, seq uint64) cachedPage {
 	records, _ := e.Totals()
-	return cachedPage{digest: digest, entries: slices.Clone(e), count: int32(records), asOf: seq, present: true}
+	return cachedPage{digest: digest, entries: e, count: int32(records), asOf: seq, present: true}
 }
 
 // bytes returns what p's entries and crown take.
@@ -52,32 +53,30 @@ func (p *cachedPage) bytes() int {
 }
 
 const (
-	// A cached page that is full grows by one part in growthShare, and by at least growthEntries.
-	growthShare   = 8
-	growthEntries = 3
+	// A cached page that is full in the heap grows by one part in growthShare, and by at least growthBytes.
+	growthShare = 8
+	growthBytes = 320
 	// maxPastBytes bounds what a read scans of a page that is often overwritten.
 	maxPastBytes = 64 << 10
 )
 
-// edit makes the changes of one batch, which leave the entries before the offset at alone.
-func (p *cachedPage) edit(at int, changes []rows.Change, batch uint64) {
+// edit makes the changes of one batch, which leave the entries before the offset at alone, and files
+// the page in its slot. The caller holds applying and mu.
+func (b *shardCache) edit(slot uint32, p *cachedPage, at int, changes []rows.Change, batch uint64) {
 	addedBytes := 0
 	for i := range changes {
 		if c := &changes[i]; !c.Replaces {
 			addedBytes += rows.EntryBytes + len(c.Key)
 		}
 	}
-	head, tail := p.entries[:at], p.entries[at:]
-	if size := len(p.entries) + addedBytes; size > cap(p.entries) || size < cap(p.entries)/4 {
-		slack := max(size/growthShare, growthEntries*(rows.EntryBytes+len(changes[0].Key)))
-		head = append(slices.Grow(entries(nil), size+slack), head...)
-	} else {
-		// The tail moves up by all that is added, so what is written never overtakes what is
-		// still to be read. After the last insertion the rest is in its place already.
-		moved := p.entries[at+addedBytes : size]
-		tail = moved[:copy(moved, tail)]
-	}
-	p.entries, p.digest, p.asOf = head.AddChanged(tail, changes), scheme.Scalar{}, batch
+	size := len(p.entries) + addedBytes
+	b.makeRoom(slot, p, size)
+	// The tail moves up by all that is added, so what is written never overtakes what is
+	// still to be read. After the last insertion the rest is in its place already.
+	tail := p.entries[at+addedBytes : size]
+	copy(tail, p.entries[at:])
+	p.entries, p.digest, p.asOf = p.entries[:at].AddChanged(tail, changes), scheme.Scalar{}, batch
+	b.set(slot, p)
 }
 
 // recall appends to dst the cached page's records as they were after a batch. A

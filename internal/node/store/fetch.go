@@ -25,6 +25,7 @@ func (b *application) fetch(drafts []draft, use func(k int, d *draft)) error {
 		}
 		if b.store.recall(b.cache, b.checker, b.from, d.from, entries.DropLeaves) {
 			d.cachedPage = newCachedPage(d.digest, b.checker.spare, b.from.Seq())
+			b.cache.keep(d.slot, &d.cachedPage)
 		} else {
 			if g.Reader == nil {
 				g = b.store.newGatherer(b.from)
@@ -74,6 +75,7 @@ func (b *application) readPage(g *gatherer, d *draft, items []rows.Item) error {
 	}
 	if b.cache.admits(d.slot, len(d.entries)) {
 		d.cachedPage = newCachedPage(d.digest, d.entries, v.Seq())
+		b.cache.keep(d.slot, &d.cachedPage)
 	}
 	return nil
 }

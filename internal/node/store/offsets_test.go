@@ -14,6 +14,7 @@ import (
 func lead(tb testing.TB, s *Store, v *Version, writes []wire.Write) *Version {
 	v = apply(tb, s, v, writes)
 	check(tb, s.Commit([]Step{{To: v, Epoch: v.Seq(), Served: true}}))
+	s.Lead(func(shard uint32) bool { return shard == v.shard })
 	return v
 }
 

@@ -8,14 +8,21 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/sys/arena"
 	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
 // A pageCache holds the cached pages of all shards, in what the rest of the store leaves of a budget.
 type pageCache struct {
-	fullBytes  int64
-	limitBytes atomic.Int64 // fullBytes, less what Squeeze has taken
-	pages      meter
+	// limitBytes is fullBytes, less what Squeeze has taken. It may instead add up to stretchBytes for the favoured pages.
+	fullBytes, stretchBytes int64
+	limitBytes              atomic.Int64
+	pages                   meter
+	byRank                  [ranks]meter // the same bytes
+	// favouredBytes is about what all the pages of the favoured shards would take.
+	favouredBytes atomic.Int64
+	arena         *arena.Arena
+	compacting    sync.Mutex
 	// history is what makes older versions cheap to read: the cached pages' pasts, and
 	// the steps that histories keep.
 	history           meter
@@ -32,7 +39,7 @@ type pageCache struct {
 	shards  []*shardCache
 
 	evicting sync.Mutex
-	hand     int // in shards
+	hand     [ranks]int // in shards
 }
 
 // A meter counts bytes.
@@ -46,7 +53,10 @@ func (m *meter) add(bytes int) {
 
 // A shardCache holds one shard's cached pages.
 type shardCache struct {
-	cache *pageCache
+	cache  *pageCache
+	number uint32
+	rank   atomic.Int32 // changed under mu
+	demand
 	// applying is held throughout an Apply. Only its holder changes the bytes of
 	// cached pages, under mu, so it alone may read them without.
 	applying sync.Mutex
@@ -61,7 +71,12 @@ type shardCache struct {
 
 	mu    sync.Mutex
 	pages []*cachedPage // by slot
-	count int           // of cached pages
+	// count and sizeBytes are those of the cached pages.
+	count, sizeBytes int
+	// lent says that an Apply is under way. left has the blocks that it may still use, and moveDue
+	// says that it has kept the others from being moved.
+	lent, moveDue bool
+	left          []entries
 	// missedAt has, by slot, the cache's count of misses when the page was last read from disk. It is
 	// odd if that came early.
 	missedAt []uint32
@@ -90,7 +105,8 @@ const (
 	cachedPageBytes = int(unsafe.Sizeof(cachedPage{}))
 )
 
-func (s *pageCache) init(fullBytes, historyLimitBytes int64, db *rows.DB) {
+func (s *pageCache) init(fullBytes, historyLimitBytes int64, db *rows.DB, options *Options) {
+	s.stretchBytes, s.arena = options.StretchBytes, arena.New(fullBytes+options.StretchBytes, options.Grown)
 	s.fullBytes, s.historyLimitBytes, s.db, s.byShard = fullBytes, historyLimitBytes, db, map[uint32]*shardCache{}
 	s.limitBytes.Store(fullBytes)
 }
@@ -104,6 +120,30 @@ func (s *pageCache) bytes() int64 {
 // hasRoom reports whether a cached page would fit, and leave room for those that there are to grow.
 func (s *pageCache) hasRoom(sizeBytes int) bool {
 	return s.bytes()+int64(sizeBytes) <= s.limitBytes.Load()/16*15 || s.pages.Load()+int64(sizeBytes) <= s.leastBytes()/16*15
+}
+
+// hasRoomAt is hasRoom for a page that may push out those of lower ranks.
+func (s *pageCache) hasRoomAt(r rank, sizeBytes int) bool {
+	if r == stray {
+		return s.hasRoom(sizeBytes)
+	}
+	limitBytes := s.limitBytes.Load()
+	return s.bytes()+int64(sizeBytes)-max(0, s.yieldingBytes(r)) <= limitBytes-limitBytes/64 || s.hasRoom(sizeBytes)
+}
+
+// yieldingBytes returns what the pages below a rank take, beyond what the busiest of them keep.
+func (s *pageCache) yieldingBytes(r rank) (sizeBytes int64) {
+	for lower := range r {
+		sizeBytes += s.byRank[lower].Load()
+	}
+	return sizeBytes - s.leastBytes()/2
+}
+
+// all returns the shards' caches. The caller must not change the list.
+func (s *pageCache) all() []*shardCache {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.shards
 }
 
 // leastBytes is what cached pages keep however short memory is. The few that are written in
@@ -129,52 +169,71 @@ func (s *pageCache) shard(shard uint32) *shardCache {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if b = s.byShard[shard]; b == nil {
-		b = &shardCache{cache: s}
+		b = &shardCache{cache: s, number: shard}
+		b.rank.Store(int32(whole))
 		s.byShard[shard], s.shards = b, append(s.shards, b)
 	}
 	return b
 }
 
-// evict brings the cache back within its budget, by the clock rule: a cached page that
-// was used since the hand passed gets another round. No shardCache's mu may be held.
+// evict brings the cache back within its budget, lowest rank first and then by the clock rule: a cached
+// page that was used since the hand passed gets another round. No shardCache's mu may be held.
 func (s *pageCache) evict() {
 	limitBytes := s.limitBytes.Load()
 	if s.bytes() <= limitBytes || s.pages.Load() <= s.leastBytes() || !s.evicting.TryLock() {
 		return
 	}
 	defer s.evicting.Unlock()
-	s.mu.RLock()
-	shards := s.shards
-	s.mu.RUnlock()
-	goal := limitBytes - min(evictBytes, limitBytes/16)
-	over := func() bool { return s.bytes() > goal && s.pages.Load() > s.leastBytes()/16*15 }
-	for turn := 0; turn < 2*len(shards) && over(); turn++ {
-		s.hand = (s.hand + 1) % len(shards)
-		shards[s.hand].remove(func(_ uint32, p *cachedPage) bool {
-			used := p.used
-			p.used = false
-			return !used && over()
-		})
+	shards, goal := s.all(), limitBytes-min(evictBytes, limitBytes/16)
+	for r := range ranks {
+		over := func() bool {
+			return s.bytes() > goal && s.pages.Load() > s.leastBytes()/16*15 && (r == favoured || s.yieldingBytes(r+1) > 0)
+		}
+		for turn := 0; turn < 2*len(shards) && over(); turn++ {
+			if s.hand[r] = (s.hand[r] + 1) % len(shards); shards[s.hand[r]].ranked() <= r {
+				shards[s.hand[r]].remove(func(_ uint32, p *cachedPage) bool {
+					used := p.used
+					p.used = false
+					return !used && over()
+				})
+			}
+		}
 	}
 }
 
-// set replaces a slot's cached page with a copy of p. The caller holds mu, and evicts afterwards.
+// set replaces a slot's cached page with a copy of p, whose entries may move. The caller holds mu, and evicts afterwards.
 func (b *shardCache) set(slot uint32, p *cachedPage) {
+	if old := b.at(slot); old != nil && p.present && sameBlock(old.entries, p.entries) {
+		b.file(slot, p)
+		return
+	}
+	if p.present {
+		p.entries = b.cache.adopt(p.entries)
+	}
+	b.release(b.file(slot, p))
+}
+
+// file is set for entries that stay where they are. It returns those that the slot had.
+func (b *shardCache) file(slot uint32, p *cachedPage) (replaced entries) {
 	b.pages = reach(b.pages, slot, &b.cache.indexes)
-	old := b.pages[slot]
+	old, grown := b.pages[slot], 0
 	if old == nil {
 		old = new(cachedPage)
 		b.pages[slot], b.count = old, b.count+1
-		b.cache.pages.add(cachedPageBytes)
+		grown = cachedPageBytes
 	}
-	b.cache.pages.add(p.bytes() - old.bytes())
+	replaced, grown = old.entries, grown+p.bytes()-old.bytes()
 	b.cache.history.add(cap(p.past) - cap(old.past))
 	if *old = *p; p.present {
 		old.used = true
 	} else {
 		b.pages[slot], b.count = nil, b.count-1
-		b.cache.pages.add(-cachedPageBytes)
+		grown -= cachedPageBytes
 	}
+	b.sizeBytes += grown
+	b.cache.pages.add(grown)
+	b.cache.byRank[b.ranked()].add(grown)
+	return replaced
 }
 
 // reach makes a table long enough to have a slot, and counts what that takes.
@@ -195,36 +254,47 @@ func (b *shardCache) at(slot uint32) *cachedPage {
 	return b.pages[slot]
 }
 
+// put caches a copy of p's entries.
 func (b *shardCache) put(slot uint32, p cachedPage) {
+	p.entries = b.cache.copyOf(p.entries)
 	b.mu.Lock()
-	b.set(slot, &p)
+	b.release(b.file(slot, &p))
 	b.mu.Unlock()
 	b.cache.evict()
 }
 
 // offer is put, unless the slot has a cached page that is as new.
 func (b *shardCache) offer(slot uint32, p cachedPage) {
-	b.mu.Lock()
-	if old := b.at(slot); old == nil || old.asOf < p.asOf {
-		b.set(slot, &p)
-	}
-	b.mu.Unlock()
+	b.keep(slot, &p)
 	b.cache.evict()
+}
+
+// keep is offer without the eviction. It gives p entries of its own, which the holder of applying may use.
+func (b *shardCache) keep(slot uint32, p *cachedPage) {
+	p.entries = b.cache.copyOf(p.entries)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if old := b.at(slot); old == nil || old.asOf < p.asOf {
+		b.release(b.file(slot, p))
+	} else {
+		b.release(p.entries)
+	}
 }
 
 // remove lets go of the cached pages for which unwanted returns true.
 func (b *shardCache) remove(unwanted func(slot uint32, p *cachedPage) bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for slot := 0; slot < len(b.pages) && b.count > 0; slot++ {
-		if p := b.pages[slot]; p != nil && unwanted(uint32(slot), p) {
-			b.set(uint32(slot), &cachedPage{})
+	b.visit(func(slot uint32, p *cachedPage) bool {
+		if unwanted(slot, p) {
+			b.set(slot, &cachedPage{})
 		}
-	}
+		return true
+	})
 }
 
 // empty lets go of everything.
 func (b *shardCache) empty() {
+	b.records.Store(0)
+	b.pageCount.Store(0)
 	b.remove(func(uint32, *cachedPage) bool { return true })
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -275,7 +345,7 @@ func (b *shardCache) recall(dst entries, slot uint32, after uint64) (_ entries, 
 // each new cached page would push out one that is as good, and cost an allocation.
 func (b *shardCache) admits(slot uint32, sizeBytes int) bool {
 	s := b.cache
-	if s.hasRoom(sizeBytes) {
+	if s.hasRoomAt(b.ranked(), sizeBytes) {
 		return true
 	}
 	now := s.misses.Add(2)
@@ -311,6 +381,9 @@ func (b *shardCache) knows(slot uint32, digest *scheme.Scalar, leafSum uint64) b
 }
 
 func (b *shardCache) noteRead() {
+	if b.reads.Load() < mostCountedReads {
+		b.reads.Add(1)
+	}
 	if b.earnedWrites.Load() < mostEarnedWrites {
 		b.earnedWrites.Add(writesPerRead)
 	}
@@ -348,12 +421,11 @@ func (b *shardCache) pastHorizon(seq uint64) uint64 {
 func (b *shardCache) age(horizon, newestSeq uint64) {
 	b.horizon.Store(horizon)
 	end := b.pastHorizon(newestSeq)
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, p := range b.pages {
-		if p != nil && p.past != nil && p.pastEnd <= end {
+	b.visit(func(_ uint32, p *cachedPage) bool {
+		if p.past != nil && p.pastEnd <= end {
 			b.cache.history.add(-cap(p.past))
 			p.past = nil
 		}
-	}
+		return true
+	})
 }

@@ -1,15 +1,144 @@
 package store
 
-// Caches reports whether memory has nearly all of a shard's pages, or has room for more. It never waits for the disk.
-func (s *Store) Caches(shard uint32) bool {
-	pages := 0
-	s.viewHistory(shard, func(h *history) {
-		if h.newest != nil {
-			pages = h.newest.SlotsUsed()
-		}
-	})
-	b := s.cache.shard(shard)
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.count >= pages-pages/8 || s.cache.hasRoom(largeBytes)
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"github.com/shardroot/shardroot/internal/node/store/rows"
+)
+
+// This file decides whose pages stay in memory. A primary needs a page for every write and every proof, and
+// a backup hardly any. So a node that has the memory for a third of its heads need not read one.
+//
+// Nothing is read ahead. A new primary reads each page once, when a write or a proof first needs it.
+
+// A rank says how soon a shard's cached pages give way.
+type rank int32
+
+const (
+	// stray pages are those of a backup that does not fit. They get what is left, and the busiest a little more.
+	stray rank = iota
+	// A backup whose pages all fit is whole.
+	whole
+	// A shard is favoured if the node leads it, or if it is read about as hard as those are used.
+	favoured
+	ranks
+)
+
+// demand is what is known of a shard's use.
+type demand struct {
+	// reads and writes are counted since the last Lead.
+	reads, writes atomic.Int64
+	// pageCount, records and entryBytes, which is their mean size in a head, are those of its newest step.
+	pageCount, records, entryBytes atomic.Int64
+	// meanReads and meanWrites are for each call of Lead, and for that alone.
+	meanReads, meanWrites float64
 }
+
+const (
+	// Reads beyond mostCountedReads leave the count alone, so that readers do not contend for it.
+	mostCountedReads = 1 << 15
+	// A backup is not favoured for fewer than leastFavouredReads in an epoch.
+	leastFavouredReads = 64
+	// The means follow about meanEpochs.
+	meanEpochs = 4
+)
+
+// headBytes returns about what the shard's pages would take in the cache.
+func (d *demand) headBytes() int64 {
+	return d.records.Load()*d.entryBytes.Load()/20*21 + d.pageCount.Load()*int64(cachedPageBytes+growthBytes/2)
+}
+
+// noteChanges is told of each committed step.
+func (d *demand) noteChanges(v *Version, deltas []*delta) {
+	const usualKeyBytes = 32
+	var count, sizeBytes int64
+	for _, delta := range deltas {
+		for i := range delta.changes {
+			count, sizeBytes = count+1, sizeBytes+int64(rows.EntryBytes+len(delta.changes[i].Key))
+		}
+	}
+	d.pageCount.Store(int64(v.SlotsUsed()))
+	// The records that were there count for no more than a few steps, or rounding would freeze the mean.
+	old := min(d.records.Swap(v.records), 3*count)
+	if d.writes.Add(count); count > 0 {
+		d.entryBytes.Store((old*d.entryBytes.Load() + sizeBytes) / (old + count))
+	} else {
+		d.entryBytes.CompareAndSwap(0, rows.EntryBytes+usualKeyBytes)
+	}
+}
+
+// Lead tells the store, once an epoch and from one goroutine, which shards the node leads. It never waits for the disk.
+func (s *Store) Lead(leads func(shard uint32) bool) {
+	c := &s.cache
+	var led, others []*shardCache
+	var ledBytes int64
+	var ledUses float64
+	for _, b := range c.all() {
+		b.meanReads += (float64(b.reads.Swap(0)) - b.meanReads) / meanEpochs
+		b.meanWrites += (float64(b.writes.Swap(0)) - b.meanWrites) / meanEpochs
+		if leads(b.number) {
+			led, ledBytes, ledUses = append(led, b), ledBytes+b.headBytes(), ledUses+b.meanReads+b.meanWrites
+		} else {
+			others = append(others, b)
+		}
+	}
+	wantedBytes := ledBytes
+	others = slices.DeleteFunc(others, func(b *shardCache) bool {
+		least := max(leastFavouredReads, ledUses/2*float64(b.headBytes())/float64(max(ledBytes, 1)))
+		busy := b.meanReads >= least || b.ranked() == favoured && b.meanReads >= least/4
+		if busy {
+			led, wantedBytes = append(led, b), wantedBytes+b.headBytes()
+		}
+		return busy
+	})
+	c.favouredBytes.Store(wantedBytes)
+	for _, b := range led {
+		s.setRank(b, favoured)
+	}
+	// Those that are whole stay so for as long as they can, unless others are read and they are not.
+	claim := func(b *shardCache) (claim int) {
+		if b.meanReads >= 1 {
+			claim = 2
+		}
+		return claim + int(min(b.ranked(), whole))
+	}
+	slices.SortStableFunc(others, func(a, b *shardCache) int { return cmp.Compare(claim(b), claim(a)) })
+	pendingBytes, indexBytes := s.db.MemoryBytes()
+	limitBytes := c.limitBytes.Load()
+	roomBytes := limitBytes - limitBytes/16 - wantedBytes - pendingBytes - indexBytes - c.indexes.Load()
+	for _, b := range others {
+		if need := b.headBytes(); need <= roomBytes-limitBytes/8 || need <= roomBytes && b.ranked() != stray {
+			roomBytes -= need
+			s.setRank(b, whole)
+		} else {
+			s.setRank(b, stray)
+		}
+	}
+}
+
+func (s *Store) setRank(b *shardCache, r rank) {
+	if b.ranked() != r {
+		b.mu.Lock()
+		s.cache.byRank[b.ranked()].add(-b.sizeBytes)
+		s.cache.byRank[r].add(b.sizeBytes)
+		b.rank.Store(int32(r))
+		b.mu.Unlock()
+	}
+	var set *rows.Set
+	if s.viewHistory(b.number, func(h *history) { set = h.set }); set != nil {
+		set.KeepOffsets(r == favoured && s.cache.keepsOffsets(set.KeepsOffsets()))
+	}
+}
+
+// keepsOffsets reports whether enough of the favoured pages fit for their values' offsets to be worth
+// their memory. It errs on the side of what was so before.
+func (s *pageCache) keepsOffsets(before bool) bool {
+	return s.favouredBytes.Load() <= 2*s.limitBytes.Load() || before && s.favouredBytes.Load() <= 3*s.limitBytes.Load()
+}
+
+func (b *shardCache) ranked() rank { return rank(b.rank.Load()) }
+
+// Caches reports whether the store means to keep a shard's pages in memory. It never waits for the disk.
+func (s *Store) Caches(shard uint32) bool { return s.cache.shard(shard).ranked() != stray }

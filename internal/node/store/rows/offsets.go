@@ -54,6 +54,9 @@ func (s *Set) KeepOffsets(keep bool) {
 	}
 }
 
+// KeepsOffsets returns what KeepOffsets was last told.
+func (s *Set) KeepsOffsets() bool { return s.keepsOffsets.Load() }
+
 // forgetOffsets replaces a table's offsets with nil or retiredOffsets.
 func (db *DB) forgetOffsets(t *table, with *offsets) {
 	o := t.offsets.Swap(with)

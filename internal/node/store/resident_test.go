@@ -1,0 +1,122 @@
+package store
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+func init() { spoilFreed = true }
+
+// A denseStore has six shards, and the memory for the heads of two and a half.
+type denseStore struct {
+	*Store
+	t        *testing.T
+	rng      *rand.Rand
+	versions []*Version
+}
+
+const denseRecords = 12_000
+
+func newDenseStore(t *testing.T) *denseStore {
+	options := testOptions(8, 16, 16, 16)
+	options.MemoryBytes, options.StretchBytes = 4<<20, 4<<20
+	d := &denseStore{Store: openStore(t, vfs.NewMem(), options), t: t, rng: rand.New(rand.NewPCG(1, 2))}
+	for shard := range uint32(6) {
+		d.versions = append(d.versions, seal(t, d.Store, d.Empty(shard, nil, nil), puts(0, denseRecords, []byte("x"))))
+		tidy(t, d.Store)
+	}
+	return d
+}
+
+// epochs writes to every shard and reads from one, and returns by shard how many pages the last epoch took from the disk.
+func (d *denseStore) epochs(count int, firstLed, read uint32, reads int) (misses []int) {
+	for range count {
+		d.Lead(func(shard uint32) bool { return shard-firstLed < 2 })
+		d.Squeeze(-1<<30, 0)
+		misses = nil
+		for shard, v := range d.versions {
+			before := d.Stats().PageReads
+			var writes []wire.Write
+			for range 600 {
+				writes = append(writes, wire.Write{Key: numbered(d.rng.IntN(denseRecords)), Value: binaryValue(d.rng, 8)})
+			}
+			d.versions[shard] = seal(d.t, d.Store, v, writes)
+			for i := 0; uint32(shard) == read && i < reads; i++ {
+				check(d.t, look(d.Store, d.versions[shard], append(numbered(d.rng.IntN(denseRecords/8)), 0)).Err)
+			}
+			misses = append(misses, int(d.Stats().PageReads-before))
+		}
+		tidy(d.t, d.Store)
+	}
+	return misses
+}
+
+func TestTheHeadsOfLedShardsStayInMemory(t *testing.T) {
+	d := newDenseStore(t)
+	for _, firstLed := range []uint32{0, 3} {
+		if got := d.epochs(16, firstLed, 5, 0); got[firstLed]+got[firstLed+1] > 25 || got[2] < 300 {
+			t.Errorf("leading from shard %d, the pages read were %v; want next to none of two, and many of the others", firstLed, got)
+		}
+	}
+	held := d.OutsideBytes()
+	if d.Squeeze(1<<30, 0); held < 2<<20 || d.OutsideBytes() > held/4 {
+		t.Errorf("a squeeze took the memory outside the heap from %d bytes to %d", held, d.OutsideBytes())
+	}
+}
+
+func TestABackupThatIsReadKeepsWhatItServes(t *testing.T) {
+	d := newDenseStore(t)
+	d.epochs(8, 0, 5, 0)
+	d.epochs(6, 0, 5, 2000)
+	before := d.Stats().PageReads
+	for i := range denseRecords / 8 {
+		check(t, look(d.Store, d.versions[5], append(numbered(i), 0)).Err)
+	}
+	if got := d.Stats().PageReads - before; got > 5 || !d.Caches(5) || d.Caches(4) {
+		t.Errorf("it read %d pages; Caches says %v of it, and %v of an unread backup", got, d.Caches(5), d.Caches(4))
+	}
+}
+
+// Freed blocks are spoiled here, so an Apply that used one would give a wrong digest.
+func TestPagesAreEvictedAndMovedUnderAppliesAndReads(t *testing.T) {
+	options := testOptions(8, 16, 16, 16)
+	options.MemoryBytes = 4 << 20
+	s, calm := openStore(t, vfs.NewMem(), options), openStore(t, vfs.NewMem(), testOptions(8, 16, 16, 16))
+	var newest atomic.Pointer[Version]
+	newest.Store(s.Empty(0, nil, nil))
+	var done atomic.Bool
+	var others sync.WaitGroup
+	defer others.Wait()
+	defer done.Store(true)
+	others.Go(func() {
+		for turn := uint32(0); !done.Load(); turn++ {
+			s.cache.shard(0).remove(func(slot uint32, _ *cachedPage) bool { return (slot+turn)%7 == 0 })
+			s.cache.compact()
+		}
+	})
+	others.Go(func() {
+		for i := 0; !done.Load(); i++ {
+			if err := look(s, newest.Load(), numbered(i*7%5000)).Err; err != nil {
+				t.Error(err)
+				return
+			}
+		}
+	})
+	rng, want := rand.New(rand.NewPCG(1, 2)), calm.Empty(0, nil, nil)
+	for range 60 {
+		var writes []wire.Write
+		for range 400 {
+			writes = append(writes, wire.Write{Key: numbered(rng.IntN(5000)), Value: binaryValue(rng, 8)})
+		}
+		newest.Store(seal(t, s, newest.Load(), writes))
+		if want = seal(t, calm, want, writes); !newest.Load().Values().Equal(want.Values()) {
+			t.Fatalf("batch %d has other digests", want.Seq())
+		}
+	}
+}
