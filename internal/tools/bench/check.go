@@ -202,22 +202,44 @@ func (l *ledger) wrongAnswers(lanes []iter.Seq[Op]) (wrong uint64, some []mismat
 	return wrong, some
 }
 
-// addOmissions turns each written key that a range passed over into a read
-// that found it absent.
-func (l *ledger) addOmissions(lanes []iter.Seq[Op]) {
-	var batch []provenRange
-	batchBytes := 0
+// eachRange calls f with each range that was read, and its size in the spool.
+func (l *ledger) eachRange(f func(r provenRange, sizeBytes int)) {
 	l.spool.each(&l.ranges, func(chunk []byte) {
-		for batchBytes += len(chunk); len(chunk) > 0; {
+		for len(chunk) > 0 {
 			var r provenRange
 			rest, err := frame.Next(chunk, &r)
 			if err != nil {
 				l.spool.fail(err)
 				return
 			}
-			batch, chunk = append(batch, r), rest
+			f(r, len(chunk)-len(rest))
+			chunk = rest
 		}
-		if batchBytes >= rangeBatchBytes {
+	})
+}
+
+// spans yields the bounds of all that a run can have met: each key of its lanes, and each range that was read.
+func (l *ledger) spans(lanes []iter.Seq[Op]) iter.Seq2[[]byte, []byte] {
+	return func(yield func(first, last []byte) bool) {
+		for _, lane := range lanes {
+			for op := range lane {
+				if !yield(op.Key, op.Key) {
+					return
+				}
+			}
+		}
+		going := true
+		l.eachRange(func(r provenRange, _ int) { going = going && yield(r.start, r.end) })
+	}
+}
+
+// addOmissions turns each written key that a range passed over into a read
+// that found it absent.
+func (l *ledger) addOmissions(lanes []iter.Seq[Op]) {
+	var batch []provenRange
+	batchBytes := 0
+	l.eachRange(func(r provenRange, sizeBytes int) {
+		if batch, batchBytes = append(batch, r), batchBytes+sizeBytes; batchBytes >= rangeBatchBytes {
 			l.addOmissionsOf(batch, lanes)
 			batch, batchBytes = nil, 0
 		}

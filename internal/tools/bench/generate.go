@@ -87,33 +87,6 @@ func (s *Spec) key(space, n int) []byte {
 	return key
 }
 
-const (
-	// A sorted preload works at sweeps places of each part in turn, to keep all nodes equally busy.
-	sweeps = 1024
-	// It puts up to maxStretch neighbouring records at each turn, so a batch makes whole pages.
-	maxStretch = 1024
-	// preloadLanes divides sweeps, so that one lane sends all of a sweep, in order.
-	preloadLanes = 16
-)
-
-// stretches returns how many turns each sweep has, and how many records it puts in one.
-func (s *Spec) stretches() (turns, records int) {
-	steps := (s.Records-1)/(sweeps*s.Parts) + 1
-	turns = (steps-1)/maxStretch + 1
-	return turns, (steps-1)/turns + 1
-}
-
-// swept returns the place among all keys of a sorted preload's record n. Sweeps go
-// downwards, which leaves pages about as full as random inserts do. Appends would leave
-// them quite full, and the run would begin by splitting every one.
-func (s *Spec) swept(n int, random uint64) uint64 {
-	turns, stretch := s.stretches()
-	steps := turns * stretch
-	stride := math.MaxUint64 / uint64(steps*sweeps*s.Parts)
-	sweep, step := n/stretch%sweeps*s.Parts+s.Part, n/stretch/sweeps*stretch+n%stretch
-	return uint64((sweep+1)*steps-1-step)*stride + random%stride
-}
-
 // within scales a place among all keys down to the same place in a part's range.
 func (s *Spec) within(part int, place uint64) uint64 {
 	width := math.MaxUint64 / uint64(s.Parts)
@@ -165,29 +138,40 @@ type stream struct {
 	id, count      int
 	rate           float64
 	lanes, stretch int
+	skipped        int // turns of every lane
 }
 
-// lanes returns the lanes of a stream. Each operation has randomness of its own, so the
-// lanes do not affect the load.
+// lanes returns the lanes of a stream.
 func (s *Spec) lanes(of stream, op func(r *rand.Rand, n int) Op) []iter.Seq[Op] {
 	lanes := make([]iter.Seq[Op], of.lanes)
 	for lane := range lanes {
-		lanes[lane] = func(yield func(Op) bool) {
-			var source rand.PCG
-			r := rand.New(&source)
-			for first := lane * of.stretch; first < of.count; first += of.lanes * of.stretch {
+		lanes[lane] = s.numbered(of, op, func(yield func(int) bool) {
+			for first := (of.skipped*of.lanes + lane) * of.stretch; first < of.count; first += of.lanes * of.stretch {
 				for n := first; n < min(first+of.stretch, of.count); n++ {
-					source.Seed(mix(s.Seed+uint64(of.id)), mix(uint64(n*s.Parts+s.Part)))
-					next := op(r, n)
-					next.At = time.Duration(float64(n) / of.rate * float64(time.Second))
-					if !yield(next) {
+					if !yield(n) {
 						return
 					}
 				}
 			}
-		}
+		})
 	}
 	return lanes
+}
+
+// numbered returns some operations of a stream. Each has randomness of its own, so the lanes do not affect the load.
+func (s *Spec) numbered(of stream, op func(r *rand.Rand, n int) Op, numbers iter.Seq[int]) iter.Seq[Op] {
+	return func(yield func(Op) bool) {
+		var source rand.PCG
+		r := rand.New(&source)
+		for n := range numbers {
+			source.Seed(mix(s.Seed+uint64(of.id)), mix(uint64(n*s.Parts+s.Part)))
+			next := op(r, n)
+			next.At = time.Duration(float64(n) / of.rate * float64(time.Second))
+			if !yield(next) {
+				return
+			}
+		}
+	}
 }
 
 func (s *Spec) load(write, read func(r *rand.Rand, n int) Op) Load {
@@ -204,9 +188,20 @@ func (s *Spec) loadInRuns(run int, write, read func(r *rand.Rand, n int) Op) Loa
 	start, end := s.bounds()
 	_, stretch := s.stretches()
 	preload := stream{count: s.ownRecords(), rate: cmp.Or(s.PreloadRate, math.Inf(1)) / float64(s.Parts), lanes: preloadLanes, stretch: stretch}
+	put := func(r *rand.Rand, n int) Op { return s.put(r, s.preloaded(n)) }
+	ends := preload
+	ends.skipped = max(0, preload.count/(preloadLanes*stretch)-1)
+	var near func(iter.Seq2[[]byte, []byte]) []iter.Seq[Op]
+	if s.Sorted && !s.OwnRange {
+		near = func(spans iter.Seq2[[]byte, []byte]) []iter.Seq[Op] {
+			return []iter.Seq[Op]{s.numbered(preload, put, s.sweptNear(spans))}
+		}
+	}
 	return Load{
 		Start: start, End: end,
-		Preload:      s.lanes(preload, func(r *rand.Rand, n int) Op { return s.put(r, s.preloaded(n)) }),
+		Preload:      s.lanes(preload, put),
+		PreloadEnds:  s.lanes(ends, put),
+		PreloadNear:  near,
 		Run:          append(paced(1, s.WriteRate, run, write), paced(2, s.ReadRate, 1, read)...),
 		Duration:     s.Duration,
 		PreloadCount: s.ownRecords(),

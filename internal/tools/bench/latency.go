@@ -62,13 +62,24 @@ func (s *snapshot) quantileMS(q float64) float64 {
 	return s.rankMS(uint64(math.Ceil(q * float64(s.succeeded()+s.failed()))))
 }
 
-// latePercent returns how many requests in a hundred failed, or may have taken over limit.
-func (s *snapshot) latePercent(limit time.Duration) float64 {
-	var late uint64
+// A Tally counts requests, and those among them that failed or may have taken over their limit.
+type Tally struct {
+	Count uint64 `json:"count"`
+	Late  uint64 `json:"late"`
+}
+
+func (s *snapshot) tally(limit time.Duration) Tally {
+	t := Tally{Count: s.succeeded() + s.failed()}
 	for _, count := range s[bucketOf(limit):] {
-		late += count
+		t.Late += count
 	}
-	return math.Round(1e5*float64(late)/float64(max(1, s.succeeded()+s.failed()))) / 1e3
+	return t
+}
+
+// latePercent returns how many requests in a hundred were late.
+func (s *snapshot) latePercent(limit time.Duration) float64 {
+	t := s.tally(limit)
+	return math.Round(1e5*float64(t.Late)/float64(max(1, t.Count))) / 1e3
 }
 
 // slowestMS returns the longest latency among the requests that succeeded.

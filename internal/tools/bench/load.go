@@ -42,6 +42,10 @@ type Op struct {
 type Load struct {
 	Preload, Run []iter.Seq[Op]
 	Duration     time.Duration
+	// PreloadEnds, unless nil, has the last few writes of each of Preload's lanes.
+	PreloadEnds []iter.Seq[Op]
+	// PreloadNear, unless nil, returns the preload's writes from the first to the last key of each span, and a few more.
+	PreloadNear func(spans iter.Seq2[[]byte, []byte]) []iter.Seq[Op]
 	// PreloadCount and ReadCount are how many writes the preload has, and reads the run.
 	PreloadCount, ReadCount int
 	// Distinct says that the preload puts each key once, so that its outcomes need no record.

@@ -17,10 +17,11 @@ const (
 	timings
 )
 
-// The service limits for the p99 of acks and of latestReads.
+// The service limits for the p99 of acks, of latestReads, and of the other reads.
 const (
-	ackLimit  = 3 * time.Second
-	readLimit = 25 * time.Millisecond
+	ackLimit      = 3 * time.Second
+	readLimit     = 25 * time.Millisecond
+	longReadLimit = 100 * time.Millisecond
 )
 
 // A meter counts what happens, concurrently.
@@ -68,6 +69,16 @@ type Figures struct {
 	RefusedReads     uint64  `json:"refused_reads"`
 	UnknownWrites    uint64  `json:"unknown_writes"`
 	WrongAnswers     uint64  `json:"wrong_answers"`
+	// Timed adds up over parts and intervals, and so says exactly whether any of their sums kept the limits.
+	Timed Timed `json:"timed"`
+}
+
+// Timed has a Tally for each kind of request that has a limit.
+type Timed struct {
+	Acks     Tally `json:"acks"`
+	Reads    Tally `json:"reads"`
+	OldReads Tally `json:"old_reads"`
+	Ranges   Tally `json:"ranges"`
 }
 
 func (r *reading) since(earlier *reading, elapsed time.Duration) Figures {
@@ -88,6 +99,10 @@ func (r *reading) since(earlier *reading, elapsed time.Duration) Figures {
 		LateAcksPercent: l[acks].latePercent(ackLimit), LateReadsPercent: l[latestReads].latePercent(readLimit),
 		Refused: l[acks].failed() + refusedReads, RefusedReads: refusedReads,
 		UnknownWrites: r.unknown - earlier.unknown, WrongAnswers: r.wrong - earlier.wrong,
+		Timed: Timed{
+			Acks: l[acks].tally(ackLimit), Reads: l[latestReads].tally(readLimit),
+			OldReads: l[oldReads].tally(longReadLimit), Ranges: l[rangeReads].tally(longReadLimit),
+		},
 	}
 }
 

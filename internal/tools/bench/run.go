@@ -128,6 +128,9 @@ func (r *runner) wrongAnswers(load Load) (uint64, []mismatch) {
 	if !load.Distinct || r.options.SkipPreload && !r.options.Untouched {
 		return r.ledger.wrongAnswers(slices.Concat(load.Preload, load.Run))
 	}
+	if load.PreloadNear != nil {
+		load.Preload = load.PreloadNear(r.ledger.spans(load.Run))
+	}
 	r.ledger.addPreload(load.Preload, r.first.Load())
 	return r.ledger.wrongAnswers(load.Run)
 }
@@ -149,10 +152,12 @@ func eachLane(lanes []iter.Seq[Op], f func(iter.Seq[Op])) {
 
 // prepare does everything that comes between the preload and the first request.
 func (r *runner) prepare(ctx context.Context, load Load) (servers, error) {
-	// Going through a large preload can take longer than connectAhead.
+	// Going through a large trace's preload can take longer than connectAhead.
 	assumed := r.options.SkipPreload && r.options.Untouched
 	var preloadEnds []client.Write
-	if assumed {
+	if assumed && load.PreloadEnds != nil {
+		preloadEnds = lastWrites(load.PreloadEnds)
+	} else if assumed {
 		preloadEnds = lastWrites(load.Preload)
 	}
 	// Connections that were made long before the start would be closed as idle.
