@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/crypto/ceremony"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/verify"
@@ -36,22 +37,22 @@ func ceremonyCommand(a *app) *cobra.Command {
 
 func contributeCommand(a *app) *cobra.Command {
 	var (
-		dir, registry, party string
-		shards, slots        int
+		dir, name, party       string
+		shards, numbers, slots int
 	)
 	cmd := &cobra.Command{
 		Use:   "contribute --registry NAME --shards N --slots N --party NAME --out DIR",
 		Short: "Make one party's key from secrets that are never stored",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if registry == "" || dir == "" || shards == 0 || slots == 0 || party == "" {
+			if name == "" || dir == "" || shards == 0 || slots == 0 || party == "" {
 				return usageErrorf("give --registry, --shards, --slots, --party and --out")
 			}
-			shape, err := scheme.ShapeFor(shards, slots)
+			shape, err := registry.ShapeFor(shards, numbers, slots)
 			if err := errors.Join(err, ceremony.CheckName(party)); err != nil {
 				return withCode(exitUsage, err)
 			}
-			params := scheme.Params{ID: ceremony.RegistryID(registry), Shape: shape}
+			params := scheme.Params{ID: ceremony.RegistryID(name), Shape: shape}
 			progress := a.progress("Making slices")
 			key, err := ceremony.Contribute(cmd.Context(), vfs.Default, dir, params, party, progress.set)
 			progress.clear()
@@ -59,8 +60,9 @@ func contributeCommand(a *app) *cobra.Command {
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&registry, "registry", "", "the registry's `name`, which all parties agree on and no other registry has")
+	flags.StringVar(&name, "registry", "", "the registry's `name`, which all parties agree on and no other registry has")
 	flags.IntVar(&shards, "shards", 0, "how many shards the registry starts with; all parties give the same")
+	flags.IntVar(&numbers, "shard-numbers", 0, shardNumbersHelp+"; all parties give the same")
 	flags.IntVar(&slots, "slots", 0, "how many slots each shard has; all parties give the same")
 	flags.StringVar(&party, "party", "", "this party's `name`")
 	flags.StringVar(&dir, "out", "", "the `folder` to write")

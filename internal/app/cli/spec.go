@@ -14,6 +14,8 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
+const shardNumbersHelp = "shards that the opening key has room for, for good (default: 1.5 to 8 times --shards)"
+
 // specFlags are the choices for a new registry that init and dev share.
 type specFlags struct {
 	registry.Spec
@@ -22,6 +24,7 @@ type specFlags struct {
 
 func (s *specFlags) add(flags *pflag.FlagSet, defaults registry.Spec) {
 	flags.IntVar(&s.Shards, "shards", defaults.Shards, "shards at the start; the opening key has room for more")
+	flags.IntVar(&s.ShardNumbers, "shard-numbers", 0, shardNumbersHelp)
 	flags.IntVar(&s.Slots, "slots", defaults.Slots, "pages that one shard can have")
 	flags.IntVar(&s.PageRecords, "page-records", defaults.PageRecords, "records in a page before it splits")
 	flags.Uint64Var(&s.WindowEpochs, "window", defaults.WindowEpochs, "past `epochs` that stay provable")

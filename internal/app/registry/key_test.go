@@ -30,3 +30,22 @@ func TestFiveMachinesAreDealtThreeCopiesOfTheOpeningKey(t *testing.T) {
 		t.Errorf("there are %d slices, and a machine has %d", len(copies), most)
 	}
 }
+
+func TestAFounderChoosesTheShardNumbers(t *testing.T) {
+	spec := smallSpec()
+	for _, spec.ShardNumbers = range []int{-1, spec.Shards - 1, maxShardNumbers + 1} {
+		if spec.Validate() == nil {
+			t.Errorf("%d numbers for %d shards were accepted", spec.ShardNumbers, spec.Shards)
+		}
+	}
+	for numbers := 1; numbers <= maxShardNumbers; numbers++ {
+		shape, err := ShapeFor(1, numbers, 16)
+		if got := shape.Shards(); err != nil || shape.Validate() != nil || got < numbers || got > min(numbers*5/4+16, maxShardNumbers) {
+			t.Fatalf("%d numbers got the shape %v (%v)", numbers, shape, err)
+		}
+	}
+	spec.ShardNumbers = 320
+	if key, err := Create(t.Context(), t.TempDir(), spec, nil); err != nil || key.Params().Shards() != 320 {
+		t.Errorf("got the key %v (%v), want one of 320 numbers", key, err)
+	}
+}

@@ -66,6 +66,8 @@ type Spec struct {
 
 	// Sample, unless nil, holds keys from which the shards' ranges are drawn.
 	Sample [][]byte `json:"-"`
+	// ShardNumbers, unless 0, is how many shards the opening key must have room for.
+	ShardNumbers int `json:"-"`
 	// Key, unless nil, is the opening key to use, in place of a new one.
 	Key *ceremony.Key `json:"-"`
 }
@@ -99,6 +101,19 @@ func (s *Spec) Validate() error {
 	return err
 }
 
+// ShapeFor returns the shape of a new opening key for a registry that starts with so many
+// shards. It has at least so many shard numbers, or the usual spare ones if that is 0.
+func ShapeFor(shards, numbers, slots int) (scheme.Shape, error) {
+	shape, err := scheme.ShapeFor(shards, slots)
+	switch {
+	case err != nil || numbers == 0:
+		return shape, err
+	case numbers < shards || numbers > maxShardNumbers:
+		return scheme.Shape{}, fmt.Errorf("a registry of %d shards has %[1]d to %d shard numbers, not %d", shards, maxShardNumbers, numbers)
+	}
+	return shape.WithShards(numbers)
+}
+
 // A plan is everything about a new registry that needs no key.
 type plan struct {
 	shape   scheme.Shape
@@ -113,13 +128,14 @@ func (s *Spec) plan() (*plan, error) {
 	case s.Scaling.SplitWrites < 0 || s.Scaling.MirrorReads < 0 || s.Scaling.ReplaceAfter < 0:
 		return nil, errors.New("the thresholds for splits, mirrors and replacing nodes cannot be negative")
 	}
-	shape, err := scheme.ShapeFor(s.Shards, s.Slots)
+	shape, err := ShapeFor(s.Shards, s.ShardNumbers, s.Slots)
 	if err != nil {
 		return nil, err
 	}
 	if s.Key != nil {
-		if shape = s.Key.Manifest.Params.Shape; shape.Shards() < s.Shards || shape.Slots() < s.Slots {
-			return nil, fmt.Errorf("the opening key has room for %d shards of %d slots, not %d of %d", shape.Shards(), shape.Slots(), s.Shards, s.Slots)
+		wanted := max(s.Shards, s.ShardNumbers)
+		if shape = s.Key.Manifest.Params.Shape; shape.Shards() < wanted || shape.Slots() < s.Slots {
+			return nil, fmt.Errorf("the opening key has room for %d shards of %d slots, not %d of %d", shape.Shards(), shape.Slots(), wanted, s.Slots)
 		}
 	}
 	if shape.Shards() > maxShardNumbers {

@@ -43,6 +43,15 @@ func ShapeFor(shards, slots int) (Shape, error) {
 	return Shape{Top: radicesFor(numbers, MaxRadix), Lower: radicesFor(slots, cheapRadix)}, nil
 }
 
+// WithShards returns s with at least so many shard numbers, and few more.
+func (s Shape) WithShards(numbers int) (Shape, error) {
+	const most = MaxRadix * MaxRadix * MaxRadix * MaxRadix
+	if numbers < 1 || numbers > most {
+		return Shape{}, fmt.Errorf("a shape has 1 to %d shard numbers, not %d", most, numbers)
+	}
+	return Shape{Top: radicesFor(numbers, MaxRadix), Lower: s.Lower}, nil
+}
+
 // radicesFor returns the fewest radices, none above limit, whose product is at
 // least n. It keeps the last of them at cheapRadix where it can.
 func radicesFor(n, limit int) []int {
