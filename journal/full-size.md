@@ -75,3 +75,9 @@ At 10 million records, three one-core machines with a node and a sealer each kep
 
 Both runs also killed the leading sealer, and `bench` saw no root gap over 3 s. In two of its four runs, one of them without a fault, the recorder saw a gap of 7 to 9 s; we did not find out why. During the first, one machine was really lost. Its 105 shards were
 copied anew in under five minutes, in which 6 to 25% of the acknowledgements were late.
+
+## Questions for real machines
+
+1. Do the scripts work as written, with the real key? Where does a one-core machine's time go in the preload and under the load, and how unequal are such machines?
+   Eight nodes at full density can tell.
+2. Do 24 nodes keep the limits at a tenth of the load, with the faster store, and what do the faults cost?

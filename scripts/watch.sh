@@ -6,6 +6,11 @@
 #
 # With LIMIT_BYTES, a node's files are dropped from the kernel's cache whenever that
 # and the node together hold more. Unlike a control group, this needs no privileges.
+#
+#   scripts/watch.sh --machine FOLDER
+#
+# That takes a fifth of a core for 5 GB of files. This form costs next to nothing, so it can share a
+# server's only core. Every 5 s it prints the machine's counters, and the sums of the nodes in FOLDER.
 set -uo pipefail
 
 sample() {
@@ -27,6 +32,26 @@ sample() {
 	fi
 }
 
+sample_machine() {
+	local pid files=() stores=("$1"/node-*/data/pages)
+	for pid in $(pgrep -f -- " node --dir $1/node-"); do files+=("/proc/$pid"/{stat,status,io}); done
+	awk -v machine="$HOSTNAME:$1" -v time="$EPOCHREALTIME" -v free="$(($(stat -fc '%a * %S' "${stores[0]}/" 2>/dev/null) + 0))" '
+		$1 == "cpu" { stolen = $9; busy = $2 + $3 + $4 + $7 + $8; ticks = busy + stolen + $5 + $6 }
+		FILENAME == "/proc/net/dev" && $1 != "lo:" && $10 + 0 > sent { sent = $10 }
+		FILENAME ~ /[0-9]\/stat$/ { nodes++; used += $14 + $15 }
+		{ sum[$1] += $2 }
+		END {
+			printf "{\"machine\":\"%s\",\"time\":%.1f,\"nodes\":%d,\"ticks\":%.0f,\"busy_ticks\":%.0f,", machine, time, nodes, ticks, busy
+			printf "\"stolen_ticks\":%.0f,\"node_ticks\":%.0f,\"resident_bytes\":%.0f,", stolen, used, sum["VmRSS:"] * 1024
+			printf "\"read_bytes\":%.0f,\"written_bytes\":%.0f,", sum["read_bytes:"], sum["write_bytes:"]
+			printf "\"sent_bytes\":%.0f,\"free_disk_bytes\":%.0f}\n", sent, free
+		}' /proc/stat /proc/net/dev "${files[@]}" 2>/dev/null
+}
+
+if [ "$1" = --machine ]; then
+	while sleep 5; do sample_machine "$2"; done
+	exit
+fi
 while sleep 1; do
 	for folder; do sample "$folder"; done
 done
