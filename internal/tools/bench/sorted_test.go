@@ -28,7 +28,7 @@ func TestASortedPreloadIsFoundFromItsKeys(t *testing.T) {
 			{slices.Concat(spec.Prefix, []byte{0xff}), nil}, {[]byte("m/\xfe"), []byte("n")},
 		} {
 			found, want := map[string]Op{}, 0
-			near := opsOf(load.PreloadNear(func(yield func(_, _ []byte) bool) { _ = yield(span[0], span[1]) && yield(span[0], span[1]) }))
+			near := opsOf(load.PreloadNear(func(yield func(_, _ []byte) bool) { _ = yield(span[0], span[1]) && yield(one, one) }))
 			for _, op := range near {
 				found[string(op.Key)] = op
 			}
@@ -39,7 +39,7 @@ func TestASortedPreloadIsFoundFromItsKeys(t *testing.T) {
 					}
 				}
 			}
-			if len(near) > want+2 {
+			if len(near) > want+3 {
 				t.Errorf("%d records: found %d in %x, which has %d", spec.Records, len(near), span, want)
 			}
 		}
