@@ -125,6 +125,11 @@ func storeProjective(z *[3][lanes]fp.Element, x *projective)
 //go:noescape
 func negateProjective(z *projective)
 
+// takeProjective sets the bits of z that mask has to x's.
+//
+//go:noescape
+func takeProjective(z *projective, x *projective, mask *uint64)
+
 // doubleProjective doubles z.
 //
 //go:noescape

@@ -20,6 +20,7 @@ type secretGroup[P any] interface {
 	Double(p *P)
 	Add(p, q *P) // q is not p
 	Negate(p *P)
+	Take(p, q *P, mask *uint64) // sets p to q if mask is all ones, and leaves it if that is 0
 }
 
 // A secretLadder is the memory of one multiplication.
@@ -27,6 +28,7 @@ type secretLadder[P any] struct {
 	// Each table has a point times 0 to 8. The caller sets the first two entries.
 	tables               [2][1<<(secretDigitBits-1) + 1]P
 	sum, picked, negated P
+	mask                 uint64
 }
 
 // secretDigits writes a signed integer in base 16, with digits from -8 to 8, the lowest first.
@@ -60,32 +62,26 @@ func (l *secretLadder[P]) run(g secretGroup[P], digits ...[]int8) {
 	}
 }
 
-func wordsOf[P any](p *P) []uint64 {
-	return unsafe.Slice((*uint64)(unsafe.Pointer(p)), unsafe.Sizeof(*p)/8)
+// takeWords is a secretGroup's Take.
+func takeWords[P any](p, q *P, mask *uint64) {
+	words := func(p *P) []uint64 { return unsafe.Slice((*uint64)(unsafe.Pointer(p)), unsafe.Sizeof(*p)/8) }
+	for w, other := range words(q) {
+		words(p)[w] ^= (words(p)[w] ^ other) & *mask
+	}
 }
 
 // pick sets picked to the point of table t times digit.
 func (l *secretLadder[P]) pick(g secretGroup[P], t int, digit int8) {
 	negative := uint64(int64(digit) >> 63)
 	size := (uint64(int64(digit)) ^ negative) - negative
-	picked := wordsOf(&l.picked)
-	entry := func(i uint64) (words []uint64, mask uint64) {
-		return wordsOf(&l.tables[t][i])[:len(picked)], -(((size ^ i) - 1) >> 63)
+	l.picked = l.tables[t][0]
+	for i := uint64(1); i < uint64(len(l.tables[t])); i++ {
+		l.mask = -(((size ^ i) - 1) >> 63)
+		g.Take(&l.picked, &l.tables[t][i], &l.mask)
 	}
-	clear(picked)
-	for i := uint64(0); i < uint64(len(l.tables[t])); i += 3 {
-		a, isA := entry(i)
-		b, isB := entry(i + 1)
-		c, isC := entry(i + 2)
-		for w := range picked {
-			picked[w] |= a[w]&isA | b[w]&isB | c[w]&isC
-		}
-	}
-	l.negated = l.picked
+	l.negated, l.mask = l.picked, negative
 	g.Negate(&l.negated)
-	for w, other := range wordsOf(&l.negated)[:len(picked)] {
-		picked[w] ^= (picked[w] ^ other) & negative
-	}
+	g.Take(&l.picked, &l.negated, &l.mask)
 }
 
 // A homogeneous is the point (x/z, y/z).
@@ -104,6 +100,8 @@ type secretField[E any] interface {
 type completeFormulas[E any] struct{ secretField[E] }
 
 func (f completeFormulas[E]) Negate(p *homogeneous[E]) { p.y = f.minus(*new(E), p.y) }
+
+func (completeFormulas[E]) Take(p, q *homogeneous[E], mask *uint64) { takeWords(p, q, mask) }
 
 func (f completeFormulas[E]) twice(a E) E { return f.plus(a, a) }
 

@@ -18,6 +18,8 @@ func (vectorFormulas) Double(p *projective) { doubleProjective(p) }
 func (vectorFormulas) Add(p, q *projective) { addProjective(p, q) }
 func (vectorFormulas) Negate(p *projective) { negateProjective(p) }
 
+func (vectorFormulas) Take(p, q *projective, mask *uint64) { takeProjective(p, q, mask) }
+
 func vectorScaler(out []homogeneous[limbs], points, rotated []Point, a, b []int8) {
 	l := new(secretLadder[projective])
 	var pool [1 + lanes]Point

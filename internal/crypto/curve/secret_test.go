@@ -66,6 +66,10 @@ func (g wrappingIntegers) note(step ...any) { *g.steps = append(*g.steps, fmt.Sp
 func (g wrappingIntegers) Double(p *uint64) { *p *= 2; g.note("double", p) }
 func (g wrappingIntegers) Add(p, q *uint64) { *p += *q; g.note("add", p, q) }
 func (g wrappingIntegers) Negate(p *uint64) { *p = -*p; g.note("negate", p) }
+func (g wrappingIntegers) Take(p, q, mask *uint64) {
+	takeWords(p, q, mask)
+	g.note("take", p, q, mask)
+}
 
 func TestEverySecretTakesTheSameSteps(t *testing.T) {
 	l := new(secretLadder[uint64])

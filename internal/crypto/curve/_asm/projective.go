@@ -8,6 +8,7 @@ var projectiveKernels = []kernel{
 	{"loadProjective", []string{"z *projective", "pool *Point", "refs *[lanes]ref"}, "sets z to the points that refs name.", loadProjective},
 	{"storeProjective", []string{"z *[3][lanes]fp.Element", "x *projective"}, "sets z to a multiple of x's coordinates.", storeProjective},
 	{"negateProjective", []string{"z *projective"}, "negates z.", negateProjective},
+	{"takeProjective", []string{"z *projective", "x *projective", "mask *uint64"}, "sets the bits of z that mask has to x's.", takeProjective},
 	{"doubleProjective", []string{"z *projective"}, "doubles z.", doubleProjective},
 	{"addProjective", []string{"z *projective", "x *projective"}, "adds x, which must not be z, to z.", addProjective},
 }
@@ -95,4 +96,12 @@ func addProjective(p *program) {
 	y3 := p.sumOfProducts(more, less, bxz, xx3)
 	p.nextStage()
 	p.setCoordinates(p.sumOfProducts(xy, less, p.negated(yz), bxz), y3, p.sumOfProducts(more, yz, xx3, xy))
+}
+
+func takeProjective(p *program) {
+	mask := p.and(p.constant(1<<64-1), p.input(param(2).String(), true))
+	for at := 0; at < len(projectiveBounds)*elementBytes; at += vectorBytes {
+		z := p.load(param(0).plus(at))
+		p.storeVector(param(0).plus(at), p.xor(z, p.and(mask, p.xor(z, p.load(param(1).plus(at))))))
+	}
 }
