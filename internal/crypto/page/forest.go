@@ -78,11 +78,8 @@ func (f *Forest) AddCell(c *Cell) {
 		f.next.newFrom = f.Cells()
 	}
 	f.next.newTo = f.Cells() + 1
-	if i := f.grow(1); cellFixedBytes+len(c.Key)+len(c.Lo)+len(c.Hi) > maxMessageBytes {
-		f.nodes[i] = c.Hash()
-	} else {
-		f.messages.add(f.nodes, i, len(c.appendInput(f.messages.next())))
-	}
+	i := f.grow(1)
+	f.messages.addCell(f.nodes, i, c)
 }
 
 // EndPage makes a page of the cells added since the last call, at least one.

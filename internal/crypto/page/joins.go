@@ -91,12 +91,12 @@ func (j *joiner) hash(t Tree) {
 			for joins := tree.joins[starts[tree.firstBough]:starts[tree.endBough]]; len(joins) > 0; {
 				taken := place(j.waiting[n:], joins, tree.offset)
 				if joins, n = joins[taken:], n+taken; n == lanes {
-					j.run(t, n)
+					runJoins(t, &j.waiting, n)
 					n = 0
 				}
 			}
 		}
-		j.run(t, n)
+		runJoins(t, &j.waiting, n)
 	}
 	for _, large := range j.large {
 		from, to := large[0], large[1]
@@ -119,23 +119,23 @@ func place(to []join, from [][3]uint16, offset int) int {
 // minJoinLanes is the fewest joins for which a call of joinLanes beats joinTwo.
 const minJoinLanes = 10
 
-// run does the first n waiting joins. A kernel's idle lanes repeat one of them.
-func (j *joiner) run(t Tree, n int) {
+// runJoins does the first n waiting joins. A kernel's idle lanes repeat one of them.
+func runJoins(t Tree, waiting *[lanes]join, n int) {
 	switch {
 	case haveLanes && (n >= minJoinLanes || n >= minLanes && !haveSHA):
 		for i := n; i < lanes; i++ {
-			j.waiting[i] = j.waiting[0]
+			waiting[i] = waiting[0]
 		}
-		joinLanes(&t[0], &j.waiting)
+		joinLanes(&t[0], waiting)
 	case haveSHA:
 		if n%2 != 0 {
-			j.waiting[n] = j.waiting[0]
+			waiting[n] = waiting[0]
 		}
 		for i := 0; i < n; i += 2 {
-			joinTwo(&t[0], (*[2]join)(j.waiting[i:]))
+			joinTwo(&t[0], (*[2]join)(waiting[i:]))
 		}
 	default:
-		for _, w := range j.waiting[:n] {
+		for _, w := range waiting[:n] {
 			t[w.node/HashBytes] = Join(t[w.left/HashBytes], t[w.right/HashBytes])
 		}
 	}

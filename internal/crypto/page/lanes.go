@@ -37,6 +37,15 @@ func (b *laneGroup) add(t Tree, index, length int) {
 	}
 }
 
+// addCell is add for a cell's input, which may be too long for a lane.
+func (b *laneGroup) addCell(t Tree, index int, c *Cell) {
+	if cellFixedBytes+len(c.Key)+len(c.Lo)+len(c.Hi) > maxMessageBytes {
+		t[index] = c.Hash()
+	} else {
+		b.add(t, index, len(c.appendInput(b.next())))
+	}
+}
+
 func (b *laneGroup) flush(t Tree) {
 	n := b.n
 	b.n = 0

@@ -51,7 +51,7 @@ func (s *shard) must(err error) {
 
 // offer applies a batch, and returns what a member attests of it.
 func (s *shard) offer(writes []wire.Write, parts []wire.Txn, primary bool) *wire.Offers {
-	v, applied, err := s.store.ApplyBefore(s.version, s.version.Seq()+1, writes, parts)
+	v, applied, err := s.store.ApplyWith(new(store.Aids), s.version, s.version.Seq()+1, writes, parts)
 	s.must(err)
 	trial, err := s.store.Try(v, parts)
 	s.must(err)

@@ -3,10 +3,12 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"math/bits"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/sys/prefetch"
@@ -21,8 +23,36 @@ func (s *Store) Apply(v *Version, seq uint64, writes []wire.Write) (*Version, []
 	return s.apply(v, seq, writes, manner{visitsFrom: len(writes)})
 }
 
-// A manner is what transactions change about an Apply.
+// Aids are what a replica is given to apply a batch with, and what it makes for the others.
+type Aids struct {
+	// Given is another replica's Extract, or nil. One that does not fit is not used, and sets Refused.
+	Given   []byte
+	Refused bool
+	// Extract and Brief are made if they are wanted.
+	WantsExtract, WantsBrief bool
+	Extract, Brief           []byte
+}
+
+// ApplyWith is Apply with aids, for a batch that may have parts. It splits and merges the pages that
+// those would write, since Take does not. Otherwise pages that only transactions write would grow for ever.
+func (s *Store) ApplyWith(aids *Aids, v *Version, seq uint64, writes []wire.Write, parts []wire.Txn) (*Version, []bool, error) {
+	how, all := manner{visitsFrom: len(writes), aids: aids, makesExtract: aids.WantsExtract}, withVisits(writes, parts)
+	if !how.makesExtract {
+		how.given.rest = aids.Given
+	}
+	next, applied, err := s.apply(v, seq, all, how)
+	if aids.Refused = errors.Is(err, errBadExtract); aids.Refused {
+		how.given.rest = nil
+		return s.apply(v, seq, all, how)
+	}
+	return next, applied, err
+}
+
+// A manner is what transactions and aids change about an Apply.
 type manner struct {
+	aids         *Aids // or nil
+	given        fieldReader
+	makesExtract bool
 	// The writes from visitsFrom on are visits. One changes no record, but has its page split or merged if that is due.
 	visitsFrom int
 	// keepsFences says that no page is split or merged, so that a write moves its own page's slot and no other.
@@ -54,7 +84,12 @@ func (s *Store) apply(v *Version, seq uint64, writes []wire.Write, how manner) (
 	if err != nil {
 		return nil, nil, err
 	}
-	next.totals = b.totals
+	if next.totals = b.totals; how.makesExtract {
+		how.aids.Extract = slices.Clone(b.extractor.out)
+	}
+	if how.aids != nil && how.aids.WantsBrief {
+		how.aids.Brief = b.encodeBrief()
+	}
 	next.top = newLayer(v.shard, &delta{seq: seq, below: v.top, changes: b.changes, garbageBytes: b.garbageBytes})
 	return next, b.applied, nil
 }
@@ -74,6 +109,9 @@ type application struct {
 	changes      []rows.Change
 	garbageBytes int64
 	totals
+	// These are for the brief. rearranged has the drafts if the directory has changed.
+	replacedBytes int64
+	rearranged    []draft
 
 	nextPage prefetch.Trickle
 	scratch
@@ -88,9 +126,17 @@ type scratch struct {
 	pages           []wire.PageInfo
 	// read and edited hold a page that is not cached, before and after its writes.
 	read, edited entries
+
+	extractor    extractor
+	sparse       *page.Sparse // gets the pages of the given extract
+	patched      []patchedCells
+	givenPatches []page.Patch
+	deciders     []uint32 // as in brief.changes
 }
 
-var applications = spare.List[application]{New: func() *application { return &application{scratch: scratch{hasher: newHasher(), checker: newHasher()}} }}
+var applications = spare.List[application]{New: func() *application {
+	return &application{scratch: scratch{hasher: newHasher(), checker: newHasher(), sparse: new(page.Sparse)}}
+}}
 
 func (s *Store) newApplication(v *Version, seq uint64) *application {
 	b := applications.Get()
@@ -108,7 +154,13 @@ func (b *application) end() {
 	clear(b.dirty[:min(len(b.dirty)+groupPages, cap(b.dirty))])
 	clear(b.pages)
 	clear(b.fresh)
-	*b = application{scratch: scratch{b.hasher, b.checker, b.dirty[:0], b.fresh[:0], b.pages[:0], b.read, b.edited}}
+	clear(b.patched[:cap(b.patched)])
+	x := &b.extractor
+	if x.out, x.noted, x.patches, x.encoded = x.out[:0], x.noted[:0], x.patches[:0], x.encoded[:0]; cap(x.out) > groupBytes {
+		x.out = nil
+	}
+	b.dirty, b.fresh, b.pages, b.deciders = b.dirty[:0], b.fresh[:0], b.pages[:0], b.deciders[:0]
+	*b = application{scratch: b.scratch}
 	applications.Put(b)
 }
 
@@ -149,50 +201,102 @@ func (b *application) editGroup(g *pageGroup) error {
 	b.cache.mu.Unlock()
 	for _, i := range g.pages[:g.n] {
 		b.dirty = append(b.dirty, newDraft(v, i))
+		b.dirty[len(b.dirty)-1].extract = b.given.page()
 	}
 	fetched := b.dirty[first:]
 	b.dirty = b.dirty[:first]
 	b.hasher.Reset()
+	b.sparse.Reset()
+	extracted := make([]uint32, 0, groupPages) // the slots that b.sparse has
+	var refusal error
 	err := b.fetch(fetched, func(k int, d *draft) {
-		before := d.digest
-		if !b.edit(d, g.orders[k]) {
-			return
+		changed := false
+		if d.present || d.extract == nil {
+			d.extract, changed = nil, b.editWhole(d, g.orders[k])
+		} else if refusal == nil {
+			d.tree, extracted = len(extracted), append(extracted, d.slot)
+			changed, refusal = b.editExtracted(d, g.orders[k])
 		}
-		b.nextPage.Step()
-		d.hashed = b.keepsFences || int(d.count) <= b.store.pageRecords || v.dir.len() == b.store.params.Slots()
-		if d.hashed {
-			b.cache.sizes.note(d.slot, len(d.entries))
-			b.hasher.Add(d.slot, v.dir.fence(d.from), v.dir.fence(d.to), d.entries)
-			if d.present && page.WorthACrown(int(d.count)) {
-				if d.crown == nil {
-					d.crown = new(page.Crown)
-				}
-				b.hasher.Forest.Crown(d.crown, &before)
-			}
-		} else if !d.present {
-			d.entries, d.present = slices.Clone(d.entries), true
+		if changed {
+			b.dirty = append(b.dirty, *d)
 		}
-		b.dirty = append(b.dirty, *d)
 	})
-	if err != nil {
+	if b.given.failed {
+		refusal = errBadExtract
+	}
+	if err = cmp.Or(err, refusal); err != nil {
 		return err
 	}
+	oldAndNew := b.sparse.Digests(&b.store.params, v.shard)
+	for n, slot := range extracted {
+		if oldAndNew[2*n] != v.values.Get(slot) {
+			return errBadExtract
+		}
+	}
 	digests := b.hasher.Digests(&b.store.params, v.shard)
+	b.extractor.endGroup(b.hasher.Forest)
 	b.cache.mu.Lock()
 	defer b.cache.mu.Unlock()
 	b.hasher.GiveLeaves()
-	for k, n := first, 0; k < len(b.dirty); k++ {
-		if d := &b.dirty[k]; d.hashed {
-			if d.digest = digests[n]; d.present {
-				b.cache.set(d.slot, &d.cachedPage)
-			} else {
-				d.entries = nil
-				b.cache.remember(d.slot, &d.digest, b.hasher.Sums[n])
-			}
-			n++
+	for k := first; k < len(b.dirty); k++ {
+		switch d := &b.dirty[k]; {
+		case d.extract != nil:
+			d.digest, d.extract = oldAndNew[2*d.tree+1], nil
+		case d.hashed && d.present:
+			d.digest = digests[d.tree]
+			b.cache.set(d.slot, &d.cachedPage)
+		case d.hashed:
+			d.digest, d.entries = digests[d.tree], nil
+			b.cache.remember(d.slot, &d.digest, b.hasher.Sums[d.tree])
 		}
 	}
 	return nil
+}
+
+// editWhole is edit for a page that this replica has itself. It gives the new page to the hasher, unless it may be split.
+func (b *application) editWhole(d *draft, order []int32) (changed bool) {
+	before, first := d.digest, len(b.changes)
+	patched := b.makesExtract && b.notePatches(d, order)
+	changed = b.edit(d, order)
+	b.nextPage.Step()
+	d.hashed, d.tree = b.keepsItsFences(d), len(b.hasher.Sums)
+	if patched = patched && d.hashed && d.count > 0 && len(d.entries) < largeBytes; b.makesExtract {
+		b.endPatches(patched, b.changes[first:])
+	}
+	if !changed && !patched {
+		return false
+	}
+	if !d.hashed {
+		if !d.present {
+			d.entries, d.present = slices.Clone(d.entries), true
+		}
+		return true
+	}
+	b.cache.sizes.note(d.slot, len(d.entries))
+	b.hasher.Add(d.slot, b.from.dir.fence(d.from), b.from.dir.fence(d.to), d.entries)
+	if changed && d.present && page.WorthACrown(int(d.count)) {
+		if d.crown == nil {
+			d.crown = new(page.Crown)
+		}
+		if patched && !b.changesEveryPatch(order, b.changes[first:]) {
+			before = scheme.Scalar{} // The old crown would leave the subtrees beside that patch unmade.
+		}
+		b.hasher.Forest.Crown(d.crown, &before)
+	}
+	return changed
+}
+
+// changesEveryPatch reports whether the changes have all the cells hashed again that the writes need in an extract.
+func (b *application) changesEveryPatch(order []int32, changes []rows.Change) bool {
+	return len(changes) == len(order) || !slices.ContainsFunc(order, func(i int32) bool {
+		w, c := &b.writes[i], from(changes, b.writes[i].Key)
+		return len(c) == 0 || !bytes.Equal(c[0].Key, w.Key) || w.Delete && !c[0].Deleted
+	})
+}
+
+// keepsItsFences reports whether an edited page is probably not going to be split.
+func (b *application) keepsItsFences(d *draft) bool {
+	return b.keepsFences || int(d.count) <= b.store.pageRecords || b.from.dir.len() == b.store.params.Slots()
 }
 
 // keyOrder returns the indexes of writes by key, and for one key as given.
@@ -242,16 +346,20 @@ func (b *application) edit(d *draft, order []int32) bool {
 				d.leaving++
 			}
 		}
-		order = order[n:]
-		if after.Deleted == before.Deleted && after.ValueHash == before.ValueHash {
+		own := order[:n]
+		if order = order[n:]; after.Deleted == before.Deleted && after.ValueHash == before.ValueHash {
 			continue
 		}
 		if len(b.changes) == first && old.Previous != nil {
 			firstAt = len(d.entries) - len(old.Previous) // That entry's leaf may change too.
 		}
 		after.Replaces = found
-		b.changes = append(b.changes, after)
+		for int(own[n-1]) >= b.visitsFrom || !b.applied[own[n-1]] {
+			n--
+		}
+		b.changes, b.deciders = append(b.changes, after), append(b.deciders, 2*uint32(own[n-1]))
 		if found {
+			b.deciders[len(b.deciders)-1]++
 			b.retire(d, old.From)
 		} else if len(old.From) > 0 {
 			d.appended = false
@@ -281,6 +389,7 @@ func (b *application) edit(d *draft, order []int32) bool {
 // retire notes that the first of e leaves d.
 func (b *application) retire(d *draft, e entries) {
 	b.add(-1, -e.RecordBytes())
+	b.replacedBytes += e.RecordBytes()
 	b.garbageBytes += int64(e.Size() + e.Row().ValueBytes())
 	if d.present && b.seq > b.horizon {
 		d.past, d.pastEnd = d.past.push(e, b.seq, b.horizon), b.seq
@@ -310,16 +419,17 @@ func meets(state *rows.Change, condition wire.Condition, valueHash *wire.Hash) b
 // decide returns a key's state after the writes listed in order.
 func (b *application) decide(state rows.Change, order []int32) rows.Change {
 	for _, i := range order {
-		w := &b.writes[i]
-		switch {
-		case int(i) >= b.visitsFrom || !meets(&state, w.Condition, &w.ValueHash):
-			continue
-		case w.Delete:
-			state = rows.Change{Record: page.Record{Key: w.Key}, Seq: b.seq, Deleted: true}
-		default:
-			state = rows.Change{Record: page.Record{Key: w.Key, ValueHash: w.ValueSum()}, Value: w.Value, Seq: b.seq}
+		if w := &b.writes[i]; int(i) < b.visitsFrom && meets(&state, w.Condition, &w.ValueHash) {
+			state, b.applied[i] = changeOf(w, b.seq), true
 		}
-		b.applied[i] = true
 	}
 	return state
+}
+
+// changeOf returns the state in which a write leaves its key.
+func changeOf(w *wire.Write, seq uint64) rows.Change {
+	if w.Delete {
+		return rows.Change{Record: page.Record{Key: w.Key}, Seq: seq, Deleted: true}
+	}
+	return rows.Change{Record: page.Record{Key: w.Key, ValueHash: w.ValueSum()}, Value: w.Value, Seq: seq}
 }

@@ -15,6 +15,8 @@ type draft struct {
 	from, to int
 	slot     uint32
 	cachedPage
+	extract []byte // its entry in the given extract, if any
+	tree    int    // its number in the hasher, or with an extract in the Sparse
 	// hashed says that the digest is that of the new content. The entries are then gone, unless present.
 	hashed   bool
 	shrunk   bool // it has fewer records than before, or transactions may have left it so
@@ -74,7 +76,7 @@ func (b *application) arrange() (*Version, error) {
 	b.file()
 	next := &Version{shard: v.shard, dir: v.dir, values: withPages(v.values, b.pages)}
 	if len(b.pages) != len(dirty) {
-		next.dir = v.dir.replace(dirty, b.pages[len(freed):])
+		next.dir, b.rearranged = v.dir.replace(dirty, b.pages[len(freed):]), dirty
 	}
 	return next, nil
 }

@@ -20,7 +20,7 @@ func (b *application) fetch(drafts []draft, use func(k int, d *draft)) error {
 	var g gatherer
 	for k := range drafts {
 		d := &drafts[k]
-		if d.present {
+		if d.present || d.extract != nil {
 			continue
 		}
 		if b.store.recall(b.cache, b.checker, b.from, d.from, entries.DropLeaves) {
@@ -48,7 +48,7 @@ func (b *application) fetch(drafts []draft, use func(k int, d *draft)) error {
 			b.nextPage.Start(drafts[k+1].entries)
 			prefetch.Value(drafts[k+1].crown)
 		}
-		if d := &drafts[k]; !d.present {
+		if d := &drafts[k]; !d.present && d.extract == nil {
 			if err := b.readPage(&g, d, g.Stretches(number)); err != nil {
 				return g.explain(err)
 			}

@@ -8,7 +8,7 @@ import "github.com/shardroot/shardroot/internal/node/store/rows"
 func (s *Store) ReserveBytes() int64 { return s.db.ReserveBytes() }
 
 // StoredBytes returns about how much room v takes in a store that has no other version.
-func (v *Version) StoredBytes() int64 { return v.bytes + v.records*rows.EntryBytes }
+func (v *Version) StoredBytes() int64 { return v.Bytes() + v.records*rows.EntryBytes }
 
 // HeldBytes returns about how much room a shard takes, with its history and what repairs have left.
 func (s *Store) HeldBytes(shard uint32) int64 { return s.bytesFrom(shard, nil) }

@@ -12,9 +12,8 @@ import (
 // This file applies the parts of transactions. A part is first tried, which changes nothing, and may then
 // be taken. In between no page is split or merged, so the trial tells exactly how each slot will move.
 
-// ApplyBefore is Apply for the writes of a batch with parts. It also splits and merges the pages that
-// those would write, since Take does not. Otherwise pages that only transactions write would grow for ever.
-func (s *Store) ApplyBefore(v *Version, seq uint64, writes []wire.Write, parts []wire.Txn) (*Version, []bool, error) {
+// withVisits returns the writes, and then a visit for each key that the parts would write.
+func withVisits(writes []wire.Write, parts []wire.Txn) []wire.Write {
 	all := slices.Clip(writes)
 	for i := range parts {
 		for _, op := range parts[i].Own() {
@@ -23,7 +22,7 @@ func (s *Store) ApplyBefore(v *Version, seq uint64, writes []wire.Write, parts [
 			}
 		}
 	}
-	return s.apply(v, seq, all, manner{visitsFrom: len(writes)})
+	return all
 }
 
 // Take returns the version after the writes of the parts that are taken. It tests no condition.

@@ -53,8 +53,8 @@ func (v *Version) Values() commitment.Vector { return v.values }
 // Records returns how many records the shard has.
 func (v *Version) Records() int64 { return v.records }
 
-// Bytes returns the total length of the shard's keys and values.
-func (v *Version) Bytes() int64 { return v.bytes }
+// Bytes returns the total length of the shard's keys and values. False extracts can make it wrong until the next Load.
+func (v *Version) Bytes() int64 { return max(v.bytes, 0) }
 
 // SlotsUsed returns how many pages the shard has.
 func (v *Version) SlotsUsed() int { return v.dir.len() }

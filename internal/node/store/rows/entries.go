@@ -59,6 +59,17 @@ func (e Entries) Totals() (records, bytes int64) {
 	return records, bytes
 }
 
+// AppendOffsets appends where each entry starts.
+func (e Entries) AppendOffsets(dst []int32) []int32 {
+	for at := 0; at < len(e); {
+		size, keyBytes := e[at:].Size(), binary.LittleEndian.Uint16(e[at:])
+		for ; at < len(e) && binary.LittleEndian.Uint16(e[at:]) == keyBytes; at += size {
+			dst = append(dst, int32(at))
+		}
+	}
+	return dst
+}
+
 // Add appends a record without a leaf.
 func (e Entries) Add(r Row) Entries { return withoutLeaf(append(e, r[:r.Size()]...)) }
 

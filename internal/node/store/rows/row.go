@@ -54,6 +54,9 @@ func (r Row) sound(trailerBytes int) bool {
 		r.ValueBytes() <= page.MaxValueBytes
 }
 
+// IsRecord reports whether bytes from a peer start with a Row that is no deletion.
+func (r Row) IsRecord() bool { return r.sound(0) && !r.Deleted() }
+
 // A Change gives a key a new record, or none, in the batch Seq.
 type Change struct {
 	page.Record

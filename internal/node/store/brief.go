@@ -1,0 +1,176 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"unsafe"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
+)
+
+// ErrBadBrief means that a brief is none for the batch. Apply the batch instead.
+var ErrBadBrief = errors.New("the brief does not fit the batch")
+
+// A brief is all that applying a batch has found out. Every replica makes the same bytes of it (R20).
+type brief struct {
+	failed []uint32 // the writes whose conditions did not hold
+	// changes has, in key order, twice the index of each write that left its key changed, and one more if the key had a record.
+	changes []uint32
+	// The shard's bytes grew by those of the changes, less replacedBytes.
+	replacedBytes int64
+	// pages are the freed slots, and then the changed pages in key order.
+	pages []wire.PageInfo
+	// If any page was split or merged, those replace the runs of old pages. Otherwise they have no fences.
+	runs []pageRun
+}
+
+type pageRun struct{ from, to int }
+
+// Walk implements codec.Walker.
+func (f *brief) Walk(c *codec.C) {
+	codec.Each(c, &f.failed, codec.Uint[uint32])
+	codec.Each(c, &f.changes, codec.Uint[uint32])
+	codec.Int(c, &f.replacedBytes)
+	codec.Each(c, &f.runs, func(c *codec.C, d *pageRun) {
+		codec.Int(c, &d.from)
+		codec.Int(c, &d.to)
+	})
+	codec.Each(c, &f.pages, func(c *codec.C, p *wire.PageInfo) {
+		if codec.Uint(c, &p.Slot); len(f.runs) > 0 {
+			c.Bytes(&p.Lo)
+		}
+		var words [unsafe.Sizeof(scheme.Scalar{})]byte
+		for i, word := range p.Digest {
+			le.PutUint64(words[8*i:], word)
+		}
+		c.Fixed(words[:])
+		for i := range p.Digest {
+			p.Digest[i] = le.Uint64(words[8*i:])
+		}
+	})
+}
+
+// encodeBrief follows arrange.
+func (b *application) encodeBrief() []byte {
+	f := brief{changes: b.deciders, replacedBytes: b.replacedBytes, pages: b.pages}
+	for i := range b.rearranged {
+		f.runs = append(f.runs, pageRun{b.rearranged[i].from, b.rearranged[i].to})
+	}
+	for i, applied := range b.applied {
+		if !applied {
+			f.failed = append(f.failed, uint32(i))
+		}
+	}
+	return codec.Append(make([]byte, 0, 16+3*len(b.applied)+slotDigestBytes*len(b.pages)+12*len(f.runs)), &f)
+}
+
+// ApplyBrief returns what Apply would, from the brief that other replicas have made of the same batch. It
+// needs no page, and believes the brief. Whatever that says, the new records are among the writes.
+func (s *Store) ApplyBrief(v *Version, seq uint64, writes []wire.Write, encoded []byte) (*Version, []bool, error) {
+	var f brief
+	if seq <= v.Seq() || seq > rows.MaxSeq || codec.Decode(encoded, &f) != nil {
+		return nil, nil, ErrBadBrief
+	}
+	wire.PrefetchWrites(writes)
+	next := &Version{shard: v.shard, dir: s.briefedDirectory(v, &f), totals: v.totals}
+	applied, changes, ok := f.outcomes(v, seq, writes)
+	if !ok || next.dir == nil {
+		return nil, nil, ErrBadBrief
+	}
+	next.add(0, -f.replacedBytes)
+	garbageBytes := f.replacedBytes
+	for i := range changes {
+		c := &changes[i]
+		if c.Replaces {
+			next.records, garbageBytes = next.records-1, garbageBytes+rows.EntryBytes
+		}
+		if !c.Deleted {
+			next.add(1, int64(len(c.Key)+len(c.Value)))
+		}
+	}
+	s.cache.shard(v.shard).forget(f.pages)
+	next.values = withPages(v.values, f.pages)
+	next.top = newLayer(v.shard, &delta{seq: seq, below: v.top, changes: changes, garbageBytes: garbageBytes})
+	return next, applied, nil
+}
+
+func (f *brief) outcomes(v *Version, seq uint64, writes []wire.Write) (applied []bool, changes []rows.Change, ok bool) {
+	applied, changes = make([]bool, len(writes)), make([]rows.Change, len(f.changes))
+	for i := range applied {
+		applied[i] = true
+	}
+	for _, i := range f.failed {
+		if int(i) >= len(writes) {
+			return nil, nil, false
+		}
+		applied[i] = false
+	}
+	var last []byte
+	for k, number := range f.changes {
+		i := int(number / 2)
+		if i >= len(writes) || !applied[i] || bytes.Compare(writes[i].Key, last) <= 0 {
+			return nil, nil, false
+		}
+		changes[k], last = changeOf(&writes[i], seq), writes[i].Key
+		changes[k].Replaces = number%2 == 1
+	}
+	lo, hi := v.Range()
+	return applied, changes, last == nil || page.Within(changes[0].Key, lo, hi) && page.Below(last, hi)
+}
+
+// briefedDirectory returns v's directory after a brief, or nil if the brief's pages would not tile the shard.
+func (s *Store) briefedDirectory(v *Version, f *brief) *directory {
+	freed := 0
+	for i := range f.pages {
+		if p := &f.pages[i]; int(p.Slot) >= s.params.Slots() || len(p.Lo) > page.MaxKeyBytes {
+			return nil
+		} else if v.values.Prefetch(p.Slot); p.Digest.IsZero() {
+			if freed++; freed <= i || len(f.runs) == 0 {
+				return nil
+			}
+		}
+	}
+	if len(f.runs) == 0 {
+		return v.dir
+	}
+	pages, end, drafts := f.pages[freed:], 0, make([]draft, len(f.runs))
+	for i, run := range f.runs {
+		drafts[i].from, drafts[i].to = run.from, run.to
+		if run.from < end || run.to <= run.from || run.to > v.dir.len() ||
+			len(pages) == 0 || !bytes.Equal(pages[0].Lo, v.dir.fence(run.from)) {
+			return nil
+		}
+		for end = run.to; len(pages) > 1 && page.Below(pages[1].Lo, v.dir.fence(end)); pages = pages[1:] {
+			if bytes.Compare(pages[0].Lo, pages[1].Lo) >= 0 {
+				return nil
+			}
+		}
+		pages = pages[1:]
+	}
+	dir, used := v.dir.replace(drafts, f.pages[freed:]), make([]bool, s.params.Slots())
+	for _, p := range f.pages {
+		used[p.Slot] = p.Digest.IsZero() // No page may stay in a slot that ends up free.
+	}
+	for _, slot := range dir.slots {
+		if used[slot] {
+			return nil
+		}
+		used[slot] = true
+	}
+	return dir
+}
+
+// forget lets go of the cached pages in some slots, which would only be tried in vain.
+func (b *shardCache) forget(pages []wire.PageInfo) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for i := 0; i < len(pages) && b.count > 0; i++ {
+		if slot := pages[i].Slot; b.at(slot) != nil {
+			b.set(slot, &cachedPage{})
+		}
+	}
+}
