@@ -739,7 +739,7 @@ guard "fixed fences in a commit batch" internal/node/offers TestT7TheDeltas \
 	internal/node/store/trial.go ', keepsFences: true' ''
 
 guard "splitting the pages that parts write" internal/node/offers TestPagesThatOnly \
-	internal/node/store/trial.go 'seq, all, manner' 'seq, all[:len(writes)], manner'
+	internal/node/store/apply.go 'withVisits(writes, parts)' 'withVisits(writes, nil)'
 
 guard "the cut that offers are made on" internal/node/replica TestT4NoOffers \
 	internal/node/replica/commit.go '.CutSeq != r.state.Cut.Seq' '.CutSeq > b.Seq'
@@ -776,6 +776,27 @@ guard "the outcomes of a replica that is reset" internal/node/replica TestR7ARep
 
 guard "a split's priority over offers" internal/testing/sim TestAShardThatOffers \
 	internal/node/parts.go '(s.State().SplitTo == 0 ||' '(true ||'
+
+guard "the comparison of an extract with its slot" internal/node/store TestAidsGiveThePrimarysState \
+	internal/node/store/apply.go 'oldAndNew[2*n] != v.values.Get(slot)' 'oldAndNew[2*n] != v.values.Get(slot) && false'
+
+guard "a deletion's neighbours in an extract" internal/node/store TestAnExtractForOtherWrites \
+	internal/node/store/extract.go 'len(changes) > 0 && changes[0].Deleted && bytes' 'false && bytes'
+
+guard "each write's cell in an extract" internal/node/store TestAnExtractForOtherWrites \
+	internal/node/store/extract.go '!ok || !b.patchesHold(order)' '!ok'
+
+guard "the checksum of a brief" internal/node/store TestABriefIsRefused \
+	internal/node/store/brief.go ' || checksumOf(changes) != f.checksum' ''
+
+guard "the second member's word for a brief" internal/testing/sim TestABriefFromOneMember \
+	internal/node/aids/inbox.go 'bytes.Equal(a.Data, b.Data)' 'bytes.Equal(a.Data, a.Data)'
+
+guard "the silence of a briefed backup" internal/testing/sim TestABriefedBatchIsNotAttested \
+	internal/node/replica/replica.go '!b.computed() || b.Briefed' '!b.computed()'
+
+guard "computing a briefed batch that a seal has passed by" internal/testing/sim TestABackupThatBriefs \
+	internal/node/aided.go 'first.BriefedAt+epoch/attestPart < n.rounds.SealedAt()' 'false'
 
 # The dishonest node is built from the checkout, and the honest ones lack the safeguard.
 judges=(./internal/testing/e2e -run TestDishonestNodes/one)

@@ -22,16 +22,21 @@ type task struct {
 	fromSeq  uint64
 	from     replica.Computed
 	batches  []*replica.Batch // a job reads only their bodies
+	aids     []batchAids      // for each batch
 	offering offering
 	writes   int // or as many as would take as long
 
 	results []replica.Computed
+	cold    bool // the shard's pages do not fit in memory
 	err     error
 }
 
 // newTask returns the work that s has, or nil.
 func newTask(s *shard, keepTerms bool) *task {
 	from, batches := s.Uncomputed()
+	if i := slices.Index(batches, s.aided.awaited); i >= 0 {
+		batches = batches[:i]
+	}
 	if len(batches) == 0 || s.Is(recovery.Damaged) {
 		return nil
 	}
@@ -72,7 +77,7 @@ func (c *computer) apply(t *task) (err error) {
 		switch action := batch.Body.Action.(type) {
 		case *wire.Requests:
 			if len(action.Parts) == 0 {
-				r.Version, r.Applied, err = c.store.Apply(version, batch.Seq, action.Writes)
+				err = c.applyWrites(r, &t.aids[i], version, batch.Seq, action.Writes)
 			} else {
 				err = c.applyParts(t, i, version, action)
 			}
@@ -89,7 +94,20 @@ func (c *computer) apply(t *task) (err error) {
 		}
 		version = r.Version
 	}
+	t.cold = !t.attests && !c.store.Caches(version.Shard())
 	return nil
+}
+
+// applyWrites computes a batch without parts.
+func (c *computer) applyWrites(r *replica.Computed, a *batchAids, v *store.Version, seq uint64, writes []wire.Write) (err error) {
+	if a.agreed != nil {
+		if r.Version, r.Applied, err = c.store.ApplyBrief(v, seq, writes, a.agreed); err == nil {
+			r.Briefed = true
+			return nil
+		}
+	}
+	r.Version, r.Applied, err = c.store.ApplyWith(&a.Aids, v, seq, writes, nil)
+	return err
 }
 
 // checkHalf reads the values that a replayed split gives away. A commit that cannot copy one

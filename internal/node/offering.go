@@ -43,7 +43,7 @@ func (t *task) planOffers(from *replica.Batch) {
 // applyParts computes the task's i'th batch, which has parts.
 func (c *computer) applyParts(t *task, i int, v *store.Version, requests *wire.Requests) (err error) {
 	r, batch := &t.results[i], t.batches[i]
-	if r.Version, r.Applied, err = c.store.ApplyWith(new(store.Aids), v, batch.Seq, requests.Writes, requests.Parts); err != nil {
+	if r.Version, r.Applied, err = c.store.ApplyWith(&t.aids[i].Aids, v, batch.Seq, requests.Writes, requests.Parts); err != nil {
 		return err
 	}
 	trial, err := c.store.Try(r.Version, requests.Parts)

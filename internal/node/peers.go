@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/aids"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
@@ -68,6 +69,8 @@ type peer struct {
 	out          wire.Replicate
 	outSize      int
 	terms        outgoingTerms
+	aids         outgoingAids
+	extractRest  aids.Rest // its link has had no room for extracts
 	refunds      owedRefunds
 	debt         debt
 	wantsFeed    []uint32      // the shards whose batches it last asked for, as a mirror
@@ -85,6 +88,7 @@ type peers struct {
 	debtsAt  time.Duration // the last review of their debts
 	// slowUntil is for how long it is remembered that this node's disk was slow.
 	slowUntil time.Duration
+	aidBytes  int64 // that the shards held at the last review, and that have come since
 }
 
 func (ps *peers) due() time.Duration { return min(ps.pulseAt, ps.reviewAt) }
@@ -212,10 +216,7 @@ func (n *Node) able(id wire.Peer, shard uint32) bool {
 	return p != nil && p.pulse.Boot != 0 && !n.silent(p) && !p.lacks(shard)
 }
 
-func (p *peer) lacks(shard uint32) bool {
-	_, found := slices.BinarySearch(p.pulse.Unready, shard)
-	return found
-}
+func (p *peer) lacks(shard uint32) bool { return lists(p.pulse.Unready, shard) }
 
 // excusePause keeps a process that was itself paused from blaming its peers, or its disk.
 func (n *Node) excusePause(gap time.Duration) {
@@ -288,7 +289,7 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 
 // sendBatch sends a batch of s, with its proofs if the peer is one that attests.
 func (n *Node) sendBatch(p *peer, s *shard, batch *replica.Batch) {
-	b := wire.ProvenBatch{Raw: batch.Raw}
+	b := wire.ProvenBatch{Raw: batch.Raw, Promise: n.promise(p, s, batch)}
 	if slices.Contains(s.State().Members, p.id) {
 		b.Proofs = batch.Evidence.Proofs
 		p.outSize += batch.Evidence.ProofBytes
@@ -312,6 +313,7 @@ func (n *Node) sendTo(p *peer) {
 func (n *Node) sendToPeers() {
 	for _, p := range n.peers.ordered {
 		n.sendTo(p)
+		n.flushAids(p)
 		n.flushTerms(p)
 	}
 }
@@ -354,6 +356,7 @@ func (n *Node) tickPeers() {
 		if !s.Listed() {
 			continue
 		}
+		n.askForAids(s)
 		unready, leads := !s.Ready() || s.Abdicated() || n.declines(s), s.State().Primary == n.config.Self || n.mirrors(s)
 		if !unready && (busy || !leads) {
 			continue

@@ -45,7 +45,7 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 	n.log = writeAhead{agenda: &n.agenda, noticed: &n.upkeep.noticed}
 	n.computer = computer{
 		agenda: &n.agenda, store: n.store, keys: n.config.Keys, terms: n.terms,
-		keepsTerms: n.keepsTerms, finished: n.finishTask,
+		keepsTerms: n.keepsTerms, planAids: n.planAids, finished: n.finishTask,
 	}
 	n.commits = committer{agenda: &n.agenda, store: n.store, tidier: tidier{env: n.env, store: n.store}, log: &n.log, failed: n.storeFailed}
 }
@@ -81,6 +81,7 @@ func (n *Node) finishTask(t *task) {
 			batch.Computed = t.results[i]
 			n.writes.speed.Computed(batch.Work(), t.attests)
 		}
+		n.finishAids(t)
 		n.giveRefunds(s, t.batches)
 		n.sendTerms(s, t.batches[len(t.batches)-1].Seq)
 		n.anticipate(s)

@@ -30,6 +30,7 @@ type computer struct {
 	keys       *setup.Folder
 	terms      *commitment.Budget
 	keepsTerms func(*shard) bool
+	planAids   func(*task)
 	finished   func(*task)
 
 	// A seal needs two of a shard's replicas. The third's work is spare, as is a replay.
@@ -89,6 +90,7 @@ func (c *computer) start() {
 		for writes := 0; c.waiting() && writes < jobWrites; {
 			s := c.next()
 			if t := newTask(s, c.keepsTerms(s)); t != nil {
+				c.planAids(t)
 				tasks, writes = append(tasks, t), writes+t.writes
 			} else {
 				c.release(s)

@@ -19,6 +19,7 @@ func (n *Node) review() {
 	n.session.report.Complaints = nil
 	n.reviewPeers()
 	n.reviewDebts()
+	n.reviewAids()
 	n.writes.sealLate = n.env.Now()-n.session.noticeAt > n.config.Settings.EpochInterval*3/2
 	n.reviewFit()
 	n.rankShards()

@@ -32,6 +32,9 @@ type shard struct {
 	focus  focus
 	split  splitPlan
 
+	promises promises
+	aided    aided
+
 	mirroredAt time.Duration // when it last gained a mirror
 
 	writes uint64      // since the last report
@@ -66,7 +69,7 @@ func (n *Node) advance(s *shard) {
 	} else {
 		s.Evict()
 	}
-	if s.Idle() && s.Advances() && s.Head().Version == nil && !s.Resting(n.env.Now()) {
+	if n.mayCompute(s) && s.Idle() && !s.Resting(n.env.Now()) {
 		n.computer.enqueue(s, s.Serves() && !n.standsBy(s))
 	}
 	if s.Serves() && n.session.informed {

@@ -216,7 +216,7 @@ func (n *Node) onChecked(a *arrival) {
 	if s := n.shards[a.batch.Body.Shard]; s != nil && s.Listed() && !s.Outrun() && !n.declines(s) {
 		n.writes.heldBytes += a.batch.MemoryBytes() - int64(len(a.Raw))
 		n.heat.followed += uint64(a.batch.Requests())
-		if s.Receive(a.batch) && !s.Leads() {
+		if a.batch.Promise = a.Promise; s.Receive(a.batch) && !s.Leads() {
 			n.feed(s, a.batch)
 		}
 		n.touch(s)

@@ -14,6 +14,8 @@ type Counts struct {
 	Refused     uint64 // writes refused before they reached a batch
 	Batches     uint64 // batches closed
 	LateBatches uint64 // batches that missed the seal they were closed for
+	// Of other primaries' batches, so many were applied with an extract, from briefs, and without the aids that were promised.
+	ExtractedBatches, BriefedBatches, FailedAids uint64
 }
 
 // Status is a node's state as of a moment ago.

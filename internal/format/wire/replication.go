@@ -55,6 +55,8 @@ type Pulse struct {
 	Weights []ShardBytes
 	// MaxShardBytes is the memory that all its shards may take, or zero if there is no limit.
 	MaxShardBytes int64
+	// These list, ascending, the shards that the receiver leads and for which the sender asks for aids (R19, R20).
+	WantsExtracts, WantsBriefs []uint32
 }
 
 // ShardBytes is an amount of disk for one shard.
@@ -86,13 +88,16 @@ func (p *Pulse) Walk(c *codec.C) {
 	codec.List(c, &p.Holds)
 	codec.List(c, &p.Weights)
 	codec.Int(c, &p.MaxShardBytes)
+	codec.Each(c, &p.WantsExtracts, codec.Uint[uint32])
+	codec.Each(c, &p.WantsBriefs, codec.Uint[uint32])
 }
 
 // A ProvenBatch is an encoded Batch with a proof for each of its writes. It has
 // none if its sender read it from a WAL, or if its receiver is a mirror.
 type ProvenBatch struct {
-	Raw    []byte
-	Proofs []WriteProof
+	Raw     []byte
+	Proofs  []WriteProof
+	Promise Promise
 }
 
 // Replicate is the main stream message between nodes. It carries what the
@@ -112,6 +117,7 @@ func (r *Replicate) Walk(c *codec.C) {
 	var proofs ProofCodec
 	codec.Each(c, &r.Batches, func(c *codec.C, b *ProvenBatch) {
 		c.Bytes(&b.Raw)
+		codec.Uint(c, &b.Promise)
 		codec.Each(c, &b.Proofs, proofs.Walk)
 	})
 	codec.List(c, &r.Resends)

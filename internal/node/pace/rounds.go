@@ -109,6 +109,9 @@ func (r *Rounds[S]) Sealed(sealedAt time.Duration) {
 	r.reserve, r.slowest = r.reserve-r.reserve/memoryEpochs, r.slowest-r.slowest/slowestEpochs
 }
 
+// SealedAt returns the time of the last seal, or when one was due.
+func (r *Rounds[S]) SealedAt() time.Duration { return r.sealedAt }
+
 // Answered says that the writes of the last seal have their answers.
 func (r *Rounds[S]) Answered(now time.Duration) {
 	r.delay += (min(now-r.sealedAt, r.percent(maxAnswerPercent)) - r.delay) / memoryEpochs

@@ -23,6 +23,9 @@ type Batch struct {
 	Logged, Durable bool
 	Computed
 	Evidence Evidence
+	// Promise came with the batch. If it is Briefed, BriefedAt is when the later of its briefs came.
+	Promise   wire.Promise
+	BriefedAt time.Duration
 
 	// least and greatest bound the keys of a parsed batch's writes, or are where it splits.
 	least, greatest []byte
@@ -56,6 +59,8 @@ type Computed struct {
 	Met     []bool            // for each part, whether its conditions did
 	Offers  *wire.Offers      // for the parts, unless this replica had no use for them
 	Child   *Computed         // the upper half, after a split
+	// Briefed says that it rests on the word of the two other members, and may not be attested (R20).
+	Briefed bool
 }
 
 // DecodedWriteBytes is what a Batch holds for each write, beside its encoding.
@@ -108,6 +113,9 @@ func (b *Batch) PlainBytes() (bytes int) {
 	}
 	return bytes
 }
+
+// LinkedAt returns when the batch first joined its chain.
+func (b *Batch) LinkedAt() time.Duration { return b.linkedAt }
 
 func (b *Batch) computed() bool { return b.Version != nil }
 
@@ -170,7 +178,7 @@ func (b *Batch) cover(key []byte) {
 // the primary sends none, since it would now be held against the primary.
 func (b *Batch) adopt(primarys *Batch) {
 	if b.from != 0 && b.from != primarys.from {
-		b.from, b.Evidence = primarys.from, Evidence{}
+		b.from, b.Evidence, b.Promise = primarys.from, Evidence{}, primarys.Promise
 	}
 	if primarys.Evidence.Checked {
 		b.Evidence = primarys.Evidence

@@ -205,13 +205,13 @@ func (r *Replica) Uncomputed() (from *Batch, batches []*Batch) {
 }
 
 // Attest appends an attestation for each unsealed batch that is durable and
-// computed (R1), vetted (R17), and not yet attested since the last word from the sealers.
+// computed here (R1, R20), vetted (R17), and not yet attested since the last word from the sealers.
 func (r *Replica) Attest(to []wire.Attestation) []wire.Attestation {
 	if len(r.chain) == 0 || !r.Holds() || !r.Member() {
 		return to
 	}
 	for i, b := range r.chain {
-		if !b.Durable || !b.computed() {
+		if !b.Durable || !b.computed() || b.Briefed {
 			break
 		}
 		if b.attested {
@@ -233,6 +233,29 @@ func (r *Replica) Attest(to []wire.Attestation) []wire.Attestation {
 		to = append(to, a)
 	}
 	return to
+}
+
+// FirstBriefed returns the first unsealed batch that was applied from a brief, or nil.
+func (r *Replica) FirstBriefed() *Batch {
+	for _, b := range r.chain {
+		if b.Briefed && b.Seq > r.state.Cut.Seq {
+			return b
+		}
+	}
+	return nil
+}
+
+// Unbrief has that batch and all after it computed again, without briefs, so that they
+// can be attested. It returns how many had been briefed. No job may be computing the shard.
+func (r *Replica) Unbrief() (briefed int) {
+	for _, b := range r.After(r.FirstBriefed().Seq - 1) {
+		if b.Briefed {
+			briefed++
+		}
+		b.Computed, b.Promise = Computed{}, b.Promise&wire.BriefIsOwed
+	}
+	r.draft = draft{}
+	return briefed
 }
 
 // Reattest makes Attest repeat itself, for sealers that may not have heard.

@@ -61,12 +61,12 @@ func tangledWrites(random *rand.Rand, most, deletePercent int) []wire.Write {
 }
 
 func TestAidsGiveThePrimarysState(t *testing.T) {
-	for _, c := range []struct{ pageRecords, slots int }{{3, 16}, {6, 256}, {40, 256}, {128, 256}, {700, 4}} {
+	for _, c := range []struct{ pageRecords, radix int }{{3, 4}, {6, 16}, {40, 16}, {128, 16}, {500, 2}} {
 		random := rand.New(rand.NewPCG(1, uint64(c.pageRecords)))
 		var stores [3]*Store
 		var at [3]outcome
 		for i := range stores {
-			stores[i] = openStore(t, vfs.NewMem(), testOptions(c.pageRecords, c.slots))
+			stores[i] = openStore(t, vfs.NewMem(), testOptions(c.pageRecords, c.radix, c.radix))
 			at[i].version = stores[i].Empty(0, nil, nil)
 		}
 		refused := 0
@@ -179,6 +179,16 @@ func TestALoadCorrectsAFalseLength(t *testing.T) {
 	loaded, _, err := s.Load(0)
 	if check(t, err); loaded.Bytes() != want.version.Bytes() {
 		t.Errorf("%d bytes after a load, want %d", loaded.Bytes(), want.version.Bytes())
+	}
+}
+
+func TestABriefIsRefusedForAKeyThatMemoryHasChanged(t *testing.T) {
+	s, v := coldShard(t)
+	writes, made := puts(20, 21, []byte("new")), Aids{WantsBrief: true}
+	applyCold(t, s, &made, v, writes)
+	writes[0].Key[len(writes[0].Key)-1] ^= 1
+	if _, _, err := s.ApplyBrief(v, v.Seq()+1, writes, made.Brief); !errors.Is(err, ErrBadBrief) {
+		t.Errorf("got %v, want %v", err, ErrBadBrief)
 	}
 }
 

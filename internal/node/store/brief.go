@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"hash/crc32"
 	"unsafe"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -20,6 +21,8 @@ type brief struct {
 	failed []uint32 // the writes whose conditions did not hold
 	// changes has, in key order, twice the index of each write that left its key changed, and one more if the key had a record.
 	changes []uint32
+	// checksum covers their keys and hashes, since no digest will show that memory has changed those.
+	checksum uint32
 	// The shard's bytes grew by those of the changes, less replacedBytes.
 	replacedBytes int64
 	// pages are the freed slots, and then the changed pages in key order.
@@ -34,6 +37,7 @@ type pageRun struct{ from, to int }
 func (f *brief) Walk(c *codec.C) {
 	codec.Each(c, &f.failed, codec.Uint[uint32])
 	codec.Each(c, &f.changes, codec.Uint[uint32])
+	codec.Uint(c, &f.checksum)
 	codec.Int(c, &f.replacedBytes)
 	codec.Each(c, &f.runs, func(c *codec.C, d *pageRun) {
 		codec.Int(c, &d.from)
@@ -56,7 +60,7 @@ func (f *brief) Walk(c *codec.C) {
 
 // encodeBrief follows arrange.
 func (b *application) encodeBrief() []byte {
-	f := brief{changes: b.deciders, replacedBytes: b.replacedBytes, pages: b.pages}
+	f := brief{changes: b.deciders, checksum: checksumOf(b.changes), replacedBytes: b.replacedBytes, pages: b.pages}
 	for i := range b.rearranged {
 		f.runs = append(f.runs, pageRun{b.rearranged[i].from, b.rearranged[i].to})
 	}
@@ -66,6 +70,15 @@ func (b *application) encodeBrief() []byte {
 		}
 	}
 	return codec.Append(make([]byte, 0, 16+3*len(b.applied)+slotDigestBytes*len(b.pages)+12*len(f.runs)), &f)
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksumOf(changes []rows.Change) (sum uint32) {
+	for i := range changes {
+		sum = crc32.Update(crc32.Update(sum, castagnoli, changes[i].Key), castagnoli, changes[i].ValueHash[:])
+	}
+	return sum
 }
 
 // ApplyBrief returns what Apply would, from the brief that other replicas have made of the same batch. It
@@ -78,7 +91,7 @@ func (s *Store) ApplyBrief(v *Version, seq uint64, writes []wire.Write, encoded 
 	wire.PrefetchWrites(writes)
 	next := &Version{shard: v.shard, dir: s.briefedDirectory(v, &f), totals: v.totals}
 	applied, changes, ok := f.outcomes(v, seq, writes)
-	if !ok || next.dir == nil {
+	if !ok || next.dir == nil || checksumOf(changes) != f.checksum {
 		return nil, nil, ErrBadBrief
 	}
 	next.add(0, -f.replacedBytes)

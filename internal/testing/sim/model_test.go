@@ -32,6 +32,8 @@ type model struct {
 	deeds      map[string]commitment.Point
 	// miscomputes has the nodes in whose memory a bit was flipped.
 	miscomputes map[wire.Peer]bool
+	// onAid, if set, may change each aid as it leaves, and reports whether it is to be sent.
+	onAid func(from, to wire.Peer, aid *wire.Aid) bool
 	// onSend, if set, also sees each message.
 	onSend func(from, to wire.Peer, m wire.Message)
 }
@@ -87,6 +89,8 @@ func (c *cluster) overhear(from, to wire.Peer, m wire.Message) {
 		for _, b := range m.Batches {
 			c.noteBatch(b.Raw)
 		}
+	case *wire.Aids:
+		c.tamper(from, to, m)
 	case *wire.Report:
 		for i := range m.Attestations {
 			c.checkAttestation(from, &m.Attestations[i])

@@ -85,7 +85,7 @@ func runLayout(t *testing.T, seed uint64, l layout) *cluster {
 	c.startWriting(c.interval / 3)
 	c.startTransacting(seed)
 	c.startReading(c.interval / 2)
-	var kinds []fault
+	kinds := slices.Clone(l.moreFaults)
 	for range 1 + c.Rand.IntN(6) {
 		kinds = append(kinds, pick(c, faults))
 	}

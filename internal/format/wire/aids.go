@@ -1,0 +1,47 @@
+package wire
+
+import "github.com/shardroot/shardroot/internal/format/codec"
+
+func init() { register(6, &Aids{}) }
+
+// A Promise goes with a batch from its primary, and tells a backup which aids will follow it (R19, R20).
+type Promise uint8
+
+// The parts of a Promise.
+const (
+	ExtractFollows Promise = 1 << iota // from the primary
+	BriefsFollow                       // from the primary and the other backup
+	BriefIsOwed                        // by the receiver, to the other backup
+)
+
+// Has reports whether p includes any of the parts.
+func (p Promise) Has(parts Promise) bool { return p&parts != 0 }
+
+// Aids spare a backup the reading of its pages. Losing them costs it only time.
+type Aids struct {
+	// Pulses is the Count of the sender's last pulse. Later ones overtake this message if the link is full.
+	Pulses uint64
+	List   []Aid
+}
+
+// Walk implements codec.Walker.
+func (m *Aids) Walk(c *codec.C) {
+	codec.Uint(c, &m.Pulses)
+	codec.List(c, &m.List)
+}
+
+// An Aid is the extract or the brief of one batch, as package store makes them.
+type Aid struct {
+	Shard   uint32
+	Batch   Position
+	IsBrief bool
+	Data    []byte // empty if the sender has made none after all
+}
+
+// Walk implements codec.Walker.
+func (a *Aid) Walk(c *codec.C) {
+	codec.Uint(c, &a.Shard)
+	a.Batch.Walk(c)
+	c.Bool(&a.IsBrief)
+	c.Bytes(&a.Data)
+}

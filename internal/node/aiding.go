@@ -1,0 +1,151 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/replica"
+)
+
+// This file gives aids to the backups that ask for them, and aided.go takes them (R19, R20).
+//
+//	primary ── batch, then extract ──> backup ── attests
+//	   │                                 │ brief
+//	   └────── batch, then brief ────> backup that stands by
+
+// promises are what a primary has said will follow its newest batch. It closes no other until that is computed.
+type promises struct {
+	batch wire.Position
+	to    []promised
+	// briefed is the backup that was last promised briefs, for the batch briefedSeq of briefedIn, a generation.
+	briefed               wire.Peer
+	briefedSeq, briefedIn uint64
+}
+
+type promised struct {
+	peer wire.Peer
+	wire.Promise
+}
+
+// An outgoingAids gathers the aids for one peer until the end of the loop's pass.
+type outgoingAids struct {
+	list  []wire.Aid
+	bytes int
+}
+
+// promise returns what to tell a peer with a batch.
+func (n *Node) promise(p *peer, s *shard, batch *replica.Batch) wire.Promise {
+	if !s.Leads() || batch != s.Head() || batch.Version != nil || len(batch.Body.Writes()) == 0 {
+		return 0
+	}
+	if s.promises.batch != batch.Position {
+		n.choosePromises(s, batch)
+	}
+	if i := slices.IndexFunc(s.promises.to, func(to promised) bool { return to.peer == p.id }); i >= 0 {
+		return s.promises.to[i].Promise
+	}
+	return 0
+}
+
+func (n *Node) choosePromises(s *shard, batch *replica.Batch) {
+	ps, briefed := &s.promises, n.chooseBriefed(s, batch)
+	if ps.batch, ps.to = batch.Position, ps.to[:0]; briefed != 0 {
+		ps.briefed, ps.briefedSeq, ps.briefedIn = briefed, batch.Seq, batch.Body.Generation
+	}
+	for _, id := range s.State().Members {
+		var promise wire.Promise
+		if p := n.peers.byID[id]; p == nil {
+			continue
+		} else if lists(p.pulse.WantsExtracts, s.Shard()) && !n.silent(p) {
+			promise = wire.ExtractFollows
+		}
+		if id == briefed {
+			promise = wire.BriefsFollow
+		} else if briefed != 0 {
+			promise |= wire.BriefIsOwed
+		}
+		if promise != 0 {
+			ps.to = append(ps.to, promised{id, promise})
+		}
+	}
+}
+
+// chooseBriefed returns the backup that is to get briefs of a batch, or zero. That one attests nothing more
+// until the batch is sealed, so the other must be fit to. Parts are tried on whole pages, and
+// the sizes of large pages count against a node's memory, so a brief would not do for those.
+func (n *Node) chooseBriefed(s *shard, batch *replica.Batch) wire.Peer {
+	state, ps := s.State(), &s.promises
+	asks := func(id wire.Peer) bool {
+		p := n.peers.byID[id]
+		return p != nil && lists(p.pulse.WantsBriefs, s.Shard())
+	}
+	i := slices.IndexFunc(state.Members, asks)
+	if i < 0 || len(batch.Body.Parts()) > 0 || n.store.LargestPageBytes(s.Shard()) > 0 {
+		return 0
+	}
+	id := state.Members[i]
+	other := thirdMember(state, n.config.Self, id)
+	if !n.able(id, s.Shard()) || !n.attestsInTime(other, s) || asks(other) ||
+		ps.briefed == other && ps.briefedIn == state.Generation && ps.briefedSeq > state.Cut.Seq {
+		return 0
+	}
+	return id
+}
+
+// attestsInTime reports whether nothing is known to keep a peer from attesting a shard's batches at once.
+func (n *Node) attestsInTime(id wire.Peer, s *shard) bool {
+	if !n.able(id, s.Shard()) {
+		return false
+	}
+	pulse := &n.peers.byID[id].pulse
+	return !pulse.SlowDisk && !pulse.Stuck && !pulse.Deaf
+}
+
+// thirdMember returns the first member of a shard that is neither of two, or zero.
+func thirdMember(state *wire.ShardState, a, b wire.Peer) wire.Peer {
+	if i := slices.IndexFunc(state.Members, func(id wire.Peer) bool { return id != a && id != b }); i >= 0 {
+		return state.Members[i]
+	}
+	return 0
+}
+
+func lists(ascending []uint32, shard uint32) bool {
+	_, found := slices.BinarySearch(ascending, shard)
+	return found
+}
+
+// owedAids returns who waits for aids from this node for a batch, and for which.
+func (n *Node) owedAids(s *shard, batch *replica.Batch) []promised {
+	if s.promises.batch == batch.Position {
+		return s.promises.to
+	} else if batch.Promise.Has(wire.BriefIsOwed) {
+		return []promised{{n.otherBackup(s), wire.BriefsFollow}}
+	}
+	return nil
+}
+
+// sendAids follows the computing of a shard's batches.
+func (n *Node) sendAids(t *task) {
+	for i, batch := range t.batches {
+		for _, to := range n.owedAids(t.shard, batch) {
+			p, aid := n.peers.byID[to.peer], wire.Aid{Shard: t.shard.Shard(), Batch: batch.Position, Data: t.aids[i].Extract}
+			if aid.IsBrief = to.Has(wire.BriefsFollow); aid.IsBrief {
+				aid.Data = t.aids[i].Brief
+			}
+			if p == nil || !to.Has(wire.ExtractFollows|wire.BriefsFollow) {
+				continue
+			}
+			p.aids.list = append(p.aids.list, aid)
+			if p.aids.bytes += len(aid.Data); p.aids.bytes >= maxReplicateBytes {
+				n.flushAids(p)
+			}
+		}
+	}
+}
+
+func (n *Node) flushAids(p *peer) {
+	if list := p.aids.list; len(list) > 0 {
+		p.aids = outgoingAids{}
+		n.env.Send(p.id, &wire.Aids{Pulses: n.peers.pulses, List: list})
+	}
+}
