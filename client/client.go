@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shardroot/shardroot/internal/client/asking"
@@ -76,6 +75,8 @@ type Client struct {
 	rights     rights
 	writer     *writer             // nil without a credential
 	starting   *semaphore.Weighted // held to fetch the first map and root
+	begun      atomic.Bool         // a Get has found that those are missing
+	second     secondOpinion
 }
 
 // Open returns a client with default options for the config file at path.
@@ -169,28 +170,3 @@ func (c *Client) wakeWriter() {
 
 // Verifier returns the verifier for the client's registry.
 func (c *Client) Verifier() *verify.Verifier { return c.verifier }
-
-func (c *Client) isReady(needRoot bool) bool {
-	return c.router.Table() != nil && (!needRoot || c.log.have().Set)
-}
-
-// ready makes sure that the client has a shard map, and with needRoot a root.
-func (c *Client) ready(ctx context.Context, needRoot bool) error {
-	if c.isReady(needRoot) {
-		return nil
-	}
-	limited, cancel := context.WithTimeoutCause(ctx, c.options.ReadTimeout, asking.ErrOwnTimeout)
-	defer cancel()
-	if err := c.starting.Acquire(limited, 1); err != nil {
-		return fmt.Errorf("wait for a seed node: %w", err)
-	}
-	defer c.starting.Release(1)
-	var group errgroup.Group
-	if c.router.Table() == nil {
-		group.Go(func() error { return c.router.Load(limited, true) })
-	}
-	if needRoot && !c.log.have().Set {
-		group.Go(func() error { return c.pollRoot(limited) })
-	}
-	return group.Wait()
-}

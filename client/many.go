@@ -127,17 +127,12 @@ func (g *manyRead) mostKeys() int {
 	return most
 }
 
-// likelyHolder returns the first holder of key that has not failed lately, or nil.
+// likelyHolder returns the node that will probably be asked about key, or nil.
 func (r *read) likelyHolder(key []byte) *remote.Node {
 	if r.only != nil || r.client.asker.BehindFront() {
 		return r.only
 	}
-	for _, n := range r.client.router.Table().Find(key).Holders {
-		if !n.Shunned() {
-			return n
-		}
-	}
-	return nil
+	return r.client.router.Table().Find(key).Likely()
 }
 
 // prove asks for the keys at indexes, once it has so many of the turns. Whoever answers may

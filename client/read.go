@@ -107,12 +107,22 @@ func (c *Client) newRead(options []ReadOption) (*read, error) {
 // beginRead is newRead for a question that the shard map routes.
 func (c *Client) beginRead(ctx context.Context, options []ReadOption) (*read, error) {
 	r, err := c.newRead(options)
-	if err == nil && r.only == nil && !c.isReady(!r.epoch.Set) {
-		began := remote.Now()
-		err = c.ready(ctx, !r.epoch.Set)
-		r.spent.Store(int64(remote.Now() - began))
+	if err != nil {
+		return nil, err
 	}
-	return r, err
+	return r, r.ready(ctx)
+}
+
+func (r *read) isReady() bool { return r.only != nil || r.client.isReady(!r.epoch.Set) }
+
+// ready gets the map and the root that r needs.
+func (r *read) ready(ctx context.Context) error {
+	if r.isReady() {
+		return nil
+	}
+	began := remote.Now()
+	defer func() { r.spent.Store(int64(remote.Now() - began)) }()
+	return r.client.ready(ctx, !r.epoch.Set)
 }
 
 func (r *read) raiseFloor(epoch uint64) { r.minEpoch = max(r.minEpoch, epoch) }
@@ -151,6 +161,9 @@ func (r *read) basis(ctx context.Context, n *remote.Node, head *httpwire.Head) (
 		}
 	}
 	if r.only == nil {
+		if !r.epoch.Set && !r.anyAge && r.client.isCutOff(ctx, n, s) {
+			return at, fmt.Errorf("%w: %s answered for epoch %d, and others are well past it", ErrStale, n.URL, s.Epoch)
+		}
 		r.client.router.SawMapVersion(n, head.MapVersion)
 	}
 	at.Root, at.Signed = s.Root, s
@@ -187,15 +200,25 @@ func (a *Answer) Receipt() *verify.Receipt {
 // Get proves key's record or its absence. An absence is no error: see
 // Answer.Present.
 func (c *Client) Get(ctx context.Context, key []byte, options ...ReadOption) (*Answer, error) {
-	r, err := c.beginRead(ctx, options)
+	r, err := c.newKeyRead(key, options)
 	if err != nil {
 		return nil, err
 	}
-	a, answer, err := r.keyAsk(key)
-	if err == nil {
-		err = a.Run(ctx, c.asker)
+	if !r.isReady() && !c.begun.Swap(true) {
+		return r.getFirst(ctx, key)
 	}
-	return r.conclude(answer, err)
+	if err := r.ready(ctx); err != nil {
+		return nil, err
+	}
+	a, answer := r.keyAsk(key)
+	return r.conclude(answer, a.Run(ctx, c.asker))
+}
+
+func (c *Client) newKeyRead(key []byte, options []ReadOption) (*read, error) {
+	if len(key) == 0 || len(key) > MaxKeyBytes {
+		return nil, fmt.Errorf("the key has %d bytes; keys have 1 to %d", len(key), MaxKeyBytes)
+	}
+	return c.newRead(options)
 }
 
 // StartGet is Get that returns at once, for callers with thousands of reads
@@ -203,8 +226,8 @@ func (c *Client) Get(ctx context.Context, key []byte, options ...ReadOption) (*A
 // The key must not change until then. When such reads follow each other closely, they
 // wait a few milliseconds to share a request, which halves what they cost a node.
 func (c *Client) StartGet(ctx context.Context, key []byte, done func(*Answer, error), options ...ReadOption) {
-	if r, err := c.newRead(options); err == nil && c.isReady(true) && c.lifetime.Err() == nil && ctx.Err() == nil {
-		if a, answer, err := r.keyAsk(key); err == nil && a.Start != nil {
+	if r, err := c.newKeyRead(key, options); err == nil && c.isReady(true) && c.lifetime.Err() == nil && ctx.Err() == nil {
+		if a, answer := r.keyAsk(key); a.Start != nil {
 			quick := func(reply *httpwire.Answer) bool { return r.unchecked && c.log.get(reply.Epoch) != nil }
 			a.Launch(ctx, c.asker, quick, func(err error) { done(r.conclude(answer, err)) })
 			return
@@ -214,10 +237,7 @@ func (c *Client) StartGet(ctx context.Context, key []byte, done func(*Answer, er
 }
 
 // keyAsk returns the ask for one key, and the answer that it fills in.
-func (r *read) keyAsk(key []byte) (asking.Ask[httpwire.Answer], *Answer, error) {
-	if len(key) == 0 || len(key) > MaxKeyBytes {
-		return asking.Ask[httpwire.Answer]{}, nil, fmt.Errorf("the key has %d bytes; keys have 1 to %d", len(key), MaxKeyBytes)
-	}
+func (r *read) keyAsk(key []byte) (asking.Ask[httpwire.Answer], *Answer) {
 	c := r.client
 	t := c.router.Table()
 	divided := t != nil && t.Find(key).Divided()
@@ -248,8 +268,6 @@ func (r *read) keyAsk(key []byte) (asking.Ask[httpwire.Answer], *Answer, error) 
 	case divided:
 		// Each holder of a hot shard has only its own part of the keys ready, and little time to spare.
 		a.Pace = c.asker.HotKeyPace
-	default:
-		a.AnyHolder = true
 	}
 	// A read that may have to wait for its epoch would hold up a whole batch, and
 	// a front can cache no batch.
@@ -261,7 +279,7 @@ func (r *read) keyAsk(key []byte) (asking.Ask[httpwire.Answer], *Answer, error) 
 			a.Relief = func(from *remote.Node) *remote.Node { return c.router.Table().Find(key).Relief(key, from) }
 		}
 	}
-	return a, answer, nil
+	return a, answer
 }
 
 func (r *read) conclude(answer *Answer, err error) (*Answer, error) {

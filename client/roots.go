@@ -237,13 +237,15 @@ func (r *read) signedRoot(ctx context.Context) (*verify.SignedRoot, error) {
 	waits := r.minEpoch > max(have.N, c.log.signed.Load())
 	r.raiseFloor(have.N)
 	var at Basis
-	a := newAsk(r, c.asker.RootPace, httpwire.PathRoot, new(r.query()), func(int) []*remote.Node { return c.router.AnyNodes() },
+	a := newAsk(r, c.asker.RootPace, httpwire.PathRoot, new(r.query()), func(int) []*remote.Node { return c.router.NearNodes() },
 		func(ctx context.Context, n *remote.Node, answer *httpwire.Answer) (err error) {
 			at, err = r.basis(ctx, n, &answer.Head)
 			return err
 		})
 	if waits {
 		a.Pace, a.Blameless = c.asker.SlowPace, true
+		// Whoever follows the roots should see those of many nodes.
+		a.Nodes = func(int) []*remote.Node { return c.router.AnyNodes() }
 	}
 	err := a.Run(ctx, c.asker)
 	return at.Signed, err

@@ -133,6 +133,7 @@ func TestAFirstReadHasOneTimeout(t *testing.T) {
 	t.Parallel()
 	f := newFake(t, fruit)
 	f.setAll(delayed(600 * time.Millisecond))
+	f.config.Seeds = f.config.Seeds[3:] // It holds nothing.
 	if a, err := f.client(client.Options{ReadTimeout: time.Second}).Get(t.Context(), []byte("apple")); err == nil {
 		t.Errorf("two waits of 600 ms in a row fitted in a second: got %+v", a)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/dial"
+	"github.com/shardroot/shardroot/internal/net/http1"
 )
 
 const (
@@ -243,7 +244,7 @@ func (w *writer) dialStream(ctx context.Context, url string, answerDelay time.Du
 	if err != nil {
 		return nil, nil, err
 	}
-	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {httpwire.StreamProtocol}}
+	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {httpwire.StreamProtocol}, "User-Agent": {http1.UserAgent}}
 	if answerDelay > 0 {
 		request.Header.Set(httpwire.HeaderAnswerDelay, strconv.FormatInt(answerDelay.Milliseconds(), 10))
 	}

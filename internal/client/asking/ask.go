@@ -52,8 +52,6 @@ type Ask[T any] struct {
 
 	// OfWatch says that the caller goes on to a later epoch if this one has left the window.
 	OfWatch bool
-	// AnyHolder says that the nodes are about equally quick, so a slow one is passed over.
-	AnyHolder bool
 	// patient says that the caller has many questions under way, and waits for none.
 	patient bool
 	// Sealed says that the epoch asked for exists, or may, so a node that lacks it lags.
@@ -124,7 +122,7 @@ func (a Ask[T]) runOnce(ctx context.Context, k *Asker) (*asking[T], error) {
 	s.deliver = func(r remote.Reply[T]) { s.replies <- r }
 	s.beginRound()
 	s.askNext(limited)
-	return s, orEnded(ctx, s.await(limited, s.Pace.Delay()))
+	return s, orEnded(ctx, s.await(limited, s.delay()))
 }
 
 // ErrOwnTimeout ends a context that the client, and not its caller, has limited.
@@ -153,12 +151,12 @@ func (s *asking[T]) await(ctx context.Context, firstSilence time.Duration) error
 			case s.shortcutFailed():
 				return s.failure()
 			case s.askNext(ctx):
-				timer.Reset(s.Pace.Delay())
+				timer.Reset(s.delay())
 			case len(s.waiting) == 0 && !s.mayRepeat():
 				if s.lastResort = true; !s.turnToSeeds() || !s.askNext(ctx) {
 					return s.giveUp(ctx)
 				}
-				timer.Reset(s.Pace.Delay())
+				timer.Reset(s.delay())
 			default:
 				timer.Reset(FirstPause<<s.round + rand.N(FirstPause))
 			}
@@ -196,10 +194,6 @@ func (s *asking[T]) beginRound() {
 		return
 	}
 	s.queue = s.Nodes(s.round)
-	if s.AnyHolder {
-		at, silence := remote.Now(), s.Pace.Silence()
-		remote.PutLast(s.queue, func(n *remote.Node) bool { return n.Slow(at, silence) })
-	}
 	remote.PutLast(s.queue, (*remote.Node).Shunned)
 }
 
@@ -286,9 +280,37 @@ func (s *asking[T]) busyFor() time.Duration {
 	case silent < overrunSilence && last.to.LatestBacklog() > longQueue:
 		return minHedgeDelay // A queue grows so long only under overload.
 	case remote.Now()-last.sentAt < busyPatience:
-		return max(0, s.Pace.Silence()-min(silent, remote.Now()-last.askedAt()))
+		return max(0, s.Pace.Silence()+last.to.RoundTrip()-min(silent, remote.Now()-last.askedAt()))
 	}
 	return 0
+}
+
+// stranger returns the node last asked, if another is to be tried when its handshake is late. A map may
+// be too large to ask twice.
+func (s *asking[T]) stranger() *attempt {
+	if last := len(s.waiting) - 1; last >= 0 && s.waiting[last].to.Stranger() && !s.waiting[last].to.IsFront() && s.Pace != s.asker.MapPace {
+		return &s.waiting[last]
+	}
+	return nil
+}
+
+// delay returns how long to wait for the node that has just been asked.
+func (s *asking[T]) delay() time.Duration {
+	if a := s.stranger(); a != nil {
+		return min(a.to.HandshakePatience(), s.Pace.Delay())
+	}
+	return s.Pace.Delay()
+}
+
+// mayBeNearer reports whether a stranger's handshake has taken longer than the next node's round trip should.
+// That happens about once for each node, so it does not count as a hedge.
+func (s *asking[T]) mayBeNearer() bool {
+	a, at := s.stranger(), remote.Now()
+	if a == nil || s.next >= len(s.queue) {
+		return false
+	}
+	least, _ := s.queue[s.next].Distance(at)
+	return least < at-a.sentAt || s.queue[s.next].Stranger()
 }
 
 // onSilence hedges or begins another round, and returns how long to wait next.
@@ -298,6 +320,15 @@ func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
 	}
 	if s.sparing && slices.ContainsFunc(s.waiting, func(a attempt) bool { return a.to.Sending() || remote.Now()-a.sentAt < s.Pace.longest }) {
 		return MaxHedgeDelay
+	}
+	if s.mayBeNearer() {
+		remote.SortByDistance(s.queue[s.next:], remote.Now())
+		if remote.PutLast(s.queue[s.next:], (*remote.Node).Shunned); s.askNext(ctx) {
+			return s.delay()
+		}
+	}
+	if early := s.began + s.Spent + s.Pace.Delay() - remote.Now(); early > 0 && len(s.waiting) > 0 && len(s.failures) == 0 {
+		return early // The wait was only for a handshake.
 	}
 	overrun := len(s.waiting) > 0 && s.waiting[0].to.LatestBacklog() > longQueue
 	if !overrun && remote.Now()-s.began > s.asker.Timeout/seedsShare {
@@ -314,7 +345,7 @@ func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
 		}
 	}
 	if s.askNext(ctx) {
-		return s.Pace.Delay()
+		return s.delay()
 	}
 	if s.mayRepeat() {
 		s.round++
@@ -389,7 +420,10 @@ func (s *asking[T]) fail(n *remote.Node, err error) {
 	case code == httpwire.Recovering, code == httpwire.NotHeld: // A new mirror says that until its first epoch.
 		n.NoteCopying()
 		s.transient = true
-	case code == httpwire.Overloaded, code == httpwire.Unavailable, code == httpwire.TooLarge:
+	case code == httpwire.Overloaded:
+		n.NoteOverloaded()
+		s.transient = true
+	case code == httpwire.Unavailable, code == httpwire.TooLarge:
 		s.transient = true
 	case code == httpwire.FutureEpoch:
 		s.transient = s.transient || s.Sealed
@@ -397,13 +431,9 @@ func (s *asking[T]) fail(n *remote.Node, err error) {
 	if !refused || s.Only != nil {
 		return
 	}
-	others := remote.Referrals(err)
-	for _, other := range others[:min(len(others), maxRoundNodes)] {
-		hinted, err := s.asker.Directory.Node(other.URL)
-		if err != nil {
-			continue
-		}
-		if s.named[n] = append(s.named[n], hinted); !slices.Contains(s.queue, hinted) {
+	s.named[n] = s.asker.Directory.Referrals(err)
+	for _, hinted := range s.named[n] {
+		if !slices.Contains(s.queue, hinted) {
 			s.queue = append(s.queue, hinted)
 		}
 	}

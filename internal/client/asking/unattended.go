@@ -33,7 +33,7 @@ func (a Ask[T]) Launch(ctx context.Context, k *Asker, quick func(*T) bool, done 
 	defer u.mu.Unlock()
 	u.beginRound()
 	u.askNext(ctx)
-	u.timer = time.AfterFunc(u.Pace.Delay(), u.onTimer)
+	u.timer = time.AfterFunc(u.delay(), u.onTimer)
 }
 
 func (u *unattended[T]) onReply(r remote.Reply[T]) {
@@ -63,7 +63,7 @@ func (u *unattended[T]) onTimer() {
 		return
 	}
 	var wait time.Duration
-	if u.ctx.Err() == nil && remote.Now()-u.began < u.asker.Timeout {
+	if u.ctx.Err() == nil && remote.Now()-u.began < u.asker.Timeout && !u.mayBeNearer() {
 		if wait = minHedgeDelay; !u.move(u.ctx) {
 			wait = u.busyFor()
 		}

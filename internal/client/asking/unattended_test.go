@@ -31,6 +31,8 @@ type queued struct {
 func newRig(t *testing.T, timeout time.Duration) *rig {
 	time.Sleep(time.Hour - remote.Now()) // The bubble's clock starts long before the process did.
 	r := &rig{first: new(remote.Node), other: new(remote.Node), queues: map[*remote.Node][]queued{}}
+	r.first.Connected(0)
+	r.other.Connected(0)
 	r.asker = New(Config{Lifetime: t.Context(), Timeout: timeout})
 	r.Pace = r.asker.RootPace
 	r.Nodes = func(int) []*remote.Node { return []*remote.Node{r.first, r.other} }

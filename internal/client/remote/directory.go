@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -32,6 +33,10 @@ type Directory struct {
 	timeout  time.Duration
 	mu       sync.Mutex
 	nodes    map[string]*Node
+	sites    map[string]*site
+
+	surveys   atomic.Int32 // under way
+	recheckAt atomic.Int64
 }
 
 // NewDirectory returns a directory whose nodes' requests end with lifetime, or after timeout.
@@ -57,10 +62,10 @@ func (d *Directory) Node(address string) (*Node, error) {
 	if d.nodes == nil || len(d.nodes) >= MaxKnownNodes {
 		d.nodes = map[string]*Node{}
 	}
-	n := &Node{URL: address, timeout: d.timeout, host: http1.NewHost(d.lifetime, u, http1.Limits{
+	n := &Node{URL: address, directory: d, host: http1.NewHost(d.lifetime, u, http1.Limits{
 		Connections: maxConnsPerNode, ReplyBytes: httpwire.MaxReplyBytes, DialTimeout: DialTimeout, IdleTimeout: IdleConnTimeout,
 	})}
-	n.arriving = n.NoteSending
+	n.arriving, n.host.Observer = n.NoteSending, n
 	d.nodes[address] = n
 	return n, nil
 }

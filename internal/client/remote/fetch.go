@@ -12,14 +12,23 @@ import (
 	"github.com/shardroot/shardroot/internal/net/http1"
 )
 
+// epochWait is about how long a server holds a request for an epoch that is about to come.
+const epochWait = 3 * time.Second
+
 // Fetch returns the body of n's reply to a read. It ends with ctx, or as n's directory says.
 func (n *Node) Fetch(ctx context.Context, path string, q *httpwire.Query, body []byte) ([]byte, error) {
+	var held time.Duration
+	if q.Have.Set && q.MinEpoch > q.Have.N || path == httpwire.PathCosigned {
+		held = epochWait
+	}
+	n.seek()
 	if n.front != nil {
 		path, q = n.front.path+path, n.front.query(*q)
 	}
 	target := q.Append(append(append(make([]byte, 0, 192), path...), '?'))
 	status, reply, err := n.host.Do(ctx, &http1.Request{
-		Target: target, ContentType: httpwire.TypeBinary, Body: body, Deadline: time.Now().Add(n.timeout), Arriving: n.arriving,
+		Target: target, ContentType: httpwire.TypeBinary, Body: body, Deadline: time.Now().Add(n.directory.timeout),
+		Held: held, Arriving: n.arriving,
 	})
 	switch {
 	case errors.Is(err, http1.ErrTooLarge):

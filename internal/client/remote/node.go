@@ -32,10 +32,11 @@ func Now() time.Duration { return time.Since(processStart) }
 
 // A Node is what the client has learned about one server.
 type Node struct {
-	URL     string
-	host    *http1.Host
-	timeout time.Duration
-	front   *front // nil unless it stands for Config.Front
+	URL       string
+	host      *http1.Host
+	directory *Directory
+	front     *front // nil unless it stands for Config.Front
+	way       distance
 
 	heardAt      atomic.Int64        // when it last replied to anything
 	awayAt       atomic.Int64        // when it last left a request without a reply
@@ -54,7 +55,9 @@ type Node struct {
 }
 
 // Shunned reports whether the node is to be asked last.
-func (n *Node) Shunned() bool { return int64(Now()) < n.shunnedUntil.Load() }
+func (n *Node) Shunned() bool { return n.shunnedAt(Now()) }
+
+func (n *Node) shunnedAt(at time.Duration) bool { return int64(at) < n.shunnedUntil.Load() }
 
 // Shun has the node asked last for a while, which grows with each failure.
 func (n *Node) Shun() {

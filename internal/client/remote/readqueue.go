@@ -50,6 +50,8 @@ const (
 	namedGatherDelay = 3 * GatherDelay
 	// A node that has stalled is passed over for slowFactor times as long again.
 	slowFactor = 4
+	// One that has refused a read for its load is passed over for overloadedRest.
+	overloadedRest = 50 * time.Millisecond
 )
 
 // A Batcher sends reads of single keys, together if several wait for one node.
@@ -68,6 +70,7 @@ type readQueue struct {
 	reads   []KeyRead
 	senders int
 	length  atomic.Int32 // of reads and senders together
+	oldest  atomic.Int64 // when the first of reads came, or zero
 
 	widened         int // the requests beyond minWindow that the node has earned
 	quickest, usual time.Duration
@@ -79,10 +82,31 @@ type readQueue struct {
 	awaitedSince, slowUntil atomic.Int64
 }
 
-// Slow reports whether n is keeping readers of the latest epoch waiting, or has just done so.
+// Slow reports whether n is keeping readers of the latest epoch waiting, or has just done so or refused one for its load.
 func (n *Node) Slow(at, silence time.Duration) bool {
+	return int64(at) < n.latestReads.slowUntil.Load() || n.silentFor(at) > silence
+}
+
+// NoteOverloaded notes that the node has refused a read for its load.
+func (n *Node) NoteOverloaded() { n.latestReads.slowUntil.Store(int64(Now() + overloadedRest)) }
+
+// silentFor returns how long, beyond a round trip, n has owed a reply about the latest epoch and given none.
+func (n *Node) silentFor(at time.Duration) time.Duration {
 	since := n.latestReads.awaitedSince.Load()
-	return int64(at) < n.latestReads.slowUntil.Load() || since != 0 && at-time.Duration(max(since, n.heardAt.Load())) > silence
+	if since == 0 {
+		return 0
+	}
+	return max(0, at-time.Duration(max(since, n.heardAt.Load()))-n.RoundTrip())
+}
+
+// Delay returns how long a read of the latest epoch would probably take at n, by its distance, its silence and its queue.
+func (n *Node) Delay(at time.Duration) time.Duration {
+	distance, _ := n.Distance(at)
+	wait := n.silentFor(at)
+	if oldest := n.latestReads.oldest.Load(); oldest != 0 {
+		wait = max(wait, at-time.Duration(oldest))
+	}
+	return distance + wait
 }
 
 // begin notes a request. The caller holds q.mu.
@@ -152,16 +176,22 @@ func (t *Ticket) Take() bool { return t.Open() && !t.taken.Swap(true) }
 // unlock ends a change of the queue.
 func (q *readQueue) unlock() {
 	q.length.Store(int32(len(q.reads) + q.senders))
+	var oldest time.Duration
+	if len(q.reads) > 0 {
+		oldest = q.reads[0].queuedAt
+	}
+	q.oldest.Store(int64(oldest))
 	q.mu.Unlock()
 }
 
 // A KeyRead is a read of one key, for a Batcher to send.
 type KeyRead struct {
-	Ctx     context.Context // The queue skips reads that nobody waits for any more.
-	Query   *httpwire.Query
-	Patient bool
-	Deliver func(Reply[httpwire.Answer])
-	ticket  *Ticket
+	Ctx      context.Context // The queue skips reads that nobody waits for any more.
+	Query    *httpwire.Query
+	Patient  bool
+	Deliver  func(Reply[httpwire.Answer])
+	ticket   *Ticket
+	queuedAt time.Duration
 }
 
 func (r *KeyRead) wanted() bool { return r.ticket.Open() && r.Ctx.Err() == nil }
@@ -200,7 +230,7 @@ func (b *Batcher) Enqueue(n *Node, read KeyRead) *Ticket {
 	for len(q.reads) > 0 && !q.reads[0].wanted() {
 		q.reads = q.reads[1:]
 	}
-	read.ticket = new(Ticket)
+	read.ticket, read.queuedAt = new(Ticket), Now()
 	q.reads = append(q.reads, read)
 	return read.ticket
 }
@@ -270,7 +300,7 @@ func (b *Batcher) sendReads(n *Node, q *readQueue, batch []KeyRead) {
 		} else {
 			b.sendReadBatch(ctx, n, batch)
 		}
-		q.end(b.Silence())
+		q.end(b.Silence() + n.RoundTrip())
 		q.observe(Now()-began, requests)
 	}
 }

@@ -55,14 +55,6 @@ func CodeOf(err error) httpwire.Code {
 	return ""
 }
 
-// Referrals returns the nodes to which the refusal in err refers its reader.
-func Referrals(err error) []httpwire.Node {
-	if r, ok := errors.AsType[*Refusal](err); ok {
-		return r.others
-	}
-	return nil
-}
-
 // BadProof returns the error for an answer of n that did not verify.
 func BadProof(n *Node, cause error) error {
 	return fmt.Errorf("%w: from %s: %w", ErrBadProof, n.URL, cause)
@@ -75,4 +67,19 @@ func Failure(base string, status int, body []byte) error {
 		return fmt.Errorf("%s: HTTP status %d, and not from a Shardroot node", base, status)
 	}
 	return &Refusal{Node: base, Code: string(e.Code), Message: e.Message, others: e.Nodes}
+}
+
+// maxReferrals is more nodes than an honest refusal names.
+const maxReferrals = 24
+
+// Referrals returns the nodes to which the refusal in err refers its reader.
+func (d *Directory) Referrals(err error) (nodes []*Node) {
+	if r, ok := errors.AsType[*Refusal](err); ok {
+		for _, other := range r.others[:min(len(r.others), maxReferrals)] {
+			if n, err := d.Node(other.URL); err == nil {
+				nodes = append(nodes, n)
+			}
+		}
+	}
+	return nodes
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/client/remote"
 )
 
-// This file chooses which of a shard's holders a read goes to.
+// This file divides the reads of a shard that is hot, or has mirrors, among its nearest holders.
 
 const (
 	// A shard that this client reads hotReads times in hotWindow is hot, and
@@ -39,6 +39,8 @@ type roster struct {
 	until   int64
 	serving []*remote.Node // in the map's order, so that all clients give each the same keys
 	copying []*remote.Node
+	members []*remote.Node // all of them, by distance
+	far     []*remote.Node // the holders that are not among the nearest, by distance
 	// lag has shedRosters for each strip that a serving member sheds. It is nil once mirrors serve.
 	lag []int
 }
@@ -75,15 +77,22 @@ func (r *Route) rosterAt(at int64) *roster {
 		return old
 	}
 	fresh, members := &roster{of: r, until: at + int64(rosterLife)}, 0
+	sorted := slices.Clone(r.Holders)
+	fresh.far = sorted[nearestFirst(sorted, time.Duration(at)):]
 	for i, n := range r.Holders {
 		switch {
-		case n.Shunned():
+		case n.Shunned(), slices.Contains(fresh.far, n):
 		case n.Copying():
 			fresh.copying = append(fresh.copying, n)
 		default:
 			if fresh.serving = append(fresh.serving, n); i < r.members {
 				members++
 			}
+		}
+	}
+	for _, n := range sorted {
+		if slices.Contains(r.Holders[:r.members], n) {
+			fresh.members = append(fresh.members, n)
 		}
 	}
 	mirrors := fresh.serving[members:]
@@ -118,16 +127,8 @@ func (h *History) countRead(at int64) bool {
 	return hot
 }
 
-// readOrder returns holders in the order to ask them about key. The primary comes
-// first, because it keeps the openings warm, unless the shard is hot or has mirrors.
-func (r *Route) readOrder(key []byte) []*remote.Node {
-	at := int64(remote.Now())
-	hot := r.countRead(at)
-	if len(r.Holders) == 0 || !hot && !r.mirrored {
-		order := slices.Clone(r.Holders)
-		remote.Shuffle(order[min(1, len(order)):])
-		return order
-	}
+// sharedOrder is readOrder for a shard that is hot or has mirrors.
+func (r *Route) sharedOrder(key []byte, hot bool, at int64) []*remote.Node {
 	roster := r.rosterAt(at)
 	serving, strip := roster.serving, rand.N(len(roster.serving)*strips)
 	if hot {
@@ -147,9 +148,12 @@ func (r *Route) readOrder(key []byte) []*remote.Node {
 	}
 	// Members come early, since mirrors lack the epochs from before they came. An
 	// ask passes over the nodes that a list repeats.
-	order = append(append(order, first, second), r.Holders[:r.members]...)
+	order = append(append(order, first, second), roster.members...)
 	for i := 2; i < min(reach, len(serving)); i++ {
 		order = append(order, serving[(home+i)%len(serving)])
+	}
+	if n := sooner(first, roster.far, time.Duration(at)); n != nil && order[0] == first {
+		return slices.Insert(order, 0, n)
 	}
 	return order
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/client/asking"
 	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 )
 
 const testMembers, testKeys, longQueue = 3, 256, 8 * remote.ShortQueue
@@ -35,7 +36,7 @@ func hotRoute(mirrors, ready int) *Route {
 }
 
 func firstAsked(r *Route, key int) int {
-	return slices.Index(r.Holders, r.readOrder([]byte{byte(key)})[0])
+	return slices.Index(r.Holders, r.readOrder([]byte{byte(key)}, httpwire.Optional{}, time.Second)[0])
 }
 
 func TestKeysAreDividedAmongTheHoldersThatAreReady(t *testing.T) {
@@ -52,7 +53,7 @@ func TestKeysAreDividedAmongTheHoldersThatAreReady(t *testing.T) {
 				t.Fatalf("%d mirrors ready: key %d went to holder %d, want %d", c.ready, key, got, want)
 			}
 		}
-		if order := r.readOrder([]byte{99}); !slices.Equal(order[2:][:testMembers], r.Holders[:testMembers]) {
+		if order := r.readOrder([]byte{99}, httpwire.Optional{}, time.Second); !slices.Equal(order[2:][:testMembers], r.Holders[:testMembers]) {
 			t.Errorf("%d mirrors ready: the members are not asked after two holders", c.ready)
 		}
 	}
@@ -110,7 +111,7 @@ func TestReadsLeaveLongQueuesOnlyForNearbyHolders(t *testing.T) {
 	if r.Relief(key, overrun) != overrun {
 		t.Error("a read did not stay though no holder near its key had room")
 	}
-	if mirrors[0].PretendBacklog(4*remote.ShortQueue, 0); r.readOrder(key)[0] != mirrors[1] {
+	if mirrors[0].PretendBacklog(4*remote.ShortQueue, 0); r.readOrder(key, httpwire.Optional{}, time.Second)[0] != mirrors[1] {
 		t.Error("a new read did not pass over a queue four times its neighbour's")
 	}
 }

@@ -37,6 +37,28 @@ func (r *Router) AnyNodes(first ...*remote.Node) []*remote.Node {
 	return append(nodes, r.asker.SomeSeeds()...)
 }
 
+// NearNodes is AnyNodes with the nearest first.
+func (r *Router) NearNodes() []*remote.Node {
+	nodes := r.AnyNodes()
+	if !r.asker.BehindFront() {
+		remote.SortByDistance(nodes, remote.Now())
+	}
+	return nodes
+}
+
+// nearSeed returns the seed to ask for the first map, if it finds one soon.
+func (r *Router) nearSeed(ctx context.Context) []*remote.Node {
+	if len(r.asker.Seeds) == 1 || r.asker.BehindFront() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, asking.MaxHedgeDelay)
+	defer cancel()
+	if n := remote.FirstToConnect(ctx, r.asker.SomeSeeds()); n != nil {
+		return []*remote.Node{n}
+	}
+	return nil
+}
+
 // mapSources returns whom to ask for the map. One that is in doubt must not choose the sources of the next.
 func (r *Router) mapSources(afresh bool, first []*remote.Node) []*remote.Node {
 	if r.asker.BehindFront() {
@@ -62,6 +84,8 @@ func (r *Router) Load(ctx context.Context, afresh bool, first ...*remote.Node) e
 		base, reached = nil, r.signed()
 	} else if base != nil {
 		q.Since = base.Version
+	} else if len(first) == 0 {
+		first = r.nearSeed(ctx)
 	}
 	return asking.Ask[httpwire.Map]{
 		Pace:  r.asker.MapPace,
@@ -138,10 +162,11 @@ func (r *Router) AskBackups(key []byte) {
 // Holders returns the nodes to ask about key in a round. If a whole
 // round fails, the map may be out of date, and other nodes can name the holders.
 func (r *Router) Holders(key []byte, epoch httpwire.Optional, round int) []*remote.Node {
-	if r.asker.BehindFront() {
+	t := r.current.Load()
+	if t == nil || r.asker.BehindFront() {
 		return r.AnyNodes()
 	}
-	order := r.current.Load().Find(key).orderAt(key, epoch)
+	order := t.Find(key).readOrder(key, epoch, r.asker.KeyPace.Silence())
 	if round == 0 && len(order) > 0 {
 		return order
 	}

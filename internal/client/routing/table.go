@@ -11,7 +11,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/crypto/page"
-	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -94,15 +93,6 @@ func (t *Table) Index(key []byte) int {
 // Find returns key's route.
 func (t *Table) Find(key []byte) *Route { return &t.Routes[t.Index(key)] }
 
-// orderAt is readOrder, after the node that led the shard at epoch if that is another.
-func (r *Route) orderAt(key []byte, epoch httpwire.Optional) []*remote.Node {
-	order := r.readOrder(key)
-	if i := slices.IndexFunc(r.former, func(f formerPrimary) bool { return epoch.Set && epoch.N <= f.until }); i >= 0 {
-		return slices.Insert(order, 0, r.former[i].Node)
-	}
-	return order
-}
-
 func buildTable(base *Table, changes *wire.Map, d *remote.Directory) (*Table, error) {
 	t := &Table{Version: changes.Version, shards: map[uint32]wire.Route{}, Peers: map[wire.Peer]wire.PeerInfo{}}
 	if base != nil {
@@ -128,6 +118,7 @@ func buildTable(base *Table, changes *wire.Map, d *remote.Directory) (*Table, er
 	for id, p := range t.Peers {
 		if n, err := d.Node(p.URL); err == nil && !id.IsSealer() {
 			byID[id], t.byWriteURL[p.WriteURL], t.Nodes = n, n, append(t.Nodes, n)
+			d.Locate(n, p.Site)
 		}
 	}
 	t.Routes = make([]Route, 0, len(t.shards))

@@ -11,9 +11,9 @@ import (
 	"net/http"
 	"net/url"
 	"os"
-	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/net/dial"
@@ -26,6 +26,11 @@ const (
 	maxPreallocBytes = 4 << 20
 	// smallBodyBytes is the most that a reply has which does not count as large.
 	smallBodyBytes = 4 << 10
+	// A kept connection that is silent for forgottenSilence may have been forgotten by a firewall.
+	forgottenSilence = time.Second
+
+	// UserAgent names this program in its requests. Common firewalls refuse those that have none.
+	UserAgent = "shardroot"
 )
 
 // ErrTooLarge means that a reply's body is longer than Limits.ReplyBytes.
@@ -43,9 +48,20 @@ type Limits struct {
 	IdleTimeout time.Duration
 }
 
+// An Observer is told how long a Host's round trips take.
+type Observer interface {
+	// Connected gets the time of a TCP handshake.
+	Connected(time.Duration)
+	// Replied gets the time from a request to the first byte of its reply.
+	Replied(time.Duration)
+}
+
 // A Host makes requests of one server, over connections that it keeps. It may
 // send a request twice, so that must do no harm. It is safe for concurrent use.
 type Host struct {
+	// Observer may be set before the first request.
+	Observer Observer
+
 	name, address string
 	tls           *tls.Config // nil for plain HTTP
 	limits        Limits
@@ -53,23 +69,14 @@ type Host struct {
 	turns         chan struct{}   // holds one for each request under way
 	proxied       *http.Transport // nil unless the environment names a proxy for the server
 	origin        string
+	repeating     chan struct{} // holds one while a request is repeated on a new connection
+	lasting       atomic.Bool   // a handshake that may outlive its caller is under way
 
 	mu   sync.Mutex
 	idle []*hostConn // the last used is last
 	// unused is how many at the start of idle have not been needed since the last sweep.
 	unused   int
 	sweeping bool
-}
-
-type hostConn struct {
-	*Conn
-	request []byte
-	unwatch func() bool // stops watching the Host's lifetime
-}
-
-func (c *hostConn) close() {
-	c.unwatch()
-	c.Close()
 }
 
 // NewHost returns the Host for an http or https URL, whose path is ignored. When
@@ -79,6 +86,7 @@ func NewHost(lifetime context.Context, u *url.URL, limits Limits) *Host {
 	h := &Host{
 		name: u.Host, address: net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme)),
 		limits: limits, lifetime: lifetime, turns: make(chan struct{}, limits.Connections), origin: u.Scheme + "://" + u.Host,
+		repeating: make(chan struct{}, 1),
 	}
 	if u.Scheme == "https" {
 		h.tls = &tls.Config{ServerName: u.Hostname()}
@@ -98,6 +106,8 @@ type Request struct {
 	ContentType string
 	Body        []byte
 	Deadline    time.Time // zero for none
+	// Held is how long the server may rightly keep the reply back.
+	Held time.Duration
 	// Arriving, unless nil, is called as each piece of a large reply comes, with the time since its head came.
 	Arriving func(time.Duration)
 }
@@ -112,18 +122,130 @@ func (h *Host) Do(ctx context.Context, r *Request) (status int, body []byte, err
 	if h.proxied != nil {
 		return h.doProxied(ctx, r)
 	}
-	if c := h.takeIdle(); c != nil {
-		status, body, err = h.exchange(ctx, c, r)
-		if _, unanswered := errors.AsType[silence](err); !unanswered || errors.Is(err, os.ErrDeadlineExceeded) {
-			return status, body, err
-		}
-		// The server had closed the connection.
+	c, err := h.begin(ctx, r)
+	if err != nil {
+		return 0, nil, cmp.Or(ctx.Err(), err)
 	}
+	keep := c.endWith(ctx)
+	_ = c.SetReadDeadline(r.Deadline) // It fails only if the read will.
+	status, body, last, err := h.readReply(c, r)
+	if keep() && err == nil && !last && c.Reader.Buffered() == 0 {
+		h.putIdle(c)
+	} else {
+		c.close()
+	}
+	if err != nil {
+		return 0, nil, cmp.Or(ctx.Err(), err)
+	}
+	return status, body, nil
+}
+
+// begin returns a connection on which the reply to r has begun.
+func (h *Host) begin(ctx context.Context, r *Request) (*hostConn, error) {
+	c := h.takeIdle()
+	if c == nil {
+		return h.beginAnew(ctx, r)
+	}
+	patience := forgottenSilence + r.Held
+	if !r.Deadline.IsZero() {
+		patience = min(patience, time.Until(r.Deadline)/2)
+	}
+	err := h.send(ctx, c, r, time.Now().Add(patience))
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		c, err = h.race(ctx, c, r)
+	}
+	if err == nil {
+		return c, nil
+	}
+	if c.close(); ctx.Err() != nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil, err
+	}
+	return h.beginAnew(ctx, r) // The server had closed the connection.
+}
+
+func (h *Host) beginAnew(ctx context.Context, r *Request) (*hostConn, error) {
 	c, err := h.dial(ctx, r.Deadline)
 	if err != nil {
-		return 0, nil, err
+		return nil, err
 	}
-	return h.exchange(ctx, c, r)
+	if err := h.send(ctx, c, r, r.Deadline); err != nil {
+		c.close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// race repeats r on a new connection while it waits on a silent one, which a firewall may have
+// forgotten. The server may only be slow, so it gets one such repeat at a time.
+func (h *Host) race(ctx context.Context, silent *hostConn, r *Request) (*hostConn, error) {
+	racing, stop := context.WithCancel(ctx)
+	rival := make(chan *hostConn, 1)
+	go func(r Request) {
+		defer close(rival)
+		select {
+		case h.repeating <- struct{}{}:
+			defer func() { <-h.repeating }()
+		case <-racing.Done():
+			return
+		}
+		if c, err := h.beginAnew(racing, &r); err == nil {
+			rival <- c
+			silent.close()
+			h.closeIdle()
+		}
+	}(*r)
+	err := silent.await(ctx, r.Deadline, nil)
+	stop()
+	for c := range rival {
+		silent, err = c, nil
+	}
+	return silent, err
+}
+
+// send writes r, and waits for the first byte of its reply until some time.
+func (h *Host) send(ctx context.Context, c *hostConn, r *Request, until time.Time) error {
+	shakesHands := h.tls != nil && c.request == nil
+	c.request = h.appendRequest(c.request[:0], r)
+	c.ExpectHead()
+	_ = c.SetWriteDeadline(r.Deadline) // It fails only if the write will.
+	began := time.Now()
+	err := c.await(ctx, until, c.request)
+	if err == nil && h.Observer != nil && !shakesHands {
+		h.Observer.Replied(time.Since(began))
+	}
+	return err
+}
+
+// await writes request, unless that is nil, and waits for the first byte of a reply.
+func (c *hostConn) await(ctx context.Context, until time.Time, request []byte) (err error) {
+	keep := c.endWith(ctx)
+	_ = c.SetReadDeadline(until) // It fails only if the read will.
+	if request != nil {
+		_, err = c.Write(request)
+	}
+	if err == nil {
+		_, err = c.Reader.Peek(1)
+	}
+	if !keep() {
+		return ctx.Err()
+	}
+	return err
+}
+
+// readReply also reports whether the reply is the last that c will bring.
+func (h *Host) readReply(c *hostConn, r *Request) (status int, body []byte, last bool, err error) {
+	for range maxInterimReplies {
+		reply, err := http.ReadResponse(c.Reader, nil) //nolint:bodyclose // That would read a body of any length.
+		if err != nil {
+			return 0, nil, true, err
+		}
+		if reply.StatusCode >= http.StatusOK {
+			c.ExpectBody()
+			body, err := readBody(reply, h.limits.ReplyBytes, r.Arriving)
+			return reply.StatusCode, body, reply.Close, err
+		}
+	}
+	return 0, nil, true, errors.New("too many interim replies")
 }
 
 // doProxied leaves the exchange to net/http, which knows every kind of proxy.
@@ -145,9 +267,14 @@ func (h *Host) doProxied(ctx context.Context, r *Request) (int, []byte, error) {
 	if r.Body != nil {
 		request.Header.Set("Content-Type", r.ContentType)
 	}
+	request.Header.Set("User-Agent", UserAgent)
+	began := time.Now()
 	reply, err := h.proxied.RoundTrip(request)
 	if err != nil {
 		return 0, nil, err
+	}
+	if h.Observer != nil {
+		h.Observer.Replied(time.Since(began))
 	}
 	defer reply.Body.Close()
 	body, err := readBody(reply, h.limits.ReplyBytes, r.Arriving)
@@ -174,80 +301,13 @@ func (h *Host) takeTurn(ctx context.Context, deadline time.Time) error {
 	}
 }
 
-func (h *Host) dial(ctx context.Context, deadline time.Time) (*hostConn, error) {
-	if err := h.lifetime.Err(); err != nil {
-		return nil, err
-	}
-	if !deadline.IsZero() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, deadline)
-		defer cancel()
-	}
-	c, err := (&dial.Dialer{Timeout: h.limits.DialTimeout, KeepAlive: -1}).DialContext(ctx, "tcp", h.address)
-	if err != nil {
-		return nil, err
-	}
-	if h.tls != nil {
-		c = tls.Client(c, h.tls) // The first write shakes hands, in the request's time.
-	}
-	return &hostConn{Conn: NewConn(c), unwatch: context.AfterFunc(h.lifetime, func() { c.Close() })}, nil
-}
-
-// A silence is a failure before the first byte of a reply.
-type silence struct{ error }
-
-func (s silence) Unwrap() error { return s.error }
-
-// exchange sends r on c, and then keeps or closes c.
-func (h *Host) exchange(ctx context.Context, c *hostConn, r *Request) (int, []byte, error) {
-	_ = c.SetDeadline(r.Deadline) // It fails only if the write will.
-	uncut := func() bool { return true }
-	if ctx.Done() != nil {
-		uncut = context.AfterFunc(ctx, func() { _ = c.SetDeadline(time.Unix(1, 0)) })
-	}
-	status, body, last, err := h.roundTrip(c, r)
-	if uncut() && err == nil && !last && c.Reader.Buffered() == 0 {
-		h.putIdle(c)
-	} else {
-		c.close()
-	}
-	if err != nil {
-		return 0, nil, cmp.Or(ctx.Err(), err)
-	}
-	return status, body, nil
-}
-
-// roundTrip also reports whether the reply is the last that c will bring.
-func (h *Host) roundTrip(c *hostConn, r *Request) (status int, body []byte, last bool, err error) {
-	c.request = h.appendRequest(c.request[:0], r)
-	c.ExpectHead()
-	if _, err = c.Write(c.request); err == nil {
-		_, err = c.Reader.Peek(1)
-	}
-	if err != nil {
-		return 0, nil, true, silence{err}
-	}
-	for range maxInterimReplies {
-		reply, err := http.ReadResponse(c.Reader, nil) //nolint:bodyclose // That would read a body of any length.
-		if err != nil {
-			return 0, nil, true, err
-		}
-		if reply.StatusCode >= http.StatusOK {
-			c.ExpectBody()
-			body, err := readBody(reply, h.limits.ReplyBytes, r.Arriving)
-			return reply.StatusCode, body, reply.Close, err
-		}
-	}
-	return 0, nil, true, errors.New("too many interim replies")
-}
-
 func (h *Host) appendRequest(b []byte, r *Request) []byte {
 	method := "GET "
 	if r.Body != nil {
 		method = "POST "
 	}
 	b = append(append(b, method...), r.Target...)
-	b = append(append(b, " HTTP/1.1\r\nHost: "...), h.name...)
+	b = append(append(b, " HTTP/1.1\r\nUser-Agent: "+UserAgent+"\r\nHost: "...), h.name...)
 	if r.Body != nil {
 		b = append(append(b, "\r\nContent-Type: "...), r.ContentType...)
 		b = strconv.AppendInt(append(b, "\r\nContent-Length: "...), int64(len(r.Body)), 10)
@@ -289,38 +349,4 @@ func readBody(reply *http.Response, mostBytes int64, arriving func(time.Duration
 		return nil, ErrTooLarge
 	}
 	return body.Bytes(), nil
-}
-
-func (h *Host) takeIdle() *hostConn {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	last := len(h.idle) - 1
-	if last < 0 {
-		return nil
-	}
-	c := h.idle[last]
-	h.idle, h.unused = slices.Delete(h.idle, last, last+1), min(h.unused, last)
-	return c
-}
-
-func (h *Host) putIdle(c *hostConn) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.idle = append(h.idle, c); !h.sweeping {
-		h.sweeping, h.unused = true, len(h.idle)
-		time.AfterFunc(h.limits.IdleTimeout, h.sweep)
-	}
-}
-
-// sweep closes the connections that were not needed since it last ran.
-func (h *Host) sweep() {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for _, c := range h.idle[:h.unused] {
-		c.close()
-	}
-	h.idle = slices.Delete(h.idle, 0, h.unused)
-	if h.unused, h.sweeping = len(h.idle), len(h.idle) > 0; h.sweeping {
-		time.AfterFunc(h.limits.IdleTimeout, h.sweep)
-	}
 }

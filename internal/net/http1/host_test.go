@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -147,12 +148,57 @@ func TestAnIdleConnectionIsClosed(t *testing.T) {
 	}
 }
 
+func hostOf(t *testing.T, serve http.HandlerFunc) *Host {
+	server := httptest.NewServer(serve)
+	t.Cleanup(server.Close)
+	return NewHost(t.Context(), &url.URL{Scheme: "http", Host: server.Listener.Addr().String()}, testLimits)
+}
+
+func TestARequestOutlivesAConnectionThatAFirewallHasForgotten(t *testing.T) {
+	t.Parallel()
+	var seen sync.Map
+	h := hostOf(t, func(w http.ResponseWriter, r *http.Request) {
+		if _, kept := seen.LoadOrStore(r.RemoteAddr, true); kept {
+			<-r.Context().Done()
+		}
+		_, _ = io.WriteString(w, r.UserAgent())
+	})
+	for range 2 {
+		_, body, err := h.Do(t.Context(), &Request{Target: []byte("/"), Deadline: time.Now().Add(20 * time.Second)})
+		if err != nil || string(body) != UserAgent {
+			t.Fatalf("got %q and %v, want the user agent", body, err)
+		}
+	}
+}
+
+func TestASlowReplyIsNotGivenUpForItsRepeat(t *testing.T) {
+	t.Parallel()
+	var requests atomic.Int32
+	repeated := make(chan struct{})
+	h := hostOf(t, func(_ http.ResponseWriter, r *http.Request) {
+		switch requests.Add(1) {
+		case 2:
+			<-repeated
+		case 3:
+			close(repeated)
+			<-r.Context().Done()
+		}
+	})
+	for range 2 {
+		if _, _, err := h.Do(t.Context(), &Request{Target: []byte("/"), Deadline: time.Now().Add(20 * time.Second)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func FuzzReply(f *testing.F) {
 	f.Add("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nab")
 	f.Add("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n9\r\n123456789\r\n0\r\n\r\n")
 	f.Fuzz(func(t *testing.T, received string) {
 		h := &Host{limits: Limits{ReplyBytes: 8}}
-		_, body, _, err := h.roundTrip(&hostConn{Conn: NewConn(recording{from: strings.NewReader(received)})}, &Request{})
+		c := &hostConn{Conn: NewConn(recording{from: strings.NewReader(received)})}
+		c.ExpectHead()
+		_, body, _, err := h.readReply(c, &Request{})
 		if err == nil && len(body) > 8 {
 			t.Errorf("got %d bytes, want at most 8", len(body))
 		}
@@ -165,8 +211,7 @@ type recording struct {
 	from io.Reader
 }
 
-func (r recording) Read(p []byte) (int, error)  { return r.from.Read(p) }
-func (r recording) Write(p []byte) (int, error) { return len(p), nil }
+func (r recording) Read(p []byte) (int, error) { return r.from.Read(p) }
 
 func TestASlowTLSHandshakeHasTheTimeOfItsRequest(t *testing.T) {
 	limits := testLimits

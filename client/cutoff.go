@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/client/asking"
+	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// This file notices that the nearest node is cut off from the registry. Such a node goes on proving its
+// last epoch, and a client that asked nobody else would believe it for all of Options.MaxRootAge.
+
+const (
+	// A latest root that is older than suspectRootAge is compared with those of opinionNodes others, once in opinionGap.
+	suspectRootAge = 5 * time.Second
+	opinionNodes   = 2
+	opinionGap     = 2 * time.Second
+)
+
+// A secondOpinion paces those comparisons.
+type secondOpinion struct {
+	dueAt atomic.Int64
+	about atomic.Uint64 // one more than the epoch that was last in doubt
+}
+
+// isCutOff reports whether other nodes are well past s, which is n's latest root, and then has n asked last. Only
+// one read for each root waits to hear, and briefly, since sealing may have stopped or the client be cut off too.
+func (c *Client) isCutOff(ctx context.Context, n *remote.Node, s *verify.SignedRoot) bool {
+	if time.Since(s.Time) < suspectRootAge || n.IsFront() {
+		return false
+	}
+	at, due := remote.Now(), c.second.dueAt.Load()
+	if int64(at) < due || !c.second.dueAt.CompareAndSwap(due, int64(at+opinionGap)) {
+		return false
+	}
+	// The farthest are the least likely to be cut off with it.
+	others := slices.Compact(slices.DeleteFunc(c.router.NearNodes(), func(other *remote.Node) bool { return other == n }))
+	others = others[max(0, len(others)-opinionNodes):]
+	ahead := make(chan bool, len(others))
+	for _, other := range others {
+		go func() {
+			is := c.isPast(other, s.Epoch+1)
+			if is {
+				n.Shun()
+			}
+			ahead <- is
+		}()
+	}
+	if c.second.about.Swap(s.Epoch+1) == s.Epoch+1 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(asking.MaxHedgeDelay, c.options.ReadTimeout/4))
+	defer cancel()
+	for range others {
+		select {
+		case is := <-ahead:
+			if is {
+				return true
+			}
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+// isPast reports whether n shows a signed root of a later epoch.
+func (c *Client) isPast(n *remote.Node, epoch uint64) bool {
+	answer, err := followUp[httpwire.Answer](c.lifetime, n, httpwire.PathRoot, httpwire.Query{Signed: true, Local: true})
+	if err != nil {
+		return false
+	}
+	s, _, err := c.log.checkSigned(answer.SignedRoot)
+	return err == nil && s.Epoch > epoch
+}

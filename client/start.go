@@ -1,0 +1,136 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardroot/shardroot/internal/client/asking"
+	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+)
+
+// This file gets a new client its first map and root, and its first answer in as few round trips as can be.
+
+const (
+	// If the map and the root have not come after earlyDelay, the first Get asks earlySeeds for its key meanwhile.
+	earlyDelay = 10 * time.Millisecond
+	earlySeeds = 3
+)
+
+func (c *Client) isReady(needRoot bool) bool {
+	return c.router.Table() != nil && (!needRoot || c.log.have().Set)
+}
+
+// ready makes sure that the client has a shard map, and with needRoot a root.
+func (c *Client) ready(ctx context.Context, needRoot bool) error {
+	return c.start(ctx, needRoot, func() {})
+}
+
+// start is ready. If it has to wait for the map, it calls rooted once only that is missing.
+func (c *Client) start(ctx context.Context, needRoot bool, rooted func()) error {
+	if c.isReady(needRoot) {
+		return nil
+	}
+	limited, cancel := context.WithTimeoutCause(ctx, c.options.ReadTimeout, asking.ErrOwnTimeout)
+	defer cancel()
+	if err := c.starting.Acquire(limited, 1); err != nil {
+		return fmt.Errorf("wait for a seed node: %w", err)
+	}
+	defer c.starting.Release(1)
+	var group errgroup.Group
+	if c.router.Table() == nil {
+		group.Go(func() error { return c.router.Load(limited, true) })
+	}
+	var err error
+	if needRoot && !c.log.have().Set {
+		err = c.pollRoot(limited)
+	}
+	if err == nil {
+		rooted()
+	}
+	return cmp.Or(group.Wait(), err)
+}
+
+// An earlyReply is a seed's reply about a key. It is checked as any other, once the client has a root.
+type earlyReply struct {
+	done   chan struct{}    // gives one value, so that a second round asks anew
+	answer *httpwire.Answer // nil if it failed
+}
+
+// getFirst is Get for a client that has no map or no root. It asks the same nodes in the same order as any
+// read, but may find their replies waiting. It does without the map, which may have megabytes, if a seed names the holders.
+func (r *read) getFirst(ctx context.Context, key []byte) (*Answer, error) {
+	c, began := r.client, remote.Now()
+	rooted, started := make(chan struct{}), make(chan error, 1)
+	go func(needRoot bool) { started <- c.start(ctx, needRoot, func() { close(rooted) }) }(!r.epoch.Set)
+	beside, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	var early map[*remote.Node]*earlyReply
+	var holders []*remote.Node
+	named, late := make(chan []*remote.Node, earlySeeds), time.After(earlyDelay)
+	for awaited := rooted; !r.isReady() && (awaited != nil || holders == nil && !c.asker.BehindFront()); {
+		select {
+		case err := <-started:
+			if err != nil {
+				return nil, err
+			}
+		case <-awaited:
+			awaited = nil
+		case holders = <-named:
+		case <-late:
+			early = r.askEarly(beside, key, named)
+		}
+	}
+	r.spent.Store(int64(remote.Now() - began))
+	a, answer := r.keyAsk(key)
+	fetch, byMap, least := a.Fetch, a.Nodes, r.minEpoch
+	a.Start, a.Relief = nil, nil
+	a.Fetch = func(ctx context.Context, n *remote.Node) (*httpwire.Answer, error) {
+		if e := early[n]; e != nil {
+			if _, first := <-e.done; first && e.answer != nil && e.answer.Epoch >= least {
+				return e.answer, nil
+			}
+		}
+		return fetch(ctx, n)
+	}
+	a.Nodes = func(round int) []*remote.Node {
+		if round > 0 || holders == nil || c.router.Table() != nil {
+			return byMap(round)
+		}
+		remote.SortByDistance(holders, remote.Now())
+		return holders
+	}
+	return r.conclude(answer, a.Run(ctx, c.asker))
+}
+
+// askEarly asks a few seeds for key. Each that does not hold it sends named the nodes that do.
+func (r *read) askEarly(ctx context.Context, key []byte, named chan<- []*remote.Node) map[*remote.Node]*earlyReply {
+	asker, q := r.client.asker, r.query()
+	q.Key = bytes.Clone(key)
+	seeds := asker.Seeds[:1]
+	if !asker.BehindFront() {
+		seeds = asker.SomeSeeds()
+		remote.SortByDistance(seeds, remote.Now())
+	}
+	early := map[*remote.Node]*earlyReply{}
+	for _, n := range seeds[:min(len(seeds), earlySeeds)] {
+		e := &earlyReply{done: make(chan struct{}, 1)}
+		early[n] = e
+		go func() {
+			defer close(e.done)
+			var err error
+			e.answer, err = remote.FetchShared[httpwire.Answer](ctx, n, httpwire.PathKey, q)
+			if holders := asker.Directory.Referrals(err); len(holders) > 0 && remote.CodeOf(err) == httpwire.NotHeld {
+				named <- holders
+			}
+			e.done <- struct{}{}
+		}()
+	}
+	return early
+}

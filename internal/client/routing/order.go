@@ -1,0 +1,75 @@
+package routing
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+)
+
+// This file chooses which of a shard's holders a read goes to: the nearest, and among
+// equally near ones that for which the read is cheapest.
+
+// readOrder returns holders in the order to ask them about key. A node may answer nobody
+// for as long as silence before it counts as slow.
+//
+// The cheapest is the node that led the shard at the epoch, since it has the pages and openings
+// ready. The backups follow in the map's order, so that all clients keep the same one warm.
+func (r *Route) readOrder(key []byte, epoch httpwire.Optional, silence time.Duration) []*remote.Node {
+	at := remote.Now()
+	var order []*remote.Node
+	switch hot := r.countRead(int64(at)); {
+	case len(r.Holders) == 0:
+	case hot || r.mirrored:
+		order = r.sharedOrder(key, hot, int64(at))
+	default:
+		order = slices.Clone(r.Holders)
+		near := order[:nearestFirst(order, at)]
+		if !epoch.Set { // An older epoch costs any other holder too much.
+			remote.PutLast(near, func(n *remote.Node) bool { return n.Slow(at, silence) })
+		}
+		if i := slices.IndexFunc(near, func(n *remote.Node) bool { return order[0].Lags(n, shedFactor) }); i > 0 {
+			order[0], order[i] = order[i], order[0]
+		} else if n := sooner(order[0], order[len(near):], at); n != nil {
+			order = slices.Insert(order, 0, n)
+		}
+	}
+	if i := slices.IndexFunc(r.former, func(f formerPrimary) bool { return epoch.Set && epoch.N <= f.until }); i >= 0 {
+		order = slices.Insert(order, 0, r.former[i].Node)
+		remote.SortByDistance(order[:min(2, len(order))], at)
+	}
+	return order
+}
+
+// nearestFirst is remote.SortByDistance for a shard's holders. Unless the primary is as
+// near as can be, it has the others measured now and then.
+func nearestFirst(holders []*remote.Node, at time.Duration) (near int) {
+	distance, _ := holders[0].Distance(at)
+	near = remote.SortByDistance(holders, at)
+	if distance > remote.NearSlack && len(holders) > 1 {
+		holders[1+rand.N(len(holders)-1)].Recheck(at)
+	}
+	return near
+}
+
+// sooner returns the first of some far nodes that would answer before the near one does, or nil.
+func sooner(near *remote.Node, far []*remote.Node, at time.Duration) *remote.Node {
+	for _, n := range far {
+		if n.Delay(at) < near.Delay(at) && !n.Shunned() && !n.Copying() {
+			return n
+		}
+	}
+	return nil
+}
+
+// Likely returns the holder that a read of the shard would probably go to, or nil if all have failed lately.
+func (r *Route) Likely() *remote.Node {
+	members := slices.Clone(r.Holders[:r.members])
+	remote.SortByDistance(members, remote.Now())
+	if i := slices.IndexFunc(members, func(n *remote.Node) bool { return !n.Shunned() }); i >= 0 {
+		return members[i]
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+package http1
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/net/dial"
+)
+
+// This file opens and keeps a Host's connections.
+
+type hostConn struct {
+	*Conn
+	socket  net.Conn // under any TLS
+	request []byte
+	unwatch func() bool // stops watching the Host's lifetime
+}
+
+func (c *hostConn) close() {
+	c.unwatch()
+	c.socket.Close()
+}
+
+// endWith closes c if ctx ends before keep is called, which reports whether c is still open.
+func (c *hostConn) endWith(ctx context.Context) (keep func() bool) {
+	if ctx.Done() == nil {
+		return func() bool { return true }
+	}
+	return context.AfterFunc(ctx, c.close)
+}
+
+// Connect opens a connection for a later request.
+func (h *Host) Connect(ctx context.Context) error {
+	if h.proxied != nil {
+		return nil
+	}
+	c, err := h.dial(ctx, time.Time{})
+	if err == nil {
+		h.putIdle(c)
+	}
+	return err
+}
+
+// dial returns a new connection. One handshake at a time outlives a caller that gives
+// up, so that the Observer learns of servers that always lose a race.
+func (h *Host) dial(ctx context.Context, deadline time.Time) (*hostConn, error) {
+	if !deadline.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline)
+		defer cancel()
+	}
+	if h.lasting.Swap(true) {
+		return h.shakeHands(ctx)
+	}
+	var c *hostConn
+	ended := make(chan error)
+	go func() {
+		defer h.lasting.Store(false)
+		var err error
+		c, err = h.shakeHands(h.lifetime)
+		select {
+		case ended <- err:
+		case <-ctx.Done():
+			if err == nil {
+				h.putIdle(c)
+			}
+		}
+	}()
+	select {
+	case err := <-ended:
+		return c, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (h *Host) shakeHands(ctx context.Context) (*hostConn, error) {
+	if err := h.lifetime.Err(); err != nil {
+		return nil, err
+	}
+	socket, err := dial.Through(ctx, nil, func(ctx context.Context, network, address string) (net.Conn, error) {
+		began := time.Now()
+		c, err := (&net.Dialer{Timeout: h.limits.DialTimeout, KeepAlive: -1}).DialContext(ctx, network, address)
+		if err == nil && h.Observer != nil {
+			h.Observer.Connected(handshakeTime(c, time.Since(began)))
+		}
+		return c, err
+	}, "tcp", h.address)
+	if err != nil {
+		return nil, err
+	}
+	c := socket
+	if h.tls != nil {
+		c = tls.Client(c, h.tls) // The first write shakes hands, in the request's time.
+	}
+	return &hostConn{Conn: NewConn(c), socket: socket, unwatch: context.AfterFunc(h.lifetime, func() { socket.Close() })}, nil
+}
+
+func (h *Host) takeIdle() *hostConn {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	last := len(h.idle) - 1
+	if last < 0 {
+		return nil
+	}
+	c := h.idle[last]
+	h.idle, h.unused = slices.Delete(h.idle, last, last+1), min(h.unused, last)
+	return c
+}
+
+func (h *Host) putIdle(c *hostConn) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.idle = append(h.idle, c); !h.sweeping {
+		h.sweeping, h.unused = true, len(h.idle)
+		time.AfterFunc(h.limits.IdleTimeout, h.sweep)
+	}
+}
+
+// sweep closes the connections that were not needed since it last ran.
+func (h *Host) sweep() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, c := range h.idle[:h.unused] {
+		c.close()
+	}
+	h.idle = slices.Delete(h.idle, 0, h.unused)
+	if h.unused, h.sweeping = len(h.idle), len(h.idle) > 0; h.sweeping {
+		time.AfterFunc(h.limits.IdleTimeout, h.sweep)
+	}
+}
+
+func (h *Host) closeIdle() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, c := range h.idle {
+		c.close()
+	}
+	h.idle, h.unused = nil, 0
+}
