@@ -11,11 +11,10 @@ import (
 // This file keeps combs of the keys of slots that are written. The lower terms are
 // sums of one product or a few, in which doublings are most of the work.
 
-const (
-	// maxCombTerms is the longest sum that is quicker with combs.
-	maxCombTerms = 6
-	combBytes    = int64(unsafe.Sizeof(curve.Comb{}))
-)
+const combBytes = int64(unsafe.Sizeof(curve.Comb{}))
+
+// maxCombTerms is the longest sum that is quicker with combs. Vector doublings are cheaper (journal/combs.md).
+var maxCombTerms = 6 / min(curve.Lanes(), 2)
 
 // baseColumn names a slot's h. The other columns are its W of each lower level, by depth.
 const baseColumn = 0
@@ -84,10 +83,6 @@ func (b *Budget) chargeCombs(bytes int64) {
 	b.usedBytes.Add(bytes)
 }
 
-// combsPay is false with vector instructions. Doublings are then so cheap that fetching
-// a comb from memory takes what it saves (journal/combs.md).
-var combsPay = curve.Lanes() == 1
-
 // roomForCombs leaves half of the budget to the terms of old epochs, and all of it if they
 // need that. The margin keeps combs from being made and dropped by turns.
 func (b *Budget) roomForCombs() bool {
@@ -116,7 +111,7 @@ func (b *sumSet) moveLower(to *Point, d *keyedDifference, column, lo, hi int) {
 	if column != baseColumn {
 		points = d.key(len(d.slice.checker.top) + column)
 	}
-	if hi-lo > maxCombTerms || !combsPay {
+	if hi-lo > maxCombTerms {
 		b.move(to, points[lo:hi], d.deltas[lo:hi])
 		return
 	}

@@ -3,7 +3,6 @@ package commitment
 import (
 	"slices"
 	"sync/atomic"
-	"testing"
 )
 
 // CachedPoints returns every point that p holds in memory, other than the identity.
@@ -152,11 +151,4 @@ func (p *Prover) PackedPoints(seq uint64) [][32]byte {
 	all := *p.versions.Load()
 	i, _ := search(all, seq)
 	return all[i].version.groups[0].points
-}
-
-// UseCombs has the rest of a test use combs, whatever the processor.
-func UseCombs(t *testing.T) {
-	was := combsPay
-	combsPay = true
-	t.Cleanup(func() { combsPay = was })
 }

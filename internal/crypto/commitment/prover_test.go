@@ -233,7 +233,6 @@ func TestValuesThatAreNotTheSealedOnesAreRefused(t *testing.T) {
 }
 
 func TestFlippedBitInAnyCachedTermIsNeverServed(t *testing.T) {
-	commitment.UseCombs(t) // They are cached points too.
 	const used = 5
 	setup := committest.New(t, scheme.Shape{Top: []int{5}, Lower: []int{2, 3}})
 	random := newRandom(6)
@@ -432,7 +431,6 @@ func TestOpeningsMadeTogetherEqualThoseMadeAlone(t *testing.T) {
 }
 
 func TestCombsChangeNoResultAndKeepToHalfTheBudget(t *testing.T) {
-	commitment.UseCombs(t)
 	const used, limitBytes, batchBytes = 64, 128 << 10, 8 << 10
 	setup, random := committest.New(t, testShape), newRandom(9)
 	slice, err := setup.Folder.Slice(testShard)

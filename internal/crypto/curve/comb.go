@@ -3,16 +3,16 @@ package curve
 import "math/bits"
 
 const (
-	combTeeth = 7
+	combTeeth = 6
 	// The teeth lie toothBits apart, and so span the halves of a page's digest. The
 	// last takes whatever a longer scalar has beyond that.
-	toothBits = 15
+	toothBits = 18
 	// combAdditions is the cost of a term: its table, and three digits for seven bits.
 	combAdditions = combTeeth + combTeeth*toothBits*3/7
 )
 
-// A Comb holds a point times 1, 2^15, 2^30 and so on, so that a product with it
-// takes a seventh of the doublings. Making one costs about what its first product
+// A Comb holds a point times 1, 2^18, 2^36 and so on, so that a product with it
+// takes a sixth of the doublings. Making one costs about what its first product
 // saves. A sum of many terms shares its doublings anyway, and gains nothing.
 type Comb [combTeeth]Point
 
@@ -50,7 +50,9 @@ func (w *workspace) fillCombs(combs []*Comb) {
 
 func (w *workspace) combSums(out []Point, all []CombSum) {
 	b := &w.combed
-	w.begin(len(all))
+	if w.begin(len(all)); w.lanes != nil {
+		w.lanes.combSums(out, all, w.done)
+	}
 	w.eachRun(out, func(i int) []Scalar { return all[i].Scalars }, func(index, columns int) {
 		sums := all[index:][:columns]
 		for i := range w.weights {

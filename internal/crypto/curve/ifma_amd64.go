@@ -83,6 +83,11 @@ func storeMultiples(z *multiples, x *row)
 //go:noescape
 func recodeRow(z *codeRows, weights *weightRow, t *digitTables)
 
+// recodeCombRow writes eight weights in base 4.
+//
+//go:noescape
+func recodeCombRow(z *codeRows, weights *weightRow, t *digitTables)
+
 // selectRow sets each lane to the point that its code names.
 //
 //go:noescape

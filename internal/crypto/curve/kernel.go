@@ -37,6 +37,8 @@ type kernel interface {
 type laneSummer interface {
 	// sums is Sums, but sets done[i] for each that it computed. It may overwrite the others' out.
 	sums(out []Point, sums []Sum, done []bool)
+	// combSums is the same for CombSums.
+	combSums(out []Point, sums []CombSum, done []bool)
 }
 
 // plainKernel is the portable kernel, and the reference for the others.

@@ -3,6 +3,8 @@
 package curve
 
 import (
+	"math/big"
+	"slices"
 	"testing"
 	"unsafe"
 )
@@ -19,7 +21,7 @@ func TestLayoutsThatTheAssemblyAssumes(t *testing.T) {
 		{"chords.ordinary", unsafe.Offsetof(chords{}.ordinary), 8 * element},
 		{"size of row", unsafe.Sizeof(row{}), 2 * element},
 		{"size of rowChord", unsafe.Sizeof(rowChord{}), 2*element + line},
-		{"size of codeRows", unsafe.Sizeof(codeRows{}), 44 * 8 * 4},
+		{"size of codeRows", unsafe.Sizeof(codeRows{}), 54 * 8 * 4},
 		{"orbits of a selection", uintptr(len(selection{}.orbits)), uintptr(len(octal.orbits))},
 		{"size of accumulator", unsafe.Sizeof(accumulator{}), 4*element + 2*line},
 		{"accumulator.started", unsafe.Offsetof(accumulator{}.started), 3 * element},
@@ -63,4 +65,36 @@ func TestStripesComputeTheSumsOfWrites(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestStripesComputeTheCombSumsOfWrites(t *testing.T) {
+	if !haveVectors {
+		t.Skip("the processor has no AVX-512 IFMA")
+	}
+	s := newSource(7)
+	points := append(s.points(99), Point{})
+	combs := make([]*Comb, len(points))
+	for i := range combs {
+		combs[i] = &Comb{points[i]}
+	}
+	FillCombs(combs)
+	// The first are the largest that a comb is said to fit.
+	var scalars []Scalar
+	for _, e := range []eisenstein{{1, -1}, {-1, 1}, {1, 1}, {-1, -1}, {0, 1}, {0, -1}} {
+		k := new(big.Int).Mul(big.NewInt(e.b), omega)
+		scalars = append(scalars, *new(Scalar).SetBigInt(k.Lsh(k.Add(k, big.NewInt(e.a)), 105)))
+	}
+	scalars = append(scalars, s.deltas(1000)...)
+	var sums []Sum
+	var combed []CombSum
+	for i := range 960 {
+		n := 1 + i/320
+		at, start := i%(len(points)-n+1), points[i*7%len(points)]
+		sums, combed = append(sums, Sum{start, points[at:][:n], scalars[i:][:n]}), append(combed, CombSum{start, combs[at:][:n], scalars[i:][:n]})
+	}
+	got, done := make([]Point, len(sums)), make([]bool, len(sums))
+	if fastestKernel().laneSummer().combSums(got, combed, done); slices.Contains(done, false) {
+		t.Fatalf("sum %d was left", slices.Index(done, false))
+	}
+	s.check(t, got, sums)
 }

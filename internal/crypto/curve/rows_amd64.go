@@ -14,6 +14,8 @@ const (
 	// maxHeight is the most octal digits that a weight has.
 	maxHeight   = 44
 	octalOrbits = 11
+	// toothHeight is how many digits of base 4 lie between two teeth of a comb.
+	toothHeight = toothBits / 2
 )
 
 // A row is eight affine points. A lane whose x has no bit set holds the identity.
@@ -56,18 +58,41 @@ var unitFactors = func() (factors [3][2]row) {
 type weightRow [3][2][lanes]int64
 
 // codeRows are the digits of eight weights, the lowest first.
-type codeRows [maxHeight][lanes]code
+type codeRows [max(maxHeight, combTeeth*toothHeight)][lanes]code
 
-// digitTables say, for each residue modulo 8, what its digit carries into the next
+// digitTables say, for each residue modulo the base, what its digit carries into the next
 // position, and which packedLanes of a selection have its multiple.
 type digitTables struct{ carryA, carryB, x, y [64]uint8 }
 
-var octalTables = func() (t digitTables) {
-	for i := 1; i < len(t.x); i++ {
-		r := &octal.residues[i]
+func tablesOf(s *digitSet) (t digitTables) {
+	base := 1 << s.bits
+	for i := 1; i < base*base; i++ {
+		r := &s.residues[i]
 		first := 1 + uint8(len(multiples{}))*r.orbit
-		t.carryA[i], t.carryB[i] = uint8(int8(i%8)-r.a)/8, uint8(int8(i/8)-r.b)/8
+		t.carryA[i], t.carryB[i] = uint8(int8(i%base)-r.a)>>s.bits, uint8(int8(i/base)-r.b)>>s.bits
 		t.x[i], t.y[i] = first+r.rotation, first+3+r.sign
 	}
 	return t
-}()
+}
+
+// A striping says how a row of terms becomes stripes: one for each of a term's teeth.
+type striping struct {
+	*digitSet
+	teeth, height int
+	recode        func(*codeRows, *weightRow, *digitTables)
+	tables        digitTables
+}
+
+// A tooth has too few digits to repay the table of base 8.
+var (
+	quaternary    = newDigitSet(2)
+	pointStriping = striping{octal, 1, maxHeight, recodeRow, tablesOf(octal)}
+	combStriping  = striping{quaternary, combTeeth, toothHeight, recodeCombRow, tablesOf(quaternary)}
+)
+
+// fitsComb reports whether a weight's digits end within a comb's teeth, as those of any two digests' difference do.
+func fitsComb(pieces *[3]eisenstein) bool {
+	const limit = 1 << (combTeeth*toothBits - 3 - pieceBits)
+	top := pieces[1]
+	return pieces[2] == eisenstein{} && max(top.a, -top.a, top.b, -top.b) <= limit
+}

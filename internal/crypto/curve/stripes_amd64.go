@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"slices"
 	"unsafe"
+
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
 // This file is Straus's method with every step in lanes, for the sums that writes make.
@@ -16,6 +18,7 @@ import (
 // A row of eight terms becomes a stripe: a row of points for each position of their digits.
 // The stripes of a group are added together, and Horner's rule then folds the last one.
 // The lanes of a group are eight short sums, or eight parts of one long sum.
+// A row of combs becomes a short stripe for each tooth, which leaves little to fold.
 
 const (
 	// A sum of minWideTerms or more takes all the lanes of a group.
@@ -39,8 +42,8 @@ type span struct{ from, length int32 }
 func within[T any](list []T, s span) []T { return list[s.from:][:s.length] }
 
 type stripedTerm struct {
-	point  *Point
-	weight int // in the striper's pieces
+	teeth  []Point // its point, or its comb
+	weight int     // in the striper's pieces
 }
 
 type stripedSum struct {
@@ -55,7 +58,7 @@ type termRow struct {
 	terms [lanes]int32 // with 0 for none
 }
 
-// A stripe is a span of the rows. It has room for maxHeight.
+// A stripe is a span of the rows. It has room for its striping's height.
 type stripe = span
 
 // A group is stripes that add up to one.
@@ -75,6 +78,7 @@ type groupStripe struct {
 type striper struct {
 	kernel *vectorKernel
 	*stripeScratch
+	striping *striping // of the sums that are taken
 
 	weights []weight // the last that were split
 	pieces  [][3]eisenstein
@@ -119,29 +123,52 @@ type stripeScratch struct {
 
 func (k *vectorKernel) laneSummer() laneSummer {
 	// Term 0 fills idle lanes, and its weight is zero.
-	return &striper{kernel: k, terms: []stripedTerm{{point: new(Point)}}, pieces: make([][3]eisenstein, 1)}
+	return &striper{kernel: k, terms: []stripedTerm{{teeth: new(Comb)[:]}}, pieces: make([][3]eisenstein, 1)}
 }
 
 func (s *striper) sums(out []Point, sums []Sum, done []bool) {
-	s.out, s.done = out, done
+	s.out, s.done, s.striping = out, done, &pointStriping
+	s.compute(
+		func(i int) (*Point, []Scalar) { return &sums[i].Start, sums[i].Scalars },
+		func(i, term int) []Point { return sums[i].Points[term:][:1] })
+}
+
+func (s *striper) combSums(out []Point, sums []CombSum, done []bool) {
+	s.out, s.done, s.striping = out, done, &combStriping
+	s.compute(
+		func(i int) (*Point, []Scalar) { return &sums[i].Start, sums[i].Scalars },
+		func(i, term int) []Point { return sums[i].Combs[term][:] })
+}
+
+// compute takes the caller's sums that suit, and runs them.
+func (s *striper) compute(sum func(i int) (*Point, []Scalar), teeth func(i, term int) []Point) {
+	var last []Scalar
 	suits := false
-	for i := range sums {
-		sum := &sums[i]
-		if i == 0 || !slices.Equal(sum.Scalars, sums[i-1].Scalars) {
+	for i := range s.done {
+		start, scalars := sum(i)
+		if i == 0 || !sameScalars(scalars, last) {
 			if len(s.terms) >= runTerms {
 				s.run()
 			}
-			suits = s.split(sum.Scalars)
+			suits, last = s.split(scalars), scalars
 		}
-		if suits {
-			s.take(i, sum)
+		if !suits {
+			continue
 		}
+		from, first := len(s.terms), len(s.pieces)-len(s.weights)
+		for term := range s.weights {
+			// A comb is not looked at yet, since it is seldom in the processor's cache.
+			if t := teeth(i, term); !s.weights[term].isZero() && (len(t) > 1 || !t[0].X.IsZero()) {
+				s.terms = append(s.terms, stripedTerm{t, first + term})
+			}
+		}
+		s.taken = append(s.taken, stripedSum{i, start, span{int32(from), int32(len(s.terms) - from)}})
 	}
 	s.run()
 	s.out, s.done = nil, nil
 }
 
-// split appends the pieces of some scalars to s.pieces, if they suit.
+// split appends the pieces of some scalars to s.pieces, and reports whether they suit.
 func (s *striper) split(scalars []Scalar) (suits bool) {
 	if len(scalars) > maxStripedTerms {
 		return false
@@ -151,20 +178,12 @@ func (s *striper) split(scalars []Scalar) (suits bool) {
 	}
 	for i := range s.weights {
 		pieces, _ := splitInPieces(&s.weights[i])
+		if s.striping.teeth > 1 && !fitsComb(&pieces) {
+			return false
+		}
 		s.pieces = append(s.pieces, pieces)
 	}
 	return true
-}
-
-// take queues a sum whose scalars were the last to be split.
-func (s *striper) take(index int, sum *Sum) {
-	from, first := len(s.terms), len(s.pieces)-len(s.weights)
-	for i := range s.weights {
-		if p := &sum.Points[i]; !s.weights[i].isZero() && !p.X.IsZero() {
-			s.terms = append(s.terms, stripedTerm{p, first + i})
-		}
-	}
-	s.taken = append(s.taken, stripedSum{index, &sum.Start, span{int32(from), int32(len(s.terms) - from)}})
 }
 
 // run computes the sums that were taken, and forgets them.
@@ -186,10 +205,16 @@ func (s *striper) addUpGroups() {
 		s.stripeScratch, s.chords = new(stripeScratch), make([]rowChord, 0, 2*roundRows)
 	}
 	s.rows, s.free, s.product = resized(s.rows, idleRow+1), s.free[:0], vectorOne
-	for some := range slices.Chunk(s.termRows, tableGroup) {
+	tableRows := s.striping.teeth * len(s.striping.orbits)
+	for next := s.termRows; len(next) > 0; {
+		some := next[:min(len(next), idleRow/tableRows)]
+		next = next[len(some):]
 		s.buildTables(some)
 		for i := range some {
-			s.drop(groupStripe{some[i].group, s.newStripe(&some[i], i*octalOrbits)})
+			for lane := 0; lane < lanes && i < len(next); lane++ {
+				prefetch.Slice(s.terms[next[i].terms[lane]].teeth)
+			}
+			s.dropStripes(&some[i], i*tableRows)
 			for len(s.chords) >= roundRows {
 				s.round()
 			}
@@ -204,7 +229,7 @@ func (s *striper) addUpGroups() {
 // formGroups puts sums of like lengths together, and leaves those that would keep most lanes idle.
 func (s *striper) formGroups() {
 	slices.SortFunc(s.taken, func(a, b stripedSum) int { return cmp.Compare(b.terms.length, a.terms.length) })
-	for at := 0; at < len(s.taken); {
+	for at, teeth := 0, s.striping.teeth; at < len(s.taken); {
 		first, number := s.taken[at].terms, int32(len(s.groups))
 		if int(first.length) >= minWideTerms {
 			for i := int32(0); i < first.length; i += lanes {
@@ -214,7 +239,7 @@ func (s *striper) formGroups() {
 				}
 				s.termRows = append(s.termRows, r)
 			}
-			s.groups = append(s.groups, group{sums: span{int32(at), 1}, wide: true, stripes: int(first.length+lanes-1) / lanes})
+			s.groups = append(s.groups, group{sums: span{int32(at), 1}, wide: true, stripes: int(first.length+lanes-1) / lanes * teeth})
 			at, s.wideGroups = at+1, s.wideGroups+1
 			continue
 		}
@@ -236,22 +261,26 @@ func (s *striper) formGroups() {
 			}
 			s.termRows = append(s.termRows, r)
 		}
-		s.groups = append(s.groups, group{sums: span{int32(at), int32(len(sums))}, stripes: int(first.length)})
+		s.groups = append(s.groups, group{sums: span{int32(at), int32(len(sums))}, stripes: int(first.length) * teeth})
 		at += len(sums)
 	}
 }
 
-// buildTables gives each row of terms a row for each orbit, at the start of s.rows.
+// buildTables gives each tooth of each row of terms a row for each orbit, at the start of s.rows.
 func (s *striper) buildTables(some []termRow) {
+	orbits, end := len(s.striping.orbits), 0
 	for i := range some {
-		for lane, t := range &some[i].terms {
-			s.points[lane] = *s.terms[t].point
+		for tooth := range s.striping.teeth {
+			for lane, t := range &some[i].terms {
+				s.points[lane] = s.terms[t].teeth[tooth]
+			}
+			loadRow(&s.rows[end], &s.points)
+			end += orbits
 		}
-		loadRow(&s.rows[i*octalOrbits], &s.points)
 	}
 	orbit := 1
-	for _, steps := range octal.rounds {
-		for table := 0; table < len(some)*octalOrbits; table += octalOrbits {
+	for _, steps := range s.striping.rounds {
+		for table := 0; table < end; table += orbits {
 			for i, step := range steps {
 				first, second := step[0], step[1]
 				operand := s.rows[table+int(second.orbit):]
@@ -303,31 +332,37 @@ func (s *striper) allocate(height int32) stripe {
 		return st
 	}
 	from := len(s.rows)
-	s.rows = resized(s.rows, from+maxHeight)
+	s.rows = resized(s.rows, from+s.striping.height)
 	return stripe{int32(from), height}
 }
 
-// newStripe selects the digits' multiples from the table that starts at the given row.
-func (s *striper) newStripe(r *termRow, table int) stripe {
+// dropStripes selects the digits' multiples from the tables that start at the given row.
+func (s *striper) dropStripes(r *termRow, table int) {
 	for lane, t := range &r.terms {
+		if s.terms[t].teeth[0].X.IsZero() {
+			t = 0
+		}
 		for i, piece := range &s.pieces[s.terms[t].weight] {
 			s.weightRow[i][0][lane], s.weightRow[i][1][lane] = piece.a, piece.b
 		}
 	}
-	recodeRow(&s.codeRows, &s.weightRow, &octalTables)
-	height := int32(maxHeight)
-	for height > 1 && s.codeRows[height-1] == [lanes]code{} {
-		height--
+	how := s.striping
+	how.recode(&s.codeRows, &s.weightRow, &how.tables)
+	for codes := range slices.Chunk(s.codeRows[:how.teeth*how.height], how.height) {
+		for len(codes) > 1 && codes[len(codes)-1] == [lanes]code{} {
+			codes = codes[:len(codes)-1]
+		}
+		for orbit := range how.orbits {
+			storeMultiples(&s.selection.orbits[orbit], &s.rows[table])
+			table++
+		}
+		st := s.allocate(int32(len(codes)))
+		rows := within(s.rows, st)
+		for position := range rows {
+			selectRow(&rows[position], &s.selection, &codes[position])
+		}
+		s.drop(groupStripe{r.group, st})
 	}
-	for orbit := range octalOrbits {
-		storeMultiples(&s.selection.orbits[orbit], &s.rows[table+orbit])
-	}
-	st := s.allocate(height)
-	rows := within(s.rows, st)
-	for position := range rows {
-		selectRow(&rows[position], &s.selection, &s.codeRows[position])
-	}
-	return st
 }
 
 // drop gives a stripe to its group, as an arena does with a point and its bucket.
@@ -392,7 +427,7 @@ func (s *striper) fold(sums span, st stripe) {
 	*acc = accumulator{}
 	for position := st.length - 1; position >= 0; position-- {
 		addRow(acc, &s.rows[st.from+position])
-		for n := 0; n < octal.bits && position > 0; n++ {
+		for n := 0; n < s.striping.bits && position > 0; n++ {
 			doubleLanes(acc)
 		}
 	}

@@ -70,7 +70,7 @@ func (w *workspace) eachRun(out []Point, scalars func(i int) []Scalar, add func(
 			continue
 		}
 		columns, first := 1, scalars(i)
-		for columns < min(maxColumns, count-i) && !w.done[i+columns] && len(first) <= maxColumnTerms && slices.Equal(scalars(i+columns), first) {
+		for columns < min(maxColumns, count-i) && !w.done[i+columns] && len(first) <= maxColumnTerms && sameScalars(scalars(i+columns), first) {
 			columns++
 		}
 		w.runs[columns], i = append(w.runs[columns], i), i+columns
@@ -88,6 +88,10 @@ func (w *workspace) eachRun(out []Point, scalars func(i int) []Scalar, add func(
 		w.runs[columns] = starts[:0]
 	}
 	w.setColumns(1)
+}
+
+func sameScalars(a, b []Scalar) bool {
+	return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0] || slices.Equal(a, b))
 }
 
 // evaluations lists each before the one that finishes its sums.

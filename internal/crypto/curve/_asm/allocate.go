@@ -41,13 +41,13 @@ func (a *allocator) assemble(position int, in *instruction) {
 		a.uses[v] = a.uses[v][1:]
 	}
 	last := len(args) - 1
-	if in.commutes && !a.held(args[last-1]) && (a.held(args[last]) || a.nextUse(args[last-1]) > a.nextUse(args[last])) {
+	if in.commutes && !args[last].broadcast && !a.held(args[last-1]) && (a.held(args[last]) || a.nextUse(args[last-1]) > a.nextUse(args[last])) {
 		args[last-1], args[last] = args[last], args[last-1]
 	}
 	for i, v := range args {
 		switch {
 		case in.inPlace && i == 0:
-		case in.foldLast && i == last && !a.held(v) && a.nextUse(v)-position > reuseDistance:
+		case in.foldLast && i == last && !a.held(v) && (v.broadcast || a.nextUse(v)-position > reuseDistance):
 			text = strings.ReplaceAll(text, fmt.Sprintf("{%d}", i), v.home)
 			if v.broadcast {
 				text = strings.Replace(text, " ", ".BCST ", 1)

@@ -120,7 +120,13 @@ func (p *program) negated(x *element) *element {
 	return newElement(eachLimb(func(i int) *value { return p.sub(offset.limb[i], x.limb[i]) }), k, x.slack+1)
 }
 
-func (p *program) minus(x, y *element) *element { return p.plus(x, p.negated(y)) }
+// minus adds a multiple of the modulus to the difference, as an operand that needs no register.
+func (p *program) minus(x, y *element) *element {
+	k := math.Ceil(y.bound)
+	offset := p.integer(multipleOfModulus(int(k)), k)
+	limb := eachLimb(func(i int) *value { return p.add(p.sub(x.limb[i], y.limb[i]), offset.limb[i]) })
+	return newElement(limb, x.bound+k, x.slack+y.slack+1)
+}
 
 // shifted returns x·2^bits.
 func (p *program) shifted(x *element, bits int) *element {
@@ -192,38 +198,33 @@ func (p *program) negatedProduct(t product, bits int) product {
 	return t
 }
 
-// reduce returns t/R.
+// reduce returns t/R. To divide by 2^52 it multiplies the lowest column by the inverse of that, which needs
+// no quotient and so waits for less. Only the last two steps, which must leave a small result, are Montgomery's.
 func (p *program) reduce(t product) *element {
 	base := powerOfTwo(limbBits)
+	inverse := p.integer(new(big.Int).ModInverse(base, modulus), 1).limb
+	for i := range limbs - 2 {
+		t.column[i+1] = p.add(t.column[i+1], p.shift("VPSRAQ", t.column[i], limbBits))
+		for j := range limbs {
+			p.accumulate(&t, i+1+j, t.column[i], inverse[j])
+		}
+	}
 	negInverse := new(big.Int).Sub(base, new(big.Int).ModInverse(modulus, base)).Uint64()
 	q := p.integer(modulus, 1).limb
-	for i := range limbs {
-		var m, roundedUp *value
-		if t.rounded {
-			// The column is one too small, modulo 2^52.
-			m, roundedUp = p.multiplyAdd("L", p.constant(negInverse), t.column[i], p.constant(negInverse)), t.column[i]
-		} else {
-			m, roundedUp = p.multiplyAdd("L", nil, t.column[i], p.constant(negInverse)), p.add(t.column[i], p.constant(limbMask))
-		}
+	for i := limbs - 2; i < limbs; i++ {
+		m := p.multiplyAdd("L", nil, t.column[i], p.constant(negInverse))
 		// Adding m·q[0] rounds the column up to a multiple of 2^52, so its
 		// carry is known without waiting for m.
-		carry := p.shift("VPSRAQ", roundedUp, limbBits)
-		carry = p.multiplyAdd("H", carry, m, q[0])
+		carry := p.shift("VPSRAQ", p.add(t.column[i], p.constant(limbMask)), limbBits)
+		t.column[i+1] = p.multiplyAdd("H", p.add(t.column[i+1], carry), m, q[0])
 		for j := 1; j < limbs; j++ {
 			p.accumulate(&t, i+j, m, q[j])
 		}
-		t.column[i+1] = p.add(t.column[i+1], carry)
 	}
 	return newElement([limbs]*value(t.column[limbs:]), t.bound+1, t.slack+2*limbs+1)
 }
 
-func (p *program) times(x, y *element) *element {
-	t := product{slack: 1, rounded: true}
-	for i := range limbs {
-		t.column[i] = p.constant(limbMask)
-	}
-	return p.reduce(p.addProduct(t, x, y))
-}
+func (p *program) times(x, y *element) *element { return p.reduce(p.addProduct(product{}, x, y)) }
 
 func (p *program) squared(x *element) *element { return p.reduce(p.squareProduct(x)) }
 

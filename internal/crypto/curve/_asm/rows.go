@@ -11,7 +11,8 @@ var rowKernels = []kernel{
 	{"loadRow", []string{"z *row", "points *[lanes]Point"}, "sets z to the points.", loadRow},
 	{"timesUnit", []string{"z *row", "x *row", "u *row"}, "sets z to x times the unit whose factors are in u.", timesUnit},
 	{"storeMultiples", []string{"z *multiples", "x *row"}, "stores the coordinates of x times each unit.", storeMultiples},
-	{"recodeRow", []string{"z *codeRows", "weights *weightRow", "t *digitTables"}, "writes eight weights in base 8.", recodeRow},
+	{"recodeRow", []string{"z *codeRows", "weights *weightRow", "t *digitTables"}, "writes eight weights in base 8.", recode(3, maxHeight)},
+	{"recodeCombRow", []string{"z *codeRows", "weights *weightRow", "t *digitTables"}, "writes eight weights in base 4.", recode(2, combDigitCount)},
 	{"selectRow", []string{"z *row", "t *selection", "codes *[lanes]code"}, "sets each lane to the point that its code names.", selectRow},
 	{
 		"beginRows", []string{"c *rowChord", "product *vector", "z *row", "x *row", "y *row"},
@@ -35,7 +36,8 @@ const (
 
 	// These follow ../rows_amd64.go.
 	maxHeight, codeBytes = 44, 4
-	pieceDigits          = 20
+	combDigitCount       = 54
+	pieceBits            = 60
 	rowChordBytes        = 2*elementBytes + vectorBytes
 	packedBytes          = 32
 )
@@ -94,18 +96,23 @@ func storeMultiples(p *program) {
 // packedAt returns where storeMultiples puts a lane among the eight of one coordinate.
 func packedAt(lane int) int { return (lane%2*4 + lane/2) * packedBytes }
 
-func recodeRow(p *program) {
+func recode(bits, count int) func(*program) {
+	return func(p *program) { recodeRow(p, bits, count) }
+}
+
+func recodeRow(p *program, bits, count int) {
+	pieceDigits, mask := pieceBits/bits, p.constant(1<<bits-1)
 	var a, b *value
-	for position := range maxHeight {
+	for position := range count {
 		if at := param(1).plus(position / pieceDigits * 2 * vectorBytes); position == 0 {
 			a, b = p.load(at), p.load(at.plus(vectorBytes))
 		} else if position%pieceDigits == 0 {
 			a, b = p.add(a, p.load(at)), p.add(b, p.load(at.plus(vectorBytes)))
 		}
 		// The other bytes of a lane look up the residue 0, which has 0 in every table.
-		residue := p.or(p.and(a, p.constant(7)), p.shift("VPSLLQ", p.and(b, p.constant(7)), 3))
+		residue := p.or(p.and(a, mask), p.shift("VPSLLQ", p.and(b, mask), bits))
 		look := func(table int) *value { return p.shuffle("VPERMB", residue, p.load(param(2).plus(table*vectorBytes))) }
-		a, b = p.add(p.shift("VPSRAQ", a, 3), look(0)), p.add(p.shift("VPSRAQ", b, 3), look(1))
+		a, b = p.add(p.shift("VPSRAQ", a, bits), look(0)), p.add(p.shift("VPSRAQ", b, bits), look(1))
 		// An offset is a number of packedLanes, which have 2^8 bytes.
 		p.store("VPMOVQD {0}", param(0).plus(position*lanes*codeBytes), p.or(p.shift("VPSLLQ", look(2), 8), p.shift("VPSLLQ", look(3), 16+8)))
 	}
