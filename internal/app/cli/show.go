@@ -102,7 +102,7 @@ func (b basis) String() string {
 	case b.Time == nil:
 		return fmt.Sprintf("at epoch %d, root %s", *b.Epoch, b.Root)
 	}
-	return fmt.Sprintf("at epoch %d (%s), root %s", *b.Epoch, b.Time.Format(time.RFC3339), b.Root)
+	return fmt.Sprintf("at epoch %d (%s), root %s", *b.Epoch, b.Time.Format(time.RFC3339Nano), b.Root)
 }
 
 type answerJSON struct {

@@ -134,7 +134,9 @@ func TestAReleasedProgramReadsThePastFromArchivesThatDivideTheKeys(t *testing.T)
 	reading.Wait()
 
 	var got struct{ Epoch uint64 }
-	Check(t, json.Unmarshal([]byte(c.Run(t, "", "get", "k7", "--json", "--at", then.Time.Format(time.RFC3339Nano)).Stdout), &got))
+	_, printed, _ := strings.Cut(c.Run(t, "", "get", "k7", fmt.Sprint("--epoch=", then.Epoch)).Stdout, fmt.Sprintf("epoch %d (", then.Epoch))
+	printed, _, _ = strings.Cut(printed, ")")
+	Check(t, json.Unmarshal([]byte(c.Run(t, "", "get", "k7", "--json", "--at", printed).Stdout), &got))
 	if got.Epoch != then.Epoch {
 		t.Errorf("--at chose epoch %d, want %d", got.Epoch, then.Epoch)
 	}
