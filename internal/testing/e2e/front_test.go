@@ -45,7 +45,7 @@ func startNginx(t *testing.T, nodes [3]string) nginx {
 	Check(t, err)
 	changes := []string{
 		"listen 80", fmt.Sprint("listen 127.0.0.1:", port), "listen 443", fmt.Sprint("listen 127.0.0.1:", port+1),
-		"/var/cache/nginx", dir, "/etc/nginx", dir,
+		"/var/cache", dir, "/etc/nginx", dir,
 	}
 	for i, url := range nodes {
 		if url == "" {
@@ -57,6 +57,7 @@ func startNginx(t *testing.T, nodes [3]string) nginx {
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		config += fmt.Sprintf("%s_temp_path %[1]s;\n", kind)
 	}
+	config += fmt.Sprintf("server { listen 127.0.0.1:%d default_server; return 404; }\n", port) // As Debian has.
 	for name, content := range map[string][]byte{
 		"registry.crt": pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: lender.Certificate().Raw}),
 		"registry.key": pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}),
@@ -103,6 +104,13 @@ func TestReadsThroughNginx(t *testing.T) {
 		return reply
 	})
 	front := startNginx(t, [3]string{proxies[c.Nodes[0].URL], proxies[c.Nodes[1].URL], proxies[c.Nodes[2].URL]})
+	for path, want := range map[string]int{"/checkpoint": 200, "/tile/0/000.p/1": 200, "/": 200, "/ui/app.js": 200, "/metrics": 404} {
+		reply, err := http.Get(front.plain + path)
+		Check(t, err)
+		if reply.Body.Close(); reply.StatusCode != want {
+			t.Errorf("%s: got status %d, want %d", path, reply.StatusCode, want)
+		}
+	}
 	config, err := client.LoadConfig(c.ConfigPath())
 	Check(t, err)
 	config.Front, config.Seeds = front.plain, nil

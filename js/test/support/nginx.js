@@ -21,7 +21,7 @@ export async function startNginx(nodes) {
   const shipped = readFileSync(join(REPOSITORY, "deploy", "nginx.conf"), "utf8")
     .replace("listen 80", `listen 127.0.0.1:${port}`)
     .replace("listen 443", `listen 127.0.0.1:${port + 1}`)
-    .replace(/\/var\/cache\/nginx|\/etc\/nginx/g, dir)
+    .replace(/\/var\/cache|\/etc\/nginx/g, dir)
     .replace(/10\.0\.0\.(\d):7400/g, (_, n) => new URL(nodes[n - 1]).host)
     .replace("location / {", `location = /shardroot.js { default_type text/javascript; root ${join(PACKAGE, "dist")}; }\n$&`);
   const temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((kind) => `${kind}_temp_path ${kind};`).join(" ");

@@ -35,7 +35,7 @@ keys = {r.get("lo_hex", r.get("lo", "").encode().hex()) + "00": sum(c.nodes[i - 
 
 listed = [n.url.removeprefix("http://") for n in cut + [n for n in c.nodes if n not in cut]]
 with open(os.environ["REPO"] + "/deploy/nginx.conf") as f:
-    shipped = "".join(line for line in f if "ssl" not in line).replace("listen 80", f"listen 127.0.0.1:{PORT + 150}").replace("/var/cache/nginx", c.dir)
+    shipped = "".join(line for line in f if "ssl" not in line).replace("listen 80", f"listen 127.0.0.1:{PORT + 150}").replace("/var/cache", c.dir)
 shipped = re.sub(r"10\.0\.0\.(\d):7400", lambda m: listed[int(m[1]) - 1], shipped)
 temporary = "".join(f"{kind}_temp_path {kind};" for kind in ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"])
 with open(c.dir + "/nginx.conf", "w") as f:
