@@ -541,6 +541,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The node as a pipeline, with one window](node-pipeline.md)
 - [Seeing trouble](observability.md)
 - [Opening terms: when to make them, and which to keep](opening-terms.md)
+- [Verifying from Python and C](other-languages.md)
 - [Overload](overload.md)
 - [A store built around pages](page-store.md)
 - [Pages: the digest and the proof layout](pages.md)

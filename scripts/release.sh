@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Builds an archive for each platform, with the program and the manual, and a
-# list of their checksums.
+# list of their checksums. The C library needs a C compiler for its platform, so
+# only the archive for this machine's has it.
 #
 #   scripts/release.sh VERSION [OS/ARCH...]
 #
@@ -21,7 +22,12 @@ for platform in "$@"; do
 	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -C "$root" -trimpath \
 		-ldflags "-s -w -X github.com/shardroot/shardroot/internal/app/cli.version=$version" -o "$stage/$name/" ./cmd/shardroot
 	# These are all that the README and the manual link to.
-	(cd "$root" && tar -c LICENSE ./*.md deploy docs journal client/example_test.go testdata/vectors) | tar -C "$stage/$name" -x
+	(cd "$root" && tar -c LICENSE ./*.md deploy docs journal client/example_test.go testdata/vectors \
+		cmd/libshardroot/shardroot.h python/pyproject.toml python/shardroot/*.py python/shardroot/py.typed) | tar -C "$stage/$name" -x
+	if [ "$platform" = "$(go env GOHOSTOS)/$(go env GOHOSTARCH)" ]; then
+		CGO_ENABLED=1 go build -C "$root" -trimpath -buildmode=c-shared -ldflags "-s -w" -o "$stage/libshardroot.so" ./cmd/libshardroot
+		mv "$stage/libshardroot.so" "$stage/$name/python/shardroot"
+	fi
 	tar -C "$stage" -czf "$dist/$name.tar.gz" "$name"
 	echo "$dist/$name.tar.gz"
 done
