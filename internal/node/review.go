@@ -19,8 +19,10 @@ func (n *Node) review() {
 	n.session.report.Complaints = nil
 	n.reviewPeers()
 	n.reviewDebts()
+	n.reviewAids()
 	n.writes.sealLate = n.env.Now()-n.session.noticeAt > n.config.Settings.EpochInterval*3/2
 	n.reviewFit()
+	n.rankShards()
 	n.reviewRoom()
 	status := Status{Counts: n.counts, Epoch: n.epoch, Informed: n.session.informed, Stuck: n.unfit()}
 	for _, s := range n.ordered {

@@ -132,7 +132,7 @@ func (c *signatures) start() {
 	}
 	arrivals, cores := c.waiting, min(c.env.Cores(), 1+int(c.bytes/checkBytesPerCore))
 	c.waiting, c.running = nil, true
-	c.env.Go(machine.Urgent, func() {
+	c.env.Go(machine.ClassFor(c.bytes), func() {
 		shares := slices.Collect(slices.Chunk(arrivals, (len(arrivals)+cores-1)/cores))
 		c.env.Parallel(len(shares), func(i int) { c.check(shares[i]) })
 	}, func() {
@@ -225,7 +225,7 @@ func (n *Node) onChecked(a *arrival) {
 	if s := n.shards[a.batch.Body.Shard]; s != nil && s.Listed() && !s.Outrun() && !n.declines(s) {
 		n.writes.heldBytes += a.batch.MemoryBytes() - int64(len(a.Raw))
 		n.heat.followed += uint64(a.batch.Requests())
-		if s.Receive(a.batch) && !s.Leads() {
+		if a.batch.Promise = a.Promise; s.Receive(a.batch) && !s.Leads() {
 			n.feed(s, a.batch)
 		}
 		n.touch(s)

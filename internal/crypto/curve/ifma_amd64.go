@@ -83,6 +83,11 @@ func storeMultiples(z *multiples, x *row)
 //go:noescape
 func recodeRow(z *codeRows, weights *weightRow, t *digitTables)
 
+// recodeCombRow writes eight weights in base 4.
+//
+//go:noescape
+func recodeCombRow(z *codeRows, weights *weightRow, t *digitTables)
+
 // selectRow sets each lane to the point that its code names.
 //
 //go:noescape
@@ -124,6 +129,11 @@ func storeProjective(z *[3][lanes]fp.Element, x *projective)
 //
 //go:noescape
 func negateProjective(z *projective)
+
+// takeProjective sets the bits of z that mask has to x's.
+//
+//go:noescape
+func takeProjective(z *projective, x *projective, mask *uint64)
 
 // doubleProjective doubles z.
 //

@@ -20,11 +20,12 @@ func (b *application) fetch(drafts []draft, use func(k int, d *draft)) error {
 	var g gatherer
 	for k := range drafts {
 		d := &drafts[k]
-		if d.present {
+		if d.present || d.extract != nil {
 			continue
 		}
 		if b.store.recall(b.cache, b.checker, b.from, d.from, entries.DropLeaves) {
 			d.cachedPage = newCachedPage(d.digest, b.checker.spare, b.from.Seq())
+			b.cache.keep(d.slot, &d.cachedPage)
 		} else {
 			if g.Reader == nil {
 				g = b.store.newGatherer(b.from)
@@ -47,7 +48,7 @@ func (b *application) fetch(drafts []draft, use func(k int, d *draft)) error {
 			b.nextPage.Start(drafts[k+1].entries)
 			prefetch.Value(drafts[k+1].crown)
 		}
-		if d := &drafts[k]; !d.present {
+		if d := &drafts[k]; !d.present && d.extract == nil {
 			if err := b.readPage(&g, d, g.Stretches(number)); err != nil {
 				return g.explain(err)
 			}
@@ -74,6 +75,7 @@ func (b *application) readPage(g *gatherer, d *draft, items []rows.Item) error {
 	}
 	if b.cache.admits(d.slot, len(d.entries)) {
 		d.cachedPage = newCachedPage(d.digest, d.entries, v.Seq())
+		b.cache.keep(d.slot, &d.cachedPage)
 	}
 	return nil
 }
