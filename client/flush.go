@@ -2,6 +2,7 @@ package client
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/client/remote"
@@ -62,6 +63,10 @@ func (w *writer) depart(departures []departure) {
 	var parts []*wire.Txn
 	epoch := w.client.log.signed.Load()
 	for _, d := range departures {
+		if !d.writes[0].isPart() {
+			groupByShard(d.writes)
+			all = slices.Grow(all, len(d.writes))
+		}
 		for _, p := range d.writes {
 			if p.isPart() {
 				p.part.leave(epoch)
@@ -80,7 +85,7 @@ func (w *writer) depart(departures []departure) {
 	var message httpwire.Writes
 	for i := range departures {
 		d, size := &departures[i], signerBytes
-		message.Writes, message.Parts = message.Writes[:0], message.Parts[:0]
+		message.Writes, message.Parts = slices.Grow(message.Writes[:0], len(d.writes)), message.Parts[:0]
 		for _, p := range d.writes {
 			if size += p.Size() + proofBytes; p.isPart() {
 				message.Parts, p.part.Proof = append(message.Parts, p.part.Txn), wire.WriteProof{}
@@ -107,6 +112,33 @@ func (w *writer) depart(departures []departure) {
 	}
 	if len(unsent) > 0 {
 		go w.settle(unsent)
+	}
+}
+
+// groupByShard makes the writes of each shard neighbours, in the message and so in the signed tree. They go on
+// to their backups in one batch, and then share most of their proofs' bytes and hashes. A node may refuse the
+// end of a message, so the shards come in the order of their first writes, and none is always last.
+func groupByShard(writes []*pending) {
+	if len(writes) <= 2 {
+		return
+	}
+	ranks, places := map[uint32]int32{}, make([]int32, len(writes))
+	starts := []int32{0}
+	for i, p := range writes {
+		rank, seen := ranks[p.route.Shard]
+		if !seen {
+			rank, starts = int32(len(ranks)), append(starts, 0)
+			ranks[p.route.Shard] = rank
+		}
+		places[i] = rank
+		starts[rank+1]++
+	}
+	for rank := range len(ranks) {
+		starts[rank+1] += starts[rank]
+	}
+	for i, p := range slices.Clone(writes) {
+		writes[starts[places[i]]] = p
+		starts[places[i]]++
 	}
 }
 

@@ -161,12 +161,15 @@ func (c *Client) Submit(ctx context.Context, writes []Write, done func(i int, r 
 	var nonce [16]byte
 	_, _ = rand.Read(nonce[:]) // It never fails.
 	s := &submission{ctx: ctx, done: c.rights.explain(done)}
-	all := make([]pending, len(writes))
+	all, valid := make([]pending, len(writes)), make([]*wire.Write, 0, len(writes))
 	for i := range writes {
 		all[i].from, all[i].index = s, i
 		all[i].invalid = all[i].prepare(&writes[i], wire.RequestID{Epoch: epoch, Nonce: nonce})
-		increment(&nonce)
+		if increment(&nonce); all[i].invalid == nil {
+			valid = append(valid, &all[i].Write)
+		}
 	}
+	wire.HashWrites(valid)
 	c.writer.submit(s, all)
 	return nil
 }
@@ -193,7 +196,6 @@ func (p *pending) prepare(w *Write, id wire.RequestID) error {
 	if p.Condition, p.ValueHash, err = w.condition(); err != nil {
 		return err
 	}
-	p.Hash()
 	return p.Validate()
 }
 
