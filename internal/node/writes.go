@@ -232,7 +232,7 @@ func (n *Node) refusal(s *shard, id wire.RequestID, puts bool, busy wire.Reason)
 		return wire.BadInput
 	case id.Epoch > n.epoch+n.epochsIn(sealSilence)+n.config.Settings.JudgedLag():
 		return wire.Recovering // The epoch may be sealed: after a pause, a notice that has just come is old.
-	case n.writes.ownBytes >= n.writes.ownLimit(), n.lifeSpent(s) > 0.5:
+	case n.writes.ownBytes >= n.writes.ownLimit(), s.Lags() && n.lifeSpent(s) > 0.5:
 		return wire.Overloaded
 	}
 	return wire.NoReason

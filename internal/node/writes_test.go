@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -24,6 +25,17 @@ func TestRouteFindsTheShardWhateverItsBoundsShare(t *testing.T) {
 	} {
 		if got := n.route([]byte(key)); got != n.shards[want] {
 			t.Errorf("%q did not go to shard %d", key, want)
+		}
+	}
+}
+
+func TestCountBelowIsABinarySearch(t *testing.T) {
+	ascending := []uint64{0, 2, 2, 2, 3, 5, 8, 8, 9}
+	for n := range len(ascending) + 1 {
+		for x := range uint64(11) {
+			if want, _ := slices.BinarySearch(ascending[:n], x); countBelow(ascending[:n], x) != want {
+				t.Errorf("%d in %v: want %d", x, ascending[:n], want)
+			}
 		}
 	}
 }

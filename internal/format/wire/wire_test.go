@@ -66,6 +66,34 @@ func TestEveryFieldOfEveryMessageSurvivesEncoding(t *testing.T) {
 	}
 }
 
+func TestNoCopiedMessageRefersToItsBuffer(t *testing.T) {
+	for _, want := range samples() {
+		buffer := Append(nil, want)
+		got, err := DecodeCopy(buffer)
+		if clear(buffer); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%T: got %+v (%v), want %+v", want, got, err, want)
+		}
+	}
+}
+
+func TestWritesHashTogetherAsTheyDoAlone(t *testing.T) {
+	var writes []*Write
+	var want [][2]Hash
+	for i := range 2*hashedAtOnce + 3 {
+		w := &Write{
+			ID: RequestID{Epoch: uint64(i)}, Key: bytes.Repeat([]byte{1}, 1+i*i%MaxKeyBytes), Value: bytes.Repeat([]byte{byte(i)}, i%300),
+			ValueHash: Hash{byte(i)}, Delete: i%5 == 0, Condition: Condition(i % 3),
+		}
+		writes, want = append(writes, w), append(want, [2]Hash{w.ValueSum(), w.Digest()})
+	}
+	HashWrites(writes)
+	for i, w := range writes {
+		if got := [2]Hash{w.valueSum, w.digest}; got != want[i] || !w.hashed {
+			t.Errorf("write %d: got %x, want %x", i, got, want[i])
+		}
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	for _, m := range samples() {
 		f.Add(Append(nil, m))

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"reflect"
 	"sync"
 	"testing"
 	"time"
@@ -115,6 +116,21 @@ func TestMessagesArriveInOrderUnderTheSendersName(t *testing.T) {
 	sealer.Send(node.info.ID, &wire.BootIs{Boot: 9})
 	if got := await(t, node.received); got.from != wire.Sealer(1) || sealer.Stats.Connections.Load() != 1 {
 		t.Errorf("reply from %v over %d connections, want sealer-1 and 1", got.from, sealer.Stats.Connections.Load())
+	}
+}
+
+func TestMessagesOutliveTheBuffersTheyCameIn(t *testing.T) {
+	node, sealer, _ := pair(t)
+	sizes := []int{100, 3000, pieceBytes - 20, pieceBytes + 1, 300_000}
+	var got []wire.Message
+	for i := range 40 {
+		node.Send(sealer.info.ID, batch(byte(i), sizes[i%len(sizes)]))
+		got = append(got, await(t, sealer.received).message)
+	}
+	for i, m := range got {
+		if !reflect.DeepEqual(m, batch(byte(i), sizes[i%len(sizes)])) {
+			t.Errorf("message %d has changed", i)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -58,6 +59,11 @@ type place struct {
 func (r *Replica) Admit(w *wire.Write, t Ticket) {
 	r.intake = append(r.intake, queued{w, t})
 	r.intakeBytes += w.Size()
+}
+
+// Lags reports whether some batch is from before the newest epoch. Unlike Waited it reads no clock.
+func (r *Replica) Lags() bool {
+	return slices.ContainsFunc(r.chain, func(b *Batch) bool { return b.linkedEpoch != r.epoch })
 }
 
 // IntakeBytes returns the size of the writes that wait for a batch.
@@ -227,6 +233,10 @@ func (r *Replica) answer(b *Batch, f func(waiter)) {
 		wire.PrefetchWrites(b.Body.Writes())
 	}
 	b.waiters = nil
+	// Each of its writes is pending once, so these are all.
+	if len(waiters) > 0 && len(r.pending) == len(b.Body.Writes()) {
+		clear(r.pending)
+	}
 	for _, w := range waiters {
 		delete(r.pending, b.Body.Writes()[w.index].Fingerprint())
 		f(w)
