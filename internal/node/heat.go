@@ -86,6 +86,7 @@ func (n *Node) reportHeat() {
 	}
 	surplus, hotSurplus := n.reads.TakeSurplus()
 	crowded := (len(counts) > 0 || surplus > 0) && n.config.Crowded != nil && n.config.Crowded()
+	crowded = n.reads.Backlogged() || crowded
 	late := slices.ContainsFunc(n.ordered, func(s *shard) bool {
 		return s.Computing() && s.Serves() && now-s.turn.enqueuedAt > lateAfter
 	})

@@ -84,13 +84,32 @@ func (h *lateHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// shortcut returns the handler's, or nil.
+func (h *lateHandler) shortcut() (s server.Shortcut) {
+	if handler := h.Load(); handler != nil {
+		s, _ = (*handler).(server.Shortcut)
+	}
+	return s
+}
+
 // ServeBrief implements server.Shortcut.
 func (h *lateHandler) ServeBrief(b *server.Brief) {
-	if handler := h.Load(); handler != nil {
-		if shortcut, ok := (*handler).(server.Shortcut); ok {
-			shortcut.ServeBrief(b)
-		}
+	if s := h.shortcut(); s != nil {
+		s.ServeBrief(b)
 	}
+}
+
+// ServeBriefs implements server.Shortcut. Nothing is gathered before ServeBrief has asked for it.
+func (h *lateHandler) ServeBriefs(briefs []*server.Brief, haste server.Haste) {
+	h.shortcut().ServeBriefs(briefs, haste)
+}
+
+// Cores implements server.Shortcut.
+func (h *lateHandler) Cores() int {
+	if s := h.shortcut(); s != nil {
+		return s.Cores()
+	}
+	return 1
 }
 
 // A nodeSite is a node's API behind its status page, with the API's shortcut.

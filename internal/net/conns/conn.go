@@ -129,6 +129,9 @@ func (c *Conn) Leave() {
 	c.port.remove(c)
 }
 
+// Left returns a channel that is closed when the connection leaves its port.
+func (c *Conn) Left() <-chan struct{} { return c.present.Done() }
+
 // Close implements net.Conn.
 func (c *Conn) Close() error {
 	c.Leave()

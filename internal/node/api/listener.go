@@ -34,7 +34,7 @@ func newHTTP1(h http.Handler, log *slog.Logger) *server.Server {
 
 // Serve serves HTTP/1 without TLS until l is closed.
 func Serve(l net.Listener, h http.Handler, log *slog.Logger, limits conns.Limits) error {
-	return conns.NewPort(limits).Serve(l, log, newHTTP1(h, log).Serve)
+	return newHTTP1(h, log).Listen(l, limits)
 }
 
 // ServeTLS serves a node's port for publishers until l is closed. Beside HTTP/1 it has

@@ -9,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/net/http1/server"
+	"github.com/shardroot/shardroot/internal/node/reads"
 )
 
 // This file serves the two requests that a node gets by the thousand: one key and a batch
@@ -23,10 +24,7 @@ func (s *Server) ServeBrief(b *server.Brief) {
 	}
 	x := exchanges.Get().(*exchange)
 	defer x.release()
-	x.replyBytes, x.q.KeyRoom = s.replyBytes, x.keyRoom[:]
-	// A read that has to wait for its epoch needs a context, to notice a client that goes.
-	if s.parseQuery(&x.q, b.Method, b.Path, b.Query) != nil || !x.q.Binary || x.q.Shared || one && len(x.q.Key) == 0 ||
-		max(x.q.Epoch.N, x.q.MinEpoch) > s.prover.Newest().Epoch {
+	if !s.understandBrief(x, b) {
 		return
 	}
 	if s.keepFresh(); one {
@@ -36,8 +34,22 @@ func (s *Server) ServeBrief(b *server.Brief) {
 	}
 }
 
+// understandBrief parses b's query, and reports whether it is one for the short way.
+func (s *Server) understandBrief(x *exchange, b *server.Brief) bool {
+	x.replyBytes, x.q = s.replyBytes, httpwire.Query{KeyRoom: x.keyRoom[:]}
+	// A read that has to wait for its epoch needs a context, to notice a client that goes.
+	return s.parseQuery(&x.q, b.Method, b.Path, b.Query) == nil && x.q.Binary && !x.q.Shared &&
+		(b.Method != http.MethodGet || len(x.q.Key) > 0) && max(x.q.Epoch.N, x.q.MinEpoch) <= s.prover.Newest().Epoch
+}
+
 func (s *Server) briefKey(b *server.Brief, x *exchange) {
 	epoch, found, err := s.findKey(context.Background(), x)
+	s.answerKey(b, x, epoch, found, err)
+	b.Gather = s.cfg.Reads != nil && b.Handler == nil
+}
+
+// answerKey gives b its reply or its Handler. It keeps none of found.Proof.
+func (s *Server) answerKey(b *server.Brief, x *exchange, epoch uint64, found reads.Found, err error) {
 	if err == nil && len(found.Proof) <= server.ShortReplyBytes {
 		x.answer.Proof = found.Proof
 		if x.answer.Head, err = s.head(x, epoch); err == nil {
@@ -45,8 +57,10 @@ func (s *Server) briefKey(b *server.Brief, x *exchange) {
 			return
 		}
 	}
-	x.proof = nil
-	kept := found // Only this copy is moved to the heap.
+	kept := reads.Found{Proof: x.proof, Present: found.Present, Value: found.Value}
+	if x.proof = nil; len(kept.Proof) == 0 {
+		kept.Proof = bytes.Clone(found.Proof) // It lies among those of other requests.
+	}
 	b.Handler = s.finishing(s.keyRoute, err, func(x *exchange) error {
 		x.immutable = namesOneAnswer(&x.q)
 		return s.sendKey(x, epoch, kept)

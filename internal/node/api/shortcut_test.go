@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"reflect"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -31,6 +32,34 @@ func TestTheShortcutRepliesAsTheLongWayDoes(t *testing.T) {
 		}
 		wantAlike(t, query, got, s.do(http.DefaultClient, http.MethodGet, url, nil, "Connection", "close"))
 	}
+}
+
+func TestGatheredReadersEachGetTheirOwnReply(t *testing.T) {
+	s := newSite(t)
+	for range 4 {
+		s.Seal(readstest.Put("a/long", strings.Repeat("x", 100_000)), readstest.Put("a/middling", strings.Repeat("y", 14_000)))
+	}
+	var readers sync.WaitGroup
+	for _, query := range []string{
+		"key=a/1", "key=a/2&have=0", "key=a/3&signed=1", "key=absent", "key=a/1&epoch=1", "key=a/1&epoch=0", "key=a/1&min_epoch=2",
+		"key=a/long", "key=a/middling", "key=h&local=1", "key=", "key=a/1&epoch=99",
+	} {
+		readers.Go(func() {
+			client, url := &http.Client{Transport: &http.Transport{}}, s.public[0].URL+"/v1/key?format=bin&"
+			defer client.CloseIdleConnections()
+			var got []reply
+			for range 20 {
+				s.do(client, http.MethodGet, url+"key=a/0", nil)
+				s.do(client, http.MethodGet, url+"key=a/0", nil)
+				got = append(got, s.do(client, http.MethodGet, url+query, nil))
+			}
+			want := s.do(client, http.MethodGet, url+query, nil, "Connection", "close")
+			for _, r := range got {
+				wantAlike(t, query, r, want)
+			}
+		})
+	}
+	readers.Wait()
 }
 
 func TestABatchTakesTheShortcutToTheSameReply(t *testing.T) {

@@ -78,7 +78,7 @@ func (s *Service) openRuns(t *line.Turn, src source, runs []proof.Run) error {
 	for i := range runs {
 		slots[i] = wantedSlot{source: src, slot: runs[i].Slot}
 	}
-	s.openSlots(t, slots)
+	s.openSlots(t, slots, anyWait)
 	for i := range slots {
 		if slots[i].err != nil {
 			return slots[i].err

@@ -29,10 +29,12 @@ func (p *largePages) keysPerTurn() int {
 	return int(min(max(turnBytes/max(1, p.largestBytes.Load()), 1), keysPerTurn))
 }
 
+func (p *largePages) needBytes() int64 { return pageCopies * p.largestBytes.Load() }
+
 // take waits for the room that a read needs beyond its turn, and returns what to give back.
 // It comes before the turn, so that whoever has a turn waits for nothing else.
 func (p *largePages) take() (takenBytes int64, err error) {
-	needBytes := pageCopies * p.largestBytes.Load()
+	needBytes := p.needBytes()
 	if needBytes <= turnBytes {
 		return 0, nil
 	}

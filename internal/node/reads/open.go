@@ -79,7 +79,7 @@ func (w *wantedSlot) opened(p *page.Page, tree page.Tree) proof.Opened {
 
 // openSlots answers all of wanted that have values, and no answer or error yet, with one batch of curve
 // work. If terms have to be derived, it moves t to a line for that meanwhile.
-func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot) {
+func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot, waits patience) {
 	var room [keysPerTurn]*wantedSlot
 	missing := room[:0]
 	for i := range wanted {
@@ -113,6 +113,9 @@ func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot) {
 	// The slots that are ready are not refused for the others' sake, unless their own line is full.
 	defer func(home *line.Line) { _ = t.Enter(home) }(t.Line())
 	var refusal error
+	if waits != anyWait {
+		refusal = ErrAlone
+	}
 	for i := range requests {
 		var group []*wantedSlot
 		group, missing = cutSource(missing)
@@ -189,7 +192,7 @@ func (s *Service) cachedOpening(src source, slot uint32) *opening {
 // sealed ones (R15). It is for answers that carry no opening, and makes one.
 func (s *Service) checkState(t *line.Turn, src source, key []byte) error {
 	wanted := []wantedSlot{{source: src, slot: src.state.Slot(key)}}
-	s.openSlots(t, wanted)
+	s.openSlots(t, wanted, anyWait)
 	return wanted[0].err
 }
 

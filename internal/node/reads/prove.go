@@ -54,8 +54,13 @@ func (s *Service) Key(dst []byte, epoch uint64, key []byte) (Found, error) {
 // Unless it is nil, admit is told the size of each proof as it is made, and must not
 // block. Its error refuses that lookup and all that follow.
 func (s *Service) Keys(dst []byte, lookups []Lookup, admit func(bytes int) error) []byte {
+	return s.keys(dst, lookups, admit, anyWait)
+}
+
+func (s *Service) keys(dst []byte, lookups []Lookup, admit func(bytes int) error, waits patience) []byte {
 	b := keyBatches.Get().(*keyBatch)
 	defer keyBatches.Put(b)
+	b.waits = waits
 	b.service, b.proofs, b.sizes, b.admit, b.refusal = s, dst, b.sizes[:0], admit, nil
 	for some := range slices.Chunk(lookups, s.large.keysPerTurn()) {
 		b.answer(some)
@@ -74,6 +79,7 @@ func (s *Service) Keys(dst []byte, lookups []Lookup, admit func(bytes int) error
 // A keyBatch is one call of Keys.
 type keyBatch struct {
 	service *Service
+	waits   patience
 	proofs  []byte
 	sizes   []int // of each lookup's proof, or zero
 	admit   func(bytes int) error
@@ -88,20 +94,17 @@ var keyBatches = sync.Pool{New: func() any { return new(keyBatch) }}
 // answer does some of the lookups in one turn. Finding a source and wording a
 // refusal may mean asking a sealer, so both are done outside it.
 func (b *keyBatch) answer(lookups []Lookup) {
-	s, wanted, stored := b.service, b.wanted[:len(lookups)], b.stored[:len(lookups)]
+	s, wanted := b.service, b.wanted[:len(lookups)]
 	defer clear(wanted)
-	defer clear(stored)
-	first := len(b.sizes)
 	b.sizes = append(b.sizes, make([]int, len(lookups))...)
 	var queue *line.Line
 	for i := range lookups {
 		l, w := &lookups[i], &wanted[i]
 		if l.Err == nil {
-			w.source, l.Err = s.findSource(l.Epoch, l.Key, true)
+			w.source, l.Err = s.sourceWithin(b.waits, l.Epoch, l.Key)
 		}
 		if w.err = l.Err; l.Err == nil {
-			w.slot = w.state.Slot(l.Key)
-			if w.holding.countRead(); queue == nil {
+			if w.slot = w.state.Slot(l.Key); queue == nil {
 				queue = s.lines.lineOf(w.holding)
 			}
 		}
@@ -112,36 +115,54 @@ func (b *keyBatch) answer(lookups []Lookup) {
 	t := line.Turn{Reads: len(lookups)}
 	var takenBytes int64
 	if b.refusal == nil {
-		takenBytes, b.refusal = s.large.take()
+		takenBytes, b.refusal = s.enterWithin(b.waits, &t, queue)
 	}
-	if b.refusal == nil {
-		b.refusal = t.Enter(queue)
+	b.proveAll(&t, lookups)
+	t.Leave()
+	s.large.give(takenBytes)
+	for i := range lookups {
+		l, w := &lookups[i], &wanted[i]
+		if l.Err != nil {
+			continue
+		}
+		if w.err != nil {
+			l.Found, l.Err = Found{}, s.failedWithin(b.waits, w.source, l.Key, w.err)
+		}
+		if !isPutOff(l.Err) {
+			w.holding.countRead()
+		}
 	}
+}
+
+// proveAll is the part of answer that needs the turn.
+func (b *keyBatch) proveAll(t *line.Turn, lookups []Lookup) {
+	s, wanted, stored := b.service, b.wanted[:len(lookups)], b.stored[:len(lookups)]
+	defer clear(stored)
 	if b.refusal == nil {
-		s.openSlots(&t, wanted)
+		s.openSlots(t, wanted, b.waits)
 	}
 	for i := range lookups {
 		if w := &wanted[i]; w.err == nil && b.refusal == nil && t.Line() != nil {
 			stored[i], w.err = s.storeLookup(w, lookups[i].Key)
+			stored[i].NoDisk = b.waits == noWait
 		}
 	}
 	defer s.cfg.Store.Look(stored)()
+	for i := range stored {
+		if w := &wanted[i]; w.err == nil {
+			w.err = stored[i].Err
+		}
+	}
 	// Bare states have got their values with their pages, which saves a wait for the disk.
 	if b.refusal == nil && t.Line() != nil {
-		s.openSlots(&t, wanted)
+		s.openSlots(t, wanted, b.waits)
 	}
+	sizes := b.sizes[len(b.sizes)-len(lookups):]
 	for i := range lookups {
 		if w := &wanted[i]; w.err == nil {
 			before := len(b.proofs)
-			w.err = b.prove(&t, w, &stored[i], &lookups[i])
-			b.sizes[first+i] = len(b.proofs) - before
-		}
-	}
-	t.Leave()
-	s.large.give(takenBytes)
-	for i := range lookups {
-		if l := &lookups[i]; l.Err == nil && wanted[i].err != nil {
-			l.Found, l.Err = Found{}, s.failed(wanted[i].source, l.Key, wanted[i].err)
+			w.err = b.prove(t, w, &stored[i], &lookups[i])
+			sizes[i] = len(b.proofs) - before
 		}
 	}
 }
@@ -155,10 +176,10 @@ func (b *keyBatch) prove(t *line.Turn, w *wantedSlot, stored *store.Lookup, l *L
 		return b.refusal
 	}
 	s := b.service
-	if stored.Err != nil {
-		return stored.Err
-	}
 	if l.Present, l.Value = bytes.Equal(stored.Cell.Key, l.Key), stored.Value; l.Present && l.Value == nil {
+		if b.waits != anyWait {
+			return ErrAlone
+		}
 		if l.Value, err = s.cfg.Store.Value(w.state, stored.Cell.Record); err != nil {
 			return err
 		}

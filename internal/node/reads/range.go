@@ -78,7 +78,7 @@ func (s *Service) appendSegment(t *line.Turn, dst []byte, src source, q proof.Qu
 			break
 		}
 	}
-	s.openSlots(t, slots)
+	s.openSlots(t, slots, anyWait)
 	pages := make([]proof.Opened, len(slots))
 	for i := range slots {
 		if slots[i].err != nil {

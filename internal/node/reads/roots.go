@@ -118,19 +118,18 @@ type consistency struct {
 // Consistency proves that the root log at newSize extends the log at oldSize,
 // where 1 <= oldSize <= newSize. The caller must not change the proof.
 func (s *Service) Consistency(oldSize, newSize uint64) ([]tlog.Hash, error) {
-	if oldSize == newSize {
-		return nil, nil
+	proof, ok := s.recallConsistency(oldSize, newSize)
+	if ok {
+		return proof, nil
 	}
-	if last := s.lastConsistency.Load(); last != nil && last.oldSize == oldSize && last.newSize == newSize {
-		return last.proof, nil
-	}
-	proof, err := s.tail.Consistency(oldSize, newSize)
-	if v := s.view.Load(); err != nil && !v.empty() && newSize <= v.latest().root.LogSize {
+	var err error
+	if v := s.view.Load(); !v.empty() && newSize <= v.latest().root.LogSize {
 		proof, err = readStoredLog(s, v.latest().root, func(log tlog.HashReader) ([]tlog.Hash, error) {
 			return rootlog.ProveConsistency(oldSize, newSize, log)
 		})
+		ok = err == nil
 	}
-	if err != nil {
+	if !ok {
 		proof, err = s.askConsistency(oldSize, newSize)
 	}
 	if err != nil {
@@ -138,6 +137,21 @@ func (s *Service) Consistency(oldSize, newSize uint64) ([]tlog.Hash, error) {
 	}
 	s.lastConsistency.Store(&consistency{oldSize, newSize, proof})
 	return proof, nil
+}
+
+// recallConsistency is Consistency from memory alone.
+func (s *Service) recallConsistency(oldSize, newSize uint64) (_ []tlog.Hash, ok bool) {
+	if oldSize == newSize {
+		return nil, true
+	}
+	if last := s.lastConsistency.Load(); last != nil && last.oldSize == oldSize && last.newSize == newSize {
+		return last.proof, true
+	}
+	proof, err := s.tail.Consistency(oldSize, newSize)
+	if err == nil {
+		s.lastConsistency.Store(&consistency{oldSize, newSize, proof})
+	}
+	return proof, err == nil
 }
 
 // askConsistency gets a proof from a sealer, and checks it between the two checkpoints.

@@ -85,6 +85,7 @@ type Service struct {
 	lines     lines
 	large     largePages
 	heat      heat
+	backlog   backlog
 	openings  *cache[slotName, *opening]
 	pages     *cache[scheme.Scalar, *keptPage] // by digest
 	oldCuts   *cache[cutName, *cut]
@@ -130,6 +131,9 @@ func New(cfg Config) (*Service, error) {
 	s.view.Store(&view{published: cfg.Now(), replaced: make(chan struct{})})
 	return s, nil
 }
+
+// Cores returns Config.Cores.
+func (s *Service) Cores() int { return s.cfg.Cores }
 
 // Newest describes the last epoch published. It is zero before the first.
 type Newest struct {

@@ -69,22 +69,28 @@ func (s *Service) pack(state *epochState) *epochState {
 // AtHand reports whether a read of key at epoch will probably be quick: whether it needs
 // no sealer, and no terms derived.
 func (s *Service) AtHand(epoch uint64, key []byte) bool {
-	state := s.view.Load().state(epoch)
-	if state == nil {
-		return false
-	}
-	var seq uint64
-	i := state.layout.find(key)
-	switch {
-	case i >= 0 && state.cuts != nil:
-		seq = state.cuts[i].seq
-	case i >= 0 && len(state.packed) > 0:
-		seq = binary.BigEndian.Uint64(state.packedCut(i))
-	default:
+	state, i := s.view.Load().spanOf(epoch, key)
+	if i < 0 {
 		return false
 	}
 	prover := s.cfg.Replica(state.layout[i].shard)
-	return prover != nil && prover.Holds(seq)
+	return prover != nil && prover.Holds(state.seqOf(i))
+}
+
+// spanOf returns an epoch, and the place in its layout of key's cut. That is -1 if v lacks the cut.
+func (v *view) spanOf(epoch uint64, key []byte) (*epochState, int) {
+	state := v.state(epoch)
+	if state == nil || state.cuts == nil && len(state.packed) == 0 {
+		return nil, -1
+	}
+	return state, state.layout.find(key)
+}
+
+func (e *epochState) seqOf(i int) uint64 {
+	if e.cuts != nil {
+		return e.cuts[i].seq
+	}
+	return binary.BigEndian.Uint64(e.packedCut(i))
 }
 
 func (s *Service) unpack(state *epochState, i int, h *holding) (*cut, error) {

@@ -2,10 +2,12 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // An Excerpt is what a proof about one key needs of a page.
@@ -19,15 +21,22 @@ type Excerpt struct {
 type Lookup struct {
 	Version *Version
 	Key     []byte
+	NoDisk  bool // fail with ErrOnDisk rather than wait for it
 	// The caller may give the Excerpt, if it has the page already.
 	Excerpt
 	// Value is that of the key's record, checked against its hash. It is nil if there is no
 	// record, and may be for a long value, which Store.Value then gives. It must not be changed.
 	Value []byte
 	Err   error
+	// These say what it cost: the size of the page, unless the caller gave it, and what came from the disk.
+	PageBytes           int
+	PageRead, ValueRead bool
 
 	slot uint32
 }
+
+// ErrOnDisk means that memory cannot answer a Lookup.
+var ErrOnDisk = errors.New("only the disk has it")
 
 // shortValueBytes bounds the values that Look fetches, and so the memory of a call.
 const shortValueBytes = 16 << 10
@@ -44,10 +53,11 @@ type miss struct {
 
 // Look answers the lookups that have a Version, with at most two rounds of reads for them
 // all. Each key's cell is hashed, and from it the path to the slot's digest, but the other
-// cells only if their leaves are not known. The Trees are valid until done is called.
+// cells only if their leaves are not known. The Excerpts are valid until done is called.
 func (s *Store) Look(lookups []Lookup) (done func()) {
-	h := newHasher()
+	h := lookers.Get()
 	s.lookInMemory(h, lookups)
+	s.guessValues(lookups)
 	var reader *rows.Reader
 	var misses []miss
 	for k := range lookups {
@@ -56,7 +66,7 @@ func (s *Store) Look(lookups []Lookup) (done func()) {
 			continue
 		}
 		if l.Tree != nil {
-			if l.Value = s.values.get(&l.Cell.ValueHash); l.Value != nil {
+			if l.Value = confirmed(l.Value, &l.Cell.ValueHash); l.Value != nil {
 				continue
 			}
 		}
@@ -69,19 +79,57 @@ func (s *Store) Look(lookups []Lookup) (done func()) {
 		}
 	}
 	if len(misses) > 0 {
-		s.lookOnDisk(reader, misses, &h.trees)
+		s.lookOnDisk(reader, misses, h)
 	}
-	return h.release
+	return h.done
 }
 
-func (s *Store) lookOnDisk(reader *rows.Reader, misses []miss, trees *page.Tree) {
+// A looker is the memory of one Look.
+type looker struct {
+	hasher
+	keys []byte // and fences, of the cells
+	done func()
+}
+
+var lookers spare.List[looker]
+
+func init() {
+	lookers.New = func() *looker {
+		h := &looker{hasher: hasher{Hasher: rows.NewHasher()}}
+		h.done = func() {
+			h.Reset()
+			h.trees, h.keys = h.trees[:0], h.keys[:0]
+			lookers.Put(h)
+		}
+		return h
+	}
+}
+
+// keep returns a copy of key.
+func (h *looker) keep(key []byte) []byte {
+	h.keys = append(h.keys, key...)
+	return slices.Clip(h.keys[len(h.keys)-len(key):])
+}
+
+// guessValues puts the cache's guess in the Value of each lookup that has found its
+// record. They wait for memory side by side.
+func (s *Store) guessValues(lookups []Lookup) {
+	for k := range lookups {
+		if l := &lookups[k]; l.Version != nil && l.Tree != nil && l.present() {
+			l.Value = s.values.guess(&l.Cell.ValueHash)
+			prefetchGuess(l.Value)
+		}
+	}
+}
+
+func (s *Store) lookOnDisk(reader *rows.Reader, misses []miss, keeper *looker) {
 	h := newHasher()
 	defer h.release()
 	var items []rows.Item
 	var waiting []*miss
 	err := reader.Run()
 	for k := 0; k < len(misses) && err == nil; k++ {
-		if item, ok := misses[k].finish(h, trees); ok {
+		if item, ok := misses[k].finish(h, keeper); ok {
 			items, waiting = append(items, item), append(waiting, &misses[k])
 		}
 	}
@@ -101,7 +149,7 @@ func (s *Store) lookOnDisk(reader *rows.Reader, misses []miss, trees *page.Tree)
 
 // lookInMemory gives the lookups the Excerpts that cached pages have. It hashes all their pages
 // together, which fills the lanes that the top of one tree leaves empty.
-func (s *Store) lookInMemory(h *hasher, lookups []Lookup) {
+func (s *Store) lookInMemory(h *looker, lookups []Lookup) {
 	var room [64]*Lookup
 	found := room[:0]
 	for k := range lookups {
@@ -119,7 +167,9 @@ func (s *Store) lookInMemory(h *hasher, lookups []Lookup) {
 		}
 		b.view(v.dir.slots[i], v.Seq(), &h.spare, func(e entries) {
 			l.slot, found = v.dir.slots[i], append(found, l)
-			l.takeCell(e, i)
+			if l.takeCell(h, e, i); l.present() {
+				s.values.prefetch(&l.Cell.ValueHash)
+			}
 			h.Add(l.slot, v.dir.fence(i), v.dir.fence(i+1), e)
 		})
 	}
@@ -142,27 +192,32 @@ func (l *Lookup) distrust(e entries) {
 }
 
 // takeCell copies the key's cell from the entries of page i.
-func (l *Lookup) takeCell(e entries, i int) {
+func (l *Lookup) takeCell(h *looker, e entries, i int) {
 	dir := l.Version.dir
+	l.PageBytes = len(e)
 	if l.Excerpt = (Excerpt{Cell: page.Cell{Lo: dir.fence(i), Hi: dir.fence(i + 1)}}); len(e) == 0 {
 		return
 	}
 	index, at := e.Locate(l.Key)
-	l.Index, l.Cell.Record = index, page.Record{Key: slices.Clone(at.From.Key()), ValueHash: *at.From.Row().Hash()}
+	l.Index, l.Cell.Record = index, page.Record{Key: h.keep(at.From.Key()), ValueHash: *at.From.Row().Hash()}
 	if at.Previous != nil {
 		l.Cell.Lo = page.Fence(at.Previous.Key(), l.Cell.Key)
 	}
 	if next := at.From.Rest(); len(next) > 0 {
-		l.Cell.Hi = slices.Clone(page.Fence(l.Cell.Key, next.Key()))
+		l.Cell.Hi = h.keep(page.Fence(l.Cell.Key, next.Key()))
 	}
 }
 
 // begin asks for what the disk must give, and reports whether there is any such thing.
 func (m *miss) begin() bool {
+	if m.Tree != nil && m.isUnsaved() {
+		return false
+	}
+	if m.NoDisk {
+		m.Err = ErrOnDisk
+		return false
+	}
 	if m.Tree != nil {
-		if m.isUnsaved() {
-			return false
-		}
 		// A pending row is in memory, so its value takes no look at a table.
 		m.number, _ = m.Want(m.set, m.Key, append(slices.Clip(m.Key), 0), m.base.seq, rows.Pending)
 		if items := m.Rows(m.number); len(items) > 0 && *items[0].Row.Hash() == m.Cell.ValueHash {
@@ -181,8 +236,8 @@ func (m *miss) begin() bool {
 }
 
 // finish uses the first round of reads, and returns the row whose value is still wanted, if any.
-// A Tree that it makes is kept in trees.
-func (m *miss) finish(h *hasher, trees *page.Tree) (_ rows.Item, wanted bool) {
+// A Tree that it makes is kept in keeper.
+func (m *miss) finish(h *hasher, keeper *looker) (_ rows.Item, wanted bool) {
 	cache := &m.store.values
 	if m.neighbours && cache.wantsNeighbours(m.Version.shard) {
 		for _, item := range m.Rows(m.number) {
@@ -199,10 +254,10 @@ func (m *miss) finish(h *hasher, trees *page.Tree) (_ rows.Item, wanted bool) {
 		if m.Err = m.readPage(h, m.page, items, m.distrust); m.Err != nil {
 			return rows.Item{}, false
 		}
-		m.takeCell(h.spare, m.page)
-		start := len(*trees)
-		*trees = append(*trees, h.Forest.Tree(0)...)
-		if m.Tree = (*trees)[start:]; !m.present() {
+		m.takeCell(keeper, h.spare, m.page)
+		start := len(keeper.trees)
+		keeper.trees, m.PageRead = append(keeper.trees, h.Forest.Tree(0)...), true
+		if m.Tree = keeper.trees[start:]; !m.present() {
 			return rows.Item{}, false
 		}
 		if m.Value = cache.get(&m.Cell.ValueHash); m.Value != nil || m.isUnsaved() {
@@ -210,7 +265,7 @@ func (m *miss) finish(h *hasher, trees *page.Tree) (_ rows.Item, wanted bool) {
 		}
 	}
 	item, ok := rows.Find(items, m.Key)
-	if !ok {
+	if m.ValueRead = true; !ok {
 		m.Err = m.explain(errBadValue)
 	}
 	return item, ok && item.Row.ValueBytes() <= shortValueBytes

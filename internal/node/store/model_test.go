@@ -74,8 +74,9 @@ func look(s *Store, v *Version, key []byte) Lookup {
 	lo, _ := v.Range()
 	lookups := []Lookup{{Version: v, Key: lo}, {}, {Version: v, Key: key}}
 	defer s.Look(lookups)()
-	lookups[2].Tree = slices.Clone(lookups[2].Tree)
-	return lookups[2]
+	l := lookups[2]
+	l.Tree, l.Cell.Lo, l.Cell.Hi, l.Cell.Key = slices.Clone(l.Tree), slices.Clone(l.Cell.Lo), slices.Clone(l.Cell.Hi), slices.Clone(l.Cell.Key)
+	return l
 }
 
 // checkExcerpts asks for each cell of p by its first key or by its record's.

@@ -9,6 +9,12 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
+// Remembers reports whether At will probably need no disk.
+func (s *Store) Remembers(shard uint32, seq uint64) (kept bool) {
+	s.viewHistory(shard, func(h *history) { kept = len(h.kept) > 0 && h.kept[0].seq <= seq && h.hasStep(seq) })
+	return kept || s.inMemory(shard, seq) != nil
+}
+
 // Page returns the page of v that holds key, and its slot.
 func (s *Store) Page(v *Version, key []byte) (slot uint32, p *page.Page, err error) {
 	return s.pageOf(v, key, nil)

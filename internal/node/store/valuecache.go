@@ -119,15 +119,28 @@ func (c *valueCache) mayHave(hash *[sha256.Size]byte) bool { return c.guess(hash
 
 // guessAll is guess for each record. Its waits for memory overlap.
 func (c *valueCache) guessAll(records []page.Record) [][]byte {
-	const usualBytes = 320
+	for i := range records {
+		c.prefetch(&records[i].ValueHash)
+	}
 	guesses := make([][]byte, len(records))
 	for i := range records {
 		guesses[i] = c.guess(&records[i].ValueHash)
-	}
-	for _, guess := range guesses {
-		prefetch.Slice(guess[:min(len(guess), usualBytes)])
+		prefetchGuess(guesses[i])
 	}
 	return guesses
+}
+
+// prefetch brings what guess will look at into the processor's cache.
+func (c *valueCache) prefetch(hash *[sha256.Size]byte) {
+	x, tag := c.stripeOf(hash).locate(hash)
+	if t := x.entries(); t != nil {
+		prefetch.Value(&t[tag&uint32(len(t)-1)])
+	}
+}
+
+func prefetchGuess(guess []byte) {
+	const usualBytes = 256
+	prefetch.Slice(guess[:min(len(guess), usualBytes)])
 }
 
 // confirmed returns the value in a guess if it is right, and otherwise nil.

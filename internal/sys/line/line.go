@@ -83,6 +83,20 @@ func (t *Turn) Enter(l *Line) error {
 	return nil
 }
 
+// TryEnter gives a Turn that is in no line a place in l, and reports true, if that takes no wait.
+func (t *Turn) TryEnter(l *Line) bool {
+	if l.Paced() {
+		return false
+	}
+	select {
+	case <-l.free:
+		t.line, t.due = l, time.Time{}
+		return true
+	default:
+		return false
+	}
+}
+
 // Line returns the line in which t has a place, or nil.
 func (t *Turn) Line() *Line { return t.line }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // maxCopiedBytes is the most of a body that is copied to lie behind its head.
-const maxCopiedBytes = 8 << 10
+const maxCopiedBytes = 64 << 10
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
@@ -165,6 +165,7 @@ func (w *reply) send(body []byte) {
 	out.Reset()
 	w.writeHead(out)
 	if len(body) <= maxCopiedBytes {
+		w.conn.charge(int64(max(0, len(body)-ShortReplyBytes)))
 		out.Write(body)
 		_, w.err = w.conn.Write(out.Bytes())
 	} else {

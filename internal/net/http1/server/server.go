@@ -51,6 +51,17 @@ type conn struct {
 	requestBytes int64
 	// readBy and writeBy are the socket's deadlines.
 	readBy, writeBy time.Time
+	// next, unless nil, is the Handler that a round has found for the request in the buffer.
+	next http.Handler
+	loan
+}
+
+// Read implements net.Conn.
+func (c *conn) Read(p []byte) (int, error) {
+	if c.hasty {
+		return c.socket.tryRead(p)
+	}
+	return c.Conn.Read(p)
 }
 
 // SetReadDeadline implements net.Conn.
@@ -89,17 +100,28 @@ func (s *Server) Serve(c *conns.Conn) { s.ServeTLS(c, c.Conn, nil) }
 // ServeTLS serves the requests that come on socket, which is what TLS makes of
 // account's bytes, and closes both.
 func (s *Server) ServeTLS(account *conns.Conn, socket net.Conn, state *tls.ConnectionState) {
+	s.serve(account, socket, state, nil)
+}
+
+// serve lends the connection to g whenever it can, unless that is nil.
+func (s *Server) serve(account *conns.Conn, link net.Conn, state *tls.ConnectionState, g *gatherer) {
 	defer account.Close()
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.Log.Error("a request's handler panicked", "cause", cause, "stack", string(debug.Stack()))
 		}
 	}()
-	c := &conn{Conn: socket, account: account, tls: state, in: bufio.NewReader(socket)}
+	c := &conn{Conn: link, account: account, tls: state}
+	c.in = bufio.NewReader(c)
+	c.socket, _ = link.(*socket)
+	defer g.forget(c)
 	c.reply, c.client = reply{conn: c, header: http.Header{}}, newPresence(c)
 	defer c.client.end()
 	// A deadline fails only on a closed connection, and then so does the next read.
 	for more := true; more; {
+		if !g.borrow(c) {
+			return
+		}
 		if now := time.Now(); !serves(c.readBy, now, s.IdleTimeout) {
 			_ = c.SetReadDeadline(now.Add(s.IdleTimeout))
 		}
@@ -110,9 +132,9 @@ func (s *Server) ServeTLS(account *conns.Conn, socket net.Conn, state *tls.Conne
 		more = s.serveRequest(c)
 		c.settle()
 	}
-	if half, ok := socket.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
+	if half, ok := link.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
 		_ = c.SetReadDeadline(time.Now().Add(lingerTime))
-		_, _ = io.Copy(io.Discard, socket)
+		_, _ = io.Copy(io.Discard, link)
 	}
 }
 

@@ -22,7 +22,21 @@ type Shortcut interface {
 	// ServeBrief is offered each request that is a Brief. It sets b's Fields and Reply, or
 	// its Handler, or leaves it to ServeHTTP.
 	ServeBrief(b *Brief)
+	// ServeBriefs is ServeBrief for the requests of several connections. Those that it leaves go to ServeBrief.
+	ServeBriefs(briefs []*Brief, haste Haste)
+	// Cores returns how many calls of ServeBriefs are worth running at once.
+	Cores() int
 }
+
+// A Haste says how long ServeBriefs may take.
+type Haste uint8
+
+const (
+	// AtOnce means that it must wait for nothing, since the port's other requests would too.
+	AtOnce Haste = iota
+	// Soon lets it wait for what all the briefs can be expected to, such as a disk.
+	Soon
+)
 
 // A Brief is a request of HTTP/1.1 that has come whole, and keeps its connection. It is a
 // GET with no body, condition or expectation, or a POST whose fields only name its host
@@ -33,14 +47,20 @@ type Brief struct {
 	ContentType string
 	Body        []byte
 	Began       time.Time
+	Behind      time.Duration // for how long the port has had more requests than it could take
 
 	// Unless Fields is empty, they are the lines of a reply of status 200, each with its
 	// CRLF, and Reply is its body. Both come empty, with room to append to.
 	Fields, Reply []byte
 	// Handler, unless nil, serves the request in place of the server's.
 	Handler http.Handler
+	// Gather, from ServeBrief, says that requests like this one are cheaper in ServeBriefs. From
+	// that with AtOnce, it says that this one can be answered Soon.
+	Gather bool
 
-	out []byte
+	conn      *conn
+	headBytes int
+	out       []byte
 }
 
 var briefs = sync.Pool{New: func() any { return new(Brief) }}
@@ -57,35 +77,52 @@ func (c *conn) buffered() (data []byte, headBytes int) {
 
 // tryShortcut answers the request that data starts with, or returns the Handler that is to.
 func (s *Server) tryShortcut(c *conn, data []byte, headBytes int, began time.Time) (http.Handler, error) {
+	if next := c.next; next != nil {
+		c.next = nil
+		return next, nil
+	}
 	shortcut, ok := s.Handler.(Shortcut)
-	if !ok || headBytes == 0 {
+	if !ok {
 		return s.Handler, nil
 	}
 	b := briefs.Get().(*Brief)
-	defer func() {
-		*b = Brief{Fields: b.Fields[:0], Reply: b.Reply[:0], out: b.out}
-		briefs.Put(b)
-	}()
-	// The buffer stays as it is until ServeBrief has returned.
-	if !b.parse(unsafe.String(&data[0], headBytes), data[headBytes:]) {
+	defer briefs.Put(b)
+	defer b.empty()
+	if !b.fill(c, data, headBytes, began) {
 		return s.Handler, nil
 	}
 	c.charge(RequestBytes(headBytes, 0))
-	b.Began = began
-	if shortcut.ServeBrief(b); len(b.Fields) == 0 {
+	if shortcut.ServeBrief(b); b.Gather {
+		c.worthy++
+	}
+	if len(b.Fields) == 0 {
 		c.settle()
 		if b.Handler != nil {
 			return b.Handler, nil
 		}
 		return s.Handler, nil
 	}
-	_, _ = c.in.Discard(headBytes + len(b.Body)) // They are in the buffer.
-	out := append(append(b.out[:0], "HTTP/1.1 200 OK\r\nDate: "...), dateAt(began)...)
+	_, err := c.Write(b.take())
+	return nil, err
+}
+
+// fill makes b of what buffered has returned, and reports whether that starts with a Brief.
+func (b *Brief) fill(c *conn, data []byte, headBytes int, began time.Time) bool {
+	b.conn, b.headBytes, b.Began = c, headBytes, began
+	// The buffer stays as it is until b has been served.
+	return headBytes > 0 && b.parse(unsafe.String(&data[0], headBytes), data[headBytes:])
+}
+
+func (b *Brief) empty() { *b = Brief{Fields: b.Fields[:0], Reply: b.Reply[:0], out: b.out} }
+
+// take removes the request from its connection's buffer, and returns the whole reply.
+func (b *Brief) take() []byte {
+	_, _ = b.conn.in.Discard(b.headBytes + len(b.Body)) // They are in the buffer.
+	out := append(append(b.out[:0], "HTTP/1.1 200 OK\r\nDate: "...), dateAt(b.Began)...)
 	out = strconv.AppendInt(append(out, "\r\nContent-Length: "...), int64(len(b.Reply)), 10)
 	out = append(append(out, "\r\n"...), b.Fields...)
 	b.out = append(append(out, "\r\n"...), b.Reply...)
-	_, err := c.Write(b.out)
-	return nil, err
+	return b.out
 }
 
 var targetBytes = newAlphabet('~', "\t ")

@@ -35,6 +35,9 @@ func (h *greeter) ServeBrief(b *Brief) {
 	}
 }
 
+func (h *greeter) ServeBriefs([]*Brief, Haste) {}
+func (h *greeter) Cores() int                  { return 1 }
+
 func repliesOf(h http.Handler, sent string) []string {
 	s, c := testServer(), &script{in: strings.NewReader(sent)}
 	s.Handler = h

@@ -151,7 +151,13 @@ func (e Entries) AddChanged(old Entries, changes []Change) Entries {
 
 // Locate returns the index of the cell that holds key, and a cursor at that cell.
 func (e Entries) Locate(key []byte) (i int, at Cursor) {
-	for at.From = e; len(at.From) > 0; i++ {
+	if at.From = e; len(e) > 0 {
+		// The last entry that is below key may still hold it.
+		if passed, size := e.passBelow(PrefixOf(key)); passed > size {
+			i, at = passed/size-1, Cursor{e[passed-2*size:], e[passed-size:]}
+		}
+	}
+	for ; len(at.From) > 0; i++ {
 		next := at.From.Rest()
 		if len(next) == 0 || bytes.Compare(key, next.Key()) < 0 && bytes.Compare(key, page.Fence(at.From.Key(), next.Key())) < 0 {
 			break

@@ -1,0 +1,180 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A socket is a TCP connection that can be taken away from the runtime's poller, which would
+// otherwise wake a thread for every request that a gatherer is about to read anyway.
+//
+// It is either bare, which is a descriptor alone, or has a stream that the runtime polls. Read and
+// Write work in both states: a bare socket gets a stream as soon as it has to wait.
+type socket struct {
+	net.Conn // the first stream, which still knows the addresses
+
+	mu              sync.Mutex
+	stream          stream // nil while bare
+	fd              int    // while bare
+	readBy, writeBy time.Time
+	closed          bool
+}
+
+type stream interface {
+	io.ReadWriteCloser
+	syscall.Conn
+	SetReadDeadline(time.Time) error
+	SetWriteDeadline(time.Time) error
+}
+
+// newSocket returns c as a socket, if it has a descriptor.
+func newSocket(c net.Conn) net.Conn {
+	if s, ok := c.(stream); ok {
+		return &socket{Conn: c, stream: s}
+	}
+	return c
+}
+
+// strip makes s bare. If it was not, last is lent the descriptor that it had. No Read or Write may be under way.
+func (s *socket) strip(last func(fd int)) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stream == nil {
+		return nil
+	}
+	err := s.control(func(fd int) (err error) {
+		last(fd)
+		s.fd, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+		return err
+	})
+	if err == nil {
+		s.stream.Close()
+		s.stream = nil
+	}
+	return err
+}
+
+// control lends f the descriptor. The caller holds mu.
+func (s *socket) control(f func(fd int) error) error {
+	if s.closed {
+		return net.ErrClosed
+	} else if s.stream == nil {
+		return f(s.fd)
+	}
+	raw, err := s.stream.SyscallConn()
+	if err != nil {
+		return err
+	}
+	failure := raw.Control(func(fd uintptr) { err = f(int(fd)) })
+	return errors.Join(failure, err)
+}
+
+// polled returns the socket's stream, which it makes if need be.
+func (s *socket) polled() (stream, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return nil, net.ErrClosed
+	} else if s.stream != nil {
+		return s.stream, nil
+	}
+	s.stream = os.NewFile(uintptr(s.fd), "socket")
+	return s.stream, errors.Join(s.stream.SetReadDeadline(s.readBy), s.stream.SetWriteDeadline(s.writeBy))
+}
+
+// try makes one read or write of a bare socket. The socket never blocks, so the scheduler need not be told.
+func (s *socket) try(call uintptr, p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed || s.stream != nil || len(p) == 0 {
+		return 0, errWouldBlock
+	}
+	switch n, _, errno := syscall.RawSyscall(call, uintptr(s.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p))); {
+	case errno == syscall.EAGAIN:
+		return 0, errWouldBlock
+	case errno != 0:
+		return 0, errno
+	case n == 0:
+		return 0, io.EOF
+	default:
+		return int(n), nil
+	}
+}
+
+func (s *socket) tryRead(p []byte) (int, error)  { return s.try(syscall.SYS_READ, p) }
+func (s *socket) tryWrite(p []byte) (int, error) { return s.try(syscall.SYS_WRITE, p) }
+
+func (s *socket) Read(p []byte) (int, error) {
+	if n, err := s.tryRead(p); !errors.Is(err, errWouldBlock) {
+		return n, err
+	}
+	stream, err := s.polled()
+	if err != nil {
+		return 0, err
+	}
+	return stream.Read(p)
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	n, err := s.tryWrite(p)
+	if n == len(p) {
+		return n, nil
+	} else if err != nil && !errors.Is(err, errWouldBlock) {
+		return n, err
+	}
+	stream, err := s.polled()
+	if err != nil {
+		return n, err
+	}
+	more, err := stream.Write(p[n:])
+	return n + more, err
+}
+
+func (s *socket) SetDeadline(t time.Time) error {
+	return errors.Join(s.SetReadDeadline(t), s.SetWriteDeadline(t))
+}
+
+func (s *socket) SetReadDeadline(t time.Time) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.readBy = t; s.stream == nil {
+		return nil
+	}
+	return s.stream.SetReadDeadline(t)
+}
+
+func (s *socket) SetWriteDeadline(t time.Time) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.writeBy = t; s.stream == nil {
+		return nil
+	}
+	return s.stream.SetWriteDeadline(t)
+}
+
+// CloseWrite tells the client that no more is coming.
+func (s *socket) CloseWrite() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.control(func(fd int) error { return unix.Shutdown(fd, unix.SHUT_WR) })
+}
+
+func (s *socket) Close() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return net.ErrClosed
+	}
+	if s.closed = true; s.stream != nil {
+		return s.stream.Close()
+	}
+	return unix.Close(s.fd)
+}

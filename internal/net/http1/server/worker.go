@@ -1,0 +1,102 @@
+package server
+
+import "time"
+
+// This file runs a gatherer's workers. It has one while that keeps up, and at most one for each core.
+
+// work runs rounds until there are no requests and another worker waits for them, or the port has closed.
+func (g *gatherer) work() {
+	defer g.workers.Add(-1)
+	w := &worker{gatherer: g, restedAt: time.Now(), caughtUpAt: time.Now()}
+	for w.done = w.poll; w.next(); {
+		now := time.Now()
+		if len(w.events) < MaxRound {
+			w.caughtUpAt = now
+		}
+		w.pausing = g.pauser.note(len(w.events), now)
+		g.runRound(w.events, now, now.Sub(w.caughtUpAt))
+	}
+}
+
+type worker struct {
+	*gatherer
+	events []event
+	room   [MaxRound]event
+	done   func(uintptr) bool // poll, which would otherwise be allocated for each wait
+
+	pausing, yielding bool
+	// restedAt is the end of its last break, and caughtUpAt when it last left no request waiting.
+	restedAt, caughtUpAt time.Time
+}
+
+// next finds the events of the next round, and reports false if the worker is to stop.
+func (w *worker) next() bool {
+	pause := w.pausing && len(w.events) < MaxRound
+	if !pause && time.Since(w.restedAt) > longStreak {
+		w.restedAt, w.yielding = time.Now(), !w.waiting.Load() && !w.addWorker()
+	}
+	if !pause && !w.yielding && w.poll(0) {
+		return true
+	}
+	if !w.waiting.CompareAndSwap(false, true) {
+		return false
+	}
+	defer w.waiting.Store(false)
+	if pause {
+		w.poller.mute(true)
+		time.Sleep(pauseTime)
+	}
+	behind := w.yielding
+	if (!pause || !w.poll(0)) && w.poller.wait(w.done) != nil {
+		return false
+	}
+	// Muting takes two system calls, which a lone request would not earn back.
+	w.poller.mute(pause || len(w.events) > 1)
+	if w.restedAt = time.Now(); !behind {
+		w.caughtUpAt = w.restedAt
+	}
+	return true
+}
+
+func (w *worker) poll(uintptr) (found bool) {
+	if w.yielding {
+		// Ringing the bell anew has the scheduler poll the network first, which Gosched would not.
+		w.yielding = false
+		w.poller.mute(true)
+		w.poller.mute(false)
+		return false
+	}
+	w.events = w.poller.poll(w.room[:])
+	return len(w.events) > 0
+}
+
+// addWorker starts a worker, and reports false if every core has one.
+func (g *gatherer) addWorker() bool {
+	if int(g.workers.Add(1)) > g.shortcut.Cores() {
+		g.workers.Add(-1)
+		return false
+	}
+	g.spawn(g.work)
+	return true
+}
+
+// spawn is a go statement that reuses goroutines, since growing a stack costs as much as a proof.
+func (g *gatherer) spawn(f func()) {
+	select {
+	case g.helpers <- f:
+	default:
+		go g.help(f)
+	}
+}
+
+func (g *gatherer) help(f func()) {
+	defer g.idle.Add(-1)
+	for f(); g.idle.Add(1) <= maxIdleHelpers; f() {
+		select {
+		case f = <-g.helpers:
+			g.idle.Add(-1)
+		case <-g.stopped:
+			return
+		}
+	}
+}
