@@ -121,7 +121,7 @@ func TestMessagesArriveInOrderUnderTheSendersName(t *testing.T) {
 
 func TestMessagesOutliveTheBuffersTheyCameIn(t *testing.T) {
 	node, sealer, _ := pair(t)
-	sizes := []int{100, 3000, pieceBytes - 20, pieceBytes + 1, 300_000}
+	sizes := []int{100, 3000, 65_500, 65_600, 300_000}
 	var got []wire.Message
 	for i := range 40 {
 		node.Send(sealer.info.ID, batch(byte(i), sizes[i%len(sizes)]))
