@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/net/conns"
+	"github.com/shardroot/shardroot/internal/net/epoll"
 )
 
 // This file answers the requests of many connections together, in rounds (journal/gathered-reads.md).
@@ -28,13 +29,11 @@ const (
 	maxIdleHelpers = 16
 )
 
-var errWouldBlock = errors.New("the socket is not ready")
-
 // A gatherer has the workers of one port.
 type gatherer struct {
 	server   *Server
 	shortcut Shortcut
-	poller   *poller
+	poller   *epoll.Poller
 	pauser   pauser
 	stopped  chan struct{}
 
@@ -57,9 +56,9 @@ const (
 
 // A loan is a connection's part in gathering.
 type loan struct {
-	socket *socket // nil if it cannot be lent
-	number int32   // zero before the first loan
-	worthy int     // its requests that were worth gathering
+	socket *epoll.Socket // nil if it cannot be lent
+	number int32         // zero before the first loan
+	worthy int           // its requests that were worth gathering
 	state  atomic.Int32
 	back   chan struct{}
 
@@ -77,7 +76,7 @@ func (s *Server) Listen(l net.Listener, limits conns.Limits) error {
 	if !ok {
 		return port.Serve(l, s.Log, s.Serve)
 	}
-	p, err := newPoller()
+	p, err := epoll.NewPoller()
 	if errors.Is(err, errors.ErrUnsupported) {
 		return port.Serve(l, s.Log, s.Serve)
 	} else if err != nil {
@@ -88,7 +87,7 @@ func (s *Server) Listen(l net.Listener, limits conns.Limits) error {
 		stopped: make(chan struct{}), helpers: make(chan func()), conns: map[int32]*conn{},
 	}
 	defer close(g.stopped)
-	defer p.close()
+	defer p.Close()
 	g.workers.Store(1)
 	go g.work()
 	return port.Serve(socketListener{l}, s.Log, func(c *conns.Conn) { s.serve(c, c.Conn, nil, g) })
@@ -101,13 +100,13 @@ func (l socketListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newSocket(conns.Tune(c)), nil
+	return epoll.NewSocket(conns.Tune(c)), nil
 }
 
 // borrow takes c, if that is worthwhile, until there is something for its goroutine to do.
 // It reports whether c is still of use. If not, a round may yet be using its buffer.
 func (g *gatherer) borrow(c *conn) bool {
-	if g == nil || c.socket == nil || c.worthy < lendAfter || c.in.Buffered() > 0 || g.poller.adopt(c.socket) != nil {
+	if g == nil || c.socket == nil || c.worthy < lendAfter || c.in.Buffered() > 0 || g.poller.Adopt(c.socket) != nil {
 		return true
 	}
 	if c.number == 0 {
@@ -172,7 +171,7 @@ func (g *gatherer) forget(c *conn) {
 // offer lets the next round take c.
 func (g *gatherer) offer(c *conn) {
 	// Watching anew tells of what has come meanwhile.
-	if c.state.Swap(offered) == missed && g.poller.watch(c.socket, c.number) != nil && c.state.CompareAndSwap(offered, kept) {
+	if c.state.Swap(offered) == missed && g.poller.Watch(c.socket, c.number) != nil && c.state.CompareAndSwap(offered, kept) {
 		c.worthy = 0
 		c.giveBack()
 	}

@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"sync"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/net/epoll"
 )
 
 // A round is one request from each of some connections, which it alone may use.
@@ -18,20 +20,20 @@ type round struct {
 var rounds = sync.Pool{New: func() any { return new(round) }}
 
 // runRound serves the connections that the poller has told of.
-func (g *gatherer) runRound(events []event, now time.Time, behind time.Duration) {
+func (g *gatherer) runRound(events []epoll.Event, now time.Time, behind time.Duration) {
 	r := rounds.Get().(*round)
 	r.gatherer = g
 	var told [MaxRound]*conn
 	g.mu.RLock()
 	for i := range events {
-		told[i] = g.conns[events[i].number()]
+		told[i] = g.conns[events[i].Number()]
 	}
 	g.mu.RUnlock()
 	for i, c := range told[:len(events)] {
 		if c == nil || !c.take() {
 			continue
 		}
-		if events[i].ended() {
+		if events[i].Ended() {
 			c.giveBack()
 		} else {
 			r.read(c, now)
@@ -62,7 +64,7 @@ func (r *round) release() {
 func (r *round) read(c *conn, now time.Time) {
 	c.hasty = true
 	_, err := c.in.Peek(1)
-	if c.hasty = false; errors.Is(err, errWouldBlock) {
+	if c.hasty = false; errors.Is(err, epoll.ErrWouldBlock) {
 		r.offer(c)
 		return
 	}
@@ -109,7 +111,7 @@ func (r *round) finish(b *Brief) {
 	c, answered := b.conn, len(b.Fields) > 0 && !b.conn.broken
 	if c.next = b.Handler; answered {
 		out := b.take()
-		n, _ := c.socket.tryWrite(out) // The goroutine meets any error again.
+		n, _ := c.socket.TryWrite(out) // The goroutine meets any error again.
 		if c.servedAt = b.Began; n < len(out) {
 			c.unsent = bytes.Clone(out[n:])
 		}

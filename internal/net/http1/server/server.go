@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/net/conns"
+	"github.com/shardroot/shardroot/internal/net/epoll"
 	"github.com/shardroot/shardroot/internal/net/http1"
 )
 
@@ -59,7 +60,7 @@ type conn struct {
 // Read implements net.Conn.
 func (c *conn) Read(p []byte) (int, error) {
 	if c.hasty {
-		return c.socket.tryRead(p)
+		return c.socket.TryRead(p)
 	}
 	return c.Conn.Read(p)
 }
@@ -113,7 +114,7 @@ func (s *Server) serve(account *conns.Conn, link net.Conn, state *tls.Connection
 	}()
 	c := &conn{Conn: link, account: account, tls: state}
 	c.in = bufio.NewReader(c)
-	c.socket, _ = link.(*socket)
+	c.socket, _ = link.(*epoll.Socket)
 	defer g.forget(c)
 	c.reply, c.client = reply{conn: c, header: http.Header{}}, newPresence(c)
 	defer c.client.end()

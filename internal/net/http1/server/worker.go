@@ -1,6 +1,10 @@
 package server
 
-import "time"
+import (
+	"time"
+
+	"github.com/shardroot/shardroot/internal/net/epoll"
+)
 
 // This file runs a gatherer's workers. It has one while that keeps up, and at most one for each core.
 
@@ -20,8 +24,8 @@ func (g *gatherer) work() {
 
 type worker struct {
 	*gatherer
-	events []event
-	room   [MaxRound]event
+	events []epoll.Event
+	room   [MaxRound]epoll.Event
 	done   func(uintptr) bool // poll, which would otherwise be allocated for each wait
 
 	pausing, yielding bool
@@ -43,15 +47,15 @@ func (w *worker) next() bool {
 	}
 	defer w.waiting.Store(false)
 	if pause {
-		w.poller.mute(true)
+		w.poller.Mute(true)
 		time.Sleep(pauseTime)
 	}
 	behind := w.yielding
-	if (!pause || !w.poll(0)) && w.poller.wait(w.done) != nil {
+	if (!pause || !w.poll(0)) && w.poller.Wait(w.done) != nil {
 		return false
 	}
 	// Muting takes two system calls, which a lone request would not earn back.
-	w.poller.mute(pause || len(w.events) > 1)
+	w.poller.Mute(pause || len(w.events) > 1)
 	if w.restedAt = time.Now(); !behind {
 		w.caughtUpAt = w.restedAt
 	}
@@ -62,11 +66,11 @@ func (w *worker) poll(uintptr) (found bool) {
 	if w.yielding {
 		// Ringing the bell anew has the scheduler poll the network first, which Gosched would not.
 		w.yielding = false
-		w.poller.mute(true)
-		w.poller.mute(false)
+		w.poller.Mute(true)
+		w.poller.Mute(false)
 		return false
 	}
-	w.events = w.poller.poll(w.room[:])
+	w.events = w.poller.Poll(w.room[:])
 	return len(w.events) > 0
 }
 

@@ -1,4 +1,4 @@
-package server
+package epoll
 
 import (
 	"errors"
@@ -11,31 +11,33 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A poller tells which sockets have had something new to read.
+// A Poller tells which sockets have had something new to read.
 //
 // A goroutine waits for it in the runtime's poller, and so holds no thread. The sockets' epoll is
 // not in that directly, but inside a second one, the bell, which can be muted.
-type poller struct {
+type Poller struct {
 	sockets int
 	bell    *os.File
 	raw     syscall.RawConn // of the bell
 	muted   atomic.Bool
 }
 
-// An event names a socket by the number that it is watched under.
-type event unix.EpollEvent
+// An Event names a socket by the number that it is watched under.
+type Event unix.EpollEvent
 
-func (e *event) number() int32 { return e.Fd }
+// Number is that of the socket.
+func (e *Event) Number() int32 { return e.Fd }
 
-// ended reports whether the client has gone, or will send no more.
-func (e *event) ended() bool { return e.Events&^unix.EPOLLIN != 0 }
+// Ended reports whether the client has gone, or will send no more.
+func (e *Event) Ended() bool { return e.Events&^unix.EPOLLIN != 0 }
 
-func newPoller() (*poller, error) {
+// NewPoller returns a Poller without sockets.
+func NewPoller() (*Poller, error) {
 	sockets, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
-	p := &poller{sockets: sockets}
+	p := &Poller{sockets: sockets}
 	runtime.AddCleanup(p, func(fd int) { unix.Close(fd) }, sockets)
 	bell, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
@@ -47,24 +49,24 @@ func newPoller() (*poller, error) {
 		p.raw, err = p.bell.SyscallConn()
 	}
 	if err != nil {
-		p.close()
+		p.Close()
 		return nil, err
 	}
 	return p, nil
 }
 
-// close ends every wait.
-func (p *poller) close() { p.bell.Close() }
+// Close ends every wait.
+func (p *Poller) Close() { p.bell.Close() }
 
-// adopt takes s from the runtime's poller. It must then be watched anew.
-func (p *poller) adopt(s *socket) error {
+// Adopt takes s from the runtime's poller. It must then be watched anew.
+func (p *Poller) Adopt(s *Socket) error {
 	defer runtime.KeepAlive(p)
 	// A closed descriptor would stay watched for as long as its copy is open. It may never have been.
 	return s.strip(func(fd int) { _ = unix.EpollCtl(p.sockets, unix.EPOLL_CTL_DEL, fd, nil) })
 }
 
-// watch has p tell of all that comes to s, and once of what it has already.
-func (p *poller) watch(s *socket, number int32) error {
+// Watch has p tell of all that comes to s, and once of what it has already.
+func (p *Poller) Watch(s *Socket, number int32) error {
 	defer runtime.KeepAlive(p)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -77,8 +79,8 @@ func (p *poller) watch(s *socket, number int32) error {
 	})
 }
 
-// poll returns the events that there are now, in room.
-func (p *poller) poll(room []event) []event {
+// Poll returns the events that there are now, in room.
+func (p *Poller) Poll(room []Event) []Event {
 	n, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.sockets),
 		uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)), 0, 0, 0)
 	if runtime.KeepAlive(p); errno != 0 {
@@ -87,14 +89,14 @@ func (p *poller) poll(room []event) []event {
 	return room[:n]
 }
 
-// wait calls done, and again whenever there may be new events, until it returns true. It is for one caller at a time.
-func (p *poller) wait(done func(uintptr) bool) error {
-	p.mute(false)
+// Wait calls done, and again whenever there may be new events, until it returns true. It is for one caller at a time.
+func (p *Poller) Wait(done func(uintptr) bool) error {
+	p.Mute(false)
 	return p.raw.Read(done)
 }
 
-// mute says whether events are to wake no thread. It is for the caller of wait.
-func (p *poller) mute(muted bool) {
+// Mute says whether events are to wake no thread. It is for the caller of wait.
+func (p *Poller) Mute(muted bool) {
 	if p.muted.Swap(muted) == muted {
 		return
 	}

@@ -1,4 +1,4 @@
-package server
+package epoll
 
 import (
 	"errors"
@@ -13,12 +13,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A socket is a TCP connection that can be taken away from the runtime's poller, which would
+// A Socket is a TCP connection that can be taken away from the runtime's poller, which would
 // otherwise wake a thread for every request that a gatherer is about to read anyway.
 //
 // It is either bare, which is a descriptor alone, or has a stream that the runtime polls. Read and
 // Write work in both states: a bare socket gets a stream as soon as it has to wait.
-type socket struct {
+type Socket struct {
 	net.Conn // the first stream, which still knows the addresses
 
 	mu              sync.Mutex
@@ -35,16 +35,16 @@ type stream interface {
 	SetWriteDeadline(time.Time) error
 }
 
-// newSocket returns c as a socket, if it has a descriptor.
-func newSocket(c net.Conn) net.Conn {
+// NewSocket returns c as a socket, if it has a descriptor.
+func NewSocket(c net.Conn) net.Conn {
 	if s, ok := c.(stream); ok {
-		return &socket{Conn: c, stream: s}
+		return &Socket{Conn: c, stream: s}
 	}
 	return c
 }
 
 // strip makes s bare. If it was not, last is lent the descriptor that it had. No Read or Write may be under way.
-func (s *socket) strip(last func(fd int)) error {
+func (s *Socket) strip(last func(fd int)) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.stream == nil {
@@ -63,7 +63,7 @@ func (s *socket) strip(last func(fd int)) error {
 }
 
 // control lends f the descriptor. The caller holds mu.
-func (s *socket) control(f func(fd int) error) error {
+func (s *Socket) control(f func(fd int) error) error {
 	if s.closed {
 		return net.ErrClosed
 	} else if s.stream == nil {
@@ -78,7 +78,7 @@ func (s *socket) control(f func(fd int) error) error {
 }
 
 // polled returns the socket's stream, which it makes if need be.
-func (s *socket) polled() (stream, error) {
+func (s *Socket) polled() (stream, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed {
@@ -91,15 +91,15 @@ func (s *socket) polled() (stream, error) {
 }
 
 // try makes one read or write of a bare socket. The socket never blocks, so the scheduler need not be told.
-func (s *socket) try(call uintptr, p []byte) (int, error) {
+func (s *Socket) try(call uintptr, p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed || s.stream != nil || len(p) == 0 {
-		return 0, errWouldBlock
+		return 0, ErrWouldBlock
 	}
 	switch n, _, errno := syscall.RawSyscall(call, uintptr(s.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p))); {
 	case errno == syscall.EAGAIN:
-		return 0, errWouldBlock
+		return 0, ErrWouldBlock
 	case errno != 0:
 		return 0, errno
 	case n == 0:
@@ -109,11 +109,14 @@ func (s *socket) try(call uintptr, p []byte) (int, error) {
 	}
 }
 
-func (s *socket) tryRead(p []byte) (int, error)  { return s.try(syscall.SYS_READ, p) }
-func (s *socket) tryWrite(p []byte) (int, error) { return s.try(syscall.SYS_WRITE, p) }
+// TryRead reads from a bare socket without waiting.
+func (s *Socket) TryRead(p []byte) (int, error) { return s.try(syscall.SYS_READ, p) }
 
-func (s *socket) Read(p []byte) (int, error) {
-	if n, err := s.tryRead(p); !errors.Is(err, errWouldBlock) {
+// TryWrite writes to a bare socket without waiting.
+func (s *Socket) TryWrite(p []byte) (int, error) { return s.try(syscall.SYS_WRITE, p) }
+
+func (s *Socket) Read(p []byte) (int, error) {
+	if n, err := s.TryRead(p); !errors.Is(err, ErrWouldBlock) {
 		return n, err
 	}
 	stream, err := s.polled()
@@ -123,11 +126,11 @@ func (s *socket) Read(p []byte) (int, error) {
 	return stream.Read(p)
 }
 
-func (s *socket) Write(p []byte) (int, error) {
-	n, err := s.tryWrite(p)
+func (s *Socket) Write(p []byte) (int, error) {
+	n, err := s.TryWrite(p)
 	if n == len(p) {
 		return n, nil
-	} else if err != nil && !errors.Is(err, errWouldBlock) {
+	} else if err != nil && !errors.Is(err, ErrWouldBlock) {
 		return n, err
 	}
 	stream, err := s.polled()
@@ -138,11 +141,13 @@ func (s *socket) Write(p []byte) (int, error) {
 	return n + more, err
 }
 
-func (s *socket) SetDeadline(t time.Time) error {
+// SetDeadline implements net.Conn.
+func (s *Socket) SetDeadline(t time.Time) error {
 	return errors.Join(s.SetReadDeadline(t), s.SetWriteDeadline(t))
 }
 
-func (s *socket) SetReadDeadline(t time.Time) error {
+// SetReadDeadline implements net.Conn.
+func (s *Socket) SetReadDeadline(t time.Time) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.readBy = t; s.stream == nil {
@@ -151,7 +156,8 @@ func (s *socket) SetReadDeadline(t time.Time) error {
 	return s.stream.SetReadDeadline(t)
 }
 
-func (s *socket) SetWriteDeadline(t time.Time) error {
+// SetWriteDeadline implements net.Conn.
+func (s *Socket) SetWriteDeadline(t time.Time) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.writeBy = t; s.stream == nil {
@@ -161,13 +167,14 @@ func (s *socket) SetWriteDeadline(t time.Time) error {
 }
 
 // CloseWrite tells the client that no more is coming.
-func (s *socket) CloseWrite() error {
+func (s *Socket) CloseWrite() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.control(func(fd int) error { return unix.Shutdown(fd, unix.SHUT_WR) })
 }
 
-func (s *socket) Close() error {
+// Close implements net.Conn.
+func (s *Socket) Close() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed {

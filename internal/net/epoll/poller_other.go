@@ -1,0 +1,43 @@
+//go:build !linux
+
+package epoll
+
+import (
+	"errors"
+	"net"
+)
+
+// Only Linux gathers requests. Elsewhere there is no poller, so nothing else here is used.
+
+// NewPoller fails.
+func NewPoller() (*Poller, error) { return nil, errors.ErrUnsupported }
+
+// A Poller is as on Linux.
+type Poller struct{ polling }
+
+type polling interface {
+	Close()
+	Adopt(s *Socket) error
+	Watch(s *Socket, number int32) error
+	Poll(room []Event) []Event
+	Wait(done func(uintptr) bool) error
+	Mute(muted bool)
+}
+
+// An Event is as on Linux.
+type Event interface {
+	Number() int32
+	Ended() bool
+}
+
+// A Socket is as on Linux.
+type Socket struct{ trying }
+
+type trying interface {
+	net.Conn
+	TryRead(p []byte) (int, error)
+	TryWrite(p []byte) (int, error)
+}
+
+// NewSocket leaves c alone.
+func NewSocket(c net.Conn) net.Conn { return c }
