@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"net"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/net/epoll"
 )
 
 // This file is for the ports on which holders of credentials come in among strangers. Until its
@@ -43,12 +45,20 @@ func ServeTLS(l net.Listener, log *slog.Logger, limits Limits, serve func(*Under
 	p, input, waiting := NewPort(limits), NewLine(), newLobby()
 	defer waiting.close()
 	go func() {
+		var sweeper epoll.Sweeper
 		for socket := waiting.take(); socket != nil; socket = waiting.take() {
-			go serve(NewUnderTLS(p.Admit(Tune(socket)), input))
+			go serve(NewUnderTLS(p.Admit(sweeper.Wrap(Tune(socket))), input))
 		}
 	}()
 	room := func() int { return limits.Connections - int(p.count.Load()) }
 	return accept(l, log, func(socket net.Conn) { waiting.put(socket, p.sourceOf(socket), room) })
+}
+
+// SetPatient is epoll.SetPatient, for a connection of ServeTLS.
+func (c *Conn) SetPatient(patient bool) {
+	if c != nil {
+		epoll.SetPatient(c.Conn, patient)
+	}
 }
 
 // UnderTLS is a Conn that is charged for what TLS holds. A stranger can make that

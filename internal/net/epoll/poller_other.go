@@ -41,3 +41,12 @@ type trying interface {
 
 // NewSocket leaves c alone.
 func NewSocket(c net.Conn) net.Conn { return c }
+
+// A Sweeper is as on Linux.
+type Sweeper struct{}
+
+// Wrap leaves c alone.
+func (*Sweeper) Wrap(c net.Conn) net.Conn { return c }
+
+// SetPatient does nothing.
+func SetPatient(net.Conn, bool) {}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/node/credit"
 )
 
@@ -21,11 +22,15 @@ const switchingProtocols = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgr
 // credit may be back already, so it does not bound them if the publisher reads nothing.
 const maxOwedMessages = 4096
 
+// patientBytes is the size up to which a message costs less than waking a thread for it does.
+const patientBytes = 4 << 10
+
 // A stream is one publisher's connection for writes; httpwire.PathStream has the protocol.
 // Its request's goroutine reads. Another writes, only while there is something to tell.
 type stream struct {
 	server  *Server
 	conn    net.Conn
+	socket  *conns.Conn // beneath it
 	account *credit.Account
 	end     context.CancelFunc
 	owed    chan struct{} // holds one for each message that is not wholly answered
@@ -65,7 +70,7 @@ func (s *Server) writeStream(x *exchange) error {
 	ctx, end := context.WithCancel(context.Background())
 	defer end()
 	st := &stream{server: s, conn: conn, end: end, delay: delay, owed: make(chan struct{}, maxOwedMessages), telling: true}
-	st.teller = time.AfterFunc(time.Hour, st.tell)
+	st.socket, st.teller = x.conn, time.AfterFunc(time.Hour, st.tell)
 	defer s.senders.addStream(st, p.id.Name)()
 	st.teller.Reset(0)
 	for number := uint64(0); st.receive(ctx, buffered.Reader, p, number); {
@@ -99,6 +104,8 @@ func (st *stream) receive(ctx context.Context, in *bufio.Reader, p *publisher, n
 		st.account.Return(int64(size))
 		return false
 	}
+	// A transaction needs all its parts in the same epoch, so none of them waits to be read.
+	st.socket.SetPatient(size <= patientBytes && len(message.Parts) == 0)
 	// Of what the frame took, the writes keep their own size, which is what the publisher counts.
 	st.account.Return(int64(size) - sizeOf(&message))
 	p.barred = st.server.publishers.check(p) != nil
