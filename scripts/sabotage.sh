@@ -493,6 +493,15 @@ guard "the whole gap after a request for a tile" internal/node/reads TestAllNode
 guard "the whole gap after a request for an epoch" internal/node/reads TestAllNodesTogetherAsk \
 	internal/node/reads/pastcuts.go 'epochGapPerShard = 20' 'epochGapPerShard = 19'
 
+guard "no fold without a spill's rows" internal/node/store TestALostSpill \
+	internal/node/store/rows/fold.go 'if r.Lost() {' 'if false {'
+
+guard "a spill's checksum" internal/node/store TestALostSpill \
+	internal/node/store/rows/spill.go ' || disk.Sum(rows) != t.blocks[wanted.index].headSum' ''
+
+guard "a block outlasts the Apply that has it" internal/node/store TestPagesAreEvictedAndMoved \
+	internal/node/store/blocks.go 'b.lent = true' ''
+
 guard "the advised disk's room for the log and garbage" internal/node TestTheAdvisedDisk \
 	internal/node/store/rows/tidy.go 'pendingShare = 14' 'pendingShare = 4' \
 	internal/node/store/rows/tidy.go 'garbageShare = 8' 'garbageShare = 2'

@@ -154,7 +154,7 @@ func filesOf(tb testing.TB, fs vfs.FS, suffix string) (paths []string) {
 	names, err := fs.List("store")
 	check(tb, err)
 	for _, name := range slices.Sorted(slices.Values(names)) {
-		if strings.HasSuffix(name, suffix) && name != AsideDir {
+		if strings.HasSuffix(name, suffix) && name != AsideDir && name != SpillDir {
 			paths = append(paths, "store/"+name)
 		}
 	}
@@ -312,6 +312,9 @@ func TestAFileOfALaterReleaseStopsTheStartUntouched(t *testing.T) {
 	}
 }
 
+// A smallDisk of vastBytes does not count its files.
+const vastBytes = 1 << 40
+
 // A smallDisk has a fixed size.
 type smallDisk struct {
 	vfs.FS
@@ -323,7 +326,7 @@ func newSmallDisk(sizeBytes int64) *smallDisk {
 	d := &smallDisk{mem: vfs.NewMem()}
 	d.sizeBytes.Store(sizeBytes)
 	d.FS = errorfs.Wrap(d.mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileWrite && d.freeBytes() == 0 {
+		if (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) && d.freeBytes() == 0 {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -333,9 +336,17 @@ func newSmallDisk(sizeBytes int64) *smallDisk {
 
 func (d *smallDisk) freeBytes() int64 {
 	free := d.sizeBytes.Load()
+	if free >= vastBytes {
+		return free
+	}
 	names, _ := d.mem.List("store")
 	for _, name := range names {
 		if info, err := d.mem.Stat("store/" + name); err == nil {
+			free -= info.Size()
+		}
+	}
+	for _, path := range spillFiles(d.mem) {
+		if info, err := d.mem.Stat(path); err == nil {
 			free -= info.Size()
 		}
 	}

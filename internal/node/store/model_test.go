@@ -367,6 +367,9 @@ func (m *model) tidy(t *rapid.T) {
 	}
 }
 
+// spill has the follower spill all its pending rows.
+func (m *model) spill(*rapid.T) { m.follower.db.SpillDownTo(0) }
+
 func (m *model) armCrash(t *rapid.T) {
 	m.disk.crashIn(rapid.IntRange(1, 24).Draw(t, "changes"), rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)))
 }
@@ -467,7 +470,7 @@ func TestAgainstAMap(t *testing.T) {
 			"write": m.write, "write again": m.write, "write more": m.write, "split": m.split,
 			"follow": func(t *rapid.T) { m.follow(t, m.anyShard(t)) },
 			"repair": m.repair, "backfill": m.backfill, "prune": m.prune, "prune more": m.prune, "drop": m.drop,
-			"tidy": m.tidy, "crash": m.armCrash, "": m.verify,
+			"tidy": m.tidy, "spill": m.spill, "crash": m.armCrash, "": m.verify,
 		})
 	})
 }

@@ -195,7 +195,10 @@ func (s *Store) Scrub(v *Version, start []byte, budgetBytes int) (next []byte, e
 }
 
 // Reopen goes before a pass of Scrub, which then finds files that were deleted or replaced while open.
-func (s *Store) Reopen() { s.dir.Reopen() }
+func (s *Store) Reopen() {
+	s.dir.Reopen()
+	s.scratch.Reopen()
+}
 
 // checkHead returns ErrDamaged if the disk does not give the page list that a restart would need.
 func (s *Store) checkHead(shard uint32) error {

@@ -128,13 +128,12 @@ func (s *Store) setRank(b *shardCache, r rank) {
 	}
 	var set *rows.Set
 	if s.viewHistory(b.number, func(h *history) { set = h.set }); set != nil {
-		set.KeepOffsets(r == favoured && s.cache.keepsOffsets(set.KeepsOffsets()))
+		set.KeepOffsets(r == favoured && s.cache.mostlyFits(set.KeepsOffsets()))
 	}
 }
 
-// keepsOffsets reports whether enough of the favoured pages fit for their values' offsets to be worth
-// their memory. It errs on the side of what was so before.
-func (s *pageCache) keepsOffsets(before bool) bool {
+// mostlyFits reports whether about half of the favoured pages fit. It errs on the side of what was so before.
+func (s *pageCache) mostlyFits(before bool) bool {
 	return s.favouredBytes.Load() <= 2*s.limitBytes.Load() || before && s.favouredBytes.Load() <= 3*s.limitBytes.Load()
 }
 

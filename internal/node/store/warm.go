@@ -19,9 +19,15 @@ const warmedTogether = 512
 func (s *Store) Warm(v *Version, pages []int) error {
 	g := s.newGatherer(v)
 	defer g.Release()
+	defer s.dir.Leave(s.dir.Visit()) // for the log's segments
+	var pending []rows.Item
 	err := g.each(len(pages), func(k int) int { return pages[k] }, rows.Values, func(_ int, items []rows.Item) bool {
 		for i := range items {
-			s.values.put(items[i].Row.Hash(), g.AtHand(&items[i]))
+			if item := &items[i]; !item.IsPending() {
+				s.values.put(item.Row.Hash(), g.AtHand(item))
+			} else if item.Row.ValueBytes() <= shortValueBytes && !s.values.mayHave(item.Row.Hash()) {
+				pending = append(pending, item.Kept())
+			}
 		}
 		return s.values.roomy()
 	})
@@ -30,15 +36,6 @@ func (s *Store) Warm(v *Version, pages []int) error {
 	}
 	// The values of pending rows lie in the log in the order of their writing. Those of
 	// one page are far apart, and those of many pages side by side.
-	var pending []rows.Item
-	for _, i := range pages {
-		number, _ := g.want(i, rows.Pending)
-		for _, item := range g.Rows(number) {
-			if item.Row.ValueBytes() <= shortValueBytes && !s.values.mayHave(item.Row.Hash()) {
-				pending = append(pending, item)
-			}
-		}
-	}
 	rows.SortPending(pending)
 	for items := range slices.Chunk(pending, warmedTogether) {
 		s.valueReads.Add(uint64(len(items)))

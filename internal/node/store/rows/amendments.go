@@ -63,11 +63,16 @@ func (s *Set) awaitsAmendment() bool {
 // retract takes back the pending rows from after a batch.
 func (s *Set) retract(after uint64) {
 	for _, p := range s.parts {
-		old := p.pending
+		for _, t := range p.spills {
+			t.lastSeq = min(t.lastSeq, after)
+		}
+		old := p.memory
 		s.db.pendingMemoryBytes.Add(-old.memoryBytes)
-		s.db.pendingLogBytes.Add(-old.logBytes)
-		p.pending = pending{garbageBytes: old.garbageBytes}
+		p.memory = memory{}
 		for row := range old.all {
+			sizeBytes := int64(row.Size() + row.ValueBytes())
+			p.count, p.logBytes = p.count-1, p.logBytes-sizeBytes
+			s.db.pendingLogBytes.Add(-sizeBytes)
 			if row.Seq() <= after {
 				s.take(row[:row.Size()], positionOf(row), 0)
 			}
@@ -85,6 +90,7 @@ func (v *void) apply() error {
 		}
 		r.Reset()
 		r.Want(s, maxKey(v.lo, s.parts[i].key), page.MinBound(v.hi, s.end(i)), v.seq, Heads)
+		r.askSpills()
 		if err := r.reads.RunAtStart(); err != nil {
 			return err
 		}

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"unsafe"
 
-	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/node/store/disk"
+	"github.com/shardroot/shardroot/internal/node/store/seglog"
 )
 
 // This file finds a value by its hash without reading the head of its block. A proof whose page is in
@@ -19,6 +19,7 @@ import (
 type offsets struct {
 	mu sync.RWMutex
 	// Each word is two bytes of a value's hash and then its length. A longLength is followed by the true one.
+	// In a spill, two more follow with the value's Position.
 	words []uint32
 	spans []span // by block
 	// closed says that they are forgotten, and no longer counted.
@@ -69,8 +70,9 @@ func (db *DB) forgetOffsets(t *table, with *offsets) {
 	o.words, o.spans, o.closed = nil, nil, true
 }
 
-// noteOffsets takes the head of a table's block i. The table is expected to have heads of allHeadBytes.
-func (db *DB) noteOffsets(t *table, i int, head Entries, allHeadBytes func() int64) {
+// noteOffsets takes the head of a table's block i, in which trailerBytes follow each row. The table is
+// expected to have heads of allHeadBytes.
+func (db *DB) noteOffsets(t *table, i int, head Row, trailerBytes int, allHeadBytes func() int64) {
 	o := t.offsets.Load()
 	if o == nil {
 		if o = new(offsets); !t.offsets.CompareAndSwap(nil, o) {
@@ -79,17 +81,24 @@ func (db *DB) noteOffsets(t *table, i int, head Entries, allHeadBytes func() int
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.closed || !head.Row().sound(page.HashBytes) || i < len(o.spans) && o.spans[i].to > 0 {
+	if o.closed || !head.sound(trailerBytes) || i < len(o.spans) && o.spans[i].to > 0 {
 		return
 	}
 	before, from := o.memoryBytes(), len(o.words)
 	if from == 0 {
-		o.words = slices.Grow(o.words, int(allHeadBytes())/head.Size())
+		count := int(allHeadBytes()) / (head.Size() + trailerBytes)
+		if trailerBytes == positionBytes {
+			count *= 3
+		}
+		o.words = slices.Grow(o.words, count)
 	}
-	for ; head.Row().sound(page.HashBytes); head = head.Rest() {
-		length := uint32(head.Row().ValueBytes())
-		if o.words = append(o.words, tagOf(head.Row().Hash())<<16|min(length, longLength)); length >= longLength {
+	for ; head.sound(trailerBytes); head = head[head.Size()+trailerBytes:] {
+		length := uint32(head.ValueBytes())
+		if o.words = append(o.words, tagOf(head.Hash())<<16|min(length, longLength)); length >= longLength {
 			o.words = append(o.words, length)
+		}
+		if trailerBytes == positionBytes {
+			o.words = append(o.words, uint32(positionOf(head)), uint32(positionOf(head)>>32))
 		}
 	}
 	o.spans = append(o.spans, make([]span, max(i+1, len(t.blocks), len(o.spans))-len(o.spans))...)
@@ -104,8 +113,8 @@ func (t *table) headBytes() (sizeBytes int64) {
 	return sizeBytes
 }
 
-// find returns where among the values of block i one with the hash probably lies.
-func (o *offsets) find(i int, hash *[sha256.Size]byte) (offset int64, length int, ok bool) {
+// find returns where among the values of block i one with the hash probably lies, or in a spill its Position.
+func (o *offsets) find(i int, hash *[sha256.Size]byte, spilled bool) (offset int64, length int, ok bool) {
 	if o == nil {
 		return 0, 0, false
 	}
@@ -118,6 +127,9 @@ func (o *offsets) find(i int, hash *[sha256.Size]byte) (offset int64, length int
 		tag := words[0] >> 16
 		if length = int(words[0] & longLength); length == longLength {
 			length, words = int(words[1]), words[1:]
+		}
+		if spilled {
+			offset, words = int64(words[1])|int64(words[2])<<32, words[2:]
 		}
 		if tag == tagOf(hash) {
 			return offset, length, true
@@ -140,20 +152,31 @@ func (r *Reader) WantValue(s *Set, key []byte, hash *[sha256.Size]byte) (_ disk.
 	}
 	p := s.parts[s.find(PrefixOf(key), key)]
 	if row := p.rowWith(key, hash); row != nil {
-		if f := r.db.log.File(positionOf(row)); f != nil && row.ValueBytes() > 0 {
-			return r.reads.Add(f, positionOf(row).Offset(), row.ValueBytes()), true
+		return r.wantLogged(positionOf(row), row.ValueBytes())
+	}
+	for _, t := range slices.Backward(p.spills) {
+		if at, length, ok := t.offsets.Load().find(t.find(key), hash, true); ok {
+			return r.wantLogged(seglog.Position(at), length)
 		}
-	} else if t := p.table; t != nil {
+	}
+	if t := p.table; t != nil {
 		i := t.find(key)
-		if offset, length, ok := t.offsets.Load().find(i, hash); ok && length > 0 {
+		if offset, length, ok := t.offsets.Load().find(i, hash, false); ok && length > 0 {
 			return r.reads.Add(t.file, t.blocks[i].at+t.blocks[i].rowBytes()+offset, length), true
 		}
 	}
 	return 0, false
 }
 
+func (r *Reader) wantLogged(at seglog.Position, length int) (_ disk.Ticket, ok bool) {
+	if f := r.db.log.File(at); f != nil && length > 0 {
+		return r.reads.Add(f, at.Offset(), length), true
+	}
+	return 0, false
+}
+
 // rowWith returns the latest row that gives a key a value with the hash, or nil.
-func (p *pending) rowWith(key []byte, hash *[sha256.Size]byte) Row {
+func (p *memory) rowWith(key []byte, hash *[sha256.Size]byte) Row {
 	keyBits := p.keyBits(key)
 	for _, r := range slices.Backward(p.index[p.sorted:]) {
 		if r.keyBits() == keyBits && *p.row(r).Hash() == *hash {

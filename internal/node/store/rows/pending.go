@@ -4,33 +4,45 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
 	"unsafe"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/node/store/disk"
 	"github.com/shardroot/shardroot/internal/node/store/seglog"
 	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
-// pending is the rows of a part that are in the log and not in its table. They lie in
-// the order of their arrival and never move, so a reader may keep one without a lock.
+// pending is the rows of a part that are in the log and not in its table.
 type pending struct {
+	memory
+	spills []*spill // oldest first
+	// spillFile, unless nil, takes the next spill too.
+	spillFile *disk.File
+
+	// count is that of the rows, and logBytes what they take in the log with their values.
+	count, logBytes int64
+	// garbageBytes is the size of the records that these rows replace.
+	garbageBytes int64
+	// oldest and newest bound where the rows lie in the log.
+	oldest, newest seglog.Position
+	minSeq         uint64
+}
+
+// memory is the pending rows that are not spilled. They lie in the order of their arrival
+// and never move, so a reader may keep one without a lock.
+type memory struct {
 	chunks []chunk
 	// index has a ref for each row. The first sorted are by key and then latest first, and the few others are not yet.
 	index  []ref
 	sorted int
 	// All the keys start with common.
 	common []byte
-
-	// memoryBytes is what all that takes, and logBytes what the rows and values do in the log.
-	memoryBytes, logBytes int64
-	// garbageBytes is the size of the records that these rows replace.
-	garbageBytes int64
-	// oldest and newest bound where the rows lie in the log.
-	oldest, newest seglog.Position
-	minSeq         uint64
+	// memoryBytes is what all that takes.
+	memoryBytes int64
 }
 
 // A chunk has some rows, each followed by the Position of its value.
@@ -60,14 +72,14 @@ func positionOf(r Row) seglog.Position {
 	return seglog.Position(binary.LittleEndian.Uint64(r[r.Size():]))
 }
 
-func (p *pending) empty() bool { return len(p.index) == 0 }
+func (p *pending) empty() bool { return p.count == 0 }
 
-func (p *pending) chunkOf(r ref) *chunk { return &p.chunks[r%(1<<placeBits)>>offsetBits] }
+func (p *memory) chunkOf(r ref) *chunk { return &p.chunks[r%(1<<placeBits)>>offsetBits] }
 
-func (p *pending) row(r ref) Row { return p.chunkOf(r).rows[r%(1<<offsetBits):] }
+func (p *memory) row(r ref) Row { return p.chunkOf(r).rows[r%(1<<offsetBits):] }
 
 // keyBits is ref.keyBits for any key. A lower key never has greater ones.
-func (p *pending) keyBits(key []byte) uint64 {
+func (p *memory) keyBits(key []byte) uint64 {
 	if n := len(p.common); bytes.HasPrefix(key, p.common) {
 		return PrefixOf(key[n:]) >> placeBits
 	} else if bytes.Compare(key, p.common) < 0 {
@@ -78,6 +90,15 @@ func (p *pending) keyBits(key []byte) uint64 {
 
 // add takes a row whose value, or where that would be, is at a Position.
 func (p *pending) add(r Row, at seglog.Position) {
+	if p.empty() {
+		p.oldest, p.minSeq = at, MaxSeq
+	}
+	p.memory.add(r, at)
+	p.count, p.logBytes = p.count+1, p.logBytes+int64(r.Size()+r.ValueBytes())
+	p.oldest, p.newest, p.minSeq = min(p.oldest, at), max(p.newest, at), min(p.minSeq, r.Seq())
+}
+
+func (p *memory) add(r Row, at seglog.Position) {
 	key, size := r.Key(), r.Size()+positionBytes
 	if n := len(p.chunks); n == 0 || len(p.chunks[n-1].rows)+size > cap(p.chunks[n-1].rows) {
 		p.addChunk(max(size, int(p.memoryBytes/chunkShare)))
@@ -85,8 +106,8 @@ func (p *pending) add(r Row, at seglog.Position) {
 	c := &p.chunks[len(p.chunks)-1]
 	place := ref((len(p.chunks)-1)<<offsetBits | len(c.rows))
 	c.rows = binary.LittleEndian.AppendUint64(append(c.rows, r[:r.Size()]...), uint64(at))
-	if p.empty() {
-		p.common, p.oldest, p.minSeq = p.row(place).Key(), at, MaxSeq
+	if len(p.index) == 0 {
+		p.common = p.row(place).Key()
 	} else if !bytes.HasPrefix(key, p.common) {
 		p.common = p.common[:page.Shared(p.common, key)]
 		for i, old := range p.index {
@@ -98,23 +119,43 @@ func (p *pending) add(r Row, at seglog.Position) {
 		p.memoryBytes += int64(cap(p.index)-before) * int64(unsafe.Sizeof(place))
 	}
 	p.index = append(p.index, ref(PrefixOf(key[len(p.common):])>>placeBits<<placeBits)|place)
-	p.logBytes += int64(r.Size() + r.ValueBytes())
-	p.oldest, p.newest = min(p.oldest, at), max(p.newest, at)
-	p.minSeq, c.minSeq = min(p.minSeq, r.Seq()), min(c.minSeq, r.Seq())
+	c.minSeq = min(c.minSeq, r.Seq())
 }
 
 // all yields the rows in the order of their arrival.
-func (p *pending) all(yield func(Row) bool) {
-	for _, c := range p.chunks {
-		for row := Row(c.rows); len(row) > 0; row = row[row.Size()+positionBytes:] {
-			if !yield(row) {
-				return
+func (p *memory) all(yield func(Row) bool) { p.since(ending{})(yield) }
+
+// An ending is where the rows ended at some time.
+type ending struct{ chunk, offset int }
+
+func (p *memory) end() ending {
+	if last := len(p.chunks) - 1; last >= 0 {
+		return ending{last, len(p.chunks[last].rows)}
+	}
+	return ending{}
+}
+
+// since is all for the rows that came after an ending.
+func (p *memory) since(e ending) iter.Seq[Row] {
+	return func(yield func(Row) bool) {
+		for i, offset := e.chunk, e.offset; i < len(p.chunks); i, offset = i+1, 0 {
+			for row := Row(p.chunks[i].rows[offset:]); len(row) > 0; row = row[row.Size()+positionBytes:] {
+				if !yield(row) {
+					return
+				}
 			}
 		}
 	}
 }
 
-func (p *pending) addChunk(sizeBytes int) {
+// prefetch brings the start of a row into the processor's cache.
+func (p *memory) prefetch(r ref) {
+	const usualBytes = 96
+	row := p.row(r)
+	prefetch.Slice(row[:min(len(row), usualBytes)])
+}
+
+func (p *memory) addChunk(sizeBytes int) {
 	sizeBytes = min(max(1<<bits.Len(uint(sizeBytes-1)), minChunkBytes), maxChunkBytes)
 	before := cap(p.chunks)
 	p.chunks = append(p.chunks, chunk{make([]byte, 0, sizeBytes), MaxSeq})
@@ -123,10 +164,13 @@ func (p *pending) addChunk(sizeBytes int) {
 
 // settle follows the adds. Every reader scans the refs that are out of order, and to
 // put them in order moves all the others, so that is done when the two cost alike.
-func (p *pending) settle() {
-	if n := len(p.index) - p.sorted; n < 16 || n*n < 4*p.sorted {
-		return
+func (p *memory) settle() {
+	if n := len(p.index) - p.sorted; n >= 16 && n*n >= 4*p.sorted {
+		p.sort()
 	}
+}
+
+func (p *memory) sort() {
 	fresh := append(make([]ref, 0, 512), p.index[p.sorted:]...)
 	slices.Sort(fresh)
 	for start, end := 0, 1; start < len(fresh); start, end = end, end+1 {
@@ -156,7 +200,7 @@ func (p *pending) settle() {
 
 // search returns how many of the sorted refs have keys below the one that key returns, given its
 // bits and that at least lo do. To call key may mean a wait for memory.
-func (p *pending) search(lo int, keyBits uint64, key func() []byte) int {
+func (p *memory) search(lo int, keyBits uint64, key func() []byte) int {
 	hi := p.sorted
 	for lo < hi {
 		mid := int(uint(lo+hi) / 2)
@@ -191,7 +235,7 @@ func (p *pending) appendRows(dst []Row, v *interval, seq uint64) []Row {
 }
 
 // keyAfter returns the key that is about count rows after lo, or nil if there are too few.
-func (p *pending) keyAfter(lo []byte, count int) []byte {
+func (p *memory) keyAfter(lo []byte, count int) []byte {
 	for i := p.search(0, p.keyBits(lo), func() []byte { return lo }) + count; i < p.sorted; i += count {
 		if key := p.row(p.index[i]).Key(); !bytes.Equal(key, lo) {
 			return slices.Clone(key)

@@ -1,0 +1,243 @@
+package rows
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/node/store/disk"
+	"github.com/shardroot/shardroot/internal/node/store/seglog"
+)
+
+// This file lets more rows be pending than memory holds. A fold writes a whole table, with its values,
+// to free the memory of a few rows. A spill writes just those rows, and their values stay in the log.
+// The price is one more read for each spill, whenever a page of that part comes from the disk.
+//
+// A spill stands in for memory, and is never the only copy. It is not synced, and no start reads it. If it
+// is damaged or unreadable, its rows are taken from the log again, and no fold of its part goes on before that.
+
+// A spill has some pending rows of a part, in key order and each followed by its Position. They are the
+// heads of a table's blocks, of which only memory has the index.
+type spill struct {
+	table
+	// oldest and newest bound where the rows lie in the log.
+	oldest, newest seglog.Position
+	// lastSeq is the last batch whose rows count.
+	lastSeq uint64
+}
+
+const (
+	spillSuffix = ".spill"
+	// A block ends at the next key once it has spillBlockBytes.
+	spillBlockBytes = 2 << 10
+	// A part is folded once it has mostSpills, except during Open.
+	mostSpills = 7
+	// Rows are worth a spill from one part in spillShare of a table's usual size.
+	spillShare = 256
+	// One read of a spill costs about as much as folding spillReadBytes.
+	spillReadBytes = 4 << 10
+)
+
+// spillsWell reports whether it is cheaper to spill p than to fold it. That needs its pages to be read
+// from the disk less than half as often as they are written, counting each spill.
+func (db *DB) spillsWell(s *Set, p *part, now pressure) bool {
+	// The log does not have the rows that an amendment has made.
+	return now.roomToSpill && !p.isDue() && !s.awaitsAmendment() && len(p.spills) < mostSpills &&
+		p.memoryBytes >= db.tableBytes/spillShare && 2*p.pageReads.Load()*int64(len(p.spills)+1) < p.count
+}
+
+// readTooOften reports whether p's spills have cost its readers as much as a fold would.
+func (p *part) readTooOften() bool {
+	return p.spillReads.Load() > max(p.count, (p.tableBytes()+p.logBytes)/spillReadBytes)
+}
+
+// spill moves the rows that memory has of the fold's one part to a spill.
+func (f *fold) spill() error {
+	defer f.borrowScratch()()
+	s, p := f.set, f.parts[0]
+	s.mu.RLock()
+	rows := p.pending
+	rows.chunks, rows.index = slices.Clone(rows.chunks), slices.Clone(rows.index)
+	s.mu.RUnlock()
+	made, err := f.writeSpill(&rows)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p.folding = false; err != nil || len(s.parts) == 0 {
+		if f.db.forgetOffsets(&made.table, &retiredOffsets); made.file != nil && made.file != p.spillFile {
+			f.db.scratch.Retire(made.file)
+		}
+		p.spillFile = nil
+		return err
+	}
+	before := p.memory
+	p.memory, p.spills, p.spillFile = memory{}, append(p.spills, made), made.file
+	for row := range before.since(rows.end()) {
+		p.memory.add(row, positionOf(row))
+	}
+	p.settle()
+	f.db.pendingMemoryBytes.Add(p.memoryBytes - before.memoryBytes)
+	f.db.countSpill(made, 1)
+	f.db.spills.Add(1)
+	return nil
+}
+
+func (f *fold) writeSpill(p *pending) (*spill, error) {
+	const rowsAhead = 12
+	t := &spill{oldest: p.newest, lastSeq: MaxSeq}
+	t.number, t.fences, t.firstEnd = f.db.lastSpill.Add(1), slices.Clone(f.lo), uint32(len(f.lo))
+	// To make a file can cost more than to fill it, so a part's spills share one.
+	var w *disk.Writer
+	var err error
+	if p.spillFile == nil {
+		w, err = f.db.scratch.Create(fmt.Sprintf("%016x", t.number) + spillSuffix)
+	} else {
+		w, err = p.spillFile.Extend()
+	}
+	if err != nil {
+		return t, err
+	}
+	t.file, f.rows = w.File, f.rows[:0]
+	b := block{minSeq: MaxSeq}
+	endBlock := func(hi []byte) {
+		t.fences = append(t.fences, hi...)
+		b.at, b.headBytes, b.headSum, b.fenceEnd = w.Offset(), uint32(len(f.rows)), disk.Sum(f.rows), uint32(len(t.fences))
+		w.Write(f.rows)
+		if t.blocks = append(t.blocks, b); f.set.keepsOffsets.Load() {
+			f.db.noteOffsets(&t.table, len(t.blocks)-1, f.rows, positionBytes, func() int64 { return p.memoryBytes })
+		}
+		b, f.rows = block{minSeq: MaxSeq}, f.rows[:0]
+	}
+	p.sort()
+	var last []byte
+	for i, r := range p.index {
+		p.prefetch(p.index[min(i+rowsAhead, len(p.index)-1)])
+		row := p.row(r)
+		if len(f.rows) >= spillBlockBytes && !bytes.Equal(last, row.Key()) {
+			endBlock(page.Fence(last, row.Key()))
+		}
+		f.rows, last = append(f.rows, row[:row.Size()+positionBytes]...), row.Key()
+		t.oldest, t.newest = min(t.oldest, positionOf(row)), max(t.newest, positionOf(row))
+		b.minSeq, b.maxSeq = min(b.minSeq, row.Seq()), max(b.maxSeq, row.Seq())
+	}
+	endBlock(f.hi)
+	t.prepare()
+	return t, w.Finish()
+}
+
+// countSpill counts a spill in, or with a sign of -1 out.
+func (db *DB) countSpill(t *spill, sign int64) {
+	db.spillBytes.Add(sign * t.headBytes())
+	db.indexBytes.Add(sign * t.memoryBytes())
+}
+
+// discardSpill takes a spill from its part. The caller holds the Set's lock.
+func (db *DB) discardSpill(p *part, t *spill) {
+	p.spills = slices.DeleteFunc(slices.Clone(p.spills), func(other *spill) bool { return other == t })
+	db.countSpill(t, -1)
+	db.forgetOffsets(&t.table, &retiredOffsets)
+	if !slices.ContainsFunc(p.spills, func(other *spill) bool { return other.file == t.file }) {
+		db.scratch.Retire(t.file)
+	}
+}
+
+// SpillDownTo spills until the pending rows take at most so much memory, and reports whether it got there.
+func (db *DB) SpillDownTo(memoryBytes int64) bool {
+	for db.pendingMemoryBytes.Load() > memoryBytes {
+		s, p := db.best(func(s *Set, p *part) float64 {
+			if p.folding || s.awaitsAmendment() {
+				return 0
+			}
+			return float64(p.memoryBytes - db.tableBytes/spillShare)
+		})
+		if p == nil {
+			return false
+		}
+		if f := s.claim(p, true); f != nil && !db.runSpill(f) {
+			return false
+		}
+	}
+	return true
+}
+
+// runSpill makes a spill. If that fails, folds take the place of spills for a while.
+func (db *DB) runSpill(f *fold) (ok bool) {
+	err := f.spill()
+	if err != nil {
+		if db.noSpillsUntil.Store(int64(db.options.Now() + 12*foldRetry)); !errors.Is(err, disk.ErrFull) {
+			db.options.Log.Warn("pending rows could not be spilled, and will be folded sooner", "error", err)
+		}
+	}
+	return err == nil
+}
+
+// A wantedSpill is one block of a spill, for one want.
+type wantedSpill struct {
+	wantedBlock
+	part    *part
+	lastSeq uint64
+}
+
+// wantSpills notes the blocks of p's spills that may have rows in clip. The caller holds the Set's lock.
+func (r *Reader) wantSpills(p *part, clip *interval, since, seq uint64) (sizeBytes int64) {
+	if !r.visitsScratch {
+		r.scratchVisit, r.visitsScratch = r.db.scratch.Visit(), true
+	}
+	for _, t := range p.spills {
+		for i := t.find(clip.lo.key); i < len(t.blocks) && page.Below(t.fence(i), clip.hi.key); i++ {
+			if b := &t.blocks[i]; b.minSeq <= seq && b.maxSeq > since {
+				r.spilled = append(r.spilled, wantedSpill{wantedBlock{table: &t.table, index: i}, p, t.lastSeq})
+				if bytes.Compare(t.fence(i), clip.lo.key) >= 0 { // A scan counts the others with the range before.
+					sizeBytes += int64(b.headBytes)
+				}
+			}
+		}
+	}
+	return sizeBytes
+}
+
+// askSpills adds the reads for the blocks that were noted since its last call. Neighbouring
+// ranges share blocks and requests, so they go spill by spill.
+func (r *Reader) askSpills() {
+	const placeBits = 24
+	r.order = r.order[:0]
+	for ; r.spillsAsked < len(r.spilled); r.spillsAsked++ {
+		r.order = append(r.order, r.spilled[r.spillsAsked].table.number<<placeBits|uint64(r.spillsAsked))
+	}
+	slices.Sort(r.order)
+	var last *wantedSpill
+	for _, number := range r.order {
+		w := &r.spilled[number%(1<<placeBits)]
+		if b := &w.table.blocks[w.index]; last != nil && last.table == w.table && last.index == w.index {
+			w.ticket = last.ticket
+		} else {
+			w.ticket = r.reads.Add(w.table.file, b.at, int(b.headBytes))
+		}
+		last = w
+	}
+}
+
+// openSpill checks a block of a spill, and adds the rows that it has of a range to r.pending.
+func (r *Reader) openSpill(wanted *wantedSpill, w *want) {
+	t, rows := wanted.table, Row(r.reads.Bytes(wanted.ticket))
+	if rows == nil || disk.Sum(rows) != t.blocks[wanted.index].headSum {
+		wanted.part.spillTroubled.Store(true)
+		r.lostSpill = true
+		r.lose(&wanted.wantedBlock, ofSpill)
+		return
+	}
+	if w.keepsOffsets {
+		r.db.noteOffsets(t, wanted.index, rows, positionBytes, t.headBytes)
+	}
+	for seq := min(w.seq, wanted.lastSeq); rows.sound(positionBytes); rows = rows[rows.Size()+positionBytes:] {
+		prefix := PrefixOf(rows.Key())
+		if prefix > w.hi.prefix && len(w.hi.key) > 0 {
+			break
+		}
+		if w.holds(prefix, rows.Key()) && rows.Seq() <= seq && rows.Seq() > w.since {
+			r.pending = append(r.pending, itemOf(rows, prefix, -1, 0))
+		}
+	}
+}
