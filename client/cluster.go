@@ -31,8 +31,10 @@ type Process struct {
 	BusyPercent    int    `json:"busy_percent,omitzero"`
 	StalledPercent int    `json:"stalled_percent,omitzero"`
 	DiskWaitMs     int64  `json:"disk_wait_ms,omitzero"` // the longest in an epoch
-	// Trouble is empty, unreachable, stalled, slow_disk or slow_processor.
+	// Trouble is empty, unreachable, stalled, slow_disk, slow_processor or lagging.
 	Trouble string `json:"trouble,omitzero"`
+	// Obstacle is no_node or no_room while a draining node has a replica that no other can take.
+	Obstacle string `json:"obstacle,omitzero"`
 }
 
 // Status is the cluster's health as the leading sealer sees it. It is not proven.
@@ -69,7 +71,7 @@ type Status struct {
 type ShardsAtRisk struct {
 	// Risk is no_copy, last_copy, two_copies or three_copies. A learner's copy counts once it is whole.
 	Risk string `json:"risk"`
-	// Repair is copying or recovering, or why they wait: grace, standby, outage, bandwidth, no_node or no_source.
+	// Repair is copying or recovering, or why they wait: grace, standby, outage, bandwidth, no_node, no_room or no_source.
 	Repair string `json:"repair"`
 	Shards int    `json:"shards"`
 }

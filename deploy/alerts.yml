@@ -29,7 +29,7 @@ groups:
         annotations: {summary: "{{ $value }} shards are at the risk {{ $labels.risk }}, and their repair is at {{ $labels.repair }}."}
       - alert: ShardrootRepairWaits
         expr: >-
-          max by (risk, repair) (shardroot_cluster_shards_at_risk{risk="two_copies",repair=~"outage|bandwidth|no_node"}
+          max by (risk, repair) (shardroot_cluster_shards_at_risk{risk="two_copies",repair=~"outage|bandwidth|no_node|no_room"}
           and on (instance) shardroot_cluster_status_age_seconds < 30) > 0
         for: 2m
         labels: {severity: warning}

@@ -13,7 +13,7 @@
 #   serve FOLDER [flags]       prints a sample of the machine every 5 s, and logs to standard error
 #   warnings < LOG             counts the log's warnings and errors by kind
 # On each of N load machines:
-#   fetch URL FOLDER           copies client.json, which is the CONFIG below, and the authority's key
+#   fetch URL FOLDER           copies client.json, which is the CONFIG below, and the operator's keys
 #   preload CONFIG I/N [flags]
 #   run CONFIG I/N ROUND TIME [flags]   from that Unix time, one round for each of RATES, GAP seconds apart
 # On a machine that watches:
@@ -82,7 +82,7 @@ fetch)
 		sleep 2
 	done
 	if [ -z "$host" ]; then
-		printf '%s\n' client.json authority.pem | pull "$url" "$folder"
+		printf '%s\n' client.json authority.pem operator.pem | pull "$url" "$folder"
 	else
 		pull_tree "$url/machines/$host" "$folder"
 		for node in "$folder"/node-*; do [ ! -d "$node" ] || on_large_disk "$node/data/pages" "${node##*/}"; done

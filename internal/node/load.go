@@ -18,6 +18,7 @@ type meter struct {
 	since, working       time.Duration
 	stalled, stallsSince time.Duration // the total when the window began, and that time
 	pace                 wire.Pace     // of the last epoch
+	lag                  lagMeter
 }
 
 // Go implements machine.Env.

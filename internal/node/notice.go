@@ -57,6 +57,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	}
 	if n.judgeOffers(m.Interim); !m.Interim {
 		n.phaseRounds(m)
+		n.measureLag()
 		n.measurePace()
 	}
 	n.writes.newEpoch()
@@ -136,7 +137,7 @@ func (n *Node) reportHealth() {
 	r := &n.session.report
 	r.HasHealth, r.Stuck, r.Unready, r.Stalled, r.Loads = true, n.unfit(), nil, nil, nil
 	r.Cores, r.Found = uint32(n.env.Cores()), n.recovery.ReviewListings()
-	r.Room = n.roomLeft()
+	r.Room, r.MemoryRoom = n.roomLeft(), n.memoryLeft()
 	reads := n.heat.takeEpoch()
 	r.Gaps, r.Lags = n.recovery.Gaps(), nil
 	elapsed := min(n.env.Now()-n.session.healthAt, n.config.Settings.EpochInterval)
@@ -163,7 +164,7 @@ func (n *Node) reportHealth() {
 		if v := s.Base().Version; read > 0 || slices.Contains(s.State().Members, n.config.Self) {
 			r.Loads = append(r.Loads, wire.Load{
 				Shard: s.Shard(), SlotsUsed: uint32(v.SlotsUsed()), Records: uint64(v.Records()), Bytes: uint64(v.Bytes()),
-				Writes: s.writes, Reads: read, Narrow: s.focus.narrow,
+				Writes: s.writes, Reads: read, Narrow: s.focus.narrow, MemoryBytes: uint64(s.weight.bytes),
 			})
 		}
 		if s.writes < focusKeys {

@@ -23,6 +23,7 @@ type shard struct {
 	idRest     time.Duration
 	lastSealed lastSealed
 	lag        wire.Lag // as last reported
+	hasHeld    bool     // the sealed cut, as a member in this boot
 
 	quorum bool        // another member can attest
 	lack   wire.Reason // why it takes no puts for want of room, if so

@@ -184,16 +184,14 @@ func (a *app) drain(cmd *cobra.Command, nodes []wire.Peer, undo, wait bool) erro
 	if undo || !wait {
 		return nil
 	}
+	c, err := a.connect(client.Options{})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
 	for _, node := range nodes {
-		var shown string
-		err := op.AwaitEmpty(cmd.Context(), node, func(m wire.Member) {
-			if holds := describeHoldings(m); holds != shown {
-				if shown = holds; m.Follows == 0 && m.Leaving > 0 {
-					holds += "; those must leave the proof window, which takes five minutes by default"
-				}
-				a.warn("%v still has %s", node, holds)
-			}
-		})
+		w := &drainWatch{app: a, client: c}
+		err := op.AwaitEmpty(cmd.Context(), node, func(m wire.Member, pins []wire.Pin) { w.show(cmd.Context(), m, pins) })
 		if cmd.Context().Err() != nil {
 			return fmt.Errorf("stopped waiting; %v goes on draining", node)
 		} else if err != nil {

@@ -21,7 +21,8 @@ var riskWords = map[string]string{
 	"standby":    "waiting for the member to return, or to be given up",
 	"outage":     "waiting for an outage to end",
 	"bandwidth":  "waiting for other copies to end",
-	"no_node":    "waiting for a node with room in another failure domain",
+	"no_node":    "waiting for a node in another failure domain",
+	"no_room":    "waiting for a node with the disk and memory",
 	"no_source":  "waiting for a holder to return",
 }
 

@@ -222,8 +222,8 @@ func (o *Operator) Hold(ctx context.Context, epoch uint64) (release func(), err 
 }
 
 // AwaitEmpty waits until a draining node holds nothing, and reports what it
-// still holds meanwhile.
-func (o *Operator) AwaitEmpty(ctx context.Context, node wire.Peer, progress func(wire.Member)) error {
+// still holds meanwhile, with the registry's pins.
+func (o *Operator) AwaitEmpty(ctx context.Context, node wire.Peer, progress func(wire.Member, []wire.Pin)) error {
 	for ; ctx.Err() == nil; wait.For(ctx, drainPoll) {
 		roster, err := o.Roster(ctx, node)
 		switch {
@@ -234,7 +234,7 @@ func (o *Operator) AwaitEmpty(ctx context.Context, node wire.Peer, progress func
 		case roster.Nodes[0].Follows+roster.Nodes[0].Leaving == 0:
 			return nil
 		}
-		progress(roster.Nodes[0])
+		progress(roster.Nodes[0], roster.Pins)
 	}
 	return ctx.Err()
 }

@@ -17,8 +17,10 @@ type NodeLoad struct {
 	BusyPercent    int    `json:"busy_percent,omitzero"`
 	StalledPercent int    `json:"stalled_percent,omitzero"`
 	DiskWaitMs     int64  `json:"disk_wait_ms,omitzero"` // the longest in an epoch
-	// Trouble is empty, unreachable, stalled, slow_disk or slow_processor.
+	// Trouble is empty, unreachable, stalled, slow_disk, slow_processor or lagging.
 	Trouble string `json:"trouble,omitzero"`
+	// Obstacle is no_node or no_room while a draining node has a replica that no other can take.
+	Obstacle string `json:"obstacle,omitzero"`
 }
 
 // ShardStatus is one shard's health, size and recent traffic.

@@ -209,10 +209,20 @@ type NodeStatus struct {
 	// Unreachable says that its ports for clients do not answer at its recorded
 	// address. It is losing its primaries, and keeps its replicas.
 	Unreachable bool
+	// Obstacle is RepairNoNode or RepairNoRoom if the node is to give up a replica that no other can take.
+	Obstacle Repair
 }
 
 // maxStalledPercent is also the threshold of the alert in deploy/alerts.yml.
 const maxStalledPercent = 25
+
+// ObstacleName names the Obstacle, or is empty.
+func (n *NodeStatus) ObstacleName() string {
+	if n.Obstacle != RepairNoNode && n.Obstacle != RepairNoRoom {
+		return ""
+	}
+	return n.Obstacle.String()
+}
 
 // Trouble names the worst that is wrong with the node, or is empty.
 func (n *NodeStatus) Trouble() string {
@@ -225,6 +235,8 @@ func (n *NodeStatus) Trouble() string {
 		return "slow_disk"
 	case n.SlowProcessor:
 		return "slow_processor"
+	case n.Lagging:
+		return "lagging"
 	}
 	return ""
 }
@@ -237,6 +249,7 @@ func (n *NodeStatus) Walk(c *codec.C) {
 	c.Bool(&n.SlowProcessor)
 	c.Bool(&n.SlowDisk)
 	c.Bool(&n.Unreachable)
+	codec.Uint(c, &n.Obstacle)
 }
 
 // Status answers a StatusRequest.

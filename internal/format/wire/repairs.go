@@ -11,12 +11,13 @@ const (
 	RepairStandby                  // a learner has it, until the member returns or is given up
 	RepairOutage                   // the member went down with many others
 	RepairBandwidth                // the nodes are busy with other copies
-	RepairNoNode                   // no node that is up has both room and a failure domain that the shard lacks
+	RepairNoNode                   // no node that is up has a failure domain that the shard lacks
 	RepairNoSource                 // no holder is up
+	RepairNoRoom                   // the nodes that could take the shard lack the disk or memory
 	Repairs                        // how many there are
 )
 
-var repairNames = [Repairs]string{"grace", "recovering", "copying", "standby", "outage", "bandwidth", "no_node", "no_source"}
+var repairNames = [Repairs]string{"grace", "recovering", "copying", "standby", "outage", "bandwidth", "no_node", "no_source", "no_room"}
 
 func (r Repair) String() string {
 	if r >= Repairs {

@@ -50,14 +50,16 @@ type Report struct {
 	HasHealth bool
 	Stuck     bool // its disk is full or does not finish fsyncs
 	Cores     uint32
-	Room      int64    // the bytes it can store before it is short of disk; -1 if it is short of that or memory, 0 if not known
-	Pace      *Pace    // nil after an interim seal
-	Unready   []uint32 // the shards it follows whose cut at Epoch it does not hold
-	Found     []uint32 // some shards on its disk that it is not listed for, and did not see released
-	Stalled   []uint32 // those that it finds no source for or has just failed to copy, or holds but for a pin too large for it
-	Lags      []Lag    // one for each of Unready
-	Loads     []Load   // the shards that it is a member of, or that were read
-	Gaps      []Gap    // of the shards that it holds, except as a mirror
+	Room      int64 // the bytes it can store before it is short of disk; -1 if it is short of that or memory, 0 if not known
+	// MemoryRoom is the same for the sum of its shards' Load.MemoryBytes.
+	MemoryRoom int64
+	Pace       *Pace    // nil after an interim seal
+	Unready    []uint32 // the shards it follows whose cut at Epoch it does not hold
+	Found      []uint32 // some shards on its disk that it is not listed for, and did not see released
+	Stalled    []uint32 // those that it finds no source for or has just failed to copy, or holds but for a pin too large for it
+	Lags       []Lag    // one for each of Unready
+	Loads      []Load   // the shards that it is a member of, or that were read
+	Gaps       []Gap    // of the shards that it holds, except as a mirror
 }
 
 // NoEpoch stands in Report.Epoch for a boot that has had no Notice.
@@ -77,6 +79,7 @@ func (r *Report) Walk(c *codec.C) {
 	c.Bool(&r.Stuck)
 	codec.Uint(c, &r.Cores)
 	codec.Int(c, &r.Room)
+	codec.Int(c, &r.MemoryRoom)
 	codec.Optional(c, &r.Pace)
 	codec.Each(c, &r.Unready, codec.Uint[uint32])
 	codec.Each(c, &r.Found, codec.Uint[uint32])
@@ -194,6 +197,8 @@ type Load struct {
 	Writes, Reads  uint64
 	// Narrow says that most writes go to one page, so that no split divides them.
 	Narrow bool
+	// MemoryBytes is what a replica needs however small its caches are.
+	MemoryBytes uint64
 }
 
 // Walk implements codec.Walker.
@@ -204,6 +209,7 @@ func (l *Load) Walk(c *codec.C) {
 		codec.Uint(c, v)
 	}
 	c.Bool(&l.Narrow)
+	codec.Uint(c, &l.MemoryBytes)
 }
 
 // SlowLogWait is the LogWait from which batches are likely to miss their seal.
@@ -215,6 +221,7 @@ type Pace struct {
 	LogWait        time.Duration // the longest that anything waited to be durable
 	StalledPercent uint8         // of the time in which its loop should have run and did not
 	Behind         bool          // at the seal, a batch had waited half an epoch for a core
+	Lagging        bool          // it has long been losing the sealed cuts of its shards, though its repairs make progress
 }
 
 // Walk implements codec.Walker.
@@ -223,4 +230,5 @@ func (p *Pace) Walk(c *codec.C) {
 	codec.Int(c, &p.LogWait)
 	codec.Uint(c, &p.StalledPercent)
 	c.Bool(&p.Behind)
+	c.Bool(&p.Lagging)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
 // On a call connection each message starts with a big-endian number that pairs
@@ -18,8 +19,9 @@ const callIDBytes = 8
 
 const (
 	// callTimeout is for a peer that is alive and slow. A dead one is noticed
-	// within deadAfter.
-	callTimeout = 20 * time.Second
+	// within deadAfter. The time in which long replies are arriving does not count, up to maxCallTime
+	// in all: on a thin link, a reply that was given up would still come, and then its repetition.
+	callTimeout, maxCallTime = 20 * time.Second, 3 * time.Minute
 	// maxCalls bounds the requests of one connection that are being answered at
 	// once. The caller keeps to it by waiting, and the callee by refusing.
 	maxCalls = 64
@@ -72,7 +74,7 @@ func (t *Transport) call(to wire.Peer, request wire.Message) (wire.Message, erro
 	if c == nil {
 		return nil, errors.New("its address is not known")
 	}
-	ctx, cancel := context.WithTimeout(c.conn.ctx, callTimeout)
+	ctx, cancel := c.conn.callContext()
 	defer cancel()
 	select {
 	case c.slots <- struct{}{}:
@@ -97,6 +99,19 @@ func (t *Transport) call(to wire.Peer, request wire.Message) (wire.Message, erro
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
+}
+
+// callContext returns a context that ends when a call which begins now has had its time.
+func (c *conn) callContext() (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(c.ctx)
+	began, arriving := time.Now(), c.arriving.Load()
+	go func() {
+		for left := callTimeout; left > 0 && wait.For(ctx, left); {
+			left = min(callTimeout+time.Duration(c.arriving.Load()-arriving), maxCallTime) - time.Since(began)
+		}
+		cancel(context.DeadlineExceeded)
+	}()
+	return ctx, func() { cancel(nil) }
 }
 
 // take ends the wait for a reply, and returns where it was to go, if anywhere.

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -67,6 +68,7 @@ type conn struct {
 	payloadBytes uint32          // the most that one message takes
 	ctx          context.Context // ends with the connection, and has the reason as its cause
 	close        context.CancelCauseFunc
+	arriving     atomic.Int64 // the nanoseconds in which it has been in the middle of a long message
 
 	mu               sync.Mutex
 	socket           *tls.Conn // nil until connected
@@ -177,9 +179,13 @@ func (c *conn) run(socket *tls.Conn, receive func(payload []byte) error) (heard 
 	frames := frameReader{r: socket, maxBytes: c.payloadBytes, recycled: c.recycles}
 	for {
 		var payload []byte
-		err := socket.SetReadDeadline(time.Now().Add(deadAfter))
+		since, amid := time.Now(), frames.missing > 0
+		err := socket.SetReadDeadline(since.Add(deadAfter))
 		if err == nil {
 			payload, err = frames.next()
+		}
+		if amid {
+			c.arriving.Add(int64(time.Since(since)))
 		}
 		if err == nil && payload != nil && c.use() {
 			err = receive(payload)

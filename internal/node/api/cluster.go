@@ -140,6 +140,7 @@ func nodeLoads(status *wire.Status, m *wire.Map) map[wire.Peer]httpwire.NodeLoad
 	for _, n := range status.Nodes {
 		loads[n.Node] = httpwire.NodeLoad{
 			BusyPercent: int(n.BusyPercent), StalledPercent: int(n.StalledPercent), DiskWaitMs: n.LogWait.Milliseconds(), Trouble: n.Trouble(),
+			Obstacle: n.ObstacleName(),
 		}
 	}
 	for _, r := range m.Routes {

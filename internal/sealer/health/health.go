@@ -53,6 +53,7 @@ type node struct {
 	stalled []uint32   // ascending
 	lags    []wire.Lag // by ascending shard
 	room    int64
+	memory  int64
 	found   []uint32
 	gaps    []wire.Gap // by ascending shard
 	// recoveringAt is the epoch of its last report in which it was recovering.
@@ -65,9 +66,10 @@ type Tracker struct {
 	now     func() time.Duration
 	silence time.Duration
 
-	mu      sync.Mutex
-	nodes   []node        // by number
-	repairs []wire.Repair // by shard number; replaced and never changed
+	mu        sync.Mutex
+	nodes     []node                    // by number
+	repairs   []wire.Repair             // by shard number; replaced and never changed
+	obstacles map[wire.Peer]wire.Repair // the same
 }
 
 // NewTracker returns a Tracker that has heard nothing.
@@ -111,7 +113,7 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 			n.recoveringAt = r.Epoch
 		}
 		n.known, n.epoch, n.stuck, n.loads = true, r.Epoch, r.Stuck, r.Loads
-		n.room = r.Room
+		n.room, n.memory = r.Room, r.MemoryRoom
 		n.cores, n.stalled, n.found = int(r.Cores), slices.Sorted(slices.Values(r.Stalled)), r.Found
 		n.lags = slices.SortedStableFunc(slices.Values(r.Lags), func(a, b wire.Lag) int { return cmp.Compare(a.Shard, b.Shard) })
 		n.unready = slices.Sorted(slices.Values(r.Unready))
@@ -213,6 +215,9 @@ func (t *Tracker) Cores(p wire.Peer) int { return t.last(p).cores }
 // Room returns how many more bytes p last said it can store. That is negative if it is short of disk or memory.
 func (t *Tracker) Room(p wire.Peer) int64 { return cmp.Or(t.last(p).room, math.MaxInt64) }
 
+// MemoryRoom is Room for the memory that p's shards cannot do without.
+func (t *Tracker) MemoryRoom(p wire.Peer) int64 { return cmp.Or(t.last(p).memory, math.MaxInt64) }
+
 // Holds reports whether p, a follower of the shard, has said that it holds the
 // cut of the newest epoch of s. The NodeBoot is the evidence for a ledger.Change.
 func (t *Tracker) Holds(s *ledger.State, shard uint32, p wire.Peer) (ledger.NodeBoot, bool) {
@@ -284,11 +289,12 @@ func (n *node) ready(shard uint32) bool {
 	return n.known && !n.stuck && !unready
 }
 
-// NoteRepairs takes how each shard's repair stands, by shard number, for Shards to show.
-func (t *Tracker) NoteRepairs(repairs []wire.Repair) {
+// NoteRepairs takes how each shard's repair stands, by shard number, for Shards to show, and each
+// wire.NodeStatus.Obstacle.
+func (t *Tracker) NoteRepairs(repairs []wire.Repair, obstacles map[wire.Peer]wire.Repair) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.repairs = repairs
+	t.repairs, t.obstacles = repairs, obstacles
 }
 
 // Shards returns the health and load of each shard in use, by ascending number.
@@ -348,6 +354,7 @@ func addLoads(all []wire.ShardStatus, sizedAt []uint64, s *ledger.State, n *node
 		leads := n.nodeBoot.Node == shard.Primary
 		if at := &sizedAt[load.Shard]; sum.SlotsUsed == 0 || n.epoch > *at || n.epoch == *at && leads {
 			sum.SlotsUsed, sum.Records, sum.Bytes, *at = load.SlotsUsed, load.Records, load.Bytes, n.epoch
+			sum.MemoryBytes = load.MemoryBytes
 		}
 		if leads {
 			sum.Narrow = load.Narrow

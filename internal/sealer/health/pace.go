@@ -40,6 +40,7 @@ func (p *paces) usual() wire.Pace {
 		BusyPercent:    median([]uint8{p[0].BusyPercent, p[1].BusyPercent, p[2].BusyPercent}),
 		LogWait:        median([]time.Duration{p[0].LogWait, p[1].LogWait, p[2].LogWait}),
 		StalledPercent: median([]uint8{p[0].StalledPercent, p[1].StalledPercent, p[2].StalledPercent}),
+		Lagging:        p[0].Lagging, // which the node has judged over time
 		Behind:         p[0].Behind && (p[1].Behind || p[2].Behind) || p[1].Behind && p[2].Behind,
 	}
 }
@@ -96,8 +97,12 @@ func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy ui
 	}
 	medianBusy = median(busy)
 	medianWait, medianCost := median(waits), median(costs)
+	t.mu.Lock()
+	obstacles := t.obstacles
+	t.mu.Unlock()
 	for i := range nodes {
 		n := &nodes[i]
+		n.Obstacle = obstacles[n.Node]
 		n.Behind = n.Behind && behind*behindPart <= len(nodes) && !helping[n.Node.Number()]
 		n.SlowProcessor = n.Behind || n.BusyPercent > minBusyPercent && float64(n.BusyPercent) > busyFactor*float64(medianBusy) && !helping[n.Node.Number()]
 		n.SlowDisk = n.LogWait > max(wire.SlowLogWait, waitFactor*medianWait)

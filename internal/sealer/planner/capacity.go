@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -36,6 +37,8 @@ const (
 	lastingSlowness, lastingLag = time.Minute, 10 * time.Second
 	burdenStep                  = 0.3
 	maxBurden                   = 1 + tolerance
+	// Lagging nodes are relieved while they are at most one in laggingPart, each of that part of its replicas at a time.
+	laggingPart = 4
 	// Copies are dear, so it takes burdenTime to lose a burden of 1.
 	burdenTime = time.Hour
 	// A node makes the terms of at most reliefSlots slots a core in one epoch, for
@@ -47,13 +50,13 @@ const (
 type pace struct {
 	// handicap is how many mean nodes' primaries it is counted as leading beside its
 	// own, and burden the same for replicas.
-	handicap, burden float64
-	busyPercent      uint8
-	unreachable      bool
-	changedAt        uint64 // the epoch at which the handicap last rose, or it was given a primary
-	forgiveFrom      uint64 // the end of a slow disk's probation
-	slowEpochs       uint64 // in which it was slow with nothing left to lead
-	lagEpochs        uint64 // in which it was behind even so, during this probation
+	handicap, burden     float64
+	busyPercent          uint8
+	unreachable, lagging bool
+	changedAt            uint64 // the epoch at which the handicap last rose, or it was given a primary
+	forgiveFrom          uint64 // the end of a slow disk's probation
+	slowEpochs           uint64 // in which it was slow with nothing left to lead
+	lagEpochs            uint64 // in which it was behind even so, during this probation
 }
 
 // weighPaces updates the handicaps and burdens, and adds them to the hosts.
@@ -63,7 +66,7 @@ func (r *round) weighPaces() {
 	meanLeads, epoch := r.meanWeight/placement.Replicas, r.state.Epoch
 	for _, n := range nodes {
 		h, p := r.host(n.Node), &r.paces[n.Node.Number()]
-		switch p.busyPercent, p.unreachable = n.BusyPercent, n.Unreachable; {
+		switch p.busyPercent, p.unreachable, p.lagging = n.BusyPercent, n.Unreachable, n.Lagging; {
 		case n.Unreachable:
 			p.handicap = maxHandicap
 		case n.SlowDisk || n.Behind:
@@ -138,6 +141,34 @@ func (r *round) relieveSlowNodes() {
 		if to != nil && taken[to] < reliefSlots*uint64(max(1, to.cores)) && r.evensLeads(s, to) {
 			taken[to] += s.slots
 			r.prefer(s, to)
+		}
+	}
+}
+
+// relieveLaggards moves the replicas that a lagging node has lost to other nodes. Its burden rises by as much,
+// so they return only slowly. When many nodes lag, the load is too great, and copies would add to it.
+func (r *round) relieveLaggards() {
+	laggards := slices.DeleteFunc(slices.Clone(r.lightest), func(h *host) bool { return !r.paces[h.ID.Number()].lagging })
+	if len(laggards)*laggingPart > len(r.lightest) {
+		return
+	}
+	for _, from := range laggards {
+		p := &r.paces[from.ID.Number()]
+		p.handicap, p.forgiveFrom = diskHandicap, r.state.Epoch+r.epochsIn(diskProbation)
+		// Each replica that goes leaves more for the others, so only some go at a time.
+		room := from.replicas/laggingPart + 1
+		for _, number := range from.Holds {
+			room -= oneIf(r.numbered[number].successors[from.ID] != 0)
+		}
+		for number := range inTurn(r, from.Holds) {
+			s := &r.numbered[number]
+			if room <= 0 || !slices.Contains(s.Members, from.ID) || r.health.Serves(from.ID, number) || r.health.Stalled(from.ID, number) || !r.movable(s) {
+				continue
+			}
+			if r.addLearner(s, from, r.recipient(s, from, func(to *host) bool { return r.keepsSites(s, from, to) && !r.busy(to, s) })) {
+				r.unseat(s)
+				p.burden, room = min(max(p.burden, tolerance)+s.weight/r.meanWeight, maxBurden), room-1
+			}
 		}
 	}
 }

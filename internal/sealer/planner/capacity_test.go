@@ -224,3 +224,37 @@ func TestNearThePeakANodeThatIsBehindIsRelieved(t *testing.T) {
 		t.Error("it is still behind, and keeps all its replicas")
 	}
 }
+
+// laggingWorld has so many nodes that can each keep only half their first replicas current.
+func laggingWorld(t *testing.T, laggards wire.Peer) (w *world, lag func()) {
+	t.Parallel()
+	w = newWorld(t, 8, 64)
+	w.run(2 * settleEpochs)
+	lags := func(p wire.Peer) bool { return p <= laggards && w.seats(p) > 12 }
+	w.pace = func(p wire.Peer) wire.Pace { return wire.Pace{Lagging: lags(p)} }
+	return w, func() {
+		for p := range laggards + 1 {
+			if lags(p) {
+				w.copying[p] = w.Node(p).Holds
+			}
+		}
+	}
+}
+
+func TestALaggingNodeKeepsWhatItCanCarry(t *testing.T) {
+	w, lag := laggingWorld(t, 1)
+	if w.run(30, lag); w.seats(1) > 12 || w.seats(1) < 6 {
+		t.Errorf("it holds %d replicas, and can carry 12", w.seats(1))
+	}
+	copies := w.counts[ledger.AddLearner]
+	if w.run(300, lag); w.counts[ledger.AddLearner] > copies {
+		t.Errorf("within ten minutes %d more copies began", w.counts[ledger.AddLearner]-copies)
+	}
+}
+
+func TestManyLaggingNodesCopyNothing(t *testing.T) {
+	w, lag := laggingWorld(t, 3)
+	if w.run(10, lag); w.counts[ledger.AddLearner] > 0 {
+		t.Errorf("%d copies began", w.counts[ledger.AddLearner])
+	}
+}

@@ -227,13 +227,14 @@ func (r *round) chooseMirrors(s *shard, reads float64) (chosen []wire.Peer) {
 				return chosen
 			}
 			m := h.machine()
-			if _, shunned := s.shunned[h.ID]; shunned || h.room < r.diskFor(s) {
+			if _, shunned := s.shunned[h.ID]; shunned || !r.affords(h, s) {
 				continue
 			}
 			if taken[m] || busy[m] > busiest*r.capacity(h) || pass == 0 && h.mirroring || slices.Contains(s.Leaving, h.ID) {
 				continue
 			}
-			chosen, h.room = append(chosen, h.ID), h.room-r.diskFor(s)
+			chosen = append(chosen, h.ID)
+			r.charge(h, s)
 			taken[m], count, reads, s.servedEpochs = true, count+1, reads-max(r.capacity(h)-busy[m], r.capacity(h)/headroom), 0
 			h.hotReads += r.capacity(h) / surge
 		}

@@ -104,13 +104,14 @@ func (r *round) awaits(s *shard, h *host, meant wire.Peer) bool {
 	return s.misses(h) || s.repairing && (h.ID == meant || h.downFor > 0) && !r.holds(s, h.ID)
 }
 
-// givesUp reports whether a learner is to be dismissed for not catching up, and if so has
+// givesUp reports whether a learner is to be dismissed for not catching up or for lack of room, and if so has
 // the next search pass it over. One that is stalled stays while no other could take its place.
 func (r *round) givesUp(s *shard, from, to *host) bool {
 	lag := r.health.Lag(to.ID, s.Shard.Shard)
 	stalled := uint64(lag.Stalled/r.interval) > learnerSilence<<min(len(s.shunned), 16) && r.searchesLeft > 0 &&
 		r.recipient(s, from, func(other *host) bool { return other != to && r.allowsSite(s, from, other) }) != nil
-	if !stalled && lag.For <= learnerPatience && s.moveEpochs <= r.epochsIn(learnerPatience) {
+	short := to.room < 0 && s.healthy // The shard may have grown since the move began.
+	if !stalled && !short && lag.For <= learnerPatience && s.moveEpochs <= r.epochsIn(learnerPatience) {
 		return false
 	}
 	r.shun(s, to)
@@ -190,7 +191,7 @@ func (r *round) accountCopy(s *shard, to *host) {
 		cost *= calmCount
 	}
 	cost = max(cost, r.size(s)/maxCopyBytes)
-	to.room -= r.diskFor(s)
+	r.charge(to, s)
 	to.copy(s, cost)
 	for _, p := range s.Members {
 		if h := r.host(p); h.up {

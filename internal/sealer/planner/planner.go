@@ -80,6 +80,7 @@ func (p *Planner) Plan(state *ledger.State, heard *health.Tracker) []ledger.Chan
 	r.planSplits()
 	r.relieveSlowNodes()
 	if state.Epoch >= p.first+settleEpochs && !r.outage {
+		r.relieveLaggards()
 		r.relievePins()
 		r.spreadGrowth()
 		r.spreadSites()

@@ -28,7 +28,8 @@ const (
 	peerCost = 0.05
 	// crowdCost is the same for a pair that takes a node past usualPeers.
 	crowdCost = 1
-	// tightCost is the same for a node without room, and outweighs all else. doubtCost, for one that was just long away, comes next.
+	// tightCost is the same for a node that is lagging or too small for a pin, and outweighs all else.
+	// doubtCost, for one that was just long away, comes next.
 	tightCost, doubtCost = 1e6, 1e4
 	// formerGain favours a former holder as a learner that may be dismissed again. It copies only what has changed.
 	formerGain = 1e3
@@ -156,8 +157,13 @@ func (r *round) recipient(s *shard, from *host, accept func(*host) bool) (best *
 		if _, shunned := s.shunned[to.ID]; shunned || !to.usable || !r.fitsDomain(s, from, to) || !accept(to) {
 			return false
 		}
-		// A node without room is taken only to save a replica, and only if there is no other.
-		tight := to.room < r.diskFor(s) || s.outgrows(to)
+		// A node that ran short would refuse puts, and then stop following its other shards.
+		if !r.affords(to, s) {
+			r.roomBound = true
+			return false
+		}
+		// One that cannot hold the shard's pin, or is lagging, is taken only to save a replica, and only if there is no other.
+		tight := s.outgrows(to) || r.paces[to.ID.Number()].lagging
 		if tight && !from.unwanted() && !s.lastCopy {
 			return false
 		}

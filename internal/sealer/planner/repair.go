@@ -118,14 +118,20 @@ func (r *round) repair() {
 		}
 	}
 	r.reserved = 0
-	repairs := make([]wire.Repair, len(r.state.Shards))
+	repairs, obstacles := make([]wire.Repair, len(r.state.Shards)), map[wire.Peer]wire.Repair{}
 	for i, s := range shards {
 		if i > 0 && s.copies != shards[i-1].copies {
 			r.searchesLeft = maxSearches // Shards for which there is no node hold up none of another risk.
 		}
-		repairs[s.Shard.Shard] = r.repairShard(s)
+		why := r.repairShard(s)
+		repairs[s.Shard.Shard] = why
+		for _, p := range s.Members {
+			if (why == wire.RepairNoNode || why == wire.RepairNoRoom) && r.host(p).unwanted() && s.successors[p] == 0 {
+				obstacles[p] = why
+			}
+		}
 	}
-	r.health.NoteRepairs(repairs)
+	r.health.NoteRepairs(repairs, obstacles)
 }
 
 // repairShard gives s a learner if it needs one and can have it, and returns how its repair stands. It has
@@ -196,6 +202,7 @@ func (r *round) whyNoLearner(s *shard) wire.Repair {
 // pressed, for being short of a copy, passes over busy nodes, and takes any site rather than wait.
 func (r *round) replace(s *shard, seats []*host, pressed bool) wire.Repair {
 	why := wire.RepairNoNode
+	r.roomBound = false
 	for _, suits := range []func(s *shard, from, to *host) bool{r.fitsSite, r.allowsSite} {
 		for _, from := range seats {
 			to := r.recipient(s, from, func(to *host) bool {
@@ -222,6 +229,9 @@ func (r *round) replace(s *shard, seats []*host, pressed bool) wire.Repair {
 	}
 	if why == wire.RepairNoNode {
 		clear(s.shunned) // A node that failed before is better than none.
+		if r.roomBound {
+			return wire.RepairNoRoom
+		}
 	}
 	return why
 }

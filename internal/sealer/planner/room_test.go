@@ -80,3 +80,68 @@ func TestASeatRestsWhenAPinFitsNoOtherNode(t *testing.T) {
 		t.Errorf("the pin is too large for %v, and the members are %v", small, now)
 	}
 }
+
+func TestAShardSplitsByItsBytes(t *testing.T) {
+	for _, c := range []struct {
+		nodes       int
+		bytes, most uint64
+	}{{6, 330e6, 330e6 / 4}, {6, smallBytes, smallBytes}, {3, 330e6, 330e6}, {3, 5 * largeBytes, largeBytes}} {
+		w := newWorld(t, c.nodes, 16)
+		clear(w.loads)
+		w.loads[0] = wire.Load{Records: 600, Bytes: c.bytes}
+		if w.settle(100); w.loads[0].Bytes > c.most || w.loads[0].Bytes < c.most/2 {
+			t.Errorf("%d bytes on %d nodes: a shard has %d, want up to %d", c.bytes, c.nodes, w.loads[0].Bytes, c.most)
+		}
+	}
+}
+
+func (w *world) obstacle(p wire.Peer) string {
+	nodes, _ := w.tracker.Nodes(&w.State)
+	if i := slices.IndexFunc(nodes, func(n wire.NodeStatus) bool { return n.Node == p }); i >= 0 {
+		return nodes[i].ObstacleName()
+	}
+	return ""
+}
+
+func TestNoMoveLeavesItsRecipientShort(t *testing.T) {
+	for _, lack := range []string{"disk", "memory"} {
+		for _, cause := range []string{"drain", "death"} {
+			w, limits := newWorld(t, 3, 8), map[wire.Peer]int64{4: 1000}
+			if w.room = limits; lack == "memory" {
+				w.room, w.memory = nil, limits
+			}
+			for i := range w.loads {
+				w.loads[i].MemoryBytes = 2000
+			}
+			if w.run(5); cause == "drain" {
+				w.join(nodeInfo(4))
+				w.Apply(&ledger.Entry{Amendment: wire.Amendment{Drain: 1}})
+				if w.run(5); w.obstacle(1) != "no_room" {
+					t.Errorf("with no %s, the drain's obstacle is %q", lack, w.obstacle(1))
+				}
+			} else {
+				w.join(nodeInfo(4))
+				w.down[1] = true
+			}
+			if w.run(replaceEpochs + 20); w.counts[ledger.AddLearner] > 0 {
+				t.Errorf("a %s gave shards to a node with no %s", cause, lack)
+			}
+			clear(limits)
+			if w.run(20); w.seats(1) > 0 {
+				t.Errorf("once there was %s, a %s left %d seats", lack, cause, w.seats(1))
+			}
+		}
+	}
+}
+
+func TestALearnerThatRunsShortIsNotSeated(t *testing.T) {
+	w := newWorld(t, 3, 8)
+	w.join(nodeInfo(4))
+	for w.counts[ledger.AddLearner] == 0 {
+		w.run(1)
+	}
+	w.room = map[wire.Peer]int64{4: -1}
+	if w.run(10); w.seats(4) > 0 {
+		t.Errorf("it has %d seats", w.seats(4))
+	}
+}

@@ -17,9 +17,12 @@ const (
 	// A full shard that is not seen to grow is left alone, unless it has overfullPages
 	// times the records that its slots are meant for.
 	overfullPages = 2
-	// A shard is too large to place when it has oversize times the records that a
-	// mean node leads.
-	oversize = 1.5
+	// A shard is too large to place when it has oversize times the records or the bytes that a
+	// mean node leads. Under smallBytes, its bytes trouble no node.
+	oversize   = 1.5
+	smallBytes = 16 << 20
+	// Past largeBytes, a copy over 10 Mbit/s would outlast learnerPatience.
+	largeBytes, usualRecordBytes = 1 << 30, 1 << 10
 	// hotEpochs is how long a shard's writes stay above the limit before it splits.
 	hotEpochs = 2
 	// Numbers are scarce when under one in scarceShare is spare.
@@ -87,8 +90,18 @@ func (r *round) needToSplit(s *shard) (need float64) {
 		need = max(need, 1, s.load/float64(r.policy.SplitWrites))
 	}
 	// No move can even out the nodes while one shard has more than a node should lead.
-	if hosts := len(r.lightest); hosts > len(s.Members) && s.slots > r.slots/slackShare && r.last >= r.first+settleEpochs {
-		need = max(need, min(1, float64(s.records)*float64(hosts)/(oversize*float64(r.records))))
+	if hosts := len(r.lightest); hosts > len(s.Members) && r.last >= r.first+settleEpochs {
+		share := func(part, all uint64) float64 { return min(1, float64(part)*float64(hosts)/(oversize*float64(all))) }
+		if s.slots > r.slots/slackShare {
+			need = max(need, share(s.records, r.records))
+		}
+		if s.bytes > smallBytes {
+			need = max(need, share(s.bytes, r.bytes))
+		}
+	}
+	// A shard of small records that fits its slots is as large as the founder chose.
+	if s.bytes/s.records > usualRecordBytes {
+		need = max(need, float64(s.bytes)/largeBytes)
 	}
 	return need
 }

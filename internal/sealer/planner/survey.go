@@ -21,6 +21,8 @@ const (
 	slotBytes   = 512
 	// A store takes up to diskFactor times its records.
 	diskFactor = 1.6
+	// A new copy takes copyFactor times, which is all that a last copy waits for.
+	copyFactor = 1.1
 	// trendEpochs is about how many epochs a shard's load is averaged over.
 	trendEpochs = 4
 	// growthEpochs is the same for its growth, which must be seen early.
@@ -37,6 +39,7 @@ const (
 type trend struct {
 	reports               uint64 // since its range last changed
 	slots, records, bytes uint64
+	memoryBytes           uint64
 	outgrown              bool    // it has grown while full, and is still full
 	narrow                bool    // at its last report
 	fromLog               bool    // it is a half of a narrow shard, and has yet to show whether it got the writes
@@ -118,8 +121,9 @@ type host struct {
 	overdue  bool // its shards wait for it no longer
 	dead     bool // it is given up
 
-	cores int
-	room  float64 // the bytes that it can take without running short; negative if it is short already
+	cores  int
+	room   float64 // the bytes that it can take without running short; negative if it is short already
+	memory float64 // the same for the memory that replicas cannot do without
 
 	// weight and leads are of the shards that it is a member of, and that it is
 	// the preferred primary of, once the moves under way have ended.
@@ -153,14 +157,15 @@ type round struct {
 	hosts    []host  // by number
 	lightest []*host // the usable ones, by ascending weight
 
-	outage       bool
-	perSite      int // the most members of a shard that one site should have
-	records      uint64
-	meanWeight   float64 // of a host
-	meanForecast float64
-	searchesLeft int
-	prefers      int
-	peerBound    bool // a move was turned down only for the peers that it would make
+	outage         bool
+	perSite        int // the most members of a shard that one site should have
+	records, bytes uint64
+	meanWeight     float64 // of a host
+	meanForecast   float64
+	searchesLeft   int
+	prefers        int
+	peerBound      bool // a move was turned down only for the peers that it would make
+	roomBound      bool // since this was last cleared, one was turned down only for lack of room
 
 	changes  []ledger.Change
 	reserved int // places in it that are kept for last copies
@@ -195,6 +200,7 @@ func (r *round) surveyHosts() (wanted int) {
 		steady := r.health.Steady(r.state, n.ID)
 		h := &r.hosts[i]
 		*h = host{Node: n, up: steady > 0 && n.Standing != ledger.Gone, cores: r.health.Cores(n.ID), room: float64(r.health.Room(n.ID))}
+		h.memory = float64(r.health.MemoryRoom(n.ID))
 		h.steady = h.up && steady >= min(settleEpochs, time.Duration(r.earlier))*r.interval
 		h.unbroken = h.up && steady >= time.Duration(r.earlier-rehomeEpochs)*r.interval
 		if h.usable = h.steady && n.Standing == ledger.Active; h.usable {
@@ -230,7 +236,7 @@ func (r *round) surveyShards() {
 		if s.fresh || s.reports == 0 && status.SlotsUsed > 0 {
 			r.observe(s, status.Load)
 		}
-		r.shards, r.records = append(r.shards, s), r.records+s.records
+		r.shards, r.records, r.bytes = append(r.shards, s), r.records+s.records, r.bytes+s.bytes
 	}
 }
 
@@ -263,6 +269,7 @@ func (r *round) observe(s *shard, load wire.Load) {
 	}
 	before, grew := r.size(s), s.reports > 0 && load.Records > s.records
 	s.slots, s.records, s.bytes, s.writes = uint64(load.SlotsUsed), load.Records, load.Bytes, writes
+	s.memoryBytes = load.MemoryBytes
 	// A move or a failover may keep the shard from splitting now, and it may not grow again.
 	s.outgrown = (grew || s.outgrown) && r.fullness(s) >= 1
 	if s.reports > 0 {
@@ -279,8 +286,20 @@ func (r *round) size(s *shard) float64 {
 	return float64(s.bytes + recordBytes*s.records + slotBytes*r.slots)
 }
 
-// diskFor returns the room that a replica of s needs.
-func (r *round) diskFor(s *shard) float64 { return diskFactor * r.size(s) }
+// affords reports whether h can take a replica of s, and not be short of disk or memory.
+func (r *round) affords(h *host, s *shard) bool {
+	factor := diskFactor
+	if s.lastCopy {
+		factor = copyFactor
+	}
+	// A node that still has a copy has paid for it.
+	return h.room >= factor*r.size(s) && h.memory >= float64(s.memoryBytes) || h.room >= 0 && slices.Contains(s.Mirrors, h.ID)
+}
+
+// charge takes the room for a replica of s from h.
+func (r *round) charge(h *host, s *shard) {
+	h.room, h.memory = h.room-diskFactor*r.size(s), h.memory-float64(s.memoryBytes)
+}
 
 // weigh gives the shards their weights and the hosts theirs. Load is measured
 // against the mean node's or against what makes a shard split, whichever is more,

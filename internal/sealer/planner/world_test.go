@@ -45,6 +45,7 @@ type world struct {
 	log      bool                        // a split leaves the records behind, and the writes go on above
 	down     map[wire.Peer]bool
 	room     map[wire.Peer]int64 // as reported
+	memory   map[wire.Peer]int64 // the same
 	copying  map[wire.Peer][]uint32
 	slow     map[wire.Peer]bool     // its copies as a learner do not end
 	stalled  map[wire.Peer][]uint32 // the shards that it cannot copy as a mirror, or whose pin it cannot as a member
@@ -131,7 +132,7 @@ func (w *world) report() {
 		if n == nil || w.down[n.ID] {
 			continue
 		}
-		r := &wire.Report{Epoch: w.Epoch, HasHealth: true, Cores: 1, Room: w.room[n.ID], Unready: w.copying[n.ID]}
+		r := &wire.Report{Epoch: w.Epoch, HasHealth: true, Cores: 1, Room: w.room[n.ID], MemoryRoom: w.memory[n.ID], Unready: w.copying[n.ID]}
 		for _, number := range w.stalled[n.ID] {
 			if s := w.Shard(number); s.Follows(n.ID) && !slices.Contains(s.Learners, n.ID) {
 				if r.Stalled = append(r.Stalled, number); !slices.Contains(s.Members, n.ID) {
@@ -150,7 +151,7 @@ func (w *world) report() {
 		for _, number := range n.Holds {
 			if load := w.loads[number]; w.Shard(number).Primary == n.ID {
 				load.Shard, load.SlotsUsed = number, uint32(min(testSlots, 1+load.Records*testSlots/fullRecords))
-				load.Bytes = load.Records * testRecordBytes
+				load.Bytes = max(load.Bytes, load.Records*testRecordBytes)
 				r.Loads = append(r.Loads, load)
 			}
 		}
@@ -227,6 +228,7 @@ func (w *world) serve(s *ledger.Shard, seal *ledger.Seal) {
 		return
 	}
 	load.Records, load.Writes, load.Reads = load.Records/2, load.Writes/2, load.Reads/2
+	load.Bytes /= 2
 	w.loads[s.SplitTo] = *load
 }
 
