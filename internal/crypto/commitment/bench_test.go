@@ -56,10 +56,11 @@ var (
 // A node runs a load's batches.
 type node struct {
 	load
-	random *rand.ChaCha8
-	slice  *commitment.Slice
-	budget *commitment.Budget
-	jobs   []commitment.Job
+	registry fullScale
+	random   *rand.ChaCha8
+	slice    *commitment.Slice
+	budget   *commitment.Budget
+	jobs     []commitment.Job
 	// Each epoch is copied to these backups, if any, on that stopwatch.
 	copyTo  []commitment.State
 	copying *stopwatch
@@ -67,9 +68,12 @@ type node struct {
 
 func newNode(b *testing.B, l load) *node {
 	b.Helper()
-	n := &node{load: l, random: newRandom(1), slice: newFullScale(b, 16, 16, 16).slice(0), budget: commitment.NewBudget(1 << 40)}
+	n := &node{load: l, random: newRandom(1), registry: newFullScale(b, 16, 16, 16), budget: commitment.NewBudget(1 << 40)}
+	n.slice = n.registry.slice(0)
 	for range l.shards {
-		n.jobs = append(n.jobs, commitment.Job{Prover: commitment.NewProver(n.slice, n.budget), Values: filled(n.random, l.used)})
+		n.jobs = append(n.jobs, commitment.Job{
+			Prover: commitment.NewProver(n.slice, n.budget), Values: filled(n.random, l.used), CheckLater: true,
+		})
 	}
 	n.prepare(b)
 	for _, j := range n.jobs {
