@@ -68,7 +68,7 @@ func (n *Node) startJobs() {
 // keepsTerms reports whether s is computed with its opening terms. Other
 // members are sent them, but the preferred one is about to be handed the shard.
 func (n *Node) keepsTerms(s *shard) bool {
-	return s.Leads() || n.mirrors(s) || s.Listed() && s.State().Members[0] == n.config.Self
+	return s.Leads() || n.mirrors(s) || s.Listed() && s.State().Members[0] == n.config.Self || n.readSteadily(s)
 }
 
 // finishTask takes what a job computed for a shard.

@@ -31,13 +31,17 @@ func newFullScale(b *testing.B, lower ...int) fullScale {
 }
 
 func (f fullScale) slice(shard uint32) *commitment.Slice {
-	keys, width := f.secrets.ShardKeys(f.params, shard), 1+f.params.Levels()
+	return f.sliceOf(shard, f.secrets.ShardKeys(f.params, shard))
+}
+
+func (f fullScale) sliceOf(shard uint32, keys *setup.ShardKeys) *commitment.Slice {
+	width := 1 + f.params.Levels()
 	return commitment.NewSlice(f.checker, shard, func(chunk int, part commitment.Part) ([]Point, error) {
 		slots := min(commitment.ChunkSlots, len(keys.Bases))
 		if part == commitment.Bases {
-			return keys.Bases[chunk*commitment.ChunkSlots:][:slots], nil
+			return slices.Clone(keys.Bases[chunk*commitment.ChunkSlots:][:slots]), nil
 		}
-		return keys.Keys[chunk*commitment.ChunkSlots*width:][:slots*width], nil
+		return slices.Clone(keys.Keys[chunk*commitment.ChunkSlots*width:][:slots*width]), nil
 	})
 }
 

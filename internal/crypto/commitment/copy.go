@@ -28,8 +28,6 @@ const (
 	maxWaiting = 3
 	// maxSealed allows for readers that are a few epochs behind.
 	maxSealed = liveSealed + 2
-	// pairingTerms is how many copied terms cost as much to check as a pairing does.
-	pairingTerms = 1 << 10
 )
 
 // copies are the versions that a Prover was sent, oldest first.
@@ -80,7 +78,7 @@ func (p *Prover) Receive(c *Copy) {
 	}
 	v := checker.newVersion(c.Seq, int(c.Span))
 	v.copied, v.shares = true, new(shareCache)
-	if p.unread.Add(int64(len(c.Points)/2)) > int64(max(2*v.span, pairingTerms)) {
+	if p.slice.demand.hasEnded(v.span) {
 		p.kept.Store(nil) // Few of their slots still have the same values.
 	}
 	p.editCopies(func(held *copies) {
@@ -156,23 +154,6 @@ func versionOf(list []*version, seq uint64, data Point) *version {
 		}
 	}
 	return nil
-}
-
-// WorthChecking reports whether a sealed state's terms should be checked with the rest of its
-// epoch. Otherwise its first reader pays for a pairing. Most backups have no readers, so a copy is
-// worth it only until the checks since the last read have cost as much as that.
-func (p *Prover) WorthChecking(seq uint64) bool {
-	all := *p.versions.Load()
-	i, found := search(all, seq)
-	return found && !all[i].version.copied || p.read.Load() && p.unread.Load() < pairingTerms
-}
-
-// noteRead says that a slot is being opened.
-func (p *Prover) noteRead() {
-	if p.unread.Load() != 0 || !p.read.Load() {
-		p.unread.Store(0)
-		p.read.Store(true)
-	}
 }
 
 // KeepCopy keeps the copy of a sealed state, if one came, as long as a primary

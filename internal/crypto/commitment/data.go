@@ -29,6 +29,7 @@ func MoveData(moves []Move) ([]Point, error) {
 		if err != nil {
 			return nil, err
 		}
+		m.Slice.demand.changed(len(d.slots))
 		data[i] = m.Data
 		b.move(&data[i], bases, d.deltas)
 	}

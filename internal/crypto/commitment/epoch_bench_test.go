@@ -26,13 +26,8 @@ func BenchmarkEpoch(b *testing.B) {
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			e := &epochs{node: newNode(b, c.load), reads: c.reads, readReplicas: c.readReplicas}
-			backupSlice := e.registry.slice(0)
-			for _, j := range e.jobs {
-				e.replicas = append(e.replicas, [3]*commitment.Prover{
-					j.Prover, commitment.NewProver(backupSlice, e.budget), commitment.NewProver(backupSlice, e.budget),
-				})
-			}
-			for range min(benchWindow, 100_000/(c.shards*c.dirty)) {
+			e.start(b)
+			for range min(benchWindow, 150_000/(c.shards*c.dirty)) {
 				e.run(b)
 			}
 			e.watches = [len(epochParts)]stopwatch{}
@@ -60,11 +55,26 @@ type epochs struct {
 	watches             [len(epochParts)]stopwatch
 }
 
-func (e *epochs) run(b *testing.B) {
-	moves := make([]commitment.Move, len(e.jobs))
-	for i, j := range e.jobs {
-		moves[i] = commitment.Move{Slice: e.slice, From: j.Values}
+// start gives each replica its own memory of the keys, and each primary all its leaves.
+func (e *epochs) start(b *testing.B) {
+	keys := e.registry.secrets.ShardKeys(e.registry.params, 0)
+	e.replicas = make([][3]*commitment.Prover, e.shards)
+	for i := range e.replicas {
+		for replica := range e.replicas[i] {
+			e.replicas[i][replica] = commitment.NewProver(e.registry.sliceOf(0, keys), e.budget)
+		}
+		e.jobs[i].Prover = e.replicas[i][0]
 	}
+	e.prepare(b)
+	for _, j := range e.jobs {
+		if err := j.Prover.ReadAll(); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
+func (e *epochs) run(b *testing.B) {
+	before := slices.Clone(e.jobs)
 	e.write()
 	var reports []commitment.Report
 	state := func(shard, replica int) commitment.State {
@@ -72,7 +82,7 @@ func (e *epochs) run(b *testing.B) {
 	}
 	for part, work := range [len(epochParts)]func(){
 		func() { reports = e.prepare(b) },
-		func() { e.follow(b, moves) },
+		func() { e.follow(b, before) },
 		e.copy,
 		func() { e.check(b, state) },
 		e.seal,
@@ -82,13 +92,20 @@ func (e *epochs) run(b *testing.B) {
 	}
 }
 
-func (e *epochs) follow(b *testing.B, moves []commitment.Move) {
-	for i, j := range e.jobs {
-		moves[i].To = j.Values
-	}
-	for range 2 {
-		if _, err := commitment.MoveData(moves); err != nil {
-			b.Fatal(err)
+func (e *epochs) follow(b *testing.B, before []commitment.Job) {
+	for replica := 1; replica < 3; replica++ {
+		var moves []commitment.Move
+		var jobs []commitment.Job
+		for i, j := range e.jobs {
+			if j.Prover, j.ForReads = e.replicas[i][replica], true; j.Prover.WorthPreparing() {
+				jobs = append(jobs, j)
+			} else {
+				moves = append(moves, commitment.Move{Slice: j.Prover.Slice(), From: before[i].Values, To: j.Values})
+			}
+		}
+		_, err := commitment.MoveData(moves)
+		if _, prepareErr := commitment.Prepare(jobs); err != nil || prepareErr != nil {
+			b.Fatal(err, prepareErr)
 		}
 	}
 }

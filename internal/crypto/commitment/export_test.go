@@ -25,7 +25,9 @@ func (p *Prover) CachedPoints() (points []*Point) {
 	for _, e := range *p.versions.Load() {
 		v := e.version
 		add(v.upper)
-		add(e.replaced.points)
+		if e.replaced != nil {
+			add(e.replaced.points)
+		}
 		if made := v.made.Load(); made != nil {
 			for i := range made.families {
 				if leaf := made.families[i].Load(); leaf != nil {
@@ -90,7 +92,7 @@ func (p *Prover) Leaves() int {
 // ReplacedTerms returns how many replaced terms each version has kept.
 func (p *Prover) ReplacedTerms() (counts []int) {
 	for _, e := range *p.versions.Load() {
-		counts = append(counts, len(e.replaced.marks))
+		counts = append(counts, int(e.replacedBytes)/replacedTermBytes)
 	}
 	return counts
 }
@@ -152,3 +154,6 @@ func (p *Prover) PackedPoints(seq uint64) [][32]byte {
 	i, _ := search(all, seq)
 	return all[i].version.groups[0].points
 }
+
+// Slice returns the keys that p uses.
+func (p *Prover) Slice() *Slice { return p.slice }

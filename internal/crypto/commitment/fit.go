@@ -100,6 +100,7 @@ type fitting struct {
 	us     byDigit
 	ps     weighted
 	weight func() int64
+	slots  []uint32
 	// Once the sums have run, each of parents must equal its total.
 	parents, totals []*Point
 }
@@ -187,28 +188,28 @@ func (f *fitting) addUp(c *Checker, v *version) {
 }
 
 // includeSlots claims the terms in l's leaves. A bare family's readers make its leaf without
-// a pairing, so the keys of its changed slots are claimed in place of their terms.
+// a pairing, so the keys of its newly used slots are claimed in place of their terms.
 func (f *fitting) includeSlots(s *Slice, l, known *liveTerms) bool {
 	level, radix := s.checker.params.Levels()-1, s.checker.familySlots()
+	hadLeaf := func(family int) bool { return family < len(known.leaves) && known.leaves[family] != nil }
 	for family, leaf := range l.leaves {
-		var old []Point
-		if family < len(known.leaves) {
-			old = known.leaves[family]
-		}
-		if leaf != nil && (old == nil || &old[0] != &leaf[0]) {
-			f.putNew(level, radix, split(leaf), split(old))
+		if leaf != nil && !hadLeaf(family) {
+			f.putNew(level, radix, split(leaf), terms{})
 		}
 	}
-	if l.heldLeaves() == len(l.leaves) {
-		return true
-	}
-	for slot, value := range known.values.Diff(l.values) {
-		if !value.IsZero() && l.leaves[int(slot)/radix] == nil {
+	f.slots = l.appendChanged(f.slots[:0], known, radix)
+	for _, slot := range f.slots {
+		switch family, digit := int(slot)/radix, int(slot)%radix; {
+		case l.leaves[family] == nil && known.values.Get(slot) != Scalar{}:
+		case l.leaves[family] == nil:
 			base, key, err := s.leanKey(slot, 0)
 			if err != nil {
 				return false
 			}
-			f.put(level, int(slot)%radix, &base, &key)
+			f.put(level, digit, &base, &key)
+		case hadLeaf(family):
+			t := split(l.leaves[family])
+			f.put(level, digit, &t.u[digit], &t.p[digit])
 		}
 	}
 	return true

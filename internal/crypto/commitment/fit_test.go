@@ -119,9 +119,7 @@ func TestCopiesAreWorthCheckingWhileTheyAreRead(t *testing.T) {
 	if !p.ready(3) || !p.backup.WorthChecking(p.seq) {
 		t.Error("a copy is not worth checking after a read")
 	}
-	for range 100 {
-		p.backup.Receive(&c)
-	}
+	p.follow(2000)
 	if p.backup.WorthChecking(p.seq) {
 		t.Error("a copy is worth checking long after the last read")
 	}
@@ -164,4 +162,37 @@ func TestAShardThatIsNoLongerReadDropsItsLeaves(t *testing.T) {
 		}
 	}
 	checkOpen(t, setup, p, testShard, s.seq, s.values, s.Report, 5)
+}
+
+// follow has the backup move its data by so many slots, ten to a batch.
+func (p *pair) follow(slots int) {
+	for range slots / 10 {
+		if _, err := commitment.MoveData([]commitment.Move{{Slice: p.backup.Slice(), To: filled(newRandom(1), 10)}}); err != nil {
+			p.t.Fatal(err)
+		}
+	}
+}
+
+func TestABackupPreparesWhileItIsReadSteadilyAndHasRoom(t *testing.T) {
+	for _, budgetBytes := range []int64{1 << 30, 0} {
+		p := newPair(t, 50)
+		p.backup, _ = keyless(t, p.setup, commitment.NewBudget(budgetBytes))
+		_ = p.adopt(p.write(0))
+		for _, c := range []struct {
+			reads int
+			want  bool
+		}{{1, false}, {3, budgetBytes > 0}, {0, false}} {
+			for range 200 {
+				for range c.reads {
+					if _, err := p.backup.Open(p.seq, p.values, p.Data, 3); err != nil {
+						t.Fatal(err)
+					}
+				}
+				p.follow(10)
+			}
+			if got := p.backup.WorthPreparing(); got != c.want {
+				t.Errorf("%d bytes, and %d reads for ten slots: got %v, want %v", budgetBytes, c.reads, got, c.want)
+			}
+		}
+	}
 }

@@ -52,6 +52,9 @@ func (b *Budget) UsedBytes() int64 { return b.usedBytes.Load() }
 // firmBytes leaves out the replaced terms, which give way to everything else.
 func (b *Budget) firmBytes() int64 { return b.usedBytes.Load() - b.replacedBytes.Load() }
 
+// isTight reports whether whole versions will soon have to give way.
+func (b *Budget) isTight() bool { return b.firmBytes()-b.combBytes.Load() >= b.limitBytes/4*3 }
+
 func (b *Budget) isOverdrawn() bool {
 	return b.firmBytes()-b.combBytes.Load() > b.limitBytes+b.extraBytes.Load()
 }
@@ -72,9 +75,6 @@ type Prover struct {
 	kept   atomic.Pointer[keptLeaves]
 	// known is a recent version that has passed its check, and is not coarse.
 	known atomic.Pointer[version]
-	// unread counts the terms that have been moved or received since a slot was last opened.
-	unread atomic.Int64
-	read   atomic.Bool // one ever was
 
 	mu     sync.Mutex    // is held to change the rest
 	sealed atomic.Uint64 // the highest seq known to be sealed
@@ -90,11 +90,12 @@ type Prover struct {
 // An entry lists a version. It repeats what each change to the list looks at,
 // so that a change does not miss the processor's cache once for every epoch.
 type entry struct {
-	seq        uint64
-	upperBytes int32
-	isLive     bool
-	version    *version
-	replaced   replacedTerms // of a thin version, while the budget lasts
+	seq                       uint64
+	upperBytes, replacedBytes int32
+	isLive                    bool
+	shrunk                    uint8 // how many of smallerForms the version is known to lack
+	version                   *version
+	replaced                  *replacedTerms // of a thin version, while the budget lasts
 }
 
 func entryOf(v *version) entry {
@@ -140,7 +141,7 @@ func Prepare(jobs []Job) ([]Report, error) {
 		p, from := j.Prover, j.Prover.nearest(j.Seq)
 		steps[i] = &versionUpdate{
 			prover: p, from: from, seq: j.Seq, values: j.Values, report: !j.ForReads, later: j.CheckLater,
-			adopt: p.toAdopt(from), bare: from != nil && p.unread.Load() > int64(max(2*from.span, pairingTerms)), combBudget: p.budget,
+			adopt: p.toAdopt(from), bare: from != nil && p.slice.demand.hasEnded(from.span), combBudget: p.budget,
 		}
 	}
 	if err := advance(steps); err != nil {
@@ -272,7 +273,7 @@ func (p *Prover) change(edit func([]entry) []entry) {
 	older := max(0, sealed-liveSealed)
 	for i := range all {
 		if all[i].isLive && (i < older || i >= sealed && i < len(all)-liveUnsealed) {
-			all[i] = thinned(all[i:])
+			all[i] = p.thinned(all[i:])
 		}
 	}
 	if p.budget.UsedBytes() > p.budget.limitBytes {
@@ -283,7 +284,7 @@ func (p *Prover) change(edit func([]entry) []entry) {
 	p.chargedBytes = bytes
 	var replaced int64
 	for i := range all {
-		replaced += int64(len(all[i].replaced.marks) * replacedTermBytes)
+		replaced += int64(all[i].replacedBytes)
 	}
 	p.budget.replacedBytes.Add(replaced - p.replacedBytes)
 	p.replacedBytes = replaced
@@ -292,11 +293,13 @@ func (p *Prover) change(edit func([]entry) []entry) {
 
 // thinned returns the first of all as a thin version, with the terms that the
 // next live one has replaced.
-func thinned(all []entry) entry {
+func (p *Prover) thinned(all []entry) entry {
 	v := all[0].version
 	e := entryOf(v.thinned())
 	if i := slices.IndexFunc(all[1:], func(e entry) bool { return e.isLive }); i >= 0 && v.checked.Load() {
-		e.replaced = v.live.replacedBy(all[1+i].version.live)
+		if e.replaced = v.live.replacedBy(all[1+i].version.live, p.slice.checker.familySlots()); e.replaced != nil {
+			e.replacedBytes = int32(len(e.replaced.marks) * replacedTermBytes)
+		}
 	}
 	return e
 }
@@ -306,18 +309,18 @@ func thinned(all []entry) entry {
 func (p *Prover) shed(thin []entry) []entry {
 	b, left := p.budget, dropsPerChange
 	for i := 0; i < len(thin) && left > 0; i++ {
-		if len(thin[i].replaced.marks) > 0 {
-			thin[i].replaced, left = replacedTerms{}, left-1
+		if thin[i].replacedBytes > 0 {
+			thin[i].replaced, thin[i].replacedBytes, left = nil, 0, left-1
 		}
 	}
 	if b.firmBytes() > b.limitBytes {
 		p.slice.DropCombs()
 	}
 	overBytes := b.firmBytes() - b.combBytes.Load() - b.limitBytes
-	if left == 0 || overBytes <= 0 || p.shrink(thin, (*version).packed) == dropsPerChange {
+	if left == 0 || overBytes <= 0 || p.shrink(thin, packing) == dropsPerChange {
 		return thin
 	}
-	if overBytes <= b.extraBytes.Load() || p.shrink(thin, (*version).coarsened) > 0 {
+	if overBytes <= b.extraBytes.Load() || p.shrink(thin, coarsening) > 0 {
 		return thin
 	}
 	left = dropsPerChange
@@ -329,12 +332,24 @@ func (p *Prover) shed(thin []entry) []entry {
 	})
 }
 
-// shrink replaces the oldest few versions that have a smaller form, and counts them.
-func (p *Prover) shrink(thin []entry, smaller func(*version, *Checker) *version) (n int) {
+// The ways to make a version smaller, in the order in which they are tried.
+const (
+	packing = iota
+	coarsening
+)
+
+var smallerForms = [...]func(*version, *Checker) *version{packing: (*version).packed, coarsening: (*version).coarsened}
+
+// shrink replaces the oldest few versions that have the given smaller form, and counts them.
+func (p *Prover) shrink(thin []entry, form uint8) (n int) {
 	for i := 0; i < len(thin) && n < dropsPerChange; i++ {
-		if v := smaller(thin[i].version, p.slice.checker); v != nil {
+		if thin[i].shrunk > form {
+			continue
+		}
+		if v := smallerForms[form](thin[i].version, p.slice.checker); v != nil {
 			thin[i], n = entryOf(v), n+1
 		}
+		thin[i].shrunk = form + 1
 	}
 	return n
 }
@@ -344,7 +359,7 @@ func (p *Prover) bytesOf(all []entry) int64 {
 	c := p.slice.checker
 	bytes, shares := 0, false
 	for _, e := range all {
-		bytes += versionBytes + int(e.upperBytes) + len(e.replaced.marks)*replacedTermBytes
+		bytes += versionBytes + int(e.upperBytes) + int(e.replacedBytes)
 		if !e.isLive {
 			shares = false
 			continue

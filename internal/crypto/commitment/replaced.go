@@ -31,23 +31,20 @@ type replacedTerms struct {
 
 const replacedTermBytes = 8 + 2*pointBytes
 
-// replacedBy returns the terms in l's leaves that next does not have.
-func (l *liveTerms) replacedBy(next *liveTerms) (r replacedTerms) {
-	var room [256]mark
-	marks := room[:0]
-	radix := 0
-	for _, leaf := range l.leaves {
-		radix = max(radix, len(leaf)/2)
+// replacedBy returns the terms in l's leaves that next does not have, or nil if l has no leaves.
+func (l *liveTerms) replacedBy(next *liveTerms, radix int) *replacedTerms {
+	if l.heldLeaves() == 0 {
+		return nil
 	}
-	if radix == 0 {
-		return r
-	}
-	for slot, value := range next.values.Diff(l.values) {
-		if !value.IsZero() && l.leaves[int(slot)/radix] != nil {
+	var room [256]uint32
+	slots := l.appendChanged(room[:0], next, radix)
+	marks := make([]mark, 0, len(slots))
+	for _, slot := range slots {
+		if value := l.values.Get(slot); !value.IsZero() && l.leaves[int(slot)/radix] != nil {
 			marks = append(marks, markOf(slot, &value))
 		}
 	}
-	r.marks, r.points = append(r.marks, marks...), make([]Point, 0, 2*len(marks))
+	r := &replacedTerms{marks, make([]Point, 0, 2*len(marks))}
 	for _, m := range marks {
 		t := split(l.leaves[m.slot()/radix])
 		r.points = append(r.points, t.u[m.slot()%radix], t.p[m.slot()%radix])
@@ -82,7 +79,9 @@ func (g *gathering) search(all []entry, seq uint64) {
 		}
 	}
 	for i, _ := search(all, seq); i < len(all) && g.wanted != 0; i++ {
-		g.takeReplaced(&all[i].replaced)
+		if all[i].replaced != nil {
+			g.takeReplaced(all[i].replaced)
+		}
 	}
 }
 

@@ -38,6 +38,7 @@ type Slice struct {
 	wanted  []atomic.Bool
 	follows atomic.Uint32 // calls of Follow
 	combs   combCache
+	demand  demand
 }
 
 // NewSlice returns a shard's slice. load must return only points that it has
@@ -61,7 +62,7 @@ const idleBatches = 32
 // reads, go once they lie idle.
 func (p *Prover) Follow() {
 	s := p.slice
-	if s.DropCombs(); s.follows.Add(1)%idleBatches != 0 || p.budget.firmBytes()-p.budget.combBytes.Load() < p.budget.limitBytes/4*3 {
+	if s.DropCombs(); s.follows.Add(1)%idleBatches != 0 || !p.budget.isTight() {
 		return
 	}
 	for i := range s.chunks {

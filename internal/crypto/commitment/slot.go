@@ -49,7 +49,6 @@ func (o *slotOpener) arrange(r *Request, v *version) error {
 	var leaf []Point
 	var group terms // the families around the slot's, if v is coarse
 	coarse := v.isCoarse(c)
-	r.Prover.noteRead()
 	for _, number := range r.Slots {
 		slot := int(number)
 		shared := func(under int) bool { return before >= 0 && before/under == slot/under }
@@ -62,6 +61,7 @@ func (o *slotOpener) arrange(r *Request, v *version) error {
 		case coarse:
 			leaf, err = r.Prover.makeLeaf(v, r.Values, family, &group.u[family%c.lower[last-1].radix])
 		default:
+			r.Prover.slice.demand.opened()
 			leaf, err = r.Prover.leafFor(v, r.Values, slot)
 		}
 		if err != nil {

@@ -102,7 +102,7 @@ func (s *versionUpdate) multiply(b *sumSet) error {
 	}
 	if s.from != nil {
 		dirty.combBudget = s.combBudget
-		s.prover.unread.Add(int64(len(dirty.slots)))
+		s.prover.slice.demand.changed(len(dirty.slots))
 	}
 	span := from.span
 	if n := len(dirty.slots); n > 0 {

@@ -97,6 +97,9 @@ func (v Vector) Diff(to Vector) iter.Seq2[uint32, Scalar] {
 					prefetch.Value(b[j])
 				}
 			}
+		}
+		for i := range max(len(v.branches), len(to.branches)) {
+			a, b := v.branch(i), to.branch(i)
 			for j := 0; a != b && j < branchLeaves; j++ {
 				x, y := a.leaf(j), b.leaf(j)
 				for k := 0; x != y && k < leafSlots; k++ {

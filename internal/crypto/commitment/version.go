@@ -1,6 +1,10 @@
 package commitment
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
+)
 
 // A version holds the opening terms of one state of a shard. Its terms do not
 // change once a Prover holds it.
@@ -42,6 +46,21 @@ func (l *liveTerms) heldLeaves() (n int) {
 		}
 	}
 	return n
+}
+
+// appendChanged appends the slots of l's families that have other values in other. It has their
+// terms brought into the processor's cache.
+func (l *liveTerms) appendChanged(slots []uint32, other *liveTerms, radix int) []uint32 {
+	for slot := range other.values.Diff(l.values) {
+		if family := int(slot) / radix; family < len(l.leaves) {
+			if slots = append(slots, slot); l.leaves[family] != nil {
+				t := split(l.leaves[family])
+				prefetch.Value(&t.u[int(slot)%radix])
+				prefetch.Value(&t.p[int(slot)%radix])
+			}
+		}
+	}
+	return slots
 }
 
 // under returns how many slots lie under a node of the given depth.

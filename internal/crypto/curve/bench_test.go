@@ -97,7 +97,8 @@ func BenchmarkDeltas(b *testing.B) {
 	points := manyPoints(20000)
 	deltas := s.deltas(len(points))
 	for _, shape := range []struct{ shards, columns, terms int }{
-		{600, 2, 1}, {100, 1, 6}, {40, 1, 14}, {40, 4, 14}, {24, 1, 30}, {12, 1, 50}, {6, 1, 100}, {6, 4, 100}, {3, 4, 200}, {2, 4, 500}, {1, 1, 4096},
+		{600, 2, 1}, {100, 1, 6}, {40, 1, 14}, {40, 4, 14}, {24, 1, 30}, {12, 1, 50}, {6, 1, 100}, {6, 4, 100}, {3, 4, 200},
+		{2, 3, 350}, {2, 1, 500}, {2, 4, 500}, {2, 1, 900}, {2, 3, 900}, {1, 3, 2000}, {1, 1, 4096},
 	} {
 		var sums []Sum
 		for i := range shape.shards * shape.columns {

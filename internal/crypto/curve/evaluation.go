@@ -134,6 +134,9 @@ func (b *evaluation) spread() {
 
 // fold writes out the values of the settled jobs.
 func (b *evaluation) fold(out []Point) {
+	if b.kernel.width() == 1 && b.recoding.termPoints > 1 {
+		b.lower() // Nearly every position of a comb has a point.
+	}
 	b.ladders = b.ladders[:0]
 	for _, j := range b.jobs {
 		for column := range b.columns {
@@ -145,6 +148,35 @@ func (b *evaluation) fold(out []Point) {
 		}
 	}
 	b.kernel.fold(out, &b.arena, b.ladders, b.recoding.digitBits)
+}
+
+// minLoweredSums is how many sums must share the inversions of lower.
+const minLoweredSums = 48
+
+// lower takes steps of Horner's rule for all jobs at once, while enough have any left. Without
+// lanes, (P + Q) + P in affine form takes a third less than a doubling and an addition.
+func (b *evaluation) lower() {
+	for {
+		b.digits = b.digits[:0]
+		sums := 0
+		for i := range b.jobs {
+			if j := &b.jobs[i]; j.height > 1 {
+				if sums += b.columns; b.held[j.first+j.height-1] != 0 {
+					b.digits = append(b.digits, digitOf(j.first+j.height-2, b.held[j.first+j.height-1]))
+				}
+			}
+		}
+		if sums < minLoweredSums {
+			return
+		}
+		for range 2 {
+			b.drop(b.digits, 0, 0)
+			b.settle()
+		}
+		for i := range b.jobs {
+			b.jobs[i].height = max(1, b.jobs[i].height-1)
+		}
+	}
 }
 
 // binaryRecoding is the non-adjacent form: digits -1, 0 and 1, of which a

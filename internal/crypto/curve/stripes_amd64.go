@@ -137,7 +137,10 @@ func (s *striper) combSums(out []Point, sums []CombSum, done []bool) {
 	s.out, s.done, s.striping = out, done, &combStriping
 	s.compute(
 		func(i int) (*Point, []Scalar) { return &sums[i].Start, sums[i].Scalars },
-		func(i, term int) []Point { return sums[i].Combs[term][:] })
+		// To slice the comb would read it, for the sake of a check for nil.
+		func(i, term int) []Point {
+			return unsafe.Slice((*Point)(unsafe.Pointer(sums[i].Combs[term])), combTeeth)
+		})
 }
 
 // compute takes the caller's sums that suit, and runs them.

@@ -1,0 +1,67 @@
+package commitment
+
+import "sync/atomic"
+
+// This file decides which work a replica does ahead of its readers. Each kind goes on until it has
+// cost, without a read, about what a reader would pay for its lack (journal/term-checks.md).
+
+const (
+	// pairingSlots is how many changed slots' copied terms cost as much to check as a pairing does.
+	pairingSlots = 1 << 10
+	// readSlots is how many slots' terms can be moved for what a reader spends on one leaf.
+	readSlots = 6
+	// steadyLead is by how many slots' worth reads must outrun writes before they count as steady.
+	steadyLead = 1 << 10
+)
+
+// A demand compares a shard's reads with its writes. Its counts race, and need not be exact.
+type demand struct {
+	read   atomic.Bool  // a slot has been opened
+	unread atomic.Int64 // slots that have changed since the last was
+	lead   atomic.Int64 // from 0 to twice steadyLead
+	steady atomic.Bool
+}
+
+// opened counts a reader's use of one leaf.
+func (d *demand) opened() {
+	if d.unread.Load() != 0 || !d.read.Load() {
+		d.unread.Store(0)
+		d.read.Store(true)
+	}
+	if d.lead.Load() < 2*steadyLead {
+		d.lead.Add(readSlots)
+	}
+}
+
+// changed counts the slots of one batch.
+func (d *demand) changed(slots int) {
+	d.unread.Add(int64(slots))
+	if lead := d.lead.Add(-int64(slots)); lead <= 0 {
+		d.lead.Store(0)
+		d.steady.Store(false)
+	} else if lead >= steadyLead {
+		d.steady.Store(true)
+	}
+}
+
+// hasEnded reports whether the leaves of a shard with so many slots have changed twice over without a read.
+func (d *demand) hasEnded(span int) bool { return d.unread.Load() > int64(max(2*span, pairingSlots)) }
+
+// WorthChecking reports whether a sealed state's terms should be checked with the rest of its
+// epoch. Otherwise its first reader pays for a pairing. A copy is worth it only after a recent read.
+func (p *Prover) WorthChecking(seq uint64) bool {
+	all, d := *p.versions.Load(), &p.slice.demand
+	i, found := search(all, seq)
+	return found && !all[i].version.copied || d.read.Load() && d.unread.Load() < pairingSlots
+}
+
+// WorthPreparing reports whether a backup is read so steadily that it had better move terms of its
+// own than have readers make leaves for its copies, and has the memory for that.
+func (p *Prover) WorthPreparing() bool {
+	d := &p.slice.demand
+	if d.steady.Load() && p.budget.isTight() {
+		d.lead.Store(0)
+		d.steady.Store(false)
+	}
+	return d.steady.Load()
+}
