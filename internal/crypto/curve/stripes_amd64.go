@@ -24,7 +24,7 @@ const (
 	// A sum of minWideTerms or more takes all the lanes of a group.
 	minWideTerms = 24
 	// maxStripedTerms is the longest sum for which stripes beat the fewer additions of buckets.
-	maxStripedTerms = 400
+	maxStripedTerms = maxColumnTerms
 	// runTerms bounds the memory of a call with many sums.
 	runTerms = 4096
 
