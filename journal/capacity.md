@@ -78,3 +78,42 @@ While keys under one prefix grew at 20,000 writes a second, two of five nodes le
 changed only on a "settled" shard: under the split rate, with no learner, and two epochs old. A shard that keeps splitting is never
 that, but those conditions are for copies, and a change of primary copies nothing. Without them no node led over 26% from 20 s on,
 when there were eight halves. Only the end of a log still stays put.
+
+## When many nodes are slow
+
+Virtual machines of one core differ twofold in speed, and which is slowest changes within minutes. That showed two faults, each of which we then reproduced in the planner's model.
+
+| Seen | Cause | Change | In the model |
+|---|---|---|---|
+| The slowest quarter of 24 machines had no room, while the median had some | A node counted as behind only if at most one in eight was. Otherwise it needed recipients under 55% busy | Up to a third may be behind while the median is at most 65% busy | Four of 16 nodes at half speed kept all their 64 primaries and stayed behind. Now none is behind from the tenth epoch on |
+| In a preload on eight machines, one node led 81 shards and another none, where 34 is even | Each node that fell behind was spared for a minute, so up to half were at once, and their recipients had no bound | A recipient stops at a quarter over the mean, or at twice its share of the spared node's shards if that is more | Over 1.6 times the mean after 11 epochs; now at most 1.41 |
+
+The second matters more since a node keeps only the pages that it leads in memory: one that leads twice its share has no room for them. We thought of making primaries return more slowly,
+since each starts cold. We did not, because they return only to a node that is no busier than the median, and a skew left by a preload would then last into the run.
+
+## A thin link
+
+A node whose link carried half of its shards' writes was idle, reported on time, and held none of its ten replicas for as long as we watched. No measure of processor or disk can see that.
+
+| Sign | Why not |
+|---|---|
+| The link's throughput | Nobody knows its capacity, and it is only one more cause |
+| A member has lacked its shard for 30 s | So has every member after a restart or a wipe, and copying all those again would double the work |
+| The sealer sees that it was whole and no longer is | A new leader has not seen it whole |
+| **The node counts the epochs in which it has lost an eighth of the shards that it once held** | Chosen. It names no cause, so it covers those that we have not thought of |
+
+Such a node gives up the replicas that it has lost, a quarter of its own at a time, and its burden keeps them from coming back for about half an hour. With real processes behind 5 Mbit/s,
+every shard had three replicas 100 s after the link was slowed. The node gave up all ten where half would have done, since its repairs kept the link full until the last was gone.
+A node that has been too slow since its start is not named. Its shards get learners after 15 minutes, as before.
+
+**Copies.** An empty node behind 2 Mbit/s took in 55 MB to store 8. Up to 16 replies of 1.25 MiB were under way, each call had 20 s, and a reply that timed out still came, ahead of its repetition.
+A window that adapts would have mended only that one caller. Now a call's clock stops while its connection is in the middle of a long message, for up to three minutes, and the node was whole
+after 36 MB and 150 s. The price is that a dishonest peer can hold one call for those three minutes, if it keeps sending 13 KB a second.
+
+## Bytes and room
+
+A shard of 250 kB values never split, since the planner counted records and slots. It now compares bytes too. 330 MB under one prefix used to take 300, 4, 4, 4, 300 and 300 MiB of six disks, and takes 195 to 214 of each.
+The split still halves pages and not bytes, so a shard whose large values lie together spends a few shard numbers before it is even.
+
+A drain or a repair took a node without room if there was no other, which made that node refuse puts for all its shards. Now the shard waits, as `no_room`. A last copy needs 1.1 times its size
+and any other 1.6. Nodes also report the memory that is left for replicas, and what each shard needs of it.

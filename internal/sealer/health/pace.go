@@ -19,7 +19,8 @@ const (
 	minBusyPercent = 65
 	busyFactor     = 1.25
 	// Near the peak all are busy, and a slow one shows only by falling behind. That counts
-	// if at most one node in behindPart has, since the others must have room for its work.
+	// if at most one node in behindPart has, or under a third while the median one is not busy,
+	// since the others must have room for its work.
 	behindPart = 8
 	// A disk is slow if its wait passes wire.SlowLogWait, and waitFactor times the median.
 	waitFactor = 4
@@ -97,13 +98,14 @@ func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy ui
 	}
 	medianBusy = median(busy)
 	medianWait, medianCost := median(waits), median(costs)
+	othersHaveRoom := behind*behindPart <= len(nodes) || behind*3 < len(nodes) && medianBusy <= minBusyPercent
 	t.mu.Lock()
 	obstacles := t.obstacles
 	t.mu.Unlock()
 	for i := range nodes {
 		n := &nodes[i]
 		n.Obstacle = obstacles[n.Node]
-		n.Behind = n.Behind && behind*behindPart <= len(nodes) && !helping[n.Node.Number()]
+		n.Behind = n.Behind && othersHaveRoom && !helping[n.Node.Number()]
 		n.SlowProcessor = n.Behind || n.BusyPercent > minBusyPercent && float64(n.BusyPercent) > busyFactor*float64(medianBusy) && !helping[n.Node.Number()]
 		n.SlowDisk = n.LogWait > max(wire.SlowLogWait, waitFactor*medianWait)
 		if medianBusy >= minComparedPercent {

@@ -55,6 +55,7 @@ type pace struct {
 	unreachable, lagging bool
 	changedAt            uint64 // the epoch at which the handicap last rose, or it was given a primary
 	forgiveFrom          uint64 // the end of a slow disk's probation
+	backups              int    // that could take its shards when that began
 	slowEpochs           uint64 // in which it was slow with nothing left to lead
 	lagEpochs            uint64 // in which it was behind even so, during this probation
 }
@@ -70,7 +71,7 @@ func (r *round) weighPaces() {
 		case n.Unreachable:
 			p.handicap = maxHandicap
 		case n.SlowDisk || n.Behind:
-			p.handicap, p.forgiveFrom = diskHandicap, epoch+r.epochsIn(diskProbation)
+			r.spare(h)
 		case n.SlowProcessor && (p.changedAt == 0 || epoch >= p.changedAt+reactionEpochs):
 			// So much of its work is to go that it has time to spare.
 			excess := (1 - float64(max(medianBusy, reliefPercent))/float64(n.BusyPercent)) * (h.weight + health.LeadCost*h.leads)
@@ -103,6 +104,15 @@ func (r *round) weighPaces() {
 	}
 }
 
+// spare has h give up all its primaries, for a probation.
+func (r *round) spare(h *host) {
+	p := &r.paces[h.ID.Number()]
+	if r.state.Epoch >= p.forgiveFrom {
+		p.backups = r.backupsOf(h)
+	}
+	p.handicap, p.forgiveFrom = diskHandicap, r.state.Epoch+r.epochsIn(diskProbation)
+}
+
 // backupsOf returns how many nodes back up the shards that h is to lead, or 1 if none does.
 func (r *round) backupsOf(h *host) int {
 	backups := map[wire.Peer]bool{}
@@ -116,13 +126,19 @@ func (r *round) backupsOf(h *host) int {
 	return max(1, len(backups))
 }
 
-// mayRelieve reports whether to may take s from a host that has a handicap. A new primary
-// has terms to make, so one that is nearly as busy, or leads much, would only be the next in trouble.
+// mayRelieve reports whether to may take s from a host that has a handicap. A new primary has terms to make and
+// pages to read, so one that is nearly as busy would only be the next in trouble. So would one that leads much,
+// however pressed the other is, unless it is one of so few that they must.
 func (r *round) mayRelieve(s *shard, to *host) bool {
 	from, p := &r.paces[s.Members[0].Number()], &r.paces[to.ID.Number()]
 	meanLeads := r.meanWeight / placement.Replicas
-	return from.handicap == 0 || r.state.Epoch < from.forgiveFrom ||
-		p.busyPercent <= easyPercent && to.leads+s.weight <= meanLeads*(1+maxGain)
+	switch {
+	case from.handicap == 0:
+		return true
+	case r.state.Epoch < from.forgiveFrom:
+		return to.leads <= meanLeads*(1+max(maxGain, 2/float64(from.backups)))
+	}
+	return p.busyPercent <= easyPercent && to.leads+s.weight <= meanLeads*(1+maxGain)
 }
 
 // relieveSlowNodes is spreadPrimaries for the nodes with a handicap. It moves far more
@@ -154,7 +170,7 @@ func (r *round) relieveLaggards() {
 	}
 	for _, from := range laggards {
 		p := &r.paces[from.ID.Number()]
-		p.handicap, p.forgiveFrom = diskHandicap, r.state.Epoch+r.epochsIn(diskProbation)
+		r.spare(from)
 		// Each replica that goes leaves more for the others, so only some go at a time.
 		room := from.replicas/laggingPart + 1
 		for _, number := range from.Holds {

@@ -258,3 +258,41 @@ func TestManyLaggingNodesCopyNothing(t *testing.T) {
 		t.Errorf("%d copies began", w.counts[ledger.AddLearner])
 	}
 }
+
+func TestTheSlowestQuarterIsRelievedWhileTheMedianHasRoom(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, paceNodes, paceShards)
+	w.run(2 * settleEpochs)
+	w.pace = func(p wire.Peer) wire.Pace {
+		busy := 0.6 * (float64(w.seats(p)) + health.LeadCost*float64(w.leads(p))) / (paceShards * (3 + health.LeadCost) / paceNodes)
+		if p <= paceNodes/4 {
+			busy *= 2
+		}
+		return wire.Pace{BusyPercent: uint8(100 * min(1, busy)), Behind: busy > 0.95}
+	}
+	w.run(10)
+	for range 200 {
+		w.run(1)
+		for p := wire.Peer(1); p <= paceNodes; p++ {
+			if w.pace(p).Behind {
+				t.Fatalf("at epoch %d %v is behind, and leads %d shards", w.Epoch, p, w.leads(p))
+			}
+		}
+	}
+	if moved, most := w.counts[ledger.Prefer], paceShards/2; moved > most {
+		t.Errorf("%d primaries started cold, want at most %d", moved, most)
+	}
+}
+
+// In a backfill some node is always the slowest, and each that is relieved makes another so.
+func TestNodesThatFallBehindInTurnPileNobodyWithPrimaries(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 272)
+	w.run(2 * settleEpochs)
+	w.pace = func(p wire.Peer) wire.Pace { return wire.Pace{BusyPercent: 85, Behind: uint64(p) == w.Epoch/8%8+1} }
+	for range 100 {
+		if w.run(1); w.census().mostLeads > 1.5 {
+			t.Fatalf("at epoch %d a node leads %.2f times the mean", w.Epoch, w.census().mostLeads)
+		}
+	}
+}
