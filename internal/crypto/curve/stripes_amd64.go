@@ -24,7 +24,7 @@ const (
 	// A sum of minWideTerms or more takes all the lanes of a group.
 	minWideTerms = 24
 	// maxStripedTerms is the longest sum for which stripes beat the fewer additions of buckets.
-	maxStripedTerms = 400
+	maxStripedTerms = maxColumnTerms
 	// runTerms bounds the memory of a call with many sums.
 	runTerms = 4096
 
@@ -137,7 +137,10 @@ func (s *striper) combSums(out []Point, sums []CombSum, done []bool) {
 	s.out, s.done, s.striping = out, done, &combStriping
 	s.compute(
 		func(i int) (*Point, []Scalar) { return &sums[i].Start, sums[i].Scalars },
-		func(i, term int) []Point { return sums[i].Combs[term][:] })
+		// To slice the comb would read it, for the sake of a check for nil.
+		func(i, term int) []Point {
+			return unsafe.Slice((*Point)(unsafe.Pointer(sums[i].Combs[term])), combTeeth)
+		})
 }
 
 // compute takes the caller's sums that suit, and runs them.

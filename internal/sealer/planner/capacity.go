@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -36,6 +37,8 @@ const (
 	lastingSlowness, lastingLag = time.Minute, 10 * time.Second
 	burdenStep                  = 0.3
 	maxBurden                   = 1 + tolerance
+	// Lagging nodes are relieved while they are at most one in laggingPart, each of that part of its replicas at a time.
+	laggingPart = 4
 	// Copies are dear, so it takes burdenTime to lose a burden of 1.
 	burdenTime = time.Hour
 	// A node makes the terms of at most reliefSlots slots a core in one epoch, for
@@ -47,13 +50,14 @@ const (
 type pace struct {
 	// handicap is how many mean nodes' primaries it is counted as leading beside its
 	// own, and burden the same for replicas.
-	handicap, burden float64
-	busyPercent      uint8
-	unreachable      bool
-	changedAt        uint64 // the epoch at which the handicap last rose, or it was given a primary
-	forgiveFrom      uint64 // the end of a slow disk's probation
-	slowEpochs       uint64 // in which it was slow with nothing left to lead
-	lagEpochs        uint64 // in which it was behind even so, during this probation
+	handicap, burden     float64
+	busyPercent          uint8
+	unreachable, lagging bool
+	changedAt            uint64 // the epoch at which the handicap last rose, or it was given a primary
+	forgiveFrom          uint64 // the end of a slow disk's probation
+	backups              int    // that could take its shards when that began
+	slowEpochs           uint64 // in which it was slow with nothing left to lead
+	lagEpochs            uint64 // in which it was behind even so, during this probation
 }
 
 // weighPaces updates the handicaps and burdens, and adds them to the hosts.
@@ -63,11 +67,11 @@ func (r *round) weighPaces() {
 	meanLeads, epoch := r.meanWeight/placement.Replicas, r.state.Epoch
 	for _, n := range nodes {
 		h, p := r.host(n.Node), &r.paces[n.Node.Number()]
-		switch p.busyPercent, p.unreachable = n.BusyPercent, n.Unreachable; {
+		switch p.busyPercent, p.unreachable, p.lagging = n.BusyPercent, n.Unreachable, n.Lagging; {
 		case n.Unreachable:
 			p.handicap = maxHandicap
 		case n.SlowDisk || n.Behind:
-			p.handicap, p.forgiveFrom = diskHandicap, epoch+r.epochsIn(diskProbation)
+			r.spare(h)
 		case n.SlowProcessor && (p.changedAt == 0 || epoch >= p.changedAt+reactionEpochs):
 			// So much of its work is to go that it has time to spare.
 			excess := (1 - float64(max(medianBusy, reliefPercent))/float64(n.BusyPercent)) * (h.weight + health.LeadCost*h.leads)
@@ -100,6 +104,15 @@ func (r *round) weighPaces() {
 	}
 }
 
+// spare has h give up all its primaries, for a probation.
+func (r *round) spare(h *host) {
+	p := &r.paces[h.ID.Number()]
+	if r.state.Epoch >= p.forgiveFrom {
+		p.backups = r.backupsOf(h)
+	}
+	p.handicap, p.forgiveFrom = diskHandicap, r.state.Epoch+r.epochsIn(diskProbation)
+}
+
 // backupsOf returns how many nodes back up the shards that h is to lead, or 1 if none does.
 func (r *round) backupsOf(h *host) int {
 	backups := map[wire.Peer]bool{}
@@ -113,13 +126,19 @@ func (r *round) backupsOf(h *host) int {
 	return max(1, len(backups))
 }
 
-// mayRelieve reports whether to may take s from a host that has a handicap. A new primary
-// has terms to make, so one that is nearly as busy, or leads much, would only be the next in trouble.
+// mayRelieve reports whether to may take s from a host that has a handicap. A new primary has terms to make and
+// pages to read, so one that is nearly as busy would only be the next in trouble. So would one that leads much,
+// however pressed the other is, unless it is one of so few that they must.
 func (r *round) mayRelieve(s *shard, to *host) bool {
 	from, p := &r.paces[s.Members[0].Number()], &r.paces[to.ID.Number()]
 	meanLeads := r.meanWeight / placement.Replicas
-	return from.handicap == 0 || r.state.Epoch < from.forgiveFrom ||
-		p.busyPercent <= easyPercent && to.leads+s.weight <= meanLeads*(1+maxGain)
+	switch {
+	case from.handicap == 0:
+		return true
+	case r.state.Epoch < from.forgiveFrom:
+		return to.leads <= meanLeads*(1+max(maxGain, 2/float64(from.backups)))
+	}
+	return p.busyPercent <= easyPercent && to.leads+s.weight <= meanLeads*(1+maxGain)
 }
 
 // relieveSlowNodes is spreadPrimaries for the nodes with a handicap. It moves far more
@@ -138,6 +157,34 @@ func (r *round) relieveSlowNodes() {
 		if to != nil && taken[to] < reliefSlots*uint64(max(1, to.cores)) && r.evensLeads(s, to) {
 			taken[to] += s.slots
 			r.prefer(s, to)
+		}
+	}
+}
+
+// relieveLaggards moves the replicas that a lagging node has lost to other nodes. Its burden rises by as much,
+// so they return only slowly. When many nodes lag, the load is too great, and copies would add to it.
+func (r *round) relieveLaggards() {
+	laggards := slices.DeleteFunc(slices.Clone(r.lightest), func(h *host) bool { return !r.paces[h.ID.Number()].lagging })
+	if len(laggards)*laggingPart > len(r.lightest) {
+		return
+	}
+	for _, from := range laggards {
+		p := &r.paces[from.ID.Number()]
+		r.spare(from)
+		// Each replica that goes leaves more for the others, so only some go at a time.
+		room := from.replicas/laggingPart + 1
+		for _, number := range from.Holds {
+			room -= oneIf(r.numbered[number].successors[from.ID] != 0)
+		}
+		for number := range inTurn(r, from.Holds) {
+			s := &r.numbered[number]
+			if room <= 0 || !slices.Contains(s.Members, from.ID) || r.health.Serves(from.ID, number) || r.health.Stalled(from.ID, number) || !r.movable(s) {
+				continue
+			}
+			if r.addLearner(s, from, r.recipient(s, from, func(to *host) bool { return r.keepsSites(s, from, to) && !r.busy(to, s) })) {
+				r.unseat(s)
+				p.burden, room = min(max(p.burden, tolerance)+s.weight/r.meanWeight, maxBurden), room-1
+			}
 		}
 	}
 }

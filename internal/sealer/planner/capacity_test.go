@@ -224,3 +224,75 @@ func TestNearThePeakANodeThatIsBehindIsRelieved(t *testing.T) {
 		t.Error("it is still behind, and keeps all its replicas")
 	}
 }
+
+// laggingWorld has so many nodes that can each keep only half their first replicas current.
+func laggingWorld(t *testing.T, laggards wire.Peer) (w *world, lag func()) {
+	t.Parallel()
+	w = newWorld(t, 8, 64)
+	w.run(2 * settleEpochs)
+	lags := func(p wire.Peer) bool { return p <= laggards && w.seats(p) > 12 }
+	w.pace = func(p wire.Peer) wire.Pace { return wire.Pace{Lagging: lags(p)} }
+	return w, func() {
+		for p := range laggards + 1 {
+			if lags(p) {
+				w.copying[p] = w.Node(p).Holds
+			}
+		}
+	}
+}
+
+func TestALaggingNodeKeepsWhatItCanCarry(t *testing.T) {
+	w, lag := laggingWorld(t, 1)
+	if w.run(30, lag); w.seats(1) > 12 || w.seats(1) < 6 {
+		t.Errorf("it holds %d replicas, and can carry 12", w.seats(1))
+	}
+	copies := w.counts[ledger.AddLearner]
+	if w.run(300, lag); w.counts[ledger.AddLearner] > copies {
+		t.Errorf("within ten minutes %d more copies began", w.counts[ledger.AddLearner]-copies)
+	}
+}
+
+func TestManyLaggingNodesCopyNothing(t *testing.T) {
+	w, lag := laggingWorld(t, 3)
+	if w.run(10, lag); w.counts[ledger.AddLearner] > 0 {
+		t.Errorf("%d copies began", w.counts[ledger.AddLearner])
+	}
+}
+
+func TestTheSlowestQuarterIsRelievedWhileTheMedianHasRoom(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, paceNodes, paceShards)
+	w.run(2 * settleEpochs)
+	w.pace = func(p wire.Peer) wire.Pace {
+		busy := 0.6 * (float64(w.seats(p)) + health.LeadCost*float64(w.leads(p))) / (paceShards * (3 + health.LeadCost) / paceNodes)
+		if p <= paceNodes/4 {
+			busy *= 2
+		}
+		return wire.Pace{BusyPercent: uint8(100 * min(1, busy)), Behind: busy > 0.95}
+	}
+	w.run(10)
+	for range 200 {
+		w.run(1)
+		for p := wire.Peer(1); p <= paceNodes; p++ {
+			if w.pace(p).Behind {
+				t.Fatalf("at epoch %d %v is behind, and leads %d shards", w.Epoch, p, w.leads(p))
+			}
+		}
+	}
+	if moved, most := w.counts[ledger.Prefer], paceShards/2; moved > most {
+		t.Errorf("%d primaries started cold, want at most %d", moved, most)
+	}
+}
+
+// In a backfill some node is always the slowest, and each that is relieved makes another so.
+func TestNodesThatFallBehindInTurnPileNobodyWithPrimaries(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 272)
+	w.run(2 * settleEpochs)
+	w.pace = func(p wire.Peer) wire.Pace { return wire.Pace{BusyPercent: 85, Behind: uint64(p) == w.Epoch/8%8+1} }
+	for range 100 {
+		if w.run(1); w.census().mostLeads > 1.5 {
+			t.Fatalf("at epoch %d a node leads %.2f times the mean", w.Epoch, w.census().mostLeads)
+		}
+	}
+}
