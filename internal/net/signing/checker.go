@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"hash/maphash"
+	"sync"
 	"time"
 
 	"filippo.io/edwards25519"
@@ -49,7 +50,7 @@ type Checker struct {
 	registry   wire.Hash
 	seed       maphash.Seed
 	publishers cache[uint64, *Publisher]
-	roots      cache[signedRoot, struct{}]
+	roots      cache[uint64, *signedRoot] // by their nameOf
 }
 
 // A signedRoot is all that the test of a group's signature depends on. It includes
@@ -74,9 +75,13 @@ func NewChecker(authority []byte) (*Checker, error) {
 
 // Publisher returns who s names, or nil if the authority has not certified it.
 func (c *Checker) Publisher(s *wire.Signer) *Publisher {
-	name := maphash.Bytes(c.seed, s.Certificate) + maphash.Bytes(c.seed, s.Voucher)
+	// Each ends in a signature, which tells it from the others.
+	const tellingBytes = 16
+	name := maphash.Bytes(c.seed, s.Certificate[max(0, len(s.Certificate)-tellingBytes):]) +
+		maphash.Bytes(c.seed, s.Voucher[max(0, len(s.Voucher)-tellingBytes):])
 	p, ok := c.publishers.get(name)
-	if ok && p.signer.Key == s.Key && bytes.Equal(p.signer.Certificate, s.Certificate) && bytes.Equal(p.signer.Voucher, s.Voucher) {
+	if ok && (s == &p.signer ||
+		p.signer.Key == s.Key && bytes.Equal(p.signer.Certificate, s.Certificate) && bytes.Equal(p.signer.Voucher, s.Voucher)) {
 		return p
 	}
 	if p = c.certify(s); p != nil {
@@ -134,46 +139,54 @@ func (c *Checker) CheckTxns(parts []*wire.Txn) []*Publisher {
 	return checkLeaves(c, parts, func(p *Publisher, t *wire.Txn) bool { return p.Signs() && p.MayCommit(t) })
 }
 
-func checkLeaves[L wire.Leaf](c *Checker, writes []L, allowed func(*Publisher, L) bool) []*Publisher {
-	roots, checks := climb(writes), make([]*groupCheck, len(writes))
-	byGroup := map[*wire.Group]*groupCheck{}
-	byRoot := map[signedRoot]*groupCheck{}
-	var equations []*equation
-	for i, w := range writes {
-		proof := w.LeafProof()
-		g := proof.Group
-		if !wellFormed(proof) {
-			checks[i] = new(groupCheck)
-			continue
-		}
-		if known := byGroup[g]; known != nil && known.root == roots[i] {
-			checks[i] = known
-			continue
-		}
-		p := c.Publisher(g.Signer)
-		if p == nil {
-			checks[i] = &groupCheck{signedRoot: signedRoot{root: roots[i]}}
-			byGroup[g] = checks[i]
-			continue
-		}
-		signed := signedRoot{*g, roots[i]}
-		signed.group.Signer = &p.signer
-		if byRoot[signed] == nil {
-			byRoot[signed] = c.begin(signed, p)
-			if e := byRoot[signed].equation; e != nil {
-				equations = append(equations, e)
-			}
-		}
-		checks[i], byGroup[g] = byRoot[signed], byRoot[signed]
+// A checking is the state of one call of checkLeaves.
+type checking struct {
+	*Checker
+	byName    map[uint64]*groupCheck
+	bySigner  map[*wire.Signer]*Publisher
+	equations []*equation
+}
+
+var checkings = sync.Pool{New: func() any {
+	return &checking{byName: map[uint64]*groupCheck{}, bySigner: map[*wire.Signer]*Publisher{}}
+}}
+
+// keptChecks is the size up to which a checking's maps are quick to clear.
+const keptChecks = 256
+
+func (c *checking) release() {
+	if max(len(c.byName), len(c.bySigner)) <= keptChecks {
+		clear(c.byName)
+		clear(c.bySigner)
+		c.Checker, c.equations = nil, nil
+		checkings.Put(c)
 	}
-	solve(equations)
+}
+
+func checkLeaves[L wire.Leaf](checker *Checker, writes []L, allowed func(*Publisher, L) bool) []*Publisher {
+	c := checkings.Get().(*checking)
+	defer c.release()
+	c.Checker = checker
+	roots, checks := climb(writes), make([]*groupCheck, len(writes))
+	for i, w := range writes {
+		switch proof := w.LeafProof(); {
+		case !wellFormed(proof):
+		case i > 0 && checks[i-1] != nil && proof.Group == writes[i-1].LeafProof().Group && roots[i] == roots[i-1]:
+			checks[i] = checks[i-1]
+		default:
+			checks[i] = c.checkOf(proof.Group, roots[i])
+		}
+	}
+	solve(c.equations)
 
 	publishers := make([]*Publisher, len(writes))
 	for i, check := range checks {
+		if check == nil {
+			continue
+		}
 		if e := check.equation; e != nil {
-			// A group of one write is not seen again.
-			if check.good, check.equation = e.holds, nil; check.good && check.group.Depth > 0 {
-				c.roots.put(check.signedRoot, struct{}{})
+			if check.good, check.equation = e.holds, nil; check.good && check.mayRecur() {
+				c.roots.put(c.nameOf(&check.signedRoot), new(check.signedRoot))
 			}
 		}
 		if check.good && allowed(check.publisher, writes[i]) {
@@ -183,16 +196,42 @@ func checkLeaves[L wire.Leaf](c *Checker, writes []L, allowed func(*Publisher, L
 	return publishers
 }
 
-// begin settles a check if it can, and otherwise sets up its equation.
-func (c *Checker) begin(signed signedRoot, p *Publisher) *groupCheck {
-	check := &groupCheck{signedRoot: signed, publisher: p}
-	if _, known := c.roots.get(signed); known || p.key == nil {
-		check.good = true
+// nameOf returns a short name for s, which another may have too.
+func (c *Checker) nameOf(s *signedRoot) uint64 {
+	return maphash.Bytes(c.seed, s.group.Signature[:]) + maphash.Bytes(c.seed, s.root[:])
+}
+
+// mayRecur is false for a group of one write, which is not seen again.
+func (s *signedRoot) mayRecur() bool { return s.group.Depth > 0 }
+
+// checkOf returns the check of a group's signature on a root, or nil if its signer is no publisher.
+// It settles a new one if it can, and otherwise sets up its equation.
+func (c *checking) checkOf(g *wire.Group, root treeHash) *groupCheck {
+	p, met := c.bySigner[g.Signer]
+	if !met {
+		p = c.Publisher(g.Signer)
+		c.bySigner[g.Signer] = p
+	}
+	if p == nil {
+		return nil
+	}
+	signed := signedRoot{*g, root}
+	signed.group.Signer = &p.signer
+	name := c.nameOf(&signed)
+	if check := c.byName[name]; check != nil && check.signedRoot == signed {
+		return check
+	}
+	check := &groupCheck{signedRoot: signed, publisher: p, good: p.key == nil}
+	if c.byName[name] = check; !check.good && signed.mayRecur() {
+		known, ok := c.roots.get(name)
+		check.good = ok && *known == signed
+	}
+	if check.good {
 		return check
 	}
 	var room [128]byte
-	if e := new(equation); e.set(p, appendGroupMessage(room[:0], &c.registry, &signed.group, &signed.root), &signed.group.Signature) {
-		check.equation = e
+	if e := new(equation); e.set(p, appendGroupMessage(room[:0], &c.registry, g, &root), &g.Signature) {
+		check.equation, c.equations = e, append(c.equations, e)
 	}
 	return check
 }
