@@ -366,7 +366,7 @@ sabotage "the check that two signed paths have met" 'FAIL' \
 judges=(./internal/format/wire -run NoPath)
 
 sabotage "the bound on a proof's path" 'want malformed' \
-	internal/format/wire/signed.go 'len(p.Path) > MaxGroupDepth*GroupHashBytes' 'false'
+	internal/format/wire/signed.go 'len(p.Path) > maxPathBytes' 'false'
 
 guard "the bound on a raft message's term" internal/sealer/consensus TestNoRaftMessage \
 	internal/sealer/consensus/messages.go 'const maxCount = math.MaxInt64' 'const maxCount = math.MaxUint64'

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -140,17 +141,22 @@ func (c *signatures) start() {
 		for i := range arrivals {
 			c.bytes -= int64(len(arrivals[i].Raw))
 			c.checked(&arrivals[i])
-			clear(arrivals[i].Proofs) // A backup passes none on.
+			clear(arrivals[i].Proofs.Runs) // A backup passes none on.
 		}
 		c.soon()
 	})
 }
 
+var pathRooms = sync.Pool{New: func() any { return new([]byte) }}
+
 // check runs in a job. A batch whose proofs are false or missing is still
 // kept, since it needs none if it turns out to be sealed already.
 //
-// A batch keeps no proof, since that would keep the whole message alive.
+// A batch keeps no proof, since the paths are in memory that the next check uses again.
 func (c *signatures) check(arrivals []arrival) {
+	paths := pathRooms.Get().(*[]byte)
+	defer pathRooms.Put(paths)
+	*paths = (*paths)[:0]
 	var writes []*wire.Write
 	var parts []*wire.Txn
 	var decoded, proven []*replica.Batch
@@ -162,12 +168,14 @@ func (c *signatures) check(arrivals []arrival) {
 		decoded = append(decoded, a.batch)
 		// An honest primary leaves them out once it knows the batch to be sealed, which this
 		// node may not know yet. So their lack keeps a batch from being attested, and is no fault.
-		if a.batch.Evidence.Checked = len(a.Proofs) == a.batch.Requests(); !a.batch.Evidence.Checked {
+		body := &a.batch.Body
+		if a.batch.Evidence.Checked = a.Proofs.Unpack(paths, a.batch.Requests(), body.Proof); !a.batch.Evidence.Checked {
+			for i := range a.batch.Requests() {
+				*body.Proof(i) = wire.WriteProof{}
+			}
 			continue
 		}
-		body := &a.batch.Body
-		writes = appendProven(writes, body.Writes(), a.Proofs)
-		parts = appendProven(parts, body.Parts(), a.Proofs[len(body.Writes()):])
+		writes, parts = appendLeaves(writes, body.Writes()), appendLeaves(parts, body.Parts())
 		proven = append(proven, a.batch)
 	}
 	replica.Hash(decoded)
@@ -189,11 +197,10 @@ func (c *signatures) check(arrivals []arrival) {
 	}
 }
 
-// appendProven gives each of a batch's writes or parts its proof, and appends it to leaves.
-func appendProven[T any, L leaf[T]](leaves []L, of []T, proofs []wire.WriteProof) []L {
+func appendLeaves[T any](leaves []*T, of []T) []*T {
+	leaves = slices.Grow(leaves, len(of))
 	for i := range of {
-		l := L(&of[i])
-		*l.LeafProof(), leaves = proofs[i], append(leaves, l)
+		leaves = append(leaves, &of[i])
 	}
 	return leaves
 }

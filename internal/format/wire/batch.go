@@ -64,6 +64,15 @@ func (b *Batch) Parts() []Txn {
 	return nil
 }
 
+// Proof returns where the proof of write i is kept. Parts are numbered on after the writes.
+func (b *Batch) Proof(i int) *WriteProof {
+	r := b.Action.(*Requests)
+	if i < len(r.Writes) {
+		return &r.Writes[i].Proof
+	}
+	return &r.Parts[i-len(r.Writes)].Proof
+}
+
 // Commit returns the batch's action if that is a commit, and otherwise nil.
 func (b *Batch) Commit() *Commit {
 	commit, _ := b.Action.(*Commit)

@@ -96,7 +96,7 @@ func (p *Pulse) Walk(c *codec.C) {
 // none if its sender read it from a WAL, or if its receiver is a mirror.
 type ProvenBatch struct {
 	Raw     []byte
-	Proofs  []WriteProof
+	Proofs  PackedProofs
 	Promise Promise
 }
 
@@ -118,7 +118,7 @@ func (r *Replicate) Walk(c *codec.C) {
 	codec.Each(c, &r.Batches, func(c *codec.C, b *ProvenBatch) {
 		c.Bytes(&b.Raw)
 		codec.Uint(c, &b.Promise)
-		codec.Each(c, &b.Proofs, proofs.Walk)
+		proofs.WalkPacked(c, &b.Proofs)
 	})
 	codec.List(c, &r.Resends)
 	codec.List(c, &r.Refunds)

@@ -12,6 +12,8 @@ const (
 	MaxGroupDepth = 12
 	// GroupHashBytes is the length of a hash in a group's tree.
 	GroupHashBytes = 16
+
+	maxPathBytes = MaxGroupDepth * GroupHashBytes
 )
 
 // A Signer is a publisher's certificate, and the key that signs its writes.
@@ -72,8 +74,18 @@ type ProofCodec struct {
 
 // Walk walks the message's next proof.
 func (pc *ProofCodec) Walk(c *codec.C, p *WriteProof) {
-	if pc.groups.walk(c, &p.Group) {
-		g := p.Group
+	pc.walkGroup(c, &p.Group)
+	codec.Uint(c, &p.Index)
+	// A few bytes repeat a whole path, so without a bound a small message could fill megabytes.
+	if c.BytesAfter(&p.Path, pc.path); c.Decoding() && len(p.Path) > maxPathBytes {
+		c.Fail("a path is longer than any group is deep")
+	}
+	pc.path = p.Path
+}
+
+func (pc *ProofCodec) walkGroup(c *codec.C, group **Group) {
+	if pc.groups.walk(c, group) {
+		g := *group
 		if pc.signers.walk(c, &g.Signer) {
 			g.Signer.Walk(c)
 		}
@@ -81,12 +93,6 @@ func (pc *ProofCodec) Walk(c *codec.C, p *WriteProof) {
 		codec.Uint(c, &g.Depth)
 		c.Fixed(g.Signature[:])
 	}
-	codec.Uint(c, &p.Index)
-	// A few bytes repeat a whole path, so without a bound a small message could fill megabytes.
-	if c.BytesAfter(&p.Path, pc.path); c.Decoding() && len(p.Path) > MaxGroupDepth*GroupHashBytes {
-		c.Fail("a path is longer than any group is deep")
-	}
-	pc.path = p.Path
 }
 
 // shared numbers the values that a message refers to, in order of first use.

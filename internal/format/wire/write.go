@@ -5,8 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -43,17 +45,18 @@ const (
 
 // A Write puts or deletes one record.
 type Write struct {
-	ID        RequestID
 	Key       []byte
 	Value     []byte
-	ValueHash Hash // only with IfValueHash
+	ID        RequestID
 	Delete    bool
 	Condition Condition
 
-	// These are what Hash last computed.
+	// These are what Hash last computed. Most stages need only those from ID to the digest, which lie together.
 	hashed           bool
-	valueSum, digest Hash
+	keyHash          uint32
+	digest, valueSum Hash
 
+	ValueHash Hash // only with IfValueHash
 	// Proof shows who made the write. It travels beside the write, and is not stored.
 	Proof WriteProof
 }
@@ -74,7 +77,19 @@ func (w *Write) Walk(c *codec.C) {
 // is computed once on a node. Call it again after any change to the write.
 func (w *Write) Hash() {
 	w.valueSum = sha256.Sum256(w.Value)
-	w.digest, w.hashed = w.digestWith(&w.valueSum), true
+	w.digest, w.keyHash, w.hashed = w.digestWith(&w.valueSum), hashKey(w.Key), true
+}
+
+var keySeed = maphash.MakeSeed()
+
+func hashKey(key []byte) uint32 { return uint32(maphash.Bytes(keySeed, key)) }
+
+// KeyHash returns a hash of the key for tables in this process.
+func (w *Write) KeyHash() uint32 {
+	if w.hashed {
+		return w.keyHash
+	}
+	return hashKey(w.Key)
 }
 
 // ValueSum returns the SHA-256 of the write's own value.
@@ -135,7 +150,7 @@ func HashWrites(writes []*Write) {
 		in := room.digested[:0]
 		for i, w := range some {
 			start := len(in)
-			in, w.hashed = w.appendDigested(in, &w.valueSum), true
+			in, w.keyHash, w.hashed = w.appendDigested(in, &w.valueSum), hashKey(w.Key), true
 			messages[i] = page.Message{Data: in[start:], Sum: (*[sha256.Size]byte)(&w.digest)}
 		}
 		page.SumAll(messages)
@@ -153,6 +168,14 @@ func PrefetchWrites(writes []Write) {
 	}
 	for i := range writes {
 		prefetch.Slice(writes[i].Key)
+	}
+}
+
+// PrefetchHashes is PrefetchWrites for a stage that needs only their ids, key hashes and fingerprints.
+func PrefetchHashes(writes []Write) {
+	const spanBytes = unsafe.Offsetof(Write{}.digest) + unsafe.Sizeof(Fingerprint{}) - unsafe.Offsetof(Write{}.ID)
+	for i := range min(len(writes), maxPrefetchedWrites) {
+		prefetch.Value((*[spanBytes]byte)(unsafe.Pointer(&writes[i].ID)))
 	}
 }
 
@@ -186,6 +209,9 @@ type Fingerprint [16]byte
 
 // Fingerprint returns w's fingerprint.
 func (w *Write) Fingerprint() Fingerprint {
+	if w.hashed {
+		return Fingerprint(w.digest[:])
+	}
 	digest := w.Digest()
 	return Fingerprint(digest[:])
 }

@@ -43,7 +43,7 @@ type Batch struct {
 // so a batch from the WAL has none until the primary sends it again.
 type Evidence struct {
 	// Proofs has one for each write and then each part, on the primary, which sends them to the backups.
-	Proofs     []wire.WriteProof
+	Proofs     wire.PackedProofs
 	ProofBytes int
 	// Checked says that a backup has followed the proofs, and Fault what it found wrong.
 	Checked bool

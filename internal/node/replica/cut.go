@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"hash/maphash"
 	"math/bits"
 	"slices"
 	"unsafe"
@@ -73,7 +72,7 @@ func (es entries) find(id wire.Fingerprint) *idEntry {
 func sorted(es []idEntry) entries {
 	shift := 64 - bits.Len(uint(len(es)))
 	bucket := func(e *idEntry) uint64 { return binary.LittleEndian.Uint64(e.id[:]) >> shift }
-	var room [128]uint32
+	var room [257]uint32
 	ends := append(room[:0], make([]uint32, 1<<(64-shift)+1)...)
 	for i := range es {
 		ends[bucket(&es[i])+1]++
@@ -89,7 +88,11 @@ func sorted(es []idEntry) entries {
 	}
 	start := uint32(0)
 	for _, end := range ends {
-		if end-start > 1 {
+		if end-start == 2 {
+			if compareID(out[start], out[start+1].id) > 0 {
+				out[start], out[start+1] = out[start+1], out[start]
+			}
+		} else if end-start > 2 {
 			slices.SortFunc(out[start:end], func(a, b idEntry) int { return compareID(a, b.id) })
 		}
 		start = end
@@ -154,8 +157,8 @@ func (r *Replica) draftOf(n int) *draft {
 // add takes the next batch. Of the applied writes to a key, only the last is Sealed.
 func (d *draft) add(b *Batch) {
 	writes := b.Body.Writes()
-	wire.PrefetchWrites(writes)
-	var room [64]idEntry
+	wire.PrefetchHashes(writes)
+	var room [256]idEntry
 	fresh := append(room[:0], make([]idEntry, len(writes))...)
 	var superseded []wire.Fingerprint
 	d.lastTo.reserve(len(d.entries) + len(fresh))
@@ -200,8 +203,6 @@ type lastWrite struct {
 	write   *wire.Write
 }
 
-var keySeed = maphash.MakeSeed()
-
 // reserve makes room for n keys in all.
 func (t *lastWrites) reserve(n int) {
 	if old := *t; len(old) < n+n/2+1 {
@@ -225,7 +226,7 @@ func (t lastWrites) slot(of lastWrite) *lastWrite {
 
 // swap makes w the last write to its key, and returns the one before, or nil.
 func (t lastWrites) swap(w *wire.Write) (earlier *wire.Write) {
-	next := lastWrite{maphash.Bytes(keySeed, w.Key), w}
+	next := lastWrite{uint64(w.KeyHash()), w}
 	s := t.slot(next)
 	earlier, *s = s.write, next
 	return earlier

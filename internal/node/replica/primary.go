@@ -199,14 +199,7 @@ func (r *Replica) extend(b *Batch, size int) *Batch {
 	head, body := r.Head(), &b.Body
 	body.Shard, body.Generation, body.Seq, body.Previous = r.Shard(), r.state.Generation, head.Seq+1, head.Hash
 	body.Judged, b.vetted = r.epoch, true
-	writes, parts := body.Writes(), body.Parts()
-	b.Evidence.Proofs = make([]wire.WriteProof, b.Requests())
-	for i := range writes {
-		b.Evidence.Proofs[i] = writes[i].Proof
-	}
-	for i := range parts {
-		b.Evidence.Proofs[len(writes)+i] = parts[i].Proof
-	}
+	b.Evidence.Proofs = wire.PackFunc(b.Requests(), body.Proof)
 	b.Raw = codec.Append(make([]byte, 0, size+batchHeaderBytes), body)
 	b.Position = wire.Position{Seq: body.Seq, Hash: sha256.Sum256(b.Raw)}
 	r.led = body.Generation
@@ -230,7 +223,7 @@ func (r *Replica) release(b *Batch, dead bool) {
 func (r *Replica) answer(b *Batch, f func(waiter)) {
 	waiters := b.waiters
 	if len(waiters) > 0 {
-		wire.PrefetchWrites(b.Body.Writes())
+		wire.PrefetchHashes(b.Body.Writes())
 	}
 	b.waiters = nil
 	// Each of its writes is pending once, so these are all.

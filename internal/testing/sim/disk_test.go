@@ -150,10 +150,10 @@ func TestForgedStoreIsRepairedBeforeItAttestsOrLeads(t *testing.T) {
 func (c *cluster) afterCheck(p *process, f func(raw []byte)) {
 	var waiting []func() bool
 	c.Received = func(by *sim.Process, m wire.Message) {
-		if r, ok := m.(*wire.Replicate); ok && by.ID == p.ID && len(r.Batches) > 0 && len(r.Batches[0].Proofs) > 0 {
+		if r, ok := m.(*wire.Replicate); ok && by.ID == p.ID && len(r.Batches) > 0 && len(r.Batches[0].Proofs.Runs) > 0 {
 			b := r.Batches[0]
 			waiting = append(waiting, func() bool {
-				checked := b.Proofs[0].Group == nil
+				checked := b.Proofs.Runs[0].Group == nil
 				if checked {
 					f(b.Raw)
 				}

@@ -12,7 +12,7 @@ func TestABatchWithoutProofsWaitsForThemAndBlamesNobody(t *testing.T) {
 	c.onSend = func(_, _ wire.Peer, m wire.Message) {
 		if r, ok := m.(*wire.Replicate); ok {
 			for i := range r.Batches {
-				r.Batches[i].Proofs = nil
+				r.Batches[i].Proofs = wire.PackedProofs{}
 			}
 		}
 	}

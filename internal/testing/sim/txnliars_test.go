@@ -66,7 +66,7 @@ func (c *cluster) sendForged(s *ledger.Shard, head wire.Position, action wire.Ac
 	})
 	for _, id := range s.Members {
 		if id != s.Primary {
-			c.Send(s.Primary, id, &wire.Replicate{Epoch: c.epoch(), Batches: []wire.ProvenBatch{{Raw: raw, Proofs: proofs}}})
+			c.Send(s.Primary, id, &wire.Replicate{Epoch: c.epoch(), Batches: []wire.ProvenBatch{{Raw: raw, Proofs: wire.Pack(proofs)}}})
 		}
 	}
 	return c.batches[sha256.Sum256(raw)]
