@@ -28,8 +28,8 @@ type Asides struct {
 	own *store.Store
 	now func() time.Duration
 
-	// mu guards the rest, and what the folders know of their stores. It is never held while a file is changed.
-	mu      sync.Mutex
+	// mu guards the rest, and what the folders know of their stores. To open or close one may write its spills.
+	mu      sync.Locker
 	folders []*folder // oldest first
 	// refilled has the batch to which Refill has brought each shard.
 	refilled map[uint32]uint64
@@ -58,7 +58,7 @@ type opened struct {
 
 // NewAsides returns the sources that own has. It opens none of them.
 func NewAsides(own *store.Store, now func() time.Duration) *Asides {
-	a := &Asides{own: own, now: now, refilled: map[uint32]uint64{}}
+	a := &Asides{own: own, now: now, mu: own.NewLock(), refilled: map[uint32]uint64{}}
 	for _, aside := range own.Asides() {
 		a.folders = append(a.folders, &folder{Aside: aside, thinned: map[uint32]bool{}})
 	}

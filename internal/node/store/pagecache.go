@@ -23,6 +23,7 @@ type pageCache struct {
 	favouredBytes atomic.Int64
 	arena         *arena.Arena
 	compacting    sync.Mutex
+	aheadBytes    atomic.Int64 // that may yet be read ahead
 	// history is what makes older versions cheap to read: the cached pages' pasts, and
 	// the steps that histories keep.
 	history           meter
@@ -57,6 +58,8 @@ type shardCache struct {
 	number uint32
 	rank   atomic.Int32 // changed under mu
 	demand
+	// aheadFrom is the next page to read ahead, or -1.
+	aheadFrom atomic.Int64
 	// applying is held throughout an Apply. Only its holder changes the bytes of
 	// cached pages, under mu, so it alone may read them without.
 	applying sync.Mutex
@@ -293,8 +296,7 @@ func (b *shardCache) remove(unwanted func(slot uint32, p *cachedPage) bool) {
 
 // empty lets go of everything.
 func (b *shardCache) empty() {
-	b.records.Store(0)
-	b.pageCount.Store(0)
+	b.aheadFrom.Store(0)
 	b.remove(func(uint32, *cachedPage) bool { return true })
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -166,7 +166,10 @@ func (s *Store) Drop(shard uint32) error {
 		err = nil
 	}
 	gone.set.Drop()
-	s.cache.shard(shard).empty()
+	b := s.cache.shard(shard)
+	b.empty()
+	b.records.Store(0)
+	b.pageCount.Store(0)
 	if err = errors.Join(err, s.dir.Sweep()); err != nil {
 		return fmt.Errorf("store: dropping shard %d: %w", shard, err)
 	}

@@ -10,8 +10,6 @@ import (
 
 // This file decides whose pages stay in memory. A primary needs a page for every write and every proof, and
 // a backup hardly any. So a node that has the memory for a third of its heads need not read one.
-//
-// Nothing is read ahead. A new primary reads each page once, when a write or a proof first needs it.
 
 // A rank says how soon a shard's cached pages give way.
 type rank int32
@@ -39,10 +37,11 @@ type demand struct {
 const (
 	// Reads beyond mostCountedReads leave the count alone, so that readers do not contend for it.
 	mostCountedReads = 1 << 15
-	// A backup is not favoured for fewer than leastFavouredReads in an epoch.
-	leastFavouredReads = 64
-	// The means follow about meanEpochs.
-	meanEpochs = 4
+	// A backup is not favoured for fewer than leastFavouredReads from one Lead to the next.
+	leastFavouredReads = 16
+	// The means follow about the last meanCalls.
+	meanCalls     = 16
+	usualKeyBytes = 32
 )
 
 // headBytes returns about what the shard's pages would take in the cache.
@@ -52,7 +51,6 @@ func (d *demand) headBytes() int64 {
 
 // noteChanges is told of each committed step.
 func (d *demand) noteChanges(v *Version, deltas []*delta) {
-	const usualKeyBytes = 32
 	var count, sizeBytes int64
 	for _, delta := range deltas {
 		for i := range delta.changes {
@@ -69,15 +67,26 @@ func (d *demand) noteChanges(v *Version, deltas []*delta) {
 	}
 }
 
-// Lead tells the store, once an epoch and from one goroutine, which shards the node leads. It never waits for the disk.
+// guessDemand ranks the shards that Open has found, so that their loads cache no more than fits.
+func (s *Store) guessDemand() {
+	for _, shard := range s.Shards() {
+		b := s.cache.shard(shard)
+		b.entryBytes.Store(rows.EntryBytes + usualKeyBytes)
+		b.records.Store(s.shards[shard].set.HeadBytes() / b.entryBytes.Load())
+	}
+	s.Lead(func(uint32) bool { return false })
+}
+
+// Lead tells the store, a few times a second and from one goroutine, which shards the node leads.
+// It never waits for the disk.
 func (s *Store) Lead(leads func(shard uint32) bool) {
 	c := &s.cache
 	var led, others []*shardCache
 	var ledBytes int64
 	var ledUses float64
 	for _, b := range c.all() {
-		b.meanReads += (float64(b.reads.Swap(0)) - b.meanReads) / meanEpochs
-		b.meanWrites += (float64(b.writes.Swap(0)) - b.meanWrites) / meanEpochs
+		b.meanReads += (float64(b.reads.Swap(0)) - b.meanReads) / meanCalls
+		b.meanWrites += (float64(b.writes.Swap(0)) - b.meanWrites) / meanCalls
 		if leads(b.number) {
 			led, ledBytes, ledUses = append(led, b), ledBytes+b.headBytes(), ledUses+b.meanReads+b.meanWrites
 		} else {
@@ -94,6 +103,7 @@ func (s *Store) Lead(leads func(shard uint32) bool) {
 		return busy
 	})
 	c.favouredBytes.Store(wantedBytes)
+	defer c.aheadBytes.Store(min(c.aheadBytes.Load()+aheadBytes, mostAheadBytes))
 	for _, b := range led {
 		s.setRank(b, favoured)
 	}
@@ -124,6 +134,7 @@ func (s *Store) setRank(b *shardCache, r rank) {
 		s.cache.byRank[b.ranked()].add(-b.sizeBytes)
 		s.cache.byRank[r].add(b.sizeBytes)
 		b.rank.Store(int32(r))
+		b.aheadFrom.Store(0)
 		b.mu.Unlock()
 	}
 	var set *rows.Set

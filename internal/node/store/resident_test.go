@@ -70,6 +70,24 @@ func TestTheHeadsOfLedShardsStayInMemory(t *testing.T) {
 	}
 }
 
+func TestAStartCachesNoShardThatDoesNotFitAndANewPrimaryReadsAhead(t *testing.T) {
+	d := newDenseStore(t)
+	s := openStore(t, d.asideDir.fs, d.asideDir.options)
+	for shard := range uint32(6) {
+		_, _, err := s.Load(shard)
+		check(t, err)
+	}
+	b := s.cache.shard(5)
+	if tidy(t, s); b.count > 0 {
+		t.Errorf("the start cached %d pages of the last shard", b.count)
+	}
+	s.Lead(func(shard uint32) bool { return shard == 5 })
+	s.Squeeze(-1<<30, 0)
+	if tidy(t, s); b.count != d.versions[5].SlotsUsed() {
+		t.Errorf("it has %d of the %d pages that it leads", b.count, d.versions[5].SlotsUsed())
+	}
+}
+
 func TestABackupThatIsReadKeepsWhatItServes(t *testing.T) {
 	d := newDenseStore(t)
 	d.epochs(8, 0, 5, 0)

@@ -95,7 +95,7 @@ func BenchmarkFolds(b *testing.B) {
 		Needs: func(SetID) Needs {
 			floor := seq - min(seq, *benchWindow)
 			return Needs{Ranges: []Need{{First: floor, Last: MaxSeq}}, Floor: floor, FenceAfter: func(key []byte) []byte {
-				if next := (PrefixOf(key)/pageKeys + 1) * pageKeys; next > PrefixOf(key) {
+				if next := (PrefixOf(key)/pageKeys + 1) * pageKeys; next > PrefixOf(key) && (!*benchAscending || next < 3*uint64(each)) {
 					return binary.BigEndian.AppendUint64(nil, next)
 				}
 				return nil

@@ -106,6 +106,15 @@ func (db *DB) noteOffsets(t *table, i int, head Row, trailerBytes int, allHeadBy
 	db.indexBytes.Add(o.memoryBytes() - before)
 }
 
+// trimOffsets frees the spare room in the offsets of a table that has just been written.
+func (db *DB) trimOffsets(t *table) {
+	if o := t.offsets.Load(); o != nil {
+		before := o.memoryBytes()
+		o.words, o.spans = slices.Clone(o.words), slices.Clone(o.spans)
+		db.indexBytes.Add(o.memoryBytes() - before)
+	}
+}
+
 func (t *table) headBytes() (sizeBytes int64) {
 	for i := range t.blocks {
 		sizeBytes += int64(t.blocks[i].headBytes)

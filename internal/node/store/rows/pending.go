@@ -29,7 +29,7 @@ type pending struct {
 	garbageBytes int64
 	// oldest and newest bound where the rows lie in the log.
 	oldest, newest seglog.Position
-	minSeq         uint64
+	minSeq, maxSeq uint64
 }
 
 // memory is the pending rows that are not spilled. They lie in the order of their arrival
@@ -96,6 +96,7 @@ func (p *pending) add(r Row, at seglog.Position) {
 	p.memory.add(r, at)
 	p.count, p.logBytes = p.count+1, p.logBytes+int64(r.Size()+r.ValueBytes())
 	p.oldest, p.newest, p.minSeq = min(p.oldest, at), max(p.newest, at), min(p.minSeq, r.Seq())
+	p.maxSeq = max(p.maxSeq, r.Seq())
 }
 
 func (p *memory) add(r Row, at seglog.Position) {

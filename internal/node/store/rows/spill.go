@@ -124,6 +124,7 @@ func (f *fold) writeSpill(p *pending) (*spill, error) {
 	}
 	endBlock(f.hi)
 	t.prepare()
+	f.db.trimOffsets(&t.table)
 	return t, w.Finish()
 }
 
@@ -152,7 +153,7 @@ func (db *DB) SpillDownTo(memoryBytes int64) bool {
 			}
 			return float64(p.memoryBytes - db.tableBytes/spillShare)
 		})
-		if p == nil {
+		if p == nil || db.dir.FreeBytes() < 3*db.FoldRoomBytes() {
 			return false
 		}
 		if f := s.claim(p, true); f != nil && !db.runSpill(f) {
