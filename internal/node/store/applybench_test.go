@@ -7,7 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
-	"runtime/pprof"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,7 +18,10 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
-var benchKeys = flag.String("keys", "random", "random, ascending, or a file of names, one a line")
+var (
+	benchKeys = flag.String("keys", "random", "random, ascending, or a file of names, one a line")
+	benchWays = flag.String("ways", "cached,making,disk,extract,brief", "the ways to apply; the last two need making")
+)
 
 // keyMaker returns the function that gives a shard's n'th key.
 func keyMaker(b *testing.B) func(shard int, n uint64) []byte {
@@ -37,6 +40,15 @@ func keyMaker(b *testing.B) func(shard int, n uint64) []byte {
 	}
 }
 
+// timeOf also marks the timed calls in a profile.
+//
+//go:noinline
+func timeOf(f func()) time.Duration {
+	start := time.Now()
+	f()
+	return time.Since(start)
+}
+
 // BenchmarkApply has one store for each way to apply a batch, and gives them the same batches in turns. It
 // times only the applying. Run it with -benchtime 1x, and for full shards with -records 1500000 -shards 4 -page-records 128.
 func BenchmarkApply(b *testing.B) {
@@ -48,6 +60,7 @@ func BenchmarkApply(b *testing.B) {
 		spent    time.Duration
 	}
 	ways := []way{{name: "cached", cached: true}, {name: "making", cached: true}, {name: "disk"}, {name: "extract"}, {name: "brief"}}
+	ways = slices.DeleteFunc(ways, func(w way) bool { return !strings.Contains(*benchWays, w.name) })
 	for i := range ways {
 		w := &ways[i]
 		options := Options{
@@ -90,33 +103,35 @@ func BenchmarkApply(b *testing.B) {
 			}
 		}
 		for i := range ways {
-			w, start, steps := &ways[i], time.Now(), make([]Step, *benchShards)
+			w, steps := &ways[i], make([]Step, *benchShards)
+			applyAll := func() {
+				for shard, v := range w.versions {
+					var err error
+					switch made := &aids[shard]; {
+					case epoch <= preloadEpochs || w.name == "cached" || w.name == "disk":
+						v, _, err = w.store.Apply(v, epoch, batches[shard])
+					case w.name == "making":
+						*made = Aids{WantsExtract: true, WantsBrief: true}
+						v, _, err = w.store.ApplyWith(made, v, epoch, batches[shard], nil)
+					case w.name == "extract":
+						v, _, err = w.store.ApplyWith(&Aids{Given: made.Extract, WantsBrief: true}, v, epoch, batches[shard], nil)
+					default:
+						v, _, err = w.store.ApplyBrief(v, epoch, batches[shard], made.Brief)
+					}
+					if err != nil {
+						b.Fatal(err)
+					}
+					w.versions[shard], steps[shard] = v, Step{To: v, Epoch: epoch, Served: w.cached}
+				}
+			}
 			if timed {
-				pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("way", w.name)))
-			}
-			for shard, v := range w.versions {
-				var err error
-				switch made := &aids[shard]; {
-				case epoch <= preloadEpochs || w.name == "cached" || w.name == "disk":
-					v, _, err = w.store.Apply(v, epoch, batches[shard])
-				case w.name == "making":
-					*made = Aids{WantsExtract: true, WantsBrief: true}
-					v, _, err = w.store.ApplyWith(made, v, epoch, batches[shard], nil)
-				case w.name == "extract":
-					v, _, err = w.store.ApplyWith(&Aids{Given: made.Extract, WantsBrief: true}, v, epoch, batches[shard], nil)
-				default:
-					v, _, err = w.store.ApplyBrief(v, epoch, batches[shard], made.Brief)
-				}
-				if err != nil {
-					b.Fatal(err)
-				}
-				w.versions[shard], steps[shard] = v, Step{To: v, Epoch: epoch, Served: w.cached}
-			}
-			if pprof.SetGoroutineLabels(b.Context()); timed {
-				w.spent += time.Since(start)
+				w.spent += timeOf(applyAll)
+			} else {
+				applyAll()
 			}
 			check(b, w.store.Commit(steps))
 			tidy(b, w.store)
+			w.store.Lead(func(uint32) bool { return w.cached })
 			if !w.versions[0].Values().Equal(ways[0].versions[0].Values()) {
 				b.Fatalf("%s gave other digests", w.name)
 			}
