@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
@@ -12,6 +13,9 @@ import (
 //
 // Add each page's cells in order and end the page. Then call Hash once.
 type Forest struct {
+	// Meanwhile, unless nil, goes on while Hash keeps the processor busy and the memory idle.
+	Meanwhile *prefetch.Trickle
+
 	// nodes has the pages' Trees one after another, with a spare hash after each.
 	// So cell i of the forest is at 2*i, and the node that joins the subtrees
 	// before and from that cell at 2*i-1.
@@ -95,7 +99,7 @@ func (f *Forest) Hash() {
 		p := &f.pages[i]
 		f.joins.add(p.from, p.to, p.keptBefore, p.keptAfter)
 	}
-	f.joins.hash(f.nodes)
+	f.joins.hash(f.nodes, f.Meanwhile)
 }
 
 // Leaf returns, after Hash, the hash of the i'th cell added.

@@ -3,6 +3,8 @@ package page
 import (
 	"math/bits"
 	"sync/atomic"
+
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
 // A join makes an inner node of a Tree from its children. It has their offsets in bytes.
@@ -80,7 +82,7 @@ func (j *joiner) add(from, to, keptBefore, keptAfter int) {
 }
 
 // hash makes all the nodes in t, and empties j.
-func (j *joiner) hash(t Tree) {
+func (j *joiner) hash(t Tree, meanwhile *prefetch.Trickle) {
 	for depth := j.depth - 1; depth >= 0; depth-- {
 		n := 0
 		for _, tree := range j.trees {
@@ -91,6 +93,7 @@ func (j *joiner) hash(t Tree) {
 			for joins := tree.joins[starts[tree.firstBough]:starts[tree.endBough]]; len(joins) > 0; {
 				taken := place(j.waiting[n:], joins, tree.offset)
 				if joins, n = joins[taken:], n+taken; n == lanes {
+					meanwhile.Step()
 					runJoins(t, &j.waiting, n)
 					n = 0
 				}

@@ -113,7 +113,6 @@ type application struct {
 	replacedBytes int64
 	rearranged    []draft
 
-	nextPage prefetch.Trickle
 	scratch
 }
 
@@ -126,16 +125,20 @@ type scratch struct {
 	pages           []wire.PageInfo
 	// read and edited hold a page that is not cached, before and after its writes.
 	read, edited entries
+	ahead        prefetch.Trickle // of the group's cached pages
 
 	extractor    extractor
 	sparse       *page.Sparse // gets the pages of the given extract
+	extracted    []uint32     // their slots
 	patched      []patchedCells
 	givenPatches []page.Patch
 	deciders     []uint32 // as in brief.changes
 }
 
 var applications = spare.List[application]{New: func() *application {
-	return &application{scratch: scratch{hasher: newHasher(), checker: newHasher(), sparse: new(page.Sparse)}}
+	b := &application{scratch: scratch{hasher: newHasher(), checker: newHasher(), sparse: new(page.Sparse)}}
+	b.hasher.Forest.Meanwhile = &b.ahead
+	return b
 }}
 
 func (s *Store) newApplication(v *Version, seq uint64) *application {
@@ -151,6 +154,8 @@ func (b *application) end() {
 	b.store.cache.evict()
 	b.hasher.Reset()
 	b.checker.Reset()
+	b.sparse.Reset()
+	b.ahead.Reset()
 	clear(b.dirty[:min(len(b.dirty)+groupPages, cap(b.dirty))])
 	clear(b.pages)
 	clear(b.fresh)
@@ -159,7 +164,8 @@ func (b *application) end() {
 	if x.out, x.noted, x.patches, x.encoded = x.out[:0], x.noted[:0], x.patches[:0], x.encoded[:0]; cap(x.out) > groupBytes {
 		x.out = nil
 	}
-	b.dirty, b.fresh, b.pages, b.deciders = b.dirty[:0], b.fresh[:0], b.pages[:0], b.deciders[:0]
+	b.dirty, b.fresh, b.pages = b.dirty[:0], b.fresh[:0], b.pages[:0]
+	b.deciders, b.extracted = b.deciders[:0], b.extracted[:0]
 	*b = application{scratch: b.scratch}
 	applications.Put(b)
 }
@@ -190,7 +196,7 @@ func (g *pageGroup) take(v *Version, writes []wire.Write, order []int32, pages i
 // A page that will probably keep its fences is hashed at once, while it is in the
 // processor's cache. One without a cached page is then forgotten, and the next takes its memory.
 func (b *application) editGroup(g *pageGroup) error {
-	first, v := len(b.dirty), b.from
+	start, first, v := len(b.dirty), len(b.dirty), b.from
 	b.cache.mu.Lock()
 	for _, i := range g.pages[:g.n] {
 		v.values.Prefetch(v.dir.slots[i])
@@ -205,30 +211,39 @@ func (b *application) editGroup(g *pageGroup) error {
 	}
 	fetched := b.dirty[first:]
 	b.dirty = b.dirty[:first]
-	b.hasher.Reset()
-	b.sparse.Reset()
-	extracted := make([]uint32, 0, groupPages) // the slots that b.sparse has
 	var refusal error
+	if b.given.failed {
+		return errBadExtract
+	}
 	err := b.fetch(fetched, func(k int, d *draft) {
 		changed := false
-		if d.present || d.extract == nil {
+		switch {
+		case refusal != nil:
+		case d.present || d.extract == nil:
 			d.extract, changed = nil, b.editWhole(d, g.orders[k])
-		} else if refusal == nil {
-			d.tree, extracted = len(extracted), append(extracted, d.slot)
+		default:
+			d.tree, b.extracted = len(b.extracted), append(b.extracted, d.slot)
 			changed, refusal = b.editExtracted(d, g.orders[k])
 		}
-		if changed {
+		if changed && len(b.dirty) == start+k {
+			b.dirty = b.dirty[:start+k+1] // It is in its place already.
+		} else if changed {
 			b.dirty = append(b.dirty, *d)
 		}
+		// So many pages fill the lanes at every level, and still lie in the nearest cache.
+		left := g.n - 1 - k
+		if refusal == nil && (left == 0 || len(b.hasher.Sums)+2*len(b.extracted) >= page.Lanes && left >= page.Lanes/2) {
+			first, refusal = len(b.dirty), b.hash(b.dirty[first:])
+		}
 	})
-	if b.given.failed {
-		refusal = errBadExtract
-	}
-	if err = cmp.Or(err, refusal); err != nil {
-		return err
-	}
+	return cmp.Or(err, refusal)
+}
+
+// hash checks the extracts that have been used since the last call, and gives the drafts since then their digests.
+func (b *application) hash(drafts []draft) error {
+	v := b.from
 	oldAndNew := b.sparse.Digests(&b.store.params, v.shard)
-	for n, slot := range extracted {
+	for n, slot := range b.extracted {
 		if oldAndNew[2*n] != v.values.Get(slot) {
 			return errBadExtract
 		}
@@ -238,8 +253,8 @@ func (b *application) editGroup(g *pageGroup) error {
 	b.cache.mu.Lock()
 	defer b.cache.mu.Unlock()
 	b.hasher.GiveLeaves()
-	for k := first; k < len(b.dirty); k++ {
-		switch d := &b.dirty[k]; {
+	for k := range drafts {
+		switch d := &drafts[k]; {
 		case d.extract != nil:
 			d.digest, d.extract = oldAndNew[2*d.tree+1], nil
 		case d.hashed && d.present:
@@ -250,6 +265,9 @@ func (b *application) editGroup(g *pageGroup) error {
 			b.cache.remember(d.slot, &d.digest, b.hasher.Sums[d.tree])
 		}
 	}
+	b.hasher.Reset()
+	b.sparse.Reset()
+	b.extracted = b.extracted[:0]
 	return nil
 }
 
@@ -258,7 +276,7 @@ func (b *application) editWhole(d *draft, order []int32) (changed bool) {
 	before, first := d.digest, len(b.changes)
 	patched := b.makesExtract && b.notePatches(d, order)
 	changed = b.edit(d, order)
-	b.nextPage.Step()
+	b.ahead.Step()
 	d.hashed, d.tree = b.keepsItsFences(d), len(b.hasher.Sums)
 	if patched = patched && d.hashed && d.count > 0 && len(d.entries) < largeBytes; b.makesExtract {
 		b.endPatches(patched, b.changes[first:])
@@ -372,7 +390,7 @@ func (b *application) edit(d *draft, order []int32) bool {
 		d.shrunk = visited
 		return visited && (int(d.count) > b.store.pageRecords || b.store.sparse(d))
 	}
-	b.nextPage.Step()
+	b.ahead.Step()
 	d.count += int32(b.records - oldRecords)
 	d.shrunk, d.asOf = visited || b.records < oldRecords, b.seq
 	if !d.present {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
 // This file makes and uses extracts, with which a backup applies a batch without its own pages (R19).
@@ -179,7 +180,11 @@ func (r *fieldReader) page() []byte {
 		return nil
 	}
 	r.field(MaxExtractBytes)
-	return start[:len(start)-len(r.rest)]
+	// Each length says where the next is, so without this they would be waited for one by one.
+	const aheadBytes = 4 << 10
+	size := len(start) - len(r.rest)
+	prefetch.Slice(start[min(len(start), aheadBytes):min(len(start), aheadBytes+size)])
+	return start[:size]
 }
 
 // patchedCells are the outer fences of a patch's old cells, and the keys of the first and the last.

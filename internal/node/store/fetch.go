@@ -41,12 +41,17 @@ func (b *application) fetch(drafts []draft, use func(k int, d *draft)) error {
 		}
 	}
 	number := 0
-	prefetch.Slice(drafts[0].entries)
+	b.ahead.Reset()
 	for k := range drafts {
-		// The next page comes from memory while this one is worked on.
-		if k+1 < len(drafts) {
-			b.nextPage.Start(drafts[k+1].entries)
-			prefetch.Value(drafts[k+1].crown)
+		b.ahead.Add(drafts[k].entries)
+	}
+	for k := range drafts {
+		// Later pages come from memory while this one is worked on.
+		b.ahead.Reach(k + 1)
+		if b.ahead.Step(); k+1 < len(drafts) {
+			next := &drafts[k+1]
+			prefetch.Value(next.crown)
+			prefetch.Slice(next.past[len(next.past):min(cap(next.past), len(next.past)+rows.EntryBytes)])
 		}
 		if d := &drafts[k]; !d.present && d.extract == nil {
 			if err := b.readPage(&g, d, g.Stretches(number)); err != nil {
@@ -55,7 +60,7 @@ func (b *application) fetch(drafts []draft, use func(k int, d *draft)) error {
 			number++
 		}
 		use(k, &drafts[k])
-		b.nextPage.Finish()
+		b.ahead.Step()
 	}
 	return nil
 }

@@ -27,24 +27,42 @@ func Value[T any](p *T) {
 // stepBytes is about as many lines as a core can have on their way. To ask for more makes it wait.
 const stepBytes = 1600
 
-// A Trickle fetches a long slice a part at a time, between steps of other work.
-type Trickle struct{ rest []byte }
-
-// Start fetches the first part of data.
-func (t *Trickle) Start(data []byte) {
-	t.rest = data
-	t.Step()
+// A Trickle fetches some slices a part at a time, between steps of other work.
+type Trickle struct {
+	slices [][]byte
+	done   int
 }
 
-// Step fetches the next part, if any.
+// Reset empties t.
+func (t *Trickle) Reset() {
+	clear(t.slices)
+	t.slices, t.done = t.slices[:0], 0
+}
+
+// Add puts data at the end of the line.
+func (t *Trickle) Add(data []byte) { t.slices = append(t.slices, data[:min(len(data), maxBytes)]) }
+
+// Step fetches the next part, if any. t may be nil.
 func (t *Trickle) Step() {
-	n := min(len(t.rest), stepBytes)
-	Slice(t.rest[:n])
-	t.rest = t.rest[n:]
+	if t != nil && t.done < len(t.slices) {
+		t.step()
+	}
 }
 
-// Finish fetches the rest.
-func (t *Trickle) Finish() {
-	Slice(t.rest)
-	t.rest = nil
+func (t *Trickle) step() {
+	for left := stepBytes; left > 0 && t.done < len(t.slices); t.done++ {
+		data := t.slices[t.done]
+		if Slice(data[:min(len(data), left)]); len(data) > left {
+			t.slices[t.done] = data[left:]
+			return
+		}
+		left -= len(data)
+	}
+}
+
+// Reach fetches what is left of the first n slices.
+func (t *Trickle) Reach(n int) {
+	for ; t.done < min(n, len(t.slices)); t.done++ {
+		Slice(t.slices[t.done])
+	}
 }
