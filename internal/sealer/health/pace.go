@@ -19,7 +19,8 @@ const (
 	minBusyPercent = 65
 	busyFactor     = 1.25
 	// Near the peak all are busy, and a slow one shows only by falling behind. That counts
-	// if at most one node in behindPart has, since the others must have room for its work.
+	// if at most one node in behindPart has, or under a third while the median one is not busy,
+	// since the others must have room for its work.
 	behindPart = 8
 	// A disk is slow if its wait passes wire.SlowLogWait, and waitFactor times the median.
 	waitFactor = 4
@@ -40,6 +41,7 @@ func (p *paces) usual() wire.Pace {
 		BusyPercent:    median([]uint8{p[0].BusyPercent, p[1].BusyPercent, p[2].BusyPercent}),
 		LogWait:        median([]time.Duration{p[0].LogWait, p[1].LogWait, p[2].LogWait}),
 		StalledPercent: median([]uint8{p[0].StalledPercent, p[1].StalledPercent, p[2].StalledPercent}),
+		Lagging:        p[0].Lagging, // which the node has judged over time
 		Behind:         p[0].Behind && (p[1].Behind || p[2].Behind) || p[1].Behind && p[2].Behind,
 	}
 }
@@ -96,9 +98,14 @@ func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy ui
 	}
 	medianBusy = median(busy)
 	medianWait, medianCost := median(waits), median(costs)
+	othersHaveRoom := behind*behindPart <= len(nodes) || behind*3 < len(nodes) && medianBusy <= minBusyPercent
+	t.mu.Lock()
+	obstacles := t.obstacles
+	t.mu.Unlock()
 	for i := range nodes {
 		n := &nodes[i]
-		n.Behind = n.Behind && behind*behindPart <= len(nodes) && !helping[n.Node.Number()]
+		n.Obstacle = obstacles[n.Node]
+		n.Behind = n.Behind && othersHaveRoom && !helping[n.Node.Number()]
 		n.SlowProcessor = n.Behind || n.BusyPercent > minBusyPercent && float64(n.BusyPercent) > busyFactor*float64(medianBusy) && !helping[n.Node.Number()]
 		n.SlowDisk = n.LogWait > max(wire.SlowLogWait, waitFactor*medianWait)
 		if medianBusy >= minComparedPercent {
