@@ -262,8 +262,8 @@ sabotage "the check of a known page's leaves" 'want ErrDamaged' \
 sabotage "the checksum of a partial version's digests" 'wrong digest' \
 	internal/node/store/trail.go ' || disk.Sum(p.data) != p.sum' ''
 
-sabotage "the check of a lent page's outer fences" 'with the wrong fence' \
-	internal/node/store/lend.go 'len(records) == 0 || len(e.Rest()) == 0 || ' ''
+sabotage "the check of a bough against its crest" 'FAIL: TestACrest' \
+	internal/crypto/page/crest.go ' || bough.Subtree(0, to-from) != c.nodes[node]' ''
 
 sabotage "the check of a cached value against its hash" 'FAIL' \
 	internal/node/store/valuecache.go ' || sha256.Sum256(valueIn(guess)) != *hash' ''
@@ -278,11 +278,8 @@ sabotage "the conversion's stop at a failed read" 'FAIL: TestReadErrorsThatPass'
 
 judges=(./internal/node/reads)
 
-sabotage "the check of a known cell's value" 'another value: got true' \
-	internal/node/reads/keptpage.go 'bytes.HasPrefix(k.records[k.starts[i-1]:], valueHash[:]) && ' ''
-
-sabotage "the window's end for a hot shard's ready slots" 'FAIL' \
-	internal/node/reads/ready.go ' || s.provable(s.view.Load(), epoch) != nil' ''
+sabotage "the window's end for gathered reads" 'FAIL' \
+	internal/node/reads/patience.go ' || s.provable(v, epoch) != nil' ''
 
 judges=(./internal/sealer -run 'RootLog|SyncFailed|FailedReadOfTheArchive')
 
@@ -352,11 +349,11 @@ sabotage "a parent's stay until it has made its half" 'FAIL: TestAParentIsNotDro
 
 judges=(./internal/node/reads -run ReadySlot)
 
-sabotage "a ready slot's check of its replica" 'want the refusal recovering' \
-	internal/node/reads/ready.go 's.cfg.Replica(t.shard) != t.prover || ' ''
+sabotage "a gathered read's check of its replica" 'FAIL' \
+	internal/node/reads/patience.go 'prover != nil && c != nil' 'c != nil'
 
-sabotage "a ready slot's check of its fences" 'served a proof' \
-	internal/node/reads/ready.go '!page.Within(key, r.lo, r.hi)' '!page.Within(key, nil, nil)'
+sabotage "a kept page's check of its fences" 'served a proof' \
+	internal/node/reads/pages.go 'page.Within(l.Key, p.lo, p.hi)' 'page.Within(l.Key, nil, nil)'
 
 judges=(./internal/net/signing)
 

@@ -119,6 +119,7 @@ func (n *Node) reportHeat() {
 		n.env.Log().Info("a shard's reads overrun the node", "shard", h.overrun[0].Shard(), "reads_per_s", int(rates[h.overrun[0].Shard()]))
 		h.quietUntil = now + overrunLogGap
 	}
+	n.fillValues()
 	h.at, h.writes, h.rates = now, 0, rates
 	sign.Late = len(h.overrun) > 0 && late
 	copier := wire.Peer(h.copier.Swap(0))
@@ -128,6 +129,18 @@ func (n *Node) reportHeat() {
 		n.meter.changed = n.holdReaders
 	}
 	n.holdReaders()
+}
+
+// fillBusy is the share of the cores below which a node has time to fill its cache of values.
+const fillBusy = 0.5
+
+func (n *Node) fillValues() {
+	if n.config.Busy == nil {
+		return
+	}
+	if job := n.reads.Fill(func() bool { return n.config.Busy() < fillBusy }); job != nil {
+		n.env.Go(machine.Patient, job, nil)
+	}
 }
 
 // paceFlood sets the pace of the reads of shards that are not hot.

@@ -111,7 +111,7 @@ type partsTurn struct {
 // partsDue returns how much work of parts the batch that s closes next is to have, and makes that due.
 func (n *Node) partsDue(s *shard) (work int) {
 	early := n.offersEarly(s)
-	if !early && !s.turn.parts.due || !s.MayClose() || s.rests() {
+	if !early && !s.turn.parts.due || !s.MayClose() {
 		return 0
 	}
 	if early && len(n.writes.readmitted) > 0 {

@@ -84,7 +84,6 @@ func (n *Node) finishTask(t *task) {
 		n.finishAids(t)
 		n.giveRefunds(s, t.batches)
 		n.sendTerms(s, t.batches[len(t.batches)-1].Seq)
-		n.anticipate(s)
 	}
 }
 

@@ -18,7 +18,6 @@ type turn struct {
 	warm        bool          // it has taken a write since this node came to lead it
 	enqueuedAt  time.Duration // when its computing was last asked for
 	parts       partsTurn
-	outlook     outlook
 }
 
 // phaseRounds lines the rounds up with a seal. The notice took some time to come,
@@ -31,11 +30,10 @@ func (n *Node) phaseRounds(m *wire.Notice) {
 
 	expected, missed := 0, 0
 	for _, s := range n.ordered {
-		n.reopen(s)
-		if s.turn.outlook.missed = s.State().Cut.Seq < s.turn.expectedSeq; s.turn.expectedSeq == 0 {
+		if s.turn.expectedSeq == 0 {
 			continue
 		}
-		if expected++; s.turn.outlook.missed {
+		if expected++; s.State().Cut.Seq < s.turn.expectedSeq {
 			missed++
 		}
 		s.turn.expectedSeq = 0
@@ -55,13 +53,7 @@ func (n *Node) tickRounds() {
 	if n.rounds.Phase() == before {
 		return
 	}
-	if before < pace.Readying && n.rounds.Phase() >= pace.Readying {
-		n.closeHot()
-	}
 	for _, s := range n.routes {
-		if before == pace.Closing {
-			n.reopen(s)
-		}
 		if n.rounds.Phase() == pace.Closing && n.mayOffer(s) {
 			n.takeTurn(s, true)
 		}
@@ -99,8 +91,8 @@ func (n *Node) takeTurn(s *shard, main bool) {
 	if s.due = s.Leads() && (s.IntakeBytes() > 0 || s.turn.parts.due); !s.due {
 		return
 	}
-	// A shard that is hot or has parts has had its main turn ahead of the others.
-	if main && s.Head() != nil && !s.turn.outlook.named && !s.Offering() {
+	// A shard that has parts has had its main turn ahead of the others.
+	if main && s.Head() != nil && !s.Offering() {
 		s.turn.expectedSeq = s.Head().Seq + 1
 	}
 	n.touch(s)
@@ -113,7 +105,7 @@ func (n *Node) closeBatches(s *shard) {
 		return
 	}
 	closed := false
-	if partWork := n.partsDue(s); s.due && !s.rests() {
+	if partWork := n.partsDue(s); s.due {
 		batch := n.closeBatch(s, partWork)
 		if batch != nil && s.Offering() {
 			s.turn.parts.seq, s.turn.parts.work = batch.Seq, batch.Work()-len(batch.Body.Writes())
@@ -125,7 +117,6 @@ func (n *Node) closeBatches(s *shard) {
 		n.feed(s, batch)
 		s.due = s.IntakeBytes() > 0 || s.turn.parts.due
 	}
-	n.nameCut(s)
 	// A split does not wait for the intake to empty, which under a flood it never does.
 	if s.split.due && s.split.at != nil && (!s.due || closed) && n.hasRoomToSplit(s) {
 		n.feed(s, s.CloseSplit(s.split.at))

@@ -44,9 +44,6 @@ func (n *Node) onTerms(from wire.Peer, m *wire.Terms) {
 		t := &m.Shards[i]
 		if s := n.shards[t.Shard]; s != nil && s.Ready() && s.State().Primary == from {
 			s.prover.Receive((*commitment.Copy)(&t.Copy))
-			if t.Copy.Seq == s.turn.outlook.likelySeq {
-				n.anticipate(s)
-			}
 		}
 	}
 }

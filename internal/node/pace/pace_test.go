@@ -189,23 +189,6 @@ func TestAMissMovesTheMainRoundForAWhile(t *testing.T) {
 	}
 }
 
-func TestReservedTimeMovesOnlyTheShardsThatNeedIt(t *testing.T) {
-	began := func(reserved time.Duration) (at [Closing + 1]time.Duration) {
-		r := NewRounds[int](NewSpeed(interval, cores))
-		r.Reserve(reserved)
-		for now := time.Duration(0); r.Phase() != Closing; {
-			now = r.Due()
-			r.Take(now, 0, nil)
-			at[r.Phase()] = now
-		}
-		return at
-	}
-	const reserved = 200 * time.Millisecond
-	if usual, got := began(0), began(reserved); got[Closing] != usual[Closing] || got[Readying] > got[Closing]-reserved || usual[Readying] != 0 {
-		t.Errorf("the phases began at %v, and with nothing reserved at %v", got, usual)
-	}
-}
-
 func TestRoundsGoOnWithoutNotices(t *testing.T) {
 	r, mains := NewRounds[int](NewSpeed(interval, cores)), 0
 	var in Intake

@@ -42,8 +42,7 @@ type Phase uint8
 const (
 	Opening Phase = iota
 	Midway
-	Readying // the shards close for which time is reserved
-	Closing  // the main round has begun
+	Closing // the main round has begun
 )
 
 // An Intake is what Rounds knows of the writes that wait in one shard.
@@ -81,7 +80,6 @@ type Rounds[S any] struct {
 	sealedAt time.Duration // the last seal, or when one was due
 	delay    time.Duration // from a seal to its answers
 	caution  time.Duration // the part of the lead that misses have added
-	reserve  time.Duration // for work that follows the batches of Readying
 	slowest  time.Duration // that a main round has lately taken to be attested
 	phase    Phase
 
@@ -106,7 +104,7 @@ func (r *Rounds[S]) percent(p time.Duration) time.Duration { return r.speed.inte
 // Sealed lines the rounds up with a seal.
 func (r *Rounds[S]) Sealed(sealedAt time.Duration) {
 	r.sealedAt, r.phase, r.caution = sealedAt, Opening, r.caution-r.caution/memoryEpochs
-	r.reserve, r.slowest = r.reserve-r.reserve/memoryEpochs, r.slowest-r.slowest/slowestEpochs
+	r.slowest -= r.slowest / slowestEpochs
 }
 
 // SealedAt returns the time of the last seal, or when one was due.
@@ -130,12 +128,6 @@ func (r *Rounds[S]) Attested(now time.Duration) {
 	if r.phase == Closing && r.restingLead > 0 { // Under more load the queue for the cores says as much.
 		r.slowest = max(r.slowest, min(now-r.startAt-r.spread, r.percent(usualAnswerPercent)))
 	}
-}
-
-// Reserve says how long some work took that follows the computing of a few shards' last batches,
-// and had better be done by the seal. Readying then comes that long before the main round for a while.
-func (r *Rounds[S]) Reserve(took time.Duration) {
-	r.reserve = max(r.reserve, min(took*100/fillPercent, r.percent(maxAnswerPercent)))
 }
 
 // Took counts a write that waits in a shard.
@@ -169,11 +161,6 @@ func (r *Rounds[S]) lead() time.Duration {
 	return min(usual+r.caution, r.mostLead())
 }
 
-// readyLead is the lead of Readying. It is the main round's unless time is reserved.
-func (r *Rounds[S]) readyLead() time.Duration {
-	return min(r.lead()+r.reserve, r.mostLead())
-}
-
 func (r *Rounds[S]) mostLead() time.Duration {
 	return max(r.percent(maxAnswerPercent)-r.delay, r.leastLead())
 }
@@ -193,8 +180,6 @@ func (r *Rounds[S]) phaseEnd() time.Duration {
 	case Opening:
 		return r.sealedAt + r.percent(maxAnswerPercent)
 	case Midway:
-		return seal - r.readyLead()
-	case Readying:
 		return seal - r.lead()
 	default:
 		return seal + r.percent(usualAnswerPercent)
@@ -261,9 +246,7 @@ func (r *Rounds[S]) Due() time.Duration {
 // round. Queueing is how long batches now wait for a core.
 func (r *Rounds[S]) Take(now, queueing time.Duration, turn func(shard S, main bool)) {
 	if r.gathering = false; now >= r.phaseEnd() {
-		if r.nextPhase(now); r.phase == Readying && now >= r.phaseEnd() {
-			r.nextPhase(now)
-		}
+		r.nextPhase(now)
 	}
 	if r.taken < r.shards {
 		end := r.shards
@@ -287,9 +270,9 @@ func (r *Rounds[S]) Take(now, queueing time.Duration, turn func(shard S, main bo
 
 func (r *Rounds[S]) nextPhase(now time.Duration) {
 	switch r.phase {
-	case Opening, Midway:
+	case Opening:
 		r.phase++
-	case Readying:
+	case Midway:
 		r.phase, r.shards, r.taken, r.startAt, r.spread = Closing, len(r.queue), 0, now, 0
 		if r.restingLead = r.needed(); r.closedEarly || r.tooMany() {
 			r.restingLead, r.closedEarly = 0, false

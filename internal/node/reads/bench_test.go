@@ -88,8 +88,6 @@ func BenchmarkFullShard(b *testing.B) {
 	// These are the reads that meet a new epoch, each slot's first and its second.
 	each("after a seal", 8192, func(b *testing.B) { read(b, epoch) })
 	each("hot, over ten epochs", 100_000, func(b *testing.B) { read(b, epoch-uint64(r.IntN(10))) })
-	c.Prepared = anticipate
-	each("after an anticipated seal", 8192, func(b *testing.B) { read(b, epoch) })
 }
 
 // BenchmarkPublish publishes epochs to a node with 1,536 replicas, and reports

@@ -83,7 +83,7 @@ func (s *Service) openRuns(t *line.Turn, src source, runs []proof.Run) error {
 		if slots[i].err != nil {
 			return slots[i].err
 		}
-		runs[i].Opening = slots[i].opening.compressed
+		runs[i].Opening = *s.opened(&slots[i], nil, nil).Compressed
 	}
 	return nil
 }

@@ -8,7 +8,7 @@ import (
 
 // This file says which shards are hot, and paces their readers when the node asks.
 //
-// A hot shard's slots are readied ahead of the seal, its reads
+// A hot shard's values are fetched in long runs, its reads
 // have a line of their own, and the node tells the sealers of it at once.
 
 const (
@@ -21,14 +21,14 @@ const (
 // heat is what TakeReadCounts and Hold remember.
 type heat struct {
 	extraBytes atomic.Int64 // as given to Stretch
-	ready      readyTables
+	filling    atomic.Bool
 
 	paced bool
 }
 
-func (h *holding) isHot() bool { return h != nil && h.hot.Load() }
+func (h *holding) isHot() bool { return h != nil && h.warmth.Load() != nil }
 
-// Stretch lets the cache of pages, and the tables of ready slots, each take extraBytes beyond its share while a shard is hot.
+// Stretch lets the cache of pages take extraBytes beyond its share while a shard is hot.
 // That shard's pages are needed for each epoch that is read, and most change in every one.
 func (s *Service) Stretch(extraBytes int64) { s.heat.extraBytes.Store(extraBytes) }
 
@@ -49,17 +49,16 @@ func (s *Service) TakeReadCounts(elapsed time.Duration) map[uint32]uint64 {
 		count := counts[h.shard]
 		rate := float64(count) / elapsed.Seconds()
 		// A paced shard stays hot however few reads get through, or it would leave its line.
-		hot := rate >= hotReadsPerSecond && count*hotShare >= all || h.hot.Load() && (s.heat.paced || rate >= hotReadsPerSecond/2 && count*2*hotShare >= all)
+		hot := rate >= hotReadsPerSecond && count*hotShare >= all || h.isHot() && (s.heat.paced || rate >= hotReadsPerSecond/2 && count*2*hotShare >= all)
 		// Many mirrors each get few reads, but all of them for the same few pages.
 		hot = hot || slices.Contains(h.holders.Load().Mirrors, s.cfg.Self)
-		if h.hot.Store(hot); hot {
-			extraBytes = s.heat.extraBytes.Load()
-		} else {
-			h.warmed = nil
+		if !hot {
+			h.warmth.Store(nil)
+		} else if extraBytes = s.heat.extraBytes.Load(); !h.isHot() {
+			h.warmth.Store(new(make(warmth, s.params.Slots())))
 		}
 	}
 	s.pages.stretch(extraBytes)
-	s.trimReady(elapsed, extraBytes)
 	return counts
 }
 

@@ -3,7 +3,6 @@ package reads
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 	"sort"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -12,8 +11,7 @@ import (
 
 // A keptPage is a page with its tree, as the cache holds it. It is immutable.
 //
-// A hot shard has hundreds of thousands of records in these for each epoch that is read.
-// So a record has no pointer, which every collection would have to follow.
+// A record has no pointer, which every collection would have to follow.
 type keptPage struct {
 	lo, hi []byte
 	tree   page.Tree
@@ -91,36 +89,6 @@ func (k *keptPage) excerpt(key []byte) store.Excerpt {
 		cell.Record = k.record(i)
 	}
 	return store.Excerpt{Index: i, Cell: cell, Tree: k.tree}
-}
-
-// known returns what tells the store of k's cells. A nil k has none.
-func (k *keptPage) known() store.Known {
-	i := 0
-	return func(key []byte, valueHash *[valueHashBytes]byte, leaf *page.Hash) bool {
-		for ; k != nil && i < len(k.heads); i++ {
-			if order := bytes.Compare(k.key(i), key); order > 0 {
-				break
-			} else if order == 0 {
-				i++
-				return bytes.HasPrefix(k.records[k.starts[i-1]:], valueHash[:]) && k.tree.Subtree(i-1, i) == *leaf
-			}
-		}
-		return false
-	}
-}
-
-// keepPage caches page i of src. The cells that it shares with another page, unless that is nil, are not hashed again.
-func (s *Service) keepPage(src source, i int, before *keptPage) error {
-	info := src.state.PageInfo(i)
-	if !s.cfg.Store.LendPage(src.state, i, before.known(), func(p *page.Page, tree page.Tree) {
-		s.pageMisses.Add(1)
-		kept := newKeptPage(&hashedPage{p, slices.Clone(tree)})
-		s.pages.put(info.Digest, kept, kept.bytes())
-	}) {
-		_, err := s.loadPage(src, info.Lo, true)
-		return err
-	}
-	return nil
 }
 
 // whole returns the page for a reader of many of its records.

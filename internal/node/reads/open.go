@@ -3,112 +3,125 @@ package reads
 import (
 	"cmp"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
-	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/line"
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
-// This file opens slots and loads pages, and keeps both for an epoch or two. An
-// opening is found by its state and a page by its digest, so neither can go stale.
+// This file opens slots. A cached opening is found by its state, so it cannot go stale.
 
-type slotName struct {
-	shard, slot uint32
-	seq         uint64
-}
-
-// An opening is that of one slot in one state. What every reader needs comes first,
-// since a hot shard's reads spend most of their time waiting for memory.
+// An opening is that of one slot in one state.
 type opening struct {
-	epoch uint64 // for which it is whole; NoEpoch if it was made ahead of the seal
-	// state, unless nil, is known to have the data and the value below.
-	state *store.Version
-	// page is the slot's, as found in the cache of pages during an epoch.
-	page       atomic.Pointer[foundPage]
-	rereads    atomic.Int32 // the readers after the first who did not find it there
-	compressed proof.Opening
-	points     [scheme.MaxLevels]proof.Point // the memory of compressed.A
-
-	// b is compressed.B, which includes topB.
-	b, topB commitment.Point
+	epoch uint64 // of topB
 	// What it was checked against (R15). Two states may have one seq.
 	data  commitment.Point
 	value scheme.Scalar
+
+	shown lowerOpening
+	// b is shown.b, which includes topB.
+	b, topB commitment.Point
 }
 
-type foundPage struct {
-	keptPage
-	epoch uint64
+// A lowerOpening is what a proof needs beside its cut.
+type lowerOpening struct {
+	b proof.Point
+	a [scheme.MaxLowerLevels]proof.Point
 }
-
-// newOpening returns the opening of a slot of src, whose caller fills in the lower levels' A's.
-func (s *Service) newOpening(src source, slot uint32, b *commitment.Point) *opening {
-	o := &opening{epoch: src.epoch, b: *b, topB: src.top.B, data: src.data, value: src.state.Values().Get(slot)}
-	if src.epoch == s.view.Load().epoch { // An older state would stay in memory for its sake.
-		o.state = src.state
-	}
-	o.compressed = proof.Opening{A: o.points[:s.params.Levels()], B: b.Bytes()}
-	for i := range src.top.A {
-		o.points[i] = src.top.A[i].Bytes()
-	}
-	return o
-}
-
-// openingBytes is what an opening takes, with its place in the cache.
-const openingBytes = 768
 
 // A wantedSlot asks for the opening of a slot in a source, and holds the answer.
 type wantedSlot struct {
 	source
 	slot uint32
 
-	opening *opening
-	reread  bool // another reader had it opened
+	readers int // of the opening so far; zero until it is found
+	shown   lowerOpening
 	err     error
+
+	whole  proof.Opening
+	points [scheme.MaxLevels]proof.Point // the memory of whole.A
 }
 
+func (w *wantedSlot) name() slotName { return slotName{w.shard, w.slot, w.seq} }
+
+func (w *wantedSlot) isDue() bool { return w.err == nil && w.readers == 0 && !w.state.Bare() }
+
 // opened returns what shows a page in w's slot under the root.
-func (w *wantedSlot) opened(p *page.Page, tree page.Tree) proof.Opened {
-	return proof.Opened{Shard: w.shard, Slot: w.slot, DeedLo: w.lo, DeedHi: w.hi, Page: p, Tree: tree, Compressed: &w.opening.compressed}
+func (s *Service) opened(w *wantedSlot, p *page.Page, tree page.Tree) proof.Opened {
+	a := w.points[:0]
+	for i := range w.top.A {
+		a = append(a, w.top.A[i].Bytes())
+	}
+	w.whole = proof.Opening{A: append(a, w.shown.a[:len(s.params.Lower)]...), B: w.shown.b}
+	return proof.Opened{Shard: w.shard, Slot: w.slot, DeedLo: w.lo, DeedHi: w.hi, Page: p, Tree: tree, Compressed: &w.whole}
+}
+
+// An opener is the memory of one call of openSlots. Its requests keep that of their answers.
+type opener struct {
+	missing  []*wantedSlot
+	requests []commitment.Request
+	slots    []uint32
+}
+
+var openers = sync.Pool{New: func() any { return new(opener) }}
+
+func (o *opener) release() {
+	clear(o.missing)
+	for i := range o.requests {
+		o.requests[i] = commitment.Request{Openings: o.requests[i].Openings}
+	}
+	o.missing, o.requests, o.slots = o.missing[:0], o.requests[:0], o.slots[:0]
+	openers.Put(o)
+}
+
+// ask sorts the missing slots, and makes a request of those that have one source.
+func (o *opener) ask() {
+	slices.SortFunc(o.missing, func(a, b *wantedSlot) int {
+		return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.slot, b.slot))
+	})
+	o.requests = slices.Grow(o.requests, len(o.missing))
+	for rest := o.missing; len(rest) > 0; {
+		var group []*wantedSlot
+		group, rest = cutSource(rest)
+		start := len(o.slots)
+		for i, w := range group {
+			if i == 0 || w.slot != group[i-1].slot {
+				o.slots = append(o.slots, w.slot)
+			}
+		}
+		o.requests = o.requests[:len(o.requests)+1]
+		r, src := &o.requests[len(o.requests)-1], group[0].source
+		r.State = commitment.State{Prover: src.prover, Seq: src.seq, Data: src.data}
+		r.Values, r.TopB, r.Slots = src.state.Values(), src.top.B, o.slots[start:]
+	}
 }
 
 // openSlots answers all of wanted that have values, and no answer or error yet, with one batch of curve
 // work. If terms have to be derived, it moves t to a line for that meanwhile.
 func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot, waits patience) {
-	var room [keysPerTurn]*wantedSlot
-	missing := room[:0]
+	o := openers.Get().(*opener)
+	defer o.release()
 	for i := range wanted {
-		if w := &wanted[i]; w.err == nil && w.opening == nil && !w.state.Bare() {
-			if w.opening = s.cachedOpening(w.source, w.slot); w.opening == nil {
-				missing = append(missing, w)
-			}
-			w.reread = w.opening != nil
+		if w := &wanted[i]; w.isDue() {
+			s.openings.prefetch(w.name())
+			w.state.Values().Prefetch(w.slot)
+			prefetch.Slice(w.top.A)
 		}
 	}
-	if len(missing) == 0 {
+	for i := range wanted {
+		if w := &wanted[i]; w.isDue() && !s.recallOpening(w) {
+			o.missing = append(o.missing, w)
+		}
+	}
+	if len(o.missing) == 0 {
 		return
 	}
-	slices.SortFunc(missing, func(a, b *wantedSlot) int {
-		return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.slot, b.slot))
-	})
-	requests, slots := make([]commitment.Request, 0, len(missing)), make([]uint32, 0, len(missing))
-	for rest := missing; len(rest) > 0; {
-		var group []*wantedSlot
-		group, rest = cutSource(rest)
-		r, start := group[0].request(), len(slots)
-		for i, w := range group {
-			if i == 0 || w.slot != group[i-1].slot {
-				slots = append(slots, w.slot)
-			}
-		}
-		r.Slots = slots[start:]
-		requests = append(requests, r)
-	}
+	o.ask()
+	missing, requests := o.missing, o.requests
 	commitment.OpenAll(requests)
 	// The slots that are ready are not refused for the others' sake, unless their own line is full.
 	defer func(home *line.Line) { _ = t.Enter(home) }(t.Line())
@@ -134,7 +147,7 @@ func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot, waits patience) {
 			}
 			continue
 		}
-		s.keepOpenings(group[0].source, r, group)
+		s.keepOpenings(r, group)
 	}
 }
 
@@ -147,45 +160,40 @@ func cutSource(slots []*wantedSlot) (group, rest []*wantedSlot) {
 	return slots[:n], slots[n:]
 }
 
-func (src source) request() commitment.Request {
-	return commitment.Request{State: commitment.State{Prover: src.prover, Seq: src.seq, Data: src.data}, Values: src.state.Values(), TopB: src.top.B}
-}
-
 // keepOpenings caches the answers to r, and gives them to those who wait, in the order of their slots.
-func (s *Service) keepOpenings(src source, r *commitment.Request, waiting []*wantedSlot) {
+func (s *Service) keepOpenings(r *commitment.Request, waiting []*wantedSlot) {
 	s.openingMisses.Add(uint64(len(r.Slots)))
 	for i, slot := range r.Slots {
-		o := s.newOpening(src, slot, &r.Openings[i].B)
-		for level, a := range r.Openings[i].A {
-			o.points[len(s.params.Top)+level] = a.Bytes()
+		made := &r.Openings[i]
+		o := opening{epoch: waiting[0].epoch, data: r.Data, value: waiting[0].state.Values().Get(slot), b: made.B, topB: r.TopB}
+		for level := range made.A {
+			o.shown.a[level] = made.A[level].Bytes()
 		}
-		s.openings.put(slotName{src.shard, slot, r.Seq}, o, openingBytes)
+		o.shown.b = o.b.Bytes()
+		s.openings.put(waiting[0].name(), &o)
 		for ; len(waiting) > 0 && waiting[0].slot == slot; waiting = waiting[1:] {
-			waiting[0].opening = o
+			waiting[0].shown, waiting[0].readers = o.shown, 1
 		}
 	}
 }
 
-// cachedOpening returns a slot's opening in src, or nil.
-func (s *Service) cachedOpening(src source, slot uint32) *opening {
-	name := slotName{src.shard, slot, src.seq}
-	o, ok := s.openings.get(name)
-	if ok && o.epoch == src.epoch && o.state == src.state {
-		return o
+// recallOpening answers w, and reports true, if the cache can.
+func (s *Service) recallOpening(w *wantedSlot) bool {
+	var o opening
+	readers := s.openings.get(w.name(), &o)
+	if readers == 0 || o.data != w.data || o.value != w.state.Values().Get(w.slot) {
+		return false
 	}
-	if !ok || o.data != src.data || o.value != src.state.Values().Get(slot) {
-		return nil
+	if o.topB != w.top.B {
+		// The shard is the same in both epochs, so only the top levels differ.
+		o.b, o.topB = commitment.Rejoin(&o.b, &o.topB, &w.top.B), w.top.B
+		if o.shown.b = o.b.Bytes(); o.epoch < w.epoch {
+			o.epoch = w.epoch
+			s.openings.put(w.name(), &o)
+		}
 	}
-	if o.epoch == src.epoch {
-		return o
-	}
-	// The shard is the same in both epochs, so only the top levels differ.
-	joined := s.newOpening(src, slot, new(commitment.Rejoin(&o.b, &o.topB, &src.top.B)))
-	copy(joined.points[len(s.params.Top):], o.points[len(s.params.Top):])
-	if o.epoch < src.epoch || o.epoch == wire.NoEpoch {
-		s.openings.put(name, joined, openingBytes)
-	}
-	return joined
+	w.shown, w.readers = o.shown, readers
+	return true
 }
 
 // checkState returns an error unless the slot values around key in src are the
@@ -194,60 +202,4 @@ func (s *Service) checkState(t *line.Turn, src source, key []byte) error {
 	wanted := []wantedSlot{{source: src, slot: src.state.Slot(key)}}
 	s.openSlots(t, wanted, anyWait)
 	return wanted[0].err
-}
-
-// A hashedPage is a page with its tree. It is immutable.
-type hashedPage struct {
-	*page.Page
-	tree page.Tree
-}
-
-// cachedPage returns the page in a slot of src, or nil.
-func (s *Service) cachedPage(src source, slot uint32) *keptPage {
-	p, _ := s.pages.get(src.state.Values().Get(slot))
-	return p
-}
-
-// loadRereads is how many readers of a slot spend as much on their own cells as one does on the whole page.
-const loadRereads = 6
-
-// pageOf returns the page of an open slot that holds key, or nil. A slot's first readers take only
-// their own cells from the store, and then one loads the page for the rest: the first, if the shard is hot.
-func (s *Service) pageOf(w *wantedSlot, key []byte) (p *keptPage, err error) {
-	// The cache is asked once an epoch, which keeps the page there.
-	epoch := s.view.Load().epoch
-	if found := w.opening.page.Load(); found != nil && found.epoch == epoch {
-		return &found.keptPage, nil
-	}
-	switch p = s.cachedPage(w.source, w.slot); {
-	case p != nil:
-	case w.holding.isHot() && !w.state.Partial() && s.mayKeepPage():
-		err = s.keepPage(w.source, w.state.PageOf(key), s.heat.ready.page(w.epoch-1, key))
-		p = s.cachedPage(w.source, w.slot)
-	case w.reread && w.opening.rereads.Add(1) >= loadRereads && s.mayKeepPage():
-		_, err = s.loadPage(w.source, key, true)
-		p = s.cachedPage(w.source, w.slot)
-	}
-	if p == nil {
-		w.opening.page.Store(nil)
-	} else {
-		w.opening.page.Store(&foundPage{*p, epoch})
-	}
-	return p, err
-}
-
-// loadPage returns the page that holds key, checked against its slot's value. With
-// keep, it caches the page if there is room.
-func (s *Service) loadPage(src source, key []byte, keep bool) (*hashedPage, error) {
-	s.pageMisses.Add(1)
-	slot, p, tree, err := s.cfg.Store.PageTree(src.state, key)
-	if err != nil {
-		return nil, err
-	}
-	loaded := &hashedPage{p, tree}
-	if keep && s.mayKeepPage() {
-		kept := newKeptPage(loaded)
-		s.pages.put(src.state.Values().Get(slot), kept, kept.bytes())
-	}
-	return loaded, nil
 }

@@ -35,15 +35,11 @@ const keysPerTurn = 64
 // Key appends to dst the proof of key's record, or of its absence, at epoch.
 // The Proof that it returns begins with dst. It does not keep key.
 func (s *Service) Key(dst []byte, epoch uint64, key []byte) (Found, error) {
-	if found, ok := s.readyKey(dst, epoch, key); ok {
-		return found, nil
-	}
 	one := []Lookup{{Epoch: epoch, Key: bytes.Clone(key)}} // A request to a sealer may outlast the call.
 	dst = s.Keys(dst, one, nil)
 	if one[0].Err != nil {
 		return Found{}, one[0].Err
 	}
-	s.keepReady(epoch, one[0].Key)
 	one[0].Proof = dst
 	return one[0].Found, nil
 }
@@ -87,6 +83,7 @@ type keyBatch struct {
 
 	wanted [keysPerTurn]wantedSlot
 	stored [keysPerTurn]store.Lookup
+	crests [keysPerTurn]page.Crest
 }
 
 var keyBatches = sync.Pool{New: func() any { return new(keyBatch) }}
@@ -143,8 +140,9 @@ func (b *keyBatch) proveAll(t *line.Turn, lookups []Lookup) {
 	}
 	for i := range lookups {
 		if w := &wanted[i]; w.err == nil && b.refusal == nil && t.Line() != nil {
-			stored[i], w.err = s.storeLookup(w, lookups[i].Key)
-			stored[i].NoDisk = b.waits == noWait
+			l := &stored[i]
+			l.Version, l.Key, l.NoDisk = w.state, lookups[i].Key, b.waits == noWait
+			s.addKept(l, w, &b.crests[i])
 		}
 	}
 	defer s.cfg.Store.Look(stored)()
@@ -184,7 +182,7 @@ func (b *keyBatch) prove(t *line.Turn, w *wantedSlot, stored *store.Lookup, l *L
 			return err
 		}
 	}
-	opened := w.opened(nil, stored.Tree)
+	opened := s.opened(w, nil, stored.Tree)
 	proofs := proof.AppendCell(b.proofs, &opened, stored.Index, stored.Cell, l.Key, l.Value)
 	if b.admit != nil {
 		if b.refusal = b.admit(len(proofs) - len(b.proofs)); b.refusal != nil {
@@ -193,24 +191,8 @@ func (b *keyBatch) prove(t *line.Turn, w *wantedSlot, stored *store.Lookup, l *L
 	}
 	b.proofs = proofs
 	s.proofs.Add(1)
+	s.weighPage(w, stored)
 	return nil
-}
-
-// storeLookup returns what to ask the store about key.
-func (s *Service) storeLookup(w *wantedSlot, key []byte) (store.Lookup, error) {
-	if w.state.Bare() {
-		s.pageMisses.Add(1)
-		return store.Lookup{Version: w.state, Key: key}, nil
-	}
-	p, err := s.pageOf(w, key)
-	switch {
-	case err != nil:
-		return store.Lookup{}, err
-	case p == nil || !page.Within(key, p.lo, p.hi): // The state only says where to look. It is the page that was checked.
-		s.pageMisses.Add(1)
-		return store.Lookup{Version: w.state, Key: key}, nil
-	}
-	return store.Lookup{Version: w.state, Key: key, Excerpt: p.excerpt(key)}, nil
 }
 
 // Shard appends to dst the top opening of a shard at epoch. Two of them show

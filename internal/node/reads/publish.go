@@ -28,6 +28,7 @@ func (s *Service) Publish(n *wire.Notice, versions []*store.Version) error {
 		return err
 	}
 	s.openings.age()
+	s.crests.age()
 	s.pages.age()
 
 	// A root that is dated before the last shows that the earlier estimates were wrong.

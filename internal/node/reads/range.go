@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
@@ -43,6 +44,11 @@ func (s *Service) Range(dst []byte, epoch uint64, q proof.Question) ([]byte, err
 	s.proofs.Add(1)
 	return dst, nil
 }
+
+// A valueRoom holds the values of a usual range, until they are in its proof.
+type valueRoom [64 << 10]byte
+
+var valueRooms = sync.Pool{New: func() any { return new(valueRoom) }}
 
 func (s *Service) appendSegment(t *line.Turn, dst []byte, src source, q proof.Question) ([]byte, error) {
 	var hashed []*hashedPage
@@ -84,9 +90,11 @@ func (s *Service) appendSegment(t *line.Turn, dst []byte, src source, q proof.Qu
 		if slots[i].err != nil {
 			return nil, slots[i].err
 		}
-		pages[i] = slots[i].opened(hashed[i].Page, hashed[i].tree)
+		pages[i] = s.opened(&slots[i], hashed[i].Page, hashed[i].tree)
 	}
-	values, size, err := s.values(src, records, q.KeysOnly, maxSegmentBytes)
+	room := valueRooms.Get().(*valueRoom)
+	defer valueRooms.Put(room)
+	values, size, err := s.valuesIn(room[:0], src, records, q.KeysOnly, maxSegmentBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -107,6 +115,11 @@ func (s *Service) appendSegment(t *line.Turn, dst []byte, src source, q proof.Qu
 // values returns the values of records, or with keysOnly their hashes, and the
 // size of the keys and values. It stops once that reaches maxBytes.
 func (s *Service) values(src source, records []page.Record, keysOnly bool, maxBytes int) (values [][]byte, size int, err error) {
+	return s.valuesIn(nil, src, records, keysOnly, maxBytes)
+}
+
+// valuesIn is values, with memory that it may keep them in.
+func (s *Service) valuesIn(room []byte, src source, records []page.Record, keysOnly bool, maxBytes int) (values [][]byte, size int, err error) {
 	values = make([][]byte, 0, len(records))
 	add := func(value []byte) bool {
 		size += len(records[len(values)].Key) + len(value)
@@ -114,7 +127,7 @@ func (s *Service) values(src source, records []page.Record, keysOnly bool, maxBy
 		return size < maxBytes
 	}
 	if !keysOnly {
-		kept := make([]byte, 0, min(int64(maxBytes), src.state.Bytes()/max(1, src.state.Records())*int64(len(records))))
+		kept := slices.Grow(room, 1+int(min(int64(maxBytes), src.state.Bytes()/max(1, src.state.Records())*int64(len(records)))))
 		err = s.cfg.Store.EachValue(src.state, records, func(lent []byte) bool {
 			kept = append(kept, lent...)
 			return add(kept[len(kept)-len(lent) : len(kept) : len(kept)])

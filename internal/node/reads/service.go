@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
@@ -86,7 +87,8 @@ type Service struct {
 	large     largePages
 	heat      heat
 	backlog   backlog
-	openings  *cache[slotName, *opening]
+	openings  slotCache[opening]
+	crests    slotCache[page.Crest]
 	pages     *cache[scheme.Scalar, *keptPage] // by digest
 	oldCuts   *cache[cutName, *cut]
 	oldRoots  *cache[uint64, *Root]
@@ -102,7 +104,8 @@ const (
 	windowShare   = 4
 	oldCutsShare  = 2
 	openingsShare = 4
-	pagesShare    = 6
+	crestsShare   = 3
+	pagesShare    = 3
 	oldRootsBytes = 1 << 20
 )
 
@@ -122,7 +125,8 @@ func New(cfg Config) (*Service, error) {
 		past:      newPast(),
 		lines:     newLines(cfg.Cores, cfg.MemoryBytes),
 		large:     largePages{limitBytes: cfg.MemoryBytes, room: semaphore.NewWeighted(cfg.MemoryBytes)},
-		openings:  newCache[slotName, *opening](cfg.MemoryBytes / 16 * openingsShare),
+		openings:  slotCache[opening]{limitBytes: cfg.MemoryBytes / 16 * openingsShare},
+		crests:    slotCache[page.Crest]{limitBytes: cfg.MemoryBytes / 16 * crestsShare},
 		pages:     newCache[scheme.Scalar, *keptPage](cfg.MemoryBytes / 16 * pagesShare),
 		oldCuts:   newCache[cutName, *cut](cfg.MemoryBytes / 16 * oldCutsShare),
 		oldRoots:  newCache[uint64, *Root](oldRootsBytes),
@@ -185,7 +189,7 @@ func (s *Service) Counts() Counts {
 	return Counts{
 		Proofs: s.proofs.Load(), PageMisses: s.pageMisses.Load(),
 		OpeningMisses: s.openingMisses.Load(), SlowOpenings: s.slowOpenings.Load(), SealerRequests: s.sealerRequests.Load(),
-		CacheBytes: s.openings.bytes() + max(s.pages.bytes(), s.heat.ready.bytes()) + s.view.Load().windowBytes + s.oldCuts.bytes() + s.oldRoots.bytes(),
+		CacheBytes: s.openings.bytes() + s.crests.bytes() + s.pages.bytes() + s.view.Load().windowBytes + s.oldCuts.bytes() + s.oldRoots.bytes(),
 	}
 }
 

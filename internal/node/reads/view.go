@@ -109,13 +109,14 @@ type holding struct {
 	holders atomic.Pointer[holders]
 	// lastHeld is one more than the newest epoch whose cut the replica has held.
 	lastHeld atomic.Uint64
+	// The cache has no page of the shard from the epoch keepsPagesUntil on.
+	keepsPagesUntil atomic.Uint64
 
-	reads    atomic.Uint64 // ever
-	reported uint64        // reads at the last TakeReadCounts
-	hot      atomic.Bool
-	guesses  atomic.Uint64 // calls of Anticipate
-	warmed   []bool        // for each slot, whether Warm has seen to it since the shard turned hot
-	warming  atomic.Bool
+	reads       atomic.Uint64          // ever
+	reported    uint64                 // reads at the last TakeReadCounts
+	warmth      atomic.Pointer[warmth] // nil unless the shard is hot
+	filledPages int                    // so many have had their values cached by Fill since the node came to lead the shard
+	warming     atomic.Bool
 }
 
 // countRead counts a read of h, unless that is nil.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/node/store/disk"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
@@ -14,7 +15,7 @@ import (
 type Excerpt struct {
 	Index int // of Cell in its page
 	Cell  page.Cell
-	Tree  page.Tree
+	Tree  page.Tree // if it was made with a Crest, right only along the path of Cell
 }
 
 // A Lookup asks for one key of one version, and holds the answer.
@@ -22,17 +23,20 @@ type Lookup struct {
 	Version *Version
 	Key     []byte
 	NoDisk  bool // fail with ErrOnDisk rather than wait for it
+	// Crest, unless nil, may be that of the page. It is nil afterwards unless it was used.
+	Crest *page.Crest
 	// The caller may give the Excerpt, if it has the page already.
 	Excerpt
 	// Value is that of the key's record, checked against its hash. It is nil if there is no
-	// record, and may be for a long value, which Store.Value then gives. It must not be changed.
+	// record, and may be for a long or moved value, which Store.Value then gives. It must not be changed.
 	Value []byte
 	Err   error
 	// These say what it cost: the size of the page, unless the caller gave it, and what came from the disk.
 	PageBytes           int
 	PageRead, ValueRead bool
 
-	slot uint32
+	slot       uint32
+	valueBytes int // of the cell's record, or zero if the caller gave it
 }
 
 // ErrOnDisk means that memory cannot answer a Lookup.
@@ -46,9 +50,12 @@ type miss struct {
 	*Lookup
 	gatherer
 	page, number int
-	// neighbours says that the page was read for a value, whose neighbours may be worth caching.
+	// neighbours says that the page was read for a value, whose neighbours are worth caching.
 	neighbours bool
-	pieces     []piece // of a bare version
+	// direct says that only the value was asked for, at this ticket.
+	direct bool
+	ticket disk.Ticket
+	pieces []piece // of a bare version
 }
 
 // Look answers the lookups that have a Version, with at most two rounds of reads for them
@@ -111,6 +118,12 @@ func (h *looker) keep(key []byte) []byte {
 	return slices.Clip(h.keys[len(h.keys)-len(key):])
 }
 
+func (h *looker) newTree(length int) page.Tree {
+	start := len(h.trees)
+	h.trees = slices.Grow(h.trees, length)[:start+length]
+	return h.trees[start:]
+}
+
 // guessValues puts the cache's guess in the Value of each lookup that has found its
 // record. They wait for memory side by side.
 func (s *Store) guessValues(lookups []Lookup) {
@@ -157,7 +170,8 @@ func (s *Store) lookInMemory(h *looker, lookups []Lookup) {
 		if l.Version == nil {
 			continue
 		}
-		v, b := l.Version, s.cache.shard(l.Version.shard)
+		v, b, crest := l.Version, s.cache.shard(l.Version.shard), l.Crest
+		l.Crest = nil
 		if b.noteRead(); l.Tree != nil {
 			continue
 		}
@@ -170,15 +184,28 @@ func (s *Store) lookInMemory(h *looker, lookups []Lookup) {
 			if l.takeCell(h, e, i); l.present() {
 				s.values.prefetch(&l.Cell.ValueHash)
 			}
-			h.Add(l.slot, v.dir.fence(i), v.dir.fence(i+1), e)
+			lo, hi := v.dir.fence(i), v.dir.fence(i+1)
+			if crest.IsOf(v.values.Get(l.slot)) {
+				from, to := crest.Bough(l.Index)
+				l.Crest = crest
+				e, lo, hi = e.Cells(from, to, lo, hi)
+			}
+			h.Add(l.slot, lo, hi, e)
 		})
 	}
 	h.Forest.Hash()
 	for k, l := range found {
-		v, tree := l.Version, h.Forest.Tree(k)
-		if l.Cell.Hash() == tree.Subtree(l.Index, l.Index+1) &&
-			page.TreeDigest(s.params, v.shard, l.slot, tree.Cells(), tree.Subtree(0, tree.Cells())) == v.values.Get(l.slot) {
+		v, tree, sound := l.Version, h.Forest.Tree(k), false
+		if l.Crest == nil {
+			sound = page.TreeDigest(s.params, v.shard, l.slot, tree.Cells(), tree.Subtree(0, tree.Cells())) == v.values.Get(l.slot)
+		} else {
+			tree = h.newTree(l.Crest.TreeLength())
+			sound = l.Crest.Graft(tree, l.Index, h.Forest.Tree(k))
+		}
+		if sound && l.Cell.Hash() == tree.Subtree(l.Index, l.Index+1) {
 			l.Tree = tree
+		} else {
+			l.Crest = nil
 		}
 	}
 }
@@ -200,7 +227,7 @@ func (l *Lookup) takeCell(h *looker, e entries, i int) {
 	}
 	index, at := e.Locate(l.Key)
 	l.Index, l.Cell.Record = index, page.Record{Key: h.keep(at.From.Key()), ValueHash: *at.From.Row().Hash()}
-	if at.Previous != nil {
+	if l.valueBytes = at.From.Row().ValueBytes(); at.Previous != nil {
 		l.Cell.Lo = page.Fence(at.Previous.Key(), l.Cell.Key)
 	}
 	if next := at.From.Rest(); len(next) > 0 {
@@ -210,7 +237,7 @@ func (l *Lookup) takeCell(h *looker, e entries, i int) {
 
 // begin asks for what the disk must give, and reports whether there is any such thing.
 func (m *miss) begin() bool {
-	if m.Tree != nil && m.isUnsaved() {
+	if m.Tree != nil && (m.valueBytes > shortValueBytes || m.valueBytes == 0 && m.take([]byte{}) || m.isUnsaved()) {
 		return false
 	}
 	if m.NoDisk {
@@ -218,12 +245,17 @@ func (m *miss) begin() bool {
 		return false
 	}
 	if m.Tree != nil {
+		if m.neighbours = m.store.values.wantsNeighbours(m.Version.shard); !m.neighbours && m.valueBytes > 0 {
+			if m.ticket, m.direct = m.WantValue(m.set, m.Key, &m.Cell.ValueHash); m.direct {
+				return true
+			}
+		}
 		// A pending row is in memory, so its value takes no look at a table.
 		m.number, _ = m.Want(m.set, m.Key, append(slices.Clip(m.Key), 0), m.base.seq, rows.Pending)
 		if items := m.Rows(m.number); len(items) > 0 && *items[0].Row.Hash() == m.Cell.ValueHash {
+			m.neighbours = false
 			return true
 		}
-		m.neighbours = true
 		m.number, _ = m.want(m.page, rows.Values)
 		return true
 	}
@@ -239,7 +271,12 @@ func (m *miss) begin() bool {
 // A Tree that it makes is kept in keeper.
 func (m *miss) finish(h *hasher, keeper *looker) (_ rows.Item, wanted bool) {
 	cache := &m.store.values
-	if m.neighbours && cache.wantsNeighbours(m.Version.shard) {
+	if m.direct {
+		m.store.valueReads.Add(1)
+		m.ValueRead = m.take(m.Group().Bytes(m.ticket)) // If the guess is wrong, Store.Value finds out why.
+		return rows.Item{}, false
+	}
+	if m.neighbours {
 		for _, item := range m.Rows(m.number) {
 			cache.put(item.Row.Hash(), m.AtHand(&item))
 		}
@@ -255,9 +292,8 @@ func (m *miss) finish(h *hasher, keeper *looker) (_ rows.Item, wanted bool) {
 			return rows.Item{}, false
 		}
 		m.takeCell(keeper, h.spare, m.page)
-		start := len(keeper.trees)
-		keeper.trees, m.PageRead = append(keeper.trees, h.Forest.Tree(0)...), true
-		if m.Tree = keeper.trees[start:]; !m.present() {
+		m.Tree, m.PageRead = keeper.newTree(len(h.Forest.Tree(0))), true
+		if copy(m.Tree, h.Forest.Tree(0)); !m.present() {
 			return rows.Item{}, false
 		}
 		if m.Value = cache.get(&m.Cell.ValueHash); m.Value != nil || m.isUnsaved() {

@@ -15,6 +15,11 @@ func (s *Store) Remembers(shard uint32, seq uint64) (kept bool) {
 	return kept || s.inMemory(shard, seq) != nil
 }
 
+// HasSpare reports whether memory could cache values of so many bytes, and still be far from full.
+func (s *Store) HasSpare(sizeBytes int64) bool {
+	return s.cache.bytes()+sizeBytes <= s.cache.limitBytes.Load()/2
+}
+
 // Page returns the page of v that holds key, and its slot.
 func (s *Store) Page(v *Version, key []byte) (slot uint32, p *page.Page, err error) {
 	return s.pageOf(v, key, nil)

@@ -117,18 +117,49 @@ func (c *valueCache) guess(hash *[sha256.Size]byte) []byte {
 // mayHave reports whether get will probably find a value.
 func (c *valueCache) mayHave(hash *[sha256.Size]byte) bool { return c.guess(hash) != nil }
 
-// guessAll is guess for each record. Its waits for memory overlap.
-func (c *valueCache) guessAll(records []page.Record) [][]byte {
-	for i := range records {
-		c.prefetch(&records[i].ValueHash)
+// getAll is get for the first records, at least one, until their values make limitBytes.
+// Its waits for memory overlap, and it hashes in lanes.
+func (c *valueCache) getAll(records []page.Record, limitBytes int) [][]byte {
+	values, sizeBytes := make([][]byte, 0, len(records)), 0
+	check := valueChecks.Get().(*valueCheck)
+	defer valueChecks.Put(check)
+	for some := range slices.Chunk(records, len(check.sums)) {
+		for i := range some {
+			c.prefetch(&some[i].ValueHash)
+		}
+		found := values[len(values):][:len(some)]
+		for i := range some {
+			found[i] = c.guess(&some[i].ValueHash)
+			prefetchGuess(found[i])
+		}
+		n, messages := 0, check.messages[:0]
+		for ; n < len(found) && sizeBytes < limitBytes; n++ {
+			if found[n] != nil {
+				found[n] = valueIn(found[n])
+				messages, sizeBytes = append(messages, page.Message{Data: found[n], Sum: &check.sums[n]}), sizeBytes+len(found[n])
+			}
+		}
+		page.SumAll(messages)
+		clear(messages)
+		for i := range n {
+			if check.sums[i] != some[i].ValueHash {
+				found[i] = nil
+			}
+		}
+		if values = values[:len(values)+n]; sizeBytes >= limitBytes {
+			break
+		}
 	}
-	guesses := make([][]byte, len(records))
-	for i := range records {
-		guesses[i] = c.guess(&records[i].ValueHash)
-		prefetchGuess(guesses[i])
-	}
-	return guesses
+	return values
 }
+
+// A valueCheck is the memory of one getAll.
+type valueCheck struct {
+	sums     [128][sha256.Size]byte
+	messages [128]page.Message
+}
+
+var valueChecks = sync.Pool{New: func() any { return new(valueCheck) }}
 
 // prefetch brings what guess will look at into the processor's cache.
 func (c *valueCache) prefetch(hash *[sha256.Size]byte) {

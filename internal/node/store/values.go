@@ -61,9 +61,9 @@ const groupRecords = 4096
 func (g *gatherer) someValues(records []page.Record, yield func(value []byte) bool) (int, error) {
 	dir, cache := g.version.dir, &g.store.values
 	// Memory has some of the values. For the others, numbers has their pages in the Reader.
-	records = records[:min(len(records), groupRecords)]
-	guesses := cache.guessAll(records)
-	known, numbers := guesses[:0], make([]int, 0, len(records))
+	cached := cache.getAll(records[:min(len(records), groupRecords)], groupBytes)
+	records = records[:len(cached)]
+	known, numbers := cached[:0], make([]int, 0, len(records))
 	number, last := -1, -1
 	for sizeBytes := int64(0); len(known) < len(records); {
 		r := &records[len(known)]
@@ -72,7 +72,7 @@ func (g *gatherer) someValues(records []page.Record, yield func(value []byte) bo
 		if !pageWanted && (sizeBytes >= groupBytes || number >= 2*groupPages) {
 			break
 		}
-		value := confirmed(guesses[len(known)], &r.ValueHash)
+		value := cached[len(known)]
 		if sizeBytes += int64(len(value)); value == nil {
 			if unsaved := g.unsavedValue(r.Key); holds(unsaved, &r.ValueHash) {
 				value = unsaved

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"crypto/sha256"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/node/store/rows"
@@ -49,20 +48,3 @@ func (s *Store) Warm(v *Version, pages []int) error {
 	}
 	return g.explain(err)
 }
-
-// WarmUnsaved caches the values that v's unsaved batches gave page i, while memory has them.
-func (s *Store) WarmUnsaved(v *Version, i int) {
-	_, deltas := v.unsaved()
-	for _, d := range deltas {
-		changes := within(d.changes, v.dir.fence(i), v.dir.fence(i+1))
-		for k := range changes {
-			s.values.put(&changes[k].ValueHash, changes[k].Value)
-		}
-	}
-}
-
-// CachedValue returns the value that has a hash, which must not be changed, or nil if the cache lacks it.
-func (s *Store) CachedValue(hash [sha256.Size]byte) []byte { return s.values.get(&hash) }
-
-// MayHaveValue reports whether CachedValue will probably find a value.
-func (s *Store) MayHaveValue(hash [sha256.Size]byte) bool { return s.values.mayHave(&hash) }

@@ -16,17 +16,13 @@ func TestWarmLeavesReadersNothingToFetch(t *testing.T) {
 	for _, folded := range []bool{false, true} {
 		s := openStore(t, vfs.NewMem(), testOptions(16, 16, 16))
 		v := s.Empty(0, nil, nil)
-		// The last batch stays in memory until its values are warm, and each has some of every page.
+		// Each batch has some of every page.
 		for batch := range 4 {
 			var writes []wire.Write
 			for i := batch; i < records; i += 4 {
 				writes = append(writes, wire.Write{Key: numbered(i), Value: valueOf(i)})
 			}
-			if batch < 3 {
-				v = seal(t, s, v, writes)
-			} else {
-				v = apply(t, s, v, writes)
-			}
+			v = seal(t, s, v, writes)
 		}
 		if folded {
 			tidy(t, s)
@@ -34,14 +30,12 @@ func TestWarmLeavesReadersNothingToFetch(t *testing.T) {
 		var pages []int
 		for i := range v.SlotsUsed() {
 			pages = append(pages, i)
-			s.WarmUnsaved(v, i)
 		}
 		before := s.Stats().DiskReads
 		check(t, s.Warm(v, pages))
 		if got := s.Stats().DiskReads - before; got > 20 {
 			t.Errorf("folded %v: warming %d pages took %d reads", folded, len(pages), got)
 		}
-		check(t, s.Commit([]Step{{To: v, Epoch: v.Seq()}}))
 
 		before = s.Stats().DiskReads
 		for i := range records {

@@ -56,8 +56,6 @@ type Cluster struct {
 	Tamper func(*wire.Notice)
 	// TamperReply, if set, returns what a node gets in place of a sealer's answer.
 	TamperReply func(request, reply wire.Message) (wire.Message, error)
-	// Prepared, if set, is shown each primary's new state just before it is sealed.
-	Prepared func(n *Node, state *store.Version, data commitment.Point)
 
 	tb                          testing.TB
 	options                     Options
@@ -274,12 +272,6 @@ func (c *Cluster) seal(changed []wire.ShardState) uint64 {
 	}
 	reports, err := commitment.Prepare(jobs)
 	c.must(err)
-	if c.Prepared != nil {
-		for i := range changed {
-			n := c.holders(&changed[i])[0]
-			c.Prepared(n, n.Heads[changed[i].Shard], reports[i].Data)
-		}
-	}
 	c.record(changed, reports)
 	for _, n := range c.Nodes {
 		c.must(n.Store.Commit(steps[n]))

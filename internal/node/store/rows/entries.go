@@ -167,6 +167,20 @@ func (e Entries) Locate(key []byte) (i int, at Cursor) {
 	return i, at
 }
 
+// Cells returns those of the entries [from, to) that there are, and the fences around them, given the fences around e.
+func (e Entries) Cells(from, to int, lo, hi []byte) (_ Entries, newLo, newHi []byte) {
+	start, previous, at := 0, 0, 0
+	for i := 1; i <= to && at < len(e); i++ {
+		if previous, at = at, at+e[at:].Size(); i == from && at < len(e) {
+			start, lo = at, page.Fence(e[previous:].Key(), e[at:].Key())
+		}
+	}
+	if at < len(e) {
+		hi = page.Fence(e[previous:].Key(), e[at:].Key())
+	}
+	return e[start:at], lo, hi
+}
+
 // Records returns a copy of the records, which make count cells.
 func (e Entries) Records(count int) []page.Record {
 	records, keys := make([]page.Record, 0, count), make([]byte, 0, max(0, len(e)-count*EntryBytes))

@@ -2,6 +2,7 @@ package reads_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -9,12 +10,13 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 )
 
-// heatUp makes the shard of a key hot.
+// heatUp makes the shard of a key hot, and has the key's page kept.
 func heatUp(t *testing.T, n *readstest.Node, key string) {
-	for range 100 {
+	for range 300 {
 		if _, err := n.Reads.Key(nil, n.Reads.Newest().Epoch, []byte(key)); err != nil {
 			t.Fatal(err)
 		}
@@ -22,8 +24,22 @@ func heatUp(t *testing.T, n *readstest.Node, key string) {
 	n.Reads.TakeReadCounts(time.Second / 4)
 }
 
-func TestReadySlotsProveWhatTheStoreDoesAtEveryEpoch(t *testing.T) {
-	c, r := readstest.New(t, readstest.Options{Nodes: 1, Starts: []string{""}}), rand.New(rand.NewPCG(9, 10))
+// gathered reads as a port's worker does.
+func gathered(n *readstest.Node, epoch uint64, key string) (reads.Found, error) {
+	l := []reads.Lookup{{Epoch: epoch, Key: []byte(key)}}
+	if n.Reads.KeysAtOnce(nil, l); errors.Is(l[0].Err, reads.ErrSoon) {
+		l[0].Err = nil
+		n.Reads.KeysSoon(nil, l)
+	}
+	if errors.Is(l[0].Err, reads.ErrAlone) {
+		return n.Reads.Key(nil, epoch, []byte(key))
+	}
+	return l[0].Found, l[0].Err
+}
+
+// The first readers of a slot hash its page, the next ones a bough of it, and the last ones nothing.
+func TestEveryReaderOfASlotGetsTheSameProofAtEveryEpoch(t *testing.T) {
+	c, r := readstest.New(t, readstest.Options{Nodes: 1, Starts: []string{""}, PageRecords: 100}), rand.New(rand.NewPCG(9, 10))
 	history, n := churn(c, r, []map[string]string{{}}, 8), c.Nodes[0]
 	type question struct {
 		epoch uint64
@@ -33,14 +49,17 @@ func TestReadySlotsProveWhatTheStoreDoesAtEveryEpoch(t *testing.T) {
 	for range 300 {
 		q := question{uint64(r.IntN(len(history))), randomKey(r)}
 		found, err := n.Reads.Key(nil, q.epoch, []byte(q.key))
-		if cold[q] = found.Proof; err != nil {
+		if cold[q] = found.Proof; err == nil {
+			_, err = c.Verifier.CheckKey(c.Root(q.epoch), []byte(q.key), found.Proof)
+		}
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
 	heatUp(t, n, "a")
-	for range 3 {
+	for range 12 {
 		for q, proof := range cold {
-			found, err := n.Reads.Key(nil, q.epoch, []byte(q.key))
+			found, err := gathered(n, q.epoch, q.key)
 			want, present := history[q.epoch][q.key]
 			if err != nil || !bytes.Equal(found.Proof, proof) || found.Present != present || string(found.Value) != want {
 				t.Fatalf("%v: got %+v, %v; want %q and the first proof", q, found, err, want)
@@ -49,7 +68,7 @@ func TestReadySlotsProveWhatTheStoreDoesAtEveryEpoch(t *testing.T) {
 	}
 }
 
-func TestAReadySlotIsNotServedOutsideTheWindow(t *testing.T) {
+func TestAKeptPageIsNotServedOutsideTheWindow(t *testing.T) {
 	c := readstest.New(t, readstest.Options{Nodes: 1, Window: 3})
 	n, epoch := c.Nodes[0], c.Seal(put("a", "one"))
 	heatUp(t, n, "a")
@@ -58,35 +77,22 @@ func TestAReadySlotIsNotServedOutsideTheWindow(t *testing.T) {
 		wantRead(t, c, n, epoch, "a", "one")
 		c.Seal(put("a", fmt.Sprint(i)))
 	}
-	_, err := n.Reads.Key(nil, epoch, []byte("a"))
+	_, err := gathered(n, epoch, "a")
 	wantRefusal(t, err, httpwire.OutsideWindow)
 }
 
-func TestReadySlotsGoWhenTheirShardCools(t *testing.T) {
-	c := readstest.New(t, readstest.Options{Nodes: 1})
-	n, epoch := c.Nodes[0], c.Seal(put("a", "one"))
-	heatUp(t, n, "a")
-	before := n.Reads.Counts().CacheBytes
-	if wantRead(t, c, n, epoch, "a", "one"); n.Reads.Counts().CacheBytes <= before {
-		t.Error("a hot shard's slot was not readied")
-	}
-	if n.Reads.TakeReadCounts(time.Second); n.Reads.Counts().CacheBytes != before {
-		t.Error("it outlasts the heat")
-	}
-}
-
-func TestAReadySlotIsNotServedWhileItsReplicaRecovers(t *testing.T) {
+func TestAKeptPageIsNotServedWhileItsReplicaRecovers(t *testing.T) {
 	c := readstest.New(t, readstest.Options{Nodes: 1})
 	n, epoch := c.Nodes[0], c.Seal(put("a", "one"))
 	heatUp(t, n, "a")
 	heatUp(t, n, "a")
 	n.Recovering.Store(true)
-	_, err := n.Reads.Key(nil, epoch, []byte("a"))
+	_, err := gathered(n, epoch, "a")
 	wantRefusal(t, err, httpwire.Recovering)
 }
 
 // The commitment covers a page list's digests. Its fences are checked only as the pages are read.
-func TestAReadySlotProvesNoKeyOutsideItsPage(t *testing.T) {
+func TestAKeptPageProvesNoKeyOutsideItsPage(t *testing.T) {
 	c := readstest.New(t, readstest.Options{Nodes: 1, Starts: []string{""}, PageRecords: 4})
 	var writes []wire.Write
 	for key := 'a'; key <= 'p'; key++ {
@@ -95,7 +101,6 @@ func TestAReadySlotProvesNoKeyOutsideItsPage(t *testing.T) {
 	n, epoch := c.Nodes[0], c.Seal(writes...)
 	heatUp(t, n, "a")
 	wantRead(t, c, n, epoch, "a", "one")
-	n.Reads.TakeReadCounts(time.Second) // The slot goes, and the caches keep its page.
 
 	right := n.Heads[0]
 	var list []wire.PageInfo
@@ -116,5 +121,25 @@ func TestAReadySlotProvesNoKeyOutsideItsPage(t *testing.T) {
 		if got, err := c.Verifier.CheckKey(c.Root(epoch), []byte(key), found.Proof); err != nil || !got.Present {
 			t.Errorf("the node served a proof of %q that gives %+v, %v", key, got, err)
 		}
+	}
+}
+
+func TestAReadThatCannotWaitIsPutOff(t *testing.T) {
+	c := readstest.New(t, readstest.Options{Starts: []string{""}})
+	n, epoch := c.Nodes[0], c.Seal(put("short", "one"), put("empty", ""), put("long", string(make([]byte, 20_000))))
+	before := n.Store.Stats().DiskReads
+	for key, want := range map[string]error{"absent": nil, "empty": nil, "short": reads.ErrSoon, "long": reads.ErrAlone} {
+		l := []reads.Lookup{{Epoch: epoch, Key: []byte(key)}}
+		if n.Reads.KeysAtOnce(nil, l); !errors.Is(l[0].Err, want) || n.Store.Stats().DiskReads != before {
+			t.Errorf("%s: got %v, want %v and no read of the disk", key, l[0].Err, want)
+		}
+	}
+	n.Reads.Pace(1000)
+	l := []reads.Lookup{{Epoch: epoch, Key: []byte("absent")}}
+	if n.Reads.KeysAtOnce(nil, l); !errors.Is(l[0].Err, reads.ErrSoon) {
+		t.Errorf("a paced read got %v, want ErrSoon", l[0].Err)
+	}
+	if got := n.Reads.TakeReadCounts(time.Second)[0]; got != 2 {
+		t.Errorf("%d reads were counted, want the 2 that were answered", got)
 	}
 }

@@ -1,0 +1,71 @@
+package page
+
+import "github.com/shardroot/shardroot/internal/crypto/scheme"
+
+// A Crest is the top of a page's tree, down to its boughs. Whoever has one proves a cell by hashing
+// its bough alone, which is an eighth of the page. The zero Crest is that of no page.
+type Crest struct {
+	digest scheme.Scalar
+	cells  int
+	// nodes[i] has the children nodes[2*i+2] and nodes[2*i+3]. The top itself is left out.
+	nodes [2*boughs - 2]Hash
+}
+
+// MinCrestCells is the size from which a Crest saves more than it costs.
+const MinCrestCells = 6 * boughs
+
+// Take makes c the Crest of a tree of at least MinCrestCells, which has been checked against a digest.
+func (c *Crest) Take(t Tree, digest scheme.Scalar) {
+	c.digest, c.cells = digest, t.Cells()
+	c.takeBelow(t, -1, 0, c.cells)
+}
+
+func (c *Crest) takeBelow(t Tree, node, from, to int) {
+	if left, middle := 2*node+2, Middle(from, to); left < len(c.nodes) {
+		c.nodes[left], c.nodes[left+1] = t.Subtree(from, middle), t.Subtree(middle, to)
+		c.takeBelow(t, left, from, middle)
+		c.takeBelow(t, left+1, middle, to)
+	}
+}
+
+// IsOf reports whether c, which may be nil, is that of the page with a digest.
+func (c *Crest) IsOf(digest scheme.Scalar) bool { return c != nil && c.cells > 0 && c.digest == digest }
+
+// descend returns the bough that holds a cell, and its cells [from, to). Unless t is nil,
+// it puts there the siblings that it passes.
+func (c *Crest) descend(t Tree, cell int) (node, from, to int) {
+	node, to = -1, c.cells
+	for range boughDepth {
+		middle := Middle(from, to)
+		var sibling int
+		if node = 2*node + 2; cell < middle {
+			sibling, to = treeIndex(middle, to), middle
+		} else {
+			sibling, from, node = treeIndex(from, middle), middle, node+1
+		}
+		if t != nil {
+			t[sibling].set(&c.nodes[node^1])
+		}
+	}
+	return node, from, to
+}
+
+// Bough returns the cells [from, to) of the bough that holds a cell.
+func (c *Crest) Bough(cell int) (from, to int) {
+	_, from, to = c.descend(nil, cell)
+	return from, to
+}
+
+// TreeLength returns the length of the page's Tree.
+func (c *Crest) TreeLength() int { return 2*c.cells - 1 }
+
+// Graft reports whether bough is the tree of the bough that holds a cell. If so t, which has
+// TreeLength, gets that cell's leaf and every hash of its path. The rest of t means nothing.
+func (c *Crest) Graft(t Tree, cell int, bough Tree) bool {
+	node, from, to := c.descend(t, cell)
+	if cell >= to || bough.Cells() != to-from || bough.Subtree(0, to-from) != c.nodes[node] {
+		return false
+	}
+	copy(t[2*from:], bough)
+	return true
+}

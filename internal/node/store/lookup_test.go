@@ -1,0 +1,42 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+func TestACrestSparesNoCheckOfTheCellsThatAProofShows(t *testing.T) {
+	const records = 100
+	s := openStore(t, vfs.NewMem(), testOptions(2*records, 16, 16))
+	var writes []wire.Write
+	for i := range records {
+		writes = append(writes, wire.Write{Key: numbered(i), Value: []byte{byte(i)}})
+	}
+	v := seal(t, s, s.Empty(0, nil, nil), writes)
+	slot, p, tree, err := s.PageTree(v, numbered(0))
+	check(t, err)
+	var crest page.Crest
+	crest.Take(tree, v.values.Get(slot))
+	usesCrest := func(i int) bool {
+		l := []Lookup{{Version: v, Key: p.Records[i].Key, Crest: &crest}}
+		defer s.Look(l)()
+		if want := p.Cell(i); l[0].Err != nil || l[0].Index != i || l[0].Cell.Hash() != want.Hash() {
+			t.Fatalf("cell %d: got %+v", i, l[0])
+		}
+		return l[0].Crest != nil
+	}
+	for i := range records {
+		if !usesCrest(i) {
+			t.Errorf("cell %d was found without the crest", i)
+		}
+	}
+	cached := s.cache.shard(0).pages[slot].entries
+	cached.Rest().Leaf()[20] ^= 1
+	if usesCrest(0) {
+		t.Error("a path was made from a damaged leaf")
+	}
+}
