@@ -3,7 +3,6 @@ package reads
 import (
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/node/store"
-	"os"
 )
 
 // This file loads pages, and decides what to keep of them. A slot's first readers each hash its page from the
@@ -36,15 +35,8 @@ const (
 	costlyPageBytes, fewReaders = 32 << 10, 4
 	// Any other saves each reader only a few microseconds. To keep all of a hot shard's for each epoch would cost
 	// more in fresh memory and collections, and all at one moment (journal/steady-hot-shard.md).
+	manyReaders = 256
 )
-
-var manyReaders = 256
-
-func init() {
-	if os.Getenv("SR_KEEP") != "" {
-		manyReaders = 6
-	}
-}
 
 // noteKeptPage is told that the cache has a page of h, which may be nil, during an epoch.
 func (h *holding) noteKeptPage(epoch uint64) {
