@@ -24,6 +24,7 @@ const (
 type aided struct {
 	aids.Inbox
 	cold                   bool // its pages did not fit in memory at its last batch
+	briefed                bool // an unsealed batch may be
 	extractRest, briefRest aids.Rest
 	awaited                *replica.Batch // the first that waits for aids, as of the last advance
 }
@@ -40,7 +41,7 @@ func (n *Node) otherBackup(s *shard) wire.Peer {
 
 // askForAids adds a shard to the lists in the pulse for its primary.
 func (n *Node) askForAids(s *shard) {
-	if !s.aided.cold || !s.Member() || !s.Serves() || n.keepsTerms(s) {
+	if !s.aided.cold || !s.Member() || !s.Linked() || n.keepsTerms(s) {
 		return
 	}
 	p, now := n.peers.byID[s.State().Primary], n.env.Now()
@@ -50,7 +51,7 @@ func (n *Node) askForAids(s *shard) {
 	if !s.aided.extractRest.Lasts(now) && !p.extractRest.Lasts(now) {
 		p.out.Pulse.WantsExtracts = append(p.out.Pulse.WantsExtracts, s.Shard())
 	}
-	if n.reliesOnOther(s) && n.standsBy(s) {
+	if s.Serves() && n.reliesOnOther(s) && n.standsBy(s) {
 		p.out.Pulse.WantsBriefs = append(p.out.Pulse.WantsBriefs, s.Shard())
 	}
 }
@@ -73,9 +74,10 @@ func (n *Node) onAids(from wire.Peer, m *wire.Aids) {
 		if s == nil || !s.Member() || !slices.Contains(s.State().Members, from) {
 			continue
 		}
-		if n.peers.aidBytes += int64(len(aid.Data)); n.peers.aidBytes > n.writes.heldLimit()/2 {
+		if n.peers.aidBytes+int64(len(aid.Data)) > n.writes.heldLimit()/2 {
 			aid.Data = nil // Its batch then waits no longer.
 		}
+		n.peers.aidBytes += int64(len(aid.Data))
 		s.aided.Add(from, aid, now)
 		n.touch(s)
 	}
@@ -84,9 +86,10 @@ func (n *Node) onAids(from wire.Peer, m *wire.Aids) {
 // reviewAids lets go of the aids whose batches have not come, and looks again at the shards that wait.
 func (n *Node) reviewAids() {
 	n.peers.aidBytes = 0
-	before := n.env.Now() - 2*n.config.Settings.EpochInterval
+	before := n.env.Now() - max(2*n.config.Settings.EpochInterval, hopelessLag) // A backup that lags needs them most.
 	for _, s := range n.ordered {
-		if n.peers.aidBytes += s.aided.Expire(before); s.aided.awaited != nil || s.FirstBriefed() != nil && !n.reliesOnOther(s) {
+		n.peers.aidBytes += s.aided.Expire(before)
+		if s.aided.awaited != nil || s.firstBriefed() != nil && !n.reliesOnOther(s) {
 			n.touch(s)
 		}
 	}
@@ -112,9 +115,18 @@ func (n *Node) mayCompute(s *shard) bool {
 	return ready
 }
 
+// firstBriefed is FirstBriefed, without a walk along the chain for each of a node's many shards.
+func (s *shard) firstBriefed() (first *replica.Batch) {
+	if s.aided.briefed {
+		first = s.FirstBriefed()
+		s.aided.briefed = first != nil
+	}
+	return first
+}
+
 // reviewBriefed has a shard's briefed batches computed after all, if the other backup does not get them sealed.
 func (n *Node) reviewBriefed(s *shard) {
-	first, epoch := s.FirstBriefed(), n.config.Settings.EpochInterval
+	first, epoch := s.firstBriefed(), n.config.Settings.EpochInterval
 	if first == nil {
 		return
 	}
@@ -172,8 +184,9 @@ func (n *Node) planAids(t *task) {
 			continue
 		}
 		a.Given, _ = s.aided.Extract(batch.Position, s.State().Primary)
-		// A brief that comes after its batch was given up on is still good if nothing is left to attest.
-		if len(batch.Body.Parts()) == 0 && (batch.Promise.Has(wire.BriefsFollow) && n.reliesOnOther(s) || batch.Seq <= s.State().Cut.Seq) {
+		// Briefs that were given up on are still good once nothing is left to attest.
+		standsBy := batch.Promise.Has(wire.BriefsFollow) && n.reliesOnOther(s) || batch.Seq <= s.State().Cut.Seq
+		if standsBy && len(batch.Body.Parts()) == 0 {
 			var came bool
 			a.agreed, came = s.aided.Brief(batch.Position, s.State().Primary, n.otherBackup(s))
 			if came && a.agreed == nil {
@@ -198,13 +211,16 @@ func (n *Node) finishAids(t *task) {
 			batch.BriefedAt, _ = s.aided.BriefedAt(batch.Position, n.otherBackup(s))
 			at, _ := s.aided.BriefedAt(batch.Position, s.State().Primary)
 			batch.BriefedAt = max(batch.BriefedAt, at)
+			s.aided.briefed = true
 			n.counts.BriefedBatches++
+		case a.agreed != nil:
+			n.aidFailed(&s.aided.briefRest)
 		case a.Refused:
 			n.aidFailed(&s.aided.extractRest)
 		case len(a.Given) > 0:
 			n.counts.ExtractedBatches++
 		}
-		s.aided.Drop(batch.Position)
+		n.peers.aidBytes -= s.aided.Drop(batch.Position)
 	}
 	n.sendAids(t)
 }

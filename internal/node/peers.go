@@ -88,7 +88,7 @@ type peers struct {
 	debtsAt  time.Duration // the last review of their debts
 	// slowUntil is for how long it is remembered that this node's disk was slow.
 	slowUntil time.Duration
-	aidBytes  int64 // that the shards held at the last review, and that have come since
+	aidBytes  int64 // of the aids that the shards hold, counted afresh at each review
 }
 
 func (ps *peers) due() time.Duration { return min(ps.pulseAt, ps.reviewAt) }

@@ -63,9 +63,15 @@ func (in *Inbox) BriefedAt(batch wire.Position, from wire.Peer) (at time.Duratio
 	return 0, false
 }
 
-// Drop lets go of the aids of a batch.
-func (in *Inbox) Drop(batch wire.Position) {
-	in.kept = slices.DeleteFunc(in.kept, func(k kept) bool { return k.Batch == batch })
+// Drop lets go of the aids of a batch, and returns their size.
+func (in *Inbox) Drop(batch wire.Position) (bytes int64) {
+	in.kept = slices.DeleteFunc(in.kept, func(k kept) bool {
+		if k.Batch == batch {
+			bytes += int64(len(k.Data))
+		}
+		return k.Batch == batch
+	})
+	return bytes
 }
 
 // Expire lets go of the aids that came before a time, and returns the size of the others.
