@@ -2,13 +2,16 @@
 # Starts a cluster on this machine, runs one benchmark on it and stops it. The last
 # line of output is the report, in JSON. It needs jq, and up to 50 GB of disk.
 #
-#   scripts/bench.sh (plain | six-core | read-heavy | dense | lean | full | crowd | small | hot-shard) [bench flags]
+#   scripts/bench.sh SHAPE [bench flags]
 #
 # The variables of shapes.sh change the cluster and the load. With several RATES, each
 # is run in turn on one preload, until MISSES in a row have broken a service limit.
 # PROGRAM is the program to measure, by default this checkout's, and LOADER the one
 # that sends the load, by default the same. On Linux, SERVER_CORES and LOAD_CORES pin
 # them, as in 0-5. DEV_FLAGS go to `shardroot dev`.
+#
+# With BACKFILL_RATE, BACKFILLERS other publishers offer that many more writes a second,
+# with the flags in BACKFILL_FLAGS. The report is still of the load that RATES gives.
 set -euo pipefail
 scripts=$(dirname "$0") name=${1:-plain}
 shift || true
@@ -59,11 +62,27 @@ if [ "$(uname)" = Linux ]; then
 	started+=($!)
 fi
 
+# backfill ROUND flags... has keys of its own, and no reads.
+backfill() {
+	# shellcheck disable=SC2086 # BACKFILL_FLAGS holds several words.
+	bench --seed $((SEED + $1)) --records 1000 --publishers "${BACKFILLERS:-2}" --rate "$BACKFILL_RATE" --read-rate 0 \
+		--load append ${BACKFILL_FLAGS:-} "${@:2}"
+}
+
 cores=$(${SERVER_CORES:+taskset -c "$SERVER_CORES"} nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 round=0 missed=0
 for rate in $RATES; do
-	status=0
-	bench --rate "$rate" --duration "$DURATION" --round $((++round)) "$@" >"$work/report" || status=$?
+	status=0 round=$((round + 1)) times=(--duration "$DURATION")
+	if [ -n "${BACKFILL_RATE:-}" ]; then
+		times+=(--start-at $(($(date +%s) + 15)))
+		backfill "$round" "${times[@]}" >"$work/backfill" &
+	fi
+	bench --rate "$rate" "${times[@]}" --round "$round" "$@" >"$work/report" || status=$?
+	if [ -n "${BACKFILL_RATE:-}" ]; then
+		wait $! || status=$?
+		report=$(jq -c --slurpfile other "$work/backfill" '.backfill_sealed_per_s = $other[-1].sealed_per_s' "$work/report")
+		echo "$report" >"$work/report"
+	fi
 	with_samples "$work/samples" <"$work/report" | jq -c ".offered_per_s = $rate" | with_limits "$cores" | tee "$work/judged"
 	((status == 0)) || exit "$status"
 	missed=$(jq -s "if last.broken_limits == [] then 0 else $missed + 1 end" "$work/judged")

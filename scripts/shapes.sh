@@ -8,11 +8,13 @@ shape() {
 	load_flags=() server_flags=()
 	case $1 in
 	plain | registry) ;;
-	six-core | read-heavy) # The plain shape, scaled down.
+	six-core | read-heavy | backfill) # The plain shape, scaled down.
 		: "${NODES:=3}" "${SHARDS:=512}" "${PAGE_RECORDS:=48}" "${RECORDS:=4000000}"
 		if [ "$1" = read-heavy ]; then
 			: "${RATES:=16000}"
 			load_flags=(--reads-per-write "${READS_PER_WRITE:-3}")
+		elif [ "$1" = backfill ]; then # Only bench.sh sends one.
+			: "${RATES:=2000}" "${BACKFILL_RATE:=500000}"
 		fi
 		;;
 	hot-shard)
@@ -43,7 +45,7 @@ shape() {
 		server_flags=(--cores 1)
 		;;
 	*)
-		echo "there is no shape $1; want plain, six-core, read-heavy, dense, lean, full, crowd, small or hot-shard" >&2
+		echo "there is no shape $1; want plain, six-core, read-heavy, backfill, dense, lean, full, crowd, small or hot-shard" >&2
 		exit 2
 		;;
 	esac
