@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (18)
+## Bugs: open (17)
 
 ### Security
 
@@ -23,7 +23,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [Large transactions that wait for a dead shard hold up their client's other transactions](bugs/large-parts-hold-up-other-transactions.md)
-- [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
 - [A segment of a Go client's range can take twice `ReadTimeout` to fail](bugs/range-segment-gets-two-timeouts.md)
 - [A restart between an attestation and a repair can lose the cut's request ids](bugs/restart-before-repair-loses-ids.md)
@@ -45,7 +44,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (428)
+## Bugs: fixed (429)
 
 ### Lost data
 
@@ -381,6 +380,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After a restart, an outgrown node copies the shard that it had stopped following, and takes 2.5 times its --memory](bugs/outgrown-node-repairs-past-memory.md)
 - [Two nodes that went on outgrowing their memory left the shards that they share without a quorum](bugs/outgrown-nodes-lose-a-shared-quorum.md)
 - [Nodes whose pages have outgrown their memory refused deletes too, so the shard could never shrink](bugs/outgrown-nodes-refuse-deletes.md)
+- [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [The manual's steps for the override stopped the nodes that they needed](bugs/override-steps-stop-the-nodes.md)
 - [Anonymous reads of /v1/pages in JSON took a small node well past its memory budget](bugs/pages-json-passes-memory-budget.md)
 - [A range or export fails if its own process is stopped for 10 s](bugs/paused-reader-fails-its-range.md)

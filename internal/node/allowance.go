@@ -2,7 +2,9 @@ package node
 
 import (
 	"sync/atomic"
+	"time"
 
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
@@ -17,6 +19,8 @@ const (
 	// A node that is short of memory takes one part in shortShare of that. If it took
 	// nothing, it might stay short for as long as it remembers request ids.
 	shortShare = 16
+	// A publisher is alone once no other has written for companyMemory.
+	companyMemory = time.Hour
 )
 
 // An allowance counts the writes that a node holds, and says how many it may. Senders
@@ -41,6 +45,9 @@ type allowance struct {
 	sealLate   bool
 	// partsBytes is the size of the unanswered parts that have made room for more.
 	partsBytes int64
+
+	lastSigner *wire.Signer
+	aloneFrom  time.Duration
 
 	// Any goroutine may use these.
 	windowBytes atomic.Int64
@@ -72,6 +79,15 @@ func (a *allowance) post(bytes int64) bool {
 	}
 	a.postedBytes.Add(-bytes)
 	return false
+}
+
+// tookFrom notes who has signed a request that the node takes.
+func (a *allowance) tookFrom(signer *wire.Signer, now time.Duration) {
+	if a.lastSigner != nil && a.lastSigner != signer {
+		a.aloneFrom = now + companyMemory
+	}
+	a.lastSigner = signer
+	a.speed.Alone(now >= a.aloneFrom)
 }
 
 // count adds what the shards hold to the bytes that are in none of them yet.

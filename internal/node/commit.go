@@ -41,6 +41,8 @@ type committer struct {
 	halfBytes int64
 	running   bool
 	retryAt   time.Duration
+	// caughtUpAt is when the queue was last seen to be short.
+	caughtUpAt time.Duration
 	// A queue of under lullBytes waits for lullAt. Just after a seal a core has its
 	// openings to check, its answers to send, and readers who find nothing cached.
 	lullAt time.Duration

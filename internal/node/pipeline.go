@@ -53,6 +53,7 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 // startJobs has each stage start on what has gathered for it.
 func (n *Node) startJobs() {
 	n.signatures.start()
+	n.computer.setPhase(n.rounds.Phase())
 	if !n.rounds.Gathering(n.env.Now()) {
 		n.log.start()
 		n.computer.start()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/setup"
+	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
@@ -36,7 +37,8 @@ type computer struct {
 	// A seal needs two of a shard's replicas. The third's work is spare, as is a replay.
 	// Commit batches go ahead of both, since an epoch's readers and answers wait for them.
 	sealed, needed, spare []waitingShard
-	running               int // jobs
+	running               int           // jobs
+	yield                 time.Duration // for which spare work gives way just now
 }
 
 type waitingShard struct {
@@ -70,12 +72,19 @@ func (c *computer) delayOf(queue []waitingShard) time.Duration {
 	return 0
 }
 
+// setPhase has spare work catch up early in an epoch, so that none is overdue in the main round.
+func (c *computer) setPhase(phase pace.Phase) {
+	if c.yield = maxYield; phase == pace.Opening {
+		c.yield = 0
+	}
+}
+
 // next takes the shard to compute next off its queue.
 func (c *computer) next() (s *shard) {
 	queue := &c.spare
 	if len(c.sealed) > 0 {
 		queue = &c.sealed
-	} else if len(c.needed) > 0 && (len(c.spare) == 0 || c.spare[0].since+maxYield > c.needed[0].since) {
+	} else if len(c.needed) > 0 && (len(c.spare) == 0 || c.spare[0].since+c.yield > c.needed[0].since) {
 		queue = &c.needed
 	}
 	s, *queue = (*queue)[0].shard, (*queue)[1:]

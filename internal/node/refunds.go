@@ -83,9 +83,17 @@ func (n *Node) giveRefunds(s *shard, batches []*replica.Batch) {
 // attachRefunds adds p's refunds to a message that is leaving anyway, or makes one if they
 // are for many writes. They are held back while the store is too far behind to take more.
 func (n *Node) attachRefunds(p *peer, leaving bool) {
-	if (leaving || p.refunds.bytes >= maxReplicateBytes/4) && n.commits.bytes < n.writes.heldLimit()/4 {
+	if (leaving || p.refunds.bytes >= maxReplicateBytes/4) && !n.storeBehind() {
 		p.out.Refunds, p.refunds = p.refunds.list, owedRefunds{}
 	}
+}
+
+// storeBehind reports whether much has waited for the store for long. A seal brings it a whole epoch's writes at once.
+func (n *Node) storeBehind() bool {
+	if n.commits.bytes < n.writes.heldLimit()/4 {
+		n.commits.caughtUpAt = n.env.Now()
+	}
+	return n.env.Now()-n.commits.caughtUpAt > n.config.Settings.EpochInterval/2
 }
 
 func (n *Node) onRefunds(p *peer, refunds []wire.Refund) {

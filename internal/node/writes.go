@@ -32,6 +32,14 @@ type request struct {
 
 func (r *request) count() int { return len(r.writes) + len(r.parts) }
 
+// signer returns who made the first valid write or part.
+func (r *request) signer() *wire.Signer {
+	if r.parts != nil {
+		return r.parts[r.valid[0]].LeafProof().Group.Signer
+	}
+	return r.writes[r.valid[0]].LeafProof().Group.Signer
+}
+
 func (r *request) refuse(i int, why wire.Reason) {
 	r.decided(i, wire.Result{Outcome: wire.Refused, Reason: why})
 }
@@ -113,9 +121,12 @@ func (n *Node) tickLobby() {
 
 // take admits or refuses the valid writes of requests.
 func (n *Node) take(requests []*request) {
-	busy := n.busyReason()
+	busy, now := n.busyReason(), n.env.Now()
 	for _, r := range requests {
 		n.writes.postedBytes.Add(-r.bytes)
+		if len(r.valid) > 0 {
+			n.writes.tookFrom(r.signer(), now)
+		}
 		if r.parts != nil {
 			n.takeParts(r, busy)
 		} else {

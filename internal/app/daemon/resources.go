@@ -58,28 +58,29 @@ func machineMemoryBytes() int64 {
 	return int64(total)
 }
 
-// apply tunes the Go runtime, except where GOMEMLIMIT or GOGC already has.
+// threads returns how many threads may run Go code at once.
 //
-// Bulk jobs run on at most Cores threads and the runtime has more, so a read
-// never waits out a bulk job's time slice in Go's scheduler: the kernel runs
-// the thread that has just woken. A node's folds take threads too.
+// A job that yields keeps its thread while it waits for a core. The runtime has more than those, so a
+// read never waits out a job's time slice in Go's scheduler: the kernel runs the thread that has just woken.
+func (r Resources) threads(sealer bool) int {
+	if sealer {
+		return r.Cores + 1 + r.Cores/4
+	}
+	// The loop, reads and connections need some too, and the collector takes a quarter (journal/tails.md).
+	return (r.Cores + patientThreads + 1 + r.Cores/2) * 4 / 3
+}
+
+// apply tunes the Go runtime, except where GOMEMLIMIT or GOGC already has.
 func (r Resources) apply(sealer bool) {
 	priority.Enable()
 	if r.MemoryBytes >= minHugePageBytes {
 		adviseHugePages(r.MemoryBytes)
 	}
-	spare := 1 + r.Cores/4
-	if !sealer {
-		spare *= 2
-	}
-	// The collector takes a quarter of the threads, which left reads one of eight (journal/flow-control.md).
-	if !sealer && r.Cores > 1 {
-		spare += (r.Cores + spare) / 2
-	}
+	threads := r.threads(sealer)
 	// Threads beyond a container's CPU limit would only get the whole process throttled.
 	// The runtime follows that limit as it changes, unless it is given a number.
-	if allowed := runtime.GOMAXPROCS(0); allowed == runtime.NumCPU() || r.Cores+spare < allowed {
-		runtime.GOMAXPROCS(r.Cores + spare)
+	if allowed := runtime.GOMAXPROCS(0); allowed == runtime.NumCPU() || threads < allowed {
+		runtime.GOMAXPROCS(threads)
 	}
 	if !sealer {
 		curve.LimitLongSums(int(r.MemoryBytes / coreBytes))

@@ -12,7 +12,7 @@ import (
 const (
 	// reviewInterval is how often credit is divided anew and streams are told of news.
 	// While no sender is near its limit that is calmInterval, which lets a small node sleep.
-	reviewInterval = 50 * time.Millisecond
+	reviewInterval = 25 * time.Millisecond
 	calmInterval   = 800 * time.Millisecond
 	// A new map is told after mapDelay, unless the results of its seal have told it by then.
 	mapDelay = 4 * gatherDelay

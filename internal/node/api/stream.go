@@ -136,7 +136,7 @@ func (st *stream) review(now time.Time, mapVersion uint64) {
 	defer st.mu.Unlock()
 	// The level moves all the time, which matters only to a publisher who is near it.
 	near := 2*st.account.Held() >= min(level, st.toldLevel)
-	moved := 16*max(level-st.toldLevel, st.toldLevel-level) > st.toldLevel
+	moved := 64*max(level-st.toldLevel, st.toldLevel-level) > st.toldLevel
 	silent := len(st.owed) > 0 && now.Sub(st.toldAt) > httpwire.StreamPulse-2*reviewInterval-st.delay
 	if near && moved || silent || mapVersion != st.toldMapVersion {
 		st.tellAfter(st.leisure())

@@ -1,12 +1,10 @@
 package pace
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/sys/machine"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 const (
@@ -240,11 +238,22 @@ func TestAnOverloadedNodeTakesWhatItCanSealInTime(t *testing.T) {
 	m.run(15, 15000)
 	const epochs = 10
 	got := m.run(epochs, 15000)
-	var shown error
 	if perSecond := float64(got.taken) / epochs / interval.Seconds(); perSecond < 7000 || got.longest > 3*time.Second {
-		shown = fmt.Errorf("got %+v, want at least 7,000 writes a second, each in 3 s", got)
+		t.Errorf("got %+v, want at least 7,000 writes a second, each in 3 s", got)
 	}
-	known.Bug(t, "overload-delays-taken-writes", shown)
+}
+
+func TestAPublisherThatIsAloneKeepsItsWholeWindow(t *testing.T) {
+	m := newModel(100 * time.Millisecond)
+	m.run(15, 15000)
+	shared := m.speed.Window()
+	m.speed.Alone(true)
+	if got := m.speed.Window(); got < 2*shared {
+		t.Errorf("at the seal its window has %d bytes, and %d beside others", got, shared)
+	}
+	if got := m.run(10, 15000); got.fewest < int(cores*interval/cost)*95/100 || got.longest > 4*time.Second {
+		t.Errorf("got %+v, want full epochs, and no write that misses two seals", got)
+	}
 }
 
 func TestAFloodBuildsLittleBacklog(t *testing.T) {

@@ -165,6 +165,9 @@ func (r *Rounds[S]) work() time.Duration {
 }
 
 func (r *Rounds[S]) lead() time.Duration {
+	if r.speed.busy() {
+		return r.mostLead()
+	}
 	usual := max(r.needed(), r.leastLead(), r.transit()+min(2*r.slowest, r.percent(usualAnswerPercent)))
 	return min(usual+r.caution, r.mostLead())
 }
@@ -265,6 +268,8 @@ func (r *Rounds[S]) Take(now, queueing time.Duration, turn func(shard S, main bo
 			r.nextPhase(now)
 		}
 	}
+	seal := r.sealedAt + r.speed.interval
+	r.speed.sealedAt, r.speed.closeAt, r.speed.dueAt = r.sealedAt, seal-r.mostLead(), seal-r.transit()-r.percent(transitPercent)
 	if r.taken < r.shards {
 		end := r.shards
 		if passed := now - r.startAt + machine.TickInterval; passed < r.spread {

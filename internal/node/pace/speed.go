@@ -19,6 +19,8 @@ const (
 	// The window grows by growthPercent of what is finished in good time. With all of it, a link would
 	// queue an epoch's writes, which is just where they count as late, and the window would collapse.
 	growthPercent = 75
+	// A node whose cores have jobs for busyPercent of the time needs the longest main round.
+	busyPercent = 60
 )
 
 // A Speed is how fast a node has got through writes in about the last epoch. Jobs are timed
@@ -26,6 +28,10 @@ const (
 type Speed struct {
 	interval time.Duration
 	cores    float64
+
+	// Work is in time for the next seal if it is closed by closeAt and computed by dueAt. [Rounds] sets these.
+	sealedAt, closeAt, dueAt time.Duration
+	alone                    bool
 
 	jobs                       int
 	changedAt, busyAt, fadedAt time.Duration
@@ -118,7 +124,28 @@ func (s *Speed) timeFor(bytes int64) time.Duration {
 // The node cannot time its links or its backups. It finds their limit as TCP does: the window
 // starts small, grows with what has lately been finished in good time, and shrinks by the rest.
 func (s *Speed) Window() int64 {
-	return min(s.bytesIn(s.interval*aheadPercent/100), int64(s.firstWindow()+s.finishedBytes))
+	return min(s.bytesIn(s.ahead()), int64(s.firstWindow()+s.finishedBytes))
+}
+
+// Alone says whether all recent writes have come from one publisher.
+func (s *Speed) Alone(alone bool) { s.alone = alone }
+
+// ahead returns how much work the node wants to hold. A busy node holds no more than it can finish by
+// the seal, so heavy publishers wait before their writes are taken, and not in front of light ones' writes.
+// One that is alone can only delay itself, and a longer queue keeps the cores busier.
+func (s *Speed) ahead() time.Duration {
+	most := s.interval * aheadPercent / 100
+	if s.alone || !s.busy() {
+		return most
+	}
+	// It widens gradually after the seal, since a rush of writes would hold up reads and answers.
+	now, least := s.changedAt, (s.dueAt-s.closeAt)*fillPercent/100
+	return min(most, least+max(0, min(now-s.sealedAt, (s.closeAt-now)*fillPercent/100)))
+}
+
+// busy reports whether the cores have had jobs for much of the last epoch.
+func (s *Speed) busy() bool {
+	return s.dueAt > s.closeAt && s.busySeconds > s.cores*s.interval.Seconds()*busyPercent/100
 }
 
 // firstWindow is half of the window that the assumed cost would give.

@@ -12,9 +12,9 @@ import (
 const (
 	// From Linux 6.12, a thread that wakes interrupts one with a longer time slice.
 	shortSlice = 300 * time.Microsecond
-	longSlice  = 3 * time.Millisecond
-	// With yieldNice, a thread gets a quarter of a core that a read wants too.
-	yieldNice  = 5
+	longSlice  = time.Millisecond
+	// With yieldNice, a thread gets a sixth of a core that a read wants too.
+	yieldNice  = 7
 	maxNice    = 19
 	timerSlack = time.Millisecond
 )
