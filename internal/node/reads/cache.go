@@ -46,14 +46,6 @@ func (c *cache[K, V]) get(key K) (V, bool) {
 	return entry.value, ok
 }
 
-// fresh is get for what has been used since the cache last aged.
-func (c *cache[K, V]) fresh(key K) (V, bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	entry, ok := c.newer[key]
-	return entry.value, ok
-}
-
 func (c *cache[K, V]) put(key K, value V, bytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
