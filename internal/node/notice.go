@@ -70,6 +70,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	n.readers.publish(m, &n.shardTable)
 	n.reportHealth()
 	n.ageShards()
+	n.warmTerms()
 }
 
 func (n *Node) onAssignment(m *wire.Assignment) {

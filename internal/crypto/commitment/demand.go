@@ -65,3 +65,8 @@ func (p *Prover) WorthPreparing() bool {
 	}
 	return d.steady.Load()
 }
+
+// WorthWarming reports, once, that p is not Ready. Its caller then prepares the shard before a batch or a read needs that.
+func (p *Prover) WorthWarming(forReads bool) bool {
+	return !p.warmed.Load() && !p.warmed.Swap(true) && !p.Ready(forReads)
+}

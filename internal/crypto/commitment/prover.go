@@ -74,7 +74,8 @@ type Prover struct {
 	copies copies
 	kept   atomic.Pointer[keptLeaves]
 	// known is a recent version that has passed its check, and is not coarse.
-	known atomic.Pointer[version]
+	known  atomic.Pointer[version]
+	warmed atomic.Bool // WorthWarming has been asked
 
 	mu     sync.Mutex    // is held to change the rest
 	sealed atomic.Uint64 // the highest seq known to be sealed

@@ -1,0 +1,58 @@
+package sim_test
+
+import (
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+func (c *cluster) putSeveralPages() (epoch uint64) {
+	var keys [][]byte
+	for i := range 60 {
+		keys = append(keys, keyName(i))
+	}
+	for _, w := range c.put(keys...) {
+		epoch = max(epoch, w.answer.Epoch)
+	}
+	return epoch
+}
+
+func TestAnIdleShardHasItsTermsSoonAfterARestart(t *testing.T) {
+	c := scenario(t, oneShard)
+	epoch := c.putSeveralPages()
+	c.Run(2 * c.interval)
+	for _, p := range c.nodes {
+		p.Kill()
+	}
+	for _, p := range c.nodes {
+		p.Start()
+	}
+	c.Run(12 * c.interval)
+	for _, p := range c.nodes {
+		if err := c.ask(p, c.keyAt(epoch+12, keyName(50))); err != nil || p.node().Reads().Counts().SlowOpenings > 0 {
+			t.Errorf("%v answered %v, and derived terms %d times", p.ID, err, p.node().Reads().Counts().SlowOpenings)
+		}
+	}
+}
+
+// The cluster verifies every proof that it is given.
+func TestBackupsProveRightlyWhateverTermsTheyAreSent(t *testing.T) {
+	c := scenario(t, oneShard)
+	c.onSend = func(_, _ wire.Peer, m wire.Message) {
+		if terms, ok := m.(*wire.Terms); ok {
+			if points := terms.Shards[0].Copy.Points; len(points) > 1 {
+				points[len(points)-1] = points[0]
+			}
+		}
+	}
+	for range 3 { // The first lie waits for a reader, and the others are checked with their epoch.
+		epoch := c.putSeveralPages()
+		c.Run(c.interval / 4)
+		for _, p := range c.nodes[1:] {
+			before := p.node().Reads().Counts().SlowOpenings
+			if err := c.ask(p, c.keyAt(epoch, keyName(1))); err != nil || p.node().Reads().Counts().SlowOpenings == before {
+				t.Errorf("%v answered %v at epoch %d, or did not derive its terms", p.ID, err, epoch)
+			}
+		}
+	}
+}
