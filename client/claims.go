@@ -26,7 +26,7 @@ func (c *Client) Commitments(ctx context.Context, check func(Basis, []Commitment
 		return err
 	}
 	r.raiseFloor(c.router.HighestFloor())
-	return newAsk(r, c.asker.BulkPace, httpwire.PathCommitments, new(r.query()), func(int) []*remote.Node { return c.router.AnyNodes() },
+	return newAsk(r, c.asker.BulkPace, httpwire.PathCommitments, new(r.query()), r.nearNodes(),
 		func(ctx context.Context, n *remote.Node, reply *httpwire.Commitments) error {
 			at, err := r.basis(ctx, n, &reply.Head)
 			if err != nil {

@@ -3,7 +3,9 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"iter"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -74,10 +76,8 @@ func (c *Client) scan(ctx context.Context, q verify.Question, options []ReadOpti
 		if q, more = q.After(&s.Range); !yield(s) || !more {
 			return nil
 		}
-		if s = ahead.take(ctx, q); s == nil {
-			if s, err = r.segment(ctx, q); err != nil {
-				return err
-			}
+		if s, err = ahead.next(ctx, q); err != nil {
+			return err
 		}
 	}
 }
@@ -109,7 +109,7 @@ func (r *read) firstSegment(ctx context.Context, q verify.Question) (*Segment, e
 	if t := c.router.Table(); t != nil && !r.epoch.Set && !q.Descending && q.Limit > 0 && q.Limit <= httpwire.DefaultRangeRecords {
 		first := t.Find(q.Start)
 		r.raiseFloor(first.HighestFloor())
-		s, err := r.segment(ctx, q)
+		s, err := r.segment(ctx, q, 0)
 		if err != nil || s.Epoch >= highest {
 			return s, err
 		}
@@ -119,11 +119,11 @@ func (r *read) firstSegment(ctx context.Context, q verify.Question) (*Segment, e
 		}
 	}
 	r.raiseFloor(highest)
-	return r.segment(ctx, q)
+	return r.segment(ctx, q, 0)
 }
 
-// segment proves the start of the answer to q.
-func (r *read) segment(ctx context.Context, q verify.Question) (*Segment, error) {
+// segment proves the start of the answer to q, when so much of its time is spent.
+func (r *read) segment(ctx context.Context, q verify.Question, spent time.Duration) (*Segment, error) {
 	c := r.client
 	query := r.query()
 	query.Start, query.End, query.KeysOnly, query.Limit = q.Start, q.End, q.KeysOnly, httpwire.MaxRangeRecords
@@ -134,7 +134,7 @@ func (r *read) segment(ctx context.Context, q verify.Question) (*Segment, error)
 	if query.Limit > httpwire.DefaultRangeRecords {
 		p = c.asker.BulkPace
 	}
-	return s, newAsk(r, p, httpwire.PathRange, &query, r.holders(proof.Question(q).First()),
+	a := newAsk(r, p, httpwire.PathRange, &query, r.holders(proof.Question(q).First()),
 		func(ctx context.Context, n *remote.Node, reply *httpwire.Answer) (err error) {
 			if s.Basis, err = r.basis(ctx, n, &reply.Head); err != nil {
 				return err
@@ -150,7 +150,9 @@ func (r *read) segment(ctx context.Context, q verify.Question) (*Segment, error)
 			}
 			s.Range, s.Proof = *proven, reply.Proof
 			return nil
-		}).Run(ctx, c.asker)
+		})
+	a.Spent += spent
+	return s, a.Run(ctx, c.asker)
 }
 
 // A readAhead fetches and checks the later shards of an ascending range in parallel. It
@@ -158,7 +160,7 @@ func (r *read) segment(ctx context.Context, q verify.Question) (*Segment, error)
 // segment only if it is the one that a plain scan would need next.
 type readAhead struct {
 	*read
-	spans []prefetch // in key order
+	spans []*prefetch // in key order
 	width int
 }
 
@@ -168,6 +170,25 @@ type prefetch struct {
 	segments chan *Segment
 	stop     context.CancelFunc
 	near     chan struct{} // closed when it is among the nearShards
+	// Once segments is closed, err may say why the one at failedAt could not be had.
+	err      error
+	failedAt []byte
+}
+
+// next returns the first segment of the answer to q. If the wait for it has been in vain, it has only the rest of its time.
+func (a *readAhead) next(ctx context.Context, q verify.Question) (*Segment, error) {
+	began := remote.Now()
+	if s := a.take(ctx, q); s != nil {
+		return s, nil
+	}
+	if len(a.spans) == 0 || a.spans[0].err == nil || !bytes.Equal(a.spans[0].failedAt, q.Start) {
+		return a.segment(ctx, q, 0)
+	}
+	s, err := a.segment(ctx, q, remote.Now()-began)
+	if failure := a.spans[0].err; errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && !errors.Is(failure, context.Canceled) {
+		err = failure // It had all the time, so it tells more.
+	}
+	return s, err
 }
 
 // take returns the first segment of the answer to q, or nil if it has none.
@@ -203,7 +224,7 @@ func (a *readAhead) extend(ctx context.Context, q verify.Question) {
 			}
 		}
 		ctx, stop := context.WithCancel(ctx)
-		s := prefetch{t.Find(q.Start).Hi, make(chan *Segment, segmentsAhead), stop, make(chan struct{})}
+		s := &prefetch{hi: t.Find(q.Start).Hi, segments: make(chan *Segment, segmentsAhead), stop: stop, near: make(chan struct{})}
 		if len(a.spans) < nearShards {
 			close(s.near)
 		}
@@ -212,12 +233,13 @@ func (a *readAhead) extend(ctx context.Context, q verify.Question) {
 	}
 }
 
-// fill stops at the first error, which the plain scan then meets and reports.
-func (r *read) fill(ctx context.Context, into prefetch, q verify.Question) {
+// fill stops at the first error.
+func (r *read) fill(ctx context.Context, into *prefetch, q verify.Question) {
 	defer close(into.segments)
 	for {
-		s, err := r.segment(ctx, q)
+		s, err := r.segment(ctx, q, 0)
 		if err != nil {
+			into.err, into.failedAt = err, q.Start
 			return
 		}
 		select {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -171,10 +172,10 @@ func (r *read) basis(ctx context.Context, n *remote.Node, head *httpwire.Head) (
 }
 
 // newAsk returns the ask that sends q to path on behalf of r.
-func newAsk[T any, P remote.Walker[T]](r *read, p *asking.Pace, path string, q *httpwire.Query, nodes func(round int) []*remote.Node, accept func(context.Context, *remote.Node, *T) error) asking.Ask[T] {
+func newAsk[T any, P remote.Walker[T]](r *read, p *asking.Pace, path string, q *httpwire.Query, from source, accept func(context.Context, *remote.Node, *T) error) asking.Ask[T] {
 	known := r.client.log.signed.Load()
 	return asking.Ask[T]{
-		Pace: p, Nodes: nodes, Only: r.only, Accept: accept,
+		Pace: p, Nodes: from.nodes, Subject: from.subject, Only: r.only, Accept: accept,
 		Fetch: func(ctx context.Context, n *remote.Node) (*T, error) {
 			return remote.FetchShared[T, P](ctx, n, path, *q)
 		},
@@ -204,13 +205,18 @@ func (c *Client) Get(ctx context.Context, key []byte, options ...ReadOption) (*A
 	if err != nil {
 		return nil, err
 	}
+	return r.get(ctx, key)
+}
+
+func (r *read) get(ctx context.Context, key []byte) (*Answer, error) {
+	c := r.client
 	if !r.isReady() && !c.begun.Swap(true) {
 		return r.getFirst(ctx, key)
 	}
 	if err := r.ready(ctx); err != nil {
 		return nil, err
 	}
-	a, answer := r.keyAsk(key)
+	a, answer := r.keyAsk(key, r.batchable())
 	return r.conclude(answer, a.Run(ctx, c.asker))
 }
 
@@ -223,21 +229,58 @@ func (c *Client) newKeyRead(key []byte, options []ReadOption) (*read, error) {
 
 // StartGet is Get that returns at once, for callers with thousands of reads
 // under way. It calls done once, from another goroutine, and done must not block.
-// The key must not change until then. When such reads follow each other closely, they
+// The key must not change until then. Any number may be started; all but a few thousand wait for their turn.
+// When such reads follow each other closely, they
 // wait a few milliseconds to share a request, which halves what they cost a node.
 func (c *Client) StartGet(ctx context.Context, key []byte, done func(*Answer, error), options ...ReadOption) {
-	if r, err := c.newKeyRead(key, options); err == nil && c.isReady(true) && c.lifetime.Err() == nil && ctx.Err() == nil {
-		if a, answer := r.keyAsk(key); a.Start != nil {
-			quick := func(reply *httpwire.Answer) bool { return r.unchecked && c.log.get(reply.Epoch) != nil }
-			a.Launch(ctx, c.asker, quick, func(err error) { done(r.conclude(answer, err)) })
+	r, err := c.newKeyRead(key, options)
+	switch {
+	case err != nil:
+		go done(nil, err)
+	case c.lifetime.Err() != nil || ctx.Err() != nil:
+		go done(nil, cmp.Or(ctx.Err(), ErrClosed))
+	case r.isReady():
+		r.startGet(ctx, key, done)
+	default:
+		go func() {
+			if err := r.ready(ctx); err != nil {
+				done(nil, err)
+				return
+			}
+			r.startGet(ctx, key, done)
+		}()
+	}
+}
+
+func (r *read) startGet(ctx context.Context, key []byte, done func(*Answer, error)) {
+	c := r.client
+	c.asker.Enter(ctx, r.subject(key), func(turn asking.Turn, err error) {
+		if err != nil {
+			done(nil, err)
 			return
 		}
+		a, answer := r.keyAsk(key, r.batchable())
+		quick := func(reply *httpwire.Answer) bool { return r.unchecked && c.log.get(reply.Epoch) != nil }
+		a.Launch(ctx, c.asker, turn, quick, func(err error) { done(r.conclude(answer, err)) })
+	})
+}
+
+// batchable reports whether r may share a request. A read that may have to wait for
+// its epoch would hold up a whole batch, and a front can cache no batch.
+func (r *read) batchable() bool {
+	return max(r.epoch.N, r.minEpoch) <= r.client.log.signed.Load() && !r.client.asker.BehindFront()
+}
+
+// subject returns what reads of key take turns by, or nil if the client has no map.
+func (r *read) subject(key []byte) *asking.Subject {
+	if t := r.client.router.Table(); t != nil {
+		return &t.Find(key).Reads
 	}
-	go func() { done(c.Get(ctx, key, options...)) }()
+	return nil
 }
 
 // keyAsk returns the ask for one key, and the answer that it fills in.
-func (r *read) keyAsk(key []byte) (asking.Ask[httpwire.Answer], *Answer) {
+func (r *read) keyAsk(key []byte, batched bool) (asking.Ask[httpwire.Answer], *Answer) {
 	c := r.client
 	t := c.router.Table()
 	divided := t != nil && t.Find(key).Divided()
@@ -269,9 +312,7 @@ func (r *read) keyAsk(key []byte) (asking.Ask[httpwire.Answer], *Answer) {
 		// Each holder of a hot shard has only its own part of the keys ready, and little time to spare.
 		a.Pace = c.asker.HotKeyPace
 	}
-	// A read that may have to wait for its epoch would hold up a whole batch, and
-	// a front can cache no batch.
-	if a.Sealed && !c.asker.BehindFront() {
+	if batched {
 		a.Start = func(ctx context.Context, n *remote.Node, patient bool, deliver func(remote.Reply[httpwire.Answer])) *remote.Ticket {
 			return c.batcher.Enqueue(n, remote.KeyRead{Ctx: ctx, Query: &q, Patient: patient, Deliver: deliver})
 		}
@@ -298,7 +339,18 @@ func (r *read) witness(key []byte, epoch uint64, whole bool) {
 	}
 }
 
-// holders returns the nodes to ask about key in each round.
-func (r *read) holders(key []byte) func(round int) []*remote.Node {
-	return func(round int) []*remote.Node { return r.client.router.Holders(key, r.epoch, round) }
+// A source is the nodes that can answer a question, in each round, and what it waits its turn by.
+type source struct {
+	nodes   func(round int) []*remote.Node
+	subject *asking.Subject
+}
+
+// holders returns the source of answers about key.
+func (r *read) holders(key []byte) source {
+	return source{func(round int) []*remote.Node { return r.client.router.Holders(key, r.epoch, round) }, r.subject(key)}
+}
+
+// nearNodes returns the source of answers that any node has.
+func (r *read) nearNodes() source {
+	return source{nodes: func(int) []*remote.Node { return r.client.router.NearNodes() }}
 }

@@ -237,7 +237,7 @@ func (r *read) signedRoot(ctx context.Context) (*verify.SignedRoot, error) {
 	waits := r.minEpoch > max(have.N, c.log.signed.Load())
 	r.raiseFloor(have.N)
 	var at Basis
-	a := newAsk(r, c.asker.RootPace, httpwire.PathRoot, new(r.query()), func(int) []*remote.Node { return c.router.NearNodes() },
+	a := newAsk(r, c.asker.RootPace, httpwire.PathRoot, new(r.query()), r.nearNodes(),
 		func(ctx context.Context, n *remote.Node, answer *httpwire.Answer) (err error) {
 			at, err = r.basis(ctx, n, &answer.Head)
 			return err

@@ -12,7 +12,6 @@ import (
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -158,7 +157,9 @@ func TestASegmentThatWasReadAheadHasOneTimeout(t *testing.T) {
 			shown = nil
 		}
 	}
-	known.Bug(t, "range-segment-gets-two-timeouts", shown)
+	if shown != nil {
+		t.Error(shown)
+	}
 }
 
 func (f *fake) pass(epochs int) (newest uint64) {
@@ -281,5 +282,23 @@ func TestAFrontThatGivesAWholeRoundToAFaultyNodeIsAskedAgain(t *testing.T) {
 		if _, err := c.Get(t.Context(), []byte("apple"), client.MinEpoch(2)); err != nil {
 			t.Errorf("after %q: %v", code, err)
 		}
+	}
+}
+
+func TestAFrontsRootDoesNotVouchForAnotherNodesMap(t *testing.T) {
+	f := newFake(t, fruit)
+	f.config.Front = f.nodes[0].reads.URL
+	c := f.client(client.Options{})
+	must(c.Root(t.Context()))
+	must(c.Layout(t.Context()))
+	old, maps := f.shards, 0
+	f.place([]wire.Peer{2, 3, 4}, "g", "p")
+	f.nodes[0].set(faults{lieOfMap: func(m *wire.Map) {
+		if maps++; maps <= 3 {
+			*m = old
+		}
+	}})
+	if got := must(c.Layout(t.Context())).Shards[0].Holders[0]; got != f.nodes[1].reads.URL {
+		t.Errorf("the primary is %s, want node 2", got)
 	}
 }

@@ -88,9 +88,8 @@ func (r *read) getFirst(ctx context.Context, key []byte) (*Answer, error) {
 		}
 	}
 	r.spent.Store(int64(remote.Now() - began))
-	a, answer := r.keyAsk(key)
+	a, answer := r.keyAsk(key, false)
 	fetch, byMap, least := a.Fetch, a.Nodes, r.minEpoch
-	a.Start, a.Relief = nil, nil
 	a.Fetch = func(ctx context.Context, n *remote.Node) (*httpwire.Answer, error) {
 		if e := early[n]; e != nil {
 			if _, first := <-e.done; first && e.answer != nil && e.answer.Epoch >= least {

@@ -1,6 +1,7 @@
 package asking
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,9 +16,8 @@ import (
 const (
 	// busyPatience is how long a read waits for a node that is answering others.
 	busyPatience = 3 * time.Second
-	// A node for which longQueue reads wait is overrun, and may be silent for overrunSilence.
-	longQueue      = 8 * remote.ShortQueue
-	overrunSilence = 1500 * time.Millisecond
+	// A timer that is later than stopLateness shows that the process was stopped.
+	stopLateness = time.Second
 
 	// FirstPause is the pause after a read's first round. Each later one is twice as long.
 	FirstPause = 50 * time.Millisecond
@@ -33,6 +33,8 @@ const (
 // An Ask puts one question to node after node until an answer is accepted.
 type Ask[T any] struct {
 	Pace *Pace
+	// Subject is the shard that the question is about, or nil.
+	Subject *Subject
 	// Nodes lists whom to ask in a round, best first.
 	Nodes func(round int) []*remote.Node
 	// Only, unless nil, replaces Nodes and is asked once.
@@ -62,6 +64,8 @@ type Ask[T any] struct {
 	OfShard bool
 	// sparing says that the link is slow, so a reply that is arriving is not asked for again.
 	sparing bool
+	// resumed says that the ask is being run again, since the process was stopped.
+	resumed bool
 	// Spent is how much of the read's time had passed before the ask began.
 	Spent time.Duration
 }
@@ -90,6 +94,7 @@ type asking[T any] struct {
 	deliver func(remote.Reply[T]) // never blocks
 
 	began     time.Duration
+	stopped   time.Duration // for so long since then, the process did not run
 	round     int
 	queue     []*remote.Node // this round's nodes; those before next have been asked
 	next      int
@@ -111,18 +116,38 @@ func (a Ask[T]) Run(ctx context.Context, k *Asker) error {
 	if a.Pace == k.BulkPace || a.Pace == k.RangePace { // Even a short range may have large values.
 		return a.runBulk(ctx, k)
 	}
+	turn, err := k.lines[small].wait(ctx, a.subject())
+	if err != nil {
+		return err
+	}
+	a.Spent += turn.spent
 	s, err := a.runOnce(ctx, k)
-	return s.orInTurn(ctx, err)
+	turn.leave(ctx, err)
+	return s.orAsLarge(ctx, err)
 }
+
+func (a *Ask[T]) subject() *Subject { return cmp.Or(a.Subject, &a.Pace.subject) }
 
 func (a Ask[T]) runOnce(ctx context.Context, k *Asker) (*asking[T], error) {
 	s := &asking[T]{Ask: a, asker: k, began: remote.Now() - a.Spent, replies: make(chan remote.Reply[T], maxWaitingInAll)}
 	limited, cancel := context.WithTimeout(ctx, k.Timeout-a.Spent)
-	defer cancel()
 	s.deliver = func(r remote.Reply[T]) { s.replies <- r }
 	s.beginRound()
 	s.askNext(limited)
-	return s, orEnded(ctx, s.await(limited, s.delay()))
+	err := orEnded(ctx, s.await(limited, s.delay()))
+	cancel()
+	return s.orAfterStop(ctx, err)
+}
+
+// orAfterStop returns err, unless the ask ran out of time while this process was stopped. It then gets that time back, once.
+func (s *asking[T]) orAfterStop(ctx context.Context, err error) (*asking[T], error) {
+	took := remote.Now() - s.began
+	if err == nil || ctx.Err() != nil || s.resumed || took < s.asker.Timeout || took-s.stopped >= s.asker.Timeout || !MayPass(err) {
+		return s, err
+	}
+	a := s.Ask
+	a.Spent, a.resumed = took-s.stopped, true
+	return a.runOnce(ctx, s.asker)
 }
 
 // ErrOwnTimeout ends a context that the client, and not its caller, has limited.
@@ -137,40 +162,43 @@ func orEnded(ctx context.Context, err error) error {
 }
 
 // await takes replies and asks further nodes, until an answer is accepted or it gives up.
-func (s *asking[T]) await(ctx context.Context, firstSilence time.Duration) error {
-	timer := time.NewTimer(firstSilence)
+func (s *asking[T]) await(ctx context.Context, wait time.Duration) error {
+	timer := time.NewTimer(wait)
 	defer timer.Stop()
 	defer s.withdraw()
-	for {
+	for ; ; timer.Reset(wait) {
+		var r remote.Reply[T]
+		due := remote.Now() + wait
 		select {
-		case r := <-s.replies:
-			if s.receive(ctx, r) {
-				return nil
-			}
-			switch {
-			case s.shortcutFailed():
-				return s.failure()
-			case s.askNext(ctx):
-				timer.Reset(s.delay())
-			case len(s.waiting) == 0 && !s.mayRepeat():
-				if s.lastResort = true; !s.turnToSeeds() || !s.askNext(ctx) {
-					return s.giveUp(ctx)
-				}
-				timer.Reset(s.delay())
-			default:
-				timer.Reset(FirstPause<<s.round + rand.N(FirstPause))
-			}
+		case r = <-s.replies:
 		case <-timer.C:
-			if s.shortcutFailed() {
-				return s.failure()
-			} else if s.onlySilentSeedsLeft() {
-				return s.giveUp(ctx)
-			}
-			timer.Reset(s.onSilence(ctx))
+		case <-ctx.Done():
 		case <-s.asker.Lifetime.Done():
 			return remote.ErrClosed
-		case <-ctx.Done():
+		}
+		if late := remote.Now() - due; late > stopLateness {
+			s.stopped += late
+		}
+		switch {
+		case r.From != nil && s.receive(ctx, r):
+			return nil
+		case ctx.Err() != nil:
 			return s.giveUp(ctx)
+		case s.shortcutFailed():
+			return s.failure()
+		case r.From == nil && s.onlySilentSeedsLeft():
+			return s.giveUp(ctx)
+		case r.From == nil:
+			wait = s.onSilence(ctx)
+		case s.askNext(ctx):
+			wait = s.delay()
+		case len(s.waiting) == 0 && !s.mayRepeat():
+			if s.lastResort = true; !s.turnToSeeds() || !s.askNext(ctx) {
+				return s.giveUp(ctx)
+			}
+			wait = s.delay()
+		default:
+			wait = FirstPause<<s.round + rand.N(FirstPause)
 		}
 	}
 }
@@ -275,14 +303,11 @@ func (s *asking[T]) busyFor() time.Duration {
 		return 0
 	}
 	last := s.waiting[len(s.waiting)-1]
-	silent := remote.Now() - last.to.LastHeard()
-	switch {
-	case silent < overrunSilence && last.to.LatestBacklog() > longQueue:
-		return minHedgeDelay // A queue grows so long only under overload.
-	case remote.Now()-last.sentAt < busyPatience:
-		return max(0, s.Pace.Silence()+last.to.RoundTrip()-min(silent, remote.Now()-last.askedAt()))
+	at := remote.Now()
+	if at-last.sentAt >= busyPatience {
+		return 0
 	}
-	return 0
+	return max(0, max(last.to.LastHeard(), last.askedAt())+last.to.RoundTrip()+s.Pace.Silence()-at)
 }
 
 // stranger returns the node last asked, if another is to be tried when its handshake is late. A map may
@@ -330,12 +355,11 @@ func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
 	if early := s.began + s.Spent + s.Pace.Delay() - remote.Now(); early > 0 && len(s.waiting) > 0 && len(s.failures) == 0 {
 		return early // The wait was only for a handshake.
 	}
-	overrun := len(s.waiting) > 0 && s.waiting[0].to.LatestBacklog() > longQueue
-	if !overrun && remote.Now()-s.began > s.asker.Timeout/seedsShare {
+	if remote.Now()-s.began > s.asker.Timeout/seedsShare {
 		s.turnToSeeds()
 	}
-	bySeeds := !overrun && s.nextBySeeds() != nil
-	if busy := s.busyFor(); busy > 0 && !bySeeds && (s.next < len(s.queue) || overrun) {
+	bySeeds := s.nextBySeeds() != nil
+	if busy := s.busyFor(); busy > 0 && !bySeeds && s.next < len(s.queue) {
 		return busy
 	}
 	if s.next < len(s.queue) && len(s.waiting) > 0 && !bySeeds {

@@ -51,8 +51,8 @@ func TestOnlyASlowLinkIsNarrowed(t *testing.T) {
 						return nil, ctx.Err()
 					},
 				}.Run(t.Context(), c)
-				if err == nil || errors.Is(err, ErrChoked) != test.wantChoked || (c.downlink.width > 0) != test.wantChoked {
-					t.Errorf("got %v and a width of %d, want choked to be %v", err, c.downlink.width, test.wantChoked)
+				if err == nil || errors.Is(err, ErrChoked) != test.wantChoked || (c.lines[large].width < largeWidth) != test.wantChoked {
+					t.Errorf("got %v and a width of %d, want choked to be %v", err, c.lines[large].width, test.wantChoked)
 				}
 			})
 		})

@@ -35,6 +35,7 @@ type Pace struct {
 	cost     int64         // of a hedge, in reads
 	usual    atomic.Int64
 	debt     atomic.Int64
+	subject  Subject // of the asks at this pace that name none
 }
 
 func newPace(usual, longest time.Duration) *Pace {

@@ -1,6 +1,7 @@
 package asking
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -13,7 +14,8 @@ import (
 // than its request.
 type unattended[T any] struct {
 	asking[T]
-	ctx context.Context
+	ctx  context.Context
+	turn Turn
 	// quick reports whether accept can take an answer without waiting or much work.
 	quick func(*T) bool
 	done  func(error)
@@ -24,10 +26,17 @@ type unattended[T any] struct {
 	ended bool
 }
 
-// Launch is run that returns at once, and later calls done. It needs a.start.
+// Enter calls begin once a small ask about the subject may be launched, or with the reason that
+// it never will. That may be at once. begin must not block, and must pass its turn to Launch.
+func (k *Asker) Enter(ctx context.Context, subject *Subject, begin func(Turn, error)) {
+	k.lines[small].enter(ctx, cmp.Or(subject, &k.KeyPace.subject), begin)
+}
+
+// Launch is Run that returns at once, and later calls done.
 // That ctx has ended may be noticed only at the time for a hedge.
-func (a Ask[T]) Launch(ctx context.Context, k *Asker, quick func(*T) bool, done func(error)) {
-	u := &unattended[T]{asking: asking[T]{Ask: a, asker: k, began: remote.Now()}, ctx: ctx, quick: quick, done: done}
+func (a Ask[T]) Launch(ctx context.Context, k *Asker, turn Turn, quick func(*T) bool, done func(error)) {
+	a.Spent += turn.spent
+	u := &unattended[T]{asking: asking[T]{Ask: a, asker: k, began: remote.Now() - a.Spent}, ctx: ctx, turn: turn, quick: quick, done: done}
 	u.deliver, u.patient = u.onReply, true
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -53,6 +62,7 @@ func (u *unattended[T]) onReply(r remote.Reply[T]) {
 	}
 	r.From.Answered()
 	u.Pace.observe(remote.Now() - u.waiting[0].askedAt())
+	u.turn.leave(u.ctx, nil)
 	u.done(nil)
 }
 
@@ -80,7 +90,10 @@ func (u *unattended[T]) attend(wait time.Duration) {
 	u.replies = make(chan remote.Reply[T], maxWaitingInAll)
 	go func() {
 		limited, cancel := context.WithTimeout(u.ctx, u.asker.Timeout-(remote.Now()-u.began))
-		defer cancel()
-		u.done(u.orInTurn(u.ctx, orEnded(u.ctx, u.await(limited, wait))))
+		err := orEnded(u.ctx, u.await(limited, wait))
+		cancel()
+		s, err := u.orAfterStop(u.ctx, err)
+		u.turn.leave(u.ctx, err)
+		u.done(s.orAsLarge(u.ctx, err))
 	}()
 }

@@ -49,7 +49,13 @@ func newRig(t *testing.T, timeout time.Duration) *rig {
 
 func (r *rig) launch(ctx context.Context) <-chan error {
 	ended := make(chan error, 1)
-	r.Launch(ctx, r.asker, func(*int) bool { return true }, func(err error) { ended <- err })
+	r.asker.Enter(ctx, r.subject(), func(turn Turn, err error) {
+		if err != nil {
+			ended <- err
+			return
+		}
+		r.Launch(ctx, r.asker, turn, func(*int) bool { return true }, func(err error) { ended <- err })
+	})
 	return ended
 }
 

@@ -11,8 +11,8 @@ import (
 
 // This file reads through one URL, such as a CDN's, behind which any node may answer.
 
-// frontAttempts is how many ways a question is put to a front.
-const frontAttempts = 3
+// frontAttempts is how many ways there are to put a question to a front.
+const frontAttempts = 6
 
 // A front makes a node stand for one way of asking Config.Front. An answer that is
 // false or slow may be a cache's or one holder's, and the next attempt has another

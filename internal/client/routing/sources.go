@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -21,12 +20,14 @@ const (
 	minReloadGap  = 3 * time.Second
 	// spareNodes is how many nodes are asked when the map's choice will not do.
 	spareNodes = 6
+	// usualAttempts is how many ways a read is put to a front.
+	usualAttempts = 3
 )
 
 // AnyNodes returns first, then a few nodes of the map, then a few seeds.
 func (r *Router) AnyNodes(first ...*remote.Node) []*remote.Node {
 	if r.asker.BehindFront() {
-		return slices.Clone(r.asker.Seeds)
+		return slices.Clone(r.asker.Seeds[:usualAttempts])
 	}
 	nodes := slices.Clone(first)
 	if t := r.current.Load(); t != nil && len(t.Nodes) > 0 {
@@ -35,6 +36,15 @@ func (r *Router) AnyNodes(first ...*remote.Node) []*remote.Node {
 		}
 	}
 	return append(nodes, r.asker.SomeSeeds()...)
+}
+
+// ManyNodes is AnyNodes for a question that writes wait for. Behind a front it tries
+// more ways, since the nodes at the end of all the usual ones may be cut off.
+func (r *Router) ManyNodes(first ...*remote.Node) []*remote.Node {
+	if r.asker.BehindFront() {
+		return slices.Clone(r.asker.Seeds)
+	}
+	return r.AnyNodes(first...)
 }
 
 // NearNodes is AnyNodes with the nearest first.
@@ -62,7 +72,7 @@ func (r *Router) nearSeed(ctx context.Context) []*remote.Node {
 // mapSources returns whom to ask for the map. One that is in doubt must not choose the sources of the next.
 func (r *Router) mapSources(afresh bool, first []*remote.Node) []*remote.Node {
 	if r.asker.BehindFront() {
-		return r.AnyNodes()
+		return r.ManyNodes()
 	}
 	var doubted *remote.Node
 	if t := r.current.Load(); afresh && t != nil {
@@ -83,7 +93,9 @@ func (r *Router) Load(ctx context.Context, afresh bool, first ...*remote.Node) e
 		// This may go back to a lower version, which a node that is cut off has too.
 		base, reached = nil, r.signed()
 	} else if base != nil {
-		q.Since = base.Version
+		if q.Since = base.Version; r.asker.BehindFront() {
+			reached = r.signed() // A node that is cut off would say that nothing has changed.
+		}
 	} else if len(first) == 0 {
 		first = r.nearSeed(ctx)
 	}
@@ -108,17 +120,25 @@ func (r *Router) Load(ctx context.Context, afresh bool, first ...*remote.Node) e
 // fetchMap returns n's map, if n has reached an epoch. Its word for that is enough, since a liar could show true roots too.
 func (r *Router) fetchMap(ctx context.Context, n *remote.Node, q httpwire.Query, reached uint64) (*httpwire.Map, error) {
 	var check errgroup.Group
+	var root *httpwire.Answer
 	if reached > 0 {
-		check.Go(func() error {
-			reply, err := remote.FetchBinary[httpwire.Answer](ctx, n, httpwire.PathRoot, httpwire.Query{MinEpoch: reached}, nil)
-			if err == nil && reply.Epoch < reached {
-				return fmt.Errorf("%s: %w: its shard map is from before epoch %d", n.URL, remote.ErrStale, reached)
-			}
+		check.Go(func() (err error) {
+			root, err = remote.FetchBinary[httpwire.Answer](ctx, n, httpwire.PathRoot, httpwire.Query{MinEpoch: reached}, nil)
 			return err
 		})
 	}
 	m, err := remote.FetchBinary[httpwire.Map](ctx, n, httpwire.PathMap, q, nil)
-	return m, cmp.Or(err, check.Wait())
+	if err != nil || reached == 0 || q.Since > 0 && m.Version > q.Since {
+		return m, err
+	}
+	if err := check.Wait(); err != nil {
+		return nil, err
+	}
+	// A front may pass the two requests to different nodes, so the root vouches only for the version that it names.
+	if root.Epoch < reached || n.IsFront() && m.Version < root.MapVersion {
+		return nil, fmt.Errorf("%s: %w: its shard map is from before epoch %d", n.URL, remote.ErrStale, reached)
+	}
+	return m, nil
 }
 
 // Refresh brings the table up to date in the background, unless that is being done or has just been.

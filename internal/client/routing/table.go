@@ -9,6 +9,7 @@ import (
 	"sort"
 	"sync/atomic"
 
+	"github.com/shardroot/shardroot/internal/client/asking"
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -77,6 +78,7 @@ func (r *Route) expectCopying(was *Route) {
 
 // A History is what this client has done with a shard.
 type History struct {
+	Reads asking.Subject
 	floor shardFloor // the newest epochs in which it has read or written the shard
 
 	windowEnd, reads, hotUntil atomic.Int64

@@ -90,7 +90,11 @@ func (e *Export) Fetch(ctx context.Context, c *client.Client, share Share, progr
 			return found, err
 		}
 		fetched.Add(1)
-		return e.fetchPart(ctx, c, shard)
+		found, err := e.fetchPart(ctx, c, shard)
+		if errors.Is(err, context.DeadlineExceeded) { // A long job is worth a second timeout.
+			return e.fetchPart(ctx, c, shard)
+		}
+		return found, err
 	})
 	report.Fetches = int(fetched.Load())
 	return report, errors.Join(err, durable.SyncDir(vfs.Default, e.Dir))

@@ -1,0 +1,223 @@
+package asking
+
+import (
+	"container/heap"
+	"container/list"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/client/remote"
+)
+
+// This file bounds the asks that are under way. Each costs timers, memory and a share of the
+// processor, so without a bound a crowd of them would all run out of time together. The rest wait
+// at almost no cost, and their time does not run while their subject gets answers (journal/bounded-reads.md).
+
+// A size says which of the two lines an ask waits in.
+type size int
+
+const (
+	small size = iota // its reply has one record at most
+	large
+
+	// These many asks may be under way, and one more for each subject. One subject gets half.
+	smallWidth, largeWidth = 4096, 256
+	// A line that has been narrowed gets its whole width back at maxNarrowWidth.
+	maxNarrowWidth = 64
+)
+
+// A Subject is what asks have in common that stall together, such as a shard. The zero value is ready for use.
+type Subject struct{ queues [2]queue }
+
+// A queue is a subject's part of a line, whose lock guards it.
+type queue struct {
+	underWay int
+	waiting  list.List // of *waiter
+	place    int       // in the line's heap, while some wait
+	// failure ended the last ask, if that got no answer. Otherwise it is nil.
+	failure error
+	// movedAt is when an ask last got an answer, or the queue was last idle.
+	movedAt time.Duration
+}
+
+type waiter struct {
+	since   time.Duration
+	begin   func(Turn, error) // nil once it has left its queue
+	unwatch func() bool
+}
+
+// A line gives turns to the queues that have the fewest. A queue gets one only while it has
+// fewer than are free, so however many subjects stall, they leave room for the others.
+type line struct {
+	size    size
+	most    int
+	timeout time.Duration
+
+	mu              sync.Mutex
+	width, underWay int
+	narrowings      int
+	queues          queueHeap // in which some wait
+}
+
+// A Turn lets one ask be under way.
+type Turn struct {
+	line  *line
+	queue *queue
+	// spent is how long it waited while its subject got no answer.
+	spent time.Duration
+	// These are the line's, when the turn began.
+	width, narrowings int
+}
+
+// enter has begin called once, with a turn or the reason that there will be none. It must not block.
+func (l *line) enter(ctx context.Context, subject *Subject, begin func(Turn, error)) {
+	q := &subject.queues[l.size]
+	l.mu.Lock()
+	if q.waiting.Len() == 0 && q.underWay == 0 {
+		q.movedAt, q.failure = remote.Now(), nil
+	}
+	if q.waiting.Len() == 0 && l.hasRoom(q) {
+		t := l.give(q, 0)
+		l.mu.Unlock()
+		begin(t, nil)
+		return
+	}
+	defer l.mu.Unlock()
+	w := &waiter{since: remote.Now(), begin: begin}
+	place := q.waiting.PushBack(w)
+	if q.waiting.Len() == 1 {
+		heap.Push(&l.queues, q)
+	}
+	w.unwatch = context.AfterFunc(ctx, func() {
+		l.mu.Lock()
+		waits := w.begin != nil
+		if waits {
+			l.remove(q, place)
+		}
+		if l.mu.Unlock(); waits {
+			begin(Turn{}, ctx.Err())
+		}
+	})
+}
+
+// wait is enter that returns the turn.
+func (l *line) wait(ctx context.Context, subject *Subject) (t Turn, err error) {
+	var entered sync.WaitGroup
+	entered.Add(1)
+	l.enter(ctx, subject, func(given Turn, failure error) {
+		t, err = given, failure
+		entered.Done()
+	})
+	entered.Wait()
+	return t, err
+}
+
+func (l *line) hasRoom(q *queue) bool {
+	return q.underWay < l.width-l.underWay || q.underWay == 0 && l.width == l.most
+}
+
+func (l *line) give(q *queue, spent time.Duration) Turn {
+	q.underWay++
+	l.underWay++
+	return Turn{l, q, spent, l.width, l.narrowings}
+}
+
+func (l *line) remove(q *queue, place *list.Element) {
+	if q.waiting.Remove(place).(*waiter).begin = nil; q.waiting.Len() == 0 {
+		heap.Remove(&l.queues, q.place)
+	} else {
+		heap.Fix(&l.queues, q.place)
+	}
+}
+
+// limit leaves a line that has its whole width room for one ask.
+func (l *line) limit() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.width == l.most {
+		l.width = 1
+	}
+}
+
+// narrow reports whether the link was known to be slow when the turn began.
+func (t Turn) narrow() bool { return t.width < t.line.most }
+
+// fit narrows the line after an ask that choked, or widens it after a quick one. Those that choked together narrow it once.
+func (t Turn) fit(choked, quick bool) {
+	l := t.line
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case t.narrowings != l.narrowings:
+	case choked:
+		l.width, l.narrowings = min(max(1, l.underWay/Narrowing), maxNarrowWidth-1), l.narrowings+1
+	case quick && l.width+1 < maxNarrowWidth:
+		l.width++
+	case quick:
+		l.width = l.most
+	}
+}
+
+// leave ends the turn of an ask that ended with err, and begins those that it makes room for.
+func (t Turn) leave(ctx context.Context, err error) {
+	l, q := t.line, t.queue
+	at := remote.Now()
+	l.mu.Lock()
+	if err == nil || !MayPass(err) {
+		q.movedAt, q.failure = at, nil
+	} else if ctx.Err() == nil {
+		q.failure = err
+	}
+	l.underWay--
+	if q.underWay--; q.waiting.Len() > 0 {
+		heap.Fix(&l.queues, q.place)
+	}
+	for len(l.queues) > 0 && l.hasRoom(l.queues[0]) {
+		q = l.queues[0]
+		w := *q.waiting.Front().Value.(*waiter)
+		var next Turn
+		var failure error
+		switch spent := at - max(w.since, q.movedAt); {
+		case l.width < l.most: // The wait was for the link.
+			next = l.give(q, 0)
+		case q.failure == nil: // It may have been for this process.
+			next = l.give(q, min(spent, l.timeout*3/4))
+		case spent < l.timeout:
+			next = l.give(q, spent)
+		default:
+			failure = q.failure
+		}
+		l.remove(q, q.waiting.Front())
+		l.mu.Unlock()
+		w.unwatch()
+		w.begin(next, failure)
+		l.mu.Lock()
+	}
+	l.mu.Unlock()
+}
+
+// A queueHeap has first the queue with the fewest turns, and among those the one that has waited longest.
+type queueHeap []*queue
+
+func (h queueHeap) Len() int { return len(h) }
+
+func (h queueHeap) Less(i, j int) bool {
+	since := func(q *queue) time.Duration { return q.waiting.Front().Value.(*waiter).since }
+	return h[i].underWay < h[j].underWay || h[i].underWay == h[j].underWay && since(h[i]) < since(h[j])
+}
+
+func (h queueHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].place, h[j].place = i, j
+}
+
+func (h *queueHeap) Push(q any) {
+	q.(*queue).place, *h = len(*h), append(*h, q.(*queue))
+}
+
+func (h *queueHeap) Pop() any {
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	return nil
+}
