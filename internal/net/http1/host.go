@@ -234,6 +234,9 @@ func (c *hostConn) await(ctx context.Context, until time.Time, request []byte) (
 
 // readReply also reports whether the reply is the last that c will bring.
 func (h *Host) readReply(c *hostConn, r *Request) (status int, body []byte, last bool, err error) {
+	if body, ok := plainReply(c.Reader, h.limits.ReplyBytes); ok {
+		return http.StatusOK, body, false, nil
+	}
 	for range maxInterimReplies {
 		reply, err := http.ReadResponse(c.Reader, nil) //nolint:bodyclose // That would read a body of any length.
 		if err != nil {
