@@ -2,7 +2,6 @@ package asking
 
 import (
 	"container/heap"
-	"container/list"
 	"context"
 	"slices"
 	"sync"
@@ -26,6 +25,8 @@ const (
 	smallWidth, largeWidth = 4096, 256
 	// A line that has been narrowed gets its whole width back at maxNarrowWidth.
 	maxNarrowWidth = 64
+	// A waiter ends within sweepGap of its context.
+	sweepGap = 100 * time.Millisecond
 )
 
 // A Subject is what asks have in common that stall together, such as a shard. The zero value is ready for use.
@@ -34,8 +35,8 @@ type Subject struct{ queues [2]queue }
 // A queue is a subject's part of a line, whose lock guards it.
 type queue struct {
 	underWay int
-	waiting  list.List // of *waiter
-	place    int       // in the line's heap, while some wait
+	waiting  []waiter
+	place    int // in the line's heap, while some wait
 	// failure ended the last ask, if that got no answer. Otherwise it is nil.
 	failure error
 	// movedAt is when an ask last got an answer, or the queue was last idle.
@@ -43,9 +44,9 @@ type queue struct {
 }
 
 type waiter struct {
-	since   time.Duration
-	begin   func(Turn, error) // nil once it has left its queue
-	unwatch func() bool
+	ctx   context.Context
+	since time.Duration
+	begin func(Turn, error)
 }
 
 // A line gives turns to the queues that have the fewest. A queue gets one only while it has
@@ -59,6 +60,7 @@ type line struct {
 	width, underWay int
 	narrowings      int
 	queues          queueHeap // in which some wait
+	sweeping        bool
 }
 
 // A Turn lets one ask be under way.
@@ -75,31 +77,50 @@ type Turn struct {
 func (l *line) enter(ctx context.Context, subject *Subject, begin func(Turn, error)) {
 	q := &subject.queues[l.size]
 	l.mu.Lock()
-	if q.waiting.Len() == 0 && q.underWay == 0 {
+	if len(q.waiting) == 0 && q.underWay == 0 {
 		q.movedAt, q.failure = remote.Now(), nil
 	}
-	if q.waiting.Len() == 0 && l.hasRoom(q) {
+	if len(q.waiting) == 0 && l.hasRoom(q) {
 		t := l.give(q, 0)
 		l.mu.Unlock()
 		begin(t, nil)
 		return
 	}
 	defer l.mu.Unlock()
-	w := &waiter{since: remote.Now(), begin: begin}
-	place := q.waiting.PushBack(w)
-	if q.waiting.Len() == 1 {
+	if q.waiting = append(q.waiting, waiter{ctx, remote.Now(), begin}); len(q.waiting) == 1 {
 		heap.Push(&l.queues, q)
 	}
-	w.unwatch = context.AfterFunc(ctx, func() {
-		l.mu.Lock()
-		waits := w.begin != nil
-		if waits {
-			l.remove(q, place)
+	if !l.sweeping {
+		l.sweeping = true
+		time.AfterFunc(sweepGap, l.sweep)
+	}
+}
+
+// sweep ends the waiters whose contexts have ended. Watching each context would cost a tenth of a read.
+func (l *line) sweep() {
+	var ended []waiter
+	l.mu.Lock()
+	queues := l.queues
+	l.queues = nil
+	for _, q := range queues {
+		q.waiting = slices.DeleteFunc(q.waiting, func(w waiter) bool {
+			if w.ctx.Err() == nil {
+				return false
+			}
+			ended = append(ended, w)
+			return true
+		})
+		if len(q.waiting) > 0 {
+			heap.Push(&l.queues, q)
 		}
-		if l.mu.Unlock(); waits {
-			begin(Turn{}, ctx.Err())
-		}
-	})
+	}
+	if l.sweeping = len(l.queues) > 0; l.sweeping {
+		time.AfterFunc(sweepGap, l.sweep)
+	}
+	l.mu.Unlock()
+	for _, w := range ended {
+		w.begin(Turn{}, w.ctx.Err())
+	}
 }
 
 // wait is enter that returns the turn.
@@ -122,14 +143,6 @@ func (l *line) give(q *queue, spent time.Duration) Turn {
 	q.underWay++
 	l.underWay++
 	return Turn{l, q, spent, l.width, l.narrowings}
-}
-
-func (l *line) remove(q *queue, place *list.Element) {
-	if q.waiting.Remove(place).(*waiter).begin = nil; q.waiting.Len() == 0 {
-		heap.Remove(&l.queues, q.place)
-	} else {
-		heap.Fix(&l.queues, q.place)
-	}
 }
 
 // limit leaves a line that has its whole width room for one ask.
@@ -171,15 +184,17 @@ func (t Turn) leave(ctx context.Context, err error) {
 		q.failure = err
 	}
 	l.underWay--
-	if q.underWay--; q.waiting.Len() > 0 {
+	if q.underWay--; len(q.waiting) > 0 {
 		heap.Fix(&l.queues, q.place)
 	}
 	for len(l.queues) > 0 && l.hasRoom(l.queues[0]) {
 		q = l.queues[0]
-		w := *q.waiting.Front().Value.(*waiter)
+		w := q.waiting[0]
 		var next Turn
 		var failure error
 		switch spent := at - max(w.since, q.movedAt); {
+		case w.ctx.Err() != nil:
+			failure = w.ctx.Err()
 		case l.width < l.most: // The wait was for the link.
 			next = l.give(q, 0)
 		case q.failure == nil: // It may have been for this process.
@@ -189,9 +204,13 @@ func (t Turn) leave(ctx context.Context, err error) {
 		default:
 			failure = q.failure
 		}
-		l.remove(q, q.waiting.Front())
+		if q.waiting[0], q.waiting = (waiter{}), q.waiting[1:]; len(q.waiting) > 0 {
+			heap.Fix(&l.queues, 0)
+		} else {
+			heap.Pop(&l.queues)
+			q.waiting = nil
+		}
 		l.mu.Unlock()
-		w.unwatch()
 		w.begin(next, failure)
 		l.mu.Lock()
 	}
@@ -204,7 +223,7 @@ type queueHeap []*queue
 func (h queueHeap) Len() int { return len(h) }
 
 func (h queueHeap) Less(i, j int) bool {
-	since := func(q *queue) time.Duration { return q.waiting.Front().Value.(*waiter).since }
+	since := func(q *queue) time.Duration { return q.waiting[0].since }
 	return h[i].underWay < h[j].underWay || h[i].underWay == h[j].underWay && since(h[i]) < since(h[j])
 }
 
