@@ -13,7 +13,6 @@ import { faultOf, RangeScan } from "./range.js";
 import { encodeReceipt, type Evidence } from "./receipt.js";
 import { Relays } from "./relays.js";
 import type { WitnessPolicy } from "./rootlog.js";
-import { Turns } from "./turns.js";
 import { Verifier } from "./verifier.js";
 import { Watcher, type WatchSource } from "./watch.js";
 
@@ -133,7 +132,6 @@ export class Client {
   readonly nodes: Nodes;
   /** @internal */
   readonly log: Follower;
-  private readonly turns = new Turns();
 
   private constructor(
     nodes: Nodes,
@@ -178,11 +176,10 @@ export class Client {
     options = parseOptions(options, READ_OPTIONS);
     const bytes = keyOf(key);
     const when = this.when(options);
-    return this.turns.run(options.signal, (stepAside) => this.nodes.ask(options.signal, async (node) => {
-      if (this.nodes.isAway(node.url)) await stepAside();
+    return this.nodes.ask(options.signal, async (node) => {
       const { root, proof } = await this.fetchProof(node, "key", { key_hex: toHex(bytes) }, when);
       return { ...this.verifier.checkKey(root.header.root, bytes, proof), ...proven(root, { question: bytes, proofs: [proof] }) };
-    }));
+    });
   }
 
   /** Proves the record or the absence of each of keys, at one epoch. It proves all of them or fails. */
@@ -269,9 +266,12 @@ export class Client {
 
   /** Fetches a proof, unchecked, and the checked root of the epoch that it is said to be from. */
   private async fetchProof(node: Connection, path: Path, query: Query, when: When) {
-    const reply = await node.get(path, { ...query, ...when, local: 1 });
+    // A node sends a new root with its answer. Readers behind a front must all ask alike, and so must those of a named epoch.
+    const have = this.log.have;
+    const news = when.epoch !== undefined ? {} : have === undefined && !node.front ? { signed: 1 } : { have };
+    const reply = await node.get(path, { ...query, ...when, ...news, local: 1 });
     const proof = reply.base64("proof");
-    const root = await this.log.rootAt(node, reply.integer("epoch"));
+    const root = await this.log.rootAt(node, reply.integer("epoch"), reply.has("signed_root") ? { reply, have } : undefined);
     this.checkEpoch(root.header, when);
     return { root, proof };
   }

@@ -14,9 +14,17 @@ export class SlowReplyError extends Error {}
 /** @internal No reply had begun when its time ran out. */
 export class NoReplyError extends Error {}
 
+/** A node, as another names it. Its site may be empty. */
+export interface NamedNode {
+  url: string;
+  site: string;
+}
+
 /** A node declined to answer. Nothing about a refusal is proven. */
 export class RefusedError extends Error {
   override readonly name = "RefusedError";
+  /** @internal The referrals, with their sites. */
+  nodes: readonly NamedNode[] = [];
 
   constructor(
     /** The HTTP API's error code, such as `future_epoch`. */

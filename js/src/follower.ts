@@ -3,7 +3,7 @@
 import type { Checkpoint, Header } from "./answers.js";
 import { equal } from "./bytes.js";
 import { ForkError, must, StaleRootError } from "./errors.js";
-import type { Connection, Query } from "./http.js";
+import type { Connection, Query, Reply } from "./http.js";
 import type { Relays } from "./relays.js";
 import { checkConsistency } from "./rootlog.js";
 import type { Verifier } from "./verifier.js";
@@ -67,17 +67,25 @@ export class Follower {
     return header;
   }
 
-  /** Returns an epoch's root, from node unless it is known. */
-  async rootAt(node: Connection, epoch: number): Promise<TrustedRoot> {
-    const root = this.byEpoch.get(epoch) ?? (await this.fetch(node, { epoch }));
+  /** Returns an epoch's root, from node unless it is known. It may have come with the reply to a request that named `have`. */
+  async rootAt(node: Connection, epoch: number, sent?: { reply: Reply; have: number | undefined }): Promise<TrustedRoot> {
+    const root = this.byEpoch.get(epoch) ?? (await (sent ? this.take(node, sent.reply, sent.have) : this.fetch(node, { epoch })));
     must(root.header.epoch === epoch, `asked for the root of epoch ${epoch}, and got that of ${root.header.epoch}`);
     return root;
   }
 
   /** Fetches a root from node. The caller checks that it is the one it asked for. */
   async fetch(node: Connection, query: Query): Promise<TrustedRoot> {
-    const have = this.head && this.head.checkpoint.size - 1;
-    const reply = await node.get("root", { ...query, have, local: 1 });
+    const { have } = this;
+    return this.take(node, await node.get("root", { ...query, have, local: 1 }), have);
+  }
+
+  /** The last epoch of the longest log seen. */
+  get have(): number | undefined {
+    return this.head && this.head.checkpoint.size - 1;
+  }
+
+  private async take(node: Connection, reply: Reply, have: number | undefined): Promise<TrustedRoot> {
     const [signedRoot, consistency] = [reply.base64("signed_root"), reply.hexList("consistency")];
     if (!this.relays) return this.adopt(node, { signedRoot, have, consistency });
     // The node's proof may lead to another size than the cosigned one.

@@ -2,8 +2,11 @@
 
 import { base64 } from "@scure/base";
 import { concat, EMPTY, fromHex, HASH_BYTES } from "./bytes.js";
+import { fetchByName, needsLookup } from "./dial.js";
+import type { Distances } from "./distances.js";
 import { Reader } from "./encoding.js";
-import { must, NoReplyError, RefusedError, SlowReplyError, VerificationError } from "./errors.js";
+import { must, type NamedNode, RefusedError, VerificationError } from "./errors.js";
+import type { Traffic } from "./traffic.js";
 
 /** The paths under /v1, each with room for its largest proof and signed root, and for its records again as escaped JSON text. */
 const MAX_BYTES = { consistency: 64 << 10, root: 4 << 20, cosigned: 4 << 20, key: 20 << 20, changes: 16 << 20, diff: 16 << 20, keys: 64 << 20, range: 64 << 20, map: 64 << 20 };
@@ -13,6 +16,11 @@ const [MAX_VALUES, MAX_MAP_VALUES] = [1 << 14, 1 << 23];
 /** A consistency proof has at most two hashes for each level of the log. */
 const MAX_HASHES = 128;
 const MAX_MESSAGE_CHARS = 300;
+/** The paths whose callers go on in smaller pieces, or by other questions, if a reply is too slow. */
+const DIVISIBLE = ["changes", "diff", "keys", "range"];
+/** A node that sends nothing for so long beyond two round trips counts as silent. A reply from those paths takes it longer to make. */
+const [SILENCE_MS, LARGE_SILENCE_MS] = [500, 2000];
+const PING_TIMEOUT_MS = 2000;
 
 export type Path = keyof typeof MAX_BYTES;
 
@@ -26,6 +34,10 @@ export class Reply {
   constructor(value: unknown) {
     must(typeof value === "object" && value !== null, "the reply is not a JSON object");
     this.fields = value as Record<string, unknown>;
+  }
+
+  has(name: string): boolean {
+    return Object.hasOwn(this.fields, name);
   }
 
   integer(name: string): number {
@@ -49,6 +61,10 @@ export class Reply {
     const value = this.fields[name] ?? [];
     must(Array.isArray(value), `the reply's ${name} is not a list`);
     return value;
+  }
+
+  nodes(): NamedNode[] {
+    return this.list("nodes").map((item) => new Reply(item)).map((node) => ({ url: node.text("url"), site: node.has("site") ? node.text("site").slice(0, MAX_MESSAGE_CHARS) : "" }));
   }
 
   hexList(name: string): Uint8Array[] {
@@ -76,13 +92,14 @@ function decoded<T>(what: string, decode: () => T): T {
 }
 
 /** Returns nothing if the body has over maxBytes once it is decompressed. */
-async function readBody(response: Response, maxBytes: number): Promise<Uint8Array | undefined> {
+async function readBody(response: Pick<Response, "body">, maxBytes: number, heard?: (bytes: number) => void): Promise<Uint8Array | undefined> {
   const chunks: Uint8Array[] = [];
   let size = 0;
   const reader = response.body?.getReader();
   for (let part = await reader?.read(); part?.value; part = await reader?.read()) {
     if ((size += part.value.length) > maxBytes) return undefined;
     chunks.push(part.value);
+    heard?.(part.value.length);
   }
   return concat(chunks);
 }
@@ -108,102 +125,127 @@ export function refusal(status: number, body: string): RefusedError {
   try {
     const reply = new Reply(JSON.parse(body));
     const clip = (name: string) => reply.text(name).slice(0, MAX_MESSAGE_CHARS).replace(/\p{Cc}/gu, " ");
-    return new RefusedError(clip("error"), clip("message"), reply.list("nodes").map((node) => new Reply(node).text("url")));
+    const nodes = reply.nodes();
+    return Object.assign(new RefusedError(clip("error"), clip("message"), nodes.map(({ url }) => url)), { nodes });
   } catch {
     // A proxy in front of the node answers in its own format.
     return new RefusedError(`http_${status}`, "the reply is not one of the API's errors", []);
   }
 }
 
-/** A request that is under way. A browser sends six at a time to an origin, and does not say that the others wait. */
-interface Place {
-  origin: string;
-  /** When half of its time has gone. */
-  lateAt: number;
-  /** Earlier requests were still being answered then, so it may run out of time for the client's own load. */
-  queued: boolean;
+/** Sends one request, with no credentials. */
+function request(target: URL, init: { body?: Uint8Array<ArrayBuffer>; cache: RequestCache; signal: AbortSignal }) {
+  if (needsLookup(target)) return fetchByName(target, init);
+  // A redirect would hide which node answered, and could lead to any path. With "error" in place of "manual",
+  // Node.js 20 fails a POST that gets status 421, and the referrals in that reply are lost.
+  return fetch(target, { ...init, method: init.body ? "POST" : "GET", redirect: "manual", credentials: "omit" });
 }
 
-/** In the order in which they began. All clients of a page share its connections. */
-const places = new Set<Place>();
-
-function noteAnswer(answered: Place): void {
-  const now = performance.now();
-  let behind = false;
-  for (const place of places) {
-    if (place.origin !== answered.origin) continue;
-    place.queued ||= behind && now > place.lateAt;
-    behind ||= place === answered;
+/** Makes a round trip that costs a node nothing. The path names nothing, and any reply will do. */
+export async function ping(url: string): Promise<void> {
+  const over = new AbortController();
+  const timer = setTimeout(() => {
+    over.abort();
+  }, PING_TIMEOUT_MS);
+  try {
+    await readBody(await request(new URL(`${url}/v1/`), { cache: "no-store", signal: over.signal }), MAX_REFUSAL_BYTES);
+  } finally {
+    clearTimeout(timer);
+    over.abort();
   }
+}
+
+/** What the connections of one call share. */
+export interface Call {
+  traffic: Traffic;
+  distances: Distances;
+  signal: AbortSignal;
+  /** When its first request left, by `performance.now`, or else when it began. */
+  beganAt: number;
+  sent: boolean;
+}
+
+/** Hears how the requests of one connection go. */
+export interface Listener {
+  /** A request is about to wait for its node. */
+  asking(): void;
+  silent(): void;
+  /** A reply has come, and is held back until this resolves. */
+  replied(): Promise<void>;
 }
 
 /** A node, as seen by one call of the client. */
 export class Connection {
   constructor(
     readonly url: string,
-    private readonly timeoutMs: number,
-    readonly signal: AbortSignal | undefined,
-    /** When the call began to ask nodes, by `performance.now`. */
-    readonly beganAt: number,
+    private readonly call: Call,
     /** If the URL is a front's, what every query gains or loses. */
-    private readonly front?: Query,
+    readonly front?: Query,
+    private readonly listener?: Listener,
   ) {}
+
+  get signal(): AbortSignal {
+    return this.call.signal;
+  }
+
+  get beganAt(): number {
+    return this.call.beganAt;
+  }
 
   /** Fetches a path under /v1. It throws a RefusedError unless the status is 200. */
   async get(path: Path, query: Query): Promise<Reply> {
     // Readers have seen different epochs, so they share a cached answer only if they first ask without theirs.
     if (this.front && typeof query.min_epoch === "number") {
-      const shared = await this.getJSON(path, { ...query, min_epoch: undefined });
+      const shared = await this.getJSON(path, { ...query, min_epoch: undefined, ...(path !== "root" && { have: undefined }) });
       if (shared.integer("epoch") >= query.min_epoch) return shared;
     }
     return this.getJSON(path, query);
   }
 
   private async getJSON(path: Path, query: Query): Promise<Reply> {
-    const body = await this.send(path, query, {});
+    const body = await this.send(path, query);
     must(countValues(body) <= (path === "map" ? MAX_MAP_VALUES : MAX_VALUES), "the reply has too many values");
     return new Reply(decoded("JSON", (): unknown => JSON.parse(textOf(body))));
   }
 
   /** Posts bytes to a path under /v1, and returns those of the reply. It throws as `get` does. */
   post(path: Path, body: Uint8Array, query: Query = {}): Promise<Uint8Array> {
-    return this.send(path, query, { method: "POST", body: body.slice() });
+    return this.send(path, query, body.slice());
   }
 
-  private async send(path: Path, query: Query, init: RequestInit): Promise<Uint8Array> {
-    const target = new URL(`${this.url}/v1/${path}`);
-    for (const [name, value] of Object.entries({ ...query, ...this.front })) {
+  private async send(path: Path, query: Query, body?: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
+    const { call, front, listener, url } = this;
+    const target = new URL(`${url}/v1/${path}`);
+    for (const [name, value] of Object.entries({ ...query, ...front })) {
       if (value !== undefined) target.searchParams.set(name, String(value));
     }
-    const request = new AbortController();
-    let arriving = false;
-    const abort = () => {
-      if (arriving) request.abort(new SlowReplyError(`the reply did not end within ${this.timeoutMs} ms`));
-      else request.abort(new (place.queued ? SlowReplyError : NoReplyError)(`no reply within ${this.timeoutMs} ms`));
+    // A node may call a lie immutable, so the browser keeps nothing. But fetch then tells every cache on the way
+    // not to answer, so a front's first attempt is left alone; the next ones get past a lie that it kept.
+    const cache = front && front.attempt === undefined ? "default" : "no-store";
+    const held = path === "cosigned" || Number(query.min_epoch ?? 0) > Number(query.have ?? 0);
+    const roundTripMs = call.distances.hasMet(url) ? call.distances.of(url) : 0;
+    const plan = {
+      origin: target.origin, signal: call.signal, urgent: call.sent, held, indivisible: !DIVISIBLE.includes(path),
+      patienceMs: (DIVISIBLE.includes(path) ? LARGE_SILENCE_MS : SILENCE_MS) + 2 * roundTripMs, onSilence: () => listener?.silent(),
     };
-    this.signal?.throwIfAborted();
-    const place = { origin: target.origin, lateAt: performance.now() + this.timeoutMs / 2, queued: false };
-    places.add(place);
-    const timer = setTimeout(abort, this.timeoutMs);
-    this.signal?.addEventListener("abort", abort);
-    try {
-      // A node may call a lie immutable, so the browser keeps nothing. But fetch then tells every cache on the way
-      // not to answer, so a front's first attempt is left alone; the next ones get past a lie that it kept.
-      const cache = this.front && this.front.attempt === undefined ? "default" : "no-store";
-      // A redirect would hide which node answered, and could lead to any path. With "error" in place of "manual",
-      // Node.js 20 fails a POST that gets status 421, and the referrals in that reply are lost.
-      const response = await fetch(target, { ...init, signal: request.signal, cache, redirect: "manual", credentials: "omit" });
-      arriving = true;
-      if (response.status !== 200) throw refusal(response.status, textOf((await readBody(response, MAX_REFUSAL_BYTES)) ?? EMPTY));
-      noteAnswer(place);
-      const body = await readBody(response, MAX_BYTES[path]);
-      must(body !== undefined, "the reply is too large");
-      return body;
-    } finally {
-      clearTimeout(timer);
-      places.delete(place);
-      this.signal?.removeEventListener("abort", abort);
-      request.abort();
-    }
+    listener?.asking();
+    const reply = await call.traffic.run(plan, async (signal, heard) => {
+      const sentAt = performance.now();
+      if (!call.sent) [call.sent, call.beganAt] = [true, sentAt];
+      try {
+        const response = await request(target, { body, cache, signal });
+        heard(0);
+        if (!front && !held) call.distances.note(url, performance.now() - sentAt);
+        const bytes = await readBody(response, response.status === 200 ? MAX_BYTES[path] : MAX_REFUSAL_BYTES, heard);
+        if (response.status !== 200) throw refusal(response.status, textOf(bytes ?? EMPTY));
+        must(bytes !== undefined, "the reply is too large");
+        return bytes;
+      } catch (error) {
+        signal.throwIfAborted();
+        throw error;
+      }
+    });
+    await listener?.replied();
+    return reply;
   }
 }

@@ -1,12 +1,20 @@
 // Which node to ask next.
 
-import { type Failure, ForkError, NoAnswerError, RefusedError, StaleRootError, VerificationError } from "./errors.js";
-import { Connection, type Query } from "./http.js";
+import { onAbort } from "./abort.js";
+import { Distances } from "./distances.js";
+import { type Failure, ForkError, type NamedNode, NoAnswerError, RefusedError, StaleRootError, VerificationError } from "./errors.js";
+import { type Call, Connection, ping } from "./http.js";
+import { runRound, type Search, type Target } from "./round.js";
+import { Traffic } from "./traffic.js";
 
 /** Nodes that one seed may send a call on to. The limit is per seed, so that a liar cannot use up the others' turn. */
 const MAX_REFERRALS = 6;
 /** Failed nodes to remember. They are asked last, until they answer well again. */
 const MAX_SUSPECTS = 256;
+/** One that is nearer than the others gets another try after so long, or if it lied, after so long. */
+const [SUSPECT_MS, LIAR_MS] = [2000, 60_000];
+/** A client whose far seed has given so many answers looks for a nearer node among so many of the map's. */
+const [ANSWERS_BEFORE_MAP, MAX_MAPPED] = [16, 16];
 
 /** After one of these refusals a call goes through its nodes again, at most MAX_ROUNDS times in all, with pauses that double. */
 const PASSING = ["recovering", "overloaded"];
@@ -17,12 +25,15 @@ const FIRST_PAUSE_MS = 100;
 /** How long a race waits for a seed before it asks the next too. */
 const HEDGE_MS = 500;
 
+const MAX_ORIGIN_CHARS = 300;
 const DEFAULT_TIMEOUT_MS = 10_000;
 /** A timer that is set for longer fires at once. */
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 
 /** Ways to put a question to a front. Each has its own place in a cache, and goes to another holder first. */
 const FRONT_ATTEMPTS = 3;
+/** Writes wait for a race, and the nodes at the end of all the usual ways may be cut off. */
+const FRONT_ATTEMPTS_IN_RACE = 6;
 /** How much of a fingerprint names a registry in a URL. */
 const REGISTRY_DIGITS = 16;
 
@@ -49,16 +60,21 @@ function httpURL(text: string): URL | undefined {
   }
 }
 
-/** Makes the connections of one call. */
-type Connect = (url: string, front?: Query) => Connection;
-
 /** The seed nodes, and those that they name. */
 export class Nodes {
   private readonly seeds: string[];
-  /** In order of their last failure, oldest first. */
-  private readonly suspects = new Set<string>();
+  /** In order of their last failure, oldest first, each with the time from which being nearer earns it another try. */
+  private readonly suspects = new Map<string, number>();
   /** The suspects whose last failure was no refusal. */
   private readonly away = new Set<string>();
+  private readonly traffic: Traffic;
+  private readonly distances = new Distances(ping);
+  /** The nearest node that is no seed. Any node names a key's holders, so calls begin there if the seeds are farther. */
+  private nearest: string | undefined;
+  /** How many answers have come, unless any needed a referral. */
+  private unreferred = 0;
+  /** Some nodes of the shard map, once it has been asked for. */
+  private mapped: string[] | undefined;
 
   /** A front needs the registry key's fingerprint. */
   constructor(
@@ -74,38 +90,38 @@ export class Nodes {
       return url.origin + url.pathname.replace(/\/+$/, "");
     });
     if (this.seeds.length === 0) throw new RangeError("give the URL of at least one node, or a front");
+    this.traffic = new Traffic(this.timeoutMs, Boolean(options.front));
   }
 
   /**
-   * Runs attempt, which must verify what it fetches, on one node after another until it succeeds. After the refusals
-   * in slowerWay the caller gets its proof by other questions, so then a node that is away is not waited for again.
+   * Runs attempt, which must verify what it fetches, on one node after another until it succeeds. A silent one is not waited for alone.
+   * After the refusals in slowerWay the caller gets its proof by other questions, so then a node that is away is not waited for again.
    */
   async ask<T>(signal: AbortSignal | undefined, attempt: (node: Connection) => Promise<T>, slowerWay: readonly string[] = []): Promise<T> {
-    const beganAt = performance.now();
-    const connect = this.connector(signal, beganAt);
+    signal?.throwIfAborted();
+    const over = new AbortController();
+    const unwatch = onAbort(signal, () => {
+      over.abort(signal?.reason);
+    });
+    try {
+      return await this.inRounds(this.newCall(over.signal), attempt, slowerWay);
+    } finally {
+      unwatch();
+      over.abort(null);
+    }
+  }
+
+  private async inRounds<T>(call: Call, attempt: (node: Connection) => Promise<T>, slowerWay: readonly string[]): Promise<T> {
     for (let round = 0; ; round++) {
-      const [failures, spent]: [Failure[], string[]] = [[], []];
-      const needless = (url: string) => {
-        const codes = failures.flatMap(({ error }) => (error instanceof RefusedError ? error.code : []));
-        return this.away.has(url) && codes.length > 0 && codes.every((code) => slowerWay.includes(code));
-      };
-      for await (const node of this.options.front ? this.throughFront(connect) : this.direct(connect, failures, spent, needless)) {
-        try {
-          const result = await attempt(node);
-          // A seed that refuses, or names nodes that stall, would otherwise have the first turn in every call.
-          for (const seed of spent) this.demote(seed);
-          this.acquit(node.url);
-          return result;
-        } catch (error) {
-          signal?.throwIfAborted();
-          failures.push(this.failed(node, error));
-        }
-      }
+      const failures: Failure[] = [];
+      const search = this.options.front ? this.throughFront(failures) : this.direct(failures, slowerWay);
+      const outcome = await runRound(call, search, attempt);
+      if (outcome) return outcome.result;
       // A round that waited for a timeout has been long enough.
       const codes = failures.map(({ error }) => (error instanceof RefusedError ? error.code : ""));
       const atFront = this.options.front && !codes.some((code) => slowerWay.includes(code));
       const passing = codes.some((code) => PASSING.includes(code) || (atFront && (code === "" || PASSING_AT_FRONT.test(code))));
-      if (!passing || round + 1 === MAX_ROUNDS || performance.now() - beganAt > this.timeoutMs) throw new NoAnswerError(failures);
+      if (!passing || round + 1 === MAX_ROUNDS || performance.now() - call.beganAt > this.timeoutMs) throw new NoAnswerError(failures);
       await new Promise((resolve) => setTimeout(resolve, FIRST_PAUSE_MS * 2 ** round * (0.5 + Math.random())));
     }
   }
@@ -121,8 +137,9 @@ export class Nodes {
     };
     signal.throwIfAborted();
     signal.addEventListener("abort", end);
-    const connect = this.connector(over.signal);
-    const queue = this.options.front ? this.throughFront(connect) : this.trustiestFirst(this.seeds).map((url) => connect(url));
+    const call = { ...this.newCall(over.signal), sent: true };
+    const targets = this.options.front ? this.waysToFront() : this.bestFirst(this.seeds).map((url): Target => ({ url }));
+    const queue = targets.map(({ url, front }) => new Connection(url, call, front));
     const [failures, asked]: [Failure[], Promise<T>[]] = [[], []];
     const timers = [setTimeout(end, limitMs)];
     try {
@@ -155,18 +172,14 @@ export class Nodes {
   }
 
   /** Has a node asked after the others, until it answers well. */
-  demote(url: string): void {
+  demote(url: string, forMs = SUSPECT_MS): void {
+    const until = Math.max(this.suspects.get(url) ?? 0, performance.now() + forMs);
     this.suspects.delete(url);
-    this.suspects.add(url);
-    for (const oldest of this.suspects) {
+    this.suspects.set(url, until);
+    for (const oldest of this.suspects.keys()) {
       if (this.suspects.size <= MAX_SUSPECTS) break;
       this.acquit(oldest);
     }
-  }
-
-  /** Reports whether a node gave no reply when it was last asked. A front's silence may be that of one shard. */
-  isAway(url: string): boolean {
-    return !this.options.front && this.away.has(url);
   }
 
   private acquit(url: string): void {
@@ -178,8 +191,8 @@ export class Nodes {
     return Math.min(this.options.timeoutMs ?? DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS);
   }
 
-  private connector(signal: AbortSignal | undefined, beganAt = performance.now()): Connect {
-    return (url, front) => new Connection(url, this.timeoutMs, signal, beganAt, front);
+  private newCall(signal: AbortSignal): Call {
+    return { traffic: this.traffic, distances: this.distances, signal, beganAt: performance.now(), sent: false };
   }
 
   /** Notes a node's failure. It throws one that no other node can make good: a fork, or the failure of all relays. */
@@ -189,49 +202,109 @@ export class Nodes {
     if (error instanceof RefusedError) this.away.delete(node.url);
     else {
       this.away.add(node.url);
-      this.demote(node.url);
+      this.demote(node.url, error instanceof VerificationError ? LIAR_MS : SUSPECT_MS);
     }
     if (error instanceof VerificationError || error instanceof StaleRootError) this.options.onBadAnswer?.(failure);
     return failure;
   }
 
-  private throughFront(connect: Connect): Connection[] {
-    const registry = this.fingerprint.slice(0, REGISTRY_DIGITS);
-    return Array.from({ length: FRONT_ATTEMPTS }, (_, n) =>
-      connect(this.seeds[0] as string, { local: undefined, forward: 1, registry, attempt: n || undefined }),
-    );
+  private waysToFront(): Target[] {
+    const [url, registry] = [this.seeds[0] as string, this.fingerprint.slice(0, REGISTRY_DIGITS)];
+    return Array.from({ length: FRONT_ATTEMPTS_IN_RACE }, (_, n) => ({ url, front: { local: undefined, forward: 1, registry, attempt: n || undefined } }));
   }
 
-  /**
-   * Yields each seed, and then the nodes that it names. The caller adds to failures before it takes
-   * the next. A seed whose whole turn has failed is added to spent.
-   */
-  private async *direct(connect: Connect, failures: Failure[], spent: string[], needless: (url: string) => boolean): AsyncGenerator<Connection> {
+  private throughFront(failures: Failure[]): Search {
+    const ways = this.waysToFront().slice(0, FRONT_ATTEMPTS);
+    return { next: () => ways.shift(), failed: (node, error) => void failures.push(this.failed(node, error)), answered: () => undefined };
+  }
+
+  /** Goes through each seed, and then the nodes that it names. */
+  private direct(failures: Failure[], slowerWay: readonly string[]): Search {
     // A node is asked once. What it named counts again in a later seed's turn, which an earlier one thus cannot use up.
     const named = new Map<string, string[]>();
-    for (const seed of this.trustiestFirst(this.seeds)) {
-      const visited = new Set<string>();
-      let queue = [seed];
-      while (visited.size <= MAX_REFERRALS) {
-        const node = queue.find((url) => !visited.has(url));
-        if (node === undefined) break;
-        visited.add(node);
-        if (!named.has(node) && !needless(node)) {
-          yield connect(node);
-          const error = failures.at(-1)?.error;
-          named.set(node, error instanceof RefusedError ? await this.referrals(error, failures) : []);
+    const spent = new Set<string>();
+    let repeated = false;
+    const needless = (url: string) => {
+      const codes = failures.flatMap(({ error }) => (error instanceof RefusedError ? error.code : []));
+      return this.away.has(url) && codes.length > 0 && codes.every((code) => slowerWay.includes(code));
+    };
+    const seeds = this.bestFirst(this.nearest && !this.suspects.has(this.nearest) ? [...this.seeds, this.nearest] : this.seeds);
+    return {
+      next: (silent) => {
+        for (const seed of seeds) {
+          const visited = new Set<string>();
+          for (let queue = [seed], url; visited.size <= MAX_REFERRALS && (url = queue.find((each) => !visited.has(each))); ) {
+            visited.add(url);
+            if (!named.has(url) && !needless(url)) {
+              named.set(url, []);
+              return { url };
+            }
+            queue = this.bestFirst([...queue, ...(named.get(url) ?? [])].filter((each) => !visited.has(each)));
+          }
+          spent.add(seed);
         }
-        queue = this.trustiestFirst([...queue, ...(named.get(node) ?? [])]);
-      }
-      spent.push(seed);
+        // A firewall may have forgotten the connection to a node that was working. A second request takes another.
+        const url = repeated ? undefined : silent.find((each) => this.distances.hasMet(each) && !this.away.has(each));
+        repeated ||= url !== undefined;
+        return url === undefined ? undefined : { url, repeat: true };
+      },
+      failed: async (node, error) => {
+        failures.push(this.failed(node, error));
+        if (error instanceof RefusedError) named.set(node.url, await this.allowed(error.nodes, failures));
+      },
+      answered: (url, silent) => {
+        // A seed that refuses, or names nodes that stall, would otherwise have the first turn in every call.
+        for (const loser of [...spent, ...silent]) this.demote(loser);
+        this.acquit(url);
+        this.seekNearer(url, [...named.values()].find((urls) => urls.includes(url)));
+      },
+    };
+  }
+
+  /** After an answer from url, which was named among some holders or else a seed, measures now and then the nodes that may be nearer. */
+  private seekNearer(url: string, holders: string[] | undefined): void {
+    const { distances, seeds } = this;
+    const entry = holders ? (this.bestFirst(seeds)[0] as string) : url;
+    const rivals = (used: string, urls: readonly string[]) => urls.filter((other) => distances.isFar(used) || distances.isNearer(other, used));
+    // Holders may all be strangers, each of which is asked too seldom to be known as far.
+    const unsure = holders && !distances.isNear(url) ? holders : rivals(url, holders ?? []);
+    for (const other of [...unsure, ...rivals(entry, [...seeds, ...(this.mapped ?? [])])]) {
+      void distances.survey(other).then((replied) => {
+        if (!replied) return;
+        if (distances.isNearer(other, url) && performance.now() > (this.suspects.get(other) ?? Infinity)) this.acquit(other);
+        this.noteNear(other);
+      });
+    }
+    this.noteNear(url);
+    // A node that never refers to others holds every shard, so the registry and its map are small.
+    this.unreferred = holders ? -Infinity : this.unreferred + 1;
+    if (this.unreferred >= ANSWERS_BEFORE_MAP && distances.isFar(url) && !this.mapped && this.fingerprint) void this.readMap(url);
+  }
+
+  private noteNear(url: string): void {
+    const { nearest } = this;
+    if (this.seeds.includes(url) || this.suspects.has(url)) return;
+    if (!nearest || this.suspects.has(nearest) || this.distances.isNearer(url, nearest)) this.nearest = url;
+  }
+
+  private async readMap(url: string): Promise<void> {
+    this.mapped = [];
+    try {
+      const map = await new Connection(url, this.newCall(new AbortController().signal)).get("map", {});
+      this.mapped = await this.allowed(map.nodes().slice(0, MAX_MAPPED), []);
+    } catch {
+      // Reads go on as before.
     }
   }
 
-  /** Returns the origins that a refusal names and the guard allows. A guard that is at fault allows nothing, and adds to failures. */
-  private async referrals(refusal: RefusedError, failures: Failure[]): Promise<string[]> {
+  /** Returns the origins of those nodes that the guard allows. A guard that is at fault allows nothing, and adds to failures. */
+  private async allowed(nodes: readonly NamedNode[], failures: Failure[]): Promise<string[]> {
     const { allowReferral = () => true } = this.options;
     const allowed = [];
-    for (const origin of refusal.referrals.slice(0, MAX_SUSPECTS).flatMap((text) => httpURL(text)?.origin ?? [])) {
+    for (const { url, site } of nodes.slice(0, MAX_SUSPECTS)) {
+      const origin = httpURL(url)?.origin;
+      if (!origin || origin.length > MAX_ORIGIN_CHARS) continue;
+      this.distances.locate(origin, site);
       try {
         const verdict: unknown = await allowReferral(origin);
         if (verdict === true) allowed.push(origin);
@@ -243,8 +316,9 @@ export class Nodes {
     return allowed;
   }
 
-  private trustiestFirst(nodes: readonly string[]): string[] {
-    const order = [...this.suspects];
-    return [...nodes].sort((a, b) => order.indexOf(a) - order.indexOf(b));
+  /** Returns the nodes that are not suspects by distance, and then the others. */
+  private bestFirst(urls: readonly string[]): string[] {
+    const sound = urls.filter((url) => !this.suspects.has(url));
+    return [...this.distances.sort(sound), ...(sound.length < urls.length ? [...this.suspects.keys()].filter((url) => urls.includes(url)) : [])];
   }
 }

@@ -1,13 +1,14 @@
 // Finds the primary of each key, and sends it writes over TLS. It runs in Node.js only.
 
 /// <reference types="node" />
-import dns from "node:dns";
+import { once } from "node:events";
 import type { ClientRequest, IncomingMessage } from "node:http";
 import { Agent, request, type RequestOptions } from "node:https";
-import { connect, isIP, type LookupFunction, type Socket } from "node:net";
+import type { Socket } from "node:net";
 import type { Duplex } from "node:stream";
 import { TLSSocket } from "node:tls";
 import { compare, concat, EMPTY, fromHex, toBigInt } from "./bytes.js";
+import { connectFirst, lookUp, USER_AGENT } from "./dial.js";
 import { Reader } from "./encoding.js";
 import { must, RefusedError } from "./errors.js";
 import { refusal, Reply } from "./http.js";
@@ -65,9 +66,10 @@ export class Routes {
    */
   static fetch(nodes: Nodes, signal: AbortSignal, last: Routes | undefined, signedEpoch: number): Promise<Routes> {
     return nodes.race(signal, async (node) => {
-      const behind = last && node.get("root", {}).then((root) => root.integer("epoch") < signedEpoch).catch(() => true);
-      const [map, isBehind] = await Promise.all([node.get("map", {}), behind]);
-      const version = map.integer("version");
+      const [map, root] = await Promise.all([node.get("map", {}), last && node.get("root", node.front ? { min_epoch: signedEpoch } : {}).catch(() => undefined)]);
+      const [version, isBehind] = [map.integer("version"), !root || root.integer("epoch") < signedEpoch];
+      // A front may pass the two requests to different nodes, so there a root vouches only for the version that it names.
+      if (last && node.front && version <= last.version && (!root || isBehind || version < root.integer("map_version"))) throw new Error("its shard map is old");
       if (last && isBehind && version < last.version) return new Routes(node.url, last.version, last.shards);
       const writable = map.list("nodes").filter((item) => Object.hasOwn(Object(item) as object, "write_url"));
       const urls = new Map(writable.map((item) => new Reply(item)).map((n) => [n.integer("id"), n.text("write_url")]));
@@ -93,59 +95,39 @@ export class Routes {
   }
 }
 
-/** Who waits for the lookup of each name. */
-const lookups = new Map<string, Parameters<LookupFunction>[2][]>();
-
-/** Connections share a lookup, since Node.js runs only two at once, and each may take seconds. */
-const lookup: LookupFunction = (host, options, done) => {
-  const waiting = lookups.get(host) ?? [];
-  if (waiting.push(done) > 1) return;
-  dns.lookup(host, options, (...answer) => {
-    lookups.delete(host);
-    for (const tell of waiting) tell(...answer);
-  });
-  lookups.set(host, waiting);
-};
-
 /** The TCP connection under each one of TLS. */
 const beneath = new WeakMap<object, Socket>();
 
 /** Its connections can be reset. One that is only closed goes on sending what the system holds of it, which can fill a slow link for long. */
 class ResettableAgent extends Agent {
   /** An agent learns of a socket only once it has connected. */
-  private readonly connecting = new Set<Socket>();
+  private readonly connecting = new Set<AbortController>();
 
   override destroy(): void {
-    for (const socket of this.connecting) socket.destroy(new Error("the publisher is closed"));
+    for (const dial of this.connecting) dial.abort(new Error("the publisher is closed"));
     super.destroy();
   }
 
   override createConnection(options: RequestOptions, done?: (error: Error | null, stream: Duplex) => void): undefined {
-    const host = options.host ?? "localhost";
-    const socket = connect({ host, port: Number(options.port), noDelay: true, lookup });
-    let secure: Duplex | undefined;
-    let timer: NodeJS.Timeout | undefined;
-    const startTimer = () => {
-      if (!socket.destroyed) timer ??= setTimeout(() => (secure ?? socket).destroy(new Error(`no handshake within ${HANDSHAKE_TIMEOUT_MS} ms`)), HANDSHAKE_TIMEOUT_MS);
-    };
-    const stopTimer = () => {
+    const dial = new AbortController();
+    this.connecting.add(dial);
+    const closed = once(dial.signal, "abort").then(() => Promise.reject(dial.signal.reason as Error));
+    Promise.race([this.open(options, dial), closed])
+      .finally(() => this.connecting.delete(dial))
+      .then((secure) => done?.(null, secure), done as (error: unknown) => void);
+  }
+
+  private async open(options: RequestOptions, dial: AbortController): Promise<Duplex> {
+    const addresses = await lookUp(options.host ?? "localhost");
+    const timer = setTimeout(() => {
+      dial.abort(new Error(`no handshake within ${HANDSHAKE_TIMEOUT_MS} ms`));
+    }, HANDSHAKE_TIMEOUT_MS).unref();
+    const socket = await connectFirst(addresses, Number(options.port), dial.signal);
+    const secure = super.createConnection({ ...options, socket } as RequestOptions) as Duplex;
+    dial.signal.addEventListener("abort", () => secure.destroy(dial.signal.reason as Error));
+    beneath.set(secure, socket);
+    return secure.once("secureConnect", () => {
       clearTimeout(timer);
-    };
-    if (isIP(host)) startTimer();
-    else socket.once("lookup", startTimer);
-    this.connecting.add(socket);
-    const fail = (error: Error) => {
-      stopTimer();
-      this.connecting.delete(socket);
-      done?.(error, socket);
-    };
-    // Until it is connected a socket may go on to its host's next address, and TLS would be left with the closed handle.
-    socket.once("error", fail).once("connect", () => {
-      this.connecting.delete(socket);
-      secure = super.createConnection({ ...options, socket: socket.off("error", fail) } as RequestOptions) as Duplex;
-      secure.once("secureConnect", stopTimer).once("close", stopTimer);
-      beneath.set(secure, socket);
-      done?.(null, secure);
     });
   }
 }
@@ -237,7 +219,7 @@ export async function post(agent: Agent, url: string, path: Path, body: Upload, 
   try {
     closed.throwIfAborted();
     const response = await new Promise<IncomingMessage>((resolve, reject) => {
-      const headers = { "Content-Length": body.unsentBytes };
+      const headers = { "Content-Length": body.unsentBytes, "User-Agent": USER_AGENT };
       const sent = (posted = request(`${url}/v1/${path}`, { method: "POST", agent, headers, signal: late.signal }, resolve));
       sent.on("error", reject).on("socket", (given) => {
         socket = given;

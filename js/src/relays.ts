@@ -73,7 +73,7 @@ export class Relays {
     const spent = new Set<Nodes>();
     const over = new AbortController();
     const end = () => {
-      over.abort(signal?.reason);
+      over.abort(signal.reason);
     };
     let askAll: () => void;
     const headStart = Promise.race([pause(HEDGE_MS), new Promise<void>((resolve) => (askAll = resolve))]);
@@ -111,15 +111,15 @@ export class Relays {
       }
     };
 
-    signal?.throwIfAborted();
-    signal?.addEventListener("abort", end);
+    signal.throwIfAborted();
+    signal.addEventListener("abort", end);
     try {
       return await Promise.race(this.relays.map(async (relay, i) => {
         if (i > 0 && !this.divided) await headStart;
         return follow(relay);
       }));
     } finally {
-      signal?.removeEventListener("abort", end);
+      signal.removeEventListener("abort", end);
       end();
     }
   }

@@ -1,0 +1,110 @@
+// Opens connections to hosts that have names, in Node.js only.
+//
+// Its own way gives up each address but the last after 250 ms, so a far host fails if it has a second address that does not
+// work. And it looks a name up for each connection, two at a time, so one name that gets no answer holds up all others.
+
+/// <reference types="node" />
+import type { LookupAddress } from "node:dns";
+import type { Agent, ClientRequestArgs } from "node:http";
+import type { Socket } from "node:net";
+import type { Duplex } from "node:stream";
+
+/** An address may be silent for so long before the next is tried beside it. */
+const ADDRESS_GAP_MS = 200;
+const HANDSHAKE_TIMEOUT_MS = 10_000;
+const IDLE_MS = 4000;
+/** Common firewalls refuse requests that have none. */
+export const USER_AGENT = "shardroot";
+
+const lookups = new Map<string, Promise<string[]>>();
+
+/** Joins or starts a lookup. The second address is of the other family, since all of IPv6 or IPv4 may be silent. */
+export async function lookUp(host: string): Promise<string[]> {
+  if (process.getBuiltinModule("node:net").isIP(host)) return [host];
+  const lookup = lookups.get(host) ?? new Promise<LookupAddress[]>((resolve, reject) => {
+    process.getBuiltinModule("node:dns").lookup(host, { all: true }, (error, found) => {
+      if (error) reject(error);
+      else resolve(found);
+    });
+  }).then((found) => {
+    const other = found.filter(({ family }) => family !== found[0]?.family);
+    return [...new Set([...found.slice(0, 1), ...other.slice(0, 1), ...found])].map(({ address }) => address);
+  }).finally(() => lookups.delete(host));
+  lookups.set(host, lookup);
+  return lookup;
+}
+
+/** Returns a connection to the first of the addresses that accepts one, before signal aborts. */
+export function connectFirst(addresses: readonly string[], port: number, signal: AbortSignal): Promise<Socket> {
+  signal.throwIfAborted();
+  return new Promise((resolve, reject) => {
+    const sockets: Socket[] = [];
+    let timer: NodeJS.Timeout | undefined;
+    const end = (winner?: Socket, failure?: Error) => {
+      clearTimeout(timer);
+      signal.removeEventListener("abort", giveUp);
+      for (const socket of sockets) if (socket !== winner) socket.destroy();
+      if (winner) resolve(winner.off("error", tryNext));
+      else reject(failure ?? new Error("the host has no address"));
+    };
+    const giveUp = () => {
+      end(undefined, signal.reason as Error);
+    };
+    const tryNext = (failure?: Error) => {
+      clearTimeout(timer);
+      const host = addresses[sockets.length];
+      if (host !== undefined) {
+        const socket = process.getBuiltinModule("node:net").connect({ host, port, noDelay: true });
+        sockets.push(socket.on("error", tryNext).once("connect", () => {
+          end(socket);
+        }));
+        timer = setTimeout(tryNext, ADDRESS_GAP_MS);
+      } else if (sockets.every((socket) => socket.destroyed)) end(undefined, failure);
+    };
+    signal.addEventListener("abort", giveUp);
+    tryNext();
+  });
+}
+
+const agents = new Map<string, Agent>();
+
+function agentOf(protocol: "node:http" | "node:https"): Agent {
+  const known = agents.get(protocol);
+  if (known) return known;
+  const agent = new (process.getBuiltinModule(protocol).Agent)({ keepAlive: true, timeout: IDLE_MS });
+  const secure = agent.createConnection.bind(agent);
+  agent.createConnection = (options: ClientRequestArgs & { until?: AbortSignal }, done) => {
+    lookUp(options.host ?? "localhost")
+      .then((addresses) => connectFirst(addresses, Number(options.port), options.until ?? AbortSignal.timeout(HANDSHAKE_TIMEOUT_MS)))
+      .then((socket) => (protocol === "node:https" ? (secure({ ...options, socket } as ClientRequestArgs) as Duplex) : socket))
+      .then((stream) => done?.(null, stream), done as (error: unknown) => void);
+    return undefined;
+  };
+  agents.set(protocol, agent);
+  return agent;
+}
+
+/** Reports whether fetchByName should stand in for fetch. */
+export function needsLookup({ hostname }: URL): boolean {
+  const inNode = typeof process === "object" && "getBuiltinModule" in process && !("Deno" in globalThis || "Bun" in globalThis || "caches" in globalThis);
+  return inNode && !/^(\[.*\]|[\d.]+)$/.test(hostname);
+}
+
+/** It is fetch over those connections. It follows no redirect. */
+export function fetchByName(url: URL, { body, cache, signal }: { body?: Uint8Array; cache: RequestCache; signal: AbortSignal }): Promise<Pick<Response, "status" | "body">> {
+  const protocol = url.protocol === "https:" ? "node:https" : "node:http";
+  const headers = { "User-Agent": USER_AGENT, "Accept-Encoding": "gzip", ...(cache === "no-store" && { "Cache-Control": "no-cache" }) };
+  const options = { method: body ? "POST" : "GET", agent: agentOf(protocol), headers, signal, until: signal };
+  return new Promise((resolve, reject) => {
+    const sent = process.getBuiltinModule(protocol).request(url, options, (reply) => {
+      const bytes = process.getBuiltinModule("node:stream").Readable.toWeb(reply) as ReadableStream<Uint8Array<ArrayBuffer>>;
+      resolve({ status: reply.statusCode ?? 0, body: reply.headers["content-encoding"] === "gzip" ? bytes.pipeThrough(new DecompressionStream("gzip")) : bytes });
+    });
+    // A request that has no connection yet does not end with its signal. After an upgrade, "close" is the only event.
+    const fail = (error?: unknown) => {
+      reject(error instanceof Error ? error : new Error("the request ended without a reply"));
+    };
+    signal.addEventListener("abort", fail);
+    sent.on("error", fail).on("close", fail).end(body);
+  });
+}

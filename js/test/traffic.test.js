@@ -1,0 +1,130 @@
+// Where requests go, how many are under way, and how they connect.
+
+import assert from "node:assert/strict";
+import dns from "node:dns";
+import net from "node:net";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { gzipSync } from "node:zlib";
+import { Client, NoAnswerError } from "shardroot";
+import { TestLog } from "./support/log.js";
+import { serve } from "./support/server.js";
+
+const log = new TestLog().seal(2);
+const ROOT = JSON.stringify(log.answer(new URL("http://a/v1/root")).body);
+const NEVER_MS = 1e6;
+const urlOf = (node) => `http://127.0.0.1:${10_000 + node}`;
+const clientOf = (nodes, options) => Client.create({ registryKey: log.registryKey, nodes, ...options });
+const crowd = (calls, call) => Promise.all(Array.from({ length: calls }, call));
+
+/** Replaces the network. `treat` gets a node's number, a way to wait and the URL, and may return a refusal. */
+function network(t, treat) {
+  t.mock.method(globalThis, "fetch", async (url, { signal }) => {
+    const refusal = await treat(url.port - 10_000, (ms) => ms && sleep(ms, undefined, { signal }), url);
+    return refusal ? Response.json({ message: "", ...refusal }, { status: 421 }) : new Response(ROOT);
+  });
+}
+
+/** Reads until twenty calls in a row have not made `strays` grow. */
+async function settles(client, strays) {
+  for (let [run, until] = [0, Date.now() + 30_000]; run < 20; run++) {
+    const before = strays();
+    await client.root();
+    await sleep(5);
+    if (strays() > before) run = 0;
+    assert.ok(Date.now() < until, "reads went on leaving the site");
+  }
+}
+
+test("reads follow the nearest seed, and pass it while it is silent", async (t) => {
+  let [delays, wanted, strays] = [[], 0, 0];
+  network(t, async (node, wait, url) => {
+    if (node !== wanted && url.pathname === "/v1/root") strays++;
+    await wait(delays[node]);
+  });
+  const client = await clientOf([0, 1, 2].map(urlOf), { timeoutMs: NEVER_MS });
+  for ([wanted, delays] of [[2, [90, 150, 0]], [0, [90, 150, NEVER_MS]], [2, [90, 150, 0]], [1, [90, 0, 150]]]) await settles(client, () => strays);
+});
+
+test("among thousands of strangers, reads stay in the nearest site", async (t) => {
+  let [shard, strays] = [1, 0];
+  network(t, async (node, wait, url) => {
+    const reads = url.pathname === "/v1/root";
+    if (node % 3 !== 2 && reads) strays++;
+    await wait([90, 150, 0][node % 3]);
+    if (reads && Math.floor(node / 3) === shard) return void shard++;
+    return { error: "not_held", nodes: [0, 1, 2].map((i) => (shard + i) % 3).map((site) => ({ url: urlOf(3 * shard + site), site: `site ${site}` })) };
+  });
+  await settles(await clientOf([urlOf(0)]), () => strays);
+});
+
+test("a far seed that holds everything leads to a nearer node", async (t) => {
+  let strays = 0;
+  t.mock.method(globalThis, "fetch", async (url) => {
+    if (url.origin === urlOf(0)) await sleep(50, (strays += url.pathname === "/v1/root"));
+    return url.pathname === "/v1/map" ? Response.json({ nodes: [{ url: urlOf(1) }] }) : new Response(ROOT);
+  });
+  await settles(await clientOf([urlOf(0)]), () => strays);
+});
+
+test("a crowd of calls takes turns, and its wait uses none of their time", async (t) => {
+  let [underWay, most] = [0, 0];
+  network(t, async (_, wait) => {
+    most = Math.max(most, ++underWay);
+    await wait(100);
+    underWay--;
+  });
+  const client = await clientOf([urlOf(0)], { timeoutMs: 2000 });
+  await crowd(1500, () => client.root());
+  assert.ok(most <= 100, `${most} were under way`);
+});
+
+test("a crowd of calls for a silent node fails together", async (t) => {
+  let requests = 0;
+  network(t, (_, wait) => ++requests && wait(NEVER_MS));
+  const client = await clientOf([urlOf(0)], { timeoutMs: 1200 });
+  await crowd(1000, () => assert.rejects(client.root(), NoAnswerError));
+  assert.ok(requests <= 100, `it got ${requests} requests`);
+});
+
+test("calls that a front leaves unanswered hold up no others", async (t) => {
+  network(t, (_, wait, url) => wait(url.searchParams.has("epoch") && NEVER_MS));
+  const [client, over] = [await clientOf(undefined, { front: urlOf(0), timeoutMs: NEVER_MS }), new AbortController()];
+  t.after(() => over.abort());
+  void crowd(200, () => client.root({ epoch: 0, signal: over.signal }).catch(() => undefined));
+  await client.root({ signal: AbortSignal.timeout(30_000) });
+});
+
+test("a call outlives a connection that a firewall has forgotten", async (t) => {
+  let requests = 0;
+  network(t, (_, wait) => wait(++requests === 2 && NEVER_MS));
+  const client = await clientOf([urlOf(0)]);
+  await client.root();
+  await client.root();
+});
+
+async function serveByName(t, name) {
+  const server = await serve((_, { headers }) => ({ status: headers["user-agent"] ? 200 : 403, headers: { "Content-Encoding": "gzip" }, body: gzipSync(ROOT) }));
+  t.after(server.close);
+  return server.url.replace("127.0.0.1", name);
+}
+
+test("a slow handshake is not given up for an address that does not work", async (t) => {
+  const url = await serveByName(t, "far.test");
+  t.mock.method(dns, "lookup", (_name, _options, done) => done(null, [{ address: "127.0.0.1", family: 4 }, { address: "::1", family: 6 }]));
+  const slow = t.mock.method(net, "connect", (options) => {
+    const socket = new net.Socket();
+    setTimeout(() => socket.connect(options), options.host === "::1" ? 0 : 600);
+    return socket;
+  });
+  await (await clientOf([url])).root();
+  assert.equal(slow.mock.callCount(), 2);
+});
+
+test("a name whose lookup hangs is looked up once", async (t) => {
+  const sound = await serveByName(t, "sound.test");
+  let hanging = 0;
+  t.mock.method(dns, "lookup", (name, _, done) => (name === "dead.test" ? hanging++ : done(null, [{ address: "127.0.0.1", family: 4 }])));
+  await crowd(3, async () => (await clientOf(["http://dead.test:7400", sound], { timeoutMs: 3000 })).root());
+  assert.equal(hanging, 1);
+});
