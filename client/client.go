@@ -119,7 +119,7 @@ func New(config Config, options Options) (*Client, error) {
 		Shards: &c.router, OnBadAnswer: options.OnBadAnswer,
 	})
 	c.router.Start(c.asker, c.log.signed.Load, c.wakeWriter)
-	c.batcher = remote.Batcher{Unbatched: options.UnbatchedReads, Silence: c.asker.KeyPace.Silence, Have: c.log.have}
+	c.batcher = remote.Batcher{Unbatched: options.UnbatchedReads, Have: c.log.have}
 	if err := c.useWitnesses(config.Witnesses); err != nil {
 		return nil, fmt.Errorf("client config: %w", err)
 	}

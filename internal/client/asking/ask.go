@@ -364,7 +364,7 @@ func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
 	}
 	if s.next < len(s.queue) && len(s.waiting) > 0 && !bySeeds {
 		waited := remote.Now() - s.waiting[len(s.waiting)-1].sentAt
-		if waited < s.Pace.longest && !s.Pace.mayHedge() {
+		if waited < s.Pace.longest && !s.Pace.MayHedge() {
 			return min(waited, s.Pace.longest-waited)
 		}
 	}

@@ -44,7 +44,7 @@ func New(config Config) *Asker {
 	for _, p := range []**Pace{&k.KeyPace, &k.HotKeyPace, &k.OldKeyPace, &k.RangePace, &k.RootPace, &k.MapPace} {
 		*p = newPace(firstLatency, MaxHedgeDelay)
 	}
-	k.KeyPace.shortest, k.KeyPace.cost = minKeyHedgeDelay, keyHedgeCost
+	k.KeyPace.shortest = minKeyHedgeDelay
 	k.SlowPace, k.BulkPace = newPace(MaxHedgeDelay, MaxHedgeDelay), newPace(MaxHedgeDelay/2, maxBulkHedgeDelay)
 	return k
 }

@@ -8,7 +8,7 @@ import (
 const (
 	// A read asks a second node after hedgeFactor times the usual latency, kept
 	// between minHedgeDelay and MaxHedgeDelay, or maxBulkHedgeDelay if its reply
-	// may be large. Any member answers for a key at the latest epoch about as quickly,
+	// may be large. Any member soon answers for a key at the latest epoch,
 	// so such a read waits as little as minKeyHedgeDelay.
 	hedgeFactor       = 3
 	minKeyHedgeDelay  = 10 * time.Millisecond
@@ -17,11 +17,9 @@ const (
 	// MaxHedgeDelay is the longest that a small read waits for a silent node alone.
 	MaxHedgeDelay = 400 * time.Millisecond
 	// Early hedges are limited to one in hedgeCost reads, with a burst, so that they cannot
-	// double the load on a cluster that is slow because of load. Any member answers for a
-	// key at the latest epoch cheaply, so one in keyHedgeCost of those may be hedged.
-	hedgeCost    = 20
-	keyHedgeCost = 5
-	hedgeBurst   = 50
+	// double the load on a cluster that is slow because of load.
+	hedgeCost  = 20
+	hedgeBurst = 50
 	// firstLatency is assumed until some latencies have been seen. It is long, so
 	// that a new client hears the primary, which has all that it has acknowledged.
 	firstLatency = 100 * time.Millisecond
@@ -32,14 +30,13 @@ const (
 type Pace struct {
 	shortest time.Duration // the delay before which no read hedges
 	longest  time.Duration // the delay after which one does in any case
-	cost     int64         // of a hedge, in reads
 	usual    atomic.Int64
 	debt     atomic.Int64
 	subject  Subject // of the asks at this pace that name none
 }
 
 func newPace(usual, longest time.Duration) *Pace {
-	p := &Pace{shortest: minHedgeDelay, longest: longest, cost: hedgeCost}
+	p := &Pace{shortest: minHedgeDelay, longest: longest}
 	p.usual.Store(int64(usual))
 	return p
 }
@@ -61,10 +58,11 @@ func (p *Pace) Delay() time.Duration {
 // Silence returns how long a node may answer nobody before it counts as stalled.
 func (p *Pace) Silence() time.Duration { return min(p.Delay(), minHedgeDelay) }
 
-func (p *Pace) mayHedge() bool {
-	if p.debt.Load() >= p.cost*hedgeBurst {
+// MayHedge reports whether a read may go early to a second choice of node, and counts it.
+func (p *Pace) MayHedge() bool {
+	if p.debt.Load() >= hedgeCost*hedgeBurst {
 		return false
 	}
-	p.debt.Add(p.cost)
+	p.debt.Add(hedgeCost)
 	return true
 }

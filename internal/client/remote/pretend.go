@@ -1,9 +1,16 @@
 package remote
 
+import "time"
+
 // This file lets the tests of other packages describe a node without running one.
 
 // PretendBacklog makes so many reads of the latest epoch, and of named ones, seem to wait for n.
 func (n *Node) PretendBacklog(latest, named int32) {
 	n.latestReads.length.Store(latest)
 	n.namedReads.length.Store(named)
+}
+
+// PretendSilence makes n seem to have owed a reply for so long.
+func (n *Node) PretendSilence(length time.Duration) {
+	n.latestReads.awaitedSince.Store(int64(Now() - length))
 }

@@ -48,9 +48,7 @@ const (
 	// Reads of named epochs are rarer. They wait up to namedGatherDelay, and leave
 	// with the first gathering of other reads.
 	namedGatherDelay = 3 * GatherDelay
-	// A node that has stalled is passed over for slowFactor times as long again.
-	slowFactor = 4
-	// One that has refused a read for its load is passed over for overloadedRest.
+	// A node that has refused a read for its load is passed over for overloadedRest.
 	overloadedRest = 50 * time.Millisecond
 )
 
@@ -58,8 +56,6 @@ const (
 type Batcher struct {
 	// Unbatched gives each read a request of its own.
 	Unbatched bool
-	// Silence returns how long a node may answer nobody before it counts as stalled.
-	Silence func() time.Duration
 	// Have returns the newest epoch whose root the client has.
 	Have func() httpwire.Optional
 }
@@ -79,19 +75,17 @@ type readQueue struct {
 	sentAt    time.Duration // the last request
 	requests  int           // on their way
 	// awaitedSince is the later of the last reply and the oldest request that lacks one, or zero.
-	awaitedSince, slowUntil atomic.Int64
+	awaitedSince, refusingUntil atomic.Int64
 }
 
-// Slow reports whether n is keeping readers of the latest epoch waiting, or has just done so or refused one for its load.
-func (n *Node) Slow(at, silence time.Duration) bool {
-	return int64(at) < n.latestReads.slowUntil.Load() || n.silentFor(at) > silence
-}
+// Refusing reports whether n has just refused a read for its load.
+func (n *Node) Refusing(at time.Duration) bool { return int64(at) < n.latestReads.refusingUntil.Load() }
 
 // NoteOverloaded notes that the node has refused a read for its load.
-func (n *Node) NoteOverloaded() { n.latestReads.slowUntil.Store(int64(Now() + overloadedRest)) }
+func (n *Node) NoteOverloaded() { n.latestReads.refusingUntil.Store(int64(Now() + overloadedRest)) }
 
-// silentFor returns how long, beyond a round trip, n has owed a reply about the latest epoch and given none.
-func (n *Node) silentFor(at time.Duration) time.Duration {
+// SilentFor returns how long, beyond a round trip, n has owed a reply about the latest epoch and given none.
+func (n *Node) SilentFor(at time.Duration) time.Duration {
 	since := n.latestReads.awaitedSince.Load()
 	if since == 0 {
 		return 0
@@ -99,34 +93,35 @@ func (n *Node) silentFor(at time.Duration) time.Duration {
 	return max(0, at-time.Duration(max(since, n.heardAt.Load()))-n.RoundTrip())
 }
 
-// Delay returns how long a read of the latest epoch would probably take at n, by its distance, its silence and its queue.
+// Wait returns how long n is keeping readers of the latest epoch waiting, by its silence or its queue.
+func (n *Node) Wait(at time.Duration) time.Duration {
+	if oldest := n.latestReads.oldest.Load(); oldest != 0 {
+		return max(n.SilentFor(at), at-time.Duration(oldest))
+	}
+	return n.SilentFor(at)
+}
+
+// Delay is Wait and the node's distance together.
 func (n *Node) Delay(at time.Duration) time.Duration {
 	distance, _ := n.Distance(at)
-	wait := n.silentFor(at)
-	if oldest := n.latestReads.oldest.Load(); oldest != 0 {
-		wait = max(wait, at-time.Duration(oldest))
+	return distance + n.Wait(at)
+}
+
+// end notes the end of a request.
+func (q *readQueue) end() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.requests--; q.requests == 0 {
+		q.awaitedSince.Store(0)
+	} else {
+		q.awaitedSince.Store(int64(Now()))
 	}
-	return distance + wait
 }
 
 // begin notes a request. The caller holds q.mu.
 func (q *readQueue) begin() {
 	if q.sentAt, q.requests = Now(), q.requests+1; q.requests == 1 {
 		q.awaitedSince.Store(int64(q.sentAt))
-	}
-}
-
-// end notes the end of a request. A node that was silent for longer than it may be
-// is probably short of CPU, and will be silent again.
-func (q *readQueue) end(silence time.Duration) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	at := Now()
-	if late := at - time.Duration(q.awaitedSince.Swap(int64(at))) - silence; late > 0 {
-		q.slowUntil.Store(int64(at + min(slowFactor*late, minShun)))
-	}
-	if q.requests--; q.requests == 0 {
-		q.awaitedSince.Store(0)
 	}
 }
 
@@ -300,7 +295,7 @@ func (b *Batcher) sendReads(n *Node, q *readQueue, batch []KeyRead) {
 		} else {
 			b.sendReadBatch(ctx, n, batch)
 		}
-		q.end(b.Silence() + n.RoundTrip())
+		q.end()
 		q.observe(Now()-began, requests)
 	}
 }

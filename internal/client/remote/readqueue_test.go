@@ -128,24 +128,3 @@ func TestAWithdrawnReadIsNotSent(t *testing.T) {
 		t.Error("the read was sent")
 	}
 }
-
-func TestANodeThatStallsIsSlowInProportion(t *testing.T) {
-	const silence = 10 * time.Millisecond
-	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Hour - Now())
-		n := new(Node)
-		expect := func(after time.Duration, want bool, when string) {
-			t.Helper()
-			if time.Sleep(after); n.Slow(Now(), silence) != want {
-				t.Errorf("%s, it counts as slow: %v", when, !want)
-			}
-		}
-		n.Heard()
-		n.latestReads.begin()
-		expect(silence/2, false, "while its reply is not late")
-		expect(silence, true, "while it is silent")
-		n.latestReads.end(silence)
-		expect(silence, true, "just after its late reply")
-		expect(2*silence, false, "once the stall is long past")
-	})
-}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/asking"
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 )
@@ -12,12 +13,23 @@ import (
 // This file chooses which of a shard's holders a read goes to: the nearest, and among
 // equally near ones that for which the read is cheapest.
 
-// readOrder returns holders in the order to ask them about key. A node may answer nobody
-// for as long as silence before it counts as slow.
+// A node is overrun if it keeps readers waiting for overrunWait more than overrunFactor times what another does.
+const (
+	overrunWait   = 100 * time.Millisecond
+	overrunFactor = 8
+)
+
+// isOverrun reports whether all of n's reads had better go to other.
+func isOverrun(n, other *remote.Node, at time.Duration) bool {
+	return !other.Refusing(at) && (n.Refusing(at) || n.Wait(at) > overrunWait+overrunFactor*other.Wait(at))
+}
+
+// readOrder returns holders in the order to ask them about key.
 //
 // The cheapest is the node that led the shard at the epoch, since it has the pages and openings
-// ready. The backups follow in the map's order, so that all clients keep the same one warm.
-func (r *Route) readOrder(key []byte, epoch httpwire.Optional, silence time.Duration) []*remote.Node {
+// ready. The backups follow in the map's order, so that all clients keep the same one warm. A read costs
+// them several times as much, so if a short stall moved more than pace's few hedges, they would stall too.
+func (r *Route) readOrder(key []byte, epoch httpwire.Optional, pace *asking.Pace) []*remote.Node {
 	at := remote.Now()
 	var order []*remote.Node
 	switch hot := r.countRead(int64(at)); {
@@ -26,11 +38,13 @@ func (r *Route) readOrder(key []byte, epoch httpwire.Optional, silence time.Dura
 		order = r.sharedOrder(key, hot, int64(at))
 	default:
 		order = slices.Clone(r.Holders)
-		near := order[:nearestFirst(order, at)]
-		if !epoch.Set { // An older epoch costs any other holder too much.
-			remote.PutLast(near, func(n *remote.Node) bool { return n.Slow(at, silence) })
+		near := order[:max(1, nearestFirst(order, at))]
+		relieves := func(n *remote.Node) bool {
+			// An older epoch costs any other holder too much to be worth a short wait.
+			return isOverrun(order[0], n, at) ||
+				!epoch.Set && order[0].SilentFor(at) > pace.Silence() && n.Wait(at) < pace.Silence() && pace.MayHedge()
 		}
-		if i := slices.IndexFunc(near, func(n *remote.Node) bool { return order[0].Lags(n, shedFactor) }); i > 0 {
+		if i := 1 + slices.IndexFunc(near[1:], relieves); i > 0 {
 			order[0], order[i] = order[i], order[0]
 		} else if n := sooner(order[0], order[len(near):], at); n != nil {
 			order = slices.Insert(order, 0, n)

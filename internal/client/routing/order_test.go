@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/asking"
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -53,7 +54,7 @@ func measure(r *Route, sites map[*remote.Node]int, roundTrips ...time.Duration) 
 	}
 }
 
-func latestOrder(r *Route) []*remote.Node { return r.readOrder(r.Lo, httpwire.Optional{}, time.Second) }
+func latestOrder(r *Route) []*remote.Node { return r.readOrder(r.Lo, httpwire.Optional{}, keyPace()) }
 
 func TestStrangersAreJudgedByTheirSite(t *testing.T) {
 	table, sites := wideTable(t, 1000, named)
@@ -111,18 +112,40 @@ func TestAHotShardStaysInTheReadersSiteWhileItsCopyWorks(t *testing.T) {
 func TestReadsLeaveALoadedPrimaryOnlyForAnEquallyNearCopy(t *testing.T) {
 	for name, load := range map[string]func(*remote.Node){
 		"a refusal": (*remote.Node).NoteOverloaded,
-		"a queue":   func(n *remote.Node) { n.PretendBacklog(longQueue, 0) },
+		"a silence": func(n *remote.Node) { n.PretendSilence(150 * time.Millisecond) },
 	} {
-		for third, want := range map[time.Duration]int{1: 2, 90: 0} {
+		for third, want := range map[time.Duration]int{1: 2, 200: 0} {
 			synctest.Test(t, func(t *testing.T) {
 				time.Sleep(time.Hour - remote.Now())
 				table, sites := wideTable(t, 1, named)
 				r := &table.Routes[0]
-				measure(r, sites, 1, 90, third)
+				measure(r, sites, 1, 200, third)
 				if load(r.Holders[0]); sites[latestOrder(r)[0]] != want {
 					t.Errorf("after %s, with a copy at %d ms, the read did not go to site %d", name, third, want)
 				}
 			})
 		}
 	}
+}
+
+func keyPace() *asking.Pace { return asking.New(asking.Config{}).KeyPace }
+
+func TestAStallMovesFewReadsToABackupThatIsBusyToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Hour - remote.Now())
+		table, sites := wideTable(t, 1, named)
+		r, pace, moved := &table.Routes[0], keyPace(), 0
+		measure(r, sites, 1, 1, 1)
+		for i, silence := range []time.Duration{2 * pace.Silence(), pace.Silence() / 2, pace.Silence() / 2} {
+			r.Holders[i].PretendSilence(silence)
+		}
+		for i := range 1000 {
+			if r.reads.Store(0); r.readOrder([]byte{byte(i)}, httpwire.Optional{}, pace)[0] != r.Holders[0] {
+				moved++
+			}
+		}
+		if moved == 0 || moved > 50 {
+			t.Errorf("%d of 1000 reads moved, want 1 to 50", moved)
+		}
+	})
 }

@@ -36,7 +36,7 @@ func hotRoute(mirrors, ready int) *Route {
 }
 
 func firstAsked(r *Route, key int) int {
-	return slices.Index(r.Holders, r.readOrder([]byte{byte(key)}, httpwire.Optional{}, time.Second)[0])
+	return slices.Index(r.Holders, r.readOrder([]byte{byte(key)}, httpwire.Optional{}, keyPace())[0])
 }
 
 func TestKeysAreDividedAmongTheHoldersThatAreReady(t *testing.T) {
@@ -53,7 +53,7 @@ func TestKeysAreDividedAmongTheHoldersThatAreReady(t *testing.T) {
 				t.Fatalf("%d mirrors ready: key %d went to holder %d, want %d", c.ready, key, got, want)
 			}
 		}
-		if order := r.readOrder([]byte{99}, httpwire.Optional{}, time.Second); !slices.Equal(order[2:][:testMembers], r.Holders[:testMembers]) {
+		if order := r.readOrder([]byte{99}, httpwire.Optional{}, keyPace()); !slices.Equal(order[2:][:testMembers], r.Holders[:testMembers]) {
 			t.Errorf("%d mirrors ready: the members are not asked after two holders", c.ready)
 		}
 	}
@@ -111,7 +111,7 @@ func TestReadsLeaveLongQueuesOnlyForNearbyHolders(t *testing.T) {
 	if r.Relief(key, overrun) != overrun {
 		t.Error("a read did not stay though no holder near its key had room")
 	}
-	if mirrors[0].PretendBacklog(4*remote.ShortQueue, 0); r.readOrder(key, httpwire.Optional{}, time.Second)[0] != mirrors[1] {
+	if mirrors[0].PretendBacklog(4*remote.ShortQueue, 0); r.readOrder(key, httpwire.Optional{}, keyPace())[0] != mirrors[1] {
 		t.Error("a new read did not pass over a queue four times its neighbour's")
 	}
 }

@@ -186,7 +186,7 @@ func (r *Router) Holders(key []byte, epoch httpwire.Optional, round int) []*remo
 	if t == nil || r.asker.BehindFront() {
 		return r.AnyNodes()
 	}
-	order := t.Find(key).readOrder(key, epoch, r.asker.KeyPace.Silence())
+	order := t.Find(key).readOrder(key, epoch, r.asker.KeyPace)
 	if round == 0 && len(order) > 0 {
 		return order
 	}

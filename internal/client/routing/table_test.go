@@ -2,7 +2,6 @@ package routing
 
 import (
 	"testing"
-	"time"
 
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -45,7 +44,7 @@ func TestOldEpochsAreAskedOfTheirOwnPrimary(t *testing.T) {
 		}
 	}
 	for epoch, want := range map[httpwire.Optional]string{httpwire.Some(5): "http://a:1", httpwire.Some(21): "http://b:1", {}: "http://b:1"} {
-		if got := r.current.Load().Find([]byte("z")).readOrder(nil, epoch, time.Second)[0].URL; got != want {
+		if got := r.current.Load().Find([]byte("z")).readOrder(nil, epoch, keyPace())[0].URL; got != want {
 			t.Errorf("epoch %+v: got %s first, want %s", epoch, got, want)
 		}
 	}
