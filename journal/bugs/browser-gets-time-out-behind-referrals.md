@@ -1,5 +1,5 @@
 # In a browser 200 ms from a seed that lacks the shard, all of 500 calls of `get` at once fail
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the clients and connectors
 
@@ -14,4 +14,6 @@ The second request seems to join the end of the queue, which would explain why n
 But reads for a silent shard narrowed `Turns` too, and [held up all others](browser-gets-wait-behind-a-silent-shard.md). That hang was worse, so both changes were undone.
 A fix needs a narrowed `Turns` to tell a silent holder from a slow link. The status of `not_held` is in a release, and stays.
 
-**Test.** A script, among the known issues. In the control the seed holds the shard, and all pass in 62 s.
+**Fix.** Requests now [take turns at each origin](../bounded-reads.md#typescript), and their time starts with the turn. Those that wait for a silent node fail together. The 500 reads pass in 36 s.
+
+**Tests.** "a crowd of calls takes turns" and "a crowd of calls for a silent node fails together" in `js/test/traffic.test.js`.

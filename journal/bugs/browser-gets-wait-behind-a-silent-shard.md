@@ -12,6 +12,6 @@ Only a success widens it, and below the full width no read steps aside. So they 
 
 **Fix.** The fix for referrals is undone, so only status 200 counts as an answer.
 
-**Cost.** [That bug](browser-gets-time-out-behind-referrals.md) is open again.
+**Cost.** [That bug](browser-gets-time-out-behind-referrals.md) was open again, until requests [took turns by origin](../bounded-reads.md#typescript).
 
 **Test.** "reads that run out of time behind a referral are not run again" in `js/test/cluster.test.js`.

@@ -1,5 +1,5 @@
 # In a network split, a publisher behind a front fails writes to healthy shards
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the fix for a cut-off node's map
 
@@ -12,4 +12,7 @@ or answer one from its cache, so a healthy node's root vouches for a cut-off nod
 
 A Go client that wrote only to healthy shards was slow too, up to 9 s. So its delay may have a second cause: behind a front, `askSigned` cannot ask the primary for the root that confirms a write.
 
-**Test.** The script `core/front-passes-a-cut-off-nodes-map`.
+**Fix.** A root's reply names its node's version of the map, so behind a front a map counts only if it is as new. Maps and the roots that confirm writes are also asked for in six ways, not three,
+since the front gives the second and third to its first two nodes. The Node.js publisher then sealed 240 of 240.
+
+**Tests.** `TestAFrontsRootDoesNotVouchForAnotherNodesMap`, and its twin in `js/test/routing.test.js`.

@@ -8,6 +8,6 @@ most with "no node answered in 10s". On loopback 5 of 8 exports did. None failed
 
 **Cause.** `readAhead.next` in `client/range.go` counted the stop as the segment's time, so the second try had none left. This kept to the letter of `ReadTimeout`, but no shard was silent.
 
-**Fix.** That change is undone, and its bug is open again.
+**Fix.** That change was undone. It is back now that a read gets back the time for which its process was stopped.
 
-**Test.** `TestASegmentThatWasReadAheadHasOneTimeout` fails if the second try loses its time again.
+**Test.** `TestAnAskGetsBackTheTimeForWhichItsProcessWasStopped`.

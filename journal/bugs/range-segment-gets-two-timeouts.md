@@ -1,5 +1,5 @@
 # A segment of a Go client's range can take twice `ReadTimeout` to fail
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the core
 
@@ -10,4 +10,7 @@ Found by: an independent tester of the core
 **Tried.** Counting the wait against the second try. Ranges and exports then failed if all nodes paused for 13 s, and [if their own process did](paused-reader-fails-its-range.md).
 A long job that fails is worse than an error that comes late, so that was undone.
 
-**Test.** `TestASegmentThatWasReadAheadHasOneTimeout` is expected to fail.
+**Fix.** The wait counts against the second try again. Any read now gets back the time for which its own process was stopped, which it tells from a late timer, and an export fetches a part again after a timeout.
+A range still fails if all of a shard's nodes pause for longer than `ReadTimeout`, as the manual says.
+
+**Tests.** `TestASegmentThatWasReadAheadHasOneTimeout`, `TestAnAskGetsBackTheTimeForWhichItsProcessWasStopped`.

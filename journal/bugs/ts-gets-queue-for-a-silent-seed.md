@@ -15,6 +15,6 @@ It is not lifted for other errors than `NoReplyError` either. With an only seed 
 
 **Options.** Picking the node after the wait would not help the only seed. And with any bound, reads for a silent node need two timeouts to fail, where one did.
 
-**Cost.** [The overload](ts-gets-step-aside-past-their-bound.md) is open again.
+**Cost.** [The overload](ts-gets-step-aside-past-their-bound.md) was open again, until requests [took turns by origin](../bounded-reads.md#typescript).
 
 **Test.** "reads of large values wait for a silent seed together" in `js/test/cluster.test.js`.

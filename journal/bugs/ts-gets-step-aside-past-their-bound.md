@@ -1,5 +1,5 @@
 # After one failed read, a TypeScript client's calls of `get` for large values overload an idle node again
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the clients and connectors
 
@@ -12,4 +12,6 @@ whatever their size. `weigh` counts an excess only in the main line too, so thos
 **Attempts that failed.** With the bound on both lines, and an excess counted over both, all 300 passed. But reads then [waited for a silent seed four at a time](ts-gets-queue-for-a-silent-seed.md), so that was undone.
 Counting the excess over both lines, without the bound, left 182 of 300 failing. A bound needs each read to pick its node after its wait, and must give way to every kind of slow failure.
 
-**Test.** A script, among the known issues. In the control nothing is read during the restart, and all pass. With nodes of 256 MiB, one read of the control was refused as `overloaded`.
+**Fix.** The bound is now [on each origin's requests](../bounded-reads.md#typescript), and a request steps aside only once it has itself met silence. All 300 pass.
+
+**Tests.** "a crowd of calls takes turns" in `js/test/traffic.test.js`, which begins with a failed call.

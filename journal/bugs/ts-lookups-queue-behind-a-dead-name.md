@@ -1,5 +1,5 @@
 # In Node.js, unanswered lookups of one seed's name keep a publisher from the other seeds
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the dialling
 
@@ -12,4 +12,7 @@ At 80 writes a second, about 2,350 of 3,540 failed in three runs of six, most of
 Two for the dead name hold up those of the other seeds. With `UV_THREADPOOL_SIZE=64` the write was sealed in 21 s.
 Reads would have to share lookups, as writes do, but `fetch` takes no lookup function. No fix has been tried.
 
-**Test.** A script, among the known issues. In the control the dead machine's name resolves.
+**Fix.** In Node.js, requests to a host with a name go through `node:http`, over connections that share each lookup with the writes (`js/src/dial.ts`). The write was sealed in 21 s, as with 64 threads.
+Two names whose lookups both hang still fill the two places that Node.js has.
+
+**Test.** "a name whose lookup hangs is looked up once" in `js/test/traffic.test.js`.

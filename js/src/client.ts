@@ -266,12 +266,12 @@ export class Client {
 
   /** Fetches a proof, unchecked, and the checked root of the epoch that it is said to be from. */
   private async fetchProof(node: Connection, path: Path, query: Query, when: When) {
-    // A node sends a new root with its answer. Readers behind a front must all ask alike, and so must those of a named epoch.
-    const have = this.log.have;
-    const news = when.epoch !== undefined ? {} : have === undefined && !node.front ? { signed: 1 } : { have };
-    const reply = await node.get(path, { ...query, ...when, ...news, local: 1 });
-    const proof = reply.base64("proof");
-    const root = await this.log.rootAt(node, reply.integer("epoch"), reply.has("signed_root") ? { reply, have } : undefined);
+    // A node sends a newer root than `have` with its answer. A first one is asked for beside it.
+    const { have } = this.log;
+    const first = have === undefined ? node.get("root", { ...when, local: 1 }).catch(() => undefined) : undefined;
+    const reply = await node.get(path, { ...query, ...when, have: when.epoch === undefined ? have : undefined, local: 1 });
+    const [proof, epoch, sent] = [reply.base64("proof"), reply.integer("epoch"), (await first) ?? reply];
+    const root = await this.log.rootAt(node, epoch, sent.has("signed_root") && sent.integer("epoch") === epoch ? { reply: sent, have } : undefined);
     this.checkEpoch(root.header, when);
     return { root, proof };
   }

@@ -55,6 +55,7 @@ export function runRound<T>(call: Call, search: Search, attempt: (node: Connecti
       } else if (pending.size === 0) resolve(undefined);
     };
     const ask = async (target: Target) => {
+      let ended = false;
       const node = new Connection(target.url, call, target.front, {
         asking: () => {
           baton.leave(target);
@@ -64,9 +65,10 @@ export function runRound<T>(call: Call, search: Search, attempt: (node: Connecti
           advance();
         },
         replied: () => {
+          if (over || ended) return Promise.reject(new Error("the attempt is over"));
           pending.add(target);
           silent.delete(target);
-          return over ? Promise.reject(new Error("the round is over")) : baton.take(target);
+          return baton.take(target);
         },
       });
       try {
@@ -75,6 +77,7 @@ export function runRound<T>(call: Call, search: Search, attempt: (node: Connecti
         search.answered(target.url, silentURLs());
         resolve({ result });
       } catch (error) {
+        ended = true;
         call.signal.throwIfAborted();
         if (!over && pending.has(target)) await search.failed(node, error);
         pending.delete(target);

@@ -182,6 +182,21 @@ test("a map in doubt gives way to an older one, unless that is from a seed that 
   }
 });
 
+test("a front's root does not vouch for another node's map", async (t) => {
+  const log = new TestLog().seal(2);
+  let [strayed, maps] = [0, 0];
+  const newer = await servePrimary(t, () => ({ outcome: "refused", reason: "overloaded" }));
+  const older = await servePrimary(t, () => ++strayed && { outcome: "refused", reason: "no_quorum" });
+  const seeds = [await serveSeed(t, () => log, newer.url, 2), await serveSeed(t, () => log, older.url)];
+  const front = await serveFor(t, async (url) => {
+    if (url.pathname === "/v1/map") return { body: await (await fetch(`${seeds[maps++ % 3 ? 1 : 0]}/v1/map`)).text() };
+    return { body: { ...log.answer(url).body, map_version: 2 } };
+  });
+  const publisher = await publisherOf(t, { ...configOf(log, []), front }, { patienceMs: 0 });
+  while (maps < 4) await publisher.put("k", "v");
+  assert.equal(strayed, 0);
+});
+
 test("a primary that finishes no handshake is left for its successor", async (t) => {
   const log = new TestLog().seal(2);
   const [paused, right] = [await servePrimary(t, assert.fail), await servePrimary(t, () => seal(log))];

@@ -70,11 +70,13 @@ test("a far seed that holds everything leads to a nearer node", async (t) => {
 test("a crowd of calls takes turns, and its wait uses none of their time", async (t) => {
   let [underWay, most] = [0, 0];
   network(t, async (_, wait) => {
+    if (most === 0 && ++most) throw new Error("the node is restarting");
     most = Math.max(most, ++underWay);
     await wait(100);
     underWay--;
   });
   const client = await clientOf([urlOf(0)], { timeoutMs: 2000 });
+  await assert.rejects(client.root(), NoAnswerError);
   await crowd(1500, () => client.root());
   assert.ok(most <= 100, `${most} were under way`);
 });
