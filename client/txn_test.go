@@ -247,6 +247,10 @@ func TestPartsStayTogetherThoughOneNodeIsSlow(t *testing.T) {
 		})
 	}
 	all.Wait()
+	// One part's answer ends a transaction, while the other may still be on its way.
+	arriving, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	f.await(arriving, func() bool { return came['a'] > txns })
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if came['a'] != 1+txns || lead > txns/4 {

@@ -2,7 +2,7 @@ import { base64 } from "@scure/base";
 import type { Header, KeyAnswer, RangeAnswer, RangeQuestion } from "./answers.js";
 import { type BytesOrText, EMPTY, greatest, leastBound, MAX_KEY_BYTES, toBytes, toHex } from "./bytes.js";
 import { decodeG1 } from "./curve.js";
-import { must } from "./errors.js";
+import { must, RefusedError } from "./errors.js";
 import { Follower, type TrustedRoot } from "./follower.js";
 import type { Connection, Path, Query } from "./http.js";
 import { ManyRead } from "./manyread.js";
@@ -92,6 +92,11 @@ function prefixEnd(prefix: Uint8Array): Uint8Array {
   let length = prefix.length;
   while (prefix[length - 1] === 0xff) length--;
   return prefix.slice(0, length).map((byte, i) => (i === length - 1 ? byte + 1 : byte));
+}
+
+/** A refusal of the root must not hide the answer's own, which may name other nodes. */
+function unlessRefused(error: unknown): undefined {
+  if (!(error instanceof RefusedError)) throw error;
 }
 
 function keyOf(key: BytesOrText): Uint8Array {
@@ -268,9 +273,11 @@ export class Client {
   private async fetchProof(node: Connection, path: Path, query: Query, when: When) {
     // A node sends a newer root than `have` with its answer. A first one is asked for beside it.
     const { have } = this.log;
-    const first = have === undefined ? node.get("root", { ...when, local: 1 }).catch(() => undefined) : undefined;
-    const reply = await node.get(path, { ...query, ...when, have: when.epoch === undefined ? have : undefined, local: 1 });
-    const [proof, epoch, sent] = [reply.base64("proof"), reply.integer("epoch"), (await first) ?? reply];
+    const [reply, first] = await Promise.all([
+      node.get(path, { ...query, ...when, have: when.epoch === undefined ? have : undefined, local: 1 }),
+      have === undefined ? node.get("root", { ...when, local: 1 }).catch(unlessRefused) : undefined,
+    ]);
+    const [proof, epoch, sent] = [reply.base64("proof"), reply.integer("epoch"), first ?? reply];
     const root = await this.log.rootAt(node, epoch, sent.has("signed_root") && sent.integer("epoch") === epoch ? { reply: sent, have } : undefined);
     this.checkEpoch(root.header, when);
     return { root, proof };

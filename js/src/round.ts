@@ -62,13 +62,16 @@ export function runRound<T>(call: Call, search: Search, attempt: (node: Connecti
         },
         silent: () => {
           if (pending.has(target)) silent.add(target);
+          baton.leave(target);
           advance();
         },
-        replied: () => {
-          if (over || ended) return Promise.reject(new Error("the attempt is over"));
-          pending.add(target);
+        replied: async () => {
+          if (!ended) pending.add(target);
           silent.delete(target);
-          return baton.take(target);
+          if (!over) await baton.take(target);
+          // An attempt may have two requests under way, and end with the first.
+          if (ended) baton.leave(target);
+          if (over || ended) throw new Error("the attempt is over");
         },
       });
       try {

@@ -253,7 +253,7 @@ test("reads that run out of time behind a referral are not run again", async (t)
     throw signal.reason;
   });
   await Promise.all([0, 1].map((byte) => assert.rejects(client.get(Uint8Array.of(byte)), NoAnswerError)));
-  assert.equal(mock.callCount(), 2);
+  assert.equal(mock.calls.filter((call) => call.arguments[0].pathname === "/v1/key").length, 2);
 });
 
 test("an option that would be ignored is refused", async () => {
