@@ -75,7 +75,8 @@ func (h head) plant(f *page.Forest, slot uint32, lo, hi []byte) {
 	}
 	for previous := head(nil); len(h) > 0; previous, h = h, h.rest() {
 		if *h.leaf() != (page.Hash{}) {
-			f.AddLeaves(h.leaf()[:], page.HashBytes, 1)
+			f.Room(1).SetLeaf(0, h.leaf())
+			f.AddLeaves(1)
 			continue
 		}
 		c := page.Cell{Lo: lo, Hi: hi, Record: h.record()}

@@ -66,15 +66,14 @@ func (f *Forest) grow(cells int) (index int) {
 	return index
 }
 
-// AddLeaves adds count cells whose hashes are known. The first hash starts data, and
-// each of the others strideBytes after the one before.
-func (f *Forest) AddLeaves(data []byte, strideBytes, count int) {
-	first := f.grow(count)
-	nodes := f.nodes[first:]
-	for i, at := 0, 0; i < len(nodes); i, at = i+2, at+strideBytes {
-		nodes[i].set((*Hash)(data[at : at+HashBytes]))
-	}
+// Room returns where to put the hashes of the next cells, up to so many, if they are known.
+func (f *Forest) Room(cells int) Tree {
+	f.nodes = slices.Grow(f.nodes, 2*cells)
+	return f.nodes[len(f.nodes):][:2*cells]
 }
+
+// AddLeaves adds the first count cells of the Room.
+func (f *Forest) AddLeaves(count int) { f.grow(count) }
 
 // AddCell adds a cell. It keeps no reference to c.
 func (f *Forest) AddCell(c *Cell) {

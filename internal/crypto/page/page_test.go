@@ -125,7 +125,8 @@ func TestCondition3DigestBindsEverything(t *testing.T) {
 func plant(f *Forest, slot uint32, p *Page, known func() bool) {
 	for i := range p.Cells() {
 		if c := p.Cell(i); known() {
-			f.AddLeaves(new(c.Hash())[:], HashBytes, 1)
+			f.Room(1).SetLeaf(0, new(c.Hash()))
+			f.AddLeaves(1)
 		} else {
 			f.AddCell(&c)
 		}
@@ -272,11 +273,11 @@ func BenchmarkDigest(b *testing.B) {
 func BenchmarkForest(b *testing.B) {
 	for _, pages := range []int{1, 16} {
 		b.Run(fmt.Sprint(pages), func(b *testing.B) {
-			f, c, leaves := NewForest(), evenPage(3).Cell(1), make([]byte, 100*100)
+			f, c := NewForest(), evenPage(3).Cell(1)
 			for b.Loop() {
 				f.Reset()
 				for slot := range pages {
-					f.AddLeaves(leaves, 100, 50+slot)
+					f.AddLeaves(50 + slot)
 					for range 3 {
 						f.AddCell(&c)
 					}

@@ -52,10 +52,7 @@ func (o outline) describe(from, to int, depth uint16) {
 }
 
 // A subtree starts at a cell of the old tree and one of the new. In each Tree, its top is so far after that cell.
-type subtree struct {
-	at  [2]uint16
-	top uint16
-}
+type subtree struct{ oldAt, newAt, top uint16 }
 
 // appendShared appends the largest subtrees that the patches leave alone, and that both trees have.
 // The trees are balanced by count, so after an insertion those are about a third as many as the cells.
@@ -71,7 +68,7 @@ func appendShared(shared []subtree, oldCells, newCells int, patches []Patch) []s
 			for a != b || at+int(a) > end {
 				a, b = (max(a, b)+1)/2, min(a, b)
 			}
-			shared = append(shared, subtree{[2]uint16{uint16(at), uint16(at + shift)}, uint16(min((a-1)|1, 2*(a-1)))})
+			shared = append(shared, subtree{uint16(at), uint16(at + shift), uint16(min((a-1)|1, 2*(a-1)))})
 			at += int(a)
 		}
 		if len(patches) == 0 {
@@ -156,23 +153,26 @@ func (s *Sparse) EndPage(slot uint32, oldCells int, patches []Patch, tops []byte
 	}
 	firstTop := s.grow(len(s.shared))
 	copy(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(s.nodes[firstTop:]))), len(tops)), tops)
-	s.plan(slot, 0, oldCells, patches, s.first, firstTop)
-	s.plan(slot, 1, newCells, patches, s.first+removed, firstTop)
+	s.plan(slot, false, oldCells, patches, s.first, firstTop)
+	s.plan(slot, true, newCells, patches, s.first+removed, firstTop)
 	s.first = len(s.nodes)
 	return true
 }
 
 // plan lists the joins of the old tree or the new. There is one wherever two of its known nodes meet.
-func (s *Sparse) plan(slot uint32, side, cells int, patches []Patch, cell, top int) {
+func (s *Sparse) plan(slot uint32, isNew bool, cells int, patches []Patch, cell, top int) {
 	const places = uint16(len(s.placed)) // The remainder spares a check of bounds.
-	starts, shift := s.starts[:0], 0
-	for i := range s.shared {
-		at := s.shared[i].at[side&1]
-		starts, s.placed[(2*at+s.shared[i].top)%places] = append(starts, at), int32(top+i)
+	starts, shift := slices.Grow(s.starts[:0], len(s.shared))[:len(s.shared)], 0
+	for i, known := range s.shared {
+		at := known.oldAt
+		if isNew {
+			at = known.newAt
+		}
+		starts[i], s.placed[(2*at+known.top)%places] = at, int32(top+i)
 	}
 	for _, p := range patches {
 		at, count := p.At, p.Old
-		if side == 1 {
+		if isNew {
 			at, count, shift = at+shift, p.New, shift+p.New-p.Old
 		}
 		for end := at + count; at < end; at, cell = at+1, cell+1 {

@@ -32,6 +32,9 @@ func (p *Page) forest() *Forest {
 // Cells returns how many cells the page has.
 func (t Tree) Cells() int { return (len(t) + 1) / 2 }
 
+// SetLeaf gives a cell its hash.
+func (t Tree) SetLeaf(cell int, leaf *Hash) { t[2*cell].set(leaf) }
+
 // Subtree returns the hash of the subtree over the cells [from, to).
 func (t Tree) Subtree(from, to int) Hash { return t[treeIndex(from, to)] }
 

@@ -24,6 +24,11 @@ func (e Entries) Row() Row { return Row(e) }
 // Size returns the length of the entry.
 func (e Entries) Size() int { return Row(e).Size() + page.HashBytes }
 
+// after returns where the entry at an offset ends.
+func (e Entries) after(at int) int {
+	return at + EntryBytes + int(binary.LittleEndian.Uint16(e[at:at+2]))
+}
+
 // Key returns the record's key.
 func (e Entries) Key() []byte { return Row(e).Key() }
 
@@ -61,11 +66,15 @@ func (e Entries) Totals() (records, bytes int64) {
 
 // AppendOffsets appends where each entry starts.
 func (e Entries) AppendOffsets(dst []int32) []int32 {
-	for at := 0; at < len(e); {
-		size, keyBytes := e[at:].Size(), binary.LittleEndian.Uint16(e[at:])
-		for ; at < len(e) && binary.LittleEndian.Uint16(e[at:]) == keyBytes; at += size {
+	at := 0
+	if len(e) > 0 {
+		size, keyBytes := e.Size(), binary.LittleEndian.Uint16(e) // as in passBelow
+		for ; at < len(e) && binary.LittleEndian.Uint16(e[at:at+2]) == keyBytes; at += size {
 			dst = append(dst, int32(at))
 		}
+	}
+	for ; at < len(e); at = e.after(at) {
+		dst = append(dst, int32(at))
 	}
 	return dst
 }
@@ -90,13 +99,9 @@ type Cursor struct {
 
 // Seek moves on to key or the first key after it, and reports whether key is there.
 func (c *Cursor) Seek(key []byte) bool {
-	prefix, e, previous, at := PrefixOf(key), c.From, -1, 0
-	found := false
+	e, found := c.From, false
+	previous, at := e.skipBelow(key)
 	for at < len(e) {
-		if passed, size := e[at:].passBelow(prefix); passed > 0 {
-			previous, at = at+passed-size, at+passed
-			continue
-		}
 		if order := bytes.Compare(e[at:].Key(), key); order >= 0 {
 			found = order == 0
 			break
@@ -107,6 +112,32 @@ func (c *Cursor) Seek(key []byte) bool {
 		c.Previous = e[previous:]
 	}
 	return found
+}
+
+// skipBelow passes all but a few of the entries whose keys are below key. It returns
+// where the last of those that it has passed starts, or -1, and where the next does.
+func (e Entries) skipBelow(key []byte) (previous, at int) {
+	if len(e) == 0 {
+		return -1, 0
+	}
+	prefix := PrefixOf(key)
+	at, size := e.passBelow(prefix)
+	if previous = max(at-size, -1); at == len(e) || PrefixOf(e[at:].Key()) > prefix {
+		return previous, at
+	}
+	// Names differ in length, and start alike. Only one of every few is compared.
+	const few = 6
+	for at < len(e) {
+		last, next := at, at
+		for n := 0; n < few && next < len(e); n++ {
+			last, next = next, e.after(next)
+		}
+		if bytes.Compare(e[last+KeyAt:next-page.HashBytes], key) >= 0 {
+			break
+		}
+		previous, at = last, next
+	}
+	return previous, at
 }
 
 // passBelow returns how many bytes at the start of e are entries of the first one's size whose

@@ -49,14 +49,15 @@ func (h *Hasher) addCells(lo, hi []byte, e Entries, known bool) (records int) {
 	var c page.Cell
 	var sum uint64
 	for previous, at, afterLeaf := 0, 0, true; at < len(e); records++ {
-		leafAt := at + Row(e[at:]).Size()
-		leaf, next := (*page.Hash)(e[leafAt:]), leafAt+page.HashBytes
-		if run, runSum := e[at:].leafRun(); run > 0 {
+		next := e.after(at)
+		leaf := (*page.Hash)(e[next-page.HashBytes : next])
+		if binary.LittleEndian.Uint64(leaf[:]) != 0 {
+			count, last, runSum := e.copyLeaves(at, h.Forest.Room((len(e)-at)/EntryBytes))
 			if known {
-				h.Forest.AddLeaves(e[leafAt:], next-at, run)
+				h.Forest.AddLeaves(count)
 			}
-			previous, at = at+(run-1)*(next-at), at+run*(next-at)
-			records, sum, afterLeaf = records+run-1, sum+runSum, true
+			previous, at = last, e.after(last)
+			records, sum, afterLeaf = records+count-1, sum+runSum, true
 			continue
 		}
 		c.Lo, c.Hi, c.Key, c.ValueHash = c.Hi, hi, e[at:].Key(), *e[at:].Row().Hash()
@@ -76,19 +77,25 @@ func (h *Hasher) addCells(lo, hi []byte, e Entries, known bool) (records int) {
 	return records
 }
 
-// leafRun counts the entries at the start of e that have leaves, and keys as long as the
-// first's, and sums those leaves. Knowing the stride, the processor need not wait for each
-// entry to learn where the next one is.
-func (e Entries) leafRun() (count int, sum uint64) {
-	size, keyBytes := e.Size(), binary.LittleEndian.Uint16(e)
-	for ; len(e) >= size && binary.LittleEndian.Uint16(e) == keyBytes; e, count = e[size:], count+1 {
-		word := binary.LittleEndian.Uint64(e[size-page.HashBytes:])
-		if word == 0 {
-			break
+// copyLeaves copies and sums the leaves of the entries from an offset on, up to the first that has none.
+// It returns how many those are, and where the last starts.
+func (e Entries) copyLeaves(at int, to page.Tree) (count, last int, sum uint64) {
+	take := func(end int) bool {
+		leaf := (*page.Hash)(e[end-page.HashBytes : end])
+		word := binary.LittleEndian.Uint64(leaf[:])
+		if word != 0 {
+			to.SetLeaf(count, leaf)
+			count, last, at, sum = count+1, at, end, sum+word
 		}
-		sum += word
+		return word != 0
 	}
-	return count, sum
+	// While keys have one length, the processor need not wait for each entry to learn where the next one is.
+	size := e.after(at) - at
+	for at < len(e) && e.after(at) == at+size && take(at+size) {
+	}
+	for at < len(e) && take(e.after(at)) {
+	}
+	return count, last, sum
 }
 
 // Digests returns those of the pages added. They are valid until the next Reset.
