@@ -801,6 +801,9 @@ guard "the second member's word for a brief" internal/testing/sim TestABriefFrom
 guard "the silence of a briefed backup" internal/testing/sim TestABriefedBatchIsNotAttested \
 	internal/node/replica/replica.go '!b.computed() || b.Briefed' '!b.computed()'
 
+guard "interim seals for a backup that relieves another" internal/testing/sim TestTheDeathOfAnAttester \
+	internal/sealer/leader.go 'if m.Report.Relieves {' 'if false {'
+
 guard "computing a briefed batch that a seal has passed by" internal/testing/sim TestABackupThatBriefs \
 	internal/node/aided.go 'first.BriefedAt+epoch/attestPart < n.rounds.SealedAt()' 'false'
 

@@ -135,6 +135,14 @@ func (n *Node) reviewBriefed(s *shard) {
 	}
 	if s.Idle() && !n.reliesOnOther(s) {
 		n.counts.FailedAids += uint64(s.Unbrief())
+		n.relieve(s)
+	}
+}
+
+// relieve tells the sealers if batches are late because the other backup has failed.
+func (n *Node) relieve(s *shard) {
+	if p := n.peers.byID[n.otherBackup(s)]; p != nil && n.failing(p) {
+		n.session.report.Relieves = true
 	}
 }
 
@@ -157,6 +165,9 @@ func (n *Node) awaitsAids(s *shard, batch *replica.Batch) bool {
 		rest.Begin(now, epoch)
 	} else if hopeful && batch.Seq > state.Cut.Seq && n.able(state.Primary, s.Shard()) {
 		return true
+	}
+	if batch.Promise.Has(wire.BriefsFollow) && batch.Seq > state.Cut.Seq {
+		n.relieve(s)
 	}
 	batch.Promise &^= wire.ExtractFollows | wire.BriefsFollow
 	n.counts.FailedAids++

@@ -13,6 +13,9 @@ import (
 //	   │                                 │ brief
 //	   └────── batch, then brief ────> backup that stands by
 
+// A backup that was sent a brief gets pulses as from a primary for relianceEpochs, since it must soon notice a failure.
+const relianceEpochs = 8
+
 // promises are what a primary has said will follow its newest batch. It closes no other until that is computed.
 type promises struct {
 	batch wire.Position
@@ -134,6 +137,9 @@ func (n *Node) sendAids(t *task) {
 			}
 			if p == nil || !to.Has(wire.ExtractFollows|wire.BriefsFollow) {
 				continue
+			}
+			if aid.IsBrief {
+				p.reliesUntil = n.env.Now() + relianceEpochs*n.config.Settings.EpochInterval
 			}
 			p.aids.list = append(p.aids.list, aid)
 			if p.aids.bytes += len(aid.Data); p.aids.bytes >= maxReplicateBytes {

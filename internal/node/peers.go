@@ -65,7 +65,8 @@ type peer struct {
 	batchEpoch   uint64        // the epoch that it knew on sending the last one that has been
 	unchecked    int           // its batches that have yet to be
 	owedPulse    uint64        // the number of the pulse that it was last told to expect
-	led          bool          // it follows this node in some shard, as of the last pulse
+	led          bool          // it follows this node in some shard, or relies on it, as of the last pulse
+	reliesUntil  time.Duration // it leaves the attesting of some shard to this node
 	out          wire.Replicate
 	outSize      int
 	terms        outgoingTerms
@@ -344,7 +345,7 @@ func (n *Node) tickPeers() {
 		}
 	}
 	for _, p := range n.peers.ordered {
-		p.led, p.out.Pulse = false, &wire.Pulse{
+		p.led, p.out.Pulse = now < p.reliesUntil, &wire.Pulse{
 			Boot: n.boot, Count: n.peers.pulses, Epoch: n.epoch, MaxShardBytes: n.config.MaxShardBytes,
 			BusyPercent: n.meter.pace.BusyPercent, SlowDisk: n.slowDisk(), Stuck: n.stuck(), Lack: n.lack(), Deaf: n.silent(p), Silent: silent,
 		}

@@ -38,6 +38,7 @@ type failover struct {
 
 	hurryFrom, hurryUntil time.Duration
 	interimAt             time.Duration
+	reliefRestsUntil      time.Duration
 
 	interim bool // the newest seal was not a regular one
 }

@@ -90,6 +90,9 @@ func (s *Sealer) gather(r *wire.Relay) {
 			if s.hearHeat(m.Report.Heat); m.Report.SlowDisk {
 				s.hearSlowDisk(m.Node)
 			}
+			if m.Report.Relieves {
+				s.hearRelief()
+			}
 			for _, c := range m.Report.Complaints {
 				s.hearComplaint(node, c)
 			}

@@ -41,6 +41,8 @@ type Report struct {
 	// Revocations is how many of them this boot knows.
 	Revocations uint64
 	SlowDisk    bool // as in Pulse
+	// Relieves says that it is computing batches which it had left to a backup that has failed.
+	Relieves bool
 
 	Attestations []Attestation
 	Complaints   []Complaint
@@ -72,6 +74,7 @@ func (r *Report) Walk(c *codec.C) {
 	c.Bytes(&r.Witness)
 	codec.Uint(c, &r.Revocations)
 	c.Bool(&r.SlowDisk)
+	c.Bool(&r.Relieves)
 	codec.List(c, &r.Attestations)
 	codec.List(c, &r.Complaints)
 	codec.List(c, &r.Heat)

@@ -227,6 +227,23 @@ func TestAFaultCostsNoMoreWithAids(t *testing.T) {
 	}
 }
 
+// No primary fails over, so only the other backup's word brings interim seals.
+func TestTheDeathOfAnAttesterThatLeadsNothingCostsLessThanAnEpoch(t *testing.T) {
+	t.Parallel()
+	for at := 100 * time.Millisecond; at < fiveByFive.interval; at += 400 * time.Millisecond {
+		t.Run(fmt.Sprint(at), func(t *testing.T) {
+			l := fiveByFive
+			l.shards = 1
+			c := coldScenario(t, l)
+			c.seals(hurryRest)
+			slowest := c.slowestWrite(at, c.nodes[1].stop)
+			if t.Log(slowest); slowest > 3800*time.Millisecond {
+				t.Errorf("the slowest write took %v", slowest)
+			}
+		})
+	}
+}
+
 // No write makes such a backup read its pages, so the scrub and the folds must.
 func TestDamageIsFoundOnABackupThatGetsAids(t *testing.T) {
 	t.Parallel()
