@@ -81,3 +81,4 @@ copied anew in under five minutes, in which 6 to 25% of the acknowledgements wer
 1. Do the scripts work as written, with the real key? Where does a one-core machine's time go in the preload and under the load, and how unequal are such machines?
    Eight nodes at full density can tell.
 2. Do 24 nodes keep the limits at a tenth of the load, with the faster store, and what do the faults cost?
+3. Does the search for the plain shape's highest rate work as scripted, and how many cores does its load need? Five machines of four cores can tell.

@@ -548,6 +548,15 @@ guard "a learner before a member is given up" internal/testing/sim TestAShardOut
 guard "the wait for a whole registry's restart" internal/sealer/planner TestRestartsCopyNothing \
 	internal/sealer/planner/repair.go '&& !r.startingAgain(s)' ''
 
+guard "the wait for a learner after a full stop" internal/sealer/planner TestLearnersThatStandByOutlastAFullStop \
+	internal/sealer/planner/move.go ' && !r.justRestarted(s)' ''
+
+guard "room at a move's recipient" internal/sealer/planner TestNoMoveLeavesItsRecipientShort \
+	internal/sealer/planner/survey.go ' && h.memory >= float64(s.memoryBytes)' ''
+
+guard "relief for a lagging node" internal/testing/sim TestAMemberBehindAThinLinkIsRelieved \
+	internal/sealer/planner/planner.go 'r.relieveLaggards()' ''
+
 guard "a learner for a member that reaches no peer" internal/testing/sim TestAShardOutlivesTwoDeathsBeside \
 	internal/sealer/planner/repair.go '|| slices.Contains(s.stranded, h.ID)' ''
 

@@ -66,7 +66,7 @@ func (r *round) finishMove(s *shard, to *host) bool {
 	}
 	from := r.outgoing(s, to, meant)
 	standsBy := from != nil && r.awaits(s, from, meant)
-	silent := to.downFor > learnerSilence || s.lastCopy && !to.up
+	silent := (to.downFor > learnerSilence || s.lastCopy && !to.up) && !r.justRestarted(s)
 	if from == nil || to.unwanted() || silent || s.repairing && !standsBy && !from.unwanted() || r.givesUp(s, from, to) {
 		r.propose(s, ledger.Change{Kind: ledger.Dismiss, Node: to.ID})
 		return false
@@ -91,6 +91,15 @@ func (r *round) finishMove(s *shard, to *host) bool {
 	s.copying = true
 	r.propose(s, ledger.Change{Kind: ledger.Swap, Node: from.ID, Holders: []ledger.NodeBoot{nodeBoot}, HoldsSeq: s.Cut.Seq})
 	return true
+}
+
+// justRestarted reports whether no holder of s has been up for as long as a restart takes. A learner that is
+// silent then is most likely on its way too, with a copy that would have to be made again.
+func (r *round) justRestarted(s *shard) bool {
+	return !slices.ContainsFunc(s.Holders(), func(p wire.Peer) bool {
+		h := r.host(p)
+		return r.health.Answers(r.state, p) && (h.BootCount == 1 || r.state.Epoch-h.BootEpoch > r.epochsIn(restartTime))
+	})
 }
 
 // unheard reports whether a new leader has yet to learn how p is, and so whom a learner may be for.

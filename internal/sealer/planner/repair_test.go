@@ -429,3 +429,32 @@ func TestRandomChurn(t *testing.T) {
 		}
 	}
 }
+
+// Large nodes take many seconds to open their stores, and each its own number.
+func TestLearnersThatStandByOutlastAFullStop(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 64)
+	w.run(2 * settleEpochs)
+	w.down[8] = true
+	w.run(4 * graceEpochs)
+	learners := map[uint32][]wire.Peer{}
+	for _, s := range w.used() {
+		learners[s.Shard] = s.Learners
+	}
+	for p := wire.Peer(1); p < 8; p++ {
+		w.down[p] = true
+	}
+	w.changeLeader()
+	before := len(w.plans)
+	w.run(5)
+	for p := wire.Peer(1); p < 8; p++ {
+		w.start(p)
+		w.run(2)
+	}
+	w.run(graceEpochs)
+	for _, c := range w.plans[before:] {
+		if c.Kind == ledger.Dismiss && slices.Contains(learners[c.Shard], c.Node) {
+			t.Fatalf("%v lost its copy of shard %d", c.Node, c.Shard)
+		}
+	}
+}
