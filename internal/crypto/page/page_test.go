@@ -223,7 +223,7 @@ func TestEveryKernelJoinsAsJoinDoes(t *testing.T) {
 			top(0, cells)
 			var l joiner
 			l.add(0, cells, 0, 0)
-			if l.hash(got); !slices.Equal(got, want) {
+			if l.hash(got, nil); !slices.Equal(got, want) {
 				t.Fatalf("lanes %v, SHA extensions %v, %d cells: got %x, want %x", haveLanes, haveSHA, cells, got, want)
 			}
 		}

@@ -84,7 +84,7 @@ func (t Tree) AppendShared(dst []byte, oldCells int, patches []Patch) []byte {
 	shared, at := appendShared(room[:0], oldCells, t.Cells(), patches), len(dst)
 	dst = slices.Grow(dst, len(shared)*HashBytes)[:at+len(shared)*HashBytes]
 	for i, s := range shared {
-		(*Hash)(dst[at+i*HashBytes:]).set(&t[2*s.at[1]+s.top])
+		(*Hash)(dst[at+i*HashBytes:]).set(&t[2*s.newAt+s.top])
 	}
 	return dst
 }
