@@ -91,9 +91,15 @@ func (e Entries) copyLeaves(at int, to page.Tree) (count, last int, sum uint64) 
 	}
 	// While keys have one length, the processor need not wait for each entry to learn where the next one is.
 	size := e.after(at) - at
-	for at < len(e) && e.after(at) == at+size && take(at+size) {
+	for at < len(e) && e.after(at) == at+size {
+		if !take(at + size) {
+			break
+		}
 	}
-	for at < len(e) && take(e.after(at)) {
+	for at < len(e) {
+		if !take(e.after(at)) {
+			break
+		}
 	}
 	return count, last, sum
 }
