@@ -32,13 +32,13 @@ bench() {
 start --port "$PORT" --nodes "$NODES" --sealers 3 --shards 1 --max-shards 1 --slots 4096 --page-records 128
 bench --duration 0 >/dev/null
 for case in "$@"; do
-	flags=()
+	flags=() round=$((round + 1))
 	case ${case#*:} in
 	zipf) flags=(--zipf) ;;
 	epochs) flags=(--epochs 10) ;;
 	restart) stop && start ;;
 	esac
-	bench --round $((++round)) --rate "${case%:*}" --write-rate "$WRITE_RATE" --duration "$DURATION" "${flags[@]}" |
+	bench --round $round --rate "${case%:*}" --write-rate "$WRITE_RATE" --duration "$DURATION" "${flags[@]}" |
 		jq -c --arg case "$case" '{$case, reads_per_s, read_p50_ms, first_2s_read_p99_ms, worst_2s_read_p99_ms, ack_p99_ms,
 			refused_reads, refused_writes: (.refused - .refused_reads), wrong_answers, server_cpu_s: (.server_cpu_s | round)}'
 done

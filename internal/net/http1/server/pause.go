@@ -14,8 +14,9 @@ import (
 
 const (
 	pauseTime = time.Millisecond
-	// Below leastPerSecond a pause would gather nothing.
-	leastPerSecond = 900
+	// Below leastPerSecond a pause would gather nothing. Above mostPerSecond rounds fill without one,
+	// and it would use up a client's connections.
+	leastPerSecond, mostPerSecond = 1500, 20_000
 	// A measurement takes at least so many requests and so long. Each failure in a row doubles both.
 	measuredRequests, measuredTime, maxDoublings = 64, 10 * time.Millisecond, 7
 	// Pauses then go on for pausedShare times as long. That bounds the backlog of a client that
@@ -46,7 +47,7 @@ func (p *pauser) note(requests int, now time.Time) bool {
 	case p.perSecond == 0 && (p.requests < measuredRequests<<p.failures || elapsed < measuredTime<<p.failures):
 		return false
 	case p.perSecond == 0:
-		if rate := float64(p.requests) / elapsed.Seconds(); rate >= leastPerSecond {
+		if rate := float64(p.requests) / elapsed.Seconds(); rate >= leastPerSecond && rate <= mostPerSecond {
 			p.perSecond, p.length = rate, min(pausedShare*elapsed>>p.failures, maxPausedTime)
 		}
 	case float64(p.requests) < (1-tolerance)*expected-3*math.Sqrt(expected):

@@ -10,7 +10,7 @@ import (
 const realPause = pauseTime * 3 / 2
 
 func TestIndependentReadersAreGathered(t *testing.T) {
-	for _, c := range []struct{ perSecond, least, most float64 }{{300, 0, 0}, {2000, 0.6, 0.9}, {8000, 0.6, 0.9}, {50_000, 0.6, 0.9}} {
+	for _, c := range []struct{ perSecond, least, most float64 }{{300, 0, 0}, {2000, 0.6, 0.9}, {8000, 0.6, 0.9}, {50_000, 0, 0}} {
 		random, now := rand.New(rand.NewPCG(1, 2)), time.Unix(0, 0)
 		gap := func() time.Duration { return time.Duration(random.ExpFloat64() / c.perSecond * 1e9) }
 		var p pauser

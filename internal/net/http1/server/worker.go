@@ -6,7 +6,7 @@ import (
 	"github.com/shardroot/shardroot/internal/net/epoll"
 )
 
-// This file runs a gatherer's workers. It has one while that keeps up, and at most one for each core.
+// This file runs a gatherer's workers. It has one while that keeps up.
 
 // work runs rounds until there are no requests and another worker waits for them, or the port has closed.
 func (g *gatherer) work() {
@@ -74,9 +74,10 @@ func (w *worker) poll(uintptr) (found bool) {
 	return len(w.events) > 0
 }
 
-// addWorker starts a worker, and reports false if every core has one.
+// addWorker starts a worker, and reports false if there are enough. A worker may be off its core, or
+// wait for a lock, so there may be more than cores. A single core has a single thread, and gets one.
 func (g *gatherer) addWorker() bool {
-	if int(g.workers.Add(1)) > g.shortcut.Cores() {
+	if int(g.workers.Add(1)) >= 2*g.shortcut.Cores() {
 		g.workers.Add(-1)
 		return false
 	}
