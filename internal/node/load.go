@@ -62,6 +62,9 @@ func (n *Node) measurePace() {
 	m.pace.Behind = n.computer.delay() > n.config.Settings.EpochInterval/2
 	m.pace.LogWait = max(n.log.longestWait, n.log.waited())
 	m.since, m.working, n.log.longestWait = m.changedAt, 0, 0
+	if n.config.Busy != nil {
+		m.pace.MachinePercent = uint8(100 * min(1, n.config.Busy()))
+	}
 	n.session.report.Pace = new(m.pace)
 }
 

@@ -218,6 +218,7 @@ const SlowLogWait = 400 * time.Millisecond
 // Pace says how near a node came to its limits in the last epoch.
 type Pace struct {
 	BusyPercent    uint8         // of the time in which its cores had batches to compute
+	MachinePercent uint8         // of those cores that was taken, by anyone; zero if not known
 	LogWait        time.Duration // the longest that anything waited to be durable
 	StalledPercent uint8         // of the time in which its loop should have run and did not
 	Behind         bool          // at the seal, a batch had waited half an epoch for a core
@@ -227,6 +228,7 @@ type Pace struct {
 // Walk implements codec.Walker.
 func (p *Pace) Walk(c *codec.C) {
 	codec.Uint(c, &p.BusyPercent)
+	codec.Uint(c, &p.MachinePercent)
 	codec.Int(c, &p.LogWait)
 	codec.Uint(c, &p.StalledPercent)
 	c.Bool(&p.Behind)

@@ -39,6 +39,7 @@ type paces [3]wire.Pace
 func (p *paces) usual() wire.Pace {
 	return wire.Pace{
 		BusyPercent:    median([]uint8{p[0].BusyPercent, p[1].BusyPercent, p[2].BusyPercent}),
+		MachinePercent: median([]uint8{p[0].MachinePercent, p[1].MachinePercent, p[2].MachinePercent}),
 		LogWait:        median([]time.Duration{p[0].LogWait, p[1].LogWait, p[2].LogWait}),
 		StalledPercent: median([]uint8{p[0].StalledPercent, p[1].StalledPercent, p[2].StalledPercent}),
 		Lagging:        p[0].Lagging, // which the node has judged over time

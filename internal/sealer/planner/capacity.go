@@ -67,6 +67,7 @@ func (r *round) weighPaces() {
 	meanLeads, epoch := r.meanWeight/placement.Replicas, r.state.Epoch
 	for _, n := range nodes {
 		h, p := r.host(n.Node), &r.paces[n.Node.Number()]
+		h.taken = float64(n.MachinePercent) / 100
 		switch p.busyPercent, p.unreachable, p.lagging = n.BusyPercent, n.Unreachable, n.Lagging; {
 		case n.Unreachable:
 			p.handicap = maxHandicap

@@ -38,6 +38,10 @@ const (
 	// reads each, the load must be another's, and more mirrors would not help.
 	easyBusy   = 0.4
 	leastShare = 32
+	// A copy takes a second or two of a core. A machine that is over easyBusy already is late with its own shards
+	// meanwhile. So such machines are taken only as far as the counted reads call for: twice the holders at a time
+	// for a shard that is overrun, and for ease only one part in easeGrowth more, down to 1/loadedShare of the reads each.
+	easeGrowth, loadedShare = 4, 8
 	// maxMirrored bounds the shards that gain mirrors in one epoch.
 	maxMirrored = 8
 )
@@ -65,18 +69,25 @@ func (p *Planner) Relieve(state *ledger.State, heard *health.Tracker) (reliefs [
 		}
 		s.Shard, s.heat, s.strain, s.mirrorsDue = now, heat[now.Shard], 1, state.Epoch+1
 		r.noteOverrun(s)
-		if mirrors := r.chooseMirrors(s, (overrunGrowth-1)*r.membersCapacity(s)); len(mirrors) > 0 {
+		if mirrors := r.chooseMirrors(overrunBy(s, r.membersCapacity(s))); len(mirrors) > 0 {
 			reliefs = append(reliefs, ledger.FirstMirrors{Shard: now.Shard, Mirrors: mirrors})
 		}
 	}
 	return reliefs
 }
 
+// A shortfall is how many more reads a second a shard should have room for.
+type shortfall struct {
+	*shard
+	wanted float64
+	needed float64 // the part of that for which loaded machines may be taken
+}
+
+func overrunBy(s *shard, capacity float64) shortfall {
+	return shortfall{s, (overrunGrowth - 1) * capacity, max(capacity, surge*s.counted())}
+}
+
 func (r *round) planMirrors() {
-	type shortfall struct {
-		*shard
-		capacity, wanted float64
-	}
 	var short []shortfall
 	for _, s := range r.shards {
 		if len(s.Mirrors) == 0 {
@@ -93,16 +104,16 @@ func (r *round) planMirrors() {
 		switch capacity := r.trimMirrors(s); {
 		case overrun:
 			r.noteOverrun(s)
-			short = append(short, shortfall{s, capacity, overrunGrowth * capacity})
+			short = append(short, overrunBy(s, capacity))
 		case s.demand() > capacity:
-			short = append(short, shortfall{s, capacity, min(surge*s.demand(), maxGrowth*capacity)})
+			short = append(short, shortfall{s, min(surge*s.demand(), maxGrowth*capacity) - capacity, min(headroom*s.demand()-capacity, surge*s.counted())})
 		case s.servedEpochs > warmEpochs && lasting > headroom*capacity:
-			short = append(short, shortfall{s, capacity, r.easyRoom(s)})
+			short = append(short, shortfall{s, r.easyRoom(s) - capacity, min(loadedShare*s.counted()-capacity, capacity/easeGrowth)})
 		}
 	}
 	slices.SortStableFunc(short, func(a, b shortfall) int { return cmp.Compare(b.demand(), a.demand()) })
 	for _, s := range short[:min(len(short), maxMirrored)] {
-		for _, p := range r.chooseMirrors(s.shard, s.wanted-s.capacity) {
+		for _, p := range r.chooseMirrors(s) {
 			r.propose(s.shard, ledger.Change{Kind: ledger.AddMirror, Node: p})
 			s.mirrorsDue = r.state.Epoch + 1
 		}
@@ -115,13 +126,15 @@ func (r *round) noteOverrun(s *shard) {
 	s.strain, s.calmEpochs = max(s.strain, min(maxGrowth, s.heat.OverrunCores*float64(r.policy.MirrorReads)/s.heat.OverrunReads)), 0
 }
 
+func (s *shard) counted() float64 { return max(s.reads, s.heat.Reads) }
+
 // demand returns the shard's reads a second, weighed by what they cost its holders.
-func (s *shard) demand() float64 { return max(1, s.strain) * max(s.reads, s.heat.Reads) }
+func (s *shard) demand() float64 { return max(1, s.strain) * s.counted() }
 
 // easyRoom returns the capacity with which the shard's holders would be at ease,
 // if all their work were its reads. Since some is not, it is reached in steps, from above.
 func (r *round) easyRoom(s *shard) float64 {
-	return min(s.heat.BusyCores/easyBusy*float64(r.policy.MirrorReads), leastShare*max(s.reads, s.heat.Reads))
+	return min(s.heat.BusyCores/easyBusy*float64(r.policy.MirrorReads), leastShare*s.counted())
 }
 
 func (r *round) membersCapacity(s *shard) (capacity float64) {
@@ -205,10 +218,11 @@ func (h *host) machine() machine {
 	return machine{strings.TrimRight(h.Addr, "0123456789"), h.Domain}
 }
 
-// chooseMirrors finds room for so many more reads a second. It takes the lightest
+// chooseMirrors makes up a shortfall. It takes the lightest
 // nodes, first those that have nothing to do with a hot shard. A machine gets one
 // holder of a shard at most, since a second would add copying and no core.
-func (r *round) chooseMirrors(s *shard, reads float64) (chosen []wire.Peer) {
+func (r *round) chooseMirrors(short shortfall) (chosen []wire.Peer) {
+	s, reads := short.shard, short.wanted
 	taken, count := map[machine]bool{}, len(s.Mirrors)
 	for _, p := range s.Followers() {
 		taken[r.host(p).machine()] = true
@@ -221,13 +235,20 @@ func (r *round) chooseMirrors(s *shard, reads float64) (chosen []wire.Peer) {
 	}
 	// A hot spot that has just moved away leaves every machine looking busy, and a
 	// shard that got only a few mirrors would wait for those before it got more.
-	for pass, busiest := range [...]float64{0, 1 / headroom, math.Inf(1)} {
+	const loadedPass = 3
+	for pass, busiest := range [...]float64{0, 1 / headroom, math.Inf(1), loadedPass: math.Inf(1)} {
+		if pass == loadedPass {
+			reads -= max(0, short.wanted-short.needed)
+		}
 		for _, h := range r.lightest {
 			if reads <= 0 || count == ledger.MaxMirrors {
 				return chosen
 			}
 			m := h.machine()
 			if _, shunned := s.shunned[h.ID]; shunned || !r.affords(h, s) {
+				continue
+			}
+			if loaded := h.taken-busy[m]/r.capacity(h) > easyBusy; loaded && pass < loadedPass {
 				continue
 			}
 			if taken[m] || busy[m] > busiest*r.capacity(h) || pass == 0 && h.mirroring || slices.Contains(s.Leaving, h.ID) {

@@ -239,6 +239,26 @@ func TestMirrorsFollowTheirMachinesLoadButNotAnothers(t *testing.T) {
 	}
 }
 
+func TestLoadedMachinesDoNotAllCopyAHotShardAtOnce(t *testing.T) {
+	// Eight of the machines hold no shard, and are enough for the smaller load.
+	for reads, want := range map[float64]struct{ atOnce, holders int }{5_000: {8, 11}, 50_000: {24, 60}} {
+		now := 1.0
+		w := busyWorld(t, 0.6, &now)
+		w.pace = func(wire.Peer) wire.Pace { return wire.Pace{MachinePercent: 60} }
+		w.run(3)
+		now = reads
+		for range 25 {
+			before := w.counts[ledger.AddMirror]
+			if w.run(1); w.counts[ledger.AddMirror]-before > want.atOnce {
+				t.Errorf("%v reads: %d machines began to copy at once", reads, w.counts[ledger.AddMirror]-before)
+			}
+		}
+		if got := len(w.Shard(0).Followers()); got > want.holders || w.heat(w.Shard(0).Primary)[0].Overrun {
+			t.Errorf("%v reads: got %d holders, want enough and at most %d", reads, got, want.holders)
+		}
+	}
+}
+
 func TestAStallOfReadersCostsNoSecondCopying(t *testing.T) {
 	// The stall comes at each point of the time between two trims.
 	for offset := range calmEpochs + 1 {
