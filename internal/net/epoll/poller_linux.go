@@ -109,3 +109,14 @@ func (p *Poller) Mute(muted bool) {
 		_ = unix.EpollCtl(int(bell), unix.EPOLL_CTL_MOD, p.sockets, &e)
 	})
 }
+
+// Ring, from within done, has Wait call it again for the events that there are already.
+func (p *Poller) Ring() {
+	p.Mute(true)
+	// The kernel rings only for what is not on the bell's list, and only a wait takes it off.
+	_ = p.raw.Control(func(bell uintptr) {
+		var none [1]unix.EpollEvent
+		_, _ = unix.EpollWait(int(bell), none[:], 0)
+	})
+	p.Mute(false)
+}

@@ -21,6 +21,7 @@ type polling interface {
 	Watch(s *Socket, number int32) error
 	Poll(room []Event) []Event
 	Wait(done func(uintptr) bool) error
+	Ring()
 	Mute(muted bool)
 }
 

@@ -196,8 +196,9 @@ func TestAClientThatReadsLateGetsWholeRepliesAndHoldsUpNoOther(t *testing.T) {
 	const requests = 200
 	for i := range requests {
 		late.send(requestFor("/big", fmt.Sprint(i)))
-		quick.send(requestFor("/", "quick"))
-		quick.want("quick")
+		if quick.send(requestFor("/", "quick")); !quick.want("quick") {
+			return
+		}
 	}
 	for i := range requests {
 		if !late.want(fmt.Sprint(i)) {

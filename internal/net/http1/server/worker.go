@@ -66,8 +66,7 @@ func (w *worker) poll(uintptr) (found bool) {
 	if w.yielding {
 		// Ringing the bell anew has the scheduler poll the network first, which Gosched would not.
 		w.yielding = false
-		w.poller.Mute(true)
-		w.poller.Mute(false)
+		w.poller.Ring()
 		return false
 	}
 	w.events = w.poller.Poll(w.room[:])
