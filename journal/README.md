@@ -574,6 +574,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The store's second pass: sheets and places](store-speed.md)
 - [Workloads that are hard on a store, against v0.1.0](store-workloads.md)
 - [Ordinary hosts](surroundings.md)
+- [Curve work that waits for a reader](term-checks.md)
 - [Transactions in the sealers and the clients](transaction-clients.md)
 - [Transactions across shards](transactions.md)
 - [The transport, and giving a state machine its cores](transport.md)

@@ -67,3 +67,27 @@ Without lanes, buckets beat the table from about 75 terms, not 135: 4.3 against 
 30.5 in the profiles of two runs in turn.
 
 [write-cost.md](write-cost.md) has the later work, with two more tries of combs in lanes.
+
+## Combs in stripes
+
+Combs are now used with lanes too. A comb has six teeth of 18 bits, in 384 bytes, and each tooth becomes a stripe of nine digits in base 4. That needs a table
+of three points, where the earlier tries built the eleven of base 8. By count a single product falls from 187,000 instructions to 111,000. Sums of up to three terms use them.
+
+| Change | Before | After |
+|---|--:|--:|
+| A single product, ns: the least, median and most of 32 runs in turns | 2,612, 3,092, 5,809 | 1,872, 2,272, 3,464 |
+| The primary in `BenchmarkEpoch/plain`, as a multiple of the backups' time in the same run | 4.6, 5.0, 4.7 | 4.3, 4.4, 4.3 |
+| Three steps of a reduction by the inverse of 2^52, and constants as memory operands: that product again | 1,872, 2,272, 3,464 | 1,730, 2,108, 3,182 |
+| Without IFMA, Horner's rule in affine form, 16 runs | 10,198, 12,981, 16,219 | 9,305, 12,821, 15,462 |
+| Stripes up to 1,024 terms: a term in three columns of 900, 6 runs | 1,459, 2,248, 2,824 | 955, 1,088, 1,663 |
+
+**So combs take a tenth off the primary's work, where we had counted on a fifth.** The last change showed nothing in `BenchmarkEpoch/dense`, which has four
+columns. Slicing a comb made Go read it to check for nil, which was a cache miss ahead of the prefetch, and 2% of a profile.
+
+| Tried or counted | Why not |
+|---|---|
+| Twice as many rows to an inversion | About 3% in a benchmark, for twice the scratch memory |
+| One table for three terms in base 2 | A tenth fewer instructions, which rounding sums up to 24 terms takes back |
+| Horner's rule in affine form, in lanes | Two inversions for each position need more rows under way than the cache holds |
+| Stored tables in place of teeth | A further seventh, for three times the memory |
+| Combs for the long sums, in buckets | A quarter off, for 384 bytes a key on every replica |

@@ -1,6 +1,7 @@
 # Opening terms: when to make them, and which to keep
 
 The caches, limits and hedging described here were later replaced: see [cheap-proofs.md](cheap-proofs.md) and [read-limits.md](read-limits.md).
+So were the checks and the use of combs: see [term-checks.md](term-checks.md) and [combs.md](combs.md#combs-in-stripes).
 
 ## The problem
 

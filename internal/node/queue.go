@@ -14,7 +14,7 @@ import (
 
 const (
 	// A job takes shards until it has jobWrites, which fill the curve kernel's
-	// lanes and share one pairing check.
+	// lanes.
 	jobWrites = 768
 	// Making a shard's terms from nothing costs a write's work for coldSlotsPerWrite slots.
 	coldSlotsPerWrite = 3
