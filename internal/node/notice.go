@@ -60,14 +60,20 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		n.measureLag()
 		n.measurePace()
 	}
+	// Readers who have seen the epoch elsewhere wait for it, so it is checked while the loop retires its cuts.
+	steady := !changed && !slices.ContainsFunc(n.ordered, func(s *shard) bool { return !s.Ready() })
+	if steady {
+	n.readers.publish(m, &n.shardTable)
+	}
 	n.writes.newEpoch()
 	n.advanceTouched()
 	if changed {
 		n.welcome(newcomers)
 		n.recovery.ReviewMirrors()
 	}
-	n.logEpoch()
-	n.readers.publish(m, &n.shardTable)
+	if n.logEpoch(); !steady {
+		n.readers.publish(m, &n.shardTable)
+	}
 	n.reportHealth()
 	n.ageShards()
 	n.warmTerms()

@@ -60,6 +60,9 @@ func (n *Node) startJobs() {
 	}
 	n.writes.speed.Running(n.computer.running, n.env.Now())
 	n.writes.sizeWindow(n.commits.bytes)
+	if n.rounds.Ends(n.env.Now()) {
+		n.checkTermsEarly()
+	}
 	n.commits.trim()
 	if n.commits.start(); !n.commits.checkpointing && n.session.informed && !n.recovery.Loading() && n.checkpointDue() {
 		n.checkpoint()

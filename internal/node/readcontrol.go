@@ -84,9 +84,11 @@ func (c *readControl) publish(m *wire.Notice, table *shardTable) {
 	p := publication{notice: m, versions: make([]*store.Version, len(m.Shards))}
 	p.awaited, p.until = map[*shard]int{}, c.env.Now()+maxCommitWait
 	for i := range m.Shards {
-		if s := table.shards[m.Shards[i].Shard]; s.Ready() && s.Holds() {
-			p.versions[i] = s.Base().Version
-		} else if s.Ready() && s.AwaitsCommit() && s.State().CutEpoch == m.Epoch {
+		s := table.shards[m.Shards[i].Shard]
+		if !s.Ready() {
+			continue
+		}
+		if p.versions[i] = s.SealedVersion(); p.versions[i] == nil && s.AwaitsCommit() && s.State().CutEpoch == m.Epoch {
 			p.awaited[s] = i
 		}
 	}

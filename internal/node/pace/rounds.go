@@ -35,6 +35,9 @@ const memoryEpochs = 4
 // slowestEpochs is the same for the time that a main round has taken.
 const slowestEpochs = 32
 
+// manyWrites in an epoch take the cores far longer than its fixed work does.
+const manyWrites = 2000
+
 // A Phase is how far an epoch has come.
 type Phase uint8
 
@@ -92,8 +95,8 @@ type Rounds[S any] struct {
 	startAt, spread time.Duration
 	gathering       bool // it was a light one, and no tick has come since
 	// restingLead is the lead that it needed, or zero if it could not have taken all that came in its epoch.
-	restingLead time.Duration
-	closedEarly bool
+	restingLead        time.Duration
+	closedEarly, ended bool
 }
 
 // NewRounds returns the clock of a node that has heard of no seal.
@@ -221,6 +224,15 @@ func (r *Rounds[S]) Gathering(now time.Duration) bool {
 	return r.gathering || r.phase != Closing && now+machine.TickInterval >= r.sealedAt+r.speed.interval-r.lead() && r.light()
 }
 
+// Ends reports, once in an epoch of many writes, that nothing which is computed from now on will make the seal.
+func (r *Rounds[S]) Ends(now time.Duration) bool {
+	if r.ended || r.phase != Closing || now < r.sealedAt+r.speed.interval-r.transit() || r.speed.led < manyWrites {
+		return false
+	}
+	r.ended = true
+	return true
+}
+
 // RestsUntil returns when the next main round is expected, if the node needs no earlier one. Otherwise it is zero.
 func (r *Rounds[S]) RestsUntil() time.Duration {
 	if r.restingLead == 0 {
@@ -279,6 +291,7 @@ func (r *Rounds[S]) nextPhase(now time.Duration) {
 		r.phase++
 	case Midway:
 		r.phase, r.shards, r.taken, r.startAt, r.spread = Closing, len(r.queue), 0, now, 0
+		r.ended = false
 		if r.restingLead = r.needed(); r.closedEarly || r.tooMany() {
 			r.restingLead, r.closedEarly = 0, false
 		}

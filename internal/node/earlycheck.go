@@ -1,0 +1,35 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+// earlyCheckShards share a pairing. The seal then has to check only those whose job has not ended.
+const earlyCheckShards = 64
+
+// checkTermsEarly checks the terms of the cuts that are about to be sealed (R15), while the sealers work.
+// Between the notice and the epoch's publishing, readers and answers would wait for that (journal/tails.md).
+func (n *Node) checkTermsEarly() {
+	var states []commitment.State
+	for _, s := range n.ordered {
+		if !s.Leads() || !s.Ready() {
+			continue
+		}
+		for _, batch := range slices.Backward(s.After(0)) {
+			if batch.Version != nil {
+				states = append(states, commitment.State{Prover: s.prover, Seq: batch.Seq, Data: batch.Data})
+				break
+			}
+		}
+	}
+	for some := range slices.Chunk(states, earlyCheckShards) {
+		n.env.Go(machine.Bulk, func() {
+			if err := commitment.Check(some); err != nil {
+				n.env.Log().Error("opening terms were dropped", "error", err)
+			}
+		}, nil)
+	}
+}
