@@ -187,6 +187,25 @@ func TestAMissMovesTheMainRoundForAWhile(t *testing.T) {
 	}
 }
 
+func TestOnlyAnEpochOfManyWritesEndsAndOnlyOnce(t *testing.T) {
+	for writes, want := range map[int]int{10: 0, 500: 5} { // in each tick
+		speed := NewSpeed(interval, cores)
+		r, ends := NewRounds[int](speed), 0
+		for now := time.Duration(0); now < 5*interval; now += machine.TickInterval {
+			speed.Running(0, now)
+			speed.Computed(writes, true)
+			if r.Take(now, 0, nil); r.Ends(now) {
+				if ends++; now%interval < interval*9/10 {
+					t.Errorf("an epoch ended at %v, long before its seal", now)
+				}
+			}
+		}
+		if ends != want {
+			t.Errorf("with %d writes a tick, %d of 5 epochs ended, want %d", writes, ends, want)
+		}
+	}
+}
+
 func TestRoundsGoOnWithoutNotices(t *testing.T) {
 	r, mains := NewRounds[int](NewSpeed(interval, cores)), 0
 	var in Intake
