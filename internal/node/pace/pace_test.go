@@ -192,7 +192,7 @@ func TestOnlyAnEpochOfManyWritesEndsAndOnlyOnce(t *testing.T) {
 		speed := NewSpeed(interval, cores)
 		r, ends := NewRounds[int](speed), 0
 		for now := time.Duration(0); now < 5*interval; now += machine.TickInterval {
-			speed.Running(0, now)
+			speed.Running(1, now)
 			speed.Computed(writes, true)
 			if r.Take(now, 0, nil); r.Ends(now) {
 				if ends++; now%interval < interval*9/10 {
