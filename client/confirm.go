@@ -100,7 +100,13 @@ func (c *Client) seekSigned(epoch uint64, first []*remote.Node) (err error) {
 func (c *Client) askSigned(ctx context.Context, epoch uint64, first []*remote.Node, willDo func(*verify.SignedRoot) bool) error {
 	return asking.Ask[httpwire.Answer]{
 		Pace:  c.asker.RootPace,
-		Nodes: func(int) []*remote.Node { return c.router.ManyNodes(first...) },
+		Nodes: func(int) []*remote.Node {
+			nodes := c.router.ManyNodes(first...)
+			if !c.asker.BehindFront() {
+				remote.SortByDistance(nodes, remote.Now()) // A root reaches a near node no later than a far one's word of it.
+			}
+			return nodes
+		},
 		Fetch: func(ctx context.Context, n *remote.Node) (*httpwire.Answer, error) {
 			return remote.FetchBinary[httpwire.Answer](ctx, n, httpwire.PathRoot, httpwire.Query{MinEpoch: epoch, Signed: true, Local: true}, nil)
 		},

@@ -60,7 +60,7 @@ class Network:
 
 def bench(net, program, site, seconds, cut):
     """Loads the registry from a site. A third of the way through, it cuts another off, unless that is 0."""
-    command = [program, "bench", "--json", "--records", 2000, "--rate", 200, "--read-rate", 400, "--interval", "1s"]
+    command = [program, "bench", "--json", "--records", 2000, "--rate", 200, "--read-rate", 100, "--interval", "1s"]
     with subprocess.Popen(net.inside(site, *command, "--duration", f"{seconds}s"), stdout=-1, stderr=-3) as load:
         for second, line in enumerate(load.stdout):
             report = json.loads(line)
