@@ -99,7 +99,7 @@ func (c *Client) seekSigned(epoch uint64, first []*remote.Node) (err error) {
 // askSigned asks for the latest root, until one of that epoch or later is signed and will do.
 func (c *Client) askSigned(ctx context.Context, epoch uint64, first []*remote.Node, willDo func(*verify.SignedRoot) bool) error {
 	return asking.Ask[httpwire.Answer]{
-		Pace:  c.asker.RootPace,
+		Pace: c.asker.RootPace,
 		Nodes: func(int) []*remote.Node {
 			nodes := c.router.ManyNodes(first...)
 			if !c.asker.BehindFront() {

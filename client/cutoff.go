@@ -30,12 +30,14 @@ type secondOpinion struct {
 
 // isCutOff reports whether other nodes are well past s, which is n's latest root, and then has n asked last. Only
 // one read for each root waits to hear, and briefly, since sealing may have stopped or the client be cut off too.
-func (c *Client) isCutOff(ctx context.Context, n *remote.Node, s *verify.SignedRoot) bool {
+func (r *read) isCutOff(ctx context.Context, n *remote.Node, s *verify.SignedRoot) bool {
 	if time.Since(s.Time) < suspectRootAge || n.IsFront() {
 		return false
 	}
+	c := r.client
 	at, due := remote.Now(), c.second.dueAt.Load()
-	if int64(at) < due || !c.second.dueAt.CompareAndSwap(due, int64(at+opinionGap)) {
+	// A root may have aged during a read that waited for witnesses, or for a slow link.
+	if at-r.began > opinionGap || int64(at) < due || !c.second.dueAt.CompareAndSwap(due, int64(at+opinionGap)) {
 		return false
 	}
 	// The farthest are the least likely to be cut off with it.

@@ -69,6 +69,7 @@ func (b *Basis) signedBytes() []byte {
 // A read is the options of one call, and the checks that follow from them.
 type read struct {
 	client *Client
+	began  time.Duration
 
 	epoch     httpwire.Optional
 	root      *verify.Root
@@ -90,7 +91,7 @@ func (r *read) name(epoch uint64, root *verify.Root) {
 }
 
 func (c *Client) newRead(options []ReadOption) (*read, error) {
-	r := &read{client: c}
+	r := &read{client: c, began: remote.Now()}
 	for _, option := range options {
 		option(r)
 	}
@@ -162,7 +163,7 @@ func (r *read) basis(ctx context.Context, n *remote.Node, head *httpwire.Head) (
 		}
 	}
 	if r.only == nil {
-		if !r.epoch.Set && !r.anyAge && r.client.isCutOff(ctx, n, s) {
+		if !r.epoch.Set && !r.anyAge && r.isCutOff(ctx, n, s) {
 			return at, fmt.Errorf("%w: %s answered for epoch %d, and others are well past it", ErrStale, n.URL, s.Epoch)
 		}
 		r.client.router.SawMapVersion(n, head.MapVersion)

@@ -2,7 +2,7 @@
 """Times reads and writes in three sites that are 90, 150 and 220 ms apart (journal/nearest-copy.md).
 
 Each site is a network namespace, and this script delays the packets between them. It needs Linux and root.
-Every program that is named takes turns as the client. The last one also runs the servers.
+Every program that is named takes turns as the client. A cut moves the primaries, so give each cut a run of its own.
 """
 
 import argparse
@@ -60,7 +60,7 @@ class Network:
 
 def bench(net, program, site, seconds, cut):
     """Loads the registry from a site. A third of the way through, it cuts another off, unless that is 0."""
-    command = [program, "bench", "--json", "--records", 2000, "--rate", 200, "--read-rate", 100, "--interval", "1s"]
+    command = [program, "bench", "--json", "--records", 2000, "--rate", 200, "--read-rate", 50, "--interval", "1s"]
     with subprocess.Popen(net.inside(site, *command, "--duration", f"{seconds}s"), stdout=-1, stderr=-3) as load:
         for second, line in enumerate(load.stdout):
             report = json.loads(line)
@@ -83,13 +83,14 @@ def time_gets(net, program, site):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("programs", nargs="+", type=os.path.abspath)
+    parser.add_argument("--server", type=os.path.abspath, help="by default the last program")
     parser.add_argument("--machines", type=int, default=1, help="in each site")
     parser.add_argument("--turns", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=20)
-    parser.add_argument("--cases", nargs="*", default=["1/0", "1/2"], help="the load's site/the site to cut off, or 0")
+    parser.add_argument("--cases", nargs="*", default=["1/0", "get"], help="get, or the load's site/the site to cut off")
     parser.add_argument("--log", default=os.devnull, help="of the servers")
     args = parser.parse_args()
-    net, server = Network(), args.programs[-1]
+    net, server = Network(), args.server or args.programs[-1]
     hosts = [(site, f"10.9.{site}.{m + 1}") for m in range(args.machines) for site in SITES]
     with tempfile.TemporaryDirectory() as work, open(args.log, "w") as log:
         with open(f"{work}/machines.csv", "w") as file:
@@ -103,15 +104,15 @@ def main():
             for site, folder in machines
         ]
         try:
-            for _, case, program in itertools.product(range(args.turns), [*args.cases, "get"], args.programs):
-                for site, folder in machines:
-                    net.run(site, server, "ready", folder)
+            while not net.run(1, server, "root", check=False):
+                time.sleep(1)
+            time.sleep(5)
+            for _, case, program in itertools.product(range(args.turns), args.cases, args.programs):
                 if case == "get":
                     result = {"near_ms": time_gets(net, program, 1), "outside_ms": time_gets(net, program, OUTSIDE)}
                 else:
                     site, cut = map(int, case.split("/"))
                     result = bench(net, program, site, args.seconds, cut)
-                    time.sleep(30 if cut else 0)  # The site catches up, and leads shards again.
                 print(os.path.basename(program), case, json.dumps(result), flush=True)
         finally:
             for process in serving:
