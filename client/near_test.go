@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"net/http"
 	"sync"
 	"testing"
@@ -104,4 +105,22 @@ func TestANodeThatIsCutOffIsNotBelievedAlone(t *testing.T) {
 			t.Fatal("the client kept the old value")
 		}
 	}
+}
+
+func TestAFirstGetWaitsForWitnessesOnce(t *testing.T) {
+	f := newFake(t, fruit)
+	f.config.Seeds = f.config.Seeds[3:]
+	answered := false
+	f.setAll(faults{doctor: func(*httpwire.Answer) { answered = true }})
+	f.serveRelay(f.addWitness("x.example"), func(asked httpwire.CosignedRequest) (uint64, httpwire.Code) {
+		if asked.MinSize > 2 {
+			return 0, httpwire.FutureEpoch
+		}
+		soon, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		f.await(soon, func() bool { return answered })
+		f.put(nil)
+		return 1, ""
+	})
+	wantValue(t, f.client(client.Options{}), "apple", "red")
 }

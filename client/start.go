@@ -71,9 +71,9 @@ func (r *read) getFirst(ctx context.Context, key []byte) (*Answer, error) {
 	beside, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	var early map[*remote.Node]*earlyReply
+	early := map[*remote.Node]*earlyReply{}
 	var holders []*remote.Node
-	named, late := make(chan []*remote.Node, earlySeeds), time.After(earlyDelay)
+	named, late := make(chan []*remote.Node, earlySeeds+1), time.After(earlyDelay)
 	for awaited := rooted; !r.isReady() && (awaited != nil || holders == nil && !c.asker.BehindFront()); {
 		select {
 		case err := <-started:
@@ -84,7 +84,9 @@ func (r *read) getFirst(ctx context.Context, key []byte) (*Answer, error) {
 			awaited = nil
 		case holders = <-named:
 		case <-late:
-			early = r.askEarly(beside, key, named)
+			if !r.askEarly(beside, key, early, named) {
+				late = time.After(earlyDelay) // The root may wait long for witnesses.
+			}
 		}
 	}
 	r.spent.Store(int64(remote.Now() - began))
@@ -108,17 +110,22 @@ func (r *read) getFirst(ctx context.Context, key []byte) (*Answer, error) {
 	return r.conclude(answer, a.Run(ctx, c.asker))
 }
 
-// askEarly asks a few seeds for key. Each that does not hold it sends named the nodes that do.
-func (r *read) askEarly(ctx context.Context, key []byte, named chan<- []*remote.Node) map[*remote.Node]*earlyReply {
+// askEarly asks the best holder for key, or without a map a few seeds, unless early shows that it has.
+// Each that does not hold the key sends named the nodes that do.
+func (r *read) askEarly(ctx context.Context, key []byte, early map[*remote.Node]*earlyReply, named chan<- []*remote.Node) (mapped bool) {
 	asker, q := r.client.asker, r.query()
-	q.Key = bytes.Clone(key)
-	seeds := asker.Seeds[:1]
-	if !asker.BehindFront() {
-		seeds = asker.SomeSeeds()
-		remote.SortByDistance(seeds, remote.Now())
+	q.Key, mapped = bytes.Clone(key), r.client.router.Table() != nil || asker.BehindFront()
+	var nodes []*remote.Node
+	if mapped {
+		nodes = r.holders(key).nodes(0)[:1]
+	} else if len(early) == 0 {
+		nodes = asker.SomeSeeds()
+		remote.SortByDistance(nodes, remote.Now())
 	}
-	early := map[*remote.Node]*earlyReply{}
-	for _, n := range seeds[:min(len(seeds), earlySeeds)] {
+	for _, n := range nodes[:min(len(nodes), earlySeeds)] {
+		if early[n] != nil {
+			continue
+		}
 		e := &earlyReply{done: make(chan struct{}, 1)}
 		early[n] = e
 		go func() {
@@ -131,5 +138,5 @@ func (r *read) askEarly(ctx context.Context, key []byte, named chan<- []*remote.
 			e.done <- struct{}{}
 		}()
 	}
-	return early
+	return mapped
 }
