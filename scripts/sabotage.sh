@@ -427,6 +427,19 @@ guard "the refusal of a root dated far ahead" client TestARootDatedFarAhead \
 guard "the floor that a shown root sets" client TestNoLatestReadIsOlder \
 	client/floor.go 'floor := l.shown.Load()' 'floor := uint64(0)'
 
+guard "the floor of an answer that came before the first root" client TestAnEarlyAnswer \
+	client/start.go ' && e.answer.Epoch >= least' ' && least > 0' \
+	client/read.go 'head.Epoch < r.minEpoch' 'false'
+
+guard "a second opinion on an old latest root" client TestANodeThatIsCutOffIsNot \
+	client/cutoff.go '< suspectRootAge' '< 100*suspectRootAge'
+
+guard "the room that stalled shards leave for other reads" internal/client/asking TestACrowdTakesTurns \
+	internal/client/asking/turns.go 'q.underWay < l.width-l.underWay' 'l.underWay < l.width'
+
+guard "the version of the map that a front's root vouches for" client TestAFrontsRoot \
+	internal/client/routing/sources.go 'm.Version < root.MapVersion' 'false'
+
 guard "the floor of reads without a map" client TestReadsFromNamedNodes \
 	internal/client/routing/floor.go 'return r.highest.Load()' 'return 0'
 

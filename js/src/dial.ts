@@ -96,7 +96,9 @@ export function fetchByName(url: URL, { body, cache, signal }: { body?: Uint8Arr
   const headers = { "User-Agent": USER_AGENT, "Accept-Encoding": "gzip", ...(cache === "no-store" && { "Cache-Control": "no-cache" }) };
   const options = { method: body ? "POST" : "GET", agent: agentOf(protocol), headers, signal, until: signal };
   return new Promise((resolve, reject) => {
+    let replied = false;
     const sent = process.getBuiltinModule(protocol).request(url, options, (reply) => {
+      replied = true;
       const bytes = process.getBuiltinModule("node:stream").Readable.toWeb(reply) as ReadableStream<Uint8Array<ArrayBuffer>>;
       resolve({ status: reply.statusCode ?? 0, body: reply.headers["content-encoding"] === "gzip" ? bytes.pipeThrough(new DecompressionStream("gzip")) : bytes });
     });
@@ -105,6 +107,11 @@ export function fetchByName(url: URL, { body, cache, signal }: { body?: Uint8Arr
       reject(error instanceof Error ? error : new Error("the request ended without a reply"));
     };
     signal.addEventListener("abort", fail);
-    sent.on("error", fail).on("close", fail).end(body);
+    sent.on("error", (error) => {
+      // The server may just have closed a connection that was idle.
+      if (sent.reusedSocket && !replied && !signal.aborted) resolve(fetchByName(url, { body, cache, signal }));
+      else fail(error);
+    });
+    sent.on("close", fail).end(body);
   });
 }

@@ -123,6 +123,14 @@ test("a slow handshake is not given up for an address that does not work", async
   assert.equal(slow.mock.callCount(), 2);
 });
 
+test("a request by name outlives a connection that the server has closed", async (t) => {
+  const used = new WeakSet();
+  const server = await serve((_, { socket }) => (used.has(socket) ? socket.destroy() : used.add(socket)) && { body: ROOT });
+  t.after(server.close);
+  const client = await clientOf([server.url.replace("127.0.0.1", "localhost")]);
+  for (let i = 0; i < 3; i++) await client.root();
+});
+
 test("a name whose lookup hangs is looked up once", async (t) => {
   const sound = await serveByName(t, "sound.test");
   let hanging = 0;
