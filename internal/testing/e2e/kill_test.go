@@ -146,7 +146,7 @@ func TestShardWithOneReplicaLeftRefusesWritesAndServesProofs(t *testing.T) {
 	c.awaitStatus(t, func(s *client.Status) bool {
 		return slices.Equal(s.AtRisk, []client.ShardsAtRisk{{Risk: "last_copy", Repair: "no_node", Shards: s.Shards}})
 	})
-	c.awaitPrinted(t, " shards with one copy left: waiting for a node with room in another failure domain")
+	c.awaitPrinted(t, " shards with one copy left: waiting for a node in another failure domain")
 
 	c.Restart(t, holders[0], holders[1])
 	seal(t, c.Client, 50, 100)

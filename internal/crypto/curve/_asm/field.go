@@ -144,8 +144,6 @@ type product struct {
 	column [2 * limbs]*value
 	bound  float64 // The integer lies in [0, bound·modulus·R].
 	slack  int
-	// rounded says that the low columns started from limbMask, which reduce would have to add.
-	rounded bool
 }
 
 func (p *program) accumulate(t *product, column int, a, b *value) {
