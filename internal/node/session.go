@@ -12,6 +12,9 @@ import (
 // ErrReplaced ends a process when a later one has registered as the same node.
 var ErrReplaced = home.ErrReplaced
 
+// ErrRemoved ends the process of a node that has left the registry.
+var ErrRemoved = home.ErrRemoved
+
 // session is a node's standing with the sealers.
 type session struct {
 	link        *home.Link

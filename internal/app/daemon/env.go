@@ -95,7 +95,7 @@ func (e *env) seated(err error) error {
 // a failed write as a good one (R13).
 func (e *env) Fail(err error) {
 	e.log.Error("stopping", "err", err)
-	if errors.Is(err, node.ErrReplaced) || errors.Is(err, consensus.ErrTwin) {
+	if errors.Is(err, node.ErrReplaced) || errors.Is(err, node.ErrRemoved) || errors.Is(err, consensus.ErrTwin) {
 		os.Exit(exitExpelled) // Started again, it would be the later copy, and end the other.
 	}
 	os.Exit(1)

@@ -41,6 +41,9 @@ const (
 // ErrReplaced ends a process when a later one has registered as the same node.
 var ErrReplaced = errors.New("another process has started as this node; each node's identity may run once")
 
+// ErrRemoved ends the process of a node that has left the registry.
+var ErrRemoved = errors.New("this node was removed; delete its folder")
+
 // A Link is one boot's standing with the sealers. Only Sealers and Ask are safe for
 // concurrent use. Times are those of machine.Env.Now.
 type Link struct {
@@ -190,7 +193,7 @@ func (l *Link) SealerDown(p wire.Peer, now time.Duration) (moved bool) {
 	return moved
 }
 
-// BootIs takes a sealer's word on the node's boots. The error is ErrReplaced.
+// BootIs takes a sealer's word on the node's boots. The error is ErrReplaced or ErrRemoved.
 func (l *Link) BootIs(m *wire.BootIs, now time.Duration) error {
 	if m.Count <= l.current.Count {
 		return nil
@@ -200,6 +203,8 @@ func (l *Link) BootIs(m *wire.BootIs, now time.Duration) error {
 	case m.Boot == l.boot:
 		// A home that can commit is working, but the first seal may be far off if all start together.
 		l.registered, l.moveAt = true, now+l.interval+maxGrace
+	case l.registered && m.Boot == 0:
+		return ErrRemoved
 	case l.registered:
 		return ErrReplaced
 	}

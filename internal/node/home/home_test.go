@@ -126,6 +126,12 @@ func TestLaterBootEndsThisOne(t *testing.T) {
 	}
 }
 
+func TestARemovedNodeIsNotToldOfATwin(t *testing.T) {
+	if err := settled(1).BootIs(&wire.BootIs{Count: 2}, 0); !errors.Is(err, ErrRemoved) {
+		t.Errorf("got %v, want %v", err, ErrRemoved)
+	}
+}
+
 func TestFalseWordCannotKeepANodeWandering(t *testing.T) {
 	l, moves := settled(1), 0
 	for now := time.Duration(0); now < callEpochs*interval; now += interval / 4 {
