@@ -109,3 +109,17 @@ then ran 0.83 passes for each slot opened. We did not time that apart.
 Five sealers of 256 shards took 92 ms of CPU a second when nearly idle, and 135 to 165 under load. Curve work is about a twentieth of that, and waking up
 over half. With `--cores 1` they took 124. At 8,192 shards an epoch's curve work is 57 ms for the reports, 15 for the sums and 76 for all top openings.
 That is a few thousandths of such a registry's cores, so **we changed nothing in the sealers**.
+
+## The road not taken: fewer slots
+
+At full size a shard has 49 writes an epoch, and they share almost no slots. Only fewer slots make the curve much cheaper. This microbenchmark, of b9282241, covers three replicas and the openings.
+
+| Slots | us a write | A record's proof in bytes, estimated |
+|--:|--:|--:|
+| 4,096 | 32.6 | 411 |
+| 1,024 | 23.1 | 431 |
+| 256 | 18.3 | 483 |
+| 16 | 5.6 | 555 |
+
+Each of 16 slots would be the top of a fixed hash tree over 256 pages. With today's pages instead, `--slots 16` cut the curve work from 20 to 8 us and raised the total from 93 to 103.
+We did not build the tree. Proofs would grow by 144 bytes, every released verifier would have to change, and a write would again have a tree to rebuild, which the design sets out to avoid.
