@@ -262,8 +262,8 @@ sabotage "the check of a known page's leaves" 'want ErrDamaged' \
 sabotage "the checksum of a partial version's digests" 'wrong digest' \
 	internal/node/store/trail.go ' || disk.Sum(p.data) != p.sum' ''
 
-sabotage "the check of a lent page's outer fences" 'with the wrong fence' \
-	internal/node/store/lend.go 'len(records) == 0 || len(e.Rest()) == 0 || ' ''
+sabotage "the check of a bough against its crest" 'FAIL: TestACrest' \
+	internal/crypto/page/crest.go ' || bough.Subtree(0, to-from) != c.nodes[node]' ''
 
 sabotage "the check of a cached value against its hash" 'FAIL' \
 	internal/node/store/valuecache.go ' || sha256.Sum256(valueIn(guess)) != *hash' ''
@@ -278,11 +278,8 @@ sabotage "the conversion's stop at a failed read" 'FAIL: TestReadErrorsThatPass'
 
 judges=(./internal/node/reads)
 
-sabotage "the check of a known cell's value" 'another value: got true' \
-	internal/node/reads/keptpage.go 'bytes.HasPrefix(k.records[k.starts[i-1]:], valueHash[:]) && ' ''
-
-sabotage "the window's end for a hot shard's ready slots" 'FAIL' \
-	internal/node/reads/ready.go ' || s.provable(s.view.Load(), epoch) != nil' ''
+sabotage "the window's end for gathered reads" 'FAIL' \
+	internal/node/reads/patience.go ' || s.provable(v, epoch) != nil' ''
 
 judges=(./internal/sealer -run 'RootLog|SyncFailed|FailedReadOfTheArchive')
 
@@ -352,11 +349,11 @@ sabotage "a parent's stay until it has made its half" 'FAIL: TestAParentIsNotDro
 
 judges=(./internal/node/reads -run ReadySlot)
 
-sabotage "a ready slot's check of its replica" 'want the refusal recovering' \
-	internal/node/reads/ready.go 's.cfg.Replica(t.shard) != t.prover || ' ''
+sabotage "a gathered read's check of its replica" 'FAIL' \
+	internal/node/reads/patience.go 'prover != nil && c != nil' 'c != nil'
 
-sabotage "a ready slot's check of its fences" 'served a proof' \
-	internal/node/reads/ready.go '!page.Within(key, r.lo, r.hi)' '!page.Within(key, nil, nil)'
+sabotage "a kept page's check of its fences" 'served a proof' \
+	internal/node/reads/pages.go 'page.Within(l.Key, p.lo, p.hi)' 'page.Within(l.Key, nil, nil)'
 
 judges=(./internal/net/signing)
 
@@ -429,6 +426,19 @@ guard "the refusal of a root dated far ahead" client TestARootDatedFarAhead \
 
 guard "the floor that a shown root sets" client TestNoLatestReadIsOlder \
 	client/floor.go 'floor := l.shown.Load()' 'floor := uint64(0)'
+
+guard "the floor of an answer that came before the first root" client TestAnEarlyAnswer \
+	client/start.go ' && e.answer.Epoch >= least' ' && least > 0' \
+	client/read.go 'head.Epoch < r.minEpoch' 'false'
+
+guard "a second opinion on an old latest root" client TestANodeThatIsCutOffIsNot \
+	client/cutoff.go '< suspectRootAge' '< 100*suspectRootAge'
+
+guard "the room that stalled shards leave for other reads" internal/client/asking TestACrowdTakesTurns \
+	internal/client/asking/turns.go 'q.underWay < l.width-l.underWay' 'l.underWay < l.width'
+
+guard "the version of the map that a front's root vouches for" client TestAFrontsRoot \
+	internal/client/routing/sources.go 'm.Version < root.MapVersion' 'false'
 
 guard "the floor of reads without a map" client TestReadsFromNamedNodes \
 	internal/client/routing/floor.go 'return r.highest.Load()' 'return 0'
@@ -550,6 +560,15 @@ guard "a learner before a member is given up" internal/testing/sim TestAShardOut
 
 guard "the wait for a whole registry's restart" internal/sealer/planner TestRestartsCopyNothing \
 	internal/sealer/planner/repair.go '&& !r.startingAgain(s)' ''
+
+guard "the wait for a learner after a full stop" internal/sealer/planner TestLearnersThatStandByOutlastAFullStop \
+	internal/sealer/planner/move.go ' && !r.justRestarted(s)' ''
+
+guard "room at a move's recipient" internal/sealer/planner TestNoMoveLeavesItsRecipientShort \
+	internal/sealer/planner/survey.go ' && h.memory >= float64(s.memoryBytes)' ''
+
+guard "relief for a lagging node" internal/testing/sim TestAMemberBehindAThinLinkIsRelieved \
+	internal/sealer/planner/planner.go 'r.relieveLaggards()' ''
 
 guard "a learner for a member that reaches no peer" internal/testing/sim TestAShardOutlivesTwoDeathsBeside \
 	internal/sealer/planner/repair.go '|| slices.Contains(s.stranded, h.ID)' ''
@@ -803,6 +822,9 @@ guard "the second member's word for a brief" internal/testing/sim TestABriefFrom
 
 guard "the silence of a briefed backup" internal/testing/sim TestABriefedBatchIsNotAttested \
 	internal/node/replica/replica.go '!b.computed() || b.Briefed' '!b.computed()'
+
+guard "interim seals for a backup that relieves another" internal/testing/sim TestTheDeathOfAnAttester \
+	internal/sealer/leader.go 'if m.Report.Relieves {' 'if false {'
 
 guard "computing a briefed batch that a seal has passed by" internal/testing/sim TestABackupThatBriefs \
 	internal/node/aided.go 'first.BriefedAt+epoch/attestPart < n.rounds.SealedAt()' 'false'

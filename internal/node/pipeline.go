@@ -53,12 +53,16 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 // startJobs has each stage start on what has gathered for it.
 func (n *Node) startJobs() {
 	n.signatures.start()
+	n.computer.setPhase(n.rounds.Phase())
 	if !n.rounds.Gathering(n.env.Now()) {
 		n.log.start()
 		n.computer.start()
 	}
 	n.writes.speed.Running(n.computer.running, n.env.Now())
 	n.writes.sizeWindow(n.commits.bytes)
+	if n.rounds.Ends(n.env.Now()) {
+		n.checkTermsEarly()
+	}
 	n.commits.trim()
 	if n.commits.start(); !n.commits.checkpointing && n.session.informed && !n.recovery.Loading() && n.checkpointDue() {
 		n.checkpoint()
@@ -84,7 +88,6 @@ func (n *Node) finishTask(t *task) {
 		n.finishAids(t)
 		n.giveRefunds(s, t.batches)
 		n.sendTerms(s, t.batches[len(t.batches)-1].Seq)
-		n.anticipate(s)
 	}
 }
 

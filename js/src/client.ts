@@ -2,7 +2,7 @@ import { base64 } from "@scure/base";
 import type { Header, KeyAnswer, RangeAnswer, RangeQuestion } from "./answers.js";
 import { type BytesOrText, EMPTY, greatest, leastBound, MAX_KEY_BYTES, toBytes, toHex } from "./bytes.js";
 import { decodeG1 } from "./curve.js";
-import { must } from "./errors.js";
+import { must, RefusedError } from "./errors.js";
 import { Follower, type TrustedRoot } from "./follower.js";
 import type { Connection, Path, Query } from "./http.js";
 import { ManyRead } from "./manyread.js";
@@ -13,7 +13,6 @@ import { faultOf, RangeScan } from "./range.js";
 import { encodeReceipt, type Evidence } from "./receipt.js";
 import { Relays } from "./relays.js";
 import type { WitnessPolicy } from "./rootlog.js";
-import { Turns } from "./turns.js";
 import { Verifier } from "./verifier.js";
 import { Watcher, type WatchSource } from "./watch.js";
 
@@ -95,6 +94,11 @@ function prefixEnd(prefix: Uint8Array): Uint8Array {
   return prefix.slice(0, length).map((byte, i) => (i === length - 1 ? byte + 1 : byte));
 }
 
+/** A refusal of the root must not hide the answer's own, which may name other nodes. */
+function unlessRefused(error: unknown): undefined {
+  if (!(error instanceof RefusedError)) throw error;
+}
+
 function keyOf(key: BytesOrText): Uint8Array {
   const bytes = toBytes(key);
   if (bytes.length < 1 || bytes.length > MAX_KEY_BYTES) throw new RangeError("a key is 1 to 1,024 bytes");
@@ -133,7 +137,6 @@ export class Client {
   readonly nodes: Nodes;
   /** @internal */
   readonly log: Follower;
-  private readonly turns = new Turns();
 
   private constructor(
     nodes: Nodes,
@@ -178,11 +181,10 @@ export class Client {
     options = parseOptions(options, READ_OPTIONS);
     const bytes = keyOf(key);
     const when = this.when(options);
-    return this.turns.run(options.signal, (stepAside) => this.nodes.ask(options.signal, async (node) => {
-      if (this.nodes.isAway(node.url)) await stepAside();
+    return this.nodes.ask(options.signal, async (node) => {
       const { root, proof } = await this.fetchProof(node, "key", { key_hex: toHex(bytes) }, when);
       return { ...this.verifier.checkKey(root.header.root, bytes, proof), ...proven(root, { question: bytes, proofs: [proof] }) };
-    }));
+    });
   }
 
   /** Proves the record or the absence of each of keys, at one epoch. It proves all of them or fails. */
@@ -269,9 +271,14 @@ export class Client {
 
   /** Fetches a proof, unchecked, and the checked root of the epoch that it is said to be from. */
   private async fetchProof(node: Connection, path: Path, query: Query, when: When) {
-    const reply = await node.get(path, { ...query, ...when, local: 1 });
-    const proof = reply.base64("proof");
-    const root = await this.log.rootAt(node, reply.integer("epoch"));
+    // A node sends a newer root than `have` with its answer. A first one is asked for beside it.
+    const { have } = this.log;
+    const [reply, first] = await Promise.all([
+      node.get(path, { ...query, ...when, have: when.epoch === undefined ? have : undefined, local: 1 }),
+      have === undefined ? node.get("root", { ...when, local: 1 }).catch(unlessRefused) : undefined,
+    ]);
+    const [proof, epoch, sent] = [reply.base64("proof"), reply.integer("epoch"), first ?? reply];
+    const root = await this.log.rootAt(node, epoch, sent.has("signed_root") && sent.integer("epoch") === epoch ? { reply: sent, have } : undefined);
     this.checkEpoch(root.header, when);
     return { root, proof };
   }

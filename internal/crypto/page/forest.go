@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
@@ -12,6 +13,9 @@ import (
 //
 // Add each page's cells in order and end the page. Then call Hash once.
 type Forest struct {
+	// Meanwhile, unless nil, goes on while Hash keeps the processor busy and the memory idle.
+	Meanwhile *prefetch.Trickle
+
 	// nodes has the pages' Trees one after another, with a spare hash after each.
 	// So cell i of the forest is at 2*i, and the node that joins the subtrees
 	// before and from that cell at 2*i-1.
@@ -62,15 +66,14 @@ func (f *Forest) grow(cells int) (index int) {
 	return index
 }
 
-// AddLeaves adds count cells whose hashes are known. The first hash starts data, and
-// each of the others strideBytes after the one before.
-func (f *Forest) AddLeaves(data []byte, strideBytes, count int) {
-	first := f.grow(count)
-	nodes := f.nodes[first:]
-	for i, at := 0, 0; i < len(nodes); i, at = i+2, at+strideBytes {
-		nodes[i].set((*Hash)(data[at : at+HashBytes]))
-	}
+// Room returns where to put the hashes of the next cells, up to so many, if they are known.
+func (f *Forest) Room(cells int) Tree {
+	f.nodes = slices.Grow(f.nodes, 2*cells)
+	return f.nodes[len(f.nodes):][:2*cells]
 }
+
+// AddLeaves adds the first count cells of the Room.
+func (f *Forest) AddLeaves(count int) { f.grow(count) }
 
 // AddCell adds a cell. It keeps no reference to c.
 func (f *Forest) AddCell(c *Cell) {
@@ -95,7 +98,7 @@ func (f *Forest) Hash() {
 		p := &f.pages[i]
 		f.joins.add(p.from, p.to, p.keptBefore, p.keptAfter)
 	}
-	f.joins.hash(f.nodes)
+	f.joins.hash(f.nodes, f.Meanwhile)
 }
 
 // Leaf returns, after Hash, the hash of the i'th cell added.

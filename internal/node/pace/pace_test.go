@@ -1,12 +1,10 @@
 package pace
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/sys/machine"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 const (
@@ -189,20 +187,22 @@ func TestAMissMovesTheMainRoundForAWhile(t *testing.T) {
 	}
 }
 
-func TestReservedTimeMovesOnlyTheShardsThatNeedIt(t *testing.T) {
-	began := func(reserved time.Duration) (at [Closing + 1]time.Duration) {
-		r := NewRounds[int](NewSpeed(interval, cores))
-		r.Reserve(reserved)
-		for now := time.Duration(0); r.Phase() != Closing; {
-			now = r.Due()
-			r.Take(now, 0, nil)
-			at[r.Phase()] = now
+func TestOnlyAnEpochOfManyWritesEndsAndOnlyOnce(t *testing.T) {
+	for writes, want := range map[int]int{10: 0, 500: 5} { // in each tick
+		speed := NewSpeed(interval, cores)
+		r, ends := NewRounds[int](speed), 0
+		for now := time.Duration(0); now < 5*interval; now += machine.TickInterval {
+			speed.Running(1, now)
+			speed.Computed(writes, true)
+			if r.Take(now, 0, nil); r.Ends(now) {
+				if ends++; now%interval < interval*9/10 {
+					t.Errorf("an epoch ended at %v, long before its seal", now)
+				}
+			}
 		}
-		return at
-	}
-	const reserved = 200 * time.Millisecond
-	if usual, got := began(0), began(reserved); got[Closing] != usual[Closing] || got[Readying] > got[Closing]-reserved || usual[Readying] != 0 {
-		t.Errorf("the phases began at %v, and with nothing reserved at %v", got, usual)
+		if ends != want {
+			t.Errorf("with %d writes a tick, %d of 5 epochs ended, want %d", writes, ends, want)
+		}
 	}
 }
 
@@ -240,11 +240,22 @@ func TestAnOverloadedNodeTakesWhatItCanSealInTime(t *testing.T) {
 	m.run(15, 15000)
 	const epochs = 10
 	got := m.run(epochs, 15000)
-	var shown error
 	if perSecond := float64(got.taken) / epochs / interval.Seconds(); perSecond < 7000 || got.longest > 3*time.Second {
-		shown = fmt.Errorf("got %+v, want at least 7,000 writes a second, each in 3 s", got)
+		t.Errorf("got %+v, want at least 7,000 writes a second, each in 3 s", got)
 	}
-	known.Bug(t, "overload-delays-taken-writes", shown)
+}
+
+func TestAPublisherThatIsAloneKeepsItsWholeWindow(t *testing.T) {
+	m := newModel(100 * time.Millisecond)
+	m.run(15, 15000)
+	shared := m.speed.Window()
+	m.speed.Alone(true)
+	if got := m.speed.Window(); got < 2*shared {
+		t.Errorf("at the seal its window has %d bytes, and %d beside others", got, shared)
+	}
+	if got := m.run(10, 15000); got.fewest < int(cores*interval/cost)*95/100 || got.longest > 4*time.Second {
+		t.Errorf("got %+v, want full epochs, and no write that misses two seals", got)
+	}
 }
 
 func TestAFloodBuildsLittleBacklog(t *testing.T) {

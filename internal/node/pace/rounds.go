@@ -35,6 +35,9 @@ const memoryEpochs = 4
 // slowestEpochs is the same for the time that a main round has taken.
 const slowestEpochs = 32
 
+// manyWrites in an epoch take the cores far longer than its fixed work does.
+const manyWrites = 2000
+
 // A Phase is how far an epoch has come.
 type Phase uint8
 
@@ -42,8 +45,7 @@ type Phase uint8
 const (
 	Opening Phase = iota
 	Midway
-	Readying // the shards close for which time is reserved
-	Closing  // the main round has begun
+	Closing // the main round has begun
 )
 
 // An Intake is what Rounds knows of the writes that wait in one shard.
@@ -81,7 +83,6 @@ type Rounds[S any] struct {
 	sealedAt time.Duration // the last seal, or when one was due
 	delay    time.Duration // from a seal to its answers
 	caution  time.Duration // the part of the lead that misses have added
-	reserve  time.Duration // for work that follows the batches of Readying
 	slowest  time.Duration // that a main round has lately taken to be attested
 	phase    Phase
 
@@ -94,8 +95,8 @@ type Rounds[S any] struct {
 	startAt, spread time.Duration
 	gathering       bool // it was a light one, and no tick has come since
 	// restingLead is the lead that it needed, or zero if it could not have taken all that came in its epoch.
-	restingLead time.Duration
-	closedEarly bool
+	restingLead        time.Duration
+	closedEarly, ended bool
 }
 
 // NewRounds returns the clock of a node that has heard of no seal.
@@ -106,7 +107,7 @@ func (r *Rounds[S]) percent(p time.Duration) time.Duration { return r.speed.inte
 // Sealed lines the rounds up with a seal.
 func (r *Rounds[S]) Sealed(sealedAt time.Duration) {
 	r.sealedAt, r.phase, r.caution = sealedAt, Opening, r.caution-r.caution/memoryEpochs
-	r.reserve, r.slowest = r.reserve-r.reserve/memoryEpochs, r.slowest-r.slowest/slowestEpochs
+	r.slowest -= r.slowest / slowestEpochs
 }
 
 // SealedAt returns the time of the last seal, or when one was due.
@@ -130,12 +131,6 @@ func (r *Rounds[S]) Attested(now time.Duration) {
 	if r.phase == Closing && r.restingLead > 0 { // Under more load the queue for the cores says as much.
 		r.slowest = max(r.slowest, min(now-r.startAt-r.spread, r.percent(usualAnswerPercent)))
 	}
-}
-
-// Reserve says how long some work took that follows the computing of a few shards' last batches,
-// and had better be done by the seal. Readying then comes that long before the main round for a while.
-func (r *Rounds[S]) Reserve(took time.Duration) {
-	r.reserve = max(r.reserve, min(took*100/fillPercent, r.percent(maxAnswerPercent)))
 }
 
 // Took counts a write that waits in a shard.
@@ -165,13 +160,11 @@ func (r *Rounds[S]) work() time.Duration {
 }
 
 func (r *Rounds[S]) lead() time.Duration {
+	if r.speed.busy() {
+		return r.mostLead()
+	}
 	usual := max(r.needed(), r.leastLead(), r.transit()+min(2*r.slowest, r.percent(usualAnswerPercent)))
 	return min(usual+r.caution, r.mostLead())
-}
-
-// readyLead is the lead of Readying. It is the main round's unless time is reserved.
-func (r *Rounds[S]) readyLead() time.Duration {
-	return min(r.lead()+r.reserve, r.mostLead())
 }
 
 func (r *Rounds[S]) mostLead() time.Duration {
@@ -193,8 +186,6 @@ func (r *Rounds[S]) phaseEnd() time.Duration {
 	case Opening:
 		return r.sealedAt + r.percent(maxAnswerPercent)
 	case Midway:
-		return seal - r.readyLead()
-	case Readying:
 		return seal - r.lead()
 	default:
 		return seal + r.percent(usualAnswerPercent)
@@ -233,6 +224,15 @@ func (r *Rounds[S]) Gathering(now time.Duration) bool {
 	return r.gathering || r.phase != Closing && now+machine.TickInterval >= r.sealedAt+r.speed.interval-r.lead() && r.light()
 }
 
+// Ends reports, once in an epoch of many writes, that nothing which is computed from now on will make the seal.
+func (r *Rounds[S]) Ends(now time.Duration) bool {
+	if r.ended || r.phase != Closing || now < r.sealedAt+r.speed.interval-r.transit() || r.speed.led < manyWrites {
+		return false
+	}
+	r.ended = true
+	return true
+}
+
 // RestsUntil returns when the next main round is expected, if the node needs no earlier one. Otherwise it is zero.
 func (r *Rounds[S]) RestsUntil() time.Duration {
 	if r.restingLead == 0 {
@@ -261,10 +261,10 @@ func (r *Rounds[S]) Due() time.Duration {
 // round. Queueing is how long batches now wait for a core.
 func (r *Rounds[S]) Take(now, queueing time.Duration, turn func(shard S, main bool)) {
 	if r.gathering = false; now >= r.phaseEnd() {
-		if r.nextPhase(now); r.phase == Readying && now >= r.phaseEnd() {
-			r.nextPhase(now)
-		}
+		r.nextPhase(now)
 	}
+	seal := r.sealedAt + r.speed.interval
+	r.speed.sealedAt, r.speed.closeAt, r.speed.dueAt = r.sealedAt, seal-r.mostLead(), seal-r.transit()-r.percent(transitPercent)
 	if r.taken < r.shards {
 		end := r.shards
 		if passed := now - r.startAt + machine.TickInterval; passed < r.spread {
@@ -287,10 +287,11 @@ func (r *Rounds[S]) Take(now, queueing time.Duration, turn func(shard S, main bo
 
 func (r *Rounds[S]) nextPhase(now time.Duration) {
 	switch r.phase {
-	case Opening, Midway:
+	case Opening:
 		r.phase++
-	case Readying:
+	case Midway:
 		r.phase, r.shards, r.taken, r.startAt, r.spread = Closing, len(r.queue), 0, now, 0
+		r.ended = false
 		if r.restingLead = r.needed(); r.closedEarly || r.tooMany() {
 			r.restingLead, r.closedEarly = 0, false
 		}
