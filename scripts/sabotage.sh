@@ -365,6 +365,12 @@ judges=(./internal/format/wire -run NoPath)
 sabotage "the bound on a proof's path" 'want malformed' \
 	internal/format/wire/signed.go 'len(p.Path) > maxPathBytes' 'false'
 
+guard "the bound on a packed proof's path" internal/format/wire FuzzNoPathIsUnpacked \
+	internal/format/wire/packedproofs.go ' || kept+own > maxPathBytes' ''
+
+guard "the copies that let a message's buffer be reused" internal/format/wire TestNoCopiedMessage \
+	internal/format/codec/codec.go 'if c.copying {' 'if false {'
+
 guard "the bound on a raft message's term" internal/sealer/consensus TestNoRaftMessage \
 	internal/sealer/consensus/messages.go 'const maxCount = math.MaxInt64' 'const maxCount = math.MaxUint64'
 

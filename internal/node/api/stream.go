@@ -87,6 +87,9 @@ func (st *stream) receive(ctx context.Context, in *bufio.Reader, p *publisher, n
 	if err != nil {
 		return false
 	}
+	if size > patientBytes {
+		st.socket.SetPatient(false) // The rest of it must not wait for sweeps.
+	}
 	select {
 	case st.owed <- struct{}{}:
 	case <-ctx.Done():
