@@ -28,8 +28,8 @@ func small(n uint32) *field.Element { return new(field.Element).Mult32(one, n) }
 
 // Decode is edwards25519.Point.SetBytes for each encoding. It reports whether all are points.
 func Decode(points []edwards25519.Point, encodings []*[32]byte) bool {
-	for first := 0; first < len(points); first += lanes {
-		some := encodings[first:min(len(points), first+lanes)]
+	for first := 0; first < len(points); first += chains * lanes {
+		some := encodings[first:min(len(points), first+chains*lanes)]
 		if haveLanes && len(some) >= minDecoded {
 			if !decodeLanes(points[first:], some) {
 				return false
@@ -48,18 +48,18 @@ func Decode(points []edwards25519.Point, encodings []*[32]byte) bool {
 // decodeLanes solves x² = u/v as RFC 8032 does. The lanes only propose an x, and
 // the library tests that it lies on the curve.
 func decodeLanes(points []edwards25519.Point, encodings []*[32]byte) bool {
-	var ys, us [lanes]field.Element
-	var powers elements
+	var ys, us [chains * lanes]field.Element
+	var powers [chains]elements
 	for lane, encoding := range encodings {
 		var v field.Element
 		y, _ := ys[lane].SetBytes(encoding[:]) // It takes any 32 bytes, and ignores the sign of x.
 		us[lane].Subtract(v.Square(y), one)
 		v.Add(v.Multiply(&v, curveD), one)
-		powers.set(lane, v.Multiply(&v, &us[lane]))
+		powers[lane/lanes].set(lane%lanes, v.Multiply(&v, &us[lane]))
 	}
-	powers.pow22523()
+	pow22523(powers[:(len(encodings)+lanes-1)/lanes])
 	for lane, encoding := range encodings {
-		x, y := powers.get(lane), &ys[lane]
+		x, y := powers[lane/lanes].get(lane%lanes), &ys[lane]
 		x.Multiply(&x, &us[lane])
 		fits := func() bool {
 			if x.IsNegative() != int(encoding[31]>>7) {
@@ -103,14 +103,15 @@ func Sum(scalars []*edwards25519.Scalar, terms []*edwards25519.Point) *edwards25
 	}
 	sums := identities
 	var next addends
+	var room ratios
 	for place := digits - 1; place >= 0; place-- {
 		for range 4 {
-			sums.double()
+			sums.double(&room)
 		}
 		for _, c := range columns {
 			if chosen := &c.digits[place]; *chosen != [lanes]int8{} {
 				next.choose(&c.multiples, chosen)
-				sums.add(&next)
+				sums.add(&next, &room)
 			}
 		}
 	}
@@ -136,8 +137,9 @@ func (c *column) set(scalars []*edwards25519.Scalar, terms []*edwards25519.Point
 	}
 	c.multiples[0] = noAddends
 	c.multiples[1].set(&base)
+	var room ratios
 	for i := 2; i <= maxDigit; i++ {
-		base.add(&c.multiples[1])
+		base.add(&c.multiples[1], &room)
 		c.multiples[i].set(&base)
 	}
 }

@@ -78,10 +78,10 @@ func encodings(random *rand.ChaCha8, n int) (all []*[32]byte) {
 func TestDecodeAgreesWithTheLibrary(t *testing.T) {
 	generator := (*[32]byte)(edwards25519.NewGeneratorPoint().Bytes())
 	for i, encoding := range encodings(rand.NewChaCha8([32]byte{}), 1000) {
-		among, got := slices.Repeat([]*[32]byte{generator}, 11), make([]edwards25519.Point, 11)
-		among[i%11] = encoding
+		among, got := slices.Repeat([]*[32]byte{generator}, 43), make([]edwards25519.Point, 43)
+		among[i%43] = encoding
 		want, err := new(edwards25519.Point).SetBytes(encoding[:])
-		if ok := Decode(got, among); ok != (err == nil) || ok && got[i%11].Equal(want) != 1 {
+		if ok := Decode(got, among); ok != (err == nil) || ok && got[i%43].Equal(want) != 1 {
 			t.Errorf("%x: decoded %v, and the library says %v", *encoding, ok, err)
 		}
 	}

@@ -53,24 +53,34 @@ func broadcast(v *field.Element) (e elements) {
 	return e
 }
 
-// pow22523 raises e to the power 2^252 - 3, which is (p-5)/8.
-func (e *elements) pow22523() {
-	// ones is e to the power 2^n - 1. Each bit of 250 doubles n, and then perhaps adds one.
+// chains is how many powers are raised in step. Each product in one waits for the one before.
+const chains = 4
+
+// pow22523 raises up to chains elements to the power 2^252 - 3, which is (p-5)/8.
+func pow22523(es []elements) {
+	// ones is es to the power 2^n - 1. Each bit of 250 doubles n, and then perhaps adds one.
 	const goal = 250
-	ones, n := *e, 1
-	for bit := 6; bit >= 0; bit-- {
+	var ones [chains]elements
+	copy(ones[:], es)
+	times := func(factors []elements) {
+		for i := range es {
+			mul(&ones[i], &ones[i], &factors[i])
+		}
+	}
+	for bit, n := 6, 1; bit >= 0; bit-- {
 		half := ones
 		for range n {
-			mul(&ones, &ones, &ones)
+			times(ones[:])
 		}
-		mul(&ones, &ones, &half)
+		times(half[:])
 		if n *= 2; goal>>bit&1 == 1 {
-			mul(&ones, &ones, &ones)
-			mul(&ones, &ones, e)
+			times(ones[:])
+			times(es)
 			n++
 		}
 	}
-	mul(&ones, &ones, &ones)
-	mul(&ones, &ones, &ones)
-	mul(e, &ones, e)
+	times(ones[:])
+	times(ones[:])
+	times(es)
+	copy(es, ones[:])
 }

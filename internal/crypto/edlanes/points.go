@@ -55,35 +55,38 @@ func (a *addends) choose(multiples *[maxDigit + 1]addends, digits *[lanes]int8) 
 	blend(a, multiples, &chosen, negative)
 }
 
-func (p *points) add(q *addends) {
-	var a, b, c, d, e, f, g, h elements
-	addSub(&b, &a, &p.y, &p.x)
-	mul(&c, &p.t, &q.twiceDT)
-	mul(&d, &p.z, &q.twiceZ)
-	mul(&a, &a, &q.yMinusX)
-	mul(&b, &b, &q.yPlusX)
-	addSub(&g, &f, &d, &c)
-	addSub(&h, &e, &b, &a)
-	p.complete(&e, &f, &g, &h)
+// A ratios is room for the point (e/g, h/f), with which an addition or a doubling ends.
+// Callers keep one, since clearing it for each would take a tenth of their time.
+type ratios struct{ e, f, g, h elements }
+
+func (p *points) add(q *addends, r *ratios) {
+	a, b, c, d := &p.x, &p.y, &p.t, &p.z
+	addSub(b, a, &p.y, &p.x)
+	mul(c, &p.t, &q.twiceDT)
+	mul(d, &p.z, &q.twiceZ)
+	mul(a, a, &q.yMinusX)
+	mul(b, b, &q.yPlusX)
+	addSub(&r.g, &r.f, d, c)
+	addSub(&r.h, &r.e, b, a)
+	p.complete(r)
 }
 
-func (p *points) double() {
-	var a, b, c, e, f, g, h, unused elements
-	mul(&a, &p.x, &p.x)
-	mul(&b, &p.y, &p.y)
-	mul(&c, &p.z, &p.z)
-	mul(&e, &p.x, &p.y)
-	addSub(&h, &g, &b, &a)
-	addSub(&c, &unused, &c, &c)
-	addSub(&e, &unused, &e, &e)
-	addSub(&unused, &f, &c, &g)
-	p.complete(&e, &f, &g, &h)
+func (p *points) double(r *ratios) {
+	a, b, c, unused := &p.x, &p.y, &p.z, &p.t
+	mul(&r.e, &p.x, &p.y)
+	mul(a, &p.x, &p.x)
+	mul(b, &p.y, &p.y)
+	mul(c, &p.z, &p.z)
+	addSub(&r.e, unused, &r.e, &r.e)
+	addSub(&r.h, &r.g, b, a)
+	addSub(c, unused, c, c)
+	addSub(unused, &r.f, c, &r.g)
+	p.complete(r)
 }
 
-// complete sets p to (e/g, h/f).
-func (p *points) complete(e, f, g, h *elements) {
-	mul(&p.z, f, g)
-	mul(&p.x, e, f)
-	mul(&p.y, g, h)
-	mul(&p.t, e, h)
+func (p *points) complete(r *ratios) {
+	mul(&p.z, &r.f, &r.g)
+	mul(&p.x, &r.e, &r.f)
+	mul(&p.y, &r.g, &r.h)
+	mul(&p.t, &r.e, &r.h)
 }
