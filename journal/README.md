@@ -532,6 +532,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The hot shard at 100,000 proofs a second: the rate, but not the latency](hot-shard.md)
 - [Requests that were half understood](http-preconditions.md)
 - [The cost of HTTP](http.md)
+- [Taking a write in and passing it on](intake.md)
 - [Keepers: a few nodes record the end of the sealers' log](keepers.md)
 - [Reading the code against its libraries](library-review.md)
 - [Many keys against one root, and the newest N](many-keys.md)
