@@ -496,6 +496,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ## Design
 
 - [The whole system against v0.1.0](against-v0.1.0.md)
+- [Backups that do not read their disks](aids.md)
 - [Archives](archive.md)
 - [Backups](backups.md)
 - [The bake-off](bake-off.md)

@@ -193,3 +193,4 @@ A test without a package is in `internal/testing/sim`. Every seed also checks th
 | R15 | *seeds*, `reads.TestWrongStateIsNeverServed`, `reads.TestWrongTopOpeningIsNeverServed` |
 | R16 | *seeds*, `TestWindowOutlastsRestartsAndOlderEpochsAreRefused` |
 | R17 | `e2e.TestDishonestNodes`, which builds a node that lies; `replica.TestR17ABackupAttestsOnlyWhatAnHonestPrimaryWouldSend`, `sealer.TestR17OnlyBothBackupsMakeAPrimaryFaulty`, `signing.TestNoChangedBitPasses` |
+| R19, R20 | `TestSeedsWithAids`, `TestFalseAidsCostOnlyTime`, `TestABriefFromOneMemberIsNotBelieved`, `TestABriefedBatchIsNotAttested`, `store.TestAidsGiveThePrimarysState`, `store.FuzzExtract` |
