@@ -120,6 +120,28 @@ func TestBackupsWithRoomGetNoAids(t *testing.T) {
 	}
 }
 
+func TestAFullLinkCarriesFewExtracts(t *testing.T) {
+	c := coldScenario(t, oneShard)
+	c.Narrow, c.QueueBytes = map[[2]wire.Peer]int{{1, 2}: 8 << 10}, 1<<20
+	extracts := func() uint64 { return c.nodes[1].node().Status().ExtractedBatches }
+	batches, before := c.shard().Cut.Seq, extracts()
+	sent := uint64(0)
+	c.onAid = func(_, to wire.Peer, aid *wire.Aid) bool {
+		if to == 2 && !aid.IsBrief {
+			sent++
+		}
+		return true
+	}
+	for range 30 {
+		c.put(keys(0, 30)...)
+	}
+	if batches = c.shard().Cut.Seq - batches; sent > batches/2 {
+		t.Errorf("%d of %d batches had extracts, and %d were used", sent, batches, extracts()-before)
+	}
+	c.Narrow = nil
+	c.finish()
+}
+
 func TestFalseAidsCostOnlyTime(t *testing.T) {
 	t.Parallel()
 	for name, lie := range aidLies {
