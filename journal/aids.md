@@ -90,6 +90,10 @@ A rest is 2 epochs without such aids, and doubles up to 512 until 64 pass calmly
 a fourth time cost 4.36 s, against 2.5 and 2.9 without aids and 3.2 with them before. Interim seals come with grants, and that node probably led nothing by then. The simulation gave 4.4 s for such a node.
 The backup that takes over now asks for interim seals itself, and the attester sends it pulses as often as a primary would. That gives 2.4 to 3.1 s.
 
+**A bug that the first 500 seeds missed, and 7 of the next 500 found.** A page is split differently if its new keys were all appended. With an extract, the end of the last patch looked like the end of the page.
+We had thought that harmless, since a page that will split has no entry. But a shard without free slots lets pages overfill, and splits them in a batch whose merges free one. The backup then attested another
+commitment than its primary, and was later repaired. No record was wrong. The store's random test had pages that seldom merged while the slots were full, and now has such a shard.
+
 **Damage on a backup's disk is found later.** A write used to check its page's head on all three disks. Now a backup's table is checked when it is folded, read or scrubbed, as its values always were.
 Folds come with writes, so a shard that is written still has its heads read, but minutes later.
 

@@ -814,6 +814,9 @@ guard "a deletion's neighbours in an extract" internal/node/store TestAnExtractF
 guard "each write's cell in an extract" internal/node/store TestAnExtractForOtherWrites \
 	internal/node/store/extract.go '!ok || !b.patchesHold(order)' '!ok'
 
+guard "the page's own end, for an append under an extract" internal/node/store TestExtractsGiveTheSameSplits \
+	internal/node/store/extract.go 'last.At+last.Old < cells' 'last.At < 0'
+
 guard "the checksum of a brief" internal/node/store TestABriefIsRefused \
 	internal/node/store/brief.go ' || checksumOf(changes) != f.checksum' ''
 

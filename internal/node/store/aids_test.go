@@ -116,6 +116,36 @@ func TestAidsGiveThePrimarysState(t *testing.T) {
 	}
 }
 
+// A shard that has no free slot lets pages overfill, and splits them in the batch that frees one. Where a page is
+// cut depends on whether its writes were appended, which the patches alone do not show.
+func TestExtractsGiveTheSameSplitsWhenSlotsComeFree(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 3))
+	s := openStore(t, vfs.NewMem(), testOptions(4, 8))
+	v := s.Empty(0, nil, nil)
+	for seq := range uint64(1500) {
+		writes := make([]wire.Write, 1+random.IntN(12))
+		for i := range writes {
+			writes[i] = wire.Write{Key: numbered(random.IntN(70)), Delete: random.IntN(2) == 0}
+		}
+		made := Aids{WantsExtract: true}
+		want := applyCold(t, s, &made, v, writes)
+		if !applyCold(t, s, &Aids{Given: made.Extract}, v, writes).exactly(want) {
+			t.Fatalf("batch %d: the extract gave another state", seq+1)
+		}
+		// An honest primary leaves out a page that a transaction visits.
+		how := manner{visitsFrom: len(writes) / 2}
+		visited, _, err := s.apply(v, seq+1, writes, how)
+		check(t, err)
+		s.cache.shard(0).empty()
+		how.given.rest = made.Extract
+		if got, _, err := s.apply(v, seq+1, writes, how); !errors.Is(err, errBadExtract) && (err != nil || !got.values.Equal(visited.values)) {
+			t.Fatalf("batch %d: with visits, the extract gave another state, or %v", seq+1, err)
+		}
+		v = want.version
+		check(t, s.Commit([]Step{{To: v, Epoch: seq + 1}}))
+	}
+}
+
 // coldShard has the records 0, 2, 4 and so on, in pages that have room.
 func coldShard(tb testing.TB) (*Store, *Version) {
 	s := openStore(tb, vfs.NewMem(), testOptions(64, 16))

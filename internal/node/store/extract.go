@@ -48,8 +48,7 @@ type notedPage struct {
 // notePatches chooses and encodes the patches of d before its writes, and reports whether it has any.
 func (b *application) notePatches(d *draft, order []int32) bool {
 	x, e := &b.extractor, d.entries
-	if len(e) == 0 || len(e) >= largeBytes || len(x.out)+len(x.encoded) > MaxExtractBytes/2 ||
-		int(slices.Max(order)) >= b.visitsFrom {
+	if len(e) == 0 || len(e) >= largeBytes || len(x.out)+len(x.encoded) > MaxExtractBytes/2 || b.visits(order) {
 		return false
 	}
 	x.offsets = e.AppendOffsets(x.offsets[:0])
@@ -98,6 +97,9 @@ func (b *application) notePatches(d *draft, order []int32) bool {
 	x.encoded = out
 	return true
 }
+
+// visits reports whether a transaction names the page of some writes. Its trial needs the whole page.
+func (b *application) visits(order []int32) bool { return int(slices.Max(order)) >= b.visitsFrom }
 
 // countNew says how many cells each patch has after the changes.
 func countNew(patches []page.Patch, cells []patchedCells, changes []rows.Change) {
@@ -221,7 +223,7 @@ func (b *application) readPatches(d *draft) (patches []page.Patch, tops []byte, 
 // new. Nothing that it does may be kept unless the old digest then turns out to be the slot's.
 func (b *application) editExtracted(d *draft, order []int32) (changed bool, _ error) {
 	patches, tops, ok := b.readPatches(d)
-	if !ok || !b.patchesHold(order) {
+	if !ok || !b.patchesHold(order) || b.visits(order) {
 		return false, errBadExtract
 	}
 	cells, first, e := int(d.count), len(b.changes), d.entries
@@ -231,6 +233,9 @@ func (b *application) editExtracted(d *draft, order []int32) (changed bool, _ er
 	changed = b.edit(d, order)
 	changes := b.changes[first:]
 	countNew(patches, b.patched, changes)
+	if last := patches[len(patches)-1]; last.At+last.Old < cells && slices.ContainsFunc(changes, inserts) {
+		d.appended = false // The end of the patches is not that of the page.
+	}
 	e, d.entries = d.entries, nil
 	for i, p := range patches {
 		// Deleting a cell moves the fences of its neighbours, so those must be in the patch too.
@@ -256,6 +261,8 @@ func (b *application) patchesHold(order []int32) bool {
 	}
 	return len(patched) > 0
 }
+
+func inserts(c rows.Change) bool { return !c.Replaces }
 
 func deletes(changes []rows.Change, key []byte) bool {
 	if len(changes) > 1 {
