@@ -75,7 +75,7 @@ sabotage "the check for a retried write" ': R7:' \
 	internal/node/replica/ids.go 'cut.epoch <= idEpoch {' 'true {'
 
 sabotage "waiting for a backup that lags" 'and its backup has' \
-	internal/node/allowance.go '-a.overdueBytes' ''
+	internal/node/pace/allowance.go '-a.OverdueBytes' ''
 
 sabotage "the majority's clock" 'is dated' \
 	internal/sealer/clock.go 'c.reading(kind(&c.CheckIn), now, own))' 'own)'

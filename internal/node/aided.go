@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/aids"
+	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
@@ -74,7 +75,7 @@ func (n *Node) onAids(from wire.Peer, m *wire.Aids) {
 		if s == nil || !s.Member() || !slices.Contains(s.State().Members, from) {
 			continue
 		}
-		if n.peers.aidBytes+int64(len(aid.Data)) > n.writes.heldLimit()/2 {
+		if n.peers.aidBytes+int64(len(aid.Data)) > n.writes.HeldLimit()/2 {
 			aid.Data = nil // Its batch then waits no longer.
 		}
 		n.peers.aidBytes += int64(len(aid.Data))
@@ -86,7 +87,7 @@ func (n *Node) onAids(from wire.Peer, m *wire.Aids) {
 // reviewAids lets go of the aids whose batches have not come, and looks again at the shards that wait.
 func (n *Node) reviewAids() {
 	n.peers.aidBytes = 0
-	before := n.env.Now() - max(2*n.config.Settings.EpochInterval, hopelessLag) // A backup that lags needs them most.
+	before := n.env.Now() - max(2*n.config.Settings.EpochInterval, pace.HopelessLag) // A backup that lags needs them most.
 	for _, s := range n.ordered {
 		n.peers.aidBytes += s.aided.Expire(before)
 		if s.aided.awaited != nil || s.firstBriefed() != nil && !n.reliesOnOther(s) {

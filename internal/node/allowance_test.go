@@ -4,42 +4,43 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/shardroot/shardroot/internal/node/pace"
 )
 
 // A core computes about 50,000 sorted inserts a second, as their primary and for two others.
 func TestAmpleMemoryLetsACoreTakeAnEpochOfSortedInserts(t *testing.T) {
 	const epochBytes = 2 * 50_000 * 256
-	a := allowance{limitBytes: unsealedLimit(1, 1<<30), short: new(atomic.Bool), speed: pace.NewSpeed(2*time.Second, 1), finishedBytes: epochBytes}
-	if a.sizeWindow(0); a.windowBytes.Load() <= epochBytes {
-		t.Errorf("the window is %d bytes, want room beyond the %d that wait for their seal", a.windowBytes.Load(), epochBytes)
+	a := newAllowance(2*time.Second, 1, 1<<30, new(atomic.Bool))
+	a.FinishedBytes = epochBytes
+	if a.SizeWindow(0); a.Window() <= epochBytes {
+		t.Errorf("the window is %d bytes, want room beyond the %d that wait for their seal", a.Window(), epochBytes)
 	}
 }
 
 func TestTheWindowNarrowsOnlyWhereItsInsertsCouldPassTheLimit(t *testing.T) {
 	const limitBytes, bytesPerPage = 32 << 20, 800
-	a := allowance{limitBytes: unsealedLimit(1, 8<<20), short: new(atomic.Bool), speed: pace.NewSpeed(2*time.Second, 1), finishedBytes: 8 << 20}
-	a.sizeWindow(0)
-	unlimited, need := a.windowBytes.Load(), &OutgrownError{ShardBytes: limitBytes, bytesPerPage: bytesPerPage}
+	a := newAllowance(2*time.Second, 1, 8<<20, new(atomic.Bool))
+	a.FinishedBytes = 8 << 20
+	a.SizeWindow(0)
+	unlimited, need := a.Window(), &OutgrownError{ShardBytes: limitBytes, bytesPerPage: bytesPerPage}
 
-	a.fittingWrites = fittingWrites(need, limitBytes, 128)
-	if a.sizeWindow(0); a.windowBytes.Load() != unlimited {
-		t.Errorf("with pages of 128 records the window is %d bytes, want %d", a.windowBytes.Load(), unlimited)
+	a.FittingWrites = fittingWrites(need, limitBytes, 128)
+	if a.SizeWindow(0); a.Window() != unlimited {
+		t.Errorf("with pages of 128 records the window is %d bytes, want %d", a.Window(), unlimited)
 	}
-	a.fittingWrites = fittingWrites(need, limitBytes, 2)
-	a.sizeWindow(0)
-	if addedBytes := 3 * float64(a.windowBytes.Load()) / a.speed.WriteBytes() * bytesPerPage; addedBytes > limitBytes/16 {
+	a.FittingWrites = fittingWrites(need, limitBytes, 2)
+	a.SizeWindow(0)
+	if addedBytes := 3 * float64(a.Window()) / a.Speed.WriteBytes() * bytesPerPage; addedBytes > limitBytes/16 {
 		t.Errorf("with a page for each insert, three windows add %.0f bytes", addedBytes)
 	}
 }
 
 func TestFinishedWritesMakeNoRoomWhileTheSealIsLate(t *testing.T) {
-	a := allowance{limitBytes: unsealedLimit(1, 1<<30), short: new(atomic.Bool), speed: pace.NewSpeed(2*time.Second, 1), finishedBytes: 1 << 20}
-	a.sizeWindow(0)
-	before := a.windowBytes.Load()
-	a.sealLate, a.finishedBytes = true, 2<<20
-	if a.sizeWindow(0); a.windowBytes.Load() != before {
-		t.Errorf("the window went from %d to %d bytes", before, a.windowBytes.Load())
+	a := newAllowance(2*time.Second, 1, 1<<30, new(atomic.Bool))
+	a.FinishedBytes = 1 << 20
+	a.SizeWindow(0)
+	before := a.Window()
+	a.SealLate, a.FinishedBytes = true, 2<<20
+	if a.SizeWindow(0); a.Window() != before {
+		t.Errorf("the window went from %d to %d bytes", before, a.Window())
 	}
 }

@@ -41,8 +41,6 @@ type committer struct {
 	halfBytes int64
 	running   bool
 	retryAt   time.Duration
-	// caughtUpAt is when the queue was last seen to be short.
-	caughtUpAt time.Duration
 	// A queue of under lullBytes waits for lullAt. Just after a seal a core has its
 	// openings to check, its answers to send, and readers who find nothing cached.
 	lullAt time.Duration
@@ -190,7 +188,7 @@ func (c *committer) trim() {
 
 // checkpointDue reports whether the log has grown enough, has grown old, or has lost records.
 func (n *Node) checkpointDue() bool {
-	limitBytes := min(max(checkpointShare*n.writes.heldBytes, minCheckpointBytes), n.memory(batchMemoryPercent), n.writes.limitBytes)
+	limitBytes := min(max(checkpointShare*n.writes.HeldBytes, minCheckpointBytes), n.memory(batchMemoryPercent), n.writes.Limit())
 	return n.log.lost || n.log.bytes >= limitBytes || n.env.Now()-n.commits.checkpointAt >= checkpointInterval
 }
 

@@ -163,7 +163,7 @@ func (n *Node) reviewFit() {
 	}
 	n.headroom.need = *need
 	n.headroom.leftBytes.Store(n.mostShardBytes() - need.ShardBytes)
-	n.writes.fittingWrites = fittingWrites(need, limitBytes, n.config.Settings.PageRecords)
+	n.writes.FittingWrites = fittingWrites(need, limitBytes, n.config.Settings.PageRecords)
 	if need.ShardBytes <= limitBytes {
 		need = nil
 	} else if n.outgrown == nil {

@@ -64,7 +64,7 @@ func (n *Node) admitPart(p *replica.Part, busy wire.Reason) {
 	s.writes, n.heat.writes = s.writes+uint64(len(own)), n.heat.writes+uint64(len(own))
 	work := replica.WorkOf(p.Txn)
 	for range work {
-		n.writes.speed.Took(size / work)
+		n.writes.Speed.Took(size / work)
 	}
 }
 
@@ -83,7 +83,7 @@ func (n *Node) countParts(s *shard) {
 	n.rounds.Defer(all.Allows(all.backlog.Work))
 	// However slow the node, one transaction must have room for all its parts at once.
 	free := min(all.unanswered.Work, max(all.Allows(n.rounds.Capacity()), replica.MaxTxnWork))
-	n.writes.partsBytes = int64(all.unanswered.Bytes) * int64(free) / int64(max(1, all.unanswered.Work))
+	n.writes.PartsBytes = int64(all.unanswered.Bytes) * int64(free) / int64(max(1, all.unanswered.Work))
 }
 
 // mayOffer reports whether s is to close its waiting parts in this epoch. They give way to a split that

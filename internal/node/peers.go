@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/aids"
+	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
@@ -73,7 +74,7 @@ type peer struct {
 	aids         outgoingAids
 	extractRest  aids.Rest // its link has had no room for extracts
 	refunds      owedRefunds
-	debt         debt
+	debt         pace.Debt
 	wantsFeed    []uint32      // the shards whose batches it last asked for, as a mirror
 	wantsUntil   time.Duration // when that request lapses
 }
@@ -272,7 +273,7 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 			break
 		}
 		b := &m.Batches[i]
-		n.writes.heldBytes += int64(len(b.Raw))
+		n.writes.HeldBytes += int64(len(b.Raw))
 		p.unchecked++
 		n.signatures.add(arrival{ProvenBatch: *b, from: p, epoch: m.Epoch})
 	}

@@ -35,11 +35,8 @@ type pipeline struct {
 // connectPipeline gives each stage what it works with. The store must be open.
 func (n *Node) connectPipeline(checker *signing.Checker) {
 	interval, cores := n.config.Settings.EpochInterval, n.env.Cores()
-	n.writes.allowance = allowance{
-		limitBytes: unsealedLimit(cores, n.memory(batchMemoryPercent)), short: &n.short, speed: pace.NewSpeed(interval, cores),
-	}
-	n.writes.sizeWindow(0)
-	n.rounds = pace.NewRounds[*shard](n.writes.speed)
+	n.writes.Allowance = newAllowance(interval, cores, n.memory(batchMemoryPercent), &n.short)
+	n.rounds = pace.NewRounds[*shard](n.writes.Speed)
 	n.offers.Budget = pace.NewBudget(interval, cores)
 	n.signatures = signatures{agenda: &n.agenda, checker: checker, checked: n.onChecked}
 	n.log = writeAhead{agenda: &n.agenda, noticed: &n.upkeep.noticed}
@@ -58,8 +55,8 @@ func (n *Node) startJobs() {
 		n.log.start()
 		n.computer.start()
 	}
-	n.writes.speed.Running(n.computer.running, n.env.Now())
-	n.writes.sizeWindow(n.commits.bytes)
+	n.writes.Speed.Running(n.computer.running, n.env.Now())
+	n.writes.SizeWindow(n.commits.bytes)
 	if n.rounds.Ends(n.env.Now()) {
 		n.checkTermsEarly()
 	}
@@ -83,7 +80,7 @@ func (n *Node) finishTask(t *task) {
 	default:
 		for i, batch := range t.batches {
 			batch.Computed = t.results[i]
-			n.writes.speed.Computed(batch.Work(), t.attests)
+			n.writes.Speed.Computed(batch.Work(), t.attests)
 		}
 		n.finishAids(t)
 		n.giveRefunds(s, t.batches)

@@ -20,7 +20,7 @@ func (n *Node) review() {
 	n.reviewPeers()
 	n.reviewDebts()
 	n.reviewAids()
-	n.writes.sealLate = n.env.Now()-n.session.noticeAt > n.config.Settings.EpochInterval*3/2
+	n.writes.SealLate = n.env.Now()-n.session.noticeAt > n.config.Settings.EpochInterval*3/2
 	n.reviewFit()
 	n.rankShards()
 	n.reviewRoom()
@@ -53,11 +53,11 @@ func (n *Node) review() {
 			})
 		}
 	}
-	status.UnsealedBytes, status.ComputeDelay = n.writes.heldBytes, n.computer.delay()
+	status.UnsealedBytes, status.ComputeDelay = n.writes.HeldBytes, n.computer.delay()
 	status.ReadsFailingFor, status.FoldersAside = n.upkeep.failures.lastedFor(n.env.Now()), n.upkeep.unread.folders
 	status.ShortOfMemory = n.short.Load() || n.outgrown != nil
-	if n.writes.full() {
-		status.WriteLimit = n.writes.speed.PerSecond()
+	if n.writes.Full() {
+		status.WriteLimit = n.writes.Speed.PerSecond()
 	}
 	n.status.Store(&status)
 }

@@ -223,7 +223,7 @@ func (n *Node) onChecked(a *arrival) {
 		return
 	}
 	if s := n.shards[a.batch.Body.Shard]; s != nil && s.Listed() && !s.Outrun() && !n.declines(s) {
-		n.writes.heldBytes += a.batch.MemoryBytes() - int64(len(a.Raw))
+		n.writes.HeldBytes += a.batch.MemoryBytes() - int64(len(a.Raw))
 		n.heat.followed += uint64(a.batch.Requests())
 		if a.batch.Promise = a.Promise; s.Receive(a.batch) && !s.Leads() {
 			n.feed(s, a.batch)

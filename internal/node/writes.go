@@ -58,7 +58,7 @@ type answer struct {
 
 // admission holds writes from Submit until they are in a shard, and their answers.
 type admission struct {
-	allowance
+	*pace.Allowance
 	lobby      lobby
 	restsUntil atomic.Int64
 
@@ -70,12 +70,10 @@ type admission struct {
 	earlyBytes int64
 }
 
-func (n *Node) countHeld() { n.writes.count(n.ordered, n.writes.earlyBytes, n.signatures.bytes) }
-
 // Window returns how many bytes of undecided writes, by Write.Size, the node wants
 // to hold now. Senders should wait for room in it, and may be refused when they hold
 // twice as much. Any goroutine may call it.
-func (n *Node) Window() int64 { return n.writes.windowBytes.Load() }
+func (n *Node) Window() int64 { return n.writes.Window() }
 
 // Rest returns the time until the main round, if that can take all the epoch's writes,
 // and otherwise zero. Any goroutine may call it.
@@ -99,7 +97,7 @@ func (n *Node) Submit(writes []wire.Write, decided func(i int, r wire.Result)) {
 }
 
 func (n *Node) submit(r *request) {
-	if !n.writes.post(r.bytes) {
+	if !n.writes.Post(r.bytes) {
 		for i := range r.count() {
 			r.refuse(i, wire.Overloaded)
 		}
@@ -123,9 +121,9 @@ func (n *Node) tickLobby() {
 func (n *Node) take(requests []*request) {
 	busy, now := n.busyReason(), n.env.Now()
 	for _, r := range requests {
-		n.writes.postedBytes.Add(-r.bytes)
+		n.writes.Arrived(r.bytes)
 		if len(r.valid) > 0 {
-			n.writes.tookFrom(r.signer(), now)
+			n.writes.Speed.TookFrom(r.signer(), now)
 		}
 		if r.parts != nil {
 			n.takeParts(r, busy)
@@ -134,7 +132,7 @@ func (n *Node) take(requests []*request) {
 		}
 		r.writes, r.parts, r.valid = nil, nil, nil
 	}
-	n.writes.sizeWindow(n.commits.bytes)
+	n.writes.SizeWindow(n.commits.bytes)
 }
 
 func (n *Node) takeWrites(r *request, busy wire.Reason) {
@@ -194,7 +192,7 @@ func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) (taken b
 	s.Admit(w, t)
 	s.writes++
 	n.heat.writes++
-	n.writes.speed.Took(w.Size())
+	n.writes.Speed.Took(w.Size())
 	n.awaitTurn(s, w.Size())
 	return true
 }
@@ -212,7 +210,7 @@ func (n *Node) refuses(s *shard, id wire.RequestID, puts bool, t replica.Ticket,
 // holdsBack counts a write or a part in, and reports whether it has to wait for its id's epoch. A retry is
 // looked for only in the cuts after that (R7), and a batch is sealed after the epoch in which it was closed.
 func (n *Node) holdsBack(r readmission, id wire.RequestID, sizeBytes int) bool {
-	if n.writes.ownBytes += int64(sizeBytes); id.Epoch <= n.epoch {
+	if n.writes.OwnBytes += int64(sizeBytes); id.Epoch <= n.epoch {
 		return false
 	}
 	n.writes.early = append(n.writes.early, r)
@@ -243,7 +241,7 @@ func (n *Node) refusal(s *shard, id wire.RequestID, puts bool, busy wire.Reason)
 		return wire.BadInput
 	case id.Epoch > n.epoch+n.epochsIn(sealSilence)+n.config.Settings.JudgedLag():
 		return wire.Recovering // The epoch may be sealed: after a pause, a notice that has just come is old.
-	case n.writes.ownBytes >= n.writes.ownLimit(), s.Lags() && n.lifeSpent(s) > 0.5:
+	case n.writes.OwnBytes >= n.writes.OwnLimit(), s.Lags() && n.lifeSpent(s) > 0.5:
 		return wire.Overloaded
 	}
 	return wire.NoReason
@@ -257,7 +255,7 @@ func (n *Node) busyReason() wire.Reason {
 		return wire.NoQuorum
 	case n.full():
 		return n.lack()
-	case n.stuck(), n.commits.bytes > n.writes.heldLimit():
+	case n.stuck(), n.commits.bytes > n.writes.HeldLimit():
 		return wire.Overloaded
 	}
 	return wire.NoReason
@@ -299,6 +297,6 @@ func (n *Node) published() {
 		}
 	}
 	n.countHeld()
-	n.writes.sizeWindow(n.commits.bytes) // The answers make senders fill it again.
+	n.writes.SizeWindow(n.commits.bytes) // The answers make senders fill it again.
 	n.releaseAnswers()
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -249,12 +250,17 @@ func TestAPublisherThatIsAloneKeepsItsWholeWindow(t *testing.T) {
 	m := newModel(100 * time.Millisecond)
 	m.run(15, 15000)
 	shared := m.speed.Window()
-	m.speed.Alone(true)
+	m.speed.TookFrom(new(wire.Signer), m.now)
 	if got := m.speed.Window(); got < 2*shared {
 		t.Errorf("at the seal its window has %d bytes, and %d beside others", got, shared)
 	}
 	if got := m.run(10, 15000); got.fewest < int(cores*interval/cost)*95/100 || got.longest > 4*time.Second {
 		t.Errorf("got %+v, want full epochs, and no write that misses two seals", got)
+	}
+	m.speed.TookFrom(new(wire.Signer), m.now)
+	m.run(2, 15000)
+	if got := m.run(10, 15000); got.longest > 3*time.Second {
+		t.Errorf("once another has written: got %+v, want each write in 3 s", got)
 	}
 }
 

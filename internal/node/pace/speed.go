@@ -1,6 +1,10 @@
 package pace
 
-import "time"
+import (
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
 
 const (
 	// assumedWriteCost is a core's time for a write and for following two others, and
@@ -21,6 +25,8 @@ const (
 	growthPercent = 75
 	// A node whose cores have jobs for busyPercent of the time needs the longest main round.
 	busyPercent = 60
+	// A publisher is alone once no other has written for companyMemory.
+	companyMemory = time.Hour
 )
 
 // A Speed is how fast a node has got through writes in about the last epoch. Jobs are timed
@@ -31,7 +37,10 @@ type Speed struct {
 
 	// Work is in time for the next seal if it is closed by closeAt and computed by dueAt. [Rounds] sets these.
 	sealedAt, closeAt, dueAt time.Duration
-	alone                    bool
+
+	signer    *wire.Signer // of the last request
+	aloneFrom time.Duration
+	alone     bool
 
 	jobs                       int
 	changedAt, busyAt, fadedAt time.Duration
@@ -127,8 +136,13 @@ func (s *Speed) Window() int64 {
 	return min(s.bytesIn(s.ahead()), int64(s.firstWindow()+s.finishedBytes))
 }
 
-// Alone says whether all recent writes have come from one publisher.
-func (s *Speed) Alone(alone bool) { s.alone = alone }
+// TookFrom notes who has signed a request that the node has taken.
+func (s *Speed) TookFrom(signer *wire.Signer, now time.Duration) {
+	if s.signer != nil && s.signer != signer {
+		s.aloneFrom = now + companyMemory
+	}
+	s.signer, s.alone = signer, now >= s.aloneFrom
+}
 
 // ahead returns how much work the node wants to hold. A busy node holds no more than it can finish by
 // the seal, so heavy publishers wait before their writes are taken, and not in front of light ones' writes.

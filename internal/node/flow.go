@@ -1,0 +1,127 @@
+package node
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/node/replica"
+)
+
+// This file tells flow control, which package pace decides, what the shards and peers hold. A backup gives a
+// refund for each batch that it has computed, and a write keeps its place in the primary's
+// window until the first comes. Refunds only pace senders: no promise rests on one, and
+// the seal frees the place of a write whose refund was lost.
+
+// A shardFlow is where a primary's writes to one shard are on their way.
+type shardFlow struct {
+	refundSeq     uint64 // the newest batch with a refund
+	finishedBytes int64  // of the unsealed batches up to there that this node has computed too
+}
+
+// newAllowance returns that of a node with so many cores and so much memory for batches.
+func newAllowance(interval time.Duration, cores int, memoryBytes int64, short *atomic.Bool) *pace.Allowance {
+	return pace.NewAllowance(pace.Means{
+		Interval: interval, Cores: cores, MemoryBytes: memoryBytes, Short: short,
+		BatchBytes: replica.MaxBatchBytes, DecodedBytes: replica.DecodedWriteBytes,
+	})
+}
+
+// countHeld counts afresh what the shards hold, and what is in none of them yet.
+func (n *Node) countHeld() {
+	a := n.writes.Allowance
+	a.OwnBytes, a.HeldBytes = n.writes.earlyBytes, n.writes.earlyBytes+n.signatures.bytes
+	for _, s := range n.ordered {
+		size := int64(s.IntakeBytes() + s.Backlog().Bytes)
+		a.HeldBytes += size
+		s.Batches(func(batch *replica.Batch) {
+			size, a.HeldBytes = size+int64(len(batch.Raw)), a.HeldBytes+batch.MemoryBytes()
+		})
+		if s.Leads() {
+			a.OwnBytes += size
+		}
+	}
+}
+
+// expectRefunds notes a batch that this node has just closed.
+func (n *Node) expectRefunds(s *shard, batch *replica.Batch) {
+	for _, id := range s.State().Members {
+		if p := n.peers.byID[id]; p != nil {
+			p.debt.Add(wire.Refund{Shard: s.Shard(), Seq: batch.Seq}, batch.PlainBytes(), n.env.Now())
+		}
+	}
+}
+
+// owedRefunds wait for the next message to their primary.
+type owedRefunds struct {
+	list  []wire.Refund
+	bytes int // of their batches
+}
+
+// giveRefunds follows the computing of another node's batches.
+func (n *Node) giveRefunds(s *shard, batches []*replica.Batch) {
+	if p := n.peers.byID[s.State().Primary]; p != nil && s.Member() && s.Serves() && !n.silent(p) {
+		for _, batch := range batches {
+			p.refunds.list = append(p.refunds.list, wire.Refund{Shard: s.Shard(), Seq: batch.Seq})
+			p.refunds.bytes += len(batch.Raw)
+		}
+	}
+}
+
+// attachRefunds adds p's refunds to a message that is leaving anyway, or makes one if they
+// are for many writes. They are held back while the store is too far behind to take more.
+func (n *Node) attachRefunds(p *peer, leaving bool) {
+	if (leaving || p.refunds.bytes >= maxReplicateBytes/4) && !n.writes.StoreBehind(n.commits.bytes, n.env.Now()) {
+		p.out.Refunds, p.refunds = p.refunds.list, owedRefunds{}
+	}
+}
+
+func (n *Node) onRefunds(p *peer, refunds []wire.Refund) {
+	for _, r := range refunds {
+		bytes, timely, owed := p.debt.Pay(r, n.env.Now())
+		if s := n.shards[r.Shard]; owed && s != nil && r.Seq > s.flow.refundSeq {
+			s.flow.refundSeq = r.Seq
+			n.writes.Speed.Finished(bytes, timely)
+			n.touch(s)
+		}
+	}
+}
+
+// inLine reports whether a backup is still working its way to a batch, or its attestation
+// to the sealers. Sending the batch again would only add to what holds them up.
+func (n *Node) inLine(s *shard, batch *replica.Batch) bool {
+	if _, waited := s.Waited(); batch.Seq <= s.flow.refundSeq && waited < pace.MaxLag {
+		return true
+	}
+	refund := wire.Refund{Shard: s.Shard(), Seq: batch.Seq}
+	return slices.ContainsFunc(s.State().Members, func(id wire.Peer) bool {
+		return n.able(id, s.Shard()) && n.peers.byID[id].debt.Nears(refund, n.env.Now())
+	})
+}
+
+// countFinished brings the allowance up to date with a shard that has advanced.
+func (n *Node) countFinished(s *shard) {
+	var bytes int64
+	if n.countParts(s); s.Leads() {
+		for _, batch := range s.After(0) {
+			if batch.Version != nil && batch.Seq <= s.flow.refundSeq {
+				bytes += int64(batch.PlainBytes())
+			}
+		}
+	}
+	n.writes.FinishedBytes, s.flow.finishedBytes = n.writes.FinishedBytes+bytes-s.flow.finishedBytes, bytes
+}
+
+// reviewDebts finds out how much the slowest backup that is worth waiting for is behind.
+// One that has failed is not, nor is one whose disk alone is slow.
+func (n *Node) reviewDebts() {
+	now, debts := n.env.Now(), make([]*pace.Debt, len(n.peers.ordered))
+	for i, p := range n.peers.ordered {
+		excused := p.suspected || p.pulse.SlowDisk && !n.slowDisk()
+		p.debt.Review(now, func(shard uint32) bool { return excused || p.lacks(shard) })
+		debts[i] = &p.debt
+	}
+	n.writes.OverdueBytes, n.peers.debtsAt = pace.Overdue(debts, min(now-n.peers.debtsAt, pauseThreshold)), now
+}

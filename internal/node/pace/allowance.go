@@ -1,0 +1,126 @@
+package pace
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A node leads no more unsealed writes than its memory has room for, nor more than
+	// unsealedBytesPerCore, which is what a core can apply to one shard in a few epochs.
+	// The window gets about a quarter of it, which must hold an epoch of sorted inserts.
+	unsealedBytesPerCore = 128 << 20
+	// minWindowBytes are always taken, so that a node can find out that it has room again.
+	minWindowBytes = 32 << 10
+	// A node that is short of memory takes one part in shortShare of that. If it took
+	// nothing, it might stay short for as long as it remembers request ids.
+	shortShare = 16
+)
+
+// Means are what a node has for its writes.
+type Means struct {
+	Interval    time.Duration // of the seals
+	Cores       int
+	MemoryBytes int64        // for batches
+	Short       *atomic.Bool // the node is short of memory
+	// BatchBytes is the size of the largest batch, and DecodedBytes what a write takes beside its own size.
+	BatchBytes, DecodedBytes int64
+}
+
+// An Allowance counts the writes that a node holds, and says how many it may. Senders
+// pace themselves by its window, which follows what the node can compute and store, so
+// overload makes them wait. Its limits are only the last guard of the node's memory.
+//
+// The node keeps the exported counts up to date, and then calls SizeWindow.
+type Allowance struct {
+	Speed *Speed
+
+	// OwnBytes is the size of the unsealed writes that this node leads, and HeldBytes the
+	// memory of all the batches that it holds.
+	OwnBytes, HeldBytes int64
+	// FinishedBytes is the part of OwnBytes that only waits for its seal, and
+	// OverdueBytes what a lagging backup owes. See [Debt].
+	FinishedBytes, OverdueBytes int64
+	// PartsBytes is the size of the unanswered parts that have made room for more.
+	PartsBytes int64
+	// FittingWrites, unless zero, is how many can be under way without taking the shards far past their memory.
+	FittingWrites int64
+	SealLate      bool
+
+	means      Means
+	limitBytes int64
+	// freedBytes is the part of FinishedBytes that has made room for more. It does not grow
+	// while the seal is late, since more work could starve sealers that share the nodes' cores.
+	freedBytes int64
+	storedAt   time.Duration // when little was last seen to wait for the store
+
+	windowBytes atomic.Int64
+	postedBytes atomic.Int64 // submitted, and waiting for the loop
+}
+
+// NewAllowance returns the Allowance of a node that holds nothing.
+func NewAllowance(m Means) *Allowance {
+	a := &Allowance{Speed: NewSpeed(m.Interval, m.Cores), means: m}
+	a.limitBytes = max(m.BatchBytes, min(int64(m.Cores)*unsealedBytesPerCore, m.MemoryBytes))
+	a.SizeWindow(0)
+	return a
+}
+
+// Limit returns the most unsealed bytes that the node ever leads.
+func (a *Allowance) Limit() int64 { return a.limitBytes }
+
+// OwnLimit returns the most that it leads now.
+func (a *Allowance) OwnLimit() int64 {
+	if a.means.Short.Load() {
+		return a.limitBytes / shortShare
+	}
+	return a.limitBytes
+}
+
+// HeldLimit returns the most bytes of batches that the node holds in all roles,
+// from their arrival until the store has them.
+func (a *Allowance) HeldLimit() int64 { return 2 * max(2*a.means.BatchBytes, a.limitBytes) }
+
+// Post counts writes on their way to the loop, unless too many are. The loop applies
+// every other limit, so this one must hold while it is late. Any goroutine may call it.
+func (a *Allowance) Post(bytes int64) bool {
+	if a.postedBytes.Add(bytes)-bytes < 2*a.limitBytes {
+		return true
+	}
+	a.Arrived(bytes)
+	return false
+}
+
+// Arrived counts posted writes out.
+func (a *Allowance) Arrived(bytes int64) { a.postedBytes.Add(-bytes) }
+
+// SizeWindow sets the Window. For each write that a node leads it follows about two,
+// so a quarter of the room for batches is a safe share for its own. Sealed batches that
+// wait for the store take from that room, so a slow store slows the senders.
+func (a *Allowance) SizeWindow(unstoredBytes int64) {
+	size, share := a.Speed.WriteBytes(), (a.HeldLimit()-unstoredBytes)/4
+	room := min(int64(float64(share)*size/(size+float64(a.means.DecodedBytes))), a.OwnLimit()/2)
+	if a.FittingWrites > 0 {
+		room = min(room, int64(float64(a.FittingWrites)*size))
+	}
+	if a.freedBytes = min(a.freedBytes, a.FinishedBytes); !a.SealLate {
+		a.freedBytes = a.FinishedBytes
+	}
+	a.windowBytes.Store(max(minWindowBytes, min(a.freedBytes+a.PartsBytes+a.Speed.Window(), room)-a.OverdueBytes))
+}
+
+// Window returns how many bytes of undecided writes the node wants to hold. Any goroutine may call it.
+func (a *Allowance) Window() int64 { return a.windowBytes.Load() }
+
+// Full reports whether senders are filling the window.
+func (a *Allowance) Full() bool {
+	return a.OwnBytes-a.FinishedBytes >= (a.Window()-a.FinishedBytes)*3/4
+}
+
+// StoreBehind reports whether much has waited for the store for long. A seal brings it a whole epoch's writes at once.
+func (a *Allowance) StoreBehind(unstoredBytes int64, now time.Duration) bool {
+	if unstoredBytes < a.HeldLimit()/4 {
+		a.storedAt = now
+	}
+	return now-a.storedAt > a.means.Interval/2
+}
