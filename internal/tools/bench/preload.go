@@ -17,9 +17,9 @@ import (
 const (
 	// preloadGroup is how many writes of the preload are submitted together.
 	preloadGroup = 512
-	// preloadBytesPerCore of writes are under way at once. That is about what a core can send
-	// before the first is sealed, and it keeps a small load machine within its memory.
-	preloadBytesPerCore = 128 << 20
+	// preloadBytesPerCore of writes are under way at once, so a core sends that much in an epoch at most.
+	// It could send twice as much, but takes over three times this in memory.
+	preloadBytesPerCore, maxPreloadBytes = 256 << 20, 1 << 30
 	// preloadPatience is for how long a preloaded write is sent again.
 	preloadPatience = 2 * time.Minute
 )
@@ -29,7 +29,7 @@ const (
 func (r *runner) preload(ctx context.Context, config client.Config, load Load) error {
 	c, err := client.New(config, client.Options{
 		WritePatience:   preloadPatience,
-		MaxPendingBytes: min(int64(runtime.GOMAXPROCS(0))*preloadBytesPerCore, client.DefaultMaxPendingBytes),
+		MaxPendingBytes: min(int64(runtime.GOMAXPROCS(0))*preloadBytesPerCore, maxPreloadBytes),
 	})
 	if err != nil {
 		return err
