@@ -45,6 +45,8 @@ const (
 	quickReply  = 5 * time.Millisecond
 	// Each reply makes up one part in usualReplies of the usual latency.
 	usualReplies = 16
+	// That says nothing of a node that has had no request for loadMemory.
+	loadMemory = 100 * time.Millisecond
 	// Reads of named epochs are rarer. They wait up to namedGatherDelay, and leave
 	// with the first gathering of other reads.
 	namedGatherDelay = 3 * GatherDelay
@@ -99,6 +101,19 @@ func (n *Node) Wait(at time.Duration) time.Duration {
 		return max(n.SilentFor(at), at-time.Duration(oldest))
 	}
 	return n.SilentFor(at)
+}
+
+// Load returns how much longer than a round trip n's replies are taking. One that is not being asked has none.
+func (n *Node) Load(at time.Duration) time.Duration {
+	load := n.SilentFor(at)
+	for _, q := range [...]*readQueue{&n.latestReads, &n.namedReads} {
+		q.mu.Lock()
+		if at-q.sentAt < loadMemory {
+			load = max(load, q.usual-n.RoundTrip())
+		}
+		q.mu.Unlock()
+	}
+	return load
 }
 
 // Delay is Wait and the node's distance together.

@@ -18,19 +18,13 @@ const (
 	hotWindow = 100 * time.Millisecond
 
 	// rosterLife is how long a roster is used before it is drawn up again.
-	rosterLife = 50 * time.Millisecond
+	rosterLife = 20 * time.Millisecond
 	// Members are left to the shard's writes once each has sparingMirrors that are ready.
 	sparingMirrors = 4
 
 	// reach is how many holders, from a key's own on, may be given its reads. A holder
 	// is quick only while it is asked about few pages.
 	reach = 4
-
-	// A member's keys are cut in so many strips. It sheds one more with each roster that finds its queue
-	// shedFactor times the next one's, and takes one back after shedRosters that do not.
-	strips      = 32
-	shedFactor  = 8
-	shedRosters = 8
 )
 
 // A roster says which holders of a route share its reads. It never changes.
@@ -41,33 +35,30 @@ type roster struct {
 	copying []*remote.Node
 	members []*remote.Node // all of them, by distance
 	far     []*remote.Node // the holders that are not among the nearest, by distance
-	// lag has shedRosters for each strip that a serving member sheds. It is nil once mirrors serve.
-	lag []int
+	// shares divides the keys while only members serve. It is nil once mirrors do, and then each gets as many.
+	shares *shares
 }
 
-// followLag sets which strips the members shed, given the last roster or nil.
-//
-// A few stray reads have a holder ready all the pages that they touch. If each short stall shed
-// all keys, each member would do that for the whole shard, and so stall more (journal/hot-shard.md).
-func (r *roster) followLag(old *roster) {
-	r.lag = make([]int, len(r.serving))
-	if old != nil && slices.Equal(old.serving, r.serving) {
-		copy(r.lag, old.lag)
+// strips returns in how many parts of equal load the keys are cut.
+func (r *roster) strips() int {
+	if r.shares != nil {
+		return memberStrips
 	}
-	for i, n := range r.serving {
-		if n.Lags(r.serving[(i+1)%len(r.serving)], shedFactor) {
-			r.lag[i] = min(r.lag[i]+shedRosters, strips*shedRosters)
-		} else {
-			r.lag[i] = max(r.lag[i]-1, 0)
-		}
-	}
+	return len(r.serving)
 }
 
-// sheds reports whether the keys of a strip may go to other holders than their own. The
-// strips of all serving holders are numbered together, and each sheds its last ones first.
-func (r *roster) sheds(strip int, at int64) bool {
-	home := strip / strips
-	return r.lag == nil || strip%strips >= strips-r.lag[home]/shedRosters || time.Duration(at)-r.serving[home].LastHeard() > asking.MaxHedgeDelay
+// home returns which of the serving holders gets a strip.
+func (r *roster) home(strip int) int {
+	if r.shares != nil {
+		return r.shares.home(strip)
+	}
+	return strip
+}
+
+// strays reports whether single reads may leave a serving holder that lags. A few stray reads have a holder
+// ready all the pages that they touch, so each member would do that for the whole shard (journal/hot-shard.md).
+func (r *roster) strays(home int, at int64) bool {
+	return r.shares == nil || r.serving[home].SilentFor(time.Duration(at)) > asking.MaxHedgeDelay
 }
 
 // rosterAt returns the roster of a route that has holders.
@@ -105,7 +96,10 @@ func (r *Route) rosterAt(at int64) *roster {
 		fresh.serving = r.Holders[:max(1, r.members)]
 	}
 	if len(mirrors) == 0 {
-		fresh.followLag(old)
+		if fresh.shares = new(shares); old != nil && old.shares != nil && at-old.until < int64(time.Second) {
+			*fresh.shares = *old.shares
+		}
+		fresh.shares.follow(fresh.serving, time.Duration(at))
 	}
 	r.roster.Store(fresh)
 	return fresh
@@ -130,11 +124,11 @@ func (h *History) countRead(at int64) bool {
 // sharedOrder is readOrder for a shard that is hot or has mirrors.
 func (r *Route) sharedOrder(key []byte, hot bool, at int64) []*remote.Node {
 	roster := r.rosterAt(at)
-	serving, strip := roster.serving, rand.N(len(roster.serving)*strips)
+	serving, strip := roster.serving, rand.N(roster.strips())
 	if hot {
-		strip = r.spreadOf().place(key, len(serving)*strips)
+		strip = r.spreadOf().place(key, roster.strips())
 	}
-	home := strip / strips
+	home := roster.home(strip)
 	order := make([]*remote.Node, 0, 1+reach+r.members)
 	if len(roster.copying) > 0 {
 		if n := roster.copying[rand.N(len(roster.copying))]; n.Copying() && n.MayAsk(at) {
@@ -143,7 +137,7 @@ func (r *Route) sharedOrder(key []byte, hot bool, at int64) []*remote.Node {
 	}
 	first, second := serving[home], serving[(home+1)%len(serving)]
 	// Fixed shares would hold every holder to the pace of the slowest.
-	if first.Lags(second, 2) && roster.sheds(strip, at) {
+	if first.Lags(second, 2) && roster.strays(home, at) {
 		first, second = second, first
 	}
 	// Members come early, since mirrors lack the epochs from before they came. An
@@ -168,12 +162,12 @@ func (r *Route) Relief(key []byte, from *remote.Node) *remote.Node {
 	}
 	roster := r.rosterAt(at)
 	serving := roster.serving
-	strip := r.spreadOf().home(key, len(serving)*strips)
-	if !roster.sheds(strip, at) {
-		serving, strip = serving[strip/strips:][:1], 0
+	home := roster.home(r.spreadOf().home(key, roster.strips()))
+	if !roster.strays(home, at) {
+		serving, home = serving[home:][:1], 0
 	}
 	for i := range min(reach, len(serving)) {
-		if n := serving[(strip/strips+i)%len(serving)]; n.LatestBacklog() < remote.ShortQueue {
+		if n := serving[(home+i)%len(serving)]; n.LatestBacklog() < remote.ShortQueue {
 			if n == from {
 				return nil
 			}

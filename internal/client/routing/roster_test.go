@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/client/asking"
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 )
@@ -41,7 +40,7 @@ func firstAsked(r *Route, key int) int {
 
 func TestKeysAreDividedAmongTheHoldersThatAreReady(t *testing.T) {
 	for _, c := range []struct{ ready, firstHolder, holders int }{
-		{0, 1, 2},
+		{0, 1, 1},
 		{1, 0, 4},
 		{5, 0, 8},
 		{16, testMembers, 16},
@@ -116,54 +115,36 @@ func TestReadsLeaveLongQueuesOnlyForNearbyHolders(t *testing.T) {
 	}
 }
 
-func TestALaggingMemberShedsItsKeysAStripAtATime(t *testing.T) {
+func TestALaggingPrimaryShedsItsKeysFromBothEndsAStripAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Hour - remote.Now())
 		r := hotRoute(0, 0)
-		lagging, ownKeys := r.Holders[0], testKeys/testMembers+1
-		// pass lets rosters go by with so many reads waiting, and then counts the keys that a long queue sheds.
-		pass := func(rosters int, waiting int32) (shed, moved int) {
-			lagging.PretendBacklog(waiting, 0)
-			for range rosters {
+		for _, c := range []struct {
+			what    string
+			rosters int
+			waiting [testMembers]int32
+			want    shares
+		}{
+			{"no lag", 5, [...]int32{0, 0, 0}, shares{}},
+			{"a short stall", 3, [...]int32{longQueue, 0, 0}, shares{3, 3}},
+			{"a respite", 5, [...]int32{0, 0, 0}, shares{3, 3}},
+			{"a lag that one backup shares", 3, [...]int32{longQueue, longQueue, 0}, shares{3, 6}},
+			{"a lasting lag", memberStrips, [...]int32{longQueue, 0, 0}, shares{20, 22}},
+			{"a backup's lag", 4, [...]int32{0, 0, longQueue}, shares{20, 18}},
+		} {
+			for i, n := range r.Holders {
+				n.PretendBacklog(c.waiting[i], 0)
+			}
+			for range c.rosters {
 				time.Sleep(rosterLife)
-				lagging.Heard()
 				r.rosterAt(int64(remote.Now()))
 			}
-			lagging.PretendBacklog(longQueue, 0)
-			r.hotUntil.Store(math.MaxInt64)
-			for key := range ownKeys {
-				if firstAsked(r, key) != 0 {
-					shed++
-				}
-				if r.Relief([]byte{byte(key)}, lagging) != lagging {
-					moved++
+			for strip := range memberStrips {
+				r.hotUntil.Store(math.MaxInt64)
+				if got, want := firstAsked(r, strip*testKeys/memberStrips+2), c.want.home(strip); got != want {
+					t.Fatalf("after %s, strip %d went to member %d, want %d", c.what, strip, got, want)
 				}
 			}
-			return shed, moved
-		}
-		for _, c := range []struct {
-			what        string
-			rosters     int
-			waiting     int32
-			least, most int
-		}{
-			{"no lag", 1, 0, 0, 1},
-			{"a short stall", 2, longQueue, 1, ownKeys / 10},
-			{"a lasting lag", strips, longQueue, ownKeys, ownKeys},
-			{"a short respite", 2, 0, ownKeys * 9 / 10, ownKeys},
-			{"a long respite", strips * shedRosters, 0, 0, 1},
-		} {
-			if shed, moved := pass(c.rosters, c.waiting); min(shed, moved) < c.least || max(shed, moved) > c.most {
-				t.Errorf("after %s, %d keys were shed and %d moved, want %d to %d", c.what, shed, moved, c.least, c.most)
-			}
-		}
-		r.Holders[1].PretendBacklog(0, remote.ShortQueue)
-		if shed, _ := pass(strips, longQueue); shed > 1 {
-			t.Errorf("%d keys were shed to a member with a queue of its own", shed)
-		}
-		time.Sleep(2 * asking.MaxHedgeDelay)
-		if shed, _ := pass(0, 0); shed != ownKeys {
-			t.Errorf("a silent member shed %d of its %d keys", shed, ownKeys)
 		}
 	})
 }

@@ -1,0 +1,54 @@
+package routing
+
+import (
+	"time"
+
+	"github.com/shardroot/shardroot/internal/client/remote"
+)
+
+const (
+	// A hot shard's keys are cut in memberStrips of equal load. The primary keeps at least keptStrips.
+	memberStrips = 48
+	keptStrips   = 6
+	// A member lags if its readers wait for lagMargin more than twice as long as another's.
+	lagMargin = 5 * time.Millisecond
+	// A primary for which floodReads wait sheds floodStrips at a time.
+	floodReads, floodStrips = 1024, 4
+)
+
+// shares has how many strips each backup of a hot shard has taken from the primary: the first from the
+// lowest keys on, and the second from the highest. A backup has no page ready until it is asked for
+// it, so it takes a strip at a time, and only while it keeps up and the primary does not.
+type shares [2]int
+
+// follow moves a strip to or from each backup. The first of members is the primary, or stands in for it.
+func (s *shares) follow(members []*remote.Node, at time.Duration) {
+	lags := func(a, b *remote.Node) bool {
+		return a.Refusing(at) || a.Lags(b, 2) || a.Load(at) > lagMargin+2*b.Load(at)
+	}
+	shed := 1
+	if members[0].LatestBacklog() > floodReads {
+		shed = floodStrips
+	}
+	for i := range s {
+		switch {
+		case i+1 >= len(members):
+			s[i] = 0
+		case lags(members[i+1], members[0]):
+			s[i] = max(s[i]-1, 0)
+		case lags(members[0], members[i+1]):
+			s[i] += min(shed, memberStrips-keptStrips-s[0]-s[1])
+		}
+	}
+}
+
+// home returns which member gets a strip.
+func (s *shares) home(strip int) int {
+	switch {
+	case strip < s[0]:
+		return 1
+	case strip >= memberStrips-s[1]:
+		return 2
+	}
+	return 0
+}
