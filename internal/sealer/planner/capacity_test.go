@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -293,6 +294,29 @@ func TestNodesThatFallBehindInTurnPileNobodyWithPrimaries(t *testing.T) {
 	for range 100 {
 		if w.run(1); w.census().mostLeads > 1.5 {
 			t.Fatalf("at epoch %d a node leads %.2f times the mean", w.Epoch, w.census().mostLeads)
+		}
+	}
+}
+
+// Their own shards take half of the members' cores, so far fewer reads than the policy's make them late.
+func TestBusyMembersGetMirrorsBeforeTheyAreOverrun(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		reads    uint32
+		busy     uint8
+		epochs   int
+		mirrored bool
+	}{{1700, 80, 8, true}, {1700, 80, 2, false}, {1700, 50, 20, false}, {200, 80, 20, false}} {
+		w := newWorld(t, 24, 96)
+		w.run(2 * settleEpochs)
+		w.heat = func(p wire.Peer) []wire.Heat {
+			if !slices.Contains(w.Shard(0).Members, p) {
+				return nil
+			}
+			return []wire.Heat{{ReadsPerSecond: c.reads, BusyPercent: c.busy}}
+		}
+		if w.run(c.epochs); len(w.Shard(0).Mirrors) > 0 != c.mirrored {
+			t.Errorf("%+v: got the mirrors %v", c, w.Shard(0).Mirrors)
 		}
 	}
 }

@@ -94,7 +94,8 @@ func (r *round) planMirrors() {
 			if s.mirrorsDue > r.state.Epoch {
 				continue
 			}
-			if s.strain = 1; s.heat.Overrun == 0 && s.demand() <= float64(r.policy.MirrorReads) {
+			if s.strain = 1; s.heat.Reads == 0 && s.demand() <= float64(r.policy.MirrorReads) {
+				s.servedEpochs, s.lastEasyRoom = 0, 0
 				continue
 			}
 		}
@@ -147,11 +148,9 @@ func (r *round) membersCapacity(s *shard) (capacity float64) {
 // overrun reports whether the shard's readers are waiting for lack of holders.
 // Without mirrors they may all be asking the primary.
 func (r *round) overrun(s *shard) bool {
-	if len(s.Mirrors) == 0 {
-		s.servedEpochs = 0
+	if s.servedEpochs++; len(s.Mirrors) == 0 {
 		return s.heat.Overrun > 0
 	}
-	s.servedEpochs++
 	for _, p := range s.Mirrors {
 		if r.host(p).up && !r.health.Serves(p, s.Shard.Shard) {
 			s.servedEpochs = 0

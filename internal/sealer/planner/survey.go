@@ -48,7 +48,7 @@ type trend struct {
 	growth                float64 // of its size, a second, averaged
 	hotEpochs             uint64  // in a row with writes that a split would divide
 	calmEpochs            uint64  // in a row with more mirrors than it needs
-	servedEpochs          uint64  // in a row in which all its mirrors served
+	servedEpochs          uint64  // in a row in which it was much read, and any mirrors served
 	mirrorStalls          uint64  // in which a mirror's copy made no progress, since all served
 	mirrorsDue            uint64  // the epoch by which the mirrors last proposed for it have been granted
 	strain                float64 // how many times slower than the policy says its holders were found to be
