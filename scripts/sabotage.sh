@@ -75,7 +75,7 @@ sabotage "the check for a retried write" ': R7:' \
 	internal/node/replica/ids.go 'cut.epoch <= idEpoch {' 'true {'
 
 sabotage "waiting for a backup that lags" 'and its backup has' \
-	internal/node/allowance.go '-a.overdueBytes' ''
+	internal/node/pace/allowance.go '-a.OverdueBytes' ''
 
 sabotage "the majority's clock" 'is dated' \
 	internal/sealer/clock.go 'c.reading(kind(&c.CheckIn), now, own))' 'own)'
@@ -363,7 +363,7 @@ sabotage "the check that two signed paths have met" 'FAIL' \
 judges=(./internal/format/wire -run NoPath)
 
 sabotage "the bound on a proof's path" 'want malformed' \
-	internal/format/wire/signed.go 'len(p.Path) > MaxGroupDepth*GroupHashBytes' 'false'
+	internal/format/wire/signed.go 'len(p.Path) > maxPathBytes' 'false'
 
 guard "the bound on a raft message's term" internal/sealer/consensus TestNoRaftMessage \
 	internal/sealer/consensus/messages.go 'const maxCount = math.MaxInt64' 'const maxCount = math.MaxUint64'
