@@ -320,3 +320,24 @@ func TestBusyMembersGetMirrorsBeforeTheyAreOverrun(t *testing.T) {
 		}
 	}
 }
+
+// When all the load begins at once, every machine still looks idle, and a cold primary is overrun by a few reads.
+func TestFewMachinesCopyALargeHotShardAtOnce(t *testing.T) {
+	t.Parallel()
+	for nodes, want := range map[int]int{24: 3, 240: 15} {
+		w := newWorld(t, nodes, 2*nodes)
+		for i := range w.loads {
+			w.loads[i].Bytes = 85e6
+		}
+		w.run(2 * settleEpochs)
+		w.heat = func(p wire.Peer) []wire.Heat {
+			if p != w.Shard(0).Primary {
+				return nil
+			}
+			return []wire.Heat{{ReadsPerSecond: 350, BusyPercent: 100, Overrun: true}}
+		}
+		if w.run(1); len(w.Shard(0).Mirrors) != want {
+			t.Errorf("%d of %d machines copy it, want %d", len(w.Shard(0).Mirrors), nodes, want)
+		}
+	}
+}

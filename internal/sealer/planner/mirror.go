@@ -42,6 +42,9 @@ const (
 	// meanwhile. So such machines are taken only as far as the counted reads call for: twice the holders at a time
 	// for a shard that is overrun, and for ease only one part in easeGrowth more, down to 1/loadedShare of the reads each.
 	easeGrowth, loadedShare = 4, 8
+	// A copy of over quickCopyBytes holds up any small machine. Unless the counted reads call for more,
+	// only one in wavePart makes one at a time, so that the registry's other shards stay on time.
+	quickCopyBytes, wavePart = 32 << 20, 16
 	// maxMirrored bounds the shards that gain mirrors in one epoch.
 	maxMirrored = 8
 )
@@ -221,6 +224,13 @@ func (h *host) machine() machine {
 // nodes, first those that have nothing to do with a hot shard. A machine gets one
 // holder of a shard at most, since a second would add copying and no core.
 func (r *round) chooseMirrors(short shortfall) (chosen []wire.Peer) {
+	if r.size(short.shard) > quickCopyBytes {
+		var all float64
+		for _, h := range r.lightest {
+			all += r.capacity(h)
+		}
+		short.wanted = min(short.wanted, max(short.needed, all/wavePart))
+	}
 	s, reads := short.shard, short.wanted
 	taken, count := map[machine]bool{}, len(s.Mirrors)
 	for _, p := range s.Followers() {
