@@ -19,9 +19,9 @@ def joined($seconds):
 	} | .broken_limits = (.late_percent + {roots: ((.max_root_gap_ms // 0) / 3000), refused: (.refused_percent * 10)} |
 		to_entries | map(select(.value > 1)) | sort_by(-.value) | map(.key));
 
-# What the machines of nodes did between two times, by the samples of watch.sh.
-def machines($from; $to; $sealed_per_s):
-	map(select(has("machine") and .nodes > 0 and .time >= $from and .time <= $to)) | group_by(.machine) |
+# What some machines did between two times, by the samples of watch.sh.
+def machines(which; $from; $to; $sealed_per_s):
+	map(select(has("machine") and which and .time >= $from and .time <= $to)) | group_by(.machine) |
 	map(sort_by(.time) | select(length > 1)) |
 	def rise(f): (last | f) - (first | f);
 	def share(f): map(100 * rise(f) / rise(.ticks) | round) | spread;
@@ -49,7 +49,8 @@ def report:
 		.first_minute = ($intervals | map(select(.seconds <= 60)) | joined(60)) |
 		.afterwards = ($intervals | map(select(.seconds > 60 and .seconds <= $seconds)) | joined($seconds - 60))
 	else . end |
-	. as $run | .machines = ($all | machines($run.start; $run.start + $seconds; $run.sealed_per_s));
+	. as $run | def during(which): $all | machines(which; $run.start; $run.start + $seconds; $run.sealed_per_s);
+	.machines = during(.nodes > 0) | .load_machines = (during(.machine | endswith(":load")) | {busy_percent, stolen_percent});
 
 # Of items in order of time: the seconds from $from to the one after the last that is bad. Null says that it never ended.
 def ends(bad; $from):

@@ -12,7 +12,7 @@
 #                              With LARGE_DISK, a folder, the stores and the sealers' key are kept there
 #   serve FOLDER [flags]       prints a sample of the machine every 5 s, and logs to standard error
 #   warnings < LOG             counts the log's warnings and errors by kind
-# On each of N load machines:
+# On each of N load machines, beside `watch.sh --machine load`:
 #   fetch URL FOLDER           copies client.json, which is the CONFIG below, and the operator's keys
 #   preload CONFIG I/N [flags]
 #   run CONFIG I/N ROUND TIME [flags]   from that Unix time, one round for each of RATES, GAP seconds apart
