@@ -75,7 +75,7 @@ sabotage "the check for a retried write" ': R7:' \
 	internal/node/replica/ids.go 'cut.epoch <= idEpoch {' 'true {'
 
 sabotage "waiting for a backup that lags" 'and its backup has' \
-	internal/node/allowance.go '-a.overdueBytes' ''
+	internal/node/pace/allowance.go '-a.OverdueBytes' ''
 
 sabotage "the majority's clock" 'is dated' \
 	internal/sealer/clock.go 'c.reading(kind(&c.CheckIn), now, own))' 'own)'
@@ -820,6 +820,9 @@ guard "a deletion's neighbours in an extract" internal/node/store TestAnExtractF
 guard "each write's cell in an extract" internal/node/store TestAnExtractForOtherWrites \
 	internal/node/store/extract.go '!ok || !b.patchesHold(order)' '!ok'
 
+guard "the page's own end, for an append under an extract" internal/node/store TestExtractsGiveTheSameSplits \
+	internal/node/store/extract.go 'last.At+last.Old < cells' 'last.At < 0'
+
 guard "the checksum of a brief" internal/node/store TestABriefIsRefused \
 	internal/node/store/brief.go ' || checksumOf(changes) != f.checksum' ''
 
@@ -831,6 +834,9 @@ guard "the silence of a briefed backup" internal/testing/sim TestABriefedBatchIs
 
 guard "interim seals for a backup that relieves another" internal/testing/sim TestTheDeathOfAnAttester \
 	internal/sealer/leader.go 'if m.Report.Relieves {' 'if false {'
+
+guard "a full link's rest from extracts" internal/testing/sim TestAFullLinkCarries \
+	internal/node/aided.go 'p.pulse.Count >= m.Pulses+overtakingPulses' 'false'
 
 guard "computing a briefed batch that a seal has passed by" internal/testing/sim TestABackupThatBriefs \
 	internal/node/aided.go 'first.BriefedAt+epoch/attestPart < n.rounds.SealedAt()' 'false'

@@ -42,6 +42,9 @@ const (
 	// meanwhile. So such machines are taken only as far as the counted reads call for: twice the holders at a time
 	// for a shard that is overrun, and for ease only one part in easeGrowth more, down to 1/loadedShare of the reads each.
 	easeGrowth, loadedShare = 4, 8
+	// A copy of over quickCopyBytes holds up any small machine. Unless the counted reads call for more,
+	// only one in wavePart makes one at a time, so that the registry's other shards stay on time.
+	quickCopyBytes, wavePart = 32 << 20, 16
 	// maxMirrored bounds the shards that gain mirrors in one epoch.
 	maxMirrored = 8
 )
@@ -94,7 +97,8 @@ func (r *round) planMirrors() {
 			if s.mirrorsDue > r.state.Epoch {
 				continue
 			}
-			if s.strain = 1; s.heat.Overrun == 0 && s.demand() <= float64(r.policy.MirrorReads) {
+			if s.strain = 1; s.heat.Reads == 0 && s.demand() <= float64(r.policy.MirrorReads) {
+				s.servedEpochs, s.lastEasyRoom = 0, 0
 				continue
 			}
 		}
@@ -147,11 +151,9 @@ func (r *round) membersCapacity(s *shard) (capacity float64) {
 // overrun reports whether the shard's readers are waiting for lack of holders.
 // Without mirrors they may all be asking the primary.
 func (r *round) overrun(s *shard) bool {
-	if len(s.Mirrors) == 0 {
-		s.servedEpochs = 0
+	if s.servedEpochs++; len(s.Mirrors) == 0 {
 		return s.heat.Overrun > 0
 	}
-	s.servedEpochs++
 	for _, p := range s.Mirrors {
 		if r.host(p).up && !r.health.Serves(p, s.Shard.Shard) {
 			s.servedEpochs = 0
@@ -222,6 +224,13 @@ func (h *host) machine() machine {
 // nodes, first those that have nothing to do with a hot shard. A machine gets one
 // holder of a shard at most, since a second would add copying and no core.
 func (r *round) chooseMirrors(short shortfall) (chosen []wire.Peer) {
+	if r.size(short.shard) > quickCopyBytes {
+		var all float64
+		for _, h := range r.lightest {
+			all += r.capacity(h)
+		}
+		short.wanted = min(short.wanted, max(short.needed, all/wavePart))
+	}
 	s, reads := short.shard, short.wanted
 	taken, count := map[machine]bool{}, len(s.Mirrors)
 	for _, p := range s.Followers() {
