@@ -123,7 +123,7 @@ record)
 	"$PROGRAM" --json check "$2" || status=$?
 	began=$(date +%s.%3N -d "$(sed -nE '1s/.*"time":"([^"]*)".*/\1/p; q' "$2")")
 	sed -nE 's/^\{"ms":([0-9]+),"root":\{"epoch":([0-9]+).*/\1 \2/p' "$2" |
-		awk -v began="$began" '{ printf "{\"time\":%.3f,\"root_of\":%d}\n", began + $1 / 1000, $2 }'
+		awk -v began="$began" '$2 > newest { newest = $2; printf "{\"time\":%.3f,\"root_of\":%d}\n", began + $1 / 1000, $2 }'
 	exit "$status"
 	;;
 report | faults)

@@ -14,6 +14,7 @@ type checker struct {
 	key      *verify.RegistryKey
 	verifier *verify.Verifier
 	roots    rootLog
+	started  time.Time // the earliest history
 }
 
 // Check judges histories of one registry. An error means that one could not be
@@ -57,6 +58,9 @@ func (c *checker) checkRun(history io.Reader) error {
 		if err := r.take(e); err != nil {
 			return fmt.Errorf("line %d: %w", r.line, err)
 		}
+	}
+	if c.started.IsZero() || r.dates.started.Before(c.started) {
+		c.started = r.dates.started
 	}
 	r.verifyReads()
 	r.verifyAudits()

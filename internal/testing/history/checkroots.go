@@ -83,7 +83,8 @@ func (c *checker) checkRootLog() {
 		gap := c.roots.headers[epochs[i]].Time.Sub(c.roots.headers[epochs[i-1]].Time)
 		if gap <= 0 {
 			c.violatef(Fork, "epoch %d is no later than epoch %d", epochs[i], epochs[i-1])
-		} else if epochs[i-1] > 0 && epochs[i] == epochs[i-1]+1 {
+		} else if epochs[i-1] > 0 && epochs[i] == epochs[i-1]+1 && c.roots.headers[epochs[i]].Time.After(c.started) {
+			// A recorder also collects the roots from before its time.
 			c.MaxRootGapMs = max(c.MaxRootGapMs, gap.Milliseconds())
 		}
 	}
