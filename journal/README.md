@@ -559,6 +559,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Repair](repair.md)
 - [Replication without shard elections](replication.md)
 - [Request ids that a backup can rely on](request-ids.md)
+- [Keeping the heads of led shards in memory](resident-heads.md)
 - [The root log](root-log.md)
 - [The runs of commit 4e21f80, beside v0.1.0](runs-4e21f80.md)
 - [Many small nodes](scale.md)
@@ -568,6 +569,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Signed writes](signed-writes.md)
 - [Simulating the cluster](simulation.md)
 - [Speed: the bottlenecks, in the order they were met](speed.md)
+- [Fewer bytes for each write](spills.md)
 - [One cure for four losses at a split](split-recovery.md)
 - [Splitting shards](splits.md)
 - [Storage](storage.md)
