@@ -95,11 +95,12 @@ We had thought that harmless, since a page that will split has no entry. But a s
 commitment than its primary, and was later repaired. No record was wrong. The store's random test had pages that seldom merged while the slots were full, and now has such a shard.
 
 **Damage on a backup's disk is found later.** A write used to check its page's head on all three disks. Now a backup's table is checked when it is folded, read or scrubbed, as its values always were.
-Folds come with writes, so a shard that is written still has its heads read, but minutes later.
+Folds come with writes, so a shard that is written still has its heads read, but at full size perhaps an hour later.
 
 ## The cost of applying
 
-Three replicas now spend about 10 us on a dense write, where they spent 63. About 110 inner nodes and 20 other blocks are hashed, which is 2.1 us at the kernel's speed, and the primary
+In the benchmark, three replicas now spend about 10 us on a dense write, where three reads took 80. One cluster's profile, on a busy machine and before the changes below, had 20,
+of which 4.5 were pages that were still read. About 110 inner nodes and 20 other blocks are hashed, which is 2.1 us at the kernel's speed, and the primary
 brings 10 KB from memory. The rest is flat: no other function has over 7%.
 
 Two builds in turns differed by less than one build did from itself. So each rival was linked into one program, and each batch drew one at random.
