@@ -21,6 +21,18 @@ for nodes with long queues went too. A read's wait counts against its time only 
 
 The first version watched each waiter's context. Near the bound that made a read cost 15 to 17 us, where it had cost 10 to 11. Waiters are now swept every 0.1 s.
 
+These are reads a second of random keys, unchecked, by a client on one core, in turns with that of 51a60811.
+
+| Calls under way | Before | After |
+|---|---|---|
+| 5,000 of `StartGet` | 62,300, 71,900, 76,000 | 61,700, 70,100, 70,200 |
+| 100,000 | 3,500, 3,900, 4,300; 38,000 to 72,000 failed in 12 s; 610 to 750 MB | 54,100, 51,300, 48,800; none failed; 120 MB |
+| 100,000, each proof checked, one run | 1,180; 151 failed | 1,650; none failed |
+| 100,000 goroutines in `Get`, one run | 670; 30,000 failed | 14,300; none failed |
+
+A read that has a request of its own costs the client about 40 us, of which the kernel has nearly half. `http.ReadResponse` had 14% of a profile, for a map of headers that nobody read, so
+the usual reply now goes without it. Three turns gave 57, 41 and 38 us before, and 47, 40 and 30 after, which this machine's noise does not separate.
+
 ## TypeScript
 
 That client has no shard map, so it bounds requests by origin, for every kind of call. An origin starts with six, as a browser does, and earns up to 64 while replies are quick and
