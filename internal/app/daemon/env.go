@@ -58,7 +58,6 @@ func newEnv(ctx context.Context, r Resources, config transport.Config) *env {
 	e.spare = newSpareThreads(r.Cores, e.Now)
 	e.repairs = newRepairTurns(r.Cores, func() bool { return 2*len(e.turns) >= r.Cores })
 	e.self = config.Credential.Identity().Peer()
-	e.helpersYield = !e.self.IsSealer()
 	e.key = keyshare.NewHolder(e.self, e.Call, e.log)
 	e.keyPacer, e.mapPacer = newPacer(keyBytesPerSecond), newPacer(mapBytesPerSecond)
 	return e

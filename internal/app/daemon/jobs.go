@@ -15,8 +15,6 @@ type jobs struct {
 	turns    chan struct{}
 	yielding *priority.Pool
 	spare    *spareThreads
-	// helpersYield is set on a node. Nobody reads from a sealer, and all wait for it.
-	helpersYield bool
 }
 
 // patientThreads stay beside those of the cores: for a commit, a check of signatures and a fold.
@@ -58,7 +56,8 @@ func (j *jobs) Go(class machine.Class, work, done func()) {
 
 // Parallel implements machine.Env. The caller works through the items itself,
 // so it never waits for a turn. Others join in as turns come free, and give
-// theirs back after each item, so a long list starves no other job.
+// theirs back after each item, so a long list starves no other job. They yield, since
+// sealers that share a machine with nodes would otherwise crowd out reads at every seal.
 func (j *jobs) Parallel(n int, f func(i int)) {
 	var taken atomic.Int64
 	step := func() bool {
@@ -83,11 +82,8 @@ func (j *jobs) Parallel(n int, f func(i int)) {
 		}
 	}
 	for range min(n, j.Cores()) - 1 {
-		if helpers.Add(1); j.helpersYield {
-			j.yielding.Go(help)
-		} else {
-			go help()
-		}
+		helpers.Add(1)
+		j.yielding.Go(help)
 	}
 	for more := true; more; {
 		more = step()

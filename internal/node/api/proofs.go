@@ -5,13 +5,11 @@ import (
 	"net/http"
 
 	"golang.org/x/mod/sumdb/tlog"
-	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
-	"github.com/shardroot/shardroot/internal/sys/wait"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -90,13 +88,9 @@ func (s *Server) sendAnswer(x *exchange, epoch uint64) (err error) {
 }
 
 func (s *Server) root(x *exchange) error {
-	asked := time.Now()
 	epoch, err := s.epoch(x, nil)
 	if err != nil {
 		return err
-	}
-	if x.q.MinEpoch > 0 && s.cfg.Reads != nil {
-		wait.For(x.r.Context(), headStart(time.Since(asked), time.Since(s.cfg.Reads.Newest().Time)))
 	}
 	x.q.Signed = true
 	if x.q.Binary {
