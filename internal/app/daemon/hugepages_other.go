@@ -2,4 +2,6 @@
 
 package daemon
 
-func adviseHugePages(int64) {}
+func adviseHugePages(int64) []uintptr { return nil }
+
+func readyPages([]uintptr) {}

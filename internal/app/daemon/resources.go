@@ -74,7 +74,9 @@ func (r Resources) threads(sealer bool) int {
 func (r Resources) apply(sealer bool) {
 	priority.Enable()
 	if r.MemoryBytes >= minHugePageBytes {
-		adviseHugePages(r.MemoryBytes)
+		if pages := adviseHugePages(r.MemoryBytes); !sealer {
+			priority.NewPool(0).Go(func() { readyPages(pages) })
+		}
 	}
 	threads := r.threads(sealer)
 	// Threads beyond a container's CPU limit would only get the whole process throttled.

@@ -81,9 +81,9 @@ type keyBatch struct {
 	admit   func(bytes int) error
 	refusal error // of all the lookups that are left
 
-	wanted [keysPerTurn]wantedSlot
-	stored [keysPerTurn]store.Lookup
-	crests [keysPerTurn]page.Crest
+	wanted []wantedSlot
+	stored []store.Lookup
+	crests []page.Crest
 }
 
 var keyBatches = sync.Pool{New: func() any { return new(keyBatch) }}
@@ -91,6 +91,7 @@ var keyBatches = sync.Pool{New: func() any { return new(keyBatch) }}
 // answer does some of the lookups in one turn. Finding a source and wording a
 // refusal may mean asking a sealer, so both are done outside it.
 func (b *keyBatch) answer(lookups []Lookup) {
+	b.wanted = slices.Grow(b.wanted, len(lookups))
 	s, wanted := b.service, b.wanted[:len(lookups)]
 	defer clear(wanted)
 	b.sizes = append(b.sizes, make([]int, len(lookups))...)
@@ -133,6 +134,7 @@ func (b *keyBatch) answer(lookups []Lookup) {
 
 // proveAll is the part of answer that needs the turn.
 func (b *keyBatch) proveAll(t *line.Turn, lookups []Lookup) {
+	b.stored, b.crests = slices.Grow(b.stored, len(lookups)), slices.Grow(b.crests[:0], len(lookups))[:len(lookups)]
 	s, wanted, stored := b.service, b.wanted[:len(lookups)], b.stored[:len(lookups)]
 	defer clear(stored)
 	if b.refusal == nil {
