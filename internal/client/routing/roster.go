@@ -37,6 +37,7 @@ type roster struct {
 	far     []*remote.Node // the holders that are not among the nearest, by distance
 	// shares divides the keys while only members serve. It is nil once mirrors do, and then each gets as many.
 	shares *shares
+	lagged int // see shares.follow
 }
 
 // strips returns in how many parts of equal load the keys are cut.
@@ -97,9 +98,9 @@ func (r *Route) rosterAt(at int64) *roster {
 	}
 	if len(mirrors) == 0 {
 		if fresh.shares = new(shares); old != nil && old.shares != nil && at-old.until < int64(time.Second) {
-			*fresh.shares = *old.shares
+			*fresh.shares, fresh.lagged = *old.shares, old.lagged
 		}
-		fresh.shares.follow(fresh.serving, time.Duration(at))
+		fresh.lagged = fresh.shares.follow(fresh.serving, time.Duration(at), fresh.lagged)
 	}
 	r.roster.Store(fresh)
 	return fresh

@@ -126,9 +126,10 @@ func TestALaggingPrimaryShedsItsKeysFromBothEndsAStripAtATime(t *testing.T) {
 			want    shares
 		}{
 			{"no lag", 5, [...]int32{0, 0, 0}, shares{}},
-			{"a short stall", 3, [...]int32{longQueue, 0, 0}, shares{3, 3}},
+			{"a short stall", patientRosters, [...]int32{longQueue, 0, 0}, shares{}},
+			{"a longer one", 3, [...]int32{longQueue, 0, 0}, shares{3, 3}},
 			{"a respite", 5, [...]int32{0, 0, 0}, shares{3, 3}},
-			{"a lag that one backup shares", 3, [...]int32{longQueue, longQueue, 0}, shares{3, 6}},
+			{"a lag that one backup shares", patientRosters + 3, [...]int32{longQueue, longQueue, 0}, shares{3, 6}},
 			{"a lasting lag", memberStrips, [...]int32{longQueue, 0, 0}, shares{20, 22}},
 			{"a backup's lag", 4, [...]int32{0, 0, longQueue}, shares{20, 18}},
 		} {

@@ -14,6 +14,9 @@ const (
 	lagMargin = 5 * time.Millisecond
 	// A primary for which floodReads wait sheds floodStrips at a time.
 	floodReads, floodStrips = 1024, 4
+	// A primary sheds nothing until it has lagged for so many rosters in a row. It gets over a new epoch, or
+	// a shard that has just turned hot, sooner than a backup could fetch those pages.
+	patientRosters = 6
 )
 
 // shares has how many strips each backup of a hot shard has taken from the primary: the first from the
@@ -22,12 +25,15 @@ const (
 type shares [2]int
 
 // follow moves a strip to or from each backup. The first of members is the primary, or stands in for it.
-func (s *shares) follow(members []*remote.Node, at time.Duration) {
+// lagged counts the calls in a row at which that has lagged, and follow returns the new count.
+func (s *shares) follow(members []*remote.Node, at time.Duration, lagged int) (nowLagged int) {
 	lags := func(a, b *remote.Node) bool {
 		return a.Refusing(at) || a.Lags(b, 2) || a.Load(at) > lagMargin+2*b.Load(at)
 	}
 	shed := 1
-	if members[0].LatestBacklog() > floodReads {
+	if lagged < patientRosters && !members[0].Refusing(at) {
+		shed = 0
+	} else if members[0].LatestBacklog() > floodReads {
 		shed = floodStrips
 	}
 	for i := range s {
@@ -38,8 +44,10 @@ func (s *shares) follow(members []*remote.Node, at time.Duration) {
 			s[i] = max(s[i]-1, 0)
 		case lags(members[0], members[i+1]):
 			s[i] += min(shed, memberStrips-keptStrips-s[0]-s[1])
+			nowLagged = lagged + 1
 		}
 	}
+	return nowLagged
 }
 
 // home returns which member gets a strip.
