@@ -4,7 +4,9 @@ import (
 	"crypto/sha256"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -196,5 +198,30 @@ func TestPendingRowsGiveWayAsTheDiskFills(t *testing.T) {
 	if tidy(t, s.Store); s.Stats().PendingBytes > roomy.PendingBytes/2 || s.disk.freeBytes() < s.ReserveBytes() {
 		t.Errorf("the store went from %+v to %+v, with %d bytes free", roomy.Stats, s.Stats().Stats, s.disk.freeBytes())
 	}
+	s.holds(s.v, s.want)
+}
+
+func TestRowsAreSpilledBesideCommitsFoldsAndReads(t *testing.T) {
+	s := newSpiller(t)
+	old := s.v
+	var done atomic.Bool
+	var others sync.WaitGroup
+	defer others.Wait()
+	defer done.Store(true)
+	others.Go(func() {
+		for !done.Load() {
+			s.db.SpillDownTo(s.options.MemoryBytes / 8)
+			runtime.Gosched()
+		}
+	})
+	others.Go(func() {
+		for !done.Load() {
+			if _, err := s.Scrub(old, nil, 1<<30); err != nil {
+				t.Error(err)
+				return
+			}
+		}
+	})
+	s.write(30)
 	s.holds(s.v, s.want)
 }
