@@ -120,3 +120,8 @@ as `disk_full`. With half of the node's room as the margin, none was. Each is on
 - An archive that was down for all of a short retention still has, and serves, what the others let expire. So does one that starts, until a sealer answers.
 - A write of Pebble's log that finds no room ends the process. It serves again after its restart.
 - Archives are not in the simulation, and the dashboard has no panel for them. Nothing was measured on several machines, or without AVX-512.
+
+## Gaps
+
+A copy that outlasts half the hold goes on shard by shard, and the epochs until its end are a gap.
+If no holder gives a cut, the archive waits for half the hold, or briefly if all say that they lack it.

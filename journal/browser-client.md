@@ -82,3 +82,8 @@ changing the page does not add its 690 KB to the history again.
 
 The page's content policy forbids `eval`, which also stopped the test tool's `waitForFunction`. The tests changed, and the
 policy stayed.
+
+## Writing over a slow link
+
+On a slow link the publisher sends smaller requests once one has timed out.
+A request id lasts two minutes, in which the link must carry what began to leave before that: up to a value or a socket's buffer for each node.

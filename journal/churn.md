@@ -101,3 +101,8 @@ The first count of failures asked once an epoch whether a copy was resting betwe
 - A node that was up for 20 s in every 100 was given up, as intended. Evening out then gave it shards each time that it was up: 431 learners for its 16 shards in half an hour.
   Now a node that was long away gets only copies that nobody else can take, until it has been back for a minute.
 - A learner that is dismissed keeps its copy for the window. Choosing it again, ahead of lighter nodes, makes a node that keeps leaving cost one whole copy and then only the changes.
+
+## Smaller rules
+
+A node that is back for under a minute takes only that time off the wait before it is given up.
+A member that is up but fails to copy its shard, as when it reaches no peer, is waited for in the same way.

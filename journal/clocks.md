@@ -39,3 +39,10 @@ certificate would be misdated; the visitor asks the next.
 
 Letting the last root break ties followed a clock that crept, or that was slow after an outage, and readings of different ages could add up to a false
 majority. [The bug's file](bugs/slow-clocks-win-after-a-full-stop.md) tells what replaced that.
+
+## Without a median
+
+While a sealer is down there may be no median. If the
+clocks that are left are within 2 s of each other, any of them will do. Otherwise the sealers choose the one that agrees with the time that they have
+counted since all agreed, or with most of up to 15 nodes, one from each failure domain. If that does not settle it, roots stop, and the
+sealers log `the sealers' clocks disagree`: set the wrong clocks, or start the sealers that are down.

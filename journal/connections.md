@@ -56,3 +56,8 @@ now has a parser of its own, of 200 lines, which refuses wherever the RFC gives 
 
 Two fuzz tests compare it with net/http's real server. Every request that ours takes must be one that net/http finds at the same place with
 the same meaning, and whatever net/http's client sends must be taken. 930,000 and 180,000 inputs found no difference.
+
+## The write port's rations
+
+The write port takes 600 handshakes a second for each core. Without a publisher's certificate, clients may send it 600 KiB a second for each core in all.
+Addresses share both equally, and those that have shown a certificate before come first.

@@ -162,3 +162,8 @@ The queue for a peer is a sixteenth of the memory, which is more than a window.
 
 A write is refused with `overloaded` only when waiting would not help, or the window was ignored: the unsealed writes that the node leads reach the
 limit, those that wait for the store reach twice that, a record has waited 1 s for the disk, or the shard's oldest batch has waited over half of the time in which it can be sealed.
+
+## The other backup
+
+Senders also slow down for the other backup while it is 2 to 6 s behind, unless it has failed or its disk alone is slow. If it alone has held them up for 30 s,
+they ignore it until it has kept up for two minutes. A node that runs out of room drops other primaries' batches, and is repaired later.

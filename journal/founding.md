@@ -91,3 +91,30 @@ and one node going back. That is the price of the relief, which had just been ex
 | Comparing a mark's hash | The deposed leader's log was shorter than the mark, so the index alone refused it |
 | A new member's wait for its founder | The rule on distance covered for it |
 | Not being ready before a swap is complete | The swap always ended before the check of the archive did |
+
+## Joining a group
+
+A sealer is **troubled** if it has no group, has had no leader for 1.5 s, or has seen a higher ballot than its group's. It then **surveys** the sealers and the keepers, which changes no disk.
+A leader that is surveyed by a new boot swaps that into its seat, and sends it a snapshot. A process that loses its seat four times has a twin, and exits.
+
+A sealer **founds** a group if most sealers are troubled, too few of the old members are left for an election, and the survey shows that the rest will succeed.
+
+A log from a release without keepers has no marks. All sealers then compare theirs, and the furthest by Raft's order founds, with keepers drawn from its nodes.
+
+A founder that has prepared its ballot with a quorum waits a second for the other keepers.
+
+## The log's format
+
+`data/raft/log` is a row of checksummed records, each written by one fsync.
+
+| Field | Encoding | |
+|---|---|---|
+| version | `varint` | 2 |
+| ballot | two `varint`s | The group's count, and its founder's boot |
+| kept | `varint` | The last index that is known to be [kept](../docs/protocol.md#keeping) |
+| snapshot | `bool` | True in the first record, whose first link has the ledger at `from` as its data |
+| from | `varint` | The index of the first link. The links replace all from there on |
+| after | `[32]` | The hash at `from` - 1, or zeros with a snapshot |
+| links | `list<[32] ‖ bytes>` | `H(the hash before ‖ data)`, and the data |
+
+Version 1 had Raft's terms and no hashes. It is read, and replaced once a group has been founded.

@@ -103,3 +103,9 @@ keepers, and the test was narrowed to go by the committee at the time. It was [a
 After that, 1,400 seeds had no fork and lost no amendment. Two of them, 78 and 1263 at that commit, failed the last check that the window is provable: an epoch was in no sealer's archive. In both, two sealers had empty or first disks, and the third founded a group and sent them
 its snapshot. Within 0.6 s, before they had fetched the old roots or called themselves ready, the third went back too. The test then returned a disk with the newest log, which was one of the two, and never the one with the archive.
 The sealers logged the loss and counted it. The test now also returns disks until they lack nothing, and both seeds then pass: the backfill finds the roots with no operator's help.
+
+## Dropping silent keepers
+
+The log names up to 24 keepers, in different failure domains, chosen to outlive any site that the sealers do. The leader exchanges a silent one within seconds, by two entries,
+between which every quorum is needed of both the old and the new keepers. If no node can take its place, it is dropped after ten minutes, or at once if a restart would wait for it or two more deaths would stop roots.
+The quorums that remain must still allow as many keepers to lose their marks, without the help of the sealers' marks. So nine shrink to no fewer than four, or six beside five sealers. Of 24, ten stay, and eight of those keep an entry.

@@ -80,3 +80,14 @@ each with a count of its holders, and every process writes newer seats to its fo
 An export's pin is a lease that counts epochs and not seconds. No clock is needed, and it cannot run out while the
 sealers are down and nobody could renew it. Each holder has its own, so two exports and an operator can pin one
 epoch without undoing each other.
+
+## A misled process
+
+A process that a retired sealer has misled records the true seats when it hears of them and exits, and `serve` starts it again.
+
+## What `ready` waits for
+
+- A sealer must keep up, and have checked or fetched every old root and its share of the opening key.
+- A node must serve all its shards and pins, get each epoch, and have a disk that takes writes.
+- Nobody copies the proof window, so a node that lacks an epoch of it waits until two others are known to have that, or it leaves the window.
+- If the last copy of a pin may be on a node that is down, or in a former holder's damaged replica, `ready` fails until that is back, even with an empty disk, or the epoch is unpinned.

@@ -51,3 +51,9 @@ gave 5,065 and 5,058 sealed for each CPU-second before, and 5,005 and 5,344 afte
 
 An old page that has a record beyond the appended keys is still read by scanning them. Pebble's block properties could
 skip every block of later batches.
+
+## When shards outgrow the budget
+
+A node whose shards outgrow its memory budget is short of room too, with the reason `memory_full`. Puts may go on filling it, since a shard's other
+two members have room. It then stops following such shards until they shrink, and counts as down for `--replace-after`. So does a node that would pass
+its limit by half if it copied a shard. A member that cannot hold a pinned epoch logs a warning, and that replica moves if another node can hold it.

@@ -174,3 +174,7 @@ Each got 68 new mirrors, whose `pages` took 1.8 to 3.7 s in a sample of 22. Thes
 So fresh memory costs about a second, and does not explain the 11th. The sealers had machines of their own this time, and the load
 machines five cores each. We take the hosts to be the main difference, since [other figures](speed.md#8-the-hosts) moved as much with no change
 at all. We left the code alone. The target has a margin of two on a good day and none on a bad one.
+
+## Where a mirror's batches come from
+
+A mirror never attests, so it may take batches from any member or mirror.

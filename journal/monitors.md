@@ -119,3 +119,7 @@ let one witness hide another's cosignature, so it keeps only the one that verifi
 
 A milestone is the first checkpoint of each 10 s. Slow witnesses skip others, but every relay offers them these. While another relay has one of its witnesses, a request for one of several,
 with a least size above 0, gets the newest milestone if one qualifies, so a client can find a checkpoint that both have.
+
+## What a relay may answer
+
+So that a client can find a checkpoint that two relays share, each offers its witnesses the first of every 10 s, and may answer with that in place of the newest.

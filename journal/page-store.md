@@ -162,3 +162,12 @@ Folds run in the background, two at once when they lag. If they fall far behind,
 - *A repair need not check the values of a page that is only behind.* Checking costs a wait for the disk on each page, twice over.
   But under load a page with a rotten value is always behind too, so it would have been repaired for ever. The store now
   remembers that a value has failed, and only then checks them all.
+
+## Smaller rules
+
+A pending row is kept without its value, in memory or in a spill. Spills add up to seven small reads to a page that memory lacks, so tables that are often read are folded instead.
+
+A table that is no longer written is folded once an eighth to a quarter of it is garbage, or for any garbage when under 128 MiB are free.
+
+A full node cannot take deletes. So if one of its replicas has fallen behind and is larger than the shard is now, it deletes that replica and copies it anew.
+It does so only while two other members hold the shard, and never to a copy that may prove a pin or an epoch of the window.

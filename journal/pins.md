@@ -44,3 +44,8 @@ Each report lists the pins that a node lacks, and the epochs of the window that 
 Each pinned cut is read once after a start, at a quarter of one job's time, and then scrubbed. A new replica copies the pins too. One that was needed for a
 quorum fetches what its oldest pin shares with the newest cut twice. A node asks a sealer once for each pin and boot, and again for a new shard. Reports
 and the status have new fields. No stored format changed, and the paths of writes and proofs did not. Speed was not measured.
+
+## Checking and copying
+
+Pinned epochs are read after each start, and scrubbed too. A damaged one is copied again while the replica goes on serving, unless the node has under 128 MiB to spare.
+An empty replica copies its oldest pin before the newest cut, unless the shard has no quorum without it.

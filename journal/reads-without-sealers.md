@@ -55,3 +55,9 @@ because one member of each shard kept running. The runs above show the one cause
 - A node that kept running does not take its peers' notices. It would judge writes by an epoch whose revocations it lacks.
 - The openings of past epochs and the root log's hashes are not synced. If every holder loses power, the last half minute of them needs a sealer, and so does a client whose last root is from that time.
 - While whole machines are dead, about one read of a named epoch in a hundred takes 200 ms, with or without sealers. That is the client's shortest wait before it asks another node for such a read.
+
+## Smaller rules
+
+A node with an empty disk asks whoever speaks to it. The map and the root log's hashes come from its disk or a peer.
+
+A replica that may have missed the seal of a logged batch is repaired only once two other members can prove those epochs. Otherwise it waits for a sealer.

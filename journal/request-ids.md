@@ -56,3 +56,8 @@ Notes go with their steps, so a proof window of under two minutes shortens the l
 
 A cut's ids are now sorted on every replica, and looked up on all three. In an import that was half of the node's loop. Ids are hashes, so they are sorted by their first bits
 and found by interpolation: 55 ns in place of 131 among 100 ids, and 185 in place of 419 among 100,000 (`BenchmarkFind`, one run each on a busy machine).
+
+## Recalling ids
+
+A replica knows from which epoch its table of ids is complete. It recalls older ones, up to two minutes back, and a repair stores those of the cuts that it skips.
+Recalled ids must lead to the hash chain that the sealers keep of each shard's attested ids and outcomes. A primary orders an old id only by ids that it can show to its backups.

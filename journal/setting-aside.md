@@ -73,3 +73,21 @@ Seven folders that the release wrote are a fixture. Once, 3,000 more were writte
 
 A running node waits only 5 s for a file that was deleted or cut short, and for any that fails while a folder is set aside. A start that cannot read its WAL waits for 10 s, and then runs
 without that part. It keeps the file as it would a folder, and starts again if the read succeeds. A node that cannot read the upper half of a split exits, and replays the split.
+
+## Files that go while a node runs
+
+A node writes its WAL anew, and puts back a deleted file that its store is writing. If such a file or a whole folder goes, it exits, and is repaired after the next start. The scrub finds the rest.
+
+## The steps in full
+
+1. **The node waits for 4 minutes.** A starting node stays down, and `/readyz` says why. In a running node, the folds and repairs that need the sector wait, and
+   other shards go on until pending rows fill their memory. If the read succeeds meanwhile, nothing is lost. Only a minute without failures ends the wait.
+2. **It sets the store aside.** A running node first exits, and `serve` starts it again. The start hard-links every file into `data/pages/aside/1`,
+   and replaces the table with a copy that has zeros for the sector.
+3. **It repairs that damage**, from its peers or from the folder, in which the sector may have come back. Peers can repair from the folder too.
+   The node checks all its values and pins, and does not count as a copy of earlier epochs of the window. If every holder has lost the same page, those epochs are refused.
+4. **It deletes the folder** once its shards and pins are whole, a window has passed, and the registry has two healthy members of every shard and a copy of every pin.
+   A shard that has left the node need not be whole there, if its pins have two copies. If the folder stays, repair or `unpin` whatever `shardroot status` shows to be lost.
+
+The links keep old files from being freed. So a node with under 160 MiB to spare deletes a shard's files from the folder early, once two members
+hold that shard and its pins have two copies. On a file system without hard links, or without room for them, the store cannot be set aside, and the node goes on waiting.

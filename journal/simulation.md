@@ -194,3 +194,9 @@ A test without a package is in `internal/testing/sim`. Every seed also checks th
 | R16 | *seeds*, `TestWindowOutlastsRestartsAndOlderEpochsAreRefused` |
 | R17 | `e2e.TestDishonestNodes`, which builds a node that lies; `replica.TestR17ABackupAttestsOnlyWhatAnHonestPrimaryWouldSend`, `sealer.TestR17OnlyBothBackupsMakeAPrimaryFaulty`, `signing.TestNoChangedBitPasses` |
 | R19, R20 | `TestSeedsWithAids`, `TestFalseAidsCostOnlyTime`, `TestABriefFromOneMemberIsNotBelieved`, `TestABriefedBatchIsNotAttested`, `store.TestAidsGiveThePrimarysState`, `store.FuzzExtract` |
+
+## Other seeded runs
+
+`go test ./internal/node/repair -run ForAWhile -seeds 10000` fails each kind of file call under one store, whose disk must still give every kept epoch.
+`-run 'SetAsideAtRandom|Sectors'` in the simulation fails reads until nodes set their stores aside.
+`go test ./internal/sealer/consensus -seeds 400` runs the sealers' log through old disks, copies and partitions.

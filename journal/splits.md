@@ -108,3 +108,15 @@ range, and refused. With one more node down, a rolling restart then left some ke
 We first meant to give the upper half its parent's leaving holders. That changes what old entries of the sealers' log do when they are
 replayed: a node's removal, for one, depends on what it holds. Instead a node that does not remember an epoch asks a sealer which shard
 had the key then, if any shard of its own starts at or before that key. A holder that lacks an epoch also asks, so that its refusal names the holders of that time.
+
+## Learners and generations
+
+Reserving a split, adding or dismissing a learner or mirror, preferring a member and releasing a removed replica start no [generation](../docs/protocol.md#generations).
+Both halves of a split keep the shard's learners, and a hand-back that is sealed with the split applies to both.
+
+A split that draws a lost slice of the opening key is tried again under another number.
+
+## When numbers run low
+
+Once under a quarter of the shard numbers are left, a shard whose writes are all at one place, as with ascending keys, splits ever later,
+or its newest half would end up with all later records.
