@@ -110,7 +110,7 @@ func (p *Poller) Mute(muted bool) {
 	})
 }
 
-// Ring, from within done, has Wait call it again for the events that there are already.
+// Ring is called from within done, and has Wait call that again for the events that there are already.
 func (p *Poller) Ring() {
 	p.Mute(true)
 	// The kernel rings only for what is not on the bell's list, and only a wait takes it off.
