@@ -498,6 +498,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The whole system against v0.1.0](against-v0.1.0.md)
 - [Backups that do not read their disks](aids.md)
 - [Archives](archive.md)
+- [A backfill beside live writes](backfills.md)
 - [Backups](backups.md)
 - [The bake-off](bake-off.md)
 - [The baseline](baseline.md)
@@ -578,6 +579,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The store's second pass: sheets and places](store-speed.md)
 - [Workloads that are hard on a store, against v0.1.0](store-workloads.md)
 - [Ordinary hosts](surroundings.md)
+- [Keeping the limits on full cores](tails.md)
 - [Curve work that waits for a reader](term-checks.md)
 - [Transactions in the sealers and the clients](transaction-clients.md)
 - [Transactions across shards](transactions.md)

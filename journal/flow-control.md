@@ -150,7 +150,7 @@ more. What went were duplicates: four waits before a retry, and limits that foll
 A write takes credit when it is read. It makes room for the next when the primary has computed it and a backup has sent a **refund**, which rides
 on other messages. So the **window** is the finished writes, and the least of
 
-- what the node computes in 55% of an epoch. Jobs are timed by the clock, so reads, other processes and a slow disk all narrow it;
+- what the node computes in 55% of an epoch, or [less before a seal](backfills.md). Jobs are timed by the clock, so reads, other processes and a slow disk all narrow it;
 - a first window, and what was lately refunded within 2 s, less what was refunded later. That finds the limit of a link or a backup.
 
 The whole is at most half of the node's **limit**, which is a tenth of its memory for caches and queues, from 4 MiB to 128 MiB a core.

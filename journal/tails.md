@@ -1,0 +1,73 @@
+# Keeping the limits on full cores
+
+## The problem
+
+Reads broke their 25 ms with 40 to 75% of the cores in use, so the peak rate was set by tails and not by cost. `scripts/peak.sh` finds that rate.
+We took execution traces of a node, and added up what its slow reads had waited for. Unless it says otherwise, a figure below is one run of 12 to 20 s
+with three nodes and five sealers on two or three cores. That machine's speed swung twofold, so small differences mean nothing.
+
+## Readers were paced when nothing was wrong
+
+Readers were held to a third of their rate, or 2,000 a second for each core, once the window was nearly full and a few reads had queued for turns. Any busy node
+shows both signs, and any pace below an open load's rate makes every read late. We found this by reading the code, and did not time the change alone.
+
+| How to tell a flood | |
+|---|---|
+| Time each turn by the clock | That measures the wait for a core, and leaves HTTP out |
+| Sample the CPU time of turns | It leaves HTTP out too, and ties a read to its thread |
+| The share of a core that a job gets while it runs | Three nodes that share cores all look starved in the main round |
+| **The jobs' share of the process's CPU time** | Jobs have threads of their own, so this costs one system call a job |
+
+Only the last was built. Readers are paced if writers wait, the cores are full, and the jobs get under a quarter of the CPU time.
+
+## Reads waited for a thread
+
+At 79% busy, 96% of the slow reads' time went by in Go's run queue. A one-core node had three threads. A job, a fold and a commit or the loop could hold them all.
+
+| At 15,000 writes a second | Cores busy, % | Read p99, ms |
+|---|--:|--:|
+| As it was | 80 | 21 |
+| Commits and checks of signatures yield | 82 | 16 |
+| Eight threads alone | 98 | 69 |
+| Both | 94 | 49 |
+| Both, and nice 12 in place of 5 | 86, 82 | 10, 24 |
+| Both, and nice 19 | 88 | 25 |
+| Both, and the kernel's idle class | 78 | 13 |
+| Both, and a timer slack of 50 us | 80 | 9 |
+| Yielding, and sixteen threads | 91 | 14 |
+
+A deeper nice value has a price. The collector must stop every thread, and at nice 12 it once waited 102 ms for one that was not being run. We took nice 7, with
+slices of 1 ms, and six threads for one core or nine for two. Those are a judgement, not an optimum. A quiet one-core node still drops to one thread between jobs.
+A busy one no longer does, since each change stopped it for up to 17 ms. Less timer slack gained nothing when we tried it again.
+
+## Reads waited for the slowest node
+
+We had expected the collector to come next. It was the seal. A client that has been shown a root asks every node for that epoch, so its reads wait for the last node to publish it.
+With 256 shards at 85% busy, that took about 100 ms from the notice: a third on the loop, which retired the cuts, and the rest in checking openings and terms.
+
+The epoch is now checked while the loop retires its cuts. A busy primary checks its own terms just before the seal, for one more pairing in each 64 shards.
+Publishing then took about 40 ms, and the gap between the first node and the last fell from about 55 ms to 30. What is left is that the sealers send their notices at different times.
+
+We also built a head start: a new root reached its followers up to 100 ms late, so that all nodes would have it by then. These are the shares of reads over 25 ms on a quieter
+machine, with six cores and 512 shards. The cores in use are in brackets, in percent. The second and third rows ran side by side, as did the first and fourth.
+
+| | Late reads, % |
+|---|---|
+| Without either | 3.4 (86), 1.7 (83), 1.5 (85) |
+| **Publishing sooner** | 1.4 (85), 1.7 (77), 1.3 (80) |
+| That, and the head start | 1.8 (86), 1.1 (76), 0.9 (74) |
+| Both, and `GOGC=300` | 4.0 (90), 3.8 (88), 2.0 (88) |
+
+The head start shows no clear gain and delays every root, so it is only `research/tails/head-start.patch`. It may pay among hundreds of nodes, which we did not try.
+Fewer collections gained nothing. **The limit is 1%, so these runs miss the target of 85%.**
+
+## Sealers crowded out reads
+
+Five sealers each open the top levels on several threads at every seal, at the readers' priority. Their extra threads now yield. In turns on three cores, read p99 was
+12 and 15 ms with that, at 45 and 59% busy, and 49 and 23 ms without, at 58 and 62%. Roots came no later. This came after the six-core runs, and was not timed there.
+
+## What is left
+
+- After a load without reads, a primary has dropped the terms of its leaves, and its first readers make them again. That was half of the reads' time for 3 s.
+  With an overload on top, the first 2 s had a read p99 of 0.5 to 1.9 s.
+- A busy node closes three or four batches for each shard and epoch. By our estimate, two fit only while the jobs need under half of the cores' time, and three would save about 6% against five.
