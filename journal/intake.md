@@ -97,6 +97,7 @@ A small node is switched in 210 times a second, for 35 reads and 130 writes. The
 | 11.2 | 5.9 | 2.5 | 2.3 | 2.3 | 1.3 |
 
 Each of its five sealers sends 63, of which 32 are check-ins and their requests. None of this was changed.
+So nine small nodes sealed 4,115, 3,069 and 3,196 writes for each CPU-second, in turns with the release's 3,931, 2,846 and 2,958. **That is 1.05 to 1.08 times, and misses the target of 1.3.**
 
 | Not built | Estimate |
 |---|---|
