@@ -82,3 +82,4 @@ copied anew in under five minutes, in which 6 to 25% of the acknowledgements wer
    Eight nodes at full density can tell.
 2. Do 24 nodes keep the limits at a tenth of the load, with the faster store, and what do the faults cost?
 3. Does the search for the plain shape's highest rate work as scripted, and how many cores does its load need? Five machines of four cores can tell.
+4. Do 20 nodes do as well, from an empty registry and with no restart before the load? That would make 200 at full size.

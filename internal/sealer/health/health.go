@@ -170,6 +170,12 @@ func (t *Tracker) Answers(s *ledger.State, p wire.Peer) bool {
 	return ok
 }
 
+// Works reports whether p is up with a working disk, even if it has just failed as a primary.
+func (t *Tracker) Works(s *ledger.State, p wire.Peer) bool {
+	n, ok := t.up(s, p)
+	return ok && !n.stuck
+}
+
 // Known reports whether p is up, and has said which shards it holds.
 func (t *Tracker) Known(s *ledger.State, p wire.Peer) bool {
 	n, ok := t.up(s, p)

@@ -66,7 +66,9 @@ func (r *round) finishMove(s *shard, to *host) bool {
 	}
 	from := r.outgoing(s, to, meant)
 	standsBy := from != nil && r.awaits(s, from, meant)
-	silent := (to.downFor > learnerSilence || s.lastCopy && !to.up) && !r.justRestarted(s)
+	// While a node loads, its shards fail over one by one, and so its lapse goes on.
+	loading := r.health.Works(r.state, to.ID) && r.state.Epoch > to.BootEpoch+settleEpochs
+	silent := !loading && (to.downFor > learnerSilence || s.lastCopy && !to.up) && !r.justRestarted(s)
 	if from == nil || to.unwanted() || silent || s.repairing && !standsBy && !from.unwanted() || r.givesUp(s, from, to) {
 		r.propose(s, ledger.Change{Kind: ledger.Dismiss, Node: to.ID})
 		return false

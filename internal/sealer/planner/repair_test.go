@@ -447,11 +447,21 @@ func TestLearnersThatStandByOutlastAFullStop(t *testing.T) {
 	w.changeLeader()
 	before := len(w.plans)
 	w.run(5)
+	started := map[wire.Peer]uint64{}
+	load := func() { // one shard an epoch
+		for p, epoch := range started {
+			holds := w.Node(p).Holds
+			if w.copying[p] = holds[min(int(w.Epoch-epoch), len(holds)):]; len(w.copying[p]) > 0 {
+				w.tracker.Unsettle(p) // Shards that it has yet to load fail over.
+			}
+		}
+	}
 	for p := wire.Peer(1); p < 8; p++ {
 		w.start(p)
-		w.run(2)
+		started[p] = w.Epoch
+		w.run(1, load)
 	}
-	w.run(graceEpochs)
+	w.run(4*graceEpochs, load)
 	for _, c := range w.plans[before:] {
 		if c.Kind == ledger.Dismiss && slices.Contains(learners[c.Shard], c.Node) {
 			t.Fatalf("%v lost its copy of shard %d", c.Node, c.Shard)
