@@ -49,6 +49,8 @@ Offered 110,000 a second, both sealed 45,000 to 50,000, and neither passed 738 M
 What fills such a heap is many things. In a profile of 394 MB, opening terms had 77, batches under way about 70, curve scratch 40, pending rows 47, values' offsets 31, the opening key 25 and disk buffers 22.
 Much of that follows the rate and the cores, and not the records. A one-core node with 37.5 million records in 3 GiB had a heap of 935 MB, and room for all its led heads.
 
+On nodes of 128 MiB the arena held within 0.3 MB of the 4 to 9 MB of pages, once a squeeze had ended.
+
 ## Wrong guesses
 
 - *A new primary need not read ahead, since its writes fill the cache at no more than the old cost.* At 25 writes a second for a shard that takes a quarter of an hour: a full-size node still read a page for every second write.

@@ -54,12 +54,23 @@ A table that is still being written may now hold as large a share of garbage as 
 
 Three nodes with 24 full shards wrote 3.2 to 3.6 KB for a write, WAL included, in nine runs of 8 to 16 s at 27,000 to 50,000 a second. Those began with the log of a sorted preload, and are too short to be a steady state.
 
+Against release b9282241, with all other changes too, on three nodes and three shared cores. Each is one run of 30 to 40 s on a machine whose load varied twofold, so only the bytes are firm.
+
+| Load | KB written for a write | KB read | Sealed for each CPU-second | Peak disk, GB |
+|---|--:|--:|--:|--:|
+| Lean: 2.2 million records in 323 MiB, 8,000 a second | 5.3 to 3.1 | 36 to 8.2 | 3,816 to 6,041 | 0.89 to 1.03 |
+| Values of 4 KB, 1,500 a second | 83 to 32 | 62 to 12 | 2,712 to 3,652 | 1.57 to 1.92 |
+| Values of 100 KB, 80 a second; the new build twice | 1,941 to 884, 1,029 | 1,486 to 441, 570 | 194 to 256, 254 | 1.49 to 1.70 |
+
+Two runs of the new build missed the acknowledgement's limit, which the release's kept: the lean one at 4.0 s, and the first with 100 KB at 5.2 s. The second had 2.4 s. We did not find out whether the machine was the cause.
+
 ## What it costs
 
 | | |
 |---|---|
 | A roomy disk | The last column above |
 | A start | 0.3 s became 0.8 for 3 million records, since the log is longer and its rows are spilled |
+| A start with no room for spills | It holds all pending rows in memory until it has folded them |
 | A page that memory lacks | About 18 KB in place of 10 at a high rate, since a batch's reads of one spill are merged across their gaps |
 | A range or a repair | A quarter of the values are read from the log one by one. A wiped node got 10 million records in under 21 s, for 0.9 million reads of its peers |
 
