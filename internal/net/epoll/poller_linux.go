@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -119,4 +120,13 @@ func (p *Poller) Ring() {
 		_, _ = unix.EpollWait(int(bell), none[:], 0)
 	})
 	p.Mute(false)
+}
+
+// Nap is a short time.Sleep that keeps its thread, if the runtime has others. A timer would wake two of those.
+func Nap(d time.Duration) {
+	if runtime.GOMAXPROCS(0) == 1 {
+		time.Sleep(d)
+		return
+	}
+	_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(d))), nil) // A signal only makes it shorter.
 }

@@ -5,6 +5,7 @@ package epoll
 import (
 	"errors"
 	"net"
+	"time"
 )
 
 // Only Linux gathers requests. Elsewhere there is no poller, so nothing else here is used.
@@ -51,3 +52,6 @@ func (*Sweeper) Wrap(c net.Conn) net.Conn { return c }
 
 // SetPatient does nothing.
 func SetPatient(net.Conn, bool) {}
+
+// Nap is time.Sleep.
+func Nap(d time.Duration) { time.Sleep(d) }

@@ -48,7 +48,7 @@ func (w *worker) next() bool {
 	defer w.waiting.Store(false)
 	if pause {
 		w.poller.Mute(true)
-		time.Sleep(pauseTime)
+		epoll.Nap(pauseTime)
 	}
 	behind := w.yielding
 	if (!pause || !w.poll(0)) && w.poller.Wait(w.done) != nil {
