@@ -529,6 +529,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Raft among boots: the sealers' side of the keepers](founding.md)
 - [Reading through one URL](front.md)
 - [Toward 3 billion records](full-size.md)
+- [Lone reads are gathered in the node](gathered-reads.md)
 - [The history checker and the fault runner](history-checker.md)
 - [The hot shard at 100,000 proofs a second: the rate, but not the latency](hot-shard.md)
 - [Requests that were half understood](http-preconditions.md)
@@ -573,6 +574,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Fewer bytes for each write](spills.md)
 - [One cure for four losses at a split](split-recovery.md)
 - [Splitting shards](splits.md)
+- [A hot shard needs no work ahead of the seal](steady-hot-shard.md)
 - [Storage](storage.md)
 - [The page store's rival: heads as rows of Pebble](store-rivals.md)
 - [The store's second pass: sheets and places](store-speed.md)

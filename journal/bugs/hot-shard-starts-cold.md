@@ -19,6 +19,7 @@ Without that limit, at 30,000 and 40,000 a second, the backlog filled the load's
 
 **Cause.** Every page is asked for at once, and each must be read, hashed and opened before it is cheap to prove. [That takes several times the CPU](../hot-shard.md#turning-hot) of the same reads later, and reads that arrive meanwhile queue.
 
-**What was tried.** Nothing new. Only a cheaper first proof of a page would cure it, and [the earlier attempts](../hot-shard.md#wrong-guesses) at that are recorded.
+**What was tried.** [A cheaper first proof, and readers that stay with the primary](../steady-hot-shard.md). The table above is from before that. The slow start now lasts
+for tenths of a second, but a p99 of 50 ms in the first two seconds has not been shown.
 
-**Test.** The script `core/hot-shard-starts-cold`, which only reports.
+**Test.** `scripts/hot-shard.sh`, which only reports.
