@@ -34,6 +34,8 @@ func (n *Node) rankShards() {
 func (n *Node) Squeeze(overBytes, slackBytes int64) (short bool) {
 	short = n.store.Squeeze(overBytes, slackBytes) > slackBytes
 	n.short.Store(short)
+	n.terms.Pinch(short)
+	n.reads.Pinch(short)
 	// The window's terms of full-size shards outgrow their part, and take what they lack
 	// from the page cache. So do a hot shard's pages.
 	if short {

@@ -37,6 +37,7 @@ type Budget struct {
 	combBytes     atomic.Int64 // the part of usedBytes that is combs
 	replacedBytes atomic.Int64 // and replaced terms
 	extraBytes    atomic.Int64
+	pinched       atomic.Bool
 }
 
 // NewBudget returns a Budget for Provers to share.
@@ -45,6 +46,10 @@ func NewBudget(limitBytes int64) *Budget { return &Budget{limitBytes: limitBytes
 // Stretch lets whole versions take extraBytes beyond the limit. To derive one costs as much as
 // a hundred openings, so they are worth more than most other uses of memory.
 func (b *Budget) Stretch(extraBytes int64) { b.extraBytes.Store(extraBytes) }
+
+// Pinch says whether the process is so short of memory that it holds writes back. Provers then give up
+// their combs and replaced terms as they next change, since those only save a part of their time.
+func (b *Budget) Pinch(short bool) { b.pinched.Store(short) }
 
 // UsedBytes returns what the Provers held when each last changed.
 func (b *Budget) UsedBytes() int64 { return b.usedBytes.Load() }
@@ -275,6 +280,12 @@ func (p *Prover) change(edit func([]entry) []entry) {
 	for i := range all {
 		if all[i].isLive && (i < older || i >= sealed && i < len(all)-liveUnsealed) {
 			all[i] = p.thinned(all[i:])
+		}
+	}
+	if p.budget.pinched.Load() {
+		p.slice.DropCombs()
+		for i := range all[:older] {
+			all[i].replaced, all[i].replacedBytes = nil, 0
 		}
 	}
 	if p.budget.UsedBytes() > p.budget.limitBytes {

@@ -484,3 +484,28 @@ func TestAStretchedBudgetKeepsVersionsAndNothingElse(t *testing.T) {
 		t.Errorf("got %d versions in %d bytes, and %d unstretched; want all %d in less than an ample budget's %d bytes", got, gotBytes, few, states, ampleBytes)
 	}
 }
+
+func TestAPinchedBudgetKeepsNoCombsOrReplacedTerms(t *testing.T) {
+	const used = 64
+	setup, random, budget := committest.New(t, testShape), newRandom(9), commitment.NewBudget(1<<30)
+	p, values := commitment.NewProver(setup.Slice(t, testShard), budget), filled(random, used)
+	var states []state
+	for _, short := range []bool{false, true, false} {
+		budget.Pinch(short)
+		for range 6 {
+			seq := uint64(len(states) + 1)
+			values = dirtied(random, values, 3, used)
+			states = append(states, state{seq, values, prepare(t, p, seq, values)})
+			p.Sealed(seq)
+			for slot := range uint32(used) {
+				checkOpen(t, setup, p, testShard, seq, values, states[seq-1].Report, slot)
+			}
+		}
+		if combs, replaced := budget.CombBytes(), slices.Max(p.ReplacedTerms()); (combs == 0) != short || (replaced == 0) != short {
+			t.Errorf("short %v: got %d bytes of combs, and a version with %d replaced terms", short, combs, replaced)
+		}
+		for _, s := range states {
+			checkOpen(t, setup, p, testShard, s.seq, s.values, s.Report, uint32(random.Uint64()%used))
+		}
+	}
+}

@@ -68,7 +68,30 @@ type slotCache[V any] struct {
 	limitBytes int64
 	table      atomic.Pointer[slotTable[V]] // nil while nothing is read
 	making     sync.Mutex
+	pinched    atomic.Bool
 	added      atomic.Int64 // since the cache last aged
+}
+
+// While the node is short of memory, a table has one part in pinchedShare of its limit.
+const pinchedShare = 8
+
+// Pinch says whether the node is so short of memory that it holds writes back.
+func (s *Service) Pinch(short bool) {
+	s.openings.pinch(short)
+	s.crests.pinch(short)
+}
+
+func (c *slotCache[V]) pinch(short bool) {
+	if c.pinched.Store(short); c.bytes() > c.mostSets()*c.setBytes() {
+		c.table.Store(nil)
+	}
+}
+
+func (c *slotCache[V]) mostSets() int64 {
+	if c.pinched.Load() {
+		return max(1, c.limitBytes/pinchedShare/c.setBytes())
+	}
+	return max(1, c.limitBytes/c.setBytes())
 }
 
 func (c *slotCache[V]) setBytes() int64 {
@@ -118,7 +141,7 @@ func (c *slotCache[V]) put(name slotName, o *V) {
 
 // tableFor returns the table, after replacing one that is too small for so many entries in an epoch.
 func (c *slotCache[V]) tableFor(added int64) *slotTable[V] {
-	t, most := c.table.Load(), max(1, c.limitBytes/c.setBytes())
+	t, most := c.table.Load(), c.mostSets()
 	if t != nil && (added <= ways*int64(len(t.sets)) || int64(len(t.sets)) == most) {
 		return t
 	}
