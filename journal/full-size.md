@@ -1,7 +1,7 @@
 # Toward 3 billion records
 
-The plan is 3 billion records in 8,192 shards on 256 cores, with 200,000 sealed writes a second and a hot shard. **It has not been run, because no
-rehearsal passed.** With the same records for each machine, the limits hold at 62% of the load. No run had a wrong answer or a violation.
+The plan is 3 billion records in 8,192 shards on 256 cores, with 200,000 sealed writes a second and a hot shard. **It has not been run.**
+The first rehearsals kept the limits at 62% of the load. [The later ones](#with-the-faster-store) have the faster store, and say what the run needs. None had a wrong answer or a violation.
 
 A machine's disk held 24 GB whatever its cores, so the nodes had to be one-core machines: 240 of them, with 37.5 million records each. These were virtual, and their
 network ran through tunnels on the same core. The same load took 25% of the fastest and over 90% of the slowest.
@@ -76,10 +76,103 @@ At 10 million records, three one-core machines with a node and a sealer each kep
 Both runs also killed the leading sealer, and `bench` saw no root gap over 3 s. In two of its four runs, one of them without a fault, the recorder saw a gap of 7 to 9 s; we did not find out why. During the first, one machine was really lost. Its 105 shards were
 copied anew in under five minutes, in which 6 to 25% of the acknowledgements were late.
 
-## Questions for real machines
+## With the faster store
 
-1. Do the scripts work as written, with the real key? Where does a one-core machine's time go in the preload and under the load, and how unequal are such machines?
-   Eight nodes at full density can tell.
-2. Do 24 nodes keep the limits at a tenth of the load, with the faster store, and what do the faults cost?
+We had four questions that one machine could not answer.
+
+1. Do the scripts work as written, with the real key? Where does a one-core machine's time go, and how unequal are such machines? Eight nodes at full density can tell.
+2. Do 24 nodes keep the limits at a tenth of the load, and what do the faults cost?
 3. Does the search for the plain shape's highest rate work as scripted, and how many cores does its load need? Five machines of four cores can tell.
-4. Do 20 nodes do as well, from an empty registry and with no restart before the load? That would make 200 at full size.
+4. Do 20 nodes do as well as 24, from an empty registry and with no restart before the load?
+
+Every figure below is from a single run on virtual machines. Their speed differed twofold, the host took up to 40% of one for half a minute at a time, and their tunnels took 10 to 20% of a core.
+
+### Three faults of our own measuring
+
+- **The sampler was part of the load.** `watch.sh` asked the kernel every second which pages of the store were cached, which took a fifth of a core for 5 GB. A node has 14 GB and one core.
+  We do not know how much of the first rehearsals' miss that was. On real machines it now reads only counters.
+- **The recorder's unexplained root gaps** are most likely from before it began. It asks for the root before each one that it fetches, and so walks back through the log. One showed 15 s for a restart three minutes earlier.
+- **A load machine's own stalls count as late reads.** One of two cores, 55% busy and 9% stolen, saw 1.8% of the hot reads late while an idle one saw 0.2%. Reports now show those machines too.
+
+We had also feared about 140 peers for each node. A new registry gives it 12 at any size, so in that a tenth is like the whole.
+
+### What comes first
+
+| | Before | Now | What changed |
+|---|--:|--:|---|
+| One slice of the key, ms, in turns | 275, 344, 358 | 200, 230, 242 | Reading the whole table for each secret digit was 37% of the work. It uses vector instructions |
+| Copying 77 GB of key to five sealers, s after `init` | 287 | Under 10 | They copy each slice as it is made. Making all 25.8 GB took 502 s on 8 cores, before the row above |
+| Preload, records a second for each core | 17,200 | 31,100 on 8 nodes; 20,200 on 24 | Mostly cheaper writes, and no sampler. On 24 the load machine had 512 MiB under way, and the nodes were half idle |
+| The same with 1 GiB under way | | 32,100 on 20 | |
+| Judging a run | 80 s for 150 million records, in 1.3 GB | 52 s for 300 million and ten minutes, in 1.3 GB | A sorted record's number follows from its key, so only those that the run met are made again |
+| Load cores in use for 31,000 writes and 7,750 reads a second | About 6 | 1.3 | The client's cheaper reads and writes. Give it three times that, for its tail |
+
+A load machine's checker has a tenth of the full run, which is what it had here. The seven multiples of each base could still share their doublings, for perhaps a fifth of the key's time. We did not build that.
+
+The preload is at three quarters of its old roofline. A node's process spends 4.3 us on a replica's record, in a flat profile, and the machine as much again on tunnels, disk and its host.
+The slowest machine still sets the pace, until the planner has taken replicas from it: one ended with 21 million records where most had 48.
+
+### The load
+
+Each run had five one-core sealers. Shares are of requests past their limit, which allows 1%. The hot shard had 1,700 reads and 300 writes a second on 8 nodes, and otherwise 5,000 and 1,000.
+
+| Nodes, records | Start, length | Sealed/s | Median machine busy, and stolen | Late acknowledgements: first minute, later | Late reads | Late hot reads |
+|---|---|--:|--:|--:|--:|--:|
+| 8, 100 million, the old store | Warm, 150 s | 7,050 | 51%, 8% | 0.96%, 0.09% | **1.3%**, 0.68% | **2.2%**, 0.73% |
+| The same, the new store | Cold, 150 s | 6,835 | 49%, 7% | **10%**, 0.08% | **8.5%**, 0.20% | **9.4%**, 0.69% |
+| 24, 300 million | Cold, 600 s | 20,338 | 34%, 5% | 0.17%, 0.10% | 0.44%, **1.4%** | **3.6%**, **4.7%** |
+| The same, with mirrors | Cold, 240 s | 20,343 later | | **11%**, 0.25% | **15%**, 0.98% | **18%**, **2.6%** |
+| 20, 300 million | After the preload, 600 s | 20,339 | 45%, 4% | 0.38%, 0.14% | 0.84%, 0.19% | **6.6%**, 0.65% |
+
+**In the last row the registry load kept every limit, in its first minute too. The hot shard missed:** 1.25% of its reads were late over the ten minutes, half of those in the first.
+Its history of 26,551 sealed writes and 159,430 proofs had no violation. The fullest disk had 7.5 GB left, and one node's resident memory passed its budget of 3 GiB by 7%.
+
+In the third row late reads stayed near 0.5% until a burst in the last 90 s, which neither the hot load nor any server's stolen time showed. We suspect the load machine, which was not yet sampled.
+A write there read 6.3 KB from disk and wrote 3.3, where the first row's read 35 and wrote 4.8.
+
+| What broke | Change |
+|---|---|
+| After a restart no shard had terms until a write or read came, and then made them twice. Nearly all writes were late for 10 s | Idle primaries make their terms. The third row has that |
+| Three members served the hot shard, two of them 80% busy, beside idle machines. Only a shard that had mirrors got more for ease | Busy members get the first ones too |
+| A cold primary was overrun by 346 reads a second. The load had only just begun, so every machine looked idle, and all 21 copied both hot shards. Most writes were late for 15 s | A large shard is copied by a sixteenth of the machines at a time, unless the counted reads need more. Only the last row has that |
+| Primaries piled up on a few nodes | See [capacity.md](capacity.md#when-many-nodes-are-slow) |
+
+### Faults at the full rate
+
+On 24 nodes, with clients that retried for two minutes. Three histories with 55,000 sealed writes and 335,000 proofs had no violation.
+
+| Fault | Slowest write | Longest root gap | Late acknowledgements | Three copies |
+|---|--:|--:|--:|---|
+| One node and the leading sealer lose power for 60 s | 9.5 s | 2.3 s | 0.9% | 95 of 102 shards after 170 s, when the next fault came |
+| Two machines are destroyed | 23 s | 2.4 s | 3.4% | 195 of 202 shards after 204 s |
+| All lose power for 10 s, and one more stays off | 132 s | 20 s | **79%** | **Not seen** |
+
+Roots and the first reads came 10 s after the power. **The limits had not returned 140 s later**, with an eighth of the machines gone, and 4 shards still lacked a quorum. Three things were slow.
+
+- Nodes load their shards in 30 s when idle, and took about 80 s under the clients' retries. Reads took two fifths of the process, half of that to derive terms. This is open.
+- A node that was away for a minute needed about 190 s, since catching up reads the whole of each shard. This is open.
+- All 194 learners that stood by were dismissed, and their copies made again. Our first guess, that they were only late in starting, was true of a model and did not mend it on the machines.
+  A loading node fails over shard after shard, so it counted as down for a minute. A learner that answers is now kept.
+  On 20 nodes, 41 shards had such a copy before a full stop, and as many once the nodes had loaded. There too the limits had not returned after two minutes.
+
+A power cut dropped what was not synced of the WALs, the keepers' marks and the sealers' logs. The stores were too large for the disk on which it did so, and for them it was only a kill.
+
+### The plain shape
+
+Five machines of four cores had 1,280 shards and 15.6 million records, and rounds of 30 s. They kept the limits at 63,100, 89,600 and 110,700 sealed writes a second, the last with 0.76% of the reads late
+and the machines 55% busy. At 142,100 they were 70% busy, and 5% of the reads were late. In proportion, 128 cores would seal 708,000.
+
+### What the full run needs
+
+These are extrapolations. **200 nodes of one core should do**, or 215 cores with five sealers of three. Disks and memory allow no fewer than about 190, so 170 cores need larger machines.
+We would still take 240 nodes, or 255 cores, since the faults need room. The clients take 80 cores more.
+
+| Step | Minutes | Core-hours |
+|---|--:|--:|
+| The key, while the other machines start | 10 | 30 |
+| The preload, with slower machines among so many | 13 | 73 |
+| Ten minutes of load, and its reports | 14 | 78 |
+| The faults | 21 | 117 |
+| **In all** | **58** | **300** |
+
+A tenth does not show sealers with 8,192 real shards, clients with 240 nodes each, or a shard that goes from nothing to 50,000 reads a second on one-core members. We expect that last to miss for half a minute.
