@@ -495,6 +495,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ## Design
 
+- [The speed work as a whole, against b9282241](against-b9282241.md)
 - [The whole system against v0.1.0](against-v0.1.0.md)
 - [Backups that do not read their disks](aids.md)
 - [Archives](archive.md)

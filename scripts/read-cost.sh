@@ -48,6 +48,6 @@ profile 2 4 --read-rate 1
 profile 3 4
 for kind in 1:batched 3:single; do
 	round=${kind%:*}
-	echo "${kind#*:}: $(cost "$round" 'server\.\(\*Server\)|runtime\.mcall|runtime\.gcBgMarkWorker') us a read," \
+	echo "${kind#*:}: $(cost "$round" 'server\.\(\*(Server|gatherer)\)|runtime\.mcall|runtime\.gcBgMarkWorker') us a read," \
 		"of which proofs $(cost "$round" 'reads\.\(\*Service\)'); in all $(cost "$round" .)"
 done

@@ -18,3 +18,5 @@ So it is not new, and the peak rises with starvation. No try passed the budget.
 **Likely cause.** Go's memory limit is soft, and a collector that gets little CPU falls behind the flood's garbage. The budget leaves a sixteenth for that
 (`overshootShare`). A wider margin would only move the point at which it fails; a cure would slow the intake of connections while the heap is over the limit.
 That is not built, and the test is unchanged.
+
+**Seen once more.** In [the rehearsal on 20 nodes](../full-size.md#the-load), one node's resident memory passed its budget of 3 GiB by 7%. That build keeps heads outside the heap, so the cause may be another. It was not traced.
