@@ -50,7 +50,7 @@ shared the disk with the first pair. The release also passed two lower rates. A 
 The second run of the new build missed at 48,000 and passed at 57,600, and we count the higher. Counting only unbroken passes gives 1.0, 1.0 and 1.4x.
 
 Reads still break first, and the cores run out near 58,000 sealed writes a second. So twice the release needs both a cheaper write and a shorter tail.
-In each run, reads first missed in a round with disk reads, which begin with the first folds. Five of the six such first rounds were no busier than 76%, and three missed. We have not tested whether folds are the cause.
+In each run, reads first missed in a round with disk reads, which begin with the first folds. The first such round of each run was no busier than 76%, and three of those six missed. We have not tested whether folds are the cause.
 
 ## Dense
 
