@@ -123,3 +123,16 @@ The ratios are of medians, and the ranges overlap in all three shapes. Nothing w
 | New 3 | 2.0 | inf | 109 | 9,093 | 2,522 | 40 |
 
 No write was refused.
+
+### Third comparison: d789fe00, reads and a backfill
+
+`scripts/read-cost.sh` had profiles of 5 s, and a higher rate for each shard than its default. The backfill offered 200,000 writes a second, which is under twice what it got.
+Its cores read 105 to 128% busy, so both sides' rates are probably too high.
+
+| Three runs each | Release | New |
+|---|---|---|
+| A batched read, us (target 35) | 66.5; 61.5; 65 | **57; 65; 56.5** |
+| A read alone, us (target 70) | 144; 153.5; 135.5 | **109.5; 100.5; 93** |
+| A light publisher's acknowledgement p99 | 4,403 each | **3,047**; 2,758; 2,842 |
+| Its read p99 | 27; 11; 26 | 15; 10; 13 |
+| The backfill's sealed writes a second | 107,577; 117,866; 136,922 | 112,419; 126,925; 121,845 |
