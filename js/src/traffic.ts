@@ -2,7 +2,7 @@
 // browser's own queue, or on a slow link, a crowd of them would all run out of time together (journal/bounded-reads.md).
 
 import { onAbort } from "./abort.js";
-import { NoReplyError, SlowReplyError } from "./errors.js";
+import { NoReplyError, RefusedError, SlowReplyError } from "./errors.js";
 import { Line } from "./line.js";
 import { CUTS } from "./parallel.js";
 
@@ -113,7 +113,7 @@ export class Traffic {
   private async send<T>(origin: Origin, plan: Plan, exchange: Exchange<T>): Promise<{ result: T } | { error: unknown; crowded: boolean }> {
     const { link, timeoutMs } = this;
     const [beganAt, number, first] = [performance.now(), ++this.sent, link.underWay + this.aside === 1];
-    const state = { begun: false, bytes: 0, aside: false, late: false };
+    const state = { begun: false, bytes: 0, aside: false, late: false, overloaded: false };
     const request = new AbortController();
     const unwatch = onAbort(plan.signal, () => {
       request.abort(plan.signal?.reason);
@@ -140,6 +140,9 @@ export class Traffic {
     } catch (error) {
       const choked = error instanceof SlowReplyError;
       if (choked) this.narrow(origin, beganAt);
+      // Such a refusal is quick, but shows that the node takes no more than the others under way.
+      state.overloaded = error instanceof RefusedError && error.code === "overloaded";
+      if (state.overloaded) origin.line.width = Math.max(FEWEST_AT_ONCE, Math.min(origin.line.width, origin.line.underWay - 1));
       const crowded = state.late && this.chokedAt > beganAt && !(first && this.sent === number);
       // Those that wait would only fail as slowly, a few at a time.
       if (!crowded && !plan.signal?.aborted && origin.heardAt < beganAt && origin.silentAt > beganAt) origin.line.fail(error as Error);
@@ -149,7 +152,7 @@ export class Traffic {
       clearInterval(watch);
       unwatch();
       request.abort(null);
-      if (state.begun && !state.late && !state.aside) this.follow(origin, performance.now() - beganAt);
+      if (state.begun && !state.late && !state.aside && !state.overloaded) this.follow(origin, performance.now() - beganAt);
       if (state.aside) [origin.aside, this.aside] = [origin.aside - 1, this.aside - 1];
       else this.leave(origin);
     }
