@@ -176,3 +176,11 @@ We would still take 240 nodes, or 255 cores, since the faults need room. The cli
 | **In all** | **58** | **300** |
 
 A tenth does not show sealers with 8,192 real shards, clients with 240 nodes each, or a shard that goes from nothing to 50,000 reads a second on one-core members. We expect that last to miss for half a minute.
+
+## The full size
+
+These questions need many machines, and were written before any started.
+
+1. Do 240 one-core nodes and five sealers keep the limits for ten minutes with 3 billion records in 8,192 shards, 200,000 sealed writes a second and a hot shard at 50,000 proofs? What do the sealers cost there?
+2. What do the three faults cost at that size, and does an independent record show any violation?
+3. What is the plain shape's highest rate on 128 cores?
