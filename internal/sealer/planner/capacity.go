@@ -71,6 +71,9 @@ func (r *round) weighPaces() {
 		switch p.busyPercent, p.unreachable, p.lagging = n.BusyPercent, n.Unreachable, n.Lagging; {
 		case n.Unreachable:
 			p.handicap = maxHandicap
+		case h.surging && !n.SlowDisk:
+			// Readers would take whatever time its primaries left, and more mirrors are on their way.
+			continue
 		case n.SlowDisk || n.Behind:
 			r.spare(h)
 		case n.SlowProcessor && (p.changedAt == 0 || epoch >= p.changedAt+reactionEpochs):

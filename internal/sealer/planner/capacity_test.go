@@ -341,3 +341,54 @@ func TestFewMachinesCopyALargeHotShardAtOnce(t *testing.T) {
 		}
 	}
 }
+
+// surgeWorld has 240 small machines with large shards. Shard 0 turns hot, and a holder serves 2,000 of its reads.
+func surgeWorld(t *testing.T, reads float64) (w *world, busy func(wire.Peer) float64) {
+	w = newWorld(t, 240, 4096)
+	for i := range w.loads {
+		w.loads[i].Bytes = 85e6
+	}
+	w.run(2 * settleEpochs)
+	served := func(p wire.Peer) float64 {
+		serving := slices.DeleteFunc(w.Shard(0).Followers(), func(p wire.Peer) bool { return len(w.copying[p]) > 0 })
+		return float64(oneIf(slices.Contains(serving, p))) * min(reads/float64(len(serving)), 2000)
+	}
+	busy = func(p wire.Peer) float64 { return 0.25 + 0.75*served(p)/2000 }
+	w.pace = func(p wire.Peer) wire.Pace { return wire.Pace{BusyPercent: uint8(100 * busy(p))} }
+	w.heat = func(p wire.Peer) []wire.Heat {
+		if served(p) == 0 {
+			return nil
+		}
+		return []wire.Heat{{ReadsPerSecond: uint32(served(p)), BusyPercent: uint8(100 * busy(p)), Overrun: busy(p) == 1}}
+	}
+	return w, busy
+}
+
+func TestTheNextWaveOfMirrorsComesOnceTheLastIsOverrun(t *testing.T) {
+	t.Parallel()
+	for reads, more := range map[float64]bool{7000: false, 50_000: true} {
+		w, _ := surgeWorld(t, reads)
+		if w.run(2); len(w.Shard(0).Mirrors) != 15 {
+			t.Errorf("%v reads: got %d mirrors while the first copied, want 15", reads, len(w.Shard(0).Mirrors))
+		}
+		if w.run(1); len(w.Shard(0).Mirrors) > 15 != more {
+			t.Errorf("%v reads: got %d mirrors once the first 15 served", reads, len(w.Shard(0).Mirrors))
+		}
+	}
+}
+
+func TestNewMirrorsKeepTheirPrimariesUnlessTheyStaySlow(t *testing.T) {
+	t.Parallel()
+	w, busy := surgeWorld(t, 100_000)
+	if w.run(2 * surgeEpochs); w.counts[ledger.Prefer] > 20 {
+		t.Errorf("%d primaries moved while the mirrors came, want at most 20", w.counts[ledger.Prefer])
+	}
+	slow := w.Shard(0).Mirrors[0]
+	w.pace = func(p wire.Peer) wire.Pace {
+		return wire.Pace{BusyPercent: uint8(100 * max(busy(p), float64(oneIf(p == slow))))}
+	}
+	before := w.leads(slow)
+	if w.run(2 * surgeEpochs); w.leads(slow) > before/2 {
+		t.Errorf("a slow mirror leads %d of its %d shards, want half at most", w.leads(slow), before)
+	}
+}

@@ -25,6 +25,8 @@ const (
 	// New mirrors have cold caches and a backlog to clear. They are not taken to be
 	// overrun until all have served for warmEpochs.
 	warmEpochs = 3
+	// For surgeEpochs after a shard got mirrors, what its holders report of their pace is the readers' doing.
+	surgeEpochs = 8
 	// Mirrors go when for calmEpochs the rest could carry headroom times the reads.
 	headroom   = 1.5
 	calmEpochs = 10
@@ -109,6 +111,8 @@ func (r *round) planMirrors() {
 		case overrun:
 			r.noteOverrun(s)
 			short = append(short, overrunBy(s, capacity))
+		case s.owedWave && s.mostlyOverrun(): // Cold mirrors do not show what warm ones carry, so nothing is noted.
+			short = append(short, overrunBy(s, capacity))
 		case s.demand() > capacity:
 			short = append(short, shortfall{s, min(surge*s.demand(), maxGrowth*capacity) - capacity, min(headroom*s.demand()-capacity, surge*s.counted())})
 		case s.servedEpochs > warmEpochs && lasting > headroom*capacity:
@@ -159,7 +163,21 @@ func (r *round) overrun(s *shard) bool {
 			s.servedEpochs = 0
 		}
 	}
-	return s.servedEpochs > warmEpochs && 2*s.heat.Overrun > len(s.Members)+len(s.Mirrors)
+	s.owedWave = s.owedWave && s.servedEpochs <= warmEpochs
+	return s.servedEpochs > warmEpochs && s.mostlyOverrun()
+}
+
+func (s *shard) mostlyOverrun() bool { return 2*s.heat.Overrun > len(s.Members)+len(s.Mirrors) }
+
+// markSurges notes the hosts of the shards that have just got mirrors.
+func (r *round) markSurges() {
+	for _, s := range r.shards {
+		if s.mirrorsDue > 0 && r.state.Epoch < s.mirrorsDue+surgeEpochs {
+			for _, p := range s.Followers() {
+				r.host(p).surging = true
+			}
+		}
+	}
 }
 
 // trimMirrors dismisses the mirrors that are of no more use, and returns what the
@@ -229,7 +247,8 @@ func (r *round) chooseMirrors(short shortfall) (chosen []wire.Peer) {
 		for _, h := range r.lightest {
 			all += r.capacity(h)
 		}
-		short.wanted = min(short.wanted, max(short.needed, all/wavePart))
+		wave := max(short.needed, all/wavePart)
+		short.wanted, short.owedWave = min(short.wanted, wave), short.wanted > wave
 	}
 	s, reads := short.shard, short.wanted
 	taken, count := map[machine]bool{}, len(s.Mirrors)

@@ -51,6 +51,7 @@ type trend struct {
 	servedEpochs          uint64  // in a row in which it was much read, and any mirrors served
 	mirrorStalls          uint64  // in which a mirror's copy made no progress, since all served
 	mirrorsDue            uint64  // the epoch by which the mirrors last proposed for it have been granted
+	owedWave              bool    // those were fewer than it wanted, and are not warm yet
 	strain                float64 // how many times slower than the policy says its holders were found to be
 
 	needs        [steadyEpochs]float64 // the capacity that it needed in each of the last epochs
@@ -131,6 +132,7 @@ type host struct {
 	weight, leads float64
 	replicas      int
 	mirroring     bool
+	surging       bool               // it holds a shard that has just got mirrors
 	coming        float64            // the weight that those shards will gain within foresight
 	hotReads      float64            // that it serves a second for shards that are much read
 	copying       float64            // the share of its room for copies that is taken
@@ -179,6 +181,7 @@ func (p *Planner) survey(state *ledger.State, heard *health.Tracker) *round {
 	wanted := r.surveyHosts()
 	r.surveyShards()
 	r.weigh(max(1, wanted))
+	r.markSurges()
 	r.weighPaces()
 	slices.SortFunc(r.lightest, byWeight)
 	return r
