@@ -380,7 +380,7 @@ func TestTheNextWaveOfMirrorsComesOnceTheLastIsOverrun(t *testing.T) {
 func TestNewMirrorsKeepTheirPrimariesUnlessTheyStaySlow(t *testing.T) {
 	t.Parallel()
 	w, busy := surgeWorld(t, 100_000)
-	if w.run(2 * surgeEpochs); w.counts[ledger.Prefer] > 20 {
+	if w.run(2 * surgePlans); w.counts[ledger.Prefer] > 20 {
 		t.Errorf("%d primaries moved while the mirrors came, want at most 20", w.counts[ledger.Prefer])
 	}
 	slow := w.Shard(0).Mirrors[0]
@@ -388,7 +388,21 @@ func TestNewMirrorsKeepTheirPrimariesUnlessTheyStaySlow(t *testing.T) {
 		return wire.Pace{BusyPercent: uint8(100 * max(busy(p), float64(oneIf(p == slow))))}
 	}
 	before := w.leads(slow)
-	if w.run(2 * surgeEpochs); w.leads(slow) > before/2 {
+	if w.run(2 * surgePlans); w.leads(slow) > before/2 {
 		t.Errorf("a slow mirror leads %d of its %d shards, want half at most", w.leads(slow), before)
+	}
+}
+
+func TestMirrorsKeepTheirPrimariesWhileTheirShardSplits(t *testing.T) {
+	t.Parallel()
+	w, _ := surgeWorld(t, 7000)
+	w.run(4 * surgePlans)
+	shards, prefers := len(w.used()), w.counts[ledger.Prefer]
+	for w.loads[0].Records = fullRecords; len(w.used()) == shards && w.Epoch < 100; {
+		w.run(1)
+	}
+	w.pace = func(p wire.Peer) wire.Pace { return wire.Pace{BusyPercent: uint8(25 + 70*oneIf(w.Shard(0).Follows(p)))} }
+	if w.run(6); len(w.used()) == shards || w.counts[ledger.Prefer] > prefers {
+		t.Errorf("got %d splits and %d moves of primaries, want 1 and 0", len(w.used())-shards, w.counts[ledger.Prefer]-prefers)
 	}
 }

@@ -25,8 +25,8 @@ const (
 	// New mirrors have cold caches and a backlog to clear. They are not taken to be
 	// overrun until all have served for warmEpochs.
 	warmEpochs = 3
-	// For surgeEpochs after a shard got mirrors, what its holders report of their pace is the readers' doing.
-	surgeEpochs = 8
+	// For surgePlans after a shard got mirrors, or split while it had some, its holders' pace says nothing of their speed.
+	surgePlans = 12
 	// Mirrors go when for calmEpochs the rest could carry headroom times the reads.
 	headroom   = 1.5
 	calmEpochs = 10
@@ -169,10 +169,11 @@ func (r *round) overrun(s *shard) bool {
 
 func (s *shard) mostlyOverrun() bool { return 2*s.heat.Overrun > len(s.Members)+len(s.Mirrors) }
 
-// markSurges notes the hosts of the shards that have just got mirrors.
+// markSurges notes the hosts whose pace is not to be judged.
 func (r *round) markSurges() {
 	for _, s := range r.shards {
-		if s.mirrorsDue > 0 && r.state.Epoch < s.mirrorsDue+surgeEpochs {
+		if s.surgeLeft > 0 {
+			s.surgeLeft--
 			for _, p := range s.Followers() {
 				r.host(p).surging = true
 			}
@@ -282,7 +283,7 @@ func (r *round) chooseMirrors(short shortfall) (chosen []wire.Peer) {
 			if taken[m] || busy[m] > busiest*r.capacity(h) || pass == 0 && h.mirroring || slices.Contains(s.Leaving, h.ID) {
 				continue
 			}
-			chosen = append(chosen, h.ID)
+			chosen, s.surgeLeft = append(chosen, h.ID), surgePlans
 			r.charge(h, s)
 			taken[m], count, reads, s.servedEpochs = true, count+1, reads-max(r.capacity(h)-busy[m], r.capacity(h)/headroom), 0
 			h.hotReads += r.capacity(h) / surge

@@ -52,6 +52,7 @@ type trend struct {
 	mirrorStalls          uint64  // in which a mirror's copy made no progress, since all served
 	mirrorsDue            uint64  // the epoch by which the mirrors last proposed for it have been granted
 	owedWave              bool    // those were fewer than it wanted, and are not warm yet
+	surgeLeft             int     // of surgePlans
 	strain                float64 // how many times slower than the policy says its holders were found to be
 
 	needs        [steadyEpochs]float64 // the capacity that it needed in each of the last epochs
@@ -132,7 +133,7 @@ type host struct {
 	weight, leads float64
 	replicas      int
 	mirroring     bool
-	surging       bool               // it holds a shard that has just got mirrors
+	surging       bool               // see surgePlans
 	coming        float64            // the weight that those shards will gain within foresight
 	hotReads      float64            // that it serves a second for shards that are much read
 	copying       float64            // the share of its room for copies that is taken
@@ -249,6 +250,9 @@ func (r *round) followChanges() {
 	for number, s := range r.state.Shards {
 		if t := &r.trends[number]; s != nil {
 			if t.splitTo != 0 && r.state.Shard(t.splitTo) != nil {
+				if len(s.Mirrors) > 0 {
+					t.surgeLeft = surgePlans
+				}
 				r.trends[t.splitTo] = t.divide()
 			}
 			t.splitTo = s.SplitTo
