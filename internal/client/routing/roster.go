@@ -38,6 +38,8 @@ type roster struct {
 	// shares divides the keys while only members serve. It is nil once mirrors do, and then each gets as many.
 	shares *shares
 	lagged int // see shares.follow
+	// wide says that only mirrors serve. Each then has so few pages that it can ready its neighbour's too.
+	wide bool
 }
 
 // strips returns in how many parts of equal load the keys are cut.
@@ -89,7 +91,7 @@ func (r *Route) rosterAt(at int64) *roster {
 	}
 	mirrors := fresh.serving[members:]
 	if len(mirrors) >= sparingMirrors*r.members {
-		fresh.serving = mirrors
+		fresh.serving, fresh.wide = mirrors, true
 	} else if len(mirrors) == 0 && len(fresh.copying) > 0 && r.mirrored && members == r.members && members > 1 {
 		fresh.serving = fresh.serving[1:] // The primary has the writes and the new mirrors to see to.
 	}
@@ -138,7 +140,7 @@ func (r *Route) sharedOrder(key []byte, hot bool, at int64) []*remote.Node {
 	}
 	first, second := serving[home], serving[(home+1)%len(serving)]
 	// Fixed shares would hold every holder to the pace of the slowest.
-	if first.Lags(second, 2) && roster.strays(home, at) {
+	if first.Lags(second, 2) && roster.strays(home, at) || roster.wide && slower(first, second, time.Duration(at)) {
 		first, second = second, first
 	}
 	// Members come early, since mirrors lack the epochs from before they came. An
@@ -178,8 +180,11 @@ func (r *Route) Relief(key []byte, from *remote.Node) *remote.Node {
 	return from
 }
 
-// Divided reports whether the shard is hot, so that each holder is asked about a part of its keys.
-func (h *History) Divided() bool { return h.spread.Load() != nil }
+// Divided reports whether the shard is hot, and each of a few holders is asked about a large part of its keys.
+func (h *History) Divided() bool {
+	roster := h.roster.Load()
+	return h.spread.Load() != nil && (roster == nil || !roster.wide)
+}
 
 func (h *History) spreadOf() *spread {
 	s := h.spread.Load()

@@ -149,3 +149,26 @@ func TestALaggingPrimaryShedsItsKeysFromBothEndsAStripAtATime(t *testing.T) {
 		}
 	})
 }
+
+func TestReadsAvoidAStalledHolderOnlyAmongManyMirrors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Hour - remote.Now())
+		for mirrors, many := range map[int]bool{2: false, 32: true} {
+			r := hotRoute(mirrors, mirrors)
+			home := firstAsked(r, 0)
+			if r.Divided() == many {
+				t.Errorf("%d mirrors: Divided() = %v", mirrors, many)
+			}
+			for _, c := range []struct {
+				silence, neighbours time.Duration
+				leaves              bool
+			}{{3, 0, false}, {20, 0, many}, {20, 15, false}} {
+				r.Holders[home].PretendSilence(c.silence * time.Millisecond)
+				r.Holders[home+1].PretendSilence(c.neighbours * time.Millisecond)
+				if got := firstAsked(r, 0); got != home != c.leaves || got > home+1 {
+					t.Errorf("%d mirrors, %+v: a read for holder %d went to %d", mirrors, c, home, got)
+				}
+			}
+		}
+	})
+}

@@ -28,7 +28,7 @@ type shares [2]int
 // lagged counts the calls in a row at which that has lagged, and follow returns the new count.
 func (s *shares) follow(members []*remote.Node, at time.Duration, lagged int) (nowLagged int) {
 	lags := func(a, b *remote.Node) bool {
-		return a.Refusing(at) || a.Lags(b, 2) || a.Load(at) > lagMargin+2*b.Load(at)
+		return a.Refusing(at) || a.Lags(b, 2) || slower(a, b, at)
 	}
 	shed := 1
 	if lagged < patientRosters && !members[0].Refusing(at) {
@@ -48,6 +48,12 @@ func (s *shares) follow(members []*remote.Node, at time.Duration, lagged int) (n
 		}
 	}
 	return nowLagged
+}
+
+// slower reports whether a is keeping its readers waiting much longer than b is.
+func slower(a, b *remote.Node, at time.Duration) bool {
+	load := a.Load(at)
+	return load > lagMargin && load > lagMargin+2*b.Load(at)
 }
 
 // home returns which member gets a strip.
