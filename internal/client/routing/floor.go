@@ -15,51 +15,20 @@ type shardFloor struct {
 	newest atomic.Uint64
 }
 
-// keyFloors are indexed by a hash. Each has the newest epoch of its keys, and under that a filter of the
-// keys that were seen at it. The others have the epoch before as their floor. Without the filter, a busy
-// client would give a fifth of all keys the new epoch within a second (journal/full-size.md).
-// A floor that is too high only costs a wait. All shards share them, since a node may claim that every shard is mirrored.
+// keyFloors are indexed by a hash. Keys that share one only wait more often. All shards
+// share them, since a node may claim that every shard is mirrored.
 type keyFloors [1 << 15]atomic.Uint64
-
-const (
-	filterBits = 24
-	// maxKeyFloor is the greatest epoch that fits above a filter.
-	maxKeyFloor = 1<<(64-filterBits) - 1
-)
 
 var keyFloorSeed = maphash.MakeSeed()
 
-// find returns a key's floor, and its three bits of that floor's filter.
-func (k *keyFloors) find(key []byte) (floor *atomic.Uint64, bits uint64) {
-	hash := maphash.Bytes(keyFloorSeed, key)
-	for shift := 16; shift < 64; shift += 16 {
-		bits |= 1 << (uint16(hash>>shift) % filterBits)
-	}
-	return &k[hash%uint64(len(k))], bits
-}
-
-func (k *keyFloors) of(key []byte) uint64 {
-	floor, bits := k.find(key)
-	word := floor.Load()
-	if word&bits != bits && word>>filterBits > 0 {
-		return word>>filterBits - 1
-	}
-	return word >> filterBits
-}
-
-func (k *keyFloors) raise(key []byte, epoch uint64) {
-	floor, bits := k.find(key)
-	for old := floor.Load(); old>>filterBits <= epoch; old = floor.Load() {
-		if floor.CompareAndSwap(old, max(old, epoch<<filterBits)|bits) {
-			return
-		}
-	}
+func (k *keyFloors) of(key []byte) *atomic.Uint64 {
+	return &k[maphash.Bytes(keyFloorSeed, key)%uint64(len(k))]
 }
 
 func (f *shardFloor) raise(key []byte, epoch uint64) {
-	if byKey := f.byKey.Load(); byKey != nil && epoch <= maxKeyFloor {
+	if byKey := f.byKey.Load(); byKey != nil {
 		Raise(&f.newest, epoch)
-		byKey.raise(key, epoch)
+		Raise(byKey.of(key), epoch)
 	} else {
 		Raise(&f.all, epoch)
 	}
@@ -77,7 +46,7 @@ func (f *shardFloor) tellKeysApart(byKey *keyFloors) {
 // of returns the floor of key, or with nil the greatest of any key.
 func (f *shardFloor) of(key []byte) uint64 {
 	if byKey := f.byKey.Load(); byKey != nil && key != nil {
-		return max(byKey.of(key), f.all.Load())
+		return max(byKey.of(key).Load(), f.all.Load())
 	}
 	return max(f.newest.Load(), f.all.Load())
 }

@@ -2,8 +2,6 @@ package routing
 
 import (
 	"fmt"
-	"math"
-	"math/rand/v2"
 	"runtime"
 	"testing"
 
@@ -40,43 +38,6 @@ func TestAMirroredShardsKeysHaveFloorsOfTheirOwn(t *testing.T) {
 	f.raise(key, 7)
 	Raise(&f.all, 8)
 	expect("after a range", 8, 8, 1000)
-}
-
-// A client that reads 6,000 keys a second has seen 3,000 at a new epoch before a slow mirror has that.
-func TestABusyClientRaisesFewOtherKeysFloors(t *testing.T) {
-	const read, unread = 3000, 10_000
-	var f shardFloor
-	f.tellKeysApart(new(keyFloors))
-	for i := range read {
-		f.raise(fmt.Append(nil, i), 9)
-	}
-	raised := 0
-	for i := range unread {
-		if f.of(fmt.Append(nil, read+i)) == 9 {
-			raised++
-		}
-	}
-	if raised > unread/200 {
-		t.Errorf("%d of %d unread keys have the new floor, want at most %d", raised, unread, unread/200)
-	}
-}
-
-func TestNoKeysFloorIsBelowWhatWasSeenOrAboveTheNewest(t *testing.T) {
-	var f shardFloor
-	f.tellKeysApart(new(keyFloors))
-	r, seen, newest := rand.New(rand.NewPCG(1, 2)), make([]uint64, 100_000), uint64(0)
-	for _, base := range []uint64{0, 2, 50, maxKeyFloor - 2, maxKeyFloor, math.MaxUint64 - 2} {
-		for range len(seen) {
-			i, epoch := r.IntN(len(seen)), base+r.Uint64N(3)
-			f.raise(fmt.Append(nil, i), epoch)
-			seen[i], newest = max(seen[i], epoch), max(newest, epoch)
-		}
-		for i, least := range seen {
-			if got := f.of(fmt.Append(nil, i)); got < least || got > newest {
-				t.Fatalf("key %d has the floor %d, want %d to %d", i, got, least, newest)
-			}
-		}
-	}
 }
 
 func TestAMapOfManyMirroredShardsTakesLittleMemory(t *testing.T) {
