@@ -65,7 +65,7 @@ func (l *rootLog) start(key *verify.RegistryKey, known []byte, witnesses policy)
 // checkSigned returns a root if the sealers signed it, and the key that says who they are.
 func (l *rootLog) checkSigned(data []byte) (*verify.SignedRoot, *verify.RegistryKey, error) {
 	key, _ := l.trusted()
-	s, err := key.CheckSignedRoot(data)
+	s, err := rootChecks.check(key, data)
 	if err == nil {
 		routing.Raise(&l.signed, s.Checkpoint.Size-1)
 	}
