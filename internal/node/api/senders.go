@@ -14,6 +14,8 @@ const (
 	// While no sender is near its limit that is calmInterval, which lets a small node sleep.
 	reviewInterval = 25 * time.Millisecond
 	calmInterval   = 800 * time.Millisecond
+	// A crowd may hold much in all while each sender has under one part in lightShare of its level.
+	lightShare = 16
 	// A new map is told after mapDelay, unless the results of its seal have told it by then.
 	mapDelay = 4 * gatherDelay
 )
@@ -102,16 +104,28 @@ func (ss *senders) hasten(delay time.Duration) {
 	}
 }
 
-// pressed reports whether some sender may soon have to wait.
-func (ss *senders) pressed() bool {
-	return 2*ss.pool.Held() >= ss.pool.LeastLevel() || ss.pool.Waiting() > 0
+// pressed reports whether some sender may soon have to wait, given the most that one holds.
+func (ss *senders) pressed(mostHeld int64) bool {
+	level := ss.pool.LeastLevel()
+	return 2*ss.pool.Held() >= level && lightShare*mostHeld >= level || ss.pool.Waiting() > 0
 }
 
 // took is called when a sender has taken credit.
-func (ss *senders) took() {
-	if ss.calm.Load() && ss.pressed() && ss.calm.Swap(false) {
+func (ss *senders) took(account *credit.Account) {
+	if ss.calm.Load() && ss.pressed(account.Held()) && ss.calm.Swap(false) {
 		ss.hasten(0)
 	}
+}
+
+// mostHeld is called with mu held.
+func (ss *senders) mostHeld() (most int64) {
+	for st := range ss.streams {
+		most = max(most, st.account.Held())
+	}
+	for _, r := range ss.requesters {
+		most = max(most, r.Held())
+	}
+	return most
 }
 
 func (ss *senders) review() {
@@ -120,7 +134,7 @@ func (ss *senders) review() {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	interval := calmInterval
-	if ss.pressed() {
+	if ss.pressed(ss.mostHeld()) {
 		interval = reviewInterval
 	}
 	for st := range ss.streams {

@@ -53,7 +53,7 @@ func defaultWait(batch *httpwire.Writes) time.Duration {
 // batch. The caller has taken their credit. Each gets a result within patience, which
 // returns its credit whether or not the publisher is still there.
 func (s *Server) submit(sub *submission, p *publisher, batch *httpwire.Writes, patience time.Duration) {
-	s.senders.took()
+	s.senders.took(sub.account)
 	sub.slots, sub.undecided = make([]slot, batch.Len()), batch.Len()
 	for i := range sub.slots {
 		sub.slots[i].bytes = int32(batch.Size(i))
