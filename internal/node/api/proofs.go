@@ -260,23 +260,30 @@ func (s *Server) lookUp(x *exchange, lookups []reads.Lookup) {
 	})
 }
 
-func (s *Server) segment(x *exchange) error {
+// findSegment proves the start of the query's range, in x.proof.
+func (s *Server) findSegment(ctx context.Context, x *exchange) (epoch uint64, question proof.Question, err error) {
 	q := &x.q
 	if q.Limit == 0 {
 		q.Limit = httpwire.DefaultRangeRecords
 	}
-	question := proof.Question{Start: q.Start, End: q.End, Limit: int(q.Limit), KeysOnly: q.KeysOnly, Descending: q.Descending}
+	question = proof.Question{Start: q.Start, End: q.End, Limit: int(q.Limit), KeysOnly: q.KeysOnly, Descending: q.Descending}
 	if err := verify.Question(question).Validate(); err != nil {
-		return httpwire.Errorf(httpwire.BadInput, "%v", err)
+		return 0, question, httpwire.Errorf(httpwire.BadInput, "%v", err)
 	}
-	epoch, err := s.epoch(x, question.First())
+	x.immutable = namesOneAnswer(q)
+	if epoch, err = s.prover.Await(ctx, question.First(), q.Epoch, q.MinEpoch); err == nil {
+		x.proof, err = s.prover.Range(x.proof, epoch, question)
+	}
+	if err == nil {
+		err = x.holdProof()
+	}
+	return epoch, question, err
+}
+
+func (s *Server) segment(x *exchange) error {
+	q := &x.q
+	epoch, question, err := s.findSegment(x.r.Context(), x)
 	if err != nil {
-		return err
-	}
-	if x.proof, err = s.prover.Range(x.proof, epoch, question); err != nil {
-		return err
-	}
-	if err := x.holdProof(); err != nil {
 		return err
 	}
 	if q.Binary {

@@ -63,6 +63,7 @@ type Server struct {
 	routes      map[string]*route
 	keyRoute    *route
 	keysRoute   *route
+	rangeRoute  *route
 	replyBytes  *allowance
 	publishers  publishers
 	senders     *senders
@@ -125,7 +126,7 @@ func newServer(cfg Config, prover Prover) *Server {
 		httpwire.PathDiff:        {post: s.diff},
 		httpwire.PathPages:       {get: s.pages, line: line.New(routeTurns)},
 	}
-	s.keyRoute, s.keysRoute = s.routes[httpwire.PathKey], s.routes[httpwire.PathKeys]
+	s.keyRoute, s.keysRoute, s.rangeRoute = s.routes[httpwire.PathKey], s.routes[httpwire.PathKeys], s.routes[httpwire.PathRange]
 	return s
 }
 

@@ -12,25 +12,28 @@ import (
 	"github.com/shardroot/shardroot/internal/node/reads"
 )
 
-// This file serves the two requests that a node gets by the thousand: one key and a batch
-// of keys, both in binary. The replies are those that ServeHTTP would give. A refusal or a
+// This file serves the requests that a node gets by the thousand: one key, a batch
+// of keys and a range, all in binary. The replies are those that ServeHTTP would give. A refusal or a
 // long reply goes the long way, but is not worked out a second time.
 
 // ServeBrief implements server.Shortcut.
 func (s *Server) ServeBrief(b *server.Brief) {
-	one := b.Method == http.MethodGet && b.Path == httpwire.PathKey
-	if !one && (b.Method != http.MethodPost || b.Path != httpwire.PathKeys || b.ContentType != httpwire.TypeBinary) {
+	var serve func(*Server, *server.Brief, *exchange)
+	switch get := b.Method == http.MethodGet; {
+	case get && b.Path == httpwire.PathKey:
+		serve = (*Server).briefKey
+	case get && b.Path == httpwire.PathRange:
+		serve = (*Server).briefRange
+	case !get && b.Path == httpwire.PathKeys && b.ContentType == httpwire.TypeBinary:
+		serve = (*Server).briefKeys
+	default:
 		return
 	}
 	x := exchanges.Get().(*exchange)
 	defer x.release()
-	if !s.understandBrief(x, b) {
-		return
-	}
-	if s.keepFresh(); one {
-		s.briefKey(b, x)
-	} else {
-		s.briefKeys(b, x)
+	if s.understandBrief(x, b) {
+		s.keepFresh()
+		serve(s, b, x)
 	}
 }
 
@@ -39,7 +42,7 @@ func (s *Server) understandBrief(x *exchange, b *server.Brief) bool {
 	x.replyBytes, x.q = s.replyBytes, httpwire.Query{KeyRoom: x.keyRoom[:]}
 	// A read that has to wait for its epoch needs a context, to notice a client that goes.
 	return s.parseQuery(&x.q, b.Method, b.Path, b.Query) == nil && x.q.Binary && !x.q.Shared &&
-		(b.Method != http.MethodGet || len(x.q.Key) > 0) && max(x.q.Epoch.N, x.q.MinEpoch) <= s.prover.Newest().Epoch
+		(b.Path != httpwire.PathKey || len(x.q.Key) > 0) && max(x.q.Epoch.N, x.q.MinEpoch) <= s.prover.Newest().Epoch
 }
 
 func (s *Server) briefKey(b *server.Brief, x *exchange) {
@@ -74,7 +77,7 @@ func (s *Server) briefKeys(b *server.Brief, x *exchange) {
 		return
 	}
 	answers, err := s.answerAll(context.Background(), x, questions)
-	if err == nil && len(x.proof) <= server.ShortReplyBytes {
+	if err == nil && b.MakeRoom(len(x.proof)) {
 		x.answerBrief(b, s.keysRoute, answers, cacheNever)
 		return
 	}
@@ -83,6 +86,26 @@ func (s *Server) briefKeys(b *server.Brief, x *exchange) {
 	b.Handler = s.finishing(s.keysRoute, err, func(x *exchange) error {
 		x.proof = proofs
 		return x.sendBinary(answers)
+	})
+}
+
+func (s *Server) briefRange(b *server.Brief, x *exchange) {
+	epoch, _, err := s.findSegment(context.Background(), x)
+	if err == nil && b.MakeRoom(len(x.proof)) {
+		x.answer.Proof = x.proof
+		if x.answer.Head, err = s.head(x, epoch); err == nil {
+			x.answerBrief(b, s.rangeRoute, &x.answer, x.answerPolicy())
+			return
+		}
+	}
+	segment := x.proof
+	x.proof = nil
+	b.Handler = s.finishing(s.rangeRoute, err, func(x *exchange) error {
+		x.immutable, x.proof = namesOneAnswer(&x.q), segment
+		if err := x.holdProof(); err != nil {
+			return err
+		}
+		return s.sendAnswer(x, epoch)
 	})
 }
 

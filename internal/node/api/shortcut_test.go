@@ -34,6 +34,19 @@ func TestTheShortcutRepliesAsTheLongWayDoes(t *testing.T) {
 	}
 }
 
+func TestARangeTakesTheShortcutToTheSameReply(t *testing.T) {
+	s := newSite(t)
+	s.Seal(readstest.Put("a/long", strings.Repeat("x", 100_000)), readstest.Put("a/middling", strings.Repeat("y", 30_000)))
+	registry := "&registry=" + s.Nodes[0].Reads.RegistryKey().Fingerprint()
+	for _, query := range []string{
+		"limit=2", "prefix=a/&keys_only=1&have=0", "start=a/m&end=b", "start=a/m&end=b&epoch=2" + registry, "prefix=a/", "prefix=a/&epoch=2" + registry,
+		"end=a/3&descending=1&signed=1", "start=b&end=a", "start=h&local=1", "start=h&forward=1", "key=a", "epoch=99",
+	} {
+		url := s.public[0].URL + "/v1/range?format=bin&" + query
+		wantAlike(t, query, s.do(http.DefaultClient, http.MethodGet, url, nil), s.do(http.DefaultClient, http.MethodGet, url, nil, "Connection", "close"))
+	}
+}
+
 func TestGatheredReadersEachGetTheirOwnReply(t *testing.T) {
 	s := newSite(t)
 	for range 4 {
@@ -64,20 +77,20 @@ func TestGatheredReadersEachGetTheirOwnReply(t *testing.T) {
 
 func TestABatchTakesTheShortcutToTheSameReply(t *testing.T) {
 	s := newSite(t)
-	s.Seal(readstest.Put("a/long", strings.Repeat("x", 100_000)))
-	for _, keys := range [][]string{{"a/1", "absent", "h", ""}, {"a/long", "a/1"}, {"h"}, {}} {
+	s.Seal(readstest.Put("a/long", strings.Repeat("x", 100_000)), readstest.Put("a/middling", strings.Repeat("y", 30_000)))
+	for _, keys := range [][]string{{"a/1", "absent", "h", ""}, {"a/long", "a/1"}, {"a/middling"}, {"h"}, {}} {
 		var batch httpwire.Questions
 		for i, key := range keys {
 			batch.Items = append(batch.Items, httpwire.Question{Key: []byte(key), Epoch: httpwire.Optional{N: 1, Set: i == 1}})
 		}
 		url, body := s.public[0].URL+"/v1/keys?format=bin&have=0&local=1", codec.Append(nil, &batch)
-		post := func(agent string) reply {
+		post := func(field string) reply {
 			// Any further field sends a POST the long way.
 			client := &http.Client{Transport: &http.Transport{DisableCompression: true}}
 			defer client.CloseIdleConnections()
-			return s.do(client, http.MethodPost, url, body, "Content-Type", httpwire.TypeBinary, "User-Agent", agent)
+			return s.do(client, http.MethodPost, url, body, "Content-Type", httpwire.TypeBinary, field, "a test")
 		}
-		wantAlike(t, fmt.Sprint(keys), post(""), post("a test"))
+		wantAlike(t, fmt.Sprint(keys), post("User-Agent"), post("Via"))
 	}
 }
 

@@ -25,6 +25,8 @@ const (
 	longStreak = time.Millisecond
 	// lendAfter keeps a client that asks only once from costing more than it did.
 	lendAfter = 2
+	// A connection stays with its goroutine once it has brought more of other requests, by up to maxWorth.
+	maxWorth = 16
 	// maxIdleHelpers wait for work with their stacks grown.
 	maxIdleHelpers = 16
 )
@@ -58,7 +60,7 @@ const (
 type loan struct {
 	socket *epoll.Socket // nil if it cannot be lent
 	number int32         // zero before the first loan
-	worthy int           // its requests that were worth gathering
+	worthy int           // its requests that were worth gathering, less the others
 	state  atomic.Int32
 	back   chan struct{}
 
@@ -174,6 +176,18 @@ func (g *gatherer) offer(c *conn) {
 	if c.state.Swap(offered) == missed && g.poller.Watch(c.socket, c.number) != nil && c.state.CompareAndSwap(offered, kept) {
 		c.worthy = 0
 		c.giveBack()
+	}
+}
+
+// weigh counts a request. A change of pollers costs several requests' time, so one that ends a loan counts for many.
+func (l *loan) weigh(worthGathering bool) {
+	switch {
+	case worthGathering:
+		l.worthy = min(l.worthy+1, maxWorth)
+	case l.worthy == lendAfter:
+		l.worthy = -maxWorth
+	default:
+		l.worthy = max(l.worthy-1, -maxWorth)
 	}
 }
 

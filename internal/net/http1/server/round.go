@@ -110,6 +110,7 @@ func (r *round) ask(haste Haste) (sound bool) {
 func (r *round) finish(b *Brief) {
 	c, answered := b.conn, len(b.Fields) > 0 && !b.conn.broken
 	if c.next = b.Handler; answered {
+		c.weigh(true)
 		out := b.take()
 		n, _ := c.socket.TryWrite(out) // The goroutine meets any error again.
 		if c.servedAt = b.Began; n < len(out) {

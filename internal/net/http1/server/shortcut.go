@@ -14,8 +14,12 @@ import (
 // fields, which cost more than a cached proof does (journal/hot-shard.md). It refuses
 // nothing. Whatever it is not sure of goes the long way, so one parser decides what is malformed.
 
-// ShortReplyBytes is about the most that a Brief's Reply may have, since its connection is charged no more.
-const ShortReplyBytes = requestBytes / 2
+const (
+	// ShortReplyBytes is about the most that any Brief's Reply may have, since its connection is charged no more.
+	ShortReplyBytes = requestBytes / 2
+	// longReplyBytes bounds the buffers that Briefs keep between requests.
+	longReplyBytes = 64 << 10
+)
 
 // A Shortcut is a Handler that answers some requests more cheaply.
 type Shortcut interface {
@@ -39,8 +43,8 @@ const (
 )
 
 // A Brief is a request of HTTP/1.1 that has come whole, and keeps its connection. It is a
-// GET with no body, condition or expectation, or a POST whose fields only name its host
-// and its body. None of its memory may be used once ServeBrief has returned.
+// GET with no body, condition or expectation, or a POST whose fields only name its host,
+// its client and its body. None of its memory may be used once ServeBrief has returned.
 type Brief struct {
 	Method      string
 	Path, Query string // as they were sent
@@ -61,6 +65,16 @@ type Brief struct {
 	conn      *conn
 	headBytes int
 	out       []byte
+}
+
+// MakeRoom is for ServeBrief, and reports whether b's Reply may have about so many bytes.
+func (b *Brief) MakeRoom(replyBytes int) bool {
+	if replyBytes <= ShortReplyBytes || replyBytes > longReplyBytes {
+		return replyBytes <= ShortReplyBytes
+	}
+	counted, ok := b.conn.account.Reserve(2 * int64(replyBytes)) // It is copied behind its head.
+	b.conn.requestBytes += counted
+	return ok
 }
 
 var briefs = sync.Pool{New: func() any { return new(Brief) }}
@@ -92,9 +106,8 @@ func (s *Server) tryShortcut(c *conn, data []byte, headBytes int, began time.Tim
 		return s.Handler, nil
 	}
 	c.charge(RequestBytes(headBytes, 0))
-	if shortcut.ServeBrief(b); b.Gather {
-		c.worthy++
-	}
+	shortcut.ServeBrief(b)
+	c.weigh(b.Gather)
 	if len(b.Fields) == 0 {
 		c.settle()
 		if b.Handler != nil {
@@ -155,6 +168,7 @@ func (b *Brief) parse(head string, after []byte) bool {
 			if lengths, ok = lengths+1, post && err == nil && n <= uint64(len(after)); ok {
 				b.Body = after[:n]
 			}
+		case isToken(name, "User-Agent"):
 		default:
 			ok = !post && !isToken(name, "Transfer-Encoding") && !isToken(name, "Expect") && !isToken(name[:min(3, len(name))], "If-")
 		}
