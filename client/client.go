@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/shardroot/shardroot/internal/client/asking"
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/client/routing"
+	"github.com/shardroot/shardroot/internal/format/kept"
 	"github.com/shardroot/shardroot/internal/net/signing"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -62,6 +64,7 @@ type Options struct {
 type Client struct {
 	options  Options
 	verifier *verify.Verifier
+	kept     kept.Prefixes
 
 	lifetime context.Context // It ends background work at Close.
 	end      context.CancelFunc
@@ -107,7 +110,7 @@ func New(config Config, options Options) (*Client, error) {
 		options.MaxCreditWait = cmp.Or(options.MaxCreditWait, impatientCreditWait)
 	}
 	options.MaxPendingBytes = max(cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes), minPendingBytes)
-	c := &Client{options: options, verifier: verifier, starting: semaphore.NewWeighted(1)}
+	c := &Client{options: options, verifier: verifier, kept: slices.Clone(config.History), starting: semaphore.NewWeighted(1)}
 	c.lifetime, c.end = context.WithCancel(context.Background())
 	nodes := remote.NewDirectory(c.lifetime, options.ReadTimeout)
 	seeds, err := config.seeds(nodes, verifier.Key())

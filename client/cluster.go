@@ -58,6 +58,8 @@ type Status struct {
 	Faulty []FaultyNode `json:"faulty_nodes"`
 	// Unsigned has the credentials in force whose writes need no signature.
 	Unsigned []UnsignedPublisher `json:"unsigned"`
+	// History has the prefixes whose history is kept. Only Config.History is trusted.
+	History []PrefixStatus `json:"history"`
 	// Pins has the pinned epochs, oldest first.
 	Pins []PinStatus `json:"pins"`
 	// Awaited has an entry for each node for whose sake no other should be taken down.
@@ -98,6 +100,12 @@ type FaultyNode struct {
 	Shard    uint32   `json:"shard"`
 	Epoch    uint64   `json:"epoch"`
 	Accusers []string `json:"accusers"`
+}
+
+// A PrefixStatus is a prefix whose history is kept, or one that is Closed to writes until an operator has checked it.
+type PrefixStatus struct {
+	verify.KeptPrefix
+	Closed bool `json:"closed"`
 }
 
 // An UnsignedPublisher has a credential whose writes any primary could forge.

@@ -205,7 +205,7 @@ func (c comparison) reread(ctx context.Context, b *pageBatch) error {
 	before := len(b.changes)
 	for len(b.spans) > 0 {
 		q := verify.Question{Start: b.spans[0].Start, End: b.spans[0].End, KeysOnly: true}
-		for segment, err := range c.client.Range(ctx, q, AtEpoch(c.newer.Epoch), ofWatch) {
+		for segment, err := range c.client.Range(ctx, q, AtEpoch(c.newer.Epoch), ofWatch, WithVersions()) {
 			if err != nil {
 				return err
 			}

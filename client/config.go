@@ -50,6 +50,8 @@ type Config struct {
 	Key         string `json:"key,omitempty"`
 	// Witnesses, if it lists any, must cosign every root that the client accepts.
 	Witnesses Witnesses `json:"witnesses,omitzero"`
+	// History lists the prefixes whose history the registry keeps. It is trusted, as RegistryKey is.
+	History []verify.KeptPrefix `json:"history,omitempty"`
 }
 
 // LoadConfig reads a client.json file.
@@ -128,7 +130,11 @@ func (c Config) Verifier() (*verify.Verifier, error) {
 	if err != nil {
 		return nil, fmt.Errorf("client config: registry_key: %w", err)
 	}
-	return verify.NewVerifier(key), nil
+	v, err := verify.NewVerifier(key).WithHistory(c.History)
+	if err != nil {
+		return nil, fmt.Errorf("client config: history: %w", err)
+	}
+	return v, nil
 }
 
 // TLS returns the settings for connections to the nodes' HTTPS ports. They

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -35,6 +37,7 @@ type pending struct {
 	from    *submission
 	index   int
 	invalid error
+	turns   *semaphore.Weighted // of which it holds one, unless nil
 	table   *routing.Table
 	route   *routing.Route // its key's, in table
 
@@ -126,7 +129,7 @@ func (p *pending) record(v verdict, patience time.Duration) (retry bool) {
 		p.recordPart()
 	}
 	switch {
-	case p.decided(), v.reason == Forbidden:
+	case p.decided(), v.reason == Forbidden, v.reason == BadInput:
 		return false
 	case v.reason == IDTooOld:
 		if p.inDoubt {

@@ -33,11 +33,10 @@ type Segment struct {
 	Proof    []byte
 }
 
-// AddTo appends s to the receipt of its range, which starts as the zero Receipt
-// with Question set.
+// AddTo appends s to the receipt of its range, which starts as the zero Receipt.
 func (s *Segment) AddTo(receipt *verify.Receipt) {
 	if len(receipt.Proofs) == 0 {
-		receipt.SignedRoot = s.signedBytes()
+		receipt.SignedRoot, receipt.Question = s.signedBytes(), s.Question
 	}
 	receipt.Proofs = append(receipt.Proofs, s.Proof)
 }
@@ -45,6 +44,7 @@ func (s *Segment) AddTo(receipt *verify.Receipt) {
 // Range proves the records that q asks for, in its order and all at one epoch,
 // however many shards they span. Memory stays bounded. The last segment is
 // Complete unless q.Limit was reached first. An error ends the sequence.
+// It leaves out the versions under the prefixes of Config.History.
 func (c *Client) Range(ctx context.Context, q verify.Question, options ...ReadOption) iter.Seq2[*Segment, error] {
 	return func(yield func(*Segment, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -64,6 +64,7 @@ func (c *Client) scan(ctx context.Context, q verify.Question, options []ReadOpti
 		return err
 	}
 	q.Start, q.End = bytes.Clone(q.Start), bytes.Clone(q.End)
+	r.hideVersions(&q)
 	s, err := r.firstSegment(ctx, q)
 	if err != nil {
 		return err
@@ -128,7 +129,7 @@ func (r *read) segment(ctx context.Context, q verify.Question, spent time.Durati
 	query := r.query()
 	query.Start, query.End, query.KeysOnly, query.Limit = q.Start, q.End, q.KeysOnly, httpwire.MaxRangeRecords
 	if query.Descending = q.Descending; q.Limit > 0 {
-		query.Limit = min(query.Limit, uint64(q.Limit))
+		query.Limit = min(query.Limit, recordsFor(&q))
 	}
 	s, p := &Segment{Question: q}, c.asker.RangePace
 	if query.Limit > httpwire.DefaultRangeRecords {

@@ -79,6 +79,9 @@ type read struct {
 	unchecked bool
 	anyAge    bool
 	ofWatch   bool
+	// These are for versions.
+	withVersions bool
+	onSegment    func(*Segment)
 	// conflicting says that two options name different epochs or roots.
 	conflicting bool
 	// spent is the time that went on getting a map and a root. The read's first ask has that much less.

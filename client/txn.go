@@ -50,6 +50,9 @@ func (c *Client) Commit(ctx context.Context, t Txn) (Result, error) {
 		return Result{}, err
 	}
 	whole, err := t.encode()
+	for i := 0; i < len(whole.Ops) && err == nil; i++ {
+		err = c.checkKept(whole.Ops[i].Key)
+	}
 	inDoubt := t.RetryOf != RequestID{}
 	if err != nil {
 		return (&verdict{reason: BadInput, detail: err.Error()}).result(whole.ID, 0, inDoubt), nil

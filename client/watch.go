@@ -43,6 +43,9 @@ type Update struct {
 	Since   uint64 // the epoch before, unless those between had left the proof window
 	Signed  *verify.SignedRoot
 	Changes []Change // all keys that differ between the two, in order
+	// Versions has those that came meanwhile under the prefixes of Config.History, by key and then
+	// oldest first. Unlike Changes, it shows a key that was changed and changed back.
+	Versions []KeyVersion
 }
 
 // A Watcher is not safe for concurrent use. After an error it is where it was.
@@ -53,7 +56,8 @@ type Watcher struct {
 	linked   bool   // the state's root is known to be in the client's log
 	latest   uint64 // the latest epoch when it last asked
 	// lackedSince is the latest epoch when no node was first found to hold the next, or 0.
-	lackedSince uint64
+	lackedSince   uint64
+	checksHistory bool
 }
 
 // Watch proves the keys and value hashes under a prefix, at the latest epoch or the
@@ -78,7 +82,7 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions, when ...ReadOp
 	}
 	if state.Signed = at.Signed; !options.RootsOnly {
 		q.KeysOnly = true
-		for segment, err := range c.Range(ctx, q, AtEpoch(at.Epoch)) {
+		for segment, err := range c.Range(ctx, q, AtEpoch(at.Epoch), WithVersions()) {
 			if err != nil {
 				return nil, err
 			}
@@ -198,6 +202,9 @@ func (w *Watcher) moveTo(ctx context.Context, signed *verify.SignedRoot) (*Updat
 		}
 	}
 	state.Signed = signed
+	if err := w.takeVersions(update, &state); err != nil {
+		return nil, fmt.Errorf("epoch %d: %w", signed.Epoch, err)
+	}
 	w.state, w.lackedSince = &state, 0
 	return update, nil
 }

@@ -144,7 +144,8 @@ func (c *Client) Write(ctx context.Context, writes ...Write) ([]Result, error) {
 }
 
 // Submit starts writes and returns, after waiting for room if
-// Options.MaxPendingBytes are under way. Unless it returns an error, which
+// Options.MaxPendingBytes are under way, or 2,048 writes to one shard's kept prefixes.
+// Unless it returns an error, which
 // means that nothing was sent, it calls done once for each write with its
 // index. The calls come from several goroutines and must not block.
 //
@@ -165,6 +166,9 @@ func (c *Client) Submit(ctx context.Context, writes []Write, done func(i int, r 
 	for i := range writes {
 		all[i].from, all[i].index = s, i
 		all[i].invalid = all[i].prepare(&writes[i], wire.RequestID{Epoch: epoch, Nonce: nonce})
+		if all[i].invalid == nil {
+			all[i].invalid = c.checkKept(writes[i].Key)
+		}
 		if increment(&nonce); all[i].invalid == nil {
 			valid = append(valid, &all[i].Write)
 		}

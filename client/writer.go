@@ -30,10 +30,11 @@ const (
 // A writer moves pending writes between the lanes of their primaries, flights on
 // streams and waits for a retry. Its own goroutine runs only while there are some.
 type writer struct {
-	client *Client
-	signer *signing.Signer
-	dialer streamDialer
-	room   *semaphore.Weighted // of Options.MaxPendingBytes
+	client    *Client
+	signer    *signing.Signer
+	dialer    streamDialer
+	room      *semaphore.Weighted // of Options.MaxPendingBytes
+	keptTurns keptTurns
 	// settling holds one for each stream that is handing out results. A seal decides
 	// two seconds of writes at once, and on every core they would keep reads waiting.
 	settling chan struct{}
@@ -85,8 +86,13 @@ func (w *writer) submit(s *submission, all []pending) {
 			if p := &all[0]; p.invalid != nil {
 				p.last = verdict{outcome: Refused, reason: BadInput, detail: p.invalid.Error()}
 				p.deliver()
-			} else {
+			} else if w.takeTurn(p, len(piece) == 0) {
 				piece, weight = append(piece, p), weight+p.weight()
+			} else if len(piece) > 0 {
+				break // They must leave, or no turn may ever come.
+			} else {
+				p.last = verdict{reason: Canceled}
+				p.deliver()
 			}
 		}
 		if w.room.Acquire(s.ctx, weight) != nil {
@@ -105,7 +111,12 @@ func (w *writer) submit(s *submission, all []pending) {
 	}
 }
 
-func (p *pending) deliver() { p.from.deliver(p.index, p.result()) }
+func (p *pending) deliver() {
+	if p.turns != nil {
+		p.turns.Release(1)
+	}
+	p.from.deliver(p.index, p.result())
+}
 
 func (s *submission) deliver(index int, r Result) {
 	if s.undecided.Add(-1) == 0 {

@@ -16,6 +16,8 @@ type Question struct {
 	Limit      int    // the most records wanted; 0 means all
 	KeysOnly   bool   // each value's hash is sent in its place
 	Descending bool   // the records come greatest first, so Limit keeps the last of the range
+	// HideVersions lists kept prefixes whose versions are left out, and do not count toward Limit. A client sets it.
+	HideVersions []string
 }
 
 // Prefix returns the question for all keys that start with prefix.
@@ -54,6 +56,10 @@ func (q Question) After(r *Range) (Question, bool) {
 }
 
 func (q Question) filled(r *Range) bool { return q.Limit > 0 && len(r.Records) >= q.Limit }
+
+// overshot reports whether the rest of a segment is to be ignored. A node
+// counts hidden versions too, so it is asked for more records than are wanted.
+func (q Question) overshot(r *Range) bool { return len(q.HideVersions) > 0 && q.filled(r) }
 
 // A Record is a key with its value.
 type Record struct {
@@ -134,10 +140,14 @@ func (v *Verifier) readSegments(q Question, segments [][]byte, check func([]proo
 			slices.Reverse(runs)
 		}
 		for j := range runs {
+			if j > 0 && q.overshot(r) {
+				break
+			}
 			if err := r.extend(q, &runs[j]); err != nil {
 				return nil, err
 			}
 		}
+		r.skipVersions(&q)
 		// Short segments share a pairing check. A forger cannot make much pile up unchecked.
 		waiting = append(waiting, runs...)
 		if i == len(segments)-1 || len(waiting) >= maxUnchecked {
@@ -167,7 +177,9 @@ func (r *Range) extend(q Question, run *proof.Run) error {
 		cells, advance = slices.Backward(run.Cells), r.descend
 	}
 	for i := range cells {
-		if r.Complete || q.filled(r) {
+		if shown.Records > 0 && q.overshot(r) {
+			break
+		} else if r.Complete || q.filled(r) {
 			return invalid("the range proof goes on past its end")
 		}
 		cell := &run.Cells[i]
@@ -179,7 +191,7 @@ func (r *Range) extend(q Question, run *proof.Run) error {
 		if cell.HasValue != (wanted && !q.KeysOnly && !cell.Held) {
 			return invalid("the range proof lacks a value, or has one that was not asked for")
 		}
-		if wanted {
+		if _, hidden := q.hides(cell.Key); wanted && !hidden {
 			r.Records = append(r.Records, Record{Key: cell.Key, Value: cell.Value, ValueHash: cell.ValueHash})
 			shown.Records++
 		}

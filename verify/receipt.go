@@ -3,9 +3,11 @@ package verify
 import (
 	"bytes"
 	"crypto/sha256"
+	"math"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/kept"
 )
 
 const (
@@ -17,6 +19,7 @@ const (
 const (
 	flagKeysOnly uint8 = 1 << iota
 	flagDescending
+	flagHidesVersions
 )
 
 // A Receipt is a question and its proof, saved so that anyone with the registry
@@ -42,6 +45,8 @@ type Claim struct {
 	Answer  *Answer     // if the receipt is about a key
 	Range   *Range      // if it is about a range
 	Answers []Answer    // if it is about many keys, in their order
+	// History goes with Range, if that is of one key's versions under a prefix that the verifier knows to be kept.
+	History *History
 }
 
 // ParseReceipt parses the output of [Receipt.Bytes] and checks nothing more. The
@@ -95,7 +100,13 @@ func (v *Verifier) CheckReceipt(r *Receipt) (*Claim, error) {
 	if err != nil {
 		return nil, err
 	}
-	claim.Signed = signed
+	if claim.Signed = signed; claim.Range == nil {
+		return claim, nil
+	} else if err := v.checkHidden(&r.Question, signed.Epoch); err != nil {
+		return nil, err
+	} else if claim.History, err = v.HistoryOf(r.Question, claim.Range, signed.Epoch); err != nil {
+		return nil, err
+	}
 	return claim, nil
 }
 
@@ -110,6 +121,9 @@ func (v *Verifier) CheckReceiptAt(root Root, r *Receipt) (*Claim, error) {
 		return &Claim{Root: root, Answers: answers}, nil
 	}
 	if len(r.Key) == 0 {
+		if err := v.checkHidden(&r.Question, math.MaxUint64); err != nil {
+			return nil, err
+		}
 		records, err := v.CheckRange(root, r.Question, r.Proofs)
 		if err != nil {
 			return nil, err
@@ -150,10 +164,18 @@ func (q *Question) walkFlags(c *codec.C) {
 	if q.Descending {
 		flags |= flagDescending
 	}
-	if codec.Uint(c, &flags); flags > flagKeysOnly|flagDescending {
+	if len(q.HideVersions) > 0 {
+		flags |= flagHidesVersions
+	}
+	if codec.Uint(c, &flags); flags > flagKeysOnly|flagDescending|flagHidesVersions {
 		c.Fail("unknown flags")
 	} else if c.Decoding() {
 		q.KeysOnly, q.Descending = flags&flagKeysOnly != 0, flags&flagDescending != 0
+	}
+	if flags&flagHidesVersions != 0 {
+		if codec.Each(c, &q.HideVersions, (*codec.C).String); len(q.HideVersions) == 0 || len(q.HideVersions) > kept.MaxPrefixes {
+			c.Fail("no prefixes, or too many")
+		}
 	}
 }
 

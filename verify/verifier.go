@@ -7,6 +7,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/curve"
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/format/kept"
 )
 
 // A Verifier checks proofs for one registry. It is safe for concurrent use.
@@ -14,6 +15,7 @@ import (
 type Verifier struct {
 	key     *RegistryKey
 	pairing *curve.Pairing // with [b]_2, [1]_2 and each level's [a_i]_2
+	kept    kept.Prefixes
 }
 
 // NewVerifier returns a verifier for key's registry. It takes a few

@@ -28,6 +28,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	n.epoch = m.Epoch
 	n.revoked.Extend(m.RevokedFrom, m.Revoked)
 	n.signatures.unsigned.Store(new(m.Unsigned))
+	n.learnHistories(m.Histories)
 	n.reads.Heard(m.Epoch)
 	n.env.Learn(m.Peers)
 	n.hearsay.record.Sealed(m)

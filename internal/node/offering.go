@@ -16,7 +16,7 @@ var errNoParts = errors.New("a commit batch follows a state without parts")
 
 // An offering is what a task needs to know of the batches before its own.
 type offering struct {
-	parts []wire.Txn // of the last of them
+	parts []wire.Txn // the Effects of the last of them
 	// wanted says that the task's last batch is to get offers. earlier then has the plain writes
 	// that come after its CutSeq, and before the task.
 	wanted  bool
@@ -27,7 +27,7 @@ type offering struct {
 // Nothing else depends on them, so a replay or a mirror does without.
 func (t *task) planOffers(from *replica.Batch) {
 	s, last := t.shard, t.batches[len(t.batches)-1]
-	t.offering.parts = from.Body.Parts()
+	t.offering.parts = from.Effects
 	if len(last.Body.Parts()) == 0 || !s.Member() || last.Body.Judged < s.Epoch() {
 		return
 	}
@@ -43,14 +43,17 @@ func (t *task) planOffers(from *replica.Batch) {
 // applyParts computes the task's i'th batch, which has parts.
 func (c *computer) applyParts(t *task, i int, v *store.Version, requests *wire.Requests) (err error) {
 	r, batch := &t.results[i], t.batches[i]
-	if r.Version, r.Applied, err = c.store.ApplyWith(&t.aids[i].Aids, v, batch.Seq, requests.Writes, requests.Parts); err != nil {
+	// A version may fall on another page than its key.
+	widest := withVersions(&batch.Body, func(*wire.Op) bool { return true })
+	if r.Version, r.Applied, err = c.store.ApplyWith(&t.aids[i].Aids, v, batch.Seq, requests.Writes, widest); err != nil {
 		return err
 	}
-	trial, err := c.store.Try(r.Version, requests.Parts)
+	trial, err := c.store.Try(r.Version, widest)
 	if err != nil {
 		return err
 	}
-	if r.Met = trial.Met; !t.offering.wanted || i < len(t.batches)-1 {
+	r.Met, r.Effects = trial.Met, withVersions(&batch.Body, trial.Changes)
+	if !t.offering.wanted || i < len(t.batches)-1 {
 		return nil
 	}
 	cut := slices.Clip(t.offering.earlier)
@@ -59,7 +62,7 @@ func (c *computer) applyParts(t *task, i int, v *store.Version, requests *wire.R
 			cut = append(cut, offers.Plain{Writes: b.Body.Writes(), Applied: t.results[k].Applied})
 		}
 	}
-	r.Offers, err = offers.Make(trial, requests.Parts, cut).Attest(t.slice, batch.Body.Judged+1, t.attests)
+	r.Offers, err = offers.Make(trial, r.Effects, cut).Attest(t.slice, batch.Body.Judged+1, t.attests)
 	return err
 }
 
@@ -67,7 +70,7 @@ func (c *computer) applyParts(t *task, i int, v *store.Version, requests *wire.R
 func (c *computer) applyCommit(t *task, i int, v *store.Version, commit *wire.Commit) (*store.Version, error) {
 	parts := t.offering.parts
 	if i > 0 {
-		parts = t.batches[i-1].Body.Parts()
+		parts = t.results[i-1].Effects
 	}
 	if len(parts) == 0 {
 		return nil, errNoParts

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -54,6 +55,7 @@ func (n *Node) admitPart(p *replica.Part, busy wire.Reason) {
 		s = nil
 	}
 	puts := slices.ContainsFunc(own, func(op wire.Op) bool { return op.Kind == wire.OpPut })
+	busy = cmp.Or(n.histories.ObjectionTo(p.Txn, n.epoch), busy)
 	if n.refuses(s, p.Txn.ID, puts, p.Ticket, busy) || n.holdsBack(readmission{part: p}, p.Txn.ID, size) {
 		return
 	}
@@ -61,7 +63,7 @@ func (n *Node) admitPart(p *replica.Part, busy wire.Reason) {
 	if n.countParts(s); n.offersEarly(s) {
 		n.touch(s)
 	}
-	s.writes, n.heat.writes = s.writes+uint64(len(own)), n.heat.writes+uint64(len(own))
+	s.writes, n.heat.writes = s.writes+n.weightOf(own), n.heat.writes+uint64(len(own))
 	work := replica.WorkOf(p.Txn)
 	for range work {
 		n.writes.Speed.Took(size / work)

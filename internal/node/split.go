@@ -97,6 +97,7 @@ func (n *Node) chooseSplit(s *shard) {
 	last := s.split.number
 	calledOff := last != 0 && last != state.SplitTo && n.shards[last] == nil
 	s.split.number = state.SplitTo
+	histories, next := n.histories, n.epoch+1
 	var at []byte
 	var halfBytes int64
 	var err error
@@ -105,7 +106,7 @@ func (n *Node) chooseSplit(s *shard) {
 			_ = n.config.Keys.Remove(last) // If it stays, it only takes room.
 		}
 		if _, err = n.config.Keys.Slice(state.SplitTo); err == nil {
-			at = n.splitKey(version, focus)
+			at = besideVersions(n.splitKey(version, focus), state.Lo, histories, next)
 			halfBytes = n.store.HalfBytes(version, at)
 		}
 	}, func() {

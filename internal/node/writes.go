@@ -182,6 +182,10 @@ func (n *Node) readmit() {
 }
 
 func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) (taken bool) {
+	if n.histories.Of(w.Key, n.epoch) != nil {
+		n.admitKept(w, t, busy)
+		return false // The part has its own copy.
+	}
 	s := n.route(w.Key)
 	if n.refuses(s, w.ID, !w.Delete, t, busy) {
 		return false

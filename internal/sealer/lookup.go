@@ -303,7 +303,7 @@ func (s *Sealer) answerStatus(p *public, from wire.Peer) (wire.Message, error) {
 			Nodes: nodes,
 			Epoch: p.shown.state.Epoch, Leader: s.Self, Down: s.missing(p),
 			Shards: s.health.Shards(p.state), SpareShards: uint32(s.Settings.Scaling.Spare(len(p.state.Shards), len(p.state.Spare))),
-			Faulty: p.state.Faults, Unsigned: s.unsignedInForce(p.state),
+			Faulty: p.state.Faults, Unsigned: s.unsignedInForce(p.state), Histories: p.state.Histories,
 		}
 		s.health.AddHistory(p.state, status)
 		return status, nil

@@ -216,7 +216,7 @@ func (s *Sealer) notice(e *epoch, n *ledger.Node, openings []commitment.Opening)
 	}
 	notice.Interims = e.state.Interims.From(e.state.Interims.Back(e.state.Epoch, s.Settings.NoticedSeals()))
 	notice.WindowInterims = e.state.Epoch - min(e.state.Epoch, e.state.WindowEpochs) - e.state.WindowStart()
-	notice.Archives = len(e.state.Archives) > 0
+	notice.Archives, notice.Histories = len(e.state.Archives) > 0, e.state.Histories
 	peers := []wire.Peer{n.ID} // A node hears of its own address too, in case that has changed.
 	for i, shard := range n.Holds {
 		notice.Shards[i] = sealedShard(e.shards[shard], openings[shard])

@@ -1,6 +1,6 @@
 // The cluster as this page's own node describes it. None of it is proven.
 
-import { RefusedError } from "../src/index.js";
+import { type KeptPrefix, RefusedError } from "../src/index.js";
 
 const TIMEOUT_MS = 20_000;
 const QUORUM = 2;
@@ -44,6 +44,7 @@ interface Status {
   records: number;
   shards_uncounted: number;
   detail?: ShardStatus[];
+  history: (KeptPrefix & { closed: boolean })[];
 }
 
 /** The names are also CSS classes and variables. */

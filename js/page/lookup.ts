@@ -1,73 +1,78 @@
-// The box that proves a key's record or absence.
+// The box that proves a key's record or absence, or its history.
 
-import { type Client, type KeyAnswer, type Proven, toHex } from "../src/index.js";
-import { byId, element, show } from "./dom.js";
-import { ago, clockTime, codePoint, count, messageOf, parseCount, parseHex, plural, textParts } from "./format.js";
+import { type Client, type KeyAnswer, type Proven, toHex, type Version } from "../src/index.js";
+import { byId, element } from "./dom.js";
+import { count, parseCount, parseHex, plural, textParts } from "./format.js";
+import type { Keeping } from "./keeping.js";
+import { action, Answers, bytesField, field, input, onSubmit, table } from "./questions.js";
 
-/** Beyond this many invisible characters, bytes are taken to be binary. */
-const MAX_MARKS = 20_000;
+/** A history shows so many versions at first, and ten times as many with each click, up to the most that a table bears. */
+const [FIRST_VERSIONS, MOST_VERSIONS] = [50, 5000];
 
-/** Shows UTF-8 as text, with a mark for each invisible character, and other bytes in hex. */
-function bytesField(bytes: Uint8Array): Node[] {
-  const parts = textParts(bytes);
-  const size = plural(bytes.length, "byte");
-  if (!parts || parts.length > 2 * MAX_MARKS) return [element("code", "", toHex(bytes)), element("span", "note", `${size}, in hex`)];
-  const marked = parts.map((part, i) => (i % 2 === 0 ? part : element("mark", "", codePoint(part))));
-  return [element("code", "", ...marked), element("span", "note", size)];
-}
+const answers = new Answers("result");
 
-/** The files that the last answer offers, which stay in memory until they are revoked. */
-const offered: string[] = [];
-
-function saveLink(text: string, name: string, bytes: Uint8Array): Node {
-  const href = URL.createObjectURL(new Blob([bytes.slice()], { type: "application/octet-stream" }));
-  offered.push(href);
-  return Object.assign(element("a", "", text), { href, download: name });
-}
-
-function present(answer: KeyAnswer & Proven): Node[] {
-  for (const url of offered.splice(0)) URL.revokeObjectURL(url);
-  const { epoch, root, timeMs } = answer.header;
-  const save = saveLink("Save the receipt", `epoch-${epoch}.receipt`, answer.receipt());
-  const field = (name: string, ...contents: (Node | string)[]) => [element("dt", "", name), element("dd", name.toLowerCase(), ...contents)];
+function presentRecord(answer: KeyAnswer & Proven): Node[] {
+  const value = answer.present ? field("Value", ...bytesField(answer.value), " ", answers.saveLink("Save the value", "value", answer.value)) : [];
   return [
     element("p", "badge good", answer.present ? "Record proven" : "Absence proven"),
-    element(
-      "dl",
-      "",
-      ...field("Key", ...bytesField(answer.key)),
-      ...(answer.present ? field("Value", ...bytesField(answer.value), " ", saveLink("Save the value", "value", answer.value)) : []),
-      ...field("Epoch", `${count(epoch)}, sealed at ${clockTime(timeMs)}, ${ago(timeMs)} when checked`),
-      ...field("Root", element("code", "", toHex(root))),
-      ...field("Proof", `${count(answer.proofBytes)} bytes. `, save),
-    ),
+    element("dl", "", ...field("Key", ...bytesField(answer.key)), ...value, ...answers.basis(answer)),
   ];
 }
 
+function rowOf({ epoch, era, value }: Version): [(Node | string)[], Node[]] {
+  const when = era === undefined ? [count(epoch)] : [count(epoch), element("div", "note", "before a restore")];
+  return [when, value ? answers.valueCell(value) : [element("em", "", "deleted")]];
+}
+
+function question() {
+  const [key, epoch] = [input("key").value, input("at-epoch").value.trim()];
+  return { key: input("hex").checked ? parseHex(key) : new TextEncoder().encode(key), epoch: epoch ? parseCount(epoch) : undefined };
+}
+
+function showHistory(keeping: Keeping, limit: number, asked?: ReturnType<typeof question>): void {
+  answers.ask(
+    async (signal) => {
+      const { key, epoch } = asked ?? question();
+      return { key, ...(await (await keeping.clientFor(key)).history(key, { epoch, limit, signal })) };
+    },
+    (answer) => {
+      const { key, versions, complete, header } = answer;
+      const more = () => {
+        showHistory(keeping, 10 * limit, { key, epoch: header.epoch });
+      };
+      const rest = limit < MOST_VERSIONS ? action(more, "Show older versions") : "The command shardroot history proves them all.";
+      return [
+        element("p", "badge good", `${complete ? "Whole history" : "Newest history"} proven: ${plural(versions.length, "version")}`),
+        table("versions", ["Epoch", "Value"], versions.map(rowOf)),
+        ...(complete ? [] : [element("p", "note", rest)]),
+        element("dl", "", ...field("Key", ...bytesField(key)), ...answers.basis(answer)),
+      ];
+    },
+  );
+}
+
+/** Puts a key in the form, and proves it. */
+export function lookUp(key: Uint8Array): void {
+  const [text = "\n", ...unseen] = textParts(key) ?? [];
+  const inHex = (input("hex").checked = unseen.length > 0 || text.includes("\n"));
+  [input("key").value, input("at-epoch").value] = [inHex ? toHex(key) : text, ""];
+  input("key").focus();
+  byId("lookup", HTMLFormElement).requestSubmit();
+}
+
 /** Makes the lookup form work. onKey hears of each key that is proven. */
-export function enableLookup(client: Client, onKey: (key: Uint8Array) => void): void {
-  const input = (id: string) => byId(id, HTMLInputElement);
-  let running = new AbortController();
-
-  const lookUp = async (signal: AbortSignal) => {
-    show("result", element("p", "badge", "Checking"));
-    try {
-      const [key, epoch] = [input("key").value, input("at-epoch").value.trim()];
-      const answer = await client.get(input("hex").checked ? parseHex(key) : key, { epoch: epoch ? parseCount(epoch) : undefined, signal });
-      signal.throwIfAborted();
-      show("result", ...present(answer));
-      onKey(answer.key);
-    } catch (error) {
-      if (!signal.aborted) show("result", element("p", "badge bad", "Nothing was proven"), element("p", "problem", messageOf(error)));
+export function enableLookup(client: Client, keeping: Keeping, onKey: (key: Uint8Array) => void): void {
+  onSubmit("lookup", (button) => {
+    if (button === "history") {
+      showHistory(keeping, FIRST_VERSIONS);
+      return;
     }
-  };
-
-  byId("lookup", HTMLFormElement).addEventListener("submit", (event) => {
-    event.preventDefault();
-    // A slow answer must not replace that of a later question.
-    running.abort();
-    running = new AbortController();
-    void lookUp(running.signal);
+    answers.ask(
+      (signal) => client.get(question().key, { epoch: question().epoch, signal }),
+      (answer) => {
+        onKey(answer.key);
+        return presentRecord(answer);
+      },
+    );
   });
-  byId("prove", HTMLButtonElement).disabled = false;
 }

@@ -4,6 +4,8 @@ import { Client, RefusedError } from "../src/index.js";
 import { Cluster, getJSON, NODE_URL } from "./cluster.js";
 import { byId, pause, show } from "./dom.js";
 import { messageOf } from "./format.js";
+import { Keeping } from "./keeping.js";
+import { enableListing } from "./listing.js";
 import { enableLookup } from "./lookup.js";
 import { followRoots, stuckRoot } from "./roots.js";
 import { ShardMap } from "./shardmap.js";
@@ -14,7 +16,7 @@ const POLL_MS = 2000;
 const map = new ShardMap();
 
 /** Keeps the summary and the map up to date. It returns if the node comes to serve another registry. */
-async function followCluster(fingerprint: string): Promise<void> {
+async function followCluster(fingerprint: string, keeping: Keeping): Promise<void> {
   const cluster = new Cluster(fingerprint);
   const main = byId("main", HTMLElement);
   const outdate = (problem: string) => {
@@ -29,6 +31,7 @@ async function followCluster(fingerprint: string): Promise<void> {
       const snapshot = await cluster.snapshot();
       showSummary(snapshot);
       map.update(snapshot);
+      keeping.update(snapshot);
       main.classList.remove("outdated");
       pollMs = Math.max(POLL_MS, snapshot.shards.length);
     } catch (error) {
@@ -59,9 +62,11 @@ async function connect(): Promise<Client> {
 }
 
 const client = await connect();
-void followCluster(client.verifier.fingerprint);
+const keeping = new Keeping(client);
+void followCluster(client.verifier.fingerprint, keeping);
 show("fingerprint", client.verifier.fingerprint.replace(/.{4}(?=.)/g, "$& "));
-enableLookup(client, (key) => {
+enableListing(keeping);
+enableLookup(client, keeping, (key) => {
   map.pointAt(key);
 });
 await followRoots(client);

@@ -39,6 +39,8 @@ export interface RangeQuestion {
   keysOnly: boolean;
   /** The records come greatest first, so the limit keeps the last of the range. */
   descending?: boolean;
+  /** The kept prefixes whose versions are left out, and do not count toward the limit. A client sets it. */
+  hideVersions?: Uint8Array[];
 }
 
 /** A question as a caller may put it, with bounds that are bytes or text. */

@@ -4,6 +4,9 @@ import { type BytesOrText, EMPTY, greatest, leastBound, MAX_KEY_BYTES, toBytes, 
 import { decodeG1 } from "./curve.js";
 import { must, RefusedError } from "./errors.js";
 import { Follower, type TrustedRoot } from "./follower.js";
+import {
+  checkEpoch, faultOfKept, hiddenBy, type Kept, keptAt, type KeptPrefix, type Version, versionAsOf, versionOf, versionsSince,
+} from "./history.js";
 import type { Connection, Path, Query } from "./http.js";
 import { ManyRead } from "./manyread.js";
 import { type NodeOptions, Nodes } from "./nodes.js";
@@ -15,6 +18,7 @@ import { Relays } from "./relays.js";
 import type { WitnessPolicy } from "./rootlog.js";
 import { Verifier } from "./verifier.js";
 import { Watcher, type WatchSource } from "./watch.js";
+import { decodeWatchState } from "./watchstate.js";
 
 const DEFAULT_MAX_ROOT_AGE_MS = 5 * 60_000;
 const DEFAULT_RANGE_RECORDS = 1000;
@@ -38,6 +42,8 @@ export interface ClientOptions extends NodeOptions {
   /** How far a root's date may be from this device's clock, either way, for it to count as the latest. The default is 5 minutes. */
   maxRootAgeMs?: number;
   witnesses?: WitnessPolicy;
+  /** The `history` of a client config: the prefixes whose history is kept. It is trusted, as the registry key is. */
+  history?: readonly KeptPrefix[];
 }
 
 /** Which epoch to read. With neither epoch given it is the latest, and never older than one already seen. */
@@ -61,19 +67,35 @@ export interface RangeOptions extends ReadOptions {
   descending?: boolean;
 }
 
-/** What to watch, and from which epoch. */
-export interface WatchOptions extends ReadOptions {
-  /** Left out for all keys. */
-  prefix?: BytesOrText;
+/** Which of a key's versions to prove. */
+export interface HistoryOptions extends ReadOptions {
+  /** Only those of this epoch and later ones. */
+  since?: number;
+  /** The most to return; 0 for all of them. The default is 1,000. */
+  limit?: number;
+}
+
+/** How to watch. */
+export interface ResumeOptions {
   /** Changes come with their value's hash alone. */
   keysOnly?: boolean;
+  /** Reject with a HistoryError unless each change under a kept prefix brings exactly one version, and no other appears, changes or goes. */
+  checkHistory?: boolean;
+  signal?: AbortSignal;
+}
+
+/** What to watch, and from which epoch. */
+export interface WatchOptions extends ReadOptions, ResumeOptions {
+  /** Left out for all keys. */
+  prefix?: BytesOrText;
 }
 
 const CLIENT_OPTIONS: Kinds<ClientOptions> = {
-  registryKey: "bytes", signedRoot: "bytes?", maxRootAgeMs: "number", witnesses: "object",
+  registryKey: "bytes", signedRoot: "bytes?", maxRootAgeMs: "number", witnesses: "object", history: "array?",
   nodes: "strings?", front: "string?", allowReferral: "function", timeoutMs: "number", onBadAnswer: "function?",
 };
 const READ_OPTIONS: Kinds<ReadOptions> = { epoch: "number", minEpoch: "number", signal: "signal?" };
+const RESUME_OPTIONS: Kinds<ResumeOptions> = { keysOnly: "boolean?", checkHistory: "boolean?", signal: "signal?" };
 const RANGE_OPTIONS: Kinds<RangeOptions> = { ...READ_OPTIONS, prefix: "bytes?", start: "bytes?", end: "bytes?", limit: "number", keysOnly: "boolean?", descending: "boolean?" };
 
 /** What backs an answer. */
@@ -113,6 +135,16 @@ function questionOf({ prefix, start, end, limit = DEFAULT_RANGE_RECORDS, keysOnl
   return question;
 }
 
+/** Returns options that also require the root to be of an epoch, or of a later one. */
+function notBefore(from: number, { epoch, minEpoch, signal }: ReadOptions): ReadOptions {
+  if (epoch === undefined) return { minEpoch: Math.max(from, checkEpoch(minEpoch ?? 0)), signal };
+  if (checkEpoch(epoch) < from) throw new RangeError(`the root of epoch ${epoch} cannot prove these versions; that takes epoch ${from} or a later one`);
+  return { epoch, minEpoch, signal };
+}
+
+/** Returns how many records to ask a node for, which counts the versions that a question hides. */
+const recordsFor = ({ limit, hideVersions }: RangeQuestion) => (hideVersions && limit ? 4 * limit + 64 : limit);
+
 /** Copies a header, so that a caller cannot change the roots that the client trusts. */
 function headerOf({ header }: TrustedRoot): Header {
   return { ...header, root: header.root.slice() };
@@ -150,9 +182,9 @@ export class Client {
   /** Loads the registry key. It sends no request. */
   static async create(options: ClientOptions): Promise<Client> {
     options = parseOptions(options, CLIENT_OPTIONS);
-    const { registryKey, signedRoot, witnesses, maxRootAgeMs = DEFAULT_MAX_ROOT_AGE_MS } = options;
+    const { registryKey, signedRoot, witnesses, history, maxRootAgeMs = DEFAULT_MAX_ROOT_AGE_MS } = options;
     if (!(maxRootAgeMs > 0)) throw new RangeError("maxRootAgeMs must be above 0");
-    const verifier = await Verifier.create(registryKey, witnesses);
+    const verifier = await Verifier.create(registryKey, witnesses, history);
     const nodes = new Nodes(options, verifier.fingerprint);
     const known = typeof signedRoot === "string" ? base64.decode(signedRoot) : signedRoot && toBytes(signedRoot);
     const relays = verifier.witnesses.need > 0 ? new Relays(verifier.witnesses) : undefined;
@@ -201,6 +233,38 @@ export class Client {
   async range(options: RangeOptions = {}): Promise<RangeAnswer & Proven> {
     options = parseOptions(options, RANGE_OPTIONS);
     const question = questionOf(options);
+    const hidden = hiddenBy(this.verifier.kept, question, options.epoch);
+    if (hidden.length > 0) question.hideVersions = hidden.map(({ prefix }) => prefix.slice());
+    return this.prove(question, notBefore(Math.max(0, ...hidden.map(({ from }) => from)), options));
+  }
+
+  /** Proves the versions of a key under a kept prefix, newest first. One root proves them, however old they are. */
+  async history(key: BytesOrText, options: HistoryOptions = {}): Promise<{ versions: Version[]; complete: boolean } & Proven> {
+    const { since = 0, limit, ...when } = parseOptions(options, { ...READ_OPTIONS, since: "number", limit: "number" });
+    const bytes = keyOf(key);
+    const kept = this.keptPrefixOf(bytes);
+    const question = questionOf(versionsSince(kept, bytes, checkEpoch(since), limit ?? DEFAULT_RANGE_RECORDS));
+    const { records, complete, header, proofBytes, ...answer } = await this.prove(question, notBefore(Math.max(kept.from, since), when));
+    return { versions: records.map((record) => versionOf(kept, record)), complete, header, proofBytes, receipt: () => answer.receipt() };
+  }
+
+  /**
+   * Proves what a key under a kept prefix was at an epoch. One that had never existed is deleted in epoch 0. An epoch
+   * from before the history began is read as `get` reads it, if it is still provable, and also gives epoch 0.
+   */
+  async getAsOf(key: BytesOrText, epoch: number, options: { signal?: AbortSignal } = {}): Promise<Version> {
+    const { signal } = parseOptions(options, { signal: "signal?" });
+    const bytes = keyOf(key);
+    const kept = this.keptPrefixOf(bytes);
+    if (checkEpoch(epoch) < kept.from) {
+      const { value } = await this.get(bytes, { epoch, signal });
+      return value ? { epoch: 0, deleted: false, value } : { epoch: 0, deleted: true };
+    }
+    const [record] = (await this.prove(versionAsOf(kept, bytes, epoch), { minEpoch: epoch, signal })).records;
+    return record ? versionOf(kept, record) : { epoch: 0, deleted: true };
+  }
+
+  private async prove(question: RangeQuestion, options: ReadOptions): Promise<RangeAnswer & Proven> {
     const { scan, root, segments } = await this.scan(question, options);
     return { ...scan.answer, ...proven(root, { question, proofs: segments }) };
   }
@@ -210,17 +274,39 @@ export class Client {
    * that epoch. It holds them in memory. `range` gives the records themselves at the same epoch.
    */
   async watch(options: WatchOptions = {}): Promise<Watcher> {
-    options = parseOptions(options, { ...READ_OPTIONS, prefix: "bytes?", keysOnly: "boolean?" });
-    const source: WatchSource = {
+    const { checkHistory, ...rest } = parseOptions(options, { ...READ_OPTIONS, ...RESUME_OPTIONS, prefix: "bytes?" });
+    const [{ start, end, keysOnly }, root] = [questionOf(rest), await this.trustedRoot(rest)];
+    return Watcher.start(this.watchSource(), { lo: start, hi: end }, { keysOnly, checkHistory }, root, rest.signal);
+  }
+
+  /**
+   * Returns a Watcher that goes on from what `Watcher.save` returned, however old that is, in a root log that has
+   * only grown since. The state's records are believed, so keep it where nobody else can write.
+   */
+  async resumeWatch(state: Uint8Array, options: ResumeOptions = {}): Promise<Watcher> {
+    const { signal, ...how } = parseOptions(options, RESUME_OPTIONS);
+    const { prefix, signedRoot, pages } = decodeWatchState(state);
+    this.verifier.checkSignedRoot(signedRoot); // Otherwise the nodes would be blamed for it.
+    const root = await this.nodes.ask(signal, (node) => this.log.link(node, signedRoot));
+    return new Watcher(this.watchSource(), { lo: prefix, hi: prefixEnd(prefix) }, how, root, pages);
+  }
+
+  private watchSource(): WatchSource {
+    return {
       nodes: this.nodes,
       verifier: this.verifier,
       held: () => (this.log.head?.checkpoint.size ?? 0) - 1,
-      root: (when) => this.root(when),
+      root: (when) => this.trustedRoot(when),
       scan: ({ lo, hi }, what, epoch, signal, most) => this.scan({ start: lo, end: hi, ...what }, { epoch, signal }, most),
       getMany: async (keys, header, signal) => (await new ManyRead(this.nodes, this.verifier.scheme, header, keys, signal).run()).answers,
     };
-    const { start, end, keysOnly } = questionOf(options);
-    return Watcher.start(source, { lo: start, hi: end }, keysOnly, headerOf(await this.trustedRoot(options)), options.signal);
+  }
+
+  private keptPrefixOf(key: Uint8Array): Kept {
+    const [kept, fault] = [keptAt(this.verifier.kept, key), faultOfKept(key)];
+    if (!kept) throw new RangeError("the key's history is not kept: the client's option history, from its config, lists no prefix of it");
+    if (fault) throw new RangeError(fault);
+    return kept;
   }
 
   /** Asks for up to `most` records at a time, and for fewer on a slow link. It returns the number at which it ended. */
@@ -232,7 +318,7 @@ export class Client {
         const query = {
           start_hex: toHex(rest.start),
           end_hex: toHex(rest.end),
-          limit: Math.min(rest.limit || most, most),
+          limit: Math.min(recordsFor(rest) || most, most),
           descending: rest.descending ? 1 : undefined,
           keys_only: rest.keysOnly ? 1 : undefined,
         };
@@ -241,7 +327,7 @@ export class Client {
         segments.push(proof);
         return root;
       }).catch((error: unknown) => {
-        const asked = Math.min(rest.limit || most, most);
+        const asked = Math.min(recordsFor(rest) || most, most);
         if (!choked(error) || asked === 1) throw error;
         most = Math.ceil(asked / CUTS);
         return addSegment(rest, when);
@@ -263,8 +349,7 @@ export class Client {
 
   private when({ epoch, minEpoch }: ReadOptions): When {
     if (epoch !== undefined && minEpoch !== undefined) throw new RangeError("give epoch or minEpoch, not both");
-    const named = epoch ?? minEpoch ?? 0;
-    if (!Number.isSafeInteger(named) || named < 0) throw new RangeError("an epoch is a whole number from 0 up");
+    const named = checkEpoch(epoch ?? minEpoch ?? 0);
     if (epoch !== undefined) return { epoch };
     return { min_epoch: Math.max(named, this.log.floor) };
   }

@@ -1,6 +1,7 @@
 // A publisher's client.json, read by the same rules as the Go client has.
 
 import type { ClientOptions } from "./client.js";
+import type { KeptPrefix } from "./history.js";
 import { type Kinds, parseOptions } from "./options.js";
 import type { WitnessPolicy } from "./rootlog.js";
 
@@ -17,16 +18,18 @@ export interface PublisherConfig {
   certificate: string;
   key: string;
   witnesses?: WitnessPolicy;
+  history?: KeptPrefix[];
 }
 
 const CONFIG: Kinds<PublisherConfig> = {
   version: "number", registry_key: "bytes", seeds: "strings?", front: "string?", ca: "string", certificate: "string", key: "string", witnesses: "object",
+  history: "array?",
 };
 
 /** Returns a config's credential, and the options of a client that reads as the config says. */
 export function parseConfig(config: PublisherConfig): { reader: ClientOptions; ca: string; certificate: string; key: string } {
-  const { version = CONFIG_VERSION, registry_key: registryKey, seeds, front, ca, certificate, key, witnesses } = parseOptions(config, CONFIG);
+  const { version = CONFIG_VERSION, registry_key: registryKey, seeds, front, ca, certificate, key, witnesses, history } = parseOptions(config, CONFIG);
   if (version !== CONFIG_VERSION) throw new RangeError(`the config is of version ${version}, and this package reads version ${CONFIG_VERSION}`);
   if (!ca || !certificate || !key) throw new RangeError("the config has no publisher's credential");
-  return { reader: { registryKey, witnesses, ...(front ? { front } : { nodes: seeds }) }, ca, certificate, key };
+  return { reader: { registryKey, witnesses, history, ...(front ? { front } : { nodes: seeds }) }, ca, certificate, key };
 }

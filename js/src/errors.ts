@@ -3,6 +3,15 @@ export class VerificationError extends Error {
   override readonly name = "VerificationError";
 }
 
+/** Signed roots show versions that do not match a key's changes, so two replicas of one shard have lied together. */
+export class HistoryError extends Error {
+  override readonly name = "HistoryError";
+
+  constructor(readonly key: Uint8Array, problem: string) {
+    super(`a history was tampered with: key ${JSON.stringify(new TextDecoder().decode(key))} ${problem}`);
+  }
+}
+
 /** A node offered a true root that is too old to count as the latest. */
 export class StaleRootError extends Error {
   override readonly name = "StaleRootError";

@@ -74,6 +74,11 @@ export class Follower {
     return root;
   }
 
+  /** Returns a root that was saved earlier, once node has shown that it is in the log. */
+  link(node: Connection, signedRoot: Uint8Array): Promise<TrustedRoot> {
+    return this.adopt(node, { signedRoot, have: undefined, consistency: [] });
+  }
+
   /** Fetches a root from node. The caller checks that it is the one it asked for. */
   async fetch(node: Connection, query: Query): Promise<TrustedRoot> {
     const { have } = this;

@@ -7,6 +7,7 @@ import {
 import { decodeG1, type G1, G1_BYTES } from "./curve.js";
 import { Reader, repeat } from "./encoding.js";
 import { must } from "./errors.js";
+import { covers, keyAmong, versionsEnd, versionsStart } from "./history.js";
 import { parseOptions } from "./options.js";
 import { type Cell, fence, pageDigest, readPath } from "./page.js";
 import { MAX_PROOF_BYTES } from "./proof.js";
@@ -151,7 +152,7 @@ export class RangeScan {
     private readonly scheme: Scheme,
     asked: AskedRange,
   ) {
-    const { start, end, ...rest } = parseOptions(asked, { start: "bytes", end: "bytes", limit: "number", keysOnly: "boolean?", descending: "boolean?" });
+    const { start, end, ...rest } = parseOptions(asked, { start: "bytes", end: "bytes", limit: "number", keysOnly: "boolean?", descending: "boolean?", hideVersions: "array?" });
     const question = (this.question = { start: toBytes(start), end: toBytes(end), ...rest });
     const fault = faultOf(question);
     must(fault === undefined, fault ?? "");
@@ -176,12 +177,36 @@ export class RangeScan {
     return this.question.limit > 0 && this.count >= this.question.limit;
   }
 
+  /** Whether the rest of a segment is to be ignored. A node counts hidden versions too, so it is asked for more records than are wanted. */
+  private get overshot(): boolean {
+    return this.full && Boolean(this.question.hideVersions?.length);
+  }
+
+  /** Returns the key among whose versions a record or a bound lies, if the question leaves those out. */
+  private hides(bound: Uint8Array): Uint8Array | undefined {
+    return this.question.hideVersions?.some((prefix) => covers(prefix, bound)) ? keyAmong(bound) : undefined;
+  }
+
+  /** Moves past the hidden versions among which a segment has ended. They need no proof. */
+  private skipVersions(): void {
+    const [{ start, end, descending }, key] = [this.question, this.next && this.hides(this.next)];
+    if (key) this.moveTo(descending ? greatest(versionsStart(key), start) : leastBound(versionsEnd(key), end));
+  }
+
+  private moveTo(reach: Uint8Array): void {
+    this.next = equal(reach, this.question.descending ? this.question.start : this.question.end) ? undefined : reach;
+  }
+
   /** Checks the next segment against root, and adds its records. */
   add(root: G1, segment: Uint8Array): void {
     const runs = readSegment(this.scheme, segment, SEGMENT, readRecord);
     const before = [this.next, this.count, this.pages.length] as const;
     try {
-      for (const run of this.question.descending ? runs.reverse() : runs) this.pass(run);
+      for (const run of this.question.descending ? runs.reverse() : runs) {
+        this.pass(run);
+        if (this.overshot) break;
+      }
+      this.skipVersions();
       this.scheme.checkClaims(root, runs.map(claimOf));
     } catch (error) {
       [this.next, this.count, this.pages.length] = before;
@@ -203,12 +228,13 @@ export class RangeScan {
       const { key, value } = cell;
       const wanted = key.length > 0 && within(key, passed);
       must((value !== undefined) === (wanted && !keysOnly && !cell.held), "the proof has other values than were asked for");
-      if (wanted) {
+      if (wanted && !this.hides(key)) {
         page.records.push(cell);
         this.count++;
       }
       page[descending ? "lo" : "hi"] = reach;
-      this.next = equal(reach, descending ? start : end) ? undefined : reach;
+      this.moveTo(reach);
+      if (this.overshot) break;
     }
     this.pages.push(page);
   }

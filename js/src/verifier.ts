@@ -4,6 +4,7 @@ import { below, type BytesOrText, hash, HASH_BYTES, isBytes, MAX_KEY_BYTES, toBy
 import { decodeG1, loadCurve } from "./curve.js";
 import { Reader } from "./encoding.js";
 import { must } from "./errors.js";
+import { type History, historyOf, type Kept, keptAt, type KeptPrefix, parseKept } from "./history.js";
 import { checkParts } from "./many.js";
 import { parseList, parseOptions } from "./options.js";
 import { readChanges, readKeyProof, readShardProof } from "./proof.js";
@@ -27,7 +28,7 @@ export interface SignedRoot {
 export type ProvenRoot = SignedRoot & { signedRoot: Uint8Array };
 
 /** What a receipt shows. The receipt chose its own question, so show that with the answer. */
-export type ReceiptAnswer = (({ kind: "key" } & KeyAnswer) | ({ kind: "range" } & RangeAnswer) | { kind: "keys"; answers: KeyAnswer[] }) & {
+export type ReceiptAnswer = (({ kind: "key" } & KeyAnswer) | ({ kind: "range"; history?: History } & RangeAnswer) | { kind: "keys"; answers: KeyAnswer[] }) & {
   root: Uint8Array;
   /** Undefined if the caller supplied the root. */
   header: Header | undefined;
@@ -48,18 +49,22 @@ export class Verifier {
   readonly scheme: Scheme;
   /** @internal */
   readonly witnesses: Witnesses;
+  /** @internal */
+  readonly kept: readonly Kept[];
 
   private constructor(
     scheme: Scheme,
     private readonly lineage: Lineage,
     witnesses: Witnesses,
+    kept: readonly Kept[],
   ) {
     this.scheme = scheme;
     this.witnesses = witnesses;
+    this.kept = kept;
   }
 
-  /** Checks and loads a registry key, given as bytes or as the base64 of a client config's `registry_key`. */
-  static async create(registryKey: Uint8Array | string, witnesses?: WitnessPolicy): Promise<Verifier> {
+  /** Checks and loads a registry key, given as bytes or as the base64 of a client config's `registry_key`. It trusts `history` as it does the key. */
+  static async create(registryKey: Uint8Array | string, witnesses?: WitnessPolicy, history?: readonly KeptPrefix[]): Promise<Verifier> {
     const bytes = typeof registryKey === "string" ? base64.decode(registryKey) : toBytes(registryKey);
     const policy = new Witnesses(witnesses);
     const r = new Reader(bytes, MAX_REGISTRY_KEY_BYTES);
@@ -69,7 +74,7 @@ export class Verifier {
     const founders = readSealers(r);
     const lineage = new Lineage(r.since(0), founders).extend(readSuccessions(r));
     r.end();
-    return new Verifier(scheme, lineage, policy);
+    return new Verifier(scheme, lineage, policy, parseKept(history));
   }
 
   /** The registry key, with every change of sealers that this verifier knows. */
@@ -164,7 +169,7 @@ export class Verifier {
   /** @internal It is checkSignedRoot, with the bytes to keep. */
   provenRoot(signedRoot: Uint8Array, witnesses = this.witnesses): ProvenRoot {
     const { lineage, ...root } = readSignedRoot(this.scheme.id, this.lineage, witnesses, signedRoot);
-    return { ...root, verifier: lineage === this.lineage ? this : new Verifier(this.scheme, lineage, this.witnesses) };
+    return { ...root, verifier: lineage === this.lineage ? this : new Verifier(this.scheme, lineage, this.witnesses, this.kept) };
   }
 
   /** @internal It is provenRoot for the sealers' signatures alone. */
@@ -184,7 +189,11 @@ export class Verifier {
     if ("keys" in saved) return { kind: "keys", answers: this.checkMany(root, saved.keys, saved.parts), root, header };
     const { question, proofs } = saved;
     if (!(question instanceof Uint8Array)) {
-      return { kind: "range", ...this.checkRange(root, question, proofs), root, header };
+      const known = (prefix: Uint8Array) => keptAt(this.kept, prefix, header?.epoch);
+      must(question.hideVersions?.every(known) ?? true, "the receipt leaves out the versions under a prefix that is not known to have been kept");
+      const answer = this.checkRange(root, question, proofs);
+      const history = header && historyOf(this.kept, answer, header.epoch);
+      return { kind: "range", ...answer, ...(history && { history }), root, header };
     }
     must(proofs.length === 1 && proofs[0] !== undefined, "a receipt for a key holds exactly one proof");
     return { kind: "key", ...this.checkKey(root, question, proofs[0]), root, header };

@@ -8,16 +8,20 @@
 // a proven digest has one again, and its opening, the dearest part of its proof, is not checked.
 
 import type { Header, KeyAnswer, RangeRecord } from "./answers.js";
-import { compare, concat, copy, equal, hash, type Span, within } from "./bytes.js";
+import { type Change, checkChanges, checkHeld, type KeyVersion, takeVersions } from "./audit.js";
+import { compare, concat, copy, EMPTY, equal, hash, type Span, within } from "./bytes.js";
 import { decodeG1, R } from "./curve.js";
 import { list, withLength } from "./encoding.js";
 import { must, NoAnswerError, RefusedError, StaleRootError } from "./errors.js";
+import type { TrustedRoot } from "./follower.js";
+import { meets } from "./history.js";
 import { afterHead, type Connection } from "./http.js";
 import type { Nodes } from "./nodes.js";
 import { parseOptions } from "./options.js";
 import { choked, inPieces } from "./parallel.js";
 import { checkDiff, type Held, type ProvenPage, type RangeScan, recordOf, type Shown, type Statement } from "./range.js";
 import type { Verifier } from "./verifier.js";
+import { encodeWatchState } from "./watchstate.js";
 
 /** Changed pages in one request. Checking more at once would freeze a page. */
 const REQUEST_PAGES = 128;
@@ -32,9 +36,6 @@ const MOST_BYTES_PER_CHANGE = 1024;
 /** These refusals say that a node may prove the newer epoch by itself, but not from the older. */
 const CANNOT_COMPARE = ["outside_window", "not_held", "not_found", "unavailable"];
 
-/** The new state of one key. It has no value if the watch is keys only. */
-export type Change = ({ deleted: false } & RangeRecord) | { deleted: true; key: Uint8Array; value?: undefined };
-
 /** Takes a watcher from one epoch to a later one. */
 export interface Update {
   /** The epoch before, unless those between had left the proof window. */
@@ -42,6 +43,8 @@ export interface Update {
   header: Header;
   /** All the keys that differ between the two, in order. */
   changes: Change[];
+  /** Those that came meanwhile under kept prefixes, by key and then oldest first. They show a key that was changed and changed back. */
+  versions: KeyVersion[];
 }
 
 /** @internal What a watcher needs of its client. */
@@ -50,13 +53,19 @@ export interface WatchSource {
   verifier: Verifier;
   /** Returns the last epoch of the log that the client follows. */
   held(): number;
-  root(when: { epoch?: number; minEpoch?: number; signal?: AbortSignal }): Promise<Header>;
+  root(when: { epoch?: number; minEpoch?: number; signal?: AbortSignal }): Promise<TrustedRoot>;
   /** `most` is how many records the link carries in one request, as far as is known before and after. */
   scan(span: Span, what: { limit: number; keysOnly: boolean }, epoch: number, signal?: AbortSignal, most?: number): Promise<{ scan: RangeScan; most: number }>;
   getMany(keys: Uint8Array[], header: Header, signal?: AbortSignal): Promise<KeyAnswer[]>;
 }
 
-type HeldPage = Omit<ProvenPage, "records"> & { records: Held[] };
+/** One from a saved state has no digest. */
+type HeldPage = Omit<ProvenPage, "records" | "digest"> & { records: Held[]; digest?: bigint };
+
+interface Manner {
+  keysOnly?: boolean | undefined;
+  checkHistory?: boolean | undefined;
+}
 
 /** Some changed pages of one shard, and by how much the slots have moved, if that was proven. */
 interface Changed {
@@ -79,13 +88,25 @@ function following({ pages, moves }: Changed): (statement: Statement) => boolean
   const bySlot = new Map(pages.map((page) => [page.slot, page]));
   return ({ shard, slot, deed, digest }) => {
     const [page, by] = [bySlot.get(slot), moves?.get(slot)];
-    if (!page || by === undefined) return false;
+    if (page?.digest === undefined || by === undefined) return false;
     return shard === page.shard && equal(deed.lo, page.deed.lo) && equal(deed.hi, page.deed.hi) && digest === (page.digest + by) % R;
   };
 }
 
 /** Returns the records of pages in one list. It is several times as quick as flatMap. */
 const recordsOf = <T>(pages: readonly { records: T[] }[]): T[] => ([] as T[]).concat(...pages.map((page) => page.records));
+
+/** Returns the value hash of a key among records that are in order, or nothing. */
+function hashOf(records: readonly Held[], key: Uint8Array): Uint8Array {
+  for (let [lo, hi] = [0, records.length]; lo < hi; ) {
+    const middle = (lo + hi) >> 1;
+    const record = records[middle] as Held;
+    const order = compare(record.key, key);
+    if (order === 0) return record.valueHash;
+    [lo, hi] = order < 0 ? [middle + 1, hi] : [lo, middle];
+  }
+  return EMPTY;
+}
 
 /** Joins pages that touch. */
 function spansOf(pages: readonly Span[]): Span[] {
@@ -155,16 +176,39 @@ export class Watcher {
   /** Whether the next move may reread values by range. That saves time and may waste bytes, so moves that fail take the two ways in turn. */
   private byRange = true;
 
-  private constructor(
-    private readonly source: WatchSource,
-    private readonly keysOnly: boolean,
-    private at: Header,
-    private pages: HeldPage[],
-  ) {}
+  private readonly keysOnly: boolean;
+  private readonly checksHistory: boolean;
 
   /** @internal */
-  static async start(source: WatchSource, span: Span, keysOnly: boolean, header: Header, signal?: AbortSignal): Promise<Watcher> {
-    return new Watcher(source, keysOnly, header, (await source.scan(span, { limit: 0, keysOnly: true }, header.epoch, signal)).scan.pages.map(hold));
+  constructor(
+    private readonly source: WatchSource,
+    private readonly span: Span,
+    { keysOnly = false, checkHistory = false }: Manner,
+    private root: TrustedRoot,
+    private pages: HeldPage[],
+  ) {
+    this.keysOnly = keysOnly;
+    this.checksHistory = checkHistory;
+    if (!checkHistory) return;
+    const { kept } = source.verifier;
+    if (span.lo.includes(0) || !kept.some(({ prefix }) => meets(prefix, span.lo, span.hi))) {
+      throw new RangeError("the client's option history lists no prefix of the watched keys");
+    }
+    checkHeld(kept, recordsOf(pages), root.header.epoch);
+  }
+
+  /** @internal */
+  static async start(source: WatchSource, span: Span, manner: Manner, root: TrustedRoot, signal?: AbortSignal): Promise<Watcher> {
+    return new Watcher(source, span, manner, root, (await source.scan(span, { limit: 0, keysOnly: true }, root.header.epoch, signal)).scan.pages.map(hold));
+  }
+
+  private get at(): Header {
+    return this.root.header;
+  }
+
+  /** Returns all that the watcher knows, for `Client.resumeWatch`. It takes each key and about 34 bytes. Store it in one step with the updates so far. */
+  save(): Uint8Array {
+    return encodeWatchState({ prefix: this.span.lo, signedRoot: this.root.signedRoot, pages: this.pages });
   }
 
   /** The epoch that the watcher has reached. */
@@ -187,7 +231,7 @@ export class Watcher {
       return await this.moveTo(await this.source.root({ epoch, signal }), signal).catch(async (error: unknown) => {
         if (codesOf(error).every((code) => code === undefined)) throw error;
         const latest = await this.latest(epoch, signal);
-        if (this.isLost(error, latest.epoch) && latest.epoch > epoch) return this.moveTo(latest, signal);
+        if (this.isLost(error, latest.header.epoch) && latest.header.epoch > epoch) return this.moveTo(latest, signal);
         throw error;
       });
     } finally {
@@ -196,7 +240,7 @@ export class Watcher {
   }
 
   /** A step is true however old its root is, so the newest will do if no node has a recent one. It looks for that first, or one node could keep a watcher behind. */
-  private latest(minEpoch: number, signal?: AbortSignal): Promise<Header> {
+  private latest(minEpoch: number, signal?: AbortSignal): Promise<TrustedRoot> {
     return this.source.root({ minEpoch, signal }).catch((error: unknown) => {
       const stale = error instanceof NoAnswerError && error.failures.some((f) => f.error instanceof StaleRootError);
       if (!stale || this.source.held() < minEpoch) throw error;
@@ -211,7 +255,8 @@ export class Watcher {
     return codes.includes("outside_window") || latest >= (this.lackedSince ?? Infinity) + LACKED_EPOCHS;
   }
 
-  private async moveTo(header: Header, signal?: AbortSignal): Promise<Update> {
+  private async moveTo(root: TrustedRoot, signal?: AbortSignal): Promise<Update> {
+    const [{ header }, { kept }] = [root, this.source.verifier];
     const [shortcuts, byRange] = [new Shortcuts(this.source.nodes, signal), this.byRange];
     const changed = equal(header.root, this.at.root) ? [] : await this.changedPages(header, shortcuts);
     const results = await inPieces(changed.map(({ pages }) => pages), REQUEST_PAGES, async (some, shard) => {
@@ -222,9 +267,14 @@ export class Watcher {
     const changes = results.flatMap((r) => r.changes);
     if (!this.keysOnly) await this.fetchValues(changes, header, signal);
     const [since, gone] = [this.at.epoch, new Set(changed.flatMap(({ pages }) => pages))];
-    this.pages = [...this.pages.filter((page) => !gone.has(page)), ...results.flatMap((r) => r.pages)].sort((a, b) => compare(a.lo, b.lo));
-    [this.at, this.lackedSince, this.byRange] = [header, undefined, true];
-    return { since, header: this.header, changes };
+    const pages = [...this.pages.filter((page) => !gone.has(page)), ...results.flatMap((r) => r.pages)].sort((a, b) => compare(a.lo, b.lo));
+    if (this.checksHistory) {
+      const held = recordsOf([...gone]);
+      checkChanges(kept, changes, since, header.epoch, (key) => hashOf(held, key));
+      if (kept.some(({ from }) => since < from && from <= header.epoch)) checkHeld(kept, recordsOf(pages), header.epoch);
+    }
+    [this.root, this.pages, this.lackedSince, this.byRange] = [root, pages, undefined, true];
+    return { since, header: this.header, ...takeVersions(kept, changes, header.epoch) };
   }
 
   /** Gives their values to the changes that were found by their hashes. */

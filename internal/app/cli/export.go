@@ -63,6 +63,7 @@ func exportCommand(a *app) *cobra.Command {
 		if err != nil {
 			return clientError(err)
 		}
+		a.warnOfUnlisted(cmd.Context(), c)
 		release := a.pinForExport(cmd, e.Signed.Epoch)
 		progress := a.progress("Shards exported")
 		report, err := e.Fetch(cmd.Context(), c, *share, progress.set)

@@ -19,7 +19,7 @@ var (
 	// witnessedCommands believe roots, or in the case of issue make a config that will.
 	witnessedCommands = []string{
 		"put", "delete", "get", "range", "root", "verify", "import", "audit", "watch", "status",
-		"export", "verify-export", "restore", "issue", "bench", "record",
+		"export", "verify-export", "restore", "issue", "bench", "record", "history", "keep-history",
 	}
 	// tunedCommands have flags that tune and ask nothing, so a script may override its own defaults.
 	tunedCommands = []string{"dev", "init", "serve", "node", "sealer", "archive", "join", "chaos", "bench", "record", "ready"}

@@ -30,6 +30,7 @@ func getCommand(a *app) *cobra.Command {
 	node := cmd.Flags().String("node", "", "ask only the own replica of the node at this `URL`")
 	raw := cmd.Flags().Bool("raw", false, "write the value's bytes and nothing else")
 	keysFrom := cmd.Flags().String("keys-from", "", "prove the keys in this `file`, one a line; - is standard input")
+	asOf := cmd.Flags().Uint64("as-of", 0, "prove what a key whose history is kept was at this `epoch`, however old")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		options, err := when.options()
 		if err != nil {
@@ -41,6 +42,8 @@ func getCommand(a *app) *cobra.Command {
 		switch many := cmd.Flags().Changed("keys-from"); {
 		case many == (len(args) == 1), many && *raw:
 			return usageErrorf("give a KEY, or --keys-from without --raw")
+		case many && cmd.Flags().Changed("as-of"):
+			return usageErrorf("--as-of takes one KEY")
 		case many:
 			return a.getMany(cmd.Context(), *keysFrom, options, *save)
 		}
@@ -54,28 +57,37 @@ func getCommand(a *app) *cobra.Command {
 		if *raw && (a.json || isTerminal(a.stdout)) {
 			return usageErrorf("--raw writes to a file or a pipe, and not with --json")
 		}
+		if cmd.Flags().Changed("as-of") {
+			return a.getAsOf(cmd.Context(), key, *asOf, options, *save, *raw)
+		}
 		c, err := a.connect(client.Options{})
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		answer, err := c.Get(cmd.Context(), key, options...)
-		if err != nil {
-			return clientError(err)
-		}
-		if err := saveReceipt(cmd.Context(), c, *save, answer.Receipt(), answer.Basis); err != nil {
-			return err
-		}
-		switch {
-		case !*raw:
-			return a.showAnswer(key, &answer.Answer, basisOfRead(answer.Basis), len(answer.Proof))
-		case !answer.Present:
-			return withCode(exitAbsent, fmt.Errorf("%s is proven absent", a.showKey(key)))
-		}
-		_, err = a.stdout.Write(answer.Value)
-		return err
+		return a.get(cmd.Context(), c, key, options, *save, *raw)
 	}
 	return cmd
+}
+
+func (a *app) get(ctx context.Context, c *client.Client, key []byte, options []client.ReadOption, save string, raw bool) error {
+	answer, err := c.Get(ctx, key, options...)
+	if err != nil {
+		return clientError(err)
+	} else if err := saveReceipt(ctx, c, save, answer.Receipt(), answer.Basis); err != nil {
+		return err
+	} else if raw {
+		return a.writeRaw(key, &answer.Answer)
+	}
+	return a.showAnswer(key, &answer.Answer, basisOfRead(answer.Basis), len(answer.Proof))
+}
+
+func (a *app) writeRaw(key []byte, answer *verify.Answer) error {
+	if !answer.Present {
+		return withCode(exitAbsent, fmt.Errorf("%s is proven absent", a.showKey(key)))
+	}
+	_, err := a.stdout.Write(answer.Value)
+	return err
 }
 
 func isTerminal(w io.Writer) bool {

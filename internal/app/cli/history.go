@@ -1,126 +1,234 @@
 package cli
 
 import (
+	"bufio"
 	"context"
-	"errors"
 	"fmt"
-	"io"
-	"os"
+	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
-	"github.com/shardroot/shardroot/internal/sys/userfile"
-	"github.com/shardroot/shardroot/internal/sys/wait"
-	"github.com/shardroot/shardroot/internal/testing/history"
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/verify"
 )
 
-func init() {
-	register(groupOperate, recordCommand)
-	register(groupOperate, checkCommand)
-}
+func init() { register(groupRecords, historyCommand) }
 
-func addRecordFlags(flags *pflag.FlagSet, o *history.Options, fullAudit bool) {
-	defaults := history.DefaultOptions()
-	flags.IntVar(&o.Rate, "rate", defaults.Rate, "writes a second, with about three times as many reads and a tenth as many transactions")
-	flags.DurationVar(&o.AuditInterval, "audit-interval", defaults.AuditInterval, "the time between audits of all shard commitments")
-	flags.IntVar(&o.AuditShards, "audit-shards", defaults.AuditShards, "shards that each audit recomputes from their records")
-	flags.BoolVar(&o.FullAudit, "full-audit", fullAudit, "at the end, write to every shard and recompute it from its records")
-	flags.DurationVar(&o.Patience, "patience", defaults.Patience, "how long the cluster may take to recover")
-}
-
-func recordCommand(a *app) *cobra.Command {
-	var (
-		options  history.Options
-		duration time.Duration
-	)
+func historyCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "record FILE",
-		Short: "Put a registry under a light load, and record a history for 'check'",
-		Long: "Write and read random new keys, which stay in the registry, alone and in transactions, and save all\n" +
-			"that is sent and received in FILE.\n" +
-			"Inject any faults meanwhile. After --duration or one Ctrl-C the registry must be healthy\n" +
-			"again: it is asked for writes, two copies of every key and an audit. Several recorders can run\n" +
-			"at once, on any machines and beside any other load.",
-		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if err := options.Validate(); err != nil {
-				return withCode(exitUsage, err)
-			}
-			config, err := a.clientConfig()
-			if err != nil {
-				return err
-			}
-			file, err := os.OpenFile(args[0], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-			if err != nil {
-				return err
-			}
-			recorder, err := history.Record(cmd.Context(), config, file, options)
-			if err != nil {
-				return errors.Join(clientError(err), file.Close(), os.Remove(args[0]))
-			}
-			wait.For(cmd.Context(), duration)
-			recorder.Finish(context.WithoutCancel(cmd.Context()))
-			if err := errors.Join(recorder.Close(), file.Sync(), file.Close()); err != nil {
-				return err
-			}
-			return a.print(map[string]string{"history": args[0]}, "recorded %s; judge it with 'shardroot check'", args[0])
-		},
+		Use:   "history KEY",
+		Short: "Prove every value that a key has had",
+		Long: "Prove every version of a key under a prefix that 'shardroot keep-history' was run for, newest first.\n" +
+			"One root proves them all, however old they are. With --json there is one line for each version and no other,\n" +
+			"so look at the exit code to know that none is missing.",
+		Example: "  shardroot history keys/alice --since 1200 --save alice.receipt",
+		Args:    cobra.ExactArgs(1),
 	}
-	addRecordFlags(cmd.Flags(), &options, false)
-	cmd.Flags().DurationVar(&duration, "duration", time.Minute, "how long the load lasts")
+	when, save := a.addWhenFlags(cmd, true), addSaveFlag(cmd)
+	since := cmd.Flags().Uint64("since", 0, "prove only the versions of this `epoch` and later ones")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		key, err := a.key(args[0])
+		if err != nil {
+			return err
+		}
+		options, err := when.options()
+		if err != nil {
+			return err
+		}
+		return a.proveHistory(cmd.Context(), key, *since, options, *save)
+	}
 	return cmd
 }
 
-func checkCommand(a *app) *cobra.Command {
-	return &cobra.Command{
-		Use:   "check FILE...",
-		Short: "Check recorded histories against every promise",
-		Long:  "Check, offline, histories that 'record' or 'chaos' made of one registry. It exits with 1 on any violation.",
-		Args:  cobra.MinimumNArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
-			var files []io.Reader
-			for _, path := range args {
-				file, err := os.Open(path)
-				if err != nil {
-					return err
-				}
-				defer file.Close()
-				text, err := userfile.Unmarked(file)
-				if err != nil {
-					return err
-				}
-				files = append(files, text)
-			}
-			report, err := history.Check(files...)
-			if err != nil {
-				return err
-			}
-			return a.showVerdict(report, report, "")
-		},
+// A versionRead is one read of a key's versions, with what its proofs come to.
+type versionRead struct {
+	*client.Client
+	verify.History
+	save       string
+	receipt    verify.Receipt
+	at         client.Basis
+	proofBytes int
+}
+
+// readVersions connects for such a read. The caller closes it.
+func (a *app) readVersions(key []byte, save string) (*versionRead, error) {
+	c, err := a.connect(client.Options{})
+	if err != nil {
+		return nil, err
+	}
+	prefix, err := c.Verifier().KeptPrefixOf(key)
+	if err != nil {
+		c.Close()
+		return nil, usageErrorf("%w; see 'shardroot keep-history --help'", err)
+	}
+	return &versionRead{Client: c, History: verify.History{Key: key, Prefix: prefix}, save: save}, nil
+}
+
+func (r *versionRead) add(s *client.Segment) {
+	if r.at, r.proofBytes = s.Basis, r.proofBytes+len(s.Proof); r.save != "" {
+		s.AddTo(&r.receipt)
 	}
 }
 
-// showVerdict prints object, which holds r, and fails if r has violations.
-func (a *app) showVerdict(object any, r *history.Report, circumstances string) error {
-	var text strings.Builder
-	for _, v := range r.Found {
-		fmt.Fprintf(&text, "VIOLATION %s: %s\n", v.Kind, inline([]byte(v.Detail)))
-	}
-	fmt.Fprintf(&text, "writes: %d sealed, %d superseded, %d failed their condition, %d refused, %d unknown; %d sent again\n",
-		r.Sealed, r.Superseded, r.ConditionsFailed, r.Refused, r.Unknown, r.Retries)
-	t := r.Transactions
-	fmt.Fprintf(&text, "transactions: %d sealed, %d failed a condition, %d refused, %d unknown; %d sent again; %s added up\n",
-		t.Sealed, t.ConditionsFailed, t.Refused, t.Unknown, t.Retries, count(t.Sums, "epoch"))
-	fmt.Fprintf(&text, "checked: %s of %s, %s, %s, %s recomputed; longest root gap %.1f s\n", count(r.Proofs, "proof"), count(r.Keys, "key"),
-		count(r.Epochs, "root"), count(r.Audits, "audit"), count(r.ShardsRecounted, "shard"), float64(r.MaxRootGapMs)/1000)
-	if r.ServiceMs > 0 {
-		fmt.Fprintf(&text, "service: demanded for %.0f s, except near %s of the machine\n", float64(r.ServiceMs)/1000, count(r.Stalls, "stall"))
-	}
-	if err := a.print(object, "%s%s%s", &text, count(r.Violations, "violation"), circumstances); err != nil || r.Violations == 0 {
+func (a *app) proveHistory(ctx context.Context, key []byte, since uint64, options []client.ReadOption, save string) error {
+	r, err := a.readVersions(key, save)
+	if err != nil {
 		return err
 	}
-	return withCode(exitFailed, nil)
+	defer r.Close()
+	r.Since = since
+	printer := a.historyPrinter(&r.History)
+	defer printer.out.Flush()
+	for version, err := range r.Client.History(ctx, key, since, append(options, client.OnSegment(r.add))...) {
+		if err != nil {
+			return clientError(err)
+		} else if err := printer.add(version); err != nil {
+			return err
+		}
+	}
+	if err := saveReceipt(ctx, r.Client, save, &r.receipt, r.at); err != nil {
+		return err
+	}
+	return printer.finish(true, basisOfRead(r.at), r.proofBytes)
+}
+
+func (a *app) getAsOf(ctx context.Context, key []byte, epoch uint64, options []client.ReadOption, save string, raw bool) error {
+	r, err := a.readVersions(key, save)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	if epoch < r.Prefix.From {
+		a.warn("the history of %s begins with epoch %d, so this is read as with --epoch", a.showKey([]byte(r.Prefix.Prefix)), r.Prefix.From)
+		return a.get(ctx, r.Client, key, append(options, client.AtEpoch(epoch)), save, raw)
+	}
+	version, err := r.GetAsOf(ctx, key, epoch, append(options, client.OnSegment(r.add))...)
+	if err != nil {
+		return clientError(err)
+	} else if err := saveReceipt(ctx, r.Client, save, &r.receipt, r.at); err != nil {
+		return err
+	} else if raw {
+		return a.writeRaw(key, &verify.Answer{Present: !version.Deleted, Value: version.Value})
+	}
+	if r.AsOf = &epoch; version.Epoch != 0 {
+		r.Versions = []verify.Version{version}
+	}
+	return a.showAsOf(&r.History, basisOfRead(r.at), r.proofBytes)
+}
+
+// showHistory prints what a receipt shows.
+func (a *app) showHistory(h *verify.History, complete bool, at basis, proofBytes int) error {
+	if h.AsOf != nil {
+		return a.showAsOf(h, at, proofBytes)
+	}
+	printer := a.historyPrinter(h)
+	for _, version := range h.Versions {
+		if err := printer.add(version); err != nil {
+			return err
+		}
+	}
+	if err := printer.finish(complete, at, proofBytes); err != nil || !a.json {
+		return err
+	}
+	// A receipt chooses its own question, so whoever checks one must be told which.
+	return a.print(struct {
+		recordJSON
+		Since    uint64 `json:"since"`
+		Complete bool   `json:"complete"`
+		Versions int    `json:"versions"`
+		basis
+		ProofBytes int `json:"proof_bytes"`
+	}{keyJSON(h.Key), h.Since, complete, len(h.Versions), at, proofBytes}, "")
+}
+
+// showAsOf is showAnswer for what a key was at an earlier epoch.
+func (a *app) showAsOf(h *verify.History, at basis, proofBytes int) error {
+	var object struct {
+		answerJSON
+		AsOf         uint64  `json:"as_of"`
+		VersionEpoch *uint64 `json:"version_epoch,omitempty"`
+		Era          *uint8  `json:"era,omitempty"`
+	}
+	var answer verify.Answer
+	text, state := "", "to have had no record by"
+	if len(h.Versions) > 0 {
+		v := &h.Versions[0]
+		if object.VersionEpoch = &v.Epoch; v.Era != h.Prefix.Era {
+			object.Era = &v.Era
+		}
+		answer, state = verify.Answer{Present: !v.Deleted, Value: v.Value}, "absent"
+		if answer.Present {
+			text, state = strings.TrimSuffix(block(v.Value), "\n")+"\n", "present"
+		}
+		state += fmt.Sprintf(" from %s to", appendWhen(nil, v, h.Prefix.Era))
+	}
+	object.answerJSON, object.AsOf = answerOf(h.Key, &answer, at, proofBytes), *h.AsOf
+	err := a.print(object, "%s%s is proven %s epoch %d, %v; proof of %d bytes", text, a.showKey(h.Key), state, *h.AsOf, at, proofBytes)
+	if err == nil && !answer.Present {
+		return withCode(exitAbsent, nil)
+	}
+	return err
+}
+
+// appendWhen names a version's epoch for people, in a registry whose prefix is in the given era.
+func appendWhen(out []byte, v *verify.Version, era uint8) []byte {
+	if out = strconv.AppendUint(append(out, "epoch "...), v.Epoch, 10); v.Era != era {
+		out = fmt.Appendf(out, " (%s ago)", count(int(era-v.Era), "restore"))
+	}
+	return out
+}
+
+// appendVersionMembers appends a version's members of a JSON object.
+func appendVersionMembers(out []byte, v *verify.Version, era uint8) []byte {
+	if out = strconv.AppendUint(append(out, `"epoch":`...), v.Epoch, 10); v.Era != era {
+		out = fmt.Appendf(out, `,"era":%d`, v.Era)
+	}
+	if v.Deleted {
+		return append(out, `,"deleted":true`...)
+	}
+	return appendMember(append(out, ','), "value", v.Value)
+}
+
+// A historyPrinter prints a key's versions as they are proven.
+type historyPrinter struct {
+	app *app
+	*verify.History
+	out      *bufio.Writer
+	versions int
+}
+
+func (a *app) historyPrinter(h *verify.History) *historyPrinter {
+	return &historyPrinter{app: a, History: h, out: bufio.NewWriterSize(a.stdout, 1<<16)}
+}
+
+func (p *historyPrinter) add(v verify.Version) error {
+	line := p.out.AvailableBuffer()
+	switch p.versions++; {
+	case p.app.json:
+		line = append(appendVersionMembers(append(line, '{'), &v, p.Prefix.Era), '}')
+	case v.Deleted:
+		line = append(appendWhen(line, &v, p.Prefix.Era), "\tdeleted"...)
+	default:
+		line = append(append(appendWhen(line, &v, p.Prefix.Era), "\tput\t"...), inline(v.Value)...)
+	}
+	_, err := p.out.Write(append(line, '\n'))
+	return err
+}
+
+// finish tells people what the versions amount to.
+func (p *historyPrinter) finish(complete bool, at basis, proofBytes int) error {
+	if err := p.out.Flush(); err != nil || p.app.json {
+		return err
+	}
+	which := "all"
+	if !complete {
+		which = "the newest"
+	}
+	var since string
+	if complete && (p.Since > 0 || p.Prefix.Era == 0) {
+		since = fmt.Sprint(" since epoch ", max(p.Since, p.Prefix.From))
+	}
+	return p.app.print(nil, "%s proven to be %s of %s%s, %v; proof of %d bytes",
+		count(p.versions, "version"), which, p.app.showKey(p.Key), since, at, proofBytes)
 }

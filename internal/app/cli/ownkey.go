@@ -115,5 +115,8 @@ func renewed(path string, answer client.Config) (client.Config, error) {
 	if own.Certificate, own.CA = answer.Certificate, cmp.Or(own.CA, answer.CA); len(own.Witnesses.Keys) == 0 {
 		own.Witnesses = answer.Witnesses
 	}
+	if len(own.History) == 0 {
+		own.History = answer.History
+	}
 	return own, nil
 }

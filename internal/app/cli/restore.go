@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/format/kept"
 	"github.com/shardroot/shardroot/internal/tools/backup"
 )
 
@@ -20,7 +22,8 @@ func restoreCommand(a *app) *cobra.Command {
 		Long: "Load the export in FOLDER into the new, empty registry that --config names, and prove that it\n" +
 			"then holds those records and no others. The new registry has its own id, keys and root log,\n" +
 			"so no published epoch gets a second root. Running it again is safe, and writes only what is missing.\n" +
-			"The export must have the witnesses of OLD_CONFIG, or of --witness.\n\n" +
+			"The export must have the witnesses of OLD_CONFIG, or of --witness. The prefixes whose history\n" +
+			"OLD_CONFIG lists keep it, which takes an operator's credential of the new registry.\n\n" +
 			"To bring back one lost shard of a running registry, see docs/backups.md instead.",
 		Example: "  shardroot --config new/client.json restore backups/monday --from old/reader.json",
 		Args:    cobra.ExactArgs(1),
@@ -31,9 +34,9 @@ func restoreCommand(a *app) *cobra.Command {
 		if *from == "" {
 			return usageErrorf("--from must name a config of the registry that was exported, such as its reader.json")
 		}
-		return clientError(a.restore(cmd.Context(), args[0], *from, *fill))
+		return clientError(a.restore(cmd, args[0], *from, *fill))
 	}
-	return cmd
+	return withOperator(cmd)
 }
 
 func (a *app) planRestore(dir, oldConfig, fillDir string) (e *backup.Export, spans []backup.Source, err error) {
@@ -64,7 +67,41 @@ func (a *app) planRestore(dir, oldConfig, fillDir string) (e *backup.Export, spa
 	return e, spans, err
 }
 
-func (a *app) restore(ctx context.Context, dir, oldConfig, fillDir string) error {
+// planHistory returns what keeps the history of the exported registry's prefixes, or nil if it had none.
+func (a *app) planHistory(cmd *cobra.Command, c *client.Client, oldConfig string, e *backup.Export, spans []backup.Source) (backup.Keeping, error) {
+	old, err := client.LoadConfig(oldConfig)
+	if err != nil {
+		return nil, err
+	}
+	prefixes, err := backup.NextEra(e, spans, old.History)
+	if err != nil || len(prefixes) == 0 {
+		return nil, err
+	}
+	op, err := a.operator(cmd)
+	if err != nil {
+		return nil, fmt.Errorf("the export has the history of %.80q, which only an operator can restore: %w", prefixes[0].Prefix, err)
+	}
+	roster, err := op.Roster(cmd.Context(), 0)
+	if err != nil {
+		return nil, err
+	}
+	for _, h := range roster.Histories {
+		resumed := slices.Contains(prefixes, kept.Prefix{Prefix: h.Prefix.Prefix, Era: h.Era})
+		if !resumed && append(slices.Clip(prefixes), h.Prefix).Validate() != nil {
+			return nil, fmt.Errorf("the new registry has begun a history of %.80q, so the export's versions cannot be written; "+
+				"restore needs one on which keep-history was not run", h.Prefix.Prefix)
+		}
+	}
+	return func(ctx context.Context, prove func(uint64) error) error {
+		done, err := op.KeepHistory(ctx, c, prefixes, func(_ kept.Prefixes, epoch uint64) error { return prove(epoch) })
+		if err == nil {
+			_, err = a.listInConfigs(c, done)
+		}
+		return err
+	}, nil
+}
+
+func (a *app) restore(cmd *cobra.Command, dir, oldConfig, fillDir string) error {
 	e, spans, err := a.planRestore(dir, oldConfig, fillDir)
 	if err != nil {
 		return err
@@ -86,8 +123,12 @@ func (a *app) restore(ctx context.Context, dir, oldConfig, fillDir string) error
 		return err
 	}
 	defer c.Close()
+	keep, err := target.planHistory(cmd, c, oldConfig, e, spans)
+	if err != nil {
+		return err
+	}
 	checked, written, compared := a.progress("Parts checked"), a.progress("Records sealed"), a.progress("Parts compared")
-	done, err := backup.Restore(ctx, c, spans, backup.RestoreEvents{Checked: checked.set, Written: written.set, Compared: compared.set})
+	done, err := backup.Restore(cmd.Context(), c, spans, keep, backup.RestoreEvents{Checked: checked.set, Written: written.set, Compared: compared.set})
 	for _, p := range []*progress{checked, written, compared} {
 		p.clear()
 	}

@@ -148,12 +148,19 @@ func describePins(pins []client.PinStatus) string {
 	return text.String()
 }
 
-// describeTrust gives a line for each faulty node, and for each credential that trusts the primaries.
+// describeTrust gives a line for each faulty node and kept prefix, and for each credential that trusts the primaries.
 func (a *app) describeTrust(s *client.Status) string {
 	var text strings.Builder
 	for _, f := range s.Faulty {
 		fmt.Fprintf(&text, "\nfaulty   %s sent a bad batch of shard %d after epoch %d, say both %s; it no longer leads",
 			inline([]byte(f.Name)), f.Shard, f.Epoch, inline([]byte(strings.Join(f.Accusers, " and "))))
+	}
+	for _, h := range s.History {
+		if prefix := a.showKey([]byte(h.Prefix)); h.Closed {
+			fmt.Fprintf(&text, "\nclosed   %s takes no writes until keep-history or restore ends; if it was cut short, run it again", prefix)
+		} else {
+			fmt.Fprintf(&text, "\nhistory  of %s is kept since epoch %d", prefix, h.From)
+		}
 	}
 	for _, u := range s.Unsigned {
 		id := pki.Identity{CreateOnly: u.CreateOnly}

@@ -16,7 +16,7 @@ func verifyCommand(a *app) *cobra.Command {
 		Use:   "verify FILE",
 		Short: "Check a saved proof offline, and print what it proves",
 		Long: "Check a proof that --save kept, and print what it proves. This needs no network, and\n" +
-			"nothing of the config but the registry key. A proven absence exits with 3.",
+			"nothing of the config but the registry key and its kept prefixes. A proven absence exits with 3.",
 		Args: cobra.ExactArgs(1),
 	}
 	rootText := cmd.Flags().String("root", "", "check against this root, in `hex`, in place of the signed one in FILE")
@@ -62,6 +62,9 @@ func (a *app) verifyFile(path string, root *verify.Root) error {
 	if claim.Answer != nil {
 		return a.showAnswer(receipt.Key, claim.Answer, at, proofBytes)
 	}
+	if claim.History != nil {
+		return a.showHistory(claim.History, claim.Range.Complete, at, proofBytes)
+	}
 	printer := a.rangePrinter(receipt.Question)
 	if err := printer.add(claim.Range.Records); err != nil {
 		return err
@@ -79,11 +82,16 @@ func checkReceipt(v *verify.Verifier, data []byte, root *verify.Root) (*verify.R
 		return receipt, claim, err
 	}
 	// The claim does not rest on the saved signatures, but a damaged file should not pass.
+	var signed *verify.SignedRoot
 	if len(receipt.SignedRoot) > 0 {
-		if _, err := v.Key().CheckSignedRoot(receipt.SignedRoot); err != nil {
+		if signed, err = v.Key().CheckSignedRoot(receipt.SignedRoot); err != nil {
 			return nil, nil, err
 		}
 	}
 	claim, err := v.CheckReceiptAt(*root, receipt)
+	// Only the signatures say whether the root is of an epoch in which the prefix was kept.
+	if err == nil && claim.Range != nil && signed != nil && signed.Root == *root {
+		claim.History, err = v.HistoryOf(receipt.Question, claim.Range, signed.Epoch)
+	}
 	return receipt, claim, err
 }

@@ -25,6 +25,8 @@ type Question struct {
 	Limit      int  // the most records wanted; 0 means all
 	KeysOnly   bool // send each value's hash in its place
 	Descending bool // start at End, so that Limit keeps the greatest keys
+	// HideVersions is for the verifier alone. A proof shows the versions like any other records.
+	HideVersions []string
 }
 
 // First returns the key at which the answer to q begins.

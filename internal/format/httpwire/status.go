@@ -56,6 +56,14 @@ type FaultyNode struct {
 	Accusers []string `json:"accusers"`
 }
 
+// A PrefixStatus is a prefix whose history is kept, or one that is Closed to writes and has no From yet.
+type PrefixStatus struct {
+	Prefix string `json:"prefix"`
+	From   uint64 `json:"from_epoch"`
+	Era    uint8  `json:"era"`
+	Closed bool   `json:"closed"`
+}
+
 // An UnsignedPublisher has a credential whose writes any primary could forge.
 type UnsignedPublisher struct {
 	Name       string `json:"name"`
@@ -82,6 +90,7 @@ type Status struct {
 	AtRisk                []ShardsAtRisk      `json:"shards_at_risk"` // the gravest first
 	Faulty                []FaultyNode        `json:"faulty_nodes"`
 	Unsigned              []UnsignedPublisher `json:"unsigned"`
+	History               []PrefixStatus      `json:"history"`
 	Pins                  []PinStatus         `json:"pins"`
 	Awaited               []AwaitedEpoch      `json:"awaited"`          // at most one for each node
 	Detail                []ShardStatus       `json:"detail,omitempty"` // with Query.Detail

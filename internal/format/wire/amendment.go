@@ -38,6 +38,7 @@ type Amendment struct {
 	OfOperators bool
 	// Archive goes with an archive's Invite, or stands alone.
 	Archive *ArchiveChange
+	History *HistoryChange
 }
 
 // A Grantor has the fingerprints of an operator's key and name, either of which may be revoked.
@@ -55,6 +56,7 @@ func (a *Amendment) Walk(c *codec.C) {
 	codec.Each(c, &a.Unsigned, (*codec.C).Bytes)
 	a.WalkLast(c)
 	codec.Optional(c, &a.Archive)
+	codec.Optional(c, &a.History)
 }
 
 // WalkLast walks the parts that the fifth version of a log entry added.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/kept"
 )
 
 // A Batch is one link of a shard's history. Its chain hash is the SHA-256 of its encoding, which is
@@ -31,6 +32,8 @@ type Requests struct {
 	// CutSeq, with Parts, is the seq of the sealed cut that the batch was closed on. No offer overwrites
 	// a plain write of a later batch.
 	CutSeq uint64
+	// Kept has the prefixes under which the parts' writes leave versions, in order of first use (H2).
+	Kept kept.Prefixes
 }
 
 // A Commit applies some parts of the batch before it. Only the sealers make one (T7).
@@ -95,6 +98,7 @@ const (
 
 	partsKind  = 1
 	commitKind = 2
+	keptKind   = 3 // partsKind, and then what history adds
 )
 
 // Walk implements codec.Walker. It also decodes version 1, which a WAL may still
@@ -102,6 +106,8 @@ const (
 func (b *Batch) Walk(c *codec.C) {
 	version, kind := uint8(BatchVersion), uint8(0)
 	switch {
+	case len(b.Parts()) > 0 && len(b.Action.(*Requests).Kept) > 0:
+		kind = keptKind
 	case len(b.Parts()) > 0:
 		kind = partsKind
 	case b.Commit() != nil:
@@ -122,17 +128,34 @@ func (b *Batch) Walk(c *codec.C) {
 		return
 	}
 	switch codec.Uint(c, &kind); kind {
-	case partsKind:
+	case partsKind, keptKind:
 		r := actionOf[Requests](c, b)
 		codec.List(c, &r.Writes)
 		codec.List(c, &r.Parts)
 		if codec.Uint(c, &r.CutSeq); len(r.Parts) == 0 || len(r.Parts) > MaxParts || r.CutSeq >= b.Seq {
 			c.Fail("a batch has no parts or too many, or does not follow its cut")
 		}
+		if kind == keptKind {
+			r.walkKept(c)
+		}
 	case commitKind:
 		actionOf[Commit](c, b).Taken.Walk(c)
 	default:
 		c.Fail("unknown action")
+	}
+}
+
+func (r *Requests) walkKept(c *codec.C) {
+	if codec.List(c, (*[]kept.Prefix)(&r.Kept)); len(r.Kept) == 0 || r.Kept.Validate() != nil {
+		c.Fail("a batch has no kept prefixes, or bad ones")
+	}
+	for i := range r.Parts {
+		c.Bool(&r.Parts[i].IsWrite)
+		for _, op := range r.Parts[i].Ops {
+			if c.Decoding() && r.Kept.Of(op.Key) != nil && kept.ValidateKey(op.Key) != nil {
+				c.Fail("a key can have no version")
+			}
+		}
 	}
 }
 

@@ -263,6 +263,7 @@ type Status struct {
 	Faulty      []Fault
 	Unsigned    [][]byte // as in Amendment, without those that are revoked
 	Pins        []PinStatus
+	Histories   Histories
 	// Awaited has an entry for each holder that may lack an epoch which another may have, if that has under two
 	// known copies, or is a pin that the holder is to copy.
 	Awaited []ScarceEpoch
@@ -279,6 +280,7 @@ func (s *Status) Walk(c *codec.C) {
 	codec.List(c, &s.Faulty)
 	codec.Each(c, &s.Unsigned, (*codec.C).Bytes)
 	codec.List(c, &s.Pins)
+	s.Histories.Walk(c)
 	codec.List(c, &s.Awaited)
 }
 

@@ -75,6 +75,7 @@ type Notice struct {
 	RevokedFrom uint64
 	Revoked     []Revocation
 	Unsigned    []Allowance
+	Histories   Histories
 	// Seats is the sender's signature of the sealers in Peers, once any has changed.
 	Seats *SeatsSignature
 	// Signature lets the node store and pass on the Signed part.
@@ -103,9 +104,10 @@ func (n *Notice) Walk(c *codec.C) {
 	codec.Optional(c, &n.Signature)
 }
 
-// walkFlags puts two in the byte that was Standby's alone, since nodes have stored signed notices with that.
+// walkFlags puts several in the byte that was Standby's alone, since nodes have stored signed notices with that.
+// The Histories follow it, if there are any.
 func (n *Notice) walkFlags(c *codec.C) {
-	const standby, archives = 1, 2
+	const standby, archives, histories = 1, 2, 4
 	var flags uint8
 	if n.Standby {
 		flags |= standby
@@ -113,10 +115,18 @@ func (n *Notice) walkFlags(c *codec.C) {
 	if n.Archives {
 		flags |= archives
 	}
-	if codec.Uint(c, &flags); flags > standby|archives {
+	if len(n.Histories) > 0 {
+		flags |= histories
+	}
+	if codec.Uint(c, &flags); flags > standby|archives|histories {
 		c.Fail("a notice has an unknown flag")
 	} else if c.Decoding() {
 		n.Standby, n.Archives = flags&standby != 0, flags&archives != 0
+	}
+	if flags&histories != 0 {
+		if n.Histories.Walk(c); len(n.Histories) == 0 {
+			c.Fail("a notice has an empty list of prefixes")
+		}
 	}
 }
 

@@ -93,6 +93,9 @@ type Txn struct {
 	// Before and After count the operations on either side of those that the part is for.
 	// The Digest does not cover them.
 	Before, After uint8
+	// IsWrite says that it comes from Write.AsPart. Only a batch encodes that, so no publisher can set it.
+	IsWrite  bool
+	versions uint8 // that WithVersions added
 
 	// These are what Hash last computed.
 	hashed bool
@@ -120,6 +123,8 @@ func (t *Txn) Hash() {
 func (t *Txn) Digest() Hash {
 	if t.hashed {
 		return t.digest
+	} else if t.IsWrite {
+		return new(t.Ops[0].Write(t.ID)).Digest()
 	}
 	var room [512]byte
 	in := append(binary.BigEndian.AppendUint64(append(room[:0], txnTag...), t.ID.Epoch), t.ID.Nonce[:]...)
@@ -168,6 +173,8 @@ func (t *Txn) Validate() error {
 	switch {
 	case !writes:
 		return errors.New("the transaction writes nothing")
+	case t.IsWrite && len(t.Ops) > 1:
+		return errors.New("a write has one key")
 	case int(t.Before)+int(t.After) >= len(t.Ops):
 		return errors.New("the part is for no operation")
 	case size > MaxTxnBytes:

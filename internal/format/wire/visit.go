@@ -62,13 +62,14 @@ func (p *Pin) Walk(c *codec.C) {
 
 // A Roster answers a RosterRequest, with every change committed before it.
 type Roster struct {
-	Epoch    uint64
-	Nodes    []Member
-	Sealers  []PeerInfo
-	Archives Archives
-	Pins     []Pin
-	Revoked  []Revocation // only when all nodes were asked for, as is Unsigned
-	Unsigned [][]byte     // as in Amendment
+	Epoch     uint64
+	Nodes     []Member
+	Sealers   []PeerInfo
+	Archives  Archives
+	Pins      []Pin
+	Histories Histories
+	Revoked   []Revocation // only when all nodes were asked for, as is Unsigned
+	Unsigned  [][]byte     // as in Amendment
 }
 
 // Walk implements codec.Walker.
@@ -78,6 +79,7 @@ func (r *Roster) Walk(c *codec.C) {
 	codec.List(c, &r.Sealers)
 	r.Archives.Walk(c)
 	codec.List(c, &r.Pins)
+	r.Histories.Walk(c)
 	codec.List(c, &r.Revoked)
 	codec.Each(c, &r.Unsigned, (*codec.C).Bytes)
 }

@@ -159,11 +159,22 @@ func nodeLoads(status *wire.Status, m *wire.Map) map[wire.Peer]httpwire.NodeLoad
 	return loads
 }
 
+func keptPrefixes(histories wire.Histories) []httpwire.PrefixStatus {
+	all := make([]httpwire.PrefixStatus, len(histories))
+	for i, h := range histories {
+		if all[i] = (httpwire.PrefixStatus{Prefix: h.Prefix.Prefix, Era: h.Era, Closed: !h.IsKept()}); h.IsKept() {
+			all[i].From = h.From
+		}
+	}
+	return all
+}
+
 func summarize(status *wire.Status, m *wire.Map, detail bool) httpwire.Status {
 	sum := CountShards(status)
 	sum.Epoch, sum.Leader, sum.Down = status.Epoch, status.Leader.String(), downShards(status, m)
 	sum.AtRisk = shardsAtRisk(status)
 	sum.Faulty, sum.Unsigned = faultyNodes(status), unsignedPublishers(status)
+	sum.History = keptPrefixes(status.Histories)
 	sum.Pins = []httpwire.PinStatus{}
 	for _, pin := range status.Pins {
 		sum.Pins = append(sum.Pins, httpwire.PinStatus{Epoch: pin.Epoch, ShardsUnderReplicated: int(pin.Short), ShardsWithoutCopy: int(pin.Lost)})

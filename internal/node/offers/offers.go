@@ -57,9 +57,8 @@ func Make(trial *store.Trial, parts []wire.Txn, cut []Plain) *List {
 			continue
 		}
 		rehashed += added
-		offer := wire.Offer{
-			Part: uint16(i), Fingerprint: part.Fingerprint(), Here: uint8(len(own)), Total: uint8(len(part.Ops)),
-		}
+		offer := wire.Offer{Part: uint16(i), Fingerprint: part.Fingerprint()}
+		offer.Here, offer.Total = part.Signed()
 		for _, place := range places {
 			if last, ok := lastOn[place]; ok {
 				offer.Needs = append(offer.Needs, last)

@@ -58,6 +58,7 @@ type Computed struct {
 	Slice   *commitment.Slice // the shard's opening key; on a new base only
 	Applied []bool            // for each write, whether its condition held
 	Met     []bool            // for each part, whether its conditions did
+	Effects []wire.Txn        // the parts as a commit batch applies them, with their versions (H2)
 	Offers  *wire.Offers      // for the parts, unless this replica had no use for them
 	Child   *Computed         // the upper half, after a split
 	// Briefed says that it rests on the word of the two other members, and may not be attested (R20).
@@ -78,6 +79,9 @@ func (b *Batch) MemoryBytes() int64 {
 	bytes, parts := int64(len(b.Raw))+int64(len(b.Body.Writes()))*DecodedWriteBytes, b.Body.Parts()
 	for i := range parts {
 		bytes += decodedPartBytes + int64(len(parts[i].Ops))*decodedOpBytes
+	}
+	if len(parts) > 0 && len(b.Body.Action.(*wire.Requests).Kept) > 0 {
+		bytes += int64(len(parts)) * (decodedPartBytes + 2*decodedOpBytes) // about what the Effects take
 	}
 	return bytes
 }

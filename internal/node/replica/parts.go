@@ -18,6 +18,14 @@ const partEpochs = 4
 
 var conflict = wire.Result{Outcome: wire.Refused, Reason: wire.Conflict}
 
+// givenUp is the answer to a part that is tried no longer. The senders of plain writes know no conflicts (H1).
+func (p *Part) givenUp() wire.Result {
+	if p.Txn.IsWrite {
+		return wire.Result{Outcome: wire.Refused, Reason: wire.Overloaded}
+	}
+	return conflict
+}
+
 // A Part is one attempt at a part of a transaction, from its arrival until its answer.
 type Part struct {
 	Txn    *wire.Txn // valid, and hashed
@@ -48,6 +56,7 @@ func (p *Part) load() Load { return Load{WorkOf(p.Txn), p.Txn.Size()} }
 // partQueue has a primary's parts.
 type partQueue struct {
 	waiting []*Part
+	writes  int                        // among those
 	pending map[wire.Fingerprint]place // those in the chain that are waited for
 	// backlog is the load of the first kind, and ordered that of the second.
 	backlog, ordered Load
@@ -55,10 +64,13 @@ type partQueue struct {
 
 func (q *partQueue) add(p *Part) {
 	q.waiting, q.backlog = append(q.waiting, p), q.backlog.Plus(1, p.load())
+	if p.Txn.IsWrite {
+		q.writes++
+	}
 }
 
 func (q *partQueue) takeAll() (all []*Part) {
-	all, q.waiting, q.backlog = q.waiting, nil, Load{}
+	all, q.waiting, q.backlog, q.writes = q.waiting, nil, Load{}, 0
 	return all
 }
 
@@ -81,7 +93,7 @@ func (r *Replica) Unanswered() Load { return r.parts.backlog.Plus(1, r.parts.ord
 // AdmitPart queues a part that serves the shard's range.
 func (r *Replica) AdmitPart(p *Part) {
 	if p.lastEpoch != 0 && r.epoch >= p.lastEpoch {
-		r.host.Decide(p.Ticket, conflict)
+		r.host.Decide(p.Ticket, p.givenUp())
 		return
 	}
 	if idEpoch := p.Txn.ID.Epoch; idEpoch < r.ids.from && idEpoch >= r.host.OldestID(r.epoch) {
@@ -135,6 +147,7 @@ func (r *Replica) closeParts(b *Batch, requests *wire.Requests, proofs *wire.Pro
 			proofs.Add(&p.Txn.Proof)
 		}
 	}
+	requests.Kept = r.host.Histories().KeptFor(requests.Parts, r.epoch)
 	return size
 }
 
@@ -222,7 +235,7 @@ func (r *Replica) decideParts(b *Batch, cut *cutIDs) {
 			r.host.Decide(w.Ticket, result)
 		} else if doomed.Has(w.index) {
 			// Its condition has failed in another shard, and here it would only block its keys.
-			r.host.Decide(w.Ticket, conflict)
+			r.host.Decide(w.Ticket, w.givenUp())
 		} else {
 			r.retry(w.Part, b, favoured.Of(w.index))
 		}

@@ -33,6 +33,8 @@ type Host interface {
 	OldestID(judged uint64) uint64
 	// Standing returns what the writes of a signer are worth, in such a batch.
 	Standing(s *wire.Signer, judged uint64) Standing
+	// Histories returns the closed and kept prefixes, as of the newest epoch.
+	Histories() wire.Histories
 }
 
 // A Replica is one node's copy of one shard.

@@ -17,6 +17,7 @@ import (
 // A bench is a Host that records what its replica asks of it. Results of
 // computing are made up, since the replica only carries them.
 type bench struct {
+	histories wire.Histories
 	*Replica
 	t          *testing.T
 	state      wire.ShardState
@@ -44,6 +45,7 @@ func newBench(t *testing.T, self wire.Peer) *bench {
 
 func (b *bench) Now() time.Duration                     { return time.Second + b.passed }
 func (b *bench) OldestID(uint64) uint64                 { return b.oldestID }
+func (b *bench) Histories() wire.Histories              { return b.histories }
 func (b *bench) Standing(*wire.Signer, uint64) Standing { return b.standing }
 func (b *bench) Accused(*Replica)                       {}
 func (b *bench) WantsIDs(*Replica)                      {}

@@ -67,7 +67,8 @@ func (r *Replica) fits(b *Batch) bool {
 	split := b.Body.Split()
 	if b.least != nil && (!r.state.Covers(b.least) || !r.state.Covers(b.greatest)) ||
 		split != nil && string(split.At) == string(r.state.Lo) ||
-		slices.ContainsFunc(b.Body.Parts(), func(part wire.Txn) bool { return !part.Serves(r.state.Lo, r.state.Hi) }) {
+		slices.ContainsFunc(b.Body.Parts(), func(part wire.Txn) bool { return !part.Serves(r.state.Lo, r.state.Hi) }) ||
+		r.losesVersion(b) {
 		r.Accuse(b.from, b.Seq, errOutOfRange)
 		return false
 	}
@@ -101,7 +102,10 @@ func (r *Replica) judge(b *Batch, d *draft) (known bool, _ error) {
 	case d.repeated:
 		return true, errReplay
 	}
-	known = true
+	known, err := r.judgeHistory(b)
+	if err != nil {
+		return true, err
+	}
 	for _, signer := range b.Evidence.Signers {
 		switch r.host.Standing(signer, body.Judged) {
 		case Barred:

@@ -109,6 +109,15 @@ func (t *Trial) Page(key []byte) (place, added int) {
 	return place, t.pages[place].added
 }
 
+// Changes reports whether a put or a delete of one of the parts would change its key, after the writes so far.
+func (t *Trial) Changes(op *wire.Op) bool {
+	state := recordAt(&rows.Cursor{From: t.pages[t.version.PageOf(op.Key)].entries}, op.Key)
+	if op.Kind == wire.OpDelete {
+		return !state.Deleted
+	}
+	return state.Deleted || state.ValueHash != op.ValueSum()
+}
+
 // Values returns the digest in each slot, after the writes so far.
 func (t *Trial) Values() commitment.Vector { return t.values }
 

@@ -160,6 +160,9 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	} else if change != nil {
 		change.EpochInterval = d.Welcome.Settings.EpochInterval
 	}
+	if a.History != nil {
+		a.History.JudgedLag = d.Welcome.Settings.JudgedLag()
+	}
 	var err error
 	if a.Lapsed, err = d.checkUnsigned(state, a.Unsigned); err != nil {
 		return nil, err
@@ -208,6 +211,11 @@ func describe(a *wire.Amendment) (attributes []any) {
 	if a.Archive != nil && a.Archive.Retain != nil {
 		add(true, "retain", fmt.Sprintf("%+v", *a.Archive.Retain))
 	}
+	if h := a.History; h != nil {
+		add(h.Action == wire.ClosePrefix, "close_prefix", h.Prefix)
+		add(h.Action == wire.KeepPrefix, "keep_history", h.Prefix)
+		add(h.Action == wire.OpenPrefix, "open_prefix", h.Prefix)
+	}
 	for _, p := range a.Nodes {
 		add(true, "readdress", p.ID.String()+" "+p.Addr)
 	}
@@ -219,6 +227,7 @@ func describe(a *wire.Amendment) (attributes []any) {
 
 func roster(state *ledger.State, only wire.Peer) (*wire.Roster, error) {
 	r := &wire.Roster{Epoch: state.Epoch, Sealers: state.Sealers, Archives: *state.Directory(), Pins: state.Pinned, Revoked: state.Revoked}
+	r.Histories = state.Histories
 	nodes := state.Nodes
 	if only != 0 {
 		n, err := state.Member(only)

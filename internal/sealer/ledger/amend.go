@@ -79,6 +79,7 @@ func (l *Ledger) amend(a *wire.Amendment) error {
 		{a.Remove != 0, func() error { return l.remove(a.Remove, a.Force, a.Unchecked) }},
 		{a.Invite != nil, func() error { return l.invite(a.Invite, a.UnixMilli, a.By) }},
 		{a.Archive != nil, func() error { return l.changeArchiving(a.Archive, a.Invite) }},
+		{a.History != nil, func() error { return l.changeHistory(a.History) }},
 		{a.Join != nil, func() error { return l.join(a.Join, a.UnixMilli, a.Unchecked) }},
 		{a.Consent != nil, func() error { return l.consent(*a.Consent) }},
 	} {

@@ -88,7 +88,7 @@ func (l *Ledger) fits(s *Shard, cut *Cut) bool {
 	}
 	split := cut.Split
 	return split == nil || s.SplitTo != 0 && split.Child == s.SplitTo && len(split.Top) == len(s.Top) &&
-		s.Covers(split.At) && !bytes.Equal(split.At, s.Lo)
+		s.Covers(split.At) && !bytes.Equal(split.At, s.Lo) && !l.separates(split.At)
 }
 
 // split stores both halves of parent, and returns the upper one.

@@ -102,6 +102,7 @@ type State struct {
 	Pins         []uint64 // the epochs in Pinned, ascending
 
 	Archiving
+	Histories wire.Histories
 
 	RegistryKey    []byte // with every succession
 	Sealers        []wire.PeerInfo
@@ -214,5 +215,6 @@ func (s *State) Walk(c *codec.C) {
 	s.walkOffers(c)
 	if version >= snapshotVersion {
 		s.walkArchiving(c)
+		s.Histories.Walk(c)
 	}
 }

@@ -35,13 +35,13 @@ func (s *State) RevokedFrom(fingerprints []wire.Hash) uint64 {
 }
 
 // JudgedFrom returns the oldest epoch that a batch of the next seal may have been judged by, as far
-// as revocations go. A batch that does not know of one gets lag epochs, and is then never sealed.
+// as revocations and closed prefixes go. A batch that does not know of one gets lag epochs, and is then never sealed.
 func (s *State) JudgedFrom(lag uint64) uint64 {
 	known, _ := slices.BinarySearchFunc(s.Revoked, s.Epoch+1, func(r wire.Revocation, next uint64) int { return cmp.Compare(r.Epoch+lag, next) })
 	if known == 0 {
-		return 0
+		return s.closedBy()
 	}
-	return s.Revoked[known-1].Epoch
+	return max(s.Revoked[known-1].Epoch, s.closedBy())
 }
 
 func (l *Ledger) hasRevoked(g wire.Grantor) bool {

@@ -24,6 +24,9 @@ type model struct {
 	// current has the shards of the newest epoch, with the grants made since.
 	current []*ledger.Shard
 	mapSeen uint64
+	// histories are those of the newest epoch, and versions counts what they have made.
+	histories wire.Histories
+	versions  int
 	// clocksOutvoted is set once most of the sealers' clocks have been wrong.
 	clocksOutvoted bool
 
@@ -174,6 +177,9 @@ func (c *cluster) seal(s *ledger.State) {
 		}
 	}
 	c.applyTxns(cuts)
+	if c.histories = s.Histories; len(c.histories) > 0 {
+		c.addVersions(last, e)
+	}
 	c.checkSum(e)
 	c.epochs, c.current, c.mapSeen = append(c.epochs, e), e.shards, s.MapVersion
 	if c.Story != nil {

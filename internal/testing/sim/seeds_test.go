@@ -85,12 +85,15 @@ func runLayout(t *testing.T, seed uint64, l layout) *cluster {
 	c.startWriting(c.interval / 3)
 	c.startTransacting(seed)
 	c.startReading(c.interval / 2)
+	if l.prelude != nil {
+		l.prelude(c)
+	}
 	kinds := slices.Clone(l.moreFaults)
 	for range 1 + c.Rand.IntN(6) {
 		kinds = append(kinds, pick(c, faults))
 	}
 	gap := pick(c, []time.Duration{c.interval, 2 * c.interval, 4 * c.interval})
-	end := time.Duration(8+c.Rand.IntN(20)) * c.interval
+	end := c.Now() + time.Duration(8+c.Rand.IntN(20))*c.interval
 	for c.Run(c.UpTo(4 * c.interval)); c.Now() < end; c.Run(c.UpTo(2 * gap)) {
 		if undo := pick(c, kinds)(c, c.victim()); undo != nil {
 			c.After(min(c.UpTo(pick(c, []time.Duration{2, 6, 12})*c.interval), end-c.Now()), undo)
@@ -164,7 +167,7 @@ func (c *cluster) putToEachShard() {
 	c.t.Helper()
 	var keys [][]byte
 	for _, s := range c.current {
-		keys = append(keys, append(slices.Clone(s.Lo), '!'))
+		keys = append(keys, c.keyIn(s, '!'))
 	}
 	c.put(keys...)
 }

@@ -93,7 +93,12 @@ func forgeCommits(c *cluster, p *process) func() {
 
 // replayPart has a shard's primary order its part of a transaction again, which no backup may attest.
 func (c *cluster) replayPart(s *ledger.Shard, x *txn) *batch {
-	return c.sendForged(s, s.Cut, &wire.Requests{Parts: []wire.Txn{x.Part(s.Lo, s.Hi)}, CutSeq: s.Cut.Seq}, x.Proof)
+	parts := []wire.Txn{x.Part(s.Lo, s.Hi)}
+	requests := &wire.Requests{Parts: parts, CutSeq: s.Cut.Seq}
+	if c.histories.ObjectionTo(&x.Txn, c.epoch()) == wire.NoReason {
+		requests.Kept = c.histories.KeptFor(parts, c.epoch())
+	}
+	return c.sendForged(s, s.Cut, requests, x.Proof)
 }
 
 func replayATransaction(c *cluster, _ *process) func() {

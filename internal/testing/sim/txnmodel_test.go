@@ -239,7 +239,7 @@ func (c *cluster) commitToEachShard() *txn {
 	return c.commit(func() *txn {
 		var ops []wire.Op
 		for _, s := range c.current {
-			ops = append(ops, wire.Op{Key: append(slices.Clone(s.Lo), '#')})
+			ops = append(ops, wire.Op{Key: c.keyIn(s, '#')})
 		}
 		return c.newTxn(ops...)
 	})
@@ -264,6 +264,8 @@ type sealing struct {
 func (c *cluster) tryParts(e *sealing, b *batch) {
 	for _, part := range b.Parts() {
 		switch x := c.txns[part.Fingerprint()]; {
+		case part.IsWrite:
+			c.tryWrite(e, b, &part)
 		case x == nil:
 			c.Failf("shard %d sealed a part of a transaction that nobody made", b.Shard)
 		case x.epoch != 0:
@@ -281,6 +283,9 @@ func (c *cluster) takeParts(e *sealing, offering, commit *batch) {
 	}
 	for i, part := range offering.Parts() {
 		x := c.txns[part.Fingerprint()]
+		if part.IsWrite && commit.Commit().Taken.Has(i) {
+			x = c.takeWrite(e, offering, &part)
+		}
 		if x == nil || !commit.Commit().Taken.Has(i) {
 			continue
 		}

@@ -53,7 +53,10 @@ func Begin(ctx context.Context, c *client.Client, config client.Config, dir stri
 	if err != nil {
 		return nil, err
 	}
-	reader, err := client.Config{RegistryKey: config.RegistryKey, Seeds: config.Seeds, Front: config.Front, Witnesses: config.Witnesses}.Bytes()
+	reader, err := client.Config{
+		RegistryKey: config.RegistryKey, Seeds: config.Seeds, Front: config.Front, Witnesses: config.Witnesses,
+		History: config.History,
+	}.Bytes()
 	if err == nil {
 		err = durable.WriteFile(vfs.Default, filepath.Join(dir, ReaderFile), reader)
 	}
@@ -119,7 +122,7 @@ func (e *Export) writePart(ctx context.Context, c *client.Client, shard verify.S
 		return Part{}, err
 	}
 	found := Part{Shard: shard, Signed: e.Signed, Bytes: lengthBytes + int64(len(header))}
-	for segment, err := range c.Range(ctx, verify.Question{Start: shard.Lo, End: shard.Hi}, client.AtRoot(e.Signed.Epoch, e.Signed.Root)) {
+	for segment, err := range c.Range(ctx, verify.Question{Start: shard.Lo, End: shard.Hi}, client.AtRoot(e.Signed.Epoch, e.Signed.Root), client.WithVersions()) {
 		if err == nil {
 			err = writeItem(file, segment.Proof)
 		}

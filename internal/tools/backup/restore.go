@@ -73,7 +73,9 @@ type Restored struct {
 //
 // The registry must have another id than the exported one. Its roots are then
 // those of another log, and no published epoch gets a second (R4).
-func Restore(ctx context.Context, c *client.Client, spans []Source, events RestoreEvents) (Restored, error) {
+//
+// Versions are written as the records that they are. Only then can keep, which is nil without them, be called.
+func Restore(ctx context.Context, c *client.Client, spans []Source, keep Keeping, events RestoreEvents) (Restored, error) {
 	if c.Verifier().Key().ID() == spans[0].From.verifier.Key().ID() {
 		return Restored{}, errors.New("the config names the registry that was exported, or one with its opening key; restore needs a new registry")
 	}
@@ -92,11 +94,22 @@ func Restore(ctx context.Context, c *client.Client, spans []Source, events Resto
 			return Restored{}, err
 		}
 		r.epoch = max(r.epoch, summary.Epoch)
-		if _, missing, err = r.count(ctx, events.Compared); err != nil {
-			return Restored{}, err
-		} else if missing > 0 {
-			return Restored{}, fmt.Errorf("%d records are still missing; run the restore again", missing)
+	}
+	prove := func(epoch uint64) error {
+		r.epoch = max(r.epoch, epoch)
+		_, missing, err := r.count(ctx, events.Compared)
+		if err == nil && missing > 0 {
+			return fmt.Errorf("%d records are still missing; run the restore again", missing)
 		}
+		return err
+	}
+	if keep != nil {
+		err = keep(ctx, prove)
+	} else if missing > 0 {
+		err = prove(r.epoch)
+	}
+	if err != nil {
+		return Restored{}, err
 	}
 	// The last writes of a run that was killed may have been sealed at any time during this
 	// one. The client's latest root is no older than any read that found them.
@@ -215,7 +228,7 @@ func (r restoring) held(ctx context.Context, s Source) iter.Seq2[*client.Segment
 		q := verify.Question{Start: s.Lo, End: s.Hi, KeysOnly: true}
 		for more := true; more; {
 			advanced := false
-			for segment, err := range r.target.Range(ctx, q, client.MinEpoch(r.epoch)) {
+			for segment, err := range r.target.Range(ctx, q, client.MinEpoch(r.epoch), client.WithVersions()) {
 				if err != nil && advanced && !errors.Is(err, client.ErrBadProof) {
 					break
 				}

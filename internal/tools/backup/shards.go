@@ -72,7 +72,7 @@ func provenShards(ctx context.Context, c *client.Client, epoch uint64) (shards [
 
 // ownerOf proves which shard has the first key of a range.
 func ownerOf(ctx context.Context, c *client.Client, epoch uint64, start, end []byte) (owner verify.Shard, err error) {
-	for segment, e := range c.Range(ctx, verify.Question{Start: start, End: end, Limit: 1, KeysOnly: true}, client.AtEpoch(epoch)) {
+	for segment, e := range c.Range(ctx, verify.Question{Start: start, End: end, Limit: 1, KeysOnly: true}, client.AtEpoch(epoch), client.WithVersions()) {
 		if err = e; err == nil {
 			owner = segment.Shards[0]
 		}

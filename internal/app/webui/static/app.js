@@ -1,7 +1,7 @@
 // Code generated from js/page by `npm run page`. DO NOT EDIT.
 
 // page/main.ts
-import { Client as Client2, RefusedError as RefusedError3 } from "./shardroot.js";
+import { Client as Client3, RefusedError as RefusedError3 } from "./shardroot.js";
 
 // page/cluster.ts
 import { RefusedError } from "./shardroot.js";
@@ -97,69 +97,205 @@ function parseCount(text) {
 }
 var parseHex = (text) => fromHex(text.replace(/\s/g, "").toLowerCase().replace(/^0x/, ""));
 
+// page/keeping.ts
+import { Client } from "./shardroot.js";
+var Keeping = class {
+  constructor(follower) {
+    this.follower = follower;
+  }
+  follower;
+  prefixes;
+  /** Takes the list in a node's status. */
+  update({ history }) {
+    return this.prefixes = history.flatMap(({ closed, ...prefix }) => closed ? [] : prefix);
+  }
+  /** Returns a client that knows the prefixes, in the page's root log. If a key is given, one must cover it. */
+  async clientFor(key) {
+    const history = this.prefixes ?? (key ? this.update(await getJSON("v1/status")) : []);
+    if (key && !history.some(({ prefix }) => new TextEncoder().encode(prefix).every((byte, i) => byte === key[i]))) {
+      const kept = history.map(({ prefix }) => JSON.stringify(prefix)).join(", ");
+      throw new Error(kept ? `History is kept only under ${kept}.` : "This registry keeps no history. An operator begins one with shardroot keep-history.");
+    }
+    return Client.create({ ...this.follower.state, history, nodes: [NODE_URL], maxRootAgeMs: Infinity });
+  }
+};
+
 // page/lookup.ts
+import { toHex as toHex2 } from "./shardroot.js";
+
+// page/questions.ts
 import { toHex } from "./shardroot.js";
 var MAX_MARKS = 2e4;
-function bytesField(bytes) {
+var MAX_ROW_BYTES = 2e3;
+var input = (id) => byId(id, HTMLInputElement);
+function bytesField(bytes, withSize = true) {
   const parts = textParts(bytes);
   const size2 = plural(bytes.length, "byte");
   if (!parts || parts.length > 2 * MAX_MARKS) return [element("code", "", toHex(bytes)), element("span", "note", `${size2}, in hex`)];
-  const marked = parts.map((part, i) => i % 2 === 0 ? part : element("mark", "", codePoint(part)));
-  return [element("code", "", ...marked), element("span", "note", size2)];
+  const marked = element("code", "", ...parts.map((part, i) => i % 2 === 0 ? part : element("mark", "", codePoint(part))));
+  return withSize || bytes.length === 0 ? [marked, element("span", "note", size2)] : [marked];
 }
-var offered = [];
-function saveLink(text, name, bytes) {
-  const href = URL.createObjectURL(new Blob([bytes.slice()], { type: "application/octet-stream" }));
-  offered.push(href);
-  return Object.assign(element("a", "", text), { href, download: name });
+var field = (name, ...contents) => [element("dt", "", name), element("dd", name.toLowerCase(), ...contents)];
+function table(className, headings, rows) {
+  const head = element("thead", "", element("tr", "", ...headings.map((heading) => element("th", "", heading))));
+  const body = element("tbody", "", ...rows.map((cells) => element("tr", "", ...cells.map((cell) => element("td", "", ...cell)))));
+  return Object.assign(element("div", "rows", element("table", className, head, body)), { hidden: rows.length === 0, tabIndex: 0 });
 }
-function present(answer) {
-  for (const url of offered.splice(0)) URL.revokeObjectURL(url);
-  const { epoch, root, timeMs } = answer.header;
-  const save = saveLink("Save the receipt", `epoch-${epoch}.receipt`, answer.receipt());
-  const field = (name, ...contents) => [element("dt", "", name), element("dd", name.toLowerCase(), ...contents)];
-  return [
-    element("p", "badge good", answer.present ? "Record proven" : "Absence proven"),
-    element(
-      "dl",
-      "",
-      ...field("Key", ...bytesField(answer.key)),
-      ...answer.present ? field("Value", ...bytesField(answer.value), " ", saveLink("Save the value", "value", answer.value)) : [],
+var action = (onclick, ...contents) => Object.assign(element("button", "link", ...contents), { onclick });
+var Answers = class {
+  constructor(id) {
+    this.id = id;
+  }
+  id;
+  running = new AbortController();
+  /** The files that the answer offers, which stay in memory until they are revoked. */
+  offered = [];
+  /** Shows what comes of a question. A slow answer does not replace that of a later one. */
+  ask(prove, present) {
+    this.running.abort();
+    const { signal } = this.running = new AbortController();
+    for (const url of this.offered.splice(0)) URL.revokeObjectURL(url);
+    show(this.id, element("p", "badge", "Checking"));
+    void (async () => {
+      try {
+        const answer = await prove(signal);
+        if (!signal.aborted) show(this.id, ...present(answer));
+      } catch (error) {
+        if (!signal.aborted) show(this.id, element("p", "badge bad", "Nothing was proven"), element("p", "problem", messageOf(error)));
+      }
+    })();
+  }
+  saveLink(text, name, bytes) {
+    const href = URL.createObjectURL(new Blob([bytes.slice()], { type: "application/octet-stream" }));
+    this.offered.push(href);
+    return Object.assign(element("a", "", text), { href, download: name });
+  }
+  valueCell(value) {
+    return value.length > MAX_ROW_BYTES ? [this.saveLink(`Save its ${plural(value.length, "byte")}`, "value", value)] : bytesField(value, false);
+  }
+  /** Returns the fields that say what backs an answer. */
+  basis(answer) {
+    const { epoch, root, timeMs } = answer.header;
+    return [
       ...field("Epoch", `${count(epoch)}, sealed at ${clockTime(timeMs)}, ${ago(timeMs)} when checked`),
       ...field("Root", element("code", "", toHex(root))),
-      ...field("Proof", `${count(answer.proofBytes)} bytes. `, save)
-    )
+      ...field("Proof", `${count(answer.proofBytes)} bytes. `, this.saveLink("Save the receipt", `epoch-${epoch}.receipt`, answer.receipt()))
+    ];
+  }
+};
+function onSubmit(id, submit) {
+  const form = byId(id, HTMLFormElement);
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    submit(event.submitter?.id);
+  });
+  form.querySelectorAll("button").forEach((button) => button.disabled = false);
+}
+
+// page/lookup.ts
+var [FIRST_VERSIONS, MOST_VERSIONS] = [50, 5e3];
+var answers = new Answers("result");
+function presentRecord(answer) {
+  const value = answer.present ? field("Value", ...bytesField(answer.value), " ", answers.saveLink("Save the value", "value", answer.value)) : [];
+  return [
+    element("p", "badge good", answer.present ? "Record proven" : "Absence proven"),
+    element("dl", "", ...field("Key", ...bytesField(answer.key)), ...value, ...answers.basis(answer))
   ];
 }
-function enableLookup(client2, onKey) {
-  const input = (id) => byId(id, HTMLInputElement);
-  let running = new AbortController();
-  const lookUp = async (signal) => {
-    show("result", element("p", "badge", "Checking"));
-    try {
-      const [key, epoch] = [input("key").value, input("at-epoch").value.trim()];
-      const answer = await client2.get(input("hex").checked ? parseHex(key) : key, { epoch: epoch ? parseCount(epoch) : void 0, signal });
-      signal.throwIfAborted();
-      show("result", ...present(answer));
-      onKey(answer.key);
-    } catch (error) {
-      if (!signal.aborted) show("result", element("p", "badge bad", "Nothing was proven"), element("p", "problem", messageOf(error)));
+function rowOf({ epoch, era, value }) {
+  const when = era === void 0 ? [count(epoch)] : [count(epoch), element("div", "note", "before a restore")];
+  return [when, value ? answers.valueCell(value) : [element("em", "", "deleted")]];
+}
+function question() {
+  const [key, epoch] = [input("key").value, input("at-epoch").value.trim()];
+  return { key: input("hex").checked ? parseHex(key) : new TextEncoder().encode(key), epoch: epoch ? parseCount(epoch) : void 0 };
+}
+function showHistory(keeping2, limit, asked) {
+  answers.ask(
+    async (signal) => {
+      const { key, epoch } = asked ?? question();
+      return { key, ...await (await keeping2.clientFor(key)).history(key, { epoch, limit, signal }) };
+    },
+    (answer) => {
+      const { key, versions, complete, header } = answer;
+      const more = () => {
+        showHistory(keeping2, 10 * limit, { key, epoch: header.epoch });
+      };
+      const rest = limit < MOST_VERSIONS ? action(more, "Show older versions") : "The command shardroot history proves them all.";
+      return [
+        element("p", "badge good", `${complete ? "Whole history" : "Newest history"} proven: ${plural(versions.length, "version")}`),
+        table("versions", ["Epoch", "Value"], versions.map(rowOf)),
+        ...complete ? [] : [element("p", "note", rest)],
+        element("dl", "", ...field("Key", ...bytesField(key)), ...answers.basis(answer))
+      ];
     }
-  };
-  byId("lookup", HTMLFormElement).addEventListener("submit", (event) => {
-    event.preventDefault();
-    running.abort();
-    running = new AbortController();
-    void lookUp(running.signal);
+  );
+}
+function lookUp(key) {
+  const [text = "\n", ...unseen] = textParts(key) ?? [];
+  const inHex = input("hex").checked = unseen.length > 0 || text.includes("\n");
+  [input("key").value, input("at-epoch").value] = [inHex ? toHex2(key) : text, ""];
+  input("key").focus();
+  byId("lookup", HTMLFormElement).requestSubmit();
+}
+function enableLookup(client2, keeping2, onKey) {
+  onSubmit("lookup", (button) => {
+    if (button === "history") {
+      showHistory(keeping2, FIRST_VERSIONS);
+      return;
+    }
+    answers.ask(
+      (signal) => client2.get(question().key, { epoch: question().epoch, signal }),
+      (answer) => {
+        onKey(answer.key);
+        return presentRecord(answer);
+      }
+    );
   });
-  byId("prove", HTMLButtonElement).disabled = false;
+}
+
+// page/listing.ts
+var PAGE_RECORDS = 25;
+var answers2 = new Answers("listed");
+function list(keeping2, place) {
+  answers2.ask(
+    async (signal) => {
+      const { before, ...range } = place();
+      return { before, prefix: range.prefix, ...await (await keeping2.clientFor()).range({ ...range, limit: PAGE_RECORDS, signal }) };
+    },
+    (answer) => {
+      const { before, prefix, records, next, header } = answer;
+      const last = before + records.length;
+      const more = () => {
+        list(keeping2, () => ({ prefix, start: next, epoch: header.epoch, before: last }));
+      };
+      const rows = records.map(({ key, value = new Uint8Array() }) => {
+        const open = () => {
+          lookUp(key);
+        };
+        return [[action(open, ...bytesField(key, false))], answers2.valueCell(value)];
+      });
+      return [
+        element("p", "badge good", next ? `Records ${count(before + 1)} to ${count(last)} proven` : `${plural(last, "record")} proven to be all`),
+        table("records", ["Key", "Value"], rows),
+        ...next ? [element("p", "note", action(more, "Show the next"))] : [],
+        element("dl", "", ...answers2.basis(answer))
+      ];
+    }
+  );
+}
+function enableListing(keeping2) {
+  onSubmit("listing", () => {
+    const { value } = input("prefix");
+    list(keeping2, () => ({ prefix: input("prefix-hex").checked ? parseHex(value) : value, before: 0 }));
+  });
 }
 
 // page/roots.ts
-import { ForkError, NoAnswerError, RefusedError as RefusedError2, toHex as toHex2 } from "./shardroot.js";
+import { ForkError, NoAnswerError, RefusedError as RefusedError2, toHex as toHex3 } from "./shardroot.js";
 
 // page/others.ts
-import { Client } from "./shardroot.js";
+import { Client as Client2 } from "./shardroot.js";
 var NODES_ASKED = 16;
 var LATE_ROOT_MS = 15e3;
 var known;
@@ -178,7 +314,7 @@ async function secondOpinion(registryKey, epoch) {
   const urls = (await otherNodeURLs()).map((url) => ({ url, order: Math.random() })).sort((a, b) => a.order - b.order);
   const opinions = await Promise.all(urls.slice(0, NODES_ASKED).map(async ({ url }) => {
     try {
-      const client2 = await Client.create({ registryKey, nodes: [url], maxRootAgeMs: Infinity, timeoutMs: 3e3 });
+      const client2 = await Client2.create({ registryKey, nodes: [url], maxRootAgeMs: Infinity, timeoutMs: 3e3 });
       return goesOn(epoch, await client2.root()) ? "later" : "same";
     } catch {
       return "silent";
@@ -194,7 +330,7 @@ var ROOTS_SHOWN = 7;
 var POLL_MS = 250;
 var RETRY_MS = 2e3;
 function row({ epoch, root, timeMs }) {
-  const cells = [count(epoch), element("code", "", toHex2(root)), clockTime(timeMs)];
+  const cells = [count(epoch), element("code", "", toHex3(root)), clockTime(timeMs)];
   return element("tr", "", ...cells.map((cell) => element("td", "", cell)));
 }
 function notSealedYet(error) {
@@ -232,7 +368,7 @@ async function followRoots(client2) {
 }
 
 // page/shardmap.ts
-import { fromHex as fromHex2, toHex as toHex3 } from "./shardroot.js";
+import { fromHex as fromHex2, toHex as toHex4 } from "./shardroot.js";
 var TARGET_HEIGHT_PX = 300;
 var MIN_CELL_PX = 3;
 var MAX_CELL_HEIGHT_PX = 76;
@@ -312,7 +448,7 @@ var ShardMap = class {
   }
   /** Marks the shard that holds key. */
   pointAt(key) {
-    this.chosenHex = toHex3(key);
+    this.chosenHex = toHex4(key);
     this.mark();
   }
   get shards() {
@@ -449,7 +585,7 @@ function showSummary(snapshot) {
 // page/main.ts
 var POLL_MS2 = 2e3;
 var map = new ShardMap();
-async function followCluster(fingerprint) {
+async function followCluster(fingerprint, keeping2) {
   const cluster = new Cluster(fingerprint);
   const main = byId("main", HTMLElement);
   const outdate = (problem) => {
@@ -462,6 +598,7 @@ async function followCluster(fingerprint) {
       const snapshot = await cluster.snapshot();
       showSummary(snapshot);
       map.update(snapshot);
+      keeping2.update(snapshot);
       main.classList.remove("outdated");
       pollMs = Math.max(POLL_MS2, snapshot.shards.length);
     } catch (error) {
@@ -481,7 +618,7 @@ async function connect() {
   for (; ; ) {
     try {
       const { registry_key: registryKey } = await getJSON("v1/registry-key");
-      return await Client2.create({ registryKey, nodes: [NODE_URL], maxRootAgeMs: Infinity });
+      return await Client3.create({ registryKey, nodes: [NODE_URL], maxRootAgeMs: Infinity });
     } catch (error) {
       showVerdict("bad", `The registry key is not loaded: ${messageOf(error)}`);
       await pause(POLL_MS2);
@@ -489,9 +626,11 @@ async function connect() {
   }
 }
 var client = await connect();
-void followCluster(client.verifier.fingerprint);
+var keeping = new Keeping(client);
+void followCluster(client.verifier.fingerprint, keeping);
 show("fingerprint", client.verifier.fingerprint.replace(/.{4}(?=.)/g, "$& "));
-enableLookup(client, (key) => {
+enableListing(keeping);
+enableLookup(client, keeping, (key) => {
   map.pointAt(key);
 });
 await followRoots(client);

@@ -1,0 +1,153 @@
+package wire
+
+import (
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/kept"
+)
+
+// This file holds the prefixes whose history is kept (H1, H4).
+
+// A History is the sealers' record of one prefix. The prefix is first closed to all writes, so that
+// an operator can prove what it holds, and is then kept or opened again.
+//
+//	judged epoch:  any write │ Closed … Still … none │ From … only with versions
+type History struct {
+	kept.Prefix // From is NoEpoch until it is kept
+	// No batch that was judged before Closed is sealed after the epoch Still.
+	Closed, Still uint64
+}
+
+// Walk implements codec.Walker.
+func (h *History) Walk(c *codec.C) {
+	h.Prefix.Walk(c)
+	codec.Uint(c, &h.Closed)
+	codec.Uint(c, &h.Still)
+}
+
+// IsKept reports whether the prefix is past being closed.
+func (h *History) IsKept() bool { return h.From != NoEpoch }
+
+// Objection returns why a batch that is judged by an epoch may not name a key of the prefix, or NoReason.
+func (h *History) Objection(key []byte, judged uint64) Reason {
+	switch {
+	case judged < h.From:
+		return Recovering
+	case kept.ValidateKey(key) != nil:
+		return BadInput
+	}
+	return NoReason
+}
+
+// Histories are in ascending order, and none starts with another.
+type Histories []History
+
+// Walk implements codec.Walker.
+func (hs *Histories) Walk(c *codec.C) { codec.List(c, (*[]History)(hs)) }
+
+// Of returns the History that binds a key in a batch that is judged by an epoch, or nil.
+func (hs Histories) Of(key []byte, judged uint64) *History {
+	lo, hi := 0, len(hs) // Every write comes here, and a search by closure costs twice as much.
+	for lo < hi {
+		if mid := (lo + hi) / 2; hs[mid].Prefix.Prefix <= string(key) {
+			lo = mid + 1
+		} else {
+			hi = mid
+		}
+	}
+	if lo == 0 || !hs[lo-1].Covers(key) || judged < hs[lo-1].Closed {
+		return nil
+	}
+	return &hs[lo-1]
+}
+
+// Index returns the place of the History with exactly this prefix, or -1.
+func (hs Histories) Index(prefix string) int {
+	return slices.IndexFunc(hs, func(h History) bool { return h.Prefix.Prefix == prefix })
+}
+
+// ObjectionTo is History.Objection for all a transaction's keys, so that every shard refuses it alike.
+func (hs Histories) ObjectionTo(t *Txn, judged uint64) Reason {
+	for i := range t.Ops {
+		if h := hs.Of(t.Ops[i].Key, judged); h != nil {
+			if reason := h.Objection(t.Ops[i].Key, judged); reason != NoReason {
+				return reason
+			}
+		}
+	}
+	return NoReason
+}
+
+// KeptFor returns the Requests.Kept of a batch with these parts, to which there is no objection.
+func (hs Histories) KeptFor(parts []Txn, judged uint64) (prefixes kept.Prefixes) {
+	for i := range parts {
+		for _, op := range parts[i].Own() {
+			if h := hs.Of(op.Key, judged); h != nil && !slices.Contains(prefixes, h.Prefix) {
+				prefixes = append(prefixes, h.Prefix)
+			}
+		}
+	}
+	return prefixes
+}
+
+// A HistoryAction is what a HistoryChange does.
+type HistoryAction uint8
+
+// The actions. None undoes KeepPrefix.
+const (
+	ClosePrefix HistoryAction = iota
+	KeepPrefix
+	OpenPrefix
+)
+
+// A HistoryChange is an operator's decision about one prefix.
+type HistoryChange struct {
+	Action HistoryAction
+	Prefix string
+	// These go with ClosePrefix. The sealer that is asked sets JudgedLag.
+	Era       uint8
+	JudgedLag uint64
+	// Closed goes with the others, and names the closing that they end.
+	Closed uint64
+}
+
+// Walk implements codec.Walker.
+func (h *HistoryChange) Walk(c *codec.C) {
+	codec.Uint(c, &h.Action)
+	c.String(&h.Prefix)
+	codec.Uint(c, &h.Era)
+	codec.Uint(c, &h.JudgedLag)
+	codec.Uint(c, &h.Closed)
+}
+
+// AsPart returns a hashed write as a transaction of one operation, which has the write's Digest and Proof (H1).
+func (w *Write) AsPart() *Txn {
+	op := Op{Condition: w.Condition, ValueHash: w.ValueHash, Key: w.Key, Value: w.Value}
+	if w.Delete {
+		op.Kind = OpDelete
+	}
+	return &Txn{ID: w.ID, Ops: []Op{op}, IsWrite: true, hashed: true, digest: w.Digest(), Proof: w.Proof}
+}
+
+// WithVersions returns a hashed part as its shard applies it in an epoch: each write that changes a key
+// under the prefixes is followed by a put of its version (H2). The result is never encoded.
+func (t *Txn) WithVersions(prefixes kept.Prefixes, epoch uint64, changes func(*Op) bool) Txn {
+	own, out := t.Own(), *t
+	out.Ops = append(make([]Op, 0, len(t.Ops)+len(own)), t.Ops[:t.Before]...)
+	for i := range own {
+		op := &own[i]
+		out.Ops = append(out.Ops, *op)
+		if p := prefixes.Of(op.Key); p != nil && op.Kind != OpCheck && changes(op) {
+			stamp := kept.Stamp{Era: p.Era, Epoch: epoch, Deleted: op.Kind == OpDelete}
+			out.Ops, out.versions = append(out.Ops, Op{Key: stamp.Of(op.Key), Value: op.Value}), out.versions+1
+		}
+	}
+	out.Ops = append(out.Ops, t.Ops[len(t.Ops)-int(t.After):]...)
+	return out
+}
+
+// Signed returns how many of the operations that the publisher signed the part is for, and how many there are.
+func (t *Txn) Signed() (here, total uint8) {
+	return uint8(len(t.Own()) - int(t.versions)), uint8(len(t.Ops) - int(t.versions))
+}

@@ -1,0 +1,80 @@
+package node
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/kept"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/replica"
+)
+
+// This file is a node's share of keeping history (H1 to H3).
+
+const (
+	// keptWeight is how many plain writes the planner counts for one under a kept prefix.
+	// A shard takes only wire.MaxParts of those in an epoch, and must split at that rate.
+	keptWeight = 20
+	// maxWaitingWrites can be sealed before their senders stop waiting.
+	maxWaitingWrites = 3 * wire.MaxParts
+)
+
+// Histories implements replica.Host.
+func (h host) Histories() wire.Histories { return h.n.histories }
+
+// learnHistories takes a notice's list. What waits was admitted under the last one, and is judged again.
+func (n *Node) learnHistories(list wire.Histories) {
+	if slices.Equal(n.histories, list) {
+		return
+	}
+	n.histories = list
+	for _, s := range n.ordered {
+		s.Evict()
+	}
+}
+
+// admitKept admits a write under a closed or kept prefix as a part, since only an offer knows its epoch.
+func (n *Node) admitKept(w *wire.Write, t replica.Ticket, busy wire.Reason) {
+	if s := n.route(w.Key); s != nil && busy == wire.NoReason && s.WaitingWrites() >= maxWaitingWrites {
+		busy = wire.Overloaded
+		s.writes += keptWeight
+	}
+	n.admitPart(&replica.Part{Txn: detachPart(w.AsPart()), Ticket: t}, busy)
+}
+
+// weightOf returns how many writes the planner counts for a part's operations.
+func (n *Node) weightOf(own []wire.Op) uint64 {
+	for i := range own {
+		if own[i].Kind != wire.OpCheck && n.histories.Of(own[i].Key, n.epoch) != nil {
+			return max(keptWeight, uint64(len(own)))
+		}
+	}
+	return uint64(len(own))
+}
+
+// withVersions returns a batch's parts as they are applied, given which operations change their keys.
+func withVersions(body *wire.Batch, changes func(*wire.Op) bool) []wire.Txn {
+	requests := body.Action.(*wire.Requests)
+	if len(requests.Kept) == 0 {
+		return requests.Parts
+	}
+	parts := make([]wire.Txn, len(requests.Parts))
+	for i := range parts {
+		parts[i] = requests.Parts[i].WithVersions(requests.Kept, body.Judged+1, changes)
+	}
+	return parts
+}
+
+// besideVersions moves a split key back so that every key stays with its next version, and returns nil if
+// that leaves nothing from lo to it. A final zero goes under any prefix, since a restore keeps its prefixes last.
+func besideVersions(at, lo []byte, all wire.Histories, next uint64) []byte {
+	if h := all.Of(at, wire.NoEpoch); h != nil && h.Separates(at, next) {
+		if at, _ = kept.KeyOf(at); bytes.Compare(at, lo) <= 0 {
+			return nil
+		}
+	}
+	if key, ok := bytes.CutSuffix(at, []byte{0}); ok && bytes.Compare(key, lo) > 0 && kept.ValidateKey(key) == nil {
+		return key
+	}
+	return at
+}

@@ -1,0 +1,204 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/app/devcluster"
+	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/kept"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// told sums up what history printed, as "epoch=value", with a "-" for a delete.
+func told(lines []object) string {
+	var parts []string
+	for _, line := range lines {
+		if line["deleted"] == true {
+			parts = append(parts, line.text("epoch")+"=-")
+		} else if line["value"] != nil {
+			parts = append(parts, line.text("epoch")+"="+line.text("value"))
+		}
+	}
+	return strings.Join(parts, " ")
+}
+
+func wantTold(t *testing.T, lines []object, format string, args ...any) {
+	t.Helper()
+	if got, want := told(lines), fmt.Sprintf(format, args...); got != want {
+		t.Errorf("got the versions %q, want %q", got, want)
+	}
+}
+
+func TestHistory(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Spec.WindowEpochs = 6 })
+	sh := shell{config: c.ConfigPath()}
+	unaware := sh.changeConfig(t, func(*client.Config) {})
+
+	// Before the prefix is kept, anyone can write what looks like a version.
+	planted, forged := fmt.Sprintf("%x", kept.Stamp{Epoch: 1}.Of([]byte("keys/alice"))), filepath.Join(t.TempDir(), "forged")
+	sh.last(t, 0, "--hex", "put", planted, "00")
+	sh.last(t, 0, "--hex", "range", fmt.Sprintf("%x00", "keys/alice"), fmt.Sprintf("%x01", "keys/alice"), "--save", forged)
+	sh.text(t, exitRefused, "keep-history", "keys/")
+	sh.last(t, 0, "--hex", "delete", planted)
+	sh.text(t, 2, "history", "keys/alice")
+	from := sh.last(t, 0, "keep-history", "keys/")["from_epoch"]
+	sh.last(t, 0, "verify", forged).want(t, "records", 1, "versions", nil)
+
+	t.Run("an owner who was away", func(t *testing.T) { testSwapIsSeen(t, c, sh) })
+	t.Run("no publisher touches a version", func(t *testing.T) { testVersionsAreOutOfReach(t, sh, unaware) })
+	t.Run("listings", func(t *testing.T) { testListingsHideVersions(t, c, sh, unaware) })
+	t.Run("restore", func(t *testing.T) { testRestoreKeepsVersions(t, sh, unaware) })
+	sh.last(t, 0, "keep-history", "keys/").want(t, "from_epoch", from)
+	sh.text(t, exitRefused, "keep-history", "keys/nobody/")
+	sh.text(t, 2, "keep-history", "")
+	sh.last(t, 0, "audit", "--full").want(t, "ok", true)
+}
+
+func testSwapIsSeen(t *testing.T, c *Cluster, sh shell) {
+	owner := shell{config: filepath.Join(c.RegistryDir(), registry.ReaderFile)}
+	receipt := filepath.Join(t.TempDir(), "receipt")
+	first := sh.last(t, 0, "put", "keys/alice", "good").text("epoch")
+	sh.last(t, 0, "put", "keys/alice", "good")
+	sh.last(t, exitRefused, "put", "keys/alice", "late", "--if-absent")
+	watcher, err := Open(t, owner.config).Watch(t.Context(), client.WatchOptions{Prefix: []byte("keys/")})
+	Check(t, err)
+
+	swapped := sh.with(`{"put":"keys/alice","value":"evil"}`+"\n"+`{"put":"Far","value":"v"}`).last(t, 0, "txn", "-").text("epoch")
+	deleted := sh.last(t, 0, "delete", "keys/alice").text("epoch")
+	back := sh.with(`{"key":"keys/alice","value":"good"}`).last(t, 0, "import", "-").text("epoch")
+	awaitForgotten(t, c, newestEpoch(t, c.Client))
+	owner.text(t, exitRefused, "get", "keys/alice", "--epoch", swapped)
+
+	wantTold(t, owner.lines(t, 0, "history", "keys/alice"), "%s=good %s=- %s=evil %s=good", back, deleted, swapped, first)
+	wantTold(t, owner.lines(t, 0, "history", "keys/alice", "--since", swapped, "--save", receipt), "%s=good %s=- %s=evil", back, deleted, swapped)
+	checked := owner.lines(t, 0, "verify", receipt)
+	wantTold(t, checked, "%s=good %s=- %s=evil", back, deleted, swapped)
+	checked[len(checked)-1].want(t, "key", "keys/alice", "since", swapped, "complete", true)
+	wantTold(t, owner.lines(t, 0, "history", "keys/alic"), "")
+
+	owner.last(t, 0, "get", "keys/alice", "--as-of", swapped, "--save", receipt).want(t, "value", "evil")
+	owner.last(t, 0, "verify", receipt).want(t, "value", "evil", "as_of", swapped, "version_epoch", swapped)
+	owner.last(t, 3, "get", "keys/alice", "--as-of", deleted).want(t, "present", false)
+	owner.last(t, 0, "get", "keys/alice", "--as-of", fmt.Sprint(watcher.State().Signed.Epoch)).want(t, "version_epoch", first)
+	owner.text(t, exitRefused, "get", "keys/alice", "--as-of", "99999999")
+	owner.text(t, exitRefused, "history", "keys/alice", "--since", "99999999")
+	owner.text(t, 2, "get", "Far", "--as-of", swapped)
+
+	watcher = Open(t, owner.config).ResumeWatch(watcher.State(), false)
+	Check(t, watcher.CheckHistory())
+	update, err := watcher.Next(t.Context())
+	Check(t, err)
+	if len(update.Changes) != 0 || len(update.Versions) != 3 || string(update.Versions[0].Value) != "evil" {
+		t.Errorf("the watcher got the changes %v and the versions %v", update.Changes, update.Versions)
+	}
+}
+
+func testVersionsAreOutOfReach(t *testing.T, sh, unaware shell) {
+	before := unaware.lines(t, 0, "range", "--prefix", "keys/")
+	real, invented := before[1].text("key_hex"), fmt.Sprintf("%x", kept.Stamp{Epoch: 2}.Of([]byte("keys/alice")))
+	for _, publisher := range []shell{sh, unaware} {
+		for _, key := range []string{real, invented, fmt.Sprintf("%x", "keys/"+strings.Repeat("x", 1009))} {
+			publisher.last(t, exitRefused, "--hex", "put", key, "00").want(t, "reason", "bad_input")
+			publisher.last(t, exitRefused, "--hex", "delete", key).want(t, "reason", "bad_input")
+			publisher.with(`{"key_hex":"`+key+`","value":"v"}`).last(t, exitRefused, "import", "-").want(t, "refused", 1)
+			for _, line := range []string{`{"put_hex":"` + key + `","value":"v"}`, `{"delete_hex":"` + key + `"}`} {
+				publisher.with(line+"\n"+`{"put":"Half","value":"v"}`).last(t, exitRefused, "txn", "-").want(t, "reason", "bad_input")
+			}
+		}
+	}
+	sh.last(t, 3, "get", "Half")
+	if after := unaware.lines(t, 0, "range", "--prefix", "keys/"); fmt.Sprint(after[:len(after)-1]) != fmt.Sprint(before[:len(before)-1]) {
+		t.Errorf("the records were %v, and are %v", before, after)
+	}
+}
+
+func testListingsHideVersions(t *testing.T, c *Cluster, sh, unaware shell) {
+	publisher, want := Open(t, c.ConfigPath()), []string(nil)
+	for round := range 3 {
+		var writes []client.Write
+		for i := range 200 {
+			w := client.Write{Key: fmt.Appendf(nil, "keys/many/%03d", i), Value: fmt.Append(nil, round)}
+			if i == 150 { // Its versions fill more than a segment.
+				w.Value = slices.Repeat(w.Value, 400<<10)
+			}
+			if round == 2 && i%50 != 0 {
+				w.Value, w.Delete = nil, true
+			} else if round == 2 {
+				want = append(want, string(w.Key))
+			}
+			writes = append(writes, w)
+		}
+		results, err := publisher.Write(t.Context(), writes...)
+		Check(t, err)
+		if i := slices.IndexFunc(results, func(r client.Result) bool { return r.Outcome != client.Sealed }); i >= 0 {
+			t.Fatalf("got %+v", results[i])
+		}
+	}
+	for _, descending := range []bool{false, true} {
+		for limit := range len(want) + 2 {
+			q, receipt, got := verify.Prefix([]byte("keys/many/")), new(verify.Receipt), []string(nil)
+			q.Limit, q.Descending = limit, descending
+			for segment, err := range publisher.Range(t.Context(), q) {
+				Check(t, err)
+				segment.AddTo(receipt)
+				for _, r := range segment.Records {
+					got = append(got, string(r.Key))
+				}
+			}
+			receipt, err := verify.ParseReceipt(receipt.Bytes())
+			Check(t, err)
+			claim, err := publisher.Verifier().CheckReceipt(receipt)
+			Check(t, err)
+			if n := min(len(want), limit); !slices.Equal(got, want[:n]) && (limit > 0 || !slices.Equal(got, want)) || len(claim.Range.Records) != len(got) || len(got) == 0 {
+				t.Errorf("%+v: got %q, and %d records from the receipt", q, got, len(claim.Range.Records))
+			}
+			if _, err := c.Client.Verifier().CheckReceipt(receipt); !errors.Is(err, verify.ErrInvalid) {
+				t.Errorf("a verifier that knows of no kept prefix got %v", err)
+			}
+		}
+		slices.Reverse(want)
+	}
+	sh.last(t, 0, "range", "--prefix", "keys/many/", "--keys-only").want(t, "records", 4)
+	unaware.last(t, 0, "range", "--prefix", "keys/many/", "--keys-only").want(t, "records", 604)
+}
+
+func testRestoreKeepsVersions(t *testing.T, sh, unaware shell) {
+	dir, before := t.TempDir(), told(sh.lines(t, 0, "history", "keys/alice"))
+	sh.last(t, 0, "export", dir)
+	restored := shell{config: Start(t).ConfigPath()}
+	restored.text(t, 1, "restore", dir, "--from", unaware.config)
+	epoch := restored.last(t, 0, "restore", dir, "--from", sh.config).text("epoch")
+	restored.last(t, 0, "restore", dir, "--from", sh.config).want(t, "written", 0)
+	next := restored.last(t, 0, "put", "keys/alice", "new").text("epoch")
+	after := restored.lines(t, 0, "history", "keys/alice")
+	wantTold(t, after, "%s=new %s", next, before)
+	after[1].want(t, "era", 0)
+	wantTold(t, restored.lines(t, 0, "history", "keys/alice", "--since", "1"), "%s=new", next)
+	restored.last(t, 0, "get", "keys/alice", "--as-of", epoch).want(t, "value", "good", "era", 0)
+	watcher, err := Open(t, restored.config).Watch(t.Context(), client.WatchOptions{})
+	Check(t, err)
+	Check(t, watcher.CheckHistory())
+}
+
+func TestAPrefixThatIsWrittenWhileItClosesIsOpenedAgain(t *testing.T) {
+	t.Parallel()
+	c := Start(t)
+	sh, errWritten := shell{config: c.ConfigPath()}, errors.New("it is not empty")
+	_, err := c.Operator(t).KeepHistory(t.Context(), c.Client, kept.Prefixes{{Prefix: "keys/"}}, func(kept.Prefixes, uint64) error {
+		if out := sh.text(t, 0, "status"); !strings.Contains(out.Stdout, "closed   keys/") {
+			t.Errorf("the status is %s", out.Stdout)
+		}
+		return errWritten
+	})
+	if !errors.Is(err, errWritten) {
+		t.Fatal(err)
+	}
+	sh.last(t, 0, "--hex", "put", fmt.Sprintf("%x00", "keys/"), "00")
+}

@@ -1,0 +1,42 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"path/filepath"
+	"slices"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/format/kept"
+)
+
+// A Keeping closes a restored registry's prefixes to writes, calls prove with an epoch
+// after which they cannot change, and has their history kept if that succeeds.
+type Keeping func(ctx context.Context, prove func(epoch uint64) error) error
+
+// NextEra returns the prefixes whose history a restore of the spans must go on keeping, given
+// those in the trusted config of the exported registry. The new one counts epochs from 0, in a new era.
+func NextEra(e *Export, spans []Source, trusted kept.Prefixes) (next kept.Prefixes, _ error) {
+	// The export's own list is not trusted, but without a prefix its versions would become anybody's records.
+	own, _ := client.LoadConfig(filepath.Join(e.Dir, ReaderFile))
+	for _, p := range own.History {
+		if p.From <= e.Signed.Epoch && !slices.Contains(trusted, p) {
+			return nil, fmt.Errorf("%s has the history of %.80q, which the exported registry's config does not list: name a newer one",
+				e.Dir, p.Prefix)
+		}
+	}
+	for _, p := range trusted {
+		predates := func(s Source) bool { return s.From.Signed.Epoch < p.From && p.Meets(s.Lo, s.Hi) }
+		switch {
+		case p.From > e.Signed.Epoch:
+		case slices.ContainsFunc(spans, predates):
+			return nil, fmt.Errorf("the earlier export is from before the history of %.80q began, and cannot fill a part of it", p.Prefix)
+		case p.Era == math.MaxUint8:
+			return nil, fmt.Errorf("the history of %.80q has been restored %d times, which is the most", p.Prefix, p.Era)
+		default:
+			next = append(next, kept.Prefix{Prefix: p.Prefix, Era: p.Era + 1})
+		}
+	}
+	return next, nil
+}
