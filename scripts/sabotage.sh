@@ -854,4 +854,23 @@ sabotage "backups' check for a replay" 'has .* = "honest, and old"' \
 sabotage "backups' check for a revoked publisher" 'has .* = "revoked"' \
 	internal/node/replica/vet.go 'return true, errBarred' ''
 
+guard "backups' refusal of a write that leaves no version" internal/testing/sim TestH4NoBackupAttests \
+	internal/node/replica/history.go 'if slices.ContainsFunc(all, mayCover) {' 'if slices.ContainsFunc(all, mayCover) && false {'
+
+guard "backups' check of a batch's kept prefixes" internal/testing/sim TestH4NoBackupAttests \
+	internal/node/replica/history.go 'return true, errWrongKept' ''
+
+guard "the sealers' refusal of batches from before a closing" internal/testing/sim TestH4NoBatchFromBefore \
+	internal/sealer/ledger/history.go 'h.Still <= s.Epoch' 'false' \
+	internal/sealer/pool.go 's.Epoch <= c.until &&' ''
+
+guard "the ledger's test of a split among versions" internal/sealer/ledger TestH3 \
+	internal/sealer/ledger/seal.go '&& !l.separates(split.At)' ''
+
+guard "the test of whether a write changes its key" internal/testing/sim TestHistorySeeds \
+	internal/format/wire/history.go ' && changes(op)' ''
+
+guard "a verifier's test that a root is from the kept epochs" internal/testing/e2e TestHistory \
+	verify/history.go 'p == nil || epoch < p.From || q.KeysOnly' 'p == nil || q.KeysOnly'
+
 exit $status

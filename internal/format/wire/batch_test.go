@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/kept"
 )
 
 // batchSamples has each action with its bytes after the header. WALs hold these, and chain hashes cover them.
@@ -65,6 +66,8 @@ func TestABatchWithoutExactlyOneActionIsMalformed(t *testing.T) {
 }
 
 func FuzzBatch(f *testing.F) {
+	part := (&Write{Key: []byte("k/a")}).AsPart()
+	f.Add(codec.Append(nil, &Batch{Seq: 1, Action: &Requests{Parts: []Txn{*part}, Kept: kept.Prefixes{{Prefix: "k/"}}}}))
 	for _, sample := range batchSamples {
 		f.Add(sampleBatch(sample.version, sample.rest))
 	}

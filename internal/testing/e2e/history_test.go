@@ -102,9 +102,9 @@ func testSwapIsSeen(t *testing.T, c *Cluster, sh shell) {
 
 func testVersionsAreOutOfReach(t *testing.T, sh, unaware shell) {
 	before := unaware.lines(t, 0, "range", "--prefix", "keys/")
-	real, invented := before[1].text("key_hex"), fmt.Sprintf("%x", kept.Stamp{Epoch: 2}.Of([]byte("keys/alice")))
+	genuine, invented := before[1].text("key_hex"), fmt.Sprintf("%x", kept.Stamp{Epoch: 2}.Of([]byte("keys/alice")))
 	for _, publisher := range []shell{sh, unaware} {
-		for _, key := range []string{real, invented, fmt.Sprintf("%x", "keys/"+strings.Repeat("x", 1009))} {
+		for _, key := range []string{genuine, invented, fmt.Sprintf("%x", "keys/"+strings.Repeat("x", 1009))} {
 			publisher.last(t, exitRefused, "--hex", "put", key, "00").want(t, "reason", "bad_input")
 			publisher.last(t, exitRefused, "--hex", "delete", key).want(t, "reason", "bad_input")
 			publisher.with(`{"key_hex":"`+key+`","value":"v"}`).last(t, exitRefused, "import", "-").want(t, "refused", 1)
