@@ -9,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // This file has a backup whose pages do not fit in memory ask for aids, wait for them, and
@@ -233,6 +234,8 @@ func (n *Node) finishAids(t *task) {
 			n.counts.ExtractedBatches++
 		}
 		n.peers.aidBytes -= s.aided.Drop(batch.Position)
+		spare.Give(t.aids[i].Given)
+		spare.Give(t.aids[i].agreed)
 	}
 	n.sendAids(t)
 }

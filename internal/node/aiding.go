@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // This file gives aids to the backups that ask for them, and aided.go takes them (R19, R20).
@@ -130,22 +131,29 @@ func (n *Node) owedAids(s *shard, batch *replica.Batch) []promised {
 // sendAids follows the computing of a shard's batches.
 func (n *Node) sendAids(t *task) {
 	for i, batch := range t.batches {
-		for _, to := range n.owedAids(t.shard, batch) {
+		owed, given := n.owedAids(t.shard, batch), false
+		for _, to := range owed {
 			p, aid := n.peers.byID[to.peer], wire.Aid{Shard: t.shard.Shard(), Batch: batch.Position, Data: t.aids[i].Extract}
-			if aid.IsBrief = to.Has(wire.BriefsFollow); aid.IsBrief {
-				aid.Data = t.aids[i].Brief
-			}
-			if p == nil || !to.Has(wire.ExtractFollows|wire.BriefsFollow) {
+			// Each aid has bytes of its own, since flushAids gives them away.
+			switch {
+			case p == nil || !to.Has(wire.ExtractFollows|wire.BriefsFollow):
 				continue
-			}
-			if aid.IsBrief {
+			case to.Has(wire.BriefsFollow):
+				aid.IsBrief, aid.Data = true, spare.Copy(t.aids[i].Brief)
 				p.reliesUntil = n.env.Now() + relianceEpochs*n.config.Settings.EpochInterval
+			case given:
+				aid.Data = spare.Copy(aid.Data)
+			default:
+				given = true
 			}
-			p.aids.list = append(p.aids.list, aid)
-			if p.aids.bytes += len(aid.Data); p.aids.bytes >= maxReplicateBytes {
+			p.aids.list, p.aids.bytes = append(p.aids.list, aid), p.aids.bytes+len(aid.Data)
+		}
+		for _, to := range owed {
+			if p := n.peers.byID[to.peer]; p != nil && p.aids.bytes >= maxReplicateBytes {
 				n.flushAids(p)
 			}
 		}
+		spare.Give(t.aids[i].Brief)
 	}
 }
 
@@ -153,5 +161,8 @@ func (n *Node) flushAids(p *peer) {
 	if list := p.aids.list; len(list) > 0 {
 		p.aids = outgoingAids{}
 		n.env.Send(p.id, &wire.Aids{Pulses: n.peers.pulses, List: list})
+		for _, aid := range list {
+			spare.Give(aid.Data)
+		}
 	}
 }

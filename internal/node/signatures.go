@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/net/signing"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // This file has a node see for itself who made each write (R17): as a primary
@@ -147,14 +147,14 @@ func (c *signatures) start() {
 	})
 }
 
-var pathRooms = sync.Pool{New: func() any { return new([]byte) }}
+var pathRooms spare.List[[]byte]
 
 // check runs in a job. A batch whose proofs are false or missing is still
 // kept, since it needs none if it turns out to be sealed already.
 //
 // A batch keeps no proof, since the paths are in memory that the next check uses again.
 func (c *signatures) check(arrivals []arrival) {
-	paths := pathRooms.Get().(*[]byte)
+	paths := pathRooms.Get()
 	defer pathRooms.Put(paths)
 	*paths = (*paths)[:0]
 	var writes []*wire.Write

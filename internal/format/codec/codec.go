@@ -16,6 +16,8 @@ import (
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
+
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // ErrMalformed means that the input is not the encoding of any value.
@@ -178,6 +180,16 @@ func (c *C) Bytes(v *[]byte) {
 	} else if n > 0 {
 		*v = c.keep(c.take(n))
 	}
+}
+
+// SpareBytes is Bytes for a string that is soon done with. It is always decoded into a copy, for spare.Give.
+func (c *C) SpareBytes(v *[]byte) {
+	copying := c.copying
+	c.copying = false
+	if c.Bytes(v); c.decoding && len(*v) > 0 {
+		*v = spare.Copy(*v)
+	}
+	c.copying = copying
 }
 
 // keep returns a piece of the input as a decoded value may hold it.

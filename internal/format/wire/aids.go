@@ -43,5 +43,5 @@ func (a *Aid) Walk(c *codec.C) {
 	codec.Uint(c, &a.Shard)
 	a.Batch.Walk(c)
 	c.Bool(&a.IsBrief)
-	c.Bytes(&a.Data)
+	c.SpareBytes(&a.Data)
 }

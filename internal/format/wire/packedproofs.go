@@ -62,6 +62,9 @@ func (p *PackedProofs) Unpack(room *[]byte, count int, proof func(i int) *WriteP
 			if steps = steps[stepHeadBytes:]; kept > len(previous) || own > len(steps) || kept+own > maxPathBytes {
 				return false
 			}
+			if start+own+kept > cap(paths) { // The earlier paths stay where they are.
+				paths, start = make([]byte, 0, 2*cap(paths)+(count-i)*(own+kept)), 0
+			}
 			paths = append(append(paths, steps[:own]...), previous[len(previous)-kept:]...)
 			steps, previous = steps[own:], paths[start:len(paths):len(paths)]
 			*proof(i), i = WriteProof{run.Group, index, previous}, i+1

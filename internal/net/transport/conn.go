@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/conns"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 const (
@@ -52,7 +53,7 @@ func (l *lane) fill(dst []byte) []byte {
 		if dst, l.offset = appendFrame(dst, head, l.offset); l.offset == len(head) {
 			l.payloads[0] = nil
 			l.payloads, l.bytes, l.offset = l.payloads[1:], l.bytes-cap(head), 0
-			recycle(head)
+			spare.Give(head)
 		}
 	}
 	return dst

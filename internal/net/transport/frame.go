@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // A connection carries frames. Each starts with a big-endian uint32:
@@ -56,7 +57,7 @@ type frameReader struct {
 
 func (f *frameReader) room(n int) []byte {
 	if f.recycled {
-		return newPayload(n)
+		return spare.Take(n)
 	}
 	return make([]byte, 0, n)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // Send queues a stream message and never blocks. Messages on one connection
@@ -57,7 +58,7 @@ func (t *Transport) runStream(c *conn, socket *tls.Conn) (heard bool) {
 	c.recycles = true
 	return t.run(c, socket, func(payload []byte) error {
 		m, err := wire.DecodeCopy(payload)
-		if recycle(payload); err != nil {
+		if spare.Give(payload); err != nil {
 			return err
 		}
 		t.replyOn(c)

@@ -27,6 +27,7 @@ import (
 	"github.com/shardroot/shardroot/internal/net/dial"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // The ALPN names of the two kinds of connection, with the frame format's version.
@@ -268,13 +269,13 @@ func (t *Transport) warn(message string, args ...any) {
 	t.warnings.Do(func() { t.config.Log.Warn(message, args...) })
 }
 
-var encodeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var encodeBuffers spare.List[[]byte]
 
 // encode returns prefix and then m, in a slice that a lane recycles once it is sent.
 func (t *Transport) encode(prefix []byte, m wire.Message) []byte {
-	buffer := encodeBuffers.Get().(*[]byte)
+	buffer := encodeBuffers.Get()
 	defer encodeBuffers.Put(buffer)
 	*buffer = wire.Append(append((*buffer)[:0], prefix...), m)
 	t.Stats.SentBytes.Add(uint64(len(*buffer)))
-	return append(newPayload(len(*buffer)), *buffer...)
+	return spare.Copy(*buffer)
 }

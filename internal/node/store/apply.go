@@ -71,7 +71,9 @@ func (s *Store) apply(v *Version, seq uint64, writes []wire.Write, how manner) (
 	}
 	b := s.newApplication(v, seq)
 	defer b.end()
-	b.manner, b.writes = how, writes
+	if b.manner, b.writes = how, writes; how.makesExtract {
+		b.extractor.pagesLeft = pagesBetween(v, writes, order)
+	}
 	b.applied, b.changes = make([]bool, how.visitsFrom), make([]rows.Change, 0, how.visitsFrom)
 	for len(order) > 0 {
 		var group pageGroup
@@ -85,13 +87,21 @@ func (s *Store) apply(v *Version, seq uint64, writes []wire.Write, how manner) (
 		return nil, nil, err
 	}
 	if next.totals = b.totals; how.makesExtract {
-		how.aids.Extract = slices.Clone(b.extractor.out)
+		how.aids.Extract, b.extractor.out = b.extractor.out, nil
 	}
 	if how.aids != nil && how.aids.WantsBrief {
 		how.aids.Brief = b.encodeBrief()
 	}
 	next.top = newLayer(v.shard, &delta{seq: seq, below: v.top, changes: b.changes, garbageBytes: b.garbageBytes})
 	return next, b.applied, nil
+}
+
+// pagesBetween bounds how many pages some writes name, given their order.
+func pagesBetween(v *Version, writes []wire.Write, order []int32) int {
+	if len(order) == 0 {
+		return 0
+	}
+	return min(len(order), 1+v.dir.find(writes[order[len(order)-1]].Key)-v.dir.find(writes[order[0]].Key))
 }
 
 // An application is the work of one Apply.
@@ -161,9 +171,7 @@ func (b *application) end() {
 	clear(b.fresh)
 	clear(b.patched[:cap(b.patched)])
 	x := &b.extractor
-	if x.out, x.noted, x.patches, x.encoded = x.out[:0], x.noted[:0], x.patches[:0], x.encoded[:0]; cap(x.out) > groupBytes {
-		x.out = nil
-	}
+	x.out, x.noted, x.patches, x.encoded = nil, x.noted[:0], x.patches[:0], x.encoded[:0]
 	b.dirty, b.fresh, b.pages = b.dirty[:0], b.fresh[:0], b.pages[:0]
 	b.deciders, b.extracted = b.deciders[:0], b.extracted[:0]
 	*b = application{scratch: b.scratch}

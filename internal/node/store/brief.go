@@ -11,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // ErrBadBrief means that a brief is none for the batch. Apply the batch instead.
@@ -69,7 +70,7 @@ func (b *application) encodeBrief() []byte {
 			f.failed = append(f.failed, uint32(i))
 		}
 	}
-	return codec.Append(make([]byte, 0, 16+3*len(b.applied)+slotDigestBytes*len(b.pages)+12*len(f.runs)), &f)
+	return codec.Append(spare.Take(16+3*len(b.applied)+slotDigestBytes*len(b.pages)+12*len(f.runs)), &f)
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

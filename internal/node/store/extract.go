@@ -9,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/sys/prefetch"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // This file makes and uses extracts, with which a backup applies a batch without its own pages (R19).
@@ -32,8 +33,10 @@ var errBadExtract = errors.New("the extract does not fit the batch")
 
 // An extractor is a primary's room for making an extract.
 type extractor struct {
-	out     []byte
-	offsets []int32 // of one page's entries
+	out []byte
+	// pagesLeft bounds how many more it gets.
+	pagesLeft int
+	offsets   []int32 // of one page's entries
 	// The others hold the pages of one group, until their new trees are known.
 	noted   []notedPage
 	patches []page.Patch
@@ -135,15 +138,29 @@ func (b *application) endPatches(patched bool, changes []rows.Change) {
 func (x *extractor) endGroup(f *page.Forest) {
 	var last notedPage
 	for _, p := range x.noted {
-		if x.out = appendField(x.out, x.encoded[last.encodedEnd:p.encodedEnd]); p.cells > 0 {
-			// The tops are put together behind the patches, since their length goes first.
-			end := len(x.encoded)
+		// The tops are put together behind the patches, since their length goes first.
+		end := len(x.encoded)
+		if p.cells > 0 {
 			x.encoded = f.Tree(p.tree).AppendShared(x.encoded, p.cells, x.patches[last.patchesEnd:p.patchesEnd])
-			x.out, x.encoded = appendField(x.out, x.encoded[end:]), x.encoded[:end]
 		}
-		last = p
+		patches, tops := x.encoded[last.encodedEnd:p.encodedEnd], x.encoded[end:]
+		x.reserve(len(patches) + len(tops) + 2*binary.MaxVarintLen32)
+		if x.out = appendField(x.out, patches); p.cells > 0 {
+			x.out = appendField(x.out, tops)
+		}
+		last, x.encoded, x.pagesLeft = p, x.encoded[:end], x.pagesLeft-1
 	}
 	x.noted, x.patches, x.encoded = x.noted[:0], x.patches[:0], x.encoded[:0]
+}
+
+// reserve makes room for one page's entry. If it must grow for that, it also makes room for the pages to come.
+func (x *extractor) reserve(sizeBytes int) {
+	const usualBytes = 900
+	if len(x.out)+sizeBytes > cap(x.out) {
+		old, more := x.out, min(max(x.pagesLeft*usualBytes, len(x.out)/4), MaxExtractBytes/2)
+		x.out = append(spare.Take(len(old)+sizeBytes+more), old...)
+		spare.Give(old)
+	}
 }
 
 func appendField(dst, field []byte) []byte {

@@ -11,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // A Version is the state of one shard after one batch. It never changes, and
@@ -98,11 +99,16 @@ func fromList(shard uint32, seq uint64, hi []byte, list []wire.PageInfo) *Versio
 	return &Version{shard: shard, dir: dir, values: withPages(commitment.Vector{}, list), top: &layer{shard: shard, seq: seq}}
 }
 
+var slotChanges spare.List[[]commitment.Change]
+
 func withPages(values commitment.Vector, pages []wire.PageInfo) commitment.Vector {
-	changes := make([]commitment.Change, len(pages))
-	for i, p := range pages {
-		changes[i] = commitment.Change{Slot: p.Slot, Value: p.Digest}
+	room := slotChanges.Get()
+	defer slotChanges.Put(room)
+	changes := slices.Grow((*room)[:0], len(pages))[:len(pages)]
+	for i := range pages {
+		changes[i] = commitment.Change{Slot: pages[i].Slot, Value: pages[i].Digest}
 	}
+	*room = changes
 	return values.With(changes)
 }
 
