@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/asking"
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 )
@@ -148,4 +149,34 @@ func TestALaggingPrimaryShedsItsKeysFromBothEndsAStripAtATime(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestASilentMemberShedsAllItsKeys(t *testing.T) {
+	for silent := range testMembers {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Hour - remote.Now())
+			r := hotRoute(0, 0)
+			member := r.Holders[silent]
+			member.PretendBacklog(longQueue, 0)
+			kept := func(silence time.Duration) (asked, queued int) {
+				member.PretendSilence(silence)
+				r.roster.Store(&roster{of: r, until: math.MaxInt64, serving: r.Holders, members: r.Holders, shares: &shares{memberStrips / 4, memberStrips / 4}})
+				for key := range testKeys {
+					if r.hotUntil.Store(math.MaxInt64); firstAsked(r, key) == silent {
+						asked++
+					}
+					if r.Relief([]byte{byte(key)}, member) == member {
+						queued++
+					}
+				}
+				return asked, queued
+			}
+			if asked, queued := kept(asking.MaxHedgeDelay / 2); min(asked, queued) < testKeys/4 {
+				t.Errorf("after a short stall, member %d got %d keys and kept %d in its queue, want all of its own", silent, asked, queued)
+			}
+			if asked, queued := kept(2 * asking.MaxHedgeDelay); asked+queued > 0 {
+				t.Errorf("the silent member %d got %d keys and kept %d in its queue, want none", silent, asked, queued)
+			}
+		})
+	}
 }
