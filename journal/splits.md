@@ -120,3 +120,19 @@ A split that draws a lost slice of the opening key is tried again under another 
 
 Once under a quarter of the shard numbers are left, a shard whose writes are all at one place, as with ascending keys, splits ever later,
 or its newest half would end up with all later records.
+
+## Shards that fill together
+
+A cluster that was 80% busy collapsed after 80 s of a steady load, in both runs that got so far: commits took 3 to 16 s, and half a million writes were refused. The first folds
+came at the same time, and we blamed those, and then a full disk. A profile showed splits. Under random keys all 336 shards ran out of slots together, at about 15,000
+records each, and the planner began 32 splits an epoch on three nodes. The page store copies the upper half, with a read for each pending value.
+By the count of records, the highest rounds of [the last comparison](against-b9282241.md) reached the same point.
+
+| Option | |
+|---|---|
+| Split only on idle nodes | Not built. A steady load would put all splits off, and then have the same storm with larger shards |
+| A fixed number for each node | Not built. Any steady state must split two records for each that is inserted, so a fixed pace is too quick or falls behind for good |
+| **A number that rises with the cube of the shard's size** | One or two when the slots run out, seven with full pages, and 32 at 1.7 times that. It settles where it matches the growth |
+
+Shards that are hot, too large to place or appended to do not wait. With that, one run of 40 s went through the same point at 48,000 writes a second with a p99 of 2.5 s for acknowledgements and 9 ms for
+reads, and nothing refused. The machine was a fifth quicker then. The work is spread and not saved: a split took at least 22 ms on each replica, and most shards had yet to split when that run ended.

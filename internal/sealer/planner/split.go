@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
@@ -12,6 +13,8 @@ import (
 const (
 	// maxSplits bounds the splits that begin in one epoch.
 	maxSplits = 32
+	// A node has nominalSplits under way for shards that have just the records that their slots are meant for.
+	nominalSplits = 7
 	// A shard is full when all but one in slackShare of its slots are used.
 	slackShare = 8
 	// A full shard that is not seen to grow is left alone, unless it has overfullPages
@@ -37,11 +40,19 @@ const (
 func (r *round) planSplits() {
 	type claim struct {
 		*shard
-		need float64
+		need     float64
+		onlyFull bool
 	}
 	var claims []claim
+	underWay := map[wire.Peer]int{}
+	count := func(s *shard) {
+		for _, p := range s.Members {
+			underWay[p]++
+		}
+	}
 	for _, s := range r.shards {
 		if s.SplitTo != 0 {
+			count(s)
 			r.awaitSplit(s)
 			continue
 		}
@@ -50,8 +61,8 @@ func (r *round) planSplits() {
 		if !s.fresh || (s.changing || s.moving) && !r.young(s) || r.state.Epoch < s.splitAfter {
 			continue
 		}
-		if need := r.needToSplit(s); need >= 1 {
-			claims = append(claims, claim{s, need})
+		if fullness, other := r.needToSplit(s); max(fullness, other) >= 1 {
+			claims = append(claims, claim{s, max(fullness, other), other < 1 && !s.narrow})
 		}
 	}
 	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Compare(b.need, a.need) })
@@ -59,16 +70,29 @@ func (r *round) planSplits() {
 	// Shards never merge, so a number is spent for good. As the last ones go, the end
 	// of a log must need one ever more: otherwise it would spend them all on its
 	// first records, and then keep all the rest in one shard.
-	spare := r.policy.Spare(len(r.state.Shards), len(r.state.Spare))
-	for _, c := range claims[:min(len(claims), maxSplits)] {
-		if spare == 0 {
+	spare, begun := r.policy.Spare(len(r.state.Shards), len(r.state.Spare)), 0
+	for _, c := range claims {
+		if spare == 0 || begun == maxSplits {
 			return
 		} else if c.narrow && c.need*float64(spare*scarceShare) < float64(r.policy.MaxShards) {
 			continue
 		}
+		if c.onlyFull && slices.ContainsFunc(c.Members, func(p wire.Peer) bool { return underWay[p] >= r.splitsAtOnce(c.shard) }) {
+			continue
+		}
 		r.propose(c.shard, ledger.Change{Kind: ledger.ReserveSplit})
-		spare--
+		count(c.shard)
+		spare, begun = spare-1, begun+1
 	}
+}
+
+// splitsAtOnce returns how many splits a node may have under way, for the sake of a shard that is merely full.
+//
+// Under even keys all shards fill together, and each split has its members copy half a shard. But one that waits only
+// gets larger pages. So the pace starts low, and rises with the pages until it matches their growth (journal/splits.md).
+func (r *round) splitsAtOnce(s *shard) int {
+	size := float64(s.records) / float64(r.slots*r.pageRecords)
+	return 1 + int(min((nominalSplits-1)*size*size*size, maxSplits))
 }
 
 func (r *round) awaitSplit(s *shard) {
@@ -78,13 +102,13 @@ func (r *round) awaitSplit(s *shard) {
 	}
 }
 
-// needToSplit returns how many times over a shard exceeds a limit.
-func (r *round) needToSplit(s *shard) (need float64) {
+// needToSplit returns how many times over a shard exceeds the limit of its slots, and any other.
+func (r *round) needToSplit(s *shard) (fullness, need float64) {
 	if s.records < 2 {
-		return 0
+		return 0, 0
 	}
-	if fullness := r.fullness(s); s.outgrown || fullness >= overfullPages {
-		need = fullness
+	if fullness = r.fullness(s); !s.outgrown && fullness < overfullPages {
+		fullness = 0
 	}
 	if s.hotEpochs >= hotEpochs {
 		need = max(need, 1, s.load/float64(r.policy.SplitWrites))
@@ -103,7 +127,7 @@ func (r *round) needToSplit(s *shard) (need float64) {
 	if s.bytes/s.records > usualRecordBytes {
 		need = max(need, float64(s.bytes)/largeBytes)
 	}
-	return need
+	return fullness, need
 }
 
 // fullness returns how many times over a shard is full. Pages grow once the slots

@@ -150,7 +150,7 @@ func (w *world) report() {
 		}
 		for _, number := range n.Holds {
 			if load := w.loads[number]; w.Shard(number).Primary == n.ID {
-				load.Shard, load.SlotsUsed = number, uint32(min(testSlots, 1+load.Records*testSlots/fullRecords))
+				load.Shard, load.SlotsUsed = number, max(load.SlotsUsed, uint32(min(testSlots, 1+load.Records*testSlots/fullRecords)))
 				load.Bytes = max(load.Bytes, load.Records*testRecordBytes)
 				r.Loads = append(r.Loads, load)
 			}
