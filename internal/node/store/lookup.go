@@ -22,7 +22,7 @@ type Excerpt struct {
 type Lookup struct {
 	Version *Version
 	Key     []byte
-	NoDisk  bool // fail with ErrOnDisk rather than wait for it
+	NoDisk  bool // fail with ErrOnDisk rather than wait for it, or for a job that is changing the page
 	// Crest, unless nil, may be that of the page. It is nil afterwards unless it was used.
 	Crest *page.Crest
 	// The caller may give the Excerpt, if it has the page already.
@@ -179,7 +179,7 @@ func (s *Store) lookInMemory(h *looker, lookups []Lookup) {
 		if l.Err = err; err != nil || v.bare {
 			continue
 		}
-		b.view(v.dir.slots[i], v.Seq(), &h.spare, func(e entries) {
+		b.view(v.dir.slots[i], v.Seq(), l.NoDisk, &h.spare, func(e entries) {
 			l.slot, found = v.dir.slots[i], append(found, l)
 			if l.takeCell(h, e, i); l.present() {
 				s.values.prefetch(&l.Cell.ValueHash)
@@ -278,7 +278,7 @@ func (m *miss) finish(h *hasher, keeper *looker) (_ rows.Item, wanted bool) {
 	}
 	if m.neighbours {
 		for _, item := range m.Rows(m.number) {
-			cache.put(item.Row.Hash(), m.AtHand(&item))
+			cache.tryPut(item.Row.Hash(), m.AtHand(&item))
 		}
 	}
 	if m.Version.bare {
@@ -319,6 +319,6 @@ func (m *miss) take(value []byte) bool {
 		return false
 	}
 	m.Value = bytes.Clone(value)
-	m.store.values.put(&m.Cell.ValueHash, value)
+	m.store.values.tryPut(&m.Cell.ValueHash, value)
 	return true
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,5 +39,28 @@ func TestACrestSparesNoCheckOfTheCellsThatAProofShows(t *testing.T) {
 	cached.Rest().Leaf()[20] ^= 1
 	if usesCrest(0) {
 		t.Error("a path was made from a damaged leaf")
+	}
+}
+
+func TestAHastyLookupWaitsForNoJob(t *testing.T) {
+	s := openStore(t, vfs.NewMem(), testOptions(8, 16, 16))
+	v, _, err := s.Apply(s.Empty(0, nil, nil), 1, []wire.Write{{Key: numbered(0), Value: []byte("value")}})
+	check(t, err)
+	ask := func() Lookup {
+		l := []Lookup{{Version: v, Key: numbered(0), NoDisk: true}}
+		s.Look(l)()
+		return l[0]
+	}
+	for i := range s.values.stripes {
+		s.values.stripes[i].mu.Lock()
+		t.Cleanup(s.values.stripes[i].mu.Unlock)
+	}
+	if l := ask(); l.Err != nil || string(l.Value) != "value" {
+		t.Errorf("while a commit has the cached values: got %q, %v", l.Value, l.Err)
+	}
+	s.cache.shard(0).mu.Lock()
+	defer s.cache.shard(0).mu.Unlock()
+	if l := ask(); !errors.Is(l.Err, ErrOnDisk) {
+		t.Errorf("while a job has the pages: got %v, want %v", l.Err, ErrOnDisk)
 	}
 }

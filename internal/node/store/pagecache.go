@@ -309,17 +309,21 @@ func (b *shardCache) empty() {
 
 // view lends f what a slot's page probably held after a batch, if memory has any guess. That is
 // the cached page itself if it has not changed since, and otherwise put together in spare.
-func (b *shardCache) view(slot uint32, after uint64, spare *entries, f func(entries)) {
-	b.mu.Lock()
+// A hasty caller gets nothing rather than wait for a job, which may be off its core for tens of milliseconds.
+func (b *shardCache) view(slot uint32, after uint64, hasty bool, spare *entries, f func(entries)) {
+	if !hasty {
+		b.mu.Lock()
+	} else if !b.mu.TryLock() {
+		return
+	}
+	defer b.mu.Unlock()
 	if p := b.at(slot); p != nil && p.asOf <= after && p.cutIn <= after {
-		defer b.mu.Unlock()
 		prefetch.Slice(p.entries)
 		f(p.entries)
 		return
 	}
-	b.mu.Unlock()
 	var ok bool
-	if *spare, ok = b.recall((*spare)[:0], slot, after); ok {
+	if *spare, ok = b.recallLocked((*spare)[:0], slot, after); ok {
 		f(*spare)
 	}
 }
@@ -329,6 +333,10 @@ func (b *shardCache) view(slot uint32, after uint64, spare *entries, f func(entr
 func (b *shardCache) recall(dst entries, slot uint32, after uint64) (_ entries, ok bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	return b.recallLocked(dst, slot, after)
+}
+
+func (b *shardCache) recallLocked(dst entries, slot uint32, after uint64) (_ entries, ok bool) {
 	for range maxRecalledPages {
 		p := b.at(slot)
 		if p == nil {

@@ -183,7 +183,12 @@ func confirmed(guess []byte, hash *[sha256.Size]byte) []byte {
 }
 
 // put offers a value, which may be nil.
-func (c *valueCache) put(hash *[sha256.Size]byte, value []byte) {
+func (c *valueCache) put(hash *[sha256.Size]byte, value []byte) { c.offer(hash, value, true) }
+
+// tryPut is put for a reader, who would rather miss the value again than wait for a commit that is off its core.
+func (c *valueCache) tryPut(hash *[sha256.Size]byte, value []byte) { c.offer(hash, value, false) }
+
+func (c *valueCache) offer(hash *[sha256.Size]byte, value []byte, patient bool) {
 	size := valueHeadBytes + len(value)
 	if len(value) == 0 || size > c.stripeBytes/chunkShare {
 		return
@@ -192,7 +197,11 @@ func (c *valueCache) put(hash *[sha256.Size]byte, value []byte) {
 		return
 	}
 	s := c.stripeOf(hash)
-	s.mu.Lock()
+	if patient {
+		s.mu.Lock()
+	} else if !s.mu.TryLock() {
+		return
+	}
 	defer s.mu.Unlock()
 	if len(s.room) < size {
 		c.addChunk(s, max(size, min(chunkBytes, c.stripeBytes/chunkShare)))

@@ -20,7 +20,7 @@ func holds(value []byte, hash *[sha256.Size]byte) bool {
 func (s *Store) Value(v *Version, r page.Record) (value []byte, err error) {
 	err = s.EachValue(v, []page.Record{r}, func(lent []byte) bool {
 		value = bytes.Clone(lent)
-		s.values.put(&r.ValueHash, lent)
+		s.values.tryPut(&r.ValueHash, lent)
 		return true
 	})
 	return value, err

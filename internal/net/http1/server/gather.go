@@ -37,6 +37,7 @@ type gatherer struct {
 	shortcut Shortcut
 	poller   *epoll.Poller
 	pauser   pauser
+	lookout  lookout
 	stopped  chan struct{}
 
 	workers atomic.Int32

@@ -21,6 +21,7 @@ var rounds = sync.Pool{New: func() any { return new(round) }}
 
 // runRound serves the connections that the poller has told of.
 func (g *gatherer) runRound(events []epoll.Event, now time.Time, behind time.Duration) {
+	g.watchRound(len(events))
 	r := rounds.Get().(*round)
 	r.gatherer = g
 	var told [MaxRound]*conn
