@@ -66,6 +66,45 @@ Fewer collections gained nothing. **The limit is 1%, so these runs miss the targ
 Five sealers each open the top levels on several threads at every seal, at the readers' priority. Their extra threads now yield. In turns on three cores, read p99 was
 12 and 15 ms with that, at 45 and 59% busy, and 49 and 23 ms without, at 58 and 62%. Roots came no later. This came after the six-core runs, and was not timed there.
 
+## One lock held up a whole port
+
+Reads still missed from 75 to 85% busy, in stalls of 40 to 110 ms on one node at a time. We had suspected folds. We logged every slow read with its time, beside execution
+traces and the kernel's scheduler events. Three two-core nodes with 336 shards and five sealers shared four cores, at 48,000 to 50,000 writes a second.
+
+No thread of the usual priority waited over 16 ms for a core. Yielding ones waited up to 62 ms, at just the times of the stalls. They held a shard's cached pages or a stripe of
+cached values, and the port's one worker waited for that lock with every other read behind it. A hasty lookup is now put off instead, a reader skips the cache
+of values if it is locked, and a busy port starts another worker when none has begun a round for 4 ms. The last also covers the collector and the first touch of memory.
+
+The variants took turns in one run, an epoch at a time, for eight epochs each. The limit allows 210 reads over 25 ms in an epoch.
+
+| Reads in an epoch | Over 8 ms | Over 15 ms | Over 25 ms | The same in the three worst epochs |
+|---|--:|--:|--:|---|
+| As it was | 1,091 | 407 | 204 | 236, 607, 712 |
+| No waiting for those locks | 1,082 | 389 | 139 | 125, 201, 677 |
+| **That, and another worker** | 778 | 227 | 55 | 81, 94, 98 |
+
+## Nodes collected in step
+
+Nodes with equal loads fill their heaps together, so all three collected after the same seal, beside its commit. The runtime marks on every idle thread, which made 27
+threads of the usual priority on four cores. One node then took 94 ms to stop its yielding threads. In the last 30 s of one run, those four epochs had 420, 390, 1,340 and 2,540 late reads, and no other had over 150.
+A collection now begins 0.15 to 0.75 s after the seal, at random. All rows above have that, and it was not timed in turns.
+
+## Other priorities for the jobs
+
+We changed the yielding threads' class from outside, an epoch at a time. The first run was before all of the above, and the second lacked only the last change.
+
+| Reads over 8 / 25 ms in an epoch | First run, 11 epochs each | Second run, 7 or 8 |
+|---|--:|--:|
+| Nice 0, with slices of 3 ms | 7,307 / 3,779 | |
+| Nice 3 | 2,937 / 839 | |
+| **Nice 7** | 2,459 / 425 | 1,291 / 506 |
+| Nice 12 | | 994 / 221 |
+| Nice 19 | | 1,454 / 450 |
+| The kernel's idle class | 679 / 170 | 455 / 19 |
+
+The idle class is clearly best, probably because the kernel wakes a thread on a core that runs only such work. We did not take it. Beside any busy process such a thread gets 0.3% of
+a core, it cannot be raised again without a privilege, and a collection would stop the whole node until it had run.
+
 ## What is left
 
 - After a load without reads, a primary has dropped the terms of its leaves, and its first readers make them again. That was half of the reads' time for 3 s.

@@ -2,15 +2,23 @@ package daemon
 
 import (
 	"context"
+	"math/rand/v2"
 	"runtime"
 	"runtime/metrics"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
-// This file has a node collect its garbage just after a seal. Marking a heap of gigabytes takes
+// This file has a node collect its garbage early in an epoch. Marking a heap of gigabytes takes
 // two cores for half a second, and in the main round that makes most batches miss their seal.
 
 // A collection is brought forward by at most earlyEpochs, and only if they come twice as far apart.
 const earlyEpochs = 2
+
+// It begins at a random time between these after the seal. The collector's threads outrank the jobs, so it must not
+// meet the seal's commit, or the collections of other nodes on the machine, which fill their heaps in step.
+const soonestCollection, latestCollection = 150 * time.Millisecond, 750 * time.Millisecond
 
 // A heap is the collector's state, in bytes.
 type heap struct{ allocated, used, live, goal uint64 }
@@ -39,7 +47,9 @@ func collectAfterSeals(ctx context.Context, sealed <-chan struct{}) {
 		}
 		now := readHeap()
 		if now.collectsSoon(last) {
-			runtime.GC()
+			if wait.For(ctx, soonestCollection+rand.N(latestCollection-soonestCollection)); readHeap().live == now.live {
+				runtime.GC()
+			}
 		}
 		last = now
 	}
