@@ -153,6 +153,17 @@ func (st *stream) review(now time.Time, mapVersion uint64) {
 	}
 }
 
+// frameWrites is about the most that one frame answers. A client settles a frame under the lock that its next writes need.
+const frameWrites = 1024
+
+// runsInFrame returns how many of the runs go into the next frame.
+func runsInFrame(runs []httpwire.Run) (n int) {
+	for writes := 0; n < min(len(runs), httpwire.MaxAnswerRuns) && writes < frameWrites; n++ {
+		writes += int(runs[n].Count)
+	}
+	return n
+}
+
 // tell sends the results that are ready, with the publisher's credit.
 func (st *stream) tell() {
 	s := st.server
@@ -173,7 +184,7 @@ func (st *stream) tell() {
 	s.meters.countWrites(runs)
 	var frames []byte
 	for first := true; first || len(runs) > 0; first = false {
-		n := min(len(runs), httpwire.MaxAnswerRuns)
+		n := runsInFrame(runs)
 		frames = httpwire.AppendFrame(frames, &httpwire.Progress{
 			Epoch: newest.Epoch, MapVersion: newest.MapVersion, CreditBytes: uint64(level),
 			RestMillis: uint32(s.cfg.Writer.Rest().Milliseconds()), Runs: runs[:n],
