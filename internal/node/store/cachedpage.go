@@ -34,8 +34,9 @@ type cachedPage struct {
 	cutIn uint64
 	// pastEnd is the batch that last added to past.
 	pastEnd uint64
-	// used says that the cached page has been asked for since the clock hand passed.
-	present, used bool
+	// used is 1 if the cached page has been asked for since the clock hand passed.
+	used    uint32
+	present bool
 }
 
 // newCachedPage returns a page that only borrows e, for put, offer or keep.

@@ -72,7 +72,7 @@ type shardCache struct {
 	horizon atomic.Uint64
 	sizes   sizeTable
 
-	mu    sync.Mutex
+	mu    pageLock
 	pages []*cachedPage // by slot
 	// count and sizeBytes are those of the cached pages.
 	count, sizeBytes int
@@ -195,8 +195,8 @@ func (s *pageCache) evict() {
 		for turn := 0; turn < 2*len(shards) && over(); turn++ {
 			if s.hand[r] = (s.hand[r] + 1) % len(shards); shards[s.hand[r]].ranked() <= r {
 				shards[s.hand[r]].remove(func(_ uint32, p *cachedPage) bool {
-					used := p.used
-					p.used = false
+					used := p.used != 0
+					p.used = 0
 					return !used && over()
 				})
 			}
@@ -228,7 +228,7 @@ func (b *shardCache) file(slot uint32, p *cachedPage) (replaced entries) {
 	replaced, grown = old.entries, grown+p.bytes()-old.bytes()
 	b.cache.history.add(cap(p.past) - cap(old.past))
 	if *old = *p; p.present {
-		old.used = true
+		old.used = 1
 	} else {
 		b.pages[slot], b.count = nil, b.count-1
 		grown -= cachedPageBytes
@@ -248,13 +248,16 @@ func reach[T any](table []T, slot uint32, room *meter) []T {
 	return table
 }
 
-// at returns a slot's cached page, or nil. The caller holds mu.
+// at returns a slot's cached page, or nil. The caller holds mu, at least for reading.
 func (b *shardCache) at(slot uint32) *cachedPage {
 	if int(slot) >= len(b.pages) || b.pages[slot] == nil {
 		return nil
 	}
-	b.pages[slot].used = true
-	return b.pages[slot]
+	p := b.pages[slot]
+	if atomic.LoadUint32(&p.used) == 0 {
+		atomic.StoreUint32(&p.used, 1)
+	}
+	return p
 }
 
 // put caches a copy of p's entries.
@@ -312,11 +315,11 @@ func (b *shardCache) empty() {
 // A hasty caller gets nothing rather than wait for a job, which may be off its core for tens of milliseconds.
 func (b *shardCache) view(slot uint32, after uint64, hasty bool, spare *entries, f func(entries)) {
 	if !hasty {
-		b.mu.Lock()
-	} else if !b.mu.TryLock() {
+		b.mu.RLock()
+	} else if !b.mu.TryRLock() {
 		return
 	}
-	defer b.mu.Unlock()
+	defer b.mu.RUnlock()
 	if p := b.at(slot); p != nil && p.asOf <= after && p.cutIn <= after {
 		prefetch.Slice(p.entries)
 		f(p.entries)
@@ -331,8 +334,8 @@ func (b *shardCache) view(slot uint32, after uint64, hasty bool, spare *entries,
 // recall appends to dst what a slot's page probably held after a batch, from the cached pages
 // that it has become, and reports whether memory had them.
 func (b *shardCache) recall(dst entries, slot uint32, after uint64) (_ entries, ok bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
+	b.mu.RLock()
+	defer b.mu.RUnlock()
 	return b.recallLocked(dst, slot, after)
 }
 
