@@ -21,6 +21,11 @@ import (
 const (
 	// MaxRound is the most Briefs that a Shortcut is given at once.
 	MaxRound = 32
+	// With several cores and no pauses, a round has at most sharedRound, which fills the vector lanes. A client has
+	// few requests under way, and full rounds would leave all of them to two or three cores (journal/hot-start.md).
+	sharedRound = 8
+	// A worker that finds a full round after working for shortStreak gets help.
+	shortStreak = 200 * time.Microsecond
 	// A worker that has found requests for so long without a break gets help, or lets other goroutines run.
 	longStreak = time.Millisecond
 	// lendAfter keeps a client that asks only once from costing more than it did.

@@ -14,8 +14,10 @@ func (g *gatherer) work() {
 	w := &worker{gatherer: g, restedAt: time.Now(), caughtUpAt: time.Now()}
 	for w.done = w.poll; w.next(); {
 		now := time.Now()
-		if len(w.events) < MaxRound {
+		if !w.full {
 			w.caughtUpAt = now
+		} else if now.Sub(w.restedAt) > shortStreak && !w.waiting.Load() && w.addWorker() {
+			w.restedAt = now
 		}
 		w.pausing = g.pauser.note(len(w.events), now)
 		g.runRound(w.events, now, now.Sub(w.caughtUpAt))
@@ -29,13 +31,14 @@ type worker struct {
 	done   func(uintptr) bool // poll, which would otherwise be allocated for each wait
 
 	pausing, yielding bool
+	full              bool // events may have left some out
 	// restedAt is the end of its last break, and caughtUpAt when it last left no request waiting.
 	restedAt, caughtUpAt time.Time
 }
 
 // next finds the events of the next round, and reports false if the worker is to stop.
 func (w *worker) next() bool {
-	pause := w.pausing && len(w.events) < MaxRound
+	pause := w.pausing && !w.full
 	if !pause && time.Since(w.restedAt) > longStreak {
 		w.restedAt, w.yielding = time.Now(), !w.waiting.Load() && !w.addWorker()
 	}
@@ -69,7 +72,12 @@ func (w *worker) poll(uintptr) (found bool) {
 		w.poller.Ring()
 		return false
 	}
-	w.events = w.poller.Poll(w.room[:])
+	room := w.room[:]
+	if !w.pausing && w.shortcut.Cores() > 1 {
+		room = room[:sharedRound]
+	}
+	w.events = w.poller.Poll(room)
+	w.full = len(w.events) == len(room)
 	return len(w.events) > 0
 }
 
