@@ -48,9 +48,8 @@ func (n *Node) onTerms(from wire.Peer, m *wire.Terms) {
 	}
 }
 
-// readSteadily reports whether a backup serves so many of a shard's reads, as it does in another site than
-// its primary, that terms of its own cost less. A hot shard's readers share each leaf that they make,
-// and a backup without room for the shard's pages would lose its extracts.
+// readSteadily reports whether a backup serves so many of a shard's reads, as it does of a hot one or in another site than
+// its primary, that terms of its own cost less. A backup without room for the shard's pages would lose its extracts.
 func (n *Node) readSteadily(s *shard) bool {
-	return !s.aided.cold && s.prover != nil && s.prover.WorthPreparing() && !n.reads.Hot(s.Shard())
+	return !s.aided.cold && s.prover != nil && s.prover.WorthPreparing()
 }
