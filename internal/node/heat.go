@@ -47,6 +47,8 @@ type heat struct {
 
 	copier    atomic.Uint32 // a node that has asked for a part of a shard since the last pulse
 	copyUntil time.Duration
+
+	leaves leafWork
 }
 
 // takeEpoch returns the reads of each shard since the last call.
@@ -120,6 +122,7 @@ func (n *Node) reportHeat() {
 		h.quietUntil = now + overrunLogGap
 	}
 	n.fillValues()
+	n.makeLeaves()
 	h.at, h.writes, h.rates = now, 0, rates
 	sign.Late = len(h.overrun) > 0 && late
 	copier := wire.Peer(h.copier.Swap(0))

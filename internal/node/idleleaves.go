@@ -1,0 +1,53 @@
+package node
+
+import (
+	"time"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+const (
+	// The readers of a shard with fewer than leafySlots make its leaves in no time.
+	leafySlots = 256
+	// A job makes jobLeaves for each core, which takes a few tens of milliseconds at most.
+	jobLeaves = 16
+	// After a failure, which a reader will meet too, the node makes none for leavesRest.
+	leavesRest = time.Minute
+)
+
+// leafWork is the state of makeLeaves.
+type leafWork struct {
+	running   bool
+	restUntil time.Duration
+}
+
+// makeLeaves readies a shard that the node leads for its first readers, while nothing is written to it (journal/hot-start.md).
+func (n *Node) makeLeaves() {
+	work := &n.heat.leaves
+	if work.running || n.env.Now() < work.restUntil || n.upkeep.warming || n.computer.waiting() || n.rounds.Phase() != pace.Midway {
+		return
+	}
+	for _, s := range n.routes {
+		if !s.Leads() || !s.Ready() || s.IntakeBytes() > 0 || s.Head().Seq != s.Base().Seq || s.Base().Version.SlotsUsed() < leafySlots {
+			continue
+		}
+		state := commitment.State{Prover: s.prover, Seq: s.Base().Seq, Data: s.Base().Data}
+		bare := state.BareFamilies()
+		if bare == 0 {
+			continue
+		}
+		var failed bool
+		work.running = true
+		n.env.Go(machine.Bulk, func() {
+			failed = state.MakeLeaves(jobLeaves*n.env.Cores(), n.env.Parallel) != nil || state.BareFamilies() == bare
+		}, func() {
+			if work.running = false; failed {
+				work.restUntil = n.env.Now() + leavesRest
+			}
+			n.makeLeaves()
+		})
+		return
+	}
+}
