@@ -90,8 +90,6 @@ func (r *Route) rosterAt(at int64) *roster {
 	mirrors := fresh.serving[members:]
 	if len(mirrors) >= sparingMirrors*r.members {
 		fresh.serving = mirrors
-	} else if len(mirrors) == 0 && len(fresh.copying) > 0 && r.mirrored && members == r.members && members > 1 {
-		fresh.serving = fresh.serving[1:] // The primary has the writes and the new mirrors to see to.
 	}
 	if len(fresh.serving) == 0 {
 		fresh.serving = r.Holders[:max(1, r.members)]
@@ -99,6 +97,9 @@ func (r *Route) rosterAt(at int64) *roster {
 	if len(mirrors) == 0 {
 		if fresh.shares = new(shares); old != nil && old.shares != nil && at-old.until < int64(time.Second) {
 			*fresh.shares, fresh.lagged = *old.shares, old.lagged
+		}
+		if r.mirrored && len(fresh.copying) > 0 {
+			fresh.lagged = 0 // The backups send the mirrors their copy, and cold reads would only hold that up.
 		}
 		fresh.lagged = fresh.shares.follow(fresh.serving, time.Duration(at), fresh.lagged)
 	}

@@ -41,7 +41,7 @@ func firstAsked(r *Route, key int) int {
 
 func TestKeysAreDividedAmongTheHoldersThatAreReady(t *testing.T) {
 	for _, c := range []struct{ ready, firstHolder, holders int }{
-		{0, 1, 1},
+		{0, 0, 1},
 		{1, 0, 4},
 		{5, 0, 8},
 		{16, testMembers, 16},

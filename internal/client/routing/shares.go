@@ -16,7 +16,7 @@ const (
 	floodReads, floodStrips = 1024, 4
 	// A primary sheds nothing until it has lagged for so many rosters in a row. It gets over a new epoch, or
 	// a shard that has just turned hot, sooner than a backup could fetch those pages.
-	patientRosters = 6
+	patientRosters = 15
 )
 
 // shares has how many strips each backup of a hot shard has taken from the primary: the first from the
