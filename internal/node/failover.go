@@ -55,6 +55,12 @@ func (n *Node) tickRescue() {
 	}
 }
 
+// givesWay reports whether this node has only just got s, and leaves it to a preferred member that had it
+// before. That one cannot offer to lead until a pulse has told it of its quorum.
+func (n *Node) givesWay(s *shard) bool {
+	return n.env.Now()-s.OpenedAt() < 4*pulseInterval && n.able(s.State().Members[0], s.Shard())
+}
+
 // lastSealed has a backup's copy of the batches that were sealed a moment ago, for as long as a
 // primary may be silent unnoticed. One that dies may have sent them to only one backup. The shard
 // then has no quorum until the other has them, and a repair would take far longer than passing them on.

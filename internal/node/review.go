@@ -48,7 +48,7 @@ func (n *Node) review() {
 		if suspect := s.Member() && n.suspects(s); suspect || s.Member() && n.hopeless(s) {
 			n.session.report.Complaints = append(n.session.report.Complaints, wire.Complaint{
 				Shard: s.Shard(), Generation: s.State().Generation,
-				Able:  s.Ready() && s.Holds() && !n.stuckIn(s) && s.quorum && (suspect || s.Leads() || !n.behind(s)),
+				Able:  s.Ready() && s.Holds() && !n.stuckIn(s) && s.quorum && (suspect || s.Leads() || !n.behind(s)) && !n.givesWay(s),
 				Holds: s.State().Cut, Accuses: s.Accusation() != nil,
 			})
 		}

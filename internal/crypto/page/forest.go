@@ -77,12 +77,17 @@ func (f *Forest) AddLeaves(count int) { f.grow(count) }
 
 // AddCell adds a cell. It keeps no reference to c.
 func (f *Forest) AddCell(c *Cell) {
+	i := f.newCell()
+	f.messages.addCell(f.nodes, i, c)
+}
+
+// newCell adds a cell that is yet to be hashed, and returns its index.
+func (f *Forest) newCell() int {
 	if f.next.newTo == 0 {
 		f.next.newFrom = f.Cells()
 	}
 	f.next.newTo = f.Cells() + 1
-	i := f.grow(1)
-	f.messages.addCell(f.nodes, i, c)
+	return f.grow(1)
 }
 
 // EndPage makes a page of the cells added since the last call, at least one.

@@ -44,10 +44,14 @@ func (m *Manager) startAttempts(copies []*Copy) []Job {
 			class = machine.Urgent
 		}
 	}
-	m.queue.running++
+	checks := 0
+	if attempts[0].chore == checking {
+		checks = 1
+	}
+	m.queue.running, m.queue.checks = m.queue.running+1, m.queue.checks+checks
 	var err error
 	return job(class, func() { err = m.build(attempts) }, func() []Job {
-		m.queue.running--
+		m.queue.running, m.queue.checks = m.queue.running-1, m.queue.checks-checks
 		if err != nil {
 			m.host.StoreFailed(err)
 		}
@@ -60,14 +64,15 @@ func (m *Manager) startAttempts(copies []*Copy) []Job {
 
 func (m *Manager) newAttempt(c *Copy) *attempt {
 	a := &attempt{copy: c, state: *c.State(), chore: c.chore, empty: c.state == Absent, stages: c.start, oldestID: m.host.OldestID()}
-	a.patient = !quick(c) && !c.repair.vital && !m.mirrors(c)
+	// After a full stop every check is vital, and urgent ones would starve the batches of the shards that are back.
+	a.patient = !quick(c) && (!c.repair.vital || c.chore == checking) && !m.mirrors(c)
 	if c.Serves() || c.state == Unchecked {
 		a.slice = c.slice
 	}
 	if c.chore < repairing {
 		return a
 	}
-	a.chore, a.sources = repairing, m.host.Sources(c)
+	a.chore, a.sources, a.checked = repairing, m.host.Sources(c), c.Serves()
 	a.reservation, a.refill = m.host.Reserve(c), c.fallback.due(m.env.Now())
 	a.beside = min(m.queue.running+len(m.queue.waiting), m.turns()) - 1
 	if plan := &c.repair; plan.target != nil {

@@ -57,6 +57,7 @@ type attempt struct {
 	state   wire.ShardState
 	chore   chore
 	empty   bool // the store has nothing of the shard
+	checked bool // what it has is being served
 	sources []Source
 	// pin, unless nil, is a pinned cut to copy before the newest.
 	pin *wire.ShardState
@@ -166,7 +167,7 @@ func (b *Builder) repair(a *attempt) error {
 	target := repair.Target{
 		Shard: state.Shard, Lo: state.Lo, Hi: state.Hi, Seq: state.Cut.Seq, Epoch: state.CutEpoch,
 		Meta:    codec.Append(nil, &replica.Meta{Position: state.Cut, Epoch: state.CutEpoch, IDsFrom: state.CutEpoch, IDChain: new(state.IDChain())}),
-		Reached: a.stages.end, Beside: a.beside, Patient: a.patient, Fits: a.reservation.Fits,
+		Reached: a.stages.end, Beside: a.beside, Patient: a.patient, Fits: a.reservation.Fits, Checked: a.checked,
 	}
 	if !slices.Contains(state.Mirrors, b.Self) {
 		target.Note = func() []byte { return b.SkippedIDs(state, a.oldestID, a.ownNotes, a.sources) }

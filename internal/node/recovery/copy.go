@@ -64,6 +64,7 @@ type Copy struct {
 	listed  bool
 	retryAt time.Duration // when a chore that failed may be tried again
 	warnAt  time.Duration // when an error that may pass is next logged
+	openedAt time.Duration // when it last began to serve
 	// oversized says that its last repair was given up for want of memory. That can happen in any state.
 	oversized bool
 
@@ -90,6 +91,9 @@ func (c *Copy) Ready() bool { return c.state == Serving }
 
 // Serves reports whether readers may use c.
 func (c *Copy) Serves() bool { return c.state == Serving || c.state == Behind }
+
+// OpenedAt returns when c last began to serve.
+func (c *Copy) OpenedAt() time.Duration { return c.openedAt }
 
 // Slice returns the shard's part of the opening key, once c has had a base.
 func (c *Copy) Slice() *commitment.Slice { return c.slice }
@@ -146,7 +150,7 @@ func (m *Manager) Advance(c *Copy) (opened bool) {
 		c.state = Unusable
 	// A copy that is leaving or ahead is not told the commitment of its cut, and is checked read by read.
 	case c.state == Replaying && c.listed && (c.Holds() || !c.Follows() || m.ahead(c)):
-		c.state = Serving
+		c.state, c.openedAt = Serving, m.env.Now()
 		m.logStart(c)
 		return true
 	}

@@ -19,6 +19,7 @@ type queue struct {
 	waiting []*Copy
 	sorted  bool // waiting is in the order of rank
 	running int  // jobs
+	checks  int  // those of them that begin with a check
 	loading int  // copies whose page lists are being read
 }
 
@@ -57,6 +58,16 @@ func (m *Manager) rank(c *Copy) int {
 		return 3 // A peer has to lead them meanwhile.
 	}
 	return 4
+}
+
+// seat orders the copies of one rank. When all nodes start together, each shard is then first ready on the
+// member that is to lead it, and has its quorum after two thirds of the work.
+func (m *Manager) seat(c *Copy) int {
+	members := c.State().Members
+	if i := slices.Index(members, m.config.Self); i >= 0 || c.chore != checking {
+		return i
+	}
+	return len(members)
 }
 
 // reviewCheck queues the check of a loaded copy, once it is clear that no repair will make one.
@@ -157,18 +168,19 @@ func (m *Manager) replays(c *Copy) bool {
 }
 
 // Start returns the loads, checks and repairs that are to begin, one for each core. They wait for peers and the
-// disk much of the time, which leaves room for the other shards. Vital ones do not wait for the others to end.
+// disk much of the time, which leaves room for the other shards. Vital ones do not wait for the others to end,
+// except that a check waits for other checks, which it would only slow down.
 func (m *Manager) Start() (jobs []Job) {
 	q, now := &m.queue, m.env.Now()
 	if !q.sorted {
-		slices.SortStableFunc(q.waiting, func(a, b *Copy) int { return cmp.Compare(m.rank(a), m.rank(b)) })
+		slices.SortStableFunc(q.waiting, func(a, b *Copy) int { return cmp.Or(m.rank(a)-m.rank(b), m.seat(a)-m.seat(b)) })
 		q.sorted = true
 	}
 	turns, kept := m.turns(), 0
 	for i := 0; i < len(q.waiting); {
 		c := q.waiting[i]
 		free := turns - q.running - kept
-		if c.repair.vital && c.chore != loading {
+		if c.repair.vital && c.chore != loading && (c.chore != checking || q.checks < turns) {
 			free += turns
 		}
 		if free <= 0 {

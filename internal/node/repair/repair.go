@@ -41,6 +41,8 @@ type Target struct {
 	Meta   []byte // to store with it, as in store.Step
 	// Past says that the shard is at a later cut, and stays there. Such a target has no Note and no Supply.
 	Past bool
+	// Checked says that the stored shard has passed its check since the start (R10), and is not known to be damaged.
+	Checked bool
 	// Note, unless nil, is asked for the step's note once the pages have come.
 	Note func() []byte
 	// Supply, unless nil, is asked for whole pages first. That is quicker for a

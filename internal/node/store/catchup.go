@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
-	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -42,6 +41,41 @@ func (r *Rebuild) Behind() (seq uint64, ok bool) {
 	return head.seq, stored && head.seq < r.to.Seq() && !r.badValue
 }
 
+// SkipUnchanged is for a shard that has been checked since the start (R10), and not found damaged. PutChanges then
+// reads only the pages that the missed batches changed, unless a commit or a repair that was cut short has left rows.
+func (r *Rebuild) SkipUnchanged() {
+	from := r.store.inMemory(r.to.shard, r.headSeq)
+	if from == nil || r.store.historyOf(from.shard).set.NewestSeq() > r.headSeq {
+		return
+	}
+	lo, hi := from.Range()
+	if newLo, newHi := r.to.Range(); bytes.Equal(lo, newLo) && bytes.Equal(hi, newHi) {
+		r.from = from
+	}
+}
+
+// skips reports whether page i is not read. A digest covers the page's slot and fences too.
+func (r *Rebuild) skips(i int) bool {
+	slot := r.to.dir.slots[i]
+	return r.from != nil && r.from.values.Get(slot) == r.to.values.Get(slot)
+}
+
+// caughtUp returns the version's totals, if PutChanges has made every page right that it did not skip.
+func (r *Rebuild) caughtUp() (t totals, ok bool) {
+	if r.from == nil {
+		return totals{}, false
+	}
+	t = totals{r.from.records - r.replaced.records, r.from.bytes - r.replaced.bytes}
+	for i := range r.to.dir.len() {
+		known, ok := r.known[uint32(i)]
+		if !ok && !r.skips(i) {
+			return totals{}, false
+		}
+		t.add(known.records, known.bytes)
+	}
+	return t, true
+}
+
 // PutChanges stores changes[k] in the page first+k, if that makes the page right, and
 // returns the pages for which it does not. Like Load it hashes all their keys and
 // value hashes (R10), and leaves the values that a step vouches for to reads and the scrub.
@@ -49,35 +83,58 @@ func (r *Rebuild) PutChanges(first int, changes [][]Change) (differing []uint32,
 	s, v, h, g := r.store, r.to, newHasher(), r.store.newGatherer(r.to)
 	defer h.release()
 	defer g.Release()
-	right := r.changes[:0]
+	pages := make([]int, 0, len(changes))
+	for k := range changes {
+		if _, known := r.known[uint32(first+k)]; !known && !r.skips(first+k) {
+			pages = append(pages, first+k)
+		}
+	}
+	right, cache := r.changes[:0], s.cache.shard(v.shard)
 	var failure error
-	err = r.eachSeen(&g, len(changes), func(k int) int { return first + k }, rows.Heads, func(k int, stored []rows.Item) bool {
-		i, start, ok := first+k, len(right), false
-		if right, ok = r.appendChanges(right, i, changes[k]); ok {
-			h.other = rows.AppendEntries(h.other[:0], stored)
-			h.other.DropLeaves()
-			h.spare = h.spare[:0].AddChanged(h.other, right[start:])
-			ok = h.matches(&s.params, v, i, h.spare)
+	err = r.eachSeen(&g, len(pages), func(k int) int { return pages[k] }, rows.Heads, func(k int, stored []rows.Item) bool {
+		i, start, ok := pages[k], len(right), false
+		h.other = rows.AppendEntries(h.other[:0], stored)
+		e, after := h.other, totals{}
+		if right, ok = r.appendChanges(right, i, changes[i-first]); ok {
+			if len(right) > start {
+				h.spare = h.spare[:0].AddChanged(h.other, right[start:])
+				e = h.spare
+			}
+			after, ok = h.matchesAfresh(&s.params, v, i, e)
 		}
-		for c := start; ok && c < len(right); c++ {
-			r.replaces(stored, right[c].Key)
-		}
-		if left := slices.DeleteFunc(stored, func(item rows.Item) bool { return !r.leftOver(item) }); ok && len(left) > 0 {
+		before, left := r.survey(h.other, stored)
+		if ok && len(left) > 0 {
 			var sound []rows.Item
 			sound, failure = g.soundItems(left)
 			ok = len(sound) == len(left)
 		}
-		if ok {
-			r.know(uint32(i), h.spare)
-		} else {
+		if !ok {
 			right, differing = right[:start], append(differing, uint32(i))
+			return failure == nil
 		}
+		for c := start; c < len(right); c++ {
+			r.replaces(stored, right[c].Key)
+		}
+		r.known[uint32(i)] = after
+		r.replaced.add(before.records, before.bytes)
+		cache.keepChecked(h, v, i, e)
 		return failure == nil
 	})
 	if r.changes, err = right, errors.Join(err, failure); err != nil {
 		return nil, g.explain(err)
 	}
 	return differing, r.put(right)
+}
+
+// survey counts the entries that were made of stored, and returns the rows that are left over.
+func (r *Rebuild) survey(e entries, stored []rows.Item) (t totals, left []rows.Item) {
+	for ; len(e) > 0; e = e.Rest() {
+		if t.add(1, e.RecordBytes()); e.Row().Seq() > r.headSeq {
+			item, _ := rows.Find(stored, e.Key())
+			left = append(left, item)
+		}
+	}
+	return t, left
 }
 
 // appendChanges appends the rows of some changes, and reports whether they ascend within page i.

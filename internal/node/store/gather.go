@@ -51,6 +51,10 @@ func (h *hasher) check(params *scheme.Params, v *Version, i int, e entries) erro
 	if e.DropLeaves(); h.matches(params, v, i, e) {
 		return nil
 	}
+	return errBadPage(v, i)
+}
+
+func errBadPage(v *Version, i int) error {
 	return fmt.Errorf("%w: the page in slot %d does not match its digest", ErrDamaged, v.dir.slots[i])
 }
 
@@ -113,6 +117,13 @@ const (
 // each reads the pages at(0) to at(count-1), a group at a time, and lends yield the rows
 // that the disk has of each, until it returns false.
 func (g *gatherer) each(count int, at func(k int) int, depth rows.Depth, yield func(k int, items []rows.Item) bool) error {
+	return g.eachAs(g.Rows, count, at, depth, yield)
+}
+
+// eachAs is each with the rows that found gives: g.Rows or g.Stretches.
+func (g *gatherer) eachAs(found func(number int) []rows.Item, count int, at func(k int) int, depth rows.Depth,
+	yield func(k int, items []rows.Item) bool,
+) error {
 	for first := 0; first < count; g.Reset() {
 		end := first
 		for sizeBytes := int64(0); end < count && end-first < groupPages && sizeBytes < groupBytes; end++ {
@@ -123,7 +134,7 @@ func (g *gatherer) each(count int, at func(k int) int, depth rows.Depth, yield f
 			return err
 		}
 		for k := first; k < end; k++ {
-			if !yield(k, g.Rows(k-first)) {
+			if !yield(k, found(k-first)) {
 				return nil
 			}
 		}

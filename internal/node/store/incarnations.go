@@ -75,7 +75,7 @@ func (s *Store) adopt(found map[uint32]*incarnations) {
 		if h := s.shards[shard]; h != nil {
 			h.set.Drop()
 		}
-		s.shards[shard] = &history{set: set}
+		s.shards[shard] = &history{set: set, unchecked: true}
 	}
 	for _, shard := range slices.Sorted(maps.Keys(found)) {
 		l := found[shard]

@@ -22,7 +22,7 @@ func (s *Store) readAhead() (some bool) {
 		}
 		var v *Version
 		if s.viewHistory(b.number, func(h *history) {
-			if h.rebuilding == nil {
+			if h.rebuilding == nil && !h.unchecked { // Its check caches it too.
 				v = h.newest
 			}
 		}); v == nil {
