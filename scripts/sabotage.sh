@@ -166,7 +166,9 @@ sabotage "long weights for copied terms" 'want ErrBadCopy' \
 judges=(./internal/node/repair ./internal/node/replica)
 
 sabotage "the check of a peer's changes" 'FAIL: TestFalseChangesAreNotStored' \
-	internal/node/store/catchup.go 'ok = h.matches(' 'ok = true || h.matches('
+	internal/node/store/catchup.go 'after, ok = h.matchesAfresh(' 'after, _ = h.matchesAfresh('
+sabotage 'reading every page after a repair that was cut short' 'does not match its digest' \
+	internal/node/store/catchup.go '.set.NewestSeq() > r.headSeq' ' == nil'
 
 sabotage "the check of the values that a crash left" 'FAIL: TestAValueThatACrashTore' \
 	internal/node/store/rebuild.go 'item.Row.Seq() > r.headSeq' 'false'

@@ -33,12 +33,14 @@ func (s *Service) checkEpoch(root *Root, n *wire.Notice, v *view) (topsErr, term
 	return topsErr, termsErr
 }
 
-func (s *Service) checkTops(root *Root, shards []wire.SealedShard) error {
+// checkTops also checks the terms of states, with the same pairing. Those that fail are dropped.
+func (s *Service) checkTops(root *Root, shards []wire.SealedShard, states ...commitment.State) error {
 	point, tops, err := topsOf(root, shards)
 	if err != nil || len(tops) == 0 {
 		return err
 	}
-	return s.checker.CheckTops(point, tops)
+	err, _ = s.checker.CheckEpoch(point, tops, states)
+	return err
 }
 
 func topsOf(root *Root, shards []wire.SealedShard) (point commitment.Point, tops []commitment.SealedTop, err error) {

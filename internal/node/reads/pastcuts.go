@@ -23,7 +23,11 @@ const (
 type epochRecord struct {
 	signedRoot []byte
 	shards     []wire.SealedShard
+	terms      savedTerms
 }
+
+// file returns the content of r's file.
+func (r *epochRecord) file() []byte { return frame.Append(frame.Append(nil, r), &r.terms) }
 
 // Walk implements codec.Walker.
 func (r *epochRecord) Walk(c *codec.C) {
@@ -52,7 +56,7 @@ func (r *epochRecord) with(other *epochRecord) *epochRecord {
 		has[r.shards[i].Shard] = true
 	}
 	more := slices.DeleteFunc(slices.Clone(other.shards), func(s wire.SealedShard) bool { return has[s.Shard] })
-	return &epochRecord{r.signedRoot, slices.Concat(r.shards, more)}
+	return &epochRecord{r.signedRoot, slices.Concat(r.shards, more), r.terms}
 }
 
 // recordOf returns what memory has of an epoch, or nil.
@@ -73,6 +77,7 @@ func (s *Service) recordOf(state *epochState) *epochRecord {
 			ShardState: wire.ShardState{Shard: c.shard, Lo: c.lo, Hi: c.hi, Cut: wire.Position{Seq: c.seq}, Data: c.data}, TopA: c.top.A, TopB: c.top.B,
 		}
 	}
+	r.terms = s.saveTerms(r.shards)
 	return r
 }
 
@@ -83,8 +88,11 @@ func (s *Service) readRecord(epoch uint64) (*epochRecord, error) {
 		return nil, err
 	}
 	r := new(epochRecord)
-	if _, err := frame.Next(data, r); err != nil {
+	if data, err = frame.Next(data, r); err != nil {
 		return nil, err
+	}
+	if _, err := frame.Next(data, &r.terms); err != nil {
+		r.terms = nil // They can be derived.
 	}
 	return r, nil
 }
@@ -109,11 +117,14 @@ func (s *Service) storedEpoch(epoch uint64, wanted func(*wire.SealedShard) bool)
 		if err != nil {
 			return got, err
 		}
-		if got.root, err = s.checkRoot(r.signedRoot, epoch); err != nil {
-			return got, err
+		var known bool
+		if got.root, known = s.oldRoots.get(epoch); !known {
+			if got.root, err = s.checkRoot(r.signedRoot, epoch); err != nil {
+				return got, err
+			}
 		}
 		got.shards = slices.DeleteFunc(r.shards, func(shard wire.SealedShard) bool { return !wanted(&shard) })
-		return got, s.checkTops(got.root, got.shards)
+		return got, s.checkTops(got.root, got.shards, s.restoreTerms(r.terms, got.shards)...)
 	})
 	return got.root, got.shards, err
 }
@@ -124,7 +135,7 @@ func (s *Service) noteFetched(root *Root, shards []wire.SealedShard) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	maps.DeleteFunc(p.fetched, func(epoch uint64, _ *epochRecord) bool { return epoch < v.epoch && s.provable(v, epoch) != nil })
-	p.fetched[root.Epoch] = p.fetched[root.Epoch].with(&epochRecord{root.Signed, shards})
+	p.fetched[root.Epoch] = p.fetched[root.Epoch].with(&epochRecord{signedRoot: root.Signed, shards: shards})
 }
 
 // provableEpochs yields the pinned epochs before the window, and then the window's from the newest on.
@@ -166,7 +177,7 @@ func (s *Service) keepEpochs(v *view) (missed []uint64, err error) {
 				missed = append(missed, epoch)
 			}
 			continue
-		} else if err := s.writePast(name, frame.Append(nil, r), 1); err != nil {
+		} else if err := s.writePast(name, r.file(), 1); err != nil {
 			return nil, err
 		}
 		p.mu.Lock()

@@ -64,8 +64,9 @@ func (m *Manager) startAttempts(copies []*Copy) []Job {
 
 func (m *Manager) newAttempt(c *Copy) *attempt {
 	a := &attempt{copy: c, state: *c.State(), chore: c.chore, empty: c.state == Absent, stages: c.start, oldestID: m.host.OldestID()}
-	// After a full stop every check is vital, and urgent ones would starve the batches of the shards that are back.
-	a.patient = !quick(c) && (!c.repair.vital || c.chore == checking) && !m.mirrors(c)
+	// After a full stop every check is vital. They must not wait for the readers' retries,
+	// nor starve the batches of the shards that are back.
+	a.patient = !quick(c) && (!c.repair.vital || c.chore == checking && m.host.Computing()) && !m.mirrors(c)
 	if c.Serves() || c.state == Unchecked {
 		a.slice = c.slice
 	}

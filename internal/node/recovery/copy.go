@@ -58,12 +58,12 @@ type Copy struct {
 	// Commits counts its retirements that have not reached the store.
 	Commits int
 
-	state   State
-	chore   chore
-	slice   *commitment.Slice // set with the first base
-	listed  bool
-	retryAt time.Duration // when a chore that failed may be tried again
-	warnAt  time.Duration // when an error that may pass is next logged
+	state    State
+	chore    chore
+	slice    *commitment.Slice // set with the first base
+	listed   bool
+	retryAt  time.Duration // when a chore that failed may be tried again
+	warnAt   time.Duration // when an error that may pass is next logged
 	openedAt time.Duration // when it last began to serve
 	// oversized says that its last repair was given up for want of memory. That can happen in any state.
 	oversized bool

@@ -40,6 +40,8 @@ type Host interface {
 	Sources(c *Copy) []Source
 	// Delivering reports whether the copy's feeder has, since the given time, sent batches from before an epoch.
 	Delivering(c *Copy, since time.Duration, epoch uint64) bool
+	// Computing reports whether the node is applying batches.
+	Computing() bool
 	// MayRepair reports whether the node has the room for a repair of c.
 	MayRepair(c *Copy) bool
 	// Reserve begins to count the memory that fetching a cut of c takes.

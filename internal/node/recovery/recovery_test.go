@@ -21,6 +21,7 @@ const self wire.Peer = 1
 
 // A fake is a node with one copy, of shard 0. A call of any method that it lacks panics.
 type fake struct {
+	vital, computing bool
 	Host
 	Index
 	*Manager
@@ -55,9 +56,10 @@ func (f *fake) Cores() int         { return 1 }
 func (f *fake) Post(do func())     { do() }
 func (f *fake) Fail(error)         { f.ended = true }
 
-func (f *fake) Vital(*Copy) bool                             { return false }
+func (f *fake) Vital(*Copy) bool                             { return f.vital }
 func (f *fake) Sources(*Copy) []Source                       { return nil }
 func (f *fake) Delivering(*Copy, time.Duration, uint64) bool { return f.delivering }
+func (f *fake) Computing() bool                              { return f.computing }
 func (f *fake) MayRepair(*Copy) bool                         { return !f.full }
 func (f *fake) Reserve(*Copy) Reservation                    { return unlimited{} }
 func (f *fake) OldestID() uint64                             { return 0 }

@@ -129,7 +129,7 @@ func (r *Rebuild) PutChanges(first int, changes [][]Change) (differing []uint32,
 // survey counts the entries that were made of stored, and returns the rows that are left over.
 func (r *Rebuild) survey(e entries, stored []rows.Item) (t totals, left []rows.Item) {
 	for ; len(e) > 0; e = e.Rest() {
-		if t.add(1, e.RecordBytes()); e.Row().Seq() > r.headSeq {
+		if t.add(1, e.RecordBytes()); r.leftOver(rows.Item{Row: e.Row()}) {
 			item, _ := rows.Find(stored, e.Key())
 			left = append(left, item)
 		}
