@@ -565,6 +565,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Replication without shard elections](replication.md)
 - [Request ids that a backup can rely on](request-ids.md)
 - [Keeping the heads of led shards in memory](resident-heads.md)
+- [Upgrades without a stop](rolling-upgrades.md)
 - [The root log](root-log.md)
 - [The runs of commit 4e21f80, beside v0.1.0](runs-4e21f80.md)
 - [Many small nodes](scale.md)

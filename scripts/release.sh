@@ -20,7 +20,7 @@ for platform in "$@"; do
 	name=shardroot-$version-${platform/\//-}
 	mkdir "$stage/$name"
 	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -C "$root" -trimpath \
-		-ldflags "-s -w -X github.com/shardroot/shardroot/internal/app/cli.version=$version" -o "$stage/$name/" ./cmd/shardroot
+		-ldflags "-s -w -X github.com/shardroot/shardroot/internal/format/release.name=$version" -o "$stage/$name/" ./cmd/shardroot
 	# These are all that the README and the manual link to.
 	(cd "$root" && tar -c LICENSE ./*.md deploy docs journal client/example_test.go testdata/vectors \
 		cmd/libshardroot/shardroot.h python/pyproject.toml python/shardroot/*.py python/shardroot/py.typed) | tar -C "$stage/$name" -x

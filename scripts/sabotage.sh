@@ -873,4 +873,10 @@ guard "the test of whether a write changes its key" internal/testing/sim TestHis
 guard "a verifier's test that a root is from the kept epochs" internal/testing/e2e TestHistory \
 	verify/history.go 'p == nil || epoch < p.From || q.KeysOnly' 'p == nil || q.KeysOnly'
 
+guard "the wait for a full stop before a folder is converted" internal/testing/e2e TestAMachineThatIsUpgradedAloneCanGoBack \
+	internal/app/daemon/format.go 'why == nil && witnessed' 'witnessed'
+
+guard "the check that every live process has a format" internal/sealer/admin TestAFormatNeedsEveryProcessThatMayBeUp \
+	internal/sealer/admin/upgrade.go 'len(behind) > 0' 'false'
+
 exit $status

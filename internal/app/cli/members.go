@@ -63,9 +63,21 @@ func (a *app) printTargets(cmd *cobra.Command) error {
 }
 
 func (a *app) printMembers(cmd *cobra.Command) error {
-	roster, err := a.roster(cmd)
+	op, err := a.operator(cmd)
 	if err != nil {
 		return err
+	}
+	roster, err := op.Roster(cmd.Context(), 0)
+	if err != nil {
+		return operatorError(err)
+	}
+	releases, err := op.Releases(cmd.Context())
+	if err != nil {
+		return operatorError(err)
+	}
+	runs := map[wire.Peer]wire.Running{}
+	for _, r := range releases.Processes {
+		runs[r.Peer] = r
 	}
 	c, err := a.connect(client.Options{})
 	if err != nil {
@@ -106,6 +118,10 @@ func (a *app) printMembers(cmd *cobra.Command) error {
 		if m.Draining {
 			notes = append(notes, "draining")
 		}
+		if r := runs[m.ID]; r.Heard() {
+			object["release"], object["format"] = r.Program.Release, r.Format
+			notes = append(notes, "runs "+inline([]byte(r.Program.Release)))
+		}
 		if err := a.print(object, "%-10v %-28s %-14s  %s", m.ID, inline([]byte(m.URL)), inline([]byte(m.Domain)), strings.Join(notes, "; ")); err != nil {
 			return err
 		}
@@ -126,8 +142,8 @@ func membersCommand(a *app) *cobra.Command {
 	var targets bool
 	cmd := withOperator(&cobra.Command{
 		Use:   "members",
-		Short: "List the sealers and nodes, and each node's records, load and slowness",
-		Long:  "List the sealers and nodes, and each node's records, load and slowness. 'shardroot archives' lists the archives.",
+		Short: "List the sealers and nodes, their releases, and each node's records, load and slowness",
+		Long:  "List the sealers and nodes, their releases, and each node's records, load and slowness. 'shardroot archives' lists the archives.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if targets {

@@ -13,13 +13,13 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"runtime/debug"
 	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/format/release"
 )
 
 // An app holds what every command shares: the streams and the global flags.
@@ -40,9 +40,6 @@ const (
 	groupRecords = "records"
 	groupOperate = "operate"
 )
-
-// version is set by the linker in a release archive. Otherwise it is the module's.
-var version string
 
 var commands []func(*app) *cobra.Command
 
@@ -92,10 +89,7 @@ func (a *app) rootCommand() *cobra.Command {
 		SilenceErrors:     true,
 		SilenceUsage:      true,
 	}
-	root.Version = version
-	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-		root.Version = info.Main.Version
-	}
+	root.Version = release.Name()
 	root.SetIn(a.stdin)
 	root.SetOut(a.stdout)
 	root.SetErr(a.stderr)

@@ -11,9 +11,11 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/net/transport"
@@ -48,6 +50,8 @@ type process struct {
 	gate       *gate
 	credential *pki.Credential
 	site       lateHandler
+	// unconverted, unless nil, is what the conversion of the folder waits for.
+	unconverted atomic.Pointer[error]
 }
 
 // Run runs a node or a sealer until ctx ends. The program must exit after it,
@@ -77,7 +81,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	if p.ProfilePort == 0 {
 		runtime.MemProfileRate = 0 // Nobody could read the samples, which cost a small node 1%.
 	}
-	if err := p.upgradeFolder(ctx); errors.Is(err, context.Canceled) {
+	if err := p.checkConvertible(ctx); errors.Is(err, context.Canceled) {
 		return nil
 	} else if err != nil {
 		return err
@@ -95,6 +99,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	}
 
 	config := transport.Config{Credential: p.credential, Log: p.Log, Proxy: p.PeerProxy, Admit: p.gate.admit, Host: p.host, StrangerBytes: p.MemoryBytes / peerPortShare}
+	config.Greeting, config.Greeted = p.greeting(), p.greeted
 	open := p.openNode
 	if p.Self.ID.IsSealer() {
 		open = p.openSealer
@@ -105,10 +110,18 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	}
 	p.env = newEnv(ctx, p.Resources, config)
 	p.env.gate, p.env.clockOffset = p.gate, p.ClockOffset
+	p.gate.saved, p.site.shutOut = p.useFormat, p.shutOut
+	p.useFormat(p.gate.format())
 	p.env.Learn(nil)
 	go p.watchDataLock(ctx, dataLock)
 	go p.env.Serve(ports.peers)
 	p.serveHTTP(ports, &p.site)
+	if !p.awaitConversion(ctx) {
+		return nil
+	}
+	if err := p.DropDeadKeyLink(); err != nil {
+		return err
+	}
 	m, handler, err := open(ctx)
 	if err == nil {
 		err = dataLock.Label()
@@ -121,7 +134,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	}
 	p.env.hosted.Store(&m)
 	p.site.Store(&handler)
-	p.Log.Info("started", "url", p.Self.URL, "cores", p.Cores, "memory_mib", p.MemoryBytes>>20)
+	p.Log.Info("started", "release", release.Name(), "format", release.InUse(), "url", p.Self.URL, "cores", p.Cores, "memory_mib", p.MemoryBytes>>20)
 	p.env.run(ctx, m, p.env.Now)
 	p.Log.Info("stopped")
 	return nil

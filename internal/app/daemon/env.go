@@ -135,6 +135,9 @@ func (e *env) Answer(from wire.Peer, request wire.Message) (wire.Message, error)
 		answer func(wire.Peer, wire.Message) (wire.Message, error)
 		pacer  *pacer
 	)
+	if _, surveys := request.(*wire.ReleasesRequest); surveys && from.IsSealer() {
+		return e.survey(e.self)
+	}
 	switch request.(type) {
 	case *wire.SliceRequest, *wire.ManifestRequest:
 		answer, pacer = e.key.Answer, e.keyPacer

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/node/reads"
@@ -27,6 +28,7 @@ import (
 type gate struct {
 	log   *slog.Logger
 	seats *seating.Record
+	saved func(release.Format) // is told the folder's after each save
 
 	// These are set once the process has opened its disk.
 	revoked atomic.Pointer[pki.Revocations]
@@ -37,6 +39,7 @@ type gate struct {
 	folder  registry.Process
 	word    *wire.Introduction      // the one in folder
 	unsaved bool                    // the disk lacks some of folder
+	stored  release.Format          // the folder's, on the disk
 	keys    map[wire.Peer]wire.Hash // of nodes
 }
 
@@ -52,7 +55,10 @@ func newGate(folder *registry.Process, log *slog.Logger) (*gate, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the sealers that %s names are damaged: %w", folder.Dir, err)
 	}
-	return &gate{log: log, seats: seats, folder: *folder, word: seats.Introduction(), keys: map[wire.Peer]wire.Hash{}}, nil
+	return &gate{
+		log: log, seats: seats, saved: func(release.Format) {},
+		folder: *folder, word: seats.Introduction(), stored: release.Format(folder.Version), keys: map[wire.Peer]wire.Hash{},
+	}, nil
 }
 
 // learn records the keys of the nodes among peers, and returns those but this one, with the sealers of its
@@ -109,7 +115,28 @@ func (g *gate) save() {
 	}
 	err := g.folder.Save()
 	if g.unsaved = err != nil; g.unsaved {
-		g.log.Error("cannot record a new sealer or address, and will try again", "err", err)
+		g.log.Error("cannot record a new sealer, address or format, and will try again", "err", err)
+		return
+	}
+	g.stored = release.Format(g.folder.Version)
+	g.saved(g.stored)
+}
+
+// format returns the one that the folder has on the disk.
+func (g *gate) format() release.Format {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return g.stored
+}
+
+// raiseFormat shuts the releases that lack a format out of the folder.
+func (g *gate) raiseFormat(to release.Format) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if int(to) > g.folder.Version {
+		g.log.Info("switching to the registry's format", "from", g.folder.Version, "to", to)
+		g.folder.Version, g.unsaved = int(to), true
+		g.save()
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/net/http1/server"
 	"github.com/shardroot/shardroot/internal/node/api"
@@ -74,9 +75,18 @@ func (p *process) serveHTTP(l ports, site http.Handler) {
 
 // A lateHandler refuses requests until it is given the handler for them, so
 // that a client tries another node while this one opens its disk.
-type lateHandler struct{ atomic.Pointer[http.Handler] }
+type lateHandler struct {
+	atomic.Pointer[http.Handler]
+	shutOut func() error // comes before any other reason not to be ready
+}
 
 func (h *lateHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == httpwire.PathReady {
+		if err := h.shutOut(); err != nil {
+			api.WriteRefusal(w, httpwire.Errorf(httpwire.Recovering, "%v", err))
+			return
+		}
+	}
 	if handler := h.Load(); handler != nil {
 		(*handler).ServeHTTP(w, r)
 	} else if r.URL.Path != httpwire.PathLive {
@@ -122,6 +132,10 @@ type nodeSite struct {
 func (p *process) metrics() []api.Metric {
 	stats := &p.env.Stats
 	return []api.Metric{
+		{Name: "build_info", Help: "Always 1; its labels describe the program.", Value: 1, Labels: map[string]string{
+			"version": release.Name(), "oldest_format": fmt.Sprint(release.Oldest), "newest_format": fmt.Sprint(release.Newest),
+		}},
+		{Name: "format", Help: "The format in which the process writes its files and messages.", Value: float64(release.InUse())},
 		{Name: "memory_budget_bytes", Help: "The process's memory budget.", Value: float64(p.MemoryBytes)},
 		{Name: "peer_connections", Help: "Open connections to nodes and sealers.", Value: float64(stats.Connections.Load())},
 		{Name: "peer_sent_bytes_total", Help: "Bytes of messages queued for nodes and sealers.", Counter: true, Value: float64(stats.SentBytes.Load())},

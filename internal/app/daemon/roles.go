@@ -110,7 +110,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	if err != nil {
 		p.Log.Error("leaving certificates to the other sealers; copy this file from one of them, and restart", "file", p.Path(registry.DeputyFile), "err", err)
 	}
-	desk := &admin.Desk{Log: p.Log, Welcome: wire.Welcome{Settings: p.Settings, ManifestHash: p.ManifestHash, Authority: []byte(p.Authority), Issuer: deputy}}
+	desk := &admin.Desk{Log: p.Log, Survey: p.env.survey, Welcome: wire.Welcome{Settings: p.Settings, ManifestHash: p.ManifestHash, Authority: []byte(p.Authority), Issuer: deputy}}
 	disk := newTimedDisk(vfs.Default, p.Path(registry.DataDir))
 	s, err := sealer.New(p.env, disk, disk.dir, sealer.Config{
 		Self: p.Self.ID, Settings: p.Settings, Seats: p.gate.seats, Signer: signer, Deeds: keys.Manifest().DeedKeys, Lost: p.Lost,
@@ -126,6 +126,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	p.gate.revoked.Store(s.Revocations())
 	p.gate.desk.Store(desk)
 	go p.watchStanding(ctx, s.Ready)
+	go p.followFormat(ctx)
 	go p.watchReach(ctx, s)
 	go p.reviewHold(ctx, s)
 	go p.introduceSealers(ctx, s)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"os"
 	"os/exec"
 	"strconv"
 	"sync"
@@ -67,13 +68,19 @@ func Terminate(pid int) error {
 
 // Supervise keeps the commands running until ctx ends, and then stops them. It
 // outlives those that were expelled, or its own supervisor would start them again.
+// Commands of this very program stay so if its file is replaced, so that a crash upgrades nothing.
 func Supervise(ctx context.Context, commandLines [][]string, output io.Writer, log *slog.Logger) {
 	var running sync.WaitGroup
 	for _, commandLine := range commandLines {
+		own := isOwnProgram(commandLine[0])
 		running.Go(func() {
 			for delay := minRestartDelay; ctx.Err() == nil; delay = min(2*delay, maxRestartDelay) {
 				started := time.Now()
-				err := Child(ctx, commandLine, output).Run()
+				child := Child(ctx, commandLine, output)
+				if own && !isOwnProgram(child.Path) {
+					child.Path = ownProgram
+				}
+				err := child.Run()
 				if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == exitExpelled {
 					return
 				}
@@ -89,4 +96,13 @@ func Supervise(ctx context.Context, commandLines [][]string, output io.Writer, l
 	}
 	running.Wait()
 	<-ctx.Done()
+}
+
+// ownProgram names the running program on Linux, even once its file is gone.
+const ownProgram = "/proc/self/exe"
+
+func isOwnProgram(path string) bool {
+	running, err := os.Stat(ownProgram)
+	named, namedErr := os.Stat(path)
+	return err == nil && namedErr == nil && os.SameFile(running, named)
 }

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"errors"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,17 +14,13 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-// upgradeFolder shuts earlier releases out of the process's folder. It leaves them
-// one whose store cannot be converted, since they can salvage that.
-func (p *process) upgradeFolder(ctx context.Context) error {
+// checkConvertible leaves an earlier release a folder whose store cannot be converted, since it can salvage that.
+func (p *process) checkConvertible(ctx context.Context) error {
 	key, err := verify.ParseRegistryKey(p.Settings.RegistryKey)
 	if err != nil {
 		return err
 	}
-	if err := upgrade.Check(ctx, vfs.Default, p.Path(registry.DataDir), key.Params(), p.Log); err != nil {
-		return err
-	}
-	return errors.Join(p.Upgrade(), p.DropDeadKeyLink())
+	return upgrade.Check(ctx, vfs.Default, p.Path(registry.DataDir), key.Params(), p.Log)
 }
 
 // convertStore converts the node's store if an earlier release wrote it. The new store gets

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/net/transport"
@@ -57,7 +58,7 @@ func Join(ctx context.Context, invitation *Invitation, machineDir string, lost b
 	} else if applicant.Joined != nil {
 		return applicant.Joined, nil
 	}
-	request := &wire.JoinRequest{Secret: invitation.Secret, Signer: [32]byte(applicant.Signer), Lost: lost}
+	request := &wire.JoinRequest{Secret: invitation.Secret, Signer: [32]byte(applicant.Signer), Lost: lost, Program: release.This()}
 	if request.Request, err = applicant.Key.Request(); err != nil {
 		return nil, err
 	}

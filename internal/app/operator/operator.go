@@ -194,6 +194,11 @@ func (o *Operator) Roster(ctx context.Context, node wire.Peer) (*wire.Roster, er
 	return ask[*wire.Roster](ctx, o, &wire.RosterRequest{Node: node})
 }
 
+// Releases returns the registry's format, and what each process runs.
+func (o *Operator) Releases(ctx context.Context) (*wire.Releases, error) {
+	return ask[*wire.Releases](ctx, o, &wire.ReleasesRequest{})
+}
+
 // Hold keeps an epoch provable until release is called or ctx ends. If this
 // process dies first, the sealers let the epoch go by themselves.
 func (o *Operator) Hold(ctx context.Context, epoch uint64) (release func(), err error) {

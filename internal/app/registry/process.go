@@ -1,12 +1,14 @@
 package registry
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sys/userfile"
@@ -32,13 +34,13 @@ const (
 	RestoreDir = "restore"
 )
 
-// The versions of registry.json and process.json. The second stands for the whole folder of
-// a process: earlier releases would take today's data for damage, but start only on their own versions.
-const specVersion, folderVersion = 1, 4
+// specVersion is that of registry.json.
+const specVersion = 1
 
 // A Process is the content of a process.json: what a node or sealer is told
 // before it has heard from any other.
 type Process struct {
+	// Version is the release.Format of the whole folder. A release that lacks it would take the data for damage, and refuses to start.
 	Version      int           `json:"version"`
 	Self         wire.PeerInfo `json:"self"`
 	Settings     wire.Settings `json:"settings"`
@@ -56,7 +58,9 @@ type Process struct {
 // ReadProcess reads the folder of a node or a sealer.
 func ReadProcess(dir string) (*Process, error) {
 	p := &Process{Dir: dir}
-	if err := readJSON(p.Path(processFile), p, &p.Version, folderVersion); err != nil {
+	if err := readJSON(p.Path(processFile), p, &p.Version, int(release.Newest)); p.Version > int(release.Newest) {
+		return nil, fmt.Errorf("%s has format version %d, and this is release %v: use the release that the registry runs", dir, p.Version, release.This())
+	} else if err != nil {
 		return nil, fmt.Errorf("%s is not the folder of a node or sealer: %w", dir, err)
 	}
 	if err := checkSettings(&p.Settings); err != nil {
@@ -82,7 +86,7 @@ func (p *Process) Role() pki.Role { return pki.PeerIdentity(p.Self.ID).Role }
 
 // Write creates the process's folder, with its certificate and private key.
 func (p *Process) Write(identity pki.KeyPair) error {
-	p.Version = folderVersion
+	p.Version = cmp.Or(p.Version, int(release.Newest))
 	if err := os.MkdirAll(p.Dir, 0o700); err != nil {
 		return err
 	}
@@ -104,16 +108,6 @@ func (p *Process) Save() error {
 		return err
 	}
 	return userfile.Replace(p.Path(processFile), data, 0o600)
-}
-
-// Upgrade gives a folder of an earlier release today's version, after which that release
-// refuses it. It must come before any change to the folder's data.
-func (p *Process) Upgrade() error {
-	if p.Version == folderVersion {
-		return nil
-	}
-	p.Version = folderVersion
-	return p.Save()
 }
 
 // readJSON fills v from a file, and checks the version that is one of v's fields.

@@ -122,7 +122,7 @@ func TestMoreShardsThanTheSealersCanPassOnAreRefused(t *testing.T) {
 // The settings in a process.json that is accepted are ones that a process can run with.
 func FuzzProcess(f *testing.F) {
 	settings := wire.Settings{PageRecords: 2, EpochInterval: time.Second, WindowEpochs: 2, Sealers: []wire.PeerInfo{{ID: wire.Sealer(1)}}}
-	good, err := encodeJSON(Process{Version: folderVersion, Self: wire.PeerInfo{ID: 1}, Settings: settings})
+	good, err := encodeJSON(Process{Version: 1, Self: wire.PeerInfo{ID: 1}, Settings: settings})
 	if err != nil {
 		f.Fatal(err)
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 )
 
 // An Amendment is a change to the sealers' state that no node's report causes.
@@ -39,6 +40,8 @@ type Amendment struct {
 	// Archive goes with an archive's Invite, or stands alone.
 	Archive *ArchiveChange
 	History *HistoryChange
+	// Format, if it is later than the registry's, takes its place for good.
+	Format release.Format
 }
 
 // A Grantor has the fingerprints of an operator's key and name, either of which may be revoked.
@@ -57,6 +60,7 @@ func (a *Amendment) Walk(c *codec.C) {
 	a.WalkLast(c)
 	codec.Optional(c, &a.Archive)
 	codec.Optional(c, &a.History)
+	codec.Uint(c, &a.Format)
 }
 
 // WalkLast walks the parts that the fifth version of a log entry added.

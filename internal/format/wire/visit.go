@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/shardroot/shardroot/internal/format/codec"
+import (
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
+)
 
 // This file holds what a sealer is asked by visitors: operators, machines that
 // join, and processes whose certificate is to be renewed. An operator's change
@@ -90,6 +93,7 @@ type JoinRequest struct {
 	Request []byte   // a PKCS #10 request, which shows that the sender holds its key
 	Signer  [32]byte // as in Join
 	Lost    bool     // the operator has called the sealer to be replaced gone for good
+	Program release.Program
 }
 
 // Walk implements codec.Walker.
@@ -98,6 +102,7 @@ func (r *JoinRequest) Walk(c *codec.C) {
 	c.Bytes(&r.Request)
 	c.Fixed(r.Signer[:])
 	c.Bool(&r.Lost)
+	r.Program.Walk(c)
 }
 
 // A Welcome answers a JoinRequest with all that a process's folder needs.
@@ -107,12 +112,14 @@ type Welcome struct {
 	ManifestHash           []byte
 	Authority, Certificate []byte // in PEM
 	Issuer                 []byte // for a sealer, the key that certifies nodes and sealers
+	Format                 release.Format
 }
 
 // Walk implements codec.Walker.
 func (w *Welcome) Walk(c *codec.C) {
 	w.Self.Walk(c)
 	w.Settings.Walk(c)
+	codec.Uint(c, &w.Format)
 	for _, b := range []*[]byte{&w.ManifestHash, &w.Authority, &w.Certificate, &w.Issuer} {
 		c.Bytes(b)
 	}

@@ -39,7 +39,7 @@ func (t *Transport) dial(to wire.Peer, addr, protocol string) (*tls.Conn, error)
 		return nil, err
 	}
 	config := t.config.Credential.ClientConfig(func(id pki.Identity) bool { return id.Peer() == to })
-	config.NextProtos, config.DynamicRecordSizingDisabled = []string{protocol}, true
+	config.NextProtos, config.DynamicRecordSizingDisabled = append([]string{protocol}, ungreetingProtocols...), true
 	if t.config.Credential.Identity().Peer().IsSealer() {
 		config.ServerName = sealerHint
 	}
@@ -53,6 +53,9 @@ func (t *Transport) dial(to wire.Peer, addr, protocol string) (*tls.Conn, error)
 	}
 	if err == nil {
 		err = t.config.Admit(to, keyOf(socket))
+	}
+	if err == nil {
+		err = t.checkProtocol(to, socket)
 	}
 	if err != nil {
 		raw.Close()

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/net/dial"
@@ -32,8 +33,8 @@ import (
 
 // The ALPN names of the two kinds of connection, with the frame format's version.
 const (
-	streamProtocol = "shardroot-stream/1"
-	callProtocol   = "shardroot-call/1"
+	streamProtocol = "shardroot-stream/2"
+	callProtocol   = "shardroot-call/2"
 )
 
 const (
@@ -71,6 +72,10 @@ type Config struct {
 	StrangerBytes int64
 	// Host, if set, answers visits.
 	Host Host
+	// Greeting, unless zero, takes the place of this program's with the format in use.
+	Greeting release.Greeting
+	// Greeted, if set, hears each greeting of a peer before that is judged, and may call Greet.
+	Greeted func(from wire.Peer, g release.Greeting)
 }
 
 // Stats counts a Transport's traffic.
@@ -96,6 +101,8 @@ type Transport struct {
 	// ones leave cores for the process's loop.
 	encoding chan struct{}
 
+	greetings greetings
+
 	mu    sync.Mutex
 	peers map[wire.Peer]*peer
 }
@@ -114,6 +121,7 @@ func New(ctx context.Context, config Config) *Transport {
 	if config.Admit == nil {
 		config.Admit = func(wire.Peer, wire.Hash) error { return nil }
 	}
+	config.Greeting = cmp.Or(config.Greeting, release.Greeting{Program: release.This(), Format: release.InUse()})
 	config.QueueBytes = cmp.Or(config.QueueBytes, defaultOrderedBytes)
 	files := openfiles.Of(config.Credential.Identity().Peer().IsSealer())
 	return &Transport{
@@ -123,6 +131,9 @@ func New(ctx context.Context, config Config) *Transport {
 		nodes:     semaphore.NewWeighted(int64(files.Nodes)),
 		visits:    semaphore.NewWeighted(int64(files.Visits)),
 		encoding:  halfTheCores(), peers: map[wire.Peer]*peer{},
+		greetings: greetings{
+			own: config.Greeting, open: map[*conn]release.Greeting{}, misfits: map[wire.Peer]misfit{}, named: map[release.Program]bool{},
+		},
 	}
 }
 
@@ -162,7 +173,7 @@ func (t *Transport) Learn(peers []wire.PeerInfo) {
 func (t *Transport) Serve(l net.Listener) {
 	context.AfterFunc(t.ctx, func() { l.Close() })
 	config := t.config.Credential.ServerConfig(tls.RequireAnyClientCert, time.Now)
-	config.NextProtos, config.DynamicRecordSizingDisabled = []string{streamProtocol, callProtocol}, true
+	config.NextProtos, config.DynamicRecordSizingDisabled = append([]string{streamProtocol, callProtocol}, ungreetingProtocols...), true
 	if t.config.Host != nil {
 		config.NextProtos = append(config.NextProtos, visitProtocols...)
 		if t.config.Credential.Identity().Peer().IsSealer() {
@@ -199,7 +210,9 @@ func (t *Transport) serveInbound(stranger *conns.UnderTLS, socket *tls.Conn) {
 		}
 	}
 	if err != nil {
-		t.warn("refused a connection", "remote", socket.RemoteAddr().String(), "err", err)
+		if !errors.Is(err, errMisfit) {
+			t.warn("refused a connection", "remote", socket.RemoteAddr().String(), "err", err)
+		}
 		socket.NetConn().Close()
 		return
 	}
@@ -232,6 +245,9 @@ func (t *Transport) admit(socket *tls.Conn) (from wire.Peer, protocol string, er
 	default:
 		err = t.config.Admit(id.Peer(), keyOf(socket))
 	}
+	if err == nil {
+		err = t.checkProtocol(id.Peer(), socket)
+	}
 	return id.Peer(), state.NegotiatedProtocol, err
 }
 
@@ -245,15 +261,23 @@ func (t *Transport) handshake(socket *tls.Conn) error {
 	return socket.HandshakeContext(ctx)
 }
 
-// run counts a connection's traffic while it lasts.
+// run exchanges greetings, and counts a connection's traffic while it lasts.
 func (t *Transport) run(c *conn, socket *tls.Conn, receive func(payload []byte) error) (heard bool) {
 	t.Stats.Connections.Add(1)
 	defer t.Stats.Connections.Add(-1)
-	key := keyOf(socket)
+	defer t.forget(c)
+	if err := t.sendGreeting(c, socket); err != nil {
+		c.close(err)
+	}
+	key, greeted := keyOf(socket), false
 	return c.run(socket, func(payload []byte) error {
 		if err := t.config.Admit(c.peer, key); err != nil {
 			t.warn("refused a message", "err", err)
 			return err
+		}
+		if !greeted || release.IsGreeting(payload) {
+			greeted = true
+			return t.hearGreeting(c, payload)
 		}
 		t.Stats.ReceivedBytes.Add(uint64(len(payload)))
 		err := receive(payload)

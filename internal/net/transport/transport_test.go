@@ -254,10 +254,10 @@ func TestOnlyNodesAndSealersAreAdmitted(t *testing.T) {
 		"another registry's node": {pkitest.NewAuthority(t).Credential(t, pki.PeerIdentity(wire.Node(1))), false},
 	} {
 		config := c.credential.ClientConfig(nil)
-		config.VerifyConnection, config.NextProtos = nil, []string{"shardroot-stream/1"}
+		config.VerifyConnection, config.NextProtos = nil, []string{"shardroot-stream/2"}
 		conn, err := tls.Dial("tcp", sealer.info.Addr, config)
 		if err == nil {
-			// An admitted connection is greeted with a ping.
+			// An admitted connection is greeted.
 			_, err = conn.Read(make([]byte, 1))
 			conn.Close()
 		}

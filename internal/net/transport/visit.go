@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/net/dial"
@@ -76,6 +77,9 @@ func VisitFirst(ctx context.Context, doors []Door, request wire.Message) (which 
 	earlier := first.socket.(*tls.Conn).ConnectionState().NegotiatedProtocol == earlierVisitProtocol
 	if earlier && (errors.Is(err, io.EOF) || errors.Is(err, codec.ErrMalformed)) {
 		err = errHungUp
+	} else if errors.Is(err, codec.ErrVersion) {
+		err = wire.Failf(wire.Invalid, "release %v cannot read the registry's answer: use the release of shardroot that its sealers run; "+
+			"the request may have taken effect", release.This())
 	}
 	return first.which, reply, err
 }

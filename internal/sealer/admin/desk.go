@@ -47,6 +47,8 @@ type Desk struct {
 	Log    *slog.Logger
 	// Welcome has what every joining process is told, with the deputy's key pair as Issuer.
 	Welcome wire.Welcome
+	// Survey puts a wire.ReleasesRequest to a sealer, which may be this one.
+	Survey func(sealer wire.Peer) (wire.Message, error)
 
 	waiting sync.Map // from an amendment's ID to a chan outcome
 }
@@ -128,6 +130,8 @@ func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wi
 		return d.amend(ctx, state, id, r, wire.Grantor{Key: pki.Fingerprint(visitor), Name: id.Fingerprint()})
 	case *wire.RosterRequest:
 		return roster(state, r.Node)
+	case *wire.ReleasesRequest:
+		return d.releases(ctx, state), nil
 	}
 	return nil, wire.Failf(wire.Invalid, "a sealer does not answer a visitor's %T", request)
 }
@@ -163,7 +167,10 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	if a.History != nil {
 		a.History.JudgedLag = d.Welcome.Settings.JudgedLag()
 	}
-	var err error
+	err := d.checkFormat(ctx, state, a.Format)
+	if err != nil {
+		return nil, err
+	}
 	if a.Lapsed, err = d.checkUnsigned(state, a.Unsigned); err != nil {
 		return nil, err
 	}

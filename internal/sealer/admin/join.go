@@ -10,6 +10,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
@@ -31,6 +32,9 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 	key, fingerprint, err := pki.CheckRequest(r.Request)
 	if err != nil {
 		return nil, wire.Failf(wire.Invalid, "%v", err)
+	}
+	if !r.Program.Knows(format(state)) {
+		return nil, wire.Failf(wire.Invalid, "the registry uses format %d and runs release %v, so %v cannot join it", format(state), release.This(), r.Program)
 	}
 	if state == nil {
 		return d.welcomeSeated(key, fingerprint, r.Signer[:])
@@ -75,6 +79,7 @@ func (d *Desk) welcomeSeated(key crypto.PublicKey, fingerprint wire.Hash, signer
 
 func (d *Desk) welcome(state *ledger.State, p wire.Peer, key crypto.PublicKey, fingerprint wire.Hash) (_ wire.Message, err error) {
 	welcome := d.Welcome
+	welcome.Format = format(state)
 	if welcome.Self, welcome.Certificate, err = d.certify(state, p, key, fingerprint); err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment/committest"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/net/pki/pkitest"
@@ -74,7 +75,7 @@ func TestAStartingSealerWelcomesOnlyTheHolderOfASeat(t *testing.T) {
 			change(s)
 		}
 		desk := &Desk{Sealer: s, Log: slog.New(slog.DiscardHandler), Welcome: wire.Welcome{Authority: authority.Certificate(), Issuer: deputy.PEM()}}
-		w, err := wire.As[*wire.Welcome](desk.Answer(t.Context(), nil, &wire.JoinRequest{Request: request, Signer: [32]byte(signer.Public().(ed25519.PublicKey))}))
+		w, err := wire.As[*wire.Welcome](desk.Answer(t.Context(), nil, &wire.JoinRequest{Program: release.This(), Request: request, Signer: [32]byte(signer.Public().(ed25519.PublicKey))}))
 		if change != nil {
 			if failure, ok := errors.AsType[*wire.Failure](err); !ok || failure.Code != wire.Unavailable {
 				t.Errorf("%s: got %v, want Unavailable", name, err)

@@ -64,6 +64,7 @@ func (l *Ledger) amend(a *wire.Amendment) error {
 	for _, epoch := range a.Unpin {
 		l.dropPins(func(p wire.Pin) bool { return p.Holder == 0 && p.Epoch == epoch })
 	}
+	l.Format = max(l.Format, a.Format)
 	if len(a.Lapsed) > 0 {
 		l.endUnsigned(func(u Unsigned) bool { return slices.Contains(a.Lapsed, u.Hash) })
 	}

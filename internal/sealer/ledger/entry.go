@@ -74,6 +74,7 @@ func (e *Entry) Walk(c *codec.C) {
 	if version >= entryVersion {
 		codec.Optional(c, &e.Archive)
 		codec.Optional(c, &e.History)
+		codec.Uint(c, &e.Format)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
 )
@@ -103,6 +104,7 @@ type State struct {
 
 	Archiving
 	Histories wire.Histories
+	Format    release.Format // the last that an operator has finalized, or zero
 
 	RegistryKey    []byte // with every succession
 	Sealers        []wire.PeerInfo
@@ -216,5 +218,6 @@ func (s *State) Walk(c *codec.C) {
 	if version >= snapshotVersion {
 		s.walkArchiving(c)
 		s.Histories.Walk(c)
+		codec.Uint(c, &s.Format)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -45,12 +44,7 @@ func buildLiar(t *testing.T) string {
 			Check(t, os.WriteFile(replace[path], source, 0o644))
 		}
 	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replace})
-	Check(t, err)
-	Check(t, os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o644))
-	program := filepath.Join(dir, "liar")
-	runTool(t, exec.Command("go", "build", "-overlay", filepath.Join(dir, "overlay.json"), "-o", program, "github.com/shardroot/shardroot/cmd/shardroot"))
-	return program
+	return buildWith(t, replace)
 }
 
 // A siege is a cluster of three nodes, so that a liar is a member of every shard.

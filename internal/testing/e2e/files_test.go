@@ -109,7 +109,7 @@ func TestASealerThatIsFloodedOnEveryPortKeepsFilesForItsDisk(t *testing.T) {
 		}
 	})
 	open(files/2, strings.TrimPrefix(sealer.URL, "http://"), "")
-	open(files*3/4, sealer.Folder.Self.Addr, "shardroot-call/1")
+	open(files*3/4, sealer.Folder.Self.Addr, "shardroot-call/2")
 	open(files/4, sealer.Folder.Self.Addr, "shardroot-visit/1")
 	open(files/4, sealer.Folder.Self.Addr, "")
 	seal(t, c.Client, 0, 10)

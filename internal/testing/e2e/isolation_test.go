@@ -86,10 +86,10 @@ func TestOnlyPublishersWriteAndOnlyPeersReachPeerPorts(t *testing.T) {
 		response, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}).Do(request)
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	}
-	// An admitted peer is greeted with a ping.
+	// An admitted peer is greeted.
 	admits := func(p *devcluster.Process, config *tls.Config) bool {
 		config = config.Clone()
-		config.NextProtos = []string{"shardroot-call/1"}
+		config.NextProtos = []string{"shardroot-call/2"}
 		conn, err := tls.Dial("tcp", p.Folder.Self.Addr, config)
 		Check(t, err)
 		defer conn.Close()

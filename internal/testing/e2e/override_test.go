@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -25,7 +26,10 @@ type site struct {
 }
 
 // newSite returns a site that has never run.
-func newSite(t *testing.T) *site {
+func newSite(t *testing.T) *site { return siteOf(t, Binary(t)) }
+
+// siteOf is newSite for any release.
+func siteOf(t *testing.T, program string) *site {
 	dir, machines := filepath.Join(t.TempDir(), "registry"), "host,domain,port\n"
 	first := devcluster.FreePorts(4 * portsEach)
 	for i := range 3 {
@@ -33,7 +37,7 @@ func newSite(t *testing.T) *site {
 	}
 	list := filepath.Join(t.TempDir(), "machines.csv")
 	Check(t, os.WriteFile(list, []byte(machines), 0o644))
-	Run(t, "", "init", "--dir", dir, "--machines", list, "--shards=4", "--slots=16", "--epoch-interval="+EpochInterval.String()).want(t, 0, "")
+	runTool(t, exec.Command(program, "init", "--dir", dir, "--machines", list, "--shards=4", "--slots=16", "--epoch-interval="+EpochInterval.String()))
 	folders, err := filepath.Glob(filepath.Join(dir, "machines", "*"))
 	Check(t, err)
 	return &site{folders: folders, config: filepath.Join(dir, "client.json"), sparePort: first + 3*portsEach}
