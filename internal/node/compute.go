@@ -121,7 +121,7 @@ func (c *computer) checkHalf(t *task, v *store.Version, at []byte) (err error) {
 
 // moveCommitments fills in the commitments of the tasks' results, by deltas.
 func (c *computer) moveCommitments(tasks []*task) error {
-	var work curveWork
+	work := curveWork{budget: c.terms}
 	defer work.close()
 	for _, t := range tasks {
 		if err := c.planCurveWork(&work, t); err != nil {

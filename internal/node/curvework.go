@@ -8,6 +8,7 @@ import (
 
 // curveWork is a list of commitments to compute in two batched calls.
 type curveWork struct {
+	budget    *commitment.Budget
 	moves     []commitment.Move
 	moved     []movedData
 	jobs      []commitment.Job
@@ -22,7 +23,7 @@ type movedData struct{ before, result *replica.Computed }
 func (w *curveWork) move(slice *commitment.Slice, before, result *replica.Computed, beforeKnown bool) {
 	m := commitment.Move{Slice: slice, To: result.Version.Values()}
 	if before != nil {
-		m.From = before.Version.Values()
+		m.From, m.Budget = before.Version.Values(), w.budget
 	}
 	if beforeKnown {
 		m.Data, before = before.Data, nil

@@ -156,6 +156,7 @@ func (n *Node) checkStoredFit() error {
 // with a disk that is nearly full, and goes on serving proofs.
 func (n *Node) reviewFit() {
 	need := n.weigh()
+	n.terms.Hold(need.Pages)
 	n.reads.SetLargestPage(need.LargestPageBytes)
 	limitBytes := n.config.MaxShardBytes
 	if limitBytes == 0 {

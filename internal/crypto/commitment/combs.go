@@ -62,9 +62,9 @@ func (at combPlace) put(comb *curve.Comb, budget *Budget) {
 	}
 }
 
-// DropCombs gives back the memory that makes the shard's lower terms quicker to
+// dropCombs gives back the memory that makes the shard's lower terms quicker to
 // move. It is for a replica that no longer moves them.
-func (s *Slice) DropCombs() {
+func (s *Slice) dropCombs() {
 	c := &s.combs
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -107,9 +107,13 @@ type combHome struct {
 // moveLower arranges for the slots of d from lo up to hi to move a lower term,
 // which sums the given column.
 func (b *sumSet) moveLower(to *Point, d *keyedDifference, column, lo, hi int) {
-	points := d.bases
+	points, level := d.bases, len(d.slice.checker.top)+column
+	raked := leafBases
 	if column != baseColumn {
-		points = d.key(len(d.slice.checker.top) + column)
+		points, raked = d.key(level), rakeColumn(level)
+	}
+	if b.raked.move(to, d.slice.rakes.column(raked), &d.difference, lo, hi) {
+		return
 	}
 	if hi-lo > maxCombTerms {
 		b.move(to, points[lo:hi], d.deltas[lo:hi])

@@ -17,6 +17,8 @@ type Move struct {
 	Slice    *Slice
 	Data     Point // D_s of From
 	From, To Vector
+	// Budget, unless nil, may pay for memory that makes later moves of the data quicker.
+	Budget *Budget
 }
 
 // MoveData returns D_s after each move. It is all that a backup computes.
@@ -25,13 +27,11 @@ func MoveData(moves []Move) ([]Point, error) {
 	b := batches.Get()
 	for i, m := range moves {
 		d := b.diff(m.From, m.To)
-		bases, err := b.columns(m.Slice, Bases, d.slots)
-		if err != nil {
-			return nil, err
-		}
 		m.Slice.demand.changed(len(d.slots))
 		data[i] = m.Data
-		b.move(&data[i], bases, d.deltas)
+		if err := b.moveData(&data[i], &m, &d); err != nil {
+			return nil, err
+		}
 	}
 	b.run()
 	batches.Put(b)
@@ -42,6 +42,24 @@ func MoveData(moves []Move) ([]Point, error) {
 		}
 	}
 	return data, nil
+}
+
+func (b *sumSet) moveData(to *Point, m *Move, d *difference) error {
+	n := len(d.slots)
+	if n == 0 {
+		return nil
+	}
+	if err := m.Slice.growRakes(b, m.Budget, n, int(d.slots[n-1])+1, dataBases); err != nil {
+		return err
+	}
+	if b.raked.move(to, m.Slice.rakes.column(dataBases), d, 0, n) {
+		return nil
+	}
+	bases, err := b.columns(m.Slice, Bases, d.slots)
+	if err == nil {
+		b.move(to, bases, d.deltas)
+	}
+	return err
 }
 
 // Deltas returns by how much each move changes its shard's report, whatever its Data. They have

@@ -100,7 +100,7 @@ func (e *epochs) follow(b *testing.B, before []commitment.Job) {
 			if j.Prover, j.ForReads = e.replicas[i][replica], true; j.Prover.WorthPreparing() {
 				jobs = append(jobs, j)
 			} else {
-				moves = append(moves, commitment.Move{Slice: j.Prover.Slice(), From: before[i].Values, To: j.Values})
+				moves = append(moves, commitment.Move{Slice: j.Prover.Slice(), From: before[i].Values, To: j.Values, Budget: e.budget})
 			}
 		}
 		_, err := commitment.MoveData(moves)

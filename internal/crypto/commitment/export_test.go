@@ -57,6 +57,11 @@ func (p *Prover) CachedPoints() (points []*Point) {
 			add(kept.terms)
 		}
 	}
+	for column := range rakeColumns {
+		for _, rake := range p.slice.rakes.column(column) {
+			add(rake)
+		}
+	}
 	for i := range p.slice.chunks {
 		if combs := p.slice.combs.chunks[i].Load(); combs != nil {
 			for j := range *combs {
@@ -127,6 +132,9 @@ func (s *Slice) Unload() { s.unload() }
 
 // CombBytes returns how much of the budget combs take.
 func (b *Budget) CombBytes() int64 { return b.combBytes.Load() }
+
+// RakeBytes returns how much of it rakes take.
+func (b *Budget) RakeBytes() int64 { return b.rakeBytes.Load() }
 
 // Coarse returns the seqs of p's coarse versions.
 func (p *Prover) Coarse() (seqs []uint64) {

@@ -28,15 +28,17 @@ const (
 
 // A Budget bounds the memory that Provers spend on opening terms. They meet it by
 // dropping first the oldest terms that writes have replaced, which a read then multiplies
-// again; then their combs. Next they compress the families' terms of the oldest versions, and
-// then drop those. Last go whole versions, which a read has to derive. Each keeps its newest
+// again; then their rakes and combs. Next they compress the families' terms of the oldest versions,
+// and then drop those. Last go whole versions, which a read has to derive. Each keeps its newest
 // versions, and the last that it derived, regardless.
 type Budget struct {
 	limitBytes    int64
 	usedBytes     atomic.Int64
 	combBytes     atomic.Int64 // the part of usedBytes that is combs
+	rakeBytes     atomic.Int64 // and rakes
 	replacedBytes atomic.Int64 // and replaced terms
 	extraBytes    atomic.Int64
+	ample         atomic.Bool
 	pinched       atomic.Bool
 }
 
@@ -48,7 +50,7 @@ func NewBudget(limitBytes int64) *Budget { return &Budget{limitBytes: limitBytes
 func (b *Budget) Stretch(extraBytes int64) { b.extraBytes.Store(extraBytes) }
 
 // Pinch says whether the process is so short of memory that it holds writes back. Provers then give up
-// their combs and replaced terms as they next change, since those only save a part of their time.
+// their rakes, combs and replaced terms as they next change, since those only save a part of their time.
 func (b *Budget) Pinch(short bool) { b.pinched.Store(short) }
 
 // UsedBytes returns what the Provers held when each last changed.
@@ -57,11 +59,14 @@ func (b *Budget) UsedBytes() int64 { return b.usedBytes.Load() }
 // firmBytes leaves out the replaced terms, which give way to everything else.
 func (b *Budget) firmBytes() int64 { return b.usedBytes.Load() - b.replacedBytes.Load() }
 
+// versionBytes leaves out the rakes and combs too.
+func (b *Budget) versionBytes() int64 { return b.firmBytes() - b.combBytes.Load() - b.rakeBytes.Load() }
+
 // isTight reports whether whole versions will soon have to give way.
-func (b *Budget) isTight() bool { return b.firmBytes()-b.combBytes.Load() >= b.limitBytes/4*3 }
+func (b *Budget) isTight() bool { return b.versionBytes() >= b.limitBytes/4*3 }
 
 func (b *Budget) isOverdrawn() bool {
-	return b.firmBytes()-b.combBytes.Load() > b.limitBytes+b.extraBytes.Load()
+	return b.versionBytes() > b.limitBytes+b.extraBytes.Load()
 }
 
 // A Prover opens the lower levels of one replica's slots. It is a cache: its
@@ -198,7 +203,7 @@ func (p *Prover) Forget(before uint64) {
 
 // Close gives the Prover's memory back to the budget. Later calls work, but cache nothing.
 func (p *Prover) Close() {
-	p.slice.DropCombs()
+	p.slice.dropMultiples()
 	p.change(func(all []entry) []entry {
 		p.closed = true
 		return all
@@ -283,7 +288,7 @@ func (p *Prover) change(edit func([]entry) []entry) {
 		}
 	}
 	if p.budget.pinched.Load() {
-		p.slice.DropCombs()
+		p.slice.dropMultiples()
 		for i := range all[:older] {
 			all[i].replaced, all[i].replacedBytes = nil, 0
 		}
@@ -326,9 +331,9 @@ func (p *Prover) shed(thin []entry) []entry {
 		}
 	}
 	if b.firmBytes() > b.limitBytes {
-		p.slice.DropCombs()
+		p.slice.dropMultiples()
 	}
-	overBytes := b.firmBytes() - b.combBytes.Load() - b.limitBytes
+	overBytes := b.versionBytes() - b.limitBytes
 	if left == 0 || overBytes <= 0 || p.shrink(thin, packing) == dropsPerChange {
 		return thin
 	}

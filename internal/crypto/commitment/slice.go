@@ -38,6 +38,7 @@ type Slice struct {
 	wanted  []atomic.Bool
 	follows atomic.Uint32 // calls of Follow
 	combs   combCache
+	rakes   rakeCache
 	demand  demand
 }
 
@@ -62,7 +63,8 @@ const idleBatches = 32
 // reads, go once they lie idle.
 func (p *Prover) Follow() {
 	s := p.slice
-	if s.DropCombs(); s.follows.Add(1)%idleBatches != 0 || !p.budget.isTight() {
+	s.rakes.drop(0, dataBases)
+	if s.dropCombs(); s.follows.Add(1)%idleBatches != 0 || !p.budget.isTight() {
 		return
 	}
 	for i := range s.chunks {
@@ -142,9 +144,15 @@ func (b *sumSet) leanColumns(s *Slice, slots []uint32, back int) (bases, keys []
 	return bases, keys, err
 }
 
+// dropMultiples gives back all the memory that only makes products quicker.
+func (s *Slice) dropMultiples() {
+	s.dropCombs()
+	s.rakes.drop(0, rakeColumns)
+}
+
 // unload forgets what was loaded, because memory may have damaged it.
 func (s *Slice) unload() {
-	s.DropCombs()
+	s.dropMultiples()
 	for i := range s.chunks {
 		s.leanKeys[i].Store(nil)
 		for part := range Parts {

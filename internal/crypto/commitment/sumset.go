@@ -16,6 +16,7 @@ type sumSet struct {
 	smalls      []curve.SmallSum
 	smallsTo    []*Point
 	combed      combSums
+	raked       rakeSums
 	arena       []Point    // what room has given out
 	differences difference // what diff has given out
 	ones        []int64
@@ -68,9 +69,10 @@ func (b *sumSet) room(n int) []Point {
 
 // run computes what was arranged, and leaves b empty.
 func (b *sumSet) run() {
-	b.out = slices.Grow(b.out[:0], max(len(b.sums), len(b.smalls), len(b.combed.sums)))
+	b.out = slices.Grow(b.out[:0], max(len(b.sums), len(b.smalls), len(b.combed.sums), len(b.raked.sums)))
 	out := b.out[:cap(b.out)]
 	b.combed.run(out)
+	b.raked.run(out)
 	if len(b.sums) > 0 {
 		curve.Sums(out[:len(b.sums)], b.sums)
 		for i, to := range b.sumsTo {

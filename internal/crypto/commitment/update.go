@@ -16,7 +16,7 @@ type versionUpdate struct {
 	adopt  []*madeLeaf // leaves for bare families, which are checked as if they had moved
 	bare   bool        // no leaves are kept
 	later  bool        // the terms are checked before they are first read, unless they start from nothing
-	// combBudget, unless nil, pays for combs of the slots that have changed since from.
+	// combBudget, unless nil, pays for rakes, and for combs of the slots that have changed since from.
 	combBudget *Budget
 
 	to *version
@@ -108,6 +108,13 @@ func (s *versionUpdate) multiply(b *sumSet) error {
 	if n := len(dirty.slots); n > 0 {
 		span = max(span, int(dirty.slots[n-1])+1)
 	}
+	columns := c.movedColumns(make([]rakeColumn, 0, rakeColumns), span, s.report)
+	if err := s.prover.slice.growRakes(b, dirty.combBudget, len(dirty.slots), span, columns...); err != nil {
+		return err
+	}
+	if len(s.prover.slice.rakes.column(columns[len(columns)-1])) >= span {
+		s.prover.slice.dropCombs() // Rakes have taken over.
+	}
 	keepsUpper, keepsReport := c.levelsWithSiblings(span) == c.levelsWithSiblings(from.span), from.live.report != nil
 	all := dirty
 	if s.from != nil && (!keepsUpper || s.report && !keepsReport) {
@@ -148,7 +155,9 @@ func (s *versionUpdate) moveReport(b *sumSet, old []Point, d *keyedDifference) {
 	report := make([]Point, 1+len(s.prover.slice.checker.top))
 	copy(report, old)
 	for level := range report {
-		b.move(&report[level], d.key(level), d.deltas)
+		if !b.raked.move(&report[level], d.slice.rakes.column(rakeColumn(level)), &d.difference, 0, len(d.slots)) {
+			b.move(&report[level], d.key(level), d.deltas)
+		}
 	}
 	s.to.live.report = report
 }

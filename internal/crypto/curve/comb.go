@@ -55,6 +55,7 @@ func (w *workspace) combSums(out []Point, all []CombSum) {
 	}
 	w.eachRun(out, func(i int) []Scalar { return all[i].Scalars }, func(index, columns int) {
 		sums := all[index:][:columns]
+		w.weights = weightsOf(w.weights, sums[0].Scalars)
 		for i := range w.weights {
 			if w.weights[i].isZero() {
 				continue

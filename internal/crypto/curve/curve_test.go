@@ -164,7 +164,7 @@ func TestSumsOfEverySize(t *testing.T) {
 		points := s.points(5000)
 		var sums []Sum
 		for _, bits := range []int{0, 1, 7, 19, 64, 65, 128, 300} {
-			for _, n := range []int{0, 1, 2, 3, 8, 17, 31, 32, 100, 700, 5000} {
+			for _, n := range []int{0, 1, 2, 3, 8, 17, 31, 32, 100, 300, 700, 5000} {
 				sums = append(sums, Sum{points[s.IntN(len(points))], points[:n], s.scalars(n, bits)})
 			}
 		}
@@ -241,7 +241,7 @@ func TestNeighboursWithTheSameScalars(t *testing.T) {
 }
 
 func TestDigitSetsAreComplete(t *testing.T) {
-	for _, s := range []*digitSet{octal, hexadecimal} {
+	for _, s := range []*digitSet{octal, hexadecimal, newDigitSet(5)} {
 		for i := 1; i < 1<<(2*s.bits); i++ {
 			r := &s.residues[i]
 			digit := eisenstein{int64(r.a), int64(r.b)}

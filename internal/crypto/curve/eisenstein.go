@@ -4,7 +4,7 @@ import "slices"
 
 // Multiplying a point by ω, a cube root of one modulo the order, only scales
 // its x. So a weight is split as a + bω with halves of 127 bits (GLV), and that
-// Eisenstein integer is written in base 8 or 16. The six units ±1, ±ω, ±ω² are almost
+// Eisenstein integer is written in base 8, 16 or 32. The six units ±1, ±ω, ±ω² are almost
 // free, so the digits count only up to a unit: the 63 of base 8 fall into 11 such orbits.
 
 // An eisenstein is the integer a + bω, where ω² = -1 - ω.
@@ -61,12 +61,14 @@ type residue struct {
 type digitSet struct {
 	bits     int
 	orbits   []eisenstein
-	residues [256]residue // by the low bits of a, and above them those of b
+	residues [maxResidues]residue // by the low bits of a, and above them those of b
 	// rounds[i] lists, for each new orbit, two multiples from earlier rounds that add up to it.
 	rounds [][][2]multiple
 	// sparse has each orbit as few units times powers of two.
 	sparse [][]shiftedUnit
 }
+
+const maxResidues = 1 << 10
 
 var octal, hexadecimal = newDigitSet(3), newDigitSet(4)
 
@@ -80,7 +82,7 @@ func (s *digitSet) count() int {
 
 func (s *digitSet) residueOf(e eisenstein) *residue {
 	shift := s.bits & 7
-	return &s.residues[uint8(e.a&(1<<shift-1)|e.b&(1<<shift-1)<<shift)]
+	return &s.residues[e.a&(1<<shift-1)|e.b&(1<<shift-1)<<shift]
 }
 
 func (s *digitSet) value(m multiple) eisenstein { return m.times(s.orbits[m.orbit]) }

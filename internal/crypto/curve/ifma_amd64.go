@@ -26,6 +26,16 @@ func mulVectors(z *[2]vector, x *[2]vector)
 //go:noescape
 func squareVectors(z *[2]vector)
 
+// beginInverses sets total to the product of z's lanes, and each lane to scale times the others.
+//
+//go:noescape
+func beginInverses(z *vector, total *fp.Element, scale *vector)
+
+// finishInverses multiplies each lane of z by the words of inverse.
+//
+//go:noescape
+func finishInverses(z *vector, inverse *fp.Element)
+
 // beginChords fills c and multiplies product by its denominators.
 //
 //go:noescape
@@ -93,8 +103,8 @@ func recodeCombRow(z *codeRows, weights *weightRow, t *digitTables)
 //go:noescape
 func selectRow(z *row, t *selection, codes *[lanes]code)
 
-// beginRows begins to set z, which may be x, to x + y. Equal or opposite points make
-// their lane of product zero.
+// beginRows begins to set z, which may be x, to x + y. It leaves x in the lanes
+// whose points may be equal or opposite.
 //
 //go:noescape
 func beginRows(c *rowChord, product *vector, z *row, x *row, y *row)
@@ -105,10 +115,40 @@ func beginRows(c *rowChord, product *vector, z *row, x *row, y *row)
 //go:noescape
 func finishRows(c *[2]rowChord, inverse *vector, z0 *row, z1 *row)
 
-// transposeLimbs transposes the eight limbs that lie so many bytes after base.
+// gatherRow sets z to the points that places name, moved to an isomorphic curve.
 //
 //go:noescape
-func transposeLimbs(base *[lanes]uint64, offsets *[lanes]uintptr)
+func gatherRow(z *row, blocks **Point, places *[lanes]place)
+
+// beginGathered is beginRows for two rows that it gathers.
+//
+//go:noescape
+func beginGathered(c *rowChord, product *vector, z *row, blocks **Point, places *[2 * lanes]place)
+
+// fetchPlaces brings points into the processor's cache.
+//
+//go:noescape
+func fetchPlaces(blocks **Point, places *[2 * lanes]place)
+
+// storeGathered moves the points of x back from gatherRow's curve.
+//
+//go:noescape
+func storeGathered(points *[lanes]Point, x *row)
+
+// residuesOf8 writes eight weights in base 8.
+//
+//go:noescape
+func residuesOf8(z *residueRows, weights *weightRow, c *carries)
+
+// residuesOf16 writes eight weights in base 16.
+//
+//go:noescape
+func residuesOf16(z *residueRows, weights *weightRow, c *carries)
+
+// residuesOf32 writes eight weights in base 32.
+//
+//go:noescape
+func residuesOf32(z *residueRows, weights *weightRow, c *carries)
 
 // addRow is addLanes for the points of a row.
 //

@@ -1,136 +1,126 @@
 package curve
 
 import (
+	"math/big"
 	"math/bits"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
 )
 
-// The inversion is Bernstein and Yang's, in variable time. Every batch of
-// additions and every opening waits for one, and the library's takes twice
-// as long, most of it in branches that cannot be predicted.
+// The inversion is Euclid's, with Lehmer's steps on the top words. Every batch of additions and every opening
+// waits for one. It takes about 150 divisions, and has few branches that cannot be predicted.
 
-const (
-	stepBits = 62
-	stepMask = 1<<stepBits - 1
-)
-
-// A signed is an integer in base 2^62, whose last digit alone may be negative.
-type signed [5]int64
+// A natural is an integer below 2^256. Its words are fields, so that they can stay in registers.
+type natural struct{ w0, w1, w2, w3 uint64 }
 
 var (
-	signedModulus = signedOf(fp.Element{0x3c208c16d87cfd47, 0x97816a916871ca8d, 0xb85045b68181585d, 0x30644e72e131a029})
-	// signedRSquared makes the inverse of a Montgomery form come out as one.
-	signedRSquared = signedOf(fp.Element{0xf32cfc5b538afa89, 0xb5e71911d44501fb, 0x47ab1eff0a417ff6, 0x06d89f71cab8351f})
+	fieldModulus = natural{0x3c208c16d87cfd47, 0x97816a916871ca8d, 0xb85045b68181585d, 0x30644e72e131a029}
+	// montgomerySquare makes the inverse of a Montgomery form into one.
+	montgomerySquare = *new(fp.Element).SetBigInt(new(big.Int).Lsh(big.NewInt(1), 512))
 )
-
-// negInverseModulus is -1/modulus, modulo 2^64.
-const negInverseModulus = 0x87d20782e4866389
-
-func signedOf(x fp.Element) signed {
-	return signed{
-		int64(x[0] & stepMask), int64((x[0]>>62 | x[1]<<2) & stepMask), int64((x[1]>>60 | x[2]<<4) & stepMask),
-		int64((x[2]>>58 | x[3]<<6) & stepMask), int64(x[3] >> 56),
-	}
-}
 
 // inverse returns 1/x, or 0 for 0.
 func inverse(x *fp.Element) fp.Element {
-	// Throughout, f·R² = d·x and g·R² = e·x, and d and e lie in (-2p, p).
-	f, g, d, e := signedModulus, signedOf(*x), signed{}, signedRSquared
-	for eta := int64(-1); g != (signed{}); {
-		var t transition
-		t, eta = divisionSteps(eta, f[0], g[0])
-		f, g = combine(t.u, &f, t.v, &g), combine(t.q, &f, t.r, &g)
-		d, e = combineModulo(t.u, &d, t.v, &e), combineModulo(t.q, &d, t.r, &e)
-	}
-	// Now f is ±1, unless x is 0 and so d is too.
-	d.addModulusIfNegative(1)
-	d.addModulusIfNegative(f[4]>>63 | 1)
-	d.addModulusIfNegative(1)
-	return fp.Element{
-		uint64(d[0]) | uint64(d[1])<<62, uint64(d[1])>>2 | uint64(d[2])<<60,
-		uint64(d[2])>>4 | uint64(d[3])<<58, uint64(d[3])>>6 | uint64(d[4])<<56,
-	}
+	z := inverseOfWords(x)
+	return *z.Mul(&z, &montgomerySquare)
 }
 
-// addModulusIfNegative adds the modulus to a negative x, and multiplies the result by sign.
-func (x *signed) addModulusIfNegative(sign int64) {
-	negative := x[4] >> 63
-	var carry int64
-	for i := range x {
-		sum := carry + sign*(x[i]+signedModulus[i]&negative)
-		x[i], carry = sum&stepMask, sum>>stepBits
-	}
-	x[4] |= carry << stepBits
-}
-
-// A transition takes (f, g) to (u·f + v·g, q·f + r·g)/2^62.
-type transition struct{ u, v, q, r int64 }
-
-// divisionSteps takes 62 steps, for which the low words of f and g suffice. It
-// skips runs of zeros, and clears up to six bits of g at a time.
-func divisionSteps(eta, f, g int64) (transition, int64) {
-	u, v, q, r := int64(1), int64(0), int64(0), int64(1)
-	for left := int64(stepBits); ; {
-		zeros := int64(bits.TrailingZeros64(uint64(g|1<<(left&63)))) & 63
-		g, u, v, eta, left = g>>zeros, u<<zeros, v<<zeros, eta-zeros, left-zeros
-		if left == 0 {
-			return transition{u, v, q, r}, eta
+// inverseOfWords is inverse for words that are not in Montgomery form.
+func inverseOfWords(x *fp.Element) fp.Element {
+	// Throughout, a·t + b·s is the modulus. Modulo that, a = -s·x and b = t·x, or if flipped the opposite.
+	a, b, s, t, flipped := fieldModulus, natural{x[0], x[1], x[2], x[3]}, natural{}, natural{w0: 1}, false
+	for b != (natural{}) {
+		if _, borrow := a.minus(b); borrow != 0 {
+			a, b, s, t, flipped = b, a, t, s, !flipped
+			continue
 		}
-		if eta < 0 {
-			eta, f, g, u, v, q, r = -eta, g, -f, q, r, -u, -v
+		m, steps := euclidSteps(tops(a, b))
+		if steps == 0 {
+			a, s = subtractMultiple(a, b, s, t)
+			continue
 		}
-		// f·(f² - 2) is -1/f modulo 64.
-		w := g * f * (f*f - 2) & 63 & (1<<(min(eta+1, left)&63) - 1)
-		g, q, r = g+f*w, q+u*w, r+v*w
+		a, b = difference(m.u, a, m.v, b), difference(m.r, b, m.q, a)
+		s, t = s.times(m.u).plus(t.times(m.v)), s.times(m.q).plus(t.times(m.r))
+	}
+	if !flipped && s != (natural{}) {
+		s, _ = fieldModulus.minus(s)
+	}
+	return fp.Element{s.w0, s.w1, s.w2, s.w3}
+}
+
+// A transition takes (a, b) to (u·a - v·b, r·b - q·a).
+type transition struct{ u, v, q, r uint64 }
+
+// tops returns the top word of a, and the same bits of the lesser b. A remainder of those that
+// is at least floor has factors below 2^31, so the bits that are left out cannot make it negative.
+func tops(a, b natural) (x, y, floor uint64) {
+	if a.w3|a.w2|a.w1 == 0 {
+		return a.w0, b.w0, 0
+	}
+	for a.w3 == 0 {
+		a, b = natural{0, a.w0, a.w1, a.w2}, natural{0, b.w0, b.w1, b.w2}
+	}
+	shift := uint(bits.LeadingZeros64(a.w3)) % 64
+	return a.w3<<shift | a.w2>>1>>(63-shift), b.w3<<shift | b.w2>>1>>(63-shift), 1 << 33
+}
+
+// euclidSteps divides x and y by each other in turn, for as long as the remainders are at least floor.
+func euclidSteps(x, y, floor uint64) (m transition, steps int) {
+	for m = (transition{u: 1, r: 1}); y != 0; steps++ {
+		k := x / y
+		if x %= y; x < floor {
+			break
+		}
+		if m.u, m.v, steps = m.u+k*m.q, m.v+k*m.r, steps+1; x == 0 {
+			break
+		}
+		k = y / x
+		if y %= x; y < floor {
+			break
+		}
+		m.q, m.r = m.q+k*m.u, m.r+k*m.v
+	}
+	return m, steps
+}
+
+// subtractMultiple is for the rare quotient that the top words cannot tell. It takes from a
+// the most that is b times a power of two, and adds as many t's to s.
+func subtractMultiple(a, b, s, t natural) (_, _ natural) {
+	for {
+		rest, _ := a.minus(b)
+		if _, borrow := rest.minus(b); borrow != 0 {
+			return rest, s.plus(t)
+		}
+		b, t = b.plus(b), t.plus(t)
 	}
 }
 
-// A wide is a signed integer of two words.
-type wide struct{ lo, hi uint64 }
-
-// plus returns w + a·b, for a b that is not negative.
-func (w wide) plus(a, b int64) wide {
-	hi, lo := bits.Mul64(uint64(a), uint64(b))
-	lo, carry := bits.Add64(w.lo, lo, 0)
-	hi, _ = bits.Add64(w.hi, hi-uint64(a>>63&b), carry)
-	return wide{lo, hi}
-}
-
-// plusSigned returns w + a·b.
-func (w wide) plusSigned(a, b int64) wide {
-	w = w.plus(a, b)
-	return wide{w.lo, w.hi - uint64(b>>63&a)}
-}
-
-// carry returns w/2^62, rounded down.
-func (w wide) carry() wide { return wide{w.lo>>stepBits | w.hi<<2, uint64(int64(w.hi) >> stepBits)} }
-
-// combine returns (a·x + b·y)/2^62, which must be whole.
-func combine(a int64, x *signed, b int64, y *signed) (z signed) {
-	w := wide{}.plus(a, x[0]).plus(b, y[0])
-	for i := 1; i < 4; i++ {
-		w = w.carry().plus(a, x[i]).plus(b, y[i])
-		z[i-1] = int64(w.lo & stepMask)
-	}
-	w = w.carry().plusSigned(a, x[4]).plusSigned(b, y[4])
-	z[3], z[4] = int64(w.lo&stepMask), int64(w.carry().lo)
+// difference returns j·x - k·y.
+func difference(j uint64, x natural, k uint64, y natural) natural {
+	z, _ := x.times(j).minus(y.times(k))
 	return z
 }
 
-// combineModulo returns (a·x + b·y)/2^62 modulo p. It adds the multiple of p that
-// makes the division exact and keeps the result in (-2p, p), as x and y are.
-func combineModulo(a int64, x *signed, b int64, y *signed) (z signed) {
-	w := wide{}.plus(a, x[0]).plus(b, y[0])
-	m := x[4]>>63&a + y[4]>>63&b
-	m -= int64((uint64(m) - w.lo*negInverseModulus) & stepMask)
-	w = w.plus(m, signedModulus[0])
-	for i := 1; i < 4; i++ {
-		w = w.carry().plus(a, x[i]).plus(b, y[i]).plus(m, signedModulus[i])
-		z[i-1] = int64(w.lo & stepMask)
-	}
-	w = w.carry().plusSigned(a, x[4]).plusSigned(b, y[4]).plus(m, signedModulus[4])
-	z[3], z[4] = int64(w.lo&stepMask), int64(w.carry().lo)
-	return z
+func (x natural) times(k uint64) (z natural) {
+	h0, w0 := bits.Mul64(x.w0, k)
+	h1, w1 := bits.Mul64(x.w1, k)
+	h2, w2 := bits.Mul64(x.w2, k)
+	w1, carry := bits.Add64(w1, h0, 0)
+	w2, carry = bits.Add64(w2, h1, carry)
+	return natural{w0, w1, w2, x.w3*k + h2 + carry}
+}
+
+func (x natural) plus(y natural) natural {
+	w0, carry := bits.Add64(x.w0, y.w0, 0)
+	w1, carry := bits.Add64(x.w1, y.w1, carry)
+	w2, carry := bits.Add64(x.w2, y.w2, carry)
+	return natural{w0, w1, w2, x.w3 + y.w3 + carry}
+}
+
+func (x natural) minus(y natural) (z natural, borrow uint64) {
+	z.w0, borrow = bits.Sub64(x.w0, y.w0, 0)
+	z.w1, borrow = bits.Sub64(x.w1, y.w1, borrow)
+	z.w2, borrow = bits.Sub64(x.w2, y.w2, borrow)
+	z.w3, borrow = bits.Sub64(x.w3, y.w3, borrow)
+	return z, borrow
 }

@@ -26,6 +26,12 @@ type kernel interface {
 	fold(out []Point, a *arena, ladders []ladder, digitBits int)
 	// laneSummer returns a new one, or nil if the kernel has no lanes.
 	laneSummer() laneSummer
+	// listAdder returns a new one, or nil if the kernel has no lanes.
+	listAdder() listAdder
+	// recode writes the digits of eight weights, as many as the longest halves have.
+	recode(z *residueRows, weights *weightRow, how *sorting)
+	// fillRakes completes up to eight rakes from their first teeth.
+	fillRakes(rakes []Rake, pitch Pitch)
 	// applyStencil is Stencil.Apply.
 	applyStencil(out []Jacobian, s *Stencil, rows []Row)
 	// squareRoots replaces each element by a square root, or by 0 if it has none.
@@ -76,6 +82,8 @@ func (libraryFormulas) addMixed(p *Jacobian, q *Point, sign ref) {
 func (*plainKernel) width() int { return 1 }
 
 func (*plainKernel) laneSummer() laneSummer { return nil }
+
+func (*plainKernel) listAdder() listAdder { return nil }
 
 func (k *plainKernel) addPairs(out, pool []Point, pairs []pair) {
 	// Until the runs are inverted, out holds the second point's x and the rise.

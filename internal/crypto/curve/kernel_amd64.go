@@ -20,7 +20,8 @@ func kernels() []kernel {
 		all = append(all, newMulxKernel())
 	}
 	if haveVectors {
-		all = append(all, &vectorKernel{plain: newPlainKernel(), scratch: new(vectorScratch)})
+		k := &vectorKernel{plain: newPlainKernel(), scratch: new(vectorScratch)}
+		k.rowAdder.kernel, all = k, append(all, k)
 	}
 	return all
 }
@@ -48,13 +49,15 @@ type accumulator struct {
 }
 
 // maxAccumulators is the most that share one inversion.
-const maxAccumulators = 32
+const maxAccumulators = rakeBits / int(Fine)
 
 // vectorScratch is large, has no pointers and has only fields of whole cache
 // lines, so every vector in it is aligned.
 type vectorScratch struct {
 	chords       [maxChords / (2 * lanes)]chords
 	product      vector
+	runs         vector // the product of a rowAdder's round
+	operand      row
 	accumulators [maxAccumulators]accumulator
 	points       [lanes]Point
 	registers    [MaxReach + 1]projective
@@ -68,6 +71,7 @@ type vectorKernel struct {
 	plain   *plainKernel
 	scratch *vectorScratch
 
+	rowAdder rowAdder
 	specials
 	degenerate []ladder
 	rowOrder   []uint64 // the places of rows, each under what it is sorted by
@@ -75,8 +79,9 @@ type vectorKernel struct {
 }
 
 var (
-	four      = fp.NewElement(4)
-	vectorOne = vectorOf(big.NewInt(1))
+	// These are the scales with which invert gives an inverse, and a quarter of one.
+	wholeScale, quarterScale = vectorOf(new(big.Int).Lsh(big.NewInt(1), 520)), vectorOf(new(big.Int).Lsh(big.NewInt(1), 518))
+	vectorOne                = vectorOf(big.NewInt(1))
 )
 
 // vectorOf returns x in every lane.
@@ -108,7 +113,7 @@ func (k *vectorKernel) addPairs(out, pool []Point, pairs []pair) {
 		beginChords(&s.chords[whole], &s.product, &pool[0], &last)
 	}
 
-	k.invert(&s.product, &four)
+	invert(&s.product, &quarterScale)
 	if rest > 0 {
 		var last [width]Point
 		finishChords(&s.chords[whole], &s.product, &last)
@@ -169,7 +174,7 @@ func (k *vectorKernel) affine(count int, each func(n int, points *[lanes]Point, 
 		beginAffine(&s.accumulators[n], &s.product)
 	}
 	if count > 0 {
-		k.invert(&s.product, &one)
+		invert(&s.product, &wholeScale)
 	}
 	for n := count - 1; n >= 0; n-- {
 		acc := &s.accumulators[n]
@@ -185,16 +190,34 @@ func (k *vectorKernel) affine(count int, each func(n int, points *[lanes]Point, 
 	}
 }
 
-// invert replaces each lane of product by 1/(factor·lane), and reports whether none was zero.
-func (k *vectorKernel) invert(product *vector, factor *fp.Element) bool {
-	var products [lanes]fp.Element
-	storeElements(&products, product)
-	for i := 0; i < lanes && *factor != one; i++ {
-		products[i].Mul(&products[i], factor)
+func (k *vectorKernel) fillRakes(rakes []Rake, pitch Pitch) {
+	s := k.scratch
+	var refs [lanes]ref
+	for lane, r := range rakes {
+		s.points[lane], refs[lane] = r[0], refTo(lane)
 	}
-	k.plain.invert(products[:])
-	loadElements(product, &products)
-	return !slices.Contains(products[:], fp.Element{})
+	teeth := s.accumulators[:pitch.Teeth()-1]
+	teeth[0] = accumulator{}
+	addLanes(&teeth[0], &s.points[0], &refs)
+	for i := range teeth {
+		teeth[i] = teeth[max(0, i-1)]
+		for range pitch {
+			doubleLanes(&teeth[i])
+		}
+	}
+	k.affine(len(teeth), func(n int, points *[lanes]Point, _ uint8) {
+		for lane, r := range rakes {
+			r[1+n] = points[lane]
+		}
+	})
+}
+
+// invert inverts each lane of product. None may be zero.
+func invert(product, scale *vector) {
+	var total fp.Element
+	beginInverses(product, &total, scale)
+	total = inverseOfWords(&total)
+	finishInverses(product, &total)
 }
 
 // fold runs Horner's rule for up to eight ladders, one in each lane.

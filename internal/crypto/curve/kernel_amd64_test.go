@@ -21,6 +21,8 @@ func TestLayoutsThatTheAssemblyAssumes(t *testing.T) {
 		{"chords.ordinary", unsafe.Offsetof(chords{}.ordinary), 8 * element},
 		{"size of row", unsafe.Sizeof(row{}), 2 * element},
 		{"size of rowChord", unsafe.Sizeof(rowChord{}), 2*element + line},
+		{"rowChord.ordinary", unsafe.Offsetof(rowChord{}.ordinary), 2 * element},
+		{"rowChord.both", unsafe.Offsetof(rowChord{}.both), 2*element + 1},
 		{"size of codeRows", unsafe.Sizeof(codeRows{}), 54 * 8 * 4},
 		{"orbits of a selection", uintptr(len(selection{}.orbits)), uintptr(len(octal.orbits))},
 		{"size of accumulator", unsafe.Sizeof(accumulator{}), 4*element + 2*line},
@@ -40,11 +42,11 @@ func TestStripesComputeTheSumsOfWrites(t *testing.T) {
 		t.Skip("the processor has no AVX-512 IFMA")
 	}
 	s, summer := newSource(6), fastestKernel().laneSummer()
-	points := s.points(maxStripedTerms)
-	for _, lengths := range [][]int{{1}, {6, 7, 5}, {23, 22}, {24, 33, 100}, {maxStripedTerms, 1}} {
+	points := s.points(1024)
+	for _, lengths := range [][]int{{1}, {6, 7, 5}, {minSortedTerms - 1, 22}} {
 		for _, count := range []int{8, 24, 272} {
 			var sums []Sum
-			for i := range count * len(lengths) / (1 + lengths[0]/100*7) {
+			for i := range count * len(lengths) {
 				n := lengths[i%len(lengths)]
 				scalars := [][]Scalar{s.deltas(n), s.scalars(n, 300)}[i%5/4]
 				sums = append(sums, Sum{[]Point{points[i%len(points)], {}}[i%3/2], points[len(points)-n:], scalars})

@@ -3,7 +3,7 @@ package curve
 // A sum of many terms needs no tables. At each position its points are sorted into a bucket
 // for each orbit of digits, and only the buckets' totals are multiplied by their digits.
 // That is Pippenger's method with a third of the buckets, and it costs little beyond one
-// addition for each digit from about 50 terms on.
+// addition for each digit from about 50 terms on. A kernel with lanes has a sorter do it instead.
 var orbitRecodings = [...]recoding{newOrbitRecoding(octal), newOrbitRecoding(hexadecimal)}
 
 func newOrbitRecoding(s *digitSet) recoding {

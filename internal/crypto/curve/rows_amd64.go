@@ -11,8 +11,6 @@ import (
 // This file has the types of the assembly that works on rows, which relies on their layout.
 
 const (
-	// maxHeight is the most octal digits that a weight has.
-	maxHeight   = 44
 	octalOrbits = 11
 	// toothHeight is how many digits of base 4 lie between two teeth of a comb.
 	toothHeight = toothBits / 2
@@ -24,7 +22,9 @@ type row struct{ x, y vector }
 // A rowChord is an addition of two rows that waits for its inversion.
 type rowChord struct {
 	_ [2]vector
-	_ [64]byte
+	// both marks the lanes without an identity, and ordinary those of them whose x's are known to differ.
+	ordinary, both uint8
+	_              [62]byte
 }
 
 // A selection is the table of one row of terms, laid out for each lane to pick its own multiple.
@@ -53,9 +53,6 @@ var unitFactors = func() (factors [3][2]row) {
 	}
 	return factors
 }()
-
-// A weightRow has eight weights in pieces: the a's of the first piece, its b's, and so on.
-type weightRow [3][2][lanes]int64
 
 // codeRows are the digits of eight weights, the lowest first.
 type codeRows [max(maxHeight, combTeeth*toothHeight)][lanes]code

@@ -22,7 +22,7 @@ type primeField struct {
 }
 
 var (
-	baseField   = &primeField{limbs{0x3c208c16d87cfd47, 0x97816a916871ca8d, 0xb85045b68181585d, 0x30644e72e131a029}, negInverseModulus}
+	baseField   = &primeField{limbs{0x3c208c16d87cfd47, 0x97816a916871ca8d, 0xb85045b68181585d, 0x30644e72e131a029}, 0x87d20782e4866389}
 	scalarField = &primeField{limbs{0x43e1f593f0000001, 0x2833e84879b97091, 0xb85045b68181585d, 0x30644e72e131a029}, 0xc2e1f593efffffff}
 )
 

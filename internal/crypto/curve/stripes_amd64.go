@@ -10,21 +10,17 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
-// This file is Straus's method with every step in lanes, for the sums that writes make.
+// This file is Straus's method with every step in lanes, for the short sums that writes make.
 // In an arena each addition finds its points by their refs, transposes them twice and
 // reduces them fully, which takes more instructions than its multiplications. Here points
 // are selected from a table once, and then stay in rows.
 //
 // A row of eight terms becomes a stripe: a row of points for each position of their digits.
 // The stripes of a group are added together, and Horner's rule then folds the last one.
-// The lanes of a group are eight short sums, or eight parts of one long sum.
+// The lanes of a group are eight sums.
 // A row of combs becomes a short stripe for each tooth, which leaves little to fold.
 
 const (
-	// A sum of minWideTerms or more takes all the lanes of a group.
-	minWideTerms = 24
-	// maxStripedTerms is the longest sum for which stripes beat the fewer additions of buckets.
-	maxStripedTerms = maxColumnTerms
 	// runTerms bounds the memory of a call with many sums.
 	runTerms = 4096
 
@@ -32,8 +28,8 @@ const (
 	// tableGroup tables. More would hide it better, but a node finds this memory cold.
 	roundRows  = 128
 	tableGroup = 16
-	// idleRow follows the tables. It holds identities, and evens out a round.
-	idleRow = tableGroup * octalOrbits
+	// tablesRows is the room for the tables.
+	tablesRows = tableGroup * octalOrbits
 )
 
 // A span is part of a list.
@@ -63,8 +59,7 @@ type stripe = span
 
 // A group is stripes that add up to one.
 type group struct {
-	sums    span // for each lane, or the one that they all belong to if wide
-	wide    bool
+	sums    span   // for each lane
 	stripes int    // how many are left, made or not
 	held    stripe // one that waits for a partner, unless it is empty
 }
@@ -76,7 +71,7 @@ type groupStripe struct {
 
 // A striper is the vector kernel's [laneSummer].
 type striper struct {
-	kernel *vectorKernel
+	*rowAdder // Its rows have the tables, and then the stripes.
 	*stripeScratch
 	striping *striping // of the sums that are taken
 
@@ -87,23 +82,12 @@ type striper struct {
 
 	groups   []group
 	termRows []termRow
-	// rows has the tables, and then the stripes.
-	rows []row
-	free []int32
+	free     []int32
 
-	// chords are the additions of this round, into the rows that targets name.
-	chords  []rowChord
-	targets []int32
 	// arriving are the stripes that this round completes.
 	arriving, arrived []groupStripe
 
-	// The finished wide groups' lanes are dealt to these stripes, one lane for each sum.
-	dealt      [lanes]stripe
-	dealtSums  []stripedSum
-	wideGroups int // how many are not finished
-
 	folded []span // the sums of each accumulator
-	failed bool   // some addition met equal or opposite points
 
 	// These are the caller's.
 	out  []Point
@@ -116,14 +100,12 @@ type stripeScratch struct {
 	weightRow weightRow
 	codeRows  codeRows
 	points    [lanes]Point
-	operand   [1]row
-	product   vector
 	_         [16 << 10]byte // It makes the allocator start this on a page.
 }
 
 func (k *vectorKernel) laneSummer() laneSummer {
 	// Term 0 fills idle lanes, and its weight is zero.
-	return &striper{kernel: k, terms: []stripedTerm{{teeth: new(Comb)[:]}}, pieces: make([][3]eisenstein, 1)}
+	return &striper{rowAdder: &k.rowAdder, terms: []stripedTerm{{teeth: new(Comb)[:]}}, pieces: make([][3]eisenstein, 1)}
 }
 
 func (s *striper) sums(out []Point, sums []Sum, done []bool) {
@@ -173,7 +155,7 @@ func (s *striper) compute(sum func(i int) (*Point, []Scalar), teeth func(i, term
 
 // split appends the pieces of some scalars to s.pieces, and reports whether they suit.
 func (s *striper) split(scalars []Scalar) (suits bool) {
-	if len(scalars) > maxStripedTerms {
+	if len(scalars) >= minSortedTerms {
 		return false
 	}
 	if s.weights = weightsOf(s.weights, scalars); longest(s.weights) <= maxUnsplitBits {
@@ -194,30 +176,27 @@ func (s *striper) run() {
 	if s.formGroups(); len(s.groups) > 0 {
 		s.addUpGroups()
 	}
-	for i := 0; i < len(s.taken) && s.failed; i++ {
-		s.done[s.taken[i].index] = false
-	}
 	clear(s.terms[1:])
 	clear(s.taken)
 	s.pieces, s.terms, s.taken, s.groups, s.termRows = s.pieces[:1], s.terms[:1], s.taken[:0], s.groups[:0], s.termRows[:0]
-	s.failed = false
 }
 
 func (s *striper) addUpGroups() {
 	if s.stripeScratch == nil {
-		s.stripeScratch, s.chords = new(stripeScratch), make([]rowChord, 0, 2*roundRows)
+		s.stripeScratch = new(stripeScratch)
 	}
-	s.rows, s.free, s.product = resized(s.rows, idleRow+1), s.free[:0], vectorOne
+	s.reset(tablesRows)
+	s.free = s.free[:0]
 	tableRows := s.striping.teeth * len(s.striping.orbits)
 	for next := s.termRows; len(next) > 0; {
-		some := next[:min(len(next), idleRow/tableRows)]
+		some := next[:min(len(next), tablesRows/tableRows)]
 		next = next[len(some):]
 		s.buildTables(some)
 		for i := range some {
 			for lane := 0; lane < lanes && i < len(next); lane++ {
 				prefetch.Slice(s.terms[next[i].terms[lane]].teeth)
 			}
-			s.dropStripes(&some[i], i*tableRows)
+			s.dropStripes(&some[i], 1+i*tableRows)
 			for len(s.chords) >= roundRows {
 				s.round()
 			}
@@ -234,18 +213,6 @@ func (s *striper) formGroups() {
 	slices.SortFunc(s.taken, func(a, b stripedSum) int { return cmp.Compare(b.terms.length, a.terms.length) })
 	for at, teeth := 0, s.striping.teeth; at < len(s.taken); {
 		first, number := s.taken[at].terms, int32(len(s.groups))
-		if int(first.length) >= minWideTerms {
-			for i := int32(0); i < first.length; i += lanes {
-				r := termRow{group: number}
-				for lane := range min(lanes, first.length-i) {
-					r.terms[lane] = first.from + i + lane
-				}
-				s.termRows = append(s.termRows, r)
-			}
-			s.groups = append(s.groups, group{sums: span{int32(at), 1}, wide: true, stripes: int(first.length+lanes-1) / lanes * teeth})
-			at, s.wideGroups = at+1, s.wideGroups+1
-			continue
-		}
 		sums, terms := s.taken[at:min(at+lanes, len(s.taken))], int32(0)
 		for _, sum := range sums {
 			terms += sum.terms.length
@@ -271,7 +238,7 @@ func (s *striper) formGroups() {
 
 // buildTables gives each tooth of each row of terms a row for each orbit, at the start of s.rows.
 func (s *striper) buildTables(some []termRow) {
-	orbits, end := len(s.striping.orbits), 0
+	orbits, end := len(s.striping.orbits), 1
 	for i := range some {
 		for tooth := range s.striping.teeth {
 			for lane, t := range &some[i].terms {
@@ -283,15 +250,15 @@ func (s *striper) buildTables(some []termRow) {
 	}
 	orbit := 1
 	for _, steps := range s.striping.rounds {
-		for table := 0; table < end; table += orbits {
+		for table := 1; table < end; table += orbits {
 			for i, step := range steps {
 				first, second := step[0], step[1]
-				operand := s.rows[table+int(second.orbit):]
+				operand := &s.rows[table+int(second.orbit)]
 				if second.unit != (unit{}) {
-					timesUnit(&s.operand[0], &operand[0], &unitFactors[second.rotation][second.sign])
-					operand = s.operand[:]
+					timesUnit(&s.kernel.scratch.operand, operand, &unitFactors[second.rotation][second.sign])
+					operand = &s.kernel.scratch.operand
 				}
-				s.begin(int32(table+orbit+i), s.rows[table+int(first.orbit):][:1], operand)
+				s.begin(int32(table+orbit+i), &s.rows[table+int(first.orbit)], operand)
 			}
 		}
 		s.round()
@@ -299,29 +266,9 @@ func (s *striper) buildTables(some []termRow) {
 	}
 }
 
-// begin has the round set the rows from target on to the sums of xs and ys.
-func (s *striper) begin(target int32, xs, ys []row) {
-	n := len(s.chords)
-	s.chords, s.targets = resized(s.chords, n+len(xs)), resized(s.targets, n+len(xs))
-	chords, targets, sums := s.chords[n:], s.targets[n:], s.rows[target:]
-	for i := range xs {
-		targets[i] = target + int32(i)
-		beginRows(&chords[i], &s.product, &sums[i], &xs[i], &ys[i])
-	}
-}
-
 // round completes the additions that have begun, and drops the stripes that they make.
 func (s *striper) round() {
-	if len(s.chords)%2 != 0 {
-		s.begin(idleRow, s.rows[idleRow:][:1], s.rows[idleRow:])
-	}
-	if !s.kernel.invert(&s.product, &one) {
-		s.failed = true
-	}
-	for i := len(s.chords) - 2; i >= 0; i -= 2 {
-		finishRows((*[2]rowChord)(s.chords[i:]), &s.product, &s.rows[s.targets[i]], &s.rows[s.targets[i+1]])
-	}
-	s.chords, s.targets, s.product = s.chords[:0], s.targets[:0], vectorOne
+	s.finish()
 	s.arriving, s.arrived = s.arrived[:0], s.arriving
 	for _, a := range s.arrived {
 		s.drop(a)
@@ -345,9 +292,7 @@ func (s *striper) dropStripes(r *termRow, table int) {
 		if s.terms[t].teeth[0].X.IsZero() {
 			t = 0
 		}
-		for i, piece := range &s.pieces[s.terms[t].weight] {
-			s.weightRow[i][0][lane], s.weightRow[i][1][lane] = piece.a, piece.b
-		}
+		s.weightRow.set(lane, &s.pieces[s.terms[t].weight])
 	}
 	how := s.striping
 	how.recode(&s.codeRows, &s.weightRow, &how.tables)
@@ -372,8 +317,6 @@ func (s *striper) dropStripes(r *termRow, table int) {
 func (s *striper) drop(a groupStripe) {
 	g := &s.groups[a.group]
 	switch {
-	case g.stripes == 1 && g.wide:
-		s.deal(s.taken[g.sums.from], a.stripe)
 	case g.stripes == 1:
 		s.fold(g.sums, a.stripe)
 	case g.held.length == 0:
@@ -383,44 +326,11 @@ func (s *striper) drop(a groupStripe) {
 		if tall.length < short.length {
 			tall, short = short, tall
 		}
-		s.begin(tall.from, within(s.rows, tall)[:short.length], within(s.rows, short))
+		for i := range short.length {
+			s.begin(tall.from+i, &s.rows[tall.from+i], &s.rows[short.from+i])
+		}
 		g.held, g.stripes = stripe{}, g.stripes-1
 		s.free, s.arriving = append(s.free, short.from), append(s.arriving, groupStripe{a.group, tall})
-	}
-}
-
-// deal takes the last stripe of a long sum. Eight such stripes, transposed, have a lane
-// for each sum, and so make a group like that of short ones.
-func (s *striper) deal(sum stripedSum, st stripe) {
-	s.dealt[len(s.dealtSums)], s.dealtSums, s.wideGroups = st, append(s.dealtSums, sum), s.wideGroups-1
-	if len(s.dealtSums) < lanes && s.wideGroups > 0 {
-		return
-	}
-	var height int32
-	for i := range s.dealt {
-		if i >= len(s.dealtSums) {
-			s.dealt[i] = s.allocate(0)
-		}
-		height = max(height, s.dealt[i].length)
-	}
-	var offsets [lanes]uintptr
-	for i := range s.dealt {
-		st := &s.dealt[i]
-		clear(s.rows[st.from+st.length : st.from+height])
-		st.length, offsets[i] = height, uintptr(st.from)*unsafe.Sizeof(row{})
-	}
-	for position := range s.rows[:height] {
-		for limb := range len(vector{}) {
-			transposeLimbs(&s.rows[position].x[limb], &offsets)
-			transposeLimbs(&s.rows[position].y[limb], &offsets)
-		}
-	}
-	s.groups = append(s.groups, group{sums: span{int32(len(s.taken)), int32(len(s.dealtSums))}, stripes: lanes})
-	s.taken = append(s.taken, s.dealtSums...)
-	clear(s.dealtSums)
-	s.dealtSums = s.dealtSums[:0]
-	for _, st := range s.dealt {
-		s.drop(groupStripe{int32(len(s.groups) - 1), st})
 	}
 }
 

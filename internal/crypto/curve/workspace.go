@@ -13,6 +13,7 @@ type workspace struct {
 	tabled  evaluation            // Sums with few terms and long weights.
 	// orbited are the sums with more terms and long weights.
 	orbited [len(orbitRecodings)]evaluation
+	sorter  sorter     // The same with lanes, and sums of rakes.
 	combed  evaluation // Sums of combs.
 	buckets buckets
 	mapper  mapper
@@ -36,6 +37,7 @@ func newWorkspace(k kernel) *workspace {
 	for i := range w.orbited {
 		w.orbited[i] = newEvaluation(k, &orbitRecodings[i], &w.binary)
 	}
+	w.sorter = newSorter(k, &w.binary)
 	return w
 }
 
@@ -44,8 +46,21 @@ func (w *workspace) sums(out []Point, sums []Sum) {
 		w.lanes.sums(out, sums, w.done)
 	}
 	w.eachRun(out, func(i int) []Scalar { return sums[i].Scalars }, func(index, columns int) {
-		w.add(out, index, sums[index:][:columns]...)
+		w.addRun(out, index, sums[index:][:columns])
 	})
+}
+
+// addRun queues sums that have the same scalars. If the first of many is long, the others are taken to be.
+func (w *workspace) addRun(out []Point, index int, sums []Sum) {
+	scalars := sums[0].Scalars
+	if n := len(scalars); w.lanes != nil && n >= minSortedTerms && n <= maxSortedTerms {
+		if w.weights = weightsOf(w.weights, scalars[:1]); longest(w.weights) > maxUnsplitBits {
+			w.sorter.add(out, index, sums)
+			return
+		}
+	}
+	w.weights = weightsOf(w.weights, scalars)
+	w.add(out, index, sums...)
 }
 
 func (w *workspace) begin(sums int) {
@@ -62,7 +77,7 @@ const (
 )
 
 // eachRun calls add for each run of neighbouring sums that are not done and have the same scalars,
-// with their weights in w.weights, and completes what that queues.
+// and completes what that queues.
 func (w *workspace) eachRun(out []Point, scalars func(i int) []Scalar, add func(index, columns int)) {
 	for i, count := 0, len(w.done); i < count; {
 		if w.done[i] {
@@ -81,7 +96,6 @@ func (w *workspace) eachRun(out []Point, scalars func(i int) []Scalar, add func(
 		}
 		w.setColumns(columns)
 		for _, index := range starts {
-			w.weights = weightsOf(w.weights, scalars(index))
 			add(index, columns)
 		}
 		w.flush(out)
@@ -151,6 +165,7 @@ func (w *workspace) add(out []Point, index int, sums ...Sum) {
 }
 
 func (w *workspace) flush(out []Point) {
+	w.sorter.flush(out)
 	for _, b := range w.evaluations() {
 		b.flush(out)
 	}

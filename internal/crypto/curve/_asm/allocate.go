@@ -103,7 +103,9 @@ func (a *allocator) name(text, key string, v *value) string {
 		return strings.ReplaceAll(text, "{"+key+"}", fmt.Sprintf("K%d", 1+slices.Index(a.masks[:], v)))
 	}
 	r := slices.Index(a.vectors[:], v)
-	return strings.NewReplacer("{"+key+"}", fmt.Sprintf("Z%d", r), "{y"+key+"}", fmt.Sprintf("Y%d", r)).Replace(text)
+	return strings.NewReplacer(
+		"{"+key+"}", fmt.Sprintf("Z%d", r), "{y"+key+"}", fmt.Sprintf("Y%d", r), "{x"+key+"}", fmt.Sprintf("X%d", r),
+	).Replace(text)
 }
 
 func (a *allocator) printf(format string, args ...any) {

@@ -207,19 +207,22 @@ func (p *program) reduce(t product) *element {
 			p.accumulate(&t, i+1+j, t.column[i], inverse[j])
 		}
 	}
-	negInverse := new(big.Int).Sub(base, new(big.Int).ModInverse(modulus, base)).Uint64()
-	q := p.integer(modulus, 1).limb
-	for i := limbs - 2; i < limbs; i++ {
-		m := p.multiplyAdd("L", nil, t.column[i], p.constant(negInverse))
-		// Adding m·q[0] rounds the column up to a multiple of 2^52, so its
-		// carry is known without waiting for m.
-		carry := p.shift("VPSRAQ", p.add(t.column[i], p.constant(limbMask)), limbBits)
-		t.column[i+1] = p.multiplyAdd("H", p.add(t.column[i+1], carry), m, q[0])
-		for j := 1; j < limbs; j++ {
-			p.accumulate(&t, i+j, m, q[j])
-		}
-	}
+	p.montgomeryStep(&t, limbs-2)
+	p.montgomeryStep(&t, limbs-1)
 	return newElement([limbs]*value(t.column[limbs:]), t.bound+1, t.slack+2*limbs+1)
+}
+
+// montgomeryStep adds to t the multiple of the modulus that clears column i, and carries that into the next.
+func (p *program) montgomeryStep(t *product, i int) {
+	base, q := powerOfTwo(limbBits), p.integer(modulus, 1).limb
+	m := p.multiplyAdd("L", nil, t.column[i], p.constant(new(big.Int).Sub(base, new(big.Int).ModInverse(modulus, base)).Uint64()))
+	// Adding m·q[0] rounds the column up to a multiple of 2^52, so its
+	// carry is known without waiting for m.
+	carry := p.shift("VPSRAQ", p.add(t.column[i], p.constant(limbMask)), limbBits)
+	t.column[i+1] = p.multiplyAdd("H", p.add(t.column[i+1], carry), m, q[0])
+	for j := 1; j < limbs; j++ {
+		p.accumulate(t, i+j, m, q[j])
+	}
 }
 
 func (p *program) times(x, y *element) *element { return p.reduce(p.addProduct(product{}, x, y)) }
@@ -274,12 +277,22 @@ func (p *program) nearlyReduced(x *element) *element {
 		log.Panicf("bound %.1f is beyond the table of multiples", x.bound)
 	}
 	quotient := p.multiplyAdd("H", nil, p.add(x.limb[limbs-1], p.constant(2*maxSlack)), p.constant(headroom))
-	limb := eachLimb(func(i int) *value {
+	multiple := p.timesModulus(quotient)
+	return newElement(eachLimb(func(i int) *value { return p.sub(x.limb[i], multiple[i]) }), 1.1, x.slack+1)
+}
+
+// timesModulus returns the limbs of k times the modulus, for a k below 8.
+func (p *program) timesModulus(k *value) [limbs]*value {
+	return eachLimb(func(i int) *value {
 		var table [lanes]uint64
-		for k := range table {
-			table[k] = limbsOf(multipleOfModulus(k))[i]
+		for n := range table {
+			table[n] = limbsOf(multipleOfModulus(n))[i]
 		}
-		return p.sub(x.limb[i], p.shuffle("VPERMQ", quotient, p.input(p.data.place(table[:]...), false)))
+		return p.lookUp(k, table)
 	})
-	return newElement(limb, 1.1, x.slack+1)
+}
+
+// lookUp returns the entries of table at the low three bits of index.
+func (p *program) lookUp(index *value, table [lanes]uint64) *value {
+	return p.shuffle("VPERMQ", index, p.input(p.data.place(table[:]...), false))
 }

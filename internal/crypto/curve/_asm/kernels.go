@@ -17,6 +17,11 @@ var kernels = []kernel{
 	{"mulVectors", []string{"z *[2]vector", "x *[2]vector"}, "multiplies z by x, which must not be z.", mulVectors},
 	{"squareVectors", []string{"z *[2]vector"}, "squares z.", squareVectors},
 	{
+		"beginInverses", []string{"z *vector", "total *fp.Element", "scale *vector"},
+		"sets total to the product of z's lanes, and each lane to scale times the others.", beginInverses,
+	},
+	{"finishInverses", []string{"z *vector", "inverse *fp.Element"}, "multiplies each lane of z by the words of inverse.", finishInverses},
+	{
 		"beginChords", []string{"c *chords", "product *vector", "pool *Point", "pairs *[2 * lanes]pair"},
 		"fills c and multiplies product by its denominators.", beginChords,
 	},
@@ -78,7 +83,7 @@ func (p *program) storePoints(a address, x, y []*value) {
 
 // union is zero in the lanes where all four words are.
 func (p *program) union(words []*value) *value {
-	return p.or(p.or(words[0], words[1]), p.or(words[2], words[3]))
+	return p.or3(p.or(words[0], words[1]), words[2], words[3])
 }
 
 func loadElements(p *program) {
@@ -112,6 +117,27 @@ func squareVectors(p *program) {
 		z := param(0).plus(i * elementBytes)
 		p.storeElement(z, p.squared(p.loadElement(z, productBound)), productBound)
 	}
+}
+
+func beginInverses(p *program) {
+	total, others := p.loadElement(param(0), productBound), p.loadElement(param(2), 1)
+	for _, swap := range []string{"VSHUFPD $0x55,", "VSHUFI64X2 $0xb1,", "VSHUFI64X2 $0x4e,"} {
+		d := p.digits(total)
+		partner := newElement(eachLimb(func(i int) *value { return p.shuffle(swap, d[i], d[i]) }), total.bound, 1)
+		total, others = p.times(total, partner), p.times(others, partner)
+	}
+	p.storeFactor(param(0), others, productBound)
+	for i, word := range p.pack(total) {
+		p.store("VMOVQ {x0}", param(1).plus(8*i), word)
+	}
+}
+
+func finishInverses(p *program) {
+	words := make([]*value, 4)
+	for i := range words {
+		words[i] = p.emit(instruction{text: fmt.Sprintf("VPBROADCASTQ %s, {r}", param(1).plus(8*i)), unit: memory, latency: 8})
+	}
+	p.storeFactor(param(0), p.times(p.loadElement(param(0), productBound), p.unpack(words, 0)), productBound)
 }
 
 // The fields of one half of a chords structure.

@@ -44,7 +44,7 @@ const (
 )
 
 // An instruction's text names its arguments {0}, {1}, ... and its result {r};
-// {y0} and {yr} are the low halves of the registers.
+// {y0} and {yr} are the low halves of the registers, and {x0} is the low quarter.
 type instruction struct {
 	text     string
 	args     []*value
@@ -150,6 +150,14 @@ func (p *program) anyBits(a, b *value) *value {
 	return p.emitMask(instruction{text: "VPTESTMQ {1}, {0}, {r}", args: []*value{a, b}, latency: 4, foldLast: true})
 }
 
+func (p *program) anyBitsAmong(mask, a, b *value) *value {
+	return p.emitMask(instruction{text: "VPTESTMQ {2}, {1}, {0}, {r}", args: []*value{mask, a, b}, latency: 4, foldLast: true})
+}
+
+func (p *program) or3(a, b, c *value) *value {
+	return p.emit(instruction{text: "VPTERNLOGQ $0xfe, {2}, {1}, {r}", args: []*value{a, b, c}, latency: 2, inPlace: true, foldLast: true})
+}
+
 // blend takes yes in the lanes of mask and no in the others.
 func (p *program) blend(mask, yes, no *value) *value {
 	return p.emit(instruction{text: "VPBLENDMQ {2}, {1}, {0}, {r}", args: []*value{mask, no, yes}, latency: 2, foldLast: true})
@@ -208,14 +216,15 @@ func (p *program) live() []*instruction {
 // constants is the read-only data that all kernels share.
 type constants struct{ words []uint64 }
 
-// place returns the address of words, adding them if they are new.
+// place returns the address of words, adding them if they are new. A table is aligned, so that it lies in one cache line.
 func (c *constants) place(words ...uint64) string {
 	at := 0
 	for at+len(words) <= len(c.words) && !slices.Equal(c.words[at:at+len(words)], words) {
-		at++
+		at += len(words)
 	}
 	if at+len(words) > len(c.words) {
-		at = len(c.words)
+		at = (len(c.words) + len(words) - 1) / len(words) * len(words)
+		c.words = append(c.words, make([]uint64, at-len(c.words))...)
 		c.words = append(c.words, words...)
 	}
 	return fmt.Sprintf("%d(%s)", 8*at, constantBase)

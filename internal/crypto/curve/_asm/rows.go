@@ -16,16 +16,25 @@ var rowKernels = []kernel{
 	{"selectRow", []string{"z *row", "t *selection", "codes *[lanes]code"}, "sets each lane to the point that its code names.", selectRow},
 	{
 		"beginRows", []string{"c *rowChord", "product *vector", "z *row", "x *row", "y *row"},
-		"begins to set z, which may be x, to x + y. Equal or opposite points make\n// their lane of product zero.", beginRows,
+		"begins to set z, which may be x, to x + y. It leaves x in the lanes\n// whose points may be equal or opposite.", beginRows,
 	},
 	{
 		"finishRows", []string{"c *[2]rowChord", "inverse *vector", "z0 *row", "z1 *row"},
 		"completes two rows. Given the inverse of the product after c, it leaves that of the\n// product before c.", finishRows,
 	},
 	{
-		"transposeLimbs", []string{"base *[lanes]uint64", "offsets *[lanes]uintptr"},
-		"transposes the eight limbs that lie so many bytes after base.", transposeLimbs,
+		"gatherRow", []string{"z *row", "blocks **Point", "places *[lanes]place"},
+		"sets z to the points that places name, moved to an isomorphic curve.", gatherRow,
 	},
+	{
+		"beginGathered", []string{"c *rowChord", "product *vector", "z *row", "blocks **Point", "places *[2 * lanes]place"},
+		"is beginRows for two rows that it gathers.", beginGathered,
+	},
+	{"fetchPlaces", []string{"blocks **Point", "places *[2 * lanes]place"}, "brings points into the processor's cache.", fetchPlaces},
+	{"storeGathered", []string{"points *[lanes]Point", "x *row"}, "moves the points of x back from gatherRow's curve.", storeGathered},
+	{"residuesOf8", residueParams, "writes eight weights in base 8.", residues(3)},
+	{"residuesOf16", residueParams, "writes eight weights in base 16.", residues(4)},
+	{"residuesOf32", residueParams, "writes eight weights in base 32.", residues(5)},
 	{"addRow", []string{"acc *accumulator", "x *row"}, "is addLanes for the points of a row.", addRow},
 }
 
@@ -42,11 +51,10 @@ const (
 	packedBytes          = 32
 )
 
-// beta multiplies x when ω multiplies a point.
-func (p *program) beta() *element {
-	beta, _ := new(big.Int).SetString("2203960485148121921418603742825762020974279258880205651966", 10)
-	return p.residue(beta.Lsh(beta, 260))
-}
+// cubeRoot is β, which multiplies x when ω multiplies a point.
+var cubeRoot, _ = new(big.Int).SetString("2203960485148121921418603742825762020974279258880205651966", 10)
+
+func (p *program) beta() *element { return p.residue(new(big.Int).Lsh(cubeRoot, 260)) }
 
 func (p *program) loadRow(a address) (x, y *element) {
 	return p.loadElement(a, rowXBound), p.loadElement(a.plus(elementBytes), rowYBound)
@@ -58,7 +66,9 @@ func (p *program) storeRow(a address, x, y *element) {
 }
 
 // presence is zero in the lanes that hold the identity, whose x has no bit set.
-func (p *program) presence(x *element) *value { return p.or(p.union(x.limb[:4]), x.limb[4]) }
+func (p *program) presence(x *element) *value {
+	return p.or3(p.or3(x.limb[0], x.limb[1], x.limb[2]), x.limb[3], x.limb[4])
+}
 
 func loadRow(p *program) {
 	rows := make([]*value, lanes)
@@ -101,14 +111,10 @@ func recode(bits, count int) func(*program) {
 }
 
 func recodeRow(p *program, bits, count int) {
-	pieceDigits, mask := pieceBits/bits, p.constant(1<<bits-1)
+	mask := p.constant(1<<bits - 1)
 	var a, b *value
 	for position := range count {
-		if at := param(1).plus(position / pieceDigits * 2 * vectorBytes); position == 0 {
-			a, b = p.load(at), p.load(at.plus(vectorBytes))
-		} else if position%pieceDigits == 0 {
-			a, b = p.add(a, p.load(at)), p.add(b, p.load(at.plus(vectorBytes)))
-		}
+		a, b = p.withPiece(a, b, position*bits)
 		// The other bytes of a lane look up the residue 0, which has 0 in every table.
 		residue := p.or(p.and(a, mask), p.shift("VPSLLQ", p.and(b, mask), bits))
 		look := func(table int) *value { return p.shuffle("VPERMB", residue, p.load(param(2).plus(table*vectorBytes))) }
@@ -116,6 +122,17 @@ func recodeRow(p *program, bits, count int) {
 		// An offset is a number of packedLanes, which have 2^8 bytes.
 		p.store("VPMOVQD {0}", param(0).plus(position*lanes*codeBytes), p.or(p.shift("VPSLLQ", look(2), 8), p.shift("VPSLLQ", look(3), 16+8)))
 	}
+}
+
+// withPiece adds to the rest of some weights their piece that starts at the given bit, if one does.
+func (p *program) withPiece(a, b *value, bit int) (_, _ *value) {
+	switch at := param(1).plus(bit / pieceBits * 2 * vectorBytes); {
+	case bit == 0:
+		return p.load(at), p.load(at.plus(vectorBytes))
+	case bit%pieceBits == 0:
+		return p.add(a, p.load(at)), p.add(b, p.load(at.plus(vectorBytes)))
+	}
+	return a, b
 }
 
 func selectRow(p *program) {
@@ -141,20 +158,29 @@ func selectRow(p *program) {
 }
 
 // The fields of a rowChord.
-var rowRunAt, rowRiseAt, rowBothAt = param(0), param(0).plus(elementBytes), param(0).plus(2 * elementBytes)
+var rowRunAt, rowRiseAt, rowOrdinaryAt = param(0), param(0).plus(elementBytes), param(0).plus(2 * elementBytes)
 
 // beginRows is beginChords for rows. A lane with the identity on either side is finished here.
 // If z is x, only such lanes change, and what is then read from them is not used.
 func beginRows(p *program) {
 	x1, y1 := p.loadRow(param(3))
 	x2, y2 := p.loadRow(param(4))
-	first := p.presence(x1)
-	least := p.binary("VPMINUQ", true, first, p.presence(x2))
-	both, hasFirst := p.anyBits(least, least), p.anyBits(first, first)
-	p.storeRow(param(2), p.choose(hasFirst, x1, x2), p.choose(hasFirst, y1, y2))
-	p.store("KMOVB {0}", rowBothAt, both)
+	p.beginSum(x1, y1, x2, y2, p.presence(x1), p.presence(x2))
+}
 
-	product, run := p.loadElement(param(1), productBound), p.choose(both, p.minus(x2, x1), p.one())
+func (p *program) beginSum(x1, y1, x2, y2 *element, first, second *value) {
+	hasFirst := p.anyBits(first, first)
+	both := p.anyBitsAmong(hasFirst, second, second)
+	p.storeRow(param(2), p.choose(hasFirst, x1, x2), p.choose(hasFirst, y1, y2))
+
+	// The lowest limb tells whether the run may be a small multiple of the modulus.
+	run, inverse := p.minus(x2, x1), new(big.Int).ModInverse(modulus, powerOfTwo(limbBits)).Uint64()
+	quotient := p.multiplyAdd("L", nil, run.limb[0], p.constant(inverse))
+	ordinary := p.anyBitsAmong(both, quotient, p.constant(limbMask&^3))
+	p.store("KMOVB {0}", rowOrdinaryAt, ordinary)
+	p.store("KMOVB {0}", rowOrdinaryAt.plus(1), both)
+
+	product, run := p.loadElement(param(1), productBound), p.choose(ordinary, run, p.one())
 	p.storeFactor(param(1), p.times(product, run), productBound)
 	p.storeElement(rowRunAt, run, rowRunBound)
 	p.storeFactor(rowRiseAt, p.times(product, p.minus(y2, y1)), productBound)
@@ -171,25 +197,13 @@ func finishRows(p *program) {
 		inverse = p.times(inverse, run)
 		x3 := p.normal(p.nearlyReduced(p.minus(p.squared(slope), p.plus(p.plus(x1, x1), run))))
 		y3 := p.normal(p.nearlyReduced(p.minus(p.times(slope, p.minus(x1, x3)), y1)))
-		both := p.emitMask(instruction{text: fmt.Sprintf("KMOVB %s, {r}", rowBothAt.plus(chord)), unit: memory, latency: 6})
+		ordinary := p.emitMask(instruction{text: fmt.Sprintf("KMOVB %s, {r}", rowOrdinaryAt.plus(chord)), unit: memory, latency: 6})
 		for i := range limbs {
-			p.store("VMOVDQU64 {0}, {1}", z.plus(i*vectorBytes), x3.limb[i], both)
-			p.store("VMOVDQU64 {0}, {1}", z.plus(elementBytes+i*vectorBytes), y3.limb[i], both)
+			p.store("VMOVDQU64 {0}, {1}", z.plus(i*vectorBytes), x3.limb[i], ordinary)
+			p.store("VMOVDQU64 {0}, {1}", z.plus(elementBytes+i*vectorBytes), y3.limb[i], ordinary)
 		}
 	}
 	p.storeFactor(param(1), inverse, productBound)
-}
-
-// Every store of transposeLimbs depends on every load, so it may work in place.
-func transposeLimbs(p *program) {
-	limb := make([]*value, lanes)
-	for i := range limb {
-		text := fmt.Sprintf("MOVQ %s, AX; VMOVDQU64 %s(AX*1), {r}", param(1).plus(8*i), param(0))
-		limb[i] = p.emit(instruction{text: text, unit: memory, latency: 8})
-	}
-	for i, v := range p.transpose(limb) {
-		p.code = append(p.code, &instruction{text: fmt.Sprintf("MOVQ %s, AX; VMOVDQU64 {0}, %s(AX*1)", param(1).plus(8*i), param(0)), args: []*value{v}, unit: memory, latency: 1})
-	}
 }
 
 func addRow(p *program) {

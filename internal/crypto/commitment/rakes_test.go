@@ -1,0 +1,112 @@
+package commitment_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/commitment/committest"
+)
+
+// A busyShard is a primary and a backup that share a budget.
+type busyShard struct {
+	setup           *committest.Setup
+	random          *rand.ChaCha8
+	budget          *commitment.Budget
+	primary, backup *commitment.Prover
+	state
+}
+
+const busyUsed = 64
+
+func newBusyShard(t *testing.T, limitBytes int64) *busyShard {
+	t.Helper()
+	s := &busyShard{setup: committest.New(t, testShape), random: newRandom(4), budget: commitment.NewBudget(limitBytes)}
+	for _, p := range []**commitment.Prover{&s.primary, &s.backup} {
+		slice, err := s.setup.Folder.Slice(testShard)
+		if err != nil {
+			t.Fatal(err)
+		}
+		*p = commitment.NewProver(slice, s.budget)
+	}
+	s.budget.Hold(2 * busyUsed)
+	return s
+}
+
+func (s *busyShard) follow(to Vector) ([]Point, error) {
+	s.backup.Follow()
+	return commitment.MoveData([]commitment.Move{{Slice: s.backup.Slice(), Data: s.Data, From: s.values, To: to, Budget: s.budget}})
+}
+
+// write runs some batches, during which the shard grows, and verifies the last.
+func (s *busyShard) write(t *testing.T, batches, writes int) {
+	t.Helper()
+	for range batches {
+		values := dirtied(s.random, s.values, writes, min(40+int(s.seq), busyUsed))
+		data, err := s.follow(values)
+		if s.state = (state{s.seq + 1, values, prepare(t, s.primary, s.seq+1, values)}); err != nil || data[0] != s.Data {
+			t.Fatalf("batch %d: the backup has other data than the primary, or the error %v", s.seq, err)
+		}
+		s.primary.Sealed(s.seq)
+		if s.primary.Forget(s.seq); s.primary.ReadAll() != nil {
+			t.Fatalf("batch %d: a leaf does not add up", s.seq)
+		}
+	}
+	if s.Data != recompute(s.setup.Params, testShard, s.values) {
+		t.Fatalf("batch %d has the wrong data", s.seq)
+	}
+	for slot := range s.values.All() {
+		checkOpen(t, s.setup, s.primary, testShard, s.seq, s.values, s.Report, slot)
+		break
+	}
+}
+
+func TestOnlyABusyShardWithAmpleMemoryKeepsRakes(t *testing.T) {
+	s := newBusyShard(t, 1<<30)
+	for _, step := range []struct {
+		name            string
+		change          func()
+		batches, writes int
+		want            bool
+	}{
+		{"few writes", func() {}, 10, 5, false},
+		{"many writes", func() {}, 30, 60, true},
+		{"few writes again", func() {}, 3, 1, true},
+		{"pinched", func() { s.budget.Pinch(true) }, 1, 60, false},
+		{"no longer", func() { s.budget.Pinch(false) }, 1, 60, true},
+		{"many slots", func() { s.budget.Hold(1 << 20) }, 1, 60, false},
+		{"few again", func() { s.budget.Hold(1 << 10) }, 1, 60, true},
+	} {
+		step.change()
+		if s.write(t, step.batches, step.writes); (s.budget.RakeBytes() > 0) != step.want {
+			t.Errorf("%s: got %d bytes of rakes", step.name, s.budget.RakeBytes())
+		}
+	}
+	s.primary.Close()
+	if s.backup.Close(); s.budget.UsedBytes() != 0 {
+		t.Errorf("%d bytes are left after Close", s.budget.UsedBytes())
+	}
+}
+
+func TestRakesKeepToTheirPartOfTheBudget(t *testing.T) {
+	const limitBytes = 1 << 20
+	s := newBusyShard(t, limitBytes)
+	if s.write(t, 30, 60); s.budget.RakeBytes() < limitBytes/3 || s.budget.UsedBytes() > limitBytes*3/4 {
+		t.Errorf("rakes take %d bytes, and all terms %d of %d", s.budget.RakeBytes(), s.budget.UsedBytes(), limitBytes)
+	}
+}
+
+func TestDamagedRakesGiveNoWrongData(t *testing.T) {
+	s := newBusyShard(t, 1<<30)
+	s.write(t, 30, 60)
+	// A backup's points start with its rakes.
+	for _, p := range s.backup.CachedPoints()[:200] {
+		p.X[1] ^= 1
+	}
+	values := filled(s.random, busyUsed)
+	if _, err := s.follow(values); !errors.Is(err, commitment.ErrDamaged) {
+		t.Errorf("got %v, want ErrDamaged", err)
+	}
+	s.write(t, 1, 60)
+}
