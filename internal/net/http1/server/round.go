@@ -21,6 +21,7 @@ var rounds = sync.Pool{New: func() any { return new(round) }}
 
 // runRound serves the connections that the poller has told of.
 func (g *gatherer) runRound(events []epoll.Event, now time.Time, behind time.Duration) {
+	g.watchRound(len(events))
 	r := rounds.Get().(*round)
 	r.gatherer = g
 	var told [MaxRound]*conn
@@ -110,6 +111,7 @@ func (r *round) ask(haste Haste) (sound bool) {
 func (r *round) finish(b *Brief) {
 	c, answered := b.conn, len(b.Fields) > 0 && !b.conn.broken
 	if c.next = b.Handler; answered {
+		c.weigh(true)
 		out := b.take()
 		n, _ := c.socket.TryWrite(out) // The goroutine meets any error again.
 		if c.servedAt = b.Began; n < len(out) {
