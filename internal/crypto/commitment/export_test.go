@@ -43,11 +43,6 @@ func (p *Prover) CachedPoints() (points []*Point) {
 			add(leaf)
 		}
 		addShares(v.shares.upper)
-		for i := range v.shares.families {
-			if cells := v.shares.families[i].Load(); cells != nil {
-				addShares(*cells)
-			}
-		}
 	}
 	for _, v := range slices.Concat(p.copies.sealed, p.copies.waiting) {
 		add(v.upper)

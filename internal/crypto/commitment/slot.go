@@ -9,15 +9,13 @@ import (
 )
 
 // A slotOpener opens slots of any number of states, with one pass of the stencil
-// and one inversion. One opening has only four or six sums, for eight lanes.
+// and one inversion.
 type slotOpener struct {
 	weighing
 	// paths has an entry for each slot and lower level.
 	paths []pathStep
 	// cells has, for each share of the weighing, where to cache it, or nil.
 	cells []*atomic.Pointer[share]
-	// spare is the last slot of a busy version that was weighed. Its siblings fill the idle lanes.
-	spare spareFamily
 	// results are the sums that become points: each share's A, each slot's B, and then
 	// the B of each share that is cached.
 	results []curve.Jacobian
@@ -27,13 +25,6 @@ type slotOpener struct {
 type pathStep struct {
 	known  *share // or if that is nil,
 	number int    // which of the weighing it is
-}
-
-type spareFamily struct {
-	leaf  terms
-	digit int
-	cells []atomic.Pointer[share]
-	cache *shareCache
 }
 
 // noShare is the share of a node without siblings.
@@ -81,7 +72,8 @@ func (o *slotOpener) arrange(r *Request, v *version) error {
 				o.upperStep(c, v, i, slot/l.under)
 			}
 		}
-		o.slotStep(c, v, split(leaf), slot)
+		// A slot's own share is not kept, since the caller keeps the opening.
+		o.weigh(split(leaf), slot%c.familySlots(), c.familySlots(), nil)
 		before = slot
 	}
 	return nil
@@ -110,36 +102,9 @@ func (o *slotOpener) upperStep(c *Checker, v *version, level, node int) {
 	o.weigh(v.level(c, level+1), node, c.lower[level].radix, cell)
 }
 
-// slotStep adds the step of a slot itself. Its share is not kept, since the caller keeps the opening.
-func (o *slotOpener) slotStep(c *Checker, v *version, leaf terms, slot int) {
-	radix := c.familySlots()
-	if cells := v.familyCells(c, slot/radix); cells != nil {
-		if known := cells[slot%radix].Load(); known != nil {
-			o.paths = append(o.paths, pathStep{known: known})
-			return
-		}
-		o.spare = spareFamily{leaf, slot % radix, cells, v.shares}
-	}
-	o.weigh(leaf, slot%radix, radix, nil)
-}
-
-// fillLanes gives the lanes that would idle the shares of a slot's nearest siblings, for later readers.
-func (o *slotOpener) fillLanes() {
-	f, lanes := o.spare, curve.Lanes()
-	for flip := 1; flip < lanes/2 && len(o.rows)%lanes != 0; flip++ {
-		if digit := f.digit ^ flip; digit < len(f.cells) && f.cells[digit].Load() == nil {
-			o.cells = append(o.cells, &f.cells[digit])
-			o.add(f.leaf, digit, len(f.cells))
-			f.cache.held.Add(1)
-		}
-	}
-	o.spare = spareFamily{}
-}
-
 // finish computes what was arranged, and fills in the requests that have no error.
 func (o *slotOpener) finish(c *Checker, requests []Request) {
 	levels := len(c.lower)
-	o.fillLanes()
 	o.run(c.stencil)
 	o.addUp(requests, levels)
 	o.points = slices.Grow(o.points[:0], len(o.results))[:len(o.results)]

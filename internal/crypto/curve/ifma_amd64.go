@@ -180,10 +180,30 @@ func takeProjective(z *projective, x *projective, mask *uint64)
 //go:noescape
 func doubleProjective(z *projective)
 
+// doubleByHalves is doubleProjective for lanes that repeat after four.
+//
+//go:noescape
+func doubleByHalves(z *projective)
+
+// doubleByQuarters is doubleProjective for lanes that repeat after two.
+//
+//go:noescape
+func doubleByQuarters(z *projective)
+
 // addProjective adds x, which must not be z, to z.
 //
 //go:noescape
 func addProjective(z *projective, x *projective)
+
+// addByHalves is addProjective for lanes that repeat after four.
+//
+//go:noescape
+func addByHalves(z *projective, x *projective)
+
+// addByQuarters is addProjective for lanes that repeat after two.
+//
+//go:noescape
+func addByQuarters(z *projective, x *projective)
 
 // twist sets z to ξ·x.
 //

@@ -12,6 +12,13 @@ import (
 // chain needs: when a row has few points, its registers are often equal.
 type projective [3]vector
 
+// A pass of a few rows repeats them in the idle lanes, which then take other products of each formula.
+var passKinds = [...]struct {
+	rows   int
+	double func(z *projective)
+	add    func(z, x *projective)
+}{{lanes / 4, doubleByQuarters, addByQuarters}, {lanes / 2, doubleByHalves, addByHalves}, {lanes, doubleProjective, addProjective}}
+
 func (k *vectorKernel) applyStencil(out []Jacobian, s *Stencil, rows []Row) {
 	registers := &k.scratch.registers
 	// Rows in one pass pay for the longest reach among them, and for the most differences.
@@ -25,7 +32,8 @@ func (k *vectorKernel) applyStencil(out []Jacobian, s *Stencil, rows []Row) {
 		for i, place := range places {
 			group[i] = rows[uint32(place)]
 		}
-		c := s.chain(k.loadRows(group[:len(places)]))
+		kind := &passKinds[min((len(places)-1)/2, len(passKinds)-1)]
+		c := s.chain(k.loadRows(group[:kind.rows], kind.add))
 		for _, step := range c.steps {
 			switch to, from := &registers[step.to], &registers[step.from]; step.op {
 			case opCopy:
@@ -33,9 +41,9 @@ func (k *vectorKernel) applyStencil(out []Jacobian, s *Stencil, rows []Row) {
 			case opNegate:
 				negateProjective(to)
 			case opDouble:
-				doubleProjective(to)
+				kind.double(to)
 			case opAdd:
-				addProjective(to, from)
+				kind.add(to, from)
 			}
 		}
 		var xyz [3][lanes]fp.Element
@@ -49,9 +57,9 @@ func (k *vectorKernel) applyStencil(out []Jacobian, s *Stencil, rows []Row) {
 	}
 }
 
-// loadRows puts the differences of up to eight rows in the registers, and
+// loadRows puts the differences of some rows in the registers, repeated to fill the lanes, and
 // returns how many each has.
-func (k *vectorKernel) loadRows(rows []Row) (reach int) {
+func (k *vectorKernel) loadRows(rows []Row, add func(z, x *projective)) (reach int) {
 	var starts [lanes]int
 	k.rowPoints = append(k.rowPoints[:0], Point{})
 	for i, row := range rows {
@@ -69,10 +77,13 @@ func (k *vectorKernel) loadRows(rows []Row) (reach int) {
 				first[i], second[i] = refTo(starts[i]+at), first[i]
 			}
 		}
+		for i := len(rows); i < lanes; i++ {
+			first[i], second[i] = first[i-len(rows)], second[i-len(rows)]
+		}
 		loadProjective(&registers[d-1], &k.rowPoints[0], &first)
 		if second != [lanes]ref{} {
 			loadProjective(&registers[d], &k.rowPoints[0], &second)
-			addProjective(&registers[d-1], &registers[d])
+			add(&registers[d-1], &registers[d])
 		}
 	}
 	return reach

@@ -35,7 +35,10 @@ func TestStencilEqualsSmallSums(t *testing.T) {
 				}
 			}
 			results, got, want := make([]Jacobian, len(rows)), make([]Point, len(rows)), make([]Point, len(rows))
-			w.binary.kernel.applyStencil(results, NewStencil(weights), rows)
+			stencil := NewStencil(weights)
+			for at, n := 0, 1; at < len(rows); at, n = at+n, n%12+1 {
+				w.binary.kernel.applyStencil(results[at:], stencil, rows[at:min(at+n, len(rows))])
+			}
 			Affine(got, results)
 			w.smallSums(want, sums)
 			for i, row := range rows {
@@ -60,7 +63,7 @@ func TestAddEqualsTheLibrarys(t *testing.T) {
 
 func BenchmarkStencil(b *testing.B) {
 	s, stencil := newSource(1), NewStencil(harmonicWeights(15))
-	for _, n := range []int{4, 48, 512} {
+	for _, n := range []int{2, 4, 6, 48, 512} {
 		b.Run(fmt.Sprint(n, "x15"), func(b *testing.B) {
 			rows, sums, out := make([]Row, n), make([]Jacobian, n), make([]Point, n)
 			for i := range rows {

@@ -135,6 +135,9 @@ func (p *program) shifted(x *element, bits int) *element {
 }
 
 func (p *program) choose(mask *value, yes, no *element) *element {
+	if yes == no {
+		return yes
+	}
 	limb := eachLimb(func(i int) *value { return p.blend(mask, yes.limb[i], no.limb[i]) })
 	return newElement(limb, max(yes.bound, no.bound), max(yes.slack, no.slack))
 }
