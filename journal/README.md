@@ -550,6 +550,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Seeing trouble](observability.md)
 - [Opening terms: when to make them, and which to keep](opening-terms.md)
 - [Verifying from Python and C](other-languages.md)
+- [Fitting what kernels, balancers and other tools expect](outside-habits.md)
 - [Overload](overload.md)
 - [A store built around pages](page-store.md)
 - [Pages: the digest and the proof layout](pages.md)

@@ -62,7 +62,7 @@ That fear was wrong: no latency showed it. Two clusters of four nodes ran at onc
 
 Alone on their cores, nodes idle more, and slack gave 5 to 17% in three runs. A hot shard's read p99 at 30,000 a second was 26 and 3.9 ms
 with it, and 18 and 6.3 without, which is noise. The direct WAL's gain is within the noise too. By the disk's own figures it is
-3 us a write, and it keeps the log out of the file cache. A program that is built with cgo gets no timer slack.
+3 us a write, and it keeps the log out of the file cache. A program that is built with cgo [starts over](outside-habits.md) to get the timer slack.
 
 ## The first result
 

@@ -23,6 +23,9 @@ func init() {
 	register(groupOperate, func(a *app) *cobra.Command { return processCommand(a, pki.Sealer) })
 }
 
+// runsProcess annotates the commands that are a node, a sealer or an archive.
+const runsProcess = "role"
+
 func processCommand(a *app, role pki.Role) *cobra.Command {
 	var (
 		dir     string
@@ -52,6 +55,7 @@ func processCommand(a *app, role pki.Role) *cobra.Command {
 			return daemon.Run(cmd.Context(), folder, options)
 		},
 	}
+	cmd.Annotations = map[string]string{runsProcess: string(role)}
 	flags := cmd.Flags()
 	flags.StringVar(&dir, "dir", "", fmt.Sprintf("the `folder` that init wrote for this %s", role))
 	addResourceFlags(flags, &options.Resources)

@@ -20,6 +20,7 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/release"
+	"github.com/shardroot/shardroot/internal/sys/priority"
 )
 
 // An app holds what every command shares: the streams and the global flags.
@@ -55,12 +56,15 @@ func register(group string, build func(*app) *cobra.Command) {
 // Main runs one command and returns its exit code. The first SIGINT or SIGTERM
 // ends the command's context, and the second ends the process.
 func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	a := &app{stdin: stdin, stdout: stdout, stderr: stderr}
+	root := a.rootCommand()
+	if cmd, _, err := root.Find(args); err == nil && cmd.Annotations[runsProcess] != "" {
+		priority.RelaxTimers() // It could lose a signal that had been caught.
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
-	a := &app{stdin: stdin, stdout: stdout, stderr: stderr}
-	root := a.rootCommand()
 	root.SetArgs(args)
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {

@@ -121,16 +121,17 @@ func allSealers(ctx context.Context, c *client.Client) ([]ed25519.PublicKey, err
 
 func witnessRelayCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "relay KEY URL [KEY URL]...",
+		Use:   "relay [KEY URL]...",
 		Short: "Offer each checkpoint to witnesses, and serve their cosignatures to clients",
 		Long: "Offer each checkpoint to the witnesses with these verifier keys and URLs, and serve their\n" +
 			"cosignatures to clients. It prints a line starting 'ready' with its URL. A relay needs a\n" +
-			"reader's config, and the key by which the witnesses know the log. Clients do not trust it.",
+			"reader's config, and the key by which the witnesses know the log. Clients do not trust it.\n\n" +
+			"It also serves the root log, signed with that key, to tools that take one key. That needs no witness.",
 	}
 	listen := cmd.Flags().String("listen", ":7390", "the `address` on which to serve clients")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if len(args) == 0 || len(args)%2 != 0 || len(args) > 2*httpwire.MaxWitnesses {
-			return usageErrorf("give a verifier key and a URL for each of 1 to %d witnesses", httpwire.MaxWitnesses)
+		if len(args)%2 != 0 || len(args) > 2*httpwire.MaxWitnesses {
+			return usageErrorf("give a verifier key and a URL for each of at most %d witnesses", httpwire.MaxWitnesses)
 		}
 		var witnesses []witness.Endpoint
 		for pair := range slices.Chunk(args, 2) {
@@ -155,6 +156,14 @@ func (a *app) runRelay(ctx context.Context, address string, signer ed25519.Priva
 		return err
 	}
 	defer c.Close()
+	config, err := a.clientConfig()
+	if err != nil {
+		return err
+	}
+	sources := config.Seeds
+	if config.Front != "" {
+		sources = []string{config.Front}
+	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err
@@ -165,7 +174,7 @@ func (a *app) runRelay(ctx context.Context, address string, signer ed25519.Priva
 	const connectionBytes = 256 << 20
 	limits := conns.Limits{Connections: openfiles.Node().PublicPort, MemoryBytes: connectionBytes}
 	serving, stop := context.WithCancelCause(ctx)
-	go func() { stop(api.Serve(listener, relay, log, limits)) }()
+	go func() { stop(api.Serve(listener, relay.WithLog(sources), log, limits)) }()
 	fmt.Fprintf(a.stdout, "ready: http://%s\n", listener.Addr())
 	if relay.Run(serving, witnesses); ctx.Err() != nil {
 		return nil

@@ -11,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node"
 	"github.com/shardroot/shardroot/internal/node/api"
 	"github.com/shardroot/shardroot/internal/node/store"
+	storedisk "github.com/shardroot/shardroot/internal/node/store/disk"
 )
 
 // This file names the figures that docs/metrics.md lists. Each is there in every
@@ -129,6 +130,8 @@ func storeMetrics(s store.Stats) []api.Metric {
 		{Name: "store_page_reads_total", Help: "Pages that memory lacked.", Counter: true, Value: float64(s.PageReads)},
 		{Name: "store_value_reads_total", Help: "Values that memory lacked.", Counter: true, Value: float64(s.ValueReads)},
 		{Name: "store_disk_reads_total", Help: "The store's requests to read the disk.", Counter: true, Value: float64(s.DiskReads)},
+		{Name: "store_aio_refused", Help: "1 while the kernel refuses to take the store's reads in batches.", Value: oneIf(storedisk.NoAIO.Stands())},
+		{Name: "store_direct_io_refused", Help: "1 if the file system has no direct I/O.", Value: oneIf(storedisk.NoDirectIO.Stands())},
 		{Name: "store_read_bytes_total", Help: "Bytes that the store has read.", Counter: true, Value: float64(s.ReadBytes)},
 		{Name: "store_written_bytes_total", Help: "Bytes that the store has written.", Counter: true, Value: float64(s.WrittenBytes)},
 	}

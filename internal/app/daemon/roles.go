@@ -18,6 +18,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node"
 	"github.com/shardroot/shardroot/internal/node/api"
 	"github.com/shardroot/shardroot/internal/node/reads"
+	storedisk "github.com/shardroot/shardroot/internal/node/store/disk"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/admin"
 	"github.com/shardroot/shardroot/internal/sealer/planner"
@@ -31,6 +32,7 @@ import (
 func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, error) {
 	data := p.Path(registry.DataDir)
 	disk := newTimedDisk(vfs.Default, data)
+	storedisk.LogRefusals(p.Log)
 	keeper, err := p.startKeeper(ctx, disk)
 	if err != nil {
 		return nil, nil, err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"os"
 	"os/exec"
 	"strconv"
 	"sync"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/sys/ownprogram"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
@@ -72,13 +72,13 @@ func Terminate(pid int) error {
 func Supervise(ctx context.Context, commandLines [][]string, output io.Writer, log *slog.Logger) {
 	var running sync.WaitGroup
 	for _, commandLine := range commandLines {
-		own := isOwnProgram(commandLine[0])
+		own := ownprogram.IsAt(commandLine[0])
 		running.Go(func() {
 			for delay := minRestartDelay; ctx.Err() == nil; delay = min(2*delay, maxRestartDelay) {
 				started := time.Now()
 				child := Child(ctx, commandLine, output)
-				if own && !isOwnProgram(child.Path) {
-					child.Path = ownProgram
+				if own {
+					child.Path = ownprogram.Path(child.Path)
 				}
 				err := child.Run()
 				if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == exitExpelled {
@@ -96,13 +96,4 @@ func Supervise(ctx context.Context, commandLines [][]string, output io.Writer, l
 	}
 	running.Wait()
 	<-ctx.Done()
-}
-
-// ownProgram names the running program on Linux, even once its file is gone.
-const ownProgram = "/proc/self/exe"
-
-func isOwnProgram(path string) bool {
-	running, err := os.Stat(ownProgram)
-	named, namedErr := os.Stat(path)
-	return err == nil && namedErr == nil && os.SameFile(running, named)
 }

@@ -12,6 +12,7 @@ import (
 	_ "embed"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -46,11 +47,15 @@ var files = map[string]*file{
 // Wrap returns a handler that serves the page's files, and passes every other request to api.
 func Wrap(api http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if f := files[r.URL.Path]; f != nil && (r.Method == http.MethodGet || r.Method == http.MethodHead) {
+		switch f := files[r.URL.Path]; {
+		case f == nil:
+			api.ServeHTTP(w, r)
+		case r.Method == http.MethodGet || r.Method == http.MethodHead:
 			f.serve(w, r)
-			return
+		default:
+			w.Header().Set("Allow", "GET, HEAD")
+			http.Error(w, http.StatusText(http.StatusMethodNotAllowed), http.StatusMethodNotAllowed)
 		}
-		api.ServeHTTP(w, r)
 	})
 }
 
@@ -73,6 +78,8 @@ func (f *file) prepare() {
 	f.tag = fmt.Sprintf(`W/"%.12x"`, sha256.Sum256([]byte(f.content)))
 }
 
+var refusesGzip = regexp.MustCompile(`gzip\s*;\s*[qQ]=0(\.0*)?\s*(,|$)`)
+
 func (f *file) serve(w http.ResponseWriter, r *http.Request) {
 	f.once.Do(f.prepare)
 	h := w.Header()
@@ -83,7 +90,7 @@ func (f *file) serve(w http.ResponseWriter, r *http.Request) {
 	h.Set("ETag", f.tag)
 	h.Set("Vary", "Accept-Encoding")
 	body := f.content
-	if strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
+	if accepted := r.Header.Get("Accept-Encoding"); strings.Contains(accepted, "gzip") && !refusesGzip.MatchString(accepted) {
 		h.Set("Content-Encoding", "gzip")
 		body = f.gzipped
 	}

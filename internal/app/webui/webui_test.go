@@ -39,7 +39,7 @@ func TestFilesAreServedPlainCompressedAndRevalidated(t *testing.T) {
 }
 
 func TestOtherRequestsReachTheAPI(t *testing.T) {
-	for _, c := range [][2]string{{"GET", "/v1/root"}, {"GET", "/ui/"}, {"GET", "/ui/../webui.go"}, {"POST", "/"}} {
+	for _, c := range [][2]string{{"GET", "/v1/root"}, {"GET", "/ui/"}, {"GET", "/ui/../webui.go"}, {"POST", "/v1/keys"}} {
 		if got, want := request(c[0], c[1], nil).Code, http.StatusTeapot; got != want {
 			t.Errorf("%v: status %d, want %d", c, got, want)
 		}

@@ -50,8 +50,12 @@ func WitnessRequest(key *verify.RegistryKey, relay ed25519.PrivateKey, s *verify
 	for _, h := range consistency {
 		body = fmt.Appendf(body, "%s\n", h)
 	}
-	body = append(append(body, '\n'), Note(key, s)...)
-	return appendSignature(body, key, relay.Public().(ed25519.PublicKey), ed25519.Sign(relay, key.CheckpointText(s.Checkpoint)))
+	return append(append(body, '\n'), RelayedNote(key, relay, s)...)
+}
+
+// RelayedNote is Note with a relay's signature after the sealers'.
+func RelayedNote(key *verify.RegistryKey, relay ed25519.PrivateKey, s *verify.SignedRoot) []byte {
+	return appendSignature(Note(key, s), key, relay.Public().(ed25519.PublicKey), ed25519.Sign(relay, key.CheckpointText(s.Checkpoint)))
 }
 
 // ParseCosignatures parses a witness's reply, and skips signatures of other kinds

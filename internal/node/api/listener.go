@@ -19,7 +19,9 @@ const (
 	headerTimeout = 10 * time.Second
 	bodyTimeout   = 30 * time.Second
 	replyTimeout  = bodyTimeout + httpwire.MaxWait + 30*time.Second
-	idleTimeout   = 2 * time.Minute
+	// idleTimeout outlasts the 10 or 15 minutes for which load balancers and CDNs keep a connection. If
+	// we closed it first, a request that crossed the close would fail. A full port closes idle ones sooner.
+	idleTimeout = 16 * time.Minute
 	// publisherFavor is how much longer than a stranger's a publisher's connection counts
 	// as used. It covers the wait for a seal, so strangers cannot cut that short.
 	publisherFavor = httpwire.MaxWait
@@ -27,7 +29,7 @@ const (
 
 func newHTTP1(h http.Handler, log *slog.Logger) *server.Server {
 	return &server.Server{
-		Handler: h, Log: log,
+		Handler: h, Log: log, HalfClosedTimeout: readTimeout,
 		IdleTimeout: idleTimeout, HeadTimeout: headerTimeout, BodyTimeout: bodyTimeout, ReplyTimeout: replyTimeout,
 	}
 }

@@ -86,6 +86,26 @@ type route struct {
 	meter             prometheus.Observer
 }
 
+// methods returns the value of an Allow field.
+func (r *route) methods() (list string) {
+	if r.get != nil {
+		list += "GET, HEAD, "
+	}
+	if r.post != nil {
+		list += "POST, "
+	}
+	if r.change != nil {
+		list += "PUT, DELETE, "
+	}
+	return list + "OPTIONS"
+}
+
+// badMethod returns the refusal of r's method, and has the reply list those that are allowed.
+func badMethod(w http.ResponseWriter, r *http.Request, allowed string) error {
+	w.Header().Set("Allow", allowed)
+	return httpwire.Errorf(httpwire.BadMethod, "%s does not take %.16q", r.URL.Path, r.Method)
+}
+
 // New returns a node's Server.
 func New(cfg Config) *Server {
 	s := newServer(cfg, cfg.Reads)
@@ -175,7 +195,7 @@ func (s *Server) serve(route *route, x *exchange) error {
 		h = preflight
 	}
 	if h == nil {
-		return httpwire.Errorf(httpwire.BadMethod, "%s does not take %.16q", x.r.URL.Path, x.r.Method)
+		return badMethod(x.w, x.r, route.methods())
 	}
 	if err := s.understand(route, x); err != nil {
 		if x.publishing() && x.r.TLS != nil && len(x.r.TLS.PeerCertificates) > 0 {

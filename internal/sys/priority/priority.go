@@ -11,9 +11,9 @@ import "sync/atomic"
 var enabled atomic.Bool
 
 // Enable lets the process's threads, present and future, interrupt those of
-// a [Pool]. Until then a Pool's are like any other. It also keeps the runtime's
-// short sleeps from interrupting anything.
-func Enable() {
-	relaxTimers()
-	enabled.Store(quickenThreads())
-}
+// a [Pool]. Until then a Pool's are like any other.
+func Enable() { enabled.Store(quickenThreads()) }
+
+// RelaxTimers keeps the runtime's short sleeps from interrupting anything. A program that
+// is built with cgo starts over for that, so it must not have done anything yet.
+func RelaxTimers() { relaxTimers() }

@@ -2,11 +2,14 @@ package priority
 
 import (
 	"os"
+	"runtime"
 	"strconv"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shardroot/shardroot/internal/sys/ownprogram"
 )
 
 const (
@@ -47,7 +50,20 @@ func lowerThread() {
 // relaxTimers lets the kernel wake the process's threads a millisecond late. Go's monitor
 // thread otherwise takes a core every 70 microseconds while there is any work, and idle
 // threads poll as often (journal/fixed-costs.md). No timer of a server needs to be more
-// exact. A program that is built with cgo cannot ask for it.
+// exact.
 func relaxTimers() {
-	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
+	if _, _, errno := syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0); errno != syscall.ENOTSUP {
+		return
+	}
+	// With cgo a thread can ask only for itself. But all the threads of a program that it starts inherit that.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	relaxed := func() bool {
+		slack, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+		return err == nil && slack >= int(timerSlack)
+	}
+	program, err := os.Executable()
+	if err == nil && !relaxed() && unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) == nil && relaxed() {
+		_ = syscall.Exec(ownprogram.Path(program), os.Args, os.Environ()) // If it fails, only speed is lost.
+	}
 }

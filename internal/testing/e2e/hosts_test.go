@@ -34,7 +34,7 @@ func TestOrdinaryHosts(t *testing.T) {
 	sh.text(t, 0, "put", "k", "v")
 	for name, test := range map[string]func(*testing.T, *Cluster, shell){
 		"new volumes": testNewVolumes, "an expired credential": testExpiredCredential,
-		"limits of a systemd unit": testLimits, "a forbidden key": testForbidden,
+		"limits of a systemd unit": testLimits, "a forbidden key": testForbidden, "a wrong method": testWrongMethod,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c, sh) })
 	}
@@ -50,6 +50,18 @@ func metric(t *testing.T, p *devcluster.Process, series string) float64 {
 	value, err := strconv.ParseFloat(text, 64)
 	Check(t, err)
 	return value
+}
+
+func testWrongMethod(t *testing.T, c *Cluster, _ shell) {
+	for path, want := range map[string]string{"/v1/key": "GET, HEAD, PUT, DELETE, OPTIONS", "/v1/keys": "POST, OPTIONS", "/": "GET, HEAD"} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPatch, c.Nodes[0].URL+path, nil)
+		Check(t, err)
+		response, err := http.DefaultClient.Do(request)
+		Check(t, err)
+		if response.Body.Close(); response.StatusCode != http.StatusMethodNotAllowed || response.Header.Get("Allow") != want {
+			t.Errorf("%s: got %s, allowing %q; want 405, allowing %q", path, response.Status, response.Header.Get("Allow"), want)
+		}
+	}
 }
 
 func testNewVolumes(t *testing.T, _ *Cluster, sh shell) {

@@ -55,3 +55,45 @@ func TestAMonitorOfTransparencyLogsFollowsTheRootLog(t *testing.T) {
 		}
 	}
 }
+
+func TestAToolThatTakesOneKeyFollowsTheRootLogThroughARelay(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Nodes = 4 })
+	key, err := note.NewVerifier(strings.Fields(c.Run(t, "", "witness", "keys").Stdout)[1])
+	Check(t, err)
+	_, url := startRelay(t, c.ConfigPath())
+	tiles, err := torchwood.NewTileFetcher(url)
+	Check(t, err)
+	c.Nodes[0].Kill()
+	for _, sealer := range c.Sealers {
+		sealer.Pause()
+		since := newestEpoch(t, c.Client)
+		var checkpoint torchwood.Checkpoint
+		Eventually(t, func() error {
+			signed, err := daemon.Probe(t.Context(), url+"/checkpoint")
+			if err != nil {
+				return err
+			}
+			opened, err := note.Open(signed, note.VerifierList(key))
+			Check(t, err)
+			checkpoint, err = torchwood.ParseCheckpoint(opened.Text)
+			if Check(t, err); uint64(checkpoint.N) < since+4 {
+				return fmt.Errorf("the log has only %d entries", checkpoint.N)
+			}
+			return nil
+		})
+		sealer.Resume()
+		monitor, err := torchwood.NewClient(tiles)
+		Check(t, err)
+		seen := int64(0)
+		for range monitor.AllEntries(t.Context(), checkpoint.Tree, 0) {
+			seen++
+		}
+		if Check(t, monitor.Err()); seen != checkpoint.N {
+			t.Errorf("got %d entries of %d", seen, checkpoint.N)
+		}
+	}
+	if body, _ := daemon.Probe(t.Context(), url+"/tile/0/999"); !bytes.Contains(body, []byte("not_found")) {
+		t.Errorf("a tile past the end: got %q", body)
+	}
+}

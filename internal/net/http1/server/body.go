@@ -3,7 +3,6 @@ package server
 import (
 	"errors"
 	"io"
-	"net/http/httputil"
 	"strings"
 
 	"github.com/shardroot/shardroot/internal/net/http1"
@@ -28,7 +27,7 @@ type body struct {
 func newBody(c *conn, length int64, uninvited bool) *body {
 	b := &body{conn: c, leftBytes: length, uninvited: uninvited}
 	if length < 0 {
-		b.chunks = httputil.NewChunkedReader(c.in)
+		b.chunks = &chunks{in: c.in}
 	}
 	return b
 }

@@ -7,6 +7,7 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -77,6 +78,8 @@ func takenByNetHTTP(sent string) (requests []string) {
 	return requests
 }
 
+var spacedExtension = regexp.MustCompile(`(\n[[:xdigit:]]+)[ \t]+;`)
+
 // The server may refuse what net/http repairs, but every request that it takes
 // must be one that net/http finds at the same place, with the same meaning.
 func FuzzAgainstNetHTTP(f *testing.F) {
@@ -89,6 +92,7 @@ func FuzzAgainstNetHTTP(f *testing.F) {
 		if len(sent) > 4000 {
 			t.Skip("net/http has its own limit on a trailer")
 		}
+		sent = spacedExtension.ReplaceAllString(sent, "$1;") // net/http wrongly refuses these.
 		got, trimmed := takenByUs(sent)
 		if want := takenByNetHTTP(trimmed); !slices.Equal(got, want) {
 			t.Errorf("in %q:\ngot  %s\nwant %s", sent, got, want)

@@ -52,7 +52,7 @@ func readSection(in *bufio.Reader, lines []byte, grow func()) (_ []byte, count i
 			return nil, 0, err
 		}
 		if need := len(lines) + len(part); need > http1.MaxHeadBytes || count > 1+MaxFields {
-			return nil, 0, errTooLong
+			return nil, count, errTooLong
 		} else if need > cap(lines) {
 			grow()
 			lines = append(make([]byte, 0, http1.MaxHeadBytes), lines...)

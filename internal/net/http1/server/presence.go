@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"sync"
 	"time"
@@ -15,17 +16,19 @@ import (
 // a handler has asked for Done.
 type presence struct {
 	context.Context
-	end  context.CancelFunc
-	conn *conn
+	end               context.CancelFunc
+	conn              *conn
+	halfClosedTimeout time.Duration
 
 	mu       sync.Mutex
 	mayWatch bool          // the request has been read, and its handler is running
 	watcher  chan struct{} // closed when the watching has ended; nil unless it began
+	leaving  *time.Timer   // is the watcher's until that has ended
 }
 
-func newPresence(c *conn) *presence {
+func newPresence(c *conn, halfClosedTimeout time.Duration) *presence {
 	ctx, end := context.WithCancel(conns.NewContext(c.account))
-	return &presence{Context: ctx, end: end, conn: c}
+	return &presence{Context: ctx, end: end, conn: c, halfClosedTimeout: halfClosedTimeout}
 }
 
 func (p *presence) allowWatching() {
@@ -48,7 +51,9 @@ func (p *presence) Done() <-chan struct{} {
 
 func (p *presence) watch(ended chan<- struct{}) {
 	defer close(ended)
-	if _, err := p.conn.in.Peek(1); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+	if _, err := p.conn.in.Peek(1); errors.Is(err, io.EOF) {
+		p.leaving = time.AfterFunc(p.halfClosedTimeout, p.end)
+	} else if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		p.end()
 	}
 }
@@ -60,6 +65,8 @@ func (p *presence) stopWatching() {
 	if p.mayWatch = false; p.watcher != nil {
 		_ = p.conn.SetReadDeadline(time.Unix(1, 0))
 		<-p.watcher
-		p.watcher = nil
+		if p.watcher = nil; p.leaving != nil {
+			p.leaving.Stop()
+		}
 	}
 }

@@ -37,6 +37,9 @@ type Server struct {
 
 	// IdleTimeout runs until a request's first byte, and the others from then on.
 	IdleTimeout, HeadTimeout, BodyTimeout, ReplyTimeout time.Duration
+	// HalfClosedTimeout is how long a client that has ended its side of the connection counts as
+	// present. It may be waiting for its reply, and nothing tells it from one that has gone.
+	HalfClosedTimeout time.Duration
 }
 
 // A conn is a connection with what its requests use in turn.
@@ -116,7 +119,7 @@ func (s *Server) serve(account *conns.Conn, link net.Conn, state *tls.Connection
 	c.in = bufio.NewReader(c)
 	c.socket, _ = link.(*epoll.Socket)
 	defer g.forget(c)
-	c.reply, c.client = reply{conn: c, header: http.Header{}}, newPresence(c)
+	c.reply, c.client = reply{conn: c, header: http.Header{}}, newPresence(c, s.HalfClosedTimeout)
 	defer c.client.end()
 	// A deadline fails only on a closed connection, and then so does the next read.
 	for more := true; more; {
@@ -152,7 +155,9 @@ func (c *conn) awaitRequest() bool {
 
 func (c *conn) readRequest() (*http.Request, error) {
 	head, lines, err := readSection(c.in, c.head[:0], func() { c.charge(http1.MaxHeadBytes) })
-	if err != nil {
+	if lines == 0 && errors.Is(err, errTooLong) {
+		return nil, refusal(http.StatusRequestURITooLong)
+	} else if err != nil {
 		return nil, err
 	}
 	c.charge(RequestBytes(len(head), lines))
@@ -177,7 +182,11 @@ func (s *Server) serveRequest(c *conn) bool {
 	r, err := c.readRequest()
 	if err != nil {
 		if status, refused := errors.AsType[refusal](err); refused {
-			w.begin(&http.Request{Close: true}, nil, began)
+			last := &http.Request{Close: true}
+			if r != nil {
+				last.Method = r.Method // A HEAD gets no body.
+			}
+			w.begin(last, nil, began)
 			http.Error(w, status.Error(), int(status))
 			w.finish()
 		}

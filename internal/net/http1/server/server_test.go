@@ -109,6 +109,12 @@ var conversations = []struct {
 	{"pipelined", get + get, []string{"200 hello", "200 hello", "200 hello"}},
 	{"a body", post("/echo", "Content-Length: 3\r\n\r\nabc"), []string{"200 abc", "200 hello"}},
 	{"a chunked body", post("/echo", "Transfer-Encoding: chunked\r\n\r\n2\r\nab\r\n0\r\n\r\n"), []string{"200 ab", "200 hello"}},
+	{"a space before an extension", post("/echo", "Transfer-Encoding: chunked\r\n\r\n2 ;a=b\r\nab\r\n0\t; c\r\n\r\n"), []string{"200 ab", "200 hello"}},
+	{"a bare line feed in an extension", post("/echo", "Transfer-Encoding: chunked\r\n\r\n2;a\nab\r\n0\r\n\r\n"), []string{"200"}},
+	{"a chunk longer than it says", post("/echo", "Transfer-Encoding: chunked\r\n\r\n1\r\nab\r\n0\r\n\r\n"), []string{"200 a"}},
+	{"a signed chunk", post("/echo", "Transfer-Encoding: chunked\r\n\r\n+1\r\na\r\n0\r\n\r\n"), []string{"200"}},
+	{"endless extensions", post("/echo", "Transfer-Encoding: chunked\r\n\r\n"+strings.Repeat("1;"+strings.Repeat("x", 4000)+"\r\na\r\n", 9)), []string{"200 aaaa"}},
+	{"a long target", post("/"+strings.Repeat("x", http1.MaxHeadBytes), "\r\n"), []string{"414 Request URI Too Long"}},
 	{"a broken chunk", post("/", "Transfer-Encoding: chunked\r\n\r\nzz\r\n"), []string{"200 hello"}},
 	{"an unread body is no request", post("/", "Content-Length: 27\r\n\r\n"+get), []string{"200 hello", "200 hello"}},
 	{"a long unread body", post("/", "Content-Length: 300000\r\n\r\n"+strings.Repeat("x", 300000)), []string{"200 hello"}},
@@ -210,6 +216,30 @@ func TestAWaitEndsWhenItsClientGoes(t *testing.T) {
 		if got := <-steps; !errors.Is(got, context.Canceled) {
 			t.Errorf("once it has gone: got %v", got)
 		}
+	}
+}
+
+func TestAClientThatEndsItsSideStillGetsItsReply(t *testing.T) {
+	s := testServer()
+	s.HalfClosedTimeout = time.Minute
+	s.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Context().Done()
+		<-r.Context().(*presence).watcher
+		fmt.Fprint(w, r.Context().Err())
+	})
+	c := dial(t, serve(t, s), get)
+	if err := c.CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
+	if got := replies(c); !slices.Equal(got, []string{"200 <nil>"}) {
+		t.Errorf("got %q, want a wait that goes on", got)
+	}
+}
+
+func TestARefusedHeadHasNoBody(t *testing.T) {
+	got, err := io.ReadAll(dial(t, serve(t, testServer()), "HEAD / HTTP/1.1\r\n\r\n"))
+	if text := string(got); err != nil || !strings.HasPrefix(text, "HTTP/1.1 400") || !strings.HasSuffix(text, "\r\n\r\n") {
+		t.Errorf("got %q, %v", got, err)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"runtime"
 	"sync"
+	"time"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,10 +32,11 @@ func goDirect(f vfs.File) direct {
 	if unix.Statx(d.fd, "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &stat) == nil && stat.Mask&unix.STATX_DIOALIGN != 0 {
 		d.align = int(max(stat.Dio_offset_align, stat.Dio_mem_align))
 	}
-	if d.align == 0 || d.align > blockBytes {
-		return direct{}
+	err := errors.ErrUnsupported
+	if d.align > 0 && d.align <= blockBytes {
+		_, err = unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT)
 	}
-	if _, err := unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT); err != nil {
+	if NoDirectIO.note(err); err != nil {
 		return direct{}
 	}
 	return d
@@ -75,11 +77,15 @@ type queue struct {
 // and the whole machine has a limit on them, so a process makes only a few.
 var queues struct {
 	sync.Mutex
-	idle []*queue
-	made int
+	idle      []*queue
+	made      int
+	refusedAt time.Time
 }
 
-func takeQueue() *queue {
+// setupPause follows a context that was refused. Other processes may have given theirs up by then.
+const setupPause = time.Second
+
+func takeQueue(depth uintptr) *queue {
 	queues.Lock()
 	defer queues.Unlock()
 	if n := len(queues.idle) - 1; n >= 0 {
@@ -87,21 +93,23 @@ func takeQueue() *queue {
 		queues.idle = queues.idle[:n]
 		return q
 	}
-	if queues.made >= 4+4*runtime.GOMAXPROCS(0) {
+	if queues.made >= 4+4*runtime.GOMAXPROCS(0) || time.Since(queues.refusedAt) < setupPause {
+		return nil
+	}
+	q := new(queue)
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, depth, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
+		queues.refusedAt = time.Now()
+		NoAIO.note(errno)
 		return nil
 	}
 	queues.made++
-	q := new(queue)
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, queueDepth, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
-		return nil
-	}
 	return q
 }
 
 // readDirect fills the requests. Those that the kernel will not queue are read in turn.
 func readDirect(requests []*request) {
 	if len(requests) > 1 {
-		if q := takeQueue(); q != nil {
+		if q := takeQueue(queueDepth); q != nil {
 			requests = requests[q.read(requests):]
 			queues.Lock()
 			queues.idle = append(queues.idle, q)
@@ -129,8 +137,10 @@ func (q *queue) read(requests []*request) int {
 	}
 	taken, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(requests)), uintptr(unsafe.Pointer(&q.pointers)))
 	if errno != 0 {
+		NoAIO.note(errno)
 		return 0
 	}
+	NoAIO.note(nil)
 	for left := taken; left > 0; {
 		n, _, errno := unix.Syscall6(unix.SYS_IO_GETEVENTS, q.context, left, left, uintptr(unsafe.Pointer(&q.events)), 0, 0)
 		if errno == unix.EINTR {
