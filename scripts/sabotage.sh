@@ -166,7 +166,9 @@ sabotage "long weights for copied terms" 'want ErrBadCopy' \
 judges=(./internal/node/repair ./internal/node/replica)
 
 sabotage "the check of a peer's changes" 'FAIL: TestFalseChangesAreNotStored' \
-	internal/node/store/catchup.go 'ok = h.matches(' 'ok = true || h.matches('
+	internal/node/store/catchup.go 'after, ok = h.matchesAfresh(' 'after, _ = h.matchesAfresh('
+sabotage 'reading every page after a repair that was cut short' 'does not match its digest' \
+	internal/node/store/catchup.go '.set.NewestSeq() > r.headSeq' ' == nil'
 
 sabotage "the check of the values that a crash left" 'FAIL: TestAValueThatACrashTore' \
 	internal/node/store/rebuild.go 'item.Row.Seq() > r.headSeq' 'false'
@@ -872,5 +874,11 @@ guard "the test of whether a write changes its key" internal/testing/sim TestHis
 
 guard "a verifier's test that a root is from the kept epochs" internal/testing/e2e TestHistory \
 	verify/history.go 'p == nil || epoch < p.From || q.KeysOnly' 'p == nil || q.KeysOnly'
+
+guard "the wait for a full stop before a folder is converted" internal/testing/e2e TestAMachineThatIsUpgradedAloneCanGoBack \
+	internal/app/daemon/format.go 'why == nil && witnessed' 'witnessed'
+
+guard "the check that every live process has a format" internal/sealer/admin TestAFormatNeedsEveryProcessThatMayBeUp \
+	internal/sealer/admin/upgrade.go 'len(behind) > 0' 'false'
 
 exit $status

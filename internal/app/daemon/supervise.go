@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/sys/ownprogram"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
@@ -67,13 +68,19 @@ func Terminate(pid int) error {
 
 // Supervise keeps the commands running until ctx ends, and then stops them. It
 // outlives those that were expelled, or its own supervisor would start them again.
+// Commands of this very program stay so if its file is replaced, so that a crash upgrades nothing.
 func Supervise(ctx context.Context, commandLines [][]string, output io.Writer, log *slog.Logger) {
 	var running sync.WaitGroup
 	for _, commandLine := range commandLines {
+		own := ownprogram.IsAt(commandLine[0])
 		running.Go(func() {
 			for delay := minRestartDelay; ctx.Err() == nil; delay = min(2*delay, maxRestartDelay) {
 				started := time.Now()
-				err := Child(ctx, commandLine, output).Run()
+				child := Child(ctx, commandLine, output)
+				if own {
+					child.Path = ownprogram.Path(child.Path)
+				}
+				err := child.Run()
 				if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == exitExpelled {
 					return
 				}
