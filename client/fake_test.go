@@ -79,6 +79,8 @@ type faults struct {
 	// write, unless nil, replaces the results of a message. It calls apply to
 	// act honestly, and the writes beyond its results time out. If it returns nil, the connection is cut.
 	write func(writes []wire.Write, apply func() []wire.Result) []wire.Result
+	// appeal, unless nil, gives the result of an appeal, in place of a refusal.
+	appeal func(wire.Write) wire.Result
 	// part, unless nil, gives the result of a part of a transaction, in place of sealed.
 	part func(*wire.Txn) wire.Result
 }
@@ -181,6 +183,10 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	body, _ := io.ReadAll(r.Body)
+	if r.URL.Path == httpwire.PathAppeals {
+		n.serveAppeal(w, body)
+		return
+	}
 	var q httpwire.Query
 	if err := q.Parse(r.URL.RawQuery); err != nil {
 		n.t.Errorf("%s: %v", r.URL, err)

@@ -51,6 +51,7 @@ type pending struct {
 	left bool
 	// turnedAway is set once a part has been refused for another reason than a conflict.
 	turnedAway bool
+	appealed   bool // it has been brought to the backups, after its last attempt
 	last       verdict
 	// detours counts the backups tried after the primary stayed unreachable. One
 	// of them can tell whether the shard has a quorum.

@@ -39,6 +39,7 @@ type writer struct {
 	// two seconds of writes at once, and on every core they would keep reads waiting.
 	settling chan struct{}
 	underWay atomic.Int64 // writes that are admitted and not finished
+	appealAt atomic.Int64 // when the next appeal may start
 	sweepDue atomic.Bool  // some submission was canceled
 
 	mu      sync.Mutex
@@ -237,8 +238,12 @@ func (w *writer) settle(writes []*pending) {
 			}
 		}
 		switch {
-		case !p.record(p.last, w.client.options.WritePatience):
+		case p.appealed:
 			final = append(final, p)
+		case !p.record(p.last, w.client.options.WritePatience):
+			if !w.startAppeal(p, t) {
+				final = append(final, p)
+			}
 		case w.abandoned(p):
 			p.last.reason = Canceled
 			final = append(final, p)

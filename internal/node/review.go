@@ -24,6 +24,7 @@ func (n *Node) review() {
 	n.reviewFit()
 	n.rankShards()
 	n.reviewRoom()
+	n.reviewAppeals()
 	status := Status{Counts: n.counts, Epoch: n.epoch, Informed: n.session.informed, Stuck: n.unfit()}
 	for _, s := range n.ordered {
 		if s.Leads() {
@@ -49,7 +50,7 @@ func (n *Node) review() {
 			n.session.report.Complaints = append(n.session.report.Complaints, wire.Complaint{
 				Shard: s.Shard(), Generation: s.State().Generation,
 				Able:  s.Ready() && s.Holds() && !n.stuckIn(s) && s.quorum && (suspect || s.Leads() || !n.behind(s)),
-				Holds: s.State().Cut, Accuses: s.Accusation() != nil,
+				Holds: s.State().Cut, Accuses: s.Accusation() != nil, Ignored: n.appeals.ignoredIn(s),
 			})
 		}
 	}
@@ -89,7 +90,7 @@ func (n *Node) behind(s *shard) bool {
 // suspects reports whether a member should ask for another primary (R8).
 func (n *Node) suspects(s *shard) bool {
 	state := s.State()
-	if s.Accusation() != nil {
+	if s.Accusation() != nil || n.appeals.ignoredIn(s) {
 		return true
 	}
 	if state.Primary == n.config.Self {

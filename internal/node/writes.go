@@ -22,12 +22,30 @@ const longestLag = 365 * 24 * time.Hour
 // A request is one call of Submit or SubmitParts.
 type request struct {
 	decided func(i int, r wire.Result)
+	source  source
 	// These are set until the loop has taken it. valid has the indexes of the writes
 	// or parts that have passed their checks.
 	writes []wire.Write
 	parts  []wire.Txn
 	bytes  int64
 	valid  []uint32
+}
+
+// A source is how a request has come to this node.
+type source uint8
+
+const (
+	fromPublisher source = iota
+	fromAppellant        // a publisher whose primary has not decided the write
+	fromBackup           // which has passed an appellant's write on, so that it may not be refused for overload
+)
+
+func requestOf(writes []wire.Write, decided func(i int, r wire.Result)) *request {
+	r := &request{decided: decided, writes: writes}
+	for i := range writes {
+		r.bytes += int64(writes[i].Size())
+	}
+	return r
 }
 
 func (r *request) count() int { return len(r.writes) + len(r.parts) }
@@ -89,11 +107,7 @@ func (n *Node) Leeway() time.Duration { return pace.Leeway(n.config.Settings.Epo
 // and keeps the writes, which it may change. It calls decided at most once for each, perhaps on the
 // loop; a write that is never sealed nor known to be dead gets no call.
 func (n *Node) Submit(writes []wire.Write, decided func(i int, r wire.Result)) {
-	r := &request{decided: decided, writes: writes}
-	for i := range writes {
-		r.bytes += int64(writes[i].Size())
-	}
-	n.submit(r)
+	n.submit(requestOf(writes, decided))
 }
 
 func (n *Node) submit(r *request) {
@@ -187,6 +201,9 @@ func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) (taken b
 		return false // The part has its own copy.
 	}
 	s := n.route(w.Key)
+	if t.Request.(*request).source == fromAppellant && s != nil && s.Member() && !s.Leads() && n.session.informed {
+		return n.holdAppeal(s, w, t, busy)
+	}
 	if n.refuses(s, w.ID, !w.Delete, t, busy) {
 		return false
 	}
@@ -204,6 +221,9 @@ func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) (taken b
 // refuses answers a write or a part that s does not take, and reports whether it did.
 func (n *Node) refuses(s *shard, id wire.RequestID, puts bool, t replica.Ticket, busy wire.Reason) bool {
 	reason := n.refusal(s, id, puts, busy)
+	if reason == wire.Overloaded && t.Request.(*request).source == fromBackup {
+		return false
+	}
 	if reason != wire.NoReason {
 		n.counts.Refused++
 		t.Request.(*request).refuse(int(t.Index), reason)

@@ -17,6 +17,8 @@ const (
 	foundingWait = 3 * time.Second
 	// regrantAfter is when a proposed grant that has not applied is proposed again.
 	regrantAfter = 300 * time.Millisecond
+	// censorBan is how long a primary that has ignored an appeal is handed no shard back.
+	censorBan = time.Hour
 )
 
 type complaint struct {
@@ -58,6 +60,10 @@ func (s *Sealer) hearComplaint(from *ledger.Node, c wire.Complaint) {
 		return
 	}
 	g.notBefore = now + regrantAfter
+	if to.Ignored && supporter.Ignored {
+		s.env.Log().Warn("both backups say that a primary ignores a write", "primary", shard.Primary, "shard", c.Shard)
+		s.bannedUntil[shard.Primary] = now + censorBan
+	}
 	s.pending.Grants = append(s.pending.Grants, ledger.Grant{
 		Shard: c.Shard, Generation: c.Generation, Holds: to.Holds,
 		To: to.by, Supporter: supporter.by, Accused: to.Accuses && supporter.Accuses,
@@ -65,12 +71,12 @@ func (s *Sealer) hearComplaint(from *ledger.Node, c wire.Complaint) {
 }
 
 // unfitness is zero for a node that may lead, and higher the less it should. A
-// node that clients cannot reach takes no writes, and a faulty one may do harm.
+// node that clients cannot reach, or that ignores them, takes no writes, and a faulty one may do harm.
 func (s *Sealer) unfitness(p wire.Peer) int {
 	switch {
 	case s.ledger.IsFaulty(p):
 		return 3
-	case s.health.Unreachable(p):
+	case s.health.Unreachable(p), s.bannedUntil[p] > 0 && s.env.Now() < s.bannedUntil[p]:
 		return 2
 	}
 	return 0

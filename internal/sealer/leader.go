@@ -56,6 +56,7 @@ type leadership struct {
 
 	pending           ledger.Entry // what the next tick proposes
 	complaintsByShard map[uint32]*complaints
+	bannedUntil       map[wire.Peer]time.Duration // for ignoring an appeal
 	handbacks         map[uint32]handback
 	draft             draftPlan
 	slowDisk          slowDisk

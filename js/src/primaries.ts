@@ -15,10 +15,13 @@ import { refusal, Reply } from "./http.js";
 import type { Nodes } from "./nodes.js";
 
 /** For each path, it runs from when a request has its connection, and outlasts the node's own wait for the seal. */
-const REQUEST_TIMEOUTS_MS = { writes: 12_000, txns: 22_000 };
+const REQUEST_TIMEOUTS_MS = { writes: 12_000, txns: 22_000, appeals: 22_000 };
 export type Path = keyof typeof REQUEST_TIMEOUTS_MS;
 /** A node that is paused accepts connections, and this leaves a write time for its successor. It covers TCP and TLS, but no lookup. */
 const HANDSHAKE_TIMEOUT_MS = 4000;
+/** A backup that is down delays a refusal by no more than this. */
+const APPEAL_HANDSHAKE_MS = 1000;
+const BACKUPS = 2;
 const MAX_REPLY_BYTES = 1 << 20;
 const PIECE_BYTES = 32 << 10;
 
@@ -57,7 +60,7 @@ export class Routes {
     /** The URL of the node that was asked for it. */
     readonly source: string,
     private readonly version: number,
-    private readonly shards: { lo: Uint8Array; url: string | undefined }[],
+    private readonly shards: { lo: Uint8Array; url: string | undefined; backups: string[] }[],
   ) {}
 
   /**
@@ -73,7 +76,11 @@ export class Routes {
       if (last && isBehind && version < last.version) return new Routes(node.url, last.version, last.shards);
       const writable = map.list("nodes").filter((item) => Object.hasOwn(Object(item) as object, "write_url"));
       const urls = new Map(writable.map((item) => new Reply(item)).map((n) => [n.integer("id"), n.text("write_url")]));
-      const shards = map.list("routes").map((item) => new Reply(item)).map((r) => ({ lo: fromHex(r.text("lo_hex")), url: urls.get(r.integer("primary")) }));
+      const shards = map.list("routes").map((item) => new Reply(item)).map((r) => ({
+        lo: fromHex(r.text("lo_hex")),
+        url: urls.get(r.integer("primary")),
+        backups: r.list("members").filter((id) => id !== r.integer("primary")).slice(0, BACKUPS).flatMap((id) => urls.get(id as number) ?? []),
+      }));
       return new Routes(node.url, version, shards.sort((a, b) => compare(a.lo, b.lo)));
     });
   }
@@ -81,6 +88,11 @@ export class Routes {
   /** Returns the write URL of the key's primary, if it has one. */
   primaryOf(key: Uint8Array): string | undefined {
     return this.shards[this.shardOf(key)]?.url;
+  }
+
+  /** Returns the write URLs of the other members. */
+  backupsOf(key: Uint8Array): string[] {
+    return this.shards[this.shardOf(key)]?.backups ?? [];
   }
 
   /** Returns the place of the key's shard, in the order of their keys. */
@@ -230,6 +242,12 @@ export async function post(agent: Agent, url: string, path: Path, body: Upload, 
         reject(new Error("the request ended without a reply"));
       });
       body.send(sent);
+      if (path !== "appeals") return;
+      setTimeout(() => {
+        if (mayHaveLeft()) return;
+        giveUp();
+        reject(new Error(`no handshake within ${APPEAL_HANDSHAKE_MS} ms`));
+      }, APPEAL_HANDSHAKE_MS).unref();
     });
     let size = 0;
     for await (const chunk of response as AsyncIterable<Uint8Array>) {

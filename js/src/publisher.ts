@@ -16,7 +16,7 @@ import { Client, NoAnswerError, RefusedError, StaleRootError, VerificationError 
 import { type Ending, type Item, Lanes } from "./lanes.js";
 import { Line } from "./line.js";
 import { type Kinds, parseList, parseOptions } from "./options.js";
-import { decides, lookupFailed, newAgent, type Path, Routes, type Verdict } from "./primaries.js";
+import { decides, lookupFailed, newAgent, post, Routes, Upload, type Verdict } from "./primaries.js";
 import { MAX_GROUP_WRITES, type Operation, type Part, SHORT_BYTES, Signer, type Signed, sizeOf, type Statement } from "./signing.js";
 import { type Check, keyAndCondition, operationsOf, partsOf } from "./transaction.js";
 
@@ -35,6 +35,8 @@ const GROUPS_AT_ONCE = 8;
 const [TXNS_AT_ONCE, TXN_BYTES_AT_ONCE] = [4096, 4 << 20];
 /** A map is kept for at least this long, however many writes fail. */
 const MIN_ROUTES_AGE_MS = 300;
+/** The least time from the end of an appeal to the next. */
+const APPEAL_GAP_MS = 1000;
 /** The refusals of a node that is starting or busy, or of a front before it. */
 const PASSING = /^(recovering|overloaded|unavailable|http_50[234])$/;
 
@@ -184,7 +186,9 @@ export class Publisher {
   private readonly closing = new AbortController();
   private readonly txns = new Line(TXNS_AT_ONCE);
   private readonly epochs: Epochs;
-  private readonly lanes: Record<Path, Lanes>;
+  private readonly lanes: Record<"writes" | "txns", Lanes>;
+  /** When the next appeal may start. */
+  private appealAt = 0;
 
   private constructor(
     /** Reads the same registry. An acknowledgement is a node's word, and a read at its epoch proves it. */
@@ -301,7 +305,13 @@ export class Publisher {
         const usedMs = Math.max(0, waited - p.excusedMs - p.lookupMs);
         const again = !decides(last) && last.reason !== "forbidden" && last.reason !== "bad_input" && usedMs < this.patienceMs * (inDoubt ? DOUBT_PATIENCE : 1);
         if (again) due.push(p);
-        else finish(p);
+        else if (commit || !this.mayAppeal(p)) finish(p);
+        else {
+          void this.appeal(p).then(() => {
+            finish(p);
+            if (open === 0) wake?.();
+          });
+        }
       }
       if (due.length > 0 || open === 0) wake?.();
     };
@@ -318,6 +328,34 @@ export class Publisher {
       if (due.some((p) => p.last.reason === "conflict")) pause = Math.max(pause, MAX_PAUSE_MS / 2);
       if (!this.closing.signal.aborted) await sleep(pause * (0.5 + Math.random()));
     }
+  }
+
+  private mayAppeal({ last, statement }: Pending): boolean {
+    const due = this.patienceMs > 0 && performance.now() >= this.appealAt && !this.closing.signal.aborted;
+    return due && !decides(last) && Boolean(this.lastRoutes?.backupsOf(statement.key).length);
+  }
+
+  /**
+   * Brings a write that is about to fail to its shard's backups, which make the primary order it or have
+   * the primary replaced. If both refuse, it ends as it would have without them.
+   */
+  private async appeal(p: Pending): Promise<void> {
+    this.appealAt = Infinity;
+    const body = this.signer.encode(this.signer.sign([p.statement], randomBytes(SHORT_BYTES)));
+    const decisionOf = async (url: string) => {
+      let heard: Verdict | undefined;
+      const rest = await post(this.agent, url, "appeals", new Upload(body, () => undefined), 0, this.closing.signal, (verdicts) => (heard ??= verdicts.get(0)));
+      const verdict = heard ?? rest;
+      if (decides(verdict)) return verdict;
+      p.inDoubt ||= verdict.outcome !== "refused";
+      throw new Error("the backup has decided nothing");
+    };
+    const decision = await Promise.any(this.lastRoutes?.backupsOf(p.statement.key).map(decisionOf) ?? []).catch(() => undefined);
+    if (decision) {
+      await this.epochs.confirm(decision.epoch ?? 0);
+      record(p, decision, this.epochs.signed);
+    }
+    this.appealAt = performance.now() + APPEAL_GAP_MS;
   }
 
   private async fetchRoutes(): Promise<Routes | undefined> {

@@ -10,6 +10,7 @@ import { fromHex, toHex } from "shardroot";
 import { Publisher } from "shardroot/publisher";
 import { startCluster } from "./support/cluster.js";
 import { PACKAGE, readVectors, scratchFolder } from "./support/files.js";
+import { serve } from "./support/server.js";
 
 const text = (bytes) => new TextDecoder().decode(bytes);
 
@@ -64,6 +65,19 @@ test("bad writes are rejected before anything is sent", async () => {
   }
   assert.equal((await publisher.client.get("a/never")).present, false);
   await assert.rejects(Publisher.create({ ...config, key: "" }), RangeError);
+});
+
+test("a write that cannot reach its primary is sealed through the backups", async (t) => {
+  const seed = await serve(async (url) => {
+    const body = await (await fetch(config.seeds[0] + url.pathname + url.search)).json();
+    if (body.routes) body.nodes.find(({ id }) => id === body.routes.findLast(({ lo_hex: lo }) => lo <= "30").primary).write_url = seed.url.replace("http", "https");
+    return { body };
+  });
+  const barred = await Publisher.create({ ...config, front: seed.url }, { patienceMs: 500 });
+  t.after(() => [barred.close(), seed.close()]);
+  const { outcome, epoch } = await barred.put("0", "appealed");
+  assert.equal(outcome, "sealed");
+  assert.equal(text((await publisher.client.get("0", { epoch })).value), "appealed");
 });
 
 test("many writes to several primaries, while one of them dies", async () => {

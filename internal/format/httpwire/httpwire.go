@@ -34,6 +34,7 @@ const (
 	PathStats       = "/v1/stats"        // Stats, in JSON only; sealers serve it too
 	PathWrites      = "/v1/writes"       // POST Writes to a node's WriteURL; frames of Results
 	PathTxns        = "/v1/txns"         // the same, for Writes that has Parts
+	PathAppeals     = "/v1/appeals"      // the same, for one signed write that is brought to a backup
 	PathLive        = "/livez"
 	PathReady       = "/readyz"
 	PathMetrics     = "/metrics"
@@ -60,6 +61,6 @@ const (
 	// DefaultWait and MaxWait bound how long a write waits for its seal.
 	DefaultWait = 10 * time.Second
 	MaxWait     = 30 * time.Second
-	// DefaultTxnWait is DefaultWait for a part, which its shard may offer for four epochs.
+	// DefaultTxnWait is DefaultWait for a part, which its shard may offer for four epochs, and for an appeal.
 	DefaultTxnWait = 2 * DefaultWait
 )

@@ -163,6 +163,7 @@ type Complaint struct {
 	Able       bool     // the member is ready to lead
 	Holds      Position // with Able, the sealed cut that it has recovered
 	Accuses    bool     // the primary has sent it a batch that no honest one would (R17)
+	Ignored    bool     // the primary has not ordered an Appeal (R21)
 }
 
 // Walk implements codec.Walker.
@@ -172,6 +173,7 @@ func (m *Complaint) Walk(c *codec.C) {
 	c.Bool(&m.Able)
 	m.Holds.Walk(c)
 	c.Bool(&m.Accuses)
+	c.Bool(&m.Ignored)
 }
 
 // Heat says that a replica is much read at this moment. It is repeated several

@@ -30,6 +30,8 @@ type Writer interface {
 	// Submit must not block. It calls decided at most once for each write, from any
 	// goroutine, and may keep the writes.
 	Submit(writes []wire.Write, decided func(i int, r wire.Result))
+	// Appeal is Submit for a backup, which passes the writes on.
+	Appeal(writes []wire.Write, decided func(i int, r wire.Result))
 	// SubmitParts is Submit for valid parts of transactions.
 	SubmitParts(parts []wire.Txn, decided func(i int, r wire.Result))
 	// Window returns how many bytes of undecided writes, by wire.Write.Size, it wants to hold now.
@@ -93,15 +95,16 @@ func New(cfg Config) *Server {
 	s.publishers.time, s.publishers.revoked, s.publishers.mustSign = cfg.Reads.RegistryTime, cfg.Revoked, cfg.MustSign
 	s.keyRoute.change = s.writeOne
 	s.addRoutes(map[string]*route{
-		httpwire.PathMap:    {get: inTurn(s.shardMap), line: line.New(routeTurns)},
-		httpwire.PathStatus: {get: inTurn(s.status), line: line.New(routeTurns), jsonOnly: true},
-		httpwire.PathStats:  {get: s.stats, jsonOnly: true},
-		httpwire.PathWrites: {post: s.writeBatch},
-		httpwire.PathTxns:   {post: s.writeBatch},
-		httpwire.PathStream: {get: s.writeStream},
-		pathCheckpoint:      {get: s.checkpoint},
-		pathTiles:           {get: inTurn(s.tile), line: line.New(routeTurns)},
-		httpwire.PathReady:  {get: s.ready},
+		httpwire.PathMap:     {get: inTurn(s.shardMap), line: line.New(routeTurns)},
+		httpwire.PathStatus:  {get: inTurn(s.status), line: line.New(routeTurns), jsonOnly: true},
+		httpwire.PathStats:   {get: s.stats, jsonOnly: true},
+		httpwire.PathWrites:  {post: s.writeBatch},
+		httpwire.PathTxns:    {post: s.writeBatch},
+		httpwire.PathAppeals: {post: s.writeBatch},
+		httpwire.PathStream:  {get: s.writeStream},
+		pathCheckpoint:       {get: s.checkpoint},
+		pathTiles:            {get: inTurn(s.tile), line: line.New(routeTurns)},
+		httpwire.PathReady:   {get: s.ready},
 	})
 	return s
 }

@@ -20,6 +20,7 @@ var timedOut = wire.Result{Outcome: wire.Unknown, Reason: wire.TimedOut}
 type submission struct {
 	number  uint64 // on its stream
 	account *credit.Account
+	appeal  bool
 	// ready is called when there are results to collect, and there were none.
 	ready func(*submission)
 
@@ -61,7 +62,11 @@ func (s *Server) submit(sub *submission, p *publisher, batch *httpwire.Writes, p
 	sub.mu.Lock()
 	sub.expiry = time.AfterFunc(patience, sub.expire)
 	sub.mu.Unlock()
-	passOn(sub, batch.Writes, p.objection, s.cfg.Writer.Submit)
+	to := s.cfg.Writer.Submit
+	if sub.appeal {
+		to = s.cfg.Writer.Appeal
+	}
+	passOn(sub, batch.Writes, p.objection, to)
 	passOn(sub, batch.Parts, p.objectionToPart, s.cfg.Writer.SubmitParts)
 }
 

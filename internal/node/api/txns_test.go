@@ -79,3 +79,7 @@ func TestOnlyGoodPartsReachTheNode(t *testing.T) {
 		t.Errorf("the node took %+v and %+v", s.parts, s.taken)
 	}
 }
+
+func (w writer) Appeal(writes []wire.Write, decided func(int, wire.Result)) {
+	w.Submit(writes, decided)
+}

@@ -37,7 +37,10 @@ func (s *Server) receive(x *exchange, p *publisher, mostBytes int64, parse func(
 	if err != nil {
 		return nil, err
 	}
-	wait := cmp.Or(x.q.Wait, defaultWait(batch))
+	wait, appeal := cmp.Or(x.q.Wait, defaultWait(batch)), x.r.URL.Path == httpwire.PathAppeals
+	if appeal {
+		wait = cmp.Or(x.q.Wait, httpwire.DefaultTxnWait)
+	}
 	account, leave := s.senders.addRequest(requesterID{p.id.Name, len(batch.Parts) > 0})
 	if err := takeCredit(x.r.Context(), account, sizeOf(batch), wait); err != nil {
 		leave()
@@ -47,6 +50,7 @@ func (s *Server) receive(x *exchange, p *publisher, mostBytes int64, parse func(
 	x.conn.Free(x.connBytes)
 	x.connBytes = 0
 	r := &request{some: make(chan struct{}, 1)}
+	r.appeal = appeal
 	r.account, r.ready = account, func(*submission) {
 		select {
 		case r.some <- struct{}{}:
@@ -111,6 +115,9 @@ func (s *Server) writeBatch(x *exchange) error {
 		if (len(batch.Parts) > 0) != (x.r.URL.Path == httpwire.PathTxns) {
 			return nil, httpwire.Errorf(httpwire.BadInput, "writes go to %s, and signed parts of transactions to %s",
 				httpwire.PathWrites, httpwire.PathTxns)
+		}
+		if x.r.URL.Path == httpwire.PathAppeals && (batch.Len() > 1 || batch.Writes[0].Proof.Group == nil) {
+			return nil, httpwire.Errorf(httpwire.BadInput, "an appeal is one signed write")
 		}
 		return &batch, nil
 	})

@@ -87,24 +87,6 @@ func TestABackupThatIsAlwaysAlmostTooLateIsGivenUp(t *testing.T) {
 	}
 }
 
-// A primary that drops every write, and says nothing else amiss, looks to all others like one that gets none.
-func TestAPrimaryThatCensorsIsReplaced(t *testing.T) {
-	c := scenario(t, oneShard)
-	generation, cut := c.shard().Generation, c.shard().Cut
-	for range 60 {
-		// What is sent to the primary never reaches its queue. So the publisher tries the backups.
-		for _, backup := range []wire.Peer{2, 3} {
-			c.attempt(backup, c.newWrite(keyName(0)))
-		}
-		c.seals(1)
-	}
-	var shown error
-	if c.shard().Generation == generation && c.shard().Cut == cut {
-		shown = errors.New("after 60 epochs the primary still leads, and no write that was brought to its backups is sealed")
-	}
-	known.Bug(t, "primary-censors-for-ever", shown)
-}
-
 // A primary says that it refuses a write, and keeps it. Nothing that the publisher can send to others makes that refusal true.
 func TestAWriteThatAPrimaryCalledRefusedIsNeverSealed(t *testing.T) {
 	c := scenario(t, oneShard)

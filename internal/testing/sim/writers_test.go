@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/signing"
+	"github.com/shardroot/shardroot/internal/node"
 )
 
 const (
@@ -101,7 +102,9 @@ func (c *cluster) persist(w *write) {
 	if to == 0 || c.Chance(20) {
 		to = pick(c, c.nodes).ID
 	}
-	c.submit(to, w)
+	if c.submit(to, w); w.attempts == 3 {
+		c.appeal(w, shardOf(c.current, w.Key).Members...)
+	}
 	if w.attempts < maxAttempts {
 		c.After(c.UpTo(4*c.interval), func() {
 			if !w.decided() || c.Chance(10) {
@@ -112,7 +115,9 @@ func (c *cluster) persist(w *write) {
 }
 
 // submit makes one attempt.
-func (c *cluster) submit(to wire.Peer, w *write) {
+func (c *cluster) submit(to wire.Peer, w *write) { c.submitBy((*node.Node).Submit, to, w) }
+
+func (c *cluster) submitBy(send func(*node.Node, []wire.Write, func(int, wire.Result)), to wire.Peer, w *write) {
 	w.attempts++
 	p := c.Find(to)
 	if p == nil {
@@ -123,7 +128,7 @@ func (c *cluster) submit(to wire.Peer, w *write) {
 	sent.Key, sent.Value = bytes.Clone(sent.Key), bytes.Clone(sent.Value)
 	w.sent = sent
 	answered := false
-	(&process{Process: p}).node().Submit([]wire.Write{sent}, func(_ int, r wire.Result) {
+	send((&process{Process: p}).node(), []wire.Write{sent}, func(_ int, r wire.Result) {
 		if answered {
 			c.Failf("%v answered one attempt at %v twice", to, w)
 		}

@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file tells a backup what has become of a write that it has passed to the primary (R21).
+
+// Outcome returns how a hashed write ended, if the replica knows it to be in a sealed cut.
+func (r *Replica) Outcome(w *wire.Write) (wire.Result, bool) {
+	return r.ids.find(w.Fingerprint(), w.ID.Epoch)
+}
+
+// Orderable reports whether an honest primary would put w in a batch now, unless it is in one already.
+func (r *Replica) Orderable(w *wire.Write) bool {
+	return max(r.host.OldestID(r.epoch), r.ids.from) <= w.ID.Epoch && w.ID.Epoch <= r.epoch &&
+		r.host.Standing(w.Proof.Group.Signer, r.epoch) == InForce
+}
+
+// Ordered reports whether a hashed write is in one of the batches after the base. It looks at all their writes.
+func (r *Replica) Ordered(w *wire.Write) bool {
+	return slices.ContainsFunc(r.chain, func(b *Batch) bool {
+		writes := b.Body.Writes()
+		for i := range writes {
+			if writes[i].ID == w.ID && writes[i].Fingerprint() == w.Fingerprint() {
+				return true
+			}
+		}
+		return false
+	})
+}

@@ -1,0 +1,95 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node"
+)
+
+func (c *cluster) appeal(w *write, to ...wire.Peer) {
+	for _, backup := range to {
+		c.submitBy((*node.Node).Appeal, backup, w)
+	}
+}
+
+// censor has a node ignore every appeal, and say nothing else amiss.
+func (c *cluster) censor(liar wire.Peer) {
+	c.Blocked = func(_, to wire.Peer, m wire.Message) bool {
+		_, isAppeal := m.(*wire.Appeal)
+		return isAppeal && to == liar
+	}
+}
+
+func TestAPrimaryThatCensorsIsReplaced(t *testing.T) {
+	c := scenario(t, oneShard)
+	c.censor(1)
+	w, began := c.newWrite(keyName(0)), c.Now()
+	c.appeal(w, 2, 3)
+	for !w.decided() && c.Now()-began < 20*time.Second {
+		c.submit(1, c.newWrite(keyName(1))) // It serves another publisher all along.
+		c.seals(1)
+	}
+	if w.answer.Outcome != wire.Sealed {
+		t.Fatalf("after 20 s the write is %v", w.answer.Outcome)
+	}
+	for range 20 {
+		if c.Run(10 * time.Second); c.shard().Primary == 1 {
+			t.Fatalf("the censor leads again after %v", c.Now()-began)
+		}
+	}
+}
+
+func TestNoPublisherUnseatsAnHonestPrimary(t *testing.T) {
+	c := scenario(t, oneShard)
+	old := c.newWrite(keyName(0))
+	c.Run(110 * time.Second)
+	generation, sealed := c.shard().Generation, c.put(keyName(0))[0]
+	c.Run(c.interval / 2) // The backups then know the epoch of each new id.
+	for range 15 {
+		forged := c.newWrite(keyName(1))
+		forged.Value = append(slices.Clone(forged.Value), 1)
+		writes := []*write{
+			forged, sealed,
+			c.newWrite(keyName(2), func(w *wire.Write) { w.ID.Epoch = old.ID.Epoch }),
+			c.newWrite(keyName(3), func(w *wire.Write) { w.ID.Epoch += 1000 }),
+			c.newWrite(keyName(0), func(w *wire.Write) { w.Condition = wire.IfAbsent }),
+		}
+		for i := range 20 {
+			writes = append(writes, c.newWrite(keyName(i)))
+		}
+		for _, w := range writes {
+			c.appeal(w, 2, 3)
+		}
+		if c.Run(2 * time.Second); writes[len(writes)-1].last.Reason != wire.Overloaded {
+			t.Fatalf("one appeal too many got %+v", writes[len(writes)-1].last)
+		}
+	}
+	if c.Run(20 * time.Second); c.shard().Generation != generation {
+		t.Errorf("the shard failed over, and is in generation %d", c.shard().Generation)
+	}
+}
+
+func TestAnAppealIsOrderedByAPrimaryThatIsOverloaded(t *testing.T) {
+	l := oneShard
+	l.memoryBytes = 32 << 20
+	c := scenario(t, l)
+	generation, w := c.shard().Generation, c.newWrite(keyName(1))
+	// Just before each appeal arrives, others take all the primary's room.
+	c.Blocked = func(_, _ wire.Peer, m wire.Message) bool {
+		if _, isAppeal := m.(*wire.Appeal); isAppeal {
+			c.After(0, func() {
+				for range 100 {
+					c.submit(1, c.newWrite(keyName(0), func(w *wire.Write) { w.Value = append(w.Value, make([]byte, 64<<10)...) }))
+				}
+			})
+		}
+		return false
+	}
+	c.appeal(w, 2)
+	if c.seals(6); w.answer.Outcome != wire.Sealed || c.shard().Generation != generation {
+		t.Errorf("the write is %v in generation %d, want it sealed in %d", w.answer.Outcome, c.shard().Generation, generation)
+	}
+}
