@@ -8,7 +8,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ### Security
 
 - [A node that was paused as the roots' time stepped back takes writes of an expired credential, and they are sealed](bugs/late-notice-after-roots-step-back.md)
-- [A dishonest primary can drop writes for as long as it leads, and apply one that it said it refused](bugs/primary-censors-for-ever.md)
+- [A dishonest primary can drop transactions for as long as it leads, and apply one that it said it refused](bugs/primary-censors-for-ever.md)
 - [After 1,048,576 revocations no publisher can be revoked](bugs/revocations-never-end.md)
 
 ### Hang
@@ -498,6 +498,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The speed work as a whole, against b9282241](against-b9282241.md)
 - [The whole system against v0.1.0](against-v0.1.0.md)
 - [Backups that do not read their disks](aids.md)
+- [Appeals against a primary that ignores a write](appeals.md)
 - [Archives](archive.md)
 - [A backfill beside live writes](backfills.md)
 - [Backups](backups.md)

@@ -879,4 +879,16 @@ guard "the wait for a full stop before a folder is converted" internal/testing/e
 guard "the check that every live process has a format" internal/sealer/admin TestAFormatNeedsEveryProcessThatMayBeUp \
 	internal/sealer/admin/upgrade.go 'len(behind) > 0' 'false'
 
+guard "a backup's complaint of an ignored appeal" internal/testing/sim TestAPrimaryThatCensorsIsReplaced \
+	internal/node/review.go ' || n.appeals.ignoredIn(s) {' ' {'
+
+guard "the ban on a censor" internal/testing/sim TestAPrimaryThatCensorsIsReplaced \
+	internal/sealer/grants.go 'to.Ignored && supporter.Ignored' 'false'
+
+guard "a backup's check that an appeal can be ordered" internal/testing/sim TestNoPublisherUnseatsAnHonestPrimary \
+	internal/node/replica/appeal.go 'return max(' 'return true || max('
+
+guard "an appeal's way past an overload" internal/testing/sim TestAnAppealIsOrderedByAPrimaryThatIsOverloaded \
+	internal/node/writes.go 'source == fromBackup' 'source > fromBackup'
+
 exit $status

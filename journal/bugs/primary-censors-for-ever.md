@@ -1,14 +1,14 @@
-# A dishonest primary can drop writes for as long as it leads, and apply one that it said it refused
+# A dishonest primary can drop transactions for as long as it leads, and apply one that it said it refused
 State: open
 Kind: security
 Found by: reading the code
 
-**How it shows.** In the simulation, a publisher whose writes never enter the primary's queue brings them to the backups for 60 epochs. They refuse them, and the primary stays.
+**How it shows.** In the simulation, a write is sealed 100 s after all three members have refused it. Plain writes could also be dropped for good, which [appeals](../appeals.md) have ended.
 
 **Cause.** Only a primary takes writes, so to its backups and the sealers a censored shard looks like an idle one. A signed write stays valid for two minutes, whatever was said of it.
 
-**Why censorship is open.** Unseating a primary on a publisher's word would let any publisher unseat honest ones. Backups would have to take writes, pass them on,
-and complain if one is neither ordered nor refused for a reason that they can check, which overload is not. That is a new protocol for clients and nodes, and was not attempted.
+**Why transactions can still be censored.** A primary can order a part and yet keep it from being taken, for instance by closing its batch late. No backup can tell that from
+a slow node, or from a conflict at another shard. Writes that keep history are parts too. This half is from reading, and has no test.
 
 **Why the false refusal is open.** Take three runs, in which a publisher sends one signed write to the primary.
 
@@ -34,4 +34,4 @@ be overloaded, and with either backup down, none could be final. The clients and
 
 **Meanwhile.** `drain` the node, or `remove --force` it. Use conditional writes where a late one would do harm.
 
-**Test.** `TestAPrimaryThatCensorsIsReplaced` and `TestAWriteThatAPrimaryCalledRefusedIsNeverSealed`, which are expected to fail.
+**Test.** `TestAWriteThatAPrimaryCalledRefusedIsNeverSealed`, which is expected to fail.

@@ -16,7 +16,7 @@ import { Client, NoAnswerError, RefusedError, StaleRootError, VerificationError 
 import { type Ending, type Item, Lanes } from "./lanes.js";
 import { Line } from "./line.js";
 import { type Kinds, parseList, parseOptions } from "./options.js";
-import { decides, lookupFailed, newAgent, post, Routes, Upload, type Verdict } from "./primaries.js";
+import { decides, lookupFailed, newAgent, type Path, post, Routes, Upload, type Verdict } from "./primaries.js";
 import { MAX_GROUP_WRITES, type Operation, type Part, SHORT_BYTES, Signer, type Signed, sizeOf, type Statement } from "./signing.js";
 import { type Check, keyAndCondition, operationsOf, partsOf } from "./transaction.js";
 

@@ -78,6 +78,7 @@ test("a write that cannot reach its primary is sealed through the backups", asyn
   const { outcome, epoch } = await barred.put("0", "appealed");
   assert.equal(outcome, "sealed");
   assert.equal(text((await publisher.client.get("0", { epoch })).value), "appealed");
+  await publisher.delete("0");
 });
 
 test("many writes to several primaries, while one of them dies", async () => {
