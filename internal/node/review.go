@@ -50,7 +50,7 @@ func (n *Node) review() {
 			n.session.report.Complaints = append(n.session.report.Complaints, wire.Complaint{
 				Shard: s.Shard(), Generation: s.State().Generation,
 				Holds: s.State().Cut, Accuses: s.Accusation() != nil, Ignored: n.appeals.ignoredIn(s),
-				Able:  s.Ready() && s.Holds() && !n.stuckIn(s) && s.quorum && (suspect || s.Leads() || !n.behind(s)) && !n.givesWay(s),
+				Able: s.Ready() && s.Holds() && !n.stuckIn(s) && s.quorum && (suspect || s.Leads() || !n.behind(s)) && !n.givesWay(s),
 			})
 		}
 	}
