@@ -520,6 +520,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Combs, and what else was tried on a write's curve work](combs.md)
 - [Implementing the commitment](commitment.md)
 - [Strangers' connections](connections.md)
+- [A chart for Kubernetes](containers.md)
 - [What the fixes since 4e21f80 cost](cost-of-the-fixes.md)
 - [What keepers, typed batches and transactions cost a plain write](cost-of-the-redesigns.md)
 - [The curve kernel](curve-kernel.md)

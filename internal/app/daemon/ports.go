@@ -81,7 +81,7 @@ type lateHandler struct {
 }
 
 func (h *lateHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.URL.Path == httpwire.PathReady {
+	if r.URL.Path == httpwire.PathReady || h.Load() == nil && r.URL.Path != httpwire.PathLive {
 		if err := h.shutOut(); err != nil {
 			api.WriteRefusal(w, httpwire.Errorf(httpwire.Recovering, "%v", err))
 			return
