@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -35,6 +37,7 @@ type pending struct {
 	from    *submission
 	index   int
 	invalid error
+	turns   *semaphore.Weighted // of which it holds one, unless nil
 	table   *routing.Table
 	route   *routing.Route // its key's, in table
 
@@ -48,6 +51,7 @@ type pending struct {
 	left bool
 	// turnedAway is set once a part has been refused for another reason than a conflict.
 	turnedAway bool
+	appealed   bool // it has been brought to the backups, after its last attempt
 	last       verdict
 	// detours counts the backups tried after the primary stayed unreachable. One
 	// of them can tell whether the shard has a quorum.
@@ -126,7 +130,7 @@ func (p *pending) record(v verdict, patience time.Duration) (retry bool) {
 		p.recordPart()
 	}
 	switch {
-	case p.decided(), v.reason == Forbidden:
+	case p.decided(), v.reason == Forbidden, v.reason == BadInput:
 		return false
 	case v.reason == IDTooOld:
 		if p.inDoubt {

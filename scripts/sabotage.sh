@@ -166,7 +166,9 @@ sabotage "long weights for copied terms" 'want ErrBadCopy' \
 judges=(./internal/node/repair ./internal/node/replica)
 
 sabotage "the check of a peer's changes" 'FAIL: TestFalseChangesAreNotStored' \
-	internal/node/store/catchup.go 'ok = h.matches(' 'ok = true || h.matches('
+	internal/node/store/catchup.go 'after, ok = h.matchesAfresh(' 'after, _ = h.matchesAfresh('
+sabotage 'reading every page after a repair that was cut short' 'does not match its digest' \
+	internal/node/store/catchup.go '.set.NewestSeq() > r.headSeq' ' == nil'
 
 sabotage "the check of the values that a crash left" 'FAIL: TestAValueThatACrashTore' \
 	internal/node/store/rebuild.go 'item.Row.Seq() > r.headSeq' 'false'
@@ -853,5 +855,42 @@ sabotage "backups' check for a replay" 'has .* = "honest, and old"' \
 
 sabotage "backups' check for a revoked publisher" 'has .* = "revoked"' \
 	internal/node/replica/vet.go 'return true, errBarred' ''
+
+guard "backups' refusal of a write that leaves no version" internal/testing/sim TestH4NoBackupAttests \
+	internal/node/replica/history.go 'if slices.ContainsFunc(all, mayCover) {' 'if slices.ContainsFunc(all, mayCover) && false {'
+
+guard "backups' check of a batch's kept prefixes" internal/testing/sim TestH4NoBackupAttests \
+	internal/node/replica/history.go 'return true, errWrongKept' ''
+
+guard "the sealers' refusal of batches from before a closing" internal/testing/sim TestH4NoBatchFromBefore \
+	internal/sealer/ledger/history.go 'h.Still <= s.Epoch' 'false' \
+	internal/sealer/pool.go 's.Epoch <= c.until &&' ''
+
+guard "the ledger's test of a split among versions" internal/sealer/ledger TestH3 \
+	internal/sealer/ledger/seal.go '&& !l.separates(split.At)' ''
+
+guard "the test of whether a write changes its key" internal/testing/sim TestHistorySeeds \
+	internal/format/wire/history.go ' && changes(op)' ''
+
+guard "a verifier's test that a root is from the kept epochs" internal/testing/e2e TestHistory \
+	verify/history.go 'p == nil || epoch < p.From || q.KeysOnly' 'p == nil || q.KeysOnly'
+
+guard "the wait for a full stop before a folder is converted" internal/testing/e2e TestAMachineThatIsUpgradedAloneCanGoBack \
+	internal/app/daemon/format.go 'why == nil && witnessed' 'witnessed'
+
+guard "the check that every live process has a format" internal/sealer/admin TestAFormatNeedsEveryProcessThatMayBeUp \
+	internal/sealer/admin/upgrade.go 'len(behind) > 0' 'false'
+
+guard "a backup's complaint of an ignored appeal" internal/testing/sim TestAPrimaryThatCensorsIsReplaced \
+	internal/node/review.go ' || n.appeals.ignoredIn(s) {' ' {'
+
+guard "the ban on a censor" internal/testing/sim TestAPrimaryThatCensorsIsReplaced \
+	internal/sealer/grants.go 'to.Ignored && supporter.Ignored' 'false'
+
+guard "a backup's check that an appeal can be ordered" internal/testing/sim TestNoPublisherUnseatsAnHonestPrimary \
+	internal/node/replica/appeal.go 'return max(' 'return true || max('
+
+guard "an appeal's way past an overload" internal/testing/sim TestAnAppealIsOrderedByAPrimaryThatIsOverloaded \
+	internal/node/writes.go 'source == fromBackup' 'source > fromBackup'
 
 exit $status

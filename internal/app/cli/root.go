@@ -13,13 +13,14 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"runtime/debug"
 	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/format/release"
+	"github.com/shardroot/shardroot/internal/sys/priority"
 )
 
 // An app holds what every command shares: the streams and the global flags.
@@ -41,9 +42,6 @@ const (
 	groupOperate = "operate"
 )
 
-// version is set by the linker in a release archive. Otherwise it is the module's.
-var version string
-
 var commands []func(*app) *cobra.Command
 
 // register adds a command to a group of the help text.
@@ -58,12 +56,15 @@ func register(group string, build func(*app) *cobra.Command) {
 // Main runs one command and returns its exit code. The first SIGINT or SIGTERM
 // ends the command's context, and the second ends the process.
 func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	a := &app{stdin: stdin, stdout: stdout, stderr: stderr}
+	root := a.rootCommand()
+	if cmd, _, err := root.Find(args); err == nil && cmd.Annotations[runsProcess] != "" {
+		priority.RelaxTimers() // It could lose a signal that had been caught.
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
-	a := &app{stdin: stdin, stdout: stdout, stderr: stderr}
-	root := a.rootCommand()
 	root.SetArgs(args)
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
@@ -92,10 +93,7 @@ func (a *app) rootCommand() *cobra.Command {
 		SilenceErrors:     true,
 		SilenceUsage:      true,
 	}
-	root.Version = version
-	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-		root.Version = info.Main.Version
-	}
+	root.Version = release.Name()
 	root.SetIn(a.stdin)
 	root.SetOut(a.stdout)
 	root.SetErr(a.stderr)

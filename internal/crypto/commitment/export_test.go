@@ -43,11 +43,6 @@ func (p *Prover) CachedPoints() (points []*Point) {
 			add(leaf)
 		}
 		addShares(v.shares.upper)
-		for i := range v.shares.families {
-			if cells := v.shares.families[i].Load(); cells != nil {
-				addShares(*cells)
-			}
-		}
 	}
 	for _, v := range slices.Concat(p.copies.sealed, p.copies.waiting) {
 		add(v.upper)
@@ -55,6 +50,11 @@ func (p *Prover) CachedPoints() (points []*Point) {
 	for family := range p.slice.checker.slots() / p.slice.checker.familySlots() {
 		if kept := p.keptLeaf(family); kept != nil {
 			add(kept.terms)
+		}
+	}
+	for column := range rakeColumns {
+		for _, rake := range p.slice.rakes.column(column) {
+			add(rake)
 		}
 	}
 	for i := range p.slice.chunks {
@@ -127,6 +127,9 @@ func (s *Slice) Unload() { s.unload() }
 
 // CombBytes returns how much of the budget combs take.
 func (b *Budget) CombBytes() int64 { return b.combBytes.Load() }
+
+// RakeBytes returns how much of it rakes take.
+func (b *Budget) RakeBytes() int64 { return b.rakeBytes.Load() }
 
 // Coarse returns the seqs of p's coarse versions.
 func (p *Prover) Coarse() (seqs []uint64) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 )
 
 // An Amendment is a change to the sealers' state that no node's report causes.
@@ -38,6 +39,9 @@ type Amendment struct {
 	OfOperators bool
 	// Archive goes with an archive's Invite, or stands alone.
 	Archive *ArchiveChange
+	History *HistoryChange
+	// Format, if it is later than the registry's, takes its place for good.
+	Format release.Format
 }
 
 // A Grantor has the fingerprints of an operator's key and name, either of which may be revoked.
@@ -55,6 +59,8 @@ func (a *Amendment) Walk(c *codec.C) {
 	codec.Each(c, &a.Unsigned, (*codec.C).Bytes)
 	a.WalkLast(c)
 	codec.Optional(c, &a.Archive)
+	codec.Optional(c, &a.History)
+	codec.Uint(c, &a.Format)
 }
 
 // WalkLast walks the parts that the fifth version of a log entry added.

@@ -30,6 +30,8 @@ type Writer interface {
 	// Submit must not block. It calls decided at most once for each write, from any
 	// goroutine, and may keep the writes.
 	Submit(writes []wire.Write, decided func(i int, r wire.Result))
+	// Appeal is Submit for a backup, which passes the writes on.
+	Appeal(writes []wire.Write, decided func(i int, r wire.Result))
 	// SubmitParts is Submit for valid parts of transactions.
 	SubmitParts(parts []wire.Txn, decided func(i int, r wire.Result))
 	// Window returns how many bytes of undecided writes, by wire.Write.Size, it wants to hold now.
@@ -63,6 +65,7 @@ type Server struct {
 	routes      map[string]*route
 	keyRoute    *route
 	keysRoute   *route
+	rangeRoute  *route
 	replyBytes  *allowance
 	publishers  publishers
 	senders     *senders
@@ -85,6 +88,26 @@ type route struct {
 	meter             prometheus.Observer
 }
 
+// methods returns the value of an Allow field.
+func (r *route) methods() (list string) {
+	if r.get != nil {
+		list += "GET, HEAD, "
+	}
+	if r.post != nil {
+		list += "POST, "
+	}
+	if r.change != nil {
+		list += "PUT, DELETE, "
+	}
+	return list + "OPTIONS"
+}
+
+// badMethod returns the refusal of r's method, and has the reply list those that are allowed.
+func badMethod(w http.ResponseWriter, r *http.Request, allowed string) error {
+	w.Header().Set("Allow", allowed)
+	return httpwire.Errorf(httpwire.BadMethod, "%s does not take %.16q", r.URL.Path, r.Method)
+}
+
 // New returns a node's Server.
 func New(cfg Config) *Server {
 	s := newServer(cfg, cfg.Reads)
@@ -92,15 +115,16 @@ func New(cfg Config) *Server {
 	s.publishers.time, s.publishers.revoked, s.publishers.mustSign = cfg.Reads.RegistryTime, cfg.Revoked, cfg.MustSign
 	s.keyRoute.change = s.writeOne
 	s.addRoutes(map[string]*route{
-		httpwire.PathMap:    {get: inTurn(s.shardMap), line: line.New(routeTurns)},
-		httpwire.PathStatus: {get: inTurn(s.status), line: line.New(routeTurns), jsonOnly: true},
-		httpwire.PathStats:  {get: s.stats, jsonOnly: true},
-		httpwire.PathWrites: {post: s.writeBatch},
-		httpwire.PathTxns:   {post: s.writeBatch},
-		httpwire.PathStream: {get: s.writeStream},
-		pathCheckpoint:      {get: s.checkpoint},
-		pathTiles:           {get: inTurn(s.tile), line: line.New(routeTurns)},
-		httpwire.PathReady:  {get: s.ready},
+		httpwire.PathMap:     {get: inTurn(s.shardMap), line: line.New(routeTurns)},
+		httpwire.PathStatus:  {get: inTurn(s.status), line: line.New(routeTurns), jsonOnly: true},
+		httpwire.PathStats:   {get: s.stats, jsonOnly: true},
+		httpwire.PathWrites:  {post: s.writeBatch},
+		httpwire.PathTxns:    {post: s.writeBatch},
+		httpwire.PathAppeals: {post: s.writeBatch},
+		httpwire.PathStream:  {get: s.writeStream},
+		pathCheckpoint:       {get: s.checkpoint},
+		pathTiles:            {get: inTurn(s.tile), line: line.New(routeTurns)},
+		httpwire.PathReady:   {get: s.ready},
 	})
 	return s
 }
@@ -125,7 +149,7 @@ func newServer(cfg Config, prover Prover) *Server {
 		httpwire.PathDiff:        {post: s.diff},
 		httpwire.PathPages:       {get: s.pages, line: line.New(routeTurns)},
 	}
-	s.keyRoute, s.keysRoute = s.routes[httpwire.PathKey], s.routes[httpwire.PathKeys]
+	s.keyRoute, s.keysRoute, s.rangeRoute = s.routes[httpwire.PathKey], s.routes[httpwire.PathKeys], s.routes[httpwire.PathRange]
 	return s
 }
 
@@ -174,7 +198,7 @@ func (s *Server) serve(route *route, x *exchange) error {
 		h = preflight
 	}
 	if h == nil {
-		return httpwire.Errorf(httpwire.BadMethod, "%s does not take %.16q", x.r.URL.Path, x.r.Method)
+		return badMethod(x.w, x.r, route.methods())
 	}
 	if err := s.understand(route, x); err != nil {
 		if x.publishing() && x.r.TLS != nil && len(x.r.TLS.PeerCertificates) > 0 {

@@ -47,6 +47,8 @@ type Desk struct {
 	Log    *slog.Logger
 	// Welcome has what every joining process is told, with the deputy's key pair as Issuer.
 	Welcome wire.Welcome
+	// Survey puts a wire.ReleasesRequest to a sealer, which may be this one.
+	Survey func(sealer wire.Peer) (wire.Message, error)
 
 	waiting sync.Map // from an amendment's ID to a chan outcome
 }
@@ -128,6 +130,8 @@ func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wi
 		return d.amend(ctx, state, id, r, wire.Grantor{Key: pki.Fingerprint(visitor), Name: id.Fingerprint()})
 	case *wire.RosterRequest:
 		return roster(state, r.Node)
+	case *wire.ReleasesRequest:
+		return d.releases(ctx, state), nil
 	}
 	return nil, wire.Failf(wire.Invalid, "a sealer does not answer a visitor's %T", request)
 }
@@ -160,7 +164,13 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	} else if change != nil {
 		change.EpochInterval = d.Welcome.Settings.EpochInterval
 	}
-	var err error
+	if a.History != nil {
+		a.History.JudgedLag = d.Welcome.Settings.JudgedLag()
+	}
+	err := d.checkFormat(ctx, state, a.Format)
+	if err != nil {
+		return nil, err
+	}
 	if a.Lapsed, err = d.checkUnsigned(state, a.Unsigned); err != nil {
 		return nil, err
 	}
@@ -208,6 +218,11 @@ func describe(a *wire.Amendment) (attributes []any) {
 	if a.Archive != nil && a.Archive.Retain != nil {
 		add(true, "retain", fmt.Sprintf("%+v", *a.Archive.Retain))
 	}
+	if h := a.History; h != nil {
+		add(h.Action == wire.ClosePrefix, "close_prefix", h.Prefix)
+		add(h.Action == wire.KeepPrefix, "keep_history", h.Prefix)
+		add(h.Action == wire.OpenPrefix, "open_prefix", h.Prefix)
+	}
 	for _, p := range a.Nodes {
 		add(true, "readdress", p.ID.String()+" "+p.Addr)
 	}
@@ -219,6 +234,7 @@ func describe(a *wire.Amendment) (attributes []any) {
 
 func roster(state *ledger.State, only wire.Peer) (*wire.Roster, error) {
 	r := &wire.Roster{Epoch: state.Epoch, Sealers: state.Sealers, Archives: *state.Directory(), Pins: state.Pinned, Revoked: state.Revoked}
+	r.Histories = state.Histories
 	nodes := state.Nodes
 	if only != 0 {
 		n, err := state.Member(only)

@@ -12,6 +12,7 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
 )
@@ -102,6 +103,8 @@ type State struct {
 	Pins         []uint64 // the epochs in Pinned, ascending
 
 	Archiving
+	Histories wire.Histories
+	Format    release.Format // the last that an operator has finalized, or zero
 
 	RegistryKey    []byte // with every succession
 	Sealers        []wire.PeerInfo
@@ -214,5 +217,7 @@ func (s *State) Walk(c *codec.C) {
 	s.walkOffers(c)
 	if version >= snapshotVersion {
 		s.walkArchiving(c)
+		s.Histories.Walk(c)
+		codec.Uint(c, &s.Format)
 	}
 }

@@ -21,10 +21,17 @@ import (
 const (
 	// MaxRound is the most Briefs that a Shortcut is given at once.
 	MaxRound = 32
+	// With several cores and no pauses, a round has at most sharedRound, which fills the vector lanes. A client has
+	// few requests under way, and full rounds would leave all of them to two or three cores (journal/hot-start.md).
+	sharedRound = 8
+	// A worker that finds a full round after working for shortStreak gets help.
+	shortStreak = 200 * time.Microsecond
 	// A worker that has found requests for so long without a break gets help, or lets other goroutines run.
 	longStreak = time.Millisecond
 	// lendAfter keeps a client that asks only once from costing more than it did.
 	lendAfter = 2
+	// A connection stays with its goroutine once it has brought more of other requests, by up to maxWorth.
+	maxWorth = 16
 	// maxIdleHelpers wait for work with their stacks grown.
 	maxIdleHelpers = 16
 )
@@ -35,6 +42,7 @@ type gatherer struct {
 	shortcut Shortcut
 	poller   *epoll.Poller
 	pauser   pauser
+	lookout  lookout
 	stopped  chan struct{}
 
 	workers atomic.Int32
@@ -58,7 +66,7 @@ const (
 type loan struct {
 	socket *epoll.Socket // nil if it cannot be lent
 	number int32         // zero before the first loan
-	worthy int           // its requests that were worth gathering
+	worthy int           // its requests that were worth gathering, less the others
 	state  atomic.Int32
 	back   chan struct{}
 
@@ -174,6 +182,18 @@ func (g *gatherer) offer(c *conn) {
 	if c.state.Swap(offered) == missed && g.poller.Watch(c.socket, c.number) != nil && c.state.CompareAndSwap(offered, kept) {
 		c.worthy = 0
 		c.giveBack()
+	}
+}
+
+// weigh counts a request. A change of pollers costs several requests' time, so one that ends a loan counts for many.
+func (l *loan) weigh(worthGathering bool) {
+	switch {
+	case worthGathering:
+		l.worthy = min(l.worthy+1, maxWorth)
+	case l.worthy == lendAfter:
+		l.worthy = -maxWorth
+	default:
+		l.worthy = max(l.worthy-1, -maxWorth)
 	}
 }
 
