@@ -401,7 +401,9 @@ func TestMirrorsKeepTheirPrimariesWhileTheirShardSplits(t *testing.T) {
 	for w.loads[0].Records = fullRecords; len(w.used()) == shards && w.Epoch < 100; {
 		w.run(1)
 	}
-	w.pace = func(p wire.Peer) wire.Pace { return wire.Pace{BusyPercent: uint8(25 + 70*oneIf(w.Shard(0).Follows(p)))} }
+	w.pace = func(p wire.Peer) wire.Pace {
+		return wire.Pace{BusyPercent: uint8(25 + 70*oneIf(w.Shard(0).Follows(p)))}
+	}
 	if w.run(6); len(w.used()) == shards || w.counts[ledger.Prefer] > prefers {
 		t.Errorf("got %d splits and %d moves of primaries, want 1 and 0", len(w.used())-shards, w.counts[ledger.Prefer]-prefers)
 	}
