@@ -275,6 +275,9 @@ func (w *writer) endWhenIdle(s *stream) {
 	})
 }
 
+// The callbacks of manyAnswers would keep a stream from hearing of its credit, and the node would run out of work.
+const manyAnswers = 512
+
 // hear settles the writes that a frame answers, and acts on its news.
 func (w *writer) hear(l *lane, s *stream, progress *httpwire.Progress) error {
 	w.mu.Lock()
@@ -294,7 +297,9 @@ func (w *writer) hear(l *lane, s *stream, progress *httpwire.Progress) error {
 	if progress.MapVersion > t.Version {
 		w.noteNewMap(t.ReaderAt(l.url), progress.MapVersion)
 	}
-	if len(answered) > 0 {
+	if len(answered) >= manyAnswers {
+		go w.conclude(answered, t.ReaderAt(l.url))
+	} else if len(answered) > 0 {
 		w.conclude(answered, t.ReaderAt(l.url))
 	}
 	return err
