@@ -24,6 +24,9 @@ type State struct {
 // A Request asks for the openings of some slots that are in use, and holds the answer.
 type Request struct {
 	State
+	// Hasty requests fail rather than have sent terms checked, which takes a pairing.
+	Hasty bool
+
 	Values Vector
 	// TopB is the B of the shard's top opening, which must have been checked for Data (R15).
 	TopB  Point
@@ -54,7 +57,7 @@ func OpenAll(requests []Request) {
 		r := &requests[i]
 		r.Openings, r.Err = r.Openings[:0], ErrNoTerms
 		v := r.Prover.find(r.Seq, r.Data)
-		if v == nil && r.Prover.deriving.TryLock() {
+		if v == nil && !r.Hasty && r.Prover.deriving.TryLock() {
 			_ = Check([]State{r.State}) // Bad terms are dropped.
 			r.Prover.deriving.Unlock()
 			v = r.Prover.find(r.Seq, r.Data)

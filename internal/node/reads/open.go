@@ -122,11 +122,16 @@ func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot, waits patience) {
 	}
 	o.ask()
 	missing, requests := o.missing, o.requests
+	for i := range requests {
+		requests[i].Hasty = waits == noWait
+	}
 	commitment.OpenAll(requests)
 	// The slots that are ready are not refused for the others' sake, unless their own line is full.
 	defer func(home *line.Line) { _ = t.Enter(home) }(t.Line())
 	var refusal error
-	if waits != anyWait {
+	if waits == noWait {
+		refusal = ErrSoon
+	} else if waits != anyWait {
 		refusal = ErrAlone
 	}
 	for i := range requests {

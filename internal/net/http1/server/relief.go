@@ -11,6 +11,9 @@ import (
 // stallTime is far more than a round takes.
 const stallTime = 4 * time.Millisecond
 
+// leastRelief is how many workers even a single core may have, while the others have stalled.
+const leastRelief = 4
+
 // A lookout is the state of the goroutine that watches a gatherer's rounds.
 type lookout struct {
 	watching atomic.Bool
@@ -32,8 +35,9 @@ func (g *gatherer) watch() {
 		switch requests := g.lookout.requests.Swap(0); {
 		case requests <= 1 && g.waiting.Load():
 			return
-		case requests == 0:
-			g.addWorker()
+		case requests == 0 && !g.addWorker() && g.workers.Load() < leastRelief:
+			g.workers.Add(1)
+			g.spawn(g.work)
 		}
 	}
 }
