@@ -89,6 +89,21 @@ Nodes with equal loads fill their heaps together, so all three collected after t
 threads of the usual priority on four cores. One node then took 94 ms to stop its yielding threads. In the last 30 s of one run, those four epochs had 420, 390, 1,340 and 2,540 late reads, and no other had over 150.
 A collection now begins 0.15 to 0.75 s after the seal, at random. All rows above have that, and it was not timed in turns.
 
+A small heap was collected every second epoch, too often to be timed, and so in main rounds too. It now grows until it holds 3.2 epochs of garbage, to at most three times its live size.
+We first took five epochs and four times. The first touch of that memory then took up to a third of the cores for a second at a time, on this virtual machine.
+
+## A stall spread to the backups
+
+Clients send a few reads to a backup when the primary is silent. Each made the backup check a copy of terms with a pairing, on its port's worker, which stalled that port too. Such reads are now put off.
+A one-core node also had no right to another worker. With a collection forced on every other epoch, three one-core nodes at 86% busy had these late reads, in five epochs each. The machine was very uneven.
+
+| | |
+|---|---|
+| Without either | 326, 339, 921, 1,153, 3,050 |
+| **More workers after a stall** | 0, 1, 7, 97, 1,598 |
+| **No pairing on the worker** | 0, 0, 0, 0, 305 |
+| Half of the runtime's threads while it collects | 0, 0, 0, 88, 7,099 |
+
 ## Other priorities for the jobs
 
 We changed the yielding threads' class from outside, an epoch at a time. The first run was before all of the above, and the second lacked only the last change.
@@ -109,4 +124,4 @@ a core, it cannot be raised again without a privilege, and a collection would st
 
 - After a load without reads, a primary has dropped the terms of its leaves, and its first readers make them again. That was half of the reads' time for 3 s.
   With an overload on top, the first 2 s had a read p99 of 0.5 to 1.9 s.
-- A busy node closes three or four batches for each shard and epoch. By our estimate, two fit only while the jobs need under half of the cores' time, and three would save about 6% against five.
+- [Fewer batches](late-batches.md) have a page of their own.

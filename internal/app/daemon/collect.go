@@ -3,7 +3,9 @@ package daemon
 import (
 	"context"
 	"math/rand/v2"
+	"os"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
@@ -13,8 +15,11 @@ import (
 // This file has a node collect its garbage early in an epoch. Marking a heap of gigabytes takes
 // two cores for half a second, and in the main round that makes most batches miss their seal.
 
-// A collection is brought forward by at most earlyEpochs, and only if they come twice as far apart.
-const earlyEpochs = 2
+// A collection is brought forward by at most earlyPercent of an epoch, and only if they come twice as far apart.
+const earlyPercent = 150
+
+// So that they do, the heap grows to hold garbagePercent of an epoch's garbage, up to maxGCPercent and within the memory limit.
+const garbagePercent, maxGCPercent = 2*earlyPercent + 20, 200
 
 // It begins at a random time between these after the seal. The collector's threads outrank the jobs, so it must not
 // meet the seal's commit, or the collections of other nodes on the machine, which fill their heaps in step.
@@ -33,17 +38,28 @@ func readHeap() heap {
 
 // collectsSoon reports whether a collection is worth bringing forward, given the heap an epoch ago.
 func (h heap) collectsSoon(before heap) bool {
-	coming := earlyEpochs * (h.allocated - before.allocated)
+	coming := (h.allocated - before.allocated) * earlyPercent / 100
 	return h.used+coming > h.goal && h.live+2*coming < h.goal
+}
+
+// percent returns the collector's setting for the garbage of the last epoch. It goes in steps, since a change stops the world.
+func (h heap) percent(before heap) int {
+	const step = 25
+	wanted := garbagePercent * (h.allocated - before.allocated) / max(h.live, 1)
+	return int(min(max((wanted+step-1)/step*step, gcPercent), maxGCPercent))
 }
 
 // collectAfterSeals runs until ctx ends.
 func collectAfterSeals(ctx context.Context, sealed <-chan struct{}) {
-	for last := readHeap(); ; {
+	for last, percent := readHeap(), gcPercent; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-sealed:
+		}
+		if wanted := readHeap().percent(last); wanted != percent && os.Getenv("GOGC") == "" {
+			percent = wanted
+			debug.SetGCPercent(percent)
 		}
 		now := readHeap()
 		if now.collectsSoon(last) {

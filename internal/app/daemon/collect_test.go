@@ -8,12 +8,20 @@ func TestOnlyARareCollectionThatIsNearIsBroughtForward(t *testing.T) {
 		want bool
 	}{
 		"far off":             {heap{allocated: 100, used: 1500, live: 1000, goal: 2000}, false},
-		"within two epochs":   {heap{allocated: 100, used: 1850, live: 1000, goal: 2000}, true},
+		"in the next epoch":   {heap{allocated: 100, used: 1860, live: 1000, goal: 2000}, true},
 		"nothing is written":  {heap{allocated: 0, used: 1990, live: 1000, goal: 2000}, false},
-		"one every few seals": {heap{allocated: 100, used: 1150, live: 1000, goal: 1300}, false},
+		"one every few seals": {heap{allocated: 100, used: 1200, live: 1000, goal: 1300}, false},
 	} {
 		if got := test.now.collectsSoon(heap{}); got != test.want {
 			t.Errorf("%s: got %v, want %v", name, got, test.want)
+		}
+	}
+}
+
+func TestAHeapGrowsUntilCollectionsCanBeTimed(t *testing.T) {
+	for allocated, want := range map[uint64]int{0: gcPercent, 200: gcPercent, 450: 150, 5000: maxGCPercent} {
+		if got := (heap{allocated: allocated, live: 1000}).percent(heap{}); got != want {
+			t.Errorf("%d bytes of garbage an epoch beside 1,000: got %d%%, want %d%%", allocated, got, want)
 		}
 	}
 }
