@@ -79,8 +79,9 @@ func (m *model) run(epochs int, perSecond float64) (o outcome) {
 			m.open[shard] = append(m.open[shard], modelWrite{takenAt: m.now})
 			o.taken, m.taken, m.waiting = o.taken+1, m.taken+1, m.waiting+1
 		}
+		m.speed.unfinishedBytes = int64(m.waiting * m.writeBytes)
 		if m.now%machine.TickInterval == 0 && m.now >= m.rounds.Due() {
-			m.rounds.Take(m.now, 0, func(shard int, main bool) {
+			m.rounds.Take(m.now, m.queueing(), func(shard int, main bool) {
 				for _, w := range m.open[shard] {
 					m.closed = append(m.closed, modelWrite{w.takenAt, m.now, main})
 				}
@@ -93,6 +94,13 @@ func (m *model) run(epochs int, perSecond float64) (o outcome) {
 		m.compute()
 	}
 	return o
+}
+
+func (m *model) queueing() time.Duration {
+	if len(m.closed) == 0 {
+		return 0
+	}
+	return max(0, m.now-m.closed[0].closedAt-wayToCores)
 }
 
 func (m *model) compute() {
@@ -112,6 +120,7 @@ func (m *model) compute() {
 func TestRoundsFollowTheLoad(t *testing.T) {
 	for _, delay := range []time.Duration{50 * time.Millisecond, 200 * time.Millisecond, 320 * time.Millisecond} {
 		m := newModel(delay)
+		m.speed.TookFrom(new(wire.Signer), 0)
 		for _, c := range []struct {
 			perSecond, batches float64
 			longest            time.Duration // with a prompt notice
@@ -119,9 +128,9 @@ func TestRoundsFollowTheLoad(t *testing.T) {
 			{0, 0, 0},
 			{100, 1, 2360 * time.Millisecond},
 			{500, 1, 2360 * time.Millisecond},
-			{1800, 1.7, 2430 * time.Millisecond},
-			{5500, 3.5, 2550 * time.Millisecond},
-			{8500, 5, 2850 * time.Millisecond},
+			{1800, 1.5, 2430 * time.Millisecond},
+			{5500, 2, 2600 * time.Millisecond},
+			{8500, 3.1, 2850 * time.Millisecond},
 			{500, 1, 2360 * time.Millisecond},
 		} {
 			m.run(16, c.perSecond)
@@ -241,21 +250,23 @@ func TestAnOverloadedNodeTakesWhatItCanSealInTime(t *testing.T) {
 	m.run(15, 15000)
 	const epochs = 10
 	got := m.run(epochs, 15000)
-	if perSecond := float64(got.taken) / epochs / interval.Seconds(); perSecond < 7000 || got.longest > 3*time.Second {
-		t.Errorf("got %+v, want at least 7,000 writes a second, each in 3 s", got)
+	if perSecond := float64(got.taken) / epochs / interval.Seconds(); perSecond < 9500 || got.batches > 2.6 || got.longest > 3*time.Second {
+		t.Errorf("got %+v, want at least 9,500 writes a second in few batches, each in 3 s", got)
 	}
 }
 
 func TestAPublisherThatIsAloneKeepsItsWholeWindow(t *testing.T) {
 	m := newModel(100 * time.Millisecond)
 	m.run(15, 15000)
+	m.speed.changedAt = m.speed.closeAt + interval
 	shared := m.speed.Window()
 	m.speed.TookFrom(new(wire.Signer), m.now)
 	if got := m.speed.Window(); got < 2*shared {
-		t.Errorf("at the seal its window has %d bytes, and %d beside others", got, shared)
+		t.Errorf("at the main round its window has %d bytes, and %d beside others", got, shared)
 	}
-	if got := m.run(10, 15000); got.fewest < int(cores*interval/cost)*95/100 || got.longest > 4*time.Second {
-		t.Errorf("got %+v, want full epochs, and no write that misses two seals", got)
+	m.speed.changedAt = m.now
+	if got := m.run(10, 15000); got.fewest < int(cores*interval/cost)*95/100 || got.longest > 4*time.Second || got.batches > 2.2 {
+		t.Errorf("got %+v, want full epochs of few batches, and no write that misses two seals", got)
 	}
 	m.speed.TookFrom(new(wire.Signer), m.now)
 	m.run(2, 15000)

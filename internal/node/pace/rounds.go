@@ -75,8 +75,8 @@ type waiting[S any] struct {
 //
 // One batch an epoch costs least, so writes wait for the main round, just before the seal. But
 // no more wait than that round has time for. Beyond that, those that have waited longest are
-// closed as new ones come, so a heavy load is computed evenly over the epoch and needs no
-// forecast. The oldest go first in the main round too, so that only young writes can miss the seal.
+// closed early, and as late as the cores allow.
+// The oldest go first in the main round too, so that only young writes can miss the seal.
 type Rounds[S any] struct {
 	speed *Speed
 
@@ -150,8 +150,15 @@ func (r *Rounds[S]) leastLead() time.Duration {
 }
 
 // needed returns how long before a seal the waiting writes must be closed.
-func (r *Rounds[S]) needed() time.Duration {
-	return r.transit() + r.percent(transitPercent) + r.work()*100/fillPercent
+func (r *Rounds[S]) needed() time.Duration { return r.neededFor(r.work()) }
+
+func (r *Rounds[S]) neededFor(work time.Duration) time.Duration {
+	return r.transit() + r.percent(transitPercent) + work*100/fillPercent
+}
+
+// workWithin is the inverse of neededFor.
+func (r *Rounds[S]) workWithin(lead time.Duration) time.Duration {
+	return (lead - r.neededFor(0)) * fillPercent / 100
 }
 
 // work returns how long the main round would take to compute.
@@ -159,25 +166,19 @@ func (r *Rounds[S]) work() time.Duration {
 	return r.speed.timeFor(r.openBytes + int64(float64(r.deferred)*r.speed.WriteBytes()))
 }
 
-func (r *Rounds[S]) lead() time.Duration {
+func (r *Rounds[S]) lead() time.Duration { return r.leadFor(r.work()) }
+
+// leadFor returns how long before the seal a main round with so much work begins.
+func (r *Rounds[S]) leadFor(work time.Duration) time.Duration {
 	if r.speed.busy() {
 		return r.mostLead()
 	}
-	usual := max(r.needed(), r.leastLead(), r.transit()+min(2*r.slowest, r.percent(usualAnswerPercent)))
+	usual := max(r.neededFor(work), r.leastLead(), r.transit()+min(2*r.slowest, r.percent(usualAnswerPercent)))
 	return min(usual+r.caution, r.mostLead())
 }
 
 func (r *Rounds[S]) mostLead() time.Duration {
 	return max(r.percent(maxAnswerPercent)-r.delay, r.leastLead())
-}
-
-// ripeAt returns when the oldest shard may close early, if batches wait so long for a core.
-// Writes can gather that much longer for free.
-func (r *Rounds[S]) ripeAt(queueing time.Duration) time.Duration {
-	if r.needed() > r.mostLead() || r.fillsWindow() {
-		return 0
-	}
-	return r.queue[0].since + r.percent(gatherPercent) + queueing
 }
 
 // phaseEnd returns when the next phase begins. After Closing, that is without the notice.
@@ -190,25 +191,6 @@ func (r *Rounds[S]) phaseEnd() time.Duration {
 	default:
 		return seal + r.percent(usualAnswerPercent)
 	}
-}
-
-// fillsWindow reports whether senders would soon wait for room that only closing can make.
-// Large writes get that far with little work.
-func (r *Rounds[S]) fillsWindow() bool { return 2*r.openBytes > max(0, r.speed.Window()) }
-
-// tooMany reports whether more writes wait than the main round should have. A load that is new
-// may find the caches cold, so it is tried early, while there is time to make up for that.
-//
-// A few writes wait for as long as any lead has time for them. They are slow only because the
-// core is crowded, and more batches, with senders that no longer rest, would crowd it further.
-func (r *Rounds[S]) tooMany() bool {
-	if r.fillsWindow() {
-		return true
-	}
-	if r.speed.few(r.openBytes) && r.speed.knows(r.openBytes) {
-		return r.openBytes > 0 && r.needed() > r.mostLead()
-	}
-	return r.openBytes > 0 && (!r.speed.knows(r.openBytes) || r.needed() > max(r.percent(usualAnswerPercent)-r.delay, r.leastLead()))
 }
 
 // light reports whether the waiting writes could be computed twice over, a tick late.
@@ -248,13 +230,10 @@ func Leeway(interval, rest time.Duration) time.Duration {
 
 // Due returns when Take will have something to do.
 func (r *Rounds[S]) Due() time.Duration {
-	switch {
-	case r.taken < r.shards, r.gathering:
+	if r.taken < r.shards || r.gathering {
 		return 0
-	case r.tooMany():
-		return min(r.phaseEnd(), r.ripeAt(0))
 	}
-	return r.phaseEnd()
+	return min(r.phaseEnd(), r.earlyAt(r.speed.changedAt, 0))
 }
 
 // Take calls turn for each shard that is to close now, and says whether that is in the main
@@ -264,7 +243,7 @@ func (r *Rounds[S]) Take(now, queueing time.Duration, turn func(shard S, main bo
 		r.nextPhase(now)
 	}
 	seal := r.sealedAt + r.speed.interval
-	r.speed.sealedAt, r.speed.closeAt, r.speed.dueAt = r.sealedAt, seal-r.mostLead(), seal-r.transit()-r.percent(transitPercent)
+	r.speed.closeAt, r.speed.dueAt = seal-r.mostLead(), seal-r.transit()-r.percent(transitPercent)
 	if r.taken < r.shards {
 		end := r.shards
 		if passed := now - r.startAt + machine.TickInterval; passed < r.spread {
@@ -273,13 +252,15 @@ func (r *Rounds[S]) Take(now, queueing time.Duration, turn func(shard S, main bo
 		for ; r.taken < end; r.taken++ {
 			turn(r.pop(), true)
 		}
-		return
-	}
-	if !r.tooMany() {
+		r.speed.closedAt = now
 		return
 	}
 	// A tick's work at a time fills the jobs, and shares an fsync and messages. More would only queue ahead of reads.
-	for left := r.openBytes - r.speed.bytesIn(machine.TickInterval*100/fillPercent); r.openBytes > left && len(r.queue) > 0 && now >= r.ripeAt(queueing); {
+	if now < r.earlyAt(now, queueing) {
+		return
+	}
+	left := r.openBytes - r.speed.bytesIn(machine.TickInterval*100/fillPercent)
+	for r.openBytes > left && len(r.queue) > 0 && now >= r.ripeAt(queueing) {
 		r.closedEarly = true
 		turn(r.pop(), false)
 	}
@@ -292,7 +273,7 @@ func (r *Rounds[S]) nextPhase(now time.Duration) {
 	case Midway:
 		r.phase, r.shards, r.taken, r.startAt, r.spread = Closing, len(r.queue), 0, now, 0
 		r.ended = false
-		if r.restingLead = r.needed(); r.closedEarly || r.tooMany() {
+		if r.restingLead = r.needed(); r.closedEarly || r.overfull() {
 			r.restingLead, r.closedEarly = 0, false
 		}
 		if r.gathering = r.light(); !r.gathering {

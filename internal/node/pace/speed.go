@@ -36,7 +36,8 @@ type Speed struct {
 	cores    float64
 
 	// Work is in time for the next seal if it is closed by closeAt and computed by dueAt. [Rounds] sets these.
-	sealedAt, closeAt, dueAt time.Duration
+	// The last main round closed its last batch at closedAt.
+	closedAt, closeAt, dueAt time.Duration
 
 	signer    *wire.Signer // of the last request
 	aloneFrom time.Duration
@@ -50,6 +51,10 @@ type Speed struct {
 	led, copied       float64 // writes computed as primary, and as any replica
 	taken, takenBytes float64
 	finishedBytes     float64
+
+	// stepBytes have been taken since the sums last faded. latelyBytes is a mean of the last few such steps.
+	stepBytes, latelyBytes float64
+	unfinishedBytes        int64 // what takes up the window
 }
 
 // NewSpeed returns the Speed of a node that has computed nothing yet.
@@ -58,7 +63,14 @@ func NewSpeed(interval time.Duration, cores int) *Speed {
 }
 
 // Took counts a write that the node has taken.
-func (s *Speed) Took(bytes int) { s.taken, s.takenBytes = s.taken+1, s.takenBytes+float64(bytes) }
+func (s *Speed) Took(bytes int) {
+	s.taken, s.takenBytes, s.stepBytes = s.taken+1, s.takenBytes+float64(bytes), s.stepBytes+float64(bytes)
+}
+
+// load returns the share of the time that the writes now coming take to compute. It rises at once, and falls slowly.
+func (s *Speed) load() float64 {
+	return s.timeFor(int64(max(s.takenBytes, s.latelyBytes*fadeSteps))).Seconds() / s.interval.Seconds()
+}
 
 // Running says how many jobs compute from now on.
 func (s *Speed) Running(jobs int, now time.Duration) {
@@ -71,6 +83,7 @@ func (s *Speed) Running(jobs int, now time.Duration) {
 	s.jobs, s.changedAt = jobs, now
 	for step := s.interval / fadeSteps; now-s.fadedAt >= step; s.fadedAt += step {
 		fade(&s.busySeconds, &s.led, &s.copied, &s.finishedBytes)
+		s.latelyBytes, s.stepBytes = (s.latelyBytes+s.stepBytes)/2, 0
 		if s.taken >= 2 {
 			fade(&s.taken, &s.takenBytes)
 		}
@@ -152,9 +165,12 @@ func (s *Speed) ahead() time.Duration {
 	if s.alone || !s.busy() {
 		return most
 	}
-	// It widens gradually after the seal, since a rush of writes would hold up reads and answers.
-	now, least := s.changedAt, (s.dueAt-s.closeAt)*fillPercent/100
-	return min(most, least+max(0, min(now-s.sealedAt, (s.closeAt-now)*fillPercent/100)))
+	// It widens gradually after the main round, since a rush of writes would hold up that round, and reads.
+	now, closeAt := s.changedAt, s.closeAt
+	if s.closedAt >= closeAt {
+		closeAt += s.interval
+	}
+	return min(most, (s.dueAt-s.closeAt)*fillPercent/100+max(0, min(now-s.closedAt, (closeAt-now)*fillPercent/100)))
 }
 
 // busy reports whether the cores have had jobs for much of the last epoch.
