@@ -159,7 +159,12 @@ func (n *Node) paceFlood(s pace.Sign) {
 func (n *Node) holdReaders() { n.reads.Hold(n.heat.yield.Holds(), n.heat.yield.Pace(n.meter.jobs)) }
 
 // copyWaits reports whether a new mirror is copying s, given who last asked for a part of a shard.
+// A mirror's own readers never wait for that. It sends little of a copy, and if it held them back the shard
+// would seem to need still more mirrors.
 func (n *Node) copyWaits(s *shard, copier wire.Peer) bool {
+	if n.mirrors(s) {
+		return false
+	}
 	h := &n.heat
 	if slices.Contains(s.State().Mirrors, copier) {
 		h.expectCopy(n.env.Now())
