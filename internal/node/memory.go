@@ -20,11 +20,12 @@ func (n *Node) memory(percent int64) int64 { return n.config.MemoryBytes * perce
 // OutsideBytes returns the memory that the node holds outside Go's heap. Any goroutine may call it.
 func (n *Node) OutsideBytes() int64 { return n.store.OutsideBytes() }
 
-// rankShards tells the store whose pages to keep in memory. The first member is about to be handed its shard.
+// rankShards tells the store whose pages to keep in memory. The first member is about to be handed its shard,
+// and a mirror to be read.
 func (n *Node) rankShards() {
 	n.store.Lead(func(shard uint32) bool {
 		s := n.shards[shard]
-		return s != nil && (s.Leads() || s.Listed() && s.State().Members[0] == n.config.Self)
+		return s != nil && (s.Leads() || s.Listed() && (s.State().Members[0] == n.config.Self || n.mirrors(s)))
 	})
 }
 
