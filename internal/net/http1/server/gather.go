@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,8 @@ type gatherer struct {
 	shortcut Shortcut
 	poller   *epoll.Poller
 	pauser   pauser
+	strain   strain
+	threads  int // that may run Go code at once
 	lookout  lookout
 	stopped  chan struct{}
 
@@ -91,7 +94,7 @@ func (s *Server) Listen(l net.Listener, limits conns.Limits) error {
 		return err
 	}
 	g := &gatherer{
-		server: s, shortcut: shortcut, poller: p,
+		server: s, shortcut: shortcut, poller: p, threads: runtime.GOMAXPROCS(0),
 		stopped: make(chan struct{}), helpers: make(chan func()), conns: map[int32]*conn{},
 	}
 	defer close(g.stopped)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/net/epoll"
@@ -17,10 +18,16 @@ func (g *gatherer) work() {
 		if !w.full {
 			w.caughtUpAt = now
 		} else if now.Sub(w.restedAt) > shortStreak && !w.waiting.Load() && w.addWorker() {
+			// Another thread would leave the new goroutine to this one for a millisecond, but takes a yielded one at once.
 			w.restedAt = now
+			runtime.Gosched()
 		}
 		w.pausing = g.pauser.note(len(w.events), now)
-		g.runRound(w.events, now, now.Sub(w.caughtUpAt))
+		g.runRound(w.events, now, max(now.Sub(w.caughtUpAt), g.strain.lasted()))
+		ended := time.Now()
+		g.strain.note(now, ended, min(g.mostWorkers(), runtime.NumCPU()))
+		// A slow round has been a pause itself.
+		w.pausing = w.pausing && ended.Sub(now) < pauseTime && g.workers.Load() == 1
 	}
 }
 
@@ -81,10 +88,19 @@ func (w *worker) poll(uintptr) (found bool) {
 	return len(w.events) > 0
 }
 
-// addWorker starts a worker, and reports false if there are enough. A worker may be off its core, or
-// wait for a lock, so there may be more than cores. A single core has a single thread, and gets one.
+// mostWorkers is more than the process's cores, since a worker may be off its core, or wait for a lock. A flood
+// may also borrow the machine's other cores, with the threads that jobs leave. A single core has a single thread, and gets one.
+func (g *gatherer) mostWorkers() int {
+	cores := g.shortcut.Cores()
+	if cores == 1 {
+		return 1
+	}
+	return max(2*cores-1, min(runtime.NumCPU(), g.threads-cores-1))
+}
+
+// addWorker starts a worker, and reports false if there are enough.
 func (g *gatherer) addWorker() bool {
-	if int(g.workers.Add(1)) >= 2*g.shortcut.Cores() {
+	if int(g.workers.Add(1)) > g.mostWorkers() {
 		g.workers.Add(-1)
 		return false
 	}
