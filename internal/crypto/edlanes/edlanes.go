@@ -89,8 +89,14 @@ type column struct {
 var columnPool = sync.Pool{New: func() any { return new(column) }}
 
 // Sum is edwards25519.Point.VarTimeMultiScalarMult. It is fastest if short scalars lie
-// together. Each lane sums every eighth term by Straus's method.
+// together. Unless the terms are many, each lane sums every eighth term by Straus's method.
 func Sum(scalars []*edwards25519.Scalar, terms []*edwards25519.Point) *edwards25519.Point {
+	if len(terms) >= minBucketed() {
+		if haveLanes {
+			return sumInBuckets(byteTerms(scalars, terms), laneTotals)
+		}
+		return sumInBuckets(byteTerms(scalars, terms), plainTotals)
+	}
 	if !haveLanes || len(terms) < minSummed {
 		return new(edwards25519.Point).VarTimeMultiScalarMult(scalars, terms)
 	}

@@ -115,6 +115,17 @@ func TestSumAgreesWithTheLibrary(t *testing.T) {
 			t.Fatalf("round %d: the sum of %d terms differs", round, len(points))
 		}
 	}
+	for _, n := range []int{40, 327, 1000} {
+		scalars, points := terms(random, pool, n)
+		for i, b := range []byte{0x7f, 0x80, 0xff} {
+			scalars[i], _ = edwards25519.NewScalar().SetCanonicalBytes(append(bytes.Repeat([]byte{b}, 16), make([]byte, 16)...))
+		}
+		copy(scalars[3:], special)
+		want := new(edwards25519.Point).VarTimeMultiScalarMult(scalars, points)
+		if Sum(scalars, points).Equal(want) != 1 || sumInBuckets(byteTerms(scalars, points), plainTotals).Equal(want) != 1 {
+			t.Errorf("the sum of %d terms in buckets differs", n)
+		}
+	}
 }
 
 func FuzzAgainstTheLibrary(f *testing.F) {
@@ -149,7 +160,7 @@ func FuzzAgainstTheLibrary(f *testing.F) {
 
 func BenchmarkSum(b *testing.B) {
 	random := rand.NewChaCha8([32]byte{})
-	for _, n := range []int{4, 8, 16, 128} {
+	for _, n := range []int{4, 8, 16, 128, 512, 2000} {
 		scalars, points := terms(random, encodings(random, 500), n)
 		b.Run(fmt.Sprint("lanes-", n), func(b *testing.B) {
 			for b.Loop() {

@@ -21,3 +21,16 @@ func addSub(sum, difference, a, b *elements)
 //
 //go:noescape
 func blend(to *addends, from *[maxDigit + 1]addends, chosen *[maxDigit + 1]uint8, negative uint8)
+
+// spread is blend for one lane of some addends, which starts at first.
+//
+//go:noescape
+func spread(to *addends, first *uint64, negative uint8)
+
+// gather and scatter copy each lane of p from its bucket, and to it.
+//
+//go:noescape
+func gather(p *points, buckets *[lanes]*bucket)
+
+//go:noescape
+func scatter(p *points, buckets *[lanes]*bucket)

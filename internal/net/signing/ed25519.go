@@ -17,8 +17,9 @@ import (
 // could make a signature that passes one and fails the other, and so set an honest
 // primary against its backups. Single signatures therefore use the cofactor too.
 
-// maxBatch is where a larger batch gains little, and its tables leave the cache.
-const maxBatch = 64
+// maxBatch is where a larger batch gains little. One that fails is tried again in parts of
+// partBatch, and only those that fail too are taken one by one.
+const maxBatch, partBatch = 4096, 64
 
 // An equation is one signature, ready to be tested.
 type equation struct {
@@ -45,9 +46,12 @@ func (e *equation) set(p *Publisher, message []byte, signature *[64]byte) bool {
 // with a chance of one in 2^128.
 func solve(equations []*equation) {
 	for batch := range slices.Chunk(equations, maxBatch) {
-		all := len(batch) > 1 && holdTogether(batch)
-		for _, e := range batch {
-			e.holds = all || e.holdsAlone()
+		whole := len(batch) > partBatch && holdTogether(batch)
+		for part := range slices.Chunk(batch, partBatch) {
+			all := whole || len(part) > 1 && holdTogether(part)
+			for _, e := range part {
+				e.holds = all || e.holdsAlone()
+			}
 		}
 	}
 }
@@ -73,8 +77,8 @@ func holdTogether(batch []*equation) bool {
 	if !edlanes.Decode(rs, encodings) {
 		return false
 	}
-	var random [maxBatch * weightBytes]byte
-	_, _ = rand.Read(random[:n*weightBytes]) // It never fails.
+	random, places := make([]byte, n*weightBytes), map[*edwards25519.Point]int{}
+	_, _ = rand.Read(random) // It never fails.
 	points := append(make([]*edwards25519.Point, n, 2*n+1), edwards25519.NewGeneratorPoint())
 	factors := make([]edwards25519.Scalar, 2*n+1)
 	for i, e := range batch {
@@ -83,9 +87,9 @@ func holdTogether(batch []*equation) bool {
 		weight, _ := factors[i].SetCanonicalBytes(bytes[:]) // It is far below the order.
 		points[i] = &rs[i]
 		factors[n].MultiplyAdd(weight, &e.s, &factors[n])
-		at := slices.Index(points, e.key)
-		if at < 0 {
-			at, points = len(points), append(points, e.key)
+		at, met := places[e.key]
+		if !met {
+			at, places[e.key], points = len(points), len(points), append(points, e.key)
 		}
 		factors[at].MultiplyAdd(weight, &e.k, &factors[at])
 	}

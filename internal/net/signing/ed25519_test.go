@@ -82,7 +82,10 @@ func TestABatchAndASingleCheckAgreeOnEdgeCases(t *testing.T) {
 		func(e *equation) { e.r = [32]byte{2} }, // It is no point.
 	}
 	for i, e := range good {
-		size := []int{2, 3, 7, 8, 9, 17, maxBatch}[i%7]
+		size := []int{2, 3, 7, 8, 9, 17, partBatch}[i%7]
+		if i%49 == 0 {
+			size = len(good)
+		}
 		batch := slices.Clone(good[:size])
 		if batch[i/7%size] = e; !e.holdsAlone() || !holdTogether(batch) {
 			t.Errorf("signature %d fails, alone or among %d", i, size)
@@ -105,6 +108,25 @@ func TestSMustBeBelowTheOrder(t *testing.T) {
 		slices.Reverse(encoded)
 		if taken := equationOf(t, identity, identity, encoded) != nil; taken != (s.Cmp(order) < 0) {
 			t.Errorf("%v: taken: %v", s, taken)
+		}
+	}
+}
+
+func TestALargeBatchBlamesOnlyItsBadSignatures(t *testing.T) {
+	random, identity := rand.NewChaCha8([32]byte{}), edwards25519.NewIdentityPoint().Bytes()
+	var batch []*equation
+	for range 6*partBatch + 1 {
+		batch = append(batch, withTorsion(t, random, identity, identity))
+	}
+	for _, bad := range [][]int{nil, {70}, {70, len(batch) - 1}} {
+		for _, i := range bad {
+			batch[i].s.Set(&batch[0].s)
+		}
+		solve(batch)
+		for i, e := range batch {
+			if e.holds == slices.Contains(bad, i) {
+				t.Errorf("with %v bad, signature %d holds: %v", bad, i, e.holds)
+			}
 		}
 	}
 }

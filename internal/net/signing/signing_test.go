@@ -218,7 +218,7 @@ func FuzzCheck(f *testing.F) {
 // BenchmarkCheck is a replica's work for one write. Of each group it gets only some,
 // and it checks a few hundred at a time.
 func BenchmarkCheck(b *testing.B) {
-	const atOnce = 256
+	const atOnce = 1024
 	authority := pkitest.NewAuthority(b)
 	var signers []*signing.Signer
 	for i := range atOnce {
@@ -228,7 +228,8 @@ func BenchmarkCheck(b *testing.B) {
 		name                string
 		group, part, atOnce int
 	}{
-		{"bulk", 4096, 256, atOnce}, {"plain", 1024, 64, atOnce}, {"thin", 256, 8, atOnce}, {"crowd", 1, 1, atOnce}, {"crowd-by-8", 1, 1, 8}, {"alone", 1, 1, 1},
+		{"bulk", 4096, 256, atOnce}, {"plain", 1024, 64, atOnce}, {"thin", 256, 8, atOnce},
+		{"crowd", 1, 1, atOnce}, {"crowd-by-256", 1, 1, 256}, {"crowd-by-64", 1, 1, 64}, {"crowd-by-8", 1, 1, 8}, {"alone", 1, 1, 1},
 	} {
 		b.Run(shape.name, func(b *testing.B) {
 			checker, next := newChecker(b, authority.Certificate()), 0

@@ -115,13 +115,69 @@ func (w *writer) blend() {
 	const multiples, addendBytes = 9, 4 * limbs * 64
 	w.WriteString("\n// func blend(to *addends, from *[9]addends, chosen *[9]uint8, negative uint8)\nTEXT ·blend(SB), NOSPLIT, $0-25\n")
 	w.op("MOVQ to+0(FP), R8\n\tMOVQ from+8(FP), R9\n\tMOVQ chosen+16(FP), R10\n\tMOVBLZX negative+24(FP), AX\n\tKMOVB AX, K2")
-	r, spare := registers(0, 4*limbs), registers(20, limbs)
+	r := registers(0, 4*limbs)
 	w.load("R9", r)
 	w.op("MOVQ $1, CX\n\nnext:\n\tADDQ $%d, R9\n\tKMOVB (R10)(CX*1), K1", addendBytes)
 	for i := range r {
 		w.op("VMOVDQU64 %d(R9), K1, %s", 64*i, r[i])
 	}
 	w.op("INCQ CX\n\tCMPQ CX, $%d\n\tJNE next", multiples)
+	w.storeSigned(r)
+}
+
+func (w *writer) spread() {
+	w.WriteString("\n// func spread(to *addends, first *uint64, negative uint8)\nTEXT ·spread(SB), NOSPLIT, $0-17\n")
+	w.op("MOVQ to+0(FP), R8\n\tMOVQ first+8(FP), R9\n\tMOVBLZX negative+16(FP), AX\n\tKMOVB AX, K2")
+	r := registers(0, 4*limbs)
+	for i := range r {
+		w.op("VPBROADCASTQ %d(R9), %s", 64*i, r[i])
+	}
+	w.storeSigned(r)
+}
+
+// buckets writes gather or scatter, which transpose eight limbs at a time.
+func (w *writer) buckets(name string, scatter bool) {
+	fmt.Fprintf(w, "\n// func %s(p *points, buckets *[8]*bucket)\nTEXT ·%[1]s(SB), NOSPLIT, $0-16\n", name)
+	w.op("MOVQ p+0(FP), R8\n\tMOVQ buckets+8(FP), R9")
+	pointers := []string{"AX", "BX", "CX", "DX", "SI", "DI", "R10", "R11"}
+	for lane, pointer := range pointers {
+		w.op("MOVQ %d(R9), %s", 8*lane, pointer)
+	}
+	for first := 0; first < 4*limbs; first += 8 {
+		var from, to []string
+		for i, pointer := range pointers {
+			if from = append(from, fmt.Sprintf("%d(%s)", 8*first, pointer)); first+i < 4*limbs {
+				to = append(to, fmt.Sprintf("%d(R8)", 64*(first+i)))
+			}
+		}
+		if scatter {
+			from, to = to, from
+		}
+		for i, at := range from {
+			w.op("VMOVDQU64 %s, Z%d", at, i)
+		}
+		w.transpose()
+		for i, at := range to {
+			w.op("VMOVDQU64 Z%d, %s", 24+i, at)
+		}
+	}
+	w.op("VZEROUPPER\n\tRET")
+}
+
+// transpose takes Z0 to Z7 through three shuffles, to Z24 to Z31.
+func (w *writer) transpose() {
+	const even, odd = "VSHUFI64X2 $0x88,", "VSHUFI64X2 $0xdd,"
+	for step, picks := range [][2]string{{"VPUNPCKLQDQ", "VPUNPCKHQDQ"}, {even, odd}, {even, odd}} {
+		from := registers(8*step, 8)
+		for i, to := range registers(8*step+8, 8) {
+			w.op("%s %s, %s, %s", picks[i/4], from[i%4*2+1], from[i%4*2], to)
+		}
+	}
+}
+
+// storeSigned ends a function with the addends in r, negated in the lanes of K2.
+func (w *writer) storeSigned(r []string) {
+	spare := registers(20, limbs)
 	for i := range limbs {
 		w.op("VPBLENDMQ %s, %s, K2, %s\n\tVMOVDQU64 %[3]s, %[4]d(R8)", r[limbs+i], r[i], spare[i], 64*i)
 		w.op("VPBLENDMQ %s, %s, K2, %s\n\tVMOVDQU64 %[3]s, %[4]d(R8)", r[i], r[limbs+i], spare[i], 64*(limbs+i))
@@ -141,6 +197,9 @@ func generate() string {
 	w.mul()
 	w.addSub()
 	w.blend()
+	w.spread()
+	w.buckets("gather", false)
+	w.buckets("scatter", true)
 	return w.String()
 }
 
