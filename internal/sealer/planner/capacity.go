@@ -27,6 +27,9 @@ const (
 	// A handicap is raised at most every reactionEpochs, the time until primaries have
 	// moved and the node's reports show it. A node that has gained some gets as long.
 	reactionEpochs = 5
+	// Large shards take long to hand over, and make their new primaries slow in turn. So a node is
+	// first watched for one plan for each doubtBytes that a core leads, up to maxDoubtPlans.
+	doubtBytes, maxDoubtPlans = 512 << 20, 5
 	// A node that keeps up with the others loses a handicap of 1 in forgiveTime. A
 	// slow disk looks well once it is spared, so it gets diskProbation first, as does a node that was behind.
 	forgiveTime   = time.Minute
@@ -57,6 +60,7 @@ type pace struct {
 	forgiveFrom          uint64 // the end of a slow disk's probation
 	backups              int    // that could take its shards when that began
 	slowEpochs           uint64 // in which it was slow with nothing left to lead
+	suspicion            uint64 // see lastingly
 	lagEpochs            uint64 // in which it was behind even so, during this probation
 }
 
@@ -68,12 +72,13 @@ func (r *round) weighPaces() {
 	for _, n := range nodes {
 		h, p := r.host(n.Node), &r.paces[n.Node.Number()]
 		h.taken = float64(n.MachinePercent) / 100
+		// Readers would take whatever time a surging node's primaries left, and more mirrors are on their way.
+		if !r.lastingly(h, n.SlowProcessor && !h.surging) {
+			n.SlowProcessor, n.Behind = false, false
+		}
 		switch p.busyPercent, p.unreachable, p.lagging = n.BusyPercent, n.Unreachable, n.Lagging; {
 		case n.Unreachable:
 			p.handicap = maxHandicap
-		case h.surging && !n.SlowDisk:
-			// Readers would take whatever time its primaries left, and more mirrors are on their way.
-			continue
 		case n.SlowDisk || n.Behind:
 			r.spare(h)
 		case n.SlowProcessor && (p.changedAt == 0 || epoch >= p.changedAt+reactionEpochs):
@@ -106,6 +111,18 @@ func (r *round) weighPaces() {
 		h := &r.hosts[i]
 		h.leads, h.weight = h.leads+p.handicap*meanLeads, h.weight+p.burden*r.meanWeight
 	}
+}
+
+// lastingly notes whether h is slow in this plan, and reports whether it is and has been for long enough.
+func (r *round) lastingly(h *host, slow bool) bool {
+	p := &r.paces[h.ID.Number()]
+	doubt := 2 * min(r.bytes/uint64(max(1, len(r.lightest)*h.cores))/doubtBytes, maxDoubtPlans)
+	if slow {
+		p.suspicion = min(p.suspicion, 2*doubt) + 2
+	} else if p.suspicion > 0 {
+		p.suspicion--
+	}
+	return slow && p.suspicion > doubt
 }
 
 // spare has h give up all its primaries, for a probation.

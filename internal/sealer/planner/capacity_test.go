@@ -408,3 +408,23 @@ func TestMirrorsKeepTheirPrimariesWhileTheirShardSplits(t *testing.T) {
 		t.Errorf("got %d splits and %d moves of primaries, want 1 and 0", len(w.used())-shards, w.counts[ledger.Prefer]-prefers)
 	}
 }
+
+func TestLargeShardsLeaveOnlyANodeThatStaysSlow(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		slowEpochs, everyEpochs uint64
+		leave                   bool
+	}{{4, 20, false}, {20, 20, true}, {3, 5, true}} {
+		w, _ := surgeWorld(t, 0)
+		w.pace = func(p wire.Peer) wire.Pace {
+			slow := p == 1 && w.Epoch%c.everyEpochs < c.slowEpochs
+			return wire.Pace{BusyPercent: uint8(25 + 70*oneIf(slow)), Behind: slow}
+		}
+		for i := range w.loads {
+			w.loads[i].Bytes *= 2
+		}
+		if w.run(30); w.leads(1) == 0 != c.leave || w.counts[ledger.Prefer] > 0 != c.leave {
+			t.Errorf("%+v: %d primaries moved, and the node has %d left", c, w.counts[ledger.Prefer], w.leads(1))
+		}
+	}
+}
