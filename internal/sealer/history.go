@@ -35,8 +35,9 @@ type history struct {
 	// tail covers the newest hashes of the root log until the chronicle has them.
 	tail *rootlog.Tail
 
-	mu     sync.Mutex
-	epochs []*pastEpoch // the most recently used comes last
+	mu       sync.Mutex
+	epochs   []*pastEpoch // the most recently used comes last
+	sketches []*sketch    // the most recently made comes last
 
 	// loading lets one epoch be read at a time. base is the view of the oldest one
 	// read, so that its deeds, which are costly, serve the next.
@@ -80,7 +81,17 @@ func (s *Sealer) signedRootOf(number uint64) ([]byte, error) {
 }
 
 // recall returns a provable epoch, from the cache or the chronicle.
-func (s *Sealer) recall(number uint64) (*pastEpoch, error) {
+func (s *Sealer) recall(p *public, number uint64) (*pastEpoch, error) {
+	if e := s.history.get(number); e != nil {
+		return e, nil
+	}
+	s.history.loading.Lock()
+	defer s.history.loading.Unlock()
+	return s.load(p, number)
+}
+
+// load is recall for a caller that holds history.loading.
+func (s *Sealer) load(p *public, number uint64) (*pastEpoch, error) {
 	h := &s.history
 	if e := h.get(number); e != nil {
 		return e, nil
@@ -93,12 +104,7 @@ func (s *Sealer) recall(number uint64) (*pastEpoch, error) {
 	if err != nil {
 		return nil, err
 	}
-	h.loading.Lock()
-	defer h.loading.Unlock()
-	if e := h.get(number); e != nil {
-		return e, nil
-	}
-	shards, err := s.tables.Get(number, s.key().Params().Shards())
+	shards, index, err := s.tables.Get(number, len(p.shown.shards), p.shown.top.FamilySize())
 	if err != nil {
 		return nil, err
 	}
@@ -110,6 +116,7 @@ func (s *Sealer) recall(number uint64) (*pastEpoch, error) {
 		return nil, fmt.Errorf("%w: the table of epoch %d does not add up to its root", chronicle.ErrMissing, number)
 	}
 	h.put(e)
+	h.keepSketch(e, index, p.state)
 	return e, nil
 }
 

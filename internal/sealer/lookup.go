@@ -1,10 +1,8 @@
 package sealer
 
 import (
-	"bytes"
 	"crypto/x509"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -194,43 +192,33 @@ func (p *public) tooNew(epoch uint64) error {
 	return wire.Failf(wire.TooNew, "epoch %d is not sealed; the newest is %d", epoch, p.shown.state.Epoch)
 }
 
+func (p *public) unprovable(epoch uint64) error {
+	if err := p.tooNew(epoch); err != nil || p.shown.state.Provable(epoch) || p.state.Provable(epoch) {
+		return err
+	}
+	return wire.Failf(wire.TooOld, "epoch %d has left the proof window", epoch)
+}
+
 func (s *Sealer) provableEpoch(p *public, epoch uint64) (*pastEpoch, error) {
-	if err := p.tooNew(epoch); err != nil {
+	if err := p.unprovable(epoch); err != nil {
 		return nil, err
 	}
-	if !p.shown.state.Provable(epoch) && !p.state.Provable(epoch) {
-		return nil, wire.Failf(wire.TooOld, "epoch %d has left the proof window", epoch)
-	}
-	return s.recall(epoch)
+	return s.recall(p, epoch)
 }
 
 func (s *Sealer) answerEpoch(p *public, r *wire.EpochRequest) (wire.Message, error) {
-	e, err := s.provableEpoch(p, r.Epoch)
+	if err := p.unprovable(r.Epoch); err != nil {
+		return nil, err
+	} else if !r.All {
+		return s.answerSome(p, r)
+	}
+	e, err := s.recall(p, r.Epoch)
 	if err != nil {
 		return nil, err
 	}
 	reply := &wire.EpochReply{SignedRoot: e.signedRoot}
-	if r.All {
-		for _, shard := range e.byKey() {
-			reply.Shards = append(reply.Shards, wire.SealedShard{ShardState: shard.ShardState})
-		}
-		return reply, nil
-	}
-	numbers := slices.DeleteFunc(slices.Clone(r.Shards), func(n uint32) bool {
-		return uint64(n) >= uint64(len(e.shards)) || e.shards[n] == nil
-	})
-	if len(r.Key) > 0 {
-		shards := e.byKey()
-		i, exact := slices.BinarySearchFunc(shards, r.Key, func(s *ledger.Shard, key []byte) int { return bytes.Compare(s.Lo, key) })
-		if !exact {
-			i-- // The first shard starts before every key.
-		}
-		numbers = append(numbers, shards[i].Shard)
-	}
-	slices.Sort(numbers)
-	numbers = slices.Compact(numbers)
-	for i, opening := range e.top.Open(numbers) {
-		reply.Shards = append(reply.Shards, sealedShard(e.shards[numbers[i]], opening))
+	for _, shard := range e.byKey() {
+		reply.Shards = append(reply.Shards, wire.SealedShard{ShardState: shard.ShardState})
 	}
 	return reply, nil
 }

@@ -41,11 +41,7 @@ func newView(env machine.Env, from *view, shards []*ledger.Shard) *view {
 		case shard == nil:
 			panic("sealer: a view was derived from one with more shards")
 		case old == nil || old.Data != shard.Data || !bytes.Equal(old.Hi, shard.Hi):
-			// The tag, which comes first among the terms, has no part in the sums.
-			terms := append(make([]commitment.Point, 1, 1+len(shard.Top)), shard.Top...)
-			changes = append(changes, commitment.TopChange{
-				Shard: shard.Shard, Lo: shard.Lo, Hi: shard.Hi, Report: commitment.Report{Data: shard.Data, Terms: terms},
-			})
+			changes = append(changes, topChange(shard))
 		}
 	}
 	return &view{shards: shards, top: from.top.UpdateOn(env.Parallel, changes), byKey: sync.OnceValue(func() []*ledger.Shard {
@@ -53,6 +49,12 @@ func newView(env machine.Env, from *view, shards []*ledger.Shard) *view {
 		slices.SortFunc(used, func(a, b *ledger.Shard) int { return bytes.Compare(a.Lo, b.Lo) })
 		return used
 	})}
+}
+
+func topChange(s *ledger.Shard) commitment.TopChange {
+	// The tag, which comes first among the terms, has no part in the sums.
+	terms := append(make([]commitment.Point, 1, 1+len(s.Top)), s.Top...)
+	return commitment.TopChange{Shard: s.Shard, Lo: s.Lo, Hi: s.Hi, Report: commitment.Report{Data: s.Data, Terms: terms}}
 }
 
 // open returns the openings of v by shard number, with at least those of wanted.

@@ -16,6 +16,7 @@ type Top struct {
 	params   scheme.Params
 	deedKeys []Point
 	root     Point
+	first    int // the shard number at which the last level and the deeds begin; zero but in OpenUnder
 	// sums[i][j] has a point for each node of level i. Column 0 is U, and column
 	// 1+j is the part of level j's P that lies under the node, for j up to i.
 	sums [][][]Point
@@ -112,8 +113,8 @@ func (t *Top) UpdateOn(parallel func(n int, f func(int)), changes []TopChange) *
 	return &next
 }
 
-// setSums brings the sums over the given shards up to date, in a Top under construction.
-func (t *Top) setSums(shards []uint32, changes []*TopChange) {
+// setBottom brings the given shards' own sums up to date, in a Top under construction.
+func (t *Top) setBottom(shards []uint32, changes []*TopChange) {
 	b := batches.Get()
 	defer batches.Put(b)
 	width, bottom := 1+len(t.levels), len(t.levels)-1
@@ -129,7 +130,14 @@ func (t *Top) setSums(shards []uint32, changes []*TopChange) {
 		}
 	}
 	b.run()
-	for i := bottom - 1; i >= 0; i-- {
+}
+
+// setSums is setBottom for the sums over those shards too.
+func (t *Top) setSums(shards []uint32, changes []*TopChange) {
+	t.setBottom(shards, changes)
+	b := batches.Get()
+	defer batches.Put(b)
+	for i := len(t.levels) - 2; i >= 0; i-- {
 		under, radix := t.levels[i].under, t.levels[i+1].radix
 		for lo := range runs(shards, under) {
 			node := int(shards[lo]) / under
@@ -170,6 +178,9 @@ func (t *Top) Open(shards []uint32) []Opening {
 		over, parents := make([]int, len(shards)), []int(nil)
 		for n, shard := range shards {
 			if node := int(shard) / l.under; n == 0 || node != int(shards[n-1])/l.under {
+				if i == m-1 {
+					node -= t.first
+				}
 				w.add(terms{t.sums[i][0], t.sums[i][1+i]}, node, l.radix)
 				if i > 0 {
 					parents = append(parents, above[n])

@@ -73,6 +73,9 @@ func decode(data []byte, w Walker, copying bool) error {
 // Decoding reports whether c fills values rather than reads them.
 func (c *C) Decoding() bool { return c.decoding }
 
+// Left returns how many bytes a decoder has yet to read, which is none after an error.
+func (c *C) Left() int { return len(c.buf) }
+
 // Fail rejects the input being decoded. It does nothing when encoding.
 func (c *C) Fail(why string) {
 	if c.decoding && c.err == nil {

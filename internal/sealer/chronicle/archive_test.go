@@ -2,6 +2,7 @@ package chronicle
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -36,7 +37,7 @@ func TestTablesKeepTheWindowAndThePins(t *testing.T) {
 		t.Fatal(err)
 	}
 	for epoch := range uint64(41) {
-		shards, err := tables.Get(epoch, 2)
+		shards, _, err := tables.Get(epoch, 2, 2)
 		if stateAt(40).Provable(epoch) && (err != nil || shards[0] == nil || shards[1].CutEpoch != epoch ||
 			!slices.Equal(shards[1].Commit, []byte{byte(epoch)})) {
 			t.Errorf("epoch %d: got %v, %v", epoch, shards, err)
@@ -49,6 +50,34 @@ func TestTablesKeepTheWindowAndThePins(t *testing.T) {
 	file, err := tables.File(40)
 	if err != nil || !errors.Is(tables.PutFile(41, file), ErrMissing) {
 		t.Errorf("epoch 40's table was taken for epoch 41's (%v)", err)
+	}
+}
+
+func TestARunIsReadAloneAndChecked(t *testing.T) {
+	fs := vfs.NewMem()
+	tables, err := OpenTables(fs, "tables")
+	if err = errors.Join(err, tables.Put(stateAt(16)), tables.Put(stateAt(17))); err != nil {
+		t.Fatal(err)
+	}
+	want, index, err := tables.Get(17, 3, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for shard := range want {
+		if got, err := tables.Run(index, uint32(shard)); err != nil || !reflect.DeepEqual(got, want[shard:][:1]) {
+			t.Errorf("shard %d: got %v, %v; want %v", shard, got, err, want[shard])
+		}
+	}
+	file, _ := tables.File(17)
+	flipped := slices.Clone(file)
+	flipped[len(file)-1] ^= 1
+	for _, spoilt := range [][]byte{flipped, file[:len(file)-1], nil} {
+		if err := durable.WriteFile(fs, "tables/17", spoilt); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := tables.Run(index, 1); err == nil {
+			t.Errorf("got %v from a damaged file of %d bytes, want an error", got, len(spoilt))
+		}
 	}
 }
 
@@ -99,7 +128,7 @@ func FuzzTable(f *testing.F) {
 			err = tables.PutFile(0, frame.Append(nil, raw(payload)))
 		}
 		if err == nil {
-			_, err = tables.Get(0, 2)
+			_, _, err = tables.Get(0, 2, 2)
 		}
 		if err != nil && !errors.Is(err, ErrMissing) {
 			t.Errorf("got %v, want ErrMissing or a table", err)

@@ -29,6 +29,10 @@ func fullBefore(epoch uint64) uint64 { return epoch - epoch%fullEvery }
 type table struct {
 	Epoch  uint64
 	Shards []*ledger.Shard
+
+	// A decoded table has its version, and how many bytes of the file were left before each shard and after the last.
+	version uint8
+	left    []int
 }
 
 // tableVersion 2 added each shard's commit batch.
@@ -44,12 +48,22 @@ func (t *table) Walk(c *codec.C) {
 	walkTableStart(c, &version, &t.Epoch)
 	codec.Each(c, &t.Shards, func(c *codec.C, s **ledger.Shard) {
 		if c.Decoding() {
-			*s = new(ledger.Shard)
+			t.left = append(t.left, c.Left())
 		}
-		if (*s).Walk(c); version >= tableVersion {
-			c.Bytes(&(*s).Commit)
-		}
+		walkRow(c, version, s)
 	})
+	if c.Decoding() {
+		t.version, t.left = version, append(t.left, c.Left())
+	}
+}
+
+func walkRow(c *codec.C, version uint8, s **ledger.Shard) {
+	if c.Decoding() {
+		*s = new(ledger.Shard)
+	}
+	if (*s).Walk(c); version >= tableVersion {
+		c.Bytes(&(*s).Commit)
+	}
 }
 
 func parseTable(epoch uint64, file []byte) (*table, error) {
@@ -205,22 +219,23 @@ func (t *Tables) read(epoch uint64, all bool) (file []byte, rows *table, err err
 	return file, rows, err
 }
 
-// Get returns the shards of an epoch by number, of which there are count.
-func (t *Tables) Get(epoch uint64, count int) ([]*ledger.Shard, error) {
-	shards := make([]*ledger.Shard, count)
+// Get returns the shards of an epoch by number, of which there are count, and their index in runs of runShards.
+func (t *Tables) Get(epoch uint64, count, runShards int) ([]*ledger.Shard, *Index, error) {
+	shards, index := make([]*ledger.Shard, count), &Index{runShards: runShards}
 	for _, e := range slices.Compact([]uint64{fullBefore(epoch), epoch}) {
-		_, rows, err := t.read(e, true)
+		file, rows, err := t.read(e, true)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for _, s := range rows.Shards {
 			if int64(s.Shard) >= int64(count) {
-				return nil, fmt.Errorf("%w: the table of epoch %d is another registry's", ErrMissing, e)
+				return nil, nil, fmt.Errorf("%w: the table of epoch %d is another registry's", ErrMissing, e)
 			}
 			shards[s.Shard] = s
 		}
+		index.add(file, rows, count)
 	}
-	return shards, nil
+	return shards, index, nil
 }
 
 // Wanted returns the epochs whose files the provable epochs of s are read from,

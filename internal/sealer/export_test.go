@@ -1,0 +1,13 @@
+package sealer
+
+import "slices"
+
+// ForgetEpoch drops an epoch from the cache, as a larger registry's would, and reports whether it was there.
+func (s *Sealer) ForgetEpoch(number uint64) bool {
+	h := &s.history
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	had := len(h.epochs)
+	h.epochs = slices.DeleteFunc(h.epochs, func(e *pastEpoch) bool { return e.number == number })
+	return len(h.epochs) < had
+}

@@ -1,0 +1,119 @@
+package sealer
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/chronicle"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+)
+
+// This file answers for a few shards of a past epoch without loading all the others. A large registry's cache
+// has a seventh of the window, and nodes that have restarted ask about all of it. See journal/full-size.md.
+
+// maxSketches is over twice the epochs of the default window, with its interim seals.
+const maxSketches = 512
+
+// A sketch is what stays of an epoch that was loaded: about 15 bytes for each shard number.
+type sketch struct {
+	number     uint64
+	signedRoot []byte
+	used       []bool // by shard number
+	crown      commitment.Crown
+	index      *chronicle.Index
+}
+
+func (h *history) sketchOf(number uint64) *sketch {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if i := slices.IndexFunc(h.sketches, func(k *sketch) bool { return k.number == number }); i >= 0 {
+		return h.sketches[i]
+	}
+	return nil
+}
+
+// keepSketch makes the sketch of e, and drops those that state can no longer prove.
+func (h *history) keepSketch(e *pastEpoch, index *chronicle.Index, state *ledger.State) {
+	k := &sketch{e.number, e.signedRoot, make([]bool, len(e.shards)), e.top.Crown(), index}
+	for i, shard := range e.shards {
+		k.used[i] = shard != nil
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.sketches = slices.DeleteFunc(h.sketches, func(old *sketch) bool { return old.number == e.number || !state.Provable(old.number) })
+	h.sketches = append(slices.Delete(h.sketches, 0, len(h.sketches)/maxSketches), k)
+}
+
+// answerSome answers a request that is not for all shards, from the cache, a sketch or the chronicle.
+func (s *Sealer) answerSome(p *public, r *wire.EpochRequest) (wire.Message, error) {
+	h := &s.history
+	e, k := h.get(r.Epoch), h.sketchOf(r.Epoch)
+	var err error
+	if e == nil && k == nil {
+		h.loading.Lock()
+		// While this one waited, the epoch may have been loaded and left the cache again.
+		if k = h.sketchOf(r.Epoch); k == nil {
+			e, err = s.load(p, r.Epoch)
+		}
+		h.loading.Unlock()
+	}
+	if e == nil && k != nil {
+		if reply := s.answerSketch(p.shown.view, k, r); reply != nil {
+			return reply, nil
+		}
+		e, err = s.recall(p, r.Epoch) // Its files are damaged, or have been replaced.
+	}
+	if err != nil {
+		return nil, err
+	}
+	reply := &wire.EpochReply{SignedRoot: e.signedRoot}
+	numbers := e.asked(r, func(n uint32) bool { return e.shards[n] != nil })
+	for i, opening := range e.top.Open(numbers) {
+		reply.Shards = append(reply.Shards, sealedShard(e.shards[numbers[i]], opening))
+	}
+	return reply, nil
+}
+
+// answerSketch returns nil if the chronicle no longer has what the sketch was made from.
+func (s *Sealer) answerSketch(newest *view, k *sketch, r *wire.EpochRequest) *wire.EpochReply {
+	reply, size := &wire.EpochReply{SignedRoot: k.signedRoot}, uint32(newest.top.FamilySize())
+	for numbers := newest.asked(r, func(n uint32) bool { return k.used[n] }); len(numbers) > 0; {
+		family, err := s.tables.Run(k.index, numbers[0])
+		if err != nil {
+			return nil
+		}
+		var changes []commitment.TopChange
+		for _, shard := range family {
+			if shard != nil {
+				changes = append(changes, topChange(shard))
+			}
+		}
+		end, _ := slices.BinarySearch(numbers, (numbers[0]/size+1)*size)
+		for i, opening := range newest.top.OpenUnder(k.crown, changes, numbers[:end]) {
+			reply.Shards = append(reply.Shards, sealedShard(family[numbers[i]%size], opening))
+		}
+		numbers = numbers[end:]
+	}
+	return reply
+}
+
+// asked returns the shards that r asks for, by ascending number, of those that were used at its epoch.
+// v may be of a later one, since a shard keeps its first key for good.
+func (v *view) asked(r *wire.EpochRequest, used func(uint32) bool) []uint32 {
+	numbers := slices.DeleteFunc(slices.Clone(r.Shards), func(n uint32) bool { return uint64(n) >= uint64(len(v.shards)) || !used(n) })
+	if len(r.Key) > 0 {
+		shards := v.byKey()
+		i, exact := slices.BinarySearchFunc(shards, r.Key, func(s *ledger.Shard, key []byte) int { return bytes.Compare(s.Lo, key) })
+		if !exact {
+			i-- // The first shard starts before every key.
+		}
+		for !used(shards[i].Shard) {
+			i--
+		}
+		numbers = append(numbers, shards[i].Shard)
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
+}
