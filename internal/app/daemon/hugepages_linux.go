@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"fmt"
+	"os"
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
@@ -59,10 +61,23 @@ func readyPages(pages []uintptr) {
 			end += int(s.Value.Uint64() / hugePageBytes)
 		}
 		for ; next < min(end, len(pages)/2); next++ {
-			// This changes no byte of a page that is in use.
-			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, pages[next], hugePageBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
-				return // Kernels before 5.14 cannot.
+			if !readyPage(pages[next]) {
+				return
 			}
 		}
 	}
+}
+
+// readyPage changes no byte of a page that is in use. It fails on kernels before 5.14.
+func readyPage(page uintptr) bool {
+	_, _, errno := unix.Syscall(unix.SYS_MADVISE, page, hugePageBytes, unix.MADV_POPULATE_WRITE)
+	return errno == 0
+}
+
+// residentBytes returns what the kernel counts of the process's memory, without mapped files, or zero.
+func residentBytes() int64 {
+	var size, resident, files int64
+	text, _ := os.ReadFile("/proc/self/statm")
+	_, _ = fmt.Sscan(string(text), &size, &resident, &files)
+	return (resident - files) * int64(os.Getpagesize())
 }

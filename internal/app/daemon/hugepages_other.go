@@ -5,3 +5,5 @@ package daemon
 func adviseHugePages(int64) []uintptr { return nil }
 
 func readyPages([]uintptr) {}
+
+func residentBytes() int64 { return 0 }

@@ -39,6 +39,10 @@ const (
 	httpPortShare, peerPortShare = 8, 16
 	// shortRetry is how often a node that is short of memory collects to see if it still is.
 	shortRetry = 500 * time.Millisecond
+	// What huge pages hide is measured at each collection, or after hiddenInterval. It counts as up to one
+	// part in hiddenShare of the budget. More than that has another cause, such as the race detector.
+	hiddenInterval = 5 * time.Second
+	hiddenShare    = 4
 )
 
 // runtimeBytes is the part of the budget that the program may allocate.
@@ -86,7 +90,8 @@ func (p *process) governMemory(ctx context.Context, n *node.Node, grown signal) 
 	limitBytes := debug.SetMemoryLimit(-1)
 	for {
 		var retry <-chan time.Time
-		held, heapBytes, collected := heldBytes(), limitBytes-n.OutsideBytes(), nextCollection()
+		hidden := p.hiddenBytes(n.OutsideBytes())
+		held, heapBytes, collected := heldBytes(), limitBytes-n.OutsideBytes()-hidden, nextCollection()
 		bestBytes := max(heapBytes/garbageShare, limitBytes/wholeGarbageShare, minGarbageBytes)
 		leastBytes := max(heapBytes/minGarbageShare, minGarbageBytes)
 		short := n.Squeeze(held+bestBytes-heapBytes, bestBytes-leastBytes)
@@ -99,11 +104,13 @@ func (p *process) governMemory(ctx context.Context, n *node.Node, grown signal) 
 		for waiting := true; waiting; {
 			// At its limit the runtime collects without a pause, and a node that lags would never catch up
 			// and free what it holds. So the collector may always use the margin below the budget.
-			debug.SetMemoryLimit(max(limitBytes-n.OutsideBytes(), held+limitBytes/overshootShare))
+			debug.SetMemoryLimit(max(limitBytes-n.OutsideBytes()-hidden, held+limitBytes/overshootShare))
 			select {
 			case <-ctx.Done():
 				return
 			case <-grown:
+			case <-time.After(hiddenInterval):
+				hidden = p.hiddenBytes(n.OutsideBytes())
 			case <-collected:
 				waiting = false
 			case <-retry:
@@ -112,6 +119,17 @@ func (p *process) governMemory(ctx context.Context, n *node.Node, grown signal) 
 			}
 		}
 	}
+}
+
+// hiddenBytes returns the resident memory that neither the runtime nor the node knows of. The kernel
+// fills the holes that the runtime has left in huge pages, and readyPages touches some ahead of the heap.
+func (r Resources) hiddenBytes(outsideBytes int64) int64 {
+	if r.MemoryBytes < minHugePageBytes {
+		return 0
+	}
+	s := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(s)
+	return min(max(residentBytes()-outsideBytes-int64(s[0].Value.Uint64()-s[1].Value.Uint64()), 0), r.MemoryBytes/hiddenShare)
 }
 
 // nextCollection returns a channel that is closed after the next collection.

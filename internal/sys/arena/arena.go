@@ -10,6 +10,7 @@ package arena
 
 import (
 	"cmp"
+	"fmt"
 	"math/bits"
 	"runtime"
 	"slices"
@@ -41,6 +42,7 @@ type Arena struct {
 	slabBytes, unitBytes int
 	grown                func()
 	heldBytes            atomic.Int64
+	refusal              error
 
 	mu      sync.Mutex
 	classes []class // by ascending size
@@ -75,8 +77,9 @@ func New(sizeBytes int64, grown func()) *Arena {
 		return a
 	}
 	units := int(sizeBytes+sizeBytes/4)/a.unitBytes + 1
-	mapping := reserve((units + 1) * a.unitBytes)
-	if mapping == nil {
+	mapping, err := reserve((units + 1) * a.unitBytes)
+	if err != nil {
+		a.refusal = fmt.Errorf("reserving %d MiB of addresses: %w", units*a.unitBytes>>20, err)
 		return a
 	}
 	runtime.AddCleanup(a, unreserve, mapping)
@@ -92,6 +95,9 @@ func New(sizeBytes int64, grown func()) *Arena {
 	}
 	return a
 }
+
+// Refusal returns why the system gave the Arena no addresses, or nil.
+func (a *Arena) Refusal() error { return a.refusal }
 
 func address(b []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(b))) }
 
