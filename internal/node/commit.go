@@ -35,8 +35,8 @@ type committer struct {
 	log    *writeAhead
 	failed func(error)
 
-	queue []retired
-	bytes int64 // queued or being committed
+	queue, committing []retired
+	bytes             int64 // queued or being committed
 	// halfBytes is the size of the upper halves that those have to copy.
 	halfBytes int64
 	running   bool
@@ -74,6 +74,9 @@ func (n *Node) retire(s *shard) {
 		}
 		n.commits.queue = append(n.commits.queue, q)
 		n.commits.outstanding++
+		if q.overdueAt(n.epoch) {
+			n.store.Expect(q.Steps)
+		}
 		n.commits.bytes += r.Bytes
 		n.log.cuts = append(n.log.cuts, shardMark{s.Shard(), r.Mark, r.To})
 		if r.Child != nil {
@@ -96,13 +99,27 @@ func (n *Node) adopt(parent *shard, r *replica.Retirement) *shard {
 	return child
 }
 
+// overdueAt reports whether the read path is about to look for q in the store. It keeps only the newest epochs' versions.
+func (q *retired) overdueAt(epoch uint64) bool { return q.Mark.Epoch+1 < epoch }
+
+// exposeOverdue keeps the cuts provable that the store is late with.
+func (c *committer) exposeOverdue(epoch uint64) {
+	for _, list := range [...][]retired{c.committing, c.queue} {
+		for i := range list {
+			if list[i].overdueAt(epoch) {
+				c.store.Expect(list[i].Steps)
+			}
+		}
+	}
+}
+
 // start commits what is queued.
 func (c *committer) start() {
 	if c.running || len(c.queue) == 0 || c.env.Now() < c.retryAt || c.bytes < lullBytes && c.env.Now() < c.lullAt {
 		return
 	}
 	queue := c.queue
-	c.queue, c.running = nil, true
+	c.queue, c.committing, c.running = nil, queue, true
 	var err error
 	c.env.Go(machine.ClassFor(c.bytes), func() {
 		var steps []store.Step
@@ -114,7 +131,7 @@ func (c *committer) start() {
 		// and the WAL still has the batches after it (R9).
 		err = c.store.Commit(steps)
 	}, func() {
-		c.running = false
+		c.committing, c.running = nil, false
 		if err != nil {
 			c.queue, c.retryAt = append(queue, c.queue...), c.env.Now()+retryWait
 			c.failed(err)

@@ -85,7 +85,7 @@ func (n *Node) answerResend(s *shard, p *peer, seq, epoch uint64) {
 }
 
 func (n *Node) keepSealed(s *shard, batches [][]byte) {
-	if k := &s.lastSealed; s.Member() && !s.Leads() && !n.short.Load() {
+	if k := &s.lastSealed; s.Member() && !s.Leads() && !n.short() {
 		k.batches, k.seq, k.until = batches, s.Base().Seq, n.env.Now()+peerSilence
 	}
 }

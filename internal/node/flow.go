@@ -22,9 +22,9 @@ type shardFlow struct {
 }
 
 // newAllowance returns that of a node with so many cores and so much memory for batches.
-func newAllowance(interval time.Duration, cores int, memoryBytes int64, short *atomic.Bool) *pace.Allowance {
+func newAllowance(interval time.Duration, cores int, memoryBytes int64, shortBytes *atomic.Int64) *pace.Allowance {
 	return pace.NewAllowance(pace.Means{
-		Interval: interval, Cores: cores, MemoryBytes: memoryBytes, Short: short,
+		Interval: interval, Cores: cores, MemoryBytes: memoryBytes, ShortBytes: shortBytes,
 		BatchBytes: replica.MaxBatchBytes, DecodedBytes: replica.DecodedWriteBytes,
 	})
 }

@@ -17,6 +17,8 @@ const (
 
 func (n *Node) memory(percent int64) int64 { return n.config.MemoryBytes * percent / 100 }
 
+func (n *Node) short() bool { return n.shortBytes.Load() > 0 }
+
 // OutsideBytes returns the memory that the node holds outside Go's heap. Any goroutine may call it.
 func (n *Node) OutsideBytes() int64 { return n.store.OutsideBytes() }
 
@@ -30,10 +32,10 @@ func (n *Node) rankShards() {
 
 // Squeeze tells the node that its process holds overBytes more than is best, or if that is
 // negative how much more it may. If its caches cannot bring that down to slackBytes, it reports
-// that it is short, and takes few writes until a later call. Any goroutine may call it.
+// that it is short, and takes fewer writes until a later call. Any goroutine may call it.
 func (n *Node) Squeeze(overBytes, slackBytes int64) (short bool) {
-	short = n.store.Squeeze(overBytes, slackBytes) > slackBytes
-	n.short.Store(short)
+	n.shortBytes.Store(max(0, n.store.Squeeze(overBytes, slackBytes)-slackBytes))
+	short = n.short()
 	n.terms.Pinch(short)
 	n.reads.Pinch(short)
 	// The window's terms of full-size shards outgrow their part, and take what they lack

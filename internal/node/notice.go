@@ -26,6 +26,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	n.storeWitness()
 	s.report.Attestations = nil
 	n.epoch = m.Epoch
+	n.commits.exposeOverdue(n.epoch)
 	n.revoked.Extend(m.RevokedFrom, m.Revoked)
 	n.signatures.unsigned.Store(new(m.Unsigned))
 	n.learnHistories(m.Histories)

@@ -35,7 +35,7 @@ type pipeline struct {
 // connectPipeline gives each stage what it works with. The store must be open.
 func (n *Node) connectPipeline(checker *signing.Checker) {
 	interval, cores := n.config.Settings.EpochInterval, n.env.Cores()
-	n.writes.Allowance = newAllowance(interval, cores, n.memory(batchMemoryPercent), &n.short)
+	n.writes.Allowance = newAllowance(interval, cores, n.memory(batchMemoryPercent), &n.shortBytes)
 	n.rounds = pace.NewRounds[*shard](n.writes.Speed)
 	n.offers.Budget = pace.NewBudget(interval, cores)
 	n.signatures = signatures{agenda: &n.agenda, checker: checker, checked: n.onChecked}

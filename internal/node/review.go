@@ -56,7 +56,7 @@ func (n *Node) review() {
 	}
 	status.UnsealedBytes, status.ComputeDelay = n.writes.HeldBytes, n.computer.delay()
 	status.ReadsFailingFor, status.FoldersAside = n.upkeep.failures.lastedFor(n.env.Now()), n.upkeep.unread.folders
-	status.ShortOfMemory = n.short.Load() || n.outgrown != nil
+	status.ShortOfMemory = n.short() || n.outgrown != nil
 	if n.writes.Full() {
 		status.WriteLimit = n.writes.Speed.PerSecond()
 	}

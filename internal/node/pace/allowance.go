@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 )
@@ -12,8 +13,9 @@ const (
 	unsealedBytesPerCore = 128 << 20
 	// minWindowBytes are always taken, so that a node can find out that it has room again.
 	minWindowBytes = 32 << 10
-	// A node that is short of memory takes one part in shortShare of that. If it took
-	// nothing, it might stay short for as long as it remembers request ids.
+	// A node that is short of memory takes the less of that, the more it lacks. Once it lacks as much as its
+	// batches may have, it takes one part in shortShare. If it took nothing, it might stay short for as long
+	// as it remembers request ids.
 	shortShare = 16
 )
 
@@ -21,8 +23,8 @@ const (
 type Means struct {
 	Interval    time.Duration // of the seals
 	Cores       int
-	MemoryBytes int64        // for batches
-	Short       *atomic.Bool // the node is short of memory
+	MemoryBytes int64         // for batches
+	ShortBytes  *atomic.Int64 // by how much the node is short of memory
 	// BatchBytes is the size of the largest batch, and DecodedBytes what a write takes beside its own size.
 	BatchBytes, DecodedBytes int64
 }
@@ -71,8 +73,8 @@ func (a *Allowance) Limit() int64 { return a.limitBytes }
 
 // OwnLimit returns the most that it leads now.
 func (a *Allowance) OwnLimit() int64 {
-	if a.means.Short.Load() {
-		return a.limitBytes / shortShare
+	if shortBytes := a.means.ShortBytes.Load(); shortBytes > 0 {
+		return int64(float64(a.limitBytes) / math.Pow(shortShare, min(1, float64(shortBytes)/float64(a.limitBytes))))
 	}
 	return a.limitBytes
 }

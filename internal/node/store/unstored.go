@@ -2,38 +2,36 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
-// This file lets peers copy the sealed versions that a Commit had no room for. All
-// holders of a shard may be full, and then only such a copy lets it go on.
+// This file lets readers and peers have the sealed versions that a Commit is late with, or had no room for.
+// All holders of a shard may be full, and then only a peer's copy lets it go on.
 
-// noteUnstored remembers the steps that a Commit has failed to store.
-func (s *Store) noteUnstored(plans []plan) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for i := range plans {
-		p := &plans[i]
-		h := p.history
-		n := len(h.unstored)
-		if n > 0 && h.unstored[n-1].To.Seq() >= p.to.Seq() || h.hasStep(p.to.Seq()) {
-			continue
+// Expect makes the steps of a coming Commit known to At and Hold.
+// It never waits for the disk, and may run beside that Commit.
+func (s *Store) Expect(steps []Step) {
+	for _, st := range steps {
+		h := s.historyOf(st.To.shard)
+		s.mu.Lock()
+		i, found := slices.BinarySearchFunc(h.unstored, st, func(a, b Step) int { return cmp.Compare(a.To.Seq(), b.To.Seq()) })
+		if !found && (len(h.steps) == 0 || h.steps[len(h.steps)-1].seq < st.To.Seq()) {
+			h.unstored = slices.Insert(h.unstored, i, st)
 		}
-		h.unstored = append(h.unstored, Step{To: p.to, Epoch: p.record.epoch, Note: p.record.note})
+		s.mu.Unlock()
 	}
 }
 
 // unstoredAt returns the version of such a step, or nil.
-func (s *Store) unstoredAt(shard uint32, seq uint64) (v *Version) {
-	s.viewHistory(shard, func(h *history) {
-		if i := slices.IndexFunc(h.unstored, func(st Step) bool { return st.To.Seq() == seq }); i >= 0 {
-			v = h.unstored[i].To
-		}
-	})
-	return v
+func (h *history) unstoredAt(seq uint64) *Version {
+	if i := slices.IndexFunc(h.unstored, func(st Step) bool { return st.To.Seq() == seq }); i >= 0 {
+		return h.unstored[i].To
+	}
+	return nil
 }
 
 // unstoredNotes is NotesOf for such steps.

@@ -112,3 +112,26 @@ func TestACutIsCopiedFromMembersThatCannotStoreIt(t *testing.T) {
 		})
 	}
 }
+
+func TestEpochsStayProvableWhileEveryStoreLags(t *testing.T) {
+	c := scenario(t, oneShard)
+	for _, p := range c.nodes {
+		p.slowStore(12 * c.interval)
+	}
+	var writes []*write
+	for i := range 6 {
+		writes = append(writes, c.put(keyName(i))...)
+	}
+	for _, p := range c.nodes {
+		for _, w := range writes {
+			if _, err := p.node().Reads().Key(nil, w.answer.Epoch, w.Key); err != nil {
+				t.Errorf("%v, %d epochs later: %v", p.ID, c.epoch()-w.answer.Epoch, err)
+			}
+		}
+	}
+	for _, p := range c.nodes {
+		c.proves(p, writes[0])
+		p.slowStore(0)
+	}
+	c.finish()
+}
