@@ -114,7 +114,11 @@ func (s *Sealer) lead() {
 	now, term, pending := s.env.Now(), s.log.Leading(), s.pending
 	s.pending = ledger.Entry{}
 	if term == 0 {
-		s.term = 0
+		// Over long links the complaints come well before a new leader's first entry is kept.
+		// The ledger tests each grant when it is applied, so they need not wait for that.
+		if s.term = 0; len(pending.Grants) > 0 && !s.lacksWitness() {
+			s.log.ProposeAhead(codec.Append(nil, &ledger.Entry{Grants: pending.Grants}))
+		}
 		return
 	}
 	if term != s.term {

@@ -132,7 +132,9 @@ func (r *Replica) relink() {
 	if r.linked = false; r.known {
 		sealed, r.linked = ancestors(pool, r.base.Position, r.state.Cut)
 	}
-	r.followPassed(pool)
+	if r.followPassed(pool); r.linked {
+		r.skippedAt = nil
+	}
 	if !r.linked && (r.unlisted || r.replay.Seq < r.state.Cut.Seq) {
 		sealed, _ = ancestors(pool, r.base.Position, r.replay)
 	}

@@ -18,6 +18,9 @@ func (r *Replica) Missed() (epoch uint64, ok bool) {
 		return 0, false
 	}
 	head := r.Head()
+	if r.skippedAt != nil && *r.skippedAt == head.Position {
+		return 0, false // Each later cut descends from one that was given up.
+	}
 	epoch, loggedSeq := wire.NoEpoch, head.Seq
 	for _, b := range r.loose {
 		if !b.Logged {
@@ -57,4 +60,8 @@ func (r *Replica) LearnCut(then *wire.ShardState, epoch uint64) {
 }
 
 // SkipMissed gives up the cuts that have been missed so far.
-func (r *Replica) SkipMissed() { r.missedFrom = r.epoch }
+func (r *Replica) SkipMissed() {
+	if r.missedFrom = r.epoch; r.base != nil {
+		r.skippedAt = new(r.Head().Position)
+	}
+}

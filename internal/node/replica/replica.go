@@ -68,6 +68,8 @@ type Replica struct {
 	lostBase wire.Position
 	// missedFrom is the first epoch whose cut may still have to be asked for.
 	missedFrom uint64
+	// skippedAt, unless nil, is the head at which it gave up the cuts that it had missed.
+	skippedAt *wire.Position
 	// unlisted says that the sealers no longer tell this node of the shard.
 	unlisted bool
 

@@ -189,9 +189,12 @@ func (r *Replica) Unapplied() [][]byte { return r.log.Entries(r.applied, r.log.L
 
 // Propose offers an entry, which must not be empty. It reports whether this
 // sealer put it in its log; if so it is applied unless the leadership ends.
-func (r *Replica) Propose(entry []byte) bool {
+func (r *Replica) Propose(entry []byte) bool { return r.Leading() != 0 && r.ProposeAhead(entry) }
+
+// ProposeAhead is Propose from the moment of an election. The entry may then follow others that the state lacks.
+func (r *Replica) ProposeAhead(entry []byte) bool {
 	// Nodes repeat what they ask for, so a log that took it all would grow for as long as the keepers are away.
-	if r.Leading() == 0 || r.stalled() {
+	if r.group == nil || !r.group.leads() || r.stalled() {
 		return false
 	}
 	defer r.advance()

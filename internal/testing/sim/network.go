@@ -24,6 +24,8 @@ var errUnreachable = errors.New("the peer is unreachable")
 type Network struct {
 	// A stream message that stays in order takes Distance, and up to MaxDelay more.
 	Distance, MaxDelay time.Duration
+	// Further, if set, adds to the Distance of some links.
+	Further func(from, to wire.Peer) time.Duration
 	// Each message may be lost, doubled, or held back while others pass it.
 	LossPercent, DoublePercent, ReorderPercent int
 	// Blocked, if set, loses the messages, requests and replies for which it is true.
@@ -65,10 +67,13 @@ func (w *World) Send(from, to wire.Peer, m wire.Message) {
 		w.After(w.UpTo(strayFactor*w.MaxDelay), deliver)
 		return
 	}
-	link := [2]wire.Peer{from, to}
+	link, distance := [2]wire.Peer{from, to}, w.Distance
+	if w.Further != nil {
+		distance += w.Further(from, to)
+	}
 	if rate := time.Duration(w.Narrow[link]); rate > 0 {
 		if heartbeat, ok := m.(wire.Heartbeat); ok && heartbeat.IsHeartbeat() {
-			w.After(w.Distance, deliver)
+			w.After(distance, deliver)
 			return
 		}
 		if w.arrivals[link]-w.now >= time.Duration(w.QueueBytes)*time.Second/rate {
@@ -76,7 +81,7 @@ func (w *World) Send(from, to wire.Peer, m wire.Message) {
 		}
 		w.arrivals[link] = max(w.arrivals[link], w.now) + time.Duration(len(data))*time.Second/rate
 	}
-	w.arrivals[link] = max(w.arrivals[link], w.now+w.Distance+w.UpTo(w.MaxDelay))
+	w.arrivals[link] = max(w.arrivals[link], w.now+distance+w.UpTo(w.MaxDelay))
 	w.After(w.arrivals[link]-w.now, deliver)
 }
 
