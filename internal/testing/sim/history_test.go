@@ -146,8 +146,12 @@ func TestH4NoBackupAttestsABatchThatCheatsHistory(t *testing.T) {
 func TestH4NoBatchFromBeforeAClosingIsSealedAfterIt(t *testing.T) {
 	c := scenario(t, oneShard)
 	c.onSend = func(_, _ wire.Peer, m wire.Message) {
-		if r, ok := m.(*wire.Report); ok && (len(c.histories) == 0 || c.epoch() < c.histories[0].Still) {
-			r.Attestations, r.Complaints = nil, nil
+		r, ok := m.(*wire.Report)
+		if ok && (len(c.histories) == 0 || c.epoch() < c.histories[0].Still) {
+			r.Attestations = nil
+		}
+		if ok && (len(c.histories) == 0 || c.epoch() < c.histories[0].Still+3) {
+			r.Complaints = nil // A new generation would end the batch.
 		}
 	}
 	w := c.newWrite(keyName(1))
