@@ -13,12 +13,14 @@ import { type BytesOrText, concat, fromHex, MAX_VALUE_BYTES, toBigInt, toBytes, 
 import { parseConfig, type PublisherConfig } from "./config.js";
 import { Epochs } from "./epochs.js";
 import { Client, NoAnswerError, RefusedError, StaleRootError, VerificationError } from "./index.js";
+import { keptAt } from "./history.js";
 import { type Ending, type Item, Lanes } from "./lanes.js";
 import { Line } from "./line.js";
 import { type Kinds, parseList, parseOptions } from "./options.js";
 import { decides, lookupFailed, newAgent, type Path, Routes, type Verdict } from "./primaries.js";
 import { MAX_GROUP_WRITES, type Operation, type Part, SHORT_BYTES, Signer, type Signed, sizeOf, type Statement } from "./signing.js";
 import { type Check, keyAndCondition, operationsOf, partsOf } from "./transaction.js";
+import { KEPT_GROUP_WRITES, Turns } from "./turns.js";
 
 const DEFAULT_PATIENCE_MS = 10_000;
 /** A write whose outcome is in doubt is tried this many times as long, since `unknown` is the least useful one. */
@@ -168,9 +170,9 @@ function sendingsOf({ operations, pending }: Commit, due: Pending[], routes: Rou
   return [...sendings.values()];
 }
 
-function* groupsOf(writes: Pending[]): Generator<Pending[]> {
+function* groupsOf(writes: Pending[], most = MAX_GROUP_WRITES): Generator<Pending[]> {
   for (let first = 0, end = 0; first < writes.length; first = end) {
-    for (let bytes = 0; end < Math.min(writes.length, first + MAX_GROUP_WRITES) && bytes < GROUP_BYTES; end++) {
+    for (let bytes = 0; end < Math.min(writes.length, first + most) && bytes < GROUP_BYTES; end++) {
       bytes += (writes[end]?.statement.key.length ?? 0) + (writes[end]?.statement.value?.length ?? 0);
     }
     yield writes.slice(first, end);
@@ -183,6 +185,7 @@ export class Publisher {
   private lastRoutes: Routes | undefined;
   private readonly closing = new AbortController();
   private readonly txns = new Line(TXNS_AT_ONCE);
+  private readonly keptTurns = new Turns(this.closing.signal);
   private readonly epochs: Epochs;
   private readonly lanes: Record<Path, Lanes>;
 
@@ -223,11 +226,12 @@ export class Publisher {
   async write(writes: readonly Write[]): Promise<WriteResult[]> {
     const pending = parseList("the writes", writes).map(pendingOf);
     await this.ready();
-    const groups = groupsOf(pending);
+    const isKept = (p: Pending) => keptAt(this.client.verifier.kept, p.statement.key) !== undefined;
+    const groups = groupsOf(pending.filter((p) => !isKept(p)));
     const work = async () => {
       for (const group of groups) await this.persist(group);
     };
-    await Promise.all(Array.from({ length: GROUPS_AT_ONCE }, work));
+    await Promise.all([...Array.from({ length: GROUPS_AT_ONCE }, work), this.writeKept(pending.filter(isKept))]);
     return pending.map(resultOf);
   }
 
@@ -276,6 +280,17 @@ export class Publisher {
       }
       await sleep(MAX_PAUSE_MS / 2);
     }
+  }
+
+  private async writeKept(writes: Pending[]): Promise<void> {
+    if (writes.length === 0) return;
+    const [routes, byShard] = [await (this.routes ??= this.fetchRoutes()), new Map<number | undefined, Pending[]>()];
+    for (const p of writes) {
+      const shard = routes?.shardOf(p.statement.key);
+      (byShard.get(shard) ?? byShard.set(shard, []).get(shard))?.push(p);
+    }
+    await Promise.all([...byShard].flatMap(([shard, some]) =>
+      [...groupsOf(some, KEPT_GROUP_WRITES)].map((group) => this.keptTurns.take(shard, group.length, () => this.persist(group)))));
   }
 
   /** Attempts the writes of one group until each is decided or out of time. None waits for another's attempt to end. */
