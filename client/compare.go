@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,8 +37,7 @@ type pageBatch struct {
 	spans []verify.Span
 	held  []verify.Record // under the older root
 
-	pages   []watchedPage // under the newer root
-	changes []Change
+	pages []watchedPage // under the newer root
 }
 
 func inParallel(ctx context.Context, count int, work func(ctx context.Context, i int) error) error {
@@ -49,8 +49,8 @@ func inParallel(ctx context.Context, count int, work func(ctx context.Context, i
 	return group.Wait()
 }
 
-// run returns pages as they are under the newer root, and what differs.
-func (c comparison) run(ctx context.Context, pages []watchedPage) (newer []watchedPage, changes []Change, err error) {
+// run returns pages as they are under the newer root. It passes what differs to take, in order.
+func (c comparison) run(ctx context.Context, pages []watchedPage, take func([]Change) error) ([]watchedPage, error) {
 	var shards [][]watchedPage
 	for len(pages) > 0 {
 		n := 1
@@ -60,30 +60,57 @@ func (c comparison) run(ctx context.Context, pages []watchedPage) (newer []watch
 		shards, pages = append(shards, pages[:n]), pages[n:]
 	}
 	same, changed := make([][]watchedPage, len(shards)), make([][]watchedPage, len(shards))
-	err = inParallel(ctx, len(shards), func(ctx context.Context, i int) (err error) {
+	err := inParallel(ctx, len(shards), func(ctx context.Context, i int) (err error) {
 		same[i], changed[i], err = c.divide(ctx, shards[i])
 		return err
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	var asked [][]watchedPage
 	for _, pages := range changed {
 		asked = slices.AppendSeq(asked, slices.Chunk(pages, batchPages))
 	}
-	fresh, found := make([][]watchedPage, len(asked)), make([][]Change, len(asked))
-	err = inParallel(ctx, len(asked), func(ctx context.Context, i int) error {
-		b := newPageBatch(asked[i])
-		err := c.refresh(ctx, b)
-		fresh[i], found[i] = b.pages, b.changes
-		return err
-	})
+	fresh, err := c.refreshAll(ctx, asked, take)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	newer = slices.Concat(slices.Concat(same, fresh)...)
+	newer := slices.Concat(slices.Concat(same, fresh)...)
 	slices.SortFunc(newer, func(a, b watchedPage) int { return bytes.Compare(a.lo, b.lo) })
-	return newer, slices.Concat(found...), nil
+	return newer, nil
+}
+
+// refreshAll proves the changed pages, and then the values that did not come with them.
+func (c comparison) refreshAll(ctx context.Context, asked [][]watchedPage, take func([]Change) error) ([][]watchedPage, error) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	values := conveyor{ctx: ctx, workers: &workers, take: take}
+	batches := conveyor{ctx: ctx, workers: &workers, take: func(changes []Change) error {
+		for some := range slices.Chunk(changes, partKeys) {
+			if err := values.start(func(j *job) error { return c.complete(ctx, slices.Clone(some), j) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	}}
+	fresh := make([][]watchedPage, len(asked))
+	for i := range asked {
+		err := batches.start(func(j *job) error {
+			b := newPageBatch(asked[i])
+			err := c.refresh(ctx, b, j)
+			fresh[i] = b.pages
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := batches.drain(0); err != nil {
+		return nil, err
+	}
+	return fresh, values.drain(0)
 }
 
 // divide tells one shard's pages apart. If no node can say which changed, as after
@@ -116,22 +143,19 @@ func lacksEpoch(err error) bool {
 }
 
 func newPageBatch(pages []watchedPage) *pageBatch {
-	b := &pageBatch{held: make([]verify.Record, 0, countRecords(pages))}
+	b := &pageBatch{held: recordsOf(pages)}
 	for _, p := range pages {
 		if n := len(b.spans); n > 0 && bytes.Equal(b.spans[n-1].End, p.lo) {
 			b.spans[n-1].End = p.hi
 		} else {
 			b.spans = append(b.spans, verify.Span{Start: p.lo, End: p.hi})
 		}
-		for _, r := range p.records {
-			b.held = append(b.held, verify.Record{Key: r.Key, ValueHash: r.ValueHash})
-		}
 	}
 	return b
 }
 
-// advance takes in r, which starts the first span, and notes how it differs from what is held.
-func (b *pageBatch) advance(r *verify.Range) {
+// advance takes in r, which starts the first span, and returns how it differs from what is held.
+func (b *pageBatch) advance(r *verify.Range) (changes []Change) {
 	b.pages = appendPages(b.pages, r)
 	end := r.Next
 	if r.Complete {
@@ -140,36 +164,44 @@ func (b *pageBatch) advance(r *verify.Range) {
 		b.spans[0].Start = r.Next
 	}
 	n := sort.Search(len(b.held), func(i int) bool { return len(end) > 0 && bytes.Compare(b.held[i].Key, end) >= 0 })
-	old, records := b.held[:n], r.Records
-	for b.held = b.held[n:]; len(old) > 0 || len(records) > 0; {
+	changes, b.held = differences(b.held[:n], r.Records), b.held[n:]
+	return changes
+}
+
+// differences returns the changes that turn old into records.
+func differences(old, records []verify.Record) (changes []Change) {
+	for len(old) > 0 || len(records) > 0 {
 		order := len(records) - len(old) // If only one has any left, it comes first.
 		if len(old) > 0 && len(records) > 0 {
 			order = bytes.Compare(old[0].Key, records[0].Key)
 		}
 		if order < 0 {
-			b.changes, old = append(b.changes, Change{Record: verify.Record{Key: old[0].Key}, Deleted: true}), old[1:]
+			changes, old = append(changes, Change{Record: verify.Record{Key: old[0].Key}, Deleted: true}), old[1:]
 			continue
 		}
 		if order > 0 || old[0].ValueHash != records[0].ValueHash {
-			b.changes = append(b.changes, Change{Record: records[0]})
+			changes = append(changes, Change{Record: records[0]})
 		}
 		if records = records[1:]; order == 0 {
 			old = old[1:]
 		}
 	}
+	return changes
 }
 
 // refresh proves all of b's spans under the newer root.
-func (c comparison) refresh(ctx context.Context, b *pageBatch) error {
+func (c comparison) refresh(ctx context.Context, b *pageBatch, j *job) error {
 	for len(b.spans) > 0 {
 		ranges, err := c.diff(ctx, b)
 		if cannotCompare(err) {
-			return c.reread(ctx, b)
+			return c.reread(ctx, b, j)
 		} else if err != nil {
 			return err
 		}
 		for i := range ranges {
-			b.advance(&ranges[i])
+			if err := j.gather(b.advance(&ranges[i])); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -199,46 +231,69 @@ func (c comparison) diff(ctx context.Context, b *pageBatch) (ranges []verify.Ran
 	return ranges, err
 }
 
-// reread is refresh for when no node has the older epoch. It reads all the keys and
-// value hashes again, and then the values that differ.
-func (c comparison) reread(ctx context.Context, b *pageBatch) error {
-	before := len(b.changes)
+// reread is refresh for when no node has the older epoch. It reads all the keys and value hashes again, but no values.
+func (c comparison) reread(ctx context.Context, b *pageBatch, j *job) error {
 	for len(b.spans) > 0 {
 		q := verify.Question{Start: b.spans[0].Start, End: b.spans[0].End, KeysOnly: true}
 		for segment, err := range c.client.Range(ctx, q, AtEpoch(c.newer.Epoch), ofWatch) {
+			if err == nil {
+				err = j.gather(b.advance(&segment.Range))
+			}
 			if err != nil {
 				return err
 			}
-			b.advance(&segment.Range)
 		}
 	}
-	if c.keysOnly {
-		return nil
-	}
-	return c.fetchValues(ctx, b.changes[before:])
+	return nil
 }
 
-// fetchValues gives the changes that are no deletes their values.
+// complete passes changes on to j, each once it has its value. It keeps none of those values alive.
+func (c comparison) complete(ctx context.Context, changes []Change, j *job) error {
+	for {
+		whole := slices.IndexFunc(changes, lacksValue)
+		if c.keysOnly || whole < 0 {
+			return j.gather(changes)
+		}
+		if err := j.gather(changes[:whole]); err != nil {
+			return err
+		}
+		changes = slices.Delete(changes, 0, whole)
+		if err := c.fetchValues(ctx, changes); err != nil {
+			return err
+		}
+	}
+}
+
+var emptyValueHash = sha256.Sum256(nil)
+
+func lacksValue(c Change) bool {
+	return !c.Deleted && len(c.Value) == 0 && c.ValueHash != emptyValueHash
+}
+
+// fetchValues gives as many of the changes their values as one reply of each node holds.
 func (c comparison) fetchValues(ctx context.Context, changes []Change) error {
 	var lacking []*Change
 	var keys [][]byte
 	for i := range changes {
-		if !changes[i].Deleted {
+		if lacksValue(changes[i]) {
 			lacking, keys = append(lacking, &changes[i]), append(keys, changes[i].Key)
 		}
 	}
 	if len(keys) == 0 {
 		return nil
 	}
-	many, err := c.client.GetMany(ctx, keys, AtEpoch(c.newer.Epoch), ofWatch)
+	many, err := c.client.GetMany(ctx, keys, AtEpoch(c.newer.Epoch), ofWatch, firstRepliesOnly)
 	if err != nil {
 		return err
 	}
-	for i, answer := range many.Answers {
-		if !answer.Present || sha256.Sum256(answer.Value) != lacking[i].ValueHash {
-			return fmt.Errorf("%w: the root proves two different answers for key %.80q, so a shard's pages overlap", ErrBadProof, keys[i])
+	for _, part := range many.Parts {
+		for _, i := range part.Indexes {
+			answer := many.Answers[i]
+			if !answer.Present || sha256.Sum256(answer.Value) != lacking[i].ValueHash {
+				return fmt.Errorf("%w: the root proves two different answers for key %.80q, so a shard's pages overlap", ErrBadProof, keys[i])
+			}
+			lacking[i].Value = answer.Value
 		}
-		lacking[i].Value = answer.Value
 	}
 	return nil
 }

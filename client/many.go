@@ -156,7 +156,9 @@ func (g *manyRead) prove(ctx context.Context, indexes []int, turns int64) error 
 		if err != nil {
 			return remote.BadProof(n, err)
 		}
-		g.start(ctx, rest)
+		if !g.partial {
+			g.start(ctx, rest)
+		}
 		return nil
 	})
 	a.Fetch = func(ctx context.Context, n *remote.Node) (*httpwire.Parts, error) {

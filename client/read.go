@@ -51,6 +51,9 @@ func Unchecked() ReadOption {
 
 func ofWatch(r *read) { r.ofWatch = true }
 
+// firstRepliesOnly makes GetMany leave out the keys that did not fit in a node's reply. Its Parts name the others.
+func firstRepliesOnly(r *read) { r.partial = true }
+
 // A Basis says what an answer is proven against, and who sent it.
 type Basis struct {
 	Epoch  uint64
@@ -79,6 +82,7 @@ type read struct {
 	unchecked bool
 	anyAge    bool
 	ofWatch   bool
+	partial   bool
 	// conflicting says that two options name different epochs or roots.
 	conflicting bool
 	// spent is the time that went on getting a map and a root. The read's first ask has that much less.

@@ -112,6 +112,22 @@ func (w *Watcher) Next(ctx context.Context) (*Update, error) { return w.NextUpTo
 // NextUpTo is Next that never goes past the epoch last. If that is no longer
 // provable either, it returns ErrOutsideWindow.
 func (w *Watcher) NextUpTo(ctx context.Context, last uint64) (*Update, error) {
+	changes := map[uint64][]Change{}
+	update, err := w.NextInParts(ctx, last, func(epoch uint64, part []Change) error {
+		changes[epoch] = append(changes[epoch], part...)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	update.Changes = changes[update.Signed.Epoch]
+	return update, nil
+}
+
+// NextInParts is NextUpTo for steps that may not fit in memory. It leaves the Update's Changes empty, and passes
+// them to take, in order and a few MiB at a time. Only the parts with the epoch of the Update count: the others,
+// and all of them after an error, are the start of a step that could not be proven to its end.
+func (w *Watcher) NextInParts(ctx context.Context, last uint64, take func(epoch uint64, part []Change) error) (*Update, error) {
 	next := w.state.Signed.Epoch + 1
 	if next > last {
 		return nil, fmt.Errorf("the watcher is already at epoch %d, and may not go past %d", next-1, last)
@@ -132,7 +148,7 @@ func (w *Watcher) NextUpTo(ctx context.Context, last uint64) (*Update, error) {
 	if err != nil {
 		return nil, err
 	}
-	update, err := w.moveTo(ctx, signed)
+	update, err := w.moveTo(ctx, signed, take)
 	if !lacksEpoch(err) {
 		w.lackedSince = 0
 		return update, err
@@ -145,7 +161,7 @@ func (w *Watcher) NextUpTo(ctx context.Context, last uint64) (*Update, error) {
 	} else if signed, err = w.client.Root(ctx, AtEpoch(target)); err != nil {
 		return nil, err
 	}
-	return w.moveTo(ctx, signed)
+	return w.moveTo(ctx, signed, take)
 }
 
 // learnLatest waits a few seconds for an epoch after the watcher's. A step is true however old its root is, so
@@ -187,13 +203,14 @@ func (c *Client) checkInLog(ctx context.Context, s *verify.SignedRoot) error {
 	}.Run(ctx, c.asker)
 }
 
-func (w *Watcher) moveTo(ctx context.Context, signed *verify.SignedRoot) (*Update, error) {
+func (w *Watcher) moveTo(ctx context.Context, signed *verify.SignedRoot, take func(uint64, []Change) error) (*Update, error) {
 	state := *w.state
 	update := &Update{Since: state.Signed.Epoch, Signed: signed}
 	if signed.Root != state.Signed.Root && !state.RootsOnly {
 		var err error
 		c := comparison{w.client, state.Signed.Header, signed.Header, w.keysOnly}
-		if state.pages, update.Changes, err = c.run(ctx, state.pages); err != nil {
+		state.pages, err = c.run(ctx, state.pages, func(part []Change) error { return take(signed.Epoch, part) })
+		if err != nil {
 			return nil, fmt.Errorf("epoch %d: %w", signed.Epoch, err)
 		}
 	}

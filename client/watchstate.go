@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -30,17 +31,45 @@ type watchedPage struct {
 	records []page.Record
 }
 
-// appendPages appends the pages of r, without the values.
+// appendPages appends the pages of r, without the values. They share no memory with r, whose keys lie in one
+// reply with its values.
 func appendPages(pages []watchedPage, r *verify.Range) []watchedPage {
 	records := r.Records
 	for _, p := range r.Pages {
-		kept := make([]page.Record, p.Records)
-		for i := range kept {
-			kept[i] = page.Record{Key: records[i].Key, ValueHash: records[i].ValueHash}
+		kept := watchedPage{p.Shard, p.Slot, p.Lo, p.Hi, make([]page.Record, p.Records)}
+		for i := range kept.records {
+			kept.records[i] = page.Record{Key: records[i].Key, ValueHash: records[i].ValueHash}
 		}
-		pages, records = append(pages, watchedPage{p.Shard, p.Slot, p.Lo, p.Hi, kept}), records[p.Records:]
+		kept.detach()
+		pages, records = append(pages, kept), records[p.Records:]
 	}
 	return pages
+}
+
+func (p *watchedPage) bounds() []*[]byte { return []*[]byte{&p.shard.Lo, &p.shard.Hi, &p.lo, &p.hi} }
+
+// detach moves all of p's keys to one array of their own.
+func (p *watchedPage) detach() {
+	keys, size := slices.Grow(p.bounds(), len(p.records)), 0
+	for i := range p.records {
+		keys = append(keys, &p.records[i].Key)
+	}
+	for _, key := range keys {
+		size += len(*key)
+	}
+	room := make([]byte, size)
+	for _, key := range keys {
+		n := copy(room, *key)
+		*key, room = room[:n:n], room[n:]
+	}
+}
+
+func (p *watchedPage) walkPlace(c *codec.C) {
+	codec.Uint(c, &p.shard.Number)
+	codec.Uint(c, &p.slot)
+	for _, bound := range p.bounds() {
+		c.Bytes(bound)
+	}
 }
 
 func countRecords(pages []watchedPage) (n int) {
@@ -48,6 +77,16 @@ func countRecords(pages []watchedPage) (n int) {
 		n += len(pages[i].records)
 	}
 	return n
+}
+
+func recordsOf(pages []watchedPage) []verify.Record {
+	records := make([]verify.Record, 0, countRecords(pages))
+	for i := range pages {
+		for _, r := range pages[i].records {
+			records = append(records, verify.Record{Key: r.Key, ValueHash: r.ValueHash})
+		}
+	}
+	return records
 }
 
 // Records returns how many records the prefix has.
@@ -62,11 +101,7 @@ func (s *WatchState) walk(c *codec.C, signedRoot *[]byte) {
 	c.Bytes(&s.Prefix)
 	c.Bytes(signedRoot)
 	codec.Each(c, &s.pages, func(c *codec.C, p *watchedPage) {
-		codec.Uint(c, &p.shard.Number)
-		codec.Uint(c, &p.slot)
-		for _, bound := range []*[]byte{&p.shard.Lo, &p.shard.Hi, &p.lo, &p.hi} {
-			c.Bytes(bound)
-		}
+		p.walkPlace(c)
 		codec.Each(c, &p.records, func(c *codec.C, r *page.Record) {
 			c.Bytes(&r.Key)
 			c.Fixed(r.ValueHash[:])
@@ -76,14 +111,17 @@ func (s *WatchState) walk(c *codec.C, signedRoot *[]byte) {
 
 // Bytes encodes s for ParseWatchState. It takes each key and about 34 bytes.
 func (s *WatchState) Bytes() []byte {
-	data := codec.Append(nil, codec.Func(func(c *codec.C) { s.walk(c, new(s.Signed.Bytes())) }))
+	return appendSum(codec.Append(nil, codec.Func(func(c *codec.C) { s.walk(c, new(s.Signed.Bytes())) })))
+}
+
+func appendSum(data []byte) []byte {
 	sum := sha256.Sum256(data)
 	return append(data, sum[:]...)
 }
 
-// ParseWatchState reads what Bytes returned, for Client.ResumeWatch. The result
-// aliases data. Its records are believed, so keep it where nobody else can write.
-func ParseWatchState(data []byte) (*WatchState, error) {
+// ParseWatchState reads what Bytes returned, and then what BytesSince returned for each later state, for
+// Client.ResumeWatch. The result aliases them. Its records are believed, so keep them where nobody else can write.
+func ParseWatchState(data []byte, later ...[]byte) (*WatchState, error) {
 	end := len(data) - sha256.Size
 	if end < len(watchMagic) {
 		return nil, errors.New("not a state file of watch")
@@ -99,6 +137,9 @@ func ParseWatchState(data []byte) (*WatchState, error) {
 	err := codec.Decode(data[:end], codec.Func(func(c *codec.C) { s.walk(c, &signedRoot) }))
 	if err == nil {
 		s.Signed, err = verify.ParseSignedRoot(signedRoot)
+	}
+	for ; err == nil && len(later) > 0; later = later[1:] {
+		err = s.apply(later[0])
 	}
 	if err != nil {
 		return nil, err

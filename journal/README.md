@@ -589,6 +589,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Transactions across shards](transactions.md)
 - [The transport, and giving a state machine its cores](transport.md)
 - [Upgrading from v0.1.0, and files from later releases](upgrade.md)
+- [A watch's cost goes with its changes](watch-log.md)
 - [A client that writes to thousands of nodes](wide-clients.md)
 - [Which key a witness trusts](witness-keys.md)
 - [The CPU of a write](write-cost.md)

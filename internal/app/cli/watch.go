@@ -3,7 +3,6 @@ package cli
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,15 +14,15 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/sys/wait"
+	"github.com/shardroot/shardroot/internal/tools/watchlog"
 	"github.com/shardroot/shardroot/verify"
 )
 
 const (
 	// watchRetry is the pause after a failure that may pass.
 	watchRetry = time.Second
-	// A watch that is behind works up to saveCost times as long as it took to save its
-	// state before it saves again, so that a large state does not keep it from catching up.
-	saveCost = 10
+	// saveInterval is how long a watch that is behind gathers steps, so that they share one save.
+	saveInterval = 200 * time.Millisecond
 )
 
 func init() { register(groupRecords, watchCommand) }
@@ -36,12 +35,10 @@ type watch struct {
 	statePath      string
 	since, until   uint64
 	named, bounded bool // --since and --until were given
+	initial        bool
 
-	// unprinted are the steps that lead to the watcher's state and are yet to be printed, oldest first.
-	unprinted []watchStep
-	unsaved   bool       // the file lacks some of them
-	file      *watchFile // nil without --state
-	saveAt    time.Time
+	log    *watchlog.Log
+	saveAt time.Time
 }
 
 func watchCommand(a *app) *cobra.Command {
@@ -61,6 +58,7 @@ func watchCommand(a *app) *cobra.Command {
 	until := flags.Uint64("until", 0, "stop at this `epoch`, and fail if it cannot be reached")
 	flags.StringVar(&w.statePath, "state", "", "keep what is known in this `file`")
 	flags.BoolVar(&w.options.KeysOnly, "keys-only", false, "print each value's hash in its place")
+	flags.BoolVar(&w.initial, "initial", false, "first print the records as they are, unless the state file exists")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		key, err := a.key(*prefix)
 		if err != nil {
@@ -76,44 +74,37 @@ func watchCommand(a *app) *cobra.Command {
 		if w.since > w.until {
 			return usageErrorf("--since is after --until")
 		}
-		var saved *client.WatchState
-		if w.statePath != "" {
-			if w.file, err = openWatchFile(w.statePath); err != nil {
-				return err
-			}
-			defer w.file.close()
-			if saved, err = w.load(); err != nil {
-				return err
-			}
+		if w.initial && w.options.RootsOnly {
+			return usageErrorf("--initial needs --prefix; '' is all keys")
+		}
+		if w.log, err = watchlog.Open(w.statePath); err != nil {
+			return err
+		}
+		defer w.log.Close()
+		if err := w.checkSaved(); err != nil {
+			return err
 		}
 		w.named = flags.Changed("since")
-		return clientError(w.run(cmd.Context(), saved))
+		return clientError(w.run(cmd.Context(), w.log.State()))
 	}
 	return cmd
 }
 
-// load returns the state in the file, or nil if there is none.
-func (w *watch) load() (saved *client.WatchState, err error) {
-	if saved, w.unprinted, err = w.file.read(); saved == nil {
-		return nil, err
+// checkSaved returns why the flags do not fit the state file, or nil.
+func (w *watch) checkSaved() error {
+	saved := w.log.State()
+	if saved == nil {
+		return nil
 	}
-	switch at := w.printedTo(saved).signed.Epoch; {
+	switch at := w.log.Printed().Signed.Epoch; {
 	case saved.RootsOnly != w.options.RootsOnly || !bytes.Equal(saved.Prefix, w.options.Prefix):
-		return nil, usageErrorf("%s was made with another --prefix", w.statePath)
+		return usageErrorf("%s was made with another --prefix", w.statePath)
 	case at > w.until:
-		return nil, usageErrorf("%s is already at epoch %d, which is after --until", w.statePath, at)
-	case !w.options.KeysOnly && slices.ContainsFunc(w.unprinted, func(s watchStep) bool { return s.keysOnly }):
-		return nil, usageErrorf("%s has steps without values that are yet to be printed; run once more with --keys-only", w.statePath)
+		return usageErrorf("%s is already at epoch %d, which is after --until", w.statePath, at)
+	case !w.options.KeysOnly && slices.ContainsFunc(w.log.Unprinted(), func(s watchlog.Step) bool { return s.KeysOnly }):
+		return usageErrorf("%s has steps without values that are yet to be printed; run once more with --keys-only", w.statePath)
 	}
-	return saved, nil
-}
-
-// printedTo returns where a copy is that has had every printed step.
-func (w *watch) printedTo(state *client.WatchState) watchPlace {
-	if len(w.unprinted) > 0 {
-		return w.unprinted[0].from
-	}
-	return watchPlace{state.Signed, state.Records()}
+	return nil
 }
 
 func (w *watch) run(ctx context.Context, saved *client.WatchState) error {
@@ -128,13 +119,13 @@ func (w *watch) run(ctx context.Context, saved *client.WatchState) error {
 	defer c.Close()
 	for w.watcher == nil {
 		err := w.start(ctx, c, saved)
-		if errors.Is(err, client.ErrBadProof) || errors.Is(err, errGone) {
+		if errors.Is(err, client.ErrBadProof) || errors.Is(err, errGone) || errors.Is(err, errUnsaved) {
 			return err
 		} else if err != nil && !w.pause(ctx, "not started", err) {
 			return w.stoppedEarly()
 		}
 	}
-	if err := w.save(); err != nil {
+	if err := w.log.Save(); err != nil {
 		return err
 	}
 	if err := w.showStart(); err != nil {
@@ -146,11 +137,13 @@ func (w *watch) run(ctx context.Context, saved *client.WatchState) error {
 	if err := w.follow(ctx, c); err != nil {
 		return err
 	}
-	// The last save leaves a state with no steps in it, unless they are past --until.
-	if err := cmp.Or(w.flush(), w.save()); err != nil {
+	if err := w.flush(); err != nil {
 		return err
 	}
-	if w.printedTo(w.watcher.State()).signed.Epoch != w.until {
+	if err := w.log.Settle(); err != nil {
+		return err
+	}
+	if w.log.Printed().Signed.Epoch != w.until {
 		return w.stoppedEarly()
 	}
 	return nil
@@ -159,11 +152,21 @@ func (w *watch) run(ctx context.Context, saved *client.WatchState) error {
 // errGone marks a failure that waiting cannot mend.
 var errGone = errors.New("it cannot be proven any more")
 
+// errUnsaved marks a failure of the log, which ends the watch.
+var errUnsaved = errors.New("cannot keep what was proven")
+
+func unsaved(err error) error {
+	if err != nil {
+		return fmt.Errorf("%w: %w", errUnsaved, err)
+	}
+	return nil
+}
+
 // start makes one try at getting a watcher.
 func (w *watch) start(ctx context.Context, c *client.Client, saved *client.WatchState) (err error) {
 	if saved != nil {
 		// Saved steps are printed only under a root that this client believes too.
-		if len(w.unprinted) > 0 {
+		if len(w.log.Unprinted()) > 0 {
 			signed, err := c.Root(ctx, client.AtEpoch(saved.Signed.Epoch))
 			if err != nil {
 				return err
@@ -188,10 +191,61 @@ func (w *watch) start(ctx context.Context, c *client.Client, saved *client.Watch
 		}
 		epoch, chosen = min(root.Epoch, w.until), root.Epoch >= w.until
 	}
-	if w.watcher, err = c.Watch(ctx, w.options, client.AtEpoch(epoch)); chosen {
+	if err = w.begin(ctx, c, epoch); chosen {
 		return goneIfOutside(err, epoch)
 	}
 	return err
+}
+
+// begin starts a new watch at epoch.
+func (w *watch) begin(ctx context.Context, c *client.Client, epoch uint64) error {
+	watcher, err := c.Watch(ctx, w.options, client.AtEpoch(epoch))
+	if err == nil && w.initial {
+		err = w.addRecords(ctx, c, epoch)
+	}
+	if err != nil {
+		w.log.Abandon()
+		return err
+	}
+	w.watcher = watcher
+	return unsaved(w.log.Begin(watcher.State(), w.initial, w.options.KeysOnly))
+}
+
+func (w *watch) addRecords(ctx context.Context, c *client.Client, epoch uint64) error {
+	q := verify.Prefix(w.options.Prefix)
+	q.KeysOnly = w.options.KeysOnly
+	for segment, err := range c.Range(ctx, q, client.AtEpoch(epoch)) {
+		if err != nil {
+			return err
+		}
+		part := make([]client.Change, len(segment.Records))
+		for i, r := range segment.Records {
+			part[i].Record = r
+		}
+		if err := w.log.Add(part); err != nil {
+			return unsaved(err)
+		}
+	}
+	return nil
+}
+
+// step moves the watcher on, and records that in the log.
+func (w *watch) step(ctx context.Context) error {
+	var added uint64 // the epoch of the parts in the log
+	update, err := w.watcher.NextInParts(ctx, w.until, func(epoch uint64, part []client.Change) error {
+		if epoch != added {
+			w.log.Abandon()
+		}
+		added = epoch
+		return unsaved(w.log.Add(part))
+	})
+	if err != nil || update.Signed.Epoch != added {
+		w.log.Abandon()
+	}
+	if err != nil {
+		return err
+	}
+	return unsaved(w.log.Advance(w.watcher.State(), w.options.KeysOnly))
 }
 
 func goneIfOutside(err error, epoch uint64) error {
@@ -205,11 +259,9 @@ func goneIfOutside(err error, epoch uint64) error {
 func (w *watch) follow(ctx context.Context, c *client.Client) error {
 	untilSealed := false
 	for w.watcher.State().Signed.Epoch < w.until && ctx.Err() == nil {
-		from := watchPlace{w.watcher.State().Signed, w.watcher.State().Records()}
-		update, failure := w.watcher.NextUpTo(ctx, w.until)
-		if failure == nil {
-			w.unprinted = append(w.unprinted, watchStep{from, update.Signed, update.Changes, w.options.KeysOnly})
-			w.unsaved = true
+		failure := w.step(ctx)
+		if errors.Is(failure, errUnsaved) {
+			return failure
 		}
 		if failure != nil || !w.watcher.Behind() || time.Now().After(w.saveAt) {
 			if err := w.flush(); err != nil {
@@ -221,14 +273,14 @@ func (w *watch) follow(ctx context.Context, c *client.Client) error {
 		}
 		switch {
 		case errors.Is(failure, client.ErrBadProof), errors.Is(failure, errGone):
-			return errors.Join(failure, w.save())
+			return errors.Join(failure, w.log.Settle())
 		case errors.Is(failure, client.ErrOutsideWindow) && w.bounded:
 			// If --until is sealed, the next try aims at it, and there is no later epoch to fall back on.
 			_, err := c.Root(ctx, client.AtEpoch(w.until))
 			untilSealed = err == nil
 		}
 		if failure != nil {
-			w.pause(ctx, fmt.Sprint("still at epoch ", from.signed.Epoch), failure)
+			w.pause(ctx, fmt.Sprint("still at epoch ", w.watcher.State().Signed.Epoch), failure)
 		}
 	}
 	return nil
@@ -251,61 +303,38 @@ func (w *watch) pause(ctx context.Context, where string, cause error) bool {
 	return again
 }
 
-// flush prints the steps up to --until. They are saved first, since after a long absence they could
-// not be proven again, and the net difference from an earlier epoch would not fit the reader's copy.
+// flush saves the steps, and prints those up to --until.
 func (w *watch) flush() error {
-	if w.unsaved {
-		if err := w.save(); err != nil {
-			return err
-		}
-	}
-	for len(w.unprinted) > 0 && w.unprinted[0].to.Epoch <= w.until {
-		if err := w.showStep(&w.unprinted[0]); err != nil {
-			return err
-		}
-		// A crash here prints this step again, which leaves a copy as it is.
-		if w.unprinted = slices.Delete(w.unprinted, 0, 1); w.file != nil {
-			if err := w.file.notePrinted(); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (w *watch) save() error {
-	if w.file == nil {
-		return nil
-	}
-	began := time.Now()
-	err := w.file.write(w.watcher.State(), w.unprinted)
-	w.saveAt, w.unsaved = time.Now().Add(saveCost*time.Since(began)), err != nil
+	err := w.log.Print(w.until, w.showChanges, w.showStep)
+	w.saveAt = time.Now().Add(saveInterval)
 	return err
 }
 
-func (w *watch) showStart() error {
-	place := w.printedTo(w.watcher.State())
-	at, what := basisOf(place.signed.Root, place.signed), "the roots"
-	if !w.options.RootsOnly {
-		what = count(place.records, "record") + " under " + w.showKey(w.options.Prefix)
-	}
-	return w.print(struct {
-		Event   string `json:"event"`
-		Records int    `json:"records"`
-		basis
-	}{"start", place.records, at}, "watching %s, starting %v", what, at)
+type placeJSON struct {
+	Event   string `json:"event"`
+	Records int    `json:"records"`
+	basis
 }
 
-func (w *watch) showStep(step *watchStep) error {
+func (w *watch) showStart() error {
+	place := w.log.Printed()
+	at, what := basisOf(place.Signed.Root, place.Signed), "the roots"
+	if !w.options.RootsOnly {
+		what = count(place.Records, "record") + " under " + w.showKey(w.options.Prefix)
+	}
+	return w.print(placeJSON{"start", place.Records, at}, "watching %s, starting %v", what, at)
+}
+
+func (w *watch) showChanges(step *watchlog.Step, changes []client.Change) error {
 	out := bufio.NewWriterSize(w.stdout, 1<<16)
 	records := rangePrinter{app: w.app, question: verify.Question{KeysOnly: w.options.KeysOnly}}
-	for i := range step.changes {
-		c, line := &step.changes[i], out.AvailableBuffer()
+	for i := range changes {
+		c, line := &changes[i], out.AvailableBuffer()
 		switch {
 		case w.json && c.Deleted:
-			line = append(appendMember(fmt.Appendf(line, `{"event":"delete","epoch":%d,`, step.to.Epoch), "key", c.Key), "}\n"...)
+			line = append(appendMember(fmt.Appendf(line, `{"event":"delete","epoch":%d,`, step.To.Epoch), "key", c.Key), "}\n"...)
 		case w.json:
-			line = append(records.appendMembers(fmt.Appendf(line, `{"event":"put","epoch":%d,`, step.to.Epoch), &c.Record), "}\n"...)
+			line = append(records.appendMembers(fmt.Appendf(line, `{"event":"put","epoch":%d,`, step.To.Epoch), &c.Record), "}\n"...)
 		case c.Deleted:
 			line = fmt.Appendf(line, "delete\t%s\n", w.showKey(c.Key))
 		case w.options.KeysOnly:
@@ -315,16 +344,20 @@ func (w *watch) showStep(step *watchStep) error {
 		}
 		_, _ = out.Write(line) // Flush reports it.
 	}
-	if err := out.Flush(); err != nil {
-		return err
+	return out.Flush()
+}
+
+func (w *watch) showStep(step *watchlog.Step) error {
+	if at := basisOf(step.To.Root, step.To); step.Initial() {
+		return w.print(placeJSON{"initial", step.Changes, at}, "%s proven to be all %v", count(step.Changes, "record"), at)
 	}
-	at, skipped := basisOf(step.to.Root, step.to), step.to.Epoch-step.from.signed.Epoch-1
+	at, skipped := basisOf(step.To.Root, step.To), step.To.Epoch-step.From.Signed.Epoch-1
 	what := "the log has grown"
 	if !w.options.RootsOnly {
-		what = count(len(step.changes), "change") + " proven to be all"
+		what = count(step.Changes, "change") + " proven to be all"
 	}
 	if skipped > 0 {
-		what = fmt.Sprintf("%s could no longer be proven; since epoch %d, %s", count(int(skipped), "epoch"), step.from.signed.Epoch, what)
+		what = fmt.Sprintf("%s could no longer be proven; since epoch %d, %s", count(int(skipped), "epoch"), step.From.Signed.Epoch, what)
 	}
 	return w.print(struct {
 		Event   string `json:"event"`
@@ -332,5 +365,5 @@ func (w *watch) showStep(step *watchStep) error {
 		Skipped uint64 `json:"skipped"`
 		Changes int    `json:"changes"`
 		basis
-	}{"epoch", step.from.signed.Epoch, skipped, len(step.changes), at}, "%s %v", what, at)
+	}{"epoch", step.From.Signed.Epoch, skipped, step.Changes, at}, "%s %v", what, at)
 }
