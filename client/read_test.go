@@ -294,15 +294,12 @@ func TestWaitingReadsShareRequests(t *testing.T) {
 func TestMirrorsShareTheReads(t *testing.T) {
 	f := newFake(t, fruit)
 	f.setAll(faults{lieOfMap: func(m *wire.Map) { m.Routes[0].Members, m.Routes[0].Mirrors = []wire.Peer{1, 2}, []wire.Peer{3} }})
-	// Only equally near nodes share. On a busy machine, a client can measure these as unequal.
+	c := f.client(client.Options{})
+	// Only equally near nodes share. On a busy machine, one may seem far until it is measured again.
 	from := map[string]bool{}
-	for clients := 0; clients < 10 && len(from) < 3; clients++ {
-		c := f.client(client.Options{})
-		wantValue(t, c, "apple", "red", client.Unchecked()) // A seed answers the first.
-		clear(from)
-		for range 80 {
-			from[wantValue(t, c, "apple", "red", client.Unchecked()).Node] = true
-		}
+	wantValue(t, c, "apple", "red", client.Unchecked()) // A seed answers the first.
+	for began := time.Now(); len(from) < 3 && time.Since(began) < 30*time.Second; time.Sleep(10 * time.Millisecond) {
+		from[wantValue(t, c, "apple", "red", client.Unchecked()).Node] = true
 	}
 	if len(from) != 3 {
 		t.Errorf("the answers came from %v, want three nodes", from)

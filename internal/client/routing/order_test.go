@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -148,4 +150,21 @@ func TestAStallMovesFewReadsToABackupThatIsBusyToo(t *testing.T) {
 			t.Errorf("%d of 1000 reads moved, want 1 to 50", moved)
 		}
 	})
+}
+
+func TestAHolderWhoseHandshakeWasSlowIsMeasuredAgain(t *testing.T) {
+	d, r := remote.NewDirectory(t.Context(), 0), &Route{members: 2, History: new(History)}
+	for _, handshake := range []time.Duration{time.Millisecond, time.Second} {
+		server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+		defer server.Close()
+		n, _ := d.Node(server.URL)
+		n.Connected(handshake)
+		n.Replied(handshake)
+		r.Holders = append(r.Holders, n)
+	}
+	for began := time.Now(); len(r.rosterAt(int64(remote.Now())).far) > 0; time.Sleep(time.Millisecond) {
+		if time.Since(began) > 30*time.Second {
+			t.Fatal("it is still taken for far")
+		}
+	}
 }

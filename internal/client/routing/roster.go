@@ -71,6 +71,10 @@ func (r *Route) rosterAt(at int64) *roster {
 	fresh, members := &roster{of: r, until: at + int64(rosterLife)}, 0
 	sorted := slices.Clone(r.Holders)
 	fresh.far = sorted[nearestFirst(sorted, time.Duration(at)):]
+	// Every near holder is needed here, so one slow handshake must not keep any of them out for good.
+	if len(fresh.far) > 0 {
+		fresh.far[rand.N(len(fresh.far))].Recheck(time.Duration(at))
+	}
 	for i, n := range r.Holders {
 		switch {
 		case n.Shunned(), slices.Contains(fresh.far, n):
