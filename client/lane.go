@@ -172,7 +172,7 @@ func (l *lane) expire(at time.Duration, options *Options) (expired []*pending) {
 			p := (*q)[0]
 			v := noCredit
 			if l.failure != (verdict{}) && at-max(p.queuedAt, l.decidedAt) > stalled {
-				v.reason, v.detail = cmp.Or(l.failure.reason, v.reason), "the node has stopped taking writes"
+				v.reason, v.detail = cmp.Or(l.sharedReason(), v.reason), "the node has stopped taking writes"
 			} else if !limited || at-p.queuedAt <= options.MaxCreditWait {
 				break
 			}
@@ -183,4 +183,12 @@ func (l *lane) expire(at time.Duration, options *Options) (expired []*pending) {
 		}
 	}
 	return expired
+}
+
+// sharedReason returns the reason of the last failure, unless that was about the one write which met it.
+func (l *lane) sharedReason() Reason {
+	if r := l.failure.reason; r != Forbidden && r != BadInput && r != IDTooOld && r != Conflict {
+		return r
+	}
+	return ""
 }
