@@ -82,7 +82,10 @@ func issueCommand(a *app) *cobra.Command {
 			if cmd.Flags().Changed("rate") && f.rate == 0 {
 				return usageErrorf("--rate is at least 1; leave it out for no limit")
 			}
-			return a.issue(cmd, id, &f)
+			if err = a.issue(cmd, id, &f); errors.Is(err, pki.ErrTooLarge) {
+				return usageErrorf("%w; give it fewer or shorter prefixes, or issue several", err)
+			}
+			return err
 		},
 	}
 	flags := cmd.Flags()

@@ -28,7 +28,8 @@ const (
 )
 
 func demoCommand(a *app) *cobra.Command {
-	return &cobra.Command{
+	var port int
+	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "Start a cluster, prove some claims, try a forgery, kill a node, and stop",
 		Args:  cobra.NoArgs,
@@ -40,9 +41,11 @@ func demoCommand(a *app) *cobra.Command {
 				return err
 			}
 			defer os.RemoveAll(dir)
-			return (&demo{app: a, started: time.Now()}).run(ctx, dir)
+			return (&demo{app: a, started: time.Now()}).run(ctx, dir, port)
 		},
 	}
+	cmd.Flags().IntVar(&port, "port", 0, "the first port (default any free ones)")
+	return cmd
 }
 
 // A demo tells a story on a real cluster, and fails if any claim in it is untrue.
@@ -58,14 +61,14 @@ func demoKey(pkg, version int) []byte { return fmt.Appendf(nil, "pkg/lib%04d/1.%
 
 func demoValue(key []byte) []byte { return fmt.Appendf(nil, "sha256:%x", sha256.Sum256(key)) }
 
-func (d *demo) run(ctx context.Context, dir string) (err error) {
+func (d *demo) run(ctx context.Context, dir string, port int) (err error) {
 	var writes []client.Write
 	spec := registry.DefaultSpec()
 	for i := range demoPackages * demoVersions {
 		key := demoKey(i/demoVersions, i%demoVersions)
 		writes, spec.Sample = append(writes, client.Write{Key: key, Value: demoValue(key)}), append(spec.Sample, key)
 	}
-	options := devcluster.Options{Dir: dir, Spec: spec, Nodes: devcluster.DefaultNodes, Sealers: devcluster.DefaultSealers}
+	options := devcluster.Options{Dir: dir, Port: port, Spec: spec, Nodes: devcluster.DefaultNodes, Sealers: devcluster.DefaultSealers}
 	d.say("start", "Starting %d nodes and %d sealers as separate processes: %d shards, each on 3 nodes.", options.Nodes, options.Sealers, spec.Shards)
 	if d.cluster, err = d.startCluster(ctx, options); err != nil {
 		return err

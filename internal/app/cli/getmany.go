@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/verify"
@@ -30,16 +31,16 @@ func (a *app) getMany(ctx context.Context, path string, options []client.ReadOpt
 	return a.showAnswers(keys, many.Answers, basisOfRead(many.Basis), many.Parts)
 }
 
-// readKeys reads one key from each line. An empty line is an error, because
-// the answers are matched with the lines by their order.
+// readKeys reads one key from each line that is not blank.
 func (a *app) readKeys(path string) (keys [][]byte, err error) {
 	lines, err := a.readLines(path)
 	if err != nil {
 		return nil, err
-	} else if len(lines) == 0 {
-		return nil, usageErrorf("%s has no keys", path)
 	}
 	for i, line := range lines {
+		if strings.Trim(line, " \t") == "" {
+			continue
+		}
 		key, err := a.key(line)
 		if err == nil {
 			err = verify.ValidateKey(key)
@@ -48,6 +49,9 @@ func (a *app) readKeys(path string) (keys [][]byte, err error) {
 			return nil, usageErrorf("%s, line %d: %w", path, i+1, err)
 		}
 		keys = append(keys, key)
+	}
+	if len(keys) == 0 {
+		return nil, usageErrorf("%s has no keys", path)
 	}
 	return keys, nil
 }

@@ -40,8 +40,6 @@ const (
 
 	drainPoll = 500 * time.Millisecond
 
-	// maxCertificateBytes keeps a request within what a sealer reads of a visitor.
-	maxCertificateBytes = 60 << 10
 	// maxFingerprints does the same for revocations.
 	maxFingerprints = 2000
 )
@@ -145,7 +143,7 @@ func (o *Operator) Amend(ctx context.Context, a wire.Amendment) (epoch uint64, e
 func (o *Operator) AllowUnsigned(ctx context.Context, certificates [][]byte) error {
 	for len(certificates) > 0 {
 		n := 1
-		for size := len(certificates[0]); n < len(certificates) && size+len(certificates[n]) <= maxCertificateBytes; n++ {
+		for size := len(certificates[0]); n < len(certificates) && size+len(certificates[n]) <= pki.MaxCertificateBytes; n++ {
 			size += len(certificates[n])
 		}
 		if _, err := o.Amend(ctx, wire.Amendment{Unsigned: certificates[:n]}); err != nil {

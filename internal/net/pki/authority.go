@@ -150,8 +150,17 @@ func (a *Authority) sign(template *x509.Certificate, key crypto.PublicKey, lifet
 	if err != nil {
 		return nil, fmt.Errorf("pki: %w", err)
 	}
+	if len(der) > MaxCertificateBytes {
+		return nil, fmt.Errorf("%w: it would take %d bytes, and the limit is %d", ErrTooLarge, len(der), MaxCertificateBytes)
+	}
 	return certificatePEM(der), nil
 }
+
+// MaxCertificateBytes keeps a certificate, in DER, within a handshake and within what a sealer reads of a visitor.
+const MaxCertificateBytes = 60 << 10
+
+// ErrTooLarge means that a certificate would pass MaxCertificateBytes.
+var ErrTooLarge = errors.New("the credential is too large to use")
 
 // RenewalDue returns when two thirds of a certificate's lifetime are over.
 func RenewalDue(cert *x509.Certificate) time.Time {

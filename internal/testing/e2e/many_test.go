@@ -61,7 +61,8 @@ func TestManyKeysAndDescendingRanges(t *testing.T) {
 	wantAll(sh.with(string(many.Receipt().Bytes())).lines(t, 0, "verify", "-"))
 	sh.text(t, 5, "verify", flipByte(t, receipt, 0.7))
 	sh.with(list).text(t, 5, "get", "--keys-from=-", "--epoch=0", "--root", many.Root.String())
-	for _, bad := range []string{"", "a\n\nb\n", "a\x00\n\x00", "\xff\xfe\x3d\xd8", strings.Repeat("k", 1025), strings.Repeat("k", 100000)} {
+	wantAll(sh.with(list+"\n \t\n\n").lines(t, 0, "get", "--keys-from=-", at))
+	for _, bad := range []string{"", "\n\n", "a\x00\n\x00", "\xff\xfe\x3d\xd8", strings.Repeat("k", 1025), strings.Repeat("k", 100000)} {
 		sh.with(bad).text(t, 2, "get", "--keys-from=-")
 	}
 	sh.with("a").text(t, 2, "get", "a", "--keys-from=-")
