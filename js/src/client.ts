@@ -1,6 +1,7 @@
 import { base64 } from "@scure/base";
 import type { Header, KeyAnswer, RangeAnswer, RangeQuestion } from "./answers.js";
 import { type BytesOrText, EMPTY, greatest, leastBound, MAX_KEY_BYTES, toBytes, toHex } from "./bytes.js";
+import { parseConfig, type ReaderConfig } from "./config.js";
 import { decodeG1 } from "./curve.js";
 import { must, RefusedError } from "./errors.js";
 import { Follower, type TrustedRoot } from "./follower.js";
@@ -99,6 +100,14 @@ function unlessRefused(error: unknown): undefined {
   if (!(error instanceof RefusedError)) throw error;
 }
 
+function optionsOf(given: ClientOptions | ReaderConfig): ClientOptions {
+  if (!("registry_key" in Object(given))) return given as ClientOptions;
+  const members = Object.entries(given).filter(([, value]) => value !== undefined);
+  const isOption = ([name]: [string, unknown]) => name !== "front" && Object.hasOwn(CLIENT_OPTIONS, name);
+  const config = Object.fromEntries(members.filter((member) => !isOption(member))) as ReaderConfig;
+  return { ...parseConfig(config).reader, ...Object.fromEntries(members.filter(isOption)) };
+}
+
 function keyOf(key: BytesOrText): Uint8Array {
   const bytes = toBytes(key);
   if (bytes.length < 1 || bytes.length > MAX_KEY_BYTES) throw new RangeError("a key is 1 to 1,024 bytes");
@@ -147,9 +156,9 @@ export class Client {
     this.log = log;
   }
 
-  /** Loads the registry key. It sends no request. */
-  static async create(options: ClientOptions): Promise<Client> {
-    options = parseOptions(options, CLIENT_OPTIONS);
+  /** Takes options, or a parsed reader.json with any options beside its members. It sends no request. */
+  static async create(given: ClientOptions | (ReaderConfig & Partial<ClientOptions>)): Promise<Client> {
+    const options = parseOptions(optionsOf(given), CLIENT_OPTIONS);
     const { registryKey, signedRoot, witnesses, maxRootAgeMs = DEFAULT_MAX_ROOT_AGE_MS } = options;
     if (!(maxRootAgeMs > 0)) throw new RangeError("maxRootAgeMs must be above 0");
     const verifier = await Verifier.create(registryKey, witnesses);

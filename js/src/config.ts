@@ -1,4 +1,4 @@
-// A publisher's client.json, read by the same rules as the Go client has.
+// A client.json or reader.json, read by the same rules as the Go client has.
 
 import type { ClientOptions } from "./client.js";
 import { type Kinds, parseOptions } from "./options.js";
@@ -6,27 +6,32 @@ import type { WitnessPolicy } from "./rootlog.js";
 
 const CONFIG_VERSION = 1;
 
-/** The content of a publisher's client.json. */
-export interface PublisherConfig {
+/** The content of a reader.json. */
+export interface ReaderConfig {
   version?: number;
   registry_key: string;
   seeds: string[];
   /** Unless it is empty, every read goes there, and `seeds` is not used. */
   front?: string;
+  witnesses?: WitnessPolicy;
+}
+
+interface Credential {
   ca: string;
   certificate: string;
   key: string;
-  witnesses?: WitnessPolicy;
 }
+
+/** The content of a publisher's client.json. */
+export interface PublisherConfig extends ReaderConfig, Credential {}
 
 const CONFIG: Kinds<PublisherConfig> = {
   version: "number", registry_key: "bytes", seeds: "strings?", front: "string?", ca: "string", certificate: "string", key: "string", witnesses: "object",
 };
 
 /** Returns a config's credential, and the options of a client that reads as the config says. */
-export function parseConfig(config: PublisherConfig): { reader: ClientOptions; ca: string; certificate: string; key: string } {
+export function parseConfig(config: ReaderConfig & Partial<Credential>): { reader: ClientOptions } & Partial<Credential> {
   const { version = CONFIG_VERSION, registry_key: registryKey, seeds, front, ca, certificate, key, witnesses } = parseOptions(config, CONFIG);
   if (version !== CONFIG_VERSION) throw new RangeError(`the config is of version ${version}, and this package reads version ${CONFIG_VERSION}`);
-  if (!ca || !certificate || !key) throw new RangeError("the config has no publisher's credential");
   return { reader: { registryKey, witnesses, ...(front ? { front } : { nodes: seeds }) }, ca, certificate, key };
 }

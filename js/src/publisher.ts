@@ -11,6 +11,7 @@ import type { Agent } from "node:https";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type BytesOrText, concat, fromHex, MAX_VALUE_BYTES, toBigInt, toBytes, toHex, uint } from "./bytes.js";
 import { parseConfig, type PublisherConfig } from "./config.js";
+import { type DeletedRange, DeleteError, deleteRange, type Deletion } from "./deletion.js";
 import { Epochs } from "./epochs.js";
 import { Client, NoAnswerError, RefusedError, StaleRootError, VerificationError } from "./index.js";
 import { type Ending, type Item, Lanes } from "./lanes.js";
@@ -38,7 +39,8 @@ const MIN_ROUTES_AGE_MS = 300;
 /** The refusals of a node that is starting or busy, or of a front before it. */
 const PASSING = /^(recovering|overloaded|unavailable|http_50[234])$/;
 
-export type { Check, PublisherConfig };
+export type { Check, DeletedRange, Deletion, PublisherConfig };
+export { DeleteError };
 
 export interface PublisherOptions {
   /** For how long a write is sent again after refusals that may pass. The default is 10 seconds. */
@@ -203,6 +205,7 @@ export class Publisher {
   static async create(config: PublisherConfig, options: PublisherOptions = {}): Promise<Publisher> {
     const { patienceMs = DEFAULT_PATIENCE_MS } = parseOptions(options, PUBLISHER_OPTIONS);
     const { reader, ca, certificate, key } = parseConfig(config);
+    if (!ca || !certificate || !key) throw new RangeError("the config has no publisher's credential");
     return new Publisher(await Client.create(reader), new Signer(ca, certificate, key), newAgent(ca, certificate, key), patienceMs);
   }
 
@@ -214,6 +217,14 @@ export class Publisher {
   /** Removes one record, and waits for the outcome. */
   async delete(key: BytesOrText, options: WriteOptions = {}): Promise<WriteResult> {
     return (await this.write([{ ...parseOptions(options, WRITE_OPTIONS), key, delete: true }]))[0] as WriteResult;
+  }
+
+  /**
+   * Deletes each record of a range, unless it changes after it was read. That is not atomic, and is safe to repeat.
+   * It rejects with a DeleteError once a delete is refused or ends `unknown`.
+   */
+  deleteRange(range: DeletedRange): Promise<Deletion> {
+    return deleteRange(this, range);
   }
 
   /**

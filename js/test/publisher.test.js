@@ -6,7 +6,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { build } from "esbuild";
-import { fromHex, toHex } from "shardroot";
+import { Client, fromHex, toHex } from "shardroot";
 import { Publisher } from "shardroot/publisher";
 import { startCluster } from "./support/cluster.js";
 import { PACKAGE, readVectors, scratchFolder } from "./support/files.js";
@@ -76,4 +76,29 @@ test("many writes to several primaries, while one of them dies", async () => {
   assert.deepEqual(results.filter((r) => r.outcome !== "sealed"), []);
   const { records } = await publisher.client.range({ limit: 0, keysOnly: true, minEpoch: Math.max(...results.map((r) => r.epoch)) });
   assert.equal(records.length, writes.length);
+});
+
+test("a range is deleted, but for what has changed since it was read", async (t) => {
+  await publisher.write([{ key: "ab0", value: "" }, ...Array.from({ length: 4100 }, (_, i) => ({ key: `ab/${i}`, value: "v" }))]);
+  for (const range of [{}, { prefix: "" }, { start: "a" }, { prefix: undefined, end: "b" }]) await assert.rejects(publisher.deleteRange(range), RangeError);
+  const range = publisher.client.range.bind(publisher.client);
+  t.mock.method(publisher.client, "range", async (options) => {
+    const answer = await range(options);
+    await publisher.put("ab/1", "newer");
+    return answer;
+  }, { times: 1 });
+  assert.deepEqual(await publisher.deleteRange({ prefix: "ab/" }), { deleted: 4099, kept: 1 });
+  assert.deepEqual((await range({ prefix: "ab" })).records.map(({ key }) => text(key)), ["ab/1", "ab0"]);
+
+  const { epoch } = await cluster.command(["put", "b/theirs", "1"]);
+  await publisher.client.root({ minEpoch: epoch });
+  await assert.rejects(publisher.deleteRange({ prefix: "b/" }), { name: "DeleteError", message: /forbidden/ });
+});
+
+test("a client takes reader.json, with options beside it", async () => {
+  const reader = { ...config, certificate: undefined, key: undefined };
+  const { epoch } = await publisher.put("a/read", "1");
+  assert.equal(text((await (await Client.create(reader)).get("a/read", { epoch })).value), "1");
+  await assert.rejects(Client.create({ ...reader, maxRootAgeMs: 0 }), /maxRootAgeMs/);
+  await assert.rejects(Client.create({ ...reader, witnessess: {} }), /no option witnessess/);
 });

@@ -25,7 +25,8 @@ func importCommand(a *app) *cobra.Command {
 		Short: "Load records from JSON Lines, CSV or TSV",
 		Long: "Load records from JSON Lines, or from CSV or TSV with a header. The columns are key and\n" +
 			"value, or key_hex and value_hex for raw bytes. FILE may be - for standard input.\n" +
-			"What range --json prints can be imported as it is.\n\n" +
+			"What range --json and watch --json print can be imported as it is. A JSON line with a key,\n" +
+			"no value and \"delete\":true deletes that record.\n\n" +
 			"An import is not atomic. It goes on past a bad line, and names each line that did not\n" +
 			"seal. Of lines with one key the last wins, unless an earlier one ended unknown. Running it\n" +
 			"again is safe. From a pipe, the last line of a table needs its line end.",

@@ -17,10 +17,7 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-func init() {
-	register(groupRecords, putCommand)
-	register(groupRecords, deleteCommand)
-}
+func init() { register(groupRecords, putCommand) }
 
 const outcomesHelp = "Only 'sealed' (exit code 0) is an acknowledgement. The other outcomes are\n" +
 	"'refused' (4), 'unknown' (6) and 'superseded' (7)."
@@ -49,25 +46,6 @@ func putCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return a.writeAndConfirm(cmd.Context(), w, *flags.save)
-	}
-	return cmd
-}
-
-func deleteCommand(a *app) *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "delete KEY",
-		Short: "Delete a record, wait for the seal and confirm it with a proof",
-		Long:  "Delete a record, wait for the seal and confirm it with a proof.\n" + outcomesHelp,
-		Args:  cobra.ExactArgs(1),
-	}
-	flags := addWriteFlags(cmd)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		w, err := flags.write(a, args[0])
-		if err != nil {
-			return err
-		}
-		w.Delete = true
 		return a.writeAndConfirm(cmd.Context(), w, *flags.save)
 	}
 	return cmd

@@ -165,7 +165,7 @@ func (r *run) send(ctx context.Context) {
 		}
 		writes := make([]client.Write, len(records))
 		for i, record := range records {
-			writes[i] = client.Write{Key: record.Key, Value: record.Value, ResendOf: r.refused[string(record.Key)].id}
+			writes[i] = client.Write{Key: record.Key, Value: record.Value, Delete: record.Delete, ResendOf: r.refused[string(record.Key)].id}
 		}
 		err := r.writer.Submit(ctx, writes, func(i int, result client.Result) { r.inbox.addEnding(ending{Record: &records[i], Result: result}) })
 		if err == nil {
@@ -212,10 +212,10 @@ func (r *run) end(ctx context.Context, e ending) {
 }
 
 // compare ends a superseded record again, as sealed if a proof shows that the write which
-// followed it had the same value. Two imports of one file then both succeed.
+// followed it had the same effect. Two imports of one file then both succeed.
 func (r *run) compare(ctx context.Context, e ending) {
 	r.writer.StartGet(ctx, e.Key, func(answer *client.Answer, err error) {
-		if e.compared = true; err == nil && answer.Present && bytes.Equal(answer.Value, e.Value) {
+		if e.compared = true; err == nil && answer.Present != e.Delete && bytes.Equal(answer.Value, e.Value) {
 			e.Outcome = client.Sealed
 		}
 		r.inbox.addEnding(e)

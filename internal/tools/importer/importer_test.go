@@ -95,7 +95,7 @@ func TestLastLineWinsAcrossRetries(t *testing.T) {
 			time.Sleep(5 * time.Millisecond)
 			key, value := fmt.Sprint(rand.N(300)), fmt.Sprint(line)
 			want[key] = value
-			return Record{line, []byte(key), []byte(value)}, nil
+			return Record{line, []byte(key), []byte(value), false}, nil
 		})
 		r := &registry{decide: func(client.Write) client.Result { return []client.Result{sealed, sealed, overloaded}[rand.N(3)] }}
 		s, named, err := r.load(t.Context(), source)
@@ -116,10 +116,10 @@ func TestARefusedRecordKeepsItsIDUntilThatExpires(t *testing.T) {
 			if line++; line > lines {
 				return Record{}, io.EOF
 			} else if line == 1 {
-				return Record{line, []byte("refused"), nil}, nil
+				return Record{line, []byte("refused"), nil, false}, nil
 			}
 			time.Sleep(time.Second)
-			return Record{line, fmt.Append(nil, line), nil}, nil
+			return Record{line, fmt.Append(nil, line), nil, false}, nil
 		})
 		var issued []time.Time
 		r := &registry{decide: func(w client.Write) client.Result {
@@ -166,7 +166,7 @@ func TestBackpressureAndCancellation(t *testing.T) {
 		value, line := make([]byte, 1<<20), 0
 		endless := sourceFunc(func() (Record, error) {
 			line++
-			return Record{line, fmt.Append(nil, line), value}, nil
+			return Record{line, fmt.Append(nil, line), value, false}, nil
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()

@@ -14,8 +14,10 @@ import (
 //
 //	{"key":"a/1","value":"text"}
 //	{"key_hex":"00ff","value":{"stored":"as this JSON text"}}
+//	{"key":"a/2","delete":true}
+//	{"event":"delete","key":"a/3"}
 //
-// It skips the line with which range --json ends.
+// A line with a value never deletes. It skips the lines in which range --json and watch --json name a root.
 type jsonSource struct {
 	in *lines
 	Options
@@ -24,8 +26,8 @@ type jsonSource struct {
 // A jsonLine has the JSON text of the members that matter, or nil.
 type jsonLine struct {
 	Key, KeyHex, Value, ValueHex json.RawMessage
-	// These two mark the summary of a range.
-	Complete, ProofBytes json.RawMessage
+	// Only a line without a value can be one of these.
+	deletes, namesRoot bool
 }
 
 func (s *jsonSource) Next() (Record, error) {
@@ -36,7 +38,7 @@ func (s *jsonSource) Next() (Record, error) {
 		}
 		// Each of several joined files may start with a mark.
 		l, err := s.parse(bytes.TrimSpace(bytes.TrimPrefix(line, []byte(byteOrderMark))))
-		if err == nil && l.Complete != nil && l.ProofBytes != nil && l.Value == nil && l.ValueHex == nil {
+		if err == nil && l.namesRoot {
 			continue
 		}
 		var key, value field
@@ -46,7 +48,9 @@ func (s *jsonSource) Next() (Record, error) {
 		if err != nil {
 			return Record{}, &LineError{s.in.number, err}
 		}
-		return newRecord(s.in.number, key, value)
+		record, err := newRecord(s.in.number, key, value)
+		record.Delete = l.deletes
+		return record, err
 	}
 }
 
@@ -66,10 +70,16 @@ func (s *jsonSource) parse(line []byte) (l jsonLine, err error) {
 		}
 		return found
 	}
-	if l.Key, l.KeyHex = member(s.KeyColumn), member(s.KeyColumn+hexSuffix); l.Key == nil && l.KeyHex == nil {
-		l.Complete, l.ProofBytes = member("complete"), member("proof_bytes")
-	}
+	l.Key, l.KeyHex = member(s.KeyColumn), member(s.KeyColumn+hexSuffix)
 	l.Value, l.ValueHex = member(s.ValueColumn), member(s.ValueColumn+hexSuffix)
+	if l.Value != nil || l.ValueHex != nil {
+		return l, err
+	}
+	if event := member("event"); l.Key != nil || l.KeyHex != nil {
+		l.deletes = string(event) == `"delete"` || string(member("delete")) == "true"
+	} else {
+		l.namesRoot = member("complete") != nil && member("proof_bytes") != nil || event != nil && member("epoch") != nil && member("root") != nil
+	}
 	return l, err
 }
 
@@ -84,7 +94,9 @@ func (s *jsonSource) fields(l *jsonLine) (key, value field, err error) {
 	if c := l.Key; len(c) > 0 && (c[0] == '{' || c[0] == '[') {
 		return key, value, fmt.Errorf("%s is not a string or a number", s.KeyColumn)
 	}
-	value, err = jsonField(s.ValueColumn, l.Value, l.ValueHex)
+	if !l.deletes {
+		value, err = jsonField(s.ValueColumn, l.Value, l.ValueHex)
+	}
 	return key, value, err
 }
 

@@ -20,7 +20,7 @@ func TestABacklogThatOutlastsItsIDsIsSealed(t *testing.T) {
 			if line++; line > lines {
 				return Record{}, io.EOF
 			}
-			return Record{line, fmt.Append(nil, line), nil}, nil
+			return Record{line, fmt.Append(nil, line), nil, false}, nil
 		})
 		var sealedAt time.Time
 		r := &registry{decide: func(w client.Write) client.Result {
@@ -50,7 +50,7 @@ func TestARateLimitedImportSendsNoMoreThanItsIDsOutlast(t *testing.T) {
 			if line++; line > lines {
 				return Record{}, io.EOF
 			}
-			return Record{line, fmt.Append(nil, line), []byte{0}}, nil
+			return Record{line, fmt.Append(nil, line), []byte{0}, false}, nil
 		})
 		var second time.Time
 		left := 0

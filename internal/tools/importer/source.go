@@ -43,10 +43,11 @@ const hexSuffix = "_hex"
 
 func endsInHex(name string) bool { return strings.HasSuffix(strings.ToLower(name), hexSuffix) }
 
-// A Record is one key and value of the input.
+// A Record is one key and value of the input, or a key to delete.
 type Record struct {
 	Line       int // where it starts, counted from 1
 	Key, Value []byte
+	Delete     bool
 }
 
 // A LineError describes a line that holds no usable record. Reading may go on.
@@ -118,5 +119,5 @@ func newRecord(line int, key, value field) (Record, error) {
 	if err != nil {
 		return Record{}, &LineError{line, err}
 	}
-	return Record{line, w.Key, w.Value}, nil
+	return Record{Line: line, Key: w.Key, Value: w.Value}, nil
 }

@@ -27,6 +27,8 @@ func readFrom(input io.Reader, o Options) string {
 			out, err = append(out, "header"), nil
 		} else if bad, ok := errors.AsType[*LineError](err); ok {
 			out, err = append(out, "bad "+bad.Error()), nil
+		} else if r.Delete {
+			out = append(out, fmt.Sprintf("%d:delete %q", r.Line, r.Key))
 		} else if err == nil {
 			out = append(out, fmt.Sprintf("%d:%q=%q", r.Line, r.Key, r.Value))
 		}
@@ -53,6 +55,9 @@ var files = []struct {
 	{"JSON that is no string", `{"key":1.50,"value":{"a": [1]}}`, Auto, `1:"1.50"="{\"a\": [1]}"`},
 	{"JSON bad lines", "{\"key\":\"a\"}\nnull\n{\"key\":\"\",\"value\":\"\"}\n{\"key\":\"b\",\"value\":null}\n{\"key\":\"c\",\"value\":\"3\"}", Auto,
 		`bad line 1: it has no value bad line 2: it is not a JSON object bad line 3: the key has 0 bytes; keys have 1 to 1024 bad line 4: value is null 5:"c"="3"`},
+	{"JSON deletes", `{"key":"a","delete":true}` + "\n" + `{"event":"delete","key_hex":"ff"}`, Auto, `1:delete "a" 2:delete "\xff"`},
+	{"JSON with a value never deletes", `{"key":"a","value":"1","delete":true,"event":"delete"}`, Auto, `1:"a"="1"`},
+	{"JSON that does not delete", `{"key":"a","delete":"no","event":"put"}`, Auto, "bad line 1: it has no value"},
 	{"JSON cut short", `{"key":"a","val`, Auto, "bad line 1: it is not one JSON object..."},
 	{"JSON half a pair", `{"key":"\ud83d","value":""}`, Auto, "bad line 1: key has half of a UTF-16 surrogate pair"},
 	{"JSON replacement character", `{"key":"\uFFFD","value":""}`, Auto, "1:\"\ufffd\"=\"\""},

@@ -1,0 +1,60 @@
+// Deletes a range: proves its keys and hashes, and sends a conditional delete for each.
+
+import { type BytesOrText, toBytes } from "./bytes.js";
+import { type Kinds, parseOptions } from "./options.js";
+import { decides } from "./primaries.js";
+import type { Publisher, WriteResult } from "./publisher.js";
+
+/** Several groups are under way, since each waits for a seal. */
+const [GROUP_KEYS, GROUPS_AT_ONCE] = [4000, 12];
+
+/** The keys in [start, end) that start with `prefix`. It needs a prefix or an end, and a bound that is named must have a value. */
+export interface DeletedRange {
+  prefix?: BytesOrText;
+  start?: BytesOrText;
+  end?: BytesOrText;
+}
+
+/** How many records were deleted, and how many were kept since somebody had changed or deleted them meanwhile. */
+export interface Deletion {
+  deleted: number;
+  kept: number;
+}
+
+/** Names the first delete of a range that was refused or ended `unknown`, and counts those that were decided. */
+export class DeleteError extends Error {
+  override name = "DeleteError";
+
+  constructor(readonly key: Uint8Array, readonly result: WriteResult, readonly counts: Deletion) {
+    super([`a delete ended ${result.outcome}`, result.reason, result.detail].filter(Boolean).join(": "));
+  }
+}
+
+const RANGE: Kinds<DeletedRange> = { prefix: "bytes!", start: "bytes!", end: "bytes!" };
+
+/** See `Publisher.deleteRange`. */
+export async function deleteRange(publisher: Publisher, range: DeletedRange): Promise<Deletion> {
+  const { prefix = "", start = "", end = "" } = parseOptions(range, RANGE);
+  if (toBytes(prefix).length + toBytes(end).length === 0) throw new RangeError("a range to delete needs an end, or a prefix that is not empty");
+  const counts = { deleted: 0, kept: 0 };
+  const [groups, errors]: [Promise<unknown>[], unknown[]] = [[], []];
+  try {
+    for (let next: BytesOrText | undefined = start; next !== undefined && errors.length === 0; ) {
+      const answer = await publisher.client.range({ prefix, start: next, end, keysOnly: true, limit: GROUP_KEYS });
+      const writes = answer.records.map(({ key, valueHash }) => ({ key, delete: true, ifValueHash: valueHash }));
+      next = answer.next;
+      groups.push(publisher.write(writes).then((results) => {
+        for (const [i, { key }] of writes.entries()) {
+          const result = results[i] as WriteResult;
+          if (decides(result)) counts[result.outcome === "sealed" ? "deleted" : "kept"]++;
+          else errors[0] ??= new DeleteError(key, result, counts);
+        }
+      }, (error: unknown) => errors.push(error)));
+      if (groups.length === GROUPS_AT_ONCE) await groups.shift();
+    }
+  } finally {
+    await Promise.all(groups);
+  }
+  if (errors.length > 0) throw errors[0];
+  return counts;
+}
