@@ -235,7 +235,7 @@ func (c comparison) diff(ctx context.Context, b *pageBatch) (ranges []verify.Ran
 func (c comparison) reread(ctx context.Context, b *pageBatch, j *job) error {
 	for len(b.spans) > 0 {
 		q := verify.Question{Start: b.spans[0].Start, End: b.spans[0].End, KeysOnly: true}
-		for segment, err := range c.client.Range(ctx, q, AtEpoch(c.newer.Epoch), ofWatch) {
+		for segment, err := range c.client.Range(ctx, q, AtEpoch(c.newer.Epoch), ofWatch, WithVersions()) {
 			if err == nil {
 				err = j.gather(b.advance(&segment.Range))
 			}
