@@ -52,10 +52,10 @@ func (s *Sealer) answerCuts(p *public, r *wire.CutsRequest) (wire.Message, error
 }
 
 // A hold ends well before it would make a node refuse puts, since a store takes a while to free what was held.
-// It leaves each node half of its room, within these bounds.
+// It leaves each node and sealer half of its room, within these bounds.
 const minLeftBytes, maxLeftBytes = 96 << 20, 8 << 30
 
-// heldRoom has the most room that each node has had during the present hold.
+// heldRoom has the most room that each of them has had during the present hold.
 type heldRoom map[wire.Peer]int64
 
 // isUsedUp notes a node's room, and reports whether the hold has taken its share of it.
@@ -67,20 +67,32 @@ func (h heldRoom) isUsedUp(node wire.Peer, roomBytes int64) bool {
 	return roomBytes < min(max(h[node]/2, minLeftBytes), maxLeftBytes)
 }
 
-// ReviewHold gives up the epochs that are held for archives, if this sealer leads and a node is running out
-// of room (R18). One goroutine is to call it once an epoch. It returns that node or zero.
-func (s *Sealer) ReviewHold() wire.Peer {
+// ReviewHold gives up the epochs that are held for archives, if this sealer, whose disk has so much free, is running
+// out of room, or if it leads and a node is (R18). One goroutine is to call it once an epoch. It returns who is, or zero.
+func (s *Sealer) ReviewHold(freeBytes int64) wire.Peer {
 	p := s.public.Load()
-	if !p.informed || p.state == nil || p.state.HeldEpochs == 0 {
+	if p.state == nil || p.state.HeldEpochs == 0 {
 		s.heldRoom = nil
 		return 0
 	} else if s.heldRoom == nil {
 		s.heldRoom = heldRoom{}
 	}
+	short := s.shortOfRoom(p, freeBytes)
+	if short != 0 {
+		s.Amend(wire.Amendment{Archive: &wire.ArchiveChange{EpochInterval: s.Settings.EpochInterval, Release: true}})
+		s.heldRoom = nil // If something else has taken the room, the next hold may have half of what is left.
+	}
+	return short
+}
+
+func (s *Sealer) shortOfRoom(p *public, freeBytes int64) wire.Peer {
+	if s.heldRoom.isUsedUp(s.Self, freeBytes) { // It keeps a table of the shards for each held epoch.
+		return s.Self
+	} else if !p.informed {
+		return 0
+	}
 	for _, n := range p.state.Nodes {
 		if n != nil && len(n.Holds) > 0 && s.heldRoom.isUsedUp(n.ID, s.health.Room(n.ID)) && s.health.Answers(p.state, n.ID) {
-			s.Amend(wire.Amendment{Archive: &wire.ArchiveChange{EpochInterval: s.Settings.EpochInterval, Release: true}})
-			s.heldRoom = nil // If something else has taken the room, the next hold may have half of what is left.
 			return n.ID
 		}
 	}

@@ -70,10 +70,14 @@ func (g *gate) answerArchive(_ wire.Peer, request wire.Message) (wire.Message, e
 	return nil, errStarting
 }
 
-func (p *process) reviewHold(ctx context.Context, s *sealer.Sealer) {
+func (p *process) reviewHold(ctx context.Context, s *sealer.Sealer, disk *timedDisk) {
 	for last := wire.Peer(0); wait.For(ctx, p.Settings.EpochInterval); {
-		if short := s.ReviewHold(); short != 0 && short != last {
-			p.Log.Warn("giving up the epochs that were held for an archive, since a node is short of room", "node", short.String())
+		freeBytes := int64(math.MaxInt64)
+		if usage, err := disk.GetDiskUsage(disk.dir); err == nil {
+			freeBytes = int64(min(usage.AvailBytes, math.MaxInt64))
+		}
+		if short := s.ReviewHold(freeBytes); short != 0 && short != last {
+			p.Log.Warn("giving up the epochs that were held for an archive, since a disk is short of room", "of", short.String())
 			last = short
 		}
 	}

@@ -196,7 +196,7 @@ type ArchiveChange struct {
 	// Report is that of the archive From.
 	Report *ArchiveReport
 	From   Peer
-	// Release brings the window back to its usual length, because a node is short of room.
+	// Release brings the window back to its usual length, because a node or sealer is short of room.
 	Release bool
 }
 

@@ -3,6 +3,7 @@ package chaos
 import (
 	"errors"
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -72,6 +73,23 @@ func TestAnArchiveOnAFullDiskServesAndLosesNothing(t *testing.T) {
 func TestANodeOnAFullDiskEndsTheHold(t *testing.T) {
 	a := startArchived(t)
 	fill, _ := a.moveToSmallDisk(t, a.Nodes[0])
+	a.fillEndsTheHold(t, fill)
+}
+
+// A sealer ends on a full disk, so this one is left a little room.
+func TestASealerThatIsShortOfRoomEndsTheHold(t *testing.T) {
+	a := startArchived(t)
+	p := a.Sealers[0]
+	if p == leader(t, a.Cluster) {
+		p = a.Sealers[1]
+	}
+	a.moveToSmallDisk(t, p)
+	a.fillEndsTheHold(t, func() {
+		e2e.Check(t, os.WriteFile(fmt.Sprintf("/proc/%d/root%s/ballast", p.PID, p.DataDir), make([]byte, 240<<20), 0o600))
+	})
+}
+
+func (a *archived) fillEndsTheHold(t *testing.T, fill func()) {
 	a.Archives[0].Kill()
 	held := a.putLongAgo(t, "held")
 	e2e.Check(t, a.prove(t, "held", held))
