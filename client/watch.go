@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/shardroot/shardroot/internal/client/asking"
 	"github.com/shardroot/shardroot/internal/client/remote"
@@ -44,7 +45,7 @@ type Update struct {
 	Signed  *verify.SignedRoot
 	Changes []Change // all keys that differ between the two, in order
 	// Versions has those that came meanwhile under the prefixes of Config.History, by key and then
-	// oldest first. Unlike Changes, it shows a key that was changed and changed back.
+	// newest first. Unlike Changes, it shows a key that was changed and changed back.
 	Versions []KeyVersion
 }
 
@@ -109,7 +110,7 @@ func (w *Watcher) State() *WatchState { return w.state }
 // Behind reports whether w knows of a later epoch than its own. If not, Next may have to wait for one.
 func (w *Watcher) Behind() bool { return w.latest > w.state.Signed.Epoch }
 
-// Next moves to the next epoch, or to the latest if the next is no longer provable.
+// Next moves to the next epoch. If that is no longer provable, it moves to the next archived one, or else the latest.
 // If none is sealed within a few seconds it returns ErrFutureEpoch, and may be called again.
 func (w *Watcher) Next(ctx context.Context) (*Update, error) { return w.NextUpTo(ctx, math.MaxUint64) }
 
@@ -117,14 +118,20 @@ func (w *Watcher) Next(ctx context.Context) (*Update, error) { return w.NextUpTo
 // provable either, it returns ErrOutsideWindow.
 func (w *Watcher) NextUpTo(ctx context.Context, last uint64) (*Update, error) {
 	changes := map[uint64][]Change{}
-	update, err := w.NextInParts(ctx, last, func(epoch uint64, part []Change) error {
+	update, err := w.step(ctx, last, func(epoch uint64, part []Change) error {
 		changes[epoch] = append(changes[epoch], part...)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	update.Changes = changes[update.Signed.Epoch]
+	epoch := update.Signed.Epoch
+	update.Changes = slices.DeleteFunc(changes[epoch], func(c Change) bool {
+		if version, ok := w.VersionIn(&c, epoch); ok {
+			update.Versions = append(update.Versions, version)
+		}
+		return w.isVersion(c.Key, epoch)
+	})
 	return update, nil
 }
 
@@ -132,6 +139,16 @@ func (w *Watcher) NextUpTo(ctx context.Context, last uint64) (*Update, error) {
 // them to take, in order and a few MiB at a time. Only the parts with the epoch of the Update count: the others,
 // and all of them after an error, are the start of a step that could not be proven to its end.
 func (w *Watcher) NextInParts(ctx context.Context, last uint64, take func(epoch uint64, part []Change) error) (*Update, error) {
+	if w.checksHistory || len(w.client.kept) == 0 {
+		return w.step(ctx, last, take)
+	}
+	return w.step(ctx, last, func(epoch uint64, part []Change) error {
+		return take(epoch, slices.DeleteFunc(part, func(c Change) bool { return w.isVersion(c.Key, epoch) }))
+	})
+}
+
+// step is NextInParts with all the versions.
+func (w *Watcher) step(ctx context.Context, last uint64, take func(uint64, []Change) error) (*Update, error) {
 	next := w.state.Signed.Epoch + 1
 	if next > last {
 		return nil, fmt.Errorf("the watcher is already at epoch %d, and may not go past %d", next-1, last)
@@ -148,11 +165,7 @@ func (w *Watcher) NextInParts(ctx context.Context, last uint64, take func(epoch 
 		}
 		w.linked = true
 	}
-	signed, err := w.client.Root(ctx, AtEpoch(next))
-	if err != nil {
-		return nil, err
-	}
-	update, err := w.moveTo(ctx, signed, take)
+	update, err := w.moveTo(ctx, next, take)
 	if !lacksEpoch(err) {
 		w.lackedSince = 0
 		return update, err
@@ -160,12 +173,16 @@ func (w *Watcher) NextInParts(ctx context.Context, last uint64, take func(epoch 
 	if err := w.learnLatest(ctx); err != nil {
 		return nil, err
 	}
-	if target := min(w.latest, last); !w.isLost(err) || target == next {
-		return nil, err
-	} else if signed, err = w.client.Root(ctx, AtEpoch(target)); err != nil {
+	target := min(w.latest, last)
+	if !w.isLost(err) || target == next {
 		return nil, err
 	}
-	return w.moveTo(ctx, signed, take)
+	for _, epoch := range w.client.landings(ctx, w.state.Prefix, next, target) {
+		if update, err = w.moveTo(ctx, epoch, take); !lacksEpoch(err) || !w.isLost(err) {
+			return update, err
+		}
+	}
+	return w.moveTo(ctx, target, take)
 }
 
 // learnLatest waits a few seconds for an epoch after the watcher's. A step is true however old its root is, so
@@ -207,19 +224,32 @@ func (c *Client) checkInLog(ctx context.Context, s *verify.SignedRoot) error {
 	}.Run(ctx, c.asker)
 }
 
-func (w *Watcher) moveTo(ctx context.Context, signed *verify.SignedRoot, take func(uint64, []Change) error) (*Update, error) {
+func (w *Watcher) moveTo(ctx context.Context, epoch uint64, take func(uint64, []Change) error) (*Update, error) {
+	signed, err := w.client.Root(ctx, AtEpoch(epoch))
+	if err != nil {
+		return nil, err
+	}
 	state := *w.state
 	update := &Update{Since: state.Signed.Epoch, Signed: signed}
+	audit := audit{older: w.state, epoch: signed.Epoch}
+	if w.checksHistory {
+		audit.prefixes = w.client.kept
+	}
 	if signed.Root != state.Signed.Root && !state.RootsOnly {
 		var err error
 		c := comparison{w.client, state.Signed.Header, signed.Header, w.keysOnly}
-		state.pages, err = c.run(ctx, state.pages, func(part []Change) error { return take(signed.Epoch, part) })
+		state.pages, err = c.run(ctx, state.pages, func(part []Change) error {
+			if err := audit.add(part); err != nil {
+				return err
+			}
+			return take(signed.Epoch, part)
+		})
 		if err != nil {
 			return nil, fmt.Errorf("epoch %d: %w", signed.Epoch, err)
 		}
 	}
 	state.Signed = signed
-	if err := w.takeVersions(update, &state); err != nil {
+	if err := audit.end(&state); err != nil {
 		return nil, fmt.Errorf("epoch %d: %w", signed.Epoch, err)
 	}
 	w.state, w.lackedSince = &state, 0

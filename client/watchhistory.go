@@ -2,13 +2,13 @@ package client
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"fmt"
 	"slices"
 	"sort"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/kept"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -59,13 +59,11 @@ func keptAt(prefixes kept.Prefixes, key []byte, epoch uint64) *kept.Prefix {
 	return nil
 }
 
-var noValueHash = sha256.Sum256(nil)
-
 // parseVersion returns a version's stamp, and whether a replica could have made it by an epoch.
 func parseVersion(p *kept.Prefix, key []byte, valueHash [32]byte, epoch uint64) (kept.Stamp, bool) {
 	_, s, ok := kept.Parse(key)
 	return s, ok && (s.Era < p.Era || s.Era == p.Era && p.From < s.Epoch && s.Epoch <= epoch) &&
-		(!s.Deleted || valueHash == noValueHash)
+		(!s.Deleted || valueHash == emptyValueHash)
 }
 
 // checkHeld tests what one epoch alone can show.
@@ -111,68 +109,106 @@ func (s *WatchState) stateOf(key []byte) keyState {
 	return keyState{}
 }
 
-// takeVersions moves the versions out of the Changes of an update that leads to the newer state.
-func (w *Watcher) takeVersions(u *Update, newer *WatchState) error {
-	prefixes, epoch := w.client.kept, u.Signed.Epoch
-	if len(prefixes) == 0 {
-		return nil
-	}
-	rest := u.Changes
-	for u.Changes = u.Changes[:0]; len(rest) > 0; {
-		p := keptAt(prefixes, rest[0].Key, epoch)
+// An audit tests the changes of one step as they come, in which a key is followed by its versions, newest first.
+type audit struct {
+	prefixes kept.Prefixes
+	older    *WatchState
+	epoch    uint64 // that the step leads to
+
+	key []byte // whose changes are being passed, or nil
+	// The key became state in the epoch since. Until it has had a version, that is NoEpoch and state its newest.
+	state keyState
+	since uint64
+}
+
+func (a *audit) add(changes []Change) error {
+	for i := range changes {
+		c := &changes[i]
+		p := keptAt(a.prefixes, c.Key, a.older.Signed.Epoch)
 		if p == nil {
-			u.Changes, rest = append(u.Changes, rest[0]), rest[1:]
 			continue
 		}
-		key, isVersion := kept.KeyOf(rest[0].Key)
-		var own *Change
-		if !isVersion {
-			u.Changes, rest = append(u.Changes, rest[0]), rest[1:]
-			own = &u.Changes[len(u.Changes)-1]
-		}
-		n, start := 0, kept.Start(key)
-		for n < len(rest) && bytes.HasPrefix(rest[n].Key, start) {
-			n++
-		}
-		if w.checksHistory && u.Since >= p.From {
-			if err := checkVersions(p, u, key, w.state.stateOf(key), own, rest[:n]); err != nil {
+		key, isVersion := kept.KeyOf(c.Key)
+		if !bytes.Equal(key, a.key) {
+			if err := a.endKey(); err != nil {
 				return err
 			}
+			a.key, a.state, a.since = bytes.Clone(key), a.older.stateOf(key), wire.NoEpoch
 		}
-		for _, c := range slices.Backward(rest[:n]) {
-			if _, version, err := verify.VersionOf(&c.Record); err == nil && !c.Deleted {
-				u.Versions = append(u.Versions, KeyVersion{key, version, c.ValueHash})
-			}
+		if !isVersion {
+			a.state = c.ValueHash
+		} else if err := a.addVersion(p, c); err != nil {
+			return err
 		}
-		rest = rest[n:]
-	}
-	begins := func(p kept.Prefix) bool { return u.Since < p.From && p.From <= epoch }
-	if w.checksHistory && slices.ContainsFunc(prefixes, begins) {
-		return checkHeld(prefixes, newer)
 	}
 	return nil
 }
 
-// checkVersions requires that the changed versions of a key are new, and lead from its old state to its own change, if any.
-func checkVersions(p *kept.Prefix, u *Update, key []byte, state keyState, own *Change, versions []Change) error {
-	want, after := state, u.Since
-	if own != nil {
-		want = own.ValueHash
+func (a *audit) addVersion(p *kept.Prefix, c *Change) error {
+	stamp, ok := parseVersion(p, c.Key, c.ValueHash, a.epoch)
+	state := stateOf(stamp, c.ValueHash)
+	switch {
+	case c.Deleted:
+		return badHistory(a.key, "has lost its version of epoch %d", stamp.Epoch)
+	case !ok || stamp.Era != p.Era || stamp.Epoch <= a.older.Signed.Epoch || stamp.Epoch >= a.since:
+		return badHistory(a.key, "has a version of epoch %d that was altered or misdated", stamp.Epoch)
 	}
-	for _, c := range slices.Backward(versions) {
-		stamp, ok := parseVersion(p, c.Key, c.ValueHash, u.Signed.Epoch)
-		switch {
-		case c.Deleted:
-			return badHistory(key, "has lost its version of epoch %d", stamp.Epoch)
-		case !ok || stamp.Era != p.Era || stamp.Epoch <= after:
-			return badHistory(key, "has a version of epoch %d that was altered or misdated", stamp.Epoch)
-		case stateOf(stamp, c.ValueHash) == state:
-			return badHistory(key, "has a version of epoch %d, and did not change then", stamp.Epoch)
-		}
-		state, after = stateOf(stamp, c.ValueHash), stamp.Epoch
-	}
-	if state != want {
-		return badHistory(key, "is not as its newest version says")
+	err := a.follows(state)
+	a.state, a.since = state, stamp.Epoch
+	return err
+}
+
+// follows tests the key's versions so far against the state that came before them.
+func (a *audit) follows(before keyState) error {
+	switch {
+	case a.since == wire.NoEpoch && before != a.state:
+		return badHistory(a.key, "is not as its newest version says")
+	case a.since != wire.NoEpoch && before == a.state:
+		return badHistory(a.key, "has a version of epoch %d, and did not change then", a.since)
 	}
 	return nil
+}
+
+func (a *audit) endKey() error {
+	if a.key == nil {
+		return nil
+	}
+	return a.follows(a.older.stateOf(a.key))
+}
+
+// end follows the step's last change.
+func (a *audit) end(newer *WatchState) error {
+	begins := func(p kept.Prefix) bool { return a.older.Signed.Epoch < p.From && p.From <= a.epoch }
+	if err := a.endKey(); err != nil || !slices.ContainsFunc(a.prefixes, begins) {
+		return err
+	}
+	return checkHeld(a.prefixes, newer)
+}
+
+// VersionIn returns the version that a change in a step to an epoch stands for, if it is one. NextInParts
+// passes those on among the other changes once CheckHistory has been called, and otherwise leaves them out.
+func (w *Watcher) VersionIn(c *Change, epoch uint64) (KeyVersion, bool) {
+	if c.Deleted || !w.isVersion(c.Key, epoch) {
+		return KeyVersion{}, false
+	}
+	key, version, err := verify.VersionOf(&c.Record)
+	return KeyVersion{key, version, c.ValueHash}, err == nil
+}
+
+func (w *Watcher) isVersion(key []byte, epoch uint64) bool {
+	return keptAt(w.client.kept, key, epoch) != nil && bytes.IndexByte(key, 0) >= 0
+}
+
+// VersionsBy returns how many of the Records of w's state were versions at an epoch, which is not after its own.
+func (w *Watcher) VersionsBy(epoch uint64) (n int) {
+	for i := 0; i < len(w.state.pages) && len(w.client.kept) > 0; i++ {
+		for _, r := range w.state.pages[i].records {
+			if p := keptAt(w.client.kept, r.Key, epoch); p == nil {
+				continue
+			} else if _, ok := parseVersion(p, r.Key, r.ValueHash, epoch); ok {
+				n++
+			}
+		}
+	}
+	return n
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"maps"
@@ -34,15 +35,14 @@ func TestAnAuditorSeesWhatTwoReplicasDoToAHistory(t *testing.T) {
 	earlier := string(kept.Stamp{Epoch: 900}.Of([]byte("k/a")))
 	older := recordSet{"k/a": "2", put("k/a", 10): "2", put("k/a", 7): "1", earlier: "0", "x\x00": "1"}
 	for name, test := range map[string]struct {
-		changes           recordSet
-		visible, versions int
-		bad, badAlone     bool
+		changes       recordSet
+		bad, badAlone bool
 	}{
-		"a put":                 {changes: recordSet{"k/a": "3", put("k/a", 20): "3"}, visible: 1, versions: 1},
-		"a delete":              {changes: recordSet{"k/a": gone, deleted("k/a", 11): ""}, visible: 1, versions: 1},
-		"a swap and back":       {changes: recordSet{put("k/a", 12): "evil", put("k/a", 13): "2"}, versions: 2},
-		"a short life":          {changes: recordSet{put("k/b", 12): "", deleted("k/b", 13): ""}, versions: 2},
-		"another prefix":        {changes: recordSet{"x\x00": "2"}, visible: 1},
+		"a put":                 {changes: recordSet{"k/a": "3", put("k/a", 20): "3"}},
+		"a delete":              {changes: recordSet{"k/a": gone, deleted("k/a", 11): ""}},
+		"a swap and back":       {changes: recordSet{put("k/a", 12): "evil", put("k/a", 13): "2"}},
+		"a short life":          {changes: recordSet{put("k/b", 12): "", deleted("k/b", 13): ""}},
+		"another prefix":        {changes: recordSet{"x\x00": "2"}},
 		"a silent put":          {changes: recordSet{"k/a": "3"}, bad: true, badAlone: true},
 		"a silent new key":      {changes: recordSet{"k/b": "3"}, bad: true, badAlone: true},
 		"a silent first key":    {changes: recordSet{"k/": "3"}, bad: true, badAlone: true},
@@ -67,12 +67,13 @@ func TestAnAuditorSeesWhatTwoReplicasDoToAHistory(t *testing.T) {
 		if err := w.CheckHistory(); err != nil {
 			t.Fatal(err)
 		}
-		batch := newPageBatch(w.state.pages)
-		batch.advance(newer.asRange())
-		u := &Update{Since: 10, Signed: newer.at(20).Signed, Changes: batch.changes}
-		err := w.takeVersions(u, newer.at(20))
-		if errors.Is(err, ErrBadHistory) != test.bad || !test.bad && (len(u.Changes) != test.visible || len(u.Versions) != test.versions) {
-			t.Errorf("%s: got %d changes, %d versions and %v", name, len(u.Changes), len(u.Versions), err)
+		a := audit{prefixes: w.client.kept, older: w.state, epoch: 20}
+		var err error
+		for part := range slices.Chunk(differences(older.asRange().Records, newer.asRange().Records), 1) {
+			err = cmp.Or(err, a.add(part))
+		}
+		if err = cmp.Or(err, a.end(newer.at(20))); errors.Is(err, ErrBadHistory) != test.bad {
+			t.Errorf("%s: got %v", name, err)
 		}
 		if err := checkHeld(w.client.kept, newer.at(20)); (err != nil) != test.badAlone {
 			t.Errorf("%s: a new auditor got %v", name, err)

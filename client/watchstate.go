@@ -89,7 +89,7 @@ func recordsOf(pages []watchedPage) []verify.Record {
 	return records
 }
 
-// Records returns how many records the prefix has.
+// Records returns how many records the prefix has, with any versions.
 func (s *WatchState) Records() int { return countRecords(s.pages) }
 
 func (s *WatchState) walk(c *codec.C, signedRoot *[]byte) {

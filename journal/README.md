@@ -539,6 +539,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The cost of HTTP](http.md)
 - [Taking a write in and passing it on](intake.md)
 - [Keepers: a few nodes record the end of the sealers' log](keepers.md)
+- [Every version of a key](kept-history.md)
 - [Reading the code against its libraries](library-review.md)
 - [Many keys against one root, and the newest N](many-keys.md)
 - [Membership](membership.md)

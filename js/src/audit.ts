@@ -72,10 +72,10 @@ export function checkChanges(all: readonly Kept[], changes: readonly Change[], s
   }
 }
 
-/** @internal Returns the changes that are no versions, and each key's new versions, oldest first. */
+/** @internal Returns the changes that are no versions, and each key's new versions, newest first. */
 export function takeVersions(all: readonly Kept[], changes: readonly Change[], epoch: number): { changes: Change[]; versions: KeyVersion[] } {
   const versions = familiesOf(all, changes, epoch).flatMap(({ kept, key, versions: changed }) =>
-    changed.reverse().flatMap((change): KeyVersion[] => {
+    changed.flatMap((change): KeyVersion[] => {
       const stamp = stampOf(change.key);
       if (!stamp || change.deleted) return [];
       const when = stamp.era === kept.era ? { epoch: stamp.epoch } : { epoch: stamp.epoch, era: stamp.era };

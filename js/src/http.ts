@@ -9,7 +9,7 @@ import { must, type NamedNode, RefusedError, VerificationError } from "./errors.
 import type { Traffic } from "./traffic.js";
 
 /** The paths under /v1, each with room for its largest proof and signed root, and for its records again as escaped JSON text. */
-const MAX_BYTES = { consistency: 64 << 10, root: 4 << 20, cosigned: 4 << 20, key: 20 << 20, changes: 16 << 20, diff: 16 << 20, keys: 64 << 20, range: 64 << 20, map: 64 << 20 };
+const MAX_BYTES = { consistency: 64 << 10, root: 4 << 20, cosigned: 4 << 20, key: 20 << 20, changes: 16 << 20, diff: 16 << 20, keys: 64 << 20, range: 64 << 20, map: 64 << 20, status: 64 << 20 };
 const MAX_REFUSAL_BYTES = 64 << 10;
 /** A parsed value takes many times its bytes. A segment of a range has about 5,000, and a map one for every 9 bytes or more. */
 const [MAX_VALUES, MAX_MAP_VALUES] = [1 << 14, 1 << 23];
@@ -204,7 +204,7 @@ export class Connection {
 
   private async getJSON(path: Path, query: Query): Promise<Reply> {
     const body = await this.send(path, query);
-    must(countValues(body) <= (path === "map" ? MAX_MAP_VALUES : MAX_VALUES), "the reply has too many values");
+    must(countValues(body) <= (path === "map" || path === "status" ? MAX_MAP_VALUES : MAX_VALUES), "the reply has too many values");
     return new Reply(decoded("JSON", (): unknown => JSON.parse(textOf(body))));
   }
 

@@ -16,6 +16,7 @@ import { must, NoAnswerError, RefusedError, StaleRootError } from "./errors.js";
 import type { TrustedRoot } from "./follower.js";
 import { meets } from "./history.js";
 import { afterHead, type Connection } from "./http.js";
+import { landings } from "./landings.js";
 import type { Nodes } from "./nodes.js";
 import { parseOptions } from "./options.js";
 import { choked, inPieces } from "./parallel.js";
@@ -43,7 +44,7 @@ export interface Update {
   header: Header;
   /** All the keys that differ between the two, in order. */
   changes: Change[];
-  /** Those that came meanwhile under kept prefixes, by key and then oldest first. They show a key that was changed and changed back. */
+  /** Those that came meanwhile under kept prefixes, by key and then newest first. They show a key that was changed and changed back. */
   versions: KeyVersion[];
 }
 
@@ -217,7 +218,7 @@ export class Watcher {
   }
 
   /**
-   * Moves to the next epoch, or to the latest if the next is no longer provable. If none is
+   * Moves to the next epoch, or past it if that is no longer provable. If none is
    * sealed within a few seconds it rejects with a NoAnswerError, and may be called again.
    */
   async next(options: { signal?: AbortSignal } = {}): Promise<Update> {
@@ -231,12 +232,24 @@ export class Watcher {
       return await this.moveTo(await this.source.root({ epoch, signal }), signal).catch(async (error: unknown) => {
         if (codesOf(error).every((code) => code === undefined)) throw error;
         const latest = await this.latest(epoch, signal);
-        if (this.isLost(error, latest.header.epoch) && latest.header.epoch > epoch) return this.moveTo(latest, signal);
+        if (this.isLost(error, latest.header.epoch) && latest.header.epoch > epoch) return this.skip(latest, signal);
         throw error;
       });
     } finally {
       this.moving = false;
     }
+  }
+
+  /** Moves past the next epoch, to the first that an archive proves, or else to the latest. */
+  private async skip(latest: TrustedRoot, signal?: AbortSignal): Promise<Update> {
+    for (const epoch of await landings(this.source.nodes, this.span, this.at.epoch + 1, latest.header.epoch, signal)) {
+      try {
+        return await this.moveTo(await this.source.root({ epoch, signal }), signal);
+      } catch (error) {
+        if (!this.isLost(error, latest.header.epoch)) throw error;
+      }
+    }
+    return this.moveTo(latest, signal);
   }
 
   /** A step is true however old its root is, so the newest will do if no node has a recent one. It looks for that first, or one node could keep a watcher behind. */

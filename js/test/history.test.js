@@ -25,6 +25,14 @@ async function write(...writes) {
   return Math.max(...results.map((r) => r.epoch));
 }
 
+/** Returns the first update that leads to another root. */
+async function nextChange(watcher) {
+  for (const left = Buffer.from(watcher.header.root); ; ) {
+    const update = await watcher.next();
+    if (!left.equals(update.header.root)) return update;
+  }
+}
+
 // Alice's key is swapped, deleted and put back while her phone is away for longer than the window.
 before(async () => {
   cluster = await startCluster("--window", "12");
@@ -89,8 +97,8 @@ test("receipts pass between this client and the command line", async () => {
 
 test("a watcher resumes from its saved state, and sees what was undone meanwhile", async () => {
   const watcher = await (await Client.create(options)).resumeWatch(state, { checkHistory: true });
-  const { changes, versions } = await watcher.next();
-  assert.deepEqual([changes, told(versions)], [[], story.slice(0, 3).reverse()]);
+  const { changes, versions } = await nextChange(watcher);
+  assert.deepEqual([changes, told(versions)], [[], story.slice(0, 3)]);
 
   const again = await (await Client.create(options)).resumeWatch(watcher.save(), { checkHistory: true });
   const epoch = await write({ key: "keys/ann", value: "new" });
@@ -111,7 +119,7 @@ test("a watcher finds a version that differs from the one it saw", async () => {
   await assert.rejects(client.resumeWatch(sealed(body), { checkHistory: true }), /is not as its newest version says/);
   body[body.indexOf(sha256("good"))] ^= 1;
   const watcher = await client.resumeWatch(sealed(body), { checkHistory: true });
-  await assert.rejects(watcher.next(), (error) => error instanceof HistoryError && /altered/.test(error.message));
+  await assert.rejects(nextChange(watcher), (error) => error instanceof HistoryError && /altered/.test(error.message));
 });
 
 test("a publisher sends a shard no more than it can seal in time", async (t) => {

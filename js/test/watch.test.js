@@ -2,9 +2,12 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
+import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Client, NoAnswerError } from "shardroot";
 import { startCluster } from "./support/cluster.js";
 import { serve } from "./support/server.js";
@@ -199,4 +202,26 @@ test("a watcher catches up under roots that are too old to be the latest", async
   forgetting = true;
   while (watcher.header.epoch < last) await watcher.next();
   await assert.rejects(client.root(), NoAnswerError);
+});
+
+test("after a gap in the archive, a watcher goes on with the next epoch that it has", async (t) => {
+  const archived = await startCluster("--archives", "1", "--nodes", "3", "--sealers", "1", "--window", "6", "--epoch-interval", "200ms");
+  const { pid } = JSON.parse(readFileSync(join(archived.folder, "dev", "processes.json"), "utf8")).find((p) => p.role === "archive");
+  t.after(() => (process.kill(pid, "SIGCONT"), archived.stop()));
+  const put = async (value) => (await archived.command(["put", "key", value])).epoch;
+  const until = async (holds) => {
+    while (!holds(await archived.command(["status"]))) await sleep(100);
+  };
+  await archived.command(["retain", "forever", "--hold", "1s"]);
+  const watcher = await (await Client.create({ registryKey: archived.registryKey, nodes: archived.urls })).watch({ prefix: "key" });
+  process.kill(pid, "SIGSTOP");
+  const lost = await put("lost");
+  await until(({ epoch }) => epoch > lost + 20);
+  process.kill(pid, "SIGCONT");
+  await until(({ archives }) => archives[0].epochs.at(-1)?.first > lost);
+  await put("after");
+  const [last, seen] = [await put("last"), []];
+  await until(({ epoch }) => epoch > last + 10);
+  while (watcher.header.epoch < last) seen.push(...(await watcher.next()).changes.map((change) => text(change.value)));
+  assert.deepEqual(seen, ["lost", "after", "last"]);
 });

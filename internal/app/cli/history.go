@@ -179,6 +179,13 @@ func appendWhen(out []byte, v *verify.Version, era uint8) []byte {
 	return out
 }
 
+func appendVersion(out []byte, v *verify.Version, era uint8) []byte {
+	if out = appendWhen(out, v, era); v.Deleted {
+		return append(out, "\tdeleted"...)
+	}
+	return append(append(out, "\tput\t"...), inline(v.Value)...)
+}
+
 // appendVersionMembers appends a version's members of a JSON object.
 func appendVersionMembers(out []byte, v *verify.Version, era uint8) []byte {
 	if out = strconv.AppendUint(append(out, `"epoch":`...), v.Epoch, 10); v.Era != era {
@@ -204,13 +211,10 @@ func (a *app) historyPrinter(h *verify.History) *historyPrinter {
 
 func (p *historyPrinter) add(v verify.Version) error {
 	line := p.out.AvailableBuffer()
-	switch p.versions++; {
-	case p.app.json:
+	if p.versions++; p.app.json {
 		line = append(appendVersionMembers(append(line, '{'), &v, p.Prefix.Era), '}')
-	case v.Deleted:
-		line = append(appendWhen(line, &v, p.Prefix.Era), "\tdeleted"...)
-	default:
-		line = append(append(appendWhen(line, &v, p.Prefix.Era), "\tput\t"...), inline(v.Value)...)
+	} else {
+		line = appendVersion(line, &v, p.Prefix.Era)
 	}
 	_, err := p.out.Write(append(line, '\n'))
 	return err

@@ -36,6 +36,9 @@ type watch struct {
 	since, until   uint64
 	named, bounded bool // --since and --until were given
 	initial        bool
+	checkHistory   bool
+	client         *client.Client
+	versions       int // that have been printed of the present step
 
 	log    *watchlog.Log
 	saveAt time.Time
@@ -59,6 +62,7 @@ func watchCommand(a *app) *cobra.Command {
 	flags.StringVar(&w.statePath, "state", "", "keep what is known in this `file`")
 	flags.BoolVar(&w.options.KeysOnly, "keys-only", false, "print each value's hash in its place")
 	flags.BoolVar(&w.initial, "initial", false, "first print the records as they are, unless the state file exists")
+	flags.BoolVar(&w.checkHistory, "check-history", false, "print each new version under a kept prefix, and fail unless the versions match the changes")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		key, err := a.key(*prefix)
 		if err != nil {
@@ -76,6 +80,9 @@ func watchCommand(a *app) *cobra.Command {
 		}
 		if w.initial && w.options.RootsOnly {
 			return usageErrorf("--initial needs --prefix; '' is all keys")
+		}
+		if w.checkHistory && w.options.RootsOnly {
+			return usageErrorf("--check-history needs --prefix; '' is all keys")
 		}
 		if w.log, err = watchlog.Open(w.statePath); err != nil {
 			return err
@@ -123,6 +130,13 @@ func (w *watch) run(ctx context.Context, saved *client.WatchState) error {
 			return err
 		} else if err != nil && !w.pause(ctx, "not started", err) {
 			return w.stoppedEarly()
+		}
+	}
+	if w.client = c; w.checkHistory {
+		if err := w.watcher.CheckHistory(); errors.Is(err, client.ErrNoHistory) {
+			return usageErrorf("%w", err)
+		} else if err != nil {
+			return err
 		}
 	}
 	if err := w.log.Save(); err != nil {
@@ -318,6 +332,7 @@ type placeJSON struct {
 
 func (w *watch) showStart() error {
 	place := w.log.Printed()
+	place.Records -= w.watcher.VersionsBy(place.Signed.Epoch)
 	at, what := basisOf(place.Signed.Root, place.Signed), "the roots"
 	if !w.options.RootsOnly {
 		what = count(place.Records, "record") + " under " + w.showKey(w.options.Prefix)
@@ -330,7 +345,9 @@ func (w *watch) showChanges(step *watchlog.Step, changes []client.Change) error 
 	records := rangePrinter{app: w.app, question: verify.Question{KeysOnly: w.options.KeysOnly}}
 	for i := range changes {
 		c, line := &changes[i], out.AvailableBuffer()
-		switch {
+		switch version, isVersion := w.watcher.VersionIn(c, step.To.Epoch); {
+		case isVersion:
+			line, w.versions = w.appendVersion(line, &version), w.versions+1
 		case w.json && c.Deleted:
 			line = append(appendMember(fmt.Appendf(line, `{"event":"delete","epoch":%d,`, step.To.Epoch), "key", c.Key), "}\n"...)
 		case w.json:
@@ -347,23 +364,45 @@ func (w *watch) showChanges(step *watchlog.Step, changes []client.Change) error 
 	return out.Flush()
 }
 
+// appendVersion appends the line of a version. Its members lie a level down, so that no reader takes it for a put.
+func (w *watch) appendVersion(line []byte, v *client.KeyVersion) []byte {
+	prefix, _ := w.client.Verifier().KeptPrefixOf(v.Key) // It has one, or this would be no version.
+	switch hashed := w.options.KeysOnly && !v.Deleted; {
+	case w.json:
+		line = append(appendMember(append(line, `{"event":"version","version":{`...), "key", v.Key), ',')
+		if hashed {
+			return fmt.Appendf(line, `"epoch":%d,"value_hash":"%x"}}`+"\n", v.Epoch, v.ValueHash[:])
+		}
+		return append(appendVersionMembers(line, &v.Version, prefix.Era), "}}\n"...)
+	case hashed:
+		v.Value = fmt.Appendf(nil, "%x", v.ValueHash[:])
+	}
+	return append(appendVersion(fmt.Appendf(line, "version\t%s\t", w.showKey(v.Key)), &v.Version, prefix.Era), '\n')
+}
+
 func (w *watch) showStep(step *watchlog.Step) error {
+	changes, versions := step.Changes-w.versions, w.versions
+	w.versions = 0
 	if at := basisOf(step.To.Root, step.To); step.Initial() {
 		return w.print(placeJSON{"initial", step.Changes, at}, "%s proven to be all %v", count(step.Changes, "record"), at)
 	}
 	at, skipped := basisOf(step.To.Root, step.To), step.To.Epoch-step.From.Signed.Epoch-1
 	what := "the log has grown"
 	if !w.options.RootsOnly {
-		what = count(step.Changes, "change") + " proven to be all"
+		what = count(changes, "change") + " proven to be all"
+	}
+	if versions > 0 {
+		what = count(versions, "version") + " and " + what
 	}
 	if skipped > 0 {
 		what = fmt.Sprintf("%s could no longer be proven; since epoch %d, %s", count(int(skipped), "epoch"), step.From.Signed.Epoch, what)
 	}
 	return w.print(struct {
-		Event   string `json:"event"`
-		Since   uint64 `json:"since"`
-		Skipped uint64 `json:"skipped"`
-		Changes int    `json:"changes"`
+		Event    string `json:"event"`
+		Since    uint64 `json:"since"`
+		Skipped  uint64 `json:"skipped"`
+		Changes  int    `json:"changes"`
+		Versions int    `json:"versions,omitempty"`
 		basis
-	}{"epoch", step.From.Signed.Epoch, skipped, step.Changes, at}, "%s %v", what, at)
+	}{"epoch", step.From.Signed.Epoch, skipped, changes, versions, at}, "%s %v", what, at)
 }

@@ -186,6 +186,16 @@ func TestAnArchivesOutageLeavesAGapOnlyBeyondTheHold(t *testing.T) {
 	if _, err := c.Client.Get(t.Context(), key, client.AtEpoch(lost)); !errors.Is(err, client.ErrOutsideWindow) {
 		t.Errorf("got %v in the gap", err)
 	}
+	var watched []string
+	until := fmt.Sprint(put("last"))
+	for _, line := range (shell{config: c.ConfigPath()}).lines(t, 0, "watch", "--prefix", "key", "--since", fmt.Sprint(held), "--until", until) {
+		if line["event"] == "put" {
+			watched = append(watched, line.text("value"))
+		}
+	}
+	if !slices.Contains(watched, "after") {
+		t.Errorf("across the gap, a watch saw only %q", watched)
+	}
 	if out := c.Run(t, "", "archives"); !strings.Contains(out.Stdout, "GAPS") {
 		t.Errorf("got %+v", out)
 	}

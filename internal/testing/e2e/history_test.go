@@ -37,7 +37,7 @@ func wantTold(t *testing.T, lines []object, format string, args ...any) {
 
 func TestHistory(t *testing.T) {
 	t.Parallel()
-	c := Start(t, func(o *devcluster.Options) { o.Spec.WindowEpochs = 6 })
+	c := Start(t, func(o *devcluster.Options) { o.Spec.WindowEpochs = 20 })
 	sh := shell{config: c.ConfigPath()}
 	unaware := sh.changeConfig(t, func(*client.Config) {})
 
@@ -69,6 +69,12 @@ func testSwapIsSeen(t *testing.T, c *Cluster, sh shell) {
 	sh.last(t, exitRefused, "put", "keys/alice", "late", "--if-absent")
 	watcher, err := Open(t, owner.config).Watch(t.Context(), client.WatchOptions{Prefix: []byte("keys/")})
 	Check(t, err)
+	state := filepath.Join(t.TempDir(), "state")
+	watch := func(flags ...string) []string {
+		return append([]string{"watch", "--prefix", "keys/", "--until", fmt.Sprint(newestEpoch(t, c.Client) + 1)}, flags...)
+	}
+	owner.lines(t, 0, watch("--state", state, "--check-history")...)[0].want(t, "records", 1)
+	owner.text(t, 2, "watch", "--prefix", "Far", "--check-history")
 
 	swapped := sh.with(`{"put":"keys/alice","value":"evil"}`+"\n"+`{"put":"Far","value":"v"}`).last(t, 0, "txn", "-").text("epoch")
 	deleted := sh.last(t, 0, "delete", "keys/alice").text("epoch")
@@ -91,11 +97,26 @@ func testSwapIsSeen(t *testing.T, c *Cluster, sh shell) {
 	owner.text(t, exitRefused, "history", "keys/alice", "--since", "99999999")
 	owner.text(t, 2, "get", "Far", "--as-of", swapped)
 
+	audited := owner.text(t, 0, watch("--state", state, "--check-history", "--json")...).Stdout
+	events := slices.DeleteFunc(objectsIn(t, audited), func(o object) bool { return o["event"] == "epoch" && o["versions"] == nil })
+	object(events[3]["version"].(map[string]any)).want(t, "key", "keys/alice", "epoch", swapped, "value", "evil")
+	events[4].want(t, "event", "epoch", "changes", 0, "versions", 3)
+	sh.with(audited).last(t, 0, "import", "-").want(t, "sealed", 0)
+	before := fmt.Sprint(newestEpoch(t, c.Client))
+	sh.last(t, 0, "put", "keys/bob", "new")
+	if plain := owner.text(t, 0, watch("--since", before, "--initial")...).Stdout; strings.Count(plain, "\tkeys/") != 2 || strings.Contains(plain, `\x00`) {
+		t.Errorf("a watch that checks no history printed\n%s", plain)
+	}
+
+	ofBob := func(v client.KeyVersion) bool { return string(v.Key) != "keys/alice" }
 	watcher = Open(t, owner.config).ResumeWatch(watcher.State(), false)
 	Check(t, watcher.CheckHistory())
-	update, err := watcher.Next(t.Context())
-	Check(t, err)
-	if len(update.Changes) != 0 || len(update.Versions) != 3 || string(update.Versions[0].Value) != "evil" {
+	update := new(client.Update)
+	for left := watcher.State().Signed.Root; watcher.State().Signed.Root == left; {
+		update, err = watcher.Next(t.Context())
+		Check(t, err)
+	}
+	if update.Versions = slices.DeleteFunc(update.Versions, ofBob); len(update.Changes) != 1 || len(update.Versions) != 3 || string(update.Versions[2].Value) != "evil" {
 		t.Errorf("the watcher got the changes %v and the versions %v", update.Changes, update.Versions)
 	}
 }
@@ -166,6 +187,8 @@ func testListingsHideVersions(t *testing.T, c *Cluster, sh, unaware shell) {
 		slices.Reverse(want)
 	}
 	sh.last(t, 0, "range", "--prefix", "keys/many/", "--keys-only").want(t, "records", 4)
+	unaware.last(t, 0, "range", "--prefix", "keys/many/", "--keys-only").want(t, "records", 604)
+	sh.last(t, 0, "delete", "--prefix", "keys/many/").want(t, "deleted", 4)
 	unaware.last(t, 0, "range", "--prefix", "keys/many/", "--keys-only").want(t, "records", 604)
 }
 

@@ -17,7 +17,7 @@ import (
 //	{"key":"a/2","delete":true}
 //	{"event":"delete","key":"a/3"}
 //
-// A line with a value never deletes. It skips the lines in which range --json and watch --json name a root.
+// A line with a value never deletes. It skips the lines in which range --json and watch --json name a root or a version.
 type jsonSource struct {
 	in *lines
 	Options
@@ -78,7 +78,8 @@ func (s *jsonSource) parse(line []byte) (l jsonLine, err error) {
 	if event := member("event"); l.Key != nil || l.KeyHex != nil {
 		l.deletes = string(event) == `"delete"` || string(member("delete")) == "true"
 	} else {
-		l.namesRoot = member("complete") != nil && member("proof_bytes") != nil || event != nil && member("epoch") != nil && member("root") != nil
+		l.namesRoot = member("complete") != nil && member("proof_bytes") != nil || event != nil && member("epoch") != nil && member("root") != nil ||
+			string(event) == `"version"`
 	}
 	return l, err
 }
