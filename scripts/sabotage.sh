@@ -166,7 +166,9 @@ sabotage "long weights for copied terms" 'want ErrBadCopy' \
 judges=(./internal/node/repair ./internal/node/replica)
 
 sabotage "the check of a peer's changes" 'FAIL: TestFalseChangesAreNotStored' \
-	internal/node/store/catchup.go 'ok = h.matches(' 'ok = true || h.matches('
+	internal/node/store/catchup.go 'after, ok = h.matchesAfresh(' 'after, _ = h.matchesAfresh('
+sabotage 'reading every page after a repair that was cut short' 'does not match its digest' \
+	internal/node/store/catchup.go '.set.NewestSeq() > r.headSeq' ' == nil'
 
 sabotage "the check of the values that a crash left" 'FAIL: TestAValueThatACrashTore' \
 	internal/node/store/rebuild.go 'item.Row.Seq() > r.headSeq' 'false'
@@ -878,5 +880,17 @@ guard "the wait for a full stop before a folder is converted" internal/testing/e
 
 guard "the check that every live process has a format" internal/sealer/admin TestAFormatNeedsEveryProcessThatMayBeUp \
 	internal/sealer/admin/upgrade.go 'len(behind) > 0' 'false'
+
+guard "a backup's complaint of an ignored appeal" internal/testing/sim TestAPrimaryThatCensorsIsReplaced \
+	internal/node/review.go ' || n.appeals.ignoredIn(s) {' ' {'
+
+guard "the ban on a censor" internal/testing/sim TestAPrimaryThatCensorsIsReplaced \
+	internal/sealer/grants.go 'to.Ignored && supporter.Ignored' 'false'
+
+guard "a backup's check that an appeal can be ordered" internal/testing/sim TestNoPublisherUnseatsAnHonestPrimary \
+	internal/node/replica/appeal.go 'return max(' 'return true || max('
+
+guard "an appeal's way past an overload" internal/testing/sim TestAnAppealIsOrderedByAPrimaryThatIsOverloaded \
+	internal/node/writes.go 'source == fromBackup' 'source > fromBackup'
 
 exit $status
