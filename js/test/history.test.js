@@ -122,13 +122,6 @@ test("a watcher finds a version that differs from the one it saw", async () => {
   await assert.rejects(nextChange(watcher), (error) => error instanceof HistoryError && /altered/.test(error.message));
 });
 
-test("a publisher sends a shard no more than it can seal in time", async (t) => {
-  const impatient = await Publisher.create(JSON.parse(readFileSync(join(cluster.folder, "dev", "client.json"), "utf8")), { patienceMs: 0 });
-  t.after(() => impatient.close());
-  const results = await impatient.write(Array.from({ length: 4500 }, (_, i) => ({ key: `keys/z/${i}`, value: "v" })));
-  assert.equal(results.filter((r) => r.reason === "overloaded").length, 0);
-});
-
 test("the status page shows a key's history, and lists a prefix", { skip: noBrowser }, async (t) => {
   const browser = await launchBrowser();
   t.after(() => browser.close());

@@ -131,3 +131,16 @@ describe("patience", { concurrency: true }, () => {
     assert.ok(requests <= 20, `it made ${requests} requests`);
   });
 });
+
+test("a shard is sent no more writes under a kept prefix than it can seal in time", async (t) => {
+  let [underWay, most] = [0, 0];
+  const { config } = await scripted(t, async (log, _response, { count }) => {
+    most = Math.max(most, (underWay += count));
+    await sleep(100);
+    underWay -= count;
+    return seal(log);
+  });
+  const publisher = await publisherOf(t, { ...config, history: [{ prefix: "k", from_epoch: 1 }] });
+  assert.deepEqual(outcomes(await publisher.write(Array.from({ length: 6000 }, (_, i) => ({ key: `k${i}`, value: "" })))), ["sealed"]);
+  assert.ok(most <= 2048, `${most} were under way`);
+});
