@@ -40,7 +40,7 @@ func (h *holding) noteCold(slot uint32) {
 func (s *Service) Warm(shard uint32) func() {
 	v := s.view.Load()
 	h, c := v.holdingOf(shard), v.newestCut(shard)
-	if !h.isHot() || c == nil || h.warming.Load() {
+	if !h.isHot() || c == nil || h.warming.Load() || !s.cfg.Store.Warms() {
 		return nil
 	}
 	state, slots := c.version.Load(), *h.warmth.Load()

@@ -245,7 +245,7 @@ func (m *miss) begin() bool {
 		return false
 	}
 	if m.Tree != nil {
-		if m.neighbours = m.store.values.wantsNeighbours(m.Version.shard); !m.neighbours && m.valueBytes > 0 {
+		if m.neighbours = m.store.values.wantsNeighbours(m.Version); !m.neighbours && m.valueBytes > 0 {
 			if m.ticket, m.direct = m.WantValue(m.set, m.Key, &m.Cell.ValueHash); m.direct {
 				return true
 			}

@@ -26,8 +26,9 @@ type valueCache struct {
 	// A stripe may always have stripeBytes. It grows beyond that while the pageCache has much room.
 	stripeBytes int
 	// crowded says that the last chunk took the place of another.
-	crowded    atomic.Bool
-	lastMissed atomic.Uint32 // the shard
+	crowded atomic.Bool
+	// lastMissed is the shard of the last missesInARow.
+	lastMissed, missesInARow atomic.Uint32
 }
 
 type valueStripe struct {
@@ -270,8 +271,14 @@ func (c *valueCache) shrink() (shrunk bool) {
 // roomy reports whether a value can probably be kept without pushing another out.
 func (c *valueCache) roomy() bool { return !c.crowded.Load() }
 
-// wantsNeighbours is told of a miss in a shard, and reports whether to keep all the values that
-// came with the same request: while there is room, and for a shard that has most of the misses.
-func (c *valueCache) wantsNeighbours(shard uint32) bool {
-	return c.lastMissed.Swap(shard) == shard || c.roomy()
+// wantsNeighbours is told of a miss in v, and reports whether to read and keep all the values of that page: while there
+// is room, and for a shard that has nearly all the misses, if the part of it that one holder serves would fit.
+// Otherwise a hundred values that nobody has asked for would push out as many popular ones.
+func (c *valueCache) wantsNeighbours(v *Version) bool {
+	const telling, holders = 4, 3
+	if c.lastMissed.Swap(v.shard) != v.shard {
+		c.missesInARow.Store(0)
+	}
+	sizeBytes := int64(c.stripeBytes*len(c.stripes)) + c.cache.values.Load()
+	return c.missesInARow.Add(1) > telling && v.Bytes()/holders <= sizeBytes || c.roomy()
 }

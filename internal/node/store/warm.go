@@ -13,9 +13,15 @@ import (
 // warmedTogether bounds the memory of one group of reads, which includes the gaps between them.
 const warmedTogether = 512
 
+// Warms reports whether there is room for Warm to do anything. It never waits.
+func (s *Store) Warms() bool { return s.values.roomy() }
+
 // Warm caches the values that the disk has of some ascending pages of v, in as few and as
 // long reads as it can. It stops when that would push other values out.
 func (s *Store) Warm(v *Version, pages []int) error {
+	if !s.Warms() {
+		return nil
+	}
 	g := s.newGatherer(v)
 	defer g.Release()
 	defer s.dir.Leave(s.dir.Visit()) // for the log's segments
