@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // PackedProofs are the proofs of one batch on their way to its backups. The primary packs them
@@ -28,11 +29,14 @@ func Pack(proofs []WriteProof) PackedProofs {
 	return PackFunc(len(proofs), func(i int) *WriteProof { return &proofs[i] })
 }
 
+var stepRooms spare.List[[]byte]
+
 // PackFunc is Pack for count proofs that lie apart.
 func PackFunc(count int, proof func(i int) *WriteProof) PackedProofs {
-	var stepRoom [4 << 10]byte
+	room := stepRooms.Get()
+	defer stepRooms.Put(room)
 	var runRoom [64]ProofRun
-	steps, runs, previous := stepRoom[:0], runRoom[:0], []byte(nil)
+	steps, runs, previous := (*room)[:0], runRoom[:0], []byte(nil)
 	for i := range count {
 		p := proof(i)
 		if len(runs) == 0 || runs[len(runs)-1].Group != p.Group {
@@ -47,6 +51,7 @@ func PackFunc(count int, proof func(i int) *WriteProof) PackedProofs {
 		steps = append(binary.BigEndian.AppendUint16(steps, p.Index), byte(len(p.Path)-own), byte(own))
 		steps, previous = append(steps, p.Path[:own]...), p.Path
 	}
+	*room = steps
 	return PackedProofs{append([]ProofRun(nil), runs...), append([]byte(nil), steps...)}
 }
 

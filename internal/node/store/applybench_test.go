@@ -50,14 +50,16 @@ func timeOf(f func()) time.Duration {
 }
 
 // BenchmarkApply has one store for each way to apply a batch, and gives them the same batches in turns. It
-// times only the applying. Run it with -benchtime 1x, and for full shards with -records 1500000 -shards 4 -page-records 128.
+// times the applying, and the last way's commits.
+// Run it with -benchtime 1x, and for full shards with -records 1500000 -shards 4 -page-records 128.
 func BenchmarkApply(b *testing.B) {
 	type way struct {
 		name     string
 		cached   bool
 		store    *Store
 		versions []*Version
-		spent    time.Duration
+		// spent is in applying, and stored in the commits.
+		spent, stored time.Duration
 	}
 	ways := []way{{name: "cached", cached: true}, {name: "making", cached: true}, {name: "disk"}, {name: "extract"}, {name: "brief"}}
 	ways = slices.DeleteFunc(ways, func(w way) bool { return !strings.Contains(*benchWays, w.name) })
@@ -124,12 +126,10 @@ func BenchmarkApply(b *testing.B) {
 					w.versions[shard], steps[shard] = v, Step{To: v, Epoch: epoch, Served: w.cached}
 				}
 			}
+			spent, stored := timeOf(applyAll), timeOf(func() { check(b, w.store.Commit(steps)) })
 			if timed {
-				w.spent += timeOf(applyAll)
-			} else {
-				applyAll()
+				w.spent, w.stored = w.spent+spent, w.stored+stored
 			}
-			check(b, w.store.Commit(steps))
 			tidy(b, w.store)
 			w.store.Lead(func(uint32) bool { return w.cached })
 			if !w.versions[0].Values().Equal(ways[0].versions[0].Values()) {
@@ -143,6 +143,7 @@ func BenchmarkApply(b *testing.B) {
 	for _, w := range ways {
 		b.ReportMetric(float64(w.spent.Microseconds())/float64(writes), "us/"+w.name)
 	}
+	b.ReportMetric(float64(ways[len(ways)-1].stored.Microseconds())/float64(writes), "us/commit")
 	b.ReportMetric(float64(extractBytes/writes), "extract-B")
 	b.ReportMetric(float64(briefBytes/writes), "brief-B")
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store/disk"
 	"github.com/shardroot/shardroot/internal/node/store/seglog"
 	"github.com/shardroot/shardroot/internal/sys/prefetch"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // pending is the rows of a part that are in the log and not in its table.
@@ -62,8 +63,8 @@ const (
 	placeBits     = offsetBits + 24
 	// Chunks have few sizes, so that freed ones leave no holes in the heap that nothing fits.
 	minChunkBytes, maxChunkBytes = 128, 1 << offsetBits
-	// Each chunk is about one part in chunkShare of those before it, and the index grows by as much.
-	chunkShare = 8
+	// Each chunk is about one part in chunkShare of those before it, and the index grows by one in indexShare.
+	chunkShare, indexShare = 8, 3
 )
 
 func (r ref) keyBits() uint64 { return uint64(r >> placeBits) }
@@ -116,7 +117,7 @@ func (p *memory) add(r Row, at seglog.Position) {
 		}
 	}
 	if before := cap(p.index); len(p.index) == before {
-		p.index = append(slices.Grow([]ref(nil), before+before/chunkShare+4), p.index...)
+		p.index = append(slices.Grow([]ref(nil), before+before/indexShare+4), p.index...)
 		p.memoryBytes += int64(cap(p.index)-before) * int64(unsafe.Sizeof(place))
 	}
 	p.index = append(p.index, ref(PrefixOf(key[len(p.common):])>>placeBits<<placeBits)|place)
@@ -172,10 +173,13 @@ func (p *memory) settle() {
 }
 
 func (p *memory) sort() {
-	fresh := append(make([]ref, 0, 512), p.index[p.sorted:]...)
+	s := sortings.Get()
+	defer sortings.Put(s)
+	fresh := append(s.fresh[:0], p.index[p.sorted:]...)
 	slices.Sort(fresh)
 	for start, end := 0, 1; start < len(fresh); start, end = end, end+1 {
 		for end < len(fresh) && fresh[end].keyBits() == fresh[start].keyBits() {
+			p.prefetch(fresh[end])
 			end++
 		}
 		if end-start > 1 {
@@ -184,19 +188,82 @@ func (p *memory) sort() {
 			})
 		}
 	}
-	const mergeStride = 16
-	prefetch.Slice(p.index[:p.sorted])
-	for i, r := range slices.Backward(fresh) {
-		// The rows come from the top down, so each belongs a little below the last.
-		lo := max(0, p.sorted-mergeStride)
-		for lo > 0 && p.index[lo].keyBits() >= r.keyBits() {
-			lo = max(0, 2*lo-p.sorted)
-		}
-		at := p.search(lo, r.keyBits(), func() []byte { return p.row(r).Key() })
+	s.fresh = fresh
+	p.place(s)
+	for i, at := range slices.Backward(s.places) {
 		copy(p.index[at+i+1:], p.index[at:p.sorted])
-		p.index[at+i], p.sorted = r, at
+		p.index[at+i], p.sorted = fresh[i], at
 	}
 	p.sorted = len(p.index)
+}
+
+// A sorting is the memory of one sort.
+type sorting struct {
+	fresh []ref // in order
+	// places has, for each, how many of the sorted refs go before it.
+	places []int
+	ties   []tie
+}
+
+// A tie says that a fresh ref has the key bits of the sorted ones from its place up to end.
+type tie struct{ fresh, end int }
+
+var sortings spare.List[sorting]
+
+// place finds s.places. Names often start alike, and then each step of a search waits for a row. So all
+// those searches go in step, and wait together.
+func (p *memory) place(s *sorting) {
+	const places = 1<<placeBits - 1
+	s.places, s.ties = slices.Grow(s.places[:0], len(s.fresh))[:len(s.fresh)], s.ties[:0]
+	prefetch.Slice(p.index[:p.sorted])
+	at, end := p.sorted, 0
+	for i, r := range slices.Backward(s.fresh) {
+		if i == len(s.fresh)-1 || r.keyBits() != s.fresh[i+1].keyBits() {
+			end = upTo(p.index[:at], r|places)
+			if at = end; end > 0 && p.index[end-1].keyBits() == r.keyBits() {
+				at, _ = slices.BinarySearch(p.index[:end], r&^places)
+			}
+		}
+		if s.places[i] = at; at < end {
+			s.ties = append(s.ties, tie{i, end})
+		}
+	}
+	for ties := range slices.Chunk(s.ties, 64) {
+		for len(ties) > 0 {
+			for _, t := range ties {
+				p.prefetch(p.index[(s.places[t.fresh]+t.end)/2])
+			}
+			left := ties[:0]
+			for _, t := range ties {
+				middle := (s.places[t.fresh] + t.end) / 2
+				if bytes.Compare(p.row(p.index[middle]).Key(), p.row(s.fresh[t.fresh]).Key()) < 0 {
+					s.places[t.fresh] = middle + 1
+				} else {
+					t.end = middle
+				}
+				if s.places[t.fresh] < t.end {
+					left = append(left, t)
+				}
+			}
+			ties = left
+		}
+	}
+}
+
+// upTo returns how many of some refs, which are sorted by their key bits, have those of limit or lower ones. All
+// its other bits are set. It looks from the end, since each fresh ref belongs a little below the next.
+func upTo(refs []ref, limit ref) int {
+	const stride = 16
+	end := len(refs)
+	for end >= stride && refs[end-stride] > limit {
+		end -= stride
+	}
+	count := uint64(end)
+	for _, r := range refs[max(0, end-stride):end] {
+		_, above := bits.Sub64(uint64(limit), uint64(r), 0) // A branch would be guessed wrongly once for each row.
+		count -= above
+	}
+	return int(count)
 }
 
 // search returns how many of the sorted refs have keys below the one that key returns, given its
