@@ -541,6 +541,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The cost of HTTP](http.md)
 - [Taking a write in and passing it on](intake.md)
 - [Keepers: a few nodes record the end of the sealers' log](keepers.md)
+- [Every version of a key](kept-history.md)
+- [Closing batches as late as the cores allow](late-batches.md)
 - [Reading the code against its libraries](library-review.md)
 - [Many keys against one root, and the newest N](many-keys.md)
 - [Membership](membership.md)
@@ -593,6 +595,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Transactions across shards](transactions.md)
 - [The transport, and giving a state machine its cores](transport.md)
 - [Upgrading from v0.1.0, and files from later releases](upgrade.md)
+- [A watch's cost goes with its changes](watch-log.md)
 - [A client that writes to thousands of nodes](wide-clients.md)
 - [Which key a witness trusts](witness-keys.md)
 - [The CPU of a write](write-cost.md)

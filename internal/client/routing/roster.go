@@ -38,6 +38,8 @@ type roster struct {
 	// shares divides the keys while only members serve. It is nil once mirrors do, and then each gets as many.
 	shares *shares
 	lagged int // see shares.follow
+	// wide says that only mirrors serve. Each then has so few pages that it can ready its neighbour's too.
+	wide bool
 }
 
 // strips returns in how many parts of equal load the keys are cut.
@@ -71,6 +73,10 @@ func (r *Route) rosterAt(at int64) *roster {
 	fresh, members := &roster{of: r, until: at + int64(rosterLife)}, 0
 	sorted := slices.Clone(r.Holders)
 	fresh.far = sorted[nearestFirst(sorted, time.Duration(at)):]
+	// Every near holder is needed here, so one slow handshake must not keep any of them out for good.
+	if len(fresh.far) > 0 {
+		fresh.far[rand.N(len(fresh.far))].Recheck(time.Duration(at))
+	}
 	for i, n := range r.Holders {
 		switch {
 		case n.Shunned(), slices.Contains(fresh.far, n):
@@ -89,7 +95,7 @@ func (r *Route) rosterAt(at int64) *roster {
 	}
 	mirrors := fresh.serving[members:]
 	if len(mirrors) >= sparingMirrors*r.members {
-		fresh.serving = mirrors
+		fresh.serving, fresh.wide = mirrors, true
 	}
 	if len(fresh.serving) == 0 {
 		fresh.serving = r.Holders[:max(1, r.members)]
@@ -139,7 +145,7 @@ func (r *Route) sharedOrder(key []byte, hot bool, at int64) []*remote.Node {
 	}
 	first, second := serving[home], serving[(home+1)%len(serving)]
 	// Fixed shares would hold every holder to the pace of the slowest.
-	if first.Lags(second, 2) && roster.strays(home, at) {
+	if first.Lags(second, 2) && roster.strays(home, at) || roster.wide && slower(first, second, time.Duration(at)) {
 		first, second = second, first
 	}
 	// Members come early, since mirrors lack the epochs from before they came. An
@@ -179,8 +185,11 @@ func (r *Route) Relief(key []byte, from *remote.Node) *remote.Node {
 	return from
 }
 
-// Divided reports whether the shard is hot, so that each holder is asked about a part of its keys.
-func (h *History) Divided() bool { return h.spread.Load() != nil }
+// Divided reports whether the shard is hot, and each of a few holders is asked about a large part of its keys.
+func (h *History) Divided() bool {
+	roster := h.roster.Load()
+	return h.spread.Load() != nil && (roster == nil || !roster.wide)
+}
 
 func (h *History) spreadOf() *spread {
 	s := h.spread.Load()

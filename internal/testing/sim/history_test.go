@@ -146,8 +146,12 @@ func TestH4NoBackupAttestsABatchThatCheatsHistory(t *testing.T) {
 func TestH4NoBatchFromBeforeAClosingIsSealedAfterIt(t *testing.T) {
 	c := scenario(t, oneShard)
 	c.onSend = func(_, _ wire.Peer, m wire.Message) {
-		if r, ok := m.(*wire.Report); ok && (len(c.histories) == 0 || c.epoch() < c.histories[0].Still) {
-			r.Attestations, r.Complaints = nil, nil
+		r, ok := m.(*wire.Report)
+		if ok && (len(c.histories) == 0 || c.epoch() < c.histories[0].Still) {
+			r.Attestations = nil
+		}
+		if ok && (len(c.histories) == 0 || c.epoch() < c.histories[0].Still+3) {
+			r.Complaints = nil // A new generation would end the batch.
 		}
 	}
 	w := c.newWrite(keyName(1))
@@ -155,5 +159,15 @@ func TestH4NoBatchFromBeforeAClosingIsSealedAfterIt(t *testing.T) {
 	withHistory(c).finish()
 	if w.fate.Epoch != 0 && w.fate.Epoch <= c.histories[0].From {
 		t.Errorf("it is in epoch %d, with %+v", w.fate.Epoch, c.histories[0])
+	}
+}
+
+// Otherwise a write that its primary had refused would end as unknown.
+func TestAnAppealUnderAKeptPrefixIsRefused(t *testing.T) {
+	c := withHistory(scenario(t, oneShard))
+	w := c.newWrite(keyName(1))
+	c.appeal(w, 2)
+	if c.await("the answer", func() bool { return w.answers > 0 }); w.last.Outcome != wire.Refused {
+		t.Errorf("got %v/%v", w.last.Outcome, w.last.Reason)
 	}
 }
