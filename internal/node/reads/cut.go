@@ -200,8 +200,11 @@ func (s *Service) sourceOf(c *cut, key []byte, glance bool) (source, error) {
 		}
 		return src, s.elsewhere(key, s.withPinHolders(c, c.former), httpwire.Recovering, "this replica of shard %d is recovering", c.shard)
 	}
+	if c.version.Load() == nil {
+		c.attach(s.cfg.Store.Expected(c.shard, c.seq))
+	}
 	var err error
-	if !glance {
+	if !glance || c.version.Load() != nil {
 		src.state, err = s.versionOf(c)
 	} else if src.state, err = s.cfg.Store.Around(c.shard, c.seq, key); err == nil && !src.state.Partial() {
 		c.attach(src.state)

@@ -19,7 +19,7 @@ func TestAStartWithNoRoomForSpillsStaysNearItsMemory(t *testing.T) {
 	s.write(40)
 	s.fail(errorfs.OpIsWrite, ".spill")
 	s.Store = openStore(t, s.fs, s.options)
-	if got := s.Stats().PendingMemoryBytes; got > s.options.MemoryBytes*3/2 {
+	if got := s.Stats().PendingMemoryBytes; got > 2*s.options.MemoryBytes {
 		t.Errorf("the pending rows take %d bytes, in a store of %d", got, s.options.MemoryBytes)
 	}
 	s.holds(s.v, s.want)

@@ -24,10 +24,13 @@ var ErrNotYet = fmt.Errorf("%w yet", ErrNotKept)
 // is cheap and extends the time, so a repair that outlasts the proof window still finishes.
 // It also gives a version that a Commit has failed to store.
 func (s *Store) Hold(shard uint32, seq uint64) (*Version, error) {
-	v := s.inMemory(shard, seq)
-	if head, ok := s.head(shard); v == nil && ok && head.seq < seq {
+	if v := s.Expected(shard, seq); v != nil {
+		return v, nil
+	}
+	if head, ok := s.head(shard); ok && head.seq < seq {
 		return nil, fmt.Errorf("store: shard %d at batch %d: %w", shard, seq, ErrNotYet)
 	}
+	v := s.inMemory(shard, seq)
 	if v == nil {
 		// New mirrors all ask for one version at once, and one of them reads it.
 		s.holding.Lock()

@@ -12,7 +12,7 @@ import (
 // This file lets readers and peers have the sealed versions that a Commit is late with, or had no room for.
 // All holders of a shard may be full, and then only a peer's copy lets it go on.
 
-// Expect makes the steps of a coming Commit known to At and Hold.
+// Expect makes the steps of a coming Commit known to Expected and Hold.
 // It never waits for the disk, and may run beside that Commit.
 func (s *Store) Expect(steps []Step) {
 	for _, st := range steps {
@@ -26,12 +26,14 @@ func (s *Store) Expect(steps []Step) {
 	}
 }
 
-// unstoredAt returns the version of such a step, or nil.
-func (h *history) unstoredAt(seq uint64) *Version {
-	if i := slices.IndexFunc(h.unstored, func(st Step) bool { return st.To.Seq() == seq }); i >= 0 {
-		return h.unstored[i].To
-	}
-	return nil
+// Expected returns the version of such a step, or nil once it is stored.
+func (s *Store) Expected(shard uint32, seq uint64) (v *Version) {
+	s.viewHistory(shard, func(h *history) {
+		if i := slices.IndexFunc(h.unstored, func(st Step) bool { return st.To.Seq() == seq }); i >= 0 {
+			v = h.unstored[i].To
+		}
+	})
+	return v
 }
 
 // unstoredNotes is NotesOf for such steps.

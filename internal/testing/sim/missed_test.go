@@ -137,3 +137,22 @@ func TestARepairDoesNotWaitForEverForAnswersThatComeLate(t *testing.T) {
 	c.await("node 2 to be repaired", func() bool { return c.nodes[1].node() != nil && c.nodes[1].node().Status().Repairs > 0 })
 	c.finish()
 }
+
+func TestACutThatLeftTheWindowIsAskedForOnlyOnce(t *testing.T) {
+	c, _ := splittingWithWindow(t, 12)
+	c.missSeal(c.nodes[1].stop)
+	c.startWriting(c.interval / 2)
+	c.seals(c.window)
+	asked := 0
+	c.Blocked = func(from, _ wire.Peer, m wire.Message) bool {
+		if _, asks := m.(*wire.EpochRequest); asks && from == 2 {
+			asked++
+		}
+		return false
+	}
+	c.nodes[1].Disk.FreeBytes = func() uint64 { return 0 } // So its repair has to wait.
+	c.nodes[1].resume()
+	if c.seals(12); asked != 1 {
+		t.Errorf("the sealers were asked %d times", asked)
+	}
+}

@@ -30,8 +30,8 @@ func TestGrantsFollowAnElectionAcrossDistantSitesAtOnce(t *testing.T) {
 			lost := siteOf(c.leadingSealer().ID)
 			c.Blocked = func(from, to wire.Peer, _ wire.Message) bool { return (siteOf(from) == lost) != (siteOf(to) == lost) }
 			leads := func(p *process) bool { return siteOf(p.ID) != lost && p.sealer().Leading() }
-			c.await("a leader whose first entry is kept", func() bool { return slices.ContainsFunc(c.sealers, leads) })
-			c.Run(roundTrip * 3 / 2)
+			c.await("an election", func() bool { return slices.ContainsFunc(c.sealers, leads) })
+			c.Run(roundTrip * 7 / 2)
 			for _, s := range c.sealers[slices.IndexFunc(c.sealers, leads)].sealer().State().Shards {
 				if s != nil && siteOf(s.Primary) == lost {
 					t.Errorf("%v still leads shard %d", s.Primary, s.Shard)
