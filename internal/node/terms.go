@@ -51,5 +51,9 @@ func (n *Node) onTerms(from wire.Peer, m *wire.Terms) {
 // readSteadily reports whether a backup serves so many of a shard's reads, as it does of a hot one or in another site than
 // its primary, that terms of its own cost less. A backup without room for the shard's pages would lose its extracts.
 func (n *Node) readSteadily(s *shard) bool {
-	return !s.aided.cold && s.prover != nil && s.prover.WorthPreparing()
+	if s.aided.cold || s.prover == nil || !s.prover.WorthPreparing() {
+		return false
+	}
+	// Under a flood, the work must stay with the readers, who can be held back. In a batch it would delay the seal.
+	return len(n.heat.overrun) == 0 || !n.reads.Paced() && s.prover.Ready(true)
 }
