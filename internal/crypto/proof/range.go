@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
@@ -53,6 +54,16 @@ func (q Question) Beyond(p *page.Page) []byte {
 	return p.Hi
 }
 
+// A cellRoom holds the cells of a usual range.
+type cellRoom [128]Cell
+
+var cellRooms = sync.Pool{New: func() any { return new(cellRoom) }}
+
+func (r *cellRoom) release() {
+	clear(r[:])
+	cellRooms.Put(r)
+}
+
 // AppendRange appends to dst one segment of the answer to q.
 //
 // The first of pages holds q.First(), and each other touches the one before it, in
@@ -60,7 +71,9 @@ func (q Question) Beyond(p *page.Page) []byte {
 // may be too few pages or too many. Value returns a record's value. It is called
 // in q's direction, and not at all if q.KeysOnly.
 func AppendRange(dst []byte, pages []Opened, q Question, value func(page.Record) ([]byte, error)) ([]byte, error) {
-	var runs []Run
+	room := cellRooms.Get().(*cellRoom)
+	defer room.release()
+	runs, free := make([]Run, 0, min(len(pages), MaxSegmentPages)), room[:]
 	var cells, records, size int
 	at, done, step := q.First(), false, 1
 	if q.Descending {
@@ -79,7 +92,12 @@ func AppendRange(dst []byte, pages []Opened, q Question, value func(page.Record)
 		if q.Limit > 0 {
 			most = min(most, q.Limit-records+1)
 		}
-		shown := make([]Cell, 0, most)
+		var shown []Cell
+		if most <= len(free) {
+			shown, free = free[:0:most], free[most:]
+		} else {
+			shown = make([]Cell, 0, most)
+		}
 		for i := first; i >= 0 && i < o.Page.Cells() && !done; i += step {
 			cell := Cell{Cell: o.Page.Cell(i)}
 			if len(cell.Key) > 0 && page.Within(cell.Key, q.Start, q.End) {

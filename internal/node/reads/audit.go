@@ -116,7 +116,7 @@ func (s *Service) listPages(t *line.Turn, src source, from []byte, keysOnly bool
 	var ends []int
 	next = from
 	for size := 0; size < maxPagesBytes; {
-		o, err := s.loadPage(src, next, false)
+		o, err := s.loadPage(nil, src, next, false)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -58,7 +58,7 @@ func (s *Service) diffSource(src source, keysOnly bool) (from proof.DiffSource) 
 		if !page.Below(key, src.hi) {
 			return nil, nil
 		}
-		p, err := s.loadPage(src, key, false)
+		p, err := s.loadPage(nil, src, key, false)
 		if err != nil {
 			return nil, err
 		}

@@ -64,7 +64,7 @@ func (s *Service) weighPage(w *wantedSlot, l *store.Lookup) {
 	}
 	worth := w.readers >= manyReaders || w.readers >= fewReaders && (l.PageRead || l.PageBytes > costlyPageBytes)
 	if worth && l.PageBytes > 0 && s.mayKeepPage() && s.cachedPage(w.source, w.slot) == nil {
-		_, _ = s.loadPage(w.source, l.Key, true) // Damage to another cell is for its reader to meet.
+		_, _ = s.loadPage(nil, w.source, l.Key, true) // Damage to another cell is for its reader to meet.
 	}
 	if l.Crest == nil && l.PageBytes > 0 && w.readers >= crestReaders && l.Tree.Cells() >= page.MinCrestCells {
 		var crest page.Crest
@@ -74,15 +74,18 @@ func (s *Service) weighPage(w *wantedSlot, l *store.Lookup) {
 }
 
 // loadPage returns the page that holds key, checked against its slot's value. With
-// keep, it caches the page if there is room.
-func (s *Service) loadPage(src source, key []byte, keep bool) (*hashedPage, error) {
+// keep, it caches the page if that fits. Otherwise the page is in room, unless that is nil.
+func (s *Service) loadPage(room *store.PageRoom, src source, key []byte, keep bool) (*hashedPage, error) {
 	s.pageMisses.Add(1)
-	slot, p, tree, err := s.cfg.Store.PageTree(src.state, key)
+	if keep = keep && s.mayKeepPage(); keep || room == nil {
+		room = new(store.PageRoom)
+	}
+	slot, p, tree, err := s.cfg.Store.PageTree(room, src.state, key)
 	if err != nil {
 		return nil, err
 	}
 	loaded := &hashedPage{p, tree}
-	if keep && s.mayKeepPage() {
+	if keep {
 		kept := newKeptPage(loaded)
 		s.pages.put(src.state.Values().Get(slot), kept, kept.bytes())
 		src.holding.noteKeptPage(s.view.Load().epoch)

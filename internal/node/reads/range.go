@@ -4,11 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/line"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // This file proves ranges.
@@ -45,20 +46,33 @@ func (s *Service) Range(dst []byte, epoch uint64, q proof.Question) ([]byte, err
 	return dst, nil
 }
 
-// A valueRoom holds the values of a usual range, until they are in its proof.
-type valueRoom [64 << 10]byte
+// A segmentRoom holds the parts of a usual range, until they are in its proof. Fresh memory is in no cache of the processor.
+type segmentRoom struct {
+	pages   store.PageRoom
+	slots   [8]wantedSlot
+	records [128]page.Record
+	values  [64 << 10]byte
+}
 
-var valueRooms = sync.Pool{New: func() any { return new(valueRoom) }}
+var segmentRooms spare.List[segmentRoom]
+
+func (r *segmentRoom) release() {
+	r.pages.Reset()
+	clear(r.slots[:])
+	clear(r.records[:])
+	segmentRooms.Put(r)
+}
 
 func (s *Service) appendSegment(t *line.Turn, dst []byte, src source, q proof.Question) ([]byte, error) {
-	var hashed []*hashedPage
-	var slots []wantedSlot
+	room := segmentRooms.Get()
+	defer room.release()
+	hashed, slots := make([]*hashedPage, 0, len(room.slots)), room.slots[:0]
 	// Pages are opened only for the records that will probably fit.
 	expected := q.Limit
 	if recordBytes := src.state.Bytes() / max(1, src.state.Records()); !q.KeysOnly {
 		expected = min(expected, int(maxSegmentBytes/max(1, recordBytes))+1)
 	}
-	records := make([]page.Record, 0, min(expected, maxShortRange))
+	records := slices.Grow(room.records[:0], min(expected, maxShortRange))
 	for from := q.First(); len(slots) < maxSegmentPages && len(records) < expected; {
 		slot := src.state.Slot(from)
 		var o *hashedPage
@@ -66,7 +80,7 @@ func (s *Service) appendSegment(t *line.Turn, dst []byte, src source, q proof.Qu
 			o = kept.whole()
 		} else {
 			var err error
-			if o, err = s.loadPage(src, from, src.holding.isHot()); err != nil {
+			if o, err = s.loadPage(&room.pages, src, from, src.holding.isHot()); err != nil {
 				return nil, err
 			}
 		}
@@ -76,6 +90,9 @@ func (s *Service) appendSegment(t *line.Turn, dst []byte, src source, q proof.Qu
 			wanted = wanted[extra:]
 		} else if extra > 0 {
 			wanted = wanted[:len(wanted)-extra]
+		}
+		if !q.KeysOnly {
+			s.cfg.Store.ExpectValues(wanted)
 		}
 		if records = append(records, wanted...); q.Descending {
 			slices.Reverse(records[len(records)-len(wanted):])
@@ -92,9 +109,7 @@ func (s *Service) appendSegment(t *line.Turn, dst []byte, src source, q proof.Qu
 		}
 		pages[i] = s.opened(&slots[i], hashed[i].Page, hashed[i].tree)
 	}
-	room := valueRooms.Get().(*valueRoom)
-	defer valueRooms.Put(room)
-	values, size, err := s.valuesIn(room[:0], src, records, q.KeysOnly, maxSegmentBytes)
+	values, size, err := s.valuesIn(room.values[:0], src, records, q.KeysOnly, maxSegmentBytes)
 	if err != nil {
 		return nil, err
 	}

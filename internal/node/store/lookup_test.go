@@ -18,7 +18,7 @@ func TestACrestSparesNoCheckOfTheCellsThatAProofShows(t *testing.T) {
 		writes = append(writes, wire.Write{Key: numbered(i), Value: []byte{byte(i)}})
 	}
 	v := seal(t, s, s.Empty(0, nil, nil), writes)
-	slot, p, tree, err := s.PageTree(v, numbered(0))
+	slot, p, tree, err := s.PageTree(new(PageRoom), v, numbered(0))
 	check(t, err)
 	var crest page.Crest
 	crest.Take(tree, v.values.Get(slot))

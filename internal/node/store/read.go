@@ -22,30 +22,54 @@ func (s *Store) HasSpare(sizeBytes int64) bool {
 
 // Page returns the page of v that holds key, and its slot.
 func (s *Store) Page(v *Version, key []byte) (slot uint32, p *page.Page, err error) {
-	return s.pageOf(v, key, nil)
+	slot, p, _, err = s.PageTree(new(PageRoom), v, key)
+	return slot, p, err
 }
 
 // PageTree is Page, and also returns the page's tree. Every page is hashed and
 // compared with its slot on its way out, so the tree costs only a copy.
-func (s *Store) PageTree(v *Version, key []byte) (slot uint32, p *page.Page, tree page.Tree, err error) {
-	slot, p, err = s.pageOf(v, key, &tree)
-	return slot, p, tree, err
-}
-
-func (s *Store) pageOf(v *Version, key []byte, tree *page.Tree) (slot uint32, p *page.Page, err error) {
+func (s *Store) PageTree(room *PageRoom, v *Version, key []byte) (slot uint32, p *page.Page, tree page.Tree, err error) {
 	i, err := v.find(key)
 	if err != nil {
-		return 0, nil, err
+		return 0, nil, nil, err
 	}
-	p, err = s.pageAt(v, i, tree)
-	return v.dir.slots[i], p, err
+	p, err = s.pageAt(room, v, i, &tree)
+	return v.dir.slots[i], p, tree, err
+}
+
+// A PageRoom is the memory of some pages and their trees. Its zero value is empty.
+type PageRoom struct {
+	records []page.Record
+	keys    []byte
+	trees   page.Tree
+}
+
+// Reset lets the next pages overwrite those that r has. It lets go of unusually much memory.
+func (r *PageRoom) Reset() {
+	const usualRecords, usualKeyBytes = 1 << 10, 64 << 10
+	if cap(r.records) > usualRecords || cap(r.keys) > usualKeyBytes {
+		*r = PageRoom{}
+	}
+	r.records, r.keys, r.trees = r.records[:0], r.keys[:0], r.trees[:0]
+}
+
+// carve returns room for count elements after those of a buffer, which it replaces if need be.
+func carve[S ~[]E, E any](buffer *S, count int) S {
+	if len(*buffer)+count > cap(*buffer) {
+		*buffer = make(S, 0, count+cap(*buffer))
+	}
+	at := len(*buffer)
+	*buffer = (*buffer)[:at+count]
+	return (*buffer)[at : at : at+count]
 }
 
 // PageAt returns the i'th page of v in key order.
-func (s *Store) PageAt(v *Version, i int) (*page.Page, error) { return s.pageAt(v, i, nil) }
+func (s *Store) PageAt(v *Version, i int) (*page.Page, error) {
+	return s.pageAt(new(PageRoom), v, i, nil)
+}
 
 // pageAt hashes every cell, since its caller may serve any.
-func (s *Store) pageAt(v *Version, i int, keep *page.Tree) (*page.Page, error) {
+func (s *Store) pageAt(room *PageRoom, v *Version, i int, keep *page.Tree) (*page.Page, error) {
 	b, h := s.cache.shard(v.shard), newHasher()
 	defer h.release()
 	if b.noteRead(); !s.recall(b, h, v, i, entries.DropLeaves) {
@@ -60,9 +84,11 @@ func (s *Store) pageAt(v *Version, i int, keep *page.Tree) (*page.Page, error) {
 		}
 	}
 	if keep != nil {
-		*keep = slices.Clone(h.Forest.Tree(0))
+		*keep = append(carve(&room.trees, len(h.Forest.Tree(0))), h.Forest.Tree(0)...)
 	}
-	return &page.Page{Lo: v.dir.fence(i), Hi: v.dir.fence(i + 1), Records: h.spare.Records(h.Forest.Cells())}, nil
+	count := h.Forest.Cells()
+	records := h.spare.AppendRecords(carve(&room.records, count), carve(&room.keys, max(0, len(h.spare)-count*rows.EntryBytes)))
+	return &page.Page{Lo: v.dir.fence(i), Hi: v.dir.fence(i + 1), Records: records}, nil
 }
 
 // find returns the place in key order of the page that holds key.

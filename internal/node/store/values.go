@@ -39,6 +39,13 @@ func (g *gatherer) unsavedValue(key []byte) []byte {
 	return nil
 }
 
+// ExpectValues has memory fetch what EachValue will first look at, while the caller does other work.
+func (s *Store) ExpectValues(records []page.Record) {
+	for i := range records {
+		s.values.prefetch(&records[i].ValueHash)
+	}
+}
+
 // EachValue lends yield the values of records in turn, each checked against its hash,
 // until it returns false. It is quickest for records in key order.
 func (s *Store) EachValue(v *Version, records []page.Record, yield func(value []byte) bool) error {

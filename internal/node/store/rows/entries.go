@@ -214,7 +214,11 @@ func (e Entries) Cells(from, to int, lo, hi []byte) (_ Entries, newLo, newHi []b
 
 // Records returns a copy of the records, which make count cells.
 func (e Entries) Records(count int) []page.Record {
-	records, keys := make([]page.Record, 0, count), make([]byte, 0, max(0, len(e)-count*EntryBytes))
+	return e.AppendRecords(make([]page.Record, 0, count), make([]byte, 0, max(0, len(e)-count*EntryBytes)))
+}
+
+// AppendRecords appends a copy of the records, whose keys it appends to keys.
+func (e Entries) AppendRecords(records []page.Record, keys []byte) []page.Record {
 	for ; len(e) > 0; e = e.Rest() {
 		at := len(keys)
 		keys = append(keys, e.Key()...)
