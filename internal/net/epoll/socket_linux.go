@@ -91,13 +91,14 @@ func (s *Socket) polled() (stream, error) {
 }
 
 // try makes one read or write of a bare socket. The socket never blocks, so the scheduler need not be told.
+// The calls for sockets skip the checks that those for files make.
 func (s *Socket) try(call uintptr, p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed || s.stream != nil || len(p) == 0 {
 		return 0, ErrWouldBlock
 	}
-	switch n, _, errno := syscall.RawSyscall(call, uintptr(s.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p))); {
+	switch n, _, errno := syscall.RawSyscall6(call, uintptr(s.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), 0, 0, 0); {
 	case errno == syscall.EAGAIN:
 		return 0, ErrWouldBlock
 	case errno != 0:
@@ -110,10 +111,10 @@ func (s *Socket) try(call uintptr, p []byte) (int, error) {
 }
 
 // TryRead reads from a bare socket without waiting.
-func (s *Socket) TryRead(p []byte) (int, error) { return s.try(syscall.SYS_READ, p) }
+func (s *Socket) TryRead(p []byte) (int, error) { return s.try(unix.SYS_RECVFROM, p) }
 
 // TryWrite writes to a bare socket without waiting.
-func (s *Socket) TryWrite(p []byte) (int, error) { return s.try(syscall.SYS_WRITE, p) }
+func (s *Socket) TryWrite(p []byte) (int, error) { return s.try(unix.SYS_SENDTO, p) }
 
 func (s *Socket) Read(p []byte) (int, error) {
 	if n, err := s.TryRead(p); !errors.Is(err, ErrWouldBlock) {
