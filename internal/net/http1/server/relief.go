@@ -22,7 +22,7 @@ type lookout struct {
 
 // watchRound is told of each round as it begins. Only a port whose requests come together is worth the wake-ups.
 func (g *gatherer) watchRound(requests int) {
-	if g.lookout.requests.Add(int64(requests)); requests > 1 && !g.lookout.watching.Swap(true) {
+	if g.lookout.requests.Add(int64(requests)); requests > 1 && g.mostWorkers() > 1 && !g.lookout.watching.Swap(true) {
 		g.spawn(g.watch)
 	}
 }

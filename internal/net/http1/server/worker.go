@@ -47,7 +47,8 @@ type worker struct {
 func (w *worker) next() bool {
 	pause := w.pausing && !w.full
 	if !pause && time.Since(w.restedAt) > longStreak {
-		w.restedAt, w.yielding = time.Now(), !w.waiting.Load() && !w.addWorker()
+		// Other goroutines need this thread only if there is no other.
+		w.restedAt, w.yielding = time.Now(), !w.waiting.Load() && !w.addWorker() && int(w.workers.Load()) >= runtime.GOMAXPROCS(0)
 	}
 	if !pause && !w.yielding && w.poll(0) {
 		return true
