@@ -8,12 +8,12 @@ import (
 
 // This file decides whether a gatherer pauses between rounds, so that more requests share each.
 //
-// Readers who know nothing of each other lose a millisecond by it, and no throughput. But a client that waits for
+// Readers who know nothing of each other lose a millisecond or two by it, and no throughput. But a client that waits for
 // each reply before it asks again would be slowed tenfold, and its requests look the same. So the port
 // measures its rate without pauses, and then pauses only for as long as requests keep coming at that rate.
 
 const (
-	pauseTime = time.Millisecond
+	pauseTime = 2 * time.Millisecond
 	// Below leastPerSecond a pause would gather nothing. Above mostPerSecond rounds fill without one,
 	// and it would use up a client's connections.
 	leastPerSecond, mostPerSecond = 1500, 20_000
