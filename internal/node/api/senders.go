@@ -16,6 +16,9 @@ const (
 	calmInterval   = 800 * time.Millisecond
 	// A crowd may hold much in all while each sender has under one part in lightShare of its level.
 	lightShare = 16
+	// Telling a crowd of each change would take the time that its writes need, and so lower its levels further.
+	// A stream hears of under heavyBytes only once in streamGap for each stream that there is (journal/crowd-reads.md).
+	heavyBytes, streamGap = 32 << 10, 500 * time.Microsecond
 	// A new map is told after mapDelay, unless the results of its seal have told it by then.
 	mapDelay = 4 * gatherDelay
 )
@@ -133,12 +136,15 @@ func (ss *senders) review() {
 	now, mapVersion := time.Now(), ss.reads.Newest().MapVersion
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	interval := calmInterval
-	if ss.pressed(ss.mostHeld()) {
-		interval = reviewInterval
+	interval, mostHeld := calmInterval, ss.mostHeld()
+	gap := max(0, min(time.Duration(len(ss.streams))*streamGap, calmInterval)-reviewInterval)
+	if ss.pressed(mostHeld) {
+		if interval = reviewInterval; mostHeld < heavyBytes {
+			interval += gap
+		}
 	}
 	for st := range ss.streams {
-		st.review(now.Add(interval-reviewInterval), mapVersion) // Its silence may last until the next review.
+		st.review(now.Add(interval-reviewInterval), gap, mapVersion) // Its silence may last until the next review.
 	}
 	// An account outlasts its requests, so that its demand is not forgotten between them.
 	for name, r := range ss.requesters {

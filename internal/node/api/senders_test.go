@@ -3,6 +3,7 @@ package api
 import (
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/node/credit"
 )
@@ -23,5 +24,21 @@ func TestACrowdNeedsFrequentReviewsOnlyBesideAHeavySender(t *testing.T) {
 	}
 	if take("heavy", 100_000); !ss.pressed(ss.mostHeld()) {
 		t.Error("a heavy sender does not")
+	}
+}
+
+func TestAStreamInACrowdHearsAtOnceOnlyOfLargeChanges(t *testing.T) {
+	const gap = 500 * time.Millisecond
+	for _, c := range []struct {
+		level int64
+		after time.Duration
+		told  bool
+	}{{6000, reviewInterval, false}, {6000, gap, true}, {5000 + heavyBytes, reviewInterval, true}, {5001, gap, false}} {
+		account := credit.NewPool(func() int64 { return c.level }).Open("")
+		account.TryTake(c.level)
+		st := &stream{account: account, teller: time.NewTimer(time.Hour), toldLevel: 5000}
+		if st.review(st.toldAt.Add(c.after), gap, 0); st.telling != c.told {
+			t.Errorf("%+v: got %v", c, st.telling)
+		}
 	}
 }

@@ -139,14 +139,15 @@ func (st *stream) tellAfter(delay time.Duration) {
 	}
 }
 
-// review sends a frame without results if the publisher needs one.
-func (st *stream) review(now time.Time, mapVersion uint64) {
+// review sends a frame without results if the publisher needs one. A small change of its level waits for a gap since the last.
+func (st *stream) review(now time.Time, gap time.Duration, mapVersion uint64) {
 	level := st.account.Level()
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	// The level moves all the time, which matters only to a publisher who is near it.
 	near := 2*st.account.Held() >= min(level, st.toldLevel)
-	moved := 64*max(level-st.toldLevel, st.toldLevel-level) > st.toldLevel
+	change := max(level-st.toldLevel, st.toldLevel-level)
+	moved := 64*change > st.toldLevel && (change >= heavyBytes || now.Sub(st.toldAt) >= gap)
 	silent := len(st.owed) > 0 && now.Sub(st.toldAt) > httpwire.StreamPulse-2*reviewInterval-st.delay
 	if near && moved || silent || mapVersion != st.toldMapVersion {
 		st.tellAfter(st.leisure())
