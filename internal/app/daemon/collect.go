@@ -43,21 +43,22 @@ func (h heap) collectsSoon(before heap) bool {
 }
 
 // percent returns the collector's setting for the garbage of the last epoch. It goes in steps, since a change stops the world.
-func (h heap) percent(before heap) int {
+// The inertBytes make no garbage and take no time to mark, so they earn no room.
+func (h heap) percent(before heap, inertBytes uint64) int {
 	const step = 25
-	wanted := garbagePercent * (h.allocated - before.allocated) / max(h.live, 1)
-	return int(min(max((wanted+step-1)/step*step, gcPercent), maxGCPercent))
+	wanted := max(garbagePercent*(h.allocated-before.allocated), gcPercent*(h.live-min(inertBytes, h.live))) / max(h.live, 1)
+	return int(min(max((wanted+step-1)/step*step, step), maxGCPercent))
 }
 
 // collectAfterSeals runs until ctx ends.
-func collectAfterSeals(ctx context.Context, sealed <-chan struct{}) {
+func collectAfterSeals(ctx context.Context, sealed <-chan struct{}, inertBytes func() int64) {
 	for last, percent := readHeap(), gcPercent; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-sealed:
 		}
-		if wanted := readHeap().percent(last); wanted != percent && os.Getenv("GOGC") == "" {
+		if wanted := readHeap().percent(last, uint64(inertBytes())); wanted != percent && os.Getenv("GOGC") == "" {
 			percent = wanted
 			debug.SetGCPercent(percent)
 		}

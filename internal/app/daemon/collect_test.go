@@ -20,8 +20,19 @@ func TestOnlyARareCollectionThatIsNearIsBroughtForward(t *testing.T) {
 
 func TestAHeapGrowsUntilCollectionsCanBeTimed(t *testing.T) {
 	for allocated, want := range map[uint64]int{0: gcPercent, 200: gcPercent, 450: 150, 5000: maxGCPercent} {
-		if got := (heap{allocated: allocated, live: 1000}).percent(heap{}); got != want {
+		if got := (heap{allocated: allocated, live: 1000}).percent(heap{}, 0); got != want {
 			t.Errorf("%d bytes of garbage an epoch beside 1,000: got %d%%, want %d%%", allocated, got, want)
+		}
+	}
+}
+
+func TestInertBytesEarnNoRoomForGarbage(t *testing.T) {
+	for _, test := range []struct {
+		allocated, inert uint64
+		want             int
+	}{{0, 500, 50}, {0, 2000, 25}, {200, 500, 75}} {
+		if got := (heap{allocated: test.allocated, live: 1000}).percent(heap{}, test.inert); got != test.want {
+			t.Errorf("%+v: got %d%%", test, got)
 		}
 	}
 }

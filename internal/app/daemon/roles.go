@@ -68,7 +68,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 		}
 	}()
 	go p.keepPast(ctx, n.Reads())
-	go collectAfterSeals(ctx, sealed)
+	go collectAfterSeals(ctx, sealed, n.RakeBytes)
 	p.gate.revoked.Store(n.Revocations())
 	p.gate.reads.Store(n.Reads())
 	go p.watchStanding(ctx, func() bool { return n.Reads().Ready() == nil })

@@ -74,7 +74,9 @@ func newNode(b *testing.B, l load) *node {
 	b.Helper()
 	n := &node{load: l, random: newRandom(1), registry: newFullScale(b, 16, 16, 16), budget: commitment.NewBudget(1 << 40)}
 	n.slice = n.registry.slice(0)
-	n.budget.Hold(l.shards * l.used)
+	if l.used < 4096 { // Nodes with full shards have no memory for rakes.
+		n.budget.Hold(l.shards * l.used)
+	}
 	for range l.shards {
 		n.jobs = append(n.jobs, commitment.Job{
 			Prover: commitment.NewProver(n.slice, n.budget), Values: filled(n.random, l.used), CheckLater: true,

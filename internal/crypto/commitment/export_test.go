@@ -128,9 +128,6 @@ func (s *Slice) Unload() { s.unload() }
 // CombBytes returns how much of the budget combs take.
 func (b *Budget) CombBytes() int64 { return b.combBytes.Load() }
 
-// RakeBytes returns how much of it rakes take.
-func (b *Budget) RakeBytes() int64 { return b.rakeBytes.Load() }
-
 // Coarse returns the seqs of p's coarse versions.
 func (p *Prover) Coarse() (seqs []uint64) {
 	for _, e := range *p.versions.Load() {

@@ -41,6 +41,9 @@ type rakeCache struct {
 // Hold says how many slots the replicas that share b use in all.
 func (b *Budget) Hold(slots int) { b.ample.Store(b.limitBytes >= int64(slots)*ampleSlotBytes) }
 
+// RakeBytes returns the part of UsedBytes that is rakes.
+func (b *Budget) RakeBytes() int64 { return b.rakeBytes.Load() }
+
 // roomForRakes and keepsRakes have a margin between them, or rakes would be made and dropped by turns.
 func (b *Budget) roomForRakes() bool { return b.keepsRakes() && b.firmBytes() < b.limitBytes/8*5 }
 
