@@ -24,6 +24,7 @@ type pageCache struct {
 	arena         *arena.Arena
 	compacting    sync.Mutex
 	aheadBytes    atomic.Int64 // that may yet be read ahead
+	ebb
 	// history is what makes older versions cheap to read: the cached pages' pasts, and
 	// the steps that histories keep.
 	history           meter
@@ -122,7 +123,7 @@ func (s *pageCache) bytes() int64 {
 
 // hasRoom reports whether a cached page would fit, and leave room for those that there are to grow.
 func (s *pageCache) hasRoom(sizeBytes int) bool {
-	return s.bytes()+int64(sizeBytes) <= s.limitBytes.Load()/16*15 || s.pages.Load()+int64(sizeBytes) <= s.leastBytes()/16*15
+	return s.bytes()+int64(sizeBytes) <= s.fillBytes()/16*15 || s.pages.Load()+int64(sizeBytes) <= s.leastBytes()/16*15
 }
 
 // hasRoomAt is hasRoom for a page that may push out those of lower ranks.
@@ -130,7 +131,7 @@ func (s *pageCache) hasRoomAt(r rank, sizeBytes int) bool {
 	if r == stray {
 		return s.hasRoom(sizeBytes)
 	}
-	limitBytes := s.limitBytes.Load()
+	limitBytes := s.fillBytes()
 	return s.bytes()+int64(sizeBytes)-max(0, s.yieldingBytes(r)) <= limitBytes-limitBytes/64 || s.hasRoom(sizeBytes)
 }
 

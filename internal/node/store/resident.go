@@ -44,6 +44,31 @@ const (
 	usualKeyBytes = 32
 )
 
+// An ebb is the lowest limit that has lately pushed pages out. The rest of a node's memory rises and falls within
+// each epoch, so pages that were cached above it would only be pushed out again, and their memory given back.
+type ebb struct{ ebbBytes, ebbCalls atomic.Int64 }
+
+// An ebb lasts for ebbLeads calls of Lead.
+const ebbLeads = 64
+
+// noteLimit is told of each Squeeze. A limit that has risen by half is no longer part of such a tide.
+func (e *ebb) noteLimit(limitBytes, heldBytes int64) {
+	if limitBytes < heldBytes {
+		e.ebbBytes.Store(limitBytes)
+		e.ebbCalls.Store(ebbLeads)
+	} else if limitBytes > e.ebbBytes.Load()/2*3 {
+		e.ebbCalls.Store(0)
+	}
+}
+
+// fillBytes returns up to where the cache takes any page that is read.
+func (s *pageCache) fillBytes() int64 {
+	if s.ebbCalls.Load() > 0 {
+		return min(s.ebbBytes.Load(), s.limitBytes.Load())
+	}
+	return s.limitBytes.Load()
+}
+
 // headBytes returns about what the shard's pages would take in the cache.
 func (d *demand) headBytes() int64 {
 	return d.records.Load()*d.entryBytes.Load()/20*21 + d.pageCount.Load()*int64(cachedPageBytes+growthBytes/2)
@@ -81,6 +106,7 @@ func (s *Store) guessDemand() {
 // It never waits for the disk.
 func (s *Store) Lead(leads func(shard uint32) bool) {
 	c := &s.cache
+	c.ebbCalls.Add(-1)
 	var led, others []*shardCache
 	var ledBytes int64
 	var ledUses float64

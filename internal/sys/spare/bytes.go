@@ -56,17 +56,36 @@ func (s *stock) take(n int) []byte {
 		return make([]byte, 0, n)
 	}
 	sizeBytes, first := sizeFor(n)
+	if b := s.find(first); b != nil {
+		return b
+	}
+	return make([]byte, 0, sizeBytes)
+}
+
+// find returns a buffer of the size first, or under twice that. If there is none it lets a
+// smaller one go, whose place the new one will take. So the stock has about as many as were ever in use at once.
+func (s *stock) find(first int) []byte {
 	s.mu.Lock()
-	for number := first; number < first+sizesPerDoubling; number++ {
-		if idle := s.bySize[number]; len(idle) > 0 {
-			b := idle[len(idle)-1].bytes
-			s.bySize[number] = slices.Delete(idle, len(idle)-1, len(idle))
-			s.mu.Unlock()
+	defer s.mu.Unlock()
+	for more := range sizesPerDoubling {
+		if b := s.pop(first + more); b != nil {
 			return b
 		}
 	}
-	s.mu.Unlock()
-	return make([]byte, 0, sizeBytes)
+	for less := range 2 * sizesPerDoubling {
+		if s.pop(first-less) != nil {
+			break
+		}
+	}
+	return nil
+}
+
+func (s *stock) pop(number int) (b []byte) {
+	if idle := s.bySize[number]; len(idle) > 0 {
+		b = idle[len(idle)-1].bytes
+		s.bySize[number] = slices.Delete(idle, len(idle)-1, len(idle))
+	}
+	return b
 }
 
 func (s *stock) give(b []byte, now time.Time) {
