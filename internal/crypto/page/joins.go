@@ -119,13 +119,10 @@ func place(to []join, from [][3]uint16, offset int) int {
 	return n
 }
 
-// minJoinLanes is the fewest joins for which a call of joinLanes beats joinTwo.
-const minJoinLanes = 10
-
 // runJoins does the first n waiting joins. A kernel's idle lanes repeat one of them.
 func runJoins(t Tree, waiting *[lanes]join, n int) {
 	switch {
-	case haveLanes && (n >= minJoinLanes || n >= minLanes && !haveSHA):
+	case worthLanes(n):
 		for i := n; i < lanes; i++ {
 			waiting[i] = waiting[0]
 		}

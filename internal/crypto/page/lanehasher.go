@@ -26,7 +26,7 @@ func NewLaneHasher(length int) *LaneHasher {
 	if h.length != length {
 		h.length = length
 		for i := range lanes {
-			h.blocks[i] = pad(&h.group.in[i], length)
+			h.blocks[i], h.group.length[i] = pad(&h.group.in[i], length), length
 		}
 	}
 	return h
@@ -39,15 +39,7 @@ func (h *LaneHasher) Release() { laneHashers.Put(h) }
 func (h *LaneHasher) Message(i int) []byte { return h.group.in[i][:h.length] }
 
 // Hash hashes the first n messages.
-func (h *LaneHasher) Hash(n int) {
-	if haveLanes && n >= minLanes {
-		sumLanes(&h.group.sums, &h.group.in, &h.blocks)
-		return
-	}
-	for i := range n {
-		h.group.sums[i] = sha256.Sum256(h.Message(i))
-	}
-}
+func (h *LaneHasher) Hash(n int) { h.group.sum(n, &h.blocks) }
 
 // Sum returns what the last Hash made of message i.
 func (h *LaneHasher) Sum(i int) *[sha256.Size]byte { return &h.group.sums[i] }

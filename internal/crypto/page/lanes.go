@@ -8,8 +8,8 @@ import (
 const (
 	// lanes is how many messages the vector kernel hashes side by side.
 	lanes = 16
-	// minLanes is the fewest for which it beats hashing them one by one.
-	minLanes = 3
+	// minLanes is the fewest for which it beats hashing them one by one, and minPairedLanes two by two.
+	minLanes, minPairedLanes = 3, 10
 
 	laneBytes = 4 * sha256.BlockSize
 	// maxMessageBytes leaves a lane room for SHA-256's padding.
@@ -23,6 +23,7 @@ type laneGroup struct {
 	length [lanes]int
 	index  [lanes]int // in the tree
 	n      int
+	pair   pair
 }
 
 // next returns the empty buffer for the next message.
@@ -49,21 +50,35 @@ func (b *laneGroup) addCell(t Tree, index int, c *Cell) {
 func (b *laneGroup) flush(t Tree) {
 	n := b.n
 	b.n = 0
-	if !haveLanes || n < minLanes {
-		for i := range n {
-			t[b.index[i]] = hash(b.in[i][:b.length[i]])
-		}
-		return
-	}
 	var blocks [lanes]uint32
 	for i, length := range b.length[:n] {
 		blocks[i] = pad(&b.in[i], length)
 	}
-	sumLanes(&b.sums, &b.in, &blocks)
+	b.sum(n, &blocks)
 	for i, index := range b.index[:n] {
 		t[index].set((*Hash)(b.sums[i][:]))
 	}
 }
+
+// sum sets the sums of the first n messages, which are padded to so many blocks.
+func (b *laneGroup) sum(n int, blocks *[lanes]uint32) {
+	switch {
+	case worthLanes(n):
+		sumLanes(&b.sums, &b.in, blocks)
+	case haveSHA:
+		for i := range n {
+			b.pair.add(nil, b.in[i][:blocks[i]*sha256.BlockSize], &b.sums[i])
+		}
+		b.pair.finish()
+	default:
+		for i := range n {
+			b.sums[i] = sha256.Sum256(b.in[i][:b.length[i]])
+		}
+	}
+}
+
+// worthLanes reports whether the vector kernel is the quickest for n messages of about one length.
+func worthLanes(n int) bool { return haveLanes && (n >= minPairedLanes || n >= minLanes && !haveSHA) }
 
 // pad adds SHA-256's padding to a message, and returns how many blocks that makes.
 func pad(in *[laneBytes]byte, length int) uint32 {

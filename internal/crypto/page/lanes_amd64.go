@@ -30,6 +30,11 @@ func joinLanes(t *Hash, joins *[lanes]join)
 //go:noescape
 func joinTwo(t *Hash, joins *[2]join)
 
+// streamTwo hashes some whole blocks of two messages, and sets the sums that they would have if they ended there.
+//
+//go:noescape
+func streamTwo(s *[2]stream, length int)
+
 // streamLanes hashes a block of each busy lane's message, again and again until some have ended, and
 // sets the sums of those. Fresh lanes are at their first block. Each argument has a bit for each lane.
 //

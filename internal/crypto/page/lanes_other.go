@@ -10,3 +10,4 @@ func sumLanes(*[lanes][32]byte, *[lanes][laneBytes]byte, *[lanes]uint32) { panic
 func streamLanes(*laneStreams, uint16, uint16) uint16                    { panic(noKernel) }
 func joinLanes(*Hash, *[lanes]join)                                      { panic(noKernel) }
 func joinTwo(*Hash, *[2]join)                                            { panic(noKernel) }
+func streamTwo(*[2]stream, int)                                          { panic(noKernel) }

@@ -3,6 +3,7 @@ package page
 import (
 	"crypto/sha256"
 	"math/bits"
+	"sync"
 	"unsafe"
 
 	"github.com/shardroot/shardroot/internal/sys/prefetch"
@@ -15,9 +16,9 @@ type Message struct {
 }
 
 const (
-	// The lanes run for as long as their longest message, at about an eighth of the speed of one
-	// hash alone. So a message goes alone unless there is lanePace times as much to hash in all.
-	lanePace = 8
+	// The lanes run for as long as their longest message, at about a tenth of the speed of a
+	// pair. So a message goes apart unless there is lanePace times as much to hash in all.
+	lanePace = minPairedLanes
 	// maxStreamBytes keeps a message's length in bits within one word.
 	maxStreamBytes = 1 << 28
 )
@@ -44,6 +45,9 @@ func SumAll(messages []Message) {
 		}
 		longest = min(total/lanePace-sha256.BlockSize, maxStreamBytes)
 	}
+	if sumApart(messages, longest); longest < 0 {
+		return
+	}
 	var s laneStreams
 	for lane := range lanes {
 		s.starts[lane] = &nothing[0]
@@ -61,7 +65,6 @@ func SumAll(messages []Message) {
 		}
 		m := &messages[next]
 		if next++; len(m.Data) > longest {
-			*m.Sum = sha256.Sum256(m.Data)
 			continue
 		}
 		if later := next + lanes/2; later < len(messages) {
@@ -73,4 +76,41 @@ func SumAll(messages []Message) {
 		}
 		fresh, busy = fresh|1<<lane, busy|1<<lane
 	}
+}
+
+// A pairing is the memory of one sumApart.
+type pairing struct {
+	pair
+	endings [2]ending
+}
+
+var pairings = sync.Pool{New: func() any { return new(pairing) }}
+
+// sumApart hashes those of the messages that are longer than the lanes take.
+func sumApart(messages []Message, longest int) {
+	total := 0
+	for i := range messages {
+		if length := len(messages[i].Data); length > longest {
+			total += length + 1
+		}
+	}
+	if total == 0 {
+		return
+	}
+	p := pairings.Get().(*pairing)
+	defer pairings.Put(p)
+	for i := range messages {
+		if later := i + 4; later < len(messages) && longest < 0 {
+			prefetch.Slice(messages[later].Data[:min(len(messages[later].Data), 4*sha256.BlockSize)])
+		}
+		switch m := &messages[i]; {
+		case len(m.Data) <= longest:
+		case !haveSHA || len(m.Data) > total/4*3:
+			*m.Sum = sha256.Sum256(m.Data)
+		default:
+			body, end := p.endings[p.idle()].cut(m.Data)
+			p.add(body, end, m.Sum)
+		}
+	}
+	p.finish()
 }

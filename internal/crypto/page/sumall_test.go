@@ -22,11 +22,40 @@ func randomMessages(count int, length func() int) []Message {
 }
 
 func TestSumAllAgreesWithTheLibrary(t *testing.T) {
+	hadLanes, hadSHA := haveLanes, haveSHA
+	defer func() { haveLanes, haveSHA = hadLanes, hadSHA }()
+	for kernels := range 4 {
+		haveLanes, haveSHA = hadLanes && kernels&1 != 0, hadSHA && kernels&2 != 0
+		t.Run(fmt.Sprintf("lanes %v, SHA extensions %v", haveLanes, haveSHA), func(t *testing.T) {
+			compareSums(t)
+			compareShortSums(t)
+		})
+	}
+}
+
+func compareShortSums(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for count := range 3 * lanes {
+		messages, got := randomMessages(count, func() int { return random.IntN(maxMessageBytes + 1) }), make(Tree, count)
+		var group laneGroup
+		for i, m := range messages {
+			group.add(got, i, len(append(group.next(), m.Data...)))
+		}
+		group.flush(got)
+		for i, m := range messages {
+			if got[i] != hash(m.Data) {
+				t.Fatalf("message %d of %d, of %d bytes: got %x, want %x", i, count, len(m.Data), got[i], hash(m.Data))
+			}
+		}
+	}
+}
+
+func compareSums(t *testing.T) {
 	random, next := rand.New(rand.NewPCG(1, 2)), -1
 	for name, length := range map[string]func() int{
 		"every length": func() int { next++; return next % 300 },
 		"empty":        func() int { return 0 },
-		"uneven":       func() int { return random.IntN(1 << random.IntN(16)) },
+		"uneven":       func() int { return random.IntN(1 << random.IntN(18)) },
 	} {
 		for _, count := range []int{600, 0, 1, 2, 7, 15, 16, 17, 40} {
 			messages := randomMessages(count, length)
@@ -41,7 +70,7 @@ func TestSumAllAgreesWithTheLibrary(t *testing.T) {
 }
 
 func BenchmarkSumAll(b *testing.B) {
-	for _, size := range []int{90, 200, 4000} {
+	for _, size := range []int{90, 200, 4000, 100_000} {
 		for _, count := range []int{4, 8, 128} {
 			messages := randomMessages(count, func() int { return size/2 + rand.IntN(size) })
 			b.Run(fmt.Sprintf("%dx%d/together", count, size), func(b *testing.B) {

@@ -49,12 +49,6 @@ func (w *writer) joinLanes() {
 // joinTwo interleaves two hashes, since each round instruction waits for the one before.
 func (w *writer) joinTwo() {
 	w.beginJoins("joinTwo", "2")
-	const spare, byteSwap = "X13", "X14" // X0 is the rounds' input, and Go wants X15 to stay zero.
-	type stream struct {
-		abef, cdgh string
-		m          [4]string
-	}
-	streams := [2]stream{{"X1", "X2", [4]string{"X3", "X4", "X5", "X6"}}, {"X7", "X8", [4]string{"X9", "X10", "X11", "X12"}}}
 	const tailAt = hashBytes - 16 // where the last 16 bytes of a hash start
 	w.op("VMOVDQU %d(R8), %s", byteSwapAt, byteSwap)
 	for i, s := range streams {
@@ -68,23 +62,10 @@ func (w *writer) joinTwo() {
 		}
 		w.op("VMOVDQU %d(R8), %s\n\tVMOVDQU %d(R8), %s", firstHalvesAt, s.abef, firstHalvesAt+16, s.cdgh)
 	}
-	for i := range 16 {
-		for _, s := range streams {
-			m := func(ahead int) string { return s.m[(i+ahead)%4] }
-			w.op("VPADDD %d(R8), %s, X0\n\tSHA256RNDS2 X0, %s, %s", 16*i, m(0), s.abef, s.cdgh)
-			w.op("VPSHUFD $0x0e, X0, X0\n\tSHA256RNDS2 X0, %s, %s", s.cdgh, s.abef)
-			if i < 12 {
-				w.op("SHA256MSG1 %s, %s\n\tVPALIGNR $4, %s, %s, %s", m(1), m(0), m(2), m(3), spare)
-				w.op("VPADDD %s, %s, %[2]s\n\tSHA256MSG2 %s, %[2]s", spare, m(0), m(3))
-			}
-		}
-	}
+	w.pairedRounds()
 	for i, s := range streams {
-		first, second := s.m[0], s.m[1]
-		for half, r := range []string{s.abef, s.cdgh} {
-			w.op("VPADDD %d(R8), %s, %[2]s\n\tVPSHUFD $0x1b, %[2]s, %[2]s\n\tVPSHUFB %[3]s, %[2]s, %[2]s", firstHalvesAt+16*half, r, byteSwap)
-		}
-		w.op("VPUNPCKLQDQ %s, %s, %s\n\tVPUNPCKHQDQ %[1]s, %[2]s, %[4]s", s.cdgh, s.abef, first, second)
+		w.op("VPADDD %d(R8), %s, %[2]s\n\tVPADDD %[3]d(R8), %[4]s, %[4]s", firstHalvesAt, s.abef, firstHalvesAt+16, s.cdgh)
+		first, second := w.pairedDigest(s)
 		w.op("VPALIGNR $%d, %s, %s, %[3]s", tailAt, first, second)
 		w.op("MOVQ %d(SI), AX\n\tVMOVDQU %s, (DI)(AX*1)\n\tVMOVDQU %s, %d(DI)(AX*1)", i*joinBytes+nodeAt, first, second, tailAt)
 	}
