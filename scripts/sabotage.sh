@@ -825,6 +825,15 @@ guard "each write's cell in an extract" internal/node/store TestAnExtractForOthe
 guard "the page's own end, for an append under an extract" internal/node/store TestExtractsGiveTheSameSplits \
 	internal/node/store/extract.go 'last.At+last.Old < cells' 'last.At < 0'
 
+guard "a retry's search of the unsealed batches" internal/node/replica TestRetriesFindTheirWrites \
+	internal/node/replica/primary.go '{ return b.await(id, t) }' '{ return false }'
+
+guard "the memory of a squeeze" internal/node/store TestALimitThatRisesAndFalls \
+	internal/node/store/resident.go 's.ebbCalls.Load() > 0' 'false'
+
+guard "keeping whole pages out of a full cache of values" internal/node/store TestAFullCacheOfValues \
+	internal/node/store/valuecache.go 'v.Bytes()/holders <= sizeBytes' 'sizeBytes > holders'
+
 guard "the checksum of a brief" internal/node/store TestABriefIsRefused \
 	internal/node/store/brief.go ' || checksumOf(changes) != f.checksum' ''
 

@@ -36,6 +36,7 @@ type Batch struct {
 	linkedEpoch     uint64
 	linkedAt        time.Duration
 	waiters         []waiter
+	awaited         writeIndex // while it has waiters
 	partWaiters     []partWaiter
 }
 

@@ -20,7 +20,7 @@ const (
 	maxChain = 64
 	// batchHeaderBytes is room for what a batch holds besides its writes.
 	batchHeaderBytes = 96
-	// An empty queue or index with room for more than keptWrites is let go, or every
+	// An empty queue with room for more than keptWrites is let go, or every
 	// shard that was ever busy would keep that room.
 	keptWrites = 128
 	// prefetchAhead is how many writes take about as long as a wait for memory.
@@ -111,9 +111,7 @@ func (r *Replica) Close(partWork int) *Batch {
 
 // closeWrites moves the first of the queued writes into b.
 func (r *Replica) closeWrites(b *Batch, requests *wire.Requests, proofs *wire.ProofMeter) (size int) {
-	if r.pending == nil {
-		r.pending = make(map[wire.Fingerprint]place, len(r.intake))
-	}
+	b.awaited = newWriteIndex(len(r.intake))
 	requests.Writes, b.waiters = make([]wire.Write, 0, len(r.intake)), make([]waiter, 0, len(r.intake))
 	taken, held, oldest := 0, 0, r.host.OldestID(r.epoch)
 	for ; taken < len(r.intake) && size < MaxBatchBytes && proofs.Bytes < maxProofBytes; taken++ {
@@ -125,8 +123,7 @@ func (r *Replica) closeWrites(b *Batch, requests *wire.Requests, proofs *wire.Pr
 		prefetch.Slice(w.Proof.Path)
 		r.intakeBytes -= w.Size()
 		id := w.Fingerprint()
-		if at, ok := r.pending[id]; ok {
-			at.batch.waiters = append(at.batch.waiters, waiter{at.index, t})
+		if b.await(id, t) || slices.ContainsFunc(r.chain, func(b *Batch) bool { return b.await(id, t) }) {
 			continue
 		}
 		switch r.screen(id, w.ID.Epoch, oldest, &w.Proof, t) {
@@ -134,9 +131,9 @@ func (r *Replica) closeWrites(b *Batch, requests *wire.Requests, proofs *wire.Pr
 			r.intake[held], held = r.intake[taken], held+1
 			r.intakeBytes += w.Size()
 		case accepted:
-			r.pending[id] = place{b, len(requests.Writes)}
 			b.waiters = append(b.waiters, waiter{len(requests.Writes), t})
 			requests.Writes = append(requests.Writes, *w)
+			b.awaited.add(requests.Writes)
 			size += w.Size()
 			proofs.Add(&w.Proof)
 		}
@@ -146,7 +143,6 @@ func (r *Replica) closeWrites(b *Batch, requests *wire.Requests, proofs *wire.Pr
 	if r.intake = r.intake[:rest]; rest == 0 && cap(r.intake) > keptWrites {
 		r.intake = nil
 	}
-	r.mostPending = max(r.mostPending, len(r.pending))
 	return size
 }
 
@@ -210,7 +206,7 @@ func (r *Replica) extend(b *Batch, size int) *Batch {
 // release lets go of the writes waiting on a batch that left the chain. Unless
 // the batch is known to be dead, it may have been sealed, or may yet be.
 func (r *Replica) release(b *Batch, dead bool) {
-	r.answer(b, func(w waiter) {
+	b.answer(func(w waiter) {
 		if dead {
 			r.host.Readmit(w.ticket, &b.Body.Writes()[w.index])
 		} else {
@@ -220,21 +216,13 @@ func (r *Replica) release(b *Batch, dead bool) {
 	r.releaseParts(b, dead)
 }
 
-func (r *Replica) answer(b *Batch, f func(waiter)) {
+func (b *Batch) answer(f func(waiter)) {
 	waiters := b.waiters
 	if len(waiters) > 0 {
 		wire.PrefetchHashes(b.Body.Writes())
 	}
-	b.waiters = nil
-	// Each of its writes is pending once, so these are all.
-	if len(waiters) > 0 && len(r.pending) == len(b.Body.Writes()) {
-		clear(r.pending)
-	}
+	b.waiters, b.awaited = nil, nil
 	for _, w := range waiters {
-		delete(r.pending, b.Body.Writes()[w.index].Fingerprint())
 		f(w)
-	}
-	if len(r.pending) == 0 && r.mostPending > keptWrites {
-		r.pending, r.mostPending = nil, 0
 	}
 }

@@ -79,8 +79,6 @@ type Replica struct {
 
 	intake      []queued
 	intakeBytes int
-	pending     map[wire.Fingerprint]place // the writes in the chain that this boot closed
-	mostPending int                        // the most that pending has held
 	parts       partQueue
 }
 

@@ -358,8 +358,8 @@ func TestABurstOfWritesLeavesNoLargeQueues(t *testing.T) {
 		b.put(uint32(id), id, string([]byte{id}))
 	}
 	b.advance(b.batch(keptWrites + 1).Position)
-	if b.hear(); len(b.results) <= keptWrites || b.pending != nil || cap(b.intake) > 0 {
-		t.Errorf("after %d answers it keeps room for %d writes, and its index: %v", len(b.results), cap(b.intake), b.pending != nil)
+	if b.hear(); len(b.results) <= keptWrites || cap(b.intake) > 0 {
+		t.Errorf("after %d answers it keeps room for %d writes", len(b.results), cap(b.intake))
 	}
 }
 

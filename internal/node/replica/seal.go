@@ -186,7 +186,7 @@ func (r *Replica) decide(batches []*Batch, epoch uint64) *cutIDs {
 	cut := &cutIDs{epoch: epoch, entries: d.entries, taken: d.taken, sum: wire.CommittedIDs(d.sum, d.taken)}
 	r.draft = draft{}
 	for _, b := range batches {
-		r.answer(b, func(w waiter) {
+		b.answer(func(w waiter) {
 			r.host.Decide(w.ticket, cut.entries.find(b.Body.Writes()[w.index].Fingerprint()).result(epoch))
 		})
 		r.decideParts(b, cut)

@@ -138,3 +138,60 @@ func TestPagesAreEvictedAndMovedUnderAppliesAndReads(t *testing.T) {
 		}
 	}
 }
+
+func TestALimitThatRisesAndFallsIsNotRefilledEachTime(t *testing.T) {
+	const tideBytes = 256 << 10
+	d := newDenseStore(t)
+	d.epochs(16, 0, 5, 0)
+	readAll := func() int64 {
+		for i := 0; i < denseRecords; i += 4 {
+			check(t, look(d.Store, d.versions[i/4%2], append(numbered(i), 0)).Err)
+		}
+		return d.cache.bytes()
+	}
+	lead := func() { d.Lead(func(shard uint32) bool { return shard < 2 }) }
+	d.Squeeze(d.cache.bytes()/3, 0)
+	low := readAll()
+	d.Squeeze(-tideBytes, 0)
+	if lead(); d.cache.hasRoomAt(favoured, tideBytes/2) {
+		t.Error("a moment after a squeeze, the cache would take any page again")
+	}
+	for range ebbLeads {
+		lead()
+	}
+	if got := readAll(); got < low+tideBytes/2 {
+		t.Errorf("in the end it grew from %d bytes to only %d", low, got)
+	}
+}
+
+func TestAFullCacheOfValuesTakesNoWholePages(t *testing.T) {
+	const records, valueBytes, reads = 20_000, 200, 400
+	options := testOptions(64, 16, 16, 16)
+	options.MemoryBytes, options.StretchBytes = 3<<20, 3<<20
+	s, rng := openStore(t, vfs.NewMem(), options), rand.New(rand.NewPCG(1, 2))
+	v := s.Empty(0, nil, nil)
+	for first := 0; first < records; first += records / 4 {
+		writes := puts(first, first+records/4, []byte{})
+		for i := range writes {
+			writes[i].Value = binaryValue(rng, valueBytes)
+		}
+		v = seal(t, s, v, writes)
+		s.Lead(func(uint32) bool { return true })
+		s.Squeeze(-1<<30, 0)
+		tidy(t, s)
+	}
+	read := func(count int) uint64 {
+		before := s.Stats().ReadBytes
+		for range count {
+			check(t, look(s, v, numbered(rng.IntN(records))).Err)
+		}
+		check(t, s.Warm(v, []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}))
+		return s.Stats().ReadBytes - before
+	}
+	for s.Warms() {
+		read(reads)
+	}
+	if got := read(reads); got > 2*reads*valueBytes {
+		t.Errorf("%d reads of %d bytes took %d from the disk", reads, valueBytes, got)
+	}
+}

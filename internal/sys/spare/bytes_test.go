@@ -34,3 +34,17 @@ func TestBuffersAreLentOnceAndLetGoWhenIdle(t *testing.T) {
 		}
 	}
 }
+
+func TestALargerBufferTakesThePlaceOfASmallerOne(t *testing.T) {
+	var s stock
+	now, kept := time.Now(), 0
+	for n := leastBytes; n <= mostBytes; n += n / 2 {
+		s.give(s.take(n), now)
+	}
+	for _, idle := range s.bySize {
+		kept += len(idle)
+	}
+	if kept != 1 {
+		t.Errorf("one buffer at a time was in use, and %d are kept", kept)
+	}
+}

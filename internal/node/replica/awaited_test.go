@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// Each write comes three times: twice for one batch, and again while that batch and others are unsealed.
+func TestRetriesFindTheirWritesInEveryUnsealedBatch(t *testing.T) {
+	b, tickets, writes := newBench(t, 1), uint32(0), 0
+	put := func(from, to int) {
+		for i := from; i < to; i, tickets = i+1, tickets+1 {
+			b.put(tickets, 0, fmt.Sprint(i))
+		}
+	}
+	for _, count := range []int{1, 2, 64, 333} {
+		put(writes, writes+count)
+		put(0, writes+count)
+		if got := b.Close(0).Requests(); got != count {
+			t.Fatalf("the batch has %d writes, want %d", got, count)
+		}
+		b.compute()
+		writes += count
+	}
+	b.advance(b.Head().Position)
+	b.hear()
+	for ticket := range tickets {
+		b.want(ticket, wire.Result{Outcome: wire.Sealed, Epoch: 1})
+	}
+}
