@@ -93,6 +93,9 @@ type admission struct {
 // twice as much. Any goroutine may call it.
 func (n *Node) Window() int64 { return n.writes.Window() }
 
+// Credit returns the Window as its senders share it.
+func (n *Node) Credit() *pace.Credit { return n.writes.Credit }
+
 // Rest returns the time until the main round, if that can take all the epoch's writes,
 // and otherwise zero. Any goroutine may call it.
 func (n *Node) Rest() time.Duration {

@@ -21,6 +21,7 @@ import (
 	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/node/api"
+	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 )
 
@@ -47,7 +48,9 @@ type writer struct {
 func (writer) Rest() time.Duration   { return 0 }
 func (writer) Leeway() time.Duration { return 0 }
 
-func (w writer) Window() int64 { return cmp.Or(w.site.window.Load(), 32<<20) }
+func (w writer) Credit() *pace.Credit {
+	return pace.NewCredit(func() int64 { return cmp.Or(w.site.window.Load(), 32<<20) })
+}
 
 func (w writer) Submit(writes []wire.Write, decided func(int, wire.Result)) {
 	s := w.site

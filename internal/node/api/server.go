@@ -19,6 +19,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/sys/line"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
@@ -34,8 +35,8 @@ type Writer interface {
 	Appeal(writes []wire.Write, decided func(i int, r wire.Result))
 	// SubmitParts is Submit for valid parts of transactions.
 	SubmitParts(parts []wire.Txn, decided func(i int, r wire.Result))
-	// Window returns how many bytes of undecided writes, by wire.Write.Size, it wants to hold now.
-	Window() int64
+	// Credit returns its room for undecided writes, in bytes of wire.Write.Size.
+	Credit() *pace.Credit
 	// Rest returns how long writes may yet take to come and be answered no later, or zero.
 	Rest() time.Duration
 	// Leeway returns how much later the writes that are being answered could be, and still be in good time.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/net/conns"
-	"github.com/shardroot/shardroot/internal/node/credit"
+	"github.com/shardroot/shardroot/internal/node/pace"
 )
 
 const switchingProtocols = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + httpwire.StreamProtocol + "\r\n\r\n"
@@ -31,7 +31,7 @@ type stream struct {
 	server  *Server
 	conn    net.Conn
 	socket  *conns.Conn // beneath it
-	account *credit.Account
+	account *pace.Account
 	end     context.CancelFunc
 	owed    chan struct{} // holds one for each message that is not wholly answered
 	teller  *time.Timer
@@ -125,7 +125,7 @@ func (st *stream) noteReady(sub *submission) {
 
 // leisure returns by how much a frame may be late. None is while its credit may be awaited.
 func (st *stream) leisure() time.Duration {
-	if 4*st.account.Held() < st.account.Level() && st.server.senders.pool.Waiting() == 0 {
+	if 4*st.account.Held() < st.account.Level() && st.server.senders.credit.Waiting() == 0 {
 		return min(st.delay, st.server.cfg.Writer.Leeway())
 	}
 	return 0
@@ -148,7 +148,7 @@ func (st *stream) review(now time.Time, gap time.Duration, mapVersion uint64) {
 	near := 2*st.account.Held() >= min(level, st.toldLevel)
 	change := max(level-st.toldLevel, st.toldLevel-level)
 	moved := 64*change > st.toldLevel && (change >= heavyBytes || now.Sub(st.toldAt) >= gap)
-	silent := len(st.owed) > 0 && now.Sub(st.toldAt) > httpwire.StreamPulse-2*reviewInterval-st.delay
+	silent := len(st.owed) > 0 && now.Sub(st.toldAt) > httpwire.StreamPulse-2*pace.ReviewInterval-st.delay
 	if near && moved || silent || mapVersion != st.toldMapVersion {
 		st.tellAfter(st.leisure())
 	}
@@ -168,7 +168,7 @@ func runsInFrame(runs []httpwire.Run) (n int) {
 // tell sends the results that are ready, with the publisher's credit.
 func (st *stream) tell() {
 	s := st.server
-	s.senders.pool.Grant()
+	s.senders.credit.Grant()
 	newest, level := s.cfg.Reads.Newest(), st.account.Level()
 	st.mu.Lock()
 	ready := st.ready

@@ -6,7 +6,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/credit"
+	"github.com/shardroot/shardroot/internal/node/pace"
 )
 
 // gatherDelay is how long a result waits for others to share its frame. The node
@@ -19,7 +19,7 @@ var timedOut = wire.Result{Outcome: wire.Unknown, Reason: wire.TimedOut}
 // credit until their results are collected.
 type submission struct {
 	number  uint64 // on its stream
-	account *credit.Account
+	account *pace.Account
 	appeal  bool
 	// ready is called when there are results to collect, and there were none.
 	ready func(*submission)

@@ -11,7 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/net/signing"
-	"github.com/shardroot/shardroot/internal/node/credit"
+	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 )
 
@@ -23,12 +23,12 @@ func (w *silentWriter) Appeal([]wire.Write, func(int, wire.Result))           {}
 func (w *silentWriter) SubmitParts([]wire.Txn, func(int, wire.Result))        {}
 func (w *silentWriter) Rest() time.Duration                                   { return 0 }
 func (w *silentWriter) Leeway() time.Duration                                 { return 0 }
-func (w *silentWriter) Window() int64                                         { return 1 << 20 }
+func (w *silentWriter) Credit() *pace.Credit                                  { return nil }
 
 func TestAWriteThatIsNeverDecidedTimesOutAndReturnsItsCreditOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := new(silentWriter)
-		s, pool := &Server{cfg: Config{Writer: node}, senders: new(senders)}, credit.NewPool(node.Window)
+		s, pool := &Server{cfg: Config{Writer: node}, senders: new(senders)}, pace.NewCredit(func() int64 { return 1 << 20 })
 		p := &publisher{credential: &credential{id: pki.Identity{Role: pki.Publisher}, cert: new(x509.Certificate), unsigned: signing.Unsigned(nil)}}
 		writes := &httpwire.Writes{Writes: []wire.Write{readstest.Put("a", "1"), readstest.Put("b", "2"), readstest.Put("c", "3")}}
 		sub := &submission{account: pool.Open(""), ready: func(*submission) {}}

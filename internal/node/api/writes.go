@@ -9,7 +9,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/credit"
+	"github.com/shardroot/shardroot/internal/node/pace"
 )
 
 var errNoCredit = httpwire.Errorf(httpwire.Overloaded, "the node has had no room for this publisher's writes; try again soon")
@@ -41,7 +41,7 @@ func (s *Server) receive(x *exchange, p *publisher, mostBytes int64, parse func(
 	if appeal {
 		wait = cmp.Or(x.q.Wait, httpwire.DefaultTxnWait)
 	}
-	account, leave := s.senders.addRequest(requesterID{p.id.Name, len(batch.Parts) > 0})
+	account, leave := s.senders.addRequest(p.id.Name, len(batch.Parts) > 0)
 	if err := takeCredit(x.r.Context(), account, sizeOf(batch), wait); err != nil {
 		leave()
 		return nil, errNoCredit
@@ -69,7 +69,7 @@ func (s *Server) receive(x *exchange, p *publisher, mostBytes int64, parse func(
 	return r, nil
 }
 
-func takeCredit(ctx context.Context, account *credit.Account, bytes int64, wait time.Duration) error {
+func takeCredit(ctx context.Context, account *pace.Account, bytes int64, wait time.Duration) error {
 	if account.TryTake(bytes) {
 		return nil
 	}
@@ -90,7 +90,7 @@ func (s *Server) next(r *request) (runs []httpwire.Run, last bool) {
 		}
 	}
 	runs, undecided := r.collect(nil)
-	s.senders.pool.Grant()
+	s.senders.credit.Grant()
 	if s.meters.countWrites(runs); last && undecided > 0 {
 		s.meters.countWrites([]httpwire.Run{{Count: uint32(undecided), Result: timedOut}})
 	}

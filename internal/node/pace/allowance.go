@@ -35,7 +35,8 @@ type Means struct {
 //
 // The node keeps the exported counts up to date, and then calls SizeWindow.
 type Allowance struct {
-	Speed *Speed
+	Speed  *Speed
+	Credit *Credit
 
 	// OwnBytes is the size of the unsealed writes that this node leads, and HeldBytes the
 	// memory of all the batches that it holds.
@@ -64,6 +65,7 @@ type Allowance struct {
 func NewAllowance(m Means) *Allowance {
 	a := &Allowance{Speed: NewSpeed(m.Interval, m.Cores), means: m}
 	a.limitBytes = max(m.BatchBytes, min(int64(m.Cores)*unsealedBytesPerCore, m.MemoryBytes))
+	a.Credit = NewCredit(a.Window)
 	a.SizeWindow(0)
 	return a
 }

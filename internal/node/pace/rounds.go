@@ -1,6 +1,3 @@
-// Package pace decides when a node closes its batches, and how many writes it
-// holds, from what computing them has lately cost. It does no I/O. Times are
-// those of machine.Env.Now.
 package pace
 
 import (

@@ -1,4 +1,4 @@
-package credit
+package pace
 
 import (
 	"context"
@@ -35,15 +35,15 @@ func fill(a *Account, step int64) {
 }
 
 func TestSendersThatStartAtOnceStayNearTheWindowAndALightOneGetsIn(t *testing.T) {
-	p := NewPool(func() int64 { return 1000 })
+	c := NewCredit(func() int64 { return 1000 })
 	var all []*Account
 	for i := range 20 {
-		all = append(all, p.Open(fmt.Sprint(i)))
+		all = append(all, c.Open(fmt.Sprint(i)))
 	}
 	for _, a := range all[1:] {
 		fill(a, 100)
 	}
-	if got := p.Held(); got != 1500 {
+	if got := c.Held(); got != 1500 {
 		t.Errorf("they hold %d, want 1500", got)
 	}
 	if fill(all[0], 10); all[0].Held() != 50 {
@@ -53,8 +53,8 @@ func TestSendersThatStartAtOnceStayNearTheWindowAndALightOneGetsIn(t *testing.T)
 
 func TestASecondLoaderGetsHalfAndTheFirstAllAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := NewPool(func() int64 { return 1000 })
-		first, second := p.Open("first"), p.Open("second")
+		c := NewCredit(func() int64 { return 1000 })
+		first, second := c.Open("first"), c.Open("second")
 		epoch := func(senders ...*Account) {
 			first.Return(first.Held())
 			second.Return(second.Held())
@@ -62,7 +62,7 @@ func TestASecondLoaderGetsHalfAndTheFirstAllAgain(t *testing.T) {
 				fill(a, 10)
 			}
 			time.Sleep(2 * time.Second)
-			p.Review()
+			c.Review(time.Duration(time.Now().UnixNano()))
 		}
 		epoch(first)
 		epoch(first, second)
@@ -80,10 +80,10 @@ func TestASecondLoaderGetsHalfAndTheFirstAllAgain(t *testing.T) {
 
 func TestAWaitEndsWithCreditOrWithItsContext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := NewPool(func() int64 { return 1000 })
-		a, results := p.Open(""), make(chan error, 2)
+		c := NewCredit(func() int64 { return 1000 })
+		a, results := c.Open(""), make(chan error, 2)
 		if !a.TryTake(5000) {
-			t.Fatal("an idle pool refused a large write")
+			t.Fatal("an idle node refused a large write")
 		}
 		brief, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -93,20 +93,20 @@ func TestAWaitEndsWithCreditOrWithItsContext(t *testing.T) {
 			t.Error("credit was taken beyond the level")
 		}
 		a.Return(5000)
-		if p.Grant(); <-results != nil || p.Held() != 9 {
-			t.Errorf("%d bytes are held, want 9", p.Held())
+		if c.Grant(); <-results != nil || c.Held() != 9 {
+			t.Errorf("%d bytes are held, want 9", c.Held())
 		}
 	})
 }
 
 func TestAPublishersShareDoesNotGrowWithItsConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := NewPool(func() int64 { return 1600 })
-		small, idle := p.Open("small"), p.Open("big")
+		c := NewCredit(func() int64 { return 1600 })
+		small, idle := c.Open("small"), c.Open("big")
 		defer idle.Close()
 		senders := []*Account{small}
 		for range 8 {
-			senders = append(senders, p.Open("big"))
+			senders = append(senders, c.Open("big"))
 		}
 		for range 8 {
 			for _, a := range senders {
@@ -116,10 +116,46 @@ func TestAPublishersShareDoesNotGrowWithItsConnections(t *testing.T) {
 				fill(a, 10)
 			}
 			time.Sleep(2 * time.Second)
-			p.Review()
+			c.Review(time.Duration(time.Now().UnixNano()))
 		}
-		if big := p.Held() - small.Held(); small.Held() != 800 || big != 800 {
+		if big := c.Held() - small.Held(); small.Held() != 800 || big != 800 {
 			t.Errorf("one connection holds %d, and eight of another publisher %d; want 800 each", small.Held(), big)
 		}
 	})
+}
+
+func TestACrowdNeedsFrequentReviewsOnlyBesideAHeavySender(t *testing.T) {
+	c := NewCredit(func() int64 { return 1_000_000 })
+	take := func(name string, bytes int64) {
+		if !c.Open(name).TryTake(bytes) {
+			t.Fatalf("%s got no credit", name)
+		}
+	}
+	for i := range 1000 {
+		take(fmt.Sprint(i), 600)
+	}
+	if c.Review(1) != CalmInterval {
+		t.Error("light senders count as near their limit")
+	}
+	if take("heavy", 100_000); c.Review(2) != ReviewInterval {
+		t.Error("a heavy sender does not")
+	}
+}
+
+func TestASharedAccountOutlastsItsRequestsAndItsWrites(t *testing.T) {
+	c := NewCredit(func() int64 { return 1000 })
+	a, leave := c.Share("a", false)
+	leave()
+	c.Review(time.Minute)
+	again, leave := c.Share("a", false)
+	if c.Review(2 * time.Minute); again != a || !a.TryTake(1) {
+		t.Fatal("the next request got another account, or no credit")
+	}
+	leave()
+	if c.Review(3 * time.Minute); c.Review(4*time.Minute) == 0 {
+		t.Error("an account was closed while it held credit")
+	}
+	if a.Return(1); c.Review(5*time.Minute) != 0 {
+		t.Error("the reviews go on without a sender")
+	}
 }
