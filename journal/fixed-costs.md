@@ -123,3 +123,17 @@ By `perf`, of about 220 us for each sealed write over all servers:
 The first four rows are the work itself, at 147 us, and v0.1.0 takes about 530. **So with no fixed cost left at all, the gain would be 3.6 times, and the aim of 4 is out of reach.**
 The target needs 9 us less. What we know of comes in pieces of 2 or 3: one pairing for a primary's own terms and the top openings together,
 goroutines that keep their grown stacks, and ticks of 0.5 s while calm. None is built.
+
+## One beat for all chores
+
+A later profile of twelve small nodes and five sealers was flat, and nearly all of it waited for cold caches: a lone read took 0.5 ms. These are its shares.
+
+| Reads | Jobs, commits and the WAL | Sealers | The nodes' transport | Their loop | Their scheduler |
+|--:|--:|--:|--:|--:|--:|
+| 30% | 20% | 16% | 8% | 7% | 7% |
+
+So even with no pulse, ping or check-in at all, the gain would be under a fifth, and fewer of them would slow a failover. Instead pulses, pings and the check of the data folder now fall on
+the quarter seconds of the time of day, so that they reach a node together. In 18 pairs of epochs, in turns, the old timing took 0.89 to 1.19 times the CPU, with a median of **1.02, which is within the noise**.
+The nodes' transport fell from 7.8 to 5.6% in one pair of profiles. We had estimated 5% in all.
+
+Holding lone reads for 20 ms, so that two share a wake-up, would save about a tenth. It would make every read ten times as slow, and we did not build it.

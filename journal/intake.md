@@ -101,7 +101,6 @@ So nine small nodes sealed 4,115, 3,069 and 3,196 writes for each CPU-second, in
 
 | Not built | Estimate |
 |---|---|
-| All of a process's timers, pulses and pings fall on one grid | 5% of a small node. Later pings would leave less slack before a connection counts as dead |
 | Clients linger for longer in the first half of an epoch | 1% of plain |
 | Buckets in place of tables, for a backup's batches of a thousand signatures | 2% of a crowd |
 | A certificate is sent once for a connection, not a message | 1 to 2% of a crowd. Streams would need a new version |

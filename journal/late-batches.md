@@ -56,3 +56,7 @@ Work crosses from one turn into the next, so these say less than their count of 
 
 The cores were also up to 40% idle for 0.3 s after each seal. The Go client ran an epoch's callbacks on the goroutine that reads the stream, and heard of no credit meanwhile.
 With those on another, no tenth of a second was over 12% idle in the next profile.
+
+## What gained nothing
+
+Overloaded nodes that shared three cores left them 4.5% idle. With one more job queued behind each node's running one that was 2.7%, and with one more running 1.6%, but with twice the late reads. No more was sealed that we could tell.

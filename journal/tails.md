@@ -92,6 +92,8 @@ A collection now begins 0.15 to 0.75 s after the seal, at random. All rows above
 A small heap was collected every second epoch, too often to be timed, and so in main rounds too. It now grows until it holds 3.2 epochs of garbage, to at most three times its live size.
 We first took five epochs and four times. The first touch of that memory then took up to a third of the cores for a second at a time, on this virtual machine.
 
+On a core of its own a node's collection does no harm. With one forced in every epoch, at 40% busy, one read of 12,000 took over 25 ms.
+
 ## A stall spread to the backups
 
 Clients send a few reads to a backup when the primary is silent. Each made the backup check a copy of terms with a pairing, on its port's worker, which stalled that port too. Such reads are now put off.

@@ -66,7 +66,7 @@ func (h *heat) expectCopy(now time.Duration) { h.copyUntil = now + maxCopyPause 
 func (n *Node) reportHeat() {
 	h, now := &n.heat, n.env.Now()
 	elapsed := now - h.at
-	if elapsed < pulseInterval {
+	if elapsed < pulseInterval-maxPulseShift {
 		return // An early pulse may fall between two bursts of reads, and would take the flood to be over.
 	}
 	counts := n.reads.TakeReadCounts(elapsed)

@@ -19,9 +19,11 @@ const (
 	// pulseInterval is how often shards are reviewed. A peer gets every pulse
 	// while something is amiss or the node is busy. Otherwise it gets one in calmPulses if
 	// it follows this node in a shard, and one in sparsePulses if no failover rests on them.
-	pulseInterval = 250 * time.Millisecond
+	pulseInterval = machine.Beat
 	calmPulses    = 2
 	sparsePulses  = 6
+	// Each pulse comes up to maxPulseShift early, until they fall on the beat.
+	maxPulseShift = pulseInterval / 8
 	// A node is busy if it takes writesPerPulse for each pulse that it would send. That is a mean
 	// over busyPulses, since clients send a resting node its writes in a few bursts.
 	writesPerPulse = 8
@@ -328,7 +330,7 @@ func (n *Node) tickPeers() {
 	}
 	n.peers.writes += n.heat.writes - n.peers.writes/busyPulses
 	busy := n.peers.writes >= busyPulses*writesPerPulse*uint64(len(n.peers.ordered))
-	n.peers.pulseAt = now + pulseInterval
+	n.peers.pulseAt = now + pulseInterval - min(machine.SinceBeat(n.env.Wall()), maxPulseShift)
 	if n.log.running && !n.log.stalled() { // If the disk has stalled, the peers hear of it at once.
 		n.peers.pulseAt = min(n.peers.pulseAt, now+stuckAppend-n.log.waited()+machine.TickInterval)
 	}

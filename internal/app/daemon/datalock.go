@@ -6,16 +6,15 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
-
-const dataLockInterval = 250 * time.Millisecond
 
 // watchDataLock ends the process once its data folder is no longer the one that it locked, as
 // when a volume is mounted late. It would confirm writes in files that no restart finds, and
 // create new ones among another folder's.
 func (p *process) watchDataLock(ctx context.Context, lock *registry.DataLock) {
-	for wait.For(ctx, dataLockInterval) {
+	for wait.For(ctx, machine.Beat-machine.SinceBeat(time.Now())) {
 		if lock.Lost() {
 			p.env.Fail(fmt.Errorf("%s was removed, replaced or mounted over while in use", p.Path(registry.DataDir)))
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/conns"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
@@ -145,7 +146,7 @@ func (c *conn) write() {
 		frames := c.ordered.fill(c.express.fill(buffer[:0]))
 		if len(frames) == 0 {
 			c.writing = false
-			c.pinger.Reset(pingAfter)
+			c.pinger.Reset(untilPing())
 			c.mu.Unlock()
 			return
 		}
@@ -155,6 +156,12 @@ func (c *conn) write() {
 			return
 		}
 	}
+}
+
+// untilPing returns the time to the beat that is nearest to pingAfter from now.
+func untilPing() time.Duration {
+	const latest = pingAfter + machine.Beat/2
+	return latest - machine.SinceBeat(time.Now().Add(latest))
 }
 
 func (c *conn) ping() {
