@@ -123,6 +123,8 @@ func TestEpochsStayProvableWhileEveryStoreLags(t *testing.T) {
 		writes = append(writes, c.put(keyName(i))...)
 	}
 	for _, p := range c.nodes {
+		// A backup's notice may come a moment after the primary's answer.
+		c.RunUntil(c.interval/10, func() bool { return p.node().Reads().Newest().Epoch >= c.epoch() })
 		for _, w := range writes {
 			if _, err := p.node().Reads().Key(nil, w.answer.Epoch, w.Key); err != nil {
 				t.Errorf("%v, %d epochs later: %v", p.ID, c.epoch()-w.answer.Epoch, err)
