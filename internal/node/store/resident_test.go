@@ -165,7 +165,7 @@ func TestALimitThatRisesAndFallsIsNotRefilledEachTime(t *testing.T) {
 }
 
 func TestAFullCacheOfValuesTakesNoWholePages(t *testing.T) {
-	const records, valueBytes, reads = 20_000, 200, 400
+	const records, valueBytes, reads = 20_000, 1000, 400
 	options := testOptions(64, 16, 16, 16)
 	options.MemoryBytes, options.StretchBytes = 3<<20, 3<<20
 	s, rng := openStore(t, vfs.NewMem(), options), rand.New(rand.NewPCG(1, 2))
@@ -188,9 +188,7 @@ func TestAFullCacheOfValuesTakesNoWholePages(t *testing.T) {
 		check(t, s.Warm(v, []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}))
 		return s.Stats().ReadBytes - before
 	}
-	for s.Warms() {
-		read(reads)
-	}
+	read(10 * reads) // This fills the cache, and shows where the values of each block lie.
 	if got := read(reads); got > 2*reads*valueBytes {
 		t.Errorf("%d reads of %d bytes took %d from the disk", reads, valueBytes, got)
 	}
