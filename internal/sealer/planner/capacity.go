@@ -22,6 +22,8 @@ const (
 	// maxGain of an even share, and only while they are busy for up to easyPercent.
 	reliefPercent, easyPercent = 50, 55
 	maxGain                    = 0.25
+	// Up to restingPercent they take on restingGain.
+	restingPercent, restingGain = 35, 0.5
 	// Up to idlePercent a node has time to spare, however it compares.
 	idlePercent = 45
 	// A handicap is raised at most every reactionEpochs, the time until primaries have
@@ -158,6 +160,8 @@ func (r *round) mayRelieve(s *shard, to *host) bool {
 		return true
 	case r.state.Epoch < from.forgiveFrom:
 		return to.leads <= meanLeads*(1+max(maxGain, 2/float64(from.backups)))
+	case p.busyPercent <= restingPercent:
+		return to.leads+s.weight <= meanLeads*(1+restingGain)
 	}
 	return p.busyPercent <= easyPercent && to.leads+s.weight <= meanLeads*(1+maxGain)
 }

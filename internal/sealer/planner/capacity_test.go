@@ -428,3 +428,21 @@ func TestLargeShardsLeaveOnlyANodeThatStaysSlow(t *testing.T) {
 		}
 	}
 }
+
+// A preload leaves some nodes spared, and so the others over their share.
+func TestIdleNodesRelieveASlowOneThoughTheyLeadMuch(t *testing.T) {
+	slowness := 1.0
+	w := pacedWorld(t, 0.25, &slowness)
+	usual := w.pace
+	w.pace = func(p wire.Peer) wire.Pace {
+		pace := usual(p)
+		pace.Behind = p > paceNodes-4 && slowness == 1
+		return pace
+	}
+	w.run(15)
+	before := w.leads(1)
+	slowness = 3.3
+	if w.run(6); w.leads(1) > before*2/3 || w.census().mostLeads > 1.5 {
+		t.Errorf("it leads %d of its %d shards, and another %.2f times the mean", w.leads(1), before, w.census().mostLeads)
+	}
+}
