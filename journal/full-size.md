@@ -184,3 +184,4 @@ These questions need many machines, and were written before any started.
 1. Do 240 one-core nodes and five sealers keep the limits for ten minutes with 3 billion records in 8,192 shards, 200,000 sealed writes a second and a hot shard at 50,000 proofs? What do the sealers cost there?
 2. What do the three faults cost at that size, and does an independent record show any violation?
 3. What is the plain shape's highest rate on 128 cores?
+4. After the first run: do the limits hold once reads leave stalled mirrors and the planner moves fewer primaries? Does the registry come back from a full power cut, now that sealers answer cheaply for past epochs?
