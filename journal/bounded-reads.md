@@ -41,6 +41,8 @@ small. A request's time starts with its turn, so it no longer runs out in the br
 - A request that meets half a second of silence gives up its turn, and every call that waits for that origin asks its next node.
 - When such a request fails, all that wait for the origin fail with it.
 - Silence never narrows the link. Only a reply that was arriving, or was queued behind others that were, does.
+- An `overloaded` refusal narrows a node's line, which then stays as it is for a quarter of the timeout. Such refusals are quick, and at first widened it. Narrowing alone was not enough:
+  each answer widened the line again, so every second request was refused, and now and then one call lost all its rounds.
 
 Asking a second node meant that two attempts of one call could both succeed, and add a segment twice. So only one at a time may work on a reply.
 

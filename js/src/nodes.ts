@@ -65,7 +65,6 @@ export class Nodes {
   private readonly seeds: string[];
   /** In order of their last failure, oldest first, each with the time from which being nearer earns it another try. */
   private readonly suspects = new Map<string, number>();
-  private answeredCalls = 0;
   /** The suspects whose last failure was no refusal. */
   private readonly away = new Set<string>();
   private readonly traffic: Traffic;
@@ -113,23 +112,17 @@ export class Nodes {
   }
 
   private async inRounds<T>(call: Call, attempt: (node: Connection) => Promise<T>, slowerWay: readonly string[]): Promise<T> {
-    const answeredBefore = this.answeredCalls;
     for (let round = 0; ; round++) {
       const failures: Failure[] = [];
       const search = this.options.front ? this.throughFront(failures) : this.direct(failures, slowerWay);
       const outcome = await runRound(call, search, attempt);
-      if (outcome) {
-        this.answeredCalls++;
-        return outcome.result;
-      }
+      if (outcome) return outcome.result;
       // A round that waited for a timeout has been long enough.
       const codes = failures.map(({ error }) => (error instanceof RefusedError ? error.code : ""));
       const atFront = this.options.front && !codes.some((code) => slowerWay.includes(code));
       const passing = codes.some((code) => PASSING.includes(code) || (atFront && (code === "" || PASSING_AT_FRONT.test(code))));
-      // A call that loses its turns to this client's others goes on for as long as its time lasts.
-      const crowdedOut = codes.includes("overloaded") && this.answeredCalls > answeredBefore;
-      if (!passing || (round + 1 >= MAX_ROUNDS && !crowdedOut) || performance.now() - call.beganAt > this.timeoutMs) throw new NoAnswerError(failures);
-      await new Promise((resolve) => setTimeout(resolve, FIRST_PAUSE_MS * 2 ** (round % (MAX_ROUNDS - 1)) * (0.5 + Math.random())));
+      if (!passing || round + 1 === MAX_ROUNDS || performance.now() - call.beganAt > this.timeoutMs) throw new NoAnswerError(failures);
+      await new Promise((resolve) => setTimeout(resolve, FIRST_PAUSE_MS * 2 ** round * (0.5 + Math.random())));
     }
   }
 

@@ -53,6 +53,7 @@ class Origin {
   heardFor = 0;
   answeredAt = -Infinity;
   silentAt = -Infinity;
+  overloadedAt = -Infinity;
   usualBytes = 0;
 
   noteSilence(): void {
@@ -60,6 +61,11 @@ class Origin {
     const plans = [...this.untold];
     this.untold.clear();
     for (const plan of plans) plan.onSilence();
+  }
+
+  noteOverload(): void {
+    this.overloadedAt = performance.now();
+    this.line.width = Math.max(FEWEST_AT_ONCE, Math.min(this.line.width, this.line.underWay - 1));
   }
 
   noteAnswer(bytes: number): void {
@@ -142,7 +148,7 @@ export class Traffic {
       if (choked) this.narrow(origin, beganAt);
       // Such a refusal is quick, but shows that the node takes no more than the others under way.
       state.overloaded = error instanceof RefusedError && error.code === "overloaded";
-      if (state.overloaded) origin.line.width = Math.max(FEWEST_AT_ONCE, Math.min(origin.line.width, origin.line.underWay - 1));
+      if (state.overloaded) origin.noteOverload();
       const crowded = state.late && this.chokedAt > beganAt && !(first && this.sent === number);
       // Those that wait would only fail as slowly, a few at a time.
       if (!crowded && !plan.signal?.aborted && origin.heardAt < beganAt && origin.silentAt > beganAt) origin.line.fail(error as Error);
@@ -183,10 +189,12 @@ export class Traffic {
   }
 
   /** Fits the lines to how long a reply took. */
-  private follow({ line }: Origin, tookMs: number): void {
+  private follow({ line, overloadedAt }: Origin, tookMs: number): void {
     const quickMs = this.timeoutMs / QUICK_SHARE;
+    // Each try at a wider line may cost some call one of its rounds.
+    const mayWiden = line.underWay >= line.width && performance.now() - overloadedAt > 2 * quickMs;
     if (tookMs > 2 * quickMs) line.width = Math.max(line.width - 1, Math.min(line.width, FIRST_WIDTH));
-    else if (tookMs < quickMs && line.underWay >= line.width) line.width = Math.min(line.width + 1, MOST_WIDTH);
+    else if (tookMs < quickMs && mayWiden) line.width = Math.min(line.width + 1, MOST_WIDTH);
     if (tookMs < 2 * quickMs) this.link.width = this.link.width < MOST_WIDTH ? this.link.width + 1 : MOST_AT_ONCE;
   }
 
