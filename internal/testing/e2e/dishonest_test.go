@@ -121,7 +121,13 @@ func (s *siege) attackAsPrimary() (victims []string) {
 	s.put("honest, and old", victims...)
 	s.put("honest", victims...)
 	stolen := s.issue(s.t, "publisher", "stolen", "--all-keys")
-	_, err := Open(s.t, stolen.config).Put(s.t.Context(), []byte(victims[slices.Index(attacks, "revoked")]+"!hold"), []byte("revoked"))
+	// The liar keeps this write until after the revocation. An appeal would rightly get it sealed before.
+	config, err := client.LoadConfig(stolen.config)
+	Check(s.t, err)
+	impatient, err := client.New(config, client.Options{WritePatience: -1})
+	Check(s.t, err)
+	defer impatient.Close()
+	_, err = impatient.Put(s.t.Context(), []byte(victims[slices.Index(attacks, "revoked")]+"!hold"), []byte("revoked"))
 	Check(s.t, err)
 	s.Run(s.t, "", "revoke", "publisher", "stolen").want(s.t, 0, "revoked")
 	var cues []string

@@ -54,7 +54,7 @@ func TestAWatcherTakesMissedValuesAFewAtATime(t *testing.T) {
 
 	got := map[string]string{}
 	var keys []string
-	_, err = w.NextInParts(t.Context(), pinnedWrite(t, c, "other", "1"), func(_ uint64, part []client.Change) error {
+	take := func(_ uint64, part []client.Change) error {
 		size := 0
 		for _, change := range part {
 			got[string(change.Key)], keys = string(change.Value), append(keys, string(change.Key))
@@ -64,7 +64,10 @@ func TestAWatcherTakesMissedValuesAFewAtATime(t *testing.T) {
 			t.Errorf("a part has %d bytes", size)
 		}
 		return nil
-	})
+	}
+	for last := pinnedWrite(t, c, "other", "1"); err == nil && w.State().Signed.Epoch < last; {
+		_, err = w.NextInParts(t.Context(), last, take)
+	}
 	if err != nil || !maps.Equal(got, want) || !slices.Equal(keys, slices.Sorted(maps.Keys(want))) {
 		t.Errorf("got the keys %q and the error %v, want all %d in order with their values", keys, err, len(want))
 	}

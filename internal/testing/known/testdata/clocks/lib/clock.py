@@ -8,7 +8,13 @@ import subprocess
 
 LIBC = ctypes.CDLL(None)
 LIBC.getauxval.restype = ctypes.c_ulong
-TRACEME, DETACH, SYSINFO_EHDR = 0, 17, 33
+TRACEME, DETACH, SYSINFO_EHDR, SET_TIMERSLACK = 0, 17, 33, 29
+
+
+def prepare():
+    # With this slack already set, a server does not execute itself again, which would undo the patch.
+    LIBC.prctl(SET_TIMERSLACK, 1_000_000, 0, 0, 0)
+    LIBC.ptrace(TRACEME, 0, None, None)
 
 
 def start(seconds, command, **more):
@@ -16,7 +22,7 @@ def start(seconds, command, **more):
     so this redirects clock_gettime in the child's own copy of that, before its first instruction."""
     assert platform.machine() == "x86_64"
     entry = ctypes.cast(ctypes.CDLL("linux-vdso.so.1")["__vdso_clock_gettime"], ctypes.c_void_p).value - LIBC.getauxval(SYSINFO_EHDR)
-    child = subprocess.Popen(command, preexec_fn=lambda: LIBC.ptrace(TRACEME, 0, None, None), **more)
+    child = subprocess.Popen(command, preexec_fn=prepare, **more)
     assert os.WIFSTOPPED(os.waitpid(child.pid, os.WUNTRACED)[1])
     with open(f"/proc/{child.pid}/maps") as maps:
         base, end = next([int(n, 16) for n in line.split()[0].split("-")] for line in maps if "[vdso]" in line)
