@@ -162,20 +162,9 @@ A power cut dropped what was not synced of the WALs, the keepers' marks and the 
 Five machines of four cores had 1,280 shards and 15.6 million records, and rounds of 30 s. They kept the limits at 63,100, 89,600 and 110,700 sealed writes a second, the last with 0.76% of the reads late
 and the machines 55% busy. At 142,100 they were 70% busy, and 5% of the reads were late. In proportion, 128 cores would seal 708,000.
 
-### What the full run needs
+### What we expected of the full size
 
-These are extrapolations. **200 nodes of one core should do**, or 215 cores with five sealers of three. Disks and memory allow no fewer than about 190, so 170 cores need larger machines.
-We would still take 240 nodes, or 255 cores, since the faults need room. The clients take 80 cores more.
-
-| Step | Minutes | Core-hours |
-|---|--:|--:|
-| The key, while the other machines start | 10 | 30 |
-| The preload, with slower machines among so many | 13 | 73 |
-| Ten minutes of load, and its reports | 14 | 78 |
-| The faults | 21 | 117 |
-| **In all** | **58** | **300** |
-
-A tenth does not show sealers with 8,192 real shards, clients with 240 nodes each, or a shard that goes from nothing to 50,000 reads a second on one-core members. We expect that last to miss for half a minute.
+That 200 nodes of one core would do, that 128 cores would seal 708,000 in the plain shape, and that only a hot shard's first half minute would miss. The first two were wrong.
 
 ## The full size
 
@@ -185,3 +174,95 @@ These questions need many machines, and were written before any started.
 2. What do the three faults cost at that size, and does an independent record show any violation?
 3. What is the plain shape's highest rate on 128 cores?
 4. After the first run: do the limits hold once reads leave stalled mirrors and the planner moves fewer primaries? Does the registry come back from a full power cut, now that sealers answer cheaply for past epochs?
+
+Every figure is from one run, on virtual machines as before. Shares are of requests past their limit, which allows 1%.
+
+### The first run
+
+It had commit `28152d26`, 240 nodes of one core and five sealers of three. The key took 391 s on 8 cores, and the nodes 80 s more to fetch their slices. Ten load machines put 3 billion records in 586 s.
+The hot keys were 264,000 of 366,000 records, which had split in two shards with the same three members. All load began in the same instant.
+
+| | A second | Late acknowledgements: first minute, later | Late reads | In all 600 s |
+|---|--:|--:|--:|--:|
+| The registry load | 203,360 sealed, 55,000 reads | **2.5%**, 0.22% | **3.6%**, **1.02%** | 0.44%, **1.28%** |
+| The hot shard | 945 sealed, 49,956 reads | **23%**, 0.27% | **30%**, **3.2%** | **2.4%**, **5.8%** |
+
+**It carried the load, and missed on reads.** No root gap was over 2.7 s, no answer was wrong, and the history had no violation. The median machine was 49% busy, of which the node took 27%.
+That is 280 us for each write, with its reads, and three times what a large node needs: a batch has about 30 writes. Reads were 27% of a node's profile, commitments 14%, applying 8.5% and system calls 14%.
+
+| Found | Change | Gain by itself |
+|---|---|---|
+| Hot reads were late twice as often as other reads of the same machines. They waited 200 ms for a stalled mirror, since hedging had once [made three full members worse](hot-shard.md#wrong-guesses) | With 12 mirrors or more, a read avoids one that is slower than its neighbour, and hedges as any other does | See below |
+| Turning hot moved 1,200 primaries in 15 s. Mirrors counted as slow, and stayed 99% busy without them. A split of the hot shard moved 600 | Holders are not judged for 12 plans after either event | 676 moves to at most 20, in the planner's model |
+| The second wave of mirrors came 9 s after the first served | A wave that was held back comes once most holders are overrun | Three epochs sooner, in the model |
+| After a fault 15 primaries moved each second, for minutes. Four in five spells of slowness ended within 8 s, and a node that had just gained four primaries was five times as likely to be next | A node that leads gigabytes is first watched for up to five plans. One that is truly slow is relieved 10 s later | A spell of 8 s moves none, in the model |
+
+Four more clients read one hot shard side by side, four times, while the registry recovered from a fault. These shares of their reads were late.
+
+| Neither | Avoiding | Hedging | Both |
+|--:|--:|--:|--:|
+| 5.5, 5.4, 4.8, 3.1% | 4.2, 3.2, 3.2, 1.9% | 4.2, 3.6, 3.3, 1.1% | 2.4, 2.3, 1.5, 0.8% |
+
+Four equal clients differed by up to 30%. **Our first guess was wrong.** A mirror's trace showed reads waiting for an epoch, and a busy client's keys share 32,768 floors, so we told them apart with a filter (`ad29f086`).
+Four load machines with it and four without had as many late reads, and we took it out. The waits in the trace were probably the recorder's, which asks for future epochs on purpose.
+Our first rest for mirrors counted epochs, so interim seals ended it early, and 900 primaries still moved.
+
+### The first faults
+
+They ran on the same nodes, under both loads, with clients that retried for two minutes. The sealers had the first changes to the planner. A third machine was lost while it caught up, and we do not know why.
+
+| Fault | Slowest write | Longest root gap | Late acknowledgements | Three copies |
+|---|--:|--:|--:|---|
+| 12 nodes and the leading sealer lose power for 60 s. 34 shards lose their quorum | 71 s | 2.5 s | 2.6% | All but 21 of 1,219 shards after 270 s |
+| Two machines are destroyed | 20 s | 2.7 s | 1.2% | All but 8 of 222 after 113 s. Then a returned node ran out of disk |
+| All lose power for 10 s, and 12 stay off | **155 s** | 21 s | **56%** | 131 s after those had returned |
+
+Roots and the first reads came 18 s after the cut, but **99% of the reads only after 233 s, and the limits never returned**. The history had 44,587 sealed writes, 3,637 transactions and 311,927 proofs, and no violation.
+
+**The sealers collapsed, which no rehearsal could show.** Their cache of past epochs is bounded by shard numbers. At a tenth of the size it holds the whole window, and here 21 epochs of 150. Restarted nodes asked about all of them,
+each miss loaded a whole table under one lock, and 8,000 calls waited at each sealer. Those filled the places for calls, so requests for the map and the status failed for two minutes.
+
+| Option | Why not |
+|---|---|
+| Cache the whole window | 1.2 to 2.4 GB here, and eight times that with the most shards |
+| Refuse requests that would wait | The map would be served, and the old epochs not |
+| Store every shard's opening | A new format, and each sealer would open all shards in every epoch |
+| **Keep the sums above the last level, and where the file has each 16 shards** | Chosen. It takes about 0.2 MB for each epoch that was once loaded |
+
+One shard of such an epoch now takes 0.12 to 0.16 ms, where loading it takes 49 to 67.
+
+### What the sealers cost
+
+With all 8,192 shards changing in every epoch, and 240 nodes:
+
+| | Cores | Resident memory | Sent | Garbage |
+|---|--:|--:|--:|--:|
+| The leader | 0.50 | 0.83 GB | 7.6 MB/s | 94 MB/s |
+| A follower | 0.25 | 0.68 GB | 2.7 MB/s | 49 MB/s |
+
+Each also had 15.5 GB of key and 425 MB of tables. A quarter of the leader's time went to its connections, 18% to its loop, and 10% to checking terms. So we gave them two cores from then on, and did not tune them.
+
+### The plain shape on 128 cores
+
+There were 32 machines of four cores, five of them with a sealer, 100 million records, and 32 load machines. **No rate kept every limit.**
+
+| Build, length | Offered | Sealed/s | Late acknowledgements | Late reads | Refused | Median machine busy | For each CPU-second |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `ec13d146`, 24 s | 800,000 | 647,000 | **44%** | **12%** | **7.1%** | 79% | 10,300 |
+| | 844,000 | 696,000 | **39%** | **7.6%** | **5.4%** | 79% | 11,000 |
+| | 1,200,000 | 575,000 | **88%** | **62%** | **36%** | 81% | 8,200 |
+| | 400,000 | 362,000 | **1.05%** | **1.6%** | 0 | 53% | 8,100 |
+| | 500,000 | 449,000 | **4.1%** | **2.5%** | **0.25%** | 65% | 8,000 |
+| | 600,000 | 522,000 | **17%** | **5.4%** | **2.4%** | 73% | 8,800 |
+| The same afresh, 300 s | 450,000 | 405,900 | 0.84% | **1.8%** | 0.075% | 53% | 9,300 |
+| About `f656d8c5` afresh, 300 s | 360,000 | 326,200 | 0.05% | **1.3%** | 0 | 44% | 9,300 |
+
+The rehearsal on five machines had promised 708,000. Among 65, some were always losing 20 to 60% of their time to the host, for tens of seconds each. At the peak a node got half of its machine, and tunnels and the virtual disk over a quarter.
+For a minute of the last run, the load machines also timed bare TCP handshakes with the nodes. Of those 0.49% took over 25 ms, against 1.2% of the reads. Three starved load machines had most of both; on the other 29 it was 0.09% against 0.6%.
+So the hosts explain the miss, but not all of our tail.
+
+One fault was ours. The preload left some nodes with no primaries and others with half as many again as their share. A slow node then stayed 95% busy for 45 s, because its backups, 26% busy, were at their limit of a quarter over the mean.
+A node that is at most 35% busy now takes half. Only the last row has that.
+
+**Transactions.** After each long run came 30 s of 10,000 a second, with four keys each. The target is a p99 of 4.5 s. The first had **7.3 s** and refused 0.3%, and the second had 3.05 s and refused none.
+In the first, lateness grew steadily on nodes that were 7% busy. We suspect that one stalled epoch cuts a node's budget for parts to a third, from which it needs ten epochs to recover. We have not shown that.
