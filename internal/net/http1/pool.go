@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/net/dial"
@@ -77,7 +78,14 @@ func (h *Host) dial(ctx context.Context, deadline time.Time) (*hostConn, error) 
 	}
 }
 
+// expectMore waits, since a process that is about to end would have to wait for it.
+var expectMore = sync.OnceFunc(func() {
+	const delay, connections = 500 * time.Millisecond, 1024
+	time.AfterFunc(delay, func() { ExpectConnections(connections) })
+})
+
 func (h *Host) shakeHands(ctx context.Context) (*hostConn, error) {
+	expectMore()
 	if err := h.lifetime.Err(); err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/net/epoll"
+	"github.com/shardroot/shardroot/internal/net/http1"
 )
 
 // This file answers the requests of many connections together, in rounds (journal/gathered-reads.md).
@@ -99,6 +100,7 @@ func (s *Server) Listen(l net.Listener, limits conns.Limits) error {
 	}
 	defer close(g.stopped)
 	defer p.Close()
+	go http1.ExpectConnections(limits.Connections)
 	g.workers.Store(1)
 	go g.work()
 	return port.Serve(socketListener{l}, s.Log, func(c *conns.Conn) { s.serve(c, c.Conn, nil, g) })
