@@ -61,6 +61,10 @@ func (a *app) importFile(ctx context.Context, path string, options importer.Opti
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
+	if _, isFeed := source.(importer.Feed); isFeed && options.Piped {
+		defer context.AfterFunc(ctx, func() { a.warn("importing until the watch ends; a second signal would lose its last changes") })()
+		ctx = context.WithoutCancel(ctx)
+	}
 	log := &importLog{app: a, progress: a.progress("Records sealed")}
 	summary, err := importer.Run(ctx, c, source, importer.Events{
 		BadLine: log.badLine, Unsealed: log.unsealed,

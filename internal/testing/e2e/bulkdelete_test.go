@@ -6,12 +6,14 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/app/daemon"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -101,4 +103,29 @@ func TestWhatAWatchPrintsImportsIntoAnotherRegistry(t *testing.T) {
 	if got := watchedAt(t, to.Client, epochOf(t, imported)); !maps.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
+}
+
+func TestAnInterruptedImportFinishesWhatAWatchPrints(t *testing.T) {
+	t.Parallel()
+	c := Start(t, shortWindow)
+	importing := daemon.Child(t.Context(), []string{Binary(t), "--config", c.ConfigPath(), "import", "-"}, t.Output())
+	pipe, err := importing.StdinPipe()
+	Check(t, err)
+	Check(t, importing.Start())
+	present := func(key string) func() error {
+		return func() error {
+			if answer, err := c.Client.Get(t.Context(), []byte(key)); err != nil || answer.Present {
+				return err
+			}
+			return fmt.Errorf("%s is absent", key)
+		}
+	}
+	fmt.Fprintln(pipe, `{"event":"start","epoch":1,"root":""}`)
+	fmt.Fprintln(pipe, `{"event":"put","key":"a","value":"1"}`)
+	Eventually(t, present("a"))
+	Check(t, importing.Process.Signal(os.Interrupt))
+	pinnedWrite(t, c, "other", "1")
+	fmt.Fprintln(pipe, `{"event":"put","key":"b","value":"2"}`)
+	Check(t, errors.Join(pipe.Close(), importing.Wait()))
+	Eventually(t, present("b"))
 }

@@ -63,6 +63,9 @@ func (e *LineError) Unwrap() error { return e.Err }
 // *LineError for a bad line; any other error ends the file early.
 type Source interface{ Next() (Record, error) }
 
+// A Feed is a Source that starts as the output of a watch does. Its producer will not repeat a line that is dropped.
+type Feed struct{ Source }
+
 // Open starts to read UTF-8, or UTF-16 that begins with a byte-order mark.
 func Open(r io.Reader, o Options) (Source, error) {
 	o.Format = cmp.Or(o.Format, Auto)
@@ -76,7 +79,11 @@ func Open(r io.Reader, o Options) (Source, error) {
 	start := bytes.TrimSpace(first)[0]
 	if o.Format == JSONL || o.Format == Auto && start == '{' {
 		in.unread()
-		return &jsonSource{in, o}, nil
+		s := &jsonSource{in, o}
+		if l, err := s.parse(bytes.TrimSpace(first)); err == nil && l.namesRoot {
+			return Feed{s}, nil
+		}
+		return s, nil
 	}
 	if o.Format == Auto && start == '[' {
 		return nil, fmt.Errorf("line %d starts a JSON array; JSON Lines has one object a line (jq -c '.[]' converts)", in.number)
