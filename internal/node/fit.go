@@ -157,6 +157,11 @@ func (n *Node) checkStoredFit() error {
 func (n *Node) reviewFit() {
 	need := n.weigh()
 	n.terms.Hold(need.Pages)
+	for _, s := range n.ordered {
+		if s.prover != nil {
+			s.prover.ReviewRakes()
+		}
+	}
 	n.reads.SetLargestPage(need.LargestPageBytes)
 	limitBytes := n.config.MaxShardBytes
 	if limitBytes == 0 {

@@ -37,6 +37,7 @@ func (n *Node) rankShards() {
 func (n *Node) Squeeze(overBytes, slackBytes int64) (short bool) {
 	n.shortBytes.Store(max(0, n.store.Squeeze(overBytes, slackBytes)-slackBytes))
 	short = n.short()
+	n.terms.Spare(-overBytes)
 	n.terms.Pinch(short)
 	n.reads.Pinch(short)
 	// The window's terms of full-size shards outgrow their part, and take what they lack

@@ -76,6 +76,7 @@ func newNode(b *testing.B, l load) *node {
 	n.slice = n.registry.slice(0)
 	if l.used < 4096 { // Nodes with full shards have no memory for rakes.
 		n.budget.Hold(l.shards * l.used)
+		n.budget.Spare(1 << 41)
 	}
 	for range l.shards {
 		n.jobs = append(n.jobs, commitment.Job{

@@ -28,18 +28,17 @@ const (
 
 // A Budget bounds the memory that Provers spend on opening terms. They meet it by
 // dropping first the oldest terms that writes have replaced, which a read then multiplies
-// again; then their rakes and combs. Next they compress the families' terms of the oldest versions,
+// again; then their combs. Next they compress the families' terms of the oldest versions,
 // and then drop those. Last go whole versions, which a read has to derive. Each keeps its newest
 // versions, and the last that it derived, regardless.
 type Budget struct {
 	limitBytes    int64
 	usedBytes     atomic.Int64
 	combBytes     atomic.Int64 // the part of usedBytes that is combs
-	rakeBytes     atomic.Int64 // and rakes
 	replacedBytes atomic.Int64 // and replaced terms
 	extraBytes    atomic.Int64
-	ample         atomic.Bool
 	pinched       atomic.Bool
+	rakes         rakeBudget
 }
 
 // NewBudget returns a Budget for Provers to share.
@@ -59,8 +58,8 @@ func (b *Budget) UsedBytes() int64 { return b.usedBytes.Load() }
 // firmBytes leaves out the replaced terms, which give way to everything else.
 func (b *Budget) firmBytes() int64 { return b.usedBytes.Load() - b.replacedBytes.Load() }
 
-// versionBytes leaves out the rakes and combs too.
-func (b *Budget) versionBytes() int64 { return b.firmBytes() - b.combBytes.Load() - b.rakeBytes.Load() }
+// versionBytes leaves out the combs too.
+func (b *Budget) versionBytes() int64 { return b.firmBytes() - b.combBytes.Load() }
 
 // isTight reports whether whole versions will soon have to give way.
 func (b *Budget) isTight() bool { return b.versionBytes() >= b.limitBytes/4*3 }
@@ -331,7 +330,7 @@ func (p *Prover) shed(thin []entry) []entry {
 		}
 	}
 	if b.firmBytes() > b.limitBytes {
-		p.slice.dropMultiples()
+		p.slice.dropCombs()
 	}
 	overBytes := b.versionBytes() - b.limitBytes
 	if left == 0 || overBytes <= 0 || p.shrink(thin, packing) == dropsPerChange {

@@ -38,17 +38,41 @@ type rakeCache struct {
 	budget *Budget
 }
 
+// A rakeBudget is apart from a Budget's limit. Rakes live on memory that nothing else in the process wants.
+type rakeBudget struct {
+	usedBytes atomic.Int64
+	// Rakes are made up to roomBytes, and dropped beyond keptBytes.
+	roomBytes, keptBytes atomic.Int64
+	ample                atomic.Bool
+}
+
 // Hold says how many slots the replicas that share b use in all.
-func (b *Budget) Hold(slots int) { b.ample.Store(b.limitBytes >= int64(slots)*ampleSlotBytes) }
+func (b *Budget) Hold(slots int) { b.rakes.ample.Store(b.limitBytes >= int64(slots)*ampleSlotBytes) }
 
-// RakeBytes returns the part of UsedBytes that is rakes.
-func (b *Budget) RakeBytes() int64 { return b.rakeBytes.Load() }
+// Spare says how much more memory the process may take. Rakes leave it as much as b's limit, and
+// give way before half of that is gone. So no cache shrinks for them, and they are not made and dropped by turns.
+func (b *Budget) Spare(bytes int64) {
+	bytes += b.RakeBytes()
+	b.rakes.roomBytes.Store(bytes - b.limitBytes)
+	b.rakes.keptBytes.Store(bytes - b.limitBytes/2)
+}
 
-// roomForRakes and keepsRakes have a margin between them, or rakes would be made and dropped by turns.
-func (b *Budget) roomForRakes() bool { return b.keepsRakes() && b.firmBytes() < b.limitBytes/8*5 }
+// RakeBytes returns the memory that rakes take. It is no part of UsedBytes.
+func (b *Budget) RakeBytes() int64 { return b.rakes.usedBytes.Load() }
+
+func (b *Budget) roomForRakes() bool {
+	return b.keepsRakes() && b.RakeBytes() < b.rakes.roomBytes.Load()
+}
 
 func (b *Budget) keepsRakes() bool {
-	return b.ample.Load() && !b.pinched.Load() && b.firmBytes() < b.limitBytes/4*3
+	return b.rakes.ample.Load() && !b.pinched.Load() && b.RakeBytes() <= b.rakes.keptBytes.Load()
+}
+
+// ReviewRakes drops p's rakes if their memory is wanted. Each batch does that too, so this is for idle shards.
+func (p *Prover) ReviewRakes() {
+	if p.budget.RakeBytes() > 0 && !p.budget.keepsRakes() {
+		p.slice.rakes.drop(0, rakeColumns)
+	}
 }
 
 func (c *rakeCache) column(column rakeColumn) []curve.Rake {
@@ -75,9 +99,7 @@ func (c *rakeCache) replace(column rakeColumn, old, next *[]curve.Rake, budget *
 		c.budget = budget
 	}
 	if c.columns[column].CompareAndSwap(old, next) {
-		bytes := rakeBytes(c.column(column)) - before
-		c.budget.rakeBytes.Add(bytes)
-		c.budget.usedBytes.Add(bytes)
+		c.budget.rakes.usedBytes.Add(rakeBytes(c.column(column)) - before)
 	}
 }
 
@@ -128,7 +150,7 @@ func (c *Checker) pitch(column rakeColumn) curve.Pitch {
 	return curve.Coarse
 }
 
-// movedColumns appends the columns that a version's terms sum, first those that gain most from rakes.
+// movedColumns appends the columns that a version's terms sum.
 func (c *Checker) movedColumns(columns []rakeColumn, span int, report bool) []rakeColumn {
 	for level := 0; report && level <= len(c.top); level++ {
 		columns = append(columns, rakeColumn(level))

@@ -18,11 +18,11 @@ type busyShard struct {
 	state
 }
 
-const busyUsed = 64
+const busyUsed, busyLimitBytes = 64, 1 << 30
 
-func newBusyShard(t *testing.T, limitBytes int64) *busyShard {
+func newBusyShard(t *testing.T) *busyShard {
 	t.Helper()
-	s := &busyShard{setup: committest.New(t, testShape), random: newRandom(4), budget: commitment.NewBudget(limitBytes)}
+	s := &busyShard{setup: committest.New(t, testShape), random: newRandom(4), budget: commitment.NewBudget(busyLimitBytes)}
 	for _, p := range []**commitment.Prover{&s.primary, &s.backup} {
 		slice, err := s.setup.Folder.Slice(testShard)
 		if err != nil {
@@ -31,6 +31,7 @@ func newBusyShard(t *testing.T, limitBytes int64) *busyShard {
 		*p = commitment.NewProver(slice, s.budget)
 	}
 	s.budget.Hold(2 * busyUsed)
+	s.budget.Spare(2 * busyLimitBytes)
 	return s
 }
 
@@ -63,7 +64,7 @@ func (s *busyShard) write(t *testing.T, batches, writes int) {
 }
 
 func TestOnlyABusyShardWithAmpleMemoryKeepsRakes(t *testing.T) {
-	s := newBusyShard(t, 1<<30)
+	s := newBusyShard(t)
 	for _, step := range []struct {
 		name            string
 		change          func()
@@ -84,21 +85,29 @@ func TestOnlyABusyShardWithAmpleMemoryKeepsRakes(t *testing.T) {
 		}
 	}
 	s.primary.Close()
-	if s.backup.Close(); s.budget.UsedBytes() != 0 {
-		t.Errorf("%d bytes are left after Close", s.budget.UsedBytes())
+	if s.backup.Close(); s.budget.RakeBytes() != 0 {
+		t.Errorf("%d bytes are left after Close", s.budget.RakeBytes())
 	}
 }
 
-func TestRakesKeepToTheirPartOfTheBudget(t *testing.T) {
-	const limitBytes = 1 << 20
-	s := newBusyShard(t, limitBytes)
-	if s.write(t, 30, 60); s.budget.RakeBytes() < limitBytes/3 || s.budget.UsedBytes() > limitBytes*3/4 {
-		t.Errorf("rakes take %d bytes, and all terms %d of %d", s.budget.RakeBytes(), s.budget.UsedBytes(), limitBytes)
+func TestRakesTakeOnlySpareMemory(t *testing.T) {
+	const roomBytes, batchBytes = 300 << 10, 150 << 10
+	s := newBusyShard(t)
+	s.budget.Spare(busyLimitBytes + roomBytes)
+	if s.write(t, 30, 60); s.budget.RakeBytes() < roomBytes || s.budget.RakeBytes() > roomBytes+batchBytes {
+		t.Errorf("rakes take %d bytes, want about %d", s.budget.RakeBytes(), roomBytes)
+	}
+	for _, spareBytes := range []int64{busyLimitBytes * 3 / 4, busyLimitBytes / 4} {
+		s.budget.Spare(spareBytes)
+		s.primary.ReviewRakes()
+		if s.backup.ReviewRakes(); (s.budget.RakeBytes() > 0) != (spareBytes > busyLimitBytes/2) {
+			t.Errorf("with %d bytes to spare, idle shards keep %d of rakes", spareBytes, s.budget.RakeBytes())
+		}
 	}
 }
 
 func TestDamagedRakesGiveNoWrongData(t *testing.T) {
-	s := newBusyShard(t, 1<<30)
+	s := newBusyShard(t)
 	s.write(t, 30, 60)
 	// A backup's points start with its rakes.
 	for _, p := range s.backup.CachedPoints()[:200] {
