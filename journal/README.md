@@ -561,6 +561,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Copies of the past](pins.md)
 - [Placement at 1,000 machines](placement.md)
 - [Publishers](publishers.md)
+- [Rakes: memory for additions, and what else the curve gave](rakes.md)
 - [One limit on reads](read-limits.md)
 - [The read path](read-path.md)
 - [Serving reads after a restart while no sealer is up](reads-without-sealers.md)

@@ -66,7 +66,7 @@ Without lanes, buckets beat the table from about 75 terms, not 135: 4.3 against 
 **The budget of 24 us is missed.** With IFMA this work costs about what it did. Without, it fell by a quarter: 22.9 s against
 30.5 in the profiles of two runs in turn.
 
-[write-cost.md](write-cost.md) has the later work, with two more tries of combs in lanes.
+[write-cost.md](write-cost.md) has the later work, with two more tries of combs in lanes. [rakes.md](rakes.md) has the larger tables that followed.
 
 ## Combs in stripes
 
