@@ -23,7 +23,8 @@ def joined($seconds):
 def machines(which; $from; $to; $sealed_per_s):
 	map(select(has("machine") and which and .time >= $from and .time <= $to)) | group_by(.machine) |
 	map(sort_by(.time) | select(length > 1)) |
-	def rise(f): (last | f) - (first | f);
+	# A node that restarts counts from zero again.
+	def rise(f): map(f) as $counts | [range(1; length) | [$counts[.] - $counts[. - 1], 0] | max] | add;
 	def share(f): map(100 * rise(f) / rise(.ticks) | round) | spread;
 	def per_write(f): sum(rise(f) / rise(.time)) / ([$sealed_per_s, 1] | max) | round;
 	{
