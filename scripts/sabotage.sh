@@ -902,4 +902,7 @@ guard "a backup's check that an appeal can be ordered" internal/testing/sim Test
 guard "an appeal's way past an overload" internal/testing/sim TestAnAppealIsOrderedByAPrimaryThatIsOverloaded \
 	internal/node/writes.go 'source == fromBackup' 'source > fromBackup'
 
+guard "the checksum of a part of a past table" internal/sealer/chronicle TestARunIsReadAloneAndChecked \
+	internal/sealer/chronicle/index.go 'crc32.ChecksumIEEE(data) != s.sum' 'false'
+
 exit $status
