@@ -10,7 +10,7 @@ import (
 
 const (
 	// The readers of a shard with fewer than leafySlots make its leaves in no time.
-	leafySlots = 256
+	leafySlots = 64
 	// A job makes jobLeaves for each core, which takes a few tens of milliseconds at most.
 	jobLeaves = 16
 	// After a failure, which a reader will meet too, the node makes none for leavesRest.
