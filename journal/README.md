@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (12)
+## Bugs: open (11)
 
 ### Security
 
@@ -19,7 +19,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 - [After the sealers' clocks are set back during an outage, nodes refuse a valid credential for five epochs more](bugs/clocks-set-back-in-an-outage.md)
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
-- [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [Large transactions that wait for a dead shard hold up their client's other transactions](bugs/large-parts-hold-up-other-transactions.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
 - [A restart between an attestation and a repair can lose the cut's request ids](bugs/restart-before-repair-loses-ids.md)
@@ -39,7 +38,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (434)
+## Bugs: fixed (435)
 
 ### Lost data
 
@@ -335,6 +334,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
 - [After an upgrade or a join, a node fetched no old header until it had every epoch of the window](bugs/headers-wait-for-missed-epochs.md)
 - [One key that often got a large value needed twice the room of its history](bugs/hot-large-key-doubles-its-room.md)
+- [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [With a proxy that is reached over TLS, every write failed](bugs/https-proxy-fails-writes.md)
 - [After two idle minutes, a Go client's concurrent writes were refused as `id_too_old`](bugs/idle-client-id-too-old.md)
 - [An idle node with the least memory budget always refused some JSON requests for many keys as overloaded](bugs/idle-node-refuses-many-keys.md)
@@ -524,6 +524,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A chart for Kubernetes](containers.md)
 - [What the fixes since 4e21f80 cost](cost-of-the-fixes.md)
 - [What keepers, typed batches and transactions cost a plain write](cost-of-the-redesigns.md)
+- [A crowd's reads, and its credit](crowd-reads.md)
 - [The curve kernel](curve-kernel.md)
 - [Dense nodes on real machines](dense.md)
 - [Failed reads](failed-reads.md)
@@ -537,6 +538,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Lone reads are gathered in the node](gathered-reads.md)
 - [The history checker and the fault runner](history-checker.md)
 - [The hot shard at 100,000 proofs a second: the rate, but not the latency](hot-shard.md)
+- [Why a hot shard began slowly](hot-start.md)
 - [Requests that were half understood](http-preconditions.md)
 - [The cost of HTTP](http.md)
 - [Taking a write in and passing it on](intake.md)
@@ -561,6 +563,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Copies of the past](pins.md)
 - [Placement at 1,000 machines](placement.md)
 - [Publishers](publishers.md)
+- [What is left of a read's cost](read-floor.md)
 - [One limit on reads](read-limits.md)
 - [The read path](read-path.md)
 - [Serving reads after a restart while no sealer is up](reads-without-sealers.md)

@@ -1,7 +1,7 @@
 # A hot shard needs no work ahead of the seal
 
 This replaces the tables of ready slots and the guessing of cuts in [hot-shard.md](hot-shard.md) and [read-path.md](read-path.md). Commit `ab04c025` is the last that has them.
-The target is 100,000 proofs a second on six cores beside 10,000 writes, with a p99 of 50 ms in the first two seconds and 10 ms afterwards. **It has not been shown.**
+The target is 100,000 proofs a second on six cores beside 10,000 writes, with a p99 of 50 ms in the first two seconds and 10 ms afterwards. **It was not shown here.** [hot-start.md](hot-start.md) goes on.
 
 ## The problem
 

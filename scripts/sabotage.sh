@@ -645,6 +645,12 @@ guard "noticing a displaced log of the store" internal/testing/sim TestANodeEnds
 guard "the scrub's look for displaced files" internal/testing/sim TestTheScrubFindsThatAnOpenFile \
 	internal/node/recovery/scrub.go 's.store.Reopen()' ''
 
+guard "the key in a shared check of a root" client TestARootsCheckIsShared \
+	client/checked.go ' && known.key == wanted.key' ''
+
+guard "a writer's wait for the readers of pages" internal/node/store TestAPageLockKeeps \
+	internal/node/store/pagelock.go 'l.readers.Load() == 0' 'true'
+
 guard "the check of a sealer's root" internal/node/reads TestNothingFalseFromASealer \
 	internal/node/reads/roots.go 's.key.Load().CheckSignedRoot(data)' 'verify.ParseSignedRoot(data)'
 

@@ -1,5 +1,5 @@
 # A shard that turns hot answers late for seconds, and a flood of its readers can fail
-State: open
+State: fixed
 Kind: broken promise
 Found by: [a benchmark](../hot-shard.md#a-flood-on-one-core), in which reads failed for 3 to 16 s after a restart
 
@@ -19,7 +19,8 @@ Without that limit, at 30,000 and 40,000 a second, the backlog filled the load's
 
 **Cause.** Every page is asked for at once, and each must be read, hashed and opened before it is cheap to prove. [That takes several times the CPU](../hot-shard.md#turning-hot) of the same reads later, and reads that arrive meanwhile queue.
 
-**What was tried.** [A cheaper first proof, and readers that stay with the primary](../steady-hot-shard.md). The table above is from before that. The slow start now lasts
-for tenths of a second, but a p99 of 50 ms in the first two seconds has not been shown.
+**Fix.** [A cheaper first proof](../steady-hot-shard.md) shortened the slow start to tenths of a second. [The rest](../hot-start.md) was leaves that nobody had made, cores that reads could not use,
+and one lock. At 100,000 proofs a second on six cores, nine runs now had a p99 of 11 to 47 ms in their first two seconds, and refused nothing. A flood beyond what the members can serve
+still loses reads until its mirrors are ready.
 
-**Test.** `scripts/hot-shard.sh`, which only reports.
+**Test.** `TestAnIdleShardGetsItsLeavesAndKeepsThemThroughWrites` and `TestASlotCacheGrowsToHoldAllTheEpochsThatAreRead`. `scripts/hot-shard.sh` and `BenchmarkLooksBesideApply` report the times.

@@ -82,3 +82,24 @@ func FuzzShortcut(f *testing.F) {
 		}
 	})
 }
+
+func TestAConnectionIsLentOnlyWhileMostOfItsRequestsAreGathered(t *testing.T) {
+	var l loan
+	for _, c := range []struct {
+		gathered, others int
+		lent             bool
+	}{{lendAfter, 0, true}, {50, 2, true}, {0, maxWorth, false}, {lendAfter, 0, false}, {maxWorth, 0, true}} {
+		for i := range c.gathered + c.others {
+			l.weigh(i < c.gathered)
+		}
+		if got := l.worthy >= lendAfter; got != c.lent {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
+func TestAPostThatNamesItsClientIsABrief(t *testing.T) {
+	if !new(Brief).parse("POST / HTTP/1.1\r\nUser-Agent: a\r\nHost: b\r\nContent-Type: c\r\nContent-Length: 1\r\n\r\n", []byte("d")) {
+		t.Error("the Go client's batches would go the long way")
+	}
+}
