@@ -563,6 +563,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Copies of the past](pins.md)
 - [Placement at 1,000 machines](placement.md)
 - [Publishers](publishers.md)
+- [Rakes: memory for additions, and what else the curve gave](rakes.md)
 - [What is left of a read's cost](read-floor.md)
 - [One limit on reads](read-limits.md)
 - [The read path](read-path.md)
