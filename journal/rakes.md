@@ -51,18 +51,19 @@ A node with under 2 KB of terms' budget for each slot makes none, since its page
 
 ### Long sums without rakes
 
-With lanes the sorter also replaced wide stripes, from 32 terms on. Four programs shared one core in slices, so these times for a term only compare within a row.
+With lanes the sorter also replaced wide stripes. Four programs shared one core in slices, so these times for a term only compare within a row.
 
 | Sums x columns x terms | Stripes | Base 8 | Base 16 | Base 32 |
 |---|--:|--:|--:|--:|
 | 24 x 1 x 30 | **3,947** | 4,983 | 7,108 | 11,123 |
-| 12 x 1 x 50 | 4,249 | **4,297** | 5,360 | 8,720 |
+| 12 x 1 x 50 | **4,249** | 4,297 | 5,360 | 8,720 |
 | 6 x 4 x 100 | 4,339 | **3,993** | 4,189 | 5,503 |
 | 2 x 3 x 350 | 4,169 | 3,594 | **3,179** | 3,520 |
 | 2 x 3 x 900 | 4,646 | 4,024 | 3,475 | **3,299** |
 
-Three later runs in turns gave 6.4, 5.6 and 6.0 ms against 4.3, 5.3 and 5.5 for the last row. For the second they gave 0.90, 0.76 and 0.84 against **0.98, 1.21 and 1.17**.
-The machine was slower in two of the new runs, but a full-size shard's sums of 50 terms may have become dearer.
+We took the second row for a tie, and gave the sorter every sum from 32 terms on. With two programs to a core that made `BenchmarkEpoch/full` dearer: 64.8, 66.5 and 63.1 against 65.6, 60.8 and 57.8.
+Sums of up to 80 terms now keep to stripes if they fill seven lanes, which gives 57.5, 58.8 and 66.4 against 59.6, 61.5 and 67.7.
+`BenchmarkEpoch/dense` gave 37.2, 37.4 and 38.0 against 41.5, 42.8 and 43.5, before that change.
 
 ## Inversion
 

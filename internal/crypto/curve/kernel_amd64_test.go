@@ -43,7 +43,7 @@ func TestStripesComputeTheSumsOfWrites(t *testing.T) {
 	}
 	s, summer := newSource(6), fastestKernel().laneSummer()
 	points := s.points(1024)
-	for _, lengths := range [][]int{{1}, {6, 7, 5}, {minSortedTerms - 1, 22}} {
+	for _, lengths := range [][]int{{1}, {6, 7, 5}, {minSortedTerms - 1, 22}, {64}} {
 		for _, count := range []int{8, 24, 272} {
 			var sums []Sum
 			for i := range count * len(lengths) {

@@ -21,6 +21,8 @@ import (
 // A row of combs becomes a short stripe for each tooth, which leaves little to fold.
 
 const (
+	// maxStripedTerms is the longest sum for which full stripes beat a sorter.
+	maxStripedTerms = 80
 	// runTerms bounds the memory of a call with many sums.
 	runTerms = 4096
 
@@ -155,7 +157,7 @@ func (s *striper) compute(sum func(i int) (*Point, []Scalar), teeth func(i, term
 
 // split appends the pieces of some scalars to s.pieces, and reports whether they suit.
 func (s *striper) split(scalars []Scalar) (suits bool) {
-	if len(scalars) >= minSortedTerms {
+	if len(scalars) > maxStripedTerms {
 		return false
 	}
 	if s.weights = weightsOf(s.weights, scalars); longest(s.weights) <= maxUnsplitBits {
@@ -218,7 +220,11 @@ func (s *striper) formGroups() {
 			terms += sum.terms.length
 		}
 		// A lane costs half of what an arena spends on a term. For one term an arena is no better.
-		if first.length == 0 || first.length > 1 && terms < first.length*lanes/2 {
+		least := first.length * lanes / 2
+		if first.length >= minSortedTerms {
+			least = first.length * (lanes - 1) // A sorter is nearly as quick.
+		}
+		if first.length == 0 || first.length > 1 && terms < least {
 			at++
 			continue
 		}
