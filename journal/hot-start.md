@@ -37,7 +37,16 @@ Each row below is three runs, and the first is nine. "Refused" means over 1% of 
 | The same with ten epochs asked for, of which such a run has four | 6,000 to 9,900 | 15, 47, 11 | 17, 14, 10 |
 
 In the last three rows nothing was refused, no answer was wrong, and acknowledgements had a p99 of 2.3 to 2.5 s. During the first run of each, the machine waited 8.6 s in all for its host.
-Ten real epochs were tried only in a test of the cache. What remains comes in the 100 ms after a seal. We take it to be the openings, and have not run it with IFMA.
+What remains comes in the 100 ms after a seal. We take it to be the openings, and have not run it with IFMA.
+
+### Ten real epochs are not yet steady
+
+Two shared cores with IFMA took 25,000 reads and 6,000 writes a second for 26 s. That is 1.8 times the target's writes for each core. In turns, the worst 2 s had 26, 203 and 192 ms
+before these changes, and 370, 88 and 17 after. Nothing was refused.
+
+**A fourth run, under `perf`, collapsed for 20 s**: a quarter of the reads were refused, and over 1% of the writes failed. The primary lagged for 300 ms, so the client shed keys to the backups. A backup makes a
+whole leaf for each opening in an old epoch, and leaves and their groups then took 14 us for each read that was offered. All three members shared the cores, so none looked quicker, and no key came back.
+Keeping old epochs with the primary should cure that, and would cost capacity where members have machines of their own. Caching those leaves would cost only memory. Neither was tried.
 
 ## The lock
 
