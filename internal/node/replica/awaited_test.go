@@ -30,3 +30,26 @@ func TestRetriesFindTheirWritesInEveryUnsealedBatch(t *testing.T) {
 		b.want(ticket, wire.Result{Outcome: wire.Sealed, Epoch: 1})
 	}
 }
+
+// BenchmarkOrdering times a primary's own work on a write, from its queue to its answer.
+func BenchmarkOrdering(b *testing.B) {
+	primary, writes := newBench(b, 1), make([]wire.Write, 400)
+	group := &wire.Group{Signer: new(wire.Signer)}
+	for b.Loop() {
+		b.StopTimer()
+		for i := range writes {
+			writes[i] = wire.Write{Key: fmt.Append(nil, i), ID: wire.RequestID{Epoch: primary.epoch}, Proof: wire.WriteProof{Group: group}}
+			writes[i].Hash()
+		}
+		b.StartTimer()
+		for i := range writes {
+			if primary.Admit(&writes[i], Ticket{}); (i+1)%(len(writes)/2) == 0 {
+				primary.Close(0)
+				primary.compute()
+			}
+		}
+		primary.advance(primary.Head().Position)
+		primary.hear()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(writes)), "ns/write")
+}

@@ -19,7 +19,7 @@ import (
 type bench struct {
 	histories wire.Histories
 	*Replica
-	t          *testing.T
+	t          testing.TB
 	state      wire.ShardState
 	epoch      uint64
 	results    map[uint32]wire.Result
@@ -33,7 +33,7 @@ type bench struct {
 
 const boot = 7
 
-func newBench(t *testing.T, self wire.Peer) *bench {
+func newBench(t testing.TB, self wire.Peer) *bench {
 	t.Helper()
 	b := &bench{t: t, results: map[uint32]wire.Result{}}
 	b.state = wire.ShardState{Generation: 1, Primary: 1, PrimaryBoot: boot, Members: []wire.Peer{1, 2, 3}}
