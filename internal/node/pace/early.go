@@ -16,6 +16,9 @@ import (
 const (
 	// earlyPercent is how much of the time before the main round its excess may take.
 	earlyPercent = 90
+	// A node with little load ends its early round slackPercent of an epoch before the main one, and one that is half busy goes
+	// straight on. Batches also cost signatures, fsyncs and messages, so a small node cannot do an epoch's work in one burst.
+	slackPercent = 30
 	// Writes that have gathered for mostGatherPercent take their place in the queue for the cores, however long it is.
 	mostGatherPercent = 55
 
@@ -50,8 +53,9 @@ func (r *Rounds[S]) earlyAt(now, queueing time.Duration) time.Duration {
 	}
 	// Misses may come from a link or a disk, which the cores' speed says nothing of. The work then spreads out again.
 	excess += excess * (4 * r.caution / r.percent(1)) / 100
+	slack := time.Duration(max(0, 1-2*load) * float64(r.percent(slackPercent)))
 	// The excess must also be gone before it would bring the main round forward.
-	return max(r.ripeAt(queueing), min(mainAt-queueing-excess*100/earlyPercent, seal-r.lead()-3*machine.TickInterval))
+	return max(r.ripeAt(queueing), min(mainAt-slack-queueing-excess*100/earlyPercent, seal-r.lead()-3*machine.TickInterval))
 }
 
 // backedUp reports whether more batches would only queue behind the node's own. Their writes then gather for free.
