@@ -40,6 +40,8 @@ at each change. Each figure is one pair of turns. Pairs that ran past the end of
 **The median gain is 5% and the mean 7%.** It has a price. The cores are full for part of every epoch, and at 76% busy 55 reads an epoch were late where 5 had been, of 21,000.
 In the model the slowest write of a half-busy node takes 2.59 s, where it took at most 2.55. In the last row 22 batches an epoch missed their seal, and none with the old schedule.
 
+On one-core machines with a light load it missed ten times as many seals, so such a node now [leaves slack](full-size.md#the-second-run) before its main round.
+
 ## A backfill
 
 Beside other publishers a busy node [narrows its window](backfills.md) for the main round. It used to stay narrow until the seal, which forced one more round of tiny batches. It now widens as soon as

@@ -53,10 +53,12 @@ type outcome struct {
 	batches      float64       // for each shard and epoch
 	fewest       int           // writes that a seal took
 	longest      time.Duration // from being taken to the answer
+	slack        time.Duration // the least from an early batch to the next main round
 }
 
 func (m *model) run(epochs int, perSecond float64) (o outcome) {
-	o.fewest = 1 << 30
+	o.fewest, o.slack = 1<<30, interval
+	var earlyAt time.Duration
 	for end := m.now + time.Duration(epochs)*interval; m.now < end; m.now += step {
 		switch m.now % interval {
 		case interval - m.delay/2:
@@ -86,7 +88,9 @@ func (m *model) run(epochs int, perSecond float64) (o outcome) {
 					m.closed = append(m.closed, modelWrite{w.takenAt, m.now, main})
 				}
 				if o.batches += 1 / float64(shards*epochs); !main {
-					o.early += len(m.open[shard])
+					o.early, earlyAt = o.early+len(m.open[shard]), m.now
+				} else {
+					o.slack = min(o.slack, m.now-earlyAt)
 				}
 				m.open[shard] = nil
 			})
@@ -117,6 +121,14 @@ func (m *model) compute() {
 	m.speed.Finished(n*m.writeBytes, true)
 }
 
+func TestALightLoadsEarlyRoundEndsWellBeforeTheMainOne(t *testing.T) {
+	m := newModel(200 * time.Millisecond)
+	m.run(16, 1300)
+	if got := m.run(4, 1300); got.early == 0 || got.slack < interval/10 {
+		t.Errorf("got %+v, want early batches and a tenth of an epoch after them", got)
+	}
+}
+
 func TestRoundsFollowTheLoad(t *testing.T) {
 	for _, delay := range []time.Duration{50 * time.Millisecond, 200 * time.Millisecond, 320 * time.Millisecond} {
 		m := newModel(delay)
@@ -128,7 +140,7 @@ func TestRoundsFollowTheLoad(t *testing.T) {
 			{0, 0, 0},
 			{100, 1, 2360 * time.Millisecond},
 			{500, 1, 2360 * time.Millisecond},
-			{1800, 1.5, 2430 * time.Millisecond},
+			{1800, 1.6, 2430 * time.Millisecond},
 			{5500, 2, 2600 * time.Millisecond},
 			{8500, 3.1, 2850 * time.Millisecond},
 			{500, 1, 2360 * time.Millisecond},
