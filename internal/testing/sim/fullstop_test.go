@@ -2,6 +2,8 @@ package sim_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -26,4 +28,30 @@ func TestAfterAFullStopAShardGoesStraightToItsPreferredMember(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALostSpillIsMadeUpForWithoutSealers(t *testing.T) {
+	l := oneShard
+	l.memoryBytes = 128 << 10
+	c := scenario(t, l)
+	p := c.nodes[2]
+	p.Disk.FreeBytes = func() uint64 { return 1 << 40 }
+	spills := func() []string {
+		return slices.DeleteFunc(p.Disk.Files.Paths(), func(path string) bool { return !strings.HasSuffix(path, ".spill") })
+	}
+	for range 8 {
+		c.put(keys(0, keyCount)...)
+	}
+	epoch := c.restEpoch()
+	c.harm(p).stop()
+	c.memoryBytes /= 8 // So the start has to spill.
+	p.resume()
+	c.await("the start", func() bool { return p.node() != nil })
+	if len(spills()) == 0 {
+		t.Fatal("nothing is spilled")
+	}
+	for _, path := range spills() {
+		c.must(p.Disk.Files.FS().Remove(path))
+	}
+	c.servesSoon(p, c.latest(keyName(0), epoch))
 }
