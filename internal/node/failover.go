@@ -30,6 +30,8 @@ func (n *Node) tookOver(s *shard, from wire.Peer) {
 	if p := n.peers.byID[from]; p != nil && n.failing(p) {
 		n.rescue.shards = append(n.rescue.shards, s)
 		n.rescue.until = n.env.Now() + n.config.Settings.EpochInterval
+		// Reading its heads ahead, and spilling to make room for them, would take half of the core from its first batches.
+		n.commits.tidier.restsUntil = n.rescue.until + n.config.Settings.EpochInterval/2
 	}
 }
 

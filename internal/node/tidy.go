@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/machine"
@@ -15,14 +16,18 @@ type tidier struct {
 	running int
 	// again says that something has changed since the last piece began.
 	again bool
+	// No piece begins before restsUntil.
+	restsUntil time.Duration
 }
 
 // start is called whenever the store may have work: after a commit, and each epoch.
 func (t *tidier) start() {
-	if t.again = t.running > 0; !t.again {
+	if t.again = t.running > 0; !t.again && !t.rests() {
 		t.run()
 	}
 }
+
+func (t *tidier) rests() bool { return t.env.Now() < t.restsUntil }
 
 func (t *tidier) run() {
 	t.running, t.again = t.running+1, false
@@ -37,7 +42,7 @@ func (t *tidier) run() {
 		if t.running--; err != nil && !errors.Is(err, store.ErrDiskFull) {
 			t.env.Log().Warn("tidying the store failed", "error", err)
 		}
-		for err == nil && (more && t.running < wanted || t.again && t.running == 0) {
+		for err == nil && !t.rests() && (more && t.running < wanted || t.again && t.running == 0) {
 			t.run()
 		}
 	})

@@ -2,10 +2,11 @@ package sim_test
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/node"
+	"github.com/shardroot/shardroot/internal/node/store"
 )
 
 func TestAfterAFullStopAShardGoesStraightToItsPreferredMember(t *testing.T) {
@@ -31,27 +32,25 @@ func TestAfterAFullStopAShardGoesStraightToItsPreferredMember(t *testing.T) {
 }
 
 func TestALostSpillIsMadeUpForWithoutSealers(t *testing.T) {
-	l := oneShard
-	l.memoryBytes = 128 << 10
-	c := scenario(t, l)
+	c := scenario(t, oneShard)
 	p := c.nodes[2]
 	p.Disk.FreeBytes = func() uint64 { return 1 << 40 }
-	spills := func() []string {
-		return slices.DeleteFunc(p.Disk.Files.Paths(), func(path string) bool { return !strings.HasSuffix(path, ".spill") })
-	}
-	for range 8 {
+	for range 3 {
 		c.put(keys(0, keyCount)...)
 	}
 	epoch := c.restEpoch()
 	c.harm(p).stop()
-	c.memoryBytes /= 8 // So the start has to spill.
+	c.memoryBytes /= 64 // So the start has to spill.
 	p.resume()
 	c.await("the start", func() bool { return p.node() != nil })
-	if len(spills()) == 0 {
+	fs := p.Disk.Files.FS()
+	dir := fs.PathJoin(dataDir, node.StoreDir, store.SpillDir, "1")
+	names, _ := fs.List(dir)
+	if len(names) == 0 {
 		t.Fatal("nothing is spilled")
 	}
-	for _, path := range spills() {
-		c.must(p.Disk.Files.FS().Remove(path))
+	for _, name := range names {
+		c.must(fs.Remove(fs.PathJoin(dir, name)))
 	}
 	c.servesSoon(p, c.latest(keyName(0), epoch))
 }
