@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (12)
+## Bugs: open (13)
 
 ### Security
 
@@ -18,6 +18,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ### Broken promise
 
 - [After the sealers' clocks are set back during an outage, nodes refuse a valid credential for five epochs more](bugs/clocks-set-back-in-an-outage.md)
+- [A write takes over 5 s when the leading sealer's site is cut off from two distant ones](bugs/far-leaders-site-holds-writes.md)
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [Large transactions that wait for a dead shard hold up their client's other transactions](bugs/large-parts-hold-up-other-transactions.md)
@@ -26,11 +27,12 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With witnesses that take 9 s, a Go client's first read can time out](bugs/slowest-witnesses-outlast-reads.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
-## Bugs: not reproduced (8)
+## Bugs: not reproduced (9)
 
 ### Broken promise
 
 - [On starved cores an appender that fell behind never recovered](bugs/appender-never-recovers.md)
+- [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
 - [Under overload the sealers held 17 elections in 21 s, and every primary failed over](bugs/elections-under-overload.md)
 - [Anonymous reads of a hot shard got 11 to 35% of its writes refused](bugs/hot-shard-refuses-writes.md)
 - [Roots stopped for 7 to 9 s, once with no fault](bugs/roots-stop-for-seconds.md)
@@ -39,7 +41,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (434)
+## Bugs: fixed (435)
 
 ### Lost data
 
@@ -346,6 +348,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A `join` that failed after the sealers had admitted it could not be finished once the invitation had expired](bugs/interrupted-join-expires.md)
 - [`issue` made a credential for a revoked name, which could never work](bugs/issue-of-a-revoked-name.md)
 - [A node that was killed during a repair came back without a value, and counted as whole](bugs/killed-repair-lacks-value.md)
+- [While every store lags, an epoch that is a few seals old is provable nowhere](bugs/lagging-stores-hide-recent-epochs.md)
 - [`revoke --file` takes minutes over a file of 2,100 certificates, and then revokes none, at every try](bugs/large-bundle-is-never-revoked.md)
 - [After an outage of 10 s, a Go publisher of large values stays at one write for each node and epoch](bugs/large-values-crawl-after-an-outage.md)
 - [A last copy on a full disk was not copied](bugs/last-copy-on-a-full-disk-waits.md)
@@ -571,6 +574,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Replication without shard elections](replication.md)
 - [Request ids that a backup can rely on](request-ids.md)
 - [Keeping the heads of led shards in memory](resident-heads.md)
+- [What a dense node's return costs](restart-cost.md)
 - [Upgrades without a stop](rolling-upgrades.md)
 - [The root log](root-log.md)
 - [The runs of commit 4e21f80, beside v0.1.0](runs-4e21f80.md)

@@ -55,7 +55,7 @@ Those and the replaced terms now go while it is short. The 41 s were measured be
 
 ## Other findings
 
-- Under starvation, an epoch that was four to six seals old was held by one node, and three times by none. A lagging node probably cannot serve cuts that still wait for its store. That is not confirmed.
+- Under starvation, an epoch that was four to six seals old was held by one node, and three times by none. A lagging node probably cannot serve cuts that still wait for its store. That [was the cause](bugs/lagging-stores-hide-recent-epochs.md).
 - When the Go client gives up a write that it never sent, it copies the reason from the lane's last failure. So a new transaction can end `refused` with `id_too_old`. That code is older.
 - The checker raised two false alarms. One side of a split had half of the keepers, and rightly stopped. One shard gained a new member while two were down, which a stale map hid.
 

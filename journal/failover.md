@@ -127,3 +127,20 @@ From 128 nodes on, each also keeps a connection to its next home, which tells it
 A sealer that is silent for 0.6 s is named to the others' nodes, which tell their peers, and its own nodes move at once.
 For an epoch after either fault the leader makes **interim seals**, a fifth of an epoch apart, and a new primary closes its
 batches at once. They are epochs like any other, and the regular ones keep their times.
+
+## Distant sites
+
+With the leader's site cut off, [1.2 s passed](nearest-copy.md) between the election and the grants. A new leader proposed nothing until its first entry was kept, which takes two round trips.
+It also threw away the grants that it had made meanwhile, and made them again only 0.3 s later, at the next complaint.
+
+These are the slowest writes in the simulation, over five moments of the cut, with three and with five sealers. The columns are the round trip between the two sites that are left.
+
+| | 90 ms | 150 ms | 220 ms | Mean of all |
+|---|--:|--:|--:|--:|
+| Before | 4.5 | 5.4 | 6.4 | 4.9 |
+| The grants are held until that entry is kept | 4.5 | 5.1 | 6.3 | 4.7 |
+| The same, and interim seals are spaced from their proposals | 4.5 | 5.4 | 5.8 | 4.6 |
+| **The grants are proposed at once** | 4.5 | 5.1 | 5.8 | 4.5 |
+| The same, with that spacing | 4.5 | 5.1 | 5.8 | 4.5 |
+
+Two guesses gained nothing: that homes should repeat recent complaints to a new leader, and that nodes with late notices were moving to the dead sealer. [What is left](bugs/far-leaders-site-holds-writes.md) is round trips.

@@ -57,3 +57,36 @@ skip every block of later batches.
 A node whose shards outgrow its memory budget is short of room too, with the reason `memory_full`. Puts may go on filling it, since a shard's other
 two members have room. It then stops following such shards until they shrink, and counts as down for `--replace-after`. So does a node that would pass
 its limit by half if it copied a shard. A member that cannot hold a pinned epoch logs a warning, and that replica moves if another node can hold it.
+
+## What the runtime does not see
+
+A full-size node passed its 3 GiB by 7%. In a later run one had peaked at 3,123 MiB, and its heap then had 1,642 MiB resident where the runtime counted 1,450. The difference is the whole margin.
+
+We suspected `readyPages`, but that can hide at most 96 MB. The runtime gives memory back in pieces of 8 KiB as the heads push its limit down, and the kernel makes huge pages whole again.
+By their page tables, nodes of 1 GiB could gain 45 to 85 MB so within a minute of a preload. On a shared machine the kernel was too slow about it for us to see the budget passed.
+
+| Option | |
+|---|---|
+| No huge pages for the heap | It costs every write. Not built |
+| Withdrawing the advice near the limit | A dense node is always near it. Not built |
+| **Asking the kernel** | What is resident and uncounted comes out of the limit, at each collection. That covers both causes. It has not run at full size |
+
+A start on a full disk cannot make [spills](spills.md), and held three times the store's memory in a test. Folds now count spills as if they were memory, against the whole of the store's share: 1.5 times in that tiny store.
+By calculation this leaves a node with 64 bytes a record alone, and lets one with 32 have a seventh of its records pending in place of a quarter.
+
+If the system refuses the arena its addresses, pages stay in the heap, which is measured. The store now logs that.
+
+## Short by degrees
+
+[After faults](check-after-speed.md#the-least-budget-is-slower-after-a-fault), nodes of 128 MiB held writes for 15 to 60 s. We had expected to find one large holder of memory, but none had over 8 MB.
+Such a node is short from 76 MB on, and moved between 68 and 86 from one collection to the next. A megabyte too much cut its window to 217 KB, with which four nodes take about half of that load.
+So a backlog grew for as long as its own connections and retries kept the nodes short.
+
+The limit now halves for each quarter of the batches' memory that the node lacks, down to the same sixteenth. These are the longest waits until every shard took a write, in runs of overlapping faults.
+
+| | Each run, s | Peak of anonymous memory, MiB |
+|---|---|--:|
+| Before | 3.7, **35.6**, 12.5 | 87 |
+| After | 3.5, 2.8 | 89 |
+
+**That is weak evidence**, since the faults depend on timing and differ from run to run. A kill of all processes, which repeats better, took 6 to 13 s before and 7 to 19 s after, and hardly made a node short.

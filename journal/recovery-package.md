@@ -43,6 +43,6 @@ A node replays its WAL before it repairs anything. Each replica loads its page l
 logged batches that lead to the sealed cut. A shard that those batches split off waits for its parent's replay.
 A replica that has missed seals asks the sealers which of its logged batches those took, and stores them, even if it has since been replaced.
 It gives that up if they name no past cut for eight epochs. Only a replica that still lacks the sealed cut, with no batches on their way, is repaired (R11). It fetches the keys that were written meanwhile.
-Shards that have no quorum without this node come first.
+Shards that have no quorum without this node come first, [in the order of its seats](restart-cost.md).
 
 A replica whose repairs keep failing loads its own store again, if its logged batches lead from there to the sealed cut.

@@ -70,7 +70,7 @@ Two runs of the new build missed the acknowledgement's limit, which the release'
 |---|---|
 | A roomy disk | The last column above |
 | A start | 0.3 s became 0.8 for 3 million records, since the log is longer and its rows are spilled |
-| A start with no room for spills | It holds all pending rows in memory until it has folded them |
+| A start with no room for spills | It holds all pending rows in memory until it has folded them. Folds now [keep those near the store's memory](memory.md#what-the-runtime-does-not-see) |
 | A page that memory lacks | About 18 KB in place of 10 at a high rate, since a batch's reads of one spill are merged across their gaps |
 | A range or a repair | A quarter of the values are read from the log one by one. A wiped node got 10 million records in under 21 s, for 0.9 million reads of its peers |
 

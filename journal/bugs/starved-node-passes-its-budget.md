@@ -19,4 +19,4 @@ So it is not new, and the peak rises with starvation. No try passed the budget.
 (`overshootShare`). A wider margin would only move the point at which it fails; a cure would slow the intake of connections while the heap is over the limit.
 That is not built, and the test is unchanged.
 
-**Seen once more.** In [the rehearsal on 20 nodes](../full-size.md#the-load), one node's resident memory passed its budget of 3 GiB by 7%. That build keeps heads outside the heap, so the cause may be another. It was not traced.
+**Seen once more.** In [the rehearsal on 20 nodes](../full-size.md#the-load), one node's resident memory passed its budget of 3 GiB by 7%. That had [another cause](../memory.md#what-the-runtime-does-not-see).

@@ -1,0 +1,12 @@
+# A write takes over 5 s when the leading sealer's site is cut off from two distant ones
+State: open
+Kind: broken promise
+Found by: runs in three sites, 90, 150 and 220 ms apart
+Test: `TestAWriteOutlastsTheLeadersDistantSiteWithinFiveSeconds`, in the simulation
+
+**How it shows.** The target for the slowest write is 5 s. In the simulation it takes 4.5, 5.1 and 5.8 s when the remaining sites are 90, 150 and 220 ms apart.
+Real processes took 6.1 to 6.5 s before [the grants came sooner](../failover.md#distant-sites), and have not been timed since. Nothing is lost or refused.
+
+**Cause.** The write may be 2.3 to 2.5 s old at the cut. The election begins after 0.7 s, and about twelve round trips follow: three for it, three for the grant, two for the new batch, and four for its seal and notice.
+
+**What would end it.** Keepers that mark an entry while Raft commits it would save two of those. That changes R14, and would need its model first.
