@@ -893,4 +893,10 @@ guard "a backup's check that an appeal can be ordered" internal/testing/sim Test
 guard "an appeal's way past an overload" internal/testing/sim TestAnAppealIsOrderedByAPrimaryThatIsOverloaded \
 	internal/node/writes.go 'source == fromBackup' 'source > fromBackup'
 
+guard "a watcher's search for the next archived epoch" internal/testing/e2e TestAnArchivesOutageLeaves \
+	client/watchgaps.go 'step < 8 &&' 'false &&'
+
+guard "a sealer's own room in a hold" internal/testing/chaos TestASealerThatIsShortOfRoom \
+	internal/sealer/archives.go 'if s.heldRoom.isUsedUp(s.Self, freeBytes) {' 'if false {'
+
 exit $status
