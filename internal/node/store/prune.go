@@ -24,7 +24,7 @@ var ErrNotYet = fmt.Errorf("%w yet", ErrNotKept)
 // is cheap and extends the time, so a repair that outlasts the proof window still finishes.
 // It also gives a version that a Commit has failed to store.
 func (s *Store) Hold(shard uint32, seq uint64) (*Version, error) {
-	if v := s.unstoredAt(shard, seq); v != nil {
+	if v := s.Expected(shard, seq); v != nil {
 		return v, nil
 	}
 	if head, ok := s.head(shard); ok && head.seq < seq {

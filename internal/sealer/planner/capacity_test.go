@@ -408,3 +408,41 @@ func TestMirrorsKeepTheirPrimariesWhileTheirShardSplits(t *testing.T) {
 		t.Errorf("got %d splits and %d moves of primaries, want 1 and 0", len(w.used())-shards, w.counts[ledger.Prefer]-prefers)
 	}
 }
+
+func TestLargeShardsLeaveOnlyANodeThatStaysSlow(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		slowEpochs, everyEpochs uint64
+		leave                   bool
+	}{{4, 20, false}, {20, 20, true}, {3, 5, true}} {
+		w, _ := surgeWorld(t, 0)
+		w.pace = func(p wire.Peer) wire.Pace {
+			slow := p == 1 && w.Epoch%c.everyEpochs < c.slowEpochs
+			return wire.Pace{BusyPercent: uint8(25 + 70*oneIf(slow)), Behind: slow}
+		}
+		for i := range w.loads {
+			w.loads[i].Bytes *= 2
+		}
+		if w.run(30); w.leads(1) == 0 != c.leave || w.counts[ledger.Prefer] > 0 != c.leave {
+			t.Errorf("%+v: %d primaries moved, and the node has %d left", c, w.counts[ledger.Prefer], w.leads(1))
+		}
+	}
+}
+
+// A preload leaves some nodes spared, and so the others over their share.
+func TestIdleNodesRelieveASlowOneThoughTheyLeadMuch(t *testing.T) {
+	slowness := 1.0
+	w := pacedWorld(t, 0.25, &slowness)
+	usual := w.pace
+	w.pace = func(p wire.Peer) wire.Pace {
+		pace := usual(p)
+		pace.Behind = p > paceNodes-4 && slowness == 1
+		return pace
+	}
+	w.run(15)
+	before := w.leads(1)
+	slowness = 3.3
+	if w.run(6); w.leads(1) > before*2/3 || w.census().mostLeads > 1.5 {
+		t.Errorf("it leads %d of its %d shards, and another %.2f times the mean", w.leads(1), before, w.census().mostLeads)
+	}
+}
