@@ -102,7 +102,25 @@ At 30,000 epochs, left out here, other tests had the same cores, and restarts to
 
 Both stayed within their budgets, but neither's memory had levelled off, and there was no run without an archive to compare.
 
-All these figures are from before an epoch could lack shards. Two runs of `chaos --archives 2 --window 10` had 105 faults, 395 splits, 1,770 moves and 462,000 checked proofs, from nodes and archives, and no violation.
+All those figures are from before an epoch could lack shards.
+
+`scripts/aging.sh` then overwrote 4,096 keys for 150,000 epochs, at about 48 a second, with all data on a RAM disk. Each cell has the live heap after a collection, and the
+anonymous memory, in MB. The node, sealer and archive ran throughout, and another node and archive were killed for each row. It is one run, and other tests shared its three cores until about 90,000.
+
+| Epochs | Archive | Node | Sealer | Archive's restart, s | Node's restart, s |
+|--:|---|---|---|--:|--:|
+| 10,000 | 16, 33 | 18, 40 | 6, 23 | 0.3 | 1.1 |
+| 20,000 | 20, 39 | 21, 53 | 6, 24 | 2.8 | 2.3 |
+| 50,000 | 32, 76 | 25, 71 | 8, 32 | 0.8 | 2.8 |
+| 80,000 | 31, 65 | 24, 64 | 6, 32 | 0.2 | 1.3 |
+| 100,000 | 30, 74 | 23, 74 | 5, 34 | 0.4 | 1.0 |
+| 120,000 | 39, 87 | 24, 73 | 6, 33 | 0.6 | 1.0 |
+| 150,000 | 31, 69 | 24, 76 | 6, 28 | 0.5 | 1.4 |
+
+The rows include the worst restarts and the archive's highest memory. What had looked like a leak was, by heap profiles, Pebble's own buffers and the node's cache of values, which fill by 50,000 epochs.
+The heaps are level from there. A node's anonymous memory was 62 to 73 MB from then until 90,000, and 66 to 80 afterwards. We did not find out whether that goes on.
+
+Two runs of `chaos --archives 2 --window 10` had 105 faults, 395 splits, 1,770 moves and 462,000 checked proofs, from nodes and archives, and no violation.
 The second had transactions. A third, since then, had 39 faults and 125,000 proofs, and none either. A power cut at each of 383 writes of a volume's life lost nothing that had been reported.
 
 A tester found that `remove` counted a damaged archive as a copy, that a longer retention served expired epochs again, and that an inherited gap was not shown.
@@ -110,12 +128,17 @@ The hold also ended only once nodes refused puts, and a node that started withou
 A fixed margin of 96 MiB was enough at 2 MB a second on each node. At 12 MB a second on 900 MB the store took 20 s to free what was held, and 178 writes were refused
 as `disk_full`. With half of the node's room as the margin, none was. Each is one run.
 
+A second look found two more. A watcher that met a gap jumped to the latest epoch, past all that was archived since. Provable epochs cannot be bisected, so it now takes
+the starts of the archives' runs from the status, as hints. And the hold minded only the nodes' disks, though a sealer keeps a table for each held epoch and ends on a full disk.
+Each sealer now ends the hold for its own disk, which needs no new report.
+
 ## What is left
 
 - `archives` does not name the shards that are lacked. Mending one copies the whole range into a new volume, and needs an archive that lacks nothing of that epoch.
 - `remove` wants `--force` if no archive has all of an epoch, even if the others lack only the same shard.
 - A shard that two archives both lack is refused as `not_held`, since they name each other, and not as `outside_window`.
 - On a bad checksum Pebble searches for a flipped bit, which held the follower for 25 s or more with values of 1 MiB. The default hold covers that.
+- While no sealer answers, a watcher that meets a gap still goes on at the latest epoch.
 - The hold ends before a node's disk is short, but only once its memory is.
 - An archive that was down for all of a short retention still has, and serves, what the others let expire. So does one that starts, until a sealer answers.
 - A write of Pebble's log that finds no room ends the process. It serves again after its restart.

@@ -32,7 +32,7 @@ Prefixes that the sealers sign would spare operators the handing out of configs.
 
 A shard seals 1,024 of these writes an epoch, while credit lets a publisher send hundreds of times as many. Of 20,000 sent at once from TypeScript, 10,784 ended `overloaded`.
 Both clients now keep 2,048 under way for each shard, and a primary refuses at once beyond 3,072, so that none waits past its sender's patience.
-The planner counts each as 20. An import of 60,000 random keys into one shard took 43 s, in which the registry split 11 times. Appends do not spread, and stay at 512 a second.
+The planner counts each as 20. An import of 60,000 random keys into one shard took 43 s, in which the registry split 11 times. Appends do not spread: a copy of 20,000 sorted keys took 44 s, and `delete --prefix` took 16 s for as many that had been written at random.
 
 ## What the simulation found
 
