@@ -553,6 +553,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Mirrors](mirrors.md)
 - [Monitors and witnesses](monitors.md)
 - [Reading from the nearest copy](nearest-copy.md)
+- [A newcomer's trial of the manual](newcomer.md)
 - [The node as a pipeline, with one window](node-pipeline.md)
 - [Seeing trouble](observability.md)
 - [Opening terms: when to make them, and which to keep](opening-terms.md)
