@@ -41,6 +41,8 @@ type Options struct {
 	// ReadTimeout bounds one read, or one segment of a range, with its retries.
 	// Its default is 20 s longer if witnesses are required. A large reply that
 	// was arriving when it ran out is asked for again, with fewer beside it.
+	// Beyond a few thousand, reads wait their turn, which counts only while their
+	// shard gives no answer.
 	ReadTimeout time.Duration
 	// WritePatience is for how long a write is sent again after refusals that may
 	// pass, such as during a failover. One whose outcome is in doubt gets three

@@ -239,7 +239,7 @@ func (c *Client) newKeyRead(key []byte, options []ReadOption) (*read, error) {
 // under way. It calls done once, from another goroutine, and done must not block.
 // The key must not change until then. Any number may be started; all but a few thousand wait for their turn.
 // When such reads follow each other closely, they
-// wait a few milliseconds to share a request, which halves what they cost a node.
+// wait up to 8 ms to share a request, or 12 if they name an epoch, which halves what they cost a node.
 func (c *Client) StartGet(ctx context.Context, key []byte, done func(*Answer, error), options ...ReadOption) {
 	r, err := c.newKeyRead(key, options)
 	switch {

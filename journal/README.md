@@ -510,6 +510,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The browser client and the status page](browser-client.md)
 - [Placement by measured capacity](capacity.md)
 - [Catching up after a restart or a wipe](catching-up.md)
+- [Changes since b9282241, in full](changes-since-b9282241.md)
 - [Proofs that are cheap at any epoch and on any replica](cheap-proofs.md)
 - [An independent check after the work on speed](check-after-speed.md)
 - [Repair by risk](churn.md)

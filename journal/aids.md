@@ -126,3 +126,7 @@ of which the review of all shards at each pulse was 30; the rest is first touche
 ## Not done
 
 Transactions are tried and taken on each replica's own pages. Learners, mirrors and a replay get no aids.
+
+## Finding damage
+
+A backup that uses aids does not read its pages for a write, so only folds and the scrub find the damage on its disk.

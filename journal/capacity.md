@@ -117,3 +117,9 @@ The split still halves pages and not bytes, so a shard whose large values lie to
 
 A drain or a repair took a node without room if there was no other, which made that node refuse puts for all its shards. Now the shard waits, as `no_room`. A last copy needs 1.1 times its size
 and any other 1.6. Nodes also report the memory that is left for replicas, and what each shard needs of it.
+
+## The thresholds
+
+A node whose processor or disk is much slower than the others' hands over primaries within about ten seconds, and replicas
+too if that lasts a minute, or sooner if it still cannot keep up. They come back gradually once it keeps up.
+A node that keeps losing its shards' newest cuts for 30 s, as behind a thin link, is `lagging` in `status`. It gives up those replicas until it keeps up, unless over a quarter of the nodes lag.

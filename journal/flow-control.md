@@ -167,3 +167,8 @@ limit, those that wait for the store reach twice that, a record has waited 1 s f
 
 Senders also slow down for the other backup while it is 2 to 6 s behind, unless it has failed or its disk alone is slow. If it alone has held them up for 30 s,
 they ignore it until it has kept up for two minutes. A node that runs out of room drops other primaries' batches, and is repaired later.
+
+## Shares and waits
+
+A publisher's share is the same however many connections it has. Senders also slow down for the other backup while it is 2 to 6 s behind, but for at most 30 s. A node that runs out of room drops other primaries' batches, and is repaired later.
+A read waits up to 6 s for a sealer.

@@ -118,3 +118,12 @@ A founder that has prepared its ballot with a quorum waits a second for the othe
 | links | `list<[32] ‖ bytes>` | `H(the hash before ‖ data)`, and the data |
 
 Version 1 had Raft's terms and no hashes. It is read, and replaced once a group has been founded.
+
+## The steps of a founding
+
+1. It **prepares** a higher ballot with a founding quorum of the keepers and most sealers. No earlier group can keep anything more.
+2. The highest mark in the answers is the **base**. It gives up if its log lacks that entry, or a keeper's node holds a later root.
+3. It marks the base under its own ballot, and waits until that is kept.
+4. It starts Raft at the base, with the boots that it hears.
+
+A new seat comes with a [succession](../docs/formats.md#the-registry-key), one at a time. It counts at once for signatures and foundings, and in Raft once its boot is swapped in.

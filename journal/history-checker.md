@@ -92,3 +92,15 @@ itself and then carry a majority.
 
 A busy machine would break the demand for service as a fault does. So `chaos` times a little work and an fsync ten times a second, records each that is 100 ms late as a stall,
 and does not judge service from then until 10 s later. Its verdict counts the stalls.
+
+## Faults under a real load
+
+The load of `chaos` is too light to cause folds, evictions or mirrors, so run `bench` beside it:
+
+```sh
+shardroot chaos --dir run --duration 10m --patience 4m --slots 256 --page-records 16 --memory 256MiB &
+sleep 10
+shardroot --config run/client.json bench --records 200000 --value-bytes 600 --rate 2000 --duration 8m --patience 2m
+```
+
+To find races, build with `-race`, send a tenth of that load, and search `run/logs` for `DATA RACE`.

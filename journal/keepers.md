@@ -109,3 +109,8 @@ The sealers logged the loss and counted it. The test now also returns disks unti
 The log names up to 24 keepers, in different failure domains, chosen to outlive any site that the sealers do. The leader exchanges a silent one within seconds, by two entries,
 between which every quorum is needed of both the old and the new keepers. If no node can take its place, it is dropped after ten minutes, or at once if a restart would wait for it or two more deaths would stop roots.
 The quorums that remain must still allow as many keepers to lose their marks, without the help of the sealers' marks. So nine shrink to no fewer than four, or six beside five sealers. Of 24, ten stay, and eight of those keep an entry.
+
+## What a keeper stores
+
+A keeper stores the highest ballot that it has been sent, and the highest **mark**: a ballot, an index and a hash. It ignores requests under lower ballots, and syncs before it
+answers. Sealers sign both, so a keeper that lies can do no more than one that forgets. What a retired sealer has signed counts only where it could not stop a group or drop an entry.

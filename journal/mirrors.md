@@ -178,3 +178,5 @@ at all. We left the code alone. The target has a margin of two on a good day and
 ## Where a mirror's batches come from
 
 A mirror never attests, so it may take batches from any member or mirror.
+
+Only a few machines copy a shard at once if it is large or they are busy.

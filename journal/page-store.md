@@ -171,3 +171,25 @@ A table that is no longer written is folded once an eighth to a quarter of it is
 
 A full node cannot take deletes. So if one of its replicas has fallen behind and is larger than the shard is now, it deletes that replica and copies it anew.
 It does so only while two other members hold the shard, and never to a copy that may prove a pin or an epoch of the window.
+
+## The files
+
+A **row** says what a key's record was from one batch on. A **step** records one stored version of a shard: how its page list
+changed, its position, and its request ids.
+
+| File | What it holds | When it is deleted |
+|---|---|---|
+| `*.rows` | A log of new rows with their values, shared by all shards | All its rows have been folded |
+| `*.table` | The rows of one shard in one range of keys, up to about 8 MiB | A fold replaces it |
+| `*.annex` | Up to about 4 MiB of one key's past rows | No epoch in the window and no pin needs them |
+| `*.steps` | A log of steps, shared by all shards | Its steps leave the window. Those of pins and of idle shards are copied forward |
+| `spill/` | Spills | Their rows are folded, or the node starts |
+
+Each row of the log is **pending** until a **fold** rewrites its table with it, leaving out the rows that no epoch in the window and no pin needs.
+Folds run in the background, and slow writers down if they fall behind. Pending rows that do not fit in memory go to [**spills**](spills.md), which the log can always replace.
+
+## The reserve, and flipped bits
+
+The store reserves as much room as is pending, and up to 64 MiB for folds. A repair stops short of that. A node stops being short of room, or full, once 32 MiB more are free than made it so.
+
+One flipped bit is mended without a peer in an index, a step, a row, or a current value of up to 128 KiB.

@@ -46,3 +46,5 @@ It gives that up if they name no past cut for eight epochs. Only a replica that 
 Shards that have no quorum without this node come first.
 
 A replica whose repairs keep failing loads its own store again, if its logged batches lead from there to the sealed cut.
+
+A WAL record counts as damaged if it fails its checksum, or was written for another place.

@@ -64,3 +64,10 @@ tail and a flipped bit need not be told apart: either way the replica learns wha
 - A lagging replica first decided that a sealed batch was lost when a later pulse arrived, since streams
   are ordered. Then pulses were allowed to overtake bulk data, so that a busy link does not look dead.
   Messages with batches now carry their own epoch.
+
+## What starts a generation
+
+A shard's generation rises with a grant, a hand-back to its preferred member, the swap of a member for a
+learner, a split, and the cancelling of a reserved split. Each ends the batches that are not yet sealed.
+Other changes, such as a new learner or mirror, leave writes undisturbed.
+Grants, and an overrun shard's first mirrors, are committed between seals; all else goes with one.

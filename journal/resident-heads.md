@@ -62,3 +62,7 @@ On nodes of 128 MiB the arena held within 0.3 MB of the 4 to 9 MB of pages, once
 ## Not built
 
 Heads without their leaves are a quarter smaller, and cost about 5 us more to hash for each use. By estimate that pays only while between three quarters and all of the heads fit.
+
+## After a takeover
+
+A new primary reads its heads as they are needed, and the rest in the background.

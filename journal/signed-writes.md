@@ -139,3 +139,14 @@ A cut is sealed only if the primary and a backup attest it, so one of the two is
 | Use a revoked credential for over four epochs and 8 s, or one that expired over ten minutes ago | Backups judge a batch by the epoch that it names, and sealers reject one that names an old epoch |
 | Attest twice, or grant itself a shard | Each takes two different members, in their current boots |
 | Have an honest primary called faulty | That takes both backups. A publisher cannot either: the primary refuses whatever they would |
+
+## What a dishonest member can delay
+
+None of these changes an answer. A refund is a backup's report that it has computed a write.
+
+| As | It can | What limits it |
+|---|---|---|
+| Primary | Misstate the lengths of replaced values in its [extracts](../docs/protocol.md#aids), which skews its backups' estimates of a shard's size | A restart or a repair counts again |
+| Backup | Send briefs and not attest, which delays writes by an epoch or two | The other backup then attests for ever longer, so about one epoch in 60 is late |
+| Backup | Slow the publishers of its primaries, by sending its [refunds](../docs/protocol.md#overload) late | They wait for it at most a fifth of the time |
+| Fellow member | Say that a primary is dead while it is over 0.55 s late, so that it is replaced sooner | A peer that finds that word false does not believe it for ten minutes |

@@ -128,7 +128,7 @@ The simulation leaves out what a seed cannot order, which other tests cover.
 |---|---|
 | Direct and batched I/O, and a disk that fills up gradually | `internal/node/store`, `internal/testing/chaos` |
 | Two goroutines inside the store or the read path at once | `internal/node/store`, `internal/node/reads` |
-| Repairs that compete with a real load, and a heap at its limit | [`chaos` beside `bench`](../docs/testing.md#faults-under-a-real-load) |
+| Repairs that compete with a real load, and a heap at its limit | [`chaos` beside `bench`](history-checker.md#faults-under-a-real-load) |
 | TLS, HTTP, the Go client, joins and the replacement of sealers | `internal/testing/e2e` |
 
 ### Safeguards that are removed on purpose

@@ -111,7 +111,7 @@ had the key then, if any shard of its own starts at or before that key. A holder
 
 ## Learners and generations
 
-Reserving a split, adding or dismissing a learner or mirror, preferring a member and releasing a removed replica start no [generation](../docs/protocol.md#generations).
+Reserving a split, adding or dismissing a learner or mirror, preferring a member and releasing a removed replica start no [generation](replication.md#what-starts-a-generation).
 Both halves of a split keep the shard's learners, and a hand-back that is sealed with the split applies to both.
 
 A split that draws a lost slice of the opening key is tried again under another number.

@@ -31,3 +31,8 @@ and each may hold a part and a reply.
 
 `delete --prefix` removed those 500,000 records in 7.9 s, and a single one in 1.9 s. The range is given by flags, since `delete A B` would read as two keys.
 A range with no end is refused, as is any empty flag, which is what an unset variable gives.
+
+## Where a step waits
+
+A step's values wait in the state file, which grows by the changes and is rewritten once it has doubled. Without `--state`, a step of over 32 MiB waits in a temporary file.
+At Ctrl-C, an `import` that reads a watch finishes the lines that were printed.

@@ -152,3 +152,8 @@ second for each core have queued for three pulses, the node lets a third of that
 A node that holds twice its limit, and at least 16 MiB, first gives up the batches that have gathered behind its repairs, so that only
 those shards are repaired again. Failing that it drops other primaries' batches, and is repaired later. A node that is
 short of disk or memory says so in its pulses, and [shards then refuse puts](../docs/store.md#running-out-of-room).
+
+## Saving messages
+
+A publisher saves messages by holding its writes for the node's rest, less a round trip and the 25 ms that they may wait unread.
+Such a publisher can also spread a seal's answers, with a different `Shardroot-Answer-Delay` of 0 to 500 milliseconds in each GET.

@@ -54,8 +54,20 @@ func benchCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bench",
 		Short: "Time the cluster under a load, and check every answer",
-		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return b.run(cmd, a) },
+		Long: "Send an open-loop load, time it, and check every answer. Its records stay, so use a cluster made\n" +
+			"for it. docs/benchmarking.md defines the loads and the report.\n\n" +
+			"On several machines, give each the same flags and --seed, and its own --part. Each reports its\n" +
+			"own share, and part 1 also the cluster's CPU time. The whole load meets a p99 limit if at most\n" +
+			"1% of the parts' timed requests are late. On thousands of nodes add --own-range, so that each\n" +
+			"part talks only to its share of them.\n\n" +
+			"--duration 0 only preloads. --round 1, --round 2 and so on then reuse that preload, each once,\n" +
+			"with the same --seed and --sorted. Rounds after the first cannot judge a preloaded record until\n" +
+			"they have written it themselves.\n\n" +
+			"Answers are compared at the end. Until then each write and each record read takes about 21 bytes\n" +
+			"of a file in TMPDIR. The report's evidence has the key_hex, epoch and what of the first hundred\n" +
+			"wrong answers of each sort.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return b.run(cmd, a) },
 	}
 	f := cmd.Flags()
 	f.StringVar(&b.load, "load", "registry", "registry, steady, overwrite, delete, hot-shard, append or transactions")

@@ -102,7 +102,10 @@ func verifyKeyCommand(a *app) *cobra.Command {
 		Use:   "verify DIR [--includes FINGERPRINT]",
 		Short: "Check every proof and point of a contribution or a combined key",
 		Long: "Check every proof and point of a contribution or a combined key.\n" +
-			"With --config or SHARDROOT_CONFIG, also check that the registry key in that file is made from this key.",
+			"With --config or SHARDROOT_CONFIG, also check that the registry key in that file is made from this key.\n\n" +
+			"It checks each party's proof that it knew its secrets, that the key is the sum of the listed\n" +
+			"parties' keys, that every point fits the verifying key, and each slice's hash. So no party can\n" +
+			"cancel or leave out another.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			key, err := ceremony.Open(vfs.Default, args[0])

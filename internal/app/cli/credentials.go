@@ -71,7 +71,8 @@ func issueCommand(a *app) *cobra.Command {
 		Long: "Make a credential, and write it to a new folder with a client.json that uses it. It works at once.\n" +
 			"This needs the authority's key, and no connection to the registry unless it is --unsigned. With one, it\n" +
 			"refuses a name or key that was revoked. With --request the publisher keeps its own key, and the folder\n" +
-			"holds no secret.",
+			"holds no secret.\n\n" +
+			"If the sealers cannot be asked about revocations within 3 s, it says so and goes on.",
 		Example: "  shardroot issue publisher acme --prefix acme/ --rate 1000 --out acme",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {

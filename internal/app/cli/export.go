@@ -39,7 +39,9 @@ func exportCommand(a *app) *cobra.Command {
 		Long: "Write one epoch's records to FOLDER while writes continue, one file for each shard.\n" +
 			"With an operator's credential it pins the epoch, and may then outlast the proof window.\n" +
 			"Run it again to fetch only the parts that are missing or damaged. Without --epoch, it fails on\n" +
-			"a folder whose export is finished, since that would be no new backup.",
+			"a folder whose export is finished, since that would be no new backup.\n\n" +
+			"If witnesses are required, the root of an export that is resumed must have them. With every\n" +
+			"sealer down it pins nothing, and begins only if every shard is served.",
 		Example: "  shardroot export backups/monday\n  shardroot export --epoch 4100 --share 2/8 backups/4100",
 		Args:    cobra.ExactArgs(1),
 	}

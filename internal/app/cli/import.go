@@ -29,7 +29,15 @@ func importCommand(a *app) *cobra.Command {
 			"no value and \"delete\":true deletes that record.\n\n" +
 			"An import is not atomic. It goes on past a bad line, and names each line that did not\n" +
 			"seal. Of lines with one key the last wins, unless an earlier one ended unknown. Running it\n" +
-			"again is safe. From a pipe, the last line of a table needs its line end.",
+			"again is safe. From a pipe, the last line of a table needs its line end.\n\n" +
+			"Among bad lines are those with two members for the key or value, a carriage return or NUL\n" +
+			"outside quotes, text in an unnamed column that follows a named one, or half of a UTF-16\n" +
+			"character. What leaves later lines in doubt, such as a misplaced quote, stops the import.\n\n" +
+			"Blank lines, empty rows and repeated headers are skipped, so a record whose key is \"key\" and\n" +
+			"whose value is \"value\" needs JSON Lines. Spaces are data, unless the header has one after each\n" +
+			"delimiter. --hex reads keys as hex, and refuses a JSON member called key.\n\n" +
+			"A line that another writer superseded counts as sealed if a proof at that epoch shows the same\n" +
+			"value.",
 		Example: "  shardroot import packages.csv\n  zcat dump.jsonl.gz | shardroot import -",
 		Args:    cobra.ExactArgs(1),
 	}

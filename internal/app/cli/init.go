@@ -39,7 +39,11 @@ func initCommand(a *app) *cobra.Command {
 		Use:   "init --dir FOLDER (HOST... | --machines FILE)",
 		Short: "Create a registry for real machines",
 		Long: "Create a registry: its keys, certificates, ranges and placement, and a folder for each machine.\n" +
-			"Copy each folder to its machine and run 'shardroot serve FOLDER' there.",
+			"Copy each folder to its machine and run 'shardroot serve FOLDER' there.\n\n" +
+			"A host is in one failure domain, except localhost, 127.0.0.1 and ::1, which are for trials. In\n" +
+			"--machines, an empty domain is that of the host's other lines, or else the host itself. An empty\n" +
+			"site is that of the domain's other lines, or else the only site. With several sites, each domain\n" +
+			"must name its own.",
 		Example: "  shardroot init --dir reg 10.0.0.1 10.0.0.2 10.0.0.3 10.0.0.4 10.0.0.5",
 		RunE:    func(cmd *cobra.Command, hosts []string) error { return a.runInit(cmd, &f, hosts) },
 	}

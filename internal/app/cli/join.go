@@ -31,7 +31,9 @@ func inviteCommand(a *app) *cobra.Command {
 		Use:   "invite HOST",
 		Short: "Print an invitation with which one machine joins as a node, a sealer or an archive",
 		Long: "Print an invitation for the machine that the others and the clients will reach as HOST. It works\n" +
-			"once, for whoever has it first, so pass it on as you would a password.",
+			"once, for whoever has it first, so pass it on as you would a password.\n\n" +
+			"A host whose name is the failure domain of other hosts, as a readdressed machine's old address\n" +
+			"is, needs --domain.",
 		Example: "  ssh 10.0.0.7 shardroot join /var/lib/shardroot $(shardroot invite 10.0.0.7)",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -103,7 +105,10 @@ func joinCommand(a *app) *cobra.Command {
 		Use:   "join FOLDER INVITATION",
 		Short: "Join a running registry with an invitation, and serve",
 		Long: "Make this machine's keys, have them admitted, write the new process's folder within FOLDER, and go\n" +
-			"on as 'shardroot serve FOLDER'. The same command can be run again, also after it was interrupted.",
+			"on as 'shardroot serve FOLDER'. The same command can be run again, also after it was interrupted.\n\n" +
+			"A sealer that does not answer may only be paused, so it is not replaced while it may have the\n" +
+			"last copy of an old root or a part of the opening key. --lost gives those up, and needs only a\n" +
+			"majority of the sealers.",
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			invitation, err := operator.ParseInvitation(args[1])

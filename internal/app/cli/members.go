@@ -227,7 +227,9 @@ func removeCommand(a *app) *cobra.Command {
 		Use:   "remove NODE | ARCHIVE",
 		Short: "Take an empty node, or an archive, out of the registry for good",
 		Long: "Take an empty node out of the registry for good, or an archive whose epochs other archives have too.\n" +
-			"Every other process then refuses its key.",
+			"Every other process then refuses its key.\n\n" +
+			"It refuses a seed unless its own config has another that answers and is not draining. It cannot\n" +
+			"see other configs.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			node, err := wire.ParsePeer(args[0])

@@ -88,8 +88,11 @@ func serveCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve FOLDER",
 		Short: "Run all the nodes and sealers of one machine, and restart any that ends",
-		Args:  cobra.ExactArgs(1),
-		RunE:  func(cmd *cobra.Command, args []string) error { return a.serve(cmd.Context(), args[0], f) },
+		Long: "Run every process in FOLDER, divide the machine among them, and start again any that ends. If\n" +
+			"two folders have one process or port, such as node-1 and node-1.bak, it runs the one that has\n" +
+			"its process's name, and fails if neither has.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return a.serve(cmd.Context(), args[0], f) },
 	}
 	f.add(cmd.Flags())
 	f.word.add(cmd.Flags())

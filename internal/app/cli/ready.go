@@ -33,7 +33,12 @@ func readyCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "ready FOLDER",
 		Short: "Wait until one machine's nodes and sealers have caught up, so that the next can be taken down",
-		Args:  cobra.ExactArgs(1),
+		Long: "Wait until it is safe to take the next machine down. Each process in FOLDER must have caught up,\n" +
+			"each node's disk must take writes, and the window's epochs and the pins must have their copies.\n" +
+			"If the last copy of a pin may be on a node that is down, start that node, even with an empty\n" +
+			"disk, or unpin the epoch.\n\n" +
+			"It fails at once on an empty folder, such as a volume that is not mounted.",
+		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			folders, err := registry.ReadMachine(args[0])
 			if err != nil {

@@ -23,7 +23,9 @@ func restoreCommand(a *app) *cobra.Command {
 			"then holds those records and no others. The new registry has its own id, keys and root log,\n" +
 			"so no published epoch gets a second root. Running it again is safe, and writes only what is missing.\n" +
 			"The export must have the witnesses of OLD_CONFIG, or of --witness. The prefixes whose history\n" +
-			"OLD_CONFIG lists keep it, which takes an operator's credential of the new registry.\n\n" +
+			"OLD_CONFIG lists keep it, which takes an operator's credential of the new registry.\n" +
+			"The new registry needs the witnesses of its own config, and those of the flags too if they\n" +
+			"include --witness-relay.\n\n" +
 			"To bring back one lost shard of a running registry, see docs/backups.md instead.",
 		Example: "  shardroot --config new/client.json restore backups/monday --from old/reader.json",
 		Args:    cobra.ExactArgs(1),

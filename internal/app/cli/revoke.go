@@ -30,7 +30,12 @@ func revokeCommand(a *app) *cobra.Command {
 		Long: "Revoke every credential with a name, future ones too, or with --file every one that has the key of\n" +
 			"any in a PEM file, which includes their renewals.\n" +
 			"Once this has returned, no node takes a write of it, also on connections that are open. An operator's\n" +
-			"unused invitations end too, and so does its leave for publishers to write unsigned.",
+			"unused invitations end too, and so does its leave for publishers to write unsigned.\n\n" +
+			"To keep that leave, run 'credential allow-unsigned' yourself first. The machines that the\n" +
+			"operator added and the epochs that it pinned stay; 'members' and 'pin' list them.\n\n" +
+			"A name that 'issue' has not recorded beside the config is refused as mistyped; add --unlisted if\n" +
+			"it was issued elsewhere. --file checks every certificate before it revokes any, and refuses a\n" +
+			"key that has a later certificate there.",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			switch {
 			case file == "" && len(args) == 2:

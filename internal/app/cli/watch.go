@@ -50,7 +50,9 @@ func watchCommand(a *app) *cobra.Command {
 		Short: "Follow the roots, and prove every change under a prefix",
 		Long: "Follow the signed roots, and check that their log only grows. With --prefix, also print each\n" +
 			"epoch's changes to the keys under it, proven to be all of them. With --state, a later run goes\n" +
-			"on where this one stopped, however long afterwards. It runs until Ctrl-C or --until.",
+			"on where this one stopped, however long afterwards. It runs until Ctrl-C or --until.\n\n" +
+			"With --until it succeeds only at exactly that epoch. It exits with 4 if that can no longer be\n" +
+			"proven, 2 if the state is past it, and 1 after Ctrl-C.",
 		Example: "  shardroot watch --prefix pkg/ --state pkg.watch --json",
 		Args:    cobra.NoArgs,
 	}

@@ -3,6 +3,12 @@
 //
 // A relay is an ordinary reader of the registry. Sealing never waits for it, and
 // no client trusts it. Witnesses trust it to offer only the sealers' log.
+//
+// Clients ask a relay by POST /v1/cosigned. In the notation of docs/formats.md, the request is the byte 1, a varint
+// least size, a varint number needed, and a list<[4]> of key hashes. The reply is a recent signed root that
+// qualifies, or after one second a refusal. That is future_epoch if enough witnesses are at work, if only for
+// another relay, so that the client should ask again, and otherwise unavailable. The witnesses must have cosigned
+// the same checkpoint, among the last 64.
 package witness
 
 import (
