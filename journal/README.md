@@ -513,6 +513,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The browser client and the status page](browser-client.md)
 - [Placement by measured capacity](capacity.md)
 - [Catching up after a restart or a wipe](catching-up.md)
+- [Changes since b9282241, in full](changes-since-b9282241.md)
 - [Proofs that are cheap at any epoch and on any replica](cheap-proofs.md)
 - [An independent check after the work on speed](check-after-speed.md)
 - [Repair by risk](churn.md)
@@ -556,6 +557,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Mirrors](mirrors.md)
 - [Monitors and witnesses](monitors.md)
 - [Reading from the nearest copy](nearest-copy.md)
+- [A newcomer's trial of the manual](newcomer.md)
 - [The node as a pipeline, with one window](node-pipeline.md)
 - [Seeing trouble](observability.md)
 - [Opening terms: when to make them, and which to keep](opening-terms.md)
