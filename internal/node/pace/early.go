@@ -16,8 +16,8 @@ import (
 const (
 	// earlyPercent is how much of the time before the main round its excess may take.
 	earlyPercent = 90
-	// A node with little load ends its early round slackPercent of an epoch before the main one, and one that is half busy goes
-	// straight on. Batches also cost signatures, fsyncs and messages, so a small node cannot do an epoch's work in one burst.
+	// A node with little load begins its early round up to slackPercent of an epoch sooner, and one that is half busy no
+	// sooner. Batches also cost signatures, fsyncs and messages, so a small node cannot do an epoch's work in one burst.
 	slackPercent = 30
 	// Writes that have gathered for mostGatherPercent take their place in the queue for the cores, however long it is.
 	mostGatherPercent = 55

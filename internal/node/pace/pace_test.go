@@ -53,12 +53,11 @@ type outcome struct {
 	batches      float64       // for each shard and epoch
 	fewest       int           // writes that a seal took
 	longest      time.Duration // from being taken to the answer
-	slack        time.Duration // the least from an early batch to the next main round
+	earlyLead    time.Duration // the sum, for the early writes, of the time from their closing to the seal
 }
 
 func (m *model) run(epochs int, perSecond float64) (o outcome) {
-	o.fewest, o.slack = 1<<30, interval
-	var earlyAt time.Duration
+	o.fewest = 1 << 30
 	for end := m.now + time.Duration(epochs)*interval; m.now < end; m.now += step {
 		switch m.now % interval {
 		case interval - m.delay/2:
@@ -88,9 +87,8 @@ func (m *model) run(epochs int, perSecond float64) (o outcome) {
 					m.closed = append(m.closed, modelWrite{w.takenAt, m.now, main})
 				}
 				if o.batches += 1 / float64(shards*epochs); !main {
-					o.early, earlyAt = o.early+len(m.open[shard]), m.now
-				} else {
-					o.slack = min(o.slack, m.now-earlyAt)
+					o.early += len(m.open[shard])
+					o.earlyLead += time.Duration(len(m.open[shard])) * (interval - m.now%interval)
 				}
 				m.open[shard] = nil
 			})
@@ -121,11 +119,11 @@ func (m *model) compute() {
 	m.speed.Finished(n*m.writeBytes, true)
 }
 
-func TestALightLoadsEarlyRoundEndsWellBeforeTheMainOne(t *testing.T) {
+func TestALightLoadsEarlyRoundComesWellBeforeTheMainOne(t *testing.T) {
 	m := newModel(200 * time.Millisecond)
 	m.run(16, 1300)
-	if got := m.run(4, 1300); got.early == 0 || got.slack < interval/10 {
-		t.Errorf("got %+v, want early batches and a tenth of an epoch after them", got)
+	if got := m.run(4, 1300); got.early == 0 || got.earlyLead/time.Duration(got.early) < interval*28/100 {
+		t.Errorf("got %+v, want early writes to close 28%% of an epoch before the seal, on average", got)
 	}
 }
 

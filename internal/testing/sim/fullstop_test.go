@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/node"
+	"github.com/shardroot/shardroot/internal/node/store"
 )
 
 func TestAfterAFullStopAShardGoesStraightToItsPreferredMember(t *testing.T) {
@@ -26,4 +29,28 @@ func TestAfterAFullStopAShardGoesStraightToItsPreferredMember(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALostSpillIsMadeUpForWithoutSealers(t *testing.T) {
+	c := scenario(t, oneShard)
+	p := c.nodes[2]
+	p.Disk.FreeBytes = func() uint64 { return 1 << 40 }
+	for range 3 {
+		c.put(keys(0, keyCount)...)
+	}
+	epoch := c.restEpoch()
+	c.harm(p).stop()
+	c.memoryBytes /= 64 // So the start has to spill.
+	p.resume()
+	c.await("the start", func() bool { return p.node() != nil })
+	fs := p.Disk.Files.FS()
+	dir := fs.PathJoin(dataDir, node.StoreDir, store.SpillDir, "1")
+	names, _ := fs.List(dir)
+	if len(names) == 0 {
+		t.Fatal("nothing is spilled")
+	}
+	for _, name := range names {
+		c.must(fs.Remove(fs.PathJoin(dir, name)))
+	}
+	c.servesSoon(p, c.latest(keyName(0), epoch))
 }
