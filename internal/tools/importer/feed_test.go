@@ -1,0 +1,37 @@
+package importer
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/testing/known"
+)
+
+func TestAFeedOutlastsAnOutageOfItsTarget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lines, gap, downFrom, downUntil = 12, 20 * time.Second, 30 * time.Second, 150 * time.Second
+		line, start := 0, time.Now()
+		feed := Feed{sourceFunc(func() (Record, error) {
+			if line++; line > lines {
+				return Record{}, io.EOF
+			}
+			time.Sleep(gap)
+			return Record{Line: line, Key: fmt.Append(nil, line)}, nil
+		})}
+		r := &registry{decide: func(client.Write) client.Result {
+			if age := time.Since(start); downFrom < age && age < downUntil {
+				return client.Result{Outcome: client.Refused, Reason: client.Unreachable}
+			}
+			return sealed
+		}}
+		var shown error
+		if s, _, err := r.load(t.Context(), feed); err != nil || s.Sealed != lines {
+			shown = fmt.Errorf("%d of %d lines were sealed, and %d refused", s.Sealed, lines, s.Refused)
+		}
+		known.Bug(t, "feed-drops-changes-in-an-outage", shown)
+	})
+}
