@@ -123,3 +123,20 @@ func TestAWrongCopyIsNeverServed(t *testing.T) {
 		})
 	}
 }
+
+func TestAHastyRequestHasNoCopyChecked(t *testing.T) {
+	p := newPair(t, 1)
+	p.backup.Receive(new(p.write(0)))
+	hasty := []commitment.Request{{
+		State: commitment.State{Prover: p.backup, Seq: p.seq, Data: p.Data}, Values: p.values, Slots: []uint32{0}, Hasty: true,
+	}}
+	if commitment.OpenAll(hasty); hasty[0].Err == nil {
+		t.Error("it was answered from an unchecked copy, or waited for the check")
+	}
+	if !p.ready(0) {
+		t.Error("a patient request was not answered")
+	}
+	if commitment.OpenAll(hasty); hasty[0].Err != nil {
+		t.Errorf("after the check: %v", hasty[0].Err)
+	}
+}
