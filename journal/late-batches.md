@@ -57,6 +57,18 @@ Work crosses from one turn into the next, so these say less than their count of 
 The cores were also up to 40% idle for 0.3 s after each seal. The Go client ran an epoch's callbacks on the goroutine that reads the stream, and heard of no credit meanwhile.
 With those on another, no tenth of a second was over 12% idle in the next profile.
 
+### Over five times the capacity
+
+`scripts/bench.sh backfill` offered 500,000 inserts a second to 170 shards on two cores, for 14 s. The first two rows ran in turns, and the last afterwards, on a smaller preload.
+
+| Three runs each | The light publisher's p99, s | Its reads' p99, ms | Thousands sealed a second |
+|---|---|---|---|
+| b9282241 | 4.19, 3.57, 3.99 | 19, 18, 17 | 54, 83, 74 |
+| The window narrows by 0.75 s of work a second | 3.75, 4.15, 2.73 | 6, 7, 9 | 94, 82, 61 |
+| **By 0.5 s** | 2.70, 2.76, **3.11** | 5, 6, 8 | 85, 66, 59 |
+
+Seals were missed in epochs in which the nodes had turned a third slower, so that their queues could not shrink as quickly as their windows did. **One run of three still misses the 3 s.** We did not time a lone backfill again.
+
 ## What gained nothing
 
 Overloaded nodes that shared three cores left them 4.5% idle. With one more job queued behind each node's running one that was 2.7%, and with one more running 1.6%, but with twice the late reads. No more was sealed that we could tell.

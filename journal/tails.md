@@ -122,6 +122,26 @@ We changed the yielding threads' class from outside, an epoch at a time. The fir
 The idle class is clearly best, probably because the kernel wakes a thread on a core that runs only such work. We did not take it. Beside any busy process such a thread gets 0.3% of
 a core, it cannot be raised again without a privilege, and a collection would stop the whole node until it had run.
 
+Turns of one epoch are weak evidence for late reads, which come in bursts. Two variants that were by mistake the same had 1,388 and 356 an epoch, though with a load generator that was short of cores.
+
+## The peak after all this
+
+`scripts/peak.sh six-core` ran f656d8c5 in turns with b9282241, scaled to fewer cores, for 16 s at each rate. That build also has the other speed work of its time.
+
+| Server and load cores | Sealed a second within the limits: release | New | Cores in use, % | Read p99 there, ms |
+|---|--:|--:|--:|--:|
+| 4 and 3, with `--cores 2` | 50,670 | 60,582 | 76 | 23 |
+| | 35,410 | 42,359 | 65 | 12 |
+| | 29,608 | 42,374 | 60 | 9 |
+| 3 and 4 | It missed at 14,440 and 17,263 | 42,227 | 77 | 7 |
+| | It missed at 14,425 and 17,245 | 50,482, after a miss at 42,230 | 88 | 10 |
+
+**That is 1.2, 1.2 and 1.4 times the release, where 2 was wanted.** For each CPU-second at 42,400 a second, it is 1.49 and 1.37 times. Neither layout stands in well for six cores. In a later run of the first, most late reads came while the load
+generator was itself behind. In the second each node computes on one core, where the release's reads took 29 to 42 ms even at half load. There acknowledgements now break with the reads or before them.
+
+Offered a fifth to a half more than the peak, the nodes sealed more than at the peak, in all three runs that went so far. But on one-core nodes the jobs' share of the CPU then falls under a quarter at times,
+so the readers count as a flood and wait for seconds. We left that as it is.
+
 ## What is left
 
 - After a load without reads, a primary has dropped the terms of its leaves, and its first readers make them again. That was half of the reads' time for 3 s.

@@ -166,11 +166,12 @@ func (s *Speed) ahead() time.Duration {
 		return most
 	}
 	// It widens gradually after the main round, since a rush of writes would hold up that round, and reads.
+	// It narrows at half the pace of the work, since a node may be much slower than in the last epoch.
 	now, closeAt := s.changedAt, s.closeAt
 	if s.closedAt >= closeAt {
 		closeAt += s.interval
 	}
-	return min(most, (s.dueAt-s.closeAt)*fillPercent/100+max(0, min(now-s.closedAt, (closeAt-now)*fillPercent/100)))
+	return min(most, (s.dueAt-s.closeAt)*fillPercent/100+max(0, min(now-s.closedAt, (closeAt-now)/2)))
 }
 
 // busy reports whether the cores have had jobs for much of the last epoch.
