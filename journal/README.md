@@ -5,10 +5,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ## Bugs: open (13)
 
-### Wrong answer
-
-- [`watch | import` drops the changes that come while its target is down](bugs/feed-drops-changes-in-an-outage.md)
-
 ### Security
 
 - [A node that was paused as the roots' time stepped back takes writes of an expired credential, and they are sealed](bugs/late-notice-after-roots-step-back.md)
@@ -24,6 +20,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After the sealers' clocks are set back during an outage, nodes refuse a valid credential for five epochs more](bugs/clocks-set-back-in-an-outage.md)
 - [A write takes over 5 s when the leading sealer's site is cut off from two distant ones](bugs/far-leaders-site-holds-writes.md)
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
+- [A hot shard that is read at many epochs is not steady](bugs/hot-shard-unsteady-over-epochs.md)
 - [Large transactions that wait for a dead shard hold up their client's other transactions](bugs/large-parts-hold-up-other-transactions.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
 - [A restart between an attestation and a repair can lose the cut's request ids](bugs/restart-before-repair-loses-ids.md)
@@ -44,7 +41,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (437)
+## Bugs: fixed (438)
 
 ### Lost data
 
@@ -132,6 +129,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Copies of most sealers, started while the originals run on unheard, give an epoch two roots](bugs/copied-majority-signs-twice.md)
 - [Ctrl-C on `producer | shardroot import -` could replace a good record with half of its value](bugs/ctrl-c-seals-half-a-line.md)
 - [A cache that revalidates served one old epoch as the latest, for as long as the key's value stayed the same](bugs/etag-freezes-latest-in-caches.md)
+- [`watch | import` drops the changes that come while its target is down](bugs/feed-drops-changes-in-an-outage.md)
 - [`join` could call a fresh invitation expired](bugs/fresh-invitation-called-expired.md)
 - [Reads with `FromNode` went back in time if the client had no shard map](bugs/from-node-reads-go-back.md)
 - [A Go client's `Get` returned an older value than its own watcher had just proven](bugs/get-after-watch-goes-back.md)

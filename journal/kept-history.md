@@ -36,7 +36,7 @@ The planner counts each as 20. An import of 60,000 random keys into one shard to
 
 ## What the simulation found
 
-Its model derives the versions from the difference between two epochs, whatever wrote the key, while a publisher tries to forge them. 2,000 seeds showed no wrong version.
+Its model derives the versions from the difference between two epochs, whatever wrote the key, while a publisher tries to forge them. 1,000 seeds showed no wrong version.
 Three lost a spill file after a restart. We suspected the store's sharing of those files, but the simulated `MkdirAll` replaced a folder that another job had just made.
 
 The first test of a late batch from before a closing passed without the rule that it was for, because a failover ended that batch first.

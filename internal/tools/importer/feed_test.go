@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/client"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 func TestAFeedOutlastsAnOutageOfItsTarget(t *testing.T) {
@@ -28,10 +27,30 @@ func TestAFeedOutlastsAnOutageOfItsTarget(t *testing.T) {
 			}
 			return sealed
 		}}
-		var shown error
 		if s, _, err := r.load(t.Context(), feed); err != nil || s.Sealed != lines {
-			shown = fmt.Errorf("%d of %d lines were sealed, and %d refused", s.Sealed, lines, s.Refused)
+			t.Errorf("%d of %d lines were sealed, and %d refused", s.Sealed, lines, s.Refused)
 		}
-		known.Bug(t, "feed-drops-changes-in-an-outage", shown)
+	})
+}
+
+func TestAFeedStopsAtAChangeThatCannotBeWritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		line := 0
+		feed := Feed{sourceFunc(func() (Record, error) {
+			if line++; line > 1 {
+				select {
+				case <-t.Context().Done():
+				case <-time.After(time.Hour):
+				}
+				return Record{}, io.EOF
+			}
+			return Record{Line: line, Key: []byte("a")}, nil
+		})}
+		r := &registry{decide: func(client.Write) client.Result {
+			return client.Result{Outcome: client.Refused, Reason: client.Forbidden}
+		}}
+		if s, _, err := r.load(t.Context(), feed); err == nil || s.Refused != 1 {
+			t.Errorf("got %+v and %v, want it stopped at the refusal", s, err)
+		}
 	})
 }

@@ -64,6 +64,7 @@ func Run(ctx context.Context, w Writer, source Source, events Events) (Summary, 
 		refused: map[string]refusal{},
 		hopedAt: time.Now(),
 	}
+	_, r.isFeed = source.(Feed)
 	go r.inbox.fill(source)
 	defer r.inbox.stop()
 	stopped := ctx.Done()
@@ -90,6 +91,7 @@ type run struct {
 	writer Writer
 	events Events
 	inbox  *inbox
+	isFeed bool
 
 	// busy holds the keys with a write under way, each with its next record or nil.
 	busy            map[string]*Record
@@ -225,4 +227,8 @@ func (r *run) compare(ctx context.Context, e ending) {
 func (r *run) unsealed(e ending, count *int) {
 	*count++
 	r.events.Unsealed(*e.Record, e.Result)
+	// A feed may never end, and its copy would go on looking alive.
+	if r.isFeed && e.Outcome != client.Superseded && !r.atEnd {
+		r.stop(fmt.Errorf("the copy lacks the change in line %d", e.Line))
+	}
 }

@@ -31,10 +31,19 @@ func (r *run) hopeAt(at time.Time) {
 	}
 }
 
+// mayPass reports whether a failure is worth another try. A feed waits out a registry that is down, since it gets no line twice.
+func (r *run) mayPass(result client.Result) bool {
+	why := result.Reason
+	if r.isFeed && (result.Outcome == client.Refused || result.Outcome == client.Unknown) {
+		return why != client.Forbidden && why != client.BadInput && why != client.Canceled
+	}
+	return result.Outcome == client.Refused && (why == client.Overloaded || why == client.RateLimited || why == client.IDTooOld)
+}
+
 // resend queues a record again if its refusal may pass. It does so even if a later
 // line has the key, since a dishonest primary could apply the refused one after that.
 func (r *run) resend(e ending) bool {
-	if e.Outcome != client.Refused || e.Reason != client.Overloaded && e.Reason != client.RateLimited && e.Reason != client.IDTooOld {
+	if !r.mayPass(e.Result) {
 		return false
 	}
 	first, again := r.refused[string(e.Key)]
@@ -45,7 +54,7 @@ func (r *run) resend(e ending) bool {
 	if e.Reason == client.IDTooOld && e.ID.Epoch < r.summary.Epoch {
 		r.hopeAt(first.at.Add(idLife))
 	}
-	if time.Since(r.hopedAt) >= maxStall {
+	if time.Since(r.hopedAt) >= maxStall && (!r.isFeed || !r.reading()) {
 		return false
 	}
 	if r.refused[string(e.Key)] = first; time.Since(first.at) > idLife {
