@@ -139,7 +139,7 @@ Turns of one epoch are weak evidence for late reads, which come in bursts. Two v
 **That is 1.2, 1.2 and 1.4 times the release, where 2 was wanted.** For each CPU-second at 42,400 a second, it is 1.49 and 1.37 times. Neither layout stands in well for six cores. In a later run of the first, most late reads came while the load
 generator was itself behind. In the second each node computes on one core, where the release's reads took 29 to 42 ms even at half load. There acknowledgements now break with the reads or before them.
 
-Offered a fifth to a half more than the peak, the nodes sealed more than at the peak, in all three runs that went so far. But on one-core nodes the jobs' share of the CPU then falls under a quarter at times,
+Offered a fifth to a half more than the peak, the nodes sealed more than at the peak, in all three runs that went so far. Those rates count up to 3 s after the load, and may be a sixth too high. But on one-core nodes the jobs' share of the CPU then falls under a quarter at times,
 so the readers count as a flood and wait for seconds. We left that as it is.
 
 ## What is left
