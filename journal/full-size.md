@@ -1,7 +1,8 @@
 # Toward 3 billion records
 
-The plan is 3 billion records in 8,192 shards on 256 cores, with 200,000 sealed writes a second and a hot shard. **It has not been run.**
-The first rehearsals kept the limits at 62% of the load. [The later ones](#with-the-faster-store) have the faster store, and say what the run needs. None had a wrong answer or a violation.
+The plan is 3 billion records in 8,192 shards on 256 cores, with 200,000 sealed writes a second and a hot shard.
+**[The second run](#the-second-run) at that size kept the service limits for ten minutes, after a first minute that missed them.** [The first](#the-first-run) missed on reads.
+This page begins with the rehearsals at a tenth of the size. No run had a wrong answer or a violation.
 
 A machine's disk held 24 GB whatever its cores, so the nodes had to be one-core machines: 240 of them, with 37.5 million records each. These were virtual, and their
 network ran through tunnels on the same core. The same load took 25% of the fastest and over 90% of the slowest.
@@ -266,3 +267,40 @@ A node that is at most 35% busy now takes half. Only the last row has that.
 
 **Transactions.** After each long run came 30 s of 10,000 a second, with four keys each. The target is a p99 of 4.5 s. The first had **7.3 s** and refused 0.3%, and the second had 3.05 s and refused none.
 In the first, lateness grew steadily on nodes that were 7% busy. We suspect that one stalled epoch cuts a node's budget for parts to a third, from which it needs ten epochs to recover. We have not shown that.
+
+### The second run
+
+It had 246 nodes of one core and five sealers of two, on new machines. The key took 430 s, and 16 load machines put the records in about 510 s. This time the hot keys began in one full shard.
+
+| Build | Stretch | Sealed/s | Late acknowledgements | Late reads | The hot shard's late acknowledgements | Its late reads | Refused, of the registry load |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `915180ee` | The first minute | 196,282 | **6.7%** | **4.2%** | **41%** | **41%** | **1.2%** |
+| | 148 s more, when we stopped it | 204,134 | **1.5%** | 0.68% | **2.1%** | 0.53% | 0 |
+| `d111e696` | The first minute | 195,732 | **2.1%** | **3.8%** | **29%** | **22%** | **0.31%** |
+| | **The next ten** | **204,175** | 0.37% | 0.78% | 0.47% | 0.46% | 0.002% |
+| | All eleven | 204,116 | 0.52% | **1.05%** | **3.0%** | **2.4%** | 0.029% |
+
+With the first build primaries stood still, and hot reads were in time. But 160 batches a second missed their seal, against 17 in the first run, on nodes that were a quarter busy.
+[Closing batches later](late-batches.md) had put an epoch's work in its last half second. On one core the signatures, fsyncs and tunnels come on top of the computing, which is all that the schedule times.
+A lightly loaded node now begins its early round up to 0.6 s sooner. At 18% load the model then closes 1.55 batches an epoch, where it closed at most 1.5.
+
+We restarted all servers on the same data, which took 32 s without load. The second build also had twenty minutes of other changes, so that gain was not measured alone. By then the hot shard had split in two,
+and it ended as four, with the same three members. No root gap was over 2.5 s. The history had 28,982 sealed writes and 200,787 proofs, and no violation. `bench` found no wrong answer, but after a stopped run it
+cannot judge a preloaded value until it has replaced it. The median machine was 43% busy, and the busiest 68%. No node passed its memory budget. Of bare TCP handshakes, 0.39% took over 25 ms.
+
+**Turning hot is still the miss.** Three one-core members serve a fraction of 50,000 reads a second. Reads were in time after about 26 s from one shard, and after 15 from two. Meanwhile up to a fifth of all writes were late,
+since the mirrors' own shards wait for the copy. We did not try fewer nodes, since reads already use three quarters of their allowance.
+
+### 30 billion records, on paper
+
+The nodes' needs grow in proportion: 40 TB of disk, 8 TB of memory, and 2,460 such cores for ten times the load. A preload would take 85 minutes on today's 246. These do not divide among more machines, in the order in which they would break:
+
+| What | At 8,192 shards, measured | With ten times the records |
+|---|---|---|
+| Shard numbers | 12,288 | 82,000 such shards pass the limit of 65,536, so shards must be larger |
+| The time from a seal until clients have its root | 0.18 to 0.26 s, in an acknowledgement's p99 of 2.75 s | If it grows with the shards that change, about 16,000 reach the limit of 3 s |
+| The opening key, which one machine makes | 26 GB in 7 minutes | 52 GB with 16,384 shards of 4,096 slots |
+| A shard's copy, for a mirror or a repair | 85 MB | 425 MB with 800 records a page, so a hot shard would miss for a minute or two |
+| A page, which a write or a cold read hashes | About 115 records | Five times that. We have not measured such pages |
+
+So 16,384 shards with pages of 800 are the likeliest fit. The public systems of that size take at most 130,000 writes a second, and most far fewer. At a few thousand, few shards change in an epoch, and 43,000 with pages of 300 would do better.
