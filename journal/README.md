@@ -41,7 +41,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (438)
+## Bugs: fixed (440)
 
 ### Lost data
 
@@ -103,6 +103,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A sealer that started on another registry's volume took its log for damage, and replaced it](bugs/sealer-replaces-another-registrys-log.md)
 - [With seven sealers, all three keepers of a slice could be replaced before any successor had it](bugs/seven-sealers-lose-opening-key.md)
 - [A pin that was copied beside unread rows and unread steps counted as a copy, and could go bad when they came back](bugs/skipped-pin-beside-unread-steps.md)
+- [A split that its members learn of only from a leaving node loses its upper half](bugs/split-by-hearsay-loses-upper-half.md)
 - [Repeating the manual's start loop destroyed the keys of sealers that had been replaced on their own machines](bugs/start-loop-destroys-successors.md)
 - [Unpacking the first folders again reset every sealer's log unnoticed, and the registry did not return from its next restart](bugs/start-loop-twice-resets-sealers.md)
 - [Asking an emptied node for the status lets sealers on old disks sign an epoch twice](bugs/status-hides-an-emptied-node.md)
@@ -140,6 +141,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`import` stored other values than the file had, with exit code 0](bugs/import-silent-misreads.md)
 - [Ctrl-C left the copy of `watch --state | import` wrong for good](bugs/interrupted-feed-loses-changes.md)
 - [A root that was dated in the future passed as the latest until long after sealing had stopped](bugs/k2-future-root-counts-as-latest.md)
+- [A replica with a flipped bit can call a refused write sealed](bugs/miscomputed-outcome-is-told.md)
 - [Sealers on old disks signed an epoch a second time, which only a new node had shown](bugs/newcomer-roots-signed-twice.md)
 - [A range bound of 1,025 bytes got a proof that no verifier takes](bugs/range-bound-of-1025-bytes.md)
 - [A `readdress` that was refused had moved the machine's sealer to the wrong address all the same](bugs/refused-readdress-moves-sealer.md)

@@ -917,4 +917,10 @@ guard "a sealer's own room in a hold" internal/testing/chaos TestASealerThatIsSh
 guard "the checksum of a part of a past table" internal/sealer/chronicle TestARunIsReadAloneAndChecked \
 	internal/sealer/chronicle/index.go 'crc32.ChecksumIEEE(data) != s.sum' 'false'
 
+guard "the keeping of an upper half that only hearsay omits" internal/testing/sim TestASplitThatIsKnownOnlyByHearsay \
+	internal/node/commit.go 'child == nil && !n.session.informed' 'false'
+
+guard "the comparison of a cut's outcomes" internal/testing/sim TestABackupThatMiscomputesAnOutcome \
+	internal/node/replica/seal.go 'last.Position != r.state.Cut || r.decidesAsSealed' 'true || r.decidesAsSealed'
+
 exit $status

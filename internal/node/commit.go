@@ -92,6 +92,11 @@ func (n *Node) retire(s *shard) {
 // it. A half that has moved on without it is left out of the commit.
 func (n *Node) adopt(parent *shard, r *replica.Retirement) *shard {
 	child := n.shards[r.Child.Version.Shard()]
+	if child == nil && !n.session.informed {
+		// Only a sealer's notice shows that a half is not this node's. A peer's names just the peer's own shards.
+		child = n.shard(r.Child.Version.Shard())
+		n.reorder()
+	}
 	if child == nil || !n.recovery.Adopt(child.Copy, parent.Copy, r) {
 		r.Steps = r.Steps[:1]
 		return nil

@@ -10,7 +10,8 @@ import (
 
 // Outcome returns how a hashed write ended, if the replica knows it to be in a sealed cut.
 func (r *Replica) Outcome(w *wire.Write) (wire.Result, bool) {
-	return r.ids.find(w.Fingerprint(), w.ID.Epoch)
+	result, found := r.ids.find(w.Fingerprint(), w.ID.Epoch)
+	return result, found && r.Holds() // Only the newest cut is compared with what was attested.
 }
 
 // Orderable reports whether an honest primary would put w in a batch now, unless it is in one already.

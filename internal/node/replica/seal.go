@@ -150,12 +150,14 @@ func (r *Replica) Retire() (*Retirement, error) {
 
 	out := &Retirement{Mark: mark, To: last.Position}
 	var note []byte
-	if exact {
+	if exact && (last.Position != r.state.Cut || r.decidesAsSealed(len(batches))) {
 		cut := r.decide(batches, mark.Epoch)
 		r.ids.add(cut)
 		note = cut.encode()
 	} else {
-		r.release(batches[0], false)
+		for _, b := range batches {
+			r.release(b, false)
+		}
 		r.ids, r.want = NoIDs(mark.Epoch), want{}
 	}
 	for _, b := range batches {
@@ -173,6 +175,17 @@ func (r *Replica) Retire() (*Retirement, error) {
 	}
 	r.chain = slices.Delete(r.chain, 0, len(batches))
 	return out, nil
+}
+
+// decidesAsSealed reports whether the chain's first n batches, which are the sealed cut, have the ids and outcomes that
+// were attested. A wrong outcome need not change the commitment. The cuts of format 1 were sealed without their ids.
+func (r *Replica) decidesAsSealed(n int) bool {
+	before := r.ids.chain
+	if before == nil || r.state.IDs == (wire.Hash{}) {
+		return true
+	}
+	d := r.draftOf(n)
+	return before.Next(r.state.CutEpoch, wire.CommittedIDs(d.sum, d.taken)) == r.state.IDChain()
 }
 
 func storeStep(b *Batch, ids *IDs, epoch uint64, note []byte) store.Step {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node"
 )
@@ -92,4 +93,27 @@ func TestAnAppealIsOrderedByAPrimaryThatIsOverloaded(t *testing.T) {
 	if c.seals(6); w.answer.Outcome != wire.Sealed || c.shard().Generation != generation {
 		t.Errorf("the write is %v in generation %d, want it sealed in %d", w.answer.Outcome, c.shard().Generation, generation)
 	}
+}
+
+// The damaged write lands on a key that the next one replaces, so only its outcome is wrong, and not the commitment.
+func TestABackupThatMiscomputesAnOutcomeDoesNotTellIt(t *testing.T) {
+	c := scenario(t, oneShard)
+	c.put([]byte("x1"))
+	c.Run(c.interval / 4)
+	c.miscomputes[2], c.rotten[2] = true, true
+	flipped := false
+	c.afterCheck(c.harm(c.nodes[1]), func(raw []byte) {
+		var b wire.Batch
+		if !flipped && codec.Decode(raw, &b) == nil && len(b.Writes()) == 2 {
+			b.Writes()[0].Key[1], flipped = '0', true
+		}
+	})
+	w := c.newWrite([]byte("x1"), func(w *wire.Write) { w.Condition = wire.IfAbsent })
+	c.submit(1, w)
+	c.submit(1, c.newWrite([]byte("x0")))
+	if c.seals(3); !flipped {
+		t.Fatal("the writes did not share a batch")
+	}
+	c.appeal(w, 2) // Every answer is compared with the sealed history.
+	c.seals(3)
 }
