@@ -2,6 +2,7 @@
 
 The plan is 3 billion records in 8,192 shards on 256 cores, with 200,000 sealed writes a second and a hot shard.
 **[The second run](#the-second-run) at that size kept the service limits for ten minutes, after a first minute that missed them.** [The first](#the-first-run) missed on reads.
+Neither regained the limits after [a power cut everywhere](#the-second-faults) under load.
 This page begins with the rehearsals at a tenth of the size. No run had a wrong answer or a violation.
 
 A machine's disk held 24 GB whatever its cores, so the nodes had to be one-core machines: 240 of them, with 37.5 million records each. These were virtual, and their
@@ -241,7 +242,7 @@ With all 8,192 shards changing in every epoch, and 240 nodes:
 | The leader | 0.50 | 0.83 GB | 7.6 MB/s | 94 MB/s |
 | A follower | 0.25 | 0.68 GB | 2.7 MB/s | 49 MB/s |
 
-Each also had 15.5 GB of key and 425 MB of tables. A quarter of the leader's time went to its connections, 18% to its loop, and 10% to checking terms. So we gave them two cores from then on, and did not tune them.
+Each also had 15.5 GB of key and 425 MB of tables. A quarter of the leader's time went to its connections, 18% to its loop, and 10% to checking terms. So we gave them two cores in the second run, which was enough until [all restarted under load](#the-second-faults).
 
 ### The plain shape on 128 cores
 
@@ -270,7 +271,7 @@ In the first, lateness grew steadily on nodes that were 7% busy. We suspect that
 
 ### The second run
 
-It had 246 nodes of one core and five sealers of two, on new machines. The key took 430 s, and 16 load machines put the records in about 510 s. This time the hot keys began in one full shard.
+It had 246 nodes of one core and five sealers of two, on new machines. The key took 430 s, and 16 load machines put the records in 505 s. This time the hot keys began in one full shard.
 
 | Build | Stretch | Sealed/s | Late acknowledgements | Late reads | The hot shard's late acknowledgements | Its late reads | Refused, of the registry load |
 |---|---|--:|--:|--:|--:|--:|--:|
@@ -290,6 +291,28 @@ cannot judge a preloaded value until it has replaced it. The median machine was 
 
 **Turning hot is still the miss.** Three one-core members serve a fraction of 50,000 reads a second. Reads were in time after about 26 s from one shard, and after 15 from two. Meanwhile up to a fifth of all writes were late,
 since the mirrors' own shards wait for the copy. We did not try fewer nodes, since reads already use three quarters of their allowance.
+
+### The second faults
+
+They followed at once, on `d111e696`. Two more machines were lost during the last one. Their hosts either took them back or found them out of memory; no other node passed its budget.
+
+| Fault | Slowest write | Longest root gap | Late acknowledgements, and reads | Three copies |
+|---|--:|--:|--:|---|
+| 12 nodes and the leading sealer lose power for 60 s. 48 shards lose their quorum | 57 s | 2.6 s | 2.7%, 1.7% | All but 29 of 1,150 shards after 250 s |
+| Two machines are destroyed | 13 s | 2.5 s | 1.05%, 0.8% | After about 100 s |
+| All lose power for 10 s, and 12 stay off for 250 | **195 s** | 25 s | **65%, 69%** | 148 s after those had returned, and 50 after the load had ended |
+
+The history had 37,382 sealed writes, 2,787 transactions and 260,919 proofs, and no violation. `bench` found no wrong answer.
+
+**The full power cut went worse than the first time.** Roots and the first reads came after 19 s, but 1,700 shards lacked a quorum after 96 s, where the first run had 58. After five minutes, 15% of the acknowledgements were still late, and nearly all hot reads.
+Without load the same start takes 32 s. The hosts took 15% of the nodes' time meanwhile, against 12% before. These are open:
+
+- **Sealers no longer queue calls for minutes, but two cores were too few.** In the first minute they also check their key, and nodes' requests about past epochs took two fifths of one's time. The lead changed four times, with root gaps of 9 and 7 s.
+  Lookups should give way to the sealers' log.
+- **Half of the nodes that return seem to fetch whole shards.** After 60 s away, six wrote 2 to 3 GB in about 100 repairs each, and six wrote 21 to 31 GB. Those were the six with odd numbers, and the three that we looked at in the first run fit that. We do not know why.
+  After the full cut, many repairs brought about 100 MB.
+- **The hot shard did not recover** while the load lasted, in either run. As its reads began to return, most of the registry's writes were late again.
+- Once, both backups accused an honest primary of ignoring a write.
 
 ### 30 billion records, on paper
 
