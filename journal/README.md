@@ -592,6 +592,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Many small nodes](scale.md)
 - [A sealer that comes back](sealer-recovery.md)
 - [The sealers](sealers.md)
+- [The six-core peak against b9282241, a second time](second-comparison.md)
 - [Setting the store aside](setting-aside.md)
 - [Signed writes](signed-writes.md)
 - [Simulating the cluster](simulation.md)
