@@ -63,3 +63,54 @@ Those and the replaced terms now go while it is short. The 41 s were measured be
 
 No test of a kill, a cut or a disk was made weaker. Those that went with their code have successors, with two exceptions: nothing now asserts in `routing` that a hot shard's silent
 member gives up all its keys, and `scripts/sabotage.sh` has no case for a kept page outside the window or on a recovering replica, though both are tested.
+
+## Again, with history, appeals and rolling upgrades
+
+Another model that wrote none of the code after 28152d26 extended the recorder. **Ten runs showed no lost write, wrong answer, false proof, data race or crash.**
+Both runs in overload broke the limits on time. Using the manual by hand found two ways in which `watch | import` left a wrong copy:
+[Ctrl-C](bugs/interrupted-feed-loses-changes.md), and [an outage of the target](bugs/feed-drops-changes-in-an-outage.md). Both are fixed, and were tried again.
+
+| Further promise | How the record is judged |
+|---|---|
+| A history has every version, with its epoch, and no other | Each key's last history against all its writes, transactions and proofs. Every earlier history, `--as-of` read and watched version against that. A second prefix opts in during the faults |
+| An appealed write is applied at most once, and never after `refused` | Go and TypeScript publishers with little patience are cut off from one or two nodes' write ports, and retry through other clients |
+| No honest primary is taken for a censor | The sealers must never log that one ignores a write |
+| A range delete takes its own keys, and all of them | Its results count as writes, beside neighbours and rival writers |
+| A killed watcher's reader keeps a right copy | `watch --initial --state` was killed 2,452 times. The copy is judged as a range at each step, and the steps must join |
+| Two releases work side by side | Each start picks this program or one with a later format. Then all are upgraded in turn, and `finalize` runs during faults |
+| A restore keeps the versions | Each key's history against the record: 7,129 versions through two restores, one of them killed twice, and 6,817 through one on 20bbf14f |
+
+Each cluster shared three cores with its load. From c9b5c4af's second run on, a quarter of the starts had AVX-512 switched off, and saved epochs were damaged too.
+All builds but one were probed. Only those count appeals, which are the writes that a backup held.
+
+| Code | Run | Faults | Sealed writes | Appeals | Versions | Limits on time |
+|---|---|--:|--:|--:|--:|---|
+| 0f28bdc2 | 160 MiB, two releases | 69 | 129,031 | 455 | 7,129 | Kept, but for five writes to kept keys |
+| d2356f9c | 128 MiB, overload | 14 | 1,137,725 | 463 | 4,510 | **Broken:** writable after 22 s, a write in 33 s |
+| d2356f9c | Nodes that limp for 25 s | 10 | 300,625 | 561 | 7,803 | Only recovery was judged |
+| d2356f9c | `-race` | 64 | 25,616 | 347 | 1,720 | Kept |
+| c9b5c4af | Full disks and lossy links for 25 s | 5 | 91,289 | 172 | 4,015 | Only recovery was judged |
+| c9b5c4af | 1 GiB, large shards, mirrors | 81 | 897,215 | 495 | 8,636 | Kept |
+| 667e2865 | `-race` | 115 | 52,052 | 431 | 2,480 | Kept |
+| 20bbf14f | The first run again | 74 | 126,308 | 433 | 6,817 | Kept |
+| 20bbf14f | Unchanged build, 192 MiB | 92 | 505,412 | | 7,822 | Kept |
+| 20bbf14f | The overload again | 15 | 1,182,701 | 490 | 5,885 | **Broken:** writable after 43 s, a write in 67 s |
+
+Overload was 7,000 writes a second, and roots still came every 2 s. Its second run was twice as slow as its first. Other tests then crowded the machine, but one run of each cannot rule out a loss of speed.
+
+After the first run, writes to kept keys were no longer held to the limits on time, since the manual lets them wait four epochs and then be refused. Without overload
+they took up to 8.3 s with no fault and 14.8 s beside one, where plain writes took up to 2.8 and 6.7 s in the later runs.
+
+The checker caught all 33 ways of doctoring a record. It raised two false alarms, and was corrected: it had read a version as an ordinary key, and again wanted roots from a side with half of the keepers.
+
+A real primary was also made to censor. In Go and in TypeScript it was replaced, and the write sealed, after 10 s if it said `forbidden`, 20 s if it said `overloaded`, and 40 s if it said nothing.
+
+Power cuts, clocks, archives, upgrades from released programs, and replicas that forge versions were not checked. TypeScript's histories and range deletes were checked only without faults. The disks were tmpfs.
+
+### The tests that changed since 28152d26
+
+No fault test was made weaker. `TestDishonestNodes` sends its held write without an appeal, so that the liar still has it at the revocation. `TestEpochsStayProvableWhileEveryStoreLags` waits a tenth of an epoch for a notice,
+which no promise puts before the answer. The simulated `MkdirAll` lost files as no disk does.
+
+Some other tests are looser. `TestMirrorsShareTheReads` has 30 s in place of 80 reads. The pace under a kept prefix is tested in TypeScript only against a scripted primary. The model of rounds allows 50 ms more at one rate,
+and far fewer batches. The guide's test has a window of four epochs in place of two, and does not assert that the archive answered.
