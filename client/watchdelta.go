@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -102,10 +101,9 @@ func (p *watchedPage) isUntouched(later *watchedPage) bool {
 // apply changes s, which nobody else has yet, by what BytesSince returned.
 func (s *WatchState) apply(data []byte) (err error) {
 	var d watchDelta
-	end := len(data) - sha256.Size
-	if end < 0 || sha256.Sum256(data[:end]) != [sha256.Size]byte(data[end:]) {
+	if data, sound := cutSum(data); !sound {
 		return errDamagedDelta
-	} else if err := codec.Decode(data[:end], &d); err != nil {
+	} else if err := codec.Decode(data, &d); err != nil {
 		return fmt.Errorf("not a difference that this release's watch saves: %w", err)
 	} else if d.since != s.Signed.Epoch || d.sinceRoot != s.Signed.Root {
 		return fmt.Errorf("a saved difference since epoch %d does not follow the state of epoch %d", d.since, s.Signed.Epoch)
@@ -140,7 +138,7 @@ func changed(pages []watchedPage, changes []Change) []page.Record {
 	}
 	records := make([]page.Record, 0, len(old)+len(changes))
 	for _, c := range changes {
-		n, found := slices.BinarySearchFunc(old, c.Key, func(r page.Record, key []byte) int { return bytes.Compare(r.Key, key) })
+		n, found := findRecord(old, c.Key)
 		if records, old = append(records, old[:n]...), old[n:]; found {
 			old = old[1:]
 		}

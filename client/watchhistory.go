@@ -103,7 +103,7 @@ func checkHeld(prefixes kept.Prefixes, s *WatchState) error {
 
 func (s *WatchState) stateOf(key []byte) keyState {
 	records := s.pages[sort.Search(len(s.pages), func(i int) bool { return page.Below(key, s.pages[i].hi) })].records
-	if i, found := slices.BinarySearchFunc(records, key, func(r page.Record, key []byte) int { return bytes.Compare(r.Key, key) }); found {
+	if i, found := findRecord(records, key); found {
 		return records[i].ValueHash
 	}
 	return keyState{}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -119,22 +120,33 @@ func appendSum(data []byte) []byte {
 	return append(data, sum[:]...)
 }
 
+// cutSum undoes appendSum, and reports whether the sum was right.
+func cutSum(data []byte) (_ []byte, ok bool) {
+	end := max(0, len(data)-sha256.Size)
+	sum := sha256.Sum256(data[:end])
+	return data[:end], bytes.Equal(sum[:], data[end:])
+}
+
+func findRecord(records []page.Record, key []byte) (at int, found bool) {
+	return slices.BinarySearchFunc(records, key, func(r page.Record, key []byte) int { return bytes.Compare(r.Key, key) })
+}
+
 // ParseWatchState reads what Bytes returned, and then what BytesSince returned for each later state, for
 // Client.ResumeWatch. The result aliases them. Its records are believed, so keep them where nobody else can write.
 func ParseWatchState(data []byte, later ...[]byte) (*WatchState, error) {
-	end := len(data) - sha256.Size
-	if end < len(watchMagic) {
+	data, sound := cutSum(data)
+	if len(data) < len(watchMagic) {
 		return nil, errors.New("not a state file of watch")
 	}
 	if err := codec.Decode(data[:len(watchMagic)], codec.Func(func(c *codec.C) { c.Magic(watchMagic) })); err != nil {
 		return nil, fmt.Errorf("not a state file of this release's watch: %w", err)
 	}
-	if sha256.Sum256(data[:end]) != [sha256.Size]byte(data[end:]) {
+	if !sound {
 		return nil, errors.New("the state file is damaged")
 	}
 	s := new(WatchState)
 	var signedRoot []byte
-	err := codec.Decode(data[:end], codec.Func(func(c *codec.C) { s.walk(c, &signedRoot) }))
+	err := codec.Decode(data, codec.Func(func(c *codec.C) { s.walk(c, &signedRoot) }))
 	if err == nil {
 		s.Signed, err = verify.ParseSignedRoot(signedRoot)
 	}
