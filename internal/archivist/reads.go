@@ -222,7 +222,8 @@ func (a *Archive) Diff(dst []byte, since, epoch uint64, spans []proof.Span, keys
 				}
 				return newer.pageOf(list, key)
 			},
-			Older: func(key []byte) (*page.Page, error) { return older.volume.Page(since, olderList, olderList.Find(key)) },
+			Older:   func(key []byte) (*page.Page, error) { return older.volume.Page(since, olderList, olderList.Find(key)) },
+			OlderHi: older.Hi,
 		}
 		if !keysOnly {
 			from.EachValue = func(records []page.Record, yield func([]byte) bool) error {
@@ -230,7 +231,9 @@ func (a *Archive) Diff(dst []byte, since, epoch uint64, spans []proof.Span, keys
 			}
 		}
 		runs, err := proof.Diff(spans, from)
-		if err != nil {
+		if errors.Is(err, proof.ErrMerged) {
+			return httpwire.Errorf(httpwire.NotFound, "%v", err)
+		} else if err != nil {
 			return err
 		}
 		slots := make([]uint32, len(runs))
@@ -270,7 +273,7 @@ func (a *Archive) Changes(dst []byte, since, epoch uint64, shard uint32) ([]byte
 	if err != nil {
 		return nil, err
 	}
-	if older.Shard != shard || !bytes.Equal(older.Hi, newer.Hi) {
+	if older.Shard != shard || !bytes.Equal(older.Lo, newer.Lo) || !bytes.Equal(older.Hi, newer.Hi) {
 		return nil, httpwire.Errorf(httpwire.NotFound, "shard %d had another range at epoch %d", shard, since)
 	}
 	changes := proof.Changes{Older: proof.AppendShard(nil, older.TopA, older.TopB), Newer: proof.AppendShard(nil, newer.TopA, newer.TopB)}

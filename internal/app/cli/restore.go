@@ -108,10 +108,11 @@ func (a *app) restore(cmd *cobra.Command, dir, oldConfig, fillDir string) error 
 	if err != nil {
 		return err
 	}
-	filled := 0
+	filled := len(e.Shards)
 	for _, s := range spans {
-		if s.From != e {
-			filled++
+		if s.From == e {
+			filled--
+		} else {
 			a.warn("the keys from %s up to %s go back to epoch %d", a.showKey(s.Lo), a.showBound(s.Hi), s.From.Signed.Epoch)
 		}
 	}

@@ -95,10 +95,23 @@ func (t *Table) Index(key []byte) int {
 // Find returns key's route.
 func (t *Table) Find(key []byte) *Route { return &t.Routes[t.Index(key)] }
 
+// shardsBeside returns the shards that share no key with a changed route. So it leaves out those that were absorbed.
+func (t *Table) shardsBeside(changed []wire.Route) map[uint32]wire.Route {
+	shards := maps.Clone(t.shards)
+	byStart := func(a, b wire.Route) int { return bytes.Compare(a.Lo, b.Lo) }
+	i := 0
+	for _, r := range slices.SortedFunc(slices.Values(changed), byStart) {
+		for i = max(i, t.Index(r.Lo)); i < len(t.Routes) && page.Below(t.Routes[i].Lo, r.Hi); i++ {
+			delete(shards, t.Routes[i].Shard)
+		}
+	}
+	return shards
+}
+
 func buildTable(base *Table, changes *wire.Map, d *remote.Directory) (*Table, error) {
 	t := &Table{Version: changes.Version, shards: map[uint32]wire.Route{}, Peers: map[wire.Peer]wire.PeerInfo{}}
 	if base != nil {
-		t.shards, t.Peers = maps.Clone(base.shards), maps.Clone(base.Peers)
+		t.shards, t.Peers = base.shardsBeside(changes.Routes), maps.Clone(base.Peers)
 	}
 	for _, r := range changes.Routes {
 		if len(r.Members)+len(r.Mirrors) > maxHolders {

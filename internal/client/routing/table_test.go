@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/client/remote"
@@ -46,6 +47,32 @@ func TestOldEpochsAreAskedOfTheirOwnPrimary(t *testing.T) {
 	for epoch, want := range map[httpwire.Optional]string{httpwire.Some(5): "http://a:1", httpwire.Some(21): "http://b:1", {}: "http://b:1"} {
 		if got := r.current.Load().Find([]byte("z")).readOrder(nil, epoch, keyPace())[0].URL; got != want {
 			t.Errorf("epoch %+v: got %s first, want %s", epoch, got, want)
+		}
+	}
+}
+
+func TestAnUpdateRemovesAbsorbedShards(t *testing.T) {
+	var r Router
+	d, g, m, s := new(remote.Directory), []byte("g"), []byte("m"), []byte("s")
+	for i, step := range []struct {
+		routes []wire.Route
+		want   []uint32
+	}{
+		{[]wire.Route{{Hi: g}, {Shard: 1, Lo: g, Hi: m}, {Shard: 2, Lo: m, Hi: s}, {Shard: 3, Lo: s}}, []uint32{0, 1, 2, 3}},
+		{[]wire.Route{{Hi: s}}, []uint32{0, 3}},
+		// Number 3 is absorbed, and is used again further left, between two updates.
+		{[]wire.Route{{Shard: 1, Lo: m}, {Shard: 3, Lo: g, Hi: m}, {Hi: g}}, []uint32{0, 3, 1}},
+		{[]wire.Route{{}}, []uint32{0}},
+	} {
+		r.Witness([]byte("n"), uint64(i), false)
+		if err := r.install(r.current.Load(), &wire.Map{Version: uint64(i + 1), Routes: step.routes}, nil, d, 0); err != nil {
+			t.Fatalf("update %d: %v", i, err)
+		}
+		if !slices.EqualFunc(r.Table().Routes, step.want, func(r Route, shard uint32) bool { return r.Shard == shard }) {
+			t.Errorf("update %d: got %+v, want the shards %v", i, r.Table().Routes, step.want)
+		}
+		if got := r.FloorOf([]byte("n")); got != uint64(i) {
+			t.Errorf("update %d: a key that was read at epoch %[1]d has the floor %d", i, got)
 		}
 	}
 }

@@ -40,17 +40,21 @@ type DiffSource struct {
 	// Newer returns the newer page that holds key, or nil if the shard ends before key.
 	// Its opening may be left out, and given to its run afterwards.
 	Newer func(key []byte) (*Opened, error)
-	// Older returns the older page that holds key.
-	Older func(key []byte) (*page.Page, error)
+	// Older returns the older page that holds key, which is below OlderHi.
+	Older   func(key []byte) (*page.Page, error)
+	OlderHi []byte
 	// EachValue lends yield the values of some records of one newer page in turn, until
 	// that returns false. It is nil if only keys are wanted.
 	EachValue func(records []page.Record, yield func(value []byte) bool) error
 }
 
+// ErrMerged means that the spans have keys of two shards of the older epoch, which have become one.
+var ErrMerged = errors.New("the keys were in more than one shard at the older epoch")
+
 // Diff returns the runs of the diff of spans, as far as the shard and the limits on
 // a segment allow. The shard holds the first span's start.
 func Diff(spans []Span, from DiffSource) ([]Run, error) {
-	d := differ{DiffSource: from, held: heldCursor{spans: spans, at: spans[0].Start, older: from.Older}}
+	d := differ{DiffSource: from, held: heldCursor{spans: spans, at: spans[0].Start, older: from.Older, olderHi: from.OlderHi}}
 	var runs []Run
 	for at := spans[0].Start; len(spans) > 0 && len(runs) < MaxSegmentPages && !d.full(); {
 		o, err := from.Newer(at)
@@ -135,6 +139,7 @@ type heldCursor struct {
 	spans   []Span // those not wholly loaded yet, the first of them from at
 	at      []byte
 	older   func(key []byte) (*page.Page, error)
+	olderHi []byte
 	loaded  []page.Record
 	skipped uint32 // since the last record that was taken
 }
@@ -163,6 +168,9 @@ func (h *heldCursor) take(r *page.Record) (skipped uint32, held bool, err error)
 }
 
 func (h *heldCursor) load() error {
+	if !page.Below(h.at, h.olderHi) {
+		return ErrMerged
+	}
 	p, err := h.older(h.at)
 	if err != nil {
 		return err

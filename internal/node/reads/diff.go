@@ -1,8 +1,11 @@
 package reads
 
 import (
+	"errors"
+
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/sys/line"
 )
 
@@ -15,7 +18,6 @@ func (s *Service) Diff(dst []byte, since, epoch uint64, spans []proof.Span, keys
 	if err != nil {
 		return nil, err
 	}
-	// Shards only split, so the older one has all the keys of the newer.
 	older, err := s.source(since, first)
 	if err != nil {
 		return nil, err
@@ -27,14 +29,17 @@ func (s *Service) Diff(dst []byte, since, epoch uint64, spans []proof.Span, keys
 	var runs []proof.Run
 	var olderErr error
 	var pages int
+	var merged bool
 	from := s.diffSource(newer, keysOnly)
+	from.OlderHi = older.hi
 	from.Older = func(key []byte) (p *page.Page, err error) {
 		_, p, olderErr = s.cfg.Store.Page(older.state, key)
 		pages++
 		return p, olderErr
 	}
 	err = s.inTurn(s.lines.slow, newer, first, func(t *line.Turn) error {
-		if runs, err = proof.Diff(spans, from); olderErr != nil {
+		runs, err = proof.Diff(spans, from)
+		if merged = errors.Is(err, proof.ErrMerged); merged || olderErr != nil {
 			return nil // It says nothing against the newer state.
 		} else if err != nil {
 			return err
@@ -44,6 +49,8 @@ func (s *Service) Diff(dst []byte, since, epoch uint64, spans []proof.Span, keys
 	})
 	if olderErr != nil {
 		err = s.failed(older, first, olderErr)
+	} else if merged {
+		err = httpwire.Errorf(httpwire.NotFound, "%v", proof.ErrMerged)
 	}
 	if err != nil {
 		return nil, err

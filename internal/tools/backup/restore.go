@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"iter"
 	"os"
-	"slices"
 	"sync/atomic"
 
 	"github.com/shardroot/shardroot/client"
@@ -37,18 +36,19 @@ func Plan(e, older *Export) ([]Source, error) {
 	}
 	var spans []Source
 	for _, shard := range e.Shards {
-		span := Source{Lo: shard.Lo, Hi: shard.Hi, From: e, part: shard}
-		if _, err := os.Stat(partPath(e.Dir, shard.Number)); errors.Is(err, fs.ErrNotExist) && older != nil {
-			// Shards only split, so one earlier shard had all these keys.
-			i := slices.IndexFunc(older.Shards, func(s verify.Shard) bool { return page.Within(shard.Lo, s.Lo, s.Hi) })
-			span.From, span.part = older, older.Shards[i]
-			if !bytes.Equal(page.MinBound(span.part.Hi, shard.Hi), shard.Hi) {
-				return nil, damaged(fmt.Errorf("no shard of %s covers shard %d", older.Dir, shard.Number))
-			}
-		} else if err != nil {
+		_, err := os.Stat(partPath(e.Dir, shard.Number))
+		if err == nil {
+			spans = append(spans, Source{Lo: shard.Lo, Hi: shard.Hi, From: e, part: shard})
+			continue
+		} else if !errors.Is(err, fs.ErrNotExist) || older == nil {
 			return nil, fmt.Errorf("the export lacks shard %d: %w", shard.Number, err)
 		}
-		spans = append(spans, span)
+		// The shard may have split off from an earlier one, or have absorbed several.
+		for _, part := range older.Shards {
+			if lo, hi := page.MaxKey(part.Lo, shard.Lo), page.MinBound(part.Hi, shard.Hi); page.Below(lo, hi) {
+				spans = append(spans, Source{Lo: lo, Hi: hi, From: older, part: part})
+			}
+		}
 	}
 	return spans, nil
 }
