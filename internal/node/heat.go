@@ -149,6 +149,7 @@ func (n *Node) fillValues() {
 // paceFlood sets the pace of the reads of shards that are not hot.
 func (n *Node) paceFlood(s pace.Sign) {
 	s.Cores, s.WritersWait = n.env.Cores(), s.WritersWait || n.writes.Full()
+	s.WritesPerSecond = n.writes.Speed.Rate()
 	if s.Many() && n.config.CPU != nil && n.config.Busy != nil { // A quiet node saves the system calls.
 		s.CPU, s.Busy = n.config.CPU(), n.config.Busy()
 	}

@@ -20,6 +20,9 @@ const (
 // A Flood keeps readers, who may be anyone, from taking the cores that publishers are waiting
 // for. Any pace below the rate that is offered makes every read late. So it acts only when the
 // cores are full, and the CPU time shows that reads are the cause. Writes that fill them are not.
+//
+// Writes take CPU time outside the jobs too, and a busy node's jobs rest for a part of each epoch.
+// So the jobs' share alone does not show a flood. The reads must also outnumber the writes, which cost about as much each.
 type Flood struct {
 	pulses             int // in a row that showed a flood
 	waitUntil, paceEnd time.Duration
@@ -29,10 +32,11 @@ type Flood struct {
 
 // A Sign is what a node saw since its last pulse.
 type Sign struct {
-	ReadsPerSecond float64
-	Cores          int
-	WritersWait    bool // for room in the window, or long for a core
-	Crowded        bool // work queued for the cores
+	ReadsPerSecond  float64
+	WritesPerSecond float64 // as Speed.Rate gives them
+	Cores           int
+	WritersWait     bool // for room in the window, or long for a core
+	Crowded         bool // work queued for the cores
 	// These are needed only with Many reads. Busy is the share of the cores in use, by anyone.
 	Busy float64
 	CPU  CPU
@@ -44,7 +48,7 @@ type CPU struct{ Process, Jobs time.Duration }
 func (s *Sign) least() float64 { return leastReadsPerCore * float64(s.Cores) }
 
 // Many reports whether there are enough reads for any to be held back.
-func (s *Sign) Many() bool { return s.ReadsPerSecond > s.least() }
+func (s *Sign) Many() bool { return s.ReadsPerSecond > max(s.least(), s.WritesPerSecond) }
 
 // Pace returns how many reads a second to let through from now on, or zero for all.
 func (f *Flood) Pace(s Sign, now time.Duration) float64 {

@@ -25,6 +25,8 @@ func TestOnlyAFloodOfReadsBesideWaitingWritersIsPaced(t *testing.T) {
 		"writes fill the cores":     {func(s *Sign, _ int) { s.CPU.Jobs = s.CPU.Process / 3 }, 0},
 		"brief stalls":              {func(s *Sign, i int) { s.Crowded = i%floodPulses > 0 }, 0},
 		"few reads":                 {func(s *Sign, _ int) { s.ReadsPerSecond = 4000 }, 0},
+		"more writes than reads":    {func(s *Sign, _ int) { s.WritesPerSecond = 40_000 }, 0},
+		"fewer writes than reads":   {func(s *Sign, _ int) { s.WritesPerSecond = 10_000 }, 10_000},
 		"slow cores":                {func(s *Sign, _ int) { s.ReadsPerSecond = 7000 }, 4000},
 	} {
 		var f Flood

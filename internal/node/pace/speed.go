@@ -122,6 +122,9 @@ func (s *Speed) PerSecond() float64 {
 	return s.cores * (max(s.led, s.copied/replicas) + prior) / (s.busySeconds + prior*assumedWriteCost.Seconds())
 }
 
+// Rate returns how many writes a second the node has lately computed. Each counts as a third, since three nodes compute it.
+func (s *Speed) Rate() float64 { return s.copied / replicas / s.interval.Seconds() }
+
 // knows reports whether enough has been computed lately to tell what so many bytes will cost.
 // Just before a main round, the sum has faded to half of what an epoch brings.
 func (s *Speed) knows(bytes int64) bool {
