@@ -573,6 +573,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Overload](overload.md)
 - [A store built around pages](page-store.md)
 - [Pages: the digest and the proof layout](pages.md)
+- [Keeping acknowledgements in time on full cores](peak.md)
 - [Copies of the past](pins.md)
 - [Placement at 1,000 machines](placement.md)
 - [Publishers](publishers.md)

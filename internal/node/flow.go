@@ -80,10 +80,10 @@ func (n *Node) attachRefunds(p *peer, leaving bool) {
 
 func (n *Node) onRefunds(p *peer, refunds []wire.Refund) {
 	for _, r := range refunds {
-		bytes, timely, owed := p.debt.Pay(r, n.env.Now())
+		bytes, lag, owed := p.debt.Pay(r, n.env.Now())
 		if s := n.shards[r.Shard]; owed && s != nil && r.Seq > s.flow.refundSeq {
 			s.flow.refundSeq = r.Seq
-			n.writes.Speed.Finished(bytes, timely)
+			n.writes.Speed.Finished(bytes, lag)
 			n.touch(s)
 		}
 	}

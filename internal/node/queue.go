@@ -18,8 +18,7 @@ const (
 	jobWrites = 768
 	// Making a shard's terms from nothing costs a write's work for coldSlotsPerWrite slots.
 	coldSlotsPerWrite = 3
-	// maxYield is for how long spare work gives way to what a seal needs. What a stall
-	// has put off must not come ahead of the main round.
+	// maxYield is for how long spare work gives way to what a seal needs, before the main round.
 	maxYield = 1200 * time.Millisecond
 )
 
@@ -72,11 +71,9 @@ func (c *computer) delayOf(queue []waitingShard) time.Duration {
 	return 0
 }
 
-// setPhase has spare work catch up early in an epoch, so that none is overdue in the main round.
+// setPhase has spare work catch up early in an epoch, and wait in the main round until it is overdue.
 func (c *computer) setPhase(phase pace.Phase) {
-	if c.yield = maxYield; phase == pace.Opening {
-		c.yield = 0
-	}
+	c.yield = [...]time.Duration{pace.Opening: 0, pace.Midway: maxYield, pace.Closing: pace.MaxLag}[phase]
 }
 
 // next takes the shard to compute next off its queue.

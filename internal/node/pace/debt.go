@@ -43,14 +43,14 @@ func (d *Debt) Add(batch wire.Refund, bytes int, now time.Duration) {
 	d.batches[batch] = sentBatch{now, bytes}
 }
 
-// Pay takes a refund. It returns the batch's size, whether it came in good time, and whether it was owed.
-func (d *Debt) Pay(batch wire.Refund, now time.Duration) (bytes int, timely, owed bool) {
+// Pay takes a refund. It returns the batch's size, how long ago it was sent, and whether it was owed.
+func (d *Debt) Pay(batch wire.Refund, now time.Duration) (bytes int, lag time.Duration, owed bool) {
 	b, owed := d.batches[batch]
 	if owed {
 		d.paidAt, d.paidUpTo = now, b.at
 		delete(d.batches, batch)
 	}
-	return b.bytes, now-b.at < MaxLag, owed
+	return b.bytes, now - b.at, owed
 }
 
 // Nears reports whether the backup is still working its way to a batch.

@@ -35,6 +35,8 @@ type model struct {
 	writeBytes       int
 	owed             float64 // writes that senders hold back
 	cost, credit     time.Duration
+
+	pausedFrom, pausedUntil time.Duration // the jobs get no core
 }
 
 type modelWrite struct {
@@ -51,6 +53,8 @@ func newModel(delay time.Duration) *model {
 type outcome struct {
 	taken, early int           // writes, and those closed before the main round
 	batches      float64       // for each shard and epoch
+	missed       int           // seals that a batch of the main round missed
+	heldBack     bool          // senders waited for room
 	fewest       int           // writes that a seal took
 	longest      time.Duration // from being taken to the answer
 	earlyLead    time.Duration // the sum, for the early writes, of the time from their closing to the seal
@@ -64,6 +68,7 @@ func (m *model) run(epochs int, perSecond float64) (o outcome) {
 			m.sealed, m.finished = m.finished, nil
 			if len(m.closed) > 0 && m.closed[0].main {
 				m.rounds.Missed()
+				o.missed++
 			}
 		case m.delay:
 			m.rounds.Sealed(m.now - m.delay)
@@ -80,6 +85,7 @@ func (m *model) run(epochs int, perSecond float64) (o outcome) {
 			m.open[shard] = append(m.open[shard], modelWrite{takenAt: m.now})
 			o.taken, m.taken, m.waiting = o.taken+1, m.taken+1, m.waiting+1
 		}
+		o.heldBack = o.heldBack || m.owed >= 1
 		m.speed.unfinishedBytes = int64(m.waiting * m.writeBytes)
 		if m.now%machine.TickInterval == 0 && m.now >= m.rounds.Due() {
 			m.rounds.Take(m.now, m.queueing(), func(shard int, main bool) {
@@ -111,12 +117,16 @@ func (m *model) compute() {
 		jobs++
 	}
 	m.speed.Running(jobs, m.now)
-	m.credit += time.Duration(jobs) * step
+	if m.now < m.pausedFrom || m.now >= m.pausedUntil {
+		m.credit += time.Duration(jobs) * step
+	}
 	n := min(int(m.credit/m.cost), len(m.closed))
+	for _, w := range m.closed[:n] {
+		m.speed.Finished(m.writeBytes, m.now-w.closedAt)
+	}
 	m.finished, m.closed, m.credit = append(m.finished, m.closed[:n]...), m.closed[n:], m.credit%m.cost
 	m.waiting -= n
 	m.speed.Computed(n, true)
-	m.speed.Finished(n*m.writeBytes, true)
 }
 
 func TestALightLoadsEarlyRoundComesWellBeforeTheMainOne(t *testing.T) {
@@ -139,7 +149,8 @@ func TestRoundsFollowTheLoad(t *testing.T) {
 			{100, 1, 2360 * time.Millisecond},
 			{500, 1, 2360 * time.Millisecond},
 			{1800, 1.6, 2430 * time.Millisecond},
-			{5500, 2, 2600 * time.Millisecond},
+			{2800, 2, 2500 * time.Millisecond},
+			{5500, 2, 2800 * time.Millisecond},
 			{8500, 3.1, 2850 * time.Millisecond},
 			{500, 1, 2360 * time.Millisecond},
 		} {
@@ -325,7 +336,7 @@ func TestTheWindowFindsTheLimitOfASlowLink(t *testing.T) {
 		}
 		n := min(stepWrites, len(queued))
 		for _, takenAt := range queued[:n] {
-			s.Finished(assumedWriteBytes, now-takenAt < interval)
+			s.Finished(assumedWriteBytes, now-takenAt)
 		}
 		queued, carried = queued[n:], carried+n
 	}
@@ -343,6 +354,21 @@ func TestAfterAStallSendersAreNotHeldBack(t *testing.T) {
 		m.cost, m.credit, m.owed = cost, 0, 0
 		if m.run(1, perSecond); m.owed >= 1 {
 			t.Errorf("%v a second: an epoch later senders hold %.0f writes back", perSecond, m.owed)
+		}
+	}
+}
+
+// A collection or a fold takes the cores for a while, at any time of an epoch.
+func TestAHalfBusyNodeMakesUpForAPause(t *testing.T) {
+	const perSecond, pause = 5500, 250 * time.Millisecond
+	for at := time.Duration(0); at < interval; at += interval / 10 {
+		m := newModel(50 * time.Millisecond)
+		m.speed.TookFrom(new(wire.Signer), 0)
+		m.writeBytes = 4 << 10 // The first window then counts for little.
+		m.run(16, perSecond)
+		m.pausedFrom, m.pausedUntil = m.now+at, m.now+at+pause
+		if got := m.run(3, perSecond); got.longest > 2850*time.Millisecond || got.missed > 0 || got.heldBack {
+			t.Errorf("with a pause at %v: got %+v, want no batch to miss its seal and no sender to wait", at, got)
 		}
 	}
 }

@@ -32,6 +32,9 @@ const memoryEpochs = 4
 // slowestEpochs is the same for the time that a main round has taken.
 const slowestEpochs = 32
 
+// The reserve is the time that an epoch's work takes beyond this share of the epoch.
+const reserveLoad = 0.3
+
 // manyWrites in an epoch take the cores far longer than its fixed work does.
 const manyWrites = 2000
 
@@ -171,7 +174,16 @@ func (r *Rounds[S]) leadFor(work time.Duration) time.Duration {
 		return r.mostLead()
 	}
 	usual := max(r.neededFor(work), r.leastLead(), r.transit()+min(2*r.slowest, r.percent(usualAnswerPercent)))
-	return min(usual+r.caution, r.mostLead())
+	return min(usual+max(r.caution, r.reserve()), r.mostLead())
+}
+
+// reserve returns the part of the lead that a node with many writes keeps for an epoch that is slower than the last, as with
+// a collection or a fold. Its idle time then comes before the seal, where late work can use it (journal/peak.md).
+func (r *Rounds[S]) reserve() time.Duration {
+	if r.speed.led < manyWrites {
+		return 0
+	}
+	return time.Duration(max(0, r.speed.load()-reserveLoad) * float64(r.speed.interval))
 }
 
 func (r *Rounds[S]) mostLead() time.Duration {

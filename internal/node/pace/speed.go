@@ -23,6 +23,9 @@ const (
 	// The window grows by growthPercent of what is finished in good time. With all of it, a link would
 	// queue an epoch's writes, which is just where they count as late, and the window would collapse.
 	growthPercent = 75
+	// What is finished within promptPercent of an epoch has met no such queue, and adds promptGrowthPercent. Writes gather for over half an
+	// epoch before a round, so with less a short delay would keep them from the main round (journal/peak.md).
+	promptPercent, promptGrowthPercent = 25, 110
 	// A node whose cores have jobs for busyPercent of the time needs the longest main round.
 	busyPercent = 60
 	// A publisher is alone once no other has written for companyMemory.
@@ -103,11 +106,14 @@ func (s *Speed) Computed(writes int, leads bool) {
 	}
 }
 
-// Finished counts the node's own writes that a backup has computed, in good time or not.
-func (s *Speed) Finished(bytes int, timely bool) {
-	if timely {
+// Finished counts the node's own writes that a backup has computed, so long after they were sent.
+func (s *Speed) Finished(bytes int, lag time.Duration) {
+	switch {
+	case lag < min(s.interval*promptPercent/100, MaxLag):
+		s.finishedBytes += float64(bytes) * promptGrowthPercent / 100
+	case lag < MaxLag:
 		s.finishedBytes += float64(bytes) * growthPercent / 100
-	} else {
+	default:
 		s.finishedBytes = max(s.finishedBytes-float64(bytes), -s.firstWindow())
 	}
 }
