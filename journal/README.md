@@ -567,6 +567,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A newcomer's trial of the manual](newcomer.md)
 - [The node as a pipeline, with one window](node-pipeline.md)
 - [Seeing trouble](observability.md)
+- [A hot shard's mirrors come in one wave](one-wave.md)
 - [Opening terms: when to make them, and which to keep](opening-terms.md)
 - [Verifying from Python and C](other-languages.md)
 - [Fitting what kernels, balancers and other tools expect](outside-habits.md)

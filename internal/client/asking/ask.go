@@ -242,7 +242,7 @@ func (s *asking[T]) askNext(ctx context.Context) bool {
 		if repeated || s.waitingFor(n) >= 0 {
 			continue
 		}
-		if s.next > 1 && !n.MayAsk(int64(remote.Now())) {
+		if s.next > 1 && !s.Subject.Readiness(n).MayAsk(int64(remote.Now())) {
 			s.transient = true
 			continue
 		}
@@ -399,7 +399,7 @@ func (s *asking[T]) receive(ctx context.Context, r remote.Reply[T]) bool {
 		return false
 	}
 	if s.OfShard {
-		r.From.Answered()
+		s.Subject.Readiness(r.From).Answered()
 		if s.seeds != nil && !slices.Contains(s.queue[:s.next], r.From) {
 			s.asker.Shards.Doubt() // The map did not lead to it.
 		}
@@ -438,11 +438,11 @@ func (s *asking[T]) fail(n *remote.Node, err error) {
 	case !refused:
 		n.NoteAway()
 		s.transient = true
-	case code == httpwire.NotHeld && !n.Copying():
+	case code == httpwire.NotHeld && !s.Subject.Readiness(n).Copying():
 		s.asker.Shards.Refresh(n)
 		s.transient = true
 	case code == httpwire.Recovering, code == httpwire.NotHeld: // A new mirror says that until its first epoch.
-		n.NoteCopying()
+		s.Subject.Readiness(n).NoteCopying()
 		s.transient = true
 	case code == httpwire.Overloaded:
 		n.NoteOverloaded()

@@ -29,9 +29,6 @@ const (
 	sweepGap = 100 * time.Millisecond
 )
 
-// A Subject is what asks have in common that stall together, such as a shard. The zero value is ready for use.
-type Subject struct{ queues [2]queue }
-
 // A queue is a subject's part of a line, whose lock guards it.
 type queue struct {
 	underWay int
@@ -41,6 +38,9 @@ type queue struct {
 	failure error
 	// movedAt is when an ask last got an answer, or the queue was last idle.
 	movedAt time.Duration
+	// While the queue is watched, begun counts the asks since the last look.
+	watched bool
+	begun   int
 }
 
 type waiter struct {
@@ -52,9 +52,10 @@ type waiter struct {
 // A line gives turns to the queues that have the fewest. A queue gets one only while it has
 // fewer than are free, so however many subjects stall, they leave room for the others.
 type line struct {
-	size    size
-	most    int
-	timeout time.Duration
+	size     size
+	most     int
+	timeout  time.Duration
+	onDemand DemandFunc // may be nil
 
 	mu              sync.Mutex
 	width, underWay int
@@ -77,6 +78,7 @@ type Turn struct {
 func (l *line) enter(ctx context.Context, subject *Subject, begin func(Turn, error)) {
 	q := &subject.queues[l.size]
 	l.mu.Lock()
+	l.countAsk(subject)
 	if len(q.waiting) == 0 && q.underWay == 0 {
 		q.movedAt, q.failure = remote.Now(), nil
 	}

@@ -60,7 +60,7 @@ func (u *unattended[T]) onReply(r remote.Reply[T]) {
 		u.replies <- r
 		return
 	}
-	r.From.Answered()
+	u.Subject.Readiness(r.From).Answered()
 	u.Pace.observe(remote.Now() - u.waiting[0].askedAt())
 	u.turn.leave(u.ctx, nil)
 	u.done(nil)

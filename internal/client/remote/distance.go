@@ -184,9 +184,14 @@ func (n *Node) survey() {
 // SortByDistance puts the nearest nodes first, in the order that they had, and returns how many those are.
 // The others follow by distance. Nodes that are shunned or not ready do not decide what counts as near.
 func SortByDistance(nodes []*Node, at time.Duration) (near int) {
+	return SortHoldersByDistance(nodes, at, (*Node).Copying)
+}
+
+// SortHoldersByDistance is SortByDistance for a caller who knows better which are not ready.
+func SortHoldersByDistance(nodes []*Node, at time.Duration, copying func(*Node) bool) (near int) {
 	limit := DialTimeout
 	for _, n := range nodes {
-		if _, most := n.Distance(at); most < limit && !n.shunnedAt(at) && !n.Copying() {
+		if _, most := n.Distance(at); most < limit && !n.shunnedAt(at) && !copying(n) {
 			limit = most
 		}
 	}

@@ -14,8 +14,6 @@ const (
 	minShun  = 500 * time.Millisecond
 	maxShun  = 8 * time.Second
 	liarShun = time.Minute
-	// copyingShun is how often a node that is not ready is asked again.
-	copyingShun = 150 * time.Millisecond
 
 	// awayMemory is for how long a node that gave no reply is not waited for again, unless it answers something else.
 	awayMemory = time.Minute
@@ -46,8 +44,7 @@ type Node struct {
 	misledUntil  atomic.Int64        // its maps are not wanted before
 	shunnedUntil atomic.Int64
 	lastShun     atomic.Int64
-	copyingUntil atomic.Int64 // unless zero, it is a new mirror or said that a replica is not ready
-	probed       atomic.Bool  // and has been asked again since
+	Readiness
 
 	// A read of a named epoch may cost the node ten of the latest, or a request to
 	// a sealer, so the two kinds never wait for each other.
@@ -65,28 +62,6 @@ func (n *Node) Shun() {
 		length := min(max(2*n.lastShun.Load(), int64(minShun)), int64(maxShun))
 		n.lastShun.Store(length)
 		n.shunnedUntil.Store(int64(Now()) + length)
-	}
-}
-
-// Copying reports whether the node has yet to show that it is ready.
-func (n *Node) Copying() bool { return n.copyingUntil.Load() != 0 }
-
-// MayAsk reports whether a read should be put to the node. Refusing a share of a
-// hot shard's reads would leave a new mirror no time to copy it, so only one read
-// at a time finds out whether it is ready, and the caller must then ask.
-func (n *Node) MayAsk(at int64) bool {
-	until := n.copyingUntil.Load()
-	probes := until != 0 && until < at && n.copyingUntil.CompareAndSwap(until, at+int64(copyingShun))
-	if probes {
-		n.probed.Store(true)
-	}
-	return until == 0 || probes
-}
-
-// Answered notes a good answer, which may be to a probe.
-func (n *Node) Answered() {
-	if n.probed.Load() && n.probed.Swap(false) {
-		n.copyingUntil.Store(0)
 	}
 }
 
@@ -137,15 +112,6 @@ func (n *Node) ShunAsLiar() { n.shunnedUntil.Store(int64(Now() + liarShun)) }
 
 // LastHeard returns when the node last replied to anything, or zero.
 func (n *Node) LastHeard() time.Duration { return time.Duration(n.heardAt.Load()) }
-
-// ExpectCopying notes that the node is a new mirror.
-func (n *Node) ExpectCopying() { n.copyingUntil.CompareAndSwap(0, int64(Now())) }
-
-// NoteCopying notes that the node has said that a replica is not ready.
-func (n *Node) NoteCopying() {
-	n.copyingUntil.Store(int64(Now() + copyingShun))
-	n.probed.Store(false)
-}
 
 // NoteMisleading notes that the node's map ran ahead of a seed's.
 func (n *Node) NoteMisleading() { n.misledUntil.Store(int64(Now() + liarShun)) }

@@ -38,7 +38,7 @@ func (r *Route) readOrder(key []byte, epoch httpwire.Optional, pace *asking.Pace
 		order = r.sharedOrder(key, hot, int64(at))
 	default:
 		order = slices.Clone(r.Holders)
-		near := order[:max(1, nearestFirst(order, at))]
+		near := order[:max(1, r.nearestFirst(order, at))]
 		relieves := func(n *remote.Node) bool {
 			// An older epoch costs any other holder too much to be worth a short wait.
 			return isOverrun(order[0], n, at) ||
@@ -46,7 +46,7 @@ func (r *Route) readOrder(key []byte, epoch httpwire.Optional, pace *asking.Pace
 		}
 		if i := 1 + slices.IndexFunc(near[1:], relieves); i > 0 {
 			order[0], order[i] = order[i], order[0]
-		} else if n := sooner(order[0], order[len(near):], at); n != nil {
+		} else if n := r.sooner(order[0], order[len(near):], at); n != nil {
 			order = slices.Insert(order, 0, n)
 		}
 	}
@@ -59,9 +59,9 @@ func (r *Route) readOrder(key []byte, epoch httpwire.Optional, pace *asking.Pace
 
 // nearestFirst is remote.SortByDistance for a shard's holders. Unless the primary is as
 // near as can be, it has the others measured now and then.
-func nearestFirst(holders []*remote.Node, at time.Duration) (near int) {
+func (h *History) nearestFirst(holders []*remote.Node, at time.Duration) (near int) {
 	distance, _ := holders[0].Distance(at)
-	near = remote.SortByDistance(holders, at)
+	near = remote.SortHoldersByDistance(holders, at, h.copying)
 	if distance > remote.NearSlack && len(holders) > 1 {
 		holders[1+rand.N(len(holders)-1)].Recheck(at)
 	}
@@ -69,9 +69,9 @@ func nearestFirst(holders []*remote.Node, at time.Duration) (near int) {
 }
 
 // sooner returns the first of some far nodes that would answer before the near one does, or nil.
-func sooner(near *remote.Node, far []*remote.Node, at time.Duration) *remote.Node {
+func (h *History) sooner(near *remote.Node, far []*remote.Node, at time.Duration) *remote.Node {
 	for _, n := range far {
-		if n.Delay(at) < near.Delay(at) && !n.Shunned() && !n.Copying() {
+		if n.Delay(at) < near.Delay(at) && !n.Shunned() && !h.copying(n) {
 			return n
 		}
 	}

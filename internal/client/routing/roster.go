@@ -72,7 +72,7 @@ func (r *Route) rosterAt(at int64) *roster {
 	}
 	fresh, members := &roster{of: r, until: at + int64(rosterLife)}, 0
 	sorted := slices.Clone(r.Holders)
-	fresh.far = sorted[nearestFirst(sorted, time.Duration(at)):]
+	fresh.far = sorted[r.nearestFirst(sorted, time.Duration(at)):]
 	// Every near holder is needed here, so one slow handshake must not keep any of them out for good.
 	if len(fresh.far) > 0 {
 		fresh.far[rand.N(len(fresh.far))].Recheck(time.Duration(at))
@@ -80,7 +80,7 @@ func (r *Route) rosterAt(at int64) *roster {
 	for i, n := range r.Holders {
 		switch {
 		case n.Shunned(), slices.Contains(fresh.far, n):
-		case n.Copying():
+		case r.copying(n):
 			fresh.copying = append(fresh.copying, n)
 		default:
 			if fresh.serving = append(fresh.serving, n); i < r.members {
@@ -139,7 +139,7 @@ func (r *Route) sharedOrder(key []byte, hot bool, at int64) []*remote.Node {
 	home := roster.home(strip)
 	order := make([]*remote.Node, 0, 1+reach+r.members)
 	if len(roster.copying) > 0 {
-		if n := roster.copying[rand.N(len(roster.copying))]; n.Copying() && n.MayAsk(at) {
+		if n := roster.copying[rand.N(len(roster.copying))]; r.copying(n) && r.Reads.Readiness(n).MayAsk(at) {
 			order = append(order, n)
 		}
 	}
@@ -154,7 +154,7 @@ func (r *Route) sharedOrder(key []byte, hot bool, at int64) []*remote.Node {
 	for i := 2; i < min(reach, len(serving)); i++ {
 		order = append(order, serving[(home+i)%len(serving)])
 	}
-	if n := sooner(first, roster.far, time.Duration(at)); n != nil && order[0] == first {
+	if n := r.sooner(first, roster.far, time.Duration(at)); n != nil && order[0] == first {
 		return slices.Insert(order, 0, n)
 	}
 	return order

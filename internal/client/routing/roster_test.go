@@ -203,3 +203,15 @@ func TestASilentMemberShedsAllItsKeys(t *testing.T) {
 		})
 	}
 }
+
+func TestAMirrorThatCopiesOneShardKeepsTheReadersOfAnother(t *testing.T) {
+	first, was := hotRoute(16, 16), hotRoute(0, 0)
+	first.expectCopying(first)
+	second := *was
+	second.Holders = slices.Concat(was.Holders, first.Holders[testMembers:])
+	second.expectCopying(was)
+	at := int64(remote.Now())
+	if serving, copying := first.rosterAt(at).serving, second.rosterAt(at).copying; len(serving) != 16 || len(copying) != 16 {
+		t.Errorf("%d mirrors serve the first shard and %d copy the second, want 16 and 16", len(serving), len(copying))
+	}
+}

@@ -67,9 +67,9 @@ func (r *Router) install(base *Table, changes *wire.Map, from *remote.Node, d *r
 	}
 	for i := range t.Routes {
 		route := &t.Routes[i]
+		was := route
 		if old != nil {
-			was := old.Find(route.Lo)
-			route.expectCopying(was)
+			was = old.Find(route.Lo)
 			if route.succeed(was, epoch); bytes.Equal(was.Lo, route.Lo) && bytes.Equal(was.Hi, route.Hi) {
 				route.History = was.History
 			}
@@ -78,6 +78,7 @@ func (r *Router) install(base *Table, changes *wire.Map, from *remote.Node, d *r
 			route.History = new(History)
 			route.floor.all.Store(r.highest.Load())
 		}
+		route.expectCopying(was)
 		route.floor.tellKeysApart(r.keyFloorsOf(route))
 	}
 	r.current.Store(t)

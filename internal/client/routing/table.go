@@ -67,14 +67,26 @@ func (r *Route) succeed(was *Route, epoch uint64) {
 	}
 }
 
-// expectCopying marks the holders that a mirrored shard has gained since was.
+// expectCopying gives each holder of a mirrored shard a readiness for that shard, and marks
+// those that it has gained since was.
 func (r *Route) expectCopying(was *Route) {
+	if !r.mirrored {
+		r.Reads.SetHolders(nil)
+		return
+	}
+	holders := make(map[*remote.Node]*remote.Readiness, len(r.Holders))
 	for _, n := range r.Holders {
-		if r.mirrored && !slices.Contains(was.Holders, n) {
-			n.ExpectCopying()
+		held := slices.Contains(was.Holders, n)
+		if known := r.Reads.Readiness(n); held && known != &n.Readiness {
+			holders[n] = known
+		} else if holders[n] = new(remote.Readiness); !held || was.copying(n) {
+			holders[n].ExpectCopying()
 		}
 	}
+	r.Reads.SetHolders(holders)
 }
+
+func (h *History) copying(n *remote.Node) bool { return h.Reads.Readiness(n).Copying() }
 
 // A History is what this client has done with a shard.
 type History struct {

@@ -184,6 +184,8 @@ type Heat struct {
 	Overrun bool
 	// BusyPercent is how much of those cores is taken, by anyone; zero if not known.
 	BusyPercent uint8
+	// AskedPerSecond is what readers whose reads wait have told this holder that they want of all.
+	AskedPerSecond uint32
 }
 
 // Walk implements codec.Walker.
@@ -192,6 +194,7 @@ func (h *Heat) Walk(c *codec.C) {
 	codec.Uint(c, &h.ReadsPerSecond)
 	c.Bool(&h.Overrun)
 	codec.Uint(c, &h.BusyPercent)
+	codec.Uint(c, &h.AskedPerSecond)
 }
 
 // Load is a replica's size, and its traffic since the last report of it.

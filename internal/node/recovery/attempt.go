@@ -40,7 +40,8 @@ func (m *Manager) startAttempts(copies []*Copy) []Job {
 	attempts := make([]*attempt, len(copies))
 	class := machine.Patient // The shards that serve must keep up, or they would need repairs again.
 	for i, c := range copies {
-		if attempts[i] = m.newAttempt(c); !attempts[i].patient {
+		// A mirror hurries its peers, but its own shards come before another's readers.
+		if attempts[i] = m.newAttempt(c); !attempts[i].patient && (c.chore < repairing || !m.mirrors(c)) {
 			class = machine.Urgent
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/health"
@@ -20,6 +21,11 @@ const (
 	// so the shard gets overrunGrowth times the room that it has. Many copies cost the
 	// holders no more than one does, and a second round of them costs as much again.
 	overrunGrowth = 48
+	// Readers who wait may say what they want. The shard then gets room for up to askedGrowth times that, in
+	// one wave, and no more until those mirrors are warm or the readers want headroom times as much.
+	askedGrowth = 12
+	// While their backlog drains, it may be read backlogShare times as much. More shows that others wait too.
+	backlogShare = 6
 	// maxGrowth bounds the growth for reads that were counted.
 	maxGrowth = 10
 	// New mirrors have cold caches and a backlog to clear. They are not taken to be
@@ -44,9 +50,11 @@ const (
 	// meanwhile. So such machines are taken only as far as the counted reads call for: twice the holders at a time
 	// for a shard that is overrun, and for ease only one part in easeGrowth more, down to 1/loadedShare of the reads each.
 	easeGrowth, loadedShare = 4, 8
-	// A copy of over quickCopyBytes holds up any small machine. Unless the counted reads call for more,
+	// A copy of over quickCopyBytes holds up any small machine. Unless the reads that are counted or asked for need more,
 	// only one in wavePart makes one at a time, so that the registry's other shards stay on time.
 	quickCopyBytes, wavePart = 32 << 20, 16
+	// None goes while over one in loadingPart have yet to serve, for loadTime after their restarts.
+	loadingPart, loadTime = 4, 5 * time.Minute
 	// maxMirrored bounds the shards that gain mirrors in one epoch.
 	maxMirrored = 8
 )
@@ -89,7 +97,19 @@ type shortfall struct {
 }
 
 func overrunBy(s *shard, capacity float64) shortfall {
-	return shortfall{s, (overrunGrowth - 1) * capacity, max(capacity, surge*s.counted())}
+	short := shortfall{s, (overrunGrowth - 1) * capacity, max(capacity, surge*s.counted())}
+	if s.heat.Asked > s.counted() {
+		asked := askedOf(s, capacity)
+		short.wanted, short.needed = max(short.wanted, asked.wanted), max(short.needed, asked.needed)
+	}
+	return short
+}
+
+// askedOf returns the shortfall by the readers' word. It leaves none by demand once all those reads are counted.
+func askedOf(s *shard, capacity float64) shortfall {
+	s.strain, s.sizedFor = min(max(1, s.strain), askedGrowth/headroom), s.heat.Asked
+	room := min(surge*s.strain, askedGrowth)*s.heat.Asked - capacity
+	return shortfall{s, room, room}
 }
 
 func (r *round) planMirrors() {
@@ -100,7 +120,7 @@ func (r *round) planMirrors() {
 				continue
 			}
 			if s.strain = 1; s.heat.Reads == 0 && s.demand() <= float64(r.policy.MirrorReads) {
-				s.servedEpochs, s.lastEasyRoom = 0, 0
+				s.servedEpochs, s.lastEasyRoom, s.sizedFor = 0, 0, 0
 				continue
 			}
 		}
@@ -111,6 +131,9 @@ func (r *round) planMirrors() {
 		case overrun:
 			r.noteOverrun(s)
 			short = append(short, overrunBy(s, capacity))
+		case s.heat.Overrun > 0 && s.heat.Asked > headroom*max(s.sizedFor, s.counted()):
+			short = append(short, askedOf(s, capacity))
+		case s.provided():
 		case s.owedWave && s.mostlyOverrun(): // Cold mirrors do not show what warm ones carry, so nothing is noted.
 			short = append(short, overrunBy(s, capacity))
 		case s.demand() > capacity:
@@ -163,8 +186,15 @@ func (r *round) overrun(s *shard) bool {
 			s.servedEpochs = 0
 		}
 	}
-	s.owedWave = s.owedWave && s.servedEpochs <= warmEpochs
+	if s.servedEpochs > warmEpochs {
+		s.owedWave, s.sizedFor = false, 0
+	}
 	return s.servedEpochs > warmEpochs && s.mostlyOverrun()
+}
+
+// provided reports whether mirrors that were sized by the readers' word are still copying, or are clearing the backlog.
+func (s *shard) provided() bool {
+	return s.sizedFor > 0 && s.counted() <= backlogShare*s.sizedFor && (s.servedEpochs == 0 || s.counted() > headroom*s.heat.Asked)
 }
 
 func (s *shard) mostlyOverrun() bool { return 2*s.heat.Overrun > len(s.Members)+len(s.Mirrors) }
@@ -188,7 +218,11 @@ func (r *round) trimMirrors(s *shard) (capacity float64) {
 	surplus, need := false, max(headroom*s.demand(), r.easyRoom(s))
 	s.needs[r.state.Epoch%steadyEpochs] = need
 	due := s.calmEpochs >= calmEpochs && need >= steadyShare*slices.Max(s.needs[:])
-	failing := r.failingMirrors(s)
+	// After a full stop the reads that are counted say little, and a mirror loads its copy sooner than another makes one.
+	failing, restarted := r.failingMirrors(s), len(s.Mirrors) > 0 && r.justRestarted(s)
+	if restarted || r.mirrorsLoad(s) {
+		due, s.calmEpochs = false, 0
+	}
 	for _, p := range s.Mirrors {
 		h := r.host(p)
 		h.mirroring = true
@@ -199,7 +233,8 @@ func (r *round) trimMirrors(s *shard) (capacity float64) {
 		if unfit {
 			r.shun(s, h)
 		}
-		if needless && due || unfit || h.unwanted() || h.downFor > learnerSilence {
+		silent := h.downFor > learnerSilence && !r.loading(h) && !restarted
+		if needless && due || silent || unfit || h.unwanted() {
 			r.propose(s, ledger.Change{Kind: ledger.Dismiss, Node: p})
 		} else {
 			capacity += r.capacity(h)
@@ -213,6 +248,18 @@ func (r *round) trimMirrors(s *shard) (capacity float64) {
 		r.host(p).hotReads += s.demand() / float64(len(followers))
 	}
 	return capacity
+}
+
+// mirrorsLoad reports whether many of the shard's mirrors have lately restarted, and do not serve it yet.
+func (r *round) mirrorsLoad(s *shard) bool {
+	var loading int
+	for _, p := range s.Mirrors {
+		h := r.host(p)
+		if h.BootCount > 1 && r.state.Epoch-h.BootEpoch < r.epochsIn(loadTime) && !r.health.Serves(p, s.Shard.Shard) {
+			loading++
+		}
+	}
+	return loading*loadingPart > len(s.Mirrors)
 }
 
 // failingMirrors returns those whose copies have long made no progress, though the members are well. They
@@ -264,23 +311,22 @@ func (r *round) chooseMirrors(short shortfall) (chosen []wire.Peer) {
 	}
 	// A hot spot that has just moved away leaves every machine looking busy, and a
 	// shard that got only a few mirrors would wait for those before it got more.
-	const loadedPass = 3
-	for pass, busiest := range [...]float64{0, 1 / headroom, math.Inf(1), loadedPass: math.Inf(1)} {
-		if pass == loadedPass {
-			reads -= max(0, short.wanted-short.needed)
-		}
+	for _, pass := range [...]struct {
+		busiest float64 // the share of a machine that hot shards may have
+		loaded  bool    // it may be over easyBusy with other work
+	}{{0, false}, {0, true}, {1 / headroom, false}, {1 / headroom, true}, {math.Inf(1), false}, {math.Inf(1), true}} {
 		for _, h := range r.lightest {
-			if reads <= 0 || count == ledger.MaxMirrors {
-				return chosen
+			if reads <= 0 || count == ledger.MaxMirrors || pass.loaded && short.wanted-reads >= short.needed {
+				break
 			}
 			m := h.machine()
 			if _, shunned := s.shunned[h.ID]; shunned || !r.affords(h, s) {
 				continue
 			}
-			if loaded := h.taken-busy[m]/r.capacity(h) > easyBusy; loaded && pass < loadedPass {
+			if loaded := h.taken-busy[m]/r.capacity(h) > easyBusy; loaded && !pass.loaded {
 				continue
 			}
-			if taken[m] || busy[m] > busiest*r.capacity(h) || pass == 0 && h.mirroring || slices.Contains(s.Leaving, h.ID) {
+			if taken[m] || busy[m] > pass.busiest*r.capacity(h) || pass.busiest == 0 && h.mirroring || slices.Contains(s.Leaving, h.ID) {
 				continue
 			}
 			chosen, s.surgeLeft = append(chosen, h.ID), surgePlans

@@ -66,9 +66,7 @@ func (r *round) finishMove(s *shard, to *host) bool {
 	}
 	from := r.outgoing(s, to, meant)
 	standsBy := from != nil && r.awaits(s, from, meant)
-	// While a node loads, its shards fail over one by one, and so its lapse goes on.
-	loading := r.health.Works(r.state, to.ID) && r.state.Epoch > to.BootEpoch+settleEpochs
-	silent := !loading && (to.downFor > learnerSilence || s.lastCopy && !to.up) && !r.justRestarted(s)
+	silent := !r.loading(to) && (to.downFor > learnerSilence || s.lastCopy && !to.up) && !r.justRestarted(s)
 	if from == nil || to.unwanted() || silent || s.repairing && !standsBy && !from.unwanted() || r.givesUp(s, from, to) {
 		r.propose(s, ledger.Change{Kind: ledger.Dismiss, Node: to.ID})
 		return false
@@ -102,6 +100,11 @@ func (r *round) justRestarted(s *shard) bool {
 		h := r.host(p)
 		return r.health.Answers(r.state, p) && (h.BootCount == 1 || r.state.Epoch-h.BootEpoch > r.epochsIn(restartTime))
 	})
+}
+
+// loading reports whether h answers, though its lapse may go on: while a node loads, its shards fail over one by one.
+func (r *round) loading(h *host) bool {
+	return r.health.Works(r.state, h.ID) && r.state.Epoch > h.BootEpoch+settleEpochs
 }
 
 // unheard reports whether a new leader has yet to learn how p is, and so whom a learner may be for.
