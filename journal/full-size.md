@@ -314,6 +314,14 @@ Without load the same start takes 32 s. The hosts took 15% of the nodes' time me
 - **The hot shard did not recover** while the load lasted, in either run. As its reads began to return, most of the registry's writes were late again.
 - Once, both backups accused an honest primary of ignoring a write.
 
+### The third run
+
+These questions were written before any machine started.
+
+1. What rate do three dense nodes keep within the limits, each on a disk of its own, beside v0.1.0? One machine has only one disk.
+2. Do the limits now return under load after each fault? Sixty nodes can tell for the nodes, since a twentieth of them is more than one.
+3. Do the sealers keep their leader after a power cut everywhere, and does the first minute keep the limits? Only the full size can tell.
+
 ### 30 billion records, on paper
 
 The nodes' needs grow in proportion: 40 TB of disk, 8 TB of memory, and 2,460 such cores for ten times the load. A preload would take 85 minutes on today's 246. These do not divide among more machines, in the order in which they would break:

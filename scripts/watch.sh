@@ -44,8 +44,9 @@ sample_machine() {
 			printf "{\"machine\":\"%s\",\"time\":%.1f,\"nodes\":%d,\"ticks\":%.0f,\"busy_ticks\":%.0f,", machine, time, nodes, ticks, busy
 			printf "\"stolen_ticks\":%.0f,\"node_ticks\":%.0f,\"resident_bytes\":%.0f,", stolen, used, sum["VmRSS:"] * 1024
 			printf "\"read_bytes\":%.0f,\"written_bytes\":%.0f,", sum["read_bytes:"], sum["write_bytes:"]
+			printf "\"available_bytes\":%.0f,\"dirty_bytes\":%.0f,", sum["MemAvailable:"] * 1024, sum["Dirty:"] * 1024
 			printf "\"sent_bytes\":%.0f,\"free_disk_bytes\":%.0f}\n", sent, free
-		}' /proc/stat /proc/net/dev "${files[@]}" 2>/dev/null
+		}' /proc/stat /proc/meminfo /proc/net/dev "${files[@]}" 2>/dev/null
 }
 
 if [ "$1" = --machine ]; then
