@@ -138,7 +138,7 @@ func (s *Sealer) Answer(from wire.Peer, request wire.Message) (wire.Message, err
 func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.Message, error) {
 	switch r := request.(type) {
 	case *wire.EpochRequest:
-		return s.answerEpoch(p, r)
+		return s.answerAside(p, r)
 	case *wire.RootRequest:
 		return s.answerRoot(p, r)
 	case *wire.CutsRequest:
@@ -204,6 +204,16 @@ func (s *Sealer) provableEpoch(p *public, epoch uint64) (*pastEpoch, error) {
 		return nil, err
 	}
 	return s.recall(p, epoch)
+}
+
+// answerAside is answerEpoch in a turn. Only readers ask by key.
+func (s *Sealer) answerAside(p *public, r *wire.EpochRequest) (reply wire.Message, err error) {
+	if s.Aside == nil {
+		return s.answerEpoch(p, r)
+	} else if refusal := s.Aside(len(r.Key) > 0, func() { reply, err = s.answerEpoch(p, r) }); refusal != nil {
+		return nil, refusal
+	}
+	return reply, err
 }
 
 func (s *Sealer) answerEpoch(p *public, r *wire.EpochRequest) (wire.Message, error) {

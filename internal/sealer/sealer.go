@@ -46,6 +46,8 @@ type Config struct {
 	Planner Planner
 	// KeyShare, if set, says what the process lacks of its share of the opening key.
 	KeyShare func() wire.Lack
+	// Aside, if set, runs a lookup of an epoch where it cannot delay the loop, and waits for it. Or it refuses to.
+	Aside func(forReader bool, work func()) error
 	// Amended, if set, is told on the loop of each amendment that is applied,
 	// with the state that it left and why it was refused, if it was.
 	Amended func(id uint64, state *ledger.State, refusal error)

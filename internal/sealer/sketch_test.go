@@ -38,6 +38,25 @@ func TestAPastEpochIsLoadedOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestEpochsAreLookedUpOnlyInATurn(t *testing.T) {
+	w := planned(t, func(*ledger.State, *health.Tracker) []ledger.Change { return nil })
+	w.seals(4)
+	p := w.leader()
+	p.Aside = func(forReader bool, work func()) error {
+		if forReader {
+			return wire.Failf(wire.Unavailable, "no turn")
+		}
+		work()
+		return nil
+	}
+	if reply, err := p.Answer(wire.Node(1), &wire.EpochRequest{Epoch: 2, Key: []byte("k")}); err == nil {
+		t.Errorf("a reader without a turn got %+v", reply)
+	}
+	if got := ask[*wire.EpochReply](p, &wire.EpochRequest{Epoch: 2, Shards: []uint32{0}}); len(got.Shards) != 1 {
+		t.Errorf("a replica got %d shards, want 1", len(got.Shards))
+	}
+}
+
 // BenchmarkPastEpoch asks about an epoch of 8,192 shards that is not in the cache.
 func BenchmarkPastEpoch(b *testing.B) {
 	f := newFleet(b, newRegistry(b, scheme.Shape{Top: []int{32, 16, 16}, Lower: []int{2}}, 3, 16, 8192))

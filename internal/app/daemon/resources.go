@@ -64,7 +64,7 @@ func machineMemoryBytes() int64 {
 // read never waits out a job's time slice in Go's scheduler: the kernel runs the thread that has just woken.
 func (r Resources) threads(sealer bool) int {
 	if sealer {
-		return r.Cores + 1 + r.Cores/4
+		return r.Cores + 1 + r.Cores/4 + 2*lookupTurns(r.Cores) + 1 // The last checks the opening key.
 	}
 	// The loop, reads and connections need some too, and the collector takes a quarter (journal/tails.md).
 	return (r.Cores + patientThreads + 1 + r.Cores/2) * 4 / 3

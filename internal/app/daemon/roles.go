@@ -24,6 +24,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/planner"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
+	"github.com/shardroot/shardroot/internal/sys/priority"
 	"github.com/shardroot/shardroot/internal/sys/userfile"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 	"github.com/shardroot/shardroot/internal/tools/backup"
@@ -118,6 +119,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 		Self: p.Self.ID, Settings: p.Settings, Seats: p.gate.seats, Signer: signer, Deeds: keys.Manifest().DeedKeys, Lost: p.Lost,
 		Amended: desk.Amended, MaxConnections: openfiles.Of(true).Nodes,
 		Planner: planner.New(p.Settings, keys.Manifest().Params.Shape), KeyShare: p.env.key.Lack,
+		Aside: newLookups(p.env.Cores()).aside,
 	})
 	if errors.Is(err, sealer.ErrRetired) {
 		p.stopForGood()
@@ -133,7 +135,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	go p.reviewHold(ctx, s, disk)
 	go p.introduceSealers(ctx, s)
 	go p.watchSeat(ctx, s, signer)
-	go p.env.key.Keep(ctx)
+	priority.NewPool(0).Go(func() { p.env.key.Keep(ctx) })
 	epoch := func() uint64 {
 		if state := s.State(); state != nil {
 			return state.Epoch

@@ -9,14 +9,23 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/setup"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/priority"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
 // This file keeps a sealer's share whole. The key's secrets are gone, so a slice
 // that all its custodians lose can never be made again.
 
-// scrubGap is the time between two slices of the scrub.
-const scrubGap = time.Second
+const (
+	// scrubGap is the time between two slices of the scrub.
+	scrubGap = time.Second
+	// After a start the whole share is read, which may be 15 GB. After each slice the check rests for restFactor
+	// times what the process has computed meanwhile, on up to restCores. A busy sealer thus keeps
+	// most of its disk for its log.
+	restFactor, restCores = 3, 2
+	// Shorter rests than minRest add up until then.
+	minRest = 10 * time.Millisecond
+)
 
 // A share is what this process has found of each slice that it has checked.
 type share struct {
@@ -94,11 +103,21 @@ func (h *Holder) check(shard uint32) error {
 // Complete checks each slice of a sealer's share, and returns once it has all that any
 // sealer has. One that cannot be fetched holds up no other. It follows Open.
 func (h *Holder) Complete(ctx context.Context) {
-	logged := time.Now()
+	logged, owed := time.Now(), time.Duration(0)
 	for shards, _ := h.wanting(); len(shards) > 0 && ctx.Err() == nil; shards, _ = h.wanting() {
 		for _, shard := range shards {
-			if err := h.check(shard); err != nil && !h.rest(ctx, "the opening key", err, &logged) {
+			began, computed := time.Now(), priority.ProcessCPU()
+			err := h.check(shard)
+			h.folder.Load().Uncache(shard) // It would push the chronicle out of the system's cache.
+			owed += restFactor * min(priority.ProcessCPU()-computed, restCores*time.Since(began))
+			if err != nil && !h.rest(ctx, "the opening key", err, &logged) {
 				return
+			}
+			if owed >= minRest {
+				if !wait.For(ctx, min(owed, scrubGap)) {
+					return
+				}
+				owed = 0
 			}
 		}
 	}

@@ -93,13 +93,18 @@ func (s *Service) findSource(epoch uint64, key []byte, oneKey bool) (source, err
 		h = v.holdingBelow(key)
 	}
 	if h != nil {
-		return s.oldSource(cutName{epoch, h.shard}, key, oneKey, func() (*cut, error) { return s.recallCut(v, epoch, key) })
+		return s.oldSource(cutName{epoch, h.shard}, key, oneKey, func() (*cut, error) { return s.recallCut(v, epoch, key, h.shard) })
 	}
+	return source{}, s.notHeld(v, epoch, key)
+}
+
+// notHeld returns the refusal for a key that was in none of the node's shards at epoch.
+func (s *Service) notHeld(v *view, epoch uint64, key []byte) error {
 	var former []wire.Peer
 	if epoch < v.epoch && s.overdue(v) { // Otherwise today's holders learn them from a sealer.
 		former = s.likelyHolders(v, epoch, key)
 	}
-	return source{}, s.elsewhere(key, former, httpwire.NotHeld, "this node does not hold that key's shard")
+	return s.elsewhere(key, former, httpwire.NotHeld, "this node does not hold that key's shard")
 }
 
 // oldSource is sourceOf for a cut that costs something to make.
@@ -125,9 +130,17 @@ func (s *Service) oldSource(name cutName, key []byte, oneKey bool, makeCut func(
 }
 
 // recallCut returns the shard that held key at epoch, from the disk or else from a sealer.
-func (s *Service) recallCut(v *view, epoch uint64, key []byte) (*cut, error) {
-	root, shards, err := s.storedEpoch(epoch, func(shard *wire.SealedShard) bool { return shard.Covers(key) })
-	if err != nil || len(shards) == 0 {
+// nearest is the last of the node's shards that starts at or before key.
+func (s *Service) recallCut(v *view, epoch uint64, key []byte, nearest uint32) (*cut, error) {
+	recorded := false
+	root, shards, err := s.storedEpoch(epoch, func(shard *wire.SealedShard) bool {
+		recorded = recorded || shard.Shard == nearest
+		return shard.Covers(key)
+	})
+	if err == nil && len(shards) == 0 && recorded && v.holding(key) == nil && !slices.Contains(v.pins, epoch) {
+		// Readers whose holders are down try many other nodes, which must not all ask a sealer.
+		return nil, s.notHeld(v, epoch, key)
+	} else if err != nil || len(shards) == 0 {
 		return s.fetchCut(v, epoch, key)
 	}
 	s.keepRoot(root)
@@ -153,7 +166,10 @@ func (s *Service) fetchCut(v *view, epoch uint64, key []byte) (*cut, error) {
 	} else if err != nil {
 		return nil, s.orArchived(err, epoch, key)
 	}
-	root, err := s.checkRoot(reply.SignedRoot, epoch)
+	root, known := s.oldRoots.get(epoch)
+	if !known {
+		root, err = s.checkRoot(reply.SignedRoot, epoch)
+	}
 	if err == nil && (len(reply.Shards) != 1 || !reply.Shards[0].Covers(key)) {
 		err = errors.New("it lacks the key's shard")
 	}

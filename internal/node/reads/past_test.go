@@ -1,6 +1,7 @@
 package reads_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -122,6 +123,25 @@ func TestEveryProvableEpochAnswersWithoutSealers(t *testing.T) {
 				t.Errorf("the disk has %v, want the pin and the window's 9", got)
 			}
 		})
+	}
+}
+
+func TestARestartedNodeAsksNoSealerAboutKeysThatItNeverHeld(t *testing.T) {
+	c := readstest.New(t, readstest.Options{})
+	n := c.Nodes[0]
+	epoch := c.Seal(put("a", "1"), put("h", "2"))
+	keepPast(n, 1)
+	restart(c, n)
+	c.TamperReply = func(request, reply wire.Message) (wire.Message, error) {
+		if _, ok := request.(*wire.EpochRequest); ok {
+			t.Errorf("a sealer got %+v", request)
+		}
+		return reply, nil
+	}
+	wantRead(t, c, n, epoch, "a", "1")
+	_, err := n.Reads.Key(nil, epoch, []byte("h"))
+	if refusal, ok := errors.AsType[*httpwire.Error](err); !ok || refusal.Code != httpwire.NotHeld || len(refusal.Nodes) != 3 {
+		t.Errorf("got %+v, want a refusal that names the three holders", err)
 	}
 }
 
