@@ -27,7 +27,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With witnesses that take 9 s, a Go client's first read can time out](bugs/slowest-witnesses-outlast-reads.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
-## Bugs: not reproduced (11)
+## Bugs: not reproduced (10)
 
 ### Broken promise
 
@@ -35,7 +35,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
 - [Under overload the sealers held 17 elections in 21 s, and every primary failed over](bugs/elections-under-overload.md)
 - [At the full size, the limits do not return after a power cut everywhere while the load lasts](bugs/full-size-recovers-slowly.md)
-- [Both backups once took an honest primary for a censor](bugs/honest-primary-taken-for-a-censor.md)
 - [Anonymous reads of a hot shard got 11 to 35% of its writes refused](bugs/hot-shard-refuses-writes.md)
 - [Roots stopped for 7 to 9 s, once with no fault](bugs/roots-stop-for-seconds.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
@@ -43,7 +42,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (440)
+## Bugs: fixed (441)
 
 ### Lost data
 
@@ -342,6 +341,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The Go client gives a new id to a write that it has signed, so a dishonest primary can apply it twice](bugs/go-renews-a-signed-write.md)
 - [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
 - [After an upgrade or a join, a node fetched no old header until it had every epoch of the window](bugs/headers-wait-for-missed-epochs.md)
+- [Both backups took an honest primary for a censor](bugs/honest-primary-taken-for-a-censor.md)
 - [One key that often got a large value needed twice the room of its history](bugs/hot-large-key-doubles-its-room.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [With a proxy that is reached over TLS, every write failed](bugs/https-proxy-fails-writes.md)

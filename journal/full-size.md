@@ -312,7 +312,7 @@ Without load the same start takes 32 s. The hosts took 15% of the nodes' time me
 - **Half of the nodes that return seem to fetch whole shards.** After 60 s away, six wrote 2 to 3 GB in about 100 repairs each, and six wrote 21 to 31 GB. Those were the six with odd numbers, and the three that we looked at in the first run fit that. We do not know why.
   After the full cut, many repairs brought about 100 MB.
 - **The hot shard did not recover** while the load lasted, in either run. As its reads began to return, most of the registry's writes were late again.
-- Once, both backups accused an honest primary of ignoring a write.
+- Once, both backups accused an honest primary of ignoring a write. That is [since fixed](bugs/honest-primary-taken-for-a-censor.md).
 
 ### The third run
 

@@ -897,13 +897,16 @@ guard "the check that every live process has a format" internal/sealer/admin Tes
 	internal/sealer/admin/upgrade.go 'len(behind) > 0' 'false'
 
 guard "a backup's complaint of an ignored appeal" internal/testing/sim TestAPrimaryThatCensorsIsReplaced \
-	internal/node/review.go ' || n.appeals.ignoredIn(s) {' ' {'
+	internal/node/review.go ' || n.appeals.ignoredIn(s) ||' ' ||'
 
 guard "the ban on a censor" internal/testing/sim TestAPrimaryThatCensorsIsReplaced \
 	internal/sealer/grants.go 'to.Ignored && supporter.Ignored' 'false'
 
 guard "a backup's check that an appeal can be ordered" internal/testing/sim TestNoPublisherUnseatsAnHonestPrimary \
-	internal/node/replica/appeal.go 'return max(' 'return true || max('
+	internal/node/replica/appeal.go 'return r.host.OldestID(' 'return true || r.host.OldestID('
+
+guard "a failing primary's excuse for an appeal" internal/testing/sim TestAPrimaryInTroubleIsNotTakenForACensor \
+	internal/node/appeals.go ' || n.primaryFails(s)' ''
 
 guard "an appeal's way past an overload" internal/testing/sim TestAnAppealIsOrderedByAPrimaryThatIsOverloaded \
 	internal/node/writes.go 'source == fromBackup' 'source > fromBackup'

@@ -23,15 +23,23 @@ const (
 
 // An appeal is a write that this node has taken as a backup.
 type appeal struct {
-	write  *wire.Write
-	ticket replica.Ticket
-	// The primary has had it since then.
-	primary    wire.Peer
-	sinceEpoch uint64
-	since      time.Duration
-
+	write    *wire.Write
+	ticket   replica.Ticket
 	reviewed uint64 // the last epoch in which it was looked for
-	ignored  bool
+	trial
+}
+
+// A trial is how one generation's primary has dealt with an appeal.
+type trial struct {
+	shard      *shard
+	generation uint64
+	// It was last passed on then. passedEpoch is zero if the primary has had an excuse since.
+	passedEpoch uint64
+	passedAt    time.Duration
+	// The primary has had it for so long in all, with no excuse.
+	epochs  uint64
+	elapsed time.Duration
+	ignored bool
 }
 
 // A tally counts appeals.
@@ -61,7 +69,7 @@ func (a *appeals) hasRoom(from *wire.Signer) bool {
 // ignoredIn reports whether the primary of s has had the time to order some appeal, and has not.
 func (a *appeals) ignoredIn(s *shard) bool {
 	return slices.ContainsFunc(a.held, func(held *appeal) bool {
-		return held.ignored && held.primary == s.State().Primary && s.State().Covers(held.write.Key)
+		return held.ignored && held.shard == s && held.generation == s.State().Generation
 	})
 }
 
@@ -115,24 +123,39 @@ func (n *Node) reviewAppeals() {
 
 // pursue gives the primary an appeal that it has not ordered, once an epoch.
 func (n *Node) pursue(s *shard, a *appeal) {
-	now, primary, lag := n.env.Now(), s.State().Primary, n.config.Settings.JudgedLag()
-	if primary != a.primary || !s.quorum || s.lack != wire.NoReason && !a.write.Delete {
-		*a = appeal{write: a.write, ticket: a.ticket, primary: primary, sinceEpoch: n.epoch, since: now}
-		return
+	now, state, lag := n.env.Now(), s.State(), n.config.Settings.JudgedLag()
+	if a.shard != s || a.generation != state.Generation {
+		a.trial = trial{shard: s, generation: state.Generation}
 	}
-	if a.reviewed == n.epoch || primary == 0 || !s.Holds() {
+	if n.excused(s, a) {
+		a.passedEpoch, a.ignored = 0, false
+	}
+	if a.reviewed == n.epoch || state.Primary == 0 || !s.Holds() || !s.Recalls(a.write.ID) {
 		return
 	}
 	a.reviewed, a.ignored = n.epoch, false
 	switch {
 	case s.Ordered(a.write):
-	case primary == n.config.Self:
+	case state.Primary == n.config.Self:
 		n.orderAppeal(&request{writes: []wire.Write{*a.write}, valid: []uint32{0}})
 	default:
-		// It has as long as a batch has to be sealed, so no load that a shard survives makes it seem ignored.
-		a.ignored = n.epoch > a.sinceEpoch+lag && now-a.since > time.Duration(lag)*n.config.Settings.EpochInterval
-		n.env.Send(primary, &wire.Appeal{Write: *a.write})
+		// A batch that is overdue may hold up the next, and brings a complaint of its own unless the cut moves.
+		overdue, _ := s.Waited()
+		stalled := overdue > 0 && state.CutEpoch <= a.passedEpoch
+		if a.passedEpoch != 0 && n.epoch <= a.passedEpoch+1+n.epochsIn(pulseInterval) && !stalled {
+			a.epochs, a.elapsed = a.epochs+n.epoch-a.passedEpoch, a.elapsed+now-a.passedAt
+			// It has as long as a batch has to be sealed, so no load that a shard survives makes it seem ignored.
+			a.ignored = a.epochs > lag && a.elapsed > time.Duration(lag)*n.config.Settings.EpochInterval
+		}
+		a.passedEpoch, a.passedAt = n.epoch, now
+		n.env.Send(state.Primary, &wire.Appeal{Write: *a.write})
 	}
+}
+
+// excused reports whether an honest primary of s might not order an appeal now. A censor
+// gains nothing by feigning that, since a member that sees it asks for another primary anyway.
+func (n *Node) excused(s *shard, a *appeal) bool {
+	return !s.quorum || s.lack != wire.NoReason && !a.write.Delete || n.primaryFails(s)
 }
 
 // onAppeal checks a write that a backup has passed on. Only that backup answers the publisher.

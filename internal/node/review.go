@@ -89,10 +89,12 @@ func (n *Node) behind(s *shard) bool {
 
 // suspects reports whether a member should ask for another primary (R8).
 func (n *Node) suspects(s *shard) bool {
+	return s.Accusation() != nil || n.appeals.ignoredIn(s) || n.primaryFails(s)
+}
+
+// primaryFails reports whether the primary of s seems unable to lead it.
+func (n *Node) primaryFails(s *shard) bool {
 	state := s.State()
-	if s.Accusation() != nil || n.appeals.ignoredIn(s) {
-		return true
-	}
 	if state.Primary == n.config.Self {
 		return !s.Leads() || n.stuckIn(s) || !s.quorum
 	}

@@ -1,9 +1,21 @@
-# Both backups once took an honest primary for a censor
-State: not reproduced
+# Both backups took an honest primary for a censor
+State: fixed
 Kind: broken promise
 Found by: the second run of the full size
+Test: `TestAPrimaryInTroubleIsNotTakenForACensor`, in the simulation
 
-**It is not fixed.** It happened once, under load during [the faults](../full-size.md#the-second-faults). An independent tester's 3,847 [appeals](../appeals.md), in overload too, did not repeat it.
-It costs one failover, and the node is handed no shard back for an hour.
+**How it showed.** Once, under load during [the faults](../full-size.md#the-second-faults). It cost a failover, and the node was handed no shard back for an hour.
+An independent tester's 3,847 [appeals](../appeals.md), in overload too, did not repeat it.
 
-The cause was not traced. By reading, a primary that is still recovering a shard refuses an appeal, and its backups count that time against it.
+**Cause.** A backup counted all the time since it had taken the appeal, whatever had happened meanwhile. The simulation showed three ways, each at its first try.
+The run's logs do not say which it was.
+
+- The primary is paused or down, and the sealers take over 8 s to replace it.
+- The backups are behind with their own computing. They pass nothing on meanwhile, and complain at the moment when they first do.
+- All three are overloaded, and a new generation goes to the same primary. That drops its batches, and did not restart the time.
+
+**Fix.** Each generation starts from nothing. An epoch counts only if the backup passed the write on at its start, saw no sign of failure in the primary, and the shard was not stalled on an older batch.
+Each of those signs brings an ordinary complaint, so a censor that feigns one still loses the shard, though not for an hour.
+
+**Found on the way.** A backup refused or dropped an appeal once the ids of its epoch had left memory, which on a busy shard is after 6 to 22 epochs. A censor that kept silent could outlast that.
+The backup now recalls them (`TestAWriteIsAppealedAfterItsEpochsIDsHaveLeftMemory`).

@@ -16,8 +16,14 @@ func (r *Replica) Outcome(w *wire.Write) (wire.Result, bool) {
 
 // Orderable reports whether an honest primary would put w in a batch now, unless it is in one already.
 func (r *Replica) Orderable(w *wire.Write) bool {
-	return max(r.host.OldestID(r.epoch), r.ids.from) <= w.ID.Epoch && w.ID.Epoch <= r.epoch &&
+	return r.host.OldestID(r.epoch) <= w.ID.Epoch && w.ID.Epoch <= r.epoch &&
 		r.host.Standing(w.Proof.Group.Signer, r.epoch) == InForce
+}
+
+// Recalls reports whether the table of ids goes back to id. It has the table kept so, or else extended.
+func (r *Replica) Recalls(id wire.RequestID) bool {
+	r.wantIDs(id.Epoch)
+	return id.Epoch >= r.ids.from
 }
 
 // Ordered reports whether a hashed write is in one of the batches after the base. It looks at all their writes.

@@ -117,3 +117,62 @@ func TestABackupThatMiscomputesAnOutcomeDoesNotTellIt(t *testing.T) {
 	c.appeal(w, 2) // Every answer is compared with the sealed history.
 	c.seals(3)
 }
+
+// Each of these keeps an honest primary from ordering an appeal, or its backups from seeing that it has.
+func TestAPrimaryInTroubleIsNotTakenForACensor(t *testing.T) {
+	slow := func(c *cluster, nodes []*process, d time.Duration) {
+		for _, p := range nodes {
+			p.BulkTime = d
+		}
+		c.submit(1, c.newWrite(keyName(1)))
+		c.Run(c.interval)
+	}
+	for name, trouble := range map[string]func(*cluster){
+		"all three are overloaded": func(c *cluster) { slow(c, c.nodes, 12*time.Second) },
+		"its backups are":          func(c *cluster) { slow(c, c.nodes[1:], 12*time.Second) },
+		"it is paused, and the sealers are slow to hear of that": func(c *cluster) {
+			until := c.Now() + 14*time.Second
+			c.nodes[0].Pause(16 * time.Second)
+			c.Blocked = func(_, _ wire.Peer, m wire.Message) bool {
+				report, ok := m.(*wire.Report)
+				return ok && len(report.Complaints) > 0 && c.Now() < until
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := scenario(t, oneShard)
+			sent := c.Sent
+			c.Sent = func(from, to wire.Peer, m wire.Message) {
+				sent(from, to, m)
+				if r, ok := m.(*wire.Report); ok && slices.ContainsFunc(r.Complaints, func(c wire.Complaint) bool { return c.Ignored }) {
+					c.Failf("R21: %v says that an honest primary ignores a write", from)
+				}
+			}
+			w := c.newWrite(keyName(0))
+			c.Run(c.interval / 2)
+			trouble(c)
+			c.appeal(w, 2, 3)
+			c.Run(30 * time.Second)
+			slow(c, c.nodes, 0)
+			c.awaitPrimary(1)
+			if c.await("the appeal's end", func() bool { return w.answers == 2 }); w.answer.Outcome != wire.Sealed {
+				t.Errorf("the write ended as %+v", w.answer)
+			}
+		})
+	}
+}
+
+// A client waits long for a primary that says nothing, and the backups keep only the newest ids in memory.
+func TestAWriteIsAppealedAfterItsEpochsIDsHaveLeftMemory(t *testing.T) {
+	c := scenario(t, oneShard)
+	w := c.newWrite(keyName(0))
+	for range 40 {
+		c.submit(1, c.newWrite(keyName(1)))
+		c.seals(1)
+	}
+	c.censor(1)
+	c.appeal(w, 2, 3)
+	if c.Run(20 * time.Second); w.answer.Outcome != wire.Sealed {
+		t.Errorf("the write ended as %+v", w.answer)
+	}
+}
