@@ -41,7 +41,8 @@ func TestAnEarlyAnswerIsNoOlderThanTheFirstRoot(t *testing.T) {
 		f.put(map[string]string{"apple": "green"})
 		close(answered)
 	})
-	f.nodes[0].set(faults{intercept: func(r *http.Request) *httpwire.Error {
+	// If the map comes first, any node may be asked for the root.
+	f.setAll(faults{intercept: func(r *http.Request) *httpwire.Error {
 		if r.URL.Path == httpwire.PathRoot {
 			<-answered
 		}
