@@ -76,7 +76,7 @@ func (n *Node) sendReport() {
 	s := &n.session
 	to, m := s.link.Next(&s.report, s.witness, n.env.Now())
 	if r, ok := m.(*wire.Report); ok {
-		r.Epoch, r.Revocations, r.SlowDisk = wire.NoEpoch, n.revoked.Len(), n.slowDisk()
+		r.Epoch, r.Uptime, r.Revocations, r.SlowDisk = wire.NoEpoch, n.env.Uptime(), n.revoked.Len(), n.slowDisk()
 		if s.informed {
 			r.Epoch = n.epoch
 		}

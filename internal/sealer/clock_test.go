@@ -90,3 +90,14 @@ func TestInvitationIsDatedByTheMajority(t *testing.T) {
 		t.Errorf("at %d the invitations are %+v, want one that lasts an hour", w.TrueTime().UnixMilli(), invitations)
 	}
 }
+
+func TestANoticeBoundsItsOwnDelay(t *testing.T) {
+	eachSize(t, func(t *testing.T, w *world) {
+		w.seals(3)
+		for _, n := range w.nodes {
+			if n.toldDelay < 0 || n.toldDelay > interval/4 {
+				t.Errorf("%v may have waited %v for its notice, by what that says", n.id, n.toldDelay)
+			}
+		}
+	})
+}

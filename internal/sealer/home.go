@@ -34,6 +34,8 @@ type nodeSession struct {
 	due      bool
 	// revocations is how many of them it has said that it knows.
 	revocations uint64
+	// uptimeLead is at most how far its uptime is ahead of this sealer's.
+	uptimeLead time.Duration
 }
 
 type home struct {
@@ -149,7 +151,7 @@ func (s *Sealer) takeReport(g *nodeSession, r *wire.Report) {
 	if g.boot != r.Boot || next > g.next || s.env.Now()-g.notified > resendAfter {
 		g.boot, g.next = r.Boot, next
 	}
-	g.revocations = r.Revocations
+	g.revocations, g.uptimeLead = r.Revocations, r.Uptime-s.env.Uptime()
 	s.markDue(g)
 
 	// A complaint of a past generation means that an Assignment was lost.
@@ -162,7 +164,7 @@ func (s *Sealer) takeReport(g *nodeSession, r *wire.Report) {
 	s.sendAssignment(g.node, granted)
 
 	relayed := *r
-	relayed.Witness = nil
+	relayed.Witness, relayed.Uptime = nil, 0
 	s.outbox.add(wire.Relayed{Node: g.node, Report: &relayed})
 }
 

@@ -201,10 +201,13 @@ func (s *Sealer) notify() {
 		s.env.Parallel(len(groups), func(i int) { wire.SignNotices(origin, s.Signer, groups[i]) })
 	}, func() {
 		s.notifying = false
-		age := s.estimateTime().Sub(time.UnixMilli(e.state.UnixMilli))
+		uptime, age := s.env.Uptime(), s.estimateTime().Sub(time.UnixMilli(e.state.UnixMilli))
 		for i, n := range nodes {
 			out[i].Seats = s.seatsSignature(e.state)
 			out[i].Age, out[i].JudgedLag, out[i].Standby = age, s.judgedLag(), s.wantsStandbys(len(e.state.Nodes))
+			if g := s.sessions[n.ID]; g != nil && g.boot == n.Boot && !s.uptimeStart.IsZero() {
+				out[i].SentAfter = uptime + g.uptimeLead
+			}
 			s.env.Send(n.ID, out[i])
 			s.assignSince(e.state, n)
 		}

@@ -153,6 +153,7 @@ type standIn struct {
 	registered uint64 // the newest epoch that anyone had seen when this boot began
 
 	toldAhead time.Duration // of the true time, by the last notice
+	toldDelay time.Duration // the longest that the last notice can have been on its way
 }
 
 func (n *standIn) start() {
@@ -187,7 +188,7 @@ func (n *standIn) report(full bool) {
 		n.Send(n.id, home, &wire.Hello{Boot: n.boot, Replaces: n.known.Boot, Witness: n.shown()})
 		return
 	}
-	r := &wire.Report{Boot: n.boot, Epoch: n.epoch, HasHealth: full}
+	r := &wire.Report{Boot: n.boot, Epoch: n.epoch, HasHealth: full, Uptime: day + n.Now()}
 	if !n.greeted {
 		r.Witness = n.witness
 	}
@@ -257,6 +258,7 @@ func (n *standIn) receive(from wire.Peer, m wire.Message) {
 			n.Fatalf("%v began after epoch %d, and was told of epoch %d (R11)", n.id, n.registered, m.Epoch)
 		}
 		n.checkShards(m.SignedRoot, m.Shards)
+		n.toldDelay = day + n.Now() - m.SentAfter
 		n.toldAhead = n.sawRoot(m.SignedRoot).Time.Add(m.Age).Sub(n.TrueTime())
 		if !n.greeted {
 			n.home = from.Number() - 1

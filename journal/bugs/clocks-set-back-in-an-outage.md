@@ -1,5 +1,5 @@
 # After the sealers' clocks are set back during an outage, nodes refuse a valid credential for five epochs more
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the registry's time
 
@@ -10,4 +10,6 @@ It takes a credential with less life left than the step, and a step that is shor
 **Cause.** `Publish` (`node/reads/publish.go`) drops its earlier estimates only if a root is dated before the last. After an outage that is longer than the step none is, so the highest estimate stays for two periods.
 It is a cost of the fix for [late notices](late-notice-admits-expired-credential.md).
 
-**Test.** The tester's script, among the known issues. It shifts the time of single processes, and not the machine's. In the control the clocks were always right.
+**Fix.** [Every notice now bounds the time on both sides](late-notice-after-roots-step-back.md), so the first root after the outage sets a node's clock back.
+
+**Test.** `TestRegistryTimeFollowsNoticesButNotTheirDelays`. With the tester's script, 8 of 8 writes were forbidden before the fix, and none after it.

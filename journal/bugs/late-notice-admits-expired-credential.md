@@ -19,6 +19,8 @@ The same follows if the sealer that is left has [its clock set back](sealers-clo
 **Fix.** A delay can only make a notice's estimate of the time too early, so a node goes by the highest of the recent ones (`node/reads/clock.go`). An estimate counts for three to six epochs
 in which notices keep coming. A pause counts as one epoch, and a backlog that is read at once as none. A root that is dated before the last drops all earlier estimates.
 
+That bred two more bugs, and [was replaced](late-notice-after-roots-step-back.md).
+
 **Not done.** The first notice after a node's start, or after roots have stepped back, has none to be compared with. If just that one is late, the node's time is early until the next.
 A late notice still renews `noticeAt`, so the node takes valid writes for 8 s more before it says `no_quorum`.
 

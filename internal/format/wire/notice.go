@@ -54,6 +54,9 @@ type Notice struct {
 	// the seal came between two regular ones, whose times it does not change.
 	Age     time.Duration
 	Interim bool
+	// SentAfter is an uptime that the node had reached when this was sent: that of its last Report, plus how
+	// long the sealer has had that. It is zero if the sealer has never known the time of day.
+	SentAfter time.Duration
 	// Interims has those of the last Settings.NoticedSeals. WindowInterims is by how many
 	// epochs the window is longer than Settings.WindowEpochs, for those that lie in it.
 	Interims       Interims
@@ -105,9 +108,9 @@ func (n *Notice) Walk(c *codec.C) {
 }
 
 // walkFlags puts several in the byte that was Standby's alone, since nodes have stored signed notices with that.
-// The Histories follow it, if there are any.
+// The Histories and SentAfter follow it, if they are set.
 func (n *Notice) walkFlags(c *codec.C) {
-	const standby, archives, histories = 1, 2, 4
+	const standby, archives, histories, timed = 1, 2, 4, 8
 	var flags uint8
 	if n.Standby {
 		flags |= standby
@@ -118,7 +121,10 @@ func (n *Notice) walkFlags(c *codec.C) {
 	if len(n.Histories) > 0 {
 		flags |= histories
 	}
-	if codec.Uint(c, &flags); flags > standby|archives|histories {
+	if n.SentAfter != 0 {
+		flags |= timed
+	}
+	if codec.Uint(c, &flags); flags > standby|archives|histories|timed {
 		c.Fail("a notice has an unknown flag")
 	} else if c.Decoding() {
 		n.Standby, n.Archives = flags&standby != 0, flags&archives != 0
@@ -126,6 +132,11 @@ func (n *Notice) walkFlags(c *codec.C) {
 	if flags&histories != 0 {
 		if n.Histories.Walk(c); len(n.Histories) == 0 {
 			c.Fail("a notice has an empty list of prefixes")
+		}
+	}
+	if flags&timed != 0 {
+		if codec.Int(c, &n.SentAfter); n.SentAfter == 0 {
+			c.Fail("a notice has an uptime of zero")
 		}
 	}
 }

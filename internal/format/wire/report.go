@@ -38,6 +38,8 @@ type Report struct {
 	// Witness is the newest signed root on the node's disk. It comes with the
 	// reports to a new home, until that home has sent a Notice (R14).
 	Witness []byte
+	// Uptime is the node's when this was sent, for Notice.SentAfter.
+	Uptime time.Duration
 	// Revocations is how many of them this boot knows.
 	Revocations uint64
 	SlowDisk    bool // as in Pulse
@@ -72,6 +74,7 @@ func (r *Report) Walk(c *codec.C) {
 	codec.Uint(c, &r.Boot)
 	codec.Uint(c, &r.Epoch)
 	c.Bytes(&r.Witness)
+	codec.Int(c, &r.Uptime)
 	codec.Uint(c, &r.Revocations)
 	c.Bool(&r.SlowDisk)
 	c.Bool(&r.Relieves)

@@ -1,37 +1,27 @@
 package reads
 
-import "time"
+import (
+	"time"
 
-// periodEpochs is the length of a clock's period, in epoch intervals.
-const periodEpochs = 3
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
 
-// A clock tells the registry's time by this machine's uptime. Each notice gives an estimate of it, which is too early
-// by as long as the notice was on its way. So the highest counts, but only of this period and the one before,
-// lest a wrong one or the uptime's drift stay. Only time in which notices keep coming ends a period.
-type clock struct {
-	current, previous time.Time     // each period's highest estimate, as of heardAt
-	heardAt           time.Duration // the uptime at the last notice
-	spent             time.Duration // of the current period
-}
+// A clock tells the registry's time by this machine's uptime. It is the registry's time when the uptime was zero.
+type clock struct{ start time.Time }
 
-func (c clock) at(uptime time.Duration) time.Time {
-	return later(c.current, c.previous).Add(uptime - c.heardAt)
-}
+func (c clock) at(uptime time.Duration) time.Time { return c.start.Add(uptime) }
 
-// hear returns the clock after a notice by which the time is estimate.
-func (c clock) hear(estimate time.Time, uptime, interval time.Duration) clock {
-	passed := uptime - c.heardAt
-	c.current, c.previous, c.heardAt = c.current.Add(passed), c.previous.Add(passed), uptime
-	if c.spent += min(passed, interval); c.spent >= periodEpochs*interval {
-		c.current, c.previous, c.spent = estimate, c.current, 0
+// hear returns the clock after a notice, whose root has the date sealedAt. The notice left between n.SentAfter
+// and now, which bounds the time on both sides. A clock within those bounds is kept, and so outlasts a late notice.
+// Any other is set to the later bound, since an early clock admits credentials that have expired.
+func (c clock) hear(n *wire.Notice, sealedAt time.Time, uptime time.Duration) clock {
+	sent := sealedAt.Add(max(0, n.Age))
+	earliest, latest := sent.Add(-uptime), sent.Add(-min(n.SentAfter, uptime))
+	switch early := c.start.Before(earliest); {
+	case n.SentAfter == 0 && early:
+		return clock{earliest}
+	case n.SentAfter != 0 && (early || c.start.After(latest)):
+		return clock{latest}
 	}
-	c.current = later(c.current, estimate)
 	return c
-}
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
 }

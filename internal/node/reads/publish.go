@@ -31,12 +31,7 @@ func (s *Service) Publish(n *wire.Notice, versions []*store.Version) error {
 	s.crests.age()
 	s.pages.age()
 
-	// A root that is dated before the last shows that the earlier estimates were wrong.
-	sealedAt := v.latest().root.Time
-	if !old.empty() && !sealedAt.Before(old.latest().root.Time) {
-		v.clock = old.clock
-	}
-	v.clock = v.clock.hear(sealedAt.Add(max(0, n.Age)), s.cfg.Uptime(), s.cfg.Settings.EpochInterval)
+	v.clock = old.clock.hear(n, v.latest().root.Time, s.cfg.Uptime())
 	v.published = s.cfg.Now()
 	s.install(v)
 	return err
