@@ -7,6 +7,8 @@ import type { Publisher, WriteResult } from "./publisher.js";
 
 /** Several groups are under way, since each waits for a seal. */
 const [GROUP_KEYS, GROUPS_AT_ONCE] = [4000, 12];
+/** A node lets a credential that has a rate save up for so many seconds. More would only wait, and run out of patience. */
+const BURST_SECONDS = 2;
 
 /** The keys in [start, end) that start with `prefix`. It needs a prefix or an end, and a bound that is named must have a value. */
 export interface DeletedRange {
@@ -33,14 +35,16 @@ export class DeleteError extends Error {
 const RANGE: Kinds<DeletedRange> = { prefix: "bytes!", start: "bytes!", end: "bytes!" };
 
 /** See `Publisher.deleteRange`. */
-export async function deleteRange(publisher: Publisher, range: DeletedRange): Promise<Deletion> {
+export async function deleteRange(publisher: Publisher, range: DeletedRange, writesPerSecond: number): Promise<Deletion> {
   const { prefix = "", start = "", end = "" } = parseOptions(range, RANGE);
   if (toBytes(prefix).length + toBytes(end).length === 0) throw new RangeError("a range to delete needs an end, or a prefix that is not empty");
+  const mostKeys = Math.min(GROUP_KEYS * GROUPS_AT_ONCE, BURST_SECONDS * writesPerSecond);
+  const limit = Math.min(GROUP_KEYS, writesPerSecond);
   const counts = { deleted: 0, kept: 0 };
   const [groups, errors]: [Promise<unknown>[], unknown[]] = [[], []];
   try {
     for (let next: BytesOrText | undefined = start; next !== undefined && errors.length === 0; ) {
-      const answer = await publisher.client.range({ prefix, start: next, end, keysOnly: true, limit: GROUP_KEYS });
+      const answer = await publisher.client.range({ prefix, start: next, end, keysOnly: true, limit });
       const writes = answer.records.map(({ key, valueHash }) => ({ key, delete: true, ifValueHash: valueHash }));
       next = answer.next;
       groups.push(publisher.write(writes).then((results) => {
@@ -50,7 +54,7 @@ export async function deleteRange(publisher: Publisher, range: DeletedRange): Pr
           else errors[0] ??= new DeleteError(key, result, counts);
         }
       }, (error: unknown) => errors.push(error)));
-      if (groups.length === GROUPS_AT_ONCE) await groups.shift();
+      if (groups.length * limit >= mostKeys) await groups.shift();
     }
   } finally {
     await Promise.all(groups);

@@ -231,7 +231,7 @@ export class Publisher {
    * It rejects with a DeleteError once a delete is refused or ends `unknown`.
    */
   deleteRange(range: DeletedRange): Promise<Deletion> {
-    return deleteRange(this, range);
+    return deleteRange(this, range, this.signer.writesPerSecond);
   }
 
   /**

@@ -101,6 +101,8 @@ function sharedEnd(a: Uint8Array, b: Uint8Array): number {
 
 /** One publisher's means to sign for one registry. */
 export class Signer {
+  /** The most that each node takes from the credential. */
+  readonly writesPerSecond: number;
   private readonly key: KeyObject;
   private readonly registry: Uint8Array;
   /** The certificate, the write key and its voucher, as a request carries them. */
@@ -116,6 +118,7 @@ export class Signer {
     const writeKey = createPublicKey(this.key).export({ format: "der", type: "spki" }).subarray(-KEY_BYTES);
     const voucher = sign("sha256", concat([VOUCHER_TAG, writeKey]), secret);
     this.identity = concat([withLength(own.raw), writeKey, withLength(voucher)]);
+    this.writesPerSecond = Number(/[?&]rate=(\d+)/.exec(own.subjectAltName ?? "")?.[1] ?? Infinity);
     this.registry = sha256(new X509Certificate(authority).publicKey.export({ format: "der", type: "spki" }));
   }
 

@@ -110,6 +110,15 @@ test("a range is deleted, but for what has changed since it was read", async (t)
   await assert.rejects(publisher.deleteRange({ prefix: "b/" }), { name: "DeleteError", message: /forbidden/ });
 });
 
+test("a range is deleted at the pace of a credential's rate", async (t) => {
+  await publisher.write(Array.from({ length: 900 }, (_, i) => ({ key: `ar/${i}`, value: "v" })));
+  const { config: path } = await cluster.command(["issue", "publisher", "slow", "--prefix=ar/", "--rate=50", "--out", join(cluster.folder, "slow")]);
+  const slow = await Publisher.create(JSON.parse(readFileSync(path, "utf8")));
+  t.after(() => slow.close());
+  await slow.put("ar/last", "v");
+  assert.deepEqual(await slow.deleteRange({ prefix: "ar/" }), { deleted: 901, kept: 0 });
+});
+
 test("a client takes reader.json, with options beside it", async () => {
   const reader = { ...config, certificate: undefined, key: undefined };
   const { epoch } = await publisher.put("a/read", "1");
