@@ -2,7 +2,7 @@
 # Runs every test: each Go module, real clusters included, and the TypeScript
 # client if Node.js is installed. Arguments go to `go test`; -short leaves out
 # the tests that start processes. With CI set, nothing is skipped for want of a tool,
-# and the scripts that show known bugs run last; they need Linux and root.
+# and the slow tests of known bugs run last; they need Linux and root.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -23,11 +23,10 @@ go_modules() {
 
 known_bugs() {
 	echo "== known bugs"
-	go test -parallel $((1 + cores / 4)) -timeout 60m -v -run TestScripts ./internal/testing/known -scripts "${flags[@]}" |
-		grep -v '^=== '
+	go test -timeout 30m -v -run TestKnown ./internal/testing/e2e -known "${flags[@]}" | grep -v '^=== '
 }
 
-# The scripts of known bugs need a fairly quiet machine, so they wait for the product's tests.
+# The tests of known bugs need a fairly quiet machine, so they wait for the product's tests.
 product() {
 	local status=0
 	go_modules . || status=1

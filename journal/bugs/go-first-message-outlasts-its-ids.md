@@ -14,4 +14,4 @@ and the first 30 s go on a message that never arrives whole. So by the code it a
 **Options.** Neither was built. A small first window would cost each new stream an epoch or more, since the first answer waits for a seal. Signing only as the socket takes more, as the Node.js
 publisher does, changes the path of every write, and still commits a socket's buffer for each node.
 
-**Test.** A script, among the known issues. The control has 512 kbit/s.
+**Test.** `TestKnownAnImportCrossesAVerySlowUplink`. At 512 kbit/s it does not show.

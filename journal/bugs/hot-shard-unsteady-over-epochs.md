@@ -9,4 +9,4 @@ A fourth run, under a profiler, refused a quarter of its reads and over 1% of it
 **Cause.** When the primary lags, clients move keys to the backups, which make a whole leaf for each opening in an old epoch.
 [Two cures](../hot-start.md#ten-real-epochs-are-not-yet-steady) have not been tried.
 
-**Test.** A script among the known issues, which shows it only at times.
+**Test.** `TestKnownAHotShardIsSteadyOverEpochs`, which shows it only at times.

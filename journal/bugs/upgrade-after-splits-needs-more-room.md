@@ -39,4 +39,4 @@ So the links turn a refusal that touches nothing into an outage with no way back
 
 That is the heart of it: today's store needs twice the room for a pin from before a split, upgraded or not. No conversion can keep the promise until a shard can read another's rows.
 
-**Test.** The tester's script, among the known issues.
+**Test.** `TestKnownAnUpgradeAfterSplitsNeedsLittleRoom`, which shows it only at times.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -77,32 +78,44 @@ func testNewVolumes(t *testing.T, _ *Cluster, sh shell) {
 	}
 }
 
-// Go never sends a loopback address to a proxy, so the nodes are given another name for this machine.
-func TestReadsAndWritesGoThroughAProxy(t *testing.T) {
-	t.Parallel()
-	const host = "0.0.0.0"
-	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Sealers, o.Partitions = 3, 1, true })
+// startBehindProxy starts a cluster whose nodes have another name for this machine, since Go never sends a loopback address to a proxy.
+func startBehindProxy(t *testing.T, changes ...func(*devcluster.Options)) shell {
+	c := Start(t, append(changes, func(o *devcluster.Options) { o.Nodes, o.Sealers, o.Partitions = 3, 1, true })...)
 	sh := shell{config: c.ConfigPath()}
 	for _, p := range c.Nodes {
-		sh.text(t, 0, "readdress", p.Name, host)
+		sh.text(t, 0, "readdress", p.Name, "0.0.0.0")
 	}
-	var reads, tunnels atomic.Int64
-	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method != http.MethodConnect {
-			reads.Add(1)
-			status, body := forward(r, "http://127.0.0.1:"+r.URL.Port()+r.URL.RequestURI())
-			w.WriteHeader(status)
-			_, _ = w.Write(body)
-		} else if node, err := net.Dial("tcp", "127.0.0.1:"+r.URL.Port()); err == nil {
-			defer node.Close()
-			tunnels.Add(1)
-			conn, _, _ := http.NewResponseController(w).Hijack() // HTTP/1.1 always can.
-			defer conn.Close()
-			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\n\r\n")
-			go func() { _, _ = io.Copy(conn, node) }()
-			_, _ = io.Copy(node, conn)
-		}
-	})
+	return sh
+}
+
+// An httpProxy leads to the ports of this machine.
+type httpProxy struct {
+	reads, tunnels atomic.Int64
+	// uplink, unless nil, is shown what clients send through tunnels before that is passed on.
+	uplink io.Writer
+}
+
+func (p *httpProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Method != http.MethodConnect {
+		p.reads.Add(1)
+		status, body := forward(r, "http://127.0.0.1:"+r.URL.Port()+r.URL.RequestURI())
+		w.WriteHeader(status)
+		_, _ = w.Write(body)
+	} else if node, err := net.Dial("tcp", "127.0.0.1:"+r.URL.Port()); err == nil {
+		defer node.Close()
+		p.tunnels.Add(1)
+		conn, _, _ := http.NewResponseController(w).Hijack() // HTTP/1.1 always can.
+		defer conn.Close()
+		_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\n\r\n")
+		go func() { _, _ = io.Copy(conn, node) }()
+		_, _ = io.Copy(node, io.TeeReader(conn, cmp.Or(p.uplink, io.Discard)))
+	}
+}
+
+func TestReadsAndWritesGoThroughAProxy(t *testing.T) {
+	t.Parallel()
+	sh, handler := startBehindProxy(t), new(httpProxy)
+	reads, tunnels := &handler.reads, &handler.tunnels
 	plain, secure := httptest.NewServer(handler), httptest.NewTLSServer(handler)
 	defer plain.Close()
 	defer secure.Close()

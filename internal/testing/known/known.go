@@ -4,7 +4,7 @@
 // Each bug has a name, a row in docs/known-issues.md, and a file in journal/bugs whose
 // state is open. The package's own tests keep those in step.
 //
-// With the fix, make the test a plain one, delete the bug's script and its row, set the state in its file, and run
+// With the fix, make the test a plain one, delete the bug's row, set the state in its file, and run
 // scripts/journal-index.sh.
 package known
 

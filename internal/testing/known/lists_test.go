@@ -12,6 +12,8 @@ import (
 	"github.com/shardroot/shardroot/internal/testing/e2e"
 )
 
+const root = "../../.."
+
 var (
 	header   = regexp.MustCompile(`\A# .+\nState: (fixed|open|not reproduced)\nKind: .+\nFound by: .+\n`)
 	mark     = regexp.MustCompile(`known\.Bug(?:AtTimes)?\(t, "([a-z0-9-]+)"`)
@@ -33,9 +35,6 @@ func captured(pattern *regexp.Regexp, text string) (names []string) {
 
 func TestEachOpenBugHasATestARowAndAJournalFile(t *testing.T) {
 	var tested, open []string
-	for _, script := range scripts(t) {
-		tested = append(tested, nameOf(script))
-	}
 	e2e.Check(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Name() == "js" {
 			return fs.SkipDir
