@@ -78,7 +78,7 @@ sabotage "waiting for a backup that lags" 'and its backup has' \
 	internal/node/pace/allowance.go '-a.OverdueBytes' ''
 
 sabotage "the majority's clock" 'is dated' \
-	internal/sealer/clock.go 'c.reading(kind(&c.CheckIn), now, own))' 'own)'
+	internal/sealer/clock/clock.go 'c.reading(kind(&c.CheckIn), now, own))' 'own)'
 
 judges=(./internal/sealer -skip RandomFaults)
 
@@ -380,7 +380,7 @@ guard "a folder of its own for the live log" internal/sealer TestFilesPutOverALi
 	internal/sealer/consensus/logfile/read.go 'if errors.Is(flaw, fs.ErrNotExist) {' 'if _, err := f.disk.Stat(f.firstPath); err == nil {'
 
 guard "the nodes' word on a disputed time" internal/sealer TestWrongClocksAfterAFullStop \
-	internal/sealer/clock.go 'best, ok := s.jury.choose(now, walls, best)' 'ok := true'
+	internal/sealer/clock/clock.go 'best, ok := k.jury.choose(now, walls, best)' 'ok := true'
 
 guard "the root log's part in a sealer's readiness" internal/sealer TestSealerIsNotReadyBefore \
 	internal/sealer/readiness.go '!s.stock.surveyed || s.stock.end < s.followedFrom' 'false' \

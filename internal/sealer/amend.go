@@ -151,6 +151,7 @@ func (s *Sealer) countSeats() (all []wire.Peer) {
 		all = append(all, seat.ID)
 	}
 	s.others = slices.DeleteFunc(slices.Clone(all), func(p wire.Peer) bool { return p == s.Self })
+	s.clock.Seat(s.others)
 	return all
 }
 

@@ -7,21 +7,13 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/relay"
 )
 
 // This file is the sealer as a home: it hears nodes and relays to the leader.
 
-const (
-	// relayInterval is the least time between two relays.
-	relayInterval = 4 * time.Millisecond
-	// maxQueuedItems bounds what waits for a leader, and what is kept to tell the
-	// next one. Nodes repeat what is dropped. See items for the unit.
-	maxQueuedItems = 1 << 18
-	// maxRelayItems is the size at which a Relay is closed.
-	maxRelayItems = 4096
-	// resendAfter is when a Notice that a node does not have counts as lost.
-	resendAfter = 500 * time.Millisecond
-)
+// resendAfter is when a Notice that a node does not have counts as lost.
+const resendAfter = 500 * time.Millisecond
 
 // A nodeSession is the state of a node that calls this sealer its home.
 type nodeSession struct {
@@ -41,42 +33,7 @@ type nodeSession struct {
 type home struct {
 	sessions    map[wire.Peer]*nodeSession
 	sessionList []*nodeSession // in order of arrival
-
-	outbox    queue
-	recent    queue // the reports relayed since the last seal
-	relayedTo wire.Peer
-	relayedAt time.Duration
-}
-
-// A queue holds nodes' messages, up to maxQueuedItems.
-type queue struct {
-	messages []wire.Relayed
-	items    int
-}
-
-func (q *queue) add(m wire.Relayed) {
-	if n := items(m); q.items+n <= maxQueuedItems {
-		q.messages, q.items = append(q.messages, m), q.items+n
-	}
-}
-
-// items returns the size of m, in parts of at most a few hundred bytes.
-func items(m wire.Relayed) int {
-	r := m.Report
-	if r == nil {
-		return 1
-	}
-	n := 1 + len(r.Complaints) + len(r.Heat) + len(r.Loads) + len(r.Unready) + len(r.Stalled)
-	for i := range r.Attestations {
-		a := &r.Attestations[i]
-		if n += 1 + len(a.Terms)/8; a.Split != nil {
-			n += 1 + len(a.Split.Terms)/8 + len(a.Split.At)/256
-		}
-		if a.Offers != nil {
-			n += len(a.Offers.List) + len(a.Offers.Failed)/16
-		}
-	}
-	return n
+	outbox      relay.Outbox
 }
 
 // host takes a node's message.
@@ -87,7 +44,7 @@ func (s *Sealer) host(from wire.Peer, m wire.Message) {
 	case *wire.Report:
 		s.takeWitness(m.Witness)
 	case *wire.CheckIn:
-		s.jury.hear(from, m, s.env.Now())
+		s.clock.Hear(from, m)
 	}
 	if !s.current || s.ledger.Node(from) == nil {
 		return
@@ -100,7 +57,7 @@ func (s *Sealer) host(from wire.Peer, m wire.Message) {
 			return
 		}
 		s.session(from)
-		s.outbox.add(wire.Relayed{Node: from, Hello: &wire.Hello{Boot: m.Boot, Replaces: m.Replaces}})
+		s.outbox.Add(wire.Relayed{Node: from, Hello: &wire.Hello{Boot: m.Boot, Replaces: m.Replaces}})
 	case *wire.Report:
 		if m.Boot == 0 || m.Boot != node.Boot {
 			s.tellBoot(node)
@@ -165,7 +122,7 @@ func (s *Sealer) takeReport(g *nodeSession, r *wire.Report) {
 
 	relayed := *r
 	relayed.Witness, relayed.Uptime = nil, 0
-	s.outbox.add(wire.Relayed{Node: g.node, Report: &relayed})
+	s.outbox.Add(wire.Relayed{Node: g.node, Report: &relayed})
 }
 
 // assign tells nodes of the grants that have just committed.
@@ -203,46 +160,6 @@ func (s *Sealer) sendAssignment(to wire.Peer, shards []uint32) {
 		}
 	}
 	s.env.Send(to, a)
-}
-
-// relay passes the outbox to the leader. A new leader also gets this epoch's
-// earlier reports, so that a failover costs the writes no further epoch.
-func (s *Sealer) relay() {
-	if s.outbox.items+s.recent.items == 0 || s.env.Now()-s.relayedAt < relayInterval {
-		return
-	}
-	leader := s.log.Leader()
-	if leader == 0 {
-		s.relayedTo = 0
-		return
-	}
-	if leader != s.relayedTo {
-		s.relayedTo = leader
-		s.relayAll(s.recent.messages)
-	}
-	outbox := s.outbox.messages
-	if len(outbox) == 0 {
-		return
-	}
-	s.outbox, s.relayedAt = queue{}, s.env.Now()
-	for _, m := range outbox {
-		if r := m.Report; r != nil && (len(r.Attestations) > 0 || r.HasHealth) {
-			lasting := *r
-			lasting.Complaints = nil
-			s.recent.add(wire.Relayed{Node: m.Node, Report: &lasting})
-		}
-	}
-	s.relayAll(outbox)
-}
-
-func (s *Sealer) relayAll(messages []wire.Relayed) {
-	start, size := 0, 0
-	for i, m := range messages {
-		if size += items(m); size >= maxRelayItems || i == len(messages)-1 {
-			s.toLeader(&wire.Relay{Messages: messages[start : i+1]})
-			start, size = i+1, 0
-		}
-	}
 }
 
 func (s *Sealer) toLeader(r *wire.Relay) {

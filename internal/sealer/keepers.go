@@ -124,7 +124,7 @@ type wait struct {
 // publishWait shows the log's wait to other goroutines.
 func (s *Sealer) publishWait() {
 	what, among := s.log.Waiting()
-	if what == "" && s.disputed && s.env.Now()-s.sealedAt > s.interval()+disputeWarningInterval {
+	if what == "" && s.clock.StopsRoots(s.interval()) {
 		what = "the sealers' clocks, which disagree"
 	}
 	if what == "" {

@@ -8,6 +8,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/clock"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/offers"
 	"github.com/shardroot/shardroot/internal/sys/machine"
@@ -103,7 +104,7 @@ func (s *Sealer) gather(r *wire.Relay) {
 
 // amend dates a change and proposes it. One that comes too early is offered again.
 func (s *Sealer) amend(a wire.Amendment) {
-	if now, ok := s.timeOfDay(); ok && s.log.Leading() != 0 && !s.lacksWitness() {
+	if now, ok := s.clock.Now(); ok && s.log.Leading() != 0 && !s.lacksWitness() {
 		a.UnixMilli = now.UnixMilli()
 		s.log.Propose(codec.Append(nil, &ledger.Entry{Amendment: a}))
 	}
@@ -245,13 +246,13 @@ func (s *Sealer) seal() {
 
 // propose makes seal the next epoch, dated so long ago, and reports whether it is in the log.
 func (s *Sealer) propose(seal *ledger.Seal, ago time.Duration) bool {
-	now, dated := s.timeOfDay()
+	now, dated := s.clock.Now()
 	if s.log.Leading() != s.term || s.lacksWitness() || !dated {
 		return false
 	}
 	seal.Epoch, seal.UnixMilli = s.ledger.Epoch+1, now.Add(-ago).UnixMilli()
 	s.offers.Choose(&s.ledger.State, seal, s.granting)
-	seal.StepsBack = s.ledger.UnixMilli-seal.UnixMilli > maxRootLead.Milliseconds()
+	seal.StepsBack = s.ledger.UnixMilli-seal.UnixMilli > clock.MaxRootLead.Milliseconds()
 	if !s.log.Propose(codec.Append(make([]byte, 0, len(seal.Cuts)*usualCutBytes), &ledger.Entry{Seal: seal})) {
 		return false
 	}

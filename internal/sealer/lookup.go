@@ -45,7 +45,7 @@ type lookups struct {
 const maxMaps = 64
 
 func (s *Sealer) publish() {
-	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.log.Leader(), clockError: s.clockError}
+	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.log.Leader(), clockError: s.clock.Skew()}
 	s.watchProgress()
 	p.applied, p.lack, p.lost = s.log.Applied(), s.lack(), s.stock.lost
 	if s.chronicled != nil {
@@ -320,3 +320,7 @@ func (s *Sealer) unsignedInForce(state *ledger.State) (certificates [][]byte) {
 	}
 	return certificates
 }
+
+// ClockError returns how far this machine's clock is ahead of the time that the
+// sealers agree on. It may be called from anywhere.
+func (s *Sealer) ClockError() time.Duration { return s.public.Load().clockError }

@@ -201,11 +201,12 @@ func (s *Sealer) notify() {
 		s.env.Parallel(len(groups), func(i int) { wire.SignNotices(origin, s.Signer, groups[i]) })
 	}, func() {
 		s.notifying = false
-		uptime, age := s.env.Uptime(), s.estimateTime().Sub(time.UnixMilli(e.state.UnixMilli))
+		now, guessed := s.clock.Estimate()
+		uptime, age := s.env.Uptime(), now.Sub(time.UnixMilli(e.state.UnixMilli))
 		for i, n := range nodes {
 			out[i].Seats = s.seatsSignature(e.state)
 			out[i].Age, out[i].JudgedLag, out[i].Standby = age, s.judgedLag(), s.wantsStandbys(len(e.state.Nodes))
-			if g := s.sessions[n.ID]; g != nil && g.boot == n.Boot && !s.uptimeStart.IsZero() {
+			if g := s.sessions[n.ID]; g != nil && g.boot == n.Boot && !guessed {
 				out[i].SentAfter = uptime + g.uptimeLead
 			}
 			s.env.Send(n.ID, out[i])

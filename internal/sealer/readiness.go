@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/clock"
 )
 
 // This file says whether a sealer could stand in for another. That takes progress
@@ -36,7 +37,8 @@ func (s *Sealer) watchProgress() {
 		s.goals = map[wire.Peer]goal{}
 	}
 	newest := s.ledger.Epoch
-	for _, c := range s.checkIns {
+	for _, p := range s.others {
+		c, _ := s.clock.Last(p)
 		newest = max(newest, c.Epoch)
 	}
 	reached := func(p wire.Peer, epoch uint64) {
@@ -49,7 +51,8 @@ func (s *Sealer) watchProgress() {
 	}
 	reached(s.Self, s.ledger.Epoch)
 	for _, p := range s.others {
-		reached(p, s.checkIns[p].Epoch)
+		c, _ := s.clock.Last(p)
+		reached(p, c.Epoch)
 	}
 }
 
@@ -58,7 +61,8 @@ func (s *Sealer) watchProgress() {
 func (s *Sealer) lag(p wire.Peer) time.Duration {
 	lag := max(s.goals[p].took, s.env.Now()-s.goals[p].since)
 	if leader := s.log.Leader(); p == s.Self && leader != 0 && leader != s.Self {
-		lag = max(lag, s.env.Now()-s.checkIns[leader].Asked-checkInInterval)
+		c, _ := s.clock.Last(leader)
+		lag = max(lag, s.env.Now()-c.Asked-clock.CheckInInterval)
 	}
 	return lag
 }

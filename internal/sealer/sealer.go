@@ -20,6 +20,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/chronicle"
+	"github.com/shardroot/shardroot/internal/sealer/clock"
 	"github.com/shardroot/shardroot/internal/sealer/consensus"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
@@ -60,6 +61,7 @@ type Sealer struct {
 	others  []wire.Peer // it grows with the seats, on the loop
 	checker *commitment.Checker
 	health  *health.Tracker
+	clock   *clock.Clock
 	roots   *chronicle.Roots
 	tables  *chronicle.Tables
 
@@ -83,7 +85,6 @@ type Sealer struct {
 	signing
 	notices
 	witnesses
-	clocks
 	failover
 	chronicling
 	leadership
@@ -113,7 +114,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 		return nil, err
 	}
 	s := &Sealer{
-		Config: config, env: env,
+		Config: config, env: env, clock: clock.New(env),
 		checker: commitment.NewChecker(key.Params(), *key.VerifyingKey()),
 		health:  health.NewTracker(env.Now, config.Settings.EpochInterval),
 	}
@@ -121,7 +122,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	s.pool = make(pool, key.Params().Shards())
 	s.bannedUntil = map[wire.Peer]time.Duration{}
 	s.complaintsByShard, s.handbacks = map[uint32]*complaints{}, map[uint32]handback{}
-	s.checkIns, s.heardAt, s.located = map[wire.Peer]checkIn{}, map[wire.Peer]time.Duration{}, map[wire.Peer]uint64{}
+	s.heardAt, s.located = map[wire.Peer]time.Duration{}, map[wire.Peer]uint64{}
 	s.standbys = map[wire.Peer]wire.Peer{}
 	if err := s.openSeats(key); err != nil {
 		return nil, err
@@ -200,11 +201,17 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 		s.stirred = true
 		s.takeSignature(from, m)
 	case *wire.CheckInRequest:
-		s.answerCheckIn(from, m)
+		answer := s.clock.Answer(m)
+		if s.current {
+			answer.Epoch = s.ledger.Epoch
+		}
+		s.env.Send(from, answer)
 	case *wire.CannotCall:
 		s.hearCannotCall(from)
 	case *wire.CheckIn:
-		s.takeCheckIn(from, m)
+		if s.clock.Hear(from, m) {
+			s.log.TimedRoundTrip(from, s.env.Now()-m.Asked)
+		}
 	case *wire.Relay:
 		s.stirred = true
 		s.takeWitness(m.Witness)
@@ -228,7 +235,11 @@ func (s *Sealer) Tick() {
 	s.followSeats()
 	s.log.Tick()
 	s.step()
-	s.checkIn()
+	if s.current {
+		s.clock.Tick(&s.ledger.State)
+	} else {
+		s.clock.Tick(nil)
+	}
 	s.watchSealers()
 	s.publishWait()
 	if !s.current {
@@ -247,7 +258,7 @@ func (s *Sealer) Tick() {
 // TickDue implements machine.Sleeper. Retries and checks ahead of a seal ride on the
 // ticks that the log needs, which are at most a tenth of a second apart.
 func (s *Sealer) TickDue() time.Duration {
-	if s.stirred || !s.current || s.outbox.items > 0 || s.log.Leader() != s.public.Load().leader || s.log.Leading() != s.term {
+	if s.stirred || !s.current || s.outbox.Waits() || s.log.Leader() != s.public.Load().leader || s.log.Leading() != s.term {
 		return 0
 	}
 	due := s.log.TickDue()
@@ -270,7 +281,7 @@ func (s *Sealer) step() {
 		s.awaitWitnesses()
 		s.show()
 	}
-	s.relay()
+	s.outbox.Flush(s.log.Leader(), s.env.Now(), s.toLeader)
 	s.build()
 	s.notify()
 	s.writeChronicle()
@@ -343,9 +354,10 @@ func (r *replicated) Apply(data []byte) error {
 // sealedEpoch starts to sign, show and archive the ledger's newest epoch, which
 // the log has committed (R4).
 func (s *Sealer) sealedEpoch() {
-	s.sealed, s.sealedAt = s.ledger.Freeze(), s.env.Now()
+	s.sealed = s.ledger.Freeze()
+	s.clock.Sealed(s.sealed.UnixMilli)
 	s.lastSealed.Store(s.sealed)
-	s.recent = queue{}
+	s.outbox.Sealed()
 	s.toChronicle(s.sealed)
 	s.sign(&s.sealed.Head)
 }

@@ -102,8 +102,8 @@ func (s *Sealer) awaitedSignatures() string {
 		return ""
 	}
 	silent := slices.DeleteFunc(slices.Clone(s.others), func(p wire.Peer) bool {
-		c, heard := s.checkIns[p]
-		return heard && c.fresh(s.env.Now()) && c.Epoch != 0
+		c, fresh := s.clock.Last(p)
+		return fresh && c.Epoch != 0
 	})
 	if short := s.majority() - (1 + len(s.others) - len(silent)); short > 0 {
 		return founding.Awaiting(quorum.Lack{Short: short, Among: silent})

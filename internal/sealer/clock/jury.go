@@ -1,4 +1,4 @@
-package sealer
+package clock
 
 import (
 	"maps"
@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
-	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 // maxJurors bounds the nodes whose clocks a sealer reads.
@@ -22,7 +21,7 @@ type jury struct {
 }
 
 // summon asks the jurors for their clocks. It picks them anew now and then, as nodes come and go.
-func (j *jury) summon(env machine.Env, nodes []*ledger.Node) {
+func (j *jury) summon(env Env, nodes []*ledger.Node) {
 	now := env.Now()
 	if j.jurors == nil || now-j.pickedAt > checkInLife {
 		picked := pickJurors(nodes)
