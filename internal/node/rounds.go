@@ -45,6 +45,7 @@ func (n *Node) phaseRounds(m *wire.Notice) {
 	n.rounds.Sealed(n.env.Now() - age)
 	n.commits.lullAt = n.env.Now() + n.config.Settings.EpochInterval/10
 	n.writes.restsUntil.Store(int64(n.rounds.RestsUntil()))
+	n.writes.answerBy.Store(int64(n.rounds.AnswerBy()))
 }
 
 func (n *Node) tickRounds() {

@@ -77,8 +77,8 @@ type answer struct {
 // admission holds writes from Submit until they are in a shard, and their answers.
 type admission struct {
 	*pace.Allowance
-	lobby      lobby
-	restsUntil atomic.Int64
+	lobby                lobby
+	restsUntil, answerBy atomic.Int64
 
 	readmitted []readmission
 	answers    []answer
@@ -102,9 +102,10 @@ func (n *Node) Rest() time.Duration {
 	return max(0, time.Duration(n.writes.restsUntil.Load())-n.env.Now())
 }
 
-// Leeway returns by how much the main round and its answers are short of taking the longest
-// that they may. It is zero on a node that does not rest. Any goroutine may call it.
-func (n *Node) Leeway() time.Duration { return pace.Leeway(n.config.Settings.EpochInterval, n.Rest()) }
+// Leeway returns how long the answers of the last seal may still wait. Any goroutine may call it.
+func (n *Node) Leeway() time.Duration {
+	return max(0, time.Duration(n.writes.answerBy.Load())-n.env.Now())
+}
 
 // Submit offers writes to the shards that this node leads. It does not block,
 // and keeps the writes, which it may change. It calls decided at most once for each, perhaps on the

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/sha256"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,15 @@ import (
 // Telling a crowd of each change would take the time that its writes need, and so lower its levels further.
 // A stream hears of under heavyBytes only once in streamGap for each stream that there is (journal/crowd-reads.md).
 const heavyBytes, streamGap = 32 << 10, 500 * time.Microsecond
+
+// A seal's answers to a crowd would take all cores for a while, and bring all its requests for the root at once. So each stream beyond
+// fewStreams spreads them over answerGap more, up to mostSpread. A publisher has the same place on all nodes (journal/peak.md).
+const (
+	fewStreams = 64
+	answerGap  = 400 * time.Microsecond
+	mostSpread = 400 * time.Millisecond
+	spreadStep = 2 * time.Millisecond // so that several streams share a wake-up
+)
 
 // A new map is told after mapDelay, unless the results of its seal have told it by then.
 const mapDelay = 4 * gatherDelay
@@ -26,8 +36,9 @@ type senders struct {
 	mu        sync.Mutex
 	streams   map[*stream]struct{}
 	reviewer  *time.Timer
-	reviewing bool        // reviewer is set, or its review is about to run
-	calm      atomic.Bool // no sender is near its limit
+	reviewing bool         // reviewer is set, or its review is about to run
+	calm      atomic.Bool  // no sender is near its limit
+	spread    atomic.Int64 // the time over which a seal is answered
 }
 
 func newSenders(cfg Config) *senders {
@@ -45,13 +56,22 @@ func (ss *senders) addStream(st *stream, publisher string) (remove func()) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	st.account, ss.streams[st] = ss.credit.Open(publisher), struct{}{}
+	name := sha256.Sum256([]byte(publisher))
+	st.place = float64(name[0]) / 256
+	ss.countStreams()
 	ss.startReviewing()
 	return func() {
 		ss.mu.Lock()
 		defer ss.mu.Unlock()
 		delete(ss.streams, st)
+		ss.countStreams()
 		st.account.Close()
 	}
+}
+
+// countStreams is called with mu held.
+func (ss *senders) countStreams() {
+	ss.spread.Store(int64(min(time.Duration(max(0, len(ss.streams)-fewStreams))*answerGap, mostSpread)))
 }
 
 func (ss *senders) addRequest(publisher string, parts bool) (_ *pace.Account, remove func()) {

@@ -36,6 +36,7 @@ type stream struct {
 	owed    chan struct{} // holds one for each message that is not wholly answered
 	teller  *time.Timer
 	delay   time.Duration // as the publisher asked
+	place   float64       // its publisher's among a crowd, from 0 to 1
 
 	mu      sync.Mutex
 	ready   []*submission // with results to collect
@@ -126,9 +127,13 @@ func (st *stream) noteReady(sub *submission) {
 // leisure returns by how much a frame may be late. None is while its credit may be awaited.
 func (st *stream) leisure() time.Duration {
 	if 4*st.account.Held() < st.account.Level() && st.server.senders.credit.Waiting() == 0 {
-		return min(st.delay, st.server.cfg.Writer.Leeway())
+		return min(st.mostDelay(), st.server.cfg.Writer.Leeway())
 	}
 	return 0
+}
+
+func (st *stream) mostDelay() time.Duration {
+	return max(st.delay, time.Duration(st.place*float64(st.server.senders.spread.Load())).Truncate(spreadStep))
 }
 
 // tellAfter is called with mu held.
@@ -148,7 +153,7 @@ func (st *stream) review(now time.Time, gap time.Duration, mapVersion uint64) {
 	near := 2*st.account.Held() >= min(level, st.toldLevel)
 	change := max(level-st.toldLevel, st.toldLevel-level)
 	moved := 64*change > st.toldLevel && (change >= heavyBytes || now.Sub(st.toldAt) >= gap)
-	silent := len(st.owed) > 0 && now.Sub(st.toldAt) > httpwire.StreamPulse-2*pace.ReviewInterval-st.delay
+	silent := len(st.owed) > 0 && now.Sub(st.toldAt) > httpwire.StreamPulse-2*pace.ReviewInterval-st.mostDelay()
 	if near && moved || silent || mapVersion != st.toldMapVersion {
 		st.tellAfter(st.leisure())
 	}

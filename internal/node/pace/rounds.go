@@ -93,7 +93,8 @@ type Rounds[S any] struct {
 	// The main round takes the first shards of the queue, at an even pace.
 	shards, taken   int
 	startAt, spread time.Duration
-	gathering       bool // it was a light one, and no tick has come since
+	lastStartAt     time.Duration // of the one before
+	gathering       bool          // it was a light one, and no tick has come since
 	// restingLead is the lead that it needed, or zero if it could not have taken all that came in its epoch.
 	restingLead        time.Duration
 	closedEarly, ended bool
@@ -232,9 +233,9 @@ func (r *Rounds[S]) RestsUntil() time.Duration {
 	return r.sealedAt + r.speed.interval - max(r.lead(), r.restingLead+r.caution)
 }
 
-// Leeway returns how long answers may still wait, when the next main round is a rest away.
-func Leeway(interval, rest time.Duration) time.Duration {
-	return max(0, rest-interval*(100-maxAnswerPercent)/100)
+// AnswerBy returns until when the answers of the last seal may wait. Its oldest write just missed the main round of the seal before.
+func (r *Rounds[S]) AnswerBy() time.Duration {
+	return r.lastStartAt + r.speed.interval + r.percent(maxAnswerPercent)
 }
 
 // Due returns when Take will have something to do.
@@ -280,6 +281,7 @@ func (r *Rounds[S]) nextPhase(now time.Duration) {
 	case Opening:
 		r.phase++
 	case Midway:
+		r.lastStartAt = r.startAt
 		r.phase, r.shards, r.taken, r.startAt, r.spread = Closing, len(r.queue), 0, now, 0
 		r.ended = false
 		if r.restingLead = r.needed(); r.closedEarly || r.overfull() {
