@@ -34,7 +34,12 @@ func (p *Prover) groupTerms(v *version, values Vector, slot int) (terms, error) 
 	depth := c.familyDepth()
 	group, width := slot/c.under(depth-1), c.under(depth-1)
 	first, end := group*width, min((group+1)*width, v.span)
-	families := split(make([]Point, 2*ceilDiv(end-first, c.familySlots())))
+	name, count := nodeName{p.slice.shard, depth - 1, group, v.level(c, depth-1).u[group]}, ceilDiv(end-first, c.familySlots())
+	if made := p.budget.remade.get(name); made != nil && len(made.terms) == 2*count {
+		return split(made.terms), nil
+	}
+	points := make([]Point, 2*count)
+	families := split(points)
 	if v.unpack(group, families) {
 		return families, nil
 	}
@@ -50,8 +55,9 @@ func (p *Prover) groupTerms(v *version, values Vector, slot int) (terms, error) 
 	}
 	b.run()
 	batches.Put(b)
-	if !addsUp(families.u, &v.level(c, depth-1).u[group]) {
+	if !addsUp(families.u, &name.u) {
 		return terms{}, ErrMismatch
 	}
+	p.budget.keepRemade(name, &keptLeaf{terms: points})
 	return families, nil
 }

@@ -157,3 +157,14 @@ func (p *Prover) PackedPoints(seq uint64) [][32]byte {
 
 // Slice returns the keys that p uses.
 func (p *Prover) Slice() *Slice { return p.slice }
+
+// RemadePoints returns the terms that p's Budget keeps for the readers of old states.
+func (p *Prover) RemadePoints() (points []*Point) {
+	for _, name := range p.budget.remade.names {
+		terms := p.budget.remade.all[name].terms
+		for i := range terms {
+			points = append(points, &terms[i])
+		}
+	}
+	return points
+}

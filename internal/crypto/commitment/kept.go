@@ -41,10 +41,14 @@ func (p *Prover) keepLeaf(seq uint64, family int, g *gathering, total *Point) {
 		kept = &keptLeaves{families: make([]atomic.Pointer[keptLeaf], c.slots()/c.familySlots())}
 		p.kept.Store(kept)
 	}
-	if kept.families[family].Swap(&keptLeaf{seq, *total, slices.Clone(g.values[:c.familySlots()]), g.leaf}) == nil {
+	if kept.families[family].Swap(g.kept(seq, total)) == nil {
 		kept.count.Add(1)
 		p.editCopies(func(*copies) {}) // It charges the budget.
 	}
+}
+
+func (g *gathering) kept(seq uint64, total *Point) *keptLeaf {
+	return &keptLeaf{seq, *total, slices.Clone(g.values[:len(g.leaf)/2]), g.leaf}
 }
 
 func (p *Prover) keptBytes() int64 {

@@ -84,10 +84,15 @@ func (p *Prover) makeLeaf(v *version, values Vector, family int, total *Point) (
 	if kept.fits(values, family, total) {
 		return kept.terms, nil
 	}
+	name := nodeName{p.slice.shard, c.familyDepth(), family, *total}
+	if made := p.budget.remade.get(name); made.fits(values, family, total) {
+		return made.terms, nil
+	}
 	g := newGathering(values, family, c.familySlots())
 	g.takeKept(kept)
 	g.search(*p.versions.Load(), v.seq)
-	if missing := g.missing(); len(missing.slots) > 0 {
+	missing := g.missing()
+	if len(missing.slots) > 0 {
 		b := batches.Get()
 		if err := b.fillLeaf(g.leaf, p.slice, missing); err != nil {
 			return nil, err
@@ -100,6 +105,9 @@ func (p *Prover) makeLeaf(v *version, values Vector, family int, total *Point) (
 	}
 	if v.copied {
 		p.keepLeaf(v.seq, family, &g, total)
+	}
+	if v.live == nil && len(missing.slots) > 0 {
+		p.budget.keepRemade(name, g.kept(v.seq, total))
 	}
 	return g.leaf, nil
 }

@@ -172,6 +172,7 @@ func (p *Prover) startAfresh(seq uint64, values Vector, data Point, failed *vers
 		return nil, err
 	}
 	p.kept.Store(nil)
+	p.budget.remade.forget()
 	p.editCopies(func(held *copies) { held.sealed, held.waiting = nil, nil })
 	p.change(func([]entry) []entry {
 		p.sealed.Store(max(p.sealed.Load(), seq))

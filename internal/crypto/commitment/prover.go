@@ -39,6 +39,7 @@ type Budget struct {
 	extraBytes    atomic.Int64
 	pinched       atomic.Bool
 	rakes         rakeBudget
+	remade        remade
 }
 
 // NewBudget returns a Budget for Provers to share.
@@ -50,7 +51,11 @@ func (b *Budget) Stretch(extraBytes int64) { b.extraBytes.Store(extraBytes) }
 
 // Pinch says whether the process is so short of memory that it holds writes back. Provers then give up
 // their rakes, combs and replaced terms as they next change, since those only save a part of their time.
-func (b *Budget) Pinch(short bool) { b.pinched.Store(short) }
+func (b *Budget) Pinch(short bool) {
+	if b.pinched.Store(short); short {
+		b.remade.forget()
+	}
+}
 
 // UsedBytes returns what the Provers held when each last changed.
 func (b *Budget) UsedBytes() int64 { return b.usedBytes.Load() }
