@@ -853,7 +853,7 @@ guard "interim seals for a backup that relieves another" internal/testing/sim Te
 	internal/sealer/leader.go 'if m.Report.Relieves {' 'if false {'
 
 guard "a full link's rest from extracts" internal/testing/sim TestAFullLinkCarries \
-	internal/node/aided.go 'p.pulse.Count >= m.Pulses+overtakingPulses' 'false'
+	internal/node/aided.go 'p.Pulse.Count >= m.Pulses+overtakingPulses' 'false'
 
 guard "computing a briefed batch that a seal has passed by" internal/testing/sim TestABackupThatBriefs \
 	internal/node/aided.go 'first.BriefedAt+epoch/attestPart < n.rounds.SealedAt()' 'false'

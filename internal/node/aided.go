@@ -68,7 +68,7 @@ func (n *Node) onAids(from wire.Peer, m *wire.Aids) {
 	if p == nil {
 		return
 	}
-	if p.pulse.Count >= m.Pulses+overtakingPulses {
+	if p.Pulse.Count >= m.Pulses+overtakingPulses {
 		p.extractRest.Begin(now, n.config.Settings.EpochInterval)
 	}
 	for _, aid := range m.List {

@@ -60,7 +60,7 @@ func (n *Node) choosePromises(s *shard, batch *replica.Batch) {
 		var promise wire.Promise
 		if p := n.peers.byID[id]; p == nil {
 			continue
-		} else if lists(p.pulse.WantsExtracts, s.Shard()) && !n.silent(p) {
+		} else if lists(p.Pulse.WantsExtracts, s.Shard()) && !n.silent(p) {
 			promise = wire.ExtractFollows
 		}
 		if id == briefed {
@@ -81,7 +81,7 @@ func (n *Node) chooseBriefed(s *shard, batch *replica.Batch) wire.Peer {
 	state, ps := s.State(), &s.promises
 	asks := func(id wire.Peer) bool {
 		p := n.peers.byID[id]
-		return p != nil && lists(p.pulse.WantsBriefs, s.Shard())
+		return p != nil && lists(p.Pulse.WantsBriefs, s.Shard())
 	}
 	i := slices.IndexFunc(state.Members, asks)
 	if i < 0 || len(batch.Body.Parts()) > 0 || n.store.LargestPageBytes(s.Shard()) > 0 {
@@ -101,7 +101,7 @@ func (n *Node) attestsInTime(id wire.Peer, s *shard) bool {
 	if !n.able(id, s.Shard()) {
 		return false
 	}
-	pulse := &n.peers.byID[id].pulse
+	pulse := &n.peers.byID[id].Pulse
 	return !pulse.SlowDisk && !pulse.Stuck && !pulse.Deaf
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/liveness"
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
@@ -88,7 +89,7 @@ func (n *Node) answerResend(s *shard, p *peer, seq, epoch uint64) {
 
 func (n *Node) keepSealed(s *shard, batches [][]byte) {
 	if k := &s.lastSealed; s.Member() && !s.Leads() && !n.short() {
-		k.batches, k.seq, k.until = batches, s.Base().Seq, n.env.Now()+peerSilence
+		k.batches, k.seq, k.until = batches, s.Base().Seq, n.env.Now()+liveness.Silence
 	}
 }
 
@@ -108,7 +109,7 @@ func (n *Node) reviewLastSealed(s *shard) {
 	}
 	quiet := func(id wire.Peer) bool {
 		p := n.peers.byID[id]
-		return p != nil && p.pulse.Boot != 0 && (p.broken || now-p.heardAt > p.pulse.Next+quietAfter)
+		return p != nil && p.Pulse.Boot != 0 && (p.Broken() || p.Unheard(now) > p.Pulse.Next+quietAfter)
 	}
 	if s.Serves() && !slices.ContainsFunc(state.Members, quiet) {
 		return

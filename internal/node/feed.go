@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/liveness"
 	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
@@ -72,7 +73,7 @@ func (n *Node) onWantFeed(from wire.Peer, m *wire.WantFeed) {
 			begun = append(begun, s)
 		}
 	}
-	p.wantsFeed, p.wantsUntil = m.Shards, n.env.Now()+peerSilence
+	p.wantsFeed, p.wantsUntil = m.Shards, n.env.Now()+liveness.Silence
 	for _, s := range begun {
 		n.resend(s, p, s.State().Cut.Seq)
 	}

@@ -119,7 +119,7 @@ func (n *Node) countFinished(s *shard) {
 func (n *Node) reviewDebts() {
 	now, debts := n.env.Now(), make([]*pace.Debt, len(n.peers.ordered))
 	for i, p := range n.peers.ordered {
-		excused := p.suspected || p.pulse.SlowDisk && !n.slowDisk()
+		excused := p.suspected || p.Pulse.SlowDisk && !n.slowDisk()
 		p.debt.Review(now, func(shard uint32) bool { return excused || p.lacks(shard) })
 		debts[i] = &p.debt
 	}

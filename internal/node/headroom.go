@@ -42,7 +42,7 @@ func (n *Node) stoppedInTime(s *shard) bool {
 	small := 0
 	for _, id := range s.State().Members {
 		p := n.peers.byID[id]
-		if id == n.config.Self || p != nil && p.pulse.MaxShardBytes > 0 && p.pulse.MaxShardBytes <= n.mostShardBytes() {
+		if id == n.config.Self || p != nil && p.Pulse.MaxShardBytes > 0 && p.Pulse.MaxShardBytes <= n.mostShardBytes() {
 			small++
 		}
 	}

@@ -173,6 +173,6 @@ func (n *Node) copyWaits(s *shard, copier wire.Peer) bool {
 	}
 	return n.env.Now() < min(h.copyUntil, s.mirroredAt+maxCopyTime) && slices.ContainsFunc(s.State().Mirrors, func(id wire.Peer) bool {
 		p := n.peers.byID[id]
-		return p != nil && !p.broken && (p.pulse.Boot == 0 || p.lacks(s.Shard()))
+		return p != nil && !p.Broken() && (p.Pulse.Boot == 0 || p.lacks(s.Shard()))
 	})
 }

@@ -96,7 +96,7 @@ func (n *Node) standsBy(s *shard) bool {
 	if !n.able(other, s.Shard()) {
 		return false
 	}
-	pulse := &n.peers.byID[other].pulse
+	pulse := &n.peers.byID[other].Pulse
 	if slow := n.slowDisk(); slow != pulse.SlowDisk {
 		return slow
 	}

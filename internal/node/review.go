@@ -100,7 +100,7 @@ func (n *Node) primaryFails(s *shard) bool {
 	}
 	p := n.peers.byID[state.Primary]
 	// A primary that hears no backup refuses writes, however well it is heard.
-	return p == nil || n.failing(p) || p.lacks(s.Shard()) || p.pulse.Boot != 0 && p.pulse.Boot != state.PrimaryBoot
+	return p == nil || n.failing(p) || p.lacks(s.Shard()) || p.Pulse.Boot != 0 && p.Pulse.Boot != state.PrimaryBoot
 }
 
 // reviewGaps gets batches sent again. A follower asks when it sees a gap. It
