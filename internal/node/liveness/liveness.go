@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// A peer gets a pulse on every machine.Beat while something is amiss or the node is busy. Otherwise it gets
-	// one in CalmPulses if it follows this node in a shard, and one in SparsePulses if no failover rests on them.
-	CalmPulses, SparsePulses = 2, 6
+	// CalmPulses is how many beats apart a peer gets pulses if it follows this node in a shard, and
+	// nothing is amiss. It gets one on every machine.Beat if something is, or if the node is busy.
+	CalmPulses = 2
+	// SparsePulses is the same for a peer on whose pulses no failover rests.
+	SparsePulses = 6
 	// Silence is how long a peer may be deaf, or take to send its first pulse.
 	Silence = 1500 * time.Millisecond
 
