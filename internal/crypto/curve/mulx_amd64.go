@@ -52,7 +52,7 @@ func (k *mulxKernel) addPairs(out, pool []Point, pairs []pair) {
 			mulxBeginChord(&k.chords[i], p, q, &product, uint64(pr.second()&negated))
 		}
 	}
-	product = inverse(&product)
+	product = inverse(&product) // It need not be reduced.
 	whole := len(pairs) &^ 1
 	if whole < len(pairs) {
 		var last [2]Point

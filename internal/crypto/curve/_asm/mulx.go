@@ -2,8 +2,7 @@ package main
 
 // The scalar kernels are for processors that have MULX, ADCX and ADOX but no
 // IFMA. Elements keep the library's four words and its Montgomery factor. They
-// live in memory, and inside a kernel are only reduced below twice the modulus,
-// which spares most products their final subtraction. Nothing branches on a value.
+// live in memory, and inside a kernel are reduced only where their bounds demand it.
 
 // A scalarKernel is one assembly function, whose parameters are one word each.
 // Their types are declared in ../mulx_amd64.go.
@@ -41,19 +40,20 @@ var scalarKernels = []scalarKernel{
 func mulxDouble(p *scalarProgram) {
 	x, y, z := p.param(0, 0), p.param(0, 1), p.param(0, 2)
 	xx, yy := p.times(x, x), p.times(y, y)
-	z3, s := p.times(y, z), p.times(x, yy)
-	l := p.plus(xx, p.half(xx))
-	yyyy := p.times(yy, yy)
-	x3 := p.minus(p.times(l, l), p.plus(s, s))
-	y3 := p.minus(p.times(l, p.minus(s, x3)), yyyy)
-	p.setJacobian(x3, y3, z3)
+	p.multiply(y, z).save(z)
+	s := p.times(x, yy)
+	l := p.load(xx).halve().add(xx).keep()
+	x3 := p.multiply(l, l).subtract(s, s).save(x)
+	p.carried("MOVQ", "MOVQ", multiple(2))
+	p.hold(2, 2)
+	minusYY := p.subtract(yy).keep()
+	p.dot([]words{yy, l}, []words{minusYY, p.load(s).subtract(x3).keep()}).save(y)
 }
 
 func mulxAddMixed(p *scalarProgram) {
 	x1, y1, z1 := p.param(0, 0), p.param(0, 1), p.param(0, 2)
-	zz, yz := p.times(z1, z1), p.times(p.negatedIf(2, p.param(1, 1)), z1)
-	u2, s2 := p.times(p.param(1, 0), zz), p.times(yz, zz)
-	p.finishSum(x1, y1, p.minus(u2, x1), p.minus(s2, y1), z1)
+	zz, yz := p.times(z1, z1), p.times(p.negatedIf(2, p.param(1, 1)).keep(), z1)
+	p.finishSum(x1, y1, p.times(p.param(1, 0), zz), p.times(yz, zz), z1)
 }
 
 func mulxAdd(p *scalarProgram) {
@@ -61,85 +61,66 @@ func mulxAdd(p *scalarProgram) {
 	zz1, zz2 := p.times(z1, z1), p.times(z2, z2)
 	u1, u2 := p.times(p.param(0, 0), zz2), p.times(p.param(1, 0), zz1)
 	yz1, yz2 := p.times(p.param(0, 1), z2), p.times(p.param(1, 1), z1)
-	s1, s2 := p.times(yz1, zz2), p.times(yz2, zz1)
-	p.finishSum(u1, s1, p.minus(u2, u1), p.minus(s2, s1), p.times(z1, z2))
+	p.finishSum(u1, p.times(yz1, zz2), u2, p.times(yz2, zz1), p.times(z1, z2))
 }
 
-// finishSum adds (x, y, z) and (x + h, y + r, z), unless the formula fails for them.
-func (p *scalarProgram) finishSum(x, y, h, r, z words) {
-	z3, hh := p.times(z, h), p.times(h, h)
-	p.giveUpIfZero(z3)
-	v, hhh := p.times(x, hh), p.times(h, hh)
-	x3 := p.minus(p.times(r, r), p.plus(hhh, p.plus(v, v)))
-	y3 := p.minus(p.times(r, p.minus(v, x3)), p.times(y, hhh))
-	p.setJacobian(x3, y3, z3)
+// finishSum adds two points with the same z, unless the formula fails for them.
+func (p *scalarProgram) finishSum(x1, y1, x2, y2, z words) {
+	h, r := p.load(x2).subtract(x1).keep(), p.load(y2).subtract(y1).reduce().keep()
+	hh, z3 := p.times(h, h), p.multiply(z, h).giveUpIfZero().keep()
+	// Their difference is h³.
+	v1, v2 := p.times(x1, hh), p.times(x2, hh)
+	minusHHH := p.load(v1).subtract(v2).keep()
+	x3 := p.multiply(r, r).subtract(v1, v2).save(p.param(0, 0))
+	p.dot([]words{y1, r}, []words{minusHHH, p.load(v1).subtract(x3).keep()}).save(p.param(0, 1))
+	p.load(z3).save(p.param(0, 2))
 	p.emit("MOVB $1, %s", p.resultAt)
 }
 
-func (p *scalarProgram) setJacobian(xyz ...words) {
-	for i, c := range xyz {
-		p.set(p.param(0, i), c)
-	}
-}
+// runsBound is the bound of a product of runs, and of its inverse.
+const runsBound = 5
 
 // chordFields are the run, the rise times the product of all earlier runs, the sum of
 // the x's, and the first point.
 func (p *scalarProgram) chordFields(i int) (run, rise, xs, x1, y1 words) {
 	at := func(field int) words { return p.param(0, 5*i+field) }
-	return at(0), at(1), at(2), at(3), at(4)
+	return at(0), at(1), at(2).below(2), at(3), at(4)
 }
 
-// Points are fully reduced, so their sums, and their differences plus the modulus, need no test.
 func mulxBeginChord(p *scalarProgram) {
 	run, scaledRise, xs, x1, _ := p.chordFields(0)
-	product := p.param(3, 0)
+	product := p.param(3, 0).below(runsBound)
 	for i := 0; i < 2*wordCount; i += 2 {
 		p.emit("MOVOU %s, X0", p.param(1, 0).at(i))
 		p.emit("MOVOU X0, %s", x1.at(i))
 	}
-	p.load(p.param(2, 0))
-	p.carried("ADDQ", "ADCQ", p.param(1, 0).at, held)
-	p.save(xs)
-	p.load(p.param(2, 0))
-	p.subtractReduced(p.param(1, 0))
-	p.save(run)
-	p.loadNegatedIf(4, p.param(2, 1))
-	p.subtractReduced(p.param(1, 1))
-	rise := p.keep()
-	p.multiply(product, rise)
-	p.save(scaledRise)
-	p.multiply(product, run)
-	p.reduceOnce(1)
-	p.save(product)
+	p.load(p.param(2, 0)).subtract(p.param(1, 0)).save(run)
+	earlier := p.share(product)
+	p.load(p.param(2, 0)).add(p.param(1, 0)).save(xs)
+	rise := p.negatedIf(4, p.param(2, 1)).subtract(p.param(1, 1)).reduce().keep()
+	p.multiplyShared(earlier, run).save(product)
+	p.multiplyShared(earlier, rise).save(scaledRise)
 }
 
 // mulxFinishChords takes turns between two sums. Each product of one waits for the
 // product before it, and the processor cannot look past it to the next sum.
 func mulxFinishChords(p *scalarProgram) {
-	inverse := p.param(2, 0)
+	inverse := p.param(2, 0).below(runsBound)
 	var slopes, widths [2]words
 	for i := 1; i >= 0; i-- {
 		run, rise, _, _, _ := p.chordFields(i)
-		slopes[i] = p.times(inverse, rise)
-		p.multiply(inverse, run)
-		p.save(inverse)
+		later := p.share(inverse)
+		p.multiplyShared(later, run).save(inverse)
+		slopes[i] = p.multiplyShared(later, rise).reduce().keep()
 	}
 	for i := 1; i >= 0; i-- {
 		_, _, xs, x1, _ := p.chordFields(i)
-		p.multiply(slopes[i], slopes[i])
-		p.subtractFromHeld(xs)
-		p.reduceOnce(1)
-		x3 := p.save(p.param(1, 2*i))
-		p.load(x1)
-		p.subtractReduced(x3)
-		widths[i] = p.keep()
+		x3 := p.multiply(slopes[i], slopes[i]).subtract(xs).save(p.param(1, 2*i))
+		widths[i] = p.load(x1).subtract(x3).keep()
 	}
 	for i := 1; i >= 0; i-- {
 		_, _, _, _, y1 := p.chordFields(i)
-		p.multiply(slopes[i], widths[i])
-		p.subtractFromHeld(y1)
-		p.reduceOnce(1)
-		p.save(p.param(1, 2*i+1))
+		p.multiply(slopes[i], widths[i]).subtract(y1).save(p.param(1, 2*i+1))
 	}
 }
 
@@ -149,7 +130,6 @@ func mulxDot(p *scalarProgram) {
 		for k := 0; k < 24; k += 6 {
 			xs, ys = append(xs, p.param(1, 2*k+part)), append(ys, p.param(2, k))
 		}
-		p.dot(xs, ys)
-		p.set(p.param(0, part), p.plus(p.keep(), p.param(0, part)))
+		p.dot(xs, ys).add(p.param(0, part)).save(p.param(0, part))
 	}
 }

@@ -2,7 +2,10 @@ package main
 
 import (
 	"fmt"
+	"log"
+	"math"
 	"math/big"
+	"slices"
 	"strings"
 )
 
@@ -10,193 +13,250 @@ import (
 type words struct {
 	base   string
 	offset int
+	bound  float64 // It lies in [0, bound·modulus].
 }
 
 func (w words) at(i int) string { return fmt.Sprintf("%d(%s)", w.offset+8*i, w.base) }
 
-const wordCount, wordsBytes = 4, 32
+const (
+	wordCount, wordsBytes = 4, 32
+	// wordsRoom is 2^256 divided by the modulus, rounded down.
+	wordsRoom = 5.29
+	// The table of moduli has the multiples from leastMultiple to mostMultiple, modulo 2^256.
+	leastMultiple, mostMultiple = -4, 7
+)
 
 var (
 	scalarParams = []string{"DI", "SI", "CX", "R13"}
 	// held is where the result of the last operation is.
 	held = [wordCount]string{"R8", "R9", "R10", "R11"}
-	// spare registers are free between operations.
-	spare = [wordCount]string{"AX", "BX", "DX", "R12"}
 )
 
-// A scalarProgram is straight-line code. Each operation takes elements below
-// twice the modulus and gives one, since four times the modulus is below 2^256.
+// A scalarProgram is straight-line code. It tracks bounds, and refuses code that could overflow.
 type scalarProgram struct {
 	kernel     scalarKernel
 	resultAt   string
 	lines      []string
 	frameBytes int
+	low, high  float64 // The held value lies between these multiples of the modulus.
 }
 
 func (p *scalarProgram) emit(format string, args ...any) {
 	p.lines = append(p.lines, fmt.Sprintf(format, args...))
 }
 
+// param names a fully reduced element.
 func (p *scalarProgram) param(i, element int) words {
-	return words{scalarParams[i], element * wordsBytes}
+	return words{scalarParams[i], element * wordsBytes, 1}
 }
+
+func (w words) below(bound float64) words { return words{w.base, w.offset, bound} }
 
 func (p *scalarProgram) argument(i int) string {
 	return fmt.Sprintf("%s+%d(FP)", strings.Fields(p.kernel.params[i])[0], 8*i)
 }
 
-// multiple names a word of the modulus, times k for k of 1 or 2.
-func multiple(k, i int) string { return fmt.Sprintf("moduli<>+%d(SB)", (k-1)*wordsBytes+8*i) }
+// These two words come before the multiples.
+const negInverseAt, reciprocalAt = "moduli<>+0(SB)", "moduli<>+8(SB)"
 
-const negInverseAt = "moduli<>+64(SB)"
+// multiple names the words of k times the modulus.
+func multiple(k int) func(i int) string {
+	return func(i int) string { return fmt.Sprintf("moduli<>+%d(SB)", 16+(k-leastMultiple)*wordsBytes+8*i) }
+}
 
-func (p *scalarProgram) load(x words) {
-	for i, r := range held {
-		p.emit("MOVQ %s, %s", x.at(i), r)
+func (p *scalarProgram) hold(low, high float64) {
+	if p.low, p.high = low, high; high-min(low, 0) >= wordsRoom {
+		log.Panicf("%s: a value may overflow: from %.2f to %.2f", p.kernel.name, low, high)
 	}
 }
 
-// save stores the held value.
+func (p *scalarProgram) load(x words) *scalarProgram {
+	p.carried("MOVQ", "MOVQ", x.at)
+	p.hold(0, x.bound)
+	return p
+}
+
+// save stores the held value, and reduces it first if it may be beyond to's bound.
 func (p *scalarProgram) save(to words) words {
+	if p.low < 0 || p.high > to.bound {
+		p.reduce()
+	}
 	for i, r := range held {
 		p.emit("MOVQ %s, %s", r, to.at(i))
 	}
-	return to
+	return to.below(p.high)
 }
 
-// keep stores the held value in the frame.
-func (p *scalarProgram) keep() words {
+func (p *scalarProgram) local(bound float64) words {
 	p.frameBytes += wordsBytes
-	return p.save(words{"SP", p.frameBytes - wordsBytes})
+	return words{"SP", p.frameBytes - wordsBytes, bound}
 }
 
-// carried applies one instruction to the low words of to, and its twin with carry to the rest.
-func (p *scalarProgram) carried(first, rest string, operand func(i int) string, to [wordCount]string) {
-	for i, r := range to {
+// keep stores the held value in the frame. It adds a multiple of the modulus to one that may be negative.
+func (p *scalarProgram) keep() words {
+	if k := math.Ceil(-p.low); k > 0 {
+		p.carried("ADDQ", "ADCQ", multiple(int(k)))
+		p.hold(0, p.high+k)
+	}
+	return p.save(p.local(p.high))
+}
+
+// carried applies one instruction to the low held word, and its twin with carry to the rest.
+func (p *scalarProgram) carried(first, rest string, operand func(i int) string) {
+	for i, r := range held {
 		p.emit("%s %s, %s", first, operand(i), r)
 		first = rest
 	}
 }
 
-// reduceOnce subtracts k times the modulus from the held value, if that leaves it positive.
-func (p *scalarProgram) reduceOnce(k int) {
-	for i, r := range held {
-		p.emit("MOVQ %s, %s", r, spare[i])
+func (p *scalarProgram) add(x words) *scalarProgram {
+	p.carried("ADDQ", "ADCQ", x.at)
+	p.hold(p.low, p.high+x.bound)
+	return p
+}
+
+func (p *scalarProgram) subtract(xs ...words) *scalarProgram {
+	for _, x := range xs {
+		p.carried("SUBQ", "SBBQ", x.at)
+		p.hold(p.low-x.bound, p.high)
 	}
-	p.carried("SUBQ", "SBBQ", func(i int) string { return multiple(k, i) }, held)
-	for i, r := range held {
-		p.emit("CMOVQCS %s, %s", spare[i], r)
+	return p
+}
+
+// reduce brings the held value below the modulus. Its top word gives the quotient, or one less about
+// once in 2^59 times, so the branch that follows is always predicted.
+func (p *scalarProgram) reduce() *scalarProgram {
+	top, lift := held[wordCount-1], 0
+	p.emit("MOVQ %s, AX", top)
+	if p.low < 0 {
+		lift = 1 + int(-p.low)
+		p.hold(0, p.high+float64(lift))
+		p.emit("ADDQ %s, AX", multiple(lift)(wordCount-1))
 	}
+	p.emit("MULQ %s", reciprocalAt)
+	p.emit("SHRQ $%d, DX", reciprocalBits-64)
+	p.emit("SHLQ $5, DX")
+	p.emit("LEAQ %s, AX", multiple(-lift)(0))
+	p.carried("SUBQ", "SBBQ", func(i int) string { return fmt.Sprintf("%d(AX)(DX*1)", 8*i) })
+	done := fmt.Sprint("reduced", len(p.lines))
+	p.emit("CMPQ %s, %s", top, multiple(1)(wordCount-1))
+	p.emit("JCS %s", done)
+	p.carried("SUBQ", "SBBQ", multiple(1))
+	p.emit("JCC %s", done)
+	p.carried("ADDQ", "ADCQ", multiple(1))
+	p.emit("%s:", done)
+	p.hold(0, 1)
+	return p
 }
 
-// addMultipleIf adds k times the modulus to the held value under a condition of the flags.
-func (p *scalarProgram) addMultipleIf(condition string, k int) {
-	for i, r := range spare {
-		p.emit("MOVQ $0, %s", r) // The assembler leaves the flags alone.
-		p.emit("CMOVQ%s %s, %s", condition, multiple(k, i), r)
-	}
-	p.carried("ADDQ", "ADCQ", func(i int) string { return spare[i] }, held)
-}
+// The reciprocal is 2^reciprocalBits divided by one more than the modulus's top word.
+const reciprocalBits = 125
 
-// set stores x fully reduced, as the library expects.
-func (p *scalarProgram) set(to, x words) {
-	p.load(x)
-	p.reduceOnce(1)
-	p.save(to)
-}
-
-func (p *scalarProgram) plus(x, y words) words {
-	p.load(x)
-	p.carried("ADDQ", "ADCQ", y.at, held)
-	p.reduceOnce(2)
-	return p.keep()
-}
-
-func (p *scalarProgram) subtractFromHeld(y words) {
-	p.carried("SUBQ", "SBBQ", y.at, held)
-	p.addMultipleIf("CS", 2)
-}
-
-// subtractReduced is subtractFromHeld where neither is over the modulus.
-func (p *scalarProgram) subtractReduced(y words) {
-	p.carried("ADDQ", "ADCQ", func(i int) string { return multiple(1, i) }, held)
-	p.carried("SUBQ", "SBBQ", y.at, held)
-}
-
-func (p *scalarProgram) minus(x, y words) words {
-	p.load(x)
-	p.subtractFromHeld(y)
-	return p.keep()
-}
-
-func (p *scalarProgram) half(x words) words {
-	p.load(x)
-	p.emit("TESTQ $1, %s", held[0])
-	p.addMultipleIf("NE", 1)
+// halve divides the held value, which is not negative, by two.
+func (p *scalarProgram) halve() *scalarProgram {
+	p.emit("MOVL %s, DX", held[0])
+	p.emit("ANDL $1, DX")
+	p.emit("SHLL $5, DX")
+	p.emit("LEAQ %s, AX", multiple(0)(0))
+	p.carried("ADDQ", "ADCQ", func(i int) string { return fmt.Sprintf("%d(AX)(DX*1)", 8*i) })
+	p.hold(0, p.high+1)
 	for i := range wordCount - 1 {
 		p.emit("SHRQ $1, %s, %s", held[i+1], held[i])
 	}
 	p.emit("SHRQ $1, %s", held[wordCount-1])
-	return p.keep()
+	p.hold(0, p.high/2)
+	return p
 }
 
 // negatedIf negates x, which is fully reduced, if a parameter is not zero.
-func (p *scalarProgram) negatedIf(flag int, x words) words {
-	p.loadNegatedIf(flag, x)
-	return p.keep()
+func (p *scalarProgram) negatedIf(flag int, x words) *scalarProgram {
+	p.carried("MOVQ", "MOVQ", multiple(1))
+	p.carried("SUBQ", "SBBQ", x.at)
+	p.emit("CMPQ %s, $0", p.argument(flag))
+	p.carried("CMOVQEQ", "CMOVQEQ", x.at)
+	p.hold(0, 1)
+	return p
 }
 
-func (p *scalarProgram) loadNegatedIf(flag int, x words) {
-	for i, r := range held {
-		p.emit("MOVQ %s, %s", multiple(1, i), r)
-	}
-	p.carried("SUBQ", "SBBQ", x.at, held)
-	p.emit("MOVQ %s, AX", p.argument(flag))
-	p.emit("TESTQ AX, AX")
-	for i, r := range held {
-		p.emit("CMOVQEQ %s, %s", x.at(i), r)
-	}
-}
-
-// giveUpIfZero returns false if x is a multiple of the modulus.
-func (p *scalarProgram) giveUpIfZero(x words) {
-	p.load(x)
-	p.reduceOnce(1)
+// giveUpIfZero returns false if the held value is a multiple of the modulus.
+func (p *scalarProgram) giveUpIfZero() *scalarProgram {
+	p.reduce()
+	p.emit("MOVQ %s, AX", held[0])
 	for _, r := range held[1:] {
-		p.emit("ORQ %s, %s", r, held[0])
+		p.emit("ORQ %s, AX", r)
 	}
 	p.emit("JNE ordinary")
 	p.emit("MOVB $0, %s", p.resultAt)
 	p.emit("RET")
 	p.emit("ordinary:")
+	return p
 }
 
-func (p *scalarProgram) times(x, y words) words {
-	p.multiply(x, y)
-	return p.keep()
-}
+func (p *scalarProgram) times(x, y words) words { return p.multiply(x, y).keep() }
 
-func (p *scalarProgram) multiply(x, y words) { p.dot([]words{x}, []words{y}) }
+func (p *scalarProgram) multiply(x, y words) *scalarProgram { return p.dot([]words{x}, []words{y}) }
 
-// dot is Montgomery's product, a word of each y at a time. It takes one pair of
-// elements, or up to four that are fully reduced. The sum then stays below five
-// times the modulus, so five registers hold it, and they take turns.
-func (p *scalarProgram) dot(xs, ys []words) {
+// dot is Montgomery's product, a word of each y at a time. The sum stays within
+// five registers, which take turns.
+func (p *scalarProgram) dot(xs, ys []words) *scalarProgram {
 	t := []string{held[1], held[2], held[3], "R12", held[0]}
 	for i := range wordCount {
 		for n, x := range xs {
-			p.emit("MOVQ %s, DX", ys[n].at(i))
-			if i == 0 && n == 0 {
-				p.setRow(t, x)
-			} else {
-				p.addRow(t, x.at)
-			}
+			p.row(t, x, ys[n].at(i), i == 0 && n == 0)
 		}
-		p.emit("MOVQ %s, DX", t[0])
-		p.emit("IMULQ %s, DX", negInverseAt)
-		p.addRow(t, func(j int) string { return multiple(1, j) })
-		t = append(t[1:], t[0]) // The low word is zero now, and becomes the high one.
+		t = p.shiftOut(t)
 	}
+	partial, whole := 1.0, 1.0
+	for n, x := range xs {
+		partial, whole = partial+x.bound, whole+x.bound*ys[n].bound/wordsRoom
+	}
+	p.hold(0, partial)
+	p.hold(0, whole)
+	return p
+}
+
+// row adds x times a word to t, or if it is the first sets t to that.
+func (p *scalarProgram) row(t []string, x words, word string, first bool) {
+	if p.emit("MOVQ %s, DX", word); first {
+		p.setRow(t, x)
+	} else {
+		p.addRow(t, x.at)
+	}
+}
+
+// shiftOut divides t by 2^64. Its low word is then zero, and becomes the high one.
+func (p *scalarProgram) shiftOut(t []string) []string {
+	p.emit("MOVQ %s, DX", t[0])
+	p.emit("IMULQ %s, DX", negInverseAt)
+	p.addRow(t, multiple(1))
+	return append(t[1:], t[0])
+}
+
+// A sharedFactor is an element divided by 2^192, 2^128, 2^64 and 1. That takes three rows, and each
+// product with it then takes five where it would take eight.
+type sharedFactor [wordCount]words
+
+func (p *scalarProgram) share(x words) (f sharedFactor) {
+	f[wordCount-1] = p.load(x).keep()
+	p.emit("XORL R12, R12")
+	t := append(held[:], "R12")
+	for i := wordCount - 2; i >= 0; i-- {
+		t, f[i] = p.shiftOut(t), p.local(1.001) // It is below the modulus plus 2^192.
+		for j := range wordCount {
+			p.emit("MOVQ %s, %s", t[j], f[i].at(j))
+		}
+	}
+	return f
+}
+
+func (p *scalarProgram) multiplyShared(f sharedFactor, y words) *scalarProgram {
+	t := append([]string{"R12"}, held[:]...)
+	for i, x := range slices.Backward(f[:]) {
+		p.row(t, x, y.at(i), i == wordCount-1)
+	}
+	p.shiftOut(t)
+	p.hold(0, 1+f[0].bound+f[1].bound+f[2].bound+f[3].bound*y.bound/wordsRoom)
+	return p
 }
 
 // setRow sets the five words of t to DX times x.
@@ -243,12 +303,16 @@ func generateScalar() (assembly, goCode string) {
 		fmt.Fprintf(&text, "\n// %s\nTEXT ·%s(SB), 0, $%d-%d\n\t%s\n\tRET\n", signature, k.name, p.frameBytes, argumentBytes, strings.Join(p.lines, "\n\t"))
 	}
 
-	base := powerOfTwo(64)
-	table := new(big.Int).Sub(base, new(big.Int).ModInverse(modulus, base))
-	table.Lsh(table, 256).Add(table, multipleOfModulus(2)).Lsh(table, 256).Add(table, modulus)
-	data := new(constants)
-	for ; table.Sign() > 0; table.Rsh(table, 64) {
-		data.words = append(data.words, table.Uint64())
+	base, top := powerOfTwo(64), new(big.Int).Rsh(modulus, 192)
+	data := &constants{words: []uint64{
+		-new(big.Int).ModInverse(modulus, base).Uint64(),
+		new(big.Int).Div(powerOfTwo(reciprocalBits), top.Add(top, big.NewInt(1))).Uint64(),
+	}}
+	for k := leastMultiple; k <= mostMultiple; k++ {
+		for i := range uint(wordCount) {
+			word := new(big.Int).Rsh(multipleOfModulus(k), 64*i)
+			data.words = append(data.words, word.Mod(word, base).Uint64())
+		}
 	}
 	data.write(&text, "moduli")
 	return text.String(), declarations.String()
