@@ -25,17 +25,22 @@ func mulxAddMixed(p *Jacobian, q *Point, negate uint64) (done bool)
 //go:noescape
 func mulxAdd(p *Jacobian, q *Jacobian) (done bool)
 
-// mulxBeginChord fills c for the sum of p and q or its negation, and multiplies
-// product by its denominator.
+// mulxBeginChord fills c for the sum of two places, and multiplies product by its denominator. It does
+// neither if one may be the identity, or they may share their x. It has the later points fetched.
 //
 //go:noescape
-func mulxBeginChord(c *chord, p *Point, q *Point, product *fp.Element, negate uint64)
+func mulxBeginChord(c *chord, blocks **Point, product *fp.Element, places pair, later pair) (done bool)
 
 // mulxFinishChords sets two sums. Given the inverse of the product after c, it leaves
 // that of the product before c.
 //
 //go:noescape
 func mulxFinishChords(c *[2]chord, sums *[2]Point, inverse *fp.Element)
+
+// mulxRotate sets z to the first of places, with its x times factor. It has the first later point fetched.
+//
+//go:noescape
+func mulxRotate(z *Point, blocks **Point, factor *sharedFactor, places pair, later pair)
 
 // mulxDot is a dot.
 //

@@ -1059,7 +1059,7 @@ TEXT ·mulxAddMixed(SB), 0, $416-25
 	SBBQ 40(SI), R9
 	SBBQ 48(SI), R10
 	SBBQ 56(SI), R11
-	CMPQ negate+16(FP), $0
+	TESTQ $1, negate+16(FP)
 	CMOVQEQ 32(SI), R8
 	CMOVQEQ 40(SI), R9
 	CMOVQEQ 48(SI), R10
@@ -1749,10 +1749,7 @@ TEXT ·mulxAddMixed(SB), 0, $416-25
 	ORQ R9, AX
 	ORQ R10, AX
 	ORQ R11, AX
-	JNE ordinary
-	MOVB $0, done+24(FP)
-	RET
-	ordinary:
+	JEQ special
 	MOVQ R8, 256(SP)
 	MOVQ R9, 264(SP)
 	MOVQ R10, 272(SP)
@@ -2154,17 +2151,17 @@ TEXT ·mulxAddMixed(SB), 0, $416-25
 	SBBQ 16(AX)(DX*1), R10
 	SBBQ 24(AX)(DX*1), R11
 	CMPQ R11, moduli<>+200(SB)
-	JCS reduced1226
+	JCS reduced1223
 	SUBQ moduli<>+176(SB), R8
 	SBBQ moduli<>+184(SB), R9
 	SBBQ moduli<>+192(SB), R10
 	SBBQ moduli<>+200(SB), R11
-	JCC reduced1226
+	JCC reduced1223
 	ADDQ moduli<>+176(SB), R8
 	ADCQ moduli<>+184(SB), R9
 	ADCQ moduli<>+192(SB), R10
 	ADCQ moduli<>+200(SB), R11
-	reduced1226:
+	reduced1223:
 	MOVQ R8, 0(DI)
 	MOVQ R9, 8(DI)
 	MOVQ R10, 16(DI)
@@ -2373,17 +2370,17 @@ TEXT ·mulxAddMixed(SB), 0, $416-25
 	SBBQ 16(AX)(DX*1), R10
 	SBBQ 24(AX)(DX*1), R11
 	CMPQ R11, moduli<>+200(SB)
-	JCS reduced1445
+	JCS reduced1442
 	SUBQ moduli<>+176(SB), R8
 	SBBQ moduli<>+184(SB), R9
 	SBBQ moduli<>+192(SB), R10
 	SBBQ moduli<>+200(SB), R11
-	JCC reduced1445
+	JCC reduced1442
 	ADDQ moduli<>+176(SB), R8
 	ADCQ moduli<>+184(SB), R9
 	ADCQ moduli<>+192(SB), R10
 	ADCQ moduli<>+200(SB), R11
-	reduced1445:
+	reduced1442:
 	MOVQ R8, 32(DI)
 	MOVQ R9, 40(DI)
 	MOVQ R10, 48(DI)
@@ -2396,7 +2393,8 @@ TEXT ·mulxAddMixed(SB), 0, $416-25
 	MOVQ R9, 72(DI)
 	MOVQ R10, 80(DI)
 	MOVQ R11, 88(DI)
-	MOVB $1, done+24(FP)
+	MOVB $1, done+24(FP); RET
+	special: MOVB $0, done+24(FP)
 	RET
 
 // func mulxAdd(p *Jacobian, q *Jacobian) (done bool)
@@ -3816,10 +3814,7 @@ TEXT ·mulxAdd(SB), 0, $544-17
 	ORQ R9, AX
 	ORQ R10, AX
 	ORQ R11, AX
-	JNE ordinary
-	MOVB $0, done+16(FP)
-	RET
-	ordinary:
+	JEQ special
 	MOVQ R8, 384(SP)
 	MOVQ R9, 392(SP)
 	MOVQ R10, 400(SP)
@@ -4221,17 +4216,17 @@ TEXT ·mulxAdd(SB), 0, $544-17
 	SBBQ 16(AX)(DX*1), R10
 	SBBQ 24(AX)(DX*1), R11
 	CMPQ R11, moduli<>+200(SB)
-	JCS reduced1819
+	JCS reduced1816
 	SUBQ moduli<>+176(SB), R8
 	SBBQ moduli<>+184(SB), R9
 	SBBQ moduli<>+192(SB), R10
 	SBBQ moduli<>+200(SB), R11
-	JCC reduced1819
+	JCC reduced1816
 	ADDQ moduli<>+176(SB), R8
 	ADCQ moduli<>+184(SB), R9
 	ADCQ moduli<>+192(SB), R10
 	ADCQ moduli<>+200(SB), R11
-	reduced1819:
+	reduced1816:
 	MOVQ R8, 0(DI)
 	MOVQ R9, 8(DI)
 	MOVQ R10, 16(DI)
@@ -4440,17 +4435,17 @@ TEXT ·mulxAdd(SB), 0, $544-17
 	SBBQ 16(AX)(DX*1), R10
 	SBBQ 24(AX)(DX*1), R11
 	CMPQ R11, moduli<>+200(SB)
-	JCS reduced2038
+	JCS reduced2035
 	SUBQ moduli<>+176(SB), R8
 	SBBQ moduli<>+184(SB), R9
 	SBBQ moduli<>+192(SB), R10
 	SBBQ moduli<>+200(SB), R11
-	JCC reduced2038
+	JCC reduced2035
 	ADDQ moduli<>+176(SB), R8
 	ADCQ moduli<>+184(SB), R9
 	ADCQ moduli<>+192(SB), R10
 	ADCQ moduli<>+200(SB), R11
-	reduced2038:
+	reduced2035:
 	MOVQ R8, 32(DI)
 	MOVQ R9, 40(DI)
 	MOVQ R10, 48(DI)
@@ -4463,31 +4458,48 @@ TEXT ·mulxAdd(SB), 0, $544-17
 	MOVQ R9, 72(DI)
 	MOVQ R10, 80(DI)
 	MOVQ R11, 88(DI)
-	MOVB $1, done+16(FP)
+	MOVB $1, done+16(FP); RET
+	special: MOVB $0, done+16(FP)
 	RET
 
-// func mulxBeginChord(c *chord, p *Point, q *Point, product *fp.Element, negate uint64)
-TEXT ·mulxBeginChord(SB), 0, $160-40
+// func mulxBeginChord(c *chord, blocks **Point, product *fp.Element, places pair, later pair) (done bool)
+TEXT ·mulxBeginChord(SB), 0, $160-41
 	MOVQ c+0(FP), DI
-	MOVQ p+8(FP), SI
-	MOVQ q+16(FP), CX
-	MOVQ product+24(FP), R13
-	MOVOU 0(SI), X0
-	MOVOU X0, 96(DI)
-	MOVOU 16(SI), X0
-	MOVOU X0, 112(DI)
-	MOVOU 32(SI), X0
-	MOVOU X0, 128(DI)
-	MOVOU 48(SI), X0
-	MOVOU X0, 144(DI)
-	MOVQ 0(CX), R8
-	MOVQ 8(CX), R9
-	MOVQ 16(CX), R10
-	MOVQ 24(CX), R11
-	SUBQ 0(SI), R8
-	SBBQ 8(SI), R9
-	SBBQ 16(SI), R10
-	SBBQ 24(SI), R11
+	MOVQ blocks+8(FP), SI
+	MOVQ product+16(FP), CX
+	MOVQ later+32(FP), BX
+	MOVL BX, AX; SHRL $16, AX; MOVQ (SI)(AX*8), R13
+	MOVL BX, AX; ANDL $0xfff8, AX; LEAQ (R13)(AX*8), R13
+	SHRQ $32, BX
+	MOVL BX, AX; SHRL $16, AX; MOVQ (SI)(AX*8), R14
+	MOVL BX, AX; ANDL $0xfff8, AX; LEAQ (R14)(AX*8), R14
+	PREFETCHT0 (R13); PREFETCHT0 (R14)
+	MOVQ places+24(FP), BX
+	MOVL BX, AX; SHRL $16, AX; MOVQ (SI)(AX*8), R13
+	MOVL BX, AX; ANDL $0xfff8, AX; LEAQ (R13)(AX*8), R13
+	SHRQ $32, BX
+	MOVL BX, AX; SHRL $16, AX; MOVQ (SI)(AX*8), R14
+	MOVL BX, AX; ANDL $0xfff8, AX; LEAQ (R14)(AX*8), R14
+	MOVQ 0(R13), AX; MOVQ 0(R14), DX
+	CMPQ AX, DX; JEQ special; TESTQ AX, AX; JEQ special; TESTQ DX, DX; JEQ special
+	MOVQ R13, 64(DI); MOVQ R14, 72(DI)
+	MOVQ moduli<>+176(SB), R8
+	MOVQ moduli<>+184(SB), R9
+	MOVQ moduli<>+192(SB), R10
+	MOVQ moduli<>+200(SB), R11
+	SUBQ 32(R14), R8
+	SBBQ 40(R14), R9
+	SBBQ 48(R14), R10
+	SBBQ 56(R14), R11
+	TESTQ $1, BX
+	CMOVQEQ 32(R14), R8
+	CMOVQEQ 40(R14), R9
+	CMOVQEQ 48(R14), R10
+	CMOVQEQ 56(R14), R11
+	SUBQ 32(R13), R8
+	SBBQ 40(R13), R9
+	SBBQ 48(R13), R10
+	SBBQ 56(R13), R11
 	MOVQ R11, AX
 	ADDQ moduli<>+232(SB), AX
 	MULQ moduli<>+8(SB)
@@ -4499,29 +4511,63 @@ TEXT ·mulxBeginChord(SB), 0, $160-40
 	SBBQ 16(AX)(DX*1), R10
 	SBBQ 24(AX)(DX*1), R11
 	CMPQ R11, moduli<>+200(SB)
-	JCS reduced30
+	JCS reduced46
 	SUBQ moduli<>+176(SB), R8
 	SBBQ moduli<>+184(SB), R9
 	SBBQ moduli<>+192(SB), R10
 	SBBQ moduli<>+200(SB), R11
-	JCC reduced30
+	JCC reduced46
 	ADDQ moduli<>+176(SB), R8
 	ADCQ moduli<>+184(SB), R9
 	ADCQ moduli<>+192(SB), R10
 	ADCQ moduli<>+200(SB), R11
-	reduced30:
-	MOVQ R8, 0(DI)
-	MOVQ R9, 8(DI)
-	MOVQ R10, 16(DI)
-	MOVQ R11, 24(DI)
-	MOVQ 0(R13), R8
-	MOVQ 8(R13), R9
-	MOVQ 16(R13), R10
-	MOVQ 24(R13), R11
+	reduced46:
 	MOVQ R8, 0(SP)
 	MOVQ R9, 8(SP)
 	MOVQ R10, 16(SP)
 	MOVQ R11, 24(SP)
+	MOVQ 0(R14), R8
+	MOVQ 8(R14), R9
+	MOVQ 16(R14), R10
+	MOVQ 24(R14), R11
+	SUBQ 0(R13), R8
+	SBBQ 8(R13), R9
+	SBBQ 16(R13), R10
+	SBBQ 24(R13), R11
+	MOVQ R11, AX
+	ADDQ moduli<>+232(SB), AX
+	MULQ moduli<>+8(SB)
+	SHRQ $61, DX
+	SHLQ $5, DX
+	LEAQ moduli<>+80(SB), AX
+	SUBQ 0(AX)(DX*1), R8
+	SBBQ 8(AX)(DX*1), R9
+	SBBQ 16(AX)(DX*1), R10
+	SBBQ 24(AX)(DX*1), R11
+	CMPQ R11, moduli<>+200(SB)
+	JCS reduced80
+	SUBQ moduli<>+176(SB), R8
+	SBBQ moduli<>+184(SB), R9
+	SBBQ moduli<>+192(SB), R10
+	SBBQ moduli<>+200(SB), R11
+	JCC reduced80
+	ADDQ moduli<>+176(SB), R8
+	ADCQ moduli<>+184(SB), R9
+	ADCQ moduli<>+192(SB), R10
+	ADCQ moduli<>+200(SB), R11
+	reduced80:
+	MOVQ R8, 0(DI)
+	MOVQ R9, 8(DI)
+	MOVQ R10, 16(DI)
+	MOVQ R11, 24(DI)
+	MOVQ 0(CX), R8
+	MOVQ 8(CX), R9
+	MOVQ 16(CX), R10
+	MOVQ 24(CX), R11
+	MOVQ R8, 32(SP)
+	MOVQ R9, 40(SP)
+	MOVQ R10, 48(SP)
+	MOVQ R11, 56(SP)
 	XORL R12, R12
 	MOVQ R8, DX
 	IMULQ moduli<>+0(SB), DX
@@ -4539,10 +4585,10 @@ TEXT ·mulxBeginChord(SB), 0, $160-40
 	ADOXQ AX, R11
 	ADCXQ BX, R12
 	ADOXQ R15, R12
-	MOVQ R9, 32(SP)
-	MOVQ R10, 40(SP)
-	MOVQ R11, 48(SP)
-	MOVQ R12, 56(SP)
+	MOVQ R9, 64(SP)
+	MOVQ R10, 72(SP)
+	MOVQ R11, 80(SP)
+	MOVQ R12, 88(SP)
 	MOVQ R9, DX
 	IMULQ moduli<>+0(SB), DX
 	XORL R15, R15
@@ -4559,10 +4605,10 @@ TEXT ·mulxBeginChord(SB), 0, $160-40
 	ADOXQ AX, R12
 	ADCXQ BX, R8
 	ADOXQ R15, R8
-	MOVQ R10, 64(SP)
-	MOVQ R11, 72(SP)
-	MOVQ R12, 80(SP)
-	MOVQ R8, 88(SP)
+	MOVQ R10, 96(SP)
+	MOVQ R11, 104(SP)
+	MOVQ R12, 112(SP)
+	MOVQ R8, 120(SP)
 	MOVQ R10, DX
 	IMULQ moduli<>+0(SB), DX
 	XORL R15, R15
@@ -4579,90 +4625,20 @@ TEXT ·mulxBeginChord(SB), 0, $160-40
 	ADOXQ AX, R8
 	ADCXQ BX, R9
 	ADOXQ R15, R9
-	MOVQ R11, 96(SP)
-	MOVQ R12, 104(SP)
-	MOVQ R8, 112(SP)
-	MOVQ R9, 120(SP)
-	MOVQ 0(CX), R8
-	MOVQ 8(CX), R9
-	MOVQ 16(CX), R10
-	MOVQ 24(CX), R11
-	ADDQ 0(SI), R8
-	ADCQ 8(SI), R9
-	ADCQ 16(SI), R10
-	ADCQ 24(SI), R11
-	MOVQ R8, 64(DI)
-	MOVQ R9, 72(DI)
-	MOVQ R10, 80(DI)
-	MOVQ R11, 88(DI)
-	MOVQ moduli<>+176(SB), R8
-	MOVQ moduli<>+184(SB), R9
-	MOVQ moduli<>+192(SB), R10
-	MOVQ moduli<>+200(SB), R11
-	SUBQ 32(CX), R8
-	SBBQ 40(CX), R9
-	SBBQ 48(CX), R10
-	SBBQ 56(CX), R11
-	CMPQ negate+32(FP), $0
-	CMOVQEQ 32(CX), R8
-	CMOVQEQ 40(CX), R9
-	CMOVQEQ 48(CX), R10
-	CMOVQEQ 56(CX), R11
-	SUBQ 32(SI), R8
-	SBBQ 40(SI), R9
-	SBBQ 48(SI), R10
-	SBBQ 56(SI), R11
-	MOVQ R11, AX
-	ADDQ moduli<>+232(SB), AX
-	MULQ moduli<>+8(SB)
-	SHRQ $61, DX
-	SHLQ $5, DX
-	LEAQ moduli<>+80(SB), AX
-	SUBQ 0(AX)(DX*1), R8
-	SBBQ 8(AX)(DX*1), R9
-	SBBQ 16(AX)(DX*1), R10
-	SBBQ 24(AX)(DX*1), R11
-	CMPQ R11, moduli<>+200(SB)
-	JCS reduced154
-	SUBQ moduli<>+176(SB), R8
-	SBBQ moduli<>+184(SB), R9
-	SBBQ moduli<>+192(SB), R10
-	SBBQ moduli<>+200(SB), R11
-	JCC reduced154
-	ADDQ moduli<>+176(SB), R8
-	ADCQ moduli<>+184(SB), R9
-	ADCQ moduli<>+192(SB), R10
-	ADCQ moduli<>+200(SB), R11
-	reduced154:
-	MOVQ R8, 128(SP)
-	MOVQ R9, 136(SP)
-	MOVQ R10, 144(SP)
-	MOVQ R11, 152(SP)
+	MOVQ R11, 128(SP)
+	MOVQ R12, 136(SP)
+	MOVQ R8, 144(SP)
+	MOVQ R9, 152(SP)
 	MOVQ 24(DI), DX
-	MULXQ 0(SP), R12, R8
-	MULXQ 8(SP), AX, R9
+	MULXQ 32(SP), R12, R8
+	MULXQ 40(SP), AX, R9
 	ADDQ AX, R8
-	MULXQ 16(SP), AX, R10
+	MULXQ 48(SP), AX, R10
 	ADCQ AX, R9
-	MULXQ 24(SP), AX, R11
+	MULXQ 56(SP), AX, R11
 	ADCQ AX, R10
 	ADCQ $0, R11
 	MOVQ 16(DI), DX
-	XORL R15, R15
-	MULXQ 32(SP), AX, BX
-	ADOXQ AX, R12
-	ADCXQ BX, R8
-	MULXQ 40(SP), AX, BX
-	ADOXQ AX, R8
-	ADCXQ BX, R9
-	MULXQ 48(SP), AX, BX
-	ADOXQ AX, R9
-	ADCXQ BX, R10
-	MULXQ 56(SP), AX, BX
-	ADOXQ AX, R10
-	ADCXQ BX, R11
-	ADOXQ R15, R11
-	MOVQ 8(DI), DX
 	XORL R15, R15
 	MULXQ 64(SP), AX, BX
 	ADOXQ AX, R12
@@ -4677,7 +4653,7 @@ TEXT ·mulxBeginChord(SB), 0, $160-40
 	ADOXQ AX, R10
 	ADCXQ BX, R11
 	ADOXQ R15, R11
-	MOVQ 0(DI), DX
+	MOVQ 8(DI), DX
 	XORL R15, R15
 	MULXQ 96(SP), AX, BX
 	ADOXQ AX, R12
@@ -4689,6 +4665,21 @@ TEXT ·mulxBeginChord(SB), 0, $160-40
 	ADOXQ AX, R9
 	ADCXQ BX, R10
 	MULXQ 120(SP), AX, BX
+	ADOXQ AX, R10
+	ADCXQ BX, R11
+	ADOXQ R15, R11
+	MOVQ 0(DI), DX
+	XORL R15, R15
+	MULXQ 128(SP), AX, BX
+	ADOXQ AX, R12
+	ADCXQ BX, R8
+	MULXQ 136(SP), AX, BX
+	ADOXQ AX, R8
+	ADCXQ BX, R9
+	MULXQ 144(SP), AX, BX
+	ADOXQ AX, R9
+	ADCXQ BX, R10
+	MULXQ 152(SP), AX, BX
 	ADOXQ AX, R10
 	ADCXQ BX, R11
 	ADOXQ R15, R11
@@ -4708,35 +4699,20 @@ TEXT ·mulxBeginChord(SB), 0, $160-40
 	ADOXQ AX, R10
 	ADCXQ BX, R11
 	ADOXQ R15, R11
-	MOVQ R8, 0(R13)
-	MOVQ R9, 8(R13)
-	MOVQ R10, 16(R13)
-	MOVQ R11, 24(R13)
-	MOVQ 152(SP), DX
-	MULXQ 0(SP), R12, R8
-	MULXQ 8(SP), AX, R9
+	MOVQ R8, 0(CX)
+	MOVQ R9, 8(CX)
+	MOVQ R10, 16(CX)
+	MOVQ R11, 24(CX)
+	MOVQ 24(SP), DX
+	MULXQ 32(SP), R12, R8
+	MULXQ 40(SP), AX, R9
 	ADDQ AX, R8
-	MULXQ 16(SP), AX, R10
+	MULXQ 48(SP), AX, R10
 	ADCQ AX, R9
-	MULXQ 24(SP), AX, R11
+	MULXQ 56(SP), AX, R11
 	ADCQ AX, R10
 	ADCQ $0, R11
-	MOVQ 144(SP), DX
-	XORL R15, R15
-	MULXQ 32(SP), AX, BX
-	ADOXQ AX, R12
-	ADCXQ BX, R8
-	MULXQ 40(SP), AX, BX
-	ADOXQ AX, R8
-	ADCXQ BX, R9
-	MULXQ 48(SP), AX, BX
-	ADOXQ AX, R9
-	ADCXQ BX, R10
-	MULXQ 56(SP), AX, BX
-	ADOXQ AX, R10
-	ADCXQ BX, R11
-	ADOXQ R15, R11
-	MOVQ 136(SP), DX
+	MOVQ 16(SP), DX
 	XORL R15, R15
 	MULXQ 64(SP), AX, BX
 	ADOXQ AX, R12
@@ -4751,7 +4727,7 @@ TEXT ·mulxBeginChord(SB), 0, $160-40
 	ADOXQ AX, R10
 	ADCXQ BX, R11
 	ADOXQ R15, R11
-	MOVQ 128(SP), DX
+	MOVQ 8(SP), DX
 	XORL R15, R15
 	MULXQ 96(SP), AX, BX
 	ADOXQ AX, R12
@@ -4763,6 +4739,21 @@ TEXT ·mulxBeginChord(SB), 0, $160-40
 	ADOXQ AX, R9
 	ADCXQ BX, R10
 	MULXQ 120(SP), AX, BX
+	ADOXQ AX, R10
+	ADCXQ BX, R11
+	ADOXQ R15, R11
+	MOVQ 0(SP), DX
+	XORL R15, R15
+	MULXQ 128(SP), AX, BX
+	ADOXQ AX, R12
+	ADCXQ BX, R8
+	MULXQ 136(SP), AX, BX
+	ADOXQ AX, R8
+	ADCXQ BX, R9
+	MULXQ 144(SP), AX, BX
+	ADOXQ AX, R9
+	ADCXQ BX, R10
+	MULXQ 152(SP), AX, BX
 	ADOXQ AX, R10
 	ADCXQ BX, R11
 	ADOXQ R15, R11
@@ -4792,21 +4783,23 @@ TEXT ·mulxBeginChord(SB), 0, $160-40
 	SBBQ 16(AX)(DX*1), R10
 	SBBQ 24(AX)(DX*1), R11
 	CMPQ R11, moduli<>+200(SB)
-	JCS reduced323
+	JCS reduced318
 	SUBQ moduli<>+176(SB), R8
 	SBBQ moduli<>+184(SB), R9
 	SBBQ moduli<>+192(SB), R10
 	SBBQ moduli<>+200(SB), R11
-	JCC reduced323
+	JCC reduced318
 	ADDQ moduli<>+176(SB), R8
 	ADCQ moduli<>+184(SB), R9
 	ADCQ moduli<>+192(SB), R10
 	ADCQ moduli<>+200(SB), R11
-	reduced323:
+	reduced318:
 	MOVQ R8, 32(DI)
 	MOVQ R9, 40(DI)
 	MOVQ R10, 48(DI)
 	MOVQ R11, 56(DI)
+	MOVB $1, done+40(FP); RET
+	special: MOVB $0, done+40(FP)
 	RET
 
 // func mulxFinishChords(c *[2]chord, sums *[2]Point, inverse *fp.Element)
@@ -4883,7 +4876,7 @@ TEXT ·mulxFinishChords(SB), 0, $384-24
 	MOVQ R12, 104(SP)
 	MOVQ R8, 112(SP)
 	MOVQ R9, 120(SP)
-	MOVQ 184(DI), DX
+	MOVQ 104(DI), DX
 	MULXQ 0(SP), R12, R8
 	MULXQ 8(SP), AX, R9
 	ADDQ AX, R8
@@ -4892,7 +4885,7 @@ TEXT ·mulxFinishChords(SB), 0, $384-24
 	MULXQ 24(SP), AX, R11
 	ADCQ AX, R10
 	ADCQ $0, R11
-	MOVQ 176(DI), DX
+	MOVQ 96(DI), DX
 	XORL R15, R15
 	MULXQ 32(SP), AX, BX
 	ADOXQ AX, R12
@@ -4907,7 +4900,7 @@ TEXT ·mulxFinishChords(SB), 0, $384-24
 	ADOXQ AX, R10
 	ADCXQ BX, R11
 	ADOXQ R15, R11
-	MOVQ 168(DI), DX
+	MOVQ 88(DI), DX
 	XORL R15, R15
 	MULXQ 64(SP), AX, BX
 	ADOXQ AX, R12
@@ -4922,7 +4915,7 @@ TEXT ·mulxFinishChords(SB), 0, $384-24
 	ADOXQ AX, R10
 	ADCXQ BX, R11
 	ADOXQ R15, R11
-	MOVQ 160(DI), DX
+	MOVQ 80(DI), DX
 	XORL R15, R15
 	MULXQ 96(SP), AX, BX
 	ADOXQ AX, R12
@@ -4957,7 +4950,7 @@ TEXT ·mulxFinishChords(SB), 0, $384-24
 	MOVQ R9, 8(CX)
 	MOVQ R10, 16(CX)
 	MOVQ R11, 24(CX)
-	MOVQ 216(DI), DX
+	MOVQ 136(DI), DX
 	MULXQ 0(SP), R12, R8
 	MULXQ 8(SP), AX, R9
 	ADDQ AX, R8
@@ -4966,7 +4959,7 @@ TEXT ·mulxFinishChords(SB), 0, $384-24
 	MULXQ 24(SP), AX, R11
 	ADCQ AX, R10
 	ADCQ $0, R11
-	MOVQ 208(DI), DX
+	MOVQ 128(DI), DX
 	XORL R15, R15
 	MULXQ 32(SP), AX, BX
 	ADOXQ AX, R12
@@ -4981,7 +4974,7 @@ TEXT ·mulxFinishChords(SB), 0, $384-24
 	ADOXQ AX, R10
 	ADCXQ BX, R11
 	ADOXQ R15, R11
-	MOVQ 200(DI), DX
+	MOVQ 120(DI), DX
 	XORL R15, R15
 	MULXQ 64(SP), AX, BX
 	ADOXQ AX, R12
@@ -4996,7 +4989,7 @@ TEXT ·mulxFinishChords(SB), 0, $384-24
 	ADOXQ AX, R10
 	ADCXQ BX, R11
 	ADOXQ R15, R11
-	MOVQ 192(DI), DX
+	MOVQ 112(DI), DX
 	XORL R15, R15
 	MULXQ 96(SP), AX, BX
 	ADOXQ AX, R12
@@ -5290,6 +5283,7 @@ TEXT ·mulxFinishChords(SB), 0, $384-24
 	MOVQ R9, 296(SP)
 	MOVQ R10, 304(SP)
 	MOVQ R11, 312(SP)
+	MOVQ 144(DI), R13; MOVQ 152(DI), R14
 	MOVQ 128(SP), DX
 	MULXQ 128(SP), R9, R10
 	MULXQ 136(SP), AX, R11
@@ -5408,10 +5402,14 @@ TEXT ·mulxFinishChords(SB), 0, $384-24
 	ADOXQ AX, R10
 	ADCXQ BX, R11
 	ADOXQ R15, R11
-	SUBQ 224(DI), R8
-	SBBQ 232(DI), R9
-	SBBQ 240(DI), R10
-	SBBQ 248(DI), R11
+	SUBQ 0(R13), R8
+	SBBQ 8(R13), R9
+	SBBQ 16(R13), R10
+	SBBQ 24(R13), R11
+	SUBQ 0(R14), R8
+	SBBQ 8(R14), R9
+	SBBQ 16(R14), R10
+	SBBQ 24(R14), R11
 	MOVQ R11, AX
 	ADDQ moduli<>+264(SB), AX
 	MULQ moduli<>+8(SB)
@@ -5423,25 +5421,25 @@ TEXT ·mulxFinishChords(SB), 0, $384-24
 	SBBQ 16(AX)(DX*1), R10
 	SBBQ 24(AX)(DX*1), R11
 	CMPQ R11, moduli<>+200(SB)
-	JCS reduced611
+	JCS reduced616
 	SUBQ moduli<>+176(SB), R8
 	SBBQ moduli<>+184(SB), R9
 	SBBQ moduli<>+192(SB), R10
 	SBBQ moduli<>+200(SB), R11
-	JCC reduced611
+	JCC reduced616
 	ADDQ moduli<>+176(SB), R8
 	ADCQ moduli<>+184(SB), R9
 	ADCQ moduli<>+192(SB), R10
 	ADCQ moduli<>+200(SB), R11
-	reduced611:
+	reduced616:
 	MOVQ R8, 64(SI)
 	MOVQ R9, 72(SI)
 	MOVQ R10, 80(SI)
 	MOVQ R11, 88(SI)
-	MOVQ 256(DI), R8
-	MOVQ 264(DI), R9
-	MOVQ 272(DI), R10
-	MOVQ 280(DI), R11
+	MOVQ 0(R13), R8
+	MOVQ 8(R13), R9
+	MOVQ 16(R13), R10
+	MOVQ 24(R13), R11
 	SUBQ 64(SI), R8
 	SBBQ 72(SI), R9
 	SBBQ 80(SI), R10
@@ -5454,6 +5452,7 @@ TEXT ·mulxFinishChords(SB), 0, $384-24
 	MOVQ R9, 328(SP)
 	MOVQ R10, 336(SP)
 	MOVQ R11, 344(SP)
+	MOVQ 64(DI), R13; MOVQ 72(DI), R14
 	MOVQ 288(SP), DX
 	MULXQ 288(SP), R9, R10
 	MULXQ 296(SP), AX, R11
@@ -5572,10 +5571,14 @@ TEXT ·mulxFinishChords(SB), 0, $384-24
 	ADOXQ AX, R10
 	ADCXQ BX, R11
 	ADOXQ R15, R11
-	SUBQ 64(DI), R8
-	SBBQ 72(DI), R9
-	SBBQ 80(DI), R10
-	SBBQ 88(DI), R11
+	SUBQ 0(R13), R8
+	SBBQ 8(R13), R9
+	SBBQ 16(R13), R10
+	SBBQ 24(R13), R11
+	SUBQ 0(R14), R8
+	SBBQ 8(R14), R9
+	SBBQ 16(R14), R10
+	SBBQ 24(R14), R11
 	MOVQ R11, AX
 	ADDQ moduli<>+264(SB), AX
 	MULQ moduli<>+8(SB)
@@ -5587,25 +5590,25 @@ TEXT ·mulxFinishChords(SB), 0, $384-24
 	SBBQ 16(AX)(DX*1), R10
 	SBBQ 24(AX)(DX*1), R11
 	CMPQ R11, moduli<>+200(SB)
-	JCS reduced775
+	JCS reduced785
 	SUBQ moduli<>+176(SB), R8
 	SBBQ moduli<>+184(SB), R9
 	SBBQ moduli<>+192(SB), R10
 	SBBQ moduli<>+200(SB), R11
-	JCC reduced775
+	JCC reduced785
 	ADDQ moduli<>+176(SB), R8
 	ADCQ moduli<>+184(SB), R9
 	ADCQ moduli<>+192(SB), R10
 	ADCQ moduli<>+200(SB), R11
-	reduced775:
+	reduced785:
 	MOVQ R8, 0(SI)
 	MOVQ R9, 8(SI)
 	MOVQ R10, 16(SI)
 	MOVQ R11, 24(SI)
-	MOVQ 96(DI), R8
-	MOVQ 104(DI), R9
-	MOVQ 112(DI), R10
-	MOVQ 120(DI), R11
+	MOVQ 0(R13), R8
+	MOVQ 8(R13), R9
+	MOVQ 16(R13), R10
+	MOVQ 24(R13), R11
 	SUBQ 0(SI), R8
 	SBBQ 8(SI), R9
 	SBBQ 16(SI), R10
@@ -5618,6 +5621,7 @@ TEXT ·mulxFinishChords(SB), 0, $384-24
 	MOVQ R9, 360(SP)
 	MOVQ R10, 368(SP)
 	MOVQ R11, 376(SP)
+	MOVQ 144(DI), R13
 	MOVQ 320(SP), DX
 	MULXQ 128(SP), R9, R10
 	MULXQ 136(SP), AX, R11
@@ -5736,10 +5740,10 @@ TEXT ·mulxFinishChords(SB), 0, $384-24
 	ADOXQ AX, R10
 	ADCXQ BX, R11
 	ADOXQ R15, R11
-	SUBQ 288(DI), R8
-	SBBQ 296(DI), R9
-	SBBQ 304(DI), R10
-	SBBQ 312(DI), R11
+	SUBQ 32(R13), R8
+	SBBQ 40(R13), R9
+	SBBQ 48(R13), R10
+	SBBQ 56(R13), R11
 	MOVQ R11, AX
 	ADDQ moduli<>+232(SB), AX
 	MULQ moduli<>+8(SB)
@@ -5751,21 +5755,22 @@ TEXT ·mulxFinishChords(SB), 0, $384-24
 	SBBQ 16(AX)(DX*1), R10
 	SBBQ 24(AX)(DX*1), R11
 	CMPQ R11, moduli<>+200(SB)
-	JCS reduced939
+	JCS reduced950
 	SUBQ moduli<>+176(SB), R8
 	SBBQ moduli<>+184(SB), R9
 	SBBQ moduli<>+192(SB), R10
 	SBBQ moduli<>+200(SB), R11
-	JCC reduced939
+	JCC reduced950
 	ADDQ moduli<>+176(SB), R8
 	ADCQ moduli<>+184(SB), R9
 	ADCQ moduli<>+192(SB), R10
 	ADCQ moduli<>+200(SB), R11
-	reduced939:
+	reduced950:
 	MOVQ R8, 96(SI)
 	MOVQ R9, 104(SI)
 	MOVQ R10, 112(SI)
 	MOVQ R11, 120(SI)
+	MOVQ 64(DI), R13
 	MOVQ 352(SP), DX
 	MULXQ 288(SP), R9, R10
 	MULXQ 296(SP), AX, R11
@@ -5884,10 +5889,10 @@ TEXT ·mulxFinishChords(SB), 0, $384-24
 	ADOXQ AX, R10
 	ADCXQ BX, R11
 	ADOXQ R15, R11
-	SUBQ 128(DI), R8
-	SBBQ 136(DI), R9
-	SBBQ 144(DI), R10
-	SBBQ 152(DI), R11
+	SUBQ 32(R13), R8
+	SBBQ 40(R13), R9
+	SBBQ 48(R13), R10
+	SBBQ 56(R13), R11
 	MOVQ R11, AX
 	ADDQ moduli<>+232(SB), AX
 	MULQ moduli<>+8(SB)
@@ -5899,21 +5904,138 @@ TEXT ·mulxFinishChords(SB), 0, $384-24
 	SBBQ 16(AX)(DX*1), R10
 	SBBQ 24(AX)(DX*1), R11
 	CMPQ R11, moduli<>+200(SB)
-	JCS reduced1087
+	JCS reduced1099
 	SUBQ moduli<>+176(SB), R8
 	SBBQ moduli<>+184(SB), R9
 	SBBQ moduli<>+192(SB), R10
 	SBBQ moduli<>+200(SB), R11
-	JCC reduced1087
+	JCC reduced1099
 	ADDQ moduli<>+176(SB), R8
 	ADCQ moduli<>+184(SB), R9
 	ADCQ moduli<>+192(SB), R10
 	ADCQ moduli<>+200(SB), R11
-	reduced1087:
+	reduced1099:
 	MOVQ R8, 32(SI)
 	MOVQ R9, 40(SI)
 	MOVQ R10, 48(SI)
 	MOVQ R11, 56(SI)
+	RET
+
+// func mulxRotate(z *Point, blocks **Point, factor *sharedFactor, places pair, later pair)
+TEXT ·mulxRotate(SB), 0, $0-40
+	MOVQ z+0(FP), DI
+	MOVQ blocks+8(FP), SI
+	MOVQ factor+16(FP), CX
+	MOVQ later+32(FP), BX
+	MOVL BX, AX; SHRL $16, AX; MOVQ (SI)(AX*8), R13
+	MOVL BX, AX; ANDL $0xfff8, AX; LEAQ (R13)(AX*8), R13
+	PREFETCHT0 (R13)
+	MOVQ places+24(FP), BX
+	MOVL BX, AX; SHRL $16, AX; MOVQ (SI)(AX*8), R13
+	MOVL BX, AX; ANDL $0xfff8, AX; LEAQ (R13)(AX*8), R13
+	MOVQ 32(R13), R8
+	MOVQ 40(R13), R9
+	MOVQ 48(R13), R10
+	MOVQ 56(R13), R11
+	MOVQ R8, 32(DI)
+	MOVQ R9, 40(DI)
+	MOVQ R10, 48(DI)
+	MOVQ R11, 56(DI)
+	MOVQ 24(R13), DX
+	MULXQ 96(CX), R12, R8
+	MULXQ 104(CX), AX, R9
+	ADDQ AX, R8
+	MULXQ 112(CX), AX, R10
+	ADCQ AX, R9
+	MULXQ 120(CX), AX, R11
+	ADCQ AX, R10
+	ADCQ $0, R11
+	MOVQ 16(R13), DX
+	XORL R15, R15
+	MULXQ 64(CX), AX, BX
+	ADOXQ AX, R12
+	ADCXQ BX, R8
+	MULXQ 72(CX), AX, BX
+	ADOXQ AX, R8
+	ADCXQ BX, R9
+	MULXQ 80(CX), AX, BX
+	ADOXQ AX, R9
+	ADCXQ BX, R10
+	MULXQ 88(CX), AX, BX
+	ADOXQ AX, R10
+	ADCXQ BX, R11
+	ADOXQ R15, R11
+	MOVQ 8(R13), DX
+	XORL R15, R15
+	MULXQ 32(CX), AX, BX
+	ADOXQ AX, R12
+	ADCXQ BX, R8
+	MULXQ 40(CX), AX, BX
+	ADOXQ AX, R8
+	ADCXQ BX, R9
+	MULXQ 48(CX), AX, BX
+	ADOXQ AX, R9
+	ADCXQ BX, R10
+	MULXQ 56(CX), AX, BX
+	ADOXQ AX, R10
+	ADCXQ BX, R11
+	ADOXQ R15, R11
+	MOVQ 0(R13), DX
+	XORL R15, R15
+	MULXQ 0(CX), AX, BX
+	ADOXQ AX, R12
+	ADCXQ BX, R8
+	MULXQ 8(CX), AX, BX
+	ADOXQ AX, R8
+	ADCXQ BX, R9
+	MULXQ 16(CX), AX, BX
+	ADOXQ AX, R9
+	ADCXQ BX, R10
+	MULXQ 24(CX), AX, BX
+	ADOXQ AX, R10
+	ADCXQ BX, R11
+	ADOXQ R15, R11
+	MOVQ R12, DX
+	IMULQ moduli<>+0(SB), DX
+	XORL R15, R15
+	MULXQ moduli<>+176(SB), AX, BX
+	ADOXQ AX, R12
+	ADCXQ BX, R8
+	MULXQ moduli<>+184(SB), AX, BX
+	ADOXQ AX, R8
+	ADCXQ BX, R9
+	MULXQ moduli<>+192(SB), AX, BX
+	ADOXQ AX, R9
+	ADCXQ BX, R10
+	MULXQ moduli<>+200(SB), AX, BX
+	ADOXQ AX, R10
+	ADCXQ BX, R11
+	ADOXQ R15, R11
+	MOVQ R11, AX
+	MULQ moduli<>+8(SB)
+	SHRQ $61, DX
+	SHLQ $5, DX
+	LEAQ moduli<>+144(SB), AX
+	SUBQ 0(AX)(DX*1), R8
+	SBBQ 8(AX)(DX*1), R9
+	SBBQ 16(AX)(DX*1), R10
+	SBBQ 24(AX)(DX*1), R11
+	CMPQ R11, moduli<>+200(SB)
+	JCS reduced97
+	SUBQ moduli<>+176(SB), R8
+	SBBQ moduli<>+184(SB), R9
+	SBBQ moduli<>+192(SB), R10
+	SBBQ moduli<>+200(SB), R11
+	JCC reduced97
+	ADDQ moduli<>+176(SB), R8
+	ADCQ moduli<>+184(SB), R9
+	ADCQ moduli<>+192(SB), R10
+	ADCQ moduli<>+200(SB), R11
+	reduced97:
+	MOVQ R8, 0(DI)
+	MOVQ R9, 8(DI)
+	MOVQ R10, 16(DI)
+	MOVQ R11, 24(DI)
 	RET
 
 // func mulxDot(z *bn254.E2, x *[stretch - 5]bn254.E2, y *[stretch - 5]fp.Element)

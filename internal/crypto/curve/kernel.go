@@ -26,7 +26,7 @@ type kernel interface {
 	fold(out []Point, a *arena, ladders []ladder, digitBits int)
 	// laneSummer returns a new one, or nil if the kernel has no lanes.
 	laneSummer() laneSummer
-	// listAdder returns a new one, or nil if the kernel has no lanes.
+	// listAdder returns a new one.
 	listAdder() listAdder
 	// recode writes the digits of eight weights, as many as the longest halves have.
 	recode(z *residueRows, weights *weightRow, how *sorting)
@@ -50,6 +50,7 @@ type laneSummer interface {
 // plainKernel is the portable kernel, and the reference for the others.
 type plainKernel struct {
 	formulas
+	blocks    []*Point
 	runs      []fp.Element
 	sums      []Jacobian
 	registers [MaxReach + 1]Jacobian
@@ -83,13 +84,35 @@ func (*plainKernel) width() int { return 1 }
 
 func (*plainKernel) laneSummer() laneSummer { return nil }
 
-func (*plainKernel) listAdder() listAdder { return nil }
+func (k *plainKernel) listAdder() listAdder { return &pairedLists{placeKernel: k} }
+
+func (*plainKernel) rotatePlaces(out []Point, blocks []*Point, steps []pair) {
+	for i, step := range steps {
+		out[i] = *place(step.first()).in(blocks) // In a loop of their own, the cache misses overlap.
+	}
+	for i, step := range steps {
+		out[i].X.Mul(&out[i].X, &rotations[step.second()])
+	}
+}
 
 func (k *plainKernel) addPairs(out, pool []Point, pairs []pair) {
+	k.addPlaces(out, k.blocksOf(pool), pairs)
+}
+
+// blocksOf returns the blocks in which refs into pool are places.
+func (k *plainKernel) blocksOf(pool []Point) []*Point {
+	k.blocks = k.blocks[:0]
+	for at := 0; at < len(pool); at += blockPoints {
+		k.blocks = append(k.blocks, &pool[at])
+	}
+	return k.blocks
+}
+
+func (k *plainKernel) addPlaces(out []Point, blocks []*Point, pairs []pair) {
 	// Until the runs are inverted, out holds the second point's x and the rise.
 	k.runs = resized(k.runs, len(pairs))
 	for i, pr := range pairs {
-		p, q, run := &pool[pr.first()>>refShift], pr.second().in(pool), &k.runs[i]
+		p, q, run := place(pr.first()).in(blocks), place(pr.second()).value(blocks), &k.runs[i]
 		run.SetZero() // It stays zero if the sum is known already.
 		switch {
 		case p.X.IsZero():
@@ -113,7 +136,7 @@ func (k *plainKernel) addPairs(out, pool []Point, pairs []pair) {
 		if k.runs[i].IsZero() {
 			continue
 		}
-		p, sum := &pool[pr.first()>>refShift], &out[i]
+		p, sum := place(pr.first()).in(blocks), &out[i]
 		slope := k.runs[i].Mul(&k.runs[i], &sum.Y)
 		sum.Y.Square(slope).Sub(&sum.Y, &p.X)
 		sum.X.Sub(&sum.Y, &sum.X)

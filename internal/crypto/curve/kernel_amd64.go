@@ -134,7 +134,7 @@ func (k *vectorKernel) addSpecialPairs(out, pool []Point, pairs []pair) {
 			}
 		}
 	}
-	k.redo(k.plain, out, pool)
+	k.redo(k.plain, out, k.plain.blocksOf(pool))
 }
 
 func (k *vectorKernel) rotate(once, twice, points []Point) {

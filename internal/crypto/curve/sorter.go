@@ -109,9 +109,6 @@ type sorter struct {
 
 func newSorter(k kernel, next *evaluation) sorter {
 	s := sorter{adder: k.listAdder(), next: next}
-	if s.adder == nil {
-		s.adder = &arenaLists{arena: newArena(k)}
-	}
 	for i := range s.columns {
 		s.columns[i].blocks = make([]*Point, startsBlock+1)
 	}

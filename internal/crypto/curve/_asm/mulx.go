@@ -25,12 +25,17 @@ var scalarKernels = []scalarKernel{
 		"adds q to p. It does nothing if either is the identity, or they share their x.", mulxAdd,
 	},
 	{
-		"mulxBeginChord", []string{"c *chord", "p *Point", "q *Point", "product *fp.Element", "negate uint64"}, "",
-		"fills c for the sum of p and q or its negation, and multiplies\n// product by its denominator.", mulxBeginChord,
+		"mulxBeginChord", []string{"c *chord", "blocks **Point", "product *fp.Element", "places pair", "later pair"}, "done bool",
+		"fills c for the sum of two places, and multiplies product by its denominator. It does\n" +
+			"// neither if one may be the identity, or they may share their x. It has the later points fetched.", mulxBeginChord,
 	},
 	{
 		"mulxFinishChords", []string{"c *[2]chord", "sums *[2]Point", "inverse *fp.Element"}, "",
 		"sets two sums. Given the inverse of the product after c, it leaves\n// that of the product before c.", mulxFinishChords,
+	},
+	{
+		"mulxRotate", []string{"z *Point", "blocks **Point", "factor *sharedFactor", "places pair", "later pair"}, "",
+		"sets z to the first of places, with its x times factor. It has the first later point fetched.", mulxRotate,
 	},
 	{"mulxDot", []string{"z *bn254.E2", "x *[stretch - 5]bn254.E2", "y *[stretch - 5]fp.Element"}, "", "is a dot.", mulxDot},
 }
@@ -52,7 +57,7 @@ func mulxDouble(p *scalarProgram) {
 
 func mulxAddMixed(p *scalarProgram) {
 	x1, y1, z1 := p.param(0, 0), p.param(0, 1), p.param(0, 2)
-	zz, yz := p.times(z1, z1), p.times(p.negatedIf(2, p.param(1, 1)).keep(), z1)
+	zz, yz := p.times(z1, z1), p.times(p.negatedIf(p.argument(2), p.param(1, 1)).keep(), z1)
 	p.finishSum(x1, y1, p.times(p.param(1, 0), zz), p.times(yz, zz), z1)
 }
 
@@ -74,30 +79,51 @@ func (p *scalarProgram) finishSum(x1, y1, x2, y2, z words) {
 	x3 := p.multiply(r, r).subtract(v1, v2).save(p.param(0, 0))
 	p.dot([]words{y1, r}, []words{minusHHH, p.load(v1).subtract(x3).keep()}).save(p.param(0, 1))
 	p.load(z3).save(p.param(0, 2))
-	p.emit("MOVB $1, %s", p.resultAt)
 }
 
 // runsBound is the bound of a product of runs, and of its inverse.
 const runsBound = 5
 
-// chordFields are the run, the rise times the product of all earlier runs, the sum of
-// the x's, and the first point.
-func (p *scalarProgram) chordFields(i int) (run, rise, xs, x1, y1 words) {
-	at := func(field int) words { return p.param(0, 5*i+field) }
-	return at(0), at(1), at(2).below(2), at(3), at(4)
+// chordFields are the run, the rise times the product of all earlier runs, and the points' addresses.
+func (p *scalarProgram) chordFields(i int) (run, rise, addresses words) {
+	const chordBytes = 2*wordsBytes + 16
+	at := func(field int) words { return words{scalarParams[0], i*chordBytes + field*wordsBytes, 1} }
+	return at(0), at(1), at(2)
+}
+
+// The addresses of a chord's points are in these registers.
+const firstPoint, secondPoint = "R13", "R14"
+
+var (
+	chordX1, chordY1 = words{firstPoint, 0, 1}, words{firstPoint, wordsBytes, 1}
+	chordX2, chordY2 = words{secondPoint, 0, 1}, words{secondPoint, wordsBytes, 1}
+)
+
+// locatePair finds the points of the pair in an argument. The blocks are the second parameter.
+func (p *scalarProgram) locatePair(argument int, registers ...string) {
+	p.emit("MOVQ %s, BX", p.argument(argument))
+	for _, to := range registers {
+		if to == secondPoint {
+			p.emit("SHRQ $32, BX")
+		}
+		p.emit("MOVL BX, AX; SHRL $16, AX; MOVQ (%s)(AX*8), %s", scalarParams[1], to)
+		p.emit("MOVL BX, AX; ANDL $0xfff8, AX; LEAQ (%s)(AX*8), %s", to, to)
+	}
 }
 
 func mulxBeginChord(p *scalarProgram) {
-	run, scaledRise, xs, x1, _ := p.chordFields(0)
-	product := p.param(3, 0).below(runsBound)
-	for i := 0; i < 2*wordCount; i += 2 {
-		p.emit("MOVOU %s, X0", p.param(1, 0).at(i))
-		p.emit("MOVOU X0, %s", x1.at(i))
-	}
-	p.load(p.param(2, 0)).subtract(p.param(1, 0)).save(run)
+	run, scaledRise, addresses := p.chordFields(0)
+	product := p.param(2, 0).below(runsBound)
+	p.locatePair(4, firstPoint, secondPoint)
+	p.emit("PREFETCHT0 (%s); PREFETCHT0 (%s)", firstPoint, secondPoint)
+	p.locatePair(3, firstPoint, secondPoint)
+	// One word tells nearly all ordinary pairs, and the rest are only slower.
+	p.emit("MOVQ %s, AX; MOVQ %s, DX", chordX1.at(0), chordX2.at(0))
+	p.emit("CMPQ AX, DX; JEQ special; TESTQ AX, AX; JEQ special; TESTQ DX, DX; JEQ special")
+	p.emit("MOVQ %s, %s; MOVQ %s, %s", firstPoint, addresses.at(0), secondPoint, addresses.at(1))
+	rise := p.negatedIf("BX", chordY2).subtract(chordY1).reduce().keep()
+	p.load(chordX2).subtract(chordX1).save(run)
 	earlier := p.share(product)
-	p.load(p.param(2, 0)).add(p.param(1, 0)).save(xs)
-	rise := p.negatedIf(4, p.param(2, 1)).subtract(p.param(1, 1)).reduce().keep()
 	p.multiplyShared(earlier, run).save(product)
 	p.multiplyShared(earlier, rise).save(scaledRise)
 }
@@ -108,20 +134,31 @@ func mulxFinishChords(p *scalarProgram) {
 	inverse := p.param(2, 0).below(runsBound)
 	var slopes, widths [2]words
 	for i := 1; i >= 0; i-- {
-		run, rise, _, _, _ := p.chordFields(i)
+		run, rise, _ := p.chordFields(i)
 		later := p.share(inverse)
 		p.multiplyShared(later, run).save(inverse)
 		slopes[i] = p.multiplyShared(later, rise).reduce().keep()
 	}
 	for i := 1; i >= 0; i-- {
-		_, _, xs, x1, _ := p.chordFields(i)
-		x3 := p.multiply(slopes[i], slopes[i]).subtract(xs).save(p.param(1, 2*i))
-		widths[i] = p.load(x1).subtract(x3).keep()
+		_, _, addresses := p.chordFields(i)
+		p.emit("MOVQ %s, %s; MOVQ %s, %s", addresses.at(0), firstPoint, addresses.at(1), secondPoint)
+		x3 := p.multiply(slopes[i], slopes[i]).subtract(chordX1, chordX2).save(p.param(1, 2*i))
+		widths[i] = p.load(chordX1).subtract(x3).keep()
 	}
 	for i := 1; i >= 0; i-- {
-		_, _, _, _, y1 := p.chordFields(i)
-		p.multiply(slopes[i], widths[i]).subtract(y1).save(p.param(1, 2*i+1))
+		_, _, addresses := p.chordFields(i)
+		p.emit("MOVQ %s, %s", addresses.at(0), firstPoint)
+		p.multiply(slopes[i], widths[i]).subtract(chordY1).save(p.param(1, 2*i+1))
 	}
+}
+
+func mulxRotate(p *scalarProgram) {
+	p.locatePair(4, firstPoint)
+	p.emit("PREFETCHT0 (%s)", firstPoint)
+	p.locatePair(3, firstPoint)
+	p.load(chordY1).save(p.param(0, 1))
+	factor := sharedFactor{p.param(2, 0), p.param(2, 1), p.param(2, 2), p.param(2, 3)}
+	p.multiplyShared(factor, chordX1).save(p.param(0, 0))
 }
 
 func mulxDot(p *scalarProgram) {

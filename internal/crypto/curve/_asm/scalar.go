@@ -168,11 +168,11 @@ func (p *scalarProgram) halve() *scalarProgram {
 	return p
 }
 
-// negatedIf negates x, which is fully reduced, if a parameter is not zero.
-func (p *scalarProgram) negatedIf(flag int, x words) *scalarProgram {
+// negatedIf negates x, which is fully reduced, if flag is odd.
+func (p *scalarProgram) negatedIf(flag string, x words) *scalarProgram {
 	p.carried("MOVQ", "MOVQ", multiple(1))
 	p.carried("SUBQ", "SBBQ", x.at)
-	p.emit("CMPQ %s, $0", p.argument(flag))
+	p.emit("TESTQ $1, %s", flag)
 	p.carried("CMOVQEQ", "CMOVQEQ", x.at)
 	p.hold(0, 1)
 	return p
@@ -185,10 +185,7 @@ func (p *scalarProgram) giveUpIfZero() *scalarProgram {
 	for _, r := range held[1:] {
 		p.emit("ORQ %s, AX", r)
 	}
-	p.emit("JNE ordinary")
-	p.emit("MOVB $0, %s", p.resultAt)
-	p.emit("RET")
-	p.emit("ordinary:")
+	p.emit("JEQ special")
 	return p
 }
 
@@ -298,7 +295,10 @@ func generateScalar() (assembly, goCode string) {
 				p.emit("MOVQ %s, %s", p.argument(i), scalarParams[i])
 			}
 		}
-		k.build(p)
+		if k.build(p); k.result != "" {
+			p.emit("MOVB $1, %s; RET", p.resultAt)
+			p.emit("special: MOVB $0, %s", p.resultAt)
+		}
 		fmt.Fprintf(&declarations, declaration, k.name, k.doc, signature)
 		fmt.Fprintf(&text, "\n// %s\nTEXT ·%s(SB), 0, $%d-%d\n\t%s\n\tRET\n", signature, k.name, p.frameBytes, argumentBytes, strings.Join(p.lines, "\n\t"))
 	}
