@@ -232,6 +232,29 @@ func (p *program) times(x, y *element) *element { return p.reduce(p.addProduct(p
 
 func (p *program) squared(x *element) *element { return p.reduce(p.squareProduct(x)) }
 
+// timesBoth returns x·y and x·z. It divides x by each power of 2^52 once, after which a product needs
+// one step of a reduction and not five. x must not come from storeFactor.
+func (p *program) timesBoth(x, y, z *element) (_, _ *element) {
+	var sums [2]product
+	part := x
+	for i := limbs - 1; i >= 0; i-- {
+		for n, other := range []*element{y, z} {
+			for j := range limbs {
+				p.accumulate(&sums[n], j, p.digits(part)[j], p.digits(other)[i])
+			}
+		}
+		var t product
+		copy(t.column[:], part.limb[:])
+		p.montgomeryStep(&t, 0)
+		part = newElement([limbs]*value(t.column[1:]), 1, part.slack+3)
+	}
+	result := func(t product, other *element) *element {
+		p.montgomeryStep(&t, 0)
+		return newElement([limbs]*value(t.column[1:]), limbs+0.01+x.bound*other.bound/headroom, 2*limbs+3)
+	}
+	return result(sums[0], y), result(sums[1], z)
+}
+
 // unpack returns the reduced integer in four 64-bit words, times 2^bits.
 func (p *program) unpack(words []*value, bits int) *element {
 	limb := eachLimb(func(i int) *value {

@@ -120,7 +120,7 @@ func squareVectors(p *program) {
 }
 
 func beginInverses(p *program) {
-	total, others := p.loadElement(param(0), productBound), p.loadElement(param(2), 1)
+	total, others := p.loadElement(param(0), rowRunsBound), p.loadElement(param(2), 1)
 	for _, swap := range []string{"VSHUFPD $0x55,", "VSHUFI64X2 $0xb1,", "VSHUFI64X2 $0x4e,"} {
 		d := p.digits(total)
 		partner := newElement(eachLimb(func(i int) *value { return p.shuffle(swap, d[i], d[i]) }), total.bound, 1)
@@ -137,7 +137,7 @@ func finishInverses(p *program) {
 	for i := range words {
 		words[i] = p.emit(instruction{text: fmt.Sprintf("VPBROADCASTQ %s, {r}", param(1).plus(8*i)), unit: memory, latency: 8})
 	}
-	p.storeFactor(param(0), p.times(p.loadElement(param(0), productBound), p.unpack(words, 0)), productBound)
+	p.storeElement(param(0), p.times(p.loadElement(param(0), productBound), p.unpack(words, 0)), productBound)
 }
 
 // The fields of one half of a chords structure.

@@ -42,6 +42,7 @@ const (
 	// The bounds of a row's coordinates. That of y allows for its negation.
 	rowXBound, rowYBound = 1.1, 2
 	rowRunBound          = rowXBound + 2
+	rowRunsBound         = 5.4 // of a product of runs, and its inverse
 
 	// These follow ../rows_amd64.go.
 	maxHeight, codeBytes = 44, 4
@@ -180,21 +181,22 @@ func (p *program) beginSum(x1, y1, x2, y2 *element, first, second *value) {
 	p.store("KMOVB {0}", rowOrdinaryAt, ordinary)
 	p.store("KMOVB {0}", rowOrdinaryAt.plus(1), both)
 
-	product, run := p.loadElement(param(1), productBound), p.choose(ordinary, run, p.one())
-	p.storeFactor(param(1), p.times(product, run), productBound)
+	product, run := p.loadElement(param(1), rowRunsBound), p.choose(ordinary, run, p.one())
+	product, rise := p.timesBoth(product, run, p.minus(y2, y1))
+	p.storeElement(param(1), product, rowRunsBound)
 	p.storeElement(rowRunAt, run, rowRunBound)
-	p.storeFactor(rowRiseAt, p.times(product, p.minus(y2, y1)), productBound)
+	p.storeFactor(rowRiseAt, rise, rowRunsBound)
 }
 
 // finishRows takes two additions, since one is a chain of three products that leaves the multipliers idle.
 func finishRows(p *program) {
-	inverse := p.loadElement(param(1), productBound)
+	inverse := p.loadElement(param(1), rowRunsBound)
 	for half := 1; half >= 0; half-- {
 		chord, z := half*rowChordBytes, param(2+half)
 		x1, y1 := p.loadRow(z)
 		run := p.loadElement(rowRunAt.plus(chord), rowRunBound)
-		slope := p.times(inverse, p.loadElement(rowRiseAt.plus(chord), productBound))
-		inverse = p.times(inverse, run)
+		var slope *element
+		inverse, slope = p.timesBoth(inverse, run, p.loadElement(rowRiseAt.plus(chord), rowRunsBound))
 		x3 := p.normal(p.nearlyReduced(p.minus(p.squared(slope), p.plus(p.plus(x1, x1), run))))
 		y3 := p.normal(p.nearlyReduced(p.minus(p.times(slope, p.minus(x1, x3)), y1)))
 		ordinary := p.emitMask(instruction{text: fmt.Sprintf("KMOVB %s, {r}", rowOrdinaryAt.plus(chord)), unit: memory, latency: 6})
@@ -203,7 +205,7 @@ func finishRows(p *program) {
 			p.store("VMOVDQU64 {0}, {1}", z.plus(elementBytes+i*vectorBytes), y3.limb[i], ordinary)
 		}
 	}
-	p.storeFactor(param(1), inverse, productBound)
+	p.storeElement(param(1), inverse, rowRunsBound)
 }
 
 func addRow(p *program) {
