@@ -107,13 +107,16 @@ type combHome struct {
 // moveLower arranges for the slots of d from lo up to hi to move a lower term,
 // which sums the given column.
 func (b *sumSet) moveLower(to *Point, d *keyedDifference, column, lo, hi int) {
-	points, level := d.bases, len(d.slice.checker.top)+column
-	raked := leafBases
+	level, raked := len(d.slice.checker.top)+column, leafBases
 	if column != baseColumn {
-		points, raked = d.key(level), rakeColumn(level)
+		raked = rakeColumn(level)
 	}
-	if b.raked.move(to, d.slice.rakes.column(raked), &d.difference, lo, hi) {
+	if b.raked.move(to, d.rakes[raked], &d.difference, lo, hi) {
 		return
+	}
+	points := d.bases
+	if column != baseColumn {
+		points = d.key(level)
 	}
 	if hi-lo > maxCombTerms {
 		b.move(to, points[lo:hi], d.deltas[lo:hi])

@@ -107,7 +107,7 @@ func (p *Prover) makeLeaf(v *version, values Vector, family int, total *Point) (
 // fillLeaf arranges for some slots of a leaf to get the terms of their values.
 func (b *sumSet) fillLeaf(leaf []Point, s *Slice, missing difference) error {
 	if s.hasKeys(missing.slots[0]) {
-		d, err := b.keyed(s, missing)
+		d, err := b.keyed(s, missing, leafBases, s.checker.leafKeys())
 		if err == nil {
 			b.moveLeaf(leaf, &d, 0, len(d.slots))
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/curve"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
 // Join returns a slot's opening from its shard's top levels and its own lower levels.
@@ -79,6 +80,8 @@ type weighing struct {
 // add arranges the share of one of a level's nodes.
 func (w *weighing) add(level terms, node, radix int) {
 	siblings := level.siblings(node, radix)
+	prefetch.Slice(siblings.u)
+	prefetch.Slice(siblings.p)
 	w.rows = append(w.rows, curve.Row{Points: siblings.u, Centre: node % radix}, curve.Row{Points: siblings.p, Centre: node % radix})
 }
 

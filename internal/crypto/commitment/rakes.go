@@ -33,6 +33,7 @@ const (
 // A rakeCache holds the rakes of one shard. Each column has those of the first so many slots.
 type rakeCache struct {
 	columns [rakeColumns]atomic.Pointer[[]curve.Rake]
+	growing atomic.Bool // One caller at a time appends to them, in place.
 
 	mu     sync.Mutex // is never held while computing
 	budget *Budget
@@ -112,14 +113,16 @@ func (c *rakeCache) drop(first, end rakeColumn) {
 	}
 }
 
-// growRakes follows a batch that changes so many of a shard's first span slots. It fills the columns in order.
-func (s *Slice) growRakes(b *sumSet, budget *Budget, changed, span int, columns ...rakeColumn) error {
+// growRakes follows a batch that changes so many of a shard's first span slots. It fills the columns in order,
+// and reports whether it made any rake.
+func (s *Slice) growRakes(b *sumSet, budget *Budget, changed, span int, columns ...rakeColumn) (grown bool, _ error) {
 	if budget != nil && !budget.keepsRakes() {
 		s.rakes.drop(0, rakeColumns)
 	}
-	if budget == nil || changed < max(minBusySlots, span/busySlots) {
-		return nil
+	if budget == nil || changed < max(minBusySlots, span/busySlots) || s.rakes.growing.Swap(true) {
+		return false, nil
 	}
+	defer s.rakes.growing.Store(false)
 	for _, column := range columns {
 		old, rakes := s.rakes.columns[column].Load(), s.rakes.column(column)
 		var slots []uint32
@@ -135,12 +138,13 @@ func (s *Slice) growRakes(b *sumSet, budget *Budget, changed, span int, columns 
 		}
 		points, err := b.columns(s, part, slots)
 		if err != nil {
-			return err
+			return false, err
 		}
-		rakes = curve.AppendRakes(rakes[:len(rakes):len(rakes)], points[first:][:len(slots)], s.checker.pitch(column))
+		rakes = curve.AppendRakes(rakes, points[first:][:len(slots)], s.checker.pitch(column))
 		s.rakes.replace(column, old, &rakes, budget)
+		grown = true
 	}
-	return nil
+	return grown, nil
 }
 
 func (c *Checker) pitch(column rakeColumn) curve.Pitch {
@@ -150,14 +154,17 @@ func (c *Checker) pitch(column rakeColumn) curve.Pitch {
 	return curve.Coarse
 }
 
-// movedColumns appends the columns that a version's terms sum.
+// leafKeys is the column of the slots' own P's.
+func (c *Checker) leafKeys() rakeColumn { return rakeColumn(len(c.top) + len(c.lower)) }
+
+// movedColumns appends the columns that a version's terms sum. The shortest sums gain most from rakes, and come first.
 func (c *Checker) movedColumns(columns []rakeColumn, span int, report bool) []rakeColumn {
+	columns = append(columns, leafBases, c.leafKeys())
+	for depth := len(c.lower) - 1; depth > 0 && c.hasSiblings(depth, span); depth-- {
+		columns = append(columns, rakeColumn(len(c.top)+depth))
+	}
 	for level := 0; report && level <= len(c.top); level++ {
 		columns = append(columns, rakeColumn(level))
-	}
-	columns = append(columns, leafBases)
-	for depth := len(c.lower); c.hasSiblings(depth, span); depth-- {
-		columns = append(columns, rakeColumn(len(c.top)+depth))
 	}
 	return columns
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/crypto/curve"
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
@@ -94,6 +95,7 @@ func (o *slotOpener) upperStep(c *Checker, v *version, level, node int) {
 	cell := v.upperCell(c, level+1, node)
 	if cell != nil {
 		if known := cell.Load(); known != nil {
+			prefetch.Value(known)
 			o.paths = append(o.paths, pathStep{known: known})
 			return
 		}

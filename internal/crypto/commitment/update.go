@@ -96,29 +96,34 @@ func (s *versionUpdate) multiply(b *sumSet) error {
 		from = c.newVersion(0, 1)
 		from.live = &liveTerms{report: make([]Point, 1+len(c.top))}
 	}
-	dirty, err := b.keyed(s.prover.slice, b.diff(from.live.values, s.values))
+	slice, changes, span := s.prover.slice, b.diff(from.live.values, s.values), from.span
+	if n := len(changes.slots); n > 0 {
+		span = max(span, int(changes.slots[n-1])+1)
+	}
+	var budget *Budget
+	if s.from != nil {
+		budget = s.combBudget
+		slice.demand.changed(len(changes.slots))
+	}
+	columns := c.movedColumns(make([]rakeColumn, 0, rakeColumns), span, s.report)
+	grown, err := slice.growRakes(b, budget, len(changes.slots), span, columns...)
 	if err != nil {
 		return err
 	}
-	if s.from != nil {
-		dirty.combBudget = s.combBudget
-		s.prover.slice.demand.changed(len(dirty.slots))
-	}
-	span := from.span
-	if n := len(dirty.slots); n > 0 {
-		span = max(span, int(dirty.slots[n-1])+1)
-	}
-	columns := c.movedColumns(make([]rakeColumn, 0, rakeColumns), span, s.report)
-	if err := s.prover.slice.growRakes(b, dirty.combBudget, len(dirty.slots), span, columns...); err != nil {
+	dirty, err := b.keyed(slice, changes, columns...)
+	if err != nil {
 		return err
 	}
-	if len(s.prover.slice.rakes.column(columns[len(columns)-1])) >= span {
-		s.prover.slice.dropCombs() // Rakes have taken over.
+	if !grown {
+		dirty.combBudget = budget // A comb costs nearly as much as the rake that would soon replace it.
+	}
+	if len(dirty.rakes[columns[len(columns)-1]]) >= span {
+		slice.dropCombs() // Rakes have taken over.
 	}
 	keepsUpper, keepsReport := c.levelsWithSiblings(span) == c.levelsWithSiblings(from.span), from.live.report != nil
 	all := dirty
 	if s.from != nil && (!keepsUpper || s.report && !keepsReport) {
-		if all, err = b.keyed(s.prover.slice, b.diff(Vector{}, s.values)); err != nil {
+		if all, err = b.keyed(slice, b.diff(Vector{}, s.values), columns...); err != nil {
 			return err
 		}
 	}
@@ -155,7 +160,7 @@ func (s *versionUpdate) moveReport(b *sumSet, old []Point, d *keyedDifference) {
 	report := make([]Point, 1+len(s.prover.slice.checker.top))
 	copy(report, old)
 	for level := range report {
-		if !b.raked.move(&report[level], d.slice.rakes.column(rakeColumn(level)), &d.difference, 0, len(d.slots)) {
+		if !b.raked.move(&report[level], d.rakes[level], &d.difference, 0, len(d.slots)) {
 			b.move(&report[level], d.key(level), d.deltas)
 		}
 	}
@@ -176,7 +181,7 @@ func (s *versionUpdate) moveLeaves(b *sumSet, old [][]Point, dirty *keyedDiffere
 		if made.family >= len(leaves) || leaves[made.family] != nil {
 			continue
 		}
-		d, err := b.keyed(s.prover.slice, diffWithin(made.values, s.values, lo, hi))
+		d, err := b.keyed(s.prover.slice, diffWithin(made.values, s.values, lo, hi), leafBases, s.prover.slice.checker.leafKeys())
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 )
@@ -31,21 +32,24 @@ func (r Row) reach() int { return max(1, r.Centre, len(r.Points)-1-r.Centre) }
 // through one chain of additions that is planned once. It needs no inversion.
 // A Stencil is safe for concurrent use.
 type Stencil struct {
-	chains []func() *chain // by reach, from 1
+	weights []int64
+	chains  [MaxReach]atomic.Pointer[chain] // by reach, from 1
 }
 
 // NewStencil returns the stencil of up to MaxReach positive weights. Its chains
 // are short when the weights have large common factors.
 func NewStencil(weights []int64) *Stencil {
-	s := new(Stencil)
-	for i := range weights {
-		within := slices.Clone(weights[:i+1])
-		s.chains = append(s.chains, sync.OnceValue(func() *chain { return newChain(within) }))
-	}
-	return s
+	return &Stencil{weights: slices.Clone(weights)}
 }
 
-func (s *Stencil) chain(reach int) *chain { return s.chains[reach-1]() }
+func (s *Stencil) chain(reach int) *chain {
+	c := s.chains[reach-1].Load()
+	if c == nil {
+		c = newChain(s.weights[:reach])
+		s.chains[reach-1].Store(c)
+	}
+	return c
+}
 
 // Apply sets out[i] to the weighted sum of rows[i], none of whose points may lie
 // farther from its centre than s has weights.

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
+
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
 // A projective is eight points (x/z, y/z). Their formulas are complete, which a
@@ -33,7 +35,10 @@ func (k *vectorKernel) applyStencil(out []Jacobian, s *Stencil, rows []Row) {
 			group[i] = rows[uint32(place)]
 		}
 		kind := &passKinds[min((len(places)-1)/2, len(passKinds)-1)]
-		c := s.chain(k.loadRows(group[:kind.rows], kind.add))
+		reach := group[0].reach()
+		c := s.chain(reach)
+		prefetch.Slice(c.steps) // Between two reads, other work has emptied the processor's cache.
+		k.loadRows(group[:kind.rows], reach, kind.add)
 		for _, step := range c.steps {
 			switch to, from := &registers[step.to], &registers[step.from]; step.op {
 			case opCopy:
@@ -57,13 +62,12 @@ func (k *vectorKernel) applyStencil(out []Jacobian, s *Stencil, rows []Row) {
 	}
 }
 
-// loadRows puts the differences of some rows in the registers, repeated to fill the lanes, and
-// returns how many each has.
-func (k *vectorKernel) loadRows(rows []Row, add func(z, x *projective)) (reach int) {
+// loadRows puts the differences of some rows in the registers, repeated to fill the lanes.
+func (k *vectorKernel) loadRows(rows []Row, reach int, add func(z, x *projective)) {
 	var starts [lanes]int
 	k.rowPoints = append(k.rowPoints[:0], Point{})
 	for i, row := range rows {
-		starts[i], reach = len(k.rowPoints), max(reach, row.reach())
+		starts[i] = len(k.rowPoints)
 		k.rowPoints = append(k.rowPoints, row.Points...)
 	}
 	registers := &k.scratch.registers
@@ -86,5 +90,4 @@ func (k *vectorKernel) loadRows(rows []Row, add func(z, x *projective)) (reach i
 			add(&registers[d-1], &registers[d])
 		}
 	}
-	return reach
 }
