@@ -44,11 +44,11 @@ var scalarKernels = []scalarKernel{
 // 1/2 taken out, which saves most additions.
 func mulxDouble(p *scalarProgram) {
 	x, y, z := p.param(0, 0), p.param(0, 1), p.param(0, 2)
-	xx, yy := p.times(x, x), p.times(y, y)
+	xx, yy := p.square(x).keep(), p.square(y).keep()
 	p.multiply(y, z).save(z)
 	s := p.times(x, yy)
 	l := p.load(xx).halve().add(xx).keep()
-	x3 := p.multiply(l, l).subtract(s, s).save(x)
+	x3 := p.square(l).subtract(s, s).save(x)
 	p.carried("MOVQ", "MOVQ", multiple(2))
 	p.hold(2, 2)
 	minusYY := p.subtract(yy).keep()
@@ -57,13 +57,13 @@ func mulxDouble(p *scalarProgram) {
 
 func mulxAddMixed(p *scalarProgram) {
 	x1, y1, z1 := p.param(0, 0), p.param(0, 1), p.param(0, 2)
-	zz, yz := p.times(z1, z1), p.times(p.negatedIf(p.argument(2), p.param(1, 1)).keep(), z1)
+	zz, yz := p.square(z1).keep(), p.times(p.negatedIf(p.argument(2), p.param(1, 1)).keep(), z1)
 	p.finishSum(x1, y1, p.times(p.param(1, 0), zz), p.times(yz, zz), z1)
 }
 
 func mulxAdd(p *scalarProgram) {
 	z1, z2 := p.param(0, 2), p.param(1, 2)
-	zz1, zz2 := p.times(z1, z1), p.times(z2, z2)
+	zz1, zz2 := p.square(z1).keep(), p.square(z2).keep()
 	u1, u2 := p.times(p.param(0, 0), zz2), p.times(p.param(1, 0), zz1)
 	yz1, yz2 := p.times(p.param(0, 1), z2), p.times(p.param(1, 1), z1)
 	p.finishSum(u1, p.times(yz1, zz2), u2, p.times(yz2, zz1), p.times(z1, z2))
@@ -72,23 +72,23 @@ func mulxAdd(p *scalarProgram) {
 // finishSum adds two points with the same z, unless the formula fails for them.
 func (p *scalarProgram) finishSum(x1, y1, x2, y2, z words) {
 	h, r := p.load(x2).subtract(x1).keep(), p.load(y2).subtract(y1).reduce().keep()
-	hh, z3 := p.times(h, h), p.multiply(z, h).giveUpIfZero().keep()
+	hh, z3 := p.square(h).keep(), p.multiply(z, h).giveUpIfZero().keep()
 	// Their difference is h³.
 	v1, v2 := p.times(x1, hh), p.times(x2, hh)
 	minusHHH := p.load(v1).subtract(v2).keep()
-	x3 := p.multiply(r, r).subtract(v1, v2).save(p.param(0, 0))
+	x3 := p.square(r).subtract(v1, v2).save(p.param(0, 0))
 	p.dot([]words{y1, r}, []words{minusHHH, p.load(v1).subtract(x3).keep()}).save(p.param(0, 1))
 	p.load(z3).save(p.param(0, 2))
 }
 
 // runsBound is the bound of a product of runs, and of its inverse.
-const runsBound = 5
+const runsBound = 3.25
 
 // chordFields are the run, the rise times the product of all earlier runs, and the points' addresses.
 func (p *scalarProgram) chordFields(i int) (run, rise, addresses words) {
 	const chordBytes = 2*wordsBytes + 16
 	at := func(field int) words { return words{scalarParams[0], i*chordBytes + field*wordsBytes, 1} }
-	return at(0), at(1), at(2)
+	return at(0).below(2), at(1).below(runsBound), at(2)
 }
 
 // The addresses of a chord's points are in these registers.
@@ -121,11 +121,12 @@ func mulxBeginChord(p *scalarProgram) {
 	p.emit("MOVQ %s, AX; MOVQ %s, DX", chordX1.at(0), chordX2.at(0))
 	p.emit("CMPQ AX, DX; JEQ special; TESTQ AX, AX; JEQ special; TESTQ DX, DX; JEQ special")
 	p.emit("MOVQ %s, %s; MOVQ %s, %s", firstPoint, addresses.at(0), secondPoint, addresses.at(1))
-	rise := p.negatedIf("BX", chordY2).subtract(chordY1).reduce().keep()
-	p.load(chordX2).subtract(chordX1).save(run)
-	earlier := p.share(product)
-	p.multiplyShared(earlier, run).save(product)
-	p.multiplyShared(earlier, rise).save(scaledRise)
+	p.emit("MOVL BX, R15") // The second place.
+	earlier := p.shifted(product)
+	rise := p.negatedIf("R15", chordY2).subtract(chordY1).keep()
+	p.load(chordX2).subtract(chordX1).lift().save(run)
+	p.multiplyParts(rise, earlier, product).save(scaledRise)
+	p.multiplyParts(run, earlier, product).save(product)
 }
 
 // mulxFinishChords takes turns between two sums. Each product of one waits for the
@@ -134,15 +135,16 @@ func mulxFinishChords(p *scalarProgram) {
 	inverse := p.param(2, 0).below(runsBound)
 	var slopes, widths [2]words
 	for i := 1; i >= 0; i-- {
-		run, rise, _ := p.chordFields(i)
-		later := p.share(inverse)
-		p.multiplyShared(later, run).save(inverse)
-		slopes[i] = p.multiplyShared(later, rise).reduce().keep()
+		run, rise, addresses := p.chordFields(i)
+		p.emit("MOVQ %s, AX; PREFETCHT0 (AX); MOVQ %s, AX; PREFETCHT0 (AX)", addresses.at(0), addresses.at(1))
+		later := p.shifted(inverse)
+		slopes[i] = p.multiplyParts(rise, later, inverse).reduce().keep()
+		p.multiplyParts(run, later, inverse).save(inverse)
 	}
 	for i := 1; i >= 0; i-- {
 		_, _, addresses := p.chordFields(i)
-		p.emit("MOVQ %s, %s; MOVQ %s, %s", addresses.at(0), firstPoint, addresses.at(1), secondPoint)
-		x3 := p.multiply(slopes[i], slopes[i]).subtract(chordX1, chordX2).save(p.param(1, 2*i))
+		p.square(slopes[i]).emit("MOVQ %s, %s; MOVQ %s, %s", addresses.at(0), firstPoint, addresses.at(1), secondPoint)
+		x3 := p.subtract(chordX1, chordX2).save(p.param(1, 2*i))
 		widths[i] = p.load(chordX1).subtract(x3).keep()
 	}
 	for i := 1; i >= 0; i-- {
@@ -157,8 +159,7 @@ func mulxRotate(p *scalarProgram) {
 	p.emit("PREFETCHT0 (%s)", firstPoint)
 	p.locatePair(3, firstPoint)
 	p.load(chordY1).save(p.param(0, 1))
-	factor := sharedFactor{p.param(2, 0), p.param(2, 1), p.param(2, 2), p.param(2, 3)}
-	p.multiplyShared(factor, chordX1).save(p.param(0, 0))
+	p.multiplyParts(chordX1, p.param(2, 0), p.param(2, 1), p.param(2, 2), p.param(2, 3)).save(p.param(0, 0))
 }
 
 func mulxDot(p *scalarProgram) {

@@ -27,7 +27,7 @@ const (
 )
 
 var (
-	scalarParams = []string{"DI", "SI", "CX", "R13"}
+	scalarParams = []string{"DI", "SI", "CX"}
 	// held is where the result of the last operation is.
 	held = [wordCount]string{"R8", "R9", "R10", "R11"}
 )
@@ -87,18 +87,19 @@ func (p *scalarProgram) save(to words) words {
 	return to.below(p.high)
 }
 
-func (p *scalarProgram) local(bound float64) words {
-	p.frameBytes += wordsBytes
-	return words{"SP", p.frameBytes - wordsBytes, bound}
-}
-
-// keep stores the held value in the frame. It adds a multiple of the modulus to one that may be negative.
-func (p *scalarProgram) keep() words {
+// lift adds a multiple of the modulus to a held value that may be negative.
+func (p *scalarProgram) lift() *scalarProgram {
 	if k := math.Ceil(-p.low); k > 0 {
 		p.carried("ADDQ", "ADCQ", multiple(int(k)))
 		p.hold(0, p.high+k)
 	}
-	return p.save(p.local(p.high))
+	return p
+}
+
+// keep stores the held value in the frame.
+func (p *scalarProgram) keep() words {
+	p.lift().frameBytes += wordsBytes
+	return p.save(words{"SP", p.frameBytes - wordsBytes, p.high})
 }
 
 // carried applies one instruction to the low held word, and its twin with carry to the rest.
@@ -229,30 +230,67 @@ func (p *scalarProgram) shiftOut(t []string) []string {
 	return append(t[1:], t[0])
 }
 
-// A sharedFactor is an element divided by 2^192, 2^128, 2^64 and 1. That takes three rows, and each
-// product with it then takes five where it would take eight.
-type sharedFactor [wordCount]words
-
-func (p *scalarProgram) share(x words) (f sharedFactor) {
-	f[wordCount-1] = p.load(x).keep()
-	p.emit("XORL R12, R12")
-	t := append(held[:], "R12")
-	for i := wordCount - 2; i >= 0; i-- {
-		t, f[i] = p.shiftOut(t), p.local(1.001) // It is below the modulus plus 2^192.
-		for j := range wordCount {
-			p.emit("MOVQ %s, %s", t[j], f[i].at(j))
-		}
+// shifted returns x divided by 2^128. That takes two rows, and saves two in each product with x.
+func (p *scalarProgram) shifted(x words) words {
+	t := []string{held[3], "R12", held[0], held[1], held[2]}
+	for i := range wordCount {
+		p.emit("MOVQ %s, %s", x.at(i), t[i])
 	}
-	return f
+	p.emit("XORL %s, %[1]s", t[wordCount])
+	p.shiftOut(p.shiftOut(t))
+	p.hold(0, 1.001) // It is below the modulus plus 2^128.
+	return p.keep()
 }
 
-func (p *scalarProgram) multiplyShared(f sharedFactor, y words) *scalarProgram {
-	t := append([]string{"R12"}, held[:]...)
-	for i, x := range slices.Backward(f[:]) {
-		p.row(t, x, y.at(i), i == wordCount-1)
+// multiplyParts multiplies y by the last of xs. Each of those meets one part of y's words, and is
+// divided in advance by as much as that part lies below the last.
+func (p *scalarProgram) multiplyParts(y words, xs ...words) *scalarProgram {
+	each, t := wordCount/len(xs), append(held[:], "R12")
+	t = slices.Concat(t[len(t)-each:], t[:len(t)-each])
+	for i := range each {
+		for n, x := range slices.Backward(xs) {
+			p.row(t, x, y.at(n*each+i), i == 0 && n == len(xs)-1)
+		}
+		t = p.shiftOut(t)
 	}
-	p.shiftOut(t)
-	p.hold(0, 1+f[0].bound+f[1].bound+f[2].bound+f[3].bound*y.bound/wordsRoom)
+	lower, x := 1.0, xs[len(xs)-1]
+	for _, part := range xs[:len(xs)-1] {
+		lower += part.bound
+	}
+	p.hold(0, lower+x.bound)
+	p.hold(0, lower+x.bound*y.bound/wordsRoom)
+	return p
+}
+
+// square takes ten products of words where multiply takes sixteen. It overwrites R13 and R14 too.
+func (p *scalarProgram) square(x words) *scalarProgram {
+	t := append([]string{"R12", "R13", "R14", "R15"}, held[:]...)
+	p.emit("MOVQ %s, DX; MULXQ %s, %s, %s", x.at(0), x.at(1), t[1], t[2])
+	for i, pair := range [][2]int{{0, 2}, {0, 3}, {3, 1}, {3, 2}} {
+		if i == 2 {
+			p.emit("MOVQ %s, DX", x.at(pair[0]))
+		}
+		p.emit("MULXQ %s, AX, %s; %s AX, %s", x.at(pair[1]), t[3+i], []string{"ADDQ", "ADCQ"}[min(i, 1)], t[2+i])
+	}
+	p.emit("ADCQ $0, %s; MOVQ %s, DX; MULXQ %s, AX, BX", t[6], x.at(1), x.at(2))
+	p.emit("ADDQ AX, %s; ADCQ BX, %s; ADCQ $0, %s; ADCQ $0, %s", t[3], t[4], t[5], t[6])
+
+	// One chain of carries doubles those products, and the other adds the squares.
+	p.emit("XORL %s, %[1]s", t[7])
+	for i := range wordCount {
+		if p.emit("MOVQ %s, DX", x.at(i)); i == 0 {
+			p.emit("MULXQ DX, %s, BX", t[0])
+		} else {
+			p.emit("MULXQ DX, AX, BX; ADCXQ %s, %[1]s; ADOXQ AX, %[1]s", t[2*i])
+		}
+		p.emit("ADCXQ %s, %[1]s; ADOXQ BX, %[1]s", t[2*i+1])
+	}
+	low := t[:wordCount:wordCount]
+	for range wordCount {
+		low = p.shiftOut(append(low, low[0]))[:wordCount:wordCount] // The lowest word is zero by the time it is the highest.
+	}
+	p.carried("ADDQ", "ADCQ", func(i int) string { return low[i] })
+	p.hold(0, 1+x.bound*x.bound/wordsRoom)
 	return p
 }
 
@@ -270,13 +308,13 @@ func (p *scalarProgram) setRow(t []string, x words) {
 
 // addRow adds DX times an element to the five words of t.
 func (p *scalarProgram) addRow(t []string, word func(j int) string) {
-	p.emit("XORL R15, R15")
+	p.emit("XORL AX, AX")
 	for j := range wordCount {
 		p.emit("MULXQ %s, AX, BX", word(j))
 		p.emit("ADOXQ AX, %s", t[j])
 		p.emit("ADCXQ BX, %s", t[j+1])
 	}
-	p.emit("ADOXQ R15, %s", t[wordCount])
+	p.emit("ADOXQ %s, %s", multiple(0)(0), t[wordCount])
 }
 
 // generateScalar returns the assembly of the scalar kernels, and their Go declarations.
