@@ -162,6 +162,32 @@ sabotage "gathering only checked terms" 'does not verify' \
 	internal/crypto/commitment/replaced.go 'v.checked.Load()' 'true'
 sabotage "long weights for copied terms" 'want ErrBadCopy' \
 	internal/crypto/commitment/fit.go 'f.weight = checkWeight' ''
+guard "the sums of copied terms" internal/crypto/commitment TestACopyMustPass \
+	internal/crypto/commitment/fit.go 'f.addUp(c, v)' ''
+guard "comparing with terms that have passed" internal/crypto/commitment TestAWrongTermOfAnUnchecked \
+	internal/crypto/commitment/prover.go 'reports[i] = Report{' 's.prover.known.Store(s.from); reports[i] = Report{'
+guard "the early check of terms made from nothing" internal/crypto/commitment TestAnotherShardsKeys \
+	internal/crypto/commitment/update.go '!s.later || s.from == nil' '!s.later'
+guard "the check of a changed P" internal/crypto/commitment TestALieInAnUnchecked \
+	internal/crypto/commitment/fit.go '|| known.p[node] != t.p[node]' ''
+guard "the check of a changed U" internal/crypto/commitment TestACopyMustPass \
+	internal/crypto/commitment/fit.go '|| known.u[node] != t.u[node]' ''
+guard "the check of a moved leaf" internal/crypto/commitment TestBatchCheckCatches \
+	internal/crypto/commitment/fit.go 'case hadLeaf(family):' 'case false:'
+guard "the check of an adopted leaf" internal/crypto/commitment TestAReadersLeafIsChecked \
+	internal/crypto/commitment/fit.go 'leaf != nil && !hadLeaf(family)' 'hadLeaf(family); false'
+guard "the check of a bare family's keys" internal/crypto/commitment TestAnotherShardsKeys \
+	internal/crypto/commitment/fit.go 'f.put(level, digit, &base, &key)' '_, _ = base, key'
+guard "terms in an epoch's pairing" internal/crypto/commitment TestAnEpochsCheck \
+	internal/crypto/commitment/fit.go 'ok && e.includeTerms(suspects)' 'ok'
+guard "a thinned version's need of a check" internal/crypto/commitment TestALieInAnUnchecked \
+	internal/crypto/commitment/version.go 'part.checked.Store(v.checked.Load())' 'part.checked.Store(true)'
+guard "the sum of a reader's leaf" internal/crypto/commitment TestValuesThatAreNot \
+	internal/crypto/commitment/leaf.go '!addsUp(split(g.leaf).u, total)' 'false'
+guard "a kept leaf's total" internal/crypto/commitment TestAKeptLeaf \
+	internal/crypto/commitment/kept.go '|| l.total != *total' ''
+guard "the check of a backup's rakes" internal/crypto/commitment TestDamagedRakes \
+	internal/crypto/commitment/data.go 'if !onCurve(data[i]) {' 'if onCurve(data[i]); false {'
 
 judges=(./internal/node/repair ./internal/node/replica)
 

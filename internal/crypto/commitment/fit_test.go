@@ -196,3 +196,37 @@ func TestABackupPreparesWhileItIsReadSteadilyAndHasRoom(t *testing.T) {
 		}
 	}
 }
+
+// The last terms of a copy are the families' U's, and then as many P's.
+func TestACopyMustPassBothItsSumsAndItsPairing(t *testing.T) {
+	const families = 13
+	for name, lie := range map[string]func(u, p []Point){
+		"a U and its P fit each other": func(u, p []Point) { u[0], p[0] = plus(u[0], u[0]), plus(p[0], p[0]) },
+		"two U's keep their sum":       func(u, p []Point) { u[0], u[1] = plus(u[0], p[0]), minus(u[1], p[0]) },
+	} {
+		p := newPair(t, 50)
+		if err := p.adopt(p.write(49)); err != nil {
+			t.Fatal(err)
+		}
+		p.primary = p.setup.Prover(t, testShard) // Its first copy is whole.
+		c := p.write(49)
+		last := c.Points[len(c.Points)-2*families:]
+		if lie(last[:families], last[families:]); !errors.Is(p.adopt(c), commitment.ErrBadCopy) {
+			t.Errorf("%s: the copy has passed", name)
+		}
+	}
+}
+
+func TestAKeptLeafDoesNotVouchForOldValues(t *testing.T) {
+	p := newPair(t, 50)
+	if err := p.adopt(p.write(0)); err != nil || !p.ready(1) {
+		t.Fatalf("the first copy is not in use: %v", err)
+	}
+	old := p.values
+	if err := p.adopt(p.write(0)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := p.backup.Open(p.seq, old, p.Data, 1); !errors.Is(err, commitment.ErrMismatch) {
+		t.Errorf("got %v, want ErrMismatch", err)
+	}
+}

@@ -314,9 +314,12 @@ func TestAnotherShardsKeysAreRefused(t *testing.T) {
 		own, err := setup.Folder.ShardKeys(testShard)
 		return own.Bases, err
 	})
-	_, err = commitment.Prepare([]commitment.Job{{Prover: commitment.NewProver(slice, commitment.NewBudget(0)), Values: filled(newRandom(8), 3)}})
-	if !errors.Is(err, commitment.ErrDamaged) {
-		t.Errorf("got %v, want ErrDamaged", err)
+	for _, later := range []bool{false, true} {
+		p := commitment.NewProver(slice, commitment.NewBudget(0))
+		_, err = commitment.Prepare([]commitment.Job{{Prover: p, Values: filled(newRandom(8), 3), CheckLater: later}})
+		if !errors.Is(err, commitment.ErrDamaged) {
+			t.Errorf("with CheckLater %v: got %v, want ErrDamaged", later, err)
+		}
 	}
 }
 

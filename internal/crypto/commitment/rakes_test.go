@@ -119,3 +119,10 @@ func TestDamagedRakesGiveNoWrongData(t *testing.T) {
 	}
 	s.write(t, 1, 60)
 }
+
+func TestNoCombIsMadeWhileRakesGrow(t *testing.T) {
+	s := newBusyShard(t)
+	if s.write(t, 2, 60); s.budget.RakeBytes() == 0 || s.budget.CombBytes() != 0 {
+		t.Errorf("got %d bytes of rakes and %d of combs, want only rakes", s.budget.RakeBytes(), s.budget.CombBytes())
+	}
+}

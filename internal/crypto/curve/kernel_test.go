@@ -155,3 +155,35 @@ func TestSplitMatchesBigIntegers(t *testing.T) {
 		}
 	}
 }
+
+// Each product is steered to an edge, where a reduction's guess of the quotient is one short.
+func TestPlacesAndFormulasAgreeWithTheLibraryOnEdges(t *testing.T) {
+	eachKernel(t, func(t *testing.T, w *workspace, s *source) {
+		k, ok := w.binary.kernel.(interface {
+			formulas
+			placeKernel
+		})
+		if !ok {
+			return // It has lanes.
+		}
+		edges, related := edgeElements(), s.relatedPoints()
+		for i := range 20000 {
+			e := draw(s, edges, 6)
+			p, q := Jacobian{X: e[0], Y: e[1], Z: e[2]}, Jacobian{X: e[3], Y: e[4], Z: e[5]}
+			if i%10 == 0 { // These are often equal, opposite or the identity.
+				p.FromAffine(&draw(s, related, 1)[0]).DoubleAssign()
+				q.FromAffine(&draw(s, related, 1)[0])
+			}
+			got, want := [2]Jacobian{p, p}, [2]Jacobian{p, p}
+			k.double(&got[0])
+			if k.add(&got[1], &q); !got[0].Equal(want[0].DoubleAssign()) || !got[1].Equal(want[1].AddAssign(&q)) {
+				t.Fatalf("twice %v, and that plus %v: got %v, want %v", p, q, got, want)
+			}
+			rotated, pool := make([]Point, 1), []Point{{Y: e[1]}}
+			pool[0].X.Div(&e[0], &rotations[i%2])
+			if k.rotatePlaces(rotated, []*Point{&pool[0]}, []pair{pairOf(negated, ref(i%2))}); rotated[0] != (Point{X: e[0], Y: e[1]}) {
+				t.Fatalf("%v rotated: got %v, want x = %v", &pool[0], &rotated[0], &e[0])
+			}
+		}
+	})
+}
