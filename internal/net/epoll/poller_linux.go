@@ -21,6 +21,11 @@ type Poller struct {
 	bell    *os.File
 	raw     syscall.RawConn // of the bell
 	muted   atomic.Bool
+
+	timer    *os.File
+	rawTimer syscall.RawConn
+	napTime  time.Duration
+	napped   func(uintptr) bool // setTimer, bound once
 }
 
 // An Event names a socket by the number that it is watched under.
@@ -49,6 +54,9 @@ func NewPoller() (*Poller, error) {
 	if p.bell = os.NewFile(uintptr(bell), "epoll"); err == nil {
 		p.raw, err = p.bell.SyscallConn()
 	}
+	if err == nil {
+		err = p.makeTimer()
+	}
 	if err != nil {
 		p.Close()
 		return nil, err
@@ -56,8 +64,20 @@ func NewPoller() (*Poller, error) {
 	return p, nil
 }
 
+func (p *Poller) makeTimer() error {
+	timer, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err == nil {
+		p.timer, p.napped = os.NewFile(uintptr(timer), "timer"), p.setTimer
+		p.rawTimer, err = p.timer.SyscallConn()
+	}
+	return err
+}
+
 // Close ends every wait.
-func (p *Poller) Close() { p.bell.Close() }
+func (p *Poller) Close() {
+	p.bell.Close()
+	p.timer.Close()
+}
 
 // Adopt takes s from the runtime's poller. It must then be watched anew.
 func (p *Poller) Adopt(s *Socket) error {
@@ -122,11 +142,19 @@ func (p *Poller) Ring() {
 	p.Mute(false)
 }
 
-// Nap is a short time.Sleep that keeps its thread, if the runtime has others. A timer would wake two of those.
-func Nap(d time.Duration) {
-	if runtime.GOMAXPROCS(0) == 1 {
-		time.Sleep(d)
-		return
+// Nap is a short time.Sleep for the caller of Wait, that wakes only the thread which goes on. The runtime's timers
+// wake two, and a sleep in the kernel has its monitor look every millisecond (journal/read-floor.md).
+func (p *Poller) Nap(d time.Duration) {
+	p.napTime = max(d, 1)
+	_ = p.rawTimer.Read(p.napped) // This fails only once p is closed, which Wait then reports.
+}
+
+// setTimer begins a nap, or reports that it is over. Setting the timer also takes back its last expiry.
+func (p *Poller) setTimer(timer uintptr) (over bool) {
+	if p.napTime == 0 {
+		return true
 	}
-	_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(d))), nil) // A signal only makes it shorter.
+	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(p.napTime))}
+	p.napTime = 0
+	return unix.TimerfdSettime(int(timer), 0, &spec, nil) != nil
 }

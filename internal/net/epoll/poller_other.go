@@ -23,6 +23,7 @@ type polling interface {
 	Poll(room []Event) []Event
 	Wait(done func(uintptr) bool) error
 	Ring()
+	Nap(d time.Duration)
 	Mute(muted bool)
 }
 
@@ -52,6 +53,3 @@ func (*Sweeper) Wrap(c net.Conn) net.Conn { return c }
 
 // SetPatient does nothing.
 func SetPatient(net.Conn, bool) {}
-
-// Nap is time.Sleep.
-func Nap(d time.Duration) { time.Sleep(d) }

@@ -13,7 +13,7 @@ import (
 // measures its rate without pauses, and then pauses only for as long as requests keep coming at that rate.
 
 const (
-	pauseTime = 2 * time.Millisecond
+	pauseTime = 2500 * time.Microsecond
 	// Below leastPerSecond a pause would gather nothing. Above mostPerSecond rounds fill without one,
 	// and it would use up a client's connections.
 	leastPerSecond, mostPerSecond = 1500, 20_000

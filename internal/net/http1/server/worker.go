@@ -59,7 +59,7 @@ func (w *worker) next() bool {
 	defer w.waiting.Store(false)
 	if pause {
 		w.poller.Mute(true)
-		epoll.Nap(pauseTime)
+		w.poller.Nap(pauseTime)
 	}
 	behind := w.yielding
 	if (!pause || !w.poll(0)) && w.poller.Wait(w.done) != nil {
