@@ -80,10 +80,10 @@ func (n *Node) attachRefunds(p *peer, leaving bool) {
 
 func (n *Node) onRefunds(p *peer, refunds []wire.Refund) {
 	for _, r := range refunds {
-		bytes, timely, owed := p.debt.Pay(r, n.env.Now())
+		bytes, lag, owed := p.debt.Pay(r, n.env.Now())
 		if s := n.shards[r.Shard]; owed && s != nil && r.Seq > s.flow.refundSeq {
 			s.flow.refundSeq = r.Seq
-			n.writes.Speed.Finished(bytes, timely)
+			n.writes.Speed.Finished(bytes, lag)
 			n.touch(s)
 		}
 	}
@@ -119,7 +119,7 @@ func (n *Node) countFinished(s *shard) {
 func (n *Node) reviewDebts() {
 	now, debts := n.env.Now(), make([]*pace.Debt, len(n.peers.ordered))
 	for i, p := range n.peers.ordered {
-		excused := p.suspected || p.pulse.SlowDisk && !n.slowDisk()
+		excused := p.suspected || p.Pulse.SlowDisk && !n.slowDisk()
 		p.debt.Review(now, func(shard uint32) bool { return excused || p.lacks(shard) })
 		debts[i] = &p.debt
 	}

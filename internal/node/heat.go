@@ -101,7 +101,7 @@ func (n *Node) reportHeat() {
 	if n.config.Busy != nil && len(rates) > 0 {
 		sign.Busy = min(1, n.config.Busy())
 	}
-	r, before := &n.session.report, len(h.overrun)
+	r, before, asked := &n.session.report, len(h.overrun), n.reads.Demands()
 	r.Heat, h.overrun = nil, nil
 	for _, number := range slices.Sorted(maps.Keys(rates)) {
 		rate, last := rates[number], h.rates[number]
@@ -112,6 +112,7 @@ func (n *Node) reportHeat() {
 			continue
 		}
 		report := wire.Heat{Shard: number, ReadsPerSecond: uint32((rate + last) / 2), BusyPercent: uint8(100 * sign.Busy)}
+		report.AskedPerSecond = asked[number]
 		if report.Overrun = overrun && n.reads.Hot(number) && overrunShare*float64(counts[number]) >= hotReads; report.Overrun {
 			h.overrun = append(h.overrun, n.shards[number])
 		}
@@ -149,6 +150,7 @@ func (n *Node) fillValues() {
 // paceFlood sets the pace of the reads of shards that are not hot.
 func (n *Node) paceFlood(s pace.Sign) {
 	s.Cores, s.WritersWait = n.env.Cores(), s.WritersWait || n.writes.Full()
+	s.WritesPerSecond = n.writes.Speed.Rate()
 	if s.Many() && n.config.CPU != nil && n.config.Busy != nil { // A quiet node saves the system calls.
 		s.CPU, s.Busy = n.config.CPU(), n.config.Busy()
 	}
@@ -171,6 +173,6 @@ func (n *Node) copyWaits(s *shard, copier wire.Peer) bool {
 	}
 	return n.env.Now() < min(h.copyUntil, s.mirroredAt+maxCopyTime) && slices.ContainsFunc(s.State().Mirrors, func(id wire.Peer) bool {
 		p := n.peers.byID[id]
-		return p != nil && !p.broken && (p.pulse.Boot == 0 || p.lacks(s.Shard()))
+		return p != nil && !p.Broken() && (p.Pulse.Boot == 0 || p.lacks(s.Shard()))
 	})
 }

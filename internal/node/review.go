@@ -89,16 +89,18 @@ func (n *Node) behind(s *shard) bool {
 
 // suspects reports whether a member should ask for another primary (R8).
 func (n *Node) suspects(s *shard) bool {
+	return s.Accusation() != nil || n.appeals.ignoredIn(s) || n.primaryFails(s)
+}
+
+// primaryFails reports whether the primary of s seems unable to lead it.
+func (n *Node) primaryFails(s *shard) bool {
 	state := s.State()
-	if s.Accusation() != nil || n.appeals.ignoredIn(s) {
-		return true
-	}
 	if state.Primary == n.config.Self {
 		return !s.Leads() || n.stuckIn(s) || !s.quorum
 	}
 	p := n.peers.byID[state.Primary]
 	// A primary that hears no backup refuses writes, however well it is heard.
-	return p == nil || n.failing(p) || p.lacks(s.Shard()) || p.pulse.Boot != 0 && p.pulse.Boot != state.PrimaryBoot
+	return p == nil || n.failing(p) || p.lacks(s.Shard()) || p.Pulse.Boot != 0 && p.Pulse.Boot != state.PrimaryBoot
 }
 
 // reviewGaps gets batches sent again. A follower asks when it sees a gap. It

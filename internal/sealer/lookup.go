@@ -45,7 +45,7 @@ type lookups struct {
 const maxMaps = 64
 
 func (s *Sealer) publish() {
-	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.log.Leader(), clockError: s.clockError}
+	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.log.Leader(), clockError: s.clock.Skew()}
 	s.watchProgress()
 	p.applied, p.lack, p.lost = s.log.Applied(), s.lack(), s.stock.lost
 	if s.chronicled != nil {
@@ -138,7 +138,7 @@ func (s *Sealer) Answer(from wire.Peer, request wire.Message) (wire.Message, err
 func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.Message, error) {
 	switch r := request.(type) {
 	case *wire.EpochRequest:
-		return s.answerEpoch(p, r)
+		return s.answerAside(p, r)
 	case *wire.RootRequest:
 		return s.answerRoot(p, r)
 	case *wire.CutsRequest:
@@ -204,6 +204,16 @@ func (s *Sealer) provableEpoch(p *public, epoch uint64) (*pastEpoch, error) {
 		return nil, err
 	}
 	return s.recall(p, epoch)
+}
+
+// answerAside is answerEpoch in a turn. Only readers ask by key.
+func (s *Sealer) answerAside(p *public, r *wire.EpochRequest) (reply wire.Message, err error) {
+	if s.Aside == nil {
+		return s.answerEpoch(p, r)
+	} else if refusal := s.Aside(len(r.Key) > 0, func() { reply, err = s.answerEpoch(p, r) }); refusal != nil {
+		return nil, refusal
+	}
+	return reply, err
 }
 
 func (s *Sealer) answerEpoch(p *public, r *wire.EpochRequest) (wire.Message, error) {
@@ -310,3 +320,7 @@ func (s *Sealer) unsignedInForce(state *ledger.State) (certificates [][]byte) {
 	}
 	return certificates
 }
+
+// ClockError returns how far this machine's clock is ahead of the time that the
+// sealers agree on. It may be called from anywhere.
+func (s *Sealer) ClockError() time.Duration { return s.public.Load().clockError }

@@ -38,6 +38,8 @@ type Report struct {
 	// Witness is the newest signed root on the node's disk. It comes with the
 	// reports to a new home, until that home has sent a Notice (R14).
 	Witness []byte
+	// Uptime is the node's when this was sent, for Notice.SentAfter.
+	Uptime time.Duration
 	// Revocations is how many of them this boot knows.
 	Revocations uint64
 	SlowDisk    bool // as in Pulse
@@ -72,6 +74,7 @@ func (r *Report) Walk(c *codec.C) {
 	codec.Uint(c, &r.Boot)
 	codec.Uint(c, &r.Epoch)
 	c.Bytes(&r.Witness)
+	codec.Int(c, &r.Uptime)
 	codec.Uint(c, &r.Revocations)
 	c.Bool(&r.SlowDisk)
 	c.Bool(&r.Relieves)
@@ -184,6 +187,8 @@ type Heat struct {
 	Overrun bool
 	// BusyPercent is how much of those cores is taken, by anyone; zero if not known.
 	BusyPercent uint8
+	// AskedPerSecond is what readers whose reads wait have told this holder that they want of all.
+	AskedPerSecond uint32
 }
 
 // Walk implements codec.Walker.
@@ -192,6 +197,7 @@ func (h *Heat) Walk(c *codec.C) {
 	codec.Uint(c, &h.ReadsPerSecond)
 	c.Bool(&h.Overrun)
 	codec.Uint(c, &h.BusyPercent)
+	codec.Uint(c, &h.AskedPerSecond)
 }
 
 // Load is a replica's size, and its traffic since the last report of it.
