@@ -311,6 +311,11 @@ func (n *Node) releaseAnswers() {
 		a.ticket.Request.(*request).decided(int(a.ticket.Index), a.result)
 	}
 	clear(n.writes.answers)
+	// Those of a seal show how many there usually are. A bulk load leaves room for many more.
+	const fewAnswers, slack = 256, 8
+	if used := len(n.writes.answers); used > fewAnswers && cap(n.writes.answers) > slack*max(used, slack*fewAnswers) {
+		n.writes.answers = nil
+	}
 	n.writes.answers = n.writes.answers[:0]
 }
 

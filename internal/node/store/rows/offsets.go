@@ -154,12 +154,17 @@ func (r *Reader) WantValue(s *Set, key []byte, hash *[sha256.Size]byte) (_ disk.
 	if s == nil {
 		return 0, false
 	}
+	var unsettled *part
+	defer func() { s.settle(unsettled) }()
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if len(s.parts) == 0 {
 		return 0, false
 	}
 	p := s.parts[s.find(PrefixOf(key), key)]
+	if p.unsettled() {
+		unsettled = p
+	}
 	if row := p.rowWith(key, hash); row != nil {
 		return r.wantLogged(positionOf(row), row.ValueBytes())
 	}

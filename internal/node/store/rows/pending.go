@@ -37,7 +37,7 @@ type pending struct {
 // and never move, so a reader may keep one without a lock.
 type memory struct {
 	chunks []chunk
-	// index has a ref for each row. The first sorted are by key and then latest first, and the few others are not yet.
+	// index has a ref for each row. The first sorted are by key and then latest first, and the others are not yet.
 	index  []ref
 	sorted int
 	// All the keys start with common.
@@ -164,11 +164,26 @@ func (p *memory) addChunk(sizeBytes int) {
 	p.memoryBytes += int64(sizeBytes + (cap(p.chunks)-before)*int(unsafe.Sizeof(chunk{})))
 }
 
-// settle follows the adds. Every reader scans the refs that are out of order, and to
-// put them in order moves all the others, so that is done when the two cost alike.
+// unsettled reports whether a sort is worth it for readers. Each scans the refs that are out of order, and to
+// put them in order moves all the others, so that is when the two cost alike.
+func (p *memory) unsettled() bool {
+	n := len(p.index) - p.sorted
+	return n >= 16 && n*n >= 4*p.sorted
+}
+
 func (p *memory) settle() {
-	if n := len(p.index) - p.sorted; n >= 16 && n*n >= 4*p.sorted {
+	if p.unsettled() {
 		p.sort()
+	}
+}
+
+// mostUnsorted bounds what the first reader of a part has to scan and sort.
+const mostUnsorted = 1024
+
+// endAdding follows a batch's adds. Most parts are not read before their fold, so readers do the settling.
+func (p *memory) endAdding() {
+	if len(p.index)-p.sorted > mostUnsorted {
+		p.settle()
 	}
 }
 

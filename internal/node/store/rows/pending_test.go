@@ -1,6 +1,7 @@
 package rows
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -45,5 +46,29 @@ func TestPendingRowsAreFoundByRange(t *testing.T) {
 	}
 	if p.sorted < len(keys)-200 {
 		t.Errorf("only %d of %d rows are in order", p.sorted, len(keys))
+	}
+}
+
+func TestPendingRowsAreSortedWhenReadOrMany(t *testing.T) {
+	db := &DB{tableBytes: maxTableBytes}
+	s, r := db.NewSet(1), Reader{db: db}
+	add := func(count int) (unsorted int) {
+		for range count {
+			c := Change{Record: page.Record{Key: fmt.Append(nil, s.parts[0].count)}, Seq: 1}
+			s.take(c.AppendRow(nil), 0, 0)
+		}
+		return len(s.parts[0].index) - s.parts[0].sorted
+	}
+	for i, read := range []func(){
+		func() { r.Want(s, []byte("1"), []byte("2"), 1, Pending) },
+		func() { r.WantValue(s, []byte("1"), &[32]byte{1}) },
+	} {
+		before := add(200)
+		if read(); before != 200 || add(0) != 0 {
+			t.Errorf("read %d: %d rows were out of order before it and %d after, want 200 and 0", i, before, add(0))
+		}
+	}
+	if got := add(5 * mostUnsorted); got > mostUnsorted {
+		t.Errorf("%d rows are out of order, want at most %d", got, mostUnsorted)
 	}
 }
