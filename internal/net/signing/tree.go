@@ -14,6 +14,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/prefetch"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // What is signed starts with one of these, so that no signature serves two purposes.
@@ -72,6 +73,8 @@ type climber struct {
 	path          []byte // what is left of it
 }
 
+var climberRooms spare.List[[climbersAtOnce]climber]
+
 // joins reports whether c and other have the same hashing left to do.
 func (c *climber) joins(other *climber) bool {
 	return c.number == other.number && c.group == other.group && c.below == other.below && bytes.Equal(c.path, other.path)
@@ -84,10 +87,12 @@ func climb[L wire.Leaf](writes []L) []treeHash {
 	h := page.NewLaneHasher(len(nodeInput{}))
 	defer h.Release()
 	roots := make([]treeHash, len(writes))
-	room := make([]climber, 0, min(len(writes), climbersAtOnce))
+	room := climberRooms.Get()
+	defer climberRooms.Put(room)
+	defer clear(room[:min(len(writes), climbersAtOnce)])
 	for first := 0; first < len(writes); first += climbersAtOnce {
 		end := min(len(writes), first+climbersAtOnce)
-		climbSome(h, writes[first:end], roots[first:end], room)
+		climbSome(h, writes[first:end], roots[first:end], room[:0])
 	}
 	return roots
 }

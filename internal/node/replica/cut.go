@@ -10,6 +10,7 @@ import (
 	"unsafe"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // This file works out what a run of batches comes to, if it is sealed as one cut:
@@ -154,19 +155,23 @@ func (r *Replica) draftOf(n int) *draft {
 	return d
 }
 
+var entryRooms spare.List[[]idEntry]
+
 // add takes the next batch. Of the applied writes to a key, only the last is Sealed.
 func (d *draft) add(b *Batch) {
 	writes := b.Body.Writes()
 	wire.PrefetchHashes(writes)
-	var room [256]idEntry
-	fresh := append(room[:0], make([]idEntry, len(writes))...)
+	room := entryRooms.Get()
+	defer entryRooms.Put(room)
+	*room = slices.Grow((*room)[:0], b.Requests())
+	fresh := (*room)[:len(writes)]
 	var superseded []wire.Fingerprint
-	d.lastTo.reserve(len(d.entries) + len(fresh))
+	first := d.lastTo.expect(writes)
 	for i := range writes {
 		w := &writes[i]
 		fresh[i] = idEntry{w.Fingerprint(), wire.Refused}
 		if b.Applied[i] {
-			if earlier := d.lastTo.swap(w); earlier != nil {
+			if earlier := d.lastTo.swap(w, first+i); earlier != nil {
 				superseded = append(superseded, earlier.Fingerprint())
 			}
 			fresh[i].outcome = wire.Sealed
@@ -195,39 +200,55 @@ func (d *draft) add(b *Batch) {
 }
 
 // lastWrites is a hash table of the last applied write to each key. Unlike a map it
-// replaces a write in one probe, and grows without reading the keys again.
-type lastWrites []lastWrite
-
-type lastWrite struct {
-	keyHash uint64
-	write   *wire.Write
+// replaces a write in one probe, has no pointers, and grows without reading the keys again.
+type lastWrites struct {
+	table   []lastWrite
+	batches [][]wire.Write
+	count   int // of their writes
 }
 
-// reserve makes room for n keys in all.
-func (t *lastWrites) reserve(n int) {
-	if old := *t; len(old) < n+n/2+1 {
-		*t = make(lastWrites, 1<<bits.Len(uint(n+n/2)))
+// A lastWrite is zero, or has a write's number among those of all the batches, counted from one.
+type lastWrite struct{ keyHash, number uint32 }
+
+// expect makes room for the next batch, and returns the number of its first write.
+func (t *lastWrites) expect(writes []wire.Write) (first int) {
+	first, t.batches, t.count = t.count+1, append(t.batches, writes), t.count+len(writes)
+	if old, least := t.table, t.count+t.count/2; len(old) <= least {
+		t.table = make([]lastWrite, 1<<bits.Len(uint(least)))
 		for _, last := range old {
-			if last.write != nil {
+			if last.number > 0 {
 				*t.slot(last) = last
 			}
 		}
 	}
+	return first
+}
+
+func (t *lastWrites) write(number uint32) *wire.Write {
+	i, batches := int(number)-1, t.batches
+	for i >= len(batches[0]) {
+		i, batches = i-len(batches[0]), batches[1:]
+	}
+	return &batches[0][i]
 }
 
 // slot returns the place of a write's key, which is empty if the key is new.
-func (t lastWrites) slot(of lastWrite) *lastWrite {
+func (t *lastWrites) slot(of lastWrite) *lastWrite {
 	for i := of.keyHash; ; i++ {
-		if s := &t[i&uint64(len(t)-1)]; s.write == nil || s.keyHash == of.keyHash && bytes.Equal(s.write.Key, of.write.Key) {
+		s := &t.table[i&uint32(len(t.table)-1)]
+		if s.number == 0 || s.keyHash == of.keyHash && bytes.Equal(t.write(s.number).Key, t.write(of.number).Key) {
 			return s
 		}
 	}
 }
 
-// swap makes w the last write to its key, and returns the one before, or nil.
-func (t lastWrites) swap(w *wire.Write) (earlier *wire.Write) {
-	next := lastWrite{uint64(w.KeyHash()), w}
+// swap makes w, which has the given number, the last write to its key. It returns the one before, or nil.
+func (t *lastWrites) swap(w *wire.Write, number int) (earlier *wire.Write) {
+	next := lastWrite{w.KeyHash(), uint32(number)}
 	s := t.slot(next)
-	earlier, *s = s.write, next
+	if s.number > 0 {
+		earlier = t.write(s.number)
+	}
+	*s = next
 	return earlier
 }

@@ -57,6 +57,9 @@ type place struct {
 
 // Admit queues a valid write for the next batch.
 func (r *Replica) Admit(w *wire.Write, t Ticket) {
+	if len(r.intake) == cap(r.intake) { // Growing by quarters would copy it five times.
+		r.intake = slices.Grow(r.intake, len(r.intake)+1)
+	}
 	r.intake = append(r.intake, queued{w, t})
 	r.intakeBytes += w.Size()
 }
