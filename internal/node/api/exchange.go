@@ -15,6 +15,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/sys/line"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // An exchange is one request and its reply. Exchanges are reused with their
@@ -84,6 +85,9 @@ func (x *exchange) release() {
 	if cap(x.proof)+cap(x.body) <= maxPooledBytes {
 		*x = exchange{proof: x.proof[:0], body: x.body[:0]}
 		exchanges.Put(x)
+	} else {
+		spare.Give(x.proof)
+		spare.Give(x.body)
 	}
 }
 

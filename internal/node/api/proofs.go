@@ -10,6 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -83,7 +84,9 @@ func (s *Server) sendAnswer(x *exchange, epoch uint64) (err error) {
 	if x.answer.Head, err = s.head(x, epoch); err != nil {
 		return err
 	}
-	x.answer.Proof = x.proof
+	if x.answer.Proof = x.proof; len(x.proof) > max(maxPooledBytes, cap(x.body)) {
+		x.body = spare.Take(len(x.proof) + smallBytes)
+	}
 	return x.sendBinary(&x.answer)
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/line"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // This file proves records and absences.
@@ -185,6 +186,9 @@ func (b *keyBatch) prove(t *line.Turn, w *wantedSlot, stored *store.Lookup, l *L
 		}
 	}
 	opened := s.opened(w, nil, stored.Tree)
+	if sizeBytes := len(l.Value) + pageProofBytes; len(b.proofs) == 0 && len(l.Value) > max(cap(b.proofs), pageProofBytes) {
+		b.proofs = spare.Take(sizeBytes)
+	}
 	proofs := proof.AppendCell(b.proofs, &opened, stored.Index, stored.Cell, l.Key, l.Value)
 	if b.admit != nil {
 		if b.refusal = b.admit(len(proofs) - len(b.proofs)); b.refusal != nil {

@@ -20,6 +20,8 @@ const (
 	maxSegmentBytes = proof.FullBytes
 	// A range of more than maxShortRange records waits in the slow line.
 	maxShortRange = 1000
+	// A segment takes about so much beside its keys and values.
+	recordFrameBytes, pageProofBytes = 8, 1 << 10
 )
 
 // Range appends to dst the first segment of the answer to q at epoch. It ends
@@ -69,8 +71,8 @@ func (s *Service) appendSegment(t *line.Turn, dst []byte, src source, q proof.Qu
 	hashed, slots := make([]*hashedPage, 0, len(room.slots)), room.slots[:0]
 	// Pages are opened only for the records that will probably fit.
 	expected := q.Limit
-	if recordBytes := src.state.Bytes() / max(1, src.state.Records()); !q.KeysOnly {
-		expected = min(expected, int(maxSegmentBytes/max(1, recordBytes))+1)
+	if !q.KeysOnly {
+		expected = min(expected, maxSegmentBytes/src.recordBytes()+1)
 	}
 	records := slices.Grow(room.records[:0], min(expected, maxShortRange))
 	for from := q.First(); len(slots) < maxSegmentPages && len(records) < expected; {
@@ -109,13 +111,21 @@ func (s *Service) appendSegment(t *line.Turn, dst []byte, src source, q proof.Qu
 		}
 		pages[i] = s.opened(&slots[i], hashed[i].Page, hashed[i].tree)
 	}
-	values, size, err := s.valuesIn(room.values[:0], src, records, q.KeysOnly, maxSegmentBytes)
+	kept := room.values[:0]
+	if sizeBytes := src.valueRoom(len(records), maxSegmentBytes); sizeBytes > cap(kept) && !q.KeysOnly {
+		kept = spare.Take(sizeBytes)
+		defer spare.Give(kept)
+	}
+	values, size, err := s.valuesIn(kept, src, records, q.KeysOnly, maxSegmentBytes)
 	if err != nil {
 		return nil, err
 	}
 	s.charge(t, len(records), size)
 	if len(values) < len(records) {
 		q.Limit = len(values)
+	}
+	if sizeBytes := len(dst) + size + len(values)*recordFrameBytes + len(pages)*pageProofBytes; sizeBytes > cap(dst) {
+		dst = append(spare.Take(sizeBytes), dst...)
 	}
 	return proof.AppendRange(dst, pages, q, func(r page.Record) ([]byte, error) {
 		if len(values) == 0 || !bytes.Equal(records[0].Key, r.Key) {
@@ -125,6 +135,16 @@ func (s *Service) appendSegment(t *line.Turn, dst []byte, src source, q proof.Qu
 		records, values = records[1:], values[1:]
 		return value, nil
 	})
+}
+
+// recordBytes returns the mean size of the source's records.
+func (src source) recordBytes() int {
+	return int(min(max(1, src.state.Bytes()/max(1, src.state.Records())), page.MaxKeyBytes+page.MaxValueBytes))
+}
+
+// valueRoom returns how much memory will probably hold the values of so many records, which end after maxBytes.
+func (src source) valueRoom(records, maxBytes int) int {
+	return min(records, maxBytes/src.recordBytes()+3) * src.recordBytes()
 }
 
 // values returns the values of records, or with keysOnly their hashes, and the
@@ -142,11 +162,19 @@ func (s *Service) valuesIn(room []byte, src source, records []page.Record, keysO
 		return size < maxBytes
 	}
 	if !keysOnly {
-		kept := slices.Grow(room, 1+int(min(int64(maxBytes), src.state.Bytes()/max(1, src.state.Records())*int64(len(records)))))
-		err = s.cfg.Store.EachValue(src.state, records, func(lent []byte) bool {
-			kept = append(kept, lent...)
-			return add(kept[len(kept)-len(lent) : len(kept) : len(kept)])
-		})
+		kept := slices.Grow(room, max(1, src.valueRoom(len(records), maxBytes)))
+		// The store reads and hashes ahead, so it is asked only for those that will probably fit.
+		for err == nil && len(values) < len(records) && (size < maxBytes || len(values) == 0) {
+			left := records[len(values):]
+			left = left[:1+min(len(left)-1, max(0, maxBytes-size)/src.recordBytes())]
+			err = s.cfg.Store.EachValue(src.state, left, func(lent []byte) bool {
+				if len(kept)+len(lent) > cap(kept) { // The earlier values stay where they are.
+					kept = make([]byte, 0, max(len(lent), min(cap(kept), maxBytes-size)))
+				}
+				kept = append(kept, lent...)
+				return add(kept[len(kept)-len(lent) : len(kept) : len(kept)])
+			})
+		}
 		return values, size, err
 	}
 	for i := range records {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
@@ -122,9 +123,7 @@ func (c *valueCache) mayHave(hash *[sha256.Size]byte) bool { return c.guess(hash
 // Its waits for memory overlap, and it hashes in lanes.
 func (c *valueCache) getAll(records []page.Record, limitBytes int) [][]byte {
 	values, sizeBytes := make([][]byte, 0, len(records)), 0
-	check := valueChecks.Get().(*valueCheck)
-	defer valueChecks.Put(check)
-	for some := range slices.Chunk(records, len(check.sums)) {
+	for some := range slices.Chunk(records, checkedAtOnce) {
 		for i := range some {
 			c.prefetch(&some[i].ValueHash)
 		}
@@ -133,34 +132,20 @@ func (c *valueCache) getAll(records []page.Record, limitBytes int) [][]byte {
 			found[i] = c.guess(&some[i].ValueHash)
 			prefetchGuess(found[i])
 		}
-		n, messages := 0, check.messages[:0]
+		n := 0
 		for ; n < len(found) && sizeBytes < limitBytes; n++ {
 			if found[n] != nil {
 				found[n] = valueIn(found[n])
-				messages, sizeBytes = append(messages, page.Message{Data: found[n], Sum: &check.sums[n]}), sizeBytes+len(found[n])
+				sizeBytes += len(found[n])
 			}
 		}
-		page.SumAll(messages)
-		clear(messages)
-		for i := range n {
-			if check.sums[i] != some[i].ValueHash {
-				found[i] = nil
-			}
-		}
+		dropWrong(found[:n], some)
 		if values = values[:len(values)+n]; sizeBytes >= limitBytes {
 			break
 		}
 	}
 	return values
 }
-
-// A valueCheck is the memory of one getAll.
-type valueCheck struct {
-	sums     [128][sha256.Size]byte
-	messages [128]page.Message
-}
-
-var valueChecks = sync.Pool{New: func() any { return new(valueCheck) }}
 
 // prefetch brings what guess will look at into the processor's cache.
 func (c *valueCache) prefetch(hash *[sha256.Size]byte) {
@@ -185,6 +170,26 @@ func confirmed(guess []byte, hash *[sha256.Size]byte) []byte {
 
 // put offers a value, which may be nil.
 func (c *valueCache) put(hash *[sha256.Size]byte, value []byte) { c.offer(hash, value, true) }
+
+// putWritten offers the values of a batch. A key that is written again is likely to be read again too, and
+// others are while there is room. To copy a long value costs more than to read it from the disk.
+func (c *valueCache) putWritten(changes []rows.Change) {
+	const together = 16
+	for some := range slices.Chunk(changes, together) {
+		roomy := c.roomy()
+		for i := range some {
+			if some[i].Replaces || roomy {
+				c.prefetch(&some[i].ValueHash)
+				prefetchGuess(some[i].Value)
+			}
+		}
+		for i := range some {
+			if len(some[i].Value) <= shortValueBytes && (some[i].Replaces || roomy && c.roomy()) {
+				c.put(&some[i].ValueHash, some[i].Value)
+			}
+		}
+	}
+}
 
 // tryPut is put for a reader, who would rather miss the value again than wait for a commit that is off its core.
 func (c *valueCache) tryPut(hash *[sha256.Size]byte, value []byte) { c.offer(hash, value, false) }

@@ -8,12 +8,45 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 var errBadValue = fmt.Errorf("%w: a value is missing or does not match its hash", ErrDamaged)
 
 func holds(value []byte, hash *[sha256.Size]byte) bool {
 	return value != nil && sha256.Sum256(value) == *hash
+}
+
+const checkedAtOnce = 128
+
+// A valueCheck is the memory of one dropWrong.
+type valueCheck struct {
+	sums     [checkedAtOnce][sha256.Size]byte
+	messages [checkedAtOnce]page.Message
+}
+
+var valueChecks spare.List[valueCheck]
+
+// dropWrong replaces with nil the values that are not those of their records. It hashes them side by side.
+func dropWrong(values [][]byte, records []page.Record) {
+	check := valueChecks.Get()
+	defer valueChecks.Put(check)
+	for some := range slices.Chunk(values, checkedAtOnce) {
+		messages := check.messages[:0]
+		for i, value := range some {
+			if value != nil {
+				messages = append(messages, page.Message{Data: value, Sum: &check.sums[i]})
+			}
+		}
+		page.SumAll(messages)
+		clear(messages)
+		for i := range some {
+			if check.sums[i] != records[i].ValueHash {
+				some[i] = nil
+			}
+		}
+		records = records[len(some):]
+	}
 }
 
 // Value is EachValue for one record.
@@ -96,23 +129,7 @@ func (g *gatherer) someValues(records []page.Record, yield func(value []byte) bo
 	if err := g.Run(); err != nil {
 		return 0, err
 	}
-	var wanted, items []rows.Item
-	end := len(known)
-	number = -1
-	for i := 0; i < end; i++ {
-		if known[i] != nil {
-			continue
-		}
-		if numbers[i] != number {
-			number, items = numbers[i], g.Rows(numbers[i])
-		}
-		if k, ok := findItem(items, records[i].Key); ok {
-			wanted = append(wanted, items[k])
-		} else {
-			end = i
-		}
-	}
-	g.store.valueReads.Add(uint64(len(wanted)))
+	wanted, end := g.takeValues(records, known, numbers)
 	next, more := 0, true
 	yieldKnown := func() {
 		for ; more && next < end && known[next] != nil; next++ {
@@ -121,10 +138,10 @@ func (g *gatherer) someValues(records []page.Record, yield func(value []byte) bo
 	}
 	yieldKnown()
 	err := g.EachValue(wanted, func(_ int, value []byte) bool {
-		if !more || !holds(value, &records[next].ValueHash) {
+		if !more || next == end || !holds(value, &records[next].ValueHash) {
 			return false
 		}
-		if cache.roomy() {
+		if cache.roomy() && len(value) <= shortValueBytes {
 			cache.put(&records[next].ValueHash, value)
 		}
 		more, next = yield(value), next+1
@@ -136,3 +153,49 @@ func (g *gatherer) someValues(records []page.Record, yield func(value []byte) bo
 	}
 	return len(known), err
 }
+
+// takeValues follows the reading of the records' pages. It adds to known the values that came with those, and
+// returns the rows of the others. From the record end on, the disk has failed to give them.
+func (g *gatherer) takeValues(records []page.Record, known [][]byte, numbers []int) (wanted []rows.Item, end int) {
+	var items []rows.Item
+	var came [][]byte
+	for number, k := -1, 0; end < len(known); end++ {
+		if known[end] != nil {
+			continue
+		}
+		if came == nil {
+			came = make([][]byte, len(known))
+		}
+		if numbers[end] != number {
+			number, items = numbers[end], g.Rows(numbers[end])
+		}
+		if k++; k >= len(items) || !bytes.Equal(items[k].Row.Key(), records[end].Key) {
+			var ok bool
+			if k, ok = findItem(items, records[end].Key); !ok {
+				break
+			}
+		}
+		if came[end] = g.AtHand(&items[k]); came[end] == nil {
+			wanted = append(wanted, items[k])
+		} else {
+			numbers[end] = cameWithPage
+		}
+	}
+	dropWrong(came, records)
+	reads, cache := len(wanted), &g.store.values
+	for i := 0; i < end; i++ {
+		if numbers[i] != cameWithPage {
+			continue
+		}
+		if known[i], reads = came[i], reads+1; came[i] == nil {
+			end = i
+		} else if cache.roomy() {
+			cache.put(&records[i].ValueHash, came[i])
+		}
+	}
+	g.store.valueReads.Add(uint64(reads))
+	return wanted, end
+}
+
+// cameWithPage is no page's number.
+const cameWithPage = -2
