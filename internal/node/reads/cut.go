@@ -32,7 +32,7 @@ type cut struct {
 
 // maxGlances is after how many reads of single keys an old cut gets its whole version.
 // By then their parts have cost as much.
-const maxGlances = 4
+const maxGlances = 16
 
 func (c *cut) fill(sp shardRange, epoch uint64, sealed *wire.SealedShard, h *holding) {
 	c.shardRange, c.epoch, c.seq, c.data, c.holding = sp, epoch, sealed.Cut.Seq, sealed.Data, h

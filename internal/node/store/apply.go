@@ -267,7 +267,9 @@ func (b *application) hash(drafts []draft) error {
 			d.digest, d.extract = oldAndNew[2*d.tree+1], nil
 		case d.hashed && d.present:
 			d.digest = digests[d.tree]
-			b.cache.set(d.slot, &d.cachedPage)
+			if b.cache.set(d.slot, &d.cachedPage); !b.store.cache.ample.Load() { // It may soon be pushed out.
+				b.cache.remember(d.slot, &d.digest, b.hasher.Sums[d.tree])
+			}
 		case d.hashed:
 			d.digest, d.entries = digests[d.tree], nil
 			b.cache.remember(d.slot, &d.digest, b.hasher.Sums[d.tree])
@@ -300,10 +302,7 @@ func (b *application) editWhole(d *draft, order []int32) (changed bool) {
 	}
 	b.cache.sizes.note(d.slot, len(d.entries))
 	b.hasher.Add(d.slot, b.from.dir.fence(d.from), b.from.dir.fence(d.to), d.entries)
-	if changed && d.present && page.WorthACrown(int(d.count)) {
-		if d.crown == nil {
-			d.crown = new(page.Crown)
-		}
+	if changed && d.crown != nil {
 		if patched && !b.changesEveryPatch(order, b.changes[first:]) {
 			before = scheme.Scalar{} // The old crown would leave the subtrees beside that patch unmade.
 		}
@@ -417,7 +416,7 @@ func (b *application) retire(d *draft, e entries) {
 	b.add(-1, -e.RecordBytes())
 	b.replacedBytes += e.RecordBytes()
 	b.garbageBytes += int64(e.Size() + e.Row().ValueBytes())
-	if d.present && b.seq > b.horizon {
+	if d.leftBy = b.seq; d.present && b.seq > b.horizon {
 		d.past, d.pastEnd = d.past.push(e, b.seq, b.horizon), b.seq
 	}
 }

@@ -15,8 +15,9 @@ type draft struct {
 	from, to int
 	slot     uint32
 	cachedPage
-	extract []byte // its entry in the given extract, if any
-	tree    int    // its number in the hasher, or with an extract in the Sparse
+	crown   *page.Crown // or nil
+	extract []byte      // its entry in the given extract, if any
+	tree    int         // its number in the hasher, or with an extract in the Sparse
 	// hashed says that the digest is that of the new content. The entries are then gone, unless present.
 	hashed   bool
 	shrunk   bool // it has fewer records than before, or transactions may have left it so
@@ -177,7 +178,7 @@ func (b *application) cut(d *draft, free *freeSlots) error {
 		}
 		if pieces > 1 {
 			records, _ := p.entries.Totals()
-			p.entries, p.count, p.past, p.crown = slices.Clone(p.entries), int32(records), d.past.within(lo, hi), nil
+			p.entries, p.count, p.past = slices.Clone(p.entries), int32(records), d.past.within(lo, hi)
 		}
 		b.cache.sizes.note(slot, len(p.entries))
 		b.hasher.Add(slot, lo, hi, p.entries)
@@ -219,7 +220,12 @@ func (d *directory) replace(drafts []draft, pages []wire.PageInfo) *directory {
 	}
 	next := &directory{make([]uint32, 0, most), make([]uint32, 0, most+1), make([]byte, 0, fenceBytes)}
 	copied := 0
-	for _, draft := range drafts {
+	for i := range drafts {
+		draft := &drafts[i]
+		if draft.to == draft.from+1 && len(pages) > 1 && pages[0].Slot == d.slots[draft.from] && !page.Below(pages[1].Lo, d.fence(draft.to)) {
+			pages = pages[1:] // It keeps its fences and its slot, and is copied with its neighbours.
+			continue
+		}
 		next.addRun(d, copied, draft.from)
 		for hi := d.fence(draft.to); len(pages) > 0 && page.Below(pages[0].Lo, hi); pages = pages[1:] {
 			next.add(pages[0].Slot, pages[0].Lo)

@@ -22,6 +22,7 @@ func (b *shardCache) beginApplying() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.lent = true
+	b.reviewCrowns()
 }
 
 // endApplying lets it go. What was found in the cache must not be used afterwards.
@@ -78,7 +79,13 @@ func (b *shardCache) makeRoom(slot uint32, p *cachedPage, sizeBytes int) {
 	if filed && sizeBytes <= room && (room <= sizeBytes+sizeBytes/4+growthBytes || !a.Holds(p.entries) && room <= 4*sizeBytes) {
 		return
 	}
-	old, block := p.entries, entries(a.Take(sizeBytes))
+	old, block := p.entries, entries(nil)
+	if b.cache.ample.Load() { // It then moves a third as often.
+		block = a.Take(sizeBytes + sizeBytes/ampleGrowthShare)
+	}
+	if block == nil {
+		block = a.Take(sizeBytes)
+	}
 	if block == nil {
 		block = slices.Grow(block, sizeBytes+max(sizeBytes/growthShare, growthBytes))
 	}

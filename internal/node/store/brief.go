@@ -75,11 +75,21 @@ func (b *application) encodeBrief() []byte {
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
+var checksumRooms spare.List[[8 << 10]byte]
+
+// checksumOf gathers the keys and hashes, since a call for each would cost more than its bytes.
 func checksumOf(changes []rows.Change) (sum uint32) {
+	room := checksumRooms.Get()
+	defer checksumRooms.Put(room)
+	data := room[:0]
 	for i := range changes {
-		sum = crc32.Update(crc32.Update(sum, castagnoli, changes[i].Key), castagnoli, changes[i].ValueHash[:])
+		c := &changes[i]
+		if len(data)+len(c.Key)+len(c.ValueHash) > cap(data) {
+			sum, data = crc32.Update(sum, castagnoli, data), data[:0]
+		}
+		data = append(append(data, c.Key...), c.ValueHash[:]...)
 	}
-	return sum
+	return crc32.Update(sum, castagnoli, data)
 }
 
 // ApplyBrief returns what Apply would, from the brief that other replicas have made of the same batch. It

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
-	"unsafe"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
@@ -25,15 +24,13 @@ type cachedPage struct {
 	digest  scheme.Scalar // zero while a batch is changing it
 	entries entries
 	past    past
-	// crown, unless nil, is for Apply alone.
-	crown *page.Crown
-	count int32
-	asOf  uint64
+	asOf    uint64
+	count   int32
 	// The keys above the cached page's went to the slot next in the batch cutIn, if any.
 	next  uint32
 	cutIn uint64
-	// pastEnd is the batch that last added to past.
-	pastEnd uint64
+	// pastEnd is the batch that last added to past. No record has left the page after the batch leftBy.
+	pastEnd, leftBy uint64
 	// used is 1 if the cached page has been asked for since the clock hand passed.
 	used    uint32
 	present bool
@@ -42,21 +39,15 @@ type cachedPage struct {
 // newCachedPage returns a page that only borrows e, for put, offer or keep.
 func newCachedPage(digest scheme.Scalar, e entries, seq uint64) cachedPage {
 	records, _ := e.Totals()
-	return cachedPage{digest: digest, entries: e, count: int32(records), asOf: seq, present: true}
-}
-
-// bytes returns what p's entries and crown take.
-func (p *cachedPage) bytes() int {
-	if p.crown == nil {
-		return cap(p.entries)
-	}
-	return cap(p.entries) + int(unsafe.Sizeof(*p.crown))
+	return cachedPage{digest: digest, entries: e, count: int32(records), asOf: seq, leftBy: seq, present: true}
 }
 
 const (
 	// A cached page that is full in the heap grows by one part in growthShare, and by at least growthBytes.
 	growthShare = 8
 	growthBytes = 320
+	// While memory is ample, one in the arena grows by one part in ampleGrowthShare.
+	ampleGrowthShare = 7
 	// maxPastBytes bounds what a read scans of a page that is often overwritten.
 	maxPastBytes = 64 << 10
 )

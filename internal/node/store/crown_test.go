@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/shardroot/shardroot/internal/crypto/page"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
@@ -40,8 +41,8 @@ func TestLargePagesStayRightThroughSmallBatches(t *testing.T) {
 		}
 	}
 	crowns := 0
-	for _, p := range s.cache.shard(0).pages {
-		if p != nil && p.crown != nil {
+	for _, c := range s.cache.shard(0).crowns {
+		if c != (page.Crown{}) {
 			crowns++
 		}
 	}

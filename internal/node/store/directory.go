@@ -2,9 +2,11 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math"
 	"slices"
-	"sort"
 
+	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
@@ -33,22 +35,83 @@ func (d *directory) fence(i int) []byte {
 	return d.fences[start:end:end]
 }
 
+// A sought key has its first bytes as a number, which settles most comparisons without a call.
+type sought struct {
+	key    []byte
+	prefix uint64
+}
+
+// endPrefix returns the rows.PrefixOf of the fence that ends page i.
+func (d *directory) endPrefix(i int) uint64 {
+	start, end := int(d.ends[i]), int(d.ends[i+1])
+	if start+8 > len(d.fences) {
+		return rows.PrefixOf(d.fences[start:end])
+	}
+	return binary.BigEndian.Uint64(d.fences[start:]) &^ (math.MaxUint64 >> uint(8*(end-start)))
+}
+
+// endsAbove reports whether page i, which is not the last, ends above a key.
+func (d *directory) endsAbove(i int, s *sought) bool {
+	if prefix := d.endPrefix(i); prefix != s.prefix {
+		return s.prefix < prefix
+	}
+	return bytes.Compare(s.key, d.fences[d.ends[i]:d.ends[i+1]]) < 0
+}
+
+// search returns the page that holds a key, given that it is one of those from first to last.
+func (d *directory) search(first, last int, s *sought) int {
+	for first < last {
+		if middle := (first + last) / 2; d.endsAbove(middle, s) {
+			last = middle
+		} else {
+			first = middle + 1
+		}
+	}
+	return first
+}
+
 // find returns the page that holds key, which lies in the shard's range.
 func (d *directory) find(key []byte) int {
-	return sort.Search(d.len()-1, func(i int) bool { return bytes.Compare(key, d.fences[d.ends[i]:d.ends[i+1]]) < 0 })
+	s := sought{key, rows.PrefixOf(key)}
+	first, last := d.narrow(&s)
+	return d.search(first, last, &s)
+}
+
+// narrow returns two pages between which a key lies. A reader finds the directory cold, and each step of a search
+// waits for memory twice. If keys are hashes, their values tell about where they lie, and otherwise this wastes two steps.
+func (d *directory) narrow(s *sought) (first, last int) {
+	const reach = 48
+	if last = d.len() - 1; last < 8*reach {
+		return 0, last
+	}
+	lo, hi := d.endPrefix(0), d.endPrefix(last-1)
+	if s.prefix <= lo || s.prefix >= hi {
+		return 0, last
+	}
+	guess := int(float64(s.prefix-lo) / float64(hi-lo) * float64(last-1))
+	from, to := max(guess-reach, 0), min(guess+reach, last-1)
+	prefetch.Slice(d.ends[from : to+2])
+	prefetch.Slice(d.slots[from : to+1])
+	prefetch.Slice(d.fences[d.ends[from]:d.ends[to+1]][:min(d.ends[to+1]-d.ends[from], 16*reach)])
+	switch {
+	case d.endsAbove(from, s):
+		return 0, from
+	case d.endsAbove(to, s):
+		return from + 1, to
+	}
+	return to + 1, last
 }
 
 // findFrom is find for a key that lies in the page first or after it, usually not far.
 func (d *directory) findFrom(first int, key []byte) int {
-	below := func(i int) bool { return bytes.Compare(key, d.fences[d.ends[i]:d.ends[i+1]]) < 0 }
-	last := d.len() - 1
+	s, last := sought{key, rows.PrefixOf(key)}, d.len()-1
 	for step := 4; first+step < last; first, step = first+step+1, 4*step {
-		if below(first + step) {
+		if d.endsAbove(first+step, &s) {
 			last = first + step
 			break
 		}
 	}
-	return first + sort.Search(last-first, func(i int) bool { return below(first + i) })
+	return d.search(first, last, &s)
 }
 
 // fenceAfter returns the first fence above key, which may lie outside the shard, or nil.

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
@@ -14,7 +15,10 @@ import (
 func (b *application) fetch(drafts []draft, use func(k int, d *draft)) error {
 	b.cache.mu.Lock()
 	for k := range drafts {
-		drafts[k].find(b.cache)
+		d := &drafts[k]
+		if d.find(b.cache); page.WorthACrown(int(d.count)) {
+			d.crown = b.cache.crownOf(d.slot, b.from.dir.len())
+		}
 	}
 	b.cache.mu.Unlock()
 	var g gatherer

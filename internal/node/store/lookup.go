@@ -58,11 +58,12 @@ type miss struct {
 	pieces []piece // of a bare version
 }
 
-// Look answers the lookups that have a Version, with at most two rounds of reads for them
+// Look answers the lookups that have a Version, with at most three rounds of reads for them
 // all. Each key's cell is hashed, and from it the path to the slot's digest, but the other
 // cells only if their leaves are not known. The Excerpts are valid until done is called.
 func (s *Store) Look(lookups []Lookup) (done func()) {
 	h := lookers.Get()
+	s.readDigests(lookups)
 	s.lookInMemory(h, lookups)
 	s.guessValues(lookups)
 	var reader *rows.Reader
@@ -89,6 +90,30 @@ func (s *Store) Look(lookups []Lookup) (done func()) {
 		s.lookOnDisk(reader, misses, h)
 	}
 	return h.done
+}
+
+// readDigests gives their digests to the bare versions whose pages memory can recall, since those have only
+// gained records. The others get theirs in one round with their pages.
+func (s *Store) readDigests(lookups []Lookup) {
+	var reader *rows.Reader
+	var misses []miss
+	for k := range lookups {
+		l, v := &lookups[k], lookups[k].Version
+		if v == nil || !v.bare || l.NoDisk || !s.cache.shard(v.shard).hasOnlyGained(v.dir.slots[0], v.Seq()) {
+			continue
+		}
+		if reader == nil {
+			reader = s.db.NewReader()
+			defer reader.Release()
+		}
+		misses = append(misses, miss{Lookup: l, pieces: s.askDigests(v, reader.Group())})
+	}
+	// After an error they stay bare, and the next round finds out why.
+	if len(misses) > 0 && reader.Run() == nil {
+		for _, m := range misses {
+			_ = s.giveDigests(m.Version, m.pieces, reader.Group())
+		}
+	}
 }
 
 // A looker is the memory of one Look.

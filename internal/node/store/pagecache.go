@@ -24,6 +24,7 @@ type pageCache struct {
 	arena         *arena.Arena
 	compacting    sync.Mutex
 	aheadBytes    atomic.Int64 // that may yet be read ahead
+	ample         atomic.Bool  // the pages of all shards fit, with a quarter of the limit to spare
 	ebb
 	// history is what makes older versions cheap to read: the cached pages' pasts, and
 	// the steps that histories keep.
@@ -86,6 +87,7 @@ type shardCache struct {
 	missedAt []uint32
 	// marks has, by slot, a digest mixed with the sum of that page's leaves.
 	marks []uint64
+	crownTable
 }
 
 const (
@@ -226,7 +228,7 @@ func (b *shardCache) file(slot uint32, p *cachedPage) (replaced entries) {
 		b.pages[slot], b.count = old, b.count+1
 		grown = cachedPageBytes
 	}
-	replaced, grown = old.entries, grown+p.bytes()-old.bytes()
+	replaced, grown = old.entries, grown+cap(p.entries)-cap(old.entries)
 	b.cache.history.add(cap(p.past) - cap(old.past))
 	if *old = *p; p.present {
 		old.used = 1
@@ -305,6 +307,7 @@ func (b *shardCache) empty() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.count == 0 {
+		b.dropCrowns()
 		b.cache.indexes.add(-cap(b.pages)*int(unsafe.Sizeof(new(cachedPage))) - cap(b.missedAt)*4 - cap(b.marks)*8)
 		b.cache.slots.Add(-int64(len(b.missedAt)))
 		b.pages, b.missedAt, b.marks = nil, nil, nil
@@ -330,6 +333,14 @@ func (b *shardCache) view(slot uint32, after uint64, hasty bool, spare *entries,
 	if *spare, ok = b.recallLocked((*spare)[:0], slot, after); ok {
 		f(*spare)
 	}
+}
+
+// hasOnlyGained reports whether a slot's page is cached, and has lost no record after a batch.
+func (b *shardCache) hasOnlyGained(slot uint32, after uint64) bool {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	p := b.at(slot)
+	return p != nil && p.leftBy <= after
 }
 
 // recall appends to dst what a slot's page probably held after a batch, from the cached pages

@@ -144,7 +144,9 @@ func (s *Store) Lead(leads func(shard uint32) bool) {
 	pendingBytes, indexBytes := s.db.MemoryBytes()
 	limitBytes := c.limitBytes.Load()
 	roomBytes := limitBytes - limitBytes/16 - wantedBytes - pendingBytes - indexBytes - c.indexes.Load()
+	spareBytes := roomBytes
 	for _, b := range others {
+		spareBytes -= b.headBytes()
 		if need := b.headBytes(); need <= roomBytes-limitBytes/8 || need <= roomBytes && b.ranked() != stray {
 			roomBytes -= need
 			s.setRank(b, whole)
@@ -152,6 +154,7 @@ func (s *Store) Lead(leads func(shard uint32) bool) {
 			s.setRank(b, stray)
 		}
 	}
+	c.ample.Store(spareBytes > limitBytes/4)
 }
 
 func (s *Store) setRank(b *shardCache, r rank) {
@@ -161,6 +164,7 @@ func (s *Store) setRank(b *shardCache, r rank) {
 		s.cache.byRank[r].add(b.sizeBytes)
 		b.rank.Store(int32(r))
 		b.aheadFrom.Store(0)
+		b.reviewCrowns()
 		b.mu.Unlock()
 	}
 	var set *rows.Set
@@ -175,6 +179,10 @@ func (s *pageCache) mostlyFits(before bool) bool {
 }
 
 func (b *shardCache) ranked() rank { return rank(b.rank.Load()) }
+
+// Ample reports whether the pages of all shards fit with much room to spare, as of the last Lead.
+// It never waits for the disk.
+func (s *Store) Ample() bool { return s.cache.ample.Load() }
 
 // Caches reports whether the store means to keep a shard's pages in memory. It never waits for the disk.
 func (s *Store) Caches(shard uint32) bool { return s.cache.shard(shard).ranked() != stray }
