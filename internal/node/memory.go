@@ -11,9 +11,12 @@ const (
 	termsMemoryPercent = 15
 	readsMemoryPercent = 10
 	batchMemoryPercent = 10
+	lentMemoryPercent  = 15 // more for batches, of what is above smallNodeBytes, while the store has no use for it
 	relayMemoryPercent = 5  // only while shards are copied
 	hotMemoryPercent   = 15 // up to twice, and only while a shard is hot
 )
+
+const smallNodeBytes = 128 << 20
 
 func (n *Node) memory(percent int64) int64 { return n.config.MemoryBytes * percent / 100 }
 
@@ -29,6 +32,8 @@ func (n *Node) rankShards() {
 		s := n.shards[shard]
 		return s != nil && (s.Leads() || s.Listed() && (s.State().Members[0] == n.config.Self || n.mirrors(s)))
 	})
+	// A node with large values has few records, and the memory for batches is all that limits its rate.
+	n.writes.Borrow(max(0, n.config.MemoryBytes-smallNodeBytes)*lentMemoryPercent/100, n.store.Ample() && !n.short())
 }
 
 // Squeeze tells the node that its process holds overBytes more than is best, or if that is

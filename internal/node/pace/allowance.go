@@ -50,8 +50,8 @@ type Allowance struct {
 	FittingWrites int64
 	SealLate      bool
 
-	means      Means
-	limitBytes int64
+	means                     Means
+	limitBytes, borrowedBytes int64
 	// freedBytes is the part of FinishedBytes that has made room for more. It does not grow
 	// while the seal is late, since more work could starve sealers that share the nodes' cores.
 	freedBytes int64
@@ -64,13 +64,29 @@ type Allowance struct {
 // NewAllowance returns the Allowance of a node that holds nothing.
 func NewAllowance(m Means) *Allowance {
 	a := &Allowance{Speed: NewSpeed(m.Interval, m.Cores), means: m}
-	a.limitBytes = max(m.BatchBytes, min(int64(m.Cores)*unsealedBytesPerCore, m.MemoryBytes))
+	a.limitBytes = m.limitWith(0)
 	a.Credit = NewCredit(a.Window)
 	a.SizeWindow(0)
 	return a
 }
 
-// Limit returns the most unsealed bytes that the node ever leads.
+func (m *Means) limitWith(borrowedBytes int64) int64 {
+	return max(m.BatchBytes, min(int64(m.Cores)*unsealedBytesPerCore, m.MemoryBytes+borrowedBytes))
+}
+
+// Borrow is told, a few times a second, whether up to mostBytes of other memory are free for batches. The
+// limits follow over a few epochs, so that they never fall below what is already held.
+func (a *Allowance) Borrow(mostBytes int64, free bool) {
+	const steps = 32
+	stepBytes := mostBytes/steps + 1
+	if !free {
+		stepBytes = -stepBytes
+	}
+	a.borrowedBytes = min(max(a.borrowedBytes+stepBytes, 0), mostBytes)
+	a.limitBytes = a.means.limitWith(a.borrowedBytes)
+}
+
+// Limit returns the most unsealed bytes that the node leads while it is not short of memory.
 func (a *Allowance) Limit() int64 { return a.limitBytes }
 
 // OwnLimit returns the most that it leads now.
@@ -88,7 +104,7 @@ func (a *Allowance) HeldLimit() int64 { return 2 * max(2*a.means.BatchBytes, a.l
 // Post counts writes on their way to the loop, unless too many are. The loop applies
 // every other limit, so this one must hold while it is late. Any goroutine may call it.
 func (a *Allowance) Post(bytes int64) bool {
-	if a.postedBytes.Add(bytes)-bytes < 2*a.limitBytes {
+	if a.postedBytes.Add(bytes)-bytes < 2*a.means.limitWith(0) {
 		return true
 	}
 	a.Arrived(bytes)

@@ -1,0 +1,26 @@
+package pace
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func TestBorrowedMemoryComesAndGoesByDegrees(t *testing.T) {
+	const ownBytes, lentBytes = 32 << 20, 40 << 20
+	a := NewAllowance(Means{Interval: time.Second, Cores: 1, MemoryBytes: ownBytes, ShortBytes: new(atomic.Int64)})
+	for _, phase := range []struct {
+		free bool
+		want int64
+	}{{false, ownBytes}, {true, ownBytes + lentBytes}, {false, ownBytes}} {
+		for range 40 {
+			before := a.Limit()
+			if a.Borrow(lentBytes, phase.free); a.Limit() < before-before/20 {
+				t.Fatalf("the limit fell from %d to %d at once", before, a.Limit())
+			}
+		}
+		if got := a.Limit(); got != phase.want || a.HeldLimit() != 2*got {
+			t.Errorf("free=%v: the limits are %d and %d, want %d and twice that", phase.free, got, a.HeldLimit(), phase.want)
+		}
+	}
+}
