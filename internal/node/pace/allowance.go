@@ -126,7 +126,7 @@ func (a *Allowance) SizeWindow(unstoredBytes int64) {
 	if a.freedBytes = min(a.freedBytes, a.FinishedBytes); !a.SealLate {
 		a.freedBytes = a.FinishedBytes
 	}
-	a.Speed.unfinishedBytes = a.OwnBytes - a.freedBytes
+	a.Speed.unfinishedBytes, a.Speed.allLight = a.OwnBytes-a.freedBytes, a.Credit.allLight.Load()
 	a.windowBytes.Store(max(minWindowBytes, min(a.freedBytes+a.PartsBytes+a.Speed.Window(), room)-a.OverdueBytes))
 }
 

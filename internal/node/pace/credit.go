@@ -38,6 +38,9 @@ const sharedMemory = time.Second
 // Its demand is the most that it has held in this period and the last.
 const demandPeriod = 2500 * time.Millisecond
 
+// A publisher whose demand is under lightBytes has a few dozen writes under way, or fewer.
+const lightBytes = 16 << 10
+
 const wholeShare = 1 << 20
 
 // Credit is one node's window, as its senders share it. It is safe for concurrent use.
@@ -47,13 +50,15 @@ type Credit struct {
 	share      atomic.Int64 // the publishers' limit, in parts of wholeShare
 	leastShare atomic.Int64 // of any sender
 	waiting    atomic.Int64
+	allLight   atomic.Bool // of the publishers, if there are any
 
-	mu             sync.Mutex
-	peak, lastPeak int64 // of the window
-	publishers     map[string]*publisher
-	waiters        []*waiter // oldest first
-	shared         map[sharer]*Account
-	periodEnd      time.Duration
+	mu                     sync.Mutex
+	peak, lastPeak         int64 // of the window
+	heldPeak, lastHeldPeak int64 // by all at once
+	publishers             map[string]*publisher
+	waiters                []*waiter // oldest first
+	shared                 map[sharer]*Account
+	periodEnd              time.Duration
 }
 
 // A publisher is the senders of one name.
@@ -189,6 +194,7 @@ func (c *Credit) Review(now time.Duration) (again time.Duration) {
 	newPeriod := now > c.periodEnd
 	if newPeriod {
 		c.periodEnd, c.lastPeak, c.peak = now+demandPeriod, c.peak, 0
+		c.lastHeldPeak, c.heldPeak = c.heldPeak, c.Held()
 	}
 	c.divide(newPeriod)
 	for _, pub := range c.publishers {
@@ -206,6 +212,7 @@ func (c *Credit) divide(newPeriod bool) {
 	window := max(c.peak, c.lastPeak)
 	shareOf := func(bytes int64) int64 { return (bytes*wholeShare + window - 1) / window }
 	totals, demands := make([]int64, 0, len(c.publishers)), []int64(nil)
+	var all, light int64
 	for _, pub := range c.publishers {
 		var total int64
 		for a := range pub.accounts {
@@ -214,9 +221,14 @@ func (c *Credit) divide(newPeriod bool) {
 			}
 			total += a.demand()
 		}
-		totals = append(totals, total)
+		if totals, all = append(totals, total), all+total; total < lightBytes {
+			light += total
+		}
 	}
-	limit := levelOf(window, totals)
+	c.allLight.Store(light == all && all > 0)
+	// A crowd's peaks come by chance, and so at different times. Their sum would fill a window that is half used (journal/peak.md).
+	apart := min(max(0, all-max(c.heldPeak, c.lastHeldPeak)), light/2)
+	limit := min(levelOf(window+apart, totals), window)
 	least := limit
 	for _, pub := range c.publishers {
 		demands = demands[:0]
@@ -259,7 +271,7 @@ func (c *Credit) tryTake(a *Account, bytes int64) bool {
 	if !withinLevel && held+bytes > window/int64(max(1, len(c.publishers)*len(a.publisher.accounts))) {
 		return false
 	}
-	c.held.Add(bytes)
+	c.heldPeak = max(c.heldPeak, c.held.Add(bytes))
 	a.peak = max(a.peak, a.held.Add(bytes))
 	return true
 }

@@ -159,3 +159,25 @@ func TestASharedAccountOutlastsItsRequestsAndItsWrites(t *testing.T) {
 		t.Error("the reviews go on without a sender")
 	}
 }
+
+func TestACrowdWhosePeaksComeApartIsNotHeldBack(t *testing.T) {
+	c := NewCredit(func() int64 { return 1_000_000 })
+	var crowd []*Account
+	for i := range 1000 {
+		crowd = append(crowd, c.Open(fmt.Sprint(i)))
+	}
+	// Each holds 300 or 1,500 bytes in turn, so together they use nine tenths of the window.
+	for epoch := range 10 {
+		for _, a := range crowd {
+			a.Return(a.Held())
+		}
+		for i, a := range crowd {
+			for range 1 + (i+epoch)%2*4 {
+				if !a.TryTake(300) {
+					t.Fatalf("epoch %d: a sender with %d bytes must wait, while all hold %d", epoch, a.Held(), c.Held())
+				}
+			}
+		}
+		c.Review(time.Duration(1+epoch) * interval)
+	}
+}

@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -369,6 +370,35 @@ func TestAHalfBusyNodeMakesUpForAPause(t *testing.T) {
 		m.pausedFrom, m.pausedUntil = m.now+at, m.now+at+pause
 		if got := m.run(3, perSecond); got.longest > 2850*time.Millisecond || got.missed > 0 || got.heldBack {
 			t.Errorf("with a pause at %v: got %+v, want no batch to miss its seal and no sender to wait", at, got)
+		}
+	}
+}
+
+func TestOnlyAHeavyPublisherNarrowsACrowdsWindow(t *testing.T) {
+	m := newModel(100 * time.Millisecond)
+	m.run(15, 15000)
+	m.speed.changedAt = m.speed.closeAt + interval
+	a := NewAllowance(Means{Interval: interval, Cores: cores, MemoryBytes: 1 << 30, ShortBytes: new(atomic.Int64)})
+	a.Speed = m.speed
+	windowWith := func(publisher string, bytes int64) int64 {
+		a.Credit.Open(publisher).TryTake(bytes)
+		a.Credit.Review(m.now)
+		a.SizeWindow(0)
+		return a.Window()
+	}
+	windowWith("one", 1000)
+	if light, heavy := windowWith("another", 1000), windowWith("a backfill", 100_000); light < 2*heavy {
+		t.Errorf("at the main round the window has %d bytes for light publishers, and %d beside a heavy one", light, heavy)
+	}
+}
+
+func TestAnswersWaitOnlyUntilTheOldestWriteWouldBeSlow(t *testing.T) {
+	for _, perSecond := range []float64{100, 3500, 8000} {
+		m := newModel(100 * time.Millisecond)
+		m.run(16, perSecond)
+		longest := m.run(2, perSecond).longest + m.rounds.AnswerBy() - (m.now + m.delay)
+		if longest < 2700*time.Millisecond || longest > 2850*time.Millisecond {
+			t.Errorf("%v a second: an answer that waits as long as it may takes %v, want about 2.8s", perSecond, longest)
 		}
 	}
 }

@@ -45,6 +45,7 @@ type Speed struct {
 	signer    *wire.Signer // of the last request
 	aloneFrom time.Duration
 	alone     bool
+	allLight  bool // as the Credit has found the publishers
 
 	jobs                       int
 	changedAt, busyAt, fadedAt time.Duration
@@ -168,10 +169,10 @@ func (s *Speed) TookFrom(signer *wire.Signer, now time.Duration) {
 
 // ahead returns how much work the node wants to hold. A busy node holds no more than it can finish by
 // the seal, so heavy publishers wait before their writes are taken, and not in front of light ones' writes.
-// One that is alone can only delay itself, and a longer queue keeps the cores busier.
+// One that is alone can only delay itself, and a longer queue keeps the cores busier. The same goes for a crowd with no heavy one.
 func (s *Speed) ahead() time.Duration {
 	most := s.interval * aheadPercent / 100
-	if s.alone || !s.busy() {
+	if s.alone || s.allLight || !s.busy() {
 		return most
 	}
 	// It widens gradually after the main round, since a rush of writes would hold up that round, and reads.
