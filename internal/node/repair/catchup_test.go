@@ -57,6 +57,28 @@ func TestACheckedReplicaReadsOnlyThePagesThatChanged(t *testing.T) {
 	}
 }
 
+func TestCatchingUpFromANewCopyDoesNotCopyTheShard(t *testing.T) {
+	const records = 50_000
+	source, learner := filled(t, records, 128, 1<<20), newNodeOf(t, nil, []int{32, 32}, 128, 1<<20)
+	sealed := source.seal(0, scattered(0, 50, "new"), scattered(50, 60, ""))
+	must(t, learner.repair(sealed, source.peer(nil)))
+	for _, checked := range []bool{false, true} {
+		n, sentBytes := filled(t, records, 128, 1<<20), 0
+		before := n.Stats().WrittenBytes
+		v, err := n.catchUp(sealed, checked, learner.peer(func(m wire.Message) error {
+			sentBytes += len(wire.Append(nil, m))
+			return nil
+		}))
+		must(t, err)
+		if written := int64(n.Stats().WrittenBytes - before); written > sealed.Bytes()/50 || int64(sentBytes) > sealed.Bytes()/5 {
+			t.Errorf("60 writes to a shard of %d bytes took %d from the peer, and %d to the disk", sealed.Bytes(), sentBytes, written)
+		}
+		if _, _, err = n.Load(0); err != nil || v.Records() != sealed.Records() {
+			t.Errorf("got %d records and %v, want %d", v.Records(), err, sealed.Records())
+		}
+	}
+}
+
 func TestAnUnchangedPageIsReadIfAnAbandonedRepairWroteToIt(t *testing.T) {
 	source, n := filled(t, 2000, 16, 1<<20), filled(t, 2000, 16, 1<<20)
 	// One page gets its new key, and the repair ends at the other.

@@ -8,6 +8,10 @@ import (
 // This file gives a replica that is only behind the keys that were written since its
 // last batch. They are a hint: a page that they do not make right is left to the rounds of Run.
 
+// A peer that has itself copied the shard since that batch takes every record for a change. One that sends
+// surplusChanges times as many as were needed is asked for no more, since the rounds then move less.
+const surplusChanges = 4
+
 // serveChanges returns the changes to the pages from first on, as many as fit.
 func serveChanges(s *store.Store, v *store.Version, since uint64, first int) (wire.Message, error) {
 	if first >= v.SlotsUsed() {
@@ -34,7 +38,11 @@ func (r *run) catchUp(since uint64, pages int) (differing []uint32, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for first < pages {
+	for sent := 0; first < pages; {
+		if sent > surplusChanges*r.rebuild.Needed() {
+			wrong, err := r.rebuild.PutChanges(first, make([][]store.Change, pages-first))
+			return append(differing, wrong...), err
+		}
 		reply, err := ask[*wire.RepairChanges](r, wire.RepairRequest{Part: wire.ChangesPart, Skip: uint32(first), Since: since})
 		if err != nil {
 			return nil, err
@@ -49,6 +57,9 @@ func (r *run) catchUp(since uint64, pages int) (differing []uint32, err error) {
 		wrong, err := r.rebuild.PutChanges(first, got)
 		if err != nil {
 			return nil, err
+		}
+		for _, changes := range got {
+			sent += len(changes)
 		}
 		first, differing = first+len(got), append(differing, wrong...)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -23,8 +24,8 @@ type Change struct {
 // one batch gave them lie side by side in the log, so the more pages, the fewer reads.
 const changePages = 256
 
-// DumpChanges is Dump for the keys that were written after the batch since, from the
-// page from on. Deletions from before the proof window may be missing.
+// DumpChanges is Dump for the keys that were written after the batch since, from the page from on. Deletions from
+// before the proof window may be missing. A record that was copied here counts as written by the batch that it came with.
 func (s *Store) DumpChanges(v *Version, since uint64, from int, change func(Change), endPage func() bool) error {
 	g := s.newGatherer(v)
 	defer g.Release()
@@ -96,7 +97,7 @@ func (r *Rebuild) PutChanges(first int, changes [][]Change) (differing []uint32,
 		h.other = rows.AppendEntries(h.other[:0], stored)
 		e, after := h.other, totals{}
 		if right, ok = r.appendChanges(right, i, changes[i-first]); ok {
-			if len(right) > start {
+			if right = right[:start+len(lacked(right[start:], h.other))]; len(right) > start {
 				h.spare = h.spare[:0].AddChanged(h.other, right[start:])
 				e = h.spare
 			}
@@ -123,7 +124,21 @@ func (r *Rebuild) PutChanges(first int, changes [][]Change) (differing []uint32,
 	if r.changes, err = right, errors.Join(err, failure); err != nil {
 		return nil, g.explain(err)
 	}
+	r.needed += len(right)
 	return differing, r.put(right)
+}
+
+// Needed returns how many of the changes so far PutChanges has had to store.
+func (r *Rebuild) Needed() int { return r.needed }
+
+// lacked moves those of some ascending changes that e does not have already to the front, and returns them.
+func lacked(changes []rows.Change, e entries) []rows.Change {
+	return slices.DeleteFunc(changes, func(c rows.Change) bool {
+		for len(e) > 0 && bytes.Compare(e.Key(), c.Key) < 0 {
+			e = e.Rest()
+		}
+		return !c.Deleted && len(e) > 0 && bytes.Equal(e.Key(), c.Key) && *e.Row().Hash() == c.ValueHash
+	})
 }
 
 // survey counts the entries that were made of stored, and returns the rows that are left over.
