@@ -119,7 +119,9 @@ func (s *Store) Around(shard uint32, seq uint64, key []byte) (*Version, error) {
 		return v, nil
 	}
 	var dir *directory
-	if s.viewHistory(shard, func(h *history) { dir = h.pageAt(seq, key) }); dir == nil {
+	if s.viewHistory(shard, func(h *history) { dir = h.pageAt(seq, key) }); dir == nil && s.retrace(shard) {
+		return s.Around(shard, seq, key)
+	} else if dir == nil {
 		return s.At(shard, seq)
 	}
 	return &Version{shard: shard, dir: dir, top: &layer{shard: shard, seq: seq}, partial: true, bare: true}, nil

@@ -27,9 +27,26 @@ func largeShard(t *testing.T, s *Store, rng *rand.Rand, keys int) (versions []*V
 }
 
 func TestAPartialVersionAgreesWithTheWhole(t *testing.T) {
+	t.Run("as written", func(t *testing.T) { testPartialVersions(t, false, 0) })
+	t.Run("after a restart", func(t *testing.T) { testPartialVersions(t, true, 0) })
+	t.Run("after a restart and more batches", func(t *testing.T) { testPartialVersions(t, true, 3) })
+}
+
+func testPartialVersions(t *testing.T, restart bool, moreBatches int) {
 	const keys = 6000
-	s, rng := openStore(t, vfs.NewMem(), testOptions(4, 8, 16, 16)), rand.New(rand.NewPCG(1, 1))
+	fs := vfs.NewMem()
+	s, rng := openStore(t, fs, testOptions(4, 8, 16, 16)), rand.New(rand.NewPCG(1, 1))
 	versions := largeShard(t, s, rng, keys)
+	if restart {
+		check(t, s.Close())
+		s = openStore(t, fs, testOptions(4, 8, 16, 16))
+		v, _, err := s.Load(0)
+		check(t, err)
+		for i := range moreBatches {
+			v = seal(t, s, v, puts(100*i, 100*i+50, nil))
+			versions = append(versions, v)
+		}
+	}
 	s.Prune(0, versions[30].Seq(), nil)
 	tidy(t, s)
 	if _, err := s.Around(0, versions[29].Seq(), numbered(0)); !errors.Is(err, ErrNotKept) {
