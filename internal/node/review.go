@@ -18,6 +18,7 @@ func (n *Node) review() {
 	n.run(n.recovery.AskMissed())
 	n.session.report.Complaints = nil
 	n.reviewPeers()
+	n.reviewStrain()
 	n.reviewDebts()
 	n.reviewAids()
 	n.writes.SealLate = n.env.Now()-n.session.noticeAt > n.config.Settings.EpochInterval*3/2

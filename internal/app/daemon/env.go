@@ -56,7 +56,7 @@ func newEnv(ctx context.Context, r Resources, config transport.Config) *env {
 	config.Handler = e
 	e.jobs, e.Transport = newJobs(r.Cores, e.Post), transport.New(ctx, config)
 	e.spare = newSpareThreads(r.Cores, e.Now)
-	e.repairs = newRepairTurns(r.Cores, func() bool { return 2*len(e.turns) >= r.Cores })
+	e.repairs = newRepairTurns(r.Cores, func() bool { return 2*len(e.turns) >= r.Cores }, e.copyPause)
 	e.self = config.Credential.Identity().Peer()
 	e.key = keyshare.NewHolder(e.self, e.Call, e.log)
 	e.keyPacer, e.mapPacer = newPacer(keyBytesPerSecond), newPacer(mapBytesPerSecond)

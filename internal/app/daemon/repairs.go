@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node"
 )
 
 const (
@@ -11,6 +12,8 @@ const (
 	// in bursts, which strain the disk too. However busy the node is, a copy still gets 40 MB a second from each turn.
 	repairYield = 20 * time.Millisecond
 	repairPoll  = 5 * time.Millisecond
+	// A node that is pressed for time makes it pause too, unless it has waited for maxRepairWait. Its call must not time out.
+	maxRepairWait = 8 * time.Second
 )
 
 // repairTurns bound the requests of repairs that a node answers at once. Each takes
@@ -18,10 +21,11 @@ const (
 type repairTurns struct {
 	urgent, patient chan struct{}
 	busy            func() bool
+	pause           func() time.Duration
 }
 
-func newRepairTurns(cores int, busy func() bool) repairTurns {
-	return repairTurns{make(chan struct{}, max(2, cores/2)), make(chan struct{}, max(1, cores/4)), busy}
+func newRepairTurns(cores int, busy func() bool, pause func() time.Duration) repairTurns {
+	return repairTurns{make(chan struct{}, max(2, cores/2)), make(chan struct{}, max(1, cores/4)), busy, pause}
 }
 
 // take waits for a request's turn, and returns the function that ends it.
@@ -34,9 +38,22 @@ func (t *repairTurns) take(r *wire.RepairRequest) (end func()) {
 	if r.Patient {
 		turns = t.patient
 	}
+	came := time.Now()
 	turns <- struct{}{}
-	for until := time.Now().Add(repairYield); r.Patient && t.busy() && time.Now().Before(until); {
+	for began := time.Now(); r.Patient && t.yields(time.Since(came), time.Since(began)); {
 		time.Sleep(repairPoll)
 	}
 	return func() { <-turns }
+}
+
+// yields reports whether a patient request waits on, given its wait so far and the part of that in its turn.
+func (t *repairTurns) yields(waited, inTurn time.Duration) bool {
+	return inTurn < repairYield && t.busy() || waited < maxRepairWait && inTurn < t.pause()
+}
+
+func (e *env) copyPause() time.Duration {
+	if n, ok := (*e.hosted.Load()).(*node.Node); ok {
+		return n.CopyPause()
+	}
+	return 0
 }

@@ -14,15 +14,19 @@ func TestRepairsTakeTurnsAndPatientOnesYield(t *testing.T) {
 	for name, test := range map[string]struct {
 		request wire.RepairRequest
 		busy    bool
+		pause   time.Duration
 		want    time.Duration // in the bubble's time
 	}{
-		"urgent":           {wire.RepairRequest{}, true, 2 * work},
-		"patient":          {wire.RepairRequest{Patient: true}, false, 4 * work},
-		"patient and busy": {wire.RepairRequest{Patient: true}, true, 4 * (repairYield + work)},
-		"passed on":        {wire.RepairRequest{From: 1}, true, work},
+		"urgent":                   {wire.RepairRequest{}, true, 0, 2 * work},
+		"patient":                  {wire.RepairRequest{Patient: true}, false, 0, 4 * work},
+		"patient and busy":         {wire.RepairRequest{Patient: true}, true, 0, 4 * (repairYield + work)},
+		"urgent, on a late node":   {wire.RepairRequest{}, true, time.Second, 2 * work},
+		"patient, on a late node":  {wire.RepairRequest{Patient: true}, true, time.Second, 4 * (time.Second + work)},
+		"patient, in a long queue": {wire.RepairRequest{Patient: true}, false, maxRepairWait, maxRepairWait + 4*work},
+		"passed on":                {wire.RepairRequest{From: 1}, true, 0, work},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			turns, start := newRepairTurns(8, func() bool { return test.busy }), time.Now()
+			turns, start := newRepairTurns(8, func() bool { return test.busy }, func() time.Duration { return test.pause }), time.Now()
 			var all sync.WaitGroup
 			for range requests {
 				all.Go(func() {

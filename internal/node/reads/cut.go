@@ -132,11 +132,21 @@ func (s *Service) oldSource(name cutName, key []byte, oneKey bool, makeCut func(
 // recallCut returns the shard that held key at epoch, from the disk or else from a sealer.
 // nearest is the last of the node's shards that starts at or before key.
 func (s *Service) recallCut(v *view, epoch uint64, key []byte, nearest uint32) (*cut, error) {
+	if h := v.holding(key); h != nil && s.lines.cold.Limited() && s.recovering(h) && !slices.Contains(v.pins, epoch) {
+		return nil, s.elsewhere(key, nil, httpwire.Recovering, "this replica of shard %d is recovering", h.shard)
+	}
+	var root *Root
+	var shards []wire.SealedShard
+	var err error
 	recorded := false
-	root, shards, err := s.storedEpoch(epoch, func(shard *wire.SealedShard) bool {
-		recorded = recorded || shard.Shard == nearest
-		return shard.Covers(key)
-	})
+	if busy := s.lines.cold.Do(func() {
+		root, shards, err = s.storedEpoch(epoch, func(shard *wire.SealedShard) bool {
+			recorded = recorded || shard.Shard == nearest
+			return shard.Covers(key)
+		})
+	}); busy != nil {
+		return nil, s.elsewhere(key, nil, httpwire.Overloaded, "%v", busy)
+	}
 	if err == nil && len(shards) == 0 && recorded && v.holding(key) == nil && !slices.Contains(v.pins, epoch) {
 		// Readers whose holders are down try many other nodes, which must not all ask a sealer.
 		return nil, s.notHeld(v, epoch, key)
@@ -147,6 +157,11 @@ func (s *Service) recallCut(v *view, epoch uint64, key []byte, nearest uint32) (
 	c := new(cut)
 	c.fill(rangeOf(&shards[0].ShardState), epoch, &shards[0], v.holdingOf(shards[0].Shard))
 	return c, nil
+}
+
+// recovering reports whether h is to serve, and does not yet.
+func (s *Service) recovering(h *holding) bool {
+	return s.cfg.Replica(h.shard) == nil && h.holders.Load().follower
 }
 
 // fetchCut asks a sealer for the shard that held key at epoch.

@@ -28,12 +28,21 @@ type lines struct {
 	// stray has those that find no terms on a node that does not lead their shard. They come
 	// when the primary is slow, which is often when all nodes are busy, so they get one core.
 	stray *line.Line
+	// cold is no line, but a limit on the work for past epochs that memory has nothing of, as after a restart.
+	cold *line.Ration
 }
 
 func newLines(cores int, memoryBytes int64) lines {
 	turns := max(2, min(turnsPerCore*cores, int(memoryBytes/turnBytes)))
-	return lines{usual: line.New(turns), hot: line.New(turns), slow: line.New(min(turns, cores/2+1)), stray: line.NewWithWait(1, strayWait)}
+	return lines{
+		usual: line.New(turns), hot: line.New(turns), slow: line.New(min(turns, cores/2+1)),
+		stray: line.NewWithWait(1, strayWait), cold: line.NewRation(),
+	}
 }
+
+// RationCold lets the reads of cold epochs take so many cores, or with zero any number. Such an epoch is a past one
+// whose cut must be checked again, or whose terms must be derived. Either costs as much as a hundred other reads.
+func (s *Service) RationCold(cores float64) { s.lines.cold.Share(cores) }
 
 // lineOf returns the line for a short read of h, which may be nil.
 func (l *lines) lineOf(h *holding) *line.Line {

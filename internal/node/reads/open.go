@@ -139,12 +139,7 @@ func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot, waits patience) {
 		group, missing = cutSource(missing)
 		r := &requests[i]
 		if r.Err != nil && refusal == nil {
-			if refusal = t.Enter(s.derivingLine(group[0].holding)); refusal == nil {
-				s.slowOpenings.Add(1)
-				if r.Err = s.widen(group[0].source, r); r.Err == nil {
-					commitment.OpenSlowly(r)
-				}
-			}
+			refusal = s.openSlowly(t, group[0].source, r)
 		}
 		if r.Err != nil {
 			for _, w := range group {
@@ -154,6 +149,24 @@ func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot, waits patience) {
 		}
 		s.keepOpenings(r, group)
 	}
+}
+
+// openSlowly answers a request whose terms must be derived, unless it returns a refusal.
+func (s *Service) openSlowly(t *line.Turn, src source, r *commitment.Request) (refusal error) {
+	open := func() {
+		if refusal = t.Enter(s.derivingLine(src.holding)); refusal == nil {
+			s.slowOpenings.Add(1)
+			if r.Err = s.widen(src, r); r.Err == nil {
+				commitment.OpenSlowly(r)
+			}
+		}
+	}
+	if !s.lines.cold.Limited() || src.epoch+recentEpochs > s.view.Load().epoch {
+		open()
+	} else if t.Leave(); s.lines.cold.Do(open) != nil {
+		return line.ErrBusy
+	}
+	return refusal
 }
 
 // cutSource returns the first slots that have one source, and the rest.

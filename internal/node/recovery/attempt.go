@@ -40,7 +40,7 @@ func (m *Manager) startAttempts(copies []*Copy) []Job {
 	attempts := make([]*attempt, len(copies))
 	class := machine.Patient // The shards that serve must keep up, or they would need repairs again.
 	for i, c := range copies {
-		if attempts[i] = m.newAttempt(c); !attempts[i].patient {
+		if attempts[i] = m.newAttempt(c); !attempts[i].patient && (!m.host.Late() || m.mirrors(c)) {
 			class = machine.Urgent
 		}
 	}

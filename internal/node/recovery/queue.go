@@ -45,26 +45,41 @@ func (m *Manager) Loading() bool { return m.queue.loading > 0 }
 // Busy reports whether any load, check or repair runs or waits.
 func (m *Manager) Busy() bool { return m.queue.running > 0 || len(m.queue.waiting) > 0 }
 
+// Starting reports whether any copy is still on its way from the store into service.
+func (m *Manager) Starting() bool { return m.Busy() && slices.ContainsFunc(m.copies, (*Copy).starting) }
+
+// starting is false once a chore has failed, since that may go on for ever.
+func (c *Copy) starting() bool {
+	return c.chore >= loading && c.storedSeq > 0 && c.openedAt == 0 && !c.FailedSince(0)
+}
+
 // rank orders the copies that wait. The first are loaded or repaired first.
 func (m *Manager) rank(c *Copy) int {
 	switch {
 	case c.chore == loading:
 		return 0
-	case c.repair.vital:
+	case c.repair.vital || c.hot():
 		return 1
 	case c.chore == checking || c.repair.target != nil:
 		return 2 // They gather batches while they wait.
 	case slices.Index(c.State().Members, m.config.Self) == 0:
 		return 3 // A peer has to lead them meanwhile.
+	case c.state != Absent || m.mirrors(c):
+		return 4 // Catching up costs a tenth of a whole copy.
 	}
-	return 4
+	return 5
 }
+
+// hot reports whether c is a stored copy of a shard that has mirrors. Its readers' retries cost more than its check.
+func (c *Copy) hot() bool { return c.starting() && len(c.State().Mirrors) > 0 }
 
 // seat orders the copies of one rank. When all nodes start together, each shard is then first ready on the
 // member that is to lead it, and has its quorum after two thirds of the work.
 func (m *Manager) seat(c *Copy) int {
 	members := c.State().Members
-	if i := slices.Index(members, m.config.Self); i >= 0 || c.chore != checking {
+	if c.hot() {
+		return -2
+	} else if i := slices.Index(members, m.config.Self); i >= 0 || c.chore != checking {
 		return i
 	}
 	return len(members)
@@ -207,7 +222,14 @@ func (m *Manager) Start() (jobs []Job) {
 	return jobs
 }
 
-func (m *Manager) turns() int { return max(2, m.env.Cores()) }
+// turns returns how many jobs may run. They share the cores equally with the node's batches, so fewer do when those are late.
+func (m *Manager) turns() int {
+	turns := max(2, m.env.Cores())
+	if m.host.Late() {
+		return turns / 2
+	}
+	return turns
+}
 
 // quick reports whether the chore of c may share a job. The others may take seconds,
 // and all of a job's copies gather batches until the last is done.

@@ -42,6 +42,8 @@ type Host interface {
 	Delivering(c *Copy, since time.Duration, epoch uint64) bool
 	// Computing reports whether the node is applying batches.
 	Computing() bool
+	// Late reports whether those have lately waited too long for a core.
+	Late() bool
 	// MayRepair reports whether the node has the room for a repair of c.
 	MayRepair(c *Copy) bool
 	// Reserve begins to count the memory that fetching a cut of c takes.

@@ -21,7 +21,7 @@ const self wire.Peer = 1
 
 // A fake is a node with one copy, of shard 0. A call of any method that it lacks panics.
 type fake struct {
-	vital, computing bool
+	vital, computing, late bool
 	Host
 	Index
 	*Manager
@@ -60,6 +60,7 @@ func (f *fake) Vital(*Copy) bool                             { return f.vital }
 func (f *fake) Sources(*Copy) []Source                       { return nil }
 func (f *fake) Delivering(*Copy, time.Duration, uint64) bool { return f.delivering }
 func (f *fake) Computing() bool                              { return f.computing }
+func (f *fake) Late() bool                                   { return f.late }
 func (f *fake) MayRepair(*Copy) bool                         { return !f.full }
 func (f *fake) Reserve(*Copy) Reservation                    { return unlimited{} }
 func (f *fake) OldestID() uint64                             { return 0 }
