@@ -23,7 +23,7 @@ type meter struct {
 
 // Go implements machine.Env.
 func (m *meter) Go(class machine.Class, work, done func()) {
-	if class != machine.Bulk {
+	if class != machine.Bulk && class != machine.Pressing {
 		m.Env.Go(class, work, done)
 		return
 	}

@@ -281,7 +281,7 @@ func (n *Node) tickPeers() {
 	}
 	for _, p := range n.peers.ordered {
 		p.led, p.out.Pulse = now < p.reliesUntil, &wire.Pulse{
-			Boot: n.boot, Count: n.peers.pulses, Epoch: n.epoch, MaxShardBytes: n.config.MaxShardBytes,
+			Boot: n.boot, Count: n.peers.pulses, Epoch: n.epoch, MaxShardBytes: n.config.MaxShardBytes, Starting: n.strain.starting,
 			BusyPercent: n.meter.pace.BusyPercent, SlowDisk: n.slowDisk(), Stuck: n.stuck(), Lack: n.lack(), Deaf: n.silent(p), Silent: silent,
 		}
 	}

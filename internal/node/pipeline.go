@@ -42,7 +42,7 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 	n.log = writeAhead{agenda: &n.agenda, noticed: &n.upkeep.noticed}
 	n.computer = computer{
 		agenda: &n.agenda, store: n.store, keys: n.config.Keys, terms: n.terms,
-		keepsTerms: n.keepsTerms, planAids: n.planAids, finished: n.finishTask,
+		keepsTerms: n.keepsTerms, class: n.batchClass, planAids: n.planAids, finished: n.finishTask,
 	}
 	n.commits = committer{agenda: &n.agenda, store: n.store, tidier: tidier{env: n.env, store: n.store}, log: &n.log, failed: n.storeFailed}
 }

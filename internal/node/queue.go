@@ -30,6 +30,7 @@ type computer struct {
 	keys       *setup.Folder
 	terms      *commitment.Budget
 	keepsTerms func(*shard) bool
+	class      func() machine.Class
 	planAids   func(*task)
 	finished   func(*task)
 
@@ -103,7 +104,7 @@ func (c *computer) start() {
 			}
 		}
 		c.running++
-		c.env.Go(machine.Bulk, func() { c.compute(tasks) }, func() {
+		c.env.Go(c.class(), func() { c.compute(tasks) }, func() {
 			c.running--
 			for _, t := range tasks {
 				c.release(t.shard)

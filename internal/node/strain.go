@@ -3,6 +3,8 @@ package node
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 // This file orders the work of a node that has more than it can do, as after a power cut under load. Batches
@@ -14,6 +16,8 @@ import (
 const (
 	// A node is late when a batch has waited for a core for one part in latePart of an epoch, and for lateEpochs afterwards.
 	latePart, lateEpochs = 2, 2
+	// A batch that has waited for an epoch and overdueDelay is a quarter of the way to being too old.
+	overdueDelay = 2 * time.Second
 	// coldShare is the part of its cores for the reads of cold epochs, while it is late or starting.
 	coldShare = 0.1
 	// It then pauses before each megabyte of a copy. Being late may last, so that still lets 8 MB a second through.
@@ -23,21 +27,26 @@ const (
 )
 
 type strain struct {
-	lateUntil  time.Duration
-	copyPause  atomic.Int64
-	tight      atomic.Bool
-	pieceBytes atomic.Int64 // of the last piece of a copy that it sent
+	starting                bool // as of the last review
+	lateUntil, overdueUntil time.Duration
+	copyPause               atomic.Int64
+	tight                   atomic.Bool
+	pieceBytes              atomic.Int64 // of the last piece of a copy that it sent
 }
 
 // late reports whether the node's batches have lately waited too long for a core.
 func (n *Node) late() bool { return n.env.Now() < n.strain.lateUntil }
 
 func (n *Node) reviewStrain() {
-	if interval := n.config.Settings.EpochInterval; n.computer.delayOf(n.computer.needed) > interval/latePart {
+	interval, delay := n.config.Settings.EpochInterval, n.computer.delayOf(n.computer.needed)
+	if delay > interval/latePart {
 		n.strain.lateUntil = n.env.Now() + lateEpochs*interval
 	}
+	if delay > max(interval, overdueDelay) {
+		n.strain.overdueUntil = n.env.Now() + 2*pulseInterval
+	}
 	var pause time.Duration
-	if n.recovery.Starting() {
+	if n.strain.starting = n.recovery.Starting(); n.strain.starting {
 		pause = startingPause
 	} else if n.late() {
 		pause = latePause
@@ -49,6 +58,15 @@ func (n *Node) reviewStrain() {
 		share = coldShare * float64(n.env.Cores())
 	}
 	n.reads.RationCold(share)
+}
+
+// batchClass lets batches yield to reads, unless the node is starting, or they are overdue, or late beside a repair.
+// A thread that yields gets a fifth of what any other does, and checks and repairs have such others.
+func (n *Node) batchClass() machine.Class {
+	if n.strain.starting || n.late() && n.recovery.Busy() || n.env.Now() < n.strain.overdueUntil {
+		return machine.Pressing
+	}
+	return machine.Bulk
 }
 
 // CopyPause returns how long a piece of a copy that nobody waits for should wait, as things stand.

@@ -39,7 +39,7 @@ func (j *jobs) Go(class machine.Class, work, done func()) {
 		}
 	}
 	switch class {
-	case machine.Urgent:
+	case machine.Urgent, machine.Pressing:
 		go job()
 	case machine.Patient:
 		j.yielding.Go(job)

@@ -51,6 +51,8 @@ const (
 	Bulk
 	// Patient jobs start at once, as they often wait for peers, but yield to reads as Bulk ones do.
 	Patient
+	// Pressing jobs are Bulk ones that have waited too long. They start at once, and do not yield.
+	Pressing
 )
 
 // ClassFor returns the class of a job that must start at once, and goes through so many bytes of writes.

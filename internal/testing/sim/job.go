@@ -31,6 +31,8 @@ func (b *boot) Go(class machine.Class, work, done func()) {
 	w := b.world
 	wait := w.UpTo(b.JobTime)
 	if class == machine.Bulk {
+		wait += b.BulkTime + b.YieldTime
+	} else if class == machine.Pressing {
 		wait += b.BulkTime
 	}
 	w.After(wait, func() {

@@ -43,6 +43,8 @@ type Process struct {
 	CoreCount int
 	// BulkTime is how much longer each Bulk job takes, as on cores that have too much to do.
 	BulkTime time.Duration
+	// YieldTime is how much longer still, unless it is Pressing, as beside readers who take most of the cores.
+	YieldTime time.Duration
 	// JobTime bounds how long a job waits for a core, and again for the loop.
 	JobTime time.Duration
 	// ParallelTime is how long work takes that a job spreads over the cores.
