@@ -911,6 +911,27 @@ guard "a failing primary's excuse for an appeal" internal/testing/sim TestAPrima
 guard "an appeal's way past an overload" internal/testing/sim TestAnAppealIsOrderedByAPrimaryThatIsOverloaded \
 	internal/node/writes.go 'source == fromBackup' 'source > fromBackup'
 
+guard "strain: the priority of overdue batches" internal/testing/sim TestBatchesStopYielding \
+	internal/node/strain.go 'return machine.Pressing' 'return machine.Bulk'
+
+guard "strain: the calm after a renewed grant" internal/testing/sim TestNewGenerationsForOverloaded \
+	internal/sealer/failover.go 'renewed < len(from)' 'true'
+
+guard "strain: the preference for members as sources" internal/testing/sim TestAMemberCatchesUpFromAMember \
+	internal/node/repair.go 'case !s.Is(recovery.Absent) &&' 'case false &&'
+
+guard "strain: a learner's patience" internal/testing/sim TestALearnerGivesWay \
+	internal/node/recover.go 'Starting && !c.Member()' 'Starting && false'
+
+guard "strain: a learner's hurry" internal/testing/sim TestALearnerHurries \
+	internal/node/recovery/queue.go 'c.hurried.Store(c.repair.vital)' ''
+
+guard "strain: the ration of cold reads" internal/node/reads TestARationTurnsAway \
+	internal/node/reads/lines.go 'Share(cores)' 'Share(0)'
+
+guard "strain: the trail after a restart" internal/node/store TestAPartialVersionAgrees \
+	internal/node/store/retrace.go 'if !due ||' 'if true || !due ||'
+
 guard "a watcher's search for the next archived epoch" internal/testing/e2e TestAnArchivesOutageLeaves \
 	client/watchgaps.go 'step < 8 &&' 'false &&'
 

@@ -87,6 +87,9 @@ type attempt struct {
 	partly bool
 }
 
+// stillPatient allows for a learner that finds out only after a second that the members are down.
+func (a *attempt) stillPatient() bool { return a.patient && (a.copy == nil || !a.copy.hurried.Load()) }
+
 // build makes the attempts. What it builds is durable before anything can be attested
 // on top of it (R1).
 func (b *Builder) build(attempts []*attempt) error {
@@ -167,7 +170,7 @@ func (b *Builder) repair(a *attempt) error {
 	target := repair.Target{
 		Shard: state.Shard, Lo: state.Lo, Hi: state.Hi, Seq: state.Cut.Seq, Epoch: state.CutEpoch,
 		Meta:    codec.Append(nil, &replica.Meta{Position: state.Cut, Epoch: state.CutEpoch, IDsFrom: state.CutEpoch, IDChain: new(state.IDChain())}),
-		Reached: a.stages.end, Beside: a.beside, Patient: a.patient, Fits: a.reservation.Fits, Checked: a.checked,
+		Reached: a.stages.end, Beside: a.beside, Patient: a.stillPatient, Fits: a.reservation.Fits, Checked: a.checked,
 	}
 	if !slices.Contains(state.Mirrors, b.Self) {
 		target.Note = func() []byte { return b.SkippedIDs(state, a.oldestID, a.ownNotes, a.sources) }
@@ -243,7 +246,7 @@ func (b *Builder) copyPinned(a *attempt, cut *wire.ShardState, past bool) error 
 	target := repair.Target{
 		Shard: cut.Shard, Lo: cut.Lo, Hi: cut.Hi, Seq: cut.Cut.Seq, Epoch: cut.CutEpoch, Past: past,
 		Meta:   codec.Append(nil, &replica.Meta{Position: cut.Cut, Epoch: cut.CutEpoch, IDsFrom: cut.CutEpoch}),
-		Beside: a.beside, Patient: a.patient, Fits: a.reservation.FitsPinned,
+		Beside: a.beside, Patient: a.stillPatient, Fits: a.reservation.FitsPinned,
 	}
 	run := func(call repair.Call) error {
 		_, err := repair.Run(b.Store, target, b.checker(a, cut), func(m wire.Message) (wire.Message, error) {

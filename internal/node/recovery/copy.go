@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -75,6 +76,7 @@ type Copy struct {
 	lag      lag
 	listing  listing
 	repair   repairPlan
+	hurried  atomic.Bool // repair.vital, for its job
 	fallback fallback
 	// pins has its cut at the pinned epochs for which that is known, or nil if it was made later.
 	pins        map[uint64]*pinnedCut

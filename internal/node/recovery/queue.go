@@ -104,6 +104,7 @@ func (m *Manager) Review(c *Copy) {
 	if vital := c.chore >= checking && m.host.Vital(c); vital != c.repair.vital {
 		c.repair.vital, m.queue.sorted = vital, false
 	}
+	c.hurried.Store(c.repair.vital)
 	if !c.AtRest() || c.state == Damaged || now < c.retryAt {
 		return
 	}

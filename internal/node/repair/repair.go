@@ -50,8 +50,8 @@ type Target struct {
 	Supply Supply
 	// Beside is how many other repairs the node makes meanwhile.
 	Beside int
-	// Patient lets the peers send whole pages when they have time for it.
-	Patient bool
+	// Patient, unless nil, says whether the peers may now send whole pages when they have time for it.
+	Patient func() bool
 	// Fits, unless nil, may end the repair with an error. It is given the checked version before any
 	// record is fetched, and again with the size of a large page for as long as more of that comes.
 	Fits func(v *store.Version, pageBytes int64) error

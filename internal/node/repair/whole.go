@@ -50,7 +50,8 @@ func serveWhole(s *store.Store, v *store.Version, chunk uint32) (wire.Message, e
 }
 
 func (r *run) chunkRequest(chunk uint32) wire.RepairRequest {
-	return wire.RepairRequest{Shard: r.target.Shard, Seq: r.target.Seq, Part: wire.WholePart, Skip: chunk, Patient: r.target.Patient}
+	t := &r.target
+	return wire.RepairRequest{Shard: t.Shard, Seq: t.Seq, Part: wire.WholePart, Skip: chunk, Patient: t.Patient != nil && t.Patient()}
 }
 
 // copyWhole fetches the given pages from supply, and returns those that it did not get.

@@ -31,7 +31,14 @@ func TestBatchesStopYieldingBeforeTheyGrowTooOld(t *testing.T) {
 }
 
 func TestNewGenerationsForOverloadedPrimariesBringNoInterimSeals(t *testing.T) {
-	c := sixBusyShards(t, 5*time.Second, 0)
+	c := sixBusyShards(t, 1700*time.Millisecond, 0)
+	sent := c.Sent
+	c.Sent = func(from, to wire.Peer, m wire.Message) {
+		sent(from, to, m)
+		if r, ok := m.(*wire.Report); ok { // The first shard's batches all grow too old.
+			r.Attestations = slices.DeleteFunc(r.Attestations, func(a wire.Attestation) bool { return a.Shard == 0 })
+		}
+	}
 	generation, epoch := c.shard().Generation, c.epoch()
 	const epochs = 40
 	if c.Run(epochs * c.interval); c.shard().Generation == generation || c.epoch() > epoch+epochs+1 {
@@ -40,44 +47,58 @@ func TestNewGenerationsForOverloadedPrimariesBringNoInterimSeals(t *testing.T) {
 }
 
 func TestAMemberCatchesUpFromAMemberAndNotFromItsLearner(t *testing.T) {
-	for away := 1; away <= 2; away++ {
-		c := scenario(t, churnLayout(4, 1))
-		c.startWriting(c.interval)
-		p := c.nodes[away]
-		p.stop()
-		if c.Run(40 * time.Second); len(c.nodes[3].ready()) == 0 {
-			t.Fatal("there is no learner")
-		}
-		c.Blocked = func(from, to wire.Peer, m wire.Message) bool {
-			if _, asks := m.(*wire.RepairRequest); asks && to == c.nodes[3].ID {
-				t.Errorf("%v asked the learner", from)
-			}
-			return false
-		}
-		p.resume()
-		c.await("the member to serve", func() bool { return len(p.ready()) == 1 })
+	c := scenario(t, churnLayout(4, 1))
+	c.startWriting(c.interval)
+	p := c.nodes[2] // Its number would pick the second of two equal sources.
+	p.stop()
+	if c.Run(40 * time.Second); len(c.nodes[3].ready()) == 0 {
+		t.Fatal("there is no learner")
 	}
+	c.Blocked = func(from, to wire.Peer, m wire.Message) bool {
+		if _, asks := m.(*wire.RepairRequest); asks && to == c.nodes[3].ID {
+			t.Errorf("%v asked the learner", from)
+		}
+		return false
+	}
+	p.resume()
+	c.await("the member to serve", func() bool { return len(p.ready()) == 1 })
+}
+
+// learnersPatience lets time pass, and returns what the learners' requests for pages have said.
+func (c *cluster) learnersPatience() (patient []bool) {
+	c.SlowCalls = func(from wire.Peer, m wire.Message) time.Duration {
+		r, asks := m.(*wire.RepairRequest)
+		if !asks {
+			return 0
+		} else if r.Part == wire.WholePart {
+			patient = append(patient, r.Patient)
+		}
+		return 1800 * time.Millisecond // It has then taken the silent members for dead.
+	}
+	c.Run(45 * time.Second)
+	return slices.Compact(patient)
 }
 
 func TestALearnerGivesWayToAMemberThatIsStarting(t *testing.T) {
 	c := scenario(t, churnLayout(5, 1))
 	c.startWriting(c.interval)
-	starting := c.nodes[1]
-	starting.stop()
+	c.nodes[1].stop()
 	c.seals(4)
 	c.nodes[2].stop()
-	var patient []bool
-	c.SlowCalls = func(from wire.Peer, m wire.Message) time.Duration {
-		r, asks := m.(*wire.RepairRequest)
-		if asks && from == starting.ID {
-			return time.Hour
-		} else if asks && r.Part == wire.WholePart {
-			patient = append(patient, r.Patient)
-		}
-		return 0
+	c.nodes[1].resume()
+	c.await("the start", func() bool { return c.nodes[1].node() != nil })
+	c.nodes[1].slowStore(time.Minute)
+	if got := c.learnersPatience(); !slices.Equal(got, []bool{true}) {
+		t.Errorf("the learner's requests were patient: %v", got)
 	}
-	starting.resume()
-	if c.Run(45 * time.Second); len(patient) == 0 || slices.Contains(patient, false) {
-		t.Errorf("the learner's requests were patient: %v", patient)
+}
+
+func TestALearnerHurriesOnceItKnowsThatItHasTheLastCopy(t *testing.T) {
+	c := scenario(t, churnLayout(4, 1))
+	c.put(keyName(1))
+	c.nodes[1].stop()
+	c.nodes[2].stop()
+	if got := c.learnersPatience(); !slices.Equal(got, []bool{false}) {
+		t.Errorf("the learner's requests were patient: %v", got)
 	}
 }
