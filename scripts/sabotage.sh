@@ -914,8 +914,8 @@ guard "an appeal's way past an overload" internal/testing/sim TestAnAppealIsOrde
 guard "strain: the priority of overdue batches" internal/testing/sim TestBatchesStopYielding \
 	internal/node/strain.go 'return machine.Pressing' 'return machine.Bulk'
 
-guard "strain: the calm after a renewed grant" internal/testing/sim TestNewGenerationsForOverloaded \
-	internal/sealer/failover.go 'renewed < len(from)' 'true'
+guard "strain: the calm after a grant for lateness" internal/testing/sim TestNewGenerationsForOverloaded \
+	internal/sealer/failover.go 'late < len(from)' 'true'
 
 guard "strain: the preference for members as sources" internal/testing/sim TestAMemberCatchesUpFromAMember \
 	internal/node/repair.go 'case !s.Is(recovery.Absent) &&' 'case false &&'

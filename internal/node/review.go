@@ -49,7 +49,7 @@ func (n *Node) review() {
 		}
 		if suspect := s.Member() && n.suspects(s); suspect || s.Member() && n.hopeless(s) {
 			n.session.report.Complaints = append(n.session.report.Complaints, wire.Complaint{
-				Shard: s.Shard(), Generation: s.State().Generation,
+				Shard: s.Shard(), Generation: s.State().Generation, Late: !suspect,
 				Holds: s.State().Cut, Accuses: s.Accusation() != nil, Ignored: n.appeals.ignoredIn(s),
 				Able: s.Ready() && s.Holds() && !n.stuckIn(s) && s.quorum && (suspect || s.Leads() || !n.behind(s)) && !n.givesWay(s),
 			})

@@ -94,29 +94,29 @@ func (s *Sealer) wantsStandbys(nodes int) bool {
 }
 
 // noteGrants logs the failovers of an entry that is about to be applied, and hurries for them. It does not for
-// a primary that only gets a new generation. That one is overloaded, and interim seals would add to every node's work.
+// those that only end batches which grew too old. That is overload, and interim seals would add to every node's work.
 func (s *Sealer) noteGrants(grants []ledger.Grant) {
 	var from []wire.Peer
-	renewed := 0
+	late := 0
 	for _, g := range grants {
 		if shard := s.ledger.Shard(g.Shard); shard != nil && shard.Generation == g.Generation && shard.Primary != 0 {
 			from = append(from, shard.Primary)
 			s.health.Unsettle(shard.Primary)
-			if g.To.Node == shard.Primary && s.ledger.Node(shard.Primary).Boot == shard.PrimaryBoot {
-				renewed++
+			if c := s.complaintsByShard[g.Shard]; c != nil && c.generation == g.Generation && c.late {
+				late++
 			}
 		}
 	}
 	if len(from) == 0 || !s.current {
 		return
 	}
-	if renewed < len(from) {
+	if late < len(from) {
 		s.hurry()
 	}
 	if s.term != 0 {
 		shards := len(from)
 		slices.Sort(from)
-		s.env.Log().Info("primaries fail over", "shards", shards, "from", slices.Compact(from), "to_themselves", renewed)
+		s.env.Log().Info("primaries fail over", "shards", shards, "from", slices.Compact(from), "only_late", late)
 	}
 }
 

@@ -32,6 +32,7 @@ type complaints struct {
 	generation uint64
 	since      time.Duration
 	notBefore  time.Duration
+	late       bool        // their grant is only for batches that have grown too old
 	complaints []complaint // at most one for each member
 }
 
@@ -59,7 +60,7 @@ func (s *Sealer) hearComplaint(from *ledger.Node, c wire.Complaint) {
 	if shard.Primary == 0 && to.by.Node != shard.Members[0] && now-g.since < foundingWait {
 		return
 	}
-	g.notBefore = now + regrantAfter
+	g.notBefore, g.late = now+regrantAfter, to.Late && supporter.Late
 	if to.Ignored && supporter.Ignored {
 		s.env.Log().Warn("both backups say that a primary ignores a write", "primary", shard.Primary, "shard", c.Shard)
 		s.bannedUntil[shard.Primary] = now + censorBan

@@ -167,6 +167,7 @@ type Complaint struct {
 	Holds      Position // with Able, the sealed cut that it has recovered
 	Accuses    bool     // the primary has sent it a batch that no honest one would (R17)
 	Ignored    bool     // the primary has not ordered an Appeal (R21)
+	Late       bool     // nothing is wrong but that a batch has grown too old to seal (R17)
 }
 
 // Walk implements codec.Walker.
@@ -177,6 +178,7 @@ func (m *Complaint) Walk(c *codec.C) {
 	m.Holds.Walk(c)
 	c.Bool(&m.Accuses)
 	c.Bool(&m.Ignored)
+	c.Bool(&m.Late)
 }
 
 // Heat says that a replica is much read at this moment. It is repeated several

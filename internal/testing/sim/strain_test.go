@@ -82,6 +82,7 @@ func (c *cluster) learnersPatience() (patient []bool) {
 func TestALearnerGivesWayToAMemberThatIsStarting(t *testing.T) {
 	c := scenario(t, churnLayout(5, 1))
 	c.startWriting(c.interval)
+	c.seals(3)
 	c.nodes[1].stop()
 	c.seals(4)
 	c.nodes[2].stop()
