@@ -30,9 +30,10 @@ func (b *boot) Go(class machine.Class, work, done func()) {
 	}
 	w := b.world
 	wait := w.UpTo(b.JobTime)
-	if class == machine.Bulk {
+	switch class {
+	case machine.Bulk:
 		wait += b.BulkTime + b.YieldTime
-	} else if class == machine.Pressing {
+	case machine.Pressing:
 		wait += b.BulkTime
 	}
 	w.After(wait, func() {

@@ -66,7 +66,7 @@ func TestAMemberCatchesUpFromAMemberAndNotFromItsLearner(t *testing.T) {
 
 // learnersPatience lets time pass, and returns what the learners' requests for pages have said.
 func (c *cluster) learnersPatience() (patient []bool) {
-	c.SlowCalls = func(from wire.Peer, m wire.Message) time.Duration {
+	c.SlowCalls = func(_ wire.Peer, m wire.Message) time.Duration {
 		r, asks := m.(*wire.RepairRequest)
 		if !asks {
 			return 0
