@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"math"
 	"net/http"
 	"net/http/httptrace"
 	"sync/atomic"
@@ -16,8 +17,8 @@ import (
 	"github.com/shardroot/shardroot/internal/net/http1"
 )
 
-// This file brings a write that is about to fail to its shard's backups, which make the primary
-// order it or have the primary replaced (R21). One write is enough for that, so few take this way.
+// This file brings a write or a transaction that is about to fail to its shards' backups, which make the primaries
+// order it or have them replaced (R21, R22). One is enough for that, so few take this way.
 
 const (
 	// appealGap is the least time from the end of a client's appeal to its next.
@@ -25,50 +26,95 @@ const (
 	// A backup that is down delays a refusal by at most appealDialTimeout.
 	appealDialTimeout = time.Second
 	appealTimeout     = httpwire.DefaultTxnWait + 2*time.Second
+	// Backups that have not refused a part after appealHeldAfter are taken to hold it.
+	appealHeldAfter = appealDialTimeout * 3 / 2
 )
 
-// startAppeal takes over a write whose last attempt has failed, and reports whether it did.
-func (w *writer) startAppeal(p *pending, t *routing.Table) bool {
-	if p.decided() || p.appealed || p.isPart() || w.client.options.WritePatience <= 0 || w.abandoned(p) {
+// startAppeal takes over a write whose last attempt has failed, or the last part of such a
+// transaction, and reports whether it did. The key is of the shard that it has failed at.
+func (w *writer) startAppeal(p *pending, key []byte) bool {
+	if p.decided() || p.appealed || w.client.options.WritePatience <= 0 || w.abandoned(p) {
 		return false
 	}
-	backups, due := p.routeIn(t).Backups, w.appealAt.Load()
-	if at := remote.Now(); int64(at) < due || len(backups) == 0 || !w.appealAt.CompareAndSwap(due, int64(at+appealTimeout)) {
+	routes, due := w.client.router.Table(), w.appealAt.Load()
+	failed := routes.Find(key)
+	if at := remote.Now(); int64(at) < due || len(failed.Backups) == 0 || !w.appealAt.CompareAndSwap(due, math.MaxInt64) {
 		return false
 	}
 	p.appealed, p.left = true, true
 	go func() {
-		w.appeal(p, backups)
+		w.appeal(p, routes, failed)
 		w.appealAt.Store(int64(remote.Now() + appealGap))
 		w.conclude([]*pending{p}, nil)
 	}()
 	return true
 }
 
-// appeal gives p the first decision of a backup. If both refuse, p ends as it would have without them.
-func (w *writer) appeal(p *pending, backups []string) {
-	ctx, cancel := context.WithTimeout(p.from.ctx, appealTimeout)
+// pleas has what each backup is sent, by its URL.
+type pleas map[string]httpwire.Writes
+
+// pleasOf signs p anew, and returns it for the backups of the failed shard, and the rest of its transaction for the others'.
+func (w *writer) pleasOf(p *pending, routes *routing.Table, failed *routing.Route) (first, rest pleas) {
+	first, rest = pleas{}, pleas{}
+	if !p.isPart() {
+		w.signer.Sign([]*wire.Write{&p.Write})
+		for _, url := range failed.Backups {
+			first[url] = httpwire.Writes{Writes: []wire.Write{p.Write}}
+		}
+		return first, rest
+	}
+	t := p.part.of
+	signed := t.bare
+	signed.ID = t.id
+	w.signer.SignTxns([]*wire.Txn{&signed})
+	for next := 0; next < len(t.whole.Ops); {
+		route, to := routes.Find(t.whole.Ops[next].Key), rest
+		if route == failed {
+			to = first
+		}
+		part := t.cut(route).Txn
+		part.ID, part.Proof, next = signed.ID, signed.Proof, len(part.Ops)-int(part.After)
+		for _, url := range route.Backups {
+			to[url] = httpwire.Writes{Parts: append(to[url].Parts, part)}
+		}
+	}
+	return first, rest
+}
+
+// appeal gives p the first decision of a backup. If all refuse, p ends as it would have without them.
+// The other shards are spared if the failed one's refuse at once, as they do while it is down.
+func (w *writer) appeal(p *pending, routes *routing.Table, failed *routing.Route) {
+	ctx, cancel := context.WithCancel(p.from.ctx)
 	defer cancel()
 	defer context.AfterFunc(w.client.lifetime, cancel)()
-	w.signer.Sign([]*wire.Write{&p.Write})
-	body := codec.Append(nil, &httpwire.Writes{Writes: []wire.Write{p.Write}})
-	verdicts := make(chan verdict, len(backups))
-	for _, url := range backups {
-		go func() { verdicts <- w.postAppeal(ctx, url, body) }()
+	first, rest := w.pleasOf(p, routes, failed)
+	verdicts, open := make(chan verdict, len(first)+len(rest)), 0
+	post := func(all pleas) {
+		for url, plea := range all {
+			open++
+			body := codec.Append(nil, &plea)
+			go func() { verdicts <- w.postAppeal(ctx, url, body, plea.Len()) }()
+		}
 	}
-	for range backups {
-		if v := <-verdicts; v.decides() {
-			p.last, p.inDoubt = v, true // It stays in doubt unless a root bears the decision out.
-			p.attempts++
-			return
-		} else if v.outcome != Refused {
-			p.inDoubt = true
+	post(first)
+	for held := time.After(appealHeldAfter); open > 0 && !p.decided(); {
+		select {
+		case <-held:
+			post(rest)
+		case v := <-verdicts:
+			if open--; v.decides() {
+				p.last = v
+				p.attempts++
+			}
+			// A decision leaves it in doubt unless a root bears it out.
+			p.inDoubt = p.inDoubt || v.decides() || v.outcome != Refused
 		}
 	}
 }
 
-func (w *writer) postAppeal(ctx context.Context, url string, body []byte) verdict {
-	ctx, cancel := context.WithCancel(ctx)
+// postAppeal returns a backup's first decision on so many writes or parts, or else whether it has refused them all.
+func (w *writer) postAppeal(ctx context.Context, url string, body []byte, count int) verdict {
+	ctx, cancel := context.WithTimeout(ctx, appealTimeout)
 	defer cancel()
 	var connected atomic.Bool
 	late := time.AfterFunc(appealDialTimeout, cancel)
@@ -93,9 +139,18 @@ func (w *writer) postAppeal(ctx context.Context, url string, body []byte) verdic
 	if reply.StatusCode != http.StatusOK { // A node sends an error only before it has taken anything.
 		return verdict{outcome: Refused}
 	}
-	var results httpwire.Results
-	if httpwire.ReadFrame(reply.Body, remote.MaxErrorBytes, &results) != nil || len(results.Decided) != 1 {
-		return verdict{}
+	for count > 0 {
+		results, err := httpwire.ReadResults(reply.Body)
+		if err != nil {
+			return verdict{}
+		}
+		for _, d := range results.Decided {
+			if v := verdictOf(d.Result); v.decides() {
+				return v
+			} else if v.outcome == Refused {
+				count--
+			}
+		}
 	}
-	return verdictOf(results.Decided[0].Result)
+	return verdict{outcome: Refused}
 }

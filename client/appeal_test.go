@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"net/http"
 	"testing"
 	"time"
@@ -13,16 +14,22 @@ import (
 
 func (n *fakeNode) serveAppeal(w http.ResponseWriter, body []byte) {
 	var appeal httpwire.Writes
-	if err := codec.Decode(body, &appeal); err != nil || len(appeal.Writes) != 1 {
+	if err := codec.Decode(body, &appeal); err != nil {
 		return // The client has gone.
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	result := wire.Result{Outcome: wire.Refused, Reason: wire.Overloaded}
-	if n.faults.appeal != nil {
-		result = n.faults.appeal(appeal.Writes[0])
+	for _, part := range appeal.Parts {
+		appeal.Writes = append(appeal.Writes, part.Own()[0].Write(part.ID))
 	}
-	_, _ = w.Write((&httpwire.Results{Decided: []httpwire.Decided{{Result: result}}}).AppendFrame(nil))
+	n.mu.Lock()
+	answer := n.faults.appeal
+	n.mu.Unlock()
+	for i, write := range appeal.Writes {
+		result := wire.Result{Outcome: wire.Refused, Reason: wire.Overloaded}
+		if answer != nil {
+			result = answer(write)
+		}
+		_, _ = w.Write((&httpwire.Results{Decided: []httpwire.Decided{{Index: uint32(i), Result: result}}}).AppendFrame(nil))
+	}
 }
 
 func TestAWriteThatItsPrimaryRefusesIsBroughtToTheBackups(t *testing.T) {
@@ -45,6 +52,45 @@ func TestAWriteThatItsPrimaryRefusesIsBroughtToTheBackups(t *testing.T) {
 			got := must(f.client(client.Options{ReadTimeout: 3 * time.Second}).Put(t.Context(), []byte("a"), []byte("1")))
 			if got.Outcome != test.want || got.Outcome == client.Refused && got.Reason != client.Forbidden {
 				t.Errorf("got %+v, want %v", got, test.want)
+			}
+		})
+	}
+}
+
+func TestATransactionThatAPrimaryRefusesIsBroughtToAllItsBackups(t *testing.T) {
+	for name, test := range map[string]struct {
+		held   bool
+		answer wire.Result
+		want   client.Outcome
+	}{
+		"it is sealed":                      {true, wire.Result{Outcome: wire.Sealed, Epoch: 1}, client.Sealed},
+		"they name a false epoch":           {true, wire.Result{Outcome: wire.Sealed, Epoch: 99}, client.Unknown},
+		"they may have passed it":           {true, wire.Result{Reason: wire.TimedOut}, client.Unknown},
+		"they try in vain":                  {true, refusal(wire.Conflict), client.Refused},
+		"the failed shard's refuse at once": {false, refusal(wire.NoQuorum), client.Refused},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFake(t, fruit)
+			whole, otherCame := context.WithCancel(t.Context())
+			defer otherCame()
+			censor := byFirstKey(map[string][]wire.Result{"a": {refusal(wire.Conflict)}, "z": {refusal(wire.Overloaded)}})
+			censor.appeal = func(w wire.Write) wire.Result {
+				if w.Key[0] == 'a' {
+					otherCame()
+				} else if test.held {
+					<-whole.Done()
+				}
+				return test.answer
+			}
+			f.setAll(censor)
+			c := f.client(client.Options{WritePatience: 300 * time.Millisecond, ReadTimeout: 3 * time.Second})
+			got := must(c.Commit(t.Context(), puts("a", "z")))
+			if got.Outcome != test.want || got.Outcome == client.Refused && got.Reason != client.Overloaded {
+				t.Errorf("got %+v, want %v", got, test.want)
+			}
+			if came := whole.Err() != nil; came != test.held {
+				t.Errorf("that the other part was appealed is %v", came)
 			}
 		})
 	}

@@ -29,6 +29,7 @@ type transaction struct {
 	// outcome is known, or they would wait in vain for that one.
 	over, delivered bool
 	failure         verdict // of a part that was given up
+	failedKey       []byte  // of that part
 }
 
 // A part is what a pending sends in place of its Write, whose Key is only for routing.
@@ -40,6 +41,7 @@ type part struct {
 func newTransaction(whole wire.Txn, inDoubt bool) *transaction {
 	return &transaction{
 		whole: whole, bare: whole.Bare(), id: whole.ID, left: whole.ID != wire.RequestID{}, inDoubt: inDoubt,
+		failedKey: whole.Ops[0].Key,
 	}
 }
 
@@ -158,17 +160,22 @@ func (p *part) leave(sealedEpoch uint64) {
 }
 
 // finishPart takes the end of one part, and returns the room that this frees. The first part that
-// is decided speaks for the transaction. Without one, the result must wait for every attempt.
-func (p *pending) finishPart() (weight int64) {
+// is decided speaks for the transaction. Without one, the result must wait for every attempt, and
+// the last part may stay under way to appeal them all.
+func (w *writer) finishPart(p *pending) (weight int64, appealed bool) {
 	t := p.part.of
 	t.mu.Lock()
-	t.over, t.unfinished = true, t.unfinished-1
+	t.over, t.inDoubt = true, t.inDoubt || p.inDoubt
 	t.attempts = max(t.attempts, p.attempts)
 	// A conflict is what the other shards see of any trouble at one.
 	if p.last.reason != "" && cmp.Or(t.failure.reason, Conflict) == Conflict {
-		t.failure = p.last
+		t.failure, t.failedKey = p.last, p.Key
 	}
-	if t.unfinished == 0 {
+	if t.unfinished == 1 && !t.delivered && t.attempts > 0 && w.startAppeal(p, t.failedKey) {
+		t.mu.Unlock()
+		return 0, true
+	}
+	if t.unfinished--; t.unfinished == 0 {
 		weight = t.weight
 	}
 	deliver, result := !t.delivered && (p.decided() || t.unfinished == 0), t.result(p.last)
@@ -177,7 +184,7 @@ func (p *pending) finishPart() (weight int64) {
 	if deliver {
 		p.from.deliver(0, result)
 	}
-	return weight
+	return weight, false
 }
 
 func (t *transaction) result(last verdict) Result {

@@ -71,8 +71,8 @@ const (
 	Sealed = Outcome(wire.Sealed)
 	// Superseded means that a later write to the key landed in the same epoch, by the primary's word.
 	Superseded = Outcome(wire.Superseded)
-	// Refused means that no attempt was applied, and none ever will be. If a node got the write, that is
-	// its word, which no proof backs: a dishonest one can still apply it while its id lasts, about two minutes.
+	// Refused means that every node which got the write has turned it down. An honest one never applies it then.
+	// No proof backs that word: a dishonest primary can still apply it while its id lasts, about two minutes.
 	Refused = Outcome(wire.Refused)
 )
 

@@ -151,16 +151,20 @@ func (w *writer) witness(writes []*pending) {
 func (w *writer) finish(writes []*pending) {
 	var weight int64
 	w.witness(writes)
+	finished := len(writes)
 	for _, p := range writes {
 		if p.isPart() {
-			weight += p.finishPart()
+			freed, appealed := w.finishPart(p)
+			if weight += freed; appealed {
+				finished--
+			}
 			continue
 		}
 		weight += p.weight()
 		p.deliver()
 	}
 	w.room.Release(weight)
-	w.underWay.Add(-int64(len(writes)))
+	w.underWay.Add(-int64(finished))
 }
 
 func (w *writer) abandoned(p *pending) bool {
@@ -241,7 +245,7 @@ func (w *writer) settle(writes []*pending) {
 		case p.appealed:
 			final = append(final, p)
 		case !p.record(p.last, w.client.options.WritePatience):
-			if !w.startAppeal(p, t) {
+			if p.isPart() || !w.startAppeal(p, p.Key) {
 				final = append(final, p)
 			}
 		case w.abandoned(p):

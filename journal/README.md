@@ -3,12 +3,11 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (13)
+## Bugs: open (12)
 
 ### Security
 
 - [A node that was paused as the roots' time stepped back takes writes of an expired credential, and they are sealed](bugs/late-notice-after-roots-step-back.md)
-- [A dishonest primary can drop transactions for as long as it leads, and apply one that it said it refused](bugs/primary-censors-for-ever.md)
 - [After 1,048,576 revocations no publisher can be revoked](bugs/revocations-never-end.md)
 
 ### Hang
@@ -42,7 +41,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (441)
+## Bugs: fixed (442)
 
 ### Lost data
 
@@ -179,6 +178,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node that was paused while sealing stopped takes writes of an expired credential, and they are sealed](bugs/late-notice-admits-expired-credential.md)
 - [Anonymous reads of many keys took a node to many times its memory budget](bugs/many-keys-passes-memory-budget.md)
 - [A sealer that a retired one has misled passes the false seats to sealers that have no leader](bugs/misled-sealer-misleads-the-leaderless.md)
+- [A dishonest primary could drop writes and transactions for as long as it led](bugs/primary-censors-for-ever.md)
 - [Publishers' revocations used up the room to revoke an operator or remove a node](bugs/publishers-fill-the-room-for-operators.md)
 - [`credential accept` of a renewal silently removed the witnesses from a publisher's config](bugs/renewal-drops-publishers-witnesses.md)
 - [`restore --witness KEY` loaded an export that no witness had cosigned](bugs/restore-ignores-witness-flags.md)

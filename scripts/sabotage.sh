@@ -908,6 +908,18 @@ guard "a backup's check that an appeal can be ordered" internal/testing/sim Test
 guard "a failing primary's excuse for an appeal" internal/testing/sim TestAPrimaryInTroubleIsNotTakenForACensor \
 	internal/node/appeals.go ' || n.primaryFails(s)' ''
 
+guard "the ban on a primary that misses offers" internal/testing/sim TestAPrimaryThatCensorsATransactionLosesTheShard \
+	internal/sealer/plan.go ' && !s.banned(shard.Primary, shard.Shard)' ''
+
+guard "the leader's check of an appealed offer's rank" internal/testing/sim TestAPrimaryThatCensorsATransactionLosesTheShard \
+	internal/sealer/offers/misses.go 'return r.txns[m.Part] != nil' 'return false && r.txns[m.Part] != nil'
+
+guard "the second witness of a miss" internal/testing/sim TestNoAppealOfAPartUnseatsAnHonestPrimary \
+	internal/sealer/offers/misses.go '-doubtful >= most' ' >= most'
+
+guard "a rival's right to an appealed part's key" internal/testing/sim TestNoAppealOfAPartUnseatsAnHonestPrimary \
+	internal/node/misses.go ' || a.rightfulSeq > a.cutSeq' ''
+
 guard "an appeal's way past an overload" internal/testing/sim TestAnAppealIsOrderedByAPrimaryThatIsOverloaded \
 	internal/node/writes.go 'source == fromBackup' 'source > fromBackup'
 

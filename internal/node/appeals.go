@@ -11,20 +11,26 @@ import (
 
 // This file keeps a primary from ignoring a publisher (R21). The publisher brings its write to both backups. Each
 // passes it on, and complains if it is not ordered. Since they deliver it themselves, no publisher can unseat
-// an honest primary. See journal/appeals.md.
+// an honest primary. misses.go has what parts need besides. See journal/appeals.md.
 
 const (
 	// Appeals pass by all flow control, so a backup holds only so many, and so many of one publisher.
+	// The parts of one transaction count once.
 	maxAppeals, maxPublisherAppeals = 64, 4
 	maxAppealBytes                  = 8 << 20
 	// A publisher's further appeals wait while its others have this many bytes.
 	maxPublisherAppealBytes = 64 << 10
 )
 
-// An appeal is a write that this node has taken as a backup.
+// An appeal is a write or a part that this node has taken as a backup.
 type appeal struct {
-	write    *wire.Write
-	ticket   replica.Ticket
+	part   *wire.Txn // a write is as AsPart returns it
+	ticket replica.Ticket
+	// offered says that it is no plain write. It is then passed on until endEpoch, and
+	// those copies can be taken until lastEpoch.
+	offered             bool
+	endEpoch, lastEpoch uint64
+
 	reviewed uint64 // the last epoch in which it was looked for
 	trial
 }
@@ -40,14 +46,15 @@ type trial struct {
 	epochs  uint64
 	elapsed time.Duration
 	ignored bool
+	rivalry
 }
 
 // A tally counts appeals.
 type tally struct{ count, bytes int }
 
-func (t *tally) add(w *wire.Write) { t.count, t.bytes = t.count+1, t.bytes+w.Size() }
+func (t *tally) add(part *wire.Txn) { t.count, t.bytes = t.count+1, t.bytes+part.Size() }
 
-func (t *tally) full() bool { return t.count >= maxAppeals || t.bytes >= maxAppealBytes }
+func (t *tally) full() bool { return t.count >= wire.MaxAppealed || t.bytes >= maxAppealBytes }
 
 type appeals struct {
 	held []*appeal
@@ -56,14 +63,27 @@ type appeals struct {
 	heardEpoch uint64
 }
 
-func (a *appeals) hasRoom(from *wire.Signer) bool {
+func (a *appeals) hasRoom(next *wire.Txn) bool {
 	var all, own tally
+	ids, ownIDs, copies := map[wire.Fingerprint]bool{}, map[wire.Fingerprint]bool{}, 0
 	for _, held := range a.held {
-		if all.add(held.write); slices.Equal(held.write.Proof.Group.Signer.Certificate, from.Certificate) {
-			own.add(held.write)
+		part := held.part
+		all.add(part)
+		if ids[part.Fingerprint()] = true; slices.Equal(part.Proof.Group.Signer.Certificate, next.Proof.Group.Signer.Certificate) {
+			own.add(part)
+			ownIDs[part.Fingerprint()] = true
+		}
+		if part.Fingerprint() == next.Fingerprint() && part.Before == next.Before {
+			copies++
 		}
 	}
-	return !all.full() && own.count < maxPublisherAppeals && own.bytes < maxPublisherAppealBytes
+	switch {
+	case all.full() || copies >= maxPublisherAppeals || own.count >= wire.MaxAppealed/2:
+		return false
+	case copies == 0 && ownIDs[next.Fingerprint()]:
+		return own.bytes < maxAppealBytes/2
+	}
+	return len(ids) < maxAppeals && len(ownIDs) < maxPublisherAppeals && own.bytes < maxPublisherAppealBytes
 }
 
 // ignoredIn reports whether the primary of s has had the time to order some appeal, and has not.
@@ -80,102 +100,165 @@ func (n *Node) Appeal(writes []wire.Write, decided func(i int, r wire.Result)) {
 	n.submit(r)
 }
 
-// holdAppeal takes or refuses a valid write for a shard that another member leads.
-func (n *Node) holdAppeal(s *shard, w *wire.Write, t replica.Ticket, busy wire.Reason) (taken bool) {
+// AppealParts is Appeal for parts of transactions.
+func (n *Node) AppealParts(parts []wire.Txn, decided func(i int, r wire.Result)) {
+	r := requestOfParts(parts, decided)
+	r.source = fromAppellant
+	n.submit(r)
+}
+
+// isAppeal reports whether something has been brought to this node as a backup of s, which may be nil.
+func (n *Node) isAppeal(s *shard, t replica.Ticket) bool {
+	return t.Request.(*request).source == fromAppellant && s != nil && s.Member() && !s.Leads() && n.session.informed
+}
+
+// holdAppeal takes or refuses a valid write or part for a shard that another member leads.
+func (n *Node) holdAppeal(s *shard, a *appeal, busy wire.Reason) (taken bool) {
 	reason := busy
-	switch _, known := s.Outcome(w); {
+	switch _, known := s.Outcome(a.part); {
 	case known:
 		reason = wire.NoReason
 	case !s.quorum:
 		reason = wire.NoQuorum
-	case s.lack != wire.NoReason && !w.Delete:
+	case s.lack != wire.NoReason && hasPut(a.part):
 		reason = s.lack
-	case !s.Ready() || !s.Orderable(w):
+	case !s.Ready() || !s.Orderable(a.part):
 		reason = wire.NotPrimary
 	}
-	if reason == wire.NoReason && !n.appeals.hasRoom(w.Proof.Group.Signer) {
+	if reason == wire.NoReason && !n.appeals.hasRoom(a.part) {
 		reason = wire.Overloaded
 	}
 	if reason != wire.NoReason {
-		t.Request.(*request).refuse(int(t.Index), reason)
+		a.ticket.Request.(*request).refuse(int(a.ticket.Index), reason)
 		return false
 	}
-	n.appeals.held = append(n.appeals.held, &appeal{write: w, ticket: t})
+	a.endEpoch = n.epoch + 2*n.config.Settings.JudgedLag()
+	n.appeals.held = append(n.appeals.held, a)
 	return true
 }
 
 func (n *Node) reviewAppeals() {
 	n.appeals.held = slices.DeleteFunc(n.appeals.held, func(a *appeal) bool {
-		result, ended := wire.Result{Outcome: wire.Unknown, Reason: wire.NotPrimary}, true
-		if s := n.route(a.write.Key); s != nil && s.Member() {
-			if outcome, known := s.Outcome(a.write); known {
-				result = outcome
-			} else if ended = !s.Orderable(a.write) || n.histories.Of(a.write.Key, n.epoch) != nil; !ended {
-				n.pursue(s, a)
-			}
-		}
+		s := n.route(a.part.Own()[0].Key)
+		result, ended := n.endOf(s, a)
 		if ended {
 			n.writes.answer(a.ticket, result)
+		} else {
+			n.pursue(s, a)
 		}
 		return ended
 	})
 }
 
+// endOf returns the answer to an appeal, if it is time for one.
+func (n *Node) endOf(s *shard, a *appeal) (_ wire.Result, ended bool) {
+	unknown := wire.Result{Outcome: wire.Unknown, Reason: wire.NotPrimary}
+	if s == nil || !s.Member() {
+		return unknown, true
+	}
+	switch outcome, known := s.Outcome(a.part); {
+	case known:
+		return outcome, true
+	case !s.Orderable(a.part) || !a.offered && n.histories.Of(a.part.Ops[0].Key, n.epoch) != nil:
+		return unknown, true
+	}
+	// No copy can be taken any more, and none was (T9).
+	return replica.GivenUp(a.part), a.offered && s.Epoch() >= max(a.endEpoch, a.lastEpoch) && s.Holds() && s.Recalls(a.part.ID)
+}
+
 // pursue gives the primary an appeal that it has not ordered, once an epoch.
 func (n *Node) pursue(s *shard, a *appeal) {
-	now, state, lag := n.env.Now(), s.State(), n.config.Settings.JudgedLag()
+	state := s.State()
 	if a.shard != s || a.generation != state.Generation {
 		a.trial = trial{shard: s, generation: state.Generation}
 	}
 	if n.excused(s, a) {
 		a.passedEpoch, a.ignored = 0, false
 	}
-	if a.reviewed == n.epoch || state.Primary == 0 || !s.Holds() || !s.Recalls(a.write.ID) {
+	if a.reviewed == n.epoch || state.Primary == 0 || !s.Holds() || !s.Recalls(a.part.ID) {
 		return
 	}
-	a.reviewed, a.ignored = n.epoch, false
-	switch {
-	case s.Ordered(a.write):
-	case state.Primary == n.config.Self:
-		n.orderAppeal(&request{writes: []wire.Write{*a.write}, valid: []uint32{0}})
-	default:
-		// A batch that is overdue may hold up the next, and brings a complaint of its own unless the cut moves.
-		overdue, _ := s.Waited()
-		stalled := overdue > 0 && state.CutEpoch <= a.passedEpoch
-		if a.passedEpoch != 0 && n.epoch <= a.passedEpoch+1+n.epochsIn(pulseInterval) && !stalled {
-			a.epochs, a.elapsed = a.epochs+n.epoch-a.passedEpoch, a.elapsed+now-a.passedAt
-			// It has as long as a batch has to be sealed, so no load that a shard survives makes it seem ignored.
-			a.ignored = a.epochs > lag && a.elapsed > time.Duration(lag)*n.config.Settings.EpochInterval
-		}
-		a.passedEpoch, a.passedAt = n.epoch, now
-		n.env.Send(state.Primary, &wire.Appeal{Write: *a.write})
+	if a.reviewed, a.ignored = n.epoch, false; !a.offered && s.Ordered(a.part) {
+		return
 	}
+	if state.Primary != n.config.Self {
+		n.holdAgainstPrimary(a)
+	}
+	if a.offered && n.epoch >= a.endEpoch {
+		return
+	}
+	a.passedEpoch, a.passedAt, a.cutSeq, a.lastEpoch = n.epoch, n.env.Now(), state.Cut.Seq, n.epoch+n.reviewEpochs()+1
+	if m := (&wire.Appeal{Part: *a.part, LastEpoch: a.lastEpoch}); state.Primary != n.config.Self {
+		n.env.Send(state.Primary, m)
+	} else {
+		r := n.requestOfAppeal(n.config.Self, m)
+		r.valid = []uint32{0}
+		n.orderAppeal(r)
+	}
+}
+
+// reviewEpochs returns how many epochs may pass between two looks at an appeal.
+func (n *Node) reviewEpochs() uint64 { return 1 + n.epochsIn(pulseInterval) }
+
+// holdAgainstPrimary counts the time since an appeal was last passed on, in which it has not been dealt with.
+func (n *Node) holdAgainstPrimary(a *appeal) {
+	// A batch that is overdue may hold up the next, and brings a complaint of its own unless the cut moves.
+	overdue, _ := a.shard.Waited()
+	stalled := !a.offered && overdue > 0 && a.shard.State().CutEpoch <= a.passedEpoch
+	if a.passedEpoch == 0 || n.epoch > a.passedEpoch+n.reviewEpochs() || stalled {
+		return
+	}
+	if a.epochs, a.elapsed = a.epochs+n.epoch-a.passedEpoch, a.elapsed+n.env.Now()-a.passedAt; a.offered {
+		n.reportMiss(a)
+		return
+	}
+	// It has as long as a batch has to be sealed, so no load that a shard survives makes it seem ignored.
+	lag := n.config.Settings.JudgedLag()
+	a.ignored = a.epochs > lag && a.elapsed > time.Duration(lag)*n.config.Settings.EpochInterval
 }
 
 // excused reports whether an honest primary of s might not order an appeal now. A censor
 // gains nothing by feigning that, since a member that sees it asks for another primary anyway.
 func (n *Node) excused(s *shard, a *appeal) bool {
-	return !s.quorum || s.lack != wire.NoReason && !a.write.Delete || n.primaryFails(s)
+	return !s.quorum || s.lack != wire.NoReason && hasPut(a.part) || n.primaryFails(s)
 }
 
-// onAppeal checks a write that a backup has passed on. Only that backup answers the publisher.
+// onAppeal checks what a backup has passed on. Only that backup answers the publisher.
 func (n *Node) onAppeal(from wire.Peer, m *wire.Appeal) {
+	if m.Part.Validate() != nil {
+		return
+	}
 	a := &n.appeals
 	if a.heardEpoch != n.epoch || a.heard == nil {
 		a.heard, a.heardEpoch = map[wire.Peer]tally{}, n.epoch
 	}
-	s, heard := n.route(m.Write.Key), a.heard[from]
+	s, heard := n.route(m.Part.Own()[0].Key), a.heard[from]
 	if s == nil || !s.Leads() || !slices.Contains(s.State().Members, from) || heard.full() {
 		return
 	}
-	heard.add(&m.Write)
+	heard.add(&m.Part)
 	a.heard[from] = heard
-	r := requestOf([]wire.Write{m.Write}, func(int, wire.Result) {})
+	r := n.requestOfAppeal(from, m)
 	n.env.Go(machine.ClassFor(r.bytes), func() { n.signatures.screen([]*request{r}) }, func() { n.orderAppeal(r) })
 }
 
+func (n *Node) requestOfAppeal(from wire.Peer, m *wire.Appeal) (r *request) {
+	if unheard := func(int, wire.Result) {}; m.Part.IsWrite {
+		w := m.Part.Ops[0].Write(m.Part.ID)
+		w.Proof = m.Part.Proof
+		r = requestOf([]wire.Write{w}, unheard)
+	} else {
+		r = requestOfParts([]wire.Txn{m.Part}, unheard)
+	}
+	r.source, r.passedBy, r.lastEpoch = fromBackup, from, min(m.LastEpoch, n.epoch+n.reviewEpochs()+2)
+	return r
+}
+
 func (n *Node) orderAppeal(r *request) {
-	r.source, r.decided = fromBackup, func(int, wire.Result) {}
-	n.takeWrites(r, wire.NoReason)
+	if r.parts != nil {
+		n.takeParts(r, wire.NoReason)
+	} else {
+		n.takeWrites(r, wire.NoReason)
+	}
 	n.soon()
 }

@@ -39,7 +39,7 @@ func (n *Node) admitKept(w *wire.Write, t replica.Ticket, busy wire.Reason) {
 		busy = wire.Overloaded
 		s.writes += keptWeight
 	}
-	n.admitPart(&replica.Part{Txn: detachPart(w.AsPart()), Ticket: t}, busy)
+	n.admitPart(detachPart(w.AsPart(), t), busy)
 }
 
 // weightOf returns how many writes the planner counts for a part's operations.

@@ -22,30 +22,38 @@ type partLoads struct{ backlog, unanswered replica.Load }
 // SubmitParts is Submit for parts of transactions. A part gets NotPrimary unless it is for
 // exactly the keys that its transaction has in a shard that this node leads.
 func (n *Node) SubmitParts(parts []wire.Txn, decided func(i int, r wire.Result)) {
+	n.submit(requestOfParts(parts, decided))
+}
+
+func requestOfParts(parts []wire.Txn, decided func(i int, r wire.Result)) *request {
 	r := &request{decided: decided, parts: parts}
 	for i := range parts {
 		r.bytes += int64(parts[i].Size())
 	}
-	n.submit(r)
+	return r
 }
 
 // takeParts admits or refuses the valid parts of a request.
 func (n *Node) takeParts(r *request, busy wire.Reason) {
 	for _, i := range r.valid {
-		n.admitPart(&replica.Part{Txn: detachPart(&r.parts[i]), Ticket: replica.Ticket{Request: r, Index: i}}, busy)
+		n.admitPart(detachPart(&r.parts[i], replica.Ticket{Request: r, Index: i}), busy)
 	}
 }
 
 // detachPart copies a part out of its request's body. It may wait for several
 // epochs, and would keep all those that came with it.
-func detachPart(from *wire.Txn) *wire.Txn {
-	part := *from
+func detachPart(from *wire.Txn, t replica.Ticket) *replica.Part {
+	part, r := *from, t.Request.(*request)
 	part.Ops, part.Proof.Path = slices.Clone(part.Ops), slices.Clone(part.Proof.Path)
 	for i := range part.Ops {
 		op := &part.Ops[i]
 		op.Key, op.Value = slices.Clone(op.Key), slices.Clone(op.Value)
 	}
-	return &part
+	return &replica.Part{Txn: &part, Ticket: t, PassedBy: r.passedBy, LastEpoch: r.lastEpoch}
+}
+
+func hasPut(part *wire.Txn) bool {
+	return slices.ContainsFunc(part.Own(), func(op wire.Op) bool { return op.Kind == wire.OpPut })
 }
 
 func (n *Node) admitPart(p *replica.Part, busy wire.Reason) {
@@ -54,9 +62,12 @@ func (n *Node) admitPart(p *replica.Part, busy wire.Reason) {
 	if s != nil && !p.Txn.Serves(s.State().Lo, s.State().Hi) {
 		s = nil
 	}
-	puts := slices.ContainsFunc(own, func(op wire.Op) bool { return op.Kind == wire.OpPut })
 	busy = cmp.Or(n.histories.ObjectionTo(p.Txn, n.epoch), busy)
-	if n.refuses(s, p.Txn.ID, puts, p.Ticket, busy) || n.holdsBack(readmission{part: p}, p.Txn.ID, size) {
+	if n.isAppeal(s, p.Ticket) {
+		n.holdAppeal(s, &appeal{part: p.Txn, ticket: p.Ticket, offered: true}, busy)
+		return
+	}
+	if n.refuses(s, p.Txn.ID, hasPut(p.Txn), p.Ticket, busy) || n.holdsBack(readmission{part: p}, p.Txn.ID, size) {
 		return
 	}
 	s.AdmitPart(p)

@@ -23,6 +23,9 @@ const longestLag = 365 * 24 * time.Hour
 type request struct {
 	decided func(i int, r wire.Result)
 	source  source
+	// These are as in a replica.Part, if it is fromBackup.
+	passedBy  wire.Peer
+	lastEpoch uint64
 	// These are set until the loop has taken it. valid has the indexes of the writes
 	// or parts that have passed their checks.
 	writes []wire.Write
@@ -204,8 +207,8 @@ func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) (taken b
 		return false // The part has its own copy.
 	}
 	s := n.route(w.Key)
-	if t.Request.(*request).source == fromAppellant && s != nil && s.Member() && !s.Leads() && n.session.informed {
-		return n.holdAppeal(s, w, t, busy)
+	if n.isAppeal(s, t) {
+		return n.holdAppeal(s, &appeal{part: w.AsPart(), ticket: t}, busy)
 	}
 	if n.refuses(s, w.ID, !w.Delete, t, busy) {
 		return false

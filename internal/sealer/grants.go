@@ -17,8 +17,6 @@ const (
 	foundingWait = 3 * time.Second
 	// regrantAfter is when a proposed grant that has not applied is proposed again.
 	regrantAfter = 300 * time.Millisecond
-	// censorBan is how long a primary that has ignored an appeal is handed no shard back.
-	censorBan = time.Hour
 )
 
 type complaint struct {
@@ -62,7 +60,7 @@ func (s *Sealer) hearComplaint(from *ledger.Node, c wire.Complaint) {
 	g.notBefore = now + regrantAfter
 	if to.Ignored && supporter.Ignored {
 		s.env.Log().Warn("both backups say that a primary ignores a write", "primary", shard.Primary, "shard", c.Shard)
-		s.bannedUntil[shard.Primary] = now + censorBan
+		s.bannedUntil[ban{shard.Primary, allShards}] = now + censorBan
 	}
 	s.pending.Grants = append(s.pending.Grants, ledger.Grant{
 		Shard: c.Shard, Generation: c.Generation, Holds: to.Holds,
@@ -70,13 +68,13 @@ func (s *Sealer) hearComplaint(from *ledger.Node, c wire.Complaint) {
 	})
 }
 
-// unfitness is zero for a node that may lead, and higher the less it should. A
+// unfitness is zero for a node that may lead a shard, and higher the less it should. A
 // node that clients cannot reach, or that ignores them, takes no writes, and a faulty one may do harm.
-func (s *Sealer) unfitness(p wire.Peer) int {
+func (s *Sealer) unfitness(shard *ledger.Shard, p wire.Peer) int {
 	switch {
 	case s.ledger.IsFaulty(p):
 		return 3
-	case s.health.Unreachable(p), s.bannedUntil[p] > 0 && s.env.Now() < s.bannedUntil[p]:
+	case s.health.Unreachable(p), s.banned(p, allShards), s.banned(p, shard.Shard):
 		return 2
 	}
 	return 0
@@ -93,7 +91,7 @@ func (s *Sealer) successor(shard *ledger.Shard, complaints []complaint) int {
 	}
 	for _, member := range members {
 		i := slices.IndexFunc(complaints, func(c complaint) bool { return c.by.Node == member && c.Able && c.Holds == shard.Cut })
-		unfitness := s.unfitness(member)
+		unfitness := s.unfitness(shard, member)
 		if member == shard.Primary && s.ledger.Node(member).Boot == shard.PrimaryBoot {
 			unfitness = max(unfitness, 1)
 		}

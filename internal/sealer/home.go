@@ -64,7 +64,7 @@ func items(m wire.Relayed) int {
 	if r == nil {
 		return 1
 	}
-	n := 1 + len(r.Complaints) + len(r.Heat) + len(r.Loads) + len(r.Unready) + len(r.Stalled)
+	n := 1 + len(r.Complaints) + len(r.Misses) + len(r.Heat) + len(r.Loads) + len(r.Unready) + len(r.Stalled)
 	for i := range r.Attestations {
 		a := &r.Attestations[i]
 		if n += 1 + len(a.Terms)/8; a.Split != nil {

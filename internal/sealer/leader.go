@@ -56,7 +56,7 @@ type leadership struct {
 
 	pending           ledger.Entry // what the next tick proposes
 	complaintsByShard map[uint32]*complaints
-	bannedUntil       map[wire.Peer]time.Duration // for ignoring an appeal
+	bannedUntil       map[ban]time.Duration
 	handbacks         map[uint32]handback
 	draft             draftPlan
 	slowDisk          slowDisk
@@ -97,6 +97,7 @@ func (s *Sealer) gather(r *wire.Relay) {
 			for _, c := range m.Report.Complaints {
 				s.hearComplaint(node, c)
 			}
+			s.hearMisses(node, m.Report.Misses)
 		}
 	}
 }

@@ -119,12 +119,12 @@ func (s *Sealer) plan(cuts []ledger.Cut) *ledger.Seal {
 		case len(handbacks) >= maxChanges:
 		case s.ledger.IsFaulty(shard.Members[0]):
 			handbacks = s.preferAnother(handbacks, shard)
-		case shard.Primary == 0 || shard.Primary == shard.Members[0]:
-		case s.mayTakeOver(shard.Members[0]):
+		case shard.Primary == 0 || shard.Primary == shard.Members[0] && !s.banned(shard.Primary, shard.Shard):
+		case s.mayTakeOver(shard, shard.Members[0]):
 			handbacks = s.handBack(handbacks, shard, seal)
-		case s.unfitness(shard.Primary) > 0:
+		case s.unfitness(shard, shard.Primary) > 0:
 			// The preferred member would relieve it, but is down or unfit itself.
-			if i := slices.IndexFunc(shard.Members, s.mayTakeOver); i >= 0 {
+			if i := slices.IndexFunc(shard.Members, func(p wire.Peer) bool { return s.mayTakeOver(shard, p) }); i >= 0 {
 				handbacks = append(handbacks, ledger.Change{Kind: ledger.Prefer, Shard: shard.Shard, Generation: shard.Generation, Node: shard.Members[i]})
 			}
 		}
@@ -137,13 +137,13 @@ func (s *Sealer) plan(cuts []ledger.Cut) *ledger.Seal {
 }
 
 // mayTakeOver reports whether p is steady and fit to lead.
-func (s *Sealer) mayTakeOver(p wire.Peer) bool {
-	return s.unfitness(p) == 0 && s.health.Steady(&s.ledger.State, p) >= steadyEpochs*s.interval()
+func (s *Sealer) mayTakeOver(shard *ledger.Shard, p wire.Peer) bool {
+	return s.unfitness(shard, p) == 0 && s.health.Steady(&s.ledger.State, p) >= steadyEpochs*s.interval()
 }
 
 // mustGo reports whether a shard's primary is unfit, or holds up a move.
 func (s *Sealer) mustGo(shard *ledger.Shard) bool {
-	return s.unfitness(shard.Primary) > 0 || s.ledger.Node(shard.Primary).Standing != ledger.Active || len(shard.Learners) > 0
+	return s.unfitness(shard, shard.Primary) > 0 || s.ledger.Node(shard.Primary).Standing != ledger.Active || len(shard.Learners) > 0
 }
 
 // preferAnother appends the change that puts a member who is not faulty first, so that
@@ -162,7 +162,7 @@ func (s *Sealer) preferAnother(changes []ledger.Change, shard *ledger.Shard) []l
 func (s *Sealer) handBack(changes []ledger.Change, shard *ledger.Shard, seal *ledger.Seal) []ledger.Change {
 	state, preferred, last := &s.ledger.State, shard.Members[0], s.handbacks[shard.Shard]
 	// The gap speaks against one member alone, and even that one is better than an unfit primary.
-	if last.to != preferred || s.unfitness(shard.Primary) > 0 {
+	if last.to != preferred || s.unfitness(shard, shard.Primary) > 0 {
 		last.gap = min(last.gap, minHandbackGap)
 	}
 	if state.Epoch < last.epoch+last.gap {

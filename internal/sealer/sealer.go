@@ -119,7 +119,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	}
 	s.sessions, s.tallies = map[wire.Peer]*nodeSession{}, map[uint64]*tally{}
 	s.pool = make(pool, key.Params().Shards())
-	s.bannedUntil = map[wire.Peer]time.Duration{}
+	s.bannedUntil = map[ban]time.Duration{}
 	s.complaintsByShard, s.handbacks = map[uint32]*complaints{}, map[uint32]handback{}
 	s.checkIns, s.heardAt, s.located = map[wire.Peer]checkIn{}, map[wire.Peer]time.Duration{}, map[wire.Peer]uint64{}
 	s.standbys = map[wire.Peer]wire.Peer{}

@@ -9,6 +9,7 @@ import { randomBytes } from "node:crypto";
 import { setMaxListeners } from "node:events";
 import type { Agent } from "node:https";
 import { setTimeout as sleep } from "node:timers/promises";
+import { appeal } from "./appeal.js";
 import { type BytesOrText, concat, fromHex, MAX_VALUE_BYTES, toBigInt, toBytes, toHex, uint } from "./bytes.js";
 import { parseConfig, type PublisherConfig } from "./config.js";
 import { type DeletedRange, DeleteError, deleteRange, type Deletion } from "./deletion.js";
@@ -18,7 +19,7 @@ import { keptAt } from "./history.js";
 import { type Ending, type Item, Lanes } from "./lanes.js";
 import { Line } from "./line.js";
 import { type Kinds, parseList, parseOptions } from "./options.js";
-import { decides, lookupFailed, newAgent, type Path, post, Routes, Upload, type Verdict } from "./primaries.js";
+import { decides, lookupFailed, newAgent, type Path, Routes, type Verdict } from "./primaries.js";
 import { MAX_GROUP_WRITES, type Operation, type Part, SHORT_BYTES, Signer, type Signed, sizeOf, type Statement } from "./signing.js";
 import { type Check, keyAndCondition, operationsOf, partsOf } from "./transaction.js";
 import { KEPT_GROUP_WRITES, Turns } from "./turns.js";
@@ -271,10 +272,12 @@ export class Publisher {
         commit.makeRoom = undefined;
         this.txns.leave();
       };
-      this.persist(commit.pending, commit).finally(() => commit.makeRoom?.()).then(() => {
+      this.persist(commit.pending, commit).finally(() => commit.makeRoom?.()).then(async () => {
         // A conflict is what the other shards see of any trouble at one.
-        decide(commit.finished.find((p) => p.last.reason !== "conflict") ?? (commit.finished[0] as Pending));
-      }, reject);
+        const failed = commit.finished.find((p) => p.last.reason !== "conflict") ?? commit.finished[0] ?? shared;
+        if (!commit.finished.some((p) => decides(p.last))) await this.appeal(failed, commit);
+        return failed;
+      }).then(decide, reject);
     }));
   }
 
@@ -330,14 +333,13 @@ export class Publisher {
         if (commit && !p.turnedAway && last.outcome === "refused" && last.reason !== "conflict") [p.turnedAway, p.excusedMs] = [true, waited];
         const usedMs = Math.max(0, waited - p.excusedMs - p.lookupMs);
         const again = !decides(last) && last.reason !== "forbidden" && last.reason !== "bad_input" && usedMs < this.patienceMs * (inDoubt ? DOUBT_PATIENCE : 1);
+        const appeal = again || commit ? undefined : this.appeal(p);
         if (again) due.push(p);
-        else if (commit || !this.mayAppeal(p)) finish(p);
-        else {
-          void this.appeal(p).then(() => {
-            finish(p);
-            if (open === 0) wake?.();
-          });
-        }
+        else if (!appeal) finish(p);
+        void appeal?.then(() => {
+          finish(p);
+          if (open === 0) wake?.();
+        });
       }
       if (due.length > 0 || open === 0) wake?.();
     };
@@ -356,32 +358,21 @@ export class Publisher {
     }
   }
 
-  private mayAppeal({ last, statement }: Pending): boolean {
-    const due = this.patienceMs > 0 && performance.now() >= this.appealAt && !this.closing.signal.aborted;
-    return due && !decides(last) && Boolean(this.lastRoutes?.backupsOf(statement.key).length);
-  }
-
-  /**
-   * Brings a write that is about to fail to its shard's backups, which make the primary order it or have
-   * the primary replaced. If both refuse, it ends as it would have without them.
-   */
-  private async appeal(p: Pending): Promise<void> {
+  /** Appeals a write that is about to fail, or the transaction of such an operation, unless it is too soon for another appeal. */
+  private appeal(p: Pending, commit?: Commit): Promise<void> | undefined {
+    const routes = this.lastRoutes;
+    if (!routes || decides(p.last) || this.patienceMs <= 0 || performance.now() < this.appealAt || this.closing.signal.aborted) return undefined;
     this.appealAt = Infinity;
-    const body = this.signer.encode(this.signer.sign([p.statement], randomBytes(SHORT_BYTES)));
-    const decisionOf = async (url: string) => {
-      let heard: Verdict | undefined;
-      const rest = await post(this.agent, url, "appeals", new Upload(body, () => undefined), 0, this.closing.signal, (verdicts) => (heard ??= verdicts.get(0)));
-      const verdict = heard ?? rest;
-      if (decides(verdict)) return verdict;
-      p.inDoubt ||= verdict.outcome !== "refused";
-      throw new Error("the backup has decided nothing");
-    };
-    const decision = await Promise.any(this.lastRoutes?.backupsOf(p.statement.key).map(decisionOf) ?? []).catch(() => undefined);
-    if (decision) {
-      await this.epochs.confirm(decision.epoch ?? 0);
-      record(p, decision, this.epochs.signed);
-    }
-    this.appealAt = performance.now() + APPEAL_GAP_MS;
+    const sendings: Sending[] = commit ? sendingsOf(commit, commit.pending, routes) : [[p.statement, [p]]];
+    const [statements, failed] = [sendings.map(([statement]) => statement), sendings.findIndex(([, some]) => some.includes(p))];
+    return appeal(this.agent, this.signer, routes, statements, failed, this.closing.signal).then(async (verdict) => {
+      if (decides(verdict)) {
+        await this.epochs.confirm(verdict.epoch ?? 0);
+        record(p, verdict, this.epochs.signed);
+      }
+      p.inDoubt ||= verdict.outcome === "unknown";
+      this.appealAt = performance.now() + APPEAL_GAP_MS;
+    });
   }
 
   private async fetchRoutes(): Promise<Routes | undefined> {

@@ -5,6 +5,7 @@ import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { build } from "esbuild";
 import { Client, fromHex, toHex } from "shardroot";
 import { Publisher } from "shardroot/publisher";
@@ -67,7 +68,7 @@ test("bad writes are rejected before anything is sent", async () => {
   await assert.rejects(Publisher.create({ ...config, key: "" }), RangeError);
 });
 
-test("a write that cannot reach its primary is sealed through the backups", async (t) => {
+test("a write or a transaction that cannot reach its primary is sealed through the backups", async (t) => {
   const seed = await serve(async (url) => {
     const body = await (await fetch(config.seeds[0] + url.pathname + url.search)).json();
     if (body.routes) body.nodes.find(({ id }) => id === body.routes.findLast(({ lo_hex: lo }) => lo <= "30").primary).write_url = seed.url.replace("http", "https");
@@ -78,7 +79,11 @@ test("a write that cannot reach its primary is sealed through the backups", asyn
   const { outcome, epoch } = await barred.put("0", "appealed");
   assert.equal(outcome, "sealed");
   assert.equal(text((await publisher.client.get("0", { epoch })).value), "appealed");
-  await publisher.delete("0");
+  await sleep(1100); // Appeals are a second apart.
+  const both = await barred.commit({ writes: [{ key: "0", delete: true }, { key: "z", value: "appealed" }] });
+  assert.equal(both.outcome, "sealed");
+  assert.equal(text((await publisher.client.get("z", { epoch: both.epoch })).value), "appealed");
+  await publisher.delete("z");
 });
 
 test("many writes to several primaries, while one of them dies", async () => {

@@ -34,7 +34,7 @@ const (
 	PathStats       = "/v1/stats"        // Stats, in JSON only; sealers serve it too
 	PathWrites      = "/v1/writes"       // POST Writes to a node's WriteURL; frames of Results
 	PathTxns        = "/v1/txns"         // the same, for Writes that has Parts
-	PathAppeals     = "/v1/appeals"      // the same, for one signed write that is brought to a backup
+	PathAppeals     = "/v1/appeals"      // the same, to a backup, for one signed write or parts of one transaction
 	PathLive        = "/livez"
 	PathReady       = "/readyz"
 	PathMetrics     = "/metrics"

@@ -46,6 +46,7 @@ type Report struct {
 
 	Attestations []Attestation
 	Complaints   []Complaint
+	Misses       []Miss
 	Heat         []Heat
 
 	// The rest comes once an epoch, soon after each Notice, with HasHealth set.
@@ -77,6 +78,7 @@ func (r *Report) Walk(c *codec.C) {
 	c.Bool(&r.Relieves)
 	codec.List(c, &r.Attestations)
 	codec.List(c, &r.Complaints)
+	codec.List(c, &r.Misses)
 	codec.List(c, &r.Heat)
 	c.Bool(&r.HasHealth)
 	c.Bool(&r.Stuck)

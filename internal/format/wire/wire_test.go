@@ -16,6 +16,8 @@ func fill(v reflect.Value) {
 	} else if set, ok := v.Addr().Interface().(*EpochSet); ok {
 		*set = EpochSet{{1, 2}, {3, 4}}
 		return
+	} else if op, ok := v.Addr().Interface().(*Op); ok {
+		defer func() { op.Withheld = nil }() // It has that or a value.
 	}
 	switch v.Kind() {
 	case reflect.Bool:

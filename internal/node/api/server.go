@@ -35,6 +35,8 @@ type Writer interface {
 	Appeal(writes []wire.Write, decided func(i int, r wire.Result))
 	// SubmitParts is Submit for valid parts of transactions.
 	SubmitParts(parts []wire.Txn, decided func(i int, r wire.Result))
+	// AppealParts is Appeal for those.
+	AppealParts(parts []wire.Txn, decided func(i int, r wire.Result))
 	// Credit returns its room for undecided writes, in bytes of wire.Write.Size.
 	Credit() *pace.Credit
 	// Rest returns how long writes may yet take to come and be answered no later, or zero.

@@ -62,12 +62,12 @@ func (s *Server) submit(sub *submission, p *publisher, batch *httpwire.Writes, p
 	sub.mu.Lock()
 	sub.expiry = time.AfterFunc(patience, sub.expire)
 	sub.mu.Unlock()
-	to := s.cfg.Writer.Submit
+	to, partsTo := s.cfg.Writer.Submit, s.cfg.Writer.SubmitParts
 	if sub.appeal {
-		to = s.cfg.Writer.Appeal
+		to, partsTo = s.cfg.Writer.Appeal, s.cfg.Writer.AppealParts
 	}
 	passOn(sub, batch.Writes, p.objection, to)
-	passOn(sub, batch.Parts, p.objectionToPart, s.cfg.Writer.SubmitParts)
+	passOn(sub, batch.Parts, p.objectionToPart, partsTo)
 }
 
 func passOn[W any](sub *submission, writes []W, objection func(*W) wire.Reason, to func([]W, func(int, wire.Result))) {

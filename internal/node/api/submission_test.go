@@ -19,6 +19,7 @@ import (
 type silentWriter struct{ decided func(int, wire.Result) }
 
 func (w *silentWriter) Submit(_ []wire.Write, decided func(int, wire.Result)) { w.decided = decided }
+func (w *silentWriter) AppealParts([]wire.Txn, func(int, wire.Result))        {}
 func (w *silentWriter) Appeal([]wire.Write, func(int, wire.Result))           {}
 func (w *silentWriter) SubmitParts([]wire.Txn, func(int, wire.Result))        {}
 func (w *silentWriter) Rest() time.Duration                                   { return 0 }

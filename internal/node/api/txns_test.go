@@ -83,3 +83,7 @@ func TestOnlyGoodPartsReachTheNode(t *testing.T) {
 func (w writer) Appeal(writes []wire.Write, decided func(int, wire.Result)) {
 	w.Submit(writes, decided)
 }
+
+func (w writer) AppealParts(parts []wire.Txn, decided func(int, wire.Result)) {
+	w.SubmitParts(parts, decided)
+}

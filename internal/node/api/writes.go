@@ -112,12 +112,13 @@ func (s *Server) writeBatch(x *exchange) error {
 		if batch.Len() == 0 {
 			return nil, httpwire.Errorf(httpwire.BadInput, "the batch is empty")
 		}
-		if (len(batch.Parts) > 0) != (x.r.URL.Path == httpwire.PathTxns) {
+		appeal := x.r.URL.Path == httpwire.PathAppeals
+		if !appeal && (len(batch.Parts) > 0) != (x.r.URL.Path == httpwire.PathTxns) {
 			return nil, httpwire.Errorf(httpwire.BadInput, "writes go to %s, and signed parts of transactions to %s",
 				httpwire.PathWrites, httpwire.PathTxns)
 		}
-		if x.r.URL.Path == httpwire.PathAppeals && (batch.Len() > 1 || batch.Writes[0].Proof.Group == nil) {
-			return nil, httpwire.Errorf(httpwire.BadInput, "an appeal is one signed write")
+		if appeal && (batch.Len() > wire.MaxTxnKeys || len(batch.Writes) > 0 && (batch.Len() > 1 || batch.Writes[0].Proof.Group == nil)) {
+			return nil, httpwire.Errorf(httpwire.BadInput, "an appeal is one signed write, or parts of one transaction")
 		}
 		return &batch, nil
 	})

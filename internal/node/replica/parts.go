@@ -18,9 +18,9 @@ const partEpochs = 4
 
 var conflict = wire.Result{Outcome: wire.Refused, Reason: wire.Conflict}
 
-// givenUp is the answer to a part that is tried no longer. The senders of plain writes know no conflicts (H1).
-func (p *Part) givenUp() wire.Result {
-	if p.Txn.IsWrite {
+// GivenUp is the answer to a part that is tried no longer. The senders of plain writes know no conflicts (H1).
+func GivenUp(part *wire.Txn) wire.Result {
+	if part.IsWrite {
 		return wire.Result{Outcome: wire.Refused, Reason: wire.Overloaded}
 	}
 	return conflict
@@ -30,10 +30,14 @@ func (p *Part) givenUp() wire.Result {
 type Part struct {
 	Txn    *wire.Txn // valid, and hashed
 	Ticket Ticket
+	// PassedBy, unless zero, is the member that has passed it on as an appeal (R22). It then goes in every batch with parts.
+	PassedBy wire.Peer
+	// LastEpoch is the last that may take it. That member sets it, and otherwise it is zero until the part has been in a batch.
+	LastEpoch uint64
 
-	lastEpoch uint64 // the last that may take it; zero until it has been in a batch
-	seen      bool   // it was waiting when a batch took parts
-	rank      uint8  // of the favour that the seal of that batch gave it (T5)
+	first bool  // it is that member's turn
+	seen  bool  // it was waiting when a batch took parts
+	rank  uint8 // of the favour that the seal of that batch gave it (T5)
 }
 
 // A partWaiter awaits the outcome of the part at index in a batch.
@@ -92,8 +96,8 @@ func (r *Replica) Unanswered() Load { return r.parts.backlog.Plus(1, r.parts.ord
 
 // AdmitPart queues a part that serves the shard's range.
 func (r *Replica) AdmitPart(p *Part) {
-	if p.lastEpoch != 0 && r.epoch >= p.lastEpoch {
-		r.host.Decide(p.Ticket, p.givenUp())
+	if p.LastEpoch != 0 && r.epoch >= p.LastEpoch {
+		r.host.Decide(p.Ticket, GivenUp(p.Txn))
 		return
 	}
 	if idEpoch := p.Txn.ID.Epoch; idEpoch < r.ids.from && idEpoch >= r.host.OldestID(r.epoch) {
@@ -122,6 +126,11 @@ func (r *Replica) closeParts(b *Batch, requests *wire.Requests, proofs *wire.Pro
 		q.pending = map[wire.Fingerprint]place{}
 	}
 	waiting := q.takeAll()
+	for _, p := range waiting {
+		if p.PassedBy != 0 {
+			p.seen, p.first = true, r.GoesFirst(p.PassedBy, r.epoch)
+		}
+	}
 	slices.SortStableFunc(waiting, comparePriority)
 	waiting = slices.DeleteFunc(waiting, func(p *Part) bool {
 		if p.seen = true; q.joins(p) {
@@ -137,7 +146,8 @@ func (r *Replica) closeParts(b *Batch, requests *wire.Requests, proofs *wire.Pro
 	for i, p := range waiting {
 		switch {
 		case q.joins(p):
-		case !chosen[i] || proofs.Bytes >= 2*maxProofBytes:
+		case !chosen[i] && p.PassedBy == 0 || len(requests.Parts) >= wire.MaxParts || size >= 2*MaxBatchBytes || proofs.Bytes >= 2*maxProofBytes:
+			p.rank = 0 // Its favour ends with this epoch.
 			q.add(p)
 		default:
 			q.pending[p.Txn.Fingerprint()] = place{b, len(requests.Parts)}
@@ -198,6 +208,10 @@ func comparePriority(a, b *Part) int {
 		return 1
 	case !b.seen:
 		return -1
+	case a.rank == b.rank && a.first && !b.first:
+		return -1
+	case a.rank == b.rank && b.first && !a.first:
+		return 1
 	}
 	if c := cmp.Or(cmp.Compare(b.rank, a.rank), cmp.Compare(a.Txn.ID.Epoch, b.Txn.ID.Epoch)); c != 0 {
 		return c
@@ -235,7 +249,7 @@ func (r *Replica) decideParts(b *Batch, cut *cutIDs) {
 			r.host.Decide(w.Ticket, result)
 		} else if doomed.Has(w.index) {
 			// Its condition has failed in another shard, and here it would only block its keys.
-			r.host.Decide(w.Ticket, w.givenUp())
+			r.host.Decide(w.Ticket, GivenUp(w.Txn))
 		} else {
 			r.retry(w.Part, b, favoured.Of(w.index))
 		}
@@ -256,10 +270,10 @@ func (r *Replica) releaseParts(b *Batch, dead bool) {
 }
 
 func (r *Replica) retry(p *Part, b *Batch, rank uint8) {
-	p.lastEpoch = cmp.Or(p.lastEpoch, b.Body.Judged+partEpochs)
-	if p.rank = rank; rank > 0 {
+	p.LastEpoch = cmp.Or(p.LastEpoch, b.Body.Judged+partEpochs)
+	if p.rank = rank; rank > 0 && p.PassedBy == 0 {
 		// Giving it up here would drop all that come after it in its other shards.
-		p.lastEpoch = max(p.lastEpoch, r.epoch+1)
+		p.LastEpoch = max(p.LastEpoch, r.epoch+1)
 	}
 	r.host.ReadmitPart(p)
 }

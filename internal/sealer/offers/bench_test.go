@@ -34,7 +34,7 @@ func BenchmarkChoice(b *testing.B) {
 		}
 	}
 	for b.Loop() {
-		new(hints).hint(new(ledger.Seal), offerings, choose(offerings))
+		new(hints).hint(new(ledger.Seal), offerings, choose(offerings), nil)
 		take(offerings)
 	}
 }

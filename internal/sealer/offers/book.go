@@ -24,6 +24,7 @@ type Book struct {
 	// rebooting has the boots whose successors have asked to be registered since the last seal.
 	rebooting map[ledger.NodeBoot]bool
 	hints
+	misses
 }
 
 // A List is what one member has attested of its shard's offers.

@@ -29,6 +29,9 @@ type offering struct {
 // Choose gives the cuts of a seal their second outcomes and their hints. The seal must follow s,
 // and have all its cuts and changes. granting reports whether a shard's next generation is on its way.
 func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.Shard) bool) {
+	if b.last, b.told = (record{}), nil; !seal.Interim {
+		b.last.epoch = seal.Epoch
+	}
 	if len(b.shards) == 0 && len(b.favoured) == 0 {
 		return
 	}
@@ -38,6 +41,7 @@ func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.
 		handedBack[h.Shard] = handedBack[h.Shard] || h.Kind == ledger.HandBack
 	}
 	var offerings []offering
+	b.last.offers = make(map[uint32][]wire.Offer, len(b.shards))
 	for i := range seal.Cuts {
 		cut := &seal.Cuts[i]
 		l := b.primary(s, cut.Shard)
@@ -45,13 +49,20 @@ func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.
 			continue
 		}
 		b.noteFailed(l.Offers.Failed, seal.Epoch)
+		if l.verdict != good {
+			continue
+		}
+		b.last.offers[cut.Shard] = l.Offers.List
 		// One cut that has ceased to fit would cost the epoch all its transactions (T6).
 		doubtful := granting(s.Shard(cut.Shard)) || b.rebooting[cut.Primary] || b.rebooting[cut.Backup]
-		if l.verdict == good && !doubtful && !handedBack[cut.Shard] {
+		if !doubtful && !handedBack[cut.Shard] {
 			offerings = append(offerings, offering{cut: cut, offers: l.Offers.List})
 		}
 	}
-	b.hint(seal, offerings, choose(offerings))
+	if b.last.txns = choose(offerings); b.favouredIn+1 == seal.Epoch {
+		b.last.favoured = b.favoured
+	}
+	b.hint(seal, offerings, b.last.txns, b.last.favoured)
 	take(offerings)
 }
 

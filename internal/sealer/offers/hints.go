@@ -21,8 +21,8 @@ const (
 
 // A favour is that of a transaction which has been whole, and yet dropped, in streak epochs in a row.
 type favour struct {
-	shards []uint32
-	streak uint8
+	shards       []uint32
+	streak, rank uint8
 }
 
 type hints struct {
@@ -50,11 +50,7 @@ func (h *hints) forget(sealedEpoch uint64) {
 // hint marks the dropped offers. Those of a transaction whose condition has failed at some shard are doomed.
 // Those of one that was wholly offered are favoured, and the more for each epoch in a row in which it was:
 // a transaction that often loses a key to plain writes then falls behind those that it would drop.
-func (h *hints) hint(seal *ledger.Seal, offerings []offering, txns map[wire.Fingerprint]*txn) {
-	before := h.favoured
-	if h.favouredIn+1 != seal.Epoch {
-		before = nil
-	}
+func (h *hints) hint(seal *ledger.Seal, offerings []offering, txns map[wire.Fingerprint]*txn, before map[wire.Fingerprint]favour) {
 	h.favoured, h.favouredIn = map[wire.Fingerprint]favour{}, seal.Epoch
 	for f, was := range before {
 		switch t := txns[f]; {
@@ -69,14 +65,15 @@ func (h *hints) hint(seal *ledger.Seal, offerings []offering, txns map[wire.Fing
 		for i, o := range f.offers {
 			switch t := f.txns[i]; {
 			case !t.dropped:
-			case h.failed[o.Fingerprint] >= seal.Epoch:
+			case h.failed[o.Fingerprint] >= seal.Epoch && t.missing != 0: // Only a liar calls a whole one failed.
 				f.cut.Doomed.Add(int(o.Part))
 			case t.missing == 0 && !t.yields:
-				rank := min(before[o.Fingerprint].streak+1, unblamed-1)
-				h.favoured[o.Fingerprint] = favour{t.shards, rank}
+				streak := min(before[o.Fingerprint].streak+1, unblamed-1)
+				rank := streak
 				if !slices.ContainsFunc(t.shards, isBlamed) {
 					rank += unblamed
 				}
+				h.favoured[o.Fingerprint] = favour{t.shards, streak, rank}
 				f.cut.Favoured.Set(int(o.Part), rank)
 			}
 		}

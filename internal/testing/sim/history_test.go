@@ -161,13 +161,3 @@ func TestH4NoBatchFromBeforeAClosingIsSealedAfterIt(t *testing.T) {
 		t.Errorf("it is in epoch %d, with %+v", w.fate.Epoch, c.histories[0])
 	}
 }
-
-// Otherwise a write that its primary had refused would end as unknown.
-func TestAnAppealUnderAKeptPrefixIsRefused(t *testing.T) {
-	c := withHistory(scenario(t, oneShard))
-	w := c.newWrite(keyName(1))
-	c.appeal(w, 2)
-	if c.await("the answer", func() bool { return w.answers > 0 }); w.last.Outcome != wire.Refused {
-		t.Errorf("got %v/%v", w.last.Outcome, w.last.Reason)
-	}
-}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node"
 )
 
 // This file holds the clients that send transactions, and the model's rules for them. The model
@@ -146,7 +147,10 @@ func (c *cluster) persistTxn(x *txn) {
 		}
 		c.After(delay, func() { c.submitPart(to, x, x.Part(s.Lo, s.Hi)) })
 	}
-	if x.rounds++; x.rounds < maxAttempts {
+	if x.rounds++; x.rounds == 3 {
+		c.appealTxn(x)
+	}
+	if x.rounds < maxAttempts {
 		c.After(c.UpTo(6*c.interval), func() {
 			if !x.decided() || c.Chance(15) {
 				c.persistTxn(x)
@@ -166,6 +170,10 @@ func (c *cluster) submitTxn(x *txn, except ...uint32) {
 
 // submitPart makes one attempt at one part.
 func (c *cluster) submitPart(to wire.Peer, x *txn, part wire.Txn) {
+	c.submitPartBy((*node.Node).SubmitParts, to, x, part)
+}
+
+func (c *cluster) submitPartBy(send func(*node.Node, []wire.Txn, func(int, wire.Result)), to wire.Peer, x *txn, part wire.Txn) {
 	p := c.Find(to)
 	if p == nil {
 		return
@@ -175,7 +183,7 @@ func (c *cluster) submitPart(to wire.Peer, x *txn, part wire.Txn) {
 		open[i]++
 	}
 	answered := false
-	(&process{Process: p}).node().SubmitParts([]wire.Txn{part}, func(_ int, r wire.Result) {
+	send((&process{Process: p}).node(), []wire.Txn{part}, func(_ int, r wire.Result) {
 		if answered {
 			c.Failf("%v answered one attempt at %v twice", to, x)
 		}

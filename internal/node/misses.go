@@ -1,0 +1,73 @@
+package node
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/replica"
+)
+
+// This file is what a backup adds to an appeal that has to be offered (R22). To order it is not enough: a primary
+// could close its batch late, or hide its offers. Only the leading sealer sees that, but it sees no keys. So the
+// backup tells it of each epoch that did not take the part, unless something rightly had one of its keys.
+
+// A rivalry is what has had the keys of an appealed part.
+type rivalry struct {
+	// cutSeq is the sealed cut at the last look, and rightfulSeq the newest batch in which a rival had the right.
+	cutSeq, rightfulSeq uint64
+	// behind went first for behindEpoch, which was right only if it was favoured.
+	behind      wire.Fingerprint
+	behindEpoch uint64
+}
+
+// noteRivals looks at the batches of s that have just been computed.
+func (n *Node) noteRivals(s *shard, batches []*replica.Batch) {
+	for _, a := range n.appeals.held {
+		if a.shard == s && a.offered {
+			for _, b := range batches {
+				n.noteRivalsIn(b, a)
+			}
+		}
+	}
+}
+
+func (n *Node) noteRivalsIn(b *replica.Batch, a *appeal) {
+	own := a.part.Own()
+	find := func(key []byte) (int, bool) {
+		return slices.BinarySearchFunc(own, key, func(op wire.Op, key []byte) int { return bytes.Compare(op.Key, key) })
+	}
+	for i, writes := 0, b.Body.Writes(); i < len(writes); i++ {
+		if k, has := find(writes[i].Key); has && b.Applied[i] && own[k].Kind != wire.OpCheck {
+			a.rightfulSeq = b.Seq
+		}
+	}
+	takesKey := func(op wire.Op) bool {
+		_, has := find(op.Key)
+		return has && op.Kind != wire.OpCheck
+	}
+	for i, parts := 0, b.Body.Parts(); i < len(parts) && parts[i].Fingerprint() != a.part.Fingerprint(); i++ {
+		if !b.Met[i] || !slices.ContainsFunc(parts[i].Own(), takesKey) {
+			continue
+		}
+		a.behind, a.behindEpoch = parts[i].Fingerprint(), b.Body.Judged+1
+		passed := slices.ContainsFunc(n.appeals.held, func(other *appeal) bool { return other.part.Fingerprint() == a.behind })
+		if passed || !a.shard.GoesFirst(n.config.Self, b.Body.Judged) {
+			a.rightfulSeq = b.Seq
+		}
+		return
+	}
+}
+
+// reportMiss follows an epoch for all of which the primary has had the part.
+func (n *Node) reportMiss(a *appeal) {
+	// A shard that offers early has closed its batch before the first copy comes.
+	if a.epochs < 2 || a.rightfulSeq > a.cutSeq {
+		return
+	}
+	miss := wire.Miss{Shard: a.shard.Shard(), Generation: a.generation, Epoch: n.epoch, Part: a.part.Fingerprint()}
+	if a.behindEpoch == n.epoch {
+		miss.Behind = a.behind
+	}
+	n.session.report.Misses = append(n.session.report.Misses, miss)
+}

@@ -1,0 +1,83 @@
+package offers
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+)
+
+// This file finds the primaries that keep an appealed transaction from being taken (R22). Nobody can
+// tell a censor from a primary that is too slow, and another member is the cure for both.
+
+// A record is what the last seal had before it.
+type record struct {
+	epoch    uint64 // zero after an interim seal, which comes before most offers
+	offers   map[uint32][]wire.Offer
+	txns     map[wire.Fingerprint]*txn
+	favoured map[wire.Fingerprint]favour // by the seal before
+}
+
+// A charge is against a node and not a shard. One that leads several could otherwise miss in each by turns.
+type charge struct {
+	primary wire.Peer
+	part    wire.Fingerprint
+}
+
+// A lapse is an epoch that was missed. It has the witness if there is only one.
+type lapse struct {
+	epoch   uint64
+	witness wire.Peer
+}
+
+type misses struct {
+	last   record
+	lapses map[charge][]lapse
+	told   map[wire.Peer]int // by each node, of the last seal
+}
+
+// HearMiss takes a node's word, and reports whether the shard should have another primary. That is so once its
+// primary has missed most epochs of one transaction, even if any single witness lies.
+func (b *Book) HearMiss(s *ledger.State, from wire.Peer, m wire.Miss, most int) bool {
+	shard := s.Shard(m.Shard)
+	if shard == nil || shard.Generation != m.Generation || from == shard.Primary || !slices.Contains(shard.Members, from) ||
+		b.last.epoch == 0 || m.Epoch != b.last.epoch {
+		return false
+	}
+	if b.told == nil {
+		b.told = map[wire.Peer]int{}
+		maps.DeleteFunc(b.lapses, func(_ charge, l []lapse) bool { return l[0].epoch+3*uint64(most) < m.Epoch })
+	}
+	if b.told[from]++; b.told[from] > wire.MaxAppealed || !b.last.blames(m) {
+		return false
+	}
+	if b.lapses == nil {
+		b.lapses = map[charge][]lapse{}
+	}
+	c := charge{shard.Primary, m.Part}
+	if l := b.lapses[c]; len(l) == 0 || l[len(l)-1].epoch != m.Epoch {
+		b.lapses[c] = append(l, lapse{m.Epoch, from})
+	} else if l[len(l)-1].witness != from {
+		l[len(l)-1].witness = 0
+	}
+	alone, doubtful := map[wire.Peer]int{}, 0
+	for _, l := range b.lapses[c] {
+		if alone[l.witness]++; l.witness != 0 {
+			doubtful = max(doubtful, alone[l.witness])
+		}
+	}
+	return len(b.lapses[c])-doubtful >= most
+}
+
+// blames reports whether the shard failed to offer the part, or offered it behind one that it outranked.
+func (r *record) blames(m wire.Miss) bool {
+	offers := r.offers[m.Shard]
+	i := slices.IndexFunc(offers, func(o wire.Offer) bool { return o.Fingerprint == m.Part })
+	rank := r.favoured[m.Part].rank
+	if i < 0 {
+		return r.favoured[m.Behind].rank < max(1, rank)
+	}
+	return r.txns[m.Part] != nil && r.txns[m.Part].missing == 0 &&
+		slices.ContainsFunc(offers[:i], func(o wire.Offer) bool { return r.favoured[o.Fingerprint].rank < rank })
+}
