@@ -267,7 +267,7 @@ One fault was ours. The preload left some nodes with no primaries and others wit
 A node that is at most 35% busy now takes half. Only the last row has that.
 
 **Transactions.** After each long run came 30 s of 10,000 a second, with four keys each. The target is a p99 of 4.5 s. The first had **7.3 s** and refused 0.3%, and the second had 3.05 s and refused none.
-In the first, lateness grew steadily on nodes that were 7% busy. We suspect that one stalled epoch cuts a node's budget for parts to a third, from which it needs ten epochs to recover. We have not shown that.
+In the first, lateness grew steadily on nodes that were 7% busy. We suspect that one stalled epoch cuts a node's budget for parts to a third, from which it needs ten epochs to recover. The simulation has since [shown that, and it is fixed](transactions.md#a-stall-is-not-an-overload).
 
 ### The second run
 

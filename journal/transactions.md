@@ -86,6 +86,33 @@ A batch that cannot have all the parts now gives each publisher an equal share, 
 The price is that transactions use the cores only in the main round and just after the seal. Those cores were about a third busy at their limit.
 Offering early under load would raise that limit, but would cost plain writes most of an epoch, so lateness that a smaller budget may cure does not count toward it.
 
+## A stall is not an overload
+
+At [the full size](full-size.md), one of two runs of 10,000 transactions a second had a p99 of 7.3 s, on nodes that were 7% busy. The simulation shows how: one late epoch cut the budget to a third,
+and it grew back so slowly that a backlog built up for ten more. We cannot tell from that run's logs that this was its cause.
+
+Five nodes got 300 transactions of two shards in each epoch of 1 s, and were then slowed for a while. These are the epochs that the slowest transaction took, and for how many epochs any took more than one:
+
+| Stall | Before | Now |
+|---|---|---|
+| One node, one epoch | 9, for 15 | 2, for 1 |
+| All nodes, one epoch | 6, for 14 | 2, for 1 |
+| All nodes, four epochs | 8, for 17 | 7, for 7 |
+
+Lateness that begins with usual work is now taken for a stall. Its first epoch cuts nothing, and later cuts are undone by tripling. Lateness during that recovery is believed, as before.
+
+| Also tried | Result |
+|---|---|
+| Only excuse one epoch, if the one before had as much work in time | Not run in the simulation. It leaves out a load's first epoch, and any longer stall |
+| Take any lateness for a stall, unless the budget was binding | Tripling overshoots the backlog, so the next miss looked like a stall again. At twice the capacity, the budget's own test did 28% of it, against 66% |
+| The same, but only once until a whole backlog has been in time | 65%, and 64% against 65% at a hundred times the capacity. A sudden flood lost two more epochs |
+
+## Why writes that keep history can take 8 s
+
+[An independent check](check-after-speed.md) saw them take up to 8.3 s with no fault. Each version needs its own epoch, so writes to one key queue where plain ones would supersede each other.
+That load's busiest keys got 0.4 writes an epoch. A model of nothing but that queue, with the same keys and rate for five minutes, has 2% of the writes take three epochs or more, and the slowest five to seven.
+So the queue alone accounts for it, and nothing was changed.
+
 ## What plain writes pay
 
 `scripts/bench.sh plain` ran in turns on that cluster, at 10,000 writes a second, with no transactions.
@@ -109,5 +136,5 @@ which is about half as many. Two runs had a p99 of 2.9 s. The third had 7% refus
 ## The order of parts
 
 Only time depends on these rules. A primary puts up to 1,024 parts in a batch, or as many as have lately been in time. Favoured ones go first, by rank, and then the rest by their ids' epochs and digests.
-New ones go last, as they came. A transaction that was whole and yet dropped is favoured next time, the more for each such epoch in a row, and less if one of its shards has lately let a favoured one down.
+New ones go last, as they came. A transaction that was whole and yet dropped is favoured next time, the more for each such epoch in a row, and less if one of its shards has lately let a favoured one down, or [plain writes contest its keys](bugs/plain-writes-slow-all-transactions.md).
 A shard whose offers keep missing their seals makes them as soon as an epoch begins.

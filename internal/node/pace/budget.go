@@ -15,6 +15,9 @@ const (
 	growth = 0.003
 	// It never falls below floorPercent of an epoch's work, at the assumed cost.
 	floorPercent = 3
+	// Work is usual up to usualFloors times that, or usualPercent of the last whole backlog that was in time.
+	usualFloors  = 10
+	usualPercent = 125
 )
 
 // A Budget is how much work the parts of transactions may give a node in one epoch, counted in writes.
@@ -23,8 +26,14 @@ const (
 // is too much for one round would therefore never shrink. The backups' time counts as well as this node's,
 // so the limit is found by trying. Each shard gets the same share of its backlog. All order their parts alike,
 // so they choose mostly the same transactions.
+//
+// Lateness that begins with usual work, while it limits nothing, is taken for a stall. One late epoch then cuts
+// nothing, and the cuts for more are undone as fast as they were made. Only if that is late again is it believed.
 type Budget struct {
 	floor, limit, calmEpochs float64
+	proven                   float64 // that backlog, or -1 if there has been none since the last lateness
+	wasLate                  bool    // the last epoch with any work
+	stalled                  bool    // the last lateness is taken for a stall
 
 	// These are of the current epoch.
 	backlog      int // the most that has waited in all shards
@@ -55,16 +64,26 @@ func (b *Budget) Note(work int, timely bool) {
 	}
 }
 
-// Sealed ends an epoch whose batches have been noted. It reports whether the limit was cut, which may cure their lateness.
+// Sealed ends an epoch whose batches have been noted. It reports whether a cut of the limit may cure their lateness.
 func (b *Budget) Sealed() (cut bool) {
 	all := float64(b.timely + b.late)
-	switch late := float64(b.late*lateShare) > all; {
+	late := float64(b.late*lateShare) > all
+	begins := late && !b.wasLate
+	if begins {
+		b.stalled, b.proven = b.proven >= 0 && all <= max(usualFloors*b.floor, b.proven*usualPercent/100), -1
+	} else if !late && all > 0 && float64(b.backlog) <= b.limit {
+		b.proven = all
+	}
+	switch cut = late && min(all, b.limit) > b.floor; {
+	case !late && b.stalled && all > 0:
+		b.limit *= deepestCut
 	case !late:
 		b.calmEpochs++
 		b.limit *= 1 + growth*b.calmEpochs*b.calmEpochs
-	case min(all, b.limit) > b.floor:
-		b.limit, b.calmEpochs, cut = max(b.floor, float64(b.timely)*keptPercent/100, min(all, b.limit)/deepestCut), 0, true
+	case cut && (!begins || !b.stalled):
+		b.limit, b.calmEpochs = max(b.floor, float64(b.timely)*keptPercent/100, min(all, b.limit)/deepestCut), 0
 	}
+	b.wasLate = late || b.wasLate && all == 0
 	b.backlog, b.timely, b.late = 0, 0, 0
 	return cut
 }

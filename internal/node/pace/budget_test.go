@@ -41,3 +41,19 @@ func TestABudgetRecoversFromAStallAndIsNotCutForEver(t *testing.T) {
 		t.Errorf("20 epochs later it allows %d", b.Allows(10_000))
 	}
 }
+
+func TestAStallLeavesNoLongBacklog(t *testing.T) {
+	const work, capacity = 1000, 100_000
+	for stall, mostEpochs := range map[int]int{1: 1, 4: 4} {
+		b, backlog, epochs := NewBudget(2*time.Second, 1), 0, 0
+		for range stall {
+			backlog += work - rounds(b, 1, backlog+work, 0)
+		}
+		for ; backlog > 0; epochs++ {
+			backlog += work - rounds(b, 1, backlog+work, capacity)
+		}
+		if epochs > mostEpochs {
+			t.Errorf("the backlog of %d epochs lasted for %d more", stall, epochs)
+		}
+	}
+}
