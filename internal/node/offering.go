@@ -21,6 +21,7 @@ type offering struct {
 	// that come after its CutSeq, and before the task.
 	wanted  bool
 	earlier []offers.Plain
+	made    *offers.List
 }
 
 // planOffers runs on the loop. Only a member needs offers, and only while they may be taken.
@@ -62,8 +63,17 @@ func (c *computer) applyParts(t *task, i int, v *store.Version, requests *wire.R
 			cut = append(cut, offers.Plain{Writes: b.Body.Writes(), Applied: t.results[k].Applied})
 		}
 	}
-	r.Offers, err = offers.Make(trial, r.Effects, cut).Attest(t.slice, batch.Body.Judged+1, t.attests)
+	t.offering.made = offers.Make(trial, r.Effects, cut)
+	r.Offers, err = t.offering.made.Attest(t.slice, batch.Body.Judged+1, t.attests)
 	return err
+}
+
+// finishOffers follows a task on the loop, before its batches are attested.
+func (n *Node) finishOffers(t *task) {
+	if n.noteRivals(t.shard, t.batches); t.attests && t.offering.made != nil {
+		last := t.batches[len(t.batches)-1]
+		last.Offers.Contested = t.shard.turn.parts.contested.Mark(t.offering.made, last.Body.Parts(), n.epoch)
+	}
 }
 
 // applyCommit returns the version after the task's i'th batch, which is a commit batch.

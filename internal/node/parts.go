@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/offers"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
@@ -112,9 +113,10 @@ func (n *Node) offersEarly(s *shard) bool {
 
 // A partsTurn is where the parts of a shard stand in an epoch.
 type partsTurn struct {
-	pace    pace.Offers
-	counted partLoads
-	due     bool // the next batch is that of the main round, and is to have them
+	pace      pace.Offers
+	contested offers.Contested
+	counted   partLoads
+	due       bool // the next batch is that of the main round, and is to have them
 	// seq, unless zero, is the batch that has them, and work what they make.
 	seq   uint64
 	work  int

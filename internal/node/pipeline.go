@@ -83,7 +83,7 @@ func (n *Node) finishTask(t *task) {
 			n.writes.Speed.Computed(batch.Work(), t.attests)
 		}
 		n.finishAids(t)
-		n.noteRivals(s, t.batches)
+		n.finishOffers(t)
 		n.giveRefunds(s, t.batches)
 		n.sendTerms(s, t.batches[len(t.batches)-1].Seq)
 	}

@@ -46,6 +46,8 @@ type Offers struct {
 	List []Offer
 	// Failed has the batch's parts whose conditions are false. It is a hint, and not attested.
 	Failed []Fingerprint
+	// Contested, another hint, has those with a key that plain writes have lately had.
+	Contested Bitmap
 }
 
 // Walk implements codec.Walker.
@@ -54,6 +56,7 @@ func (o *Offers) Walk(c *codec.C) {
 	o.Hash.Walk(c)
 	codec.List(c, &o.List)
 	codec.Each(c, &o.Failed, func(c *codec.C, f *Fingerprint) { c.Fixed(f[:]) })
+	o.Contested.Walk(c)
 }
 
 // HashOffers returns the hash of all that a backup computes of some offers, which is all but their terms.

@@ -7,6 +7,7 @@
 package offers
 
 import (
+	"hash/maphash"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -26,8 +27,9 @@ type Plain struct {
 
 // A List is the offers of one batch.
 type List struct {
-	offers []wire.Offer
-	failed []wire.Fingerprint
+	offers    []wire.Offer
+	failed    []wire.Fingerprint
+	contested []uint64 // the hashes of the parts' keys that plain writes have written
 	// states has the slots before the first offer, and after each.
 	states []commitment.Vector
 }
@@ -41,7 +43,7 @@ type use struct {
 // Make returns the offers for the parts of a trial, which it spends. cut has the plain writes since the sealed cut.
 func Make(trial *store.Trial, parts []wire.Txn, cut []Plain) *List {
 	l := &List{states: []commitment.Vector{trial.Values()}}
-	uses, lastOn, rehashed := usesOf(parts, cut), map[int]uint16{}, 0
+	uses, lastOn, rehashed := l.usesOf(parts, cut), map[int]uint16{}, 0
 	for i := range parts {
 		part := &parts[i]
 		own := part.Own()
@@ -88,7 +90,7 @@ func (u *use) bars(kind wire.OpKind) bool {
 	return u.written || kind != wire.OpCheck && u.plain
 }
 
-func usesOf(parts []wire.Txn, cut []Plain) map[string]*use {
+func (l *List) usesOf(parts []wire.Txn, cut []Plain) map[string]*use {
 	uses := map[string]*use{}
 	for i := range parts {
 		for _, op := range parts[i].Own() {
@@ -97,8 +99,8 @@ func usesOf(parts []wire.Txn, cut []Plain) map[string]*use {
 	}
 	for _, batch := range cut {
 		for i := range batch.Writes {
-			if u := uses[string(batch.Writes[i].Key)]; u != nil && batch.Applied[i] {
-				u.plain = true
+			if u := uses[string(batch.Writes[i].Key)]; u != nil && batch.Applied[i] && !u.plain {
+				u.plain, l.contested = true, append(l.contested, maphash.Bytes(keySeed, batch.Writes[i].Key))
 			}
 		}
 	}

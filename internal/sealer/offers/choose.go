@@ -16,19 +16,22 @@ type txn struct {
 	neededBy       []*txn
 	dropped        bool
 	// yields says that it checks a key which a whole transaction writes. It must not be favoured over that one.
-	yields bool
+	yields    bool
+	contested bool // at some shard
 }
 
 // An offering is a cut of the seal whose offers count.
 type offering struct {
-	cut    *ledger.Cut
-	offers []wire.Offer
-	txns   []*txn // of each offer
+	cut       *ledger.Cut
+	offers    []wire.Offer
+	contested wire.Bitmap
+	txns      []*txn // of each offer
 }
 
 // Choose gives the cuts of a seal their second outcomes and their hints. The seal must follow s,
 // and have all its cuts and changes. granting reports whether a shard's next generation is on its way.
 func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.Shard) bool) {
+	defer clear(b.appealed)
 	if b.last, b.told = (record{}), nil; !seal.Interim {
 		b.last.epoch = seal.Epoch
 	}
@@ -56,7 +59,7 @@ func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.
 		// One cut that has ceased to fit would cost the epoch all its transactions (T6).
 		doubtful := granting(s.Shard(cut.Shard)) || b.rebooting[cut.Primary] || b.rebooting[cut.Backup]
 		if !doubtful && !handedBack[cut.Shard] {
-			offerings = append(offerings, offering{cut: cut, offers: l.Offers.List})
+			offerings = append(offerings, offering{cut: cut, offers: l.Offers.List, contested: l.Offers.Contested})
 		}
 	}
 	if b.last.txns = choose(offerings); b.favouredIn+1 == seal.Epoch {
@@ -86,6 +89,7 @@ func choose(offerings []offering) map[wire.Fingerprint]*txn {
 				t.missing = -1
 			}
 			t.shards, f.txns[j], byPart[o.Part] = append(t.shards, f.cut.Shard), t, t
+			t.contested = t.contested || f.contested.Has(int(o.Part))
 			for _, part := range o.Needs {
 				byPart[part].neededBy = append(byPart[part].neededBy, t)
 			}

@@ -49,11 +49,14 @@ func (b *Book) HearMiss(s *ledger.State, from wire.Peer, m wire.Miss, most int) 
 		b.told = map[wire.Peer]int{}
 		maps.DeleteFunc(b.lapses, func(_ charge, l []lapse) bool { return l[0].epoch+3*uint64(most) < m.Epoch })
 	}
-	if b.told[from]++; b.told[from] > wire.MaxAppealed || !b.last.blames(m) {
+	if b.told[from]++; b.told[from] > wire.MaxAppealed {
 		return false
 	}
 	if b.lapses == nil {
-		b.lapses = map[charge][]lapse{}
+		b.lapses, b.appealed = map[charge][]lapse{}, map[wire.Fingerprint]bool{}
+	}
+	if b.appealed[m.Part] = true; !b.last.blames(m) {
+		return false
 	}
 	c := charge{shard.Primary, m.Part}
 	if l := b.lapses[c]; len(l) == 0 || l[len(l)-1].epoch != m.Epoch {

@@ -291,3 +291,47 @@ func TestT7ANodeThatMissedTheLastSealServesItsTransactionWithoutSealers(t *testi
 		t.Error("it was repaired")
 	}
 }
+
+// Each shard has few pages. A third of the transactions share a key with plain writes, and the others have only new keys.
+func TestPlainWritesDelayOnlyTheTransactionsThatShareTheirKeys(t *testing.T) {
+	l := apart
+	l.memoryBytes, l.pageRecords = 64<<20, 128
+	c := scenario(t, l)
+	fresh := func(near int) wire.Op { return wire.Op{Key: fmt.Append(keyName(near), c.Rand.Uint64())} }
+	var txns, untouched []*txn
+	for range 12 {
+		c.justAfterASeal()
+		for i := range 30 {
+			if i%3 == 0 {
+				txns = append(txns, c.newTxn(putOp(c.Rand.IntN(8)), fresh(highKey)))
+			} else {
+				x := c.newTxn(fresh(lowKey), fresh(highKey))
+				txns, untouched = append(txns, x), append(untouched, x)
+			}
+		}
+		for key := range 8 {
+			if c.Chance(40) {
+				c.submit(c.shard().Primary, c.newWrite(keyName(key)))
+			}
+		}
+		for _, x := range txns {
+			if x.epoch == 0 && slices.Contains(x.open, 0) {
+				c.submitTxn(x)
+			}
+		}
+	}
+	c.seals(4)
+	var waits []uint64
+	for _, x := range untouched {
+		if x.epoch == 0 {
+			waits = append(waits, c.epoch()+1-x.ID.Epoch)
+		} else {
+			waits = append(waits, x.epoch-x.ID.Epoch)
+		}
+	}
+	slices.Sort(waits)
+	// Without the plain writes, none takes more than two epochs.
+	if p90 := waits[len(waits)*9/10]; p90 > 2 {
+		t.Errorf("a tenth of the transactions of new keys took %d epochs or more", p90)
+	}
+}
