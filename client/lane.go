@@ -21,8 +21,8 @@ const (
 var noCredit = verdict{outcome: Refused, reason: Overloaded, detail: "the node gave no credit for it in time"}
 
 // partsLane ends the name of a node's second lane, for the parts of transactions. Those may hold their
-// credit for epochs, so they have a stream of their own.
-const partsLane = " parts"
+// credit for epochs, so they have a stream of their own. The large ones have a third.
+const partsLane, largePartsLane = " parts", " large parts"
 
 // A lane holds the writes that wait for one node. writer.mu guards it.
 type lane struct {

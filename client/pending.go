@@ -103,10 +103,13 @@ func (p *pending) target(t *routing.Table) string {
 
 // laneIn returns the name of the lane for p's next attempt.
 func (p *pending) laneIn(t *routing.Table) string {
-	if p.isPart() {
-		return p.target(t) + partsLane
+	switch {
+	case !p.isPart():
+		return p.target(t)
+	case p.part.IsLarge():
+		return p.target(t) + largePartsLane
 	}
-	return p.target(t)
+	return p.target(t) + partsLane
 }
 
 // decided reports whether the last attempt speaks for the request id, and so

@@ -14,7 +14,6 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/signing"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // answerParts checks each part as a primary would, and applies none.
@@ -303,13 +302,11 @@ func TestALargePartThatWaitsHoldsUpNoOtherTransaction(t *testing.T) {
 	var waiting sync.WaitGroup
 	waiting.Go(func() { must(c.Commit(t.Context(), large)) })
 	<-came
-	var shown error
-	if got := must(c.Commit(t.Context(), puts("b"))); got.Outcome == client.Refused && got.Reason == client.Overloaded {
-		shown = fmt.Errorf("got %+v", got)
+	if got := must(c.Commit(t.Context(), puts("b"))); got.Outcome != client.Sealed {
+		t.Errorf("got %+v", got)
 	}
 	close(over)
 	waiting.Wait()
-	known.Bug(t, "large-parts-hold-up-other-transactions", shown)
 }
 
 func TestTransactionsWaitUnsentForAShardThatIsDown(t *testing.T) {

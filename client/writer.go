@@ -175,7 +175,7 @@ func (w *writer) abandoned(p *pending) bool {
 func (w *writer) lane(name string) *lane {
 	l := w.lanes[name]
 	if l == nil {
-		l = &lane{name: name, url: strings.TrimSuffix(name, partsLane)}
+		l = &lane{name: name, url: strings.TrimSuffix(strings.TrimSuffix(name, largePartsLane), partsLane)}
 		w.lanes[name] = l
 	}
 	return l
@@ -343,7 +343,9 @@ func (w *writer) watch() {
 		}
 	}
 	open := func(l *lane) bool { return l != nil && l.stream != nil && l.stream.open() }
-	listening := func(url string) bool { return open(w.lanes[url]) || open(w.lanes[url+partsLane]) }
+	listening := func(url string) bool {
+		return open(w.lanes[url]) || open(w.lanes[url+partsLane]) || open(w.lanes[url+largePartsLane])
+	}
 	ask := oldest != nil && (w.newMap > t.Version || remote.Now()-since > overdueAfter || !slices.ContainsFunc(oldest.Backups, listening))
 	w.mu.Unlock()
 	if stuck {

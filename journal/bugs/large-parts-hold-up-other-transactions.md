@@ -1,5 +1,5 @@
 # Large transactions that wait for a dead shard hold up their client's other transactions
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of transactions
 
@@ -10,4 +10,7 @@ Its transactions on other shards took up to about 15 s. Its plain writes were no
 [holds a transaction back](../transaction-clients.md#clients) once a shard has failed for 3 s, but by then the earlier ones have the credit.
 The TypeScript client shares credit in the same way, and holds nothing back for a shard that is down. That is by reading; it was not measured.
 
-**Test.** `TestALargePartThatWaitsHoldsUpNoOtherTransaction`, on the Go client's fakes. TypeScript has none.
+**Fix.** Parts of 16 KiB or more take their turns apart: on a stream of their own in Go, in their own queue and requests in TypeScript, and with their own account and share of a batch at the node.
+Large transactions still wait for other large ones, since the node must hold each in memory. Giving back a waiting part's credit would end that bound, and was not tried.
+
+**Tests.** `TestALargePartThatWaitsHoldsUpNoOtherTransaction` on the Go client's fakes, and "large transactions that wait hold up no small one" in TypeScript.

@@ -37,6 +37,8 @@ const GROUPS_AT_ONCE = 8;
  * part for only a few epochs, so parts that left long queues at different times would never meet.
  */
 const [TXNS_AT_ONCE, TXN_BYTES_AT_ONCE] = [4096, 4 << 20];
+/** Parts of this size take their turns apart. A few that wait for a dead shard could otherwise have all the room. */
+const LARGE_PART_BYTES = 16 << 10;
 /** A map is kept for at least this long, however many writes fail. */
 const MIN_ROUTES_AGE_MS = 300;
 /** The least time from the end of an appeal to the next. */
@@ -155,6 +157,8 @@ function mayPass(error: unknown): boolean {
     error instanceof RefusedError ? PASSING.test(error.code) : !(error instanceof VerificationError || error instanceof StaleRootError));
 }
 
+const classOf = (partBytes: number) => (partBytes < LARGE_PART_BYTES ? "small" : "large");
+
 function resultOf({ statement, inDoubt, last }: Pending): WriteResult {
   const outcome = decides(last) ? last.outcome : inDoubt ? "unknown" : "refused";
   return { ...last, outcome, id: toHex(concat([uint(8, statement.epoch), statement.nonce])) };
@@ -189,10 +193,10 @@ export class Publisher {
   private routes: Promise<Routes | undefined> | undefined;
   private lastRoutes: Routes | undefined;
   private readonly closing = new AbortController();
-  private readonly txns = new Line(TXNS_AT_ONCE);
+  private readonly txns = { small: new Line(TXNS_AT_ONCE), large: new Line(TXNS_AT_ONCE) };
   private readonly keptTurns = new Turns(this.closing.signal);
   private readonly epochs: Epochs;
-  private readonly lanes: Record<"writes" | "txns", Lanes>;
+  private readonly lanes: Record<"writes" | "small" | "large", Lanes>;
   /** When the next appeal may start. */
   private appealAt = 0;
 
@@ -206,7 +210,7 @@ export class Publisher {
     setMaxListeners(0, this.closing.signal);
     this.epochs = new Epochs(client, this.closing.signal);
     const lanesTo = (path: Path) => new Lanes(path, agent, signer, this.closing.signal);
-    this.lanes = { writes: lanesTo("writes"), txns: lanesTo("txns") };
+    this.lanes = { writes: lanesTo("writes"), small: lanesTo("txns"), large: lanesTo("txns") };
   }
 
   /** Takes the parsed client.json that `shardroot issue` wrote. It sends no request. */
@@ -263,14 +267,15 @@ export class Publisher {
     const shared = pendingOf({ key: (operations[0] as Operation).key, delete: true, retryOf });
     await this.ready();
     const parts = new Set(partsOf(operations, await (this.routes ??= this.fetchRoutes())));
-    const bytes = [...parts].reduce((total, part) => total + sizeOf({ ...shared.statement, part }), 0);
-    this.txns.fit = Math.ceil(TXN_BYTES_AT_ONCE / bytes);
-    await this.txns.enter(this.closing.signal);
+    const sizes = [...parts].map((part) => sizeOf({ ...shared.statement, part }));
+    const line = this.txns[classOf(Math.max(...sizes))];
+    line.fit = Math.ceil(TXN_BYTES_AT_ONCE / sizes.reduce((total, bytes) => total + bytes));
+    await line.enter(this.closing.signal);
     return resultOf(await new Promise<Pending>((decide, reject) => {
       const commit: Commit = { operations, pending: operations.map(() => ({ ...shared })), finished: [], decide };
       commit.makeRoom = () => {
         commit.makeRoom = undefined;
-        this.txns.leave();
+        line.leave();
       };
       this.persist(commit.pending, commit).finally(() => commit.makeRoom?.()).then(async () => {
         // A conflict is what the other shards see of any trouble at one.
@@ -418,7 +423,12 @@ export class Publisher {
       if (url === undefined) unrouted.push(...some);
       else (byPrimary.get(url) ?? byPrimary.set(url, []).get(url))?.push({ ...(signed[i] as Signed), urgent: some.some((p) => p.left) });
     }
-    for (const [url, some] of byPrimary) this.lanes[commit ? "txns" : "writes"].send(url, some, (endings) => void hear(endings));
+    for (const [url, all] of byPrimary) {
+      for (const [name, lanes] of Object.entries(this.lanes)) {
+        const some = all.filter(({ statement }) => name === (commit ? classOf(sizeOf(statement)) : "writes"));
+        if (some.length > 0) lanes.send(url, some, (endings) => void hear(endings));
+      }
+    }
     for (const p of unrouted) p.last = { outcome: "refused", reason: routes ? "not_primary" : "unreachable" };
     end(unrouted);
   }

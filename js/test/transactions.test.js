@@ -99,6 +99,22 @@ test("transactions wait whole while many bytes await their answers", async (t) =
   assert.deepEqual([results.filter((r) => r.outcome !== "sealed"), most <= 4], [[], true]);
 });
 
+test("large transactions that wait hold up no small one", async (t) => {
+  let [stalled, release] = [true];
+  const released = new Promise((resolve) => (release = resolve));
+  const { publisher } = await scripted(t, async (log) => {
+    if (stalled) await released;
+    return seal(log);
+  });
+  const large = Array.from({ length: 10 }, () => publisher.commit({ writes: [{ key: "a", value: new Uint8Array(2 ** 20) }] }));
+  await sleep(1000);
+  stalled = false;
+  const small = await Promise.race([publisher.commit({ writes: puts("b") }), sleep(8000, undefined, { ref: false })]);
+  release();
+  await Promise.all(large);
+  assert.equal(small?.outcome, "sealed");
+});
+
 test("on a real cluster", async (t) => {
   const cluster = await startCluster();
   t.after(() => cluster.stop());

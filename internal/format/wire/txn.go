@@ -194,6 +194,9 @@ func (t *Txn) Size() int {
 	return size
 }
 
+// IsLarge reports whether t takes its turns apart from smaller parts. A few that wait for a dead shard could otherwise have all the room.
+func (t *Txn) IsLarge() bool { return t.Size() >= 16<<10 }
+
 // In returns the operations of a valid transaction whose keys are from lo up to hi, which is
 // empty for no end. They are a run of t.Ops.
 func (t *Txn) In(lo, hi []byte) []Op {

@@ -54,11 +54,11 @@ func (ss *senders) addStream(st *stream, publisher string) (remove func()) {
 	}
 }
 
-func (ss *senders) addRequest(publisher string, parts bool) (_ *pace.Account, remove func()) {
+func (ss *senders) addRequest(publisher string, kind pace.Kind) (_ *pace.Account, remove func()) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	ss.startReviewing()
-	return ss.credit.Share(publisher, parts)
+	return ss.credit.Share(publisher, kind)
 }
 
 // startReviewing is called with mu held. The reviews end with the last sender.

@@ -43,6 +43,16 @@ func sizeOf(batch *httpwire.Writes) (bytes int64) {
 	return bytes
 }
 
+func kindOf(batch *httpwire.Writes) pace.Kind {
+	switch {
+	case len(batch.Parts) == 0:
+		return pace.Writes
+	case batch.Parts[0].IsLarge():
+		return pace.LargeParts
+	}
+	return pace.Parts
+}
+
 func defaultWait(batch *httpwire.Writes) time.Duration {
 	if len(batch.Parts) > 0 {
 		return httpwire.DefaultTxnWait

@@ -41,7 +41,7 @@ func (s *Server) receive(x *exchange, p *publisher, mostBytes int64, parse func(
 	if appeal {
 		wait = cmp.Or(x.q.Wait, httpwire.DefaultTxnWait)
 	}
-	account, leave := s.senders.addRequest(p.id.Name, len(batch.Parts) > 0)
+	account, leave := s.senders.addRequest(p.id.Name, kindOf(batch))
 	if err := takeCredit(x.r.Context(), account, sizeOf(batch), wait); err != nil {
 		leave()
 		return nil, errNoCredit

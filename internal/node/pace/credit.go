@@ -74,9 +74,19 @@ type Account struct {
 	unusedSince    time.Duration // the first review after the last of those, or zero
 }
 
+// A Kind is what a request has. Parts of transactions may hold their credit for epochs, so they are kept apart.
+type Kind uint8
+
+// The kinds.
+const (
+	Writes Kind = iota
+	Parts
+	LargeParts
+)
+
 type sharer struct {
 	publisher string
-	parts     bool
+	kind      Kind
 }
 
 type waiter struct {
@@ -97,15 +107,14 @@ func (c *Credit) Open(name string) *Account {
 	return c.open(name)
 }
 
-// Share is Open for a single request, which shares an account with the others of its publisher until it
-// leaves. Parts of transactions, which may hold their credit for epochs, have another.
-func (c *Credit) Share(name string, parts bool) (_ *Account, leave func()) {
+// Share is Open for a single request, which shares an account with the others of its publisher and kind until it leaves.
+func (c *Credit) Share(name string, kind Kind) (_ *Account, leave func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	a := c.shared[sharer{name, parts}]
+	a := c.shared[sharer{name, kind}]
 	if a == nil {
 		a = c.open(name)
-		c.shared[sharer{name, parts}] = a
+		c.shared[sharer{name, kind}] = a
 	}
 	a.requests, a.unusedSince = a.requests+1, 0
 	return a, func() {

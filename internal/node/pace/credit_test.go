@@ -144,10 +144,10 @@ func TestACrowdNeedsFrequentReviewsOnlyBesideAHeavySender(t *testing.T) {
 
 func TestASharedAccountOutlastsItsRequestsAndItsWrites(t *testing.T) {
 	c := NewCredit(func() int64 { return 1000 })
-	a, leave := c.Share("a", false)
+	a, leave := c.Share("a", Writes)
 	leave()
 	c.Review(time.Minute)
-	again, leave := c.Share("a", false)
+	again, leave := c.Share("a", Writes)
 	if c.Review(2 * time.Minute); again != a || !a.TryTake(1) {
 		t.Fatal("the next request got another account, or no credit")
 	}

@@ -174,13 +174,16 @@ func (s share) of(work int) float64 {
 	return max(float64(s.Work)/float64(work), float64(s.Bytes)/MaxBatchBytes, float64(s.parts)/wire.MaxParts)
 }
 
-// choose says which parts go in a batch. Each publisher gets an equal share, for the first of its own.
-// Otherwise one whose parts wait in vain for a dead shard would keep all others out.
+// choose says which parts go in a batch. Each publisher gets an equal share, for the first of its own, and
+// another for its large ones. Otherwise those that wait in vain for a dead shard would keep all others out.
 func choose(parts []*Part, work int) (chosen []bool) {
 	ahead, order := make([]float64, len(parts)), make([]int, len(parts))
-	shares := map[string]*share{} // by certificate
+	small, large := map[string]*share{}, map[string]*share{} // by certificate
 	for i, p := range parts {
-		certificate := p.Txn.Proof.Group.Signer.Certificate
+		certificate, shares := p.Txn.Proof.Group.Signer.Certificate, small
+		if p.Txn.IsLarge() {
+			shares = large
+		}
 		own := shares[string(certificate)]
 		if own == nil {
 			own = new(share)
