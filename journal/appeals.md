@@ -36,6 +36,9 @@ Backups report the epochs in which the part had its keys and was not taken. The 
 None of the rejected ones was built. A liar could also call a whole transaction failed, which cost it its favour. The leader now disbelieves that.
 
 In the simulation, with epochs of 2 s, five kinds of censor each lost the shard, and the transaction was sealed 7 epochs after its appeal. With a decoy on the very key it took 11, and so a second appeal.
+A real censor on three nodes then lost its 8 shards at once, and the transaction still failed. The planner, which those tests lacked, evened out the leads by giving it 12 others.
+It now gives a banned node none.
+
 The cost is that one failing transaction of a client at a time is refused up to 20 s later.
 
 ## What it does not end

@@ -26,6 +26,14 @@ type ban struct {
 	shard uint32
 }
 
+// impose also tells the planner, which would otherwise make up for each shard that the node loses with another.
+func (s *Sealer) impose(b ban, d time.Duration) {
+	now := s.env.Now()
+	maps.DeleteFunc(s.bannedUntil, func(_ ban, until time.Duration) bool { return until <= now })
+	s.bannedUntil[b] = now + d
+	s.health.Shun(b.node, d)
+}
+
 func (s *Sealer) banned(p wire.Peer, shard uint32) bool {
 	until, ok := s.bannedUntil[ban{p, shard}]
 	return ok && s.env.Now() < until
@@ -37,10 +45,9 @@ func (s *Sealer) hearMisses(from *ledger.Node, misses []wire.Miss) {
 		if !s.offers.HearMiss(&s.ledger.State, from.ID, m, int(s.Settings.JudgedLag()*3/4)) {
 			continue
 		}
-		if primary, now := s.ledger.Shard(m.Shard).Primary, s.env.Now(); !s.banned(primary, m.Shard) {
+		if primary := s.ledger.Shard(m.Shard).Primary; !s.banned(primary, m.Shard) {
 			s.env.Log().Warn("a primary keeps failing to offer a transaction, and loses the shard", "primary", primary, "shard", m.Shard)
-			maps.DeleteFunc(s.bannedUntil, func(_ ban, until time.Duration) bool { return until <= now })
-			s.bannedUntil[ban{primary, m.Shard}] = now + missBan
+			s.impose(ban{primary, m.Shard}, missBan)
 		}
 	}
 }

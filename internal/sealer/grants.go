@@ -60,7 +60,7 @@ func (s *Sealer) hearComplaint(from *ledger.Node, c wire.Complaint) {
 	g.notBefore = now + regrantAfter
 	if to.Ignored && supporter.Ignored {
 		s.env.Log().Warn("both backups say that a primary ignores a write", "primary", shard.Primary, "shard", c.Shard)
-		s.bannedUntil[ban{shard.Primary, allShards}] = now + censorBan
+		s.impose(ban{shard.Primary, allShards}, censorBan)
 	}
 	s.pending.Grants = append(s.pending.Grants, ledger.Grant{
 		Shard: c.Shard, Generation: c.Generation, Holds: to.Holds,

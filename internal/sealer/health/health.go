@@ -67,14 +67,15 @@ type Tracker struct {
 	silence time.Duration
 
 	mu        sync.Mutex
-	nodes     []node                    // by number
-	repairs   []wire.Repair             // by shard number; replaced and never changed
-	obstacles map[wire.Peer]wire.Repair // the same
+	nodes     []node                      // by number
+	repairs   []wire.Repair               // by shard number; replaced and never changed
+	obstacles map[wire.Peer]wire.Repair   // the same
+	shunned   map[wire.Peer]time.Duration // until then
 }
 
 // NewTracker returns a Tracker that has heard nothing.
 func NewTracker(now func() time.Duration, epochInterval time.Duration) *Tracker {
-	return &Tracker{now: now, silence: Silence(epochInterval)}
+	return &Tracker{now: now, silence: Silence(epochInterval), shunned: map[wire.Peer]time.Duration{}}
 }
 
 // record returns the place of what p has said. The caller holds mu.
@@ -184,6 +185,21 @@ func (t *Tracker) Known(s *ledger.State, p wire.Peer) bool {
 
 // Unreachable reports whether p's ports for clients have been found not to answer.
 func (t *Tracker) Unreachable(p wire.Peer) bool { return t.last(p).missedProbes >= unreachableProbes }
+
+// Shun notes that p has failed an appeal, and is to be given no further shard to lead for a while.
+func (t *Tracker) Shun(p wire.Peer, d time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.shunned[p] = max(t.shunned[p], t.now()+d)
+}
+
+// Shunned reports whether that still holds.
+func (t *Tracker) Shunned(p wire.Peer) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	until, ok := t.shunned[p]
+	return ok && t.now() < until
+}
 
 // Stalled reports whether p last said that its copy of the shard makes no progress.
 // For a member that holds the shard, that is the copy of a pin which outgrows its memory.

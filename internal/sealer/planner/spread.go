@@ -140,7 +140,8 @@ func (r *round) evensLeads(s *shard, to *host) bool {
 func (r *round) leastLeading(backups []wire.Peer, accept func(*host) bool) (best *host) {
 	for _, p := range backups {
 		h := r.host(p)
-		if accept(h) && !r.state.IsFaulty(p) && (best == nil || h.usable && !best.usable || h.usable == best.usable && h.leads < best.leads) {
+		if accept(h) && !r.state.IsFaulty(p) && !r.health.Shunned(p) &&
+			(best == nil || h.usable && !best.usable || h.usable == best.usable && h.leads < best.leads) {
 			best = h
 		}
 	}

@@ -105,7 +105,7 @@ func TestAPrimaryThatCensorsATransactionLosesTheShard(t *testing.T) {
 
 func TestACensorGainsNothingByMissingInEachOfItsShardsByTurns(t *testing.T) {
 	l := usualEpochs(oneShard)
-	l.shards = 8
+	l.shards, l.planner = 8, newPlanner
 	c := scenario(t, l)
 	c.justAfterASeal()
 	var ops []wire.Op
@@ -128,6 +128,12 @@ func TestACensorGainsNothingByMissingInEachOfItsShardsByTurns(t *testing.T) {
 	}
 	if x.answer.Outcome != wire.Sealed {
 		t.Errorf("the transaction ended as %+v", x.answer)
+	}
+	c.Run(time.Minute)
+	for _, s := range c.current {
+		if s.Members[0] == 1 && !slices.Contains(led, s.Shard) {
+			t.Errorf("the planner has given it shard %d instead", s.Shard)
+		}
 	}
 }
 
