@@ -151,16 +151,20 @@ func (w *writer) witness(writes []*pending) {
 func (w *writer) finish(writes []*pending) {
 	var weight int64
 	w.witness(writes)
+	finished := len(writes)
 	for _, p := range writes {
 		if p.isPart() {
-			weight += p.finishPart()
+			freed, appealed := w.finishPart(p)
+			if weight += freed; appealed {
+				finished--
+			}
 			continue
 		}
 		weight += p.weight()
 		p.deliver()
 	}
 	w.room.Release(weight)
-	w.underWay.Add(-int64(len(writes)))
+	w.underWay.Add(-int64(finished))
 }
 
 func (w *writer) abandoned(p *pending) bool {
@@ -171,7 +175,7 @@ func (w *writer) abandoned(p *pending) bool {
 func (w *writer) lane(name string) *lane {
 	l := w.lanes[name]
 	if l == nil {
-		l = &lane{name: name, url: strings.TrimSuffix(name, partsLane)}
+		l = &lane{name: name, url: strings.TrimSuffix(strings.TrimSuffix(name, largePartsLane), partsLane)}
 		w.lanes[name] = l
 	}
 	return l
@@ -241,7 +245,7 @@ func (w *writer) settle(writes []*pending) {
 		case p.appealed:
 			final = append(final, p)
 		case !p.record(p.last, w.client.options.WritePatience):
-			if !w.startAppeal(p, t) {
+			if p.isPart() || !w.startAppeal(p, p.Key) {
 				final = append(final, p)
 			}
 		case w.abandoned(p):
@@ -339,7 +343,9 @@ func (w *writer) watch() {
 		}
 	}
 	open := func(l *lane) bool { return l != nil && l.stream != nil && l.stream.open() }
-	listening := func(url string) bool { return open(w.lanes[url]) || open(w.lanes[url+partsLane]) }
+	listening := func(url string) bool {
+		return open(w.lanes[url]) || open(w.lanes[url+partsLane]) || open(w.lanes[url+largePartsLane])
+	}
 	ask := oldest != nil && (w.newMap > t.Version || remote.Now()-since > overdueAfter || !slices.ContainsFunc(oldest.Backups, listening))
 	w.mu.Unlock()
 	if stuck {

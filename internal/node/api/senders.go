@@ -74,11 +74,11 @@ func (ss *senders) countStreams() {
 	ss.spread.Store(int64(min(time.Duration(max(0, len(ss.streams)-fewStreams))*answerGap, mostSpread)))
 }
 
-func (ss *senders) addRequest(publisher string, parts bool) (_ *pace.Account, remove func()) {
+func (ss *senders) addRequest(publisher string, kind pace.Kind) (_ *pace.Account, remove func()) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	ss.startReviewing()
-	return ss.credit.Share(publisher, parts)
+	return ss.credit.Share(publisher, kind)
 }
 
 // startReviewing is called with mu held. The reviews end with the last sender.
