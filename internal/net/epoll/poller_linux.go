@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"sync/atomic"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -21,11 +20,6 @@ type Poller struct {
 	bell    *os.File
 	raw     syscall.RawConn // of the bell
 	muted   atomic.Bool
-
-	timer    *os.File
-	rawTimer syscall.RawConn
-	napTime  time.Duration
-	napped   func(uintptr) bool // setTimer, bound once
 }
 
 // An Event names a socket by the number that it is watched under.
@@ -54,9 +48,6 @@ func NewPoller() (*Poller, error) {
 	if p.bell = os.NewFile(uintptr(bell), "epoll"); err == nil {
 		p.raw, err = p.bell.SyscallConn()
 	}
-	if err == nil {
-		err = p.makeTimer()
-	}
 	if err != nil {
 		p.Close()
 		return nil, err
@@ -64,20 +55,8 @@ func NewPoller() (*Poller, error) {
 	return p, nil
 }
 
-func (p *Poller) makeTimer() error {
-	timer, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
-	if err == nil {
-		p.timer, p.napped = os.NewFile(uintptr(timer), "timer"), p.setTimer
-		p.rawTimer, err = p.timer.SyscallConn()
-	}
-	return err
-}
-
 // Close ends every wait.
-func (p *Poller) Close() {
-	p.bell.Close()
-	p.timer.Close()
-}
+func (p *Poller) Close() { p.bell.Close() }
 
 // Adopt takes s from the runtime's poller. It must then be watched anew.
 func (p *Poller) Adopt(s *Socket) error {
@@ -140,21 +119,4 @@ func (p *Poller) Ring() {
 		_, _ = unix.EpollWait(int(bell), none[:], 0)
 	})
 	p.Mute(false)
-}
-
-// Nap is a short time.Sleep for the caller of Wait, that wakes only the thread which goes on. The runtime's timers
-// wake two, and a sleep in the kernel has its monitor look every millisecond (journal/read-floor.md).
-func (p *Poller) Nap(d time.Duration) {
-	p.napTime = max(d, 1)
-	_ = p.rawTimer.Read(p.napped) // This fails only once p is closed, which Wait then reports.
-}
-
-// setTimer begins a nap, or reports that it is over. Setting the timer also takes back its last expiry.
-func (p *Poller) setTimer(timer uintptr) (over bool) {
-	if p.napTime == 0 {
-		return true
-	}
-	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(p.napTime))}
-	p.napTime = 0
-	return unix.TimerfdSettime(int(timer), 0, &spec, nil) != nil
 }

@@ -38,18 +38,3 @@ func TestAWaiterThatRingsIsWokenForAnEventThatItHasLeft(t *testing.T) {
 		return calls == 10
 	}))
 }
-
-func TestEveryNapEndsAndNoneEarly(t *testing.T) {
-	p, err := NewPoller()
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, d := range []time.Duration{0, time.Microsecond, 3 * time.Millisecond, time.Millisecond} {
-		began := time.Now()
-		if p.Nap(d); time.Since(began) < d {
-			t.Errorf("a nap of %v took %v", d, time.Since(began))
-		}
-	}
-	go p.Close()
-	p.Nap(time.Hour)
-}

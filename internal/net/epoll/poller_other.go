@@ -23,7 +23,6 @@ type polling interface {
 	Poll(room []Event) []Event
 	Wait(done func(uintptr) bool) error
 	Ring()
-	Nap(d time.Duration)
 	Mute(muted bool)
 }
 
@@ -53,3 +52,17 @@ func (*Sweeper) Wrap(c net.Conn) net.Conn { return c }
 
 // SetPatient does nothing.
 func SetPatient(net.Conn, bool) {}
+
+// A Timer is as on Linux.
+type Timer struct{ timing }
+
+type timing interface {
+	Close()
+	Set(d time.Duration)
+	Stop()
+	Wait() error
+	Sleep(d time.Duration)
+}
+
+// NewTimer fails.
+func NewTimer() (*Timer, error) { return nil, errors.ErrUnsupported }

@@ -18,7 +18,7 @@ import (
 // A connection that brings such requests is lent to the gatherer, and its goroutine sleeps. A worker
 // takes one request from each connection that has one, has the Shortcut answer them all, and
 // writes the replies. So the busier a server is, the less each request costs it. A worker waits for nothing
-// but requests. Whatever else there is to do, it gives the connection back to its goroutine.
+// but requests, unless it has stepped aside. Whatever else there is to do, it gives the connection back to its goroutine.
 
 const (
 	// MaxRound is the most Briefs that a Shortcut is given at once.
@@ -44,6 +44,7 @@ type gatherer struct {
 	shortcut Shortcut
 	poller   *epoll.Poller
 	pauser   pauser
+	pause    *epoll.Timer // for the worker that may wait
 	strain   strain
 	threads  int // that may run Go code at once
 	lookout  lookout
@@ -100,6 +101,15 @@ func (s *Server) Listen(l net.Listener, limits conns.Limits) error {
 	}
 	defer close(g.stopped)
 	defer p.Close()
+	if g.pause, err = epoll.NewTimer(); err != nil {
+		return err
+	}
+	defer g.pause.Close()
+	if g.lookout.alarm, err = epoll.NewTimer(); err != nil {
+		return err
+	}
+	defer g.lookout.alarm.Close()
+	go g.watch()
 	go http1.ExpectConnections(limits.Connections)
 	g.workers.Store(1)
 	go g.work()

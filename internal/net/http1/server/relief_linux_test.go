@@ -15,14 +15,19 @@ func TestABusyPortWhoseRoundStallsGetsAnotherWorker(t *testing.T) {
 	defer p.Close()
 	g := &gatherer{shortcut: &repeater{held: make(chan struct{}, 1)}, poller: p, stopped: make(chan struct{}), helpers: make(chan func())}
 	defer close(g.stopped)
+	if g.lookout.alarm, err = epoll.NewTimer(); err != nil {
+		t.Fatal(err)
+	}
+	defer g.lookout.alarm.Close()
+	go g.watch()
 	g.workers.Store(1) // This goroutine is the worker, and its round never ends.
-	if g.watchRound(1); g.lookout.watching.Load() {
+	if g.watchRound(1, time.Now()); !g.lookout.due.IsZero() {
 		t.Error("a lone request is watched")
 	}
-	g.watchRound(2)
-	for began := time.Now(); !g.waiting.Load() || g.lookout.watching.Load(); time.Sleep(stallTime) {
+	g.watchRound(2, time.Now())
+	for began := time.Now(); !g.waiting.Load(); time.Sleep(stallTime) {
 		if time.Since(began) > 30*time.Second {
-			t.Fatalf("got %d workers; want a second that waits for requests, and then no more watching", g.workers.Load())
+			t.Fatalf("got %d workers; want a second that waits for requests", g.workers.Load())
 		}
 	}
 }

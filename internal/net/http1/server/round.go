@@ -19,9 +19,9 @@ type round struct {
 
 var rounds = sync.Pool{New: func() any { return new(round) }}
 
-// runRound serves the connections that the poller has told of.
-func (g *gatherer) runRound(events []epoll.Event, now time.Time, behind time.Duration) {
-	g.watchRound(len(events))
+// runRound serves the connections that the poller has told of. It returns what is left for answerSoon, or nil.
+func (g *gatherer) runRound(events []epoll.Event, now time.Time, behind time.Duration) *round {
+	g.watchRound(len(events), now)
 	r := rounds.Get().(*round)
 	r.gatherer = g
 	var told [MaxRound]*conn
@@ -45,15 +45,17 @@ func (g *gatherer) runRound(events []epoll.Event, now time.Time, behind time.Dur
 	}
 	if r.answer(AtOnce); len(r.briefs) == 0 {
 		r.release()
-		return
+		return nil
 	}
 	for _, b := range r.briefs {
 		b.conn.charge(RequestBytes(b.headBytes, 0))
 	}
-	g.spawn(func() {
-		r.answer(Soon)
-		r.release()
-	})
+	return r
+}
+
+func (r *round) answerSoon() {
+	r.answer(Soon)
+	r.release()
 }
 
 func (r *round) release() {

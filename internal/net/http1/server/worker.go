@@ -11,7 +11,6 @@ import (
 
 // work runs rounds until there are no requests and another worker waits for them, or the port has closed.
 func (g *gatherer) work() {
-	defer g.workers.Add(-1)
 	w := &worker{gatherer: g, restedAt: time.Now(), caughtUpAt: time.Now()}
 	for w.done = w.poll; w.next(); {
 		now := time.Now()
@@ -23,12 +22,18 @@ func (g *gatherer) work() {
 			runtime.Gosched()
 		}
 		w.pausing = g.pauser.note(len(w.events), now)
-		g.runRound(w.events, now, max(now.Sub(w.caughtUpAt), g.strain.lasted()))
+		rest := g.runRound(w.events, now, max(now.Sub(w.caughtUpAt), g.strain.lasted()))
 		ended := time.Now()
 		g.strain.note(now, ended, min(g.mostWorkers(), runtime.NumCPU()))
+		if rest != nil && (w.full || now.Sub(w.restedAt) > shortStreak) {
+			g.spawn(rest.answerSoon)
+		} else if rest != nil && !g.stepAside(rest) {
+			return
+		}
 		// A slow round has been a pause itself.
-		w.pausing = w.pausing && ended.Sub(now) < pauseTime && g.workers.Load() == 1
+		w.pausing = w.pausing && time.Since(now) < pauseTime && g.workers.Load() == 1
 	}
+	g.workers.Add(-1)
 }
 
 type worker struct {
@@ -59,7 +64,7 @@ func (w *worker) next() bool {
 	defer w.waiting.Store(false)
 	if pause {
 		w.poller.Mute(true)
-		w.poller.Nap(pauseTime)
+		w.pause.Sleep(pauseTime)
 	}
 	behind := w.yielding
 	if (!pause || !w.poll(0)) && w.poller.Wait(w.done) != nil {
@@ -99,14 +104,22 @@ func (g *gatherer) mostWorkers() int {
 	return max(2*cores-1, min(runtime.NumCPU(), g.threads-cores-1))
 }
 
-// addWorker starts a worker, and reports false if there are enough.
-func (g *gatherer) addWorker() bool {
+// enlist counts another worker, and reports false if there are enough.
+func (g *gatherer) enlist() bool {
 	if int(g.workers.Add(1)) > g.mostWorkers() {
 		g.workers.Add(-1)
 		return false
 	}
-	g.spawn(g.work)
 	return true
+}
+
+// addWorker starts a worker, and reports false if there are enough.
+func (g *gatherer) addWorker() bool {
+	needed := g.enlist()
+	if needed {
+		g.spawn(g.work)
+	}
+	return needed
 }
 
 // spawn is a go statement that reuses goroutines, since growing a stack costs as much as a proof.
