@@ -8,7 +8,7 @@ The first mirrors were granted 0.3 s after the load began, and served 3.5 to 5 s
 
 | Found | Changed |
 |---|---|
-| The primary counted 700 to 1,400 reads a second. Clients held the rest back, so nothing was refused or queued on any node | A client whose reads of a shard wait tells a member how many its callers begin. An overrun shard gets room for up to 12 times that, which is 72 one-core mirrors |
+| The primary counted 700 to 1,400 reads a second. Clients held the rest back, so nothing was refused or queued on any node | A client whose reads of a shard wait tells a member how many its callers begin. An overrun shard gets room for up to 20 times that, which is 122 one-core mirrors |
 | Two hot shards took the same few machines, since only those were under 40% busy | Loaded machines come before those that serve another hot shard |
 | A client marked a whole node as copying. So the second wave took the first out of service: 32 mirrors served 31,000 reads a second, and then 12,000 | A mirrored shard has a mark of its own for each holder |
 | A mirror's copy ran ahead of the batches of its own shards | It runs beside them. We did not measure this |

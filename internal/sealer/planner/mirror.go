@@ -21,9 +21,9 @@ const (
 	// so the shard gets overrunGrowth times the room that it has. Many copies cost the
 	// holders no more than one does, and a second round of them costs as much again.
 	overrunGrowth = 48
-	// Readers who wait may say what they want. The shard then gets room for up to askedGrowth times that, in
-	// one wave, and no more until those mirrors are warm or the readers want headroom times as much.
-	askedGrowth = 12
+	// Readers who wait may say what they want. The shard then gets room for askedSurge times that, weighed by its strain,
+	// up to askedGrowth times. It gets no more until those mirrors are warm or the readers want headroom times as much.
+	askedSurge, askedGrowth = 5, 20
 	// While their backlog drains, it may be read backlogShare times as much. More shows that others wait too.
 	backlogShare = 6
 	// maxGrowth bounds the growth for reads that were counted.
@@ -107,8 +107,8 @@ func overrunBy(s *shard, capacity float64) shortfall {
 
 // askedOf returns the shortfall by the readers' word. It leaves none by demand once all those reads are counted.
 func askedOf(s *shard, capacity float64) shortfall {
-	s.strain, s.sizedFor = min(max(1, s.strain), askedGrowth/headroom), s.heat.Asked
-	room := min(surge*s.strain, askedGrowth)*s.heat.Asked - capacity
+	s.sizedFor = s.heat.Asked
+	room := min(askedSurge*max(1, s.strain), askedGrowth)*s.heat.Asked - capacity
 	return shortfall{s, room, room}
 }
 

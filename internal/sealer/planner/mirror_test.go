@@ -48,7 +48,7 @@ func askedWorld(t *testing.T, hot uint32, asked, byMember, byMirror float64) *wo
 
 func TestMirrorsComeInOneWaveByTheReadersWord(t *testing.T) {
 	t.Parallel()
-	for asked, want := range map[float64]int{2000: 15, 20_000: 27, 50_000: 72, 500_000: ledger.MaxMirrors} {
+	for asked, want := range map[float64]int{2000: 15, 20_000: 47, 50_000: 122, 500_000: ledger.MaxMirrors} {
 		w := askedWorld(t, 1, asked, 700, 2500)
 		w.report()
 		w.Apply(&ledger.Entry{Reliefs: w.planner.Relieve(w.Freeze(), w.tracker)})
@@ -75,8 +75,8 @@ func TestTheReadersWordCountsWhileTheFirstMirrorsCopy(t *testing.T) {
 	}
 	w.run(1)
 	w.heat = told
-	if w.run(1); len(w.Shard(0).Mirrors) != 72 {
-		t.Errorf("got %d mirrors, want 72", len(w.Shard(0).Mirrors))
+	if w.run(1); len(w.Shard(0).Mirrors) != 122 {
+		t.Errorf("got %d mirrors, want 122", len(w.Shard(0).Mirrors))
 	}
 }
 
@@ -102,8 +102,8 @@ func TestShardsThatTurnHotTogetherGetDifferentMirrors(t *testing.T) {
 	w := askedWorld(t, 2, 25_000, 700, 2500)
 	w.run(1)
 	both := slices.Sorted(slices.Values(slices.Concat(w.Shard(0).Mirrors, w.Shard(1).Mirrors)))
-	if copies, machines := len(both), len(slices.Compact(both)); copies != 70 || machines != 70 {
-		t.Errorf("got %d copies on %d machines, want 70 on 70", copies, machines)
+	if copies, machines := len(both), len(slices.Compact(both)); copies != 120 || machines != 120 {
+		t.Errorf("got %d copies on %d machines, want 120 on 120", copies, machines)
 	}
 }
 
