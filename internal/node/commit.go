@@ -54,7 +54,7 @@ type committer struct {
 
 // retire takes every sealed cut that a shard has computed.
 func (n *Node) retire(s *shard) {
-	for {
+	for !n.awaitsNumber(s) {
 		r, err := s.Retire()
 		if err != nil {
 			n.recovery.Damage(s.Copy, err)

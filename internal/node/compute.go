@@ -7,6 +7,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/recovery"
+	"github.com/shardroot/shardroot/internal/node/repair"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
@@ -88,6 +89,12 @@ func (c *computer) apply(t *task) (err error) {
 				r.Child = new(replica.Computed)
 				r.Version, r.Child.Version, err = c.store.Split(version, batch.Seq, action.At, action.To)
 			}
+			if err == nil {
+				r.Child.Version = r.Child.Version.Reusing(action.FirstSeq)
+			}
+		case *wire.Merge:
+			r.Absorbed = new(repair.DataOf(c.keys.Manifest().Params, action))
+			r.Version, err = c.store.Merge(version, batch.Seq, action)
 		}
 		if err != nil {
 			return err

@@ -131,14 +131,15 @@ func (n *Node) setState(s *shard, old wire.ShardState, state *wire.ShardState) b
 		// the new primary's first batches may have come too early to be kept.
 		s.Evict()
 		s.split.at, s.split.due, s.quorum = nil, false, n.hasQuorum(s)
-		s.turn.parts.seq = 0
+		s.merge.checked, s.merge.due, s.turn.parts.seq = nil, false, 0
 		s.flow.refundSeq, s.turn.warm = 0, s.turn.warm && old.Primary == state.Primary
 		if s.Leads() {
 			n.tookOver(s, old.Primary)
 		}
 	}
 	return followed != s.Follows() || !bytes.Equal(old.Hi, state.Hi) || !slices.Equal(old.Members, state.Members) ||
-		!slices.Equal(old.Learners, state.Learners) || !slices.Equal(old.Mirrors, state.Mirrors)
+		!slices.Equal(old.Learners, state.Learners) || !slices.Equal(old.Mirrors, state.Mirrors) ||
+		old.AbsorbedEpoch != state.AbsorbedEpoch || old.FirstSeq != state.FirstSeq
 }
 
 // reportHealth adds the once-an-epoch part to the next report.

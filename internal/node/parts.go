@@ -88,10 +88,11 @@ func (n *Node) countParts(s *shard) {
 	n.writes.PartsBytes = int64(all.unanswered.Bytes) * int64(free) / int64(max(1, all.unanswered.Work))
 }
 
-// mayOffer reports whether s is to close its waiting parts in this epoch. They give way to a split that
-// is ready. It could follow them only after the notice, and would then hold up the shard for a whole epoch.
+// mayOffer reports whether s is to close its waiting parts in this epoch. They give way to a split or merge
+// that is ready. It could follow them only after the notice, and would then hold up the shard for a whole epoch.
 func (n *Node) mayOffer(s *shard) bool {
-	return s.Backlog().Work > 0 && (s.State().SplitTo == 0 || s.split.at == nil || !n.hasRoomToSplit(s))
+	return s.Backlog().Work > 0 && !s.readyToMerge() &&
+		(s.State().SplitTo == 0 || s.split.at == nil || !n.hasRoomToSplit(s))
 }
 
 // offersEarly reports whether s is to close its parts now, without waiting for the main round.

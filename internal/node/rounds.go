@@ -57,15 +57,17 @@ func (n *Node) tickRounds() {
 		if n.rounds.Phase() == pace.Closing && n.mayOffer(s) {
 			n.takeTurn(s, true)
 		}
-		if !s.Leads() || s.State().SplitTo == 0 {
+		if !s.Leads() || s.State().SplitTo == 0 && s.State().Absorbs == nil {
 			continue
 		}
-		switch n.rounds.Phase() {
-		case pace.Midway:
+		switch phase, splits := n.rounds.Phase(), s.State().SplitTo != 0; {
+		case phase != pace.Closing && !splits:
+			n.fetchNeighbour(s)
+		case phase == pace.Midway:
 			n.chooseSplit(s)
-		case pace.Closing:
-			// A split ends its generation, so it comes after the epoch's last writes.
-			s.split.due = true
+		case phase == pace.Closing:
+			// A split or a merge ends its generation, so it comes after the epoch's last writes.
+			s.split.due, s.merge.due = splits, s.readyToMerge()
 			n.takeTurn(s, true)
 			n.touch(s)
 		}
@@ -120,5 +122,8 @@ func (n *Node) closeBatches(s *shard) {
 	// A split does not wait for the intake to empty, which under a flood it never does.
 	if s.split.due && s.split.at != nil && (!s.due || closed) && n.hasRoomToSplit(s) {
 		n.feed(s, s.CloseSplit(s.split.at))
+	}
+	if s.merge.due && (!s.due || closed) && s.readyToMerge() {
+		n.feed(s, s.CloseMerge(s.merge.checked))
 	}
 }

@@ -32,6 +32,7 @@ type shard struct {
 	flow   shardFlow
 	focus  focus
 	split  splitPlan
+	merge  mergePlan
 
 	promises promises
 	aided    aided

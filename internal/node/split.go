@@ -28,6 +28,8 @@ type splitPlan struct {
 	halfBytes int64  // the room that the half from at on will take
 	// roomBytes is what this node, primary or not, sets aside for that.
 	roomBytes int64
+	// awaitsNumber is the last result of Node.awaitsNumber.
+	awaitsNumber bool
 }
 
 // A focus says where a shard's writes go.

@@ -27,7 +27,7 @@ func (t *shardTable) reorder() {
 	for _, number := range slices.Sorted(maps.Keys(t.shards)) {
 		s := t.shards[number]
 		t.ordered = append(t.ordered, s)
-		if s.Listed() && s.Member() {
+		if s.Listed() && s.Member() && !s.State().Absorbed() {
 			t.routes = append(t.routes, s)
 		}
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/sealer/chronicle"
-	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -39,7 +38,7 @@ type history struct {
 	epochs   []*pastEpoch // the most recently used comes last
 	sketches []*sketch    // the most recently made comes last
 
-	// loading lets one epoch be read at a time. base is the view of the oldest one
+	// loading lets one epoch be read at a time. base is the view of the last one
 	// read, so that its deeds, which are costly, serve the next.
 	loading sync.Mutex
 	base    *view
@@ -70,7 +69,7 @@ func (h *history) put(e *pastEpoch) {
 func (s *Sealer) remember(e *epoch) {
 	head := &e.state.Head
 	s.history.tail.Add(&verify.SignedRoot{Header: head.Header(), Checkpoint: verify.Checkpoint{Size: head.Epoch + 1}, Inclusion: head.Inclusion})
-	s.history.put(&pastEpoch{head.Epoch, &view{shards: e.shards, top: e.top, byKey: e.byKey}, e.signedRoot})
+	s.history.put(&pastEpoch{head.Epoch, &view{shards: e.shards, top: e.top, byStart: e.byStart}, e.signedRoot})
 }
 
 func (s *Sealer) signedRootOf(number uint64) ([]byte, error) {
@@ -108,26 +107,17 @@ func (s *Sealer) load(p *public, number uint64) (*pastEpoch, error) {
 	if err != nil {
 		return nil, err
 	}
-	if h.base == nil || !h.base.within(shards) {
-		h.base = newView(s.env, s.emptyView(), shards)
+	if h.base == nil {
+		h.base = s.emptyView()
 	}
 	e := &pastEpoch{number, newView(s.env, h.base, shards), signedRoot}
 	if root := e.top.Root(); root.Bytes() != signed.Root {
 		return nil, fmt.Errorf("%w: the table of epoch %d does not add up to its root", chronicle.ErrMissing, number)
 	}
+	h.base = e.view
 	h.put(e)
 	h.keepSketch(e, index, p.state)
 	return e, nil
-}
-
-// within reports whether every shard number that v uses is used in shards.
-func (v *view) within(shards []*ledger.Shard) bool {
-	for i, shard := range v.shards {
-		if shard != nil && shards[i] == nil {
-			return false
-		}
-	}
-	return true
 }
 
 // eitherHashes reads each hash from the first reader that has it.

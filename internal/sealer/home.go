@@ -160,6 +160,7 @@ func (s *Sealer) takeReport(g *nodeSession, r *wire.Report) {
 		}
 	}
 	s.sendAssignment(g.node, granted)
+	s.tellReuses(g.node, r.Found)
 
 	relayed := *r
 	relayed.Witness = nil

@@ -104,7 +104,9 @@ func (s *Sealer) gather(r *wire.Relay) {
 // amend dates a change and proposes it. One that comes too early is offered again.
 func (s *Sealer) amend(a wire.Amendment) {
 	if now, ok := s.timeOfDay(); ok && s.log.Leading() != 0 && !s.lacksWitness() {
-		a.UnixMilli = now.UnixMilli()
+		if a.UnixMilli = now.UnixMilli(); a.AllowMerges {
+			a.IDSeals = s.Settings.NoticedSeals()
+		}
 		s.log.Propose(codec.Append(nil, &ledger.Entry{Amendment: a}))
 	}
 }

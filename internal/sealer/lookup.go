@@ -259,7 +259,7 @@ func (s *Sealer) answerMap(state *ledger.State, since uint64) wire.Message {
 	}
 	m := &wire.Map{Version: state.MapVersion}
 	for _, shard := range state.Shards {
-		if shard != nil && shard.MapVersion > since {
+		if shard.InRoot() && shard.MapVersion > since {
 			m.Routes = append(m.Routes, wire.Route{
 				Shard: shard.Shard, Lo: shard.Lo, Hi: shard.Hi, Primary: shard.Primary, Members: shard.Members, Mirrors: shard.Mirrors,
 			})
@@ -294,6 +294,7 @@ func (s *Sealer) answerStatus(p *public, from wire.Peer) (wire.Message, error) {
 			Faulty: p.state.Faults, Unsigned: s.unsignedInForce(p.state), Histories: p.state.Histories,
 		}
 		s.health.AddHistory(p.state, status)
+		countAbsorbed(p.state, status)
 		return status, nil
 	case p.leader == 0 || p.leader == s.Self || from.IsSealer():
 		return nil, wire.Failf(wire.Unavailable, "the sealers are changing their leader")

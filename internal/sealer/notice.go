@@ -25,10 +25,16 @@ type view struct {
 	top    *commitment.Top
 	// openings are those that the nodes were expected to need, by shard number.
 	openings []commitment.Opening
-	byKey    func() []*ledger.Shard
+	// byStart has the absorbed shards too.
+	byStart func() []*ledger.Shard
 }
 
-// newView derives the view of shards from a view that is within them.
+// byKey returns the shards that are in the root, in order.
+func (v *view) byKey() []*ledger.Shard {
+	return slices.DeleteFunc(slices.Clone(v.byStart()), (*ledger.Shard).Absorbed)
+}
+
+// newView derives the view of shards from any other.
 func newView(env machine.Env, from *view, shards []*ledger.Shard) *view {
 	changes := make([]commitment.TopChange, 0, len(shards))
 	for i, shard := range shards {
@@ -38,13 +44,13 @@ func newView(env machine.Env, from *view, shards []*ledger.Shard) *view {
 		}
 		switch {
 		case shard == old:
-		case shard == nil:
-			panic("sealer: a view was derived from one with more shards")
-		case old == nil || old.Data != shard.Data || !bytes.Equal(old.Hi, shard.Hi):
+		case !shard.InRoot():
+			changes = append(changes, commitment.TopChange{Shard: uint32(i), Unused: true})
+		case !old.InRoot() || old.Data != shard.Data || !bytes.Equal(old.Lo, shard.Lo) || !bytes.Equal(old.Hi, shard.Hi):
 			changes = append(changes, topChange(shard))
 		}
 	}
-	return &view{shards: shards, top: from.top.UpdateOn(env.Parallel, changes), byKey: sync.OnceValue(func() []*ledger.Shard {
+	return &view{shards: shards, top: from.top.UpdateOn(env.Parallel, changes), byStart: sync.OnceValue(func() []*ledger.Shard {
 		used := slices.DeleteFunc(slices.Clone(shards), func(s *ledger.Shard) bool { return s == nil })
 		slices.SortFunc(used, func(a, b *ledger.Shard) int { return bytes.Compare(a.Lo, b.Lo) })
 		return used
@@ -223,6 +229,9 @@ func (s *Sealer) notice(e *epoch, n *ledger.Node, openings []commitment.Opening)
 	for i, shard := range n.Holds {
 		notice.Shards[i] = sealedShard(e.shards[shard], openings[shard])
 		peers = e.shards[shard].AppendHolders(peers)
+		if neighbour := e.shards[shard].Absorbs; neighbour != nil {
+			peers = append(peers, neighbour.Members...)
+		}
 	}
 	for _, u := range e.state.Unsigned {
 		notice.Unsigned = append(notice.Unsigned, u.Allowance)

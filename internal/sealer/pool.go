@@ -63,7 +63,7 @@ func (c *candidate) fits(shard *ledger.Shard) bool {
 // agrees reports whether two candidates name the same state.
 func (c *candidate) agrees(d *candidate) bool {
 	if c.Head != d.Head || c.Generation != d.Generation || c.Base != d.Base || c.Data != d.Data ||
-		c.Judged != d.Judged || c.IDs != d.IDs || (c.Split == nil) != (d.Split == nil) {
+		c.Judged != d.Judged || c.IDs != d.IDs || c.Merges != d.Merges || (c.Split == nil) != (d.Split == nil) {
 		return false
 	}
 	return c.Split == nil || c.Split.Child == d.Split.Child && bytes.Equal(c.Split.At, d.Split.At) && c.Split.Data == d.Split.Data
@@ -149,7 +149,7 @@ func (p pool) cuts(s *ledger.State, judgedFrom uint64) (cuts []ledger.Cut) {
 		}
 		cut := ledger.Cut{
 			Shard: c.Shard, Generation: c.Generation, BaseSeq: c.Base.Seq, Head: c.Head,
-			Primary: c.by, Backup: backup.by, Sums: sums(&c.Commitment), IDs: c.IDs,
+			Primary: c.by, Backup: backup.by, Sums: sums(&c.Commitment), IDs: c.IDs, Merges: c.Merges,
 		}
 		if c.Split != nil {
 			cut.Split = &ledger.Split{Child: c.Split.Child, At: c.Split.At, Sums: sums(&c.Split.Commitment)}

@@ -3,6 +3,7 @@ package sealer
 import (
 	"bytes"
 	"slices"
+	"sort"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -38,7 +39,7 @@ func (h *history) sketchOf(number uint64) *sketch {
 func (h *history) keepSketch(e *pastEpoch, index *chronicle.Index, state *ledger.State) {
 	k := &sketch{e.number, e.signedRoot, make([]bool, len(e.shards)), e.top.Crown(), index}
 	for i, shard := range e.shards {
-		k.used[i] = shard != nil
+		k.used[i] = shard.InRoot()
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -61,6 +62,7 @@ func (s *Sealer) answerSome(p *public, r *wire.EpochRequest) (wire.Message, erro
 	}
 	if e == nil && k != nil {
 		if reply := s.answerSketch(p.shown.view, k, r); reply != nil {
+			nameLaterHolders(p.state, reply.Shards)
 			return reply, nil
 		}
 		e, err = s.recall(p, r.Epoch) // Its files are damaged, or have been replaced.
@@ -69,10 +71,11 @@ func (s *Sealer) answerSome(p *public, r *wire.EpochRequest) (wire.Message, erro
 		return nil, err
 	}
 	reply := &wire.EpochReply{SignedRoot: e.signedRoot}
-	numbers := e.asked(r, func(n uint32) bool { return e.shards[n] != nil })
+	numbers := e.asked(r, func(n uint32) bool { return e.shards[n].InRoot() })
 	for i, opening := range e.top.Open(numbers) {
 		reply.Shards = append(reply.Shards, sealedShard(e.shards[numbers[i]], opening))
 	}
+	nameLaterHolders(p.state, reply.Shards)
 	return reply, nil
 }
 
@@ -100,15 +103,13 @@ func (s *Sealer) answerSketch(newest *view, k *sketch, r *wire.EpochRequest) *wi
 }
 
 // asked returns the shards that r asks for, by ascending number, of those that were used at its epoch.
-// v may be of a later one, since a shard keeps its first key for good.
+// v may be of a later one, since a shard keeps its record and its first key while any provable epoch has it (M5).
 func (v *view) asked(r *wire.EpochRequest, used func(uint32) bool) []uint32 {
 	numbers := slices.DeleteFunc(slices.Clone(r.Shards), func(n uint32) bool { return uint64(n) >= uint64(len(v.shards)) || !used(n) })
 	if len(r.Key) > 0 {
-		shards := v.byKey()
-		i, exact := slices.BinarySearchFunc(shards, r.Key, func(s *ledger.Shard, key []byte) int { return bytes.Compare(s.Lo, key) })
-		if !exact {
-			i-- // The first shard starts before every key.
-		}
+		// The first shard starts before every key. An absorbed one may start where another does.
+		shards := v.byStart()
+		i := sort.Search(len(shards), func(i int) bool { return bytes.Compare(shards[i].Lo, r.Key) > 0 }) - 1
 		for !used(shards[i].Shard) {
 			i--
 		}

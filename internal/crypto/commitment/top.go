@@ -32,6 +32,8 @@ type TopChange struct {
 	Shard  uint32
 	Lo, Hi []byte
 	Report Report
+	// Unused, with a zero Report, takes the number out of the root.
+	Unused bool
 }
 
 // NewTop returns the sums of a registry in which no shard number is in use.
@@ -97,7 +99,9 @@ func (t *Top) UpdateOn(parallel func(n int, f func(int)), changes []TopChange) *
 	deeds := make([]Scalar, len(t.deeds))
 	parallel(len(parts), func(i int) {
 		for _, shard := range parts[i] {
-			deeds[shard] = t.params.Deed(last[shard].Lo, last[shard].Hi)
+			if !last[shard].Unused {
+				deeds[shard] = t.params.Deed(last[shard].Lo, last[shard].Hi)
+			}
 		}
 	})
 	if slices.ContainsFunc(shards, func(shard uint32) bool { return deeds[shard] != t.deeds[shard] }) {

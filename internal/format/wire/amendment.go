@@ -42,6 +42,9 @@ type Amendment struct {
 	History *HistoryChange
 	// Format, if it is later than the registry's, takes its place for good.
 	Format release.Format
+	// AllowMerges lets shards merge, for good. The leader then sets IDSeals to Settings.NoticedSeals.
+	AllowMerges bool
+	IDSeals     uint64
 }
 
 // A Grantor has the fingerprints of an operator's key and name, either of which may be revoked.
@@ -61,6 +64,13 @@ func (a *Amendment) Walk(c *codec.C) {
 	codec.Optional(c, &a.Archive)
 	codec.Optional(c, &a.History)
 	codec.Uint(c, &a.Format)
+	a.WalkMerges(c)
+}
+
+// WalkMerges walks the part on merges.
+func (a *Amendment) WalkMerges(c *codec.C) {
+	c.Bool(&a.AllowMerges)
+	codec.Uint(c, &a.IDSeals)
 }
 
 // WalkLast walks the parts that the fifth version of a log entry added.

@@ -21,7 +21,7 @@ type Batch struct {
 	Action Action
 }
 
-// An Action is the one thing that a batch does: *Requests, *Commit or *SplitOff.
+// An Action is the one thing that a batch does: *Requests, *Commit, *SplitOff or *Merge.
 type Action interface{ isAction() }
 
 // Requests are what publishers sent. There is at least one.
@@ -45,6 +45,8 @@ type Commit struct {
 type SplitOff struct {
 	To uint32
 	At []byte
+	// FirstSeq is the sealers' SplitFirstSeq.
+	FirstSeq uint64
 }
 
 func (*Requests) isAction() {}
@@ -99,6 +101,8 @@ const (
 	partsKind  = 1
 	commitKind = 2
 	keptKind   = 3 // partsKind, and then what history adds
+	reuseKind  = 4 // a split to a number that has been used before
+	mergeKind  = 5
 )
 
 // Walk implements codec.Walker. It also decodes version 1, which a WAL may still
@@ -112,6 +116,10 @@ func (b *Batch) Walk(c *codec.C) {
 		kind = partsKind
 	case b.Commit() != nil:
 		kind = commitKind
+	case b.Split() != nil && b.Split().FirstSeq > 0:
+		kind = reuseKind
+	case b.Merge() != nil:
+		kind = mergeKind
 	default:
 		version = plainVersion
 	}
@@ -140,6 +148,15 @@ func (b *Batch) Walk(c *codec.C) {
 		}
 	case commitKind:
 		actionOf[Commit](c, b).Taken.Walk(c)
+	case reuseKind:
+		split := actionOf[SplitOff](c, b)
+		codec.Uint(c, &split.To)
+		c.Bytes(&split.At)
+		if codec.Uint(c, &split.FirstSeq); split.FirstSeq == 0 || !split.wellFormed() {
+			c.Fail("a split is malformed")
+		}
+	case mergeKind:
+		actionOf[Merge](c, b).Walk(c)
 	default:
 		c.Fail("unknown action")
 	}
@@ -187,15 +204,17 @@ func (b *Batch) walkWritesOrSplit(c *codec.C, version uint8) {
 	case !c.Decoding():
 	case len(writes) > 0 && split.To == 0 && len(split.At) == 0:
 		b.Action = &Requests{Writes: writes}
-	case len(writes) == 0 && split.To != 0 && len(split.At) > 0 && len(split.At) <= MaxKeyBytes:
+	case len(writes) == 0 && split.wellFormed():
 		b.Action = new(split)
 	default:
 		c.Fail("a batch must have either writes or a split")
 	}
 }
 
+func (s *SplitOff) wellFormed() bool { return s.To != 0 && len(s.At) > 0 && len(s.At) <= MaxKeyBytes }
+
 // ChildPosition returns the first position of the shard that a split made,
 // given the position of the batch that split its parent.
-func ChildPosition(parent Position, child uint32) Position {
-	return Position{Seq: parent.Seq, Hash: sha256.Sum256(binary.BigEndian.AppendUint32(parent.Hash[:], child))}
+func ChildPosition(parent Position, child uint32, firstSeq uint64) Position {
+	return Position{max(parent.Seq, firstSeq), sha256.Sum256(binary.BigEndian.AppendUint32(parent.Hash[:], child))}
 }

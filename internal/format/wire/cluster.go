@@ -204,9 +204,11 @@ type ShardState struct {
 	// that hears of CutEpoch. It offers the highest ranks first, and gives up the doomed (T5).
 	Favoured Ranks
 	Doomed   Bitmap
+
+	Merging
 }
 
-// Walk implements codec.Walker.
+// Walk implements codec.Walker. It leaves out Merging.
 func (s *ShardState) Walk(c *codec.C) {
 	s.WalkStored(c)
 	s.IDs.Walk(c)
@@ -288,6 +290,8 @@ type Settings struct {
 	WindowEpochs  uint64
 	Scaling       Scaling
 	Sealers       []PeerInfo // in the order of their keys in RegistryKey
+	// IDLife is zero, except in a simulation that cannot wait two minutes for each merge. It is not encoded.
+	IDLife time.Duration `json:"-"`
 }
 
 // Walk implements codec.Walker.
@@ -315,4 +319,6 @@ type Genesis struct {
 	Terms [][]bn254.G1Affine
 	// Unsigned is as in Amendment.
 	Unsigned [][]byte
+	// Merges says that shards may merge from the start.
+	Merges bool
 }

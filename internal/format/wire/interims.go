@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 const idLife = 2 * time.Minute
 
 // IDSeals returns for how many regular seals a request id is good.
-func (s *Settings) IDSeals() uint64 { return uint64(idLife / s.EpochInterval) }
+func (s *Settings) IDSeals() uint64 { return uint64(cmp.Or(s.IDLife, idLife) / s.EpochInterval) }
 
 // NoticedSeals returns how many regular seals back a Notice lists the interim ones. That covers
 // the ids of any batch that can still be sealed.

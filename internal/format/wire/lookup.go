@@ -267,6 +267,10 @@ type Status struct {
 	// Awaited has an entry for each holder that may lack an epoch which another may have, if that has under two
 	// known copies, or is a pin that the holder is to copy.
 	Awaited []ScarceEpoch
+	// Merges says that shards may merge. AbsorbedShards counts those that have, and whose numbers
+	// wait for the window or a pin. They are not among Shards.
+	Merges         bool
+	AbsorbedShards uint32
 }
 
 // Walk implements codec.Walker.
@@ -282,6 +286,8 @@ func (s *Status) Walk(c *codec.C) {
 	codec.List(c, &s.Pins)
 	s.Histories.Walk(c)
 	codec.List(c, &s.Awaited)
+	c.Bool(&s.Merges)
+	codec.Uint(c, &s.AbsorbedShards)
 }
 
 // A SliceRequest asks any peer for a piece of a shard's slice of the opening key.

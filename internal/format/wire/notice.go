@@ -91,9 +91,15 @@ func (n *Notice) Walk(c *codec.C) {
 	c.Bool(&n.Interim)
 	n.Interims.Walk(c)
 	codec.Uint(c, &n.WindowInterims)
-	n.walkFlags(c)
+	merging := n.walkFlags(c)
 	codec.Uint(c, &n.JudgedLag)
 	codec.List(c, &n.Shards)
+	for i := 0; merging && i < len(n.Shards); i++ {
+		n.Shards[i].WalkMerging(c)
+	}
+	if merging && !n.hasMerging() {
+		c.Fail("a notice has an empty part on merges")
+	}
 	codec.List(c, &n.Peers)
 	codec.Each(c, &n.Pins, codec.Uint[uint64])
 	codec.Uint(c, &n.MapVersion)
@@ -104,11 +110,23 @@ func (n *Notice) Walk(c *codec.C) {
 	codec.Optional(c, &n.Signature)
 }
 
+func (n *Notice) hasMerging() bool {
+	for i := range n.Shards {
+		if n.Shards[i].Merging != (Merging{}) {
+			return true
+		}
+	}
+	return false
+}
+
 // walkFlags puts several in the byte that was Standby's alone, since nodes have stored signed notices with that.
-// The Histories follow it, if there are any.
-func (n *Notice) walkFlags(c *codec.C) {
-	const standby, archives, histories = 1, 2, 4
+// The Histories follow it, if there are any. It reports whether the shards are followed by their Merging.
+func (n *Notice) walkFlags(c *codec.C) bool {
+	const standby, archives, histories, merging = 1, 2, 4, 8
 	var flags uint8
+	if n.hasMerging() {
+		flags |= merging
+	}
 	if n.Standby {
 		flags |= standby
 	}
@@ -118,7 +136,7 @@ func (n *Notice) walkFlags(c *codec.C) {
 	if len(n.Histories) > 0 {
 		flags |= histories
 	}
-	if codec.Uint(c, &flags); flags > standby|archives|histories {
+	if codec.Uint(c, &flags); flags > standby|archives|histories|merging {
 		c.Fail("a notice has an unknown flag")
 	} else if c.Decoding() {
 		n.Standby, n.Archives = flags&standby != 0, flags&archives != 0
@@ -128,6 +146,7 @@ func (n *Notice) walkFlags(c *codec.C) {
 			c.Fail("a notice has an empty list of prefixes")
 		}
 	}
+	return flags&merging != 0
 }
 
 // WindowStart returns the oldest epoch of the window (R16).
@@ -148,6 +167,9 @@ type Assignment struct {
 func (a *Assignment) Walk(c *codec.C) {
 	codec.Uint(c, &a.Epoch)
 	codec.List(c, &a.Shards)
+	for i := range a.Shards {
+		a.Shards[i].WalkMerging(c)
+	}
 	codec.Uint(c, &a.MapVersion)
 	codec.List(c, &a.Peers)
 }

@@ -43,11 +43,12 @@ type RepairPart uint8
 
 // The parts of a shard, in the order in which a repair needs them.
 const (
-	PagesPart   RepairPart = iota // answered by RepairPages
-	RecordsPart                   // answered by RepairRecords
-	ValuesPart                    // answered by RepairValues
-	WholePart                     // answered by RepairWhole, in place of the last two
-	ChangesPart                   // answered by RepairChanges, in place of the same two
+	PagesPart    RepairPart = iota // answered by RepairPages
+	RecordsPart                    // answered by RepairRecords
+	ValuesPart                     // answered by RepairValues
+	WholePart                      // answered by RepairWhole, in place of the last two
+	ChangesPart                    // answered by RepairChanges, in place of the same two
+	ContentsPart                   // answered by Contents, for a merge
 )
 
 // A RepairRequest asks a peer for a piece of a shard as it was after batch Seq

@@ -116,6 +116,8 @@ type Attestation struct {
 	Head       Position
 	Commitment
 	Split *Split
+	// Merges says that Head takes over the records of ShardState.Absorbs, and that they give its commitment (M3).
+	Merges bool
 	// Judged is the oldest Batch.Judged after Base, and IDs is the hash of those
 	// batches' request ids and outcomes.
 	Judged uint64
@@ -132,6 +134,7 @@ func (a *Attestation) Walk(c *codec.C) {
 	a.Head.Walk(c)
 	a.Commitment.Walk(c)
 	codec.Optional(c, &a.Split)
+	c.Bool(&a.Merges)
 	codec.Uint(c, &a.Judged)
 	a.IDs.Walk(c)
 	codec.Optional(c, &a.Offers)

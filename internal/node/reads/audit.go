@@ -2,6 +2,7 @@ package reads
 
 import (
 	"crypto/sha256"
+	"slices"
 	"sync"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -77,7 +78,7 @@ func (s *Service) Pages(epoch uint64, shard uint32, start []byte, keysOnly bool)
 // shardSource returns a shard's source at epoch, and key or else its first key.
 func (s *Service) shardSource(epoch uint64, shard uint32, key []byte) (src source, from []byte, err error) {
 	if len(key) == 0 {
-		if key, err = s.firstKey(shard); err != nil {
+		if key, err = s.firstKey(epoch, shard); err != nil {
 			return src, nil, err
 		}
 	}
@@ -87,11 +88,15 @@ func (s *Service) shardSource(epoch uint64, shard uint32, key []byte) (src sourc
 	return src, key, err
 }
 
-// firstKey returns where a shard's range starts, which no split changes.
-func (s *Service) firstKey(shard uint32) ([]byte, error) {
+// firstKey returns where a shard's range starts, which no split or merge changes.
+func (s *Service) firstKey(epoch uint64, shard uint32) ([]byte, error) {
 	v := s.view.Load()
 	if i, ok := v.index[shard]; ok {
 		return v.latest().layout[i].lo, nil
+	}
+	i := slices.IndexFunc(v.absorbed, func(s wire.ShardState) bool { return s.Shard == shard })
+	if i >= 0 && epoch < v.absorbed[i].AbsorbedEpoch {
+		return v.absorbed[i].Lo, nil
 	}
 	m, err := s.shardMap()
 	if err != nil {
@@ -100,6 +105,13 @@ func (s *Service) firstKey(shard uint32) ([]byte, error) {
 	for _, r := range m.routes {
 		if r.value.Shard == shard {
 			return r.value.Lo, nil
+		}
+	}
+	if epoch < v.epoch && int64(shard) < int64(s.params.Shards()) { // It may have been absorbed since.
+		if then, err := ask[*wire.EpochReply](s, &wire.EpochRequest{Epoch: epoch, Shards: []uint32{shard}}); err != nil {
+			return nil, err
+		} else if len(then.Shards) == 1 {
+			return then.Shards[0].Lo, nil
 		}
 	}
 	return nil, httpwire.Errorf(httpwire.NotFound, "there is no shard %d", shard)

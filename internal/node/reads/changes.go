@@ -9,7 +9,7 @@ import (
 )
 
 // Changes appends to dst the proof of which slots of a shard differ between two
-// epochs. There is none if the shard split between them.
+// epochs. There is none if the shard split or merged between them.
 func (s *Service) Changes(dst []byte, since, epoch uint64, shard uint32) ([]byte, error) {
 	newer, key, err := s.shardSource(epoch, shard, nil)
 	if err != nil {
@@ -20,7 +20,7 @@ func (s *Service) Changes(dst []byte, since, epoch uint64, shard uint32) ([]byte
 		return nil, err
 	}
 	if !bytes.Equal(older.hi, newer.hi) {
-		return nil, httpwire.Errorf(httpwire.NotFound, "shard %d split after epoch %d", shard, since)
+		return nil, httpwire.Errorf(httpwire.NotFound, "shard %d split or merged after epoch %d", shard, since)
 	}
 	for _, src := range []source{older, newer} {
 		if err := s.inTurn(s.lines.usual, src, key, func(t *line.Turn) error { return s.checkState(t, src, key) }); err != nil {

@@ -92,8 +92,11 @@ func (s *Service) findSource(epoch uint64, key []byte, oneKey bool) (source, err
 	if h == nil && (state == nil || i >= 0 || slices.Contains(v.pins, epoch)) {
 		h = v.holdingBelow(key)
 	}
-	if h != nil {
-		return s.oldSource(cutName{epoch, h.shard}, key, oneKey, func() (*cut, error) { return s.recallCut(v, epoch, key) })
+	recall := func() (*cut, error) { return s.recallCut(v, epoch, key) }
+	if absorbed := v.absorbedBelow(epoch, key); absorbed != nil && (h == nil || absorbed.Covers(key)) {
+		return s.oldSource(cutName{epoch, absorbed.Shard}, key, oneKey, recall)
+	} else if h != nil {
+		return s.oldSource(cutName{epoch, h.shard}, key, oneKey, recall)
 	}
 	var former []wire.Peer
 	if epoch < v.epoch && s.overdue(v) { // Otherwise today's holders learn them from a sealer.

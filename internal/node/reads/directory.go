@@ -49,12 +49,13 @@ type dated[T any] struct {
 type shardMap struct {
 	version uint64
 	routes  []dated[wire.Route] // in key order
+	ended   []wire.Route        // of the shards that this process has seen absorbed, oldest first
 	peers   map[wire.Peer]dated[wire.PeerInfo]
 }
 
 // with returns m after changes.
 func (m *shardMap) with(changes *wire.Map) *shardMap {
-	next := &shardMap{version: changes.Version, peers: make(map[wire.Peer]dated[wire.PeerInfo], len(m.peers))}
+	next := &shardMap{version: changes.Version, ended: m.ended, peers: make(map[wire.Peer]dated[wire.PeerInfo], len(m.peers))}
 	maps.Copy(next.peers, m.peers)
 	for _, p := range changes.Peers {
 		next.peers[p.ID] = dated[wire.PeerInfo]{p, changes.Version}
@@ -69,7 +70,9 @@ func (m *shardMap) with(changes *wire.Map) *shardMap {
 			next.routes = append(next.routes, r)
 		}
 	}
-	slices.SortFunc(next.routes, func(a, b dated[wire.Route]) int { return bytes.Compare(a.value.Lo, b.value.Lo) })
+	// Of two with one start, the changed one comes first.
+	slices.SortStableFunc(next.routes, func(a, b dated[wire.Route]) int { return bytes.Compare(a.value.Lo, b.value.Lo) })
+	next.endOverlapped()
 	return next
 }
 

@@ -2,9 +2,11 @@ package reads
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 
+	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -22,6 +24,13 @@ func (s *Service) withPinHolders(c *cut, former []wire.Peer) []wire.Peer {
 		return former
 	}
 	route, _ := s.route(c.lo)
+	if route.Shard != c.shard && len(route.Members) > 0 {
+		// It has been absorbed, and may have moved since c was made.
+		if fetched, err := s.fetchCut(s.view.Load(), c.epoch, c.lo); err == nil {
+			return fetched.former
+		}
+		return former
+	}
 	return slices.Concat(route.Members, slices.DeleteFunc(slices.Clone(former), func(p wire.Peer) bool { return slices.Contains(route.Members, p) }))
 }
 
@@ -54,6 +63,15 @@ func (s *Service) likelyHolders(v *view, epoch uint64, key []byte) (peers []wire
 			if len(peers) < maxSuggestions && p != s.cfg.Self && !slices.Contains(peers, p) {
 				peers = append(peers, p)
 			}
+		}
+	}
+	// No map has the holders of a shard that was absorbed.
+	if absorbed := v.absorbedBelow(epoch, key); absorbed != nil {
+		add(slices.Concat(absorbed.Members, absorbed.Leaving))
+	}
+	for _, r := range slices.Backward(cmp.Or(s.directory.current.Load(), new(shardMap)).ended) {
+		if page.Within(key, r.Lo, r.Hi) {
+			add(r.Members)
 		}
 	}
 	// A pinned epoch outlasts those who left, and is with today's members of the shard that had key.

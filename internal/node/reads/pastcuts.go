@@ -195,6 +195,9 @@ func (s *Service) keepEpochs(v *view) (missed []uint64, err error) {
 // fetchEpochs asks the sealers for the node's shards as they were at some epochs.
 func (s *Service) fetchEpochs(v *view, epochs []uint64) {
 	shards := slices.Sorted(maps.Keys(v.index))
+	for i := range v.absorbed {
+		shards = append(shards, v.absorbed[i].Shard)
+	}
 	for _, epoch := range epochs {
 		if len(shards) == 0 || !s.mayAsk(max(minEpochGap, epochGapPerShard*time.Duration(s.params.Shards()))) {
 			return

@@ -65,6 +65,7 @@ func (s *Service) extend(old *view, n *wire.Notice, versions []*store.Version) (
 	for _, p := range n.Peers {
 		v.peers[p.ID] = p
 	}
+	n, versions = v.setAbsorbedApart(n, versions)
 	state := &epochState{root: root}
 	state.layout, v.index = layoutOf(n.Shards, old)
 	state.cuts, v.holdings = make([]cut, len(n.Shards)), make([]*holding, len(n.Shards))

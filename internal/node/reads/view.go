@@ -25,8 +25,9 @@ type view struct {
 	archived    bool // the registry has archives
 	peers       map[wire.Peer]wire.PeerInfo
 
-	holdings []*holding     // one for each span of the latest layout
-	index    map[uint32]int // from a shard to its place in holdings
+	holdings []*holding        // one for each span of the latest layout
+	index    map[uint32]int    // from a shard to its place in holdings
+	absorbed []wire.ShardState // the node's other shards, which are in no layout from their merge on
 
 	epochs      []*epochState // ascending, perhaps with gaps; empty before the first Publish
 	windowBytes int64
@@ -61,7 +62,7 @@ func (v *view) holding(key []byte) *holding {
 }
 
 // holdingBelow returns the node's last shard that starts at or before key, or nil.
-// A split keeps a shard's start, so with nil none of the node's shards ever had key.
+// A shard keeps its start, so with nil none of the holdings ever had key.
 func (v *view) holdingBelow(key []byte) *holding {
 	l := v.latest().layout
 	if i := sort.Search(len(l), func(i int) bool { return bytes.Compare(l[i].lo, key) > 0 }); i > 0 {

@@ -71,6 +71,8 @@ type Copy struct {
 	// storedSeq is the last batch that the store had of it at the start or its last attempt, and
 	// checkpointSeq at the last checkpoint before the start.
 	storedSeq, checkpointSeq uint64
+	// firstSeq is the highest from LearnFirstSeq, and choreSeq that of the sealed cut when its chore was queued.
+	firstSeq, choreSeq uint64
 
 	lag      lag
 	listing  listing

@@ -24,6 +24,9 @@ type queue struct {
 }
 
 func (q *queue) add(c *Copy, chore chore) {
+	if c.chore == idle {
+		c.choreSeq = c.State().Cut.Seq
+	}
 	if c.chore = chore; chore == loading {
 		q.loading++
 	}
@@ -89,7 +92,7 @@ func (m *Manager) Review(c *Copy) {
 	if vital := c.chore >= checking && m.host.Vital(c); vital != c.repair.vital {
 		c.repair.vital, m.queue.sorted = vital, false
 	}
-	if !c.AtRest() || c.state == Damaged || now < c.retryAt {
+	if !c.AtRest() || c.state == Damaged || now < c.retryAt || m.Outlived(c) {
 		return
 	}
 	if m.reviewCheck(c); !c.AtRest() {
@@ -108,7 +111,7 @@ func (m *Manager) Review(c *Copy) {
 		chore = loading
 	case c.stranded() && !m.replays(c) && m.host.MayRepair(c):
 		chore = refilling
-	case !c.listed || !c.Follows() || !m.host.MayRepair(c) || m.ahead(c):
+	case !c.listed || !c.Follows() || !m.host.MayRepair(c) || m.ahead(c) || m.mixes(c):
 		return
 	case c.Base() != nil && !m.leftBehind(c):
 		return
@@ -151,20 +154,21 @@ func (m *Manager) leftBehind(c *Copy) bool {
 	return now-c.lag.since >= behindGrace && !m.host.Delivering(c, now-behindGrace, c.lag.epoch)
 }
 
-// awaitsSplit reports whether another copy here is about to produce c.
-func (m *Manager) awaitsSplit(c *Copy) bool {
-	if c.listed && c.State().Cut.Seq == 0 {
+// awaitsSplit reports whether another copy here is about to produce c. The halves are
+// those that wait for c in turn: since numbers are reused, old batches can name each other's in a circle.
+func (m *Manager) awaitsSplit(c *Copy, halves ...*Copy) bool {
+	if c.listed && c.State().Cut.Seq == 0 || slices.Contains(halves, c) {
 		return false
 	}
 	return slices.ContainsFunc(m.copies, func(parent *Copy) bool {
-		return slices.Contains(parent.Splits(), c.Shard()) && m.replays(parent)
+		return slices.Contains(parent.Splits(), c.Shard()) && m.replays(parent, append(halves, c)...)
 	})
 }
 
 // replays reports whether c has a base to apply its batches to, or will have once
 // it has been loaded or split off itself.
-func (m *Manager) replays(c *Copy) bool {
-	return c.Base() != nil || c.state == Stored || c.state == Absent && m.awaitsSplit(c)
+func (m *Manager) replays(c *Copy, halves ...*Copy) bool {
+	return c.Base() != nil || c.state == Stored || c.state == Absent && m.awaitsSplit(c, halves...)
 }
 
 // Start returns the loads, checks and repairs that are to begin, one for each core. They wait for peers and the

@@ -53,6 +53,8 @@ func serve(s *store.Store, request *wire.RepairRequest) (wire.Message, error) {
 		return serveValues(s, v, request.Records)
 	case wire.WholePart:
 		return serveWhole(s, v, request.Skip)
+	case wire.ContentsPart:
+		return Contents(s, v)
 	case wire.ChangesPart:
 		return serveChanges(s, v, request.Since, int(request.Skip))
 	}

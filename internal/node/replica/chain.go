@@ -87,12 +87,12 @@ func bySeq(b *Batch, seq uint64) int { return cmp.Compare(b.Seq, seq) }
 // extends reports whether b is the current primary's next batch after head.
 func (r *Replica) extends(b, head *Batch) bool {
 	return b.follows(head) && b.Body.Generation == r.state.Generation && b.Body.Commit() == nil &&
-		(b.from == 0 || b.from == r.state.Primary || r.passedOn(b)) && !r.splitting(head) && r.fits(b)
+		(b.from == 0 || b.from == r.state.Primary || r.passedOn(b)) && !r.ended(head) && r.fits(b)
 }
 
-// splitting reports whether head ended the current generation with a split.
-func (r *Replica) splitting(head *Batch) bool {
-	return head.Body.Split() != nil && head.Body.Generation == r.state.Generation
+// ended reports whether the shard was absorbed, or head ended the current generation with a split or a merge.
+func (r *Replica) ended(head *Batch) bool {
+	return r.state.Absorbed() || (head.Body.Split() != nil || head.Body.Merge() != nil) && head.Body.Generation == r.state.Generation
 }
 
 func (r *Replica) link(b *Batch) {
@@ -214,7 +214,7 @@ func (r *Replica) LearnSplits(stateOf func(shard uint32) *wire.ShardState) {
 		if split == nil || b.Seq <= r.replay.Seq {
 			continue
 		}
-		if child := stateOf(split.To); child != nil && child.Cut == wire.ChildPosition(b.Position, child.Shard) {
+		if child := stateOf(split.To); child != nil && child.Cut == wire.ChildPosition(b.Position, split.To, split.FirstSeq) {
 			r.Replay(Mark{wire.Mark{Seq: b.Seq, Epoch: child.CutEpoch}, unknownSeq}, b.Position)
 			r.relink()
 			return

@@ -82,7 +82,7 @@ func (r *Replica) Evict() {
 }
 
 func (r *Replica) mayExtend() bool {
-	return r.Leads() && r.Holds() && len(r.chain) < maxChain && !r.splitting(r.Head()) && !r.Offering()
+	return r.Leads() && r.Holds() && len(r.chain) < maxChain && !r.ended(r.Head()) && !r.Offering()
 }
 
 // MayClose reports whether Close would do anything about what waits. It does not until the batch
@@ -188,7 +188,8 @@ func (r *Replica) CloseSplit(at []byte) *Batch {
 	if r.state.SplitTo == 0 || !r.mayExtend() || !r.state.Covers(at) || string(at) == string(r.state.Lo) {
 		return nil
 	}
-	return r.extend(&Batch{Body: wire.Batch{Action: &wire.SplitOff{To: r.state.SplitTo, At: at}}}, len(at))
+	split := &wire.SplitOff{To: r.state.SplitTo, At: at, FirstSeq: r.state.SplitFirstSeq}
+	return r.extend(&Batch{Body: wire.Batch{Action: split}}, len(at))
 }
 
 func (r *Replica) extend(b *Batch, size int) *Batch {

@@ -134,7 +134,8 @@ func (r *Replica) Abdicated() bool { return r.abdicated != 0 && r.abdicated == r
 // SetState takes committed state from the sealers, no older than the last. It returns
 // the commit batch that this brings, unless the replica had it.
 func (r *Replica) SetState(state *wire.ShardState, epoch uint64) (commit *Batch) {
-	unchanged := r.known && state.Cut == r.state.Cut && state.Generation == r.state.Generation && state.SplitTo == r.state.SplitTo
+	unchanged := r.known && state.Cut == r.state.Cut && state.Generation == r.state.Generation && state.SplitTo == r.state.SplitTo &&
+		(state.Absorbs == nil) == (r.state.Absorbs == nil)
 	r.state, r.known, r.unlisted, r.epoch = *state, true, false, epoch
 	r.Reattest()
 	r.expireParts()
@@ -227,7 +228,7 @@ func (r *Replica) Attest(to []wire.Attestation) []wire.Attestation {
 		a := wire.Attestation{
 			Shard: r.Shard(), Generation: b.Body.Generation,
 			Base: r.state.Cut, Head: b.Position, Commitment: b.Commitment, Judged: d.judged, IDs: d.sum,
-			Offers: r.offersOf(b),
+			Offers: r.offersOf(b), Merges: b.Body.Merge() != nil,
 		}
 		if split := b.Body.Split(); split != nil {
 			a.Split = &wire.Split{Child: split.To, At: split.At, Commitment: b.Child.Commitment}

@@ -169,7 +169,8 @@ func (r *Replica) Retire() (*Retirement, error) {
 	}
 	out.Steps = []store.Step{storeStep(r.base, &r.ids, mark.Epoch, note)}
 	if last.Child != nil {
-		out.Child = &Batch{Position: wire.ChildPosition(last.Position, last.Body.Split().To), Computed: *last.Child}
+		split := last.Body.Split()
+		out.Child = &Batch{Position: wire.ChildPosition(last.Position, split.To, split.FirstSeq), Computed: *last.Child}
 		out.ChildIDs = r.ids.split(mark.Epoch)
 		out.Steps = append(out.Steps, storeStep(out.Child, &out.ChildIDs, mark.Epoch, nil))
 	}

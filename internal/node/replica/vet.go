@@ -73,7 +73,10 @@ func (r *Replica) fits(b *Batch) bool {
 		return false
 	}
 	// The primary may have heard of the reservation first.
-	return split == nil || split.To == r.state.SplitTo
+	if merge := b.Body.Merge(); merge != nil {
+		return r.reserved(merge)
+	}
+	return split == nil || split.To == r.state.SplitTo && split.FirstSeq == r.state.SplitFirstSeq
 }
 
 // vet reports whether a computed batch may be attested, given the draft that ends
@@ -101,6 +104,8 @@ func (r *Replica) judge(b *Batch, d *draft) (known bool, _ error) {
 		return false, nil
 	case d.repeated:
 		return true, errReplay
+	case r.forges(b):
+		return true, errFalseMerge
 	}
 	known, err := r.judgeHistory(b)
 	if err != nil {

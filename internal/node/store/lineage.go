@@ -10,8 +10,8 @@ import (
 )
 
 // NotesOf returns, in no order, the notes that steps have left in the given epochs in any
-// shard that held key just before. Those of later repairs are among them, since a repair's
-// note stands for the steps that it skipped. What cannot be read is left out.
+// shard that held key just before, or has taken it over since. Those of later repairs are among them,
+// since a repair's note stands for the steps that it skipped. What cannot be read is left out.
 func (s *Store) NotesOf(key []byte, firstEpoch, lastEpoch uint64) (notes [][]byte) {
 	s.mu.RLock()
 	for _, h := range s.shards {
@@ -30,7 +30,7 @@ func (s *Store) storedNotes(holds func(era) bool, firstEpoch, lastEpoch uint64) 
 	holders := map[uint32][]stepRef{} // with their replaced steps
 	s.mu.RLock()
 	for shard, h := range s.shards {
-		if len(h.steps) > 0 && holds(h.ranges[0]) {
+		if len(h.steps) > 0 && slices.ContainsFunc(h.ranges, holds) {
 			holders[shard] = slices.Clone(h.replaced)
 		}
 	}
@@ -43,7 +43,7 @@ func (s *Store) storedNotes(holds func(era) bool, firstEpoch, lastEpoch uint64) 
 			steps := among(h)
 			first, _ := slices.BinarySearchFunc(steps, firstEpoch, func(st stepRef, epoch uint64) int { return cmp.Compare(st.epoch, epoch) })
 			for _, st := range steps[first:] {
-				if (st.epoch <= lastEpoch || st.link == Rebuilt) && holds(h.ranges[h.eraOf(st.seq-min(st.seq, 1))]) {
+				if (st.epoch <= lastEpoch || st.link == Rebuilt) && slices.ContainsFunc(h.ranges[h.eraOf(st.seq-min(st.seq, 1)):], holds) {
 					chosen = append(chosen, st)
 				}
 			}

@@ -24,6 +24,7 @@ type Version struct {
 	top *layer
 	// A partial version has one reader, and gets its values later.
 	partial, bare bool
+	reuses        bool // it is the first under a number that has had another shard
 }
 
 type totals struct{ records, bytes int64 }
@@ -129,6 +130,7 @@ type delta struct {
 	changes []rows.Change // in key order
 	// garbageBytes is the size of the records that they replace.
 	garbageBytes int64
+	merges       bool
 }
 
 func newLayer(shard uint32, d *delta) *layer {

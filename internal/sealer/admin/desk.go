@@ -208,6 +208,7 @@ func describe(a *wire.Amendment) (attributes []any) {
 			attributes = append(attributes, name, value)
 		}
 	}
+	add(a.AllowMerges, "allow_merges", true)
 	add(len(a.Pin) > 0, "pin", a.Pin)
 	add(len(a.Unpin) > 0, "unpin", a.Unpin)
 	add(len(a.Revoke) > 0, "revoke", fmt.Sprintf("%x", a.Revoke))

@@ -22,7 +22,7 @@ import (
 // fullEvery is how many epochs apart the full tables are. The others hold only
 // the shards that changed since the last full one, so that an idle registry
 // writes little and any epoch is read from two files.
-const fullEvery = 16
+const fullEvery = ledger.FullEvery
 
 func fullBefore(epoch uint64) uint64 { return epoch - epoch%fullEvery }
 
@@ -35,7 +35,7 @@ type table struct {
 	left    []int
 }
 
-// tableVersion 2 added each shard's commit batch.
+// tableVersion 2 added each shard's commit batch, and the epoch at which it was absorbed.
 const tableVersion = 2
 
 func walkTableStart(c *codec.C, version *uint8, epoch *uint64) {
@@ -63,6 +63,7 @@ func walkRow(c *codec.C, version uint8, s **ledger.Shard) {
 	}
 	if (*s).Walk(c); version >= tableVersion {
 		c.Bytes(&(*s).Commit)
+		codec.Uint(c, &(*s).AbsorbedEpoch)
 	}
 }
 

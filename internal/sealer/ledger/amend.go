@@ -65,6 +65,9 @@ func (l *Ledger) amend(a *wire.Amendment) error {
 		l.dropPins(func(p wire.Pin) bool { return p.Holder == 0 && p.Epoch == epoch })
 	}
 	l.Format = max(l.Format, a.Format)
+	if a.AllowMerges {
+		l.allowMerges(a.IDSeals)
+	}
 	if len(a.Lapsed) > 0 {
 		l.endUnsigned(func(u Unsigned) bool { return slices.Contains(a.Lapsed, u.Hash) })
 	}

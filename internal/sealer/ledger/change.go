@@ -22,7 +22,13 @@ func (l *Ledger) change(h *Change, before *State) {
 	// Whoever holds a cut that splits holds both halves. Were only the lower one handed
 	// over, a shard that keeps splitting would keep its primary.
 	if upper := l.Shard(was.SplitTo); was.SplitTo != 0 && upper != nil && (h.Kind == Prefer || h.Kind == HandBack) {
-		l.changeHalf(*upper, h, was)
+		same := *h
+		if h.HoldsSeq == l.Shard(h.Shard).Cut.Seq {
+			same.HoldsSeq = upper.Cut.Seq // A reused number may start higher.
+		} else if upper.FirstSeq != 0 && h.Kind == HandBack {
+			return
+		}
+		l.changeHalf(*upper, &same, was)
 	}
 }
 
@@ -32,6 +38,10 @@ func (l *Ledger) changeHalf(next Shard, h *Change, was *Shard) {
 	switch h.Kind {
 	case ReserveSplit, CancelSplit:
 		ok = l.reserve(&next, h.Kind == ReserveSplit)
+	case ReserveMerge:
+		ok = l.reserveMerge(&next)
+	case CancelMerge:
+		ok, next.Absorbs = next.Absorbs != nil, nil
 	case AddLearner, AddMirror:
 		ok = l.addFollower(&next, h.Node, h.Kind == AddMirror)
 	case Dismiss:
@@ -55,15 +65,15 @@ func (l *Ledger) changeHalf(next Shard, h *Change, was *Shard) {
 	if !ok {
 		return
 	}
-	if h.Kind == CancelSplit || h.Kind == Swap || h.Kind == HandBack {
-		next.Generation = was.Generation + 1
+	if h.Kind == CancelSplit || h.Kind == CancelMerge || h.Kind == Swap || h.Kind == HandBack {
+		next.Generation = max(next.Generation, was.Generation+1)
 	}
 	l.place(&next)
 }
 
 func (l *Ledger) reserve(s *Shard, reserve bool) bool {
 	switch {
-	case reserve && s.SplitTo == 0 && len(l.Spare) > 0:
+	case reserve && s.SplitTo == 0 && len(l.Spare) > 0 && s.Absorbs == nil && !s.Absorbed():
 		s.SplitTo, l.Spare = l.Spare[0], l.Spare[1:]
 	case !reserve && s.SplitTo != 0 && l.earlier:
 		s.SplitTo, l.Spare = 0, append([]uint32{s.SplitTo}, l.Spare...)
@@ -73,6 +83,7 @@ func (l *Ledger) reserve(s *Shard, reserve bool) bool {
 	default:
 		return false
 	}
+	s.SplitFirstSeq = l.Reuse(s.SplitTo).FirstSeq
 	return true
 }
 

@@ -75,6 +75,10 @@ func (e *Entry) Walk(c *codec.C) {
 		codec.Optional(c, &e.Archive)
 		codec.Optional(c, &e.History)
 		codec.Uint(c, &e.Format)
+		e.WalkMerges(c)
+		for i := 0; e.Seal != nil && i < len(e.Seal.Cuts); i++ {
+			c.Bool(&e.Seal.Cuts[i].Merges)
+		}
 	}
 }
 
@@ -187,8 +191,9 @@ type Cut struct {
 	Head            wire.Position
 	Primary, Backup NodeBoot
 	Sums
-	Split *Split
-	IDs   wire.Hash // as in wire.Attestation; zero in an entry from before they were attested
+	Split  *Split
+	Merges bool      // as in wire.Attestation
+	IDs    wire.Hash // as in wire.Attestation; zero in an entry from before they were attested
 
 	// Second, unless nil, is sealed in its place if all such cuts of the Seal fit (T6).
 	Second *Outcome
@@ -226,7 +231,7 @@ func (s *Split) Walk(c *codec.C) {
 // A ChangeKind says what a Change does.
 type ChangeKind uint8
 
-// The kinds of Change. CancelSplit, Swap and HandBack start a new generation,
+// The kinds of Change. CancelSplit, CancelMerge, Swap and HandBack start a new generation,
 // which ends the batches that are not yet sealed. The others change nothing
 // that a cut is tested against, and leave writes undisturbed.
 const (
@@ -256,6 +261,9 @@ const (
 	NoteDown
 	NoteBack
 	ForgetLapse
+	// ReserveMerge sets Absorbs to the next shard; CancelMerge clears it.
+	ReserveMerge
+	CancelMerge
 )
 
 // A Change alters who holds a shard. Several may name one shard in one Seal. If that

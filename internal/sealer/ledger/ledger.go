@@ -76,6 +76,9 @@ func Found(params scheme.Params, g *wire.Genesis) (*Ledger, error) {
 	for i := len(g.Shards); i < len(l.Shards); i++ {
 		l.Spare = append(l.Spare, uint32(i))
 	}
+	if g.Merges {
+		l.allowMerges(g.NoticedSeals())
+	}
 	l.Committee = l.FirstCommittee()
 	l.Root = l.Sum.FromJacobian(&root).Bytes()
 	return l, errors.Join(l.allowUnsigned(g.Unsigned, wire.Grantor{}), l.index())

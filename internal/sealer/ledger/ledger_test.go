@@ -223,7 +223,7 @@ func TestSplit(t *testing.T) {
 	parent := l.Shard(0)
 	want := parent.ShardState
 	want.Shard, want.Lo, want.Hi, want.Data = 2, []byte("g"), []byte("m"), point(5)
-	want.Cut, want.Earlier = wire.ChildPosition(parent.Cut, 2), nil
+	want.Cut, want.Earlier = wire.ChildPosition(parent.Cut, 2, 0), nil
 	if got := l.Shard(2).ShardState; !reflect.DeepEqual(got, want) || parent.Generation != 3 || parent.SplitTo != 0 {
 		t.Errorf("got child %+v of %+v, want %+v in generation 3", got, parent, want)
 	}

@@ -27,7 +27,7 @@ func (l *Ledger) seal(e *Seal) {
 	for i := range e.Cuts {
 		cut := &e.Cuts[i]
 		old := l.Shard(cut.Shard)
-		if old == nil || old.CutEpoch == l.Epoch || !l.fits(old, cut) {
+		if old == nil || old.CutEpoch == l.Epoch || !l.fits(old, cut) || yields(old, cut, e.Cuts) {
 			continue
 		}
 		next := *old
@@ -42,6 +42,17 @@ func (l *Ledger) seal(e *Seal) {
 		}
 		add(old.Data, -1)
 		add(next.Data, 1)
+		if cut.IDs != noIDs {
+			next.IDsEpoch = l.Epoch
+		}
+		if cut.Merges {
+			// Both deeds change in this one epoch.
+			right := l.merge(&next)
+			add(right.Data, -1)
+			add(l.deeds(old, right), -1)
+			add(l.deeds(&next), 1)
+			continue
+		}
 		if cut.Split == nil {
 			l.setShard(&next)
 			continue
@@ -86,6 +97,9 @@ func (l *Ledger) fits(s *Shard, cut *Cut) bool {
 		!l.twoMembers(s, cut.Primary, cut.Backup) || cut.Primary.Node != s.Primary || l.Node(s.Primary).Boot != s.PrimaryBoot {
 		return false
 	}
+	if s.Absorbed() || cut.Merges && !l.mergeStands(s) {
+		return false
+	}
 	split := cut.Split
 	return split == nil || s.SplitTo != 0 && split.Child == s.SplitTo && len(split.Top) == len(s.Top) &&
 		s.Covers(split.At) && !bytes.Equal(split.At, s.Lo) && !l.separates(split.At)
@@ -94,10 +108,11 @@ func (l *Ledger) fits(s *Shard, cut *Cut) bool {
 // split stores both halves of parent, and returns the upper one.
 func (l *Ledger) split(parent *Shard, split *Split) *Shard {
 	parent.Generation++
-	parent.SplitTo = 0
-	child := *parent
+	parent.SplitTo, parent.SplitFirstSeq, parent.SplitEpoch = 0, 0, l.Epoch
+	child, reuse := *parent, l.Reuse(split.Child)
+	child.FirstEpoch, child.FirstSeq, child.Generation = l.Epoch, reuse.FirstSeq, max(parent.Generation, reuse.FirstGeneration)
 	child.Shard, child.Lo = split.Child, bytes.Clone(split.At)
-	child.Cut, child.Earlier = wire.ChildPosition(parent.Cut, split.Child), nil
+	child.Cut, child.Earlier = wire.ChildPosition(parent.Cut, split.Child, child.FirstSeq), nil
 	child.Data, child.Top = split.Data, split.Top
 	child.Leaving, child.Left = nil, nil // They never held anything under this number.
 	parent.Hi = child.Lo

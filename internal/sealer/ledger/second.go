@@ -49,7 +49,7 @@ func (l *Ledger) secondsFit(cuts []Cut) bool {
 			return false
 		}
 		if s := l.Shard(cut.Shard); cut.Second != nil &&
-			(s == nil || !l.fits(s, cut) || cut.Split != nil || len(cut.Second.Top) != len(s.Top)) {
+			(s == nil || !l.fits(s, cut) || cut.Split != nil || cut.Merges || len(cut.Second.Top) != len(s.Top)) {
 			return false
 		}
 	}

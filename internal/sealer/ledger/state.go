@@ -26,6 +26,7 @@ type Shard struct {
 	// ChangedEpoch is the first epoch sealed with the record as it is.
 	ChangedEpoch uint64
 	MapVersion   uint64 // when its route last changed
+	Dates
 }
 
 // Walk implements codec.Walker. It leaves out what wire.ShardState.WalkStored does.
@@ -95,7 +96,7 @@ type State struct {
 	WindowEpochs uint64         // in regular seals
 	Interims     wire.Interims  // those in the window, and at least in the last MinInterimSpan regular seals
 	MapVersion   uint64
-	Shards       []*Shard // by number; nil if unused
+	Shards       []*Shard // by number, the absorbed ones too; nil if unused
 	Nodes        []*Node  // by number; nil if unused
 	Lapses       []Lapse  // by ascending node
 	Spare        []uint32 // the shard numbers that are neither used nor reserved
@@ -105,6 +106,9 @@ type State struct {
 	Archiving
 	Histories wire.Histories
 	Format    release.Format // the last that an operator has finalized, or zero
+	// IDSeals is zero unless shards may merge. No request id is good for so many regular seals.
+	IDSeals uint64
+	Reuses  []wire.Reuse // by ascending number
 
 	RegistryKey    []byte // with every succession
 	Sealers        []wire.PeerInfo
@@ -219,5 +223,6 @@ func (s *State) Walk(c *codec.C) {
 		s.walkArchiving(c)
 		s.Histories.Walk(c)
 		codec.Uint(c, &s.Format)
+		s.walkMerges(c)
 	}
 }

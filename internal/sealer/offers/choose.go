@@ -41,7 +41,7 @@ func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.
 	for i := range seal.Cuts {
 		cut := &seal.Cuts[i]
 		l := b.primary(s, cut.Shard)
-		if l == nil || l.Head != cut.Head || l.Base.Seq != cut.BaseSeq || cut.Split != nil {
+		if l == nil || l.Head != cut.Head || l.Base.Seq != cut.BaseSeq || cut.Split != nil || cut.Merges {
 			continue
 		}
 		b.noteFailed(l.Offers.Failed, seal.Epoch)

@@ -69,7 +69,7 @@ func (p *Planner) Relieve(state *ledger.State, heard *health.Tracker) (reliefs [
 	heat := heard.Heat()
 	for _, s := range r.shards {
 		now := state.Shard(s.Shard.Shard)
-		if heat[now.Shard].Overrun == 0 || len(now.Mirrors) > 0 || s.mirrorsDue > state.Epoch || len(reliefs) == maxMirrored {
+		if !now.InRoot() || heat[now.Shard].Overrun == 0 || len(now.Mirrors) > 0 || s.mirrorsDue > state.Epoch || len(reliefs) == maxMirrored {
 			continue
 		}
 		s.Shard, s.heat, s.strain, s.mirrorsDue = now, heat[now.Shard], 1, state.Epoch+1

@@ -82,6 +82,7 @@ func (p *Planner) Plan(state *ledger.State, heard *health.Tracker) []ledger.Chan
 	if state.Epoch >= p.first+settleEpochs && !r.outage {
 		r.relieveLaggards()
 		r.relievePins()
+		r.planMerges()
 		r.spreadGrowth()
 		r.spreadSites()
 		r.spreadReplicas()

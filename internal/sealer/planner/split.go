@@ -58,7 +58,7 @@ func (r *round) planSplits() {
 		}
 		s.splitEpochs = 0
 		// A young shard cannot wait for its moves to end. Both halves keep its learners.
-		if !s.fresh || (s.changing || s.moving) && !r.young(s) || r.state.Epoch < s.splitAfter {
+		if !s.fresh || s.Absorbed() || s.Absorbs != nil || (s.changing || s.moving) && !r.young(s) || r.state.Epoch < s.splitAfter {
 			continue
 		}
 		if fullness, other := r.needToSplit(s); max(fullness, other) >= 1 {
@@ -67,14 +67,15 @@ func (r *round) planSplits() {
 	}
 	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Compare(b.need, a.need) })
 
-	// Shards never merge, so a number is spent for good. As the last ones go, the end
+	// A number comes back only when records are deleted. As the last ones go, the end
 	// of a log must need one ever more: otherwise it would spend them all on its
 	// first records, and then keep all the rest in one shard.
 	spare, begun := r.policy.Spare(len(r.state.Shards), len(r.state.Spare)), 0
 	for _, c := range claims {
-		if spare == 0 || begun == maxSplits {
+		if begun == maxSplits {
 			return
-		} else if c.narrow && c.need*float64(spare*scarceShare) < float64(r.policy.MaxShards) {
+		} else if spare == 0 || c.narrow && c.need*float64(spare*scarceShare) < float64(r.policy.MaxShards) {
+			r.starved = true
 			continue
 		}
 		if c.onlyFull && slices.ContainsFunc(c.Members, func(p wire.Peer) bool { return underWay[p] >= r.splitsAtOnce(c.shard) }) {

@@ -29,7 +29,7 @@ const (
 // A new half has to show first, over a whole epoch, whether it got the writes.
 func (r *round) settled(s *shard) bool {
 	return s.healthy && s.reports > 1 && max(s.writes, s.load) < float64(r.policy.SplitWrites) &&
-		!s.changing && len(s.Learners) == 0 && s.SplitTo == 0
+		!s.changing && len(s.Learners) == 0 && s.keepsRange()
 }
 
 // spreadSites moves replicas from sites that have too many of a shard's, as when
@@ -123,7 +123,7 @@ func (r *round) spreadPrimaries() {
 // shard to calm down or for its moves to end, or else all the halves of one that keeps
 // splitting would be led from one node. Only the end of a log, which no split divides, stays put.
 func (r *round) mayChangePrimary(s *shard) bool {
-	return r.settled(s) || s.healthy && s.fresh && !s.narrow && !s.fromLog && !s.changing && s.SplitTo == 0
+	return r.settled(s) || s.healthy && s.fresh && !s.narrow && !s.fromLog && !s.changing && s.keepsRange()
 }
 
 // evensLeads reports whether it is worth having to lead s in place of its preferred member.

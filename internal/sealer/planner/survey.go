@@ -62,6 +62,9 @@ type trend struct {
 	splitEpochs uint64 // for which a split has been reserved
 	splitAfter  uint64 // the epoch before which none is tried again
 
+	mergeEpochs, mergeAfter uint64 // the same for a merge
+	mostRecords             uint64
+
 	shortEpochs uint64 // in a row in which under two members held its cut
 	repairing   bool   // its learners are for members that were away, and go if those return
 
@@ -78,7 +81,7 @@ func (t *trend) seat(member wire.Peer) wire.Peer { return cmp.Or(t.successors[me
 
 // divide makes t the trend of the lower half of a split, and returns the upper's.
 func (t *trend) divide() (upper trend) {
-	t.reports, t.outgrown = 0, false
+	t.reports, t.outgrown, t.mostRecords = 0, false, 0
 	upper = trend{repairing: t.repairing, growth: t.growth, strain: t.strain, needs: t.needs, successors: maps.Clone(t.successors)}
 	if t.fromLog, upper.fromLog = t.narrow, t.narrow; t.narrow {
 		t.load, t.growth = 0, 0 // Appends go on in the upper half.
@@ -167,6 +170,7 @@ type round struct {
 	meanWeight     float64 // of a host
 	meanForecast   float64
 	searchesLeft   int
+	starved        bool // a split waits for want of spare numbers
 	prefers        int
 	peerBound      bool // a move was turned down only for the peers that it would make
 	roomBound      bool // since this was last cleared, one was turned down only for lack of room
@@ -256,6 +260,8 @@ func (r *round) followChanges() {
 				r.trends[t.splitTo] = t.divide()
 			}
 			t.splitTo = s.SplitTo
+		} else if t.reports > 0 || t.successors != nil {
+			*t = trend{} // Its number is spare again.
 		}
 	}
 	for number, s := range r.state.Shards {
@@ -277,7 +283,7 @@ func (r *round) observe(s *shard, load wire.Load) {
 	}
 	before, grew := r.size(s), s.reports > 0 && load.Records > s.records
 	s.slots, s.records, s.bytes, s.writes = uint64(load.SlotsUsed), load.Records, load.Bytes, writes
-	s.memoryBytes = load.MemoryBytes
+	s.memoryBytes, s.mostRecords = load.MemoryBytes, max(s.mostRecords, load.Records)
 	// A move or a failover may keep the shard from splitting now, and it may not grow again.
 	s.outgrown = (grew || s.outgrown) && r.fullness(s) >= 1
 	if s.reports > 0 {

@@ -57,6 +57,7 @@ type batch struct {
 	// A sealed commit batch shares those of the batch before it.
 	attested map[wire.Peer]commitment.Point
 	replay   bool // it repeats a transaction
+	forged   bool // it is a merge with false records
 }
 
 func (m *model) epoch() uint64 { return uint64(len(m.epochs) - 1) }
@@ -67,7 +68,7 @@ func shardOf(shards []*ledger.Shard, key []byte) *ledger.Shard {
 
 // shardsOf returns a state's shards in key order.
 func shardsOf(s *ledger.State) []*ledger.Shard {
-	used := slices.DeleteFunc(slices.Clone(s.Shards), func(s *ledger.Shard) bool { return s == nil })
+	used := slices.DeleteFunc(slices.Clone(s.Shards), func(s *ledger.Shard) bool { return !s.InRoot() })
 	slices.SortFunc(used, func(a, b *ledger.Shard) int { return bytes.Compare(a.Lo, b.Lo) })
 	return used
 }
@@ -136,6 +137,8 @@ func (c *cluster) checkAttestation(from wire.Peer, a *wire.Attestation) {
 		c.Failf("T7: %v attests commit batch %d of shard %d", from, a.Head.Seq, a.Shard)
 	} else if b.replay {
 		c.Failf("T8: %v attests batch %d of shard %d, which repeats a transaction", from, a.Head.Seq, a.Shard)
+	} else if b.forged {
+		c.Failf("M3: %v attests batch %d of shard %d, which absorbs false records", from, a.Head.Seq, a.Shard)
 	}
 	if _, again := b.attested[from]; !again && !c.miscomputes[from] && !c.rots(from) && !c.holdsDurably(from, b.raw) {
 		c.Failf("R1: %v attests batch %d of shard %d, which is not durable on its disk", from, a.Head.Seq, a.Shard)
@@ -176,6 +179,7 @@ func (c *cluster) seal(s *ledger.State) {
 			c.Failf("promise 3: shard %d changed in epoch %d without a cut", old.Shard, s.Epoch)
 		}
 	}
+	c.followMerges(s)
 	c.applyTxns(cuts)
 	if c.histories = s.Histories; len(c.histories) > 0 {
 		c.addVersions(last, e)

@@ -93,7 +93,7 @@ func runLayout(t *testing.T, seed uint64, l layout) *cluster {
 		kinds = append(kinds, pick(c, faults))
 	}
 	gap := pick(c, []time.Duration{c.interval, 2 * c.interval, 4 * c.interval})
-	end := c.Now() + time.Duration(8+c.Rand.IntN(20))*c.interval
+	end := c.Now() + time.Duration(8+c.Rand.IntN(20)+l.moreEpochs)*c.interval
 	for c.Run(c.UpTo(4 * c.interval)); c.Now() < end; c.Run(c.UpTo(2 * gap)) {
 		if undo := pick(c, kinds)(c, c.victim()); undo != nil {
 			c.After(min(c.UpTo(pick(c, []time.Duration{2, 6, 12})*c.interval), end-c.Now()), undo)

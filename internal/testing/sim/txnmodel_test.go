@@ -95,7 +95,9 @@ func (c *cluster) transfer(accounts ...int) *txn {
 // randomTxn returns a transfer, or a transaction on the keys of the plain writes. Some of
 // those check one key and write another, as two must that are to skew each other.
 func (c *cluster) randomTxn() *txn {
-	if c.Chance(50) {
+	if c.busyKeys > 0 {
+		return c.busyTxn()
+	} else if c.Chance(50) {
 		return c.transfer(c.Rand.Perm(accountCount)[:2+c.Rand.IntN(2)]...)
 	}
 	var ops []wire.Op

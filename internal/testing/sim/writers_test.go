@@ -67,7 +67,7 @@ func (c *cluster) newWrite(key []byte, changes ...func(*wire.Write)) *write {
 func (c *cluster) sign(writes ...*wire.Write) { c.signer.SignGroup(writes, writes[0].ID.Nonce) }
 
 func (c *cluster) randomWrite() *write {
-	return c.newWrite(keyName(c.Rand.IntN(keyCount)), func(w *wire.Write) {
+	return c.newWrite(keyName(c.busyKey(c.Rand.IntN(keyCount))), func(w *wire.Write) {
 		if c.Chance(25) {
 			w.Delete, w.Value = true, nil
 		}

@@ -20,6 +20,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
+	"github.com/shardroot/shardroot/internal/node/repair"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -209,7 +210,7 @@ func Put(key, value string) wire.Write { return wire.Write{Key: []byte(key), Val
 func (c *Cluster) Seal(writes ...wire.Write) uint64 {
 	batches := make([][]wire.Write, len(c.shards))
 	for _, w := range writes {
-		i := slices.IndexFunc(c.shards, func(s wire.ShardState) bool { return s.Covers(w.Key) })
+		i := slices.IndexFunc(c.shards, func(s wire.ShardState) bool { return !s.Absorbed() && s.Covers(w.Key) })
 		batches[i] = append(batches[i], w)
 	}
 	var changed []wire.ShardState
@@ -230,20 +231,56 @@ func (c *Cluster) Seal(writes ...wire.Write) uint64 {
 
 // Split seals an epoch in which a new shard takes over a shard's keys from at on.
 func (c *Cluster) Split(shard uint32, at string) uint64 {
+	return c.SplitTo(shard, at, uint32(len(c.shards)))
+}
+
+// SplitTo is Split to the next number, or to that of an absorbed shard, which the nodes then forget.
+func (c *Cluster) SplitTo(shard uint32, at string, number uint32) uint64 {
 	left := c.shards[shard]
 	left.Cut.Seq++
 	right := left
-	right.Shard, right.Lo, left.Hi = uint32(len(c.shards)), []byte(at), []byte(at)
+	right.Shard, right.Lo, left.Hi = number, []byte(at), []byte(at)
+	if right.FirstSeq = 0; int(number) < len(c.shards) {
+		right.FirstSeq = c.shards[number].Cut.Seq + 1
+		right.Cut.Seq = max(right.Cut.Seq, right.FirstSeq)
+		for _, n := range c.Nodes {
+			c.must(n.Store.Drop(number))
+			n.provers[number].Store(nil)
+			delete(n.Heads, number)
+		}
+	}
 	for _, n := range c.holders(&left) {
 		var err error
 		n.Heads[shard], n.Heads[right.Shard], err = n.Store.Split(n.Heads[shard], left.Cut.Seq, right.Lo, right.Shard)
 		c.must(err)
+		n.Heads[number] = n.Heads[number].Reusing(right.FirstSeq)
 	}
 	c.mu.Lock()
-	c.shards = append(c.shards, right)
+	c.shards = slices.Replace(c.shards, int(number), min(int(number)+1, len(c.shards)), right)
+	c.shards[shard].Hi = left.Hi
 	c.mapVersion++
 	c.mu.Unlock()
 	return c.seal([]wire.ShardState{left, right})
+}
+
+// Merge seals an epoch in which a shard absorbs the next one.
+func (c *Cluster) Merge(shard uint32) uint64 {
+	left := c.shards[shard]
+	right := c.shards[slices.IndexFunc(c.shards, func(s wire.ShardState) bool { return !s.Absorbed() && bytes.Equal(s.Lo, left.Hi) })]
+	source := c.holders(&right)[0]
+	contents, err := repair.Contents(source.Store, source.Heads[right.Shard])
+	c.must(err)
+	left.Cut.Seq, left.Hi = left.Cut.Seq+1, right.Hi
+	for _, n := range c.holders(&left) {
+		n.Heads[shard], err = n.Store.Merge(n.Heads[shard], left.Cut.Seq, &wire.Merge{From: right.Shard, Hi: right.Hi, Contents: *contents})
+		c.must(err)
+	}
+	c.mu.Lock()
+	c.shards[right.Shard].AbsorbedEpoch, c.shards[shard].Hi = uint64(len(c.epochs)), right.Hi
+	c.top = c.top.Update([]commitment.TopChange{{Shard: right.Shard, Unused: true}})
+	c.mapVersion++
+	c.mu.Unlock()
+	return c.seal([]wire.ShardState{left})
 }
 
 func (c *Cluster) holders(state *wire.ShardState) (nodes []*Node) {

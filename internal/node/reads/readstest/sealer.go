@@ -99,7 +99,7 @@ func (c *Cluster) answer(request wire.Message) (wire.Message, error) {
 		}
 		reply := &wire.EpochReply{SignedRoot: c.epochs[r.Epoch].signed}
 		for _, s := range slices.SortedFunc(slices.Values(c.epochs[r.Epoch].shards), byKey) {
-			if r.All || slices.Contains(r.Shards, s.Shard) || (len(r.Key) > 0 && s.Covers(r.Key)) {
+			if !s.Absorbed() && (r.All || slices.Contains(r.Shards, s.Shard) || len(r.Key) > 0 && s.Covers(r.Key)) {
 				reply.Shards = append(reply.Shards, s)
 			}
 		}
@@ -112,13 +112,13 @@ func (c *Cluster) answer(request wire.Message) (wire.Message, error) {
 		return c.Archives, nil
 	case *wire.MapRequest:
 		m := &wire.Map{Version: c.mapVersion, Peers: slices.Clone(c.peers)}
-		for _, s := range c.shards {
+		for _, s := range c.inRoot() {
 			m.Routes = append(m.Routes, wire.Route{Shard: s.Shard, Lo: s.Lo, Hi: s.Hi, Primary: s.Primary, Members: s.Members})
 		}
 		return m, nil
 	case *wire.StatusRequest:
 		status := &wire.Status{Epoch: newest, Leader: wire.Sealer(1)}
-		for _, s := range c.shards {
+		for _, s := range c.inRoot() {
 			status.Shards = append(status.Shards, wire.ShardStatus{Load: wire.Load{Shard: s.Shard}, Healthy: uint8(len(s.Members)), Led: true})
 		}
 		return status, nil
@@ -164,3 +164,7 @@ func (c *Cluster) answerRoot(r *wire.RootRequest, newest uint64) (wire.Message, 
 
 // Ask answers a request as a sealer does.
 func (c *Cluster) Ask(request wire.Message) (wire.Message, error) { return c.ask(request) }
+
+func (c *Cluster) inRoot() []wire.ShardState {
+	return slices.DeleteFunc(slices.Clone(c.shards), func(s wire.ShardState) bool { return s.Absorbed() })
+}

@@ -1,0 +1,63 @@
+package reads
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
+)
+
+// This file finds the shards that merges have taken out of the root. Their holders still prove the epochs before (M5).
+
+// maxEndedRoutes bounds the routes of such shards that a map remembers.
+const maxEndedRoutes = 1024
+
+// setAbsorbedApart gives v the absorbed shards of a notice, and returns the notice and its versions without them.
+func (v *view) setAbsorbedApart(n *wire.Notice, versions []*store.Version) (*wire.Notice, []*store.Version) {
+	for i := range n.Shards {
+		if n.Shards[i].Absorbed() {
+			v.absorbed = append(v.absorbed, n.Shards[i].ShardState)
+		}
+	}
+	if len(v.absorbed) == 0 {
+		return n, versions
+	}
+	rest := *n
+	rest.Shards = nil
+	var theirs []*store.Version
+	for i := range n.Shards {
+		if n.Shards[i].Absorbed() {
+			continue
+		}
+		if rest.Shards = append(rest.Shards, n.Shards[i]); versions != nil {
+			theirs = append(theirs, versions[i])
+		}
+	}
+	return &rest, theirs
+}
+
+// absorbedBelow returns the last of the node's shards that starts at or before key, and was absorbed after epoch, or nil.
+func (v *view) absorbedBelow(epoch uint64, key []byte) (last *wire.ShardState) {
+	for i := range v.absorbed {
+		s := &v.absorbed[i]
+		if epoch < s.AbsorbedEpoch && bytes.Compare(s.Lo, key) <= 0 && (last == nil || bytes.Compare(s.Lo, last.Lo) > 0) {
+			last = s
+		}
+	}
+	return last
+}
+
+// endOverlapped takes the routes out of m that start inside the one before. No change of the map names an absorbed shard.
+func (m *shardMap) endOverlapped() {
+	routes := m.routes[:0]
+	for _, r := range m.routes {
+		if n := len(routes); n > 0 && page.Below(r.value.Lo, routes[n-1].value.Hi) {
+			m.ended = append(slices.Clip(m.ended[len(m.ended)/maxEndedRoutes:]), r.value)
+		} else {
+			routes = append(routes, r)
+		}
+	}
+	m.routes = routes
+}
