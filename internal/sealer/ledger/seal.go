@@ -70,7 +70,7 @@ func (l *Ledger) seal(e *Seal) {
 	for i := range e.Changes {
 		l.change(&e.Changes[i], &before)
 	}
-	if !e.Interim {
+	if l.reviewMerges(); !e.Interim {
 		l.countLapses(e.Changes)
 	}
 }
