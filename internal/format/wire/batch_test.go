@@ -18,6 +18,11 @@ var batchSamples = []struct {
 }{
 	{&Requests{Writes: []Write{{Key: []byte("k"), Value: []byte("v")}}}, "02", "01" + sampleWrite + "0000"},
 	{&SplitOff{To: 9, At: []byte("m")}, "02", "00" + "09016d"},
+	{&SplitOff{To: 9, At: []byte("m"), FirstSeq: 7}, "03", "04" + "09016d07"},
+	{
+		&Merge{9, []byte("t"), Contents{[]WholePage{{5, []byte("m"), []WholeRecord{{[]byte("p"), []byte("v")}}}}}},
+		"03", "05" + "090174" + "01" + "05016d" + "01" + "01700176",
+	},
 	{&Commit{Taken: Bitmap{5}}, "03", "02" + "0105"},
 	{
 		&Requests{

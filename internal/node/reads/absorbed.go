@@ -49,15 +49,11 @@ func (v *view) absorbedBelow(epoch uint64, key []byte) (last *wire.ShardState) {
 	return last
 }
 
-// endOverlapped takes the routes out of m that start inside the one before. No change of the map names an absorbed shard.
-func (m *shardMap) endOverlapped() {
-	routes := m.routes[:0]
-	for _, r := range m.routes {
-		if n := len(routes); n > 0 && page.Below(r.value.Lo, routes[n-1].value.Hi) {
-			m.ended = append(slices.Clip(m.ended[len(m.ended)/maxEndedRoutes:]), r.value)
-		} else {
-			routes = append(routes, r)
-		}
+// keep appends an unchanged route, unless it starts inside the one before. No change of the map names an absorbed shard.
+func (m *shardMap) keep(r dated[wire.Route]) {
+	if n := len(m.routes); n > 0 && page.Below(r.value.Lo, m.routes[n-1].value.Hi) {
+		m.ended = append(slices.Clip(m.ended[len(m.ended)/maxEndedRoutes:]), r.value)
+	} else {
+		m.routes = append(m.routes, r)
 	}
-	m.routes = routes
 }

@@ -195,12 +195,33 @@ func crashAtAMerge(c *cluster, _ *process) func() {
 	return nil
 }
 
+// absorbedShardsAreFound requires that a key's present holders lead a reader to a proof
+// at each provable epoch at which another shard had the key (R16).
+func (c *cluster) absorbedShardsAreFound() {
+	provable := func(epoch int) bool { return c.leadingSealer().sealer().State().Provable(uint64(epoch)) }
+	for epoch, e := range c.epochs {
+		for _, then := range e.shards {
+			for deadline := c.Now() + 2*c.interval; provable(epoch) && c.numbers[then.Shard].Absorbed(); c.Run(c.interval / 4) {
+				if c.mayBeLost(uint64(epoch), then.Lo) || c.referred(pick(c, shardOf(c.current, then.Lo).Members), uint64(epoch), then.Lo) {
+					break
+				} else if c.Now() > deadline && provable(epoch) {
+					c.t.Fatalf("R16: no referral leads to shard %d at epoch %d\n%s", then.Shard, epoch, c.describe())
+				}
+			}
+		}
+	}
+}
+
 func TestSeedsWithMerges(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+max(1, *seeds/2); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := runLayout(t, seed, mergingLayout(seed))
+			if seed%2 == 0 {
+				c.finish()
+				c.absorbedShardsAreFound()
+			}
 			t.Logf("%d epochs, %d merges, %d numbers reused, %d writes acknowledged, %d transactions",
 				c.epoch(), c.merged, c.reused, c.acknowledged, len(c.taken))
 		})
