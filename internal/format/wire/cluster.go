@@ -208,8 +208,14 @@ type ShardState struct {
 	Merging
 }
 
-// Walk implements codec.Walker. It leaves out Merging.
+// Walk implements codec.Walker.
 func (s *ShardState) Walk(c *codec.C) {
+	s.walkNoticed(c)
+	s.WalkMerging(c)
+}
+
+// walkNoticed walks what every stored notice has.
+func (s *ShardState) walkNoticed(c *codec.C) {
 	s.WalkStored(c)
 	s.IDs.Walk(c)
 	c.Bytes(&s.Commit)
@@ -290,7 +296,7 @@ type Settings struct {
 	WindowEpochs  uint64
 	Scaling       Scaling
 	Sealers       []PeerInfo // in the order of their keys in RegistryKey
-	// IDLife is zero, except in a simulation that cannot wait two minutes for each merge. It is not encoded.
+	// IDLife is zero, except in a simulation that cannot wait two minutes for each merge.
 	IDLife time.Duration `json:"-"`
 }
 
@@ -302,6 +308,7 @@ func (s *Settings) Walk(c *codec.C) {
 	codec.Uint(c, &s.WindowEpochs)
 	s.Scaling.Walk(c)
 	codec.List(c, &s.Sealers)
+	codec.Int(c, &s.IDLife)
 }
 
 // JudgedLag returns by how many epochs a cut's Judged epoch may be older than the

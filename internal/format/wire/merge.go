@@ -17,7 +17,6 @@ func init() { register(180, &Contents{}, &Reuses{}) }
 const MaxMergeBytes = 4 << 20
 
 // Merging is the part of a ShardState that is zero in a registry without merges.
-// Only notices and assignments carry it.
 type Merging struct {
 	// Absorbs, unless nil, is the next shard, which the primary is to take over with a Merge.
 	// A generation has at most one.

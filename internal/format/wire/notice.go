@@ -34,8 +34,12 @@ type SealedShard struct {
 }
 
 // Walk implements codec.Walker.
-func (s *SealedShard) Walk(c *codec.C) {
-	s.ShardState.Walk(c)
+func (s *SealedShard) Walk(c *codec.C) { s.walk(c, true) }
+
+func (s *SealedShard) walk(c *codec.C, merging bool) {
+	if s.walkNoticed(c); merging {
+		s.WalkMerging(c)
+	}
 	codec.Each(c, &s.TopA, (*codec.C).Point)
 	c.Point(&s.TopB)
 }
@@ -93,10 +97,7 @@ func (n *Notice) Walk(c *codec.C) {
 	codec.Uint(c, &n.WindowInterims)
 	merging := n.walkFlags(c)
 	codec.Uint(c, &n.JudgedLag)
-	codec.List(c, &n.Shards)
-	for i := 0; merging && i < len(n.Shards); i++ {
-		n.Shards[i].WalkMerging(c)
-	}
+	codec.Each(c, &n.Shards, func(c *codec.C, s *SealedShard) { s.walk(c, merging) })
 	if merging && !n.hasMerging() {
 		c.Fail("a notice has an empty part on merges")
 	}
@@ -167,9 +168,6 @@ type Assignment struct {
 func (a *Assignment) Walk(c *codec.C) {
 	codec.Uint(c, &a.Epoch)
 	codec.List(c, &a.Shards)
-	for i := range a.Shards {
-		a.Shards[i].WalkMerging(c)
-	}
 	codec.Uint(c, &a.MapVersion)
 	codec.List(c, &a.Peers)
 }

@@ -67,7 +67,7 @@ func (r *round) fitsOne(left, right *shard) bool {
 	// The right one's records fill new pages at least by half.
 	slots := left.slots + 2*right.records/r.pageRecords
 	if records*mergeShare > r.slots*r.pageRecords || slots*mergeShare > 2*r.slots ||
-		(left.load+right.load)*mergeShare > float64(r.policy.SplitWrites) {
+		max(left.load+right.load, readCost*(left.reads+right.reads))*mergeShare > float64(r.policy.SplitWrites) {
 		return false
 	}
 	doubled := shard{Shard: left.Shard, trend: &trend{slots: 2 * slots, records: 2 * records, bytes: 2 * sizeBytes}}

@@ -11,7 +11,7 @@ const founded = 16
 
 // mergingWorld has some epochs behind it, in which each shard had so many records.
 func mergingWorld(t *testing.T, records uint64) *world {
-	w := newWorld(t, 6, founded)
+	w := newWorld(t, 3, founded)
 	w.Apply(&ledger.Entry{Amendment: wire.Amendment{AllowMerges: true, IDSeals: 4}})
 	w.fill(wire.Load{Records: records})
 	w.run(20)
