@@ -926,4 +926,49 @@ guard "the keeping of an upper half that only hearsay omits" internal/testing/si
 guard "the comparison of a cut's outcomes" internal/testing/sim TestABackupThatMiscomputesAnOutcome \
 	internal/node/replica/seal.go 'last.Position != r.state.Cut || r.decidesAsSealed' 'true || r.decidesAsSealed'
 
+guard "a merge's wait for request ids" internal/sealer/ledger TestAMergeWaitsUntilItIsSafe \
+	internal/sealer/ledger/merge.go 'right.IDsEpoch > expired' 'false'
+
+guard "a merge's wait for a pin from before a split" internal/sealer/ledger TestAMergeWaitsUntilItIsSafe \
+	internal/sealer/ledger/merge.go 's.provesAny(left.FirstEpoch, left.SplitEpoch)' 'false'
+
+guard "a backup's check of the records in a merge" internal/testing/sim TestM3APrimaryCannotForge \
+	internal/node/replica/vet.go 'r.forges(b)' 'false'
+
+guard "a primary's check of the records for a merge" internal/testing/sim TestM3AHolderCannotSpoil \
+	internal/node/merge.go ' == next.Data' ' == repair.DataOf(params, m)'
+
+guard "the test for an earlier cut of an absorbed shard" internal/sealer/ledger TestACutOfTheAbsorbedShard \
+	internal/sealer/ledger/merge.go ' && right.Cut.Seq == left.Absorbs.Seq' ''
+
+guard "the test for a cut of an absorbed shard in the same seal" internal/sealer/ledger TestACutOfTheAbsorbedShard \
+	internal/sealer/ledger/seal.go ' || yields(old, cut, e.Cuts)' ''
+
+guard "the keeping of an absorbed shard for a pin" internal/testing/sim TestM5AnAbsorbedShardKeeps \
+	internal/sealer/ledger/merge.go ' && !l.provesAny(s.FirstEpoch, s.AbsorbedEpoch)' ''
+
+guard "the naming of an absorbed shard's later holders" internal/testing/sim TestM5AnAbsorbedShardKeeps \
+	internal/sealer/merges.go 'now != nil && now.Absorbed()' 'false'
+
+guard "the higher start of a reused number" internal/testing/sim TestM6OldCopiesGiveWay \
+	internal/sealer/ledger/merge.go 'FirstSeq: s.Cut.Seq + 1,' ''
+
+guard "a split's wait for the deletion of an old copy" internal/testing/sim TestM6OldCopiesGiveWay \
+	internal/node/commit.go 'for !n.awaitsNumber(s) {' 'for {'
+
+guard "the deletion of old rows in a merged range" internal/testing/sim TestM2ADeletedRecordStays \
+	internal/node/store/merge.go 'more := g.set != nil' 'more := false'
+
+guard "the keeping of a merge's rows until its step" internal/node/store TestAFoldKeepsTheRowsOfAMerge \
+	internal/node/store/commit.go 's.expectMerges(p)' ''
+
+guard "a repair's wait for folds after a merge" internal/node/store TestARepairPastAMerge \
+	internal/node/store/merge.go 'grows && h.set.Folding()' 'grows && false'
+
+guard "the range of the step after a pin" internal/node/store TestNoRecordReturnsOrGoes \
+	internal/node/store/backfill.go 'h.eraOf(h.steps[i+1].seq) == k' 'false'
+
+guard "the deletion of an unfinished repair under a reused number" internal/node/store TestAReusedNumberHasNothing \
+	internal/node/store/commit.go 'if v.reuses {' 'if false {'
+
 exit $status

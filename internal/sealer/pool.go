@@ -106,6 +106,9 @@ func (p pool) prune(s *ledger.State, shard *ledger.Shard) []*candidate {
 // best returns the highest candidate of the primary that another member agrees with,
 // and that member's. It passes over bad candidates, and over unchecked ones if asked.
 func (p pool) best(s *ledger.State, shard *ledger.Shard, checkedOnly bool) (primary, backup *candidate) {
+	if !shard.InRoot() {
+		return nil, nil // Its candidates are pruned when the number has a shard again.
+	}
 	candidates := p.prune(s, shard)
 	for _, c := range slices.Backward(candidates) {
 		if c.by.Node != shard.Primary || !c.fits(shard) || len(c.Terms) == 0 || c.verdict == bad ||

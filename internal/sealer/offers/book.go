@@ -100,8 +100,9 @@ func (l *List) agrees(m *List) bool {
 
 // primary returns the list of a shard's primary for the coming epoch, or nil.
 func (b *Book) primary(s *ledger.State, number uint32) *List {
+	shard := s.Shard(number)
 	for _, l := range b.heard[number] {
-		if l.By.Node == s.Shard(number).Primary && s.IsCurrent(l.By) && l.Offers.Epoch == s.Epoch+1 {
+		if shard.InRoot() && l.By.Node == shard.Primary && s.IsCurrent(l.By) && l.Offers.Epoch == s.Epoch+1 {
 			return l
 		}
 	}

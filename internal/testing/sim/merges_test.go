@@ -120,11 +120,12 @@ func TestM3APrimaryCannotForgeAMerge(t *testing.T) {
 func TestM3AHolderCannotSpoilAMerge(t *testing.T) {
 	r := reshaping(t, time.Minute/10)
 	lies := 0
-	r.onSend = func(_, _ wire.Peer, m wire.Message) {
+	r.Blocked = func(_, _ wire.Peer, m wire.Message) bool {
 		if contents, ok := m.(*wire.Contents); ok && lies < 2 {
 			forgeContents(contents, lies)
 			lies++
 		}
+		return false
 	}
 	generation := r.shard().Generation
 	if r.reshape(1); lies < 2 || r.shard().Generation != generation+1 {
@@ -177,7 +178,7 @@ func TestM6OldCopiesGiveWayToAReusedNumber(t *testing.T) {
 	}
 	r.seals(4)
 	r.reshape(2)
-	r.everyReplicaServes()
+	r.serves(r.nodes[1], r.recount(r.epoch(), r.current[1]))
 	r.finish()
 	if r.seals(4); r.stores(r.nodes[3], 1) {
 		t.Error("node 4 keeps its old copy")
