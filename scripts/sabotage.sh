@@ -335,7 +335,7 @@ sabotage "the scrub of pins" 'node-3 to find the damage' \
 judges=(./internal/testing/sim -run 'SplitIsReplayed|AHalfWaits|AParent')
 
 sabotage "a half's wait for all its parents" 'FAIL: TestAHalfWaits' \
-	internal/node/recovery/queue.go 'c.state == Stored || c.state == Absent && m.awaitsSplit(c)' 'c.state == Stored'
+	internal/node/recovery/queue.go 'c.state == Stored || c.state == Absent && m.awaitsSplit(c, halves...)' 'c.state == Stored'
 
 sabotage "a half's word that its split was sealed" 'FAIL: .*MissedItsSeal' \
 	internal/node/notice.go 'sh.LearnSplits(n.stateOf)' ''
@@ -956,7 +956,7 @@ guard "the higher start of a reused number" internal/testing/sim TestM6OldCopies
 guard "a split's wait for the deletion of an old copy" internal/testing/sim TestM6OldCopiesGiveWay \
 	internal/node/commit.go 'for !n.awaitsNumber(s) {' 'for {'
 
-guard "the deletion of old rows in a merged range" internal/testing/sim TestM2ADeletedRecordStays \
+guard "the deletion of old rows in a merged range" internal/node/store TestNoRecordReturnsOrGoes \
 	internal/node/store/merge.go 'more := g.set != nil' 'more := false'
 
 guard "the keeping of a merge's rows until its step" internal/node/store TestAFoldKeepsTheRowsOfAMerge \

@@ -111,9 +111,14 @@ func withMerges(planner func(*cluster) sealer.Planner) func(*cluster) sealer.Pla
 	}
 }
 
-// forgeMerges has a node add, drop or change a record in each merge that it sends.
+// forgeMerges has a node add, drop or change a record in each merge that it sends. Some holders lie about theirs too.
 func forgeMerges(c *cluster, p *process) func() {
 	how := c.Rand.IntN(3)
+	c.Replied = func(m wire.Message) {
+		if contents, ok := m.(*wire.Contents); ok && c.Chance(30) {
+			forgeContents(contents, how)
+		}
+	}
 	c.rewrite(p.ID, func(_ wire.Peer, m *wire.Replicate, _ func(*wire.Replicate)) {
 		for i := range m.Batches {
 			var b wire.Batch

@@ -105,6 +105,9 @@ func TestM2ADeletedRecordStaysDeletedWhenItsKeyComesBack(t *testing.T) {
 	r.reshape(1)
 	r.seals(2)
 	r.unharmedStoresAreWhole()
+	if got := r.nodes[0].node().Status().Damaged; got > 0 {
+		t.Errorf("a replica was damaged %d times", got)
+	}
 	r.finish()
 }
 
@@ -120,12 +123,11 @@ func TestM3APrimaryCannotForgeAMerge(t *testing.T) {
 func TestM3AHolderCannotSpoilAMerge(t *testing.T) {
 	r := reshaping(t, time.Minute/10)
 	lies := 0
-	r.Blocked = func(_, _ wire.Peer, m wire.Message) bool {
+	r.Replied = func(m wire.Message) {
 		if contents, ok := m.(*wire.Contents); ok && lies < 2 {
 			forgeContents(contents, lies)
 			lies++
 		}
-		return false
 	}
 	generation := r.shard().Generation
 	if r.reshape(1); lies < 2 || r.shard().Generation != generation+1 {

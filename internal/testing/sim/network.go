@@ -44,6 +44,8 @@ type Network struct {
 	Sent func(from, to wire.Peer, m wire.Message)
 	// Received, if set, sees each stream message after a machine has taken it.
 	Received func(p *Process, m wire.Message)
+	// Replied, if set, may change each reply before it leaves.
+	Replied func(reply wire.Message)
 	// Outside, if set, gets the messages for peers that no process is running as.
 	Outside func(from, to wire.Peer, m wire.Message)
 
@@ -166,6 +168,9 @@ func (w *World) call(from, to wire.Peer, request wire.Message, done func(wire.Me
 		m := p.Machine
 		var reply wire.Message
 		p.Go(func() { reply = asReply(m.Answer(from, request)) }, func() {
+			if w.Replied != nil {
+				w.Replied(reply)
+			}
 			carry(to, from, reply, func(reply wire.Message) {
 				if failure, ok := reply.(*wire.Failure); ok {
 					finish(nil, failure)
