@@ -49,7 +49,9 @@ type Status struct {
 	ShardsWithoutQuorum   int       `json:"shards_without_quorum"`
 	ShardsUnderReplicated int       `json:"shards_under_replicated"` // includes those without a quorum
 	ShardsWithoutPrimary  int       `json:"shards_without_primary"`
-	SpareShards           uint32    `json:"spare_shards"` // numbers left for splits
+	SpareShards           uint32    `json:"spare_shards"`    // numbers left for splits
+	AbsorbedShards        uint32    `json:"absorbed_shards"` // numbers that will be spare once no provable epoch has them
+	Merges                bool      `json:"merges"`          // shards may merge
 	// Down has the first hundred shards, in key order, that cannot take writes.
 	Down []DownShard `json:"shards_down"`
 	// AtRisk counts the shards that lack a healthy member, the gravest first.

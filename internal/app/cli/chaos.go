@@ -89,6 +89,6 @@ func (a *app) runChaos(cmd *cobra.Command, options chaos.Options) (err error) {
 	if keep = result.Violations > 0; keep {
 		a.warn("The history and the logs are in %s", cluster.Dir)
 	}
-	return a.showVerdict(result, result.Report, fmt.Sprintf(" through %s, %s and %s with seed %d",
-		count(result.Faults, "fault"), count(result.Splits, "split"), count(result.Moves, "move"), result.Seed))
+	return a.showVerdict(result, result.Report, fmt.Sprintf(" through %s, %s, %s and %s with seed %d",
+		count(result.Faults, "fault"), count(result.Splits, "split"), count(result.Merges, "merge"), count(result.Moves, "move"), result.Seed))
 }

@@ -79,7 +79,7 @@ func checkDevFlags(flags *pflag.FlagSet, o *devcluster.Options) error {
 		"shards": have.Shards, "slots": have.Slots, "page-records": have.PageRecords,
 		"window": have.WindowEpochs, "epoch-interval": have.EpochInterval,
 		"max-shards": have.Scaling.MaxShards, "split-writes": have.Scaling.SplitWrites,
-		"mirror-reads": have.Scaling.MirrorReads, "replace-after": have.Scaling.ReplaceAfter,
+		"mirror-reads": have.Scaling.MirrorReads, "replace-after": have.Scaling.ReplaceAfter, "no-merges": !have.Merges,
 	}
 	for _, m := range have.Machines {
 		fixed["nodes"], fixed["sealers"] = m.Nodes, m.Sealers

@@ -20,6 +20,7 @@ const shardNumbersHelp = "shards that the opening key has room for, for good (de
 type specFlags struct {
 	registry.Spec
 	samplePath, keyDir string
+	noMerges           bool
 }
 
 func (s *specFlags) add(flags *pflag.FlagSet, defaults registry.Spec) {
@@ -30,6 +31,7 @@ func (s *specFlags) add(flags *pflag.FlagSet, defaults registry.Spec) {
 	flags.Uint64Var(&s.WindowEpochs, "window", defaults.WindowEpochs, "past `epochs` that stay provable")
 	flags.IntVar(&s.Scaling.MaxShards, "max-shards", 0, "split no further than this many shards (default: all that the opening key has room for)")
 	flags.IntVar(&s.Scaling.SplitWrites, "split-writes", defaults.Scaling.SplitWrites, "writes a second at which a shard splits")
+	flags.BoolVar(&s.noMerges, "no-merges", false, "keep small shards apart, until allow-merges is run")
 	flags.IntVar(&s.Scaling.MirrorReads, "mirror-reads", defaults.Scaling.MirrorReads, "reads a second, for each core of a shard's holders, at which it gets mirrors")
 	flags.DurationVar(&s.Scaling.ReplaceAfter, "replace-after", defaults.Scaling.ReplaceAfter, "how long a node is down before it is given up")
 	flags.StringVar(&s.samplePath, "sample", "", "a `file` of typical keys, one a line, from which to draw the shards' ranges")
@@ -40,6 +42,7 @@ func (s *specFlags) add(flags *pflag.FlagSet, defaults registry.Spec) {
 
 // read completes the Spec from the files that the flags name.
 func (s *specFlags) read(a *app, flags *pflag.FlagSet) (err error) {
+	s.Merges = !s.noMerges
 	if s.keyDir != "" {
 		if s.Key, err = ceremony.Open(vfs.Default, s.keyDir); err != nil {
 			return err

@@ -175,8 +175,15 @@ func (a *app) describeTrust(s *client.Status) string {
 
 func describeShards(s *client.Status) string {
 	text := fmt.Sprintf("%d: %d lack a replica, %d a quorum, %d a primary", s.Shards, s.ShardsUnderReplicated, s.ShardsWithoutQuorum, s.ShardsWithoutPrimary)
-	if s.SpareShards == 0 {
-		return text + "\n         no shard number is left for splits, so full shards grow their pages"
+	switch {
+	case s.AbsorbedShards > 0:
+		return text + fmt.Sprintf("; %d numbers spare for splits, and %d held by the window or a pin", s.SpareShards, s.AbsorbedShards)
+	case s.SpareShards > 0:
+		return text + fmt.Sprintf("; %d numbers spare for splits", s.SpareShards)
 	}
-	return text + fmt.Sprintf("; %d numbers spare for splits", s.SpareShards)
+	text += "\n         no shard number is left for splits, so full shards grow their pages"
+	if !s.Merges {
+		text += "; allow-merges frees those of emptied shards"
+	}
+	return text
 }

@@ -64,6 +64,9 @@ type Spec struct {
 	// UnsignedFounder lets the first publisher write without signing, and so trusts every node.
 	UnsignedFounder bool `json:"unsigned_founder,omitempty"`
 
+	// Merges lets shards merge from the start.
+	Merges bool `json:"merges,omitempty"`
+
 	// Sample, unless nil, holds keys from which the shards' ranges are drawn.
 	Sample [][]byte `json:"-"`
 	// ShardNumbers, unless 0, is how many shards the opening key must have room for.
@@ -74,7 +77,7 @@ type Spec struct {
 
 // DefaultSpec returns the settings of a small registry, with no machines.
 func DefaultSpec() Spec {
-	return Spec{Shards: 16, Slots: 256, PageRecords: 128, EpochInterval: 2 * time.Second, WindowEpochs: 150, Scaling: planner.Defaults()}
+	return Spec{Shards: 16, Slots: 256, PageRecords: 128, EpochInterval: 2 * time.Second, WindowEpochs: 150, Scaling: planner.Defaults(), Merges: true}
 }
 
 // ReadSpec returns how the registry in dir was created.
@@ -142,6 +145,7 @@ func (s *Spec) plan() (*plan, error) {
 		return nil, fmt.Errorf("a registry has at most %d shard numbers, spare ones included, and this one would have %d", maxShardNumbers, shape.Shards())
 	}
 	p := &plan{shape: shape}
+	p.genesis.Merges = s.Merges
 	p.genesis.Settings = wire.Settings{PageRecords: s.PageRecords, EpochInterval: s.EpochInterval, WindowEpochs: s.WindowEpochs, Scaling: s.Scaling}
 	if err := s.planPeers(p); err != nil {
 		return nil, err

@@ -86,6 +86,8 @@ type Status struct {
 	ShardsUnderReplicated int                 `json:"shards_under_replicated"` // includes those without a quorum
 	ShardsWithoutPrimary  int                 `json:"shards_without_primary"`
 	SpareShards           uint32              `json:"spare_shards"`
+	AbsorbedShards        uint32              `json:"absorbed_shards"`
+	Merges                bool                `json:"merges"`
 	Down                  []DownShard         `json:"shards_down"`    // the first, in key order
 	AtRisk                []ShardsAtRisk      `json:"shards_at_risk"` // the gravest first
 	Faulty                []FaultyNode        `json:"faulty_nodes"`

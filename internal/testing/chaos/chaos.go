@@ -57,6 +57,7 @@ type Result struct {
 	*history.Report
 	Faults int `json:"faults"`
 	Splits int `json:"splits"`
+	Merges int `json:"merges"`
 	// Frozen counts the shards that were watched while they had no quorum.
 	Frozen int    `json:"frozen"`
 	Moves  int    `json:"moves"` // replicas that were on a new node after a fault
@@ -182,20 +183,25 @@ func (r *runner) heal() error {
 	return nil
 }
 
-// countChanges shows that shards did split and move amid the faults.
+// countChanges shows that shards did split, merge and move amid the faults.
 func (r *runner) countChanges(before, after *client.Layout) {
-	r.result.Splits += len(after.Shards) - len(before.Shards)
-	held := map[uint32][]string{}
+	held := map[string][]string{} // by first key, since a number may serve again
 	for _, s := range before.Shards {
-		held[s.Number] = s.Holders
+		held[string(s.Lo)] = s.Holders
 	}
 	for _, s := range after.Shards {
+		old, ok := held[string(s.Lo)]
+		if delete(held, string(s.Lo)); !ok {
+			r.result.Splits++
+			continue
+		}
 		for _, url := range s.Holders {
-			if old, ok := held[s.Number]; ok && !slices.Contains(old, url) {
+			if !slices.Contains(old, url) {
 				r.result.Moves++
 			}
 		}
 	}
+	r.result.Merges += len(held)
 }
 
 func (r *runner) exited(p *devcluster.Process, err error) {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sort"
 	"strings"
 	"sync"
@@ -83,26 +84,27 @@ func (s *Spares) Repair(state *wire.ShardState, run func(repair.Call) error) boo
 
 var errNoPart = errors.New("no part covers its range")
 
-// try offers the shard's own part, or else that of the shard from which it has since split off.
+// try offers the first part that may have all the shard's records: its own, or that of the shard from which it has since
+// split off. The part of its number may be that of an earlier shard, with other keys.
 func (s *Spares) try(shard verify.Shard, run func(repair.Call) error) error {
-	paths := []string{partPath(s.Dir, shard.Number)}
-	if _, err := os.Stat(paths[0]); errors.Is(err, fs.ErrNotExist) {
-		entries, err := os.ReadDir(s.Dir)
-		if err != nil {
-			return err
-		}
-		paths = nil
-		for _, entry := range entries {
-			if name := entry.Name(); strings.HasPrefix(name, partPrefix) && !strings.HasSuffix(name, durable.TempSuffix) {
-				paths = append(paths, filepath.Join(s.Dir, name))
-			}
+	entries, err := os.ReadDir(s.Dir)
+	if err != nil {
+		return err
+	}
+	var paths []string
+	for _, entry := range entries {
+		if path := filepath.Join(s.Dir, entry.Name()); path == partPath(s.Dir, shard.Number) {
+			paths = slices.Insert(paths, 0, path)
+		} else if strings.HasPrefix(entry.Name(), partPrefix) && !strings.HasSuffix(path, durable.TempSuffix) {
+			paths = append(paths, path)
 		}
 	}
 	failure := errNoPart
 	for _, path := range paths {
 		covers := false
 		err := withPart(path, func(p *part) error {
-			if covers = page.Within(shard.Lo, p.shard.Lo, p.shard.Hi) && bytes.Equal(page.MinBound(p.shard.Hi, shard.Hi), shard.Hi); !covers {
+			// A shard that ends after the part may have absorbed only empty ones.
+			if covers = page.Within(shard.Lo, p.shard.Lo, p.shard.Hi); !covers {
 				return nil
 			}
 			peer, err := newStandIn(p, s.Params)
@@ -158,7 +160,7 @@ func newStandIn(p *part, params scheme.Params) (*standIn, error) {
 	return s, nil
 }
 
-// narrow makes the pages those that splits alone would have left a shard inside the part's range.
+// narrow makes the pages those that splits, and merges of empty shards, would have left a shard that starts in the part's range.
 // The lower half keeps its slots, and the upper half numbers its own from 0, as in store.Split.
 func (s *standIn) narrow(params scheme.Params, shard verify.Shard) error {
 	if sameShard(shard, s.part.shard) {
