@@ -54,7 +54,7 @@ func (s *Service) holdersThen(c *cut, key []byte) []wire.Peer {
 
 // likelyHolders is holdersThen without a sealer, the likeliest first.
 //
-// Keys only ever split off to the right, and both halves start with the same holders. Those are told
+// Keys split off to the right, and both halves start with the same holders. Those are told
 // of the lower half, and of who has left it, for as long as the window has an epoch of before the split.
 // So if each node names those who have left its shards at and below key, the referrals lead to a holder.
 func (s *Service) likelyHolders(v *view, epoch uint64, key []byte) (peers []wire.Peer) {
