@@ -224,7 +224,7 @@ func (c *cluster) commit(next func() *txn) (x *txn) {
 			return true
 		}
 		if c.Now() >= nextTry {
-			if x == nil || x.decided() {
+			if x == nil || x.decided() || c.epoch() > x.ID.Epoch+c.genesis.IDSeals() {
 				x = next()
 			}
 			c.submitTxn(x)
