@@ -150,6 +150,7 @@ func (n *Node) fillValues() {
 // paceFlood sets the pace of the reads of shards that are not hot.
 func (n *Node) paceFlood(s pace.Sign) {
 	s.Cores, s.WritersWait = n.env.Cores(), s.WritersWait || n.writes.Full()
+	s.WritesPerSecond = n.writes.Speed.Rate()
 	if s.Many() && n.config.CPU != nil && n.config.Busy != nil { // A quiet node saves the system calls.
 		s.CPU, s.Busy = n.config.CPU(), n.config.Busy()
 	}
@@ -172,6 +173,6 @@ func (n *Node) copyWaits(s *shard, copier wire.Peer) bool {
 	}
 	return n.env.Now() < min(h.copyUntil, s.mirroredAt+maxCopyTime) && slices.ContainsFunc(s.State().Mirrors, func(id wire.Peer) bool {
 		p := n.peers.byID[id]
-		return p != nil && !p.broken && (p.pulse.Boot == 0 || p.lacks(s.Shard()))
+		return p != nil && !p.Broken() && (p.Pulse.Boot == 0 || p.lacks(s.Shard()))
 	})
 }
