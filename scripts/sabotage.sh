@@ -250,7 +250,7 @@ guard "excusing a former holder from being whole" internal/testing/sim TestAForm
 	internal/node/recovery/unread.go 'c.listed && !c.Follows() &&' 'false &&'
 
 guard "keeping a pin's tables on a full disk" internal/testing/sim TestAFullDiskGivesUpAFolder \
-	internal/node/unread.go ' && s.PinCopiesLacking == 0' ''
+	internal/node/unread.go ' || s.PinCopiesLacking > 0' ''
 
 guard "ranking incarnations by their batches" internal/node/store TestFoldersOfRelease \
 	internal/node/store/incarnations.go 'r.seq >= l.seq' 'r.set >= l.current'
@@ -949,6 +949,9 @@ guard "the keeping of an absorbed shard for a pin" internal/testing/sim TestM5An
 
 guard "the naming of an absorbed shard's later holders" internal/testing/sim TestM5AnAbsorbedShardKeeps \
 	internal/sealer/merges.go 'now != nil && now.Absorbed()' 'false'
+
+guard "the keeping of a folder for an absorbed shard" internal/testing/sim TestM5AFolderStays \
+	internal/node/unread.go 'status.Shards, status.Absorbed' 'status.Shards'
 
 guard "the higher start of a reused number" internal/testing/sim TestM6OldCopiesGiveWay \
 	internal/sealer/ledger/merge.go 'FirstSeq: s.Cut.Seq + 1,' ''

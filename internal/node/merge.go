@@ -86,7 +86,6 @@ func (n *Node) eraseOutlived() {
 		if s.split.awaitsNumber {
 			n.touch(s)
 		}
-		s.LearnFirstSeq(s.State().FirstSeq)
 		if !n.upkeep.dropping && n.recovery.Outlived(s.Copy) && n.commits.deletable(s) {
 			n.commits.withdraw(s)
 			n.recovery.Erase(s.Copy)

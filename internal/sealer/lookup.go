@@ -304,7 +304,7 @@ func (s *Sealer) answerStatus(p *public, from wire.Peer) (wire.Message, error) {
 			Faulty: p.state.Faults, Unsigned: s.unsignedInForce(p.state), Histories: p.state.Histories,
 		}
 		s.health.AddHistory(p.state, status)
-		countAbsorbed(p.state, status)
+		setAbsorbedApart(p.state, status)
 		return status, nil
 	case p.leader == 0 || p.leader == s.Self || from.IsSealer():
 		return nil, wire.Failf(wire.Unavailable, "the sealers are changing their leader")

@@ -10,10 +10,11 @@ import (
 // This file tells nodes and operators of the shards that have been absorbed.
 
 // tellReuses lets a node delete what it has found of shards whose numbers were freed while it was away (M6).
+// For a number that has a shard again it is relisted instead, since it may have found that one.
 func (s *Sealer) tellReuses(node wire.Peer, found []uint32) {
 	var list []wire.Reuse
 	for _, number := range found {
-		if reuse := s.ledger.Reuse(number); reuse.FirstSeq > 0 {
+		if reuse := s.ledger.Reuse(number); reuse.FirstSeq > 0 && s.ledger.Shard(number) == nil {
 			list = append(list, reuse)
 		}
 	}
@@ -33,9 +34,14 @@ func nameLaterHolders(state *ledger.State, shards []wire.SealedShard) {
 	}
 }
 
-// countAbsorbed takes the absorbed shards out of a status, whose records would otherwise count twice.
-func countAbsorbed(state *ledger.State, status *wire.Status) {
-	all := len(status.Shards)
-	status.Shards = slices.DeleteFunc(status.Shards, func(s wire.ShardStatus) bool { return state.Shard(s.Shard).Absorbed() })
-	status.Merges, status.AbsorbedShards = state.Merges(), uint32(all-len(status.Shards))
+// setAbsorbedApart takes the absorbed shards out of a status's Shards, where their records would count twice.
+func setAbsorbedApart(state *ledger.State, status *wire.Status) {
+	status.Merges = state.Merges()
+	status.Shards = slices.DeleteFunc(status.Shards, func(s wire.ShardStatus) bool {
+		absorbed := state.Shard(s.Shard).Absorbed()
+		if absorbed {
+			status.Absorbed = append(status.Absorbed, s)
+		}
+		return absorbed
+	})
 }

@@ -97,7 +97,7 @@ func clusterMetrics(status *wire.Status, age time.Duration) []api.Metric {
 		{Name: "cluster_shards_uncounted", Help: "Shards whose size no replica has reported.", Value: float64(sum.ShardsUncounted)},
 		{Name: "cluster_pins_without_copy", Help: "Pinned epochs with a shard that no node that is up has.", Value: pinsLost},
 		{Name: "cluster_spare_shards", Help: "Shard numbers left for splits.", Value: float64(sum.SpareShards)},
-		{Name: "cluster_absorbed_shards", Help: "Merged shards whose numbers wait for the window or a pin.", Value: float64(status.AbsorbedShards)},
+		{Name: "cluster_absorbed_shards", Help: "Merged shards whose numbers wait for the window or a pin.", Value: float64(sum.AbsorbedShards)},
 		{Name: "cluster_records", Help: "Records in the shards that are counted.", Value: float64(sum.Records)},
 		{Name: "cluster_nodes_faulty", Help: "Nodes that were caught sending a bad batch.", Value: float64(len(status.Faulty))},
 		{Name: "cluster_nodes_down", Help: "Nodes that have fallen silent.", Value: nodesDown},

@@ -267,10 +267,10 @@ type Status struct {
 	// Awaited has an entry for each holder that may lack an epoch which another may have, if that has under two
 	// known copies, or is a pin that the holder is to copy.
 	Awaited []ScarceEpoch
-	// Merges says that shards may merge. AbsorbedShards counts those that have, and whose numbers
+	// Merges says that shards may merge. Absorbed are those that have, and whose numbers
 	// wait for the window or a pin. They are not among Shards.
-	Merges         bool
-	AbsorbedShards uint32
+	Merges   bool
+	Absorbed []ShardStatus
 }
 
 // Walk implements codec.Walker.
@@ -287,7 +287,7 @@ func (s *Status) Walk(c *codec.C) {
 	s.Histories.Walk(c)
 	codec.List(c, &s.Awaited)
 	c.Bool(&s.Merges)
-	codec.Uint(c, &s.AbsorbedShards)
+	codec.List(c, &s.Absorbed)
 }
 
 // A SliceRequest asks any peer for a piece of a shard's slice of the opening key.

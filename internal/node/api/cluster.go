@@ -68,7 +68,9 @@ func (s *Server) status(x *exchange) error {
 
 // CountShards returns the figures of a Status that follow from its shards.
 func CountShards(status *wire.Status) httpwire.Status {
-	sum := httpwire.Status{Shards: len(status.Shards), SpareShards: status.SpareShards, AbsorbedShards: status.AbsorbedShards, Merges: status.Merges}
+	sum := httpwire.Status{
+		Shards: len(status.Shards), SpareShards: status.SpareShards, AbsorbedShards: uint32(len(status.Absorbed)), Merges: status.Merges,
+	}
 	for _, shard := range status.Shards {
 		if sum.Records += shard.Records; shard.SlotsUsed == 0 {
 			sum.ShardsUncounted++

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
@@ -157,6 +158,28 @@ func TestM5AnAbsorbedShardKeepsItsPinThroughMovesAndLosses(t *testing.T) {
 		t.Error("R16: the pin cannot be found after the move")
 	}
 	r.finish()
+}
+
+func TestM5AFolderStaysForTheLastCopyOfAnAbsorbedShard(t *testing.T) {
+	r := reshaping(t, time.Minute/10)
+	pinned := r.epochs[r.pinNew(upperKey)].shards[1]
+	r.put(upperKey)
+	r.reshape(1)
+	r.mover = 4
+	r.await("the move", func() bool { return slices.Contains(r.numbers[1].Members, 5) })
+	former := r.nodes[3]
+	r.spoilSectors(former, former.storeFiles("")...)
+	former.CutPower()
+	r.Blocked = func(_, _ wire.Peer, m wire.Message) bool {
+		request, ok := m.(*wire.RepairRequest)
+		return ok && request.Shard == 1 && request.Seq == pinned.Cut.Seq
+	}
+	r.wipeNodes(2, 3, 5)
+	r.Run(store.Lasting)
+	r.awaitAside(former)
+	if r.seals(3 * r.window); len(former.asideFiles("")) == 0 {
+		t.Error("R16: the last copy of a pin was deleted")
+	}
 }
 
 // Nodes 2 and 4 miss the end of shard 1, whose batch numbers are higher than shard 0's. Node 2 gets the next without a repair.
