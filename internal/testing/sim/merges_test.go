@@ -105,6 +105,9 @@ func TestM2ADeletedRecordStaysDeletedWhenItsKeyComesBack(t *testing.T) {
 	r.reshape(1)
 	r.seals(2)
 	r.unharmedStoresAreWhole()
+	if got := r.nodes[0].node().Status().Damaged; got > 0 {
+		t.Errorf("a replica was damaged %d times", got)
+	}
 	r.finish()
 }
 
@@ -120,7 +123,7 @@ func TestM3APrimaryCannotForgeAMerge(t *testing.T) {
 func TestM3AHolderCannotSpoilAMerge(t *testing.T) {
 	r := reshaping(t, time.Minute/10)
 	lies := 0
-	r.onSend = func(_, _ wire.Peer, m wire.Message) {
+	r.Replied = func(m wire.Message) {
 		if contents, ok := m.(*wire.Contents); ok && lies < 2 {
 			forgeContents(contents, lies)
 			lies++
@@ -177,7 +180,7 @@ func TestM6OldCopiesGiveWayToAReusedNumber(t *testing.T) {
 	}
 	r.seals(4)
 	r.reshape(2)
-	r.everyReplicaServes()
+	r.serves(r.nodes[1], r.recount(r.epoch(), r.current[1]))
 	r.finish()
 	if r.seals(4); r.stores(r.nodes[3], 1) {
 		t.Error("node 4 keeps its old copy")
