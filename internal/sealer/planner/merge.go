@@ -64,13 +64,13 @@ func (s *shard) shrunk() bool {
 // fitsOne reports whether one shard with the records and the load of both would be far from splitting.
 func (r *round) fitsOne(left, right *shard) bool {
 	records, sizeBytes := left.records+right.records, left.bytes+right.bytes
-	// The right one's records fill new pages at least by half.
-	slots := left.slots + 2*right.records/r.pageRecords
+	// The right one's records are appended, and so fill their pages.
+	slots := left.slots + (right.records+r.pageRecords-1)/r.pageRecords
 	if records*mergeShare > r.slots*r.pageRecords || slots*mergeShare > 2*r.slots ||
 		max(left.load+right.load, readCost*(left.reads+right.reads))*mergeShare > float64(r.policy.SplitWrites) {
 		return false
 	}
-	doubled := shard{Shard: left.Shard, trend: &trend{slots: 2 * slots, records: 2 * records, bytes: 2 * sizeBytes}}
+	doubled := shard{Shard: left.Shard, trend: &trend{slots: slots, records: 2 * records, bytes: 2 * sizeBytes}}
 	_, need := r.needToSplit(&doubled)
 	return need < 1 || right.records == 0
 }

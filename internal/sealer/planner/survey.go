@@ -246,7 +246,9 @@ func (r *round) surveyShards() {
 		if s.fresh || s.reports == 0 && status.SlotsUsed > 0 {
 			r.observe(s, status.Load)
 		}
-		r.shards, r.records, r.bytes = append(r.shards, s), r.records+s.records, r.bytes+s.bytes
+		if r.shards = append(r.shards, s); !s.Absorbed() {
+			r.records, r.bytes = r.records+s.records, r.bytes+s.bytes
+		}
 	}
 }
 
