@@ -561,6 +561,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Many keys against one root, and the newest N](many-keys.md)
 - [Membership](membership.md)
 - [Holding a node to its memory budget](memory.md)
+- [Merging shards, and using their numbers again](merges.md)
 - [Mirrors](mirrors.md)
 - [Monitors and witnesses](monitors.md)
 - [Reading from the nearest copy](nearest-copy.md)

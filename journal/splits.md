@@ -4,7 +4,7 @@
 
 Ranges are fixed at `init`, and real keys are not even. With default settings, 5 million keys under one prefix
 all went to one shard on three of twelve nodes. The opening key has a fixed count of shard numbers, each with a
-fixed count of slots, and shards never merge. So there were three questions: when to spend a number, where to cut,
+fixed count of slots, and shards did not yet [merge](merges.md). So there were three questions: when to spend a number, where to cut,
 and what happens when numbers or slots are gone.
 
 ## Decisions
