@@ -86,7 +86,7 @@ func (b *Budget) chargeCombs(bytes int64) {
 // roomForCombs leaves half of the budget to the terms of old epochs, and all of it if they
 // need that. The margin keeps combs from being made and dropped by turns.
 func (b *Budget) roomForCombs() bool {
-	return !b.pinched.Load() && b.combBytes.Load() < b.limitBytes/2 && b.firmBytes() < b.limitBytes/4*3
+	return !b.pinched.Load() && !b.scarce.Load() && b.combBytes.Load() < b.limitBytes/2 && b.firmBytes() < b.limitBytes/4*3
 }
 
 // combSums are the sums of a sumSet that use combs.

@@ -10,8 +10,12 @@ const (
 	pairingSlots = 1 << 10
 	// readSlots is how many slots' terms can be moved for what a reader spends on one leaf.
 	readSlots = 6
+	// hotSlots is the most slots that change for each read of a shard whose old states are worth scarce memory.
+	hotSlots = 2
 	// steadyLead is by how many slots' worth reads must outrun writes before they count as steady.
 	steadyLead = 1 << 10
+	// maxHeat outlasts a batch that changes a whole shard.
+	maxHeat = 1 << 14
 )
 
 // A demand compares a shard's reads with its writes. Its counts race, and need not be exact.
@@ -20,6 +24,8 @@ type demand struct {
 	unread atomic.Int64 // slots that have changed since the last was
 	lead   atomic.Int64 // from 0 to twice steadyLead
 	steady atomic.Bool
+	heat   atomic.Int64 // like lead, for hotSlots
+	hot    atomic.Bool
 }
 
 // opened counts a reader's use of one leaf.
@@ -31,11 +37,17 @@ func (d *demand) opened() {
 	if d.lead.Load() < 2*steadyLead {
 		d.lead.Add(readSlots)
 	}
+	if d.heat.Load() < maxHeat {
+		d.heat.Add(hotSlots)
+	}
 }
 
 // changed counts the slots of one batch.
 func (d *demand) changed(slots int) {
 	d.unread.Add(int64(slots))
+	heat := max(0, d.heat.Load()-int64(slots))
+	d.heat.Store(heat)
+	d.hot.Store(heat >= steadyLead)
 	if lead := d.lead.Add(-int64(slots)); lead <= 0 {
 		d.lead.Store(0)
 		d.steady.Store(false)

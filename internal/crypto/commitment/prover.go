@@ -39,7 +39,10 @@ type Budget struct {
 	extraBytes    atomic.Int64
 	pinched       atomic.Bool
 	rakes         rakeBudget
-	remade        remade
+	// With scarce memory, pages save more time than combs and replaced terms would. That is never
+	// so without lanes, where a product costs ten times as much (journal/curve-costs.md).
+	scarce atomic.Bool
+	remade remade
 }
 
 // NewBudget returns a Budget for Provers to share.
@@ -291,6 +294,9 @@ func (p *Prover) change(edit func([]entry) []entry) {
 			all[i] = p.thinned(all[i:])
 		}
 	}
+	if p.budget.scarce.Load() {
+		p.slice.dropCombs()
+	}
 	if p.budget.pinched.Load() {
 		p.slice.dropMultiples()
 		for i := range all[:older] {
@@ -317,8 +323,12 @@ func (p *Prover) change(edit func([]entry) []entry) {
 func (p *Prover) thinned(all []entry) entry {
 	v := all[0].version
 	e := entryOf(v.thinned())
+	most := v.span
+	if p.budget.scarce.Load() && !p.slice.demand.hot.Load() {
+		most /= scarceReplacedSlots
+	}
 	if i := slices.IndexFunc(all[1:], func(e entry) bool { return e.isLive }); i >= 0 && v.checked.Load() {
-		if e.replaced = v.live.replacedBy(all[1+i].version.live, p.slice.checker.familySlots()); e.replaced != nil {
+		if e.replaced = v.live.replacedBy(all[1+i].version.live, p.slice.checker.familySlots(), most); e.replaced != nil {
 			e.replacedBytes = int32(len(e.replaced.marks) * replacedTermBytes)
 		}
 	}

@@ -48,7 +48,11 @@ type rakeBudget struct {
 }
 
 // Hold says how many slots the replicas that share b use in all.
-func (b *Budget) Hold(slots int) { b.rakes.ample.Store(b.limitBytes >= int64(slots)*ampleSlotBytes) }
+func (b *Budget) Hold(slots int) {
+	ample := b.limitBytes >= int64(slots)*ampleSlotBytes
+	b.rakes.ample.Store(ample)
+	b.scarce.Store(!ample && curve.Lanes() > 1)
+}
 
 // Spare says how much more memory the process may take. Rakes leave it as much as b's limit, and
 // give way before half of that is gone. So no cache shrinks for them, and they are not made and dropped by turns.

@@ -3,10 +3,12 @@ package commitment_test
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/commitment/committest"
+	"github.com/shardroot/shardroot/internal/crypto/curve"
 )
 
 // A busyShard is a primary and a backup that share a budget.
@@ -124,5 +126,39 @@ func TestNoCombIsMadeWhileRakesGrow(t *testing.T) {
 	s := newBusyShard(t)
 	if s.write(t, 2, 60); s.budget.RakeBytes() == 0 || s.budget.CombBytes() != 0 {
 		t.Errorf("got %d bytes of rakes and %d of combs, want only rakes", s.budget.RakeBytes(), s.budget.CombBytes())
+	}
+}
+
+func TestScarceMemoryIsSpentOnlyOnTheOldStatesOfHotOrQuietShards(t *testing.T) {
+	if curve.Lanes() == 1 {
+		t.Skip("without lanes, combs and replaced terms are always worth their memory")
+	}
+	s := newBusyShard(t)
+	for _, step := range []struct {
+		name                 string
+		slots, reads, writes int
+		combs, replaced      bool
+	}{
+		{"ample", 1, 0, 10, true, true},
+		{"scarce", 1 << 20, 0, 10, false, false},
+		{"scarce and quiet", 1 << 20, 0, 1, false, true},
+		{"scarce and hot", 1 << 20, 60, 10, false, true},
+	} {
+		s.budget.Hold(step.slots)
+		for slot := range s.values.All() {
+			for range step.reads {
+				_, _ = s.primary.Open(s.seq, s.values, s.Data, slot)
+			}
+		}
+		s.write(t, 5, 5)
+		for range 3 {
+			s.seq, s.values = s.seq+1, dirtied(s.random, s.values, step.writes, 40)
+			s.Report = prepare(t, s.primary, s.seq, s.values)
+			s.primary.Sealed(s.seq)
+		}
+		combs, replaced := s.budget.CombBytes(), slices.Max(s.primary.ReplacedTerms())
+		if combs > 0 != step.combs || replaced > 0 != step.replaced {
+			t.Errorf("%s: got %d bytes of combs, and a version with %d replaced terms", step.name, combs, replaced)
+		}
 	}
 }

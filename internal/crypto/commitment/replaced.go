@@ -31,13 +31,21 @@ type replacedTerms struct {
 
 const replacedTermBytes = 8 + 2*pointBytes
 
-// replacedBy returns the terms in l's leaves that next does not have, or nil if l has no leaves.
-func (l *liveTerms) replacedBy(next *liveTerms, radix int) *replacedTerms {
+// With scarce memory, terms are kept only if no more than one slot in scarceReplacedSlots has changed. More
+// writes take more memory, but never cost a reader more than one leaf.
+const scarceReplacedSlots = 32
+
+// replacedBy returns the terms in l's leaves that next does not have, or nil if l has no leaves
+// or more than most slots have changed.
+func (l *liveTerms) replacedBy(next *liveTerms, radix, most int) *replacedTerms {
 	if l.heldLeaves() == 0 {
 		return nil
 	}
 	var room [256]uint32
 	slots := l.appendChanged(room[:0], next, radix)
+	if len(slots) > most {
+		return nil
+	}
 	marks := make([]mark, 0, len(slots))
 	for _, slot := range slots {
 		if value := l.values.Get(slot); !value.IsZero() && l.leaves[int(slot)/radix] != nil {
