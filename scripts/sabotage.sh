@@ -934,8 +934,44 @@ guard "a backup's check that an appeal can be ordered" internal/testing/sim Test
 guard "a failing primary's excuse for an appeal" internal/testing/sim TestAPrimaryInTroubleIsNotTakenForACensor \
 	internal/node/appeals.go ' || n.primaryFails(s)' ''
 
+guard "the ban on a primary that misses offers" internal/testing/sim TestAPrimaryThatCensorsATransactionLosesTheShard \
+	internal/sealer/plan.go ' && !s.banned(shard.Primary, shard.Shard)' ''
+
+guard "the leader's check of an appealed offer's rank" internal/testing/sim TestAPrimaryThatCensorsATransactionLosesTheShard \
+	internal/sealer/offers/misses.go 'return r.txns[m.Part] != nil' 'return false && r.txns[m.Part] != nil'
+
+guard "the planner's shunning of a censor" internal/testing/sim TestACensorGainsNothingByMissing \
+	internal/sealer/planner/spread.go ' !r.health.Shunned(p) &&' ''
+
+guard "the second witness of a miss" internal/testing/sim TestNoAppealOfAPartUnseatsAnHonestPrimary \
+	internal/sealer/offers/misses.go '-doubtful >= most' ' >= most'
+
+guard "a rival's right to an appealed part's key" internal/testing/sim TestNoAppealOfAPartUnseatsAnHonestPrimary \
+	internal/node/misses.go ' || a.rightfulSeq > a.cutSeq' ''
+
 guard "an appeal's way past an overload" internal/testing/sim TestAnAppealIsOrderedByAPrimaryThatIsOverloaded \
 	internal/node/writes.go 'source == fromBackup' 'source > fromBackup'
+
+guard "strain: the priority of overdue batches" internal/testing/sim TestBatchesStopYielding \
+	internal/node/strain.go 'return machine.Pressing' 'return machine.Bulk'
+
+guard "strain: the calm after a grant for lateness" internal/testing/sim TestNewGenerationsForOverloaded \
+	internal/sealer/failover.go 'late < len(from)' 'true'
+
+guard "strain: the preference for members as sources" internal/testing/sim TestAMemberCatchesUpFromAMember \
+	internal/node/repair.go 'case !s.Is(recovery.Absent) &&' 'case false &&'
+
+guard "strain: a learner's patience" internal/testing/sim TestALearnerGivesWay \
+	internal/node/recover.go 'Starting && !c.Member()' 'Starting && false'
+
+guard "strain: a learner's hurry" internal/testing/sim TestALearnerHurries \
+	internal/node/recovery/queue.go 'c.hurried.Store(c.repair.vital)' ''
+
+guard "strain: the ration of cold reads" internal/node/reads TestARationTurnsAway \
+	internal/node/reads/lines.go 'Share(cores)' 'Share(0)'
+
+guard "strain: the trail after a restart" internal/node/store TestAPartialVersionAgrees \
+	internal/node/store/retrace.go 'if !due ||' 'if true || !due ||'
 
 guard "a watcher's search for the next archived epoch" internal/testing/e2e TestAnArchivesOutageLeaves \
 	client/watchgaps.go 'step < 8 &&' 'false &&'

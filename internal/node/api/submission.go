@@ -43,6 +43,16 @@ func sizeOf(batch *httpwire.Writes) (bytes int64) {
 	return bytes
 }
 
+func kindOf(batch *httpwire.Writes) pace.Kind {
+	switch {
+	case len(batch.Parts) == 0:
+		return pace.Writes
+	case batch.Parts[0].IsLarge():
+		return pace.LargeParts
+	}
+	return pace.Parts
+}
+
 func defaultWait(batch *httpwire.Writes) time.Duration {
 	if len(batch.Parts) > 0 {
 		return httpwire.DefaultTxnWait
@@ -62,12 +72,12 @@ func (s *Server) submit(sub *submission, p *publisher, batch *httpwire.Writes, p
 	sub.mu.Lock()
 	sub.expiry = time.AfterFunc(patience, sub.expire)
 	sub.mu.Unlock()
-	to := s.cfg.Writer.Submit
+	to, partsTo := s.cfg.Writer.Submit, s.cfg.Writer.SubmitParts
 	if sub.appeal {
-		to = s.cfg.Writer.Appeal
+		to, partsTo = s.cfg.Writer.Appeal, s.cfg.Writer.AppealParts
 	}
 	passOn(sub, batch.Writes, p.objection, to)
-	passOn(sub, batch.Parts, p.objectionToPart, s.cfg.Writer.SubmitParts)
+	passOn(sub, batch.Parts, p.objectionToPart, partsTo)
 }
 
 func passOn[W any](sub *submission, writes []W, objection func(*W) wire.Reason, to func([]W, func(int, wire.Result))) {
