@@ -41,7 +41,7 @@ func (s *Server) receive(x *exchange, p *publisher, mostBytes int64, parse func(
 	if appeal {
 		wait = cmp.Or(x.q.Wait, httpwire.DefaultTxnWait)
 	}
-	account, leave := s.senders.addRequest(p.id.Name, len(batch.Parts) > 0)
+	account, leave := s.senders.addRequest(p.id.Name, kindOf(batch))
 	if err := takeCredit(x.r.Context(), account, sizeOf(batch), wait); err != nil {
 		leave()
 		return nil, errNoCredit
@@ -112,12 +112,13 @@ func (s *Server) writeBatch(x *exchange) error {
 		if batch.Len() == 0 {
 			return nil, httpwire.Errorf(httpwire.BadInput, "the batch is empty")
 		}
-		if (len(batch.Parts) > 0) != (x.r.URL.Path == httpwire.PathTxns) {
+		appeal := x.r.URL.Path == httpwire.PathAppeals
+		if !appeal && (len(batch.Parts) > 0) != (x.r.URL.Path == httpwire.PathTxns) {
 			return nil, httpwire.Errorf(httpwire.BadInput, "writes go to %s, and signed parts of transactions to %s",
 				httpwire.PathWrites, httpwire.PathTxns)
 		}
-		if x.r.URL.Path == httpwire.PathAppeals && (batch.Len() > 1 || batch.Writes[0].Proof.Group == nil) {
-			return nil, httpwire.Errorf(httpwire.BadInput, "an appeal is one signed write")
+		if appeal && (batch.Len() > wire.MaxTxnKeys || len(batch.Writes) > 0 && (batch.Len() > 1 || batch.Writes[0].Proof.Group == nil)) {
+			return nil, httpwire.Errorf(httpwire.BadInput, "an appeal is one signed write, or parts of one transaction")
 		}
 		return &batch, nil
 	})
