@@ -1,8 +1,11 @@
 package daemon
 
 import (
+	"encoding/binary"
+	"os"
 	"runtime"
 	"testing"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -39,5 +42,45 @@ func TestPagesThatTheRuntimeTakesForReleasedAreCounted(t *testing.T) {
 	}
 	if got := r.hiddenBytes(offsetBytes) - before; got < filled*hugePageBytes*3/4 {
 		t.Errorf("%d huge pages count as %d MiB", filled, got>>20)
+	}
+}
+
+// inHugePage asks the kernel about the memory behind an address, which only root may.
+func inHugePage(t *testing.T, address uintptr) bool {
+	entry := func(path string, i uint64) uint64 {
+		var b [8]byte
+		f, err := os.Open(path)
+		if err == nil {
+			defer f.Close()
+			_, err = f.ReadAt(b[:], int64(8*i))
+		}
+		if err != nil {
+			t.Skip(err)
+		}
+		return binary.NativeEndian.Uint64(b[:])
+	}
+	const frameMask, hugeFlag = 1<<55 - 1, 1 << 22
+	return entry("/proc/kpageflags", entry("/proc/self/pagemap", uint64(address)/uint64(os.Getpagesize()))&frameMask)&hugeFlag != 0
+}
+
+func TestOnlyHugePagesWithHolesAreSplit(t *testing.T) {
+	memory, err := unix.Mmap(-1, 0, 3*hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = unix.Munmap(memory) }()
+	two := memory[-uintptr(unsafe.Pointer(&memory[0]))%hugePageBytes:][:2*hugePageBytes]
+	holed, whole := uintptr(unsafe.Pointer(&two[0])), uintptr(unsafe.Pointer(&two[hugePageBytes]))
+	_ = unix.Madvise(two, unix.MADV_HUGEPAGE)
+	two[0], two[hugePageBytes] = 1, 2
+	_ = unix.Madvise(two, unix.MADV_NOHUGEPAGE) // The kernel is not to join it again.
+	_ = unix.Madvise(two[hugePageBytes/2:hugePageBytes], unix.MADV_DONTNEED)
+	if !inHugePage(t, holed) || !inHugePage(t, whole) {
+		t.Skip("the kernel keeps no huge pages here")
+	}
+	const offset = 8 << 10 // The heap's pieces start anywhere.
+	splitHoledPages([]uintptr{holed + offset, whole + offset})
+	if inHugePage(t, holed) || !inHugePage(t, whole) || two[0] != 1 || two[hugePageBytes] != 2 {
+		t.Errorf("the page with a hole is huge: %v; the whole one: %v", inHugePage(t, holed), inHugePage(t, whole))
 	}
 }

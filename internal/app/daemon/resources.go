@@ -74,7 +74,9 @@ func (r Resources) threads(sealer bool) int {
 func (r Resources) apply(sealer bool) {
 	priority.Enable()
 	if r.MemoryBytes >= minHugePageBytes {
-		if pages := adviseHugePages(r.MemoryBytes); !sealer {
+		pages := adviseHugePages(r.MemoryBytes)
+		go freeHoles(pages)
+		if !sealer {
 			priority.NewPool(0).Go(func() { readyPages(pages) })
 		}
 	}
