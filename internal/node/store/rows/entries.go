@@ -168,16 +168,30 @@ func (e Entries) AddChanged(old Entries, changes []Change) Entries {
 		if e, old = append(e, old[:len(old)-len(at.From)]...), at.From; found {
 			old = old.Rest()
 		}
-		if !found || c.Deleted {
-			if old.DropLeaf(); last >= 0 {
-				e[last:].DropLeaf()
-			}
+		before := Entries(nil)
+		if last >= 0 {
+			before = e[last:]
+		}
+		if c.Deleted {
+			before.DropLeaf()
+			old.DropLeaf()
+		} else if !found {
+			cellOf(c.Key, before, old).DropLeaf()
 		}
 		if !c.Deleted {
 			last, e = len(e), e.AddChange(c)
 		}
 	}
 	return append(e, old...)
+}
+
+// cellOf returns the one of two neighbours whose cell holds a key between them. Either may be missing.
+// To insert the key cuts that cell in two, and moves no other fence.
+func cellOf(key []byte, before, after Entries) Entries {
+	if len(before) == 0 || len(after) > 0 && page.Shared(before.Key(), key) < page.Shared(key, after.Key()) {
+		return after
+	}
+	return before
 }
 
 // Locate returns the index of the cell that holds key, and a cursor at that cell.

@@ -9,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/node/store/disk"
 	"github.com/shardroot/shardroot/internal/node/store/seglog"
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
 // This file lets more rows be pending than memory holds. A fold writes a whole table, with its values,
@@ -186,11 +187,20 @@ func (r *Reader) wantSpills(p *part, clip *interval, since, seq uint64) (sizeByt
 	if !r.visitsScratch {
 		r.scratchVisit, r.visitsScratch = r.db.scratch.Visit(), true
 	}
+	// The spills' blocks are cold, so all are found before any is looked at.
+	firsts := make([]int, 0, mostSpills)
 	for _, t := range p.spills {
-		for i := t.find(clip.lo.key); i < len(t.blocks) && page.Below(t.fence(i), clip.hi.key); i++ {
+		prefetch.Slice(t.endBits[:min(len(t.endBits), 128)])
+	}
+	for _, t := range p.spills {
+		firsts = append(firsts, t.find(clip.lo.key))
+		prefetch.Value(&t.blocks[firsts[len(firsts)-1]])
+	}
+	for k, t := range p.spills {
+		for i := firsts[k]; i == firsts[k] || t.startsBelow(i, clip.hi.key); i++ {
 			if b := &t.blocks[i]; b.minSeq <= seq && b.maxSeq > since {
 				r.spilled = append(r.spilled, wantedSpill{wantedBlock{table: &t.table, index: i}, p, t.lastSeq})
-				if bytes.Compare(t.fence(i), clip.lo.key) >= 0 { // A scan counts the others with the range before.
+				if i > firsts[k] || t.startsAt(i, clip.lo.key) { // A scan counts the others with the range before.
 					sizeBytes += int64(b.headBytes)
 				}
 			}
