@@ -28,6 +28,29 @@ func (c *Crest) takeBelow(t Tree, node, from, to int) {
 	}
 }
 
+// TakeCrown makes c the Crest of a slot's page from a Crown, and reports whether that leads to the page's digest.
+func (c *Crest) TakeCrown(crown *Crown, params *scheme.Params, shard, slot uint32, digest scheme.Scalar) bool {
+	if crown.digest != digest || crown.cells < MinCrestCells || crown.cells > maxPlanCells {
+		return false
+	}
+	var t [1 + len(c.nodes)]Hash // t[i] has the children t[2*i+1] and t[2*i+2]
+	var joins [lanes]join
+	copy(t[boughs-1:], crown.boughs[:])
+	for width := boughs / 2; width > 0; width /= 2 {
+		for k := range width {
+			i := width - 1 + k
+			joins[k] = join{(2*i + 1) * HashBytes, (2*i + 2) * HashBytes, i * HashBytes}
+		}
+		runJoins(t[:], &joins, width)
+	}
+	if TreeDigest(*params, shard, slot, crown.cells, t[0]) != digest {
+		return false
+	}
+	c.digest, c.cells = digest, crown.cells
+	copy(c.nodes[:], t[1:])
+	return true
+}
+
 // IsOf reports whether c, which may be nil, is that of the page with a digest.
 func (c *Crest) IsOf(digest scheme.Scalar) bool { return c != nil && c.cells > 0 && c.digest == digest }
 

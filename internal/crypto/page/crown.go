@@ -24,7 +24,7 @@ type Crown struct {
 // WorthACrown reports whether a page of so many cells can use one.
 func WorthACrown(cells int) bool { return minCrownCells <= cells && cells <= maxPlanCells }
 
-// Crown has Digests save the last page's crown in c. If c is that of the digest before, Hash
+// Crown has SaveCrowns save the last page's crown in c. If c is that of the digest before, Hash
 // uses it too, and leaves the page's Tree incomplete. The page must then differ from that one
 // only in the stretch of cells from the first that AddCell took to the last.
 func (f *Forest) Crown(c *Crown, before *scheme.Scalar) {
@@ -51,7 +51,15 @@ func (p *planted) boughIndex(edges *[boughs + 1]uint16, bough int) int {
 	return treeIndex(p.from+int(edges[bough]), p.from+int(edges[bough+1]))
 }
 
-// saveCrown follows Hash.
+// SaveCrowns follows Digests.
+func (f *Forest) SaveCrowns() {
+	for i := range f.pages {
+		if p := &f.pages[i]; p.crown != nil {
+			f.saveCrown(p, &f.digests[i])
+		}
+	}
+}
+
 func (f *Forest) saveCrown(p *planted, digest *scheme.Scalar) {
 	c := p.crown
 	c.digest, c.cells = *digest, p.to-p.from

@@ -123,9 +123,6 @@ func (f *Forest) Digests(params *scheme.Params, shard uint32) []scheme.Scalar {
 	f.messages.flush(f.sums)
 	for i := range f.sums {
 		f.digests = append(f.digests, scheme.ScalarOfHash((*[HashBytes]byte)(&f.sums[i])))
-		if p := &f.pages[i]; p.crown != nil {
-			f.saveCrown(p, &f.digests[i])
-		}
 	}
 	return f.digests
 }

@@ -52,7 +52,8 @@ func (s *Service) addKept(l *store.Lookup, w *wantedSlot, room *page.Crest) {
 		l.Excerpt = p.excerpt(l.Key)
 		return
 	}
-	if s.pageMisses.Add(1); w.readers > crestReaders && s.crests.get(w.name(), room) > 0 {
+	// For a first reader, the store may make it from what the last write has left.
+	if s.pageMisses.Add(1); w.readers < crestReaders || w.readers > crestReaders && s.crests.get(w.name(), room) > 0 {
 		l.Crest = room
 	}
 }

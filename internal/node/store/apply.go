@@ -261,6 +261,7 @@ func (b *application) hash(drafts []draft) error {
 	b.cache.mu.Lock()
 	defer b.cache.mu.Unlock()
 	b.hasher.GiveLeaves()
+	b.hasher.Forest.SaveCrowns()
 	for k := range drafts {
 		switch d := &drafts[k]; {
 		case d.extract != nil:

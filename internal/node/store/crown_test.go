@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"testing"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -48,5 +49,35 @@ func TestLargePagesStayRightThroughSmallBatches(t *testing.T) {
 	}
 	if crowns == 0 {
 		t.Error("no page has a crown")
+	}
+}
+
+func TestAReaderUsesACrownUnlessItIsDamaged(t *testing.T) {
+	s := openStore(t, vfs.NewMem(), testOptions(128, 4, 4))
+	v := seal(t, s, s.Empty(0, nil, nil), puts(0, 100, []byte("x")))
+	v = seal(t, s, v, puts(0, 1, []byte("y")))
+	for _, damaged := range []bool{false, true} {
+		if damaged {
+			(*[unsafe.Sizeof(page.Crown{})]byte)(unsafe.Pointer(&s.cache.shard(0).crowns[0]))[100] ^= 1
+		}
+		for i := range 100 {
+			want, got := look(s, v, numbered(i)), []Lookup{{Version: v, Key: numbered(i), Crest: new(page.Crest)}}
+			done, l := s.Look(got), &got[0]
+			if l.Err != nil || l.PageRead || (l.Crest == nil) != damaged {
+				t.Fatalf("damaged=%v, key %d: error %v, read %v, crest %v", damaged, i, l.Err, l.PageRead, l.Crest != nil)
+			}
+			for from, to := 0, 100; to-from > 1; {
+				middle := page.Middle(from, to)
+				if l.Tree.Subtree(from, middle) != want.Tree.Subtree(from, middle) && i >= middle ||
+					l.Tree.Subtree(middle, to) != want.Tree.Subtree(middle, to) && i < middle {
+					t.Fatalf("damaged=%v: key %d has a wrong path", damaged, i)
+				} else if i < middle {
+					to = middle
+				} else {
+					from = middle
+				}
+			}
+			done()
+		}
 	}
 }

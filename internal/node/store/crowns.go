@@ -4,12 +4,13 @@ import (
 	"unsafe"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 )
 
 // A crownTable has the crowns of a shard whose pages are mostly cached. They lie in one piece, since
 // the collector waits for memory once for each object. A crown names its page's digest, so none is ever taken out.
 //
-// The shardCache's mu guards the table, and its applying the crowns.
+// The shardCache's mu guards the table. Only the holder of applying changes a crown, so it alone may read one without mu.
 type crownTable struct {
 	keepsCrowns bool
 	crowns      []page.Crown // by slot
@@ -22,6 +23,14 @@ func (b *shardCache) crownOf(slot uint32, pages int) *page.Crown {
 	}
 	b.crowns = reach(b.crowns, max(slot, uint32(pages-1)), &b.cache.indexes)
 	return &b.crowns[slot]
+}
+
+// giveCrest reports whether c is the crest of a page of v, or has been made so from its crown. The caller holds mu, at
+// least for reading.
+func (b *shardCache) giveCrest(c *page.Crest, params *scheme.Params, v *Version, slot uint32) bool {
+	digest := v.values.Get(slot)
+	return c.IsOf(digest) ||
+		c != nil && int(slot) < len(b.crowns) && c.TakeCrown(&b.crowns[slot], params, v.shard, slot, digest)
 }
 
 func (b *shardCache) dropCrowns() {

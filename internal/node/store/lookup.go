@@ -23,7 +23,7 @@ type Lookup struct {
 	Version *Version
 	Key     []byte
 	NoDisk  bool // fail with ErrOnDisk rather than wait for it, or for a job that is changing the page
-	// Crest, unless nil, may be that of the page. It is nil afterwards unless it was used.
+	// Crest, unless nil, may be that of the page, or else is room for it. It is nil afterwards unless it was used.
 	Crest *page.Crest
 	// The caller may give the Excerpt, if it has the page already.
 	Excerpt
@@ -210,7 +210,7 @@ func (s *Store) lookInMemory(h *looker, lookups []Lookup) {
 				s.values.prefetch(&l.Cell.ValueHash)
 			}
 			lo, hi := v.dir.fence(i), v.dir.fence(i+1)
-			if crest.IsOf(v.values.Get(l.slot)) {
+			if b.giveCrest(crest, &s.params, v, l.slot) {
 				from, to := crest.Bough(l.Index)
 				l.Crest = crest
 				e, lo, hi = e.Cells(from, to, lo, hi)

@@ -325,6 +325,9 @@ func (b *shardCache) view(slot uint32, after uint64, hasty bool, spare *entries,
 	}
 	defer b.mu.RUnlock()
 	if p := b.at(slot); p != nil && p.asOf <= after && p.cutIn <= after {
+		if int(slot) < len(b.crowns) {
+			prefetch.Value(&b.crowns[slot])
+		}
 		prefetch.Slice(p.entries)
 		f(p.entries)
 		return
