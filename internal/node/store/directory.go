@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
@@ -127,6 +128,23 @@ func (d *directory) fenceAfter(key []byte) []byte {
 
 func (d *directory) equal(other *directory) bool {
 	return bytes.Equal(d.fences, other.fences) && slices.Equal(d.slots, other.slots) && slices.Equal(d.ends, other.ends)
+}
+
+// sameRun returns how many pages from i on have the slots and both fences of those from k on in other.
+func (d *directory) sameRun(i int, other *directory, k int) (n int) {
+	most := min(d.len()-i, other.len()-k)
+	if most <= 0 || !bytes.Equal(d.fence(i), other.fence(k)) {
+		return 0
+	}
+	slots, otherSlots, ends, otherEnds := d.slots[i:][:most], other.slots[k:][:most], d.ends[i+1:][:most], other.ends[k+1:][:most]
+	for shift := other.ends[k] - d.ends[i]; n < most && slots[n] == otherSlots[n] && ends[n]+shift == otherEnds[n]; {
+		n++
+	}
+	end := d.ends[i] + uint32(page.Shared(d.fences[d.ends[i]:d.ends[i+n]], other.fences[other.ends[k]:]))
+	for n > 0 && ends[n-1] > end {
+		n--
+	}
+	return n
 }
 
 // touch brings d into the processor's cache if so many searches would miss more lines.

@@ -72,6 +72,10 @@ func appendEdits(dst []byte, before, v *Version) []byte {
 	le.PutUint32(dst[start:], uint32((len(dst)-start)/slotDigestBytes))
 	old, d := before.dir, v.dir
 	for i, k := 0, 0; old != d && i < d.len(); i++ {
+		if n := d.sameRun(i, old, k); n > 0 {
+			i, k = i+n-1, k+n
+			continue
+		}
 		lo, order := d.fence(i), 1
 		for ; k < old.len(); k++ {
 			if order = bytes.Compare(old.fence(k), lo); order >= 0 {

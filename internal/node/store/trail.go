@@ -76,8 +76,8 @@ func (d *directory) without(other *directory) (gone directory) {
 		for k < other.len() && !bytes.Equal(other.fence(k), d.fence(i)) && bytes.Compare(other.fence(k), d.fence(i)) < 0 {
 			k++
 		}
-		if k < other.len() && other.slots[k] == d.slots[i] && bytes.Equal(other.fence(k), d.fence(i)) && bytes.Equal(other.fence(k+1), d.fence(i+1)) {
-			k++
+		if n := d.sameRun(i, other, k); n > 0 {
+			i, k = i+n-1, k+n
 			continue
 		}
 		if last >= 0 && last+1 < i {
