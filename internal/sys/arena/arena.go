@@ -222,15 +222,13 @@ func (a *Arena) Leaving(b []byte) bool {
 	return a.Holds(b) && a.slabs[a.offset(b)/a.slabBytes].leaving.Load()
 }
 
-// Trim gives the system back the memory in which no block lies, unless that is little.
+// Trim gives the system back memory in which no block lies, until that is little. Blocks that grow will soon need the rest.
 func (a *Arena) Trim() {
 	perUnit := a.unitBytes / a.slabBytes
 	a.mu.Lock()
 	_, wasteful := a.review()
-	if a.mu.Unlock(); !wasteful {
-		return
-	}
-	for unit := range a.held {
+	a.mu.Unlock()
+	for unit := len(a.held) - 1; wasteful && unit >= 0; unit-- {
 		a.mu.Lock()
 		idle := a.held[unit]
 		for i := unit * perUnit; idle && i < (unit+1)*perUnit; i++ {
@@ -239,6 +237,7 @@ func (a *Arena) Trim() {
 		if idle && discard(a.memory[unit*a.unitBytes:][:a.unitBytes]) {
 			a.held[unit] = false
 			a.heldBytes.Add(-int64(a.unitBytes))
+			_, wasteful = a.review()
 		}
 		a.mu.Unlock()
 	}
