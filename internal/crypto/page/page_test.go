@@ -193,6 +193,7 @@ func TestACrownSparesHashesAndChangesNoDigest(t *testing.T) {
 			if before, leaves = f.Digests(&params, 1)[1], now; before != Digest(params, 1, 1, p) {
 				t.Fatalf("%d cells, with %+v: the digest is wrong", p.Cells(), f.pages[1])
 			}
+			f.SaveCrowns()
 			spared, edits = spared+f.pages[1].keptBefore+f.pages[1].keptAfter, edits+1
 		}
 	}
