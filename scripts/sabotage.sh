@@ -162,6 +162,32 @@ sabotage "gathering only checked terms" 'does not verify' \
 	internal/crypto/commitment/replaced.go 'v.checked.Load()' 'true'
 sabotage "long weights for copied terms" 'want ErrBadCopy' \
 	internal/crypto/commitment/fit.go 'f.weight = checkWeight' ''
+guard "the sums of copied terms" internal/crypto/commitment TestACopyMustPass \
+	internal/crypto/commitment/fit.go 'f.addUp(c, v)' ''
+guard "comparing with terms that have passed" internal/crypto/commitment TestAWrongTermOfAnUnchecked \
+	internal/crypto/commitment/prover.go 'reports[i] = Report{' 's.prover.known.Store(s.from); reports[i] = Report{'
+guard "the early check of terms made from nothing" internal/crypto/commitment TestAnotherShardsKeys \
+	internal/crypto/commitment/update.go '!s.later || s.from == nil' '!s.later'
+guard "the check of a changed P" internal/crypto/commitment TestALieInAnUnchecked \
+	internal/crypto/commitment/fit.go '|| known.p[node] != t.p[node]' ''
+guard "the check of a changed U" internal/crypto/commitment TestACopyMustPass \
+	internal/crypto/commitment/fit.go '|| known.u[node] != t.u[node]' ''
+guard "the check of a moved leaf" internal/crypto/commitment TestBatchCheckCatches \
+	internal/crypto/commitment/fit.go 'case hadLeaf(family):' 'case false:'
+guard "the check of an adopted leaf" internal/crypto/commitment TestAReadersLeafIsChecked \
+	internal/crypto/commitment/fit.go 'leaf != nil && !hadLeaf(family)' 'hadLeaf(family); false'
+guard "the check of a bare family's keys" internal/crypto/commitment TestAnotherShardsKeys \
+	internal/crypto/commitment/fit.go 'f.put(level, digit, &base, &key)' '_, _ = base, key'
+guard "terms in an epoch's pairing" internal/crypto/commitment TestAnEpochsCheck \
+	internal/crypto/commitment/fit.go 'ok && e.includeTerms(suspects)' 'ok'
+guard "a thinned version's need of a check" internal/crypto/commitment TestALieInAnUnchecked \
+	internal/crypto/commitment/version.go 'part.checked.Store(v.checked.Load())' 'part.checked.Store(true)'
+guard "the sum of a reader's leaf" internal/crypto/commitment TestValuesThatAreNot \
+	internal/crypto/commitment/leaf.go '!addsUp(split(g.leaf).u, total)' 'false'
+guard "a kept leaf's total" internal/crypto/commitment TestAKeptLeaf \
+	internal/crypto/commitment/kept.go '|| l.total != *total' ''
+guard "the check of a backup's rakes" internal/crypto/commitment TestDamagedRakes \
+	internal/crypto/commitment/data.go 'if !onCurve(data[i]) {' 'if onCurve(data[i]); false {'
 
 judges=(./internal/node/repair ./internal/node/replica)
 
@@ -250,7 +276,7 @@ guard "excusing a former holder from being whole" internal/testing/sim TestAForm
 	internal/node/recovery/unread.go 'c.listed && !c.Follows() &&' 'false &&'
 
 guard "keeping a pin's tables on a full disk" internal/testing/sim TestAFullDiskGivesUpAFolder \
-	internal/node/unread.go ' && s.PinCopiesLacking == 0' ''
+	internal/node/unread.go ' || s.PinCopiesLacking > 0' ''
 
 guard "ranking incarnations by their batches" internal/node/store TestFoldersOfRelease \
 	internal/node/store/incarnations.go 'r.seq >= l.seq' 'r.set >= l.current'
@@ -335,7 +361,7 @@ sabotage "the scrub of pins" 'node-3 to find the damage' \
 judges=(./internal/testing/sim -run 'SplitIsReplayed|AHalfWaits|AParent')
 
 sabotage "a half's wait for all its parents" 'FAIL: TestAHalfWaits' \
-	internal/node/recovery/queue.go 'c.state == Stored || c.state == Absent && m.awaitsSplit(c)' 'c.state == Stored'
+	internal/node/recovery/queue.go 'c.state == Stored || c.state == Absent && m.awaitsSplit(c, halves...)' 'c.state == Stored'
 
 sabotage "a half's word that its split was sealed" 'FAIL: .*MissedItsSeal' \
 	internal/node/notice.go 'sh.LearnSplits(n.stateOf)' ''
@@ -908,8 +934,44 @@ guard "a backup's check that an appeal can be ordered" internal/testing/sim Test
 guard "a failing primary's excuse for an appeal" internal/testing/sim TestAPrimaryInTroubleIsNotTakenForACensor \
 	internal/node/appeals.go ' || n.primaryFails(s)' ''
 
+guard "the ban on a primary that misses offers" internal/testing/sim TestAPrimaryThatCensorsATransactionLosesTheShard \
+	internal/sealer/plan.go ' && !s.banned(shard.Primary, shard.Shard)' ''
+
+guard "the leader's check of an appealed offer's rank" internal/testing/sim TestAPrimaryThatCensorsATransactionLosesTheShard \
+	internal/sealer/offers/misses.go 'return r.txns[m.Part] != nil' 'return false && r.txns[m.Part] != nil'
+
+guard "the planner's shunning of a censor" internal/testing/sim TestACensorGainsNothingByMissing \
+	internal/sealer/planner/spread.go ' !r.health.Shunned(p) &&' ''
+
+guard "the second witness of a miss" internal/testing/sim TestNoAppealOfAPartUnseatsAnHonestPrimary \
+	internal/sealer/offers/misses.go '-doubtful >= most' ' >= most'
+
+guard "a rival's right to an appealed part's key" internal/testing/sim TestNoAppealOfAPartUnseatsAnHonestPrimary \
+	internal/node/misses.go ' || a.rightfulSeq > a.cutSeq' ''
+
 guard "an appeal's way past an overload" internal/testing/sim TestAnAppealIsOrderedByAPrimaryThatIsOverloaded \
 	internal/node/writes.go 'source == fromBackup' 'source > fromBackup'
+
+guard "strain: the priority of overdue batches" internal/testing/sim TestBatchesStopYielding \
+	internal/node/strain.go 'return machine.Pressing' 'return machine.Bulk'
+
+guard "strain: the calm after a grant for lateness" internal/testing/sim TestNewGenerationsForOverloaded \
+	internal/sealer/failover.go 'late < len(from)' 'true'
+
+guard "strain: the preference for members as sources" internal/testing/sim TestAMemberCatchesUpFromAMember \
+	internal/node/repair.go 'case !s.Is(recovery.Absent) &&' 'case false &&'
+
+guard "strain: a learner's patience" internal/testing/sim TestALearnerGivesWay \
+	internal/node/recover.go 'Starting && !c.Member()' 'Starting && false'
+
+guard "strain: a learner's hurry" internal/testing/sim TestALearnerHurries \
+	internal/node/recovery/queue.go 'c.hurried.Store(c.repair.vital)' ''
+
+guard "strain: the ration of cold reads" internal/node/reads TestARationTurnsAway \
+	internal/node/reads/lines.go 'Share(cores)' 'Share(0)'
+
+guard "strain: the trail after a restart" internal/node/store TestAPartialVersionAgrees \
+	internal/node/store/retrace.go 'if !due ||' 'if true || !due ||'
 
 guard "a watcher's search for the next archived epoch" internal/testing/e2e TestAnArchivesOutageLeaves \
 	client/watchgaps.go 'step < 8 &&' 'false &&'
@@ -925,5 +987,53 @@ guard "the keeping of an upper half that only hearsay omits" internal/testing/si
 
 guard "the comparison of a cut's outcomes" internal/testing/sim TestABackupThatMiscomputesAnOutcome \
 	internal/node/replica/seal.go 'last.Position != r.state.Cut || r.decidesAsSealed' 'true || r.decidesAsSealed'
+
+guard "a merge's wait for request ids" internal/sealer/ledger TestAMergeWaitsUntilItIsSafe \
+	internal/sealer/ledger/merge.go 'right.IDsEpoch > expired' 'false'
+
+guard "a merge's wait for a pin from before a split" internal/sealer/ledger TestAMergeWaitsUntilItIsSafe \
+	internal/sealer/ledger/merge.go 's.provesAny(left.FirstEpoch, left.SplitEpoch)' 'false'
+
+guard "a backup's check of the records in a merge" internal/testing/sim TestM3APrimaryCannotForge \
+	internal/node/replica/vet.go 'r.forges(b)' 'false'
+
+guard "a primary's check of the records for a merge" internal/testing/sim TestM3AHolderCannotSpoil \
+	internal/node/merge.go ' == next.Data' ' == repair.DataOf(params, m)'
+
+guard "the test for an earlier cut of an absorbed shard" internal/sealer/ledger TestACutOfTheAbsorbedShard \
+	internal/sealer/ledger/merge.go ' && right.Cut.Seq == left.Absorbs.Seq' ''
+
+guard "the test for a cut of an absorbed shard in the same seal" internal/sealer/ledger TestACutOfTheAbsorbedShard \
+	internal/sealer/ledger/seal.go ' || yields(old, cut, e.Cuts)' ''
+
+guard "the keeping of an absorbed shard for a pin" internal/testing/sim TestM5AnAbsorbedShardKeeps \
+	internal/sealer/ledger/merge.go ' && !l.provesAny(s.FirstEpoch, s.AbsorbedEpoch)' ''
+
+guard "the naming of an absorbed shard's later holders" internal/testing/sim TestM5AnAbsorbedShardKeeps \
+	internal/sealer/merges.go 'now != nil && now.Absorbed()' 'false'
+
+guard "the keeping of a folder for an absorbed shard" internal/testing/sim TestM5AFolderStays \
+	internal/node/unread.go 'status.Shards, status.Absorbed' 'status.Shards'
+
+guard "the higher start of a reused number" internal/testing/sim TestM6OldCopiesGiveWay \
+	internal/sealer/ledger/merge.go 'FirstSeq: s.Cut.Seq + 1,' ''
+
+guard "a split's wait for the deletion of an old copy" internal/testing/sim TestM6OldCopiesGiveWay \
+	internal/node/commit.go 'for !n.awaitsNumber(s) {' 'for {'
+
+guard "the deletion of old rows in a merged range" internal/node/store TestNoRecordReturnsOrGoes \
+	internal/node/store/merge.go 'more := g.set != nil' 'more := false'
+
+guard "the keeping of a merge's rows until its step" internal/node/store TestAFoldKeepsTheRowsOfAMerge \
+	internal/node/store/commit.go 's.expectMerges(p)' ''
+
+guard "a repair's wait for folds after a merge" internal/node/store TestARepairPastAMerge \
+	internal/node/store/merge.go 'grows && h.set.Folding()' 'grows && false'
+
+guard "the range of the step after a pin" internal/node/store TestNoRecordReturnsOrGoes \
+	internal/node/store/backfill.go 'h.eraOf(h.steps[i+1].seq) == k' 'false'
+
+guard "the deletion of an unfinished repair under a reused number" internal/node/store TestAReusedNumberHasNothing \
+	internal/node/store/commit.go 'if v.reuses {' 'if false {'
 
 exit $status

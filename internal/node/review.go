@@ -15,9 +15,11 @@ const resendDelay = 200 * time.Millisecond
 func (n *Node) review() {
 	n.countHeld()
 	n.askForIDs()
+	n.eraseOutlived()
 	n.run(n.recovery.AskMissed())
 	n.session.report.Complaints = nil
 	n.reviewPeers()
+	n.reviewStrain()
 	n.reviewDebts()
 	n.reviewAids()
 	n.writes.SealLate = n.env.Now()-n.session.noticeAt > n.config.Settings.EpochInterval*3/2
@@ -48,7 +50,7 @@ func (n *Node) review() {
 		}
 		if suspect := s.Member() && n.suspects(s); suspect || s.Member() && n.hopeless(s) {
 			n.session.report.Complaints = append(n.session.report.Complaints, wire.Complaint{
-				Shard: s.Shard(), Generation: s.State().Generation,
+				Shard: s.Shard(), Generation: s.State().Generation, Late: !suspect,
 				Holds: s.State().Cut, Accuses: s.Accusation() != nil, Ignored: n.appeals.ignoredIn(s),
 				Able: s.Ready() && s.Holds() && !n.stuckIn(s) && s.quorum && (suspect || s.Leads() || !n.behind(s)) && !n.givesWay(s),
 			})

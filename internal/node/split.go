@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/machine"
@@ -15,6 +16,8 @@ import (
 const (
 	// focusKeys is how many of a batch's keys tell where its writes go.
 	focusKeys = 15
+	// With queuePuts puts among them, those alone can show that the writes are a queue's.
+	queuePuts = 3
 	// Slots are running out when all but one in roomyShare are used.
 	roomyShare = 4
 )
@@ -28,6 +31,8 @@ type splitPlan struct {
 	halfBytes int64  // the room that the half from at on will take
 	// roomBytes is what this node, primary or not, sets aside for that.
 	roomBytes int64
+	// awaitsNumber is the last result of Node.awaitsNumber.
+	awaitsNumber bool
 }
 
 // A focus says where a shard's writes go.
@@ -42,14 +47,29 @@ type focus struct {
 func focusOf(v *store.Version, batch *replica.Batch) focus {
 	writes, parts := batch.Body.Writes(), batch.Body.Parts()
 	keys := make([][]byte, min(batch.Requests(), focusKeys))
+	puts := make([][]byte, 0, focusKeys)
 	for i := range keys {
+		var deletes bool
 		if at := i * batch.Requests() / len(keys); at < len(writes) {
-			keys[i] = writes[at].Key
+			keys[i], deletes = writes[at].Key, writes[at].Delete
 		} else {
 			own := parts[at-len(writes)].Own()
-			keys[i] = own[i%len(own)].Key
+			keys[i], deletes = own[i%len(own)].Key, own[i%len(own)].Kind == wire.OpDelete
+		}
+		if !deletes {
+			puts = append(puts, keys[i])
 		}
 	}
+	// A queue's deletes follow its appends, and would soon cross any split between the two.
+	if len(puts) >= queuePuts && len(puts) < len(keys) {
+		if f := focusOfKeys(v, puts); f.narrow {
+			return f
+		}
+	}
+	return focusOfKeys(v, keys)
+}
+
+func focusOfKeys(v *store.Version, keys [][]byte) focus {
 	slices.SortFunc(keys, bytes.Compare)
 	median := keys[len(keys)/2]
 	slot := v.Slot(median)

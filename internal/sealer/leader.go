@@ -57,7 +57,7 @@ type leadership struct {
 
 	pending           ledger.Entry // what the next tick proposes
 	complaintsByShard map[uint32]*complaints
-	bannedUntil       map[wire.Peer]time.Duration // for ignoring an appeal
+	bannedUntil       map[ban]time.Duration
 	handbacks         map[uint32]handback
 	draft             draftPlan
 	slowDisk          slowDisk
@@ -98,6 +98,7 @@ func (s *Sealer) gather(r *wire.Relay) {
 			for _, c := range m.Report.Complaints {
 				s.hearComplaint(node, c)
 			}
+			s.hearMisses(node, m.Report.Misses)
 		}
 	}
 }
@@ -105,7 +106,9 @@ func (s *Sealer) gather(r *wire.Relay) {
 // amend dates a change and proposes it. One that comes too early is offered again.
 func (s *Sealer) amend(a wire.Amendment) {
 	if now, ok := s.clock.Now(); ok && s.log.Leading() != 0 && !s.lacksWitness() {
-		a.UnixMilli = now.UnixMilli()
+		if a.UnixMilli = now.UnixMilli(); a.AllowMerges {
+			a.IDSeals = s.Settings.NoticedSeals()
+		}
 		s.log.Propose(codec.Append(nil, &ledger.Entry{Amendment: a}))
 	}
 }

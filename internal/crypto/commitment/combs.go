@@ -86,7 +86,7 @@ func (b *Budget) chargeCombs(bytes int64) {
 // roomForCombs leaves half of the budget to the terms of old epochs, and all of it if they
 // need that. The margin keeps combs from being made and dropped by turns.
 func (b *Budget) roomForCombs() bool {
-	return !b.pinched.Load() && b.combBytes.Load() < b.limitBytes/2 && b.firmBytes() < b.limitBytes/4*3
+	return !b.pinched.Load() && !b.scarce.Load() && b.combBytes.Load() < b.limitBytes/2 && b.firmBytes() < b.limitBytes/4*3
 }
 
 // combSums are the sums of a sumSet that use combs.
@@ -107,13 +107,16 @@ type combHome struct {
 // moveLower arranges for the slots of d from lo up to hi to move a lower term,
 // which sums the given column.
 func (b *sumSet) moveLower(to *Point, d *keyedDifference, column, lo, hi int) {
-	points, level := d.bases, len(d.slice.checker.top)+column
-	raked := leafBases
+	level, raked := len(d.slice.checker.top)+column, leafBases
 	if column != baseColumn {
-		points, raked = d.key(level), rakeColumn(level)
+		raked = rakeColumn(level)
 	}
-	if b.raked.move(to, d.slice.rakes.column(raked), &d.difference, lo, hi) {
+	if b.raked.move(to, d.rakes[raked], &d.difference, lo, hi) {
 		return
+	}
+	points := d.bases
+	if column != baseColumn {
+		points = d.key(level)
 	}
 	if hi-lo > maxCombTerms {
 		b.move(to, points[lo:hi], d.deltas[lo:hi])

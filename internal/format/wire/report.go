@@ -48,6 +48,7 @@ type Report struct {
 
 	Attestations []Attestation
 	Complaints   []Complaint
+	Misses       []Miss
 	Heat         []Heat
 
 	// The rest comes once an epoch, soon after each Notice, with HasHealth set.
@@ -80,6 +81,7 @@ func (r *Report) Walk(c *codec.C) {
 	c.Bool(&r.Relieves)
 	codec.List(c, &r.Attestations)
 	codec.List(c, &r.Complaints)
+	codec.List(c, &r.Misses)
 	codec.List(c, &r.Heat)
 	c.Bool(&r.HasHealth)
 	c.Bool(&r.Stuck)
@@ -119,6 +121,8 @@ type Attestation struct {
 	Head       Position
 	Commitment
 	Split *Split
+	// Merges says that Head takes over the records of ShardState.Absorbs, and that they give its commitment (M3).
+	Merges bool
 	// Judged is the oldest Batch.Judged after Base, and IDs is the hash of those
 	// batches' request ids and outcomes.
 	Judged uint64
@@ -135,6 +139,7 @@ func (a *Attestation) Walk(c *codec.C) {
 	a.Head.Walk(c)
 	a.Commitment.Walk(c)
 	codec.Optional(c, &a.Split)
+	c.Bool(&a.Merges)
 	codec.Uint(c, &a.Judged)
 	a.IDs.Walk(c)
 	codec.Optional(c, &a.Offers)
@@ -167,6 +172,7 @@ type Complaint struct {
 	Holds      Position // with Able, the sealed cut that it has recovered
 	Accuses    bool     // the primary has sent it a batch that no honest one would (R17)
 	Ignored    bool     // the primary has not ordered an Appeal (R21)
+	Late       bool     // nothing is wrong but that a batch has grown too old to seal (R17)
 }
 
 // Walk implements codec.Walker.
@@ -177,6 +183,7 @@ func (m *Complaint) Walk(c *codec.C) {
 	m.Holds.Walk(c)
 	c.Bool(&m.Accuses)
 	c.Bool(&m.Ignored)
+	c.Bool(&m.Late)
 }
 
 // Heat says that a replica is much read at this moment. It is repeated several

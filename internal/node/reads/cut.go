@@ -32,7 +32,7 @@ type cut struct {
 
 // maxGlances is after how many reads of single keys an old cut gets its whole version.
 // By then their parts have cost as much.
-const maxGlances = 4
+const maxGlances = 16
 
 func (c *cut) fill(sp shardRange, epoch uint64, sealed *wire.SealedShard, h *holding) {
 	c.shardRange, c.epoch, c.seq, c.data, c.holding = sp, epoch, sealed.Cut.Seq, sealed.Data, h
@@ -92,8 +92,13 @@ func (s *Service) findSource(epoch uint64, key []byte, oneKey bool) (source, err
 	if h == nil && (state == nil || i >= 0 || slices.Contains(v.pins, epoch)) {
 		h = v.holdingBelow(key)
 	}
-	if h != nil {
-		return s.oldSource(cutName{epoch, h.shard}, key, oneKey, func() (*cut, error) { return s.recallCut(v, epoch, key, h.shard) })
+	recall := func(nearest uint32) (source, error) {
+		return s.oldSource(cutName{epoch, nearest}, key, oneKey, func() (*cut, error) { return s.recallCut(v, epoch, key, nearest) })
+	}
+	if absorbed := v.absorbedBelow(epoch, key); absorbed != nil && (h == nil || absorbed.Covers(key)) {
+		return recall(absorbed.Shard)
+	} else if h != nil {
+		return recall(h.shard)
 	}
 	return source{}, s.notHeld(v, epoch, key)
 }
@@ -132,11 +137,21 @@ func (s *Service) oldSource(name cutName, key []byte, oneKey bool, makeCut func(
 // recallCut returns the shard that held key at epoch, from the disk or else from a sealer.
 // nearest is the last of the node's shards that starts at or before key.
 func (s *Service) recallCut(v *view, epoch uint64, key []byte, nearest uint32) (*cut, error) {
+	if h := v.holding(key); h != nil && s.lines.cold.Limited() && s.recovering(h) && !slices.Contains(v.pins, epoch) {
+		return nil, s.elsewhere(key, nil, httpwire.Recovering, "this replica of shard %d is recovering", h.shard)
+	}
+	var root *Root
+	var shards []wire.SealedShard
+	var err error
 	recorded := false
-	root, shards, err := s.storedEpoch(epoch, func(shard *wire.SealedShard) bool {
-		recorded = recorded || shard.Shard == nearest
-		return shard.Covers(key)
-	})
+	if busy := s.lines.cold.Do(func() {
+		root, shards, err = s.storedEpoch(epoch, func(shard *wire.SealedShard) bool {
+			recorded = recorded || shard.Shard == nearest
+			return shard.Covers(key)
+		})
+	}); busy != nil {
+		return nil, s.elsewhere(key, nil, httpwire.Overloaded, "%v", busy)
+	}
 	if err == nil && len(shards) == 0 && recorded && v.holding(key) == nil && !slices.Contains(v.pins, epoch) {
 		// Readers whose holders are down try many other nodes, which must not all ask a sealer.
 		return nil, s.notHeld(v, epoch, key)
@@ -147,6 +162,11 @@ func (s *Service) recallCut(v *view, epoch uint64, key []byte, nearest uint32) (
 	c := new(cut)
 	c.fill(rangeOf(&shards[0].ShardState), epoch, &shards[0], v.holdingOf(shards[0].Shard))
 	return c, nil
+}
+
+// recovering reports whether h is to serve, and does not yet.
+func (s *Service) recovering(h *holding) bool {
+	return s.cfg.Replica(h.shard) == nil && h.holders.Load().follower
 }
 
 // fetchCut asks a sealer for the shard that held key at epoch.

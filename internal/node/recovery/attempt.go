@@ -41,7 +41,7 @@ func (m *Manager) startAttempts(copies []*Copy) []Job {
 	class := machine.Patient // The shards that serve must keep up, or they would need repairs again.
 	for i, c := range copies {
 		// A mirror hurries its peers, but its own shards come before another's readers.
-		if attempts[i] = m.newAttempt(c); !attempts[i].patient && (c.chore < repairing || !m.mirrors(c)) {
+		if attempts[i] = m.newAttempt(c); !attempts[i].patient && !m.host.Late() && (c.chore < repairing || !m.mirrors(c)) {
 			class = machine.Urgent
 		}
 	}

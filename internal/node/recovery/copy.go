@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -71,10 +72,13 @@ type Copy struct {
 	// storedSeq is the last batch that the store had of it at the start or its last attempt, and
 	// checkpointSeq at the last checkpoint before the start.
 	storedSeq, checkpointSeq uint64
+	// firstSeq is the highest from LearnFirstSeq, and choreSeq that of the sealed cut when its chore was queued.
+	firstSeq, choreSeq uint64
 
 	lag      lag
 	listing  listing
 	repair   repairPlan
+	hurried  atomic.Bool // repair.vital, for its job
 	fallback fallback
 	// pins has its cut at the pinned epochs for which that is known, or nil if it was made later.
 	pins        map[uint64]*pinnedCut

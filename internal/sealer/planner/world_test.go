@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -212,7 +213,7 @@ func (w *world) serve(s *ledger.Shard, seal *ledger.Seal) {
 		change.Kind, change.Node, change.Holders = ledger.Release, s.Leaving[0], up[:2]
 		seal.Changes = append(seal.Changes, change)
 	}
-	if s.SplitTo == 0 {
+	if s.SplitTo == 0 && s.Absorbs == nil {
 		return
 	}
 	lo, hi := point(s.Lo, 0), point(s.Hi, math.MaxUint64)
@@ -223,6 +224,11 @@ func (w *world) serve(s *ledger.Shard, seal *ledger.Seal) {
 		Split: &ledger.Split{Child: s.SplitTo, At: binary.BigEndian.AppendUint64(nil, lo+(hi-lo)/2), Sums: sums},
 	})
 	load := &w.loads[s.Shard]
+	if cut := &seal.Cuts[len(seal.Cuts)-1]; s.Absorbs != nil {
+		cut.Split, cut.Merges, cut.IDs = nil, true, sha256.Sum256(nil)
+		load.Records += w.loads[s.Absorbs.Shard].Records
+		return
+	}
 	if w.log && load.Narrow {
 		w.loads[s.SplitTo] = wire.Load{Records: 1, Narrow: true}
 		return
