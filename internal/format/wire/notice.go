@@ -34,8 +34,12 @@ type SealedShard struct {
 }
 
 // Walk implements codec.Walker.
-func (s *SealedShard) Walk(c *codec.C) {
-	s.ShardState.Walk(c)
+func (s *SealedShard) Walk(c *codec.C) { s.walk(c, true) }
+
+func (s *SealedShard) walk(c *codec.C, merging bool) {
+	if s.walkNoticed(c); merging {
+		s.WalkMerging(c)
+	}
 	codec.Each(c, &s.TopA, (*codec.C).Point)
 	c.Point(&s.TopB)
 }
@@ -94,9 +98,12 @@ func (n *Notice) Walk(c *codec.C) {
 	c.Bool(&n.Interim)
 	n.Interims.Walk(c)
 	codec.Uint(c, &n.WindowInterims)
-	n.walkFlags(c)
+	merging := n.walkFlags(c)
 	codec.Uint(c, &n.JudgedLag)
-	codec.List(c, &n.Shards)
+	codec.Each(c, &n.Shards, func(c *codec.C, s *SealedShard) { s.walk(c, merging) })
+	if merging && !n.hasMerging() {
+		c.Fail("a notice has an empty part on merges")
+	}
 	codec.List(c, &n.Peers)
 	codec.Each(c, &n.Pins, codec.Uint[uint64])
 	codec.Uint(c, &n.MapVersion)
@@ -107,11 +114,23 @@ func (n *Notice) Walk(c *codec.C) {
 	codec.Optional(c, &n.Signature)
 }
 
+func (n *Notice) hasMerging() bool {
+	for i := range n.Shards {
+		if n.Shards[i].Merging != (Merging{}) {
+			return true
+		}
+	}
+	return false
+}
+
 // walkFlags puts several in the byte that was Standby's alone, since nodes have stored signed notices with that.
-// The Histories and SentAfter follow it, if they are set.
-func (n *Notice) walkFlags(c *codec.C) {
-	const standby, archives, histories, timed = 1, 2, 4, 8
+// The Histories and SentAfter follow it, if they are set. It reports whether each shard has its Merging.
+func (n *Notice) walkFlags(c *codec.C) bool {
+	const standby, archives, histories, timed, merging = 1, 2, 4, 8, 16
 	var flags uint8
+	if n.hasMerging() {
+		flags |= merging
+	}
 	if n.Standby {
 		flags |= standby
 	}
@@ -124,7 +143,7 @@ func (n *Notice) walkFlags(c *codec.C) {
 	if n.SentAfter != 0 {
 		flags |= timed
 	}
-	if codec.Uint(c, &flags); flags > standby|archives|histories|timed {
+	if codec.Uint(c, &flags); flags > standby|archives|histories|timed|merging {
 		c.Fail("a notice has an unknown flag")
 	} else if c.Decoding() {
 		n.Standby, n.Archives = flags&standby != 0, flags&archives != 0
@@ -139,6 +158,7 @@ func (n *Notice) walkFlags(c *codec.C) {
 			c.Fail("a notice has an uptime of zero")
 		}
 	}
+	return flags&merging != 0
 }
 
 // WindowStart returns the oldest epoch of the window (R16).
