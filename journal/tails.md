@@ -140,7 +140,7 @@ Turns of one epoch are weak evidence for late reads, which come in bursts. Two v
 generator was itself behind. In the second each node computes on one core, where the release's reads took 29 to 42 ms even at half load. There acknowledgements now break with the reads or before them.
 
 Offered a fifth to a half more than the peak, the nodes sealed more than at the peak, in all three runs that went so far. Those rates count up to 3 s after the load, and may be a sixth too high. But on one-core nodes the jobs' share of the CPU then falls under a quarter at times,
-so the readers count as a flood and wait for seconds. We left that as it is.
+so the readers count as a flood and wait for seconds. [That was mended later](peak.md#three-causes).
 
 ## What is left
 

@@ -11,4 +11,5 @@ Found by: [a benchmark](../failover.md) on eight virtual machines, at 70% of the
 | 4 | One each, about 40% in use | 18,000 | One of 20 s | 2.5 s |
 
 No write missed a seal. A write does so if its batch is held up in the last moments of an epoch, and the virtual machines lost time to their hosts, which is the likeliest cause.
-Neither they nor 70% of the peak were tried again. Past its capacity a node [does answer late](overload-delays-taken-writes.md).
+A collection or a fold [did the same](../peak.md#three-causes) to a half-busy node, which now leaves more time.
+Neither those machines nor 70% of the peak were tried again. Past its capacity a node [does answer late](overload-delays-taken-writes.md).

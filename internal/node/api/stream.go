@@ -127,13 +127,14 @@ func (st *stream) noteReady(sub *submission) {
 // leisure returns by how much a frame may be late. None is while its credit may be awaited.
 func (st *stream) leisure() time.Duration {
 	if 4*st.account.Held() < st.account.Level() && st.server.senders.credit.Waiting() == 0 {
-		return min(st.mostDelay(), st.server.cfg.Writer.Leeway())
+		return st.delayWithin(st.server.cfg.Writer.Leeway())
 	}
 	return 0
 }
 
-func (st *stream) mostDelay() time.Duration {
-	return max(st.delay, time.Duration(st.place*float64(st.server.senders.spread.Load())).Truncate(spreadStep))
+func (st *stream) delayWithin(leeway time.Duration) time.Duration {
+	spread := min(time.Duration(st.server.senders.spread.Load()), leeway)
+	return max(min(st.delay, leeway), time.Duration(st.place*float64(spread)).Truncate(spreadStep))
 }
 
 // tellAfter is called with mu held.
@@ -153,7 +154,7 @@ func (st *stream) review(now time.Time, gap time.Duration, mapVersion uint64) {
 	near := 2*st.account.Held() >= min(level, st.toldLevel)
 	change := max(level-st.toldLevel, st.toldLevel-level)
 	moved := 64*change > st.toldLevel && (change >= heavyBytes || now.Sub(st.toldAt) >= gap)
-	silent := len(st.owed) > 0 && now.Sub(st.toldAt) > httpwire.StreamPulse-2*pace.ReviewInterval-st.mostDelay()
+	silent := len(st.owed) > 0 && now.Sub(st.toldAt) > httpwire.StreamPulse-2*pace.ReviewInterval-st.delayWithin(httpwire.MaxAnswerDelay)
 	if near && moved || silent || mapVersion != st.toldMapVersion {
 		st.tellAfter(st.leisure())
 	}
