@@ -51,6 +51,7 @@ func (n *Node) reviewStrain() {
 	} else if n.late() {
 		pause = latePause
 	}
+	n.store.Hurry(n.strain.starting && n.counts.Refused > 0 && n.recovery.Awaited())
 	n.strain.copyPause.Store(int64(pause))
 	n.strain.tight.Store(n.meter.pace.MachinePercent >= tightPercent && n.peers.writes+n.heat.followedBefore >= busyPulses)
 	share := 0.0

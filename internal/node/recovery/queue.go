@@ -48,6 +48,11 @@ func (m *Manager) Busy() bool { return m.queue.running > 0 || len(m.queue.waitin
 // Starting reports whether any copy is still on its way from the store into service.
 func (m *Manager) Starting() bool { return m.Busy() && slices.ContainsFunc(m.copies, (*Copy).starting) }
 
+// Awaited reports whether a shard has no quorum without one of those.
+func (m *Manager) Awaited() bool {
+	return slices.ContainsFunc(m.copies, func(c *Copy) bool { return c.starting() && c.repair.vital })
+}
+
 // starting is false once a chore has failed, since that may go on for ever.
 func (c *Copy) starting() bool {
 	return c.chore >= loading && c.storedSeq > 0 && c.openedAt == 0 && !c.FailedSince(0)

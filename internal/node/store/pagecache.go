@@ -24,7 +24,8 @@ type pageCache struct {
 	arena         *arena.Arena
 	compacting    sync.Mutex
 	aheadBytes    atomic.Int64 // that may yet be read ahead
-	ample         atomic.Bool  // the pages of all shards fit, with a quarter of the limit to spare
+	hurried       atomic.Bool
+	ample         atomic.Bool // the pages of all shards fit, with a quarter of the limit to spare
 	ebb
 	// history is what makes older versions cheap to read: the cached pages' pasts, and
 	// the steps that histories keep.

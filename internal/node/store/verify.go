@@ -39,6 +39,10 @@ func (s *Store) verify(v *Version) (found totals, err error) {
 	return found, g.explain(errors.Join(err, failure))
 }
 
+// Hurry says whether writes are waiting for checks. Those then cache nothing, and nothing is read ahead.
+// On a virtual machine, the first touch of that memory can cost twice as much as the check.
+func (s *Store) Hurry(waiting bool) { s.cache.hurried.Store(waiting) }
+
 // matchesAfresh is matches with no stored leaf. It also counts e, and does not change it.
 func (h *hasher) matchesAfresh(params *scheme.Params, v *Version, i int, e entries) (t totals, ok bool) {
 	h.Reset()
@@ -52,7 +56,7 @@ func (h *hasher) matchesAfresh(params *scheme.Params, v *Version, i int, e entri
 func (b *shardCache) keepChecked(h *hasher, v *Version, i int, e entries) {
 	slot := v.dir.slots[i]
 	digest := v.values.Get(slot)
-	if b.sizes.note(slot, len(e)); b.ranked() != stray && b.cache.hasRoomAt(b.ranked(), len(e)) {
+	if b.sizes.note(slot, len(e)); b.ranked() != stray && !b.cache.hurried.Load() && b.cache.hasRoomAt(b.ranked(), len(e)) {
 		h.GiveAllLeaves(e)
 		b.put(slot, newCachedPage(digest, e, v.Seq()))
 		return
