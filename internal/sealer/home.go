@@ -119,6 +119,7 @@ func (s *Sealer) takeReport(g *nodeSession, r *wire.Report) {
 		}
 	}
 	s.sendAssignment(g.node, granted)
+	s.tellReuses(g.node, r.Found)
 
 	relayed := *r
 	relayed.Witness, relayed.Uptime = nil, 0

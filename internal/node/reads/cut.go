@@ -92,8 +92,13 @@ func (s *Service) findSource(epoch uint64, key []byte, oneKey bool) (source, err
 	if h == nil && (state == nil || i >= 0 || slices.Contains(v.pins, epoch)) {
 		h = v.holdingBelow(key)
 	}
-	if h != nil {
-		return s.oldSource(cutName{epoch, h.shard}, key, oneKey, func() (*cut, error) { return s.recallCut(v, epoch, key, h.shard) })
+	recall := func(nearest uint32) (source, error) {
+		return s.oldSource(cutName{epoch, nearest}, key, oneKey, func() (*cut, error) { return s.recallCut(v, epoch, key, nearest) })
+	}
+	if absorbed := v.absorbedBelow(epoch, key); absorbed != nil && (h == nil || absorbed.Covers(key)) {
+		return recall(absorbed.Shard)
+	} else if h != nil {
+		return recall(h.shard)
 	}
 	return source{}, s.notHeld(v, epoch, key)
 }

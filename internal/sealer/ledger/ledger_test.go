@@ -85,7 +85,7 @@ func apply(t *testing.T, l *Ledger, e *Entry) Effects {
 	}
 	var sum bn254.G1Affine
 	for _, s := range l.Shards {
-		if s != nil {
+		if s.InRoot() {
 			deed, base := params.Deed(s.Lo, s.Hi), params.DeedBase(s.Shard)
 			sum.Add(&sum, &s.Data).Add(&sum, base.ScalarMultiplication(&base, deed.BigInt(new(big.Int))))
 		}
@@ -94,7 +94,7 @@ func apply(t *testing.T, l *Ledger, e *Entry) Effects {
 		t.Fatalf("epoch %d: the root is not the sum of the shards' commitments", l.Epoch)
 	}
 	for _, key := range []string{"", "c", "g", "m", "z"} {
-		owners := slices.DeleteFunc(slices.Clone(l.Shards), func(s *Shard) bool { return s == nil || !s.Covers([]byte(key)) })
+		owners := slices.DeleteFunc(slices.Clone(l.Shards), func(s *Shard) bool { return !s.InRoot() || !s.Covers([]byte(key)) })
 		if len(owners) != 1 {
 			t.Fatalf("key %q has %d owners", key, len(owners))
 		}
@@ -223,7 +223,7 @@ func TestSplit(t *testing.T) {
 	parent := l.Shard(0)
 	want := parent.ShardState
 	want.Shard, want.Lo, want.Hi, want.Data = 2, []byte("g"), []byte("m"), point(5)
-	want.Cut, want.Earlier = wire.ChildPosition(parent.Cut, 2), nil
+	want.Cut, want.Earlier = wire.ChildPosition(parent.Cut, 2, 0), nil
 	if got := l.Shard(2).ShardState; !reflect.DeepEqual(got, want) || parent.Generation != 3 || parent.SplitTo != 0 {
 		t.Errorf("got child %+v of %+v, want %+v in generation 3", got, parent, want)
 	}
