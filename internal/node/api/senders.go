@@ -17,10 +17,11 @@ const heavyBytes, streamGap = 32 << 10, 500 * time.Microsecond
 // A seal's answers to a crowd would take all cores for a while, and bring all its requests for the root at once. So each stream beyond
 // fewStreams spreads them over answerGap more, up to mostSpread. A publisher has the same place on all nodes (journal/peak.md).
 const (
-	fewStreams = 64
-	answerGap  = 400 * time.Microsecond
-	mostSpread = 400 * time.Millisecond
-	spreadStep = 2 * time.Millisecond // so that several streams share a wake-up
+	fewStreams  = 64
+	answerGap   = 400 * time.Microsecond
+	mostSpread  = 400 * time.Millisecond
+	leastSpread = 100 * time.Millisecond // is allowed beyond the node's leeway, since few writes are both oldest and last
+	spreadStep  = 2 * time.Millisecond   // so that several streams share a wake-up
 )
 
 // A new map is told after mapDelay, unless the results of its seal have told it by then.

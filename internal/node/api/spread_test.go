@@ -23,8 +23,8 @@ func TestOnlyACrowdsAnswersAreSpreadAndWithinTheLeeway(t *testing.T) {
 	}{
 		{fewStreams, time.Second, 0},
 		{2000, time.Second, mostSpread},
-		{2000, 100 * time.Millisecond, 100 * time.Millisecond},
-		{2000, 0, 0},
+		{2000, 100 * time.Millisecond, 100*time.Millisecond + leastSpread},
+		{2000, 0, leastSpread},
 	} {
 		ss := &senders{credit: pace.NewCredit(func() int64 { return 1 << 30 }), streams: map[*stream]struct{}{}, reviewing: true}
 		s := &Server{cfg: Config{Writer: &writerWithLeeway{leeway: test.leeway}}, senders: ss}

@@ -133,7 +133,7 @@ func (st *stream) leisure() time.Duration {
 }
 
 func (st *stream) delayWithin(leeway time.Duration) time.Duration {
-	spread := min(time.Duration(st.server.senders.spread.Load()), leeway)
+	spread := min(time.Duration(st.server.senders.spread.Load()), leeway+leastSpread)
 	return max(min(st.delay, leeway), time.Duration(st.place*float64(spread)).Truncate(spreadStep))
 }
 

@@ -397,8 +397,8 @@ func TestAnswersWaitOnlyUntilTheOldestWriteWouldBeSlow(t *testing.T) {
 		m := newModel(100 * time.Millisecond)
 		m.run(16, perSecond)
 		longest := m.run(2, perSecond).longest + m.rounds.AnswerBy() - (m.now + m.delay)
-		if longest < 2820*time.Millisecond || longest > 2970*time.Millisecond {
-			t.Errorf("%v a second: an answer that waits as long as it may takes %v, want about 2.9s", perSecond, longest)
+		if longest < 2700*time.Millisecond || longest > 2850*time.Millisecond {
+			t.Errorf("%v a second: an answer that waits as long as it may takes %v, want about 2.8s", perSecond, longest)
 		}
 	}
 }

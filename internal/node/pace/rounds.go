@@ -15,8 +15,6 @@ const (
 	minLeadPercent     = 15
 	usualAnswerPercent = 22
 	maxAnswerPercent   = 40
-	// Answers that are spread out may take up to lastAnswerPercent, which very few then do.
-	lastAnswerPercent = 46
 	// A batch needs transitPercent to get through a backup, beside its computing. Its
 	// attestation needs as much to reach a seal, or half a notice's delay if that is more.
 	transitPercent = 4
@@ -237,7 +235,7 @@ func (r *Rounds[S]) RestsUntil() time.Duration {
 
 // AnswerBy returns until when the answers of the last seal may wait. Its oldest write just missed the main round of the seal before.
 func (r *Rounds[S]) AnswerBy() time.Duration {
-	return r.lastStartAt + r.speed.interval + r.percent(lastAnswerPercent)
+	return r.lastStartAt + r.speed.interval + r.percent(maxAnswerPercent)
 }
 
 // Due returns when Take will have something to do.
