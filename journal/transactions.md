@@ -107,6 +107,18 @@ Lateness that begins with usual work is now taken for a stall. Its first epoch c
 | Take any lateness for a stall, unless the budget was binding | Tripling overshoots the backlog, so the next miss looked like a stall again. At twice the capacity, the budget's own test did 28% of it, against 66% |
 | The same, but only once until a whole backlog has been in time | 65%, and 64% against 65% at a hundred times the capacity. A sudden flood lost two more epochs |
 
+Real processes then ran in turns: three nodes and three sealers on three cores of a busy machine, with 48 shards. They got 600 transactions of four keys a second for 26 s, and all nodes were paused once for 1.8 s.
+The new program also had the appeals of parts and the ranks for contested keys.
+
+| | Before | Now |
+|---|---|---|
+| Acknowledgement p99 | 5.3 s, never, never | 4.4, 4.5, 4.4 s |
+| Late | 24%, 79%, 79% | 7%, 7%, 7% |
+| Refused | 0.5%, 63%, 62% | None |
+| Keys sealed a second, of 14,000 offered next | 5,102, 5,187, 8,455 | 5,193, 5,067, 7,877 |
+
+No primary was banned in that overload. Harder stalls still hurt, in one run each. A pause of 5 s left 46% late and 10% refused, and two of 1.8 s left 27% late and 0.6% refused.
+
 ## Why writes that keep history can take 8 s
 
 [An independent check](check-after-speed.md) saw them take up to 8.3 s with no fault. Each version needs its own epoch, so writes to one key queue where plain ones would supersede each other.
