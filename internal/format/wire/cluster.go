@@ -204,10 +204,18 @@ type ShardState struct {
 	// that hears of CutEpoch. It offers the highest ranks first, and gives up the doomed (T5).
 	Favoured Ranks
 	Doomed   Bitmap
+
+	Merging
 }
 
 // Walk implements codec.Walker.
 func (s *ShardState) Walk(c *codec.C) {
+	s.walkNoticed(c)
+	s.WalkMerging(c)
+}
+
+// walkNoticed walks what every stored notice has.
+func (s *ShardState) walkNoticed(c *codec.C) {
 	s.WalkStored(c)
 	s.IDs.Walk(c)
 	c.Bytes(&s.Commit)
@@ -288,6 +296,8 @@ type Settings struct {
 	WindowEpochs  uint64
 	Scaling       Scaling
 	Sealers       []PeerInfo // in the order of their keys in RegistryKey
+	// IDLife is zero, except in a simulation that cannot wait two minutes for each merge.
+	IDLife time.Duration `json:"-"`
 }
 
 // Walk implements codec.Walker.
@@ -298,6 +308,7 @@ func (s *Settings) Walk(c *codec.C) {
 	codec.Uint(c, &s.WindowEpochs)
 	s.Scaling.Walk(c)
 	codec.List(c, &s.Sealers)
+	codec.Int(c, &s.IDLife)
 }
 
 // JudgedLag returns by how many epochs a cut's Judged epoch may be older than the
@@ -315,4 +326,6 @@ type Genesis struct {
 	Terms [][]bn254.G1Affine
 	// Unsigned is as in Amendment.
 	Unsigned [][]byte
+	// Merges says that shards may merge from the start.
+	Merges bool
 }

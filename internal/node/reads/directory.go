@@ -49,12 +49,13 @@ type dated[T any] struct {
 type shardMap struct {
 	version uint64
 	routes  []dated[wire.Route] // in key order
+	ended   []wire.Route        // of the shards that this process has seen absorbed, oldest first
 	peers   map[wire.Peer]dated[wire.PeerInfo]
 }
 
 // with returns m after changes.
 func (m *shardMap) with(changes *wire.Map) *shardMap {
-	next := &shardMap{version: changes.Version, peers: make(map[wire.Peer]dated[wire.PeerInfo], len(m.peers))}
+	next := &shardMap{version: changes.Version, ended: m.ended, peers: make(map[wire.Peer]dated[wire.PeerInfo], len(m.peers))}
 	maps.Copy(next.peers, m.peers)
 	for _, p := range changes.Peers {
 		next.peers[p.ID] = dated[wire.PeerInfo]{p, changes.Version}
@@ -62,14 +63,19 @@ func (m *shardMap) with(changes *wire.Map) *shardMap {
 	changed := make(map[uint32]bool, len(changes.Routes))
 	for _, r := range changes.Routes {
 		changed[r.Shard] = true
-		next.routes = append(next.routes, dated[wire.Route]{r, changes.Version})
 	}
-	for _, r := range m.routes {
-		if !changed[r.value.Shard] {
-			next.routes = append(next.routes, r)
+	news := slices.SortedFunc(slices.Values(changes.Routes), func(a, b wire.Route) int { return bytes.Compare(a.Lo, b.Lo) })
+	next.routes = make([]dated[wire.Route], 0, len(m.routes)+len(news))
+	for old := m.routes; len(old)+len(news) > 0; {
+		if len(old) == 0 || len(news) > 0 && bytes.Compare(news[0].Lo, old[0].value.Lo) <= 0 {
+			next.routes, news = append(next.routes, dated[wire.Route]{news[0], changes.Version}), news[1:]
+			continue
 		}
+		if !changed[old[0].value.Shard] {
+			next.keep(old[0])
+		}
+		old = old[1:]
 	}
-	slices.SortFunc(next.routes, func(a, b dated[wire.Route]) int { return bytes.Compare(a.value.Lo, b.value.Lo) })
 	return next
 }
 

@@ -24,7 +24,8 @@ type pageCache struct {
 	arena         *arena.Arena
 	compacting    sync.Mutex
 	aheadBytes    atomic.Int64 // that may yet be read ahead
-	ample         atomic.Bool  // the pages of all shards fit, with a quarter of the limit to spare
+	hurried       atomic.Bool
+	ample         atomic.Bool // the pages of all shards fit, with a quarter of the limit to spare
 	ebb
 	// history is what makes older versions cheap to read: the cached pages' pasts, and
 	// the steps that histories keep.
@@ -325,6 +326,9 @@ func (b *shardCache) view(slot uint32, after uint64, hasty bool, spare *entries,
 	}
 	defer b.mu.RUnlock()
 	if p := b.at(slot); p != nil && p.asOf <= after && p.cutIn <= after {
+		if int(slot) < len(b.crowns) {
+			prefetch.Value(&b.crowns[slot])
+		}
 		prefetch.Slice(p.entries)
 		f(p.entries)
 		return
