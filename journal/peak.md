@@ -74,8 +74,23 @@ A thousand publishers had three troubles of their own.
 
 | Found | Changed |
 |---|---|
-| After each seal 6,000 frames, and the 1,000 requests for the root that they bring, filled the cores for 0.2 s. Most late reads fell there | A node with over 64 streams spreads its answers over up to 0.4 s, but never past 2.9 s for its oldest write. A publisher's place comes from its name, so all nodes answer it together |
+| After each seal 6,000 frames, and the 1,000 requests for the root that they bring, filled the cores for 0.2 s. Most late reads fell there | A node with over 64 streams spreads its answers over up to 0.4 s, but its oldest write takes at most 2.9 s. A publisher's place comes from its name, so all nodes answer it together |
 | A publisher's level came from the sum of all their peaks. Those come by chance, so the sum can fill a window that is half used | For light publishers, the level allows for what they held at once |
 | A busy node narrowed its window before each seal, which protects light publishers from heavy ones. With no heavy one it only held everybody back, at 87% of the cores | It does so only if some publisher has had 16 KB under way. A backfill by so many publishers that none gets that much is no longer told from a crowd |
 
 With the first alone, late reads fell from 4.1 to 2.3% in one pair of runs, at 8,000 writes a second on three cores. The other two were not timed alone.
+
+With all three, 1,000 publishers sent 20,000 writes a second for 30 s to six nodes with 384 shards, on 14 cores without AVX-512 IFMA. The runs took turns.
+
+| | Read p99, ms | Acknowledgement p99, s | Cores busy, % |
+|---|---|---|---|
+| Without them | **59, 35, 41** | 2.52, 2.47, 2.50 | 46, 39, 37 |
+| With them | 7, 5, 5 | 2.65, 2.62, 2.65 | 47, 38, 43 |
+
+So the crowd now keeps every limit there. On ten cores, 75% busy, it had missed in all three runs with only the first change: 7 to 8% of the acknowledgements were late. Its shards were about to split, and we did not try that again.
+In one local run a node's log waited 0.4 s for a core, which counts as a slow disk. Interim seals followed, which cost a crowd as much as regular ones, and it took 18 s to recover.
+
+## Small nodes
+
+Their profile is still [flat](fixed-costs.md#one-beat-for-all-chores), and nothing here was changed for them. With the other speed work they sealed 4,455, 4,554 and 4,733 writes for each CPU-second,
+in turns with 3,268, 3,400 and 3,520 for b9282241. That is 1.36, 1.34 and 1.34 times.
