@@ -91,3 +91,5 @@ columns. Slicing a comb made Go read it to check for nil, which was a cache miss
 | Horner's rule in affine form, in lanes | Two inversions for each position need more rows under way than the cache holds |
 | Stored tables in place of teeth | A further seventh, for three times the memory |
 | Combs for the long sums, in buckets | A quarter off, for 384 bytes a key on every replica |
+
+[curve-costs.md](curve-costs.md#scarce-memory-goes-to-pages) says why dense nodes with lanes no longer keep combs.
