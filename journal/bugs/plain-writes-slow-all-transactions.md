@@ -1,5 +1,5 @@
 # With few pages, plain writes to the keys of some transactions slow all transactions
-State: fixed
+State: open
 Kind: broken promise
 Found by: a run of `record` on a new cluster
 
@@ -11,7 +11,7 @@ Without the plain writes, none took more than two.
 **Cause.** An offer needs the earlier ones on its pages, so a transaction that loses a key to a plain write drops all that follow it there. It fades as a registry gains pages.
 [The entry on their order](../transaction-clients.md#the-order-of-dropped-transactions) has the model, and why plain writes are not held back.
 
-**Fix.** A primary remembers the keys that plain writes have taken while parts named them, and marks the parts that have one. The leader ranks their transactions after the other favoured ones.
+**What is fixed.** A primary remembers the keys that plain writes have taken while parts named them, and marks the parts that have one. The leader ranks their transactions after the other favoured ones.
 An untouched transaction may still be dropped once, but then goes ahead of all that might drop it again. These are its epochs in five seeds:
 
 | | Median | Nine in ten | Slowest | Contested ones sealed, of 120 |
@@ -19,7 +19,7 @@ An untouched transaction may still be dropped once, but then goes ahead of all t
 | Before | 2, 3, 3, 2, 3 | 3, 4, 4, 3, 4 | 3, 4, 4, 3, 4 | 45, 31, 27, 39, 25 |
 | After | 2, 2, 2, 2, 2 | 2, 3, 3, 2, 3 | 3, 3, 3, 2, 4 | 44, 37, 36, 35, 31 |
 
-The first plain write to each key cannot be foreseen, and still costs an epoch. So the test's limit of two holds for its own seed, the first, but not for three of the others. In the second half of each run,
+**What is left.** The first plain write to each key cannot be foreseen, and still costs an epoch. So the test's limit of two holds for its own seed, the first, but not for three of the others. In the second half of each run,
 the last transaction of every epoch took two, where it had taken up to four. Real processes were not timed again.
 
-**Test.** `TestPlainWritesDelayOnlyTheTransactionsThatShareTheirKeys`, in the simulation.
+**Tests.** `TestPlainWritesDelayOnlyTheTransactionsThatShareTheirKeys` shows what is fixed. `TestTheFirstPlainWritesDelayNoOtherTransaction` tries other seeds, and is expected to fail.

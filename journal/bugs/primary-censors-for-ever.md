@@ -7,7 +7,6 @@ Found by: reading the code
 
 **Fix.** [Appeals](../appeals.md), first for plain writes, and then for transactions and writes that keep history.
 
-**What is not fixed.** A dishonest primary can still apply a write that it has called refused, until its id runs out. In the simulation one was sealed after 100 s.
-[No prompt refusal can rule that out](../appeals.md#why-a-refusal-stays-a-nodes-word), so it is a limit in the threat model.
+**What is not fixed.** A dishonest primary can still [apply a write that it has called refused](refused-write-is-applied-later.md).
 
 **Tests.** `TestAPrimaryThatCensorsIsReplaced`, `TestAPrimaryThatCensorsATransactionLosesTheShard` and `TestAPrimaryThatCensorsAWriteThatKeepsHistoryLosesTheShard`, in the simulation.

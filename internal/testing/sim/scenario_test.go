@@ -18,7 +18,11 @@ import (
 // node 1 leads shard 0.
 func scenario(t *testing.T, l layout) *cluster {
 	t.Parallel()
-	c := newCluster(t, *firstSeed, l)
+	return seededScenario(t, *firstSeed, l)
+}
+
+func seededScenario(t *testing.T, seed uint64, l layout) *cluster {
+	c := newCluster(t, seed, l)
 	c.put(keys(0, keyCount)...)
 	c.awaitPrimary(1)
 	c.everyReplicaServes()

@@ -294,9 +294,16 @@ func TestT7ANodeThatMissedTheLastSealServesItsTransactionWithoutSealers(t *testi
 
 // Each shard has few pages. A third of the transactions share a key with plain writes, and the others have only new keys.
 func TestPlainWritesDelayOnlyTheTransactionsThatShareTheirKeys(t *testing.T) {
+	t.Parallel()
+	if err := delayOfUntouchedTransactions(t, *firstSeed); err != nil {
+		t.Error(err)
+	}
+}
+
+func delayOfUntouchedTransactions(t *testing.T, seed uint64) error {
 	l := apart
 	l.memoryBytes, l.pageRecords = 64<<20, 128
-	c := scenario(t, l)
+	c := seededScenario(t, seed, l)
 	fresh := func(near int) wire.Op { return wire.Op{Key: fmt.Append(keyName(near), c.Rand.Uint64())} }
 	var txns, untouched []*txn
 	for range 12 {
@@ -332,6 +339,7 @@ func TestPlainWritesDelayOnlyTheTransactionsThatShareTheirKeys(t *testing.T) {
 	slices.Sort(waits)
 	// Without the plain writes, none takes more than two epochs.
 	if p90 := waits[len(waits)*9/10]; p90 > 2 {
-		t.Errorf("a tenth of the transactions of new keys took %d epochs or more", p90)
+		return fmt.Errorf("a tenth of the transactions of new keys took %d epochs or more", p90)
 	}
+	return nil
 }

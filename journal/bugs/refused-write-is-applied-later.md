@@ -1,0 +1,11 @@
+# A dishonest primary can apply a write that it has called refused
+State: open
+Kind: security
+Found by: reading the code
+
+**How it showed.** In the simulation a write was sealed 100 s after all three members had refused it.
+
+**Cause.** To its backups, a primary that keeps a signed write looks like one that got it late. Only the end of the write's id bounds that, after about two minutes.
+[We found no refusal that is both prompt and certain](../appeals.md#why-a-refusal-stays-a-nodes-word), so the threat model states the limit.
+
+**Tests.** `TestAWriteThatAPrimaryCalledRefusedIsNeverSealed` is expected to fail. `TestAWriteThatAPrimaryCalledRefusedIsNotSealedAfterItsID` holds the bound.
