@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -18,20 +19,23 @@ const (
 	latePart, lateEpochs = 2, 2
 	// A batch that has waited for an epoch and overdueDelay is a quarter of the way to being too old.
 	overdueDelay = 2 * time.Second
-	// coldShare is the part of its cores for the reads of cold epochs, while it is late or starting.
-	coldShare = 0.1
-	// It then pauses before each megabyte of a copy. Being late may last, so that still lets 8 MB a second through.
-	latePause, startingPause = 100 * time.Millisecond, 500 * time.Millisecond
-	// From tightPercent of the machine in use, copies also pause for each main round.
+	// coldShare is the part of its cores for the reads of cold epochs, while it is late or starting, and for fullMemory
+	// after fullPercent of its machine was in use. Flow control keeps batches from being late, by taking fewer writes.
+	coldShare               = 0.1
+	fullPercent, fullMemory = 85, 15 * time.Second
+	// A node of one core pauses for so long before each megabyte of a copy. Being late may last, so that lets 6 MB a second through.
+	latePause, startingPause = 125 * time.Millisecond, 500 * time.Millisecond
+	// From tightPercent of the machine in use, a node with writes has copies pause for each main round,
+	// and for a part of latePause that is all of it at fullPercent.
 	tightPercent = 50
 )
 
 type strain struct {
-	starting                bool // as of the last review
-	lateUntil, overdueUntil time.Duration
-	copyPause               atomic.Int64
-	tight                   atomic.Bool
-	pieceBytes              atomic.Int64 // of the last piece of a copy that it sent
+	starting                           bool // as of the last review
+	lateUntil, overdueUntil, fullUntil time.Duration
+	copyPause                          atomic.Int64
+	tight                              atomic.Bool
+	pieceBytes                         atomic.Int64 // of the last piece of a copy that it sent
 }
 
 // late reports whether the node's batches have lately waited too long for a core.
@@ -45,17 +49,26 @@ func (n *Node) reviewStrain() {
 	if delay > max(interval, overdueDelay) {
 		n.strain.overdueUntil = n.env.Now() + 2*pulseInterval
 	}
-	var pause time.Duration
-	if n.strain.starting = n.recovery.Starting(); n.strain.starting {
-		pause = startingPause
-	} else if n.late() {
-		pause = latePause
+	busy := int(n.meter.pace.MachinePercent)
+	if busy >= fullPercent {
+		n.strain.fullUntil = n.env.Now() + fullMemory
 	}
-	n.store.Hurry(n.strain.starting && n.counts.Refused > 0 && n.recovery.Awaited())
-	n.strain.copyPause.Store(int64(pause))
-	n.strain.tight.Store(n.meter.pace.MachinePercent >= tightPercent && n.peers.writes+n.heat.followedBefore >= busyPulses)
+	starting, tight := n.recovery.Starting(), busy >= tightPercent && n.peers.writes+n.heat.followedBefore >= busyPulses
+	var pause time.Duration
+	switch {
+	case starting:
+		pause = startingPause
+	case n.late():
+		pause = latePause
+	case tight:
+		pause = latePause * time.Duration(min(busy, fullPercent)-tightPercent) / (fullPercent - tightPercent)
+	}
+	n.strain.starting = starting
+	n.strain.tight.Store(tight)
+	n.strain.copyPause.Store(int64(pause) / int64(n.env.Cores()))
+	n.store.Hurry(starting && n.counts.Refused > 0 && n.recovery.Awaited())
 	share := 0.0
-	if pause > 0 && n.config.Busy != nil { // Simulated reads take no time.
+	if n.config.Busy != nil && (starting || n.late() || tight && n.env.Now() < n.strain.fullUntil) { // Simulated reads take no time.
 		share = coldShare * float64(n.env.Cores())
 	}
 	n.reads.RationCold(share)
@@ -70,13 +83,21 @@ func (n *Node) batchClass() machine.Class {
 	return machine.Bulk
 }
 
-// CopyPause returns how long a piece of a copy that nobody waits for should wait, as things stand.
+// CopyPause returns how long a piece of a copy that nobody waits for should wait, given the pause that its asker wants.
 // All nodes have their main rounds together, so that spares the asker's too. Any goroutine may call it.
-func (n *Node) CopyPause() time.Duration {
+func (n *Node) CopyPause(wanted time.Duration) time.Duration {
 	interval, mainAt := n.config.Settings.EpochInterval, time.Duration(n.writes.restsUntil.Load())
 	// A piece that leaves just before would be stored during the round.
 	if since := n.env.Now() - mainAt + interval/20; n.strain.tight.Load() && mainAt != 0 && 0 <= since && since < interval/2 {
 		return min(interval/2, time.Second)
 	}
-	return time.Duration(n.strain.copyPause.Load() * n.strain.pieceBytes.Load() >> 20)
+	return time.Duration(max(n.strain.copyPause.Load(), int64(min(wanted, startingPause))) * n.strain.pieceBytes.Load() >> 20)
+}
+
+// beginCopy is Env.Begin for a piece of a copy. Storing one costs as much as sending it.
+func (n *Node) beginCopy(to wire.Peer, request wire.Message) func() (wire.Message, error) {
+	if r, ok := request.(*wire.RepairRequest); ok && r.Patient {
+		r.Pause = time.Duration(n.strain.copyPause.Load())
+	}
+	return n.env.Begin(to, request)
 }

@@ -21,10 +21,10 @@ const (
 type repairTurns struct {
 	urgent, patient chan struct{}
 	busy            func() bool
-	pause           func() time.Duration
+	pause           func(wanted time.Duration) time.Duration
 }
 
-func newRepairTurns(cores int, busy func() bool, pause func() time.Duration) repairTurns {
+func newRepairTurns(cores int, busy func() bool, pause func(wanted time.Duration) time.Duration) repairTurns {
 	return repairTurns{make(chan struct{}, max(2, cores/2)), make(chan struct{}, max(1, cores/4)), busy, pause}
 }
 
@@ -40,20 +40,20 @@ func (t *repairTurns) take(r *wire.RepairRequest) (end func()) {
 	}
 	came := time.Now()
 	turns <- struct{}{}
-	for began := time.Now(); r.Patient && t.yields(time.Since(came), time.Since(began)); {
+	for began := time.Now(); r.Patient && t.yields(r, time.Since(came), time.Since(began)); {
 		time.Sleep(repairPoll)
 	}
 	return func() { <-turns }
 }
 
 // yields reports whether a patient request waits on, given its wait so far and the part of that in its turn.
-func (t *repairTurns) yields(waited, inTurn time.Duration) bool {
-	return inTurn < repairYield && t.busy() || waited < maxRepairWait && inTurn < t.pause()
+func (t *repairTurns) yields(r *wire.RepairRequest, waited, inTurn time.Duration) bool {
+	return inTurn < repairYield && t.busy() || waited < maxRepairWait && inTurn < t.pause(r.Pause)
 }
 
-func (e *env) copyPause() time.Duration {
+func (e *env) copyPause(wanted time.Duration) time.Duration {
 	if n, ok := (*e.hosted.Load()).(*node.Node); ok {
-		return n.CopyPause()
+		return n.CopyPause(wanted)
 	}
 	return 0
 }

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/consensys/gnark-crypto/ecc/bn254/fr"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -66,6 +68,8 @@ type RepairRequest struct {
 	Since   uint64        // with ChangesPart: the last batch that the asker has
 	// Patient says that no reader or writer waits for the reply.
 	Patient bool
+	// Pause is how long such an asker would have the peer wait for each megabyte.
+	Pause time.Duration
 }
 
 // Walk implements codec.Walker.
@@ -79,6 +83,7 @@ func (r *RepairRequest) Walk(c *codec.C) {
 	codec.Uint(c, &r.From)
 	codec.Uint(c, &r.Since)
 	c.Bool(&r.Patient)
+	codec.Int(c, &r.Pause)
 }
 
 // RepairPages is a piece of a page list, in key order.
