@@ -539,6 +539,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A crowd's reads, and its credit](crowd-reads.md)
 - [What was left in the curve, and what its memory is worth](curve-costs.md)
 - [The curve kernel](curve-kernel.md)
+- [What a dense write still costs, and large values](dense-memory.md)
 - [Dense nodes on real machines](dense.md)
 - [Failed reads](failed-reads.md)
 - [Failover inside an epoch](failover.md)

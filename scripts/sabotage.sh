@@ -296,6 +296,12 @@ sabotage "the check of a bough against its crest" 'FAIL: TestACrest' \
 sabotage "the check of a cached value against its hash" 'FAIL' \
 	internal/node/store/valuecache.go ' || sha256.Sum256(valueIn(guess)) != *hash' ''
 
+guard "the digest of a crown that a reader uses" internal/node/store TestAReaderUsesACrownUnlessItIsDamaged \
+	internal/crypto/page/crest.go 'crown.cells, t[0]) != digest' 'crown.cells, t[0]) != digest && false'
+
+guard "the hashes of values that are checked together" internal/node/store TestWrongValuesAreDropped \
+	internal/node/store/values.go 'check.sums[i] != records[i].ValueHash' 'false'
+
 judges=(./internal/testing/fixtures -run 'OldRowsStay|ReadErrorsThatPass')
 
 sabotage "the check of a converted shard" 'FAIL: TestOldRowsStay' \

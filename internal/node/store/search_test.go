@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -57,6 +58,21 @@ func TestAnOldPageThatHasOnlyGainedIsNotRead(t *testing.T) {
 		}
 		if l := look(s, part, numbered(number)); l.Err != nil || string(l.Value) != "x" || l.PageRead != wantRead {
 			t.Errorf("key %d is %q (%v), and its page was read: %v, want %v", number, l.Value, l.Err, l.PageRead, wantRead)
+		}
+	}
+}
+
+func TestWrongValuesAreDropped(t *testing.T) {
+	var records []page.Record
+	var values [][]byte
+	for i := range 3 * checkedAtOnce {
+		records = append(records, page.Record{ValueHash: sha256.Sum256(numbered(i))})
+		values = append(values, [][]byte{numbered(i), numbered(i + 1), nil}[i%3])
+	}
+	dropWrong(values, records)
+	for i, value := range values {
+		if (value != nil) != (i%3 == 0) {
+			t.Fatalf("value %d is %q, want only every third to stay", i, value)
 		}
 	}
 }
