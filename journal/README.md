@@ -24,14 +24,13 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With witnesses that take 9 s, a Go client's first read can time out](bugs/slowest-witnesses-outlast-reads.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
-## Bugs: not reproduced (10)
+## Bugs: not reproduced (9)
 
 ### Broken promise
 
 - [On starved cores an appender that fell behind never recovered](bugs/appender-never-recovers.md)
 - [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
 - [Under overload the sealers held 17 elections in 21 s, and every primary failed over](bugs/elections-under-overload.md)
-- [At the full size, the limits do not return after a power cut everywhere while the load lasts](bugs/full-size-recovers-slowly.md)
 - [Anonymous reads of a hot shard got 11 to 35% of its writes refused](bugs/hot-shard-refuses-writes.md)
 - [Roots stopped for 7 to 9 s, once with no fault](bugs/roots-stop-for-seconds.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
@@ -39,7 +38,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (445)
+## Bugs: fixed (446)
 
 ### Lost data
 
@@ -330,6 +329,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In a network split, a publisher behind a front fails writes to healthy shards](bugs/front-passes-a-cut-off-nodes-map.md)
 - [A node whose disk filled during writes never deletes the replicas that have moved away, and stays full](bugs/full-node-keeps-moved-replicas.md)
 - [A write port that was full of idle connections closed those of distant publishers instead](bugs/full-port-drops-far-publishers.md)
+- [At the full size, the limits do not return after a power cut everywhere while the load lasts](bugs/full-size-recovers-slowly.md)
 - [On a slow link, `get` of a large value fails as `not_held`, while `get --keys-from` reads it](bugs/get-hedges-on-slow-link.md)
 - [`GetMany` always failed on a slow link once its answers took over 10 s in all](bugs/get-many-fails-on-slow-link.md)
 - [An unread file of steps stays after the node says that it goes](bugs/given-up-steps-stay.md)
@@ -589,6 +589,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Serving reads after a restart while no sealer is up](reads-without-sealers.md)
 - [Moving replicas](rebalancing.md)
 - [A replica's recovery as a package](recovery-package.md)
+- [Coming back under load](recovery-under-load.md)
 - [Repair](repair.md)
 - [Replication without shard elections](replication.md)
 - [Request ids that a backup can rely on](request-ids.md)

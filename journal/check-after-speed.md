@@ -96,7 +96,7 @@ All builds but one were probed. Only those count appeals, which are the writes t
 | 20bbf14f | Unchanged build, 192 MiB | 92 | 505,412 | | 7,822 | Kept |
 | 20bbf14f | The overload again | 15 | 1,182,701 | 490 | 5,885 | **Broken:** writable after 43 s, a write in 67 s |
 
-Overload was 7,000 writes a second, and roots still came every 2 s. Its second run was twice as slow as its first. Other tests then crowded the machine, but one run of each cannot rule out a loss of speed.
+Overload was 7,000 writes a second, and roots still came every 2 s. Its second run was twice as slow as its first. Other tests then crowded the machine, but one run of each cannot rule out a loss of speed. [Later runs](recovery-under-load.md#overload-in-128-mib) found none.
 
 After the first run, writes to kept keys were no longer held to the limits on time, since the manual lets them wait four epochs and then be refused. Without overload
 they took up to 8.3 s with no fault and 14.8 s beside one, where plain writes took up to 2.8 and 6.7 s in the later runs.

@@ -7,4 +7,5 @@ Found by: the run at full size
 
 **Tries.** On one machine, a wiped node copied 20 million records under load, on cores at under half speed. No acknowledgement was late during its first 40 s. That has no tunnels, and the values were small.
 
-**A possible cure.** `research/restart/copies-yield-to-the-main-round.patch` has a copy that nobody waits for pause during the main round, which all nodes have together. It has not been measured, so it is not in.
+**What was done.** Copies that nobody waits for now pause during the main round. On 60 machines that left 2.5 to 5% of the acknowledgements late for about a minute. The slower tenth of
+the machines were then about 90% busy or stolen, and copied 20 to 30 MB a second. So copies are now also [paced by the busier end](../recovery-under-load.md#the-order-of-work). That has not been shown to be enough.
