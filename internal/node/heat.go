@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -133,6 +134,19 @@ func (n *Node) reportHeat() {
 		n.meter.changed = n.holdReaders
 	}
 	n.holdReaders()
+}
+
+// From aheadReads a second, a shard's readers ask for most of its slots within 100 ms.
+const aheadReads = 15_000
+
+// openAhead follows the computing of a batch. One of the main round is usually the cut.
+func (n *Node) openAhead(batch *replica.Batch) {
+	if n.rounds.Phase() != pace.Closing || batch.Version == nil || n.heat.rates[batch.Version.Shard()] < aheadReads || n.reads.Paced() {
+		return
+	}
+	if job := n.reads.OpenAhead(batch.Version, batch.Data); job != nil {
+		n.env.Go(machine.Patient, job, nil)
+	}
 }
 
 // fillBusy is the share of the cores below which a node has time to fill its cache of values.

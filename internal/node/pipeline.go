@@ -86,6 +86,7 @@ func (n *Node) finishTask(t *task) {
 		n.finishOffers(t)
 		n.giveRefunds(s, t.batches)
 		n.sendTerms(s, t.batches[len(t.batches)-1].Seq)
+		n.openAhead(t.batches[len(t.batches)-1])
 	}
 }
 

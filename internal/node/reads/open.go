@@ -182,17 +182,23 @@ func cutSource(slots []*wantedSlot) (group, rest []*wantedSlot) {
 func (s *Service) keepOpenings(r *commitment.Request, waiting []*wantedSlot) {
 	s.openingMisses.Add(uint64(len(r.Slots)))
 	for i, slot := range r.Slots {
-		made := &r.Openings[i]
-		o := opening{epoch: waiting[0].epoch, data: r.Data, value: waiting[0].state.Values().Get(slot), b: made.B, topB: r.TopB}
-		for level := range made.A {
-			o.shown.a[level] = made.A[level].Bytes()
-		}
-		o.shown.b = o.b.Bytes()
+		o := openingOf(r, i, waiting[0].epoch)
 		s.openings.put(waiting[0].name(), &o)
 		for ; len(waiting) > 0 && waiting[0].slot == slot; waiting = waiting[1:] {
 			waiting[0].shown, waiting[0].readers = o.shown, 1
 		}
 	}
+}
+
+// openingOf returns the answer for the slot at place i of r.
+func openingOf(r *commitment.Request, i int, epoch uint64) opening {
+	made := &r.Openings[i]
+	o := opening{epoch: epoch, data: r.Data, value: r.Values.Get(r.Slots[i]), b: made.B, topB: r.TopB}
+	for level := range made.A {
+		o.shown.a[level] = made.A[level].Bytes()
+	}
+	o.shown.b = o.b.Bytes()
+	return o
 }
 
 // recallOpening answers w, and reports true, if the cache can.

@@ -118,6 +118,7 @@ type holding struct {
 	warmth      atomic.Pointer[warmth] // nil unless the shard is hot
 	filledPages int                    // so many have had their values cached by Fill since the node came to lead the shard
 	warming     atomic.Bool
+	opening     atomic.Bool // a job of OpenAhead's is under way
 }
 
 // countRead counts a read of h, unless that is nil.
