@@ -46,7 +46,31 @@ before these changes, and 370, 88 and 17 after. Nothing was refused.
 
 **A fourth run, under `perf`, collapsed for 20 s**: a quarter of the reads were refused, and over 1% of the writes failed. The primary lagged for 300 ms, so the client shed keys to the backups. A backup makes a
 whole leaf for each opening in an old epoch, and leaves and their groups then took 14 us for each read that was offered. All three members shared the cores, so none looked quicker, and no key came back.
-Keeping old epochs with the primary should cure that, and would cost capacity where members have machines of their own. Caching those leaves would cost only memory. Neither was tried.
+Keeping old epochs with the primary should cure that, and would cost capacity where members have machines of their own. Caching those leaves would cost only memory. The second was then built.
+
+### Keeping what old epochs' readers make
+
+Stopping the primary for 0.4 s brings the collapse on. In its profile the leaves took 1 us of a read, and the groups 5.8: a backup keeps only coarse copies of old epochs, and made the terms of 256 slots for each opening.
+A node now keeps the last 4,096 groups and leaves that readers made, by the U that they add up to. Openings then fell from 9.5 us to 2.4.
+
+| After such a stop | Before | Now |
+|---|---|---|
+| 25,000 reads a second: seconds with a p99 over 50 ms | 3, and 2,125 refused | 2 |
+| The same while other work slowed the machine | 5, 4 | 3, **6** |
+| 16,000 reads a second, in turns | 2, 2, 1 | 1, 2, 1 |
+
+So that cause is gone, but cores that are nearly full still take seconds to clear a backlog. The last two rows also have half an hour of other changes.
+
+## The spike at each seal
+
+A second client, with 2,000 reads a second, had a worst p99 of 4 to 6 ms while the main one had 24 to 34. So the wait is mostly in the main client's queue: its 96 requests carry 100,000 a second only while each takes under a millisecond.
+With 192 it had 46 and 29 ms, against 32 and 31, since the cores are full for those 50 ms.
+
+A node now opens a very hot shard's slots once the main round's batch is computed, and a reader adds only the top levels. A wrong guess of the cut costs only time. With IFMA, opening after a seal fell from about 25 ms to 9.
+Of three turns on the six cores, only one run of the new build had a quiet host. Its two clusters passed 12 ms at 0 and 1 of the three middle seals, where the old build's four did at 2 or 3.
+**The first and last seals still had 18 to 37 ms, so the target of 10 is still missed.** Both builds were overloaded whenever the host took their cores.
+
+The same second client had a p99 of 3 ms beside the crowd shape, whose own clients had 23 to 40. So that tail is the load generator's. Just after a preload, 8,000 reads a second for each core now had 7 to 8 ms in four quiet runs, and 19 and 149 in two that were not.
 
 ## The lock
 
@@ -85,7 +109,6 @@ Both had the full rate after about 3 s. The late acknowledgements are why the la
 
 | Idea | Why not |
 |---|---|
-| Opening the next state's slots before its seal | It should remove the last spike. It needs the cut to be named early, which [was taken out](steady-hot-shard.md) |
 | A crest that also has its boughs' offsets, so that a reader touches an eighth of the page | About 1 us of 29, and nothing once the next batch has changed the page |
 | No shedding to a backup on the same host | It would help only `dev`, and harm nodes that are pinned to cores of their own |
 

@@ -29,3 +29,25 @@ The limits allow 0.6 s in a minute, so **the first minute of such a flood misses
 | A header on each read | It costs every read something, and would wait in the client's queue |
 | Mirrors that hold only the keys which they serve | The copy would be 1 MB, and the floor about 2 s. But a replica cannot apply a batch without all its pages, so this is a second way to follow a shard |
 | **A request of its own, twice a second while reads wait** | Chosen. Anyone may send one, so it only sizes the relief of a shard that is overrun. Browsers and small clients send none, and get waves as before |
+
+## The result
+
+On one machine, 96 nodes ran with [a patch](../research/reads/slow-holders.patch) that makes them a tenth of those machines: a member serves 80 reads a second, a mirror 250, and a copy takes 3 to 5 s.
+One client began 5,000 a second. So this measures the planner and the client, and not the copy. The changes have no figures of their own.
+
+| Build | Seconds in which the median read was over 25 ms | Waves |
+|---|---|---|
+| Before | 17, 16 | 3 |
+| Room for 12 times | 8 | 1 |
+| Room for 20 times | 8, 8, **10** | 1, 1, 2 |
+| Two hot shards, before | 15 | 3 |
+| Two hot shards, 12 times | 11 | 2 |
+
+In the runs with two waves, we take it that the client's word came after the first grant. The rest then come with the next seal, 2 to 4 s later.
+On 60 real machines at 12,500 reads a second, with 12 times, the shares of late hot reads in each 6 s were 99.7, 57, 3.4 and 1%. Of the registry's acknowledgements 8.5, 8.7 and 1.5% were late.
+
+## Wrong guesses
+
+- **Twelve times is too little.** A holder then had 660 reads a second beside its own shards, and 1.7% stayed late. At 380 it had been 0.46%. With 20 times, half of a full-size registry copies at once, which we have not run.
+- **A first version allowed no second wave until the first was warm.** When the members had looked fast, the first was too small, and reads were late for 24 s. Mirrors that serve, are overrun, and gain little on the backlog now get help at once.
+- **We looked for waste in the copy.** A mirror's process spends about 0.6 s on it, in a flat profile, so we left it.

@@ -52,3 +52,19 @@ Against that yardstick the means differ by 2% at most. Both builds are near the 
 Five quiet cores without AVX-512 IFMA ran the read-heavy shape with 64 shards and four reads for each write, three times for 12 s. **At 8,000 reads a second for each core, p99 was 9, 10 and 9 ms**, and the cores were about half busy.
 The round before, at 6,000, followed the preload at once. It had **118 to 137 ms**, from its first two seconds. The shards had no leaves yet, being smaller than those for which
 [an idle primary made them](hot-start.md). It now does so from 64 slots, and we did not repeat the runs.
+
+## Fewer wake-ups
+
+The scheduler and its monitor were a quarter of a lone read, and the proofs' own profile was flat. Waking a thread costs these machines about 15 us. Nodes again switched between variants within one run, now every 2 s.
+Figures are us for a read, with the whole scheduler. The plain shape had 1,800 to 2,300 reads a second for each node, and a small dense one 1,000. The machine's speed differed by half between rows.
+
+| Change | Plain | Dense | Kept |
+|---|---|---|---|
+| A pause is a kernel timer in the runtime's poller. A sleeping system call kept the monitor looking every millisecond | 78 to 69 | It does not pause | Yes |
+| The pause is a raw system call | 78 to 71 | | No |
+| The lookout has an alarm that rounds put off, where it woke every 4 ms | 98 to 98 | 325 to 314, and 305 to 294 | Yes |
+| A worker with time to spare waits for the disk itself. Others then wait for a millisecond at most | 98 to 100 | **314 to 318**, and 294 to 286 | Yes. The scheduler's part fell by 3 in both, and the rest is within the noise |
+| Disk reads as raw system calls | | The monitor's part halves, by 6 to 10 | No: a disk that hangs would stop the collector, and so the whole node |
+| Pauses from 400 reads a second | | 191 to 182 | No: it about doubles the median |
+
+What is left of a plain read is 12 us for the socket's write, 13 for openings, 7 for the page, 7 for ranges and 6 for reading and parsing.

@@ -6,7 +6,8 @@ Found by: a benchmark
 **How it showed.** Two shared cores took 25,000 reads a second over ten epochs, and 6,000 writes. The worst 2 s of three runs had a p99 of 370, 88 and 17 ms.
 A fourth run, under a profiler, refused a quarter of its reads and over 1% of its writes for 20 s. No answer was wrong.
 
-**Cause.** When the primary lags, clients move keys to the backups, which make a whole leaf for each opening in an old epoch.
-[Two cures](../hot-start.md#ten-real-epochs-are-not-yet-steady) have not been tried.
+**Cause.** When the primary lags, clients move keys to the backups, which made the terms of 256 slots for each opening in an old epoch.
+[They now keep those](../hot-start.md#keeping-what-old-epochs-readers-make), and none of six runs with a stopped primary has refused anything since.
+It stays open because one of them, on nearly full cores, was slow for 6 s.
 
 **Test.** `TestKnownAHotShardIsSteadyOverEpochs`, which shows it only at times.
