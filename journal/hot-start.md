@@ -67,8 +67,14 @@ A second client, with 2,000 reads a second, had a worst p99 of 4 to 6 ms while t
 With 192 it had 46 and 29 ms, against 32 and 31, since the cores are full for those 50 ms.
 
 A node now opens a very hot shard's slots once the main round's batch is computed, and a reader adds only the top levels. A wrong guess of the cut costs only time. With IFMA, opening after a seal fell from about 25 ms to 9.
-Of three turns on the six cores, only one run of the new build had a quiet host. Its two clusters passed 12 ms at 0 and 1 of the three middle seals, where the old build's four did at 2 or 3.
-**The first and last seals still had 18 to 37 ms, so the target of 10 is still missed.** Both builds were overloaded whenever the host took their cores.
+These runs took 20 s on the six cores, in turns. In an earlier set the host took cores away in four runs of six, and both builds were then overloaded.
+
+| | p99 in the first 2 s, ms | The worst 2 s afterwards | The whole run | Seals, of ten, with over 12 ms |
+|---|---|---|---|---|
+| Before | 76, 20, 19 | 43, 32, 51 | 41, 21, 28 | 9, 10, 10 |
+| Opening ahead | 25, 23, 28 | 17, 16, **28** | 11, 8, 13 | 3, 1, 2 |
+
+**So the target of 10 ms is still missed.** We did not find out what is different about those seals.
 
 The same second client had a p99 of 3 ms beside the crowd shape, whose own clients had 23 to 40. So that tail is the load generator's. Just after a preload, 8,000 reads a second for each core now had 7 to 8 ms in four quiet runs, and 19 and 149 in two that were not.
 
