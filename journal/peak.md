@@ -94,3 +94,17 @@ In one local run a node's log waited 0.4 s for a core, which counts as a slow di
 
 Their profile is still [flat](fixed-costs.md#one-beat-for-all-chores), and nothing here was changed for them. With the other speed work they sealed 4,455, 4,554 and 4,733 writes for each CPU-second,
 in turns with 3,268, 3,400 and 3,520 for b9282241. That is 1.36, 1.34 and 1.34 times.
+
+## A backfill
+
+A light publisher still missed its 3 s in a third of the runs beside a backfill. In the epoch that we traced, a commit took 1.3 s in place of 0.4, and the jobs went at little over half of their last speed.
+The node had by then taken a second's work by the old speed. Two publishers offered 400,000 or 500,000 inserts a second to three shared cores, for 14 or 20 s. Only the second and third rows ran in turns.
+
+| | The light publisher's p99, s | Thousands sealed a second |
+|---|---|---|
+| The window narrows by 0.5 s of work a second | 2.90, **3.20**, 2.81 | 104, 140, 119 |
+| The same | 2.96, **4.07**, 2.73 | 111, 122, 160 |
+| It also narrows as soon as more comes than the cores can do | 2.81, **3.05**, **3.87** | 125, 122, 113 |
+| **That, and by 0.25 s** | 2.76, 2.73, 2.87 | 125, 116, 125 |
+
+Its reads had a p99 of 7 to 10 ms throughout. With the last, batches missed only in a backfill's first three epochs. Three runs are weak evidence, and in the model it costs 3.0 batches an epoch in place of under 2.7.

@@ -272,7 +272,7 @@ func TestAnOverloadedNodeTakesWhatItCanSealInTime(t *testing.T) {
 	m.run(15, 15000)
 	const epochs = 10
 	got := m.run(epochs, 15000)
-	if perSecond := float64(got.taken) / epochs / interval.Seconds(); perSecond < 9500 || got.batches > 2.7 || got.longest > 3*time.Second {
+	if perSecond := float64(got.taken) / epochs / interval.Seconds(); perSecond < 9500 || got.batches > 3 || got.longest > 3*time.Second {
 		t.Errorf("got %+v, want at least 9,500 writes a second in few batches, each in 3 s", got)
 	}
 }

@@ -172,16 +172,17 @@ func (s *Speed) TookFrom(signer *wire.Signer, now time.Duration) {
 // One that is alone can only delay itself, and a longer queue keeps the cores busier. The same goes for a crowd with no heavy one.
 func (s *Speed) ahead() time.Duration {
 	most := s.interval * aheadPercent / 100
-	if s.alone || s.allLight || !s.busy() {
+	// A backfill shows in the load an epoch before the cores count as busy.
+	if s.alone || s.allLight || !s.busy() && (s.dueAt <= s.closeAt || s.load() < 1) {
 		return most
 	}
 	// It widens gradually after the main round, since a rush of writes would hold up that round, and reads.
-	// It narrows at half the pace of the work, since a node may be much slower than in the last epoch.
+	// It narrows at a quarter of the pace of the work, since a node may be much slower than in the last epoch.
 	now, closeAt := s.changedAt, s.closeAt
 	if s.closedAt >= closeAt {
 		closeAt += s.interval
 	}
-	return min(most, (s.dueAt-s.closeAt)*fillPercent/100+max(0, min(now-s.closedAt, (closeAt-now)/2)))
+	return min(most, (s.dueAt-s.closeAt)*fillPercent/100+max(0, min(now-s.closedAt, (closeAt-now)/4)))
 }
 
 // busy reports whether the cores have had jobs for much of the last epoch.
