@@ -79,12 +79,20 @@ All but 421 were deleted. Four minutes later 48,000 came under another prefix. E
 | Records in the largest shard, after the new keys | 48,067 | 2,449 |
 
 A queue of 1,500 records at one and a half times `--split-writes` now makes no split in 130 s.
+Another filled a shard of 64 slots every 20 s, for 18 minutes with the default window. From the eleventh minute on it held 27 or 28 numbers,
+of which half waited for the window.
+
+A shard of 4 MB in 20 values and one of 55,000 small records were each absorbed, and the full audit agreed.
+
+A publisher of the last release took 6.9, 8.0 and 8.0 s for its first write to absorbed keys, against 2.0 s before. It rejects every change of the map from a merge on,
+until failures make it load the whole map, which takes 5 s for a write. No form of the changes would pass its check, so older registries must opt in.
 
 Plain writes cost no more. At 12,000 a second on three shared cores, in turns, a CPU-second sealed 15,430, 14,418 and 15,017 without
 this code, and 17,209, 16,319 and 15,600 with it. Nothing here could make them faster, so that difference is noise.
 
 `TestSeedsWithMerges` shortens an id's life to 12 s, and moves the busy keys about so that shards can rest. It adds pins, kept history, forged merges,
 lying holders, and disks that are old enough to have a number's earlier shard. A seed has about 7 merges and reuses 5 numbers.
+The last 2,500 seeds all passed, with 18,052 merges and 13,105 reused numbers.
 
 ## What went wrong
 
@@ -92,7 +100,8 @@ lying holders, and disks that are old enough to have a number's earlier shard. A
 - Taking absorbed shards out of the status hid them from a node that asks whether it may delete a folder which it had set aside.
   That folder can have the last copy of a pin. No seed showed it; a search for the status's readers did.
 - The planner first doubled a cautious guess of the merged shard's pages, to stay far from the next split. That kept the last few
-  shards of an emptied registry apart, which is why the table has 5.
+  shards of an emptied registry apart, which is why the table has 5. The next guess took the new pages to be full, and a shard of 55,000 records
+  split just after its merge: pages are filled only to three quarters when the first of them was empty.
 
 ## What is left
 

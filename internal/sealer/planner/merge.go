@@ -64,8 +64,9 @@ func (s *shard) shrunk() bool {
 // fitsOne reports whether one shard with the records and the load of both would be far from splitting.
 func (r *round) fitsOne(left, right *shard) bool {
 	records, sizeBytes := left.records+right.records, left.bytes+right.bytes
-	// The right one's records are appended, and so fill their pages.
-	slots := left.slots + (right.records+r.pageRecords-1)/r.pageRecords
+	// The right one's records fill their pages if they follow others, and three quarters if they start in an empty one.
+	full, roomy := (right.records+r.pageRecords-1)/r.pageRecords, (max(1, right.records)-1)/max(1, r.pageRecords*3/4)
+	slots := left.slots + max(full, roomy)
 	if records*mergeShare > r.slots*r.pageRecords || slots*mergeShare > 2*r.slots ||
 		max(left.load+right.load, readCost*(left.reads+right.reads))*mergeShare > float64(r.policy.SplitWrites) {
 		return false
