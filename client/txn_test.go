@@ -362,3 +362,22 @@ func TestACanceledTransactionEnds(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestAnExpiredIDHoldsBackNoOtherTransaction(t *testing.T) {
+	t.Parallel()
+	f := newFake(t, nil)
+	f.setAll(faults{part: func(part *wire.Txn) wire.Result {
+		if part.Own()[0].Key[0] == 'a' {
+			return wire.Result{Outcome: wire.Unknown, Reason: wire.IDTooOld}
+		}
+		return wire.Result{Outcome: wire.Sealed, Epoch: 1}
+	}})
+	c := f.client(client.Options{WritePatience: -1})
+	// A shard whose writes have failed for 3 s is taken to be down.
+	for began := time.Now(); time.Since(began) < 3500*time.Millisecond; time.Sleep(50 * time.Millisecond) {
+		must(c.Commit(t.Context(), puts("a")))
+	}
+	if got := must(c.Commit(t.Context(), puts("b"))); got.Outcome != client.Sealed {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -237,7 +237,7 @@ func (w *writer) settle(writes []*pending) {
 			p.routeIn(t).NoteWorking() // The trouble is elsewhere.
 		} else if !p.decided() && !w.abandoned(p) {
 			suspect = p.routeIn(t).NoteFailure(at) > suspectMapAfter || suspect
-			if v := &p.last; v.reason != Forbidden && v.reason != RateLimited { // Those say nothing of the shard.
+			if v := &p.last; v.reason != Forbidden && v.reason != RateLimited && v.reason != IDTooOld { // Those say nothing of the shard.
 				p.route.Blame(routing.Cause{Reason: string(v.reason), Detail: v.detail}, at)
 			}
 		}
