@@ -19,7 +19,7 @@ Each of the last four makes the others worse.
 
 ## A small reproduction
 
-Five nodes with 48 full shards shared one core with two busy loops, each in a session of its own. They had the full size's load for each shard, 1,300 writes and 325 reads a second in all, which took about half of their share.
+Five nodes with 48 full shards shared one core with two busy loops, each started with `setsid`. They had the full size's load for each shard, 1,300 writes and 325 reads a second in all, which took about half of their share.
 Values had 24 bytes, and three stores were in memory file systems. All were killed, and after 5 s four were started again. Without the busy loops and with all five back, the old code recovered in 55 s.
 
 **The floor.** With no load these nodes had all quorums 50 s after the cut: 10 to 15 s to open their stores, and the rest for two thirds of the checks (R10). That was with caching, which the last change below avoids.
