@@ -321,6 +321,7 @@ These questions were written before any machine started.
 1. What rate do three dense nodes keep within the limits, each on a disk of its own, beside v0.1.0? One machine has only one disk.
 2. Do the limits now return under load after each fault? Sixty nodes can tell for the nodes, since a twentieth of them is more than one.
 3. Do the sealers keep their leader after a power cut everywhere, and does the first minute keep the limits? Only the full size can tell.
+4. Does any rate keep the limits on 128 cores, now that busy nodes keep their idle time before the seal?
 
 ### 30 billion records, on paper
 
