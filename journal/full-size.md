@@ -314,7 +314,7 @@ Without load the same start takes 32 s. The hosts took 15% of the nodes' time me
 - **The hot shard did not recover** while the load lasted, in either run. As its reads began to return, most of the registry's writes were late again.
 - Once, both backups accused an honest primary of ignoring a write. That is [since fixed](bugs/honest-primary-taken-for-a-censor.md).
 
-### The third run
+## The third run
 
 These questions were written before any machine started.
 
@@ -323,7 +323,63 @@ These questions were written before any machine started.
 3. Do the sealers keep their leader after a power cut everywhere, and does the first minute keep the limits? Only the full size can tell.
 4. Does any rate keep the limits on 128 cores, now that busy nodes keep their idle time before the seal?
 
-### 30 billion records, on paper
+### Why the sealers lost their leader
+
+We had blamed lookups of past epochs alone. But the four sealers that lost the lead were all still checking their 15.5 GB of key, which took them 92 to 139 s. The one that had finished kept it.
+
+We had also guessed that the lookups came from replicas that had missed a seal. A node's profile has none of those. They came from readers, and the node's own record of the epoch rarely had the key.
+A client whose three holders are loading goes on to other nodes. One that had restarted did not trust its record to be complete, so it asked a sealer, and spent a pairing to learn that it had never held the key.
+
+| Change | Gain by itself |
+|---|---|
+| A node believes its record of an epoch, if that has its nearest shard | No request and no pairing for such a read, in a test. Fetching cuts was 3 to 5% of a restarted node's CPU |
+| A sealer with under eight cores computes one reader's lookup and one replica's at a time, on threads that yield. A reader's waits for 0.5 s and then goes to another sealer | Of 200 at once, one runs, in a test. Before, each of 50 nodes could have 48 running beside the loop |
+| The key's check runs on such a thread, leaves the file cache alone, and rests for three times what the process has computed | A cost: an idle sealer is ready after about two minutes, not 35 s |
+
+Lookups cost 0.15 ms each, half for reading 16 shards' rows and half for their sums. We left that. Fetching all of a node's 100 shards at the first miss would cost the sealers twice as much as the reads of a lost epoch do.
+More cores would only have let more lookups run.
+
+### Three dense disks
+
+Each node had a machine of 8 cores, 35 million records, a budget of 2,400 MiB and under 0.8 GB of file cache. Rounds lasted 30 s, not five minutes, and reads were sent alone.
+The first three rows ran in turn on the same machines. The last two ran at once on two other sets, which were slower and lost 8 to 20% of their time to their hosts.
+
+| Build | Most sealed within the limits | Most sealed at all | For each CPU-second, at 54,000 | Read p50 and p99 there, ms |
+|---|--:|--:|--:|--:|
+| `6aca0959` | 41,000 | 96,900 | 8,500 | Not noted, 24 to 30 |
+| v0.1.0 | 41,000; 54,400 on two of three load machines | 57,300 | 6,000 | 3.3, 13 |
+| `1b2c4320` | **81,100** | At least 94,400 | 11,600 | 5.5, 20 |
+| v0.1.0, slow hosts | None; 34,800 on two of three | 60,000 | | |
+| `1df5d48d`, slow hosts | None; at 65,200 only reads missed, with 1.6% late | 81,100 | 7,100 | 7.6, 73 |
+
+**The target of 100,000, or 2.5 times the release, is missed.** The best pair shows 1.5 times, or 2 if one load machine's stall is held against the release. Between the first and third rows, busy nodes came to
+[keep their idle time before the seal](peak.md). Reads now set the limit, and at equal rates they are slower than the release's. We did not find out how much of that is the pause that gathers them.
+
+### 128 cores again
+
+`1df5d48d` was offered 400,000 writes a second for five minutes, beside the slow dense sets. **It sealed 361,400, and missed.** Of acknowledgements 6.4% were late, most in the first minute, and 4.2% of reads. One root gap was 3.5 s.
+The hosts took up to 41% of a server over the whole run, and 1.9% of bare TCP handshakes took over 25 ms. So no program could have kept the limit on reads there. It sealed 6,700 for each CPU-second,
+against 9,300 before. These machines had an older processor, and we had no time to run the old build on them, so that compares nothing.
+
+### A quarter of the size
+
+Sixty nodes had 750 million records, 55,000 writes a second and 12,500 hot reads. Two histories with 47,500 sealed writes and 305,000 proofs had no violation.
+
+| Build | Fault | Slowest write | Late acknowledgements, and reads | Until |
+|---|---|--:|--:|---|
+| `2f850124` | Three nodes and the leading sealer lose power for 60 s | 19 s | 1.0%, 1.6% | Three copies 48 s after their return |
+| | Two machines are destroyed | 6.8 s | 1.8%, 1.9% | Limits after 100 s |
+| | All lose power for 10 s, and three stay off for 230 | 132 s | 37%, 31% | 99% of quorums after 105 s. Limits 30 s after those three returned |
+| `a66153f3` | The same, with three off for 160 s | 87 s | 40%, 35% | 99% of quorums after 83 s. Still 1.4% late after 230 s |
+
+| Found | Change |
+|---|---|
+| With 2.9 GB resident, a machine of 4 GiB had 38 MB available. The kernel kept 422 huge pages of which the runtime had released parts, and so 700 MB that no process showed. That may be why machines vanished | The node has those pages split. Three machines then had none, and 830 MB available |
+| One grant of 16 mirrors brought hot reads under way in 10 s, but at 660 a second for each holder, 1.7% stayed late | A one-core holder gets 400. With 26 mirrors, 0.6 to 1.2% were late |
+| Copying shards to learners made 2.5 to 5% of acknowledgements late for a minute after every fault | Such copies are paced by the busier machine |
+| Caching nothing during the start's checks, as the last row did, brought quorums sooner and the limits later: 49% of acknowledgements were late after 100 s, against 14 to 30% | |
+
+## 30 billion records, on paper
 
 The nodes' needs grow in proportion: 40 TB of disk, 8 TB of memory, and 2,460 such cores for ten times the load. A preload would take 85 minutes on today's 246. These do not divide among more machines, in the order in which they would break:
 
