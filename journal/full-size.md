@@ -2,7 +2,7 @@
 
 The plan is 3 billion records in 8,192 shards on 256 cores, with 200,000 sealed writes a second and a hot shard.
 **[The second run](#the-second-run) at that size kept the service limits for ten minutes, after a first minute that missed them.** [The first](#the-first-run) missed on reads.
-Neither regained the limits after [a power cut everywhere](#the-second-faults) under load.
+**[The third](#the-full-size-on-slower-machines), of the newest code on slower machines, carried the load and missed every limit.**
 This page begins with the rehearsals at a tenth of the size. No run had a wrong answer or a violation.
 
 A machine's disk held 24 GB whatever its cores, so the nodes had to be one-core machines: 240 of them, with 37.5 million records each. These were virtual, and their
@@ -377,7 +377,42 @@ Sixty nodes had 750 million records, 55,000 writes a second and 12,500 hot reads
 | With 2.9 GB resident, a machine of 4 GiB had 38 MB available. The kernel kept 422 huge pages of which the runtime had released parts, and so 700 MB that no process showed. That may be why machines vanished | The node has those pages split. Three machines then had none, and 830 MB available |
 | One grant of 16 mirrors brought hot reads under way in 10 s, but at 660 a second for each holder, 1.7% stayed late | A one-core holder gets 400. With 26 mirrors, 0.6 to 1.2% were late |
 | Copying shards to learners made 2.5 to 5% of acknowledgements late for a minute after every fault | Such copies are paced by the busier machine |
-| Caching nothing during the start's checks, as the last row did, brought quorums sooner and the limits later: 49% of acknowledgements were late after 100 s, against 14 to 30% | |
+| Caching nothing during the start's checks, as the last row did, brought quorums sooner and the limits later: 49% of acknowledgements were late after 100 s, against 14 to 30% | It stayed, and cold reads are [rationed on any busy machine](recovery-under-load.md#the-order-of-work) |
+
+### The full size on slower machines
+
+It had commit `ccbcd1f9`, 246 nodes of one core and five sealers of two. The key took 611 s and the preload 601, on `f602cd45`. We then restarted all servers, which took 52 s, and the load began a minute later.
+The hot keys lay in two full shards, which split three times. `bench` judged the preloaded values too.
+
+| Stretch | Sealed/s | Late acknowledgements | Late reads | The hot shard's late acknowledgements | Its late reads | Refused, of the registry load |
+|---|--:|--:|--:|--:|--:|--:|
+| The first minute | 197,512 | **12%** | **20%** | **57%** | **34%** | **0.90%** |
+| The next ten | 203,967 | **5.8%** | **11%** | **13%** | **6.7%** | **0.12%** |
+| All eleven | 203,726 | **6.4%** | **12%** | **17%** | **9.2%** | **0.19%** |
+
+**It carried the load, and missed every limit.** The slowest write took 43 s, and the longest root gap 3.5 s. No answer was wrong, and a history of 28,804 sealed writes and 203,920 proofs had no violation.
+
+These machines had an older processor than the rehearsal's, and busier hosts:
+
+| | The second run | The third |
+|---|--:|--:|
+| Making the key on 8 cores, s | 430 | 611 |
+| Server CPU for each sealed write, us | 290 | 456 |
+| The median node's machine: busy, and stolen | 43%, 3% | 62%, 8% |
+| The most that was stolen from a node, and from a load machine | 16%, 18% | 41%, 38% |
+| Bare TCP handshakes over 25 ms | 0.39% | 7.8% |
+
+So a write cost 1.58 times as much, where the key cost 1.42. A node's profile has the first run's shares: commitments 14%, applying 9.5% and system calls 14%. And the rehearsal, on faster machines and half an hour's older code, was 43% busy.
+We therefore think that the machines explain most of it. **But we did not run the older build on them, so a regression is not excluded.**
+
+The hosts are not the whole miss. Four starved load machines had most of the late reads, but the six with the fewest late handshakes, under 1%, still had 3.2 to 3.7% of their reads late. What the run shows of the product is this:
+
+- **256 cores leave no room for slower ones.** Even the best minute had over 1% of acknowledgements late. By the ratio above, these machines would need about 390 cores.
+- **Each split of a hot shard hurts everybody.** The worst stretches, with 23 and 32% of all acknowledgements late, came at the two later splits. By then the hot shards had up to 203 mirrors, which share their cores with other shards.
+- **Turning hot is still slow.** One grant brought 137 mirrors within 25 s, and hot reads were mostly in time after 20. But their copying made a quarter of all writes late, and hot writes were late for 50 s.
+- Under this strain the planner moved about ten primaries a second. One honest primary was taken for a censor, and four lost a shard for failing to offer a transaction.
+
+One machine vanished afterwards, while idle. It had 875 MB available in its last sample, so that loss was not for want of memory.
 
 ## 30 billion records, on paper
 
