@@ -2,6 +2,7 @@
 
 The manual's figures for proofs, readers, archives and failover were of older commits, and nobody had timed the new features through every interface.
 These runs used three or four cores of a virtual AMD EPYC machine with AVX-512 IFMA, whose other cores were busy. Servers and load shared those cores, and the runs are short.
+A simulation at idle priority also ran beside the transactions of 16 s, the stopped node and `BenchmarkFullShard`.
 Data was in memory (tmpfs) unless a section says that it was on the disk. `bench` found no wrong answer in any run. Bold figures miss a limit or a target.
 
 ## New features
@@ -136,5 +137,5 @@ The target for the slowest write was 5 s. We did not note which site had the lea
 | A node and the leading sealer | 2.0, 2.5, 2.0 | 1.4, 2.7, 1.1 |
 
 That benchmark does not report the slowest write. So `bench` also offered 25,000 writes a second for 16 s to five nodes and three sealers, with 64 shards and 400,000 records on the disk.
-They had five cores to themselves, and were far below 70% of their peak. One node got SIGSTOP after 6 to 8 s.
+They had five cores apart from the load's, and were far below 70% of their peak. One node got SIGSTOP after 6 to 8 s.
 The slowest write took 3.43, 3.11 and 2.79 s, and the p99 was 2.60, 2.38 and 2.35 s. None was refused.
