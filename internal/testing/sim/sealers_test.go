@@ -25,10 +25,14 @@ func (c *cluster) wrongClocks() (count int) {
 	return count
 }
 
+func (c *cluster) noteWrongClocks() {
+	c.clocksOutvoted = c.clocksOutvoted || c.wrongClocks() > len(c.sealers)/2
+}
+
 // checkDate requires that e is dated after the last epoch, and with the time at which it
 // was sealed, unless most clocks have been wrong.
 func (c *cluster) checkDate(last, e *sealedEpoch) {
-	if c.clocksOutvoted = c.clocksOutvoted || c.wrongClocks() > len(c.sealers)/2; c.clocksOutvoted {
+	if c.noteWrongClocks(); c.clocksOutvoted {
 		return
 	}
 	switch date := e.header.Time; {
@@ -50,7 +54,10 @@ func jumpClock(c *cluster, _ *process) func() {
 	}
 	p.Skew = pick(c, []time.Duration{-24 * time.Hour, 24 * time.Hour, 400 * 24 * time.Hour})
 	c.Tell("%v's clock is %v out", p.ID, p.Skew)
-	return func() { p.Skew = 0 }
+	return func() {
+		c.Tell("%v's clock is set right", p.ID)
+		p.Skew = 0
+	}
 }
 
 func (c *cluster) sealersDisks() (disks []*sim.Files) {
