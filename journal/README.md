@@ -559,6 +559,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Taking a write in and passing it on](intake.md)
 - [Keepers: a few nodes record the end of the sealers' log](keepers.md)
 - [Every version of a key](kept-history.md)
+- [An independent check with merges, archives and copies of sealers](last-check.md)
 - [The six-core peak against b9282241, on a machine of its own](last-comparison.md)
 - [Timings of f68a0087, and of its new features](last-timings.md)
 - [Closing batches as late as the cores allow](late-batches.md)
