@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (10)
+## Bugs: open (11)
 
 ### Security
 
@@ -21,10 +21,11 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A hot shard that is read at many epochs is not steady](bugs/hot-shard-unsteady-over-epochs.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
 - [A restart between an attestation and a repair can lose the cut's request ids](bugs/restart-before-repair-loses-ids.md)
+- [After a power cut, one shard was served by no member until a sealer returned](bugs/shard-unserved-without-sealers.md)
 - [With witnesses that take 9 s, a Go client's first read can time out](bugs/slowest-witnesses-outlast-reads.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
-## Bugs: not reproduced (9)
+## Bugs: not reproduced (10)
 
 ### Broken promise
 
@@ -35,6 +36,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Roots stopped for 7 to 9 s, once with no fault](bugs/roots-stop-for-seconds.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [A node that was flooded by strangers, and starved of CPU, passed its memory budget by 3 MiB](bugs/starved-node-passes-its-budget.md)
+- [Three scripts of fixed bugs failed at times](bugs/three-old-scripts-fail-at-times.md)
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 

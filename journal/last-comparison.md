@@ -55,3 +55,16 @@ The rates are a fifth apart, so 1.71x means three steps, and the true ratio in t
 Overloaded runs, which cannot have used more than all six cores, read up to 112% busy. If the peaks are overstated in the same proportion, their 85 and 86% are about 77%.
 
 The only rate that both builds ran was 48,000, which overloaded the release. There the new build sealed 1.69 and 1.61 times as much for each CPU-second. Comparing the peaks favours the new build, because a write costs less at a higher rate. For a rate that both sustain, the second comparison found 1.39 to 1.46x, with an earlier build on another machine.
+
+## Dense nodes
+
+`RECORDS=8784000 RATES=12000 DURATION=45s scripts/bench.sh dense` ran b9282241 and f68a0087 in turns, with 24 full shards on three nodes and five server cores with AVX-512 IFMA. Fault tests kept most other cores busy.
+Every run sealed 10,950 writes a second, kept every limit, and had no wrong answer.
+
+| | b9282241 | f68a0087 | Target |
+|---|--:|--:|---|
+| Writes for each CPU-second | 4,006, 5,674, 4,287 | 7,996, 8,310, 8,225 | 2.00, **1.46 and 1.92x**, where 2x is wanted |
+| KB read for a write | 33.5, 32.7, 33.1 | 3.7, 4.1, 3.7 | 10, met |
+| KB written | 6.3, 6.0, 6.1 | 3.2, 3.2, 3.2 | 4.5, met |
+
+[The other rows](last-timings.md) of the benchmark, [the crowd, small nodes and backfill](peak.md), [reads](hot-start.md), [processors without AVX-512](curve-costs.md) and [many machines](full-size.md#the-third-run) have entries of their own.

@@ -330,7 +330,9 @@ func (c *cluster) blackout() {
 				served = true
 			}
 		}
-		if !served {
+		if !served && c.unserved != nil {
+			c.unserved(s.Shard)
+		} else if !served {
 			c.t.Errorf("at %v: no member serves shard %d\n%s", c.Now(), s.Shard, c.describe())
 		}
 	}
