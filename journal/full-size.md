@@ -3,6 +3,7 @@
 The plan is 3 billion records in 8,192 shards on 256 cores, with 200,000 sealed writes a second and a hot shard.
 **[The second run](#the-second-run) at that size kept the service limits for ten minutes, after a first minute that missed them.** [The first](#the-first-run) missed on reads.
 **[The third](#the-full-size-on-slower-machines), of the newest code on slower machines, carried the load and missed every limit.**
+None regained the limits after [a power cut everywhere](#the-third-faults) under load.
 This page begins with the rehearsals at a tenth of the size. No run had a wrong answer or a violation.
 
 A machine's disk held 24 GB whatever its cores, so the nodes had to be one-core machines: 240 of them, with 37.5 million records each. These were virtual, and their
@@ -318,7 +319,7 @@ Without load the same start takes 32 s. The hosts took 15% of the nodes' time me
 
 These questions were written before any machine started.
 
-1. What rate do three dense nodes keep within the limits, each on a disk of its own, beside v0.1.0? One machine has only one disk.
+1. What rate do three dense nodes keep within the limits, each on a disk of its own, beside the release `b9282241`? One machine has only one disk.
 2. Do the limits now return under load after each fault? Sixty nodes can tell for the nodes, since a twentieth of them is more than one.
 3. Do the sealers keep their leader after a power cut everywhere, and does the first minute keep the limits? Only the full size can tell.
 4. Does any rate keep the limits on 128 cores, now that busy nodes keep their idle time before the seal?
@@ -334,7 +335,7 @@ A client whose three holders are loading goes on to other nodes. One that had re
 |---|---|
 | A node believes its record of an epoch, if that has its nearest shard | No request and no pairing for such a read, in a test. Fetching cuts was 3 to 5% of a restarted node's CPU |
 | A sealer with under eight cores computes one reader's lookup and one replica's at a time, on threads that yield. A reader's waits for 0.5 s and then goes to another sealer | Of 200 at once, one runs, in a test. Before, each of 50 nodes could have 48 running beside the loop |
-| The key's check runs on such a thread, leaves the file cache alone, and rests for three times what the process has computed | A cost: an idle sealer is ready after about two minutes, not 35 s |
+| The key's check runs on such a thread, leaves the file cache alone, and rests for three times what the process has computed | A cost: at the full size under load, a sealer was ready after 3.5 to 8.5 minutes, not 35 to 139 s. A rolling restart waits for that |
 
 Lookups cost 0.15 ms each, half for reading 16 shards' rows and half for their sums. We left that. Fetching all of a node's 100 shards at the first miss would cost the sealers twice as much as the reads of a lost epoch do.
 More cores would only have let more lookups run.
@@ -347,9 +348,9 @@ The first three rows ran in turn on the same machines. The last two ran at once 
 | Build | Most sealed within the limits | Most sealed at all | For each CPU-second, at 54,000 | Read p50 and p99 there, ms |
 |---|--:|--:|--:|--:|
 | `6aca0959` | 41,000 | 96,900 | 8,500 | Not noted, 24 to 30 |
-| v0.1.0 | 41,000; 54,400 on two of three load machines | 57,300 | 6,000 | 3.3, 13 |
+| The release, `b9282241` | 41,000; 54,400 on two of three load machines | 57,300 | 6,000 | 3.3, 13 |
 | `1b2c4320` | **81,100** | At least 94,400 | 11,600 | 5.5, 20 |
-| v0.1.0, slow hosts | None; 34,800 on two of three | 60,000 | | |
+| The release, `b9282241`, slow hosts | None; 34,800 on two of three | 60,000 | | |
 | `1df5d48d`, slow hosts | None; at 65,200 only reads missed, with 1.6% late | 81,100 | 7,100 | 7.6, 73 |
 
 **The target of 100,000, or 2.5 times the release, is missed.** The best pair shows 1.5 times, or 2 if one load machine's stall is held against the release. Between the first and third rows, busy nodes came to
@@ -413,6 +414,26 @@ The hosts are not the whole miss. Four starved load machines had most of the lat
 - Under this strain the planner moved about ten primaries a second. One honest primary was taken for a censor, and four lost a shard for failing to offer a transaction.
 
 One machine vanished afterwards, while idle. It had 875 MB available in its last sample, so that loss was not for want of memory.
+
+### The third faults
+
+The load began again with that machine gone and the mirrors dismissed. **A fifth of the acknowledgements were already late when the first fault came**, 70 s later, so the rows overstate what each fault cost.
+
+| Fault | Slowest write | Longest root gap | Late acknowledgements, and reads | Three copies |
+|---|--:|--:|--:|---|
+| 12 nodes and the leading sealer lose power for 60 s. 69 shards lose their quorum | 85 s | 2.7 s | 14%, 11% | All but 83 of 1,278 shards, 90 s after their return |
+| Two machines are destroyed | 16 s | 2.6 s | 6.3%, 6.8% | **Not seen:** 289 shards lacked one after 150 s |
+| All lose power for 10 s, and 12 stay off for 250 | **215 s** | 24 s | **91%, 71%** | 259 s after those had returned, and 80 after the load had ended |
+
+The history had 34,731 sealed writes, 1,904 transactions and 236,157 proofs, and no violation. `bench` found no wrong answer. No machine vanished during these faults.
+
+**The sealers kept one leader** from their start to the end, on two cores. Lookups took 0.17 of a follower's core, where they had taken 0.35. Roots and the first reads came after 22 s, 99% of the reads after 185, and 99% of the quorums after 210.
+
+**But the limits did not return.** After seven minutes 62% of the acknowledgements were late, against 6% before the cut. The leader still granted 3,000 failovers a minute, so on machines with no room that storm still feeds itself.
+Replicas also logged 63 times that no sealer had named a past cut, so they may not prove it. The second run's sealers had no turns for lookups, and we did not find out whether those are the cause.
+
+**Transactions collapsed.** Fifteen seconds after every shard had three copies again, we offered 10,000 a second of four keys for 30 s, and no other load. Of 300,000, **4,853 were sealed**; 27% ended unknown and the rest were refused.
+No answer was wrong. The nodes were a quarter busy, and 97 times a primary lost a shard for failing to offer one. We have not found [the cause](bugs/transactions-collapse-at-full-size.md).
 
 ## 30 billion records, on paper
 

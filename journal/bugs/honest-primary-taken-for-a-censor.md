@@ -1,5 +1,5 @@
 # Both backups took an honest primary for a censor
-State: fixed
+State: not reproduced
 Kind: broken promise
 Found by: the second run of the full size
 Test: `TestAPrimaryInTroubleIsNotTakenForACensor`, in the simulation
@@ -19,3 +19,6 @@ Each of those signs brings an ordinary complaint, so a censor that feigns one st
 
 **Found on the way.** A backup refused or dropped an appeal once the ids of its epoch had left memory, which on a busy shard is after 6 to 22 epochs. A censor that kept silent could outlast that.
 The backup now recalls them (`TestAWriteIsAppealedAfterItsEpochsIDsHaveLeftMemory`).
+
+**It showed again after those fixes.** In [the third run of the full size](../full-size.md#the-full-size-on-slower-machines), 25 s after the load began, the backups of two shards accused one honest primary.
+That node was a member of a shard that had just turned hot. No smaller test shows this yet.
