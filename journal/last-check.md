@@ -39,7 +39,7 @@ disks overlapped. Each process's oldest copy is from the start of the run. A *pr
 ccbcd1f9 has the same Go code as f68a0087. On f68a0087, 70 of the 82 merges came within 2 s of a fault, and archives gave 9,005 answers. Every shard took a write within 6.2 s of each round's end.
 The first runs reused no number, since a freed one goes to the back of the spare ones. The later ones have fewer numbers and smaller shards.
 
-The checker is tried on a record that is doctored in 44 ways, ten of them new. It first caught 43. We took the miss, an absence, for one planted on a key that was deleted anyway.
+The checker is tried on a record that is doctored in 43 ways, ten of them new. It first caught 42. We took the miss, an absence, for one planted on a key that was deleted anyway.
 With such keys left out, it caught that one in the record of the `-race` run, and 42 of the 43 that it had tried there. It missed a refused appeal that was applied,
 which it had caught in the first record. We did not find out why.
 
