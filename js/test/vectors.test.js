@@ -42,7 +42,8 @@ test("receipts that earlier versions saved", async () => {
   assert.ok(folders.length > 0);
   for (const { name } of folders) {
     const read = (...path) => readFileSync(join(fixtures, name, ...path));
-    const verifier = await Verifier.create(JSON.parse(read("export", "reader.json")).registry_key);
+    const { registry_key: key, history } = JSON.parse(read("export", "reader.json"));
+    const verifier = await Verifier.create(key, undefined, history);
     const [record, absence, range] = ["record", "absence", "range"].map((kind) => verifier.checkReceipt(read(`${kind}.receipt`)));
     const text = (bytes) => new TextDecoder().decode(bytes);
     const { records } = JSON.parse(read("expected.json")).last;
