@@ -39,6 +39,9 @@ func (f Func) Walk(c *C) { f(c) }
 
 // C is an encoder or a decoder. After a decoding error it reads only zeros.
 type C struct {
+	// Format is the registry's format of what is being walked, once release.Format.WalkVersion has set it.
+	Format uint32
+
 	buf               []byte
 	decoding, copying bool
 	// roomBytes is how much more memory the decoded lists may take.

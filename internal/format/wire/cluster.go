@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 )
 
 // A Peer names a node, a sealer or an archive. Zero is nobody.
@@ -328,4 +329,6 @@ type Genesis struct {
 	Unsigned [][]byte
 	// Merges says that shards may merge from the start.
 	Merges bool
+	// Format is the registry's first. Zero means the newest.
+	Format release.Format
 }

@@ -13,12 +13,13 @@ import (
 	"reflect"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 )
 
 const (
 	// Version is the format version of batches and of the other records of a WAL.
 	Version = 1
-	// messageVersion is that of every message. None is stored, so it can rise alone.
+	// messageVersion is that of every message in format 4.
 	messageVersion = 2
 )
 
@@ -55,7 +56,9 @@ type Envelope struct{ Message Message }
 
 // Walk implements codec.Walker.
 func (e *Envelope) Walk(c *codec.C) {
-	c.Version(messageVersion)
+	if release.InUse().WalkVersion(c, messageVersion) < messageVersion {
+		c.Fail("a message of a release that had no formats in common with this")
+	}
 	kind := kindOf[reflect.TypeOf(e.Message)]
 	codec.Uint(c, &kind)
 	if c.Decoding() {

@@ -16,7 +16,7 @@ import (
 // surveyTimeout is how long a silent sealer is waited for.
 const surveyTimeout = 2 * time.Second
 
-// format returns the registry's. The log has none until the first is finalized.
+// format returns the registry's. A log from before format 5 has none until the first is finalized.
 func format(state *ledger.State) release.Format {
 	if state == nil {
 		return release.InUse()

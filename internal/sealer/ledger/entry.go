@@ -4,6 +4,7 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
 )
@@ -28,8 +29,7 @@ type Entry struct {
 
 // Walk implements codec.Walker.
 func (e *Entry) Walk(c *codec.C) {
-	version := uint8(entryVersion)
-	c.Versions(&version, entryVersion)
+	version := release.InUse().WalkVersion(c, entryVersion)
 	if c.Decoding() {
 		e.earlier = version < rollVersion
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -44,7 +46,7 @@ type Ledger struct {
 // Found returns the ledger of a new registry, at epoch 0.
 func Found(params scheme.Params, g *wire.Genesis) (*Ledger, error) {
 	l := &Ledger{params: params}
-	l.WindowEpochs, l.MapVersion = g.WindowEpochs, 1
+	l.WindowEpochs, l.MapVersion, l.Format = g.WindowEpochs, 1, cmp.Or(g.Format, release.Newest)
 	l.RegistryKey, l.Sealers, l.SealersVersion = g.RegistryKey, g.Sealers, l.MapVersion
 	l.Shards = make([]*Shard, params.Shards())
 	if len(g.Shards) == 0 || len(g.Shards) > len(l.Shards) || len(g.Terms) != len(g.Shards) {

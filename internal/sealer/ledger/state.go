@@ -105,7 +105,7 @@ type State struct {
 
 	Archiving
 	Histories wire.Histories
-	Format    release.Format // the last that an operator has finalized, or zero
+	Format    release.Format // the last that an operator has finalized, or else the genesis's; zero stands for 4
 	// IDSeals is zero unless shards may merge. No request id is good for so many regular seals.
 	IDSeals uint64
 	Reuses  []wire.Reuse // by ascending number
@@ -169,8 +169,7 @@ const signedSnapshotVersion, interimSnapshotVersion, keptSnapshotVersion, snapsh
 // with the revocations, and lacks their epochs. Version 2 ends with the shards' IDs,
 // version 3 with the absences, and version 4 before the archives.
 func (s *State) Walk(c *codec.C) {
-	version := uint8(snapshotVersion)
-	c.Versions(&version, snapshotVersion)
+	version := s.Format.WalkVersion(c, snapshotVersion)
 	s.Head.Walk(c)
 	c.Point(&s.Sum)
 	codec.Uint(c, &s.WindowEpochs)

@@ -105,7 +105,12 @@ type Output struct {
 // Run runs the program to its end with the given standard input.
 func Run(t testing.TB, stdin string, args ...string) Output {
 	t.Helper()
-	binary := Binary(t)
+	return RunProgram(t, Binary(t), stdin, args...)
+}
+
+// RunProgram is Run for any release.
+func RunProgram(t testing.TB, binary, stdin string, args ...string) Output {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), Patience)
 	defer cancel()
 	var stdout, stderr bytes.Buffer

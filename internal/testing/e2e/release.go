@@ -12,6 +12,7 @@ const (
 	FirstRelease  = "167632a"
 	SecondRelease = "4e21f80"
 	ThirdRelease  = "b9282241"
+	FourthRelease = "bcc03b26"
 )
 
 // Release builds the program of a release from this repository's history.

@@ -27,28 +27,19 @@ import (
 // of the sealers' log has a version which today's program refuses.
 func buildNext(t *testing.T) string {
 	t.Helper()
-	const imports = `import ( "github.com/shardroot/shardroot/internal/format/release"`
-	later := "version := uint8($1 + release.InUse() - release.Newest + 1); c.Versions(&version, $1 + 1)"
-	dir, replace := t.TempDir(), map[string]string{}
-	for file, edits := range map[string][]string{
-		"format/release/release.go": {`Newest +Format = .*`, "$0 + 1", `var name string`, `var name = "next"`},
-		"format/wire/message.go":    {`import \(`, imports, `c\.Version\((messageVersion)\)`, later},
-		"sealer/ledger/entry.go":    {`import \(`, imports, `version := uint8\((entryVersion)\)\s*c\.Versions.*`, later},
-	} {
-		path, err := filepath.Abs(filepath.Join("..", "..", file))
-		Check(t, err)
-		source := readFile(t, path)
-		for i := 0; i < len(edits); i += 2 {
-			pattern := regexp.MustCompile(edits[i])
-			if !pattern.Match(source) {
-				t.Fatalf("%s no longer has %s", file, pattern)
-			}
-			source = pattern.ReplaceAll(source, []byte(edits[i+1]))
+	path, err := filepath.Abs("../../format/release/release.go")
+	Check(t, err)
+	source := readFile(t, path)
+	for old, edited := range map[string]string{`Newest +Format = .*`: "$0 + 1", `var name string`: `var name = "next"`} {
+		pattern := regexp.MustCompile(old)
+		if !pattern.Match(source) {
+			t.Fatalf("%s no longer has %s", path, pattern)
 		}
-		replace[path] = filepath.Join(dir, filepath.Base(file))
-		Check(t, os.WriteFile(replace[path], source, 0o644))
+		source = pattern.ReplaceAll(source, []byte(edited))
 	}
-	return buildWith(t, replace)
+	next := filepath.Join(t.TempDir(), "release.go")
+	Check(t, os.WriteFile(next, source, 0o644))
+	return buildWith(t, map[string]string{path: next})
 }
 
 // buildWith builds the program with other files in place of some of its own.
@@ -131,9 +122,9 @@ func (m *server) wantFormat(want release.Format) {
 }
 
 // awaitShutOut requires that ready names both releases, and that each process logs them once.
-func (m *server) awaitShutOut(theirs string) {
+func (m *server) awaitShutOut(theirs string, ownNewest release.Format) {
 	m.t.Helper()
-	both := regexp.MustCompile(regexp.QuoteMeta("runs release "+theirs) + ".*" + regexp.QuoteMeta(fmt.Sprintf("(format %d)", release.Newest)))
+	both := regexp.MustCompile(regexp.QuoteMeta("runs release "+theirs) + fmt.Sprintf(`.*\(format(s \d+ to)? %d\)`, ownNewest))
 	Eventually(m.t, func() error {
 		out := Run(m.t, "", "ready", m.dir, "--timeout=4s")
 		if out.Code == 0 {
@@ -152,9 +143,21 @@ func (m *server) awaitShutOut(theirs string) {
 
 func TestARollingUpgradeAndARollbackUnderLoad(t *testing.T) {
 	t.Parallel()
-	today, next, s := Binary(t), buildNext(t), newSite(t)
+	rollBetween(t, Binary(t), buildNext(t), release.Newest)
+}
+
+func TestARollingUpgradeFromTheLastReleaseAndARollbackUnderLoad(t *testing.T) {
+	t.Parallel()
+	rollBetween(t, Release(t, FourthRelease), Binary(t), 4)
+}
+
+// rollBetween takes a registry from the program today, whose newest format is given, to next, which has one more.
+func rollBetween(t *testing.T, today, next string, format release.Format) {
+	var later release.Program
+	Check(t, json.Unmarshal([]byte(RunProgram(t, next, "", "version", "--json").want(t, 0, "").Stdout), &later))
+	s := siteOf(t, today)
 	machines := s.servers(t, today)
-	run := func(args ...string) Output { return Run(t, "", append(args, "--config", s.config)...) }
+	run := func(args ...string) Output { return RunProgram(t, today, "", append(args, "--config", s.config)...) }
 	history := filepath.Join(t.TempDir(), "history")
 	recorder, _ := background(t, today, "record", history, "--duration=1h", "--config", s.config)
 	flow := startFlow(t, s.client)
@@ -169,7 +172,7 @@ func TestARollingUpgradeAndARollbackUnderLoad(t *testing.T) {
 
 	roll(next, machines...)
 	run("upgrade", "status").want(t, 0, "node-1, node-2, node-3, sealer-1, sealer-2, sealer-3")
-	run("members").want(t, 0, "runs next")
+	run("members").want(t, 0, "runs "+later.Release)
 	// What the next release adds to the registry can go back too.
 	archive := t.TempDir()
 	invitation := run("invite", "127.0.0.1", "--archive", fmt.Sprint("--port=", s.sparePort)).want(t, 0, "").Stdout
@@ -181,25 +184,25 @@ func TestARollingUpgradeAndARollbackUnderLoad(t *testing.T) {
 	roll(next, machines[0], machines[1], machines[3])
 	run("upgrade", "finalize").want(t, exitRefused, "2 of 7 processes cannot use")
 	for _, m := range machines {
-		m.wantFormat(release.Newest)
+		m.wantFormat(format)
 	}
 
 	late := machines[2]
 	late.stop()
 	runTool(t, exec.Command(next, "upgrade", "finalize", "--config", s.config))
 	for _, i := range []int{0, 1, 3} {
-		machines[i].wantFormat(release.Newest + 1)
+		machines[i].wantFormat(format + 1)
 	}
 	late.restart(today)
-	late.awaitShutOut("next")
+	late.awaitShutOut(later.Release, format)
 	roll(next, late)
-	late.wantFormat(release.Newest + 1)
+	late.wantFormat(format + 1)
 	metrics, err := daemon.Probe(t.Context(), late.processes()[0].Self.URL+"/metrics")
-	if Check(t, err); !hasLineWith(string(metrics), "shardroot_build_info{", `version="next"`) {
+	if Check(t, err); !hasLineWith(string(metrics), "shardroot_build_info{", fmt.Sprintf("version=%q", later.Release)) {
 		t.Errorf("the metrics do not name the release:\n%s", metrics)
 	}
 	run("members").want(t, exitRefused, "use the release of shardroot that its sealers run")
-	Run(t, "", "serve", late.dir).want(t, 1, fmt.Sprint("format version ", release.Newest+1))
+	RunProgram(t, today, "", "serve", late.dir).want(t, 1, fmt.Sprint("format version ", format+1))
 
 	flow.check(t, s.client)
 	for n, r := range flow.results {
@@ -227,7 +230,7 @@ func TestAMachineThatIsUpgradedAloneCanGoBack(t *testing.T) {
 	alone.stop()
 	before := stored()
 	alone.restart(today)
-	alone.awaitShutOut(ThirdRelease)
+	alone.awaitShutOut(ThirdRelease, release.Newest)
 	s.works(t)
 	// Nor does it take silence for a full stop.
 	machines[1].stop()
