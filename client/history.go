@@ -1,10 +1,10 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/kept"
@@ -97,16 +97,17 @@ func (c *Client) versions(ctx context.Context, q verify.Question, from uint64, o
 
 // hideVersions has q leave out the versions in its range, unless it asks for nothing else.
 func (r *read) hideVersions(q *verify.Question) {
-	key, among := kept.KeyOf(q.Start)
 	q.HideVersions = nil
-	if r.withVersions || among && len(q.End) > 0 && bytes.Compare(q.End, kept.End(key)) <= 0 {
+	if r.withVersions {
 		return
 	}
-	for _, p := range r.client.kept {
-		if p.Meets(q.Start, q.End) && (!r.epoch.Set || r.epoch.N >= p.From) {
-			q.HideVersions = append(q.HideVersions, p.Prefix)
-			r.raiseFloor(p.From)
-		}
+	epoch := uint64(math.MaxUint64)
+	if r.epoch.Set {
+		epoch = r.epoch.N
+	}
+	q.HideVersions = r.client.kept.HiddenIn(q.Start, q.End, epoch)
+	for _, prefix := range q.HideVersions {
+		r.raiseFloor(r.client.kept.Of([]byte(prefix)).From)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/kept"
 )
 
@@ -114,37 +113,4 @@ func (v *Verifier) HistoryOf(q Question, answer *Range, epoch uint64) (*History,
 		h.Versions = append(h.Versions, version)
 	}
 	return h, nil
-}
-
-// checkHidden keeps a receipt from leaving out records that were no versions at an epoch.
-func (v *Verifier) checkHidden(q *Question, epoch uint64) error {
-	for _, prefix := range q.HideVersions {
-		if p := v.kept.Of([]byte(prefix)); p == nil || epoch < p.From {
-			return invalid("the receipt leaves out the versions under %.80q, which the config does not list as kept then", prefix)
-		}
-	}
-	return nil
-}
-
-// hides returns the key among whose versions a record or a bound lies, if q leaves those out.
-func (q *Question) hides(bound []byte) (key []byte, hidden bool) {
-	for _, prefix := range q.HideVersions {
-		if (&KeptPrefix{Prefix: prefix}).Covers(bound) {
-			return kept.KeyOf(bound)
-		}
-	}
-	return nil, false
-}
-
-// skipVersions moves r.Next past the hidden versions among which a segment has ended. They
-// need no proof, so a key with very many costs a listing no more than one segment.
-func (r *Range) skipVersions(q *Question) {
-	key, hidden := q.hides(r.Next)
-	switch {
-	case !hidden:
-	case q.Descending:
-		r.moveTo(page.MaxKey(kept.Start(key), q.Start), q.Start)
-	default:
-		r.moveTo(page.MinBound(kept.End(key), q.End), q.End)
-	}
 }

@@ -24,8 +24,8 @@ type history struct {
 	latest *verify.RegistryKey
 }
 
-func newHistory() *history {
-	h := &history{world: smallWorld()}
+func newHistory(extra ...string) *history {
+	h := &history{world: smallWorld(extra...)}
 	for epoch := range uint64(13) {
 		must(0, h.log.Add(h.header(epoch)))
 	}

@@ -75,6 +75,15 @@ func (c vector) mutate(random *rand.Rand, other vector) vector {
 		change(&c.Start, other.Start)
 		change(&c.End, other.End)
 		changes = append(changes, func() { c.Limit = random.IntN(6) }, func() { c.KeysOnly = !c.KeysOnly }, func() { c.Descending = !c.Descending })
+	case "receipt":
+		mine, err := verify.ParseReceipt(c.Data)
+		theirs, otherErr := verify.ParseReceipt(other.Data)
+		for i := 0; i < 4 && err == nil && otherErr == nil; i++ { // A forger mends the checksum.
+			changes = append(changes, func() {
+				editReceipt(random, mine, theirs)
+				c.Data = mine.Bytes()
+			})
+		}
 	case "unchanged", "changes":
 		changes = append(changes, func() { c.Shard = random.Uint32N(6) })
 	case "consistency":

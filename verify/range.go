@@ -78,6 +78,8 @@ type Range struct {
 	Next     []byte
 	Shards   []Shard // the owners of the keys covered, in order
 	Pages    []Page  // the pages that hold them, in order
+
+	hid bool // some keys were passed over as versions
 }
 
 // A Page says that a slot holds the keys of a Range in [Lo, Hi).
@@ -157,6 +159,7 @@ func (v *Verifier) readSegments(q Question, segments [][]byte, check func([]proo
 			waiting = nil
 		}
 	}
+	r.endBeforeVersions(&q)
 	return r, nil
 }
 
@@ -191,7 +194,9 @@ func (r *Range) extend(q Question, run *proof.Run) error {
 		if cell.HasValue != (wanted && !q.KeysOnly && !cell.Held) {
 			return invalid("the range proof lacks a value, or has one that was not asked for")
 		}
-		if _, hidden := q.hides(cell.Key); wanted && !hidden {
+		if _, hidden := q.hides(cell.Key); wanted && hidden {
+			r.hid = true
+		} else if wanted {
 			r.Records = append(r.Records, Record{Key: cell.Key, Value: cell.Value, ValueHash: cell.ValueHash})
 			shown.Records++
 		}

@@ -3,7 +3,6 @@ package verify
 import (
 	"bytes"
 	"crypto/sha256"
-	"math"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -96,23 +95,33 @@ func (v *Verifier) CheckReceipt(r *Receipt) (*Claim, error) {
 	if err != nil {
 		return nil, err
 	}
-	claim, err := v.CheckReceiptAt(signed.Root, r)
+	claim, err := v.checkReceipt(signed.Root, &signed.Epoch, r)
 	if err != nil {
 		return nil, err
 	}
-	if claim.Signed = signed; claim.Range == nil {
-		return claim, nil
-	} else if err := v.checkHidden(&r.Question, signed.Epoch); err != nil {
-		return nil, err
-	} else if claim.History, err = v.HistoryOf(r.Question, claim.Range, signed.Epoch); err != nil {
-		return nil, err
-	}
+	claim.Signed = signed
 	return claim, nil
 }
 
-// CheckReceiptAt returns what r shows under a root that the caller trusts. It
-// ignores r.SignedRoot.
+// CheckReceiptAt returns what r shows under a root that the caller trusts. What a range shows of a kept prefix
+// depends on the root's epoch, which it learns from r.SignedRoot if that is a good signature of the
+// same root. Otherwise it rejects a range that has the likes of versions; see [Verifier.CheckReceiptAtEpoch].
 func (v *Verifier) CheckReceiptAt(root Root, r *Receipt) (*Claim, error) {
+	if len(v.kept) > 0 {
+		if signed, err := v.key.CheckSignedRoot(r.SignedRoot); err == nil && signed.Root == root {
+			return v.checkReceipt(root, &signed.Epoch, r)
+		}
+	}
+	return v.checkReceipt(root, nil, r)
+}
+
+// CheckReceiptAtEpoch is CheckReceiptAt for a caller that also knows the root's epoch. It ignores r.SignedRoot.
+func (v *Verifier) CheckReceiptAtEpoch(epoch uint64, root Root, r *Receipt) (*Claim, error) {
+	return v.checkReceipt(root, &epoch, r)
+}
+
+// checkReceipt takes a nil epoch if that of the root is not known.
+func (v *Verifier) checkReceipt(root Root, epoch *uint64, r *Receipt) (*Claim, error) {
 	if len(r.Keys) > 0 {
 		answers, err := v.CheckMany(root, r.Keys, r.Parts)
 		if err != nil {
@@ -121,14 +130,14 @@ func (v *Verifier) CheckReceiptAt(root Root, r *Receipt) (*Claim, error) {
 		return &Claim{Root: root, Answers: answers}, nil
 	}
 	if len(r.Key) == 0 {
-		if err := v.checkHidden(&r.Question, math.MaxUint64); err != nil {
-			return nil, err
+		claim, err := &Claim{Root: root}, error(nil)
+		if claim.Range, err = v.checkListing(root, epoch, r.Question, r.Proofs); err == nil && epoch != nil {
+			claim.History, err = v.HistoryOf(r.Question, claim.Range, *epoch)
 		}
-		records, err := v.CheckRange(root, r.Question, r.Proofs)
 		if err != nil {
 			return nil, err
 		}
-		return &Claim{Root: root, Range: records}, nil
+		return claim, nil
 	}
 	answers, err := v.CheckKeys(root, [][]byte{r.Key}, r.Proofs)
 	if err != nil {

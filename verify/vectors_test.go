@@ -61,7 +61,10 @@ type (
 		NeedWitnesses int        `json:"need_witnesses,omitempty"`
 		Data          hexBytes   `json:"data,omitempty"`
 		Proofs        []hexBytes `json:"proofs,omitempty"`
-		Want          *result    `json:"want"`
+		Epoch         *uint64    `json:"epoch,omitempty"`
+
+		History []verify.KeptPrefix `json:"history,omitempty"`
+		Want    *result             `json:"want"`
 	}
 	result struct {
 		Epoch      *uint64   `json:"epoch,omitempty"`
@@ -113,6 +116,7 @@ func (c vector) run(v *verify.Verifier) (*result, error) {
 	if c.RegistryKey != nil {
 		v = verify.NewVerifier(must(verify.ParseRegistryKey(c.RegistryKey)))
 	}
+	v = must(v.WithHistory(c.History))
 	var proofs [][]byte
 	for _, p := range c.Proofs {
 		proofs = append(proofs, p)
@@ -186,7 +190,9 @@ func (c vector) runReceipt(v *verify.Verifier) (*verify.Claim, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.Root != nil {
+	if c.Epoch != nil {
+		return v.CheckReceiptAtEpoch(*c.Epoch, verify.Root(c.Root), r)
+	} else if c.Root != nil {
 		return v.CheckReceiptAt(verify.Root(c.Root), r)
 	}
 	return v.CheckReceipt(r)
@@ -255,6 +261,7 @@ func TestVectorsAreCurrent(t *testing.T) {
 		"roots":         {small, rootVectors()},
 		"registry-keys": {small, registryKeyVectors()},
 		"receipts":      {small, receiptVectors()},
+		"versions":      {small, versionVectors()},
 		"identity":      {lone.key.Bytes(), identities},
 		"full-scale":    {full().key.Bytes(), fullScaleVectors()},
 	} {

@@ -87,6 +87,12 @@ export function keyAmong(bound: Uint8Array): Uint8Array | undefined {
 export const versionsStart = (key: Uint8Array): Uint8Array => concat([key, Uint8Array.of(0)]);
 export const versionsEnd = (key: Uint8Array): Uint8Array => concat([key, Uint8Array.of(1)]);
 
+/** Reports whether [start, end) lies wholly among one key's versions. */
+export function onlyVersions(start: Uint8Array, end: Uint8Array): boolean {
+  const key = keyAmong(start);
+  return key !== undefined && end.length > 0 && compare(end, versionsEnd(key)) <= 0;
+}
+
 /** Returns where the versions of an epoch and before it start, and the later ones end. */
 const upTo = (key: Uint8Array, era: number, epoch: number) => concat([key, Uint8Array.of(0, ~era), uint(8, epoch).map((byte) => ~byte)]);
 
@@ -133,7 +139,6 @@ export function historyOf(all: readonly Kept[], { question, records }: RangeAnsw
 
 /** @internal Returns the prefixes whose versions a listing leaves out. One that asks for nothing else gets them. */
 export function hiddenBy(all: readonly Kept[], { start, end }: RangeQuestion, epoch = Infinity): Kept[] {
-  const key = keyAmong(start);
-  if (key && end.length > 0 && compare(end, versionsEnd(key)) <= 0) return [];
+  if (onlyVersions(start, end)) return [];
   return all.filter(({ prefix, from }) => from <= epoch && meets(prefix, start, end));
 }

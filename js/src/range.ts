@@ -7,7 +7,7 @@ import {
 import { decodeG1, type G1, G1_BYTES } from "./curve.js";
 import { Reader, repeat } from "./encoding.js";
 import { must } from "./errors.js";
-import { covers, keyAmong, versionsEnd, versionsStart } from "./history.js";
+import { covers, keyAmong, onlyVersions, versionsEnd, versionsStart } from "./history.js";
 import { parseOptions } from "./options.js";
 import { type Cell, fence, pageDigest, readPath } from "./page.js";
 import { MAX_PROOF_BYTES } from "./proof.js";
@@ -143,6 +143,8 @@ export const recordOf = ({ key, value, valueHash }: RangeRecord): RangeRecord =>
 /** Follows a range through its segments. A segment that fails leaves the scan as it was. */
 export class RangeScan {
   readonly pages: ProvenPage[] = [];
+  /** Whether some keys were passed over as versions. */
+  hid = false;
   private readonly question: RangeQuestion;
   private count = 0;
   /** Where the part not yet proven starts, or ends if descending; undefined once the answer is complete. */
@@ -163,13 +165,13 @@ export class RangeScan {
   get answer(): RangeAnswer {
     const { question, next } = this;
     const records = this.pages.flatMap((page) => page.records.map(recordOf));
-    return next ? { question, records, complete: false, next } : { question, records, complete: true };
+    return next && !this.onlyHiddenLeft ? { question, records, complete: false, next } : { question, records, complete: true };
   }
 
   /** The question that the next segment must answer, or undefined if the proof is whole. */
   get rest(): RangeQuestion | undefined {
     const { question, count, next } = this;
-    if (!next || this.full) return undefined;
+    if (!next || this.full || this.onlyHiddenLeft) return undefined;
     return { ...question, ...(question.descending ? { end: next } : { start: next }), limit: question.limit && question.limit - count };
   }
 
@@ -190,7 +192,28 @@ export class RangeScan {
   /** Moves past the hidden versions among which a segment has ended. They need no proof. */
   private skipVersions(): void {
     const [{ start, end, descending }, key] = [this.question, this.next && this.hides(this.next)];
-    if (key) this.moveTo(descending ? greatest(versionsStart(key), start) : leastBound(versionsEnd(key), end));
+    if (!key) return;
+    this.moveTo(descending ? greatest(versionsStart(key), start) : leastBound(versionsEnd(key), end));
+    this.hid = true;
+  }
+
+  /** Whether only one key's hidden versions are left. Asked as a question of its own, that rest would show them, so the answer is complete. */
+  private get onlyHiddenLeft(): boolean {
+    const { start, descending } = this.question;
+    return Boolean(descending && this.next && this.hides(start) && onlyVersions(start, this.next));
+  }
+
+  /** Takes the versions under prefixes out of a finished scan whose question hid less. */
+  dropVersions(prefixes: Uint8Array[]): void {
+    if (prefixes.length === 0) return;
+    this.question.hideVersions = prefixes;
+    for (const page of this.pages) {
+      const shown = page.records.filter(({ key }) => !this.hides(key));
+      this.hid ||= shown.length < page.records.length;
+      page.records = shown;
+    }
+    this.skipVersions();
+    this.hid ||= this.onlyHiddenLeft;
   }
 
   private moveTo(reach: Uint8Array): void {
@@ -228,7 +251,9 @@ export class RangeScan {
       const { key, value } = cell;
       const wanted = key.length > 0 && within(key, passed);
       must((value !== undefined) === (wanted && !keysOnly && !cell.held), "the proof has other values than were asked for");
-      if (wanted && !this.hides(key)) {
+      if (wanted && this.hides(key)) {
+        this.hid = true;
+      } else if (wanted) {
         page.records.push(cell);
         this.count++;
       }

@@ -1,10 +1,10 @@
 import { base64 } from "@scure/base";
-import type { AskedRange, Checkpoint, Header, HeldRecord, KeyAnswer, Part, RangeAnswer } from "./answers.js";
-import { below, type BytesOrText, hash, HASH_BYTES, isBytes, MAX_KEY_BYTES, toBytes, toHex } from "./bytes.js";
+import type { AskedRange, Checkpoint, Header, HeldRecord, KeyAnswer, Part, RangeAnswer, RangeQuestion } from "./answers.js";
+import { below, type BytesOrText, equal, hash, HASH_BYTES, isBytes, MAX_KEY_BYTES, toBytes, toHex } from "./bytes.js";
 import { decodeG1, loadCurve } from "./curve.js";
 import { Reader } from "./encoding.js";
-import { must } from "./errors.js";
-import { type History, historyOf, type Kept, keptAt, type KeptPrefix, parseKept } from "./history.js";
+import { must, VerificationError } from "./errors.js";
+import { checkEpoch, hiddenBy, type History, historyOf, type Kept, type KeptPrefix, parseKept } from "./history.js";
 import { checkParts } from "./many.js";
 import { parseList, parseOptions } from "./options.js";
 import { readChanges, readKeyProof, readShardProof } from "./proof.js";
@@ -109,11 +109,15 @@ export class Verifier {
 
   /** Checks a whole range proof: one that ends complete or at the question's limit. */
   checkRange(root: Uint8Array, question: AskedRange, segments: readonly Uint8Array[]): RangeAnswer {
+    return this.wholeScan(root, question, segments).answer;
+  }
+
+  private wholeScan(root: Uint8Array, question: AskedRange, segments: readonly Uint8Array[]): RangeScan {
     const scan = new RangeScan(this.scheme, question);
     const point = decodeG1(root);
     for (const segment of parseList("the segments", segments)) scan.add(point, segment);
     must(scan.rest === undefined, "the range proof stops early");
-    return scan.answer;
+    return scan;
   }
 
   /** Checks one segment of a range proof, which may stop early. */
@@ -177,8 +181,12 @@ export class Verifier {
     return this.provenRoot(signedRoot, new Witnesses());
   }
 
-  /** Checks a saved receipt against root if one is given, and otherwise against the signed root inside it. */
-  checkReceipt(receipt: Uint8Array, root?: Uint8Array): ReceiptAnswer {
+  /**
+   * Checks a saved receipt against root if one is given, and otherwise against the signed root inside it.
+   * A listing of a kept prefix also needs that root's epoch, unless the receipt has a signature of the same root.
+   */
+  checkReceipt(receipt: Uint8Array, root?: Uint8Array, epoch?: number): ReceiptAnswer {
+    if (epoch !== undefined && root === undefined) throw new RangeError("an epoch needs its root");
     const { signedRoot, ...saved } = decodeReceipt(receipt);
     let header: Header | undefined;
     if (root === undefined) {
@@ -189,13 +197,37 @@ export class Verifier {
     if ("keys" in saved) return { kind: "keys", answers: this.checkMany(root, saved.keys, saved.parts), root, header };
     const { question, proofs } = saved;
     if (!(question instanceof Uint8Array)) {
-      const known = (prefix: Uint8Array) => keptAt(this.kept, prefix, header?.epoch);
-      must(question.hideVersions?.every(known) ?? true, "the receipt leaves out the versions under a prefix that is not known to have been kept");
-      const answer = this.checkRange(root, question, proofs);
-      const history = header && historyOf(this.kept, answer, header.epoch);
+      epoch = epoch === undefined ? (header?.epoch ?? this.signedEpochOf(root, signedRoot)) : checkEpoch(epoch);
+      const answer = this.checkListing(root, epoch, question, proofs);
+      const history = epoch !== undefined && historyOf(this.kept, answer, epoch);
       return { kind: "range", ...answer, ...(history && { history }), root, header };
     }
     must(proofs.length === 1 && proofs[0] !== undefined, "a receipt for a key holds exactly one proof");
     return { kind: "key", ...this.checkKey(root, question, proofs[0]), root, header };
+  }
+
+  /** Returns the epoch of root, if signedRoot is a good signature of it. */
+  private signedEpochOf(root: Uint8Array, signedRoot: Uint8Array): number | undefined {
+    try {
+      const { header } = this.sealedRoot(signedRoot);
+      return equal(header.root, root) ? header.epoch : undefined;
+    } catch (error) {
+      if (error instanceof VerificationError) return undefined;
+      throw error;
+    }
+  }
+
+  /**
+   * The bounds, the epoch and the verifier's own prefixes decide what is left out. Anybody can edit a
+   * receipt's `hideVersions`, so that only tells how the segments were cut, and what counted toward the limit.
+   */
+  private checkListing(root: Uint8Array, epoch: number | undefined, saved: RangeQuestion, segments: readonly Uint8Array[]): RangeAnswer {
+    const hidden = hiddenBy(this.kept, saved, epoch).map(({ prefix }) => prefix.slice());
+    const known = (prefix: Uint8Array) => hidden.some((own) => equal(own, prefix));
+    must(saved.hideVersions?.every(known) ?? true, "the receipt leaves out versions that it asks for, or under a prefix that is not known to have been kept");
+    const scan = this.wholeScan(root, saved, segments);
+    scan.dropVersions(hidden);
+    must(epoch !== undefined || !scan.hid, "the receipt has no signature of this root, so give the root's epoch too: that decides whether its records with a zero byte are versions");
+    return scan.answer;
   }
 }

@@ -103,12 +103,15 @@ class Registry:
         """Checks a saved root offline. An old root stays valid for ever, so look at its epoch or time."""
         return claims.signed_root_of(self._handle.check(kind="signed_root", data=data.hex()), data)
 
-    def check_receipt(self, receipt: bytes, root: bytes | None = None) -> Answer | Many | Range:
+    def check_receipt(
+        self, receipt: bytes, root: bytes | None = None, epoch: int | None = None,
+    ) -> Answer | Many | Range:
         """Checks a receipt offline, under its own signed root or the one given.
 
-        A receipt chooses its own question, so look at the keys or bounds of the result.
+        A receipt chooses its own question, so look at the keys or bounds of the result. A listing of a kept
+        prefix that was read under a given root also needs that root's epoch.
         """
-        reply = self._handle.check(kind="receipt", data=receipt.hex(), root=None if root is None else root.hex())
+        reply = self._handle.check(kind="receipt", data=receipt.hex(), **_when(At(epoch=epoch, root=root)))
         if "present" in reply:
             return claims.answer_of(reply, receipt)
         return claims.many_of(reply, receipt) if "answers" in reply else claims.range_of(reply, receipt)

@@ -22,6 +22,7 @@ def vectors() -> Iterator[tuple[str, bytes, JSON, JSON | None]]:
                 "version": 1,
                 "registry_key": base64.b64encode(bytes.fromhex(v.pop("registry_key", file["registry_key"]))).decode(),
                 "witnesses": {"keys": v.pop("witnesses", []), "need": v.pop("need_witnesses", 0)},
+                "history": v.pop("history", []),
             }
             name, want = v.pop("name"), v.pop("want")
             if v["kind"] in KINDS:
@@ -59,10 +60,12 @@ class Vectors(unittest.TestCase):
             with self.subTest(name), shardroot.Registry(config) as registry:
                 data = bytes.fromhex(request.get("data", ""))
                 root = bytes.fromhex(request["root"]) if "root" in request else None
+                epoch = request.get("epoch")
                 if want is None:
-                    self.assertRaises((shardroot.BadProof, shardroot.BadInput), registry.check_receipt, data, root)
+                    with self.assertRaises((shardroot.BadProof, shardroot.BadInput)):
+                        registry.check_receipt(data, root, epoch)
                     continue
-                claim = registry.check_receipt(data, root)
+                claim = registry.check_receipt(data, root, epoch)
                 seen.add(type(claim))
                 self.assertEqual((claim.epoch, claim.receipt), (want.get("epoch"), data))
                 if isinstance(claim, shardroot.Answer):

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -20,6 +21,7 @@ func verifyCommand(a *app) *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	rootText := cmd.Flags().String("root", "", "check against this root, in `hex`, in place of the signed one in FILE")
+	rootEpoch := cmd.Flags().Uint64("epoch", 0, "the `epoch` of --root, which a listing of a kept prefix needs if FILE has no signature of that root")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		var root *verify.Root
 		if cmd.Flags().Changed("root") {
@@ -29,12 +31,17 @@ func verifyCommand(a *app) *cobra.Command {
 			}
 			root = &parsed
 		}
-		return a.verifyFile(args[0], root)
+		if !cmd.Flags().Changed("epoch") {
+			return a.verifyFile(args[0], root, nil)
+		} else if root == nil {
+			return errors.New("--epoch needs --root")
+		}
+		return a.verifyFile(args[0], root, rootEpoch)
 	}
 	return cmd
 }
 
-func (a *app) verifyFile(path string, root *verify.Root) error {
+func (a *app) verifyFile(path string, root *verify.Root, epoch *uint64) error {
 	v, witnesses, err := a.offline()
 	if err != nil {
 		return err
@@ -48,7 +55,7 @@ func (a *app) verifyFile(path string, root *verify.Root) error {
 	if err != nil {
 		return err
 	}
-	receipt, claim, err := checkReceipt(v, data, root)
+	receipt, claim, err := checkReceipt(v, data, root, epoch)
 	if err == nil && root == nil {
 		err = witnesses.Check(v.Key(), claim.Signed)
 	}
@@ -72,26 +79,21 @@ func (a *app) verifyFile(path string, root *verify.Root) error {
 	return printer.finish(claim.Range, at, proofBytes)
 }
 
-func checkReceipt(v *verify.Verifier, data []byte, root *verify.Root) (*verify.Receipt, *verify.Claim, error) {
+func checkReceipt(v *verify.Verifier, data []byte, root *verify.Root, epoch *uint64) (*verify.Receipt, *verify.Claim, error) {
 	receipt, err := verify.ParseReceipt(data)
-	if err != nil {
-		return nil, nil, err
+	if err == nil && root != nil && len(receipt.SignedRoot) > 0 {
+		// The claim does not rest on the saved signatures, but a damaged file should not pass.
+		_, err = v.Key().CheckSignedRoot(receipt.SignedRoot)
 	}
-	if root == nil {
-		claim, err := v.CheckReceipt(receipt)
-		return receipt, claim, err
-	}
-	// The claim does not rest on the saved signatures, but a damaged file should not pass.
-	var signed *verify.SignedRoot
-	if len(receipt.SignedRoot) > 0 {
-		if signed, err = v.Key().CheckSignedRoot(receipt.SignedRoot); err != nil {
-			return nil, nil, err
-		}
-	}
-	claim, err := v.CheckReceiptAt(*root, receipt)
-	// Only the signatures say whether the root is of an epoch in which the prefix was kept.
-	if err == nil && claim.Range != nil && signed != nil && signed.Root == *root {
-		claim.History, err = v.HistoryOf(receipt.Question, claim.Range, signed.Epoch)
+	var claim *verify.Claim
+	switch {
+	case err != nil:
+	case root == nil:
+		claim, err = v.CheckReceipt(receipt)
+	case epoch == nil:
+		claim, err = v.CheckReceiptAt(*root, receipt)
+	default:
+		claim, err = v.CheckReceiptAtEpoch(*epoch, *root, receipt)
 	}
 	return receipt, claim, err
 }

@@ -69,6 +69,19 @@ func (ps Prefixes) Of(key []byte) *Prefix {
 	return nil
 }
 
+// HiddenIn returns the prefixes whose versions a listing of [start, end) leaves out at an epoch (H5).
+func (ps Prefixes) HiddenIn(start, end []byte, epoch uint64) (hidden []string) {
+	if OnlyVersions(start, end) {
+		return nil
+	}
+	for _, p := range ps {
+		if p.From <= epoch && p.Meets(start, end) {
+			hidden = append(hidden, p.Prefix)
+		}
+	}
+	return hidden
+}
+
 // Validate returns why no registry can have ps, or nil.
 func (ps Prefixes) Validate() error {
 	if len(ps) > MaxPrefixes {
@@ -129,6 +142,12 @@ func Parse(version []byte) (key []byte, s Stamp, ok bool) {
 func KeyOf(bound []byte) (key []byte, among bool) {
 	key, _, among = bytes.Cut(bound, []byte{0})
 	return key, among
+}
+
+// OnlyVersions reports whether [start, end) lies wholly among one key's versions.
+func OnlyVersions(start, end []byte) bool {
+	key, among := KeyOf(start)
+	return among && len(end) > 0 && bytes.Compare(end, End(key)) <= 0
 }
 
 // Start returns where a key's versions start.

@@ -7,8 +7,8 @@ import (
 )
 
 func (r *Registry) check(q *request) (*reply, error) {
-	if q.Epoch != nil || q.MinEpoch != nil {
-		return nil, badInput(errors.New("a check takes no epoch; compare the one in its reply"))
+	if q.MinEpoch != nil || q.Epoch != nil && (q.Kind != "receipt" || q.Root == nil) {
+		return nil, badInput(errors.New("a check takes no epoch but that of a receipt's given root; compare the one in its reply"))
 	}
 	if q.Kind == "signed_root" {
 		signed, err := r.checkSigned(q.Data)
@@ -21,22 +21,32 @@ func (r *Registry) check(q *request) (*reply, error) {
 	if err != nil {
 		return nil, err
 	}
-	var signed *verify.SignedRoot
-	root := (*verify.Root)(q.Root)
-	if root == nil {
-		if len(receipt.SignedRoot) == 0 {
-			return nil, badInput(errors.New("these proofs come with no signed root, so their root must be given"))
-		} else if signed, err = r.checkSigned(receipt.SignedRoot); err != nil {
-			return nil, err
-		}
-		root = &signed.Root
-	}
-	claim, err := r.verifier.CheckReceiptAt(*root, receipt)
+	claim, err := r.claimOf(q, receipt)
 	if err != nil {
 		return nil, err
 	}
-	claim.Signed = signed
 	return replyOf(receipt, claim), nil
+}
+
+func (r *Registry) claimOf(q *request, receipt *verify.Receipt) (*verify.Claim, error) {
+	switch root := (*verify.Root)(q.Root); {
+	case root == nil && len(receipt.SignedRoot) == 0:
+		return nil, badInput(errors.New("these proofs come with no signed root, so their root must be given"))
+	case root == nil:
+		claim, err := r.verifier.CheckReceipt(receipt)
+		if err != nil {
+			return nil, err
+		}
+		return claim, r.witnesses.Check(r.verifier.Key(), claim.Signed)
+	case q.Kind == "range":
+		// The caller has put the question itself, and gets every record that the proofs show.
+		records, err := r.verifier.CheckRange(*root, receipt.Question, receipt.Proofs)
+		return &verify.Claim{Root: *root, Range: records}, err
+	case q.Epoch != nil:
+		return r.verifier.CheckReceiptAtEpoch(*q.Epoch, *root, receipt)
+	default:
+		return r.verifier.CheckReceiptAt(*root, receipt)
+	}
 }
 
 func (r *Registry) checkSigned(data []byte) (*verify.SignedRoot, error) {

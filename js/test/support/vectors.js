@@ -24,9 +24,9 @@ export async function answerVectors(library, file) {
 
   const shared = await Verifier.create(hex(file.registry_key));
   const answer = async (v) => {
-    const own = v.registry_key ?? (v.witnesses || v.need_witnesses ? file.registry_key : undefined);
+    const own = v.registry_key ?? (v.witnesses || v.need_witnesses || v.history ? file.registry_key : undefined);
     const policy = { keys: v.witnesses ?? [], need: v.need_witnesses ?? 0 };
-    const verifier = own ? await Verifier.create(hex(own), policy) : shared;
+    const verifier = own ? await Verifier.create(hex(own), policy, v.history) : shared;
     const [root, proofs] = [hex(v.root), (v.proofs ?? []).map(hex)];
     const question = { start: hex(v.start), end: hex(v.end), limit: v.limit ?? 0, keysOnly: v.keys_only ?? false, descending: v.descending };
     switch (v.kind) {
@@ -57,7 +57,7 @@ export async function answerVectors(library, file) {
         await Verifier.create(hex(v.data));
         return {};
       case "receipt": {
-        const shown = verifier.checkReceipt(hex(v.data), v.root && root);
+        const shown = verifier.checkReceipt(hex(v.data), v.root && root, v.epoch);
         return { ...ofAnswer(shown), ...ofHeader(shown.header) };
       }
       default:
