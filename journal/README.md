@@ -44,7 +44,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [At the full size, 10,000 transactions a second nearly all fail](bugs/transactions-collapse-at-full-size.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (444)
+## Bugs: fixed (447)
 
 ### Lost data
 
@@ -132,12 +132,14 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With bounds given as text, the TypeScript verifier took an unrelated proof to show that a range is empty](bugs/check-range-text-bounds-accept-any-proof.md)
 - [Copies of most sealers, started while the originals run on unheard, give an epoch two roots](bugs/copied-majority-signs-twice.md)
 - [Ctrl-C on `producer | shardroot import -` could replace a good record with half of its value](bugs/ctrl-c-seals-half-a-line.md)
+- [An edited receipt proved the range of a key's versions empty](bugs/edited-receipt-hides-versions.md)
 - [A cache that revalidates served one old epoch as the latest, for as long as the key's value stayed the same](bugs/etag-freezes-latest-in-caches.md)
 - [`watch | import` drops the changes that come while its target is down](bugs/feed-drops-changes-in-an-outage.md)
 - [`join` could call a fresh invitation expired](bugs/fresh-invitation-called-expired.md)
 - [Reads with `FromNode` went back in time if the client had no shard map](bugs/from-node-reads-go-back.md)
 - [A Go client's `Get` returned an older value than its own watcher had just proven](bugs/get-after-watch-goes-back.md)
 - [A node with an older copy of a lost shard refused the right part, and logged that it was not the sealed shard](bugs/good-part-called-stale.md)
+- [Under a given root, a receipt could leave out records](bugs/held-root-accepts-hidden-records.md)
 - [import --hex wrote what range --json had printed under other keys, and exited with 0](bugs/import-hex-misreads-range-output.md)
 - [`import` stored UTF-16 that was joined to a table as keys with NULs, and cut a value at a comma under a padded header](bugs/import-misreads-nul-and-unnamed-columns.md)
 - [After a read error in the middle of a TSV line, `import` wrote the fragment as the value](bugs/import-seals-half-a-line.md)
@@ -146,6 +148,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A root that was dated in the future passed as the latest until long after sealing had stopped](bugs/k2-future-root-counts-as-latest.md)
 - [A replica with a flipped bit can call a refused write sealed](bugs/miscomputed-outcome-is-told.md)
 - [Sealers on old disks signed an epoch a second time, which only a new node had shown](bugs/newcomer-roots-signed-twice.md)
+- [The next page of a listing showed versions as records](bugs/next-page-shows-versions.md)
 - [A range bound of 1,025 bytes got a proof that no verifier takes](bugs/range-bound-of-1025-bytes.md)
 - [A `readdress` that was refused had moved the machine's sealer to the wrong address all the same](bugs/refused-readdress-moves-sealer.md)
 - [A `restore` that is run again at once can name an epoch that lacks the records](bugs/restore-names-too-early-an-epoch.md)
@@ -555,6 +558,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Toward 3 billion records](full-size.md)
 - [What a write still costs between its parsing and its fold](garbage-and-copies.md)
 - [Lone reads are gathered in the node](gathered-reads.md)
+- [Who decides that versions are hidden](hiding-versions.md)
 - [The history checker and the fault runner](history-checker.md)
 - [The hot shard at 100,000 proofs a second: the rate, but not the latency](hot-shard.md)
 - [Why a hot shard began slowly](hot-start.md)
