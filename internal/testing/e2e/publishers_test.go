@@ -236,8 +236,13 @@ func TestTheReleaseRecipeShowsAllOrNone(t *testing.T) {
 		}
 		Check(t, os.WriteFile(filepath.Join(dir, name), file.Bytes(), 0o600))
 	}
-	if command("publish 1.0 dead").Run() == nil {
-		t.Fatal("a release with a bad record was published")
+	for _, failing := range []string{
+		"publish 1.0 dead", "publish 1.0 mistyped", "publish 1.0 <(head -n 1 left; false)", "echo >blank; publish 1.0 blank",
+		"sha256sum() { false; }; publish 1.0 left", `sed() { command sed "$@" | head -n 1; false; }; publish 1.0 left`,
+	} {
+		if command(failing).Run() == nil {
+			t.Fatalf("%s: the release was published", failing)
+		}
 	}
 
 	rivals := []*exec.Cmd{command("publish 1.0 left"), command("publish 1.0 right")}
