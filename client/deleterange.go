@@ -1,10 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +18,8 @@ const (
 	// A range's deletes go in groups, of which several are under way, since each waits for a seal.
 	deleteGroupKeys    = 8192
 	deleteGroupsAtOnce = 20
+	// deleteListedBytes bounds the memory of the deletes that wait for those.
+	deleteListedBytes = 256 << 20
 )
 
 // ErrUnbounded means that a range to delete has no end.
@@ -35,9 +39,9 @@ func (e *DeleteError) Error() string {
 	return text
 }
 
-// DeleteRange proves the keys that q asks for, and deletes each record unless somebody has changed or deleted it
+// DeleteRange proves the keys that q asks for at one epoch, and deletes each record unless somebody has changed or deleted it
 // since. Those are counted as kept. It is not atomic: after an error the counts are of what was decided until then,
-// and it is safe to call it again.
+// and another call deletes what the range holds by then. It stops if its epoch leaves the proof window before all keys are listed.
 func (c *Client) DeleteRange(ctx context.Context, q verify.Question) (deleted, kept int, err error) {
 	err = c.DeleteEach(ctx, q, func(_ []byte, r Result) {
 		if r.Outcome == Sealed {
@@ -52,7 +56,7 @@ func (c *Client) DeleteRange(ctx context.Context, q verify.Question) (deleted, k
 // DeleteEach is DeleteRange that reports each decided delete, one at a time. Unless it is Sealed, the record was kept.
 func (c *Client) DeleteEach(ctx context.Context, q verify.Question, decided func(key []byte, r Result)) error {
 	// A prefix of 0xff bytes has no end either, but it is bounded.
-	if len(q.End) == 0 && (len(q.Start) == 0 || len(verify.Prefix(q.Start).End) > 0) {
+	if len(q.End) == 0 && !bytes.HasPrefix(q.Start, []byte{0xff}) {
 		return ErrUnbounded
 	}
 	if err := c.rights.check(); err != nil {
@@ -78,33 +82,40 @@ type deletion struct {
 	failed  bool
 }
 
-// scan starts the deletes. If they outlast the proof window, it reads the rest at a later epoch.
-func (d *deletion) scan(ctx context.Context, q verify.Question) error {
-	var group []Write
-	for more := true; more; {
-		advanced := false
-		for segment, err := range d.client.Range(ctx, q) {
-			if advanced && lacksEpoch(err) {
-				break
-			} else if err != nil {
-				return err
+// scan starts the deletes of one epoch's records. It lists far ahead of them, since they may outlast the proof window.
+func (d *deletion) scan(ctx context.Context, q verify.Question) (failure error) {
+	var listed []Write
+	var last *Segment
+	listedBytes := 0
+	startUntil := func(leftBytes int) bool {
+		for listedBytes > leftBytes {
+			group := slices.Clone(listed[:min(len(listed), d.groupKeys)])
+			for i := range group {
+				listedBytes, listed[i] = listedBytes-len(group[i].Key)-pendingOverheadBytes, Write{}
 			}
-			for _, r := range segment.Records {
-				group = append(group, Write{Key: r.Key, Delete: true, IfValueHash: new(r.ValueHash)})
-				if len(group) < d.groupKeys {
-					continue
-				}
-				if !d.start(ctx, group) {
-					return nil
-				}
-				group = nil
+			if listed = listed[len(group):]; !d.start(ctx, group) {
+				return false
 			}
-			q, more = q.After(&segment.Range)
-			advanced = true
+		}
+		return true
+	}
+	for segment, err := range d.client.Range(ctx, q) {
+		if failure = err; err != nil {
+			break
+		}
+		for _, r := range segment.Records {
+			listed = append(listed, Write{Key: bytes.Clone(r.Key), Delete: true, IfValueHash: new(r.ValueHash)})
+			listedBytes += len(r.Key) + pendingOverheadBytes
+		}
+		if last = segment; !startUntil(deleteListedBytes) {
+			return nil
 		}
 	}
-	d.start(ctx, group)
-	return nil
+	if startUntil(0); last != nil && lacksEpoch(failure) {
+		return fmt.Errorf("the rest of the range, beyond %.80q, can no longer be listed as it was in epoch %d; "+
+			"deleting the range again goes on, and also takes what was written since: %w", last.Next, last.Epoch, failure)
+	}
+	return failure
 }
 
 // start waits for a turn, and reports false if a delete has failed. Those under way are left to end, so that they are counted.
@@ -120,7 +131,7 @@ func (d *deletion) progress() (count int, failed bool) {
 	return d.count, d.failed
 }
 
-// send repeats the deletes that are refused for overload, which may be this call's own, as long as others are decided.
+// send repeats the deletes whose failure passes, such as an overload of this call's own making, as long as others are decided.
 func (d *deletion) send(ctx context.Context, writes []Write) (err error) {
 	for before, failed := d.progress(); len(writes) > 0 && !failed; before, failed = d.progress() {
 		var results []Result
@@ -134,9 +145,8 @@ func (d *deletion) send(ctx context.Context, writes []Write) (err error) {
 			}
 		}
 		for i, r := range results {
-			if r.Outcome == Refused && (r.Reason == Overloaded || r.Reason == RateLimited) && d.count > before {
-				writes[i].ResendOf = r.ID
-				again = append(again, writes[i])
+			if w, passes := writes[i].Again(r); passes && d.count > before {
+				again = append(again, w)
 			} else if !isDecided(r) && err == nil {
 				err = &DeleteError{writes[i].Key, r}
 			}

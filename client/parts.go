@@ -137,10 +137,6 @@ func (t *transaction) isOver() bool {
 // recordPart is what record does for a part alone.
 func (p *pending) recordPart() {
 	t, v := p.part.of, &p.last
-	if v.outcome == Refused && v.reason != Conflict && !p.turnedAway {
-		// It may have waited long for its turn, which must not leave it without time for a split or a failover.
-		p.startedAt, p.turnedAway = remote.Now(), true
-	}
 	inDoubt := !p.decided() && v.outcome != Refused && v.reason != IDTooOld
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -49,7 +49,7 @@ type pending struct {
 	inDoubt bool
 	// left is set once it has been signed, perhaps in an earlier submission. The id then stays.
 	left bool
-	// turnedAway is set once a part has been refused for another reason than a conflict.
+	// turnedAway is set once it has been refused as a primary that was replaced would refuse it.
 	turnedAway bool
 	appealed   bool // it has been brought to the backups, after its last attempt
 	last       verdict
@@ -122,7 +122,7 @@ func (v *verdict) decides() bool {
 
 // mayHaveMoved reports whether the last attempt failed as it does at a primary that has been replaced.
 func (p *pending) mayHaveMoved() bool {
-	return p.last.reason == Unreachable || p.last.reason == NoQuorum || p.last.reason == reasonOf(wire.NotPrimary)
+	return p.last.reason == Unreachable || p.last.reason == NoQuorum || p.last.reason == notPrimary
 }
 
 // record notes how an attempt ended, and reports whether to make another.
@@ -131,6 +131,12 @@ func (p *pending) record(v verdict, patience time.Duration) (retry bool) {
 	p.attempts++
 	if p.isPart() {
 		p.recordPart()
+	}
+	if v.outcome == Refused && p.mayHaveMoved() && !p.turnedAway && !p.inDoubt {
+		// It may have waited long for its turn, which must not leave it without time for a split or a failover.
+		if p.turnedAway = true; p.attempts > 1 || v.reason != Unreachable {
+			p.startedAt = remote.Now()
+		}
 	}
 	switch {
 	case p.decided(), v.reason == Forbidden, v.reason == BadInput:
@@ -148,7 +154,7 @@ func (p *pending) record(v verdict, patience time.Duration) (retry bool) {
 		p.detours = 0
 		return true
 	}
-	if p.detours > 0 && v.reason == reasonOf(wire.NotPrimary) {
+	if p.detours > 0 && v.reason == notPrimary {
 		p.last.reason = Unreachable // The backup sees a quorum, and no new primary yet.
 		return false
 	}

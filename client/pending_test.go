@@ -21,3 +21,19 @@ func TestNoRefusalGivesAWriteAnotherID(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteThatWaitedItsTurnOutlastsAChangeOfPrimary(t *testing.T) {
+	for _, reason := range []Reason{notPrimary, NoQuorum, Unreachable} {
+		p := &pending{startedAt: remote.Now()}
+		p.record(verdict{outcome: Refused, reason: Overloaded}, time.Minute)
+		p.startedAt -= time.Hour
+		for attempt := range 2 * maxDetours {
+			if !p.record(verdict{outcome: Refused, reason: reason}, time.Minute) {
+				t.Fatalf("it gave up after %d refusals as %s", attempt+1, reason)
+			}
+		}
+		if p.startedAt -= time.Hour; reason != Unreachable && p.record(verdict{outcome: Refused, reason: reason}, time.Minute) {
+			t.Errorf("%s gave it its patience a third time", reason)
+		}
+	}
+}

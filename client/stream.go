@@ -15,7 +15,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
-	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/dial"
 	"github.com/shardroot/shardroot/internal/net/http1"
 )
@@ -190,7 +189,7 @@ func refusalOfStream(url string, err error) verdict {
 	case isAlert && alert.Op == "remote error" && strings.Contains(alert.Err.Error(), "certificate"):
 		v.reason = Forbidden
 	case errors.Is(err, errNoPrimary):
-		v.reason, v.detail = reasonOf(wire.NotPrimary), err.Error()
+		v.reason, v.detail = notPrimary, err.Error()
 	}
 	return v
 }

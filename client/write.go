@@ -96,6 +96,8 @@ const (
 	Unreachable     Reason = "unreachable" // the connection to the primary failed
 	Unconfirmed     Reason = "unconfirmed" // the primary named an epoch that no node showed to be signed
 	Canceled        Reason = "canceled"    // the context ended, or the client was closed
+
+	notPrimary Reason = "not_primary"
 )
 
 // A Result is how a write ended, after all its attempts.

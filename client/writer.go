@@ -14,7 +14,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/client/routing"
-	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/signing"
 )
 
@@ -359,7 +358,7 @@ func (w *writer) watch() {
 // followPrimaries moves the writes whose primary has been replaced, without
 // waiting for a paused or cut-off node to say so.
 func (w *writer) followPrimaries(t *routing.Table) {
-	waiting, sent := w.recall(func(l *lane, p *pending) bool { return p.target(t) != l.url }, reasonOf(wire.NotPrimary))
+	waiting, sent := w.recall(func(l *lane, p *pending) bool { return p.target(t) != l.url }, notPrimary)
 	if len(waiting) > 0 {
 		w.route(waiting)
 	}

@@ -1,14 +1,18 @@
 // Deletes a range: proves its keys and hashes, and sends a conditional delete for each.
 
+import type { RangeAnswer } from "./answers.js";
 import { type BytesOrText, toBytes } from "./bytes.js";
+import type { Client, Proven } from "./client.js";
 import { type Kinds, parseOptions } from "./options.js";
 import { decides } from "./primaries.js";
-import type { Publisher, WriteResult } from "./publisher.js";
+import type { Write, WriteResult } from "./publisher.js";
 
 /** Several groups are under way, since each waits for a seal. */
 const [GROUP_KEYS, GROUPS_AT_ONCE] = [4000, 12];
 /** A node lets a credential that has a rate save up for so many seconds. More would only wait, and run out of patience. */
 const BURST_SECONDS = 2;
+/** These bound the memory of the deletes that are listed and not yet sent. */
+const [LISTED_BYTES, DELETE_OVERHEAD_BYTES] = [256 << 20, 512];
 
 /** The keys in [start, end) that start with `prefix`. It needs a prefix or an end, and a bound that is named must have a value. */
 export interface DeletedRange {
@@ -34,8 +38,33 @@ export class DeleteError extends Error {
 
 const RANGE: Kinds<DeletedRange> = { prefix: "bytes!", start: "bytes!", end: "bytes!" };
 
+/** Yields the deletes of one epoch's records in groups. It lists far ahead of them, since they may outlast the proof window. */
+async function* deletesOf(client: Client, { prefix, start, end }: Required<DeletedRange>, groupKeys: number): AsyncGenerator<Write[]> {
+  const listed: Write[][] = [];
+  const weigh = (writes: Write[]) => writes.reduce((bytes, { key }) => bytes + key.length + DELETE_OVERHEAD_BYTES, 0);
+  let [listedBytes, epoch, next]: [number, number | undefined, BytesOrText | undefined] = [0, undefined, start];
+  try {
+    while (next !== undefined) {
+      const answer: RangeAnswer & Proven = await client.range({ prefix, start: next, end, keysOnly: true, limit: GROUP_KEYS, ...(epoch !== undefined && { epoch }) });
+      [epoch, next] = [answer.header.epoch, answer.next];
+      const writes = answer.records.map(({ key, valueHash }) => ({ key, delete: true, ifValueHash: valueHash }));
+      for (let i = 0; i < writes.length; i += groupKeys) listed.push(writes.slice(i, i + groupKeys));
+      for (listedBytes += weigh(writes); listedBytes > LISTED_BYTES; ) {
+        const group = listed.shift() ?? [];
+        listedBytes -= weigh(group);
+        yield group;
+      }
+    }
+  } catch (cause) {
+    if (epoch === undefined) throw cause;
+    yield* listed;
+    throw new Error(`the rest of the range can no longer be listed as it was in epoch ${epoch}; deleting the range again goes on, and also takes what was written since`, { cause });
+  }
+  yield* listed;
+}
+
 /** See `Publisher.deleteRange`. */
-export async function deleteRange(publisher: Publisher, range: DeletedRange, writesPerSecond: number): Promise<Deletion> {
+export async function deleteRange(client: Client, write: (writes: Write[]) => Promise<WriteResult[]>, range: DeletedRange, writesPerSecond: number): Promise<Deletion> {
   const { prefix = "", start = "", end = "" } = parseOptions(range, RANGE);
   if (toBytes(prefix).length + toBytes(end).length === 0) throw new RangeError("a range to delete needs an end, or a prefix that is not empty");
   const mostKeys = Math.min(GROUP_KEYS * GROUPS_AT_ONCE, BURST_SECONDS * writesPerSecond);
@@ -43,18 +72,16 @@ export async function deleteRange(publisher: Publisher, range: DeletedRange, wri
   const counts = { deleted: 0, kept: 0 };
   const [groups, errors]: [Promise<unknown>[], unknown[]] = [[], []];
   try {
-    for (let next: BytesOrText | undefined = start; next !== undefined && errors.length === 0; ) {
-      const answer = await publisher.client.range({ prefix, start: next, end, keysOnly: true, limit });
-      const writes = answer.records.map(({ key, valueHash }) => ({ key, delete: true, ifValueHash: valueHash }));
-      next = answer.next;
-      groups.push(publisher.write(writes).then((results) => {
+    for await (const writes of deletesOf(client, { prefix, start, end }, limit)) {
+      groups.push(write(writes).then((results) => {
         for (const [i, { key }] of writes.entries()) {
           const result = results[i] as WriteResult;
           if (decides(result)) counts[result.outcome === "sealed" ? "deleted" : "kept"]++;
-          else errors[0] ??= new DeleteError(key, result, counts);
+          else errors[0] ??= new DeleteError(toBytes(key), result, counts);
         }
       }, (error: unknown) => errors.push(error)));
       if (groups.length * limit >= mostKeys) await groups.shift();
+      if (errors.length > 0) break;
     }
   } finally {
     await Promise.all(groups);

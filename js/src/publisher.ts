@@ -118,6 +118,8 @@ interface Pending {
   last: Verdict;
   /** It is an operation, and has been refused for another reason than a conflict. */
   turnedAway?: boolean;
+  /** The deletes of a range share this, and go on waiting for their turns as long as some are decided. */
+  bulk?: { decidedAt: number };
 }
 
 function pendingOf(write: Write): Pending {
@@ -156,6 +158,11 @@ function mayPass(error: unknown): boolean {
   return error instanceof NoAnswerError && error.failures.some(({ error }) =>
     error instanceof RefusedError ? PASSING.test(error.code) : !(error instanceof VerificationError || error instanceof StaleRootError));
 }
+
+/** The reasons of an attempt at a primary that has been replaced. */
+const MOVED: unknown[] = ["unreachable", "no_quorum", "not_primary"];
+/** The reasons that pass by themselves, as a busy shard, a split or a failover do. */
+const PASSES: unknown[] = ["overloaded", "rate_limited", "conflict", "not_primary"];
 
 const classOf = (partBytes: number) => (partBytes < LARGE_PART_BYTES ? "small" : "large");
 
@@ -232,11 +239,12 @@ export class Publisher {
   }
 
   /**
-   * Deletes each record of a range, unless it changes after it was read. That is not atomic, and is safe to repeat.
+   * Deletes each record that a range has now, unless it changes meanwhile. That is not atomic, and can be repeated.
    * It rejects with a DeleteError once a delete is refused or ends `unknown`.
    */
   deleteRange(range: DeletedRange): Promise<Deletion> {
-    return deleteRange(this, range, this.signer.writesPerSecond);
+    const bulk = { decidedAt: -Infinity };
+    return deleteRange(this.client, (writes) => this.send(writes.map((write) => ({ ...pendingOf(write), bulk }))), range, this.signer.writesPerSecond);
   }
 
   /**
@@ -244,7 +252,10 @@ export class Publisher {
    * order. It rejects only if nothing was sent, so the caller must look at each outcome.
    */
   async write(writes: readonly Write[]): Promise<WriteResult[]> {
-    const pending = parseList("the writes", writes).map(pendingOf);
+    return this.send(parseList("the writes", writes).map(pendingOf));
+  }
+
+  private async send(pending: Pending[]): Promise<WriteResult[]> {
     await this.ready();
     const isKept = (p: Pending) => keptAt(this.client.verifier.kept, p.statement.key) !== undefined;
     const groups = groupsOf(pending.filter((p) => !isKept(p)));
@@ -335,9 +346,14 @@ export class Publisher {
         p.excusedMs = Math.min(p.excusedMs, waited);
         const { last, inDoubt } = p;
         // It may have waited long for its turn, which must not leave it without time for a split or a failover.
-        if (commit && !p.turnedAway && last.outcome === "refused" && last.reason !== "conflict") [p.turnedAway, p.excusedMs] = [true, waited];
+        if (!p.turnedAway && !inDoubt && last.outcome === "refused" && MOVED.includes(last.reason)) {
+          [p.turnedAway, p.excusedMs] = [true, p.left ? waited : p.excusedMs];
+        }
         const usedMs = Math.max(0, waited - p.excusedMs - p.lookupMs);
-        const again = !decides(last) && last.reason !== "forbidden" && last.reason !== "bad_input" && usedMs < this.patienceMs * (inDoubt ? DOUBT_PATIENCE : 1);
+        const patienceMs = this.patienceMs * (inDoubt ? DOUBT_PATIENCE : 1);
+        if (p.bulk && decides(last)) p.bulk.decidedAt = performance.now();
+        const waitsItsTurn = p.bulk !== undefined && PASSES.includes(last.reason) && performance.now() - p.bulk.decidedAt < patienceMs;
+        const again = !decides(last) && last.reason !== "forbidden" && last.reason !== "bad_input" && (usedMs < patienceMs || waitsItsTurn);
         const appeal = again || commit ? undefined : this.appeal(p);
         if (again) due.push(p);
         else if (!appeal) finish(p);

@@ -104,11 +104,12 @@ test("a range is deleted, but for what has changed since it was read", async (t)
   const range = publisher.client.range.bind(publisher.client);
   t.mock.method(publisher.client, "range", async (options) => {
     const answer = await range(options);
-    await publisher.put("ab/1", "newer");
+    // The last two lie beyond the first group.
+    await publisher.write(["ab/1", "ab/999", "ab/new"].map((key) => ({ key, value: "newer" })));
     return answer;
   }, { times: 1 });
-  assert.deepEqual(await publisher.deleteRange({ prefix: "ab/" }), { deleted: 4099, kept: 1 });
-  assert.deepEqual((await range({ prefix: "ab" })).records.map(({ key }) => text(key)), ["ab/1", "ab0"]);
+  assert.deepEqual(await publisher.deleteRange({ prefix: "ab/" }), { deleted: 4098, kept: 2 });
+  assert.deepEqual((await range({ prefix: "ab" })).records.map(({ key }) => text(key)), ["ab/1", "ab/999", "ab/new", "ab0"]);
 
   const { epoch } = await cluster.command(["put", "b/theirs", "1"]);
   await publisher.client.root({ minEpoch: epoch });

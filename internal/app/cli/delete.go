@@ -21,7 +21,7 @@ func deleteCommand(a *app) *cobra.Command {
 		Short: "Delete a record or a range of them, and wait for the seal",
 		Long: "Delete a record, wait for the seal and confirm it with a proof.\n" + outcomesHelp + "\n\n" +
 			"With --prefix or --end, delete every record in that range. That is not atomic, keeps the\n" +
-			"records that change meanwhile, and is safe to repeat.",
+			"records that change meanwhile, and can be repeated for what the range holds by then.",
 		Example: "  shardroot delete pkg/left-pad\n  shardroot delete --prefix logs/2026/",
 		Args:    cobra.MaximumNArgs(1),
 	}

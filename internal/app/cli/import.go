@@ -74,7 +74,7 @@ func (a *app) importFile(ctx context.Context, path string, options importer.Opti
 		ctx = context.WithoutCancel(ctx)
 	}
 	log := &importLog{app: a, progress: a.progress("Records sealed")}
-	summary, err := importer.Run(ctx, c, source, importer.Events{
+	summary, err := importer.Run(ctx, importer.Client{Client: c}, source, importer.Events{
 		BadLine: log.badLine, Unsealed: log.unsealed,
 		Progress: func(s importer.Summary) { log.progress.set(s.Sealed, 0) },
 	})

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"time"
 
@@ -38,7 +39,8 @@ type watch struct {
 	initial        bool
 	checkHistory   bool
 	client         *client.Client
-	versions       int // that have been printed of the present step
+	copy           *client.Client // of --into, or nil
+	versions       int            // that have been printed of the present step
 
 	log    *watchlog.Log
 	saveAt time.Time
@@ -65,6 +67,7 @@ func watchCommand(a *app) *cobra.Command {
 	flags.BoolVar(&w.options.KeysOnly, "keys-only", false, "print each value's hash in its place")
 	flags.BoolVar(&w.initial, "initial", false, "first print the records as they are, unless the state file exists")
 	flags.BoolVar(&w.checkHistory, "check-history", false, "print each new version under a kept prefix, and fail unless the versions match the changes")
+	into := flags.String("into", "", "write the changes into the registry of this client config `file`, and pass only those that it has sealed")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		key, err := a.key(*prefix)
 		if err != nil {
@@ -85,6 +88,14 @@ func watchCommand(a *app) *cobra.Command {
 		}
 		if w.checkHistory && w.options.RootsOnly {
 			return usageErrorf("--check-history needs --prefix; '' is all keys")
+		}
+		if flags.Changed("into") {
+			if w.options.RootsOnly || w.options.KeysOnly {
+				return usageErrorf("--into needs --prefix, and does not go with --keys-only")
+			} else if w.copy, err = connectCopy(*into); err != nil {
+				return err
+			}
+			defer w.copy.Close()
 		}
 		if w.log, err = watchlog.Open(w.statePath); err != nil {
 			return err
@@ -147,13 +158,13 @@ func (w *watch) run(ctx context.Context, saved *client.WatchState) error {
 	if err := w.showStart(); err != nil {
 		return err
 	}
-	if err := w.flush(); err != nil {
+	if err := w.flush(ctx); err != nil {
 		return err
 	}
 	if err := w.follow(ctx, c); err != nil {
 		return err
 	}
-	if err := w.flush(); err != nil {
+	if err := w.flush(ctx); err != nil {
 		return err
 	}
 	if err := w.log.Settle(); err != nil {
@@ -280,7 +291,7 @@ func (w *watch) follow(ctx context.Context, c *client.Client) error {
 			return failure
 		}
 		if failure != nil || !w.watcher.Behind() || time.Now().After(w.saveAt) {
-			if err := w.flush(); err != nil {
+			if err := w.flush(ctx); err != nil {
 				return err
 			}
 		}
@@ -319,10 +330,29 @@ func (w *watch) pause(ctx context.Context, where string, cause error) bool {
 	return again
 }
 
-// flush saves the steps, and prints those up to --until.
-func (w *watch) flush() error {
-	err := w.log.Print(w.until, w.showChanges, w.showStep)
-	w.saveAt = time.Now().Add(saveInterval)
+// flush saves the steps, and prints those up to --until once the copy has them, if there is one.
+func (w *watch) flush(ctx context.Context) error {
+	began := time.Now()
+	if w.copy != nil {
+		if err := w.copySteps(ctx); err != nil && ctx.Err() != nil && w.statePath != "" {
+			return nil // It was told to stop, and the steps stay in the file.
+		} else if err != nil {
+			return err
+		}
+	}
+	// Steps also share the wait for the copy's seal, or the watch could never catch up.
+	gather := max(saveInterval, time.Since(began))
+	err := w.log.Print(w.until, w.showChanges, w.endStep)
+	w.saveAt = time.Now().Add(gather)
+	return err
+}
+
+// endStep shows the end of a step. The log then records that it was printed, so a file must have it for good.
+func (w *watch) endStep(step *watchlog.Step) error {
+	err := w.showStep(step)
+	if file, ok := w.stdout.(*os.File); err == nil && ok && w.statePath != "" && isRegularFile(file) {
+		return file.Sync()
+	}
 	return err
 }
 

@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/shardroot/shardroot/client"
@@ -128,4 +130,52 @@ func TestAnInterruptedImportFinishesWhatAWatchPrints(t *testing.T) {
 	fmt.Fprintln(pipe, `{"event":"put","key":"b","value":"2"}`)
 	Check(t, errors.Join(pipe.Close(), importing.Wait()))
 	Eventually(t, present("b"))
+}
+
+func TestARangeDeleteStopsWhenItsEpochIsGone(t *testing.T) {
+	t.Parallel()
+	c := Start(t)
+	putNumbered(t, c, httpwire.MaxRangeRecords+1, "a/")
+	var begun atomic.Bool
+	change := sync.OnceValue(func() uint64 { return pinnedWrite(t, c, "a/new", "newer") })
+	behind := frontThatRefuses(t, c, func(r *http.Request) httpwire.Code {
+		if r.URL.Path != httpwire.PathRange || !begun.Swap(true) || !r.URL.Query().Has("epoch") {
+			return ""
+		}
+		change()
+		return httpwire.OutsideWindow
+	})
+	behind.text(t, exitRefused, "delete", "--prefix=a/").want(t, exitRefused, "deleting the range again")
+	shell{config: c.ConfigPath()}.last(t, 0, "get", "a/new").want(t, "value", "newer")
+}
+
+func TestAKilledCopyLosesNoChange(t *testing.T) {
+	t.Parallel()
+	from, to, random := Start(t), Start(t, shortWindow), rand.New(rand.NewPCG(9, 10))
+	args := []string{"watch", "--initial", "--prefix", watched, "--state", filepath.Join(t.TempDir(), "state"), "--into", to.ConfigPath()}
+	var last uint64
+	for range 4 {
+		copying := daemon.Child(t.Context(), append([]string{Binary(t), "--config", from.ConfigPath()}, args...), io.Discard)
+		Check(t, copying.Start())
+		for range 2 + random.IntN(3) {
+			last = churn(t, from.Client, random, 100)
+		}
+		Check(t, copying.Process.Kill())
+		_ = copying.Wait() // It was killed.
+	}
+	shell{config: from.ConfigPath()}.text(t, 0, append(args, fmt.Sprint("--until=", last))...)
+	if got, want := watchedAt(t, to.Client, pinnedWrite(t, to, "other", "1")), watchedAt(t, from.Client, last); !maps.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestACopyPassesNoChangeThatWasRefused(t *testing.T) {
+	t.Parallel()
+	from, to := Start(t), Start(t, shortWindow)
+	narrow := shell{config: to.ConfigPath()}.last(t, 0, "issue", "publisher", "narrow", "--prefix=a/", "--out", filepath.Join(t.TempDir(), "narrow"))
+	epoch, sh := putNumbered(t, from, 1, "a/", "b/"), shell{config: from.ConfigPath()}
+	args := []string{"watch", "--initial", "--prefix=", fmt.Sprint("--until=", epoch), "--state", filepath.Join(t.TempDir(), "state"), "--into"}
+	sh.text(t, exitRefused, append(args, narrow.text("config"))...).want(t, exitRefused, "forbidden")
+	sh.text(t, 0, append(args, to.ConfigPath())...)
+	shell{config: to.ConfigPath()}.last(t, 0, "get", "b/00000", fmt.Sprint("--epoch=", pinnedWrite(t, to, "other", "1"))).want(t, "value", "v")
 }

@@ -158,7 +158,7 @@ func (r restoring) write(ctx context.Context, sealed func(int)) (importer.Summar
 		})
 	}()
 	var unsealed error
-	summary, err := importer.Run(ctx, r.target, source, importer.Events{
+	summary, err := importer.Run(ctx, importer.Client{Client: r.target}, source, importer.Events{
 		Unsealed: func(record importer.Record, result client.Result) {
 			unsealed = cmp.Or(unsealed, fmt.Errorf("the write of key %.80q ended %v (%v); run the restore again", record.Key, result.Outcome, result.Reason))
 			cancel()

@@ -1,8 +1,11 @@
 package importer
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,7 +17,7 @@ func TestAFeedOutlastsAnOutageOfItsTarget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const lines, gap, downFrom, downUntil = 12, 20 * time.Second, 30 * time.Second, 150 * time.Second
 		line, start := 0, time.Now()
-		feed := Feed{sourceFunc(func() (Record, error) {
+		feed := Feed{Source: sourceFunc(func() (Record, error) {
 			if line++; line > lines {
 				return Record{}, io.EOF
 			}
@@ -36,7 +39,7 @@ func TestAFeedOutlastsAnOutageOfItsTarget(t *testing.T) {
 func TestAFeedStopsAtAChangeThatCannotBeWritten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		line := 0
-		feed := Feed{sourceFunc(func() (Record, error) {
+		feed := Feed{Source: sourceFunc(func() (Record, error) {
 			if line++; line > 1 {
 				select {
 				case <-t.Context().Done():
@@ -53,4 +56,108 @@ func TestAFeedStopsAtAChangeThatCannotBeWritten(t *testing.T) {
 			t.Errorf("got %+v and %v, want it stopped at the refusal", s, err)
 		}
 	})
+}
+
+// The line is sent in epoch 1, and then no answer comes until its id has expired.
+func TestALineInDoubtIsSettledByProofs(t *testing.T) {
+	for name, test := range map[string]struct {
+		values       map[uint64]string // from each epoch on
+		oldestEpoch  uint64
+		laterRefusal client.Reason
+		want         Summary
+		wantIDs      int
+	}{
+		"applied":                {values: map[uint64]string{3: "mine"}, want: Summary{Sealed: 1}, wantIDs: 1},
+		"applied, then deleted":  {values: map[uint64]string{3: "mine", 4: ""}, want: Summary{Sealed: 1}, wantIDs: 1},
+		"never applied":          {values: map[uint64]string{0: "old"}, want: Summary{Sealed: 1}, wantIDs: 2},
+		"another's write":        {values: map[uint64]string{3: "theirs"}, want: Summary{Unknown: 1}, wantIDs: 1},
+		"those epochs are gone":  {oldestEpoch: 10, want: Summary{Unknown: 1}, wantIDs: 1},
+		"the credential expires": {laterRefusal: client.Forbidden, want: Summary{Unknown: 1}, wantIDs: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r, ids := &registry{start: time.Now()}, 0
+				r.valueAt = func(epoch uint64) (value string, _ error) {
+					if epoch < test.oldestEpoch {
+						return "", client.ErrOutsideWindow
+					}
+					for e := range epoch + 1 {
+						if v, changed := test.values[e]; changed {
+							value = v
+						}
+					}
+					return value, nil
+				}
+				r.decide = func(w client.Write) client.Result {
+					result := client.Result{Outcome: client.Unknown, Reason: client.Unreachable, ID: client.RequestID{Epoch: 1}}
+					if w.ResendOf == (client.RequestID{}) {
+						ids++
+					} else if w.RetryOf != result.ID {
+						result.Outcome = client.Refused
+					}
+					if ids > 1 && w.IfValueHash == nil {
+						t.Error("the line got a new id, and no condition")
+					}
+					if ids > 1 {
+						return sealed
+					} else if r.epoch() > 75 {
+						result.Reason = cmp.Or(test.laterRefusal, client.IDTooOld)
+					}
+					return result
+				}
+				source, _ := Open(strings.NewReader("key,value\na,mine\n"), Options{})
+				got, _, _ := r.load(t.Context(), Feed{Source: source, GoesOn: true})
+				if got.Epoch = 0; got != test.want || ids != test.wantIDs {
+					t.Errorf("got %+v under %d ids, want %+v under %d", got, ids, test.want, test.wantIDs)
+				}
+			})
+		})
+	}
+}
+
+func TestALineKeepsItsIDWhileNoEpochPasses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start, ids := time.Now(), 0
+		r := &registry{decide: func(w client.Write) client.Result {
+			if w.ResendOf == (client.RequestID{}) {
+				ids++
+			}
+			if time.Since(start) < time.Hour {
+				return client.Result{Outcome: client.Refused, Reason: client.NoQuorum, ID: client.RequestID{Epoch: 1}}
+			}
+			return sealed
+		}}
+		source, _ := Open(strings.NewReader("key,value\na,1\n"), Options{})
+		if got, _, err := r.load(t.Context(), Feed{Source: source, GoesOn: true}); err != nil || got.Sealed != 1 || ids != 1 {
+			t.Errorf("got %+v and %v under %d ids, want it sealed under one", got, err, ids)
+		}
+	})
+}
+
+func TestAWatchsFileIsReadWhereverARunWasCutOff(t *testing.T) {
+	const run = `{"event":"start","records":0,"epoch":1,"root":""}` + "\n" + `{"event":"put","epoch":2,"key":"a","value":"é"}` + "\n"
+	badLines := func(file string) (bad int) {
+		source, err := Open(strings.NewReader(file), Options{})
+		for err == nil || errors.As(err, new(*LineError)) {
+			if _, err = source.Next(); err != nil && !isEnd(err) {
+				bad++
+			}
+		}
+		if !isEnd(err) {
+			t.Fatalf("%q: %v", file, err)
+		}
+		return bad
+	}
+	for cut := range len(run) {
+		for _, file := range []string{run[:cut] + run, run + run[:cut] + run[:cut] + run, run + run[:cut] + "\x00\x00" + run} {
+			if got := badLines(file); got != 0 {
+				t.Errorf("%q has %d bad lines, want none", file, got)
+			}
+		}
+	}
+	for _, file := range []string{run[:len(run)-3], run + `{"key":"mine","val` + run} {
+		if got := badLines(file); got != 1 {
+			t.Errorf("%q has %d bad lines, want one", file, got)
+		}
+	}
 }

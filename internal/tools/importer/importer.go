@@ -2,13 +2,13 @@
 package importer
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
 const (
@@ -28,7 +28,17 @@ const (
 type Writer interface {
 	Submit(ctx context.Context, writes []client.Write, done func(i int, r client.Result)) error
 	StartGet(ctx context.Context, key []byte, done func(*client.Answer, error), options ...client.ReadOption)
+	Get(ctx context.Context, key []byte, options ...client.ReadOption) (*client.Answer, error)
+	GetAt(ctx context.Context, key []byte, epoch uint64) (*client.Answer, error)
 	WriteRate() int
+}
+
+// A Client is the Writer of a real registry.
+type Client struct{ *client.Client }
+
+// GetAt implements Writer.
+func (c Client) GetAt(ctx context.Context, key []byte, epoch uint64) (*client.Answer, error) {
+	return c.Get(ctx, key, client.AtEpoch(epoch))
 }
 
 // Events are called one at a time, on the goroutine that called Run.
@@ -61,10 +71,12 @@ func Run(ctx context.Context, w Writer, source Source, events Events) (Summary, 
 		writer: w, events: events,
 		inbox:   newInbox(),
 		busy:    map[string]*Record{},
-		refused: map[string]refusal{},
+		repeats: map[string]*repeat{},
 		hopedAt: time.Now(),
 	}
-	_, r.isFeed = source.(Feed)
+	if feed, ok := source.(Feed); ok {
+		r.feed = &feed
+	}
 	go r.inbox.fill(source)
 	defer r.inbox.stop()
 	stopped := ctx.Done()
@@ -91,11 +103,11 @@ type run struct {
 	writer Writer
 	events Events
 	inbox  *inbox
-	isFeed bool
+	feed   *Feed // nil for a file
 
 	// busy holds the keys with a write under way, each with its next record or nil.
 	busy            map[string]*Record
-	refused         map[string]refusal // for the keys whose record is being sent again
+	repeats         map[string]*repeat
 	ready           []Record
 	unfinishedBytes int
 	// hopedAt is when a record was last sealed, or when those that wait for their ids to run out can be sent anew.
@@ -166,11 +178,17 @@ func (r *run) send(ctx context.Context) {
 			r.ready = nil
 		}
 		writes := make([]client.Write, len(records))
-		for i, record := range records {
-			writes[i] = client.Write{Key: record.Key, Value: record.Value, Delete: record.Delete, ResendOf: r.refused[string(record.Key)].id}
+		for i := range records {
+			writes[i] = r.writeOf(&records[i])
 		}
 		err := r.writer.Submit(ctx, writes, func(i int, result client.Result) { r.inbox.addEnding(ending{Record: &records[i], Result: result}) })
 		if err == nil {
+			return
+		}
+		if r.isPatient() && !errors.Is(err, client.ErrReadOnly) && !errors.Is(err, client.ErrBadProof) && wait.For(ctx, rereadPause) {
+			// No node has given a root for the request ids yet.
+			r.ready = append(records, r.ready...)
+			r.inbox.signal()
 			return
 		}
 		r.stop(err)
@@ -181,10 +199,13 @@ func (r *run) send(ctx context.Context) {
 }
 
 func (r *run) end(ctx context.Context, e ending) {
-	if r.resend(e) {
+	if r.resend(ctx, e) {
 		return
 	}
-	delete(r.refused, string(e.Key))
+	if e.Outcome == client.Refused && r.repeats[string(e.Key)].inDoubt() {
+		e.Outcome = client.Unknown // The refusal covers only the last attempts (R6).
+	}
+	delete(r.repeats, string(e.Key))
 	next := r.busy[string(e.Key)]
 	switch {
 	case e.Outcome == client.Sealed:
@@ -213,22 +234,11 @@ func (r *run) end(ctx context.Context, e ending) {
 	}
 }
 
-// compare ends a superseded record again, as sealed if a proof shows that the write which
-// followed it had the same effect. Two imports of one file then both succeed.
-func (r *run) compare(ctx context.Context, e ending) {
-	r.writer.StartGet(ctx, e.Key, func(answer *client.Answer, err error) {
-		if e.compared = true; err == nil && answer.Present != e.Delete && bytes.Equal(answer.Value, e.Value) {
-			e.Outcome = client.Sealed
-		}
-		r.inbox.addEnding(e)
-	}, client.AtEpoch(e.Epoch))
-}
-
 func (r *run) unsealed(e ending, count *int) {
 	*count++
 	r.events.Unsealed(*e.Record, e.Result)
 	// A feed may never end, and its copy would go on looking alive.
-	if r.isFeed && e.Outcome != client.Superseded && !r.atEnd {
+	if r.feed != nil && e.Outcome != client.Superseded && !r.atEnd {
 		r.stop(fmt.Errorf("the copy lacks the change in line %d", e.Line))
 	}
 }

@@ -21,6 +21,9 @@ import (
 type registry struct {
 	decide func(client.Write) client.Result
 	rate   int
+	// valueAt gives the only key's value in an epoch, or "" for none. An epoch passes every 2 s from start.
+	valueAt func(epoch uint64) (string, error)
+	start   time.Time
 
 	mu                 sync.Mutex
 	records            map[string]string
@@ -51,6 +54,19 @@ func (r *registry) WriteRate() int { return r.rate }
 
 func (r *registry) StartGet(_ context.Context, key []byte, done func(*client.Answer, error), _ ...client.ReadOption) {
 	time.AfterFunc(time.Second, func() { done(r.prove(string(key))) })
+}
+
+func (r *registry) epoch() uint64 { return uint64(time.Since(r.start) / (2 * time.Second)) }
+
+func (r *registry) Get(ctx context.Context, key []byte, _ ...client.ReadOption) (*client.Answer, error) {
+	return r.GetAt(ctx, key, r.epoch())
+}
+
+func (r *registry) GetAt(_ context.Context, _ []byte, epoch uint64) (*client.Answer, error) {
+	answer := new(client.Answer)
+	value, err := r.valueAt(epoch)
+	answer.Epoch, answer.Present, answer.Value = epoch, value != "", []byte(value)
+	return answer, err
 }
 
 // prove shows other writers' records, whose keys say what they hold.
@@ -132,7 +148,9 @@ func TestARefusedRecordKeepsItsIDUntilThatExpires(t *testing.T) {
 				t.Errorf("the record was sent under id %d, want %d", w.ResendOf.Epoch, len(issued))
 			}
 			result := overloaded
-			result.ID.Epoch = uint64(len(issued))
+			if result.ID.Epoch = uint64(len(issued)); time.Since(issued[len(issued)-1]) > time.Minute {
+				result.Reason = client.IDTooOld // That is too early to be believed.
+			}
 			return result
 		}}
 		if s, _, err := r.load(t.Context(), source); err != nil || s.Sealed != lines {

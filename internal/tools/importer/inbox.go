@@ -30,6 +30,8 @@ type ending struct {
 	*Record
 	client.Result
 	compared bool // with the record that superseded it
+	finding  finding
+	latest   *client.Answer // with unapplied
 }
 
 func newInbox() *inbox {

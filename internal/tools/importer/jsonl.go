@@ -54,7 +54,31 @@ func (s *jsonSource) Next() (Record, error) {
 	}
 }
 
+// afterTear returns the line with which a watch has started, if that follows the piece of one which an earlier
+// watch was printing when it ended. The later one prints that step again. Otherwise it returns line.
+func afterTear(line []byte) []byte {
+	const anyEvent, start = `{"event":"`, `{"event":"start","records":`
+	at := bytes.LastIndex(line, []byte(start))
+	if at <= 0 || json.Valid(line) {
+		return line
+	}
+	// The piece may be followed by another, or by the zeros that a power cut leaves of what was not synced.
+	torn := line[:min(at, len(anyEvent), 1+bytes.IndexByte(line[1:], '{'))]
+	torn, _, _ = bytes.Cut(torn, []byte{0})
+	if !bytes.HasPrefix([]byte(anyEvent), torn) {
+		return line
+	}
+	return line[at:]
+}
+
 func (s *jsonSource) parse(line []byte) (l jsonLine, err error) {
+	if l, err = s.parseWhole(line); err != nil {
+		return s.parseWhole(afterTear(line))
+	}
+	return l, nil
+}
+
+func (s *jsonSource) parseWhole(line []byte) (l jsonLine, err error) {
 	if !utf8.Valid(line) {
 		return l, errNotUTF8
 	}

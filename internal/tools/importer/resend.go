@@ -1,27 +1,45 @@
 package importer
 
 import (
+	"context"
 	"time"
 
 	"github.com/shardroot/shardroot/client"
 )
 
-// This file decides which refused records are sent again, and under which request id.
+// This file decides which records are sent again, and under which request id. A record gets a new id only
+// once a node has called the old one expired, and it is known not to have been applied under that.
 
 const (
 	// maxStall is how long a record that is refused for overload is sent again
 	// while no record at all is sealed.
 	maxStall = time.Minute
 
-	// idLife is a little longer than any node takes a write under one request id. A
-	// refused record keeps its id for so long, so that at most one copy is applied.
+	// idLife is a little longer than any node takes a write under one request id, while epochs pass.
+	// Before that, a node that calls an id expired may only have lost its table, or be lying.
 	idLife = 2*time.Minute + 15*time.Second
 )
 
-// A refusal is the first one under a request id.
-type refusal struct {
-	id client.RequestID
-	at time.Time
+// A repeat is a record that is being sent again.
+type repeat struct {
+	write    client.Write
+	failedAt time.Time // first, under its present id
+	// doubted is the first id under which an attempt was unresolved, or zero.
+	doubted client.RequestID
+}
+
+func (p *repeat) inDoubt() bool { return p != nil && p.doubted != client.RequestID{} }
+
+// writeOf returns what is to be sent for a record.
+func (r *run) writeOf(record *Record) client.Write {
+	if p := r.repeats[string(record.Key)]; p != nil {
+		return p.write
+	}
+	return record.asWrite()
+}
+
+func (r *Record) asWrite() client.Write {
+	return client.Write{Key: r.Key, Value: r.Value, Delete: r.Delete}
 }
 
 // hopeAt keeps the run from giving up until maxStall after that time.
@@ -31,34 +49,59 @@ func (r *run) hopeAt(at time.Time) {
 	}
 }
 
-// mayPass reports whether a failure is worth another try. A feed waits out a registry that is down, since it gets no line twice.
-func (r *run) mayPass(result client.Result) bool {
-	why := result.Reason
-	if r.isFeed && (result.Outcome == client.Refused || result.Outcome == client.Unknown) {
-		return why != client.Forbidden && why != client.BadInput && why != client.Canceled
+// isPatient reports whether the run waits out a registry that is down. A feed does, since it gets no line twice.
+func (r *run) isPatient() bool { return r.feed != nil && r.err == nil && (!r.atEnd || r.feed.GoesOn) }
+
+// isFinal reports whether no further attempt could end otherwise.
+func isFinal(result client.Result) bool {
+	switch result.Reason {
+	case client.Forbidden, client.BadInput, client.Canceled:
+		return true
 	}
-	return result.Outcome == client.Refused && (why == client.Overloaded || why == client.RateLimited || why == client.IDTooOld)
+	return result.Outcome == client.Sealed || result.Outcome == client.Superseded
 }
 
-// resend queues a record again if its refusal may pass. It does so even if a later
+// resend reports whether a record goes on after its attempts have ended. It does so even if a later
 // line has the key, since a dishonest primary could apply the refused one after that.
-func (r *run) resend(e ending) bool {
-	if !r.mayPass(e.Result) {
+func (r *run) resend(ctx context.Context, e ending) bool {
+	if isFinal(e.Result) || e.finding == undecidable {
 		return false
 	}
-	first, again := r.refused[string(e.Key)]
-	if !again {
-		first = refusal{e.ID, time.Now()}
+	p := r.repeats[string(e.Key)]
+	if p == nil {
+		p = &repeat{write: r.writeOf(e.Record)}
+		r.repeats[string(e.Key)] = p
 	}
-	// A backlog that outlasts its ids can seal nothing until they are renewed, and that is no stall.
-	if e.Reason == client.IDTooOld && e.ID.Epoch < r.summary.Epoch {
-		r.hopeAt(first.at.Add(idLife))
+	if p.write.ResendOf != e.ID || p.failedAt.IsZero() {
+		p.failedAt = time.Now()
 	}
-	if time.Since(r.hopedAt) >= maxStall && (!r.isFeed || !r.reading()) {
+	if e.Outcome == client.Unknown && !p.inDoubt() {
+		p.doubted = e.ID
+	}
+	var passes bool
+	p.write, passes = p.write.Again(e.Result)
+	expired := e.Reason == client.IDTooOld
+	switch {
+	case p.inDoubt() && e.finding == unread && (expired || e.Reason == client.ConditionFailed):
+		go r.investigate(ctx, e, p.doubted.Epoch)
+		return true
+	case e.finding == unapplied:
+		r.hopeAt(p.failedAt.Add(idLife))
+	case !passes && r.feed == nil:
+		return false
+	case expired && e.ID.Epoch < r.summary.Epoch:
+		// A backlog that outlasts its ids can seal nothing until they are renewed, and that is no stall.
+		r.hopeAt(p.failedAt.Add(idLife))
+	}
+	if time.Since(r.hopedAt) >= maxStall && !r.isPatient() {
 		return false
 	}
-	if r.refused[string(e.Key)] = first; time.Since(first.at) > idLife {
-		delete(r.refused, string(e.Key))
+	if expired && time.Since(p.failedAt) > idLife && (!p.inDoubt() || e.finding == unapplied) {
+		p.write = e.asWrite()
+		if p.inDoubt() {
+			// If the earlier copy lands after all, or somebody else's write does, this one changes nothing.
+			p.write.IfAbsent, p.write.IfValueHash = !e.latest.Present, client.Unchanged(e.latest).ValueHash
+		}
 	}
 	r.ready = append(r.ready, *e.Record)
 	return true

@@ -64,7 +64,11 @@ func (e *LineError) Unwrap() error { return e.Err }
 type Source interface{ Next() (Record, error) }
 
 // A Feed is a Source that starts as the output of a watch does. Its producer will not repeat a line that is dropped.
-type Feed struct{ Source }
+type Feed struct {
+	Source
+	// GoesOn says that the producer waits for this piece of its output, so that its end is no reason to give up.
+	GoesOn bool
+}
 
 // Open starts to read UTF-8, or UTF-16 that begins with a byte-order mark.
 func Open(r io.Reader, o Options) (Source, error) {
@@ -81,7 +85,7 @@ func Open(r io.Reader, o Options) (Source, error) {
 		in.unread()
 		s := &jsonSource{in, o}
 		if l, err := s.parse(bytes.TrimSpace(first)); err == nil && l.namesRoot {
-			return Feed{s}, nil
+			return Feed{Source: s}, nil
 		}
 		return s, nil
 	}

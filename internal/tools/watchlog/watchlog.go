@@ -216,6 +216,20 @@ func (l *Log) writeMarks() error {
 	return cmp.Or(err, l.file.Sync())
 }
 
+// Peek shows the parts that Print would, and leaves them unprinted.
+func (l *Log) Peek(last uint64, part func(*Step, []client.Change) error) error {
+	for i := 0; i < len(l.unprinted) && l.unprinted[i].To.Epoch <= last; i++ {
+		if err := l.showParts(&l.unprinted[i], part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Log) showParts(step *Step, part func(*Step, []client.Change) error) error {
+	return l.scan(step.start, step.end, func(e *entry) error { return part(step, e.changes) })
+}
+
 // Print saves the steps, and shows those up to the epoch last: each part of a step, and then its end.
 // A crash may make it show the last of them again, which leaves a copy as it is.
 func (l *Log) Print(last uint64, part func(*Step, []client.Change) error, end func(*Step) error) error {
@@ -224,7 +238,7 @@ func (l *Log) Print(last uint64, part func(*Step, []client.Change) error, end fu
 	}
 	for len(l.unprinted) > 0 && l.unprinted[0].To.Epoch <= last {
 		step := &l.unprinted[0]
-		if err := l.scan(step.start, step.end, func(e *entry) error { return part(step, e.changes) }); err != nil {
+		if err := l.showParts(step, part); err != nil {
 			return err
 		}
 		if err := end(step); err != nil {

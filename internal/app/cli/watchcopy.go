@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/tools/importer"
+	"github.com/shardroot/shardroot/internal/tools/watchlog"
+)
+
+// This file writes a watch's steps into another registry, before they count as printed.
+
+func connectCopy(path string) (*client.Client, error) {
+	config, err := client.LoadConfig(path)
+	if err != nil {
+		return nil, fmt.Errorf("--into: %w", err)
+	}
+	return client.New(config, client.Options{WritePatience: importPatience})
+}
+
+// A recordQueue is an importer.Source.
+type recordQueue chan importer.Record
+
+func (q recordQueue) Next() (importer.Record, error) {
+	if record, more := <-q; more {
+		return record, nil
+	}
+	return importer.Record{}, io.EOF
+}
+
+// copySteps returns nil once the copy has sealed every change that is yet to be printed.
+func (w *watch) copySteps(ctx context.Context) error {
+	// A crash from here on leaves the steps in the log, and the next run writes the same again.
+	if err := w.log.Save(); err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	queue, read := make(recordQueue), make(chan error, 1)
+	go func() {
+		defer close(queue)
+		read <- w.queueChanges(ctx, queue)
+	}()
+	summary, err := importer.Run(ctx, importer.Client{Client: w.copy}, importer.Feed{Source: queue, GoesOn: true}, importer.Events{
+		Unsealed: func(r importer.Record, result client.Result) { w.warn("%s: %v", w.showKey(r.Key), outcomeOf(result)) },
+		Progress: func(importer.Summary) {},
+	})
+	stop()
+	summary.Superseded = 0 // The copy had those, and then somebody else's write.
+	if err := cmp.Or(importError(summary), err, <-read); err != nil {
+		return fmt.Errorf("the copy may lack changes after epoch %d, which a run with the same --state writes again: %w", w.log.Printed().Signed.Epoch, err)
+	}
+	return nil
+}
+
+func (w *watch) queueChanges(ctx context.Context, queue recordQueue) error {
+	line := 0
+	return w.log.Peek(w.until, func(step *watchlog.Step, changes []client.Change) error {
+		for i := range changes {
+			c := &changes[i]
+			if _, isVersion := w.watcher.VersionIn(c, step.To.Epoch); isVersion {
+				continue
+			}
+			line++
+			select {
+			case queue <- importer.Record{Line: line, Key: bytes.Clone(c.Key), Value: bytes.Clone(c.Value), Delete: c.Deleted}:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+}

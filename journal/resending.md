@@ -1,0 +1,30 @@
+# Sending a write again
+
+The importer, the bulk delete and transactions each had a rule for resending. The importer's [applied a line twice](bugs/feed-applies-a-line-twice.md) and [forgot a doubt](bugs/feed-calls-applied-write-refused.md),
+and only that of transactions [outlasted a split](bugs/split-fails-a-paced-import.md). Now `pending.record` decides for all attempts within one call, and `Write.Again` for a further call.
+The options were compared by what they get wrong, and none was timed.
+
+## A write in doubt whose id has expired
+
+| Option | Verdict |
+|---|---|
+| Send it under a new id | It was the bug |
+| Call it `unknown`, and stop the feed | Right, but every cut of over two minutes would end a copy |
+| Call it `unknown`, and go on | The copy may lack the line for good, and look alive |
+| Read the key's latest value | A put that was applied and then deleted looks like one that never was |
+| Read the key at every epoch since the id's | Chosen. An epoch that shows the line seals it. A key that never changed gets the line under a new id, on condition that it still has not. Anything else is `unknown` |
+
+The condition replaces a timer: a last copy under the old id may be ordered and not yet sealed when the node calls the id expired.
+The importer's clock alone no longer expires an id, since ids go by epochs and sealing may have stopped. A node's word alone does not either, since it may lie.
+
+## Keeping a copy
+
+| Option | Verdict |
+|---|---|
+| `import` writes its position to a file that the `start` line names | Its input would choose a file to write, and the two may be on different machines |
+| `import` keeps its position as a record in the copy | It needs a key and a right of its own, and the watch cannot read it without that registry's config |
+| A shell loop that commits a copy of the state after each import | After a partial import and a long stop, the net difference misses a key that was swapped and swapped back |
+| A file between the two | Right, now that a torn line is read, but it is no stream, and grows until somebody empties it |
+| The watch writes to the copy | Chosen. Its log already saves each step before printing it, so the only change is when a step counts as printed |
+
+A watch that waited for one seal for each step could never catch up. So it gathers steps for as long as its last wait took.
