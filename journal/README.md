@@ -44,7 +44,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [At the full size, 10,000 transactions a second nearly all fail](bugs/transactions-collapse-at-full-size.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (447)
+## Bugs: fixed (455)
 
 ### Lost data
 
@@ -53,6 +53,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A log that was deleted on every running member lost their shards, though each had it open](bugs/deleted-log-on-every-member.md)
 - [A repair that was cut short destroyed a shard's tables, if the start had read its steps and none of its rows](bugs/empty-looking-shard-outranks-its-tables.md)
 - [Sealers on old disks took an emptied node's answer for an absent one's, and signed an epoch twice](bugs/empty-node-excuses-absent-ones.md)
+- [A feed's import applied a line twice, and undid a later write](bugs/feed-applies-a-line-twice.md)
 - [Sealers that returned from their first folders voted at once, and a confirmed pin was lost although an intact disk had it](bugs/first-folders-vote-away-a-pin.md)
 - [One flipped bit cost a page if no peer had it, where v0.1.0 lost nothing](bugs/flipped-bit-costs-a-page.md)
 - [`remove --force` took the last copy of a pinned epoch without a word](bugs/force-remove-loses-pinned-epoch.md)
@@ -63,6 +64,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`import` took a closed connection for the end of its file, and could exit with 0 with nearly nothing imported](bugs/import-takes-eof-for-end.md)
 - [Nodes that lacked descriptors for a few seconds called intact replicas damaged, and threw away sealed batches](bugs/lack-of-descriptors-loses-shards.md)
 - [A node whose folder was replaced by a copy of hard links went on syncing the old one](bugs/linked-copy-of-a-folder.md)
+- [A long bulk delete removed records that were written after it began](bugs/long-delete-takes-newer-records.md)
 - [Five minutes of failed reads destroyed the intact rows of a pinned epoch, and of the proof window](bugs/long-read-error-loses-a-pin.md)
 - [A node that missed the seal of a batch dropped it, though it was one of two copies of that epoch](bugs/missed-seal-drops-attested-batch.md)
 - [Sealers on old disks signed an epoch a second time, while the only nodes that knew of it were down](bugs/one-epoch-signed-twice-k1.md)
@@ -134,11 +136,13 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Ctrl-C on `producer | shardroot import -` could replace a good record with half of its value](bugs/ctrl-c-seals-half-a-line.md)
 - [An edited receipt proved the range of a key's versions empty](bugs/edited-receipt-hides-versions.md)
 - [A cache that revalidates served one old epoch as the latest, for as long as the key's value stayed the same](bugs/etag-freezes-latest-in-caches.md)
+- [A feed's import called an applied write refused](bugs/feed-calls-applied-write-refused.md)
 - [`watch | import` drops the changes that come while its target is down](bugs/feed-drops-changes-in-an-outage.md)
 - [`join` could call a fresh invitation expired](bugs/fresh-invitation-called-expired.md)
 - [Reads with `FromNode` went back in time if the client had no shard map](bugs/from-node-reads-go-back.md)
 - [A Go client's `Get` returned an older value than its own watcher had just proven](bugs/get-after-watch-goes-back.md)
 - [A node with an older copy of a lost shard refused the right part, and logged that it was not the sealed shard](bugs/good-part-called-stale.md)
+- [The guide's registry left `latest` at an old version](bugs/guide-yank-misses-a-publish.md)
 - [Under a given root, a receipt could leave out records](bugs/held-root-accepts-hidden-records.md)
 - [import --hex wrote what range --json had printed under other keys, and exited with 0](bugs/import-hex-misreads-range-output.md)
 - [`import` stored UTF-16 that was joined to a table as keys with NULs, and cut a value at a comma under a padded header](bugs/import-misreads-nul-and-unnamed-columns.md)
@@ -146,10 +150,12 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`import` stored other values than the file had, with exit code 0](bugs/import-silent-misreads.md)
 - [Ctrl-C left the copy of `watch --state | import` wrong for good](bugs/interrupted-feed-loses-changes.md)
 - [A root that was dated in the future passed as the latest until long after sealing had stopped](bugs/k2-future-root-counts-as-latest.md)
+- [A killed `import` behind `watch --state` left the copy wrong for good](bugs/killed-import-leaves-a-copy-wrong.md)
 - [A replica with a flipped bit can call a refused write sealed](bugs/miscomputed-outcome-is-told.md)
 - [Sealers on old disks signed an epoch a second time, which only a new node had shown](bugs/newcomer-roots-signed-twice.md)
 - [The next page of a listing showed versions as records](bugs/next-page-shows-versions.md)
 - [A range bound of 1,025 bytes got a proof that no verifier takes](bugs/range-bound-of-1025-bytes.md)
+- [The recipe for a whole release could publish an empty one, for good](bugs/recipe-publishes-empty-release.md)
 - [A `readdress` that was refused had moved the machine's sealer to the wrong address all the same](bugs/refused-readdress-moves-sealer.md)
 - [A `restore` that is run again at once can name an epoch that lacks the records](bugs/restore-names-too-early-an-epoch.md)
 - [`put --retry-of` exited with 4 and said "nothing was written" of a write that was in the registry](bugs/retry-of-exits-refused.md)
@@ -362,6 +368,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A `join` that failed after the sealers had admitted it could not be finished once the invitation had expired](bugs/interrupted-join-expires.md)
 - [`issue` made a credential for a revoked name, which could never work](bugs/issue-of-a-revoked-name.md)
 - [A node that was killed during a repair came back without a value, and counted as whole](bugs/killed-repair-lacks-value.md)
+- [After a watch was killed, its file never imported with success](bugs/killed-watch-spoils-its-file.md)
 - [While every store lags, an epoch that is a few seals old is provable nowhere](bugs/lagging-stores-hide-recent-epochs.md)
 - [`revoke --file` takes minutes over a file of 2,100 certificates, and then revokes none, at every try](bugs/large-bundle-is-never-revoked.md)
 - [Large transactions that wait for a dead shard hold up their client's other transactions](bugs/large-parts-hold-up-other-transactions.md)
@@ -460,6 +467,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A pin that is too large for a small member never gets its third copy, and that node is never ready and does not say why](bugs/small-node-never-copies-a-large-pin.md)
 - [Two small nodes passed all their replicas to each other for as long as a pin fitted neither, and were said to have a full disk](bugs/small-nodes-trade-replicas-over-a-pin.md)
 - [A small node that takes an outgrown node's place copies the shard that does not fit, and takes 2.3 times its --memory](bugs/small-successor-copies-past-memory.md)
+- [With no fault, an import gave up lines when their shard split](bugs/split-fails-a-paced-import.md)
 - [A first block that 4e21f80 wrote for another registry is replayed as a node's own steps](bugs/stale-block-of-a-release-outranks-the-seal.md)
 - [A block of an earlier registry in the log of steps keeps a replica from being repaired](bugs/stale-block-outranks-the-seal.md)
 - [A first block of an earlier registry keeps a sealer or a node from starting](bugs/stale-first-block-stops-the-start.md)
@@ -604,6 +612,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Repair](repair.md)
 - [Replication without shard elections](replication.md)
 - [Request ids that a backup can rely on](request-ids.md)
+- [Sending a write again](resending.md)
 - [Keeping the heads of led shards in memory](resident-heads.md)
 - [What a dense node's return costs](restart-cost.md)
 - [Upgrades without a stop](rolling-upgrades.md)
