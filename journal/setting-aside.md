@@ -19,8 +19,8 @@ Six that lose a copy were open, with a seventh that the fixes had caused: one un
 | Take zeros for a failed read in place, as TigerBeetle does | It works there because every block is named by its checksum. Here a row that returns changes what other rows mean |
 | **Link everything into another folder, and make the loss permanent** | Chosen. It costs one link for each file and a copy of each bad one, and the rest is ordinary repair |
 
-The [manual](../docs/store.md#reads-that-fail) has the rules. The wait of 4 minutes is what it costs: a bad sector used to keep a starting node down for 10 s.
-Setting aside at once would lose no record or pin, but an outage of one minute on all members would then cost the proof window, and a read of every value.
+The [manual](../docs/store.md#reads-that-fail) has the rules. Every failure was first given 4 minutes, since an outage of one minute on all members would otherwise have cost the proof window.
+That [kept a node down for one bad sector](bugs/bad-sector-keeps-a-node-down.md), so the long wait is now only for a disk that fails most reads.
 
 ## What was learned in building it
 
@@ -80,12 +80,12 @@ A node writes its WAL anew, and puts back a deleted file that its store is writi
 
 ## The steps in full
 
-1. **The node waits for 4 minutes.** A starting node stays down, and `/readyz` says why. In a running node, the folds and repairs that need the sector wait, and
+1. **The node waits for 5 s, or for 4 minutes while most reads of a sample of its files fail.** A starting node stays down, and `/readyz` says why. In a running node, the folds and repairs that need the sector wait, and
    other shards go on until pending rows fill their memory. If the read succeeds meanwhile, nothing is lost. Only a minute without failures ends the wait.
 2. **It sets the store aside.** A running node first exits, and `serve` starts it again. The start hard-links every file into `data/pages/aside/1`,
    and replaces the table with a copy that has zeros for the sector.
 3. **It repairs that damage**, from its peers or from the folder, in which the sector may have come back. Peers can repair from the folder too.
-   The node checks all its values and pins, and does not count as a copy of earlier epochs of the window. If every holder has lost the same page, those epochs are refused.
+   The node checks all its values and pins, and does not count as a copy of earlier epochs of the window. Reads of those fall back on the folder. They are refused only while no holder can read the page.
 4. **It deletes the folder** once its shards and pins are whole, a window has passed, and the registry has two healthy members of every shard and a copy of every pin.
    A shard that has left the node need not be whole there, if its pins have two copies. If the folder stays, repair or `unpin` whatever `shardroot status` shows to be lost.
 

@@ -136,7 +136,7 @@ sabotage "keeping logged batches until a store has them" 'FAIL' \
 	internal/node/replica/chain.go ' && (!b.Logged && b.Body.Commit() == nil || b.Seq <= storedSeq)' ''
 
 sabotage "going back to a replica's own store" 'FAIL' \
-	internal/node/recovery/fallback.go '!f.due(now) ||' 'true ||'
+	internal/node/recovery/fallback.go 'if !a.stored ||' 'if true ||'
 
 sabotage "keeping a WAL segment that could not be read" 'FAIL' \
 	internal/node/wal/wal.go ' && !slices.Contains(l.kept, s)' ''
@@ -267,7 +267,7 @@ guard "keeping a folder until the registry is whole" internal/testing/sim TestAS
 	internal/node/unread.go 'whole && nodeWhole' 'nodeWhole'
 
 guard "a wait that one good probe does not end" internal/testing/sim TestSectorsThatReadNowAndThen \
-	internal/node/unread.go 'now-spellAt >= store.Lasting' 'age >= store.Lasting'
+	internal/node/unread.go 'n.dir, now-spellAt)' 'n.dir, now-cmp.Or(since[failing[0].Name], now))'
 
 guard "probing the WAL as a start reads it" internal/testing/sim TestABadSectorInsideTheWAL \
 	internal/node/wal/wal.go 'return s.at > h.at' 'return s.at >= h.at'

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"math"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -85,13 +84,7 @@ func (c *computer) apply(t *task) (err error) {
 		case *wire.Commit:
 			r.Version, err = c.applyCommit(t, i, version, action)
 		case *wire.SplitOff:
-			if err = c.checkHalf(t, version, action.At); err == nil {
-				r.Child = new(replica.Computed)
-				r.Version, r.Child.Version, err = c.store.Split(version, batch.Seq, action.At, action.To)
-			}
-			if err == nil {
-				r.Child.Version = r.Child.Version.Reusing(action.FirstSeq)
-			}
+			err = c.applySplit(t, r, version, batch.Seq, action)
 		case *wire.Merge:
 			r.Absorbed = new(repair.DataOf(c.keys.Manifest().Params, action))
 			r.Version, err = c.store.Merge(version, batch.Seq, action)
@@ -117,11 +110,15 @@ func (c *computer) applyWrites(r *replica.Computed, a *batchAids, v *store.Versi
 	return err
 }
 
-// checkHalf reads the values that a replayed split gives away. A commit that cannot copy one
-// ends the process, so after the restart the shard must be repaired instead.
-func (c *computer) checkHalf(t *task, v *store.Version, at []byte) (err error) {
-	if t.replays {
-		_, err = c.store.Scrub(v, at, math.MaxInt)
+// applySplit computes a split. A commit that cannot read the upper half ends the process,
+// so a replay must find that out first, and have the shard mended instead.
+func (c *computer) applySplit(t *task, r *replica.Computed, v *store.Version, seq uint64, split *wire.SplitOff) error {
+	lower, upper, err := c.store.Split(v, seq, split.At, split.To)
+	if err == nil && t.replays {
+		err = c.store.Rehearse(upper)
+	}
+	if err == nil {
+		r.Version, r.Child = lower, &replica.Computed{Version: upper.Reusing(split.FirstSeq)}
 	}
 	return err
 }

@@ -25,15 +25,15 @@ const (
 )
 
 // newNode is node.New, but gives a disk that fails reads some time. Storage that is only late then
-// costs no repair. A bad sector in the store costs store.Lasting, after which the store is set aside.
+// costs no repair. If the failure lasts, the store is set aside.
 func (p *process) newNode(ctx context.Context, disk *timedDisk, config node.Config) (*node.Node, error) {
 	warnings := rate.Sometimes{Interval: 30 * time.Second}
 	for since := time.Now(); ; {
 		began := time.Now()
-		config.SetAside = began.Sub(since) >= store.Lasting
+		config.SetAside = node.HasLasted(disk, disk.dir, began.Sub(since))
 		n, err := node.New(p.env, disk, disk.dir, config)
 		if _, failed := errors.AsType[*store.ReadError](err); failed {
-			err = fmt.Errorf("%w; the store is set aside once that has lasted for %v", err, store.Lasting)
+			err = fmt.Errorf("%w; the store is set aside if that lasts, at the latest after %v", err, store.Lasting)
 		} else if err != nil || n.Unread() == nil || time.Since(since) >= lateLogWait {
 			return n, err
 		} else if failure := n.Close(); failure != nil {

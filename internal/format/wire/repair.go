@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 )
 
 func init() {
@@ -51,7 +52,13 @@ const (
 	WholePart                      // answered by RepairWhole, in place of the last two
 	ChangesPart                    // answered by RepairChanges, in place of the same two
 	ContentsPart                   // answered by Contents, for a merge
+	// These two came with format 5. They are answered like RecordsPart and ValuesPart, from any version of any shard.
+	AnyRecordsPart
+	AnyValuesPart
 )
+
+// ByContent reports whether a peer needs no particular version to answer.
+func (p RepairPart) ByContent() bool { return p == AnyRecordsPart || p == AnyValuesPart }
 
 // A RepairRequest asks a peer for a piece of a shard as it was after batch Seq
 // (R11). The reply holds as much as fits, starting with the first thing asked.
@@ -63,13 +70,16 @@ type RepairRequest struct {
 	// With WholePart it counts chunks of pages, and with ChangesPart pages.
 	Skip    uint32
 	Pages   []uint32      // with RecordsPart: indexes into the page list
-	Records []page.Record // with ValuesPart
+	Records []page.Record // with ValuesPart and AnyValuesPart
 	From    Peer          // with WholePart: unless zero, the holder whose reply is to be passed on
 	Since   uint64        // with ChangesPart: the last batch that the asker has
 	// Patient says that no reader or writer waits for the reply.
 	Patient bool
 	// Pause is how long such an asker would have the peer wait for each megabyte.
 	Pause time.Duration
+	// With AnyRecordsPart, these are the one page that is asked for, and where it ends.
+	Page PageInfo
+	Hi   []byte
 }
 
 // Walk implements codec.Walker.
@@ -84,6 +94,10 @@ func (r *RepairRequest) Walk(c *codec.C) {
 	codec.Uint(c, &r.Since)
 	c.Bool(&r.Patient)
 	codec.Int(c, &r.Pause)
+	if release.Five.In(c) {
+		r.Page.Walk(c)
+		c.Bytes(&r.Hi)
+	}
 }
 
 // RepairPages is a piece of a page list, in key order.

@@ -71,11 +71,15 @@ func (m *Manager) newAttempt(c *Copy) *attempt {
 	if c.Serves() || c.state == Unchecked {
 		a.slice = c.slice
 	}
-	if c.chore < repairing {
+	if c.chore < refilling {
 		return a
 	}
-	a.chore, a.sources, a.checked = repairing, m.host.Sources(c), c.Serves()
-	a.reservation, a.refill = m.host.Reserve(c), c.fallback.due(m.env.Now())
+	now := m.env.Now()
+	a.sources, a.refill = m.host.Sources(c), c.chore == refilling || c.fallback.due(now)
+	if a.mend = a.refill && c.fallback.mendDue(now); c.chore == refilling {
+		return a
+	}
+	a.chore, a.checked, a.reservation = repairing, c.Serves(), m.host.Reserve(c)
 	a.beside = min(m.queue.running+len(m.queue.waiting), m.turns()) - 1
 	if plan := &c.repair; plan.target != nil {
 		a.state, a.ownNotes = *plan.target, c.OwnNotes()
@@ -85,7 +89,7 @@ func (m *Manager) newAttempt(c *Copy) *attempt {
 	// Batches after the cut gather meanwhile, so the repair converges however
 	// fast the shard is written.
 	c.dropBase()
-	a.ownNotes = c.OwnNotes()
+	a.ownNotes, a.mendFirst = c.OwnNotes(), len(a.sources) > 0 && m.mendsFirst(c)
 	m.host.Repairing(c)
 	return a
 }
@@ -95,6 +99,7 @@ func (m *Manager) finishAttempt(a *attempt, err error) {
 	m.host.Touch(c)
 	c.storedSeq = a.storedSeq
 	m.noticeLoss(c)
+	c.fallback.noteMend(a, m.env.Now())
 	if a.chore == repairing {
 		if a.reservation.End(err == nil); a.partly && c.state == Absent {
 			c.state = Unusable

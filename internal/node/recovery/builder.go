@@ -71,8 +71,10 @@ type attempt struct {
 	// oldestID is the oldest epoch that a request id may still name.
 	oldestID uint64
 	ownNotes [][]byte
-	// refill has a repair that fails go on to [Builder.refill].
-	refill bool
+	// refill has a repair that fails go on to [Builder.refill], and mend has that ask the sources too.
+	refill, mend bool
+	// mendFirst has the repair made only if a mend fails.
+	mendFirst bool
 
 	// stored says that the store has the shard, as of the batch storedSeq.
 	stored    bool
@@ -83,6 +85,8 @@ type attempt struct {
 	err  error
 	// early says that a repair failed, and that some peer has yet to store its cut.
 	early bool
+	// mended says that the stored version is whole now.
+	mended bool
 	// partly says that the store has an earlier cut now, whatever came of the repair.
 	partly bool
 }
@@ -164,6 +168,11 @@ func (b *Builder) found(a *attempt) error {
 // sealed commitment.
 func (b *Builder) repair(a *attempt) error {
 	state := &a.state
+	if a.mendFirst {
+		if b.mend(a); a.mended {
+			return errors.New("the shard was mended, and goes back to its own batches")
+		}
+	}
 	if a.pin != nil && !a.stored && b.copyPinned(a, a.pin, false) == nil {
 		a.empty, a.partly = false, true
 	}
@@ -203,12 +212,22 @@ func (b *Builder) repair(a *attempt) error {
 	return errs
 }
 
-// refill takes what it can of the shard from the folders that are set aside, for the WAL to go on from.
+// refill makes the stored shard as whole as it can, for the WAL to go on from.
 func (b *Builder) refill(a *attempt) {
 	if b.Asides.Refill(a.state.Shard) {
 		a.storedSeq, a.stored = b.Store.StoredSeq(a.state.Shard)
 		a.partly = true
+	} else if a.mend {
+		b.mend(a)
 	}
+}
+
+func (b *Builder) mend(a *attempt) {
+	calls := []repair.Call{b.Asides.Answer}
+	for _, source := range a.sources {
+		calls = append(calls, func(m wire.Message) (wire.Message, error) { return source.Call(b.Env, m) })
+	}
+	a.mended = repair.Mend(b.Store, a.state.Shard, calls) == nil
 }
 
 // checker returns the test that slot values are those of a sealed cut.

@@ -169,7 +169,7 @@ func (m *Manager) Damage(c *Copy, err error) {
 	}
 	m.env.Log().Warn("a replica is damaged, and will be repaired", "shard", c.Shard(), "error", err)
 	m.counts.Damaged++
-	c.state = Damaged
+	c.state, c.fallback.damaged = Damaged, true
 	m.doubtPins(c)
 	m.host.Withdrawn(c)
 	m.host.Touch(c)

@@ -13,7 +13,7 @@ import (
 
 // This file brings a replica back from a fault that has passed. A shard's replicas do the same work
 // at the same time, so one fault may take them all out of service while the sealed cut is only in their
-// WALs. No repair can succeed then, and each must go back to what it has itself (R9).
+// WALs. No repair can succeed then, and each must go back to what it has itself (R9), mended from the others.
 
 const (
 	// A replica goes back to its own store once its repairs have failed for a wait that doubles between these.
@@ -29,6 +29,29 @@ type fallback struct {
 	// replayTo is how far it replays before its pages are checked. Even if they fail,
 	// its store then has the cut, and may have what a peer's lacks.
 	replayTo uint64
+	// damaged says that the stored version has been found so since any mend, and mended that one has succeeded.
+	damaged, mended bool
+	mendAt          time.Duration
+}
+
+func (f *fallback) mendDue(now time.Duration) bool { return f.damaged && now >= f.mendAt }
+
+// noteMend follows an attempt. A mend reads the whole shard, so one that failed is not repeated at once.
+func (f *fallback) noteMend(a *attempt, now time.Duration) {
+	if a.mended {
+		f.damaged, f.mended = false, true
+	} else if a.mend {
+		f.mendAt = now + f.wait
+	}
+}
+
+// mendsFirst reports whether c is to be mended in place of a repair, if it can be. A repair
+// would skip its split, and its batches may be the only way to a page of the upper half.
+func (m *Manager) mendsFirst(c *Copy) bool {
+	return c.fallback.damaged && !c.fallback.mended && slices.ContainsFunc(c.Splits(), func(number uint32) bool {
+		half := m.find(number)
+		return half != nil && half.state == Absent
+	})
 }
 
 // due reports whether the next repair that fails will have the shard loaded instead, if its store leads to the sealed cut.
@@ -60,7 +83,7 @@ func (m *Manager) fallBack(a *attempt) bool {
 	if f.dueAt == 0 {
 		f.dueAt = now + f.nextWait()
 	}
-	if !f.due(now) || !a.stored || c.state == Damaged || !c.Reaches(a.storedSeq) {
+	if !a.stored || c.state == Damaged || !a.mended && (!a.refill || !c.Reaches(a.storedSeq)) {
 		return false
 	}
 	m.reload(c)

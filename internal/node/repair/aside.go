@@ -2,14 +2,12 @@ package repair
 
 import (
 	"errors"
-	"iter"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
-	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
@@ -23,7 +21,7 @@ const (
 
 // Asides makes sources of the folders that a store has set aside. They are trusted no more than a peer is.
 //
-// All its methods may wait for the disk. Offer, Serve and Refill may run beside any call, and the others one at a time.
+// All its methods may wait for the disk. Offer, Answer and Refill may run beside any call, and the others one at a time.
 type Asides struct {
 	own *store.Store
 	now func() time.Duration
@@ -56,13 +54,28 @@ type opened struct {
 	usedAt time.Duration
 }
 
-// NewAsides returns the sources that own has. It opens none of them.
+// NewAsides returns the sources that own has, and lets its reads fall back on them. It opens none of them.
 func NewAsides(own *store.Store, now func() time.Duration) *Asides {
 	a := &Asides{own: own, now: now, mu: own.NewLock(), refilled: map[uint32]uint64{}}
 	for _, aside := range own.Asides() {
 		a.folders = append(a.folders, &folder{Aside: aside, thinned: map[uint32]bool{}})
 	}
+	own.FallBackOn(a.read)
 	return a
+}
+
+// read calls work with each folder that may have a shard, newest first, and reports whether that succeeded.
+func (a *Asides) read(shard uint32, work func(old *store.Store) error) bool {
+	return a.tryEach(func(f *folder) bool { return a.mayHave(f, shard, 0) }, work)
+}
+
+func (a *Asides) tryEach(likely func(*folder) bool, work func(old *store.Store) error) bool {
+	for _, f := range slices.Backward(a.list()) {
+		if likely(f) && a.use(f, work) == nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *folder) ensureOpen(now func() time.Duration) error {
@@ -101,7 +114,7 @@ func (a *Asides) list() []*folder {
 	return a.folders
 }
 
-var errNotAside = errors.New("the folder that was set aside does not have it")
+var errNotAside error = wire.Failf(wire.NotHeld, "the folder that was set aside does not have it")
 
 // mayHave reports whether a folder may have a shard as of a batch or a later one.
 func (a *Asides) mayHave(f *folder, shard uint32, seq uint64) bool {
@@ -135,23 +148,28 @@ func (a *Asides) use(f *folder, work func(old *store.Store) error) error {
 
 // Offer calls run with each folder that may have a version, newest first, and reports whether that succeeded.
 func (a *Asides) Offer(shard uint32, seq uint64, run func(Call) error) bool {
-	for _, f := range slices.Backward(a.list()) {
-		// If the store has the page list, any other version may share the pages and values that it lacks.
-		likely := a.own.Has(shard, seq) || a.mayHave(f, shard, seq)
-		if likely && a.use(f, func(old *store.Store) error { return run(a.callOf(old)) }) == nil {
-			return true
-		}
-	}
-	return false
+	return a.offer(false, shard, seq, run)
 }
 
-// Serve answers a peer's request that the store itself could not.
-func (a *Asides) Serve(request *wire.RepairRequest) (reply wire.Message, ok bool) {
-	ok = a.Offer(request.Shard, request.Seq, func(call Call) (err error) {
+func (a *Asides) offer(all bool, shard uint32, seq uint64, run func(Call) error) bool {
+	// If the store has the page list, any other version may share the pages and values that it lacks.
+	likely := func(f *folder) bool { return all || a.own.Has(shard, seq) || a.mayHave(f, shard, seq) }
+	return a.tryEach(likely, func(old *store.Store) error { return run(a.callOf(old)) })
+}
+
+// Answer is the Call of all the folders together.
+func (a *Asides) Answer(m wire.Message) (reply wire.Message, err error) {
+	request, err := wire.As[*wire.RepairRequest](m, nil)
+	if err != nil {
+		return nil, err
+	}
+	if a.offer(request.Part.ByContent(), request.Shard, request.Seq, func(call Call) (err error) {
 		reply, err = call(request)
 		return err
-	})
-	return reply, ok
+	}) {
+		return reply, nil
+	}
+	return nil, errNotAside
 }
 
 // callOf answers from old, or else with whichever of the two stores has each page and value.
@@ -176,54 +194,10 @@ func (a *Asides) callOf(old *store.Store) Call {
 		case wire.ChangesPart:
 			return NoChanges(), nil
 		}
-		// One item is asked for at a time, since each store may lack others.
-		first := *request
-		first.Pages, first.Records = first.Pages[:min(1, len(first.Pages))], first.Records[:min(1, len(first.Records))]
-		if reply, err := Serve(a.own, &first); err == nil {
+		if reply, err := Serve(a.own, request); err == nil {
 			return reply, nil
 		}
-		return serveAlike(old, v, &first)
-	}
-}
-
-// serveAlike answers a request for one page or value of v from any version in old that has the same.
-// A value may be in another shard there, from which v has split off since.
-func serveAlike(old *store.Store, v *store.Version, request *wire.RepairRequest) (wire.Message, error) {
-	for other := range likeliest(old, request) {
-		switch lo, hi := other.Range(); {
-		case request.Part == wire.ValuesPart && len(request.Records) > 0 && page.Within(request.Records[0].Key, lo, hi):
-			if reply, err := serveValues(old, other, request.Records); err == nil {
-				return reply, nil
-			}
-		case request.Part == wire.RecordsPart && len(request.Pages) > 0 && int(request.Pages[0]) < v.SlotsUsed():
-			want := v.PageInfo(int(request.Pages[0]))
-			if !page.Within(want.Lo, lo, hi) || other.PageInfo(other.PageOf(want.Lo)).Digest != want.Digest {
-				continue
-			}
-			if reply, err := serveRecords(old, other, []uint32{uint32(other.PageOf(want.Lo))}, int(request.Skip)); err == nil {
-				return reply, nil
-			}
-		}
-	}
-	return nil, errNotAside
-}
-
-// likeliest yields the version that a request names if old has it, and then old's newest of that shard, or else of each.
-func likeliest(old *store.Store, request *wire.RepairRequest) iter.Seq[*store.Version] {
-	return func(yield func(*store.Version) bool) {
-		if v, err := old.Hold(request.Shard, request.Seq); err == nil && !yield(v) {
-			return
-		}
-		shards := old.Shards()
-		if slices.Contains(shards, request.Shard) {
-			shards = []uint32{request.Shard}
-		}
-		for _, shard := range shards {
-			seq, _ := old.StoredSeq(shard)
-			if v, err := old.Hold(shard, seq); err == nil && !yield(v) {
-				return
-			}
-		}
+		return Serve(old, byContent(v, request))
 	}
 }
 

@@ -82,12 +82,7 @@ func (b *bereft) copyOut(seq uint64) error {
 	if err != nil {
 		return err
 	}
-	_, err = repair.Run(other, repair.Target{Seq: seq}, func(commitment.Vector) error { return nil }, func(m wire.Message) (wire.Message, error) {
-		if reply, ok := b.asides.Serve(m.(*wire.RepairRequest)); ok {
-			return reply, nil
-		}
-		return nil, errors.New("the folder does not have it")
-	})
+	_, err = repair.Run(other, repair.Target{Seq: seq}, func(commitment.Vector) error { return nil }, b.asides.Answer)
 	return errors.Join(err, other.Close())
 }
 

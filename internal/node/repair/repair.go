@@ -208,20 +208,28 @@ func (r *run) fetchRecords(v *store.Version, pages []uint32) ([][]page.Record, e
 
 func (r *run) fetchValues(records []page.Record) error {
 	for asking := maxValuesAsked; len(records) > 0; {
-		asked := records[:min(len(records), asking)]
-		reply, err := ask[*wire.RepairValues](r, wire.RepairRequest{Part: wire.ValuesPart, Records: asked})
+		got, err := r.fetchSomeValues(records[:min(len(records), asking)])
 		if err != nil {
-			return err
-		}
-		got := len(reply.Values)
-		if got == 0 || got > len(asked) {
-			return errBadReply
-		}
-		if err := r.rebuild.PutValues(records[:got], reply.Values); err != nil {
 			return err
 		}
 		// Asking for far more than a reply holds would send each key many times.
 		records, asking = records[got:], min(2*got, maxValuesAsked)
 	}
 	return nil
+}
+
+// fetchSomeValues stores the values of the first few records, and returns how many.
+func (r *run) fetchSomeValues(records []page.Record) (int, error) {
+	reply, err := ask[*wire.RepairValues](r, wire.RepairRequest{Part: wire.ValuesPart, Records: records})
+	if err != nil {
+		return 0, err
+	}
+	got := len(reply.Values)
+	if got == 0 || got > len(records) {
+		return 0, errBadReply
+	}
+	if err := r.rebuild.PutValues(records[:got], reply.Values); err != nil {
+		return 0, err
+	}
+	return got, nil
 }

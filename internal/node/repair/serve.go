@@ -19,7 +19,7 @@ func recordBytes(r page.Record) int { return len(r.Key) + itemBytes }
 
 // Serve answers a peer's request from any version that s keeps. It returns a
 // *wire.Failure if the request is at fault or the version is not here, and
-// store.ErrDamaged if this replica needs a repair itself.
+// store.ErrDamaged if this replica needs a repair itself. Damage to a later thing than the first only ends the reply.
 func Serve(s *store.Store, request *wire.RepairRequest) (wire.Message, error) {
 	reply, err := serve(s, request)
 	if errors.Is(err, store.ErrNotYet) {
@@ -40,6 +40,14 @@ func TooEarly(err error) bool {
 }
 
 func serve(s *store.Store, request *wire.RepairRequest) (wire.Message, error) {
+	switch request.Part {
+	case wire.AnyRecordsPart:
+		return serveRecords(1, int(request.Skip), func(int) ([]page.Record, error) {
+			return s.FindPage(request.Shard, request.Seq, request.Page, request.Hi)
+		})
+	case wire.AnyValuesPart:
+		return serveAnyValues(s, request.Seq, request.Records)
+	}
 	v, err := s.Hold(request.Shard, request.Seq)
 	if err != nil {
 		return nil, err
@@ -48,7 +56,9 @@ func serve(s *store.Store, request *wire.RepairRequest) (wire.Message, error) {
 	case wire.PagesPart:
 		return servePages(v, int(request.Skip)), nil
 	case wire.RecordsPart:
-		return serveRecords(s, v, request.Pages, int(request.Skip))
+		return serveRecords(len(request.Pages), int(request.Skip), func(k int) ([]page.Record, error) {
+			return recordsOf(s, v, int(request.Pages[k]))
+		})
 	case wire.ValuesPart:
 		return serveValues(s, v, request.Records)
 	case wire.WholePart:
@@ -75,20 +85,30 @@ func servePages(v *store.Version, skip int) wire.Message {
 	return reply
 }
 
-func serveRecords(s *store.Store, v *store.Version, pages []uint32, skip int) (wire.Message, error) {
+func recordsOf(s *store.Store, v *store.Version, i int) ([]page.Record, error) {
+	if i >= v.SlotsUsed() {
+		return nil, invalid("no such page")
+	}
+	p, err := s.PageAt(v, i)
+	if err != nil {
+		return nil, err
+	}
+	return p.Records, nil
+}
+
+func serveRecords(pages, skip int, read func(k int) ([]page.Record, error)) (wire.Message, error) {
 	reply, size := new(wire.RepairRecords), 0
-	for _, i := range pages[:min(len(pages), maxPagesAsked)] {
-		if int(i) >= v.SlotsUsed() {
-			return nil, invalid("no such page")
-		}
-		p, err := s.PageAt(v, int(i))
-		if err != nil {
+	for k := range min(pages, maxPagesAsked) {
+		all, err := read(k)
+		if errors.Is(err, store.ErrDamaged) && k > 0 {
+			break
+		} else if err != nil {
 			return nil, err
 		}
-		if skip > len(p.Records) {
+		if skip > len(all) {
 			return nil, invalid("no such record")
 		}
-		records, n := p.Records[skip:], 0
+		records, n := all[skip:], 0
 		for ; n < len(records) && size < replyBytes; n++ {
 			size += recordBytes(records[n])
 		}
@@ -107,11 +127,30 @@ func serveValues(s *store.Store, v *store.Version, records []page.Record) (wire.
 		reply.Values, size = append(reply.Values, bytes.Clone(value)), size+len(value)
 		return size < replyBytes
 	})
+	switch n := len(reply.Values); {
+	case !errors.Is(err, store.ErrDamaged):
 	// A peer must not be able to make this replica think itself damaged.
-	if n := len(reply.Values); errors.Is(err, store.ErrDamaged) && n < len(records) && lacks(s, v, records[n]) {
+	case n < len(records) && lacks(s, v, records[n]):
 		return nil, invalid("no such record")
+	case n > 0:
+		return reply, nil
 	}
 	return reply, err
+}
+
+func serveAnyValues(s *store.Store, seq uint64, records []page.Record) (wire.Message, error) {
+	const mostValues = 64 // Each takes reads of its own.
+	reply, size := new(wire.RepairValues), 0
+	for k := 0; k < min(len(records), mostValues) && size < replyBytes; k++ {
+		value, err := s.FindValue(seq, records[k])
+		if err != nil && k > 0 {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		reply.Values, size = append(reply.Values, value), size+len(value)
+	}
+	return reply, nil
 }
 
 // lacks reports whether v certainly has no such record.

@@ -89,6 +89,11 @@ func (s *Store) Look(lookups []Lookup) (done func()) {
 	if len(misses) > 0 {
 		s.lookOnDisk(reader, misses, h)
 	}
+	for k := range misses {
+		if misses[k].Err != nil {
+			s.lookAside(misses[k].Lookup, h)
+		}
+	}
 	return h.done
 }
 

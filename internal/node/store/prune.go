@@ -36,7 +36,7 @@ func (s *Store) Hold(shard uint32, seq uint64) (*Version, error) {
 		s.holding.Lock()
 		defer s.holding.Unlock()
 		var err error
-		if v, err = s.At(shard, seq); err != nil {
+		if v, err = s.at(shard, seq); err != nil {
 			return nil, err
 		}
 	}

@@ -33,7 +33,9 @@ func (s *Store) PageTree(room *PageRoom, v *Version, key []byte) (slot uint32, p
 	if err != nil {
 		return 0, nil, nil, err
 	}
-	p, err = s.pageAt(room, v, i, &tree)
+	if p, err = s.pageAt(room, v, i, &tree); err != nil {
+		p, tree, err = s.pageAside(err, v, i)
+	}
 	return v.dir.slots[i], p, tree, err
 }
 

@@ -85,9 +85,14 @@ func (s *Store) EachValue(v *Version, records []page.Record, yield func(value []
 	g := s.newGatherer(v)
 	defer g.Release()
 	for more := true; more && len(records) > 0; g.Reset() {
-		n, err := g.someValues(records, func(value []byte) bool { more = yield(value); return more })
+		given := 0
+		n, err := g.someValues(records, func(value []byte) bool { given, more = given+1, yield(value); return more })
 		if err != nil {
-			return g.explain(err)
+			value, err := s.valueAside(g.explain(err), v, records[given:])
+			if err != nil {
+				return err
+			}
+			n, more = given+1, yield(value)
 		}
 		records = records[n:]
 	}

@@ -76,6 +76,9 @@ func (v *Version) PageInfo(i int) wire.PageInfo {
 	return wire.PageInfo{Slot: slot, Lo: v.dir.fence(i), Digest: v.values.Get(slot)}
 }
 
+// PageEnd returns the key at which that page ends.
+func (v *Version) PageEnd(i int) []byte { return v.dir.fence(i + 1) }
+
 func (v *Version) pageList() []wire.PageInfo {
 	list := make([]wire.PageInfo, v.dir.len())
 	for i := range list {

@@ -35,6 +35,17 @@ func (c *cluster) spoilSectors(p *process, paths ...string) {
 	}
 }
 
+// seemOutOfReach also fails the calls by which p tells a bad sector from that, so that it waits for store.Lasting.
+func (p *process) seemOutOfReach() {
+	fault := p.Disk.Fault
+	p.Disk.Fault = func(call sim.Call, path string) error {
+		if call == sim.Stat && strings.Contains(string(debug.Stack()), "store.Patience(") {
+			return syscall.EIO
+		}
+		return fault(call, path)
+	}
+}
+
 // storeFiles returns those of p's own store whose paths contain part.
 func (p *process) storeFiles(part string) []string {
 	return slices.DeleteFunc(p.Disk.Files.Paths(), func(path string) bool {
@@ -155,10 +166,6 @@ func TestThreeBadSectorsAreRepairedAndTheirFoldersGo(t *testing.T) {
 		f.spoilSectors(p, tables[i*len(tables)/3])
 		p.Kill()
 	}
-	f.Run(store.Lasting - 10*time.Second)
-	if slices.ContainsFunc(f.nodes, func(p *process) bool { return p.node() != nil || len(p.asideFiles("")) > 0 }) {
-		t.Fatal("a node did not wait for its disk")
-	}
 	f.awaitAside(f.nodes[0])
 	f.everyReplicaServes()
 	f.awaitNoneAside()
@@ -171,6 +178,7 @@ func TestARunningNodeTellsOfItsFailingReadsAndThenSetsItsStoreAside(t *testing.T
 	f := newFragile(t, *firstSeed)
 	p, boots := f.nodes[0], f.nodes[0].boots
 	f.spoilSectors(p, p.storeFiles(".table")...)
+	p.seemOutOfReach()
 	f.writeFor(20 * time.Second)
 	f.Run(store.Lasting - 30*time.Second)
 	if got := p.node().Status().ReadsFailingFor; got < store.Lasting-30*time.Second || p.boots > boots {
@@ -390,6 +398,7 @@ func TestSectorsThatReadNowAndThenAreSetAside(t *testing.T) {
 			return syscall.EIO
 		})
 	}
+	p.seemOutOfReach()
 	f.writeFor(20 * time.Second)
 	f.Run(store.Lasting - 30*time.Second)
 	if got := p.node().Status(); got.ReadsFailingFor < store.Lasting/2 || got.FoldersAside > 0 {
@@ -423,6 +432,45 @@ func TestAFailedFsyncEndsANodeThatMakesOrDeletesAFolder(t *testing.T) {
 			f.await("the fsync", func() bool { return failed })
 			f.Run(f.interval)
 			f.losesNothing()
+		})
+	}
+}
+
+// Each node takes the failure for a bad sector, and no repair brings back the epochs that needed the file.
+func TestAFileThatEveryMemberGaveUpCostsNoEpochOnceItReadsAgain(t *testing.T) {
+	t.Parallel()
+	for _, part := range []string{".table", ".rows", ".steps"} {
+		t.Run(part, func(t *testing.T) {
+			l := checkpointing()
+			l.window = 400
+			c := scenario(t, l)
+			first := c.epoch()
+			for i := range 12 {
+				c.put(keys(8*i, 8*i+8)...)
+			}
+			c.put(keyName(0))
+			last := c.epoch()
+			c.seals(62) // The WAL lets go of the batches.
+			for _, p := range c.nodes {
+				files := p.storeFiles(part)
+				c.spoilSectors(p, files[len(files)-min(len(files), 3):]...)
+				p.Kill()
+			}
+			for _, p := range c.nodes {
+				c.awaitAside(p)
+			}
+			c.Run(10 * time.Second)
+			c.heal()
+			c.put(keyName(1))
+			c.everyReplicaServes()
+			for epoch := first; epoch <= last; epoch++ {
+				for _, p := range c.nodes {
+					c.serves(p, c.recount(epoch, c.epochs[epoch].shards[0]))
+					for key := 0; key < keyCount; key += 5 {
+						c.serves(p, c.keyAt(epoch, keyName(key)))
+					}
+				}
+			}
 		})
 	}
 }

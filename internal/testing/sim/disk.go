@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -257,6 +258,25 @@ func (f *Files) spoil(name string, random *rand.Rand, change func(data []byte, a
 			n.data, n.durable = change(n.data, at), change(n.durable, at)
 		}
 	}
+}
+
+// Spoil changes every copy of some bytes in the files whose paths contain part, and returns how many there were.
+// It gives change each copy, and a function that makes its reads fail as FailReads does.
+func (f *Files) Spoil(part string, text []byte, change func(found []byte, failReads func(error))) (count int) {
+	for name, n := range f.durableFiles() {
+		for from := 0; strings.Contains(name, part); count++ {
+			at := bytes.Index(n.durable[from:], text)
+			if at < 0 {
+				break
+			}
+			at, from = from+at, from+at+len(text)
+			change(n.durable[at:from], func(err error) {
+				n.bad = append(n.bad, badSector{int64(at), int64(from), func() error { return err }})
+			})
+			copy(n.data[at:], n.durable[at:from])
+		}
+	}
+	return count
 }
 
 // A badSector is a part of a file whose reads fail with any error that fault returns.

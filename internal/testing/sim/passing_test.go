@@ -255,7 +255,7 @@ func TestReplicasThatNoPeerCanRepairGoBackToTheirOwnBatches(t *testing.T) {
 	}
 }
 
-func TestABadSectorKeepsNoNodeDownForLong(t *testing.T) {
+func TestABadSectorKeepsNoNodeDown(t *testing.T) {
 	t.Parallel()
 	for _, part := range []string{".table", ".rows", ".steps", ".wal"} {
 		for when, atStart := range map[string]bool{"at the start": true, "later": false} {
@@ -269,9 +269,7 @@ func TestABadSectorKeepsNoNodeDownForLong(t *testing.T) {
 				if f.failCalls([]*process{p}, lapses[0], bad, 100); atStart {
 					p.Kill()
 				}
-				if f.putSome(); part != ".wal" {
-					f.writeFor(store.Lasting)
-				}
+				f.putSome()
 				f.everyReplicaServes()
 				// Only the pin may need the file, and then it stays.
 				f.sealers[0].sealer().Amend(wire.Amendment{Unpin: []uint64{f.pinned}})
