@@ -44,7 +44,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [At the full size, 10,000 transactions a second nearly all fail](bugs/transactions-collapse-at-full-size.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (455)
+## Bugs: fixed (457)
 
 ### Lost data
 
@@ -101,6 +101,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Nodes that had been replaced still counted as an outage, so the next to die were not replaced](bugs/replaced-nodes-count-as-outage.md)
 - [Replacing the sealers in turn could destroy the opening key, since `ready` did not wait for a newcomer to fetch it](bugs/replacing-sealers-loses-opening-key.md)
 - [Batches that are stored below an unread repair spoil its version when the read comes back](bugs/replay-below-an-unread-repair.md)
+- [Damage in different places on each member could lose a whole shard, though every record was sound on two disks](bugs/replayed-split-never-mends.md)
 - [When failed reads come back, a node can keep the copy of a shard that lacks its pins](bugs/resumed-copy-ends-a-pin.md)
 - [A node goes on confirming writes in files that were deleted under it](bugs/running-node-misses-deleted-files.md)
 - [When running nodes' logs are replaced by exact copies, the next write is confirmed and then lost, with its shard](bugs/same-size-copy-loses-a-write.md)
@@ -301,6 +302,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While the first sealer is cut off from the others, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-cut-off-sealer.md)
 - [While the first two sealers of five are silent, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-silent-sealers.md)
 - [A backup that lacked a dead primary's last batch made a whole repair, if it heard of the seal before the other backup](bugs/backup-asks-before-its-helper-hears.md)
+- [One bad sector kept a node's replicas from serving for four minutes](bugs/bad-sector-keeps-a-node-down.md)
 - [Behind a plain balancer, one node that is down fails some TypeScript reads](bugs/balancer-gives-a-round-to-a-faulty-node.md)
 - [`bench --keys` splits names at spaces](bugs/bench-splits-names-at-spaces.md)
 - [One run of `bench` counted 21 wrong answers that nobody could trace, and long runs ran out of memory before they compared anything](bugs/bench-wrong-answers-without-evidence.md)
@@ -583,6 +585,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Many keys against one root, and the newest N](many-keys.md)
 - [Membership](membership.md)
 - [Holding a node to its memory budget](memory.md)
+- [Mending a stored version](mending.md)
 - [Merging shards, and using their numbers again](merges.md)
 - [Mirrors](mirrors.md)
 - [Monitors and witnesses](monitors.md)
