@@ -121,7 +121,7 @@ func New(config Config, options Options) (*Client, error) {
 	}
 	c.asker = asking.New(asking.Config{
 		Lifetime: c.lifetime, Timeout: options.ReadTimeout, Directory: nodes, Seeds: seeds,
-		Shards: &c.router, OnDemand: c.router.TellDemand, OnBadAnswer: options.OnBadAnswer,
+		Shards: &c.router, OnBadAnswer: options.OnBadAnswer,
 	})
 	c.router.Start(c.asker, c.log.signed.Load, c.wakeWriter)
 	c.batcher = remote.Batcher{Unbatched: options.UnbatchedReads, Have: c.log.have}

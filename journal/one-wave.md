@@ -1,5 +1,7 @@
 # A hot shard's mirrors come in one wave
 
+Readers' claims were later [taken out](bugs/one-reader-gets-all-mirrors.md), since anybody could abuse them.
+
 At [the full size](full-size.md#the-second-run), a shard that turned hot at 50,000 reads a second was late for 26 s, and up to a fifth of all writes with it.
 
 ## What the logs showed

@@ -102,7 +102,7 @@ func (n *Node) reportHeat() {
 	if n.config.Busy != nil && len(rates) > 0 {
 		sign.Busy = min(1, n.config.Busy())
 	}
-	r, before, asked := &n.session.report, len(h.overrun), n.reads.Demands()
+	r, before := &n.session.report, len(h.overrun)
 	r.Heat, h.overrun = nil, nil
 	for _, number := range slices.Sorted(maps.Keys(rates)) {
 		rate, last := rates[number], h.rates[number]
@@ -113,7 +113,6 @@ func (n *Node) reportHeat() {
 			continue
 		}
 		report := wire.Heat{Shard: number, ReadsPerSecond: uint32((rate + last) / 2), BusyPercent: uint8(100 * sign.Busy)}
-		report.AskedPerSecond = asked[number]
 		if report.Overrun = overrun && n.reads.Hot(number) && overrunShare*float64(counts[number]) >= hotReads; report.Overrun {
 			h.overrun = append(h.overrun, n.shards[number])
 		}

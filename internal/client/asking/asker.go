@@ -26,8 +26,6 @@ type Config struct {
 	Shards    ShardMap
 	// OnBadAnswer, unless nil, is told of each answer that did not verify.
 	OnBadAnswer func(nodeURL string, err error)
-	// OnDemand, unless nil, is told of the subjects whose small asks wait.
-	OnDemand DemandFunc
 }
 
 // An Asker runs the asks of one client. It is safe for concurrent use.
@@ -41,7 +39,7 @@ type Asker struct {
 // New returns an asker that has seen no latency yet.
 func New(config Config) *Asker {
 	k := &Asker{Config: config}
-	k.lines[small] = line{size: small, most: smallWidth, width: smallWidth, timeout: config.Timeout, onDemand: config.OnDemand}
+	k.lines[small] = line{size: small, most: smallWidth, width: smallWidth, timeout: config.Timeout}
 	k.lines[large] = line{size: large, most: largeWidth, width: largeWidth, timeout: config.Timeout}
 	for _, p := range []**Pace{&k.KeyPace, &k.HotKeyPace, &k.OldKeyPace, &k.RangePace, &k.RootPace, &k.MapPace} {
 		*p = newPace(firstLatency, MaxHedgeDelay)

@@ -38,9 +38,6 @@ type queue struct {
 	failure error
 	// movedAt is when an ask last got an answer, or the queue was last idle.
 	movedAt time.Duration
-	// While the queue is watched, begun counts the asks since the last look.
-	watched bool
-	begun   int
 }
 
 type waiter struct {
@@ -52,10 +49,9 @@ type waiter struct {
 // A line gives turns to the queues that have the fewest. A queue gets one only while it has
 // fewer than are free, so however many subjects stall, they leave room for the others.
 type line struct {
-	size     size
-	most     int
-	timeout  time.Duration
-	onDemand DemandFunc // may be nil
+	size    size
+	most    int
+	timeout time.Duration
 
 	mu              sync.Mutex
 	width, underWay int
@@ -78,7 +74,6 @@ type Turn struct {
 func (l *line) enter(ctx context.Context, subject *Subject, begin func(Turn, error)) {
 	q := &subject.queues[l.size]
 	l.mu.Lock()
-	l.countAsk(subject)
 	if len(q.waiting) == 0 && q.underWay == 0 {
 		q.movedAt, q.failure = remote.Now(), nil
 	}

@@ -30,7 +30,6 @@ const (
 	PathChanges     = "/v1/changes"      // Answer with a proof of changes, ShardJSON
 	PathDiff        = "/v1/diff"         // POST Spans; Answer with a diff, ShardJSON
 	PathPages       = "/v1/pages"        // Pages, PagesJSON
-	PathDemand      = "/v1/demand"       // POST Demand; the reply is empty
 	PathStatus      = "/v1/status"       // Status, in JSON only
 	PathStats       = "/v1/stats"        // Stats, in JSON only; sealers serve it too
 	PathWrites      = "/v1/writes"       // POST Writes to a node's WriteURL; frames of Results

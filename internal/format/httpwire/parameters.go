@@ -36,7 +36,6 @@ var (
 		PathDiff:        withHead("since", "keys_only"),
 		PathPages:       withHead("shard", "start", "keys_only"),
 		PathStatus:      reading("detail"),
-		PathDemand:      with(),
 		PathStats:       with(),
 		PathWrites:      with("wait_ms"),
 		PathAppeals:     with("wait_ms"),

@@ -6,6 +6,7 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 )
 
 // This file holds the stream messages from a node to its home sealer.
@@ -194,8 +195,6 @@ type Heat struct {
 	Overrun bool
 	// BusyPercent is how much of those cores is taken, by anyone; zero if not known.
 	BusyPercent uint8
-	// AskedPerSecond is what readers whose reads wait have told this holder that they want of all.
-	AskedPerSecond uint32
 }
 
 // Walk implements codec.Walker.
@@ -204,7 +203,9 @@ func (h *Heat) Walk(c *codec.C) {
 	codec.Uint(c, &h.ReadsPerSecond)
 	c.Bool(&h.Overrun)
 	codec.Uint(c, &h.BusyPercent)
-	codec.Uint(c, &h.AskedPerSecond)
+	if !release.Five.In(c) {
+		codec.Uint(c, new(uint32)) // the reads that readers claimed to want
+	}
 }
 
 // Load is a replica's size, and its traffic since the last report of it.

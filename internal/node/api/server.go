@@ -121,7 +121,6 @@ func New(cfg Config) *Server {
 		httpwire.PathMap:     {get: inTurn(s.shardMap), line: line.New(routeTurns)},
 		httpwire.PathStatus:  {get: inTurn(s.status), line: line.New(routeTurns), jsonOnly: true},
 		httpwire.PathStats:   {get: s.stats, jsonOnly: true},
-		httpwire.PathDemand:  {post: s.demand},
 		httpwire.PathWrites:  {post: s.writeBatch},
 		httpwire.PathTxns:    {post: s.writeBatch},
 		httpwire.PathAppeals: {post: s.writeBatch},

@@ -87,7 +87,6 @@ type Service struct {
 	large     largePages
 	heat      heat
 	backlog   backlog
-	demands   demands
 	openings  slotCache[opening]
 	crests    slotCache[page.Crest]
 	pages     *cache[scheme.Scalar, *keptPage] // by digest

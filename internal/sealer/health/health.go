@@ -275,7 +275,6 @@ func (t *Tracker) Serves(p wire.Peer, shard uint32) bool {
 // Heat sums what a shard's holders have just said of its reads.
 type Heat struct {
 	Reads float64 // a second
-	Asked float64 // the same, by the word of readers who wait
 	// BusyCores is how many of the holders' cores are taken, by these reads or anything else.
 	BusyCores float64
 	// Overrun holders have OverrunCores, and manage OverrunReads a second.
@@ -295,7 +294,6 @@ func (t *Tracker) Heat() map[uint32]Heat {
 		}
 		for _, h := range n.heat {
 			sum, reads := all[h.Shard], float64(max(1, h.ReadsPerSecond))
-			sum.Asked += float64(h.AskedPerSecond)
 			sum.BusyCores += float64(max(1, n.cores)) * float64(min(h.BusyPercent, 100)) / 100
 			if sum.Reads += reads; h.Overrun {
 				sum.Overrun++

@@ -18,14 +18,9 @@ const (
 	// A copy takes seconds, so a shard gets room for surge times its reads at once.
 	surge = 3
 	// Holders that are overrun cannot tell how many reads their clients hold back,
-	// so the shard gets overrunGrowth times the room that it has. Many copies cost the
+	// so the shard gets overrunGrowth times the room that those have. Many copies cost the
 	// holders no more than one does, and a second round of them costs as much again.
 	overrunGrowth = 48
-	// Readers who wait may say what they want. The shard then gets room for askedSurge times that, weighed by its strain,
-	// up to askedGrowth times. It gets no more until those mirrors are warm or the readers want headroom times as much.
-	askedSurge, askedGrowth = 5, 20
-	// While their backlog drains, it may be read backlogShare times as much. More shows that others wait too.
-	backlogShare = 6
 	// maxGrowth bounds the growth for reads that were counted.
 	maxGrowth = 10
 	// New mirrors have cold caches and a backlog to clear. They are not taken to be
@@ -50,7 +45,7 @@ const (
 	// meanwhile. So such machines are taken only as far as the counted reads call for: twice the holders at a time
 	// for a shard that is overrun, and for ease only one part in easeGrowth more, down to 1/loadedShare of the reads each.
 	easeGrowth, loadedShare = 4, 8
-	// A copy of over quickCopyBytes holds up any small machine. Unless the reads that are counted or asked for need more,
+	// A copy of over quickCopyBytes holds up any small machine. Unless the reads that are counted need more,
 	// only one in wavePart makes one at a time, so that the registry's other shards stay on time.
 	quickCopyBytes, wavePart = 32 << 20, 16
 	// None goes while over one in loadingPart have yet to serve, for loadTime after their restarts.
@@ -82,7 +77,7 @@ func (p *Planner) Relieve(state *ledger.State, heard *health.Tracker) (reliefs [
 		}
 		s.Shard, s.heat, s.strain, s.mirrorsDue = now, heat[now.Shard], 1, state.Epoch+1
 		r.noteOverrun(s)
-		if mirrors := r.chooseMirrors(overrunBy(s, r.membersCapacity(s))); len(mirrors) > 0 {
+		if mirrors := r.chooseMirrors(r.overrunBy(s, r.membersCapacity(s))); len(mirrors) > 0 {
 			reliefs = append(reliefs, ledger.FirstMirrors{Shard: now.Shard, Mirrors: mirrors})
 		}
 	}
@@ -96,20 +91,10 @@ type shortfall struct {
 	needed float64 // the part of that for which loaded machines may be taken
 }
 
-func overrunBy(s *shard, capacity float64) shortfall {
-	short := shortfall{s, (overrunGrowth - 1) * capacity, max(capacity, surge*s.counted())}
-	if s.heat.Asked > s.counted() {
-		asked := askedOf(s, capacity)
-		short.wanted, short.needed = max(short.wanted, asked.wanted), max(short.needed, asked.needed)
-	}
-	return short
-}
-
-// askedOf returns the shortfall by the readers' word. It leaves none by demand once all those reads are counted.
-func askedOf(s *shard, capacity float64) shortfall {
-	s.sizedFor = s.heat.Asked
-	room := min(askedSurge*max(1, s.strain), askedGrowth)*s.heat.Asked - capacity
-	return shortfall{s, room, room}
+// overrunBy goes only by the work that readers have really caused, since anyone may be one.
+func (r *round) overrunBy(s *shard, capacity float64) shortfall {
+	overrun := min(capacity, s.heat.OverrunCores*float64(r.policy.MirrorReads))
+	return shortfall{s, (overrunGrowth - 1) * overrun, max(capacity, surge*s.counted())}
 }
 
 func (r *round) planMirrors() {
@@ -120,7 +105,7 @@ func (r *round) planMirrors() {
 				continue
 			}
 			if s.strain = 1; s.heat.Reads == 0 && s.demand() <= float64(r.policy.MirrorReads) {
-				s.servedEpochs, s.lastEasyRoom, s.sizedFor = 0, 0, 0
+				s.servedEpochs, s.lastEasyRoom = 0, 0
 				continue
 			}
 		}
@@ -130,12 +115,9 @@ func (r *round) planMirrors() {
 		switch capacity := r.trimMirrors(s); {
 		case overrun:
 			r.noteOverrun(s)
-			short = append(short, overrunBy(s, capacity))
-		case s.heat.Overrun > 0 && s.heat.Asked > headroom*max(s.sizedFor, s.counted()):
-			short = append(short, askedOf(s, capacity))
-		case s.provided():
+			short = append(short, r.overrunBy(s, capacity))
 		case s.owedWave && s.mostlyOverrun(): // Cold mirrors do not show what warm ones carry, so nothing is noted.
-			short = append(short, overrunBy(s, capacity))
+			short = append(short, r.overrunBy(s, capacity))
 		case s.demand() > capacity:
 			short = append(short, shortfall{s, min(surge*s.demand(), maxGrowth*capacity) - capacity, min(headroom*s.demand()-capacity, surge*s.counted())})
 		case s.servedEpochs > warmEpochs && lasting > headroom*capacity:
@@ -187,14 +169,9 @@ func (r *round) overrun(s *shard) bool {
 		}
 	}
 	if s.servedEpochs > warmEpochs {
-		s.owedWave, s.sizedFor = false, 0
+		s.owedWave = false
 	}
 	return s.servedEpochs > warmEpochs && s.mostlyOverrun()
-}
-
-// provided reports whether mirrors that were sized by the readers' word are still copying, or are clearing the backlog.
-func (s *shard) provided() bool {
-	return s.sizedFor > 0 && s.counted() <= backlogShare*s.sizedFor && (s.servedEpochs == 0 || s.counted() > headroom*s.heat.Asked)
 }
 
 func (s *shard) mostlyOverrun() bool { return 2*s.heat.Overrun > len(s.Members)+len(s.Mirrors) }

@@ -34,9 +34,6 @@ func askedWorld(t *testing.T, hot uint32, asked, byMember, byMirror float64) *wo
 					h.ReadsPerSecond, h.Overrun = uint32(most), true
 				}
 			}
-			if waits && p == s.Primary {
-				h.AskedPerSecond = uint32(asked)
-			}
 			if s.Follows(p) {
 				heat = append(heat, h)
 			}
@@ -46,37 +43,35 @@ func askedWorld(t *testing.T, hot uint32, asked, byMember, byMirror float64) *wo
 	return w
 }
 
-func TestMirrorsComeInOneWaveByTheReadersWord(t *testing.T) {
+// Only an eighth of the machines have time to spare.
+func TestAReaderWhoOverrunsOneHolderGetsOnlyOneWaveOfMirrors(t *testing.T) {
 	t.Parallel()
-	for asked, want := range map[float64]int{2000: 15, 20_000: 47, 50_000: 122, 500_000: ledger.MaxMirrors} {
-		w := askedWorld(t, 1, asked, 700, 2500)
-		w.report()
-		w.Apply(&ledger.Entry{Reliefs: w.planner.Relieve(w.Freeze(), w.tracker)})
-		first := len(w.Shard(0).Mirrors)
+	w := askedWorld(t, 1, 500_000, 700, 2500)
+	w.report()
+	w.Apply(&ledger.Entry{Reliefs: w.planner.Relieve(w.Freeze(), w.tracker)})
+	stillCopying := func() {
 		for _, p := range w.Shard(0).Mirrors {
 			w.copying[p] = []uint32{0}
 		}
-		if w.run(calmEpochs); first != want || w.counts[ledger.AddMirror] > 0 {
-			t.Errorf("%v reads: got %d mirrors at once and %d later, want %d and 0", asked, first, w.counts[ledger.AddMirror], want)
-		}
+	}
+	stillCopying()
+	if w.run(calmEpochs, stillCopying); len(w.Shard(0).Mirrors) != 240/wavePart {
+		t.Errorf("got %d mirrors, want %d", len(w.Shard(0).Mirrors), 240/wavePart)
 	}
 }
 
-func TestTheReadersWordCountsWhileTheFirstMirrorsCopy(t *testing.T) {
+func TestOneOverrunHolderOfASmallShardDoesNotBringAllMirrors(t *testing.T) {
 	t.Parallel()
-	w := askedWorld(t, 1, 50_000, 700, 2500)
-	told := w.heat
+	w := newWorld(t, 240, 512)
+	w.run(2 * settleEpochs)
 	w.heat = func(p wire.Peer) []wire.Heat {
-		heat := told(p)
-		for i := range heat {
-			heat[i].AskedPerSecond = 0
+		if p != w.Shard(0).Primary {
+			return nil
 		}
-		return heat
+		return []wire.Heat{{ReadsPerSecond: 700, Overrun: true}}
 	}
-	w.run(1)
-	w.heat = told
-	if w.run(1); len(w.Shard(0).Mirrors) != 122 {
-		t.Errorf("got %d mirrors, want 122", len(w.Shard(0).Mirrors))
+	if w.run(calmEpochs / 2); len(w.Shard(0).Mirrors) == 0 || len(w.Shard(0).Mirrors) >= overrunGrowth {
+		t.Errorf("got %d mirrors, want some, and under %d", len(w.Shard(0).Mirrors), overrunGrowth)
 	}
 }
 
@@ -88,22 +83,13 @@ func TestMirrorsThatAreSlowerThanTheMembersGetASecondWave(t *testing.T) {
 	}
 }
 
-func TestTheReadersWordAloneCopiesNothing(t *testing.T) {
-	t.Parallel()
-	w := askedWorld(t, 0, 0, 0, 0)
-	w.heat = func(wire.Peer) []wire.Heat { return []wire.Heat{{ReadsPerSecond: 5, AskedPerSecond: 1e6}} }
-	if w.run(calmEpochs); w.counts[ledger.AddMirror] > 0 {
-		t.Errorf("got %d mirrors for a shard that overruns nobody", w.counts[ledger.AddMirror])
-	}
-}
-
 func TestShardsThatTurnHotTogetherGetDifferentMirrors(t *testing.T) {
 	t.Parallel()
 	w := askedWorld(t, 2, 25_000, 700, 2500)
 	w.run(1)
 	both := slices.Sorted(slices.Values(slices.Concat(w.Shard(0).Mirrors, w.Shard(1).Mirrors)))
-	if copies, machines := len(both), len(slices.Compact(both)); copies != 120 || machines != 120 {
-		t.Errorf("got %d copies on %d machines, want 120 on 120", copies, machines)
+	if copies, machines := len(both), len(slices.Compact(both)); copies != 30 || machines != 30 {
+		t.Errorf("got %d copies on %d machines, want 30 on 30", copies, machines)
 	}
 }
 

@@ -52,7 +52,6 @@ type trend struct {
 	mirrorStalls          uint64  // in which a mirror's copy made no progress, since all served
 	mirrorsDue            uint64  // the epoch by which the mirrors last proposed for it have been granted
 	owedWave              bool    // those were fewer than it wanted, and are not warm yet
-	sizedFor              float64 // the reads that readers asked for when they were proposed, until they are warm
 	surgeLeft             int     // of surgePlans
 	strain                float64 // how many times slower than the policy says its holders were found to be
 
