@@ -23,8 +23,8 @@ var (
 
 func main() {}
 
-//export shardroot_open
-func shardroot_open(config C.shardroot_text, size C.size_t, handle *C.shardroot_registry, reply **C.char) C.int {
+//export shardrootGoOpen
+func shardrootGoOpen(config C.shardroot_text, size C.size_t, handle *C.shardroot_registry, reply **C.char) C.int {
 	r, err := foreign.Open(borrow(config, size))
 	if err == nil {
 		*handle = C.shardroot_registry(lastHandle.Add(1))
@@ -33,25 +33,22 @@ func shardroot_open(config C.shardroot_text, size C.size_t, handle *C.shardroot_
 	return finish(reply, []byte("{}"), err)
 }
 
-//export shardroot_check
-func shardroot_check(handle C.shardroot_registry, request C.shardroot_text, reply **C.char) C.int {
+//export shardrootGoCheck
+func shardrootGoCheck(handle C.shardroot_registry, request C.shardroot_text, reply **C.char) C.int {
 	return call((*foreign.Registry).Check, handle, request, reply)
 }
 
-//export shardroot_fetch
-func shardroot_fetch(handle C.shardroot_registry, request C.shardroot_text, reply **C.char) C.int {
+//export shardrootGoFetch
+func shardrootGoFetch(handle C.shardroot_registry, request C.shardroot_text, reply **C.char) C.int {
 	return call((*foreign.Registry).Fetch, handle, request, reply)
 }
 
-//export shardroot_close
-func shardroot_close(handle C.shardroot_registry) {
+//export shardrootGoClose
+func shardrootGoClose(handle C.shardroot_registry) {
 	if r, ok := registries.LoadAndDelete(handle); ok {
 		r.(*foreign.Registry).Close()
 	}
 }
-
-//export shardroot_free
-func shardroot_free(reply *C.char) { C.free(unsafe.Pointer(reply)) }
 
 type method func(*foreign.Registry, []byte) ([]byte, error)
 

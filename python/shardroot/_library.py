@@ -3,7 +3,6 @@
 import ctypes
 import functools
 import json
-import os
 import weakref
 from pathlib import Path
 from typing import Any
@@ -23,15 +22,12 @@ _ERRORS = {
 
 
 @functools.cache
-def _load() -> tuple[ctypes.CDLL, int]:
-    return ctypes.CDLL(str(Path(__file__).with_name("libshardroot.so"))), os.getpid()
+def _load() -> ctypes.CDLL:
+    return ctypes.CDLL(str(Path(__file__).with_name("libshardroot.so")))
 
 
 def _call(name: str, *arguments: object) -> JSON:
-    library, loaded_by = _load()
-    if os.getpid() != loaded_by:
-        # The library's threads are not copied by a fork, so the call could hang.
-        raise errors.Error("a Registry was opened before this process was forked; open the first one after the fork")
+    library = _load()
     reply = ctypes.c_char_p()
     try:
         status = getattr(library, name)(*arguments, ctypes.byref(reply))
@@ -44,19 +40,13 @@ def _call(name: str, *arguments: object) -> JSON:
     return parsed
 
 
-def _close(number: ctypes.c_uint64) -> None:
-    library, loaded_by = _load()
-    if os.getpid() == loaded_by:
-        library.shardroot_close(number)
-
-
 class Handle:
     """An open shardroot_registry, which is closed at the latest when it is collected."""
 
     def __init__(self, config: bytes) -> None:
         self._number = ctypes.c_uint64()
         _call("shardroot_open", ctypes.c_char_p(config), ctypes.c_size_t(len(config)), ctypes.byref(self._number))
-        self.close = weakref.finalize(self, _close, self._number)
+        self.close = weakref.finalize(self, _load().shardroot_close, self._number)
 
     def check(self, **request: object) -> JSON:
         return _call("shardroot_check", self._number, json.dumps(request).encode())

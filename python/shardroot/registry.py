@@ -12,9 +12,8 @@ from .claims import Answer, Many, Range, Record, SignedRoot
 Key = bytes | str
 """A str stands for its UTF-8."""
 
-# A scan's first step is small, in case the values are large. Later ones aim at _SCAN_BYTES.
-_FIRST_SCAN_RECORDS = 16
-_MAX_SCAN_RECORDS = 8192
+# These bound one step of a scan.
+_SCAN_RECORDS = 8192
 _SCAN_BYTES = 4 << 20
 
 
@@ -89,15 +88,16 @@ class Registry:
         keys_only: bool = False, descending: bool = False, at: At = At(),
     ) -> Iterator[Record]:
         """Is range for more records than fit in memory. All are of one epoch."""
-        limit = _FIRST_SCAN_RECORDS
         while True:
-            part = self.range(start, end, prefix=prefix, limit=limit, keys_only=keys_only, descending=descending, at=at)
+            part = claims.range_of(self._handle.fetch(
+                kind="range", start=_hex(start), end=_hex(end), prefix=_hex(prefix), limit=_SCAN_RECORDS,
+                max_bytes=_SCAN_BYTES, keys_only=keys_only, descending=descending, **_when(at),
+            ))
             yield from part.records
             if part.next is None:
                 return
             start, end = (start, part.next) if descending else (part.next, end)
             at = at if part.epoch is None else At(epoch=part.epoch, root=part.root)
-            limit = max(1, min(_MAX_SCAN_RECORDS, 4 * limit, limit * _SCAN_BYTES // len(part.receipt)))
 
     def check_signed_root(self, data: bytes) -> SignedRoot:
         """Checks a saved root offline. An old root stays valid for ever, so look at its epoch or time."""

@@ -7,9 +7,11 @@ import subprocess
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import shardroot
 from shardroot import At
+from shardroot._library import JSON, Handle
 
 NUMBERED = [(b"n/%04d" % i, b"%d" % i) for i in range(3000)]
 
@@ -35,6 +37,18 @@ class Cluster(unittest.TestCase):
         self.assertEqual(list(backward), want[::-1])
         first = self.registry.range(prefix="n/", limit=2)
         self.assertEqual((len(first.records), first.next is None), (2, False))
+
+    def test_a_scans_steps_stay_small_when_values_grow(self) -> None:
+        fetch, sizes = Handle.fetch, []
+
+        def measured(handle: Handle, **request: object) -> JSON:
+            reply = fetch(handle, **request)
+            sizes.append(sum(len(r["value"]) // 2 for r in reply["records"]))
+            return reply
+
+        with mock.patch.object(Handle, "fetch", measured):
+            self.assertEqual(sum(1 for _ in self.registry.scan(prefix="n")), len(NUMBERED) + 40)
+        self.assertLess(max(sizes), 6 << 20)
 
     def test_receipts_pass_here_and_on_the_command_line(self) -> None:
         r = self.registry

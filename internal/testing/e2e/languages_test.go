@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/shardroot/shardroot/client"
@@ -21,6 +22,8 @@ python3 -m unittest discover python/tests
 python3 example.python | grep -x "b'pkg/zlib' b'1.2'"
 gcc -std=c99 -Wall -Werror -I "$checkout/cmd/libshardroot" example.c python/shardroot/libshardroot.so -o example
 ./example <"$SHARDROOT_CONFIG" | grep '"present":true,"value":"312e32"'
+gcc -Wall -Werror -pthread -I "$checkout/cmd/libshardroot" "$checkout/internal/testing/e2e/testdata/signals.c" python/shardroot/libshardroot.so -o signals
+./signals <"$SHARDROOT_CONFIG"
 `
 
 func TestOtherLanguages(t *testing.T) {
@@ -34,6 +37,9 @@ func TestOtherLanguages(t *testing.T) {
 	records := map[string]string{"pkg/left-pad": "1.3.0", "pkg/zlib": "1.2", "empty/é": ""}
 	for i := range 3000 {
 		records[fmt.Sprintf("n/%04d", i)] = fmt.Sprint(i)
+	}
+	for i := range 40 {
+		records[fmt.Sprintf("n0/%02d", i)] = strings.Repeat("v", 250_000)
 	}
 	var writes []client.Write
 	for key, value := range records {

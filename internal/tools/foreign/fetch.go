@@ -1,8 +1,10 @@
 package foreign
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/verify"
@@ -26,8 +28,11 @@ func (r *Registry) fetch(ctx context.Context, q *request) (*reply, error) {
 	if err != nil {
 		return nil, err
 	}
+	if q.MaxBytes > 0 && (q.Kind != "range" || q.Receipt) {
+		return nil, badInput(errors.New("max_bytes is for a range, and a receipt cannot stop short of its limit"))
+	}
 	var claim verify.Claim
-	at, err := r.prove(ctx, receipt, &claim, when)
+	at, err := r.prove(ctx, receipt, &claim, cmp.Or(q.MaxBytes, math.MaxUint64), when)
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +61,7 @@ func (q *request) when() ([]client.ReadOption, error) {
 }
 
 // prove fills in the proofs of a blank receipt, and what they show.
-func (r *Registry) prove(ctx context.Context, receipt *verify.Receipt, claim *verify.Claim, when []client.ReadOption) (at client.Basis, err error) {
+func (r *Registry) prove(ctx context.Context, receipt *verify.Receipt, claim *verify.Claim, roomBytes uint64, when []client.ReadOption) (at client.Basis, err error) {
 	switch {
 	case len(receipt.Key) > 0:
 		a, err := r.client.Get(ctx, receipt.Key, when...)
@@ -80,6 +85,9 @@ func (r *Registry) prove(ctx context.Context, receipt *verify.Receipt, claim *ve
 		}
 		s.AddTo(receipt)
 		at, *claim.Range = s.Basis, verify.Range{Records: append(claim.Range.Records, s.Records...), Complete: s.Complete, Next: s.Next}
+		if roomBytes -= min(roomBytes, uint64(len(s.Proof))); roomBytes == 0 {
+			break
+		}
 	}
 	return at, nil
 }

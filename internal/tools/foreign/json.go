@@ -65,6 +65,8 @@ type request struct {
 	Epoch    *uint64 `json:"epoch"`
 	MinEpoch *uint64 `json:"min_epoch"`
 	Receipt  bool    `json:"receipt"`
+	// MaxBytes, unless zero, ends a range with the segment that brings its proofs to so many.
+	MaxBytes uint64 `json:"max_bytes"`
 }
 
 // blankReceipt returns a receipt with the request's question, and no proofs.

@@ -1,0 +1,43 @@
+/* Uses the C library beside an ordinary signal handler, and after a fork. The config is its input. */
+#include <assert.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "shardroot.h"
+
+static volatile sig_atomic_t handled;
+
+static void count(int number) { handled++; }
+
+int main(void) {
+	static char config[1 << 20];
+	size_t size = fread(config, 1, sizeof config, stdin);
+	shardroot_registry registry;
+	char *reply;
+	int status;
+	if (fork() == 0) {
+		_exit(shardroot_open(config, size, &registry, &reply) != SHARDROOT_BAD_INPUT || !strstr(reply, "fork"));
+	}
+	assert(wait(&status) > 0 && status == 0);
+
+	assert(shardroot_open(config, size, &registry, &reply) == SHARDROOT_OK);
+	signal(SIGUSR1, count);
+	assert(shardroot_fetch(registry, "{\"kind\": \"signed_root\"}", &reply) == SHARDROOT_OK);
+	struct sigaction action;
+	assert(sigaction(SIGUSR1, NULL, &action) == 0 && action.sa_handler == count && action.sa_flags & SA_ONSTACK);
+
+	/* While the program's only thread blocks a signal, none of the library's takes it. */
+	sigset_t set, before;
+	sigemptyset(&set);
+	sigaddset(&set, SIGUSR1);
+	pthread_sigmask(SIG_BLOCK, &set, NULL);
+	kill(getpid(), SIGUSR1);
+	assert(shardroot_fetch(registry, "{\"kind\": \"signed_root\"}", &reply) == SHARDROOT_OK && handled == 0);
+	pthread_sigmask(SIG_UNBLOCK, &set, &before);
+	assert(handled == 1 && !sigismember(&before, SIGINT));
+	return 0;
+}

@@ -1,0 +1,15 @@
+# An ordinary signal handler crashed a program that uses the C library
+State: fixed
+Kind: crash
+Found by: a tester (a model)
+
+**How it showed.** With a timer of 1 ms and a handler from `signal`, about one program in four aborted within 500 checks.
+
+**Cause.** Go needs `SA_ONSTACK` on every handler, and sets it only on those that exist when it is loaded. Without it the kernel writes a signal's frame over a goroutine's stack.
+
+**Fix.** Every call begins in C, and sets the flag on all handlers. The library's own threads block the program's signals, as far as Go lets them, so a handler that comes between calls does not run there.
+Blocking signals for the length of a call would have held up Ctrl-C for as long as a fetch takes.
+
+**Test.** `TestOtherLanguages`, with its `signals.c`.
+
+**Cost.** Each call makes one system call for each signal number. That was not timed.
