@@ -68,4 +68,3 @@ A plain write pays one search of the prefixes on its primary: 3 ns with none, 8 
 - No version can be erased. A signed operation could replace one by its hash, and H6 allow just that.
 - `record` and `chaos` write under no kept prefix, so faults under history are tested in the simulation alone.
 - The C library and Python hide versions in listings, but have no call for a history.
-- A restore with `--fill-from` may take a key from the older export and its later versions from the newer. An auditor then reports that key.

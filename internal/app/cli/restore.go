@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -32,20 +33,17 @@ func restoreCommand(a *app) *cobra.Command {
 	}
 	from := cmd.Flags().String("from", "", "a config `file` of the exported registry, whose key checks the export")
 	fill := cmd.Flags().String("fill-from", "", "take the shards that FOLDER lacks from the earlier export in this `folder`")
+	complete := cmd.Flags().Bool("no-other-history", false, "restore what looks like a version as a plain record, unless OLD_CONFIG lists its prefix")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *from == "" {
 			return usageErrorf("--from must name a config of the registry that was exported, such as its reader.json")
 		}
-		return clientError(a.restore(cmd, args[0], *from, *fill))
+		return clientError(a.restore(cmd, args[0], *from, *fill, *complete))
 	}
 	return withOperator(cmd)
 }
 
-func (a *app) planRestore(dir, oldConfig, fillDir string) (e *backup.Export, spans []backup.Source, err error) {
-	config, err := client.LoadConfig(oldConfig)
-	if err != nil {
-		return nil, nil, err
-	}
+func (a *app) planRestore(dir string, config client.Config, fillDir string) (e *backup.Export, spans []backup.Source, err error) {
 	config.Witnesses = a.witnessesOver(config.Witnesses)
 	v, err := offlineVerifier(config)
 	if err != nil {
@@ -65,16 +63,14 @@ func (a *app) planRestore(dir, oldConfig, fillDir string) (e *backup.Export, spa
 			return nil, nil, fmt.Errorf("%s: %w", checked.Dir, err)
 		}
 	}
-	spans, err = backup.Plan(e, older)
-	return e, spans, err
+	if spans, err = backup.Plan(e, older); err != nil {
+		return nil, nil, err
+	}
+	return e, spans, backup.MendSeams(e, spans, config.History)
 }
 
 // planHistory returns what keeps the history of the exported registry's prefixes, or nil if it had none.
-func (a *app) planHistory(cmd *cobra.Command, c *client.Client, oldConfig string, e *backup.Export, spans []backup.Source) (backup.Keeping, error) {
-	old, err := client.LoadConfig(oldConfig)
-	if err != nil {
-		return nil, err
-	}
+func (a *app) planHistory(cmd *cobra.Command, c *client.Client, old client.Config, e *backup.Export, spans []backup.Source) (backup.Keeping, error) {
 	prefixes, err := backup.NextEra(e, spans, old.History)
 	if err != nil || len(prefixes) == 0 {
 		return nil, err
@@ -103,8 +99,12 @@ func (a *app) planHistory(cmd *cobra.Command, c *client.Client, oldConfig string
 	}, nil
 }
 
-func (a *app) restore(cmd *cobra.Command, dir, oldConfig, fillDir string) error {
-	e, spans, err := a.planRestore(dir, oldConfig, fillDir)
+func (a *app) restore(cmd *cobra.Command, dir, oldConfig, fillDir string, complete bool) error {
+	old, err := client.LoadConfig(oldConfig)
+	if err != nil {
+		return err
+	}
+	e, spans, err := a.planRestore(dir, old, fillDir)
 	if err != nil {
 		return err
 	}
@@ -126,16 +126,19 @@ func (a *app) restore(cmd *cobra.Command, dir, oldConfig, fillDir string) error 
 		return err
 	}
 	defer c.Close()
-	keep, err := target.planHistory(cmd, c, oldConfig, e, spans)
+	keep, err := target.planHistory(cmd, c, old, e, spans)
 	if err != nil {
 		return err
 	}
 	checked, written, compared := a.progress("Parts checked"), a.progress("Records sealed"), a.progress("Parts compared")
-	done, err := backup.Restore(cmd.Context(), c, spans, keep, backup.RestoreEvents{Checked: checked.set, Written: written.set, Compared: compared.set})
+	history := backup.History{Keep: keep, Listed: old.History, Complete: complete}
+	done, err := backup.Restore(cmd.Context(), c, spans, history, backup.RestoreEvents{Checked: checked.set, Written: written.set, Compared: compared.set})
 	for _, p := range []*progress{checked, written, compared} {
 		p.clear()
 	}
-	if err != nil {
+	if errors.Is(err, backup.ErrUnlisted) {
+		return fmt.Errorf("%w: give --from a config from after keep-history, or add --no-other-history if there was none", err)
+	} else if err != nil {
 		return err
 	}
 	return a.print(map[string]any{

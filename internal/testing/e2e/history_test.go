@@ -197,6 +197,11 @@ func testRestoreKeepsVersions(t *testing.T, sh, unaware shell) {
 	sh.last(t, 0, "export", dir)
 	restored := shell{config: Start(t).ConfigPath()}
 	restored.text(t, 1, "restore", dir, "--from", unaware.config)
+	// An export that was made with such a config does not know of the prefix either.
+	unlisted := t.TempDir()
+	unaware.text(t, 0, "export", unlisted)
+	restored.text(t, 1, "restore", unlisted, "--from", unaware.config).want(t, 1, "looks like a version")
+	shell{config: Start(t).ConfigPath()}.text(t, 0, "restore", unlisted, "--from", unaware.config, "--no-other-history")
 	epoch := restored.last(t, 0, "restore", dir, "--from", sh.config).text("epoch")
 	restored.last(t, 0, "restore", dir, "--from", sh.config).want(t, "written", 0)
 	next := restored.last(t, 0, "put", "keys/alice", "new").text("epoch")

@@ -26,7 +26,7 @@ func TestARestoreWithNothingLeftToWriteNamesAnEpochThatHasTheRecords(t *testing.
 	var done backup.Restored
 	go func() {
 		var err error
-		done, err = backup.Restore(t.Context(), target, spans, nil, backup.RestoreEvents{Written: ignore, Compared: ignore, Checked: func(n, all int) {
+		done, err = backup.Restore(t.Context(), target, spans, backup.History{}, backup.RestoreEvents{Written: ignore, Compared: ignore, Checked: func(n, all int) {
 			if n == all {
 				close(counted)
 				<-resume

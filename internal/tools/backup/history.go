@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -14,6 +15,26 @@ import (
 // A Keeping closes a restored registry's prefixes to writes, calls prove with an epoch
 // after which they cannot change, and has their history kept if that succeeds.
 type Keeping func(ctx context.Context, prove func(epoch uint64) error) error
+
+// History says what a Restore does about versions.
+type History struct {
+	Keep   Keeping       // nil if no prefix is to be kept
+	Listed kept.Prefixes // in the trusted config of the exported registry
+	// Complete says that no other prefix was kept, whatever the records look like.
+	Complete bool
+}
+
+// ErrUnlisted means that an export seems to have the history of a prefix that was not named.
+var ErrUnlisted = errors.New("the exported registry's config lists no prefix of that key")
+
+// vet keeps a config that is out of date from making versions into records that any publisher can erase.
+func (h History) vet(record []byte) error {
+	const likelyEpochs = 1 << 32
+	if key, stamp, ok := kept.Parse(record); ok && stamp.Epoch < likelyEpochs && !h.Complete && h.Listed.Of(key) == nil {
+		return fmt.Errorf("the export has what looks like a version of %.80q, and %w", key, ErrUnlisted)
+	}
+	return nil
+}
 
 // NextEra returns the prefixes whose history a restore of the spans must go on keeping, given
 // those in the trusted config of the exported registry. The new one counts epochs from 0, in a new era.

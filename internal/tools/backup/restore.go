@@ -26,6 +26,7 @@ type Source struct {
 	Lo, Hi []byte
 	From   *Export
 	part   verify.Shard
+	mends  []mend // in key order
 }
 
 // Plan covers the key space with e's parts. Where one is missing it takes the
@@ -74,8 +75,8 @@ type Restored struct {
 // The registry must have another id than the exported one. Its roots are then
 // those of another log, and no published epoch gets a second (R4).
 //
-// Versions are written as the records that they are. Only then can keep, which is nil without them, be called.
-func Restore(ctx context.Context, c *client.Client, spans []Source, keep Keeping, events RestoreEvents) (Restored, error) {
+// Versions are written as the records that they are. Only then is history.Keep called.
+func Restore(ctx context.Context, c *client.Client, spans []Source, history History, events RestoreEvents) (Restored, error) {
 	if c.Verifier().Key().ID() == spans[0].From.verifier.Key().ID() {
 		return Restored{}, errors.New("the config names the registry that was exported, or one with its opening key; restore needs a new registry")
 	}
@@ -83,7 +84,7 @@ func Restore(ctx context.Context, c *client.Client, spans []Source, keep Keeping
 	if err != nil {
 		return Restored{}, err
 	}
-	r := restoring{c, spans, root.Epoch}
+	r := restoring{c, spans, root.Epoch, history.vet}
 	records, missing, err := r.count(ctx, events.Checked)
 	if err != nil {
 		return Restored{}, err
@@ -103,8 +104,8 @@ func Restore(ctx context.Context, c *client.Client, spans []Source, keep Keeping
 		}
 		return err
 	}
-	if keep != nil {
-		err = keep(ctx, prove)
+	if history.Keep != nil {
+		err = history.Keep(ctx, prove)
 	} else if missing > 0 {
 		err = prove(r.epoch)
 	}
@@ -123,6 +124,7 @@ type restoring struct {
 	target *client.Client
 	spans  []Source
 	epoch  uint64 // the oldest at which to read the target
+	vet    func(key []byte) error
 }
 
 func (r restoring) count(ctx context.Context, progress Progress) (records, missing int, err error) {
@@ -187,33 +189,20 @@ func (r restoring) compare(ctx context.Context, s Source, visit func(record *ver
 	next, stop := iter.Pull2(r.held(ctx, s))
 	defer stop()
 	held := cursor{next: next}
-	err := s.From.withPart(s.part, func(p *part) error {
-		for records, err := range p.records(s.From.verifier, s.From.Signed.Root) {
-			if err := cmp.Or(err, ctx.Err()); err != nil {
-				return err
-			}
-			for i := range records {
-				record := &records[i]
-				if !page.Within(record.Key, s.Lo, s.Hi) {
-					continue
-				}
-				h := held.peek()
-				if held.err != nil {
-					return nil
-				}
-				same := h != nil && bytes.Compare(h.Key, record.Key) <= 0
-				if same && (!bytes.Equal(h.Key, record.Key) || h.ValueHash != record.ValueHash) {
-					return nil
-				} else if same {
-					held.records = held.records[1:]
-				}
-				visit(record, same)
-			}
+	for record, err := range s.records() {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		} else if err := r.vet(record.Key); err != nil {
+			return err
 		}
-		return nil
-	})
-	if err != nil {
-		return err
+		h := held.peek()
+		same := h != nil && bytes.Compare(h.Key, record.Key) <= 0
+		if held.err != nil || same && (!bytes.Equal(h.Key, record.Key) || h.ValueHash != record.ValueHash) {
+			break
+		} else if same {
+			held.records = held.records[1:]
+		}
+		visit(record, same)
 	}
 	if h := held.peek(); h != nil {
 		return fmt.Errorf("the new registry has a record under the key %.80q that the export has not; restore needs an empty registry", h.Key)
