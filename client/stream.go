@@ -17,6 +17,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/net/dial"
 	"github.com/shardroot/shardroot/internal/net/http1"
+	"github.com/shardroot/shardroot/internal/net/pki"
 )
 
 const (
@@ -252,6 +253,10 @@ func (w *writer) dialStream(ctx context.Context, url string, answerDelay time.Du
 		return nil, nil, err
 	}
 	context.AfterFunc(ctx, func() { reply.Body.Close() })
+	// A name may lead to another node for a while, and the stream would stay there for good.
+	if id, _ := pki.Remote(reply.TLS); w.client.router.Table().Peers[id.Peer()].WriteURL != url {
+		return nil, nil, fmt.Errorf("that address leads to %v, which the shard map has elsewhere", id)
+	}
 	conn, upgraded := reply.Body.(io.ReadWriter)
 	if !upgraded {
 		text, _ := io.ReadAll(io.LimitReader(reply.Body, remote.MaxErrorBytes))

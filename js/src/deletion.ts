@@ -36,6 +36,15 @@ export class DeleteError extends Error {
   }
 }
 
+/** Says that a range's deletes had begun when its cause stopped them, and counts those that were decided. */
+export class DeleteStoppedError extends Error {
+  override name = "DeleteStoppedError";
+
+  constructor(cause: unknown, readonly counts: Deletion) {
+    super(`stopped before the end; deleting the range again goes on, and also takes what was written since: ${String(cause)}`, { cause });
+  }
+}
+
 const RANGE: Kinds<DeletedRange> = { prefix: "bytes!", start: "bytes!", end: "bytes!" };
 
 /** Yields the deletes of one epoch's records in groups. It lists far ahead of them, since they may outlast the proof window. */
@@ -55,10 +64,9 @@ async function* deletesOf(client: Client, { prefix, start, end }: Required<Delet
         yield group;
       }
     }
-  } catch (cause) {
-    if (epoch === undefined) throw cause;
+  } catch (error) {
     yield* listed;
-    throw new Error(`the rest of the range can no longer be listed as it was in epoch ${epoch}; deleting the range again goes on, and also takes what was written since`, { cause });
+    throw error;
   }
   yield* listed;
 }
@@ -77,15 +85,18 @@ export async function deleteRange(client: Client, write: (writes: Write[]) => Pr
         for (const [i, { key }] of writes.entries()) {
           const result = results[i] as WriteResult;
           if (decides(result)) counts[result.outcome === "sealed" ? "deleted" : "kept"]++;
-          else errors[0] ??= new DeleteError(toBytes(key), result, counts);
+          else if (!errors.some((e) => e instanceof DeleteError)) errors.push(new DeleteError(toBytes(key), result, counts));
         }
       }, (error: unknown) => errors.push(error)));
       if (groups.length * limit >= mostKeys) await groups.shift();
       if (errors.length > 0) break;
     }
-  } finally {
-    await Promise.all(groups);
+  } catch (error) {
+    errors.push(error);
   }
-  if (errors.length > 0) throw errors[0];
-  return counts;
+  await Promise.all(groups);
+  const error: unknown = errors.find((e) => e instanceof DeleteError) ?? errors[0];
+  if (error === undefined) return counts;
+  if (counts.deleted + counts.kept === 0 || error instanceof DeleteError) throw error as Error;
+  throw new DeleteStoppedError(error, counts);
 }

@@ -6,6 +6,7 @@ import type { ClientRequest, IncomingMessage } from "node:http";
 import { Agent, request, type RequestOptions } from "node:https";
 import type { Socket } from "node:net";
 import type { Duplex } from "node:stream";
+import { setImmediate } from "node:timers/promises";
 import { TLSSocket } from "node:tls";
 import { compare, concat, EMPTY, fromHex, toBigInt } from "./bytes.js";
 import { connectFirst, lookUp, USER_AGENT } from "./dial.js";
@@ -228,6 +229,11 @@ export async function post(agent: Agent, url: string, path: Path, body: Upload, 
   // A request leaves only after a handshake, which may have been an earlier request's.
   const mayHaveLeft = () => socket instanceof TLSSocket && socket.authorized;
   let rest: Verdict;
+  const reasons = new Set<string | undefined>();
+  const note = (verdicts: Verdicts) => {
+    for (const { reason } of verdicts.values()) reasons.add(reason);
+    hear(verdicts);
+  };
   try {
     closed.throwIfAborted();
     const response = await new Promise<IncomingMessage>((resolve, reject) => {
@@ -253,7 +259,7 @@ export async function post(agent: Agent, url: string, path: Path, body: Upload, 
     for await (const chunk of response as AsyncIterable<Uint8Array>) {
       must((size += chunk.length) <= MAX_REPLY_BYTES, "the reply is too large");
       unread = concat([unread, chunk]);
-      if (response.statusCode === 200) unread = readFrames(unread, hear);
+      if (response.statusCode === 200) unread = readFrames(unread, note);
     }
     if (response.statusCode !== 200) throw refusal(response.statusCode ?? 0, new TextDecoder().decode(unread));
     rest = { outcome: "unknown", reason: "timed_out" };
@@ -267,5 +273,10 @@ export async function post(agent: Agent, url: string, path: Path, body: Upload, 
   clearTimeout(timer);
   // A node may answer early, and what has not left by now must never leave.
   if (body.unsentBytes > 0) posted?.destroy();
+  if (reasons.has("not_primary")) {
+    // The name may have led to another node for a while, and the connection would stay there for good.
+    await setImmediate();
+    Object.values(agent.freeSockets).flat().find((free) => free === socket)?.destroy();
+  }
   return rest;
 }

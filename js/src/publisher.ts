@@ -12,7 +12,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { appeal } from "./appeal.js";
 import { type BytesOrText, concat, fromHex, MAX_VALUE_BYTES, toBigInt, toBytes, toHex, uint } from "./bytes.js";
 import { parseConfig, type PublisherConfig } from "./config.js";
-import { type DeletedRange, DeleteError, deleteRange, type Deletion } from "./deletion.js";
+import { type DeletedRange, DeleteError, deleteRange, DeleteStoppedError, type Deletion } from "./deletion.js";
 import { Epochs } from "./epochs.js";
 import { Client, NoAnswerError, RefusedError, StaleRootError, VerificationError } from "./index.js";
 import { keptAt } from "./history.js";
@@ -47,7 +47,7 @@ const APPEAL_GAP_MS = 1000;
 const PASSING = /^(recovering|overloaded|unavailable|http_50[234])$/;
 
 export type { Check, DeletedRange, Deletion, PublisherConfig };
-export { DeleteError };
+export { DeleteError, DeleteStoppedError };
 
 export interface PublisherOptions {
   /** For how long a write is sent again after refusals that may pass. The default is 10 seconds. */

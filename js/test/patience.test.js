@@ -34,6 +34,14 @@ test("a primary is reached at its name's second address", async (t) => {
   assert.deepEqual(outcomes(await publisher.write(two)), ["sealed"]);
 });
 
+test("a connection does not stay with the wrong node", async (t) => {
+  const { publisher } = await scripted(t, (log, { socket }) => {
+    log.wrong ??= socket;
+    return socket === log.wrong ? { outcome: "refused", reason: "not_primary" } : seal(log);
+  });
+  assert.equal((await publisher.put("a", "")).outcome, "sealed");
+});
+
 describe("patience", { concurrency: true }, () => {
   test("a refused write is tried again while another primary is silent", async (t) => {
     const log = new TestLog().seal(2);

@@ -116,6 +116,12 @@ test("a range is deleted, but for what has changed since it was read", async (t)
   await assert.rejects(publisher.deleteRange({ prefix: "b/" }), { name: "DeleteError", message: /forbidden/ });
 });
 
+test("a range's delete that cannot list the rest tells what it has done", async (t) => {
+  await publisher.write(Array.from({ length: 4001 }, (_, i) => ({ key: `ac/${i}`, value: "v" })));
+  t.mock.method(publisher.client, "range").mock.mockImplementationOnce(() => Promise.reject(new Error("outside_window")), 1);
+  await assert.rejects(publisher.deleteRange({ prefix: "ac/" }), { name: "DeleteStoppedError", counts: { deleted: 4000, kept: 0 } });
+});
+
 test("a range is deleted at the pace of a credential's rate", async (t) => {
   await publisher.write(Array.from({ length: 900 }, (_, i) => ({ key: `ar/${i}`, value: "v" })));
   const { config: path } = await cluster.command(["issue", "publisher", "slow", "--prefix=ar/", "--rate=50", "--out", join(cluster.folder, "slow")]);
