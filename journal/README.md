@@ -44,7 +44,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [At the full size, 10,000 transactions a second nearly all fail](bugs/transactions-collapse-at-full-size.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (458)
+## Bugs: fixed (465)
 
 ### Lost data
 
@@ -102,6 +102,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Replacing the sealers in turn could destroy the opening key, since `ready` did not wait for a newcomer to fetch it](bugs/replacing-sealers-loses-opening-key.md)
 - [Batches that are stored below an unread repair spoil its version when the read comes back](bugs/replay-below-an-unread-repair.md)
 - [Damage in different places on each member could lose a whole shard, though every record was sound on two disks](bugs/replayed-split-never-mends.md)
+- [`restore` ended a kept history without a word](bugs/restore-forgets-history.md)
 - [When failed reads come back, a node can keep the copy of a shard that lacks its pins](bugs/resumed-copy-ends-a-pin.md)
 - [A node goes on confirming writes in files that were deleted under it](bugs/running-node-misses-deleted-files.md)
 - [When running nodes' logs are replaced by exact copies, the next write is confirmed and then lost, with its shard](bugs/same-size-copy-loses-a-write.md)
@@ -139,6 +140,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A cache that revalidates served one old epoch as the latest, for as long as the key's value stayed the same](bugs/etag-freezes-latest-in-caches.md)
 - [A feed's import called an applied write refused](bugs/feed-calls-applied-write-refused.md)
 - [`watch | import` drops the changes that come while its target is down](bugs/feed-drops-changes-in-an-outage.md)
+- [After `restore --fill-from`, a key and its history disagreed](bugs/filled-restore-splits-a-history.md)
 - [`join` could call a fresh invitation expired](bugs/fresh-invitation-called-expired.md)
 - [Reads with `FromNode` went back in time if the client had no shard map](bugs/from-node-reads-go-back.md)
 - [A Go client's `Get` returned an older value than its own watcher had just proven](bugs/get-after-watch-goes-back.md)
@@ -209,11 +211,13 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Crash
 
+- [An ordinary signal handler crashed a program that uses the C library](bugs/c-signal-handler-crashes-reader.md)
 - [Once the reader of the log had gone, the next line killed the process and `serve` too](bugs/closed-log-pipe-kills-serve.md)
 - [Deleting a retired sealer's folder, as told, took the opening key from another sealer on that machine, which then never started](bugs/deleting-retired-sealer-breaks-neighbour.md)
 - [Anonymous reads of many keys made a node dial until it had no files left, and it exited](bugs/forwarding-uses-up-files.md)
 - [One reply of 64 KB from a lying node ended a Node.js reader's process](bugs/one-reply-ends-a-ts-reader.md)
 - [An import can take nodes so far past memory_full that none starts again with the same --memory](bugs/outgrown-node-cannot-restart.md)
+- [Python's `scan` took 35 times the size of a range whose values grow](bugs/python-scan-holds-gigabytes.md)
 - [When two sealers return after one of them was replaced, the successor exits as a twin, and `serve` leaves it down](bugs/retired-sealer-ends-its-successor.md)
 - [The Node.js publisher crashes its process when it reaches a node at the second address of its name](bugs/ts-publisher-fails-at-a-second-address.md)
 - [A leading sealer that wakes from a pause, in which a sealer got a new address, can make another process exit](bugs/woken-leader-ends-other-processes.md)
@@ -222,6 +226,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 - [One bad sector inside the WAL made a node restart for ever](bugs/bad-wal-sector-restarts-for-ever.md)
 - [In a browser far from its seed, a crowd of reads for a silent shard held up reads of all others](bugs/browser-gets-wait-behind-a-silent-shard.md)
+- [A C worker that followed the manual hung after a fork](bugs/c-worker-hangs-after-a-fork.md)
 - [Steady transactions held up every drain and rolling restart](bugs/commit-batches-hold-up-drains.md)
 - [Scattered deletes freed no room, so a full registry went on refusing puts](bugs/deleted-room-never-freed.md)
 - [`drain` did not end while a shard was written, if the member chosen to lead it was always the last to attest](bugs/drain-waits-for-a-far-member.md)
@@ -276,6 +281,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node whose log was not being read froze at its next line](bugs/stalled-log-reader-freezes-node.md)
 - [Repeating the manual's start loop made sealers forget a replacement, so no root came after the next full stop](bugs/start-loop-forgets-a-replacement.md)
 - [A killed sealer does not count as stopped if its name also has a silent address](bugs/stopped-sealer-has-a-silent-address.md)
+- [A publisher that once reached the wrong node under a name went on writing to it](bugs/swapped-addresses-capture-a-publisher.md)
 - [After `--trust-disk` on emptied founding logs, the manual's steps do not start the registry](bugs/trust-disk-hides-the-founding-log.md)
 - [After a first start with `--trust-disk` has waited for a sealer, no start without the flag gives a root](bugs/trust-disk-outlasts-a-first-start.md)
 - [With `--trust-disk`, sealers back from first folders do not wait for the last whole log](bugs/trust-disk-passes-over-a-founding-log.md)
@@ -481,6 +487,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node could make a client save receipts and watch states that never verify](bugs/stripped-successions-spoil-receipts.md)
 - [A dead node's replica was not made anew if the node first chosen for it could not copy](bugs/stuck-learner-blocks-rescue.md)
 - [Two processes could be given one address, spelt in two ways](bugs/taken-address-in-another-case.md)
+- [`deleteRange` rejected as if it had sent nothing, after deleting records](bugs/ts-delete-range-rejects-after-deleting.md)
 - [An unsigned log size held a witnessed TypeScript read for 30 s](bugs/ts-false-size-stalls-witnessed-read.md)
 - [One TypeScript client's calls of `get` for large values overloaded an idle cluster, and failed](bugs/ts-gets-overload-an-idle-cluster.md)
 - [After one failed read, a TypeScript client's calls of `get` for large values overload an idle node again](bugs/ts-gets-step-aside-past-their-bound.md)
