@@ -130,6 +130,7 @@ func (a *Archive) Run(ctx context.Context) {
 			return
 		}
 	}
+	a.shelf.Expect(a.directory.Load().Find(a.cfg.Self).Kept)
 	f, u := a.newFollower(), a.newUpkeep()
 	running.Go(func() { f.run(ctx) })
 	running.Go(func() { u.run(ctx) })
@@ -152,6 +153,8 @@ func (a *Archive) end() uint64 {
 	}
 	return 0
 }
+
+func isSound(v *volume.Volume) bool { return !v.Damaged() }
 
 // lagEpochs is how far an archive may be behind, and still count as following.
 const lagEpochs = 2 * wire.ReportEpochs

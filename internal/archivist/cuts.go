@@ -2,7 +2,6 @@ package archivist
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,10 +14,14 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-// This file finds out which shards an epoch had, and answers the archives that pull from this one.
+// This file finds out which shards an epoch had.
 
-// errGone means that an epoch has left the window, and that no archive gave it.
-var errGone = errors.New("the epoch has left the window")
+var (
+	// errGone means that an epoch has left the window, and that no archive gave it.
+	errGone = errors.New("the epoch has left the window")
+	// errUntold means that an epoch is in the window, and that no sealer or archive gave its shards.
+	errUntold = errors.New("nobody gives the epoch's table of shards")
+)
 
 // sealed is the shards that overlap some keys at an epoch, in key order, checked against its signed root.
 type sealed struct {
@@ -83,10 +86,13 @@ func (a *Archive) extend(s *sealed, reply *wire.Cuts, epoch uint64, keys wire.Ke
 	return len(hi) == 0 || !page.Below(hi, keys.Hi), nil
 }
 
-// sealedAt returns an epoch's shards from this archive's own volumes, the sealers, or else other archives.
+// sealedAt returns an epoch's shards from this archive's sound volumes, the sealers, or else any archive.
 func (a *Archive) sealedAt(epoch uint64, keys wire.KeyRange) (*sealed, error) {
-	s, d := new(sealed), a.directory.Load()
-	if epoch >= d.WindowStart && a.sound(epoch) == nil {
+	if a.sound(epoch) != nil {
+		return a.archivedAt(epoch, keys)
+	}
+	s, d, why := new(sealed), a.directory.Load(), errGone
+	if epoch >= d.WindowStart {
 		err := askSealers(a, &wire.CutsRequest{Epoch: epoch, Keys: keys}, func(reply *wire.Cuts) error {
 			*s = sealed{}
 			done, err := a.extend(s, reply, epoch, keys)
@@ -96,22 +102,26 @@ func (a *Archive) sealedAt(epoch uint64, keys wire.KeyRange) (*sealed, error) {
 			a.cfg.Learn(reply.Peers)
 			return err
 		})
-		if !someSaid(err, wire.TooOld) {
+		switch {
+		case someSaid(err, wire.TooOld):
+		case err == nil || epoch > d.Epoch:
 			return s, err
+		default:
+			why = fmt.Errorf("%w: %w", errUntold, err)
 		}
 	}
-	s, err := a.archivedAt(epoch, keys, a.sound(epoch) != nil)
-	if err != nil && a.sound(epoch) == nil {
-		err = fmt.Errorf("%w: %w", errGone, err)
+	s, err := a.archivedAt(epoch, keys)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", why, err)
 	}
-	return s, err
+	return s, nil
 }
 
-// archivedAt gathers an epoch's shards from the archives, with this one first if it counts.
-func (a *Archive) archivedAt(epoch uint64, keys wire.KeyRange, withSelf bool) (*sealed, error) {
+// archivedAt gathers an epoch's shards from the archives.
+func (a *Archive) archivedAt(epoch uint64, keys wire.KeyRange) (*sealed, error) {
 	s := new(sealed)
 	for rest, done := keys, false; !done; rest.Lo = s.shards[len(s.shards)-1].Hi {
-		err := a.firstOf(a.archivesWith(rest.Lo, epoch, withSelf), func(peer wire.Peer) error {
+		err := a.firstOf(a.archivesWith(rest.Lo, epoch), func(peer wire.Peer) error {
 			reply, err := ask[*wire.Cuts](a, peer, &wire.CutsRequest{Epoch: epoch, Keys: rest})
 			if err == nil {
 				done, err = a.extend(s, reply, epoch, keys)
@@ -126,8 +136,9 @@ func (a *Archive) archivedAt(epoch uint64, keys wire.KeyRange, withSelf bool) (*
 	return s, nil
 }
 
-func (a *Archive) archivesWith(key []byte, epoch uint64, withSelf bool) (all []wire.Peer) {
-	if withSelf {
+// archivesWith returns the archives that may have key at an epoch. This one comes first, even if its volume is damaged.
+func (a *Archive) archivesWith(key []byte, epoch uint64) (all []wire.Peer) {
+	if a.shelf.Find(epoch) != nil {
 		all = append(all, a.cfg.Self)
 	}
 	if d := a.directory.Load(); d != nil {
@@ -142,95 +153,8 @@ func (a *Archive) archivesWith(key []byte, epoch uint64, withSelf bool) (all []w
 
 // sound returns a volume that has an epoch and is not known to be damaged, or nil.
 func (a *Archive) sound(epoch uint64) *volume.Volume {
-	if v := a.shelf.Find(epoch, epoch); v != nil && !v.Damaged() {
+	if v := a.shelf.Find(epoch); v != nil && !v.Damaged() {
 		return v
 	}
 	return nil
-}
-
-// Answer serves another archive's requests for what this one has on its disk. That one checks the replies.
-func (a *Archive) Answer(request wire.Message) (wire.Message, error) {
-	switch r := request.(type) {
-	case *wire.CutsRequest:
-		return a.answerCuts(r)
-	case *wire.PagesRequest:
-		return a.answerPages(r)
-	case *wire.RecordsRequest:
-		v, shard, err := a.stored(r.Cut.Epoch, r.Shard)
-		if err == nil {
-			err = r.Validate(shard.Lo, shard.Hi)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if r.Base != nil && r.Base.Epoch >= r.Cut.Epoch {
-			return nil, wire.Failf(wire.Invalid, "the base is not before the cut")
-		} else if r.Base != nil {
-			v = cmp.Or(a.shelf.Find(r.Base.Epoch, r.Cut.Epoch), v) // A volume's first epoch has no deletions.
-		}
-		return v.Records(r)
-	}
-	return nil, wire.Failf(wire.Invalid, "an archive does not answer a %T", request)
-}
-
-func (a *Archive) layoutAt(epoch uint64) (*volume.Volume, []wire.SealedShard, error) {
-	v := a.shelf.Find(epoch, epoch)
-	if v == nil {
-		return nil, nil, wire.Failf(wire.NotHeld, "%v lacks epoch %d", a.cfg.Self, epoch)
-	}
-	layout, err := v.Layout(epoch)
-	return v, layout, err
-}
-
-// stored returns a shard's number and range at an epoch, and the volume that has it.
-func (a *Archive) stored(epoch uint64, shard uint32) (*volume.Volume, *wire.SealedShard, error) {
-	v, layout, err := a.layoutAt(epoch)
-	if err != nil {
-		return nil, nil, err
-	}
-	if i := slices.IndexFunc(layout, func(s wire.SealedShard) bool { return s.Shard == shard }); i >= 0 {
-		if lacks, err := v.Lacks(epoch, shard); err != nil || !lacks {
-			return v, &layout[i], err
-		}
-	}
-	return nil, nil, wire.Failf(wire.NotHeld, "%v lacks shard %d at epoch %d", a.cfg.Self, shard, epoch)
-}
-
-func (a *Archive) answerCuts(r *wire.CutsRequest) (wire.Message, error) {
-	v, layout, err := a.layoutAt(r.Epoch)
-	if err != nil {
-		return nil, err
-	}
-	reply := &wire.Cuts{Shards: slices.DeleteFunc(layout, func(s wire.SealedShard) bool { return !r.Keys.Overlaps(s.Lo, s.Hi) })}
-	if len(reply.Shards) == 0 || !reply.Shards[0].Covers(r.Keys.Lo) {
-		return nil, wire.Failf(wire.NotHeld, "%v lacks those keys", a.cfg.Self)
-	}
-	if reply.SignedRoot, err = v.SignedRoot(r.Epoch); err != nil {
-		return nil, err
-	}
-	return reply, v.Fill(r.Epoch, reply.Shards)
-}
-
-func (a *Archive) answerPages(r *wire.PagesRequest) (wire.Message, error) {
-	listAt := func(epoch uint64) (*volume.List, error) {
-		v, shard, err := a.stored(epoch, r.Shard)
-		if err != nil {
-			return nil, err
-		}
-		one := []wire.SealedShard{*shard}
-		if err := v.Fill(epoch, one); err != nil {
-			return nil, err
-		}
-		return a.list(&cut{SealedShard: one[0], epoch: epoch, volume: v})
-	}
-	list, err := listAt(r.Cut.Epoch)
-	if err != nil {
-		return nil, err
-	}
-	if r.Base != nil {
-		if base, err := listAt(r.Base.Epoch); err == nil {
-			return wire.EditsOf(list, r.Skip, list.EditsSince(base), true), nil
-		}
-	}
-	return wire.EditsOf(list, r.Skip, nil, false), nil
 }

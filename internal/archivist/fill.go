@@ -3,6 +3,7 @@ package archivist
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/archivist/volume"
@@ -12,10 +13,10 @@ import (
 
 // This file gets from other archives the epochs that this one lacks: those from before it joined, those of an
 // outage or a lost disk, those of a damaged volume, and those in which it lacks a shard.
-// It pulls them as the follower does, with the same checks.
+// It pulls them as the follower does, with the same checks. A damaged volume of its own is one of the sources.
 
 const (
-	// Once the others have refused an epoch maxFailures times in a row, as a damaged one does, the filler
+	// Once the sources have failed an epoch maxFailures times in a row, as a damaged one does, the filler
 	// passes over some, and twice as many each time.
 	maxFailures = 20
 	// It comes back to them after passEpochs.
@@ -30,6 +31,11 @@ type filler struct {
 	passed   wire.EpochSet
 	passedAt time.Time
 	stride   uint64
+	// beyondItself were passed over while no other archive had them. They are not tried again until one does.
+	beyondItself wire.EpochSet
+
+	// rescued has, for each damaged volume, epochs that it has no shard of that the sound ones lack.
+	rescued sync.Map
 }
 
 func (f *filler) run(ctx context.Context) {
@@ -50,15 +56,88 @@ func (f *filler) leave() {
 	f.puller, f.failures = nil, 0
 }
 
-// wanted returns the epochs of some that other archives which are up have more of than the sound volumes do.
-// whole are those in which they lack no shard.
-func (f *filler) wanted(among wire.Epochs) (wanted, whole wire.EpochSet) {
+// offers are the epochs that the other archives which are up have of this one's keys.
+type offers struct {
+	whole, stored wire.EpochSet // as in wire.Archives
+	some          wire.EpochSet // of any of the keys
+}
+
+func (f *filler) offers() offers {
 	d := *f.directory.Load()
-	d.All = slices.DeleteFunc(slices.Clone(d.All), func(other wire.ArchiveInfo) bool { return other.ID != f.cfg.Self && !d.Up(&other) })
-	keys, sound := d.Find(f.cfg.Self).Keys, func(v *volume.Volume) bool { return !v.Damaged() }
-	whole = d.Whole(keys, f.cfg.Self)
-	all := slices.Concat(whole.Without(f.shelf.Complete(sound)), d.Stored(keys, f.cfg.Self).Without(f.shelf.Epochs(sound)))
-	return wire.SetOf(all...).Without(f.passed).Within(among), whole
+	keys := d.Find(f.cfg.Self).Keys
+	d.All = slices.DeleteFunc(slices.Clone(d.All), func(other wire.ArchiveInfo) bool { return !d.Up(&other) })
+	return offers{d.Whole(keys, f.cfg.Self), d.Stored(keys, f.cfg.Self), f.keptElsewhere(&d, keys)}
+}
+
+// keptElsewhere returns the epochs at which another archive has any of some keys.
+func (a *Archive) keptElsewhere(d *wire.Archives, keys wire.KeyRange) wire.EpochSet {
+	var all []wire.Epochs
+	for i := range d.All {
+		if other := &d.All[i]; other.ID != a.cfg.Self && other.Keys.Overlaps(keys.Lo, keys.Hi) {
+			all = append(all, other.Kept...)
+		}
+	}
+	return wire.SetOf(all...)
+}
+
+// wanted returns the epochs that other archives or damaged volumes have more of than the sound volumes do.
+func (f *filler) wanted(o offers) wire.EpochSet {
+	all := slices.Concat(o.whole.Without(f.shelf.Complete(isSound)), o.stored.Without(f.shelf.Epochs(isSound)))
+	for _, v := range f.shelf.All() {
+		if v.Damaged() {
+			all = append(all, f.onlyIn(v).Without(f.beyondItself.Without(o.some))...)
+		}
+	}
+	return wire.SetOf(all...).Without(f.passed)
+}
+
+// onlyIn returns the epochs of which v may have something that no other sound volume has. Any goroutine may call it.
+func (f *filler) onlyIn(v *volume.Volume) wire.EpochSet {
+	others := func(other *volume.Volume) bool { return other != v && !other.Damaged() }
+	partial := f.shelf.Complete(others).Lacks(v.Epochs()).Without(f.rescuedFrom(v))
+	return wire.SetOf(slices.Concat(partial, f.shelf.Epochs(others).Lacks(v.Epochs()))...)
+}
+
+func (f *filler) rescuedFrom(v *volume.Volume) wire.EpochSet {
+	stored, _ := f.rescued.Load(v)
+	epochs, _ := stored.(wire.EpochSet)
+	return epochs
+}
+
+// noteRescued compares an epoch's damaged volumes with a sound one, shard by shard. It reports whether that has all they have.
+func (f *filler) noteRescued(epoch uint64) bool {
+	volumes := f.shelf.Having(epoch, epoch)
+	all := slices.ContainsFunc(volumes, isSound)
+	for _, v := range volumes {
+		if !v.Damaged() {
+			continue
+		}
+		if slices.ContainsFunc(volumes, func(other *volume.Volume) bool { return isSound(other) && hasAllOf(other, v, epoch) }) {
+			f.rescued.Store(v, withEpochs(f.rescuedFrom(v), epoch, 1))
+		} else {
+			all = false
+		}
+	}
+	return all
+}
+
+// hasAllOf reports whether other is known to lack each shard that v lacks at an epoch.
+func hasAllOf(v, other *volume.Volume, epoch uint64) bool {
+	if !v.Partial().Has(epoch) {
+		return true
+	}
+	layout, err := v.Layout(epoch)
+	return err == nil && !slices.ContainsFunc(layout, func(s wire.SealedShard) bool {
+		if lacks, err := v.Lacks(epoch, s.Shard); err == nil && !lacks {
+			return false
+		}
+		lacks, err := other.Lacks(epoch, s.Shard)
+		return err != nil || !lacks
+	})
+}
+
+func withEpochs(set wire.EpochSet, first, count uint64) wire.EpochSet {
+	return wire.SetOf(append(slices.Clone(set), wire.Epochs{First: first, End: first + count})...)
 }
 
 // step stores one epoch, and reports whether there was one to try.
@@ -66,8 +145,8 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 	if time.Since(f.passedAt) > passEpochs*f.cfg.Settings.EpochInterval {
 		f.passed, f.stride = nil, 0
 	}
-	oldest := f.oldest.Load()
-	wanted, whole := f.wanted(wire.Epochs{First: oldest, End: f.next.Load()})
+	oldest, offered := f.oldest.Load(), f.offers()
+	wanted := f.wanted(offered).Within(wire.Epochs{First: oldest, End: f.next.Load()})
 	// The start of a gap may expire while it is being copied, and that is no reason to start again.
 	if p := f.puller; p != nil && (!wanted.Has(max(p.epoch, oldest)) || p.writer != nil && p.writer.Damaged()) {
 		f.leave()
@@ -76,17 +155,24 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 		return false, nil
 	}
 	if f.puller == nil {
-		if f.puller, err = f.pullerAt(wanted[len(wanted)-1].First); err != nil {
+		first := wanted[len(wanted)-1].First
+		if !offered.whole.Has(first) && f.noteRescued(first) {
+			return true, nil
+		}
+		if f.puller, err = f.pullerAt(first); err != nil {
 			return true, err
 		}
 	}
 	pull := func(p *puller) error {
-		p.mends = whole.Has(p.epoch)
-		p.spares = func(c *change) bool { return !p.mends && noneHolds(c.err) }
+		p.mends = true
+		p.spares = func(c *change) bool { return !offered.whole.Has(p.epoch) && noneHolds(c.err) }
 		return p.pull(ctx)
 	}
 	p := f.puller
-	switch err = pull(p); {
+	if err = pull(p); err == nil {
+		f.noteRescued(p.epoch - 1)
+	}
+	switch {
 	case err == nil && wanted.Has(p.epoch) && f.outgrown(p.writer):
 		f.leave()
 		f.puller = f.newPuller(p.epoch - 1)
@@ -95,12 +181,19 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 		}
 	case err == nil:
 		f.failures, f.stride = 0, 0
-	case someSaid(err, wire.Unavailable), someSaid(err, wire.NotHeld):
+	case someSaid(err, wire.Unavailable), someSaid(err, wire.NotHeld), someLied(err):
 		if f.failures++; f.failures >= maxFailures || p.epoch < oldest {
-			f.leave()
-			f.stride = 2*f.stride + 1
-			f.passed, f.passedAt = wire.SetOf(append(f.passed, wire.Epochs{First: p.epoch, End: p.epoch + f.stride})...), time.Now()
+			f.passOver(p.epoch, offered)
 		}
 	}
 	return true, err
+}
+
+func (f *filler) passOver(epoch uint64, offered offers) {
+	f.leave()
+	if f.stride, f.passedAt = 2*f.stride+1, time.Now(); offered.some.Has(epoch) {
+		f.passed = withEpochs(f.passed, epoch, f.stride)
+	} else {
+		f.beyondItself = withEpochs(f.beyondItself, epoch, f.stride)
+	}
 }

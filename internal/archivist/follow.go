@@ -1,6 +1,7 @@
 package archivist
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -18,6 +19,8 @@ const (
 	minVolumeEpochs = 8
 	// lostEpochs is how long every holder has to say that it lacks a cut before it is believed.
 	lostEpochs = 3
+	// untoldEpochs is the same for the sealers and a table. By then another archive has reported the epoch, if it has it.
+	untoldEpochs = lostEpochs + wire.ReportEpochs
 	// retryAfterTimes keeps the silent holders of a lacked shard from taking much of the follower's time.
 	retryAfterTimes = 4
 )
@@ -31,6 +34,7 @@ type follower struct {
 	stopSuccessor context.CancelFunc
 
 	failedAt time.Time // unless zero, when a shard of this epoch first failed
+	untoldAt uint64    // unless zero, the newest epoch when the sealers began to give no tables
 	// No shard is copied before retryAt, nor while resting, which lasts until the follower has caught up.
 	retryAt time.Time
 	resting bool
@@ -39,11 +43,23 @@ type follower struct {
 }
 
 func (a *Archive) newFollower() *follower {
-	a.next.Store(a.end())
-	if a.end() == 0 {
-		a.next.Store(a.directory.Load().WindowStart)
+	f := &follower{Archive: a}
+	f.resume()
+	return f
+}
+
+// resume has the follower go on after the last epoch. It first takes again those
+// that only a damaged volume has, and that are still in the window: there may be no other copy later.
+func (f *follower) resume() {
+	next := f.directory.Load().WindowStart
+	if last := f.shelf.Last(); last != nil {
+		has := last.Epochs()
+		again := f.shelf.Epochs(isSound).Lacks(wire.Epochs{First: max(next, has.First), End: has.End})
+		if next = has.End; again.Has(has.End - 1) {
+			next = again[len(again)-1].First
+		}
 	}
-	return &follower{Archive: a}
+	f.next.Store(next)
 }
 
 func (f *follower) run(ctx context.Context) {
@@ -71,6 +87,8 @@ func (f *follower) step(ctx context.Context) (err error) {
 	p := f.puller
 	if p.writer != nil && p.writer.Damaged() {
 		f.leave()
+		f.resume()
+		f.reportSoon()
 		return volume.ErrDamaged
 	}
 	switch err = f.pull(ctx, nil); {
@@ -85,6 +103,8 @@ func (f *follower) step(ctx context.Context) (err error) {
 			f.skipTo(max(p.epoch+1, min(d.WindowStart+f.slack, d.Epoch)), err)
 			f.slack = 2*f.slack + 1
 		}
+	case errors.Is(err, errUntold):
+		f.endureUntold(ctx, err)
 	default:
 		f.endure(ctx, err)
 	}
@@ -121,7 +141,7 @@ func (f *follower) pull(ctx context.Context, givenUp func(err error) bool) error
 		}
 	}
 	f.next.Store(max(f.next.Load(), p.epoch))
-	f.failedAt, f.paced, f.slack = time.Time{}, false, 0
+	f.failedAt, f.untoldAt, f.paced, f.slack = time.Time{}, 0, false, 0
 	return nil
 }
 
@@ -170,6 +190,23 @@ func (f *follower) endure(ctx context.Context, err error) {
 	// The list of archives may not say yet that another has the cut.
 	if givenUp != nil && f.askDirectory(&wire.ArchivesRequest{}) == nil && f.pull(ctx, givenUp) == nil {
 		f.reportSoon()
+	}
+}
+
+// endureUntold is endure for an epoch whose table of shards nobody gives. It can only be left out whole.
+// Time is counted in the epochs that this archive hears of, so one that is cut off gives up nothing.
+func (f *follower) endureUntold(ctx context.Context, err error) {
+	p, d := f.puller, f.directory.Load()
+	if !someSaid(err, wire.NotHeld) {
+		return
+	}
+	f.untoldAt = cmp.Or(f.untoldAt, d.Epoch)
+	waited := d.Epoch - max(f.untoldAt, p.epoch)
+	if waited < untoldEpochs || !noneHolds(err) && waited < f.epochsLeft(d) {
+		return
+	}
+	if f.askDirectory(&wire.ArchivesRequest{}) == nil && errors.Is(f.pull(ctx, nil), errUntold) {
+		f.skipTo(max(p.epoch+1, f.next.Load()), err)
 	}
 }
 

@@ -141,6 +141,12 @@ func someSaid(err error, code wire.FailureCode) bool {
 	return with > 0
 }
 
+// someLied reports whether some peer's reply failed its check.
+func someLied(err error) bool {
+	failures, _ := errors.AsType[unsupplied](err)
+	return errors.Is(errors.Join(failures...), errBadReply)
+}
+
 // askSealers returns the first reply that passes accept. Archives start with different sealers. One that says that
 // an epoch is too old is believed, since the window never moves back.
 func askSealers[T wire.Message](a *Archive, request wire.Message, accept func(T) error) error {

@@ -36,8 +36,9 @@ type cutName struct {
 
 // A listName lets the epochs in which a shard did not change share its list.
 type listName struct {
-	shard uint32
-	data  curve.Compressed
+	volume *volume.Volume // A damaged one may give another list.
+	shard  uint32
+	data   curve.Compressed
 }
 
 // cutOf returns the shard that had key at an epoch, or the refusal.
@@ -52,10 +53,30 @@ func (a *Archive) numberedCut(epoch uint64, shard uint32) (*cut, error) {
 
 // findCut returns the wanted shard, with a top opening that has been checked. key is nil if it is wanted by its number.
 func (a *Archive) findCut(epoch uint64, key []byte, wanted func(wire.SealedShard) bool) (*cut, error) {
-	v := a.shelf.Find(epoch, epoch)
-	if v == nil || epoch < a.oldest.Load() {
+	volumes := a.shelf.Having(epoch, epoch)
+	if len(volumes) == 0 || epoch < a.oldest.Load() {
 		return nil, a.lacks(epoch, key)
 	}
+	var lacked *wire.SealedShard
+	var refusal error
+	for _, v := range volumes {
+		c, err := a.cutIn(v, epoch, key, wanted)
+		if without, ok := errors.AsType[shardError](err); ok {
+			lacked = without.shard
+		} else if refusal = err; err == nil {
+			return c, nil
+		}
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	return nil, a.lacks(epoch, append([]byte{}, page.MaxKey(key, lacked.Lo)...))
+}
+
+var errLacked = errors.New("the volume lacks its records")
+
+// cutIn is findCut for one volume. If that lacks the shard's records, the error is a shardError.
+func (a *Archive) cutIn(v *volume.Volume, epoch uint64, key []byte, wanted func(wire.SealedShard) bool) (*cut, error) {
 	layout, err := v.Layout(epoch)
 	if err != nil {
 		return nil, a.failed(err, epoch, key)
@@ -69,7 +90,7 @@ func (a *Archive) findCut(epoch uint64, key []byte, wanted func(wire.SealedShard
 	if lacks, err := v.Lacks(epoch, layout[i].Shard); err != nil {
 		return nil, a.failed(err, epoch, key)
 	} else if lacks {
-		return nil, a.lacks(epoch, append([]byte{}, page.MaxKey(key, layout[i].Lo)...))
+		return nil, shardError{&layout[i], errLacked}
 	}
 	c, err := a.cuts.load(cutName{v, epoch, layout[i].Shard}, func() (*cut, int64, error) {
 		const cutBytes = 1024
@@ -144,7 +165,7 @@ func (a *Archive) inTurn(c *cut, work func(list *volume.List) error) error {
 
 // list returns a cut's page list, which open checks.
 func (a *Archive) list(c *cut) (*volume.List, error) {
-	return a.lists.load(listName{c.Shard, c.Data.Bytes()}, func() (*volume.List, int64, error) {
+	return a.lists.load(listName{c.volume, c.Shard, c.Data.Bytes()}, func() (*volume.List, int64, error) {
 		list, err := c.volume.List(c.epoch, &c.SealedShard)
 		if err != nil {
 			return nil, 0, err
@@ -193,7 +214,7 @@ func (a *Archive) open(c *cut, list *volume.List, slots []uint32) (map[uint32]*p
 		commitment.OpenOnce(&r)
 	}
 	if errors.Is(r.Err, commitment.ErrMismatch) {
-		a.lists.drop(listName{c.Shard, c.Data.Bytes()})
+		a.lists.drop(listName{c.volume, c.Shard, c.Data.Bytes()})
 		return nil, c.volume.Condemn(r.Err)
 	} else if r.Err != nil {
 		return nil, r.Err

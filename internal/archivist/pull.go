@@ -1,7 +1,6 @@
 package archivist
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -22,12 +21,8 @@ import (
 // root. Each changed page list moves its shard's commitment to the sealed one. And each changed page, read
 // back from the volume, has the digest in that list.
 
-const (
-	// shardBytes is about the memory that pulling one shard takes, and maxShardsAtOnce hides the round trips.
-	shardBytes, maxShardsAtOnce = 4 * wire.PullBytes, 32
-	// maxPageRecords ends a reply that would never end. No node has the memory for such a page.
-	maxPageRecords = 1 << 22
-)
+// shardBytes is about the memory that pulling one shard takes, and maxShardsAtOnce hides the round trips.
+const shardBytes, maxShardsAtOnce = 4 * wire.PullBytes, 32
 
 // A puller adds a run of epochs to one volume. It is not safe for concurrent use.
 type puller struct {
@@ -123,7 +118,7 @@ func (p *puller) pull(ctx context.Context) error {
 		return err
 	}
 	s, err := p.sealedAt(p.epoch, p.keys)
-	if errors.Is(err, errGone) && p.sealed != nil {
+	if (errors.Is(err, errGone) || errors.Is(err, errUntold)) && p.sealed != nil {
 		s = p.sealed // What has been copied is worth keeping.
 	} else if err != nil {
 		return err
@@ -194,10 +189,11 @@ func (p *puller) changesTo(s *sealed) (changes []*change) {
 // continues reports whether the last epoch had the shard too.
 func (c *change) continues() bool { return c.before != nil && c.before.Shard == c.Shard }
 
-// sourcesOf returns whom to ask for a cut: this archive, the backups, the other holders, the primary, and other archives.
+// sourcesOf returns whom to ask for a cut: the backups, the other holders, the primary, and the archives.
+// The nodes are spared an epoch that a sound volume has.
 func (a *Archive) sourcesOf(shard *wire.SealedShard, epoch uint64, keys wire.KeyRange) []wire.Peer {
 	if a.sound(epoch) != nil {
-		return a.archivesWith(page.MaxKey(shard.Lo, keys.Lo), epoch, true)
+		return a.archivesWith(page.MaxKey(shard.Lo, keys.Lo), epoch)
 	}
 	backups := slices.DeleteFunc(slices.Clone(shard.Members), func(p wire.Peer) bool { return p == shard.Primary })
 	first := a.cfg.Self.Number() % max(1, len(backups))
@@ -205,7 +201,7 @@ func (a *Archive) sourcesOf(shard *wire.SealedShard, epoch uint64, keys wire.Key
 	if shard.Primary != 0 {
 		all = append(all, shard.Primary)
 	}
-	return append(all, a.archivesWith(page.MaxKey(shard.Lo, keys.Lo), epoch, false)...)
+	return append(all, a.archivesWith(page.MaxKey(shard.Lo, keys.Lo), epoch)...)
 }
 
 // fetchAll tries each change, and gives it its err. It returns only an error that is this archive's own.
@@ -315,120 +311,4 @@ func (p *puller) listFrom(peer wire.Peer, c *change, withBase bool) (list *volum
 		return nil, fmt.Errorf("%w: the page list gives another commitment", errBadReply)
 	}
 	return list, nil
-}
-
-// fetchRows gives the changed pages their rows. It first asks for the keys that were written, which are only
-// a hint. A page that they do not make right is fetched whole. A copy has no hint, but keeps what earlier ones left.
-func (p *puller) fetchRows(ctx context.Context, c *change) (err error) {
-	if c.before != nil && (c.begun || p.resumed) {
-		if err := p.writer.Undo(wire.KeyRange{Lo: c.Lo, Hi: c.Hi}); err != nil {
-			return own(err)
-		}
-	}
-	wrong := c.list.Unlike(c.older)
-	if c.begun = true; c.before != nil {
-		err := p.firstOf(c.sources, func(peer wire.Peer) error {
-			return p.records(ctx, peer, c, true, wrong, func(_ wire.KeyRange, written []wire.Written) error { return p.writer.Write(written) })
-		})
-		if _, isOwn := errors.AsType[ownError](err); isOwn || someSaid(err, wire.TooNew) {
-			return err
-		}
-	}
-	if wrong, err = p.writer.Check(c.list, c.older, wrong); err != nil {
-		return own(err)
-	}
-	if len(wrong) > 0 {
-		err = p.firstOf(c.sources, func(peer wire.Peer) error {
-			if err := p.records(ctx, peer, c, false, wrong, p.writer.Replace); err != nil {
-				return err
-			}
-			if wrong, err = p.writer.Check(c.list, c.older, wrong); err != nil {
-				return own(err)
-			} else if len(wrong) > 0 {
-				return fmt.Errorf("%w: %d pages do not match their digests", errBadReply, len(wrong))
-			}
-			return nil
-		})
-	}
-	if c.checked = err == nil; !c.checked && !errors.Is(err, errLater) {
-		// The commitment does not bind the list's fences, so those may be what is false.
-		p.peers.avoid(c.lister)
-		c.list = nil
-	}
-	return err
-}
-
-// rangesOf returns the keys of some ascending pages, with neighbours joined.
-func rangesOf(list *volume.List, indexes []int) (ranges []wire.KeyRange) {
-	for n, i := range indexes {
-		if n > 0 && indexes[n-1] == i-1 {
-			ranges[len(ranges)-1].Hi = list.Keys(i).Hi
-		} else {
-			ranges = append(ranges, list.Keys(i))
-		}
-	}
-	return ranges
-}
-
-// records asks a peer for the records of some pages. It passes store each range, or part of one, with those that lie in it.
-func (p *puller) records(ctx context.Context, peer wire.Peer, c *change, withBase bool, indexes []int,
-	store func(wire.KeyRange, []wire.Written) error,
-) error {
-	pull := p.pullOf(c, withBase)
-	for left, count := rangesOf(c.list, indexes), 0; len(left) > 0; {
-		if err := p.mayGoOn(ctx, c); err != nil {
-			return err
-		}
-		request := &wire.RecordsRequest{Pull: pull, Ranges: slices.Clone(left[:min(len(left), wire.MaxPulledRanges)])}
-		reply, err := ask[*wire.Records](p.Archive, peer, request)
-		if err != nil {
-			return err
-		}
-		done, parts, ok := divide(reply, request.Ranges)
-		if count += len(reply.Written); !ok || count > maxPageRecords*len(indexes) {
-			return fmt.Errorf("%w: records are out of order, or were not asked for", errBadReply)
-		}
-		if pull.Base != nil {
-			done, parts = done[:1], [][]wire.Written{reply.Written} // Hints need no range, and go in one batch.
-		}
-		for i := range done {
-			if err := store(done[i], parts[i]); err != nil {
-				return own(err)
-			}
-		}
-		for _, w := range reply.Written {
-			p.pulledBytes.Add(uint64(len(w.Key) + len(w.Value)))
-		}
-		if len(reply.Next) == 0 {
-			left = left[len(request.Ranges):]
-		} else {
-			left = left[slices.IndexFunc(left, func(r wire.KeyRange) bool { return r.Has(reply.Next) }):]
-			left[0].Lo = bytes.Clone(reply.Next)
-		}
-	}
-	return nil
-}
-
-// divide returns the ranges that a reply covers, and the records of each. It reports whether the reply is well formed.
-func divide(reply *wire.Records, asked []wire.KeyRange) (done []wire.KeyRange, parts [][]wire.Written, ok bool) {
-	left, cutShort := reply.Written, len(reply.Next) > 0
-	for i, w := range left {
-		if len(w.Key) == 0 || len(w.Key) > wire.MaxKeyBytes || len(w.Value) > wire.MaxValueBytes || i > 0 && bytes.Compare(left[i-1].Key, w.Key) >= 0 {
-			return nil, nil, false
-		}
-	}
-	for _, keys := range asked {
-		last := cutShort && keys.Has(reply.Next)
-		if last {
-			keys.Hi = reply.Next
-		}
-		n := 0
-		for n < len(left) && keys.Has(left[n].Key) {
-			n++
-		}
-		if done, parts, left = append(done, keys), append(parts, left[:n]), left[n:]; last {
-			return done, parts, len(left) == 0 && len(reply.Written) > 0 && len(reply.Next) <= wire.MaxKeyBytes
-		}
-	}
-	return done, parts, len(left) == 0 && !cutShort
 }

@@ -137,6 +137,19 @@ func (c *cut) values(records []page.Record, keysOnly bool, maxBytes int) (values
 	return values, nil
 }
 
+// readPage returns the page that holds key, the records of it that choose picks, and the values of at least the first of those.
+func (c *cut) readPage(list *volume.List, key []byte, keysOnly bool, maxBytes int, choose func(*page.Page) []page.Record,
+) (o *proof.Opened, records []page.Record, values [][]byte, err error) {
+	if o, err = c.pageOf(list, key); err != nil {
+		return nil, nil, nil, err
+	}
+	records = choose(o.Page)
+	if values, err = c.values(records, keysOnly, maxBytes); len(values) == 0 && err != nil {
+		return nil, nil, nil, err
+	}
+	return o, records, values, nil
+}
+
 func sizeOf(records []page.Record, values [][]byte) (bytes int) {
 	for i, value := range values {
 		bytes += len(records[i].Key) + len(value)
@@ -162,17 +175,16 @@ func (a *Archive) appendSegment(dst []byte, c *cut, list *volume.List, q proof.Q
 	var slots []uint32
 	var values [][]byte
 	for from, size, more := q.First(), 0, true; more; {
-		o, err := c.pageOf(list, from)
-		if err != nil {
-			return nil, err
-		}
-		wanted := slices.Clone(o.Page.Within(q.Start, q.End))
-		if q.Descending {
-			slices.Reverse(wanted)
-		}
-		wanted = wanted[:min(len(wanted), q.Limit-len(values))]
-		got, err := c.values(wanted, q.KeysOnly, proof.FullBytes-size)
-		if err != nil {
+		o, wanted, got, err := c.readPage(list, from, q.KeysOnly, proof.FullBytes-size, func(p *page.Page) []page.Record {
+			wanted := slices.Clone(p.Within(q.Start, q.End))
+			if q.Descending {
+				slices.Reverse(wanted)
+			}
+			return wanted[:min(len(wanted), q.Limit-len(values))]
+		})
+		if err != nil && len(pages) > 0 {
+			break // The reader asks for the rest, and another archive may have that.
+		} else if err != nil {
 			return nil, err
 		}
 		pages, slots, values, size = append(pages, *o), append(slots, o.Slot), append(values, got...), size+sizeOf(wanted, got)
@@ -315,13 +327,10 @@ func (a *Archive) Pages(epoch uint64, shard uint32, start []byte, keysOnly bool)
 		const overheadBytes = 48 // of a page or a record in memory
 		next = page.MaxKey(start, c.Lo)
 		for size := 0; size < maxPagesBytes; {
-			o, err := c.pageOf(list, next)
-			if err != nil {
-				return err
-			}
-			records := o.Page.Within(next, nil)
-			values, err := c.values(records, keysOnly, maxPagesBytes-size)
-			if err != nil {
+			o, records, values, err := c.readPage(list, next, keysOnly, maxPagesBytes-size, func(p *page.Page) []page.Record { return p.Within(next, nil) })
+			if err != nil && len(pages) > 0 {
+				break // As in a range.
+			} else if err != nil {
 				return err
 			}
 			listed := httpwire.Page{Slot: o.Slot, Lo: o.Page.Lo, Hi: o.Page.Hi}
@@ -344,10 +353,10 @@ func (a *Archive) Pages(epoch uint64, shard uint32, start []byte, keysOnly bool)
 
 // Commitments implements api.Prover. It gathers from the other archives the shards that this one does not keep.
 func (a *Archive) Commitments(epoch uint64) ([]httpwire.ShardCommitment, error) {
-	if a.shelf.Find(epoch, epoch) == nil || epoch < a.oldest.Load() {
+	if a.shelf.Find(epoch) == nil || epoch < a.oldest.Load() {
 		return nil, a.lacks(epoch, []byte{})
 	}
-	s, err := a.archivedAt(epoch, wire.KeyRange{}, true)
+	s, err := a.archivedAt(epoch, wire.KeyRange{})
 	if err != nil {
 		return nil, a.failed(err, epoch, []byte{})
 	}

@@ -85,7 +85,7 @@ func errOfSealers(err error, epoch uint64) error {
 }
 
 func (a *Archive) storedRoot(epoch uint64) (*verify.SignedRoot, error) {
-	v := a.shelf.Find(epoch, epoch)
+	v := a.shelf.Find(epoch)
 	if v == nil {
 		return nil, rootlog.ErrNotKept
 	}

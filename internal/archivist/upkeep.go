@@ -55,6 +55,7 @@ func (a *Archive) reportSoon() {
 // An upkeep is the state of the routine that reports and deletes.
 type upkeep struct {
 	*Archive
+	filler *filler
 	// startedAt is the newest epoch at the start. A volume that cannot be opened has none later.
 	startedAt uint64
 	// The epochs before expired stay so if the retention is raised. The sealers' record carries it over a restart.
@@ -67,7 +68,7 @@ type upkeep struct {
 func (a *Archive) newUpkeep() *upkeep {
 	d := a.directory.Load()
 	last := d.Find(a.cfg.Self)
-	u := &upkeep{Archive: a, startedAt: d.Epoch, expired: last.Expired, budgetBytes: d.Retention.DiskBytes}
+	u := &upkeep{Archive: a, filler: &filler{Archive: a}, startedAt: d.Epoch, expired: last.Expired, budgetBytes: d.Retention.DiskBytes}
 	if a.oldest.Store(last.Oldest); last.OverBudget {
 		u.floor = last.Oldest
 	}
@@ -78,7 +79,7 @@ func (u *upkeep) run(ctx context.Context) {
 	var filling sync.WaitGroup
 	defer filling.Wait()
 	// The filler must know what has expired.
-	fill := sync.OnceFunc(func() { filling.Go(func() { (&filler{Archive: u.Archive}).run(ctx) }) })
+	fill := sync.OnceFunc(func() { filling.Go(func() { u.filler.run(ctx) }) })
 	settings := &u.cfg.Settings
 	rest := settings.EpochInterval * time.Duration(min(max(settings.WindowEpochs/4, 1), wire.ReportEpochs))
 	for warnings := newWarnings(); ctx.Err() == nil; {
@@ -151,32 +152,48 @@ func (u *upkeep) expire() error {
 	if budget := d.Retention.DiskBytes; budget != u.budgetBytes {
 		u.floor, u.budgetBytes = 0, budget
 	}
-	overBudget := func() bool { return u.budgetBytes > 0 && u.shelf.Bytes() > u.budgetBytes }
+	mayCut := true // Only the oldest epochs are given up.
 	for _, v := range u.shelf.All() {
 		u.oldest.Store(max(u.expired, u.floor))
-		if v.BeingWritten() || v == u.shelf.Last() && !v.Damaged() {
+		if isLast := v == u.shelf.Last(); v.BeingWritten() || isLast && (!v.Damaged() || u.needs(v)) {
+			mayCut = false
 			continue
-		}
-		has := v.Epochs()
-		if has.First == has.End {
-			has.End = u.startedAt + 1
-		}
-		others := func(other *volume.Volume) bool { return other != v && !other.Damaged() }
-		needed := wire.Epochs{First: max(has.First, u.oldest.Load()), End: has.End}
-		if len(u.shelf.Epochs(others).Lacks(needed))+len(v.Complete().Within(needed).Without(u.shelf.Complete(others))) > 0 {
-			if !overBudget() {
+		} else if has := v.Epochs(); u.needs(v) {
+			if !mayCut || v.Damaged() || !u.exceedsBudget() {
 				continue
 			}
-			u.floor = max(u.floor, v.Epochs().End)
+			u.floor = max(u.floor, has.End)
 			u.cfg.Log.Warn("deleting epochs within the retention, to meet the disk budget", "first", has.First, "last", has.End-1)
 		}
 		if err := u.shelf.Delete(v); err != nil {
 			return err
 		}
+		u.filler.rescued.Delete(v)
 	}
 	u.oldest.Store(max(u.expired, u.floor))
-	u.overBudget.Store(u.floor > u.expired || overBudget())
+	u.overBudget.Store(u.floor > u.expired || u.exceedsBudget())
 	return nil
+}
+
+// needs reports whether v may have something that is to be kept, and that no other sound volume has.
+func (u *upkeep) needs(v *volume.Volume) bool {
+	lost := v.Lost()
+	if has := v.Epochs(); has.First == has.End {
+		lost.End = u.startedAt + 1
+	}
+	only := wire.SetOf(slices.Concat(u.filler.onlyIn(v), u.shelf.Epochs(isSound).Lacks(lost))...)
+	return len(only.Within(wire.Epochs{First: u.oldest.Load(), End: wire.NoEpoch})) > 0
+}
+
+// exceedsBudget leaves out the damaged volumes. Otherwise the copy that mends one would cost the epochs that it is to save.
+func (u *upkeep) exceedsBudget() bool {
+	var bytes int64
+	for _, v := range u.shelf.All() {
+		if !v.Damaged() {
+			bytes += v.Bytes()
+		}
+	}
+	return u.budgetBytes > 0 && bytes > u.budgetBytes
 }
 
 // scrub reads every volume over and over, so that damage is found while another archive still has a copy.

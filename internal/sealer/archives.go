@@ -30,10 +30,9 @@ func (s *Sealer) answerCuts(p *public, r *wire.CutsRequest) (wire.Message, error
 		return nil, err
 	}
 	var numbers []uint32
-	var holders []wire.Peer
 	for _, shard := range e.byKey() {
 		if r.Keys.Overlaps(shard.Lo, shard.Hi) {
-			numbers, holders = append(numbers, shard.Shard), shard.AppendHolders(holders)
+			numbers = append(numbers, shard.Shard)
 		}
 	}
 	reply, ascending := &wire.Cuts{SignedRoot: e.signedRoot}, slices.Sorted(slices.Values(numbers))
@@ -41,6 +40,12 @@ func (s *Sealer) answerCuts(p *public, r *wire.CutsRequest) (wire.Message, error
 	for _, number := range numbers {
 		i, _ := slices.BinarySearch(ascending, number)
 		reply.Shards = append(reply.Shards, sealedShard(e.shards[number], openings[i]))
+	}
+	nameLaterHolders(p.state, reply.Shards)
+	var holders []wire.Peer
+	for i := range reply.Shards {
+		shard := &reply.Shards[i]
+		holders = append(holders, slices.Concat(shard.Members, shard.Learners, shard.Mirrors, shard.Leaving)...)
 	}
 	slices.Sort(holders)
 	for _, holder := range slices.Compact(holders) {

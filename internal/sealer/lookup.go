@@ -132,6 +132,9 @@ func (s *Sealer) Answer(from wire.Peer, request wire.Message) (wire.Message, err
 			return reply, nil
 		}
 	}
+	if from.IsArchive() && !errors.Is(err, chronicle.ErrUnread) { // It leaves a gap if every sealer says so.
+		return nil, wire.Failf(wire.NotHeld, "%v: %v", s.Self, err)
+	}
 	return nil, wire.Failf(wire.Unavailable, "%v: %v", s.Self, err)
 }
 

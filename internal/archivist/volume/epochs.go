@@ -148,7 +148,7 @@ func (v *Volume) Layout(epoch uint64) (shards []wire.SealedShard, err error) {
 	return shards, err
 }
 
-// Fill gives some shards of an epoch's Layout their seq, data and top opening, unchecked.
+// Fill gives some shards of an epoch's Layout their seq, data and top opening, unchecked. After an error, the first few may have them.
 func (v *Volume) Fill(epoch uint64, shards []wire.SealedShard) error {
 	return v.use(func(db *pebble.DB) error {
 		var all tops

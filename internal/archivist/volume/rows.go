@@ -269,20 +269,25 @@ func (v *Volume) EachValue(epoch uint64, records []page.Record, yield func(value
 	})
 }
 
-// Records answers another archive, which checks the reply.
+// Records answers another archive, which checks the reply. At damage it ends
+// the reply early, unless that is still empty, so that another copy can go on from there.
 func (v *Volume) Records(r *wire.RecordsRequest) (*wire.Records, error) {
 	reply, first := new(wire.Records), uint64(0)
 	if r.Base != nil {
 		first = r.Base.Epoch + 1
 	}
-	return reply, v.use(func(db *pebble.DB) (err error) {
+	var reached []byte // The reply has all that comes before it.
+	err := v.use(func(db *pebble.DB) (err error) {
 		for i := 0; i < len(r.Ranges) && reply.Next == nil && err == nil; i++ {
-			err = v.scan(db, r.Ranges[i], first, r.Cut.Epoch, func(s *scan) error {
-				for ok := s.from(r.Ranges[i].Lo); ok; ok = s.next() {
+			keys := r.Ranges[i]
+			reached = keys.Lo
+			err = v.scan(db, keys, first, r.Cut.Epoch, func(s *scan) error {
+				for ok := s.from(keys.Lo); ok; ok = s.next() {
 					if s.row().deleted() && r.Base == nil {
 						continue
 					}
-					if value, err := s.row().value(db); err != nil || !reply.Add(s.key(), value, s.row().deleted()) {
+					reached = s.key()
+					if value, err := s.row().value(db); err != nil || !reply.Add(reached, value, s.row().deleted()) {
 						return err
 					}
 				}
@@ -291,4 +296,22 @@ func (v *Volume) Records(r *wire.RecordsRequest) (*wire.Records, error) {
 		}
 		return err
 	})
+	if err != nil && !endAt(reply, reached, r.Ranges) {
+		return nil, err
+	}
+	return reply, nil
+}
+
+// endAt ends a reply at a key, or just after it if that is its last record. It reports whether any record is left.
+func endAt(reply *wire.Records, key []byte, asked []wire.KeyRange) bool {
+	reply.Next = key
+	if last := len(reply.Written) - 1; last >= 0 && bytes.Equal(reply.Written[last].Key, key) {
+		after := slices.Concat(key, []byte{0})
+		if len(after) <= wire.MaxKeyBytes && slices.ContainsFunc(asked, func(keys wire.KeyRange) bool { return keys.Has(after) }) {
+			reply.Next = after
+		} else {
+			reply.Written = reply.Written[:last]
+		}
+	}
+	return len(reply.Written) > 0
 }

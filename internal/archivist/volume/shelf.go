@@ -58,6 +58,8 @@ type Shelf struct {
 	cfg   Config
 	cache *pebble.Cache
 	uses  atomic.Int64 // orders the uses of volumes
+	// awaitingRoom counts the writes that have found the disk full.
+	awaitingRoom atomic.Int64
 
 	mu      sync.Mutex
 	volumes []*Volume // by ascending first epoch; replaced and never changed
@@ -123,20 +125,49 @@ func (s *Shelf) All() []*Volume {
 	return s.volumes
 }
 
-// Find returns a volume that has all of some epochs, or nil. It prefers an undamaged one, and then one that lacks no shard.
-func (s *Shelf) Find(first, last uint64) (found *Volume) {
-	better := func(v *Volume) bool {
-		if v.Damaged() != found.Damaged() {
-			return found.Damaged()
-		}
-		return found.Partial().Has(last) && !v.Partial().Has(last)
-	}
+// Having returns the volumes that have all of some epochs. The undamaged come first, and among equals those that lack no shard.
+func (s *Shelf) Having(first, last uint64) []*Volume {
+	var ranks [4][]*Volume
 	for _, v := range slices.Backward(s.All()) {
-		if has := v.Epochs(); has.Has(first) && has.Has(last) && (found == nil || better(v)) {
-			found = v
+		if has := v.Epochs(); !has.Has(first) || !has.Has(last) {
+			continue
+		}
+		rank := 0
+		if v.Damaged() {
+			rank += 2
+		}
+		if v.Partial().Has(last) {
+			rank++
+		}
+		ranks[rank] = append(ranks[rank], v)
+	}
+	return slices.Concat(ranks[:]...)
+}
+
+// Find returns the first volume Having an epoch, or nil.
+func (s *Shelf) Find(epoch uint64) *Volume {
+	if all := s.Having(epoch, epoch); len(all) > 0 {
+		return all[0]
+	}
+	return nil
+}
+
+// Expect is given the epochs that were reported before this start, and is called before any volume is extended.
+// Nothing on the disk tells a log that is damaged, cut short or gone from one that a power cut has torn, but a
+// torn one has all that was reported. So a volume that was left open, and is followed by missing epochs, is damaged.
+func (s *Shelf) Expect(reported wire.EpochSet) {
+	for _, missing := range reported.Without(s.Epochs(func(*Volume) bool { return true })) {
+		var before *Volume
+		for _, v := range s.All() {
+			if end := v.Epochs().End; v.owedEnd.Load() == 0 && end <= missing.First && (before == nil || end >= before.Epochs().End) {
+				before = v
+			}
+		}
+		// One that has no epochs could not be opened, which may pass.
+		if before != nil && before.Epochs().End > before.first {
+			before.setAside(missing.End)
 		}
 	}
-	return found
 }
 
 // Epochs returns those of the volumes that count.
@@ -181,7 +212,9 @@ func (s *Shelf) Bytes() (bytes int64) {
 
 // Room returns ErrFull while nothing may be written.
 func (s *Shelf) Room() error {
-	// A file system that cannot say is full when a write says so.
+	if s.awaitingRoom.Load() > 0 { // A file system that cannot say, or that has a quota, is full when a write says so.
+		return ErrFull
+	}
 	if usage, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir); err == nil && usage.AvailBytes < min(reserveBytes, usage.TotalBytes/reserveShare) {
 		return ErrFull
 	}
@@ -209,6 +242,7 @@ func (s *Shelf) Create(first uint64) (*Writer, error) {
 		return nil, errors.Join(err, s.erase(v.dir))
 	}
 	v.written.Store(true)
+	v.patient.Store(true)
 	s.add(v)
 	return &Writer{Volume: v}, nil
 }

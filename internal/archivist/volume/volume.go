@@ -24,9 +24,9 @@ import (
 // The files that a volume's folder has beside Pebble's.
 const (
 	unfinishedFile = "unfinished" // until its first epoch is whole
-	summaryFile    = "summary"    // while it is closed, so that a start need not open it
+	summaryFile    = "summary"    // while it is closed, so that a start need not open it, and knows what it should have
 	unreadFile     = "unread"     // from a failed read until a scrub passes
-	wrongFile      = "wrong"      // after it has given something false under good checksums
+	wrongFile      = "wrong"      // after it has lost something, or given something false, under good checksums
 )
 
 const formatVersion = 1
@@ -65,14 +65,24 @@ type Volume struct {
 	summary                atomic.Pointer[summary]
 	unread, wrong, written atomic.Bool
 	usedAt                 atomic.Int64 // zero while it is closed
+	// owedEnd is the End in its summary file, or zero if it has none.
+	owedEnd atomic.Uint64
+	patient atomic.Bool // its writes wait for room
 
-	mu      sync.RWMutex // held for reading to use db, and for writing to open or close it
-	db      *pebble.DB
-	deleted bool
+	mu       sync.RWMutex // held for reading to use db, and for writing to open or close it
+	db       *pebble.DB
+	salvaged bool // db was opened with a salvagingFS
+	deleted  bool
 }
 
 // Epochs returns those that v has. There are none if it is new, or too damaged to say.
 func (v *Volume) Epochs() wire.Epochs { return wire.Epochs{First: v.first, End: v.summary.Load().End} }
+
+// Lost returns the later epochs that v once had, and of which its files may still hold something.
+func (v *Volume) Lost() wire.Epochs {
+	end := v.Epochs().End
+	return wire.Epochs{First: end, End: max(end, v.owedEnd.Load())}
+}
 
 // Partial returns the epochs in which v may lack a shard.
 func (v *Volume) Partial() wire.EpochSet { return v.summary.Load().Partial }
@@ -122,7 +132,7 @@ func (v *Volume) note(flag *atomic.Bool, file string, why error) error {
 		return why
 	}
 	if !flag.Swap(true) {
-		v.shelf.cfg.Log.Error("a volume is damaged, and stays until other archives have replaced it", "volume", v.dir, "err", why.Error())
+		v.shelf.cfg.Log.Error("a volume is damaged, and stays until its epochs have been copied", "volume", v.dir, "err", why.Error())
 		_ = v.mark(file) // Otherwise it is found again.
 	}
 	return fmt.Errorf("%w: %w", ErrDamaged, why)
@@ -135,23 +145,68 @@ func (v *Volume) load() error {
 	if err == nil {
 		_, err = frame.Next(data, found)
 	}
-	if err != nil && !errors.Is(err, codec.ErrVersion) {
-		found = new(summary)
-		err = v.use(func(db *pebble.DB) error {
-			err := get(db, []byte{progressKind}, found)
-			found.DiskBytes = int64(db.Metrics().DiskSpaceUsage())
+	if errors.Is(err, codec.ErrVersion) {
+		return err
+	} else if err == nil {
+		v.owedEnd.Store(found.End)
+		if v.summary.Store(found); !v.wrong.Load() {
+			return nil
+		}
+	}
+	if err := v.loadProgress(); !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return v.loadProgress() // Its logs are salvaged now.
+}
+
+// loadProgress takes the summary from the database.
+func (v *Volume) loadProgress() error {
+	return v.use(func(db *pebble.DB) error {
+		found := new(summary)
+		if err := get(db, []byte{progressKind}, found); err != nil {
 			return err
-		})
-	}
-	if err == nil {
+		}
+		found.DiskBytes = int64(db.Metrics().DiskSpaceUsage())
 		v.summary.Store(found)
+		return nil
+	})
+}
+
+// setAside condemns a volume that has lost its last epochs, and notes up to which end it had them.
+func (v *Volume) setAside(end uint64) {
+	had := *v.summary.Load()
+	_ = v.Condemn(fmt.Errorf("it has lost epochs %d to %d, which had been reported", had.End, end-1))
+	had.End = end
+	// Without the file, a restart lets the volume go once the epochs that it still has are copied.
+	if err := errors.Join(v.writeSummary(&had), v.loadProgress()); err != nil {
+		v.shelf.cfg.Log.Warn("a damaged volume could not be put in order", "volume", v.dir, "err", err)
 	}
-	return err
+}
+
+func (v *Volume) writeSummary(s *summary) error {
+	v.owedEnd.Store(s.End)
+	return durable.WriteFile(v.shelf.cfg.FS, v.path(summaryFile), frame.Append(nil, s))
+}
+
+// checkEpochs condemns v if one of its epochs has no root. Pebble takes damage in a log or
+// its manifest for the end of that file, and forgets the rest without an error.
+func (v *Volume) checkEpochs() error {
+	has := v.Epochs()
+	return v.iterate(&pebble.IterOptions{LowerBound: []byte{rootKind}, UpperBound: v.epochKey(rootKind, has.End)}, func(it *pebble.Iterator) error {
+		missing := has.End - has.First
+		for it.First(); it.Valid(); it.Next() {
+			missing--
+		}
+		if missing != 0 && it.Error() == nil {
+			return fmt.Errorf("%d of its epochs are missing", missing)
+		}
+		return nil
+	})
 }
 
 // use lends read the database, and takes any error for damage. Calls must not nest.
 func (v *Volume) use(read func(db *pebble.DB) error) error {
-	for v.mu.RLock(); v.db == nil; v.mu.RLock() {
+	for v.mu.RLock(); !v.isOpen(); v.mu.RLock() {
 		v.mu.RUnlock()
 		if err := v.openToRead(); err != nil {
 			return err
@@ -170,14 +225,27 @@ func (v *Volume) use(read func(db *pebble.DB) error) error {
 	return v.Condemn(err)
 }
 
+// isOpen reports whether db gives all that can be had. It is called with mu held.
+func (v *Volume) isOpen() bool {
+	return v.db != nil && (v.salvaged || !v.Damaged() || v.BeingWritten())
+}
+
 func (v *Volume) openToRead() (err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.deleted {
 		return ErrDeleted
-	} else if v.db == nil {
-		if v.db, err = pebble.Open(v.dir, v.options(readOnly)); err != nil {
-			return v.suspect(err)
+	}
+	for !v.isOpen() {
+		_ = v.close() // It was only read.
+		o := v.options(readOnly)
+		if v.salvaged = v.Damaged(); v.salvaged {
+			o.FS = salvagingFS{o.FS, v}
+		}
+		if v.db, err = pebble.Open(v.dir, o); err != nil {
+			if err = v.suspect(err); v.salvaged || !v.Damaged() {
+				return err
+			}
 		}
 	}
 	v.usedAt.Store(v.shelf.uses.Add(1))
@@ -213,6 +281,9 @@ func (v *Volume) Scrub(from []byte, budgetBytes int) (next []byte, err error) {
 		}
 		return nil
 	})
+	if err == nil && next == nil {
+		err = v.checkEpochs()
+	}
 	return next, err
 }
 
@@ -271,7 +342,7 @@ func (v *Volume) options(how access) *pebble.Options {
 	cfg := &v.shelf.cfg
 	log := &pebbleLog{volume: v, errors: rate.Sometimes{Interval: time.Minute}}
 	o := &pebble.Options{
-		FS: cfg.FS, Cache: v.shelf.cache, Logger: log, ReadOnly: how == readOnly, ErrorIfNotExists: how != create,
+		FS: disk{cfg.FS, v}, Cache: v.shelf.cache, Logger: log, ReadOnly: how == readOnly, ErrorIfNotExists: how != create,
 		FormatMajorVersion: pebble.FormatWALSyncChunks, MaxOpenFiles: cfg.Files / (maxOpen + maxWriters), DisableTableStats: true,
 		MemTableSize:  uint64(min(max(cfg.MemoryBytes/memTableShare, minMemTableBytes), maxMemTableBytes)),
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { _ = v.suspect(info.Details) }},

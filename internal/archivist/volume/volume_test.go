@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -17,6 +19,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
 var params = scheme.Params{Shape: scheme.Shape{Top: []int{2}, Lower: []int{4, 4}}}
@@ -171,4 +174,36 @@ func FuzzEdits(f *testing.F) {
 			t.Fatal("the edits since do not lead to the list")
 		}
 	})
+}
+
+// Pebble's own check would search the block for the flipped bit first.
+func TestABadBlockIsRefusedBeforePebbleSeesIt(t *testing.T) {
+	p := newOnePage(t)
+	p.commit(run(0, 3000, false), run(0, 3000, false))
+	p.must(p.Close())
+	names, err := p.cfg.FS.List(p.dir)
+	p.must(err)
+	path := p.path(names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })])
+	data, err := durable.ReadFile(p.cfg.FS, path)
+	p.must(err)
+	data[len(data)/2] ^= 1
+	p.must(durable.WriteFile(p.cfg.FS, path, data))
+	if _, err := p.Page(0, p.lists[0], 0); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "fails its checksum") {
+		t.Errorf("got %v, want the volume's own refusal of the block", err)
+	}
+	p.must(p.shelf.Close())
+}
+
+// A bad record of Pebble's manifest hides a table, which opening the volume for writing would delete.
+func TestAVolumeThatHasForgottenAnEpochIsNotExtended(t *testing.T) {
+	p := newOnePage(t)
+	for n := range 3 {
+		p.commit(run(n, n+1, false), run(0, n+1, false))
+	}
+	p.must(p.db.Delete(p.epochKey(rootKind, 1), nil))
+	p.must(p.Close())
+	if _, _, err := p.Extend(); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "1 of its epochs") {
+		t.Errorf("got %v, want damage", err)
+	}
+	p.must(p.shelf.Close())
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/codec"
-	"github.com/shardroot/shardroot/internal/format/frame"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
@@ -63,6 +62,9 @@ func (v *Volume) Extend() (*Writer, []wire.SealedShard, error) {
 		}
 	}
 	if err == nil {
+		err = v.checkEpochs() // To open it for writing deletes whatever Pebble has forgotten.
+	}
+	if err == nil {
 		w.layout, w.tops = encodeShards(shards)
 		err = v.openToWrite()
 	}
@@ -86,6 +88,8 @@ func (v *Volume) openToWrite() (err error) {
 		return v.suspect(err)
 	}
 	v.written.Store(true)
+	v.patient.Store(true)
+	v.owedEnd.Store(0)
 	return nil
 }
 
@@ -279,11 +283,12 @@ func (w *Writer) Commit(signedRoot []byte, shards []wire.SealedShard, changed ma
 
 // Close ends the Writer. It deletes a volume that has no epoch. An error costs the next start only time.
 func (w *Writer) Close() error {
+	flushed := w.Next() > w.first && w.shelf.Room() == nil && !w.Damaged() && w.flush()
+	w.patient.Store(false)
 	if w.Next() == w.first {
 		w.written.Store(false)
 		return w.shelf.Delete(w.Volume)
 	}
-	flushed := w.shelf.Room() == nil && !w.Damaged() && w.flush()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	defer w.written.Store(false)
@@ -294,14 +299,14 @@ func (w *Writer) Close() error {
 	names, err := fs.List(w.dir)
 	closed.DiskBytes = 0
 	for _, name := range slices.Sorted(slices.Values(names)) {
-		if strings.HasSuffix(name, ".log") { // The tables have all that these have.
+		if strings.HasSuffix(name, logSuffix) { // The tables have all that these have.
 			err = errors.Join(err, fs.Remove(w.path(name)))
 		} else if info, failed := fs.Stat(w.path(name)); failed == nil {
 			closed.DiskBytes += info.Size()
 		}
 	}
 	w.summary.Store(&closed)
-	return errors.Join(err, durable.WriteFile(fs, w.path(summaryFile), frame.Append(nil, &closed)))
+	return errors.Join(err, w.writeSummary(&closed))
 }
 
 func (w *Writer) flush() bool {

@@ -1,0 +1,128 @@
+package archivist
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/archivist/volume"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file answers the archives that pull from this one, which may be this one itself. They check the replies.
+
+// Answer serves a request for what this archive has on its disk.
+func (a *Archive) Answer(request wire.Message) (wire.Message, error) {
+	switch r := request.(type) {
+	case *wire.CutsRequest:
+		return a.fromAny(r.Epoch, r.Epoch, func(v *volume.Volume) (wire.Message, error) { return a.answerCuts(v, r) })
+	case *wire.PagesRequest:
+		return a.fromAny(r.Cut.Epoch, r.Cut.Epoch, func(v *volume.Volume) (wire.Message, error) { return a.answerPages(v, r) })
+	case *wire.RecordsRequest:
+		since := r.Cut.Epoch
+		if r.Base != nil {
+			if since = r.Base.Epoch; since >= r.Cut.Epoch {
+				return nil, wire.Failf(wire.Invalid, "the base is not before the cut")
+			}
+		}
+		return a.fromAny(since, r.Cut.Epoch, func(v *volume.Volume) (wire.Message, error) { return a.answerRecords(v, r) })
+	}
+	return nil, wire.Failf(wire.Invalid, "an archive does not answer a %T", request)
+}
+
+// fromAny returns the answer of the first volume with an epoch that gives one. It prefers those that reach
+// back to since, as a volume's first epoch has no deletions. The refusal is NotHeld only if each of them says that.
+func (a *Archive) fromAny(since, epoch uint64, answer func(*volume.Volume) (wire.Message, error)) (wire.Message, error) {
+	refusal, told := wire.Failf(wire.NotHeld, "%v lacks epoch %d", a.cfg.Self, epoch), false
+	all := slices.Concat(a.shelf.Having(since, epoch), a.shelf.Having(epoch, epoch))
+	for i, v := range all {
+		if slices.Contains(all[:i], v) {
+			continue
+		}
+		reply, err := answer(v)
+		if err == nil {
+			return reply, nil
+		}
+		failure, ok := errors.AsType[*wire.Failure](err)
+		if !ok {
+			failure = &wire.Failure{Code: wire.Unavailable, Detail: err.Error()}
+		}
+		if !told {
+			refusal, told = failure, failure.Code != wire.NotHeld
+		}
+	}
+	return nil, refusal
+}
+
+// stored returns a shard's number and range at an epoch, if v has its records.
+func (a *Archive) stored(v *volume.Volume, epoch uint64, shard uint32) (*wire.SealedShard, error) {
+	layout, err := v.Layout(epoch)
+	if err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(layout, func(s wire.SealedShard) bool { return s.Shard == shard }); i >= 0 {
+		if lacks, err := v.Lacks(epoch, shard); err != nil || !lacks {
+			return &layout[i], err
+		}
+	}
+	return nil, wire.Failf(wire.NotHeld, "%v lacks shard %d at epoch %d", a.cfg.Self, shard, epoch)
+}
+
+func (a *Archive) answerRecords(v *volume.Volume, r *wire.RecordsRequest) (wire.Message, error) {
+	shard, err := a.stored(v, r.Cut.Epoch, r.Shard)
+	if err == nil {
+		err = r.Validate(shard.Lo, shard.Hi)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return v.Records(r)
+}
+
+// answerCuts gives the shards up to the first that cannot be read. The asker gets the rest elsewhere.
+func (a *Archive) answerCuts(v *volume.Volume, r *wire.CutsRequest) (wire.Message, error) {
+	shards, err := v.Layout(r.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	shards = slices.DeleteFunc(shards, func(s wire.SealedShard) bool { return !r.Keys.Overlaps(s.Lo, s.Hi) })
+	if len(shards) == 0 || !shards[0].Covers(r.Keys.Lo) {
+		return nil, wire.Failf(wire.NotHeld, "%v lacks those keys", a.cfg.Self)
+	}
+	err = v.Fill(r.Epoch, shards)
+	if shards = slices.DeleteFunc(shards, func(s wire.SealedShard) bool { return s.TopA == nil }); len(shards) == 0 {
+		return nil, err
+	}
+	signed, err := v.SignedRoot(r.Epoch)
+	if err != nil {
+		root, err := a.Root(r.Epoch)
+		if err != nil {
+			return nil, err
+		}
+		signed = root.Signed
+	}
+	return &wire.Cuts{SignedRoot: signed, Shards: shards}, nil
+}
+
+func (a *Archive) answerPages(v *volume.Volume, r *wire.PagesRequest) (wire.Message, error) {
+	listAt := func(epoch uint64) (*volume.List, error) {
+		shard, err := a.stored(v, epoch, r.Shard)
+		if err != nil {
+			return nil, err
+		}
+		one := []wire.SealedShard{*shard}
+		if err := v.Fill(epoch, one); err != nil {
+			return nil, err
+		}
+		return a.list(&cut{SealedShard: one[0], epoch: epoch, volume: v})
+	}
+	list, err := listAt(r.Cut.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	if r.Base != nil && v.Epochs().Has(r.Base.Epoch) {
+		if base, err := listAt(r.Base.Epoch); err == nil {
+			return wire.EditsOf(list, r.Skip, list.EditsSince(base), true), nil
+		}
+	}
+	return wire.EditsOf(list, r.Skip, nil, false), nil
+}
