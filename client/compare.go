@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardroot/shardroot/internal/client/asking"
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
@@ -134,12 +135,7 @@ func (c comparison) divide(ctx context.Context, pages []watchedPage) (same, chan
 // the older. One that was given a shard later needs a sealer for that, and without one says unavailable. Any other
 // refusal may pass, and is no reason to ask for more, least of all from an overloaded node.
 func cannotCompare(err error) bool {
-	return lacksEpoch(err) || remote.CodeOf(err) == httpwire.NotFound || remote.CodeOf(err) == httpwire.Unavailable
-}
-
-// lacksEpoch reports whether err says that no node has one of the two epochs.
-func lacksEpoch(err error) bool {
-	return remote.CodeOf(err) == httpwire.OutsideWindow || remote.CodeOf(err) == httpwire.NotHeld
+	return asking.LacksEpoch(err) || remote.CodeOf(err) == httpwire.NotFound || remote.CodeOf(err) == httpwire.Unavailable
 }
 
 func newPageBatch(pages []watchedPage) *pageBatch {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardroot/shardroot/internal/client/asking"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -111,7 +112,7 @@ func (d *deletion) scan(ctx context.Context, q verify.Question) (failure error) 
 			return nil
 		}
 	}
-	if startUntil(0); last != nil && lacksEpoch(failure) {
+	if startUntil(0); last != nil && asking.LacksEpoch(failure) {
 		return fmt.Errorf("the rest of the range, beyond %.80q, can no longer be listed as it was in epoch %d; "+
 			"deleting the range again goes on, and also takes what was written since: %w", last.Next, last.Epoch, failure)
 	}

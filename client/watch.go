@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,10 +20,6 @@ import (
 // and value hashes, page by page. Each epoch it has every shard prove which pages
 // differ, proves those afresh, and compares.
 
-// lackedEpochs is for how long a watcher asks for an epoch that is in the window and that no
-// node holds. After a split or a move that passes sooner, and after repairs it lasts.
-const lackedEpochs = 3
-
 // WatchOptions say what a Watcher follows.
 type WatchOptions struct {
 	Prefix    []byte // empty for all keys
@@ -41,7 +36,7 @@ type Change struct {
 // An Update takes a Watcher from one epoch to a later one. It shares memory with
 // the Watcher, so the caller must not change it.
 type Update struct {
-	Since   uint64 // the epoch before, unless those between had left the proof window
+	Since   uint64 // the epoch before, unless nobody could prove those between any more
 	Signed  *verify.SignedRoot
 	Changes []Change // all keys that differ between the two, in order
 	// Versions has those that came meanwhile under the prefixes of Config.History, by key and then
@@ -51,13 +46,12 @@ type Update struct {
 
 // A Watcher is not safe for concurrent use. After an error it is where it was.
 type Watcher struct {
-	client   *Client
-	keysOnly bool
-	state    *WatchState
-	linked   bool   // the state's root is known to be in the client's log
-	latest   uint64 // the latest epoch when it last asked
-	// lackedSince is the latest epoch when no node was first found to hold the next, or 0.
-	lackedSince   uint64
+	client        *Client
+	keysOnly      bool
+	state         *WatchState
+	linked        bool   // the state's root is known to be in the client's log
+	latest        uint64 // the latest epoch when it last asked
+	gap           gap
 	checksHistory bool
 }
 
@@ -110,7 +104,8 @@ func (w *Watcher) State() *WatchState { return w.state }
 // Behind reports whether w knows of a later epoch than its own. If not, Next may have to wait for one.
 func (w *Watcher) Behind() bool { return w.latest > w.state.Signed.Epoch }
 
-// Next moves to the next epoch. If that is no longer provable, it moves to the next archived one, or else the latest.
+// Next moves to the next epoch. It passes over only those that the nodes and archives say are gone, and fails
+// while one that may have the epoch is away.
 // If none is sealed within a few seconds it returns ErrFutureEpoch, and may be called again.
 func (w *Watcher) Next(ctx context.Context) (*Update, error) { return w.NextUpTo(ctx, math.MaxUint64) }
 
@@ -130,7 +125,7 @@ func (w *Watcher) NextUpTo(ctx context.Context, last uint64) (*Update, error) {
 		if version, ok := w.VersionIn(&c, epoch); ok {
 			update.Versions = append(update.Versions, version)
 		}
-		return w.isVersion(c.Key, epoch)
+		return w.isOfVersion(&c, update.Since, epoch)
 	})
 	return update, nil
 }
@@ -143,7 +138,7 @@ func (w *Watcher) NextInParts(ctx context.Context, last uint64, take func(epoch 
 		return w.step(ctx, last, take)
 	}
 	return w.step(ctx, last, func(epoch uint64, part []Change) error {
-		return take(epoch, slices.DeleteFunc(part, func(c Change) bool { return w.isVersion(c.Key, epoch) }))
+		return take(epoch, slices.DeleteFunc(part, func(c Change) bool { return w.isOfVersion(&c, w.state.Signed.Epoch, epoch) }))
 	})
 }
 
@@ -165,24 +160,13 @@ func (w *Watcher) step(ctx context.Context, last uint64, take func(uint64, []Cha
 		}
 		w.linked = true
 	}
-	update, err := w.moveTo(ctx, next, take)
-	if !lacksEpoch(err) {
-		w.lackedSince = 0
-		return update, err
-	}
-	if err := w.learnLatest(ctx); err != nil {
-		return nil, err
-	}
-	target := min(w.latest, last)
-	if !w.isLost(err) || target == next {
-		return nil, err
-	}
-	for _, epoch := range w.client.landings(ctx, w.state.Prefix, next, target) {
-		if update, err = w.moveTo(ctx, epoch, take); !lacksEpoch(err) || !w.isLost(err) {
+	for {
+		epoch := min(max(next, w.gap.end), w.latest, last)
+		update, err := w.moveTo(ctx, epoch, take)
+		if again, err := w.passOver(ctx, epoch, last, err); !again {
 			return update, err
 		}
 	}
-	return w.moveTo(ctx, target, take)
 }
 
 // learnLatest waits a few seconds for an epoch after the watcher's. A step is true however old its root is, so
@@ -197,15 +181,6 @@ func (w *Watcher) learnLatest(ctx context.Context) error {
 		w.latest = latest.Epoch
 	}
 	return err
-}
-
-// isLost reports whether the next epoch, which err says that no node has, is not worth asking for again.
-func (w *Watcher) isLost(err error) bool {
-	if errors.Is(err, ErrOutsideWindow) {
-		return true
-	}
-	w.lackedSince = cmp.Or(w.lackedSince, w.latest)
-	return w.latest >= w.lackedSince+lackedEpochs
 }
 
 // checkInLog returns nil only if s is signed, and in the log that the client follows.
@@ -252,6 +227,8 @@ func (w *Watcher) moveTo(ctx context.Context, epoch uint64, take func(uint64, []
 	if err := audit.end(&state); err != nil {
 		return nil, fmt.Errorf("epoch %d: %w", signed.Epoch, err)
 	}
-	w.state, w.lackedSince = &state, 0
+	if w.state, w.gap = &state, (gap{slack: w.gap.slack}); epoch == update.Since+1 {
+		w.gap.slack = 0
+	}
 	return update, nil
 }

@@ -195,6 +195,15 @@ func (w *Watcher) VersionIn(c *Change, epoch uint64) (KeyVersion, bool) {
 	return KeyVersion{key, version, c.ValueHash}, err == nil
 }
 
+// isOfVersion reports whether a change between two epochs is to a version. A deleted
+// record was one of the first, at which its prefix may not have been kept yet.
+func (w *Watcher) isOfVersion(c *Change, since, epoch uint64) bool {
+	if c.Deleted {
+		epoch = since
+	}
+	return w.isVersion(c.Key, epoch)
+}
+
 func (w *Watcher) isVersion(key []byte, epoch uint64) bool {
 	return keptAt(w.client.kept, key, epoch) != nil && bytes.IndexByte(key, 0) >= 0
 }

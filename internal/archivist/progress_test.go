@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 	"github.com/shardroot/shardroot/verify"
@@ -185,4 +186,18 @@ func TestACopyGivesWayToFollowing(t *testing.T) {
 	if kept := m.reported().Kept; !kept.Has(1) {
 		t.Errorf("got the epochs %v, want the first too", kept)
 	}
+}
+
+func TestAShardThatEveryArchiveLacksIsGone(t *testing.T) {
+	w := newWorld(t, readstest.Options{})
+	withhold(w, wire.Epochs{First: 3, End: 6}, wire.Failf(wire.NotHeld, "repaired past it"))
+	sealInShardZero(w, 8)
+	m, other := w.join(wire.KeyRange{}).start(), w.join(wire.KeyRange{}).start()
+	m.keeps(0, 2, 6, 8)
+	other.keeps(0, 2, 6, 8)
+	w.closeWindow()
+	w.seal()
+	m.refuses(4, httpwire.OutsideWindow)
+	other.halt()
+	m.refuses(4, httpwire.NotHeld) // It may have that shard, for all that its report says.
 }

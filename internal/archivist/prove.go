@@ -70,7 +70,31 @@ func (a *Archive) findCut(epoch uint64, key []byte, wanted func(wire.SealedShard
 	if refusal != nil {
 		return nil, refusal
 	}
-	return nil, a.lacks(epoch, append([]byte{}, page.MaxKey(key, lacked.Lo)...))
+	return nil, a.lacksShard(epoch, lacked.Shard, append([]byte{}, page.MaxKey(key, lacked.Lo)...))
+}
+
+// lacksShard is lacks for an epoch that was stored without a shard. Reports do not say which shards an archive
+// lacks, so the others are asked. Otherwise those that lack the same one would refer to each other for ever.
+func (a *Archive) lacksShard(epoch uint64, shard uint32, key []byte) error {
+	d, question := a.directory.Load(), &wire.RecordsRequest{Pull: wire.Pull{Shard: shard, Cut: wire.Mark{Epoch: epoch}}}
+	mayHave := func(p wire.PeerInfo) bool {
+		if other := d.Find(p.ID); p.ID != a.cfg.Self && (!d.Up(other) || !other.Partial.Has(epoch)) {
+			return true
+		}
+		_, err := ask[*wire.Records](a, p.ID, question)
+		return !noneHolds(unsupplied{err})
+	}
+	if d == nil || epoch >= d.WindowStart || slices.ContainsFunc(d.Keeping(key, epoch), mayHave) {
+		return a.lacks(epoch, key)
+	}
+	return a.gone(d, epoch, key)
+}
+
+// gone returns the refusal for a key that nobody has at an epoch.
+func (a *Archive) gone(d *wire.Archives, epoch uint64, key []byte) error {
+	refusal := httpwire.Errorf(httpwire.OutsideWindow, "epoch %d has expired, or lies in a gap of the archives", epoch)
+	refusal.Next = reads.LandingAfter(d, d.WindowStart, key, epoch)
+	return refusal
 }
 
 var errLacked = errors.New("the volume lacks its records")
@@ -124,7 +148,7 @@ func (a *Archive) lacks(epoch uint64, key []byte) error {
 	}
 	refusal := a.elsewhere(epoch, key, httpwire.NotHeld, "this archive lacks epoch %d", epoch)
 	if len(refusal.Nodes) == 0 || epoch < a.oldest.Load() && !a.overBudget.Load() {
-		return httpwire.Errorf(httpwire.OutsideWindow, "epoch %d has expired, or lies in a gap of the archives", epoch)
+		return a.gone(d, epoch, key)
 	}
 	return refusal
 }

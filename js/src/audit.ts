@@ -73,7 +73,7 @@ export function checkChanges(all: readonly Kept[], changes: readonly Change[], s
 }
 
 /** @internal Returns the changes that are no versions, and each key's new versions, newest first. */
-export function takeVersions(all: readonly Kept[], changes: readonly Change[], epoch: number): { changes: Change[]; versions: KeyVersion[] } {
+export function takeVersions(all: readonly Kept[], changes: readonly Change[], since: number, epoch: number): { changes: Change[]; versions: KeyVersion[] } {
   const versions = familiesOf(all, changes, epoch).flatMap(({ kept, key, versions: changed }) =>
     changed.flatMap((change): KeyVersion[] => {
       const stamp = stampOf(change.key);
@@ -82,5 +82,6 @@ export function takeVersions(all: readonly Kept[], changes: readonly Change[], e
       return [stamp.deleted ? { deleted: true, key, ...when } : { ...change, key, ...when }];
     }),
   );
-  return { changes: changes.filter(({ key }) => !(keptAt(all, key, epoch) && key.includes(0))), versions };
+  // A deleted record was one of the first epoch, at which its prefix may not have been kept yet.
+  return { changes: changes.filter(({ key, deleted }) => !(keptAt(all, key, deleted ? since : epoch) && key.includes(0))), versions };
 }

@@ -123,10 +123,12 @@ function countValues(json: Uint8Array): number {
 /** Parses the body of a reply whose status is not 200. */
 export function refusal(status: number, body: string): RefusedError {
   try {
-    const reply = new Reply(JSON.parse(body));
+    const parsed = JSON.parse(body) as { next?: { expiring?: unknown } };
+    const reply = new Reply(parsed);
+    const next = parsed.next && { epoch: new Reply(parsed.next).integer("epoch"), expiring: parsed.next.expiring === true };
     const clip = (name: string) => reply.text(name).slice(0, MAX_MESSAGE_CHARS).replace(/\p{Cc}/gu, " ");
     const nodes = reply.nodes();
-    return Object.assign(new RefusedError(clip("error"), clip("message"), nodes.map(({ url }) => url)), { nodes });
+    return Object.assign(new RefusedError(clip("error"), clip("message"), nodes.map(({ url }) => url)), { nodes, next });
   } catch {
     // A proxy in front of the node answers in its own format.
     return new RefusedError(`http_${status}`, "the reply is not one of the API's errors", []);

@@ -1,28 +1,46 @@
-// Finds where a watcher goes on after epochs that nobody can prove.
+// Finds whether an epoch is gone, and where a watcher goes on after it.
 
 import { type Span, toHex } from "./bytes.js";
+import { type Landing, NoAnswerError, RefusedError } from "./errors.js";
 import { Reply } from "./http.js";
-import type { Nodes } from "./nodes.js";
+import { httpURL, type Nodes } from "./nodes.js";
 
 /** It is short, since a watcher must also go on while the sealers are down. */
 const STATUS_PATIENCE_MS = 3000;
-/** It bounds the tries that a false list of archives can cost. */
-const MAX_LANDINGS = 64;
-/** The start of a run may have expired since it was reported, so a few epochs ever further into it are tried too. */
-const OFFSETS = [0, 1, 3, 7, 15, 31, 63, 127];
+const LACKS = ["outside_window", "not_held"];
+/** A node that says one of these may stay behind for good, so it has no more say than a dead one. */
+const BEHIND = ["future_epoch", "stale", "recovering"];
 
-/** Returns, in ascending order, the epochs between two others at which archives may take up a span again. */
-export async function landings(nodes: Nodes, span: Span, after: number, before: number, signal = new AbortController().signal): Promise<number[]> {
+/**
+ * Returns what the refusals of a read say, if nobody who may have its epoch is left to hear from. A node that is busy, or refers to one that is
+ * busy or away, says that the epoch may still be there. It takes more nodes that call it gone to outvote those. `next` is the nearest that any named.
+ */
+export function lacked(error: unknown): { outside: boolean; next: Landing | undefined } | undefined {
+  if (!(error instanceof NoAnswerError)) return undefined;
+  const refusals = error.failures.flatMap(({ node, error }) => (error instanceof RefusedError ? { origin: httpURL(node)?.origin, error } : []));
+  const lacking = new Set(refusals.filter(({ error }) => LACKS.includes(error.code)).map(({ origin }) => origin));
+  const gone = refusals.filter(({ error }) => error.code === "outside_window");
+  const doubting = refusals.filter(({ error: { code, referrals } }) =>
+    code === "not_held" ? referrals.some((url) => !lacking.has(httpURL(url)?.origin)) : code !== "outside_window" && !(gone.length > 0 && BEHIND.includes(code)),
+  );
+  if (lacking.size === 0 || doubting.length >= Math.max(1, gone.length)) return undefined;
+  const named = gone.flatMap(({ error }) => error.next ?? []);
+  const next = named.length > 0 ? { epoch: Math.min(...named.map(({ epoch }) => epoch)), expiring: named.every(({ expiring }) => expiring) } : undefined;
+  return { outside: gone.length > 0, next };
+}
+
+/** It is for nodes of earlier releases, and returns the next epoch at which archives have a span, or else the latest. */
+export async function landingByStatus(nodes: Nodes, span: Span, after: number, latest: number, signal = new AbortController().signal): Promise<Landing> {
   const [start, end] = [toHex(span.lo), toHex(span.hi)];
   const below = (key: string, bound: string) => bound === "" || key < bound;
   const epochs = await nodes.race(signal, async (node) => {
     const archives = (await node.get("status", {})).list("archives").map((item) => new Reply(item));
     return archives
       .flatMap((archive) => (below(start, archive.text("hi_hex")) && below(archive.text("lo_hex"), end) ? archive.list("epochs") : []))
-      .flatMap((item) => {
-        const [first, last] = [new Reply(item).integer("first"), new Reply(item).integer("last")];
-        return first > after ? OFFSETS.map((offset) => first + offset).filter((epoch) => epoch <= last && epoch < before) : [];
-      });
+      .flatMap((run) => (new Reply(run).integer("last") > after ? Math.max(new Reply(run).integer("first"), after + 1) : []));
   }, STATUS_PATIENCE_MS).catch(() => []);
-  return [...new Set(epochs)].sort((a, b) => a - b).slice(0, MAX_LANDINGS);
+  signal.throwIfAborted();
+  const epoch = epochs.reduce((a, b) => Math.min(a, b), latest);
+  // If that is the very next, the start of its run has expired since it was reported.
+  return { epoch, expiring: epoch === after + 1 };
 }

@@ -51,7 +51,8 @@ export interface NodeOptions {
   onBadAnswer?: (failure: Failure) => void;
 }
 
-function httpURL(text: string): URL | undefined {
+/** @internal */
+export function httpURL(text: string): URL | undefined {
   try {
     const url = new URL(text);
     return url.protocol === "http:" || url.protocol === "https:" ? url : undefined;

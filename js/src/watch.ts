@@ -16,7 +16,7 @@ import { must, NoAnswerError, RefusedError, StaleRootError } from "./errors.js";
 import type { TrustedRoot } from "./follower.js";
 import { meets } from "./history.js";
 import { afterHead, type Connection } from "./http.js";
-import { landings } from "./landings.js";
+import { lacked, landingByStatus } from "./landings.js";
 import type { Nodes } from "./nodes.js";
 import { parseOptions } from "./options.js";
 import { choked, inPieces } from "./parallel.js";
@@ -26,7 +26,7 @@ import { encodeWatchState } from "./watchstate.js";
 
 /** Changed pages in one request. Checking more at once would freeze a page. */
 const REQUEST_PAGES = 128;
-/** For how long to ask for an epoch that is in the window and that no node holds. After a split or a move that passes sooner, and after repairs it lasts. */
+/** For how long to ask for an epoch that is in the window, and that all its holders say they lack. After a split or a move that passes sooner, and after repairs it lasts. */
 const LACKED_EPOCHS = 3;
 /** Records in one step of a rereading. The first step with values is short, since they may be large. */
 const [STEP_RECORDS, TRIAL_RECORDS] = [1000, 32];
@@ -39,7 +39,7 @@ const CANNOT_COMPARE = ["outside_window", "not_held", "not_found", "unavailable"
 
 /** Takes a watcher from one epoch to a later one. */
 export interface Update {
-  /** The epoch before, unless those between had left the proof window. */
+  /** The epoch before, unless nobody could prove those between any more. */
   since: number;
   header: Header;
   /** All the keys that differ between the two, in order. */
@@ -172,8 +172,10 @@ class Shortcuts {
 /** Proves each epoch's changes under a prefix. After an error it is where it was. */
 export class Watcher {
   private moving = false;
-  /** The latest epoch when no node was first found to hold the next. */
-  private lackedSince: number | undefined;
+  /** The epochs before `end` are gone. `lackedSince` is the latest when all holders first lacked one. */
+  private gap: { end?: number; lackedSince?: number | undefined } = {};
+  /** How far to go past an epoch that is about to expire. It doubles until the watcher is quick enough to take the next step. */
+  private slack = 0;
   /** Whether the next move may reread values by range. That saves time and may waste bytes, so moves that fail take the two ways in turn. */
   private byRange = true;
 
@@ -218,38 +220,48 @@ export class Watcher {
   }
 
   /**
-   * Moves to the next epoch, or past it if that is no longer provable. If none is
-   * sealed within a few seconds it rejects with a NoAnswerError, and may be called again.
+   * Moves to the next epoch. It passes over only those that the nodes and archives say are gone. If one that may have
+   * the epoch is away, or none is sealed within a few seconds, it rejects with a NoAnswerError, and may be called again.
    */
   async next(options: { signal?: AbortSignal } = {}): Promise<Update> {
     const { signal } = parseOptions(options, { signal: "signal?" });
     if (this.moving) throw new Error("next was called before the last call had ended");
     this.moving = true;
     try {
-      const epoch = this.at.epoch + 1;
+      const next = this.at.epoch + 1;
       // Each newer root waits for witnesses, so a watcher that is behind goes through those that it has.
-      if (this.source.held() < epoch) await this.latest(epoch, signal);
-      return await this.moveTo(await this.source.root({ epoch, signal }), signal).catch(async (error: unknown) => {
-        if (codesOf(error).every((code) => code === undefined)) throw error;
-        const latest = await this.latest(epoch, signal);
-        if (this.isLost(error, latest.header.epoch) && latest.header.epoch > epoch) return this.skip(latest, signal);
-        throw error;
-      });
+      if (this.source.held() < next) await this.latest(next, signal);
+      for (;;) {
+        const epoch = this.gap.end ?? next;
+        const root = await this.source.root({ epoch, signal });
+        try {
+          return await this.moveTo(root, signal);
+        } catch (error) {
+          if (!(await this.passOver(epoch, error, signal))) throw error;
+        }
+      }
     } finally {
       this.moving = false;
     }
   }
 
-  /** Moves past the next epoch, to the first that an archive proves, or else to the latest. */
-  private async skip(latest: TrustedRoot, signal?: AbortSignal): Promise<Update> {
-    for (const epoch of await landings(this.source.nodes, this.span, this.at.epoch + 1, latest.header.epoch, signal)) {
-      try {
-        return await this.moveTo(await this.source.root({ epoch, signal }), signal);
-      } catch (error) {
-        if (!this.isLost(error, latest.header.epoch)) throw error;
-      }
+  /** Reports whether to move again, after a move to an epoch has failed. */
+  private async passOver(epoch: number, error: unknown, signal?: AbortSignal): Promise<boolean> {
+    const [{ gap, source }, said] = [this, lacked(error)];
+    if (!said) {
+      gap.lackedSince = undefined;
+      return false;
     }
-    return this.moveTo(latest, signal);
+    let { next } = said;
+    const known = next && next.epoch > epoch && next.epoch + this.slack < source.held();
+    const latest = known ? source.held() : (await this.latest(this.at.epoch + 1, signal)).header.epoch;
+    if (!said.outside) {
+      if (latest < Math.max((gap.lackedSince ??= latest), epoch) + LACKED_EPOCHS) return false;
+    } else next ??= await landingByStatus(source.nodes, this.span, epoch, latest, signal);
+    if (epoch >= latest) return false;
+    gap.end = Math.min(Math.max(next?.epoch ?? 0, epoch + 1) + (next?.expiring ? this.slack : 0), latest);
+    if (next?.expiring) this.slack = Math.min(2 * this.slack + 1, latest);
+    return true;
   }
 
   /** A step is true however old its root is, so the newest will do if no node has a recent one. It looks for that first, or one node could keep a watcher behind. */
@@ -259,13 +271,6 @@ export class Watcher {
       if (!stale || this.source.held() < minEpoch) throw error;
       return this.source.root({ epoch: this.source.held(), signal });
     });
-  }
-
-  /** Reports whether a move to the next epoch that ended in error is not worth trying again. */
-  private isLost(error: unknown, latest: number): boolean {
-    const codes = codesOf(error);
-    this.lackedSince = codes.includes("not_held") && codes.every((code) => code === "not_held" || !code) ? (this.lackedSince ?? latest) : undefined;
-    return codes.includes("outside_window") || latest >= (this.lackedSince ?? Infinity) + LACKED_EPOCHS;
   }
 
   private async moveTo(root: TrustedRoot, signal?: AbortSignal): Promise<Update> {
@@ -286,8 +291,9 @@ export class Watcher {
       checkChanges(kept, changes, since, header.epoch, (key) => hashOf(held, key));
       if (kept.some(({ from }) => since < from && from <= header.epoch)) checkHeld(kept, recordsOf(pages), header.epoch);
     }
-    [this.root, this.pages, this.lackedSince, this.byRange] = [root, pages, undefined, true];
-    return { since, header: this.header, ...takeVersions(kept, changes, header.epoch) };
+    [this.root, this.pages, this.gap, this.byRange] = [root, pages, {}, true];
+    if (header.epoch === since + 1) this.slack = 0;
+    return { since, header: this.header, ...takeVersions(kept, changes, since, header.epoch) };
   }
 
   /** Gives their values to the changes that were found by their hashes. */

@@ -167,6 +167,53 @@ test("a watcher does not wait at each shard for a node that is away, but does fo
   assert.deepEqual([await values(another), another.header.epoch], [["v"], epoch]);
 });
 
+/** Reports whether a request is about the records of an epoch. */
+const isAbout = (url, epoch) => url.pathname !== "/v1/root" && ["since", "epoch"].some((name) => url.searchParams.get(name) === `${epoch}`);
+
+test("a watcher waits for a holder that is away, though one node calls the epoch gone", async (t) => {
+  const key = `${prefix}swap`;
+  const swapped = await cluster.load([{ key, value: "swapped" }]);
+  const away = await serveWhole(() => ({ status: 200, body: "broken" }));
+  let refusal = { status: 421, body: { error: "not_held", message: "", nodes: [{ url: away.url }] } };
+  const referring = await serveWhole((url) => (isAbout(url, swapped) ? refusal : undefined));
+  const liar = await serveWhole((url) => (isAbout(url, swapped) ? OUTSIDE : undefined));
+  t.after(() => [away, referring, liar].forEach((server) => server.close()));
+  const watchers = [];
+  for (const nodes of [[referring.url], [referring.url, liar.url]]) {
+    const client = await connect({ nodes });
+    watchers.push(await client.watch({ prefix: key, epoch: swapped - 1 }));
+    for (let turn = 0; turn < 2; turn++) {
+      for (let n = 0; n < 4; n++) await client.root({ minEpoch: await cluster.load([{ key, value: "back" }]) });
+      await assert.rejects(watchers.at(-1).next(), NoAnswerError);
+    }
+  }
+  refusal = undefined;
+  for (const watcher of watchers) assert.deepEqual((await watcher.next()).changes.map((c) => text(c.value)), ["swapped"]);
+});
+
+test("without the sealers' status, a watcher passes only the epochs that are gone", async (t) => {
+  const put = (value) => cluster.load([{ key: `${prefix}gap`, value }]);
+  const [gone, after, latest] = [await put("gone"), await put("after"), await put("latest")];
+  const node = await serveWhole((url) => {
+    if (url.pathname === "/v1/status") return { status: 503, body: { error: "unavailable", message: "" } };
+    if (isAbout(url, gone)) return { status: 410, body: { ...OUTSIDE.body, next: { epoch: after, expiring: false } } };
+  });
+  t.after(node.close);
+  const client = await connect({ nodes: [node.url] });
+  await client.root({ minEpoch: latest });
+  const { header, changes } = await (await client.watch({ prefix: `${prefix}gap`, epoch: gone - 1 })).next();
+  assert.deepEqual([header.epoch, changes.map((c) => text(c.value))], [after, ["after"]]);
+});
+
+test("a step into a kept prefix shows the deletes from before it", async () => {
+  const key = "emptied/a\0phone";
+  await cluster.load([{ key, value: "v" }]);
+  const from = await cluster.load([{ key, delete: true }]);
+  const client = await connect({ history: [{ prefix: "emptied/", from_epoch: from }] });
+  const { changes } = await (await client.watch({ prefix: "emptied/", epoch: from - 1 })).next();
+  assert.deepEqual(changes.map((c) => [text(c.key), c.deleted]), [[key, true]]);
+});
+
 test("a reply that never ends keeps no watcher from the slower way", async (t) => {
   let asked = 0;
   const refuser = await serveWhole((url) => (compares(url) ? OUTSIDE : undefined));

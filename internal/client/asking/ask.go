@@ -226,7 +226,8 @@ func (s *asking[T]) beginRound() {
 }
 
 func (s *asking[T]) mayRepeat() bool {
-	return s.Only == nil && s.transient && !s.lastResort && s.round+1 < maxRounds
+	gone := s.OfWatch && errors.Is(s.failure(), remote.ErrOutsideWindow) // A watcher may have many such epochs to pass.
+	return s.Only == nil && s.transient && !s.lastResort && s.round+1 < maxRounds && !gone
 }
 
 // askNext asks the next node that a seed leads to or the round has, and reports whether there was one.

@@ -43,6 +43,13 @@ func isBehind(err error) bool {
 // failure returns the one error of the ask so far. If the caller has a way around what the
 // other nodes say, those that are behind have no more say than dead ones: they may stay behind for good.
 func (s *asking[T]) failure() error {
+	if s.OfWatch {
+		return s.orUnsettled(s.commonest())
+	}
+	return s.commonest()
+}
+
+func (s *asking[T]) commonest() error {
 	if s.SlowerWay != nil || s.OfWatch {
 		others := maps.Clone(s.failures)
 		maps.DeleteFunc(others, func(_ *remote.Node, err error) bool { return isBehind(err) })

@@ -28,6 +28,7 @@ type Refusal struct {
 	Message string // the node's own words
 
 	others []httpwire.Node
+	next   httpwire.Landing
 }
 
 // Error quotes the node's words, since nobody vouches for them.
@@ -55,6 +56,14 @@ func CodeOf(err error) httpwire.Code {
 	return ""
 }
 
+// LandingOf returns the later epoch that the refusal in err names, if any.
+func LandingOf(err error) httpwire.Landing {
+	if r, ok := errors.AsType[*Refusal](err); ok {
+		return r.next
+	}
+	return httpwire.Landing{}
+}
+
 // BadProof returns the error for an answer of n that did not verify.
 func BadProof(n *Node, cause error) error {
 	return fmt.Errorf("%w: from %s: %w", ErrBadProof, n.URL, cause)
@@ -66,7 +75,7 @@ func Failure(base string, status int, body []byte) error {
 	if len(body) > MaxErrorBytes || json.Unmarshal(body, &e) != nil || e.Code == "" {
 		return fmt.Errorf("%s: HTTP status %d, and not from a Shardroot node", base, status)
 	}
-	return &Refusal{Node: base, Code: string(e.Code), Message: e.Message, others: e.Nodes}
+	return &Refusal{Node: base, Code: string(e.Code), Message: e.Message, others: e.Nodes, next: e.Next}
 }
 
 // maxReferrals is more nodes than an honest refusal names.

@@ -56,10 +56,18 @@ func (c Code) HTTPStatus() int {
 
 // An Error is the body, always in JSON, of every refusal and redirect.
 type Error struct {
-	Code    Code   `json:"error"`
-	Message string `json:"message"`
-	Epoch   uint64 `json:"epoch"`           // the newest that this node knows
-	Nodes   []Node `json:"nodes,omitempty"` // others that may be able to answer
+	Code    Code    `json:"error"`
+	Message string  `json:"message"`
+	Epoch   uint64  `json:"epoch"`           // the newest that this node knows
+	Nodes   []Node  `json:"nodes,omitempty"` // others that may be able to answer
+	Next    Landing `json:"next,omitzero"`   // only with OutsideWindow
+}
+
+// A Landing is the first epoch after a refused one at which the key may be provable.
+type Landing struct {
+	Epoch uint64 `json:"epoch"`
+	// Expiring says that it is the oldest of the window or of the retention, and so is about to go too.
+	Expiring bool `json:"expiring"`
 }
 
 // Errorf returns an Error with a formatted message.

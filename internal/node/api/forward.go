@@ -47,7 +47,9 @@ func (s *Server) refusalOf(r *holderReply) (referred []httpwire.Node, _ error) {
 			referred = append(referred, node)
 		}
 	}
-	return referred, httpwire.Errorf(e.Code, "%.300s", e.Message)
+	refusal := httpwire.Errorf(e.Code, "%.300s", e.Message)
+	refusal.Next = e.Next
+	return referred, refusal
 }
 
 // withReferrals returns the nodes that are left to ask, followed by those referred to that are new.

@@ -102,6 +102,19 @@ func ArchivesWith(d *wire.Archives, key []byte, epoch uint64) (nodes []httpwire.
 	return nodes
 }
 
+// LandingAfter returns where key can be read again, after an epoch that is gone.
+func LandingAfter(d *wire.Archives, windowStart uint64, key []byte, epoch uint64) httpwire.Landing {
+	next := httpwire.Landing{Epoch: max(windowStart, epoch+1), Expiring: true}
+	later := wire.Epochs{First: epoch + 1, End: wire.NoEpoch}
+	for i := range d.All {
+		a := &d.All[i]
+		if kept := a.Kept.Within(later); a.Keys.Has(key) && len(kept) > 0 && kept[0].First <= next.Epoch {
+			next = httpwire.Landing{Epoch: kept[0].First, Expiring: kept[0].First <= a.Oldest}
+		}
+	}
+	return next
+}
+
 // orArchived returns err, unless that says that epoch has left the window and some archive
 // has it. It refers with not_held, since clients take outside_window for the last word.
 func (s *Service) orArchived(err error, epoch uint64, key []byte) error {
@@ -116,10 +129,13 @@ func (s *Service) orArchived(err error, epoch uint64, key []byte) error {
 	if nodes := ArchivesWith(d, key, epoch); len(nodes) > 0 {
 		refusal = httpwire.Errorf(httpwire.NotHeld, "epoch %d has left the window, and only archives have it", epoch)
 		refusal.Nodes = nodes
-	} else if len(d.All) > 0 {
-		refusal = httpwire.Errorf(refusal.Code, "%s, and no archive has it", refusal.Message)
+		return refusal
 	}
-	return refusal
+	gone := *refusal
+	if gone.Next = LandingAfter(d, s.view.Load().windowStart, key, epoch); len(d.All) > 0 {
+		gone.Message += ", and no archive has it"
+	}
+	return &gone
 }
 
 // orArchivedWhole is orArchived for a question about all shards, which the first key's archives gather from the others.

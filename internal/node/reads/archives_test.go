@@ -61,4 +61,7 @@ func TestReadersOfThePastAreSentToTheArchivesThatHaveIt(t *testing.T) {
 	}
 	check(key(15, "a"), httpwire.NotHeld, wire.Archive(1))
 	check(key(4, "a"), httpwire.OutsideWindow)
+	if refusal, _ := errors.AsType[*httpwire.Error](key(4, "a")); refusal.Next != (httpwire.Landing{Epoch: 5}) {
+		t.Errorf("got %+v, want the end of the gap", refusal.Next)
+	}
 }

@@ -155,8 +155,9 @@ func TestWatchCatchesUpFromBeyondTheWindow(t *testing.T) {
 	lines := sh.lines(t, 0, "watch", "--prefix", watched, "--state", state, "--until", fmt.Sprint(pinnedWrite(t, c, "other", "1")))
 	lines[0].want(t, "event", "start", "epoch", left)
 	replay(t, mirror, lines, func(object, uint64) {})
-	if end := lines[len(lines)-1]; end.text("skipped") == "0" || !maps.Equal(mirror, want) {
-		t.Errorf("after %v the changes add up to %v; want epochs skipped, and %v", end, mirror, want)
+	first := lines[slices.IndexFunc(lines, func(line object) bool { return line["event"] == "epoch" })]
+	if first.text("skipped") == "0" || !maps.Equal(mirror, want) {
+		t.Errorf("the first step is %v, and the changes add up to %v; want epochs skipped, and %v", first, mirror, want)
 	}
 }
 
