@@ -44,12 +44,15 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [At the full size, 10,000 transactions a second nearly all fail](bugs/transactions-collapse-at-full-size.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (465)
+## Bugs: fixed (472)
 
 ### Lost data
 
+- [Every archive stayed at an epoch whose table of shards no sealer had](bugs/archives-stall-without-a-table.md)
+- [One flipped bit in a volume's log dropped reported epochs, and no damage was reported](bugs/bit-in-archive-log-drops-epochs.md)
 - [Nodes that came and went lost shards for good, though a copy takes seconds](bugs/churn-outruns-repair.md)
 - [`serve` runs a copy such as `node-1.bak` in place of `node-1` about every second time, and acknowledged writes are lost with the copies](bugs/copied-folder-runs-in-place-of-its-original.md)
+- [A damaged volume was deleted for the disk budget, or for a copy that lacked more](bugs/damaged-volume-deleted-too-soon.md)
 - [A log that was deleted on every running member lost their shards, though each had it open](bugs/deleted-log-on-every-member.md)
 - [A repair that was cut short destroyed a shard's tables, if the start had read its steps and none of its rows](bugs/empty-looking-shard-outranks-its-tables.md)
 - [Sealers on old disks took an emptied node's answer for an absent one's, and signed an epoch twice](bugs/empty-node-excuses-absent-ones.md)
@@ -175,7 +178,9 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [TypeScript's `checkDiff` proved a key that does not exist, given a held value hash of over 32 bytes](bugs/ts-diff-false-with-long-held-hash.md)
 - [The Node.js publisher dropped a condition that was undefined, and could call an applied write refused](bugs/ts-publisher-drops-conditions.md)
 - [After two sealers have gone back at once, one that was cut off can show a root that they have replaced](bugs/unkept-root-is-shown-late.md)
+- [A watch that skipped over `keep-history` left out a delete](bugs/watch-hides-a-delete-as-a-version.md)
 - [`watch --until E` printed changes made after E, and exited with 0 at a later epoch](bugs/watch-passes-until.md)
+- [A watch skipped epochs for good while their archive or their holders were away](bugs/watch-skips-while-archive-restarts.md)
 - [A witnessed `get` took the old value of a node that was cut off](bugs/witnessed-first-read-is-stale.md)
 
 ### Security
@@ -211,6 +216,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Crash
 
+- [An archive ended when its log found no room, and a bad block held it for half a minute](bugs/archive-exits-on-a-full-disk.md)
 - [An ordinary signal handler crashed a program that uses the C library](bugs/c-signal-handler-crashes-reader.md)
 - [Once the reader of the log had gone, the next line killed the process and `serve` too](bugs/closed-log-pipe-kills-serve.md)
 - [Deleting a retired sealer's folder, as told, took the opening key from another sealer on that machine, which then never started](bugs/deleting-retired-sealer-breaks-neighbour.md)
@@ -506,6 +512,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While its first seed was cut off, a TypeScript watcher fell behind and skipped changes](bugs/ts-watch-skips-behind-cut-off-seed.md)
 - [The Node.js publisher spends a write's patience on the lookup of a dead primary's name](bugs/ts-write-waits-for-a-dead-primarys-name.md)
 - [Under serve, two copies of one node threw each other out for ever](bugs/twins-take-turns-under-serve.md)
+- [Two archives with different bad blocks did not mend each other](bugs/two-damaged-archives-never-mend.md)
 - [If one old root was lost, neither of two dead sealers of five could be replaced](bugs/two-dead-sealers-cannot-be-replaced.md)
 - [Draining two nodes at once put two members of a shard in one site](bugs/two-drains-share-a-site.md)
 - [A node invited onto a machine could count as another failure domain, so shards got two replicas on one machine](bugs/two-replicas-on-one-machine.md)
@@ -593,6 +600,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Many keys against one root, and the newest N](many-keys.md)
 - [Membership](membership.md)
 - [Holding a node to its memory budget](memory.md)
+- [Noticing and mending damage in archives](mending-archives.md)
 - [Mending a stored version](mending.md)
 - [Merging shards, and using their numbers again](merges.md)
 - [Mirrors](mirrors.md)
@@ -608,6 +616,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Overload](overload.md)
 - [A store built around pages](page-store.md)
 - [Pages: the digest and the proof layout](pages.md)
+- [When a watcher passes over epochs, and where it goes on](passing-gaps.md)
 - [Keeping acknowledgements in time on full cores](peak.md)
 - [Copies of the past](pins.md)
 - [Placement at 1,000 machines](placement.md)
