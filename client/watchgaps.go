@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/client/asking"
@@ -38,7 +39,7 @@ func (w *Watcher) passOver(ctx context.Context, epoch, last uint64, failure erro
 		g.lackedSince = 0
 		return false, failure
 	}
-	next, outside := lacked.Next, errors.Is(failure, ErrOutsideWindow)
+	next, outside, outrun := lacked.Next, errors.Is(failure, ErrOutsideWindow), g.end == w.latest
 	if next.Epoch <= epoch || next.Epoch >= w.latest-min(w.latest, g.slack) {
 		if err := w.learnLatest(ctx); err != nil {
 			return false, err
@@ -59,6 +60,9 @@ func (w *Watcher) passOver(ctx context.Context, epoch, last uint64, failure erro
 	}
 	if g.end = min(max(next.Epoch, epoch+1), w.latest); next.Expiring {
 		g.end, g.slack = min(g.end+g.slack, w.latest), min(2*g.slack+1, w.latest)
+	}
+	if outrun { // The call might never end.
+		return false, fmt.Errorf("epoch %d was the latest, and was gone before it was proven", epoch)
 	}
 	return true, nil
 }

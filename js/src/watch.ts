@@ -253,6 +253,8 @@ export class Watcher {
       return false;
     }
     let { next } = said;
+    // A watcher that is too slow even for the latest epoch would otherwise never end the call.
+    const outrun = gap.end === source.held();
     const known = next && next.epoch > epoch && next.epoch + this.slack < source.held();
     const latest = known ? source.held() : (await this.latest(this.at.epoch + 1, signal)).header.epoch;
     if (!said.outside) {
@@ -261,7 +263,7 @@ export class Watcher {
     if (epoch >= latest) return false;
     gap.end = Math.min(Math.max(next?.epoch ?? 0, epoch + 1) + (next?.expiring ? this.slack : 0), latest);
     if (next?.expiring) this.slack = Math.min(2 * this.slack + 1, latest);
-    return true;
+    return !outrun;
   }
 
   /** A step is true however old its root is, so the newest will do if no node has a recent one. It looks for that first, or one node could keep a watcher behind. */
