@@ -4,3 +4,10 @@ import "context"
 
 // ReplaceMap does what a doubt of the map does, and waits for it.
 func (c *Client) ReplaceMap(ctx context.Context) error { return c.router.Load(ctx, true) }
+
+// PretendEquallyNear keeps a busy machine from making some nodes of the map seem farther than others.
+func (c *Client) PretendEquallyNear() {
+	for _, n := range c.router.Table().Nodes {
+		n.PretendDistance(0)
+	}
+}

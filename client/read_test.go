@@ -295,10 +295,10 @@ func TestMirrorsShareTheReads(t *testing.T) {
 	f := newFake(t, fruit)
 	f.setAll(faults{lieOfMap: func(m *wire.Map) { m.Routes[0].Members, m.Routes[0].Mirrors = []wire.Peer{1, 2}, []wire.Peer{3} }})
 	c := f.client(client.Options{})
-	// Only equally near nodes share. On a busy machine, one may seem far until it is measured again.
+	must(0, c.ReplaceMap(t.Context()))
 	from := map[string]bool{}
-	wantValue(t, c, "apple", "red", client.Unchecked()) // A seed answers the first.
-	for began := time.Now(); len(from) < 3 && time.Since(began) < 30*time.Second; time.Sleep(10 * time.Millisecond) {
+	for range 80 {
+		c.PretendEquallyNear()
 		from[wantValue(t, c, "apple", "red", client.Unchecked()).Node] = true
 	}
 	if len(from) != 3 {

@@ -14,3 +14,6 @@ func (n *Node) PretendBacklog(latest, named int32) {
 func (n *Node) PretendSilence(length time.Duration) {
 	n.latestReads.awaitedSince.Store(int64(Now() - length))
 }
+
+// PretendDistance makes n seem to have been measured at that round trip.
+func (n *Node) PretendDistance(roundTrip time.Duration) { n.settle(roundTrip) }

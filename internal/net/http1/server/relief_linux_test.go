@@ -30,4 +30,10 @@ func TestABusyPortWhoseRoundStallsGetsAnotherWorker(t *testing.T) {
 			t.Fatalf("got %d workers; want a second that waits for requests", g.workers.Load())
 		}
 	}
+	// If the watching went on without a round, it would now add another.
+	workers := g.workers.Load()
+	g.waiting.Store(false)
+	if time.Sleep(10 * stallTime); g.workers.Load() > workers {
+		t.Error("the watching does not end")
+	}
 }
