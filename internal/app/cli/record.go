@@ -117,10 +117,16 @@ func (a *app) showVerdict(object any, r *history.Report, circumstances string) e
 	fmt.Fprintf(&text, "checked: %s of %s, %s, %s, %s recomputed; longest root gap %.1f s\n", count(r.Proofs, "proof"), count(r.Keys, "key"),
 		count(r.Epochs, "root"), count(r.Audits, "audit"), count(r.ShardsRecounted, "shard"), float64(r.MaxRootGapMs)/1000)
 	if r.ServiceMs > 0 {
-		fmt.Fprintf(&text, "service: demanded for %.0f s, except near %s of the machine\n", float64(r.ServiceMs)/1000, count(r.Stalls, "stall"))
+		fmt.Fprintf(&text, "service: demanded for %.0f s, and judged for %d%% of that, beside %s of the machine\n",
+			float64(r.ServiceMs)/1000, 100*r.JudgedMs/r.ServiceMs, count(r.Stalls, "stall"))
 	}
-	if err := a.print(object, "%s%s%s", &text, count(r.Violations, "violation"), circumstances); err != nil || r.Violations == 0 {
+	switch err := a.print(object, "%s%s%s", &text, count(r.Violations, "violation"), circumstances); {
+	case err != nil:
 		return err
+	case r.Violations > 0:
+		return withCode(exitFailed, nil)
+	case r.ServiceUnjudged():
+		return withCode(exitUnknown, errors.New("service has not passed, since the machine stalled too often to judge it; use a quieter one"))
 	}
-	return withCode(exitFailed, nil)
+	return nil
 }

@@ -10,7 +10,7 @@ import (
 func TestArchivesKeepEveryEpochThroughTheirFaults(t *testing.T) {
 	out := e2e.Run(t, "", "chaos", "--duration", "30s", "--seed", "1", "--rate", "50", "--archives", "2", "--window", "8", "--json",
 		"--faults", "kill-archive,isolate-archive,crash-loop-archive,wipe-archive,restore-archive,corrupt-archive")
-	if run := verdict(t, out); out.Code != 0 || run.Violations != 0 || run.Faults == 0 || run.Sealed == 0 {
+	if run := verdict(t, out); out.Code != soundCode(run.ServiceUnjudged()) || run.Violations != 0 || run.Faults == 0 || run.Sealed == 0 {
 		t.Fatalf("got %+v, want faults, sealed writes and no violation", out)
 	}
 }

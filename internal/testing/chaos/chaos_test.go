@@ -8,12 +8,16 @@ import (
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/testing/e2e"
+	"github.com/shardroot/shardroot/internal/testing/history"
 )
 
 func TestMain(m *testing.M) { e2e.Main(m) }
 
 // verdict returns the last object that a command printed.
-func verdict(t *testing.T, out e2e.Output) (result struct{ Violations, Faults, Sealed int }) {
+func verdict(t *testing.T, out e2e.Output) (result struct {
+	history.Report
+	Faults int
+}) {
 	t.Helper()
 	lines := strings.Split(strings.TrimSpace(out.Stdout), "\n")
 	if err := json.Unmarshal([]byte(lines[len(lines)-1]), &result); err != nil {
@@ -22,16 +26,24 @@ func verdict(t *testing.T, out e2e.Output) (result struct{ Violations, Faults, S
 	return result
 }
 
+// soundCode returns the exit code of a run without violations. Other tests may make the machine stall.
+func soundCode(unjudged bool) int {
+	if unjudged {
+		return 6
+	}
+	return 0
+}
+
 func TestShortRunHasNoViolation(t *testing.T) {
 	dir := t.TempDir()
 	out := e2e.Run(t, "", "chaos", "--duration", "30s", "--seed", "1", "--rate", "50", "--dir", dir, "--json")
 	run := verdict(t, out)
-	if out.Code != 0 || run.Violations != 0 || run.Faults == 0 || run.Sealed == 0 {
+	if out.Code != soundCode(run.ServiceUnjudged()) || run.Violations != 0 || run.Faults == 0 || run.Sealed == 0 {
 		t.Fatalf("got %+v, want faults, sealed writes and no violation", out)
 	}
 
 	path := filepath.Join(dir, HistoryFile)
-	if out = e2e.Run(t, "", "check", "--json", path); out.Code != 0 || verdict(t, out).Sealed != run.Sealed {
+	if out = e2e.Run(t, "", "check", "--json", path); out.Code != soundCode(run.ServiceUnjudged()) || verdict(t, out).Sealed != run.Sealed {
 		t.Errorf("check: got %+v, want the same verdict", out)
 	}
 	data, err := os.ReadFile(path)

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -48,6 +49,18 @@ func (s *service) starved(when span) bool {
 	return slices.ContainsFunc(s.stalls, func(stall span) bool { return stall.overlap(when).length() >= 0 })
 }
 
+// judged returns for how long of a span no stall excuses a failure.
+func (s *service) judged(when span) (length time.Duration) {
+	for _, stall := range slices.SortedFunc(slices.Values(s.stalls), func(a, b span) int { return cmp.Compare(a.fromMs, b.fromMs) }) {
+		length += max(0, when.overlap(span{when.fromMs, stall.fromMs}).length())
+		when.fromMs = max(when.fromMs, stall.toMs)
+	}
+	return length + max(0, when.length())
+}
+
+// ServiceUnjudged reports whether stalls excused most of the time in which service was demanded. Service has then not passed.
+func (r *Report) ServiceUnjudged() bool { return 2*r.JudgedMs < r.ServiceMs }
+
 func (r *run) checkService() {
 	r.Stalls += len(r.service.stalls)
 	for _, f := range r.service.disowned {
@@ -60,6 +73,7 @@ func (r *run) checkService() {
 			continue
 		}
 		r.ServiceMs += d.length().Milliseconds()
+		r.JudgedMs += r.service.judged(d.span).Milliseconds()
 		r.checkRootsKeepTime(d)
 		for _, f := range r.service.failures {
 			switch {

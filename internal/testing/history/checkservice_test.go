@@ -112,3 +112,18 @@ func TestRecorderSaysWhenAPatientClientGivesUp(t *testing.T) {
 		t.Error("a write that the recorder's end cut short is said to have been given up")
 	}
 }
+
+func TestServiceThatStallsMostlyExcuseHasNotPassed(t *testing.T) {
+	for judgedMs, stalls := range map[int64][]span{
+		100: {{0, 50}, {300, 400}},
+		50:  {{180, 250}, {90, 120}, {110, 130}},
+		49:  {{110, 161}, {120, 130}},
+		0:   {{0, 300}},
+	} {
+		r := &run{checker: &checker{roots: newRootLog()}, service: service{stalls: stalls}}
+		r.demands = []*demand{{Demand: &Demand{Kind: MustServe}, span: span{100, 200}, to: 1}}
+		if r.checkService(); r.JudgedMs != judgedMs || r.ServiceUnjudged() != (judgedMs < 50) {
+			t.Errorf("%v: got %d ms judged, and unjudged %v; want %d ms", stalls, r.JudgedMs, r.ServiceUnjudged(), judgedMs)
+		}
+	}
+}

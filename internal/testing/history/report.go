@@ -68,6 +68,7 @@ type Report struct {
 
 	MaxRootGapMs int64 `json:"max_root_gap_ms"` // by the sealers' clocks
 	ServiceMs    int64 `json:"service_ms"`      // for how long service was demanded
+	JudgedMs     int64 `json:"judged_ms"`       // of that, with no stall near
 	Stalls       int   `json:"stalls"`          // of the machine, near each of which it was not judged
 
 	kinds map[Kind]int
