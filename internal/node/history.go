@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/kept"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
@@ -65,16 +66,18 @@ func withVersions(body *wire.Batch, changes func(*wire.Op) bool) []wire.Txn {
 	return parts
 }
 
-// besideVersions moves a split key back so that every key stays with its next version, and returns nil if
-// that leaves nothing from lo to it. A final zero goes under any prefix, since a restore keeps its prefixes last.
-func besideVersions(at, lo []byte, all wire.Histories, next uint64) []byte {
-	if h := all.Of(at, wire.NoEpoch); h != nil && h.Separates(at, next) {
-		if at, _ = kept.KeyOf(at); bytes.Compare(at, lo) <= 0 {
-			return nil
-		}
-	}
-	if key, ok := bytes.CutSuffix(at, []byte{0}); ok && bytes.Compare(key, lo) > 0 && kept.ValidateKey(key) == nil {
+// besideVersions moves a split key within [lo, hi) so that every key stays with its next version, and returns
+// nil if it cannot. A final zero goes under any prefix, since a restore keeps its prefixes last.
+func besideVersions(at, lo, hi []byte, all wire.Histories, next uint64) []byte {
+	key, _ := kept.KeyOf(at)
+	h := all.Of(at, wire.NoEpoch)
+	switch {
+	case !kept.StartsVersions(at) && (h == nil || !h.Separates(at, next)):
+		return at
+	case bytes.Compare(key, lo) > 0:
 		return key
+	case page.Below(kept.End(key), hi):
+		return kept.End(key)
 	}
-	return at
+	return nil
 }

@@ -126,7 +126,7 @@ func (n *Node) chooseSplit(s *shard) {
 			_ = n.config.Keys.Remove(last) // If it stays, it only takes room.
 		}
 		if _, err = n.config.Keys.Slice(state.SplitTo); err == nil {
-			at = besideVersions(n.splitKey(version, focus), state.Lo, histories, next)
+			at = besideVersions(n.splitKey(version, focus), state.Lo, state.Hi, histories, next)
 			halfBytes = n.store.HalfBytes(version, at)
 		}
 	}, func() {

@@ -153,6 +153,12 @@ func OnlyVersions(start, end []byte) bool {
 // Start returns where a key's versions start.
 func Start(key []byte) []byte { return append(slices.Clip(key), 0) }
 
+// StartsVersions reports whether bound is the Start of a key whose history could be kept.
+func StartsVersions(bound []byte) bool {
+	key, ok := bytes.CutSuffix(bound, []byte{0})
+	return ok && len(key) > 0 && ValidateKey(key) == nil
+}
+
 // End returns where they end.
 func End(key []byte) []byte { return append(slices.Clip(key), 1) }
 

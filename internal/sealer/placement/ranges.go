@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/kept"
 )
 
 // EvenBounds divides the key space evenly. Shard s has the keys from bound s up
@@ -23,6 +24,12 @@ func EvenBounds(shards int) [][]byte {
 // SampleBounds is like EvenBounds, but gives each shard an equal part of a
 // sample of keys, which it reorders.
 func SampleBounds(shards int, sample [][]byte) ([][]byte, error) {
+	// A version counts as its key, so that no shard starts between the two (H3).
+	for i := range sample {
+		if key, _, isVersion := kept.Parse(sample[i]); isVersion && len(key) > 0 {
+			sample[i] = key
+		}
+	}
 	slices.SortFunc(sample, bytes.Compare)
 	sample = slices.CompactFunc(sample, bytes.Equal)
 	if len(sample) < shards {
