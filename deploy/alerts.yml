@@ -67,7 +67,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.process }} waits for keepers or sealers. Its log and `shardroot status` name them."}
       - alert: ShardrootKeepersScarce
-        expr: max(shardroot_keepers_spare) < 0
+        expr: min(shardroot_keepers_spare and on (instance) shardroot_cluster_status_age_seconds < 30) < 0
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "So many keepers are silent that roots would not resume if most sealers restarted."}

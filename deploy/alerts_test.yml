@@ -250,6 +250,11 @@ tests:
     input_series:
       - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
       - {series: 'shardroot_keepers_spare{job="shardroot",instance="c",process="sealer-1"}', values: '0x10 -1x40'}
+      # One sealer was cut off while keepers were scarce, and another has yet to count them.
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="d",process="sealer-2"}', values: 600x52}
+      - {series: 'shardroot_keepers_spare{job="shardroot",instance="d",process="sealer-2"}', values: '-1x52'}
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="e",process="sealer-3"}', values: 1x52}
+      - {series: 'shardroot_keepers_spare{job="shardroot",instance="e",process="sealer-3"}', values: 0x52}
     promql_expr_test:
       - {eval_time: 5m, expr: ALERTS, exp_samples: []}
       - {eval_time: 7m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootKeepersScarce"}', value: 1}]}
