@@ -1,0 +1,39 @@
+package client_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// A fake seals only when it is written, so it looks like a site that is cut off.
+func TestARangeDeleteNeedsARootAfterItsListing(t *testing.T) {
+	c := newFake(t, nil).client(client.Options{ReadTimeout: time.Second})
+	if _, _, err := c.DeleteRange(t.Context(), verify.Prefix([]byte("a/"))); err == nil {
+		t.Error("a listing that may be minutes old was taken for the range")
+	}
+}
+
+func TestRootAtGoesPastSeveralOldRoots(t *testing.T) {
+	f, at := newFake(t, nil), time.Now().Add(time.Second)
+	times := []time.Time{at, at.Add(time.Second)}
+	f.setAll(faults{intercept: func(r *http.Request) *httpwire.Error {
+		f.mu.Lock()
+		seals := r.URL.Query().Get("min_epoch") > "1" && len(times) > 0
+		if seals {
+			dated := times[0]
+			f.clock, times = func() time.Time { return dated }, times[1:]
+		}
+		if f.mu.Unlock(); seals {
+			f.put(nil)
+		}
+		return nil
+	}})
+	if root, err := f.client(client.Options{}).RootAt(t.Context(), at); err != nil || root.Epoch != 2 {
+		t.Errorf("got %v and %v, want epoch 2", root, err)
+	}
+}
