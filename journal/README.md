@@ -3,7 +3,11 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (11)
+## Bugs: open (12)
+
+### Wrong answer
+
+- [After misdated roots, `--at` can choose the wrong root for a time when the clocks were right](bugs/at-misses-the-root-after-clocks-step-back.md)
 
 ### Security
 
@@ -44,7 +48,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [At the full size, 10,000 transactions a second nearly all fail](bugs/transactions-collapse-at-full-size.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (472)
+## Bugs: fixed (477)
 
 ### Lost data
 
@@ -135,6 +139,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 - [A Go answer changed when its caller reused the key's buffer](bugs/answer-keeps-callers-key.md)
 - [Sealers that came back quickly from old disks showed a second root for the last epoch](bugs/bare-epoch-answers-the-roll-call.md)
+- [In a site that was cut off, a bulk delete succeeded and deleted nothing](bugs/bulk-delete-misses-acknowledged-records.md)
 - [A cached page could be used for a key outside it, which gave a proof that does not verify](bugs/cached-page-proves-a-key-outside-it.md)
 - [With bounds given as text, the TypeScript verifier took an unrelated proof to show that a range is empty](bugs/check-range-text-bounds-accept-any-proof.md)
 - [Copies of most sealers, started while the originals run on unheard, give an epoch two roots](bugs/copied-majority-signs-twice.md)
@@ -274,6 +279,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
 - [A restart while a dead sealer of three was being replaced stopped roots until the operator named the dead one](bugs/restart-during-replacement-k16.md)
 - [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
+- [A restore of kept history failed on a split that it had caused](bugs/restore-refuses-its-own-split.md)
 - [A watcher that resumed from outside the window could start over for ever](bugs/resumed-watch-never-catches-up.md)
 - [A sealer that was paused or cut off during a replacement stays out for as long as the successor leads](bugs/sealer-misses-a-replacement.md)
 - [A sealer whose disk hung stayed ready and up, so replacing another was allowed and stopped all roots](bugs/sealer-with-hung-disk-counts-as-up.md)
@@ -322,9 +328,11 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In Chromium, some of 2,000 calls of `get` at once failed](bugs/browser-fails-many-gets.md)
 - [In a browser 200 ms from a seed that lacks the shard, all of 500 calls of `get` at once fail](bugs/browser-gets-time-out-behind-referrals.md)
 - [In a browser 200 ms from its front, nine in ten of 1,000 calls of `get` at once failed](bugs/browser-gets-time-out-in-its-queue.md)
+- [`chaos` passed a run whose service it had hardly judged](bugs/chaos-passes-by-excuse.md)
 - [After the sealers' clocks are set back during an outage, nodes refuse a valid credential for five epochs more](bugs/clocks-set-back-in-an-outage.md)
 - [When a node's clock jumps forward, as when a slow one is set right, it refuses valid credentials as `forbidden` until the next root](bugs/corrected-clock-refuses-credentials.md)
 - [One node that was cut off for two minutes made a fifth of all `put` commands fail](bugs/cut-off-node-fails-fresh-writes.md)
+- [A sealer that was cut off kept `KeepersScarce` from firing](bugs/cut-off-sealer-hides-scarce-keepers.md)
 - [A node that found its store damaged as it started repaired it without a word](bugs/damage-at-start-raises-no-alert.md)
 - [If two pins need one damaged annex, the earlier is never mended, and its node never becomes ready](bugs/damaged-annex-keeps-pin-unmended.md)
 - [One damaged `deputy.pem` fails every renewal, and `join` then retires a healthy sealer for one that cannot start](bugs/damaged-deputy-spoils-certificates.md)
@@ -442,6 +450,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`ready` asked a machine's old address until it timed out, if the machine was readdressed while it was off](bugs/ready-asks-old-address.md)
 - [`serve` and `ready` passed over a node whose volume was not mounted, so a rolling restart took every node down](bugs/ready-skips-missing-process.md)
 - [`/readyz` turned 503 on every node once the sealers stopped, so a load balancer dropped nodes that still served reads](bugs/readyz-fails-without-sealers.md)
+- [Behind a front, `--at` refused a time that had just passed](bugs/recent-time-refused-behind-a-front.md)
 - [A witness that fails for five seconds fails reads, above all beside a silent relay](bugs/relay-is-not-asked-after-a-witness-failed.md)
 - [`shardroot_cluster_nodes_down` counted every removed node, for ever](bugs/removed-node-counted-down.md)
 - [Two credentials of one name did not share a rate if their rates differed, so lowering a rate raised it](bugs/renewed-name-adds-its-rates.md)
