@@ -50,7 +50,29 @@ Fetching them in the background after a repair would need a record of its own in
 they are atomic with it. The two paths, a job for the store and messages for peers, became one walk along the chain. The store finds a half's
 ancestors by their key ranges, where a restart used to guess at them.
 
-Notes go with their steps, so a proof window of under two minutes shortens the life of ids too.
+## Ids as durable state
+
+That left [one gap at a restart](bugs/restart-before-repair-loses-ids.md) and [two at splits and busy shards](bugs/ids-go-with-a-parent-or-a-long-repair.md), since each way to move a replica had its own rescue.
+The record that we had avoided was needed after all. [One walk](../docs/request-ids.md) now follows every event. No option was timed.
+
+| Where ids without a step go | Verdict |
+|---|---|
+| A larger note in the repair's step | By arithmetic 100 MB at 50,000 writes a second, all in memory, and read with every page list |
+| A copy under each half of a split | Hundreds of halves would each copy the parent's |
+| A log by key range | A parent that is repaired past its split no longer knows the range that its ids were for |
+| **A shelf, on which a cut is named by the link that it leads to** | Chosen. A recall always knows that name, and halves share the entry |
+
+| What the WAL says of outcomes | Verdict |
+|---|---|
+| The cut's ids, after the seal | The power may fail at the seal |
+| Every batch's outcomes, before the attestation | A second fsync for every write |
+| Only failed conditions, before the attestation | Built first. In the simulation light nodes then sent 79 reports where a test allows 75, and a tenth of some transactions took 3 epochs |
+| **The same without the wait, and one link of the chain at each checkpoint or new base** | Chosen. The rest follows from the batches, and the sealers' chain checks the result |
+
+Without the wait, a power cut within one fsync of the attestation can lose the failed conditions. That costs ids only if this store and
+every other that had the cut are destroyed before any has passed them on, which is past the stated limit on lost disks.
+
+A repair cannot insist on the ids. If no peer has them, the shard would stay without that copy of its records for two minutes.
 
 ## CPU
 

@@ -62,13 +62,16 @@ func (n *Node) retire(s *shard) {
 		if r == nil {
 			return
 		}
-		r.Steps[0].Served = s.Leads()
+		if r.Steps[0].Served = s.Leads(); r.Steps[0].Note == nil {
+			s.oweIDs()
+		}
 		n.keepSealed(s, r.Raw)
 		q := retired{Retirement: r, shard: s, prover: s.prover}
 		s.Commits++
 		if r.Child != nil {
 			if q.child = n.adopt(s, r); q.child != nil {
 				q.child.focus = s.focus // Appends go on in the upper half.
+				q.child.idDebt.owed = s.idDebt.owed
 				n.commits.halfBytes += r.Child.Version.StoredBytes()
 			}
 		}
@@ -226,6 +229,7 @@ func (n *Node) checkpoint() {
 				n.log.add(batchRecord, batch.Raw)
 			}
 		})
+		s.RepeatOutcomes(n.log.addOutcomes)
 	}
 	n.logStored()
 	n.logEpoch()

@@ -20,8 +20,6 @@ const (
 	maxIDRest = 10 * time.Second
 	// recallEpochs is how many epochs' notes are read at once.
 	recallEpochs = 16
-	// maxRepairIDBytes bounds the ids that a repair goes through. It has the newest first.
-	maxRepairIDBytes = 8 << 20
 )
 
 // askForIDs begins recalls, first for the shards whose writes wait for one, and then
@@ -63,7 +61,7 @@ func (n *Node) recallIDs(s *shard) {
 	var answered []wire.Peer
 	stored, newest := false, rc.Through.Epoch
 	n.env.Go(machine.Patient, func() {
-		if stored = recallStored(n.store.NotesOf, rc); !stored {
+		if stored = n.recallOwn(rc, recallEpochs); !stored {
 			answered = recallFrom(n.env, sources, rc)
 		}
 	}, func() {
@@ -86,10 +84,19 @@ func (n *Node) recallIDs(s *shard) {
 	})
 }
 
-// recallStored gives rc its next cuts from a store's notes, and reports whether those had any.
-func recallStored(notesOf func(lo []byte, firstEpoch, lastEpoch uint64) [][]byte, rc *replica.Recall) bool {
+// recallOwn gives rc its next cuts from the store, for about so many epochs, and reports whether that had any.
+func (n *Node) recallOwn(rc *replica.Recall, epochs uint64) bool {
+	from := rc.Through.Epoch
+	for more := true; more && !rc.Done() && rc.Through.Epoch+epochs > from; {
+		more = rc.Add([][]byte{n.store.Shelved(rc.Through.Hash)})
+	}
+	return rc.Through.Epoch < from || recallStored(n.store.NotesOf, rc, epochs)
+}
+
+// recallStored is recallOwn for the notes of some steps.
+func recallStored(notesOf func(lo []byte, firstEpoch, lastEpoch uint64) [][]byte, rc *replica.Recall, epochs uint64) bool {
 	last := rc.Through.Epoch
-	return !rc.Done() && rc.Add(notesOf(rc.Lo, max(rc.After, last-min(last, recallEpochs))+1, last))
+	return !rc.Done() && rc.Add(notesOf(rc.Lo, max(rc.After, last-min(last, epochs))+1, last))
 }
 
 // recallFrom asks sources in turn until one has the next cuts of rc, and returns those that had none.
@@ -105,30 +112,13 @@ func recallFrom(env machine.Env, sources []recovery.Source, rc *replica.Recall) 
 	return lacking
 }
 
-// skippedIDs returns the note of a repair: the unexpired ids that the shard's own steps lack. Without it, each repair
-// would leave one copy fewer of them. It repeats those in another shard's notes, which NotesOf may cease to give.
-func (n *Node) skippedIDs(state *wire.ShardState, after uint64, own [][]byte, sources []recovery.Source) []byte {
-	rc := replica.NewRecall(&wire.WantIDs{Lo: state.Lo, After: after, Through: state.IDChain()})
-	var note replica.Note
-	for through := rc.Through; !rc.Done() && rc.Bytes() < maxRepairIDBytes; through = rc.Through {
-		if recallStored(n.store.OwnNotesOf, rc) {
-			continue
-		}
-		if !rc.Add(own) && !recallStored(n.store.NotesOf, rc) {
-			recallFrom(n.env, sources, rc)
-		}
-		if rc.Through == through {
-			break
-		}
-		note.Add(rc, through.Epoch)
-	}
-	return note.Encode()
-}
-
 // answerIDs gives a peer the ids that the node has, however many gaps lie before or after them.
 func (n *Node) answerIDs(want *wire.WantIDs) *wire.IDs {
 	rc := replica.NewRecall(want)
-	recallStored(n.store.NotesOf, rc)
+	// One cut of a busy shard fills the reply.
+	for epochs := uint64(1); epochs <= recallEpochs && !rc.FillsAReply() && n.recallOwn(rc, epochs); {
+		epochs *= 4
+	}
 	for _, b := range n.borrowings() {
 		rc.Take(b.recall)
 	}
@@ -154,6 +144,7 @@ func (n *Node) borrowings() []borrowing {
 // forgetIDs lets go of what no table has any longer.
 func (n *Node) forgetIDs() {
 	n.ids.Forget(n.oldestKeptID(n.epoch))
+	n.store.ClearShelf(n.oldestStoredID())
 	n.borrowed.Store(new(slices.DeleteFunc(slices.Clone(n.borrowings()), func(b borrowing) bool {
 		return n.shards[b.shard.Shard()] != b.shard || b.shard.IDsFrom() >= b.newest
 	})))
@@ -169,6 +160,9 @@ func (n *Node) oldestID(judged uint64) uint64 {
 	}
 	return 0
 }
+
+// oldestStoredID is oldestID for the oldest batch that a backup may yet vet.
+func (n *Node) oldestStoredID() uint64 { return n.oldestID(n.oldestKeptID(n.epoch)) }
 
 // oldestKeptID returns from which epoch on a table keeps ids in memory. That covers a
 // first attempt, a retry after a failover, and a backup that vets a batch late.

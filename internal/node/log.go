@@ -15,10 +15,11 @@ import (
 
 // The kinds of WAL record.
 const (
-	batchRecord   = 1 // an encoded wire.Batch
-	epochRecord   = 2 // an encoded epochEntry
-	storedRecord  = 3 // an encoded storedEntry
-	noticesRecord = 4 // an encoded noticesEntry
+	batchRecord    = 1 // an encoded wire.Batch
+	epochRecord    = 2 // an encoded epochEntry
+	storedRecord   = 3 // an encoded storedEntry
+	noticesRecord  = 4 // an encoded noticesEntry
+	outcomesRecord = 5 // an encoded replica.Outcomes, from format 5 on
 )
 
 var errUnknownKind = fmt.Errorf("%w: unknown kind of record", codec.ErrVersion)
@@ -128,6 +129,14 @@ func (n *Node) replay(record []byte) error {
 	}
 	if body, ok := bytes.CutPrefix(record, []byte{noticesRecord}); ok {
 		n.hearsay.logged = bytes.Clone(body)
+		return nil
+	}
+	if body, ok := bytes.CutPrefix(record, []byte{outcomesRecord}); ok {
+		var o replica.Outcomes
+		if err := codec.Decode(body, &o); err != nil {
+			return err
+		}
+		n.shard(o.Shard).ReplayOutcomes(&o)
 		return nil
 	}
 	body, ok := bytes.CutPrefix(record, []byte{epochRecord})

@@ -29,7 +29,8 @@ func TestARecordOfAnotherReleaseStopsTheStart(t *testing.T) {
 	}{
 		{batchRecord, wire.BatchVersion + 1, codec.ErrVersion},
 		{epochRecord, wire.Version + 1, codec.ErrVersion},
-		{noticesRecord + 1, wire.Version, errUnknownKind},
+		{outcomesRecord, 2, codec.ErrVersion},
+		{outcomesRecord + 1, wire.Version, errUnknownKind},
 	} {
 		fs := vfs.NewMem()
 		log, err := wal.Open(fs, "wal", 7, nil)

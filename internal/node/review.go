@@ -15,6 +15,7 @@ const resendDelay = 200 * time.Millisecond
 func (n *Node) review() {
 	n.countHeld()
 	n.askForIDs()
+	n.payIDs()
 	n.eraseOutlived()
 	n.run(n.recovery.AskMissed())
 	n.session.report.Complaints = nil

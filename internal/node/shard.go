@@ -21,6 +21,7 @@ type shard struct {
 	askAt      time.Duration // when to ask the primary for missing batches, or zero
 	idsAt      time.Duration // when it may next ask for request ids
 	idRest     time.Duration
+	idDebt     idDebt
 	lastSealed lastSealed
 	lag        wire.Lag // as last reported
 	hasHeld    bool     // the sealed cut, as a member in this boot
@@ -75,6 +76,7 @@ func (n *Node) advance(s *shard) {
 		n.computer.enqueue(s, s.Serves() && !n.standsBy(s))
 	}
 	if s.Serves() && n.session.informed {
+		s.LogOutcomes(n.log.addOutcomes)
 		before := len(n.session.report.Attestations)
 		n.session.report.Attestations = s.Attest(n.session.report.Attestations)
 		if len(n.session.report.Attestations) > before && s.turn.expectedSeq != 0 {

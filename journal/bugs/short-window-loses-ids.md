@@ -9,8 +9,7 @@ Found by: reading the code, and then shown by an independent tester of shards
 
 **Fix.** A step outside the window gives up its rows as before, but stays for its note until its ids have expired (`Store.KeepNotes`). Lengthening short windows would have kept the rows too.
 
-**What is left.** Such an id is still lost if it is from before a split, and the parent has left all of the half's members within the two minutes. A repair still carries only 8 MiB of ids, about 500,000 writes,
-so older ones are lost if every replica of so busy a shard is repaired within two minutes. The retry then ends `unknown`, and is never applied twice.
+Ids from before a split, and those of a very busy shard, took [another fix](ids-go-with-a-parent-or-a-long-repair.md).
 
 **Test.** `TestIDsOutlastAShortWindow`. In the rerun the retry got its first outcome.
 

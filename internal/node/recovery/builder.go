@@ -29,9 +29,9 @@ type Builder struct {
 	LastResort func(shard *wire.ShardState, run func(repair.Call) error) bool
 	// OldestKeptID returns from which epoch on a table of request ids keeps them in memory.
 	OldestKeptID func(epoch uint64) uint64
-	// SkippedIDs returns the note of a repair: the ids after an epoch that the shard's own steps lack.
-	// It is given the replica's OwnNotes.
-	SkippedIDs func(shard *wire.ShardState, after uint64, own [][]byte, sources []Source) []byte
+	// SkippedIDs stores the ids after an epoch that the disk lacks, and returns the note of a repair.
+	// It is given the replica's OwnNotes, and asks whether it has time for more.
+	SkippedIDs func(shard *wire.ShardState, after uint64, own [][]byte, sources []Source, patient func() bool) []byte
 }
 
 // A Source is a node to repair from.
@@ -173,8 +173,13 @@ func (b *Builder) repair(a *attempt) error {
 			return errors.New("the shard was mended, and goes back to its own batches")
 		}
 	}
-	if a.pin != nil && !a.stored && b.copyPinned(a, a.pin, false) == nil {
-		a.empty, a.partly = false, true
+	if a.pin != nil && !a.stored {
+		// Otherwise each try for a slice that is slow to come would first wait for all the pin's silent holders.
+		if err := b.fetchKey(a); err != nil {
+			return err
+		} else if b.copyPinned(a, a.pin, false) == nil {
+			a.empty, a.partly = false, true
+		}
 	}
 	target := repair.Target{
 		Shard: state.Shard, Lo: state.Lo, Hi: state.Hi, Seq: state.Cut.Seq, Epoch: state.CutEpoch,
@@ -182,7 +187,7 @@ func (b *Builder) repair(a *attempt) error {
 		Reached: a.stages.end, Beside: a.beside, Patient: a.stillPatient, Fits: a.reservation.Fits, Checked: a.checked,
 	}
 	if !slices.Contains(state.Mirrors, b.Self) {
-		target.Note = func() []byte { return b.SkippedIDs(state, a.oldestID, a.ownNotes, a.sources) }
+		target.Note = func() []byte { return b.SkippedIDs(state, a.oldestID, a.ownNotes, a.sources, a.stillPatient) }
 	}
 	run := func(call repair.Call) error {
 		version, err := repair.Run(b.Store, target, b.checker(a, state), call)

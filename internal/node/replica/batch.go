@@ -38,6 +38,9 @@ type Batch struct {
 	waiters         []waiter
 	awaited         writeIndex // while it has waiters
 	partWaiters     []partWaiter
+	// failed is what the WAL has of its Outcomes, and outcomesLogged says that this boot has seen to that.
+	failed         []uint32
+	outcomesLogged bool
 }
 
 // Evidence is what a replica knows of who made a batch's writes. It is not logged,

@@ -22,6 +22,8 @@ type IDs struct {
 	// chain binds the cuts up to the replica's base. It is nil after a gap in them,
 	// until the replica holds the sealed cut again and has it from the sealers.
 	chain *wire.IDChain
+	// logged says that the WAL has a link from which its batches lead to chain.
+	logged bool
 }
 
 // NoIDs returns a table that knows nothing of epochs up to the given one.
@@ -114,6 +116,9 @@ func (cut *cutIDs) find(id wire.Fingerprint) (wire.Result, bool) {
 	return wire.Result{}, false
 }
 
+// link returns the chain up to a cut that knows the one before.
+func (cut *cutIDs) link() wire.IDChain { return cut.before.Next(cut.epoch, cut.sum) }
+
 func (cut *cutIDs) count() int { return len(cut.entries) + len(cut.taken) }
 
 // bytes returns about the length of its encoding.
@@ -137,7 +142,7 @@ func (t *IDs) add(cut *cutIDs) {
 // learnChain takes the sealers' chain, for a replica whose base is the sealed cut.
 func (r *Replica) learnChain() {
 	if chain := r.state.IDChain(); r.ids.chain == nil || *r.ids.chain != chain {
-		r.ids.chain = new(chain)
+		r.ids.chain, r.ids.logged = new(chain), false
 	}
 }
 
@@ -172,7 +177,7 @@ func (p *IDPool) share(cut *cutIDs) *cutIDs {
 	if p.byEpoch[cut.epoch] == nil {
 		p.byEpoch[cut.epoch] = map[wire.Hash]*cutIDs{}
 	}
-	cuts, name := p.byEpoch[cut.epoch], cut.before.Next(cut.epoch, cut.sum).Hash
+	cuts, name := p.byEpoch[cut.epoch], cut.link().Hash
 	if cuts[name] == nil {
 		cuts[name] = cut
 	}

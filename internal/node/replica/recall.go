@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
 )
 
 // This file keeps a table of ids small. An id is good for two minutes, but nearly every
@@ -113,11 +114,20 @@ func (rc *Recall) Take(other *Recall) {
 func (rc *Recall) follow(cuts []*cutIDs) bool {
 	had := len(rc.cuts)
 	for _, cut := range cuts {
-		if !rc.Done() && cut.before != nil && cut.before.Next(cut.epoch, cut.sum) == rc.Through {
+		if !rc.Done() && cut.before != nil && cut.link() == rc.Through {
 			rc.cuts, rc.Through = append(rc.cuts, cut), *cut.before
 		}
 	}
 	return len(rc.cuts) > had
+}
+
+// FillsAReply reports whether Share would leave out any further cut.
+func (rc *Recall) FillsAReply() bool {
+	count := 0
+	for _, cut := range rc.cuts {
+		count += cut.count()
+	}
+	return count >= sharedIDs
 }
 
 // Share returns the newest of its cuts, for the peer that asked for them.
@@ -174,31 +184,28 @@ func decodeNote(note []byte) Note {
 	return nil
 }
 
-// OwnNotes returns the notes of the sealed cuts that a replica without a base had computed, and not stored.
-// It may be the only one left that knows their ids. A Recall checks them like any others.
-func (r *Replica) OwnNotes() (notes [][]byte) {
-	at, chain := r.lostBase, r.ids.chain
-	for _, mark := range r.marks {
-		if mark.Seq <= at.Seq {
-			continue
-		}
-		if r.base != nil || chain == nil || mark.After != at.Seq {
-			break
-		}
-		var d draft
-		for ; at.Seq < mark.Seq; at = d.head {
-			i := slices.IndexFunc(r.loose, func(b *Batch) bool {
-				return b.Seq == at.Seq+1 && b.Body.Previous == at.Hash && len(b.Applied)+len(b.Met) == b.Requests()
-			})
-			if i < 0 {
-				return notes
+// ForShelf returns each cut of some notes under the name of the link that it leads to.
+func ForShelf(notes [][]byte) (named []store.ShelvedNote) {
+	for _, note := range notes {
+		for _, cut := range decodeNote(note) {
+			if cut.before != nil {
+				named = append(named, cut.forShelf())
 			}
-			d.add(r.loose[i])
 		}
-		cut := &cutIDs{epoch: mark.Epoch, entries: d.entries, taken: d.taken, before: chain}
-		notes, chain = append(notes, cut.encode()), new(chain.Next(cut.epoch, wire.CommittedIDs(d.entries.sum(), d.taken)))
 	}
-	return notes
+	return named
+}
+
+// ForShelf does the same for the cuts of rc.
+func (rc *Recall) ForShelf() (named []store.ShelvedNote) {
+	for _, cut := range rc.cuts {
+		named = append(named, cut.forShelf())
+	}
+	return named
+}
+
+func (cut *cutIDs) forShelf() store.ShelvedNote {
+	return store.ShelvedNote{Name: cut.link().Hash, Epoch: cut.epoch, Note: cut.encode()}
 }
 
 // start returns a Recall of what the table lacks after an epoch, and the cuts that follow those.

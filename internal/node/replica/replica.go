@@ -66,6 +66,8 @@ type Replica struct {
 	passed []wire.Position
 	// lostBase is the base that was last given up, which is where ids ends until there is another.
 	lostBase wire.Position
+	// logged has the links of the chain of ids that an earlier boot left in the WAL.
+	logged []Outcomes
 	// missedFrom is the first epoch whose cut may still have to be asked for.
 	missedFrom uint64
 	// skippedAt, unless nil, is the head at which it gave up the cuts that it had missed.

@@ -33,7 +33,10 @@ func (s *Store) replaySteps(damaged func(error)) (map[uint32]*incarnations, erro
 	found := map[uint32]*incarnations{}
 	return found, s.steps.Replay(func(at seglog.Position, body []byte) {
 		var r storedStep
-		if codec.Decode(body, &r) != nil || int(shardOf(r.set)) >= s.params.Shards() {
+		if err := codec.Decode(body, &r); err == nil && r.set == shelfSet && len(r.meta) == len(NoteName{}) {
+			s.putOnShelf(NoteName(r.meta), r.ref(at, len(body)))
+			return
+		} else if err != nil || int(shardOf(r.set)) >= s.params.Shards() {
 			return // It is like a lost one.
 		}
 		l := found[shardOf(r.set)]

@@ -18,19 +18,27 @@ func (s *Store) NotesOf(key []byte, firstEpoch, lastEpoch uint64) (notes [][]byt
 		notes = append(notes, h.unstoredNotes(key, firstEpoch, lastEpoch)...)
 	}
 	s.mu.RUnlock()
-	return append(notes, s.storedNotes(func(e era) bool { return page.Within(key, e.lo, e.hi) }, firstEpoch, lastEpoch)...)
+	return append(notes, s.storedNotes(nil, func(e era) bool { return page.Within(key, e.lo, e.hi) }, firstEpoch, lastEpoch)...)
 }
 
 // OwnNotesOf is NotesOf for the stored steps of the shard that starts at lo. No change to another shard takes those away.
 func (s *Store) OwnNotesOf(lo []byte, firstEpoch, lastEpoch uint64) [][]byte {
-	return s.storedNotes(func(e era) bool { return bytes.Equal(e.lo, lo) }, firstEpoch, lastEpoch)
+	return s.storedNotes(nil, func(e era) bool { return bytes.Equal(e.lo, lo) }, firstEpoch, lastEpoch)
 }
 
-func (s *Store) storedNotes(holds func(era) bool, firstEpoch, lastEpoch uint64) (notes [][]byte) {
+// NotesFor is NotesOf for one shard's stored steps, and any of some keys.
+func (s *Store) NotesFor(shard uint32, keys [][]byte, firstEpoch, lastEpoch uint64) [][]byte {
+	return s.storedNotes(&shard, func(e era) bool {
+		return slices.ContainsFunc(keys, func(key []byte) bool { return page.Within(key, e.lo, e.hi) })
+	}, firstEpoch, lastEpoch)
+}
+
+// storedNotes reads the steps of one shard, or if that is nil of all.
+func (s *Store) storedNotes(only *uint32, holds func(era) bool, firstEpoch, lastEpoch uint64) (notes [][]byte) {
 	holders := map[uint32][]stepRef{} // with their replaced steps
 	s.mu.RLock()
 	for shard, h := range s.shards {
-		if len(h.steps) > 0 && slices.ContainsFunc(h.ranges, holds) {
+		if (only == nil || shard == *only) && len(h.steps) > 0 && slices.ContainsFunc(h.ranges, holds) {
 			holders[shard] = slices.Clone(h.replaced)
 		}
 	}

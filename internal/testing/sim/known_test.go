@@ -8,55 +8,9 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/testing/known"
-	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
 // These scenarios show bugs that are still open.
-
-// Nodes 1 and 3 attest a write. Node 3 starts again with a damaged store, and is repaired from node 1,
-// which gives no ids and then loses its disk.
-func TestIDsOutliveARestartBeforeARepair(t *testing.T) {
-	l := oneShard
-	l.window = 150
-	c := scenario(t, l)
-	c.seals(62) // The WAL lets go of the batches.
-	p := c.nodes[2]
-	c.nodes[1].stop()
-	c.Blocked = func(_, _ wire.Peer, m wire.Message) bool {
-		_, ids := m.(*wire.IDs)
-		return ids
-	}
-	w, cut := c.newWrite(keyName(0)), c.shard().Cut
-	c.submit(1, w)
-	c.await("the seal", func() bool { return c.shard().Cut != cut })
-	p.stop()
-	for _, path := range p.storeFiles("") {
-		c.must(p.Disk.Files.FS().Remove(path))
-	}
-	p.resume()
-	c.serves(p, c.recount(c.epoch(), c.shard()))
-	c.seals(2)
-	c.replaceDisk(c.nodes[0], sim.NewFiles())
-	c.Blocked = nil
-	c.nodes[1].resume()
-	c.everyReplicaServes()
-	c.awaitPrimary(1)
-	// The model would fail the test for this answer, so the retry goes past it.
-	got := wire.Result{Reason: wire.Recovering}
-	for got.Reason == wire.Recovering && !c.expired(w) {
-		answered := false
-		c.seals(1)
-		c.nodes[0].node().Submit([]wire.Write{w.Write}, func(_ int, r wire.Result) { got, answered = r, true })
-		c.await("the answer", func() bool { return answered })
-	}
-	var shown error
-	if got.Reason == wire.IDTooOld && !c.expired(w) {
-		shown = fmt.Errorf("its id was called too old after %v", c.Now()-w.bornAt)
-	} else if got.Outcome != wire.Sealed {
-		t.Errorf("%v got %v/%v", w, got.Outcome, got.Reason)
-	}
-	known.Bug(t, "restart-before-repair-loses-ids", shown)
-}
 
 // A primary says that it refuses a write, and keeps it. Nothing that the publisher can send to others makes that refusal true.
 func TestAWriteThatAPrimaryCalledRefusedIsNeverSealed(t *testing.T) {
