@@ -319,6 +319,9 @@ func (c *cluster) blackout() {
 	// The last seal may have reached no node, and a node that kept running does not catch up.
 	for _, s := range c.epochs[c.epoch()-1].shards {
 		key, now, served := append(slices.Clone(s.Lo), '!'), shardOf(c.current, s.Lo), false
+		if !s.Covers(key) {
+			key = s.Lo // It ends at that very key.
+		}
 		read := c.latest(key, c.epoch()-2)
 		for _, id := range s.Members {
 			p := c.process(id)
@@ -330,9 +333,7 @@ func (c *cluster) blackout() {
 				served = true
 			}
 		}
-		if !served && c.unserved != nil {
-			c.unserved(s.Shard)
-		} else if !served {
+		if !served {
 			c.t.Errorf("at %v: no member serves shard %d\n%s", c.Now(), s.Shard, c.describe())
 		}
 	}

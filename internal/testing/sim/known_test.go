@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -41,14 +40,4 @@ func TestTheFirstPlainWritesDelayNoOtherTransaction(t *testing.T) {
 		shown = delayOfUntouchedTransactions(t, seed)
 	}
 	known.Bug(t, "plain-writes-slow-all-transactions", shown)
-}
-
-func TestEveryShardIsServedWhileNoSealerIsUp(t *testing.T) {
-	t.Parallel()
-	const seed = 902417
-	var shown error
-	l := mergingLayout(seed)
-	l.unserved = func(shard uint32) { shown = fmt.Errorf("no member serves shard %d", shard) }
-	runLayout(t, seed, l)
-	known.Bug(t, "shard-unserved-without-sealers", shown)
 }
