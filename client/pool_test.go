@@ -210,3 +210,26 @@ func TestAFarReaderAsksAgainForAllCosignatures(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAFastWitnessHidesNoSlowOne(t *testing.T) {
+	f := newFake(t, fruit)
+	newest := f.put(nil)
+	fast, slow := f.addWitness("x.example"), f.addWitness("y.example")
+	f.addRelay(0, f.addWitness("z.example")(1))
+	f.listRelay(func(w http.ResponseWriter, r *http.Request) {
+		var asked httpwire.CosignedRequest
+		if body, err := io.ReadAll(r.Body); err != nil || codec.Decode(body, &asked) != nil || asked.Need > 1 || asked.MinSize > newest+1 {
+			refuseAsRelay(w, httpwire.FutureEpoch)
+			return
+		}
+		s := f.signed(1)
+		if s.Cosignatures = []verify.Cosignature{fast(1), slow(1)}; slices.Contains(asked.KeyHashes, fast(1).KeyHash) {
+			s = f.signed(newest)
+			s.Cosignatures = []verify.Cosignature{fast(newest)}
+		}
+		_, _ = w.Write(s.Bytes())
+	})
+	if _, err := f.client(client.Options{}).Get(t.Context(), []byte("apple"), client.AtEpoch(1)); err != nil {
+		t.Error(err)
+	}
+}

@@ -26,18 +26,19 @@ func (c *Client) askRelays(ctx context.Context, key *verify.RegistryKey, request
 	defer cancel()
 	w := &c.witnessing
 	offers := make(chan offer)
-	follow := func(relay *remote.Node, request httpwire.CosignedRequest, atOnce bool) {
+	follow := func(relay *remote.Node, request httpwire.CosignedRequest, next search, atOnce bool) {
 		if !atOnce {
 			<-headStart.Done()
 		}
-		c.followRelay(ctx, relay, key, request, offers)
+		c.followRelay(ctx, relay, key, request, next, offers)
 	}
 	anyOne := request
 	anyOne.Need = 1
 	for i, relay := range w.relays {
-		go follow(relay, request, i == 0)
+		go follow(relay, request, nil, i == 0)
 		if len(w.relays) > 1 && w.need > 1 { // Another relay may have what this one lacks.
-			go follow(relay, anyOne, w.divided.Load())
+			go follow(relay, anyOne, laterCheckpoint, w.divided.Load())
+			go follow(relay, anyOne, slowerWitness, w.divided.Load())
 		}
 	}
 	pooled, failures, faulty := pool{}, map[*remote.Node]error{}, map[*remote.Node]bool{}
@@ -81,18 +82,34 @@ func isFault(err error) bool {
 	return err != nil && code != httpwire.FutureEpoch && code != httpwire.Unavailable && code != httpwire.Overloaded
 }
 
-// followRelay asks a relay again and again until ctx ends. A request for fewer
-// cosignatures than are needed goes on from each checkpoint that it gets to a later one.
-func (c *Client) followRelay(ctx context.Context, relay *remote.Node, key *verify.RegistryKey, request httpwire.CosignedRequest, offers chan<- offer) {
-	asked, whole := request, request.Need == c.witnessing.need
+// A search changes a request for any one cosignature, once that has got s. It reports whether anything is left to ask for.
+type search func(asked *httpwire.CosignedRequest, s *verify.SignedRoot) bool
+
+func laterCheckpoint(asked *httpwire.CosignedRequest, s *verify.SignedRoot) bool {
+	asked.MinSize = s.Checkpoint.Size + 1
+	return true
+}
+
+// slowerWitness is needed because a relay gives the newest checkpoint that will do, which only its fast witnesses have cosigned.
+func slowerWitness(asked *httpwire.CosignedRequest, s *verify.SignedRoot) bool {
+	before := len(asked.KeyHashes)
+	asked.KeyHashes = slices.DeleteFunc(slices.Clone(asked.KeyHashes), func(hash [4]byte) bool {
+		return slices.ContainsFunc(s.Cosignatures, func(c verify.Cosignature) bool { return c.KeyHash == hash })
+	})
+	return 0 < len(asked.KeyHashes) && len(asked.KeyHashes) < before
+}
+
+// followRelay asks a relay again and again until ctx ends. A request for all the cosignatures that are needed has no search.
+func (c *Client) followRelay(ctx context.Context, relay *remote.Node, key *verify.RegistryKey, request httpwire.CosignedRequest, next search, offers chan<- offer) {
+	asked, whole := request, next == nil
 	for ctx.Err() == nil {
 		s, err := c.askRelay(ctx, relay, key, asked)
 		o := offer{remote.Reply[verify.SignedRoot]{From: relay, Answer: s, Err: err}, whole}
 		pause := asking.FirstPause // A relay waits before it refuses, unless it lies.
-		if asked = request; isFault(err) {
+		if err == nil && !whole && next(&asked, s) {
+			pause = 0
+		} else if asked = request; isFault(err) {
 			pause = asking.MaxHedgeDelay
-		} else if err == nil && !whole {
-			asked.MinSize, pause = s.Checkpoint.Size+1, 0
 		}
 		select {
 		case offers <- o:

@@ -54,8 +54,8 @@ export class Relays {
     return moveSignedRoot(signedRoot, cosigned.signedRoot, reply?.hexList("consistency") ?? []);
   }
 
-  private post(relay: Connection, size: number, need: number): Promise<Uint8Array> {
-    return relay.post("cosigned", concat([Uint8Array.of(1), varint(size), varint(need), list(this.policy.keyHashes.map(fromHex))]));
+  private post(relay: Connection, size: number, need: number, keyHashes = this.policy.keyHashes): Promise<Uint8Array> {
+    return relay.post("cosigned", concat([Uint8Array.of(1), varint(size), varint(need), list(keyHashes.map(fromHex))]));
   }
 
   /**
@@ -111,12 +111,24 @@ export class Relays {
       }
     };
 
+    // A relay gives the newest checkpoint that will do, which only its fast witnesses have cosigned. Its failures are left to `follow`.
+    const followSlower = async (relay: Nodes): Promise<ProvenRoot> => {
+      for (let wanted = this.policy.keyHashes; ; ) {
+        const offer = await relay.ask(over.signal, async (connection) => verifier.sealedRoot(await this.post(connection, size, 1, wanted))).catch(() => undefined);
+        over.signal.throwIfAborted();
+        const root = offer && offer.checkpoint.size >= size && this.join(pool, verifier, offer);
+        if (root) return root;
+        const lacking = offer ? wanted.filter((hash) => !cosignaturesOf(offer.signedRoot).cosignatures.some((c) => c.keyHash === hash)) : [];
+        wanted = lacking.length > 0 && lacking.length < wanted.length ? lacking : await pause(HEDGE_MS).then(() => this.policy.keyHashes);
+      }
+    };
+
     signal.throwIfAborted();
     signal.addEventListener("abort", end);
     try {
       return await Promise.race(this.relays.map(async (relay, i) => {
         if (i > 0 && !this.divided) await headStart;
-        return follow(relay);
+        return Promise.race([follow(relay), ...(pools ? [pause(SEARCH_MS).then(() => followSlower(relay))] : [])]);
       }));
     } finally {
       signal.removeEventListener("abort", end);

@@ -128,6 +128,24 @@ test("relays are searched for a checkpoint that all have", async (t) => {
   assert.equal((await (await clientOf(log, [node], { witnesses: { keys: witnesses.map((w) => w.key), relays } })).root()).epoch, 1);
 });
 
+test("a fast witness hides no slow one", async (t) => {
+  const log = new TestLog().seal(2);
+  const older = log.fork();
+  log.seal(1);
+  const [fast, slow, other] = ["x", "y", "z"].map((name) => newWitness(`${name}.example`));
+  const relays = [
+    await serveFor(t, () => ({ body: older.signedRoot(1, (text) => [other.cosign(text)]) })),
+    await serveFor(t, async (_, request) => {
+      const asked = await buffer(request);
+      if (asked[1] > 3 || asked[2] > 1) return refusal("future_epoch", [], 503);
+      const wantsFast = asked.includes(fast.key.split("+")[1], 0, "hex");
+      return { body: wantsFast ? log.signedRoot(2, (text) => [fast.cosign(text)]) : older.signedRoot(1, (text) => [fast.cosign(text), slow.cosign(text)]) };
+    }),
+  ];
+  const client = await clientOf(log, [await older.serve(t)], { witnesses: { keys: [fast, slow, other].map((w) => w.key), relays } });
+  assert.equal((await client.root()).epoch, 1);
+});
+
 test("a far reader asks again for all cosignatures", async (t) => {
   const log = new TestLog().seal(2);
   const past = Array.from({ length: 10 }, (_, i) => (i === 0 ? log : log.seal(1)).fork());
