@@ -47,7 +47,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [At the full size, 10,000 transactions a second nearly all fail](bugs/transactions-collapse-at-full-size.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (479)
+## Bugs: fixed (480)
 
 ### Lost data
 
@@ -353,6 +353,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A mirror whose copies kept failing slowed its shard's readers for ever](bugs/failing-mirror-slows-readers.md)
 - [A Go client that is a second's round trip from an HTTPS front can read nothing](bugs/far-https-front-fails-go-reads.md)
 - [A reader that is over a second from two relays never gets a slow witness's cosignature](bugs/far-reader-misses-a-slow-witness.md)
+- [A relay's fast witness hid its slow one from a client that pools cosignatures](bugs/fast-witness-hides-a-slow-one.md)
 - [A machine could not return from its first folder once the sealers named there had been replaced](bugs/first-folder-after-sealers-replaced.md)
 - [A client's first read could take twice `ReadTimeout`](bugs/first-read-takes-20s.md)
 - [A new Go client's reads fail if thousands begin at once, and no relay has all the witnesses](bugs/first-reads-queue-at-divided-relays.md)
