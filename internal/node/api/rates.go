@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,6 +30,7 @@ type quota struct {
 // A pass is what one transaction has sent to this node.
 type pass struct {
 	paid [wire.MaxTxnKeys]bool
+	keys int // that are paid
 	ops  int
 }
 
@@ -54,6 +56,9 @@ func (q *quota) fits(now time.Time, each time.Duration) bool {
 
 // takePart is take for a valid part. A transaction needs all its parts at once, whatever the rate. So if one
 // write would fit, it gets a pass for its other parts and their retries, and pays once for each key, on credit.
+//
+// All passes together have the credit of one transaction. A part draws on it only if the rest of its transaction
+// could too, so that those which have begun cannot keep each other from finishing.
 func (q *quota) takePart(now time.Time, writesPerSecond uint32, part *wire.Txn) bool {
 	id, each := part.Fingerprint(), time.Second/time.Duration(writesPerSecond)
 	q.mu.Lock()
@@ -71,9 +76,13 @@ func (q *quota) takePart(now time.Time, writesPerSecond uint32, part *wire.Txn) 
 		p = new(pass)
 		q.passes[id] = p
 	}
+	if slices.Contains(p.paid[part.Before:][:len(part.Own())], false) &&
+		q.usedUntil.Sub(now) > time.Duration(wire.MaxTxnKeys-len(part.Ops)+p.keys)*each {
+		return false
+	}
 	for i := range part.Own() {
 		if paid := &p.paid[int(part.Before)+i]; !*paid {
-			*paid, q.usedUntil = true, q.usedUntil.Add(each)
+			*paid, p.keys, q.usedUntil = true, p.keys+1, q.usedUntil.Add(each)
 		}
 		p.ops++
 	}

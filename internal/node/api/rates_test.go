@@ -88,3 +88,37 @@ func TestATransactionFitsAnyRateAndPaysOnceForEachKey(t *testing.T) {
 		t.Errorf("%d parts were taken on an old pass", got)
 	}
 }
+
+// Each transaction buys its pass with a part of one key. The rest comes in pieces, at once or after passes were saved up.
+func TestPassesTogetherOverdrawByOneTransaction(t *testing.T) {
+	const rate, count = 20, 40
+	for _, gap := range []time.Duration{0, time.Second / 2} {
+		for _, piece := range []byte{1, 16, 127} {
+			var q quota
+			now, txns := time.Now(), make([]wire.Txn, count)
+			for i := range txns {
+				txns[i].ID.Nonce[0] = byte(i)
+				for key := range byte(wire.MaxTxnKeys) {
+					txns[i].Ops = append(txns[i].Ops, wire.Op{Key: []byte{key}})
+				}
+				if now = now.Add(gap); !q.takePart(now, rate, new(txns[i].Part(nil, []byte{1}))) {
+					t.Fatalf("the first part of transaction %d was refused", i)
+				}
+			}
+			keys, refused := 0, map[int]bool{}
+			for lo := byte(1); lo < wire.MaxTxnKeys; lo += piece {
+				for i := range txns {
+					if part := txns[i].Part([]byte{lo}, []byte{lo + piece}); q.takePart(now, rate, &part) {
+						keys += len(part.Own())
+					} else {
+						refused[i] = true
+					}
+				}
+			}
+			if most := 2*rate + wire.MaxTxnKeys; keys > most || len(refused) == count {
+				t.Errorf("passes %v apart, pieces of %d: %d keys and %d whole transactions were taken at once, want at most %d keys and some transaction",
+					gap, piece, keys, count-len(refused), most)
+			}
+		}
+	}
+}
