@@ -34,6 +34,9 @@ type Requests struct {
 	CutSeq uint64
 	// Kept has the prefixes under which the parts' writes leave versions, in order of first use (H2).
 	Kept kept.Prefixes
+	// Provisional, with Parts, says that a part's failed condition ceases to count if a later batch of the same
+	// cut writes a key that it tests (T8). It is set from format 5 on.
+	Provisional bool
 }
 
 // A Commit applies some parts of the batch before it. Only the sealers make one (T7).
@@ -103,6 +106,8 @@ const (
 	keptKind   = 3 // partsKind, and then what history adds
 	reuseKind  = 4 // a split to a number that has been used before
 	mergeKind  = 5
+
+	provisionalBit = 64 // is added to partsKind or keptKind
 )
 
 // Walk implements codec.Walker. It also decodes version 1, which a WAL may still
@@ -123,6 +128,9 @@ func (b *Batch) Walk(c *codec.C) {
 	default:
 		version = plainVersion
 	}
+	if len(b.Parts()) > 0 && b.Action.(*Requests).Provisional {
+		kind |= provisionalBit
+	}
 	c.Versions(&version, BatchVersion)
 	codec.Uint(c, &b.Shard)
 	codec.Uint(c, &b.Generation)
@@ -136,14 +144,17 @@ func (b *Batch) Walk(c *codec.C) {
 		return
 	}
 	switch codec.Uint(c, &kind); kind {
-	case partsKind, keptKind:
+	case partsKind, keptKind, partsKind | provisionalBit, keptKind | provisionalBit:
 		r := actionOf[Requests](c, b)
+		if c.Decoding() {
+			r.Provisional = kind&provisionalBit != 0
+		}
 		codec.List(c, &r.Writes)
 		codec.List(c, &r.Parts)
 		if codec.Uint(c, &r.CutSeq); len(r.Parts) == 0 || len(r.Parts) > MaxParts || r.CutSeq >= b.Seq {
 			c.Fail("a batch has no parts or too many, or does not follow its cut")
 		}
-		if kind == keptKind {
+		if kind&^provisionalBit == keptKind {
 			r.walkKept(c)
 		}
 	case commitKind:

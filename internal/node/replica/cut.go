@@ -133,6 +133,7 @@ type draft struct {
 	entries    entries            // its writes, and the parts that have failed their conditions
 	taken      []wire.Fingerprint // the parts that its commit batch takes, sorted
 	parts      []wire.Txn         // of head
+	failed     []*wire.Txn        // the parts among the entries whose failure a later write would undo
 	sum        wire.Hash          // of the entries
 	judged     uint64             // the oldest of its batches'
 	repeated   bool               // some write is in it twice
@@ -185,17 +186,40 @@ func (d *draft) add(b *Batch) {
 		}
 		wire.SortFingerprints(d.taken)
 	}
+	d.undoFailures(first)
 	// A part that was only offered leaves no trace, and may come again (T8).
 	d.parts = b.Body.Parts()
 	for i := range d.parts {
 		if !b.Met[i] {
 			fresh = append(fresh, idEntry{d.parts[i].Fingerprint(), wire.Refused})
+			if b.Body.Action.(*wire.Requests).Provisional {
+				d.failed = append(d.failed, &d.parts[i])
+			}
 		}
 	}
 	d.head, d.judged = b.Position, min(d.judged, b.Body.Judged)
 	d.entries, d.repeated = d.entries.merge(sorted(fresh))
 	for _, id := range superseded {
 		d.entries.find(id).outcome = wire.Superseded
+	}
+}
+
+// undoFailures forgets the failed parts that test a key of a write with that number or a higher one. Conditions are
+// tested after all of an epoch's plain writes (T3), and a batch that has missed its seal is followed by more.
+func (d *draft) undoFailures(firstWrite int) {
+	var undone map[wire.Fingerprint]bool
+	overtaken := func(op wire.Op) bool { return op.Condition != wire.Always && d.lastTo.numberOf(op.Key) >= firstWrite }
+	for _, part := range d.failed {
+		if slices.ContainsFunc(part.Own(), overtaken) {
+			if undone == nil {
+				undone = map[wire.Fingerprint]bool{}
+			}
+			undone[part.Fingerprint()] = true
+		}
+	}
+	if undone != nil {
+		d.failed = slices.DeleteFunc(d.failed, func(part *wire.Txn) bool { return undone[part.Fingerprint()] })
+		d.entries = slices.DeleteFunc(d.entries, func(e idEntry) bool { return undone[e.id] })
 	}
 }
 
@@ -238,6 +262,16 @@ func (t *lastWrites) slot(of lastWrite) *lastWrite {
 		s := &t.table[i&uint32(len(t.table)-1)]
 		if s.number == 0 || s.keyHash == of.keyHash && bytes.Equal(t.write(s.number).Key, t.write(of.number).Key) {
 			return s
+		}
+	}
+}
+
+// numberOf returns the number of the last write to a key, or zero.
+func (t *lastWrites) numberOf(key []byte) int {
+	hash := (&wire.Write{Key: key}).KeyHash()
+	for i := hash; ; i++ {
+		if s := t.table[i&uint32(len(t.table)-1)]; s.number == 0 || s.keyHash == hash && bytes.Equal(t.write(s.number).Key, key) {
+			return int(s.number)
 		}
 	}
 }

@@ -254,6 +254,7 @@ func (c *cluster) apply(e *sealing, batches []*batch) {
 			if earlier := lastTo[key]; earlier != nil {
 				earlier.fate.Outcome = wire.Superseded
 			}
+			e.overtake(key)
 			if lastTo[key], e.plain[key], e.records[key] = w, true, w.Value; w.Delete {
 				delete(e.records, key)
 			}

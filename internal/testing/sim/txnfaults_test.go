@@ -90,3 +90,23 @@ func TestAMoveEndsThoughEveryEpochHasACommitBatch(t *testing.T) {
 	busy = false
 	c.finish()
 }
+
+// A key is put and deleted in one epoch, and the batch between those has missed its seal.
+func TestT3NoConditionFailsOnAValueThatNoRootHas(t *testing.T) {
+	c := scenario(t, apart)
+	c.justAfterASeal()
+	lock := append(keyName(lowKey), '!')
+	x := c.newTxn(c.unchanged(lock), putOp(highKey))
+	c.Blocked = func(_, _ wire.Peer, m wire.Message) bool {
+		r, ok := m.(*wire.Report)
+		return ok && len(r.Attestations) > 0
+	}
+	c.submit(1, c.newWrite(lock))
+	c.submitTxn(x)
+	c.seals(1)
+	c.Blocked = nil
+	c.submit(1, c.newWrite(lock, func(w *wire.Write) { w.Delete, w.Value = true, nil }))
+	if c.await("the outcome", x.decided); x.answer.Outcome != wire.Sealed {
+		t.Errorf("got %+v", x.answers)
+	}
+}

@@ -268,6 +268,14 @@ type sealing struct {
 	*sealedEpoch
 	plain map[string]bool // the keys that plain writes have written
 	taken []*txn
+	// failed has the parts that have failed on keys which no plain write has written since.
+	failed []wire.Txn
+}
+
+func (e *sealing) overtake(key string) {
+	e.failed = slices.DeleteFunc(e.failed, func(part wire.Txn) bool {
+		return slices.ContainsFunc(part.Own(), func(op wire.Op) bool { return op.Condition != wire.Always && string(op.Key) == key })
+	})
 }
 
 // tryParts tests the conditions of a sealed batch's parts, after its plain writes.
@@ -281,7 +289,7 @@ func (c *cluster) tryParts(e *sealing, b *batch) {
 		case x.epoch != 0:
 			c.Failf("T8: %v is applied in epoch %d, and a part of it is ordered again", x, x.epoch)
 		case !e.meets(part.Own()):
-			x.failedIn = append(x.failedIn, e.header.Epoch)
+			e.failed = append(e.failed, part)
 		}
 	}
 }
@@ -311,6 +319,10 @@ func (c *cluster) takeParts(e *sealing, offering, commit *batch) {
 // applyTxns requires that the epoch equals its plain writes, and then whole transactions in any order.
 func (c *cluster) applyTxns(e *sealing) {
 	epoch, uses := e.header.Epoch, map[string]wire.OpKind{}
+	for _, part := range e.failed {
+		x := c.txns[part.Fingerprint()]
+		x.failedIn = append(x.failedIn, epoch)
+	}
 	for _, x := range e.taken {
 		switch {
 		case slices.Contains(x.sealedBy, nil):
