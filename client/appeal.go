@@ -92,8 +92,8 @@ func (w *writer) appeal(p *pending, routes *routing.Table, failed *routing.Route
 	post := func(all pleas) {
 		for url, plea := range all {
 			open++
-			body := codec.Append(nil, &plea)
-			go func() { verdicts <- w.postAppeal(ctx, url, body, plea.Len()) }()
+			body, judge := codec.Append(nil, &plea), p.plead(plea.Parts)
+			go func() { verdicts <- w.postAppeal(ctx, url, body, plea.Len(), judge) }()
 		}
 	}
 	post(first)
@@ -113,7 +113,7 @@ func (w *writer) appeal(p *pending, routes *routing.Table, failed *routing.Route
 }
 
 // postAppeal returns a backup's first decision on so many writes or parts, or else whether it has refused them all.
-func (w *writer) postAppeal(ctx context.Context, url string, body []byte, count int) verdict {
+func (w *writer) postAppeal(ctx context.Context, url string, body []byte, count int, judge func(i int, v verdict) verdict) verdict {
 	ctx, cancel := context.WithTimeout(ctx, appealTimeout)
 	defer cancel()
 	var connected atomic.Bool
@@ -145,7 +145,7 @@ func (w *writer) postAppeal(ctx context.Context, url string, body []byte, count 
 			return verdict{}
 		}
 		for _, d := range results.Decided {
-			if v := verdictOf(d.Result); v.decides() {
+			if v := judge(int(d.Index), verdictOf(d.Result)); v.decides() {
 				return v
 			} else if v.outcome == Refused {
 				count--

@@ -26,10 +26,11 @@ type transaction struct {
 	unfinished    int // parts
 	attempts      int // the most of any part
 	// over is set once a part has finished. The others are then not sent again: either the
-	// outcome is known, or they would wait in vain for that one.
+	// outcome is known, or they would wait in vain for that one. Only the inquest may still need them.
 	over, delivered bool
 	failure         verdict // of a part that was given up
 	failedKey       []byte  // of that part
+	inquest         inquest
 }
 
 // A part is what a pending sends in place of its Write, whose Key is only for routing.
@@ -41,7 +42,7 @@ type part struct {
 func newTransaction(whole wire.Txn, inDoubt bool) *transaction {
 	return &transaction{
 		whole: whole, bare: whole.Bare(), id: whole.ID, left: whole.ID != wire.RequestID{}, inDoubt: inDoubt,
-		failedKey: whole.Ops[0].Key,
+		failedKey: whole.Ops[0].Key, inquest: newInquest(&whole),
 	}
 }
 
@@ -105,7 +106,7 @@ func (w *writer) fitParts(writes []*pending, routes *routing.Table) []*pending {
 		switch {
 		case !p.isPart():
 			fitted = append(fitted, p)
-		case p.part.of.isOver():
+		case p.part.isNeedless():
 			needless = append(needless, p)
 		case p.last.reason == Conflict && p.part.of.hasShardDown(routes) && !w.abandoned(p) &&
 			remote.Now() < p.deadline(w.client.options.WritePatience):
@@ -128,10 +129,11 @@ func (t *transaction) hasShardDown(routes *routing.Table) bool {
 	return slices.ContainsFunc(t.whole.Ops, func(op wire.Op) bool { return routes.Find(op.Key).Down(remote.Now()) })
 }
 
-func (t *transaction) isOver() bool {
+func (p *part) isNeedless() bool {
+	t := p.of
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.over
+	return t.over && (t.delivered || !t.inquest.needs(&p.Txn))
 }
 
 // recordPart is what record does for a part alone.
@@ -142,6 +144,9 @@ func (p *pending) recordPart() {
 	defer t.mu.Unlock()
 	t.inDoubt = t.inDoubt || inDoubt
 	p.inDoubt = t.inDoubt
+	if t.inquest.heard(&p.part.Txn, p.last); p.last.fails() {
+		t.inquest.failed(p.last.epoch)
+	}
 }
 
 // leave gives p the id under which it is about to be signed. The first to leave may renew that.
@@ -152,29 +157,35 @@ func (p *part) leave(sealedEpoch uint64) {
 	if !t.left && t.id.Epoch+maxIDEpochLag < sealedEpoch {
 		t.id.Epoch = sealedEpoch
 	}
+	if !t.left {
+		t.inquest.soonest = max(t.id.Epoch, sealedEpoch) + 1
+	}
 	p.ID, t.left = t.id, true
+	t.inquest.sent(&p.Txn)
 }
 
 // finishPart takes the end of one part, and returns the room that this frees. The first part that
-// is decided speaks for the transaction. Without one, the result must wait for every attempt, and
-// the last part may stay under way to appeal them all.
+// is sealed speaks for the transaction, and so does the first failure once the inquest is closed.
+// Otherwise the result must wait for every attempt, and the last part may stay under way to appeal them all.
 func (w *writer) finishPart(p *pending) (weight int64, appealed bool) {
 	t := p.part.of
 	t.mu.Lock()
 	t.over, t.inDoubt = true, t.inDoubt || p.inDoubt
 	t.attempts = max(t.attempts, p.attempts)
 	// A conflict is what the other shards see of any trouble at one.
-	if p.last.reason != "" && cmp.Or(t.failure.reason, Conflict) == Conflict {
+	if p.last.fails() {
+		t.inquest.failed(p.last.epoch) // It may come from an appeal.
+	} else if p.last.reason != "" && cmp.Or(t.failure.reason, Conflict) == Conflict {
 		t.failure, t.failedKey = p.last, p.Key
 	}
-	if t.unfinished == 1 && !t.delivered && t.attempts > 0 && w.startAppeal(p, t.failedKey) {
+	if t.unfinished == 1 && !t.delivered && !t.inquest.closed() && t.attempts > 0 && w.startAppeal(p, t.failedKey) {
 		t.mu.Unlock()
 		return 0, true
 	}
 	if t.unfinished--; t.unfinished == 0 {
 		weight = t.weight
 	}
-	deliver, result := !t.delivered && (p.decided() || t.unfinished == 0), t.result(p.last)
+	deliver, result := !t.delivered && (p.decided() && !p.last.fails() || t.inquest.closed() || t.unfinished == 0), t.result(p.last)
 	t.delivered = t.delivered || deliver
 	t.mu.Unlock()
 	if deliver {
@@ -184,7 +195,11 @@ func (w *writer) finishPart(p *pending) (weight int64, appealed bool) {
 }
 
 func (t *transaction) result(last verdict) Result {
-	if !last.decides() {
+	switch {
+	case last.decides() && !last.fails():
+	case t.inquest.closed():
+		last = failureIn(t.inquest.first)
+	default:
 		last = t.failure
 	}
 	return last.result(t.id, t.attempts, t.inDoubt)

@@ -250,7 +250,7 @@ func (w *writer) settle(writes []*pending) {
 		case w.abandoned(p):
 			p.last.reason = Canceled
 			final = append(final, p)
-		case p.isPart() && p.part.of.isOver():
+		case p.isPart() && p.part.isNeedless():
 			final = append(final, p)
 		case p.last.reason == Conflict:
 			conflicting = append(conflicting, p)

@@ -16,6 +16,7 @@ import { type DeletedRange, DeleteError, deleteRange, DeleteStoppedError, type D
 import { Epochs } from "./epochs.js";
 import { Client, NoAnswerError, RefusedError, StaleRootError, VerificationError } from "./index.js";
 import { keptAt } from "./history.js";
+import { Inquest } from "./inquest.js";
 import { type Ending, type Item, Lanes } from "./lanes.js";
 import { Line } from "./line.js";
 import { type Kinds, parseList, parseOptions } from "./options.js";
@@ -97,7 +98,9 @@ interface Commit {
   pending: Pending[];
   /** The operations that will have no further attempt. Once there is one, the others would wait for it in vain. */
   finished: Pending[];
-  /** Ends the call early, since any shard's decision speaks for all. */
+  inquest: Inquest;
+  decided?: boolean;
+  /** Ends the call early, since the inquest's decision speaks for all shards. */
   decide: (p: Pending) => void;
   /** Makes room for another transaction, unless that has been done. */
   makeRoom?: () => void;
@@ -184,6 +187,13 @@ function sendingsOf({ operations, pending }: Commit, due: Pending[], routes: Rou
     p.left = true;
   }
   return [...sendings.values()];
+}
+
+function noteAttempt({ inquest, pending }: Commit, due: Pending[]): void {
+  for (const p of due) {
+    inquest.soonest = p.statement.epoch + 1;
+    inquest.sent(pending.indexOf(p));
+  }
 }
 
 function* groupsOf(writes: Pending[], most = MAX_GROUP_WRITES): Generator<Pending[]> {
@@ -283,15 +293,16 @@ export class Publisher {
     line.fit = Math.ceil(TXN_BYTES_AT_ONCE / sizes.reduce((total, bytes) => total + bytes));
     await line.enter(this.closing.signal);
     return resultOf(await new Promise<Pending>((decide, reject) => {
-      const commit: Commit = { operations, pending: operations.map(() => ({ ...shared })), finished: [], decide };
+      const commit: Commit = { operations, pending: operations.map(() => ({ ...shared })), finished: [], inquest: new Inquest(operations, shared.left), decide };
       commit.makeRoom = () => {
         commit.makeRoom = undefined;
         line.leave();
       };
       this.persist(commit.pending, commit).finally(() => commit.makeRoom?.()).then(async () => {
+        const givenUp = commit.finished.filter((p) => !decides(p.last));
         // A conflict is what the other shards see of any trouble at one.
-        const failed = commit.finished.find((p) => p.last.reason !== "conflict") ?? commit.finished[0] ?? shared;
-        if (!commit.finished.some((p) => decides(p.last))) await this.appeal(failed, commit);
+        const failed = givenUp.find((p) => p.last.reason !== "conflict") ?? givenUp[0] ?? shared;
+        if (!commit.decided) await this.appeal(failed, commit);
         return failed;
       }).then(decide, reject);
     }));
@@ -336,7 +347,6 @@ export class Publisher {
     const finish = (p: Pending) => {
       open--;
       commit?.finished.push(p);
-      if (decides(p.last)) commit?.decide(p);
     };
     const ended = (some: Pending[]) => {
       const waited = performance.now() - started;
@@ -345,6 +355,11 @@ export class Publisher {
       for (const p of some) {
         p.excusedMs = Math.min(p.excusedMs, waited);
         const { last, inDoubt } = p;
+        const decision = commit?.inquest.heard(writes.indexOf(p), last);
+        if (commit && decision) {
+          commit.decided = true;
+          commit.decide({ ...p, last: decision });
+        }
         // It may have waited long for its turn, which must not leave it without time for a split or a failover.
         if (!p.turnedAway && !inDoubt && last.outcome === "refused" && MOVED.includes(last.reason)) {
           [p.turnedAway, p.excusedMs] = [true, p.left ? waited : p.excusedMs];
@@ -369,8 +384,11 @@ export class Publisher {
       if (this.closing.signal.aborted) {
         for (const p of some) p.last = { outcome: "refused", reason: "canceled" };
         some.forEach(finish);
-      } else if (commit?.finished.length) some.forEach(finish);
-      else await this.attempt(some, ended, commit);
+      } else {
+        const needed = some.filter((p) => !commit?.finished.length || commit.inquest.needs(writes.indexOf(p)));
+        if (needed.length < some.length) some.filter((p) => !needed.includes(p)).forEach(finish);
+        if (needed.length > 0) await this.attempt(needed, ended, commit);
+      }
       if (due.length === 0 && open > 0) await new Promise<void>((resolve) => (wake = resolve));
       if (open === 0) return;
       // After a conflict, another shard may be about to say that a condition has failed.
@@ -386,7 +404,7 @@ export class Publisher {
     this.appealAt = Infinity;
     const sendings: Sending[] = commit ? sendingsOf(commit, commit.pending, routes) : [[p.statement, [p]]];
     const [statements, failed] = [sendings.map(([statement]) => statement), sendings.findIndex(([, some]) => some.includes(p))];
-    return appeal(this.agent, this.signer, routes, statements, failed, this.closing.signal).then(async (verdict) => {
+    return appeal(this.agent, this.signer, routes, statements, failed, this.closing.signal, commit?.inquest).then(async (verdict) => {
       if (decides(verdict)) {
         await this.epochs.confirm(verdict.epoch ?? 0);
         record(p, verdict, this.epochs.signed);
@@ -411,6 +429,7 @@ export class Publisher {
     if (writes.some((p) => !p.left)) await this.epochs.refresh().catch(() => undefined);
     for (const p of writes) if (!p.left && p.statement.epoch !== this.epochs.signed) renew(p, this.epochs.signed);
     for (const p of writes) p.wasSigned = true;
+    if (commit) noteAttempt(commit, writes);
     const sendings = commit ? sendingsOf(commit, writes, routes) : writes.map((p): Sending => [p.statement, [p]]);
     const signed = this.signer.sign(sendings.map(([statement]) => statement), randomBytes(SHORT_BYTES));
     const end = (some: Pending[]) => {

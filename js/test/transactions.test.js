@@ -52,6 +52,37 @@ test("a bad transaction is rejected before anything is sent", async (t) => {
   assert.equal(requests, 0);
 });
 
+/** Serves two shards, whose primaries give one verdict for each attempt and repeat the last. */
+async function twoShards(t, lower, upper, epochs) {
+  const [log, ids] = [new TestLog().seal(epochs), new Set()];
+  const primaries = await Promise.all([lower, upper].map((script) => servePrimary(t, ({ epoch, nonce }) => {
+    ids.add(epoch.toString(16).padStart(16, "0") + nonce);
+    return script.length > 1 ? script.shift() : script[0];
+  })));
+  const seed = await serve((url) => (url.pathname !== "/v1/map" ? log.answer(url) : { body: {
+    version: 1, nodes: primaries.map((primary, id) => ({ id, url: seed.url, write_url: primary.url })),
+    routes: ["", "6d"].map((lo, id) => ({ lo_hex: lo, primary: id, members: [id] })),
+  } }));
+  t.after(seed.close);
+  return { config: configOf(log, [seed.url]), ids };
+}
+
+test("a retry names the first epoch in which a condition failed", { concurrency: true }, async (t) => {
+  const [timedOut, noQuorum] = [{ outcome: "unknown", reason: "timed_out" }, { outcome: "refused", reason: "no_quorum" }];
+  const failed = (epoch) => ({ outcome: "refused", reason: "condition_failed", epoch });
+  await Promise.all([
+    [[timedOut, noQuorum, failed(2)], ["refused", 2]],
+    [[failed(4)], ["refused", 3]],
+    [[timedOut, { outcome: "refused", reason: "conflict" }], ["refused", 3]],
+    [[noQuorum], ["unknown", undefined]],
+  ].map(([lower, want], i) => t.test(`${i}: ${want}`, async (t) => {
+    const { config } = await twoShards(t, lower, [failed(3)], 5);
+    const publisher = await publisherOf(t, config, { patienceMs: want[1] ? 60_000 : 200 });
+    const { outcome, epoch } = await publisher.commit({ writes: puts("a", "z").map((w) => ({ ...w, ifAbsent: true })), retryOf: "7".padStart(48, "0") });
+    assert.deepEqual([outcome, epoch], want);
+  })));
+});
+
 test("the attempts at two shards end in one outcome", { concurrency: true }, async (t) => {
   const refused = (reason) => ({ outcome: "refused", reason });
   const [sealed, timedOut, conflict] = [{ outcome: "sealed", epoch: 1 }, { outcome: "unknown", reason: "timed_out" }, refused("conflict")];
@@ -64,17 +95,8 @@ test("the attempts at two shards end in one outcome", { concurrency: true }, asy
     [[timedOut, conflict], [refused("no_quorum")], ["unknown", "no_quorum"]],
     [[refused("forbidden"), sealed], [conflict], ["refused", "forbidden"]],
   ].map(([lower, upper, want], i) => t.test(`${i}: ${want}`, async (t) => {
-    const [log, ids] = [new TestLog().seal(2), new Set()];
-    const primaries = await Promise.all([lower, upper].map((script) => servePrimary(t, ({ epoch, nonce }) => {
-      ids.add(epoch.toString(16).padStart(16, "0") + nonce);
-      return script.length > 1 ? script.shift() : script[0];
-    })));
-    const seed = await serve((url) => (url.pathname !== "/v1/map" ? log.answer(url) : { body: {
-      version: 1, nodes: primaries.map((primary, id) => ({ id, url: seed.url, write_url: primary.url })),
-      routes: ["", "6d"].map((lo, id) => ({ lo_hex: lo, primary: id, members: [id] })),
-    } }));
-    t.after(seed.close);
-    const publisher = await publisherOf(t, configOf(log, [seed.url]), { patienceMs: want[0] === "sealed" ? 60_000 : 500 });
+    const { config, ids } = await twoShards(t, lower, upper, 2);
+    const publisher = await publisherOf(t, config, { patienceMs: want[0] === "sealed" ? 60_000 : 500 });
     const result = await publisher.commit({ writes: puts("z", "a", "b") });
     assert.deepEqual([ended(result), [...ids]], [want, [result.id]]);
   })));
