@@ -18,6 +18,7 @@ type transaction struct {
 	whole  wire.Txn // without its id
 	bare   wire.Txn // the same with all values withheld, so that each is hashed once for all parts
 	weight int64    // of the writer's room
+	large  [][]byte // a key of each large part, as it was first cut
 
 	mu sync.Mutex
 	id wire.RequestID
@@ -61,6 +62,9 @@ func (w *writer) commit(s *submission, t *transaction) {
 	parts := p.divide(nil, w.client.router.Table())
 	for _, p := range parts {
 		t.weight += int64(p.Size()) + pendingOverheadBytes
+		if p.part.IsLarge() {
+			t.large = append(t.large, p.Key)
+		}
 	}
 	t.weight = min(t.weight, w.client.options.MaxPendingBytes)
 	if w.room.Acquire(s.ctx, t.weight) != nil {
@@ -124,6 +128,12 @@ func (w *writer) fitParts(writes []*pending, routes *routing.Table) []*pending {
 }
 
 func (p *pending) isPart() bool { return p.part != nil }
+
+// isLargeAt reports whether a large part of t goes to a node. Its small ones for that node then go with it,
+// so that they come together, and wait on no stream of the small transactions.
+func (t *transaction) isLargeAt(url string, routes *routing.Table) bool {
+	return slices.ContainsFunc(t.large, func(key []byte) bool { return routes.Find(key).WriteURL == url })
+}
 
 func (t *transaction) hasShardDown(routes *routing.Table) bool {
 	return slices.ContainsFunc(t.whole.Ops, func(op wire.Op) bool { return routes.Find(op.Key).Down(remote.Now()) })

@@ -106,7 +106,7 @@ func (p *pending) laneIn(t *routing.Table) string {
 	switch {
 	case !p.isPart():
 		return p.target(t)
-	case p.part.IsLarge():
+	case p.part.IsLarge() || p.part.of.isLargeAt(p.target(t), t):
 		return p.target(t) + largePartsLane
 	}
 	return p.target(t) + partsLane

@@ -286,11 +286,10 @@ func TestALargePartThatWaitsHoldsUpNoOtherTransaction(t *testing.T) {
 	f := newFake(t, nil)
 	came, over := make(chan struct{}), make(chan struct{})
 	f.setAll(faults{credit: valueBytes, part: func(part *wire.Txn) wire.Result {
-		switch part.Own()[0].Key[0] {
-		case 'z': // A fake's stream takes one message at a time, so silence here would stall the other transaction too.
-			return refusal(wire.NoQuorum)
-		case 'a':
-			close(came)
+		if key := part.Own()[0].Key[0]; key == 'a' || key == 'z' {
+			if key == 'a' {
+				close(came)
+			}
 			f.mu.Unlock()
 			defer f.mu.Lock()
 			<-over
