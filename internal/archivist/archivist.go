@@ -83,6 +83,12 @@ type Archive struct {
 	next, oldest atomic.Uint64
 	overBudget   atomic.Bool
 	urge         chan struct{} // asks for a report now
+	// filled says that the filler has looked, and found nothing more to get from the archives that are up.
+	filled atomic.Bool
+
+	vouching      vouching
+	reread        chan struct{}
+	expiredBefore atomic.Uint64 // upkeep.expired, which is stored before oldest
 
 	turns   *line.Line
 	terms   *commitment.Budget
@@ -104,7 +110,7 @@ func Open(cfg Config) (*Archive, error) {
 	part := cfg.MemoryBytes / 16
 	cfg.VolumeBytes = cmp.Or(cfg.VolumeBytes, defaultVolumeBytes)
 	a := &Archive{
-		cfg: cfg, params: key.Params(), checker: cfg.Keys.Checker(), urge: make(chan struct{}, 1),
+		cfg: cfg, params: key.Params(), checker: cfg.Keys.Checker(), urge: make(chan struct{}, 1), reread: make(chan struct{}, 1),
 		turns:   line.New(cfg.Cores),
 		terms:   commitment.NewBudget(part * termsShare),
 		roots:   newCache[uint64, *reads.Root](smallCacheBytes, nil),
@@ -134,6 +140,7 @@ func (a *Archive) Run(ctx context.Context) {
 	f, u := a.newFollower(), a.newUpkeep()
 	running.Go(func() { f.run(ctx) })
 	running.Go(func() { u.run(ctx) })
+	running.Go(func() { a.rereadWhenAsked(ctx) })
 }
 
 // Close ends an Archive that no longer runs or serves.
@@ -162,7 +169,7 @@ const lagEpochs = 2 * wire.ReportEpochs
 // InService reports whether the sealers still take this archive's reports.
 func (a *Archive) InService() bool { return a.reported.Load() }
 
-// Ready returns why the archive is not following the registry, or nil. It may serve the past all the same.
+// Ready returns why the archive could not stand in for another, or nil. It serves what it has all the same.
 func (a *Archive) Ready() error {
 	switch d, end := a.directory.Load(), a.end(); {
 	case a.shelf.Room() != nil:
@@ -171,6 +178,8 @@ func (a *Archive) Ready() error {
 		return httpwire.Errorf(httpwire.Recovering, "this archive has yet to hear from a sealer, or to copy its first epoch")
 	case end+lagEpochs <= d.Epoch:
 		return httpwire.Errorf(httpwire.Stale, "this archive is at epoch %d, and the registry at %d", end-1, d.Epoch)
+	case !a.filled.Load():
+		return httpwire.Errorf(httpwire.Recovering, "this archive has yet to copy past epochs from the others")
 	}
 	return nil
 }

@@ -151,7 +151,7 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 	if p := f.puller; p != nil && (!wanted.Has(max(p.epoch, oldest)) || p.writer != nil && p.writer.Damaged()) {
 		f.leave()
 	}
-	if len(wanted) == 0 {
+	if f.filled.Store(len(wanted) == 0); len(wanted) == 0 {
 		return false, nil
 	}
 	if f.puller == nil {

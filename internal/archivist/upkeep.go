@@ -149,6 +149,7 @@ func (u *upkeep) expire() error {
 		return err
 	}
 	u.expired = max(u.expired, retained)
+	u.expiredBefore.Store(u.expired)
 	if budget := d.Retention.DiskBytes; budget != u.budgetBytes {
 		u.floor, u.budgetBytes = 0, budget
 	}

@@ -27,7 +27,8 @@ type public struct {
 	informed bool
 	silent   []wire.Peer // sealers that say nothing or lag, if informed
 
-	clockError time.Duration
+	silentKeepers []wire.Peer
+	clockError    time.Duration
 }
 
 type lookups struct {
@@ -47,6 +48,7 @@ const maxMaps = 64
 func (s *Sealer) publish() {
 	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.log.Leader(), clockError: s.clock.Skew()}
 	s.watchProgress()
+	p.silentKeepers = s.silentKeepers()
 	p.applied, p.lack, p.lost = s.log.Applied(), s.lack(), s.stock.lost
 	if s.chronicled != nil {
 		p.chronicledEnd = s.chronicled.Epoch + 1
@@ -102,6 +104,11 @@ func (s *Sealer) Ask(to wire.Peer, request wire.Message) (wire.Message, error) {
 		return nil, wire.Failf(wire.Unavailable, "the sealers are changing their leader")
 	case s.Self:
 		return s.Answer(to, request)
+	}
+	if to.IsArchive() { // They call the sealers, which otherwise need not know where they are.
+		if info, listed := s.State().Peer(to); listed {
+			s.env.Learn([]wire.PeerInfo{info})
+		}
 	}
 	return s.env.Call(to, request)
 }

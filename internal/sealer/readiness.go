@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/clock"
+	"github.com/shardroot/shardroot/internal/sealer/leave"
 )
 
 // This file says whether a sealer could stand in for another. That takes progress
@@ -132,3 +133,10 @@ func (s *Sealer) Ready() bool { return s.Unready() == nil }
 
 // LostRecords returns how many old roots and shard tables no sealer has. It may be called from anywhere.
 func (s *Sealer) LostRecords() int { return s.public.Load().lost }
+
+func (s *Sealer) silentKeepers() []wire.Peer {
+	return slices.DeleteFunc(s.ledger.Committee.All(), func(p wire.Peer) bool { return s.log.Silence(p) <= leave.KeeperPatience })
+}
+
+// SilentKeepers returns leave.Facts.SilentKeepers. It may be called from anywhere.
+func (s *Sealer) SilentKeepers() []wire.Peer { return s.public.Load().silentKeepers }

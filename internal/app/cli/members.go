@@ -163,7 +163,7 @@ func drainCommand(a *app) *cobra.Command {
 		Short: "Move every shard off some nodes, and wait until they are empty",
 		Long: "Move every shard off some nodes, which keep serving meanwhile, and wait until they are empty. That\n" +
 			"takes at least the proof window, because a node proves a shard's old epochs until they leave it.\n" +
-			"Ctrl-C ends only the wait.",
+			"An empty node is no keeper either, so it can be switched off. Ctrl-C ends only the wait.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			nodes := make([]wire.Peer, len(args))
@@ -207,7 +207,8 @@ func (a *app) drain(cmd *cobra.Command, nodes []wire.Peer, undo, wait bool) erro
 	defer c.Close()
 	for _, node := range nodes {
 		w := &drainWatch{app: a, client: c}
-		err := op.AwaitEmpty(cmd.Context(), node, func(m wire.Member, pins []wire.Pin) { w.show(cmd.Context(), m, pins) })
+		err := op.AwaitDrained(cmd.Context(), node, func(m wire.Member, pins []wire.Pin) { w.show(cmd.Context(), m, pins) },
+			a.warnOfChanges(node.String()+" holds no shard, but "))
 		if cmd.Context().Err() != nil {
 			return fmt.Errorf("stopped waiting; %v goes on draining", node)
 		} else if err != nil {
@@ -221,13 +222,24 @@ func (a *app) drain(cmd *cobra.Command, nodes []wire.Peer, undo, wait bool) erro
 	return nil
 }
 
+// warnOfChanges returns a function that prints each reason which is not the last one again.
+func (a *app) warnOfChanges(prefix string) func(reason string) {
+	var shown string
+	return func(reason string) {
+		if reason != shown {
+			shown = reason
+			a.warn("%s%s", prefix, inline([]byte(reason)))
+		}
+	}
+}
+
 func removeCommand(a *app) *cobra.Command {
 	var force bool
 	cmd := withOperator(&cobra.Command{
 		Use:   "remove NODE | ARCHIVE",
 		Short: "Take an empty node, or an archive, out of the registry for good",
 		Long: "Take an empty node out of the registry for good, or an archive whose epochs other archives have too.\n" +
-			"Every other process then refuses its key.\n\n" +
+			"It waits until those have read their volumes again. Every other process then refuses its key.\n\n" +
 			"It refuses a seed unless its own config has another that answers and is not draining. It cannot\n" +
 			"see other configs.",
 		Args: cobra.ExactArgs(1),
@@ -241,8 +253,12 @@ func removeCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if _, err := a.amend(cmd, wire.Amendment{Remove: node, Force: force}); err != nil {
+			op, err := a.operator(cmd)
+			if err != nil {
 				return err
+			}
+			if err := op.Remove(cmd.Context(), node, force, a.warnOfChanges("")); err != nil {
+				return operatorError(err)
 			}
 			return a.print(map[string]any{"name": node.String(), "state": "removed"}, "%v is removed, and stops by itself; delete its folder", node)
 		},

@@ -11,8 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardroot/shardroot/internal/app/daemon"
+	"github.com/shardroot/shardroot/internal/app/operator"
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/net/pki"
 )
 
@@ -26,6 +28,8 @@ const (
 	// settleEpochs lets a repaired replica's table of request ids cover every write
 	// under way (R7). If it had to lead sooner, their retries would end as unknown.
 	settleEpochs = 4
+	// Within reportSettles times as long, every process has reported or counts as down. No timeout cuts that short.
+	reportSettles = 5
 )
 
 func readyCommand(a *app) *cobra.Command {
@@ -33,10 +37,10 @@ func readyCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "ready FOLDER",
 		Short: "Wait until one machine's nodes and sealers have caught up, so that the next can be taken down",
-		Long: "Wait until it is safe to take the next machine down. Each process in FOLDER must have caught up,\n" +
-			"each node's disk must take writes, and the window's epochs and the pins must have their copies.\n" +
-			"If the last copy of a pin may be on a node that is down, start that node, even with an empty\n" +
-			"disk, or unpin the epoch.\n\n" +
+		Long: "Wait until it is safe to take the next machine down. Each process in FOLDER must have caught up, and\n" +
+			"roots, writes, the window's epochs, the pins and the archives must be able to do without any one other\n" +
+			"failure domain. So it may wait for a machine that is down: start that, even with an empty disk, or\n" +
+			"replace or remove its processes.\n\n" +
 			"It fails at once on an empty folder, such as a volume that is not mounted.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -44,7 +48,7 @@ func readyCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := awaitReady(cmd.Context(), folders, time.Now().Add(timeout)); err != nil {
+			if err := awaitReady(cmd.Context(), folders, time.Now().Add(timeout), probeOthers); err != nil {
 				return err
 			}
 			for _, p := range folders {
@@ -59,9 +63,9 @@ func readyCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-// awaitReady waits until every process has been in service for settleEpochs on end. It must get
+// awaitReady waits until every process has been in service for settleEpochs on end, and others agrees. It must get
 // new epochs meanwhile, since a node that is cut off, or has no sealers, goes on serving reads.
-func awaitReady(ctx context.Context, folders []*registry.Process, deadline time.Time) error {
+func awaitReady(ctx context.Context, folders []*registry.Process, deadline time.Time, others func(context.Context, []*registry.Process, uint64) error) error {
 	settle := settleEpochs * folders[0].Settings.EpochInterval
 	since, first := time.Now(), map[string]uint64{}
 	for ; ; time.Sleep(readyPoll) {
@@ -82,20 +86,41 @@ func awaitReady(ctx context.Context, folders []*registry.Process, deadline time.
 		}
 		settled := time.Since(since) >= settle
 		if waiting == nil && settled {
-			if waiting = probeHistory(ctx, folders); waiting != nil {
+			if waiting = others(ctx, folders, first[folders[0].Dir]); waiting != nil {
 				time.Sleep(historyPoll)
 			}
 		}
 		switch {
 		case waiting == nil && settled:
 			return nil
+		case errors.Is(waiting, errOldReports) && ctx.Err() == nil && time.Since(since) < reportSettles*settle:
 		case waiting != nil && (ctx.Err() != nil || time.Now().After(deadline) && (settled || len(first) == 0)):
 			return waiting
 		}
 	}
 }
 
-// probeHistory returns an error if one of the nodes lacks a past epoch that the next machine may have the last copy of.
+var errOldReports = errors.New("some other processes have yet to report")
+
+// probeOthers returns an error unless reports from after an epoch show that any other machine can be taken down.
+func probeOthers(ctx context.Context, folders []*registry.Process, after uint64) error {
+	p, err := registry.ReadProcess(folders[0].Dir)
+	if err != nil {
+		return err
+	}
+	switch epoch, err := operator.NextMayGo(ctx, p); {
+	case errors.Is(err, operator.ErrEarlierSealers) && release.Format(p.Version) < release.Five:
+		return probeHistory(ctx, folders)
+	case err != nil:
+		return fmt.Errorf("this machine is in service, but the registry is not ready to lose another: %w", err)
+	case epoch <= after:
+		return errOldReports
+	}
+	return nil
+}
+
+// probeHistory is all that sealers of an earlier release can be asked. It returns an error if
+// one of the nodes lacks a past epoch that the next machine may have the last copy of.
 func probeHistory(ctx context.Context, folders []*registry.Process) error {
 	i := slices.IndexFunc(folders, func(p *registry.Process) bool { return p.Role() == pki.Node })
 	if i < 0 {
@@ -114,13 +139,8 @@ func probeHistory(ctx context.Context, folders []*registry.Process) error {
 		return fmt.Errorf("%v is not known to be ready: %w", p.Self.ID, err)
 	}
 	for _, e := range status.Awaited {
-		switch {
-		case !slices.ContainsFunc(folders, func(p *registry.Process) bool { return p.Self.ID.String() == e.Name }):
-		case e.Pinned:
-			return fmt.Errorf("%s is not ready: shard %d has yet to be copied as of the pinned epoch %d; "+
-				"if 'status' shows no copy, start the nodes that are down, or unpin it", e.Name, e.Shard, e.Epoch)
-		default:
-			return fmt.Errorf("%s is not ready: at most one failure domain is known to have shard %d as of epoch %d, which has yet to leave the proof window", e.Name, e.Shard, e.Epoch)
+		if slices.ContainsFunc(folders, func(p *registry.Process) bool { return p.Self.ID.String() == e.Name }) {
+			return fmt.Errorf("%s is not ready: shard %d has too few copies as of epoch %d, which is pinned or in the proof window", e.Name, e.Shard, e.Epoch)
 		}
 	}
 	return nil

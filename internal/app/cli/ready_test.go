@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -39,6 +40,8 @@ func servedBy(t *testing.T, stats func() httpwire.Stats) (folders []*registry.Pr
 	return folders[:1], func() { record(server.URL) }
 }
 
+func nothingElse(context.Context, []*registry.Process, uint64) error { return nil }
+
 func TestReadyNeedsTheProcessItselfToMakeProgress(t *testing.T) {
 	var epoch atomic.Uint64
 	for want, stats := range map[string]func() httpwire.Stats{
@@ -48,7 +51,7 @@ func TestReadyNeedsTheProcessItselfToMakeProgress(t *testing.T) {
 	} {
 		folders, arrive := servedBy(t, stats)
 		arrive()
-		if err := awaitReady(t.Context(), folders, time.Now()); err == nil || !strings.Contains(err.Error(), want) {
+		if err := awaitReady(t.Context(), folders, time.Now(), nothingElse); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error with %q", err, want)
 		}
 	}
@@ -58,7 +61,7 @@ func TestReadyFollowsAProcessToItsNewAddress(t *testing.T) {
 	var epoch atomic.Uint64
 	folders, arrive := servedBy(t, func() httpwire.Stats { return httpwire.Stats{Name: "node-1", Epoch: epoch.Add(1)} })
 	arrive() // The command has read the folder before this.
-	if err := awaitReady(t.Context(), folders, time.Now().Add(10*time.Second)); err != nil {
+	if err := awaitReady(t.Context(), folders, time.Now().Add(10*time.Second), nothingElse); err != nil {
 		t.Error(err)
 	}
 }

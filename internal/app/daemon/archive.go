@@ -58,7 +58,10 @@ func (archiveMachine) Receive(wire.Peer, wire.Message) {}
 func (archiveMachine) PeerDown(wire.Peer)              {}
 func (archiveMachine) Tick()                           {}
 
-func (m archiveMachine) Answer(_ wire.Peer, request wire.Message) (wire.Message, error) {
+func (m archiveMachine) Answer(from wire.Peer, request wire.Message) (wire.Message, error) {
+	if r, ok := request.(*wire.VouchRequest); ok && from.IsSealer() {
+		return m.archive.Vouch(r)
+	}
 	return m.archive.Answer(request)
 }
 

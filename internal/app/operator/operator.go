@@ -223,21 +223,3 @@ func (o *Operator) Hold(ctx context.Context, epoch uint64) (release func(), err 
 		renewing.Wait()
 	}, nil
 }
-
-// AwaitEmpty waits until a draining node holds nothing, and reports what it
-// still holds meanwhile, with the registry's pins.
-func (o *Operator) AwaitEmpty(ctx context.Context, node wire.Peer, progress func(wire.Member, []wire.Pin)) error {
-	for ; ctx.Err() == nil; wait.For(ctx, drainPoll) {
-		roster, err := o.Roster(ctx, node)
-		switch {
-		case err != nil:
-			return err
-		case len(roster.Nodes) != 1 || !roster.Nodes[0].Draining:
-			return fmt.Errorf("%v is no longer draining", node)
-		case roster.Nodes[0].Follows+roster.Nodes[0].Leaving == 0:
-			return nil
-		}
-		progress(roster.Nodes[0], roster.Pins)
-	}
-	return ctx.Err()
-}

@@ -30,6 +30,7 @@ type Amendment struct {
 	Unsigned [][]byte
 	// Unchecked, unless zero, is the first epoch that came too late for the sealer who found
 	// Remove or Join to be safe. They are refused if what that rested on has changed since.
+	// For the removal of an archive, it is the first epoch in which the others' reports count.
 	Unchecked uint64
 	// By is the operator who asks, or zero. Revoking that one ends what the Amendment grants.
 	By Grantor

@@ -27,7 +27,7 @@ const (
 	Denied                         // the sender may not ask this
 	Invalid                        // the request makes no sense
 	Busy                           // too many are asking; wait, and ask no other sealer meanwhile
-	Waiting                        // sealing has stopped, and the detail says for what, starting with SealingWaits
+	Waiting                        // the detail says for what; it starts with SealingWaits if sealing has stopped
 )
 
 // SealingWaits starts the line that says why sealing has stopped.

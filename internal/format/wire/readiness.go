@@ -9,7 +9,8 @@ import (
 // This file holds what sealers ask each other before a machine is given up.
 
 func init() {
-	register(100, &ReadinessRequest{}, &Readiness{}, &ExpendableRequest{}, &Expendable{}, &CannotCall{}, &UncopiedRequest{}, &Uncopied{})
+	register(100, &ReadinessRequest{}, &Readiness{}, &ExpendableRequest{}, &Expendable{}, &CannotCall{}, &UncopiedRequest{}, &Uncopied{},
+		&VouchRequest{})
 }
 
 // A Lack is what keeps a sealer from being ready. It is zero if nothing does.
@@ -42,7 +43,8 @@ func Lacking(what string, sources []Peer) Lack {
 	return Lack{what, slices.Compact(slices.Sorted(slices.Values(sources)))}
 }
 
-// A ReadinessRequest asks a sealer whether another could be done without.
+// A ReadinessRequest asks a sealer whether another could be done without. From a process that visits, it asks whether
+// any other failure domain can be stopped. The answer is then Done, with the epoch of the oldest report that says so.
 type ReadinessRequest struct{}
 
 // Walk implements codec.Walker.
@@ -63,6 +65,7 @@ func (r *Readiness) Walk(c *codec.C) {
 
 // An ExpendableRequest asks the leader whether each of a node's shards has two
 // other members that have said that they hold the newest epoch's cut.
+// From an operator, it asks whether the node has no duty left, and is answered with Done.
 type ExpendableRequest struct{ Node Peer }
 
 // Walk implements codec.Walker.
@@ -104,6 +107,13 @@ func (u *Uncopied) Walk(c *codec.C) {
 	codec.Each(c, &u.None, codec.Uint[uint32])
 	codec.Each(c, &u.One, codec.Uint[uint32])
 }
+
+// A VouchRequest asks an archive for an ArchiveReport that follows a reading of all its volumes, begun when the epoch
+// Since or a later one was asked for. Until then it fails with the code Waiting. It needs format 5.
+type VouchRequest struct{ Since uint64 }
+
+// Walk implements codec.Walker.
+func (r *VouchRequest) Walk(c *codec.C) { codec.Uint(c, &r.Since) }
 
 // CannotCall tells a leader that the sender hears it, but cannot reach it at its recorded address.
 type CannotCall struct{}

@@ -38,6 +38,7 @@ type Sealer interface {
 	ClockError() time.Duration
 	Leader() wire.Peer
 	Applied() uint64
+	SilentKeepers() []wire.Peer
 	Ask(to wire.Peer, request wire.Message) (wire.Message, error)
 }
 
@@ -51,6 +52,7 @@ type Desk struct {
 	Survey func(sealer wire.Peer) (wire.Message, error)
 
 	waiting sync.Map // from an amendment's ID to a chan outcome
+	survey  survey
 }
 
 type outcome struct {
@@ -110,6 +112,10 @@ func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wi
 		return &wire.Done{Epoch: state.Epoch}, nil
 	case *wire.RenewRequest:
 		return d.renew(state, id, visitor)
+	case *wire.ReadinessRequest:
+		if id.Peer() != 0 {
+			return d.nextMayGo(ctx, id.Peer())
+		}
 	}
 	if id.Role != pki.Operator {
 		return nil, wire.Failf(wire.Denied, "%v is not an operator", id)
@@ -130,6 +136,8 @@ func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wi
 		return d.amend(ctx, state, id, r, wire.Grantor{Key: pki.Fingerprint(visitor), Name: id.Fingerprint()})
 	case *wire.RosterRequest:
 		return roster(state, r.Node)
+	case *wire.ExpendableRequest:
+		return d.drained(r.Node)
 	case *wire.ReleasesRequest:
 		return d.releases(ctx, state), nil
 	}
@@ -178,10 +186,10 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	if err := d.awaitCopies(ctx, state, a.Pin, deadline, checkCopied); err != nil {
 		return nil, err
 	}
-	if a.Unchecked, a.By = 0, by; a.Force && holdsShards(state, a.Remove) {
-		state, err = d.removeByForce(ctx, *a, state.Epoch)
+	if a.By = by; a.Remove != 0 {
+		state, err = d.remove(ctx, state, *a)
 	} else {
-		a.Force = a.Force && a.Remove.IsArchive() // The ledger then refuses a node that has been given a shard meanwhile.
+		a.Unchecked = 0
 		state, err = d.commit(ctx, *a)
 	}
 	if err != nil {

@@ -13,8 +13,8 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
-// This file commits the changes that give a machine up. Each waits until the others have
-// shown, after the request came, that they can do without it. The ledger then makes sure
+// This file gives a sealer's seat to a newcomer. That waits until the others have
+// shown, after the request came, that they can do without the old one. The ledger then makes sure
 // that nothing has come between that evidence and the change.
 
 const (
@@ -32,45 +32,6 @@ const (
 // patience is how long the nodes' evidence is awaited.
 func (d *Desk) patience() time.Duration {
 	return min(evidenceEpochs*d.Welcome.Settings.EpochInterval+evidenceSlack, maxEvidenceWait)
-}
-
-func holdsShards(state *ledger.State, p wire.Peer) bool {
-	n, err := state.Member(p)
-	return err == nil && len(n.Holds) > 0
-}
-
-// removeByForce commits a once two other members of each of the node's shards
-// have said that they hold the newest cut, and no past epoch needs the node. The request came in the epoch asked.
-func (d *Desk) removeByForce(ctx context.Context, a wire.Amendment, asked uint64) (*ledger.State, error) {
-	refusal := wire.Failf(wire.Unavailable, "no epoch is being sealed, so nothing is known of the other replicas")
-	var fewest []uint32
-	for deadline := time.Now().Add(d.patience()); time.Now().Before(deadline) && wait.For(ctx, evidencePoll); {
-		found, err := wire.As[*wire.Expendable](d.Sealer.Ask(d.Sealer.Leader(), &wire.ExpendableRequest{Node: a.Remove}))
-		switch {
-		case err != nil || found.Epoch <= asked:
-		case len(found.Short) == 0 && found.Keeps != nil:
-			fewest, refusal = []uint32{}, needed(found.Keeps)
-		case len(found.Short) == 0:
-			a.Unchecked, asked = found.Epoch+1, found.Epoch
-			if state, err := d.commit(ctx, a); !errors.Is(err, ledger.ErrOvertaken) {
-				return state, err
-			}
-			refusal = wire.Failf(wire.Unavailable, "%v", ledger.ErrOvertaken)
-		case fewest == nil || len(found.Short) <= len(fewest): // Just after a seal nobody has reported.
-			fewest = found.Short
-			refusal = wire.Failf(wire.Invalid, "shard %d is not known to have two healthy replicas besides %v", fewest[0], a.Remove)
-		}
-	}
-	return nil, refusal
-}
-
-// needed returns the refusal to remove a node that a past epoch needs.
-func needed(e *wire.ScarceEpoch) error {
-	if e.Pinned {
-		return wire.Failf(wire.Invalid, "shard %d is not known to have two copies of the pinned epoch %d besides that of %v: "+
-			"wait until 'status' shows them, or unpin the epoch", e.Shard, e.Epoch, e.Node)
-	}
-	return wire.Failf(wire.Invalid, "%v may have the last copy of shard %d as of epoch %d: wait until that has left the proof window", e.Node, e.Shard, e.Epoch)
 }
 
 // replace commits a, which gives seat, or a new one, to a newcomer, if enough other sealers are ready to

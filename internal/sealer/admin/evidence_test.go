@@ -42,6 +42,8 @@ func newStandIn() *standIn {
 func (s *standIn) Leader() wire.Peer { return wire.Sealer(1) }
 func (s *standIn) Applied() uint64   { return 50 }
 
+func (s *standIn) SilentKeepers() []wire.Peer { return nil }
+
 func (s *standIn) State() *ledger.State {
 	state := &ledger.State{Shards: []*ledger.Shard{{ShardState: wire.ShardState{Members: []wire.Peer{1, 2, 3}}}}, Nodes: []*ledger.Node{nil}}
 	state.Epoch, state.Pins = 10+uint64(time.Since(s.began)/testInterval), []uint64{3}
@@ -140,7 +142,7 @@ func TestForcedRemovalGoesByReportsThatFollowIt(t *testing.T) {
 					}
 					return new(wire.Report)
 				}
-				_, err := s.desk.removeByForce(t.Context(), wire.Amendment{Remove: 1, Force: true}, asked)
+				_, err := s.desk.removeNode(t.Context(), wire.Amendment{Remove: 1, Force: true}, asked)
 				if wantRefusal(t, err, c.refusal); (len(s.amended) > 0) != (c.refusal == "") {
 					t.Errorf("committed %+v", s.amended)
 				}
@@ -154,7 +156,7 @@ func TestForcedRemovalThatIsOvertakenIsCheckedAgain(t *testing.T) {
 		s := newStandIn()
 		s.report = func(wire.Peer, uint64) *wire.Report { return new(wire.Report) }
 		s.refusals = []error{ledger.ErrOvertaken}
-		_, err := s.desk.removeByForce(t.Context(), wire.Amendment{Remove: 1, Force: true}, 10)
+		_, err := s.desk.removeNode(t.Context(), wire.Amendment{Remove: 1, Force: true}, 10)
 		if err != nil || len(s.amended) != 2 || s.amended[0].Unchecked != 12 || s.amended[1].Unchecked != 13 {
 			t.Errorf("got %v after %+v, want one try for each of two epochs", err, s.amended)
 		}

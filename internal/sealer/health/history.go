@@ -11,6 +11,9 @@ import (
 // This file counts the copies of pinned epochs and of the window's (R16). Members copy the pins that
 // they lack. Nobody copies the window, so an epoch of it that has one copy left is waited out.
 
+// FreshEpochs is by how many epochs a report may be older than a Status that counts it.
+const FreshEpochs = silentEpochs
+
 // A holder is what one node has said of a shard's past.
 type holder struct {
 	id     wire.Peer
@@ -106,7 +109,7 @@ func (t *Tracker) AddHistory(s *ledger.State, status *wire.Status) {
 	for i, pin := range s.Pins {
 		status.Pins[i].Epoch = pin
 	}
-	awaited := map[wire.Peer]bool{}
+	awaited := map[wire.Peer]int{} // the index of its entry
 	for i := range status.Shards {
 		sum := &status.Shards[i]
 		shard := s.Shard(sum.Shard)
@@ -125,8 +128,14 @@ func (t *Tracker) AddHistory(s *ledger.State, status *wire.Status) {
 			}
 			for _, h := range holders {
 				sum.CopiesPin = sum.CopiesPin || e.Pinned && h.member && h.proves(e) == lacks && copiesBesides(h.id, holders, e) > 0
-				if e.Node = h.id; h.awaited(e, holders) && !awaited[h.id] {
-					awaited[h.id], status.Awaited = true, append(status.Awaited, *e)
+				if e.Node = h.id; !h.awaited(e, holders) {
+					continue
+				}
+				// PinCopiesLacking shows a scarce pin too, but only this shows a scarce epoch of the window.
+				if k, listed := awaited[h.id]; !listed {
+					awaited[h.id], status.Awaited = len(status.Awaited), append(status.Awaited, *e)
+				} else if status.Awaited[k].Pinned && !e.Pinned {
+					status.Awaited[k] = *e
 				}
 			}
 		})

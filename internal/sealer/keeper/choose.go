@@ -109,6 +109,9 @@ func (c Committee) Toward(chosen []Candidate, sealers int) *Committee {
 	return c.Begin(next)
 }
 
+// TooFew reports whether c may not shrink to so many keepers.
+func (c Committee) TooFew(keepers, sealers int) bool { return keepers < c.least(sealers) }
+
 // Dwindling reports whether a committee lacks two keepers to spare for Keeping, and not because one site is away.
 func (c Committee) Dwindling(committee []Candidate) bool {
 	answering, silentSites := 0, map[place]bool{}

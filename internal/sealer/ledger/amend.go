@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/placement"
 )
@@ -272,7 +273,7 @@ func (l *Ledger) canSpare(n *Node) error {
 // remove ends a node's boot, so that nothing it has said counts, and revokes its key.
 func (l *Ledger) remove(p wire.Peer, force bool, unchecked uint64) error {
 	if p.IsArchive() {
-		return l.removeArchive(p, force)
+		return l.removeArchive(p, force, unchecked)
 	}
 	n, err := l.Member(p)
 	if err != nil {
@@ -296,6 +297,12 @@ func (l *Ledger) remove(p wire.Peer, force bool, unchecked uint64) error {
 	}
 	if err := l.canSpare(n); err != nil {
 		return err
+	}
+	// Two removals may each have been checked while the other's keeper still counted.
+	keepers := l.Committee.All()
+	changing := len(l.Committee.Former) > 0 || slices.ContainsFunc(keepers, func(q wire.Peer) bool { return l.Node(q) != nil && l.Node(q).Standing == Gone })
+	if l.Format >= release.Five && changing && slices.Contains(keepers, p) {
+		return fmt.Errorf("%w: the keepers are changing", ErrOvertaken)
 	}
 	if !l.IsRevoked(n.Key) {
 		if err := l.roomInEarlierList(); err != nil {

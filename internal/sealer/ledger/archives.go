@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -127,33 +128,59 @@ func (l *Ledger) addArchive(place wire.PeerInfo, keys wire.KeyRange) (wire.Peer,
 	return place.ID, nil
 }
 
-// removeArchive revokes an archive's key. Without force, others that are up and undamaged must have all that it has.
-func (l *Ledger) removeArchive(p wire.Peer, force bool) error {
+// removeArchive revokes an archive's key. Without force, others that are up and undamaged must have all that it has,
+// and must have said so in the epoch since or later.
+func (l *Ledger) removeArchive(p wire.Peer, force bool, since uint64) error {
 	i := l.archive(p)
 	if i < 0 && p != wire.NewArchive && p.Number() <= int(l.ArchivesJoined) {
 		return nil // The request was repeated.
 	} else if i < 0 {
 		return fmt.Errorf("there is no archive called %v", p)
 	}
-	a := &l.Archives[i]
-	sound := l.Directory()
-	sound.All = slices.DeleteFunc(sound.All, func(other wire.ArchiveInfo) bool { return !sound.Up(&other) || other.DamagedVolumes > 0 })
-	others := sound.Whole(a.Keys, p)
-	var oldest uint64 // Each archive lets epochs expire at its own moment.
-	for _, other := range l.Archives {
-		oldest = max(oldest, other.Expired)
-	}
-	for _, kept := range a.Kept.Within(wire.Epochs{First: oldest, End: l.WindowStart()}) {
-		if alone := others.Lacks(kept); len(alone) > 0 && !force {
-			return fmt.Errorf("only %v has some keys as of epochs %d to %d, leaving out archives that are down or damaged: "+
-				"wait until another has them, or give them up with --force",
-				p, alone[0].First, alone[0].End-1)
+	a, all := &l.Archives[i], l.Directory()
+	err := l.CanSpareArchive(p, func(other *wire.ArchiveInfo) *wire.ArchiveReport {
+		if !all.Up(other) || l.Format >= release.Five && other.Seen < since {
+			return nil
 		}
+		return &other.ArchiveReport
+	})
+	if err != nil && !force {
+		return err
 	}
 	if !l.IsRevoked(a.Key) {
 		l.addRevocation(a.Key)
 	}
 	l.Archives = slices.Concat(l.Archives[:i], l.Archives[i+1:])
+	return nil
+}
+
+// OnlyIn returns the epochs in which the archive p has keys that no undamaged other has.
+// said returns the report that counts of each, or nil.
+func (s *State) OnlyIn(p wire.Peer, said func(*wire.ArchiveInfo) *wire.ArchiveReport) wire.EpochSet {
+	i := s.archive(p)
+	if i < 0 {
+		return nil
+	}
+	var sound wire.Archives
+	var oldest uint64 // Each archive lets epochs expire at its own moment.
+	for _, other := range s.Directory().All {
+		oldest = max(oldest, other.Expired)
+		if r := said(&other); r != nil && r.DamagedVolumes == 0 {
+			other.ArchiveReport = *r
+			sound.All = append(sound.All, other)
+			oldest = max(oldest, r.Expired)
+		}
+	}
+	a := &s.Archives[i]
+	return a.Kept.Within(wire.Epochs{First: oldest, End: wire.NoEpoch}).Without(sound.Whole(a.Keys, p))
+}
+
+// CanSpareArchive returns an error if OnlyIn has an epoch that has left the window.
+func (s *State) CanSpareArchive(p wire.Peer, said func(*wire.ArchiveInfo) *wire.ArchiveReport) error {
+	if alone := s.OnlyIn(p, said).Within(wire.Epochs{End: s.WindowStart()}); len(alone) > 0 {
+		return fmt.Errorf("only %v has some keys as of epochs %d to %d, leaving out archives that are down or damaged: "+
+			"wait until another has them, or give them up with --force", p, alone[0].First, alone[0].End-1)
+	}
 	return nil
 }
 

@@ -135,6 +135,7 @@ func TestAnArchiveThatIsDownOrDamagedIsNoCopy(t *testing.T) {
 	amend(t, l, aboutArchives(wire.ArchiveChange{From: second, Report: damaged}), "")
 	amend(t, l, wire.Amendment{Remove: first}, "only archive-1 has")
 	keeps(t, l, second, 0, 11)
+	amend(t, l, wire.Amendment{Remove: first, Unchecked: l.Epoch + 1}, "only archive-1 has")
 	amend(t, l, wire.Amendment{Remove: first}, "")
 }
 

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -38,11 +39,28 @@ func (s *State) NextCommittee(silence func(wire.Peer) time.Duration) *keeper.Com
 	if len(c.Former) > 0 {
 		return c.End()
 	}
+	c, chosen := s.chooseKeepers(silence, func(n *Node) bool { return !n.drained() })
+	if !couldFound(chosen) || c.TooFew(len(chosen), len(s.Sealers)) {
+		// A drained keeper stays for as long as it is needed. None is ever taken back, since it may be switched off at any time.
+		c, chosen = s.chooseKeepers(silence, func(n *Node) bool { return !n.drained() || slices.Contains(s.Committee.Keepers, n.ID) })
+	}
+	next := c.Toward(chosen, len(s.Sealers))
+	if next == nil && c.Full < s.Committee.Full {
+		return c.Begin(c.Keepers)
+	}
+	return next
+}
+
+func (n *Node) drained() bool { return n.Standing == Draining && len(n.Holds) == 0 }
+
+// chooseKeepers returns the best committee among some of the nodes, and the present one with the Full that they allow.
+func (s *State) chooseKeepers(silence func(wire.Peer) time.Duration, eligible func(*Node) bool) (keeper.Committee, []keeper.Candidate) {
+	c := s.Committee
 	var candidates []keeper.Candidate
 	present, fit := map[wire.Peer]bool{}, 0
 	for _, p := range c.Keepers {
 		n := s.Node(p)
-		if present[p] = true; n == nil || n.Standing == Gone {
+		if present[p] = true; n == nil || n.Standing == Gone || !eligible(n) {
 			continue
 		}
 		candidate := n.candidate()
@@ -57,15 +75,16 @@ func (s *State) NextCommittee(silence func(wire.Peer) time.Duration) *keeper.Com
 	}
 	// A full committee in good order spares a large registry the look at every node.
 	if fit == keeper.MaxKeepers && len(c.Choose(candidates, s.Sealers, s.Epoch)) == fit {
-		return nil
+		return c, candidates
 	}
 	for _, n := range s.Nodes {
-		if n != nil && n.Standing != Gone && !present[n.ID] && silence(n.ID) == 0 {
+		if n != nil && n.Standing != Gone && eligible(n) && !present[n.ID] && silence(n.ID) == 0 {
 			candidates = append(candidates, n.candidate())
 		}
 	}
 	// Only an operator's changes to the registry lower Full, and no silence does.
-	c.Full = min(max(c.Full, len(c.Keepers)), len(keeper.Committee{}.Choose(s.everyCandidate(), s.Sealers, 0)))
+	every := slices.DeleteFunc(s.everyCandidate(), func(k keeper.Candidate) bool { return !eligible(s.Node(k.ID)) })
+	c.Full = min(max(c.Full, len(c.Keepers)), len(keeper.Committee{}.Choose(every, s.Sealers, 0)))
 	chosen := c.Choose(candidates, s.Sealers, s.Epoch)
 	if !couldFound(chosen) || c.Dwindling(chosen) {
 		// A restart of the sealers, or two more deaths, would now stop sealing. So the silent ones get no more time, if that helps.
@@ -78,11 +97,7 @@ func (s *State) NextCommittee(silence func(wire.Peer) time.Duration) *keeper.Com
 			chosen = fewer
 		}
 	}
-	next := c.Toward(chosen, len(s.Sealers))
-	if next == nil && c.Full < s.Committee.Full {
-		return c.Begin(c.Keepers)
-	}
-	return next
+	return c, chosen
 }
 
 // everyCandidate returns the registry's nodes, as if all of them answered.

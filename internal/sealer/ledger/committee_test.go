@@ -125,3 +125,30 @@ func TestAnUpgradeDrawsNoKeeperThatHasNeverRun(t *testing.T) {
 		t.Errorf("the keepers are %v, want one of each domain but the new one", got)
 	}
 }
+
+func TestADrainedNodeIsAKeeperOnlyWhileItIsNeeded(t *testing.T) {
+	l := started(t)
+	l.putNode(wire.PeerInfo{ID: 6, Domain: "6"})
+	settleKeepers(t, l, nil)
+	amend(t, l, wire.Amendment{Drain: 4}, "")
+	amend(t, l, wire.Amendment{Drain: 6}, "")
+	dead := map[wire.Peer]time.Duration{3: KeeperAbsence}
+	if got := settleKeepers(t, l, dead); !slices.Contains(got, 4) {
+		t.Errorf("beside a dead node the keepers are %v, too few of which answer for a founding", got)
+	}
+	for _, silent := range []map[wire.Peer]time.Duration{nil, dead} {
+		if got := settleKeepers(t, l, silent); len(got) != 3 || slices.Contains(got, 4) || slices.Contains(got, 6) {
+			t.Errorf("with %v silent the keepers are %v, want no drained one", silent, got)
+		}
+	}
+}
+
+func TestKeepersAreRemovedOneAtATime(t *testing.T) {
+	l := started(t)
+	l.putNode(wire.PeerInfo{ID: 6, Domain: "6", Key: wire.Hash{6}})
+	settleKeepers(t, l, nil)
+	amend(t, l, wire.Amendment{Remove: 6}, "")
+	amend(t, l, wire.Amendment{Remove: 4}, "the keepers are changing")
+	settleKeepers(t, l, nil)
+	amend(t, l, wire.Amendment{Remove: 4}, "")
+}

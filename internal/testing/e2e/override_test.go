@@ -120,7 +120,14 @@ func TestTwoMachinesOfThreeGoOnWithoutTheThird(t *testing.T) {
 	for _, folder := range survivors {
 		stops = append(stops, Spawn(t, "serve", folder, "--lost", "node-3,sealer-3"))
 	}
-	awaitMachines(t, survivors...)
+	for _, folder := range survivors {
+		Eventually(t, func() error {
+			if out := Run(t, "", "ready", folder, "--timeout=1s").want(t, 1, ""); !strings.Contains(out.Stderr, "sealer-3 is down") {
+				return errors.New(out.Stderr)
+			}
+			return nil
+		})
+	}
 	s.works(t)
 
 	successor := t.TempDir()

@@ -1,0 +1,97 @@
+package archivist
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/reads/readstest"
+)
+
+func TestAnArchiveIsNotReadyWhileItCanGetMoreOfThePast(t *testing.T) {
+	w := newWorld(t, readstest.Options{})
+	first := w.join(wire.KeyRange{}).start()
+	w.sealRandom(10)
+	first.keeps(0, 10)
+	w.closeWindow()
+	var asked atomic.Int64
+	w.setTamper(func(_ wire.Peer, request, reply wire.Message) (wire.Message, error) {
+		if r, ok := request.(*wire.CutsRequest); ok && r.Epoch < 10 {
+			asked.Add(1)
+			return nil, errDown
+		}
+		return reply, nil
+	})
+	m := w.join(wire.KeyRange{}).start()
+	m.keeps(10, 10)
+	if w.eventually("it has asked for the past", func() bool { return asked.Load() > 0 }); m.Ready() == nil {
+		t.Error("it is ready without the past")
+	}
+	w.setTamper(nil)
+	w.eventually("it is ready", func() bool { return m.Ready() == nil })
+	m.proves(0, 10)
+}
+
+func (m *member) vouches(since uint64) (kept wire.EpochSet) {
+	m.world.eventually("it has read its volumes", func() bool {
+		report, err := m.Vouch(&wire.VouchRequest{Since: since})
+		if failure, failed := errors.AsType[*wire.Failure](err); failed {
+			return failure.Code != wire.Waiting
+		}
+		kept = report.Kept
+		return true
+	})
+	return kept
+}
+
+func TestAnArchiveVouchesOnlyForWhatItsDiskStillHas(t *testing.T) {
+	eachTable := func(spoil func(vfs.FS, string) error) func(vfs.FS, string) error {
+		return func(fs vfs.FS, dir string) error {
+			names, err := fs.List(dir)
+			for _, name := range names {
+				if strings.HasSuffix(name, ".sst") {
+					err = errors.Join(err, spoil(fs, fs.PathJoin(dir, name)))
+				}
+			}
+			return err
+		}
+	}
+	for name, spoil := range map[string]func(fs vfs.FS, dir string) error{
+		"its folder is deleted":  vfs.FS.RemoveAll,
+		"its tables are deleted": eachTable(vfs.FS.Remove),
+		"its tables are damaged": eachTable(func(fs vfs.FS, path string) error {
+			f, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			if err != nil {
+				return err
+			}
+			_, err = f.WriteAt([]byte("damage"), 8)
+			return errors.Join(err, f.Close())
+		}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, readstest.Options{})
+			m := w.join(wire.KeyRange{}).start()
+			w.sealRandom(5)
+			m.keeps(0, 5)
+			w.closeWindow()
+			if got := m.vouches(6); !slices.Equal(got, wire.EpochSet{{End: 6}}) {
+				t.Fatalf("a sound archive vouches for %v", got)
+			}
+			m.proves(0, 5) // That fills its caches.
+			fs := m.cfg.FS
+			volumes, err := fs.List(m.cfg.Dir)
+			w.must(err)
+			for _, name := range volumes {
+				w.must(spoil(fs, fs.PathJoin(m.cfg.Dir, name)))
+			}
+			if got := m.vouches(7); got.Has(2) {
+				t.Errorf("it vouches for %v", got)
+			}
+		})
+	}
+}
