@@ -159,6 +159,8 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.M
 		return s.answerReport(p, from, r)
 	case *wire.TileRequest:
 		return s.answerTile(p, r)
+	case *wire.ScarceRequest:
+		return s.answerScarce(p, from, r)
 	case *wire.MapRequest:
 		return s.answerMap(p.state, r.Since), nil
 	}

@@ -140,3 +140,13 @@ func (s *Sealer) silentKeepers() []wire.Peer {
 
 // SilentKeepers returns leave.Facts.SilentKeepers. It may be called from anywhere.
 func (s *Sealer) SilentKeepers() []wire.Peer { return s.public.Load().silentKeepers }
+
+func (s *Sealer) answerScarce(p *public, from wire.Peer, r *wire.ScarceRequest) (wire.Message, error) {
+	switch {
+	case p.informed:
+		return s.health.Scarce(p.state, r.Node), nil
+	case p.leader == s.Self || from.IsSealer():
+		return nil, wire.Failf(wire.Unavailable, "the sealers are changing their leader")
+	}
+	return s.Ask(p.leader, r)
+}

@@ -52,3 +52,16 @@ func (e *ScarceEpoch) Walk(c *codec.C) {
 	codec.Uint(c, &e.Epoch)
 	c.Bool(&e.Pinned)
 }
+
+// A ScarceRequest asks the leader, through any sealer, which of a node's gaps in the window matter. It needs format 5.
+type ScarceRequest struct{ Node Peer }
+
+// Walk implements codec.Walker.
+func (r *ScarceRequest) Walk(c *codec.C) { codec.Uint(c, &r.Node) }
+
+// Scarce answers a ScarceRequest with the epochs that the node is not known to have, and
+// at most one other failure domain is. Those that none is known to have are Unsure.
+type Scarce struct{ Gaps []Gap }
+
+// Walk implements codec.Walker.
+func (s *Scarce) Walk(c *codec.C) { codec.List(c, &s.Gaps) }

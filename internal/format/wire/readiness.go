@@ -10,7 +10,7 @@ import (
 
 func init() {
 	register(100, &ReadinessRequest{}, &Readiness{}, &ExpendableRequest{}, &Expendable{}, &CannotCall{}, &UncopiedRequest{}, &Uncopied{},
-		&VouchRequest{})
+		&VouchRequest{}, &ScarceRequest{}, &Scarce{})
 }
 
 // A Lack is what keeps a sealer from being ready. It is zero if nothing does.

@@ -212,6 +212,11 @@ func (s *Service) Cuts(epoch uint64, shards []uint32) ([]wire.SealedShard, error
 	return s.cuts(ask, epoch, shards)
 }
 
+// Scarce asks the leading sealer for the epochs of the window that need this node. It blocks.
+func (s *Service) Scarce() (*wire.Scarce, error) {
+	return ask[*wire.Scarce](s, &wire.ScarceRequest{Node: s.cfg.Self})
+}
+
 func (s *Service) cuts(ask func(*Service, wire.Message) (*wire.EpochReply, error), epoch uint64, shards []uint32) ([]wire.SealedShard, error) {
 	reply, err := ask(s, &wire.EpochRequest{Epoch: epoch, Shards: shards})
 	if err != nil {

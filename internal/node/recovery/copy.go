@@ -80,6 +80,7 @@ type Copy struct {
 	repair   repairPlan
 	hurried  atomic.Bool // repair.vital, for its job
 	fallback fallback
+	past     past
 	// pins has its cut at the pinned epochs for which that is known, or nil if it was made later.
 	pins        map[uint64]*pinnedCut
 	staleSince  uint64  // the epoch since which it has lacked the sealed cut, or zero

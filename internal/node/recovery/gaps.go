@@ -77,12 +77,14 @@ func (m *Manager) appendGaps(gaps []wire.Gap, c *Copy) []wire.Gap {
 	}
 	first := m.windowStart
 	if serves {
-		newest := m.store.Gaps(number, first, func(first, last uint64) {
-			gaps = append(gaps, wire.Gap{Shard: number, First: first, Last: last, Unsure: former && m.unread.kept})
-		})
-		if end := m.readableFrom(c); first < end {
-			gaps = append(gaps, wire.Gap{Shard: number, First: first, Last: end - 1, Unsure: true})
+		filled := m.filled(c)
+		add := func(first, end uint64, unsure bool) {
+			for _, lacked := range filled.Lacks(wire.Epochs{First: first, End: end}) {
+				gaps = append(gaps, wire.Gap{Shard: number, First: lacked.First, Last: lacked.End - 1, Unsure: unsure})
+			}
 		}
+		newest := m.store.Gaps(number, first, func(first, last uint64) { add(first, last+1, former && m.unread.kept) })
+		add(first, m.readableFrom(c), true)
 		// The report goes out before any member has computed the epoch's commit batch (T7).
 		if first = max(first, newest+1); c.Holds() || c.AwaitsCommit() || storedSeq == c.State().Cut.Seq {
 			return gaps

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
@@ -12,12 +13,15 @@ import (
 // stores those before it is repaired, and also if it has since been replaced (R9, R16).
 
 // missedEpochs is for how many epochs repairs wait for sealers that go on sealing, but do not name a past cut.
+// They wait on while no other node is known to have it, unless the shard needs them for a quorum.
 const missedEpochs = 8
 
 type missedWork struct {
 	asking   bool
 	askAt    time.Duration
 	giveUpAt uint64 // an epoch, or zero if the last requests were answered
+	// scarce is the leader's answer that came with the last refusals, or nil.
+	scarce *wire.Scarce
 }
 
 // nextMissed returns the next provable epoch to ask about for c, and whether there is one.
@@ -49,12 +53,10 @@ func (m *Manager) AskMissed() []Job {
 		w.giveUpAt = 0
 		return nil
 	}
-	// The read path keeps each answer as its record of that epoch, so it is asked for every shard.
-	numbers := make([]uint32, len(m.copies))
-	for i, c := range m.copies {
-		numbers[i] = c.Shard()
-	}
+	numbers := m.numbers()
 	got := map[uint64][]wire.SealedShard{}
+	var scarce *wire.Scarce
+	late := w.giveUpAt != 0 && m.epoch >= w.giveUpAt && release.InUse() >= release.Five
 	w.asking = true
 	return job(machine.Urgent, func() {
 		for _, epoch := range epochs {
@@ -62,8 +64,11 @@ func (m *Manager) AskMissed() []Job {
 				got[epoch] = shards
 			}
 		}
+		if late && len(got) < len(epochs) {
+			scarce, _ = m.config.Scarce()
+		}
 	}, func() []Job {
-		if w.asking = false; len(got) == len(epochs) {
+		if w.asking, w.scarce = false, scarce; len(got) == len(epochs) {
 			w.giveUpAt = 0
 		} else if w.askAt = m.env.Now() + retryWait; w.giveUpAt == 0 {
 			w.giveUpAt = m.epoch + missedEpochs
@@ -88,10 +93,16 @@ func (m *Manager) learnMissed(c *Copy, epoch uint64, got map[uint64][]wire.Seale
 	case i >= 0:
 		c.LearnCut(&shards[i].ShardState, epoch)
 		m.host.Touch(c)
-	case answered || c.Follows() && giveUpAt != 0 && m.epoch >= giveUpAt: // No repair waits for a former holder.
+	case answered || c.Follows() && giveUpAt != 0 && m.epoch >= giveUpAt && m.maySkip(c, epoch): // No repair waits for a former holder.
 		m.env.Log().Warn("the sealers do not name a past cut, so this replica may not prove it", "shard", c.Shard(), "epoch", epoch)
 		c.SkipMissed()
 	}
+}
+
+// maySkip reports whether c may give up its cuts from an epoch on, though no sealer has named them.
+func (m *Manager) maySkip(c *Copy, epoch uint64) bool {
+	last := func(g wire.Gap) bool { return g.Shard == c.Shard() && g.Unsure && g.Last >= epoch }
+	return release.InUse() < release.Five || m.host.Vital(c) || m.missed.scarce != nil && !slices.ContainsFunc(m.missed.scarce.Gaps, last)
 }
 
 // Missing returns the shards whose repairs wait for word of a missed cut.

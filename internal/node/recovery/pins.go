@@ -28,12 +28,16 @@ const (
 	pinReview = 250 * time.Millisecond
 )
 
-// A pinnedCut is a shard's cut at one or more pinned epochs.
+// A pinnedCut is a shard's cut at one or more pinned epochs, or scarce ones of the window.
 type pinnedCut struct {
 	state         wire.ShardState // never changed
 	standing      standing
 	retryAt, wait time.Duration
 	oversized     bool // its copy was given up for want of memory
+}
+
+func cutOf(s *wire.SealedShard) *pinnedCut {
+	return &pinnedCut{state: wire.ShardState{Shard: s.Shard, Lo: s.Lo, Hi: s.Hi, Cut: s.Cut, CutEpoch: s.CutEpoch, Data: s.Data}}
 }
 
 func (p *pinnedCut) seq() uint64 { return p.state.Cut.Seq }
@@ -84,6 +88,9 @@ func (m *Manager) pinnedSeqs(c *Copy) (seqs []uint64) {
 	for _, p := range m.pinnedCuts(c) {
 		seqs = append(seqs, p.seq())
 	}
+	if p := c.past.copying; p != nil {
+		seqs = slices.Compact(slices.Sorted(slices.Values(append(seqs, p.seq()))))
+	}
 	return seqs
 }
 
@@ -96,10 +103,11 @@ func (m *Manager) hasCheckedPins(c *Copy) bool {
 }
 
 func (m *Manager) tickPins(room bool) []Job {
-	if m.pinWork.mayCopy.Store(len(m.pins) > 0 && room); len(m.pins) == 0 {
-		return nil
+	wanted := len(m.pins)+len(m.window.scarce) > 0
+	if m.pinWork.mayCopy.Store(wanted && room); !wanted {
+		return m.askScarce()
 	}
-	return slices.Concat(m.placePins(), m.tendPins(), m.pinWork.scrubber.tick(m.pinnedVersions))
+	return slices.Concat(m.askScarce(), m.placeWindow(), m.placePins(), m.tendPins(), m.pinWork.scrubber.tick(m.pinnedVersions))
 }
 
 // placePins asks the sealers for the cuts that are not known.
@@ -156,9 +164,7 @@ func (m *Manager) place(pin uint64, asked []uint32, shards []wire.SealedShard) {
 		if c == nil || c.pins == nil {
 			continue
 		}
-		cuts := append(m.pinnedCuts(c), &pinnedCut{state: wire.ShardState{
-			Shard: sealed.Shard, Lo: sealed.Lo, Hi: sealed.Hi, Cut: sealed.Cut, CutEpoch: sealed.CutEpoch, Data: sealed.Data,
-		}})
+		cuts := append(m.pinnedCuts(c), cutOf(&sealed))
 		c.pins[pin] = cuts[slices.IndexFunc(cuts, func(p *pinnedCut) bool { return p.seq() == sealed.Cut.Seq })]
 	}
 }
@@ -224,8 +230,8 @@ func (m *Manager) tendPins() []Job {
 			}
 		}
 	}
-	if later == nil {
-		return nil
+	if jobs := m.tendWindow(); jobs != nil || later == nil {
+		return jobs
 	}
 	return later()
 }
@@ -257,11 +263,11 @@ func (m *Manager) checkPin(c *Copy, p *pinnedCut) []Job {
 	}, func() []Job {
 		now := m.env.Now()
 		switch w.checkAt = now + checkRest*(now-began); {
-		case !errors.Is(err, store.ErrDamaged) || !slices.Contains(m.pinnedCuts(c), p):
+		case !errors.Is(err, store.ErrDamaged) || !slices.Contains(m.pinnedCuts(c), p) && !c.past.has(p):
 		case newest:
 			m.env.Post(func() { m.FoundDamaged(c.Shard(), err) })
 		default:
-			m.env.Log().Warn("a replica's copy of a pinned epoch is damaged", "shard", c.Shard(), "error", err)
+			m.env.Log().Warn("a replica's copy of a past epoch is damaged", "shard", c.Shard(), "error", err)
 			m.counts.Damaged++
 			p.standing = spoiled
 		}
@@ -282,14 +288,15 @@ func (m *Manager) copyPin(c *Copy, p *pinnedCut) []Job {
 			m.env.Log().Warn("a shard at a pinned epoch does not fit this node's memory budget, and is not copied", "shard", c.Shard())
 			p.oversized = true
 		} else if a.err != nil {
-			m.env.Log().Debug("a pinned epoch was not copied, and will be tried again", "shard", c.Shard(), "error", a.err)
+			m.env.Log().Debug("a past epoch was not copied, and will be tried again", "shard", c.Shard(), "error", a.err)
 		}
 		return m.tended(p, a.err)
 	})
 }
 
-// doubtPins has the pinned cuts of c checked. Until then they do not count as copies.
+// doubtPins has the pinned cuts of c checked, and the scarce ones of the window. Until then none counts as a copy.
 func (m *Manager) doubtPins(c *Copy) {
+	c.past = past{soundFrom: wire.NoEpoch}
 	for _, p := range m.pinnedCuts(c) {
 		p.doubt()
 	}

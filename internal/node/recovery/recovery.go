@@ -107,7 +107,9 @@ type Config struct {
 	Index    Index
 	Builder  *Builder
 	// Cuts asks the sealers, in a job, for some shards as of a past epoch.
-	Cuts   func(epoch uint64, shards []uint32) ([]wire.SealedShard, error)
+	Cuts func(epoch uint64, shards []uint32) ([]wire.SealedShard, error)
+	// Scarce asks them, in a job, for the epochs of the window that need this node.
+	Scarce func() (*wire.Scarce, error)
 	Counts *Counts
 }
 
@@ -131,6 +133,7 @@ type Manager struct {
 	queue    queue
 	missed   missedWork
 	pinWork  pinWork
+	window   windowWork
 	scrubber scrubber
 	unread   unread
 }
@@ -163,6 +166,16 @@ func (m *Manager) search(number uint32) (int, bool) {
 	return slices.BinarySearchFunc(m.copies, number, func(c *Copy, number uint32) int { return cmp.Compare(c.Shard(), number) })
 }
 
+// numbers returns the node's shards. The read path keeps each answer to Config.Cuts as its
+// record of that epoch, so the sealers are asked for all of them.
+func (m *Manager) numbers() []uint32 {
+	numbers := make([]uint32, len(m.copies))
+	for i, c := range m.copies {
+		numbers[i] = c.Shard()
+	}
+	return numbers
+}
+
 // find returns the copy of a shard, or nil.
 func (m *Manager) find(number uint32) *Copy {
 	if i, ok := m.search(number); ok {
@@ -182,10 +195,11 @@ func (m *Manager) Heard(epoch, windowStart uint64, pins []uint64) {
 	m.epoch, m.windowStart, m.pins = epoch, windowStart, pins
 	for _, c := range m.copies {
 		c.listed = false
+		m.reviewPast(c)
 	}
 }
 
-// Tick returns the background work that is due. With room, the node can store copies of pinned cuts.
+// Tick returns the background work that is due. With room, the node can store copies of past cuts.
 func (m *Manager) Tick(room bool) []Job {
 	return append(m.tickPins(room), m.scrubber.tick(m.newestVersions)...)
 }

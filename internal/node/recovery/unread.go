@@ -39,10 +39,14 @@ func (m *Manager) ReviewUnread() (whole bool, former []uint32) {
 // readableFrom returns the epoch from which a copy that serves is known to have every version whole.
 // It began to serve with one that had been checked, which says nothing of those before.
 func (m *Manager) readableFrom(c *Copy) uint64 {
-	if !m.unread.aside {
+	since := min(c.past.soundFrom, m.epoch)
+	if m.unread.aside {
+		since = max(since, cmp.Or(c.servesSince, m.epoch))
+	}
+	if since == 0 {
 		return 0
 	}
-	return m.store.StepEpoch(c.Shard(), cmp.Or(c.servesSince, m.epoch))
+	return m.store.StepEpoch(c.Shard(), since)
 }
 
 // FoundAside notes that a folder which is set aside has the shard. If nothing

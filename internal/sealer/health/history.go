@@ -9,7 +9,7 @@ import (
 )
 
 // This file counts the copies of pinned epochs and of the window's (R16). Members copy the pins that
-// they lack. Nobody copies the window, so an epoch of it that has one copy left is waited out.
+// they lack, and the epochs of the window that have one copy left. See docs/copies.md.
 
 // FreshEpochs is by how many epochs a report may be older than a Status that counts it.
 const FreshEpochs = silentEpochs
@@ -151,27 +151,62 @@ func (h *holder) awaited(e *wire.ScarceEpoch, holders []holder) bool {
 	return copiesBesides(h.id, holders, e) < 2 || e.Pinned && h.member
 }
 
-// Keeping returns what KeepingIn does for some shard of p, and a pin if it can.
+// Scarce returns the epochs of the window that p is not known to have, though under two others are.
+func (t *Tracker) Scarce(s *ledger.State, p wire.Peer) *wire.Scarce {
+	found := new(wire.Scarce)
+	if s.Node(p) == nil {
+		return found
+	}
+	for _, number := range s.Node(p).Holds {
+		holders := t.holders(s, s.Shard(number), s.Epoch-min(s.Epoch, FreshEpochs))
+		own := slices.IndexFunc(holders, func(h holder) bool { return h.id == p })
+		if own < 0 {
+			continue
+		}
+		bounds := []uint64{s.Epoch + 1}
+		eachEpoch(s, number, holders, func(e *wire.ScarceEpoch) {
+			if !e.Pinned {
+				bounds = append(bounds, e.Epoch)
+			}
+		})
+		slices.Sort(bounds)
+		for bounds = slices.Compact(bounds); len(bounds) > 1; bounds = bounds[1:] {
+			e := &wire.ScarceEpoch{Epoch: bounds[0]}
+			if others := copiesBesides(p, holders, e); others < 2 && holders[own].proves(e) != has {
+				found.Gaps = append(found.Gaps, wire.Gap{Shard: number, First: bounds[0], Last: bounds[1] - 1, Unsure: others == 0})
+			}
+		}
+	}
+	return found
+}
+
+// Keeping returns an epoch for which p may not be removed, and a pin if it can. Unlike a release, a removal
+// may leave an epoch of the window with one copy, since it is the way to give up a node that is dead.
 func (t *Tracker) Keeping(s *ledger.State, p wire.Peer) (found *wire.ScarceEpoch) {
 	if s.Node(p) == nil {
 		return nil
 	}
 	for _, number := range s.Node(p).Holds {
-		found = graver(found, t.KeepingIn(s, s.Shard(number), p))
+		found = graver(found, t.keeping(s, s.Shard(number), p, 1))
 	}
 	return found
 }
 
-// KeepingIn returns an epoch of a shard that p may have, and that other nodes are not known to have as of the
-// newest epoch of s: two if it is pinned, and otherwise one. It returns nil if there is none.
-func (t *Tracker) KeepingIn(s *ledger.State, shard *ledger.Shard, p wire.Peer) (found *wire.ScarceEpoch) {
+// KeepingIn returns an epoch of a shard that p may have, and that two other nodes are not known
+// to have as of the newest epoch of s. It returns nil if there is none.
+func (t *Tracker) KeepingIn(s *ledger.State, shard *ledger.Shard, p wire.Peer) *wire.ScarceEpoch {
+	return t.keeping(s, shard, p, 2)
+}
+
+// keeping is KeepingIn, where so many copies are enough for an epoch that is not pinned.
+func (t *Tracker) keeping(s *ledger.State, shard *ledger.Shard, p wire.Peer, enough int) (found *wire.ScarceEpoch) {
 	holders := t.holders(s, shard, s.Epoch)
 	i := slices.IndexFunc(holders, func(h holder) bool { return h.id == p })
 	if i < 0 {
 		return nil
 	}
 	eachEpoch(s, shard.Shard, holders, func(e *wire.ScarceEpoch) {
-		if others := copiesBesides(p, holders, e); holders[i].proves(e) != lacks && (others == 0 || e.Pinned && others == 1) {
+		if others := copiesBesides(p, holders, e); holders[i].proves(e) != lacks && (others < enough || e.Pinned && others == 1) {
 			e.Node, found = p, graver(found, e)
 		}
 	})
