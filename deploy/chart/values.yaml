@@ -3,7 +3,8 @@ image: shardroot:latest
 imagePullPolicy: IfNotPresent
 imagePullSecrets: []
 
-# Each pod is a machine with one node, and the first five also have a sealer. Drain and remove a node before you lower this.
+# Each pod is a machine with one node, and the first five also have a sealer. Drain and remove a node before you lower this,
+# and never go below the number of sealers.
 machines: 5
 
 # Each pod is a failure domain, so no two run where this label is the same. Empty it for a trial on one host.

@@ -9,8 +9,13 @@ metadata:
 spec:
   serviceName: {{ .Release.Name }}
   replicas: {{ int .Values.machines }}
-  # No machine is ready until most are up, so they cannot start in turn. Updates still take one at a time.
+  # No machine is ready until most are up, so they cannot start in turn.
   podManagementPolicy: Parallel
+  # Under Parallel a rolling update takes a pod while others are down, and ignores the budget. So deploy/roll.sh evicts them.
+  updateStrategy:
+    type: OnDelete
+    # An earlier chart's StatefulSet has defaults here, which OnDelete does not allow.
+    rollingUpdate: null
   selector:
     matchLabels: {{- include "shardroot.labels" . | nindent 6 }}
   template:
@@ -62,7 +67,7 @@ spec:
             - {name: node, containerPort: 7402}
             - {name: sealer-metrics, containerPort: 7403}
             - {name: sealer, containerPort: 7404}
-          # This holds updates and evictions back until the next machine can safely go. A repair may take days, so it never gives up.
+          # This holds evictions back until the next machine can safely go. A repair may take days, so it never gives up.
           startupProbe:
             exec:
               command: [shardroot, ready, /var/lib/shardroot/machine, --timeout=30s]

@@ -1,0 +1,144 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/app/daemon"
+	"github.com/shardroot/shardroot/internal/app/devcluster"
+)
+
+// This file gives the chart to Kubernetes' own API server and controllers, which decide when a pod goes.
+// The test is the kubelet. Its pods run nothing, and are ready when it says so.
+
+const (
+	podsPath = "/api/v1/namespaces/default/pods"
+	// startLooks is for how many of the kubelet's looks a new pod stays unready.
+	startLooks = 8
+)
+
+type controlPlane struct {
+	t     *testing.T
+	dir   string
+	looks map[string]int // by each pod's uid
+}
+
+func startControlPlane(t *testing.T) *controlPlane {
+	bash(t, "", "etcd", "kube-apiserver", "kube-controller-manager", "kubectl", "helm", "openssl")
+	k, port := &controlPlane{t, t.TempDir(), map[string]int{}}, devcluster.FreePorts(3)
+	Check(t, os.WriteFile(filepath.Join(k.dir, "config"), fmt.Appendf(nil, `{"apiVersion": "v1", "kind": "Config", "current-context": "c",
+		"contexts": [{"name": "c", "context": {"cluster": "c", "user": "u"}}], "users": [{"name": "u", "user": {"token": "test"}}],
+		"clusters": [{"name": "c", "cluster": {"server": "https://127.0.0.1:%d", "certificate-authority": "tls/apiserver.crt"}}]}`, port), 0o600))
+	k.run("echo test,admin,1,system:masters >tokens; openssl genrsa -out accounts.key 2048")
+	store := fmt.Sprint("http://127.0.0.1:", port+1)
+	k.serve("etcd --unsafe-no-fsync --listen-client-urls %s --advertise-client-urls %[1]s --listen-peer-urls http://127.0.0.1:%d", store, port+2)
+	k.serve("kube-apiserver --etcd-servers %s --secure-port %d --bind-address 127.0.0.1 --advertise-address 127.0.0.1 --endpoint-reconciler-type none "+
+		"--cert-dir tls --token-auth-file tokens --disable-admission-plugins ServiceAccount --service-cluster-ip-range 10.0.0.0/24 "+
+		"--service-account-issuer test --service-account-key-file accounts.key --service-account-signing-key-file accounts.key", store, port)
+	Eventually(t, func() error { return k.command("kubectl get --raw /readyz && kubectl get namespace default").Run() })
+	k.serve("kube-controller-manager --kubeconfig config --controllers statefulset,disruption --leader-elect=false --secure-port 0")
+	return k
+}
+
+func (k *controlPlane) serve(format string, args ...any) {
+	var log bytes.Buffer
+	cmd := daemon.Child(k.t.Context(), strings.Fields(fmt.Sprintf(format, args...)), &log)
+	cmd.Dir, cmd.Cancel = k.dir, func() error { return cmd.Process.Kill() }
+	Check(k.t, cmd.Start())
+	k.t.Cleanup(func() {
+		if _ = cmd.Wait(); k.t.Failed() {
+			k.t.Logf("%s:\n%s", cmd.Args[0], log.Bytes()[max(0, log.Len()-2000):])
+		}
+	})
+}
+
+func (k *controlPlane) command(script string) *exec.Cmd {
+	deploy, err := filepath.Abs(filepath.Join("..", "..", "..", "deploy"))
+	Check(k.t, err)
+	cmd := bash(k.t, "set -e; "+strings.ReplaceAll(script, "deploy/", deploy+"/"))
+	cmd.Dir, cmd.Env = k.dir, append(cmd.Env, "HOME="+k.dir, "KUBECONFIG="+filepath.Join(k.dir, "config"))
+	return cmd
+}
+
+func (k *controlPlane) run(script string) []byte {
+	k.t.Helper()
+	cmd, stderr := k.command(script), new(bytes.Buffer)
+	cmd.Stderr = stderr
+	out, err := cmd.Output()
+	if err != nil {
+		k.t.Fatalf("%s\nended with %v after\n%s", script, err, stderr)
+	}
+	return out
+}
+
+// look does the kubelets' work once, and returns how many pods were ready before.
+func (k *controlPlane) look() (ready int) {
+	var list manifest
+	Check(k.t, json.Unmarshal(k.run("kubectl get --raw "+podsPath), &list.value))
+	for _, pod := range list.at("items").items() {
+		name, uid, script := pod.at("metadata", "name"), pod.at("metadata", "uid").String(), ""
+		switch k.looks[uid]++; {
+		case pod.at("metadata", "deletionTimestamp").value != nil:
+			// The budget must have seen it go, or it takes the next pod of that name for this one.
+			script = `[ "$(kubectl get pdb reg -o jsonpath={.status.disruptedPods})" ] || kubectl delete pod %v --force --wait=false`
+		case pod.at("spec", "nodeName").value == nil:
+			script = `kubectl create --raw ` + podsPath + `/%v/binding -f - <<<'{"metadata": {"name": "%[1]v"}, "target": {"name": "host"}}'`
+		case pod.at("status", "phase").value == "Running":
+			ready++
+		case k.looks[uid] > startLooks:
+			script = `kubectl patch pod %v --subresource status -p '{"status": {"phase": "Running", "conditions": [{"type": "Ready", "status": "True"}]}}'`
+		}
+		if script != "" {
+			_ = k.command(fmt.Sprintf(script, name)).Run() // The pod may have gone meanwhile.
+		}
+	}
+	return ready
+}
+
+func TestAnUpdateOfTheChartTakesOnePodAtATime(t *testing.T) {
+	t.Parallel()
+	const pods = 3
+	k := startControlPlane(t)
+	k.run(fmt.Sprint("helm install reg deploy/chart --set image=first --set machines=", pods))
+	until := func(done func(ready int) bool, least int) {
+		t.Helper()
+		Eventually(t, func() error {
+			ready := k.look()
+			if ready < least {
+				t.Fatalf("only %d of %d pods are ready", ready, pods)
+			} else if done(ready) {
+				return nil
+			}
+			return fmt.Errorf("%d pods are ready", ready)
+		})
+	}
+	until(func(ready int) bool { return ready == pods }, 0)
+
+	// The manual's update is overtaken by another while its first pod is down.
+	update := k.command(strings.Replace(shellBlock(t, "kubernetes.md", "roll.sh"), "deploy/roll.sh", "exec deploy/roll.sh", 1))
+	update.Stderr = t.Output()
+	Check(t, update.Start())
+	var failure error
+	ended := make(chan struct{})
+	go func() {
+		failure = update.Wait()
+		close(ended)
+	}()
+	t.Cleanup(func() { <-ended })
+	until(func(ready int) bool { return ready < pods }, pods-1)
+	k.run("helm upgrade reg deploy/chart --reuse-values --set image=last")
+	for updated := range pods {
+		until(func(int) bool {
+			images := k.run("kubectl get pods --field-selector status.phase=Running -o 'jsonpath={.items[*].spec.containers[0].image}'")
+			return bytes.Count(images, []byte("last")) > updated
+		}, pods-1)
+	}
+	<-ended
+	Check(t, failure)
+}
