@@ -3,6 +3,7 @@ package archivist
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/shardroot/shardroot/internal/archivist/volume"
@@ -16,7 +17,9 @@ type vouching struct {
 	mu sync.Mutex
 	// asked is the latest epoch that a sealer has named, and read the latest that had been when the last reading began.
 	asked, read uint64
-	err         error // of that reading
+	// That reading gave err, and found that no other archive has more than this one of the epochs in asGood.
+	err    error
+	asGood wire.EpochSet
 }
 
 // Vouch answers a sealer's request.
@@ -35,7 +38,8 @@ func (a *Archive) Vouch(r *wire.VouchRequest) (*wire.ArchiveReport, error) {
 		return nil, wire.Failf(wire.Unavailable, "%v cannot read its volumes: %v", a.cfg.Self, v.err)
 	}
 	sound := func(v *volume.Volume) bool { return !v.Damaged() }
-	kept := a.shelf.Complete(sound).Within(wire.Epochs{First: a.oldest.Load(), End: wire.NoEpoch})
+	asGood := v.asGood.Without(v.asGood.Without(a.shelf.Epochs(sound)))
+	kept := wire.SetOf(slices.Concat(a.shelf.Complete(sound), asGood)...).Within(wire.Epochs{First: a.oldest.Load(), End: wire.NoEpoch})
 	return &wire.ArchiveReport{Expired: a.expiredBefore.Load(), Kept: kept[max(0, len(kept)-wire.MaxReportedParts):]}, nil
 }
 
@@ -51,22 +55,57 @@ func (a *Archive) rereadWhenAsked(ctx context.Context) {
 		if v.mu.Unlock(); asked == read {
 			continue
 		}
-		err := a.rereadVolumes(ctx)
+		asGood, err := a.rereadVolumes(ctx)
 		v.mu.Lock()
-		v.read, v.err = asked, err
+		v.read, v.asGood, v.err = asked, asGood, err
 		v.mu.Unlock()
 	}
 }
 
-// rereadVolumes returns nil if each volume has been found whole, or now counts as damaged.
-func (a *Archive) rereadVolumes(ctx context.Context) error {
+// rereadVolumes succeeds if each volume has been found sound, or now counts as damaged. It returns
+// the epochs in which a sound one lacks only shards that no archive has.
+func (a *Archive) rereadVolumes(ctx context.Context) (asGood wire.EpochSet, _ error) {
 	for _, v := range a.shelf.All() {
 		if has := v.Epochs(); has.First == has.End || v.Damaged() {
 			continue
 		}
-		if err := v.Reread(ctx); err != nil && !errors.Is(err, volume.ErrDeleted) && !v.Damaged() {
-			return err
+		if err := v.Reread(ctx); errors.Is(err, volume.ErrDeleted) || v.Damaged() {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		for _, run := range v.Partial().Within(wire.Epochs{First: a.oldest.Load(), End: wire.NoEpoch}) {
+			for epoch := run.First; epoch < run.End && ctx.Err() == nil; epoch++ {
+				if a.noneHasMore(v, epoch) {
+					asGood = wire.SetOf(append(asGood, wire.Epochs{First: epoch, End: epoch + 1})...)
+				}
+			}
 		}
 	}
-	return nil
+	return asGood, nil
+}
+
+// noneHasMore reports whether every other archive of an epoch says that it lacks each shard which v does.
+func (a *Archive) noneHasMore(v *volume.Volume, epoch uint64) bool {
+	layout, err := v.Layout(epoch)
+	return err == nil && !slices.ContainsFunc(layout, func(shard wire.SealedShard) bool {
+		lacks, err := v.Lacks(epoch, shard.Shard)
+		return err != nil || lacks && a.anotherMayHave(&shard, epoch)
+	})
+}
+
+func (a *Archive) anotherMayHave(shard *wire.SealedShard, epoch uint64) bool {
+	request := new(wire.RecordsRequest) // It asks for no records.
+	request.Shard, request.Cut.Epoch = shard.Shard, epoch
+	d := a.directory.Load()
+	return slices.ContainsFunc(d.All, func(other wire.ArchiveInfo) bool {
+		if other.ID == a.cfg.Self || !other.Kept.Has(epoch) || !other.Keys.Overlaps(shard.Lo, shard.Hi) {
+			return false
+		} else if !d.Up(&other) {
+			return true
+		}
+		_, err := a.cfg.Call(other.ID, request)
+		failure, refused := errors.AsType[*wire.Failure](err)
+		return !refused || failure.Code != wire.NotHeld
+	})
 }

@@ -95,3 +95,22 @@ func TestAnArchiveVouchesOnlyForWhatItsDiskStillHas(t *testing.T) {
 		})
 	}
 }
+
+func TestAnArchiveVouchesForAPartialEpochOnlyIfNoOtherHasMore(t *testing.T) {
+	w := newWorld(t, readstest.Options{})
+	withhold(w, wire.Epochs{First: 3, End: 6}, wire.Failf(wire.NotHeld, "repaired past it"))
+	sealInShardZero(w, 12)
+	m, other := w.join(wire.KeyRange{}).start(), w.join(wire.KeyRange{}).start()
+	m.keeps(0, 2, 6, 12)
+	other.keeps(0, 2, 6, 12)
+	w.eventually("it has heard what the other has", func() bool {
+		w.seal()
+		return m.directory.Load().Find(other.id).Kept.Has(12)
+	})
+	if got := m.vouches(13); !got.Has(4) {
+		t.Errorf("it vouches for %v, though the other lacks the same shard", got)
+	}
+	if other.halt(); m.vouches(14).Has(4) {
+		t.Error("it vouches for an epoch of which a silent archive may have more")
+	}
+}

@@ -150,3 +150,19 @@ func TestBadRangesAndRetentionsAreRefused(t *testing.T) {
 		t.Errorf("got %v and %+v after refusals", l.Invitations, l.Retention())
 	}
 }
+
+func TestAShardThatNoArchiveHasHoldsUpNoRemoval(t *testing.T) {
+	l := started(t)
+	first, second := joinArchive(t, l, wire.KeyRange{}), joinArchive(t, l, wire.KeyRange{})
+	sealUntil(t, l, 10, false, 0)
+	lacksAShard := func(p wire.Peer) {
+		r := &wire.ArchiveReport{Seen: l.Epoch, Next: 11, Kept: wire.EpochSet{{End: 11}}, Partial: wire.EpochSet{{First: 2, End: 4}}}
+		amend(t, l, aboutArchives(wire.ArchiveChange{From: p, Report: r}), "")
+	}
+	keeps(t, l, first, 0, 11)
+	lacksAShard(second)
+	sealUntil(t, l, 11, false, 8)
+	amend(t, l, wire.Amendment{Remove: first}, "epochs 2 to 3")
+	lacksAShard(first)
+	amend(t, l, wire.Amendment{Remove: first}, "")
+}
