@@ -88,7 +88,7 @@ type PinStatus struct {
 }
 
 // An AwaitedEpoch is one that the node Name may lack of Shard. The shard's members copy a pinned one. Any
-// other has under two known copies, until it leaves the proof window.
+// other has under two known copies, until it is copied or leaves the proof window.
 type AwaitedEpoch struct {
 	Name   string `json:"name"`
 	Shard  uint32 `json:"shard"`

@@ -89,5 +89,6 @@ A process that a retired sealer has misled records the true seats when it hears 
 
 - A sealer must keep up, and have checked or fetched every old root and its share of the opening key.
 - A node must serve all its shards and pins, get each epoch, and have a disk that takes writes.
-- Nobody copies the proof window, so a node that lacks an epoch of it waits until two others are known to have that, or it leaves the window.
+- The other machines must be able to [do without any one of them](departures.md).
+- A node that lacks an epoch of the window waits until two others are known to have that, or it leaves the window.
 - If the last copy of a pin may be on a node that is down, or in a former holder's damaged replica, `ready` fails until that is back, even with an empty disk, or the epoch is unpinned.

@@ -332,7 +332,7 @@ sabotage "the wait for roots that another sealer cannot read" 'FAIL: TestFailedR
 judges=(./internal/sealer/admin ./internal/sealer/ledger)
 
 sabotage "a forced removal's wait for newer reports" 'FAIL: TestForcedRemovalGoes' \
-	internal/sealer/admin/evidence.go ' || found.Epoch <= asked' ''
+	internal/sealer/admin/remove.go ' || found.Epoch <= asked' ''
 
 sabotage "the wait until a revocation binds the sealers" 'FAIL: TestRevokeSucceeds' \
 	internal/sealer/admin/credentials.go 'newest.JudgedFrom(settings.JudgedLag()) >= revokedFrom' 'revokedFrom > 0'
@@ -422,7 +422,7 @@ guard "the other custodians of a sealer's slices" internal/sealer/admin TestTheL
 	internal/sealer/admin/evidence.go 'needed = max(needed, len(state.Sealers)-2)' ''
 
 guard "a forced removal's regard for the past" internal/sealer/admin TestForcedRemovalGoes \
-	internal/sealer/admin/evidence.go 'found.Keeps != nil' 'false'
+	internal/sealer/leave/copies.go 'd.Expendable.Keeps == nil' 'true'
 
 guard "a forced removal's regard for a leaving node" internal/sealer/health TestANodeThatIsLeaving \
 	internal/sealer/health/health.go 'if others < 2 {' 'if others < 2 && slices.Contains(s.Shard(shard).Members, p) {'
@@ -437,7 +437,7 @@ guard "keeping a shard that was released unseen" internal/testing/sim TestAShard
 	internal/node/recovery/found.go 'c.listing.released || c.state == Absent' 'true'
 
 guard "doubting the window beside unread rows" internal/testing/sim TestAWindowThatMayNeedUnreadRows \
-	internal/node/recovery/gaps.go 'm.readableFrom(c); first < end' 'm.readableFrom(c); false'
+	internal/node/recovery/gaps.go 'add(first, m.readableFrom(c), true)' ''
 
 guard "the check of a pinned cut against the sealed one" internal/testing/sim TestAPinnedCutThatIsNot \
 	internal/node/recovery/builder.go 'err = b.checker(a, &a.state)(version.Values())' '_ = version'
@@ -771,7 +771,7 @@ guard "an expiry that lasts" internal/archivist TestEpochsExpire \
 	internal/archivist/upkeep.go 'max(u.expired, retained)' 'retained'
 
 guard "the care for an epoch's last sound copy" internal/sealer/ledger TestAnArchiveThatIsDownOrDamagedIsNoCopy \
-	internal/sealer/ledger/archives.go ' || other.DamagedVolumes > 0' ''
+	internal/sealer/ledger/archives.go ' && r.DamagedVolumes == 0' ''
 
 guard "the hold's limit" internal/sealer/ledger TestTheWindowIsHeldForTheSlowestArchiveWithinTheHold \
 	internal/sealer/ledger/archives.go '.interims >= usual {' '.interims >= 0 {'

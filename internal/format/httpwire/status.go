@@ -114,7 +114,7 @@ type PinStatus struct {
 }
 
 // An AwaitedEpoch is one that a holder of Shard may lack, so that no other node should be taken down. The
-// members copy a pinned one. Any other has under two known copies, until it leaves the proof window.
+// members copy a pinned one. Any other has under two known copies, until it is copied or leaves the proof window.
 type AwaitedEpoch struct {
 	Name   string `json:"name"`
 	Shard  uint32 `json:"shard"`
