@@ -55,6 +55,7 @@ type Allowance struct {
 	// freedBytes is the part of FinishedBytes that has made room for more. It does not grow
 	// while the seal is late, since more work could starve sealers that share the nodes' cores.
 	freedBytes int64
+	aheadBytes int64         // the Speed's window, which does not grow then either
 	storedAt   time.Duration // when little was last seen to wait for the store
 
 	windowBytes atomic.Int64
@@ -127,7 +128,10 @@ func (a *Allowance) SizeWindow(unstoredBytes int64) {
 		a.freedBytes = a.FinishedBytes
 	}
 	a.Speed.unfinishedBytes, a.Speed.allLight = a.OwnBytes-a.freedBytes, a.Credit.allLight.Load()
-	a.windowBytes.Store(max(minWindowBytes, min(a.freedBytes+a.PartsBytes+a.Speed.Window(), room)-a.OverdueBytes))
+	if wanted := a.Speed.Window(); !a.SealLate || wanted < a.aheadBytes {
+		a.aheadBytes = wanted
+	}
+	a.windowBytes.Store(max(minWindowBytes, min(a.freedBytes+a.PartsBytes+a.aheadBytes, room)-a.OverdueBytes))
 }
 
 // Window returns how many bytes of undecided writes the node wants to hold. Any goroutine may call it.

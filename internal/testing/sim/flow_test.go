@@ -102,8 +102,7 @@ func TestANodeTakesLittleMoreWhileNothingIsSealed(t *testing.T) {
 	c.Blocked = func(from, to wire.Peer, _ wire.Message) bool { return from.IsSealer() && to.IsSealer() }
 	c.flood(3 * time.Second)
 	before := c.nodes[0].node().Window()
-	// The measured speed wavers by a few percent. Unsealed writes that made room would add three quarters.
-	if c.flood(3 * time.Second); c.nodes[0].node().Window() > before+before/10 {
+	if c.flood(3 * time.Second); c.nodes[0].node().Window() > before {
 		t.Errorf("the window grew from %d to %d bytes", before, c.nodes[0].node().Window())
 	}
 }
