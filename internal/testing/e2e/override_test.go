@@ -136,8 +136,8 @@ func TestTwoMachinesOfThreeGoOnWithoutTheThird(t *testing.T) {
 		succeeds(t, "join", "--no-serve", successor, strings.TrimSpace(invited.Stdout))
 	}
 	Spawn(t, "serve", successor)
-	awaitMachines(t, successor)
 	succeeds(t, "--config", s.config, "remove", "--force", "node-3")
+	awaitMachines(t, successor)
 
 	dropFlags(t, survivors, stops)
 	s.works(t)
