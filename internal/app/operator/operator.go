@@ -95,7 +95,7 @@ func visit[T wire.Message](ctx context.Context, sealers []wire.PeerInfo, config 
 			doors = append(doors, transport.Door{Addr: sealer.Addr, TLS: config(sealer)})
 		}
 		for len(doors) > 0 {
-			i, message, visitErr := transport.VisitFirst(ctx, doors, request)
+			i, message, visitErr := attempt(ctx, doors, request)
 			addr := doors[i].Addr
 			doors = slices.Concat(doors[i+1:], doors[:i]) // Those that it overtook come last.
 			reply, err = wire.As[T](message, visitErr)
@@ -117,6 +117,23 @@ func visit[T wire.Message](ctx context.Context, sealers []wire.PeerInfo, config 
 		wait.For(ctx, pause)
 	}
 	return reply, cmp.Or(answer, fmt.Errorf("no sealer confirmed the request, which may still take effect; the last was %w", last))
+}
+
+// attempt is transport.VisitFirst. An amendment that another could undo gets a new marker each time, so that
+// an attempt which was given up cannot apply after a later change.
+func attempt(ctx context.Context, doors []transport.Door, request wire.Message) (which int, reply wire.Message, err error) {
+	var change wire.Amendment
+	if a, ok := request.(*wire.Amendment); ok {
+		change = *a
+	}
+	marker := change.Mark(rand.Uint64())
+	if marker == nil {
+		return transport.VisitFirst(ctx, doors, request)
+	}
+	if which, _, err = transport.VisitFirst(ctx, doors, marker); err == nil {
+		reply, err = transport.Visit(ctx, doors[which].Addr, doors[which].TLS, &change)
+	}
+	return which, reply, err
 }
 
 func ask[T wire.Message](ctx context.Context, o *Operator, request wire.Message) (T, error) {

@@ -4,6 +4,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -69,11 +70,14 @@ func (d *Desk) Amended(id uint64, state *ledger.State, refusal error) {
 
 // commit has the leader put a in the log, and returns the state just after it.
 func (d *Desk) commit(ctx context.Context, a wire.Amendment) (*ledger.State, error) {
-	a.ID = rand.Uint64() | 1
+	a.ID = cmp.Or(a.ID, rand.Uint64()|1)
 	applied := make(chan outcome, 1)
 	d.waiting.Store(a.ID, applied)
 	defer d.waiting.Delete(a.ID)
 	for range maxOffers {
+		if len(applied) == 0 && a.IsLate(d.Sealer.State().Recent) { // The ledger tests that too, but only in format 5.
+			return nil, ledger.ErrOvertaken
+		}
 		d.Sealer.Amend(a)
 		select {
 		case o := <-applied:
@@ -125,7 +129,13 @@ func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wi
 	}
 	// After an empty amendment this sealer has every earlier change, so that an operator
 	// who was revoked finds no sealer that has yet to hear of it.
-	if state, err = d.commit(ctx, wire.Amendment{}); err != nil {
+	var empty wire.Amendment
+	if a, ok := request.(*wire.Amendment); ok && a.IsMarker() {
+		empty.ID = a.ID
+	} else if ok && a.ID == 0 { // An earlier release's command sends no marker.
+		empty = *cmp.Or(a.Mark(rand.Uint64()), &empty)
+	}
+	if state, err = d.commit(ctx, empty); err != nil {
 		return nil, err
 	}
 	if _, err := d.identify(visitor); err != nil {
@@ -133,6 +143,9 @@ func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wi
 	}
 	switch r := request.(type) {
 	case *wire.Amendment:
+		if r.IsMarker() {
+			return &wire.Done{Epoch: state.Epoch}, nil
+		}
 		return d.amend(ctx, state, id, r, wire.Grantor{Key: pki.Fingerprint(visitor), Name: id.Fingerprint()})
 	case *wire.RosterRequest:
 		return roster(state, r.Node)

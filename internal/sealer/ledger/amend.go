@@ -24,6 +24,8 @@ func (l *Ledger) amendOnce(a *wire.Amendment) error {
 		return l.amend(a)
 	case a.ID != 0 && slices.Contains(l.Recent, a.ID):
 		return fmt.Errorf("%w: it came twice", ErrOvertaken)
+	case l.Format >= release.Five && a.IsLate(l.Recent):
+		return fmt.Errorf("%w: another change came first", ErrOvertaken)
 	case a.ID != 0:
 		l.Recent = with(l.Recent[max(0, len(l.Recent)+1-maxRecent):], a.ID)
 	}

@@ -213,7 +213,7 @@ func TestALateCopyOfAnAmendmentUndoesNothing(t *testing.T) {
 	l := started(t)
 	pin := wire.Amendment{ID: 1, Pin: []uint64{0}}
 	amend(t, l, pin, "")
-	amend(t, l, wire.Amendment{ID: 2, Unpin: []uint64{0}}, "")
+	amend(t, l, wire.Amendment{ID: 3, Unpin: []uint64{0}}, "")
 	l = reopened(t, l)
 	if amend(t, l, pin, "twice"); len(l.Pins) > 0 {
 		t.Errorf("%v are pinned", l.Pins)
