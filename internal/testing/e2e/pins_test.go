@@ -44,6 +44,7 @@ func TestReadyWaitsForPinsAndForTheWindowsLastCopy(t *testing.T) {
 	pinned := newestEpoch(t, c)
 	run("--config", config, "pin", fmt.Sprint(pinned))
 	seal(t, c, 20, 30)
+	unpinned := newestEpoch(t, c)
 	seal(t, c, 30, 40)
 
 	says := func(want string, args ...string) {
@@ -63,13 +64,11 @@ func TestReadyWaitsForPinsAndForTheWindowsLastCopy(t *testing.T) {
 		Check(t, os.RemoveAll(data[0]))
 		Check(t, os.Mkdir(data[0], 0o700))
 		Spawn(t, "serve", folder)
-		if i == 0 {
-			run("ready", folder, "--timeout", Patience.String())
-		}
+		run("ready", folder, "--timeout", Patience.String())
 	}
-	says("at most one failure domain is known to have shard 0", "ready", folders[1], "--timeout=1s")
 	stops[2]()
 	for _, w := range records {
 		Eventually(t, func() error { return prove(t, c, w, client.AtEpoch(pinned)) })
+		Eventually(t, func() error { return prove(t, c, w, client.AtEpoch(unpinned)) })
 	}
 }
