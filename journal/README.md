@@ -47,7 +47,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [At the full size, 10,000 transactions a second nearly all fail](bugs/transactions-collapse-at-full-size.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (483)
+## Bugs: fixed (491)
 
 ### Lost data
 
@@ -69,6 +69,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Starting a found disk's node, as the manual says for a lost shard, deleted the shard's last copy if that node had been replaced meanwhile](bugs/found-disk-is-erased.md)
 - [`import` took a closed connection for the end of its file, and could exit with 0 with nearly nothing imported](bugs/import-takes-eof-for-end.md)
 - [Nodes that lacked descriptors for a few seconds called intact replicas damaged, and threw away sealed batches](bugs/lack-of-descriptors-loses-shards.md)
+- [A paused sealer commits an old `unpin`, and so ends a later pin](bugs/late-unpin-undoes-a-pin.md)
 - [A node whose folder was replaced by a copy of hard links went on syncing the old one](bugs/linked-copy-of-a-folder.md)
 - [A long bulk delete removed records that were written after it began](bugs/long-delete-takes-newer-records.md)
 - [Five minutes of failed reads destroyed the intact rows of a pinned epoch, and of the proof window](bugs/long-read-error-loses-a-pin.md)
@@ -92,6 +93,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A read error that passed, while a sealer started, made it replace its intact log with an empty one](bugs/read-error-at-start-empties-the-log.md)
 - [A read error while the log of steps was cleaned deleted an idle shard's page list](bugs/read-error-in-cleaning-loses-idle-shard.md)
 - [A read error in a fold made it drop what it could not read, and delete the intact table](bugs/read-error-in-fold-destroys-records.md)
+- [`ready` passes on an archive that has yet to get the past back](bugs/ready-before-an-archive-has-the-past.md)
 - [A sealer with an old disk was ready before it had fetched the root log, so restoring the machines in turn lost old signed roots](bugs/ready-before-the-root-log-is-back.md)
 - [`ready` counts a node as a copy of past epochs that it cannot read, so new disks lose the proof window](bugs/ready-counts-an-unread-window.md)
 - [`ready` takes two nodes of one machine for two copies of the proof window](bugs/ready-counts-one-machine-twice.md)
@@ -100,6 +102,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A running sealer whose root log was deleted stayed ready, and old roots were lost at the next restart](bugs/ready-with-deleted-root-log.md)
 - [A former holder was released, and deleted the last copy of a pinned epoch](bugs/released-holder-had-the-last-pin.md)
 - [A node that had been replaced deleted the last copy of a shard after four minutes of failed reads](bugs/released-node-deletes-what-it-cannot-read.md)
+- [`remove` takes the last copy of the past, trusting an archive that has just died](bugs/remove-trusts-a-dead-archive.md)
 - [A shard that has rows and no step goes bad if it is repaired just after unread files are given up](bugs/repair-after-unread-rows-are-given-up.md)
 - [A repair beside reads that failed left a copy that went bad once the disk was well](bugs/repair-beside-failed-reads.md)
 - [A node that missed no write is repaired beside two unread logs, and goes bad if only the first comes back](bugs/repair-in-place-ends-no-unread-rows.md)
@@ -133,6 +136,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [If the old tables could not be read for a moment, the upgrade converted nothing and deleted the store of v0.1.0](bugs/upgrade-deletes-unread-store.md)
 - [One flipped bit in the footer of an old table made the upgrade drop the node's whole store](bugs/upgrade-one-bit-drops-store.md)
 - [A replica that replays past an unread repair loses the rows which that repair replaced](bugs/void-of-an-unread-repair.md)
+- [Epochs of the window are left with one copy, or none](bugs/window-epochs-keep-one-copy.md)
 
 ### Wrong answer
 
@@ -275,6 +279,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A follower that was readdressed counts as stopped at its next pause, if the lead moves meanwhile](bugs/readdressed-follower-is-given-up.md)
 - [Beside a lost pin, a damaged former holder keeps a shard's members from being `ready`](bugs/ready-waits-for-a-damaged-former-holder.md)
 - [If one sealer was far away, a killed leader got no successor](bugs/redials-put-off-elections.md)
+- [Removing drained nodes stops sealing for good](bugs/removing-drained-nodes-stops-roots.md)
 - [A repair kept the old values until it had all the new ones, and so filled a disk that had room for the records](bugs/repair-needs-twice-the-room.md)
 - [A repair that filled the disk took the room that the store needs to empty its log](bugs/repair-takes-the-room-for-folds.md)
 - [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
@@ -380,6 +385,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The Go client gives a new id to a write that it has signed, so a dishonest primary can apply it twice](bugs/go-renews-a-signed-write.md)
 - [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
 - [After an upgrade or a join, a node fetched no old header until it had every epoch of the window](bugs/headers-wait-for-missed-epochs.md)
+- [An update of the chart takes a second machine down](bugs/helm-update-takes-two-machines-down.md)
 - [One key that often got a large value needed twice the room of its history](bugs/hot-large-key-doubles-its-room.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [With a proxy that is reached over TLS, every write failed](bugs/https-proxy-fails-writes.md)
@@ -431,6 +437,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [The manual's steps for the override stopped the nodes that they needed](bugs/override-steps-stop-the-nodes.md)
 - [Anonymous reads of /v1/pages in JSON took a small node well past its memory budget](bugs/pages-json-passes-memory-budget.md)
+- [An archive that lacks a shard in some epoch can never be removed](bugs/partial-epochs-block-removal.md)
 - [A range or export fails if its own process is stopped for 10 s](bugs/paused-reader-fails-its-range.md)
 - [With the sealers paused, a watch within the window stopped at a split](bugs/paused-sealers-stop-a-watch.md)
 - [While the sealers were silent, requests for the status made the shipped nginx front refuse reads that the nodes could answer](bugs/paused-sealers-take-the-front-down.md)
@@ -451,6 +458,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`readdress` could put two replicas of a shard, or two sealers, on one machine](bugs/readdress-mixes-domains.md)
 - [`status` failed while a sealer led that had been readdressed and had not moved yet](bugs/readdressed-leader-hides-from-status.md)
 - [`ready` asked a machine's old address until it timed out, if the machine was readdressed while it was off](bugs/ready-asks-old-address.md)
+- [`ready` says that the next machine can go, though that stops the roots](bugs/ready-passes-beside-a-dead-machine.md)
 - [`serve` and `ready` passed over a node whose volume was not mounted, so a rolling restart took every node down](bugs/ready-skips-missing-process.md)
 - [`/readyz` turned 503 on every node once the sealers stopped, so a load balancer dropped nodes that still served reads](bugs/readyz-fails-without-sealers.md)
 - [Behind a front, `--at` refused a time that had just passed](bugs/recent-time-refused-behind-a-front.md)
@@ -587,6 +595,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The curve kernel](curve-kernel.md)
 - [What a dense write still costs, and large values](dense-memory.md)
 - [Dense nodes on real machines](dense.md)
+- [Who may go, and the window's copies](departures.md)
 - [Failed reads](failed-reads.md)
 - [Failover inside an epoch](failover.md)
 - [The final checks](final-check.md)
