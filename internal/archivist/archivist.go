@@ -67,7 +67,7 @@ type Config struct {
 	Fail func(error)
 }
 
-// An Archive is safe for concurrent use. It serves what it has from Open on, and adds to it during Run.
+// An Archive is safe for concurrent use. During Run it serves what it has, and adds to it.
 type Archive struct {
 	cfg     Config
 	params  scheme.Params
@@ -97,6 +97,10 @@ type Archive struct {
 	lists   *cache[listName, *volume.List]
 	openers *cache[uint32, *opener]
 
+	// Reads wait for briefed, until the sealers have said what expired while the archive was down, or have failed to.
+	briefed    context.Context
+	admitReads func()
+
 	proofs, storedEpochs, pulledBytes, scrubbedBytes, badReplies atomic.Uint64
 }
 
@@ -119,6 +123,9 @@ func Open(cfg Config) (*Archive, error) {
 		openers: newCache[uint32](part*openersShare, (*opener).Close),
 	}
 	a.key.Store(key)
+	a.briefed, a.admitReads = context.WithCancel(context.Background())
+	saved, _ := a.savedLimits()
+	a.enforce(saved)
 	a.shelf, err = volume.Open(volume.Config{
 		FS: cfg.FS, Dir: cfg.Dir, Params: a.params, MemoryBytes: part * shelfShare, Files: cfg.Files, Log: cfg.Log, Fail: cfg.Fail,
 	})
@@ -132,6 +139,7 @@ func (a *Archive) Run(ctx context.Context) {
 	running.Go(func() { a.scrub(ctx) })
 	for warnings := newWarnings(); a.askDirectory(&wire.ArchivesRequest{}) != nil; {
 		warnings.Do(func() { a.cfg.Log.Warn("waiting for a sealer that knows this archive") })
+		a.admitReads()
 		if !wait.For(ctx, a.pause()) {
 			return
 		}

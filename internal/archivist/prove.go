@@ -54,7 +54,7 @@ func (a *Archive) numberedCut(epoch uint64, shard uint32) (*cut, error) {
 // findCut returns the wanted shard, with a top opening that has been checked. key is nil if it is wanted by its number.
 func (a *Archive) findCut(epoch uint64, key []byte, wanted func(wire.SealedShard) bool) (*cut, error) {
 	volumes := a.shelf.Having(epoch, epoch)
-	if len(volumes) == 0 || epoch < a.oldest.Load() {
+	if len(volumes) == 0 || !a.serves(epoch) {
 		return nil, a.lacks(epoch, key)
 	}
 	var lacked *wire.SealedShard
@@ -93,7 +93,9 @@ func (a *Archive) lacksShard(epoch uint64, shard uint32, key []byte) error {
 // gone returns the refusal for a key that nobody has at an epoch.
 func (a *Archive) gone(d *wire.Archives, epoch uint64, key []byte) error {
 	refusal := httpwire.Errorf(httpwire.OutsideWindow, "epoch %d has expired, or lies in a gap of the archives", epoch)
-	refusal.Next = reads.LandingAfter(d, d.WindowStart, key, epoch)
+	expired := a.expiredBefore.Load()
+	refusal.Next = reads.LandingAfter(d, d.WindowStart, key, max(epoch+1, min(expired, d.WindowStart))-1)
+	refusal.Next.Expiring = refusal.Next.Expiring || refusal.Next.Epoch <= expired
 	return refusal
 }
 
@@ -147,7 +149,7 @@ func (a *Archive) lacks(epoch uint64, key []byte) error {
 		return a.elsewhere(epoch, key, httpwire.NotHeld, "this archive lacks epoch %d, which the nodes may have", epoch)
 	}
 	refusal := a.elsewhere(epoch, key, httpwire.NotHeld, "this archive lacks epoch %d", epoch)
-	if len(refusal.Nodes) == 0 || epoch < a.oldest.Load() && !a.overBudget.Load() {
+	if len(refusal.Nodes) == 0 || epoch < a.expiredBefore.Load() && !d.Leased.Has(epoch) {
 		return a.gone(d, epoch, key)
 	}
 	return refusal

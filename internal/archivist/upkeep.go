@@ -2,10 +2,8 @@ package archivist
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -14,7 +12,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
-// This file reports to the sealers, lets epochs expire, and scrubs the volumes.
+// This file reports to the sealers, and scrubs the volumes.
 
 const (
 	// The scrub reads scrubBytes in each scrubStep, and starts over after scrubRest.
@@ -58,20 +56,22 @@ type upkeep struct {
 	filler *filler
 	// startedAt is the newest epoch at the start. A volume that cannot be opened has none later.
 	startedAt uint64
-	// The epochs before expired stay so if the retention is raised. The sealers' record carries it over a restart.
-	expired uint64
-	// The epochs before floor were deleted to meet budgetBytes, and are not fetched again.
-	floor       uint64
-	budgetBytes int64
+	limits
+	saved limits
 }
 
 func (a *Archive) newUpkeep() *upkeep {
 	d := a.directory.Load()
 	last := d.Find(a.cfg.Self)
-	u := &upkeep{Archive: a, filler: &filler{Archive: a}, startedAt: d.Epoch, expired: last.Expired, budgetBytes: d.Retention.DiskBytes}
-	if a.oldest.Store(last.Oldest); last.OverBudget {
-		u.floor = last.Oldest
+	saved, ok := a.savedLimits()
+	u := &upkeep{Archive: a, filler: &filler{Archive: a}, startedAt: d.Epoch, limits: saved, saved: saved}
+	if u.expired = max(u.expired, last.Expired); last.Oldest > last.Expired {
+		u.floor = max(u.floor, last.Oldest)
 	}
+	if !ok && last.OverBudget && a.end() > 0 {
+		u.cutForBytes = d.Retention.DiskBytes
+	}
+	a.enforce(u.limits)
 	return u
 }
 
@@ -88,6 +88,7 @@ func (u *upkeep) run(ctx context.Context) {
 		} else {
 			fill()
 		}
+		u.admitReads()
 		err := u.askDirectory(u.report())
 		u.reported.Store(err == nil || someSaid(err, wire.TooNew))
 		select {
@@ -105,7 +106,9 @@ func (u *upkeep) report() *wire.ArchiveReport {
 	}
 	r.Seen = max(u.directory.Load().Epoch, max(r.Next, 1)-1)
 	every := func(*volume.Volume) bool { return true }
-	r.Kept = u.shelf.Epochs(every).Within(wire.Epochs{First: r.Oldest, End: wire.NoEpoch})
+	for _, due := range u.due() {
+		r.Kept = append(r.Kept, u.shelf.Epochs(every).Within(due)...)
+	}
 	r.Kept = r.Kept[max(0, len(r.Kept)-wire.MaxReportedParts):]
 	r.Partial = r.Kept.Without(u.shelf.Complete(every)).Joined(wire.MaxReportedParts)
 	for _, v := range u.shelf.All() {
@@ -114,87 +117,6 @@ func (u *upkeep) report() *wire.ArchiveReport {
 		}
 	}
 	return r
-}
-
-// retained returns the first epoch that has not expired. An epoch expires once it is older than the retention both
-// by the roots' times and by the count of epochs. So neither misdated roots nor interim seals shorten the retention.
-func (u *upkeep) retained(d *wire.Archives) (first uint64, err error) {
-	newest := max(d.Epoch, max(u.end(), 1)-1)
-	first = newest - min(newest, uint64(d.Retention.For/u.cfg.Settings.EpochInterval))
-	if first == 0 {
-		return 0, nil
-	}
-	now, err := u.Root(newest)
-	if err != nil {
-		return 0, err
-	}
-	expired := func(epoch uint64) bool {
-		root, failed := u.Root(epoch)
-		err = errors.Join(err, failed)
-		return err != nil || now.Time.Sub(root.Time) > d.Retention.For
-	}
-	back := uint64(1)
-	for back <= first && !expired(first-back) {
-		back *= 2
-	}
-	from, to := first-min(first, back-1), first-back/2
-	return from + uint64(sort.Search(int(to-from), func(i int) bool { return !expired(from + uint64(i)) })), err
-}
-
-// expire deletes the volumes that nothing needs, and then the oldest until the disk budget is met.
-func (u *upkeep) expire() error {
-	d := u.directory.Load()
-	retained, err := u.retained(d)
-	if err != nil {
-		return err
-	}
-	u.expired = max(u.expired, retained)
-	u.expiredBefore.Store(u.expired)
-	if budget := d.Retention.DiskBytes; budget != u.budgetBytes {
-		u.floor, u.budgetBytes = 0, budget
-	}
-	mayCut := true // Only the oldest epochs are given up.
-	for _, v := range u.shelf.All() {
-		u.oldest.Store(max(u.expired, u.floor))
-		if isLast := v == u.shelf.Last(); v.BeingWritten() || isLast && (!v.Damaged() || u.needs(v)) {
-			mayCut = false
-			continue
-		} else if has := v.Epochs(); u.needs(v) {
-			if !mayCut || v.Damaged() || !u.exceedsBudget() {
-				continue
-			}
-			u.floor = max(u.floor, has.End)
-			u.cfg.Log.Warn("deleting epochs within the retention, to meet the disk budget", "first", has.First, "last", has.End-1)
-		}
-		if err := u.shelf.Delete(v); err != nil {
-			return err
-		}
-		u.filler.rescued.Delete(v)
-	}
-	u.oldest.Store(max(u.expired, u.floor))
-	u.overBudget.Store(u.floor > u.expired || u.exceedsBudget())
-	return nil
-}
-
-// needs reports whether v may have something that is to be kept, and that no other sound volume has.
-func (u *upkeep) needs(v *volume.Volume) bool {
-	lost := v.Lost()
-	if has := v.Epochs(); has.First == has.End {
-		lost.End = u.startedAt + 1
-	}
-	only := wire.SetOf(slices.Concat(u.filler.onlyIn(v), u.shelf.Epochs(isSound).Lacks(lost))...)
-	return len(only.Within(wire.Epochs{First: u.oldest.Load(), End: wire.NoEpoch})) > 0
-}
-
-// exceedsBudget leaves out the damaged volumes. Otherwise the copy that mends one would cost the epochs that it is to save.
-func (u *upkeep) exceedsBudget() bool {
-	var bytes int64
-	for _, v := range u.shelf.All() {
-		if !v.Damaged() {
-			bytes += v.Bytes()
-		}
-	}
-	return u.budgetBytes > 0 && bytes > u.budgetBytes
 }
 
 // scrub reads every volume over and over, so that damage is found while another archive still has a copy.

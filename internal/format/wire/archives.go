@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 )
 
 // This file holds what the sealers know of the archives.
@@ -132,6 +133,23 @@ func (r *Retention) Walk(c *codec.C) {
 	codec.Int(c, &r.DiskBytes)
 }
 
+// A PastRetention was in force up to an epoch, and was then raised. What it had let expire stays so.
+type PastRetention struct {
+	For   time.Duration
+	Until uint64
+}
+
+// Walk implements codec.Walker.
+func (r *PastRetention) Walk(c *codec.C) {
+	codec.Int(c, &r.For)
+	codec.Uint(c, &r.Until)
+}
+
+// First returns the first epoch that r keeps by the count of epochs. By the roots' times it may keep more.
+func (r PastRetention) First(epochInterval time.Duration) uint64 {
+	return r.Until - min(r.Until, uint64(r.For/max(1, epochInterval)))
+}
+
 // MaxReportedParts bounds the parts of ArchiveReport.Kept.
 const MaxReportedParts = 256
 
@@ -224,6 +242,10 @@ type Archives struct {
 	All                []ArchiveInfo
 	// Seats, unless nil, tells an archive who the sealers now are, as a notice tells a node.
 	Seats *Introduction
+	// Shorter are the earlier retentions, oldest first, that were shorter than each later one.
+	Shorter []PastRetention
+	// Leased are the archived epochs that operators are exporting. They do not expire meanwhile.
+	Leased EpochSet
 }
 
 // Walk implements codec.Walker.
@@ -234,7 +256,27 @@ func (d *Archives) Walk(c *codec.C) {
 	d.Retention.Walk(c)
 	codec.List(c, &d.All)
 	codec.Optional(c, &d.Seats)
+	if release.Five.In(c) {
+		codec.List(c, &d.Shorter)
+		d.Leased.Walk(c)
+	}
 }
+
+// Expired returns the epoch before which some archive has let all expire, though others may
+// still list them. No archive is believed about more than a retention allows.
+func (d *Archives) Expired() uint64 {
+	reported, allowed := uint64(0), PastRetention{d.Retention.For, d.Epoch}.First(d.EpochInterval)
+	for _, r := range d.Shorter {
+		allowed = max(allowed, r.First(d.EpochInterval))
+	}
+	for i := range d.All {
+		reported = max(reported, d.All[i].Expired)
+	}
+	return min(reported, allowed)
+}
+
+// HasExpired reports whether an epoch is before Expired, and has no lease.
+func (d *Archives) HasExpired(epoch uint64) bool { return epoch < d.Expired() && !d.Leased.Has(epoch) }
 
 // Find returns an archive, or nil.
 func (d *Archives) Find(p Peer) *ArchiveInfo {
@@ -261,7 +303,7 @@ func (d *Archives) Gaps(a *ArchiveInfo) EpochSet {
 	complete := a.Complete()
 	gaps := complete.Lacks(Epochs{max(a.Joined, a.Oldest), max(a.Next, d.WindowStart)})
 	if len(a.Kept) > 0 {
-		for _, lacked := range complete.Lacks(Epochs{a.Kept[0].First, a.Joined}) {
+		for _, lacked := range complete.Lacks(Epochs{max(a.Kept[0].First, a.Oldest), a.Joined}) {
 			gaps = append(gaps, d.Whole(a.Keys, a.ID).Lacks(lacked)...)
 		}
 	}
@@ -270,6 +312,9 @@ func (d *Archives) Gaps(a *ArchiveInfo) EpochSet {
 
 // Keeping returns the archives that may have key as of an epoch, first those that are up and lack nothing of it.
 func (d *Archives) Keeping(key []byte, epoch uint64) []PeerInfo {
+	if d.HasExpired(epoch) {
+		return nil
+	}
 	var up, down []PeerInfo
 	for i := range d.All {
 		switch a := &d.All[i]; {

@@ -105,11 +105,12 @@ func ArchivesWith(d *wire.Archives, key []byte, epoch uint64) (nodes []httpwire.
 // LandingAfter returns where key can be read again, after an epoch that is gone.
 func LandingAfter(d *wire.Archives, windowStart uint64, key []byte, epoch uint64) httpwire.Landing {
 	next := httpwire.Landing{Epoch: max(windowStart, epoch+1), Expiring: true}
-	later := wire.Epochs{First: epoch + 1, End: wire.NoEpoch}
+	expired := d.Expired()
+	later := wire.Epochs{First: max(epoch+1, expired), End: wire.NoEpoch}
 	for i := range d.All {
 		a := &d.All[i]
 		if kept := a.Kept.Within(later); a.Keys.Has(key) && len(kept) > 0 && kept[0].First <= next.Epoch {
-			next = httpwire.Landing{Epoch: kept[0].First, Expiring: kept[0].First <= a.Oldest}
+			next = httpwire.Landing{Epoch: kept[0].First, Expiring: kept[0].First <= max(a.Oldest, expired)}
 		}
 	}
 	return next

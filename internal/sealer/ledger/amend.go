@@ -147,7 +147,7 @@ func (l *Ledger) lease(lease *wire.Lease) error {
 	}
 	if lease.Epochs == 0 || l.isArchived(lease.Epoch) {
 		l.dropPins(func(p wire.Pin) bool { return p.Holder == lease.Holder })
-		return nil
+		return l.leaseArchived(lease)
 	}
 	return l.pin(wire.Pin{Holder: lease.Holder, Epoch: lease.Epoch, Until: l.Epoch + 1 + uint64(lease.Epochs)})
 }

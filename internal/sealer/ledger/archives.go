@@ -28,6 +28,8 @@ type Archiving struct {
 
 	retention     *wire.Retention // nil for the default
 	epochInterval time.Duration
+	shorter       []wire.PastRetention // as in wire.Archives
+	leases        []wire.Pin           // of archived epochs
 }
 
 // An Archive is one archive's record.
@@ -52,6 +54,10 @@ func (s *State) walkArchiving(c *codec.C) {
 	for i := range s.Invitations {
 		s.Invitations[i].Keys.Walk(c)
 	}
+	if release.Five.In(c) {
+		codec.List(c, &s.shorter)
+		codec.List(c, &s.leases)
+	}
 }
 
 // Retention returns what the archives keep.
@@ -60,6 +66,7 @@ func (s *State) Retention() wire.Retention { return *cmp.Or(s.retention, &wire.D
 // Directory returns the archives as nodes, operators and they themselves are told of them.
 func (s *State) Directory() *wire.Archives {
 	d := &wire.Archives{Epoch: s.Epoch, WindowStart: s.WindowStart(), EpochInterval: s.epochInterval, Retention: s.Retention()}
+	d.Shorter, d.Leased = s.shorter, leasedEpochs(s.leases)
 	for i := range s.Archives {
 		d.All = append(d.All, s.Archives[i].ArchiveInfo)
 	}
@@ -98,20 +105,7 @@ func (l *Ledger) changeArchiving(change *wire.ArchiveChange, invite *wire.Invite
 	if change.Retain == nil {
 		return nil
 	}
-	r, to := l.Retention(), change.Retain
-	r = wire.Retention{For: unlessNegative(to.For, r.For), Hold: unlessNegative(to.Hold, r.Hold), DiskBytes: unlessNegative(to.DiskBytes, r.DiskBytes)}
-	if r.For == 0 || r.Hold > wire.MaxHold {
-		return fmt.Errorf("a retention is longer than zero, and a hold at most %v", wire.MaxHold)
-	}
-	l.retention = &r
-	return nil
-}
-
-func unlessNegative[T ~int64](v, otherwise T) T {
-	if v < 0 {
-		return otherwise
-	}
-	return v
+	return l.retain(change.Retain)
 }
 
 // addArchive admits an archive, whose history begins with the window. It returns the archive's name.
@@ -187,11 +181,6 @@ func (s *State) CanSpareArchive(p wire.Peer, said func(*wire.ArchiveInfo) *wire.
 			"wait until another has them, or give them up with --force", p, alone[0].First, alone[0].End-1)
 	}
 	return nil
-}
-
-// isArchived reports whether an epoch that has left the window can be proven all the same.
-func (s *State) isArchived(epoch uint64) bool {
-	return !s.Provable(epoch) && len(s.Archives) > 0 && s.Directory().Whole(wire.KeyRange{}, 0).Has(epoch)
 }
 
 // holdWindow follows a seal, before which the window started at start. It keeps the epoch from which each

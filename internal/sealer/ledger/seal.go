@@ -16,6 +16,7 @@ func (l *Ledger) seal(e *Seal) {
 	before := *l.Freeze()
 	l.Epoch++
 	l.countSeal(e.Interim)
+	l.ageArchivedLeases(e.Interim)
 	l.holdWindow(before.WindowStart(), e.Interim)
 	// The root moves by what each cut adds and removes, in one batched sum.
 	sum := curve.SmallSum{Points: make([]bn254.G1Affine, 0, 1+2*len(e.Cuts))}

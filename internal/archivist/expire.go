@@ -1,0 +1,165 @@
+package archivist
+
+import (
+	"errors"
+	"slices"
+	"sort"
+
+	"github.com/shardroot/shardroot/internal/archivist/volume"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/frame"
+	"github.com/shardroot/shardroot/internal/format/release"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+// This file decides which epochs are given up, for the retention or the disk budget, and deletes their volumes.
+
+// limitsFile lies beside the volumes, from format 5 on. It is one frame.
+const limitsFile = "limits"
+
+// limits say which epochs an archive has given up.
+type limits struct {
+	// The epochs before expired have done so for good. Those before floor were deleted for a disk budget.
+	expired, floor uint64
+	// cutForBytes is that budget, or zero once it has been raised. Until then they are not fetched again.
+	cutForBytes int64
+}
+
+func (l *limits) Walk(c *codec.C) {
+	c.Version(1)
+	codec.Uint(c, &l.expired)
+	codec.Uint(c, &l.floor)
+	codec.Int(c, &l.cutForBytes)
+}
+
+func (a *Archive) limitsPath() string { return a.cfg.FS.PathJoin(a.cfg.Dir, limitsFile) }
+
+// savedLimits reports false if there are none that can be read. The last report then has to do.
+func (a *Archive) savedLimits() (l limits, ok bool) {
+	data, err := durable.ReadFile(a.cfg.FS, a.limitsPath())
+	if err == nil {
+		_, err = frame.Next(data, &l)
+	}
+	if err != nil {
+		return limits{}, false
+	}
+	return l, true
+}
+
+func (a *Archive) enforce(l limits) {
+	a.expiredBefore.Store(l.expired)
+	a.oldest.Store(max(l.expired, l.floor))
+}
+
+// due returns the epochs that the archive is to keep and serve, if it has them.
+func (a *Archive) due() wire.EpochSet {
+	retained := wire.Epochs{First: a.oldest.Load(), End: wire.NoEpoch}
+	d := a.directory.Load()
+	if d == nil {
+		return wire.EpochSet{retained}
+	}
+	return wire.SetOf(append(slices.Clone(d.Leased), retained)...)
+}
+
+// serves is due for one epoch. It is enough here that another archive has let that expire.
+func (a *Archive) serves(epoch uint64) bool {
+	d := a.directory.Load()
+	return a.due().Has(epoch) && (d == nil || !d.HasExpired(epoch))
+}
+
+// retained returns the first epoch that a retention leaves, unless that has expired already.
+// An epoch expires once it is older than the retention both
+// by the roots' times and by the count of epochs. So neither misdated roots nor interim seals shorten the retention.
+func (u *upkeep) retained(r wire.PastRetention) (first uint64, err error) {
+	if first = r.First(u.cfg.Settings.EpochInterval); first <= u.expired {
+		return u.expired, nil
+	}
+	now, err := u.Root(r.Until)
+	if err != nil {
+		return 0, err
+	}
+	expired := func(epoch uint64) bool {
+		root, failed := u.Root(epoch)
+		err = errors.Join(err, failed)
+		return err != nil || now.Time.Sub(root.Time) > r.For
+	}
+	back := uint64(1)
+	for back <= first && !expired(first-back) {
+		back *= 2
+	}
+	from, to := first-min(first, back-1), first-back/2
+	return from + uint64(sort.Search(int(to-from), func(i int) bool { return !expired(from + uint64(i)) })), err
+}
+
+// expire brings the limits up to date, and deletes what lies outside them.
+func (u *upkeep) expire() error {
+	d := u.directory.Load()
+	present := wire.PastRetention{For: d.Retention.For, Until: max(d.Epoch, max(u.end(), 1)-1)}
+	for _, r := range append([]wire.PastRetention{present}, d.Shorter...) {
+		first, err := u.retained(r)
+		if err != nil {
+			return err
+		}
+		u.expired = max(u.expired, first)
+	}
+	if budget := d.Retention.DiskBytes; budget == 0 || budget > u.cutForBytes {
+		// The floor goes down only as far as there is something to fetch. The rest is no gap.
+		if back := u.keptElsewhere(d, d.Find(u.cfg.Self).Keys).Within(wire.Epochs{First: u.expired, End: u.floor}); len(back) > 0 {
+			u.floor = back[0].First
+		}
+		u.cutForBytes = 0
+	}
+	err := u.deleteVolumes(d.Retention.DiskBytes)
+	u.enforce(u.limits)
+	u.overBudget.Store(u.cutForBytes > 0 && u.floor > u.expired || u.exceeds(d.Retention.DiskBytes))
+	// A failure, as on a full disk, is tried again in the next round.
+	if u.limits != u.saved && release.InUse() >= release.Five && durable.WriteFile(u.cfg.FS, u.limitsPath(), frame.Append(nil, &u.limits)) == nil {
+		u.saved = u.limits
+	}
+	return err
+}
+
+// deleteVolumes deletes those that nothing needs, and then the oldest until the disk budget is met.
+func (u *upkeep) deleteVolumes(budgetBytes int64) error {
+	mayCut := true // Only the oldest epochs are given up.
+	for _, v := range u.shelf.All() {
+		u.enforce(u.limits)
+		if isLast := v == u.shelf.Last(); v.BeingWritten() || isLast && (!v.Damaged() || u.needs(v)) {
+			mayCut = false
+			continue
+		} else if has := v.Epochs(); u.needs(v) {
+			if mayCut = mayCut && len(u.directory.Load().Leased.Within(has)) == 0; !mayCut || v.Damaged() || !u.exceeds(budgetBytes) {
+				continue
+			}
+			u.floor, u.cutForBytes = max(u.floor, has.End), budgetBytes
+			u.cfg.Log.Warn("deleting epochs within the retention, to meet the disk budget", "first", has.First, "last", has.End-1)
+		}
+		if err := u.shelf.Delete(v); err != nil {
+			return err
+		}
+		u.filler.rescued.Delete(v)
+	}
+	return nil
+}
+
+// needs reports whether v may have something that is to be kept, and that no other sound volume has.
+func (u *upkeep) needs(v *volume.Volume) bool {
+	lost := v.Lost()
+	if has := v.Epochs(); has.First == has.End {
+		lost.End = u.startedAt + 1
+	}
+	only := wire.SetOf(slices.Concat(u.filler.onlyIn(v), u.shelf.Epochs(isSound).Lacks(lost))...)
+	return slices.ContainsFunc(u.due(), func(due wire.Epochs) bool { return len(only.Within(due)) > 0 })
+}
+
+// exceeds leaves out the damaged volumes. Otherwise the copy that mends one would cost the epochs that it is to save.
+func (u *upkeep) exceeds(budgetBytes int64) bool {
+	var bytes int64
+	for _, v := range u.shelf.All() {
+		if !v.Damaged() {
+			bytes += v.Bytes()
+		}
+	}
+	return budgetBytes > 0 && bytes > budgetBytes
+}

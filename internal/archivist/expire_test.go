@@ -1,0 +1,90 @@
+package archivist
+
+import (
+	"context"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/reads/readstest"
+)
+
+// read is prove as the API goes about it.
+func (m *member) read(ctx context.Context, epoch uint64) error {
+	if _, err := m.Await(ctx, nil, httpwire.Some(epoch), 0); err != nil {
+		return err
+	}
+	return m.prove(epoch)
+}
+
+func TestWhatExpiredWhileAnArchiveWasDownIsNeverServed(t *testing.T) {
+	w := newWorld(t, readstest.Options{})
+	m := w.join(wire.KeyRange{}).start()
+	w.sealRandom(10)
+	m.keeps(0, 10)
+	m.halt()
+	w.closeWindow()
+	w.edit(func(d *wire.Archives) { d.Shorter = []wire.PastRetention{{For: 4 * interval, Until: 10}} })
+
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := m.open().read(ended, 5); codeOf(err) != httpwire.Recovering {
+		t.Errorf("before it has asked a sealer: got %v", err)
+	}
+	m.halt()
+	if err := m.start().read(t.Context(), 5); codeOf(err) != httpwire.OutsideWindow {
+		t.Errorf("at its start: got %v", err)
+	}
+	m.keeps(6, 10)
+	w.join(wire.KeyRange{}).start().keeps(6, 10)
+
+	m.halt()
+	w.SealersDown.Store(true)
+	if expired, kept := m.start().read(t.Context(), 5), m.read(t.Context(), 6); expired == nil || kept != nil {
+		t.Errorf("without sealers: got %v for an expired epoch, and %v for the next", expired, kept)
+	}
+}
+
+func TestALeasedEpochOutlastsTheRetentionAlone(t *testing.T) {
+	w := newWorld(t, readstest.Options{})
+	w.edit(func(d *wire.Archives) { d.Retention.For, d.Leased = 4*interval, wire.EpochSet{{First: 2, End: 3}} })
+	m := w.join(wire.KeyRange{}).start()
+	w.sealRandom(4)
+	m.sealUntil("has let its first volume expire", func(r *wire.ArchiveInfo) bool { return r.Expired > 30 && r.Next > r.Seen })
+	w.closeWindow()
+	m.keeps(2, 2, w.epoch()-4, w.epoch())
+	m.proves(2, 2)
+	m.refuses(3, httpwire.OutsideWindow)
+	w.edit(func(d *wire.Archives) { d.Leased = nil })
+	w.seal()
+	m.refuses(2, httpwire.OutsideWindow)
+}
+
+func TestABudgetThatWasRaisedWhileAnArchiveWasDownCounts(t *testing.T) {
+	w := newWorld(t, readstest.Options{})
+	m, other := w.join(wire.KeyRange{}).start(), w.join(wire.KeyRange{}).start()
+	w.sealRandom(2)
+	other.keeps(0, 2)
+	other.halt()
+	w.edit(func(d *wire.Archives) { d.Retention.DiskBytes, d.Find(other.id).Kept = 100<<10, nil })
+	for m.reported().Oldest == 0 {
+		w.seal(readstest.Put("a", noise(w.epoch(), 4000)))
+		w.eventually("the epoch is stored", func() bool { return m.reported().Next > w.epoch() })
+	}
+	restart := func(budgetBytes int64) *wire.ArchiveInfo {
+		m.halt()
+		w.closeWindow()
+		w.edit(func(d *wire.Archives) { d.Retention.DiskBytes = budgetBytes })
+		m.start().sealUntil("reports", func(*wire.ArchiveInfo) bool { return true })
+		w.eventually("the epoch is stored", func() bool { return m.reported().Next > w.epoch() })
+		return m.reported()
+	}
+	if r := restart(100 << 10); !r.OverBudget {
+		t.Errorf("under the same budget: got %+v", r.ArchiveReport)
+	}
+	if r := restart(1 << 40); r.OverBudget || len(w.listed().Gaps(r)) > 0 {
+		t.Errorf("got %+v, want neither an excess nor a gap", r.ArchiveReport)
+	}
+	other.start()
+	m.sealUntil("has its first epochs again", func(r *wire.ArchiveInfo) bool { return r.Kept.Has(0) })
+}
