@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -183,18 +184,30 @@ func (c *Client) link(ctx context.Context, n *remote.Node, a, b verify.Checkpoin
 	if a.Size == b.Size {
 		return remote.BadProof(n, fmt.Errorf("the sealers have signed two different logs of size %d", a.Size))
 	}
-	reply, err := fetchConsistency(ctx, n, a.Size, b.Size)
-	if err != nil {
-		return err
-	}
-	if err := verify.CheckConsistency(a, b, reply.Proof); err != nil {
-		return remote.BadProof(n, err)
-	}
-	return nil
+	return c.checkGrowth(ctx, n, a.Size, b.Size, func(proof []tlog.Hash) error { return verify.CheckConsistency(a, b, proof) })
 }
 
-func fetchConsistency(ctx context.Context, n *remote.Node, oldSize, newSize uint64) (*httpwire.Consistency, error) {
-	return followUp[httpwire.Consistency](ctx, n, httpwire.PathConsistency, httpwire.Query{OldSize: oldSize, NewSize: newSize})
+// checkGrowth has check test a consistency proof that ties n's answer to the client's log. If n gives
+// none, others are asked: it may be cut off from the newer checkpoint, and be the only one with the answer.
+func (c *Client) checkGrowth(ctx context.Context, n *remote.Node, oldSize, newSize uint64, check func([]tlog.Hash) error) error {
+	q := httpwire.Query{OldSize: oldSize, NewSize: newSize}
+	reply, err := followUp[httpwire.Consistency](ctx, n, httpwire.PathConsistency, q)
+	if err == nil {
+		if err := check(reply.Proof); err != nil {
+			return remote.BadProof(n, err)
+		}
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, followUpTimeout)
+	defer cancel()
+	others := slices.DeleteFunc(c.router.AnyNodes(), func(other *remote.Node) bool { return other == n })
+	remote.PutLast(others, (*remote.Node).Away)
+	for i := 0; i < len(others) && ctx.Err() == nil; i++ {
+		if reply, failed := followUp[httpwire.Consistency](ctx, others[i], httpwire.PathConsistency, q); failed == nil && check(reply.Proof) == nil {
+			return nil
+		}
+	}
+	return err
 }
 
 // followUp asks n for what its answer lacked. The time limit is on each request,

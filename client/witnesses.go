@@ -96,8 +96,7 @@ func (c *Client) useWitnesses(w Witnesses) (err error) {
 	return nil
 }
 
-// witnessed returns s under a checkpoint that enough witnesses have cosigned. n
-// sent s, and must show that the witnesses' log holds it.
+// witnessed returns s under a checkpoint that enough witnesses have cosigned. n sent s.
 func (c *Client) witnessed(ctx context.Context, n *remote.Node, key *verify.RegistryKey, s *verify.SignedRoot) (*verify.SignedRoot, error) {
 	if c.witnessing.check(key, s) == nil {
 		return s, nil
@@ -106,18 +105,19 @@ func (c *Client) witnessed(ctx context.Context, n *remote.Node, key *verify.Regi
 	if err != nil {
 		return nil, err
 	}
-	var consistency []tlog.Hash
-	if s.Epoch+1 < cosigned.Checkpoint.Size {
-		reply, err := fetchConsistency(ctx, n, s.Epoch+1, cosigned.Checkpoint.Size)
-		if err != nil {
-			return nil, err
+	var moved *verify.SignedRoot
+	move := func(consistency []tlog.Hash) (err error) {
+		if moved, err = key.CheckSignedRoot(rootlog.Move(s, cosigned, consistency).Bytes()); err != nil {
+			return fmt.Errorf("its root is not in the log that the witnesses cosigned: %w", err)
 		}
-		consistency = reply.Proof
+		return nil
 	}
-	if s, err = key.CheckSignedRoot(rootlog.Move(s, cosigned, consistency).Bytes()); err != nil {
-		return nil, remote.BadProof(n, fmt.Errorf("its root is not in the log that the witnesses cosigned: %w", err))
+	if s.Epoch+1 < cosigned.Checkpoint.Size {
+		err = c.checkGrowth(ctx, n, s.Epoch+1, cosigned.Checkpoint.Size, move)
+	} else if err = move(nil); err != nil {
+		err = remote.BadProof(n, err)
 	}
-	return s, nil
+	return moved, err
 }
 
 // cosigned returns a root whose checkpoint has at least that size, and passes the policy.

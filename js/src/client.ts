@@ -197,7 +197,7 @@ export class Client {
     const nodes = new Nodes(options, verifier.fingerprint);
     const known = typeof signedRoot === "string" ? base64.decode(signedRoot) : signedRoot && toBytes(signedRoot);
     const relays = verifier.witnesses.need > 0 ? new Relays(verifier.witnesses) : undefined;
-    return new Client(nodes, new Follower(verifier, known, relays), maxRootAgeMs);
+    return new Client(nodes, new Follower(verifier, known, relays, nodes), maxRootAgeMs);
   }
 
   /** The verifier, with every change of sealers seen so far. */

@@ -2,9 +2,10 @@
 
 import type { Checkpoint, Header } from "./answers.js";
 import { equal } from "./bytes.js";
-import { ForkError, must, StaleRootError } from "./errors.js";
+import { ForkError, must, RefusedError, StaleRootError } from "./errors.js";
 import type { Connection, Query, Reply } from "./http.js";
-import type { Relays } from "./relays.js";
+import type { Nodes } from "./nodes.js";
+import type { Growth, Relays } from "./relays.js";
 import { checkConsistency } from "./rootlog.js";
 import type { Verifier } from "./verifier.js";
 
@@ -32,6 +33,7 @@ export class Follower {
     public verifier: Verifier,
     signedRoot: Uint8Array | undefined,
     private readonly relays: Relays | undefined,
+    private readonly nodes: Nodes,
   ) {
     if (!signedRoot) return;
     // It only ties the client to its log and backs no answer, so it may be from before a witness was required.
@@ -94,7 +96,30 @@ export class Follower {
     const [signedRoot, consistency] = [reply.base64("signed_root"), reply.hexList("consistency")];
     if (!this.relays) return this.adopt(node, { signedRoot, have, consistency });
     // The node's proof may lead to another size than the cosigned one.
-    return this.adopt(node, { signedRoot: await this.relays.cosign(node, this.verifier.sealedRoot(signedRoot)), have, consistency: [] });
+    return this.adopt(node, { signedRoot: await this.relays.cosign(node, this.verifier.sealedRoot(signedRoot), this.growthFrom(node)), have, consistency: [] });
+  }
+
+  /** If node refuses, others are asked: it may be cut off from the newer checkpoint, and be the only one with the answer. */
+  private growthFrom(node: Connection): Growth {
+    return async (oldSize, newSize, vet) => {
+      const fetch = async (from: Connection) => (await from.get("consistency", { old_size: oldSize, new_size: newSize })).hexList("consistency");
+      const standIn = async (other: Connection) => {
+        const proof = await fetch(other);
+        try {
+          vet(proof);
+        } catch (cause) {
+          throw new Error("its proof does not fit, which may be the root's fault", { cause });
+        }
+        return proof;
+      };
+      try {
+        return await fetch(node);
+      } catch (error) {
+        const proof = error instanceof RefusedError ? await this.nodes.race(node.signal, standIn).catch(() => undefined) : undefined;
+        if (!proof) throw error;
+        return proof;
+      }
+    };
   }
 
   /** No call waits for another's node. So others may move the head meanwhile, and then the root is tied to the new one. */
@@ -110,7 +135,8 @@ export class Follower {
       } else if (older) {
         const [from, to] = [older.checkpoint, newer.checkpoint];
         const offered = grows && from.size - 1 === offer.have && offer.consistency.length > 0;
-        checkConsistency(from, to, offered ? offer.consistency : (await node.get("consistency", { old_size: from.size, new_size: to.size })).hexList("consistency"));
+        const check = checkConsistency.bind(undefined, from, to);
+        check(offered ? offer.consistency : await this.growthFrom(node)(from.size, to.size, check));
       }
       if (this.verifier !== before || (grows && this.head !== head)) continue;
 

@@ -47,11 +47,11 @@ export class Relays {
   }
 
   /** Returns a root that node sent and the sealers signed, under a cosigned checkpoint. It verifies only if that log holds it. */
-  async cosign(node: Connection, { header, checkpoint, signedRoot, verifier }: ProvenRoot): Promise<Uint8Array> {
+  async cosign(node: Connection, { header, checkpoint, signedRoot, verifier }: ProvenRoot, growth: Growth): Promise<Uint8Array> {
     const cosigned = await this.cosigned(node, verifier, checkpoint.size);
     const { size } = cosigned.checkpoint;
-    const reply = header.epoch + 1 < size ? await node.get("consistency", { old_size: header.epoch + 1, new_size: size }) : undefined;
-    return moveSignedRoot(signedRoot, cosigned.signedRoot, reply?.hexList("consistency") ?? []);
+    const move = (proof: Uint8Array[]) => moveSignedRoot(signedRoot, cosigned.signedRoot, proof);
+    return move(header.epoch + 1 < size ? await growth(header.epoch + 1, size, (proof) => verifier.sealedRoot(move(proof))) : []);
   }
 
   private post(relay: Connection, size: number, need: number, keyHashes = this.policy.keyHashes): Promise<Uint8Array> {
@@ -149,3 +149,6 @@ export class Relays {
     return good.size >= need ? unlessInvalid(() => verifier.provenRoot(replace([...good.values()]))) : undefined;
   }
 }
+
+/** Fetches a consistency proof, which the caller must check. `vet` throws if one from a stand-in is of no use. */
+export type Growth = (oldSize: number, newSize: number, vet: (proof: Uint8Array[]) => unknown) => Promise<Uint8Array[]>;

@@ -49,6 +49,17 @@ test("it follows the log and the sealers from any older root", async (t) => {
   }
 });
 
+test("the only node with an epoch need not know the newest checkpoint", async (t) => {
+  const log = new TestLog().seal(4);
+  const old = log.signedRoot();
+  const signedRoot = log.seal(3).signedRoot();
+  const refusal = { status: 503, body: { error: "unavailable", message: "" } };
+  const cutOff = await serveFor(t, (url) => (url.pathname === "/v1/root" ? { body: { signed_root: Buffer.from(old).toString("base64") } } : refusal));
+  const proof = log.consistency(4, 7).map((hash) => Buffer.from(hash).toString("hex"));
+  const other = await serveFor(t, (url) => (url.pathname === "/v1/consistency" ? { body: { consistency: proof } } : refusal));
+  assert.equal((await (await clientOf(log, [cutOff, other], { signedRoot })).root({ epoch: 3 })).epoch, 3);
+});
+
 test("stored state refuses retired sealers", async (t) => {
   const log = new TestLog().seal(4);
   const retired = log.fork().seal(20);
