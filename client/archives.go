@@ -1,7 +1,5 @@
 package client
 
-import ()
-
 // An Archive keeps past epochs provable. A Status describes it by its own last report, which is a few epochs old.
 type Archive struct {
 	Name string `json:"name"`

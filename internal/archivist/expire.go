@@ -68,12 +68,12 @@ func (a *Archive) serves(epoch uint64) bool {
 	return a.due().Has(epoch) && (d == nil || !d.HasExpired(epoch))
 }
 
-// retained returns the first epoch that a retention leaves, unless that has expired already.
+// retained returns the first epoch that a retention leaves, or zero if all before that have expired already.
 // An epoch expires once it is older than the retention both
 // by the roots' times and by the count of epochs. So neither misdated roots nor interim seals shorten the retention.
 func (u *upkeep) retained(r wire.PastRetention) (first uint64, err error) {
 	if first = r.First(u.cfg.Settings.EpochInterval); first <= u.expired {
-		return u.expired, nil
+		return 0, nil
 	}
 	now, err := u.Root(r.Until)
 	if err != nil {
