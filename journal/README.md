@@ -47,10 +47,11 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [At the full size, 10,000 transactions a second nearly all fail](bugs/transactions-collapse-at-full-size.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (491)
+## Bugs: fixed (496)
 
 ### Lost data
 
+- [A lagging archive was not told the present holders of an absorbed shard](bugs/archive-misses-later-holders.md)
 - [Every archive stayed at an epoch whose table of shards no sealer had](bugs/archives-stall-without-a-table.md)
 - [One flipped bit in a volume's log dropped reported epochs, and no damage was reported](bugs/bit-in-archive-log-drops-epochs.md)
 - [Nodes that came and went lost shards for good, though a copy takes seconds](bugs/churn-outruns-repair.md)
@@ -198,6 +199,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`allowReferral` let a referral through when it gave `undefined`, `null` or a promise](bugs/allow-referral-fails-open.md)
 - [A backup that sent its refunds just early enough slowed its primaries' publishers for ever](bugs/backup-stays-just-short-of-hopeless.md)
 - [A registry without the ceremony's key passed `ceremony verify` under `SHARDROOT_CONFIG`, and `dev --key` ignored the key](bugs/ceremony-key-silently-unused.md)
+- [Expired epochs came back with an archive that had been down](bugs/expired-epochs-come-back.md)
 - [After one `issue` had met a full disk, `revoke NAME` and `credential list` failed for every credential](bugs/failed-issue-breaks-revoke.md)
 - [A retired sealer could win its seat back through a sealer that had missed its retirement](bugs/false-log-undoes-a-retirement.md)
 - [A false notice could give a node other ports for good](bugs/false-notice-changes-own-address.md)
@@ -324,6 +326,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Broken promise
 
+- [An archived epoch could expire in the middle of an operator's export](bugs/archived-epoch-expires-under-export.md)
 - [While the first sealer is cut off from the others, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-cut-off-sealer.md)
 - [While the first two sealers of five are silent, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-silent-sealers.md)
 - [A backup that lacked a dead primary's last batch made a whole repair, if it heard of the seal before the other backup](bugs/backup-asks-before-its-helper-hears.md)
@@ -450,6 +453,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A `put` or `import` that begins while all nodes are starting gives up after under 2 s, not the documented 10](bugs/put-gives-up-on-starting-nodes.md)
 - [A lone write stays with a primary that is cut off from its peers for 5 s or more after the failover, and can be refused](bugs/put-stays-with-a-cut-off-primary.md)
 - [The upper half of a quiet shard could not recall the request ids of its split](bugs/quiet-split-hides-ids.md)
+- [An archive that was down when the disk budget was raised stayed over budget](bugs/raised-budget-is-missed-while-down.md)
 - [Anonymous range reads of one shard took over half of the other shards' writes](bugs/range-flood-starves-other-writes.md)
 - [A segment of a Go client's range can take twice `ReadTimeout` to fail](bugs/range-segment-gets-two-timeouts.md)
 - [A publisher with several connections got more writes through one node than its rate](bugs/rate-limit-exceeded.md)
@@ -555,6 +559,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After `kill -9` and a long absence, a resumed watch never reported the delete of a key that it had printed](bugs/watch-resume-keeps-deleted-key.md)
 - [Five minutes after the last root, a watch that names both of its epochs does not move](bugs/watch-stops-at-a-stale-root.md)
 - [On a slow link the write window grew until writes were late, and then collapsed](bugs/window-overshoots-a-slow-link.md)
+- [A client that required witnesses could read nothing from an archive that was cut off from the sealers](bugs/witnessed-reads-fail-at-a-lagging-archive.md)
 - [A node whose clock is days out refuses valid credentials as `forbidden`, and keeps its primaries](bugs/wrong-clock-refuses-good-credentials.md)
 - [A stored version that agreed with itself, but was not the sealed one, counted as a copy of a pinned epoch for ever](bugs/wrong-pinned-cut-counts-as-a-copy.md)
 
@@ -596,6 +601,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [What a dense write still costs, and large values](dense-memory.md)
 - [Dense nodes on real machines](dense.md)
 - [Who may go, and the window's copies](departures.md)
+- [How an archive learns what expired while it was down](expiring-while-down.md)
 - [Failed reads](failed-reads.md)
 - [Failover inside an epoch](failover.md)
 - [The final checks](final-check.md)
