@@ -107,7 +107,7 @@ guard "the sealers' own keepers in a founding" internal/sealer TestWhatFewKeeper
 	internal/sealer/consensus/keeping.go 'r.keepers.Hear(from, a, r.timing.clock)' 'if from.IsSealer() && a.Round != 0 { a.Mark = wire.SignedMark{} }; r.keepers.Hear(from, a, r.timing.clock)'
 
 guard "the doubt of a group's marks that the log lacks" internal/sealer TestSealersThatArePutBack \
-	internal/sealer/consensus/keeping.go ' && highest.Index > r.applied &&' ' && false &&'
+	internal/sealer/consensus/quorum/quorum.go ' && m.Index > past &&' ' && false &&'
 
 guard "a succession for each added seat" internal/sealer/seating TestOnlyASuccessionAdds \
 	internal/sealer/seating/seating.go 'len(seats) != len(key.Sealers(signature.Epoch)) || ' ''

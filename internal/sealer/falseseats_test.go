@@ -1,6 +1,7 @@
 package sealer_test
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -40,6 +41,7 @@ func (w *world) falseLog() (misled *process) {
 	w.seals(1)
 	w.run(interval / 2)
 	w.Sent = w.overhear
+	kept := w.nodes[0].register.Mark.LogMark
 	w.isolate(misled.ID)
 	retired.kill()
 	w.seatSuccessor(retired, leader)
@@ -51,12 +53,13 @@ func (w *world) falseLog() (misled *process) {
 	for i := range uint64(2) {
 		entry := &ledger.Entry{Amendment: readdressed(w.genesis.Sealers[retired.ID.Number()-1], fmt.Sprint("liar", i, ".example"))}
 		lie.Entries = append(lie.Entries, &raftpb.Entry{Term: lie.Term, Index: new(last.Index + 1 + i), Data: codec.Append(nil, entry)})
+		kept.Index, kept.Hash = kept.Index+1, sha256.Sum256(codec.Append(kept.Hash[:], entry))
 	}
 	data, err := proto.Marshal(lie)
 	if err != nil {
 		w.Fatal(err)
 	}
-	misled.Receive(retired.ID, &wire.Consensus{Kind: wire.RaftLog, Ballot: ballot, Kept: wire.LogMark{Ballot: ballot, Index: last.Index + 2}, Raft: data})
+	misled.Receive(retired.ID, &wire.Consensus{Kind: wire.RaftLog, Ballot: ballot, Kept: kept, Raft: data})
 	w.await("it to sign the false seats", interval, func() bool { return misled.Seats.Introduction() != nil })
 	return misled
 }

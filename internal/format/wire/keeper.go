@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 )
 
 // This file holds the messages between sealers and keepers (R14). All are small, and overtake any bulk.
@@ -67,8 +68,38 @@ func (m *SignedMark) Walk(c *codec.C) {
 	c.Fixed(m.Signature[:])
 }
 
+// MaxTrail is the most hashes that a Trail has.
+const MaxTrail = 63
+
+// A Trail has the hashes of the entries just before a mark, end to end. All entries before those are kept.
+// Nobody signs it, so it speaks only for the keeper that shows it.
+type Trail string
+
+// Contradicts reports whether the log that ends with t and then last has another entry in the place of m's.
+func (t Trail) Contradicts(last, m LogMark) bool {
+	const size = len(Hash{})
+	if last.Ballot != m.Ballot || last.Index < m.Index || last.Index-m.Index > uint64(len(t)/size) {
+		return false
+	}
+	hashes := append([]byte(t), last.Hash[:]...)
+	return Hash(hashes[len(t)-int(last.Index-m.Index)*size:]) != m.Hash
+}
+
+// Walk implements codec.Walker.
+func (t *Trail) Walk(c *codec.C) {
+	if release.Five.In(c) {
+		c.String((*string)(t))
+	}
+	if len(*t) > MaxTrail*len(Hash{}) {
+		c.Fail("a mark's trail is too long")
+	}
+}
+
 // A Register is all that a keeper stores: the highest ballot that was prepared and the highest mark, or zeros.
-type Register struct{ Prepared, Mark SignedMark }
+type Register struct {
+	Prepared, Mark SignedMark
+	Trail          Trail // of Mark
+}
 
 // Promise returns the ballot below which the keeper takes nothing.
 func (r *Register) Promise() Ballot {
@@ -82,6 +113,7 @@ func (r *Register) Promise() Ballot {
 func (r *Register) Walk(c *codec.C) {
 	r.Prepared.Walk(c)
 	r.Mark.Walk(c)
+	r.Trail.Walk(c)
 }
 
 // A KeeperSurvey asks for a keeper's register, and changes nothing.
@@ -111,13 +143,19 @@ func (m *KeeperPrepare) Walk(c *codec.C) {
 }
 
 // A KeeperMark asks a keeper to record the end of the log.
-type KeeperMark struct{ Mark SignedMark }
+type KeeperMark struct {
+	Mark  SignedMark
+	Trail Trail
+}
 
 // IsHeartbeat implements Heartbeat.
 func (*KeeperMark) IsHeartbeat() bool { return true }
 
 // Walk implements codec.Walker.
-func (m *KeeperMark) Walk(c *codec.C) { m.Mark.Walk(c) }
+func (m *KeeperMark) Walk(c *codec.C) {
+	m.Mark.Walk(c)
+	m.Trail.Walk(c)
+}
 
 // A KeeperAnswer shows a register that is on the keeper's disk, from after it took or ignored a request.
 type KeeperAnswer struct {

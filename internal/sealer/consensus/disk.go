@@ -97,6 +97,7 @@ func (r *Replica) flush() bool {
 	}
 	if g.members != nil {
 		// The next boot applies this much at once, and so knows where the keepers are that later entries name.
+		r.heedKept()
 		r.log.Keep(min(g.kept, g.raft.BasicStatus().GetCommit()))
 	}
 	requests, last := g.appends, r.log.Last()

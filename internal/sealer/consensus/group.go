@@ -59,6 +59,7 @@ type group struct {
 	held    []held            // and its requests to apply, which wait for the keepers
 
 	committed, kept uint64
+	told            []wire.LogMark // other sealers have called these kept
 	appliedTerm     uint64
 	swapping        bool // this leader has proposed a swap that it has not applied
 
@@ -263,6 +264,7 @@ func (r *Replica) absorb(m *raftpb.Message) error {
 		if e.GetIndex() <= r.log.Kept() {
 			return ErrContradicted
 		}
+		g.kept = min(g.kept, e.GetIndex()-1) // That was said of the entry which this one replaces.
 		// A swap is no part of the state, and means nothing to a later group.
 		if e.GetType() == raftpb.EntryNormal {
 			r.log.Append(e.GetIndex(), e.GetData())

@@ -20,6 +20,8 @@ const (
 	askInterval = 200 * time.Millisecond
 	// stallTimeout is how long an entry may wait for the keepers before sealing counts as stopped.
 	stallTimeout = 2 * time.Second
+	// maxTold bounds the words on what is kept that wait for their entries. Later ones follow.
+	maxTold = 64
 )
 
 // ErrRewound means that the keepers have recorded another entry than this sealer's group has committed.
@@ -53,13 +55,16 @@ func (r *Replica) ask(nodes []wire.Peer, request wire.Message, needs func(wire.P
 }
 
 func (r *Replica) askToMark(m wire.LogMark) {
-	r.ask(r.committeeAt(m.Index).All(), r.Notary.Mark(m), func(p wire.Peer) bool { return !r.keepers.Marked(p, m) })
+	request := r.Notary.Mark(m)
+	request.Trail = r.log.Trail(m.Index)
+	r.ask(r.committeeAt(m.Index).All(), request, func(p wire.Peer) bool { return !r.keepers.Marked(p, m) })
 }
 
 func (r *Replica) hearKeeper(from wire.Peer, a *wire.KeeperAnswer) {
 	credible := func(m wire.LogMark) bool { return from.IsSealer() || r.harmless(m) }
 	if r.keepers.Expects(from) && r.Notary.Check(&a.Register, credible) {
 		r.keepers.Hear(from, a, r.timing.clock)
+		r.keepers.Refute(r.log.Mark(r.log.Kept()))
 	}
 }
 
@@ -70,23 +75,32 @@ func (r *Replica) harmless(m wire.LogMark) bool {
 	if m.Index == 0 {
 		return !promise.Less(m.Ballot)
 	}
-	return !highest.Less(m) || m.Ballot == highest.Ballot && r.log.Reaches(m)
+	return m.Ballot.Less(highest.Ballot) || m.Ballot == highest.Ballot && (m.Index < r.log.Kept() && !highest.Less(m) || r.log.Reaches(m))
 }
 
-// astray reports whether the group has marked an entry that this sealer's log does not have. The sealer is then
-// behind, and goes by its leader's word. Or its machine was put back together with its memory, the one way in which a
-// boot can forget. The group's true marks must then neither count for what it has made up since, nor be overwritten.
-func (r *Replica) astray() bool {
-	_, highest := r.keepers.Highest()
-	return highest.Ballot == r.group.ballot && highest.Index > r.applied && r.log.Mark(highest.Index) != highest
+// stray returns the first entry that the group has marked and that this sealer's log does not have, or zero. The sealer is
+// then behind, and goes by its leader's word. Or a machine was put back together with its memory, the one way in which a
+// boot can forget. The group's true marks must then not count for what it has made up since.
+func (r *Replica) stray() wire.LogMark {
+	return r.keepers.Stray(r.group.ballot, r.applied, func(m wire.LogMark) bool { return r.log.Mark(m.Index) == m })
 }
 
-// hearKept takes another sealer's word that an entry is kept, so that one which cannot reach
-// the keepers goes on. Of an entry that it has yet to be sent, it takes only its leader's.
-func (r *Replica) hearKept(from wire.Peer, m wire.LogMark) {
-	if g := r.group; g != nil && g.ballot == m.Ballot && (r.log.Mark(m.Index) == m || m.Index > r.log.Last() && from == r.Leader()) {
-		g.kept = max(g.kept, m.Index)
+// hearKept takes another sealer's word that an entry is kept, so that one which cannot reach the keepers goes on.
+func (r *Replica) hearKept(m wire.LogMark) {
+	if g := r.group; g != nil && g.ballot == m.Ballot && m.Index > g.kept && len(g.told) < maxTold && !slices.Contains(g.told, m) {
+		g.told = append(g.told, m)
 	}
+}
+
+// heedKept goes by those words once the log has their very entries.
+func (r *Replica) heedKept() {
+	g := r.group
+	g.told = slices.DeleteFunc(g.told, func(m wire.LogMark) bool {
+		if r.log.Mark(m.Index) == m {
+			g.kept = max(g.kept, m.Index)
+		}
+		return m.Index <= r.log.Last()
+	})
 }
 
 // mark sends the keepers the newest entry that is committed, and reports whether it did. Only such an entry
@@ -96,8 +110,8 @@ func (r *Replica) mark() bool {
 	if g == nil || g.committed <= r.applied {
 		return false
 	}
-	m := r.log.Mark(g.committed)
-	if m == r.asked && r.timing.clock < r.askAgain || r.astray() {
+	m := r.log.Mark(min(g.committed, r.log.Kept()+1+wire.MaxTrail))
+	if m == r.asked && r.timing.clock < r.askAgain || r.stray().Index != 0 {
 		return false
 	}
 	r.asked, r.askAgain = m, r.timing.clock+askInterval
@@ -115,8 +129,10 @@ func (r *Replica) applyKept() bool {
 		}
 		return behind
 	}
-	astray := r.astray()
-	if _, highest := r.keepers.Highest(); astray && highest.Index <= g.committed {
+	r.heedKept()
+	stray := r.stray()
+	astray := stray.Index != 0
+	if astray && stray.Index <= g.committed {
 		r.fail(ErrRewound)
 		return false
 	}
@@ -135,6 +151,9 @@ func (r *Replica) applyKept() bool {
 		request := g.held[0].Message
 		g.held = slices.Delete(g.held, 0, 1)
 		r.respond(request)
+	}
+	if r.applied != before {
+		r.keepers.Refute(r.log.Mark(r.log.Kept()))
 	}
 	return r.applied != before || len(g.held) != waiting
 }

@@ -234,7 +234,7 @@ func (r *Replica) hearSealer(from wire.Peer, m *wire.Consensus) {
 			r.PeerDown(from)
 		}
 	}
-	r.hearKept(from, m.Kept)
+	r.hearKept(m.Kept)
 }
 
 func (r *Replica) send(to wire.Peer, m *wire.Consensus) {

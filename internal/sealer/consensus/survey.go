@@ -198,9 +198,8 @@ func (r *Replica) Waiting() (string, []wire.Peer) {
 	case r.timing.clock < r.surveys.ledUntil: // The others go on, and this sealer is about to be swapped in.
 	case r.troubled() && (r.Leader() == 0 || r.group.leads() && r.leaderless() || r.stalled()):
 		return r.founder.Awaited()
-	case r.stalled() && r.astray():
-		_, highest := r.keepers.Highest()
-		return founding.AwaitingLog(highest), nil
+	case r.stalled() && r.stray().Index != 0:
+		return founding.AwaitingLog(r.stray()), nil
 	case r.stalled():
 		next := r.applied + 1
 		lack := r.keepers.ToKeep(r.committeeAt(next), r.log.Mark(next), r.timing.clock)

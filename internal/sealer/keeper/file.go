@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/frame"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
@@ -21,7 +22,7 @@ import (
 const FileName = "keeper"
 
 const (
-	fileVersion = 1
+	fileVersion = 1 // in format 4
 	blockBytes  = 4096
 	blocks      = 4
 	fileBytes   = blocks * blockBytes
@@ -37,7 +38,7 @@ type record struct {
 }
 
 func (r *record) Walk(c *codec.C) {
-	c.Version(fileVersion)
+	release.InUse().WalkVersion(c, fileVersion)
 	codec.Uint(c, &r.writes)
 	r.Register.Walk(c)
 }

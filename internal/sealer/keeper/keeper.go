@@ -22,8 +22,8 @@ import (
 // maxWaiting bounds the requests that wait for the disk. Sealers repeat theirs, so the oldest are dropped.
 const maxWaiting = 32
 
-// Step is the whole rule of a keeper. It ignores a request below its promise, and otherwise keeps the higher
-// ballot or mark. It reports whether m is a request to a keeper at all.
+// Step is the whole rule of a keeper. It ignores a request below its promise, and a mark that leaves the log which
+// the same group has marked. Otherwise it keeps the higher ballot or mark. It reports whether m is a request to a keeper at all.
 func Step(r *wire.Register, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.KeeperSurvey:
@@ -32,8 +32,8 @@ func Step(r *wire.Register, m wire.Message) bool {
 			r.Prepared = m.Prepared
 		}
 	case *wire.KeeperMark:
-		if !m.Mark.Ballot.Less(r.Promise()) && r.Mark.Less(m.Mark.LogMark) {
-			r.Mark = m.Mark
+		if !m.Mark.Ballot.Less(r.Promise()) && r.Mark.Less(m.Mark.LogMark) && !m.Trail.Contradicts(m.Mark.LogMark, r.Mark.LogMark) {
+			r.Mark, r.Trail = m.Mark, m.Trail
 		}
 	default:
 		return false

@@ -211,12 +211,12 @@ func (f *Founder) mark(now time.Duration) {
 	}
 }
 
-// findBase returns the highest mark that is known, if the log has it.
+// findBase returns the highest mark that is known, if the log has it and all others of its group.
 func (f *Founder) findBase(now time.Duration) (base wire.LogMark, committee keeper.Committee, ok bool) {
 	_, base = f.keepers.Highest()
 	// An upgrade's base may be on its founder's disk alone. While that is the highest mark, no
 	// group has kept anything of its own or shown anything, so the logs may be compared again.
-	if _, has := f.log.CommitteeAt(base); base.Index == 0 || logfile.IsUpgrade(base) && !has {
+	if base.Index == 0 || logfile.IsUpgrade(base) && !f.has(base) {
 		if !f.mayUpgrade(now) {
 			return base, committee, false
 		}
@@ -224,8 +224,16 @@ func (f *Founder) findBase(now time.Duration) (base wire.LogMark, committee keep
 	}
 	if committee, ok = f.log.CommitteeAt(base); !ok {
 		f.awaited = AwaitingLog(base)
+	} else if stray := f.keepers.Stray(base.Ballot, f.stances[f.self].Kept.Index, f.has); stray.Index != 0 {
+		// A group with a boot that was put back has marked two logs, and the shorter may be the one that was kept.
+		f.awaited, ok = AwaitingLog(stray), false
 	}
 	return base, committee, ok
+}
+
+func (f *Founder) has(m wire.LogMark) bool {
+	_, has := f.log.CommitteeAt(m)
+	return has
 }
 
 // mayUpgrade reports whether this sealer has the furthest of the logs that a release without keepers has left.

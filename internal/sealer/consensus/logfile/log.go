@@ -74,6 +74,16 @@ func (l *Log) Mark(index uint64) wire.LogMark {
 	return wire.LogMark{Ballot: l.ballot, Index: index, Hash: l.chain[index-l.first].hash}
 }
 
+// Trail returns that of the mark of an index.
+func (l *Log) Trail(index uint64) wire.Trail {
+	var trail []byte
+	for i := max(l.kept+1, index-min(index, wire.MaxTrail)); i < index; i++ {
+		hash := l.Mark(i).Hash
+		trail = append(trail, hash[:]...)
+	}
+	return wire.Trail(trail)
+}
+
 // Reaches reports whether the entries after the last that was kept lead to m, under whatever ballot.
 func (l *Log) Reaches(m wire.LogMark) bool {
 	own := l.Mark(m.Index)

@@ -36,7 +36,8 @@ type Record struct {
 	Surveyed   bool
 	SurveyedAt time.Duration
 
-	owes               bool // it has not answered since owesSince
+	trail              wire.Trail // of Mark
+	owes               bool       // it has not answered since owesSince
 	owesSince, askedAt time.Duration
 }
 
@@ -44,10 +45,12 @@ type Record struct {
 type Tracker struct {
 	sealers []wire.Peer
 	records map[wire.Peer]*Record
+	asked   []wire.Peer                 // the keys of records
 	lost    map[wire.Peer]time.Duration // until when
 
 	promise wire.Ballot
-	mark    wire.LogMark
+	mark    wire.LogMark // the highest of told and the records'
+	told    wire.LogMark
 }
 
 // New returns a Tracker that has heard nothing. lost are those that the operator has called gone for good.
@@ -78,7 +81,7 @@ func (t *Tracker) Asked(p wire.Peer, now time.Duration) {
 	r := t.records[p]
 	if r == nil {
 		r = new(Record)
-		t.records[p] = r
+		t.records[p], t.asked = r, append(t.asked, p)
 	}
 	if !r.owes || now-r.askedAt > forgetAfter {
 		r.owes, r.owesSince = true, now
@@ -96,24 +99,60 @@ func (t *Tracker) Hear(from wire.Peer, a *wire.KeeperAnswer, now time.Duration) 
 		r.Promise = a.Promise()
 	}
 	if r.Mark.Less(a.Mark.LogMark) {
-		r.Mark = a.Mark.LogMark
+		r.Mark, r.trail = a.Mark.LogMark, a.Trail
 	}
 	if a.Round != 0 {
 		r.Root, r.Surveyed, r.SurveyedAt = bytes.Clone(a.Root), true, now
 	}
-	t.See(r.Promise, r.Mark)
+	t.raise(r.Promise, r.Mark)
 }
 
-// See takes a ballot that some sealer has prepared, and a mark of what some group has committed.
-func (t *Tracker) See(promise wire.Ballot, mark wire.LogMark) {
-	if t.mark.Less(mark) {
-		t.mark = mark
+// See takes a sealer's word that a ballot was prepared, and that an entry is kept.
+func (t *Tracker) See(promise wire.Ballot, kept wire.LogMark) {
+	t.told = higher(t.told, kept)
+	t.raise(promise, kept)
+}
+
+func higher(a, b wire.LogMark) wire.LogMark {
+	if a.Less(b) {
+		return b
 	}
+	return a
+}
+
+func (t *Tracker) raise(promise wire.Ballot, mark wire.LogMark) {
+	t.mark = higher(t.mark, mark)
 	t.promise = slices.MaxFunc([]wire.Ballot{t.promise, promise, mark.Ballot}, wire.Ballot.Compare)
 }
 
 // Highest returns the highest ballot and mark that have been seen.
 func (t *Tracker) Highest() (wire.Ballot, wire.LogMark) { return t.promise, t.mark }
+
+// Refute forgets the marks that contradict an entry which is kept. They never will be.
+func (t *Tracker) Refute(kept wire.LogMark) {
+	t.mark = t.told
+	for _, p := range t.asked {
+		r := t.records[p]
+		if r.trail.Contradicts(r.Mark, kept) {
+			r.Mark, r.trail = wire.LogMark{}, ""
+		}
+		t.mark = higher(t.mark, r.Mark)
+	}
+}
+
+// Stray returns the lowest of a group's marks past an index that a log lacks, or zero.
+func (t *Tracker) Stray(group wire.Ballot, past uint64, has func(wire.LogMark) bool) (stray wire.LogMark) {
+	try := func(m wire.LogMark) {
+		if m.Ballot == group && m.Index > past && (stray.Index == 0 || m.Index < stray.Index) && !has(m) {
+			stray = m
+		}
+	}
+	try(t.told)
+	for _, p := range t.asked {
+		try(t.records[p].Mark)
+	}
+	return stray
+}
 
 // Record returns what p has said.
 func (t *Tracker) Record(p wire.Peer) Record {
