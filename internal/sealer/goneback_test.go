@@ -200,6 +200,48 @@ func TestARetiredSealersTrueMarksStillCount(t *testing.T) {
 	w.resumesWithin(5 * time.Second)
 }
 
+// A founding needs all three keepers, and one has promised a ballot to a founder that has retired since.
+func TestARetiredFoundersBallotMutesNoKeeper(t *testing.T) {
+	t.Parallel()
+	w := agreeingOf(t, 3, 3, 1)
+	retired, others := w.followers()[0], []*process{w.leader(), w.followers()[1]}
+	retired.kill()
+	w.seatSuccessor(retired, w.leader())
+	w.seals(3)
+	killAll(others...)
+	ballot := w.nodes[0].register.Promise()
+	ballot.Count += 2
+	keeper.Step(&w.nodes[0].register, keeper.NewNotary(func() *verify.RegistryKey { return w.key }, retired.Signer).Prepare(1, ballot))
+	startAll(others...)
+	w.resumesWithin(time.Minute)
+}
+
+// The old disks are from before the successor, whose signature is on every keeper's mark.
+func TestKeepersThatShowAnUnknownSealersMarkAreNotLost(t *testing.T) {
+	w := agreeing(t)
+	w.hideRoots()
+	retired, others := w.followers()[0], []*process{w.leader(), w.followers()[1]}
+	old := w.copyDisks()
+	retired.kill()
+	successor := w.seatSuccessor(retired, w.leader())
+	successor.Skew = 0
+	successor.start()
+	w.seals(4)
+	w.run(interval / 4)
+	killAll(w.sealers...)
+	notary := keeper.NewNotary(func() *verify.RegistryKey { return w.key }, successor.Signer)
+	for _, n := range w.nodes {
+		n.register.Mark = notary.Mark(n.register.Mark.LogMark).Mark
+	}
+	for _, p := range others {
+		p.seats, p.lost = nil, []wire.Peer{1, 2, 3}
+		p.restartFrom(old[p.ID.Number()-1])
+	}
+	w.waitsForTheLog()
+	successor.start()
+	w.seals(3)
+}
+
 // A machine that is put back with its memory keeps its boot. To the keepers, its own marks are then from the future.
 func TestSealersThatArePutBackWithTheirMemorySignNothingAgain(t *testing.T) {
 	t.Parallel()

@@ -61,11 +61,23 @@ func (r *Replica) askToMark(m wire.LogMark) {
 }
 
 func (r *Replica) hearKeeper(from wire.Peer, a *wire.KeeperAnswer) {
-	credible := func(m wire.LogMark) bool { return from.IsSealer() || r.harmless(m) }
-	if r.keepers.Expects(from) && r.Notary.Check(&a.Register, credible) {
-		r.keepers.Hear(from, a, r.timing.clock)
-		r.keepers.Refute(r.log.Mark(r.log.Kept()))
+	if !r.keepers.Expects(from) {
+		return
 	}
+	credible := func(m wire.LogMark) bool { return from.IsSealer() || r.harmless(m) }
+	checked := r.Notary.Check(&a.Register, credible)
+	if !checked && a.Round != 0 {
+		// A sealer may have retired after it prepared a ballot. The keeper's mark counts, and a founder's attempts pass that ballot.
+		a = new(*a)
+		a.Prepared = wire.SignedMark{}
+		checked = r.Notary.Check(&a.Register, credible)
+	}
+	if !checked {
+		r.keepers.Doubt(from)
+		return
+	}
+	r.keepers.Hear(from, a, r.timing.clock)
+	r.keepers.Refute(r.log.Mark(r.log.Kept()))
 }
 
 // harmless reports whether a mark or a prepared ballot could do no harm if it were false. It must stop no group,

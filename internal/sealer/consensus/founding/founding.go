@@ -293,9 +293,13 @@ func AwaitingLog(m wire.LogMark) string {
 
 // Awaiting says who is waited for, as the end of a sentence.
 func Awaiting(lack quorum.Lack) string {
+	silent := slices.DeleteFunc(slices.Clone(lack.Among), func(p wire.Peer) bool { return slices.Contains(lack.Doubted, p) })
+	if len(lack.Doubted) > 0 && len(silent) < lack.Short {
+		return "a sealer whose disk has the log, since the marks of " + wire.Names(lack.Doubted) + " are by none of the sealers that this one knows"
+	}
 	kind := "keepers"
 	if len(lack.Among) > 0 && lack.Among[0].IsSealer() {
 		kind = "sealers"
 	}
-	return fmt.Sprintf("%d more of the %s %s", lack.Short, kind, wire.Names(lack.Among))
+	return fmt.Sprintf("%d more of the %s %s", lack.Short, kind, wire.Names(silent))
 }

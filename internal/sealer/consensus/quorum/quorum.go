@@ -37,6 +37,7 @@ type Record struct {
 	SurveyedAt time.Duration
 
 	trail              wire.Trail // of Mark
+	unchecked          bool       // its last answer had a mark that this sealer could not believe
 	owes               bool       // it has not answered since owesSince
 	owesSince, askedAt time.Duration
 }
@@ -95,7 +96,7 @@ func (t *Tracker) Expects(p wire.Peer) bool { return t.records[p] != nil }
 // Hear takes the answer of a keeper that it Expects.
 func (t *Tracker) Hear(from wire.Peer, a *wire.KeeperAnswer, now time.Duration) {
 	r := t.records[from]
-	if r.owes = false; r.Promise.Less(a.Promise()) {
+	if r.owes, r.unchecked = false, false; r.Promise.Less(a.Promise()) {
 		r.Promise = a.Promise()
 	}
 	if r.Mark.Less(a.Mark.LogMark) {
@@ -106,6 +107,10 @@ func (t *Tracker) Hear(from wire.Peer, a *wire.KeeperAnswer, now time.Duration) 
 	}
 	t.raise(r.Promise, r.Mark)
 }
+
+// Doubt takes an answer whose signatures prove nothing here. The keeper may lie, or know later sealers than this
+// one does. So it agrees to nothing, and its Silence grows, but it is not gone.
+func (t *Tracker) Doubt(from wire.Peer) { t.records[from].unchecked = true }
 
 // See takes a sealer's word that a ballot was prepared, and that an entry is kept.
 func (t *Tracker) See(promise wire.Ballot, kept wire.LogMark) {
@@ -173,13 +178,15 @@ func (t *Tracker) Silence(p wire.Peer, now time.Duration) time.Duration {
 // Excused reports whether p is a node that counts as agreeing to everything (rule 11). A name that
 // was given in error, or left in a unit file, thus weakens nothing while that node answers.
 func (t *Tracker) Excused(p wire.Peer, now time.Duration) bool {
-	return !p.IsSealer() && t.NamedLost(p, now) && t.Silence(p, now) >= lostSilence
+	return !p.IsSealer() && t.NamedLost(p, now) && !t.Record(p).unchecked && t.Silence(p, now) >= lostSilence
 }
 
 // A Lack says how many more must agree at the least, and who could. It is zero if enough have.
 type Lack struct {
 	Short int
 	Among []wire.Peer
+	// Doubted are those among them that answer, with marks that cannot be checked.
+	Doubted []wire.Peer
 }
 
 // Marked reports whether p has shown a mark of m's group, at or past m.
@@ -207,7 +214,7 @@ func (t *Tracker) ToFound(c keeper.Committee, agrees func(Record) bool, now time
 	}
 	failing := t.failing(agreed)
 	if short := keeper.Majority(len(t.sealers)) - (len(t.sealers) - len(failing)); short > 0 {
-		return Lack{short, failing}
+		return Lack{Short: short, Among: failing}
 	}
 	return Lack{}
 }
@@ -217,7 +224,13 @@ func (t *Tracker) lack(c keeper.Committee, need keeper.Quorum, agreed func(wire.
 		return Lack{Short: 1}
 	}
 	short, among := c.Lacks(need, func(p wire.Peer) bool { return agreed(p) || t.Excused(p, now) })
-	return Lack{short, among}
+	lack := Lack{Short: short, Among: among}
+	for _, p := range among {
+		if t.Record(p).unchecked {
+			lack.Doubted = append(lack.Doubted, p)
+		}
+	}
+	return lack
 }
 
 // failing returns the sealers that have not agreed.
