@@ -19,22 +19,27 @@ import (
 // the sealers themselves. A seat keeps its number when another machine takes
 // it. To the log the newcomer is a boot of that sealer with an empty disk (R14).
 
-// consentInterval is how often a sealer repeats its consent to a handover.
+// consentInterval is how often a sealer repeats its consent to a handover, and then its signature of the seats.
 const consentInterval = 100 * time.Millisecond
 
 // ErrRetired ends a sealer whose seat another machine has taken.
 var ErrRetired = errors.New("this sealer has been replaced by another machine; delete its folder")
 
+// ErrFalseLog ends a sealer whose log has gone on without a change of sealers that the others have made.
+var ErrFalseLog = errors.New("this sealer's log is not the one that the present sealers have, as if a retired one had given it; empty its data folder, and start it again")
+
 type amending struct {
-	logSeats []wire.PeerInfo // the ledger's, when it was last followed
+	// These are the ledger's, when it was last followed.
+	logSeats       []wire.PeerInfo
+	logSuccessions int
 	// signedSeats is this sealer's signature of logSeats, if it has made one.
 	signedSeats *wire.SeatsSignature
 	// recalled are the seats that recallKey last looked for.
 	recalled []wire.PeerInfo
 	// lastSealed is for Nodes.
-	lastSealed atomic.Pointer[ledger.State]
-	consentAt  time.Duration
-	revoked    pki.Revocations
+	lastSealed           atomic.Pointer[ledger.State]
+	consentAt, canvassAt time.Duration
+	revoked              pki.Revocations
 }
 
 // Amend offers a change to the log. It may be called from anywhere. The change
@@ -63,7 +68,7 @@ func (s *Sealer) Nodes() []*ledger.Node {
 func (s *Sealer) followLedger() error {
 	s.revoked.Extend(0, s.ledger.Revoked)
 	if slices.Equal(s.logSeats, s.ledger.Sealers) { // The key changes only with them.
-		return nil
+		return s.checkLog()
 	}
 	committed, err := verify.ParseRegistryKey(s.ledger.RegistryKey)
 	if err != nil {
@@ -74,15 +79,15 @@ func (s *Sealer) followLedger() error {
 	if err != nil {
 		return err
 	}
-	s.logSeats, s.signedSeats = s.ledger.Sealers, nil
+	s.logSeats, s.logSuccessions, s.signedSeats = s.ledger.Sealers, len(committed.Successions()), nil
 	s.newestKey.Store(key)
 	// A sealer cannot sign its own retirement, and so stays until another confirms it. If
 	// it led, it may be the only one that knows the entry to be committed.
 	if i := seating.Sign(committed, s.logSeats, s.Signer); i != nil {
 		s.signedSeats = &i.Signature
-		s.learnSeats(i)
+		s.learnSeats(s.Seats.Recall, i)
 	}
-	return nil
+	return s.checkLog()
 }
 
 func (s *Sealer) key() *verify.RegistryKey { return s.newestKey.Load() }
@@ -99,7 +104,7 @@ func (s *Sealer) openSeats(key *verify.RegistryKey) (err error) {
 		return ErrRetired
 	}
 	if s.Seats.Introduction() == nil {
-		err = s.Seats.Hear(seating.Sign(key, s.Settings.Sealers, s.Signer))
+		err = s.Seats.Recall(seating.Sign(key, s.Settings.Sealers, s.Signer))
 	}
 	s.env.Learn(s.Seats.Seats())
 	return err
@@ -114,27 +119,61 @@ func (s *Sealer) recallKey() {
 		return
 	}
 	s.recalled = seats
+	s.signAhead(seats)
+}
+
+// signAhead signs seats that are known to be committed, if the stored log leads to them.
+func (s *Sealer) signAhead(seats []wire.PeerInfo) {
 	trial, err := s.try(s.log.Unapplied(), func(state *ledger.State) bool { return slices.Equal(state.Sealers, seats) })
 	if err != nil || !slices.Equal(trial.Sealers, seats) {
 		return // Restore and Apply report what is damaged.
 	}
 	if key, err := verify.ParseRegistryKey(trial.RegistryKey); err == nil {
-		s.learnSeats(seating.Sign(key, seats, s.Signer))
+		s.learnSeats(s.Seats.Recall, seating.Sign(key, seats, s.Signer))
 	}
 }
 
-// learnSeats takes a word on the seats, from the log or from another sealer. It may be ahead of the log.
-func (s *Sealer) learnSeats(i *wire.Introduction) {
+// learnSeats has the record hear or recall a word on the seats. It may be ahead of the log.
+func (s *Sealer) learnSeats(take func(*wire.Introduction) error, i *wire.Introduction) {
 	before := s.Seats.Introduction()
-	err := s.Seats.Hear(i)
-	if s.Seats.Introduction() == before {
-		return
+	err := take(i)
+	if s.Seats.Introduction() != before {
+		s.env.Learn(s.Seats.Seats())
 	}
-	s.env.Learn(s.Seats.Seats())
 	if s.followSeats(); s.Seats.Retired(s.Signer) {
 		s.env.Fail(ErrRetired)
 	} else if errors.Is(err, seating.ErrMisled) {
 		s.env.Fail(err)
+	}
+}
+
+// Introduce gives the sealer a word that has come on a visit. It may be called from anywhere.
+func (s *Sealer) Introduce(i *wire.Introduction) { s.env.Post(func() { s.second(i) }) }
+
+// second takes another's word on the seats. A successor may have only its own signature, while the log waits for
+// it. Its succession shows the handover to be committed, so this sealer signs too if its log has that.
+func (s *Sealer) second(i *wire.Introduction) {
+	s.learnSeats(s.Seats.Hear, i)
+	if s.ledger != nil && s.Seats.Succeeds(i.Sealers) {
+		s.signAhead(i.Sealers)
+	}
+}
+
+// hearSeats takes a sealer's word on the seats, and answers one that lacks signatures with the whole.
+func (s *Sealer) hearSeats(from wire.Peer, i *wire.Introduction) {
+	s.second(i)
+	if word := s.Seats.Introduction(); word != nil && s.Seats.Convinces(word) && !s.Seats.Convinces(i) {
+		s.env.Send(from, &wire.Relay{Seats: word})
+	}
+}
+
+// canvass shows the others this sealer's word on the seats, until it has the signatures of most.
+func (s *Sealer) canvass() {
+	if word := s.Seats.Introduction(); word != nil && !s.Seats.Convinces(word) && s.env.Now() >= s.canvassAt {
+		s.canvassAt = s.env.Now() + consentInterval
+		for _, p := range s.others {
+			s.env.Send(p, &wire.Relay{Seats: word})
+		}
 	}
 }
 
@@ -163,6 +202,10 @@ func (s *Sealer) seatsSignature(state *ledger.State) *wire.SeatsSignature {
 	if !slices.Equal(state.Sealers, s.logSeats) {
 		return nil
 	}
+	if word := s.Seats.Introduction(); word != nil && s.signedSeats != nil && word.Signature.Epoch == s.signedSeats.Epoch &&
+		slices.Equal(word.Sealers, s.logSeats) {
+		return &word.Signature // It has the others' too.
+	}
 	return s.signedSeats
 }
 
@@ -185,7 +228,9 @@ func (s *Sealer) hearLog(from wire.Peer, m *wire.Consensus) {
 	if word := s.Seats.Introduction(); word != nil && m.Kind == wire.Survey && !slices.Equal(m.Tenures, wire.Tenures(word.Sealers)) {
 		s.env.Send(from, &wire.Relay{Seats: word})
 	}
-	s.log.Receive(from, m)
+	if s.heeds(from) {
+		s.log.Receive(from, m)
+	}
 }
 
 // consent signs the handover that the log has committed, if there is one.

@@ -6,26 +6,31 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/testing/known"
+	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/internal/sealer/keeper"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/seating"
+	"github.com/shardroot/shardroot/verify"
 )
 
-// This file tests seats that a present sealer has signed, though the log does not have them.
+// This file tests what a retired sealer can tell one that has missed its retirement.
 
 func readdressed(seat wire.PeerInfo, host string) wire.Amendment {
 	seat.Addr, seat.URL = host+":1", "http://"+host+":2"
 	return wire.Amendment{Nodes: []wire.PeerInfo{seat}}
 }
 
-// falseLog cuts a sealer off while another is replaced. The retired one then poses as its leader, with
+// offerFalseLog cuts a sealer off while another is replaced. After a delay the retired one poses as its leader, with
 // a log in which it has kept its seat and moved twice. It returns the first sealer, still cut off.
-func (w *world) falseLog() (misled *process) {
+func (w *world) offerFalseLog(delay time.Duration) (misled *process) {
 	leader, misled, retired := w.leader(), w.followers()[0], w.followers()[1]
 	var ballot wire.Ballot
 	ids := map[wire.Peer]uint64{}
@@ -44,7 +49,8 @@ func (w *world) falseLog() (misled *process) {
 	kept := w.nodes[0].register.Mark.LogMark
 	w.isolate(misled.ID)
 	retired.kill()
-	w.seatSuccessor(retired, leader)
+	w.seatSuccessor(retired, leader).start()
+	w.run(delay)
 
 	lie := &raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), From: new(ids[retired.ID]), To: new(ids[misled.ID]),
@@ -60,6 +66,12 @@ func (w *world) falseLog() (misled *process) {
 		w.Fatal(err)
 	}
 	misled.Receive(retired.ID, &wire.Consensus{Kind: wire.RaftLog, Ballot: ballot, Kept: kept, Raft: data})
+	return misled
+}
+
+// falseLog has the lie come at once, while the answers from before the retirement still count.
+func (w *world) falseLog() *process {
+	misled := w.offerFalseLog(0)
 	w.await("it to sign the false seats", interval, func() bool { return misled.Seats.Introduction() != nil })
 	return misled
 }
@@ -79,12 +91,111 @@ func TestASealerThatWasGivenAFalseLogIsCorrected(t *testing.T) {
 	misled := w.falseLog()
 	misled.mayFail = true
 	leader := w.leader()
+	w.run(interval / 4)
 	misled.Receive(leader.ID, &wire.Relay{Seats: leader.Seats.Introduction()})
-	var shown error
-	if !slices.Equal(misled.Seats.Seats(), leader.State().Sealers) {
-		shown = errors.New("it has heard a present sealer, and keeps the false seats")
+	if w.run(interval); !slices.Equal(misled.Seats.Seats(), leader.State().Sealers) || !errors.Is(misled.failure, seating.ErrMisled) {
+		t.Fatalf("it has the seats %v, and ended with %v", misled.Seats.Seats(), misled.failure)
 	}
-	known.Bug(t, "seats-outlive-the-log-that-had-them", shown)
+	w.Blocked = nil
+	misled.start()
+	if w.seals(3); !errors.Is(misled.failure, sealer.ErrFalseLog) {
+		t.Fatalf("on the false log it ended with %v", misled.failure)
+	}
+	misled.wipe()
+	misled.start()
+	w.await("it to return with an empty disk", 10*interval, misled.Ready)
+}
+
+func TestARetiredSealerGivesNoLogToOneThatIsCutOff(t *testing.T) {
+	w := running(t, 5)
+	victim := w.offerFalseLog(5 * time.Second)
+	if w.run(5 * interval); victim.Seats.Introduction() != nil {
+		t.Fatal("it has applied the false entries")
+	}
+	w.Blocked = nil
+	w.await("it to return", 10*interval, func() bool { return victim.Ready() && victim.State().Epoch >= w.newest })
+}
+
+// Two of three are a majority, and the victim reaches every keeper.
+func TestARetiredSealerMisleadsNoSealerThatHearsOnlyItAndTheNodes(t *testing.T) {
+	w := agreeing(t)
+	leader, victim, retired := w.leader(), w.followers()[0], w.followers()[1]
+	w.Blocked = func(from, to wire.Peer, _ wire.Message) bool {
+		return from.IsSealer() && to.IsSealer() && (from == victim.ID || to == victim.ID)
+	}
+	retired.mayFail = true
+	successor := w.seatSuccessor(retired, leader)
+	retired.kill()
+	successor.Skew = 0
+	successor.start()
+	w.seals(3)
+
+	high := wire.LogMark{Ballot: wire.Ballot{Count: 1 << 40}, Index: 1 << 20, Hash: wire.Hash{1}}
+	lies := slices.Clone(w.genesis.Sealers)
+	lies[leader.ID.Number()-1].Addr, lies[leader.ID.Number()-1].Tenure = "liar.example:1", 9
+	for _, lie := range []wire.Message{
+		&wire.Relay{Seats: seating.Sign(w.key, lies, retired.Signer)},
+		keeper.NewNotary(func() *verify.RegistryKey { return w.key }, retired.Signer).Mark(high),
+		&wire.Consensus{Kind: wire.Survey, Stance: &wire.Stance{Boot: 1<<63 | wire.Boot(retired.ID.Number()-1), Promise: high.Ballot, Kept: high}},
+	} {
+		victim.Receive(retired.ID, lie)
+	}
+	if w.run(interval); victim.Seats.Introduction() != nil {
+		t.Fatal("it has taken the false seats")
+	}
+	w.Blocked = nil
+	w.seals(5)
+	leader.kill()
+	successor.kill()
+	successor.start()
+	w.seals(3)
+}
+
+// The leader is gone as soon as it has welcomed the successor. The third has the handover, and does not know it to be kept.
+func TestASealerSecondsASuccessorThatItsLogHasYetToSeat(t *testing.T) {
+	w := agreeing(t)
+	leader, third, retired := w.leader(), w.followers()[0], w.followers()[1]
+	w.Blocked = func(_, to wire.Peer, m wire.Message) bool {
+		if c, ok := m.(*wire.Consensus); ok && to == third.ID {
+			return c.Kept.Index > third.Applied() && leader.Seats.Introduction() != nil
+		}
+		a, answers := m.(*wire.KeeperAnswer)
+		_, relays := m.(*wire.Relay)
+		return to == third.ID && (relays || answers && a.Round == 0)
+	}
+	retired.kill()
+	successor := w.seatSuccessor(retired, leader)
+	if leader.kill(); third.Seats.Introduction() != nil {
+		t.Fatal("the third sealer has applied the handover")
+	}
+	third.kill()
+	w.run(interval)
+	w.Blocked, successor.Skew = nil, 0
+	startAll(third, successor)
+	w.seals(3)
+}
+
+// A sealer without a log knows no keepers to ask.
+func TestARetiredSealerMisleadsNoEmptiedSealer(t *testing.T) {
+	w := running(t, 5)
+	leader, victim, retired := w.leader(), w.followers()[0], w.followers()[1]
+	victim.wipe()
+	retired.kill()
+	w.seatSuccessor(retired, leader).start()
+	w.isolate(victim.ID)
+	victim.start()
+	w.seals(4)
+	var shown error
+	high := wire.Ballot{Count: 1 << 40}
+	w.Blocked = func(from, to wire.Peer, m wire.Message) bool {
+		if c, ok := m.(*wire.Consensus); ok && c.Stance != nil && c.Stance.Promise == high {
+			shown = errors.New("it passes on the retired sealer's ballot")
+		}
+		return from == victim.ID || to == victim.ID
+	}
+	victim.Receive(retired.ID, &wire.Consensus{Kind: wire.Survey, Stance: &wire.Stance{Boot: 1<<63 | wire.Boot(retired.ID.Number()-1), Promise: high}})
+	w.run(interval)
+	known.Bug(t, "emptied-sealer-believes-a-retired-one", shown)
 }
 
 func TestAReaddressOutlastsTheDisksOfMostSealers(t *testing.T) {

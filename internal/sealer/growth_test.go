@@ -62,6 +62,7 @@ func TestThreeSealersBecomeFiveAndThenSevenWithoutAPause(t *testing.T) {
 		w.sealers[size/2].kill()
 		w.waitsFor("sealing waits for 1 more of the sealers")
 		startAll(w.sealers...)
+		w.resumesWithin(5 * time.Second) // They may be ready before that root, which ends this gap.
 		w.allReady()
 	}
 	// The epochs of each size come back from the disks, and to an empty one.

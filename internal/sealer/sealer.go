@@ -90,6 +90,7 @@ type Sealer struct {
 	leadership
 	lookups
 	amending
+	assurance
 	progress
 	calling
 }
@@ -123,7 +124,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	s.bannedUntil = map[ban]time.Duration{}
 	s.complaintsByShard, s.handbacks = map[uint32]*complaints{}, map[uint32]handback{}
 	s.heardAt, s.located = map[wire.Peer]time.Duration{}, map[wire.Peer]uint64{}
-	s.standbys = map[wire.Peer]wire.Peer{}
+	s.standbys, s.assuredAt = map[wire.Peer]wire.Peer{}, map[wire.Peer]time.Duration{}
 	if err := s.openSeats(key); err != nil {
 		return nil, err
 	}
@@ -185,7 +186,7 @@ func (s *Sealer) Close() error { return errors.Join(s.log.Close(), s.roots.Close
 func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 	defer s.step()
 	if !from.IsSealer() {
-		if s.stirred = true; !s.log.Receive(from, m) {
+		if s.stirred = true; !s.hearAssurance(from, m) && !s.log.Receive(from, m) {
 			s.host(from, m)
 		}
 		return
@@ -202,6 +203,7 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 		s.takeSignature(from, m)
 	case *wire.CheckInRequest:
 		answer := s.clock.Answer(m)
+		answer.Successions = s.Seats.Successions()
 		if s.current {
 			answer.Epoch = s.ledger.Epoch
 		}
@@ -209,16 +211,23 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 	case *wire.CannotCall:
 		s.hearCannotCall(from)
 	case *wire.CheckIn:
+		if m.Successions <= s.Seats.Successions() {
+			s.takeAssurance(from, m.Asked)
+		}
 		if s.clock.Hear(from, m) {
 			s.log.TimedRoundTrip(from, s.env.Now()-m.Asked)
 		}
 	case *wire.Relay:
 		s.stirred = true
 		s.takeWitness(m.Witness)
-		s.learnSeats(m.Seats)
+		if m.Seats != nil {
+			s.hearSeats(from, m.Seats)
+		}
 		s.gather(m)
 	default:
-		s.log.Receive(from, m)
+		if s.heeds(from) {
+			s.log.Receive(from, m)
+		}
 	}
 }
 
@@ -232,7 +241,13 @@ func (s *Sealer) PeerDown(p wire.Peer) {
 // Tick implements machine.Machine.
 func (s *Sealer) Tick() {
 	s.stirred = false
+	if err := s.checkLog(); err != nil {
+		s.env.Fail(err)
+		return
+	}
 	s.followSeats()
+	s.canvass()
+	s.seekAssurance()
 	s.log.Tick()
 	s.step()
 	if s.current {

@@ -137,7 +137,7 @@ func TestARetiredSealerDoesNotEndItsSuccessor(t *testing.T) {
 }
 
 // mislead replaces one sealer. Another then starts from its first folder without a leader, and the
-// retired one tells it that a stranger has the victim's seat.
+// retired one tells it that a stranger has the victim's seat. It believes that, as it would in format 4.
 func (w *world) mislead() (misled, victim *process) {
 	leader, followers := w.leader(), w.followers()
 	misled, victim, retired := followers[0], followers[1], followers[2]
@@ -152,8 +152,7 @@ func (w *world) mislead() (misled, victim *process) {
 	lies := slices.Clone(w.genesis.Sealers)
 	lies[victim.ID.Number()-1] = wire.PeerInfo{ID: victim.ID, Key: wire.Hash{9}, Tenure: 1000}
 	lies[retired.ID.Number()-1].Tenure = 1000 // The lie would pass for later than the truth.
-	misled.Receive(retired.ID, &wire.Relay{Seats: seating.Sign(w.key, lies, retired.Signer)})
-	if !slices.Equal(misled.Seats.Seats(), lies) {
+	if err := misled.Seats.Recall(seating.Sign(w.key, lies, retired.Signer)); err != nil || !slices.Equal(misled.Seats.Seats(), lies) {
 		w.Fatal("the sealer was not misled")
 	}
 	return misled, victim

@@ -10,8 +10,8 @@ After a restart the node would listen where nobody visits it, and no true notice
 
 **Fix.** It takes only the host, which is all that `readdress` changes, and the next word replaces that.
 
-**What is left.** By reading, a node that is told of a loopback host, and restarts before a present sealer has visited it, listens only there until it is started with `--bind`.
+A loopback host would still have left it listening only there after a restart. So it moves to one only if a sealer has one too.
 
-**Test.** `TestAFalseWordOnANodesAddressKeepsItsPortsAndIsUndone`.
+**Test.** `TestAFalseWordOnANodesAddressKeepsItsPortsAndIsUndone` and `TestNoWordLeavesANodeListeningWhereNoSealerCanReachIt`.
 
 **Cost.** None.

@@ -19,8 +19,7 @@ A misled sealer has no way left to [overrule others as their leader](woken-leade
 **Options.** Signatures of a majority would have to be gathered before the retiring sealer leaves, in the log, and folders of earlier releases have none. One present sealer that lies breaks the protocol anyway.
 If each holder signed its own seat, nobody could tell a moved sealer's address before that sealer knew it. Ordering words by the length of their chain fails for a folder of an earlier release, which has new seats with the founding key.
 
-**What is left.** A process that has missed a retirement believes that sealer until it hears a present one. A sealer that takes it for its leader meanwhile can be [given a false log](false-log-undoes-a-retirement.md).
-Such seats, and a `readdress` that `--trust-disk` drops, [are not corrected](seats-outlive-the-log-that-had-them.md).
+**Since then.** From format 5 on, [one signature is not enough](../retired-keys.md).
 
 **Test.** `TestAMisledSealerDoesNotMisleadOneThatStarts`, `TestAMisledSealerIsCorrectedAndNotBelieved`, `TestAnUnsignedWordChangesNoSeat`, and those of `sealer/seating`.
 

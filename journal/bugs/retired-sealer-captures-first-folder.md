@@ -18,7 +18,7 @@ The first idea was that any longer chain replaces the seats. But a retired seale
 
 The leader's power to overrule [ended honest processes](woken-leader-ends-other-processes.md), and [one rule for all words](misled-sealer-misleads-the-leaderless.md) has replaced the first three points.
 
-**What is left.** A process stays misled until it hears a present sealer. Whoever has most of the keys of one past set of sealers can
+**What is left.** From format 5 on, seats take [most sealers' signatures](../retired-keys.md), as `TestOnlyMostSealersChangeTheSeats` shows. A folder of format 4 stays misled until it hears a present sealer. Whoever has most of the keys of one past set of sealers can
 fork the chain for a first folder, as for a client with the founding key.
 
 **Test.** `TestAnyPresentSealerUndoesWhatARetiredOneToldAFirstFolder`, `TestSeatsThatCouldNotBeSavedAreSavedLater`.

@@ -1,5 +1,5 @@
 # A process that has heard of seats which the sealers' log does not have takes no further change of seats
-State: open
+State: fixed
 Kind: hang
 Found by: reading the code, and then shown in the simulation
 
@@ -13,16 +13,21 @@ Found by: reading the code, and then shown in the simulation
 It did not mend two of one sealer, since an entry raises a tenure by one and a repeated address not at all, nor the second way. Taking the tenure from the entry would change how logs of earlier releases replay.
 And the log would rest on one sealer's word, which a false log can have shaped. It was not kept.
 
-**Other options**, none built.
+**Other options.** The first and the last are now part of the fix, where each answers the other's flaw.
 - *Let a word with more retirements overrule.* That covers only the second way. And a folder of an earlier release has new seats with no retirements, so a true but older word would overrule it.
 - *Let the leader raise the tenure of the address that its log has.* All would then look for a machine that has moved at its old address.
 - *Let the log or its leader overrule.* A leader that wakes from a pause [then ends other processes](woken-leader-ends-other-processes.md).
 - *Have a majority sign the seats.* That covers only the second way, and folders of earlier releases have no such signatures.
 
-**Meanwhile.** Repeat each `readdress` that was dropped, in order. On the real programs a sealer that was moved next then became `ready`, and every process had its address. It did not without
-the repetition, or if only the last of two was repeated. Or replace the sealer that was misled: in the simulation all five were then ready, with the log's seats.
+**Fix.** [No single sealer's word counts](../retired-keys.md) for a log or for the seats.
+- A sealer heeds the others only while enough sealers or keepers have shown, in the last five seconds, that it has missed no succession (`sealer/assurance.go`).
+- A word with more retirements overrules the recorded one, if several sealers have signed it.
+- A sealer whose log lacks a succession, and has gone past it or to other seats, stops and says to empty its data folder. So it marks nothing more.
 
-**Tests.** `TestASealerThatWasGivenAFalseLogIsCorrected` is expected to fail. `TestAReaddressOutlastsTheDisksOfMostSealers` covers the first way.
+An [emptied sealer](emptied-sealer-believes-a-retired-one.md) can still be misled, and is then corrected in the same way.
 
-**Cost.** Those processes cannot reach a sealer that is moved or replaced later. By reading the code, and not shown in a test, it may be worse: the misled sealer marks the false log with its own key, so it is
-a sealer that lies. Under a high ballot that would stop the true group, and could be the base of the next. So correcting its seats alone would be no fix.
+**Tests.** `TestARetiredSealerGivesNoLogToOneThatIsCutOff`, `TestARetiredSealerMisleadsNoSealerThatHearsOnlyItAndTheNodes` and `TestASealerThatWasGivenAFalseLogIsCorrected`.
+`TestAReaddressOutlastsTheDisksOfMostSealers` covers the first way.
+
+**Cost.** Format 5: a byte in each check-in, and up to three more signatures with the seats. While only a bare majority of the sealers is up, each surveys the keepers every 1.5 s.
+If too few keepers for a root answer as well, `--lost` must be given to each sealer that runs. Speed was not measured.

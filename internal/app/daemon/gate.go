@@ -50,7 +50,7 @@ func newGate(folder *registry.Process, log *slog.Logger) (*gate, error) {
 	}
 	word, err := folder.Heard()
 	if err == nil {
-		err = seats.Hear(word)
+		err = seats.Recall(word)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the sealers that %s names are damaged: %w", folder.Dir, err)
@@ -70,7 +70,7 @@ func (g *gate) learn(peers []wire.PeerInfo) []wire.PeerInfo {
 	word := g.seats.Introduction()
 	changed := word != g.word
 	if changed {
-		g.word, g.folder.Introduction, g.folder.Settings.Sealers = word, codec.Append(nil, word), word.Sealers
+		g.word, g.folder.Introduction, g.folder.Settings.Sealers = word, codec.Append(nil, codec.Func(word.WalkStored)), word.Sealers
 	}
 	seats := g.folder.Settings.Sealers
 	newest := append(make([]wire.PeerInfo, 0, len(seats)+len(peers)), seats...)
@@ -97,6 +97,11 @@ func (g *gate) learn(peers []wire.PeerInfo) []wire.PeerInfo {
 func (g *gate) move(p wire.PeerInfo) bool {
 	self := g.folder.Self
 	if p.ID != self.ID || p.Key != self.Key || p.Addr == self.Addr {
+		return false
+	}
+	// After a restart it would listen only there, and no sealer of another machine could correct it.
+	local := func(p wire.PeerInfo) bool { return isLoopback(placement.LocationOf(p).Host) }
+	if local(p) && !local(self) && !slices.ContainsFunc(g.folder.Settings.Sealers, local) {
 		return false
 	}
 	moved, err := registry.Moved(self, placement.LocationOf(p).Host)
@@ -181,7 +186,7 @@ func (g *gate) admit(p wire.Peer, key wire.Hash) error {
 		info, listed := state.Peer(p)
 		want, known = info.Key, listed
 	}
-	if revoked := g.revoked.Load(); revoked != nil && revoked.Has(key) {
+	if revoked := g.revoked.Load(); revoked != nil && revoked.Has(key) || p.IsSealer() && g.seats.Replaced(p) {
 		return fmt.Errorf("%v was removed or replaced", p)
 	}
 	if (known || p.IsSealer()) && key != want {

@@ -97,6 +97,17 @@ func TestAFalseWordOnANodesAddressKeepsItsPortsAndIsUndone(t *testing.T) {
 	}
 }
 
+func TestNoWordLeavesANodeListeningWhereNoSealerCanReachIt(t *testing.T) {
+	g, _ := firstGate(t)
+	self := g.current().Self
+	for _, host := range []string{"localhost", "127.0.0.9", "[::1]"} {
+		g.learn([]wire.PeerInfo{{ID: self.ID, Key: self.Key, Addr: host + ":1", URL: "http://" + host + ":2"}})
+		if got := g.current().Self; got != self {
+			t.Errorf("self = %v, want %v", got, self)
+		}
+	}
+}
+
 func signer(n byte) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(slices.Repeat([]byte{n}, ed25519.SeedSize))
 }
@@ -143,7 +154,8 @@ func TestARestartLeavesALieOpenToCorrectionAndKeepsThat(t *testing.T) {
 			t.Fatalf("seats = %v, want %v", g.seats.Seats(), want.Sealers)
 		}
 	}
-	check(t, g.seats.Hear(lie))
+	truth.Signature.Also[0] = seating.Sign(next, truth.Sealers, signer(1)).Signature.By
+	check(t, g.seats.Recall(lie)) // It was heard in format 4.
 	restartWith(lie)
 	if err := g.seats.Hear(truth); !errors.Is(err, seating.ErrMisled) {
 		t.Fatalf("got %v, want ErrMisled", err)
@@ -152,7 +164,9 @@ func TestARestartLeavesALieOpenToCorrectionAndKeepsThat(t *testing.T) {
 	if g.seats.Hear(lie) == nil {
 		t.Error("the retired sealer was believed again")
 	}
-	restartWith(truth)
+	if restartWith(truth); g.seats.Introduction().Signature != truth.Signature {
+		t.Error("the folder has lost a signature of the seats")
+	}
 }
 
 func TestOnlyASuccessorInItsOwnRegistryRetiresASealer(t *testing.T) {
@@ -170,7 +184,7 @@ func TestOnlyASuccessorInItsOwnRegistryRetiresASealer(t *testing.T) {
 		"another registry's successor": {theirFirst, seating.Sign(theirNext, seatsWith(13, 1), signer(3)), 2, false},
 	} {
 		g, neighbour := foundingGate(t, first), foundingGate(t, c.neighbours)
-		check(t, neighbour.seats.Hear(c.word))
+		check(t, neighbour.seats.Recall(c.word))
 		neighbour.learn(nil)
 		word, err := restart(t, neighbour).current().Heard()
 		check(t, err)

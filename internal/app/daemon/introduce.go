@@ -114,5 +114,8 @@ func (p *process) host(ctx context.Context, visitor *x509.Certificate, request w
 	if err := p.env.seated(p.gate.seats.Hear(introduction)); err != nil {
 		return nil, wire.Failf(wire.Denied, "%v", err)
 	}
+	if hosted := p.env.hosted.Load(); hosted != nil && p.Self.ID.IsSealer() {
+		(*hosted).(*sealer.Sealer).Introduce(introduction)
+	}
 	return new(wire.Done), nil
 }

@@ -40,7 +40,7 @@ func (p *process) listen() (ports, error) {
 		if err != nil {
 			return l, err
 		}
-		if p.Bind != "" || host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		if p.Bind != "" || !isLoopback(host) {
 			host = p.Bind
 		}
 		if *listener, err = net.Listen("tcp", net.JoinHostPort(host, port)); err != nil {
@@ -143,3 +143,5 @@ func (p *process) metrics() []api.Metric {
 		{Name: "peer_dropped_messages_total", Help: "Messages that found no room in a queue, or no address.", Counter: true, Value: float64(stats.Dropped.Load())},
 	}
 }
+
+func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }

@@ -75,7 +75,7 @@ func (p *Process) Heard() (*wire.Introduction, error) {
 		return nil, nil
 	}
 	i := new(wire.Introduction)
-	return i, codec.Decode(p.Introduction, i)
+	return i, codec.Decode(p.Introduction, codec.Func(i.WalkStored))
 }
 
 // Path returns the path of a file in the process's folder.

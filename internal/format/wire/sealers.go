@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 )
 
 // This file holds the messages among sealers.
@@ -215,6 +216,8 @@ type CheckIn struct {
 	// TimerMilli is the time on which the sealers last agreed plus what the sender has counted since, or zero.
 	TimerMilli int64
 	Epoch      uint64 // the newest that a sealer has applied, or zero until it is current
+	// Successions is how many of them a sealer has heard of.
+	Successions int
 }
 
 // IsHeartbeat lets the answer overtake the bulk that waits before it.
@@ -226,6 +229,9 @@ func (m *CheckIn) Walk(c *codec.C) {
 	codec.Int(c, &m.UnixMilli)
 	codec.Int(c, &m.TimerMilli)
 	codec.Uint(c, &m.Epoch)
+	if release.Five.In(c) {
+		codec.Int(c, &m.Successions)
+	}
 }
 
 // An UnawareRequest asks the leader which nodes may still take writes without

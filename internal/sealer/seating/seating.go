@@ -1,11 +1,12 @@
 // Package seating decides whose word a process takes on who the sealers are, and where.
 //
-// A word is signed by the sealer that read it in its log, and keeps that signature when others pass
-// it on. Present sealers tell the truth, but perhaps late. Each change of a seat raises its tenure, and no seat ends, so of two
+// A word is signed by each sealer that reads it in its log, and keeps those signatures when others pass it on. A process
+// that has missed a retirement cannot tell the retired sealer from a present one, so it takes a word only from most sealers.
+// They tell the truth, but perhaps late. Each change of a seat raises its tenure, and no seat ends, so of two
 // true words one extends the other, and that one is kept.
 //
-// A retired sealer may say anything, and a process that has missed its retirement cannot tell.
-// But its word lapses as soon as another shows that retirement, and is refused from then on.
+// In format 4 one signature is enough, so a folder may hold a retired sealer's lie. That lapses as soon as another
+// word shows the retirement.
 package seating
 
 import (
@@ -16,6 +17,7 @@ import (
 	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -31,8 +33,9 @@ type Record struct {
 }
 
 type known struct {
-	key   *verify.RegistryKey
+	key   *verify.RegistryKey // with every succession that was heard of
 	seats []wire.PeerInfo
+	since uint64             // the epoch of the last succession that the seats are known to reflect
 	word  *wire.Introduction // nil while the seats are those of the settings
 }
 
@@ -43,7 +46,7 @@ func New(settings *wire.Settings) (*Record, error) {
 		return nil, err
 	}
 	r := new(Record)
-	r.known.Store(&known{key: key, seats: settings.Sealers})
+	r.known.Store(&known{key: key, seats: settings.Sealers, since: lastSuccession(key)})
 	return r, nil
 }
 
@@ -56,6 +59,49 @@ func (r *Record) Introduction() *wire.Introduction { return r.known.Load().word 
 // Retired reports whether a signing key is no longer a sealer's.
 func (r *Record) Retired(signer ed25519.PrivateKey) bool {
 	return seatOf(r.known.Load().key, signer) < 0
+}
+
+// Successions returns how many of them the process has heard of.
+func (r *Record) Successions() int { return len(r.known.Load().key.Successions()) }
+
+// Replaced reports whether a succession has retired the holder that Seats still names for p. Before format 5
+// it cannot tell, since a folder may name successors without their successions.
+func (r *Record) Replaced(p wire.Peer) bool {
+	k := r.known.Load()
+	seat, then := slices.IndexFunc(k.seats, func(s wire.PeerInfo) bool { return s.ID == p }), k.key.Sealers(k.since)
+	return release.InUse() >= release.Five && seat >= 0 && seat < len(then) && !seated(k.key, wire.NoEpoch, then[seat])
+}
+
+// Succeeds reports whether seats differ from the record's, and only where successions have given them new holders.
+func (r *Record) Succeeds(seats []wire.PeerInfo) bool {
+	k := r.known.Load()
+	return len(seats) == len(k.key.Sealers(wire.NoEpoch)) && len(seats) >= len(k.seats) && !slices.Equal(seats, k.seats) &&
+		slices.EqualFunc(k.seats, seats[:len(k.seats)], func(a, b wire.PeerInfo) bool { return a == b || r.Replaced(a.ID) })
+}
+
+// Convinces reports whether a word has as many signatures as Hear asks for. It does not check them.
+func (r *Record) Convinces(i *wire.Introduction) bool {
+	return len(i.Signature.All()) >= needed(r.known.Load().key, i.Signature.Epoch)
+}
+
+func needed(key *verify.RegistryKey, epoch uint64) int {
+	if release.InUse() < release.Five {
+		return 1
+	}
+	return min(len(key.Sealers(epoch)), wire.MaxSealers)/2 + 1
+}
+
+// Refutes reports whether a log is not the registry's: it lacks a succession, and has gone on
+// past that, or to other seats. The log has so many successions, and has sealed the epoch.
+func (r *Record) Refutes(successions int, epoch uint64, seats []wire.PeerInfo) bool {
+	k := r.known.Load()
+	all := k.key.Successions()
+	return successions < len(all) && (epoch > all[successions].Epoch || k.since >= all[successions].Epoch && !extends(k.seats, seats))
+}
+
+// extends reports whether later can have followed earlier in one log.
+func extends(later, earlier []wire.PeerInfo) bool {
+	return slices.EqualFunc(earlier, later[:min(len(later), len(earlier))], func(a, b wire.PeerInfo) bool { return a == b || a.Tenure < b.Tenure })
 }
 
 func seatOf(key *verify.RegistryKey, signer ed25519.PrivateKey) int {
@@ -96,9 +142,14 @@ func text(key *verify.RegistryKey, epoch uint64, seats []wire.PeerInfo) []byte {
 	}))
 }
 
-// Hear takes a word if it is later than the record's, and does nothing if it is nil. Any
-// error but ErrMisled says why the word is not believed.
-func (r *Record) Hear(i *wire.Introduction) error {
+// Hear takes another's word if it is later than the record's and has enough signatures, and does nothing if it is nil.
+// Of the record's own seats it gathers the signatures. Any error but ErrMisled says why the word is not believed.
+func (r *Record) Hear(i *wire.Introduction) error { return r.take(i, false) }
+
+// Recall is Hear for a word from the process's own log or folder, for which one signature is enough.
+func (r *Record) Recall(i *wire.Introduction) error { return r.take(i, true) }
+
+func (r *Record) take(i *wire.Introduction, own bool) error {
 	if i == nil {
 		return nil
 	}
@@ -106,7 +157,25 @@ func (r *Record) Hear(i *wire.Introduction) error {
 	if err != nil {
 		return err
 	}
-	return r.hear(shown.Successions(), i.Sealers, i.Signature)
+	return r.hear(shown.Successions(), i.Sealers, i.Signature, own)
+}
+
+// HearRoot takes the successions in a signed root, which prove themselves. It ignores one that is none.
+func (r *Record) HearRoot(signedRoot []byte) {
+	if root, err := verify.ParseSignedRoot(signedRoot); err == nil {
+		r.hearing.Lock()
+		defer r.hearing.Unlock()
+		_, _ = r.follow(root.Successions)
+	}
+}
+
+// follow is called with hearing held.
+func (r *Record) follow(chain []verify.Succession) (_ *known, err error) {
+	k := *r.known.Load()
+	if k.key, err = k.key.Follow(chain); err == nil {
+		r.known.Store(&k)
+	}
+	return &k, err
 }
 
 // HearNotice is Hear for the seats in a notice. It costs little while they stay the same.
@@ -127,43 +196,71 @@ func (r *Record) HearNotice(n *wire.Notice) error {
 	if err != nil {
 		return err
 	}
-	return r.hear(root.Successions, seats, *n.Seats)
+	return r.hear(root.Successions, seats, *n.Seats, false)
 }
 
-func (r *Record) hear(chain []verify.Succession, seats []wire.PeerInfo, signature wire.SeatsSignature) error {
+func (r *Record) hear(chain []verify.Succession, seats []wire.PeerInfo, signature wire.SeatsSignature, own bool) error {
 	r.hearing.Lock()
 	defer r.hearing.Unlock()
-	old := r.known.Load()
-	key, err := old.key.Follow(chain)
+	old, err := r.follow(chain)
 	if err != nil {
 		return err
 	}
+	key, epoch := old.key, signature.Epoch
 	// Only a succession makes a seat, and that takes most sealers.
 	shared := min(len(old.seats), len(seats))
 	if len(seats) != len(key.Sealers(signature.Epoch)) || !slices.EqualFunc(old.seats[:shared], seats[:shared], func(a, b wire.PeerInfo) bool { return a.ID == b.ID }) ||
 		!numbered(seats, shared) {
 		return errors.New("those are not this registry's seats")
 	}
-	signer := signerOf(key, signature)
-	if !seated(key, wire.NoEpoch, signer) || !ed25519.Verify(signer, text(key, signature.Epoch, seats), signature.By.Bytes[:]) {
+	good := slices.DeleteFunc(signature.All(), func(s wire.Signature) bool {
+		signer := signerOf(key, epoch, s)
+		return !seated(key, wire.NoEpoch, signer) || !ed25519.Verify(signer, text(key, epoch, seats), s.Bytes[:])
+	})
+	if len(good) == 0 {
 		return errors.New("no present sealer has signed those seats")
 	}
-	extends := slices.EqualFunc(old.seats, seats[:shared], func(a, b wire.PeerInfo) bool { return a == b || a.Tenure < b.Tenure })
-	later := extends
-	if old.word != nil {
-		last := old.word.Signature
-		lapsed := !seated(key, max(last.Epoch, signature.Epoch), signerOf(old.key, last))
-		// A signer that has missed a retirement may have had its log from the retired sealer.
-		later = lapsed || extends && (signature.Epoch > last.Epoch || signature.Epoch == last.Epoch && !slices.Equal(old.seats, seats))
+	var had []wire.Signature
+	if old.word != nil && old.word.Signature.Epoch == epoch && slices.Equal(old.seats, seats) {
+		had = old.word.Signature.All()
 	}
-	if !later {
+	enough := needed(key, epoch)
+	good = distinct(slices.Concat(had, good), enough)
+	if len(good) <= len(had) || had == nil && (!own && len(good) < enough || !old.yields(epoch, seats, len(good) > 1)) {
 		return nil
 	}
-	r.known.Store(&known{key, seats, &wire.Introduction{RegistryKey: key.Bytes(), Sealers: seats, Signature: signature}})
-	if !extends {
+	signature = wire.SeatsSignature{Epoch: epoch, By: good[0]}
+	copy(signature.Also[:], good[1:])
+	r.known.Store(&known{key, seats, max(old.since, epoch), &wire.Introduction{RegistryKey: key.Bytes(), Sealers: seats, Signature: signature}})
+	if !extends(seats, old.seats) {
 		return ErrMisled
 	}
 	return nil
+}
+
+// yields reports whether k gives way to seats that reflect the successions up to an epoch.
+// seconded says that more than one sealer has signed those.
+func (k *known) yields(epoch uint64, seats []wire.PeerInfo, seconded bool) bool {
+	if k.word == nil {
+		return extends(seats, k.seats)
+	}
+	last := k.word.Signature
+	lapsed := !slices.ContainsFunc(last.All(), func(s wire.Signature) bool {
+		return seated(k.key, max(last.Epoch, epoch), signerOf(k.key, last.Epoch, s))
+	})
+	// A signer that has missed a retirement may have had its log from the retired sealer. But a folder of an earlier
+	// release has true seats without their successions, and only a seconded word is sure to be later than that.
+	return lapsed || epoch >= last.Epoch && extends(seats, k.seats) || epoch > last.Epoch && seconded
+}
+
+// distinct returns the first signature of each sealer, up to a limit.
+func distinct(all []wire.Signature, limit int) (some []wire.Signature) {
+	for _, s := range all {
+		if len(some) < limit && !slices.ContainsFunc(some, func(other wire.Signature) bool { return other.Sealer == s.Sealer }) {
+			some = append(some, s)
+		}
+	}
+	return some
 }
 
 // numbered reports whether the seats from an index on have the names that added ones are given.
@@ -177,9 +274,9 @@ func numbered(seats []wire.PeerInfo, from int) bool {
 }
 
 // signerOf returns the key that s claims to be by, or nil.
-func signerOf(key *verify.RegistryKey, s wire.SeatsSignature) ed25519.PublicKey {
-	if sealers := key.Sealers(s.Epoch); int(s.By.Sealer) < len(sealers) {
-		return sealers[s.By.Sealer]
+func signerOf(key *verify.RegistryKey, epoch uint64, s wire.Signature) ed25519.PublicKey {
+	if sealers := key.Sealers(epoch); int(s.Sealer) < len(sealers) {
+		return sealers[s.Sealer]
 	}
 	return nil
 }

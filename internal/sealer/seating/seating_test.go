@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment/committest"
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/seating"
 	"github.com/shardroot/shardroot/verify"
@@ -53,6 +54,13 @@ func newLineage(t *testing.T) *lineage {
 		})
 	}
 	return l
+}
+
+// inFormatFour returns a lineage in which one signature makes a word.
+func inFormatFour(t *testing.T) *lineage {
+	release.Use(4)
+	t.Cleanup(func() { release.Use(release.Newest) })
+	return newLineage(t)
 }
 
 func (l *lineage) check(err error) {
@@ -103,7 +111,7 @@ func notice(i *wire.Introduction, key *verify.RegistryKey) *wire.Notice {
 }
 
 func TestOnlyAPresentSealerIntroducesTheOthers(t *testing.T) {
-	l := newLineage(t)
+	l := inFormatFour(t)
 	later := moved(l.seats[2], 0, "b:1")
 	strange := l.word(3, 1, later)
 	strange.Signature.By = seating.Sign(l.forged, later, l.signers[5]).Signature.By
@@ -138,7 +146,7 @@ func TestOnlyAPresentSealerIntroducesTheOthers(t *testing.T) {
 
 // A leader that wakes from a pause says what was true before it.
 func TestTrueWordsInAnyOrderLeaveTheLatestAndMisleadNobody(t *testing.T) {
-	l := newLineage(t)
+	l := inFormatFour(t)
 	first := moved(l.seats[0], 0, "b:1")
 	second := []wire.PeerInfo{first[0], first[1], l.seats[1][2]}
 	third := moved(second, 1, "c:1")
@@ -173,7 +181,7 @@ func TestTrueWordsInAnyOrderLeaveTheLatestAndMisleadNobody(t *testing.T) {
 }
 
 func TestAnyPresentSealerUndoesWhatARetiredOneToldAFirstFolder(t *testing.T) {
-	l := newLineage(t)
+	l := inFormatFour(t)
 	retired, present := l.word(3, 1, lies(l.seats[1])), l.word(0, 2, l.seats[2])
 	for name, hear := range map[string]func(*seating.Record, *wire.Introduction, int) error{
 		"in introductions": func(r *seating.Record, i *wire.Introduction, _ int) error { return r.Hear(i) },
@@ -193,7 +201,7 @@ func TestAnyPresentSealerUndoesWhatARetiredOneToldAFirstFolder(t *testing.T) {
 }
 
 func TestALieIsNotBelievedAtSecondHandOrBesideTheNewestRoot(t *testing.T) {
-	l := newLineage(t)
+	l := inFormatFour(t)
 	retired, misled, informed := l.word(3, 1, lies(l.seats[1])), l.folder(0), l.folder(0)
 	l.check(misled.Hear(retired))
 	l.check(informed.Hear(l.word(0, 2, l.seats[2])))
@@ -212,7 +220,7 @@ func TestALieIsNotBelievedAtSecondHandOrBesideTheNewestRoot(t *testing.T) {
 }
 
 func TestAFolderOfAnEarlierReleaseKeepsItsSeatsAndLearnsTheirSuccessions(t *testing.T) {
-	l := newLineage(t)
+	l := inFormatFour(t)
 	r, err := seating.New(&wire.Settings{RegistryKey: l.keys[0].Bytes(), Sealers: l.seats[2]})
 	l.check(err)
 	l.check(r.Hear(l.word(3, 1, l.seats[1])))
@@ -226,7 +234,7 @@ func TestAFolderOfAnEarlierReleaseKeepsItsSeatsAndLearnsTheirSuccessions(t *test
 }
 
 func TestOnlyASuccessionAddsASeat(t *testing.T) {
-	l := newLineage(t)
+	l := inFormatFour(t)
 	next := verify.Succession{Epoch: 20, Sealers: append(slices.Clone(l.keys[2].Sealers(20)), l.signers[5].Public().(ed25519.PublicKey))}
 	for _, signer := range l.signers[:2] {
 		signature, err := rootlog.SignSuccession(l.keys[2], signer, next.Epoch, next.Sealers)
@@ -252,4 +260,57 @@ func TestOnlyASuccessionAddsASeat(t *testing.T) {
 	l.check(r.HearNotice(notice(seating.Sign(grown, named(4), l.signers[5]), grown)))
 	l.check(r.Hear(l.word(0, 2, moved(l.seats[2], 0, "b:1"))))
 	l.wantSeats(r, named(4))
+}
+
+// joint returns the word of several signers.
+func (l *lineage) joint(successions int, seats []wire.PeerInfo, signers ...int) *wire.Introduction {
+	word := l.word(signers[0], successions, seats)
+	for i, signer := range signers[1:] {
+		word.Signature.Also[i] = l.word(signer, successions, seats).Signature.By
+	}
+	return word
+}
+
+func TestOnlyMostSealersChangeTheSeats(t *testing.T) {
+	l := newLineage(t)
+	borrowed := l.word(3, 1, lies(l.seats[1]))
+	borrowed.Signature.Also[0] = l.word(0, 1, l.seats[1]).Signature.By
+	for name, hear := range map[string]func(*seating.Record, *wire.Introduction, int) error{
+		"in introductions": func(r *seating.Record, i *wire.Introduction, _ int) error { return r.Hear(i) },
+		"in notices":       func(r *seating.Record, i *wire.Introduction, n int) error { return r.HearNotice(notice(i, l.keys[n])) },
+	} {
+		t.Log(name)
+		r := l.folder(0)
+		l.check(hear(r, l.word(2, 0, lies(l.seats[0])), 0))
+		l.check(hear(r, l.joint(1, lies(l.seats[1]), 3, 3, 3), 1))
+		l.check(hear(r, borrowed, 1))
+		l.wantSeats(r, l.seats[0])
+		if !r.Replaced(wire.Sealer(3)) || r.Replaced(wire.Sealer(2)) {
+			t.Error("the succession alone does not show whom it has retired")
+		}
+		l.check(hear(r, l.joint(2, l.seats[2], 4, 1), 2))
+		l.check(hear(r, l.joint(1, l.seats[1], 0, 1), 1))
+		if l.wantSeats(r, l.seats[2]); r.Replaced(wire.Sealer(3)) {
+			t.Error("the successor counts as replaced")
+		}
+	}
+}
+
+func TestASealerGathersTheSignaturesOfItsSeats(t *testing.T) {
+	l := newLineage(t)
+	sealer, node := l.folder(0), l.folder(0)
+	l.check(sealer.Recall(l.word(0, 1, l.seats[1])))
+	l.check(sealer.Hear(l.word(3, 1, l.seats[1])))
+	l.check(node.Hear(sealer.Introduction()))
+	l.wantSeats(node, l.seats[1])
+}
+
+func TestMostSealersOverruleOneThatHasMissedARetirement(t *testing.T) {
+	l := newLineage(t)
+	r := l.folder(0)
+	l.check(r.Hear(l.joint(0, lies(l.seats[0]), 0, 2)))
+	if err := r.Hear(l.joint(1, l.seats[1], 1, 3)); !errors.Is(err, seating.ErrMisled) {
+		t.Errorf("got %v, want ErrMisled", err)
+	}
+	l.wantSeats(r, l.seats[1])
 }
