@@ -102,7 +102,7 @@ keepers, and the test was narrowed to go by the committee at the time. It was [a
 
 After that, 1,400 seeds had no fork and lost no amendment. Two of them, 78 and 1263 at that commit, failed the last check that the window is provable: an epoch was in no sealer's archive. In both, two sealers had empty or first disks, and the third founded a group and sent them
 its snapshot. Within 0.6 s, before they had fetched the old roots or called themselves ready, the third went back too. The test then returned a disk with the newest log, which was one of the two, and never the one with the archive.
-The sealers logged the loss and counted it. The test now also returns disks until they lack nothing, and both seeds then pass: the backfill finds the roots with no operator's help.
+The sealers logged the loss and counted it. Returning more disks made both seeds pass, and hid [a bug](bugs/log-outlives-the-old-roots.md).
 
 ## Dropping silent keepers
 

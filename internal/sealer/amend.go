@@ -70,17 +70,11 @@ func (s *Sealer) followLedger() error {
 	if slices.Equal(s.logSeats, s.ledger.Sealers) { // The key changes only with them.
 		return s.checkLog()
 	}
-	committed, err := verify.ParseRegistryKey(s.ledger.RegistryKey)
-	if err != nil {
-		return err
-	}
-	// A sealer that has just joined was given a key that is ahead of its log.
-	key, err := s.key().Follow(committed.Successions())
+	committed, err := s.followKey(&s.ledger.State)
 	if err != nil {
 		return err
 	}
 	s.logSeats, s.logSuccessions, s.signedSeats = s.ledger.Sealers, len(committed.Successions()), nil
-	s.newestKey.Store(key)
 	// A sealer cannot sign its own retirement, and so stays until another confirms it. If
 	// it led, it may be the only one that knows the entry to be committed.
 	if i := seating.Sign(committed, s.logSeats, s.Signer); i != nil {

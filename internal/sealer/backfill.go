@@ -115,9 +115,6 @@ func (r *round) run(now time.Duration) error {
 		return err
 	}
 	v := &r.survey
-	if v.gaps == nil {
-		v.gaps = map[uint64]gap{}
-	}
 	blocks := slices.DeleteFunc(r.roots.Doubts(), func(block uint64) bool { return block >= v.checked/chronicle.BlockEpochs })
 	blocks = append(blocks[:min(len(blocks), maxBlocksChecked)], r.nextToRetry()...)
 	if !r.stock.more {

@@ -2,6 +2,7 @@ package sealer
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -19,6 +20,7 @@ type chronicling struct {
 	unchronicled  []*ledger.State
 	signedTallies []*tally
 	chronicled    *ledger.State // the newest epoch that was written
+	chronicledEnd atomic.Uint64 // the epoch after that, for Answer
 	// From followedFrom on, this boot has chronicled each epoch as it was sealed.
 	// Only the backfill can tell whether the earlier ones are there.
 	followedFrom, lastQueued uint64
@@ -72,6 +74,7 @@ func (s *Sealer) writeChronicle() {
 			s.env.Fail(fmt.Errorf("sealer chronicle: %w", err)) // R13
 			return
 		}
+		s.chronicledEnd.Store(newest.Epoch + 1)
 		if s.writing, s.chronicled = false, newest; found != nil {
 			s.takeStock(found)
 		}

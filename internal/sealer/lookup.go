@@ -19,10 +19,10 @@ type public struct {
 	state  *ledger.State // with the newest grants; nil until the sealer is current
 	shown  *epoch
 	leader wire.Peer
-	// applied is the last entry of the log that state holds, and chronicledEnd the first epoch that is not yet chronicled.
-	applied, chronicledEnd uint64
-	lack                   wire.Lack
-	lost                   int
+	// applied is the last entry of the log that state holds.
+	applied uint64
+	lack    wire.Lack
+	lost    int
 	// informed is set on a leader that has had time to hear every node.
 	informed bool
 	silent   []wire.Peer // sealers that say nothing or lag, if informed
@@ -50,9 +50,6 @@ func (s *Sealer) publish() {
 	s.watchProgress()
 	p.silentKeepers = s.silentKeepers()
 	p.applied, p.lack, p.lost = s.log.Applied(), s.lack(), s.stock.lost
-	if s.chronicled != nil {
-		p.chronicledEnd = s.chronicled.Epoch + 1
-	}
 	if p.informed = s.term != 0 && s.env.Now()-s.ledSince > s.interval(); p.informed {
 		p.silent = s.idleSealers()
 	}
@@ -118,7 +115,7 @@ func (s *Sealer) Answer(from wire.Peer, request wire.Message) (wire.Message, err
 	p := s.public.Load()
 	if _, ok := request.(*wire.StatusRequest); ok {
 		return s.answerStatus(p, from)
-	} else if p.shown == nil {
+	} else if p.shown == nil && (!from.IsSealer() || !asksForThePast(request)) {
 		return nil, wire.Failf(wire.Unavailable, "%v is starting", s.Self)
 	}
 	reply, err := s.answer(p, from, request)
@@ -143,6 +140,15 @@ func (s *Sealer) Answer(from wire.Peer, request wire.Message) (wire.Message, err
 		return nil, wire.Failf(wire.NotHeld, "%v: %v", s.Self, err)
 	}
 	return nil, wire.Failf(wire.Unavailable, "%v: %v", s.Self, err)
+}
+
+// asksForThePast reports whether a request is one that a sealer may need answered before it can vote.
+func asksForThePast(request wire.Message) bool {
+	switch request.(type) {
+	case *wire.RootsRequest, *wire.TableRequest:
+		return true
+	}
+	return false
 }
 
 func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.Message, error) {
@@ -186,9 +192,9 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.M
 		}
 		return nil, wire.Failf(wire.Unavailable, "%v does not lead", s.Self)
 	case *wire.RootsRequest:
-		return s.storedRoots(r, p.chronicledEnd), nil
+		return s.storedRoots(r, s.chronicledEnd.Load()), nil
 	case *wire.TableRequest:
-		if r.Epoch >= p.chronicledEnd {
+		if r.Epoch >= s.chronicledEnd.Load() {
 			return nil, wire.Failf(wire.TooNew, "%v has not chronicled epoch %d", s.Self, r.Epoch)
 		}
 		file, err := s.tables.File(r.Epoch)

@@ -44,6 +44,24 @@ func TestOneDiskWithTheLogIsEnough(t *testing.T) {
 	})
 }
 
+// The founder loses its disk at the moment at which an emptied sealer has stored its snapshot.
+func TestASealerThatHasTheLogHasTheOldRoots(t *testing.T) {
+	w := agreeing(t)
+	w.seals(3)
+	w.run(interval / 2)
+	killAll(w.sealers...)
+	founder, heir := w.sealers[0], w.sealers[1]
+	heir.wipe()
+	w.sealers[2].wipe()
+	startAll(w.sealers...)
+	w.await("the snapshot", 5*interval, func() bool { _, err := heir.fs().Stat(dataDir + "/raft/log"); return err == nil })
+	founder.wipe()
+	founder.start()
+	w.seals(tallyEpochs)
+	w.run(interval / 4)
+	heir.servesHistory()
+}
+
 func TestEmptiedSealersWaitForTheLongestLog(t *testing.T) {
 	w := running(t, 5)
 	emptied, newest, behind := w.sealers[:3], w.sealers[3], w.sealers[4]

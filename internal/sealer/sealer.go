@@ -129,13 +129,14 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 		return nil, err
 	}
 	s.newestKey.Store(key)
+	s.survey.gaps = map[uint64]gap{}
 	s.public.Store(&public{})
 	s.waiting.Store(&wait{})
 	s.history.tail = rootlog.NewTail(maxHistory)
 	log := consensus.Config{Self: config.Self, Lost: config.Lost, Notary: keeper.NewNotary(s.key, config.Signer), Exchange: ledger.PeekCommittee}
 	log.Checks.Entry = func(data []byte) error { return codec.Decode(data, new(ledger.Entry)) }
 	log.Checks.Foreign = func(snapshot []byte) bool { return isForeign(key, snapshot) }
-	log.Sealers = s.countSeats()
+	log.Sealers, log.Inherit = s.countSeats(), s.inherit
 	// Opening the chronicle writes to it, and only the log tells whose folder this is.
 	log.Accepted = func() (err error) {
 		if s.tables, err = chronicle.OpenTables(fs, fs.PathJoin(dir, "tables")); err == nil {

@@ -63,6 +63,8 @@ type group struct {
 	appliedTerm     uint64
 	swapping        bool // this leader has proposed a swap that it has not applied
 
+	inheritance inheritance
+
 	// A leader has these for each member.
 	heard     map[uint64]time.Duration
 	snapshots map[uint64]transfer
@@ -185,7 +187,9 @@ func (r *Replica) hearRaft(from wire.Peer, c *wire.Consensus) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if m.GetTerm() >= g.term() {
 			r.timing.follow(seatOf(m.GetFrom()))
-			r.surveys.seated = true
+			if r.surveys.seated = true; r.inherit(from, m) {
+				return
+			}
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		// Only a reply shows that the link works both ways. A sealer that cannot
@@ -247,9 +251,9 @@ func (r *Replica) takeReady() bool {
 func (r *Replica) absorb(m *raftpb.Message) error {
 	g := r.group
 	if snapshot := m.GetSnapshot(); !raft.IsEmptySnap(snapshot) {
-		meta, data := snapshot.GetMetadata(), snapshot.GetData()
-		state := data[:len(data)-len(wire.Hash{})]
-		if err := r.continueFrom(wire.LogMark{Ballot: g.ballot, Index: meta.GetIndex(), Hash: wire.Hash(data[len(state):])}, state); err != nil {
+		meta := snapshot.GetMetadata()
+		state, last := g.splitSnapshot(snapshot)
+		if err := r.continueFrom(last, state); err != nil {
 			return err
 		}
 		check(g.memory.ApplySnapshot(&raftpb.Snapshot{Metadata: meta}))

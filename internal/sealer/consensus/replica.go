@@ -57,6 +57,8 @@ type Config struct {
 	Notary *keeper.Notary
 	// Exchange returns the committee that an entry proposes, or nil. It must be quick.
 	Exchange func(entry []byte) *keeper.Committee
+	// Inherit, unless nil, runs before a snapshot takes the place of the log.
+	Inherit Inheritor
 	// Checks are run on the stored log before anything is written.
 	Checks logfile.Checks
 	// Accepted, unless nil, is called once Open has not refused the log, before it writes or restores anything.

@@ -16,10 +16,10 @@ import (
 // An amnesia is one such run.
 type amnesia struct {
 	*cluster
-	forgetful        []*process // the first sealersBack are sealers
-	sealersBack      int
-	copies           map[*process][]*sim.Files // what each may go back to
-	taken, everTaken []takenDisk               // the first has those that have not been brought back
+	forgetful   []*process // the first sealersBack are sealers
+	sealersBack int
+	copies      map[*process][]*sim.Files // what each may go back to
+	taken       []takenDisk
 
 	revoked []wire.Revocation
 	// These have the epoch by which each revocation was applied, and each epoch pinned.
@@ -39,7 +39,11 @@ func TestSealersAndKeepersGoBackAtRandom(t *testing.T) {
 	sizes := []struct{ sealers, nodes, sites, sealersBack, nodesBack int }{
 		{3, 3, 0, 1, 1}, {3, 3, 0, 3, 0}, {3, 4, 0, 1, 1}, {3, 5, 0, 3, 0}, {3, 7, 0, 3, 1}, {5, 9, 3, 5, 1}, {3, 14, 0, 3, 2},
 	}
+	runs := []uint64{78, 1263} // These once lost old roots.
 	for seed := *firstSeed; seed < *firstSeed+max(*seeds/3, uint64(len(sizes))); seed++ {
+		runs = append(runs, seed)
+	}
+	for _, seed := range runs {
 		size := sizes[seed%uint64(len(sizes))]
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -78,7 +82,6 @@ func (a *amnesia) run() {
 	a.keepTwinsDisks()
 	a.heal()
 	a.bringBackTheLog()
-	a.bringBackTheArchive()
 	a.settle()
 	a.t.Logf("%d epochs, %d revocations, %d pins, %d changes of keepers", a.epoch(), len(a.revoked), len(a.pinnedBy), a.committee().Version-1)
 }
@@ -198,7 +201,6 @@ func (a *amnesia) forgetTheLastEntries() {
 func (a *amnesia) take(p *process) {
 	if p.ID.IsSealer() {
 		a.taken = append(a.taken, takenDisk{a.process(p.ID), p.Disk.Files.Clone()})
-		a.everTaken = append(a.everTaken, takenDisk{a.process(p.ID), p.Disk.Files.Clone()})
 	}
 }
 
@@ -218,23 +220,5 @@ func (a *amnesia) bringBackTheLog() {
 		last := a.taken[len(a.taken)-1]
 		a.taken = a.taken[:len(a.taken)-1]
 		a.replaceDisk(last.from, last.files)
-	}
-}
-
-// bringBackTheArchive does the same for old roots. A sealer has the log before it has fetched those, so
-// the disk that lets sealing resume need not be the one that has them.
-func (a *amnesia) bringBackTheArchive() {
-	for {
-		a.await("the sealers to take stock", func() bool {
-			return !slices.ContainsFunc(a.sealers, func(p *process) bool { return !a.caughtUp(p) })
-		})
-		lacks := func(p *process) bool { return p.sealer().LostRecords() > 0 }
-		if a.seals(2); a.RunUntil(2*resumeLimit, func() bool { return !slices.ContainsFunc(a.sealers, lacks) }) {
-			return
-		} else if len(a.everTaken) == 0 || a.sealersBack < len(a.sealers) {
-			a.t.Fatalf("at %v: old roots are lost\n%s", a.Now(), a.describe())
-		}
-		a.replaceDisk(a.everTaken[0].from, a.everTaken[0].files)
-		a.everTaken = a.everTaken[1:]
 	}
 }

@@ -1,0 +1,83 @@
+package sealer
+
+import (
+	"fmt"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/chronicle"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// This file has a sealer that is sent a snapshot fetch the sender's chronicle first. So every disk
+// that has the log also has the old roots and shard tables, and one such disk is enough (R14).
+
+// inherit is a consensus.Inheritor.
+func (s *Sealer) inherit(from wire.Peer, snapshot []byte, done func(whole []byte)) bool {
+	if s.filling || s.writing {
+		return false
+	}
+	state := new(ledger.State)
+	err := codec.Decode(snapshot, state)
+	if err == nil {
+		_, err = s.followKey(state)
+	}
+	// Restore reports what is damaged. A leader of an earlier release shows no roots before it has this sealer's vote.
+	if err != nil || release.InUse() < release.Five {
+		done(snapshot)
+		return false
+	}
+	var first uint64
+	if s.ledger != nil {
+		first = s.ledger.Epoch
+	}
+	r := &round{Sealer: s, state: state, due: state.Epoch, peers: []wire.Peer{from}}
+	var whole bool
+	s.filling, s.writing, s.writingSince = true, true, s.env.Now()
+	s.background(machine.Urgent, func() { whole, err = r.fetchChronicle(first) }, func() {
+		switch s.filling, s.writing = false, false; {
+		case err != nil:
+			s.env.Fail(fmt.Errorf("sealer chronicle: %w", err)) // R13
+		case whole:
+			done(snapshot)
+		default:
+			done(nil)
+		}
+	})
+	return true
+}
+
+// followKey takes up the successions of a state, without which its roots cannot be checked, and returns its key.
+func (s *Sealer) followKey(state *ledger.State) (*verify.RegistryKey, error) {
+	committed, err := verify.ParseRegistryKey(state.RegistryKey)
+	if err != nil {
+		return nil, err
+	}
+	// A sealer that has just joined was given a key that is ahead of its log.
+	key, err := s.key().Follow(committed.Successions())
+	if err == nil {
+		s.newestKey.Store(key)
+	}
+	return committed, err
+}
+
+// fetchChronicle reports whether this sealer now has all that the round's one peer does, from an epoch on.
+func (r *round) fetchChronicle(first uint64) (whole bool, _ error) {
+	if r.fetchRoots(r.peers[0], r.state.Epoch, r.state.Epoch+1)(r.state.Epoch) == nil {
+		return false, nil // The peer is still writing.
+	}
+	for block := first / chronicle.BlockEpochs; block <= r.state.Epoch/chronicle.BlockEpochs; block++ {
+		if _, err := r.fillBlock(block); err != nil || len(r.failed) > 0 {
+			return false, err
+		}
+	}
+	for _, epoch := range r.tables.Missing(r.state) {
+		if _, _, err := r.fillTable(epoch); err != nil || len(r.failed) > 0 {
+			return false, err
+		}
+	}
+	return true, r.roots.Sync()
+}
