@@ -40,6 +40,7 @@ type amending struct {
 	lastSealed           atomic.Pointer[ledger.State]
 	consentAt, canvassAt time.Duration
 	revoked              pki.Revocations
+	revokedList          atomic.Pointer[[]wire.Revocation] // the ledger's, for Answer
 }
 
 // Amend offers a change to the log. It may be called from anywhere. The change
@@ -67,6 +68,7 @@ func (s *Sealer) Nodes() []*ledger.Node {
 // followLedger takes up the ledger's revocations, seats and registry key.
 func (s *Sealer) followLedger() error {
 	s.revoked.Extend(0, s.ledger.Revoked)
+	s.revokedList.Store(new(s.ledger.Revoked))
 	if slices.Equal(s.logSeats, s.ledger.Sealers) { // The key changes only with them.
 		return s.checkLog()
 	}

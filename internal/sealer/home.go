@@ -24,8 +24,8 @@ type nodeSession struct {
 	next     uint64
 	notified time.Duration
 	due      bool
-	// revocations is how many of them it has said that it knows.
-	revocations uint64
+	// revocations is how many of them it has said that it knows, and revokedSent where the last piece of them ended.
+	revocations, revokedSent uint64
 	// uptimeLead is at most how far its uptime is ahead of this sealer's.
 	uptimeLead time.Duration
 }

@@ -3,7 +3,6 @@ package sealer
 import (
 	"fmt"
 
-	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/chronicle"
@@ -20,13 +19,13 @@ func (s *Sealer) inherit(from wire.Peer, snapshot []byte, done func(whole []byte
 	if s.filling || s.writing {
 		return false
 	}
-	state := new(ledger.State)
-	err := codec.Decode(snapshot, state)
+	shown, err := readSnapshot(snapshot)
+	state := &shown.State
 	if err == nil {
 		_, err = s.followKey(state)
 	}
 	// Restore reports what is damaged. A leader of an earlier release shows no roots before it has this sealer's vote.
-	if err != nil || release.InUse() < release.Five {
+	if err != nil || release.InUse() < release.Five && shown.revocations == 0 {
 		done(snapshot)
 		return false
 	}
@@ -37,7 +36,11 @@ func (s *Sealer) inherit(from wire.Peer, snapshot []byte, done func(whole []byte
 	r := &round{Sealer: s, state: state, due: state.Epoch, peers: []wire.Peer{from}}
 	var whole bool
 	s.filling, s.writing, s.writingSince = true, true, s.env.Now()
-	s.background(machine.Urgent, func() { whole, err = r.fetchChronicle(first) }, func() {
+	s.background(machine.Urgent, func() {
+		if whole, err = r.fetchChronicle(first); whole && shown.revocations > 0 {
+			snapshot = s.unabridge(shown, from)
+		}
+	}, func() {
 		switch s.filling, s.writing = false, false; {
 		case err != nil:
 			s.env.Fail(fmt.Errorf("sealer chronicle: %w", err)) // R13

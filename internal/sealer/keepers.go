@@ -45,8 +45,6 @@ func (s *Sealer) reviewKeepers() {
 	}
 }
 
-func (r *replicated) Snapshot() []byte { return codec.Append(nil, &r.ledger.State) }
-
 func (r *replicated) Committee() keeper.Committee { return r.ledger.Committee }
 
 func (r *replicated) Locate(keepers []wire.Peer) {
@@ -101,7 +99,7 @@ func (s *Sealer) try(entries [][]byte, done func(*ledger.State) bool) (*ledger.L
 	if s.ledger == nil {
 		return nil, errors.New("sealer: there is no snapshot")
 	}
-	trial, err := ledger.Restore(s.key().Params(), (*replicated)(s).Snapshot())
+	trial, err := ledger.Restore(s.key().Params(), codec.Append(nil, &s.ledger.State))
 	if err != nil {
 		return nil, err
 	}

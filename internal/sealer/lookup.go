@@ -145,7 +145,7 @@ func (s *Sealer) Answer(from wire.Peer, request wire.Message) (wire.Message, err
 // asksForThePast reports whether a request is one that a sealer may need answered before it can vote.
 func asksForThePast(request wire.Message) bool {
 	switch request.(type) {
-	case *wire.RootsRequest, *wire.TableRequest:
+	case *wire.RootsRequest, *wire.TableRequest, *wire.RevokedRequest:
 		return true
 	}
 	return false
@@ -193,6 +193,8 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.M
 		return nil, wire.Failf(wire.Unavailable, "%v does not lead", s.Self)
 	case *wire.RootsRequest:
 		return s.storedRoots(r, s.chronicledEnd.Load()), nil
+	case *wire.RevokedRequest:
+		return wire.RevokedPiece(*s.revokedList.Load(), r.From), nil
 	case *wire.TableRequest:
 		if r.Epoch >= s.chronicledEnd.Load() {
 			return nil, wire.Failf(wire.TooNew, "%v has not chronicled epoch %d", s.Self, r.Epoch)

@@ -185,7 +185,7 @@ func (s *Sealer) notify() {
 	var nodes []*ledger.Node
 	var revocations []uint64
 	for _, g := range s.due {
-		if g.due = false; s.owes(g) {
+		if g.due = false; s.owes(g) && !s.sendsRevoked(g, e.state.Revoked) {
 			g.next, g.notified = e.state.Epoch+1, s.env.Now()
 			nodes = append(nodes, e.state.Node(g.node))
 			revocations = append(revocations, min(g.revocations, uint64(len(e.state.Revoked))))

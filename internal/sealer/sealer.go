@@ -130,6 +130,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	}
 	s.newestKey.Store(key)
 	s.survey.gaps = map[uint64]gap{}
+	s.revokedList.Store(new([]wire.Revocation))
 	s.public.Store(&public{})
 	s.waiting.Store(&wait{})
 	s.history.tail = rootlog.NewTail(maxHistory)

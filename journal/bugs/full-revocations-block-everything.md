@@ -9,7 +9,7 @@ Found by: reading the code
 
 **Fix.** Past that number each operator's name has 1,024 more, and only the authority can make a name. Removals do not count against anyone.
 
-That ends the escape, and moves the limit. It does not remove it: revocations are [still never pruned](revocations-never-end.md).
+That ends the escape, and moves the limit. [Another fix](revocations-never-end.md) removes it.
 
 **Test.** `TestNoOperatorUsesUpTheOthersRevocations`.
 

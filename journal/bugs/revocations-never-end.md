@@ -1,5 +1,5 @@
 # After 1,048,576 revocations no publisher can be revoked
-State: open
+State: fixed
 Kind: security
 Found by: reading the code
 
@@ -21,8 +21,10 @@ of any name, and must tell the n revoked ones from all others. Two sets of names
 | Five years, for removed nodes alone, whose renewals the sealers do see | It is sound for them, but they are not what fills the list |
 | Never, with the old entries in a filter of fixed size | A filter that fills comes to refuse honest publishers |
 
-Shorter fingerprints, or notices in pieces, would move the limit to the memory of the smallest node, where it would end processes and not refuse a request.
+**Fix.** So entries stay, and the limit goes. In format 5 no message holds the whole list (`sealer/revocations.go`). A node that lacks more than 65,536 entries is sent them in pieces, before its next notice.
+A sealer that is sent a snapshot fetches them in pieces, and so does an operator's command. That also mends operators' revocations and removals, which had no limit, and could have outgrown a message.
+Each operator's name keeps its allowance, so only the authority, by making names, can let the list grow further.
 
-**Meanwhile.** The refusal is clear, and nothing that was revoked comes back. A restore into a new registry starts with an empty list and a new authority.
+**Test.** `TestARegistryThatHasRevokedVeryManyCanRevokeMore` and `TestNoMessageGrowsWithTheRevocations`.
 
-**Test.** `TestARegistryThatHasRevokedVeryManyCanRevokeMore`, which is expected to fail.
+**Cost.** Format 5: two messages, a field in the roster, and a snapshot without the list. Every process's memory grows with the list, as before, and now without a bound. It was not measured.

@@ -206,7 +206,14 @@ func (o *Operator) Revoke(ctx context.Context, all []Revocation, report func(don
 
 // Roster returns the sealers, the pins and one node, or with a zero node all of them.
 func (o *Operator) Roster(ctx context.Context, node wire.Peer) (*wire.Roster, error) {
-	return ask[*wire.Roster](ctx, o, &wire.RosterRequest{Node: node})
+	roster, err := ask[*wire.Roster](ctx, o, &wire.RosterRequest{Node: node})
+	if err != nil {
+		return nil, err
+	}
+	roster.Revoked, err = wire.FetchRevoked(roster.Revoked, roster.Revocations, func(m wire.Message) (wire.Message, error) {
+		return ask[*wire.Revoked](ctx, o, m)
+	})
+	return roster, err
 }
 
 // Releases returns the registry's format, and what each process runs.

@@ -73,6 +73,8 @@ type Roster struct {
 	Histories Histories
 	Revoked   []Revocation // only when all nodes were asked for, as is Unsigned
 	Unsigned  [][]byte     // as in Amendment
+	// Revocations is how many there are, if Revoked is only the first piece.
+	Revocations uint64
 }
 
 // Walk implements codec.Walker.
@@ -85,6 +87,9 @@ func (r *Roster) Walk(c *codec.C) {
 	r.Histories.Walk(c)
 	codec.List(c, &r.Revoked)
 	codec.Each(c, &r.Unsigned, (*codec.C).Bytes)
+	if release.Five.In(c) {
+		codec.Uint(c, &r.Revocations)
+	}
 }
 
 // A JoinRequest is the one request that needs no certificate.

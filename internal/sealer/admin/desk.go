@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
@@ -151,6 +152,8 @@ func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wi
 		return roster(state, r.Node)
 	case *wire.ExpendableRequest:
 		return d.drained(r.Node)
+	case *wire.RevokedRequest:
+		return wire.RevokedPiece(state.Revoked, r.From), nil
 	case *wire.ReleasesRequest:
 		return d.releases(ctx, state), nil
 	}
@@ -265,6 +268,9 @@ func roster(state *ledger.State, only wire.Peer) (*wire.Roster, error) {
 		}
 		nodes, r.Revoked = []*ledger.Node{n}, nil
 	} else {
+		if release.InUse() >= release.Five {
+			r.Revoked, r.Revocations = wire.RevokedPiece(state.Revoked, 0).List, uint64(len(state.Revoked))
+		}
 		for _, u := range state.Unsigned {
 			if u.InForce() {
 				r.Unsigned = append(r.Unsigned, u.Certificate)

@@ -33,7 +33,7 @@ type State interface {
 	Apply(entry []byte) error
 	// Restore replaces the state with a snapshot.
 	Restore(snapshot []byte) error
-	// Snapshot returns the state as Restore takes it.
+	// Snapshot returns the state as Restore takes it, or else as Config.Inherit does.
 	Snapshot() []byte
 	// Committee returns the keepers that the state names.
 	Committee() keeper.Committee

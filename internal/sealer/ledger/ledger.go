@@ -22,8 +22,8 @@ const (
 	MaxPins        = 64
 	MaxInvitations = 4096
 	// Past SharedRevocations each operator's name has OwnRevocations more for publishers, and as many
-	// for operators, so that none can use up the right to revoke it. At MaxRevocations no more
-	// publishers are taken, since a node's first notice holds the list in one message.
+	// for operators, so that none can use up the right to revoke it. In format 4 no publishers
+	// are taken past MaxRevocations, since a node's first notice then holds the list in one message.
 	SharedRevocations = 1 << 18
 	OwnRevocations    = 1024
 	MaxRevocations    = 1 << 20

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -103,8 +104,8 @@ func (l *Ledger) chargeRevocations(n int, name wire.Hash, ofOperators bool) erro
 	if n <= 0 {
 		return nil
 	}
-	if len(l.Revoked) > MaxRevocations && !ofOperators {
-		return fmt.Errorf("publishers can be revoked only until a registry has %d revocations", MaxRevocations)
+	if len(l.Revoked) > MaxRevocations && !ofOperators && l.Format < release.Five {
+		return fmt.Errorf("past %d revocations, publishers can be revoked only once the upgrade is finalized", MaxRevocations)
 	}
 	l.Revokers = slices.Clone(l.Revokers)
 	i := slices.IndexFunc(l.Revokers, func(r Revoker) bool { return r.Name == name && r.OfOperators == ofOperators })

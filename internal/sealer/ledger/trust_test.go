@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 var alice, bob = wire.Grantor{Key: wire.Hash{1, 1}, Name: wire.Hash{1, 2}}, wire.Grantor{Key: wire.Hash{2, 1}, Name: wire.Hash{2, 2}}
@@ -236,5 +235,11 @@ func TestEntriesOfAnEarlierVersionKeepTheirRules(t *testing.T) {
 }
 
 func TestARegistryThatHasRevokedVeryManyCanRevokeMore(t *testing.T) {
-	known.Bug(t, "revocations-never-end", having(t, MaxRevocations).revokeAll([]wire.Hash{fingerprint(-3)}, false, alice))
+	l := having(t, MaxRevocations)
+	l.Format = 4
+	amend(t, l, by(alice, revoking(fingerprint(-3))), "finalized")
+	l.Format = 5
+	if amend(t, l, by(alice, revoking(fingerprint(-3))), ""); !reopened(t, l).IsRevoked(fingerprint(-3)) {
+		t.Error("the revocation is missing")
+	}
 }
