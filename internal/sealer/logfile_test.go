@@ -2,6 +2,7 @@ package sealer_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,8 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/shardroot/shardroot/internal/format/frame"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/internal/sealer/consensus/logfile"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 	"github.com/shardroot/shardroot/verify"
@@ -223,12 +226,40 @@ func TestALogThatStartsAsAnotherRegistrysIsDamaged(t *testing.T) {
 		t.Fatal(err)
 	}
 	stale := p.file("earlier/log")
-	p.putFile(liveLog, append(stale, p.file(liveLog)[100:]...))
+	damaged := append(stale, p.file(liveLog)[100:]...)
+	p.putFile(liveLog, damaged)
 	p.start()
 	w.seals(3)
-	p.servesHistory()
+	if p.servesHistory(); !bytes.Equal(p.file(liveLog+".aside-1"), damaged) {
+		t.Error("the file was not set aside")
+	}
 	if got := p.State().RegistryKey; !bytes.Equal(got, w.genesis.RegistryKey) {
 		t.Error("the sealer has the other registry's ledger")
+	}
+}
+
+func TestADamagedLogBesideAnotherRegistrysRootsIsRefused(t *testing.T) {
+	theirs := running(t, 3)
+	theirs.run(interval / 2)
+	ours := smallRegistry(t, 3)
+	params := ours.key.Params()
+	params.ID[0]++
+	key, err := verify.NewRegistryKey(params, *ours.key.VerifyingKey(), ours.key.Sealers(0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	ours.genesis.RegistryKey = key.Bytes()
+	log := theirs.sealers[0].file(liveLog)
+	snapshotEnd, _ := frame.Size(log)
+	for _, at := range []int64{100, snapshotEnd + frame.Overhead} {
+		p := newWorldOf(t, ours, 1).sealers[0]
+		p.Disk.Files, p.mayFail = theirs.copyDisks()[0], true
+		damaged := bytes.Clone(log)
+		damaged[at]++
+		p.putFile(liveLog, damaged)
+		if p.start(); !errors.Is(p.failure, logfile.ErrForeign) || !bytes.Equal(p.file(liveLog), damaged) {
+			t.Errorf("with damage at %d, the start ended with %v", at, p.failure)
+		}
 	}
 }
 

@@ -137,6 +137,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	log := consensus.Config{Self: config.Self, Lost: config.Lost, Notary: keeper.NewNotary(s.key, config.Signer), Exchange: ledger.PeekCommittee}
 	log.Checks.Entry = func(data []byte) error { return codec.Decode(data, new(ledger.Entry)) }
 	log.Checks.Foreign = func(snapshot []byte) bool { return isForeign(key, snapshot) }
+	log.Checks.AmongForeign = func() bool { return chronicle.IsForeign(fs, fs.PathJoin(dir, "roots"), key) }
 	log.Sealers, log.Inherit = s.countSeats(), s.inherit
 	// Opening the chronicle writes to it, and only the log tells whose folder this is.
 	log.Accepted = func() (err error) {

@@ -12,9 +12,10 @@ at `data/raft` lost its log in the same way.
 **Fix** (`sealer/consensus/reading.go`). A log with another registry's snapshot is damage only if it breaks off: before further records, or anywhere in its first 4 KiB, since a log may be shorter than the
 block that replaced it. Any other is refused. The archive is opened only once the log is accepted, since that writes to it. Only the empty file `lock` may be added to a refused folder.
 
-**What remains.** A foreign log that is itself damaged in the middle, or torn within its first 4 KiB, still passes for a stale block, if its folder has no label. A stale block that happens to be a whole log
-stops the start, and the error says to delete the file.
+A foreign log that is itself damaged looks like a stale block, or names no registry at all, and was still replaced. The signed roots beside it now decide: if none of the first is this registry's, the folder is refused.
+Where there are no such roots, as on a volume at `data/raft`, the file is renamed to `log.aside-1` before the sealer writes its own. A stale block that happens to be a whole log stops the start, and the error says to delete the file.
 
-**Test.** `TestASealerLeavesAnotherRegistrysUnlabelledFolderAsItIs` on real processes, and `TestAnotherRegistrysLogIsRefusedAndItsBlocksAreDamage`.
+**Test.** `TestASealerLeavesAnotherRegistrysUnlabelledFolderAsItIs` on real processes, `TestAnotherRegistrysLogIsRefusedAndItsBlocksAreDamage`, `TestADamagedLogBesideAnotherRegistrysRootsIsRefused`
+and `TestALogThatStartsAsAnotherRegistrysIsDamaged`.
 
-**Cost.** None.
+**Cost.** A log whose first record is damaged stays on the disk until the operator deletes it.

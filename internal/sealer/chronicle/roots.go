@@ -138,14 +138,11 @@ func OpenRoots(fs vfs.FS, dir string, key func() *verify.RegistryKey) (*Roots, e
 	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
-	r := &Roots{fs: fs, key: key}
-	r.headers.size, r.hashes.size, r.marker.size = slotOverhead+32+10, slotOverhead+32, slotOverhead+10
-	r.signatures.size = signaturesSize(r.Majority(0))
-	for i, name := range []string{"headers", "hashes", "signatures", "whole"} {
+	r := newRoots(fs, dir, key)
+	for _, s := range r.files() {
 		var err error
-		r.files()[i].path = fs.PathJoin(dir, name)
-		if r.files()[i].file, err = fs.OpenReadWrite(r.files()[i].path, vfs.WriteCategoryUnspecified); err == nil {
-			err = r.files()[i].checkVersion()
+		if s.file, err = fs.OpenReadWrite(s.path, vfs.WriteCategoryUnspecified); err == nil {
+			err = s.checkVersion()
 		}
 		if err != nil {
 			return nil, errors.Join(err, r.Close())
@@ -154,9 +151,45 @@ func OpenRoots(fs vfs.FS, dir string, key func() *verify.RegistryKey) (*Roots, e
 	if r.marker.get(0, walkMarker(&r.marked)) != nil {
 		r.marked = 0
 	}
-	r.settled, r.doubts = r.marked, map[uint64]bool{}
+	r.settled = r.marked
 	r.dirty.Store(true)
 	return r, durable.SyncDir(fs, dir)
+}
+
+// newRoots returns a root log whose files are not open.
+func newRoots(fs vfs.FS, dir string, key func() *verify.RegistryKey) *Roots {
+	r := &Roots{fs: fs, key: key, mending: mending{doubts: map[uint64]bool{}}}
+	r.headers.size, r.hashes.size, r.marker.size = slotOverhead+32+10, slotOverhead+32, slotOverhead+10
+	r.signatures.size = signaturesSize(r.Majority(0))
+	for i, name := range []string{"headers", "hashes", "signatures", "whole"} {
+		r.files()[i].path = fs.PathJoin(dir, name)
+	}
+	return r
+}
+
+// IsForeign reports whether dir has signed roots of the first epochs, and none of them is by key's sealers. It changes nothing.
+func IsForeign(fs vfs.FS, dir string, key *verify.RegistryKey) (foreign bool) {
+	r := newRoots(fs, dir, func() *verify.RegistryKey { return key })
+	defer r.Close()
+	for _, s := range r.records() {
+		file, err := fs.Open(s.path)
+		if err != nil {
+			return false
+		}
+		s.file = file
+	}
+	for epoch := range min(BlockEpochs, r.firstWide()) {
+		root, err := r.Get(epoch)
+		if err != nil || len(root.Signatures) == 0 {
+			continue
+		}
+		head, err := r.Head(epoch, &root)
+		if err == nil && rootlog.Signed(key, head.Checkpoint(), verify.Signature(root.Signatures[0])) {
+			return false
+		}
+		foreign = foreign || err == nil
+	}
+	return foreign
 }
 
 func signaturesSize(count int) int { return slotOverhead + 1 + count*(1+64) }

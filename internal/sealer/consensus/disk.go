@@ -29,6 +29,7 @@ type disk struct {
 // adopt starts from what was read, which has every entry that the state does.
 func (r *Replica) adopt(reading logfile.Reading) error {
 	r.log, r.disk.flaw, r.disk.partial = reading.Log, reading.Flaw, reading.Partial
+	r.disk.file.Spare(reading.Stranger)
 	if index, snapshot := r.log.Snapshot(); index > r.applied {
 		r.applied = index
 		if err := r.state.Restore(snapshot); err != nil {

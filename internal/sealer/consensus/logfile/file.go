@@ -2,6 +2,7 @@ package logfile
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -22,8 +23,9 @@ type File struct {
 	disk            vfs.FS
 	path, firstPath string
 
-	file vfs.File // nil until this process has written the whole log
-	size int64
+	file   vfs.File // nil until this process has written the whole log
+	size   int64
+	spared string
 }
 
 // In returns the File of a sealer's folder, without touching that.
@@ -44,6 +46,24 @@ func (f *File) Create(snapshot []byte) error {
 	var l Log
 	l.Replace(wire.LogMark{Index: 1, Hash: sha256.Sum256(snapshot)}, snapshot)
 	return durable.WriteFile(f.disk, f.firstPath, frame.Append(nil, l.tail(0)))
+}
+
+// Spare has the first write set a Reading's Stranger aside, which may be the last copy of another registry's log.
+func (f *File) Spare(path string) { f.spared = path }
+
+// setAside gives the spared file the first free name that ends in a number.
+func (f *File) setAside() error {
+	for n := 1; f.spared != ""; n++ {
+		aside := fmt.Sprint(f.spared, ".aside-", n)
+		_, err := f.disk.Stat(aside)
+		if errors.Is(err, fs.ErrNotExist) {
+			err, f.spared = f.disk.Rename(f.spared, aside), ""
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // Close releases the file. No write may be running.
@@ -81,6 +101,9 @@ func (f *File) Save(l *Log, log *slog.Logger) func() error {
 
 func (f *File) replace(whole *record) error {
 	if err := durable.MakeDir(f.disk, f.disk.PathDir(f.path)); err != nil {
+		return err
+	}
+	if err := f.setAside(); err != nil {
 		return err
 	}
 	data := frame.Append(nil, whole)

@@ -15,12 +15,14 @@ const blockBytes = 4096
 // ErrForeign refuses a log that another registry may still need.
 var ErrForeign = errors.New("this is the log of another registry: mount this sealer's own volume there, or an empty one, or delete the file if that registry is gone")
 
-// Checks tell a log that this process must leave alone. Both may be nil, and may run in a job.
+// Checks tell a log that this process must leave alone. Each may be nil, and may run in a job.
 type Checks struct {
 	// Entry refuses an entry that this release cannot apply.
 	Entry func(entry []byte) error
 	// Foreign reports whether a snapshot is another registry's.
 	Foreign func(snapshot []byte) bool
+	// AmongForeign reports whether the files beside the log are another registry's.
+	AmongForeign func() bool
 }
 
 // A Reading is as much of the log as one attempt could read.
@@ -31,6 +33,8 @@ type Reading struct {
 	Flaw error
 	// Partial says that there is a flaw, or that an earlier release knew the log to have lost entries.
 	Partial bool
+	// Stranger is the path of a damaged file that does not show itself to be this registry's. See File.Spare.
+	Stranger string
 }
 
 // Read changes nothing, and may run in a job. An error means that the file is not for this process to judge.
@@ -55,6 +59,12 @@ func (f *File) Read(checks Checks) (Reading, error) {
 		}
 		l, err = new(Log), fmt.Errorf("%w: it starts as another registry's log", frame.ErrBroken)
 	}
+	var stranger string
+	if l.Empty() && len(data) > 0 {
+		if stranger = path; checks.AmongForeign != nil && checks.AmongForeign() {
+			return Reading{}, fmt.Errorf("%s: %w", path, ErrForeign)
+		}
+	}
 	if flaw == nil && err != nil {
 		flaw = fmt.Errorf("%s: %w", path, err)
 	}
@@ -65,7 +75,7 @@ func (f *File) Read(checks Checks) (Reading, error) {
 			}
 		}
 	}
-	return Reading{l, flaw, flaw != nil || learner || l.Empty()}, nil
+	return Reading{l, flaw, flaw != nil || learner || l.Empty(), stranger}, nil
 }
 
 // breaksInFirstBlock reports whether a broken frame starts there. In a short log that looks like a torn end.
