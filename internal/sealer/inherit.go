@@ -15,23 +15,21 @@ import (
 // that has the log also has the old roots and shard tables, and one such disk is enough (R14).
 
 // inherit is a consensus.Inheritor.
-func (s *Sealer) inherit(from wire.Peer, snapshot []byte, done func(whole []byte)) bool {
-	if s.filling || s.writing {
-		return false
-	}
+func (s *Sealer) inherit(from wire.Peer, snapshot []byte, done func(whole []byte)) (needed, started bool) {
 	shown, err := readSnapshot(snapshot)
 	state := &shown.State
 	if err == nil {
 		_, err = s.followKey(state)
 	}
-	// Restore reports what is damaged. A leader of an earlier release shows no roots before it has this sealer's vote.
-	if err != nil || release.InUse() < release.Five && shown.revocations == 0 {
-		done(snapshot)
-		return false
-	}
-	var first uint64
+	var first uint64 // that this sealer has missed
 	if s.ledger != nil {
-		first = s.ledger.Epoch
+		first = s.ledger.Epoch + 1
+	}
+	// Restore reports what is damaged. A leader of an earlier release shows no roots before it has this sealer's vote.
+	if err != nil || (first >= state.Epoch || release.InUse() < release.Five) && shown.revocations == 0 {
+		return false, false
+	} else if s.filling || s.writing {
+		return true, false
 	}
 	r := &round{Sealer: s, state: state, due: state.Epoch, peers: []wire.Peer{from}}
 	var whole bool
@@ -50,7 +48,7 @@ func (s *Sealer) inherit(from wire.Peer, snapshot []byte, done func(whole []byte
 			done(nil)
 		}
 	})
-	return true
+	return true, true
 }
 
 // followKey takes up the successions of a state, without which its roots cannot be checked, and returns its key.

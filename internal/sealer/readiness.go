@@ -105,7 +105,7 @@ func (s *Sealer) allLacks(p *public) wire.Lack {
 	case waiting != "":
 		return wire.Lack{What: waiting}
 	case p.shown == nil:
-		return wire.Lack{What: "it has not caught up with the others"}
+		return wire.Lack{What: "it has not caught up with the others' log and old roots"}
 	case s.KeyShare == nil:
 		return p.lack
 	}

@@ -9,9 +9,9 @@ import (
 // This file holds a leader's snapshot back until the sealer has fetched what lies behind it. With the snapshot
 // a sealer votes and founds, so the log could go on without the only disk that has the past.
 
-// An Inheritor fetches from a sealer what its snapshot leaves out, and makes that durable. Unless it is too busy
-// to start, it calls done later, with the snapshot to restore, or with nil if it should be asked again.
-type Inheritor func(from wire.Peer, snapshot []byte, done func(whole []byte)) (started bool)
+// An Inheritor fetches from a sealer what its snapshot leaves out, and makes that durable. It may find no need,
+// or be too busy. If it starts, it calls done later, with the snapshot to restore, or with nil if it should be asked again.
+type Inheritor func(from wire.Peer, snapshot []byte, done func(whole []byte)) (needed, started bool)
 
 type inheritance struct {
 	offer    *raftpb.Message // the leader's newest snapshot
@@ -41,7 +41,8 @@ func (r *Replica) inherit(from wire.Peer, m *raftpb.Message) (held bool) {
 	}
 	if offer := h.offer; !h.fetching && offer.GetTerm() == m.GetTerm() {
 		state, last := g.splitSnapshot(offer.GetSnapshot())
-		h.fetching = r.Inherit(from, state, func(whole []byte) {
+		var needed bool
+		needed, h.fetching = r.Inherit(from, state, func(whole []byte) {
 			if h.fetching = false; whole == nil {
 				return
 			}
@@ -49,6 +50,10 @@ func (r *Replica) inherit(from wire.Peer, m *raftpb.Message) (held bool) {
 				h.offer = nil
 			}
 		})
+		if !needed {
+			h.offer = nil
+			r.guard(func() { r.step(offer) })
+		}
 	}
 	return held
 }
