@@ -129,6 +129,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 		return nil, err
 	}
 	s.newestKey.Store(key)
+	s.assureAt = env.Now() + clock.CheckInInterval // The first check-ins may spare the keepers a survey.
 	s.survey.gaps = map[uint64]gap{}
 	s.revokedList.Store(new([]wire.Revocation))
 	s.public.Store(&public{})
