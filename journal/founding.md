@@ -95,7 +95,7 @@ and one node going back. That is the price of the relief, which had just been ex
 ## Joining a group
 
 A sealer is **troubled** if it has no group, has had no leader for 1.5 s, or has seen a higher ballot than its group's. It then **surveys** the sealers and the keepers, which changes no disk.
-A leader that is surveyed by a new boot swaps that into its seat, and sends it a snapshot. A process that loses its seat four times has a twin, and exits.
+A leader that is surveyed by a new boot swaps that into its seat, and sends it a snapshot. A process that loses its seat four times to one lower boot has a twin, and exits.
 
 A sealer **founds** a group if most sealers are troubled, too few of the old members are left for an election, and the survey shows that the rest will succeed.
 

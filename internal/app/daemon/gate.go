@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,6 +28,7 @@ import (
 // its key must be the one by which the ledger knows that peer.
 type gate struct {
 	log   *slog.Logger
+	boot  wire.Boot // tells this process from a copy
 	seats *seating.Record
 	saved func(release.Format) // is told the folder's after each save
 
@@ -56,7 +58,7 @@ func newGate(folder *registry.Process, log *slog.Logger) (*gate, error) {
 		return nil, fmt.Errorf("the sealers that %s names are damaged: %w", folder.Dir, err)
 	}
 	return &gate{
-		log: log, seats: seats, saved: func(release.Format) {},
+		log: log, boot: wire.Boot(rand.Uint64()), seats: seats, saved: func(release.Format) {},
 		folder: *folder, word: seats.Introduction(), stored: release.Format(folder.Version), keys: map[wire.Peer]wire.Hash{},
 	}, nil
 }

@@ -103,7 +103,10 @@ func (p *process) askAround(ctx context.Context, nodes []*ledger.Node) (words []
 func (p *process) host(ctx context.Context, visitor *x509.Certificate, request wire.Message) (wire.Message, error) {
 	introduction, introduces := request.(*wire.Introduction)
 	_, asks := request.(*wire.StandingRequest)
+	_, greets := request.(*wire.Hello)
 	switch known := p.gate.seats.Introduction(); {
+	case greets && visitor != nil:
+		return &wire.BootIs{Boot: p.gate.boot}, nil
 	case !introduces && p.Self.ID.IsSealer():
 		return p.gate.host(ctx, visitor, request)
 	case visitor != nil && asks && known != nil:

@@ -135,6 +135,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	go p.reviewHold(ctx, s, disk)
 	go p.introduceSealers(ctx, s)
 	go p.watchSeat(ctx, s, signer)
+	go p.watchAddress(ctx)
 	priority.NewPool(0).Go(func() { p.env.key.Keep(ctx) })
 	epoch := func() uint64 {
 		if state := s.State(); state != nil {

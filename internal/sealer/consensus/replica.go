@@ -129,7 +129,7 @@ func Open(env machine.Env, fs vfs.FS, dir string, config Config, state State) (*
 	seat := slices.Index(config.Sealers, config.Self)
 	r := &Replica{Config: config, env: env, state: state, boot: newBoot(env.Rand().Uint64(), seat)}
 	r.disk.file, r.timing = logfile.In(fs, dir), newTiming(env, seat, len(r.Sealers))
-	r.keepers = quorum.New(r.Sealers, r.Lost)
+	r.keepers, r.surveys.displacements = quorum.New(r.Sealers, r.Lost), map[wire.Boot]int{}
 	r.founder = founding.New(r.Self, (*foundersLog)(r), r.keepers, env.Rand())
 
 	reading, err := r.disk.file.Read(r.Checks)

@@ -36,8 +36,8 @@ type surveys struct {
 	ledUntil      time.Duration             // a leader has answered a survey until then
 	seen          [wire.MaxSealers]sighting // by seat
 
-	seated        bool // a leader has addressed this boot since it was last displaced
-	displacements int
+	seated        bool              // a leader has addressed this boot since it was last displaced
+	displacements map[wire.Boot]int // by the boot that took the seat
 }
 
 type sighting struct {
@@ -120,7 +120,8 @@ func (r *Replica) noteHolder(answer *wire.Stance) {
 		return
 	}
 	s.seated = false
-	if s.displacements++; s.displacements > maxDisplacements {
+	// Twins take the seat in turns, so their counts rise together. Only the higher boot gives up.
+	if s.displacements[answer.Holder]++; s.displacements[answer.Holder] > maxDisplacements && answer.Holder < r.boot {
 		r.fail(ErrTwin)
 	}
 }

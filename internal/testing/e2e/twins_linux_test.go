@@ -1,15 +1,15 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/shardroot/shardroot/internal/app/daemon"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
 )
 
@@ -23,25 +23,25 @@ func TestCopiesOfAllSealersRunBesideTheOriginals(t *testing.T) {
 	for _, p := range c.Sealers {
 		p.Pause()
 	}
-	var stops []func()
+	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	defer cancel()
+	var copies []*exec.Cmd
 	for _, p := range c.Sealers {
 		Check(t, os.CopyFS(filepath.Join(dir, p.Name), os.DirFS(p.Folder.Dir)))
 	}
 	for _, p := range c.Sealers {
 		p.Resume()
 		args := append(slices.Clone(p.Command[1:]), "--dir", filepath.Join(dir, p.Name), "--bind", "127.0.0.2")
-		stops = append(stops, Spawn(t, args...))
+		copies = append(copies, exec.CommandContext(ctx, p.Command[0], args...))
+		Check(t, copies[len(copies)-1].Start())
 	}
-	for _, p := range c.Sealers {
-		Eventually(t, func() error {
-			_, err := daemon.Probe(t.Context(), strings.Replace(p.URL, "127.0.0.1", "127.0.0.2", 1)+"/metrics")
-			return err
-		})
+	for i, copied := range copies { // Until they exit, they and the originals take the seats from each other.
+		if err := copied.Wait(); copied.ProcessState.ExitCode() != 4 {
+			t.Errorf("the copy of %s ended with %v, want the exit code 4", c.Sealers[i].Name, err)
+		}
 	}
-	time.Sleep(4 * time.Second) // They take the seats from each other.
 	flow.awaitProgress(t)
-	for i, p := range c.Sealers {
-		stops[i]()
+	for _, p := range c.Sealers {
 		p.Kill()
 	}
 
