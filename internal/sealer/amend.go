@@ -224,9 +224,7 @@ func (s *Sealer) hearLog(from wire.Peer, m *wire.Consensus) {
 	if word := s.Seats.Introduction(); word != nil && m.Kind == wire.Survey && !slices.Equal(m.Tenures, wire.Tenures(word.Sealers)) {
 		s.env.Send(from, &wire.Relay{Seats: word})
 	}
-	if s.heeds(from) {
-		s.log.Receive(from, m)
-	}
+	s.toLog(from, m)
 }
 
 // consent signs the handover that the log has committed, if there is one.

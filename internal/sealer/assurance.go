@@ -52,9 +52,36 @@ func (s *Sealer) assuranceLack(age time.Duration, lost []wire.Peer) (lack quorum
 	return lack
 }
 
-// heeds reports whether another sealer's messages may reach the log. Its word that keepers are lost does not count here.
-func (s *Sealer) heeds(p wire.Peer) bool {
-	return !s.Seats.Replaced(p) && s.assuranceLack(assuranceLife, s.Lost).Short == 0
+// toLog gives the log another sealer's message. Without assurance it passes on only surveys, less their
+// claims, so that a start loses no time. Nor does the sender's word that keepers are lost count here.
+func (s *Sealer) toLog(from wire.Peer, m wire.Message) {
+	if s.Seats.Replaced(from) {
+		return
+	} else if s.assuranceLack(assuranceLife, s.Lost).Short > 0 {
+		m = withoutClaims(m)
+	}
+	s.log.Receive(from, m)
+}
+
+// withoutClaims returns what is left of m that says nothing about the log, or nil.
+func withoutClaims(m wire.Message) wire.Message {
+	switch m := m.(type) {
+	case *wire.KeeperSurvey:
+		return m
+	case *wire.KeeperAnswer:
+		if m.Register == (wire.Register{}) {
+			return m
+		}
+	case *wire.Consensus:
+		if s := m.Stance; m.Kind == wire.Survey && s != nil {
+			return &wire.Consensus{Kind: wire.Survey, Stance: &wire.Stance{
+				Boot: s.Boot, Floor: s.Floor, Troubled: s.Troubled, Earlier: s.Earlier, Partial: s.Partial,
+				// Nobody founds beside a busy sealer, and so not while a group's log is left out here.
+				Busy: s.Busy || s.Kept.Ballot != wire.Ballot{},
+			}}
+		}
+	}
+	return nil
 }
 
 // seekAssurance asks the keepers for their newest roots, which have the successions, unless the sealers are enough.

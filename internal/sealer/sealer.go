@@ -229,9 +229,7 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 		}
 		s.gather(m)
 	default:
-		if s.heeds(from) {
-			s.log.Receive(from, m)
-		}
+		s.toLog(from, m)
 	}
 }
 
