@@ -511,28 +511,65 @@ guard "the end of a sealer whose mend was not synced" internal/sealer TestFailed
 	internal/sealer/mendroots.go '!errors.Is(err, chronicle.ErrSync)' '(true || errors.Is(err, chronicle.ErrSync))'
 
 guard "the signature on seats" internal/sealer/seating TestOnlyAPresentSealer \
-	internal/sealer/seating/seating.go ' || !ed25519.Verify(signer, text(key, signature.Epoch, seats), signature.By.Bytes[:])' ''
+	internal/sealer/seating/seating.go ' || !ed25519.Verify(signer, text(key, epoch, seats), s.Bytes[:])' ''
 
 guard "the refusal of a retired sealer's seats" internal/sealer/seating TestOnlyAPresentSealer \
 	internal/sealer/seating/seating.go '!seated(key, wire.NoEpoch, signer) ||' 'signer == nil ||'
 
 guard "keeping the latest seats" internal/sealer/seating TestTrueWordsInAnyOrder \
-	internal/sealer/seating/seating.go 'if !later {' 'if !later && false {'
+	internal/sealer/seating/seating.go 'return lapsed ||' 'return true || lapsed ||'
 
 guard "the lapse of a retired sealer's seats" internal/sealer/seating TestAnyPresentSealerUndoes \
-	internal/sealer/seating/seating.go 'later = lapsed ||' 'later = lapsed && false ||'
+	internal/sealer/seating/seating.go 'return lapsed ||' 'return lapsed && false ||'
 
 guard "saving the word that seats rest on" internal/app/daemon TestARestartLeavesALie \
-	internal/app/daemon/gate.go 'word, codec.Append(nil, word), word.Sealers' 'word, codec.Append(nil, word)[:0], word.Sealers'
+	internal/app/daemon/gate.go 'word, codec.Append(nil, codec.Func(word.WalkStored)), word.Sealers' 'word, codec.Append(nil, codec.Func(word.WalkStored))[:0], word.Sealers'
 
 guard "telling a process that it was misled" internal/app/daemon TestARestartLeavesALie \
-	internal/sealer/seating/seating.go 'if !extends {' 'if false {'
+	internal/sealer/seating/seating.go 'if !extends(seats, old.seats) {' 'if false {'
 
 guard "the registry of a word on seats" internal/app/daemon TestOnlyASuccessorInItsOwnRegistry \
-	internal/sealer/seating/seating.go 'return r.hear(shown.Successions(),' 'r.known.Store(&known{shown, r.Seats(), r.Introduction()}); return r.hear(shown.Successions(),'
+	internal/sealer/seating/seating.go 'return r.hear(shown.Successions(),' 'r.known.Store(&known{shown, r.Seats(), 0, r.Introduction()}); return r.hear(shown.Successions(),'
 
 guard "a successor's retiring a sealer" internal/app/daemon TestOnlyASuccessorInItsOwnRegistry \
-	internal/sealer/seating/seating.go '&known{key, seats,' '&known{old.key, seats,'
+	internal/sealer/seating/seating.go 'r.known.Store(&k)' ''
+
+guard "most sealers' signatures of the seats" internal/sealer/seating TestOnlyMostSealers \
+	internal/sealer/seating/seating.go '!own && len(good) < enough || ' ''
+
+guard "a sealer's assurance that it has missed no retirement" internal/sealer TestARetiredSealerGivesNoLog \
+	internal/sealer/assurance.go 'm = withoutClaims(m)' ''
+
+guard "a succession's shutting out a retired sealer" internal/sealer TestARetiredSealerMisleadsNoSealerThatHears \
+	internal/sealer/assurance.go 's.Seats.HearRoot(a.Root)' ''
+
+guard "a sealer's seconding a successor" internal/sealer TestASealerSecondsASuccessor \
+	internal/sealer/amend.go 's.signAhead(i.Sealers)' ''
+
+guard "a keeper's check of a mark's trail" internal/sealer TestSealersThatArePutBackAndCommit \
+	internal/sealer/keeper/keeper.go ' && !m.Trail.Contradicts(m.Mark.LogMark, r.Mark.LogMark)' ''
+
+guard "a founder's regard for a shorter mark" internal/sealer TestSealersThatArePutBackAndCommit \
+	internal/sealer/consensus/founding/founding.go 'stray.Index != 0' 'false'
+
+guard "telling a doubted keeper from a lost one" internal/sealer TestKeepersThatShowAnUnknown \
+	internal/sealer/consensus/keeping.go 'r.keepers.Doubt(from)' ''
+
+guard "passing a retired founder's ballot" internal/sealer TestARetiredFoundersBallot \
+	internal/sealer/consensus/keeping.go '!checked && a.Round != 0' 'false'
+
+guard "fetching old roots before a snapshot" internal/sealer TestASealerThatHasTheLogHasTheOldRoots \
+	internal/sealer/consensus/inherit.go 'r.Inherit != nil' 'false'
+
+guard "the choice between twins" internal/sealer/consensus TestOfASealerAndEachOfItsCopies \
+	internal/sealer/consensus/survey.go ' && answer.Holder < r.boot' '' \
+	internal/sealer/consensus/survey.go '[answer.Holder]++; s.displacements[answer.Holder]' '[0]++; s.displacements[0]'
+
+guard "the roots beside a damaged log" internal/sealer TestADamagedLogBesideAnotherRegistrys \
+	internal/sealer/consensus/logfile/read.go 'checks.AmongForeign != nil' 'false'
+
+guard "revocations in pieces" internal/testing/sim TestNoMessageGrowsWithTheRevocations \
+	internal/sealer/revocations.go 'count > wire.RevokedPerMessage' 'count < 0'
 
 guard "missing a sealer that shuts the leader out" internal/sealer TestALeaderMissesAMisledSealer \
 	internal/sealer/lookup.go 'p.silent = s.idleSealers()' 'p.silent = nil'
