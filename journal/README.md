@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (10)
+## Bugs: open (9)
 
 ### Wrong answer
 
@@ -11,12 +11,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Security
 
+- [A sealer with no log, whose folder predates a retirement, believes the retired sealer](bugs/emptied-sealer-believes-a-retired-one.md)
 - [A dishonest primary can apply a write that it has called refused](bugs/refused-write-is-applied-later.md)
-- [After 1,048,576 revocations no publisher can be revoked](bugs/revocations-never-end.md)
-
-### Hang
-
-- [A process that has heard of seats which the sealers' log does not have takes no further change of seats](bugs/seats-outlive-the-log-that-had-them.md)
 
 ### Broken promise
 
@@ -47,7 +43,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [At the full size, 10,000 transactions a second nearly all fail](bugs/transactions-collapse-at-full-size.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (496)
+## Bugs: fixed (503)
 
 ### Lost data
 
@@ -72,6 +68,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Nodes that lacked descriptors for a few seconds called intact replicas damaged, and threw away sealed batches](bugs/lack-of-descriptors-loses-shards.md)
 - [A paused sealer commits an old `unpin`, and so ends a later pin](bugs/late-unpin-undoes-a-pin.md)
 - [A node whose folder was replaced by a copy of hard links went on syncing the old one](bugs/linked-copy-of-a-folder.md)
+- [Old roots were lost if the only sealer that had them went back just after a founding](bugs/log-outlives-the-old-roots.md)
 - [A long bulk delete removed records that were written after it began](bugs/long-delete-takes-newer-records.md)
 - [Five minutes of failed reads destroyed the intact rows of a pinned epoch, and of the proof window](bugs/long-read-error-loses-a-pin.md)
 - [A node that missed the seal of a batch dropped it, though it was one of two copies of that epoch](bugs/missed-seal-drops-attested-batch.md)
@@ -177,6 +174,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A retried transaction named another epoch for its failed condition](bugs/retry-names-another-epoch.md)
 - [`put --retry-of` exited with 4 and said "nothing was written" of a write that was in the registry](bugs/retry-of-exits-refused.md)
 - [`put --retry-of` printed `refused` for an applied write, if the credential had expired meanwhile](bugs/retry-of-expired-credential.md)
+- [A sealer that was put back with its memory could give an epoch two roots](bugs/sealer-put-back-with-its-memory.md)
 - [A second `export` into a folder spoiled the first, or reported its old epoch as a new backup](bugs/second-export-spoils-first.md)
 - [A dishonest peer could make an honest node serve proofs that do not verify](bugs/short-check-weights.md)
 - [A committee that had dropped its silent keepers let fewer faults give an epoch two roots](bugs/shrunken-committee-forks.md)
@@ -218,6 +216,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`restore --witness KEY` loaded an export that no witness had cosigned](bugs/restore-ignores-witness-flags.md)
 - [One retired sealer can make itself every sealer of a process that returns from its first folder](bugs/retired-sealer-captures-first-folder.md)
 - [Retired sealers' keys could forge the latest root for a client that knew of their retirement](bugs/retired-sealers-pass-as-latest.md)
+- [After 1,048,576 revocations no publisher can be revoked](bugs/revocations-never-end.md)
 - [A revoked operator's invitations still worked, and could take most of the sealers' seats](bugs/revoked-operators-invitations-live-on.md)
 - [The time and the memory accesses of `init` and `ceremony contribute` depended on the secrets of the opening key](bugs/setup-timing-tells-secrets.md)
 - [Strangers on a node's write port, or on any peer port, could stop writes and seals](bugs/strangers-stop-writes-and-seals.md)
@@ -291,6 +290,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A watcher that resumed from outside the window could start over for ever](bugs/resumed-watch-never-catches-up.md)
 - [A sealer that was paused or cut off during a replacement stays out for as long as the successor leads](bugs/sealer-misses-a-replacement.md)
 - [A sealer whose disk hung stayed ready and up, so replacing another was allowed and stopped all roots](bugs/sealer-with-hung-disk-counts-as-up.md)
+- [A process that has heard of seats which the sealers' log does not have takes no further change of seats](bugs/seats-outlive-the-log-that-had-them.md)
 - [A silent sealer counts as stopped if another address of its name refuses connections](bugs/second-address-gives-a-sealer-up.md)
 - [A second sealer of three could be replaced before the first newcomer had ever run, which stopped all roots](bugs/second-replacement-passes-the-guard.md)
 - [While the first of two name servers is silent, a machine that restarts does not rejoin](bugs/silent-name-server-keeps-a-machine-out.md)
@@ -334,6 +334,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Behind a plain balancer, one node that is down fails some TypeScript reads](bugs/balancer-gives-a-round-to-a-faulty-node.md)
 - [`bench --keys` splits names at spaces](bugs/bench-splits-names-at-spaces.md)
 - [One run of `bench` counted 21 wrong answers that nobody could trace, and long runs ran out of memory before they compared anything](bugs/bench-wrong-answers-without-evidence.md)
+- [When a copy of a sealer started beside the original, both exited](bugs/both-twins-of-a-sealer-exit.md)
 - [In Chromium, some of 2,000 calls of `get` at once failed](bugs/browser-fails-many-gets.md)
 - [In a browser 200 ms from a seed that lacks the shard, all of 500 calls of `get` at once fail](bugs/browser-gets-time-out-behind-referrals.md)
 - [In a browser 200 ms from its front, nine in ten of 1,000 calls of `get` at once failed](bugs/browser-gets-time-out-in-its-queue.md)
@@ -402,6 +403,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While nodes kept failing over, interim seals shortened a request id's two minutes and the window's five](bugs/interim-seals-shorten-window.md)
 - [A `join` that failed after the sealers had admitted it could not be finished once the invitation had expired](bugs/interrupted-join-expires.md)
 - [`issue` made a credential for a revoked name, which could never work](bugs/issue-of-a-revoked-name.md)
+- [After a replacement, sealers with old disks took keepers that answered for silent ones](bugs/keepers-that-answer-count-as-silent.md)
 - [A node that was killed during a repair came back without a value, and counted as whole](bugs/killed-repair-lacks-value.md)
 - [After a watch was killed, its file never imported with success](bugs/killed-watch-spoils-its-file.md)
 - [While every store lags, an epoch that is a few seals old is provable nowhere](bugs/lagging-stores-hide-recent-epochs.md)
@@ -537,6 +539,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A TypeScript read waited for a silent relay once for each seed, and blamed the nodes](bugs/ts-waits-for-relay-once-per-node.md)
 - [While its first seed was cut off, a TypeScript watcher fell behind and skipped changes](bugs/ts-watch-skips-behind-cut-off-seed.md)
 - [The Node.js publisher spends a write's patience on the lookup of a dead primary's name](bugs/ts-write-waits-for-a-dead-primarys-name.md)
+- [Copies of sealers ran beside their originals for ever](bugs/twin-sealers-never-exit.md)
 - [Under serve, two copies of one node threw each other out for ever](bugs/twins-take-turns-under-serve.md)
 - [Two archives with different bad blocks did not mend each other](bugs/two-damaged-archives-never-mend.md)
 - [If one old root was lost, neither of two dead sealers of five could be replaced](bugs/two-dead-sealers-cannot-be-replaced.md)
@@ -664,6 +667,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Sending a write again](resending.md)
 - [Keeping the heads of led shards in memory](resident-heads.md)
 - [What a dense node's return costs](restart-cost.md)
+- [What a retired sealer's key can still vouch for](retired-keys.md)
 - [Upgrades without a stop](rolling-upgrades.md)
 - [The root log](root-log.md)
 - [The runs of commit 4e21f80, beside v0.1.0](runs-4e21f80.md)
@@ -686,6 +690,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Ordinary hosts](surroundings.md)
 - [Keeping the limits on full cores](tails.md)
 - [Curve work that waits for a reader](term-checks.md)
+- [Trails: a keeper takes only marks that extend its own](trails.md)
 - [Transactions in the sealers and the clients](transaction-clients.md)
 - [Transactions across shards](transactions.md)
 - [The transport, and giving a state machine its cores](transport.md)
