@@ -147,6 +147,6 @@ which is about half as many. Two runs had a p99 of 2.9 s. The third had 7% refus
 
 ## The order of parts
 
-Only time depends on these rules. A primary puts up to 1,024 parts in a batch, or as many as have lately been in time. Favoured ones go first, by rank, and then the rest by their ids' epochs and digests.
+Only time depends on these rules. A primary puts up to 1,024 parts in a batch, or as many as have lately been in time. Favoured ones go first, by rank, then [those that are known to be whole](turns.md), and then the rest, each by their ids' epochs and digests.
 New ones go last, as they came. A transaction that was whole and yet dropped is favoured next time, the more for each such epoch in a row, and less if one of its shards has lately let a favoured one down, or [plain writes contest its keys](bugs/plain-writes-slow-all-transactions.md).
 A shard whose offers keep missing their seals makes them as soon as an epoch begins.

@@ -16,9 +16,13 @@ import (
 type partsFlow struct {
 	*pace.Budget
 	partLoads // of all shards
+	calling
 }
 
-type partLoads struct{ backlog, unanswered replica.Load }
+type partLoads struct {
+	backlog, unanswered replica.Load
+	freeWork            int
+}
 
 // SubmitParts is Submit for parts of transactions. A part gets NotPrimary unless it is for
 // exactly the keys that its transaction has in a shard that this node leads.
@@ -88,10 +92,11 @@ func (n *Node) admitPart(p *replica.Part, busy wire.Reason) {
 // as one round has time for take no place in the window. That also leaves it to plain writes while parts wait for a
 // dead partner. With more room, a node would run so far ahead of a slower one that their offers never met.
 func (n *Node) countParts(s *shard) {
-	own, was, all := partLoads{s.Backlog(), s.Unanswered()}, &s.turn.parts.counted, &n.offers
+	own, was, all := partLoads{s.Backlog(), s.Unanswered(), s.FreeWork()}, &s.turn.parts.counted, &n.offers
 	if own == *was {
 		return
 	}
+	all.freeWork += own.freeWork - was.freeWork
 	all.backlog = all.backlog.Plus(1, own.backlog).Plus(-1, was.backlog)
 	all.unanswered, *was = all.unanswered.Plus(1, own.unanswered).Plus(-1, was.unanswered), own
 	n.rounds.Defer(all.Allows(all.backlog.Work))
@@ -124,7 +129,8 @@ type partsTurn struct {
 	early bool
 }
 
-// partsDue returns how much work of parts the batch that s closes next is to have, and makes that due.
+// partsDue returns how much work of free parts the batch that s closes next is to have, and makes that due.
+// It is zero only if the batch is to have no parts at all.
 func (n *Node) partsDue(s *shard) (work int) {
 	early := n.offersEarly(s)
 	if !early && !s.turn.parts.due || !s.MayClose() {
@@ -135,12 +141,15 @@ func (n *Node) partsDue(s *shard) (work int) {
 		return 0
 	}
 	s.due, s.turn.parts.due, s.turn.parts.early = true, false, early
-	return n.offers.Share(s.Backlog().Work, n.offers.backlog.Work)
+	return max(1, n.offers.Share(s.FreeWork(), n.offers.freeWork))
 }
 
 // judgeOffers learns from a notice which batches with parts were in time. An interim seal gives them no fair chance.
 func (n *Node) judgeOffers(interim bool) {
-	timely := func(s *shard) bool { return s.State().Cut.Seq >= s.turn.parts.seq }
+	timely := func(s *shard) bool {
+		unchecked := n.offers.turns.Epoch == n.epoch && slices.Contains(n.offers.turns.Unchecked, s.Shard())
+		return s.State().Cut.Seq >= s.turn.parts.seq && !unchecked
+	}
 	for _, s := range n.routes {
 		if s.turn.parts.seq != 0 && !interim {
 			n.offers.Note(s.turn.parts.work, timely(s))
@@ -154,5 +163,8 @@ func (n *Node) judgeOffers(interim bool) {
 		}
 		// Parts of a main round that were closed only now would hold up the shard for a whole epoch.
 		t.seq, t.due = 0, false
+	}
+	if !interim {
+		n.renewTurns()
 	}
 }

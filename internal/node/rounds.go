@@ -54,6 +54,9 @@ func (n *Node) tickRounds() {
 	if n.rounds.Phase() == before {
 		return
 	}
+	if n.rounds.Phase() == pace.Closing {
+		n.reportBacklog()
+	}
 	for _, s := range n.routes {
 		if n.rounds.Phase() == pace.Closing && n.mayOffer(s) {
 			n.takeTurn(s, true)
@@ -116,6 +119,8 @@ func (n *Node) closeBatches(s *shard) {
 		if closed = batch != nil; closed {
 			n.counts.Batches++
 			n.expectRefunds(s, batch)
+		} else if partWork > 0 && s.IntakeBytes() == 0 {
+			s.turn.expectedSeq = 0 // None of its parts has its turn.
 		}
 		n.feed(s, batch)
 		s.due = s.IntakeBytes() > 0 || s.turn.parts.due

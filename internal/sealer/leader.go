@@ -89,6 +89,7 @@ func (s *Sealer) gather(r *wire.Relay) {
 				s.pool.add(state, node.CurrentBoot(), &m.Report.Attestations[i], s.judgedLag())
 				s.offers.Hear(state, node.CurrentBoot(), &m.Report.Attestations[i])
 			}
+			s.offers.HearBacklog(state, m.Node, m.Report.Backlog)
 			if s.hearHeat(m.Report.Heat); m.Report.SlowDisk {
 				s.hearSlowDisk(m.Node)
 			}
@@ -260,5 +261,6 @@ func (s *Sealer) propose(seal *ledger.Seal, ago time.Duration) bool {
 		return false
 	}
 	s.proposed = seal.Epoch
+	s.callTurns(seal)
 	return true
 }

@@ -4,12 +4,13 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/offers"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// This file runs the leader's checks of offers. Package offers has the rest of T5.
+// This file runs the leader's checks of offers, and sends its turns. Package offers has the rest of T5 and T10.
 
 // offersPerCore is how many offers one round of checks gives a core, which takes about 40 ms.
 // The seal waits for no more than that, and leaves out the offers that are still unchecked (R3).
@@ -48,6 +49,23 @@ func (s *Sealer) checkOffers(done func()) {
 		}
 		done()
 	})
+}
+
+// callTurns follows the proposal of a seal, so a node has its turns before the notice (T10).
+func (s *Sealer) callTurns(seal *ledger.Seal) {
+	for _, call := range s.offers.Calls(seal) {
+		if call.Home == s.Self {
+			s.passTurns(s.Self, &call.Turns)
+		} else if slices.Contains(s.others, call.Home) {
+			s.env.Send(call.Home, &call.Turns)
+		}
+	}
+}
+
+func (s *Sealer) passTurns(from wire.Peer, m *wire.Turns) {
+	if from == s.log.Leader() && s.sessions[m.Node] != nil {
+		s.env.Send(m.Node, m)
+	}
 }
 
 // granting reports whether a grant that ends the shard's generation may be in the log.

@@ -212,6 +212,8 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 			answer.Epoch = s.ledger.Epoch
 		}
 		s.env.Send(from, answer)
+	case *wire.Turns:
+		s.passTurns(from, m)
 	case *wire.CannotCall:
 		s.hearCannotCall(from)
 	case *wire.CheckIn:

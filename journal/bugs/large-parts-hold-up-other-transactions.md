@@ -11,6 +11,7 @@ Its transactions on other shards took up to about 15 s. Its plain writes were no
 The TypeScript client shares credit in the same way, and holds nothing back for a shard that is down. That is by reading; it was not measured.
 
 **Fix.** Parts of 16 KiB or more take their turns apart: on a stream of their own in Go, in their own queue and requests in TypeScript, and with their own account and share of a batch at the node.
+In Go, a transaction's small parts go with a large one that it has for the same node.
 Large transactions still wait for other large ones, since the node must hold each in memory. Giving back a waiting part's credit would end that bound, and was not tried.
 
 **Tests.** `TestALargePartThatWaitsHoldsUpNoOtherTransaction` on the Go client's fakes, and "large transactions that wait hold up no small one" in TypeScript.

@@ -7,3 +7,4 @@ Found by: a run under faults
 
 That run was not repeated. Two things that would cause it have since been shown in the simulation, and fixed: [a stall cut the nodes' budgets](../transactions.md#a-stall-is-not-an-overload) for about 15 epochs,
 and [plain writes slowed all transactions](plain-writes-slow-all-transactions.md).
+So has a third: with a backlog, [shards offered different transactions](transactions-collapse-at-full-size.md).

@@ -1,11 +1,17 @@
-# At the full size, 10,000 transactions a second nearly all fail
-State: not reproduced
+# After a restart or a burst, transactions failed for as long as the load lasted
+State: fixed
 Kind: broken promise
-Found by: the third run of the full size
+Found by: the third run of the full size, and a model that showed it on one machine
 
-**It is not fixed, and its cause is unknown.** In [one run of 30 s](../full-size.md#the-third-faults) at `ccbcd1f9`, just after the registry had recovered from its faults, 4,853 of 300,000 transactions were sealed.
-Another 44% were refused as `conflict` and 27% as `overloaded`, and 27% ended unknown. No answer was wrong.
+**How it showed.** In [one run of 30 s](../full-size.md#the-third-faults) at `ccbcd1f9`, just after the registry had recovered from its faults, 4,853 of 300,000 transactions were sealed, on nodes that were a quarter busy. No answer was wrong.
+On one machine, 24 nodes with 1,024 shards sealed 90% of 1,500 transactions a second, and under 1% from 70 to 100 s after a restart of 3 s.
 
-Sealing of them all but stopped after 4 s, though the nodes were only a quarter busy. Primaries lost a shard 97 times for failing to offer a transaction.
+**Cause.** A transaction is taken only if all its parts are offered in one epoch. Each node chose from its backlog alone, up to a limit of its own, and the oldest first. Those had mostly been given up at another shard,
+and each offer in vain took down all that needed it. So the backlog stayed.
 
-Older builds sealed that rate [on 32 larger nodes](../full-size.md#the-plain-shape-on-128-cores), before transactions could be appealed. They never ran it on 246 dense ones, so this may or may not be a regression.
+**Fix.** The leading sealer hears what waits, and [calls the same transactions at all shards](../turns.md). The full size was not run again.
+
+**Test.** `TestT10TransactionsRecoverWhileTheLoadLasts`.
+
+**Cost.** Format 5 has a field in each node's report, with about 35 bytes for each waiting part, and a new message. A registry has the old behaviour until it is finalized.
+A transaction that has lacked a part at two seals takes one more epoch once that comes. The leader sorts the waiting transactions after each seal; that time was not measured.

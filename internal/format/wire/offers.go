@@ -55,7 +55,7 @@ func (o *Offers) Walk(c *codec.C) {
 	codec.Uint(c, &o.Epoch)
 	o.Hash.Walk(c)
 	codec.List(c, &o.List)
-	codec.Each(c, &o.Failed, func(c *codec.C, f *Fingerprint) { c.Fixed(f[:]) })
+	walkFingerprints(c, &o.Failed)
 	o.Contested.Walk(c)
 }
 

@@ -51,6 +51,7 @@ type Report struct {
 	Complaints   []Complaint
 	Misses       []Miss
 	Heat         []Heat
+	Backlog      *Backlog // once an epoch, unless it is empty
 
 	// The rest comes once an epoch, soon after each Notice, with HasHealth set.
 	HasHealth bool
@@ -83,7 +84,9 @@ func (r *Report) Walk(c *codec.C) {
 	codec.List(c, &r.Attestations)
 	codec.List(c, &r.Complaints)
 	codec.List(c, &r.Misses)
-	codec.List(c, &r.Heat)
+	if codec.List(c, &r.Heat); release.Five.In(c) {
+		codec.Optional(c, &r.Backlog)
+	}
 	c.Bool(&r.HasHealth)
 	c.Bool(&r.Stuck)
 	codec.Uint(c, &r.Cores)

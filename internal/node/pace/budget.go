@@ -24,8 +24,8 @@ const (
 //
 // Offers that miss their seal are lost, and so are those that depend on them in other shards. A backlog that
 // is too much for one round would therefore never shrink. The backups' time counts as well as this node's,
-// so the limit is found by trying. Each shard gets the same share of its backlog. All order their parts alike,
-// so they choose mostly the same transactions.
+// so the limit is found by trying. The parts that the leading sealer has called come first. Of what those
+// leave, each shard gets the same share of its backlog.
 //
 // Lateness that begins with usual work, while it limits nothing, is taken for a stall. One late epoch then cuts
 // nothing, and the cuts for more are undone as fast as they were made. Only if that is late again is it believed.
@@ -38,6 +38,8 @@ type Budget struct {
 	// These are of the current epoch.
 	backlog      int // the most that has waited in all shards
 	timely, late int
+	// called is the work that has its turn, and queued that which waits for one. Neither is in backlog.
+	called, queued int
 }
 
 // NewBudget returns a Budget that limits nothing until some offers are late.
@@ -49,8 +51,11 @@ func NewBudget(interval time.Duration, cores int) *Budget {
 // Share returns how much of its backlog a shard may close now, given that of all shards.
 func (b *Budget) Share(own, all int) int {
 	b.backlog = max(b.backlog, all, own, 1)
-	return int(math.Ceil(float64(own) * min(1, b.limit/float64(b.backlog))))
+	return int(math.Ceil(float64(own) * min(1, max(0, b.limit-float64(b.called))/float64(b.backlog))))
 }
+
+// Reserve says how much work has its turn in this epoch, and how much has to wait for one.
+func (b *Budget) Reserve(called, queued int) { b.called, b.queued = called, queued }
 
 // Allows returns how much of some work one epoch may have.
 func (b *Budget) Allows(work int) int { return int(min(float64(work), b.limit)) }
@@ -71,7 +76,7 @@ func (b *Budget) Sealed() (cut bool) {
 	begins := late && !b.wasLate
 	if begins {
 		b.stalled, b.proven = b.proven >= 0 && all <= max(usualFloors*b.floor, b.proven*usualPercent/100), -1
-	} else if !late && all > 0 && float64(b.backlog) <= b.limit {
+	} else if !late && all > 0 && float64(b.backlog+b.called+b.queued) <= b.limit {
 		b.proven = all
 	}
 	switch cut = late && min(all, b.limit) > b.floor; {

@@ -39,6 +39,9 @@ type Part struct {
 	first bool  // it is that member's turn
 	seen  bool  // it was waiting when a batch took parts
 	rank  uint8 // of the favour that the seal of that batch gave it (T5)
+	turn  Turn
+	// satOut says that its turn has kept it from the last batch.
+	satOut bool
 }
 
 // A partWaiter awaits the outcome of the part at index in a batch.
@@ -65,6 +68,8 @@ type partQueue struct {
 	pending map[wire.Fingerprint]place // those in the chain that are waited for
 	// backlog is the load of the first kind, and ordered that of the second.
 	backlog, ordered Load
+	turns            Turns
+	freeWork         int // of the backlog
 }
 
 func (q *partQueue) add(p *Part) {
@@ -72,10 +77,13 @@ func (q *partQueue) add(p *Part) {
 	if p.Txn.IsWrite {
 		q.writes++
 	}
+	if p.turn = q.turns.Of[p.Txn.Fingerprint()]; p.turn == Free {
+		q.freeWork += WorkOf(p.Txn)
+	}
 }
 
 func (q *partQueue) takeAll() (all []*Part) {
-	all, q.waiting, q.backlog, q.writes = q.waiting, nil, Load{}, 0
+	all, q.waiting, q.backlog, q.writes, q.freeWork = q.waiting, nil, Load{}, 0, 0
 	return all
 }
 
@@ -97,6 +105,10 @@ func (r *Replica) Unanswered() Load { return r.parts.backlog.Plus(1, r.parts.ord
 
 // AdmitPart queues a part that serves the shard's range.
 func (r *Replica) AdmitPart(p *Part) {
+	// A transaction that is whole and has had no room, or has just become whole, starts its epochs anew at all its shards.
+	if turn := r.parts.turns.Of[p.Txn.Fingerprint()]; p.PassedBy == 0 && (turn == Queued || turn == Called && p.satOut) {
+		p.LastEpoch = 0
+	}
 	if p.LastEpoch != 0 && r.epoch >= p.LastEpoch {
 		r.host.Decide(p.Ticket, GivenUp(p.Txn))
 		return
@@ -128,7 +140,7 @@ func (r *Replica) closeParts(b *Batch, requests *wire.Requests, proofs *wire.Pro
 	}
 	waiting := q.takeAll()
 	for _, p := range waiting {
-		if p.PassedBy != 0 {
+		if p.seen = p.seen || p.turn != Free; p.PassedBy != 0 {
 			p.seen, p.first = true, r.GoesFirst(p.PassedBy, r.epoch)
 		}
 	}
@@ -138,6 +150,9 @@ func (r *Replica) closeParts(b *Batch, requests *wire.Requests, proofs *wire.Pro
 			return true
 		}
 		verdict := r.screen(p.Txn.Fingerprint(), p.Txn.ID.Epoch, oldest, &p.Txn.Proof, p.Ticket)
+		if verdict == accepted && r.sitsOut(p) {
+			verdict, p.rank, p.satOut = heldBack, 0, true
+		}
 		if verdict == heldBack {
 			q.add(p)
 		}
@@ -161,67 +176,6 @@ func (r *Replica) closeParts(b *Batch, requests *wire.Requests, proofs *wire.Pro
 	requests.Kept = r.host.Histories().KeptFor(requests.Parts, r.epoch)
 	requests.Provisional = len(requests.Parts) > 0 && release.InUse() >= release.Five
 	return size
-}
-
-// A share is how much of a batch's room for parts some of them take.
-type share struct {
-	Load
-	parts int
-}
-
-func (s share) plus(p *Part) share { return share{s.Plus(1, p.load()), s.parts + 1} }
-
-// of returns the share of whichever limit is nearest, if the parts may make so much work.
-func (s share) of(work int) float64 {
-	return max(float64(s.Work)/float64(work), float64(s.Bytes)/MaxBatchBytes, float64(s.parts)/wire.MaxParts)
-}
-
-// choose says which parts go in a batch. Each publisher gets an equal share, for the first of its own, and
-// another for its large ones. Otherwise those that wait in vain for a dead shard would keep all others out.
-func choose(parts []*Part, work int) (chosen []bool) {
-	ahead, order := make([]float64, len(parts)), make([]int, len(parts))
-	small, large := map[string]*share{}, map[string]*share{} // by certificate
-	for i, p := range parts {
-		certificate, shares := p.Txn.Proof.Group.Signer.Certificate, small
-		if p.Txn.IsLarge() {
-			shares = large
-		}
-		own := shares[string(certificate)]
-		if own == nil {
-			own = new(share)
-			shares[string(certificate)] = own
-		}
-		order[i], ahead[i] = i, own.of(work)
-		*own = own.plus(p)
-	}
-	slices.SortStableFunc(order, func(i, j int) int { return cmp.Compare(ahead[i], ahead[j]) })
-	chosen = make([]bool, len(parts))
-	for all := (share{}); len(order) > 0 && all.of(work) < 1; order = order[1:] {
-		chosen[order[0]], all = true, all.plus(parts[order[0]])
-	}
-	return chosen
-}
-
-// comparePriority puts parts in the same order on all primaries, so that transactions which meet in several
-// shards cannot go on blocking each other (T2). Only new parts keep their order of arrival, after the rest.
-// The last to come may have missed another shard's round, and would take down all the offers that need them.
-func comparePriority(a, b *Part) int {
-	switch {
-	case !a.seen && !b.seen:
-		return 0
-	case !a.seen:
-		return 1
-	case !b.seen:
-		return -1
-	case a.rank == b.rank && a.first && !b.first:
-		return -1
-	case a.rank == b.rank && b.first && !a.first:
-		return 1
-	}
-	if c := cmp.Or(cmp.Compare(b.rank, a.rank), cmp.Compare(a.Txn.ID.Epoch, b.Txn.ID.Epoch)); c != 0 {
-		return c
-	}
-	return wire.CompareFingerprints(a.Txn.Fingerprint(), b.Txn.Fingerprint())
 }
 
 // Lapse readmits the parts of batches that have missed their epoch. Such a batch may still be
@@ -275,7 +229,7 @@ func (r *Replica) releaseParts(b *Batch, dead bool) {
 }
 
 func (r *Replica) retry(p *Part, b *Batch, rank uint8) {
-	p.LastEpoch = cmp.Or(p.LastEpoch, b.Body.Judged+partEpochs)
+	p.LastEpoch, p.satOut = cmp.Or(p.LastEpoch, b.Body.Judged+partEpochs), false
 	if p.rank = rank; rank > 0 && p.PassedBy == 0 {
 		// Giving it up here would drop all that come after it in its other shards.
 		p.LastEpoch = max(p.LastEpoch, r.epoch+1)

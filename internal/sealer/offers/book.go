@@ -25,6 +25,7 @@ type Book struct {
 	rebooting map[ledger.NodeBoot]bool
 	hints
 	misses
+	turns
 }
 
 // A List is what one member has attested of its shard's offers.

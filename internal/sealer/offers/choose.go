@@ -44,7 +44,7 @@ func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.
 		handedBack[h.Shard] = handedBack[h.Shard] || h.Kind == ledger.HandBack
 	}
 	var offerings []offering
-	b.last.offers = make(map[uint32][]wire.Offer, len(b.shards))
+	b.last.offers, b.last.unchecked = make(map[uint32][]wire.Offer, len(b.shards)), map[wire.Peer][]uint32{}
 	for i := range seal.Cuts {
 		cut := &seal.Cuts[i]
 		l := b.primary(s, cut.Shard)
@@ -52,6 +52,9 @@ func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.
 			continue
 		}
 		b.noteFailed(l.Offers.Failed, seal.Epoch)
+		if l.verdict < good && len(l.Offers.List) > 0 {
+			b.last.unchecked[l.By.Node] = append(b.last.unchecked[l.By.Node], cut.Shard)
+		}
 		if l.verdict != good {
 			continue
 		}

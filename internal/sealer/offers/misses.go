@@ -17,6 +17,8 @@ type record struct {
 	offers   map[uint32][]wire.Offer
 	txns     map[wire.Fingerprint]*txn
 	favoured map[wire.Fingerprint]favour // by the seal before
+	// unchecked has the shards of each primary whose offers had no verdict yet.
+	unchecked map[wire.Peer][]uint32
 }
 
 // A charge is against a node and not a shard. One that leads several could otherwise miss in each by turns.

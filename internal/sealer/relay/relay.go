@@ -52,7 +52,7 @@ func (o *Outbox) Flush(leader wire.Peer, now time.Duration, send func(*wire.Rela
 	}
 	o.waiting, o.sentAt = queue{}, now
 	for _, m := range messages {
-		if r := m.Report; r != nil && (len(r.Attestations) > 0 || r.HasHealth) {
+		if r := m.Report; r != nil && (len(r.Attestations) > 0 || r.HasHealth || r.Backlog != nil) {
 			lasting := *r
 			lasting.Complaints = nil
 			o.recent.add(wire.Relayed{Node: m.Node, Report: &lasting})
@@ -90,6 +90,9 @@ func items(m wire.Relayed) int {
 		return 1
 	}
 	n := 1 + len(r.Complaints) + len(r.Misses) + len(r.Heat) + len(r.Loads) + len(r.Unready) + len(r.Stalled)
+	if r.Backlog != nil {
+		n += len(r.Backlog.Parts) / 8
+	}
 	for i := range r.Attestations {
 		a := &r.Attestations[i]
 		if n += 1 + len(a.Terms)/8; a.Split != nil {

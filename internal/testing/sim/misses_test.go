@@ -48,6 +48,9 @@ func (c *cluster) putBehind(x *txn, key int) {
 		decoy = c.newTxn(putOp(key), putOp(highKey-20))
 	}
 	c.onSend = func(_, to wire.Peer, m wire.Message) {
+		if turns, ok := m.(*wire.Turns); ok && to == 1 {
+			turns.Called, turns.Queued, turns.Incomplete = nil, nil, nil
+		}
 		if notice, ok := m.(*wire.Notice); ok && to == 1 {
 			notice.Shards = slices.Clone(notice.Shards)
 			for i := range notice.Shards {

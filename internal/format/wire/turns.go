@@ -1,0 +1,77 @@
+package wire
+
+import "github.com/shardroot/shardroot/internal/format/codec"
+
+// This file holds how primaries and the leading sealer agree on which transactions to offer next (T10).
+// All of it is of format 5, and only time depends on it.
+
+func init() { register(190, &Turns{}) }
+
+// MaxBacklog is how many parts a Backlog lists at most.
+const MaxBacklog = 1 << 16
+
+// A Backlog is the parts that a node has not answered as its main round begins, whether or not it offers them.
+type Backlog struct {
+	Home  Peer   // the sealer that is to pass its Turns on
+	Room  uint32 // how much work it has time for in an epoch
+	Parts []WaitingPart
+}
+
+// Walk implements codec.Walker.
+func (b *Backlog) Walk(c *codec.C) {
+	codec.Uint(c, &b.Home)
+	codec.Uint(c, &b.Room)
+	if codec.List(c, &b.Parts); len(b.Parts) > MaxBacklog {
+		c.Fail("a backlog has too many parts")
+	}
+}
+
+// A WaitingPart is one of those. It comes once, however often it was sent.
+type WaitingPart struct {
+	Fingerprint Fingerprint
+	Shard       uint32
+	Here, Total uint8 // as in an Offer
+	IDEpoch     uint64
+	// Sender stands for its publisher and its kind. Senders get equal shares.
+	Sender uint64
+	// Work is what it takes of the node's Room, and Places of the MaxParts of a batch.
+	Work, Places uint16
+}
+
+// Walk implements codec.Walker.
+func (p *WaitingPart) Walk(c *codec.C) {
+	c.Fixed(p.Fingerprint[:])
+	codec.Uint(c, &p.Shard)
+	codec.Uint(c, &p.Here)
+	codec.Uint(c, &p.Total)
+	codec.Uint(c, &p.IDEpoch)
+	codec.Uint(c, &p.Sender)
+	codec.Uint(c, &p.Work)
+	codec.Uint(c, &p.Places)
+}
+
+// Turns tell a node what to do with the transactions of its Backlog that the seal of Epoch has left.
+// They hold until the next regular seal.
+type Turns struct {
+	Node  Peer
+	Epoch uint64
+	// Called are to be offered, and all their nodes have them in this order. Queued are whole too, but one of
+	// their nodes or shards has no room. Incomplete have lacked a part at two seals in a row.
+	Called, Queued, Incomplete []Fingerprint
+	// Unchecked has the node's shards whose offers the leader had no time for.
+	Unchecked []uint32
+}
+
+// Walk implements codec.Walker.
+func (t *Turns) Walk(c *codec.C) {
+	codec.Uint(c, &t.Node)
+	codec.Uint(c, &t.Epoch)
+	walkFingerprints(c, &t.Called)
+	walkFingerprints(c, &t.Queued)
+	walkFingerprints(c, &t.Incomplete)
+	codec.Each(c, &t.Unchecked, codec.Uint[uint32])
+}
+
+func walkFingerprints(c *codec.C, list *[]Fingerprint) {
+	codec.Each(c, list, func(c *codec.C, f *Fingerprint) { c.Fixed(f[:]) })
+}

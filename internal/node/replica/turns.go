@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/release"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file decides which of the waiting parts go in a batch, and in what order (T2, T10).
+
+// A Turn is what the leading sealer has said of a transaction. See wire.Turns.
+type Turn uint8
+
+// The turns. A Free part is offered on the chance that its partners are too, if the Called ones leave room.
+const (
+	Free Turn = iota
+	Called
+	Queued
+	Incomplete
+)
+
+// Turns are a node's, for one epoch. In the zero value all parts are Free.
+type Turns struct {
+	Of   map[wire.Fingerprint]Turn
+	Full bool // the Called ones leave no room
+}
+
+// SetTurns replaces the last turns. They must not be changed.
+func (r *Replica) SetTurns(turns Turns) {
+	r.parts.turns = turns
+	for _, p := range r.parts.takeAll() {
+		r.parts.add(p)
+	}
+}
+
+// FreeWork returns that of the Free parts that wait for a batch.
+func (r *Replica) FreeWork() int { return r.parts.freeWork }
+
+// AppendBacklog appends the parts that are not answered, or the first so many in their order.
+func (r *Replica) AppendBacklog(to []wire.WaitingPart, senders Senders, most int) []wire.WaitingPart {
+	parts := slices.Clone(r.parts.waiting)
+	for _, b := range r.chain {
+		for _, w := range b.partWaiters {
+			parts = append(parts, w.Part)
+		}
+	}
+	slices.SortFunc(parts, compareAge)
+	parts = slices.CompactFunc(parts, func(a, b *Part) bool { return compareAge(a, b) == 0 })
+	for _, p := range parts[:min(len(parts), most)] {
+		w := wire.WaitingPart{
+			Fingerprint: p.Txn.Fingerprint(), Shard: r.Shard(), IDEpoch: p.Txn.ID.Epoch, Sender: senders.of(p.Txn),
+			Work: uint16(WorkOf(p.Txn)), Places: uint16(1 + p.Txn.Size()/(MaxBatchBytes/wire.MaxParts)),
+		}
+		w.Here, w.Total = p.Txn.Signed()
+		to = append(to, w)
+	}
+	return to
+}
+
+// Senders keeps the hashes of publishers' certificates.
+type Senders map[string]uint64
+
+// of returns the same on all nodes. A publisher is one sender for its large parts, one for its writes under kept
+// prefixes, and one for the rest. Otherwise those that wait in vain for a dead shard would keep all others out.
+func (s Senders) of(part *wire.Txn) uint64 {
+	certificate := part.Proof.Group.Signer.Certificate
+	sender, known := s[string(certificate)]
+	if !known {
+		sum := sha256.Sum256(certificate)
+		sender = binary.BigEndian.Uint64(sum[:])
+		s[string(certificate)] = sender
+	}
+	switch {
+	case part.IsWrite:
+		return sender + 1
+	case part.IsLarge():
+		return sender + 2
+	}
+	return sender
+}
+
+// sitsOut reports whether a part that has passed its screening is kept from the batch by its turn.
+// One that lacks a partner uses up its epochs as if it were offered.
+func (r *Replica) sitsOut(p *Part) bool {
+	switch {
+	case p.PassedBy != 0, p.turn == Called:
+		return false
+	case p.turn == Free:
+		return r.parts.turns.Full && !p.Txn.IsWrite
+	case p.turn == Incomplete:
+		p.LastEpoch = cmp.Or(p.LastEpoch, r.epoch+partEpochs)
+	}
+	return true
+}
+
+// A share is how much of a batch's room for parts some of them take.
+type share struct {
+	Load
+	parts int
+}
+
+func (s share) plus(p *Part) share { return share{s.Plus(1, p.load()), s.parts + 1} }
+
+// of returns the share of whichever limit is nearest, if the parts may make so much work.
+func (s share) of(work int) float64 {
+	return max(float64(s.Work)/float64(work), float64(s.Bytes)/MaxBatchBytes, float64(s.parts)/wire.MaxParts)
+}
+
+// choose says which parts go in a batch: the Called ones, and others until those make so much work.
+// Each sender gets an equal share of that, for the first of its own.
+func choose(parts []*Part, work int) (chosen []bool) {
+	var all share
+	var order []int
+	chosen = make([]bool, len(parts))
+	ahead, shares, senders := make([]float64, len(parts)), map[uint64]share{}, Senders{}
+	for i, p := range parts {
+		if p.turn != Called {
+			sender := senders.of(p.Txn)
+			order, ahead[i], shares[sender] = append(order, i), shares[sender].of(work), shares[sender].plus(p)
+		} else if all.of(math.MaxInt) < 1 {
+			chosen[i], all = true, all.plus(p)
+		}
+	}
+	slices.SortStableFunc(order, func(i, j int) int { return cmp.Compare(ahead[i], ahead[j]) })
+	for all.Work = 0; len(order) > 0 && all.of(work) < 1; order = order[1:] {
+		chosen[order[0]], all = true, all.plus(parts[order[0]])
+	}
+	return chosen
+}
+
+// comparePriority puts parts in the same order on all primaries, so that transactions which meet in several shards
+// cannot go on blocking each other. Those that are known to be whole come before those that may not be, which would take
+// down all the offers that need them, and keep their keys from others. Among either, new parts come last, as they arrived.
+func comparePriority(a, b *Part) int {
+	c := cmp.Or(cmp.Compare(b.rank, a.rank), trueFirst(a.first, b.first), trueFirst(a.whole(), b.whole()), trueFirst(a.seen, b.seen))
+	if c != 0 || !a.seen {
+		return c
+	}
+	return compareAge(a, b)
+}
+
+func compareAge(a, b *Part) int {
+	return cmp.Or(cmp.Compare(a.Txn.ID.Epoch, b.Txn.ID.Epoch), wire.CompareFingerprints(a.Txn.Fingerprint(), b.Txn.Fingerprint()))
+}
+
+func trueFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}
+
+// whole reports whether p is known to lack no partner. Before format 5 nothing is called, so writes would starve transactions.
+func (p *Part) whole() bool {
+	return p.turn == Called || p.Txn.IsWrite && release.InUse() >= release.Five
+}

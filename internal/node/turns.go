@@ -1,0 +1,83 @@
+package node
+
+import (
+	"math"
+
+	"github.com/shardroot/shardroot/internal/format/release"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/replica"
+)
+
+// This file tells the leading sealer which parts wait here, and takes its word on which to offer (T10).
+
+// A calling is what a node has told and heard of turns.
+type calling struct {
+	told  []wire.WaitingPart // the last backlog
+	turns wire.Turns         // empty unless they are of the last regular seal, or the coming one
+	// sealedEpoch is that of the last regular seal.
+	sealedEpoch uint64
+}
+
+// reportBacklog comes as the main round begins, so the leader has it even if all the round's offers are late.
+func (n *Node) reportBacklog() {
+	if n.offers.told = nil; n.offers.unanswered.Work == 0 || release.InUse() < release.Five {
+		return
+	}
+	var waiting []*shard
+	for _, s := range n.routes {
+		if s.Leads() && s.Unanswered().Work > 0 {
+			waiting = append(waiting, s)
+		}
+	}
+	backlog, senders := &wire.Backlog{Home: n.session.link.Home(), Room: uint32(n.offers.Allows(math.MaxInt32))}, replica.Senders{}
+	for i, s := range waiting {
+		backlog.Parts = s.AppendBacklog(backlog.Parts, senders, (wire.MaxBacklog-len(backlog.Parts))/(len(waiting)-i))
+	}
+	n.session.report.Backlog, n.offers.told = backlog, backlog.Parts
+}
+
+func (n *Node) onTurns(from wire.Peer, m *wire.Turns) {
+	if from == n.session.link.Home() && m.Epoch >= n.offers.sealedEpoch && m.Epoch <= n.epoch+n.config.Settings.JudgedLag() {
+		n.offers.turns = *m
+		n.giveTurns()
+	}
+}
+
+// renewTurns follows a regular seal, once that has moved the budget.
+func (n *Node) renewTurns() {
+	if n.offers.sealedEpoch = n.epoch; n.offers.turns.Epoch == 0 {
+		return
+	}
+	if n.offers.turns.Epoch < n.epoch {
+		n.offers.turns = wire.Turns{}
+	}
+	n.giveTurns()
+}
+
+// giveTurns passes the turns to the shards. If the budget has been cut since the leader heard of it, the last
+// of the called transactions wait. Other nodes that are cut leave out the same ones.
+func (n *Node) giveTurns() {
+	m, work := &n.offers.turns, map[wire.Fingerprint]int{}
+	for _, p := range n.offers.told {
+		work[p.Fingerprint] += int(p.Work)
+	}
+	of, room, called, queued := map[wire.Fingerprint]replica.Turn{}, n.offers.Allows(math.MaxInt32), 0, 0
+	for _, f := range m.Called {
+		if called < room {
+			of[f], called = replica.Called, called+work[f]
+		} else {
+			of[f], queued = replica.Queued, queued+work[f]
+		}
+	}
+	for _, f := range m.Queued {
+		of[f], queued = replica.Queued, queued+work[f]
+	}
+	for _, f := range m.Incomplete {
+		of[f] = replica.Incomplete
+	}
+	n.offers.Reserve(called, queued)
+	for _, s := range n.ordered {
+		s.SetTurns(replica.Turns{Of: of, Full: called >= room})
+		n.countParts(s)
+	}
+}

@@ -1,0 +1,160 @@
+package offers
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+)
+
+// This file has all shards offer the same transactions when they cannot offer all (T10). No node can choose alone:
+// it knows neither which of its parts have their partners, nor how many the others have time for. See journal/turns.md.
+
+// backlogSeals is for how many regular seals a backlog counts, so that one report may be late.
+const backlogSeals = 2
+
+type turns struct {
+	backlogs   map[wire.Peer]*backlog
+	incomplete map[wire.Fingerprint]bool // at the last regular seal
+}
+
+type backlog struct {
+	wire.Backlog
+	seals int // that it has counted for
+}
+
+// A Call is one node's turns, and the sealer that is to pass them on.
+type Call struct {
+	Home wire.Peer
+	wire.Turns
+	room int
+}
+
+// A waiter is one transaction, as the backlogs show it.
+type waiter struct {
+	*wire.WaitingPart // the first
+	parts             []waitingPart
+	here              int // operations
+	rank              uint8
+	ahead             int // what its sender's earlier ones take
+}
+
+type waitingPart struct {
+	*wire.WaitingPart
+	at *Call
+}
+
+// HearBacklog takes the backlog of a node's current boot, which may be nil. A node speaks only for the shards that it leads.
+func (b *Book) HearBacklog(s *ledger.State, from wire.Peer, m *wire.Backlog) {
+	if m == nil {
+		return
+	}
+	if b.backlogs == nil {
+		b.backlogs = map[wire.Peer]*backlog{}
+	}
+	own := &backlog{Backlog: *m}
+	own.Parts = slices.DeleteFunc(slices.Clone(m.Parts), func(p wire.WaitingPart) bool {
+		shard := s.Shard(p.Shard)
+		return shard == nil || shard.Primary != from
+	})
+	b.backlogs[from] = own
+}
+
+// Calls follows Choose, and returns the turns of each node that the seal leaves with parts.
+func (b *Book) Calls(seal *ledger.Seal) (calls []*Call) {
+	for _, own := range b.backlogs {
+		own.Parts = slices.DeleteFunc(own.Parts, func(p wire.WaitingPart) bool {
+			t := b.last.txns[p.Fingerprint]
+			return t != nil && !t.dropped || b.failed[p.Fingerprint] >= seal.Epoch // Only an offer can be doomed.
+		})
+	}
+	if seal.Interim {
+		return nil
+	}
+	calls, waiters := b.gatherBacklogs(seal.Epoch)
+	before := b.incomplete
+	b.incomplete = map[wire.Fingerprint]bool{}
+	whole := slices.DeleteFunc(waiters, func(w *waiter) bool {
+		if w.here >= int(w.Total) {
+			return false
+		}
+		// The first time, its other parts have most likely come just after their rounds began.
+		if b.incomplete[w.Fingerprint] = true; before[w.Fingerprint] {
+			w.tell(func(c *Call) *[]wire.Fingerprint { return &c.Incomplete })
+		}
+		return true
+	})
+	places := map[uint32]int{}
+	for _, w := range inOrder(whole) {
+		if w.takeRoom(places) {
+			w.tell(func(c *Call) *[]wire.Fingerprint { return &c.Called })
+		} else {
+			w.tell(func(c *Call) *[]wire.Fingerprint { return &c.Queued })
+		}
+	}
+	return calls
+}
+
+func (b *Book) gatherBacklogs(epoch uint64) (calls []*Call, waiters []*waiter) {
+	byName := map[wire.Fingerprint]*waiter{}
+	for _, node := range slices.Sorted(maps.Keys(b.backlogs)) {
+		own := b.backlogs[node]
+		if own.seals++; own.seals == backlogSeals {
+			delete(b.backlogs, node)
+		}
+		if len(own.Parts) == 0 {
+			continue
+		}
+		call := &Call{own.Home, wire.Turns{Node: node, Epoch: epoch, Unchecked: b.last.unchecked[node]}, int(own.Room)}
+		calls = append(calls, call)
+		for i := range own.Parts {
+			p := &own.Parts[i]
+			w := byName[p.Fingerprint]
+			if w == nil {
+				w = &waiter{WaitingPart: p, rank: b.favoured[p.Fingerprint].rank}
+				byName[p.Fingerprint], waiters = w, append(waiters, w)
+			}
+			w.parts, w.here = append(w.parts, waitingPart{p, call}), w.here+int(p.Here)
+		}
+	}
+	return calls, waiters
+}
+
+// inOrder has the senders take turns, each with its favoured transactions and then its oldest.
+func inOrder(waiters []*waiter) []*waiter {
+	slices.SortFunc(waiters, func(a, b *waiter) int {
+		return cmp.Or(cmp.Compare(b.rank, a.rank), cmp.Compare(a.IDEpoch, b.IDEpoch), wire.CompareFingerprints(a.Fingerprint, b.Fingerprint))
+	})
+	taken := map[uint64]int{}
+	for _, w := range waiters {
+		w.ahead = taken[w.Sender]
+		for _, p := range w.parts {
+			taken[w.Sender] += int(max(p.Work, p.Places))
+		}
+	}
+	slices.SortStableFunc(waiters, func(a, b *waiter) int { return cmp.Compare(a.ahead, b.ahead) })
+	return waiters
+}
+
+// takeRoom reports whether all of w's nodes and shards have room left, and if so takes its share. places has what each shard has given.
+func (w *waiter) takeRoom(places map[uint32]int) bool {
+	if slices.ContainsFunc(w.parts, func(p waitingPart) bool { return p.at.room <= 0 || places[p.Shard] >= wire.MaxParts }) {
+		return false
+	}
+	for _, p := range w.parts {
+		p.at.room -= int(p.Work)
+		places[p.Shard] += int(p.Places)
+	}
+	return true
+}
+
+// tell adds w to one list of each of its nodes.
+func (w *waiter) tell(listOf func(*Call) *[]wire.Fingerprint) {
+	for i, p := range w.parts {
+		if list := listOf(p.at); i == 0 || p.at != w.parts[i-1].at {
+			*list = append(*list, w.Fingerprint)
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package sim_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// A storm is a steady load of transactions that share no key, from clients that give each up after some epochs.
+type storm struct {
+	*cluster
+	underWay []*txn
+}
+
+// newStorm has the links among nodes carry a few times the load, and those of each node another amount.
+func newStorm(t *testing.T) *storm {
+	l := apart
+	l.memoryBytes, l.pageRecords = 64<<20, 128
+	c := scenario(t, l)
+	c.Narrow, c.QueueBytes = map[[2]wire.Peer]int{}, 8<<20
+	for _, from := range c.nodes {
+		for _, to := range c.nodes {
+			c.Narrow[[2]wire.Peer{from.ID, to.ID}] = 256 << 10 << from.ID
+		}
+	}
+	return &storm{cluster: c}
+}
+
+func (s *storm) next() *txn {
+	fresh := func(near int) wire.Op {
+		return wire.Op{Key: fmt.Append(keyName(near), s.Rand.Uint64()), Value: make([]byte, 400)}
+	}
+	return s.newTxn(fresh(lowKey), fresh(keyCount/2), fresh(highKey))
+}
+
+// run sends so many new transactions in each of some epochs, and returns how many were sealed meanwhile.
+func (s *storm) run(epochs, each int) (sealed int) {
+	const patienceEpochs = 5
+	before := len(s.taken)
+	for range epochs {
+		s.justAfterASeal()
+		for range each {
+			s.underWay = append(s.underWay, s.next())
+		}
+		s.underWay = slices.DeleteFunc(s.underWay, func(x *txn) bool { return x.epoch != 0 || s.epoch() > x.ID.Epoch+patienceEpochs })
+		for _, x := range s.underWay {
+			for _, shard := range s.current {
+				if part := x.Part(shard.Lo, shard.Hi); x.open[part.Before] == 0 {
+					s.submitPart(shard.Primary, x, part)
+				}
+			}
+		}
+		s.t.Logf("epoch %d: %d", s.epoch(), len(s.taken))
+	}
+	return len(s.taken) - before
+}
+
+func TestT10TransactionsRecoverWhileTheLoadLasts(t *testing.T) {
+	t.Parallel()
+	const load, judgedEpochs = 50, 8
+	for name, trigger := range map[string]func(*storm){
+		"a burst": func(s *storm) { s.run(1, 30*load) },
+		"parts without partners": func(s *storm) {
+			for range 30 * load {
+				s.submitTxn(s.next(), 1)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStorm(t)
+			s.run(3, load)
+			trigger(s)
+			s.run(10, load)
+			if got, want := s.run(judgedEpochs, load), judgedEpochs*load*9/10; got < want {
+				t.Errorf("%d transactions were sealed in %d epochs, want at least %d", got, judgedEpochs, want)
+			}
+		})
+	}
+}
+
+func TestT2ADeadPartnerDelaysNoWriteUnderAKeptPrefix(t *testing.T) {
+	c := withHistory(scenario(t, apart))
+	c.nodes[3].stop()
+	c.nodes[4].stop()
+	c.seals(4)
+	for i := range 8 {
+		// The write has the very key of the stranded parts, or else their page.
+		sent := c.justAfterASeal()
+		c.submitTxn(c.crossTxn())
+		if got := c.attempt(1, c.newWrite(keyName(lowKey+i%2))); got != (wire.Result{Outcome: wire.Sealed, Epoch: sent + 1}) {
+			t.Fatalf("a write after epoch %d got %+v", sent, got)
+		}
+	}
+	c.finish()
+}
+
+func TestT10WritesToAKeptKeyStarveNoTransaction(t *testing.T) {
+	c := withHistory(scenario(t, apart))
+	c.justAfterASeal()
+	x := c.crossTxn()
+	c.submitTxn(x)
+	for range 3 {
+		c.submit(1, c.newWrite(keyName(lowKey)))
+		c.justAfterASeal()
+	}
+	if x.epoch == 0 {
+		t.Errorf("it was not taken, and got %+v", x.answers)
+	}
+}
