@@ -78,6 +78,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	}
 	n.reportHealth()
 	n.ageShards()
+	n.forgetRates()
 	n.warmTerms()
 }
 

@@ -69,7 +69,7 @@ func (n *Node) admitPart(p *replica.Part, busy wire.Reason) {
 	}
 	busy = cmp.Or(n.histories.ObjectionTo(p.Txn, n.epoch), busy)
 	if n.isAppeal(s, p.Ticket) {
-		n.holdAppeal(s, &appeal{part: p.Txn, ticket: p.Ticket, offered: true}, busy)
+		n.holdAppeal(s, &appeal{part: p.Txn, ticket: p.Ticket, offered: true}, cmp.Or(busy, n.overRate(s, p.Txn)))
 		return
 	}
 	if n.refuses(s, p.Txn.ID, hasPut(p.Txn), p.Ticket, busy) || n.holdsBack(readmission{part: p}, p.Txn.ID, size) {

@@ -27,6 +27,7 @@ type pipeline struct {
 	signatures signatures
 	rounds     *pace.Rounds[*shard]
 	offers     partsFlow
+	rates      primaryRates
 	log        writeAhead
 	computer   computer
 	commits    committer
@@ -38,6 +39,7 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 	n.writes.Allowance = newAllowance(interval, cores, n.memory(batchMemoryPercent), &n.shortBytes)
 	n.rounds = pace.NewRounds[*shard](n.writes.Speed)
 	n.offers.Budget = pace.NewBudget(interval, cores)
+	n.rates = primaryRates{}
 	n.signatures = signatures{agenda: &n.agenda, checker: checker, checked: n.onChecked}
 	n.log = writeAhead{agenda: &n.agenda, noticed: &n.upkeep.noticed}
 	n.computer = computer{

@@ -32,6 +32,8 @@ type arrival struct {
 	epoch uint64 // that it knew on sending the batch
 	batch *replica.Batch
 	err   error // why there is no batch
+	// rated has who made each of its requests, if any of them has a rate.
+	rated []*signing.Publisher
 }
 
 // signatures is the stage that parses and checks the batches of other nodes. One job
@@ -159,7 +161,8 @@ func (c *signatures) check(arrivals []arrival) {
 	*paths = (*paths)[:0]
 	var writes []*wire.Write
 	var parts []*wire.Txn
-	var decoded, proven []*replica.Batch
+	var decoded []*replica.Batch
+	var proven []*arrival
 	for i := range arrivals {
 		a := &arrivals[i]
 		if a.batch, a.err = replica.Decode(a.Raw, a.from.id); a.err != nil {
@@ -176,17 +179,21 @@ func (c *signatures) check(arrivals []arrival) {
 			continue
 		}
 		writes, parts = appendLeaves(writes, body.Writes()), appendLeaves(parts, body.Parts())
-		proven = append(proven, a.batch)
+		proven = append(proven, a)
 	}
 	replica.Hash(decoded)
 	ofWrites, ofParts := checkProven(writes, c.checker.Check), checkProven(parts, c.checker.CheckTxns)
 	seen := map[*signing.Publisher]bool{}
-	for _, batch := range proven {
+	for _, a := range proven {
+		batch := a.batch
 		n, m := len(batch.Body.Writes()), len(batch.Body.Parts())
 		publishers := append(ofWrites[:n:n], ofParts[:m]...)
 		if ofWrites, ofParts = ofWrites[n:], ofParts[m:]; slices.Contains(publishers, nil) {
 			batch.Evidence.Fault = errForged
 			continue
+		}
+		if slices.ContainsFunc(publishers, hasRate) {
+			a.rated = publishers
 		}
 		clear(seen)
 		for i, p := range publishers {
@@ -234,6 +241,7 @@ func (n *Node) onChecked(a *arrival) {
 		n.heat.followed += uint64(a.batch.Requests())
 		if a.batch.Promise = a.Promise; s.Receive(a.batch) && !s.Leads() {
 			n.feed(s, a.batch)
+			n.chargeRates(p.id, a.batch, a.rated)
 		}
 		n.touch(s)
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -209,7 +210,8 @@ func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) (taken b
 	}
 	s := n.route(w.Key)
 	if n.isAppeal(s, t) {
-		return n.holdAppeal(s, &appeal{part: w.AsPart(), ticket: t}, busy)
+		part := w.AsPart()
+		return n.holdAppeal(s, &appeal{part: part, ticket: t}, cmp.Or(busy, n.overRate(s, part)))
 	}
 	if n.refuses(s, w.ID, !w.Delete, t, busy) {
 		return false

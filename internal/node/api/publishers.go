@@ -13,6 +13,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/net/signing"
+	"github.com/shardroot/shardroot/internal/node/pace"
 )
 
 // maxRecentCredentials bounds the certificates that need not be read again, at about 4 KiB each.
@@ -23,7 +24,7 @@ type publishers struct {
 	time     func() time.Time // the registry's, since this machine's clock may be wrong
 	revoked  func(*x509.Certificate) bool
 	mustSign func(certificate wire.Hash) bool
-	quotas   sync.Map // from a name to its *quota; only the authority can add names
+	quotas   sync.Map // from a name to its *pace.Quota; only the authority can add names
 
 	mu     sync.Mutex
 	recent map[string]*credential // by the certificate's bytes
@@ -36,7 +37,7 @@ type credential struct {
 	// unsigned stands in for the proof of each write that comes without one. All
 	// share it, so a message to a backup spells the certificate only once.
 	unsigned wire.WriteProof
-	quota    *quota // nil if it has no limit
+	quota    *pace.Quota // nil if it has no limit
 }
 
 // A publisher is the sender of one request or stream.
@@ -77,8 +78,8 @@ func (ps *publishers) credentialOf(state *tls.ConnectionState) *credential {
 	}
 	c := &credential{id: id, cert: cert, unsigned: signing.Unsigned(cert.Raw)}
 	if id.WritesPerSecond > 0 {
-		shared, _ := ps.quotas.LoadOrStore(id.Name, new(quota))
-		c.quota = shared.(*quota)
+		shared, _ := ps.quotas.LoadOrStore(id.Name, new(pace.Quota))
+		c.quota = shared.(*pace.Quota)
 	}
 	if ps.recent == nil || len(ps.recent) >= maxRecentCredentials {
 		ps.recent = map[string]*credential{}
@@ -119,7 +120,7 @@ func (p *publisher) objection(w *wire.Write) wire.Reason {
 		return wire.BadInput
 	case p.barred, !p.id.MayWrite(w), !bytes.Equal(w.Proof.Group.Signer.Certificate, p.cert.Raw):
 		return wire.Forbidden
-	case p.quota != nil && !p.quota.take(p.now, p.id.WritesPerSecond):
+	case p.quota != nil && !p.quota.Take(p.now, p.id.WritesPerSecond):
 		return wire.RateLimited
 	}
 	return wire.NoReason
@@ -133,7 +134,7 @@ func (p *publisher) objectionToPart(t *wire.Txn) wire.Reason {
 		return wire.BadInput
 	case p.barred, !p.id.MayCommit(t), !bytes.Equal(signer.Certificate, p.cert.Raw), len(signer.Voucher) == 0:
 		return wire.Forbidden
-	case p.quota != nil && !p.quota.takePart(p.now, p.id.WritesPerSecond, t):
+	case p.quota != nil && !p.quota.TakePart(p.now, p.id.WritesPerSecond, t):
 		return wire.RateLimited
 	}
 	return wire.NoReason

@@ -1,0 +1,63 @@
+package node
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/signing"
+	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/node/replica"
+)
+
+// This file keeps appeals from adding to a publisher's rate at a primary, which must order them however many it has
+// taken (R21). A backup counts what each primary orders, and takes no appeal while that is ahead of the rate.
+// It does not take the primary's word for that, since a censor would call everything rate_limited.
+
+type rateKey struct {
+	primary   wire.Peer
+	publisher string
+}
+
+// primaryRates has what the primaries have ordered of the publishers that have a rate.
+type primaryRates map[rateKey]*pace.Quota
+
+func (n *Node) rateClock() time.Time { return time.Unix(0, 0).Add(n.env.Now()) }
+
+func hasRate(p *signing.Publisher) bool { return p.WritesPerSecond > 0 }
+
+// chargeRates counts a new batch of a primary, given who made each of its writes and then each part.
+func (n *Node) chargeRates(primary wire.Peer, b *replica.Batch, publishers []*signing.Publisher) {
+	for i, p := range publishers {
+		if !hasRate(p) {
+			continue
+		}
+		key, now := rateKey{primary, p.Name}, n.rateClock()
+		if n.rates[key] == nil {
+			n.rates[key] = new(pace.Quota)
+		}
+		if part := i - len(b.Body.Writes()); part < 0 {
+			n.rates[key].Charge(now, p.WritesPerSecond)
+		} else {
+			n.rates[key].ChargePart(now, p.WritesPerSecond, &b.Body.Parts()[part])
+		}
+	}
+}
+
+// overRate returns RateLimited if the primary of s has had all of the rate of a write's or a part's publisher.
+// A transaction that is being appealed gets its other parts in.
+func (n *Node) overRate(s *shard, part *wire.Txn) wire.Reason {
+	p := n.signatures.checker.Publisher(part.Proof.Group.Signer)
+	if p == nil || !hasRate(p) || slices.ContainsFunc(n.appeals.held, func(a *appeal) bool { return a.part.Fingerprint() == part.Fingerprint() }) {
+		return wire.NoReason
+	}
+	if q := n.rates[rateKey{s.State().Primary, p.Name}]; q != nil && q.Debt(n.rateClock()) > 0 && !q.HasPaid(part) {
+		return wire.RateLimited
+	}
+	return wire.NoReason
+}
+
+func (n *Node) forgetRates() {
+	maps.DeleteFunc(n.rates, func(_ rateKey, q *pace.Quota) bool { return q.Idle(n.rateClock()) })
+}
