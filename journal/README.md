@@ -23,7 +23,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With witnesses that take 9 s, a Go client's first read can time out](bugs/slowest-witnesses-outlast-reads.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
-## Bugs: not reproduced (15)
+## Bugs: not reproduced (14)
 
 ### Broken promise
 
@@ -40,10 +40,9 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node that was flooded by strangers, and starved of CPU, passed its memory budget by 3 MiB](bugs/starved-node-passes-its-budget.md)
 - [Three scripts of fixed bugs failed at times](bugs/three-old-scripts-fail-at-times.md)
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
-- [At the full size, 10,000 transactions a second nearly all fail](bugs/transactions-collapse-at-full-size.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (503)
+## Bugs: fixed (505)
 
 ### Lost data
 
@@ -347,6 +346,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [If two pins need one damaged annex, the earlier is never mended, and its node never becomes ready](bugs/damaged-annex-keeps-pin-unmended.md)
 - [One damaged `deputy.pem` fails every renewal, and `join` then retires a healthy sealer for one that cannot start](bugs/damaged-deputy-spoils-certificates.md)
 - [A sealer whose root log was damaged was ready, and mended it only if somebody read it there](bugs/damaged-root-log-is-ready-and-unmended.md)
+- [Transactions that waited for a dead shard delayed writes under a kept prefix](bugs/dead-partner-delays-kept-writes.md)
 - [A dial holds a socket for every silent address of a name](bugs/dial-holds-a-socket-for-every-address.md)
 - [A node with the advised disk ran short, and with small values could not take its records](bugs/disk-advice-too-small.md)
 - [A drain moved replicas out of their site when the site's other node was away for ten seconds](bugs/drain-beside-restart-shares-a-site.md)
@@ -520,6 +520,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node could make a client save receipts and watch states that never verify](bugs/stripped-successions-spoil-receipts.md)
 - [A dead node's replica was not made anew if the node first chosen for it could not copy](bugs/stuck-learner-blocks-rescue.md)
 - [Two processes could be given one address, spelt in two ways](bugs/taken-address-in-another-case.md)
+- [After a restart or a burst, transactions failed for as long as the load lasted](bugs/transactions-collapse-at-full-size.md)
 - [Transactions overdrew a publisher's rate by minutes' worth at once](bugs/transactions-pass-the-rate.md)
 - [`deleteRange` rejected as if it had sent nothing, after deleting records](bugs/ts-delete-range-rejects-after-deleting.md)
 - [An unsigned log size held a witnessed TypeScript read for 30 s](bugs/ts-false-size-stalls-witnessed-read.md)
@@ -694,6 +695,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Transactions in the sealers and the clients](transaction-clients.md)
 - [Transactions across shards](transactions.md)
 - [The transport, and giving a state machine its cores](transport.md)
+- [Which transactions the shards offer from a backlog](turns.md)
 - [Upgrading from v0.1.0, and files from later releases](upgrade.md)
 - [A watch's cost goes with its changes](watch-log.md)
 - [A client that writes to thousands of nodes](wide-clients.md)
