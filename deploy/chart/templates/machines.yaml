@@ -14,8 +14,6 @@ spec:
   # Under Parallel a rolling update takes a pod while others are down, and ignores the budget. So deploy/roll.sh evicts them.
   updateStrategy:
     type: OnDelete
-    # An earlier chart's StatefulSet has defaults here, which OnDelete does not allow.
-    rollingUpdate: null
   selector:
     matchLabels: {{- include "shardroot.labels" . | nindent 6 }}
   template:

@@ -120,7 +120,7 @@ func TestAnUpdateOfTheChartTakesOnePodAtATime(t *testing.T) {
 	}
 	until(func(ready int) bool { return ready == pods }, 0)
 
-	// The manual's update is overtaken by another while its first pod is down.
+	// The manual's update is overtaken by another while its second pod is down.
 	update := k.command(strings.Replace(shellBlock(t, "kubernetes.md", "roll.sh"), "deploy/roll.sh", "exec deploy/roll.sh", 1))
 	update.Stderr = t.Output()
 	Check(t, update.Start())
@@ -131,13 +131,18 @@ func TestAnUpdateOfTheChartTakesOnePodAtATime(t *testing.T) {
 		close(ended)
 	}()
 	t.Cleanup(func() { <-ended })
+	running := func(image string, count int) {
+		t.Helper()
+		until(func(int) bool {
+			images := k.run("kubectl get pods --field-selector status.phase=Running -o 'jsonpath={.items[*].spec.containers[0].image}'")
+			return bytes.Count(images, []byte(image)) >= count
+		}, pods-1)
+	}
+	running("IMAGE", 1)
 	until(func(ready int) bool { return ready < pods }, pods-1)
 	k.run("helm upgrade reg deploy/chart --reuse-values --set image=last")
 	for updated := range pods {
-		until(func(int) bool {
-			images := k.run("kubectl get pods --field-selector status.phase=Running -o 'jsonpath={.items[*].spec.containers[0].image}'")
-			return bytes.Count(images, []byte("last")) > updated
-		}, pods-1)
+		running("last", updated+1)
 	}
 	<-ended
 	Check(t, failure)
