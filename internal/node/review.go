@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/recovery"
 )
 
 // resendDelay is how long a gap may be a message still on its way.
@@ -36,6 +37,9 @@ func (n *Node) review() {
 		n.reviewLastSealed(s)
 		n.recovery.Review(s.Copy)
 		if !s.Listed() || !s.Follows() {
+			if !s.Is(recovery.Absent) {
+				status.Strays++
+			}
 			continue
 		}
 		status.Replicas++

@@ -28,6 +28,7 @@ type Status struct {
 	Replicas      int
 	Primaries     int
 	Unready       int // replicas that are recovering or being repaired
+	Strays        int // shards that it holds, and has no replica of
 	UnsealedBytes int64
 	ComputeDelay  time.Duration
 	WriteLimit    float64 // the writes a second that it takes while overloaded, or zero

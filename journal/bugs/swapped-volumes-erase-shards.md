@@ -15,8 +15,12 @@ Found by: an independent tester of the operator's procedures
   registry, which its owner would then refuse.
 - A process also ends within 250 ms when its `data/` is removed, replaced or mounted over. Before, it went on confirming writes in files that no restart would find.
 
-**What remains.** Neither earlier release wrote anything that names the node. So the first start after the upgrade trusts the mounts, and CHANGELOG.md says so.
-Guessing from the shards was rejected: a node that was down until all its replicas had moved looks the same as one on a stranger's volume.
+**Folders without labels.** Releases v0.1.0 and 4e21f80 wrote nothing that names the node. We swapped every machine's volumes during an upgrade from 4e21f80 to bcc03b26. Nothing was erased, since
+a node keeps the shards that it finds until their members have them, and all 5,000 records were proven. But each node had labelled the other's folder, so none started once the volumes were put back.
+
+A node now labels such a folder only once it is ready and holds no shards but its own. A sealer's unlabelled folder is refused to a node, and the other way round.
+`TestUnlabelledVolumesThatWereSwappedCanBePutBack` and `TestAnUnlabelledFolderIsRefusedToAnotherRole` show that.
+Refusing to start was rejected: a node that was down until its replicas had moved looks much like one on a stranger's volume.
 
 **Tests.** `TestADataFolderServesOnlyItsOwner` and `TestAProcessEndsWhenItsDataFolderIsReplaced` on real processes, which both fail without the fix, and
 `TestALabelledDataFolderIsRefusedToOthers`. The original case now proves all 5,000 records, and its control passes.

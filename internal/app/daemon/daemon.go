@@ -124,7 +124,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	}
 	m, handler, err := open(ctx)
 	if err == nil {
-		err = dataLock.Label()
+		err = p.label(ctx, dataLock, m)
 	}
 	if err != nil {
 		if errors.Is(err, context.Canceled) {

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -20,14 +21,21 @@ const OwnerPrefix = "owner-"
 // A DataLock is a process's hold on its data folder, which may be a volume of its own.
 type DataLock struct {
 	*lockfile.Held
+	// Unclaimed says that the folder has data of this process's role, and no label.
+	Unclaimed  bool
 	dir, label string
+	role       string
 }
+
+// roleOf has a name that every release without labels made in the folders of one role alone.
+var roleOf = map[string]string{"wal": "node", "roots": "sealer"}
 
 // LockData locks the process's data folder, which it creates if need be. It refuses a folder
 // that is in use or is another process's, and changes nothing in such a one.
 func (p *Process) LockData() (*DataLock, error) {
 	// The key tells apart the processes of two registries, and the sealers of one seat.
 	l := &DataLock{dir: p.Path(DataDir), label: fmt.Sprintf("%s%v-%x", OwnerPrefix, p.Self.ID, p.Self.Key[:8])}
+	l.role, _, _ = strings.Cut(p.Self.ID.String(), "-")
 	err := durable.MakeDir(vfs.Default, l.dir)
 	if err == nil {
 		err = l.checkOwner()
@@ -50,11 +58,18 @@ func (l *DataLock) checkOwner() error {
 	if err != nil {
 		return err
 	}
+	labelled, role := false, ""
 	for _, entry := range entries {
+		if labelled = labelled || entry.Name() == l.label; role != l.role {
+			role = cmp.Or(roleOf[entry.Name()], role)
+		}
 		if owner, isLabel := strings.CutPrefix(entry.Name(), OwnerPrefix); isLabel && entry.Name() != l.label {
 			return fmt.Errorf("%s holds the data of %s, and this is %s: mount this process's own volume there, or an empty one",
 				l.dir, owner, strings.TrimPrefix(l.label, OwnerPrefix))
 		}
+	}
+	if l.Unclaimed = !labelled && role != ""; l.Unclaimed && role != l.role {
+		return fmt.Errorf("%s holds the data of a %s: mount this process's own volume there, or an empty one", l.dir, role)
 	}
 	return nil
 }

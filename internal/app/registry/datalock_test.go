@@ -3,6 +3,7 @@ package registry
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -58,5 +59,20 @@ func TestAnEmptyDataFolderIsLockedByOneProcess(t *testing.T) {
 	second.Env = append(os.Environ(), variable+"="+dir)
 	if out, err := second.CombinedOutput(); err != nil {
 		t.Errorf("the second process: %v\n%s", err, out)
+	}
+}
+
+func TestAnUnlabelledFolderIsRefusedToAnotherRole(t *testing.T) {
+	for name, ids := range map[string][2]wire.Peer{"wal": {wire.Node(1), wire.Sealer(1)}, "roots": {wire.Sealer(1), wire.Node(1)}} {
+		owner := processIn(t.TempDir(), ids[0], 1)
+		if err := os.MkdirAll(filepath.Join(owner.Path(DataDir), name), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := processIn(owner.Dir, ids[1], 1).LockData(); err == nil {
+			t.Errorf("%v took the folder of %v", ids[1], ids[0])
+		}
+		if lock, err := owner.LockData(); err != nil || !lock.Unclaimed || lock.Close() != nil {
+			t.Errorf("%v got %+v and %v, want its unclaimed folder", ids[0], lock, err)
+		}
 	}
 }

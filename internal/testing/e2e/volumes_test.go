@@ -63,6 +63,44 @@ func TestASealerLeavesAnotherRegistrysUnlabelledFolderAsItIs(t *testing.T) {
 	other.Restart(t, owner)
 }
 
+// No sealer is up meanwhile, so neither node can have made the other's folder its own.
+func TestUnlabelledVolumesThatWereSwappedCanBePutBack(t *testing.T) {
+	t.Parallel()
+	c := Start(t)
+	records := seal(t, c.Client, 0, 20)
+	for _, p := range c.Processes() {
+		p.Kill()
+	}
+	a, b := c.Nodes[0].DataDir, c.Nodes[1].DataDir
+	swap := func() { Check(t, errors.Join(os.Rename(a, a+".own"), os.Rename(b, a), os.Rename(a+".own", b))) }
+	labels := func(dir string) []string {
+		found, _ := filepath.Glob(filepath.Join(dir, registry.OwnerPrefix+"*"))
+		return found
+	}
+	swap()
+	for _, p := range c.Nodes[:2] {
+		Check(t, errors.Join(os.Remove(labels(p.DataDir)[0]), os.Remove(p.Log), p.Start()))
+		Eventually(t, func() error {
+			if log, _ := os.ReadFile(p.Log); !strings.Contains(string(log), "msg=started") {
+				return errors.New("it has not started")
+			}
+			return nil
+		})
+		p.Kill()
+	}
+	swap()
+	c.Restart(t, c.Processes()...)
+	for _, w := range records {
+		Check(t, prove(t, c.Client, w))
+	}
+	Eventually(t, func() error {
+		if len(labels(a)) != 1 || len(labels(b)) != 1 {
+			return errors.New("a folder has no label")
+		}
+		return nil
+	})
+}
+
 func TestTwoNodesDoNotShareAnEmptyVolume(t *testing.T) {
 	t.Parallel()
 	c := Start(t)
