@@ -1,12 +1,14 @@
 package node
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/node/wal"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -203,8 +205,14 @@ func (c *committer) trim() {
 	c.log.removeOld = nil
 	var err error
 	// A crash in here leaves some old segments, whose batches the store has and the replay skips.
-	c.env.Go(machine.Urgent, func() { err = remove() }, func() {
-		if err != nil {
+	c.env.Go(machine.Urgent, func() {
+		if err = c.store.Settle(); err == nil {
+			err = remove()
+		}
+	}, func() {
+		if errors.Is(err, wal.ErrUnsynced) {
+			c.env.Fail(err)
+		} else if err != nil {
 			c.env.Log().Warn("an old WAL segment stays until the next start", "error", err)
 		}
 		c.checkpointing = false
@@ -231,7 +239,6 @@ func (n *Node) checkpoint() {
 		})
 		s.RepeatOutcomes(n.log.addOutcomes)
 	}
-	n.logStored()
 	n.logEpoch()
 	n.log.bytes, n.log.lost = 0, false
 }

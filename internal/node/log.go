@@ -82,8 +82,10 @@ type writeAhead struct {
 	full                      bool
 	bytes                     int64 // since the last checkpoint
 	// lost is set from when the disk is found to lack earlier records until a checkpoint repeats them.
-	lost    bool
-	noticed *noticed
+	lost bool
+	// unsettled says that the batches which were replayed are not durable before the first append.
+	unsettled bool
+	noticed   *noticed
 	// removeOld deletes the segments before a checkpoint, once its records are durable.
 	removeOld func() error
 }
@@ -99,6 +101,7 @@ func (n *Node) openLog() (err error) {
 	if err != nil {
 		return err
 	}
+	n.log.unsettled = n.log.wal.Unsettled()
 	if err := n.log.wal.Damage(); err != nil {
 		n.upkeep.noticed.add(err)
 	}
@@ -171,9 +174,10 @@ func (l *writeAhead) addBatch(s *shard, batch *replica.Batch) {
 	l.next.batches = append(l.next.batches, loggedBatch{s, batch})
 }
 
-// logEpoch logs the newest notices and cuts, unless the records would only pile up before a stuck disk.
+// logEpoch logs the newest notices and cuts, and how far the store is, unless the records would only pile up before a stuck disk.
 func (n *Node) logEpoch() {
 	if !n.stuck() || n.log.next.checkpoint {
+		n.logStored()
 		n.logNotices()
 		n.logCuts()
 	}
@@ -231,7 +235,7 @@ func (l *writeAhead) start() {
 			l.env.Fail(err)
 			return
 		}
-		l.longestWait = max(l.longestWait, l.waited())
+		l.longestWait, l.unsettled = max(l.longestWait, l.waited()), false
 		// A crash from here on leaves these batches in the log, ahead of the
 		// store, where a restart finds them. Only now may they be attested (R1).
 		for _, logged := range job.batches {

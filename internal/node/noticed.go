@@ -32,7 +32,7 @@ func (n *Node) tickNoticed() {
 	d.errors = nil
 }
 
-// A storedEntry says which batch the store had of each shard at a checkpoint. A store
+// A storedEntry says which batch the store had of each shard at a seal. A store
 // that has lost its newest steps cannot tell that from a crash by itself.
 type storedEntry []storedShard
 
@@ -48,7 +48,6 @@ func (e *storedEntry) Walk(c *codec.C) {
 	})
 }
 
-// logStored is for a checkpoint.
 func (n *Node) logStored() {
 	var e storedEntry
 	for _, s := range n.ordered {

@@ -75,7 +75,7 @@ func (n *Node) advance(s *shard) {
 	if n.mayCompute(s) && s.Idle() && !s.Resting(n.env.Now()) {
 		n.computer.enqueue(s, s.Serves() && !n.standsBy(s))
 	}
-	if s.Serves() && n.session.informed {
+	if s.Serves() && n.session.informed && !n.log.unsettled {
 		s.LogOutcomes(n.log.addOutcomes)
 		before := len(n.session.report.Attestations)
 		n.session.report.Attestations = s.Attest(n.session.report.Attestations)

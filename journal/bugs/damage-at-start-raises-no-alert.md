@@ -11,3 +11,6 @@ batch the store has of each shard, and a start that finds less counts that too.
 
 Test: `TestDamageThatAStartFindsIsCounted`. In the script the alert now fires.
 Cost: the WAL has a new kind of record, with a few bytes for each shard at each checkpoint.
+
+**It showed again at times.** A checkpoint notes the store as it begins, and may be a minute old. So the loss of later steps went unnoticed. The WAL now gets that record with every epoch's, which costs no fsync.
+`TestStepsThatWereLostSinceTheLastCheckpointAreCounted` fails without that. Only a loss within the last epoch's steps can still pass for a crash.

@@ -70,7 +70,7 @@ type Copy struct {
 	oversized bool
 
 	// storedSeq is the last batch that the store had of it at the start or its last attempt, and
-	// checkpointSeq at the last checkpoint before the start.
+	// checkpointSeq when the WAL last said so before the start.
 	storedSeq, checkpointSeq uint64
 	// firstSeq is the highest from LearnFirstSeq, and choreSeq that of the sealed cut when its chore was queued.
 	firstSeq, choreSeq uint64

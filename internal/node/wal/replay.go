@@ -44,16 +44,53 @@ func (l *Log) read(segment segment, replay func([]byte) error) (err error) {
 	if s.damagedAt > 0 {
 		l.damage = cmp.Or(l.damage, fmt.Errorf("%s at byte %d: %w", l.path(segment), s.damagedAt, frame.ErrBroken))
 	}
-	at := s.lastAt
-	for _, piece := range s.last {
-		// A file system may scribble on what it is given to write. One that copies on
-		// writing may be too full, which must not keep the node from making room.
-		if _, err := f.WriteAt(bytes.Clone(piece), at); err != nil && !durable.IsFull(err) {
+	// A full disk must not keep the node from starting, and from making room.
+	last := ending{segment, s.lastAt, s.last}
+	if err := last.rewrite(f); !errors.Is(err, ErrFull) {
+		return err
+	}
+	l.unsettled = append(l.unsettled, last)
+	return nil
+}
+
+// An ending is the last Append of a segment.
+type ending struct {
+	segment segment
+	at      int64
+	pieces  [][]byte
+}
+
+// rewrite makes it durable in f. A file system that copies on writing needs room for that.
+func (e ending) rewrite(f vfs.File) error {
+	for _, piece := range e.pieces {
+		// A file system may scribble on what it is given to write.
+		if _, err := f.WriteAt(bytes.Clone(piece), e.at); durable.IsFull(err) {
+			return cmp.Or(f.Sync(), ErrFull)
+		} else if err != nil {
 			return err
 		}
-		at += int64(len(piece))
+		e.at += int64(len(piece))
 	}
 	return f.Sync()
+}
+
+// Unsettled reports whether some of what Open replayed may not be durable. It is once an Append has succeeded.
+func (l *Log) Unsettled() bool { return len(l.unsettled) > 0 }
+
+func (l *Log) settle() error {
+	for ; l.Unsettled(); l.unsettled = l.unsettled[1:] {
+		f, err := l.fs.OpenReadWrite(l.path(l.unsettled[0].segment), vfs.WriteCategoryUnspecified)
+		if durable.IsShortage(err) || durable.IsFull(err) {
+			return ErrFull
+		} else if err == nil {
+			err = errors.Join(l.unsettled[0].rewrite(f), f.Close())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	l.unsettled = nil
+	return nil
 }
 
 // passOver notes a read that the disk has failed, and returns any other error.

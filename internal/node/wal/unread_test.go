@@ -60,6 +60,20 @@ func TestTheLogOpensOnAFullDiskThatCopiesOnWriting(t *testing.T) {
 	}
 }
 
+func TestWhatAFullDiskKeptOpenFromWritingAgainComesBeforeAnyAppend(t *testing.T) {
+	mem, full := vfs.NewMem(), error(syscall.ENOSPC)
+	l, _ := open(t, mem)
+	add(t, l, "perhaps only in the file cache")
+	l, _ = open(t, failing(mem, errorfs.OpFileWriteAt, &full))
+	if err := l.Append([]Record{{1, nil}}); !errors.Is(err, ErrFull) || !l.Unsettled() {
+		t.Errorf("got %v, want ErrFull and a log that is unsettled", err)
+	}
+	full = nil
+	if add(t, l, "next"); l.Unsettled() {
+		t.Error("the log is still unsettled")
+	}
+}
+
 func TestAnAppendThatLacksADescriptorCanBeRepeated(t *testing.T) {
 	var shortage error
 	l, _ := open(t, failing(failing(vfs.NewMem(), errorfs.OpCreate, &shortage), errorfs.OpOpenDir, &shortage))

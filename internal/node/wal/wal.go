@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -50,6 +51,9 @@ var appendStart = frame.Append(nil, codec.Func(func(*codec.C) {}))
 // must stop (R13).
 var ErrFull = errors.New("wal: the disk is full")
 
+// ErrUnsynced is a failed fsync in deleting old segments, after which the process must stop too.
+var ErrUnsynced = errors.New("wal: the folder could not be synced")
+
 // A Log is used by one goroutine at a time.
 type Log struct {
 	fs         vfs.FS
@@ -70,6 +74,8 @@ type Log struct {
 	kept []segment
 	// damage is the first that Open found, other than what a crash can leave.
 	damage error
+	// unsettled has the ends of segments that Open had no room to write again.
+	unsettled []ending
 	// lost is for Lost.
 	lost error
 }
@@ -82,7 +88,7 @@ type hole struct {
 
 // Open reads the log in dir, creating it if need be, and passes each intact record to replay,
 // which may keep it. Its error is codec.ErrVersion for a record of a later format, and any other is damage.
-// Everything replayed is durable. Open itself holds no more than one Append at a time.
+// Everything replayed is durable, unless Unsettled. Open itself holds no more than one Append at a time.
 // The tag marks what this Log writes, and must be random and not zero.
 func Open(fs vfs.FS, dir string, tag uint64, replay func(record []byte) error) (*Log, error) {
 	if err := durable.MakeDir(fs, dir); err != nil {
@@ -97,6 +103,8 @@ func Open(fs vfs.FS, dir string, tag uint64, replay func(record []byte) error) (
 	for _, name := range names {
 		if s, ok := parseName(name); ok {
 			l.segments = append(l.segments, s)
+		} else if _, condemned := parseName(strings.TrimSuffix(name, durable.TempSuffix)); condemned {
+			_ = l.remove(fs.PathJoin(dir, name)) // It only takes room, and the next start tries again.
 		}
 	}
 	for _, s := range l.segments {
@@ -123,6 +131,9 @@ type Record struct {
 
 // Append writes records and returns once they are durable.
 func (l *Log) Append(records []Record) error {
+	if err := l.settle(); err != nil {
+		return err
+	}
 	for range mostTries {
 		if l.leaveDisplaced(); l.file == nil {
 			// A new segment must not go into the folder of another log.
@@ -143,7 +154,7 @@ func (l *Log) Append(records []Record) error {
 			return err
 		}
 		// Otherwise each try would leave a file, and take whatever room was freed.
-		if len(l.segments) > kept && l.remove(l.segments[kept]) == nil {
+		if len(l.segments) > kept && l.remove(l.path(l.segments[kept])) == nil {
 			l.segments = l.segments[:kept]
 		}
 		if err != nil {
@@ -186,8 +197,8 @@ func (l *Log) checkFolder() error {
 	return nil
 }
 
-func (l *Log) remove(s segment) error {
-	if err := l.fs.Remove(l.path(s)); !errors.Is(err, os.ErrNotExist) {
+func (l *Log) remove(path string) error {
+	if err := l.fs.Remove(path); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -285,9 +296,16 @@ func (l *Log) Detach(before uint64) func() error {
 		return goes
 	})
 	return func() error {
-		var errs []error
+		var paths []string
 		for _, s := range old {
-			errs = append(errs, l.remove(s))
+			paths = append(paths, durable.Condemn(l.fs, l.path(s)))
+		}
+		if err := l.dirHandle.Sync(); err != nil {
+			return fmt.Errorf("%w: %w", ErrUnsynced, err)
+		}
+		var errs []error
+		for _, path := range paths {
+			errs = append(errs, l.remove(path))
 		}
 		return errors.Join(errs...)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sys/durable"
+	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
 // edit changes each of p's files that has a suffix, or deletes it if change gives nil.
@@ -47,6 +48,49 @@ func TestDamageThatAStartFindsIsCounted(t *testing.T) {
 			c.seals(1)
 			if got := p.node().Status().Damaged; (got > 0) != (name != "none") {
 				t.Errorf("the node counts damage %d times", got)
+			}
+		})
+	}
+}
+
+func TestStepsThatWereLostSinceTheLastCheckpointAreCounted(t *testing.T) {
+	c := scenario(t, oneShard)
+	p := c.nodes[2]
+	c.seals(2)
+	p.stop()
+	c.edit(p, ".steps", func(data []byte) []byte { clear(data[len(data)/2:]); return data })
+	c.finish()
+	if c.seals(1); p.node().Status().Damaged == 0 {
+		t.Error("the node counts no damage")
+	}
+}
+
+// Some file systems discard a file's blocks before its deletion is durable.
+func TestADeletedFileThatAPowerCutBringsBackIsNoDamage(t *testing.T) {
+	t.Parallel()
+	for _, part := range []string{".table", ".rows", ".steps", ".wal"} {
+		t.Run(part, func(t *testing.T) {
+			l := checkpointing()
+			l.window, l.idLife = 4, 4*l.interval
+			c := scenario(t, l)
+			p := c.nodes[2]
+			var files *sim.Files
+			var deleted string
+			p.Disk.Fault = func(call sim.Call, path string) error {
+				if call == sim.Remove && strings.Contains(path, part) && files == nil && slices.Contains(p.Disk.Files.Paths(), path) {
+					files, deleted = p.Disk.Files.Clone(), path
+					c.After(0, p.stop)
+				}
+				return nil
+			}
+			for files == nil {
+				c.put(keys(0, keyCount)...)
+			}
+			c.replaceDisk(p, files)
+			c.edit(p, deleted, func(data []byte) []byte { clear(data[len(data)/8 : len(data)/4]); clear(data[len(data)-8:]); return data })
+			c.finish()
+			if c.seals(1); p.node().Status().Damaged > 0 {
+				t.Error("the node counts damage")
 			}
 		})
 	}

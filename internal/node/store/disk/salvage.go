@@ -105,6 +105,9 @@ func (s *Salvage) OpenReadWrite(path string, _ vfs.DiskWriteCategory, _ ...vfs.O
 // Remove does nothing.
 func (*Salvage) Remove(string) error { return nil }
 
+// Rename fails.
+func (*Salvage) Rename(string, string) error { return os.ErrPermission }
+
 // Create fails.
 func (*Salvage) Create(string, vfs.DiskWriteCategory) (vfs.File, error) { return nil, os.ErrPermission }
 

@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/node/store/disk"
 )
@@ -53,6 +54,8 @@ type Segment struct {
 
 // A Log is safe for concurrent use.
 type Log struct {
+	unsettled atomic.Pointer[ending]
+
 	dir          *disk.Dir
 	suffix       string
 	segmentBytes int64
@@ -98,7 +101,7 @@ func (l *Log) Pass(p Position) { l.next = max(l.next, p.Segment()+1) }
 // Append writes the records that write gives to Put, and returns once they are
 // durable. After an error, a restart may find any of them. The caller holds the lock.
 func (l *Log) Append(write func()) error {
-	l.flags, l.err = firstFlag, nil
+	l.flags, l.err = firstFlag, l.settle()
 	write()
 	if l.err == nil && l.flags != firstFlag {
 		l.sync()
