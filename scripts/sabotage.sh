@@ -200,7 +200,7 @@ sabotage "the check of the values that a crash left" 'FAIL: TestAValueThatACrash
 	internal/node/store/rebuild.go 'item.Row.Seq() > r.headSeq' 'false'
 
 sabotage "the check of recalled ids" 'FAIL: TestR7FalseIDsAreNotTaken' \
-	internal/node/replica/recall.go 'cut.before.Next(cut.epoch, cut.sum) == rc.Through' 'cut.epoch == rc.Through.Epoch'
+	internal/node/replica/recall.go 'cut.link() == rc.Through' 'cut.epoch == rc.Through.Epoch'
 
 judges=(./internal/node/store)
 lost='came back at batch|is lost'
