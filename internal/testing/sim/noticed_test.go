@@ -87,7 +87,11 @@ func TestADeletedFileThatAPowerCutBringsBackIsNoDamage(t *testing.T) {
 				c.put(keys(0, keyCount)...)
 			}
 			c.replaceDisk(p, files)
-			c.edit(p, deleted, func(data []byte) []byte { clear(data[len(data)/8 : len(data)/4]); clear(data[len(data)-8:]); return data })
+			c.edit(p, deleted, func(data []byte) []byte {
+				clear(data[len(data)/8 : len(data)/4])
+				clear(data[len(data)-8:])
+				return data
+			})
 			c.finish()
 			if c.seals(1); p.node().Status().Damaged > 0 {
 				t.Error("the node counts damage")
