@@ -45,7 +45,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	if err := p.convertStore(ctx, keys.Manifest().Params); err != nil {
 		return nil, nil, err
 	}
-	spares := &backup.Spares{Dir: p.Path(registry.RestoreDir), Params: keys.Manifest().Params, Log: p.Log}
+	spares := &backup.Spares{Dir: p.Path(registry.RestoreDir), Params: keys.Manifest().Params, PageRecords: p.Settings.PageRecords, Log: p.Log}
 	sealed, grown := make(chan struct{}), make(signal, 1)
 	n, err := p.newNode(ctx, disk, node.Config{
 		Self: p.Self.ID, Settings: p.Settings, Keys: keys, Authority: []byte(p.Authority), MemoryBytes: p.liveBytes(), LastResort: spares.Repair,

@@ -6,6 +6,7 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 )
 
 // This file holds the stream messages from a sealer to a node. Each shows
@@ -34,7 +35,11 @@ type SealedShard struct {
 }
 
 // Walk implements codec.Walker.
-func (s *SealedShard) Walk(c *codec.C) { s.walk(c, true) }
+func (s *SealedShard) Walk(c *codec.C) {
+	if s.walk(c, true); release.Five.In(c) {
+		codec.List(c, &s.Widenings)
+	}
+}
 
 func (s *SealedShard) walk(c *codec.C, merging bool) {
 	if s.walkNoticed(c); merging {
@@ -98,10 +103,13 @@ func (n *Notice) Walk(c *codec.C) {
 	c.Bool(&n.Interim)
 	n.Interims.Walk(c)
 	codec.Uint(c, &n.WindowInterims)
-	merging := n.walkFlags(c)
+	merging, widened := n.walkFlags(c)
 	codec.Uint(c, &n.JudgedLag)
 	codec.Each(c, &n.Shards, func(c *codec.C, s *SealedShard) { s.walk(c, merging) })
-	if merging && !n.hasMerging() {
+	for i := 0; widened && i < len(n.Shards); i++ {
+		codec.List(c, &n.Shards[i].Widenings)
+	}
+	if merging && !n.hasMerging() || widened && !n.hasWidenings() {
 		c.Fail("a notice has an empty part on merges")
 	}
 	codec.List(c, &n.Peers)
@@ -123,13 +131,25 @@ func (n *Notice) hasMerging() bool {
 	return false
 }
 
+func (n *Notice) hasWidenings() bool {
+	for i := range n.Shards {
+		if len(n.Shards[i].Widenings) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // walkFlags puts several in the byte that was Standby's alone, since nodes have stored signed notices with that.
-// The Histories and SentAfter follow it, if they are set. It reports whether each shard has its Merging.
-func (n *Notice) walkFlags(c *codec.C) bool {
-	const standby, archives, histories, timed, merging = 1, 2, 4, 8, 16
+// The Histories and SentAfter follow it, if they are set. It reports whether each shard has its Merging, and its Widenings.
+func (n *Notice) walkFlags(c *codec.C) (hasMerging, hasWidenings bool) {
+	const standby, archives, histories, timed, merging, widened = 1, 2, 4, 8, 16, 32
 	var flags uint8
 	if n.hasMerging() {
 		flags |= merging
+	}
+	if n.hasWidenings() {
+		flags |= widened
 	}
 	if n.Standby {
 		flags |= standby
@@ -143,7 +163,7 @@ func (n *Notice) walkFlags(c *codec.C) bool {
 	if n.SentAfter != 0 {
 		flags |= timed
 	}
-	if codec.Uint(c, &flags); flags > standby|archives|histories|timed|merging {
+	if codec.Uint(c, &flags); flags > standby|archives|histories|timed|merging|widened {
 		c.Fail("a notice has an unknown flag")
 	} else if c.Decoding() {
 		n.Standby, n.Archives = flags&standby != 0, flags&archives != 0
@@ -158,7 +178,7 @@ func (n *Notice) walkFlags(c *codec.C) bool {
 			c.Fail("a notice has an uptime of zero")
 		}
 	}
-	return flags&merging != 0
+	return flags&merging != 0, flags&widened != 0
 }
 
 // WindowStart returns the oldest epoch of the window (R16).

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -34,7 +35,7 @@ func newDraft(v *Version, i int) draft {
 
 // roomyRecords is the most records that a merge or an even split puts in a
 // page, so that the next write does not split it again.
-func (s *Store) roomyRecords() int { return max(1, s.pageRecords*3/4) }
+func roomyRecords(pageRecords int) int { return max(1, pageRecords*3/4) }
 
 // sparse reports whether d is small enough to be merged, or is about to be. A page that a transaction
 // empties may never be written again, so it is left for a neighbour that is emptied later to take in.
@@ -105,7 +106,7 @@ func (b *application) mergeSparse(dirty []draft) (merged []draft, freed []uint32
 				return false, err
 			}
 		}
-		if d.count > 0 && other.count > 0 && int(d.count+other.count) > s.roomyRecords() {
+		if d.count > 0 && other.count > 0 && int(d.count+other.count) > roomyRecords(s.pageRecords) {
 			return false, nil
 		}
 		left, right := *d, other
@@ -133,22 +134,39 @@ func (b *application) mergeSparse(dirty []draft) (merged []draft, freed []uint32
 	return merged, freed, nil
 }
 
-// cut adds to b.pages those that d becomes, whose digests file may have to give. An overfull
-// draft is cut evenly into roomy pages, or into full ones and a rest if its keys
+// A Cutting says into which pages the records of one are put.
+type Cutting struct {
+	Pieces        int
+	count, packed int // packed is zero if the pieces are even
+}
+
+// NewCutting cuts an overfull page evenly into roomy ones, or into full ones and a rest if its keys
 // were appended, or evenly into as many as there are slots for.
-func (b *application) cut(d *draft, free *freeSlots) error {
-	s, v := b.store, b.from
-	count, pieces, packed := int(d.count), 1, false
-	free.left += d.claim
-	if count > s.pageRecords {
-		each := s.roomyRecords()
-		if packed = d.appended; packed {
-			each = s.pageRecords
-		}
-		if pieces = (count + each - 1) / each; pieces > free.left+1 {
-			pieces, packed = free.left+1, false
-		}
+func NewCutting(count, pageRecords, freeSlots int, appended bool) Cutting {
+	if count <= pageRecords {
+		return Cutting{Pieces: 1, count: count}
 	}
+	c, each := Cutting{count: count}, roomyRecords(pageRecords)
+	if appended {
+		each, c.packed = pageRecords, pageRecords
+	}
+	if c.Pieces = (count + each - 1) / each; c.Pieces > freeSlots+1 {
+		c.Pieces, c.packed = freeSlots+1, 0
+	}
+	return c
+}
+
+// Records returns how many go in piece i, which is not the last.
+func (c Cutting) Records(i int) int {
+	return cmp.Or(c.packed, c.count*(i+1)/c.Pieces-c.count*i/c.Pieces)
+}
+
+// cut adds to b.pages those that d becomes, whose digests file may have to give.
+func (b *application) cut(d *draft, free *freeSlots) error {
+	v := b.from
+	free.left += d.claim
+	cutting := NewCutting(int(d.count), b.store.pageRecords, free.left, d.appended)
+	pieces := cutting.Pieces
 	if d.hashed && pieces == 1 {
 		b.pages = append(b.pages, wire.PageInfo{Slot: d.slot, Lo: v.dir.fence(d.from), Digest: d.digest})
 		return nil
@@ -163,10 +181,7 @@ func (b *application) cut(d *draft, free *freeSlots) error {
 	for i := range pieces {
 		p, hi := d.cachedPage, v.dir.fence(d.to)
 		if i < pieces-1 {
-			n := count*(i+1)/pieces - count*i/pieces
-			if packed {
-				n = s.pageRecords
-			}
+			n := cutting.Records(i)
 			var last []byte
 			for p.entries = rest; n > 0; n-- {
 				last, rest = rest.Key(), rest.Rest()

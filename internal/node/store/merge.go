@@ -16,7 +16,7 @@ import (
 // gains may still have rows from before a split, and those must never show again.
 
 // Merge returns what v becomes when batch seq takes over the next shard's keys and records. Its
-// last page grows to the new end, and the records are then put as writes would be.
+// last page grows to the new end, and the records are then put as writes would be. Package backup retraces this.
 func (s *Store) Merge(v *Version, seq uint64, m *wire.Merge) (*Version, error) {
 	if _, hi := v.Range(); !bytes.Equal(m.Pages[0].Lo, hi) {
 		return nil, v.errorf("batch %d cannot take over the keys from %x", seq, m.Pages[0].Lo)

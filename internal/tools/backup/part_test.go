@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -11,6 +12,8 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
+	"github.com/shardroot/shardroot/internal/node/repair"
+	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -24,13 +27,18 @@ func sample(tb testing.TB) (*verify.Verifier, [][]byte) {
 	for i := range sampleRecords {
 		writes = append(writes, readstest.Put(fmt.Sprint("a", i), strings.Repeat("v", i)))
 	}
-	epoch, reads := c.Seal(writes...), c.Nodes[0].Reads
+	return c.Verifier, partOf(tb, c, c.Seal(writes...), verify.Shard{Hi: []byte("g")})
+}
+
+func partOf(tb testing.TB, c *readstest.Cluster, epoch uint64, shard verify.Shard) [][]byte {
+	tb.Helper()
+	reads := c.Nodes[0].Reads
 	root, err := reads.Root(epoch)
 	if err != nil {
 		tb.Fatal(err)
 	}
-	items := [][]byte{codec.Append(nil, &partHeader{root.Signed, verify.Shard{Hi: []byte("g")}})}
-	for q, more := (verify.Question{End: []byte("g")}), true; more; {
+	items := [][]byte{codec.Append(nil, &partHeader{root.Signed, shard})}
+	for q, more := (verify.Question{Start: shard.Lo, End: shard.Hi}), true; more; {
 		segment, err := reads.Range(nil, epoch, proof.Question{Start: q.Start, End: q.End, Limit: 5})
 		if err != nil {
 			tb.Fatal(err)
@@ -42,7 +50,7 @@ func sample(tb testing.TB) (*verify.Verifier, [][]byte) {
 		items = append(items, segment)
 		q, more = q.After(proven)
 	}
-	return c.Verifier, items
+	return items
 }
 
 func join(items ...[]byte) []byte {
@@ -94,19 +102,19 @@ func FuzzPart(f *testing.F) {
 			t.Errorf("got %d records, want %d", p.Records, sampleRecords)
 		}
 		// A node reads a part without checking it, and must survive whatever repair asks.
-		p, err := parsePart(bytes.NewReader(data), int64(len(data)))
-		if err != nil {
-			return
+		spares := &Spares{Dir: t.TempDir(), Params: v.Key().Params(), PageRecords: 4}
+		if err := os.WriteFile(partPath(spares.Dir, 0), data, 0o600); err != nil {
+			t.Fatal(err)
 		}
-		peer, err := newStandIn(p, v.Key().Params())
-		if err != nil {
-			return
-		}
-		for i := range peer.pages {
-			if records, err := peer.pageRecords(i); err == nil {
-				_, _ = peer.values(records)
+		_ = spares.try(&wire.ShardState{Hi: []byte("g")}, func(call repair.Call) error {
+			list, _ := wire.As[*wire.RepairPages](call(&wire.RepairRequest{Part: wire.PagesPart}))
+			for i := range list.Pages {
+				if got, err := wire.As[*wire.RepairRecords](call(&wire.RepairRequest{Part: wire.RecordsPart, Pages: []uint32{uint32(i)}})); err == nil {
+					_, _ = call(&wire.RepairRequest{Part: wire.ValuesPart, Records: got.Pages[0]})
+				}
 			}
-		}
+			return replica.ErrDiverged
+		})
 	})
 }
 
