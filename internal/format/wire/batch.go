@@ -35,7 +35,7 @@ type Requests struct {
 	// Kept has the prefixes under which the parts' writes leave versions, in order of first use (H2).
 	Kept kept.Prefixes
 	// Provisional, with Parts, says that a part's failed condition ceases to count if a later batch of the same
-	// cut writes a key that it tests (T8). It is set from format 5 on.
+	// cut writes a key that it tests (T8), and that the parts move no page until one is taken (T3). It is set from format 5 on.
 	Provisional bool
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 )
 
 // This file holds what nodes and sealers tell each other of transactions (T4 to T7).
@@ -37,13 +38,19 @@ func (o *Offer) Walk(c *codec.C) {
 	o.Delta.Walk(c)
 }
 
+// Writes reports whether the part changes a record.
+func (o *Offer) Writes() bool { return !o.Delta.Data.IsInfinity() }
+
 // Offers are those of an attestation's head. They count only in a seal of that head in Epoch, and
 // only if both attesters give the same Epoch and Hash (T4).
 type Offers struct {
 	Epoch uint64
-	Hash  Hash // HashOffers of the List
+	Hash  Hash // the Sum
 	// The rest comes from the primary only. List is ascending by Part, and may be empty.
 	List []Offer
+	// Arranging, unless nil, splits and merges the pages on which the List was worked out. It
+	// is taken if and only if an offer is that Writes (T3).
+	Arranging *Commitment
 	// Failed has the batch's parts whose conditions are false. It is a hint, and not attested.
 	Failed []Fingerprint
 	// Contested, another hint, has those with a key that plain writes have lately had.
@@ -57,6 +64,20 @@ func (o *Offers) Walk(c *codec.C) {
 	codec.List(c, &o.List)
 	walkFingerprints(c, &o.Failed)
 	o.Contested.Walk(c)
+	if release.Five.In(c) {
+		codec.Optional(c, &o.Arranging)
+	}
+}
+
+// Sum returns the hash of all that a backup computes of o.
+func (o *Offers) Sum() Hash {
+	sum := HashOffers(o.List)
+	if o.Arranging == nil {
+		return sum
+	}
+	// No offer starts like this, since that is beyond MaxParts.
+	data := o.Arranging.Data.Bytes()
+	return sha256.Sum256(slices.Concat([]byte("\xff\xffarranging"), sum[:], data[:]))
 }
 
 // HashOffers returns the hash of all that a backup computes of some offers, which is all but their terms.

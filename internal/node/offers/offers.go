@@ -32,6 +32,8 @@ type List struct {
 	contested []uint64 // the hashes of the parts' keys that plain writes have written
 	// states has the slots before the first offer, and after each.
 	states []commitment.Vector
+	// unarranged, unless nil, has them before pages were split or merged for the offers.
+	unarranged *commitment.Vector
 }
 
 // A use is what has been done to a key that some part names.
@@ -83,6 +85,19 @@ func Make(trial *store.Trial, parts []wire.Txn, cut []Plain) *List {
 	return l
 }
 
+// MakeArranged is Make for parts that [store.Store.TakeArranged] will take.
+func MakeArranged(trial *store.Trial, parts []wire.Txn, cut []Plain) (*List, error) {
+	arranged, err := trial.Arranged(parts)
+	if err != nil {
+		return nil, err
+	}
+	l := Make(arranged, parts, cut)
+	if arranged != trial {
+		l.unarranged = new(trial.Values())
+	}
+	return l, nil
+}
+
 // bars reports whether an operation on the key has to wait for another epoch. A plain write must show
 // in the root that acknowledges it, and a check comes after the plain writes. A check bars nothing,
 // since anyone may check any key, in a transaction that it never sends whole.
@@ -125,6 +140,9 @@ func (l *List) Attest(slice *commitment.Slice, epoch uint64, primary bool) (*wir
 	for i := range moves {
 		moves[i] = commitment.Move{Slice: slice, From: l.states[i], To: l.states[i+1]}
 	}
+	if l.unarranged != nil {
+		moves = append(moves, commitment.Move{Slice: slice, From: *l.unarranged, To: l.states[0]})
+	}
 	deltas, err := commitment.Deltas(moves, primary)
 	if err != nil {
 		return nil, err
@@ -133,9 +151,12 @@ func (l *List) Attest(slice *commitment.Slice, epoch uint64, primary bool) (*wir
 	for i := range list {
 		list[i].Delta = wire.Commitment(deltas[i])
 	}
-	out := &wire.Offers{Epoch: epoch, Hash: wire.HashOffers(list)}
-	if primary {
-		out.List, out.Failed = list, l.failed
+	out := &wire.Offers{Epoch: epoch, List: list, Failed: l.failed}
+	if l.unarranged != nil {
+		out.Arranging = new(wire.Commitment(deltas[len(list)]))
+	}
+	if out.Hash = out.Sum(); !primary {
+		return &wire.Offers{Epoch: epoch, Hash: out.Hash}, nil
 	}
 	return out, nil
 }

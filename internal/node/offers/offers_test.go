@@ -24,9 +24,10 @@ const number, pageRecords = 5, 4
 // A shard is one replica's real store and opening key.
 type shard struct {
 	*testing.T
-	setup   *committest.Setup
-	store   *store.Store
-	version *store.Version
+	setup      *committest.Setup
+	store      *store.Store
+	version    *store.Version
+	formatFour bool
 }
 
 func newShard(t *testing.T, memoryBytes int64) *shard {
@@ -51,11 +52,21 @@ func (s *shard) must(err error) {
 
 // offer applies a batch, and returns what a member attests of it.
 func (s *shard) offer(writes []wire.Write, parts []wire.Txn, primary bool) *wire.Offers {
-	v, applied, err := s.store.ApplyWith(new(store.Aids), s.version, s.version.Seq()+1, writes, parts)
+	var visits []wire.Txn
+	if s.formatFour {
+		visits = parts
+	}
+	v, applied, err := s.store.ApplyWith(new(store.Aids), s.version, s.version.Seq()+1, writes, visits)
 	s.must(err)
 	trial, err := s.store.Try(v, parts)
 	s.must(err)
-	list := offers.Make(trial, parts, []offers.Plain{{Writes: writes, Applied: applied}})
+	var list *offers.List
+	if cut := []offers.Plain{{Writes: writes, Applied: applied}}; s.formatFour {
+		list = offers.Make(trial, parts, cut)
+	} else {
+		list, err = offers.MakeArranged(trial, parts, cut)
+		s.must(err)
+	}
 	attested, err := list.Attest(s.setup.Slice(s.T, number), 1, primary)
 	s.must(err)
 	s.version = v
@@ -63,7 +74,11 @@ func (s *shard) offer(writes []wire.Write, parts []wire.Txn, primary bool) *wire
 }
 
 func (s *shard) take(parts []wire.Txn, taken wire.Bitmap) {
-	v, err := s.store.Take(s.version, s.version.Seq()+1, parts, taken)
+	take := s.store.TakeArranged
+	if s.formatFour {
+		take = s.store.Take
+	}
+	v, err := take(s.version, s.version.Seq()+1, parts, taken)
 	s.must(err)
 	s.must(s.store.Commit([]store.Step{{To: v, Epoch: v.Seq()}}))
 	s.version = v
@@ -152,9 +167,17 @@ func TestT3WhichPartsAreOffered(t *testing.T) {
 	}
 }
 
+func inBothFormats(t *testing.T, test func(t *testing.T, formatFour bool)) {
+	t.Run("format 4", func(t *testing.T) { test(t, true) })
+	t.Run("format 5", func(t *testing.T) { test(t, false) })
+}
+
 // The backup has too little memory to keep any page, so it takes other paths through the store.
-func TestT7TheDeltasThatAreTakenAddUpToTheCommitBatch(t *testing.T) {
+func TestT7TheDeltasThatAreTakenAddUpToTheCommitBatch(t *testing.T) { inBothFormats(t, addUpDeltas) }
+
+func addUpDeltas(t *testing.T, formatFour bool) {
 	primary, backup, random := newShard(t, 16<<20), newShard(t, 1<<10), rand.New(rand.NewPCG(1, 2))
+	primary.formatFour, backup.formatFour = formatFour, formatFour
 	want, chained := map[string]wire.Hash{}, 0
 	for epoch := range 120 {
 		randomOp := func(key int) wire.Op {
@@ -187,6 +210,12 @@ func TestT7TheDeltasThatAreTakenAddUpToTheCommitBatch(t *testing.T) {
 		}
 
 		sum := primary.report()
+		add := func(delta *wire.Commitment) {
+			sum.Data = curve.Add(&sum.Data, &delta.Data)
+			for i := range sum.Terms {
+				sum.Terms[i] = curve.Add(&sum.Terms[i], &delta.Terms[i])
+			}
+		}
 		var taken wire.Bitmap
 		for _, o := range attested.List {
 			delta := []commitment.Report{commitment.Report(o.Delta)}
@@ -197,9 +226,10 @@ func TestT7TheDeltasThatAreTakenAddUpToTheCommitBatch(t *testing.T) {
 				continue
 			}
 			taken.Add(int(o.Part))
-			chained, sum.Data = chained+len(o.Needs), curve.Add(&sum.Data, &o.Delta.Data)
-			for i := range sum.Terms {
-				sum.Terms[i] = curve.Add(&sum.Terms[i], &o.Delta.Terms[i])
+			chained += len(o.Needs)
+			if add(&o.Delta); attested.Arranging != nil && o.Writes() {
+				add(attested.Arranging)
+				attested.Arranging = nil
 			}
 			for _, op := range parts[o.Part].Ops {
 				apply(op)
@@ -221,8 +251,13 @@ func TestT7TheDeltasThatAreTakenAddUpToTheCommitBatch(t *testing.T) {
 }
 
 func TestPagesThatOnlyTransactionsWriteAreSplitAndMerged(t *testing.T) {
+	inBothFormats(t, fillAndEmpty)
+}
+
+func fillAndEmpty(t *testing.T, formatFour bool) {
 	const records = 100
 	s := newShard(t, 1<<20)
+	s.formatFour = formatFour
 	run := func(sign string) {
 		for i := 0; i < records; i += 2 {
 			parts := []wire.Txn{part(fmt.Sprintf("%s%03d %[1]s%03[3]d", sign, i, i+1))}
@@ -248,5 +283,27 @@ func TestPartsThatPileOnOnePageWaitOnceTheyCostTooMuch(t *testing.T) {
 	}
 	if got := len(newShard(t, 1<<20).offer(nil, parts, true).List); got != 128 {
 		t.Errorf("%d parts are offered, want 128", got)
+	}
+}
+
+func TestT3PartsThatChangeNoRecordMoveNoPage(t *testing.T) {
+	s := newShard(t, 1<<20)
+	run := func(taken wire.Bitmap, parts ...wire.Txn) *wire.Offers {
+		attested := s.offer(nil, parts, true)
+		s.take(parts, taken)
+		return attested
+	}
+	// The first leaves a page overfull, and the last leaves two that could be one.
+	for _, before := range [][]string{{"+a +b +c +d +e +f +g +h +i"}, {"+j", "-b -c -d -e -f"}} {
+		for _, ops := range before {
+			run(wire.Bitmap{1}, part(ops))
+		}
+		want := s.report().Data
+		if run(wire.Bitmap{1}, part("+a -z"), part("-g")).Arranging == nil {
+			t.Fatalf("after %q no page is due", before)
+		}
+		if s.report().Data != want {
+			t.Errorf("after %q the commitment has changed, and no record has", before)
+		}
 	}
 }

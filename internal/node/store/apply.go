@@ -33,8 +33,8 @@ type Aids struct {
 	Extract, Brief           []byte
 }
 
-// ApplyWith is Apply with aids, for a batch that may have parts. It splits and merges the pages that
-// those would write, since Take does not. Otherwise pages that only transactions write would grow for ever.
+// ApplyWith is Apply with aids, and for a batch of format 4 with its parts. It splits and merges the
+// pages that those would write, which later formats leave to TakeArranged.
 func (s *Store) ApplyWith(aids *Aids, v *Version, seq uint64, writes []wire.Write, parts []wire.Txn) (*Version, []bool, error) {
 	how, all := manner{visitsFrom: len(writes), aids: aids, makesExtract: aids.WantsExtract}, withVisits(writes, parts)
 	if !how.makesExtract {

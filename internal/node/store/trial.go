@@ -25,6 +25,31 @@ func withVisits(writes []wire.Write, parts []wire.Txn) []wire.Write {
 	return all
 }
 
+// arranged returns v with the pages that parts would write split or merged, or v itself if none is due. Otherwise
+// pages that only transactions write would grow for ever. The result is only for trying and taking those parts.
+func (s *Store) arranged(v *Version, parts []wire.Txn) (*Version, error) {
+	next, _, err := s.apply(v, v.Seq()+1, withVisits(nil, parts), manner{})
+	if err != nil || next.dir == v.dir {
+		return v, err
+	}
+	next.top = v.top
+	return next, nil
+}
+
+// TakeArranged is Take on the arranged pages, if that changes a record. If not, the pages stay as
+// they are, so that an export of v can still bring the shard back.
+func (s *Store) TakeArranged(v *Version, seq uint64, parts []wire.Txn, taken wire.Bitmap) (*Version, error) {
+	arranged, err := s.arranged(v, parts)
+	if err != nil {
+		return nil, err
+	}
+	next, err := s.Take(arranged, seq, parts, taken)
+	if err == nil && len(next.top.unsaved.Load().changes) == 0 {
+		next.dir, next.values = v.dir, v.values
+	}
+	return next, err
+}
+
 // Take returns the version after the writes of the parts that are taken. It tests no condition.
 func (s *Store) Take(v *Version, seq uint64, parts []wire.Txn, taken wire.Bitmap) (*Version, error) {
 	var writes []wire.Write
@@ -80,6 +105,16 @@ func (s *Store) Try(v *Version, parts []wire.Txn) (*Trial, error) {
 		})
 	}
 	return t, nil
+}
+
+// Arranged returns a trial of parts on the pages that TakeArranged will give them, which is t itself if
+// those are the same. t must be of all their keys, and have had no writes.
+func (t *Trial) Arranged(parts []wire.Txn) (*Trial, error) {
+	v, err := t.store.arranged(t.version, parts)
+	if err != nil || v == t.version {
+		return t, err
+	}
+	return t.store.Try(v, parts)
 }
 
 func (t *Trial) read(places []int) error {

@@ -140,13 +140,16 @@ func Misfits(checker *commitment.Checker, lists []*List, random *rand.ChaCha8) (
 	var deltas [][]commitment.Report
 	for _, l := range lists {
 		offers := l.Offers.List
-		if !wellFormed(offers) || wire.HashOffers(offers) != l.Offers.Hash {
+		if !wellFormed(offers) || l.Offers.Sum() != l.Offers.Hash {
 			failed = append(failed, l)
 			continue
 		}
 		reports := make([]commitment.Report, len(offers))
 		for i := range offers {
 			reports[i] = commitment.Report(offers[i].Delta)
+		}
+		if arranging := l.Offers.Arranging; arranging != nil {
+			reports = append(reports, commitment.Report(*arranging))
 		}
 		attested, shards, deltas = append(attested, l), append(shards, l.Shard), append(deltas, reports)
 	}

@@ -24,6 +24,7 @@ type txn struct {
 type offering struct {
 	cut       *ledger.Cut
 	offers    []wire.Offer
+	arranging *wire.Commitment
 	contested wire.Bitmap
 	txns      []*txn // of each offer
 }
@@ -62,7 +63,7 @@ func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.
 		// One cut that has ceased to fit would cost the epoch all its transactions (T6).
 		doubtful := granting(s.Shard(cut.Shard)) || b.rebooting[cut.Primary] || b.rebooting[cut.Backup]
 		if !doubtful && !handedBack[cut.Shard] {
-			offerings = append(offerings, offering{cut: cut, offers: l.Offers.List, contested: l.Offers.Contested})
+			offerings = append(offerings, offering{cut: cut, offers: l.Offers.List, arranging: l.Offers.Arranging, contested: l.Offers.Contested})
 		}
 	}
 	if b.last.txns = choose(offerings); b.favouredIn+1 == seal.Epoch {
@@ -129,11 +130,17 @@ func (t *txn) drop() {
 func take(offerings []offering) {
 	var outcomes []*ledger.Outcome
 	var sums []curve.SmallSum // for each outcome, its data and then its P's
-	ones := slices.Repeat([]int64{1}, 1+wire.MaxParts)
+	ones := slices.Repeat([]int64{1}, 2+wire.MaxParts)
 	for _, f := range offerings {
 		outcome, points := new(ledger.Outcome), [][]curve.Point{{f.cut.Data}}
 		for _, p := range f.cut.Top {
 			points = append(points, []curve.Point{p})
+		}
+		add := func(delta *wire.Commitment) {
+			points[0] = append(points[0], delta.Data)
+			for level := 1; level < len(points); level++ { // The first term is the tag, which has done its job.
+				points[level] = append(points[level], delta.Terms[level])
+			}
 		}
 		var taken []wire.Fingerprint
 		for i, o := range f.offers {
@@ -141,9 +148,10 @@ func take(offerings []offering) {
 				continue
 			}
 			outcome.Taken.Add(int(o.Part))
-			taken, points[0] = append(taken, o.Fingerprint), append(points[0], o.Delta.Data)
-			for level := 1; level < len(points); level++ { // The first term is the tag, which has done its job.
-				points[level] = append(points[level], o.Delta.Terms[level])
+			taken = append(taken, o.Fingerprint)
+			if add(&o.Delta); f.arranging != nil && o.Writes() {
+				add(f.arranging)
+				f.arranging = nil
 			}
 		}
 		if len(taken) == 0 {

@@ -45,7 +45,7 @@ func (c *cluster) misreport(liar wire.Peer, lie func(*wire.Offer), rehash bool) 
 				lie(&offers.List[k])
 			}
 			if rehash {
-				offers.Hash = wire.HashOffers(offers.List)
+				offers.Hash = offers.Sum()
 			}
 			r.Attestations[i].Offers = &offers
 		}
