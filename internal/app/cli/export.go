@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -39,7 +40,7 @@ func exportCommand(a *app) *cobra.Command {
 		Long: "Write one epoch's records to FOLDER while writes continue, one file for each shard.\n" +
 			"With an operator's credential it pins the epoch, and may then outlast the proof window.\n" +
 			"Run it again to fetch only the parts that are missing or damaged. Without --epoch, it fails on\n" +
-			"a folder whose export is finished, since that would be no new backup.\n\n" +
+			"a folder whose export is finished, or was left 15 minutes ago, since that would be no new backup.\n\n" +
 			"If witnesses are required, the root of an export that is resumed must have them. With every\n" +
 			"sealer down it pins nothing, and begins only if every shard is served.",
 		Example: "  shardroot export backups/monday\n  shardroot export --epoch 4100 --share 2/8 backups/4100",
@@ -110,6 +111,11 @@ func (a *app) openOrBeginExport(c *client.Client, dir string, when *whenFlags, a
 	case err == nil && at != nil && when.epoch != e.Signed.Epoch:
 		return nil, false, usageErrorf("%s holds an export of epoch %d, not %d", dir, e.Signed.Epoch, when.epoch)
 	case err == nil:
+		if at == nil {
+			if err := checkResumable(e); err != nil {
+				return nil, false, err
+			}
+		}
 		a.warn("%s already holds an export of epoch %d; going on with that one", dir, e.Signed.Epoch)
 		return e, true, e.Resume(when.cmd.Context(), c, config.Witnesses)
 	case !errors.Is(err, fs.ErrNotExist):
@@ -119,6 +125,19 @@ func (a *app) openOrBeginExport(c *client.Client, dir string, when *whenFlags, a
 	}
 	e, err = backup.Begin(when.cmd.Context(), c, config, dir, at...)
 	return e, false, err
+}
+
+// resumeWithin is the ten minutes that the manual allows, and time for a run to give up on a shard.
+const resumeWithin = 15 * time.Minute
+
+// checkResumable keeps a job that runs nightly from mending an earlier night's export, and calling that its backup.
+func checkResumable(e *backup.Export) error {
+	last, err := e.LastWritten()
+	if err == nil && time.Since(last) > resumeWithin {
+		err = fmt.Errorf("nothing was exported: %s holds an export of epoch %d from %s. Name a new folder for a new one, "+
+			"or add --epoch %[2]d to check and mend this one", e.Dir, e.Signed.Epoch, humanize.Time(last))
+	}
+	return err
 }
 
 func verifyExportCommand(a *app) *cobra.Command {

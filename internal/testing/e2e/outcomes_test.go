@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"filippo.io/torchwood"
 
@@ -93,6 +94,14 @@ func TestExitCodesSayWhatWasDone(t *testing.T) {
 		if out := sh.text(t, 1, "export", dir); out.Stdout != "" || !strings.Contains(out.Stderr, "finished export of epoch "+epoch) {
 			t.Errorf("got %+v, want only an error that names the old epoch", out)
 		}
+		// Nor is last night's export a new backup because it lacks parts.
+		parts, err := filepath.Glob(filepath.Join(dir, "shard-*"))
+		Check(t, err)
+		for _, path := range parts {
+			Check(t, os.Remove(path))
+		}
+		Check(t, os.Chtimes(filepath.Join(dir, "manifest"), time.Time{}, time.Now().Add(-24*time.Hour)))
+		sh.text(t, 1, "export", dir).want(t, 1, "nothing was exported")
 		sh.last(t, 0, "export", dir, "--epoch", epoch).want(t, "ok", true)
 		if !maps.Equal(Files(t, dir), before) {
 			t.Error("the finished export was changed")

@@ -9,7 +9,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -80,6 +82,24 @@ func (e *Export) Resume(ctx context.Context, c *client.Client, required client.W
 		err = fmt.Errorf("%w: %s has another root for epoch %d than the registry's log", client.ErrBadProof, e.Dir, signed.Epoch)
 	}
 	return err
+}
+
+// LastWritten returns when the manifest or a part, whole or not, was last written.
+func (e *Export) LastWritten() (last time.Time, err error) {
+	entries, err := os.ReadDir(e.Dir)
+	for _, entry := range entries {
+		if entry.Name() != manifestFile && !strings.HasPrefix(entry.Name(), partPrefix) {
+			continue
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return last, err
+		}
+		if info.ModTime().After(last) {
+			last = info.ModTime()
+		}
+	}
+	return last, err
 }
 
 // Fetch writes each part of a share that is missing or damaged. The epoch must
