@@ -179,7 +179,7 @@ func TestOnlyWholeTransactionsAreTaken(t *testing.T) {
 
 func TestOffersThatMustNotCount(t *testing.T) {
 	rehash := func(r *round) {
-		hash := wire.HashOffers(r.primary[1].Offers.List)
+		hash := r.primary[1].Offers.Sum()
 		r.primary[1].Offers.Hash, r.backup[1].Offers.Hash = hash, hash
 	}
 	for name, spoil := range map[string]func(*round){
@@ -202,6 +202,8 @@ func TestOffersThatMustNotCount(t *testing.T) {
 		"unchecked":         func(r *round) { r.mostOffers = 2 },
 		"a grant":           func(r *round) { r.granting = true },
 		"a hand-back":       func(r *round) { r.seal.Changes = []ledger.Change{{Kind: ledger.HandBack, Shard: 1}} },
+		"unattested pages":  func(r *round) { r.primary[1].Offers.Arranging = &r.primary[1].Offers.List[1].Delta },
+		"pages, no terms":   func(r *round) { r.primary[1].Offers.Arranging = new(wire.Commitment); rehash(r) },
 		"a new boot": func(r *round) {
 			r.seal.Cuts[1].Backup.Node = 3
 			r.book.HearHello(&ledger.Node{PeerInfo: wire.PeerInfo{ID: 3}, Boot: 1}, &wire.Hello{Boot: 2, Replaces: 1})
