@@ -3,7 +3,11 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (9)
+## Bugs: open (10)
+
+### Lost data
+
+- [An export may not bring back an unwritten range that has shared a shard with written keys](bugs/written-neighbour-spoils-export.md)
 
 ### Wrong answer
 
@@ -42,7 +46,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (507)
+## Bugs: fixed (510)
 
 ### Lost data
 
@@ -70,6 +74,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Old roots were lost if the only sealer that had them went back just after a founding](bugs/log-outlives-the-old-roots.md)
 - [A long bulk delete removed records that were written after it began](bugs/long-delete-takes-newer-records.md)
 - [Five minutes of failed reads destroyed the intact rows of a pinned epoch, and of the proof window](bugs/long-read-error-loses-a-pin.md)
+- [An export could not bring a lost shard back once that had merged, though nothing was written since](bugs/merge-spoils-export.md)
 - [A node that missed the seal of a batch dropped it, though it was one of two copies of that epoch](bugs/missed-seal-drops-attested-batch.md)
 - [Sealers on old disks signed an epoch a second time, while the only nodes that knew of it were down](bugs/one-epoch-signed-twice-k1.md)
 - [Once no sealer had one old root, a new disk fetched no later one, so changing disks in turn lost the whole history](bugs/one-lost-root-loses-all-later-ones.md)
@@ -97,6 +102,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`ready` stops waiting for the last copy of the proof window when the node that has it restarts or pauses](bugs/ready-passes-beside-a-silent-holder.md)
 - [`ready` passes on a former holder whose new disk leaves one copy of the proof window](bugs/ready-passes-on-a-former-holder.md)
 - [A running sealer whose root log was deleted stayed ready, and old roots were lost at the next restart](bugs/ready-with-deleted-root-log.md)
+- [After a refused transaction, an export could not bring back a shard that nobody had written](bugs/refused-transaction-spoils-export.md)
 - [A former holder was released, and deleted the last copy of a pinned epoch](bugs/released-holder-had-the-last-pin.md)
 - [A node that had been replaced deleted the last copy of a shard after four minutes of failed reads](bugs/released-node-deletes-what-it-cannot-read.md)
 - [`remove` takes the last copy of the past, trusting an archive that has just died](bugs/remove-trusts-a-dead-archive.md)
@@ -163,6 +169,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Ctrl-C left the copy of `watch --state | import` wrong for good](bugs/interrupted-feed-loses-changes.md)
 - [A root that was dated in the future passed as the latest until long after sealing had stopped](bugs/k2-future-root-counts-as-latest.md)
 - [A killed `import` behind `watch --state` left the copy wrong for good](bugs/killed-import-leaves-a-copy-wrong.md)
+- [`export` mended an old export, and reported it as a new backup](bugs/mended-export-passes-for-new.md)
 - [A replica with a flipped bit can call a refused write sealed](bugs/miscomputed-outcome-is-told.md)
 - [Sealers on old disks signed an epoch a second time, which only a new node had shown](bugs/newcomer-roots-signed-twice.md)
 - [The next page of a listing showed versions as records](bugs/next-page-shows-versions.md)
@@ -650,6 +657,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Fitting what kernels, balancers and other tools expect](outside-habits.md)
 - [Overload](overload.md)
 - [A store built around pages](page-store.md)
+- [Making a shard's pages from an export's](pages-of-an-export.md)
 - [Pages: the digest and the proof layout](pages.md)
 - [When a watcher passes over epochs, and where it goes on](passing-gaps.md)
 - [Keeping acknowledgements in time on full cores](peak.md)
