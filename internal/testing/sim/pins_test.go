@@ -261,6 +261,7 @@ func TestAPinWithNoCopyIsReportedAndNotAwaited(t *testing.T) {
 
 func TestOnlyTheWindowsLastCopyIsAwaited(t *testing.T) {
 	c := scenario(t, oneShard)
+	c.blockScarceCopies()
 	c.startWriting(c.interval / 8)
 	c.seals(c.window)
 	awaited := func(after string, want int) {

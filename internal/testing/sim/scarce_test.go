@@ -23,6 +23,14 @@ func (c *cluster) writeEpochs(n int) (epochs []uint64) {
 	return epochs
 }
 
+// blockScarceCopies is for tests of the count, whose scarce epochs would otherwise be copied before they look.
+func (c *cluster) blockScarceCopies() {
+	c.Blocked = func(_, _ wire.Peer, m wire.Message) bool {
+		_, asks := m.(*wire.ScarceRequest)
+		return asks
+	}
+}
+
 // twoProve requires that two running nodes have all the records of each shard at the epochs.
 func (c *cluster) twoProve(epochs ...uint64) {
 	c.t.Helper()
