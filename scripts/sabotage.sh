@@ -318,7 +318,8 @@ sabotage "the window's end for gathered reads" 'FAIL' \
 judges=(./internal/sealer -run 'RootLog|SyncFailed|FailedReadOfTheArchive')
 
 sabotage "the sync of old roots before a sealer is ready" 'FAIL: TestReadySealerHolds' \
-	internal/sealer/chronicling.go '(compacted != nil || found != nil)' 'compacted != nil'
+	internal/sealer/chronicling.go '(compacted != nil || found != nil)' 'compacted != nil' \
+	internal/sealer/inherit.go 'r.roots.Sync()' 'nil'
 
 sabotage "the rewriting of roots whose sync may have failed" 'FAIL: TestRootsWhoseSyncFailed' \
 	internal/sealer/chronicle/mend.go 'err := r.write(epoch, root); err != nil' 'err := error(nil); err != nil'
