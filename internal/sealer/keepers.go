@@ -40,6 +40,14 @@ func (s *Sealer) reviewKeepers() {
 		}
 		return ledger.KeeperAbsence
 	})
+	// A first committee may have dead keepers, which it must not shrink to before they count as silent.
+	unproven := func(p wire.Peer) bool {
+		silence := s.log.Silence(p)
+		return silence > 0 && silence <= s.interval()+keeperGrace
+	}
+	if next != nil && committee.Version == 1 && len(next.Keepers) < len(committee.Keepers) && slices.ContainsFunc(next.Keepers, unproven) {
+		return
+	}
 	if next != nil && s.log.Propose(codec.Append(nil, &ledger.Entry{Committee: next})) && len(next.Former) > 0 {
 		s.env.Log().Info("the keepers change", "to", wire.Names(next.Keepers))
 	}

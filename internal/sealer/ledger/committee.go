@@ -14,19 +14,26 @@ const KeeperAbsence = 10 * time.Minute
 
 // FirstCommittee returns the keepers of a ledger that has none: a new registry's, or one from before there were
 // keepers. It leaves out nodes that have never run, unless too few have.
+//
+// No keeper can be exchanged before an upgrade's first start, and a dead one may be drawn. So the
+// other nodes that have run fill the committee up, until a leader has seen which of them answer.
 func (s *State) FirstCommittee() keeper.Committee {
 	candidates := s.everyCandidate()
+	neverRan := func(c keeper.Candidate) bool { return s.Node(c.ID).BootCount == 0 }
 	for i := range candidates {
-		if s.Epoch > 0 && s.Node(candidates[i].ID).BootCount == 0 {
+		if s.Epoch > 0 && neverRan(candidates[i]) {
 			candidates[i].Fitness = keeper.Absent
 		}
 	}
 	var none keeper.Committee
 	var keepers []wire.Peer
-	for _, chosen := range none.Choose(candidates, s.Sealers, 0) {
-		keepers = append(keepers, chosen.ID)
+	for len(candidates) > 0 && len(keepers) < keeper.MaxKeepers {
+		for _, chosen := range none.Choose(candidates, s.Sealers, 0) {
+			keepers = append(keepers, chosen.ID)
+		}
+		candidates = slices.DeleteFunc(candidates, func(c keeper.Candidate) bool { return neverRan(c) || slices.Contains(keepers, c.ID) })
 	}
-	return *none.Begin(keepers)
+	return *none.Begin(keepers[:min(len(keepers), keeper.MaxKeepers)])
 }
 
 // NextCommittee returns what the leader should propose as Entry.Committee, or nil. s must be applied state, and

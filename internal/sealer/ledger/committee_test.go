@@ -121,8 +121,8 @@ func TestAnUpgradeDrawsNoKeeperThatHasNeverRun(t *testing.T) {
 	l := started(t)
 	seal(t, l, nil)
 	l.putNode(wire.PeerInfo{ID: 6, Domain: "new"})
-	if got := l.FirstCommittee().Keepers; len(got) != 4 || slices.Contains(got, 6) {
-		t.Errorf("the keepers are %v, want one of each domain but the new one", got)
+	if got := l.FirstCommittee().Keepers; len(got) != 5 || slices.Contains(got, 6) {
+		t.Errorf("the keepers are %v, want all but the new one", got)
 	}
 }
 
@@ -151,4 +151,17 @@ func TestKeepersAreRemovedOneAtATime(t *testing.T) {
 	amend(t, l, wire.Amendment{Remove: 4}, "the keepers are changing")
 	settleKeepers(t, l, nil)
 	amend(t, l, wire.Amendment{Remove: 4}, "")
+}
+
+func TestAnUpgradeNeedsOnlyTwoThirdsOfTheNodes(t *testing.T) {
+	for dead := wire.Peer(1); dead <= 5; dead++ {
+		l := started(t)
+		seal(t, l, nil)
+		if l.Committee = l.FirstCommittee(); len(l.Committee.Keepers) != 5 {
+			t.Fatalf("the keepers are %v, want all five nodes", l.Committee.Keepers)
+		}
+		if got := settleKeepers(t, l, map[wire.Peer]time.Duration{dead: time.Minute}); len(got) != 4 {
+			t.Errorf("without %v the keepers become %v, want one of each domain", dead, got)
+		}
+	}
 }
