@@ -46,7 +46,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (510)
+## Bugs: fixed (511)
 
 ### Lost data
 
@@ -442,6 +442,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With four of five sealers paused, nodes refused half of the requests that one sealer can answer](bugs/nodes-keep-asking-silent-sealers.md)
 - [`invite` takes `127.4` or `127.0.0.04` for a new host](bugs/odd-address-counts-as-a-new-host.md)
 - [An earlier release's `join` tried for 30 s, and ended with EOF](bugs/old-join-ends-with-eof.md)
+- [One dead node of nine held up the first start after an upgrade](bugs/one-dead-node-holds-up-the-upgrade.md)
 - [One lying node kept a watch from resuming past the window](bugs/one-liar-ends-a-watch.md)
 - [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
 - [After a restart, an outgrown node copies the shard that it had stopped following, and takes 2.5 times its --memory](bugs/outgrown-node-repairs-past-memory.md)
