@@ -32,3 +32,4 @@ The simulation has five nodes on narrow links of different widths, and 50 transa
 | Parts without partners | 0 | 400, which is all |
 
 After the burst, every third epoch still sealed none. We did not find out why.
+On real processes the shards now agree, but [the limits can stay too low](bugs/transactions-collapse-at-full-size.md).

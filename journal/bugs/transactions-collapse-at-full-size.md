@@ -1,5 +1,5 @@
 # After a restart or a burst, transactions failed for as long as the load lasted
-State: fixed
+State: open
 Kind: broken promise
 Found by: the third run of the full size, and a model that showed it on one machine
 
@@ -9,9 +9,13 @@ On one machine, 24 nodes with 1,024 shards sealed 90% of 1,500 transactions a se
 **Cause.** A transaction is taken only if all its parts are offered in one epoch. Each node chose from its backlog alone, up to a limit of its own, and the oldest first. Those had mostly been given up at another shard,
 and each offer in vain took down all that needed it. So the backlog stayed.
 
-**Fix.** The leading sealer hears what waits, and [calls the same transactions at all shards](../turns.md). The full size was not run again.
+**What is fixed.** The leading sealer hears what waits, and [calls the same transactions at all shards](../turns.md). The full size was not run again.
 
-**Test.** `TestT10TransactionsRecoverWhileTheLoadLasts`.
+**What is left.** A node takes every late epoch beside a backlog for too much work. If its machine also stalls every few epochs, its budget stays at the floor of 150 small parts for each core and epoch.
+Those 24 nodes ran again on five cores of which the host took about half, where they bore only 600 transactions a second before the fault. From 70 to 100 s after the restart, two runs sealed 13% and 38% of that.
+The second was a build that printed counts. An epoch without a stall took about 800 transactions, which is nearly all that were called, but most budgets stayed at their floors. Neither a quiet machine nor the old program at that rate was run.
+
+**Tests.** `TestT10TransactionsRecoverWhileTheLoadLasts` shows what is fixed. `TestRepeatedStallsLeaveNoLastingBacklog` is expected to fail.
 
 **Cost.** Format 5 has a field in each node's report, with about 35 bytes for each waiting part, and a new message. A registry has the old behaviour until it is finalized.
 A transaction that has lacked a part at two seals takes one more epoch once that comes. The leader sorts the waiting transactions after each seal; that time was not measured.

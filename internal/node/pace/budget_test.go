@@ -1,8 +1,11 @@
 package pace
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // rounds has ten shards share a backlog, on a node that gets so much work to the sealers in time.
@@ -56,4 +59,19 @@ func TestAStallLeavesNoLongBacklog(t *testing.T) {
 			t.Errorf("the backlog of %d epochs lasted for %d more", stall, epochs)
 		}
 	}
+}
+
+// Every fourth epoch is late, however little work it has.
+func TestRepeatedStallsLeaveNoLastingBacklog(t *testing.T) {
+	const work, capacity = 500, 10_000
+	b, backlog := NewBudget(2*time.Second, 1), 10_000
+	rounds(b, 5, backlog, 0)
+	for epoch := range 60 {
+		backlog += work - rounds(b, 1, backlog+work, capacity*min(1, epoch%4))
+	}
+	var shown error
+	if backlog > 4*work {
+		shown = fmt.Errorf("after 60 epochs the backlog is %d, and an epoch may have %d", backlog, b.Allows(capacity))
+	}
+	known.Bug(t, "transactions-collapse-at-full-size", shown)
 }
