@@ -36,7 +36,7 @@ func (n *Node) learnHistories(list wire.Histories) {
 
 // admitKept admits a write under a closed or kept prefix as a part, since only an offer knows its epoch.
 func (n *Node) admitKept(w *wire.Write, t replica.Ticket, busy wire.Reason) {
-	if s := n.route(w.Key); s != nil && busy == wire.NoReason && s.WaitingWrites() >= maxWaitingWrites {
+	if s := n.route(w.Key); s != nil && busy == wire.NoReason && (s.WaitingWrites() >= maxWaitingWrites || s.Crowds(w.Key)) {
 		busy = wire.Overloaded
 		s.writes += keptWeight
 	}

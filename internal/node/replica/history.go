@@ -62,4 +62,30 @@ func (r *Replica) losesVersion(b *Batch) bool {
 }
 
 // WaitingWrites returns how many of the parts that wait for a batch are plain writes.
-func (r *Replica) WaitingWrites() int { return r.parts.writes }
+func (r *Replica) WaitingWrites() int { return r.parts.waitingTo.all }
+
+// Crowds reports whether another write to a key could only take the place of one to a quieter key. A key takes one
+// write an epoch, so more than a part has epochs are of no use, unless their conditions fail. Half a batch is left for that.
+func (r *Replica) Crowds(key []byte) bool {
+	waiting, ordered := &r.parts.waitingTo, &r.parts.orderedTo
+	return waiting.all+ordered.all >= wire.MaxParts/2 && waiting.byKey[string(key)]+ordered.byKey[string(key)] >= partEpochs
+}
+
+// keyCounts counts the writes among some parts.
+type keyCounts struct {
+	all   int
+	byKey map[string]int
+}
+
+func (c *keyCounts) add(p *Part, sign int) {
+	if !p.Txn.IsWrite {
+		return
+	}
+	if c.all == 0 {
+		c.byKey = map[string]int{}
+	}
+	key := string(p.Txn.Ops[0].Key)
+	if c.all, c.byKey[key] = c.all+sign, c.byKey[key]+sign; c.byKey[key] == 0 {
+		delete(c.byKey, key)
+	}
+}

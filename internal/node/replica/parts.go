@@ -64,8 +64,9 @@ func (p *Part) load() Load { return Load{WorkOf(p.Txn), p.Txn.Size()} }
 // partQueue has a primary's parts.
 type partQueue struct {
 	waiting []*Part
-	writes  int                        // among those
-	pending map[wire.Fingerprint]place // those in the chain that are waited for
+	// waitingTo counts the writes among those, and orderedTo the writes that wait in the chain.
+	waitingTo, orderedTo keyCounts
+	pending              map[wire.Fingerprint]place // those in the chain that are waited for
 	// backlog is the load of the first kind, and ordered that of the second.
 	backlog, ordered Load
 	turns            Turns
@@ -74,16 +75,14 @@ type partQueue struct {
 
 func (q *partQueue) add(p *Part) {
 	q.waiting, q.backlog = append(q.waiting, p), q.backlog.Plus(1, p.load())
-	if p.Txn.IsWrite {
-		q.writes++
-	}
+	q.waitingTo.add(p, 1)
 	if p.turn = q.turns.Of[p.Txn.Fingerprint()]; p.turn == Free {
 		q.freeWork += WorkOf(p.Txn)
 	}
 }
 
 func (q *partQueue) takeAll() (all []*Part) {
-	all, q.waiting, q.backlog, q.writes, q.freeWork = q.waiting, nil, Load{}, 0, 0
+	all, q.waiting, q.backlog, q.waitingTo, q.freeWork = q.waiting, nil, Load{}, keyCounts{}, 0
 	return all
 }
 
@@ -93,6 +92,7 @@ func (q *partQueue) joins(p *Part) bool {
 	if ok {
 		at.batch.partWaiters = append(at.batch.partWaiters, partWaiter{at.index, p})
 		q.ordered = q.ordered.Plus(1, p.load())
+		q.orderedTo.add(p, 1)
 	}
 	return ok
 }
@@ -244,6 +244,7 @@ func (r *Replica) answerParts(b *Batch, f func(partWaiter) (done bool)) {
 		if done {
 			delete(r.parts.pending, w.Txn.Fingerprint())
 			r.parts.ordered = r.parts.ordered.Plus(-1, w.load())
+			r.parts.orderedTo.add(w.Part, -1)
 		}
 		return done
 	})

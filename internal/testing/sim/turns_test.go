@@ -109,3 +109,18 @@ func TestT10WritesToAKeptKeyStarveNoTransaction(t *testing.T) {
 		t.Errorf("it was not taken, and got %+v", x.answers)
 	}
 }
+
+func TestH1ABusyKeptKeyStarvesNoQuietOne(t *testing.T) {
+	l := oneShard
+	l.memoryBytes = 64 << 20
+	c := withHistory(scenario(t, l))
+	for range 4 {
+		sent := c.justAfterASeal()
+		for range wire.MaxParts + 100 {
+			c.submit(1, c.newWrite(keyName(1)))
+		}
+		if got := c.attempt(1, c.newWrite(keyName(2))); got.Outcome != wire.Sealed || got.Epoch > sent+2 {
+			t.Fatalf("a write after epoch %d got %+v", sent, got)
+		}
+	}
+}
