@@ -26,7 +26,8 @@ func TestARetryNamesTheFirstEpochInWhichAConditionFailed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f, txn, patience, want := newFake(t, nil), puts("a", "z"), time.Minute, client.Refused
-			for c := f.client(client.Options{}); must(c.Put(t.Context(), []byte("k"), nil)).Epoch < 4; {
+			for c, epoch := f.client(client.Options{}), uint64(0); epoch < 4; {
+				epoch = must(c.Put(t.Context(), []byte("k"), nil)).Epoch
 			}
 			if test.epoch == 0 {
 				patience, want = 200*time.Millisecond, client.Unknown

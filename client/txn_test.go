@@ -14,6 +14,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/signing"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // answerParts checks each part as a primary would, and applies none.
@@ -307,6 +308,38 @@ func TestALargePartThatWaitsHoldsUpNoOtherTransaction(t *testing.T) {
 	}
 	close(over)
 	waiting.Wait()
+}
+
+func TestALargePartThatWaitsHoldsUpNoOtherLargeOne(t *testing.T) {
+	t.Parallel()
+	const valueBytes = 1 << 20
+	f := newFake(t, nil)
+	came, over := make(chan struct{}), make(chan struct{})
+	arrive := sync.OnceFunc(func() { close(came) })
+	f.setAll(faults{credit: valueBytes, part: func(part *wire.Txn) wire.Result {
+		if len(part.Ops) > 1 {
+			arrive()
+			f.mu.Unlock()
+			defer f.mu.Lock()
+			<-over
+		}
+		return wire.Result{Outcome: wire.Sealed, Epoch: 1}
+	}})
+	c, stranded, other := f.client(client.Options{MaxCreditWait: time.Second}), puts("a", "z"), puts("b")
+	stranded.Writes[0].Value, other.Writes[0].Value = make([]byte, valueBytes), make([]byte, valueBytes)
+	var waiting sync.WaitGroup
+	waiting.Go(func() {
+		defer arrive()
+		must(c.Commit(t.Context(), stranded))
+	})
+	<-came
+	var shown error
+	if got := must(c.Commit(t.Context(), other)); got.Outcome != client.Sealed {
+		shown = fmt.Errorf("got %+v", got)
+	}
+	close(over)
+	waiting.Wait()
+	known.Bug(t, "large-parts-wait-behind-large-ones", shown)
 }
 
 func TestTransactionsWaitUnsentForAShardThatIsDown(t *testing.T) {

@@ -878,10 +878,10 @@ guard "early offers from a slow shard" internal/testing/sim TestShardsTooSlow \
 	internal/node/pace/offers.go 'return epoch < o.earlyUntil' 'return false'
 
 guard "a round's budget for parts" internal/testing/sim TestABacklogTooLarge \
-	internal/node/parts.go 'n.offers.Share(s.Backlog().Work, n.offers.backlog.Work)' 's.Backlog().Work'
+	internal/node/parts.go 'n.offers.Share(s.FreeWork(), n.offers.freeWork)' 's.Backlog().Work'
 
 guard "publishers' shares of a batch" internal/node/replica TestT2OnePublishers \
-	internal/node/replica/parts.go 'cmp.Compare(ahead[i], ahead[j])' 'cmp.Compare(i, j)'
+	internal/node/replica/turns.go 'cmp.Compare(ahead[i], ahead[j])' 'cmp.Compare(i, j)'
 
 guard "the outcomes of a replica that is reset" internal/node/replica TestR7AReplicaThatIsReset \
 	internal/node/replica/replica.go 'Computed{Applied: b.Applied, Met: b.Met}' 'Computed{}'
