@@ -1,5 +1,5 @@
 # Copies after the loss of many machines make other writes late
-State: not reproduced
+State: open
 Kind: broken promise
 Found by: the run at full size
 
@@ -9,3 +9,5 @@ Found by: the run at full size
 
 **What was done.** Copies that nobody waits for now pause during the main round. On 60 machines that left 2.5 to 5% of the acknowledgements late for about a minute. The slower tenth of
 the machines were then about 90% busy or stolen, and copied 20 to 30 MB a second. So copies are now also [paced by the busier end](../recovery-under-load.md#the-order-of-work). That has not been shown to be enough.
+
+**What is left.** All of it. `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.

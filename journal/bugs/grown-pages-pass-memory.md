@@ -1,5 +1,5 @@
 # When pages grow for want of shard numbers, nodes pass their memory budget by more and more
-State: fixed
+State: open
 Kind: broken promise
 Found by: an independent tester of the store
 
@@ -16,3 +16,5 @@ The script's nodes now stop at 25,000 to 30,000 records, and peaked at 125 MiB. 
 **Cost.** Puts are refused once one page has about 8 MiB for each 128 MiB of budget, and sooner with several such shards. While a node has a page over 700 KiB, fewer of its reads run at once, in any shard.
 
 **Test.** `TestLargePagesCountAgainstTheLimit`, `TestTheLargestPageIsKnownAsItGrowsAndShrinks`, `TestABatchReadsFewLargePagesAtOnce` and `TestReadsOfLargePagesShareTheirMemory`. The tester's script and its control pass.
+
+**What is left.** On bcc03b26 the script [reached 143 MiB](three-old-scripts-fail-at-times.md). A budget is measured after each collection and reserved by nobody, so [a starved node](starved-node-passes-its-budget.md) passes it too, and machines [probably ran out of memory](../memory.md) at the full size. `TestKnownGrownPagesKeepToTheBudget` shows it at times.

@@ -1,5 +1,5 @@
 # At the full size, a hot shard's first mirrors and its splits delay the writes of other shards
-State: not reproduced
+State: open
 Kind: broken promise
 Found by: the runs of the full size
 
@@ -7,3 +7,5 @@ Found by: the runs of the full size
 At two later splits of the hot shards, 23 and 32% were late for 20 s. Nothing was lost.
 
 A mirror shares its core with a hundred other shards. We have not profiled a split, and no smaller test shows its cost.
+
+**What is left.** Mirrors [now come in smaller waves](one-reader-gets-all-mirrors.md), which has not been run at that size. `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.

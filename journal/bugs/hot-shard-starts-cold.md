@@ -1,5 +1,5 @@
 # A shard that turns hot answers late for seconds, and a flood of its readers can fail
-State: fixed
+State: open
 Kind: broken promise
 Found by: [a benchmark](../hot-shard.md#a-flood-on-one-core), in which reads failed for 3 to 16 s after a restart
 
@@ -24,3 +24,5 @@ and one lock. At 100,000 proofs a second on six cores, nine runs now had a p99 o
 still loses reads until its mirrors are ready.
 
 **Test.** `TestAnIdleShardGetsItsLeavesAndKeepsThemThroughWrites` and `TestASlotCacheGrowsToHoldAllTheEpochsThatAreRead`. `scripts/hot-shard.sh` and `BenchmarkLooksBesideApply` report the times.
+
+**What is left.** The reads that a flood loses, and [the writes that it gets refused](hot-shard-refuses-writes.md). `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.

@@ -1,5 +1,5 @@
 # A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3
-State: fixed
+State: open
 Kind: broken promise
 Found by: reading the history of the tests
 
@@ -22,3 +22,5 @@ to the heavy ones, since a light one is always within its share. A publisher who
 [backfills.md](../backfills.md) has the figures.
 
 **Test.** That test, unchanged. `scripts/bench.sh backfill` times a light publisher on real processes.
+
+**What is left.** The wait of a lone publisher, and that of writes under kept history, which took up to 8.3 s. `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.

@@ -1,5 +1,5 @@
 # One slow machine or disk near the peak got 1% of the writes refused
-State: not reproduced
+State: open
 Kind: broken promise
 Found by: benchmarks of [a slow machine](../capacity.md#half-speed) and [a slow disk](../dense.md#where-it-stands)
 
@@ -14,3 +14,5 @@ In the last two rows it was changed to wait, as the client does by default.
 
 So no refusal showed, and those that were seen were probably `bench`'s own: a wait as long as the last row's is what it gives up. The wait is real. When half a core is too little for a node's share,
 its publishers are slowed, as in [any overload](overload-delays-taken-writes.md), and only spare capacity or cheaper writes shorten that. A slow disk was not tried.
+
+**What is left.** The late writes. With one node of six stopped for 80 ms in every 100, a tester (a model) also saw the reads' p99 stay at 67 to 71 ms, where one run of b9282241 gave 15. `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.

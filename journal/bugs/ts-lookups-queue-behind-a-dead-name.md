@@ -1,5 +1,5 @@
 # In Node.js, unanswered lookups of one seed's name keep a publisher from the other seeds
-State: fixed
+State: open
 Kind: broken promise
 Found by: an independent tester of the dialling
 
@@ -16,3 +16,5 @@ Reads would have to share lookups, as writes do, but `fetch` takes no lookup fun
 Two names whose lookups both hang still fill the two places that Node.js has.
 
 **Test.** "a name whose lookup hangs is looked up once" in `js/test/traffic.test.js`.
+
+**What is left.** Two names whose lookups hang. "two names whose lookups hang leave room for a third" is expected to fail. [Reads behind a silent node](gets-for-a-silent-shard-hold-up-all.md) and [holders beyond the twelfth](moved-past-needs-a-sealer.md) have like limits, and no test.

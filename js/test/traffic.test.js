@@ -138,3 +138,11 @@ test("a name whose lookup hangs is looked up once", async (t) => {
   await crowd(3, async () => (await clientOf(["http://dead.test:7400", sound], { timeoutMs: 3000 })).root());
   assert.equal(hanging, 1);
 });
+
+test("two names whose lookups hang leave room for a third", { todo: "known bug ts-lookups-queue-behind-a-dead-name" }, async (t) => {
+  const sound = await serveByName(t, "third.test");
+  let places = 2; // Node.js runs so many lookups at once.
+  t.mock.method(dns, "lookup", (name, _, done) => (name !== "third.test" ? places-- : places > 0 && done(null, [{ address: "127.0.0.1", family: 4 }])));
+  await assert.rejects((await clientOf(["http://first.test:7400", "http://second.test:7400"], { timeoutMs: 300 })).root());
+  await (await clientOf([sound], { timeoutMs: 300 })).root();
+});

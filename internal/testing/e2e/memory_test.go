@@ -20,14 +20,19 @@ func wantWithinBudget(t *testing.T, c *Cluster, budgetBytes uint64) {
 		return
 	}
 	for _, p := range c.Nodes {
-		proc, err := procfs.NewProc(p.PID)
-		Check(t, err)
-		status, err := proc.NewStatus()
-		Check(t, err)
-		if t.Logf("%s peaked at %d MiB", p.Name, status.VmHWM>>20); status.VmHWM > budgetBytes {
+		peak := peakBytes(t, p)
+		if t.Logf("%s peaked at %d MiB", p.Name, peak>>20); peak > budgetBytes {
 			t.Errorf("%s is over its budget of %d MiB", p.Name, budgetBytes>>20)
 		}
 	}
+}
+
+func peakBytes(t *testing.T, p *devcluster.Process) uint64 {
+	proc, err := procfs.NewProc(p.PID)
+	Check(t, err)
+	status, err := proc.NewStatus()
+	Check(t, err)
+	return status.VmHWM
 }
 
 // With two records to a page, under 100,000 writes outgrow the least budget.

@@ -16,7 +16,7 @@ const root = "../../.."
 
 var (
 	header   = regexp.MustCompile(`\A# .+\nState: (fixed|open|not reproduced)\nKind: .+\nFound by: .+\n`)
-	mark     = regexp.MustCompile(`known\.Bug(?:AtTimes)?\(t, "([a-z0-9-]+)"`)
+	mark     = regexp.MustCompile(`(?:known\.Bug(?:AtTimes)?\(t, "|todo: "known bug )([a-z0-9-]+)"`)
 	journals = regexp.MustCompile(`\(\.\./journal/bugs/([a-z0-9-]+)\.md\)`)
 )
 
@@ -36,9 +36,9 @@ func captured(pattern *regexp.Regexp, text string) (names []string) {
 func TestEachOpenBugHasATestARowAndAJournalFile(t *testing.T) {
 	var tested, open []string
 	e2e.Check(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Name() == "js" {
+		if err == nil && entry.Name() == "node_modules" {
 			return fs.SkipDir
-		} else if err == nil && strings.HasSuffix(path, "_test.go") {
+		} else if err == nil && (strings.HasSuffix(path, "_test.go") || strings.HasSuffix(path, ".test.js")) {
 			tested = append(tested, captured(mark, read(t, path))...)
 		}
 		return err

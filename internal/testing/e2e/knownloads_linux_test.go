@@ -1,0 +1,145 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/app/devcluster"
+	"github.com/shardroot/shardroot/internal/sys/wait"
+	"github.com/shardroot/shardroot/internal/testing/known"
+)
+
+// This file shows the known bugs that take a load. How far each shows depends on the machine.
+
+// missedLimit runs a load of 20 s, and returns how a figure of its report is over a limit, or nil.
+func missedLimit(t *testing.T, c *Cluster, figure string, limit float64, flags ...string) error {
+	out := Run(t, "", append([]string{"bench", "--json", "--config", c.ConfigPath(), "--duration=20s"}, flags...)...)
+	reports := objectsIn(t, out.Stdout)
+	if len(reports) == 0 {
+		return fmt.Errorf("the load could not begin: %s", out.Stderr)
+	}
+	report := reports[len(reports)-1]
+	report.want(t, "wrong_answers", 0)
+	if got, err := strconv.ParseFloat(report.text(figure), 64); err != nil || got > limit {
+		return fmt.Errorf("%s is %s, and the limit is %v", figure, report.text(figure), limit)
+	}
+	return nil
+}
+
+func smallMachines(o *devcluster.Options) {
+	o.Nodes, o.Cores, o.MemoryBytes, o.Spec.Shards = 6, 1, 1<<30, 64
+}
+
+// beside runs work until the returned function is called.
+func beside(t *testing.T, work func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { work(ctx) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// These take turns, since each wants many cores.
+func TestKnownOneLoadMakesNoOtherLate(t *testing.T) {
+	onlyIfAsked(t)
+	lateWrites := func(t *testing.T, c *Cluster, flags ...string) error {
+		return missedLimit(t, c, "ack_max_ms", 3000, append([]string{"--rate=15000", "--batched"}, flags...)...)
+	}
+	t.Run("a lost machine", func(t *testing.T) {
+		c := Start(t, usualEpochs, smallMachines)
+		shell{config: c.ConfigPath()}.text(t, 0, "bench", "--duration=0", "--seed=7", "--value-bytes=2000")
+		c.Nodes[0].Kill()
+		wait.For(t.Context(), 20*time.Second) // Its shards' copies begin within the next ten.
+		known.BugAtTimes(t, "copies-make-acknowledgements-late", lateWrites(t, c, "--round=1", "--seed=7"))
+	})
+	t.Run("a hot shard", func(t *testing.T) {
+		c := Start(t, usualEpochs, smallMachines)
+		defer Spawn(t, "bench", "--config", c.ConfigPath(), "--load=hot-shard", "--records=15000", "--rate=50000", "--batched", "--duration=1m")()
+		known.BugAtTimes(t, "hot-shard-delays-other-writes", lateWrites(t, c, "--load=overwrite", "--reads-per-write=0"))
+	})
+	t.Run("a flood of reads", func(t *testing.T) {
+		c := Start(t, usualEpochs, smallMachines)
+		known.BugAtTimes(t, "hot-shard-starts-cold", missedLimit(t, c, "refused_reads", 0, "--load=hot-shard", "--records=15000", "--rate=150000"))
+	})
+	t.Run("a slow machine", func(t *testing.T) {
+		c := Start(t, usualEpochs, smallMachines)
+		defer beside(t, func(ctx context.Context) {
+			for wait.For(ctx, 20*time.Millisecond) {
+				c.Nodes[0].Pause()
+				wait.For(ctx, 80*time.Millisecond)
+				c.Nodes[0].Resume()
+			}
+		})()
+		known.BugAtTimes(t, "slow-machine-gets-writes-refused", missedLimit(t, c, "read_p99_ms", 25, "--rate=5000", "--records=10000", "--batched"))
+	})
+	t.Run("a lone heavy publisher", func(t *testing.T) {
+		c := Start(t, usualEpochs, smallMachines)
+		known.BugAtTimes(t, "overload-delays-taken-writes", lateWrites(t, c, "--rate=60000", "--reads-per-write=0"))
+	})
+}
+
+func TestKnownGrownPagesKeepToTheBudget(t *testing.T) {
+	onlyIfAsked(t)
+	const budgetBytes = 128 << 20
+	c := Start(t, usualEpochs, func(o *devcluster.Options) {
+		o.Nodes, o.MemoryBytes, o.Spec.Shards, o.Spec.Scaling.MaxShards, o.Spec.Slots = 3, budgetBytes, 1, 1, 4
+	})
+	for round := range 3 {
+		writes := make([]client.Write, 10_000)
+		for i := range writes {
+			writes[i].Key = []byte(strings.Repeat(fmt.Sprintf("%07d%d", i, round), 128))
+		}
+		_, err := c.Client.Write(t.Context(), writes...) // Some may be refused for want of memory.
+		Check(t, err)
+	}
+	var shown error
+	for _, p := range c.Nodes {
+		if peak := peakBytes(t, p); peak > budgetBytes {
+			shown = fmt.Errorf("%s peaked at %d MiB of %d", p.Name, peak>>20, budgetBytes>>20)
+		}
+	}
+	known.BugAtTimes(t, "grown-pages-pass-memory", shown)
+}
+
+func TestKnownScatteredDeletesFreeTheirRoom(t *testing.T) {
+	onlyIfAsked(t)
+	const records, valueBytes = 1800, 128 << 10
+	c := Start(t, func(o *devcluster.Options) {
+		o.Nodes, o.MemoryBytes, o.Spec.Shards, o.Spec.Scaling.MaxShards, o.Spec.WindowEpochs = 3, 256<<20, 1, 1, 10
+	})
+	storedAfter := func(step int, w client.Write) (bytes int64) {
+		var writes []client.Write
+		for i := 0; i < records; i += step {
+			w.Key = fmt.Appendf(nil, "%05d", i)
+			writes = append(writes, w)
+		}
+		_, err := c.Client.Write(t.Context(), writes...)
+		Check(t, err)
+		for range 60 {
+			_, err = c.Client.Put(t.Context(), []byte("probe"), nil)
+			Check(t, err)
+		}
+		Check(t, filepath.Walk(c.Nodes[0].Folder.Path("data/store"), func(_ string, info fs.FileInfo, err error) error {
+			if err == nil { // A file may go meanwhile.
+				bytes += info.Size()
+			}
+			return nil
+		}))
+		return bytes
+	}
+	var shown error
+	if freed := storedAfter(1, client.Write{Value: make([]byte, valueBytes)}) - storedAfter(6, client.Write{Delete: true}); freed < records/12*valueBytes {
+		shown = fmt.Errorf("deleting %d MiB freed %d", records/6*valueBytes>>20, freed>>20)
+	}
+	known.BugAtTimes(t, "deleted-room-never-freed", shown)
+}
