@@ -9,7 +9,6 @@ Found by: seed 902417 of the simulation with merges
 
 **Test.** `TestSeedsWithMerges` now reads such a shard's first key. With that one change the seed passes on the code on which it had failed, so the test that replayed it is gone.
 
-**A second seed fails, and has no test of its own.** In seed 901289 of `TestSeedsWithAids`, the one node that had an old epoch refused it 3.3 s after the faults had ended, saying that no sealer had answered.
-By reading `node/reads/ask.go`, a request from before had just timed out, and the node then asks no sealer for a second. We did not confirm that it proves the epoch afterwards.
+A second seed had [another cause](clock-step-silences-the-sealers.md).
 
 Of about 17,400 seeds of f68a0087, these two failed, and a third whose check had missed that most of the sealers' clocks were wrong.
