@@ -15,9 +15,6 @@ import (
 // This file keeps past epochs at hand for lookups.
 
 const (
-	// historyShards bounds the shard records in the cached epochs, which take
-	// about a kilobyte each with their sums.
-	historyShards = 1 << 18
 	// The cache holds at least minHistory and at most maxHistory epochs.
 	minHistory = 4
 	maxHistory = 256
@@ -56,10 +53,10 @@ func (h *history) get(number uint64) *pastEpoch {
 	return e
 }
 
-func (h *history) put(e *pastEpoch) {
+func (h *history) put(e *pastEpoch, roomBytes int64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if len(h.epochs) >= min(max(historyShards/len(e.shards), minHistory), maxHistory) {
+	for len(h.epochs) >= min(max(int(roomBytes/shardRecordBytes)/len(e.shards), minHistory), maxHistory) {
 		h.epochs = slices.Delete(h.epochs, 0, 1)
 	}
 	h.epochs = append(h.epochs, e)
@@ -69,7 +66,7 @@ func (h *history) put(e *pastEpoch) {
 func (s *Sealer) remember(e *epoch) {
 	head := &e.state.Head
 	s.history.tail.Add(&verify.SignedRoot{Header: head.Header(), Checkpoint: verify.Checkpoint{Size: head.Epoch + 1}, Inclusion: head.Inclusion})
-	s.history.put(&pastEpoch{head.Epoch, &view{shards: e.shards, top: e.top, byStart: e.byStart}, e.signedRoot})
+	s.history.put(&pastEpoch{head.Epoch, &view{shards: e.shards, top: e.top, byStart: e.byStart}, e.signedRoot}, s.historyBytes(e.shards))
 }
 
 func (s *Sealer) signedRootOf(number uint64) ([]byte, error) {
@@ -115,7 +112,7 @@ func (s *Sealer) load(p *public, number uint64) (*pastEpoch, error) {
 		return nil, fmt.Errorf("%w: the table of epoch %d does not add up to its root", chronicle.ErrMissing, number)
 	}
 	h.base = e.view
-	h.put(e)
+	h.put(e, s.historyBytes(e.shards))
 	h.keepSketch(e, index, p.state)
 	return e, nil
 }

@@ -43,6 +43,8 @@ type Config struct {
 	Lost []wire.Peer
 	// MaxConnections, unless zero, is how many connections of nodes the process accepts.
 	MaxConnections int
+	// MemoryBytes, unless zero, is what its state, queues and caches may take together.
+	MemoryBytes int64
 	// Planner, if set, decides splits and moves.
 	Planner Planner
 	// KeyShare, if set, says what the process lacks of its share of the opening key.

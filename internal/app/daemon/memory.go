@@ -58,9 +58,14 @@ func (r Resources) shardBytes() int64 { return r.liveBytes() / 2 }
 
 // withAdvice adds to err the least budget that holds the node's shards and some more pages.
 func withAdvice(err *node.OutgrownError) error {
+	return withLeastBudget(err, Resources.shardBytes, err.ShardBytes+err.ShardBytes/32)
+}
+
+// withLeastBudget adds to err the least budget of which a part has so many bytes.
+func withLeastBudget(err error, part func(Resources) int64, bytes int64) error {
 	const stepBytes = 16 << 20
 	least := Resources{MemoryBytes: MinMemoryBytes}
-	for least.shardBytes() < err.ShardBytes+err.ShardBytes/32 {
+	for part(least) < bytes {
 		least.MemoryBytes += stepBytes
 	}
 	return fmt.Errorf("%w: they need --memory %dMiB at least", err, least.MemoryBytes>>20)

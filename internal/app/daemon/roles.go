@@ -117,7 +117,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	disk := newTimedDisk(vfs.Default, p.Path(registry.DataDir))
 	s, err := sealer.New(p.env, disk, disk.dir, sealer.Config{
 		Self: p.Self.ID, Settings: p.Settings, Seats: p.gate.seats, Signer: signer, Deeds: keys.Manifest().DeedKeys, Lost: p.Lost,
-		Amended: desk.Amended, MaxConnections: openfiles.Of(true).Nodes,
+		Amended: desk.Amended, MemoryBytes: p.liveBytes(), MaxConnections: openfiles.Of(true).Nodes,
 		Planner: planner.New(p.Settings, keys.Manifest().Params.Shape), KeyShare: p.env.key.Lack,
 		Aside: newLookups(p.env.Cores()).aside,
 	})
@@ -125,6 +125,9 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 		p.stopForGood()
 	} else if err != nil {
 		return nil, nil, err
+	}
+	if need := s.NeededBytes(); need > p.liveBytes() {
+		return nil, nil, withLeastBudget(errors.New("the registry's shards do not fit the sealer's memory"), Resources.liveBytes, need)
 	}
 	desk.Sealer = s
 	p.gate.revoked.Store(s.Revocations())
