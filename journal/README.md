@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (12)
+## Bugs: open (21)
 
 ### Lost data
 
@@ -18,37 +18,46 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A sealer with no log, whose folder predates a retirement, believes the retired sealer](bugs/emptied-sealer-believes-a-retired-one.md)
 - [A dishonest primary can apply a write that it has called refused](bugs/refused-write-is-applied-later.md)
 
+### Hang
+
+- [Scattered deletes freed no room, so a full registry went on refusing puts](bugs/deleted-room-never-freed.md)
+
 ### Broken promise
 
+- [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
 - [A write takes over 5 s when the leading sealer's site is cut off from two distant ones](bugs/far-leaders-site-holds-writes.md)
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
+- [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
+- [At the full size, a hot shard's first mirrors and its splits delay the writes of other shards](bugs/hot-shard-delays-other-writes.md)
+- [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [A hot shard that is read at many epochs is not steady](bugs/hot-shard-unsteady-over-epochs.md)
 - [Large transactions wait behind their client's large ones for a dead shard](bugs/large-parts-wait-behind-large-ones.md)
+- [While no sealer is up, the last epochs may not be provable](bugs/last-epochs-need-a-sealer.md)
+- [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
+- [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With witnesses that take 9 s, a Go client's first read can time out](bugs/slowest-witnesses-outlast-reads.md)
 - [After a restart or a burst, transactions failed for as long as the load lasted](bugs/transactions-collapse-at-full-size.md)
+- [In Node.js, unanswered lookups of one seed's name keep a publisher from the other seeds](bugs/ts-lookups-queue-behind-a-dead-name.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
-## Bugs: not reproduced (14)
+## Bugs: not reproduced (11)
 
 ### Broken promise
 
 - [On starved cores an appender that fell behind never recovered](bugs/appender-never-recovers.md)
-- [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
 - [Under overload the sealers held 17 elections in 21 s, and every primary failed over](bugs/elections-under-overload.md)
 - [At the full size, the limits do not return after a power cut everywhere while the load lasts](bugs/full-size-recovers-slowly.md)
 - [Both backups took an honest primary for a censor](bugs/honest-primary-taken-for-a-censor.md)
-- [At the full size, a hot shard's first mirrors and its splits delay the writes of other shards](bugs/hot-shard-delays-other-writes.md)
 - [Anonymous reads of a hot shard got 11 to 35% of its writes refused](bugs/hot-shard-refuses-writes.md)
 - [Roots stopped for 7 to 9 s, once with no fault](bugs/roots-stop-for-seconds.md)
 - [After a power cut, one shard was served by no member until a sealer returned](bugs/shard-unserved-without-sealers.md)
-- [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [A node that was flooded by strangers, and starved of CPU, passed its memory budget by 3 MiB](bugs/starved-node-passes-its-budget.md)
 - [Three scripts of fixed bugs failed at times](bugs/three-old-scripts-fail-at-times.md)
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (511)
+## Bugs: fixed (508)
 
 ### Lost data
 
@@ -253,7 +262,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In a browser far from its seed, a crowd of reads for a silent shard held up reads of all others](bugs/browser-gets-wait-behind-a-silent-shard.md)
 - [A C worker that followed the manual hung after a fork](bugs/c-worker-hangs-after-a-fork.md)
 - [Steady transactions held up every drain and rolling restart](bugs/commit-batches-hold-up-drains.md)
-- [Scattered deletes freed no room, so a full registry went on refusing puts](bugs/deleted-room-never-freed.md)
 - [`drain` did not end while a shard was written, if the member chosen to lead it was always the last to attest](bugs/drain-waits-for-a-far-member.md)
 - [Sealers that were 100 ms or more apart split the vote again and again, so one dead leader stopped roots for up to a minute](bugs/election-over-long-links.md)
 - [If a power cut empties every machine's first folder, the manual's steps do not start the registry](bugs/emptied-first-folders-have-no-log.md)
@@ -348,6 +356,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In a browser 200 ms from its front, nine in ten of 1,000 calls of `get` at once failed](bugs/browser-gets-time-out-in-its-queue.md)
 - [A busy key under a kept prefix starved the quiet keys of its shard](bugs/busy-kept-key-starves-quiet-ones.md)
 - [`chaos` passed a run whose service it had hardly judged](bugs/chaos-passes-by-excuse.md)
+- [After a node's clock stepped back, it asked no sealer until the clock had caught up](bugs/clock-step-silences-the-sealers.md)
 - [After the sealers' clocks are set back during an outage, nodes refuse a valid credential for five epochs more](bugs/clocks-set-back-in-an-outage.md)
 - [When a node's clock jumps forward, as when a slow one is set right, it refuses valid credentials as `forbidden` until the next root](bugs/corrected-clock-refuses-credentials.md)
 - [One node that was cut off for two minutes made a fifth of all `put` commands fail](bugs/cut-off-node-fails-fresh-writes.md)
@@ -398,11 +407,9 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The Go client never reaches a name's second address while the first is silent](bugs/go-client-stays-with-a-silent-address.md)
 - [Go clients that had last read in different epochs shared nothing in a front's cache](bugs/go-crowd-misses-the-front-cache.md)
 - [The Go client gives a new id to a write that it has signed, so a dishonest primary can apply it twice](bugs/go-renews-a-signed-write.md)
-- [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
 - [After an upgrade or a join, a node fetched no old header until it had every epoch of the window](bugs/headers-wait-for-missed-epochs.md)
 - [An update of the chart takes a second machine down](bugs/helm-update-takes-two-machines-down.md)
 - [One key that often got a large value needed twice the room of its history](bugs/hot-large-key-doubles-its-room.md)
-- [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [With a proxy that is reached over TLS, every write failed](bugs/https-proxy-fails-writes.md)
 - [After two idle minutes, a Go client's concurrent writes were refused as `id_too_old`](bugs/idle-client-id-too-old.md)
 - [An idle node with the least memory budget always refused some JSON requests for many keys as overloaded](bugs/idle-node-refuses-many-keys.md)
@@ -451,7 +458,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After a restart, an outgrown node copies the shard that it had stopped following, and takes 2.5 times its --memory](bugs/outgrown-node-repairs-past-memory.md)
 - [Two nodes that went on outgrowing their memory left the shards that they share without a quorum](bugs/outgrown-nodes-lose-a-shared-quorum.md)
 - [Nodes whose pages have outgrown their memory refused deletes too, so the shard could never shrink](bugs/outgrown-nodes-refuse-deletes.md)
-- [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [The manual's steps for the override stopped the nodes that they needed](bugs/override-steps-stop-the-nodes.md)
 - [Anonymous reads of /v1/pages in JSON took a small node well past its memory budget](bugs/pages-json-passes-memory-budget.md)
 - [An archive that lacks a shard in some epoch can never be removed](bugs/partial-epochs-block-removal.md)
@@ -500,6 +506,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`revoke --file` on a publisher's old certificate also revoked its renewal, for good, and did not say so](bugs/revoking-old-file-ends-renewal.md)
 - [--save exited with 0 without writing to an open file that has no name, and failed on a mounted file](bugs/save-misses-open-or-mounted-file.md)
 - [A sealer went on after a failed fsync while it mended its old roots](bugs/sealer-outlives-failed-sync-of-a-mend.md)
+- [Sealers outgrew a small budget, and service collapsed with no fault](bugs/sealer-passes-its-budget.md)
 - [When one sealer's clock jumps forward just before a root, its nodes refuse valid credentials as `forbidden` until the next](bugs/sealers-clock-step-refuses-credentials.md)
 - [With two witnesses that take a few seconds, a second relay makes most witnessed reads fail](bugs/second-relay-fails-slow-witnesses.md)
 - [A seed of the simulation did not always replay exactly, once a cache of the read path was full](bugs/seed-did-not-replay.md)
@@ -539,7 +546,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One TypeScript client's calls of `get` for large values overloaded an idle cluster, and failed](bugs/ts-gets-overload-an-idle-cluster.md)
 - [After one failed read, a TypeScript client's calls of `get` for large values overload an idle node again](bugs/ts-gets-step-aside-past-their-bound.md)
 - [Large values for several nodes all time out together on a slow uplink, and end `unknown`](bugs/ts-large-values-share-a-slow-uplink.md)
-- [In Node.js, unanswered lookups of one seed's name keep a publisher from the other seeds](bugs/ts-lookups-queue-behind-a-dead-name.md)
 - [In Node.js 20, the TypeScript client never saw a `not_held` reply to a POST](bugs/ts-post-loses-referrals.md)
 - [Over a slow uplink, the Node.js publisher stores nothing of a large call, and ends it all as `unknown`](bugs/ts-publisher-fails-on-slow-uplink.md)
 - [Of 2,000 puts that one Node.js publisher started at once, half were refused by an idle cluster](bugs/ts-publisher-many-puts-refused.md)
