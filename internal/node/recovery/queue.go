@@ -49,7 +49,7 @@ func (m *Manager) Loading() bool { return m.queue.loading > 0 }
 func (m *Manager) Busy() bool { return m.queue.running > 0 || len(m.queue.waiting) > 0 }
 
 // Starting reports whether any copy is still on its way from the store into service.
-func (m *Manager) Starting() bool { return m.Busy() && slices.ContainsFunc(m.copies, (*Copy).starting) }
+func (m *Manager) Starting() bool { return slices.ContainsFunc(m.copies, (*Copy).starting) }
 
 // Awaited reports whether a shard has no quorum without one of those.
 func (m *Manager) Awaited() bool {
@@ -58,7 +58,8 @@ func (m *Manager) Awaited() bool {
 
 // starting is false once a chore has failed, since that may go on for ever.
 func (c *Copy) starting() bool {
-	return c.chore >= loading && c.storedSeq > 0 && c.openedAt == 0 && !c.FailedSince(0)
+	replaying := c.state == Unchecked && !c.AtRest()
+	return (c.chore >= loading || replaying) && c.storedSeq > 0 && c.openedAt == 0 && !c.FailedSince(0)
 }
 
 // rank orders the copies that wait. The first are loaded or repaired first.

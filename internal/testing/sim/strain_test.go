@@ -80,7 +80,14 @@ func (c *cluster) learnersPatience() (patient []bool) {
 }
 
 func TestALearnerGivesWayToAMemberThatIsStarting(t *testing.T) {
-	c := scenario(t, churnLayout(5, 1))
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+4; seed++ {
+		learnerGivesWay(t, seed)
+	}
+}
+
+func learnerGivesWay(t *testing.T, seed uint64) {
+	c := seededScenario(t, seed, churnLayout(5, 1))
 	c.startWriting(c.interval)
 	c.seals(3)
 	c.nodes[1].stop()
