@@ -57,7 +57,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (509)
+## Bugs: fixed (510)
 
 ### Lost data
 
@@ -583,6 +583,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Five minutes after the last root, a watch that names both of its epochs does not move](bugs/watch-stops-at-a-stale-root.md)
 - [On a slow link the write window grew until writes were late, and then collapsed](bugs/window-overshoots-a-slow-link.md)
 - [A client that required witnesses could read nothing from an archive that was cut off from the sealers](bugs/witnessed-reads-fail-at-a-lagging-archive.md)
+- [A node's window of writes grows while nothing is sealed](bugs/write-window-grows-without-seals.md)
 - [A node whose clock is days out refuses valid credentials as `forbidden`, and keeps its primaries](bugs/wrong-clock-refuses-good-credentials.md)
 - [A stored version that agreed with itself, but was not the sealed one, counted as a copy of a pinned epoch for ever](bugs/wrong-pinned-cut-counts-as-a-copy.md)
 
