@@ -503,7 +503,7 @@ guard "saving a file whole or not at all" internal/sys/userfile TestAFailedWrite
 	internal/sys/userfile/userfile.go 'return Replace(path, data, perm)' 'return os.WriteFile(path, data, perm)'
 
 guard "a watch's stop at its last epoch" internal/testing/e2e TestWatchEndsAtUntil \
-	client/watch.go 'min(w.latest, last)' 'w.latest'
+	client/watch.go ', w.latest, last)' ', w.latest)'
 
 guard "the doubt of a retry that was not sent" internal/testing/e2e TestExitCodesSayWhatWasDone \
 	internal/app/cli/put.go 'h.retryOf != (client.RequestID{}) {' 'false {'
@@ -797,7 +797,7 @@ guard "an archive's check of pages" internal/archivist TestNothingFalseIsStored 
 	internal/archivist/volume/writer.go 'wrong = append(wrong, i)' ''
 
 guard "the undoing of an archive's failed attempt" internal/archivist TestNothingFalseIsStored \
-	internal/archivist/pull.go '(c.begun || p.resumed)' 'false'
+	internal/archivist/records.go '(c.begun || p.resumed)' 'false'
 
 guard "a volume's fsync" internal/archivist TestAPowerCutAtAnyWriteLosesNothingReported \
 	internal/archivist/volume/writer.go 'b.Commit(pebble.Sync)' 'b.Commit(pebble.NoSync)'
@@ -806,7 +806,7 @@ guard "the bound on a copy's time" internal/archivist TestACopyGivesWayToFollowi
 	internal/archivist/pull.go '.Epoch >= p.copyUntil' '.Epoch == wire.NoEpoch'
 
 guard "an expiry that lasts" internal/archivist TestEpochsExpire \
-	internal/archivist/upkeep.go 'max(u.expired, retained)' 'retained'
+	internal/archivist/expire.go 'max(u.expired, first)' 'first'
 
 guard "the care for an epoch's last sound copy" internal/sealer/ledger TestAnArchiveThatIsDownOrDamagedIsNoCopy \
 	internal/sealer/ledger/archives.go ' && r.DamagedVolumes == 0' ''
@@ -1018,7 +1018,7 @@ guard "strain: the trail after a restart" internal/node/store TestAPartialVersio
 	internal/node/store/retrace.go 'if !due ||' 'if true || !due ||'
 
 guard "a watcher's search for the next archived epoch" internal/testing/e2e TestAnArchivesOutageLeaves \
-	client/watchgaps.go 'step < 8 &&' 'false &&'
+	client/watchgaps.go 'min(max(next.Epoch, epoch+1), w.latest)' 'w.latest'
 
 guard "a sealer's own room in a hold" internal/testing/chaos TestASealerThatIsShortOfRoom \
 	internal/sealer/archives.go 'if s.heldRoom.isUsedUp(s.Self, freeBytes) {' 'if false {'

@@ -2,11 +2,13 @@ package archivist
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // read is prove as the API goes about it.
@@ -87,4 +89,20 @@ func TestABudgetThatWasRaisedWhileAnArchiveWasDownCounts(t *testing.T) {
 	}
 	other.start()
 	m.sealUntil("has its first epochs again", func(r *wire.ArchiveInfo) bool { return r.Kept.Has(0) })
+}
+
+func TestAnArchiveThatMissedAPurgeServesNothingOfItWithoutSealers(t *testing.T) {
+	w := newWorld(t, readstest.Options{})
+	m := w.join(wire.KeyRange{}).start()
+	w.sealRandom(10)
+	m.keeps(0, 10)
+	m.halt()
+	w.closeWindow()
+	w.edit(func(d *wire.Archives) { d.Shorter = []wire.PastRetention{{For: 4 * interval, Until: 10}} })
+	w.SealersDown.Store(true)
+	var shown error
+	if m.start().read(t.Context(), 5) == nil {
+		shown = errors.New("it proves an expired epoch")
+	}
+	known.Bug(t, "expired-epochs-come-back", shown)
 }

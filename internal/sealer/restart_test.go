@@ -1,6 +1,7 @@
 package sealer_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -391,4 +393,20 @@ func randomDeaths(w *world) {
 	if got := len(w.leader().State().Revoked); got < len(confirmed) || got == 0 {
 		w.Errorf("%d revocations are left of %d", got, len(confirmed))
 	}
+}
+
+func TestARestartBesideADeadMachineOfThreeNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	w := agreeingOf(t, 3, 3, 1)
+	leader, dead, other := w.leader(), w.followers()[0], w.followers()[1]
+	dead.kill()
+	stopNodes(w.nodes[0])
+	w.seals(4)
+	other.kill()
+	other.start()
+	var shown error
+	if w.run(time.Minute); leader.Waiting() != "" {
+		shown = errors.New(leader.Waiting())
+	}
+	known.Bug(t, "restart-waits-for-a-dead-machines-node", shown)
 }

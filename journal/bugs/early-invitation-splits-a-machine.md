@@ -1,5 +1,5 @@
 # A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine
-State: fixed
+State: open
 Kind: broken promise
 Found by: an independent tester of the operator's tools
 
@@ -19,3 +19,5 @@ address, count as two hosts.
 **Test.** `TestInvitationsForOneHostShareItsDomainInAnyOrder`, `TestAHostCannotJoinASecondDomain` and `TestAListOfMachinesPutsAHostInOneDomain`.
 
 **Cost.** With several sites, a new domain must name its site.
+
+**What is open.** Two names of one machine. `TestTwoSpellingsOfAnAddressShareADomain` is expected to fail.

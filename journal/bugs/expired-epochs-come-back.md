@@ -1,5 +1,5 @@
 # Expired epochs came back with an archive that had been down
-State: fixed
+State: open
 Kind: security
 Found by: a model that tested the archives
 
@@ -13,3 +13,6 @@ A starting archive holds reads until it has asked the sealers. If none answers, 
 **Test.** `TestWhatAShorterRetentionLetExpireStaysSo`, `TestWhatExpiredWhileAnArchiveWasDownIsNeverServed`.
 
 **Cost.** Format 5: a list in the ledger's snapshot and in the list of archives, and the file, which is synced once in four epochs while epochs expire. A start's first reads wait for the sealers, 2 s for each that is silent.
+
+**What is open.** An archive that missed a purge serves it to whoever asks it directly, until it reaches a sealer. Refusing would stop its reads whenever it starts without sealers. Asking the other archives has not been tried.
+`TestAnArchiveThatMissedAPurgeServesNothingOfItWithoutSealers` is expected to fail.

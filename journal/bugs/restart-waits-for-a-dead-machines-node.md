@@ -1,5 +1,5 @@
 # While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node
-State: fixed
+State: open
 Kind: hang
 Found by: reading the code; it is what is left of [the restart during a replacement](restart-during-replacement-k16.md) in a registry of three nodes
 
@@ -17,3 +17,5 @@ Going on would then sign an epoch twice. Half of the nodes sufficed for a while,
 [the manual](../../docs/faults.md#when-the-sealers-do-not-resume) states it as a limit: `status` names the node, and `--lost` goes on without it.
 
 **Tests.** `TestWithAFourthNodeRestartsBesideAKilledMachineNeedNoOperator`, and for the limit `TestARestartBesideADeadMachineOfThreeNeedsItsNodeNamed` and `TestTwoSealersRestartInTurnBesideAKilledMachine`.
+
+**What is open.** Three machines, for which we know no safe fix. `TestARestartBesideADeadMachineOfThreeNeedsNoOperator` is expected to fail.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 func joinWith(digest byte) wire.Amendment {
@@ -112,4 +114,17 @@ func TestANewMachineDoesNotInheritTheDomainOfOneThatMovedAway(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTwoSpellingsOfAnAddressShareADomain(t *testing.T) {
+	l := started(t)
+	amend(t, l, invite(1, wire.PeerInfo{Addr: "[2001:db8::1]:1", Domain: "rack"}), "")
+	amend(t, l, joinWith(1), "")
+	amend(t, l, invite(2, wire.PeerInfo{Addr: "[2001:db8:0::1]:2"}), "")
+	amend(t, l, joinWith(2), "")
+	var shown error
+	if l.Nodes[len(l.Nodes)-1].Domain != "rack" {
+		shown = errors.New("the second node is in a domain of its own")
+	}
+	known.Bug(t, "early-invitation-splits-a-machine", shown)
 }
