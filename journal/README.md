@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (21)
+## Bugs: open (24)
 
 ### Lost data
 
@@ -16,15 +16,18 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ### Security
 
 - [A sealer with no log, whose folder predates a retirement, believes the retired sealer](bugs/emptied-sealer-believes-a-retired-one.md)
+- [Expired epochs came back with an archive that had been down](bugs/expired-epochs-come-back.md)
 - [A dishonest primary can apply a write that it has called refused](bugs/refused-write-is-applied-later.md)
 
 ### Hang
 
 - [Scattered deletes freed no room, so a full registry went on refusing puts](bugs/deleted-room-never-freed.md)
+- [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
 
 ### Broken promise
 
 - [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
+- [A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine](bugs/early-invitation-splits-a-machine.md)
 - [A write takes over 5 s when the leading sealer's site is cut off from two distant ones](bugs/far-leaders-site-holds-writes.md)
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
@@ -57,7 +60,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (510)
+## Bugs: fixed (507)
 
 ### Lost data
 
@@ -214,7 +217,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`allowReferral` let a referral through when it gave `undefined`, `null` or a promise](bugs/allow-referral-fails-open.md)
 - [A backup that sent its refunds just early enough slowed its primaries' publishers for ever](bugs/backup-stays-just-short-of-hopeless.md)
 - [A registry without the ceremony's key passed `ceremony verify` under `SHARDROOT_CONFIG`, and `dev --key` ignored the key](bugs/ceremony-key-silently-unused.md)
-- [Expired epochs came back with an archive that had been down](bugs/expired-epochs-come-back.md)
 - [After one `issue` had met a full disk, `revoke NAME` and `credential list` failed for every credential](bugs/failed-issue-breaks-revoke.md)
 - [A retired sealer could win its seat back through a sealer that had missed its retirement](bugs/false-log-undoes-a-retirement.md)
 - [A false notice could give a node other ports for good](bugs/false-notice-changes-own-address.md)
@@ -301,7 +303,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A repair that filled the disk took the room that the store needs to empty its log](bugs/repair-takes-the-room-for-folds.md)
 - [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
 - [A restart while a dead sealer of three was being replaced stopped roots until the operator named the dead one](bugs/restart-during-replacement-k16.md)
-- [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
 - [A restore of kept history failed on a split that it had caused](bugs/restore-refuses-its-own-split.md)
 - [A watcher that resumed from outside the window could start over for ever](bugs/resumed-watch-never-catches-up.md)
 - [A sealer that was paused or cut off during a replacement stays out for as long as the successor leads](bugs/sealer-misses-a-replacement.md)
@@ -370,7 +371,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node with the advised disk ran short, and with small values could not take its records](bugs/disk-advice-too-small.md)
 - [A drain moved replicas out of their site when the site's other node was away for ten seconds](bugs/drain-beside-restart-shares-a-site.md)
 - [Against sealers of an earlier release, `export` waits 30 s to pin nothing, and other commands end with `EOF`](bugs/earlier-sealers-hang-up-on-an-operator.md)
-- [A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine](bugs/early-invitation-splits-a-machine.md)
 - [A pulse that went out early could take a flood of reads to be over, and let its readers off for half a second](bugs/early-pulse-forgets-a-flood.md)
 - [A browser could not read the refusal of a node that was starting](bugs/early-refusal-lacks-cors.md)
 - [A write with an empty Origin header was sealed](bugs/empty-origin-passes.md)
