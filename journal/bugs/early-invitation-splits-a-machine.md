@@ -20,4 +20,4 @@ address, count as two hosts.
 
 **Cost.** With several sites, a new domain must name its site.
 
-**What is open.** Two names of one machine. `TestTwoSpellingsOfAnAddressShareADomain` is expected to fail.
+**What is open.** Two names of one machine. `TestTwoNamesOfAMachineShareADomain` is expected to fail.

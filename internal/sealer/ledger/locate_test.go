@@ -116,11 +116,11 @@ func TestANewMachineDoesNotInheritTheDomainOfOneThatMovedAway(t *testing.T) {
 	}
 }
 
-func TestTwoSpellingsOfAnAddressShareADomain(t *testing.T) {
+func TestTwoNamesOfAMachineShareADomain(t *testing.T) {
 	l := started(t)
-	amend(t, l, invite(1, wire.PeerInfo{Addr: "[2001:db8::1]:1", Domain: "rack"}), "")
+	amend(t, l, invite(1, wire.PeerInfo{Addr: "new:1", Domain: "rack"}), "")
 	amend(t, l, joinWith(1), "")
-	amend(t, l, invite(2, wire.PeerInfo{Addr: "[2001:db8:0::1]:2"}), "")
+	amend(t, l, invite(2, wire.PeerInfo{Addr: "new.example:2"}), "")
 	amend(t, l, joinWith(2), "")
 	var shown error
 	if l.Nodes[len(l.Nodes)-1].Domain != "rack" {
