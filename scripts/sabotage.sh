@@ -878,7 +878,7 @@ guard "early offers from a slow shard" internal/testing/sim TestShardsTooSlow \
 	internal/node/pace/offers.go 'return epoch < o.earlyUntil' 'return false'
 
 guard "a round's budget for parts" internal/testing/sim TestABacklogTooLarge \
-	internal/node/parts.go 'n.offers.Share(s.FreeWork(), n.offers.freeWork)' 's.Backlog().Work'
+	internal/node/pace/budget.go 'case cut && (!begins || !b.stalled):' 'case false:'
 
 guard "publishers' shares of a batch" internal/node/replica TestT2OnePublishers \
 	internal/node/replica/turns.go 'cmp.Compare(ahead[i], ahead[j])' 'cmp.Compare(i, j)'
