@@ -13,7 +13,11 @@ and each offer in vain took down all that needed it. So the backlog stayed.
 
 **What is left.** A node takes every late epoch beside a backlog for too much work. If its machine also stalls every few epochs, its budget stays at the floor of 150 small parts for each core and epoch.
 Those 24 nodes ran again on five cores of which the host took about half, where they bore only 600 transactions a second before the fault. From 70 to 100 s after the restart, two runs sealed 13% and 38% of that.
-The second was a build that printed counts. An epoch without a stall took about 800 transactions, which is nearly all that were called, but most budgets stayed at their floors. Neither a quiet machine nor the old program at that rate was run.
+The second was a build that printed counts. An epoch without a stall took about 800 transactions, which is nearly all that were called, but most budgets stayed at their floors.
+On quiet cores, one run at 1,500 a second sealed 98% before the restart and 53% after it, on nodes 23% busy. The run above that sealed under 1% had been on a busy machine.
+
+**What failed.** A small budget was made to regain a quarter in each timely epoch, and to bear one late epoch. That sealed 30% in one run, so it was dropped.
+A late shard spoils many transactions, so the next thing to try is to offer called parts earlier in the epoch.
 
 **Tests.** `TestT10TransactionsRecoverWhileTheLoadLasts` shows what is fixed. `TestRepeatedStallsLeaveNoLastingBacklog` is expected to fail.
 
