@@ -267,7 +267,7 @@ guard "keeping a folder until the registry is whole" internal/testing/sim TestAS
 	internal/node/unread.go 'whole && nodeWhole' 'nodeWhole'
 
 guard "a wait that one good probe does not end" internal/testing/sim TestSectorsThatReadNowAndThen \
-	internal/node/unread.go 'n.dir, now-spellAt)' 'n.dir, now-cmp.Or(since[failing[0].Name], now))'
+	internal/node/unread.go '|| now-f.failedAt > calmTime' '|| len(f.since) == 0'
 
 guard "probing the WAL as a start reads it" internal/testing/sim TestABadSectorInsideTheWAL \
 	internal/node/wal/wal.go 'return s.at > h.at' 'return s.at >= h.at'

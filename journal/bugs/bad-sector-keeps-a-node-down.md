@@ -10,6 +10,7 @@ Release b9282241 took seconds. `TestABadSectorKeepsNoNodeDown` had been changed 
 
 **Fix.** A read of a past epoch that fails in the store is repeated in the folders that are set aside (`store/fallback.go`). Giving up too early thus costs no epoch once the file reads again.
 The wait is now 5 s if the disk gives at least half of the reads at both ends of 16 of the store's files (`store.Patience`). Otherwise it stays at 4 minutes.
+So it does in a running node whose replicas all serve. At first such a node restarted too, which stopped writes that the failure had not touched.
 
 | Option | Verdict |
 |---|---|
