@@ -50,10 +50,14 @@ func (c *claim) end(r Result, again bool) {
 	}
 }
 
+func (c *claim) isDecision() bool {
+	return (&verdict{outcome: Refused, reason: c.result.Reason}).decides()
+}
+
 // giveUp ends a claim that was not borne out in time.
 func (c *claim) giveUp() {
 	r := c.result
-	if r.Outcome, r.Detail = Unknown, "a node refused it, and no second member has borne that out"; r.Epoch != 0 {
+	if r.Outcome, r.Detail = Unknown, "a node refused it, and no second member has borne that out"; c.isDecision() {
 		r.Epoch, r.Reason = 0, Unconfirmed
 	}
 	c.end(r, false)
@@ -178,7 +182,7 @@ func (w *writer) hearMember(c *claim, url string, v verdict) {
 		}
 		r := v.result(c.withdrawal.ID, c.result.Attempts, false)
 		if v.reason == Withdrawn {
-			if r.Epoch, r.ID = 0, RequestID(c.withdrawal.ID.Successor()); c.result.Epoch == 0 {
+			if r.Epoch, r.ID = 0, RequestID(c.withdrawal.ID.Successor()); !c.isDecision() {
 				r.Reason, r.Detail = c.result.Reason, c.result.Detail
 			}
 		}

@@ -82,7 +82,7 @@ func (o *Op) validate() error {
 	case o.Kind > OpCheck:
 		return errors.New("unknown operation")
 	case o.Condition == Never:
-		return errors.New("a withdrawal is no operation")
+		return errors.New("unknown condition") // A withdrawal is a plain write.
 	case o.Kind != OpPut && (len(o.Value) > 0 || o.Withheld != nil):
 		return errors.New("only a put has a value")
 	case o.Kind == OpCheck && o.Condition == Always:

@@ -72,7 +72,7 @@ func (r *run) resend(ctx context.Context, e ending) bool {
 		p = &repeat{write: r.writeOf(e.Record)}
 		r.repeats[string(e.Key)] = p
 	}
-	if p.write.ResendOf != e.ID || p.failedAt.IsZero() {
+	if p.write.ResendOf.Epoch != e.ID.Epoch || p.failedAt.IsZero() { // A withdrawal changes only the nonce.
 		p.failedAt = time.Now()
 	}
 	if e.Outcome == client.Unknown && !p.inDoubt() {

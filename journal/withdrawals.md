@@ -1,0 +1,35 @@
+# Making a refusal true
+
+A node that refuses a signed write can keep it. In the simulation one was sealed 100 s after all three members had refused it.
+The node can also have sealed it already, or call its condition false. So a client needs another node's word on two things: that the write is in no cut, and that it will be in none.
+
+## The ways
+
+[The ways that need no new message](appeals.md#why-a-refusal-needs-a-new-message) all fail. Of these only the last was built, and the times of the others are worked out, not measured.
+
+| Way | For | Against |
+|---|---|---|
+| Each member stores a withdrawal, and promises to attest no such write | One round trip and an fsync. It works while the sealers are down | A liar and any one member can seal, so all three must promise, and one node that is down makes every refusal `unknown`. A new member or a new disk has made no promise |
+| Each signature names its last judged epoch | No stored state, and no work at a busy node | An attempt needs some epochs to live, and its batch four more to be sealed, so each refusal waits 12 s or more. A later root does not show that the write was not sealed before it, so members must still be asked. Slow links would outlast their signatures |
+| The sealers record the withdrawal | It works for a shard without a quorum | They see no ids, so they could only fence the whole shard, at any publisher's request. In a small registry they are down with the backups |
+| Ask first, and sign only what the primary says it will take | A write that was never signed is refused for certain, whoever is down | A round trip before each write, or a standing word from each node on each shard. What is refused after a yes still needs a withdrawal |
+| **The withdrawal is a write with the other's fingerprint** | Two members are enough. The table of ids already outlasts restarts, lost disks, moves and splits, and backups already refuse a replay | It waits for a seal, and so needs a shard that can seal |
+
+## Choices within that
+
+- **The withdrawal holds all that the digest covers**, and not just the digest. Each replica can then see that its signer may make the write itself. Otherwise a dishonest node and any publisher could take back everybody's writes.
+- **A transaction is withdrawn at one shard.** It can then never be whole. That is the shard which decided it, or else the one at which it failed.
+- **A withdrawn id is spent, and the next is derived from it.** A random one would let two retries of one write both land. At first the next id had the withdrawal's epoch, but two shards can withdraw one transaction in different epochs.
+- **A failed condition takes the same way.** If it is true, both backups have it in their tables, and no withdrawal is ordered.
+- **Backups do not pass a withdrawal on.** A primary that ignores one causes an `unknown`, as it could by silence.
+- **Neither load nor a publisher's rate refuses a withdrawal**, or those refusals would all become `unknown`. It takes credit like any write.
+
+## What no withdrawal can do
+
+Take a client that has sent a signed write, and reaches only the primary, which answers `no_quorum`.
+
+1. The primary is honest, and the other members and the sealers are dead.
+2. The primary lies, and the others are well, but cut off from the client. It orders the write.
+
+The client sees the same in both. A shard without a quorum must refuse, so it says `refused` in 1, and so falsely in 2. Only asking first escapes that, since nothing is signed in 1.
+So the refusal stays the node's word when every backup is out of reach or says that it cannot seal. [The bug's entry](bugs/refused-write-is-applied-later.md) lists those cases, and the costs.
