@@ -720,6 +720,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Upgrading from v0.1.0, and files from later releases](upgrade.md)
 - [A watch's cost goes with its changes](watch-log.md)
 - [A client that writes to thousands of nodes](wide-clients.md)
+- [Making a refusal true](withdrawals.md)
 - [Which key a witness trusts](witness-keys.md)
 - [The CPU of a write](write-cost.md)
 - [One stream to each node, and credit](write-stream.md)
