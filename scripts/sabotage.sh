@@ -267,7 +267,8 @@ guard "keeping a folder until the registry is whole" internal/testing/sim TestAS
 	internal/node/unread.go 'whole && nodeWhole' 'nodeWhole'
 
 guard "a wait that one good probe does not end" internal/testing/sim TestSectorsThatReadNowAndThen \
-	internal/node/unread.go '|| now-f.failedAt > calmTime' '|| len(f.since) == 0'
+	internal/node/unread.go '(now-spellAt >= store.Lasting || HasLasted(n.fs, n.dir, heldUpFor))' \
+	'heldUpFor >= 0 && now-cmp.Or(since[failing[0].Name], now) >= store.Lasting'
 
 guard "probing the WAL as a start reads it" internal/testing/sim TestABadSectorInsideTheWAL \
 	internal/node/wal/wal.go 'return s.at > h.at' 'return s.at >= h.at'
