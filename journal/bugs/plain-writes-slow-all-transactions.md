@@ -19,7 +19,9 @@ An untouched transaction may still be dropped once, but then goes ahead of all t
 | Before | 2, 3, 3, 2, 3 | 3, 4, 4, 3, 4 | 3, 4, 4, 3, 4 | 45, 31, 27, 39, 25 |
 | After | 2, 2, 2, 2, 2 | 2, 3, 3, 2, 3 | 3, 3, 3, 2, 4 | 44, 37, 36, 35, 31 |
 
-**What is left.** The first plain write to each key cannot be foreseen, and still costs an epoch. So the test's limit of two holds for its own seed, the first, but not for three of the others. In the second half of each run,
+A key that several parts would write now counts as contested too, which often foretells a plain write. Of 20 seeds, 13 broke the limit of two epochs without that, and one with it.
+
+**What is left.** The first plain write to each key cannot be foreseen, and still costs an epoch. In the second half of each run,
 the last transaction of every epoch took two, where it had taken up to four. Real processes were not timed again.
 
 **Tests.** `TestPlainWritesDelayOnlyTheTransactionsThatShareTheirKeys` shows what is fixed. `TestTheFirstPlainWritesDelayNoOtherTransaction` tries other seeds, and is expected to fail.

@@ -53,7 +53,7 @@ type Offers struct {
 	Arranging *Commitment
 	// Failed has the batch's parts whose conditions are false. It is a hint, and not attested.
 	Failed []Fingerprint
-	// Contested, another hint, has those with a key that plain writes have lately had.
+	// Contested, another hint, has those with a key that plain writes or other parts have lately had.
 	Contested Bitmap
 }
 

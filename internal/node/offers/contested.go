@@ -15,7 +15,7 @@ const (
 
 var keySeed = maphash.MakeSeed()
 
-// Contested remembers the keys of a shard for which plain writes have lately vied with parts. The zero value is empty.
+// Contested remembers the keys of a shard for which parts have lately vied with plain writes or each other. The zero value is empty.
 //
 // A transaction that has one may be offered in this epoch and not in the next. If it were first among the favoured
 // then, it would drop them all once more. So the sealers rank it after the others (T5).

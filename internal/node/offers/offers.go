@@ -29,7 +29,7 @@ type Plain struct {
 type List struct {
 	offers    []wire.Offer
 	failed    []wire.Fingerprint
-	contested []uint64 // the hashes of the parts' keys that plain writes have written
+	contested []uint64 // the hashes of the parts' keys that plain writes have written, or that several parts would
 	// states has the slots before the first offer, and after each.
 	states []commitment.Vector
 	// unarranged, unless nil, has them before pages were split or merged for the offers.
@@ -40,6 +40,7 @@ type List struct {
 type use struct {
 	plain, written bool
 	checkers       []uint16
+	writers        int // among the parts
 }
 
 // Make returns the offers for the parts of a trial, which it spends. cut has the plain writes since the sealed cut.
@@ -109,7 +110,17 @@ func (l *List) usesOf(parts []wire.Txn, cut []Plain) map[string]*use {
 	uses := map[string]*use{}
 	for i := range parts {
 		for _, op := range parts[i].Own() {
-			uses[string(op.Key)] = new(use)
+			u := uses[string(op.Key)]
+			if u == nil {
+				u = new(use)
+				uses[string(op.Key)] = u
+			}
+			if op.Kind == wire.OpCheck {
+				continue
+			}
+			if u.writers++; u.writers == 2 {
+				l.contested = append(l.contested, maphash.Bytes(keySeed, op.Key))
+			}
 		}
 	}
 	for _, batch := range cut {

@@ -36,7 +36,7 @@ func TestARefusedWriteThatWasNotWithdrawnIsNeverSealed(t *testing.T) {
 func TestTheFirstPlainWritesDelayNoOtherTransaction(t *testing.T) {
 	t.Parallel()
 	var shown error
-	for seed := *firstSeed + 1; seed <= *firstSeed+8 && shown == nil; seed++ {
+	for seed := *firstSeed + 1; seed <= *firstSeed+200 && shown == nil; seed++ {
 		shown = delayOfUntouchedTransactions(t, seed)
 	}
 	known.Bug(t, "plain-writes-slow-all-transactions", shown)
