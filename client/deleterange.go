@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,7 +40,7 @@ func (e *DeleteError) Error() string {
 	return text
 }
 
-// DeleteRange proves the keys that q asks for at one epoch, and deletes each record unless somebody has changed or deleted it
+// DeleteRange proves the keys that q asks for at the next epoch, and deletes each record unless somebody has changed or deleted it
 // since. Those are counted as kept. It is not atomic: after an error the counts are of what was decided until then,
 // and another call deletes what the range holds by then. It stops if its epoch leaves the proof window before all keys are listed.
 func (c *Client) DeleteRange(ctx context.Context, q verify.Question) (deleted, kept int, err error) {
@@ -68,7 +67,14 @@ func (c *Client) DeleteEach(ctx context.Context, q verify.Question, decided func
 	d := &deletion{client: c, decided: decided, groupKeys: min(deleteGroupKeys, cmp.Or(c.WriteRate(), deleteGroupKeys))}
 	d.groups.SetLimit(deleteGroupsAtOnce)
 	q.KeysOnly = true
-	err := d.scan(ctx, q, 0)
+	// A cache or a node that is cut off may call an old root the latest. The next has all that was acknowledged before.
+	root, err := c.Root(ctx)
+	if err == nil {
+		root, err = c.Root(ctx, MinEpoch(root.Epoch+1))
+	}
+	if err == nil {
+		err = d.scan(ctx, q, root.Epoch)
+	}
 	return cmp.Or(d.groups.Wait(), err)
 }
 
@@ -85,7 +91,6 @@ type deletion struct {
 }
 
 // scan starts the deletes of one epoch's records. It lists far ahead of them, since they may outlast the proof window.
-// The epoch least, unless zero, is known to be current.
 func (d *deletion) scan(ctx context.Context, q verify.Question, least uint64) (failure error) {
 	var listed []Write
 	var last *Segment
@@ -102,16 +107,9 @@ func (d *deletion) scan(ctx context.Context, q verify.Question, least uint64) (f
 		}
 		return true
 	}
-	began := time.Now()
 	for segment, err := range d.client.Range(ctx, q, MinEpoch(least)) {
 		if failure = err; err != nil {
 			break
-		} else if last == nil && least == 0 {
-			if current, err := d.currentEpoch(ctx, segment.Epoch, began); err != nil {
-				return fmt.Errorf("no node shows that epoch %d, at which the range was listed, is current: %w", segment.Epoch, err)
-			} else if current > segment.Epoch {
-				return d.scan(ctx, q, current)
-			}
 		}
 		for _, r := range segment.Records {
 			listed = append(listed, Write{Key: bytes.Clone(r.Key), Delete: true, IfValueHash: new(r.ValueHash)})
@@ -126,20 +124,6 @@ func (d *deletion) scan(ctx context.Context, q verify.Question, least uint64) (f
 			"deleting the range again goes on, and also takes what was written since: %w", last.Next, last.Epoch, failure)
 	}
 	return failure
-}
-
-// currentEpoch returns the epoch of a listing if that was the latest when it began, and otherwise the latest. A node
-// that is cut off calls an old one the latest for minutes, and only the next root tells.
-func (d *deletion) currentEpoch(ctx context.Context, listed uint64, began time.Time) (uint64, error) {
-	latest, err := d.client.Root(ctx, MinEpoch(listed+1))
-	if err != nil {
-		return 0, err
-	}
-	next, err := d.client.Root(ctx, AtEpoch(listed+1))
-	if err != nil || latest.Time.Sub(next.Time) <= time.Since(began) {
-		return listed, err
-	}
-	return latest.Epoch, nil
 }
 
 // start waits for a turn, and reports false if a delete has failed. Those under way are left to end, so that they are counted.

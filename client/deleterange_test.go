@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -35,5 +36,20 @@ func TestRootAtGoesPastSeveralOldRoots(t *testing.T) {
 	}})
 	if root, err := f.client(client.Options{}).RootAt(t.Context(), at); err != nil || root.Epoch != 2 {
 		t.Errorf("got %v and %v, want epoch 2", root, err)
+	}
+}
+
+func TestARangeDeleteTakesWhatAnOldLatestRootLacks(t *testing.T) {
+	f := newFake(t, nil)
+	// The record's epoch is shown only to one who asks past the first.
+	show := sync.OnceFunc(func() { f.put(map[string]string{"a/1": "v"}) })
+	f.setAll(faults{intercept: func(r *http.Request) *httpwire.Error {
+		if r.URL.Query().Get("min_epoch") > "1" {
+			show()
+		}
+		return nil
+	}})
+	if deleted, _, err := f.client(client.Options{}).DeleteRange(t.Context(), verify.Prefix([]byte("a/"))); deleted != 1 || err != nil {
+		t.Errorf("got %d deleted and %v, want one", deleted, err)
 	}
 }

@@ -23,7 +23,7 @@ func searchBesideWrongClocks(epochs, first, last uint64, offset time.Duration) e
 		for epoch := uint64(1); epoch < newest; epoch++ {
 			want, _ := fetch(epoch)
 			if got, err := searchRoots(want.Time.Add(time.Second), latest, fetch); (epoch < first || epoch > last) && epoch+1 != first && (err != nil || got.Epoch != epoch) {
-				return fmt.Errorf("epoch %d of %d was not found (%v), when %d to %d are %v out", epoch, newest, err, first, last, offset)
+				return fmt.Errorf("epoch %d of %d was not found, when %d to %d are %v out", epoch, newest, first, last, offset)
 			}
 		}
 	}

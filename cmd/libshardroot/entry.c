@@ -1,13 +1,38 @@
 /* The functions of shardroot.h. Each makes sure that Go can run in this process before it calls Go. */
+#include <pthread.h>
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include "_cgo_export.h"
 
 static pid_t loader;
 static sigset_t loader_mask;
+static pthread_key_t stack_key;
+
+/* A signal stack is as large as a thread's own, and its lowest bytes are a guard. Only what is used takes memory. */
+enum { stack_bytes = 8 << 20, guard_bytes = 64 << 10 };
+
+static void free_stack(void *stack) {
+	sigaltstack(&(stack_t){.ss_flags = SS_DISABLE, .ss_size = stack_bytes}, NULL);
+	munmap(stack, stack_bytes);
+}
+
+/* Go would give a thread that has none a stack of 32 KiB inside its heap, which the program's handlers could overrun. */
+static void give_stack(void) {
+	stack_t own;
+	if (pthread_getspecific(stack_key) || sigaltstack(NULL, &own) != 0 || !(own.ss_flags & SS_DISABLE)) {
+		return;
+	}
+	char *stack = mmap(NULL, stack_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANON, -1, 0);
+	if (stack != MAP_FAILED) {
+		mprotect(stack, guard_bytes, PROT_NONE);
+		sigaltstack(&(stack_t){.ss_sp = stack + guard_bytes, .ss_size = stack_bytes - guard_bytes}, NULL);
+		pthread_setspecific(stack_key, stack);
+	}
+}
 
 /* Go starts between these two, and its threads inherit the mask. So the program's signals go to its own threads. */
 __attribute__((constructor(101))) static void before_go(void) {
@@ -15,6 +40,7 @@ __attribute__((constructor(101))) static void before_go(void) {
 	sigfillset(&all);
 	pthread_sigmask(SIG_SETMASK, &all, &loader_mask);
 	loader = getpid();
+	pthread_key_create(&stack_key, free_stack);
 }
 
 __attribute__((constructor)) static void after_go(void) { pthread_sigmask(SIG_SETMASK, &loader_mask, NULL); }
@@ -24,6 +50,7 @@ static int enter(void) {
 	if (getpid() != loader) {
 		return 0;
 	}
+	give_stack();
 	/* A handler without this flag would overrun a goroutine's stack. Go sets it only on those that exist when it starts. */
 	for (int number = 1; number < NSIG; number++) {
 		struct sigaction action;

@@ -7,8 +7,9 @@ Found by: a tester (a model)
 
 **Cause.** It listed at whatever a node called the latest, which may be five minutes old.
 
-**Fix.** Go and TypeScript wait for the next root before they delete. Without one they fail, and if the roots' times show that it was sealed before the call, they list at the latest. The caller's clock need not be right.
+**Fix.** Go and TypeScript list at the root after the one that they are given as the latest, and fail without one.
+Our first try kept the earlier listing unless the roots' times showed it to be old. A second tester showed that this passes a listing that is one epoch old, as a cache gives.
 
-**Test.** `TestARangeDeleteNeedsARootAfterItsListing`.
+**Test.** `TestARangeDeleteNeedsARootAfterItsListing` and `TestARangeDeleteTakesWhatAnOldLatestRootLacks`.
 
-**Cost.** A bulk delete starts up to an epoch later, and fails while sealing is stopped even if its range is empty.
+**Cost.** A bulk delete starts up to an epoch later, and takes what that epoch seals. It fails while sealing is stopped even if its range is empty.

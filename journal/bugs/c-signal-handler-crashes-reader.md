@@ -8,6 +8,7 @@ Found by: a tester (a model)
 **Cause.** Go needs `SA_ONSTACK` on every handler, and sets it only on those that exist when it is loaded. Without it the kernel writes a signal's frame over a goroutine's stack.
 
 **Fix.** Every call begins in C, and sets the flag on all handlers. The library's own threads block the program's signals, as far as Go lets them, so a handler that comes between calls does not run there.
+That alone moved handlers to Go's signal stack of 32 KiB, which a second tester overran. So each calling thread also gets a stack of 8 MiB, with a guard.
 Blocking signals for the length of a call would have held up Ctrl-C for as long as a fetch takes.
 
 **Test.** `TestOtherLanguages`, with its `signals.c`.

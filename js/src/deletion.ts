@@ -47,19 +47,12 @@ export class DeleteStoppedError extends Error {
 
 const RANGE: Kinds<DeletedRange> = { prefix: "bytes!", start: "bytes!", end: "bytes!" };
 
-/** Returns the epoch that is the latest now. A node that is cut off calls an old one that for minutes, and only the next root tells. */
-async function currentEpoch(client: Client): Promise<number> {
-  const began = performance.now();
-  const { epoch } = await client.root();
-  const [latest, next] = [await client.root({ minEpoch: epoch + 1 }), await client.root({ epoch: epoch + 1 })];
-  return latest.timeMs - next.timeMs <= performance.now() - began ? epoch : latest.epoch;
-}
-
 /** Yields the deletes of one epoch's records in groups. It lists far ahead of them, since they may outlast the proof window. */
 async function* deletesOf(client: Client, { prefix, start, end }: Required<DeletedRange>, groupKeys: number): AsyncGenerator<Write[]> {
   const listed: Write[][] = [];
   const weigh = (writes: Write[]) => writes.reduce((bytes, { key }) => bytes + key.length + DELETE_OVERHEAD_BYTES, 0);
-  const epoch = await currentEpoch(client);
+  // A cache or a node that is cut off may call an old root the latest. The next has all that was acknowledged before.
+  const { epoch } = await client.root({ minEpoch: (await client.root()).epoch + 1 });
   let [listedBytes, next]: [number, BytesOrText | undefined] = [0, start];
   try {
     while (next !== undefined) {

@@ -18,6 +18,7 @@ import (
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/frame"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/node"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
@@ -68,7 +69,7 @@ func TestFilesOfALaterReleaseStopTheProgramAndStay(t *testing.T) {
 		kept            string // the part of the folder that must not change; empty for all of it
 		later           func([]byte) []byte
 	}{
-		{node.Folder.Dir, "process.json", "", replacing(`"version": 4`, fmt.Sprint(`"version": `, laterVersion))},
+		{node.Folder.Dir, "process.json", "", replacing(fmt.Sprint(`"version": `, release.Newest), fmt.Sprint(`"version": `, laterVersion))},
 		{node.Folder.Dir, "data/key/manifest", "", laterManifest},
 		{node.Folder.Dir, "data/wal/*.wal", "data/wal", laterRecord},
 		{node.Folder.Dir, "data/pages/*", "data/pages", laterFrame},

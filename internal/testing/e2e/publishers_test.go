@@ -237,7 +237,7 @@ func TestTheReleaseRecipeShowsAllOrNone(t *testing.T) {
 		Check(t, os.WriteFile(filepath.Join(dir, name), file.Bytes(), 0o600))
 	}
 	for _, failing := range []string{
-		"publish 1.0 dead", "publish 1.0 mistyped", "publish 1.0 <(head -n 1 left; false)", "echo >blank; publish 1.0 blank",
+		"publish 1.0 dead", "publish 1.0 mistyped", "publish 1.0 <(head -n 1 left; false)", `printf '\357\273\277\r\n' >blank; publish 1.0 blank`,
 		"sha256sum() { false; }; publish 1.0 left", `sed() { command sed "$@" | head -n 1; false; }; publish 1.0 left`,
 	} {
 		if command(failing).Run() == nil {

@@ -29,6 +29,8 @@ int main(void) {
 	assert(shardroot_fetch(registry, "{\"kind\": \"signed_root\"}", &reply) == SHARDROOT_OK);
 	struct sigaction action;
 	assert(sigaction(SIGUSR1, NULL, &action) == 0 && action.sa_handler == count && action.sa_flags & SA_ONSTACK);
+	stack_t stack;
+	assert(sigaltstack(NULL, &stack) == 0 && stack.ss_size >= 1 << 20);
 
 	/* While the program's only thread blocks a signal, none of the library's takes it. */
 	sigset_t set, before;
