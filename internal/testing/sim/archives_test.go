@@ -13,10 +13,11 @@ func TestAnArchiveIsToldThePresentHoldersOfAnAbsorbedShard(t *testing.T) {
 	request := &wire.CutsRequest{Epoch: r.pinNew(upperKey), Keys: wire.KeyRange{Lo: upperKey}}
 	r.reshape(1)
 	r.mover = 4
-	r.await("the move", func() bool { return slices.Contains(r.numbers[1].Members, 5) })
+	p, answered := r.leadingSealer(), false
+	// A sealer answers from the state of its last tick, which the model may be ahead of.
+	r.await("the move", func() bool { return slices.Contains(p.sealer().State().Shard(1).Members, 5) })
 	var cuts *wire.Cuts
 	var err error
-	p, answered := r.leadingSealer(), false
 	p.Go(func() { cuts, err = wire.As[*wire.Cuts](p.sealer().Answer(wire.Archive(1), request)) }, func() { answered = true })
 	r.await("an answer", func() bool { return answered })
 	if err != nil || !slices.Contains(cuts.Shards[0].Members, 5) || !slices.ContainsFunc(cuts.Peers, func(p wire.PeerInfo) bool { return p.ID == 5 }) {
