@@ -116,8 +116,18 @@ func testSwapIsSeen(t *testing.T, c *Cluster, sh shell) {
 		update, err = watcher.Next(t.Context())
 		Check(t, err)
 	}
-	if update.Versions = slices.DeleteFunc(update.Versions, ofBob); len(update.Changes) != 1 || len(update.Versions) != 3 || string(update.Versions[2].Value) != "evil" {
-		t.Errorf("the watcher got the changes %v and the versions %v", update.Changes, update.Versions)
+	if versions := slices.DeleteFunc(update.Versions, ofBob); len(versions) != 3 || string(versions[2].Value) != "evil" {
+		t.Errorf("the watcher got the versions %v", versions)
+	}
+	// That step passed over only the epochs that are gone, which may end before the last write.
+	changes := slices.Clone(update.Changes)
+	for last := newestEpoch(t, c.Client); update.Signed.Epoch < last; {
+		update, err = watcher.Next(t.Context())
+		Check(t, err)
+		changes = append(changes, update.Changes...)
+	}
+	if len(changes) != 1 || string(changes[0].Key) != "keys/bob" {
+		t.Errorf("the watcher got the changes %v", changes)
 	}
 }
 
