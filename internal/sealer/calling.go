@@ -27,6 +27,7 @@ type calling struct {
 	uncalled    wire.Peer // the leader that the last call failed to reach
 
 	cannotCall map[wire.Peer]time.Duration // until when each follower's complaint counts
+	wasSilent  map[wire.Peer]bool          // since its last complaint
 	giveWayAt  time.Duration
 }
 
@@ -51,14 +52,19 @@ func (s *Sealer) callLeader() {
 	})
 }
 
+// discountCalls is told of a sealer that has fallen silent. Calls that fail while nothing of it arrives
+// say nothing of this one's address, and the last of them may time out after it is heard again.
+func (c *calling) discountCalls(silent wire.Peer) {
+	delete(c.cannotCall, silent)
+	c.wasSilent[silent] = true
+}
+
 // hearCannotCall gives way once every sealer that is heard has complained.
 func (s *Sealer) hearCannotCall(from wire.Peer) {
 	now := s.env.Now()
-	if s.log.Leading() == 0 || now < s.giveWayAt {
+	stale := s.wasSilent[from]
+	if delete(s.wasSilent, from); stale || s.log.Leading() == 0 || now < s.giveWayAt {
 		return
-	}
-	if s.cannotCall == nil {
-		s.cannotCall = map[wire.Peer]time.Duration{}
 	}
 	s.cannotCall[from] = now + cannotCallLife
 	for p := range s.heardAt {

@@ -63,6 +63,7 @@ func (s *Sealer) watchSealers() {
 	}
 	for _, p := range silent {
 		delete(s.heardAt, p)
+		s.discountCalls(p)
 		m := &wire.SealerDown{Sealer: p}
 		for _, node := range s.toTell(p) {
 			s.env.Send(node, m)

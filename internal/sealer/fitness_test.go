@@ -120,6 +120,20 @@ func TestNodesLeaveASealerThatFallsBehindSlowly(t *testing.T) {
 	}
 }
 
+// A call that was lost while its sealer was cut off may time out once that is heard again, and another is not.
+func TestLeaderStaysWhileItsFollowersAreUnheardInTurn(t *testing.T) {
+	w := running(t, 3)
+	leader, followers := w.leader(), w.followers()
+	for turn := range 8 {
+		w.Blocked = func(from, to wire.Peer, _ wire.Message) bool {
+			return from == followers[turn%2].ID && to == leader.ID
+		}
+		if w.World.Run(time.Duration(20+turn) * time.Second); w.leader() != leader {
+			t.Fatalf("the leader gave way in turn %d", turn)
+		}
+	}
+}
+
 func TestLeaderThatCannotBeCalledGivesWay(t *testing.T) {
 	w := running(t, 3)
 	hidden, follower := w.leader(), w.followers()[0]

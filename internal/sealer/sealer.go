@@ -125,6 +125,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	s.pool = make(pool, key.Params().Shards())
 	s.bannedUntil = map[ban]time.Duration{}
 	s.complaintsByShard, s.handbacks = map[uint32]*complaints{}, map[uint32]handback{}
+	s.cannotCall, s.wasSilent = map[wire.Peer]time.Duration{}, map[wire.Peer]bool{}
 	s.heardAt, s.located = map[wire.Peer]time.Duration{}, map[wire.Peer]uint64{}
 	s.standbys, s.assuredAt = map[wire.Peer]wire.Peer{}, map[wire.Peer]time.Duration{}
 	if err := s.openSeats(key); err != nil {
