@@ -55,7 +55,10 @@ func (r *Reader) EachValue(items []Item, yield func(i int, value []byte) bool) e
 		for i := start; i < end; i++ {
 			value := r.AtHand(&items[i])
 			if t := r.tickets[i-start]; t != noTicket {
-				value = reads.Bytes(t)
+				if value = reads.Bytes(t); value == nil && items[i].block >= 0 {
+					// A marginal sector may give it to the repair, which would then leave it there.
+					r.suspect(r.blocks[items[i].block].table)
+				}
 			}
 			if !yield(i, value) {
 				return nil
