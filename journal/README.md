@@ -60,7 +60,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (507)
+## Bugs: fixed (509)
 
 ### Lost data
 
@@ -432,6 +432,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Retiring every seed by the manual left all configs unable to find the registry](bugs/last-seed-is-removed.md)
 - [A node that had been paused refused valid writes as `bad_input`](bugs/late-node-calls-an-id-bad-input.md)
 - [A node that was down during an import and its pin stores the records twice, so on the advised disk it never becomes ready](bugs/late-pin-takes-room-twice.md)
+- [A leader gave way on a complaint about a partition that had ended](bugs/leader-gives-way-on-a-stale-complaint.md)
 - [`get --keys-from` drops U+FEFF from the start of any key, and proves another key absent](bugs/listed-key-loses-its-mark.md)
 - [A spare number whose slice of the opening key is lost keeps a full shard from ever splitting](bugs/lost-spare-slice-stops-splits.md)
 - [Two rivals who published the same release could both exit with 7, and publish nothing](bugs/manifest-rivals-both-lose.md)
@@ -573,6 +574,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Eight small statements of the manual were untrue, and the documents disagreed with each other](bugs/untrue-statements.md)
 - [After splits the upgrade needed far more room than a fifth of the store and 1 GiB](bugs/upgrade-needs-more-room.md)
 - [`init --sample` reads a file in UTF-16 as other keys, so all the real ones fall in one shard](bugs/utf16-sample-is-misread.md)
+- [A value stayed for good on a sector that read only now and then](bugs/value-stays-on-a-marginal-sector.md)
 - [Damage that a start finds in the WAL raises no alert](bugs/wal-damage-is-not-counted.md)
 - [While a node's store is slow its WAL is never trimmed, and its next start reads it all into memory](bugs/wal-outgrows-memory.md)
 - [`watch` exited with 1 if the nodes were away when it started without a saved state](bugs/watch-exits-at-start.md)
