@@ -27,5 +27,19 @@ Only the last option was built, and none was timed.
 The sealers' check-ins already echo the time at which they were asked for, and now say how many successions each knows. They are enough while they must include a present sealer that consented to any retirement.
 With a bare majority they are not, and a quorum of keepers stands in, with their newest roots. That is the quorum which roots need anyway.
 
-Another sealer's word that keepers are lost cannot count here, or the retired one would name all that its victim cannot reach.
-[A sealer with no log](bugs/emptied-sealer-believes-a-retired-one.md) is not covered.
+## When too few answer
+
+The first version waited for that quorum for good. The guess that roots need it anyway was wrong: they need the present committee, and only the leader must reach it.
+A sealer that was away knows an earlier one, and [waited for nodes that had been removed](bugs/returning-sealer-waits-for-removed-keepers.md).
+
+| Option | Why not |
+|---|---|
+| Take the present committee from the other sealer | A retired one would name keepers of its own |
+| Require an answer from any one node that it knows | All of them may have been exchanged since a first folder was made |
+| Give up waiting only while it hears a majority of the sealers | Roots stop if two of five are dead and a third reaches only the leader |
+| **Ask for three seconds, and then do without those that are silent** | Someone who has a retired key, and cuts the sealer off from everyone else, still misleads it |
+
+Such an inquiry asks the keepers, and after half a second up to 64 other nodes. One answer with the succession shuts the retired sealer out. The asking goes on after the three seconds, for as long as the quorum is missing.
+An inquiry starts anew when no sealer was heard for five seconds, so time spent paused or cut off does not count.
+
+A fault that stops the roots is worse than a lie that needs both a retired key and control of the network. [What is left](bugs/emptied-sealer-believes-a-retired-one.md) is open, as is a sealer with no log.

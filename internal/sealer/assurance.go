@@ -6,12 +6,13 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sealer/consensus/founding"
-	"github.com/shardroot/shardroot/internal/sealer/consensus/quorum"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
 // This file keeps a retired sealer from giving this one a log. A sealer that was away cannot tell it from a present one.
-// So it heeds the others only while enough sealers, or else enough keepers, have just shown that it missed no succession.
+// So it heeds the others at once only while enough sealers, or else enough keepers, have just shown that it missed no
+// succession. Otherwise it first holds an inquiry, in which any one node can show it a succession. It does not wait for
+// those that stay silent, since all that it knows may have been removed (journal/retired-keys.md).
 
 const (
 	// assuranceLife is how long an answer counts, from when it was asked for.
@@ -20,11 +21,17 @@ const (
 	assuranceRenewal, assuranceRetry = 1500 * time.Millisecond, 200 * time.Millisecond
 	// The round of such a survey is its time plus assuranceRound, which sets it apart from the log's.
 	assuranceRound = 1 << 62
+	// inquiryLength lets an inquiry that starts with a renewal end before the old answers lapse.
+	inquiryLength = 3 * time.Second
+	// After inquiryWidening, up to maxInquired nodes are asked beside the keepers.
+	inquiryWidening, maxInquired = 500 * time.Millisecond, 64
 )
 
 type assurance struct {
 	assuredAt map[wire.Peer]time.Duration
 	assureAt  time.Duration
+	// inquiryAt is when the present inquiry began, and offeredAt when a sealer last sent something for the log.
+	inquiryAt, offeredAt time.Duration
 }
 
 // takeAssurance notes that p knew of no further succession after it was asked.
@@ -34,11 +41,11 @@ func (s *Sealer) takeAssurance(p wire.Peer, asked time.Duration) {
 	}
 }
 
-// assuranceLack returns the keepers whose answers are missing, if those count only up to some age.
-func (s *Sealer) assuranceLack(age time.Duration, lost []wire.Peer) (lack quorum.Lack) {
+// assured reports whether enough have answered, if answers count only up to some age.
+func (s *Sealer) assured(age time.Duration) bool {
 	// A sealer without a log knows no keepers, and can only believe whoever gives it one.
 	if release.InUse() < release.Five || s.ledger == nil {
-		return lack
+		return true
 	}
 	answered := func(p wire.Peer) bool {
 		at, heard := s.assuredAt[p]
@@ -46,18 +53,23 @@ func (s *Sealer) assuranceLack(age time.Duration, lost []wire.Peer) (lack quorum
 	}
 	// Most sealers have consented to a retirement, and one of those may be the retired one.
 	if unheard := slices.DeleteFunc(slices.Clone(s.others), answered); len(unheard) == 0 || len(unheard) < s.majority()-1 {
-		return lack
+		return true
 	}
-	lack.Short, lack.Among = s.ledger.Committee.Lacks(s.ledger.Committee.Keeping, func(p wire.Peer) bool { return answered(p) || slices.Contains(lost, p) })
-	return lack
+	short, _ := s.ledger.Committee.Lacks(s.ledger.Committee.Keeping, answered)
+	return short == 0
 }
 
-// toLog gives the log another sealer's message. Without assurance it passes on only surveys, less their
-// claims, so that a start loses no time. Nor does the sender's word that keepers are lost count here.
+// toLog gives the log another sealer's message. During an inquiry it passes on only surveys, less their
+// claims, so that a start loses no time.
 func (s *Sealer) toLog(from wire.Peer, m wire.Message) {
 	if s.Seats.Replaced(from) {
 		return
-	} else if s.assuranceLack(assuranceLife, s.Lost).Short > 0 {
+	}
+	now := s.env.Now()
+	if now-s.offeredAt > assuranceLife {
+		s.inquiryAt = now // This sealer may have been paused or cut off, and then nobody could answer it.
+	}
+	if s.offeredAt = now; now-s.inquiryAt < inquiryLength && !s.assured(assuranceLife) {
 		m = withoutClaims(m)
 	}
 	s.log.Receive(from, m)
@@ -87,15 +99,34 @@ func withoutClaims(m wire.Message) wire.Message {
 // seekAssurance asks the keepers for their newest roots, which have the successions, unless the sealers are enough.
 func (s *Sealer) seekAssurance() {
 	now := s.env.Now()
-	if now < s.assureAt || s.assuranceLack(assuranceRenewal, nil).Short == 0 {
+	if s.assured(assuranceRenewal) {
+		s.inquiryAt = now
+		return
+	} else if now < s.assureAt {
 		return
 	}
 	s.assureAt = now + assuranceRetry
-	keepers := s.ledger.Committee.All()
-	(*replicated)(s).Locate(keepers)
-	for _, p := range keepers {
+	asked := s.ledger.Committee.All()
+	if now-s.inquiryAt >= inquiryWidening {
+		asked = append(asked, s.nodesBeside(asked)...)
+	}
+	(*replicated)(s).Locate(asked)
+	for _, p := range asked {
 		s.env.Send(p, &wire.KeeperSurvey{Round: assuranceRound + uint64(now)})
 	}
+}
+
+// nodesBeside returns up to maxInquired nodes that are not keepers, spread from the oldest to the newest.
+func (s *Sealer) nodesBeside(keepers []wire.Peer) (some []wire.Peer) {
+	fits := func(n *ledger.Node) bool {
+		return n != nil && n.Standing != ledger.Gone && !slices.Contains(keepers, n.ID)
+	}
+	for nodes := range slices.Chunk(s.ledger.Nodes, len(s.ledger.Nodes)/maxInquired+1) {
+		if i := slices.IndexFunc(nodes, fits); i >= 0 {
+			some = append(some, nodes[i].ID)
+		}
+	}
+	return some
 }
 
 // hearAssurance reports whether m answers such a survey, and then takes it.
@@ -104,21 +135,11 @@ func (s *Sealer) hearAssurance(from wire.Peer, m wire.Message) bool {
 	if !isAnswer || a.Round < assuranceRound {
 		return false
 	}
-	if s.ledger != nil && slices.Contains(s.ledger.Committee.All(), from) {
+	if s.ledger != nil && s.ledger.Node(from) != nil {
 		s.Seats.HearRoot(a.Root)
 		s.takeAssurance(from, time.Duration(a.Round-assuranceRound))
 	}
 	return true
-}
-
-// awaitedAssurance says which keepers must answer before this sealer heeds the others, or nothing. While it
-// hears too few of those for a root, the log says so.
-func (s *Sealer) awaitedAssurance() (string, []wire.Peer) {
-	heard := slices.DeleteFunc(slices.Clone(s.others), func(p wire.Peer) bool { _, fresh := s.clock.Last(p); return !fresh })
-	if lack := s.assuranceLack(assuranceLife, s.Lost); lack.Short > 0 && 1+len(heard) >= s.majority() {
-		return founding.Awaiting(lack), lack.Among
-	}
-	return "", nil
 }
 
 // checkLog returns ErrFalseLog if the seats have shown the log to be false.

@@ -198,6 +198,42 @@ func TestARetiredSealerMisleadsNoEmptiedSealer(t *testing.T) {
 	known.Bug(t, "emptied-sealer-believes-a-retired-one", shown)
 }
 
+// insist has a sealer hear only one node, or nobody, while another is replaced. The retired one then goes on offering it a
+// ballot. It returns an error if the victim takes that.
+func (w *world) insist(informant wire.Peer) (shown error) {
+	leader, victim, retired := w.leader(), w.followers()[0], w.followers()[1]
+	high := wire.Ballot{Count: 1 << 40}
+	w.Blocked = func(from, to wire.Peer, m wire.Message) bool {
+		if c, ok := m.(*wire.Consensus); ok && c.Stance != nil && c.Stance.Promise == high {
+			shown = errors.New("it passes on the retired sealer's ballot")
+		}
+		_, answers := m.(*wire.KeeperAnswer)
+		return from == victim.ID && to != informant || to == victim.ID && (from != informant || !answers)
+	}
+	killAll(victim, retired)
+	w.seatSuccessor(retired, leader).start()
+	w.seals(2)
+	victim.start()
+	for range 100 {
+		victim.Receive(retired.ID, &wire.Consensus{Kind: wire.Survey, Stance: &wire.Stance{Boot: 1<<63 | wire.Boot(retired.ID.Number()-1), Promise: high}})
+		w.run(100 * time.Millisecond)
+	}
+	return shown
+}
+
+func TestOneNodeThatIsNoKeeperExposesARetiredSealer(t *testing.T) {
+	t.Parallel()
+	w := agreeingOf(t, 5, keeper.MaxKeepers+1, 1)
+	i := slices.IndexFunc(w.nodes, func(n *standIn) bool { return !slices.Contains(w.leader().State().Committee.All(), n.id) })
+	if err := w.insist(w.nodes[i].id); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestARetiredSealerMisleadsNoSealerThatHearsNobodyElse(t *testing.T) {
+	known.Bug(t, "emptied-sealer-believes-a-retired-one", running(t, 5).insist(0))
+}
+
 func TestAReaddressOutlastsTheDisksOfMostSealers(t *testing.T) {
 	w := agreeing(t)
 	leader, other, lagging := w.leader(), w.followers()[0], w.followers()[1]

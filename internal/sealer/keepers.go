@@ -130,9 +130,6 @@ type wait struct {
 // publishWait shows the log's wait to other goroutines.
 func (s *Sealer) publishWait() {
 	what, among := s.log.Waiting()
-	if unassured, keepers := s.awaitedAssurance(); what != "" && unassured != "" {
-		what, among = unassured, keepers
-	}
 	if what == "" && s.clock.StopsRoots(s.interval()) {
 		what = "the sealers' clocks, which disagree"
 	}

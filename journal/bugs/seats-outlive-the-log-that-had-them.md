@@ -20,14 +20,14 @@ And the log would rest on one sealer's word, which a false log can have shaped. 
 - *Have a majority sign the seats.* That covers only the second way, and folders of earlier releases have no such signatures.
 
 **Fix.** [No single sealer's word counts](../retired-keys.md) for a log or for the seats.
-- A sealer heeds the others only while enough sealers or keepers have shown, in the last five seconds, that it has missed no succession (`sealer/assurance.go`).
+- A sealer heeds the others at once only while enough sealers or keepers have shown, in the last five seconds, that it has missed no succession (`sealer/assurance.go`). Otherwise it first asks the nodes for three seconds.
 - A word with more retirements overrules the recorded one, if several sealers have signed it.
 - A sealer whose log lacks a succession, and has gone past it or to other seats, stops and says to empty its data folder. So it marks nothing more.
 
-An [emptied sealer](emptied-sealer-believes-a-retired-one.md) can still be misled, and is then corrected in the same way.
+A sealer that is [emptied or wholly cut off](emptied-sealer-believes-a-retired-one.md) can still be misled, and is then corrected in the same way.
 
 **Tests.** `TestARetiredSealerGivesNoLogToOneThatIsCutOff`, `TestARetiredSealerMisleadsNoSealerThatHearsOnlyItAndTheNodes` and `TestASealerThatWasGivenAFalseLogIsCorrected`.
 `TestAReaddressOutlastsTheDisksOfMostSealers` covers the first way.
 
 **Cost.** Format 5: a byte in each check-in, and up to three more signatures with the seats. While only a bare majority of the sealers is up, each surveys the keepers every 1.5 s.
-If too few keepers for a root answer as well, `--lost` must be given to each sealer that runs. Speed was not measured.
+Speed was not measured.
