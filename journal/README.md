@@ -15,7 +15,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Security
 
-- [A sealer with no log, whose folder predates a retirement, believes the retired sealer](bugs/emptied-sealer-believes-a-retired-one.md)
+- [A sealer that has missed a retirement, and has nobody to ask, believes the retired sealer](bugs/emptied-sealer-believes-a-retired-one.md)
 - [Expired epochs came back with an archive that had been down](bugs/expired-epochs-come-back.md)
 - [A dishonest primary can apply a write that it has called refused](bugs/refused-write-is-applied-later.md)
 
@@ -60,7 +60,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (509)
+## Bugs: fixed (510)
 
 ### Lost data
 
@@ -305,6 +305,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A restart while a dead sealer of three was being replaced stopped roots until the operator named the dead one](bugs/restart-during-replacement-k16.md)
 - [A restore of kept history failed on a split that it had caused](bugs/restore-refuses-its-own-split.md)
 - [A watcher that resumed from outside the window could start over for ever](bugs/resumed-watch-never-catches-up.md)
+- [A sealer that returns beside a dead one waits for keepers that were removed](bugs/returning-sealer-waits-for-removed-keepers.md)
 - [A sealer that was paused or cut off during a replacement stays out for as long as the successor leads](bugs/sealer-misses-a-replacement.md)
 - [A sealer whose disk hung stayed ready and up, so replacing another was allowed and stopped all roots](bugs/sealer-with-hung-disk-counts-as-up.md)
 - [A process that has heard of seats which the sealers' log does not have takes no further change of seats](bugs/seats-outlive-the-log-that-had-them.md)
