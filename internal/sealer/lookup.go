@@ -47,6 +47,7 @@ const maxMaps = 64
 
 func (s *Sealer) publish() {
 	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.log.Leader(), clockError: s.clock.Skew()}
+	s.health.NotePins(p.state)
 	s.watchProgress()
 	p.silentKeepers = s.silentKeepers()
 	p.applied, p.lack, p.lost = s.log.Applied(), s.lack(), s.stock.lost

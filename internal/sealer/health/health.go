@@ -71,11 +71,12 @@ type Tracker struct {
 	repairs   []wire.Repair               // by shard number; replaced and never changed
 	obstacles map[wire.Peer]wire.Repair   // the same
 	shunned   map[wire.Peer]time.Duration // until then
+	pinnedBy  map[uint64]uint64           // for each pin, an epoch from which on the notices list it
 }
 
 // NewTracker returns a Tracker that has heard nothing.
 func NewTracker(now func() time.Duration, epochInterval time.Duration) *Tracker {
-	return &Tracker{now: now, silence: Silence(epochInterval), shunned: map[wire.Peer]time.Duration{}}
+	return &Tracker{now: now, silence: Silence(epochInterval), shunned: map[wire.Peer]time.Duration{}, pinnedBy: map[uint64]uint64{}}
 }
 
 // record returns the place of what p has said. The caller holds mu.

@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -22,6 +23,38 @@ type holder struct {
 	heard  bool
 	epoch  uint64 // of its report
 	gaps   []wire.Gap
+	// untold has the pins that it may not have heard of. It names no gap at those, and speaks only for its window.
+	untold []uint64
+}
+
+// NotePins must be given each new state, to learn since when the nodes are told of each pin.
+func (t *Tracker) NotePins(s *ledger.State) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	maps.DeleteFunc(t.pinnedBy, func(pin, _ uint64) bool { return !slices.Contains(s.Pins, pin) })
+	for _, pin := range s.Pins {
+		t.pinnedBy[pin] = t.listedFrom(s, pin)
+	}
+}
+
+// listedFrom returns an epoch from which on the notices list a pin. The caller holds mu.
+func (t *Tracker) listedFrom(s *ledger.State, pin uint64) uint64 {
+	if pin < s.WindowStart() {
+		return cmp.Or(t.pinnedBy[pin], s.Epoch) // It was pinned before it left the window.
+	}
+	return cmp.Or(t.pinnedBy[pin], s.Epoch+1)
+}
+
+// pinsAfter returns the pins that an epoch's notices may not have listed.
+func (t *Tracker) pinsAfter(s *ledger.State, epoch uint64) (pins []uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, pin := range s.Pins {
+		if t.listedFrom(s, pin) > epoch {
+			pins = append(pins, pin)
+		}
+	}
+	return pins
 }
 
 // holders returns the nodes that may have a shard's past, of which those have been heard
@@ -36,7 +69,7 @@ func (t *Tracker) holders(s *ledger.State, shard *ledger.Shard, since uint64) (a
 		member, gaps := rank < len(shard.Members), n.gaps[from(shard.Shard):from(shard.Shard+1)]
 		// A node that has yet to hear that it is listed names no gap either.
 		aware := member || len(gaps) > 0 || n.epoch >= shard.ChangedEpoch
-		all = append(all, holder{p, s.Node(p).Domain, member, up && n.known && n.epoch >= since && aware, n.epoch, gaps})
+		all = append(all, holder{p, s.Node(p).Domain, member, up && n.known && n.epoch >= since && aware, n.epoch, gaps, t.pinsAfter(s, n.epoch)})
 	}
 	return all
 }
@@ -56,6 +89,11 @@ func (h *holder) proves(e *wire.ScarceEpoch) answer {
 	switch {
 	case !h.heard:
 		return silent
+	case i < 0 && e.Pinned && slices.Contains(h.untold, e.Epoch):
+		if e.Epoch > h.epoch || h.proves(&wire.ScarceEpoch{Epoch: e.Epoch}) != has {
+			return unsure // It may also have heard, and have copied the pin.
+		}
+		return has
 	case i < 0:
 		return has
 	case h.gaps[i].Unsure:
@@ -233,7 +271,7 @@ func (t *Tracker) Uncopied(s *ledger.State, r *wire.UncopiedRequest) *wire.Uncop
 			continue
 		}
 		count := copies(t.holders(s, shard, max(r.Epoch, s.Epoch-min(s.Epoch, silentEpochs))), func(h holder) bool {
-			// A node that has yet to hear of the pin names no gap at it, and speaks only for the window.
+			h.untold = nil // The request says who has heard of the pin. The others speak only for the window.
 			e := wire.ScarceEpoch{Epoch: r.Epoch, Pinned: r.PinnedBy != 0 && h.epoch >= r.PinnedBy}
 			return (e.Pinned || r.Epoch >= s.WindowStart()) && h.proves(&e) == has
 		})

@@ -158,3 +158,32 @@ func TestNodesOfOneFailureDomainAreOneCopy(t *testing.T) {
 		}
 	}
 }
+
+// Only node 3 is sure to have the epoch that is pinned after the seal of 100.
+func TestAReportFromBeforeAPinIsNoCopyOfIt(t *testing.T) {
+	skipped := []wire.Gap{{First: 90, Last: 95}}
+	for name, c := range map[string]struct {
+		pin, reported uint64
+		gaps          []wire.Gap
+		lacking       uint8
+	}{
+		"the others skipped it":           {93, 100, skipped, 1},
+		"they have not reported that far": {100, 99, nil, 1},
+		"they have it in the window":      {97, 100, skipped, 0},
+		"they have copied it since":       {93, 101, skipped, 0},
+	} {
+		tracker, state := fourNodes()
+		state.Epoch, state.WindowEpochs, state.Pins = 100, 10, []uint64{c.pin}
+		tracker.NotePins(state)
+		state.Epoch++
+		tracker.NotePins(state)
+		for _, n := range state.Nodes[1:] {
+			tracker.Hear(n.CurrentBoot(), &wire.Report{Epoch: c.reported, HasHealth: true, Gaps: c.gaps})
+		}
+		tracker.Hear(state.Nodes[3].CurrentBoot(), &wire.Report{Epoch: state.Epoch, HasHealth: true})
+		status := &wire.Status{Shards: tracker.Shards(state)}
+		if tracker.AddHistory(state, status); status.Shards[0].PinCopiesLacking != c.lacking {
+			t.Errorf("%s: the pin lacks %d copies, want %d", name, status.Shards[0].PinCopiesLacking, c.lacking)
+		}
+	}
+}
