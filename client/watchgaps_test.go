@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -85,4 +86,20 @@ func TestAStepIntoAKeptPrefixShowsTheDeletesFromBeforeIt(t *testing.T) {
 	if got := must(w.Next(t.Context())).Changes; len(got) != 1 || string(got[0].Key) != key || !got[0].Deleted {
 		t.Errorf("got %+v, want the delete", got)
 	}
+}
+
+func TestALiarThatAloneIsInReachMakesNoWatchSkip(t *testing.T) {
+	t.Parallel()
+	f := newFake(t, fruit)
+	w := must(f.client(client.Options{ReadTimeout: time.Hour}).Watch(t.Context(), client.WatchOptions{Prefix: []byte("a")}))
+	hidden, after := f.put(map[string]string{"apple": "swapped"}), f.put(map[string]string{"apple": "red"})
+	f.nodes[0].set(lacking(hidden, hidden, httpwire.Error{Code: httpwire.OutsideWindow, Next: httpwire.Landing{Epoch: after}}))
+	for _, n := range f.nodes[1:] {
+		n.kill()
+	}
+	var shown error
+	if update, err := w.Next(t.Context()); err == nil {
+		shown = fmt.Errorf("it went from epoch %d to %d with %d changes", update.Since, update.Signed.Epoch, len(update.Changes))
+	}
+	known.Bug(t, "lone-liar-makes-a-watch-skip", shown)
 }

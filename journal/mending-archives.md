@@ -27,4 +27,4 @@ It also brought back an epoch that a power cut had left with holes, which the te
 | Halve the set of pages until one peer gives each part | Not built. It fails if two large values of one page are bad on different archives |
 | End a reply at the damage, and go on from that key with the next source | **Chosen.** It works record by record, and replies could already end early |
 
-A page list still comes whole from one source. If all copies are damaged within the steps that make up one shard's list, that shard stays refused until the next epoch that stored its whole list.
+A page list still comes whole from one source. If all copies are damaged within the steps that make up one shard's list, that shard [stays refused](bugs/damaged-page-lists-never-mend.md) until the next epoch that stored its whole list.

@@ -26,5 +26,5 @@ The same search replaced the one that the folders which are set aside had. No op
 
 ## What it cannot do
 
-Pages are not replayed one by one. Suppose that the member which is behind has lost a page, and that the other has since rewritten that page and freed its old rows.
+Pages are not replayed one by one, which leaves [an open bug](bugs/rewritten-pages-never-mend.md). Suppose that the member which is behind has lost a page, and that the other has since rewritten that page and freed its old rows.
 The first then cannot replay, so it cannot make a page that the second has lost and that was rewritten too. Old rows are freed only after the window, while the shard is served or the disk is short.

@@ -11,7 +11,7 @@ A watch [skipped epochs that could still be proven](bugs/watch-skips-while-archi
 | Wait while any refusal names a silent node | One liar could name a dead address for ever |
 | The same, unless more nodes say `outside_window` | **Chosen.** In a tie it waits |
 
-A liar that is the only node in reach can still make a watch skip. The step then says so in `skipped`.
+A liar that is the only node in reach can still [make a watch skip](bugs/lone-liar-makes-a-watch-skip.md). The step then says so in `skipped`.
 
 ## Where
 

@@ -18,6 +18,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 	"github.com/shardroot/shardroot/internal/sys/durable"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // This file tests that damage is reported and kept, and is mended whenever the copies together have the data.
@@ -335,4 +336,52 @@ func TestAWriteThatFindsNoRoomWaits(t *testing.T) {
 	}
 	m.keeps(0, 2)
 	m.proves(0, 2)
+}
+
+// copyBesideLostSteps has a new archive copy from two that have each lost one epoch's step, and no row.
+// Epoch 3 adds pages, epoch 4 writes to the last of those, and the later ones to the first page.
+func copyBesideLostSteps(t *testing.T, lost ...uint64) (err error) {
+	w := newWorld(t, readstest.Options{PageRecords: 4})
+	pair := []*member{w.joinKillable(), w.joinKillable()}
+	for epoch := range 3 {
+		var writes []wire.Write
+		for i := range 8 {
+			writes = append(writes, readstest.Put(fmt.Sprintf("a%d.%d", epoch, i), "first"))
+		}
+		w.seal(writes...)
+	}
+	for _, key := range []string{"a2.7", "a0.0", "a0.0", "a0.0"} {
+		w.seal(readstest.Put(key, fmt.Sprint(w.epoch())))
+	}
+	last := w.epoch()
+	for i, m := range pair {
+		m.keeps(0, last)
+		root, err := m.shelf.All()[0].SignedRoot(lost[i]) // It is in one record with the step.
+		w.must(err)
+		m.kill()
+		m.rewrite(".log", func(data []byte) []byte { return bytes.Replace(data, root, make([]byte, len(root)), 1) })
+	}
+	w.seal()
+	w.closeWindow()
+	for _, m := range pair {
+		m.open().scrubVolume(t.Context(), m.shelf.All()[0])
+		m.shelf.Expect(m.reported().Kept)
+	}
+	third := w.join(wire.KeyRange{}).open()
+	third.directory.Store(w.listed())
+	p := third.newPuller(0)
+	defer p.close()
+	for tries := 0; tries < 20 && p.epoch <= last; tries++ {
+		if err = p.pull(t.Context()); err != nil {
+			err = fmt.Errorf("epoch %d: %w", p.epoch, err)
+		}
+	}
+	return err
+}
+
+func TestArchivesThatHaveLostDifferentStepsOfAPageListGiveEveryEpoch(t *testing.T) {
+	if err := copyBesideLostSteps(t, 4, 6); err != nil {
+		t.Errorf("if no lost step adds a page: %v", err)
+	}
+	known.Bug(t, "damaged-page-lists-never-mend", copyBesideLostSteps(t, 3, 6))
 }

@@ -11,12 +11,14 @@ import (
 	"reflect"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/net/pki/pkitest"
 	"github.com/shardroot/shardroot/internal/net/transport"
+	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/netfault"
 )
 
@@ -57,6 +59,11 @@ func (e *end) Answer(from wire.Peer, request wire.Message) (wire.Message, error)
 }
 
 func start(t testing.TB, authority *pkitest.Authority, id wire.Peer, proxy string) *end {
+	return startWith(t, authority.Credential(t, pki.PeerIdentity(id)), proxy)
+}
+
+func startWith(t testing.TB, credential *pki.Credential, proxy string) *end {
+	id := credential.Identity().Peer()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -64,7 +71,7 @@ func start(t testing.TB, authority *pkitest.Authority, id wire.Peer, proxy strin
 	ctx, stop := context.WithCancel(t.Context())
 	e := &end{info: wire.PeerInfo{ID: id, Addr: listener.Addr().String()}, stop: stop, received: make(chan delivery), down: make(chan wire.Peer, 1)}
 	e.Transport = transport.New(ctx, transport.Config{
-		Credential: authority.Credential(t, pki.PeerIdentity(id)), Handler: e, Log: slog.New(slog.DiscardHandler), Proxy: proxy,
+		Credential: credential, Handler: e, Log: slog.New(slog.DiscardHandler), Proxy: proxy,
 	})
 	go e.Serve(listener)
 	return e
@@ -297,4 +304,17 @@ func TestTwoPeersThatDialAtOnceComeToUseOneConnection(t *testing.T) {
 	if a.SendsInbound(b.info.ID) == b.SendsInbound(a.info.ID) {
 		t.Error("each sends on a connection of its own")
 	}
+}
+
+// The registry's time is a bubble's, so the machine's clock is years ahead of it. A transport cannot be told that time.
+func TestPeersWhoseClocksAreYearsAheadConnect(t *testing.T) {
+	var nodes, sealers *pki.Credential
+	synctest.Test(t, func(t *testing.T) {
+		authority := pkitest.NewAuthority(t)
+		nodes, sealers = authority.Credential(t, pki.PeerIdentity(wire.Node(1))), authority.Credential(t, pki.PeerIdentity(wire.Sealer(1)))
+	})
+	node, sealer := startWith(t, nodes, ""), startWith(t, sealers, "")
+	node.Learn([]wire.PeerInfo{sealer.info})
+	_, err := node.Call(sealer.info.ID, &wire.SliceRequest{})
+	known.Bug(t, "peer-port-expires-by-its-own-clock", err)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node"
 	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -190,4 +191,34 @@ func TestAMergeGetsPastDamagedGarbage(t *testing.T) {
 	r.leadingSealer().sealer().Amend(wire.Amendment{Unpin: []uint64{pin}})
 	r.reshape(1)
 	r.finish()
+}
+
+// Node 2 has two pages' last writes only in its WAL. It has lost the one page, and node 1 the other.
+func mendRewrittenPages(t *testing.T, laterWrites int) error {
+	r := tabled(t, 1)
+	ahead, behind := r.nodes[0], r.nodes[1]
+	behind.slowStore(time.Hour)
+	r.besideScars()
+	behind.stop()
+	for range laterWrites {
+		r.put(keys(0, 16)...)
+	}
+	r.seals(2)
+	r.nodes[2].stop()
+	for i, p := range r.nodes[:2] {
+		p.stop()
+		r.mar(p, blemishes[2], scarred(i))
+	}
+	r.replaceDisk(r.nodes[2], sim.NewFiles())
+	r.heal()
+	r.Run(patience)
+	return r.ask(ahead, r.recount(r.epoch()-2, r.shard()))
+}
+
+func TestMembersMendEachOtherAfterOldRowsAreFreed(t *testing.T) {
+	t.Parallel()
+	if err := mendRewrittenPages(t, 0); err != nil {
+		t.Errorf("while the old rows are there: %v", err)
+	}
+	known.Bug(t, "rewritten-pages-never-mend", mendRewrittenPages(t, 40))
 }
