@@ -233,6 +233,9 @@ sabotage "keeping a step that could not be copied" 'FAIL: TestFoldsAndCleaning' 
 sabotage "the check of what replaces a damaged block" 'FAIL: TestABlockThatReadsWrong' \
 	internal/node/store/rows/loss.go 'without.omitted = r.losses' ''
 
+guard "the check of a cell from memory" internal/node/store TestALookGivesNoCellThatHasRotted \
+	internal/node/store/lookup.go 'if sound && l.Cell.Hash() ==' 'if sound || l.Cell.Hash() =='
+
 guard "ending a start at a failed read" internal/node/store TestAStartThatCannotRead \
 	internal/node/store/disk/holes.go 'cmp.Or(err, b.failure)' 'cmp.Or(err, nil)'
 

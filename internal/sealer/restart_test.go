@@ -410,3 +410,56 @@ func TestARestartBesideADeadMachineOfThreeNeedsNoOperator(t *testing.T) {
 	}
 	known.Bug(t, "restart-waits-for-a-dead-machines-node", shown)
 }
+
+func TestRestartsGoOnBesideASealerThatReachedOnlyTheFollower(t *testing.T) {
+	w := agreeing(t)
+	leader, other, third := w.leader(), w.followers()[0], w.followers()[1]
+	third.Kill()
+	w.seals(5)
+	w.Blocked = func(from, to wire.Peer, _ wire.Message) bool {
+		return from == third.ID && to == leader.ID || from == leader.ID && to == third.ID
+	}
+	third.start()
+	w.run(interval / 4)
+	third.kill()
+	w.seals(5)
+	for _, p := range []*process{other, leader} {
+		p.kill()
+		p.start()
+		w.await("it to be ready", 5*interval, p.Ready)
+	}
+	w.seals(2)
+}
+
+func TestASealerThatNeverReachesTheLeaderDelaysNoRoot(t *testing.T) {
+	w := agreeing(t)
+	third := w.followers()[0]
+	third.kill()
+	w.Blocked = func(from, to wire.Peer, _ wire.Message) bool {
+		leads := func(p *process) bool { return p.up() && p.Leading() && (p.ID == from || p.ID == to) }
+		return (from == third.ID || to == third.ID) && slices.ContainsFunc(w.sealers, leads)
+	}
+	third.start()
+	w.seals(5)
+	leader := w.leader()
+	w.longestGap = 0
+	if w.RunUntil(10*interval, func() bool { return !leader.Leading() }) {
+		t.Error("the leader was deposed")
+	}
+	w.seals(1)
+	w.gapAtMost(interval + 100*time.Millisecond)
+}
+
+func TestANodeThatWasAwayGoesOnAloneIfTheOthersAreLost(t *testing.T) {
+	w := agreeing(t)
+	stopNodes(w.nodes[3])
+	w.seals(6)
+	p := w.followers()[0]
+	stopNodes(w.nodes[:3]...)
+	w.nodes[3].start()
+	w.stalls()
+	p.kill()
+	p.lost = []wire.Peer{1, 2, 3}
+	p.start()
+	w.seals(3)
+}

@@ -36,6 +36,7 @@ func TestHowLongAPeerHasLeft(t *testing.T) {
 		"never heard":        {func(*run) {}, Silence},
 		"punctual":           {func(r *run) { r.pulses(9, beat, well) }, beat + pulseGrace},
 		"once late":          {late, beat + pulseGrace + time.Second},
+		"a second late":      {func(r *run) { r.pulses(1, beat, well); r.now += beat + time.Second; r.Hear(r.now) }, maxUnwell - beat - time.Second},
 		"late, and given up": {func(r *run) { late(r); new(Peer).GiveUp(&r.Peer) }, beat + pulseGrace},
 		"stuck":              {func(r *run) { r.pulses(int(maxUnwell/beat), beat, wire.Pulse{Epoch: 1, Stuck: true}) }, maxUnwell % beat},
 		"epochs behind":      {func(r *run) { r.pulses(int(maxUnwell/beat), beat, wire.Pulse{}) }, maxUnwell % beat},

@@ -64,3 +64,38 @@ func TestAHastyLookupWaitsForNoJob(t *testing.T) {
 		t.Errorf("while a job has the pages: got %v, want %v", l.Err, ErrOnDisk)
 	}
 }
+
+// No key tells what a page's outer fences are, so knowing every leaf must not vouch for them.
+func TestALookGivesNoCellThatHasRottedInMemory(t *testing.T) {
+	for name, rot := range map[string]func(s *Store, v *Version){
+		"the lower fence": func(_ *Store, v *Version) { f := v.dir.fence(1); f[len(f)-1]-- },
+		"the upper fence": func(_ *Store, v *Version) { f := v.dir.fence(2); f[len(f)-1]++ },
+		"the values' hashes": func(s *Store, v *Version) {
+			for e := s.cache.shard(0).pages[v.dir.slots[1]].entries; len(e) > 0; e = e.Rest() {
+				e.Row().Hash()[0] ^= 1
+			}
+		},
+	} {
+		for _, withCrest := range []bool{false, true} {
+			s := openStore(t, vfs.NewMem(), testOptions(16, 16))
+			v := seal(t, s, s.Empty(0, nil, nil), puts(0, 60, []byte("value")))
+			slot, p, tree, err := s.PageTree(new(PageRoom), v, v.dir.fence(1))
+			check(t, err)
+			lookups, leaves := make([]Lookup, len(p.Records)), make([]page.Hash, len(p.Records))
+			for i, r := range p.Records {
+				if lookups[i], leaves[i] = (Lookup{Version: v, Key: r.Key}), tree.Subtree(i, i+1); withCrest {
+					lookups[i].Crest = new(page.Crest)
+					lookups[i].Crest.Take(tree, v.values.Get(slot))
+				}
+			}
+			rot(s, v)
+			done := s.Look(lookups)
+			for i, l := range lookups {
+				if l.Err == nil && l.Cell.Hash() != leaves[i] {
+					t.Errorf("with rot in %s, and a crest: %v, cell %d is given as %+v", name, withCrest, i, l.Cell)
+				}
+			}
+			done()
+		}
+	}
+}

@@ -1,0 +1,141 @@
+# What became of the tests of b9282241
+
+Redesigns removed 100 of that release's 1,448 Go tests by name, and eased others. A model that wrote none of those changes read each removed test, and looked for one that has the same fault today.
+It read most successors for the sealers. Those for the store, the planner and reads were matched by name in the commit that replaced them. Tests that kept their names were compared only where listed below.
+
+- One fault that b9282241 outlasted now [gives an epoch two roots](bugs/old-sealers-and-one-empty-node-fork.md). Its tests had gone, and the promise had been narrowed.
+- Roots went on with three nodes of four down, and now stop. That is a cost of [the keepers](keepers.md).
+- Ten tests have no successor. Each was of a mechanism that is gone.
+
+## Go tests that went
+
+A successor that is marked as new was written for this audit, since there was none. Some took their old names back.
+
+| In b9282241 | The same fault today | Remarks |
+|---|---|---|
+| **Old disks and twins** | | |
+| `TestRandomAbsencesGiveNoEpochTwoRoots`, `TestRandomNewcomersGiveNoEpochTwoRoots` | `TestRandomOldDisksGiveNoEpochTwoRoots`, `TestSealersAndKeepersGoBackAtRandom` | |
+| `TestRandomTwinsGiveNoEpochTwoRoots` | `TestRandomTwinsGiveNoEpochTwoRoots` (new), `TestNoStormForksTheLog` | It must now end in roots, and needs no node to have kept one |
+| `TestOldDisksGiveNoEpochThatANewcomerSawASecondRoot`, `TestANewcomerIsNotTheFirstToKeepARoot`, `TestANodeThatJoinsBeforeTheFirstSealIsANewcomer` | `TestOldDisksGiveNoEpochThatANewcomerSawASecondRoot` (new) | |
+| `TestALostNodeDoesNotAnswerForAnAbsentOne`, `TestAnEmptyNodeDoesNotAnswerForAnAbsentOne` | `TestNoLostOrEmptyNodeAnswersForOneThatWasAway` (new) | **It fails**: [an epoch gets two roots](bugs/old-sealers-and-one-empty-node-fork.md) |
+| `TestOldDisksSignNothingBeforeTheNodesReturn` | `TestOldDisksWaitForTheLogThatWasKept` | **Lighter.** One node of four goes back, where three did. The next row has three, and the same bug |
+| `TestOldDisksSignAgainOnlyOnceTheLastNodeWithALaterRootIsGone` | `TestOldDisksSignAgainIfAFoundingQuorumHasGoneBackToo` | **Weaker.** It expects the fork with three nodes gone back, where it took all four |
+| `TestFirstDisksSignNothingBeforeTheNodesReturn`, `TestOldDisksThatExcuseANodeStillLearnOfItsRoots`, `TestOldDisksWaitForTheOnlyNodeThatKnowsBetter` | `TestOldDisksWaitForTheLogThatWasKept`, `TestTwoNodesOfFiveGoOnAndAreWaitedFor`, `TestWhatFewKeepersHaveMarkedOutlastsOneMachine` | One node of four can no longer keep a root alone |
+| `TestSealersStopWhenANodeShowsARootTheyLack` | `TestOldDisksDoNotGoOnBesideANodeThatHoldsALaterRoot`, `TestOldDisksWaitForTheLogThatWasKept` | They wait, where they exited |
+| `TestLaggingSealerDoesNotVouchForOldDisks` | `TestALaggingSealerDoesNotVouchForOldDisks` | |
+| `TestASealThatWasNeverCommittedIsNotShown`, `TestANodeThatOnlyNamesItsEpochDoesNotAnswerForANewSeal` | `TestASealThatWasNeverCommittedIsNotSigned` | Its nodes hide their roots |
+| `TestARootThatNoNodeHadKeptIsNotShownOnceItIsReplaced` | `TestARootThatNoNodeHasSeenIsNotReplaced` | It was expected to fail, and passes |
+| `TestAnAbsentNodeIsNotTheFirstToKeepARoot`, `TestARootThatNoNodeHasKeptIsNotShown` | `TestNothingIsSignedOrAmendedWhileTheKeepersAreAway`, `TestNothingIsSealedBeforeAKeeperHasItOnDisk` | |
+| `TestAStaleTwinBesideADeadSealerWaitsForEveryNode`, `TestASealerThatWasGivenUpDoesNotVouchForAStaleTwin`, `TestAStaleTwinThatTakesItsNameBackHasNotKeptRunning` | `TestAStaleTwinSealsNothing`, `TestRandomTwinsGiveNoEpochTwoRoots` (new) | A third sealer that is cut off after it has met the twin comes only at random |
+| `TestTwinOfASealerIsOutlivedOrStopsIt` | `TestATwinIsOutlivedOrStopsASealer` | |
+| `TestASealerThatWasTakenForDeadCommitsNothingBehindTheOthersBack` | `TestRandomDeathsLoseNothing`, `TestASealerThatIsOnlyCutOffGoesOnWithEitherOfTheOthers` | An invitation no longer gives a sealer up |
+| `TestOneSealerAdmitsNoOtherOnceTheThirdHasBeenBack` | `TestOneSealerAdmitsNoOtherOnceTheThirdHasBeenBack` (new) | |
+| `TestALaggingSealerAdmitsNoOther` | `TestALaggingSealerAdmitsNoOther` (new) | |
+| `TestForgottenAcknowledgementIsNotCounted` | `TestAnEpochThatRestsOnAForgottenAcknowledgementIsNotReplaced` | The acknowledgement may count, and the epoch must then last |
+| `TestFoundingLogsBesideEmptyOnesDoNotVoteInARegistryThatHasMovedOn` | `TestFirstFoldersDoNotVoteInARegistryThatHasMovedOn` | |
+| `TestTrustedFoundingLogsWaitForTheLastLog` | `TestFirstFoldersWaitForTheLastLog`, `TestEmptiedSealersWaitForTheLongestLog` | |
+| `TestSeatsChangeAgainAfterTheOverrideHasDroppedAReaddress` | `TestAReaddressOutlastsTheDisksOfMostSealers` | Nothing drops the readdress now |
+| `TestNoReaderGivesAnEmptiedNodeItsFirstRoot` | **None** | A node's root no longer vouches for its memory, and its keeper's mark does |
+| `TestVotesAfterAStart`, `TestOnlyAnEntryOfALaterTermMakesASealerIndispensable` | **None** | They tested rules of admission that are gone. `TestFounding` has those of today |
+| **Restarts of sealers** | | |
+| `TestAFullStopWaitsForNoNodeThatWasDownBefore` | `TestAFullStopEndsWithoutTheNodesThatWereDownBefore` | |
+| `TestANodeThatIsBackIsAwaitedAgain`, `TestAnAbsenceCountsOnlyIfANodeShowsALaterEpoch`, `TestColdStartNeedsEveryNodeThatIsNotLost` | `TestTheWordThatKeepersAreLostCoversOnlyThoseNamed`, `TestATenthOfTheNodesNeverReturnsFromAFullStop` | A start waits for a quorum, and no longer for all |
+| `TestAbsentNodesGoOnAloneIfTheOthersAreLost` | `TestANodeThatWasAwayGoesOnAloneIfTheOthersAreLost` (new) | |
+| `TestAFullStopWithAnEmptyNodeAndALostOne` | `TestAFullStopWithAnEmptyNodeAndALostOne` (new) | |
+| `TestFloorFallsWhenItsHolderDies` | `TestRestartedSealersOutliveTheOnlyHolderOfASeal` (new) | |
+| `TestColdStartNeedsAllButOneOfFive`, `TestOverrideStartsABareMajority` | `TestAFullStopNeedsOnlyMostSealers` | |
+| `TestTwoEmptyDisksNeedTheOverride` | `TestOneDiskWithTheLogIsEnough` | |
+| `TestAFirstStartNeedsMostNodesIfTheyAreNew` | `TestAFirstStartNeedsAFoundingQuorum`, `TestOldDisksWaitForTheLogThatWasKept` | |
+| `TestAFirstStartTakesTrustDisk` | `TestAFirstStartOutlastsEmptiedLogsAndAnEarlyStop` | |
+| `TestAQuickRollingRestartWaitsForNoNode`, `TestRestartOfOneSealerWaitsForNoNodes` | `TestAQuickRollingRestartNeedsNoFounding` | **Lighter** than the second. Two nodes of four are down, since three now stop roots |
+| `TestAClockJumpsWhileASealerAndMostNodesAreDown` | `TestAClockJumpsWhileASealerIsDownAndNoNodeTellsTheTime` | **Lighter**, for the same reason. The nodes are up, and tell no time |
+| `TestTwoSealersRestartInTurnBesideADeadThird`, `TestARestartWhileADeadSealerIsReplaced`, `TestARestartBesideADeadSealerOfThreeNeedsNoOperator`, `TestASeatWhoseSuccessorHasNotStartedCountsAsStopped`, `TestASealerThatWasNamedAsLostCountsAsStopped` | `TestTwoSealersRestartInTurnBesideADeadMachine` | No sealer has to be named |
+| `TestARestartBesideADeadMachineGoesOnOnceItsNodeIsNamed` | `TestARestartBesideADeadMachineOfThreeNeedsItsNodeNamed` | |
+| `TestASealerThatReachedOnlyTheFollowerCountsAsStoppedAgain` | `TestRestartsGoOnBesideASealerThatReachedOnlyTheFollower` (new) | |
+| `TestASealerThatReachesOnlyOneOtherCostsNoElections` | `TestASealerThatNeverReachesTheLeaderDelaysNoRoot` (new) | |
+| `TestOnlyAnInvitationForItsOwnSuccessorGivesASealerUp`, `TestAReaddressedFollowerIsNotGivenUpAtItsNextPause` | **None** | No sealer is given up now. `TestASealerThatIsOnlyCutOffGoesOnWithEitherOfTheOthers` has the cuts, but no successor or new address |
+| `TestStatusDuringARollCallNamesOnlyTheSilent`, `TestALeaderNamesTheNodesThatItsRollCallMisses`, `TestStatusNamesTheNodeThatAFullStartWaitsFor` | `TestStatusSaysWhatSealingWaitsFor`, `TestTheWordThatKeepersAreLostCoversOnlyThoseNamed` | |
+| `TestAnotherFormatIsNotTakenForDamage` | `TestLoad` | |
+| `TestAnEntryOfALaterReleaseLeavesTheLogAsItIs` | `TestAnEntryOfALaterReleaseEndsTheStart` | |
+| `TestAShortageEndsTheStartAndABadSectorMakesALearner` | `TestAShortageEndsTheStartAndABadSectorIsAFlaw` | |
+| `TestTheLastRunningKeeperOfASliceIsNotReplaced` | `TestTheLastRunningCustodianOfASliceIsNotReplaced` | |
+| `TestANodeWhoseDiskHangsServesWhatItsPeersHaveKept` | `TestANodeWhoseDiskHangsServesNewEpochs` | |
+| **Disks and repairs** | | |
+| `TestABlindPageStaysWholeIfOnlySomeUnreadLogsComeBack` | `TestARepairedPageStaysWholeIfOnlySomeUnreadLogsComeBack` | |
+| `TestAPastVersionBesideAnUnreadAnnexCountsOnceThatIsGone` | `TestAPastVersionBesideAnUnreadAnnexStaysWhole` | |
+| `TestAPrunedVersionThatIsCopiedBesideUnreadRowsDoesNotCount` | `TestAPrunedVersionThatIsCopiedBesideUnreadRowsStaysWhole` | |
+| `TestTheLastVersionOutlastsStartsThatCannotReadSomeFiles` | `TestEveryVersionOutlastsStartsThatCannotReadSomeFiles` | |
+| `TestUnreadStepsGoOnceTheyAreGivenUp` | `TestUnreadStepsGoWithTheirFolder` | |
+| `TestAPinOutlastsALifeThatBeganBesideIt` | `TestAPinOutlastsAnIncarnationThatBeganBesideIt` | |
+| `TestBatchesReplayedPastAnUnreadRepairOutlastItsVoid` | `TestBatchesReplayedPastAnUnreadRepairStayWhole` | |
+| `TestOfTwoLivesAtOneBatchTheOneRepairedLastIsKept` | `TestOfTwoIncarnationsAtOneBatchTheOneRepairedLastIsKept` | |
+| `TestUnreadHistoryGoesOnlyOnceItIsReplacedOrNotNeeded` | `TestUnreadHistoryGoesOnlyOnceItIsReadOrSetAside` | |
+| `TestAFoldThatWaitsForThePastBoundsThePendingRows` | `TestAFoldThatWaitsForAReadBoundsThePendingRows` | |
+| `TestAPinThatUnreadRowsMaySpoilDoesNotCountAsACopy` | `TestAPinThatIsCopiedAfterRowsWereGivenUpStaysWhole` | Stricter: the copy must be whole in both cases |
+| `TestADeadNodeIsReplacedButNotOneThatReturns` | `TestALearnerStandsByUntilTheMemberReturnsOrIsGivenUp` | |
+| `TestAShardWithOneMemberLeftGetsItsQuorumBack` | `TestALastCopyIsCopiedAtOnceAndGetsItsQuorumBack` | |
+| `TestALostSiteSetsOffNoCopyingAndGetsItsShareBack` | `TestASiteIsAwaited` | |
+| **Reads, clients and the rest** | | |
+| `TestLendPageChecksEveryRecordThatIsNotKnown`, `TestLendPageChecksTheOuterFences`, `TestAKeptPageKnowsOnlyItsOwnCells` | `TestALookGivesNoCellThatHasRottedInMemory` (new), `TestACrestSparesNoCheckOfTheCellsThatAProofShows` | |
+| `TestReadySlotsProveWhatTheStoreDoesAtEveryEpoch` | `TestEveryReaderOfASlotGetsTheSameProofAtEveryEpoch` | |
+| `TestAReadySlotIsNotServedOutsideTheWindow` | `TestAKeptPageIsNotServedOutsideTheWindow` | |
+| `TestAReadySlotIsNotServedWhileItsReplicaRecovers` | `TestAKeptPageIsNotServedWhileItsReplicaRecovers` | |
+| `TestAReadySlotProvesNoKeyOutsideItsPage` | `TestAKeptPageProvesNoKeyOutsideItsPage` | |
+| `TestACoolShardKeepsAPageOnlyForManyReaders` | `TestAPageIsKeptOnlyForManyReaders` | |
+| `TestAnticipate`, `TestReadySlotsGoWhenTheirShardCools`, `TestReservedTimeMovesOnlyTheShardsThatNeedIt`, `TestAHotShardsPrimaryNamesEachCutBeforeItsSeal` | **None** | No node works ahead of a seal now (44d9bd30) |
+| `TestALaggingMemberShedsItsKeysAStripAtATime` | `TestALaggingPrimaryShedsItsKeysFromBothEndsAStripAtATime`, `TestASilentMemberShedsAllItsKeys` | |
+| `TestANodeThatStallsIsPassedOverInProportion` | `TestAStallMovesFewReadsToABackupThatIsBusyToo` | The rule was reversed (8d9a6c3c): reads stay through a short stall |
+| `TestARedialFailsAsTheAddressOfItsLastConnectionDoes` | **None** | It told a closed port from a silent one, and no sealer is now taken for dead by that |
+| `TestAnEmptyDataFolderIsClaimedByOneProcess` | `TestAnEmptyDataFolderIsLockedByOneProcess` | |
+| `TestGateTurnsAwayNodesButNotSealers` | `TestThrottleTurnsAwayNodesButNotSealers` | |
+| `TestOnlyTheCallerIsLowered` | `TestOnlyAPoolsThreadsAreLowered` | |
+| `TestScripts` | `TestKnownAnImportCrossesAVerySlowUplink`, `TestKnownAnUpgradeAfterSplitsNeedsLittleRoom` | Each of its 15 scripts was named for a file in `bugs`, which names the test of today |
+
+## js/test
+
+No file and none of the 120 titles is gone. One assertion changed: "reads that run out of time behind a referral are not run again" counts only the requests for keys, where it counted all. It still allows exactly two.
+The other changed lines are imports, or give the helpers new fields.
+
+## scripts/sabotage.sh
+
+Of 167 cases, 37 are gone by name, and there are over 300 now. They were matched by name and not run. CI runs only `--stale`, which does not show that a case is still caught.
+
+| Cases that went | Count | Cases of today |
+|---|---|---|
+| The roll call, waiting for every node, its five doubts, and holding back an old disk's seal | 8 | "the keepers' marks, amid old disks", "the keepers' promise before a founding", "a founding quorum above a majority", "the roots in the keepers' answers" |
+| Keeping a root before it is shown (2), and withholding it from new or emptied nodes (3) | 5 | "holding an entry until it is kept", "the keeper's fsync" |
+| A closed port, a later term, and the return of an ended sealer | 3 | **None.** The mechanism is gone |
+| An emptied sealer's wait, and the silence of a first folder | 2 | "a founder's regard for the hash of a mark", "the keepers' marks, amid old disks" |
+| Sparing a log that cannot be read | 1 | "reading a flawed log again" |
+| The other keepers of a sealer's slices | 1 | "the other custodians of a sealer's slices" |
+| A ready slot's fences, replica and window | 3 | "a kept page's check of its fences", "a gathered read's check of its replica", "the window's end for gathered reads" |
+| A known cell's value, and a lent page's outer fences | 2 | "the check of a bough against its crest", "the check of a cell from memory" (new) |
+| Ranking lives, and what replaces an unread block | 2 | "ranking incarnations by their batches", "the check of what replaces a damaged block" |
+| Working beside unread files: blind pages (2), lives (3), pins (2), files (2) and history | 10 | The store no longer does. "ending a start at a failed read", the same for a fold and a repair, and "keeping a folder until the registry is whole" |
+
+## Tests that were eased
+
+| Test | How it was eased | Today |
+|---|---|---|
+| `TestABadSectorKeepsNoNodeDown` | It waited for `store.Lasting` (59ab4ea6) | Restored |
+| `TestMirrorsShareTheReads` | One client of ten sufficed (9a886f2d) | Restored: one client and 80 reads. It is told that the nodes are equally near, since distance now decides |
+| `TestANodeTakesLittleMoreWhileNothingIsSealed` | The window could grow by a tenth (f4d989e7) | Restored (c97a4054) |
+| `TestALargePartThatWaitsHoldsUpNoOtherTransaction` | The dead shard refused (d2d17f22) | Restored. A second large part [still waits](bugs/large-parts-wait-behind-large-ones.md) |
+| "once late" in `TestHowLongAPeerHasLeft` | Half a second, for one (fbe7e720) | The first form was 13 s old, and wrong: it expected more than `maxUnwell` allows, which b9282241 had too. "a second late" has its fault again, with the right time |
+| The checker's longest root gap | It ignores gaps before the history (baa90dc8) | An earlier reading found it as strict. Not read again |
+| The excuse of `chaos` for stalls | It could cover a whole run | Such a run no longer passes: `TestServiceThatStallsMostlyExcuseHasNotPassed` |
+| The simulation's check of roots' times | It also notices wrong clocks between roots (91b5fab0) | Left, and right: the condition is the same. But once it is met, no later date of that seed is checked, as before |
+| `TestSealersAndKeepersGoBackAtRandom` | It returned more disks | Restored, and always runs the seeds 78 and 1263 |
+| `TestABusyPortWhoseRoundStallsGetsAnotherWorker` | The watching did not have to end | Restored |
+| A silent member gives up all its keys | Nothing asserted it | Restored as `TestASilentMemberShedsAllItsKeys` |
+| Six tests that went with redesigns | df6643c4, 59ab4ea6, 44d9bd30, 482f8ce4 | In the first table |
+| The scripts of known bugs | They became tests without control runs (7eeb3687) | **Not restored.** The two that stepped real sealers' clocks have only unit tests |
+| `TestRoundsFollowTheLoad` | 2.8 s at 5,500 writes a second, for 2.6 (d6caba67), and 2.55 in b9282241 | **Not restored** |
+| `TestAnOverloadedNodeTakesWhatItCanSealInTime` | 3 batches, for 2.7 | **Not restored** |
+
+Both old bounds of the last two were tried, by another than the auditor, who agrees that they should stay as they are.
+
+- **2.6 s** holds only without the reserve before a seal, and `TestAHalfBusyNodeMakesUpForAPause` then fails with 3.1 s. That test has a fault and guards the promised 3 s. This one has no fault, and its overall limit of 2.85 s is unchanged.
+  It is still a real cost: a half-busy node's slowest write may take a quarter of a second longer than in b9282241.
+- **2.7 batches** holds only if the window narrows at half pace, which made light publishers miss their seals (7180b7a9). No promise counts batches.
+  In b9282241 the test had no such bound, asked for 7,000 writes a second and was expected to fail. It now passes with 9,500, each in 3 s.
