@@ -3,15 +3,18 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (24)
+## Bugs: open (29)
 
 ### Lost data
 
+- [Archives that are all damaged in one shard's page list do not mend those epochs](bugs/damaged-page-lists-never-mend.md)
+- [Two members that have each lost a rewritten page do not mend each other once the old rows are freed](bugs/rewritten-pages-never-mend.md)
 - [An export may not bring back an unwritten range that has shared a shard with written keys](bugs/written-neighbour-spoils-export.md)
 
 ### Wrong answer
 
 - [After misdated roots, `--at` can choose the wrong root for a time when the clocks were right](bugs/at-misses-the-root-after-clocks-step-back.md)
+- [In a small registry, old disks on all sealers and one emptied node can give an epoch two roots](bugs/old-sealers-and-one-empty-node-fork.md)
 
 ### Security
 
@@ -36,7 +39,9 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A hot shard that is read at many epochs is not steady](bugs/hot-shard-unsteady-over-epochs.md)
 - [Large transactions wait behind their client's large ones for a dead shard](bugs/large-parts-wait-behind-large-ones.md)
 - [While no sealer is up, the last epochs may not be provable](bugs/last-epochs-need-a-sealer.md)
+- [A liar that is the only node in reach can make a watch skip epochs](bugs/lone-liar-makes-a-watch-skip.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
+- [A machine whose clock is years ahead refuses its peers' valid certificates](bugs/peer-port-expires-by-its-own-clock.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With witnesses that take 9 s, a Go client's first read can time out](bugs/slowest-witnesses-outlast-reads.md)
@@ -60,7 +65,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (510)
+## Bugs: fixed (511)
 
 ### Lost data
 
@@ -496,6 +501,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node that learned of deletes by a repair kept the deleted records on its disk](bugs/repair-keeps-garbage.md)
 - [`DataDamaged` does not fire for damage that a start finds, if the run before had counted as much](bugs/repeated-damage-raises-no-alert.md)
 - [A member that was storing its replayed batches did not count as starting](bugs/replaying-member-is-not-starting.md)
+- [A node that has not heard of a new pin counts as a copy of it](bugs/report-from-before-a-pin-counts-as-a-copy.md)
 - [A restart between an attestation and a repair could lose the cut's request ids](bugs/restart-before-repair-loses-ids.md)
 - [Restarting a machine while one of its nodes is drained moves all that node's replicas out of their site](bugs/restart-in-a-drain-shares-a-site.md)
 - [After a restart of all under load, nodes pass --memory by up to 71%](bugs/restart-passes-memory.md)
@@ -597,6 +603,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Backups that do not read their disks](aids.md)
 - [Appeals against a primary that ignores a write](appeals.md)
 - [Archives](archive.md)
+- [What became of the tests of b9282241](audit-of-the-tests.md)
 - [A backfill beside live writes](backfills.md)
 - [Backups](backups.md)
 - [The bake-off](bake-off.md)
