@@ -139,3 +139,12 @@ Both old bounds of the last two were tried, by another than the auditor, who agr
   It is still a real cost: a half-busy node's slowest write may take a quarter of a second longer than in b9282241.
 - **2.7 batches** holds only if the window narrows at half pace, which made light publishers miss their seals (7180b7a9). No promise counts batches.
   In b9282241 the test had no such bound, asked for 7,000 writes a second and was expected to fail. It now passes with 9,500, each in 3 s.
+
+## Tests that were eased since bcc03b26
+
+| Test | How it was eased | Today |
+|---|---|---|
+| Six tests of `sealer/seating` | They ran only in format 4 | Three run in both formats. A word without its successions keeps one signature there, since it comes from one folder of an earlier release. Given two, it lets the seats go back. The other three are about a lone signature, and format 5 has `TestOnlyAPresentSealerSecondsAWord` (new), `TestOnlyMostSealersChangeTheSeats` and `TestMostSealersOverruleOneThatHasMissedARetirement` |
+| `TestAnUpdateOfTheChartTakesOnePodAtATime` | Pods were ready after 4 looks, for 8 (47feab15) | Restored |
+| `TestReadyWaitsForPinsAndForTheWindowsLastCopy` | It no longer expects `ready` to refuse (76dc036a) | Left. The window is now copied, so the refusal does not last, and the test requires that the epoch survives. Only `TestTheNextMachineGoesOnlyIfNoDutyNeedsIt` has the refusal's text |
+| The planner's tests of mirrors | 30 copies for 120, and none by the readers' word (af80e986) | Left. The fix removed that word. A flood now gets a smaller first wave |

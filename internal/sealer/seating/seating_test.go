@@ -63,6 +63,11 @@ func inFormatFour(t *testing.T) *lineage {
 	return newLineage(t)
 }
 
+func eachFormat(t *testing.T, test func(*testing.T, *lineage)) {
+	t.Run("format 4", func(t *testing.T) { test(t, inFormatFour(t)) })
+	t.Run("the newest", func(t *testing.T) { test(t, newLineage(t)) })
+}
+
 func (l *lineage) check(err error) {
 	l.Helper()
 	if err != nil {
@@ -79,6 +84,22 @@ func (l *lineage) folder(successions int) *seating.Record {
 
 func (l *lineage) word(signer, successions int, seats []wire.PeerInfo) *wire.Introduction {
 	return seating.Sign(l.keys[successions], seats, l.signers[signer])
+}
+
+// enough is word, with the further signatures that the format needs.
+func (l *lineage) enough(signer, successions int, seats []wire.PeerInfo) *wire.Introduction {
+	return l.seconded(l.keys[successions], seats, signer)
+}
+
+func (l *lineage) seconded(key *verify.RegistryKey, seats []wire.PeerInfo, signer int) *wire.Introduction {
+	word := seating.Sign(key, seats, l.signers[signer])
+	if release.InUse() >= release.Five {
+		word.Signature.Also[0] = seating.Sign(key, seats, l.signers[(signer+1)%2]).Signature.By
+		if len(key.Sealers(wire.NoEpoch)) > 3 {
+			word.Signature.Also[1] = seating.Sign(key, seats, l.signers[4]).Signature.By
+		}
+	}
+	return word
 }
 
 func (l *lineage) wantSeats(r *seating.Record, want []wire.PeerInfo) {
@@ -146,38 +167,39 @@ func TestOnlyAPresentSealerIntroducesTheOthers(t *testing.T) {
 
 // A leader that wakes from a pause says what was true before it.
 func TestTrueWordsInAnyOrderLeaveTheLatestAndMisleadNobody(t *testing.T) {
-	l := inFormatFour(t)
-	first := moved(l.seats[0], 0, "b:1")
-	second := []wire.PeerInfo{first[0], first[1], l.seats[1][2]}
-	third := moved(second, 1, "c:1")
-	fourth := []wire.PeerInfo{third[0], third[1], l.seats[2][2]}
-	last := moved(fourth, 1, "d:1")
-	var words []*wire.Introduction
-	for _, past := range []struct {
-		successions int
-		seats       []wire.PeerInfo
-	}{{0, first}, {1, second}, {1, third}, {2, fourth}, {2, last}} {
-		for _, signer := range []int{0, 1, 2 + past.successions} {
-			words = append(words, l.word(signer, past.successions, past.seats))
-		}
-		words = append(words, l.word(0, 0, past.seats)) // A folder of an earlier release has the seats without their successions.
-	}
-	random := rand.New(rand.NewPCG(1, 2))
-	for range 100 {
-		r := l.folder(0)
-		for _, n := range random.Perm(len(words)) {
-			before := r.Seats()
-			if err := r.Hear(words[n]); errors.Is(err, seating.ErrMisled) {
-				t.Fatalf("%v after %v: %v", words[n].Sealers, before, err)
+	eachFormat(t, func(t *testing.T, l *lineage) {
+		first := moved(l.seats[0], 0, "b:1")
+		second := []wire.PeerInfo{first[0], first[1], l.seats[1][2]}
+		third := moved(second, 1, "c:1")
+		fourth := []wire.PeerInfo{third[0], third[1], l.seats[2][2]}
+		last := moved(fourth, 1, "d:1")
+		var words []*wire.Introduction
+		for _, past := range []struct {
+			successions int
+			seats       []wire.PeerInfo
+		}{{0, first}, {1, second}, {1, third}, {2, fourth}, {2, last}} {
+			for _, signer := range []int{0, 1, 2 + past.successions} {
+				words = append(words, l.enough(signer, past.successions, past.seats))
 			}
-			for i, seat := range r.Seats() {
-				if seat.Tenure < before[i].Tenure {
-					t.Fatalf("the seats went back from %v to %v", before, r.Seats())
+			words = append(words, l.word(0, 0, past.seats)) // A folder of an earlier release has the seats without their successions.
+		}
+		random := rand.New(rand.NewPCG(1, 2))
+		for range 100 {
+			r := l.folder(0)
+			for _, n := range random.Perm(len(words)) {
+				before := r.Seats()
+				if err := r.Hear(words[n]); errors.Is(err, seating.ErrMisled) {
+					t.Fatalf("%v after %v: %v", words[n].Sealers, before, err)
+				}
+				for i, seat := range r.Seats() {
+					if seat.Tenure < before[i].Tenure {
+						t.Fatalf("the seats went back from %v to %v", before, r.Seats())
+					}
 				}
 			}
+			l.wantSeats(r, last)
 		}
-		l.wantSeats(r, last)
-	}
+	})
 }
 
 func TestAnyPresentSealerUndoesWhatARetiredOneToldAFirstFolder(t *testing.T) {
@@ -220,46 +242,48 @@ func TestALieIsNotBelievedAtSecondHandOrBesideTheNewestRoot(t *testing.T) {
 }
 
 func TestAFolderOfAnEarlierReleaseKeepsItsSeatsAndLearnsTheirSuccessions(t *testing.T) {
-	l := inFormatFour(t)
-	r, err := seating.New(&wire.Settings{RegistryKey: l.keys[0].Bytes(), Sealers: l.seats[2]})
-	l.check(err)
-	l.check(r.Hear(l.word(3, 1, l.seats[1])))
-	l.wantSeats(r, l.seats[2])
-	l.check(r.HearNotice(notice(l.word(0, 2, l.seats[2]), l.keys[2])))
-	for signer, want := range []bool{false, false, true, true, false} {
-		if got := r.Retired(l.signers[signer]); got != want {
-			t.Errorf("signer %d: retired = %v, want %v", signer, got, want)
+	eachFormat(t, func(t *testing.T, l *lineage) {
+		r, err := seating.New(&wire.Settings{RegistryKey: l.keys[0].Bytes(), Sealers: l.seats[2]})
+		l.check(err)
+		l.check(r.Hear(l.enough(3, 1, l.seats[1])))
+		l.wantSeats(r, l.seats[2])
+		l.check(r.HearNotice(notice(l.enough(0, 2, l.seats[2]), l.keys[2])))
+		for signer, want := range []bool{false, false, true, true, false} {
+			if got := r.Retired(l.signers[signer]); got != want {
+				t.Errorf("signer %d: retired = %v, want %v", signer, got, want)
+			}
 		}
-	}
+	})
 }
 
 func TestOnlyASuccessionAddsASeat(t *testing.T) {
-	l := inFormatFour(t)
-	next := verify.Succession{Epoch: 20, Sealers: append(slices.Clone(l.keys[2].Sealers(20)), l.signers[5].Public().(ed25519.PublicKey))}
-	for _, signer := range l.signers[:2] {
-		signature, err := rootlog.SignSuccession(l.keys[2], signer, next.Epoch, next.Sealers)
-		l.check(err)
-		next.Signatures = append(next.Signatures, signature)
-	}
-	grown, err := l.keys[2].Succeed(next)
-	l.check(err)
-	named := func(n int) []wire.PeerInfo {
-		return append(slices.Clone(l.seats[2]), wire.PeerInfo{ID: wire.Sealer(n), Key: wire.Hash{9}, Tenure: 1})
-	}
-	r := l.folder(0)
-	for name, word := range map[string]*wire.Introduction{
-		"a seat without a succession": l.word(0, 2, named(4)),
-		"a succession without a seat": seating.Sign(grown, l.seats[2], l.signers[0]),
-		"a seat of another name":      seating.Sign(grown, named(6), l.signers[0]),
-	} {
-		if r.Hear(word) == nil {
-			t.Errorf("%s was taken", name)
+	eachFormat(t, func(t *testing.T, l *lineage) {
+		next := verify.Succession{Epoch: 20, Sealers: append(slices.Clone(l.keys[2].Sealers(20)), l.signers[5].Public().(ed25519.PublicKey))}
+		for _, signer := range l.signers[:2] {
+			signature, err := rootlog.SignSuccession(l.keys[2], signer, next.Epoch, next.Sealers)
+			l.check(err)
+			next.Signatures = append(next.Signatures, signature)
 		}
-	}
-	// The newcomer's own word will do, and no earlier one takes its seat away.
-	l.check(r.HearNotice(notice(seating.Sign(grown, named(4), l.signers[5]), grown)))
-	l.check(r.Hear(l.word(0, 2, moved(l.seats[2], 0, "b:1"))))
-	l.wantSeats(r, named(4))
+		grown, err := l.keys[2].Succeed(next)
+		l.check(err)
+		named := func(n int) []wire.PeerInfo {
+			return append(slices.Clone(l.seats[2]), wire.PeerInfo{ID: wire.Sealer(n), Key: wire.Hash{9}, Tenure: 1})
+		}
+		r := l.folder(0)
+		for name, word := range map[string]*wire.Introduction{
+			"a seat without a succession": l.enough(0, 2, named(4)),
+			"a succession without a seat": l.seconded(grown, l.seats[2], 0),
+			"a seat of another name":      l.seconded(grown, named(6), 0),
+		} {
+			if r.Hear(word) == nil {
+				t.Errorf("%s was taken", name)
+			}
+		}
+		// The newcomer's own word will do, and no earlier one takes its seat away.
+		l.check(r.HearNotice(notice(l.seconded(grown, named(4), 5), grown)))
+		l.check(r.Hear(l.enough(0, 2, moved(l.seats[2], 0, "b:1"))))
+		l.wantSeats(r, named(4))
+	})
 }
 
 // joint returns the word of several signers.
@@ -313,4 +337,26 @@ func TestMostSealersOverruleOneThatHasMissedARetirement(t *testing.T) {
 		t.Errorf("got %v, want ErrMisled", err)
 	}
 	l.wantSeats(r, l.seats[1])
+}
+
+func TestOnlyAPresentSealerSecondsAWord(t *testing.T) {
+	l := newLineage(t)
+	later := moved(l.seats[2], 0, "b:1")
+	for name, c := range map[string]struct {
+		second             *wire.Introduction
+		successions, knows int
+		good               bool
+	}{
+		"a successor": {l.word(3, 1, later), 1, 0, true},
+		"a successor, to one that knows the last": {l.word(4, 2, later), 2, 1, true},
+		"a stranger":          {seating.Sign(l.forged, later, l.signers[5]), 0, 0, false},
+		"a retired founder":   {l.word(2, 0, later), 0, 1, false},
+		"a retired successor": {l.word(3, 1, later), 1, 2, false},
+	} {
+		r, word := l.folder(c.knows), l.word(0, c.successions, later)
+		word.Signature.Also[0] = c.second.Signature.By
+		if err := r.Hear(word); slices.Equal(r.Seats(), later) != c.good {
+			t.Errorf("%s: got %v, and the seats %v", name, err, r.Seats())
+		}
+	}
 }

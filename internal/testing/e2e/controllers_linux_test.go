@@ -20,7 +20,7 @@ import (
 const (
 	podsPath = "/api/v1/namespaces/default/pods"
 	// startLooks is for how many of the kubelet's looks a new pod stays unready.
-	startLooks = 4
+	startLooks = 8
 )
 
 type controlPlane struct {
