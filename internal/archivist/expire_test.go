@@ -3,6 +3,8 @@ package archivist
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
@@ -105,4 +107,31 @@ func TestAnArchiveThatMissedAPurgeServesNothingOfItWithoutSealers(t *testing.T) 
 		shown = errors.New("it proves an expired epoch")
 	}
 	known.Bug(t, "expired-epochs-come-back", shown)
+}
+
+func TestALeaseThatComesBetweenTwoReportsIsHeeded(t *testing.T) {
+	w := newWorld(t, readstest.Options{})
+	m := w.join(wire.KeyRange{}).start()
+	w.sealRandom(10)
+	m.keeps(0, 10)
+	w.closeWindow()
+	// The reply to one report has a short retention, and the lease follows at once.
+	var leasing sync.Once
+	var dropped atomic.Bool
+	w.edit(func(*wire.Archives) {
+		w.tamper = func(_ wire.Peer, request, reply wire.Message) (wire.Message, error) {
+			if r, isReport := request.(*wire.ArchiveReport); isReport && reply.(*wire.Archives).Epoch > m.directory.Load().Epoch {
+				dropped.CompareAndSwap(false, !r.Kept.Has(2))
+				leasing.Do(func() {
+					reply.(*wire.Archives).Retention.For = 4 * interval
+					w.edit(func(d *wire.Archives) { d.Retention.For, d.Leased = 4*interval, wire.EpochSet{{First: 2, End: 3}} })
+				})
+			}
+			return reply, nil
+		}
+	})
+	m.sealUntil("has let epochs expire", func(r *wire.ArchiveInfo) bool { return r.Expired > 12 })
+	if m.proves(2, 2); dropped.Load() {
+		t.Error("a report lacked the leased epoch")
+	}
 }

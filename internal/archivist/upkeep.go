@@ -96,6 +96,9 @@ func (u *upkeep) run(ctx context.Context) {
 		case <-u.urge:
 		case <-time.After(rest):
 		}
+		if err == nil && ctx.Err() == nil {
+			_ = u.askDirectory(&wire.ArchivesRequest{}) // It has the leases that came meanwhile. Silent sealers grant none.
+		}
 	}
 }
 
