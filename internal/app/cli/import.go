@@ -69,13 +69,15 @@ func (a *app) importFile(ctx context.Context, path string, options importer.Opti
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	if _, isFeed := source.(importer.Feed); isFeed && options.Piped {
+	if feed, isFeed := source.(importer.Feed); isFeed && !options.Piped {
+		source = feed.Source // A file can be imported again.
+	} else if isFeed {
 		defer context.AfterFunc(ctx, func() { a.warn("importing until the watch ends; a second signal would lose its last changes") })()
 		ctx = context.WithoutCancel(ctx)
 	}
 	log := &importLog{app: a, progress: a.progress("Records sealed")}
 	summary, err := importer.Run(ctx, importer.Client{Client: c}, source, importer.Events{
-		BadLine: log.badLine, Unsealed: log.unsealed,
+		BadLine: log.badLine, Unsealed: log.unsealed, Waits: a.warnOfWait,
 		Progress: func(s importer.Summary) { log.progress.set(s.Sealed, 0) },
 	})
 	log.progress.clear()
@@ -83,6 +85,10 @@ func (a *app) importFile(ctx context.Context, path string, options importer.Opti
 		err = stoppedImport(fmt.Errorf("%s: stopped before the end: %w", path, err), summary)
 	}
 	return cmp.Or(a.print(summary, "%s", describeImport(summary)), err, log.err, importError(summary))
+}
+
+func (a *app) warnOfWait(cause error) {
+	a.warn("waiting for the registry that is to be written: %v", cause)
 }
 
 // stoppedImport gives the exit code of an import that did not come to its end. That of a

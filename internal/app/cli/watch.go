@@ -137,6 +137,9 @@ func (w *watch) run(ctx context.Context, saved *client.WatchState) error {
 		return err
 	}
 	defer c.Close()
+	if err := w.outlastEarlierRun(ctx); err != nil {
+		return err
+	}
 	for w.watcher == nil {
 		err := w.start(ctx, c, saved)
 		if errors.Is(err, client.ErrBadProof) || errors.Is(err, errGone) || errors.Is(err, errUnsaved) {
@@ -334,9 +337,7 @@ func (w *watch) pause(ctx context.Context, where string, cause error) bool {
 func (w *watch) flush(ctx context.Context) error {
 	began := time.Now()
 	if w.copy != nil {
-		if err := w.copySteps(ctx); err != nil && ctx.Err() != nil && w.statePath != "" {
-			return nil // It was told to stop, and the steps stay in the file.
-		} else if err != nil {
+		if err := w.copySteps(ctx); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/tools/importer"
@@ -32,13 +33,23 @@ func (q recordQueue) Next() (importer.Record, error) {
 	return importer.Record{}, io.EOF
 }
 
+// outlastEarlierRun waits for the writes that a run may have left on their way, which could land over this one's.
+func (w *watch) outlastEarlierRun(ctx context.Context) error {
+	if w.copy == nil || !slices.ContainsFunc(w.log.Unprinted(), func(s watchlog.Step) bool { return s.Changes > 0 }) {
+		return nil
+	}
+	w.warn("the last run ended with writes under way; waiting about two minutes, until they can no longer be applied")
+	return importer.AwaitExpiry(ctx, w.copy)
+}
+
 // copySteps returns nil once the copy has sealed every change that is yet to be printed.
 func (w *watch) copySteps(ctx context.Context) error {
 	// A crash from here on leaves the steps in the log, and the next run writes the same again.
 	if err := w.log.Save(); err != nil {
 		return err
 	}
-	ctx, stop := context.WithCancel(ctx)
+	defer context.AfterFunc(ctx, func() { w.warn("waiting for the copy to seal its last changes; a second signal ends that") })()
+	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	queue, read := make(recordQueue), make(chan error, 1)
 	go func() {
 		defer close(queue)
@@ -46,7 +57,7 @@ func (w *watch) copySteps(ctx context.Context) error {
 	}()
 	summary, err := importer.Run(ctx, importer.Client{Client: w.copy}, importer.Feed{Source: queue, GoesOn: true}, importer.Events{
 		Unsealed: func(r importer.Record, result client.Result) { w.warn("%s: %v", w.showKey(r.Key), outcomeOf(result)) },
-		Progress: func(importer.Summary) {},
+		Progress: func(importer.Summary) {}, Waits: w.warnOfWait,
 	})
 	stop()
 	summary.Superseded = 0 // The copy had those, and then somebody else's write.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -8,14 +9,17 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/daemon"
+	"github.com/shardroot/shardroot/internal/app/devcluster"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -149,9 +153,18 @@ func TestARangeDeleteStopsWhenItsEpochIsGone(t *testing.T) {
 	shell{config: c.ConfigPath()}.last(t, 0, "get", "a/new").want(t, "value", "newer")
 }
 
+// finishCopy has more than the usual patience, since the run first waits for an earlier one's writes to expire.
+func finishCopy(t *testing.T, from *Cluster, args ...string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 4*Patience)
+	defer cancel()
+	runTool(t, exec.CommandContext(ctx, Binary(t), append(args, "--config", from.ConfigPath())...))
+}
+
 func TestAKilledCopyLosesNoChange(t *testing.T) {
 	t.Parallel()
-	from, to, random := Start(t), Start(t, shortWindow), rand.New(rand.NewPCG(9, 10))
+	from := Start(t, func(o *devcluster.Options) { o.Spec.WindowEpochs = 2000 })
+	to, random := Start(t, shortWindow), rand.New(rand.NewPCG(9, 10))
 	args := []string{"watch", "--initial", "--prefix", watched, "--state", filepath.Join(t.TempDir(), "state"), "--into", to.ConfigPath()}
 	var last uint64
 	for range 4 {
@@ -163,7 +176,7 @@ func TestAKilledCopyLosesNoChange(t *testing.T) {
 		Check(t, copying.Process.Kill())
 		_ = copying.Wait() // It was killed.
 	}
-	shell{config: from.ConfigPath()}.text(t, 0, append(args, fmt.Sprint("--until=", last))...)
+	finishCopy(t, from, append(args, fmt.Sprint("--until=", last))...)
 	if got, want := watchedAt(t, to.Client, pinnedWrite(t, to, "other", "1")), watchedAt(t, from.Client, last); !maps.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
@@ -176,6 +189,21 @@ func TestACopyPassesNoChangeThatWasRefused(t *testing.T) {
 	epoch, sh := putNumbered(t, from, 1, "a/", "b/"), shell{config: from.ConfigPath()}
 	args := []string{"watch", "--initial", "--prefix=", fmt.Sprint("--until=", epoch), "--state", filepath.Join(t.TempDir(), "state"), "--into"}
 	sh.text(t, exitRefused, append(args, narrow.text("config"))...).want(t, exitRefused, "forbidden")
-	sh.text(t, 0, append(args, to.ConfigPath())...)
+	began := newestEpoch(t, to.Client)
+	finishCopy(t, from, append(args, to.ConfigPath())...)
+	if epochs := newestEpoch(t, to.Client) - began; epochs < to.Nodes[0].Folder.Settings.IDSeals() {
+		t.Errorf("the second run wrote after %d epochs, while the first one's ids were still good", epochs)
+	}
 	shell{config: to.ConfigPath()}.last(t, 0, "get", "b/00000", fmt.Sprint("--epoch=", pinnedWrite(t, to, "other", "1"))).want(t, "value", "v")
+}
+
+func TestTheImportOfAWatchsFileEndsIfNoNodeAnswers(t *testing.T) {
+	t.Parallel()
+	c, file := Start(t), filepath.Join(t.TempDir(), "changes")
+	for _, p := range c.Nodes {
+		p.Kill()
+	}
+	lines := `{"event":"start","epoch":1,"root":""}` + strings.Repeat("\n"+`{"event":"put","key":"a","value":"1"}`, 50_000)
+	Check(t, os.WriteFile(file, []byte(lines), 0o600))
+	shell{config: c.ConfigPath()}.text(t, 1, "import", file).want(t, 1, "stopped before the end")
 }

@@ -46,6 +46,8 @@ type Events struct {
 	BadLine  func(*LineError)
 	Unsealed func(Record, client.Result)
 	Progress func(Summary)
+	// Waits is told why a Feed cannot be sent yet.
+	Waits func(error)
 }
 
 // A Summary counts each line that is not blank or the first header once.
@@ -187,6 +189,7 @@ func (r *run) send(ctx context.Context) {
 		}
 		if r.isPatient() && !errors.Is(err, client.ErrReadOnly) && !errors.Is(err, client.ErrBadProof) && wait.For(ctx, rereadPause) {
 			// No node has given a root for the request ids yet.
+			r.events.Waits(err)
 			r.ready = append(records, r.ready...)
 			r.inbox.signal()
 			return
