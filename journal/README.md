@@ -65,7 +65,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (511)
+## Bugs: fixed (513)
 
 ### Lost data
 
@@ -284,6 +284,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A full node that was restarted never freed its old values](bugs/full-node-never-frees.md)
 - [Nobody copied a shard from nodes whose disks were full, so one with two full members and a dead one was never made anew](bugs/full-nodes-give-no-copy.md)
 - [In TypeScript, reads of a shard that does not answer hold up reads of all others](bugs/gets-for-a-silent-shard-hold-up-all.md)
+- [The import of a watch's file waited in silence for a registry that was down](bugs/import-of-a-watch-file-waits-silently.md)
 - [The TypeScript client's tests now and then hung for good](bugs/js-tests-hang-at-times.md)
 - [One false acknowledgement that named a far epoch blocked a Go client's reads for five minutes](bugs/k22-false-ack-blocks-reads.md)
 - [While roots have stopped, a node that missed the last one holds up a watch that resumes from before the window](bugs/lagging-node-holds-a-watch.md)
@@ -459,6 +460,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With four of five sealers paused, nodes refused half of the requests that one sealer can answer](bugs/nodes-keep-asking-silent-sealers.md)
 - [`invite` takes `127.4` or `127.0.0.04` for a new host](bugs/odd-address-counts-as-a-new-host.md)
 - [An earlier release's `join` tried for 30 s, and ended with EOF](bugs/old-join-ends-with-eof.md)
+- [The oldest archived epoch still expired under an export](bugs/oldest-epoch-expires-under-export.md)
 - [One dead node of nine held up the first start after an upgrade](bugs/one-dead-node-holds-up-the-upgrade.md)
 - [One lying node kept a watch from resuming past the window](bugs/one-liar-ends-a-watch.md)
 - [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
