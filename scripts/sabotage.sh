@@ -971,10 +971,10 @@ guard "the check that every live process has a format" internal/sealer/admin Tes
 	internal/sealer/admin/upgrade.go 'len(behind) > 0' 'false'
 
 guard "a backup's complaint of an ignored appeal" internal/testing/sim TestAPrimaryThatCensorsIsReplaced \
-	internal/node/review.go ' || n.appeals.ignoredIn(s) ||' ' ||'
+	internal/node/complaints.go 'c.Ignored, c.Unserved = n.appeals.failedIn(s)' ''
 
 guard "the ban on a censor" internal/testing/sim TestAPrimaryThatCensorsIsReplaced \
-	internal/sealer/grants.go 'to.Ignored && supporter.Ignored' 'false'
+	internal/sealer/grants.go 's.ban(shard.Primary, ledger.AllShards, censorBan)' ''
 
 guard "a backup's check that an appeal can be ordered" internal/testing/sim TestNoPublisherUnseatsAnHonestPrimary \
 	internal/node/replica/appeal.go 'return r.host.OldestID(' 'return true || r.host.OldestID('

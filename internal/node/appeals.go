@@ -10,8 +10,9 @@ import (
 )
 
 // This file keeps a primary from ignoring a publisher (R21). The publisher brings its write to both backups. Each
-// passes it on, and complains if it is not ordered. Since they deliver it themselves, no publisher can unseat
-// an honest primary. misses.go has what parts need besides. See journal/appeals.md.
+// passes it on, and complains if it is not ordered. Since they deliver it themselves, no publisher can have an honest
+// primary taken for a censor. misses.go has what parts need besides, and bypass.go watches for one that orders only appeals.
+// See journal/appeals.md.
 
 const (
 	// Appeals pass by all flow control, so a backup holds only so many, and so many of one publisher.
@@ -20,6 +21,8 @@ const (
 	maxAppealBytes                  = 8 << 20
 	// A publisher's further appeals wait while its others have this many bytes.
 	maxPublisherAppealBytes = 64 << 10
+	// A primary ignores an appeal once censorSkips cuts of later work lack it. Fewer may be for a copy that was lost.
+	censorSkips = 3
 )
 
 // An appeal is a write or a part that this node has taken as a backup.
@@ -45,7 +48,14 @@ type trial struct {
 	// The primary has had it for so long in all, with no excuse.
 	epochs  uint64
 	elapsed time.Duration
-	ignored bool
+	overdue bool // that is longer than a batch has to be sealed
+	// It was first passed on then. laterSeq is the first batch that the primary closed in a later
+	// epoch, and skips counts the cuts from there on that left it out.
+	firstEpoch uint64
+	firstAt    time.Duration
+	laterSeq   uint64
+	skips      int
+	ignored    bool
 	rivalry
 }
 
@@ -86,11 +96,14 @@ func (a *appeals) hasRoom(next *wire.Txn) bool {
 	return len(ids) < maxAppeals && len(ownIDs) < maxPublisherAppeals && own.bytes < maxPublisherAppealBytes
 }
 
-// ignoredIn reports whether the primary of s has had the time to order some appeal, and has not.
-func (a *appeals) ignoredIn(s *shard) bool {
-	return slices.ContainsFunc(a.held, func(held *appeal) bool {
-		return held.ignored && held.shard == s && held.generation == s.State().Generation
-	})
+// failedIn reports whether the primary of s has left some appeal out of later work, and whether it is overdue with one.
+func (a *appeals) failedIn(s *shard) (ignored, overdue bool) {
+	for _, held := range a.held {
+		if held.shard == s && held.generation == s.State().Generation {
+			ignored, overdue = ignored || held.ignored, overdue || held.overdue
+		}
+	}
+	return ignored, overdue
 }
 
 // Appeal is Submit that also takes a few writes for the shards of which this node is a backup.
@@ -142,6 +155,7 @@ func (n *Node) reviewAppeals() {
 		s := n.route(a.part.Own()[0].Key)
 		result, ended := n.endOf(s, a)
 		if ended {
+			n.noteBypass(s, a, result)
 			n.writes.answer(a.ticket, result)
 		} else {
 			n.pursue(s, a)
@@ -173,15 +187,16 @@ func (n *Node) pursue(s *shard, a *appeal) {
 		a.trial = trial{shard: s, generation: state.Generation}
 	}
 	if n.excused(s, a) {
-		a.passedEpoch, a.ignored = 0, false
+		a.passedEpoch, a.overdue = 0, false
 	}
 	if a.reviewed == n.epoch || state.Primary == 0 || !s.Holds() || !s.Recalls(a.part.ID) {
 		return
 	}
-	if a.reviewed, a.ignored = n.epoch, false; !a.offered && s.Ordered(a.part) {
+	if a.reviewed, a.ignored, a.overdue = n.epoch, false, false; !a.offered && s.Ordered(a.part) {
 		return
 	}
 	if state.Primary != n.config.Self {
+		n.countSkips(a)
 		n.holdAgainstPrimary(a)
 	}
 	if a.offered && n.epoch >= a.endEpoch {
@@ -200,11 +215,36 @@ func (n *Node) pursue(s *shard, a *appeal) {
 // reviewEpochs returns how many epochs may pass between two looks at an appeal.
 func (n *Node) reviewEpochs() uint64 { return 1 + n.epochsIn(pulseInterval) }
 
+// countSkips judges the primary by what it has had sealed. No trouble excuses that, and none looks like it.
+func (n *Node) countSkips(a *appeal) {
+	if a.firstEpoch == 0 {
+		a.firstEpoch, a.firstAt = n.epoch, n.env.Now()
+	}
+	if seq := a.shard.State().Cut.Seq; a.laterSeq != 0 && seq >= a.laterSeq && seq > a.cutSeq {
+		a.skips++
+	}
+	a.ignored = a.skips >= censorSkips && n.outlivesBatch(n.epoch-a.firstEpoch, n.env.Now()-a.firstAt)
+}
+
+// noteLaterWork looks at a batch that has just been computed. A shard without room takes deletes, and no puts.
+func (a *appeal) noteLaterWork(b *replica.Batch) {
+	if a.shard.lack != wire.NoReason && hasPut(a.part) {
+		a.laterSeq, a.skips = 0, 0
+	} else if a.laterSeq == 0 && a.firstEpoch != 0 && b.Body.Judged > a.firstEpoch {
+		a.laterSeq = b.Seq
+	}
+}
+
+// outlivesBatch reports whether a wait is longer than a batch has to be sealed, and so than any load that a shard survives would make it.
+func (n *Node) outlivesBatch(epochs uint64, elapsed time.Duration) bool {
+	return epochs > n.config.Settings.JudgedLag() && elapsed > n.config.Settings.BatchLife()
+}
+
 // holdAgainstPrimary counts the time since an appeal was last passed on, in which it has not been dealt with.
 func (n *Node) holdAgainstPrimary(a *appeal) {
 	// A batch that is overdue may hold up the next, and brings a complaint of its own unless the cut moves.
 	overdue, _ := a.shard.Waited()
-	stalled := !a.offered && overdue > 0 && a.shard.State().CutEpoch <= a.passedEpoch
+	stalled := overdue > 0 && a.shard.State().CutEpoch <= a.passedEpoch
 	if a.passedEpoch == 0 || n.epoch > a.passedEpoch+n.reviewEpochs() || stalled {
 		return
 	}
@@ -212,9 +252,7 @@ func (n *Node) holdAgainstPrimary(a *appeal) {
 		n.reportMiss(a)
 		return
 	}
-	// It has as long as a batch has to be sealed, so no load that a shard survives makes it seem ignored.
-	lag := n.config.Settings.JudgedLag()
-	a.ignored = a.epochs > lag && a.elapsed > time.Duration(lag)*n.config.Settings.EpochInterval
+	a.overdue = n.outlivesBatch(a.epochs, a.elapsed)
 }
 
 // excused reports whether an honest primary of s might not order an appeal now. A censor
@@ -239,7 +277,8 @@ func (n *Node) onAppeal(from wire.Peer, m *wire.Appeal) {
 	heard.add(&m.Part)
 	a.heard[from] = heard
 	r := n.requestOfAppeal(from, m)
-	n.env.Go(machine.ClassFor(r.bytes), func() { n.signatures.screen([]*request{r}) }, func() { n.orderAppeal(r) })
+	// Behind other jobs it would be overtaken by later writes, as if it were censored. The tally bounds this work.
+	n.env.Go(machine.Urgent, func() { n.signatures.screen([]*request{r}) }, func() { n.orderAppeal(r) })
 }
 
 func (n *Node) requestOfAppeal(from wire.Peer, m *wire.Appeal) (r *request) {

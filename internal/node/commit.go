@@ -27,6 +27,7 @@ type retired struct {
 	*replica.Retirement
 	shard, child *shard
 	prover       *commitment.Prover
+	at           time.Duration
 }
 
 // committer moves sealed cuts into the store, in order.
@@ -68,7 +69,7 @@ func (n *Node) retire(s *shard) {
 			s.oweIDs()
 		}
 		n.keepSealed(s, r.Raw)
-		q := retired{Retirement: r, shard: s, prover: s.prover}
+		q := retired{Retirement: r, shard: s, prover: s.prover, at: n.env.Now()}
 		s.Commits++
 		if r.Child != nil {
 			if q.child = n.adopt(s, r); q.child != nil {
@@ -121,6 +122,14 @@ func (c *committer) exposeOverdue(epoch uint64) {
 			}
 		}
 	}
+}
+
+// waited returns for how long the oldest sealed cut has been waiting for the store.
+func (c *committer) waited() time.Duration {
+	if len(c.committing) == 0 {
+		return 0
+	}
+	return c.env.Now() - c.committing[0].at
 }
 
 // start commits what is queued.

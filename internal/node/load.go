@@ -60,12 +60,21 @@ func (n *Node) measurePace() {
 		m.stalled, m.stallsSince = stalled, m.changedAt
 	}
 	m.pace.Behind = n.computer.delay() > n.config.Settings.EpochInterval/2
-	m.pace.LogWait = max(n.log.longestWait, n.log.waited())
+	m.pace.LogWait = max(n.log.longestWait, n.log.waited(), n.storeWait())
 	m.since, m.working, n.log.longestWait = m.changedAt, 0, 0
 	if n.config.Busy != nil {
 		m.pace.MachinePercent = uint8(100 * min(1, n.config.Busy()))
 	}
 	n.session.report.Pace = new(m.pace)
+}
+
+// storeWait returns for how long sealed cuts have waited for a store that hangs or crawls. It is zero until they
+// take so much room that writers are held up, since a long fold or the copy of a split's half harms nobody before.
+func (n *Node) storeWait() time.Duration {
+	if waited := n.commits.waited(); waited > n.config.Settings.BatchLife() && n.commits.bytes > n.writes.HeldLimit()/2 {
+		return waited
+	}
+	return 0
 }
 
 // slowDisk reports whether anything has waited long for the disk in this epoch or the last.

@@ -23,10 +23,18 @@ type rivalry struct {
 
 // noteRivals looks at the batches of s that have just been computed.
 func (n *Node) noteRivals(s *shard, batches []*replica.Batch) {
+	for _, b := range batches {
+		n.noteService(s, b)
+	}
 	for _, a := range n.appeals.held {
-		if a.shard == s && a.offered {
-			for _, b := range batches {
+		if a.shard != s {
+			continue
+		}
+		for _, b := range batches {
+			if a.offered {
 				n.noteRivalsIn(b, a)
+			} else {
+				a.noteLaterWork(b)
 			}
 		}
 	}

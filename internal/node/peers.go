@@ -25,7 +25,6 @@ const (
 	// over busyPulses, since clients send a resting node its writes in a few bursts.
 	writesPerPulse = 8
 	busyPulses     = 8
-	slowDiskMemory = 30 * time.Second
 	// pauseThreshold is the gap between ticks beyond which this process, and not
 	// its peers, is taken to have been silent.
 	pauseThreshold = 400 * time.Millisecond
@@ -39,7 +38,6 @@ const (
 type peer struct {
 	liveness.Peer
 	id          wire.Peer
-	slowUntil   time.Duration // as in peers
 	gone        atomic.Bool   // it was silent at the last review; repairs read this
 	suspected   bool          // it was failing at the last review
 	batchAt     time.Duration // when its batches were last being checked
@@ -68,9 +66,7 @@ type peers struct {
 	// reviewAt is when the first peer that stays silent will be taken for dead.
 	reviewAt time.Duration
 	debtsAt  time.Duration // the last review of their debts
-	// slowUntil is for how long it is remembered that this node's disk was slow.
-	slowUntil time.Duration
-	aidBytes  int64 // of the aids that the shards hold, counted afresh at each review
+	aidBytes int64         // of the aids that the shards hold, counted afresh at each review
 }
 
 func (ps *peers) due() time.Duration { return min(ps.pulseAt, ps.reviewAt) }
@@ -114,28 +110,14 @@ func (n *Node) meetPeers() {
 
 func (n *Node) silent(p *peer) bool { return p.Silent(n.env.Now()) }
 
-// failing reports whether p should give up its shards. A disk that has only just stalled
-// counts if it is the only slow one in sight. Otherwise the load is too much for them
-// all, or they are one disk, and a failover would only add to the trouble.
-func (n *Node) failing(p *peer) bool {
-	now := n.env.Now()
-	if p.Silent(now) || p.Deaf(now) {
-		return true
-	}
-	return p.Pulse.Stuck && now >= n.peers.slowUntil &&
-		!slices.ContainsFunc(n.peers.ordered, func(other *peer) bool { return other != p && now < other.slowUntil })
-}
+// failing reports whether p seems unable to do its work. Whether anyone would do better is for the sealers to say.
+func (n *Node) failing(p *peer) bool { return n.silent(p) || p.Deaf(n.env.Now()) || p.Pulse.Stuck }
 
 // reviewPeers logs those that have begun to fail, and sets the time of the next review.
 func (n *Node) reviewPeers() {
 	now := n.env.Now()
-	if n.peers.reviewAt = never; n.slowDisk() {
-		n.peers.slowUntil = now + slowDiskMemory
-	}
+	n.peers.reviewAt = never
 	for _, p := range n.peers.ordered {
-		if p.Pulse.SlowDisk && !n.silent(p) {
-			p.slowUntil = now + slowDiskMemory
-		}
 		if p.unchecked > 0 {
 			p.batchAt = now
 		}

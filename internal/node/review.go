@@ -53,12 +53,8 @@ func (n *Node) review() {
 		if s.quorum = n.hasQuorum(s); !s.quorum && s.IntakeBytes() > 0 {
 			n.touch(s)
 		}
-		if suspect := s.Member() && n.suspects(s); suspect || s.Member() && n.hopeless(s) {
-			n.session.report.Complaints = append(n.session.report.Complaints, wire.Complaint{
-				Shard: s.Shard(), Generation: s.State().Generation, Late: !suspect,
-				Holds: s.State().Cut, Accuses: s.Accusation() != nil, Ignored: n.appeals.ignoredIn(s),
-				Able: s.Ready() && s.Holds() && !n.stuckIn(s) && s.quorum && (suspect || s.Leads() || !n.behind(s)) && !n.givesWay(s),
-			})
+		if s.Member() {
+			n.complain(s)
 		}
 	}
 	status.UnsealedBytes, status.ComputeDelay = n.writes.HeldBytes, n.computer.delay()
@@ -80,34 +76,6 @@ func (n *Node) hasQuorum(s *shard) bool {
 func (n *Node) lifeSpent(s *shard) float64 {
 	epochs, elapsed := s.Waited()
 	return min(float64(epochs), float64(elapsed)/float64(n.config.Settings.EpochInterval)) / float64(n.config.Settings.JudgedLag())
-}
-
-// hopeless reports whether a batch has waited so long that only a new generation lets the shard go on.
-func (n *Node) hopeless(s *shard) bool {
-	return n.lifeSpent(s) >= 1 || s.Stale(n.session.judgedLag.Load())
-}
-
-// behind reports whether this node is too late with its own computing to do better than a late primary.
-// It would have the shard's terms to make too, so the new generation goes to the same primary.
-func (n *Node) behind(s *shard) bool {
-	unsealed := s.After(s.State().Cut.Seq)
-	return len(unsealed) > 0 && unsealed[0].Version == nil || n.computer.delay() > n.config.Settings.EpochInterval
-}
-
-// suspects reports whether a member should ask for another primary (R8).
-func (n *Node) suspects(s *shard) bool {
-	return s.Accusation() != nil || n.appeals.ignoredIn(s) || n.primaryFails(s)
-}
-
-// primaryFails reports whether the primary of s seems unable to lead it.
-func (n *Node) primaryFails(s *shard) bool {
-	state := s.State()
-	if state.Primary == n.config.Self {
-		return !s.Leads() || n.stuckIn(s) || !s.quorum
-	}
-	p := n.peers.byID[state.Primary]
-	// A primary that hears no backup refuses writes, however well it is heard.
-	return p == nil || n.failing(p) || p.lacks(s.Shard()) || p.Pulse.Boot != 0 && p.Pulse.Boot != state.PrimaryBoot
 }
 
 // reviewGaps gets batches sent again. A follower asks when it sees a gap. It

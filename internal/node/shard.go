@@ -22,6 +22,7 @@ type shard struct {
 	idsAt      time.Duration // when it may next ask for request ids
 	idRest     time.Duration
 	idDebt     idDebt
+	bypass     bypass
 	lastSealed lastSealed
 	lag        wire.Lag // as last reported
 	hasHeld    bool     // the sealed cut, as a member in this boot

@@ -1,10 +1,9 @@
 package sealer
 
 import (
-	"maps"
-	"math"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
@@ -12,42 +11,46 @@ import (
 // This file keeps shards from the primaries that have failed an appeal (R21, R22).
 
 const (
-	// censorBan is how long a primary that has ignored a write is handed no shard back.
+	// censorBan is how long a primary that has sealed later work without an appeal leads no shard.
 	censorBan = time.Hour
-	// missBan is how long one stays away from a shard whose offers it has missed. It may only have been slow.
-	missBan = 10 * time.Minute
-
-	allShards = math.MaxUint32
+	// shardBan is how long one stays away from a shard whose publishers it has failed. It may only have been slow.
+	shardBan = 10 * time.Minute
 )
 
-// A ban keeps a node from leading a shard, or allShards, where another member can.
-type ban struct {
-	node  wire.Peer
-	shard uint32
-}
-
-// impose also tells the planner, which would otherwise make up for each shard that the node loses with another.
-func (s *Sealer) impose(b ban, d time.Duration) {
-	now := s.env.Now()
-	maps.DeleteFunc(s.bannedUntil, func(_ ban, until time.Duration) bool { return until <= now })
-	s.bannedUntil[b] = now + d
-	s.health.Shun(b.node, d)
+// ban goes through the log, so that the next leader knows of it. A log of format 4 has no place for it.
+func (s *Sealer) ban(p wire.Peer, shard uint32, d time.Duration) {
+	b := ledger.Ban{Node: p, Shard: shard, UntilEpoch: s.ledger.Epoch + uint64(d/s.interval()) + 1}
+	if min(s.ledger.Format, release.InUse()) >= release.Five {
+		s.pending.Bans = append(s.pending.Bans, b)
+	} else {
+		s.health.Ban(&s.ledger.State, b)
+	}
 }
 
 func (s *Sealer) banned(p wire.Peer, shard uint32) bool {
-	until, ok := s.bannedUntil[ban{p, shard}]
-	return ok && s.env.Now() < until
+	return s.health.Banned(&s.ledger.State, p, shard)
 }
 
+// hearMisses bans a primary from a shard whose offers it keeps missing, if the rule would replace it. A hand-back then does that.
 func (s *Sealer) hearMisses(from *ledger.Node, misses []wire.Miss) {
 	for _, m := range misses {
 		// A backup holds a part for twice the lag, in which the next primary is to offer it.
 		if !s.offers.HearMiss(&s.ledger.State, from.ID, m, int(s.Settings.JudgedLag()*3/4)) {
 			continue
 		}
-		if primary := s.ledger.Shard(m.Shard).Primary; !s.banned(primary, m.Shard) {
-			s.env.Log().Warn("a primary keeps failing to offer a transaction, and loses the shard", "primary", primary, "shard", m.Shard)
-			s.impose(ban{primary, m.Shard}, missBan)
+		shard := s.ledger.Shard(m.Shard)
+		if s.banned(shard.Primary, m.Shard) {
+			continue
+		}
+		c := s.caseOf(shard)
+		for _, p := range shard.Members {
+			if p != shard.Primary && s.mayTakeOver(shard, p) {
+				c.Able = append(c.Able, s.memberOf(shard, p))
+			}
+		}
+		if !c.Gone && s.succession.Decide(c, s.env.Now()) != 0 {
+			s.env.Log().Warn("a primary keeps failing to offer a transaction, and loses the shard", "primary", shard.Primary, "shard", m.Shard)
+			s.ban(shard.Primary, m.Shard, shardBan)
 		}
 	}
 }

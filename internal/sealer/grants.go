@@ -4,11 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/succession"
 )
 
-// This file turns complaints into grants (R8).
+// This file gathers complaints, puts them to the rule in package succession, and proposes its grants (R8).
 
 const (
 	// complaintLife is how long a complaint counts unless it is repeated.
@@ -28,10 +30,27 @@ type complaint struct {
 // complaints are those about one generation of one shard.
 type complaints struct {
 	generation uint64
-	since      time.Duration
+	since      time.Duration // the first of them
+	pairedAt   time.Duration // since when two have stood
+	cutSeq     uint64
+	cutAt      time.Duration // since when two have stood at that cut
 	notBefore  time.Duration
 	late       bool        // their grant is only for batches that have grown too old
 	complaints []complaint // at most one for each member
+}
+
+// of returns a member's complaint, or nil.
+func (g *complaints) of(p wire.Peer) *complaint {
+	if i := slices.IndexFunc(g.complaints, func(c complaint) bool { return c.by.Node == p }); i >= 0 {
+		return &g.complaints[i]
+	}
+	return nil
+}
+
+// twoSay reports whether two members agree on something. Any one may lie.
+func (g *complaints) twoSay(says func(complaint) bool) bool {
+	first := slices.IndexFunc(g.complaints, says)
+	return first >= 0 && slices.ContainsFunc(g.complaints[first+1:], says)
 }
 
 func (s *Sealer) hearComplaint(from *ledger.Node, c wire.Complaint) {
@@ -44,29 +63,90 @@ func (s *Sealer) hearComplaint(from *ledger.Node, c wire.Complaint) {
 		g = &complaints{generation: c.Generation, since: now}
 		s.complaintsByShard[c.Shard] = g
 	}
-	g.complaints = append(slices.DeleteFunc(g.complaints, func(old complaint) bool {
-		return old.by.Node == from.ID || now-old.at > complaintLife || !s.ledger.IsCurrent(old.by)
-	}), complaint{c, from.CurrentBoot(), now})
-	if len(g.complaints) < 2 || now < g.notBefore {
+	g.complaints = slices.DeleteFunc(g.complaints, func(old complaint) bool { return now-old.at > complaintLife || !s.ledger.IsCurrent(old.by) })
+	if len(g.complaints) < 2 {
+		g.pairedAt = now
+	}
+	if len(g.complaints) < 2 || g.cutSeq != shard.Cut.Seq {
+		g.cutSeq, g.cutAt = shard.Cut.Seq, now
+	}
+	g.complaints = append(slices.DeleteFunc(g.complaints, func(old complaint) bool { return old.by.Node == from.ID }), complaint{c, from.CurrentBoot(), now})
+	if len(g.complaints) >= 2 && now >= g.notBefore {
+		s.judge(shard, g)
+	}
+}
+
+// judge proposes the grant that the rule allows for two or more complaints, if it allows one.
+func (s *Sealer) judge(shard *ledger.Shard, g *complaints) {
+	now, c := s.env.Now(), s.caseOf(shard)
+	s.addComplaints(c, shard, g)
+	censors := g.twoSay(func(c complaint) bool { return c.Ignored })
+	c.Gone = c.Gone || censors || g.twoSay(func(c complaint) bool { return c.Accuses })
+	next := s.succession.Decide(c, now)
+	if next == 0 || shard.Primary == 0 && next != shard.Members[0] && now-g.since < foundingWait {
 		return
 	}
-	chosen := s.successor(shard, g.complaints)
-	if chosen < 0 {
-		return
-	}
-	to, supporter := g.complaints[chosen], g.complaints[(chosen+1)%len(g.complaints)]
-	if shard.Primary == 0 && to.by.Node != shard.Members[0] && now-g.since < foundingWait {
-		return
+	to, supporter := g.of(next), (*complaint)(nil)
+	for i := range g.complaints {
+		if other := &g.complaints[i]; other != to && (supporter == nil || supporter.by.Node == shard.Primary) {
+			supporter = other
+		}
 	}
 	g.notBefore, g.late = now+regrantAfter, to.Late && supporter.Late
-	if to.Ignored && supporter.Ignored {
-		s.env.Log().Warn("both backups say that a primary ignores a write", "primary", shard.Primary, "shard", c.Shard)
-		s.impose(ban{shard.Primary, allShards}, censorBan)
+	if censors {
+		s.env.Log().Warn("both backups say that a primary ignores a write", "primary", shard.Primary, "shard", shard.Shard)
+		s.ban(shard.Primary, ledger.AllShards, censorBan)
+	} else if next != shard.Primary && g.twoSay(func(c complaint) bool { return c.Ignored || c.Unserved || c.Bypassed }) {
+		s.env.Log().Warn("a primary does not serve its publishers, and loses the shard", "primary", shard.Primary, "shard", shard.Shard)
+		s.ban(shard.Primary, shard.Shard, shardBan)
 	}
 	s.pending.Grants = append(s.pending.Grants, ledger.Grant{
-		Shard: c.Shard, Generation: c.Generation, Holds: to.Holds,
+		Shard: shard.Shard, Generation: shard.Generation, Holds: to.Holds,
 		To: to.by, Supporter: supporter.by, Accused: to.Accuses && supporter.Accuses,
 	})
+}
+
+// caseOf returns what this sealer itself knows of a shard's primary. A later boot of that node is like any other member.
+func (s *Sealer) caseOf(shard *ledger.Shard) *succession.Case {
+	c := &succession.Case{Shard: shard.Shard, Generation: shard.Generation, CutSeq: shard.Cut.Seq, Preferred: shard.Members[0], Gone: true}
+	if p := shard.Primary; p != 0 && s.ledger.Node(p).Boot == shard.PrimaryBoot {
+		c.Primary, c.Gone = p, !s.health.Answers(&s.ledger.State, p)
+	}
+	return c
+}
+
+func (s *Sealer) memberOf(shard *ledger.Shard, p wire.Peer) succession.Member {
+	return succession.Member{Node: p, Unfitness: s.unfitness(shard, p), Strained: s.health.Strained(p)}
+}
+
+// addComplaints adds what the members say.
+func (s *Sealer) addComplaints(c *succession.Case, shard *ledger.Shard, g *complaints) {
+	own := g.of(c.Primary)
+	heardAt, _ := s.health.Heard(c.Primary)
+	c.Late = !g.twoSay(func(c complaint) bool { return !c.Late })
+	c.Unheard = own == nil && heardAt <= g.pairedAt && g.twoSay(func(c complaint) bool { return !c.Late && !c.Heard })
+	// A primary that is only bypassed may have nothing to seal.
+	if g.twoSay(func(c complaint) bool { return !c.Bypassed }) {
+		c.Unsealed = s.env.Now() - g.cutAt
+	}
+	c.Gone = c.Gone || own != nil && own.Gone || g.twoSay(func(c complaint) bool { return c.Gone })
+	// Complaints of format 4 do not say what is wrong, so only a slow disk is known not to be death.
+	if s.ledger.Format < release.Five {
+		c.Gone, c.Unheard = c.Gone || !s.health.SlowDisk(c.Primary), false
+	}
+
+	// The shard's number orders its backups, so that they share a dead node's shards.
+	members := slices.Clone(shard.Members)
+	if shard.Shard%2 == 1 {
+		slices.Reverse(members[1:])
+	}
+	for _, p := range members {
+		if said := g.of(p); said != nil && said.Able && said.Holds == shard.Cut {
+			m := s.memberOf(shard, p)
+			m.Strained = m.Strained || said.Behind
+			c.Able = append(c.Able, m)
+		}
+	}
 }
 
 // unfitness is zero for a node that may lead a shard, and higher the less it should. A
@@ -74,31 +154,9 @@ func (s *Sealer) hearComplaint(from *ledger.Node, c wire.Complaint) {
 func (s *Sealer) unfitness(shard *ledger.Shard, p wire.Peer) int {
 	switch {
 	case s.ledger.IsFaulty(p):
-		return 3
-	case s.health.Unreachable(p), s.banned(p, allShards), s.banned(p, shard.Shard):
 		return 2
+	case s.health.Unreachable(p), s.banned(p, shard.Shard):
+		return 1
 	}
 	return 0
-}
-
-// successor returns the index of the complaint whose sender should lead, or -1.
-// The preferred member comes first. The boot that has just failed to lead comes after the others, and
-// the unfit last. The shard's number picks among equals, so that they share a dead node's shards.
-func (s *Sealer) successor(shard *ledger.Shard, complaints []complaint) int {
-	chosen, least := -1, 0
-	members := slices.Clone(shard.Members)
-	if shard.Shard%2 == 1 {
-		slices.Reverse(members[1:])
-	}
-	for _, member := range members {
-		i := slices.IndexFunc(complaints, func(c complaint) bool { return c.by.Node == member && c.Able && c.Holds == shard.Cut })
-		unfitness := s.unfitness(shard, member)
-		if member == shard.Primary && s.ledger.Node(member).Boot == shard.PrimaryBoot {
-			unfitness = max(unfitness, 1)
-		}
-		if i >= 0 && (chosen < 0 || unfitness < least) {
-			chosen, least = i, unfitness
-		}
-	}
-	return chosen
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/clock"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/offers"
+	"github.com/shardroot/shardroot/internal/sealer/succession"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -57,7 +58,7 @@ type leadership struct {
 
 	pending           ledger.Entry // what the next tick proposes
 	complaintsByShard map[uint32]*complaints
-	bannedUntil       map[ban]time.Duration
+	succession        *succession.Rule
 	handbacks         map[uint32]handback
 	draft             draftPlan
 	slowDisk          slowDisk
@@ -85,6 +86,7 @@ func (s *Sealer) gather(r *wire.Relay) {
 			}
 		case m.Report != nil && m.Report.Boot == node.Boot:
 			s.health.Hear(node.CurrentBoot(), m.Report)
+			s.succession.Hear(node.ID, node.Boot)
 			for i := range m.Report.Attestations {
 				s.pool.add(state, node.CurrentBoot(), &m.Report.Attestations[i], s.judgedLag())
 				s.offers.Hear(state, node.CurrentBoot(), &m.Report.Attestations[i])
@@ -122,7 +124,7 @@ func (s *Sealer) lead() {
 		// Over long links the complaints come well before a new leader's first entry is kept.
 		// The ledger tests each grant when it is applied, so they need not wait for that.
 		if s.term = 0; len(pending.Grants) > 0 && !s.lacksWitness() {
-			s.log.ProposeAhead(codec.Append(nil, &ledger.Entry{Grants: pending.Grants}))
+			s.log.ProposeAhead(codec.Append(nil, &ledger.Entry{Grants: pending.Grants, Bans: pending.Bans}))
 		}
 		return
 	}
@@ -137,7 +139,7 @@ func (s *Sealer) lead() {
 		s.pending.Registrations = pending.Registrations
 		return
 	}
-	if len(pending.Registrations)+len(pending.Grants) > 0 {
+	if len(pending.Registrations)+len(pending.Grants)+len(pending.Bans) > 0 {
 		s.log.Propose(codec.Append(nil, &pending))
 	}
 	s.reviewKeepers()

@@ -8,6 +8,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/succession"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -185,7 +186,8 @@ func (s *Sealer) handBack(changes []ledger.Change, shard *ledger.Shard, seal *le
 			seal.Cuts = slices.Delete(seal.Cuts, i, i+1)
 		}
 	}
-	if !holds {
+	h := succession.HandBack{Shard: shard.Shard, Epoch: state.Epoch, To: preferred, Holds: len(state.Node(preferred).Holds), Behind: s.health.Behind(preferred)}
+	if !holds || !s.mustGo(shard) && !s.succession.AllowHandBack(h, s.env.Now()) {
 		return changes
 	}
 	next := handback{to: preferred, epoch: state.Epoch, gap: minHandbackGap}

@@ -26,6 +26,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/seating"
+	"github.com/shardroot/shardroot/internal/sealer/succession"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -123,7 +124,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	}
 	s.sessions, s.tallies = map[wire.Peer]*nodeSession{}, map[uint64]*tally{}
 	s.pool = make(pool, key.Params().Shards())
-	s.bannedUntil = map[ban]time.Duration{}
+	s.succession = succession.New(config.Settings.BatchLife())
 	s.complaintsByShard, s.handbacks = map[uint32]*complaints{}, map[uint32]handback{}
 	s.cannotCall, s.wasSilent = map[wire.Peer]time.Duration{}, map[wire.Peer]bool{}
 	s.heardAt, s.located = map[wire.Peer]time.Duration{}, map[wire.Peer]uint64{}

@@ -322,6 +322,9 @@ func (s *Settings) Walk(c *codec.C) {
 // for how long a dishonest primary can ignore a revocation (R17).
 func (s *Settings) JudgedLag() uint64 { return max(4, uint64(8*time.Second/s.EpochInterval)) }
 
+// BatchLife is JudgedLag as a time.
+func (s *Settings) BatchLife() time.Duration { return time.Duration(s.JudgedLag()) * s.EpochInterval }
+
 // Genesis is a registry at epoch 0. Only the founding sealers need more of it
 // than its Settings.
 type Genesis struct {

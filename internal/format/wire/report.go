@@ -175,8 +175,15 @@ type Complaint struct {
 	Able       bool     // the member is ready to lead
 	Holds      Position // with Able, the sealed cut that it has recovered
 	Accuses    bool     // the primary has sent it a batch that no honest one would (R17)
-	Ignored    bool     // the primary has not ordered an Appeal (R21)
+	Ignored    bool     // the primary has had later work sealed, and left an Appeal out (R21)
 	Late       bool     // nothing is wrong but that a batch has grown too old to seal (R17)
+
+	// Format 4 lacks the rest.
+	Gone     bool // the primary's process has ended, or it says that it cannot lead the shard at all
+	Heard    bool // its messages still come
+	Unserved bool // it has not ordered an Appeal in time (R21)
+	Bypassed bool // nothing is wrong but that writes have long come to it as appeals (R21)
+	Behind   bool // the member is late with its own computing
 }
 
 // Walk implements codec.Walker.
@@ -188,6 +195,13 @@ func (m *Complaint) Walk(c *codec.C) {
 	c.Bool(&m.Accuses)
 	c.Bool(&m.Ignored)
 	c.Bool(&m.Late)
+	if release.Five.In(c) {
+		c.Bool(&m.Gone)
+		c.Bool(&m.Heard)
+		c.Bool(&m.Unserved)
+		c.Bool(&m.Bypassed)
+		c.Bool(&m.Behind)
+	}
 }
 
 // Heat says that a replica is much read at this moment. It is repeated several
@@ -241,7 +255,7 @@ const SlowLogWait = 400 * time.Millisecond
 type Pace struct {
 	BusyPercent    uint8         // of the time in which its cores had batches to compute
 	MachinePercent uint8         // of those cores that was taken, by anyone; zero if not known
-	LogWait        time.Duration // the longest that anything waited to be durable
+	LogWait        time.Duration // the longest that anything waited to be durable, or for a store that holds writers up
 	StalledPercent uint8         // of the time in which its loop should have run and did not
 	Behind         bool          // at the seal, a batch had waited half an epoch for a core
 	Lagging        bool          // it has long been losing the sealed cuts of its shards, though its repairs make progress

@@ -115,8 +115,16 @@ func (p *Peer) Deadline() time.Duration {
 	if p.Pulse.Boot == 0 {
 		return p.wellAt + Silence
 	}
-	quiet := min(p.Pulse.Next, SparsePulses*machine.Beat) + p.grace()
-	return min(p.heardAt+quiet, p.wellAt+max(quiet, maxUnwell))
+	// A healthy pulse may be as late as any other message has been.
+	return min(p.heardAt+p.quiet(), p.wellAt+max(p.quiet(), maxUnwell)+p.lateness)
+}
+
+// quiet returns for how long the peer may say nothing.
+func (p *Peer) quiet() time.Duration { return min(p.Pulse.Next, SparsePulses*machine.Beat) + p.grace() }
+
+// Heard reports whether the peer's messages still come, healthy or not.
+func (p *Peer) Heard(now time.Duration) bool {
+	return p.Pulse.Boot != 0 && !p.broken && p.Unheard(now) < p.quiet()
 }
 
 // Unheard returns how long ago its last message came.

@@ -28,15 +28,14 @@ func (r *run) pulses(count int, gap time.Duration, pulse wire.Pulse) {
 
 func TestHowLongAPeerHasLeft(t *testing.T) {
 	well := wire.Pulse{Epoch: 1}
-	late := func(r *run) { r.pulses(1, beat, well); r.now += beat + time.Second/2; r.Hear(r.now) }
+	late := func(r *run) { r.pulses(1, beat, well); r.now += beat + time.Second; r.Hear(r.now) }
 	for name, tc := range map[string]struct {
 		story func(r *run)
 		want  time.Duration
 	}{
 		"never heard":        {func(*run) {}, Silence},
 		"punctual":           {func(r *run) { r.pulses(9, beat, well) }, beat + pulseGrace},
-		"once late":          {late, beat + pulseGrace + time.Second},
-		"a second late":      {func(r *run) { r.pulses(1, beat, well); r.now += beat + time.Second; r.Hear(r.now) }, maxUnwell - beat - time.Second},
+		"once late":          {late, beat + pulseGrace + 2*time.Second},
 		"late, and given up": {func(r *run) { late(r); new(Peer).GiveUp(&r.Peer) }, beat + pulseGrace},
 		"stuck":              {func(r *run) { r.pulses(int(maxUnwell/beat), beat, wire.Pulse{Epoch: 1, Stuck: true}) }, maxUnwell % beat},
 		"epochs behind":      {func(r *run) { r.pulses(int(maxUnwell/beat), beat, wire.Pulse{}) }, maxUnwell % beat},

@@ -24,6 +24,8 @@ const (
 	// heatLife is how long a node's word on its hot shards counts. It repeats it
 	// four times a second, but one that is overrun is often late.
 	heatLife = time.Second
+	// slowDiskMemory is how long a disk counts as slow, since one that is overloaded stalls only now and then.
+	slowDiskMemory = 30 * time.Second
 )
 
 // Silence returns how long a node may say nothing before it counts as down.
@@ -35,8 +37,9 @@ type node struct {
 	nodeBoot    ledger.NodeBoot
 	heard       time.Duration
 	steadySince time.Duration
-	failed      bool   // as a primary, since it was last heard
-	newest      uint64 // the epoch of its newest notice
+	failed      bool          // as a primary, since it was last heard
+	newest      uint64        // the epoch of its newest notice
+	slowUntil   time.Duration // its disk counts as slow
 
 	missedProbes int // in a row, while this boot was up
 
@@ -67,16 +70,16 @@ type Tracker struct {
 	silence time.Duration
 
 	mu        sync.Mutex
-	nodes     []node                      // by number
-	repairs   []wire.Repair               // by shard number; replaced and never changed
-	obstacles map[wire.Peer]wire.Repair   // the same
-	shunned   map[wire.Peer]time.Duration // until then
-	pinnedBy  map[uint64]uint64           // for each pin, an epoch from which on the notices list it
+	nodes     []node                    // by number
+	repairs   []wire.Repair             // by shard number; replaced and never changed
+	obstacles map[wire.Peer]wire.Repair // the same
+	bans      ledger.Bans               // those that the ledger has no place for
+	pinnedBy  map[uint64]uint64         // for each pin, an epoch from which on the notices list it
 }
 
 // NewTracker returns a Tracker that has heard nothing.
 func NewTracker(now func() time.Duration, epochInterval time.Duration) *Tracker {
-	return &Tracker{now: now, silence: Silence(epochInterval), shunned: map[wire.Peer]time.Duration{}, pinnedBy: map[uint64]uint64{}}
+	return &Tracker{now: now, silence: Silence(epochInterval), pinnedBy: map[uint64]uint64{}}
 }
 
 // record returns the place of what p has said. The caller holds mu.
@@ -93,7 +96,11 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 	defer t.mu.Unlock()
 	n, now := *t.record(from.Node), t.now()
 	if n.nodeBoot != from || now-n.heard > t.silence {
-		n = node{nodeBoot: from, steadySince: now}
+		// Neither a silence nor a restart makes room.
+		n = node{nodeBoot: from, steadySince: now, room: n.room, memory: n.memory}
+	}
+	if r.SlowDisk {
+		n.slowUntil = now + slowDiskMemory
 	}
 	if r.Epoch != wire.NoEpoch {
 		n.newest = max(n.newest, r.Epoch)
@@ -187,20 +194,35 @@ func (t *Tracker) Known(s *ledger.State, p wire.Peer) bool {
 // Unreachable reports whether p's ports for clients have been found not to answer.
 func (t *Tracker) Unreachable(p wire.Peer) bool { return t.last(p).missedProbes >= unreachableProbes }
 
-// Shun notes that p has failed an appeal, and is to be given no further shard to lead for a while.
-func (t *Tracker) Shun(p wire.Peer, d time.Duration) {
+// Ban keeps a ban for as long as this sealer runs.
+func (t *Tracker) Ban(s *ledger.State, b ledger.Ban) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.shunned[p] = max(t.shunned[p], t.now()+d)
+	t.bans = t.bans.With(s.Epoch, b)
 }
 
-// Shunned reports whether that still holds.
-func (t *Tracker) Shunned(p wire.Peer) bool {
+// Banned reports whether p is banned from a shard, here or in the ledger.
+func (t *Tracker) Banned(s *ledger.State, p wire.Peer, shard uint32) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	until, ok := t.shunned[p]
-	return ok && t.now() < until
+	return s.Bans.Cover(p, shard, s.Epoch) || t.bans.Cover(p, shard, s.Epoch)
 }
+
+// Shunned reports whether p is banned from any shard. It is then given no other to make up for that.
+func (t *Tracker) Shunned(s *ledger.State, p wire.Peer) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return s.Bans.Name(p, s.Epoch) || t.bans.Name(p, s.Epoch)
+}
+
+// SlowDisk reports whether p has lately said that its disk is slow.
+func (t *Tracker) SlowDisk(p wire.Peer) bool { return t.now() < t.last(p).slowUntil }
+
+// Strained reports whether p has lately been late with its own work, for its disk or its cores.
+func (t *Tracker) Strained(p wire.Peer) bool { return t.SlowDisk(p) || t.Behind(p) }
+
+// Behind reports whether p last said that its batches wait long for a core.
+func (t *Tracker) Behind(p wire.Peer) bool { return t.last(p).paces[0].Behind }
 
 // Stalled reports whether p last said that its copy of the shard makes no progress.
 // For a member that holds the shard, that is the copy of a pin which outgrows its memory.

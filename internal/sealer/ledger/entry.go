@@ -20,6 +20,7 @@ type Entry struct {
 	wire.Amendment
 	Registrations []Registration
 	Grants        []Grant
+	Bans          []Ban
 	Seal          *Seal
 	Reliefs       []FirstMirrors
 	Committee     *keeper.Committee // as in Committee.After
@@ -39,6 +40,9 @@ func (e *Entry) Walk(c *codec.C) {
 	e.WalkFirst(c)
 	codec.List(c, &e.Registrations)
 	codec.List(c, &e.Grants)
+	if release.Five.In(c) {
+		codec.List(c, &e.Bans)
+	}
 	codec.Optional(c, &e.Seal)
 	if version >= reliefVersion {
 		codec.List(c, &e.Reliefs)

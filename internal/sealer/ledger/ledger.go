@@ -170,6 +170,9 @@ func (l *Ledger) Apply(e *Entry) Effects {
 			effects.Granted = append(effects.Granted, e.Grants[i].Shard)
 		}
 	}
+	if len(e.Bans) > 0 && l.Format >= release.Five {
+		l.Bans = l.Bans.With(l.Epoch, e.Bans...)
+	}
 	if e.Seal != nil && e.Seal.Epoch == l.Epoch+1 && l.Handover == nil {
 		l.seal(e.Seal)
 		l.expire()

@@ -119,6 +119,7 @@ type State struct {
 	Revoked        []wire.Revocation // it only grows, so a node's knowledge of it is a length
 	Unsigned       []Unsigned
 	Faults         []wire.Fault // at most one for each node
+	Bans           Bans
 	Revokers       []Revoker
 	Recent         []uint64 // the IDs of the last amendments, oldest first
 }
@@ -190,6 +191,9 @@ func (s *State) Walk(c *codec.C) {
 	codec.List(c, &s.Revoked)
 	codec.List(c, &s.Unsigned)
 	codec.List(c, &s.Faults)
+	if release.Five.In(c) {
+		codec.List(c, (*[]Ban)(&s.Bans))
+	}
 	for _, shard := range s.Shards {
 		if shard != nil {
 			shard.IDs.Walk(c)

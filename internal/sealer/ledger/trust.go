@@ -179,5 +179,6 @@ func (l *Ledger) convict(primary wire.Peer, g *Grant) {
 }
 
 func (l *Ledger) forgive(p wire.Peer) {
+	l.Bans = dropping(l.Bans, func(b Ban) bool { return b.Node == p })
 	l.Faults = slices.DeleteFunc(slices.Clone(l.Faults), func(f wire.Fault) bool { return f.Node == p })
 }

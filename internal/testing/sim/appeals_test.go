@@ -144,7 +144,7 @@ func TestAPrimaryInTroubleIsNotTakenForACensor(t *testing.T) {
 			sent := c.Sent
 			c.Sent = func(from, to wire.Peer, m wire.Message) {
 				sent(from, to, m)
-				if r, ok := m.(*wire.Report); ok && slices.ContainsFunc(r.Complaints, func(c wire.Complaint) bool { return c.Ignored }) {
+				if r, ok := m.(*wire.Report); ok && slices.ContainsFunc(r.Complaints, func(c wire.Complaint) bool { return c.Ignored || c.Unserved }) {
 					c.Failf("R21: %v says that an honest primary ignores a write", from)
 				}
 			}

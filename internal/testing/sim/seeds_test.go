@@ -37,7 +37,7 @@ func randomLayout(seed uint64) layout {
 	}
 }
 
-func newPlanner(c *cluster) sealer.Planner { return planner.New(c.genesis.Settings, shape) }
+func newPlanner(c *cluster) sealer.Planner { return planner.New(c.genesis.Settings, c.shape()) }
 
 // restless is a Planner that splits, moves and mirrors at random, whatever state
 // the nodes are in. The ledger must keep that safe.

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"github.com/shardroot/shardroot/internal/format/release"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file tells the sealers what a member sees of its primary. It decides nothing: see docs/failover.md.
+
+// complain adds a complaint to the next report, if s seems to need a new generation (R8).
+func (n *Node) complain(s *shard) {
+	state, fails := s.State(), n.primaryFails(s)
+	c := wire.Complaint{Shard: s.Shard(), Generation: state.Generation, Holds: state.Cut, Accuses: s.Accusation() != nil}
+	c.Ignored, c.Unserved = n.appeals.failedIn(s)
+	if release.InUse() < release.Five {
+		c.Ignored = c.Ignored || c.Unserved // Nothing else would keep the shard from going straight back.
+	}
+	if c.Late = !fails && !c.Accuses && !c.Ignored && !c.Unserved; c.Late && !n.hopeless(s) {
+		if c.Late, c.Bypassed = false, release.InUse() >= release.Five && n.bypassed(s); !c.Bypassed {
+			return
+		}
+	}
+	behind := c.Late && n.behind(s)
+	c.Behind = behind || n.late()
+	c.Able = s.Ready() && s.Holds() && !n.stuckIn(s) && s.quorum && (s.Leads() || !behind) && !n.givesWay(s)
+	if p := n.peers.byID[state.Primary]; p != nil {
+		c.Gone, c.Heard = p.Broken() || p.lacks(s.Shard()), p.Heard(n.env.Now())
+	} else {
+		c.Gone = !s.Leads() || !s.Ready() || n.full() || n.declines(s)
+	}
+	n.session.report.Complaints = append(n.session.report.Complaints, c)
+}
+
+// hopeless reports whether a batch has waited so long that only a new generation lets the shard go on.
+func (n *Node) hopeless(s *shard) bool {
+	return n.lifeSpent(s) >= 1 || s.Stale(n.session.judgedLag.Load())
+}
+
+// behind reports whether this node is too late with its own computing to do better than a late primary.
+// It would have the shard's terms to make too, so the new generation goes to the same primary.
+func (n *Node) behind(s *shard) bool {
+	unsealed := s.After(s.State().Cut.Seq)
+	return len(unsealed) > 0 && unsealed[0].Version == nil || n.computer.delay() > n.config.Settings.EpochInterval
+}
+
+// primaryFails reports whether the primary of s seems unable to lead it.
+func (n *Node) primaryFails(s *shard) bool {
+	state := s.State()
+	if state.Primary == n.config.Self {
+		return !s.Leads() || n.stuckIn(s) || !s.quorum
+	}
+	p := n.peers.byID[state.Primary]
+	// A primary that hears no backup refuses writes, however well it is heard.
+	return p == nil || n.failing(p) || p.lacks(s.Shard()) || p.Pulse.Boot != 0 && p.Pulse.Boot != state.PrimaryBoot
+}

@@ -1,0 +1,43 @@
+package succession
+
+import (
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// A node gets back one in returnPart of the shards that it holds with each seal, which is a quarter of
+// those that it leads. Taking all at once would make it late again.
+const returnPart = 12
+
+// A HandBack would return a shard to its preferred member, from a primary that does its work.
+type HandBack struct {
+	Shard uint32
+	Epoch uint64
+	To    wire.Peer
+	// Holds is how many shards To holds, and Behind says that it is late with their work.
+	Holds  int
+	Behind bool
+}
+
+// returns counts the shards that each node gets back after one epoch.
+type returns struct {
+	epoch uint64
+	to    map[wire.Peer]int
+}
+
+// AllowHandBack reports whether h may be made now, and if so takes it as made.
+func (r *Rule) AllowHandBack(h HandBack, now time.Duration) bool {
+	last := r.shards[h.Shard]
+	if !last.rested(now) || r.budget.left(0, now) < 0 {
+		return false
+	}
+	if last.movedFrom != h.To || now-last.movedAt > r.memory() {
+		return true
+	}
+	if r.returns.epoch != h.Epoch || r.returns.to == nil {
+		r.returns = returns{h.Epoch, map[wire.Peer]int{}}
+	}
+	r.returns.to[h.To]++
+	return !h.Behind && r.returns.to[h.To] <= h.Holds/returnPart+1
+}
