@@ -141,7 +141,7 @@ func clogStores(t *testing.T, nodes int) *cluster {
 	}
 	for range 40 {
 		for _, s := range c.current {
-			c.submit(s.Primary, c.newWrite(c.keyIn(s, '#'), func(w *wire.Write) { w.Value = append(w.Value, make([]byte, 16<<10)...) }))
+			c.submit(s.Primary, c.newWrite(c.keyIn(s, '#'), func(w *wire.Write) { w.Value = append(w.Value, make([]byte, 128<<10)...) }))
 		}
 		c.Run(c.interval)
 	}
