@@ -11,7 +11,7 @@ import (
 // This file keeps shards from the primaries that have failed an appeal (R21, R22).
 
 const (
-	// censorBan is how long a primary that has sealed later work without an appeal leads no shard.
+	// censorBan is how long a primary that has sealed later work without an appeal is handed no shard.
 	censorBan = time.Hour
 	// shardBan is how long one stays away from a shard whose publishers it has failed. It may only have been slow.
 	shardBan = 10 * time.Minute

@@ -58,3 +58,15 @@ func TestOneThatGaveUpALivingPeerIsDoubtedForAWhile(t *testing.T) {
 		t.Errorf("it is believed at once: %v, and later: %v; want only later", soon, later)
 	}
 }
+
+// No grace would have covered it, and more would only slow the next failover. The sealers' budget deals with such peers.
+func TestAnOutageEarnsNoPatienceAndItsWitnessNoDoubt(t *testing.T) {
+	var witness Peer
+	r := &run{Peer: Meet(0)}
+	r.pulses(1, beat, wire.Pulse{Epoch: 1})
+	witness.GiveUp(&r.Peer)
+	r.pulses(1, beat+maxPulseGrace, wire.Pulse{Epoch: 1})
+	if left, believed := r.Deadline()-r.now, witness.MayGiveUp(&r.Peer, r.now); left != beat+pulseGrace || !believed {
+		t.Errorf("it has %v left, and its witness is believed: %v", left, believed)
+	}
+}

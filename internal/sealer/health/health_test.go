@@ -35,3 +35,13 @@ func TestARemovedNodeIsNotDown(t *testing.T) {
 		t.Errorf("%v are down, want nodes 1 to 3", down)
 	}
 }
+
+func TestAFullNodeHasNoRoomAfterASilence(t *testing.T) {
+	var now time.Duration
+	tracker, from := NewTracker(func() time.Duration { return now }, time.Second), ledger.NodeBoot{Node: 1}
+	tracker.Hear(from, &wire.Report{HasHealth: true, Room: -1, MemoryRoom: -1})
+	now += time.Minute
+	if tracker.Hear(from, &wire.Report{}); tracker.Room(1) >= 0 || tracker.MemoryRoom(1) >= 0 {
+		t.Errorf("it has %d bytes of disk and %d of memory", tracker.Room(1), tracker.MemoryRoom(1))
+	}
+}

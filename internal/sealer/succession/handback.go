@@ -28,7 +28,7 @@ type returns struct {
 
 // AllowHandBack reports whether h may be made now, and if so takes it as made.
 func (r *Rule) AllowHandBack(h HandBack, now time.Duration) bool {
-	last := r.shards[h.Shard]
+	last := r.recall(h.Shard)
 	if !last.rested(now) || r.budget.left(0, now) < 0 {
 		return false
 	}

@@ -52,6 +52,7 @@ type record struct {
 	// The last change from a primary that was not gone began the generation moved.
 	moved          uint64
 	movedFrom      wire.Peer
+	movedBoot      wire.Boot
 	movedAt, pause time.Duration
 	// renewed is the last generation that went to the same primary again, at the cut renewedSeq.
 	renewed, renewedSeq uint64
@@ -74,7 +75,7 @@ func (r *Rule) Decide(c *Case, now time.Duration) wire.Peer {
 	if c.Gone || !able && c.Unsealed >= r.batchLife {
 		return r.best(c, c.Able, now)
 	}
-	last, next := r.shards[c.Shard], c.Generation+1
+	last, next := r.recall(c.Shard), c.Generation+1
 	healthier := slices.DeleteFunc(slices.Clone(c.Able), func(m Member) bool { return !r.healthier(c, m, now) })
 	rested := c.Unheard || last.moved == next || last.rested(now)
 	switch {
@@ -83,7 +84,10 @@ func (r *Rule) Decide(c *Case, now time.Duration) wire.Peer {
 			last.pause = 0
 		}
 		if last.moved != next {
-			r.shards[c.Shard] = record{moved: next, movedFrom: c.Primary, movedAt: now, pause: min(max(2*last.pause, r.batchLife), maxPauseLives*r.batchLife)}
+			r.shards[c.Shard] = record{
+				moved: next, movedFrom: c.Primary, movedBoot: r.budget.boots[c.Primary],
+				movedAt: now, pause: min(max(2*last.pause, r.batchLife), maxPauseLives*r.batchLife),
+			}
 		}
 		return r.best(c, healthier, now)
 	case !able:
@@ -93,6 +97,15 @@ func (r *Rule) Decide(c *Case, now time.Duration) wire.Peer {
 		r.shards[c.Shard] = last
 	}
 	return c.Primary
+}
+
+// recall returns a shard's record. A change from a node that has since restarted does not count, since that one did die.
+func (r *Rule) recall(shard uint32) record {
+	last := r.shards[shard]
+	if r.budget.boots[last.movedFrom] != last.movedBoot {
+		return record{}
+	}
+	return last
 }
 
 func (r record) rested(now time.Duration) bool { return now >= r.movedAt+r.pause }
@@ -108,7 +121,7 @@ func (c *Case) primary() (_ Member, able bool) {
 
 // healthier reports whether m would do better than the primary, which is judged by the work that it gets sealed.
 func (r *Rule) healthier(c *Case, m Member, now time.Duration) bool {
-	last := r.shards[c.Shard]
+	last := r.recall(c.Shard)
 	lateAgain := last.renewed == c.Generation && now-last.renewedAt < r.memory()
 	switch primary, able := c.primary(); {
 	case m.Node == c.Primary:

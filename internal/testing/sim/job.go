@@ -33,6 +33,8 @@ func (b *boot) Go(class machine.Class, work, done func()) {
 	switch class {
 	case machine.Bulk:
 		wait += b.BulkTime + b.YieldTime
+	case machine.Patient:
+		wait += b.PatientTime
 	case machine.Pressing:
 		wait += b.BulkTime
 	}

@@ -45,6 +45,8 @@ type Process struct {
 	BulkTime time.Duration
 	// YieldTime is how much longer still, unless it is Pressing, as beside readers who take most of the cores.
 	YieldTime time.Duration
+	// PatientTime is how much longer each Patient job takes.
+	PatientTime time.Duration
 	// JobTime bounds how long a job waits for a core, and again for the loop.
 	JobTime time.Duration
 	// ParallelTime is how long work takes that a job spreads over the cores.

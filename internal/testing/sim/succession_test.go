@@ -1,10 +1,12 @@
 package sim_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // These stories are of primaries that live, and are judged by the work that they get sealed.
@@ -15,17 +17,22 @@ func TestAPrimaryThatOrdersOnlyAppealsLosesTheShard(t *testing.T) {
 	for name, test := range map[string]struct {
 		patience      time.Duration
 		trickles, txn bool
+		open          bool
 	}{
-		"it says overloaded":         {patience: 10 * time.Second},
-		"it says nothing":            {patience: 30 * time.Second},
-		"it says forbidden":          {patience: time.Second},
-		"it lets a few writes by":    {patience: 10 * time.Second, trickles: true},
-		"it drops only transactions": {patience: 10 * time.Second, trickles: true, txn: true},
+		"it says overloaded":                   {patience: 10 * time.Second},
+		"it says nothing":                      {patience: 30 * time.Second},
+		"it says forbidden":                    {patience: time.Second},
+		"it lets a few writes by":              {patience: 10 * time.Second, trickles: true},
+		"it says forbidden, and lets a few by": {patience: 3 * time.Second, trickles: true, open: true},
+		"it drops only transactions":           {patience: 10 * time.Second, trickles: true, txn: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := scenario(t, usualEpochs(oneShard))
 			for began := c.Now(); c.shard().Primary == 1; c.Run(time.Second) {
-				if c.Now()-began > 3*time.Minute {
+				if late := c.Now()-began > 3*time.Minute; late && test.open {
+					known.Bug(t, "primary-censors-for-ever", errors.New("the censor still leads"))
+					return
+				} else if late {
 					t.Fatal("the censor still leads")
 				}
 				w, x := c.newWrite(keyName(0)), c.newTxn(putOp(2), putOp(3))
@@ -38,6 +45,9 @@ func TestAPrimaryThatOrdersOnlyAppealsLosesTheShard(t *testing.T) {
 					c.appeal(w, 2, 3)
 				}
 				c.await("the appeal's end", func() bool { return w.decided() || x.answer.Outcome == wire.Sealed })
+			}
+			if test.open {
+				known.Bug(t, "primary-censors-for-ever", nil)
 			}
 			if t.Log("it lost the shard at", c.Now()); c.RunUntil(time.Minute, func() bool { return c.shard().Primary == 1 }) {
 				t.Error("the censor leads again")
@@ -103,7 +113,7 @@ func TestABusyPrimaryOrdersAnAppealBeforeLaterWrites(t *testing.T) {
 	l := oneShard
 	l.memoryBytes = 32 << 20
 	c := scenario(t, l)
-	c.nodes[0].BulkTime = 5 * time.Second
+	c.nodes[0].PatientTime = 5 * time.Second
 	w := c.newWrite(keyName(0), func(w *wire.Write) { w.Value = append(w.Value, make([]byte, 256<<10)...) })
 	c.Run(c.interval)
 	c.appeal(w, 2, 3)

@@ -1,0 +1,98 @@
+package succession
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+const life, start = 8 * time.Second, time.Hour
+
+func ruleOf(nodes int) *Rule {
+	r := New(life)
+	for i := range nodes {
+		r.Hear(wire.Node(i+1), 1)
+	}
+	return r
+}
+
+func TestWhoFollowsNode1(t *testing.T) {
+	own, well, strained, unfit := Member{Node: 1}, Member{Node: 3}, Member{Node: 2, Strained: true}, Member{Node: 2, Unfitness: 1}
+	for name, tc := range map[string]struct {
+		Case
+		want wire.Peer
+	}{
+		"gone":                         {Case{Gone: true, Able: []Member{strained, well}}, 3},
+		"gone, with only an unfit one": {Case{Gone: true, Able: []Member{unfit}}, 2},
+		"unheard":                      {Case{Unheard: true, Able: []Member{strained}}, 2},
+		"stuck":                        {Case{Able: []Member{strained, well}}, 3},
+		"stuck, among the strained":    {Case{Able: []Member{strained}}, 0},
+		"stuck, with nothing sealed":   {Case{Unsealed: life / 2, Able: []Member{strained}}, 2},
+		"late, and well":               {Case{Late: true, Able: []Member{own, well}}, 1},
+		"late, and strained alone":     {Case{Late: true, Able: []Member{{Node: 1, Strained: true}, well}}, 3},
+		"late, among the strained":     {Case{Late: true, Able: []Member{{Node: 1, Strained: true}, strained}}, 1},
+	} {
+		tc.Primary, tc.Generation = 1, 1
+		if got := ruleOf(3).Decide(&tc.Case, start); got != tc.want {
+			t.Errorf("%s: got %v, want %v", name, got, tc.want)
+		}
+	}
+}
+
+// Each of 250 nodes, with 8,192 shards among them, falls silent in turn within one span of the budget.
+func TestTheBudgetBoundsOnlyTheLiving(t *testing.T) {
+	const nodes, shards = 250, 8192
+	for name, tc := range map[string]struct {
+		returnsAs wire.Boot
+		want      int
+	}{"they stall": {1, nodes / budgetPart * (shards/nodes + 1)}, "they restart": {2, shards}} {
+		r, moved := ruleOf(nodes), 0
+		for i := range nodes {
+			for shard := i; shard < shards; shard += nodes {
+				c := Case{Shard: uint32(shard), Generation: 1, Primary: wire.Node(i + 1), Unheard: true, Able: []Member{{Node: wire.Node(i + 2)}}}
+				if r.Decide(&c, start+time.Duration(i)*life/100) != 0 {
+					moved++
+				}
+			}
+			r.Hear(wire.Node(i+1), tc.returnsAs)
+		}
+		if moved != tc.want {
+			t.Errorf("%s: %d shards moved, want %d", name, moved, tc.want)
+		}
+		for _, c := range []Case{{Gone: true}, {Unsealed: life}} {
+			if c.Primary, c.Able = nodes, []Member{{Node: 2}}; r.Decide(&c, start+3*life) != 2 {
+				t.Errorf("%s: the budget holds up %+v", name, c)
+			}
+		}
+	}
+}
+
+func TestAShardsPauseGrows(t *testing.T) {
+	r, now := ruleOf(3), start
+	for i, want := range []time.Duration{1, 2, 4, 8, 16, 16} {
+		c := Case{Generation: uint64(2*i + 1), Primary: 1, Able: []Member{{Node: 2}}}
+		if first, again := r.Decide(&c, now), r.Decide(&c, now); first != 2 || again != 2 {
+			t.Fatalf("change %d went to %v, and when asked again to %v", i, first, again)
+		}
+		if got := r.Decide(&Case{Generation: c.Generation + 1, Primary: 2, Able: []Member{{Node: 3}}}, now+want*life-1); got != 0 {
+			t.Fatalf("the shard went on to %v in its pause", got)
+		}
+		movedAt := now
+		for !r.AllowHandBack(HandBack{Epoch: uint64(now), To: 1}, now) {
+			now += time.Second
+		}
+		if now-movedAt != want*life {
+			t.Errorf("pause %d is %v, want %v", i, now-movedAt, want*life)
+		}
+	}
+}
+
+func TestAPrimaryCannotBeLateForEver(t *testing.T) {
+	r, c := ruleOf(3), Case{Generation: 1, Primary: 1, Late: true, Able: []Member{{Node: 1}, {Node: 2, Strained: true}}}
+	first := r.Decide(&c, start)
+	c.Generation++
+	if second := r.Decide(&c, start+life); first != 1 || second != 2 {
+		t.Errorf("the shard went to %v and then %v, want node 1 and then node 2", first, second)
+	}
+}
