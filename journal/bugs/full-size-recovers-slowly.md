@@ -15,3 +15,5 @@ and `TestARationTurnsAwayOnlyACrowdOfColdReads`. Each covers one cause. The coll
 **It is not fixed.** With those changes, 60 machines regained the limits in one run, after about 270 s. At [the full size on slower machines](../full-size.md#the-third-faults), which missed the limits even without a fault,
 the sealers kept their leader and nothing was lost. But the slowest write took 215 s. After seven minutes 62% of the acknowledgements were late, and 3,000 shards a minute still failed over.
 [Copies](copies-make-acknowledgements-late.md) for machines that stay off also keep some writes late.
+
+**The failovers are now bounded** by [one rule](../succession.md), in format 5. `TestFailoversDoNotFeedThemselves` shows their storm in a simulation of 12 nodes, and fails without the rule. The full size has not been run since.

@@ -1,5 +1,5 @@
 # Both backups took an honest primary for a censor
-State: not reproduced
+State: fixed
 Kind: broken promise
 Found by: the second run of the full size
 Test: `TestAPrimaryInTroubleIsNotTakenForACensor`, in the simulation
@@ -21,4 +21,11 @@ Each of those signs brings an ordinary complaint, so a censor that feigns one st
 The backup now recalls them (`TestAWriteIsAppealedAfterItsEpochsIDsHaveLeftMemory`).
 
 **It showed again after those fixes.** In [the third run of the full size](../full-size.md#the-full-size-on-slower-machines), 25 s after the load began, the backups of two shards accused one honest primary.
-That node was a member of a shard that had just turned hot. No smaller test shows this yet.
+That node was a member of a shard that had just turned hot.
+
+**Second cause.** Time alone still convicted. The simulation showed three more ways, and the run's logs do not say which it was: the appeal is lost on its way, its check waits behind other jobs while later writes pass it,
+or all three members are too slow to make an offer.
+
+**Second fix.** A censor is one that had three cuts of later work sealed without the appeal. Any other lateness costs at most that one shard, and only as [the failover rule](../succession.md) allows. A primary checks an appeal ahead of other jobs,
+and time behind an overdue batch does not count for a transaction either. `TestAPrimaryThatSealedNoLaterWorkKeepsItsOtherShards`, `TestABusyPrimaryOrdersAnAppealBeforeLaterWrites` and
+`TestNoPrimaryIsBannedForOffersThatAllAreTooSlowToMake` fail without it. It needs format 5. Speed was not measured, and the full size was not run again.

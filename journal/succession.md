@@ -1,0 +1,43 @@
+# One rule for replacing a primary
+
+Seven minutes after [a power cut at the full size](bugs/full-size-recovers-slowly.md), 3,000 shards a minute still failed over. Any two complaints moved a shard, and a move costs its new primary work, so overload fed itself.
+Each earlier fix had given one detector an excuse. Now detectors report, and [one rule](../docs/failover.md) decides.
+
+## Showing the storm
+
+`TestFailoversDoNotFeedThemselves` gives 12 simulated nodes one core and one disk each, 70% and 15% busy, and 36 shards. Taking a shard over costs 1.5 s of the core, and a node that is an epoch behind stalls now and then.
+Those costs are chosen, not measured, so this shows the loop and not its size. Each cell has the shards that moved, hand-backs included, and how many of 360 writes were late a minute after the trigger, for one seed.
+
+| Trigger | Any two complaints | The rule, handing all back at once | The rule |
+|---|--:|--:|--:|
+| A power cut everywhere | 167, 19 | 84, 1 | 78, 0 |
+| Three times the load for 20 s | 170, 32 | 18, 0 | 18, 0 |
+| A third of the nodes paused for 10 s | 136, 98 | 48, 13 | 36, 0 |
+
+The middle column was the first design. A node that got all its shards back in one seal stalled, and lost them again. It now gets a quarter with each.
+250 nodes and 8,192 shards were run only against the rule by itself, in its unit test.
+
+One run of 48 real nodes and 4,096 shards, on six cores of a busy machine, had 7,000 grants in three minutes with bcc03b26. All its writes were late before the fault too, so it shows nothing about recovery. The rule was not run there.
+
+## Choices
+
+| Choice | Taken | Rejected, and why |
+|---|---|---|
+| Telling dead from slow | Believe silence, and charge the budget if the same process is heard again | Wait for the sealers' own 6 s. Every power cut would cost that. Charging at once would hold up the loss of a rack |
+| The budget's unit | Nodes | Shards. One hung disk of three nodes would use any budget that binds at the full size |
+| Who compares disks | The rule | Each node, among its peers, as before. That hid the evidence from the sealers |
+| A primary that gets nothing sealed | Goes after 8 s, whatever the budget and pause | No exception. A second fault could then stop a shard for two minutes |
+| The pause after a restart | None | As for a living node. It was built, and made a node that had died four times wait over a minute for its shard |
+
+Only the last of the rejected ones was built. The cost is that while the budget is spent, a machine that loses power is replaced after 6 s and not one. Shards also return more slowly to a node that stalled. Speed was not measured.
+
+## A censor that orders only the appeals
+
+Backups see the same whether the primary dropped a write, or the publisher never sent it. So either a censor stays, or a publisher can move a shard. We chose the second, and bounded it: one shard, after a minute of appeals, to a healthy member that is not banned, within the budget.
+Sending all of a client's writes through the backups would move nothing, but needs flow control there, under which the primary could again say that it is overloaded. It was not built.
+
+At first every appeal counted. The simulation's impatient clients then unseated an honest primary in 76 s. So an early appeal does not count while its publisher's other writes are sealed, which [leaves one way open](bugs/primary-censors-for-ever.md).
+
+## Lateness of 3 s or more
+
+A review suspected that discarding it wrongs the slowest peers. It stays discarded. No grace covers such a stall, so counting it would only slow the next failover, and its witnesses were right. The budget now bounds what such peers cause.
