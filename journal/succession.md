@@ -8,13 +8,14 @@ Each earlier fix had given one detector an excuse. Now detectors report, and [on
 `TestFailoversDoNotFeedThemselves` gives 12 simulated nodes one core and one disk each, 70% and 15% busy, and 36 shards. Taking a shard over costs 1.5 s of the core, and a node that is an epoch behind stalls now and then.
 Those costs are chosen, not measured, so this shows the loop and not its size. Each cell has the shards that moved, hand-backs included, and how many of 360 writes were late a minute after the trigger, for one seed.
 
-| Trigger | Any two complaints | The rule, handing all back at once | The rule |
+| Trigger | Any two complaints | The rule | The rule, with 32 nodes and 960 writes |
 |---|--:|--:|--:|
-| A power cut everywhere | 167, 19 | 84, 1 | 78, 0 |
-| Three times the load for 20 s | 170, 32 | 18, 0 | 18, 0 |
-| A third of the nodes paused for 10 s | 136, 98 | 48, 13 | 36, 0 |
+| A power cut everywhere | 152, 86 | 60, 0 | 191, 0 |
+| Three times the load for 20 s | 149, 37 | 36, 0 | 78, 0 |
+| A third of the nodes paused for 10 s | 90, 4 | 24, 0 | 60, 0 |
 
-The middle column was the first design. A node that got all its shards back in one seal stalled, and lost them again. It now gets a quarter with each.
+With the rule, shards still moved after that minute only in the larger power cut, where 13 did.
+The first design handed all of a node's shards back in one seal. After the pauses such a node stalled and lost them again, which gave 48 moves and 13 late writes. It now gets a quarter with each seal.
 250 nodes and 8,192 shards were run only against the rule by itself, in its unit test.
 
 One run of 48 real nodes and 4,096 shards, on six cores of a busy machine, had 7,000 grants in three minutes with bcc03b26. All its writes were late before the fault too, so it shows nothing about recovery. The rule was not run there.
