@@ -121,7 +121,7 @@ Of 167 cases, 37 are gone by name, and there are over 300 now. They were matched
 | `TestMirrorsShareTheReads` | One client of ten sufficed (9a886f2d) | Restored: one client and 80 reads. It is told that the nodes are equally near, since distance now decides |
 | `TestANodeTakesLittleMoreWhileNothingIsSealed` | The window could grow by a tenth (f4d989e7) | Restored (c97a4054) |
 | `TestALargePartThatWaitsHoldsUpNoOtherTransaction` | The dead shard refused (d2d17f22) | Restored. A second large part [still waits](bugs/large-parts-wait-behind-large-ones.md) |
-| "once late" in `TestHowLongAPeerHasLeft` | Half a second, for one (fbe7e720) | The first form was 13 s old, and wrong: it expected more than `maxUnwell` allows, which b9282241 had too. "a second late" has its fault again, with the right time |
+| "once late" in `TestHowLongAPeerHasLeft` | Half a second, for one (fbe7e720) | The first form expected more than `maxUnwell` allowed, which b9282241 had too. It is back, and [the detector now passes it](bugs/late-peer-loses-its-grace.md) |
 | The checker's longest root gap | It ignores gaps before the history (baa90dc8) | An earlier reading found it as strict. Not read again |
 | The excuse of `chaos` for stalls | It could cover a whole run | Such a run no longer passes: `TestServiceThatStallsMostlyExcuseHasNotPassed` |
 | The simulation's check of roots' times | It also notices wrong clocks between roots (91b5fab0) | Left, and right: the condition is the same. But once it is met, no later date of that seed is checked, as before |
