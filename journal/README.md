@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (29)
+## Bugs: open (30)
 
 ### Lost data
 
@@ -20,6 +20,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 - [A sealer that has missed a retirement, and has nobody to ask, believes the retired sealer](bugs/emptied-sealer-believes-a-retired-one.md)
 - [Expired epochs came back with an archive that had been down](bugs/expired-epochs-come-back.md)
+- [A dishonest primary could drop writes and transactions for as long as it led](bugs/primary-censors-for-ever.md)
 - [A dishonest primary can apply a write that it has called refused](bugs/refused-write-is-applied-later.md)
 
 ### Hang
@@ -49,14 +50,13 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In Node.js, unanswered lookups of one seed's name keep a publisher from the other seeds](bugs/ts-lookups-queue-behind-a-dead-name.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
-## Bugs: not reproduced (11)
+## Bugs: not reproduced (10)
 
 ### Broken promise
 
 - [On starved cores an appender that fell behind never recovered](bugs/appender-never-recovers.md)
 - [Under overload the sealers held 17 elections in 21 s, and every primary failed over](bugs/elections-under-overload.md)
 - [At the full size, the limits do not return after a power cut everywhere while the load lasts](bugs/full-size-recovers-slowly.md)
-- [Both backups took an honest primary for a censor](bugs/honest-primary-taken-for-a-censor.md)
 - [Anonymous reads of a hot shard got 11 to 35% of its writes refused](bugs/hot-shard-refuses-writes.md)
 - [Roots stopped for 7 to 9 s, once with no fault](bugs/roots-stop-for-seconds.md)
 - [After a power cut, one shard was served by no member until a sealer returned](bugs/shard-unserved-without-sealers.md)
@@ -65,7 +65,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (513)
+## Bugs: fixed (517)
 
 ### Lost data
 
@@ -233,8 +233,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node that was paused as the roots' time stepped back takes writes of an expired credential, and they are sealed](bugs/late-notice-after-roots-step-back.md)
 - [Anonymous reads of many keys took a node to many times its memory budget](bugs/many-keys-passes-memory-budget.md)
 - [A sealer that a retired one has misled passes the false seats to sealers that have no leader](bugs/misled-sealer-misleads-the-leaderless.md)
+- [A new leading sealer handed a censor its shards back](bugs/new-leader-forgets-a-censor.md)
 - [An anonymous reader could have all 128 mirrors made at once](bugs/one-reader-gets-all-mirrors.md)
-- [A dishonest primary could drop writes and transactions for as long as it led](bugs/primary-censors-for-ever.md)
 - [Publishers' revocations used up the room to revoke an operator or remove a node](bugs/publishers-fill-the-room-for-operators.md)
 - [`credential accept` of a renewal silently removed the witnesses from a publisher's config](bugs/renewal-drops-publishers-witnesses.md)
 - [`restore --witness KEY` loaded an export that no witness had cosigned](bugs/restore-ignores-witness-flags.md)
@@ -404,6 +404,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In a network split, a publisher behind a front fails writes to healthy shards](bugs/front-passes-a-cut-off-nodes-map.md)
 - [A start on a full disk could take bytes for durable that were only in the file cache](bugs/full-disk-leaves-replay-undurable.md)
 - [A node whose disk filled during writes never deletes the replicas that have moved away, and stays full](bugs/full-node-keeps-moved-replicas.md)
+- [A full node seemed to have unlimited room after a silence](bugs/full-node-looks-roomy.md)
 - [A write port that was full of idle connections closed those of distant publishers instead](bugs/full-port-drops-far-publishers.md)
 - [On a slow link, `get` of a large value fails as `not_held`, while `get --keys-from` reads it](bugs/get-hedges-on-slow-link.md)
 - [`GetMany` always failed on a slow link once its answers took over 10 s in all](bugs/get-many-fails-on-slow-link.md)
@@ -416,8 +417,10 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The Go client gives a new id to a write that it has signed, so a dishonest primary can apply it twice](bugs/go-renews-a-signed-write.md)
 - [After an upgrade or a join, a node fetched no old header until it had every epoch of the window](bugs/headers-wait-for-missed-epochs.md)
 - [An update of the chart takes a second machine down](bugs/helm-update-takes-two-machines-down.md)
+- [Both backups took an honest primary for a censor](bugs/honest-primary-taken-for-a-censor.md)
 - [One key that often got a large value needed twice the room of its history](bugs/hot-large-key-doubles-its-room.md)
 - [With a proxy that is reached over TLS, every write failed](bugs/https-proxy-fails-writes.md)
+- [A node whose store hung stayed primary, and starved its shards of writes](bugs/hung-store-keeps-primaries.md)
 - [After two idle minutes, a Go client's concurrent writes were refused as `id_too_old`](bugs/idle-client-id-too-old.md)
 - [An idle node with the least memory budget always refused some JSON requests for many keys as overloaded](bugs/idle-node-refuses-many-keys.md)
 - [An export could not bring a lost shard back once that had split, though nothing was written since](bugs/idle-split-spoils-export.md)
@@ -438,6 +441,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A last copy on a full disk was not copied](bugs/last-copy-on-a-full-disk-waits.md)
 - [Retiring every seed by the manual left all configs unable to find the registry](bugs/last-seed-is-removed.md)
 - [A node that had been paused refused valid writes as `bad_input`](bugs/late-node-calls-an-id-bad-input.md)
+- [A peer that had been a second late did not get all its grace](bugs/late-peer-loses-its-grace.md)
 - [A node that was down during an import and its pin stores the records twice, so on the advised disk it never becomes ready](bugs/late-pin-takes-room-twice.md)
 - [A leader gave way on a complaint about a partition that had ended](bugs/leader-gives-way-on-a-stale-complaint.md)
 - [`get --keys-from` drops U+FEFF from the start of any key, and proves another key absent](bugs/listed-key-loses-its-mark.md)
@@ -721,6 +725,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The page store's rival: heads as rows of Pebble](store-rivals.md)
 - [The store's second pass: sheets and places](store-speed.md)
 - [Workloads that are hard on a store, against v0.1.0](store-workloads.md)
+- [One rule for replacing a primary](succession.md)
 - [Ordinary hosts](surroundings.md)
 - [Keeping the limits on full cores](tails.md)
 - [Curve work that waits for a reader](term-checks.md)
