@@ -2,6 +2,7 @@ package archivist
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -17,7 +18,7 @@ import (
 
 const (
 	// Once the sources have failed an epoch maxFailures times in a row, as a damaged one does, the filler
-	// passes over some, and twice as many each time.
+	// stores it without the shards that failed. If it cannot, it passes over some epochs.
 	maxFailures = 20
 	// It comes back to them after passEpochs.
 	passEpochs = 300
@@ -31,6 +32,8 @@ type filler struct {
 	passed   wire.EpochSet
 	passedAt time.Time
 	stride   uint64
+	// untried are the epochs that were passed over behind the last one that failed.
+	untried wire.EpochSet
 	// beyondItself were passed over while no other archive had them. They are not tried again until one does.
 	beyondItself wire.EpochSet
 
@@ -142,7 +145,7 @@ func withEpochs(set wire.EpochSet, first, count uint64) wire.EpochSet {
 
 // step stores one epoch, and reports whether there was one to try.
 func (f *filler) step(ctx context.Context) (busy bool, err error) {
-	if time.Since(f.passedAt) > passEpochs*f.cfg.Settings.EpochInterval {
+	if f.puller == nil && time.Since(f.passedAt) > passEpochs*f.cfg.Settings.EpochInterval {
 		f.passed, f.stride = nil, 0
 	}
 	oldest, offered := f.oldest.Load(), f.offers()
@@ -165,35 +168,66 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 	}
 	pull := func(p *puller) error {
 		p.mends = true
-		p.spares = func(c *change) bool { return !offered.whole.Has(p.epoch) && noneHolds(c.err) }
+		p.spares = func(c *change) bool { return f.spares(p.epoch, c, offered) }
 		return p.pull(ctx)
 	}
 	p := f.puller
 	if err = pull(p); err == nil {
-		f.noteRescued(p.epoch - 1)
+		f.noteStored(p.epoch-1, len(p.lacked) > 0 && offered.whole.Has(p.epoch-1))
 	}
 	switch {
-	case err == nil && wanted.Has(p.epoch) && f.outgrown(p.writer):
+	case err == nil && wanted.Has(p.epoch) && !f.passed.Has(p.epoch-1) && f.outgrown(p.writer):
 		f.leave()
 		f.puller = f.newPuller(p.epoch - 1)
 		if err = pull(f.puller); err != nil {
 			f.leave()
 		}
-	case err == nil:
-		f.failures, f.stride = 0, 0
-	case someSaid(err, wire.Unavailable), someSaid(err, wire.NotHeld), someLied(err):
+	case mayBeDamage(err):
 		if f.failures++; f.failures >= maxFailures || p.epoch < oldest {
-			f.passOver(p.epoch, offered)
+			f.passOver(p.epoch, wanted, offered)
 		}
 	}
 	return true, err
 }
 
-func (f *filler) passOver(epoch uint64, offered offers) {
+func mayBeDamage(err error) bool {
+	return someSaid(err, wire.Unavailable) || someSaid(err, wire.NotHeld) || someLied(err)
+}
+
+// spares reports whether to store an epoch without a shard that its sources fail to give. That gains nothing
+// if a volume has the epoch, and within the window it would keep the nodes from being asked again.
+func (f *filler) spares(epoch uint64, c *change, offered offers) bool {
+	if !offered.whole.Has(epoch) {
+		return noneHolds(c.err) // No later round would come back for the shard.
+	}
+	return mayBeDamage(c.err) && (c.wasLacked || f.failures+1 >= maxFailures) &&
+		f.shelf.Find(epoch) == nil && epoch < f.directory.Load().WindowStart
+}
+
+// noteStored leaves the shards that were given up for the next round. The damage may have ended anywhere
+// in the last leap, so those epochs are wanted again.
+func (f *filler) noteStored(epoch uint64, gaveUp bool) {
+	f.noteRescued(epoch)
+	f.passed, f.beyondItself = f.passed.Without(f.untried), f.beyondItself.Without(f.untried)
+	f.failures, f.stride, f.untried = 0, 0, nil
+	if gaveUp {
+		f.passed, f.passedAt = withEpochs(f.passed, epoch, 1), time.Now()
+	}
+}
+
+// passOver leaps from an epoch that failed, since each try may cost a copy of all shards. The leaps grow, but never pass
+// a gap's last epoch. They are random, so that each round tries other epochs.
+func (f *filler) passOver(epoch uint64, wanted wire.EpochSet, offered offers) {
 	f.leave()
-	if f.stride, f.passedAt = 2*f.stride+1, time.Now(); offered.some.Has(epoch) {
-		f.passed = withEpochs(f.passed, epoch, f.stride)
+	var left uint64
+	if i := slices.IndexFunc(wanted, func(gap wire.Epochs) bool { return gap.Has(epoch) }); i >= 0 {
+		left = wanted[i].End - epoch
+	}
+	f.stride, f.passedAt = min(2*f.stride+1, max(1, left/2)), time.Now()
+	leap := 1 + rand.Uint64N(f.stride)
+	if f.untried = withEpochs(nil, epoch+1, leap-1); offered.some.Has(epoch) {
+		f.passed = withEpochs(f.passed, epoch, leap)
 	} else {
-		f.beyondItself = withEpochs(f.beyondItself, epoch, f.stride)
+		f.beyondItself = withEpochs(f.beyondItself, epoch, leap)
 	}
 }
