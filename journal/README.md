@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (30)
+## Bugs: open (31)
 
 ### Lost data
 
@@ -42,6 +42,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While no sealer is up, the last epochs may not be provable](bugs/last-epochs-need-a-sealer.md)
 - [A liar that is the only node in reach can make a watch skip epochs](bugs/lone-liar-makes-a-watch-skip.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
+- [The sound shards of an epoch that is both partial and damaged are not copied](bugs/partial-rotten-epochs-not-copied.md)
 - [A machine whose clock is years ahead refuses its peers' valid certificates](bugs/peer-port-expires-by-its-own-clock.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
@@ -65,7 +66,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (517)
+## Bugs: fixed (518)
 
 ### Lost data
 
@@ -391,6 +392,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A Go client that is a second's round trip from an HTTPS front can read nothing](bugs/far-https-front-fails-go-reads.md)
 - [A reader that is over a second from two relays never gets a slow witness's cosignature](bugs/far-reader-misses-a-slow-witness.md)
 - [A relay's fast witness hid its slow one from a client that pools cosignatures](bugs/fast-witness-hides-a-slow-one.md)
+- [An archive that copied from a damaged one never got the sound epochs after the damage](bugs/filler-skips-sound-epochs.md)
 - [A machine could not return from its first folder once the sealers named there had been replaced](bugs/first-folder-after-sealers-replaced.md)
 - [A client's first read could take twice `ReadTimeout`](bugs/first-read-takes-20s.md)
 - [A new Go client's reads fail if thousands begin at once, and no relay has all the witnesses](bugs/first-reads-queue-at-divided-relays.md)
