@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/keyshare"
 	"github.com/shardroot/shardroot/internal/sealer/health"
@@ -46,8 +47,14 @@ func objection(epoch uint64, err error) (wire.Message, error) {
 }
 
 // drained answers an operator who asks whether a node has no duty left.
-func (d *Desk) drained(node wire.Peer) (wire.Message, error) {
+func (d *Desk) drained(ctx context.Context, node wire.Peer) (wire.Message, error) {
 	facts := d.facts()
+	if facts.State.Format < release.Five && slices.Contains(facts.State.Committee.All(), node) {
+		leader := d.Sealer.Leader()
+		facts.EarlierLeader = slices.ContainsFunc(d.releases(ctx, facts.State).Processes, func(r wire.Running) bool {
+			return r.Peer == leader && r.Heard() && r.Program.Newest < release.Five
+		})
+	}
 	return objection(facts.State.Epoch, facts.MayGo(leave.Drained, node))
 }
 

@@ -55,6 +55,8 @@ type Desk struct {
 
 	waiting sync.Map // from an amendment's ID to a chan outcome
 	survey  survey
+	// removing puts removals of nodes in a row, which a leader of an earlier release does not.
+	removing sync.Mutex
 }
 
 type outcome struct {
@@ -71,12 +73,18 @@ func (d *Desk) Amended(id uint64, state *ledger.State, refusal error) {
 
 // commit has the leader put a in the log, and returns the state just after it.
 func (d *Desk) commit(ctx context.Context, a wire.Amendment) (*ledger.State, error) {
+	return d.commitUnless(ctx, a, func(*ledger.State) bool { return false })
+}
+
+// commitUnless is commit, but offers a no more once the state shows that it was overtaken.
+func (d *Desk) commitUnless(ctx context.Context, a wire.Amendment, overtaken func(*ledger.State) bool) (*ledger.State, error) {
 	a.ID = cmp.Or(a.ID, rand.Uint64()|1)
 	applied := make(chan outcome, 1)
 	d.waiting.Store(a.ID, applied)
 	defer d.waiting.Delete(a.ID)
 	for range maxOffers {
-		if len(applied) == 0 && a.IsLate(d.Sealer.State().Recent) { // The ledger tests that too, but only in format 5.
+		// The ledger tests that too, but only in format 5.
+		if state := d.Sealer.State(); len(applied) == 0 && (a.IsLate(state.Recent) || overtaken(state)) {
 			return nil, ledger.ErrOvertaken
 		}
 		d.Sealer.Amend(a)
@@ -151,7 +159,7 @@ func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wi
 	case *wire.RosterRequest:
 		return roster(state, r.Node)
 	case *wire.ExpendableRequest:
-		return d.drained(r.Node)
+		return d.drained(ctx, r.Node)
 	case *wire.RevokedRequest:
 		return wire.RevokedPiece(state.Revoked, r.From), nil
 	case *wire.ReleasesRequest:

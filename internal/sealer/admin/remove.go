@@ -55,13 +55,22 @@ func (d *Desk) removeNode(ctx context.Context, a wire.Amendment, asked uint64) (
 		case err != nil && (fewest < 0 || short <= fewest): // Just after a seal nobody has reported.
 			fewest, refusal = short, wire.Failf(wire.Invalid, "%v", err)
 		case err == nil && (keepersKnown || !slices.Contains(facts.State.Committee.All(), a.Remove)):
-			if state, err := d.commit(ctx, a); !errors.Is(err, ledger.ErrOvertaken) {
+			if state, err := d.commitRemoval(ctx, a, facts.State); !errors.Is(err, ledger.ErrOvertaken) {
 				return state, err
 			}
 			asked, refusal = max(asked+1, a.Unchecked)-1, wire.Failf(wire.Unavailable, "%v", ledger.ErrOvertaken)
 		}
 	}
 	return nil, refusal
+}
+
+// commitRemoval commits the removal of a node, unless it is a keeper and the committee is no longer the one that was checked.
+func (d *Desk) commitRemoval(ctx context.Context, a wire.Amendment, checked *ledger.State) (*ledger.State, error) {
+	d.removing.Lock()
+	defer d.removing.Unlock()
+	return d.commitUnless(ctx, a, func(now *ledger.State) bool {
+		return now.RemovalMustWait(a.Remove) || now.Committee.Version != checked.Committee.Version && slices.Contains(now.Committee.All(), a.Remove)
+	})
 }
 
 func holdsShards(state *ledger.State, p wire.Peer) bool {

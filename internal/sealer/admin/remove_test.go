@@ -108,6 +108,18 @@ func TestAKeeperIsNotRemovedBesideOneThatHasJustDied(t *testing.T) {
 	})
 }
 
+func TestARemovalIsNotOfferedIfTheKeepersHaveChangedSinceItsCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := fourKeepers{newStandIn()}
+		s.desk.Sealer = s
+		checked := s.State()
+		checked.Committee.Version++
+		if _, err := s.desk.commitRemoval(t.Context(), wire.Amendment{Remove: 4}, checked); !errors.Is(err, ledger.ErrOvertaken) || len(s.amended) > 0 {
+			t.Errorf("got %v after committing %+v", err, s.amended)
+		}
+	})
+}
+
 func TestABackupThatIsBrieflyBehindHoldsUpNoMachine(t *testing.T) {
 	var s survey
 	look := func(epoch uint64, unhealthy ...wire.Peer) (whole bool) {

@@ -34,6 +34,8 @@ type Facts struct {
 	State *ledger.State
 	// SilentKeepers have left its marks unanswered for KeeperPatience.
 	SilentKeepers []wire.Peer
+	// EarlierLeader says that the leader runs a release which leaves drained nodes among the keepers.
+	EarlierLeader bool
 
 	// Stopped needs the next three. Sealers has the answers of those that gave one, and
 	// Custodians each set of them that keeps some slice of the opening key.

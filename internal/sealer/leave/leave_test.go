@@ -124,3 +124,12 @@ func TestANodeGoesForGoodOnlyIfTheKeepersCanSpareIt(t *testing.T) {
 		expect(t, name, c.facts.MayGo(Removed, 4), c.removed)
 	}
 }
+
+func TestUnderAnEarlierLeaderADrainEndsIfRootsCanDoWithoutAllWhoDrain(t *testing.T) {
+	f := registry(6, 3)
+	f.EarlierLeader = true
+	for i, want := range []string{"", "", "upgrade the sealers"} {
+		f.State.Nodes[4+i].Standing = ledger.Draining
+		expect(t, fmt.Sprint(i+1, " drained"), f.MayGo(Drained, 4), want)
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
 // This file has the duties that roots rest on. A registry may be laid out so that it cannot do without
@@ -81,6 +82,10 @@ func (d *departure) keepers() error {
 	left := func(p wire.Peer) bool { return d.stays(p) && !slices.Contains(mute, p) }
 	everySealerMarks := d.how == Stopped && !slices.ContainsFunc(d.seats(), func(p wire.Peer) bool { return d.goes(p) || d.fault(p) != "" })
 	switch {
+	case d.how == Drained && d.EarlierLeader:
+		if !c.Has(c.Keeping, func(p wire.Peer) bool { return left(p) && d.State.Node(p).Standing != ledger.Draining }) {
+			return errors.New("it is needed as a keeper, since the leading sealer's release leaves drained nodes among those; upgrade the sealers, or remove the node")
+		}
 	case d.how == Drained:
 		return errors.New("it is still a keeper; if that lasts, start or remove the nodes that are down")
 	case len(those(c.All(), d.goes)) == len(mute)-len(awaited): // Roots do without them already.

@@ -300,10 +300,7 @@ func (l *Ledger) remove(p wire.Peer, force bool, unchecked uint64) error {
 	if err := l.canSpare(n); err != nil {
 		return err
 	}
-	// Two removals may each have been checked while the other's keeper still counted.
-	keepers := l.Committee.All()
-	changing := len(l.Committee.Former) > 0 || slices.ContainsFunc(keepers, func(q wire.Peer) bool { return l.Node(q) != nil && l.Node(q).Standing == Gone })
-	if l.Format >= release.Five && changing && slices.Contains(keepers, p) {
+	if l.Format >= release.Five && l.RemovalMustWait(p) {
 		return fmt.Errorf("%w: the keepers are changing", ErrOvertaken)
 	}
 	if !l.IsRevoked(n.Key) {

@@ -133,3 +133,11 @@ func (n *Node) candidate() keeper.Candidate {
 	}
 	return keeper.Candidate{PeerInfo: &n.PeerInfo}
 }
+
+// RemovalMustWait reports whether p is a keeper that cannot be removed until the committee has settled.
+// Two removals may each have been checked while the other's keeper still counted.
+func (s *State) RemovalMustWait(p wire.Peer) bool {
+	gone := func(q wire.Peer) bool { return s.Node(q) != nil && s.Node(q).Standing == Gone }
+	keepers := s.Committee.All()
+	return slices.Contains(keepers, p) && !gone(p) && (len(s.Committee.Former) > 0 || slices.ContainsFunc(keepers, gone))
+}
