@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (31)
+## Bugs: open (32)
 
 ### Lost data
 
@@ -26,6 +26,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ### Hang
 
 - [Scattered deletes freed no room, so a full registry went on refusing puts](bugs/deleted-room-never-freed.md)
+- [Removals at the same moment stop the roots in format 4](bugs/removals-at-once-stop-roots.md)
 - [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
 
 ### Broken promise
@@ -66,7 +67,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (518)
+## Bugs: fixed (519)
 
 ### Lost data
 
@@ -271,6 +272,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A C worker that followed the manual hung after a fork](bugs/c-worker-hangs-after-a-fork.md)
 - [Steady transactions held up every drain and rolling restart](bugs/commit-batches-hold-up-drains.md)
 - [`drain` did not end while a shard was written, if the member chosen to lead it was always the last to attest](bugs/drain-waits-for-a-far-member.md)
+- [A drain never ends while a sealer of the earlier release leads](bugs/drain-waits-under-an-earlier-leader.md)
 - [Sealers that were 100 ms or more apart split the vote again and again, so one dead leader stopped roots for up to a minute](bugs/election-over-long-links.md)
 - [If a power cut empties every machine's first folder, the manual's steps do not start the registry](bugs/emptied-first-folders-have-no-log.md)
 - [After a full stop no root came with three of four nodes up, one of them empty, although the manual said that over half suffice](bugs/empty-node-stops-roots.md)
