@@ -1,5 +1,5 @@
 # Removals at the same moment stop the roots in format 4
-State: open
+State: fixed
 Kind: hang
 Found by: a model that tested the fixes of the operator's commands
 
@@ -7,10 +7,9 @@ Found by: a model that tested the fixes of the operator's commands
 
 **Cause.** Each removal was checked while the other two keepers still counted. [The ledger's rule against that](removing-drained-nodes-stops-roots.md) holds only in format 5.
 
-**Fixed in part.** The sealer that was asked offers one removal at a time, and checks it again if the committee has changed. Removals that come through different sealers at the same moment can still all pass.
+**Fix.** In format 4 the leader proposes no keeper's removal while another, or a change of the committee, is under way. The sealer that was asked checks a removal again if the committee has changed.
+It also offers one removal at a time, which helps under a leader of the earlier release. Such a leader still takes removals that come through different sealers at once.
 
-**Left to try.** The leader should propose no keeper's removal while another, or a change of the committee, is under way.
+**Tests.** `TestRemovalsAtOnceStopNoRootsInFormatFour` and `TestARemovalIsNotOfferedIfTheKeepersHaveChangedSinceItsCheck`.
 
-**Tests.** `TestARemovalIsNotOfferedIfTheKeepersHaveChangedSinceItsCheck`, and `TestRemovalsAtOnceStopNoRootsInFormatFour`, which is expected to fail.
-
-**Cost.** No format changed, and speed was not measured.
+**Cost.** A removal that is held back is offered again after a second. No format changed, and speed was not measured.

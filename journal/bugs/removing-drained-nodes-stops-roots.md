@@ -9,6 +9,6 @@ Found by: a model that tested the operator's tools
 
 **Fix.** A drained node leaves the committee, and `drain` waits for that. Any other keeper is removed only if enough others answer, and one at a time. See [the design](../departures.md#keepers).
 
-**Cost.** Removing a node that is still a keeper waits 2 s. Beside a dead node, a drain may wait until that is started or removed. The ledger's rule against two removals at once needs format 5, and until then [each sealer applies it only to its own requests](removals-at-once-stop-roots.md).
+**Cost.** Removing a node that is still a keeper waits 2 s. Beside a dead node, a drain may wait until that is started or removed. The ledger's rule against two removals at once needs format 5, and until then [the leader applies it](removals-at-once-stop-roots.md).
 
 **Test.** `TestOperatingStepsThatAreAllowedAreSafe`, `TestADrainedNodeIsAKeeperOnlyWhileItIsNeeded`, `TestKeepersAreRemovedOneAtATime` and `TestAKeeperIsNotRemovedBesideOneThatHasJustDied`.
