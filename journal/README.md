@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (32)
+## Bugs: open (31)
 
 ### Lost data
 
@@ -26,7 +26,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ### Hang
 
 - [Scattered deletes freed no room, so a full registry went on refusing puts](bugs/deleted-room-never-freed.md)
-- [Removals at the same moment stop the roots in format 4](bugs/removals-at-once-stop-roots.md)
 - [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
 
 ### Broken promise
@@ -67,7 +66,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (519)
+## Bugs: fixed (520)
 
 ### Lost data
 
@@ -307,6 +306,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A follower that was readdressed counts as stopped at its next pause, if the lead moves meanwhile](bugs/readdressed-follower-is-given-up.md)
 - [Beside a lost pin, a damaged former holder keeps a shard's members from being `ready`](bugs/ready-waits-for-a-damaged-former-holder.md)
 - [If one sealer was far away, a killed leader got no successor](bugs/redials-put-off-elections.md)
+- [Removals at the same moment stop the roots in format 4](bugs/removals-at-once-stop-roots.md)
 - [Removing drained nodes stops sealing for good](bugs/removing-drained-nodes-stops-roots.md)
 - [A repair kept the old values until it had all the new ones, and so filled a disk that had room for the records](bugs/repair-needs-twice-the-room.md)
 - [A repair that filled the disk took the room that the store needs to empty its log](bugs/repair-takes-the-room-for-folds.md)
