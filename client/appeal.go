@@ -113,25 +113,7 @@ func (w *writer) appeal(p *pending, routes *routing.Table, failed *routing.Route
 }
 
 // postAppeal returns a backup's first decision on so many writes or parts, or else whether it has refused them all.
-func (w *writer) postAppeal(ctx context.Context, url string, body []byte, count int, judge func(i int, v verdict) verdict) (first verdict) {
-	refusals := 0
-	refusal := w.post(ctx, url, httpwire.PathAppeals, body, count, func(i int, v verdict) bool {
-		if v = judge(i, v); v.decides() {
-			first = v
-		} else if v.outcome == Refused {
-			refusals++
-		}
-		return !v.decides()
-	})
-	if refusal.outcome == Refused || refusals == count {
-		return verdict{outcome: Refused}
-	}
-	return first
-}
-
-// post sends a member so many writes or parts in a request of their own, and passes on its verdicts until hear
-// returns false. It returns a refusal if the member cannot have taken any.
-func (w *writer) post(ctx context.Context, url, path string, body []byte, count int, hear func(int, verdict) bool) verdict {
+func (w *writer) postAppeal(ctx context.Context, url string, body []byte, count int, judge func(i int, v verdict) verdict) verdict {
 	ctx, cancel := context.WithTimeout(ctx, appealTimeout)
 	defer cancel()
 	var connected atomic.Bool
@@ -141,7 +123,7 @@ func (w *writer) post(ctx context.Context, url, path string, body []byte, count 
 		connected.Store(true)
 		late.Stop()
 	}})
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url+path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url+httpwire.PathAppeals, bytes.NewReader(body))
 	if err != nil || request.URL.Scheme != "https" {
 		return verdict{outcome: Refused}
 	}
@@ -155,21 +137,20 @@ func (w *writer) post(ctx context.Context, url, path string, body []byte, count 
 	}
 	defer reply.Body.Close()
 	if reply.StatusCode != http.StatusOK { // A node sends an error only before it has taken anything.
-		if reply.StatusCode == http.StatusTooManyRequests {
-			return verdict{outcome: Refused, reason: Overloaded}
-		}
 		return verdict{outcome: Refused}
 	}
-	for owed := count; owed > 0; {
+	for count > 0 {
 		results, err := httpwire.ReadResults(reply.Body)
 		if err != nil {
-			break
+			return verdict{}
 		}
 		for _, d := range results.Decided {
-			if owed--; int64(d.Index) >= int64(count) || !hear(int(d.Index), verdictOf(d.Result)) {
-				return verdict{}
+			if v := judge(int(d.Index), verdictOf(d.Result)); v.decides() {
+				return v
+			} else if v.outcome == Refused {
+				count--
 			}
 		}
 	}
-	return verdict{}
+	return verdict{outcome: Refused}
 }

@@ -92,7 +92,6 @@ func (p *pending) plead(parts []wire.Txn) (judge func(i int, v verdict) verdict)
 		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.noteDecision(parts[i].Own()[0].Key, v)
 		if q.heard(&parts[i], v); v.fails() {
 			q.claimed, v = earlier(q.claimed, v.epoch), verdict{outcome: Refused}
 		}

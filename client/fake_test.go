@@ -81,8 +81,6 @@ type faults struct {
 	write func(writes []wire.Write, apply func() []wire.Result) []wire.Result
 	// appeal, unless nil, gives the result of an appeal, in place of a refusal.
 	appeal func(wire.Write) wire.Result
-	// withdrawal answers a request with one withdrawal.
-	withdrawal func() wire.Result
 	// part, unless nil, gives the result of a part of a transaction, in place of sealed.
 	part func(*wire.Txn) wire.Result
 }
@@ -187,10 +185,6 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(r.Body)
 	if r.URL.Path == httpwire.PathAppeals {
 		n.serveAppeal(w, body)
-		return
-	}
-	if r.URL.Path == httpwire.PathWithdrawals {
-		n.serveWithdrawals(w)
 		return
 	}
 	var q httpwire.Query

@@ -32,8 +32,6 @@ type transaction struct {
 	failure         verdict // of a part that was given up
 	failedKey       []byte  // of that part
 	inquest         inquest
-	decidedKey      []byte // see noteDecision
-	decidedIn       uint64
 }
 
 // A part is what a pending sends in place of its Write, whose Key is only for routing.
@@ -156,7 +154,6 @@ func (p *pending) recordPart() {
 	defer t.mu.Unlock()
 	t.inDoubt = t.inDoubt || inDoubt
 	p.inDoubt = t.inDoubt
-	t.noteDecision(p.Key, p.last)
 	if t.inquest.heard(&p.part.Txn, p.last); p.last.fails() {
 		t.inquest.failed(p.last.epoch)
 	}

@@ -117,12 +117,10 @@ func (p *pending) laneIn(t *routing.Table) string {
 func (p *pending) decided() bool { return p.last.decides() }
 
 func (v *verdict) decides() bool {
-	return v.outcome == Sealed || v.outcome == Superseded || v.fails() || v.outcome == Refused && v.reason == Withdrawn
+	return v.outcome == Sealed || v.outcome == Superseded || v.fails()
 }
 
-func (v *verdict) fails() bool {
-	return v.outcome == Refused && v.reason == ConditionFailed
-}
+func (v *verdict) fails() bool { return v.outcome == Refused && v.reason == ConditionFailed }
 
 // mayHaveMoved reports whether the last attempt failed as it does at a primary that has been replaced.
 func (p *pending) mayHaveMoved() bool {

@@ -68,14 +68,7 @@ func (c *Client) Commit(ctx context.Context, t Txn) (Result, error) {
 	}
 	result := make(chan Result, 1)
 	c.writer.commit(&submission{ctx: ctx, done: c.rights.explain(func(_ int, r Result) { result <- r })}, sent)
-	r, again := c.writer.checkTxn(ctx, sent, <-result)
-	if !again {
-		return r, nil
-	}
-	if t.ResendOf = r.ID; inDoubt {
-		t.RetryOf = r.ID
-	}
-	return c.Commit(ctx, t)
+	return <-result, nil
 }
 
 // Validate returns why Commit would refuse t as BadInput, or nil.

@@ -71,8 +71,8 @@ const (
 	Sealed = Outcome(wire.Sealed)
 	// Superseded means that a later write to the key landed in the same epoch, by the primary's word.
 	Superseded = Outcome(wire.Superseded)
-	// Refused means that the write is not applied, and never will be. Two members of its shard have borne that out,
-	// unless no backup was in reach and able to seal. It is then the word of the nodes that got the write.
+	// Refused means that every node which got the write has turned it down. An honest one never applies it then.
+	// No proof backs that word: a dishonest primary can still apply it while its id lasts, about two minutes.
 	Refused = Outcome(wire.Refused)
 )
 
@@ -91,7 +91,6 @@ const (
 	RateLimited     Reason = "rate_limited"
 	IDTooOld        Reason = "id_too_old" // the nodes may have forgotten the write's id
 	Conflict        Reason = "conflict"   // others kept a transaction from its keys, or one of its shards lacked its part
-	Withdrawn       Reason = "withdrawn"  // a node gave a false outcome, and the client took the write back; send it again
 	Forbidden       Reason = "forbidden"
 	BadInput        Reason = "bad_input"
 	Unreachable     Reason = "unreachable" // the connection to the primary failed
@@ -104,10 +103,10 @@ const (
 // A Result is how a write ended, after all its attempts.
 type Result struct {
 	Outcome  Outcome
-	Epoch    uint64    // with Sealed, Superseded and ConditionFailed
-	Reason   Reason    // with Refused and Unknown
-	Detail   string    // more about Reason, for people; often empty
-	ID       RequestID // for RetryOf or ResendOf; a refusal may spend one id, and give the next
+	Epoch    uint64 // with Sealed, Superseded and ConditionFailed
+	Reason   Reason // with Refused and Unknown
+	Detail   string // more about Reason, for people; often empty
+	ID       RequestID
 	Attempts int
 }
 
@@ -153,8 +152,7 @@ func (c *Client) Write(ctx context.Context, writes ...Write) ([]Result, error) {
 // index. The calls come from several goroutines and must not block.
 //
 // Keys and values must not change until then. If ctx ends, the undecided
-// writes end: Refused if they cannot have been applied, else Unknown. That is at once,
-// or within 1.5 s for those that a node has refused.
+// writes end at once: Refused if they cannot have been applied, else Unknown.
 func (c *Client) Submit(ctx context.Context, writes []Write, done func(i int, r Result)) error {
 	if err := c.rights.check(); err != nil {
 		return err

@@ -36,16 +36,14 @@ type writer struct {
 	keptTurns keptTurns
 	// settling holds one for each stream that is handing out results. A seal decides
 	// two seconds of writes at once, and on every core they would keep reads waiting.
-	settling  chan struct{}
-	inquiring chan struct{} // holds one for each group of claims that is being checked
-	underWay  atomic.Int64  // writes that are admitted and not finished
-	appealAt  atomic.Int64  // when the next appeal may start
-	sweepDue  atomic.Bool   // some submission was canceled
+	settling chan struct{}
+	underWay atomic.Int64 // writes that are admitted and not finished
+	appealAt atomic.Int64 // when the next appeal may start
+	sweepDue atomic.Bool  // some submission was canceled
 
 	mu      sync.Mutex
 	lanes   map[string]*lane // by name
 	retries []retry
-	claims  claims
 	unsent  map[obstacle][]unsentTxn // oldest first
 	held    map[*decision]bool
 	// Writes last left at flushedAt, and may leave again at flushAt.
@@ -65,7 +63,6 @@ func newWriter(c *Client, signer *signing.Signer, settings *tls.Config) *writer 
 		client: c, signer: signer, dialer: newStreamDialer(settings), room: semaphore.NewWeighted(c.options.MaxPendingBytes),
 		settling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)), lanes: map[string]*lane{}, held: map[*decision]bool{},
 		unsent: map[obstacle][]unsentTxn{}, narrow: map[string]int64{}, alarm: time.NewTimer(0),
-		inquiring: make(chan struct{}, maxInquiries),
 	}
 }
 
@@ -114,13 +111,11 @@ func (w *writer) submit(s *submission, all []pending) {
 	}
 }
 
-func (p *pending) deliver() { p.deliverAs(p.result()) }
-
-func (p *pending) deliverAs(r Result) {
+func (p *pending) deliver() {
 	if p.turns != nil {
 		p.turns.Release(1)
 	}
-	p.from.deliver(p.index, r)
+	p.from.deliver(p.index, p.result())
 }
 
 func (s *submission) deliver(index int, r Result) {
@@ -162,10 +157,6 @@ func (w *writer) finish(writes []*pending) {
 			if weight += freed; appealed {
 				finished--
 			}
-			continue
-		}
-		if w.checkWrite(p) {
-			finished--
 			continue
 		}
 		weight += p.weight()

@@ -48,7 +48,7 @@ The cost is that one failing transaction of a client at a time is refused up to 
 - Plain writes and favoured transactions still go first. A censor can spend any that it holds on the same key, one in each epoch.
 - A backup holds up to 4 MiB of one publisher's parts. Every part lists all keys, so on a few nodes, a transaction of over 60 shards with keys of 1 KiB may not fit.
 
-## Why a refusal needs a new message
+## Why a refusal stays a node's word
 
 Take three runs, in which a publisher sends one signed write to the primary.
 
@@ -57,7 +57,7 @@ Take three runs, in which a publisher sends one signed write to the primary.
 3. An honest one gets it a minute late, takes it, and puts it in the same batch.
 
 The client sees the same in 1 and 2, so it reports the same. The backups and sealers see the same in 2 and 3, where they must seal it. So `refused` is true in 2 only if the client
-tells them of the refusal, or if it withholds that outcome until the id has run out. No message of format 4 does the first. What was tried or weighed:
+tells them of the refusal, or if it withholds that outcome until the id has run out. No message of today does the first. What was tried or weighed:
 
 | Way | Fails because |
 |---|---|
@@ -69,4 +69,7 @@ tells them of the refusal, or if it withholds that outcome until the id has run 
 | Report each refusal as `unknown` | It is true, and tells the users of honest nodes nothing |
 | Have the primary sign its refusal | That shows who lied, after the write has landed |
 
-Format 5 has that message: the [withdrawal](withdrawals.md).
+A new message could let a publisher withdraw a write at both backups, who would store that and pass it on with the shard. Each refusal would then cost two fsyncs at nodes that may be overloaded.
+And it would leave the limit in place: a client that reaches only the liar, or the liar and one backup, must still be answered, and the other backup can attest the write.
+So no refusal can be both prompt and certain. We built [another form of it](withdrawals.md), and took that out again. The threat model states the limit, and the clients call `refused` and `superseded` a node's word.
+What does hold is the bound: `TestAWriteThatAPrimaryCalledRefusedIsNotSealedAfterItsID`.

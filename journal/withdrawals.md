@@ -1,11 +1,13 @@
 # Making a refusal true
 
+Withdrawals were built, and [taken out again](#why-they-were-taken-out). No release has them. The design is described as it was built.
+
 A node that refuses a signed write can keep it. In the simulation one was sealed 100 s after all three members had refused it.
 The node can also have sealed it already, or call its condition false. So a client needs another node's word on two things: that the write is in no cut, and that it will be in none.
 
 ## The ways
 
-[The ways that need no new message](appeals.md#why-a-refusal-needs-a-new-message) all fail. Of these only the last was built, and the times of the others are worked out, not measured.
+[The ways that need no new message](appeals.md#why-a-refusal-stays-a-nodes-word) all fail. Of these only the last was built, and the times of the others are worked out, not measured.
 
 | Way | For | Against |
 |---|---|---|
@@ -32,4 +34,22 @@ Take a client that has sent a signed write, and reaches only the primary, which 
 2. The primary lies, and the others are well, but cut off from the client. It orders the write.
 
 The client sees the same in both. A shard without a quorum must refuse, so it says `refused` in 1, and so falsely in 2. Only asking first escapes that, since nothing is signed in 1.
-So the refusal stays the node's word when every backup is out of reach or says that it cannot seal. [The bug's entry](bugs/refused-write-is-applied-later.md) lists those cases, and the costs.
+So the refusal stays the node's word when every backup is out of reach or says that it cannot seal. So it does when the shard map, which nobody signs, is the liar's.
+
+## Why they were taken out
+
+They passed the simulation, but a tester (a model) found four bugs on real clusters in which every node was honest.
+
+| Bug | What a fix would need |
+|---|---|
+| [A retry calls an applied transaction refused](bugs/retry-calls-applied-txn-refused.md) | One decision for each id. One shard's withdrawal does not keep another shard from deciding the same id otherwise |
+| [A retry calls an applied write withdrawn](bugs/retry-calls-applied-write-withdrawn.md) | A retry that goes on to the next id or ends `unknown`, on every path |
+| [A late retry of a failed condition ends unknown](bugs/late-retry-of-failed-condition-is-unknown.md) | Backups that recall old ids, as the primary does |
+| [Refused writes pass the rate](bugs/refused-writes-pass-the-rate.md) | A refusal for the rate that stores nothing, and so one that comes before the signature |
+
+Our wrong guess was that a derived next id made retries safe. It keeps a write from being applied twice, but a true refusal of one id then says nothing about the write.
+None of these fixes was built. The first and the last change the design, and a wrong answer among honest nodes is worse than [the bug that needs a liar](bugs/refused-write-is-applied-later.md).
+
+Withdrawals also cost time. On three local nodes with epochs of 2 s, four refusals for the rate took 0.7 to 2.0 s, against 0.06 to 0.12 s without them.
+
+Two ways are left to try: to ask before signing, and to withdraw one signature in place of the id, so that a write keeps a single id and a single decision.

@@ -204,9 +204,6 @@ func (n *Node) readmit() {
 }
 
 func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) (taken bool) {
-	if w.Withdraws() {
-		return n.admitWithdrawal(w, t, busy)
-	}
 	if n.histories.Of(w.Key, n.epoch) != nil {
 		n.admitKept(w, t, busy)
 		return false // The part has its own copy.

@@ -8,8 +8,6 @@ import type { Operation } from "./signing.js";
 export class Inquest {
   /** No shard can have recorded a failure before this epoch. */
   soonest = 0;
-  /** An operation of the shard that has told of the first failure. */
-  firstOperation: number | undefined;
   private first: Verdict | undefined;
   /** For each operation that has a condition, until its shard tells of a failure: the attempts whose end is not known. */
   private readonly open = new Map<number, number>();
@@ -27,7 +25,7 @@ export class Inquest {
     if (v.outcome !== "refused") return decides(v) ? v : undefined;
     if (decides(v)) {
       this.open.delete(operation);
-      if ((v.epoch ?? 0) < this.firstEpoch) [this.first, this.firstOperation] = [v, operation];
+      if ((v.epoch ?? 0) < this.firstEpoch) this.first = v;
     }
     // A conflict speaks for the earlier attempts too, since the shard has looked the id up.
     this.count(operation, (open) => (v.reason === "conflict" ? 0 : Math.max(0, open - 1)));

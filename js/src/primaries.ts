@@ -16,7 +16,7 @@ import { refusal, Reply } from "./http.js";
 import type { Nodes } from "./nodes.js";
 
 /** For each path, it runs from when a request has its connection, and outlasts the node's own wait for the seal. */
-const REQUEST_TIMEOUTS_MS = { writes: 12_000, txns: 22_000, appeals: 22_000, withdrawals: 12_000 };
+const REQUEST_TIMEOUTS_MS = { writes: 12_000, txns: 22_000, appeals: 22_000 };
 export type Path = keyof typeof REQUEST_TIMEOUTS_MS;
 /** A node that is paused accepts connections, and this leaves a write time for its successor. It covers TCP and TLS, but no lookup. */
 const HANDSHAKE_TIMEOUT_MS = 4000;
@@ -32,12 +32,12 @@ const REFUSALS = ["bad_input", "too_large", "forbidden", "overloaded", "recoveri
 const OUTCOMES = ["unknown", "sealed", "superseded", "refused"] as const;
 const REASONS = [
   undefined, "not_primary", "no_quorum", "overloaded", "recovering", "disk_full",
-  "condition_failed", "bad_input", "forbidden", "rate_limited", "id_too_old", "timed_out", "memory_full", "conflict", "withdrawn",
+  "condition_failed", "bad_input", "forbidden", "rate_limited", "id_too_old", "timed_out", "memory_full", "conflict",
 ];
 
 /** How a write, or one attempt at it, ended. */
 export interface Verdict {
-  /** Only `sealed` is an acknowledgement. Two members have borne a `refused` out, unless no backup was in reach and able to seal. */
+  /** Only `sealed` is an acknowledgement. Each is a node's word: a dishonest one can apply a `refused` write for about two minutes. */
   outcome: (typeof OUTCOMES)[number];
   /** With `sealed`, `superseded` and the reason `condition_failed`. */
   epoch?: number;
@@ -48,8 +48,7 @@ export interface Verdict {
 }
 
 /** Reports whether a verdict speaks for the request id, and so for every attempt. */
-export const decides = (v: Verdict) =>
-  v.outcome === "sealed" || v.outcome === "superseded" || (v.outcome === "refused" && (v.reason === "condition_failed" || v.reason === "withdrawn"));
+export const decides = (v: Verdict) => v.outcome === "sealed" || v.outcome === "superseded" || (v.outcome === "refused" && v.reason === "condition_failed");
 
 /** Reports whether an attempt ended since the primary's name did not resolve. */
 export const lookupFailed = (v: Verdict) => v.reason === "unreachable" && v.detail?.startsWith("getaddrinfo ") === true;
@@ -249,7 +248,7 @@ export async function post(agent: Agent, url: string, path: Path, body: Upload, 
         reject(new Error("the request ended without a reply"));
       });
       body.send(sent);
-      if (path !== "appeals" && path !== "withdrawals") return;
+      if (path !== "appeals") return;
       setTimeout(() => {
         if (mayHaveLeft()) return;
         giveUp();

@@ -21,10 +21,9 @@ import { type Ending, type Item, Lanes } from "./lanes.js";
 import { Line } from "./line.js";
 import { type Kinds, parseList, parseOptions } from "./options.js";
 import { decides, lookupFailed, newAgent, type Path, Routes, type Verdict } from "./primaries.js";
-import { MAX_GROUP_WRITES, type Operation, type Part, SHORT_BYTES, Signer, type Signed, sizeOf, type Statement, successorOf, withdrawalOf } from "./signing.js";
+import { MAX_GROUP_WRITES, type Operation, type Part, SHORT_BYTES, Signer, type Signed, sizeOf, type Statement } from "./signing.js";
 import { type Check, keyAndCondition, operationsOf, partsOf } from "./transaction.js";
 import { KEPT_GROUP_WRITES, Turns } from "./turns.js";
-import { Withdrawals } from "./withdrawals.js";
 
 const DEFAULT_PATIENCE_MS = 10_000;
 /** A write whose outcome is in doubt is tried this many times as long, since `unknown` is the least useful one. */
@@ -115,8 +114,6 @@ interface Pending {
   /** A node may hold a signed copy, so the id must stay: a dishonest primary could apply one copy under each. */
   left: boolean;
   wasSigned: boolean;
-  /** Its index in its transaction. */
-  operation?: number;
   /** How long it has only waited for its turn. That is no failure, and uses none of its patience. */
   excusedMs: number;
   /** Its longest attempt that ended in a failed lookup. That one is excused, or a dead primary's name would leave no time for the successor. */
@@ -177,9 +174,6 @@ function resultOf({ statement, inDoubt, last }: Pending): WriteResult {
   return { ...last, outcome, id: toHex(concat([uint(8, statement.epoch), statement.nonce])) };
 }
 
-/** Reports whether a write would end as refused on the word of a node that may have kept it. */
-const isClaim = ({ left, inDoubt, last }: Pending) => left && (decides(last) ? last.outcome === "refused" : !inDoubt);
-
 /** What is sent as one statement, and the pending writes whose attempt that is. */
 type Sending = [Statement, Pending[]];
 
@@ -220,7 +214,6 @@ export class Publisher {
   private readonly keptTurns = new Turns(this.closing.signal);
   private readonly epochs: Epochs;
   private readonly lanes: Record<"writes" | "small" | "large", Lanes>;
-  private readonly withdrawals: Withdrawals;
   /** When the next appeal may start. */
   private appealAt = 0;
 
@@ -235,7 +228,6 @@ export class Publisher {
     this.epochs = new Epochs(client, this.closing.signal);
     const lanesTo = (path: Path) => new Lanes(path, agent, signer, this.closing.signal);
     this.lanes = { writes: lanesTo("writes"), small: lanesTo("txns"), large: lanesTo("txns") };
-    this.withdrawals = new Withdrawals(agent, signer, this.closing.signal, async (anew) => (anew ? await this.fetchRoutes() : undefined) ?? this.lastRoutes);
   }
 
   /** Takes the parsed client.json that `shardroot issue` wrote. It sends no request. */
@@ -281,9 +273,6 @@ export class Publisher {
       for (const group of groups) await this.persist(group);
     };
     await Promise.all([...Array.from({ length: GROUPS_AT_ONCE }, work), this.writeKept(pending.filter(isKept))]);
-    const again = await Promise.all(pending.filter(isClaim).map(async (p) => ((await this.check(p)) ? [p] : [])));
-    // If that rejects, nothing more was sent, and they stay refused.
-    if (again.some((some) => some.length > 0)) await this.send(again.flat()).catch(() => undefined);
     return pending.map(resultOf);
   }
 
@@ -303,9 +292,8 @@ export class Publisher {
     const line = this.txns[classOf(Math.max(...sizes))];
     line.fit = Math.ceil(TXN_BYTES_AT_ONCE / sizes.reduce((total, bytes) => total + bytes));
     await line.enter(this.closing.signal);
-    const inquest = new Inquest(operations, shared.left);
-    const ending = await new Promise<Pending>((decide, reject) => {
-      const commit: Commit = { operations, pending: operations.map((_, operation) => ({ ...shared, operation })), finished: [], inquest, decide };
+    return resultOf(await new Promise<Pending>((decide, reject) => {
+      const commit: Commit = { operations, pending: operations.map(() => ({ ...shared })), finished: [], inquest: new Inquest(operations, shared.left), decide };
       commit.makeRoom = () => {
         commit.makeRoom = undefined;
         line.leave();
@@ -317,29 +305,7 @@ export class Publisher {
         if (!commit.decided) await this.appeal(failed, commit);
         return failed;
       }).then(decide, reject);
-    });
-    // One shard's withdrawal keeps the transaction from ever being whole.
-    const { key } = operations[inquest.firstOperation ?? ending.operation ?? 0] as Operation;
-    const p = { ...ending, statement: { ...ending.statement, key, part: { operations, first: 0, end: 0 } } };
-    if (!isClaim(p) || !(await this.check(p))) return resultOf(p);
-    return this.commit({ writes, checks, retryOf: resultOf(p).id }).catch(() => resultOf(p));
-  }
-
-  /** Has a refusal borne out, or else corrects it. It reports whether an earlier call had withdrawn the id, so that the write is to go on under the next. */
-  private async check(p: Pending): Promise<boolean> {
-    const [claimed, found] = [p.last, await this.withdrawals.check(withdrawalOf(p.statement))];
-    if (!found) return false;
-    if (!decides(found)) {
-      [p.inDoubt, p.last] = [true, { ...found, reason: decides(claimed) ? "unconfirmed" : claimed.reason }];
-    } else if (found.reason !== "withdrawn") {
-      await this.epochs.confirm(found.epoch ?? 0);
-      record(p, found, this.epochs.signed);
-    } else {
-      p.statement = { ...p.statement, nonce: successorOf(p.statement.nonce) };
-      if (decides(claimed)) p.last = { outcome: "refused", reason: "withdrawn" };
-      return claimed.reason === "withdrawn" && (found.epoch ?? 0) <= (claimed.epoch ?? 0);
-    }
-    return false;
+    }));
   }
 
   /** Ends the writes that are under way, each as `refused` if it cannot have been applied, and closes the connections. */
@@ -436,7 +402,6 @@ export class Publisher {
     const routes = this.lastRoutes;
     if (!routes || decides(p.last) || this.patienceMs <= 0 || performance.now() < this.appealAt || this.closing.signal.aborted) return undefined;
     this.appealAt = Infinity;
-    p.left ||= routes.backupsOf(p.statement.key).length > 0;
     const sendings: Sending[] = commit ? sendingsOf(commit, commit.pending, routes) : [[p.statement, [p]]];
     const [statements, failed] = [sendings.map(([statement]) => statement), sendings.findIndex(([, some]) => some.includes(p))];
     return appeal(this.agent, this.signer, routes, statements, failed, this.closing.signal, commit?.inquest).then(async (verdict) => {

@@ -24,8 +24,8 @@ export interface Statement {
   key: Uint8Array;
   /** Left out in a delete. */
   value?: Uint8Array;
-  /** "absent", or the SHA-256 that the key's value must have. A withdrawal has "never". */
-  condition?: "absent" | "never" | Uint8Array;
+  /** "absent", or the SHA-256 that the key's value must have. */
+  condition?: "absent" | Uint8Array;
   /** If this is set, it is signed in place of the write, and `key` only shows its shard. */
   part?: Part;
 }
@@ -64,25 +64,15 @@ export function operationOf(kind: Operation["kind"], { key, value, condition }: 
 
 /** Encodes an operation's kind and its condition, which a digest and a request spell alike. */
 function termsOf(kind: Operation["kind"], condition: Statement["condition"]): Uint8Array {
-  const test = condition === undefined ? 0 : condition === "absent" ? 1 : condition === "never" ? 3 : 2;
+  const test = condition === undefined ? 0 : condition === "absent" ? 1 : 2;
   return concat([Uint8Array.of(KINDS.indexOf(kind), test), condition instanceof Uint8Array ? condition : EMPTY]);
 }
 
-/** Returns what a statement's digest is the hash of. */
-function digested({ epoch, nonce, key, value, condition, part }: Statement): Uint8Array[] {
-  if (!part) return [uint(8, epoch), nonce, termsOf(value ? "put" : "delete", condition), sha256(value ?? EMPTY), key];
+function digestOf({ epoch, nonce, key, value, condition, part }: Statement): Uint8Array {
+  if (!part) return sha256(uint(8, epoch), nonce, termsOf(value ? "put" : "delete", condition), sha256(value ?? EMPTY), key);
   const list = part.operations.flatMap((o) => [termsOf(o.kind, o.condition), o.valueHash, withLength(o.key)]);
-  return [TXN_TAG, uint(8, epoch), nonce, varint(part.operations.length), ...list];
+  return sha256(TXN_TAG, uint(8, epoch), nonce, varint(part.operations.length), ...list);
 }
-
-/** Returns the write that takes a statement back, from the shard that has its `key`. */
-export function withdrawalOf(statement: Statement): Statement {
-  const { epoch, nonce, key } = statement;
-  return { epoch, nonce, key, value: concat(digested(statement)), condition: "never" };
-}
-
-/** Returns the nonce under which a write goes on that was withdrawn. Every client finds the same one. */
-export const successorOf = (nonce: Uint8Array) => sha256(nonce).subarray(0, SHORT_BYTES);
 
 /** Encodes what a request has of a statement between its id and its proof. */
 function bodyOf({ key, value, condition, part }: Statement): Uint8Array[] {
@@ -142,7 +132,7 @@ export class Signer {
     const set = (n: number, below: Uint8Array) => {
       nodes(n).set(sha256(salt, uint(2, n), below).subarray(0, SHORT_BYTES));
     };
-    for (const [i, statement] of statements.entries()) set(leaves + i, sha256(...digested(statement)));
+    for (const [i, statement] of statements.entries()) set(leaves + i, digestOf(statement));
     for (let n = leaves - 1; n >= 1; n--) set(n, nodes(2 * n, 2));
     const shape = concat([salt, Uint8Array.of(depth)]);
     const group = concat([shape, sign(null, concat([GROUP_TAG, this.registry, shape, nodes(1)]), this.key)]);

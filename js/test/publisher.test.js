@@ -131,25 +131,6 @@ test("a range is deleted at the pace of a credential's rate", async (t) => {
   assert.deepEqual(await slow.deleteRange({ prefix: "ar/" }), { deleted: 901, kept: 0 });
 });
 
-test("what is refused is withdrawn, and goes on under its next id", async (t) => {
-  const { config: path } = await cluster.command(["issue", "publisher", "slower", "--prefix=aw/", "--rate=1", "--out", join(cluster.folder, "slower")]);
-  const slow = await Publisher.create(JSON.parse(readFileSync(path, "utf8")), { patienceMs: 0 });
-  t.after(() => slow.close());
-  const writes = Array.from({ length: 100 }, (_, i) => ({ key: `aw/${i}`, value: "v" }));
-  const signing = t.mock.method(slow.signer, "sign");
-  await slow.commit({ writes });
-  for (const send of [(by, retryOf) => by.put("aw/0", "w", { retryOf }), (by, retryOf) => by.commit({ writes, retryOf })]) {
-    signing.mock.resetCalls();
-    const refused = await send(slow);
-    const [{ nonce }] = signing.mock.calls[0].arguments[0];
-    const spent = refused.id.slice(0, 16) + Buffer.from(nonce).toString("hex");
-    assert.deepEqual([refused.outcome, refused.reason, refused.id === spent], ["refused", "rate_limited", false]);
-    const sealed = await send(publisher, refused.id);
-    assert.equal(sealed.outcome, "sealed");
-    assert.deepEqual(await send(publisher, spent), sealed);
-  }
-});
-
 test("a client takes reader.json, with options beside it", async () => {
   const reader = { ...config, certificate: undefined, key: undefined };
   const { epoch } = await publisher.put("a/read", "1");

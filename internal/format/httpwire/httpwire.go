@@ -35,7 +35,6 @@ const (
 	PathWrites      = "/v1/writes"       // POST Writes to a node's WriteURL; frames of Results
 	PathTxns        = "/v1/txns"         // the same, for Writes that has Parts
 	PathAppeals     = "/v1/appeals"      // the same, to a backup, for one signed write or parts of one transaction
-	PathWithdrawals = "/v1/withdrawals"  // the same, to any member, for withdrawals
 	PathLive        = "/livez"
 	PathReady       = "/readyz"
 	PathMetrics     = "/metrics"

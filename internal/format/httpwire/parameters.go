@@ -38,7 +38,6 @@ var (
 		PathStatus:      reading("detail"),
 		PathStats:       with(),
 		PathWrites:      with("wait_ms"),
-		PathWithdrawals: with("wait_ms"),
 		PathAppeals:     with("wait_ms"),
 		PathTxns:        with("wait_ms"),
 		PathReady:       with(),

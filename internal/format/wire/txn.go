@@ -44,17 +44,13 @@ type Op struct {
 	Withheld *Hash
 }
 
-func (o *Op) walkTerms(c *codec.C) {
+// Walk implements codec.Walker.
+func (o *Op) Walk(c *codec.C) {
 	codec.Uint(c, &o.Kind)
 	codec.Uint(c, &o.Condition)
 	if o.Condition == IfValueHash {
 		c.Fixed(o.ValueHash[:])
 	}
-}
-
-// Walk implements codec.Walker.
-func (o *Op) Walk(c *codec.C) {
-	o.walkTerms(c)
 	c.Bytes(&o.Key)
 	if codec.Optional(c, &o.Withheld); o.Withheld == nil {
 		c.Bytes(&o.Value)
@@ -81,8 +77,6 @@ func (o *Op) validate() error {
 	switch {
 	case o.Kind > OpCheck:
 		return errors.New("unknown operation")
-	case o.Condition == Never:
-		return errors.New("unknown condition") // A withdrawal is a plain write.
 	case o.Kind != OpPut && (len(o.Value) > 0 || o.Withheld != nil):
 		return errors.New("only a put has a value")
 	case o.Kind == OpCheck && o.Condition == Always:
@@ -133,12 +127,7 @@ func (t *Txn) Digest() Hash {
 		return new(t.Ops[0].Write(t.ID)).Digest()
 	}
 	var room [512]byte
-	return sha256.Sum256(t.appendDigested(room[:0]))
-}
-
-// appendDigested appends what the Digest is the hash of.
-func (t *Txn) appendDigested(in []byte) []byte {
-	in = append(binary.BigEndian.AppendUint64(append(in, txnTag...), t.ID.Epoch), t.ID.Nonce[:]...)
+	in := append(binary.BigEndian.AppendUint64(append(room[:0], txnTag...), t.ID.Epoch), t.ID.Nonce[:]...)
 	in = binary.AppendUvarint(in, uint64(len(t.Ops)))
 	for i := range t.Ops {
 		o := &t.Ops[i]
@@ -148,7 +137,7 @@ func (t *Txn) appendDigested(in []byte) []byte {
 		sum := o.ValueSum()
 		in = append(binary.AppendUvarint(append(in, sum[:]...), uint64(len(o.Key))), o.Key...)
 	}
-	return in
+	return sha256.Sum256(in)
 }
 
 // Fingerprint returns the transaction's name in a table of request ids, and among the sealers.

@@ -41,7 +41,6 @@ const (
 	Always      Condition = iota
 	IfAbsent              // the key has no record
 	IfValueHash           // the key has a record whose value hashes to Write.ValueHash
-	Never                 // the write is a withdrawal, and changes no record (R23)
 )
 
 // A Write puts or deletes one record.
@@ -192,10 +191,7 @@ func (w *Write) Validate() error {
 		return fmt.Errorf("the value has %d bytes; values have at most %d", len(w.Value), MaxValueBytes)
 	case w.Delete && len(w.Value) > 0:
 		return errors.New("a delete has no value")
-	case w.Withdraws():
-		_, err := w.Withdrawn()
-		return err
-	case w.Condition > Never:
+	case w.Condition > IfValueHash:
 		return errors.New("unknown condition")
 	}
 	return nil
@@ -211,12 +207,8 @@ func (w *Write) Size() int { return len(w.Key) + len(w.Value) + writeOverheadByt
 // the Digest, so an id that is reused for other content is another write.
 type Fingerprint [16]byte
 
-// Fingerprint returns w's fingerprint. A withdrawal has that of what it takes back.
+// Fingerprint returns w's fingerprint.
 func (w *Write) Fingerprint() Fingerprint {
-	if w.Withdraws() {
-		sum := w.ValueSum()
-		return Fingerprint(sum[:])
-	}
 	if w.hashed {
 		return Fingerprint(w.digest[:])
 	}
@@ -258,13 +250,12 @@ const (
 	TimedOut               // with Unknown: the wait ended first
 	MemoryFull             // as DiskFull, for their memory budgets
 	Conflict               // a transaction was not taken in time, for others' keys or a missing part; retry
-	Withdrawn              // its publisher took it back in Result.Epoch; final for this id (R23)
 )
 
 var reasonNames = [...]string{
 	"", "not_primary", "no_quorum", "overloaded", "recovering", "disk_full",
 	"condition_failed", "bad_input", "forbidden", "rate_limited", "id_too_old", "timed_out", "memory_full",
-	"conflict", "withdrawn",
+	"conflict",
 }
 
 func (r Reason) String() string { return name(reasonNames[:], r) }
@@ -278,7 +269,7 @@ func name[T ~uint8](names []string, v T) string {
 
 // A Result answers one attempt at a write. The zero Result is Unknown.
 type Result struct {
-	Epoch   uint64 // with Sealed, Superseded, ConditionFailed and Withdrawn
+	Epoch   uint64 // with Sealed, Superseded and ConditionFailed
 	Outcome Outcome
 	Reason  Reason
 }

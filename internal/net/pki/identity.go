@@ -91,10 +91,6 @@ func (id Identity) Peer() wire.Peer {
 
 // MayWrite reports whether id is a publisher with a right to make w.
 func (id Identity) MayWrite(w *wire.Write) bool {
-	if w.Withdraws() {
-		t, err := w.Withdrawn()
-		return err == nil && id.MayCommit(t)
-	}
 	if id.Role != Publisher || id.CreateOnly && (w.Delete || w.Condition != wire.IfAbsent) {
 		return false
 	}

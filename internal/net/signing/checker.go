@@ -130,7 +130,7 @@ type groupCheck struct {
 // certificate is still in force is for the caller to judge.
 // Check changes nothing that it is given, so concurrent calls may share groups.
 func (c *Checker) Check(writes []*wire.Write) []*Publisher {
-	return checkLeaves(c, writes, func(p *Publisher, w *wire.Write) bool { return p.MayWrite(w) && (p.Signs() || !w.Withdraws()) })
+	return checkLeaves(c, writes, func(p *Publisher, w *wire.Write) bool { return p.MayWrite(w) })
 }
 
 // CheckTxns is Check for parts of transactions. A part passes only if it is signed, and its

@@ -115,8 +115,7 @@ func (x *exchange) publishing() bool {
 }
 
 func (x *exchange) publishingBatch() bool {
-	return x.r.URL.Path == httpwire.PathWrites || x.r.URL.Path == httpwire.PathTxns || x.r.URL.Path == httpwire.PathAppeals ||
-		x.r.URL.Path == httpwire.PathWithdrawals
+	return x.r.URL.Path == httpwire.PathWrites || x.r.URL.Path == httpwire.PathTxns || x.r.URL.Path == httpwire.PathAppeals
 }
 
 // readBody returns the request's body in new memory, for which the connection is

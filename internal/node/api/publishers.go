@@ -120,7 +120,7 @@ func (p *publisher) objection(w *wire.Write) wire.Reason {
 		return wire.BadInput
 	case p.barred, !p.id.MayWrite(w), !bytes.Equal(w.Proof.Group.Signer.Certificate, p.cert.Raw):
 		return wire.Forbidden
-	case p.quota != nil && !w.Withdraws() && !p.quota.Take(p.now, p.id.WritesPerSecond):
+	case p.quota != nil && !p.quota.Take(p.now, p.id.WritesPerSecond):
 		return wire.RateLimited
 	}
 	return wire.NoReason

@@ -118,17 +118,16 @@ func New(cfg Config) *Server {
 	s.publishers.time, s.publishers.revoked, s.publishers.mustSign = cfg.Reads.RegistryTime, cfg.Revoked, cfg.MustSign
 	s.keyRoute.change = s.writeOne
 	s.addRoutes(map[string]*route{
-		httpwire.PathMap:         {get: inTurn(s.shardMap), line: line.New(routeTurns)},
-		httpwire.PathStatus:      {get: inTurn(s.status), line: line.New(routeTurns), jsonOnly: true},
-		httpwire.PathStats:       {get: s.stats, jsonOnly: true},
-		httpwire.PathWrites:      {post: s.writeBatch},
-		httpwire.PathTxns:        {post: s.writeBatch},
-		httpwire.PathWithdrawals: {post: s.writeBatch},
-		httpwire.PathAppeals:     {post: s.writeBatch},
-		httpwire.PathStream:      {get: s.writeStream},
-		pathCheckpoint:           {get: s.checkpoint},
-		pathTiles:                {get: inTurn(s.tile), line: line.New(routeTurns)},
-		httpwire.PathReady:       {get: s.ready},
+		httpwire.PathMap:     {get: inTurn(s.shardMap), line: line.New(routeTurns)},
+		httpwire.PathStatus:  {get: inTurn(s.status), line: line.New(routeTurns), jsonOnly: true},
+		httpwire.PathStats:   {get: s.stats, jsonOnly: true},
+		httpwire.PathWrites:  {post: s.writeBatch},
+		httpwire.PathTxns:    {post: s.writeBatch},
+		httpwire.PathAppeals: {post: s.writeBatch},
+		httpwire.PathStream:  {get: s.writeStream},
+		pathCheckpoint:       {get: s.checkpoint},
+		pathTiles:            {get: inTurn(s.tile), line: line.New(routeTurns)},
+		httpwire.PathReady:   {get: s.ready},
 	})
 	return s
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
@@ -117,9 +116,6 @@ func (s *Server) writeBatch(x *exchange) error {
 		if !appeal && (len(batch.Parts) > 0) != (x.r.URL.Path == httpwire.PathTxns) {
 			return nil, httpwire.Errorf(httpwire.BadInput, "writes go to %s, and signed parts of transactions to %s",
 				httpwire.PathWrites, httpwire.PathTxns)
-		}
-		if slices.ContainsFunc(batch.Writes, func(w wire.Write) bool { return w.Withdraws() != (x.r.URL.Path == httpwire.PathWithdrawals) }) {
-			return nil, httpwire.Errorf(httpwire.BadInput, "withdrawals, and nothing else, go to %s", httpwire.PathWithdrawals)
 		}
 		if appeal && (batch.Len() > wire.MaxTxnKeys || len(batch.Writes) > 0 && (batch.Len() > 1 || batch.Writes[0].Proof.Group == nil)) {
 			return nil, httpwire.Errorf(httpwire.BadInput, "an appeal is one signed write, or parts of one transaction")

@@ -10,12 +10,7 @@ import (
 
 // Outcome returns how t ended, if the replica knows it to be in a sealed cut.
 func (r *Replica) Outcome(t *wire.Txn) (wire.Result, bool) {
-	return r.OutcomeOf(t.Fingerprint(), t.ID)
-}
-
-// OutcomeOf is Outcome for whatever has that fingerprint and id.
-func (r *Replica) OutcomeOf(fingerprint wire.Fingerprint, id wire.RequestID) (wire.Result, bool) {
-	result, found := r.ids.find(fingerprint, id.Epoch)
+	result, found := r.ids.find(t.Fingerprint(), t.ID.Epoch)
 	return result, found && r.Holds() // Only the newest cut is compared with what was attested.
 }
 

@@ -38,18 +38,12 @@ func (x writeIndex) add(writes []wire.Write) {
 	*free = tag<<32 | uint64(len(writes))
 }
 
-// awaitedIndex returns the index of a write that b has and has not answered, or else -1.
-func (b *Batch) awaitedIndex(id wire.Fingerprint) int {
-	if len(b.waiters) == 0 {
-		return -1
-	}
-	index, _, _ := b.awaited.search(b.Body.Writes(), id)
-	return index
-}
-
 // await has a ticket wait for a write's outcome, and reports whether b has that write and has not answered it.
 func (b *Batch) await(id wire.Fingerprint, t Ticket) bool {
-	index := b.awaitedIndex(id)
+	if len(b.waiters) == 0 {
+		return false
+	}
+	index, _, _ := b.awaited.search(b.Body.Writes(), id)
 	if index >= 0 {
 		b.waiters = append(b.waiters, waiter{index, t})
 	}

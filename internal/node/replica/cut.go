@@ -19,7 +19,7 @@ import (
 // An idEntry is how one write ended.
 type idEntry struct {
 	id      wire.Fingerprint
-	outcome wire.Outcome // Refused stands for a failed condition, and Unknown for a withdrawal
+	outcome wire.Outcome // Refused stands for a failed condition
 }
 
 func compareID(e idEntry, id wire.Fingerprint) int {
@@ -31,11 +31,8 @@ func compareID(e idEntry, id wire.Fingerprint) int {
 
 func (e idEntry) result(epoch uint64) wire.Result {
 	r := wire.Result{Outcome: e.outcome, Epoch: epoch}
-	switch e.outcome {
-	case wire.Refused:
+	if e.outcome == wire.Refused {
 		r.Reason = wire.ConditionFailed
-	case wire.Unknown:
-		r.Outcome, r.Reason = wire.Refused, wire.Withdrawn
 	}
 	return r
 }
@@ -174,9 +171,7 @@ func (d *draft) add(b *Batch) {
 	for i := range writes {
 		w := &writes[i]
 		fresh[i] = idEntry{w.Fingerprint(), wire.Refused}
-		if w.Withdraws() {
-			fresh[i].outcome = wire.Unknown
-		} else if b.Applied[i] {
+		if b.Applied[i] {
 			if earlier := d.lastTo.swap(w, first+i); earlier != nil {
 				superseded = append(superseded, earlier.Fingerprint())
 			}

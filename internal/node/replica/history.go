@@ -36,7 +36,7 @@ func (r *Replica) judgeHistory(b *Batch) (known bool, _ error) {
 	mayCover := func(h wire.History) bool { return h.Covers(b.greatest) || h.Meets(b.least, b.greatest) }
 	if slices.ContainsFunc(all, mayCover) {
 		for i := range requests.Writes {
-			if h := all.Of(requests.Writes[i].Key, judged); h != nil && !requests.Writes[i].Withdraws() {
+			if h := all.Of(requests.Writes[i].Key, judged); h != nil {
 				return verdict(h, errUnversioned)
 			}
 		}

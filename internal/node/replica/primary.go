@@ -103,11 +103,7 @@ func (r *Replica) Close(partWork int) *Batch {
 	b := &Batch{Body: wire.Batch{Action: requests}}
 	size := r.closeWrites(b, requests, proofs)
 	if withParts {
-		withdrawn := r.takeWithdrawn(b)
 		size += r.closeParts(b, requests, proofs, partWork)
-		for _, p := range withdrawn {
-			r.parts.add(p)
-		}
 	}
 	if b.Requests() == 0 {
 		return nil
@@ -133,11 +129,7 @@ func (r *Replica) closeWrites(b *Batch, requests *wire.Requests, proofs *wire.Pr
 		if b.await(id, t) || slices.ContainsFunc(r.chain, func(b *Batch) bool { return b.await(id, t) }) {
 			continue
 		}
-		verdict := heldBack
-		if !r.awaitsPart(w) {
-			verdict = r.screen(id, w.ID.Epoch, oldest, &w.Proof, t)
-		}
-		switch verdict {
+		switch r.screen(id, w.ID.Epoch, oldest, &w.Proof, t) {
 		case heldBack:
 			r.intake[held], held = r.intake[taken], held+1
 			r.intakeBytes += w.Size()
@@ -162,7 +154,7 @@ type screening uint8
 
 const (
 	accepted screening = iota // it may go in the batch
-	heldBack                  // it waits for older ids to be recalled, or for a seal
+	heldBack                  // it waits for older ids to be recalled
 	answered
 )
 

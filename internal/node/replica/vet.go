@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -126,10 +125,8 @@ func (r *Replica) judge(b *Batch, d *draft) (known bool, _ error) {
 		var idEpoch uint64
 		if j := i - len(writes); j < 0 {
 			id, idEpoch = writes[i].Fingerprint(), writes[i].ID.Epoch
-			// The primary may have heard of the format first.
-			known = known && (!writes[i].Withdraws() || release.InUse() >= release.Five)
 		} else if id, idEpoch = parts[j].Fingerprint(), parts[j].ID.Epoch; b.Met[j] && d.entries.find(id) != nil {
-			return true, errReplay // It has failed its condition, or was withdrawn, earlier in this cut.
+			return true, errReplay // It has failed its condition earlier in this cut.
 		}
 		switch _, sealed := r.ids.find(id, idEpoch); {
 		case idEpoch > body.Judged:

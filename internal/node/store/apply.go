@@ -438,8 +438,6 @@ func meets(state *rows.Change, condition wire.Condition, valueHash *wire.Hash) b
 		return state.Deleted
 	case wire.IfValueHash:
 		return !state.Deleted && state.ValueHash == *valueHash
-	case wire.Never:
-		return false
 	}
 	return true
 }

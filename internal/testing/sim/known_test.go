@@ -11,8 +11,8 @@ import (
 
 // These scenarios show bugs that are still open.
 
-// A primary says that it refuses a write, and keeps it. The publisher has had no withdrawal sealed, as when no backup could seal one.
-func TestARefusedWriteThatWasNotWithdrawnIsNeverSealed(t *testing.T) {
+// A primary says that it refuses a write, and keeps it. Nothing that the publisher can send to others makes that refusal true.
+func TestAWriteThatAPrimaryCalledRefusedIsNeverSealed(t *testing.T) {
 	c := scenario(t, oneShard)
 	kept := c.newWrite(keyName(0))
 	for _, backup := range []wire.Peer{2, 3} {

@@ -234,10 +234,6 @@ func (c *cluster) apply(e *sealing, batches []*batch) {
 			c.takeParts(e, batches[k-1], b)
 		}
 		for i := range b.Writes() {
-			if b.Writes()[i].Withdraws() {
-				c.applyWithdrawal(e, b.Writes()[i].Fingerprint())
-				continue
-			}
 			w := c.writes[b.Writes()[i].Fingerprint()]
 			switch {
 			case w == nil:

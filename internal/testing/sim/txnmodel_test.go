@@ -34,10 +34,9 @@ type txn struct {
 	answers []wire.Result
 	answer  wire.Result // the first that decided it
 
-	epoch       uint64 // in which it was applied, or zero
-	withdrawnIn uint64
-	failedIn    []uint64 // the epochs in which some shard found a condition false
-	sealedBy    []*batch // for each operation
+	epoch    uint64   // in which it was applied, or zero
+	failedIn []uint64 // the epochs in which some shard found a condition false
+	sealedBy []*batch // for each operation
 }
 
 func (x *txn) String() string { return fmt.Sprintf("transaction %x", x.ID.Nonce[:tagBytes]) }
@@ -302,9 +301,6 @@ func (c *cluster) takeParts(e *sealing, offering, commit *batch) {
 	}
 	for i, part := range offering.Parts() {
 		x := c.txns[part.Fingerprint()]
-		if x != nil && x.withdrawnIn != 0 && commit.Commit().Taken.Has(i) {
-			c.Failf("R23: %v is withdrawn in epoch %d, and taken in epoch %d", x, x.withdrawnIn, e.header.Epoch)
-		}
 		if part.IsWrite && commit.Commit().Taken.Has(i) {
 			x = c.takeWrite(e, offering, &part)
 		}

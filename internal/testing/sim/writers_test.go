@@ -144,7 +144,7 @@ func (c *cluster) checkAnswer(from wire.Peer, w *write, r wire.Result) {
 	case r.Reason == wire.IDTooOld && !c.expired(w):
 		c.Failf("R7: %v calls the id of %v too old, which is of epoch %d, in epoch %d", from, w, w.ID.Epoch, c.epoch())
 	case r.Outcome == wire.Unknown:
-	case r.Outcome == wire.Refused && r.Reason != wire.ConditionFailed && r.Reason != wire.Withdrawn:
+	case r.Outcome == wire.Refused && r.Reason != wire.ConditionFailed:
 		if w.refusals++; w.refusals == w.attempts && w.fate.Epoch != 0 {
 			c.Failf("R6: %v is in epoch %d, though every attempt was refused", w, w.fate.Epoch)
 		}

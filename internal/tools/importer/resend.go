@@ -76,7 +76,7 @@ func (r *run) resend(ctx context.Context, e ending) bool {
 		p = &repeat{write: r.writeOf(e.Record)}
 		r.repeats[string(e.Key)] = p
 	}
-	if p.write.ResendOf.Epoch != e.ID.Epoch || p.failedAt.IsZero() { // A withdrawal changes only the nonce.
+	if p.write.ResendOf != e.ID || p.failedAt.IsZero() {
 		p.failedAt = time.Now()
 	}
 	if e.Outcome == client.Unknown && !p.inDoubt() {

@@ -13,7 +13,7 @@ import { serve } from "./server.js";
 
 const varint = (n) => (n < 128 ? [n] : [(n % 128) + 128, ...varint(Math.floor(n / 128))]);
 const OUTCOMES = ["unknown", "sealed", "superseded", "refused"];
-const REASONS = [undefined, "not_primary", "no_quorum", "overloaded", "recovering", "disk_full", "condition_failed", "bad_input", "forbidden", "rate_limited", "id_too_old", "timed_out", "memory_full", "conflict", "withdrawn"];
+const REASONS = [undefined, "not_primary", "no_quorum", "overloaded", "recovering", "disk_full", "condition_failed", "bad_input", "forbidden", "rate_limited", "id_too_old", "timed_out", "memory_full", "conflict"];
 
 /** A node's key, and a certificate that is its own authority. */
 const identity = (() => {
@@ -48,7 +48,7 @@ export function frameOf(verdict, indexes) {
  */
 export async function servePrimary(t, treat) {
   const server = createServer(identity, async (request, response) => {
-    const asked = { ...readRequest(await buffer(request)), path: request.url };
+    const asked = readRequest(await buffer(request));
     const verdict = await treat(asked, response);
     if (verdict) response.end(frameOf(verdict, Array(asked.count).keys()));
   });
