@@ -66,7 +66,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (520)
+## Bugs: fixed (524)
 
 ### Lost data
 
@@ -197,6 +197,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The recipe for a whole release could publish an empty one, for good](bugs/recipe-publishes-empty-release.md)
 - [A `readdress` that was refused had moved the machine's sealer to the wrong address all the same](bugs/refused-readdress-moves-sealer.md)
 - [A `restore` that is run again at once can name an epoch that lacks the records](bugs/restore-names-too-early-an-epoch.md)
+- [A retry calls an applied transaction refused](bugs/retry-calls-applied-txn-refused.md)
+- [A retry calls an applied write withdrawn](bugs/retry-calls-applied-write-withdrawn.md)
 - [A retried transaction named another epoch for its failed condition](bugs/retry-names-another-epoch.md)
 - [`put --retry-of` exited with 4 and said "nothing was written" of a write that was in the registry](bugs/retry-of-exits-refused.md)
 - [`put --retry-of` printed `refused` for an applied write, if the credential had expired meanwhile](bugs/retry-of-expired-credential.md)
@@ -447,6 +449,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node that had been paused refused valid writes as `bad_input`](bugs/late-node-calls-an-id-bad-input.md)
 - [A peer that had been a second late did not get all its grace](bugs/late-peer-loses-its-grace.md)
 - [A node that was down during an import and its pin stores the records twice, so on the advised disk it never becomes ready](bugs/late-pin-takes-room-twice.md)
+- [A late retry of a failed condition ends unknown](bugs/late-retry-of-failed-condition-is-unknown.md)
 - [A leader gave way on a complaint about a partition that had ended](bugs/leader-gives-way-on-a-stale-complaint.md)
 - [`get --keys-from` drops U+FEFF from the start of any key, and proves another key absent](bugs/listed-key-loses-its-mark.md)
 - [A spare number whose slice of the opening key is lost keeps a full shard from ever splitting](bugs/lost-spare-slice-stops-splits.md)
@@ -504,6 +507,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`serve` and `ready` passed over a node whose volume was not mounted, so a rolling restart took every node down](bugs/ready-skips-missing-process.md)
 - [`/readyz` turned 503 on every node once the sealers stopped, so a load balancer dropped nodes that still served reads](bugs/readyz-fails-without-sealers.md)
 - [Behind a front, `--at` refused a time that had just passed](bugs/recent-time-refused-behind-a-front.md)
+- [Refused writes pass a publisher's rate](bugs/refused-writes-pass-the-rate.md)
 - [A witness that fails for five seconds fails reads, above all beside a silent relay](bugs/relay-is-not-asked-after-a-witness-failed.md)
 - [`shardroot_cluster_nodes_down` counted every removed node, for ever](bugs/removed-node-counted-down.md)
 - [Two credentials of one name did not share a rate if their rates differed, so lowering a rate raised it](bugs/renewed-name-adds-its-rates.md)
