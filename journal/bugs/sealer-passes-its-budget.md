@@ -9,6 +9,15 @@ Found by: a tester (a model)
 
 **Fix.** The cache gets half of what the shards leave of the budget. A sealer refuses to start with less than 16 KiB of live memory for each shard in its log, and names the budget that it needs.
 
+On an idle machine of 32 cores, 70 s of the tester's load ran on bcc03b26 and 4d2a5368 in turns:
+
+| | bcc03b26 | 4d2a5368 |
+|---|---|---|
+| Most resident, MiB of 256 | 390, 398, 387 | 240, 237, 240 |
+| Writes late or failed in the last 20 s, % | 20, 17, 18 | 0, 3, 1 |
+
+On a heavily overloaded machine the budget held too, but nearly all writes were late. Queues are not yet sized by the budget, and no test covers the refusal.
+
 **Test.** `TestPastEpochsKeepToTheBudget`.
 
 **Cost.** A small sealer reads past epochs from its disk more often.
