@@ -28,6 +28,10 @@ const RECORDS = [
 
 let cluster, loaded;
 const connect = (options) => Client.create({ registryKey: cluster.registryKey, nodes: cluster.urls.slice(0, 1), ...options });
+const passOn = async (url) => {
+  const response = await fetch(cluster.urls[0] + url.pathname + url.search);
+  return { status: response.status, body: await response.text() };
+};
 
 before(async () => {
   cluster = await startCluster();
@@ -171,7 +175,7 @@ test("reads that run out of time in a queue take turns", async (t) => {
   let queue = Promise.resolve();
   const front = await serve(async (url, request) => {
     if (url.pathname === "/v1/key") await (queue = queue.then(() => request.socket.destroyed || sleep(250)));
-    return { body: await (await fetch(cluster.urls[0] + url.pathname + url.search)).text() };
+    return passOn(url);
   });
   t.after(front.close);
   const client = await connect({ nodes: undefined, front: front.url, timeoutMs: 3000 });
@@ -191,7 +195,7 @@ test("a crowd of reads of large values thins out until a node takes it", async (
       await sleep(500);
       underWay--;
     }
-    return { body: await (await fetch(cluster.urls[0] + url.pathname + url.search)).text() };
+    return passOn(url);
   });
   t.after(front.close);
   const value = "x".repeat(1e6);
@@ -233,7 +237,7 @@ test("reads that wait for a node that is away hold up no others", async (t) => {
   const seed = await serve(async (url) => {
     if (url.searchParams.get("key_hex") === "00") return { status: 421, body: { error: "not_held", message: "", nodes: [{ url: `http://127.0.0.1:${away.address().port}` }] } };
     url.searchParams.delete("local");
-    return { body: await (await fetch(cluster.urls[0] + url.pathname + url.search)).text() };
+    return passOn(url);
   });
   const over = new AbortController();
   setMaxListeners(0, over.signal);
