@@ -12,7 +12,7 @@ followed doubled the rate of seals. Nodes that caught up from a learner were sen
 **A partial fix.** A strained node [orders its work](../recovery-under-load.md). The tests are in `internal/testing/sim/strain_test.go`, with `TestCatchingUpFromANewCopyDoesNotCopyTheShard`
 and `TestARationTurnsAwayOnlyACrowdOfColdReads`. Each covers one cause. The collapse itself was reproduced only by hand, with real processes.
 
-**It is not fixed.** With those changes, 60 machines regained the limits in one run, after about 270 s. At [the full size on slower machines](../full-size.md#the-third-faults), which missed the limits even without a fault,
+**That was not enough.** With those changes, 60 machines regained the limits in one run, after about 270 s. At [the full size on slower machines](../full-size.md#the-third-faults), which missed the limits even without a fault,
 the sealers kept their leader and nothing was lost. But the slowest write took 215 s. After seven minutes 62% of the acknowledgements were late, and 3,000 shards a minute still failed over.
 [Copies](copies-make-acknowledgements-late.md) for machines that stay off also keep some writes late.
 
