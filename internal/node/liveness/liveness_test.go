@@ -35,6 +35,7 @@ func TestHowLongAPeerHasLeft(t *testing.T) {
 	}{
 		"never heard":        {func(*run) {}, Silence},
 		"punctual":           {func(r *run) { r.pulses(9, beat, well) }, beat + pulseGrace},
+		"a little late":      {func(r *run) { r.pulses(1, beat, well); r.now += beat + time.Second/2; r.Hear(r.now) }, beat + pulseGrace + time.Second},
 		"once late":          {late, beat + pulseGrace + 2*time.Second},
 		"late, and given up": {func(r *run) { late(r); new(Peer).GiveUp(&r.Peer) }, beat + pulseGrace},
 		"stuck":              {func(r *run) { r.pulses(int(maxUnwell/beat), beat, wire.Pulse{Epoch: 1, Stuck: true}) }, maxUnwell % beat},
