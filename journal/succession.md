@@ -32,6 +32,22 @@ One run of 48 real nodes and 4,096 shards, on six cores of a busy machine, had 7
 
 Only the last of the rejected ones was built. The cost is that while the budget is spent, a machine that loses power is replaced after 6 s and not one. Shards also return more slowly to a node that stalled. Speed was not measured.
 
+## A node that runs now and then
+
+Such a node is heard too often to be gone, and its backups learn to wait for it, so with the budget spent [it kept its shards](bugs/stuttering-primary-keeps-its-shards.md).
+Each cell has the slowest write in the simulation, for one seed.
+
+| Stopped, then running | At first | A sum of pauses that running drains | The length of a spell of pauses |
+|---|--:|--:|--:|
+| 3 s, 30 ms | 32.8 s | 12.8 s | 9.7 s |
+| 2.5 s, 300 ms | 52.6 s | 17.3 s | 11.8 s |
+| 5 s, 100 ms | 18.0 s | 14.0 s | 14.0 s |
+| 600 ms, 10 ms | 4.4 s | 5.8 s | 5.8 s |
+
+The last column was taken. In both the node measures itself, since only it can tell its own pauses from a peer's, and one that lies gives up only its own shards.
+Letting the 8 s with nothing sealed run on through lapses was not built: a trace showed no complaint at all for 13 s, and idle shards would have moved outside the budget.
+The first build moved 78 shards when all nodes stuttered together, because those that recovered first blamed the rest. A backup now believes the flag only once it is steady itself.
+
 ## A censor that orders only the appeals
 
 Backups see the same whether the primary dropped a write, or the publisher never sent it. So either a censor stays, or a publisher can move a shard. We chose the second, and bounded it: one shard, after a minute of appeals, to a healthy member that is not banned, within the budget.

@@ -21,12 +21,15 @@ func (n *Node) complain(s *shard) {
 		}
 	}
 	behind := c.Late && n.behind(s)
-	c.Behind = behind || n.late()
+	c.Behind = behind || n.late() || n.peers.absence.Stutters()
 	c.Able = s.Ready() && s.Holds() && !n.stuckIn(s) && s.quorum && (s.Leads() || !behind) && !n.givesWay(s)
 	if p := n.peers.byID[state.Primary]; p != nil {
 		c.Gone, c.Heard = p.Broken() || p.lacks(s.Shard()), p.Heard(n.env.Now())
 	} else {
 		c.Gone = !s.Leads() || !s.Ready() || n.full() || n.declines(s)
+	}
+	if n.primaryStutters(s) {
+		c.Gone, c.Able = true, c.Able && !s.Leads()
 	}
 	n.session.report.Complaints = append(n.session.report.Complaints, c)
 }
@@ -46,10 +49,22 @@ func (n *Node) behind(s *shard) bool {
 // primaryFails reports whether the primary of s seems unable to lead it.
 func (n *Node) primaryFails(s *shard) bool {
 	state := s.State()
+	if n.primaryStutters(s) {
+		return true
+	}
 	if state.Primary == n.config.Self {
 		return !s.Leads() || n.stuckIn(s) || !s.quorum
 	}
 	p := n.peers.byID[state.Primary]
 	// A primary that hears no backup refuses writes, however well it is heard.
 	return p == nil || n.failing(p) || p.lacks(s.Shard()) || p.Pulse.Boot != 0 && p.Pulse.Boot != state.PrimaryBoot
+}
+
+// primaryStutters reports whether the primary of s says that it runs too seldom. A backup that
+// stutters too would do no better, as when the two share a host.
+func (n *Node) primaryStutters(s *shard) bool {
+	if p := n.peers.byID[s.State().Primary]; p != nil {
+		return p.Pulse.Stutters && n.peers.absence.Steady()
+	}
+	return s.Leads() && n.peers.absence.Stutters()
 }

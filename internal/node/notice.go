@@ -146,7 +146,7 @@ func (n *Node) setState(s *shard, old wire.ShardState, state *wire.ShardState) b
 // reportHealth adds the once-an-epoch part to the next report.
 func (n *Node) reportHealth() {
 	r := &n.session.report
-	r.HasHealth, r.Stuck, r.Unready, r.Stalled, r.Loads = true, n.unfit(), nil, nil, nil
+	r.HasHealth, r.Stuck, r.Unready, r.Stalled, r.Loads = true, n.unfit() || n.peers.absence.Stutters(), nil, nil, nil
 	r.Cores, r.Found = uint32(n.env.Cores()), n.recovery.ReviewListings()
 	r.Room, r.MemoryRoom = n.roomLeft(), n.memoryLeft()
 	reads := n.heat.takeEpoch()

@@ -65,8 +65,9 @@ type peers struct {
 	writes  uint64 // a fading sum of those taken
 	// reviewAt is when the first peer that stays silent will be taken for dead.
 	reviewAt time.Duration
-	debtsAt  time.Duration // the last review of their debts
-	aidBytes int64         // of the aids that the shards hold, counted afresh at each review
+	debtsAt  time.Duration    // the last review of their debts
+	aidBytes int64            // of the aids that the shards hold, counted afresh at each review
+	absence  liveness.Absence // this node's own
 }
 
 func (ps *peers) due() time.Duration { return min(ps.pulseAt, ps.reviewAt) }
@@ -145,13 +146,16 @@ func (n *Node) able(id wire.Peer, shard uint32) bool {
 
 func (p *peer) lacks(shard uint32) bool { return lists(p.Pulse.Unready, shard) }
 
-// excusePause keeps a process that was itself paused from blaming its peers, or its disk.
-func (n *Node) excusePause(gap time.Duration) {
-	if gap > pauseThreshold {
-		n.log.waitingSince = min(n.log.waitingSince+gap, n.env.Now())
-		for _, p := range n.peers.ordered {
-			p.Excuse(gap, n.env.Now())
-		}
+// noteGap takes the time between two ticks. A process that was paused blames itself, and not its peers or its disk.
+func (n *Node) noteGap(gap time.Duration) {
+	if gap <= pauseThreshold {
+		n.peers.absence.Run(gap)
+		return
+	}
+	n.peers.absence.Pause(gap)
+	n.log.waitingSince = min(n.log.waitingSince+gap, n.env.Now())
+	for _, p := range n.peers.ordered {
+		p.Excuse(gap, n.env.Now())
 	}
 }
 
@@ -265,6 +269,7 @@ func (n *Node) tickPeers() {
 		p.led, p.out.Pulse = now < p.reliesUntil, &wire.Pulse{
 			Boot: n.boot, Count: n.peers.pulses, Epoch: n.epoch, MaxShardBytes: n.config.MaxShardBytes, Starting: n.strain.starting,
 			BusyPercent: n.meter.pace.BusyPercent, SlowDisk: n.slowDisk(), Stuck: n.stuck(), Lack: n.lack(), Deaf: n.silent(p), Silent: silent,
+			Stutters: n.peers.absence.Stutters(),
 		}
 	}
 	for _, s := range n.ordered {

@@ -4,29 +4,22 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
-// stutter pauses some nodes once, and then lets another run for only 30 ms in every 3 s, as one that swaps might.
-// It returns an error if a write waits for much longer than the 8 s after which any member may take a shard.
-func stutter(t *testing.T, pausedOnce int) error {
-	t.Helper()
-	const stop, run, patience = 3 * time.Second, 30 * time.Millisecond, 15 * time.Second
-	c := newCostly(t)
-	c.loadFactor = 0
-	c.Run(10 * time.Second)
-	for i := range pausedOnce {
-		c.nodes[3*i].Pause(stop)
-	}
-	c.Run(stop + c.interval)
+// A rhythm is that of a process that runs only now and then, as one that swaps might.
+type rhythm struct{ stop, run time.Duration }
+
+// stutter keeps some nodes to a rhythm for 40 s, and returns how long the slowest write of that time took.
+func (c *costly) stutter(r rhythm, nodes ...*process) (slowest time.Duration) {
 	first := len(c.sent)
-	for range 12 {
-		c.nodes[1].Pause(stop)
-		c.Run(stop + run)
+	for range 40 * time.Second / (r.stop + r.run) {
+		for _, p := range nodes {
+			p.Pause(r.stop)
+		}
+		c.Run(r.stop + r.run)
 	}
-	judged, slowest := c.sent[first:], time.Duration(0)
-	c.Run(patience)
+	judged := c.sent[first:]
+	c.Run(15 * time.Second)
 	for _, w := range judged {
 		end := c.Now()
 		if w.decided() {
@@ -34,21 +27,46 @@ func stutter(t *testing.T, pausedOnce int) error {
 		}
 		slowest = max(slowest, end-w.bornAt)
 	}
-	t.Logf("the slowest of %d writes took %v", len(judged), slowest)
-	if slowest > patience {
-		return fmt.Errorf("a write waited for %v", slowest)
-	}
-	return nil
+	return slowest
 }
 
+// No write may wait much longer than the 8 s after which any member may take a shard. Three nodes that pause once spend the budget.
 func TestAStutteringPrimaryLosesItsShards(t *testing.T) {
 	t.Parallel()
-	t.Run("within the budget", func(t *testing.T) {
-		if err := stutter(t, 0); err != nil {
-			t.Error(err)
-		}
-	})
-	t.Run("with the budget spent", func(t *testing.T) {
-		known.Bug(t, "stuttering-primary-keeps-its-shards", stutter(t, 3))
-	})
+	const ms = time.Millisecond
+	for _, tc := range []struct {
+		rhythm
+		pausedOnce int
+	}{
+		{rhythm{3000 * ms, 30 * ms}, 0},
+		{rhythm{3000 * ms, 30 * ms}, 3},
+		{rhythm{5000 * ms, 100 * ms}, 3},
+		{rhythm{2500 * ms, 300 * ms}, 3},
+		{rhythm{3000 * ms, 1000 * ms}, 3},
+		{rhythm{600 * ms, 10 * ms}, 3},
+	} {
+		t.Run(fmt.Sprintf("for %v after each %v, when %d have paused", tc.run, tc.stop, tc.pausedOnce), func(t *testing.T) {
+			c := newCostly(t)
+			c.loadFactor = 0
+			c.Run(10 * time.Second)
+			for i := range tc.pausedOnce {
+				c.nodes[3*i].Pause(3 * time.Second)
+			}
+			c.Run(3*time.Second + c.interval)
+			slowest := c.stutter(tc.rhythm, c.nodes[1])
+			if t.Logf("the slowest write took %v", slowest); slowest > 15*time.Second {
+				t.Fail()
+			}
+		})
+	}
+}
+
+func TestNodesThatStutterTogetherDoNotPassShardsAround(t *testing.T) {
+	c := newCostly(t)
+	c.loadFactor = 0
+	c.Run(10 * time.Second)
+	slowest := c.stutter(rhythm{900 * time.Millisecond, 100 * time.Millisecond}, c.nodes...)
+	if c.moves > 0 || slowest > 15*time.Second {
+		t.Errorf("%d shards moved, and the slowest write took %v", c.moves, slowest)
+	}
 }
