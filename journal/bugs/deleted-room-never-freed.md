@@ -1,14 +1,20 @@
 # Scattered deletes freed no room, so a full registry went on refusing puts
-State: open
+State: fixed
 Kind: hang
-Found by: an independent tester of the store
+Found by: an independent tester of the store (a model)
 
-A table was folded for its garbage only once a quarter of it was deleted, however short the node was. Deletions are tiny in the log, and
-the puts that would have called for folds were refused.
+**How it showed.** Every sixth record was deleted from a full registry, and puts were still refused. After a first fix they resumed, but a node freed under half of the room at times, and one with room to spare freed none.
 
-With under 128 MiB to spare, which is where a node stops being short, any garbage is now worth a fold, the best yield first.
+**Causes.**
 
-Test: `TestScatteredDeletesFreeTheirRoomOnceItIsScarce`. In the script, 68 MiB of deletes now free 23 to 83 MiB, and puts resume. Those folds end when the room is no longer scarce, so how much they free depends on how full the disk was.
-Cost: a node that is short of room rewrites tables for little gain.
+- A table was folded only once a quarter of it was deleted. The rule is an eighth, but garbage was halved in case some of it was still in the window, even when none was.
+- Less than that stayed for ever. The first fix folded it while room was scarce, so the amount freed depended on where that state ended. That is why the script failed only at times, and we found no sign of a regression.
+- Rows that came during a fold were carried over without the garbage that they had made.
+- The log is freed from its oldest end, so one pending row of an idle shard could keep a log of three quarters of the tables.
 
-**What is left.** A node with room to spare still frees little, and on bcc03b26 a full one [freed under half](three-old-scripts-fail-at-times.md). `TestKnownScatteredDeletesFreeTheirRoom` shows it.
+**Fix.** Garbage counts in full once its rows have left the window, and [gains weight as it waits](../thin-garbage.md). It survives a fold that runs beside it. Expired log goes once that frees more than the folds for it would write.
+
+**Tests.** `TestThinGarbageGoesInTimeThoughThereIsRoom`, `TestOneIdleShardDoesNotKeepTheLogOfTheOthers` and `TestScatteredDeletesFreeTheirRoomOnceItIsScarce`. Nothing tests the third cause.
+They replace `TestKnownScatteredDeletesFreeTheirRoom`, which could never pass: it measured `data/store`, and the store is in `data/pages`.
+
+**Cost.** A node that is short of room, or lightly written, rewrites tables for little gain. Speed is not measured.

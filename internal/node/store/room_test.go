@@ -34,6 +34,72 @@ func TestScatteredDeletesFreeTheirRoomOnceItIsScarce(t *testing.T) {
 	}
 }
 
+func TestThinGarbageGoesInTimeThoughThereIsRoom(t *testing.T) {
+	const records, valueBytes = 6000, 400
+	for _, test := range []struct {
+		name           string
+		step, prunes   int
+		value          []byte
+		keepsOnWriting bool
+	}{
+		{"a sixth deleted", 6, 1, nil, false},
+		{"a fiftieth deleted", 50, 100, nil, false},
+		{"a fiftieth shortened", 50, 100, []byte("v"), false},
+		{"a tenth deleted, beside light writes", 10, 100, nil, true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			options := testOptions(32, 32, 32)
+			options.MemoryBytes = 8 << 20
+			s := openStore(t, newSmallDisk(1<<30), options)
+			v := s.Empty(0, nil, nil)
+			write := func(first, step int, value []byte) {
+				var writes []wire.Write
+				for i := first; i < records; i += step {
+					writes = append(writes, puts(i, i+1, value)...)
+				}
+				v = seal(t, s, v, writes)
+			}
+			write(0, 1, make([]byte, valueBytes))
+			s.Prune(0, v.Seq(), nil)
+			tidy(t, s)
+			before := s.Stats().TableBytes
+			write(0, test.step, test.value)
+			for i := range test.prunes {
+				oldest := v.Seq()
+				if test.keepsOnWriting {
+					write(0, 100, []byte{byte(i)})
+				}
+				s.Prune(0, oldest, nil)
+				tidy(t, s)
+			}
+			if freed, want := before-s.Stats().TableBytes, int64(records/test.step*valueBytes*9/10); freed < want {
+				t.Errorf("%d bytes were freed, want %d", freed, want)
+			}
+		})
+	}
+}
+
+func TestOneIdleShardDoesNotKeepTheLogOfTheOthers(t *testing.T) {
+	const records = 6000
+	options := testOptions(32, 32, 32)
+	options.MemoryBytes = 1 << 20
+	s := openStore(t, newSmallDisk(1<<30), options)
+	v := seal(t, s, s.Empty(0, nil, nil), puts(0, records, make([]byte, 1000)))
+	settle := func() int64 {
+		tidy(t, s)
+		s.Prune(0, v.Seq(), nil)
+		tidy(t, s)
+		return s.Stats().TableBytes + s.Stats().LogBytes
+	}
+	before := settle()
+	seal(t, s, s.Empty(1, nil, nil), puts(0, 1, []byte("idle")))
+	v = seal(t, s, v, puts(records, records+records/2, make([]byte, 1000)))
+	v = seal(t, s, v, puts(records, records+records/2, nil))
+	if after := settle(); after > before+before/10 {
+		t.Errorf("records that came and went took the store from %d bytes to %d", before, after)
+	}
+}
+
 func TestDeletesThatARepairBringsFreeTheirRoom(t *testing.T) {
 	const records = 600
 	for _, byChanges := range []bool{true, false} {

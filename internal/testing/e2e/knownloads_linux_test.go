@@ -3,8 +3,6 @@ package e2e
 import (
 	"context"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -109,37 +107,4 @@ func TestKnownGrownPagesKeepToTheBudget(t *testing.T) {
 		}
 	}
 	known.BugAtTimes(t, "grown-pages-pass-memory", shown)
-}
-
-func TestKnownScatteredDeletesFreeTheirRoom(t *testing.T) {
-	onlyIfAsked(t)
-	const records, valueBytes = 1800, 128 << 10
-	c := Start(t, func(o *devcluster.Options) {
-		o.Nodes, o.MemoryBytes, o.Spec.Shards, o.Spec.Scaling.MaxShards, o.Spec.WindowEpochs = 3, 256<<20, 1, 1, 10
-	})
-	storedAfter := func(step int, w client.Write) (bytes int64) {
-		var writes []client.Write
-		for i := 0; i < records; i += step {
-			w.Key = fmt.Appendf(nil, "%05d", i)
-			writes = append(writes, w)
-		}
-		_, err := c.Client.Write(t.Context(), writes...)
-		Check(t, err)
-		for range 60 {
-			_, err = c.Client.Put(t.Context(), []byte("probe"), nil)
-			Check(t, err)
-		}
-		Check(t, filepath.Walk(c.Nodes[0].Folder.Path("data/store"), func(_ string, info fs.FileInfo, err error) error {
-			if err == nil { // A file may go meanwhile.
-				bytes += info.Size()
-			}
-			return nil
-		}))
-		return bytes
-	}
-	var shown error
-	if freed := storedAfter(1, client.Write{Value: make([]byte, valueBytes)}) - storedAfter(6, client.Write{Delete: true}); freed < records/12*valueBytes {
-		shown = fmt.Errorf("deleting %d MiB freed %d", records/6*valueBytes>>20, freed>>20)
-	}
-	known.BugAtTimes(t, "deleted-room-never-freed", shown)
 }
