@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (31)
+## Bugs: open (30)
 
 ### Lost data
 
@@ -25,7 +25,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Hang
 
-- [Scattered deletes freed no room, so a full registry went on refusing puts](bugs/deleted-room-never-freed.md)
 - [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
 
 ### Broken promise
@@ -66,7 +65,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (525)
+## Bugs: fixed (526)
 
 ### Lost data
 
@@ -272,6 +271,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In a browser far from its seed, a crowd of reads for a silent shard held up reads of all others](bugs/browser-gets-wait-behind-a-silent-shard.md)
 - [A C worker that followed the manual hung after a fork](bugs/c-worker-hangs-after-a-fork.md)
 - [Steady transactions held up every drain and rolling restart](bugs/commit-batches-hold-up-drains.md)
+- [Scattered deletes freed no room, so a full registry went on refusing puts](bugs/deleted-room-never-freed.md)
 - [`drain` did not end while a shard was written, if the member chosen to lead it was always the last to attest](bugs/drain-waits-for-a-far-member.md)
 - [A drain never ends while a sealer of the earlier release leads](bugs/drain-waits-under-an-earlier-leader.md)
 - [Sealers that were 100 ms or more apart split the vote again and again, so one dead leader stopped roots for up to a minute](bugs/election-over-long-links.md)
@@ -738,6 +738,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Ordinary hosts](surroundings.md)
 - [Keeping the limits on full cores](tails.md)
 - [Curve work that waits for a reader](term-checks.md)
+- [When a little garbage is worth a fold](thin-garbage.md)
 - [Trails: a keeper takes only marks that extend its own](trails.md)
 - [Transactions in the sealers and the clients](transaction-clients.md)
 - [Transactions across shards](transactions.md)
