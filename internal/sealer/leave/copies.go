@@ -116,8 +116,7 @@ func (f *Facts) LeftToNodes(archive wire.Peer, end uint64) wire.EpochSet {
 	return f.State.OnlyIn(archive, f.vouched).Within(wire.Epochs{First: f.State.WindowStart(), End: end})
 }
 
-// archiveStops objects only while an archive of the same keys is down. One that is up
-// is not ready until it has all that it can get, and an only archive must be allowed a restart.
+// archiveStops wants each epoch of p on another archive that is up. An only archive must be allowed a restart.
 func (d *departure) archiveStops(p wire.Peer) error {
 	all := d.State.Directory()
 	going := all.Find(p)
@@ -140,6 +139,9 @@ func (d *departure) archiveStops(p wire.Peer) error {
 		}
 		if len(staying) > 0 && len(down) > 0 && (len(alone) > 0 || !served && all.Up(going)) {
 			return fmt.Errorf("no archive that is up would have some keys' past: first start or remove %v", wire.Names(down))
+		}
+		if len(staying) > 0 && len(alone) > 0 {
+			return fmt.Errorf("%v has yet to copy epoch %d from %v", staying[0], alone[0].First, p)
 		}
 	}
 	return nil

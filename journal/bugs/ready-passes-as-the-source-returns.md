@@ -1,0 +1,14 @@
+# `ready` passed on an emptied archive the moment that the other one returned
+State: fixed
+Kind: lost data
+Found by: a tester (a model) who tried the operator's tools
+Test: `TestTheNextMachineGoesOnlyIfNoDutyNeedsIt`
+
+**How it showed.** One of two archives got a new disk while the other was down. `ready` waited, and passed within a second of the other's start,
+before any past was copied. The other then got its new disk, and the past was gone.
+
+**Cause.** The sealers objected only while an archive was down, and left the rest to the archive's own word. That word was from before the other's return.
+
+**Fix.** The sealers object whenever an epoch is on only one of several archives.
+
+**Cost.** While a second archive copies the past, `ready` waits on other machines too, and says why.
