@@ -1,11 +1,15 @@
-# A machine whose clock is years ahead refuses its peers' valid certificates
-State: open
+# A machine whose clock was years ahead refused its peers' valid certificates
+State: fixed
 Kind: broken promise
 Found by: the authors, by reading
+Test: `TestCertificatesExpireOnlyByTheRootsTimeToo`
 
-**How it shows.** Calls between processes fail with `certificate has expired` if the clock of either is past the end of the other's certificate. By default that takes an error of 20 months or more.
+**How it showed.** Calls between processes failed with `certificate has expired` if the clock of either was past the end of the other's certificate. By default that took an error of 20 months or more.
 
-**Cause.** `net/transport` and `pki.Credential.ClientConfig` go by the machine's clock. [The write port goes by the registry's time](wrong-clock-refuses-good-credentials.md), but between peers one root from far in the future
-would then part all processes for good. Taking the earlier of the two times would avoid that. No fix has been tried.
+**Cause.** The peer port went by the machine's clock. [The write port goes by the registry's time](wrong-clock-refuses-good-credentials.md), but between peers one root from far in the future
+would then part all processes for good.
 
-**Test.** `TestPeersWhoseClocksAreYearsAheadConnect` is expected to fail. With a fix it must also give the transports the registry's time.
+**Fix.** A certificate expires once both the machine's clock and the newest root are past its end. A sealer checks an operator's again after it has caught up.
+A process still refuses to start if its own certificate has ended by its clock, since it has no root to go by then. That message names the clock.
+
+**Cost.** A process that has no root yet admits a peer whose certificate has expired, if its key is not revoked. An archive reads one root for each handshake.

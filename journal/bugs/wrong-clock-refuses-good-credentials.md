@@ -14,8 +14,7 @@ handshake, which allows for `maxClockSkew`, a day, and only at a certificate's s
 **Fix.** Both checks of the write port go by `Service.RegistryTime`: the newest root's time plus its age. Since that root came, it counts by [the machine's uptime](corrected-clock-refuses-credentials.md), so a machine that was suspended
 does not take an expired credential. And no process or Go client refuses a certificate as not yet valid: none is issued for later, so that only ever showed a slow clock. That also lets a slow sealer admit a new operator or node.
 
-**Not done.** The peer port still [lets certificates expire by the machine's clock](peer-port-expires-by-its-own-clock.md). By the registry's time, one root from far in the future would make all processes refuse each other, and so never get a better one.
-Peers renew with a third of their lifetime left, which by default is 20 months.
+The peer port had [the same mistake](peer-port-expires-by-its-own-clock.md).
 
 **Test.** `TestCredentialsExpireByTheRegistrysTime` and `TestAServersClockEndsCertificatesAndDelaysNone`. The tester's script, which shifts the time of one process, passes with a slow clock and a fast one, as does its control.
 

@@ -42,6 +42,7 @@ func (p *process) openArchive(ctx context.Context) (machine.Machine, http.Handle
 	if err != nil {
 		return nil, nil, err
 	}
+	p.gate.archive.Store(a)
 	go a.Run(ctx)
 	go p.watchStanding(ctx, a.InService)
 	site := api.NewArchive(api.Process{

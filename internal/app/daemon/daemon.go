@@ -98,7 +98,10 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 		return err
 	}
 
-	config := transport.Config{Credential: p.credential, Log: p.Log, Proxy: p.PeerProxy, Admit: p.gate.admit, Host: p.host, StrangerBytes: p.MemoryBytes / peerPortShare}
+	config := transport.Config{
+		Credential: p.credential, Log: p.Log, Proxy: p.PeerProxy, Admit: p.gate.admit, RootTime: p.gate.rootTime,
+		Host: p.host, StrangerBytes: p.MemoryBytes / peerPortShare,
+	}
 	config.Greeting, config.Greeted = p.greeting(), p.greeted
 	open := p.openNode
 	if p.Self.ID.IsSealer() {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/archivist"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -36,6 +37,7 @@ type gate struct {
 	revoked atomic.Pointer[pki.Revocations]
 	desk    atomic.Pointer[admin.Desk]    // only a sealer's
 	reads   atomic.Pointer[reads.Service] // only a node's
+	archive atomic.Pointer[archivist.Archive]
 
 	mu      sync.RWMutex
 	folder  registry.Process
@@ -208,6 +210,16 @@ func (g *gate) registryTime() time.Time {
 		return service.RegistryTime()
 	}
 	return time.Time{}
+}
+
+// rootTime is transport.Config.RootTime.
+func (g *gate) rootTime() time.Time {
+	if state := g.ledger(); state != nil {
+		return time.UnixMilli(state.UnixMilli)
+	} else if a := g.archive.Load(); a != nil {
+		return a.RootTime()
+	}
+	return g.registryTime()
 }
 
 // host passes a visitor on to a sealer's desk.

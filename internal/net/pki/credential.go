@@ -144,13 +144,18 @@ func KnownServer(c *Credential, key wire.Hash) *tls.Config {
 // ClientConfig returns a TLS configuration that connects only to a server of
 // the authority's whose identity is wanted.
 func (c *Credential) ClientConfig(wanted func(Identity) bool) *tls.Config {
+	return c.ClientConfigAt(time.Now, wanted)
+}
+
+// ClientConfigAt is ClientConfig with the clock by which the server's certificate expires.
+func (c *Credential) ClientConfigAt(now func() time.Time, wanted func(Identity) bool) *tls.Config {
 	return &tls.Config{
 		MinVersion:           tls.VersionTLS13,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.current.Load(), nil },
 		// This turns off the check by host name. VerifyConnection checks the chain and the identity.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			id, err := c.verify(state.PeerCertificates, x509.ExtKeyUsageServerAuth, time.Now())
+			id, err := c.verify(state.PeerCertificates, x509.ExtKeyUsageServerAuth, now())
 			if err == nil && !wanted(id) {
 				err = fmt.Errorf("pki: reached %v, which is not the wanted server", id)
 			}

@@ -38,7 +38,7 @@ func (t *Transport) dial(to wire.Peer, addr, protocol string) (*tls.Conn, error)
 	if err != nil {
 		return nil, err
 	}
-	config := t.config.Credential.ClientConfig(func(id pki.Identity) bool { return id.Peer() == to })
+	config := t.config.Credential.ClientConfigAt(t.now, func(id pki.Identity) bool { return id.Peer() == to })
 	config.NextProtos, config.DynamicRecordSizingDisabled = append([]string{protocol}, ungreetingProtocols...), true
 	if t.config.Credential.Identity().Peer().IsSealer() {
 		config.ServerName = sealerHint

@@ -66,6 +66,8 @@ type Config struct {
 	// Admit, if set, says why the holder of a key may not speak as a peer. It is
 	// asked for every message, so a refusal ends open connections too.
 	Admit func(p wire.Peer, key wire.Hash) error
+	// RootTime, if set, returns the time of the newest root, or zero if there is none yet.
+	RootTime func() time.Time
 	// QueueBytes, unless zero, is how much may wait to be sent to one peer.
 	QueueBytes int
 	// StrangerBytes, unless zero, is the memory for connections that are not yet known to be a peer's.
@@ -172,7 +174,7 @@ func (t *Transport) Learn(peers []wire.PeerInfo) {
 // Serve accepts peers' connections until the Transport's context ends, and closes l.
 func (t *Transport) Serve(l net.Listener) {
 	context.AfterFunc(t.ctx, func() { l.Close() })
-	config := t.config.Credential.ServerConfig(tls.RequireAnyClientCert, time.Now)
+	config := t.config.Credential.ServerConfig(tls.RequireAnyClientCert, t.now)
 	config.NextProtos, config.DynamicRecordSizingDisabled = append([]string{streamProtocol, callProtocol}, ungreetingProtocols...), true
 	if t.config.Host != nil {
 		config.NextProtos = append(config.NextProtos, visitProtocols...)
@@ -302,4 +304,13 @@ func (t *Transport) encode(prefix []byte, m wire.Message) []byte {
 	*buffer = wire.Append(append((*buffer)[:0], prefix...), m)
 	t.Stats.SentBytes.Add(uint64(len(*buffer)))
 	return spare.Copy(*buffer)
+}
+
+// now is the time by which certificates expire. Either the machine's clock or the roots' may be years
+// ahead, so it is the earlier. A process that has no root yet can get one only from its peers.
+func (t *Transport) now() time.Time {
+	if t.config.RootTime == nil {
+		return time.Now()
+	}
+	return slices.MinFunc([]time.Time{time.Now(), t.config.RootTime()}, time.Time.Compare)
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/net/pki/pkitest"
 	"github.com/shardroot/shardroot/internal/net/transport"
-	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/netfault"
 )
 
@@ -59,10 +58,10 @@ func (e *end) Answer(from wire.Peer, request wire.Message) (wire.Message, error)
 }
 
 func start(t testing.TB, authority *pkitest.Authority, id wire.Peer, proxy string) *end {
-	return startWith(t, authority.Credential(t, pki.PeerIdentity(id)), proxy)
+	return startWith(t, authority.Credential(t, pki.PeerIdentity(id)), proxy, nil)
 }
 
-func startWith(t testing.TB, credential *pki.Credential, proxy string) *end {
+func startWith(t testing.TB, credential *pki.Credential, proxy string, rootTime func() time.Time) *end {
 	id := credential.Identity().Peer()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -71,7 +70,7 @@ func startWith(t testing.TB, credential *pki.Credential, proxy string) *end {
 	ctx, stop := context.WithCancel(t.Context())
 	e := &end{info: wire.PeerInfo{ID: id, Addr: listener.Addr().String()}, stop: stop, received: make(chan delivery), down: make(chan wire.Peer, 1)}
 	e.Transport = transport.New(ctx, transport.Config{
-		Credential: credential, Handler: e, Log: slog.New(slog.DiscardHandler), Proxy: proxy,
+		Credential: credential, Handler: e, Log: slog.New(slog.DiscardHandler), Proxy: proxy, RootTime: rootTime,
 	})
 	go e.Serve(listener)
 	return e
@@ -306,15 +305,29 @@ func TestTwoPeersThatDialAtOnceComeToUseOneConnection(t *testing.T) {
 	}
 }
 
-// The registry's time is a bubble's, so the machine's clock is years ahead of it. A transport cannot be told that time.
-func TestPeersWhoseClocksAreYearsAheadConnect(t *testing.T) {
+// The certificates are issued at a bubble's time, so the machine's clock is years past their end.
+func TestCertificatesExpireOnlyByTheRootsTimeToo(t *testing.T) {
 	var nodes, sealers *pki.Credential
+	var issued time.Time
 	synctest.Test(t, func(t *testing.T) {
 		authority := pkitest.NewAuthority(t)
 		nodes, sealers = authority.Credential(t, pki.PeerIdentity(wire.Node(1))), authority.Credential(t, pki.PeerIdentity(wire.Sealer(1)))
+		issued = time.Now()
 	})
-	node, sealer := startWith(t, nodes, ""), startWith(t, sealers, "")
-	node.Learn([]wire.PeerInfo{sealer.info})
-	_, err := node.Call(sealer.info.ID, &wire.SliceRequest{})
-	known.Bug(t, "peer-port-expires-by-its-own-clock", err)
+	for name, tc := range map[string]struct {
+		atNode, atSealer time.Time
+		connects         bool
+	}{
+		"only the clocks are ahead": {issued, issued, true},
+		"the node has no root yet":  {time.Time{}, issued, true},
+		"expired at the caller":     {time.Now(), issued, false},
+		"expired at the server":     {issued, time.Now(), false},
+	} {
+		node := startWith(t, nodes, "", func() time.Time { return tc.atNode })
+		sealer := startWith(t, sealers, "", func() time.Time { return tc.atSealer })
+		node.Learn([]wire.PeerInfo{sealer.info})
+		if _, err := node.Call(sealer.info.ID, &wire.SliceRequest{}); (err == nil) != tc.connects {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
 }

@@ -175,6 +175,9 @@ func (d *Desk) identify(visitor *x509.Certificate) (pki.Identity, error) {
 		return id, wire.Failf(wire.Denied, "%v", err)
 	case d.Sealer.Revocations().Covers(visitor):
 		return id, wire.Failf(wire.Denied, "the certificate of %v was revoked", id)
+	// The handshake went by the newest root that this sealer had then, which may have been an old one.
+	case visitor.NotAfter.UnixMilli() < min(time.Now().UnixMilli(), d.Sealer.State().UnixMilli):
+		return id, wire.Failf(wire.Denied, "the certificate of %v has expired", id)
 	}
 	return id, nil
 }
