@@ -129,15 +129,22 @@ func TestWatchStreamsEveryEpochsChangesThroughSplits(t *testing.T) {
 	sh.last(t, 0, "watch", "--since=0", "--until=3").want(t, "event", "epoch", "epoch", 3, "changes", 0)
 }
 
-// awaitForgotten waits until nodes no longer prove epoch.
+// awaitForgotten waits until no node proves epoch.
 func awaitForgotten(t *testing.T, c *Cluster, epoch uint64) {
 	t.Helper()
-	Eventually(t, func() error {
-		if out := c.Run(t, "", "get", "any", "--epoch", fmt.Sprint(epoch)); !strings.Contains(out.Stderr, string(httpwire.OutsideWindow)) {
-			return fmt.Errorf("epoch %d: got %+v, want it outside the window", epoch, out)
-		}
-		return nil
-	})
+	for _, node := range c.Nodes {
+		Eventually(t, func() error {
+			reply, err := http.Get(fmt.Sprint(node.URL, "/v1/key?key=any&local=1&epoch=", epoch))
+			if err != nil {
+				return err
+			}
+			defer reply.Body.Close()
+			if body, _ := io.ReadAll(reply.Body); !strings.Contains(string(body), string(httpwire.OutsideWindow)) {
+				return fmt.Errorf("epoch %d: got %s, want it outside the window", epoch, body)
+			}
+			return nil
+		})
+	}
 }
 
 func TestWatchCatchesUpFromBeyondTheWindow(t *testing.T) {

@@ -54,21 +54,24 @@ func TestAWatcherTakesMissedValuesAFewAtATime(t *testing.T) {
 
 	got := map[string]string{}
 	var keys []string
-	take := func(_ uint64, part []client.Change) error {
-		size := 0
-		for _, change := range part {
+	for last := pinnedWrite(t, c, "other", "1"); w.State().Signed.Epoch < last; {
+		taken := map[uint64][]client.Change{}
+		update, err := w.NextInParts(t.Context(), last, func(epoch uint64, part []client.Change) error {
+			size := 0
+			for _, change := range part {
+				size += len(change.Value)
+			}
+			if taken[epoch] = append(taken[epoch], part...); size > 8<<20 {
+				t.Errorf("a part has %d bytes", size)
+			}
+			return nil
+		})
+		Check(t, err)
+		for _, change := range taken[update.Signed.Epoch] {
 			got[string(change.Key)], keys = string(change.Value), append(keys, string(change.Key))
-			size += len(change.Value)
 		}
-		if size > 8<<20 {
-			t.Errorf("a part has %d bytes", size)
-		}
-		return nil
 	}
-	for last := pinnedWrite(t, c, "other", "1"); err == nil && w.State().Signed.Epoch < last; {
-		_, err = w.NextInParts(t.Context(), last, take)
-	}
-	if err != nil || !maps.Equal(got, want) || !slices.Equal(keys, slices.Sorted(maps.Keys(want))) {
-		t.Errorf("got the keys %q and the error %v, want all %d in order with their values", keys, err, len(want))
+	if !maps.Equal(got, want) || !slices.Equal(keys, slices.Sorted(maps.Keys(want))) {
+		t.Errorf("got the keys %q, want all %d in order with their values", keys, len(want))
 	}
 }
