@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (30)
+## Bugs: open (29)
 
 ### Lost data
 
@@ -42,7 +42,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A liar that is the only node in reach can make a watch skip epochs](bugs/lone-liar-makes-a-watch-skip.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [The sound shards of an epoch that is both partial and damaged are not copied](bugs/partial-rotten-epochs-not-copied.md)
-- [A machine whose clock is years ahead refuses its peers' valid certificates](bugs/peer-port-expires-by-its-own-clock.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With witnesses that take 9 s, a Go client's first read can time out](bugs/slowest-witnesses-outlast-reads.md)
@@ -65,7 +64,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (526)
+## Bugs: fixed (528)
 
 ### Lost data
 
@@ -118,6 +117,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A sealer with an old disk was ready before it had fetched the root log, so restoring the machines in turn lost old signed roots](bugs/ready-before-the-root-log-is-back.md)
 - [`ready` counts a node as a copy of past epochs that it cannot read, so new disks lose the proof window](bugs/ready-counts-an-unread-window.md)
 - [`ready` takes two nodes of one machine for two copies of the proof window](bugs/ready-counts-one-machine-twice.md)
+- [`ready` passed on an emptied archive the moment that the other one returned](bugs/ready-passes-as-the-source-returns.md)
 - [`ready` stops waiting for the last copy of the proof window when the node that has it restarts or pauses](bugs/ready-passes-beside-a-silent-holder.md)
 - [`ready` passes on a former holder whose new disk leaves one copy of the proof window](bugs/ready-passes-on-a-former-holder.md)
 - [A running sealer whose root log was deleted stayed ready, and old roots were lost at the next restart](bugs/ready-with-deleted-root-log.md)
@@ -484,6 +484,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A range or export fails if its own process is stopped for 10 s](bugs/paused-reader-fails-its-range.md)
 - [With the sealers paused, a watch within the window stopped at a split](bugs/paused-sealers-stop-a-watch.md)
 - [While the sealers were silent, requests for the status made the shipped nginx front refuse reads that the nodes could answer](bugs/paused-sealers-take-the-front-down.md)
+- [A machine whose clock was years ahead refused its peers' valid certificates](bugs/peer-port-expires-by-its-own-clock.md)
 - [`pin` exited with 0 for an epoch that no node could prove any more](bugs/pin-accepts-an-epoch-without-a-copy.md)
 - [`pin` exited with 0 for an epoch that no node had, just after an election or with two members down](bugs/pin-is-confirmed-on-silence.md)
 - [Without sealers, a refusal may not name who keeps a pin from before a split](bugs/pin-referrals-assume-rising-numbers.md)
