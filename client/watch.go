@@ -104,7 +104,7 @@ func (w *Watcher) State() *WatchState { return w.state }
 // Behind reports whether w knows of a later epoch than its own. If not, Next may have to wait for one.
 func (w *Watcher) Behind() bool { return w.latest > w.state.Signed.Epoch }
 
-// Next moves to the next epoch. It passes over only those that the nodes and archives say are gone, and fails
+// Next moves to the next epoch. It passes over only those that two of the config's nodes say are gone, and fails
 // while one that may have the epoch is away.
 // If none is sealed within a few seconds it returns ErrFutureEpoch, and may be called again.
 func (w *Watcher) Next(ctx context.Context) (*Update, error) { return w.NextUpTo(ctx, math.MaxUint64) }

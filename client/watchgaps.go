@@ -39,7 +39,7 @@ func (w *Watcher) passOver(ctx context.Context, epoch, last uint64, failure erro
 		g.lackedSince = 0
 		return false, failure
 	}
-	next, outside, outrun := lacked.Next, errors.Is(failure, ErrOutsideWindow), g.end == w.latest
+	next, outside, outrun := lacked.Next, lacked.Outside, g.end == w.latest
 	if next.Epoch <= epoch || next.Epoch >= w.latest-min(w.latest, g.slack) {
 		if err := w.learnLatest(ctx); err != nil {
 			return false, err

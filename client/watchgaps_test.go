@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
-	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -89,17 +88,57 @@ func TestAStepIntoAKeptPrefixShowsTheDeletesFromBeforeIt(t *testing.T) {
 }
 
 func TestALiarThatAloneIsInReachMakesNoWatchSkip(t *testing.T) {
-	t.Parallel()
-	f := newFake(t, fruit)
-	w := must(f.client(client.Options{ReadTimeout: time.Hour}).Watch(t.Context(), client.WatchOptions{Prefix: []byte("a")}))
-	hidden, after := f.put(map[string]string{"apple": "swapped"}), f.put(map[string]string{"apple": "red"})
-	f.nodes[0].set(lacking(hidden, hidden, httpwire.Error{Code: httpwire.OutsideWindow, Next: httpwire.Landing{Epoch: after}}))
-	for _, n := range f.nodes[1:] {
-		n.kill()
+	for name, test := range map[string]struct {
+		code             httpwire.Code
+		addresses, seeds int
+	}{
+		"it calls the epoch gone":  {httpwire.OutsideWindow, 1, 4},
+		"it says that all lack it": {httpwire.NotHeld, 1, 4},
+		"it has two addresses":     {httpwire.OutsideWindow, 2, 3},
+		"it is the only seed":      {httpwire.OutsideWindow, 1, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFake(t, fruit)
+			f.config.Seeds = f.config.Seeds[test.addresses-1:][:test.seeds]
+			w := must(f.client(client.Options{ReadTimeout: time.Hour}).Watch(t.Context(), client.WatchOptions{Prefix: []byte("a")}))
+			hidden := f.put(map[string]string{"apple": "swapped"})
+			f.setAll(lacking(hidden, hidden, httpwire.Error{Code: test.code, Next: httpwire.Landing{Epoch: hidden + 1}}))
+			for _, n := range f.nodes[test.addresses:] {
+				n.kill()
+			}
+			for range 2 {
+				for range 4 {
+					f.put(map[string]string{"apple": "red"})
+				}
+				if update, err := w.Next(t.Context()); err == nil {
+					t.Fatalf("it went from epoch %d to %d", update.Since, update.Signed.Epoch)
+				}
+			}
+		})
 	}
-	var shown error
-	if update, err := w.Next(t.Context()); err == nil {
-		shown = fmt.Errorf("it went from epoch %d to %d with %d changes", update.Since, update.Signed.Epoch, len(update.Changes))
+}
+
+func TestTwoSeedsTakeAWatchOverAGapAndOneCannotWidenIt(t *testing.T) {
+	for _, code := range []httpwire.Code{httpwire.OutsideWindow, httpwire.NotHeld} {
+		t.Run(string(code), func(t *testing.T) {
+			t.Parallel()
+			f := newFake(t, fruit)
+			w := must(f.client(client.Options{ReadTimeout: time.Hour}).Watch(t.Context(), client.WatchOptions{Prefix: []byte("a")}))
+			gone, after := f.put(map[string]string{"apple": "gone"}), f.put(map[string]string{"apple": "after"})
+			f.nodes[0].set(lacking(gone, gone, httpwire.Error{Code: httpwire.OutsideWindow, Next: httpwire.Landing{Epoch: after + 3}}))
+			f.nodes[1].set(lacking(gone, gone, httpwire.Error{Code: code, Next: httpwire.Landing{Epoch: after}}))
+			f.nodes[2].kill()
+			f.nodes[3].kill()
+			if code == httpwire.NotHeld {
+				if _, err := w.Next(t.Context()); err == nil {
+					t.Fatal("it did not wait for an epoch that only one node calls gone")
+				}
+			}
+			for range 4 {
+				f.put(map[string]string{"apple": "latest"})
+			}
+			wantStep(t, w, after, "after")
+		})
 	}
-	known.Bug(t, "lone-liar-makes-a-watch-skip", shown)
 }

@@ -9,9 +9,10 @@ A watch [skipped epochs that could still be proven](bugs/watch-skips-while-archi
 | Wait longer than three epochs | Any outage can be longer |
 | Pass only on `outside_window` | A pinned epoch that no node holds would [stop a watch for good](bugs/watch-stops-at-a-lost-epoch.md) |
 | Wait while any refusal names a silent node | One liar could name a dead address for ever |
-| The same, unless more nodes say `outside_window` | **Chosen.** In a tie it waits |
-
-A liar that is the only node in reach can still [make a watch skip](bugs/lone-liar-makes-a-watch-skip.md). The step then says so in `skipped`.
+| The same, unless more nodes say `outside_window` | In a tie it waits. A liar that was the only node in reach still [made a watch skip](bugs/lone-liar-makes-a-watch-skip.md) |
+| The same, and any two nodes must agree | A liar can put a second address of its own in a map or a referral |
+| The same, and two of the config's seeds must agree | **Chosen.** The seeds are the only addresses that no node has supplied |
+| The sealers sign the window's start and the archives' runs | Not built. It alone would serve a client behind a front. It needs a new format and a way for clients to know that it is in use, and says nothing of an epoch that all holders have lost |
 
 ## Where
 

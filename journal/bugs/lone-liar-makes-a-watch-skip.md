@@ -1,11 +1,17 @@
-# A liar that is the only node in reach can make a watch skip epochs
-State: open
+# A liar that was the only node in reach could make a watch skip epochs
+State: fixed
 Kind: broken promise
 Found by: the authors, by reading
 
-**How it shows.** A key is changed in epoch 2 and changed back in epoch 3. The only node in reach calls epoch 2 `outside_window`. The watch goes from 1 to 3 with no change, and only `skipped` tells of it.
-[The manual](../../docs/monitoring.md) says that a watch waits while a node that may have the next epoch is away.
+**How it showed.** A key is changed in epoch 2 and changed back in epoch 3. The only node in reach called epoch 2 `outside_window`, or `not_held` for three epochs. The watch went from 1 to 3 with no change, and only `skipped` told of it.
 
-**Cause.** No refusal is proven, so a watcher [goes by what the nodes say](../passing-gaps.md). It waits for a silent holder that some refusal names, and the liar names none. No fix has been tried.
+**Cause.** No refusal is proven, so a watcher [goes by what the nodes say](../passing-gaps.md). It waited for a silent holder that some refusal named, and the liar named none.
+One node could also choose how far the watch went when the others only lacked the epoch. And a node behind a front passed on one holder's `outside_window` while the other holders were away.
 
-**Test.** `TestALiarThatAloneIsInReachMakesNoWatchSkip` is expected to fail. The TypeScript client was not tried.
+**Fix.** In Go and TypeScript, two of the config's seeds must say that they lack the epoch. A watch goes further than one epoch only if two say `outside_window`.
+A node that forwards a read says `outside_window` only if every holder does, and names only the very next epoch.
+A config with one seed or a front has no second source that a liar could not have made up, so what it names is still believed. The manual says so.
+
+**Tests.** `TestALiarThatAloneIsInReachMakesNoWatchSkip`, `TestTwoSeedsTakeAWatchOverAGapAndOneCannotWidenIt`, `TestForwardingCallsAnEpochGoneOnlyIfEveryHolderDoes`, and the lone liar's case in `js/test/watch.test.js`.
+
+**Cost.** At a gap, a watch waits while only one of several seeds answers, even if the others were removed for good. No format changed. Speed was not measured.

@@ -14,19 +14,22 @@ const BEHIND = ["future_epoch", "stale", "recovering"];
 /**
  * Returns what the refusals of a read say, if nobody who may have its epoch is left to hear from. A node that is busy, or refers to one that is
  * busy or away, says that the epoch may still be there. It takes more nodes that call it gone to outvote those. `next` is the nearest that any named.
+ * Two seeds must agree, unless there is only one. No other node counts for that, since a liar can refer to any number of its own addresses.
  */
-export function lacked(error: unknown): { outside: boolean; next: Landing | undefined } | undefined {
+export function lacked(error: unknown, seeds: readonly string[]): { outside: boolean; next: Landing | undefined } | undefined {
   if (!(error instanceof NoAnswerError)) return undefined;
-  const refusals = error.failures.flatMap(({ node, error }) => (error instanceof RefusedError ? { origin: httpURL(node)?.origin, error } : []));
+  const refusals = error.failures.flatMap(({ node, error }) => (error instanceof RefusedError ? { node, origin: httpURL(node)?.origin, error } : []));
   const lacking = new Set(refusals.filter(({ error }) => LACKS.includes(error.code)).map(({ origin }) => origin));
   const gone = refusals.filter(({ error }) => error.code === "outside_window");
   const doubting = refusals.filter(({ error: { code, referrals } }) =>
     code === "not_held" ? referrals.some((url) => !lacking.has(httpURL(url)?.origin)) : code !== "outside_window" && !(gone.length > 0 && BEHIND.includes(code)),
   );
-  if (lacking.size === 0 || doubting.length >= Math.max(1, gone.length)) return undefined;
+  const seedsSay = (codes: string[]) =>
+    new Set(refusals.flatMap(({ node, error }) => (seeds.includes(node) && codes.includes(error.code) ? node : []))).size >= Math.min(2, new Set(seeds).size);
+  if (gone.length <= doubting.length || !seedsSay(["outside_window"])) return doubting.length === 0 && seedsSay(LACKS) ? { outside: false, next: undefined } : undefined;
   const named = gone.flatMap(({ error }) => error.next ?? []);
   const next = named.length > 0 ? { epoch: Math.min(...named.map(({ epoch }) => epoch)), expiring: named.every(({ expiring }) => expiring) } : undefined;
-  return { outside: gone.length > 0, next };
+  return { outside: true, next };
 }
 
 /** It is for nodes of earlier releases, and returns the next epoch at which archives have a span, or else the latest. */

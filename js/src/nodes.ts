@@ -63,7 +63,7 @@ export function httpURL(text: string): URL | undefined {
 
 /** The seed nodes, and those that they name. */
 export class Nodes {
-  private readonly seeds: string[];
+  readonly seeds: readonly string[];
   /** In order of their last failure, oldest first, each with the time from which being nearer earns it another try. */
   private readonly suspects = new Map<string, number>();
   /** The suspects whose last failure was no refusal. */

@@ -220,7 +220,7 @@ export class Watcher {
   }
 
   /**
-   * Moves to the next epoch. It passes over only those that the nodes and archives say are gone. If one that may have
+   * Moves to the next epoch. It passes over only those that two of the given nodes say are gone. If one that may have
    * the epoch is away, or none is sealed within a few seconds, it rejects with a NoAnswerError, and may be called again.
    */
   async next(options: { signal?: AbortSignal } = {}): Promise<Update> {
@@ -247,7 +247,7 @@ export class Watcher {
 
   /** Reports whether to move again, after a move to an epoch has failed. */
   private async passOver(epoch: number, error: unknown, signal?: AbortSignal): Promise<boolean> {
-    const [{ gap, source }, said] = [this, lacked(error)];
+    const [{ gap, source }, said] = [this, lacked(error, this.source.nodes.seeds)];
     if (!said) {
       gap.lackedSince = undefined;
       return false;

@@ -191,6 +191,25 @@ test("a watcher waits for a holder that is away, though one node calls the epoch
   for (const watcher of watchers) assert.deepEqual((await watcher.next()).changes.map((c) => text(c.value)), ["swapped"]);
 });
 
+test("a liar that alone is in reach makes no watcher skip, under any number of addresses", async (t) => {
+  const key = `${prefix}lone`;
+  const swapped = await cluster.load([{ key, value: "swapped" }]);
+  let [code, away] = [undefined, true];
+  const lie = (nodes) => (url) => (isAbout(url, swapped) ? { status: 410, body: { error: code, message: "", nodes } } : undefined);
+  const alias = await serveWhole(lie([]));
+  const liar = await serveWhole(lie([{ url: alias.url }]));
+  const honest = await serveWhole((url) => (away && isAbout(url, swapped) ? { status: 200, body: "broken" } : undefined));
+  t.after(() => [alias, liar, honest].forEach((server) => server.close()));
+  const client = await connect({ nodes: [liar.url, honest.url] });
+  const watcher = await client.watch({ prefix: key, epoch: swapped - 1 });
+  for (code of ["outside_window", "not_held", "not_held"]) {
+    for (let n = 0; n < 4; n++) await client.root({ minEpoch: await cluster.load([{ key, value: "back" }]) });
+    await assert.rejects(watcher.next(), NoAnswerError);
+  }
+  away = false;
+  assert.deepEqual((await watcher.next()).changes.map((c) => text(c.value)), ["swapped"]);
+});
+
 test("without the sealers' status, a watcher passes only the epochs that are gone", async (t) => {
   const put = (value) => cluster.load([{ key: `${prefix}gap`, value }]);
   const [gone, after, latest] = [await put("gone"), await put("after"), await put("latest")];

@@ -1,6 +1,7 @@
 package asking
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -19,7 +20,9 @@ func LacksEpoch(err error) bool {
 // Lacked is the error of a watcher's read, if nobody who may have its epoch is left to hear from.
 type Lacked struct {
 	error
-	// Next is the nearest that any node named. Nodes of earlier releases name none.
+	// Outside says that enough seeds call the epoch gone. Otherwise its holders only lack it.
+	Outside bool
+	// Next is then the nearest that any node named. Nodes of earlier releases name none.
 	Next httpwire.Landing
 }
 
@@ -42,13 +45,32 @@ func (s *asking[T]) orUnsettled(err error) error {
 			lead, awaited = lead-1, named[i]
 		}
 	}
-	if awaited == nil || lead > 0 {
-		return Lacked{err, landing}
-	}
-	if why := s.failures[awaited]; why != nil {
-		return fmt.Errorf("%s may have the epoch, and gives no answer: %w", awaited.URL, why)
+	switch {
+	case lead > 0 && s.seedsAgree(func(err error) bool { return errors.Is(err, remote.ErrOutsideWindow) }):
+		return Lacked{err, true, landing}
+	case awaited == nil && s.seedsAgree(LacksEpoch):
+		return Lacked{error: err}
+	case awaited == nil:
+		return fmt.Errorf("no second seed of the config confirms that the epoch is gone: %s", err.Error())
+	case s.failures[awaited] != nil:
+		return fmt.Errorf("%s may have the epoch, and gives no answer: %w", awaited.URL, s.failures[awaited])
 	}
 	return fmt.Errorf("%s may have the epoch, and has not answered", awaited.URL)
+}
+
+// seedsAgree reports whether two nodes have refused in some way. Both must be seeds, unless the config has only
+// one, since a liar can put any number of its own addresses in a map or a referral.
+func (s *asking[T]) seedsAgree(says func(error) bool) bool {
+	nodes, seeds, all := 0, 0, s.asker.Seeds
+	for n, failure := range s.failures {
+		if !says(failure) {
+			continue
+		}
+		if nodes++; slices.Contains(all, n) {
+			seeds++
+		}
+	}
+	return seeds >= 2 || nodes >= 2 && !slices.ContainsFunc(all, func(n *remote.Node) bool { return !says(s.failures[n]) })
 }
 
 func nearer(a, b httpwire.Landing) httpwire.Landing {

@@ -47,9 +47,22 @@ func (s *Server) refusalOf(r *holderReply) (referred []httpwire.Node, _ error) {
 			referred = append(referred, node)
 		}
 	}
-	refusal := httpwire.Errorf(e.Code, "%.300s", e.Message)
-	refusal.Next = e.Next
-	return referred, refusal
+	return referred, httpwire.Errorf(e.Code, "%.300s", e.Message)
+}
+
+// weakCodes give way to any other, and each to those after it. So a reader hears that an epoch
+// is gone only if every holder says so, and that they lack it only if none is away.
+var weakCodes = []httpwire.Code{httpwire.OutsideWindow, httpwire.NotHeld, httpwire.Unavailable}
+
+// amend adds a holder's failure to the refusal of a read of that epoch. The first holder's replaces this node's own.
+func amend(refusal *httpwire.Error, failure httpwire.Error, first bool, epoch uint64) {
+	if i := slices.Index(weakCodes, failure.Code); failure.Code == refusal.Code || !first && i >= 0 && !slices.Contains(weakCodes[:i], refusal.Code) {
+		return
+	}
+	refusal.Code, refusal.Message, refusal.Next = failure.Code, failure.Message, httpwire.Landing{}
+	if failure.Code == httpwire.OutsideWindow {
+		refusal.Next.Epoch = epoch + 1 // This epoch's holders do not speak for later ones.
+	}
 }
 
 // withReferrals returns the nodes that are left to ask, followed by those referred to that are new.
@@ -74,7 +87,7 @@ func (x *exchange) inOrderOfAttempt(nodes []httpwire.Node) []httpwire.Node {
 // no one holder, so its reader asks again and reaches another node.
 func (s *Server) forward(x *exchange, own httpwire.Error) error {
 	x.turn.Leave() // Two nodes that ask each other must not wait for each other's turns.
-	var failure error = httpwire.Errorf(own.Code, "%s", own.Message)
+	failure := httpwire.Errorf(own.Code, "%s", own.Message)
 	if x.r.Method == http.MethodPost && x.question == nil {
 		return failure
 	}
@@ -87,14 +100,13 @@ func (s *Server) forward(x *exchange, own httpwire.Error) error {
 			referred, err = s.refusalOf(reply)
 			left = withReferrals(left, referred, asked)
 		}
-		switch code := codeOf(err); {
+		switch {
 		case err == nil:
 			return x.relay(reply)
-		case code == httpwire.ConditionFailed:
+		case codeOf(err) == httpwire.ConditionFailed:
 			return err
-		case code != httpwire.NotHeld && (code != httpwire.Unavailable || codeOf(failure) == httpwire.NotHeld):
-			failure = err // It says more than the refusal so far.
 		}
+		amend(failure, asRefusal(err), len(asked) == 1, x.q.Epoch.N)
 	}
 	return failure
 }

@@ -96,3 +96,35 @@ func TestForwardingFollowsAHoldersReferral(t *testing.T) {
 		t.Errorf("the three members were asked %d times for two reads", got)
 	}
 }
+
+// A watcher behind a front hears only what the node that forwards makes of the holders' refusals.
+func TestForwardingCallsAnEpochGoneOnlyIfEveryHolderDoes(t *testing.T) {
+	for _, others := range []httpwire.Code{httpwire.OutsideWindow, httpwire.NotHeld, httpwire.Unavailable} {
+		s := newSite(t)
+		for i, n := range s.Nodes[1:] {
+			refusal := httpwire.Error{Code: others}
+			if i == 0 {
+				refusal = httpwire.Error{Code: httpwire.OutsideWindow, Next: httpwire.Landing{Epoch: 99}}
+			}
+			holder := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path != httpwire.PathLive {
+					w.WriteHeader(refusal.Code.HTTPStatus())
+					_ = json.NewEncoder(w).Encode(refusal)
+				}
+			}))
+			t.Cleanup(holder.Close)
+			s.SetURLs(n, holder.URL, "")
+		}
+		s.Seal()
+		for _, attempt := range []string{"", "&attempt=1", "&attempt=2"} {
+			var one httpwire.Error
+			if s.get("/v1/key?key=h&epoch=1&forward=1"+attempt).json(others.HTTPStatus(), &one); one.Code != others || one.Next.Epoch > 2 {
+				t.Errorf("beside two that say %s: got %+v", others, one)
+			}
+			var many httpwire.PartsJSON
+			if s.postJSON("/v1/keys?epoch=1"+attempt, `{"keys": ["h", "a/1"]}`).json(http.StatusOK, &many); many.Items[0].Code != others {
+				t.Errorf("beside two that say %s: got %+v", others, many.Items[0])
+			}
+		}
+	}
+}

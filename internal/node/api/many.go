@@ -218,7 +218,7 @@ func (s *Server) gatherFrom(x *exchange, g *gathering, url string, indexes []int
 	if err != nil {
 		failure := asRefusal(err)
 		for _, i := range indexes {
-			if g.refusals[i].Code, g.refusals[i].Message = failure.Code, failure.Message; failure.Code == httpwire.TooLarge {
+			if amend(g.refusals[i], failure, len(g.asked[i]) == 1, g.epoch); failure.Code == httpwire.TooLarge {
 				g.refusals[i].Nodes = nil
 			} else {
 				g.refusals[i].Nodes = withReferrals(g.refusals[i].Nodes, referred, g.asked[i])
