@@ -14,7 +14,7 @@ Appeals added the backups' rates to the primary's, since it must order them. A b
 It sees only the shards that it shares with that primary. An appeal for a shard whose backups see little of the publisher is still taken, and counts against those backups' own rates.
 Clients could instead have stopped appealing after `rate_limited`, but a censor would then give that answer to everything.
 
-A part that was paid for may be sent again free, for a minute. So transactions that lacked a part can be sealed together later, though the node took them at the rate.
+A part that was paid for may be sent again free, [16 times](one-part-is-resent-on-the-whole-pass.md) within a minute. So transactions that lacked a part can be sealed together later, though the node took them at the rate.
 
 **Tests.** `TestPassesTogetherOverdrawByOneTransaction` and `TestR21AppealsAddNothingToARate`.
 

@@ -12,7 +12,7 @@ import (
 const (
 	// burstTime is how much of its rate a publisher may save up.
 	burstTime = 2 * time.Second
-	// A transaction that has been let in may send its parts passSends times, within passTime or up to twice that.
+	// A transaction that has been let in may send each part passSends times, within passTime or up to twice that.
 	passTime  = 30 * time.Second
 	passSends = 16
 )
@@ -29,10 +29,11 @@ type Quota struct {
 
 // A pass is what one transaction has sent to this node.
 type pass struct {
-	paid [wire.MaxTxnKeys]bool
-	keys int // that are paid
-	ops  int
+	sends [wire.MaxTxnKeys]uint8 // of each key, of which the first is paid for
+	keys  int                    // that are paid
 }
+
+func (p *pass) sendsOf(part *wire.Txn) []uint8 { return p.sends[part.Before:][:len(part.Own())] }
 
 // Take reports whether a write fits in the time that has passed by now. Callers read their
 // clocks at different moments, and one that is late gives no time back.
@@ -99,7 +100,7 @@ func (q *Quota) HasPaid(part *wire.Txn) bool {
 func (q *Quota) passOf(id wire.Fingerprint) *pass { return cmp.Or(q.passes[id], q.oldPasses[id]) }
 
 func (p *pass) covers(part *wire.Txn) bool {
-	return !slices.Contains(p.paid[part.Before:][:len(part.Own())], false)
+	return !slices.Contains(p.sendsOf(part), 0)
 }
 
 // Idle reports whether q is as good as new.
@@ -115,7 +116,7 @@ func (q *Quota) takePart(now time.Time, writesPerSecond uint32, part *wire.Txn, 
 		}
 	}
 	p := q.passOf(id)
-	if fits := q.fits(now, each); p == nil || !anyway && p.ops >= passSends*len(part.Ops) {
+	if fits := q.fits(now, each); p == nil || !anyway && slices.Contains(p.sendsOf(part), passSends) {
 		if !fits && !anyway {
 			return false
 		}
@@ -125,11 +126,12 @@ func (q *Quota) takePart(now time.Time, writesPerSecond uint32, part *wire.Txn, 
 	if !anyway && !p.covers(part) && q.usedUntil.Sub(now) > time.Duration(wire.MaxTxnKeys-len(part.Ops)+p.keys)*each {
 		return false
 	}
-	for i := range part.Own() {
-		if paid := &p.paid[int(part.Before)+i]; !*paid {
-			*paid, p.keys, q.usedUntil = true, p.keys+1, q.usedUntil.Add(each)
+	sends := p.sendsOf(part)
+	for i := range sends {
+		if sends[i] == 0 {
+			p.keys, q.usedUntil = p.keys+1, q.usedUntil.Add(each)
 		}
-		p.ops++
+		sends[i] = min(sends[i]+1, passSends)
 	}
 	return true
 }

@@ -71,3 +71,18 @@ func TestPassesTogetherOverdrawByOneTransaction(t *testing.T) {
 		}
 	}
 }
+
+func TestOneSmallPartIsNotSentAgainOnThePassOfAllTheOthers(t *testing.T) {
+	var q Quota
+	var txn wire.Txn
+	for key := range byte(wire.MaxTxnKeys) {
+		txn.Ops = append(txn.Ops, wire.Op{Key: []byte{key}})
+	}
+	sends, now, part := 0, time.Now(), txn.Part(nil, []byte{1})
+	for q.TakePart(now, 1, &part) {
+		sends++
+	}
+	if want := int(burstTime/time.Second) * passSends; sends != want {
+		t.Errorf("it was taken %d times at once, want %d", sends, want)
+	}
+}
