@@ -18,7 +18,7 @@ const (
 	// Appeals pass by all flow control, so a backup holds only so many, and so many of one publisher.
 	// The parts of one transaction count once.
 	maxAppeals, maxPublisherAppeals = 64, 4
-	maxAppealBytes                  = 8 << 20
+	maxAppealBytes                  = wire.MaxAppealBytes + 4<<20
 	// A publisher's further appeals wait while its others have this many bytes.
 	maxPublisherAppealBytes = 64 << 10
 	// A primary ignores an appeal once censorSkips cuts of later work lack it. Fewer may be for a copy that was lost.
@@ -91,7 +91,7 @@ func (a *appeals) hasRoom(next *wire.Txn) bool {
 	case all.full() || copies >= maxPublisherAppeals || own.count >= wire.MaxAppealed/2:
 		return false
 	case copies == 0 && ownIDs[next.Fingerprint()]:
-		return own.bytes < maxAppealBytes/2
+		return own.bytes < wire.MaxAppealBytes
 	}
 	return len(ids) < maxAppeals && len(ownIDs) < maxPublisherAppeals && own.bytes < maxPublisherAppealBytes
 }

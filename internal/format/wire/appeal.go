@@ -7,6 +7,9 @@ func init() { register(175, &Appeal{}) }
 // MaxAppealed is how many writes and parts a backup holds at most.
 const MaxAppealed = 1024
 
+// MaxAppealBytes, about 19 MiB, bounds the sizes of one transaction's parts together. Each lists all the keys.
+const MaxAppealBytes = MaxTxnKeys*(writeOverheadBytes+MaxTxnKeys*(MaxKeyBytes+opOverheadBytes)) + MaxTxnBytes
+
 // An Appeal is a signed write or part that its publisher has brought to a backup, which passes
 // it to the primary once an epoch. The primary must order it, however busy it is (R21).
 type Appeal struct {

@@ -184,9 +184,10 @@ func (t *Txn) Validate() error {
 	return nil
 }
 
+const opOverheadBytes = 8 + 2*sha256.Size
+
 // Size returns about how many bytes t takes when encoded.
 func (t *Txn) Size() int {
-	const opOverheadBytes = 8 + 2*sha256.Size
 	size := writeOverheadBytes
 	for i := range t.Ops {
 		size += len(t.Ops[i].Key) + len(t.Ops[i].Value) + opOverheadBytes

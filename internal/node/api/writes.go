@@ -104,7 +104,11 @@ func (s *Server) writeBatch(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	sub, err := s.receive(x, p, httpwire.MaxBodyBytes, func(body []byte) (*httpwire.Writes, error) {
+	appeal, mostBytes := x.r.URL.Path == httpwire.PathAppeals, int64(httpwire.MaxBodyBytes)
+	if appeal {
+		mostBytes = wire.MaxAppealBytes
+	}
+	sub, err := s.receive(x, p, mostBytes, func(body []byte) (*httpwire.Writes, error) {
 		var batch httpwire.Writes
 		if err := decodeBody(body, &batch); err != nil {
 			return nil, err
@@ -112,7 +116,6 @@ func (s *Server) writeBatch(x *exchange) error {
 		if batch.Len() == 0 {
 			return nil, httpwire.Errorf(httpwire.BadInput, "the batch is empty")
 		}
-		appeal := x.r.URL.Path == httpwire.PathAppeals
 		if !appeal && (len(batch.Parts) > 0) != (x.r.URL.Path == httpwire.PathTxns) {
 			return nil, httpwire.Errorf(httpwire.BadInput, "writes go to %s, and signed parts of transactions to %s",
 				httpwire.PathWrites, httpwire.PathTxns)

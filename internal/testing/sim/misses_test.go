@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -137,6 +138,24 @@ func TestACensorGainsNothingByMissingInEachOfItsShardsByTurns(t *testing.T) {
 		if s.Members[0] == 1 && !slices.Contains(led, s.Shard) {
 			t.Errorf("the planner has given it shard %d instead", s.Shard)
 		}
+	}
+}
+
+// Every part lists all the keys, and each of three nodes is a backup of most of the shards.
+func TestAVeryWideTransactionCanBeAppealed(t *testing.T) {
+	l := usualEpochs(oneShard)
+	l.shards, l.top, l.memoryBytes = keyCount, []int{12, 8}, 256<<20
+	c := scenario(t, l)
+	c.justAfterASeal()
+	var ops []wire.Op
+	for i := range wire.MaxTxnKeys {
+		key := fmt.Appendf(nil, "%-*s", wire.MaxKeyBytes, fmt.Append(keyName(i%keyCount), i))
+		ops = append(ops, wire.Op{Key: key, Value: make([]byte, wire.MaxTxnBytes/wire.MaxTxnKeys-len(key)-tagBytes)})
+	}
+	x := c.newTxn(ops...)
+	c.appealTxn(x)
+	if !c.RunUntil(appealWait, func() bool { return x.answer.Outcome == wire.Sealed }) {
+		t.Errorf("the transaction ended as %+v", x.answer)
 	}
 }
 

@@ -1,0 +1,14 @@
+# A very wide transaction did not fit in an appeal
+State: fixed
+Kind: security
+Found by: the authors, by reading
+
+**How it showed.** On three real nodes, a client that could not reach one primary sent a transaction with keys of 1 KiB in 128 shards. It was refused after 26 s, in spite of its appeal. A censor could have dropped it as freely.
+
+**Cause.** Every part lists all the keys, so the parts came to 19 MiB, and each backup needed two thirds of them. A backup held 4 MiB of one publisher's parts, and a request had at most 8 MiB.
+
+**Fix.** Both limits now follow from the largest transaction (`wire.MaxAppealBytes`). The same case is sealed in 12 s.
+
+**Test.** `TestAVeryWideTransactionCanBeAppealed`, in the simulation.
+
+**Cost.** A backup's appeals may take 23 MiB in place of 8, and it passes them on once an epoch. No format changed.
