@@ -28,11 +28,20 @@ const (
 	appealTimeout     = httpwire.DefaultTxnWait + 2*time.Second
 	// Backups that have not refused a part after appealHeldAfter are taken to hold it.
 	appealHeldAfter = appealDialTimeout * 3 / 2
+	// disputeTime is for how long no primary's objection is final, once backups have not upheld one.
+	disputeTime = time.Minute
 )
+
+// isObjection reports whether an honest node that gives this reason would give it again.
+func (r Reason) isObjection() bool { return r == Forbidden || r == BadInput }
+
+// disputes reports whether objections are retried as other refusals are. That spares the writes that cannot be appealed
+// meanwhile. It also gives a primary its time before the next appeal, without which backups hold nothing against it.
+func (w *writer) disputes() bool { return int64(remote.Now()) < w.disputeUntil.Load() }
 
 // startAppeal takes over a write whose last attempt has failed, or the last part of such a
 // transaction, and reports whether it did. The key is of the shard that it has failed at.
-func (w *writer) startAppeal(p *pending, key []byte) bool {
+func (w *writer) startAppeal(p *pending, key []byte, why Reason) bool {
 	if p.decided() || p.appealed || w.client.options.WritePatience <= 0 || w.abandoned(p) {
 		return false
 	}
@@ -42,8 +51,15 @@ func (w *writer) startAppeal(p *pending, key []byte) bool {
 		return false
 	}
 	p.appealed, p.left = true, true
+	disputeUntil := w.disputeUntil.Load()
+	if why.isObjection() {
+		w.disputeUntil.Store(math.MaxInt64)
+	}
 	go func() {
-		w.appeal(p, routes, failed)
+		if taken := w.appeal(p, routes, failed); taken && why.isObjection() {
+			disputeUntil = int64(remote.Now() + disputeTime)
+		}
+		w.disputeUntil.Store(disputeUntil)
 		w.appealAt.Store(int64(remote.Now() + appealGap))
 		w.conclude([]*pending{p}, nil)
 	}()
@@ -81,9 +97,9 @@ func (w *writer) pleasOf(p *pending, routes *routing.Table, failed *routing.Rout
 	return first, rest
 }
 
-// appeal gives p the first decision of a backup. If all refuse, p ends as it would have without them.
+// appeal gives p the first decision of a backup. If all refuse, it reports false, and p ends as it would have without them.
 // The other shards are spared if the failed one's refuse at once, as they do while it is down.
-func (w *writer) appeal(p *pending, routes *routing.Table, failed *routing.Route) {
+func (w *writer) appeal(p *pending, routes *routing.Table, failed *routing.Route) (taken bool) {
 	ctx, cancel := context.WithCancel(p.from.ctx)
 	defer cancel()
 	defer context.AfterFunc(w.client.lifetime, cancel)()
@@ -106,10 +122,11 @@ func (w *writer) appeal(p *pending, routes *routing.Table, failed *routing.Route
 				p.last = v
 				p.attempts++
 			}
-			// A decision leaves it in doubt unless a root bears it out.
-			p.inDoubt = p.inDoubt || v.decides() || v.outcome != Refused
+			taken = taken || v.decides() || v.outcome != Refused
 		}
 	}
+	p.inDoubt = p.inDoubt || taken // A decision leaves it so unless a root bears it out.
+	return taken
 }
 
 // postAppeal returns a backup's first decision on so many writes or parts, or else whether it has refused them all.

@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -93,5 +95,53 @@ func TestATransactionThatAPrimaryRefusesIsBroughtToAllItsBackups(t *testing.T) {
 				t.Errorf("that the other part was appealed is %v", came)
 			}
 		})
+	}
+}
+
+// byKey is byFirstKey that also answers lone writes.
+func byKey(results map[string][]wire.Result) faults {
+	f := byFirstKey(results)
+	f.write = func(writes []wire.Write, _ func() []wire.Result) []wire.Result {
+		return []wire.Result{f.part(writes[0].AsPart())}
+	}
+	return f
+}
+
+// Backups hold an appeal against a primary only if the client has first given that its time.
+func TestObjectionsAreFinalOnlyWhileBackupsUpholdThem(t *testing.T) {
+	for _, reason := range []wire.Reason{wire.Forbidden, wire.BadInput} {
+		for want, answer := range map[client.Outcome]wire.Result{client.Refused: refusal(reason), client.Sealed: {Outcome: wire.Sealed, Epoch: 1}} {
+			t.Run(fmt.Sprint(reason, ",", want), func(t *testing.T) {
+				t.Parallel()
+				f := newFake(t, fruit)
+				relents := []wire.Result{refusal(reason), refusal(reason), {Outcome: wire.Sealed, Epoch: 1}}
+				censor := byKey(map[string][]wire.Result{"a": relents, "b": relents, "c": relents})
+				censor.appeal = func(wire.Write) wire.Result { return answer }
+				f.setAll(censor)
+				c := f.client(client.Options{WritePatience: time.Hour})
+				must(c.Put(t.Context(), []byte("a"), nil))
+				for _, got := range []client.Result{must(c.Put(t.Context(), []byte("b"), nil)), must(c.Commit(t.Context(), puts("c")))} {
+					if got.Outcome != want || want == client.Sealed && got.Attempts != len(relents) {
+						t.Errorf("got %+v, want %v", got, want)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestNoObjectionIsFinalWhileOneIsBeingAppealed(t *testing.T) {
+	t.Parallel()
+	f, sealed := newFake(t, fruit), wire.Result{Outcome: wire.Sealed, Epoch: 1}
+	c := f.client(client.Options{WritePatience: time.Hour})
+	censor := byKey(map[string][]wire.Result{"a": {refusal(wire.Forbidden)}, "b": {refusal(wire.Forbidden), sealed}})
+	other := sync.OnceValue(func() client.Result { return must(c.Put(t.Context(), []byte("b"), nil)) })
+	censor.appeal = func(wire.Write) wire.Result {
+		other()
+		return sealed
+	}
+	f.setAll(censor)
+	if must(c.Put(t.Context(), []byte("a"), nil)); other().Outcome != client.Sealed {
+		t.Errorf("got %+v, want it sealed", other())
 	}
 }

@@ -41,7 +41,7 @@ func TestAWriteThatWasTooSlowToArriveIsTriedOnANarrowStream(t *testing.T) {
 	p, sentAt := new(pending), remote.Now()-flightTimeout-time.Second
 	p.startedAt = sentAt
 	s := &stream{heardAt: remote.Now(), unansweredBytes: 1 << 20, flights: []*flight{{sentAt: sentAt, writes: []*pending{nil, p}}}}
-	if s.narrow(); s.narrowBytes != firstNarrowBytes || !p.record(verdict{reason: Unreachable}, DefaultWritePatience) {
+	if s.narrow(); s.narrowBytes != firstNarrowBytes || !p.record(verdict{reason: Unreachable}, DefaultWritePatience, false) {
 		t.Errorf("messages have %d bytes, and the write has %v of patience left", s.narrowBytes, p.deadline(DefaultWritePatience)-remote.Now())
 	}
 }

@@ -188,7 +188,7 @@ func (w *writer) finishPart(p *pending) (weight int64, appealed bool) {
 	} else if p.last.reason != "" && cmp.Or(t.failure.reason, Conflict) == Conflict {
 		t.failure, t.failedKey = p.last, p.Key
 	}
-	if t.unfinished == 1 && !t.delivered && !t.inquest.closed() && t.attempts > 0 && w.startAppeal(p, t.failedKey) {
+	if t.unfinished == 1 && !t.delivered && !t.inquest.closed() && t.attempts > 0 && w.startAppeal(p, t.failedKey, t.failure.reason) {
 		t.mu.Unlock()
 		return 0, true
 	}

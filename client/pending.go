@@ -128,7 +128,7 @@ func (p *pending) mayHaveMoved() bool {
 }
 
 // record notes how an attempt ended, and reports whether to make another.
-func (p *pending) record(v verdict, patience time.Duration) (retry bool) {
+func (p *pending) record(v verdict, patience time.Duration, disputes bool) (retry bool) {
 	p.last = v
 	p.attempts++
 	if p.isPart() {
@@ -141,7 +141,7 @@ func (p *pending) record(v verdict, patience time.Duration) (retry bool) {
 		}
 	}
 	switch {
-	case p.decided(), v.reason == Forbidden, v.reason == BadInput:
+	case p.decided(), v.reason.isObjection() && !disputes:
 		return false
 	case v.reason == IDTooOld:
 		if p.inDoubt {

@@ -15,7 +15,7 @@ func TestNoRefusalGivesAWriteAnotherID(t *testing.T) {
 		for _, outcome := range []Outcome{Refused, Unknown} {
 			p := &pending{Write: wire.Write{ID: wire.RequestID{Epoch: 7}}, startedAt: remote.Now()}
 			before := p.Digest()
-			if p.record(verdict{outcome: outcome, reason: reasonOf(reason)}, time.Minute); p.Digest() != before || p.attempts == 0 {
+			if p.record(verdict{outcome: outcome, reason: reasonOf(reason)}, time.Minute, false); p.Digest() != before || p.attempts == 0 {
 				t.Errorf("after %v/%v the write has the id %v and %d attempts", outcome, reason, p.ID, p.attempts)
 			}
 		}
@@ -25,14 +25,14 @@ func TestNoRefusalGivesAWriteAnotherID(t *testing.T) {
 func TestAWriteThatWaitedItsTurnOutlastsAChangeOfPrimary(t *testing.T) {
 	for _, reason := range []Reason{notPrimary, NoQuorum, Unreachable} {
 		p := &pending{startedAt: remote.Now()}
-		p.record(verdict{outcome: Refused, reason: Overloaded}, time.Minute)
+		p.record(verdict{outcome: Refused, reason: Overloaded}, time.Minute, false)
 		p.startedAt -= time.Hour
 		for attempt := range 2 * maxDetours {
-			if !p.record(verdict{outcome: Refused, reason: reason}, time.Minute) {
+			if !p.record(verdict{outcome: Refused, reason: reason}, time.Minute, false) {
 				t.Fatalf("it gave up after %d refusals as %s", attempt+1, reason)
 			}
 		}
-		if p.startedAt -= time.Hour; reason != Unreachable && p.record(verdict{outcome: Refused, reason: reason}, time.Minute) {
+		if p.startedAt -= time.Hour; reason != Unreachable && p.record(verdict{outcome: Refused, reason: reason}, time.Minute, false) {
 			t.Errorf("%s gave it its patience a third time", reason)
 		}
 	}

@@ -40,6 +40,8 @@ type writer struct {
 	underWay atomic.Int64 // writes that are admitted and not finished
 	appealAt atomic.Int64 // when the next appeal may start
 	sweepDue atomic.Bool  // some submission was canceled
+	// Only the appeal that is under way changes disputeUntil.
+	disputeUntil atomic.Int64
 
 	mu      sync.Mutex
 	lanes   map[string]*lane // by name
@@ -243,8 +245,8 @@ func (w *writer) settle(writes []*pending) {
 		switch {
 		case p.appealed:
 			final = append(final, p)
-		case !p.record(p.last, w.client.options.WritePatience):
-			if p.isPart() || !w.startAppeal(p, p.Key) {
+		case !p.record(p.last, w.client.options.WritePatience, w.disputes()):
+			if p.isPart() || !w.startAppeal(p, p.Key, p.last.reason) {
 				final = append(final, p)
 			}
 		case w.abandoned(p):

@@ -1,13 +1,11 @@
 # A dishonest primary could drop writes and transactions for as long as it led
-State: open
+State: fixed
 Kind: security
 Found by: reading the code
 
 **Cause.** Only a primary takes writes, so to its backups and the sealers a censored shard looked like an idle one.
 
 **Fix.** [Appeals](../appeals.md), first for plain writes, and then for transactions and writes that keep history.
-
-**What is not fixed.** A dishonest primary can still [apply a write that it has called refused](refused-write-is-applied-later.md).
 
 **Tests.** `TestAPrimaryThatCensorsIsReplaced`, `TestAPrimaryThatCensorsATransactionLosesTheShard` and `TestAPrimaryThatCensorsAWriteThatKeepsHistoryLosesTheShard`, in the simulation.
 
@@ -16,6 +14,11 @@ Found by: reading the code
 
 **What that cost.** It needs format 5. A publisher who appeals without cause can now move an honest primary's shard, twice in ten minutes and within the registry's budget. Nobody can tell the two apart.
 
-**What is open.** An appeal that comes within 8 s of its write does not count while other writes of its publisher are sealed, or impatient clients would unseat honest primaries. The clients appeal at once after
-`forbidden` or `bad_input`, so a censor that gives those answers, and lets a few writes by, keeps its shard. One case of that test shows it. The likely cure is in the clients: once such an appeal is sealed, retry those answers as any other refusal.
-A very wide transaction may also still not fit a backup's room for appeals.
+**A censor that said `forbidden` or `bad_input`, and let a few writes by, still kept its shard.** The clients took those answers as final, and so appealed at once.
+An appeal that comes within 8 s of its write does not count while other writes of its publisher are sealed, or impatient clients would unseat honest primaries.
+Both clients now retry those answers as any other refusal while one is being appealed, and for a minute after backups have not upheld one. So their next appeal comes late enough to count.
+A client that lives for one write still appeals at once, and has it sealed.
+
+**Its tests.** `TestObjectionsAreFinalOnlyWhileBackupsUpholdThem`, `TestNoObjectionIsFinalWhileOneIsBeingAppealed`, and their twin in `js/test/outcomes.test.js`. One case of the simulation's test shows that such a client unseats that censor.
+
+**Its cost.** A true `forbidden` that comes while another is being appealed is sent again until the backups have answered. If one of them stays silent, such refusals take the client's patience for a minute. That was not measured.

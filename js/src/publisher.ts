@@ -44,6 +44,8 @@ const LARGE_PART_BYTES = 16 << 10;
 const MIN_ROUTES_AGE_MS = 300;
 /** The least time from the end of an appeal to the next. */
 const APPEAL_GAP_MS = 1000;
+/** For how long no primary's objection is final, once backups have not upheld one. */
+const DISPUTE_MS = 60_000;
 /** The refusals of a node that is starting or busy, or of a front before it. */
 const PASSING = /^(recovering|overloaded|unavailable|http_50[234])$/;
 
@@ -166,6 +168,8 @@ function mayPass(error: unknown): boolean {
 const MOVED: unknown[] = ["unreachable", "no_quorum", "not_primary"];
 /** The reasons that pass by themselves, as a busy shard, a split or a failover do. */
 const PASSES: unknown[] = ["overloaded", "rate_limited", "conflict", "not_primary"];
+/** The reasons that an honest node would give again. */
+const OBJECTIONS: unknown[] = ["forbidden", "bad_input"];
 
 const classOf = (partBytes: number) => (partBytes < LARGE_PART_BYTES ? "small" : "large");
 
@@ -216,6 +220,11 @@ export class Publisher {
   private readonly lanes: Record<"writes" | "small" | "large", Lanes>;
   /** When the next appeal may start. */
   private appealAt = 0;
+  /**
+   * Until then objections are retried as other refusals are. That spares the writes that cannot be appealed
+   * meanwhile. It also gives a primary its time before the next appeal, without which backups hold nothing against it.
+   */
+  private disputeUntil = 0;
 
   private constructor(
     /** Reads the same registry. An acknowledgement is a node's word, and a read at its epoch proves it. */
@@ -368,7 +377,8 @@ export class Publisher {
         const patienceMs = this.patienceMs * (inDoubt ? DOUBT_PATIENCE : 1);
         if (p.bulk && decides(last)) p.bulk.decidedAt = performance.now();
         const waitsItsTurn = p.bulk !== undefined && PASSES.includes(last.reason) && performance.now() - p.bulk.decidedAt < patienceMs;
-        const again = !decides(last) && last.reason !== "forbidden" && last.reason !== "bad_input" && (usedMs < patienceMs || waitsItsTurn);
+        const final = decides(last) || (OBJECTIONS.includes(last.reason) && performance.now() >= this.disputeUntil);
+        const again = !final && (usedMs < patienceMs || waitsItsTurn);
         const appeal = again || commit ? undefined : this.appeal(p);
         if (again) due.push(p);
         else if (!appeal) finish(p);
@@ -402,6 +412,8 @@ export class Publisher {
     const routes = this.lastRoutes;
     if (!routes || decides(p.last) || this.patienceMs <= 0 || performance.now() < this.appealAt || this.closing.signal.aborted) return undefined;
     this.appealAt = Infinity;
+    const [{ disputeUntil }, objected] = [this, OBJECTIONS.includes(p.last.reason)];
+    if (objected) this.disputeUntil = Infinity;
     const sendings: Sending[] = commit ? sendingsOf(commit, commit.pending, routes) : [[p.statement, [p]]];
     const [statements, failed] = [sendings.map(([statement]) => statement), sendings.findIndex(([, some]) => some.includes(p))];
     return appeal(this.agent, this.signer, routes, statements, failed, this.closing.signal, commit?.inquest).then(async (verdict) => {
@@ -410,6 +422,7 @@ export class Publisher {
         record(p, verdict, this.epochs.signed);
       }
       p.inDoubt ||= verdict.outcome === "unknown";
+      this.disputeUntil = objected && (decides(verdict) || verdict.outcome === "unknown") ? performance.now() + DISPUTE_MS : disputeUntil;
       this.appealAt = performance.now() + APPEAL_GAP_MS;
     });
   }

@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { Publisher } from "shardroot/publisher";
 import { TestLog } from "./support/log.js";
 import { configOf, publisherOf, scripted, seal, servePrimary, serveSeed } from "./support/primary.js";
-import { serveWitness } from "./support/server.js";
+import { serve, serveWitness } from "./support/server.js";
 
 const ended = ({ outcome, reason }) => [outcome, reason];
 const once = { patienceMs: 0 };
@@ -94,3 +94,21 @@ test("no latest read is older than the publisher's acknowledged write", async (t
   const { outcome, epoch } = await publisher.put("k", "v");
   assert.deepEqual([outcome, (await publisher.client.root()).epoch], ["sealed", epoch]);
 });
+
+for (const reason of ["forbidden", "bad_input"]) {
+  for (const upheld of [true, false]) {
+    test(`${reason} is final only while backups uphold it: ${upheld}`, async (t) => {
+      const [log, objection, attempts] = [new TestLog().seal(2), { outcome: "refused", reason }, new Map()];
+      const primary = await servePrimary(t, ({ nonce }) => (attempts.set(nonce, (attempts.get(nonce) ?? 0) + 1).get(nonce) < 3 ? objection : seal(log)));
+      let meanwhile;
+      const backup = await servePrimary(t, async () => (upheld ? objection : (await (meanwhile ??= publisher.put("b", "")), seal(log))));
+      const nodes = [primary, backup].map(({ url }, i) => ({ id: i + 1, write_url: url }));
+      const seed = await serve((url) => (url.pathname === "/v1/map" ? { body: { version: 1, nodes, routes: [{ lo_hex: "", primary: 1, members: [1, 2] }] } } : log.answer(url)));
+      t.after(seed.close);
+      const publisher = await publisherOf(t, configOf(log, [seed.url]), { patienceMs: 3_600_000 });
+      const results = [await publisher.put("a", ""), await (meanwhile ?? publisher.put("b", "")), await publisher.commit({ writes: [{ key: "c", value: "" }] })];
+      assert.deepEqual(results.map(ended), Array(3).fill(upheld ? ended(objection) : ["sealed", undefined]));
+      assert.deepEqual([...attempts.values()], upheld ? [1, 1, 1] : [1, 3, 3]);
+    });
+  }
+}

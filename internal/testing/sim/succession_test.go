@@ -1,12 +1,11 @@
 package sim_test
 
 import (
-	"errors"
+	"cmp"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // These stories are of primaries that live, and are judged by the work that they get sealed.
@@ -17,37 +16,33 @@ func TestAPrimaryThatOrdersOnlyAppealsLosesTheShard(t *testing.T) {
 	for name, test := range map[string]struct {
 		patience      time.Duration
 		trickles, txn bool
-		open          bool
+		// first, unless zero, is the patience until an appeal has shown the client that the refusals are false.
+		first time.Duration
 	}{
 		"it says overloaded":                   {patience: 10 * time.Second},
 		"it says nothing":                      {patience: 30 * time.Second},
 		"it says forbidden":                    {patience: time.Second},
 		"it lets a few writes by":              {patience: 10 * time.Second, trickles: true},
-		"it says forbidden, and lets a few by": {patience: 3 * time.Second, trickles: true, open: true},
+		"it says forbidden, and lets a few by": {first: 3 * time.Second, patience: 10 * time.Second, trickles: true},
 		"it drops only transactions":           {patience: 10 * time.Second, trickles: true, txn: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := scenario(t, usualEpochs(oneShard))
+			c, patience := scenario(t, usualEpochs(oneShard)), cmp.Or(test.first, test.patience)
 			for began := c.Now(); c.shard().Primary == 1; c.Run(time.Second) {
-				if late := c.Now()-began > 3*time.Minute; late && test.open {
-					known.Bug(t, "primary-censors-for-ever", errors.New("the censor still leads"))
-					return
-				} else if late {
+				if c.Now()-began > 3*time.Minute {
 					t.Fatal("the censor still leads")
 				}
 				w, x := c.newWrite(keyName(0)), c.newTxn(putOp(2), putOp(3))
 				if test.trickles {
 					c.submit(1, c.newWrite(keyName(1)))
 				}
-				if c.Run(test.patience); test.txn {
+				if c.Run(patience); test.txn {
 					c.appealTxn(x)
 				} else {
 					c.appeal(w, 2, 3)
 				}
 				c.await("the appeal's end", func() bool { return w.decided() || x.answer.Outcome == wire.Sealed })
-			}
-			if test.open {
-				known.Bug(t, "primary-censors-for-ever", nil)
+				patience = test.patience
 			}
 			if t.Log("it lost the shard at", c.Now()); c.RunUntil(time.Minute, func() bool { return c.shard().Primary == 1 }) {
 				t.Error("the censor leads again")
