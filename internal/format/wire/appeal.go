@@ -7,7 +7,7 @@ func init() { register(175, &Appeal{}) }
 // MaxAppealed is how many writes and parts a backup holds at most.
 const MaxAppealed = 1024
 
-// MaxAppealBytes, about 19 MiB, bounds the sizes of one transaction's parts together. Each lists all the keys.
+// MaxAppealBytes bounds the sizes of one transaction's parts together. Each lists all the keys, so that is about 19 MiB.
 const MaxAppealBytes = MaxTxnKeys*(writeOverheadBytes+MaxTxnKeys*(MaxKeyBytes+opOverheadBytes)) + MaxTxnBytes
 
 // An Appeal is a signed write or part that its publisher has brought to a backup, which passes
