@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (29)
+## Bugs: open (27)
 
 ### Lost data
 
@@ -20,7 +20,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 - [A sealer that has missed a retirement, and has nobody to ask, believes the retired sealer](bugs/emptied-sealer-believes-a-retired-one.md)
 - [Expired epochs came back with an archive that had been down](bugs/expired-epochs-come-back.md)
-- [A dishonest primary could drop writes and transactions for as long as it led](bugs/primary-censors-for-ever.md)
 - [A dishonest primary can apply a write that it has called refused](bugs/refused-write-is-applied-later.md)
 
 ### Hang
@@ -39,7 +38,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A hot shard that is read at many epochs is not steady](bugs/hot-shard-unsteady-over-epochs.md)
 - [Large transactions wait behind their client's large ones for a dead shard](bugs/large-parts-wait-behind-large-ones.md)
 - [While no sealer is up, the last epochs may not be provable](bugs/last-epochs-need-a-sealer.md)
-- [A liar that is the only node in reach can make a watch skip epochs](bugs/lone-liar-makes-a-watch-skip.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [The sound shards of an epoch that is both partial and damaged are not copied](bugs/partial-rotten-epochs-not-copied.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
@@ -64,7 +62,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (528)
+## Bugs: fixed (532)
 
 ### Lost data
 
@@ -237,6 +235,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A sealer that a retired one has misled passes the false seats to sealers that have no leader](bugs/misled-sealer-misleads-the-leaderless.md)
 - [A new leading sealer handed a censor its shards back](bugs/new-leader-forgets-a-censor.md)
 - [An anonymous reader could have all 128 mirrors made at once](bugs/one-reader-gets-all-mirrors.md)
+- [A dishonest primary could drop writes and transactions for as long as it led](bugs/primary-censors-for-ever.md)
 - [Publishers' revocations used up the room to revoke an operator or remove a node](bugs/publishers-fill-the-room-for-operators.md)
 - [`credential accept` of a renewal silently removed the witnesses from a publisher's config](bugs/renewal-drops-publishers-witnesses.md)
 - [`restore --witness KEY` loaded an export that no witness had cosigned](bugs/restore-ignores-witness-flags.md)
@@ -249,6 +248,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Three valid lookups made the shipped nginx front refuse every reader for ten seconds](bugs/three-lookups-take-the-front-down.md)
 - [`Publisher.create` ignored unknown fields of its config, and so a misspelt witness policy](bugs/ts-publisher-ignores-unknown-config.md)
 - [The TypeScript client read `need: 0` as no witnesses, where Go reads it as all](bugs/ts-witness-policy-fails-open.md)
+- [A very wide transaction did not fit in an appeal](bugs/wide-transaction-cannot-be-appealed.md)
 - [`revoke` returned while no node had heard of it, and a write that began afterwards was sealed](bugs/write-after-revoke-is-sealed.md)
 
 ### Crash
@@ -452,6 +452,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A late retry of a failed condition ends unknown](bugs/late-retry-of-failed-condition-is-unknown.md)
 - [A leader gave way on a complaint about a partition that had ended](bugs/leader-gives-way-on-a-stale-complaint.md)
 - [`get --keys-from` drops U+FEFF from the start of any key, and proves another key absent](bugs/listed-key-loses-its-mark.md)
+- [A liar that was the only node in reach could make a watch skip epochs](bugs/lone-liar-makes-a-watch-skip.md)
 - [A spare number whose slice of the opening key is lost keeps a full shard from ever splitting](bugs/lost-spare-slice-stops-splits.md)
 - [Two rivals who published the same release could both exit with 7, and publish nothing](bugs/manifest-rivals-both-lose.md)
 - [`get --keys-from` with `--node` overloads a small idle node by itself, and fails](bugs/many-keys-overload-an-idle-node.md)
@@ -474,6 +475,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The oldest archived epoch still expired under an export](bugs/oldest-epoch-expires-under-export.md)
 - [One dead node of nine held up the first start after an upgrade](bugs/one-dead-node-holds-up-the-upgrade.md)
 - [One lying node kept a watch from resuming past the window](bugs/one-liar-ends-a-watch.md)
+- [One part of a wide transaction could be sent 2,048 times for the price of one write](bugs/one-part-is-resent-on-the-whole-pass.md)
 - [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
 - [After a restart, an outgrown node copies the shard that it had stopped following, and takes 2.5 times its --memory](bugs/outgrown-node-repairs-past-memory.md)
 - [Two nodes that went on outgrowing their memory left the shards that they share without a quorum](bugs/outgrown-nodes-lose-a-shared-quorum.md)
