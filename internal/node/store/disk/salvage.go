@@ -142,6 +142,7 @@ func (f *salvagedFile) open() error {
 	}
 	file, err := f.from.FS.Open(f.path)
 	if err == nil {
+		goDirect(file) // The file cache would fail up to megabytes around a bad sector.
 		f.File = file
 	}
 	return err
@@ -152,8 +153,11 @@ func (f *salvagedFile) fill(p []byte, at int64) error {
 	if err := f.open(); err != nil {
 		return err
 	}
-	n, err := f.File.ReadAt(p, at)
-	if n == len(p) {
+	before := int(at % blockBytes)
+	blocks := alignedTo(roundUp(before+len(p), blockBytes), blockBytes)
+	n, err := f.File.ReadAt(blocks, at-int64(before))
+	if n >= before+len(p) {
+		copy(p, blocks[before:])
 		return nil
 	} else if errors.Is(err, io.EOF) {
 		return io.ErrUnexpectedEOF
