@@ -62,12 +62,13 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (532)
+## Bugs: fixed (534)
 
 ### Lost data
 
 - [A lagging archive was not told the present holders of an absorbed shard](bugs/archive-misses-later-holders.md)
 - [Every archive stayed at an epoch whose table of shards no sealer had](bugs/archives-stall-without-a-table.md)
+- [One wrong byte on each member, in different records of one batch, lost the whole shard](bugs/bad-byte-drops-a-batch.md)
 - [One flipped bit in a volume's log dropped reported epochs, and no damage was reported](bugs/bit-in-archive-log-drops-epochs.md)
 - [Nodes that came and went lost shards for good, though a copy takes seconds](bugs/churn-outruns-repair.md)
 - [`serve` runs a copy such as `node-1.bak` in place of `node-1` about every second time, and acknowledged writes are lost with the copies](bugs/copied-folder-runs-in-place-of-its-original.md)
@@ -92,6 +93,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Five minutes of failed reads destroyed the intact rows of a pinned epoch, and of the proof window](bugs/long-read-error-loses-a-pin.md)
 - [An export could not bring a lost shard back once that had merged, though nothing was written since](bugs/merge-spoils-export.md)
 - [A node that missed the seal of a batch dropped it, though it was one of two copies of that epoch](bugs/missed-seal-drops-attested-batch.md)
+- [Setting a store aside zeroed up to 256 KiB of readable data for one bad sector](bugs/one-bad-sector-zeroes-its-neighbours.md)
 - [Sealers on old disks signed an epoch a second time, while the only nodes that knew of it were down](bugs/one-epoch-signed-twice-k1.md)
 - [Once no sealer had one old root, a new disk fetched no later one, so changing disks in turn lost the whole history](bugs/one-lost-root-loses-all-later-ones.md)
 - [An open that failed while the nodes started made them throw away sealed batches from intact WALs](bugs/open-error-at-start-drops-the-wal.md)
