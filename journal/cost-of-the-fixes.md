@@ -80,3 +80,10 @@ That is 6% fewer writes in the median. The host was busier during the first pair
 | Range p99, ms | 15.0, 10.5, 12.4 | 13.7, 12.4, 13.6 |
 
 That is 6% fewer writes in the median, and 5 to 12% in each pair. Both sealed 44,020 a second, and nothing was refused or wrong. A whole run took 93 s where it took 74.
+
+## The first fixes since bcc03b26
+
+    SHARDS=64 RECORDS=200000 RATES=8000 DURATION=15s scripts/bench.sh six-core
+
+In turns on a machine that ran nothing else, the servers of bcc03b26 used 13.0, 12.6 and 11.8 s of CPU, and those of c0919c51 used 12.7, 12.2 and 12.8 s.
+The acknowledgements' p99 was 2.3 s in all six runs.
