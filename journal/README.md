@@ -623,6 +623,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Backups that do not read their disks](aids.md)
 - [Appeals against a primary that ignores a write](appeals.md)
 - [Archives](archive.md)
+- [Promises that changed since b9282241, and text that disagreed](audit-of-the-promises.md)
 - [What became of the tests of b9282241](audit-of-the-tests.md)
 - [A backfill beside live writes](backfills.md)
 - [Backups](backups.md)
