@@ -3,7 +3,7 @@
 **The problem.** A commitment binds pages and their slots, and not only records. A node takes a part only if it gives the sealed commitment. So whatever moved pages without changing a record
 made the export useless for a lost shard. Testers showed that for [refused transactions](bugs/refused-transaction-spoils-export.md) and for [merges](bugs/merge-spoils-export.md).
 
-None of the options was timed, and only the chosen ones were built.
+Only the last option was [timed](bugs/written-neighbour-spoils-export.md), and only it, the list and the separate delta were built.
 
 | Option | Verdict |
 |---|---|
@@ -12,11 +12,12 @@ None of the options was timed, and only the chosen ones were built.
 | Put the arranging in the first offer's delta | Slots are shared, so every offer would need that one, and fall with it |
 | Arrange in the batch after a commit | An export can fall between the two |
 | **The arranging is a delta of its own, taken with any offer that changes a record** | Chosen. Only writes, splits and merges now change a commitment |
-| A merge arranges all pages by the records alone | It rehashes the whole shard, and does nothing for format 4 |
 | Search for the splits and merges | Where a shard was split before it merged again can be any key |
-| **The sealers list the merges, and the node retraces them** | Chosen. Splits need no list, since any number of them does the same as one. Nor does the absorbed shard's past, since only its records come over |
+| The sealers list the merges, and the node retraces them | Built first, and removed. The list had to be bounded, and a neighbour's writes [moved pages that no list explains](bugs/written-neighbour-spoils-export.md) |
+| The sealers keep each half's list of pages from its split | By estimate, 25 KB for each of 8,192 shards |
+| **A split or a merge cuts all pages by the records alone** | Chosen. It had been turned down because it rehashes the whole shard, but a split already rehashed half. Nothing of a shard's past needs to be kept |
 
-**The list is bounded,** at 16, because the first shard of a queue is never written and absorbs others for ever. Merges that are not listed, as in format 4, are searched for.
-Records that follow others are packed in the same way however many merges bring them, so the only unknown is where the first merge with records ended. That gives one arrangement for each part.
+Pages are cut three quarters full, so that the next writes split none. A half that appends have left behind would then need more slots than there are, so pages get fuller once half of the slots are used.
 
-**What is left** is [a bug of its own](bugs/written-neighbour-spoils-export.md).
+**Splits and merges of format 4** are retraced. Any number of splits does the same as one. Records that follow others are packed in the same way however many
+merges bring them, so the only unknown is where the first merge with records ended. That gives one arrangement for each part.

@@ -87,7 +87,9 @@ func (c *computer) apply(t *task) (err error) {
 			err = c.applySplit(t, r, version, batch.Seq, action)
 		case *wire.Merge:
 			r.Absorbed = new(repair.DataOf(c.keys.Manifest().Params, action))
-			r.Version, err = c.store.Merge(version, batch.Seq, action)
+			if r.Version, err = c.store.Merge(version, batch.Seq, action); err == nil && action.Repacks {
+				err = c.store.Repack(r.Version)
+			}
 		}
 		if err != nil {
 			return err
@@ -114,6 +116,9 @@ func (c *computer) applyWrites(r *replica.Computed, a *batchAids, v *store.Versi
 // so a replay must find that out first, and have the shard mended instead.
 func (c *computer) applySplit(t *task, r *replica.Computed, v *store.Version, seq uint64, split *wire.SplitOff) error {
 	lower, upper, err := c.store.Split(v, seq, split.At, split.To)
+	if err == nil && split.Repacks {
+		err = c.store.Repack(lower, upper)
+	}
 	if err == nil && t.replays {
 		err = c.store.Rehearse(upper)
 	}

@@ -8,9 +8,8 @@ That was so even if the absorbed shard was empty, which the manual promised woul
 
 **Cause.** Only the part with the shard's first key was offered, and only splits were retraced. Its last page was read past the part's end.
 
-**Fix.** The node reads as many parts as the range needs, and [retraces](../pages-of-an-export.md) merges with the store's own rule for cutting pages. The sealers list a shard's merges until it is written (M7).
+**Fix.** The node reads as many parts as the range needs, and [retraces](../pages-of-an-export.md) merges with the store's own rule for cutting pages. From format 5, a merge cuts all pages by the records alone (M7).
 
-**Test.** `TestM7PartsBringShardsBackAfterAnySplitsAndMerges`, `TestAPartAloneBringsBackAShardThatHasAbsorbedEmptiedOnes`, `TestAMergedShardIsNotBroughtBackWithoutAllItsRecords` and `TestM7AShardListsItsMergesUntilItIsWritten`.
+**Test.** `TestM7PartsBringShardsBackAfterAnySplitsAndMerges`, `TestAPartAloneBringsBackAShardThatHasAbsorbedEmptiedOnes` and `TestAMergedShardIsNotBroughtBackWithoutAllItsRecords`.
 
-**Cost.** In format 5, notices and the sealers' snapshot have up to 16 merges, of three keys each, for a shard that has merged and not been written since.
-A node checks up to one arrangement for each part in the range, and one more. The time was not measured.
+**Cost.** A node checks up to one arrangement for each part in the range, and three more. The time was not measured.

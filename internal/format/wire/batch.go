@@ -50,6 +50,8 @@ type SplitOff struct {
 	At []byte
 	// FirstSeq is the sealers' SplitFirstSeq.
 	FirstSeq uint64
+	// Repacks has the pages of both halves cut anew (M7). It is set from format 5 on.
+	Repacks bool
 }
 
 func (*Requests) isAction() {}
@@ -108,6 +110,7 @@ const (
 	mergeKind  = 5
 
 	provisionalBit = 64 // is added to partsKind or keptKind
+	repacksBit     = 32 // is added to mergeKind, or to reuseKind for any split
 )
 
 // Walk implements codec.Walker. It also decodes version 1, which a WAL may still
@@ -121,8 +124,12 @@ func (b *Batch) Walk(c *codec.C) {
 		kind = partsKind
 	case b.Commit() != nil:
 		kind = commitKind
+	case b.Split() != nil && b.Split().Repacks:
+		kind = reuseKind | repacksBit
 	case b.Split() != nil && b.Split().FirstSeq > 0:
 		kind = reuseKind
+	case b.Merge() != nil && b.Merge().Repacks:
+		kind = mergeKind | repacksBit
 	case b.Merge() != nil:
 		kind = mergeKind
 	default:
@@ -159,15 +166,21 @@ func (b *Batch) Walk(c *codec.C) {
 		}
 	case commitKind:
 		actionOf[Commit](c, b).Taken.Walk(c)
-	case reuseKind:
+	case reuseKind, reuseKind | repacksBit:
 		split := actionOf[SplitOff](c, b)
+		if c.Decoding() {
+			split.Repacks = kind&repacksBit != 0
+		}
 		codec.Uint(c, &split.To)
 		c.Bytes(&split.At)
-		if codec.Uint(c, &split.FirstSeq); split.FirstSeq == 0 || !split.wellFormed() {
+		if codec.Uint(c, &split.FirstSeq); split.FirstSeq == 0 && !split.Repacks || !split.wellFormed() {
 			c.Fail("a split is malformed")
 		}
-	case mergeKind:
-		actionOf[Merge](c, b).Walk(c)
+	case mergeKind, mergeKind | repacksBit:
+		merge := actionOf[Merge](c, b)
+		if merge.Walk(c); c.Decoding() {
+			merge.Repacks = kind&repacksBit != 0
+		}
 	default:
 		c.Fail("unknown action")
 	}

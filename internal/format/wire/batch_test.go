@@ -20,9 +20,11 @@ var batchSamples = []struct {
 	{&SplitOff{To: 9, At: []byte("m")}, "02", "00" + "09016d"},
 	{&SplitOff{To: 9, At: []byte("m"), FirstSeq: 7}, "03", "04" + "09016d07"},
 	{
-		&Merge{9, []byte("t"), Contents{[]WholePage{{5, []byte("m"), []WholeRecord{{[]byte("p"), []byte("v")}}}}}},
+		&Merge{9, []byte("t"), Contents{[]WholePage{{5, []byte("m"), []WholeRecord{{[]byte("p"), []byte("v")}}}}}, false},
 		"03", "05" + "090174" + "01" + "05016d" + "01" + "01700176",
 	},
+	{&SplitOff{To: 9, At: []byte("m"), Repacks: true}, "03", "24" + "09016d00"},
+	{&Merge{9, []byte("t"), Contents{[]WholePage{{Slot: 5, Lo: []byte("m")}}}, true}, "03", "25" + "090174" + "01" + "05016d" + "00"},
 	{&Commit{Taken: Bitmap{5}}, "03", "02" + "0105"},
 	{
 		&Requests{

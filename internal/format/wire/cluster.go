@@ -207,17 +207,12 @@ type ShardState struct {
 	Doomed   Bitmap
 
 	Merging
-	// Widenings are the last merges that have shaped its pages since a write did, oldest first. Both
-	// halves of a split inherit them. They tell how to make those pages from an export's (M7).
-	Widenings []Widening
 }
 
 // Walk implements codec.Walker.
 func (s *ShardState) Walk(c *codec.C) {
 	s.walkNoticed(c)
-	if s.WalkMerging(c); release.Five.In(c) {
-		codec.List(c, &s.Widenings)
-	}
+	s.WalkMerging(c)
 }
 
 // walkNoticed walks what every stored notice has.

@@ -29,23 +29,6 @@ type Merging struct {
 	FirstSeq, SplitFirstSeq uint64
 }
 
-// MaxWidenings bounds a shard's Widenings. The first shard of a queue absorbs others for ever.
-const MaxWidenings = 16
-
-// A Widening says that the shard with [Lo, At) absorbed the one with [At, Hi) in Epoch.
-type Widening struct {
-	Epoch      uint64
-	Lo, At, Hi []byte
-}
-
-// Walk implements codec.Walker.
-func (w *Widening) Walk(c *codec.C) {
-	codec.Uint(c, &w.Epoch)
-	c.Bytes(&w.Lo)
-	c.Bytes(&w.At)
-	c.Bytes(&w.Hi)
-}
-
 // Absorbed reports whether the shard has left the root.
 func (m *Merging) Absorbed() bool { return m.AbsorbedEpoch != 0 }
 
@@ -80,6 +63,8 @@ type Merge struct {
 	From uint32
 	Hi   []byte
 	Contents
+	// Repacks has all the shard's pages cut anew (M7). It is set from format 5 on, and is part of the batch's kind.
+	Repacks bool
 }
 
 func (*Merge) isAction() {}

@@ -17,7 +17,7 @@ func TestAMergeThatNoShardCouldGiveIsRefused(t *testing.T) {
 		"an overlong value":     func(m *Merge) { m.Pages[0].Records[1].Value = make([]byte, MaxValueBytes+1) },
 	} {
 		records := []WholeRecord{{Key: []byte("b")}, {Key: []byte("c")}}
-		m := &Merge{1, []byte("t"), Contents{[]WholePage{{0, []byte("a"), records}, {1, []byte("m"), nil}}}}
+		m := &Merge{1, []byte("t"), Contents{[]WholePage{{0, []byte("a"), records}, {1, []byte("m"), nil}}}, false}
 		spoil(m)
 		if err := codec.Decode(codec.Append(nil, m), new(Merge)); (err == nil) != (name == "") {
 			t.Errorf("%q: got %v", name, err)

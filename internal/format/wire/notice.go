@@ -6,7 +6,6 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
-	"github.com/shardroot/shardroot/internal/format/release"
 )
 
 // This file holds the stream messages from a sealer to a node. Each shows
@@ -35,11 +34,7 @@ type SealedShard struct {
 }
 
 // Walk implements codec.Walker.
-func (s *SealedShard) Walk(c *codec.C) {
-	if s.walk(c, true); release.Five.In(c) {
-		codec.List(c, &s.Widenings)
-	}
-}
+func (s *SealedShard) Walk(c *codec.C) { s.walk(c, true) }
 
 func (s *SealedShard) walk(c *codec.C, merging bool) {
 	if s.walkNoticed(c); merging {
@@ -103,13 +98,10 @@ func (n *Notice) Walk(c *codec.C) {
 	c.Bool(&n.Interim)
 	n.Interims.Walk(c)
 	codec.Uint(c, &n.WindowInterims)
-	merging, widened := n.walkFlags(c)
+	merging := n.walkFlags(c)
 	codec.Uint(c, &n.JudgedLag)
 	codec.Each(c, &n.Shards, func(c *codec.C, s *SealedShard) { s.walk(c, merging) })
-	for i := 0; widened && i < len(n.Shards); i++ {
-		codec.List(c, &n.Shards[i].Widenings)
-	}
-	if merging && !n.hasMerging() || widened && !n.hasWidenings() {
+	if merging && !n.hasMerging() {
 		c.Fail("a notice has an empty part on merges")
 	}
 	codec.List(c, &n.Peers)
@@ -131,25 +123,13 @@ func (n *Notice) hasMerging() bool {
 	return false
 }
 
-func (n *Notice) hasWidenings() bool {
-	for i := range n.Shards {
-		if len(n.Shards[i].Widenings) > 0 {
-			return true
-		}
-	}
-	return false
-}
-
 // walkFlags puts several in the byte that was Standby's alone, since nodes have stored signed notices with that.
-// The Histories and SentAfter follow it, if they are set. It reports whether each shard has its Merging, and its Widenings.
-func (n *Notice) walkFlags(c *codec.C) (hasMerging, hasWidenings bool) {
-	const standby, archives, histories, timed, merging, widened = 1, 2, 4, 8, 16, 32
+// The Histories and SentAfter follow it, if they are set. It reports whether each shard has its Merging.
+func (n *Notice) walkFlags(c *codec.C) bool {
+	const standby, archives, histories, timed, merging = 1, 2, 4, 8, 16
 	var flags uint8
 	if n.hasMerging() {
 		flags |= merging
-	}
-	if n.hasWidenings() {
-		flags |= widened
 	}
 	if n.Standby {
 		flags |= standby
@@ -163,7 +143,7 @@ func (n *Notice) walkFlags(c *codec.C) (hasMerging, hasWidenings bool) {
 	if n.SentAfter != 0 {
 		flags |= timed
 	}
-	if codec.Uint(c, &flags); flags > standby|archives|histories|timed|merging|widened {
+	if codec.Uint(c, &flags); flags > standby|archives|histories|timed|merging {
 		c.Fail("a notice has an unknown flag")
 	} else if c.Decoding() {
 		n.Standby, n.Archives = flags&standby != 0, flags&archives != 0
@@ -178,7 +158,7 @@ func (n *Notice) walkFlags(c *codec.C) (hasMerging, hasWidenings bool) {
 			c.Fail("a notice has an uptime of zero")
 		}
 	}
-	return flags&merging != 0, flags&widened != 0
+	return flags&merging != 0
 }
 
 // WindowStart returns the oldest epoch of the window (R16).

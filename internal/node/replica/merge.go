@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -17,6 +18,7 @@ func (r *Replica) CloseMerge(m *wire.Merge) *Batch {
 	if !r.mayExtend() || !r.reserved(m) {
 		return nil
 	}
+	m.Repacks = release.InUse() >= release.Five
 	return r.extend(&Batch{Body: wire.Batch{Action: m}}, 0)
 }
 

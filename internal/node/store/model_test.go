@@ -111,6 +111,7 @@ type cut struct {
 	from    *cut
 	batches [][]wire.Write
 	splitAt []byte
+	repacks bool
 	child   *cut
 }
 
@@ -235,6 +236,10 @@ func (m *model) split(t *rapid.T) {
 	}
 	left, right, err := m.leader.Split(from.version, from.version.Seq()+1, at, uint32(len(m.cuts)))
 	ok(t, err)
+	repacks := rapid.Bool().Draw(t, "repacks")
+	if repacks {
+		ok(t, m.leader.Repack(left, right))
+	}
 	m.epoch++
 	half := func(v *Version) *cut {
 		c := &cut{epoch: m.epoch, records: maps.Clone(from.records), version: v}
@@ -243,7 +248,7 @@ func (m *model) split(t *rapid.T) {
 		return c
 	}
 	c := half(left)
-	c.from, c.splitAt, c.child = from, at, half(right)
+	c.from, c.splitAt, c.child, c.repacks = from, at, half(right), repacks
 	m.cuts[shard] = append(m.cuts[shard], c)
 	m.cuts = append(m.cuts, []*cut{c.child})
 }
@@ -291,7 +296,9 @@ func (m *model) follow(t *rapid.T, shard uint32) {
 		if c.child != nil {
 			var right *Version
 			v, right, err = m.follower.Split(v, v.Seq()+1, c.splitAt, c.child.version.shard)
-			ok(t, err)
+			if ok(t, err); c.repacks {
+				ok(t, m.follower.Repack(v, right))
+			}
 			if _, held := m.replicas[right.shard]; !held && rapid.IntRange(0, 3).Draw(t, "disown") < 3 {
 				step(right, c.child)
 			}

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -34,9 +33,7 @@ func (s *State) walkMerges(c *codec.C) {
 			shard.WalkMerging(c)
 			codec.Uint(c, &shard.FirstEpoch)
 			codec.Uint(c, &shard.SplitEpoch)
-			if codec.Uint(c, &shard.IDsEpoch); release.Five.In(c) {
-				codec.List(c, &shard.Widenings)
-			}
+			codec.Uint(c, &shard.IDsEpoch)
 		}
 	}
 }
@@ -119,10 +116,6 @@ var noIDs = wire.Hash(sha256.Sum256(nil))
 // merge stores left with the keys of its neighbour, and returns that.
 func (l *Ledger) merge(left *Shard) *Shard {
 	right := *l.Shard(left.Absorbs.Shard)
-	if l.Format >= release.Five {
-		kept := left.Widenings[max(0, len(left.Widenings)+1-wire.MaxWidenings):]
-		left.Widenings = with(kept, wire.Widening{Epoch: l.Epoch, Lo: left.Lo, At: left.Hi, Hi: right.Hi})
-	}
 	left.Hi, left.Absorbs = right.Hi, nil
 	left.Generation++
 	l.reserve(&right, false)

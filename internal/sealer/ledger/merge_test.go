@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -129,32 +128,5 @@ func TestANumberServesAgainOnceNoEpochHasIt(t *testing.T) {
 	if err != nil || !reflect.DeepEqual(restored.Reuses, l.Reuses) ||
 		restored.Shard(1).Dates != l.Shard(1).Dates || restored.Shard(1).Merging != l.Shard(1).Merging {
 		t.Errorf("a snapshot loses some of that: %v", err)
-	}
-}
-
-func TestM7AShardListsItsMergesUntilItIsWritten(t *testing.T) {
-	for format, want := range map[release.Format]int{release.Oldest: 0, release.Five: 1} {
-		l := merging(t)
-		l.Format = format
-		if idle(t, l, idSeals); !reserves(t, l) {
-			t.Fatal("no merge is reserved")
-		}
-		seal(t, l, []Cut{mergeCut(l)})
-		child := splitShard0(t, l)
-		refused := nextCut(l)
-		refused.Data = l.Shard(0).Data
-		seal(t, l, []Cut{refused})
-		var restored State
-		if err := codec.Decode(codec.Append(nil, l.Freeze()), &restored); err != nil {
-			t.Fatal(err)
-		}
-		if lower, upper := restored.Shard(0).Widenings, restored.Shard(child).Widenings; len(lower) != want || len(upper) != want {
-			t.Errorf("format %d: the halves list %v and %v, want %d each", format, lower, upper, want)
-		}
-		written := nextCut(l)
-		written.Sums = sums(99)
-		if got := seal(t, l, []Cut{written}).Widenings; got != nil {
-			t.Errorf("format %d: a written shard lists %v", format, got)
-		}
 	}
 }

@@ -55,9 +55,6 @@ func (l *Ledger) seal(e *Seal) {
 			continue
 		}
 		if cut.Split == nil {
-			if next.Data != old.Data {
-				next.Widenings = nil // No export from before them has these records (M7).
-			}
 			l.setShard(&next)
 			continue
 		}

@@ -11,7 +11,8 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store"
 )
 
-// This file works out what splits and merges have made of an export's pages (M7).
+// This file works out what splits and merges have made of an export's pages. From format 5 on they cut all
+// pages anew (M7). Those of format 4 keep most, and are retraced.
 
 // A layout is where a shard's pages start, and which slots they have. It is never changed.
 type layout struct {
@@ -61,60 +62,77 @@ type retracer struct {
 	slots, pageRecords int
 }
 
-// exported returns the part that has lo, as splits would leave it in [lo, hi).
-func (r *retracer) exported(lo, hi []byte) (_ layout, epoch uint64, err error) {
+// exported returns the part that has lo, as splits of format 4 would leave it in [lo, hi).
+func (r *retracer) exported(lo, hi []byte) (layout, error) {
 	p, err := r.parts.find(lo)
 	if err != nil {
-		return layout{}, 0, err
+		return layout{}, err
 	}
-	return layout{pages: p.pages, hi: p.Hi}.narrow(lo, hi), p.epoch, nil
+	return layout{pages: p.pages, hi: p.Hi}.narrow(lo, hi), nil
 }
 
-// layouts yields those that a shard may have if it has not been written since the export.
+// layouts yields those that a shard may have if its keys have not been written since the export.
 func (r *retracer) layouts(state *wire.ShardState) iter.Seq2[layout, error] {
 	return func(yield func(layout, error) bool) {
+		first, err := r.exported(state.Lo, state.Hi)
 		// Whatever it has absorbed may have been empty by then. That needs no other part.
-		l, epoch, err := r.exported(state.Lo, state.Hi)
-		if l.hi = state.Hi; !yield(l, err) || err != nil {
+		alone := layout{first.pages, state.Hi, first.hi}
+		if !yield(alone, err) || err != nil || !yield(r.repack(alone)) {
 			return
 		}
-		steps := slices.DeleteFunc(slices.Clone(state.Widenings), func(w wire.Widening) bool { return w.Epoch <= epoch })
-		steps = append(steps, wire.Widening{Lo: state.Lo, At: state.Hi, Hi: state.Hi})
-		start, _, err := r.exported(steps[0].Lo, steps[0].At)
-		if err != nil {
-			yield(start, err)
+		all, ends := first, [][]byte{first.hi}
+		for all.endsBefore(state.Hi) {
+			next, err := r.exported(all.hi, state.Hi)
+			if err != nil {
+				yield(next, err)
+				return
+			}
+			all, ends = layout{slices.Concat(all.pages, next.pages), next.hi, next.hi}, append(ends, next.hi)
+		}
+		if len(ends) == 1 || !yield(r.repack(all)) {
 			return
 		}
-		// If that ends too early, there were merges which the sealers do not list. Records that follow others are
-		// packed in the same way however many merges bring them, so all that is unknown is where the first ended.
-		for firstHi := start.hi; ; {
-			l, err := r.retrace(start, firstHi, steps)
-			if !yield(l, err) || err != nil || bytes.Equal(firstHi, steps[0].At) {
+		// Records that follow others are packed in the same way however many
+		// merges bring them, so all that is unknown is where the first ended.
+		for _, firstHi := range ends {
+			l, err := r.widen(first, firstHi)
+			if err == nil {
+				l, err = r.widen(l, state.Hi)
+			}
+			if !yield(l, err) || err != nil {
 				return
 			}
-			if l, _, err = r.exported(firstHi, steps[0].At); err != nil {
-				yield(l, err)
-				return
-			}
-			firstHi = l.hi
 		}
 	}
 }
 
-// retrace returns what l becomes by a merge up to firstHi, and then by the steps and whatever leads from one to the next.
-func (r *retracer) retrace(l layout, firstHi []byte, steps []wire.Widening) (_ layout, err error) {
-	if l, err = r.widen(l, firstHi); err != nil {
+// repack returns what store.Repack makes of l.
+func (r *retracer) repack(l layout) (layout, error) {
+	eachKey := func(use func(key []byte)) error {
+		for i := range l.pages {
+			records, err := l.records(r.parts, i)
+			if err != nil {
+				return err
+			}
+			for _, record := range records {
+				use(record.Key)
+			}
+		}
+		return nil
+	}
+	count := 0
+	if err := eachKey(func([]byte) { count++ }); err != nil {
 		return l, err
 	}
-	for _, step := range steps {
-		if l, err = r.widen(l, step.At); err != nil {
-			return l, err
+	pages, each, passed := []wire.PageInfo{{Lo: l.pages[0].Lo}}, store.RepackedRecords(count, r.pageRecords, r.slots), 0
+	var last []byte
+	err := eachKey(func(key []byte) {
+		if passed == len(pages)*each {
+			pages = append(pages, wire.PageInfo{Slot: uint32(len(pages)), Lo: page.Fence(last, key)})
 		}
-		if l, err = r.widen(l.narrow(step.Lo, step.At), step.Hi); err != nil {
-			return l, err
-		}
-	}
-	return l, nil
+		last, passed = key, passed+1
+	})
+	return layout{pages, l.hi, l.recordsHi}, err
 }
 
 // widen returns l after it has absorbed any keys that it lacks below hi, as in store.Merge.

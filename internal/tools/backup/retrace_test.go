@@ -18,7 +18,6 @@ import (
 	"github.com/shardroot/shardroot/internal/node/repair"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/store"
-	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -68,14 +67,14 @@ func (r *reshaping) export() {
 
 func (r *reshaping) merge(i int) {
 	s, hi := &r.shards[i], r.shards[i+1].Hi
-	s.Widenings = append(slices.Clip(s.Widenings), wire.Widening{Epoch: r.Merge(s.Shard), Lo: s.Lo, At: s.Hi, Hi: hi})
+	r.Merge(s.Shard)
 	s.Hi = hi
 	r.shards = slices.Delete(r.shards, i+1, i+2)
 }
 
 func (r *reshaping) split(at []byte) {
 	i := slices.IndexFunc(r.shards, func(s wire.ShardState) bool { return s.Covers(at) })
-	if upper := r.shards[i]; !bytes.Equal(upper.Lo, at) {
+	if upper := r.shards[i]; !bytes.Equal(upper.Lo, at) && int(r.numbers) < r.Key.Params().Shards() {
 		r.Split(upper.Shard, string(at))
 		upper.Shard, upper.Lo, r.shards[i].Hi = r.numbers, at, at
 		r.shards, r.numbers = slices.Insert(r.shards, i+1, upper), r.numbers+1
@@ -107,23 +106,21 @@ func (r *reshaping) comesBack(s wire.ShardState) bool {
 
 func TestM7PartsBringShardsBackAfterAnySplitsAndMerges(t *testing.T) {
 	for seed := range uint64(30) {
-		random, listed := rand.New(rand.NewPCG(seed, 1)), seed%3 != 0
+		random, inFour := rand.New(rand.NewPCG(seed, 1)), seed%3 == 0
 		filled := random.Uint32() | random.Uint32()<<1
 		r := newReshaping(t, func(key int) bool { return filled>>(key/12)&1 == 1 && random.IntN(5) > 0 })
 		exportAt := random.IntN(2)
+		r.KeepsPages = inFour
 		for step := range 9 {
 			if step == exportAt {
 				r.export()
 			}
-			if listed && random.IntN(5) < 2 {
+			if !inFour && random.IntN(5) < 2 {
 				r.split([]byte(reshapedKey(random.IntN(reshapedKeys))))
 			} else if len(r.shards) > 1 {
 				r.merge(random.IntN(len(r.shards) - 1))
 			}
 			for _, s := range r.shards {
-				if !listed { // As in format 4, or once the list is full.
-					s.Widenings = s.Widenings[min(len(s.Widenings), 1+random.IntN(4)):]
-				}
 				if step >= exportAt && !r.comesBack(s) {
 					t.Fatalf("seed %d, step %d: [%s, %s) stays lost: %s", seed, step, s.Lo, s.Hi, &r.log)
 				}
@@ -164,9 +161,48 @@ func TestPartsBringBackAnUnwrittenHalfOfAWrittenShard(t *testing.T) {
 	r.export()
 	r.Seal(wire.Write{Key: []byte("11"), Delete: true})
 	r.merge(0)
-	var shown error
 	if r.split([]byte("12")); !r.comesBack(r.shards[1]) {
-		shown = fmt.Errorf("it stays lost: %s", &r.log)
+		t.Errorf("it stays lost: %s", &r.log)
 	}
-	known.Bug(t, "written-neighbour-spoils-export", shown)
+}
+
+func TestM7PartsBringBackEveryShardWhoseOwnKeysAreUnwritten(t *testing.T) {
+	tried := 0
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		r := newReshaping(t, func(int) bool { return random.IntN(3) > 0 })
+		r.export()
+		var written [][]byte
+		busy := random.IntN(reshapedKeys - 6)
+		for step := range 24 {
+			switch random.IntN(3) {
+			case 0:
+				var writes []wire.Write
+				for i := range 6 {
+					w := readstest.Put(reshapedKey(busy+i)+strings.Repeat("+", random.IntN(3)), "newer")
+					if random.IntN(2) == 0 {
+						w = wire.Write{Key: w.Key, Delete: true}
+					}
+					writes, written = append(writes, w), append(written, w.Key)
+				}
+				r.Seal(writes...)
+			case 1:
+				r.split([]byte(reshapedKey(random.IntN(reshapedKeys))))
+			default:
+				if len(r.shards) > 1 {
+					r.merge(random.IntN(len(r.shards) - 1))
+				}
+			}
+			for _, s := range r.shards {
+				if step%4 != 3 || slices.ContainsFunc(written, s.Covers) {
+					continue
+				} else if tried++; !r.comesBack(s) {
+					t.Fatalf("seed %d, step %d: [%s, %s) stays lost: %s", seed, step, s.Lo, s.Hi, &r.log)
+				}
+			}
+		}
+	}
+	if tried < 300 {
+		t.Errorf("only %d shards were tried", tried)
+	}
 }

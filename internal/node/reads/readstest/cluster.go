@@ -45,6 +45,8 @@ type Cluster struct {
 	Key      *verify.RegistryKey
 	Verifier *verify.Verifier
 	Settings wire.Settings
+	// KeepsPages makes splits and merges those of format 4.
+	KeepsPages bool
 	// SealersDown makes every request to a sealer fail.
 	SealersDown atomic.Bool
 	// SealersBusy makes them refuse it as one too many.
@@ -253,6 +255,7 @@ func (c *Cluster) SplitTo(shard uint32, at string, number uint32) uint64 {
 		var err error
 		n.Heads[shard], n.Heads[right.Shard], err = n.Store.Split(n.Heads[shard], left.Cut.Seq, right.Lo, right.Shard)
 		c.must(err)
+		c.repack(n, n.Heads[shard], n.Heads[number])
 		n.Heads[number] = n.Heads[number].Reusing(right.FirstSeq)
 	}
 	c.mu.Lock()
@@ -274,6 +277,7 @@ func (c *Cluster) Merge(shard uint32) uint64 {
 	for _, n := range c.holders(&left) {
 		n.Heads[shard], err = n.Store.Merge(n.Heads[shard], left.Cut.Seq, &wire.Merge{From: right.Shard, Hi: right.Hi, Contents: *contents})
 		c.must(err)
+		c.repack(n, n.Heads[shard])
 	}
 	c.mu.Lock()
 	c.shards[right.Shard].AbsorbedEpoch, c.shards[shard].Hi = uint64(len(c.epochs)), right.Hi
@@ -281,6 +285,12 @@ func (c *Cluster) Merge(shard uint32) uint64 {
 	c.mapVersion++
 	c.mu.Unlock()
 	return c.seal([]wire.ShardState{left})
+}
+
+func (c *Cluster) repack(n *Node, versions ...*store.Version) {
+	if !c.KeepsPages {
+		c.must(n.Store.Repack(versions...))
+	}
 }
 
 func (c *Cluster) holders(state *wire.ShardState) (nodes []*Node) {
