@@ -24,7 +24,20 @@ The same search replaced the one that the folders which are set aside had. No op
   Its lower half was repaired past the split, which left those batches without a base. A damaged parent of an absent half is therefore mended before it is repaired.
 - **A member that waits must not prune.** A peer that is one batch behind needs the page as it was before that batch.
 
+## A page that nobody has
+
+The member that is ahead may have lost a page, which the other has only in an older form. If that one has lost another page, [it cannot replay](bugs/rewritten-pages-never-mend.md). No option was timed.
+
+| Option | Verdict |
+|---|---|
+| Keep old rows until every member has caught up | A dead member would fill the disks |
+| Replay a batch without its damaged page | Where pages are cut, and which slots they take, depends on that page |
+| The source applies its batches to the one page that is asked for | It misses writes that only the asker has, in its log or in the page's other blocks |
+| **Every holder sends what it has of the page's keys, and the asker puts that in order** | Chosen. Rows, deletions, stretches known to be empty and logged writes each have a batch's number. A write's condition concerns only its own key, and the sealers say which parts were taken |
+
+A WAL may end with batches that were never sealed, so each shorter run of them is tried too. A source that lies can keep the page from being made, but cannot have a false one taken.
+
 ## What it cannot do
 
-Pages are not replayed one by one, which leaves [an open bug](bugs/rewritten-pages-never-mend.md). Suppose that the member which is behind has lost a page, and that the other has since rewritten that page and freed its old rows.
-The first then cannot replay, so it cannot make a page that the second has lost and that was rewritten too. Old rows are freed only after the window, while the shard is served or the disk is short.
+A page is taken only by its digest, so only a version that some member has stored can be mended. The way from there to the sealed cut must be in that member's own WAL.
+A member that is behind gets its old pages from the others for as long as they keep those rows, which is at least the window.

@@ -11,7 +11,7 @@ import (
 )
 
 func init() {
-	register(60, &RepairRequest{}, &RepairPages{}, &RepairRecords{}, &RepairValues{}, &RepairWhole{}, &RepairChanges{})
+	register(60, &RepairRequest{}, &RepairPages{}, &RepairRecords{}, &RepairValues{}, &RepairWhole{}, &RepairChanges{}, &RepairClues{})
 }
 
 // A PageInfo is one entry of a shard's page list. The page ends where the next
@@ -55,10 +55,13 @@ const (
 	// These two came with format 5. They are answered like RecordsPart and ValuesPart, from any version of any shard.
 	AnyRecordsPart
 	AnyValuesPart
+	CluesPart // also of format 5, and answered by RepairClues, with the Logged ones last
 )
 
 // ByContent reports whether a peer needs no particular version to answer.
-func (p RepairPart) ByContent() bool { return p == AnyRecordsPart || p == AnyValuesPart }
+func (p RepairPart) ByContent() bool {
+	return p == AnyRecordsPart || p == AnyValuesPart || p == CluesPart
+}
 
 // A RepairRequest asks a peer for a piece of a shard as it was after batch Seq
 // (R11). The reply holds as much as fits, starting with the first thing asked.
@@ -77,7 +80,7 @@ type RepairRequest struct {
 	Patient bool
 	// Pause is how long such an asker would have the peer wait for each megabyte.
 	Pause time.Duration
-	// With AnyRecordsPart, these are the one page that is asked for, and where it ends.
+	// With AnyRecordsPart and CluesPart, these are the one page that is asked for, and where it ends.
 	Page PageInfo
 	Hi   []byte
 }

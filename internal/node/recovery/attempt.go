@@ -99,6 +99,9 @@ func (m *Manager) finishAttempt(a *attempt, err error) {
 	m.host.Touch(c)
 	c.storedSeq = a.storedSeq
 	m.noticeLoss(c)
+	if a.chore >= refilling && !c.Serves() {
+		m.offerBatches(c)
+	}
 	c.fallback.noteMend(a, m.env.Now())
 	if a.chore == repairing {
 		if a.reservation.End(err == nil); a.partly && c.state == Absent {

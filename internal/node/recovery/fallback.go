@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/setup"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
@@ -52,6 +53,17 @@ func (m *Manager) mendsFirst(c *Copy) bool {
 		half := m.find(number)
 		return half != nil && half.state == Absent
 	})
+}
+
+// offerBatches lets the other members mend a page with the writes that c has logged, and cannot apply.
+func (m *Manager) offerBatches(c *Copy) {
+	var batches []*wire.Batch
+	c.Batches(func(b *replica.Batch) {
+		if b.Seq > c.storedSeq && (b.Logged || b.Body.Commit() != nil) {
+			batches = append(batches, &b.Body)
+		}
+	})
+	m.Unreplayed.Set(c.Shard(), batches)
 }
 
 // due reports whether the next repair that fails will have the shard loaded instead, if its store leads to the sealed cut.

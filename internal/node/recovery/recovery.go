@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/repair"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/machine"
@@ -115,6 +116,9 @@ type Config struct {
 
 // A Manager has a node's copies, and decides what is done to each and when.
 type Manager struct {
+	// Unreplayed has the batches of the copies that wait for a base. Any goroutine may use it.
+	Unreplayed repair.Unreplayed
+
 	config  Config
 	env     Env
 	host    Host

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -56,26 +57,29 @@ type mender struct {
 
 func (m *mender) mendPage(one []uint32) {
 	var missing []page.Record
-	m.fromAny(func() error {
+	err := m.fromAny(func() error {
 		records, err := m.fetchRecords(m.version, one)
 		if err == nil {
 			missing, err = m.rebuild.SetPages(one, records)
 		}
 		return err
 	})
+	if err != nil && release.InUse() >= release.Five {
+		missing, err = m.piece(one)
+	}
+	m.failure = cmp.Or(err, m.failure)
 	for len(missing) > 0 {
 		got := 0
-		m.fromAny(func() (err error) {
+		err := m.fromAny(func() (err error) {
 			got, err = m.fetchSomeValues(missing[:min(len(missing), maxValuesAsked)])
 			return err
 		})
-		missing = missing[max(got, 1):]
+		missing, m.failure = missing[max(got, 1):], cmp.Or(err, m.failure)
 	}
 }
 
 // fromAny calls fetch with each source in turn, until it succeeds.
-func (m *mender) fromAny(fetch func() error) {
-	var err error
+func (m *mender) fromAny(fetch func() error) (err error) {
 	for i, source := range m.sources {
 		if source == nil {
 			continue
@@ -91,10 +95,10 @@ func (m *mender) fromAny(fetch func() error) {
 			return reply, err
 		}
 		if err = fetch(); err == nil {
-			return
+			break
 		}
 	}
-	m.failure = err
+	return err
 }
 
 // byContent turns a request for records or values of v into one that a store without v may answer.

@@ -21,7 +21,12 @@ func recordBytes(r page.Record) int { return len(r.Key) + itemBytes }
 // *wire.Failure if the request is at fault or the version is not here, and
 // store.ErrDamaged if this replica needs a repair itself. Damage to a later thing than the first only ends the reply.
 func Serve(s *store.Store, request *wire.RepairRequest) (wire.Message, error) {
-	reply, err := serve(s, request)
+	return new(Unreplayed).Serve(s, request)
+}
+
+// Serve is the function Serve, with the batches of u as one more place for clues and values.
+func (u *Unreplayed) Serve(s *store.Store, request *wire.RepairRequest) (wire.Message, error) {
+	reply, err := serve(s, u, request)
 	if errors.Is(err, store.ErrNotYet) {
 		err = &wire.Failure{Code: wire.Busy, Detail: err.Error()}
 	} else if errors.Is(err, store.ErrNotKept) {
@@ -39,14 +44,16 @@ func TooEarly(err error) bool {
 	return ok && failure.Code == wire.Busy
 }
 
-func serve(s *store.Store, request *wire.RepairRequest) (wire.Message, error) {
+func serve(s *store.Store, u *Unreplayed, request *wire.RepairRequest) (wire.Message, error) {
 	switch request.Part {
 	case wire.AnyRecordsPart:
 		return serveRecords(1, int(request.Skip), func(int) ([]page.Record, error) {
 			return s.FindPage(request.Shard, request.Seq, request.Page, request.Hi)
 		})
 	case wire.AnyValuesPart:
-		return serveAnyValues(s, request.Seq, request.Records)
+		return serveAnyValues(s, u, request.Seq, request.Records)
+	case wire.CluesPart:
+		return serveClues(s, u, request)
 	}
 	v, err := s.Hold(request.Shard, request.Seq)
 	if err != nil {
@@ -138,11 +145,16 @@ func serveValues(s *store.Store, v *store.Version, records []page.Record) (wire.
 	return reply, err
 }
 
-func serveAnyValues(s *store.Store, seq uint64, records []page.Record) (wire.Message, error) {
+func serveAnyValues(s *store.Store, u *Unreplayed, seq uint64, records []page.Record) (wire.Message, error) {
 	const mostValues = 64 // Each takes reads of its own.
 	reply, size := new(wire.RepairValues), 0
 	for k := 0; k < min(len(records), mostValues) && size < replyBytes; k++ {
 		value, err := s.FindValue(seq, records[k])
+		if err != nil {
+			if logged, ok := u.value(records[k]); ok {
+				value, err = logged, nil
+			}
+		}
 		if err != nil && k > 0 {
 			break
 		} else if err != nil {

@@ -10,7 +10,6 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node"
 	"github.com/shardroot/shardroot/internal/sealer"
-	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -220,5 +219,7 @@ func TestMembersMendEachOtherAfterOldRowsAreFreed(t *testing.T) {
 	if err := mendRewrittenPages(t, 0); err != nil {
 		t.Errorf("while the old rows are there: %v", err)
 	}
-	known.Bug(t, "rewritten-pages-never-mend", mendRewrittenPages(t, 40))
+	if err := mendRewrittenPages(t, 40); err != nil {
+		t.Errorf("once they are freed: %v", err)
+	}
 }

@@ -1,0 +1,82 @@
+package repair
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/format/kept"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+// loseBlock zeroes the hash of a value, and with it the block of rows that has it.
+func (n node) loseBlock(value string) node {
+	must(n, n.Close())
+	hash := sha256.Sum256([]byte(value))
+	for _, path := range n.files("") {
+		if data, err := durable.ReadFile(n.fs, path); err == nil && bytes.Contains(data, hash[:]) {
+			must(n, durable.WriteFile(n.fs, path, bytes.ReplaceAll(data, hash[:], make([]byte, len(hash)))))
+		}
+	}
+	return newNode(n.TB, n.fs)
+}
+
+func TestAPageThatNoSourceHasIsPiecedTogether(t *testing.T) {
+	const lost = 2500
+	put := func(i int, value string) wire.Write { return puts(0, i, i+1, value)[0] }
+	onlyIf := func(w wire.Write, was string) wire.Write {
+		w.Condition, w.ValueHash = wire.IfValueHash, sha256.Sum256([]byte(was))
+		return w
+	}
+	writes := func(all ...wire.Write) wire.Action { return &wire.Requests{Writes: all} }
+	part := func(w wire.Write) wire.Txn { return wire.Txn{Ops: []wire.Op{{Key: w.Key, Value: w.Value}}} }
+	plain := []wire.Write{put(lost-1, ""), onlyIf(put(lost+1, "new"), "old"), onlyIf(put(lost+2, "new"), "other")}
+	version := wire.Write{Key: kept.Stamp{Epoch: 1}.Of(plain[1].Key), Value: plain[1].Value}
+	for name, c := range map[string]struct {
+		// The member that mends has these writes in its tables, and then these in its log.
+		folded, pending []wire.Write
+		// The other has the first batch in its store, and these after it.
+		logged []wire.Action
+	}{
+		"logged writes":               {folded: plain, logged: []wire.Action{writes(plain...)}},
+		"and an unsealed batch":       {folded: plain, pending: puts(0, lost+3, lost+4, "last"), logged: []wire.Action{writes(plain...), writes(put(lost+4, "dead"))}},
+		"rows that outlive the block": {pending: plain},
+		"a delete in another block":   {folded: []wire.Write{put(0, ""), put(4999, "new")}, pending: plain},
+		"transactions with versions": {folded: []wire.Write{plain[1], version}, logged: []wire.Action{
+			&wire.Requests{Kept: kept.Prefixes{{Prefix: "\x01"}}, Parts: []wire.Txn{part(plain[1]), part(put(lost+2, "old")), part(put(lost+3, "refused"))}},
+			&wire.Commit{Taken: wire.Bitmap{0b011}},
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ahead, behind := newNodeOf(t, nil, []int{8, 8}, 5000, 1<<20), newNode(t, nil)
+			for _, n := range []node{ahead, behind} {
+				n.seal(0, puts(0, 0, 5000, "old"), puts(0, lost, lost+1, "lost"))
+			}
+			ahead.seal(0, slices.Clone(c.folded))
+			ahead.seal(0, puts(0, 1, 2, "old"))
+			ahead.Prune(0, 3, nil)
+			ahead.tidy()
+			sealed := ahead.seal(0, slices.Clone(c.pending), puts(0, 1, 2, "old"))
+			want := ahead.contents(sealed)
+			if ahead = ahead.loseBlock("lost"); Mend(ahead.Store, 0, nil) == nil {
+				t.Fatal("it has lost nothing")
+			}
+			var batches []*wire.Batch
+			for i, action := range c.logged {
+				batches = append(batches, &wire.Batch{Seq: uint64(2 + i), Action: action})
+			}
+			var u Unreplayed
+			u.Set(0, batches)
+			must(t, Mend(ahead.Store, 0, []Call{func(m wire.Message) (wire.Message, error) {
+				reply, err := u.Serve(behind.Store, m.(*wire.RepairRequest))
+				if err != nil {
+					return nil, err
+				}
+				return wire.Decode(wire.Append(nil, reply))
+			}}))
+			ahead.holds(sealed, want)
+		})
+	}
+}

@@ -1,0 +1,106 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
+)
+
+// This file tells what is left of a page that may be damaged, or of another version than the one that is wanted.
+
+// Clues returns what the rows of every shard say of some keys, as of a shard's batch seq or earlier.
+func (s *Store) Clues(shard uint32, seq uint64, keys wire.KeyRange) (clues []wire.Clue, _ error) {
+	type place struct {
+		set  *rows.Set
+		keys wire.KeyRange
+		last uint64
+	}
+	var places []place
+	s.mu.RLock()
+	for _, h := range s.shards {
+		if n := len(h.ranges); n > 0 && keys.Overlaps(h.ranges[n-1].lo, h.ranges[n-1].hi) {
+			own := wire.KeyRange{Lo: page.MaxKey(keys.Lo, h.ranges[n-1].lo), Hi: page.MinBound(keys.Hi, h.ranges[n-1].hi)}
+			places = append(places, place{h.set, own, h.steps[len(h.steps)-1].seq})
+		}
+	}
+	s.mu.RUnlock()
+	slices.SortFunc(places, func(a, b place) int { return cmp.Compare(a.set.ID, b.set.ID) })
+	r := s.db.NewReader()
+	defer r.Release()
+	for _, p := range places {
+		r.Reset()
+		r.WantNewer(p.set, p.keys.Lo, p.keys.Hi, 0, min(seq, p.last))
+		if err := r.Run(); err != nil {
+			return nil, err
+		}
+		items, former := r.Newest(0), shardOf(p.set.ID) != shard
+		// A store that has gone past seq may have freed rows of that time.
+		var whole []wire.KeyRange
+		if p.last <= seq {
+			whole = intactKeys(r, p.keys)
+		}
+		for _, part := range whole {
+			clues = append(clues, wire.Clue{Kind: wire.ClueEmpty, Key: part.Lo, End: part.Hi, Seq: p.last, Former: former})
+		}
+		for _, item := range items {
+			c := wire.Clue{Kind: wire.ClueDelete, Key: bytes.Clone(item.Row.Key()), Seq: item.Row.Seq(), Former: former}
+			if !item.Row.Deleted() {
+				c.Kind, c.ValueHash = wire.CluePut, *item.Row.Hash()
+			}
+			if slices.ContainsFunc(whole, func(part wire.KeyRange) bool { return part.Has(c.Key) }) {
+				c.Seq = p.last
+			}
+			clues = append(clues, c)
+		}
+	}
+	return clues, nil
+}
+
+// intactKeys returns the parts of a range of which r has lost no record.
+func intactKeys(r *rows.Reader, keys wire.KeyRange) []wire.KeyRange {
+	parts := []wire.KeyRange{keys}
+	for lo, hi := range r.LostKeys() {
+		var left []wire.KeyRange
+		for _, p := range parts {
+			if bytes.Compare(p.Lo, lo) < 0 {
+				left = append(left, wire.KeyRange{Lo: p.Lo, Hi: page.MinBound(p.Hi, bytes.Clone(lo))})
+			}
+			if len(hi) > 0 && page.Below(hi, p.Hi) {
+				left = append(left, wire.KeyRange{Lo: page.MaxKey(p.Lo, bytes.Clone(hi)), Hi: p.Hi})
+			}
+		}
+		parts = left
+	}
+	return parts
+}
+
+// RecordsOf returns in key order the records that some clues leave, if they hold in turn.
+func RecordsOf(clues []wire.Clue) []page.Record {
+	var records []page.Record
+	find := func(key []byte) (int, bool) {
+		return slices.BinarySearchFunc(records, key, func(r page.Record, key []byte) int { return bytes.Compare(r.Key, key) })
+	}
+	changed := false
+	for i := range clues {
+		c := &clues[i]
+		at, found := find(c.Key)
+		state, end := rows.Change{Deleted: !found}, at
+		if found {
+			state.Record, end = records[at], at+1
+		}
+		switch {
+		case c.IfChanged && !changed || !meets(&state, c.Condition, &c.ConditionHash):
+		case c.Kind == wire.CluePut:
+			records, changed = slices.Replace(records, at, end, page.Record{Key: c.Key, ValueHash: c.ValueHash}), !found || state.ValueHash != c.ValueHash
+		case c.Kind == wire.ClueDelete:
+			records, changed = slices.Delete(records, at, end), found
+		default:
+			records = slices.DeleteFunc(records, func(r page.Record) bool { return page.Within(r.Key, c.Key, c.End) })
+		}
+	}
+	return records
+}
