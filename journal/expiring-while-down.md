@@ -8,5 +8,7 @@
 | Keep one floor in the ledger | An epoch expires by the roots' times as well as by count, and the ledger has no past times. A floor by count would shorten the retention after interim seals |
 | Keep the retentions that were raised, and let each archive work out the floor | **Chosen.** Another archive's report only stops referrals and reads, and only as far as some retention allows by count |
 
-An archive that reaches no sealer cannot tell a purge behind a partition from an outage of all sealers. Refusing would end reads of the past in each such outage,
+An archive that hears of no new epoch asks the other archives and eight nodes for the sealers' last list. That list is not signed, so it only stops reads, and only until a sealer has news.
+
+An archive that reaches nobody cannot tell a purge behind a partition from the loss of all other machines. Refusing would end reads of the past just when it has the last copy,
 so it serves what had not expired when it last heard. Nodes that have heard of the purge refer nobody to it.

@@ -27,4 +27,16 @@ It also brought back an epoch that a power cut had left with holes, which the te
 | Halve the set of pages until one peer gives each part | Not built. It fails if two large values of one page are bad on different archives |
 | End a reply at the damage, and go on from that key with the next source | **Chosen.** It works record by record, and replies could already end early |
 
-A page list still comes whole from one source. If all copies are damaged within the steps that make up one shard's list, that shard [stays refused](bugs/damaged-page-lists-never-mend.md) until the next epoch that stored its whole list.
+## What no copy has whole
+
+A table of shards, a page list and a page are each made of records from many epochs. Two archives that have each lost another of those [could give none of them](bugs/damaged-page-lists-never-mend.md).
+
+| Option | Outcome |
+|---|---|
+| Send an epoch's edits as they are stored | Not built. It does nothing for the table, nor for a copy that starts after both losses, as it does once earlier epochs have expired |
+| Try each mixture of the archives' answers | Not built. Each try costs a pairing or a commitment, and the mixtures grow exponentially |
+| Send each record with the epoch that stored it, and take the newest that any volume has | **Chosen.** It is one rule for ranges, openings, steps and rows, and the result gets the usual check |
+
+It is tried only after the plain requests have failed. An archive that lies can then keep the thing from being made, but cannot have a false one stored.
+The property test found that a volume which has lost a step can give the true digests with false fences, so the list is also pieced together when its rows fail.
+Archives run on plain goroutines, so their property test is not in the simulation, and its seed fixes the faults but not their timing.

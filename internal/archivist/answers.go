@@ -13,6 +13,10 @@ import (
 // Answer serves a request for what this archive has on its disk.
 func (a *Archive) Answer(request wire.Message) (wire.Message, error) {
 	switch r := request.(type) {
+	case *wire.ArchivesRequest:
+		return a.answerArchives()
+	case *wire.RemnantsRequest:
+		return a.answerRemnants(r)
 	case *wire.CutsRequest:
 		return a.fromAny(r.Epoch, r.Epoch, func(v *volume.Volume) (wire.Message, error) { return a.answerCuts(v, r) })
 	case *wire.PagesRequest:

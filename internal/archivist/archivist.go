@@ -86,6 +86,10 @@ type Archive struct {
 	// filled says that the filler has looked, and found nothing more to get from the archives that are up.
 	filled atomic.Bool
 
+	hearsay atomic.Pointer[hearsay] // nil while a sealer tells of new epochs
+	doubt   chan struct{}           // says that none has
+	nodes   atomic.Pointer[[]wire.PeerInfo]
+
 	vouching      vouching
 	reread        chan struct{}
 	expiredBefore atomic.Uint64 // upkeep.expired, which is stored before oldest
@@ -97,9 +101,10 @@ type Archive struct {
 	lists   *cache[listName, *volume.List]
 	openers *cache[uint32, *opener]
 
-	// Reads wait for briefed, until the sealers have said what expired while the archive was down, or have failed to.
-	briefed    context.Context
-	admitReads func()
+	// Reads wait for briefed and askedAround, until the sealers and the contacts
+	// have said what expired while the archive was down, or have failed to.
+	briefed, askedAround  context.Context
+	admitReads, endAsking func()
 
 	proofs, storedEpochs, pulledBytes, scrubbedBytes, badReplies atomic.Uint64
 }
@@ -115,6 +120,7 @@ func Open(cfg Config) (*Archive, error) {
 	cfg.VolumeBytes = cmp.Or(cfg.VolumeBytes, defaultVolumeBytes)
 	a := &Archive{
 		cfg: cfg, params: key.Params(), checker: cfg.Keys.Checker(), urge: make(chan struct{}, 1), reread: make(chan struct{}, 1),
+		doubt:   make(chan struct{}, 1),
 		turns:   line.New(cfg.Cores),
 		terms:   commitment.NewBudget(part * termsShare),
 		roots:   newCache[uint64, *reads.Root](smallCacheBytes, nil),
@@ -124,6 +130,7 @@ func Open(cfg Config) (*Archive, error) {
 	}
 	a.key.Store(key)
 	a.briefed, a.admitReads = context.WithCancel(context.Background())
+	a.askedAround, a.endAsking = context.WithCancel(context.Background())
 	saved, _ := a.savedLimits()
 	a.enforce(saved)
 	a.shelf, err = volume.Open(volume.Config{
@@ -137,9 +144,14 @@ func (a *Archive) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { a.scrub(ctx) })
+	if known := new(contacts); a.load(contactsFile, known) {
+		a.cfg.Learn(known.peers)
+	}
+	running.Go(func() { a.keepAskingAround(ctx) })
 	for warnings := newWarnings(); a.askDirectory(&wire.ArchivesRequest{}) != nil; {
 		warnings.Do(func() { a.cfg.Log.Warn("waiting for a sealer that knows this archive") })
 		a.admitReads()
+		nudge(a.doubt)
 		if !wait.For(ctx, a.pause()) {
 			return
 		}

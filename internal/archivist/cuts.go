@@ -99,7 +99,7 @@ func (a *Archive) sealedAt(epoch uint64, keys wire.KeyRange) (*sealed, error) {
 			if err == nil && !done {
 				return errBadReply
 			}
-			a.cfg.Learn(reply.Peers)
+			a.noteNodes(reply.Peers)
 			return err
 		})
 		switch {
@@ -130,7 +130,10 @@ func (a *Archive) archivedAt(epoch uint64, keys wire.KeyRange) (*sealed, error) 
 			return err
 		})
 		if err != nil {
-			return nil, err
+			if s = a.pieceShards(epoch, keys, err); s == nil {
+				return nil, err
+			}
+			break
 		}
 	}
 	return s, nil

@@ -18,7 +18,6 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 	"github.com/shardroot/shardroot/internal/sys/durable"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // This file tests that damage is reported and kept, and is mended whenever the copies together have the data.
@@ -250,25 +249,27 @@ func TestAnArchiveMendsFromOneThatHasOnlyTheDamagedKeys(t *testing.T) {
 	m.proves(0, 4)
 }
 
+// startWithout returns an archive of ten epochs, which has had to store 3 to 5 without some shards.
+func (w *world) startWithout(lacks func(shard uint32) bool) *member {
+	w.setTamper(func(_ wire.Peer, request, reply wire.Message) (wire.Message, error) {
+		if r, ok := request.(*wire.PagesRequest); ok && lacks(r.Shard) && r.Cut.Epoch >= 3 && r.Cut.Epoch < 6 {
+			return nil, wire.Failf(wire.NotHeld, "repaired past it")
+		}
+		return reply, nil
+	})
+	m := w.join(wire.KeyRange{}).start()
+	m.keeps(0, 2, 6, 10)
+	return m
+}
+
 // The other archive lacks two shards, and the damaged volume only one of those.
 func TestADamagedVolumeIsNotReplacedByACopyThatLacksMore(t *testing.T) {
 	w := newWorld(t, readstest.Options{})
 	for range 10 {
 		w.seal(readstest.Put("a", fmt.Sprint(w.epoch())), readstest.Put("h", fmt.Sprint(w.epoch())))
 	}
-	startWithout := func(shards uint32) *member {
-		w.setTamper(func(_ wire.Peer, request, reply wire.Message) (wire.Message, error) {
-			if r, ok := request.(*wire.PagesRequest); ok && r.Shard < shards && r.Cut.Epoch >= 3 && r.Cut.Epoch < 6 {
-				return nil, wire.Failf(wire.NotHeld, "repaired past it")
-			}
-			return reply, nil
-		})
-		m := w.join(wire.KeyRange{}).start()
-		m.keeps(0, 2, 6, 10)
-		return m
-	}
-	startWithout(2)
-	m := startWithout(1)
+	w.startWithout(func(shard uint32) bool { return shard < 2 })
+	m := w.startWithout(func(shard uint32) bool { return shard < 1 })
 	w.closeWindow()
 	_ = m.shelf.All()[0].Condemn(errDown)
 	m.sealUntil("has replaced the volume", func(r *wire.ArchiveInfo) bool { return r.DamagedVolumes == 0 })
@@ -383,5 +384,7 @@ func TestArchivesThatHaveLostDifferentStepsOfAPageListGiveEveryEpoch(t *testing.
 	if err := copyBesideLostSteps(t, 4, 6); err != nil {
 		t.Errorf("if no lost step adds a page: %v", err)
 	}
-	known.Bug(t, "damaged-page-lists-never-mend", copyBesideLostSteps(t, 3, 6))
+	if err := copyBesideLostSteps(t, 3, 6); err != nil {
+		t.Errorf("if one does: %v", err)
+	}
 }

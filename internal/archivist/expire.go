@@ -33,15 +33,23 @@ func (l *limits) Walk(c *codec.C) {
 	codec.Int(c, &l.cutForBytes)
 }
 
-func (a *Archive) limitsPath() string { return a.cfg.FS.PathJoin(a.cfg.Dir, limitsFile) }
+// load reads a file beside the volumes, and reports whether it could.
+func (a *Archive) load(name string, into codec.Walker) bool {
+	data, err := durable.ReadFile(a.cfg.FS, a.cfg.FS.PathJoin(a.cfg.Dir, name))
+	if err == nil {
+		_, err = frame.Next(data, into)
+	}
+	return err == nil
+}
+
+// save writes one, and reports whether it has.
+func (a *Archive) save(name string, from codec.Walker) bool {
+	return release.InUse() >= release.Five && durable.WriteFile(a.cfg.FS, a.cfg.FS.PathJoin(a.cfg.Dir, name), frame.Append(nil, from)) == nil
+}
 
 // savedLimits reports false if there are none that can be read. The last report then has to do.
 func (a *Archive) savedLimits() (l limits, ok bool) {
-	data, err := durable.ReadFile(a.cfg.FS, a.limitsPath())
-	if err == nil {
-		_, err = frame.Next(data, &l)
-	}
-	if err != nil {
+	if !a.load(limitsFile, &l) {
 		return limits{}, false
 	}
 	return l, true
@@ -65,7 +73,7 @@ func (a *Archive) due() wire.EpochSet {
 // serves is due for one epoch. It is enough here that another archive has let that expire.
 func (a *Archive) serves(epoch uint64) bool {
 	d := a.directory.Load()
-	return a.due().Has(epoch) && (d == nil || !d.HasExpired(epoch))
+	return a.due().Has(epoch) && (d == nil || !d.HasExpired(epoch)) && !a.hearsay.Load().rulesOut(epoch)
 }
 
 // retained returns the first epoch that a retention leaves, or zero if all before that have expired already.
@@ -114,7 +122,7 @@ func (u *upkeep) expire() error {
 	u.enforce(u.limits)
 	u.overBudget.Store(u.cutForBytes > 0 && u.floor > u.expired || u.exceeds(d.Retention.DiskBytes))
 	// A failure, as on a full disk, is tried again in the next round.
-	if u.limits != u.saved && release.InUse() >= release.Five && durable.WriteFile(u.cfg.FS, u.limitsPath(), frame.Append(nil, &u.limits)) == nil {
+	if u.limits != u.saved && u.save(limitsFile, &u.limits) {
 		u.saved = u.limits
 	}
 	return err

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -21,14 +22,17 @@ func (m *member) read(ctx context.Context, epoch uint64) error {
 	return m.prove(epoch)
 }
 
+// purge shortens the retention so that the epochs before first expire, and raises it again.
+func (w *world) purge(first uint64) {
+	w.edit(func(d *wire.Archives) {
+		d.Shorter = []wire.PastRetention{{For: time.Duration(d.Epoch-first) * interval, Until: d.Epoch}}
+	})
+}
+
 func TestWhatExpiredWhileAnArchiveWasDownIsNeverServed(t *testing.T) {
-	w := newWorld(t, readstest.Options{})
-	m := w.join(wire.KeyRange{}).start()
-	w.sealRandom(10)
-	m.keeps(0, 10)
+	w, m := archived(t, 10)
 	m.halt()
-	w.closeWindow()
-	w.edit(func(d *wire.Archives) { d.Shorter = []wire.PastRetention{{For: 4 * interval, Until: 10}} })
+	w.purge(6)
 
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
@@ -93,28 +97,78 @@ func TestABudgetThatWasRaisedWhileAnArchiveWasDownCounts(t *testing.T) {
 	m.sealUntil("has its first epochs again", func(r *wire.ArchiveInfo) bool { return r.Kept.Has(0) })
 }
 
-func TestAnArchiveThatMissedAPurgeServesNothingOfItWithoutSealers(t *testing.T) {
-	w := newWorld(t, readstest.Options{})
-	m := w.join(wire.KeyRange{}).start()
-	w.sealRandom(10)
-	m.keeps(0, 10)
+// missPurge returns an archive that has started without sealers, after one purge that witness has had time to hear of.
+func missPurge(t *testing.T, witness func(*world) (hear func())) *member {
+	w, m := archived(t, 10)
+	hear := witness(w)
+	w.eventually("it has saved its contacts", func() bool {
+		var known contacts
+		w.seal()
+		return m.load(contactsFile, &known) && len(known.peers) == len(w.listed().All)+len(w.Nodes)
+	})
 	m.halt()
-	w.closeWindow()
-	w.edit(func(d *wire.Archives) { d.Shorter = []wire.PastRetention{{For: 4 * interval, Until: 10}} })
+	w.purge(6)
+	hear()
 	w.SealersDown.Store(true)
+	return m.start()
+}
+
+func TestAnArchiveThatMissedAPurgeServesNothingOfItWithoutSealers(t *testing.T) {
+	anArchive := func(restarts bool) func(*world) func() {
+		return func(w *world) func() {
+			other := w.join(wire.KeyRange{}).start()
+			return func() {
+				if other.sealUntil("has heard", func(r *wire.ArchiveInfo) bool { return r.Expired == 6 }); restarts {
+					other.halt()
+					other.open()
+				}
+			}
+		}
+	}
+	aNode := func(w *world) func() {
+		w.Tamper = func(n *wire.Notice) { n.Archives = true }
+		return func() {
+			w.Archives = w.listed()
+			w.Nodes[1].Reads.KeepArchives()
+		}
+	}
+	for name, witness := range map[string]func(*world) func(){"an archive": anArchive(false), "a restarted archive": anArchive(true), "a node": aNode} {
+		m := missPurge(t, witness)
+		if expired, kept := m.read(t.Context(), 5), m.read(t.Context(), 6); expired == nil || kept != nil {
+			t.Errorf("beside %s: got %v for an expired epoch, and %v for the next", name, expired, kept)
+		}
+	}
+}
+
+func TestAnArchiveThatMissedAPurgeServesNothingOfItAlone(t *testing.T) {
 	var shown error
-	if m.start().read(t.Context(), 5) == nil {
+	if missPurge(t, func(*world) func() { return func() {} }).read(t.Context(), 5) == nil {
 		shown = errors.New("it proves an expired epoch")
 	}
 	known.Bug(t, "expired-epochs-come-back", shown)
 }
 
+func TestAFalseWordOfAPurgeDeletesNothing(t *testing.T) {
+	w, m := archived(t, 10)
+	w.eventually("it has saved its contacts", func() bool {
+		var known contacts
+		return m.load(contactsFile, &known) && len(known.peers) > 1
+	})
+	w.setTamper(func(from wire.Peer, _, reply wire.Message) (wire.Message, error) {
+		if d, ok := reply.(*wire.Archives); ok && !from.IsSealer() {
+			d.Shorter = []wire.PastRetention{{Until: 10}}
+		}
+		return reply, nil
+	})
+	w.SealersDown.Store(true)
+	m.refuses(5, httpwire.Unavailable)
+	w.SealersDown.Store(false)
+	m.sealUntil("serves again", func(*wire.ArchiveInfo) bool { return m.prove(5) == nil })
+	m.proves(0, 10)
+}
+
 func TestALeaseThatComesBetweenTwoReportsIsHeeded(t *testing.T) {
-	w := newWorld(t, readstest.Options{})
-	m := w.join(wire.KeyRange{}).start()
-	w.sealRandom(10)
-	m.keeps(0, 10)
-	w.closeWindow()
+	w, m := archived(t, 10)
 	// The reply to one report has a short retention, and the lease follows at once.
 	var leasing sync.Once
 	var dropped atomic.Bool

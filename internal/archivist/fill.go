@@ -2,6 +2,7 @@ package archivist
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -36,6 +37,8 @@ type filler struct {
 	untried wire.EpochSet
 	// beyondItself were passed over while no other archive had them. They are not tried again until one does.
 	beyondItself wire.EpochSet
+	// drained has, for each other archive, partial epochs at which that lacks all the shards that this one does.
+	drained map[wire.Peer]wire.EpochSet
 
 	// rescued has, for each damaged volume, epochs that it has no shard of that the sound ones lack.
 	rescued sync.Map
@@ -94,6 +97,36 @@ func (f *filler) wanted(o offers) wire.EpochSet {
 	return wire.SetOf(all...).Without(f.passed)
 }
 
+// doubtful returns, for each other archive that is up, the partial epochs at which it may have a shard that this one lacks.
+// Reports do not say which shards those are.
+func (f *filler) doubtful() map[wire.Peer]wire.EpochSet {
+	d, all := f.directory.Load(), map[wire.Peer]wire.EpochSet{}
+	partial := f.shelf.Epochs(isSound).Without(f.shelf.Complete(isSound))
+	for i := range d.All {
+		if other := &d.All[i]; other.ID != f.cfg.Self && d.Up(other) {
+			all[other.ID] = partial.Without(partial.Without(other.Kept)).Without(f.drained[other.ID])
+		}
+	}
+	return all
+}
+
+// hasAllThereIs asks about a doubtful epoch.
+func (f *filler) hasAllThereIs(epoch uint64) bool {
+	if f.drained == nil {
+		f.drained = map[wire.Peer]wire.EpochSet{}
+	}
+	d, volumes := f.directory.Load(), slices.DeleteFunc(f.shelf.Having(epoch, epoch), (*volume.Volume).Damaged)
+	for id, epochs := range f.doubtful() {
+		if other := d.Find(id); other != nil && epochs.Has(epoch) {
+			if !slices.ContainsFunc(volumes, func(v *volume.Volume) bool { return f.noneHasMore([]wire.ArchiveInfo{*other}, v, epoch) }) {
+				return false
+			}
+			f.drained[id] = withEpochs(f.drained[id], epoch, 1)
+		}
+	}
+	return true
+}
+
 // onlyIn returns the epochs of which v may have something that no other sound volume has. Any goroutine may call it.
 func (f *filler) onlyIn(v *volume.Volume) wire.EpochSet {
 	others := func(other *volume.Volume) bool { return other != v && !other.Damaged() }
@@ -149,17 +182,28 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 		f.passed, f.stride = nil, 0
 	}
 	oldest, offered := f.oldest.Load(), f.offers()
-	wanted := f.wanted(offered).Within(wire.Epochs{First: oldest, End: f.next.Load()})
+	past := wire.Epochs{First: oldest, End: f.next.Load()}
+	wanted := f.wanted(offered).Within(past)
+	onlyDoubts := len(wanted) == 0
+	if f.filled.Store(onlyDoubts); onlyDoubts {
+		wanted = wire.SetOf(slices.Concat(slices.Collect(maps.Values(f.doubtful()))...)...).Without(f.passed).Within(past)
+	}
 	// The start of a gap may expire while it is being copied, and that is no reason to start again.
 	if p := f.puller; p != nil && (!wanted.Has(max(p.epoch, oldest)) || p.writer != nil && p.writer.Damaged()) {
 		f.leave()
 	}
-	if f.filled.Store(len(wanted) == 0); len(wanted) == 0 {
+	if len(wanted) == 0 {
 		return false, nil
 	}
+	first := wanted[len(wanted)-1].First
+	if f.puller != nil {
+		first = max(f.puller.epoch, oldest)
+	}
+	if onlyDoubts && f.hasAllThereIs(first) {
+		return true, nil
+	}
 	if f.puller == nil {
-		first := wanted[len(wanted)-1].First
-		if !offered.whole.Has(first) && f.noteRescued(first) {
+		if !onlyDoubts && !offered.whole.Has(first) && f.noteRescued(first) {
 			return true, nil
 		}
 		if f.puller, err = f.pullerAt(first); err != nil {
@@ -168,12 +212,12 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 	}
 	pull := func(p *puller) error {
 		p.mends = true
-		p.spares = func(c *change) bool { return f.spares(p.epoch, c, offered) }
+		p.spares = func(c *change) bool { return f.spares(p, c, offered) }
 		return p.pull(ctx)
 	}
 	p := f.puller
 	if err = pull(p); err == nil {
-		f.noteStored(p.epoch-1, len(p.lacked) > 0 && offered.whole.Has(p.epoch-1))
+		f.noteStored(p.epoch-1, slices.ContainsFunc(p.lacked, func(c *change) bool { return !isNowhere(p.epoch-1, c, offered) }))
 	}
 	switch {
 	case err == nil && wanted.Has(p.epoch) && !f.passed.Has(p.epoch-1) && f.outgrown(p.writer):
@@ -194,14 +238,28 @@ func mayBeDamage(err error) bool {
 	return someSaid(err, wire.Unavailable) || someSaid(err, wire.NotHeld) || someLied(err)
 }
 
-// spares reports whether to store an epoch without a shard that its sources fail to give. That gains nothing
-// if a volume has the epoch, and within the window it would keep the nodes from being asked again.
-func (f *filler) spares(epoch uint64, c *change, offered offers) bool {
-	if !offered.whole.Has(epoch) {
-		return noneHolds(c.err) // No later round would come back for the shard.
-	}
-	return mayBeDamage(c.err) && (c.wasLacked || f.failures+1 >= maxFailures) &&
-		f.shelf.Find(epoch) == nil && epoch < f.directory.Load().WindowStart
+// isNowhere reports whether a shard has failed because no archive ever stored it at an epoch.
+func isNowhere(epoch uint64, c *change, offered offers) bool {
+	return !offered.whole.Has(epoch) && noneHolds(c.err)
+}
+
+// spares reports whether p is to store its epoch without a shard that the sources fail to give.
+// Within the window that would keep the nodes from being asked again.
+func (f *filler) spares(p *puller, c *change, offered offers) bool {
+	return isNowhere(p.epoch, c, offered) ||
+		mayBeDamage(c.err) && (c.wasLacked || f.failures+1 >= maxFailures) && p.epoch < f.directory.Load().WindowStart && f.gains(p)
+}
+
+// gains reports whether p has got a shard of its epoch that no volume has.
+func (f *filler) gains(p *puller) bool {
+	volumes := f.shelf.Having(p.epoch, p.epoch)
+	return len(volumes) == 0 || slices.ContainsFunc(p.sealed.shards, func(s wire.SealedShard) bool {
+		c := p.changes[s.Shard]
+		return (c == nil || c.err == nil) && !slices.ContainsFunc(volumes, func(v *volume.Volume) bool {
+			lacks, err := v.Lacks(p.epoch, s.Shard)
+			return err != nil || !lacks
+		})
+	})
 }
 
 // noteStored leaves the shards that were given up for the next round. The damage may have ended anywhere

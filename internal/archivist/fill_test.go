@@ -1,11 +1,11 @@
 package archivist
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // This file tests that an archive copies all that a damaged one can give.
@@ -53,7 +53,30 @@ func TestSoundShardsAreCopiedOfAnEpochThatIsBothPartialAndRotten(t *testing.T) {
 	_, err := m.Key(nil, 5, []byte("z"))
 	w.must(err)
 	_, err = m.Key(nil, 4, []byte("z"))
-	known.Bug(t, "partial-rotten-epochs-not-copied", err)
+	w.must(err)
+}
+
+func TestArchivesThatLackDifferentShardsOfAnEpochCompleteEachOther(t *testing.T) {
+	w := newWorld(t, readstest.Options{})
+	for range 10 {
+		w.seal(readstest.Put("a", fmt.Sprint(w.epoch())), readstest.Put("h", fmt.Sprint(w.epoch())))
+	}
+	var pair []*member
+	for shard := range uint32(2) {
+		m := w.startWithout(func(s uint32) bool { return s == shard })
+		m.halt()
+		w.edit(func(d *wire.Archives) { d.Find(m.id).Kept = nil })
+		pair = append(pair, m)
+	}
+	w.closeWindow()
+	w.setTamper(nil)
+	for _, m := range pair {
+		m.start()
+	}
+	for _, m := range pair {
+		m.isMended()
+		m.proves(0, 10)
+	}
 }
 
 func TestARottenRecordCostsACopyOnlyItsShardWhileItLived(t *testing.T) {

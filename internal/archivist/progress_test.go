@@ -188,13 +188,19 @@ func TestACopyGivesWayToFollowing(t *testing.T) {
 	}
 }
 
-func TestAShardThatEveryArchiveLacksIsGone(t *testing.T) {
-	w := newWorld(t, readstest.Options{})
+// lackingOneShard returns two archives that both lack the first shard at the epochs 3 to 5.
+func lackingOneShard(t *testing.T, epochs int) (w *world, m, other *member) {
+	w = newWorld(t, readstest.Options{})
 	withhold(w, wire.Epochs{First: 3, End: 6}, wire.Failf(wire.NotHeld, "repaired past it"))
-	sealInShardZero(w, 8)
-	m, other := w.join(wire.KeyRange{}).start(), w.join(wire.KeyRange{}).start()
-	m.keeps(0, 2, 6, 8)
-	other.keeps(0, 2, 6, 8)
+	sealInShardZero(w, epochs)
+	m, other = w.join(wire.KeyRange{}).start(), w.join(wire.KeyRange{}).start()
+	m.keeps(0, 2, 6, w.epoch())
+	other.keeps(0, 2, 6, w.epoch())
+	return w, m, other
+}
+
+func TestAShardThatEveryArchiveLacksIsGone(t *testing.T) {
+	w, m, other := lackingOneShard(t, 8)
 	w.closeWindow()
 	w.seal()
 	m.refuses(4, httpwire.OutsideWindow)

@@ -141,6 +141,8 @@ func (a *Archive) cutIn(v *volume.Volume, epoch uint64, key []byte, wanted func(
 func (a *Archive) lacks(epoch uint64, key []byte) error {
 	d := a.directory.Load()
 	switch {
+	case epoch >= a.expiredBefore.Load() && a.hearsay.Load().rulesOut(epoch):
+		return httpwire.Errorf(httpwire.Unavailable, "epoch %d is said to have expired, and no sealer answers", epoch)
 	case d == nil:
 		return httpwire.Errorf(httpwire.Unavailable, "this archive lacks epoch %d, and no sealer has said who has it", epoch)
 	case epoch > d.Epoch && epoch >= a.end():

@@ -238,7 +238,14 @@ func (p *puller) fetch(ctx context.Context, c *change) error {
 	if err := p.fetchList(c); err != nil {
 		return err
 	}
-	return p.fetchRows(ctx, c)
+	tried := c.list
+	err := p.fetchRows(ctx, c)
+	// Archives that have lost a step may all give the true digests with false fences.
+	if list := p.pieceList(c, err); list != nil && len(list.Unlike(tried)) > 0 {
+		c.list = list
+		return p.fetchRows(ctx, c)
+	}
+	return err
 }
 
 // mayGoOn returns why work on c must stop, or nil.
@@ -266,7 +273,7 @@ func (p *puller) fetchList(c *change) (err error) {
 			return own(err)
 		}
 	}
-	return p.firstOf(c.sources, func(peer wire.Peer) (err error) {
+	err = p.firstOf(c.sources, func(peer wire.Peer) (err error) {
 		c.lister = peer
 		// The base's seq may have come from an archive, and nothing vouches for it.
 		if c.list, err = p.listFrom(peer, c, c.continues()); errors.Is(err, errBadReply) && c.continues() {
@@ -274,6 +281,10 @@ func (p *puller) fetchList(c *change) (err error) {
 		}
 		return err
 	})
+	if list := p.pieceList(c, err); list != nil {
+		c.list, err = list, nil
+	}
+	return err
 }
 
 // listFrom returns a peer's page list, if that gives the sealed commitment.
@@ -291,10 +302,6 @@ func (p *puller) listFrom(peer wire.Peer, c *change, withBase bool) (list *volum
 		}
 		request = &wire.PagesRequest{Pull: p.pullOf(c, false), Skip: uint32(len(pages))}
 	}
-	move := commitment.Move{Slice: c.slice}
-	if c.continues() {
-		move.Data, move.From = c.before.Data, c.older.Values
-	}
 	if reply.Whole {
 		list, err = volume.NewList(p.params.Shape, c.SealedShard, pages)
 	} else {
@@ -303,12 +310,23 @@ func (p *puller) listFrom(peer wire.Peer, c *change, withBase bool) (list *volum
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errBadReply, err)
 	}
-	move.To = list.Values
-	data, err := commitment.MoveData([]commitment.Move{move})
-	if err != nil {
-		return nil, own(err)
-	} else if data[0] != c.Data {
-		return nil, fmt.Errorf("%w: the page list gives another commitment", errBadReply)
+	if err := c.checkList(list); err != nil {
+		return nil, err
 	}
 	return list, nil
+}
+
+// checkList returns nil if list gives the sealed commitment.
+func (c *change) checkList(list *volume.List) error {
+	move := commitment.Move{Slice: c.slice, To: list.Values}
+	if c.continues() {
+		move.Data, move.From = c.before.Data, c.older.Values
+	}
+	data, err := commitment.MoveData([]commitment.Move{move})
+	if err != nil {
+		return own(err)
+	} else if data[0] != c.Data {
+		return fmt.Errorf("%w: the page list gives another commitment", errBadReply)
+	}
+	return nil
 }

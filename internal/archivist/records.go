@@ -45,6 +45,9 @@ func (p *puller) fetchRows(ctx context.Context, c *change) (err error) {
 			return nil, nil
 		})
 	}
+	if ok, failed := p.pieceRows(c, wrong, err); ok || failed != nil {
+		err = own(failed)
+	}
 	if c.checked = err == nil; !c.checked && !errors.Is(err, errLater) {
 		// The commitment does not bind the list's fences, so those may be what is false.
 		p.peers.avoid(c.lister)

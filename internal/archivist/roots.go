@@ -36,12 +36,14 @@ func (a *Archive) Address(p wire.Peer) (httpwire.Node, bool) {
 
 // Await returns the epoch that answers a read: the named one, or else the newest if the archive is following.
 func (a *Archive) Await(ctx context.Context, _ []byte, named httpwire.Optional, minEpoch uint64) (uint64, error) {
-	select {
-	case <-a.briefed.Done():
-	case <-ctx.Done():
-	}
-	if a.briefed.Err() == nil {
-		return 0, httpwire.Errorf(httpwire.Recovering, "this archive has yet to ask the sealers what has expired")
+	for _, asked := range []context.Context{a.briefed, a.askedAround} {
+		select {
+		case <-asked.Done():
+		case <-ctx.Done():
+		}
+		if asked.Err() == nil {
+			return 0, httpwire.Errorf(httpwire.Recovering, "this archive has yet to ask what has expired")
+		}
 	}
 	want := minEpoch
 	if named.Set {

@@ -43,9 +43,12 @@ func (a *Archive) askDirectory(request wire.Message) error {
 	})
 }
 
-func (a *Archive) reportSoon() {
+func (a *Archive) reportSoon() { nudge(a.urge) }
+
+// nudge wakes a routine, unless that is due already.
+func nudge(wake chan<- struct{}) {
 	select {
-	case a.urge <- struct{}{}:
+	case wake <- struct{}{}:
 	default:
 	}
 }
@@ -57,7 +60,8 @@ type upkeep struct {
 	// startedAt is the newest epoch at the start. A volume that cannot be opened has none later.
 	startedAt uint64
 	limits
-	saved limits
+	saved         limits
+	savedContacts []byte
 }
 
 func (a *Archive) newUpkeep() *upkeep {
@@ -82,15 +86,22 @@ func (u *upkeep) run(ctx context.Context) {
 	fill := sync.OnceFunc(func() { filling.Go(func() { u.filler.run(ctx) }) })
 	settings := &u.cfg.Settings
 	rest := settings.EpochInterval * time.Duration(min(max(settings.WindowEpochs/4, 1), wire.ReportEpochs))
-	for warnings := newWarnings(); ctx.Err() == nil; {
+	for warnings, hasNews := newWarnings(), false; ctx.Err() == nil; {
 		if err := u.expire(); err != nil {
 			warnings.Do(func() { u.cfg.Log.Warn("cannot let epochs expire yet", "err", err) })
 		} else {
 			fill()
+			u.saveContacts()
+			if hasNews {
+				u.hearsay.Store(nil)
+			}
 		}
 		u.admitReads()
 		err := u.askDirectory(u.report())
 		u.reported.Store(err == nil || someSaid(err, wire.TooNew))
+		if hasNews = err == nil; !hasNews {
+			nudge(u.doubt)
+		}
 		select {
 		case <-ctx.Done():
 		case <-u.urge:

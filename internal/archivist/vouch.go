@@ -29,10 +29,7 @@ func (a *Archive) Vouch(r *wire.VouchRequest) (*wire.ArchiveReport, error) {
 	defer v.mu.Unlock()
 	a.reportSoon() // The sealers' log needs a fresh report too.
 	if v.asked = max(v.asked, r.Since); v.read < r.Since {
-		select {
-		case a.reread <- struct{}{}:
-		default:
-		}
+		nudge(a.reread)
 		return nil, wire.Failf(wire.Waiting, "%v is reading its volumes", a.cfg.Self)
 	} else if v.err != nil {
 		return nil, wire.Failf(wire.Unavailable, "%v cannot read its volumes: %v", a.cfg.Self, v.err)
@@ -76,7 +73,7 @@ func (a *Archive) rereadVolumes(ctx context.Context) (asGood wire.EpochSet, _ er
 		}
 		for _, run := range v.Partial().Within(wire.Epochs{First: a.oldest.Load(), End: wire.NoEpoch}) {
 			for epoch := run.First; epoch < run.End && ctx.Err() == nil; epoch++ {
-				if a.noneHasMore(v, epoch) {
+				if a.noneHasMore(a.directory.Load().All, v, epoch) {
 					asGood = wire.SetOf(append(asGood, wire.Epochs{First: epoch, End: epoch + 1})...)
 				}
 			}
@@ -85,20 +82,20 @@ func (a *Archive) rereadVolumes(ctx context.Context) (asGood wire.EpochSet, _ er
 	return asGood, nil
 }
 
-// noneHasMore reports whether every other archive of an epoch says that it lacks each shard which v does.
-func (a *Archive) noneHasMore(v *volume.Volume, epoch uint64) bool {
+// noneHasMore reports whether each of some archives that has an epoch says that it lacks each shard which v does.
+func (a *Archive) noneHasMore(others []wire.ArchiveInfo, v *volume.Volume, epoch uint64) bool {
 	layout, err := v.Layout(epoch)
 	return err == nil && !slices.ContainsFunc(layout, func(shard wire.SealedShard) bool {
 		lacks, err := v.Lacks(epoch, shard.Shard)
-		return err != nil || lacks && a.anotherMayHave(&shard, epoch)
+		return err != nil || lacks && a.anotherMayHave(others, &shard, epoch)
 	})
 }
 
-func (a *Archive) anotherMayHave(shard *wire.SealedShard, epoch uint64) bool {
+func (a *Archive) anotherMayHave(others []wire.ArchiveInfo, shard *wire.SealedShard, epoch uint64) bool {
 	request := new(wire.RecordsRequest) // It asks for no records.
 	request.Shard, request.Cut.Epoch = shard.Shard, epoch
 	d := a.directory.Load()
-	return slices.ContainsFunc(d.All, func(other wire.ArchiveInfo) bool {
+	return slices.ContainsFunc(others, func(other wire.ArchiveInfo) bool {
 		if other.ID == a.cfg.Self || !other.Kept.Has(epoch) || !other.Keys.Overlaps(shard.Lo, shard.Hi) {
 			return false
 		} else if !d.Up(&other) {

@@ -10,15 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 )
 
 func TestAnArchiveIsNotReadyWhileItCanGetMoreOfThePast(t *testing.T) {
-	w := newWorld(t, readstest.Options{})
-	first := w.join(wire.KeyRange{}).start()
-	w.sealRandom(10)
-	first.keeps(0, 10)
-	w.closeWindow()
+	w, _ := archived(t, 10)
 	var asked atomic.Int64
 	w.setTamper(func(_ wire.Peer, request, reply wire.Message) (wire.Message, error) {
 		if r, ok := request.(*wire.CutsRequest); ok && r.Epoch < 10 {
@@ -74,11 +69,7 @@ func TestAnArchiveVouchesOnlyForWhatItsDiskStillHas(t *testing.T) {
 		}),
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, readstest.Options{})
-			m := w.join(wire.KeyRange{}).start()
-			w.sealRandom(5)
-			m.keeps(0, 5)
-			w.closeWindow()
+			w, m := archived(t, 5)
 			if got := m.vouches(6); !slices.Equal(got, wire.EpochSet{{End: 6}}) {
 				t.Fatalf("a sound archive vouches for %v", got)
 			}
@@ -86,7 +77,7 @@ func TestAnArchiveVouchesOnlyForWhatItsDiskStillHas(t *testing.T) {
 			fs := m.cfg.FS
 			volumes, err := fs.List(m.cfg.Dir)
 			w.must(err)
-			for _, name := range volumes {
+			for _, name := range slices.DeleteFunc(volumes, func(name string) bool { return strings.HasPrefix(name, contactsFile) }) {
 				w.must(spoil(fs, fs.PathJoin(m.cfg.Dir, name)))
 			}
 			if got := m.vouches(7); got.Has(2) {
@@ -97,12 +88,7 @@ func TestAnArchiveVouchesOnlyForWhatItsDiskStillHas(t *testing.T) {
 }
 
 func TestAnArchiveVouchesForAPartialEpochOnlyIfNoOtherHasMore(t *testing.T) {
-	w := newWorld(t, readstest.Options{})
-	withhold(w, wire.Epochs{First: 3, End: 6}, wire.Failf(wire.NotHeld, "repaired past it"))
-	sealInShardZero(w, 12)
-	m, other := w.join(wire.KeyRange{}).start(), w.join(wire.KeyRange{}).start()
-	m.keeps(0, 2, 6, 12)
-	other.keeps(0, 2, 6, 12)
+	w, m, other := lackingOneShard(t, 12)
 	w.eventually("it has heard what the other has", func() bool {
 		w.seal()
 		return m.directory.Load().Find(other.id).Kept.Has(12)

@@ -68,6 +68,16 @@ func newWorld(tb testing.TB, o readstest.Options) *world {
 	return w
 }
 
+// archived returns a world whose first epochs only one running archive has.
+func archived(tb testing.TB, epochs int) (*world, *member) {
+	w := newWorld(tb, readstest.Options{})
+	m := w.join(wire.KeyRange{}).start()
+	w.sealRandom(epochs)
+	m.keeps(0, w.epoch())
+	w.closeWindow()
+	return w, m
+}
+
 func (w *world) must(err error) {
 	if err != nil {
 		w.tb.Helper()
@@ -281,7 +291,11 @@ func (w *world) answer(from, to wire.Peer, request wire.Message) (wire.Message, 
 			return nil, err
 		}
 		shards := slices.DeleteFunc(all.Shards, func(s wire.SealedShard) bool { return !r.Keys.Overlaps(s.Lo, s.Hi) })
-		return &wire.Cuts{SignedRoot: all.SignedRoot, Shards: shards}, nil
+		reply := &wire.Cuts{SignedRoot: all.SignedRoot, Shards: shards}
+		for i := range w.Nodes {
+			reply.Peers = append(reply.Peers, wire.PeerInfo{ID: wire.Peer(i + 1)})
+		}
+		return reply, nil
 	}
 	return w.Ask(request)
 }

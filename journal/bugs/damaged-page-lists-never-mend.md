@@ -1,11 +1,15 @@
-# Archives that are all damaged in one shard's page list do not mend those epochs
-State: open
+# Archives that were all damaged in one shard's page list did not mend those epochs
+State: fixed
 Kind: lost data
 Found by: the authors, by reading
 
-**How it shows.** One archive loses the step of epoch 3, which added pages, and the other that of epoch 6. Neither loses a row. A third archive can copy epoch 6 from neither, though together they have every step.
+**How it showed.** One archive lost the step of epoch 3, which added pages, and the other that of epoch 6. Neither lost a row. A third archive could copy epoch 6 from neither, though together they had every step.
+The same held for an epoch's table of shards, and for a page in the first epoch of a copy.
 
-**Cause.** [A page list comes from one source](../mending-archives.md), which makes it from its own steps (`replay` in `archivist/volume/epochs.go`). The first archive has the edits of epoch 6, but gives none, since it cannot make the list.
-It could send them as they are stored, as the receiver checks the result against the commitment. No fix has been tried.
+**Cause.** Each of those came whole from one source, which made it from its own records.
 
-**Test.** `TestArchivesThatHaveLostDifferentStepsOfAPageListGiveEveryEpoch` is expected to fail. Its control, in which no lost step adds a page, gives every epoch.
+**Fix.** If no source gives one, it is [pieced together](../mending-archives.md#what-no-copy-has-whole) from the newest records that any volume has left, and checked against the root as before.
+
+**Test.** `TestArchivesThatHaveLostDifferentStepsOfAPageListGiveEveryEpoch`, and `TestWheneverTheCopiesTogetherHaveAnEpochItIsServedInTheEnd`, which takes `-seeds`.
+
+**Cost.** Format 5: one more request among archives, which carries records as volumes store them. It is sent only after damage has failed the others. The time was not measured.

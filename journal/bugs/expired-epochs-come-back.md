@@ -8,11 +8,13 @@ Found by: a model that tested the archives
 **Cause.** The sealers kept only the present retention, and each archive took what had expired from its own last report. It had nothing of that on its disk.
 
 **Fix.** The ledger keeps each retention that was raised, with its last epoch, unless a later one was as short. Every archive applies those too, so it does not matter whether any was up. Nodes refer nobody to an epoch that some archive has let expire.
-A starting archive holds reads until it has asked the sealers. If none answers, it goes by its file `limits`. See [the design](../expiring-while-down.md).
+A starting archive holds reads until it has asked the sealers, the other archives and some nodes, and it asks those again whenever no sealer has news. If none answers, it goes by its file `limits`. See [the design](../expiring-while-down.md).
 
-**Test.** `TestWhatAShorterRetentionLetExpireStaysSo`, `TestWhatExpiredWhileAnArchiveWasDownIsNeverServed`.
+**Test.** `TestWhatAShorterRetentionLetExpireStaysSo`, `TestWhatExpiredWhileAnArchiveWasDownIsNeverServed`, `TestAnArchiveThatMissedAPurgeServesNothingOfItWithoutSealers`, `TestAFalseWordOfAPurgeDeletesNothing`.
 
-**Cost.** Format 5: a list in the ledger's snapshot and in the list of archives, and the file, which is synced once in four epochs while epochs expire. A start's first reads wait for the sealers, 2 s for each that is silent.
+**Cost.** Format 5: a list in the ledger's snapshot and in the list of archives, and the file, which is synced once in four epochs while epochs expire. A start's first reads wait for the sealers, 2 s for each that is silent, and meanwhile up to 2 s for the others. A second file, `contacts`, says whom to ask. While no sealer has news, one of those that lies can stop reads.
 
-**What is open.** An archive that missed a purge serves it to whoever asks it directly, until it reaches a sealer. Refusing would stop its reads whenever it starts without sealers. Asking the other archives has not been tried.
-`TestAnArchiveThatMissedAPurgeServesNothingOfItWithoutSealers` is expected to fail.
+**What is open.** An archive that missed a purge, and reaches nobody who has heard of it, serves it to whoever asks it directly.
+No fix can keep both promises. Take one run in which all other machines have died, and one in which they made a purge and are cut off. The archive has the same disk in both, and gets the same messages, namely none.
+So it answers alike, but it must serve in the first and refuse in the second.
+`TestAnArchiveThatMissedAPurgeServesNothingOfItAlone` is expected to fail.

@@ -6,12 +6,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/curve"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
@@ -161,15 +163,22 @@ func (v *Volume) Fill(epoch uint64, shards []wire.SealedShard) error {
 				return err
 			}
 			at, found := slices.BinarySearchFunc(all, s.Shard, func(t top, shard uint32) int { return cmp.Compare(t.shard, shard) })
-			levels := len(v.shelf.cfg.Params.Top)
-			points := make([]commitment.Point, levels+2)
-			if !found || len(all[at].points) != levels+1 || !curve.Decompress(points, append(all[at].points, last.data)) {
+			if !found || !fill(v.shelf.cfg.Params.Shape, s, all[at], last) {
 				return fmt.Errorf("shard %d has no top opening at epoch %d", s.Shard, epoch)
 			}
-			s.Cut.Seq, s.TopA, s.TopB, s.Data = last.seq, points[:levels], points[levels], points[levels+1]
 		}
 		return nil
 	})
+}
+
+func fill(shape scheme.Shape, s *wire.SealedShard, t top, last *step) bool {
+	levels := len(shape.Top)
+	points := make([]commitment.Point, levels+2)
+	if len(t.points) != levels+1 || !curve.Decompress(points, append(t.points, last.data)) {
+		return false
+	}
+	s.Cut.Seq, s.TopA, s.TopB, s.Data = last.seq, points[:levels], points[levels], points[levels+1]
+	return true
 }
 
 // Lacks reports whether v is without the records of a shard of an epoch's Layout.
@@ -185,25 +194,28 @@ func (v *Volume) Lacks(epoch uint64, shard uint32) (bool, error) {
 // List returns the pages that a shard of an epoch's Layout had, unchecked against its data. v must not lack the shard.
 func (v *Volume) List(epoch uint64, shard *wire.SealedShard) (l *List, err error) {
 	err = v.iterate(v.upTo(stepPrefix(shard.Shard), epoch), func(it *pebble.Iterator) error {
-		l, err = v.replay(it, shard)
+		l, err = replay(v.shelf.cfg.Params.Shape, shard, func(yield func([]byte) bool) {
+			for ok := it.Last(); ok && yield(it.Value()); {
+				ok = it.Prev()
+			}
+		})
 		return err
 	})
 	return l, err
 }
 
 // replay goes back from the last step to a whole list. Each slot has what the first edit that it meets says.
-func (v *Volume) replay(it *pebble.Iterator, shard *wire.SealedShard) (*List, error) {
+func replay(shape scheme.Shape, shard *wire.SealedShard, steps iter.Seq[[]byte]) (*List, error) {
 	type entry struct {
 		wire.PageInfo
 		hasDigest, hasLo bool
 	}
 	var bySlot []entry
 	var found edits
-	shape, count := v.shelf.cfg.Params.Shape, 0
-	for it.Last(); it.Valid(); it.Prev() {
+	count := 0
+	for value := range steps {
 		var s step
-		value, err := it.ValueAndErr()
-		if found = found[:0]; cmp.Or(err, codec.Decode(value, &s), codec.Decode(s.edits, &found)) != nil {
+		if found = found[:0]; cmp.Or(codec.Decode(value, &s), codec.Decode(s.edits, &found)) != nil {
 			break
 		}
 		for i := range found {

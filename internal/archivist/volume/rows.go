@@ -166,6 +166,11 @@ func (s *scan) settle() bool {
 
 func (s *scan) key() []byte { return keyOf(s.prefix) }
 
+func (s *scan) offset() uint32 {
+	_, offset := splitRowKey(s.Key())
+	return offset
+}
+
 // row lends the current row. An error ends the scan, and comes from its Close.
 func (s *scan) row() row {
 	value, _ := s.ValueAndErr()

@@ -18,6 +18,8 @@ func (s *Service) Pull(request wire.Message) (reply wire.Message, err error) {
 		reply, err = s.pullPages(r)
 	case *wire.RecordsRequest:
 		reply, err = s.pullRecords(r)
+	case *wire.ArchivesRequest: // from one that reaches no sealer
+		reply, err = s.Archives()
 	default:
 		err = wire.Failf(wire.Denied, "a node does not answer an archive's %T", request)
 	}
