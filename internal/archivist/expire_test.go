@@ -126,7 +126,7 @@ func TestAnArchiveThatMissedAPurgeServesNothingOfItWithoutSealers(t *testing.T) 
 		}
 	}
 	aNode := func(w *world) func() {
-		w.Tamper = func(n *wire.Notice) { n.Archives = true }
+		w.Archives, w.Tamper = w.listed(), func(n *wire.Notice) { n.Archives = true }
 		return func() {
 			w.Archives = w.listed()
 			w.Nodes[1].Reads.KeepArchives()
@@ -163,8 +163,17 @@ func TestAFalseWordOfAPurgeDeletesNothing(t *testing.T) {
 	w.SealersDown.Store(true)
 	m.refuses(5, httpwire.Unavailable)
 	w.SealersDown.Store(false)
-	m.sealUntil("serves again", func(*wire.ArchiveInfo) bool { return m.prove(5) == nil })
-	m.proves(0, 10)
+	for epoch := range uint64(10) {
+		m.sealUntil("serves again", func(*wire.ArchiveInfo) bool { return m.prove(epoch) == nil })
+	}
+}
+
+// An urgent report, or one just after a request for the list, finds the sealers at the same epoch.
+func TestALeaseIsHeededAfterAReportThatBroughtNoNews(t *testing.T) {
+	w, m := archived(t, 10)
+	w.eventually("it has reported the newest epoch twice", func() bool { return m.reported().Seen == 10 && m.hearsay.Load() != nil })
+	w.edit(func(d *wire.Archives) { d.Leased = wire.EpochSet{{First: 2, End: 3}} })
+	w.eventually("it has heard of the lease", func() bool { return m.directory.Load().Leased.Has(2) })
 }
 
 func TestALeaseThatComesBetweenTwoReportsIsHeeded(t *testing.T) {
@@ -172,9 +181,14 @@ func TestALeaseThatComesBetweenTwoReportsIsHeeded(t *testing.T) {
 	// The reply to one report has a short retention, and the lease follows at once.
 	var leasing sync.Once
 	var dropped atomic.Bool
+	var last atomic.Uint64
+	isNews := func(epoch uint64) bool {
+		before := last.Swap(epoch)
+		return before != 0 && epoch > before
+	}
 	w.edit(func(*wire.Archives) {
 		w.tamper = func(_ wire.Peer, request, reply wire.Message) (wire.Message, error) {
-			if r, isReport := request.(*wire.ArchiveReport); isReport && reply.(*wire.Archives).Epoch > m.directory.Load().Epoch {
+			if r, isReport := request.(*wire.ArchiveReport); isReport && isNews(reply.(*wire.Archives).Epoch) {
 				dropped.CompareAndSwap(false, !r.Kept.Has(2))
 				leasing.Do(func() {
 					reply.(*wire.Archives).Retention.For = 4 * interval

@@ -23,14 +23,16 @@ const (
 )
 
 // askDirectory gets the list of archives, in answer to an ArchivesRequest or a report.
-func (a *Archive) askDirectory(request wire.Message) error {
+func (a *Archive) askDirectory(request wire.Message) error { return a.askDirectoryFrom(0, request) }
+
+// askDirectoryFrom takes no list from before an epoch.
+func (a *Archive) askDirectoryFrom(epoch uint64, request wire.Message) error {
 	return askSealers(a, request, func(d *wire.Archives) error {
 		if d.Seats != nil {
 			a.cfg.Hear(d.Seats)
 		}
-		// A sealer that shows no newer epoch than last time may be cut off, so the next is asked.
 		old := a.directory.Load()
-		if _, isReport := request.(*wire.ArchiveReport); d.Find(a.cfg.Self) == nil || old != nil && (d.Epoch < old.Epoch || isReport && d.Epoch == old.Epoch) {
+		if d.Find(a.cfg.Self) == nil || d.Epoch < epoch || old != nil && d.Epoch < old.Epoch {
 			return wire.Failf(wire.TooNew, "it is at epoch %d", d.Epoch)
 		}
 		peers := make([]wire.PeerInfo, len(d.All))
@@ -86,6 +88,7 @@ func (u *upkeep) run(ctx context.Context) {
 	fill := sync.OnceFunc(func() { filling.Go(func() { u.filler.run(ctx) }) })
 	settings := &u.cfg.Settings
 	rest := settings.EpochInterval * time.Duration(min(max(settings.WindowEpochs/4, 1), wire.ReportEpochs))
+	reportedAt := u.startedAt
 	for warnings, hasNews := newWarnings(), false; ctx.Err() == nil; {
 		if err := u.expire(); err != nil {
 			warnings.Do(func() { u.cfg.Log.Warn("cannot let epochs expire yet", "err", err) })
@@ -97,7 +100,9 @@ func (u *upkeep) run(ctx context.Context) {
 			}
 		}
 		u.admitReads()
-		err := u.askDirectory(u.report())
+		// A sealer that shows no newer epoch than at the last report may be cut off, so the next is asked.
+		err := u.askDirectoryFrom(reportedAt+1, u.report())
+		reportedAt = u.directory.Load().Epoch
 		u.reported.Store(err == nil || someSaid(err, wire.TooNew))
 		if hasNews = err == nil; !hasNews {
 			nudge(u.doubt)
@@ -107,7 +112,7 @@ func (u *upkeep) run(ctx context.Context) {
 		case <-u.urge:
 		case <-time.After(rest):
 		}
-		if err == nil && ctx.Err() == nil {
+		if ctx.Err() == nil {
 			_ = u.askDirectory(&wire.ArchivesRequest{}) // It has the leases that came meanwhile. Silent sealers grant none.
 		}
 	}

@@ -7,8 +7,9 @@ Found by: a tester (a model)
 
 **Cause.** An archive let epochs expire by the sealers' reply to its last report, which was four epochs old.
 
-**Fix.** It asks again just before. A lease that is granted in the moment between that and its report still comes too late, as one a moment later would.
+**Fix.** It asks again just before, in every round. At first it did so only after a report that had brought a newer epoch, which a second tester showed to be every other one.
+A lease that is granted in the moment between that and its report still comes too late, as one a moment later would.
 
-**Test.** `TestALeaseThatComesBetweenTwoReportsIsHeeded`.
+**Test.** `TestALeaseThatComesBetweenTwoReportsIsHeeded`, `TestALeaseIsHeededAfterAReportThatBroughtNoNews`.
 
 **Cost.** One more request to a sealer for each archive in four epochs.
