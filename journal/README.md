@@ -3,13 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (27)
-
-### Lost data
-
-- [Archives that are all damaged in one shard's page list do not mend those epochs](bugs/damaged-page-lists-never-mend.md)
-- [Two members that have each lost a rewritten page do not mend each other once the old rows are freed](bugs/rewritten-pages-never-mend.md)
-- [An export may not bring back an unwritten range that has shared a shard with written keys](bugs/written-neighbour-spoils-export.md)
+## Bugs: open (23)
 
 ### Wrong answer
 
@@ -39,7 +33,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Large transactions wait behind their client's large ones for a dead shard](bugs/large-parts-wait-behind-large-ones.md)
 - [While no sealer is up, the last epochs may not be provable](bugs/last-epochs-need-a-sealer.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
-- [The sound shards of an epoch that is both partial and damaged are not copied](bugs/partial-rotten-epochs-not-copied.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With witnesses that take 9 s, a Go client's first read can time out](bugs/slowest-witnesses-outlast-reads.md)
@@ -62,7 +55,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (534)
+## Bugs: fixed (538)
 
 ### Lost data
 
@@ -72,6 +65,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One flipped bit in a volume's log dropped reported epochs, and no damage was reported](bugs/bit-in-archive-log-drops-epochs.md)
 - [Nodes that came and went lost shards for good, though a copy takes seconds](bugs/churn-outruns-repair.md)
 - [`serve` runs a copy such as `node-1.bak` in place of `node-1` about every second time, and acknowledged writes are lost with the copies](bugs/copied-folder-runs-in-place-of-its-original.md)
+- [Archives that were all damaged in one shard's page list did not mend those epochs](bugs/damaged-page-lists-never-mend.md)
 - [A damaged volume was deleted for the disk budget, or for a copy that lacked more](bugs/damaged-volume-deleted-too-soon.md)
 - [A log that was deleted on every running member lost their shards, though each had it open](bugs/deleted-log-on-every-member.md)
 - [A repair that was cut short destroyed a shard's tables, if the start had read its steps and none of its rows](bugs/empty-looking-shard-outranks-its-tables.md)
@@ -135,6 +129,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Damage in different places on each member could lose a whole shard, though every record was sound on two disks](bugs/replayed-split-never-mends.md)
 - [`restore` ended a kept history without a word](bugs/restore-forgets-history.md)
 - [When failed reads come back, a node can keep the copy of a shard that lacks its pins](bugs/resumed-copy-ends-a-pin.md)
+- [Two members that had each lost a rewritten page did not mend each other once the old rows were freed](bugs/rewritten-pages-never-mend.md)
 - [A node goes on confirming writes in files that were deleted under it](bugs/running-node-misses-deleted-files.md)
 - [When running nodes' logs are replaced by exact copies, the next write is confirmed and then lost, with its shard](bugs/same-size-copy-loses-a-write.md)
 - [A `--save` that failed on a full disk destroyed the receipt that the file held](bugs/save-destroys-earlier-receipt.md)
@@ -159,6 +154,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One flipped bit in the footer of an old table made the upgrade drop the node's whole store](bugs/upgrade-one-bit-drops-store.md)
 - [A replica that replays past an unread repair loses the rows which that repair replaced](bugs/void-of-an-unread-repair.md)
 - [Epochs of the window are left with one copy, or none](bugs/window-epochs-keep-one-copy.md)
+- [An export did not bring back an unwritten range that had shared a shard with written keys](bugs/written-neighbour-spoils-export.md)
 
 ### Wrong answer
 
@@ -485,6 +481,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The manual's steps for the override stopped the nodes that they needed](bugs/override-steps-stop-the-nodes.md)
 - [Anonymous reads of /v1/pages in JSON took a small node well past its memory budget](bugs/pages-json-passes-memory-budget.md)
 - [An archive that lacks a shard in some epoch can never be removed](bugs/partial-epochs-block-removal.md)
+- [The sound shards of an epoch that was both partial and damaged were not copied](bugs/partial-rotten-epochs-not-copied.md)
 - [A range or export fails if its own process is stopped for 10 s](bugs/paused-reader-fails-its-range.md)
 - [With the sealers paused, a watch within the window stopped at a split](bugs/paused-sealers-stop-a-watch.md)
 - [While the sealers were silent, requests for the status made the shipped nginx front refuse reads that the nodes could answer](bugs/paused-sealers-take-the-front-down.md)
