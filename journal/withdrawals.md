@@ -52,4 +52,23 @@ None of these fixes was built. The first and the last change the design, and a w
 
 Withdrawals also cost time. On three local nodes with epochs of 2 s, four refusals for the rate took 0.7 to 2.0 s, against 0.06 to 0.12 s without them.
 
-Two ways are left to try: to ask before signing, and to withdraw one signature in place of the id, so that a write keeps a single id and a single decision.
+## Why none of the other ways is enough alone
+
+A liar chooses the reason that it gives. So while a client believes any one refusal of a signed write, the others' truth gains nothing. Only the first of these was run, in the Go client.
+
+| Way | What stops it |
+|---|---|
+| Report `unknown` for every signed write that a node has refused | A shard with one member left then ends its writes `unknown`, and `TestShardWithOneReplicaLeftRefusesWritesAndServesProofs` fails. Waiting for the id to expire would take two minutes, or for ever without sealers |
+| The same, but ask the primary before signing | It makes `no_quorum`, `rate_limited` and `disk_full` true and prompt. But `conflict` and `condition_failed` are known only once the signed part has been in a batch, so each would end `unknown` |
+| Backups promise not to attest one signature | A publisher could withdraw a write that an honest primary has just ordered, and so spoil its batch (R17). And with one backup down, no refusal is certain |
+| The shard seals the withdrawal of one signature | It avoids the second id, and so three of the four bugs at best. Refused writes would still pass the rate, and a shard without a quorum seals nothing |
+
+No mix of them works while clients must also serve registries of format 4. Take a client that reaches only the primary.
+
+1. The primary is an honest node of format 4, and its shard has no quorum. It cannot be asked first, so it gets the signed write, and says `no_quorum`. The client must report `refused`, as it did before its upgrade.
+2. The primary is a liar in a healthy registry of format 5. It sends the same bytes, and orders the write later.
+
+Nothing that the sealers sign names the format, so the client cannot tell the two apart.
+
+A whole fix therefore has four parts, none of which is built. The client learns from its config or from a signature that format 5 is in use. It asks before it signs.
+It has a signature withdrawn if that is refused all the same. And it has a backup confirm each failed condition. Whatever those cannot settle ends `unknown`.

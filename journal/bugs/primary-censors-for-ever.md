@@ -18,6 +18,7 @@ Found by: reading the code
 An appeal that comes within 8 s of its write does not count while other writes of its publisher are sealed, or impatient clients would unseat honest primaries.
 Both clients now retry those answers as any other refusal while one is being appealed, and for a minute after backups have not upheld one. So their next appeal comes late enough to count.
 A client that lives for one write still appeals at once, and has it sealed.
+A primary that falsely calls a write decided brings no appeal. A proof at that epoch shows such a lie, as the [threat model](../../docs/threat-model.md#dishonest-replicas) says.
 
 **Its tests.** `TestObjectionsAreFinalOnlyWhileBackupsUpholdThem`, `TestNoObjectionIsFinalWhileOneIsBeingAppealed`, and their twin in `js/test/outcomes.test.js`. One case of the simulation's test shows that such a client unseats that censor.
 
