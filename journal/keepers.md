@@ -37,6 +37,24 @@ The relief costs the promise that all sealers and a keeper may go back together:
 For a while it ended at four, since two nodes of five down leave a majority anyway. But the last release also sealed a shard's writes with three of five down, and the real-process story of
 [an epoch signed twice](bugs/one-epoch-signed-twice-k1.md), which begins so, no longer got its write. One wrong guess was that marks on the sealers would let all three *nodes* go back. That forks in history 59.
 
+## Keepers that are known to have forgotten
+
+With the relief, a founding quorum may share just one node with those that kept an entry. If that one was emptied or named as lost, [old sealers signed epochs again](bugs/old-sealers-and-one-empty-node-fork.md), though the loss was plain to see.
+Only the last option was built.
+
+| Option | Against |
+|---|---|
+| End the relief | Roots stop with two nodes of four down |
+| An empty keeper never counts | Three nodes could not start with one emptied, and no registry could start at all |
+| It counts only once all others have answered | Among 24, one emptied node and one dead one would stop a start that is safe |
+| **Wait while the silent and the forgetful together could have kept an entry** | Among four or five, one of each stops a full start |
+
+Three details keep that from waiting in vain, or too little.
+
+- A sealer that has been current since it started has itself marked all that the relief kept. So it goes by the full keeping quorum, and a machine may be emptied beside a dead one of four.
+- At a first start all keepers are empty. A boot that has seen a founding quorum without any mark remembers that, or else a half-marked first attempt would make the others look emptied.
+- A founder's base gets no relief. Otherwise the first group could seal while only two nodes had any mark, and look new once one of them was emptied.
+
 ## Choosing the keepers
 
 The rule is one sentence: a site that the sealers can outlive gets at most a third of the keepers, or failing that less than half. That gives thirds for three sites, and two thirds to the larger of two, with no case for either.

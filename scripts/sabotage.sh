@@ -95,7 +95,10 @@ guard "a founder's regard for the hash of a mark" internal/sealer TestASealThatW
 	internal/sealer/consensus/logfile/log.go ' && own.Hash == m.Hash' ''
 
 guard "the keepers' promise before a founding" internal/sealer/consensus/founding TestFounding \
-	internal/sealer/consensus/founding/founding.go 'case !f.enough(f.keepers.ToFound(committee, promised, now)):' 'case false:'
+	internal/sealer/consensus/founding/founding.go 'case !f.mayFound(committee, promised, now):' 'case false:'
+
+guard "a founder's wait beside emptied keepers" internal/sealer TestNoLostOrEmptyNode \
+	internal/sealer/consensus/founding/founding.go 'return f.first || f.enough' 'return true || f.enough'
 
 guard "keeping the base before a group starts" internal/sealer/consensus/founding TestFounding \
 	internal/sealer/consensus/founding/founding.go 'f.enough(f.keepers.ToKeep(committee, f.base, now))' 'len(committee.Keepers) > 0'

@@ -43,7 +43,11 @@ func TestOldDisksWaitForTheLogThatWasKept(t *testing.T) {
 				startNodes(w.nodes[:3]...)
 				w.waitsForTheLog()
 
-				w.sealers[0].restartFrom(newer[0])
+				if w.sealers[0].restartFrom(newer[0]); age == "first" {
+					// The old node is empty, and may have kept still more with the one that is off.
+					w.waitsFor("1 more of the keepers node-4")
+					w.nodes[3].start()
+				}
 				w.seals(3)
 				w.sealers[sealers-1].servesHistory(2)
 				if pins := w.sealers[sealers-1].State().Pins; len(pins) != 1 {

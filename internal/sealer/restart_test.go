@@ -164,6 +164,10 @@ func TestTheWordThatKeepersAreLostCoversOnlyThoseNamed(t *testing.T) {
 		w.nodes[0].start()
 		w.waitsFor("1 more of the keepers node-2,node-3")
 		w.nodes[1].start()
+		w.waitsFor("1 more of the keepers node-3, since the marks of node-4 are gone")
+		p.kill()
+		p.lost = append(p.lost, w.nodes[2].id)
+		p.start()
 		w.seals(2)
 		p.lost = nil
 	}
@@ -409,6 +413,29 @@ func TestARestartBesideADeadMachineOfThreeNeedsNoOperator(t *testing.T) {
 		shown = errors.New(leader.Waiting())
 	}
 	known.Bug(t, "restart-waits-for-a-dead-machines-node", shown)
+}
+
+// The first two machines see just what they see in the test above, and here they must wait.
+func TestAnOldMachineWaitsBesideADeadOneOfThree(t *testing.T) {
+	t.Parallel()
+	w := agreeingOf(t, 3, 3, 1)
+	first, second, third := w.leader(), w.followers()[0], w.followers()[1]
+	w.isolate(third.ID, w.nodes[2].id)
+	w.seals(4)
+	w.run(interval / 2)
+	old, register, witness := second.Disk.Files.Clone(), w.nodes[1].register, w.nodes[1].witness
+	w.isolate(first.ID, w.nodes[0].id)
+	w.seals(3)
+	killAll(second, third)
+	stopNodes(w.nodes[1:]...)
+	w.run(interval / 10) // Their last messages would tell of the seals.
+	w.Blocked, w.nodes[1].register, w.nodes[1].witness = nil, register, witness
+	w.nodes[1].start()
+	second.restartFrom(old)
+	w.waitsFor("1 more of the keepers node-3")
+	third.start()
+	w.nodes[2].start()
+	w.seals(3)
 }
 
 func TestRestartsGoOnBesideASealerThatReachedOnlyTheFollower(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/crypto/commitment/committest"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -62,35 +62,83 @@ func TestOldDisksGiveNoEpochThatANewcomerSawASecondRoot(t *testing.T) {
 	}
 }
 
-// The old disks know node 4 as long silent. It came back, and only it and node 1 kept the later entries.
+func (n *standIn) empty() { n.register, n.witness = wire.Register{}, nil }
+
+// The old disks know the last node as silent. It came back, and only it and some that then forget kept the later entries.
 func TestNoLostOrEmptyNodeAnswersForOneThatWasAway(t *testing.T) {
 	t.Parallel()
-	for _, fate := range []string{"named as lost", "emptied"} {
-		t.Run(fate, func(t *testing.T) {
-			w := agreeing(t)
-			first, away := w.nodes[0], w.nodes[3]
-			stopNodes(away)
-			w.seals(6)
-			old := w.copyDisks()
-			stopNodes(w.nodes[1:3]...)
-			away.start()
-			w.seals(4)
-			if fate == "named as lost" {
-				w.sealers[0].lost = []wire.Peer{first.id}
-			}
-			w.coldStart(old)
-			w.Sent, w.mayFork = nil, true
-			if startNodes(w.nodes[1:3]...); fate == "emptied" {
-				first.register, first.witness = wire.Register{}, nil
-				first.start()
-			}
-			for _, n := range w.nodes {
-				n.registered = 0 // The world's check of R11 would fail first.
-			}
-			w.RunUntil(15*interval, func() bool { return w.forked != nil })
-			known.Bug(t, "old-sealers-and-one-empty-node-fork", w.forked)
-		})
+	for _, size := range []struct{ nodes, forget int }{{4, 1}, {4, 2}, {5, 1}, {5, 2}, {6, 3}, {9, 4}} {
+		for _, fate := range []string{"named as lost", "emptied", "emptied, beside first disks"} {
+			t.Run(fmt.Sprint(size.forget, " of ", size.nodes, " ", fate), func(t *testing.T) {
+				t.Parallel()
+				w := newWorldOf(t, newRegistry(t, committest.Small(), 3, size.nodes, 4), 1)
+				forgetful, unaware, away := w.nodes[:size.forget], w.nodes[size.forget:size.nodes-1], w.nodes[size.nodes-1]
+				w.hideRoots()
+				old := w.copyDisks()
+				startAll(w.sealers...)
+				if fate == "emptied, beside first disks" {
+					w.await("the first mark", 5*interval, func() bool { return unaware[0].register.Mark.Index != 0 })
+				} else {
+					w.seals(4)
+					stopNodes(away)
+					w.seals(6)
+					old = w.copyDisks()
+					away.start()
+				}
+				stopNodes(unaware...)
+				w.seals(4)
+				for _, n := range forgetful {
+					if n.empty(); fate == "named as lost" {
+						w.sealers[0].lost = append(w.sealers[0].lost, n.id)
+					}
+				}
+				newer := w.coldStart(old)
+				if startNodes(unaware...); fate != "named as lost" {
+					startNodes(forgetful...)
+				}
+				w.waitsFor(fmt.Sprint("1 more of the keepers ", away.id, ", since the marks of node-1"))
+				w.resumesWith(newer)
+			})
+		}
 	}
+}
+
+// One sealer has run all along, so two keepers of four cannot have kept anything without its knowledge.
+func TestAMachineIsEmptiedBesideADeadOne(t *testing.T) {
+	w := agreeing(t)
+	dead, emptied := w.followers()[0], w.followers()[1]
+	dead.kill()
+	stopNodes(w.nodes[0])
+	w.seals(3)
+	emptied.wipe()
+	w.nodes[1].empty()
+	emptied.start()
+	w.resumesWithin(10 * time.Second)
+}
+
+func TestAFullStopWithAnEmptyNodeAndADeadOneOfSix(t *testing.T) {
+	t.Parallel()
+	w := agreeingOf(t, 3, 6, 1)
+	w.run(interval / 2)
+	w.coldStart(w.copyDisks())
+	w.nodes[0].empty()
+	startNodes(w.nodes[:5]...)
+	w.resumesWithin(10 * time.Second)
+}
+
+// The first founder's mark reaches one keeper. The other two that are up have then forgotten nothing.
+func TestAFirstStartOutlastsAHalfMarkedBase(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, 1)
+	stopNodes(w.nodes[3])
+	w.Blocked = func(_, to wire.Peer, m wire.Message) bool {
+		_, marks := m.(*wire.KeeperMark)
+		return marks && to != w.nodes[0].id
+	}
+	startAll(w.sealers...)
+	w.run(5 * interval)
+	w.Blocked = nil
+	w.seals(2)
 }
 
 func TestAFullStopWithAnEmptyNodeAndALostOne(t *testing.T) {
@@ -98,7 +146,7 @@ func TestAFullStopWithAnEmptyNodeAndALostOne(t *testing.T) {
 	w.run(interval / 2)
 	w.sealers[0].lost = []wire.Peer{w.nodes[3].id}
 	w.coldStart(w.copyDisks())
-	w.nodes[2].register, w.nodes[2].witness = wire.Register{}, nil
+	w.nodes[2].empty()
 	startNodes(w.nodes[:3]...)
 	w.seals(2)
 }

@@ -3,19 +3,29 @@ State: open
 Kind: hang
 Found by: reading the code; it is what is left of [the restart during a replacement](restart-during-replacement-k16.md) in a registry of three nodes
 
-**How it showed.** C's machine is dead, with its node, and C counts as stopped. B restarts, and A admits it. The leader then logs `waiting for nodes to show their newest roots`.
-With more nodes it is the same for any that is down and does not count as away.
+**How it shows.** Machine C is dead, with its sealer and node, and A and B seal. B restarts. Sealing then `waits for 1 more of the keepers`, until C returns or is named with `--lost`.
 
-**Cause.** Only one sealer has kept running, so the roll call needs every node on the roll, and at least three stay on it.
+**Cause.** A founding needs three keepers. From four nodes on, [no dead one is waited for](../keepers.md).
 
-**Why it stays for three machines.** To A and B, and to the two nodes beside them, a plain restart looks the same as this: a copy of A's machine has sealed with B, and B's machine is back from a snapshot.
-Going on would then sign an epoch twice. Half of the nodes sufficed for a while, and [did just that](stale-twin-beside-half-of-the-nodes.md); that entry has the other attempts.
+**Why no fix keeps the other promises.** The manual promises that roots go on wherever most machines reach each other, and that one machine may return from an old disk. Take this history:
 
-**Cost.** Roots stop from the restart until the operator acts.
+1. C is cut off, for any length of time, while A and B seal. B's disk is copied.
+2. The cut moves to A. B and C must seal.
+3. C dies, B returns from the copy, and the cut heals.
 
-**Fix.** With [keepers](../keepers.md) a restart needs two thirds of them, and at least three. So from four nodes on no dead node is waited for. For three machines the argument above stands, and
-[the manual](../../docs/faults.md#when-the-sealers-do-not-resume) states it as a limit: `status` names the node, and `--lost` goes on without it.
+A has seen C fall silent, then B, and then B restart. B has the disk that a power cut at the end of step 1 would have left. So both have exactly what they have in the bug, and whatever goes on there goes on here,
+and signs the epochs of step 2 again. `TestAnOldMachineWaitsBesideADeadOneOfThree` plays that history.
 
-**Tests.** `TestWithAFourthNodeRestartsBesideAKilledMachineNeedNoOperator`, and for the limit `TestARestartBesideADeadMachineOfThreeNeedsItsNodeNamed` and `TestTwoSealersRestartInTurnBesideAKilledMachine`.
+| Attempt | Outcome |
+|---|---|
+| Two keepers of three may found | Tried. The bug's test passes, and the history above signs epoch 9 twice |
+| A and B log that C is out, and both must agree to take it back | Step 2 stops the roots, which takes only a cut that moves |
+| The same, only once C's port refuses connections | Not built. It misses a loss of power. And a copy of A's machine that seals with B, before B goes back, would [fork again](stale-twin-beside-half-of-the-nodes.md) with no operator's word |
+| B hands A its vote as it stops | Not built. It misses crashes, and forks likewise if the copy of A seals with B and C |
+| Two keepers may found if both nodes have kept running | Not built. It helps only if the sealer restarts alone, and forks if a twin of A's sealer has sealed with the other two and node C, which the limits allow |
 
-**What is open.** Three machines, for which we know no safe fix. `TestARestartBesideADeadMachineOfThreeNeedsNoOperator` is expected to fail.
+The third would cover the most and break no stated limit. It was left out since it trades a wait for a wrong answer.
+
+**Cost.** Roots stop from the restart until the operator acts. `status` names the node.
+
+**Tests.** `TestARestartBesideADeadMachineOfThreeNeedsNoOperator` is expected to fail. `TestWithAFourthNodeRestartsBesideAKilledMachineNeedNoOperator` and `TestARestartBesideADeadMachineOfThreeNeedsItsNodeNamed` show the ways around it.

@@ -238,3 +238,5 @@ func (f *foundersLog) Lacks(m wire.LogMark, signedRoots [][]byte) bool {
 }
 
 func (f *foundersLog) End() wire.LogMark { return f.log.Mark(f.log.Last()) }
+
+func (f *foundersLog) Current() bool { return f.current }

@@ -42,6 +42,8 @@ type Log interface {
 	Lacks(m wire.LogMark, signedRoots [][]byte) bool
 	// End returns the mark of the last entry.
 	End() wire.LogMark
+	// Current reports whether the log has all that was kept before this boot.
+	Current() bool
 }
 
 // A Phase is the step that a founder is at.
@@ -64,6 +66,8 @@ type Founder struct {
 	random  rand.Source
 
 	stances map[wire.Peer]stance
+	// first says that this boot has seen a founding quorum without any mark, as at a registry's first start.
+	first bool
 
 	phase     Phase
 	since     time.Duration
@@ -167,7 +171,7 @@ func (f *Founder) survey(now time.Duration) {
 		return
 	}
 	base, committee, ok := f.findBase(now)
-	if !ok || !f.enough(f.keepers.ToFound(committee, func(r quorum.Record) bool { return r.Surveyed && now-r.SurveyedAt <= surveyLife }, now)) {
+	if !ok || !f.mayFound(committee, func(r quorum.Record) bool { return r.Surveyed && now-r.SurveyedAt <= surveyLife }, now) {
 		return
 	}
 	if now < f.notBefore {
@@ -192,7 +196,7 @@ func (f *Founder) prepare(now time.Duration) {
 	promised := func(r quorum.Record) bool { return r.Promise == f.base.Ballot }
 	straggles := func(p wire.Peer) bool { return !promised(f.keepers.Record(p)) && !f.keepers.Excused(p, now) }
 	switch {
-	case !f.enough(f.keepers.ToFound(committee, promised, now)):
+	case !f.mayFound(committee, promised, now):
 	case now-f.since < stragglerWait && slices.ContainsFunc(committee.All(), straggles):
 	case f.lacksRoot(base, committee):
 		f.giveUp(now)
@@ -201,12 +205,27 @@ func (f *Founder) prepare(now time.Duration) {
 	}
 }
 
+// mayFound reports whether those that agree are a founding quorum, and no other can know of a later entry than they do.
+func (f *Founder) mayFound(c keeper.Committee, agrees func(quorum.Record) bool, now time.Duration) bool {
+	if !f.enough(f.keepers.ToFound(c, agrees, now)) {
+		return false
+	}
+	if f.log.Current() {
+		// What fewer keepers have kept since this boot began, it has marked itself.
+		return f.enough(f.keepers.ToRecall(c, c.Keeping, agrees, now))
+	}
+	_, highest := f.keepers.Highest()
+	f.first = f.first || highest.Ballot == wire.Ballot{}
+	return f.first || f.enough(f.keepers.ToRecall(c, c.Meeting, agrees, now))
+}
+
 // mark waits until the base is kept. Otherwise a later founder could miss it, and choose an older group's mark that
-// this one has not seen, after the new group had built on the base.
+// this one has not seen, after the new group had built on the base. The sealers' own marks do not help here, so
+// that a registry which has sealed anything does not look new once one node is emptied.
 func (f *Founder) mark(now time.Duration) {
 	if committee, ok := f.log.CommitteeAt(f.base); !ok {
 		f.giveUp(now)
-	} else if f.enough(f.keepers.ToKeep(committee, f.base, now)) {
+	} else if f.enough(f.keepers.ToKeepOnNodes(committee, f.base, now)) {
 		f.phase = Founded
 	}
 }
@@ -301,5 +320,9 @@ func Awaiting(lack quorum.Lack) string {
 	if len(lack.Among) > 0 && lack.Among[0].IsSealer() {
 		kind = "sealers"
 	}
-	return fmt.Sprintf("%d more of the %s %s", lack.Short, kind, wire.Names(silent))
+	awaited := fmt.Sprintf("%d more of the %s %s", lack.Short, kind, wire.Names(silent))
+	if len(lack.Forgetful) > 0 {
+		awaited += ", since the marks of " + wire.Names(lack.Forgetful) + " are gone"
+	}
+	return awaited
 }

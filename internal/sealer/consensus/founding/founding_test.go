@@ -32,6 +32,7 @@ type scene struct {
 
 func (s *scene) CommitteeAt(m wire.LogMark) (keeper.Committee, bool) { return committee, m.Index <= 10 }
 func (s *scene) Lacks(wire.LogMark, [][]byte) bool                   { return s.laterRoot }
+func (s *scene) Current() bool                                       { return false }
 func (s *scene) End() wire.LogMark                                   { return mark(0, 10) }
 
 func newScene() *scene {
@@ -124,8 +125,11 @@ func TestFounding(t *testing.T) {
 				}
 			})
 		}, base: mark(2, 9)},
-		"another was told that a keeper is lost": {arrange: func(s *scene) { gone(s, 3, 4); s.stances[sealers[1]].Lost = []wire.Peer{4} }, base: mark(2, 7)},
+		"another was told that keepers are lost": {arrange: func(s *scene) { gone(s, 3, 4); s.stances[sealers[1]].Lost = []wire.Peer{3, 4} }, base: mark(2, 7)},
+		"a keeper is empty":                      {arrange: func(s *scene) { *s.registers[4] = wire.Register{} }, base: mark(2, 7)},
 
+		"one is down, one lost":   {arrange: func(s *scene) { gone(s, 3, 4); s.stances[sealers[1]].Lost = []wire.Peer{4} }, awaits: "1 more of the keepers node-3, since the marks of node-4 are gone"},
+		"one is down, one empty":  {arrange: func(s *scene) { gone(s, 3); *s.registers[4] = wire.Register{} }, awaits: "1 more of the keepers node-3, since the marks of node-4 are gone"},
 		"two keepers are down":    {arrange: func(s *scene) { gone(s, 3, 4) }, awaits: "1 more of the keepers node-3,node-4"},
 		"two sealers are down":    {arrange: func(s *scene) { gone(s, sealers[1:]...) }, awaits: "1 more of the sealers sealer-2,sealer-3"},
 		"two sealers are calm":    {arrange: func(s *scene) { s.stances[sealers[1]].Troubled, s.stances[sealers[2]].Troubled = false, false }, awaits: "1 more of the sealers sealer-2,sealer-3"},

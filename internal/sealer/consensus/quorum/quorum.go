@@ -5,6 +5,8 @@
 //
 //	kept:    a keeping quorum of the committee, or enough of it to meet each founding quorum and every sealer
 //	founded: a founding quorum of the committee, and a majority of the sealers
+//
+// A keeper that is emptied or named as lost is known to have forgotten, and so never answers for a silent one.
 package quorum
 
 import (
@@ -37,6 +39,7 @@ type Record struct {
 	SurveyedAt time.Duration
 
 	trail              wire.Trail // of Mark
+	remembers          bool       // its last answer had a mark
 	unchecked          bool       // its last answer had a mark that this sealer could not believe
 	owes               bool       // it has not answered since owesSince
 	owesSince, askedAt time.Duration
@@ -96,7 +99,8 @@ func (t *Tracker) Expects(p wire.Peer) bool { return t.records[p] != nil }
 // Hear takes the answer of a keeper that it Expects.
 func (t *Tracker) Hear(from wire.Peer, a *wire.KeeperAnswer, now time.Duration) {
 	r := t.records[from]
-	if r.owes, r.unchecked = false, false; r.Promise.Less(a.Promise()) {
+	r.owes, r.unchecked, r.remembers = false, false, a.Mark.Index != 0
+	if r.Promise.Less(a.Promise()) {
 		r.Promise = a.Promise()
 	}
 	if r.Mark.Less(a.Mark.LogMark) {
@@ -187,6 +191,8 @@ type Lack struct {
 	Among []wire.Peer
 	// Doubted are those among them that answer, with marks that cannot be checked.
 	Doubted []wire.Peer
+	// Forgetful are those that agree, and would be enough if they were not emptied or named as lost.
+	Forgetful []wire.Peer
 }
 
 // Marked reports whether p has shown a mark of m's group, at or past m.
@@ -203,7 +209,12 @@ func (t *Tracker) ToKeep(c keeper.Committee, m wire.LogMark, now time.Duration) 
 	if c.Has(c.Meeting, marked) && len(t.failing(marked)) == 0 && !c.Has(c.Keeping, mayMark) {
 		return Lack{}
 	}
-	return t.lack(c, c.Keeping, marked, now)
+	return t.ToKeepOnNodes(c, m, now)
+}
+
+// ToKeepOnNodes is ToKeep without the help of the sealers' marks.
+func (t *Tracker) ToKeepOnNodes(c keeper.Committee, m wire.LogMark, now time.Duration) Lack {
+	return t.lack(c, c.Keeping, func(p wire.Peer) bool { return t.Marked(p, m) }, now)
 }
 
 // ToFound returns what the keepers that agree lack for a founding: first of the committee, and then of the sealers.
@@ -219,18 +230,37 @@ func (t *Tracker) ToFound(c keeper.Committee, agrees func(Record) bool, now time
 	return Lack{}
 }
 
+// ToRecall returns the silent keepers that may be the last to know of an entry, if a quorum of the given kind has kept
+// one. It is zero once a keeper that remembers agrees in every such quorum, or nobody is left to ask.
+func (t *Tracker) ToRecall(c keeper.Committee, kept keeper.Quorum, agrees func(Record) bool, now time.Duration) Lack {
+	for _, keepers := range [][]wire.Peer{c.Keepers, c.Former} {
+		var lack Lack
+		for _, p := range keepers {
+			switch r := t.Record(p); {
+			case !agrees(r) && !t.Excused(p, now):
+				lack.Among = append(lack.Among, p)
+			case !agrees(r) || !r.remembers:
+				lack.Forgetful = append(lack.Forgetful, p)
+			}
+		}
+		if lack.Short = min(len(lack.Among), len(lack.Among)+len(lack.Forgetful)+1-kept(len(keepers))); lack.Short > 0 {
+			lack.Doubted = t.doubted(lack.Among)
+			return lack
+		}
+	}
+	return Lack{}
+}
+
 func (t *Tracker) lack(c keeper.Committee, need keeper.Quorum, agreed func(wire.Peer) bool, now time.Duration) Lack {
 	if len(c.Keepers) == 0 {
 		return Lack{Short: 1}
 	}
 	short, among := c.Lacks(need, func(p wire.Peer) bool { return agreed(p) || t.Excused(p, now) })
-	lack := Lack{Short: short, Among: among}
-	for _, p := range among {
-		if t.Record(p).unchecked {
-			lack.Doubted = append(lack.Doubted, p)
-		}
-	}
-	return lack
+	return Lack{Short: short, Among: among, Doubted: t.doubted(among)}
+}
+
+func (t *Tracker) doubted(among []wire.Peer) []wire.Peer {
+	return slices.DeleteFunc(slices.Clone(among), func(p wire.Peer) bool { return !t.Record(p).unchecked })
 }
 
 // failing returns the sealers that have not agreed.
