@@ -42,4 +42,13 @@ A sealer that was away knows an earlier one, and [waited for nodes that had been
 Such an inquiry asks the keepers, and after half a second up to 64 other nodes. One answer with the succession shuts the retired sealer out. The asking goes on after the three seconds, for as long as the quorum is missing.
 An inquiry starts anew when no sealer was heard for five seconds, so time spent paused or cut off does not count.
 
-A fault that stops the roots is worse than a lie that needs both a retired key and control of the network. [What is left](bugs/emptied-sealer-believes-a-retired-one.md) is open, as is a sealer with no log.
+A fault that stops the roots is worse than a lie that needs both a retired key and control of the network.
+
+## A majority must vouch
+
+Doing without the silent went too far among five sealers, where two can seal nothing anyway. So after an inquiry a sealer heeds another only if the two, with those that have lately answered, are a majority.
+
+Direct answers alone would stop the roots when two of five are dead and a third reaches only the leader. So a sealer that lacks answers sends a question with its boot and its time, which each receiver passes to the others.
+Whoever knows no more successions than the asker signs it, and the answer returns the same way. An emptied sealer needs only its folder's key for that, and now holds the inquiry too.
+
+Among three the rule is always met, and [that case is open](bugs/emptied-sealer-believes-a-retired-one.md).

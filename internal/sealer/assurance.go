@@ -12,7 +12,8 @@ import (
 // This file keeps a retired sealer from giving this one a log. A sealer that was away cannot tell it from a present one.
 // So it heeds the others at once only while enough sealers, or else enough keepers, have just shown that it missed no
 // succession. Otherwise it first holds an inquiry, in which any one node can show it a succession. It does not wait for
-// those that stay silent, since all that it knows may have been removed (journal/retired-keys.md).
+// nodes that stay silent, since all that it knows may have been removed. It does wait for a majority of the sealers, which
+// roots need anyway, and whose answers any one of them can pass on (journal/retired-keys.md).
 
 const (
 	// assuranceLife is how long an answer counts, from when it was asked for.
@@ -41,22 +42,38 @@ func (s *Sealer) takeAssurance(p wire.Peer, asked time.Duration) {
 	}
 }
 
-// assured reports whether enough have answered, if answers count only up to some age.
-func (s *Sealer) assured(age time.Duration) bool {
-	// A sealer without a log knows no keepers, and can only believe whoever gives it one.
-	if release.InUse() < release.Five || s.ledger == nil {
-		return true
-	}
-	answered := func(p wire.Peer) bool {
+// answered returns a test of whose answers are at most so old.
+func (s *Sealer) answered(age time.Duration) func(wire.Peer) bool {
+	return func(p wire.Peer) bool {
 		at, heard := s.assuredAt[p]
 		return heard && s.env.Now()-at <= age
 	}
-	// Most sealers have consented to a retirement, and one of those may be the retired one.
-	if unheard := slices.DeleteFunc(slices.Clone(s.others), answered); len(unheard) == 0 || len(unheard) < s.majority()-1 {
+}
+
+// assured reports whether enough have answered, if answers count only up to some age.
+func (s *Sealer) assured(age time.Duration) bool {
+	if release.InUse() < release.Five {
 		return true
 	}
-	short, _ := s.ledger.Committee.Lacks(s.ledger.Committee.Keeping, answered)
+	// Most sealers have consented to a retirement, and one of those may be the retired one.
+	if unheard := slices.DeleteFunc(slices.Clone(s.others), s.answered(age)); len(unheard) == 0 || len(unheard) < s.majority()-1 {
+		return true
+	} else if s.ledger == nil {
+		return false
+	}
+	short, _ := s.ledger.Committee.Lacks(s.ledger.Committee.Keeping, s.answered(age))
 	return short == 0
+}
+
+// seconded reports whether this sealer, another, and those that have answered are a majority.
+func (s *Sealer) seconded(other wire.Peer) bool {
+	count := 2
+	for _, p := range s.others {
+		if p != other && !s.Seats.Replaced(p) && s.answered(assuranceLife)(p) {
+			count++
+		}
+	}
+	return count >= s.majority()
 }
 
 // toLog gives the log another sealer's message. During an inquiry it passes on only surveys, less their
@@ -69,7 +86,7 @@ func (s *Sealer) toLog(from wire.Peer, m wire.Message) {
 	if now-s.offeredAt > assuranceLife {
 		s.inquiryAt = now // This sealer may have been paused or cut off, and then nobody could answer it.
 	}
-	if s.offeredAt = now; now-s.inquiryAt < inquiryLength && !s.assured(assuranceLife) {
+	if s.offeredAt = now; (now-s.inquiryAt < inquiryLength || !s.seconded(from)) && !s.assured(assuranceLife) {
 		m = withoutClaims(m)
 	}
 	s.log.Receive(from, m)
@@ -106,6 +123,12 @@ func (s *Sealer) seekAssurance() {
 		return
 	}
 	s.assureAt = now + assuranceRetry
+	if s.majority() > 2 && now-s.inquiryAt >= inquiryWidening {
+		s.spread(&wire.Vouching{Asker: s.Self, Boot: s.log.Boot(), Asked: now, Successions: s.Seats.Successions()})
+	}
+	if s.ledger == nil {
+		return
+	}
 	asked := s.ledger.Committee.All()
 	if now-s.inquiryAt >= inquiryWidening {
 		asked = append(asked, s.nodesBeside(asked)...)
@@ -113,6 +136,33 @@ func (s *Sealer) seekAssurance() {
 	(*replicated)(s).Locate(asked)
 	for _, p := range asked {
 		s.env.Send(p, &wire.KeeperSurvey{Round: assuranceRound + uint64(now)})
+	}
+}
+
+func (s *Sealer) spread(question *wire.Vouching) {
+	for _, p := range s.others {
+		if p != question.Asker {
+			s.env.Send(p, question)
+		}
+	}
+}
+
+// hearVouching answers a question, or takes an answer. It passes either on by at most one step.
+func (s *Sealer) hearVouching(from wire.Peer, m *wire.Vouching) {
+	switch {
+	case m.By == wire.Signature{}:
+		if answer := s.Seats.Vouch(*m, s.Signer); answer != nil {
+			s.env.Send(from, answer)
+		}
+		if from == m.Asker {
+			s.spread(m)
+		}
+	case slices.Contains(s.others, m.Asker):
+		s.env.Send(m.Asker, m)
+	case m.Asker == s.Self && m.Boot == s.log.Boot() && m.Successions <= s.Seats.Successions():
+		if p := s.Seats.Voucher(m); p != 0 {
+			s.takeAssurance(p, m.Asked)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package sealer_test
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -175,47 +176,47 @@ func TestASealerSecondsASuccessorThatItsLogHasYetToSeat(t *testing.T) {
 	w.seals(3)
 }
 
-// A sealer without a log knows no keepers to ask.
-func TestARetiredSealerMisleadsNoEmptiedSealer(t *testing.T) {
-	w := running(t, 5)
-	leader, victim, retired := w.leader(), w.followers()[0], w.followers()[1]
-	victim.wipe()
-	retired.kill()
-	w.seatSuccessor(retired, leader).start()
-	w.isolate(victim.ID)
-	victim.start()
-	w.seals(4)
-	var shown error
-	high := wire.Ballot{Count: 1 << 40}
-	w.Blocked = func(from, to wire.Peer, m wire.Message) bool {
-		if c, ok := m.(*wire.Consensus); ok && c.Stance != nil && c.Stance.Promise == high {
-			shown = errors.New("it passes on the retired sealer's ballot")
-		}
-		return from == victim.ID || to == victim.ID
+var falseBallot = wire.Ballot{Count: 1 << 40}
+
+func (p *process) hearFalseBallot(from *process) {
+	p.Receive(from.ID, &wire.Consensus{Kind: wire.Survey, Stance: &wire.Stance{Boot: 1<<63 | wire.Boot(from.ID.Number()-1), Promise: falseBallot}})
+}
+
+func showsFalseBallot(m wire.Message) error {
+	if c, ok := m.(*wire.Consensus); ok && c.Stance != nil && c.Stance.Promise == falseBallot {
+		return errors.New("it passes on the retired sealer's ballot")
 	}
-	victim.Receive(retired.ID, &wire.Consensus{Kind: wire.Survey, Stance: &wire.Stance{Boot: 1<<63 | wire.Boot(retired.ID.Number()-1), Promise: high}})
-	w.run(interval)
-	known.Bug(t, "emptied-sealer-believes-a-retired-one", shown)
+	return nil
 }
 
 // insist has a sealer hear only one node, or nobody, while another is replaced. The retired one then goes on offering it a
-// ballot. It returns an error if the victim takes that.
-func (w *world) insist(informant wire.Peer) (shown error) {
+// ballot. It returns an error if the victim, which away stops, takes that.
+func (w *world) insist(informant wire.Peer, away func(*process)) (shown error) {
 	leader, victim, retired := w.leader(), w.followers()[0], w.followers()[1]
-	high := wire.Ballot{Count: 1 << 40}
+	var question wire.Vouching
 	w.Blocked = func(from, to wire.Peer, m wire.Message) bool {
-		if c, ok := m.(*wire.Consensus); ok && c.Stance != nil && c.Stance.Promise == high {
-			shown = errors.New("it passes on the retired sealer's ballot")
+		if v, ok := m.(*wire.Vouching); ok && from == victim.ID {
+			question = *v
 		}
+		shown = cmp.Or(shown, showsFalseBallot(m))
 		_, answers := m.(*wire.KeeperAnswer)
 		return from == victim.ID && to != informant || to == victim.ID && (from != informant || !answers)
 	}
-	killAll(victim, retired)
+	away(victim)
+	retired.kill()
 	w.seatSuccessor(retired, leader).start()
 	w.seals(2)
 	victim.start()
 	for range 100 {
-		victim.Receive(retired.ID, &wire.Consensus{Kind: wire.Survey, Stance: &wire.Stance{Boot: 1<<63 | wire.Boot(retired.ID.Number()-1), Promise: high}})
+		// It answers for itself and in another's name, and shows what the leader would sign for other questions.
+		forged, earlier, informed := retired.Seats.Vouch(question, retired.Signer), question, question
+		forged.By.Sealer, earlier.Boot, informed.Successions = uint8(leader.ID.Number()-1), question.Boot+1<<8, 1
+		for _, answer := range []*wire.Vouching{
+			retired.Seats.Vouch(question, retired.Signer), forged, retired.Seats.Vouch(earlier, leader.Signer), leader.Seats.Vouch(informed, leader.Signer),
+		} {
+			victim.Receive(retired.ID, answer)
+		}
+		victim.hearFalseBallot(retired)
 		w.run(100 * time.Millisecond)
 	}
 	return shown
@@ -225,13 +226,55 @@ func TestOneNodeThatIsNoKeeperExposesARetiredSealer(t *testing.T) {
 	t.Parallel()
 	w := agreeingOf(t, 5, keeper.MaxKeepers+1, 1)
 	i := slices.IndexFunc(w.nodes, func(n *standIn) bool { return !slices.Contains(w.leader().State().Committee.All(), n.id) })
-	if err := w.insist(w.nodes[i].id); err != nil {
+	if err := w.insist(w.nodes[i].id, (*process).kill); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestARetiredSealerMisleadsNoEmptiedSealer(t *testing.T) {
+	if err := running(t, 5).insist(0, (*process).wipe); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestARetiredSealerMisleadsNoSealerThatHearsNobodyElse(t *testing.T) {
-	known.Bug(t, "emptied-sealer-believes-a-retired-one", running(t, 5).insist(0))
+	if err := running(t, 5).insist(0, (*process).kill); err != nil {
+		t.Error(err)
+	}
+}
+
+// missRetirement empties one of three sealers, and starts it cut off once another is replaced. For a while the retired
+// one offers it a ballot. Then the cut heals. It returns an error if the victim has taken the ballot.
+func (w *world) missRetirement(cut time.Duration) (shown error) {
+	leader, victim, retired := w.leader(), w.followers()[0], w.followers()[1]
+	victim.wipe()
+	retired.mayFail = true
+	successor := w.seatSuccessor(retired, leader)
+	retired.kill()
+	successor.Skew = 0
+	successor.start()
+	w.seals(3)
+	healsAt := w.Now() + cut
+	w.Blocked = func(from, to wire.Peer, m wire.Message) bool {
+		shown = cmp.Or(shown, showsFalseBallot(m))
+		return w.Now() < healsAt && (from == victim.ID || to == victim.ID)
+	}
+	for victim.start(); w.Now() < healsAt+3*interval; w.run(100 * time.Millisecond) {
+		if victim.Seats.Introduction() == nil { // Then its transport admits only the successor.
+			victim.hearFalseBallot(retired)
+		}
+	}
+	return shown
+}
+
+func TestARetiredSealerGainsNothingByReachingAnEmptiedOneFirst(t *testing.T) {
+	if err := agreeing(t).missRetirement(2 * time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestARetiredSealerMisleadsNoSealerOfThreeThatIsCutOff(t *testing.T) {
+	known.Bug(t, "emptied-sealer-believes-a-retired-one", agreeing(t).missRetirement(10*time.Second))
 }
 
 func TestAReaddressOutlastsTheDisksOfMostSealers(t *testing.T) {

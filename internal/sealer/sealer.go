@@ -217,6 +217,8 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 			answer.Epoch = s.ledger.Epoch
 		}
 		s.env.Send(from, answer)
+	case *wire.Vouching:
+		s.hearVouching(from, m)
 	case *wire.Turns:
 		s.passTurns(from, m)
 	case *wire.CannotCall:

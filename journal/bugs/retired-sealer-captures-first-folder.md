@@ -1,5 +1,5 @@
 # One retired sealer can make itself every sealer of a process that returns from its first folder
-State: fixed
+State: open
 Kind: security
 Found by: an independent tester of membership
 
@@ -18,9 +18,13 @@ The first idea was that any longer chain replaces the seats. But a retired seale
 
 The leader's power to overrule [ended honest processes](woken-leader-ends-other-processes.md), and [one rule for all words](misled-sealer-misleads-the-leaderless.md) has replaced the first three points.
 
-**What is left.** From format 5 on, seats take [most sealers' signatures](../retired-keys.md), as `TestOnlyMostSealersChangeTheSeats` shows. A folder of format 4 stays misled until it hears a present sealer. Whoever has most of the keys of one past set of sealers can
+**What is left.** From format 5 on, seats take [most sealers' signatures](../retired-keys.md), as `TestOnlyMostSealersChangeTheSeats` shows. Whoever has most of the keys of one past set of sealers can
 fork the chain for a first folder, as for a client with the founding key.
 
-**Test.** `TestAnyPresentSealerUndoesWhatARetiredOneToldAFirstFolder`, `TestSeatsThatCouldNotBeSavedAreSavedLater`.
+A folder of format 4 still takes one signature, and stays misled until it hears a present sealer. That holds in a finalized registry too, since the folder has yet to learn of that.
+Sealers of bcc03b26 send only one signature, so a true word and a retired sealer's have the same form, and asking for more would shut out every machine that returns before the upgrade is finalized.
+Letting one signature change only the seats that successions name would still leave it every address, and each seat that was ever replaced. It ends when no program reads format 4.
+
+**Test.** `TestARetiredSealerGivesAFolderOfFormatFourNoSeats` is expected to fail. `TestAnyPresentSealerUndoesWhatARetiredOneToldAFirstFolder`, `TestSeatsThatCouldNotBeSavedAreSavedLater`.
 
 **Cost.** Protocol: a new field in `Introduction`. Each process writes `process.json` once more for each replacement.

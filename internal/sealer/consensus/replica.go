@@ -162,6 +162,9 @@ func (r *Replica) AddSeats(sealers []wire.Peer) {
 // Close releases the files. No job may be running.
 func (r *Replica) Close() error { return errors.Join(r.disk.file.Close(), r.keeper.Close()) }
 
+// Boot returns the random name of this run of the sealer.
+func (r *Replica) Boot() wire.Boot { return r.boot }
+
 // Leader returns the sealer that this one follows or is, or zero.
 func (r *Replica) Leader() wire.Peer {
 	if r.group == nil || r.group.leader() == 0 || !r.group.leads() && r.leaderless() {

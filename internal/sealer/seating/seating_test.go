@@ -14,6 +14,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/seating"
+	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -220,6 +221,16 @@ func TestAnyPresentSealerUndoesWhatARetiredOneToldAFirstFolder(t *testing.T) {
 		}
 		l.wantSeats(r, l.seats[2])
 	}
+}
+
+func TestARetiredSealerGivesAFolderOfFormatFourNoSeats(t *testing.T) {
+	l := inFormatFour(t)
+	r := l.folder(0)
+	var shown error
+	if _ = r.Hear(l.word(3, 1, lies(l.seats[1]))); !slices.Equal(r.Seats(), l.seats[0]) {
+		shown = errors.New("the retired sealer has every seat")
+	}
+	known.Bug(t, "retired-sealer-captures-first-folder", shown)
 }
 
 func TestALieIsNotBelievedAtSecondHandOrBesideTheNewestRoot(t *testing.T) {
