@@ -22,7 +22,7 @@ type public struct {
 	// applied is the last entry of the log that state holds.
 	applied uint64
 	lack    wire.Lack
-	lost    int
+	stock   stock
 	// informed is set on a leader that has had time to hear every node.
 	informed bool
 	silent   []wire.Peer // sealers that say nothing or lag, if informed
@@ -32,7 +32,8 @@ type public struct {
 }
 
 type lookups struct {
-	history history
+	history   history
+	stepsBack stepsBack
 	// reportedAt has the epoch in which each archive's report was last offered to the log.
 	reportedAt sync.Map
 	heldRoom   heldRoom // ReviewHold's own
@@ -50,7 +51,7 @@ func (s *Sealer) publish() {
 	s.health.NotePins(p.state)
 	s.watchProgress()
 	p.silentKeepers = s.silentKeepers()
-	p.applied, p.lack, p.lost = s.log.Applied(), s.lack(), s.stock.lost
+	p.applied, p.lack, p.stock = s.log.Applied(), s.lack(), s.stock
 	if p.informed = s.term != 0 && s.env.Now()-s.ledSince > s.interval(); p.informed {
 		p.silent = s.idleSealers()
 	}
@@ -166,6 +167,8 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.M
 		return s.answerReport(p, from, r)
 	case *wire.TileRequest:
 		return s.answerTile(p, r)
+	case *wire.StepsBackRequest:
+		return s.answerStepsBack(p)
 	case *wire.ScarceRequest:
 		return s.answerScarce(p, from, r)
 	case *wire.MapRequest:

@@ -132,7 +132,7 @@ func (s *Sealer) Unready() error {
 func (s *Sealer) Ready() bool { return s.Unready() == nil }
 
 // LostRecords returns how many old roots and shard tables no sealer has. It may be called from anywhere.
-func (s *Sealer) LostRecords() int { return s.public.Load().lost }
+func (s *Sealer) LostRecords() int { return s.public.Load().stock.lost }
 
 func (s *Sealer) silentKeepers() []wire.Peer {
 	return slices.DeleteFunc(s.ledger.Committee.All(), func(p wire.Peer) bool { return s.log.Silence(p) <= leave.KeeperPatience })

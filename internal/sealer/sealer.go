@@ -135,7 +135,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	s.newestKey.Store(key)
 	s.assureAt = env.Now() + clock.CheckInInterval // The first check-ins may spare the keepers a survey.
 	s.inquiryAt = s.assureAt
-	s.survey.gaps = map[uint64]gap{}
+	s.survey.gaps, s.stepsBack.epochs = map[uint64]gap{}, map[uint64]bool{}
 	s.revokedList.Store(new([]wire.Revocation))
 	s.public.Store(&public{})
 	s.waiting.Store(&wait{})

@@ -7,11 +7,23 @@ Found by: a tester (a model)
 
 **Cause.** `RootAt` bisected the roots' times as if they only rose.
 
-**What is fixed.** The search also bisects wherever it sees the times fall, and looks on both sides of a jump at which it ends. `TestATimeIsFoundBesideMisdatedRoots` shows that.
+**What is fixed.** The search bisects wherever the times are known to fall. It cannot see every such step for itself, so from format 5 on the sealers list them, from the roots that they check after each start.
+The client takes that list from two nodes, and checks each step against the signed roots. Between steps the times rise, so it then finds every pass of the moment.
 
-**What is left.** If a misdated root and a later, rightly dated one have the same time, the search may end at the first and see nothing amiss. It can also miss a step back if the clocks were wrong for over half as long as they were out.
-No search of fewer than all roots can be sure. The cure is for each root to sign the last epoch at which the times stepped back, which changes the header that every verifier reads. That was not tried.
+A pass that is longer than the step back beside it is the jump of the clocks, and is dropped. If several others remain, the search is refused, and the error names their epochs.
+Choosing the last was wrong whenever the clocks had been *behind*. No choice is always right: clocks that jump ahead and are set right sign the same times as an outage after which they fall behind.
+Only Go and the commands search by time.
 
-**Test.** `TestATimeThatTwoRootsHaveLeadsToTheRightlyDatedOne` is expected to fail.
+| Option | Why not |
+|---|---|
+| Each root signs the last step back | Every released verifier and witness would refuse the header |
+| Times never step back | One misdated root would misdate all later ones, for as long as it was ahead |
+| The client reads every header | That is 169 requests for each day of the registry's age, at 2 s epochs |
+| The client requires a list that the sealers have signed | `--at` would stop working without sealers, and with every registry that is not finalized |
 
-**Cost.** A time within an outage, or before the first root, takes up to three times as many requests.
+**What is left.** While no sealer answers, before format 5, or if both nodes leave a step out, the search goes by the steps that it happens to see. It may then end at a misdated root whose signed time fits.
+
+**Tests.** `TestATimeIsFoundBesideMisdatedRoots`, `TestATimeThatTwoRootsHaveNeverLeadsToTheMisdatedOne` and `TestEverySealerTellsWhereTheTimesSteppedBack`. `TestAStepBackIsSeenThoughNoNodeNamesIt` is expected to fail.
+
+**Cost.** Up to four more requests, and two for each step back. Three silent nodes of the four delay a search by 3 s. A time within an outage, or before the first root, takes up to three times as many requests.
+Format 5: one new request to the sealers.

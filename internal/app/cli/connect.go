@@ -135,7 +135,7 @@ func (f *whenFlags) findEpoch() error {
 	signed, err := c.RootAt(f.cmd.Context(), at)
 	if err == nil {
 		f.epoch = signed.Epoch
-	} else if errors.Is(err, client.ErrFutureEpoch) || errors.Is(err, client.ErrOutsideWindow) {
+	} else if errors.Is(err, client.ErrFutureEpoch) || errors.Is(err, client.ErrOutsideWindow) || errors.Is(err, client.ErrAmbiguousTime) {
 		return withCode(exitRefused, err)
 	}
 	return clientError(err)

@@ -32,6 +32,7 @@ const (
 	PathPages       = "/v1/pages"        // Pages, PagesJSON
 	PathStatus      = "/v1/status"       // Status, in JSON only
 	PathStats       = "/v1/stats"        // Stats, in JSON only; sealers serve it too
+	PathSteps       = "/v1/steps-back"   // StepsBack, in JSON only
 	PathWrites      = "/v1/writes"       // POST Writes to a node's WriteURL; frames of Results
 	PathTxns        = "/v1/txns"         // the same, for Writes that has Parts
 	PathAppeals     = "/v1/appeals"      // the same, to a backup, for one signed write or parts of one transaction

@@ -36,6 +36,7 @@ var (
 		PathDiff:        withHead("since", "keys_only"),
 		PathPages:       withHead("shard", "start", "keys_only"),
 		PathStatus:      reading("detail"),
+		PathSteps:       reading(),
 		PathStats:       with(),
 		PathWrites:      with("wait_ms"),
 		PathAppeals:     with("wait_ms"),

@@ -125,6 +125,7 @@ func New(cfg Config) *Server {
 		httpwire.PathTxns:    {post: s.writeBatch},
 		httpwire.PathAppeals: {post: s.writeBatch},
 		httpwire.PathStream:  {get: s.writeStream},
+		httpwire.PathSteps:   {get: inTurn(s.stepsBack), line: line.New(routeTurns), jsonOnly: true},
 		pathCheckpoint:       {get: s.checkpoint},
 		pathTiles:            {get: inTurn(s.tile), line: line.New(routeTurns)},
 		httpwire.PathReady:   {get: s.ready},

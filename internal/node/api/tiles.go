@@ -38,3 +38,11 @@ func (s *Server) tile(x *exchange) error {
 	}
 	return x.send(http.StatusOK, typeBinary, data)
 }
+
+func (s *Server) stepsBack(x *exchange) error {
+	epochs, err := s.cfg.Reads.StepsBack()
+	if err != nil {
+		return err
+	}
+	return x.sendJSON(http.StatusOK, httpwire.StepsBack{Epochs: append([]uint64{}, epochs...)})
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -25,6 +26,18 @@ func (s *Service) Checkpoint() ([]byte, error) {
 		return nil, err
 	}
 	return rootlog.Note(key, signed), nil
+}
+
+// StepsBack returns the epochs at which a sealer says that the roots' times have stepped back.
+func (s *Service) StepsBack() ([]uint64, error) {
+	if release.InUse() < release.Five {
+		return nil, httpwire.Errorf(httpwire.NotFound, "the sealers tell that once the upgrade is finalized")
+	}
+	reply, err := ask[*wire.StepsBack](s, &wire.StepsBackRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return reply.Epochs, nil
 }
 
 // Tile returns a tile of the root log, from the disk or else from a sealer. Either is checked against a signed root.
