@@ -39,3 +39,19 @@ func TestANodesClockDoesNotChangeTheAgeOfARoot(t *testing.T) {
 	sealer.Kill()
 	await("root_age_seconds", 1, 300)
 }
+
+func TestANodeTellsWhereTheRootsTimesSteppedBack(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Sealers = 3, 1 })
+	sealer := c.Sealers[0]
+	sealer.Kill()
+	sealer.Command = append(sealer.Command, "--clock-offset=-3m")
+	Check(t, sealer.Start())
+	Eventually(t, func() error {
+		body, err := daemon.Probe(t.Context(), c.Nodes[0].URL+"/v1/steps-back")
+		if err == nil && !regexp.MustCompile(`"epochs":\[\d+\]`).Match(body) {
+			err = fmt.Errorf("got %s, want one epoch", body)
+		}
+		return err
+	})
+}
