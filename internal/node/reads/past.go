@@ -11,14 +11,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/line"
 )
 
 // This file keeps on disk what reads of the past need from the sealers, so that they go on when
 // no sealer answers: the openings of the provable epochs, and the root log's hashes and headers.
 //
-// The folder is only a cache. Nothing in it is synced, all is checked against a signed
-// root whenever it is read, and what is missing or wrong is fetched again.
+// The folder is only a cache. All is checked against a signed root whenever it is read, and what is missing
+// or wrong is fetched again. It is synced all the same, since one power cut may take the sealers too.
 
 const (
 	// pastTurns is how many readers use the folder at once.
@@ -150,7 +151,7 @@ func (s *Service) nodeCount() int {
 func (s *Service) pastPath(name pastName) string { return s.cfg.FS.PathJoin(s.cfg.Dir, name.String()) }
 
 func (s *Service) listPast() (map[pastName]int, error) {
-	if err := s.cfg.FS.MkdirAll(s.cfg.Dir, 0o755); err != nil {
+	if err := durable.MakeDir(s.cfg.FS, s.cfg.Dir); err != nil {
 		return nil, err
 	}
 	texts, err := s.cfg.FS.List(s.cfg.Dir)
@@ -172,8 +173,14 @@ func (s *Service) writePast(name pastName, data []byte, right int) error {
 	if err != nil {
 		return err
 	}
+	_, named := s.past.files[name]
 	s.past.files[name] = 0
-	_, err = f.WriteAt(bytes.Clone(data), 0)
+	if _, err = f.WriteAt(bytes.Clone(data), 0); err == nil {
+		err = f.SyncData()
+	}
+	if err == nil && !named {
+		err = durable.SyncDir(s.cfg.FS, s.cfg.Dir)
+	}
 	if err = errors.Join(err, f.Close()); err == nil {
 		s.past.files[name] = right
 	}

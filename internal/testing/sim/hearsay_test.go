@@ -244,6 +244,11 @@ func TestANodeThatFollowsItsPeersByHearsayForLongPrunesItsStore(t *testing.T) {
 }
 
 func TestWithoutSealersAFreshClientGetsTheMapAndThePast(t *testing.T) {
+	t.Run("after kills", func(t *testing.T) { testThePastOutlasts(t, func(p *process) { p.Kill() }) })
+	t.Run("after a power cut", func(t *testing.T) { testThePastOutlasts(t, func(p *process) { p.CutPower() }) })
+}
+
+func testThePastOutlasts(t *testing.T, end func(*process)) {
 	c := scenario(t, oneShard)
 	w := c.newWrite(keyName(0))
 	past := c.attempt(1, w).Epoch
@@ -254,7 +259,7 @@ func TestWithoutSealersAFreshClientGetsTheMapAndThePast(t *testing.T) {
 	epoch := c.restEpoch()
 	c.keepPast()
 	for _, p := range c.nodes {
-		p.Kill()
+		end(p)
 	}
 	c.replaceDisk(c.nodes[2], sim.NewFiles())
 	for _, p := range c.nodes {
