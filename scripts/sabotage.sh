@@ -101,7 +101,7 @@ guard "a founder's wait beside emptied keepers" internal/sealer TestNoLostOrEmpt
 	internal/sealer/consensus/founding/founding.go 'return f.first || f.enough' 'return true || f.enough'
 
 guard "keeping the base before a group starts" internal/sealer/consensus/founding TestFounding \
-	internal/sealer/consensus/founding/founding.go 'f.enough(f.keepers.ToKeep(committee, f.base, now))' 'len(committee.Keepers) > 0'
+	internal/sealer/consensus/founding/founding.go 'f.enough(f.keepers.ToKeepOnNodes(committee, f.base, now))' 'len(committee.Keepers) > 0'
 
 guard "the sealers' marks beside few keepers'" internal/sealer/consensus/quorum TestQuorums \
 	internal/sealer/consensus/quorum/quorum.go ' && len(t.failing(marked)) == 0' ''
