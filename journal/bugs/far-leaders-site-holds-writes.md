@@ -9,4 +9,14 @@ Real processes took 6.1 to 6.5 s before [the grants came sooner](../failover.md#
 
 **Cause.** The write may be 2.3 to 2.5 s old at the cut. The election begins after 0.7 s, and about twelve round trips follow: three for it, three for the grant, two for the new batch, and four for its seal and notice.
 
+**What is fixed.** A node whose notice was late could move to the very sealer that it had just been told was down, and send its complaints there for a second. It now tries that one last (`TestASealerThatIsCalledDownIsTriedLast`).
+That costs nothing unless the word was false. These are the slowest writes at 220 ms, in the simulation:
+
+| The cut comes so many ms after a notice | 100 | 500 | 900 | 1300 | 1500 | 1750 | 1900 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Before, in seconds | 4.8 | 5.7 | 6.4 | 5.8 | 6.0 | 5.8 | 5.2 |
+| Now | 4.8 | 5.0 | 5.4 | 5.8 | 6.0 | 5.8 | 5.2 |
+
+At 1750 ms the old leader's last seal is still in the log. It is applied 1.95 s after the cut, and voids the first grants, which name the cut before it. The next are applied after 2.8 s.
+
 **What would end it.** Keepers that mark an entry while Raft commits it would save two of those. That changes R14, and would need its model first.

@@ -61,6 +61,7 @@ type Link struct {
 	standIn atomic.Pointer[wire.Peer] // has answered in place of a silent sealer since the last notice
 
 	heedAt time.Duration // when word that the home is down is next believed
+	silent []wire.Peer   // the sealers that have been called down since the last notice
 
 	own    wire.Peer     // the home that spreads the nodes evenly
 	callAt time.Duration // when to call on it, if it is not the home
@@ -149,9 +150,13 @@ func (l *Link) settle(order []wire.Peer, home wire.Peer) {
 	l.sealers.Store(&order)
 }
 
+// move goes to the next sealer. Only the first move since a notice passes over those that are called silent, since that may be false.
 func (l *Link) move(now time.Duration) {
-	order := l.Sealers()
-	l.settle(order, order[1%len(order)])
+	order, next := l.Sealers(), 1
+	for l.greeted && next < len(order)-1 && slices.Contains(l.silent, order[next]) {
+		next++
+	}
+	l.settle(order, order[next%len(order)])
 	l.patience = min(max(2*l.patience, minPatience), maxPatience)
 	l.greeted, l.urgent, l.moveAt = false, true, now+l.patience
 }
@@ -186,6 +191,9 @@ func (l *Link) PeerDown(p wire.Peer, now time.Duration) (moved bool) {
 // SealerDown takes another's word that a sealer is silent, and reports as Tick does.
 // The word may be false, and so it moves the node at most once in callEpochs.
 func (l *Link) SealerDown(p wire.Peer, now time.Duration) (moved bool) {
+	if slices.Contains(l.Sealers(), p) && !slices.Contains(l.silent, p) {
+		l.silent = append(l.silent, p)
+	}
 	if moved = p == l.Home() && l.greeted && now >= l.heedAt; moved {
 		l.heedAt = now + callEpochs*l.interval
 		l.move(now)
@@ -221,6 +229,7 @@ func (l *Link) Notice(from wire.Peer, m *wire.Notice, now time.Duration) {
 	}
 	l.registered, l.greeted, l.patience, l.moveAt = true, true, 0, now+l.interval+l.grace
 	l.learn(m.Peers)
+	l.silent = nil
 	l.standIn.Store(nil)
 	l.Current(from)
 	if !m.Standby {

@@ -132,6 +132,17 @@ func TestARemovedNodeIsNotToldOfATwin(t *testing.T) {
 	}
 }
 
+func TestASealerThatIsCalledDownIsTriedLast(t *testing.T) {
+	l := settled(1)
+	down := l.Sealers()[1]
+	l.SealerDown(down, 0)
+	for moves := 1; moves <= 5; moves++ {
+		if l.Tick(time.Duration(moves) * maxPatience); (l.Home() == down) != (moves == 5) {
+			t.Fatalf("move %d leads to %v, when %v is called down", moves, l.Home(), down)
+		}
+	}
+}
+
 func TestFalseWordCannotKeepANodeWandering(t *testing.T) {
 	l, moves := settled(1), 0
 	for now := time.Duration(0); now < callEpochs*interval; now += interval / 4 {
