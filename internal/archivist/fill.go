@@ -185,7 +185,7 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 	past := wire.Epochs{First: oldest, End: f.next.Load()}
 	wanted := f.wanted(offered).Within(past)
 	onlyDoubts := len(wanted) == 0
-	if f.filled.Store(onlyDoubts); onlyDoubts {
+	if f.filled.Store(slices.Equal(wanted, wanted.Without(offered.some))); onlyDoubts {
 		wanted = wire.SetOf(slices.Concat(slices.Collect(maps.Values(f.doubtful()))...)...).Without(f.passed).Within(past)
 	}
 	// The start of a gap may expire while it is being copied, and that is no reason to start again.

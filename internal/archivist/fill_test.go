@@ -117,3 +117,16 @@ func TestTheFillerGoesBackForSoundEpochsThatItPassedOver(t *testing.T) {
 		m.proves(lost.End, last-1)
 	}
 }
+
+func TestAnOnlyArchiveIsReadyWhileItSalvagesItsOwnVolume(t *testing.T) {
+	w, m := archived(t, 10)
+	m.halt()
+	m.open().directory.Store(w.listed())
+	m.next.Store(11)
+	_ = m.shelf.All()[0].Condemn(errDown)
+	f := &filler{Archive: m.Archive}
+	defer f.leave()
+	if busy, _ := f.step(t.Context()); !busy || m.Ready() != nil {
+		t.Errorf("got busy %v and %v, want it ready, since no other has anything to give", busy, m.Ready())
+	}
+}
