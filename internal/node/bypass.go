@@ -29,6 +29,18 @@ type bypass struct {
 	// publisher is the certificate of the last appeal, and served says that a batch without its appeals has since had its writes.
 	publisher []byte
 	served    bool
+	// keys are those of the last appeal, if it was no plain write. takers counts the transactions that have since had one, of which lastTaker is the last.
+	keys      []string
+	takers    int
+	lastTaker wire.RequestID
+}
+
+// noteTakers looks for a transaction that has one of the keys.
+func (b *bypass) noteTakers(parts []wire.Txn) {
+	shared := func(op wire.Op) bool { return slices.Contains(b.keys, string(op.Key)) }
+	if i := slices.IndexFunc(parts, func(p wire.Txn) bool { return slices.ContainsFunc(p.Own(), shared) }); i >= 0 && parts[i].ID != b.lastTaker {
+		b.takers, b.lastTaker = b.takers+1, parts[i].ID
+	}
 }
 
 func (b *bypass) left(now time.Duration) time.Duration { return max(0, b.sum-(now-b.at)/bypassDecay) }
@@ -36,6 +48,9 @@ func (b *bypass) left(now time.Duration) time.Duration { return max(0, b.sum-(no
 // noteService looks at a batch of s that has just been computed.
 func (n *Node) noteService(s *shard, batch *replica.Batch) {
 	b := &s.bypass
+	if len(b.keys) > 0 && n.env.Now()-b.at < maxBypassStep {
+		b.noteTakers(batch.Body.Parts())
+	}
 	if b.publisher == nil || b.served ||
 		!slices.ContainsFunc(batch.Evidence.Signers, func(by *wire.Signer) bool { return bytes.Equal(by.Certificate, b.publisher) }) {
 		return
@@ -56,7 +71,13 @@ func (n *Node) noteBypass(s *shard, a *appeal, result wire.Result) {
 	if b.primary != s.State().Primary {
 		*b = bypass{primary: s.State().Primary, at: now}
 	}
-	step := min(now-b.at, maxBypassStep)
+	// A key takes one transaction an epoch. Where it takes half as many, its writers wait under any primary.
+	step := max(0, min(now-b.at, maxBypassStep)-2*time.Duration(b.takers)*n.config.Settings.EpochInterval)
+	if b.keys, b.takers = nil, 0; a.offered {
+		for _, op := range a.part.Own() {
+			b.keys = append(b.keys, string(op.Key))
+		}
+	}
 	if b.served && a.firstEpoch < a.part.ID.Epoch+n.config.Settings.JudgedLag() {
 		step = 0
 	}

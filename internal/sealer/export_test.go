@@ -1,6 +1,9 @@
 package sealer
 
-import "slices"
+import (
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"slices"
+)
 
 // ForgetEpoch drops an epoch from the cache, as a larger registry's would, and reports whether it was there.
 func (s *Sealer) ForgetEpoch(number uint64) bool {
@@ -11,3 +14,6 @@ func (s *Sealer) ForgetEpoch(number uint64) bool {
 	h.epochs = slices.DeleteFunc(h.epochs, func(e *pastEpoch) bool { return e.number == number })
 	return len(h.epochs) < had
 }
+
+// Ban keeps a node from a shard, as if it had failed an appeal.
+func (s *Sealer) Ban(p wire.Peer, shard uint32) { s.ban(p, shard, shardBan) }

@@ -36,6 +36,19 @@ func TestUnreachablePrimaryIsRelievedWhileThePreferredMemberIsDown(t *testing.T)
 	w.await("node 3 to lead", 6*interval, func() bool { return w.shard(0).Primary == 3 })
 }
 
+func TestABannedMemberRelievesAnUnreachablePrimary(t *testing.T) {
+	w := running(t, 3)
+	w.leader().Ban(1, 0)
+	w.leader().Ban(2, 0)
+	w.await("node 3 to lead", 10*interval, func() bool { return w.shard(0).Primary == 3 })
+	w.unreachable(3)
+	w.await("a banned node to lead", 10*interval, func() bool { return w.shard(0).Primary != 3 })
+	generation := w.shard(0).Generation
+	if w.seals(12); w.shard(0).Generation != generation {
+		t.Error("the banned nodes pass the shard around")
+	}
+}
+
 // flap has node 1 lose shard 0 as soon as it gets it back, until its next handback is far off.
 func (w *world) flap() {
 	for range 4 {

@@ -149,13 +149,15 @@ func (s *Sealer) addComplaints(c *succession.Case, shard *ledger.Shard, g *compl
 	}
 }
 
-// unfitness is zero for a node that may lead a shard, and higher the less it should. A
-// node that clients cannot reach, or that ignores them, takes no writes, and a faulty one may do harm.
+// unfitness is zero for a node that may lead a shard, and higher the less it should. A banned
+// node has failed some clients, one that they cannot reach fails all, and a faulty one may do harm.
 func (s *Sealer) unfitness(shard *ledger.Shard, p wire.Peer) int {
 	switch {
 	case s.ledger.IsFaulty(p):
+		return 3
+	case s.health.Unreachable(p):
 		return 2
-	case s.health.Unreachable(p), s.banned(p, shard.Shard):
+	case s.banned(p, shard.Shard):
 		return 1
 	}
 	return 0

@@ -120,7 +120,7 @@ func (s *Sealer) plan(cuts []ledger.Cut) *ledger.Seal {
 		case len(handbacks) >= maxChanges:
 		case s.ledger.IsFaulty(shard.Members[0]):
 			handbacks = s.preferAnother(handbacks, shard)
-		case shard.Primary == 0 || shard.Primary == shard.Members[0] && !s.banned(shard.Primary, shard.Shard):
+		case shard.Primary == 0 || shard.Primary == shard.Members[0] && s.unfitness(shard, shard.Primary) == 0:
 		case s.mayTakeOver(shard, shard.Members[0]):
 			handbacks = s.handBack(handbacks, shard, seal)
 		case s.unfitness(shard, shard.Primary) > 0:
@@ -137,9 +137,12 @@ func (s *Sealer) plan(cuts []ledger.Cut) *ledger.Seal {
 	return seal
 }
 
-// mayTakeOver reports whether p is steady and fit to lead.
+// mayTakeOver reports whether p is steady, and either fit to lead, or fitter than the primary and the best that there is.
 func (s *Sealer) mayTakeOver(shard *ledger.Shard, p wire.Peer) bool {
-	return s.unfitness(shard, p) == 0 && s.health.Steady(&s.ledger.State, p) >= steadyEpochs*s.interval()
+	steady := func(p wire.Peer) bool { return s.health.Steady(&s.ledger.State, p) >= steadyEpochs*s.interval() }
+	unfitness := s.unfitness(shard, p)
+	fitter := func(other wire.Peer) bool { return s.unfitness(shard, other) < unfitness && steady(other) }
+	return steady(p) && (unfitness == 0 || unfitness < s.unfitness(shard, shard.Primary) && !slices.ContainsFunc(shard.Members, fitter))
 }
 
 // mustGo reports whether a shard's primary is unfit, or holds up a move.

@@ -30,6 +30,7 @@ type Archiving struct {
 	epochInterval time.Duration
 	shorter       []wire.PastRetention // as in wire.Archives
 	leases        []wire.Pin           // of archived epochs
+	removedEpoch  uint64               // when an archive was last removed
 }
 
 // An Archive is one archive's record.
@@ -55,6 +56,7 @@ func (s *State) walkArchiving(c *codec.C) {
 		s.Invitations[i].Keys.Walk(c)
 	}
 	if release.Five.In(c) {
+		codec.Uint(c, &s.removedEpoch)
 		codec.List(c, &s.shorter)
 		codec.List(c, &s.leases)
 	}
@@ -131,6 +133,9 @@ func (l *Ledger) removeArchive(p wire.Peer, force bool, since uint64) error {
 	} else if i < 0 {
 		return fmt.Errorf("there is no archive called %v", p)
 	}
+	if !force && since != 0 && l.removedEpoch >= since {
+		return errors.New("another archive was removed meanwhile, and may have been the one that vouched for this: try again")
+	}
 	a, all := &l.Archives[i], l.Directory()
 	err := l.CanSpareArchive(p, func(other *wire.ArchiveInfo) *wire.ArchiveReport {
 		if !all.Up(other) || l.Format >= release.Five && other.Seen < since {
@@ -145,6 +150,9 @@ func (l *Ledger) removeArchive(p wire.Peer, force bool, since uint64) error {
 		l.addRevocation(a.Key)
 	}
 	l.Archives = slices.Concat(l.Archives[:i], l.Archives[i+1:])
+	if l.Format >= release.Five {
+		l.removedEpoch = l.Epoch
+	}
 	return nil
 }
 

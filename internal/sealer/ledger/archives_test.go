@@ -139,6 +139,18 @@ func TestAnArchiveThatIsDownOrDamagedIsNoCopy(t *testing.T) {
 	amend(t, l, wire.Amendment{Remove: first}, "")
 }
 
+func TestAnArchiveThatWasRemovedVouchesForNoOther(t *testing.T) {
+	l := started(t)
+	all := []wire.Peer{joinArchive(t, l, wire.KeyRange{}), joinArchive(t, l, wire.KeyRange{}), joinArchive(t, l, wire.KeyRange{})}
+	sealUntil(t, l, 10, false, 0)
+	for _, p := range all {
+		keeps(t, l, p, 0, 11)
+	}
+	amend(t, l, wire.Amendment{Remove: all[0], Unchecked: 10}, "")
+	amend(t, l, wire.Amendment{Remove: all[1], Unchecked: 10}, "another archive was removed")
+	amend(t, l, wire.Amendment{Remove: all[1], Unchecked: 11}, "")
+}
+
 func TestBadRangesAndRetentionsAreRefused(t *testing.T) {
 	l := started(t)
 	a := aboutArchives(wire.ArchiveChange{Keys: wire.KeyRange{Lo: []byte("b"), Hi: []byte("a")}})

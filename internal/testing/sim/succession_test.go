@@ -68,6 +68,24 @@ func TestAPublisherThatAppealsWithoutCauseMovesAShardAtMostTwice(t *testing.T) {
 	}
 }
 
+// A key takes one transaction an epoch, so each of its many writers runs out of patience.
+func TestAppealsForABusyKeyMoveNoShard(t *testing.T) {
+	c := scenario(t, usualEpochs(oneShard))
+	generation := c.shard().Generation
+	var waiting []*txn
+	for i := range 90 {
+		if waiting = append(waiting, c.newTxn(putOp(2))); i >= 6 && i%3 == 0 {
+			c.appealTxn(waiting[i-6])
+		} else {
+			c.submitTxn(c.newTxn(putOp(2)))
+		}
+		c.Run(c.interval)
+	}
+	if c.shard().Generation != generation || waiting[60].answer.Outcome != wire.Sealed {
+		t.Errorf("an appeal ended as %+v\n%s", waiting[60].answer, c.describe())
+	}
+}
+
 func TestANewLeadingSealerRemembersACensor(t *testing.T) {
 	c := scenario(t, oneShard)
 	c.censor(1)
