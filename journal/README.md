@@ -55,11 +55,12 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (539)
+## Bugs: fixed (541)
 
 ### Lost data
 
 - [A lagging archive was not told the present holders of an absorbed shard](bugs/archive-misses-later-holders.md)
+- [Two archives that were removed at once vouched for each other](bugs/archives-removed-together-vouch-for-each-other.md)
 - [Every archive stayed at an epoch whose table of shards no sealer had](bugs/archives-stall-without-a-table.md)
 - [One wrong byte on each member, in different records of one batch, lost the whole shard](bugs/bad-byte-drops-a-batch.md)
 - [One flipped bit in a volume's log dropped reported epochs, and no damage was reported](bugs/bit-in-archive-log-drops-epochs.md)
@@ -367,6 +368,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In a browser 200 ms from a seed that lacks the shard, all of 500 calls of `get` at once fail](bugs/browser-gets-time-out-behind-referrals.md)
 - [In a browser 200 ms from its front, nine in ten of 1,000 calls of `get` at once failed](bugs/browser-gets-time-out-in-its-queue.md)
 - [A busy key under a kept prefix starved the quiet keys of its shard](bugs/busy-kept-key-starves-quiet-ones.md)
+- [A contended key got two honest primaries banned, and the shard could then not leave the third](bugs/busy-key-bans-honest-primaries.md)
 - [`chaos` passed a run whose service it had hardly judged](bugs/chaos-passes-by-excuse.md)
 - [After a node's clock stepped back, it asked no sealer until the clock had caught up](bugs/clock-step-silences-the-sealers.md)
 - [After the sealers' clocks are set back during an outage, nodes refuse a valid credential for five epochs more](bugs/clocks-set-back-in-an-outage.md)
