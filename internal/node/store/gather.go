@@ -101,7 +101,7 @@ func (g *gatherer) page(dst entries, h *hasher, i int, items []rows.Item) entrie
 	}
 	for _, d := range g.deltas {
 		if changes := within(d.changes, g.version.dir.fence(i), g.version.dir.fence(i+1)); len(changes) > 0 {
-			h.other = append(h.other[:0], dst[start:]...)
+			h.other = append(sizes.roomFor(h.other[:0]), dst[start:]...)
 			dst = dst[:start].AddChanged(h.other, changes)
 		}
 	}

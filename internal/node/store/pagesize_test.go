@@ -54,12 +54,34 @@ func TestABatchReadsFewLargePagesAtOnce(t *testing.T) {
 	for i := range pages {
 		writes = append(writes, puts(i*pageRecords, i*pageRecords+1, []byte("w"))...)
 	}
+	if got, all := bytesToApply(t, s, v, writes), uint64(pages*s.LargestPageBytes(0)); got > all {
+		t.Errorf("a batch took %d bytes to change pages of %d bytes in all", got, all)
+	}
+}
+
+// A node counts three copies of the page. Each has some room to grow, and each record has its leaf and its item.
+func TestABatchTakesThreeCopiesOfALargePage(t *testing.T) {
+	t.Chdir(t.TempDir())
+	options := testOptions(8, 2, 2)
+	options.MemoryBytes = 4 << 20
+	s := openStore(t, vfs.Default, options)
+	writes := puts(0, 24_000, []byte("v"))
+	for i := range writes {
+		writes[i].Key = append(writes[i].Key, make([]byte, 1000)...)
+	}
+	v := seal(t, s, s.Empty(0, nil, nil), writes)
+	tidy(t, s)
+	got := bytesToApply(t, s, v, []wire.Write{{Key: writes[0].Key, Value: []byte("w")}})
+	if pageBytes := uint64(s.LargestPageBytes(0)); got > 4*pageBytes {
+		t.Errorf("a batch took %d bytes to change a page of %d", got, pageBytes)
+	}
+}
+
+func bytesToApply(t *testing.T, s *Store, v *Version, writes []wire.Write) uint64 {
 	spare.Shed()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	apply(t, s, v, writes)
 	runtime.ReadMemStats(&after)
-	if got, all := after.TotalAlloc-before.TotalAlloc, uint64(pages*s.LargestPageBytes(0)); got > all {
-		t.Errorf("a batch took %d bytes to change pages of %d bytes in all", got, all)
-	}
+	return after.TotalAlloc - before.TotalAlloc
 }

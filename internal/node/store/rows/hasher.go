@@ -45,6 +45,10 @@ func (h *Hasher) Add(slot uint32, lo, hi []byte, e Entries) {
 // records it has. Such a page gets its leaves and their sum, but no digest.
 func (h *Hasher) AddBare(lo, hi []byte, e Entries) (records int) { return h.addCells(lo, hi, e, false) }
 
+// Leaves are copied from runBytes of entries at a time. The room for them goes by the shortest entry, and
+// for all of a page with long keys it would be almost as large as the page.
+const runBytes = 64 << 10
+
 func (h *Hasher) addCells(lo, hi []byte, e Entries, known bool) (records int) {
 	var c page.Cell
 	var sum uint64
@@ -52,7 +56,8 @@ func (h *Hasher) addCells(lo, hi []byte, e Entries, known bool) (records int) {
 		next := e.after(at)
 		leaf := (*page.Hash)(e[next-page.HashBytes : next])
 		if binary.LittleEndian.Uint64(leaf[:]) != 0 {
-			count, last, runSum := e.copyLeaves(at, h.Forest.Room((len(e)-at)/EntryBytes))
+			end := min(len(e), at+runBytes)
+			count, last, runSum := e.copyLeaves(at, end, h.Forest.Room((end-at)/EntryBytes+1))
 			if known {
 				h.Forest.AddLeaves(count)
 			}
@@ -77,9 +82,9 @@ func (h *Hasher) addCells(lo, hi []byte, e Entries, known bool) (records int) {
 	return records
 }
 
-// copyLeaves copies and sums the leaves of the entries from an offset on, up to the first that has none.
+// copyLeaves copies and sums the leaves of the entries that start in [at, stop), up to the first that has none.
 // It returns how many those are, and where the last starts.
-func (e Entries) copyLeaves(at int, to page.Tree) (count, last int, sum uint64) {
+func (e Entries) copyLeaves(at, stop int, to page.Tree) (count, last int, sum uint64) {
 	take := func(end int) bool {
 		leaf := (*page.Hash)(e[end-page.HashBytes : end])
 		word := binary.LittleEndian.Uint64(leaf[:])
@@ -91,12 +96,12 @@ func (e Entries) copyLeaves(at int, to page.Tree) (count, last int, sum uint64) 
 	}
 	// While keys have one length, the processor need not wait for each entry to learn where the next one is.
 	size := e.after(at) - at
-	for at < len(e) && e.after(at) == at+size {
+	for at < stop && e.after(at) == at+size {
 		if !take(at + size) {
 			break
 		}
 	}
-	for at < len(e) {
+	for at < stop {
 		if !take(e.after(at)) {
 			break
 		}
