@@ -33,16 +33,19 @@ func newAllowance(interval time.Duration, cores int, memoryBytes int64, shortByt
 func (n *Node) countHeld() {
 	a := n.writes.Allowance
 	a.OwnBytes, a.HeldBytes = n.writes.earlyBytes, n.writes.earlyBytes+n.signatures.bytes
+	var batches, requests int64
 	for _, s := range n.ordered {
 		size := int64(s.IntakeBytes() + s.Backlog().Bytes)
 		a.HeldBytes += size
 		s.Batches(func(batch *replica.Batch) {
 			size, a.HeldBytes = size+int64(len(batch.Raw)), a.HeldBytes+batch.MemoryBytes()
+			batches, requests = batches+1, requests+int64(max(1, batch.Requests()))
 		})
 		if s.Leads() {
 			a.OwnBytes += size
 		}
 	}
+	a.OverheadBytes = batches * replica.BatchOverheadBytes / max(1, requests)
 }
 
 // expectRefunds notes a batch that this node has just closed.

@@ -41,6 +41,8 @@ type Allowance struct {
 	// OwnBytes is the size of the unsealed writes that this node leads, and HeldBytes the
 	// memory of all the batches that it holds.
 	OwnBytes, HeldBytes int64
+	// OverheadBytes is each write's share of what those batches would take if they were empty.
+	OverheadBytes int64
 	// FinishedBytes is the part of OwnBytes that only waits for its seal, and
 	// OverdueBytes what a lagging backup owes. See [Debt].
 	FinishedBytes, OverdueBytes int64
@@ -120,7 +122,7 @@ func (a *Allowance) Arrived(bytes int64) { a.postedBytes.Add(-bytes) }
 // wait for the store take from that room, so a slow store slows the senders.
 func (a *Allowance) SizeWindow(unstoredBytes int64) {
 	size, share := a.Speed.WriteBytes(), (a.HeldLimit()-unstoredBytes)/4
-	room := min(int64(float64(share)*size/(size+float64(a.means.DecodedBytes))), a.OwnLimit()/2)
+	room := min(int64(float64(share)*size/(size+float64(a.means.DecodedBytes+a.OverheadBytes))), a.OwnLimit()/2)
 	if a.FittingWrites > 0 {
 		room = min(room, int64(float64(a.FittingWrites)*size))
 	}

@@ -24,3 +24,13 @@ func TestBorrowedMemoryComesAndGoesByDegrees(t *testing.T) {
 		}
 	}
 }
+
+func TestAWindowOfLoneWritesLeavesRoomForTheirBatches(t *testing.T) {
+	const overheadBytes = 1536
+	a := NewAllowance(Means{Interval: interval, Cores: 8, MemoryBytes: 8 << 20, ShortBytes: new(atomic.Int64)})
+	a.OverheadBytes, a.FinishedBytes = overheadBytes, 1<<30
+	a.SizeWindow(0)
+	if writes := float64(a.Window()) / a.Speed.WriteBytes(); 3*int64(writes)*overheadBytes > a.HeldLimit() {
+		t.Errorf("it would lead %.0f writes and follow twice as many, in %d bytes", writes, a.HeldLimit())
+	}
+}

@@ -188,6 +188,9 @@ func (s *Service) Map(since uint64) (*wire.Map, error) {
 // changes returns what changed in m after a version, or all of it after 0.
 func (m *shardMap) changes(since uint64) *wire.Map {
 	out := &wire.Map{Version: m.version}
+	if since == 0 { // Growing by quarters would take five times the memory.
+		out.Routes, out.Peers = slices.Grow(out.Routes, len(m.routes)), slices.Grow(out.Peers, len(m.peers))
+	}
 	for _, r := range m.routes {
 		if since == 0 || r.version > since {
 			out.Routes = append(out.Routes, r.value)

@@ -31,17 +31,40 @@ func (r *epochRecord) file() []byte { return frame.Append(frame.Append(nil, r), 
 
 // Walk implements codec.Walker.
 func (r *epochRecord) Walk(c *codec.C) {
+	r.walkStart(c)
+	codec.Each(c, &r.shards, walkRecorded)
+}
+
+func (r *epochRecord) walkStart(c *codec.C) {
 	c.Version(epochRecordVersion)
 	c.Bytes(&r.signedRoot)
-	codec.Each(c, &r.shards, func(c *codec.C, s *wire.SealedShard) {
-		codec.Uint(c, &s.Shard)
-		c.Bytes(&s.Lo)
-		c.Bytes(&s.Hi)
-		codec.Uint(c, &s.Cut.Seq)
-		c.Point(&s.Data)
-		codec.Each(c, &s.TopA, (*codec.C).Point)
-		c.Point(&s.TopB)
-	})
+}
+
+func walkRecorded(c *codec.C, s *wire.SealedShard) {
+	codec.Uint(c, &s.Shard)
+	c.Bytes(&s.Lo)
+	c.Bytes(&s.Hi)
+	codec.Uint(c, &s.Cut.Seq)
+	c.Point(&s.Data)
+	codec.Each(c, &s.TopA, (*codec.C).Point)
+	c.Point(&s.TopB)
+}
+
+// decodeSome decodes what Walk encodes. It takes no memory for the shards that are not wanted, of which there may be thousands.
+func (r *epochRecord) decodeSome(c *codec.C, wanted func(*wire.SealedShard) bool) {
+	var count uint64
+	var shard wire.SealedShard
+	r.walkStart(c)
+	for codec.Uint(c, &count); count > 0 && c.Left() > 0; count-- {
+		shard = wire.SealedShard{TopA: shard.TopA[:0]}
+		if walkRecorded(c, &shard); wanted(&shard) {
+			r.shards = append(r.shards, shard)
+			shard.TopA = nil
+		}
+	}
+	if count > 0 {
+		c.Fail("list longer than its input")
+	}
 }
 
 // with returns r with the shards of other that it lacks. Either may be nil.
@@ -81,14 +104,14 @@ func (s *Service) recordOf(state *epochState) *epochRecord {
 	return r
 }
 
-// readRecord returns an epoch's file, of which only the checksum is checked.
-func (s *Service) readRecord(epoch uint64) (*epochRecord, error) {
+// readRecord returns an epoch's file with the shards that are wanted. Only its checksum is checked.
+func (s *Service) readRecord(epoch uint64, wanted func(*wire.SealedShard) bool) (*epochRecord, error) {
 	data, err := durable.ReadFile(s.cfg.FS, s.pastPath(pastName{epochLevel, epoch}))
 	if err != nil {
 		return nil, err
 	}
 	r := new(epochRecord)
-	if data, err = frame.Next(data, r); err != nil {
+	if data, err = frame.Next(data, codec.Func(func(c *codec.C) { r.decodeSome(c, wanted) })); err != nil {
 		return nil, err
 	}
 	if _, err := frame.Next(data, &r.terms); err != nil {
@@ -113,7 +136,7 @@ func (s *Service) storedEpoch(epoch uint64, wanted func(*wire.SealedShard) bool)
 				s.past.doubt(pastName{epochLevel, epoch})
 			}
 		}()
-		r, err := s.readRecord(epoch)
+		r, err := s.readRecord(epoch, wanted)
 		if err != nil {
 			return got, err
 		}
@@ -123,7 +146,7 @@ func (s *Service) storedEpoch(epoch uint64, wanted func(*wire.SealedShard) bool)
 				return got, err
 			}
 		}
-		got.shards = slices.DeleteFunc(r.shards, func(shard wire.SealedShard) bool { return !wanted(&shard) })
+		got.shards = r.shards
 		return got, s.checkTops(got.root, got.shards, s.restoreTerms(r.terms, got.shards)...)
 	})
 	return got.root, got.shards, err
@@ -166,7 +189,7 @@ func (s *Service) keepEpochs(v *view) (missed []uint64, err error) {
 		}
 		var r *epochRecord
 		if exists && right != doubtedFile {
-			if r, _ = s.readRecord(epoch); r == nil {
+			if r, _ = s.readRecord(epoch, func(*wire.SealedShard) bool { return true }); r == nil {
 				p.files[name] = doubtedFile
 			}
 		}

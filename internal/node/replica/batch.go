@@ -79,9 +79,13 @@ const (
 	decodedOpBytes   = int64(unsafe.Sizeof(wire.Op{}) + unsafe.Sizeof(wire.Hash{}))
 )
 
-// MemoryBytes returns what the batch takes, encoded and decoded.
+// BatchOverheadBytes is about what the smallest batch takes, with its version and its commitment.
+// With thousands of shards, most writes are a batch of their own.
+const BatchOverheadBytes = 1536
+
+// MemoryBytes returns what the batch takes: encoded, decoded and computed.
 func (b *Batch) MemoryBytes() int64 {
-	bytes, parts := int64(len(b.Raw))+int64(len(b.Body.Writes()))*DecodedWriteBytes, b.Body.Parts()
+	bytes, parts := BatchOverheadBytes+int64(len(b.Raw))+int64(len(b.Body.Writes()))*DecodedWriteBytes, b.Body.Parts()
 	for i := range parts {
 		bytes += decodedPartBytes + int64(len(parts[i].Ops))*decodedOpBytes
 	}

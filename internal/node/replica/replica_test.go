@@ -416,8 +416,8 @@ func TestASealedBatchCountsForItsMemory(t *testing.T) {
 	b.advance(s.Position)
 	b.SetState(&b.state, b.epoch)
 	b.compute()
-	if r, err := b.Retire(); err != nil || r.Bytes != int64(len(s.Raw))+DecodedWriteBytes {
-		t.Errorf("got %+v, %v; want the encoding and one decoded write", r, err)
+	if r, err := b.Retire(); err != nil || r.Bytes != BatchOverheadBytes+int64(len(s.Raw))+DecodedWriteBytes {
+		t.Errorf("got %+v, %v; want a batch, its encoding and one decoded write", r, err)
 	}
 }
 
