@@ -8,8 +8,13 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
-// maxClaims bounds one member's waiting attestations for one shard.
-const maxClaims = 32
+const (
+	// maxClaims bounds one member's waiting attestations for one shard. In a full pool, a new one
+	// takes the place of the oldest from minClaims on.
+	minClaims, maxClaims = 2, 32
+	// candidateBytes is about what a candidate takes, with its terms.
+	candidateBytes = 640
+)
 
 // A verdict says whether a primary's terms fit its data (condition 8).
 type verdict uint8
@@ -29,7 +34,15 @@ type candidate struct {
 }
 
 // A pool holds the candidates of each shard number.
-type pool []shardCandidates
+type pool struct {
+	shards []shardCandidates
+	// It is full once count reaches mostCandidates.
+	count, mostCandidates int64
+}
+
+func newPool(shards int, memoryBytes int64) pool {
+	return pool{shards: make([]shardCandidates, shards), mostCandidates: memoryBytes / candidateBytes}
+}
 
 // shardCandidates are one shard's candidates, in order of arrival.
 type shardCandidates struct {
@@ -40,14 +53,14 @@ type shardCandidates struct {
 }
 
 // ledgerChanged has every candidate looked at afresh.
-func (p pool) ledgerChanged() {
-	for i := range p {
-		p[i].pruned, p[i].seen = false, false
+func (p *pool) ledgerChanged() {
+	for i := range p.shards {
+		p.shards[i].pruned, p.shards[i].seen = false, false
 	}
 }
 
 // reject gives c a bad verdict, which may make another candidate its shard's best.
-func (p pool) reject(c *candidate) { c.verdict, p[c.Shard].seen = bad, false }
+func (p *pool) reject(c *candidate) { c.verdict, p.shards[c.Shard].seen = bad, false }
 
 // live reports whether c can be sealed now or after entries not yet applied here.
 func (c *candidate) live(s *ledger.State, shard *ledger.Shard) bool {
@@ -69,7 +82,7 @@ func (c *candidate) agrees(d *candidate) bool {
 	return c.Split == nil || c.Split.Child == d.Split.Child && bytes.Equal(c.Split.At, d.Split.At) && c.Split.Data == d.Split.Data
 }
 
-func (p pool) add(s *ledger.State, by ledger.NodeBoot, a *wire.Attestation, judgedLag uint64) {
+func (p *pool) add(s *ledger.State, by ledger.NodeBoot, a *wire.Attestation, judgedLag uint64) {
 	c, shard := &candidate{Attestation: a, by: by, until: a.Judged + judgedLag}, s.Shard(a.Shard)
 	if shard == nil || !c.live(s, shard) {
 		return
@@ -88,24 +101,29 @@ func (p pool) add(s *ledger.State, by ledger.NodeBoot, a *wire.Attestation, judg
 			break
 		}
 	}
-	if count >= maxClaims {
+	if count >= maxClaims || count >= minClaims && p.count >= p.mostCandidates {
 		candidates = slices.Delete(candidates, oldest, oldest+1)
+	} else {
+		p.count++
 	}
-	p[a.Shard].candidates, p[a.Shard].seen = append(candidates, c), false
+	c.Attestation = new(*a) // Otherwise it would keep all the others of its report.
+	p.shards[a.Shard].candidates, p.shards[a.Shard].seen = append(candidates, c), false
 }
 
 // prune drops the shard's candidates that can never be sealed, and returns the rest.
-func (p pool) prune(s *ledger.State, shard *ledger.Shard) []*candidate {
-	h := &p[shard.Shard]
+func (p *pool) prune(s *ledger.State, shard *ledger.Shard) []*candidate {
+	h := &p.shards[shard.Shard]
 	if !h.pruned {
+		p.count -= int64(len(h.candidates))
 		h.candidates, h.pruned = slices.DeleteFunc(h.candidates, func(c *candidate) bool { return !c.live(s, shard) }), true
+		p.count += int64(len(h.candidates))
 	}
 	return h.candidates
 }
 
 // best returns the highest candidate of the primary that another member agrees with,
 // and that member's. It passes over bad candidates, and over unchecked ones if asked.
-func (p pool) best(s *ledger.State, shard *ledger.Shard, checkedOnly bool) (primary, backup *candidate) {
+func (p *pool) best(s *ledger.State, shard *ledger.Shard, checkedOnly bool) (primary, backup *candidate) {
 	if !shard.InRoot() {
 		return nil, nil // Its candidates are pruned when the number has a shard again.
 	}
@@ -124,12 +142,12 @@ func (p pool) best(s *ledger.State, shard *ledger.Shard, checkedOnly bool) (prim
 
 // unchecked returns the candidates that would be sealed now, if they were checked.
 // Each must then get a verdict.
-func (p pool) unchecked(s *ledger.State) (candidates []*candidate) {
+func (p *pool) unchecked(s *ledger.State) (candidates []*candidate) {
 	for i, shard := range s.Shards {
-		if len(p[i].candidates) == 0 || p[i].seen {
+		if len(p.shards[i].candidates) == 0 || p.shards[i].seen {
 			continue
 		}
-		p[i].seen = true
+		p.shards[i].seen = true
 		if c, _ := p.best(s, shard, false); c != nil && c.verdict == unchecked {
 			candidates = append(candidates, c)
 		}
@@ -139,11 +157,11 @@ func (p pool) unchecked(s *ledger.State) (candidates []*candidate) {
 
 // cuts returns the best checked cut of each shard that has one, by ascending number.
 // It leaves out those with a batch that was judged before judgedFrom.
-func (p pool) cuts(s *ledger.State, judgedFrom uint64) (cuts []ledger.Cut) {
+func (p *pool) cuts(s *ledger.State, judgedFrom uint64) (cuts []ledger.Cut) {
 	cuts = make([]ledger.Cut, 0, len(s.Shards))
 	sums := func(m *wire.Commitment) ledger.Sums { return ledger.Sums{Data: m.Data, Top: m.Terms[1:]} }
 	for i, shard := range s.Shards {
-		if len(p[i].candidates) == 0 {
+		if len(p.shards[i].candidates) == 0 {
 			continue
 		}
 		c, backup := p.best(s, shard, true)
@@ -163,8 +181,8 @@ func (p pool) cuts(s *ledger.State, judgedFrom uint64) (cuts []ledger.Cut) {
 }
 
 // attester returns the boot of node that attested cut, if one did.
-func (p pool) attester(cut *ledger.Cut, node wire.Peer) (ledger.NodeBoot, bool) {
-	for _, c := range p[cut.Shard].candidates {
+func (p *pool) attester(cut *ledger.Cut, node wire.Peer) (ledger.NodeBoot, bool) {
+	for _, c := range p.shards[cut.Shard].candidates {
 		if c.by.Node == node && c.Head == cut.Head && c.Data == cut.Data {
 			return c.by, true
 		}

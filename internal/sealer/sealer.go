@@ -123,7 +123,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 		health:  health.NewTracker(env.Now, config.Settings.EpochInterval),
 	}
 	s.sessions, s.tallies = map[wire.Peer]*nodeSession{}, map[uint64]*tally{}
-	s.pool = make(pool, key.Params().Shards())
+	s.sizeBacklogs(key.Params().Shards())
 	s.succession = succession.New(config.Settings.BatchLife())
 	s.complaintsByShard, s.handbacks = map[uint32]*complaints{}, map[uint32]handback{}
 	s.cannotCall, s.wasSilent = map[wire.Peer]time.Duration{}, map[wire.Peer]bool{}

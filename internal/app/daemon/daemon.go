@@ -105,7 +105,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	config.Greeting, config.Greeted = p.greeting(), p.greeted
 	open := p.openNode
 	if p.Self.ID.IsSealer() {
-		open = p.openSealer
+		open, config.QueueBytes = p.openSealer, int(min(p.MemoryBytes/queueShare, transport.DefaultQueueBytes))
 	} else if p.Self.ID.IsArchive() {
 		open = p.openArchive
 	} else {

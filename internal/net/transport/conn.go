@@ -24,9 +24,10 @@ const (
 	// idleAfter with nothing but pings, the end that dialled hangs up.
 	idleAfter = 30 * time.Second
 
-	// A lane takes no more messages once it holds this much.
-	defaultOrderedBytes = 32 << 20
-	maxExpressBytes     = 4 << 20
+	// DefaultQueueBytes is that of Config.QueueBytes.
+	DefaultQueueBytes = 32 << 20
+	// The express lane takes no more messages once it holds this much.
+	maxExpressBytes = 4 << 20
 )
 
 var errIdle = errors.New("the connection was idle")

@@ -124,7 +124,7 @@ func New(ctx context.Context, config Config) *Transport {
 		config.Admit = func(wire.Peer, wire.Hash) error { return nil }
 	}
 	config.Greeting = cmp.Or(config.Greeting, release.Greeting{Program: release.This(), Format: release.InUse()})
-	config.QueueBytes = cmp.Or(config.QueueBytes, defaultOrderedBytes)
+	config.QueueBytes = cmp.Or(config.QueueBytes, DefaultQueueBytes)
 	files := openfiles.Of(config.Credential.Identity().Peer().IsSealer())
 	return &Transport{
 		dialer: dial.Dialer{Timeout: connectTimeout},

@@ -232,6 +232,8 @@ func (t *Tables) Get(epoch uint64, count, runShards int) ([]*ledger.Shard, *Inde
 			if int64(s.Shard) >= int64(count) {
 				return nil, nil, fmt.Errorf("%w: the table of epoch %d is another registry's", ErrMissing, e)
 			}
+			// Otherwise one row would keep its whole file in memory.
+			s.Lo, s.Hi, s.Commit = bytes.Clone(s.Lo), bytes.Clone(s.Hi), bytes.Clone(s.Commit)
 			shards[s.Shard] = s
 		}
 		index.add(file, rows, count)

@@ -15,10 +15,15 @@ const (
 	maxQueuedItems = 1 << 18
 	// maxRelayItems is the size at which a Relay is closed.
 	maxRelayItems = 4096
+	// An item takes about itemBytes. An attestation takes attestationBytes more, and so does its report.
+	itemBytes, attestationBytes = 96, 512
 )
 
 // An Outbox is not safe for concurrent use. Its zero value is empty.
 type Outbox struct {
+	// MemoryBytes, unless zero, is about the most that each of its two queues holds.
+	MemoryBytes int64
+
 	waiting queue
 	recent  queue // the reports relayed since the last seal
 	leader  wire.Peer
@@ -26,7 +31,7 @@ type Outbox struct {
 }
 
 // Add queues a node's message.
-func (o *Outbox) Add(m wire.Relayed) { o.waiting.add(m) }
+func (o *Outbox) Add(m wire.Relayed) { o.waiting.add(m, o.MemoryBytes) }
 
 // Waits reports whether a message has yet to be relayed.
 func (o *Outbox) Waits() bool { return o.waiting.items > 0 }
@@ -55,7 +60,7 @@ func (o *Outbox) Flush(leader wire.Peer, now time.Duration, send func(*wire.Rela
 		if r := m.Report; r != nil && (len(r.Attestations) > 0 || r.HasHealth || r.Backlog != nil) {
 			lasting := *r
 			lasting.Complaints = nil
-			o.recent.add(wire.Relayed{Node: m.Node, Report: &lasting})
+			o.recent.add(wire.Relayed{Node: m.Node, Report: &lasting}, o.MemoryBytes)
 		}
 	}
 	sendAll(messages, send)
@@ -75,11 +80,17 @@ func sendAll(messages []wire.Relayed, send func(*wire.Relay)) {
 type queue struct {
 	messages []wire.Relayed
 	items    int
+	bytes    int64
 }
 
-func (q *queue) add(m wire.Relayed) {
-	if n := items(m); q.items+n <= maxQueuedItems {
-		q.messages, q.items = append(q.messages, m), q.items+n
+func (q *queue) add(m wire.Relayed, mostBytes int64) {
+	n := items(m)
+	if q.items+n > maxQueuedItems || mostBytes > 0 && q.bytes >= mostBytes {
+		return
+	}
+	q.messages, q.items, q.bytes = append(q.messages, m), q.items+n, q.bytes+int64(n)*itemBytes
+	if m.Report != nil {
+		q.bytes += int64(1+len(m.Report.Attestations)) * attestationBytes
 	}
 }
 

@@ -54,3 +54,29 @@ func TestWhatWaitsForALeaderIsBounded(t *testing.T) {
 		t.Errorf("relayed %d messages, up to %d at once; want %d and %d", total, largest, maxQueuedItems, maxRelayItems)
 	}
 }
+
+func TestAnOutboxKeepsToItsMemory(t *testing.T) {
+	const reports, attestations = 100, 100
+	o := Outbox{MemoryBytes: 10 * attestations * attestationBytes}
+	m := wire.Relayed{Report: &wire.Report{Attestations: make([]wire.Attestation, attestations)}}
+	var now time.Duration
+	flush := func(leader wire.Peer) (sent int) {
+		now += interval
+		o.Flush(leader, now, func(r *wire.Relay) { sent += len(r.Messages) })
+		return sent
+	}
+	for range reports {
+		o.Add(m)
+	}
+	if sent := flush(1); sent == 0 || sent > 10 {
+		t.Errorf("%d reports waited for a leader, in the room for 10", sent)
+	}
+	for range reports {
+		if o.Add(m); flush(1) != 1 {
+			t.Fatal("a report was not relayed to the leader")
+		}
+	}
+	if sent := flush(2); sent == 0 || sent > 10 {
+		t.Errorf("%d reports were kept for the next leader, in the room for 10", sent)
+	}
+}
