@@ -36,6 +36,8 @@ func (a *Archive) Answer(request wire.Message) (wire.Message, error) {
 // fromAny returns the answer of the first volume with an epoch that gives one. It prefers those that reach
 // back to since, as a volume's first epoch has no deletions. The refusal is NotHeld only if each of them says that.
 func (a *Archive) fromAny(since, epoch uint64, answer func(*volume.Volume) (wire.Message, error)) (wire.Message, error) {
+	a.answering <- struct{}{}
+	defer func() { <-a.answering }()
 	refusal, told := wire.Failf(wire.NotHeld, "%v lacks epoch %d", a.cfg.Self, epoch), false
 	all := slices.Concat(a.shelf.Having(since, epoch), a.shelf.Having(epoch, epoch))
 	for i, v := range all {

@@ -40,7 +40,22 @@ const (
 	termsShare   = 1
 	listsShare   = 1
 	pullsShare   = 2
+	shardsShare  = 16 - shelfShare - openersShare - termsShare - listsShare - pullsShare
 )
+
+// followedShardBytes is what it takes to follow the smallest shard.
+const followedShardBytes = 6 << 10
+
+// NeededBytes returns the least Config.MemoryBytes for so many shards.
+func NeededBytes(shards int) int64 { return int64(shards) * followedShardBytes * 16 / shardsShare }
+
+// OutsideBytes returns how much of a Config.MemoryBytes may lie outside Go's heap.
+func OutsideBytes(memoryBytes int64) int64 {
+	if !volume.OutsideHeap {
+		return 0
+	}
+	return memoryBytes / 16 * shelfShare
+}
 
 // Config is what an Archive needs of its process. The functions are called from any goroutine.
 type Config struct {
@@ -63,6 +78,8 @@ type Config struct {
 	Learn   func([]wire.PeerInfo)
 	Hear    func(*wire.Introduction)
 	Sealers func() []wire.PeerInfo
+	// Fits returns an error if so many shards need more memory.
+	Fits func(shards int) error
 	// Fail ends the process (R13).
 	Fail func(error)
 }
@@ -94,6 +111,12 @@ type Archive struct {
 	reread        chan struct{}
 	expiredBefore atomic.Uint64 // upkeep.expired, which is stored before oldest
 
+	// Whatever looks for a shard decodes the layout of all, so only so many readers and other archives may at once.
+	// To list all commitments takes ten times as much, and is done by one at a time.
+	finding   *line.Line
+	answering chan struct{}
+	listing   sync.Mutex
+
 	turns   *line.Line
 	terms   *commitment.Budget
 	roots   *cache[uint64, *reads.Root]
@@ -121,6 +144,7 @@ func Open(cfg Config) (*Archive, error) {
 	a := &Archive{
 		cfg: cfg, params: key.Params(), checker: cfg.Keys.Checker(), urge: make(chan struct{}, 1), reread: make(chan struct{}, 1),
 		doubt:   make(chan struct{}, 1),
+		finding: line.New(cfg.Cores), answering: make(chan struct{}, cfg.Cores),
 		turns:   line.New(cfg.Cores),
 		terms:   commitment.NewBudget(part * termsShare),
 		roots:   newCache[uint64, *reads.Root](smallCacheBytes, nil),

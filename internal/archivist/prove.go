@@ -103,6 +103,11 @@ var errLacked = errors.New("the volume lacks its records")
 
 // cutIn is findCut for one volume. If that lacks the shard's records, the error is a shardError.
 func (a *Archive) cutIn(v *volume.Volume, epoch uint64, key []byte, wanted func(wire.SealedShard) bool) (*cut, error) {
+	var turn line.Turn
+	if err := turn.Enter(a.finding); err != nil {
+		return nil, a.failed(err, epoch, key)
+	}
+	defer turn.Leave()
 	layout, err := v.Layout(epoch)
 	if err != nil {
 		return nil, a.failed(err, epoch, key)

@@ -124,6 +124,12 @@ func (p *puller) pull(ctx context.Context) error {
 		return err
 	}
 	if p.sealed = s; p.writer == nil {
+		if err := p.cfg.Fits(len(s.shards)); err != nil && p.end() == 0 {
+			p.cfg.Fail(err)
+			return err
+		} else if err != nil { // One that has begun goes on, since a stop would leave a gap.
+			p.cfg.Log.Error("this archive may pass its memory budget", "err", err)
+		}
 		if p.writer, err = p.shelf.Create(p.epoch); err != nil {
 			return err
 		}

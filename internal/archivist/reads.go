@@ -356,6 +356,8 @@ func (a *Archive) Commitments(epoch uint64) ([]httpwire.ShardCommitment, error) 
 	if a.shelf.Find(epoch) == nil || !a.serves(epoch) {
 		return nil, a.lacks(epoch, []byte{})
 	}
+	a.listing.Lock()
+	defer a.listing.Unlock()
 	s, err := a.archivedAt(epoch, wire.KeyRange{})
 	if err != nil {
 		return nil, a.failed(err, epoch, []byte{})

@@ -172,6 +172,7 @@ func (m *member) open() *member {
 		Call:    func(to wire.Peer, request wire.Message) (wire.Message, error) { return w.call(m.id, to, request) },
 		Learn:   func([]wire.PeerInfo) {},
 		Sealers: func() []wire.PeerInfo { return []wire.PeerInfo{{ID: wire.Sealer(1)}} },
+		Fits:    func(int) error { return nil },
 		Fail:    func(err error) { panic(err) },
 	})
 	w.must(err)

@@ -7,7 +7,7 @@ Found by: a tester (a model)
 
 **Cause.** The cache of past epochs took 256 MiB whatever the budget, so the collector never rested.
 
-**Fix.** The cache gets half of what the shards leave of the budget. A sealer refuses to start with less than 16 KiB of live memory for each shard in its log, and names the budget that it needs.
+**Fix.** The cache gets half of what the shards leave of the budget. A sealer refuses to start with less than 20 KiB of live memory for each shard in its log, and names the budget that it needs.
 
 On an idle machine of 32 cores, 70 s of the tester's load ran on bcc03b26 and 4d2a5368 in turns:
 
@@ -16,7 +16,7 @@ On an idle machine of 32 cores, 70 s of the tester's load ran on bcc03b26 and 4d
 | Most resident, MiB of 256 | 390, 398, 387 | 240, 237, 240 |
 | Writes late or failed in the last 20 s, % | 20, 17, 18 | 0, 3, 1 |
 
-On a heavily overloaded machine the budget held too, but nearly all writes were late. Queues are not yet sized by the budget, and no test covers the refusal.
+On a heavily overloaded machine the budget held too, but nearly all writes were late. Its queues were [a second cause](sealer-backlog-passes-memory.md). No test covers the refusal.
 
 **Test.** `TestPastEpochsKeepToTheBudget`.
 

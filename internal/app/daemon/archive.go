@@ -2,9 +2,11 @@ package daemon
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"net/http"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -36,13 +38,14 @@ func (p *process) openArchive(ctx context.Context) (machine.Machine, http.Handle
 	a, err := archivist.Open(archivist.Config{
 		Self: p.Self.ID, Settings: p.Settings, Keys: keys, FS: disk, Dir: filepath.Join(data, volumesDir),
 		MemoryBytes: p.liveBytes(), Cores: p.Cores, Files: openfiles.Node().StoreFiles, Log: p.Log,
-		Call: p.env.Call, Learn: p.env.Learn, Sealers: p.gate.seats.Seats, Fail: p.env.Fail,
+		Call: p.env.Call, Learn: p.env.Learn, Sealers: p.gate.seats.Seats, Fail: p.env.Fail, Fits: p.archiveFits,
 		Hear: func(word *wire.Introduction) { _ = p.env.seated(p.gate.seats.Hear(word)) }, // It may be an old one.
 	})
 	if err != nil {
 		return nil, nil, err
 	}
 	p.gate.archive.Store(a)
+	debug.SetMemoryLimit(debug.SetMemoryLimit(-1) - archivist.OutsideBytes(p.liveBytes()))
 	go a.Run(ctx)
 	go p.watchStanding(ctx, a.InService)
 	site := api.NewArchive(api.Process{
@@ -50,6 +53,13 @@ func (p *process) openArchive(ctx context.Context) (machine.Machine, http.Handle
 		Metrics: func() []api.Metric { return slices.Concat(p.metrics(), p.hostMetrics(disk), archiveMetrics(a)) },
 	}, a, p.MemoryBytes)
 	return archiveMachine{a}, site, nil
+}
+
+func (r Resources) archiveFits(shards int) error {
+	if need := archivist.NeededBytes(shards); need > r.liveBytes() {
+		return withLeastBudget(fmt.Errorf("%d shards do not fit the archive's memory", shards), Resources.liveBytes, need)
+	}
+	return nil
 }
 
 // An archiveMachine takes no stream messages, and leaves its loop idle.

@@ -17,9 +17,8 @@ import (
 const (
 	// MinMemoryBytes is the smallest budget in which a process works.
 	MinMemoryBytes = 128 << 20
-	// programBytes is what the Go runtime does not count: the program's own pages, about
-	// 22 MiB, and its threads. Its limit is also soft, and is passed by up to one part in
-	// overshootShare.
+	// programBytes is what the Go runtime does not count: the program's own pages, and its threads. Those may take
+	// a few MiB more, by which the runtime stays under its limit. That is soft, and is passed by up to one part in overshootShare.
 	programBytes   = 28 << 20
 	overshootShare = 16
 	// Caches give way to keep one part in garbageShare of that limit for garbage, since the collector

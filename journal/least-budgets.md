@@ -1,0 +1,27 @@
+# Each role at its least budget, with 8,192 shards
+
+In a container, a process that passes its budget is ended. No role had been run for long with thousands of shards and as little memory as it accepts.
+
+## The load
+
+    shardroot dev --nodes 6 --archives 1 --shards 8192 --shard-numbers 8192 --slots 8 --no-merges --cores 1
+
+The ten processes were then started again, each with its role's budget. A node holds 4,096 replicas. They and all clients shared three cores of a busy machine, and the data was in a tmpfs.
+Peaks are the kernel's `VmHWM`, of a program built with cgo.
+
+| Part | What was sent |
+|---|---|
+| Writes and reads | `bench --load steady --records 50000 --preload-rate 3000` |
+| Transactions | `bench --load transactions --records 1000 --prefix txn/` |
+| History | Ten writes a second by `import`, to 2,000 keys under a kept prefix |
+| Floods, about every five minutes | For 30 s, 256 connections each to one node and to the archive, for random keys at any of the last 60 epochs |
+| Repairs, as often | One node is killed and emptied. Two minutes later a sealer or the archive is killed and started |
+
+## Short runs
+
+These had 500 plain writes a second and 80 in transactions, for about six minutes. The host took about half of the processor's time, so roots stalled and most writes failed. That makes them tests of overload.
+
+| Peak of budget, MiB | Nodes | Sealers | Archive |
+|---|---|---|---|
+| At c0919c51 | 337 of 240 | 402 of 208 | 1,509 of 128 |
+| With the fixes for [sealers](bugs/sealer-backlog-passes-memory.md), [archives](bugs/flooded-archive-passes-memory.md) and [batches](bugs/grown-pages-pass-memory.md) | 279 of 240 | 255 of 256 | 204 of 256 |
