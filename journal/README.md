@@ -55,7 +55,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (541)
+## Bugs: fixed (543)
 
 ### Lost data
 
@@ -403,6 +403,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A new Go client's reads fail if thousands begin at once, and no relay has all the witnesses](bugs/first-reads-queue-at-divided-relays.md)
 - [If sealer-1 is replaced while it is paused or cut off, it never stops](bugs/first-sealer-never-learns-it-retired.md)
 - [A small node calls a shard that fits too large, and leaves it without a quorum for 16 s more](bugs/fitting-shard-is-called-too-large.md)
+- [256 readers took an archive to eleven times its budget](bugs/flooded-archive-passes-memory.md)
 - [`remove --force` took a node whose shards had only one other replica, for 6 s after another node had died](bugs/force-remove-stale-health.md)
 - [A former holder that must stay holds up the shard's other releases](bugs/former-holder-holds-up-the-others.md)
 - [A former holder is never refilled from the folder that it has set aside](bugs/former-holder-is-not-refilled.md)
@@ -533,6 +534,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`revoke --file` revoked only the first certificate of a bundle, and reported success](bugs/revoke-takes-first-of-a-bundle.md)
 - [`revoke --file` on a publisher's old certificate also revoked its renewal, for good, and did not say so](bugs/revoking-old-file-ends-renewal.md)
 - [--save exited with 0 without writing to an open file that has no name, and failed on a mounted file](bugs/save-misses-open-or-mounted-file.md)
+- [While sealing stalled, attestations took sealers far past their budget](bugs/sealer-backlog-passes-memory.md)
 - [A sealer went on after a failed fsync while it mended its old roots](bugs/sealer-outlives-failed-sync-of-a-mend.md)
 - [Sealers outgrew a small budget, and service collapsed with no fault](bugs/sealer-passes-its-budget.md)
 - [When one sealer's clock jumps forward just before a root, its nodes refuse valid credentials as `forbidden` until the next](bugs/sealers-clock-step-refuses-credentials.md)
@@ -680,6 +682,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The six-core peak against b9282241, on a machine of its own](last-comparison.md)
 - [Timings of f68a0087, and of its new features](last-timings.md)
 - [Closing batches as late as the cores allow](late-batches.md)
+- [Each role at its least budget, with 8,192 shards](least-budgets.md)
 - [Reading the code against its libraries](library-review.md)
 - [Many keys against one root, and the newest N](many-keys.md)
 - [Membership](membership.md)
