@@ -137,7 +137,7 @@ func (w *watch) run(ctx context.Context, saved *client.WatchState) error {
 		return err
 	}
 	defer c.Close()
-	if err := w.outlastEarlierRun(ctx); err != nil {
+	if err := w.checkCopy(c); err != nil {
 		return err
 	}
 	for w.watcher == nil {
@@ -152,6 +152,11 @@ func (w *watch) run(ctx context.Context, saved *client.WatchState) error {
 		if err := w.watcher.CheckHistory(); errors.Is(err, client.ErrNoHistory) {
 			return usageErrorf("%w", err)
 		} else if err != nil {
+			return err
+		}
+	}
+	if w.copy != nil && saved != nil {
+		if err := w.outlastEarlierRun(ctx); err != nil {
 			return err
 		}
 	}

@@ -4,9 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"math"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/tools/importer"
@@ -33,13 +34,29 @@ func (q recordQueue) Next() (importer.Record, error) {
 	return importer.Record{}, io.EOF
 }
 
+// checkCopy returns why the registry that c reads cannot be copied, or nil.
+func (w *watch) checkCopy(c *client.Client) error {
+	if w.copy != nil && w.copy.Verifier().Key().Fingerprint() == c.Verifier().Key().Fingerprint() {
+		return usageErrorf("--into names the registry that is watched, where it would write old values over new ones")
+	}
+	return nil
+}
+
 // outlastEarlierRun waits for the writes that a run may have left on their way, which could land over this one's.
 func (w *watch) outlastEarlierRun(ctx context.Context) error {
-	if w.copy == nil || !slices.ContainsFunc(w.log.Unprinted(), func(s watchlog.Step) bool { return s.Changes > 0 }) {
+	var key []byte
+	err := w.eachChange(math.MaxUint64, func(c *client.Change) error {
+		key = append(key[:0], c.Key...)
 		return nil
+	})
+	if err != nil || key == nil {
+		return err
 	}
 	w.warn("the last run ended with writes under way; waiting about two minutes, until they can no longer be applied")
-	return importer.AwaitExpiry(ctx, w.copy)
+	if err = importer.AwaitExpiry(ctx, importer.Client{Client: w.copy}, key); errors.Is(err, importer.ErrUnwritable) {
+		return withCode(exitRefused, fmt.Errorf("%s: %w", w.showKey(key), err))
+	}
+	return err
 }
 
 // copySteps returns nil once the copy has sealed every change that is yet to be printed.
@@ -69,17 +86,26 @@ func (w *watch) copySteps(ctx context.Context) error {
 
 func (w *watch) queueChanges(ctx context.Context, queue recordQueue) error {
 	line := 0
-	return w.log.Peek(w.until, func(step *watchlog.Step, changes []client.Change) error {
+	return w.eachChange(w.until, func(c *client.Change) error {
+		line++
+		select {
+		case queue <- importer.Record{Line: line, Key: bytes.Clone(c.Key), Value: bytes.Clone(c.Value), Delete: c.Deleted}:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+}
+
+// eachChange visits what the copy is to get of the unprinted steps, up to an epoch.
+func (w *watch) eachChange(until uint64, visit func(*client.Change) error) error {
+	return w.log.Peek(until, func(step *watchlog.Step, changes []client.Change) error {
 		for i := range changes {
-			c := &changes[i]
-			if _, isVersion := w.watcher.VersionIn(c, step.To.Epoch); isVersion {
+			if _, isVersion := w.watcher.VersionIn(&changes[i], step.To.Epoch); isVersion {
 				continue
 			}
-			line++
-			select {
-			case queue <- importer.Record{Line: line, Key: bytes.Clone(c.Key), Value: bytes.Clone(c.Value), Delete: c.Deleted}:
-			case <-ctx.Done():
-				return ctx.Err()
+			if err := visit(&changes[i]); err != nil {
+				return err
 			}
 		}
 		return nil

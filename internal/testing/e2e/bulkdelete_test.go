@@ -188,6 +188,7 @@ func TestACopyPassesNoChangeThatWasRefused(t *testing.T) {
 	narrow := shell{config: to.ConfigPath()}.last(t, 0, "issue", "publisher", "narrow", "--prefix=a/", "--out", filepath.Join(t.TempDir(), "narrow"))
 	epoch, sh := putNumbered(t, from, 1, "a/", "b/"), shell{config: from.ConfigPath()}
 	args := []string{"watch", "--initial", "--prefix=", fmt.Sprint("--until=", epoch), "--state", filepath.Join(t.TempDir(), "state"), "--into"}
+	sh.text(t, 2, append(args, from.ConfigPath())...).want(t, 2, "the registry that is watched")
 	sh.text(t, exitRefused, append(args, narrow.text("config"))...).want(t, exitRefused, "forbidden")
 	began := newestEpoch(t, to.Client)
 	finishCopy(t, from, append(args, to.ConfigPath())...)

@@ -2,13 +2,9 @@ package importer
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/client"
-	"github.com/shardroot/shardroot/internal/sys/wait"
-	"github.com/shardroot/shardroot/verify"
 )
 
 // This file decides which records are sent again, and under which request id. A record gets a new id only
@@ -109,27 +105,4 @@ func (r *run) resend(ctx context.Context, e ending) bool {
 	}
 	r.ready = append(r.ready, *e.Record)
 	return true
-}
-
-// AwaitExpiry returns once no write that was signed before the call can be applied. Ids age by seals, so a pause in those does not count.
-func AwaitExpiry(ctx context.Context, c *client.Client) error {
-	var gaps []time.Duration // ascending
-	var last *verify.SignedRoot
-	for next, seals := uint64(0), time.Duration(0); seals == 0 || seals*gaps[len(gaps)/2] < idLife; {
-		root, err := c.Root(ctx, client.MinEpoch(next))
-		if err != nil && (errors.Is(err, client.ErrBadProof) || !wait.For(ctx, rereadPause)) {
-			return err
-		} else if err != nil {
-			continue
-		}
-		if last != nil {
-			passed := time.Duration(root.Epoch - last.Epoch)
-			gaps, seals = append(gaps, root.Time.Sub(last.Time)/passed), seals+passed
-			slices.Sort(gaps)
-		} else {
-			gaps = make([]time.Duration, 2) // So no first, long gap is the median.
-		}
-		last, next = root, root.Epoch+1
-	}
-	return nil
 }
