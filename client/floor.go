@@ -20,11 +20,21 @@ func (l *rootLog) floor() uint64 {
 	if successions := l.key.Successions(); len(successions) > 0 {
 		floor = max(floor, successions[len(successions)-1].Epoch)
 	}
+	if remote.Now() < l.awaitedUntil {
+		floor = max(floor, l.awaited)
+	}
 	behind := uint64(1)
 	if remote.Now() < l.settledAt {
 		behind++
 	}
 	return max(floor, max(l.tip.Size, behind)-behind)
+}
+
+// await has floor go by epoch too, as if it were in the log. That lapses, since witnesses may never put it there.
+func (l *rootLog) await(epoch uint64, patience time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.awaited, l.awaitedUntil = epoch, remote.Now()+patience
 }
 
 // checkAge returns an error if a root in the log with that date may be older than limit. One that is

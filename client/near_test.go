@@ -4,11 +4,13 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/verify"
 )
 
 func TestAFirstReadSendsItsRequestsTogether(t *testing.T) {
@@ -124,4 +126,41 @@ func TestAFirstGetWaitsForWitnessesOnce(t *testing.T) {
 		return 1, ""
 	})
 	wantValue(t, f.client(client.Options{}), "apple", "red")
+}
+
+// An epoch passes in each wait for the witness, as it does with a slow one.
+func TestAnyFirstReadWaitsForWitnessesOnce(t *testing.T) {
+	for name, read := range map[string]func(*client.Client) error{
+		"many": func(c *client.Client) error {
+			_, err := c.GetMany(t.Context(), [][]byte{[]byte("apple")})
+			return err
+		},
+		"range": func(c *client.Client) (err error) {
+			for _, err = range c.Range(t.Context(), verify.Prefix([]byte("apple"))) {
+				if err != nil {
+					break
+				}
+			}
+			return err
+		},
+		"started": func(c *client.Client) error {
+			done := make(chan error, 1)
+			c.StartGet(t.Context(), []byte("apple"), func(_ *client.Answer, err error) { done <- err })
+			return <-done
+		},
+	} {
+		f := newFake(t, fruit)
+		latest := f.put(nil)
+		var waits atomic.Int64
+		f.serveRelay(f.addWitness("x.example"), func(asked httpwire.CosignedRequest) (uint64, httpwire.Code) {
+			if asked.MinSize <= latest {
+				return latest - 1, ""
+			}
+			waits.Add(1)
+			return f.put(nil) - 1, ""
+		})
+		if err := read(f.client(client.Options{})); err != nil || waits.Load() != 1 {
+			t.Errorf("%s: got %v after %d waits, want one", name, err, waits.Load())
+		}
+	}
 }

@@ -36,6 +36,9 @@ type rootLog struct {
 
 	newest            *verify.SignedRoot
 	grewAt, settledAt time.Duration // of tip
+	// awaited is the epoch of a first root that witnesses had yet to cosign. They have until awaitedUntil.
+	awaited      uint64
+	awaitedUntil time.Duration
 
 	// signed is the newest epoch that the sealers are known to have signed, whether or not witnesses have.
 	signed  atomic.Uint64
@@ -264,10 +267,14 @@ func (r *read) signedRoot(ctx context.Context) (*verify.SignedRoot, error) {
 	return at.Signed, err
 }
 
-// pollRoot learns the latest root that some node has, however old it is.
-func (c *Client) pollRoot(ctx context.Context) error {
+// firstRoot learns the latest root that some node has, however old it is.
+func (c *Client) firstRoot(ctx context.Context) error {
 	r := read{client: c, anyAge: true}
-	s, err := r.signedRoot(ctx)
+	fetch := r.signedRoot
+	if c.witnessing.need > 0 {
+		fetch = r.rootAheadOfWitnesses
+	}
+	s, err := fetch(ctx)
 	if err == nil && isRecent(s) {
 		c.log.datedAt.Store(int64(remote.Now()))
 	}

@@ -48,7 +48,7 @@ func (c *Client) start(ctx context.Context, needRoot bool, rooted func()) error 
 	}
 	var err error
 	if needRoot && !c.log.have().Set {
-		err = c.pollRoot(limited)
+		err = c.firstRoot(limited)
 	}
 	if err == nil {
 		rooted()

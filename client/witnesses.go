@@ -120,6 +120,28 @@ func (c *Client) witnessed(ctx context.Context, n *remote.Node, key *verify.Regi
 	return moved, err
 }
 
+// rootAheadOfWitnesses returns a node's latest root, which only sets a floor. The log begins with
+// whatever the witnesses have cosigned already, so that a first read waits for them only once, for its answer.
+func (r *read) rootAheadOfWitnesses(ctx context.Context) (latest *verify.SignedRoot, _ error) {
+	c := r.client
+	err := newAsk(r, c.asker.RootPace, httpwire.PathRoot, &httpwire.Query{MinEpoch: c.log.floor(), Signed: true, Local: true}, r.nearNodes(),
+		func(ctx context.Context, n *remote.Node, answer *httpwire.Answer) error {
+			s, key, err := c.log.checkSigned(answer.SignedRoot)
+			if err != nil {
+				return remote.BadProof(n, err)
+			}
+			latest = s
+			if c.log.await(s.Epoch, DefaultReadTimeout+witnessPatience); c.witnessing.check(key, s) != nil {
+				if s, err = c.cosigned(ctx, key, 1); err != nil {
+					return err
+				}
+			}
+			_, err = c.rootOf(ctx, n, &httpwire.Head{Epoch: s.Epoch, SignedRoot: s.Bytes()})
+			return err
+		}).Run(ctx, c.asker)
+	return latest, err
+}
+
 // cosigned returns a root whose checkpoint has at least that size, and passes the policy.
 func (c *Client) cosigned(ctx context.Context, key *verify.RegistryKey, size uint64) (*verify.SignedRoot, error) {
 	w := &c.witnessing

@@ -3,7 +3,6 @@ package witness
 import (
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/sys/wait"
-	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -66,7 +64,7 @@ func TestRelaysThatShareSlowWitnessesOfferTheSameCheckpoint(t *testing.T) {
 	}
 }
 
-// A new Go client waits for the cosignatures of a first root, and then for those of its answer's.
+// A new Go client waits for any cosigned root, which takes time if the relay is new too, and then for its answer's.
 func TestAFirstReadOutlastsTheSlowestWitness(t *testing.T) {
 	const last, patience = 40, 30 * time.Second
 	at := cosignedAt(t, 9*time.Second, 0, 4, last)
@@ -77,13 +75,11 @@ func TestAFirstReadOutlastsTheSlowestWitness(t *testing.T) {
 		}
 		return at[size]
 	}
-	var shown error
-	for began := 10 * time.Second; began < 30*time.Second; began += time.Second {
-		if waited := witnessed(witnessed(began)) - began; waited > patience {
-			shown = fmt.Errorf("a read that begins at %v waits for %v", began, waited)
+	for began := 8 * time.Second; began < 30*time.Second; began += time.Second {
+		if waited := witnessed(max(began, witnessed(0))) - began; waited > patience {
+			t.Errorf("a read that begins at %v waits for %v", began, waited)
 		}
 	}
-	known.Bug(t, "slowest-witnesses-outlast-reads", shown)
 }
 
 func TestAWitnessThatCosignsForAnotherRelayIsAtWork(t *testing.T) {
