@@ -143,7 +143,7 @@ func (l *lane) board(at time.Duration) (messages [][]*pending) {
 	if l.takesTurns() {
 		room = l.stream.window()
 	}
-	room -= l.stream.unansweredBytes + l.restingBytes
+	room = min(room-l.stream.unansweredBytes-l.restingBytes, l.stream.stride.room())
 	for lead := int64(0); room > 0 && l.waiting(); {
 		var message []*pending
 		for size := int64(0); room > 0 && l.waiting() && size < l.stream.messageBytes() && len(message) < maxMessageWrites; {
@@ -166,7 +166,7 @@ func (l *lane) board(at time.Duration) (messages [][]*pending) {
 // MaxCreditWait those that have waited that long for credit. A message that is still on its way has not failed.
 func (l *lane) expire(at time.Duration, options *Options) (expired []*pending) {
 	stalled := max(options.WritePatience, httpwire.DefaultWait)
-	limited := options.MaxCreditWait > 0 && l.stream != nil && l.stream.open()
+	limited := options.MaxCreditWait > 0 && l.stream != nil && l.stream.open() && !l.stream.stride.isOpening()
 	for _, q := range []*queue{&l.again, &l.fresh} {
 		for len(*q) > 0 {
 			p := (*q)[0]

@@ -56,6 +56,7 @@ type stream struct {
 	// narrowBytes, unless zero, is the size of its messages; see uplink.go.
 	narrowBytes int64
 	besideBytes int64 // that other narrow streams had unanswered at its last turn
+	stride      stride
 }
 
 // A flight is one message of writes.
@@ -139,6 +140,9 @@ func (w *writer) runStream(ctx context.Context, l *lane, s *stream) {
 	if opened {
 		w.mu.Lock()
 		s.conn, s.credit, s.roundTrip = conn, 1, min((remote.Now()-dialledAt)/2, maxRoundTrip) // The dialling took three.
+		if conn.echoes && l.name == l.url {                                                    // A transaction needs all its parts at once.
+			s.stride.limitBytes = firstStrideBytes
+		}
 		w.holdForRoot(l, s, first.Epoch)
 		w.mu.Unlock()
 		w.endWhenIdle(s)
@@ -146,10 +150,7 @@ func (w *writer) runStream(ctx context.Context, l *lane, s *stream) {
 	}
 	close(s.started)
 	for err == nil {
-		var progress httpwire.Progress
-		if err = httpwire.ReadFrame(conn, httpwire.MaxProgressBytes, &progress); err == nil {
-			err = w.hear(l, s, &progress)
-		}
+		err = w.hearNext(l, s, conn)
 	}
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
@@ -177,6 +178,29 @@ func (w *writer) runStream(ctx context.Context, l *lane, s *stream) {
 	}
 	w.mu.Unlock()
 	w.settle(ended)
+}
+
+// hearNext reads a frame, and acts on it.
+func (w *writer) hearNext(l *lane, s *stream, conn io.Reader) error {
+	size, err := httpwire.ReadFrameSize(conn, httpwire.MaxProgressBytes)
+	if err != nil {
+		return err
+	}
+	if size == 0 {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if s.stride.isOpening() && l.waiting() {
+			w.flushAt = min(w.flushAt, remote.Now()) // They have waited for company already.
+		}
+		s.stride.noteEcho(remote.Now())
+		w.wakeToFlush()
+		return nil
+	}
+	var progress httpwire.Progress
+	if err := httpwire.ReadFrameBody(conn, size, &progress); err != nil {
+		return err
+	}
+	return w.hear(l, s, &progress)
 }
 
 var errNoPrimary = errors.New("the shard has no primary")
@@ -235,8 +259,13 @@ func (d streamDialer) transportFor(request *http.Request) *http.Transport {
 	return d.plain
 }
 
+type streamConn struct {
+	io.ReadWriter
+	echoes bool // as httpwire.HeaderEchoes says
+}
+
 // dialStream returns a connection that ends with ctx, and its first frame.
-func (w *writer) dialStream(ctx context.Context, url string, answerDelay time.Duration) (io.ReadWriter, *httpwire.Progress, error) {
+func (w *writer) dialStream(ctx context.Context, url string, answerDelay time.Duration) (*streamConn, *httpwire.Progress, error) {
 	if !strings.HasPrefix(url, "https://") {
 		return nil, nil, errNoPrimary
 	}
@@ -263,7 +292,7 @@ func (w *writer) dialStream(ctx context.Context, url string, answerDelay time.Du
 		return nil, nil, remote.Failure(url, reply.StatusCode, text)
 	}
 	first := new(httpwire.Progress)
-	return conn, first, httpwire.ReadFrame(conn, httpwire.MaxProgressBytes, first)
+	return &streamConn{conn, reply.Header.Get(httpwire.HeaderEchoes) != ""}, first, httpwire.ReadFrame(conn, httpwire.MaxProgressBytes, first)
 }
 
 // endWhenIdle ends the stream once it has not been used for idleConnTimeout, or at most twice that.
@@ -335,6 +364,7 @@ func (l *lane) takeAnswered(runs []httpwire.Run, at time.Duration) (answered []*
 		f.unanswered, s.unansweredBytes = f.unanswered-int(run.Count), s.unansweredBytes-bytes
 		l.note(v, bytes, at)
 	}
+	s.stride.noteAnswers(s.unansweredBytes)
 	for len(s.flights) > 0 && s.flights[0].unanswered == 0 {
 		s.widen(s.flights[0], at)
 		s.flights[0], s.flights, s.firstFlight = nil, s.flights[1:], s.firstFlight+1
@@ -345,6 +375,7 @@ func (l *lane) takeAnswered(runs []httpwire.Run, at time.Duration) (answered []*
 // launch sends a frame of writes on an open stream. The caller holds mu.
 func (w *writer) launch(s *stream, writes []*pending, frame []byte) {
 	f := &flight{sentAt: remote.Now(), writes: writes, bytes: make([]int32, len(writes)), unanswered: len(writes)}
+	earlierBytes := s.unansweredBytes
 	for i, p := range writes {
 		f.bytes[i] = int32(p.Size())
 		s.unansweredBytes += int64(f.bytes[i])
@@ -353,7 +384,10 @@ func (w *writer) launch(s *stream, writes []*pending, frame []byte) {
 	if len(s.flights) == 0 {
 		s.heardAt = f.sentAt // The node had no reason to speak until now.
 	}
-	s.flights, s.outbox, s.usedAt = append(s.flights, f), append(s.outbox, frame), f.sentAt
+	if s.flights = append(s.flights, f); s.stride.send(s.unansweredBytes-earlierBytes, s.flights[0].sentAt) {
+		frame = httpwire.AppendEmptyFrame(frame)
+	}
+	s.outbox, s.usedAt = append(s.outbox, frame), f.sentAt
 	if !s.sending {
 		s.sending = true
 		go w.send(s, s.conn)

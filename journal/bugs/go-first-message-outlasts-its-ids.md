@@ -1,5 +1,5 @@
 # On a very slow uplink, the writes that the Go client sends first end `unknown`
-State: open
+State: fixed
 Kind: broken promise
 Found by: trying the fix of a related bug on slower links
 
@@ -11,7 +11,12 @@ and the first 30 s go on a message that never arrives whole. So by the code it a
 
 **Tried.** [Sending those writes first](go-backlog-expires-behind-a-slow-message.md) mended 128 kbit/s.
 
-**Options.** Neither was built. A small first window would cost each new stream an epoch or more, since the first answer waits for a seal. Signing only as the socket takes more, as the Node.js
-publisher does, changes the path of every write, and still commits a socket's buffer for each node.
+**Options.** A small first window would cost each new stream an epoch or more, since the first answer waits for a seal. Signing only as the socket takes more, as the Node.js
+publisher does, still commits the buffers of a socket and a proxy for each node. Neither was built.
 
-**Test.** `TestKnownAnImportCrossesAVerySlowUplink`. At 512 kbit/s it does not show.
+**Fix.** A node echoes an empty frame at once. A new stream sends 8 KiB, asks for an echo, and then sends what the link carries in 3 s at that speed, or at most eight times as much (`client/stride.go`).
+Once a stride passes the credit, it asks for no more echoes. A link that turns slow after that, and the parts of transactions, are left to the narrowing of a stream that has fallen silent.
+
+**Tests.** `TestAnImportCrossesAVerySlowUplink`, `TestANewStreamSignsWhatItsLinkCarries` and `TestAStreamEchoesBeforeItsWritesAreDecided`.
+
+**Cost.** A new stream needs three round trips to reach 4 MiB; the effect on latency was not measured. A node offers echoes in its reply's header, so either side may be of an earlier release.

@@ -20,6 +20,8 @@ const (
 	// HeaderAnswerDelay asks a node that is not busy to send results so many milliseconds late, up to MaxAnswerDelay.
 	HeaderAnswerDelay = "Shardroot-Answer-Delay"
 	MaxAnswerDelay    = 500 * time.Millisecond
+	// HeaderEchoes, in the node's reply, says that it answers an empty frame with one, once it has read all before that.
+	HeaderEchoes = "Shardroot-Echoes"
 
 	// StreamPulse is the longest that a node is silent while it owes results.
 	StreamPulse = 3 * time.Second
@@ -70,10 +72,13 @@ const frameHeaderBytes = 4
 // AppendFrame appends w after its length in four big-endian bytes.
 func AppendFrame(dst []byte, w codec.Walker) []byte {
 	start := len(dst) + frameHeaderBytes
-	dst = codec.Append(append(dst, make([]byte, frameHeaderBytes)...), w)
+	dst = codec.Append(AppendEmptyFrame(dst), w)
 	binary.BigEndian.PutUint32(dst[start-frameHeaderBytes:], uint32(len(dst)-start))
 	return dst
 }
+
+// AppendEmptyFrame appends the frame that asks for an echo, or is one.
+func AppendEmptyFrame(dst []byte) []byte { return append(dst, make([]byte, frameHeaderBytes)...) }
 
 // ReadFrameSize reads the start of a frame, which may have mostBytes. It returns io.EOF if none follows.
 func ReadFrameSize(r io.Reader, mostBytes int) (int, error) {

@@ -16,7 +16,8 @@ import (
 	"github.com/shardroot/shardroot/internal/node/pace"
 )
 
-const switchingProtocols = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + httpwire.StreamProtocol + "\r\n\r\n"
+const switchingProtocols = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + httpwire.StreamProtocol + "\r\n" +
+	httpwire.HeaderEchoes + ": 1\r\n\r\n"
 
 // maxOwedMessages bounds the messages of a stream whose results have not been sent. Their
 // credit may be back already, so it does not bound them if the publisher reads nothing.
@@ -41,6 +42,7 @@ type stream struct {
 	mu      sync.Mutex
 	ready   []*submission // with results to collect
 	telling bool          // tell is running, or teller will run it
+	echoDue bool
 	// These are of the last frame.
 	toldAt         time.Time
 	toldLevel      int64
@@ -85,6 +87,10 @@ func (st *stream) receive(ctx context.Context, in *bufio.Reader, p *publisher, n
 	// A deadline fails only on a closed connection, and then so does the next read.
 	_ = st.conn.SetReadDeadline(time.Now().Add(idleTimeout))
 	size, err := httpwire.ReadFrameSize(in, httpwire.MaxBodyBytes)
+	if err == nil && size == 0 { // A second one in a row is malformed.
+		st.echo()
+		size, err = httpwire.ReadFrameSize(in, httpwire.MaxBodyBytes)
+	}
 	if err != nil {
 		return false
 	}
@@ -115,6 +121,14 @@ func (st *stream) receive(ctx context.Context, in *bufio.Reader, p *publisher, n
 	p.barred = st.server.publishers.check(p) != nil
 	st.server.submit(&submission{number: number, account: st.account, ready: st.noteReady}, p, &message, defaultWait(&message))
 	return true
+}
+
+// echo has an empty frame sent at once, since the publisher holds its writes until then.
+func (st *stream) echo() {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.echoDue, st.telling = true, st.telling && !st.teller.Stop()
+	st.tellAfter(0)
 }
 
 func (st *stream) noteReady(sub *submission) {
@@ -177,7 +191,8 @@ func (st *stream) tell() {
 	s.senders.credit.Grant()
 	newest, level := s.cfg.Reads.Newest(), st.account.Level()
 	st.mu.Lock()
-	ready := st.ready
+	ready, echoDue := st.ready, st.echoDue
+	st.echoDue = false
 	st.ready, st.toldAt, st.toldLevel, st.toldMapVersion = nil, time.Now(), level, newest.MapVersion
 	st.mu.Unlock()
 
@@ -198,6 +213,9 @@ func (st *stream) tell() {
 		})
 		runs = runs[n:]
 	}
+	if echoDue {
+		frames = httpwire.AppendEmptyFrame(frames)
+	}
 	_ = st.conn.SetWriteDeadline(time.Now().Add(pieceTimeout))
 	if _, err := st.conn.Write(frames); err != nil {
 		st.end()
@@ -206,7 +224,7 @@ func (st *stream) tell() {
 
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	if st.telling = false; len(st.ready) > 0 {
+	if st.telling = false; len(st.ready) > 0 || st.echoDue {
 		st.tellAfter(gatherDelay)
 	}
 }

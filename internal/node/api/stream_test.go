@@ -144,3 +144,23 @@ func TestALoaderWaitsForCreditAndOthersDoNot(t *testing.T) {
 		loader.next()
 	}
 }
+
+func TestAStreamEchoesBeforeItsWritesAreDecided(t *testing.T) {
+	s := newSite(t)
+	held, st := s.holdWrites(), s.stream(pki.Identity{Role: pki.Publisher, Name: "acme"})
+	st.send(1, "a")
+	_, err := st.Write(httpwire.AppendEmptyFrame(nil))
+	check(t, err)
+	for size := 1; size > 0; {
+		size, err = httpwire.ReadFrameSize(st.in, httpwire.MaxProgressBytes)
+		check(t, err)
+		_, err = st.in.Discard(size)
+		check(t, err)
+	}
+	st.send(1, "b")
+	(<-held).decided(sealed)
+	(<-held).decided(sealed)
+	if got, want := st.results(2), []string{"0.0 sealed ", "1.0 sealed "}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}

@@ -7,14 +7,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -35,38 +33,6 @@ func onlyIfAsked(t *testing.T) {
 }
 
 func usualEpochs(o *devcluster.Options) { o.Spec.EpochInterval = registry.DefaultSpec().EpochInterval }
-
-// A slowLink takes its time over each byte, whoever sends it.
-type slowLink struct {
-	sync.Mutex
-	bitsPerSecond time.Duration
-}
-
-func (l *slowLink) Write(p []byte) (int, error) {
-	l.Lock()
-	defer l.Unlock()
-	time.Sleep(time.Duration(8*len(p)) * time.Second / l.bitsPerSecond)
-	return len(p), nil
-}
-
-func TestKnownAnImportCrossesAVerySlowUplink(t *testing.T) {
-	onlyIfAsked(t)
-	sh := startBehindProxy(t, usualEpochs)
-	proxy := httptest.NewServer(&httpProxy{uplink: &slowLink{bitsPerSecond: 40_000}})
-	defer proxy.Close()
-	sh.text(t, 0, "put", "k", "v") // Every node then has the new addresses.
-	var lines strings.Builder
-	for i := range 700 {
-		fmt.Fprintf(&lines, `{"key":"k%d","value":"%s"}`+"\n", 1000+i, strings.Repeat("v", 1000))
-	}
-	cmd := exec.CommandContext(t.Context(), Binary(t), "--config", sh.config, "import", "-")
-	cmd.Env, cmd.Stdin = []string{"HTTP_PROXY=" + proxy.URL, "HTTPS_PROXY=" + proxy.URL}, strings.NewReader(lines.String())
-	out, shown := cmd.CombinedOutput()
-	if shown != nil && !strings.Contains(string(out), "unknown") {
-		t.Fatalf("import failed in another way: %s", out)
-	}
-	known.Bug(t, "go-first-message-outlasts-its-ids", shown)
-}
 
 func TestKnownAHotShardIsSteadyOverEpochs(t *testing.T) {
 	onlyIfAsked(t)
