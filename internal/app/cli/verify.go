@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 
@@ -34,7 +33,7 @@ func verifyCommand(a *app) *cobra.Command {
 		if !cmd.Flags().Changed("epoch") {
 			return a.verifyFile(args[0], root, nil)
 		} else if root == nil {
-			return errors.New("--epoch needs --root")
+			return usageErrorf("--epoch needs --root")
 		}
 		return a.verifyFile(args[0], root, rootEpoch)
 	}
