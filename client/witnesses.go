@@ -56,6 +56,12 @@ func (w Witnesses) policy() (policy, error) {
 	return p, nil
 }
 
+// Validate returns why w cannot be used, or nil.
+func (w Witnesses) Validate() error {
+	_, err := w.policy()
+	return err
+}
+
 // Check returns nil only if enough of w cosigned s, whose sealers' signatures
 // have been checked with key. It needs no network.
 func (w Witnesses) Check(key *verify.RegistryKey, s *verify.SignedRoot) error {

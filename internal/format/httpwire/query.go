@@ -214,12 +214,12 @@ func (q *Query) set(name, value string, prefix *[]byte) (err error) {
 	case "at_hand":
 		q.AtHand, err = parseFlag(value)
 	case "epoch":
-		q.Epoch.N, err = parseNumber(value, maxEpoch)
+		q.Epoch.N, err = parseNumber(value, MaxEpoch)
 		q.Epoch.Set = true
 	case "min_epoch":
-		q.MinEpoch, err = parseNumber(value, maxEpoch)
+		q.MinEpoch, err = parseNumber(value, MaxEpoch)
 	case "have":
-		q.Have.N, err = parseNumber(value, maxEpoch)
+		q.Have.N, err = parseNumber(value, MaxEpoch)
 		q.Have.Set = true
 	case "signed":
 		q.Signed, err = parseFlag(value)
@@ -241,11 +241,11 @@ func (q *Query) set(name, value string, prefix *[]byte) (err error) {
 			return errors.New("want json or bin")
 		}
 	case "old_size":
-		q.OldSize, err = parseNumber(value, maxEpoch)
+		q.OldSize, err = parseNumber(value, MaxEpoch)
 	case "new_size":
-		q.NewSize, err = parseNumber(value, maxEpoch)
+		q.NewSize, err = parseNumber(value, MaxEpoch)
 	case "since":
-		q.Since, err = parseNumber(value, maxEpoch)
+		q.Since, err = parseNumber(value, MaxEpoch)
 	case "shard":
 		q.Shard.N, err = parseNumber(value, maxUint32)
 		q.Shard.Set = true
@@ -268,8 +268,8 @@ func (q *Query) set(name, value string, prefix *[]byte) (err error) {
 }
 
 const (
-	// maxEpoch keeps log sizes exact in JavaScript, and far from overflow.
-	maxEpoch  = 1<<53 - 2
+	// MaxEpoch keeps log sizes exact in JavaScript, and far from overflow.
+	MaxEpoch  = 1<<53 - 2
 	maxUint32 = 1<<32 - 1
 )
 

@@ -7,6 +7,9 @@ import (
 )
 
 func (r *Registry) check(q *request) (*reply, error) {
+	if err := q.checkFields(false); err != nil {
+		return nil, err
+	}
 	if q.MinEpoch != nil || q.Epoch != nil && (q.Kind != "receipt" || q.Root == nil) {
 		return nil, badInput(errors.New("a check takes no epoch but that of a receipt's given root; compare the one in its reply"))
 	}

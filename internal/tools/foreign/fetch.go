@@ -7,12 +7,13 @@ import (
 	"math"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
 
 func (r *Registry) fetch(ctx context.Context, q *request) (*reply, error) {
 	when, err := q.when()
-	if err != nil {
+	if err := cmp.Or(err, q.checkFields(true)); err != nil {
 		return nil, err
 	}
 	if q.Kind == "signed_root" {
@@ -48,6 +49,8 @@ func (q *request) when() ([]client.ReadOption, error) {
 	switch {
 	case q.Epoch != nil && q.MinEpoch != nil:
 		return nil, badInput(errors.New("give epoch or min_epoch, but not both"))
+	case *cmp.Or(q.Epoch, q.MinEpoch, new(uint64)) > httpwire.MaxEpoch:
+		return nil, badInput(errors.New("no registry reaches that epoch"))
 	case q.Root != nil && q.Epoch == nil:
 		return nil, badInput(errors.New("a root needs its epoch"))
 	case q.Root != nil:

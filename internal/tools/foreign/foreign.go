@@ -3,6 +3,7 @@
 package foreign
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,7 +69,7 @@ func Open(config []byte) (*Registry, error) {
 	} else if r.client, err = client.New(c, client.Options{}); err == nil {
 		r.verifier = r.client.Verifier()
 	}
-	if err != nil {
+	if err := cmp.Or(err, c.Witnesses.Validate()); err != nil {
 		return nil, badInput(err)
 	}
 	return r, nil

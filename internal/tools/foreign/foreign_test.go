@@ -45,8 +45,11 @@ var (
 		`{"kind":"key","key":"pkg"}`:            "hex",
 		`{"kind":"key","key":"61"}`:             "root must be given",
 		`{"kind":"receipt","min_epoch":7}`:      "takes no epoch",
+		`{"kind":"receipt","key":"61"}`:         "takes no key",
+		`{"kind":"receipt","prefix":"61"}`:      "takes no prefix",
 
 		`{"kind":"key",` + someRoot + `}`:                                "key",
+		`{"kind":"signed_root",` + someRoot + `}`:                        "takes no root",
 		`{"kind":"keys",` + someRoot + `}`:                               "no keys",
 		`{"kind":"keys","keys":["61"],"proofs":["00"],` + someRoot + `}`: "indexes",
 		`{"kind":"range","limit":-1,` + someRoot + `}`:                   "limit",
@@ -62,6 +65,19 @@ func TestABadRequestNamesItsFault(t *testing.T) {
 	}
 	if _, err := r.Fetch([]byte(`{"kind":"signed_root"}`)); StatusOf(err) != BadInput {
 		t.Errorf("a fetch without seeds: got %v", err)
+	}
+}
+
+func TestWhatCanNeverWorkIsBadInput(t *testing.T) {
+	if _, err := (&request{Epoch: new(^uint64(0))}).when(); StatusOf(err) != BadInput {
+		t.Errorf("the largest epoch: got %v", err)
+	}
+	config, err := client.Config{RegistryKey: offline(t).verifier.Key().Bytes(), Witnesses: client.Witnesses{Need: 1}}.Bytes()
+	if err == nil {
+		_, err = Open(config)
+	}
+	if StatusOf(err) != BadInput {
+		t.Errorf("one of no witnesses: got %v", err)
 	}
 }
 

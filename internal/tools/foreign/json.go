@@ -69,6 +69,33 @@ type request struct {
 	MaxBytes uint64 `json:"max_bytes"`
 }
 
+// checkFields refuses a field that the request's kind would ignore, since its caller may take it for checked.
+func (q *request) checkFields(fetches bool) error {
+	ranged, whole := q.Kind == "range", q.Kind == "receipt" || q.Kind == "signed_root"
+	for _, field := range []struct {
+		name        string
+		given, used bool
+	}{
+		{"key", len(q.Key) > 0, q.Kind == "key"},
+		{"keys", len(q.Keys) > 0, q.Kind == "keys"},
+		{"start", len(q.Start) > 0, ranged},
+		{"end", len(q.End) > 0, ranged},
+		{"prefix", len(q.Prefix) > 0, ranged},
+		{"limit", q.Limit != 0, ranged},
+		{"keys_only", q.KeysOnly, ranged},
+		{"descending", q.Descending, ranged},
+		{"root", q.Root != nil, fetches || q.Kind != "signed_root"},
+		{"proofs", len(q.Proofs) > 0, !fetches && !whole},
+		{"indexes", len(q.Indexes) > 0, !fetches && q.Kind == "keys"},
+		{"data", len(q.Data) > 0, !fetches && whole},
+	} {
+		if field.given && !field.used {
+			return badInput(fmt.Errorf("this call takes no %s with the kind %q", field.name, q.Kind))
+		}
+	}
+	return nil
+}
+
 // blankReceipt returns a receipt with the request's question, and no proofs.
 func (q *request) blankReceipt() (*verify.Receipt, error) {
 	r := new(verify.Receipt)
