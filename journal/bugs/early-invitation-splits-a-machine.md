@@ -13,11 +13,14 @@ Reading the code showed more of the kind. A new host without a site became a sit
 **Fix.** One function, `placement.Locate`, completes and checks a location, for `init` and for the ledger. An invitation keeps only what the operator named, and the ledger
 decides at the join, from the members and then the open invitations. An open invitation lends its domain but binds nobody, so a mistaken one can be corrected at once. Entries of earlier releases replay unchecked.
 
-**Left.** `localhost`, `127.0.0.1` and `::1` may be given several domains, for trials. A host that already has several is not held to one. Two names of one machine, or two spellings of an IPv6
-address, count as two hosts.
+**Left.** `localhost`, `127.0.0.1` and `::1` may be given several domains, for trials. A host that already has several is not held to one.
 
-**Test.** `TestInvitationsForOneHostShareItsDomainInAnyOrder`, `TestAHostCannotJoinASecondDomain` and `TestAListOfMachinesPutsAHostInOneDomain`.
+**Two names.** `join` names the keys of the processes in its machine's folder, and the ledger gives a new host their domain, or refuses an invitation that names another (`placement.DomainBeside`).
+That word never moves a host that has a domain, and never makes one. It travels in the certificate request, since the command cannot know the registry's format.
 
-**Cost.** With several sites, a new domain must name its site.
+**Tests.** `TestInvitationsForOneHostShareItsDomainInAnyOrder`, `TestAHostCannotJoinASecondDomain`, `TestAListOfMachinesPutsAHostInOneDomain` and `TestAJoinerTakesTheDomainOfItsNeighboursInAFolder`.
 
-**What is open.** Two names of one machine. `TestTwoNamesOfAMachineShareADomain` is expected to fail.
+**Cost.** With several sites, a new domain must name its site. The log's entry for a join has one more field in format 5.
+
+**What is open.** Two names that each have a folder, as two lines for `init` do. `TestTwoNamesOfAMachineShareADomain` is expected to fail.
+Neither other sign was tried, since both mislead: containers and trials share a kernel's id, and machines behind one gateway share an address, while one with two interfaces has two.

@@ -59,7 +59,7 @@ func Join(ctx context.Context, invitation *Invitation, machineDir string, lost b
 		return applicant.Joined, nil
 	}
 	request := &wire.JoinRequest{Secret: invitation.Secret, Signer: [32]byte(applicant.Signer), Lost: lost, Program: release.This()}
-	if request.Request, err = applicant.Key.Request(); err != nil {
+	if request.Request, err = applicant.Key.Request(applicant.Beside...); err != nil {
 		return nil, err
 	}
 	welcome, err := visit[*wire.Welcome](ctx, invitation.Sealers, byKey(nil), request)

@@ -20,6 +20,7 @@ const applicantKeyFile = "identity.key"
 type Applicant struct {
 	Key    *pki.Key
 	Signer ed25519.PublicKey // used only if it becomes a sealer
+	Beside []wire.Hash       // the keys of the machine's other processes
 	// Joined, unless nil, is the process that this invitation has already made here.
 	Joined *Process
 
@@ -42,6 +43,7 @@ func Apply(machineDir string, digest wire.Hash) (*Applicant, error) {
 		if p.Invitation == digest {
 			return &Applicant{Joined: p}, nil
 		}
+		a.Beside = append(a.Beside, p.Self.Key)
 	}
 	data, err := os.ReadFile(a.folder.Path(applicantKeyFile))
 	if errors.Is(err, fs.ErrNotExist) {

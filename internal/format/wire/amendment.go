@@ -173,6 +173,8 @@ type Join struct {
 	Digest Hash
 	Key    Hash     // becomes PeerInfo.Key
 	Signer [32]byte // the Ed25519 key with which a sealer will sign roots
+	// Beside has the keys of the processes on its machine, by its own word.
+	Beside []Hash
 }
 
 // Walk implements codec.Walker.
@@ -180,4 +182,7 @@ func (j *Join) Walk(c *codec.C) {
 	j.Digest.Walk(c)
 	j.Key.Walk(c)
 	c.Fixed(j.Signer[:])
+	if release.Five.In(c) {
+		codec.List(c, &j.Beside)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
+	"encoding/hex"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -114,9 +115,28 @@ func (k *Key) Sign(message []byte) ([]byte, error) {
 	return k.signer.Sign(nil, digest[:], crypto.SHA256)
 }
 
-// Request returns a PKCS #10 request, which shows that its maker holds k.
-func (k *Key) Request() ([]byte, error) {
-	return x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{}, k.signer)
+// Request returns a PKCS #10 request, which shows that its maker holds k. It may name the keys of the other
+// processes on its machine. They go in the subject, which a reader of any release accepts.
+func (k *Key) Request(beside ...wire.Hash) ([]byte, error) {
+	var request x509.CertificateRequest
+	for _, key := range beside {
+		request.Subject.Locality = append(request.Subject.Locality, hex.EncodeToString(key[:]))
+	}
+	return x509.CreateCertificateRequest(rand.Reader, &request, k.signer)
+}
+
+// Beside returns the keys that a Request names, once it has passed CheckRequest.
+func Beside(der []byte) (keys []wire.Hash) {
+	request, err := x509.ParseCertificateRequest(der)
+	if err != nil {
+		return nil
+	}
+	for _, text := range request.Subject.Locality {
+		if key, err := hex.DecodeString(text); err == nil && len(key) == len(wire.Hash{}) {
+			keys = append(keys, wire.Hash(key))
+		}
+	}
+	return keys
 }
 
 // RequestPEM encodes a Request as openssl does.

@@ -40,6 +40,9 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 		return d.welcomeSeated(key, fingerprint, r.Signer[:])
 	}
 	join := &wire.Join{Digest: sha256.Sum256(r.Secret[:]), Key: fingerprint, Signer: r.Signer}
+	if format(state) >= release.Five {
+		join.Beside = pki.Beside(r.Request)
+	}
 	// Anyone can come this far, and must not be able to add to the log.
 	invitation, err := state.Invitation(join, state.UnixMilli)
 	if errors.Is(err, ledger.ErrNoInvitation) {

@@ -146,14 +146,25 @@ func (l *Ledger) locate(place wire.PeerInfo, unixMilli int64) (wire.PeerInfo, er
 }
 
 // locations returns where the processes are, but for one sealer.
-func (s *State) locations(leftOut wire.Peer) (all []placement.Location) {
+func (s *State) locations(leftOut wire.Peer) []placement.Location {
+	return s.locationsOf(func(p wire.PeerInfo) bool { return p.ID != leftOut })
+}
+
+// neighbours returns where the processes are that j has found on its machine, but for the sealer that it replaces.
+func (s *State) neighbours(j *wire.Join, replaced wire.Peer) []placement.Location {
+	return s.locationsOf(func(p wire.PeerInfo) bool {
+		return p.ID != replaced && p.Key != wire.Hash{} && slices.Contains(j.Beside, p.Key)
+	})
+}
+
+func (s *State) locationsOf(chosen func(wire.PeerInfo) bool) (all []placement.Location) {
 	for _, n := range s.Nodes {
-		if n != nil && n.Standing != Gone {
+		if n != nil && n.Standing != Gone && chosen(n.PeerInfo) {
 			all = append(all, placement.LocationOf(n.PeerInfo))
 		}
 	}
 	for _, p := range s.Sealers {
-		if p.ID != leftOut {
+		if chosen(p) {
 			all = append(all, placement.LocationOf(p))
 		}
 	}
@@ -197,6 +208,9 @@ func (l *Ledger) join(j *wire.Join, unixMilli int64, unchecked uint64) error {
 	place := invitation.Place
 	place.Key = j.Key
 	if err := l.vacant(place); err != nil {
+		return err
+	}
+	if place.Domain, err = placement.DomainBeside(placement.LocationOf(place), l.neighbours(j, place.ID), l.locations(place.ID)); err != nil {
 		return err
 	}
 	if place, err = l.locate(place, unixMilli); err != nil {

@@ -116,6 +116,30 @@ func TestANewMachineDoesNotInheritTheDomainOfOneThatMovedAway(t *testing.T) {
 	}
 }
 
+func TestAJoinerTakesTheDomainOfItsNeighboursInAFolder(t *testing.T) {
+	l := started(t)
+	for i, step := range []struct {
+		place         wire.PeerInfo
+		beside        byte
+		want, refusal string
+	}{
+		{wire.PeerInfo{Addr: "new:1", Domain: "rack"}, 0, "rack", ""},
+		{wire.PeerInfo{Addr: "new.example:2"}, 1, "rack", ""},
+		{wire.PeerInfo{Addr: "10.0.0.7:3", Domain: "other"}, 2, "rack", "this machine is also new.example"},
+		{wire.PeerInfo{Addr: "liar:1"}, 99, "liar", ""},
+		{wire.PeerInfo{Addr: "liar:2"}, 1, "liar", ""},
+	} {
+		join := joinWith(byte(i + 1))
+		join.Join.Beside = []wire.Hash{joinWith(step.beside).Join.Key}
+		amend(t, l, invite(byte(i+1), step.place), "")
+		amend(t, l, join, step.refusal)
+		if got := l.Nodes[len(l.Nodes)-1].Domain; got != step.want {
+			t.Errorf("after %s, the last node is in %q, want %q", step.place.Addr, got, step.want)
+		}
+	}
+}
+
+// The second joins in a folder of its own, where it finds no neighbour.
 func TestTwoNamesOfAMachineShareADomain(t *testing.T) {
 	l := started(t)
 	amend(t, l, invite(1, wire.PeerInfo{Addr: "new:1", Domain: "rack"}), "")

@@ -76,6 +76,20 @@ func LocateJoiner(l Location, settled, expected []Location) (Location, error) {
 	return Locate(l, settled, expected)
 }
 
+// DomainBeside returns the domain that l asks for, given that it has found its neighbours on its machine, which
+// may have several names. That is the joiner's own word. So it counts only for a host that has no
+// domain yet, leads only into a domain that exists, and never overrides the operator's.
+func DomainBeside(l Location, neighbours, settled []Location) (string, error) {
+	domains := distinct(neighbours, func(o Location) string { return o.Domain }, func(Location) bool { return true })
+	switch {
+	case len(domains) != 1 || slices.ContainsFunc(settled, func(o Location) bool { return SameHost(o.Host, l.Host) }):
+		return l.Domain, nil
+	case l.Domain != "" && l.Domain != domains[0] && !isLocalhost(neighbours[0].Host):
+		return "", fmt.Errorf("this machine is also %s, which is in the failure domain %q, so it cannot be in %q: invite it without --domain", neighbours[0].Host, domains[0], l.Domain)
+	}
+	return cmp.Or(l.Domain, domains[0]), nil
+}
+
 // CheckMove returns why a process that keeps its domain cannot go from its location to a host, if it cannot. before
 // has all the locations as they were when the moves began, and now as they are. As in Locate, a host
 // with several domains stands in for several machines, and holds nobody to one.
