@@ -32,4 +32,28 @@ The simulation has five nodes on narrow links of different widths, and 50 transa
 | Parts without partners | 0 | 400, which is all |
 
 After the burst, every third epoch still sealed none. We did not find out why.
-On real processes the shards now agree, but [the limits can stay too low](bugs/transactions-collapse-at-full-size.md).
+
+## What else kept a backlog alive
+
+With calls alone, real processes still [did not recover](bugs/transactions-collapse-at-full-size.md). A build that printed each epoch's counts showed five more loops.
+It ran 24 nodes with 1,024 shards on six cores, or 12 with 256 on three. The host took a third to a half of those cores, and a node's speed varied fivefold within a run, so each figure is one run's and no rate is a peak.
+
+| Loop | How it showed | What was done |
+|---|---|---|
+| **The round shrank as the work grew.** It may begin 40% of an epoch before the seal, less the time that answers take, and those wait for the commits | At 1,200 transactions a second, answers went from 170 to 450 ms and the round from 560 to 420 ms. One late epoch doubled the next one's work, and 8% were sealed with no fault at all | Called work brings the round forward, to at most 60%. The same lost epoch was then made up in the next, which took 3,900. The round moves back by 5% in each epoch with time to spare |
+| **Limits fell for stalls, and rose blindly** | They stayed at the floor if every fourth epoch was late | One late epoch cuts only to 85% of what has been in time. The leader times each round from its backlog's arrival to its last offers, and the limit rises to what would fill 85% of it |
+| **Nodes and leader disagreed on the room.** A node learned of its lateness after the leader had called, and left out the end of its list | In four epochs after a late one, 14 to 45% of the called were whole, with no shard late. Growth came an epoch late too | A node also tells what its room will be if the round is late. The leader chooses, and nodes offer all that is called. In four such epochs, 86 to 99% were whole |
+| **New parts were offered in vain** by the nodes that had room | Up to half of all offers | None is offered while several nodes, and over one in 16, are full. In timely epochs, mostly 85 to 97% of what was offered was then whole |
+| **Credit filled with parts that had no partners.** After an outage the Go client's retries reach each node in another order, and it sent those of transactions that had already been refused | For 20 epochs after a restart, 4,000 to 11,000 transactions lacked a part, and under 1,000 were whole | Parts leave in one order for all nodes, and end with their transactions. One that lacks a partner is given up after four epochs, where it could take six. In the next run the incomplete fell from 3,900 to 1,100 in seven epochs |
+
+The earlier round brought out two mistakes. A shard that was still applying a seal as its round began closed its batch just before the parts that were left over came back. Its node also listed parts which that seal had taken.
+
+| Also tried | Result |
+|---|---|
+| Growth that doubles in each timely epoch, with no timing | It stayed just above the capacity, and did 21% of it in the budget's own test, which asks for 65% |
+| Let a backlog make other publishers' plain writes late for 16 epochs | Dropped unmeasured. No publisher may slow another's plain writes by transactions |
+| Let plain writes follow the offers in one epoch | Not built. It would give transactions the whole epoch everywhere, but conditions are tested after the plain writes, and an offer's delta holds only for its pages as they were |
+
+**So the earlier round is not for every registry.** A node that has several publishers, and has taken a plain write in the last hour, keeps the usual round. It works a backlog off only with what that has to spare.
+If the host then takes half its cores, a load that it bore before is too much for it. In two pairs of runs side by side on such cores, with plain writes beside the transactions, the old program sealed 30% and 14%
+after a restart, and builds with part of these changes 44% and 26%. In a pair on quiet cores both recovered within 30 s. [The benchmark](recovery-benchmark.md) has loads below the peak.

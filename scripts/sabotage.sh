@@ -783,7 +783,7 @@ guard "the choice between a check and a write" internal/sealer/offers TestOnlyWh
 	internal/sealer/offers/choose.go 'writer.drop()' ''
 
 guard "a backup's word on the offers" internal/sealer/offers TestOffersThatMustNotCount \
-	internal/sealer/offers/book.go ' && b.seconded(s, l)' ''
+	internal/sealer/offers/book.go 'm.By.Node != l.By.Node && ' ''
 
 guard "the check of an offer's terms" internal/sealer/offers TestOffersThatMustNotCount \
 	internal/crypto/commitment/lists.go 'bad = append(bad, suspects[first])' ''
@@ -885,7 +885,7 @@ guard "early offers from a slow shard" internal/testing/sim TestShardsTooSlow \
 	internal/node/pace/offers.go 'return epoch < o.earlyUntil' 'return false'
 
 guard "a round's budget for parts" internal/testing/sim TestABacklogTooLarge \
-	internal/node/pace/budget.go 'case cut && (!begins || !b.stalled):' 'case false:'
+	internal/node/pace/budget.go 'max(b.floor, min(all, b.limit)/deepestCut)' 'b.limit'
 
 guard "publishers' shares of a batch" internal/node/replica TestT2OnePublishers \
 	internal/node/replica/turns.go 'cmp.Compare(ahead[i], ahead[j])' 'cmp.Compare(i, j)'

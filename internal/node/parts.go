@@ -108,7 +108,7 @@ func (n *Node) countParts(s *shard) {
 // mayOffer reports whether s is to close its waiting parts in this epoch. They give way to a split or merge
 // that is ready. It could follow them only after the notice, and would then hold up the shard for a whole epoch.
 func (n *Node) mayOffer(s *shard) bool {
-	return s.Backlog().Work > 0 && !s.readyToMerge() &&
+	return s.Unanswered().Work > 0 && !s.readyToMerge() &&
 		(s.State().SplitTo == 0 || s.split.at == nil || !n.hasRoomToSplit(s))
 }
 
@@ -136,7 +136,7 @@ func (n *Node) partsDue(s *shard) (work int) {
 	if !early && !s.turn.parts.due || !s.MayClose() {
 		return 0
 	}
-	if early && len(n.writes.readmitted) > 0 {
+	if len(n.writes.readmitted) > 0 {
 		n.touch(s) // Those of the last batch are on their way back.
 		return 0
 	}
@@ -154,6 +154,10 @@ func (n *Node) judgeOffers(interim bool) {
 		if s.turn.parts.seq != 0 && !interim {
 			n.offers.Note(s.turn.parts.work, timely(s))
 		}
+	}
+	// A node that the seal leaves with no part gets no turns.
+	if m := &n.offers.turns; !interim && (m.Epoch != n.epoch || n.offers.HadTimeFor(int(m.TimeFor))) {
+		n.rounds.Ease()
 	}
 	cut := n.offers.Sealed()
 	for _, s := range n.routes {

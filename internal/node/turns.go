@@ -12,8 +12,9 @@ import (
 
 // A calling is what a node has told and heard of turns.
 type calling struct {
-	told  []wire.WaitingPart // the last backlog
-	turns wire.Turns         // empty unless they are of the last regular seal, or the coming one
+	told     []wire.WaitingPart // the last backlog
+	toldRoom int
+	turns    wire.Turns // empty unless they are of the last regular seal, or the coming one
 	// sealedEpoch is that of the last regular seal.
 	sealedEpoch uint64
 }
@@ -29,11 +30,20 @@ func (n *Node) reportBacklog() {
 			waiting = append(waiting, s)
 		}
 	}
-	backlog, senders := &wire.Backlog{Home: n.session.link.Home(), Room: uint32(n.offers.Allows(math.MaxInt32))}, replica.Senders{}
+	room := n.offers.Allows(math.MaxInt32)
+	backlog, senders := &wire.Backlog{Home: n.session.link.Home(), Room: uint32(room)}, replica.Senders{}
 	for i, s := range waiting {
-		backlog.Parts = s.AppendBacklog(backlog.Parts, senders, (wire.MaxBacklog-len(backlog.Parts))/(len(waiting)-i))
+		most := (wire.MaxBacklog - len(backlog.Parts)) / (len(waiting) - i)
+		backlog.Parts = s.AppendBacklog(backlog.Parts, senders, most, n.offers.Share(s.FreeWork(), n.offers.freeWork))
 	}
-	n.session.report.Backlog, n.offers.told = backlog, backlog.Parts
+	work := 0
+	for _, p := range backlog.Parts {
+		if p.InRound {
+			work += int(p.Work)
+		}
+	}
+	backlog.LateRoom = uint32(n.offers.AllowsIfLate(room, work))
+	n.session.report.Backlog, n.offers.told, n.offers.toldRoom = backlog, backlog.Parts, room
 }
 
 func (n *Node) onTurns(from wire.Peer, m *wire.Turns) {
@@ -54,8 +64,7 @@ func (n *Node) renewTurns() {
 	n.giveTurns()
 }
 
-// giveTurns passes the turns to the shards. If the budget has been cut since the leader heard of it, the last
-// of the called transactions wait. Other nodes that are cut leave out the same ones.
+// giveTurns passes the turns to the shards.
 func (n *Node) giveTurns() {
 	m, work := &n.offers.turns, map[wire.Fingerprint]int{}
 	for _, p := range n.offers.told {
@@ -63,11 +72,7 @@ func (n *Node) giveTurns() {
 	}
 	of, room, called, queued := map[wire.Fingerprint]replica.Turn{}, n.offers.Allows(math.MaxInt32), 0, 0
 	for _, f := range m.Called {
-		if called < room {
-			of[f], called = replica.Called, called+work[f]
-		} else {
-			of[f], queued = replica.Queued, queued+work[f]
-		}
+		of[f], called = replica.Called, called+work[f]
 	}
 	for _, f := range m.Queued {
 		of[f], queued = replica.Queued, queued+work[f]
@@ -76,8 +81,9 @@ func (n *Node) giveTurns() {
 		of[f] = replica.Incomplete
 	}
 	n.offers.Reserve(called, queued)
+	n.rounds.Called(called, queued > 0 && called >= min(room, n.offers.toldRoom))
 	for _, s := range n.ordered {
-		s.SetTurns(replica.Turns{Of: of, Full: called >= room})
+		s.SetTurns(replica.Turns{Of: of, Full: called >= room || m.Crowded})
 		n.countParts(s)
 	}
 }

@@ -89,9 +89,9 @@ func (s *Sealer) gather(r *wire.Relay) {
 			s.succession.Hear(node.ID, node.Boot)
 			for i := range m.Report.Attestations {
 				s.pool.add(state, node.CurrentBoot(), &m.Report.Attestations[i], s.judgedLag())
-				s.offers.Hear(state, node.CurrentBoot(), &m.Report.Attestations[i])
+				s.offers.Hear(state, node.CurrentBoot(), &m.Report.Attestations[i], s.env.Now())
 			}
-			s.offers.HearBacklog(state, m.Node, m.Report.Backlog)
+			s.offers.HearBacklog(state, m.Node, m.Report.Backlog, s.env.Now())
 			if s.hearHeat(m.Report.Heat); m.Report.SlowDisk {
 				s.hearSlowDisk(m.Node)
 			}
@@ -164,6 +164,9 @@ func (s *Sealer) pace() {
 		if now >= max(s.sealAt-checkAhead, s.checkAt) {
 			s.checkAt = now + checkAheadPause
 			s.check(s.pace)
+		} else if now >= max(s.sealAt-interval/mostCheckPart, s.checkAt) && s.offers.Any() {
+			s.checkAt = min(now+checkAheadPause, s.sealAt-checkAhead)
+			s.checkOffers(s.pace) // Nothing overtakes those, and a backlog brings far more than the last epoch had.
 		}
 	}
 }

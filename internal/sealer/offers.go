@@ -19,7 +19,7 @@ const offersPerCore = 8192
 // checkOffers gives a verdict to some of the offers that wait for one, and then calls done.
 func (s *Sealer) checkOffers(done func()) {
 	most := offersPerCore * s.env.Cores()
-	lists, count := s.offers.Unchecked(&s.ledger.State, most)
+	lists, count := s.offers.Unchecked(&s.ledger.State, most, s.env.Now())
 	if len(lists) == 0 {
 		done()
 		return
@@ -53,7 +53,7 @@ func (s *Sealer) checkOffers(done func()) {
 
 // callTurns follows the proposal of a seal, so a node has its turns before the notice (T10).
 func (s *Sealer) callTurns(seal *ledger.Seal) {
-	for _, call := range s.offers.Calls(seal) {
+	for _, call := range s.offers.Calls(seal, s.sealAt) {
 		if call.Home == s.Self {
 			s.passTurns(s.Self, &call.Turns)
 		} else if slices.Contains(s.others, call.Home) {

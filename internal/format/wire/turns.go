@@ -12,19 +12,24 @@ const MaxBacklog = 1 << 16
 
 // A Backlog is the parts that a node has not answered as its main round begins, whether or not it offers them.
 type Backlog struct {
-	Home  Peer   // the sealer that is to pass its Turns on
-	Room  uint32 // how much work it has time for in an epoch
-	Parts []WaitingPart
+	Home Peer // the sealer that is to pass its Turns on
+	// Room is how much work its next round may have, and LateRoom the same if this one is late.
+	Room, LateRoom uint32
+	Parts          []WaitingPart
 }
 
 // Walk implements codec.Walker.
 func (b *Backlog) Walk(c *codec.C) {
 	codec.Uint(c, &b.Home)
 	codec.Uint(c, &b.Room)
+	codec.Uint(c, &b.LateRoom)
 	if codec.List(c, &b.Parts); len(b.Parts) > MaxBacklog {
 		c.Fail("a backlog has too many parts")
 	}
 }
+
+// LateRound reports whether more than an eighth of a round's work has missed its seal.
+func LateRound(offered, timely int) bool { return (offered-timely)*8 > offered }
 
 // A WaitingPart is one of those. It comes once, however often it was sent.
 type WaitingPart struct {
@@ -36,6 +41,7 @@ type WaitingPart struct {
 	Sender uint64
 	// Work is what it takes of the node's Room, and Places of the MaxParts of a batch.
 	Work, Places uint16
+	InRound      bool // this round is expected to have it
 }
 
 // Walk implements codec.Walker.
@@ -48,6 +54,7 @@ func (p *WaitingPart) Walk(c *codec.C) {
 	codec.Uint(c, &p.Sender)
 	codec.Uint(c, &p.Work)
 	codec.Uint(c, &p.Places)
+	c.Bool(&p.InRound)
 }
 
 // Turns tell a node what to do with the transactions of its Backlog that the seal of Epoch has left.
@@ -58,8 +65,12 @@ type Turns struct {
 	// Called are to be offered, and all their nodes have them in this order. Queued are whole too, but one of
 	// their nodes or shards has no room. Incomplete have lacked a part at two seals in a row.
 	Called, Queued, Incomplete []Fingerprint
+	// Crowded says that the called ones fill so many nodes that most new parts would be offered in vain.
+	Crowded bool
 	// Unchecked has the node's shards whose offers the leader had no time for.
 	Unchecked []uint32
+	// TimeFor is how much work the node's round had time for, going by when its offers came.
+	TimeFor uint32
 }
 
 // Walk implements codec.Walker.
@@ -69,7 +80,9 @@ func (t *Turns) Walk(c *codec.C) {
 	walkFingerprints(c, &t.Called)
 	walkFingerprints(c, &t.Queued)
 	walkFingerprints(c, &t.Incomplete)
+	c.Bool(&t.Crowded)
 	codec.Each(c, &t.Unchecked, codec.Uint[uint32])
+	codec.Uint(c, &t.TimeFor)
 }
 
 func walkFingerprints(c *codec.C, list *[]Fingerprint) {

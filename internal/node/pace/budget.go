@@ -3,19 +3,19 @@ package pace
 import (
 	"math"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 const (
-	// A Budget is cut when more than one part in lateShare of the work has missed its seal. It is then
-	// keptPercent of what was in time, but at least one part in deepestCut of all.
-	lateShare   = 8
+	// A Budget is cut when a round is late. It is then keptPercent of what was in time, but at least one part in deepestCut of all.
 	keptPercent = 85
 	deepestCut  = 3
 	// It grows by growth times the square of the epochs since, so it is slow to cause the next cut, and yet soon recovers.
 	growth = 0.003
 	// It never falls below floorPercent of an epoch's work, at the assumed cost.
 	floorPercent = 3
-	// Work is usual up to usualFloors times that, or usualPercent of the last whole backlog that was in time.
+	// Work is usual up to usualFloors times that, or usualPercent of what has been in time.
 	usualFloors  = 10
 	usualPercent = 125
 )
@@ -27,17 +27,18 @@ const (
 // so the limit is found by trying. The parts that the leading sealer has called come first. Of what those
 // leave, each shard gets the same share of its backlog.
 //
-// Lateness that begins with usual work, while it limits nothing, is taken for a stall. One late epoch then cuts
-// nothing, and the cuts for more are undone as fast as they were made. Only if that is late again is it believed.
+// A stall makes an epoch late whatever its work, and a cut only prolongs the backlog that it leaves. So one late epoch
+// cuts no further than to a little under what has been in time, and nothing if it had usual work and no limit. Any
+// cut is undone as soon as the leading sealer finds time to spare. See journal/turns.md.
 type Budget struct {
 	floor, limit, calmEpochs float64
-	proven                   float64 // that backlog, or -1 if there has been none since the last lateness
+	proven                   float64 // the most work that has been in time, and has not been late since
 	wasLate                  bool    // the last epoch with any work
-	stalled                  bool    // the last lateness is taken for a stall
 
 	// These are of the current epoch.
 	backlog      int // the most that has waited in all shards
 	timely, late int
+	timeFor      int
 	// called is the work that has its turn, and queued that which waits for one. Neither is in backlog.
 	called, queued int
 }
@@ -69,26 +70,42 @@ func (b *Budget) Note(work int, timely bool) {
 	}
 }
 
+// HadTimeFor says how much work the epoch's round had time for, and reports whether that covers all that was noted.
+func (b *Budget) HadTimeFor(work int) bool {
+	b.timeFor = work
+	return work >= b.timely+b.late
+}
+
+// AllowsIfLate is what Allows will be at the least, if this epoch has so much work and that is late.
+func (b *Budget) AllowsIfLate(work, noted int) int {
+	return int(min(float64(work), b.afterLate(float64(noted))))
+}
+
+func (b *Budget) limited() bool { return float64(b.backlog+b.called+b.queued) > b.limit }
+
+func (b *Budget) afterLate(all float64) float64 {
+	deepest := max(b.floor, min(all, b.limit)/deepestCut)
+	switch {
+	case b.wasLate:
+		return deepest
+	case !b.limited() && all <= max(usualFloors*b.floor, b.proven*usualPercent/100):
+		return b.limit
+	}
+	return max(deepest, min(b.proven, b.limit)*keptPercent/100)
+}
+
 // Sealed ends an epoch whose batches have been noted. It reports whether a cut of the limit may cure their lateness.
 func (b *Budget) Sealed() (cut bool) {
-	all := float64(b.timely + b.late)
-	late := float64(b.late*lateShare) > all
-	begins := late && !b.wasLate
-	if begins {
-		b.stalled, b.proven = b.proven >= 0 && all <= max(usualFloors*b.floor, b.proven*usualPercent/100), -1
-	} else if !late && all > 0 && float64(b.backlog+b.called+b.queued) <= b.limit {
-		b.proven = all
-	}
-	switch cut = late && min(all, b.limit) > b.floor; {
-	case !late && b.stalled && all > 0:
-		b.limit *= deepestCut
-	case !late:
+	timely, all := float64(b.timely), float64(b.timely+b.late)
+	late := wire.LateRound(b.timely+b.late, b.timely)
+	if cut = late && min(all, b.limit) > b.floor; late {
+		b.limit, b.calmEpochs = max(b.afterLate(all), timely*keptPercent/100), 0
+		b.proven = min(b.proven, b.limit)
+	} else if all > 0 || !b.limited() { // Otherwise an interim seal has spoilt the round.
 		b.calmEpochs++
-		b.limit *= 1 + growth*b.calmEpochs*b.calmEpochs
-	case cut && (!begins || !b.stalled):
-		b.limit, b.calmEpochs = max(b.floor, float64(b.timely)*keptPercent/100, min(all, b.limit)/deepestCut), 0
+		b.limit, b.proven = max(b.limit*(1+growth*b.calmEpochs*b.calmEpochs), float64(b.timeFor)), max(b.proven, timely)
 	}
 	b.wasLate = late || b.wasLate && all == 0
-	b.backlog, b.timely, b.late = 0, 0, 0
+	b.backlog, b.timely, b.late, b.timeFor = 0, 0, 0, 0
 	return cut
 }

@@ -1,11 +1,8 @@
 package pace
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // rounds has ten shards share a backlog, on a node that gets so much work to the sealers in time.
@@ -18,6 +15,7 @@ func rounds(b *Budget, epochs, backlog, capacity int) (done int) {
 			closed += work
 			b.Note(work, closed <= capacity)
 		}
+		b.HadTimeFor(min(3*closed, capacity*85/100))
 		if b.Sealed(); closed <= capacity {
 			done += closed
 		}
@@ -69,9 +67,7 @@ func TestRepeatedStallsLeaveNoLastingBacklog(t *testing.T) {
 	for epoch := range 60 {
 		backlog += work - rounds(b, 1, backlog+work, capacity*min(1, epoch%4))
 	}
-	var shown error
 	if backlog > 4*work {
-		shown = fmt.Errorf("after 60 epochs the backlog is %d, and an epoch may have %d", backlog, b.Allows(capacity))
+		t.Errorf("after 60 epochs the backlog is %d, and an epoch may have %d", backlog, b.Allows(capacity))
 	}
-	known.Bug(t, "transactions-collapse-at-full-size", shown)
 }

@@ -89,6 +89,7 @@ type Rounds[S any] struct {
 	queue     []waiting[S] // oldest first
 	openBytes int64
 	deferred  int // writes
+	stretch   stretch
 
 	// The main round takes the first shards of the queue, at an even pace.
 	shards, taken   int
@@ -138,6 +139,7 @@ func (r *Rounds[S]) Attested(now time.Duration) {
 func (r *Rounds[S]) Took(shard S, in *Intake, bytes int, now func() time.Duration) {
 	if in.bytes, r.openBytes = in.bytes+int64(bytes), r.openBytes+int64(bytes); !in.queued {
 		in.queued, r.queue = true, append(r.queue, waiting[S]{shard, in, now()})
+		r.stretch.plainUntil = r.sealedAt + companyMemory
 	}
 }
 
@@ -167,7 +169,7 @@ func (r *Rounds[S]) work() time.Duration {
 	return r.speed.timeFor(r.openBytes + int64(float64(r.deferred)*r.speed.WriteBytes()))
 }
 
-func (r *Rounds[S]) lead() time.Duration { return r.leadFor(r.work()) }
+func (r *Rounds[S]) lead() time.Duration { return max(r.leadFor(r.work()), r.stretchedLead()) }
 
 // leadFor returns how long before the seal a main round with so much work begins.
 func (r *Rounds[S]) leadFor(work time.Duration) time.Duration {
@@ -282,6 +284,7 @@ func (r *Rounds[S]) nextPhase(now time.Duration) {
 		r.phase++
 	case Midway:
 		r.lastStartAt = r.startAt
+		r.stretch.least = r.stretchedLead()
 		r.phase, r.shards, r.taken, r.startAt, r.spread = Closing, len(r.queue), 0, now, 0
 		r.ended = false
 		if r.restingLead = r.needed(); r.closedEarly || r.overfull() {

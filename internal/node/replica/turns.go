@@ -24,10 +24,13 @@ const (
 	Incomplete
 )
 
+// incompleteEpochs have passed when a part is found Incomplete.
+const incompleteEpochs = 2
+
 // Turns are a node's, for one epoch. In the zero value all parts are Free.
 type Turns struct {
 	Of   map[wire.Fingerprint]Turn
-	Full bool // the Called ones leave no room
+	Full bool // the Called ones leave no room, here or at many other nodes
 }
 
 // SetTurns replaces the last turns. They must not be changed.
@@ -41,8 +44,8 @@ func (r *Replica) SetTurns(turns Turns) {
 // FreeWork returns that of the Free parts that wait for a batch.
 func (r *Replica) FreeWork() int { return r.parts.freeWork }
 
-// AppendBacklog appends the parts that are not answered, or the first so many in their order.
-func (r *Replica) AppendBacklog(to []wire.WaitingPart, senders Senders, most int) []wire.WaitingPart {
+// AppendBacklog appends the parts that are not answered, or the first so many in their order. The round has room for so much Free work.
+func (r *Replica) AppendBacklog(to []wire.WaitingPart, senders Senders, most, freeWork int) []wire.WaitingPart {
 	parts := slices.Clone(r.parts.waiting)
 	for _, b := range r.chain {
 		for _, w := range b.partWaiters {
@@ -57,6 +60,11 @@ func (r *Replica) AppendBacklog(to []wire.WaitingPart, senders Senders, most int
 			Work: uint16(WorkOf(p.Txn)), Places: uint16(1 + p.Txn.Size()/(MaxBatchBytes/wire.MaxParts)),
 		}
 		w.Here, w.Total = p.Txn.Signed()
+		if turn := r.parts.turns.Of[w.Fingerprint]; turn == Free && !r.crowdedOut(p) {
+			w.InRound, freeWork = freeWork > 0, freeWork-int(w.Work)
+		} else {
+			w.InRound = turn == Called
+		}
 		to = append(to, w)
 	}
 	return to
@@ -91,12 +99,14 @@ func (r *Replica) sitsOut(p *Part) bool {
 	case p.PassedBy != 0, p.turn == Called:
 		return false
 	case p.turn == Free:
-		return r.parts.turns.Full && !p.Txn.IsWrite
+		return r.crowdedOut(p)
 	case p.turn == Incomplete:
-		p.LastEpoch = cmp.Or(p.LastEpoch, r.epoch+partEpochs)
+		p.LastEpoch = cmp.Or(p.LastEpoch, r.epoch+partEpochs-incompleteEpochs)
 	}
 	return true
 }
+
+func (r *Replica) crowdedOut(free *Part) bool { return r.parts.turns.Full && !free.Txn.IsWrite }
 
 // A share is how much of a batch's room for parts some of them take.
 type share struct {

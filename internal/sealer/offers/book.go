@@ -11,6 +11,7 @@ package offers
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -33,6 +34,7 @@ type List struct {
 	*wire.Attestation
 	By      ledger.NodeBoot
 	verdict verdict
+	readyAt time.Duration // when it was heard or seconded, or last found no room in a round of checks
 }
 
 type verdict uint8
@@ -45,7 +47,7 @@ const (
 )
 
 // Hear takes an attestation from a node's current boot.
-func (b *Book) Hear(s *ledger.State, by ledger.NodeBoot, a *wire.Attestation) {
+func (b *Book) Hear(s *ledger.State, by ledger.NodeBoot, a *wire.Attestation, now time.Duration) {
 	// A new leader may have yet to apply the last seal.
 	if o := a.Offers; o == nil || o.Epoch <= s.Epoch || o.Epoch > s.Epoch+2 || len(o.List)+len(o.Failed) > wire.MaxParts {
 		return
@@ -60,7 +62,7 @@ func (b *Book) Hear(s *ledger.State, by ledger.NodeBoot, a *wire.Attestation) {
 	if lists == nil {
 		b.shards = append(b.shards, a.Shard)
 	}
-	next := &List{Attestation: a, By: by}
+	next := &List{Attestation: a, By: by, readyAt: now}
 	switch i := slices.IndexFunc(lists, func(l *List) bool { return l.By.Node == by.Node }); {
 	case i < 0:
 		b.heard[a.Shard] = append(lists, next)
@@ -69,6 +71,9 @@ func (b *Book) Hear(s *ledger.State, by ledger.NodeBoot, a *wire.Attestation) {
 		lists[i] = next
 	}
 }
+
+// Any reports whether some shard has offers.
+func (b *Book) Any() bool { return len(b.shards) > 0 }
 
 // HearHello notes that a node's boot is about to be replaced, after which its cuts no longer fit.
 // A Hello that replaces nothing must not count, or a backup could keep its shards from any transaction.
@@ -111,21 +116,27 @@ func (b *Book) primary(s *ledger.State, number uint32) *List {
 	return nil
 }
 
-// seconded reports whether another member has attested the same offers as l (T4).
-func (b *Book) seconded(s *ledger.State, l *List) bool {
-	return slices.ContainsFunc(b.heard[l.Shard], func(m *List) bool {
-		return m.By.Node != l.By.Node && m.agrees(l) && slices.Contains(s.Shard(l.Shard).Members, m.By.Node)
-	})
+// second returns the first attestation of the same offers as l by another member (T4), or nil.
+func (b *Book) second(s *ledger.State, l *List) (first *List) {
+	for _, m := range b.heard[l.Shard] {
+		if m.By.Node != l.By.Node && m.agrees(l) && slices.Contains(s.Shard(l.Shard).Members, m.By.Node) &&
+			(first == nil || m.readyAt < first.readyAt) {
+			first = m
+		}
+	}
+	return first
 }
 
 // Unchecked returns lists that would count in the next seal, if they were checked. It stops
 // once they have so many offers. They must then be passed to Misfits, and the result to Judge.
-func (b *Book) Unchecked(s *ledger.State, mostOffers int) (lists []*List, offers int) {
+func (b *Book) Unchecked(s *ledger.State, mostOffers int, now time.Duration) (lists []*List, offers int) {
 	for _, shard := range b.shards {
-		if offers >= mostOffers {
-			break
-		}
-		if l := b.primary(s, shard); l != nil && l.verdict == unchecked && len(l.Offers.List) > 0 && b.seconded(s, l) {
+		switch l := b.primary(s, shard); {
+		case l == nil || l.verdict != unchecked || len(l.Offers.List) == 0 || b.second(s, l) == nil:
+		case offers >= mostOffers:
+			l.readyAt = now
+		default:
+			l.readyAt = max(l.readyAt, b.second(s, l).readyAt)
 			l.verdict, lists, offers = checking, append(lists, l), offers+len(l.Offers.List)
 		}
 	}

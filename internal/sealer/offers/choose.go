@@ -2,6 +2,7 @@ package offers
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/curve"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -46,6 +47,7 @@ func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.
 	}
 	var offerings []offering
 	b.last.offers, b.last.unchecked = make(map[uint32][]wire.Offer, len(b.shards)), map[wire.Peer][]uint32{}
+	b.last.timely, b.last.readyAt = make(map[uint32]bool, len(b.shards)), map[wire.Peer]time.Duration{}
 	for i := range seal.Cuts {
 		cut := &seal.Cuts[i]
 		l := b.primary(s, cut.Shard)
@@ -55,6 +57,8 @@ func (b *Book) Choose(s *ledger.State, seal *ledger.Seal, granting func(*ledger.
 		b.noteFailed(l.Offers.Failed, seal.Epoch)
 		if l.verdict < good && len(l.Offers.List) > 0 {
 			b.last.unchecked[l.By.Node] = append(b.last.unchecked[l.By.Node], cut.Shard)
+		} else {
+			b.last.timely[cut.Shard], b.last.readyAt[l.By.Node] = true, max(b.last.readyAt[l.By.Node], l.readyAt)
 		}
 		if l.verdict != good {
 			continue

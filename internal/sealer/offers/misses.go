@@ -3,6 +3,7 @@ package offers
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
@@ -19,6 +20,8 @@ type record struct {
 	favoured map[wire.Fingerprint]favour // by the seal before
 	// unchecked has the shards of each primary whose offers had no verdict yet.
 	unchecked map[wire.Peer][]uint32
+	timely    map[uint32]bool             // its other shards, if they have a cut with parts
+	readyAt   map[wire.Peer]time.Duration // of the last of those
 }
 
 // A charge is against a node and not a shard. One that leads several could otherwise miss in each by turns.

@@ -109,10 +109,10 @@ func (d *desk) seal(parts string, spoil func(*round)) string {
 		spoil(&r)
 	}
 	for i := range texts {
-		d.Hear(&d.state, ledger.NodeBoot{Node: 1}, &r.primary[i])
-		d.Hear(&d.state, ledger.NodeBoot{Node: r.backer}, &r.backup[i])
+		d.Hear(&d.state, ledger.NodeBoot{Node: 1}, &r.primary[i], 0)
+		d.Hear(&d.state, ledger.NodeBoot{Node: r.backer}, &r.backup[i], 0)
 	}
-	lists, _ := d.Unchecked(&d.state, r.mostOffers)
+	lists, _ := d.Unchecked(&d.state, r.mostOffers, 0)
 	offers.Judge(lists, offers.Misfits(d.setup.Checker, lists, rand.NewChaCha8([32]byte{1})))
 	d.Choose(&d.state, &r.seal, func(s *ledger.Shard) bool { return r.granting && s.Shard == 1 })
 	d.state.Epoch++

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
@@ -15,6 +16,12 @@ import (
 // backlogSeals is for how many regular seals a backlog counts, so that one report may be late.
 const backlogSeals = 2
 
+// With more than one in crowdedPart of the nodes full, a quarter of the new transactions of four parts would lack one.
+const crowdedPart = 16
+
+// A round is to take fillPercent of the time until its seal, and to have at most mostGrowth times the work of the last.
+const fillPercent, mostGrowth = 85, 3
+
 type turns struct {
 	backlogs   map[wire.Peer]*backlog
 	incomplete map[wire.Fingerprint]bool // at the last regular seal
@@ -22,7 +29,9 @@ type turns struct {
 
 type backlog struct {
 	wire.Backlog
-	seals int // that it has counted for
+	seals           int // that it has counted for
+	heardAt         time.Duration
+	offered, timely int // the work of its round, and how much of that the last seal had
 }
 
 // A Call is one node's turns, and the sealer that is to pass them on.
@@ -47,33 +56,45 @@ type waitingPart struct {
 }
 
 // HearBacklog takes the backlog of a node's current boot, which may be nil. A node speaks only for the shards that it leads.
-func (b *Book) HearBacklog(s *ledger.State, from wire.Peer, m *wire.Backlog) {
+func (b *Book) HearBacklog(s *ledger.State, from wire.Peer, m *wire.Backlog, now time.Duration) {
 	if m == nil {
 		return
 	}
 	if b.backlogs == nil {
 		b.backlogs = map[wire.Peer]*backlog{}
 	}
-	own := &backlog{Backlog: *m}
+	own := &backlog{Backlog: *m, heardAt: now}
 	own.Parts = slices.DeleteFunc(slices.Clone(m.Parts), func(p wire.WaitingPart) bool {
 		shard := s.Shard(p.Shard)
-		return shard == nil || shard.Primary != from
+		return shard == nil || shard.Primary != from || b.last.took(p.Fingerprint) // The node may have yet to apply that seal.
 	})
 	b.backlogs[from] = own
 }
 
+func (r *record) took(f wire.Fingerprint) bool {
+	t := r.txns[f]
+	return t != nil && !t.dropped
+}
+
 // Calls follows Choose, and returns the turns of each node that the seal leaves with parts.
-func (b *Book) Calls(seal *ledger.Seal) (calls []*Call) {
+func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration) (calls []*Call) {
 	for _, own := range b.backlogs {
+		own.offered, own.timely = 0, 0
 		own.Parts = slices.DeleteFunc(own.Parts, func(p wire.WaitingPart) bool {
-			t := b.last.txns[p.Fingerprint]
-			return t != nil && !t.dropped || b.failed[p.Fingerprint] >= seal.Epoch // Only an offer can be doomed.
+			if p.InRound {
+				own.offered += int(p.Work)
+			}
+			if p.InRound && b.last.timely[p.Shard] {
+				own.timely += int(p.Work)
+			}
+			return b.last.took(p.Fingerprint) || b.failed[p.Fingerprint] >= seal.Epoch // Only an offer can be doomed.
 		})
 	}
 	if seal.Interim {
 		return nil
 	}
-	calls, waiters := b.gatherBacklogs(seal.Epoch)
+	nodes := len(b.backlogs)
+	calls, waiters := b.gatherBacklogs(seal.Epoch, dueAt)
 	before := b.incomplete
 	b.incomplete = map[wire.Fingerprint]bool{}
 	whole := slices.DeleteFunc(waiters, func(w *waiter) bool {
@@ -94,10 +115,19 @@ func (b *Book) Calls(seal *ledger.Seal) (calls []*Call) {
 			w.tell(func(c *Call) *[]wire.Fingerprint { return &c.Queued })
 		}
 	}
+	full := 0
+	for _, c := range calls {
+		if c.room <= 0 {
+			full++
+		}
+	}
+	for _, c := range calls {
+		c.Crowded = full > 1 && full*crowdedPart > nodes // One alone may lie.
+	}
 	return calls
 }
 
-func (b *Book) gatherBacklogs(epoch uint64) (calls []*Call, waiters []*waiter) {
+func (b *Book) gatherBacklogs(epoch uint64, dueAt time.Duration) (calls []*Call, waiters []*waiter) {
 	byName := map[wire.Fingerprint]*waiter{}
 	for _, node := range slices.Sorted(maps.Keys(b.backlogs)) {
 		own := b.backlogs[node]
@@ -107,7 +137,8 @@ func (b *Book) gatherBacklogs(epoch uint64) (calls []*Call, waiters []*waiter) {
 		if len(own.Parts) == 0 {
 			continue
 		}
-		call := &Call{own.Home, wire.Turns{Node: node, Epoch: epoch, Unchecked: b.last.unchecked[node]}, int(own.Room)}
+		timeFor, room := own.measure(b.last.readyAt[node], dueAt)
+		call := &Call{own.Home, wire.Turns{Node: node, Epoch: epoch, Unchecked: b.last.unchecked[node], TimeFor: uint32(timeFor)}, room}
 		calls = append(calls, call)
 		for i := range own.Parts {
 			p := &own.Parts[i]
@@ -120,6 +151,18 @@ func (b *Book) gatherBacklogs(epoch uint64) (calls []*Call, waiters []*waiter) {
 		}
 	}
 	return calls, waiters
+}
+
+// measure returns how much work the node's round had time for, if its last offers were ready then, and its room in the next.
+// The node learns how that round went only with the turns, too late to say so itself.
+func (b *backlog) measure(readyAt, dueAt time.Duration) (timeFor, room int) {
+	if timeFor = b.timely * fillPercent / 100; wire.LateRound(b.offered, b.timely) {
+		return timeFor, max(timeFor, int(b.LateRoom))
+	}
+	if lead := dueAt - b.heardAt; lead > 0 {
+		timeFor = int(min(float64(timeFor)*float64(lead)/float64(max(1, readyAt-b.heardAt)), float64(mostGrowth*b.timely)))
+	}
+	return timeFor, max(timeFor, int(b.Room))
 }
 
 // inOrder has the senders take turns, each with its favoured transactions and then its oldest.

@@ -37,24 +37,29 @@ func (s *storm) next() *txn {
 
 // run sends so many new transactions in each of some epochs, and returns how many were sealed meanwhile.
 func (s *storm) run(epochs, each int) (sealed int) {
-	const patienceEpochs = 5
 	before := len(s.taken)
 	for range epochs {
 		s.justAfterASeal()
 		for range each {
 			s.underWay = append(s.underWay, s.next())
 		}
-		s.underWay = slices.DeleteFunc(s.underWay, func(x *txn) bool { return x.epoch != 0 || s.epoch() > x.ID.Epoch+patienceEpochs })
-		for _, x := range s.underWay {
-			for _, shard := range s.current {
-				if part := x.Part(shard.Lo, shard.Hi); x.open[part.Before] == 0 {
-					s.submitPart(shard.Primary, x, part)
-				}
-			}
-		}
+		s.resend()
 		s.t.Logf("epoch %d: %d", s.epoch(), len(s.taken))
 	}
 	return len(s.taken) - before
+}
+
+// resend makes an attempt at each part that has none under way.
+func (s *storm) resend() {
+	const patienceEpochs = 5
+	s.underWay = slices.DeleteFunc(s.underWay, func(x *txn) bool { return x.epoch != 0 || s.epoch() > x.ID.Epoch+patienceEpochs })
+	for _, x := range s.underWay {
+		for _, shard := range s.current {
+			if part := x.Part(shard.Lo, shard.Hi); x.open[part.Before] == 0 {
+				s.submitPart(shard.Primary, x, part)
+			}
+		}
+	}
 }
 
 func TestT10TransactionsRecoverWhileTheLoadLasts(t *testing.T) {
@@ -77,6 +82,45 @@ func TestT10TransactionsRecoverWhileTheLoadLasts(t *testing.T) {
 				t.Errorf("%d transactions were sealed in %d epochs, want at least %d", got, judgedEpochs, want)
 			}
 		})
+	}
+}
+
+// The stalls lose half the epochs, whatever their work. The others have time for any.
+func TestT10TransactionsKeepUpBesideRepeatedStalls(t *testing.T) {
+	const load = 120
+	s, sealed := newStorm(t), 0
+	s.run(1, 12*load)
+	s.run(3, load)
+	s.Narrow = nil
+	for range 4 {
+		for _, p := range s.nodes {
+			p.BulkTime = s.interval
+		}
+		sealed = s.run(1, load)
+		for _, p := range s.nodes {
+			s.After(s.interval*3/4, func() { p.BulkTime = 0 })
+		}
+		sealed += s.run(3, load)
+	}
+	if want := 4 * load * 9 / 10; sealed < want {
+		t.Errorf("%d transactions were sealed in the last four epochs, want at least %d", sealed, want)
+	}
+}
+
+// The first shard is still applying the last seal as its round begins.
+func TestT10APartThatWasLeftOverIsInTheNextBatch(t *testing.T) {
+	c := scenario(t, apart)
+	sent, x, other := c.justAfterASeal(), c.crossTxn(), c.newTxn(putOp(lowKey+20))
+	c.submitTxn(other)
+	c.submitTxn(x, 2)
+	c.await("the seal", func() bool { return other.epoch != 0 })
+	c.nodes[0].BulkTime = c.interval * 88 / 100
+	c.Run(c.interval / 5)
+	c.nodes[0].BulkTime = 0
+	c.submitTxn(x, 0)
+	c.submitTxn(c.newTxn(putOp(lowKey + 20)))
+	if c.awaitAnswers(x, 2); x.epoch != sent+2 {
+		t.Errorf("it was whole after epoch %d, and got %+v", sent+1, x.answers)
 	}
 }
 
