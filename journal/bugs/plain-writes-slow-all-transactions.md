@@ -24,4 +24,22 @@ A key that several parts would write now counts as contested too, which often fo
 **What is left.** The first plain write to each key cannot be foreseen, and still costs an epoch. In the second half of each run,
 the last transaction of every epoch took two, where it had taken up to four. Real processes were not timed again.
 
+**Why no order can fix that.** Take transactions that all write one page of shard C, and each another key of shard A.
+
+1. A page's digest is a hash, so C's delta for each holds only if those before it are taken. To bear any losses, C would need a delta for every subset.
+2. A and C close their batches at about the same time, and offer once in an epoch. So C has chosen its order before it can know of a plain write that reaches A just before that.
+3. That write must be in this epoch's root, since no transaction may delay it, and no transaction of the epoch may then write its key.
+4. Let it hit the transaction that C has put first, on a key with no earlier plain write. All the others are dropped. In the next epoch the same can happen to whichever is first then.
+
+Nothing that the nodes have seen tells that transaction from the rest, so every order can lose one epoch for each such key. A fix has to give up one of the first three:
+
+| Way out | Price |
+|---|---|
+| Digests of pages that add up | A new commitment, and new proofs for every verifier |
+| A second round, in which shards compute the exact sum of what the leader has chosen | The seal would wait for shards, and a plain write that came between the rounds for the next epoch |
+| Hold the plain write back for an epoch, or let the transaction supersede it | Each breaks a promise to plain writes |
+| One more delta for each offer, for its page without it | Twice the curve work, and it bears only one loss on a page |
+
+None was built. Ranking inserts above updates would suit the test, whose untouched transactions have only new keys, but no load of updates.
+
 **Tests.** `TestPlainWritesDelayOnlyTheTransactionsThatShareTheirKeys` shows what is fixed. `TestTheFirstPlainWritesDelayNoOtherTransaction` tries other seeds, and is expected to fail.
