@@ -51,7 +51,11 @@ type departure struct {
 // flush sends the writes for which there is credit.
 func (w *writer) flush() {
 	departures, ended := w.board()
-	w.depart(departures)
+	departures, needless := dropNeedless(departures)
+	if w.depart(departures); len(needless) > 0 {
+		ended = append(ended, needless...)
+		w.wakeSoon() // Their credit is unused.
+	}
 	if len(ended) > 0 {
 		go w.finish(ended) // A slow callback must not hold up the other writes.
 	}

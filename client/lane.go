@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
@@ -21,8 +22,8 @@ const (
 var noCredit = verdict{outcome: Refused, reason: Overloaded, detail: "the node gave no credit for it in time"}
 
 // partsLane ends the name of a node's second lane, for the parts of transactions. Those may hold their
-// credit for epochs, so they have a stream of their own. The large ones have a third.
-const partsLane, largePartsLane = " parts", " large parts"
+// credit for epochs, so they have a stream of their own. The large ones have a third, and a spare one.
+const partsLane, largePartsLane, spareLane = " parts", " large parts", " spare"
 
 // A lane holds the writes that wait for one node. writer.mu guards it.
 type lane struct {
@@ -30,9 +31,11 @@ type lane struct {
 	stream    *stream // nil unless one is open or being opened
 	// fresh writes have had no attempt. The two queues take turns, so neither a backlog
 	// nor a shard that refuses everything can keep the other's writes waiting.
-	// Parts of transactions are all in again, where no node's rest parts them.
+	// Parts of transactions are all in again, where no node's rest parts them. They leave in one order
+	// for all nodes, which would otherwise fill their credit with parts of different transactions.
 	fresh, again queue
 	partBytes    int64 // of those
+	unordered    bool
 
 	restingBytes int64 // of refused writes, as of restedAt
 	restedAt     time.Duration
@@ -74,6 +77,7 @@ func (l *lane) add(p *pending, at time.Duration) {
 	if p.queuedAt = at; p.attempts == 0 && !p.isPart() {
 		l.fresh = append(l.fresh, p)
 	} else {
+		l.unordered = l.unordered || p.isPart() && len(l.again) > 0 && comparePlaces(p, l.again[len(l.again)-1]) < 0
 		l.again = append(l.again, p)
 	}
 }
@@ -144,6 +148,10 @@ func (l *lane) board(at time.Duration) (messages [][]*pending) {
 		room = l.stream.window()
 	}
 	room = min(room-l.stream.unansweredBytes-l.restingBytes, l.stream.stride.room())
+	if room > 0 && l.unordered {
+		slices.SortStableFunc(l.again, comparePlaces)
+		l.unordered = false
+	}
 	for lead := int64(0); room > 0 && l.waiting(); {
 		var message []*pending
 		for size := int64(0); room > 0 && l.waiting() && size < l.stream.messageBytes() && len(message) < maxMessageWrites; {

@@ -18,7 +18,9 @@ type transaction struct {
 	whole  wire.Txn // without its id
 	bare   wire.Txn // the same with all values withheld, so that each is hashed once for all parts
 	weight int64    // of the writer's room
-	large  [][]byte // a key of each large part, as it was first cut
+	// keys has one of each part, as it was first cut, and large those of the large parts.
+	keys, large [][]byte
+	passes      bool // by the spare lanes; it is settled before any part leaves
 
 	mu sync.Mutex
 	id wire.RequestID
@@ -62,7 +64,7 @@ func (w *writer) commit(s *submission, t *transaction) {
 	parts := p.divide(nil, w.client.router.Table())
 	for _, p := range parts {
 		t.weight += int64(p.Size()) + pendingOverheadBytes
-		if p.part.IsLarge() {
+		if t.keys = append(t.keys, p.Key); p.part.IsLarge() {
 			t.large = append(t.large, p.Key)
 		}
 	}
@@ -139,12 +141,39 @@ func (t *transaction) hasShardDown(routes *routing.Table) bool {
 	return slices.ContainsFunc(t.whole.Ops, func(op wire.Op) bool { return routes.Find(op.Key).Down(remote.Now()) })
 }
 
+func (t *transaction) wasRefused() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.failure.outcome == Refused
+}
+
 func (p *part) isNeedless() bool {
 	t := p.of
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.over && (t.delivered || !t.inquest.needs(&p.Txn))
 }
+
+// dropNeedless takes out the parts whose transactions have been refused elsewhere while they waited for credit.
+// They would hold that for epochs, and keep out the parts that other nodes are waiting for.
+func dropNeedless(departures []departure) (_ []departure, needless []*pending) {
+	for i, d := range departures {
+		if !d.writes[0].isPart() {
+			continue
+		}
+		departures[i].writes = slices.DeleteFunc(d.writes, func(p *pending) bool {
+			drop := p.part.of.wasRefused() && p.part.isNeedless()
+			if drop {
+				needless = append(needless, p)
+			}
+			return drop
+		})
+	}
+	return slices.DeleteFunc(departures, func(d departure) bool { return len(d.writes) == 0 }), needless
+}
+
+// comparePlaces puts parts in the order in which their transactions were released.
+func comparePlaces(a, b *pending) int { return cmp.Compare(a.place, b.place) }
 
 // recordPart is what record does for a part alone.
 func (p *pending) recordPart() {

@@ -33,7 +33,8 @@ type submission struct {
 // time: whichever took it from a lane or a flight.
 type pending struct {
 	wire.Write
-	part    *part // nil unless it is one of a transaction
+	part    *part  // nil unless it is one of a transaction
+	place   uint64 // of that transaction, among all that were released
 	from    *submission
 	index   int
 	invalid error
@@ -106,10 +107,12 @@ func (p *pending) laneIn(t *routing.Table) string {
 	switch {
 	case !p.isPart():
 		return p.target(t)
-	case p.part.IsLarge() || p.part.of.isLargeAt(p.target(t), t):
-		return p.target(t) + largePartsLane
+	case !p.part.IsLarge() && !p.part.of.isLargeAt(p.target(t), t):
+		return p.target(t) + partsLane
+	case p.part.of.passes:
+		return p.target(t) + spareLane
 	}
-	return p.target(t) + partsLane
+	return p.target(t) + largePartsLane
 }
 
 // decided reports whether the last attempt speaks for the request id, and so

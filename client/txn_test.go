@@ -14,7 +14,6 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/signing"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // answerParts checks each part as a primary would, and applies none.
@@ -333,13 +332,14 @@ func TestALargePartThatWaitsHoldsUpNoOtherLargeOne(t *testing.T) {
 		must(c.Commit(t.Context(), stranded))
 	})
 	<-came
-	var shown error
+	if got := must(c.Commit(t.Context(), stranded)); got.Reason != client.Overloaded {
+		t.Errorf("another for the same shards got %+v, want no credit", got)
+	}
 	if got := must(c.Commit(t.Context(), other)); got.Outcome != client.Sealed {
-		shown = fmt.Errorf("got %+v", got)
+		t.Errorf("got %+v", got)
 	}
 	close(over)
 	waiting.Wait()
-	known.Bug(t, "large-parts-wait-behind-large-ones", shown)
 }
 
 func TestTransactionsWaitUnsentForAShardThatIsDown(t *testing.T) {
@@ -411,5 +411,25 @@ func TestAnExpiredIDHoldsBackNoOtherTransaction(t *testing.T) {
 	}
 	if got := must(c.Commit(t.Context(), puts("b"))); got.Outcome != client.Sealed {
 		t.Errorf("got %+v", got)
+	}
+}
+
+// Each would hold the node's credit for epochs.
+func TestPartsThatWaitForCreditEndWithTheirTransactions(t *testing.T) {
+	t.Parallel()
+	f := newFake(t, nil)
+	f.setAll(faults{credit: 1, part: func(*wire.Txn) wire.Result { return refusal(wire.Forbidden) }})
+	var keys, fences []string
+	for key := 'a'; key <= 'z'; key++ {
+		keys, fences = append(keys, string(key)), append(fences, string(key))
+	}
+	f.place([]wire.Peer{1, 2, 3}, fences...)
+	if got := must(f.client(client.Options{}).Commit(t.Context(), puts(keys...))); got.Outcome != client.Refused || got.Reason != client.Forbidden {
+		t.Errorf("got %+v", got)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if sent := len(f.nodes[0].parts); sent == len(keys) {
+		t.Errorf("all %d parts were sent, though the first was refused for good", sent)
 	}
 }

@@ -58,14 +58,15 @@ type release struct {
 	*writer
 	routes      *routing.Table
 	at          time.Duration
-	added       map[string]int64 // bytes, to each lane
+	added       map[string]int64              // bytes, to each lane
+	suspects    map[string][]*routing.History // of each full lane
 	sent, ended []*pending
 }
 
 // releaseTxns routes the transactions that nothing holds up, and ends those that are to wait no longer.
 // With sweep, some may have been abandoned.
 func (w *writer) releaseTxns(routes *routing.Table, sweep bool) {
-	r := release{writer: w, routes: routes, at: remote.Now(), added: map[string]int64{}}
+	r := release{writer: w, routes: routes, at: remote.Now(), added: map[string]int64{}, suspects: map[string][]*routing.History{}}
 	w.mu.Lock()
 	// New ones are under no obstacle, and come last.
 	fresh := w.unsent[obstacle{}]
@@ -104,10 +105,11 @@ func (r *release) leaves(t unsentTxn, behind obstacle) bool {
 	}
 	switch o, options := r.obstacleOf(t), &r.client.options; {
 	case o == obstacle{}:
+		r.released++
 		for _, p := range t.parts {
 			r.added[p.laneIn(r.routes)] += int64(p.Size())
 			p.route.NoteTransaction(r.at)
-			p.startedAt, r.sent = r.at, append(r.sent, p)
+			p.startedAt, p.place, r.sent = r.at, r.released, append(r.sent, p)
 		}
 	case o.shard != nil && r.at-t.since > options.WritePatience:
 		why := o.shard.LastCause()
@@ -128,6 +130,7 @@ func (r *release) obstacleOf(t unsentTxn) obstacle {
 			return obstacle{shard: h}
 		}
 	}
+	r.chooseLanes(t)
 	for _, p := range t.parts {
 		if name := p.laneIn(r.routes); r.added[name] >= r.lanes[name].partRoom() {
 			return obstacle{lane: name}

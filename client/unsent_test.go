@@ -2,6 +2,7 @@ package client
 
 import (
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,5 +22,20 @@ func TestAllPartsOfATransactionCrossANarrowLinkAtOnce(t *testing.T) {
 	}
 	if departures, _ := w.board(); len(departures) != 2*parts {
 		t.Errorf("%d messages left, want one for each of %d parts", len(departures), 2*parts)
+	}
+}
+
+// After an outage, each node's parts come back to its lane in another order, and their credit is for only some.
+func TestEveryNodeGetsThePartsOfTheSameTransactionsFirst(t *testing.T) {
+	l := &lane{stream: &stream{conn: io.Discard, credit: 1}}
+	for _, place := range []uint64{3, 1, 4, 2} {
+		l.add(&pending{part: new(part), place: place}, 0)
+	}
+	var got []uint64
+	for l.waiting() {
+		got = append(got, l.board(0)[0][0].place)
+	}
+	if !slices.IsSorted(got) {
+		t.Errorf("they left in the order %v", got)
 	}
 }

@@ -43,11 +43,12 @@ type writer struct {
 	// Only the appeal that is under way changes disputeUntil.
 	disputeUntil atomic.Int64
 
-	mu      sync.Mutex
-	lanes   map[string]*lane // by name
-	retries []retry
-	unsent  map[obstacle][]unsentTxn // oldest first
-	held    map[*decision]bool
+	mu       sync.Mutex
+	lanes    map[string]*lane // by name
+	retries  []retry
+	unsent   map[obstacle][]unsentTxn // oldest first
+	released uint64                   // transactions
+	held     map[*decision]bool
 	// Writes last left at flushedAt, and may leave again at flushAt.
 	flushedAt, flushAt time.Duration
 	hadCompany         bool // several left then
@@ -176,7 +177,8 @@ func (w *writer) abandoned(p *pending) bool {
 func (w *writer) lane(name string) *lane {
 	l := w.lanes[name]
 	if l == nil {
-		l = &lane{name: name, url: strings.TrimSuffix(strings.TrimSuffix(name, largePartsLane), partsLane)}
+		url, _, _ := strings.Cut(name, " ")
+		l = &lane{name: name, url: url}
 		w.lanes[name] = l
 	}
 	return l
@@ -345,7 +347,7 @@ func (w *writer) watch() {
 	}
 	open := func(l *lane) bool { return l != nil && l.stream != nil && l.stream.open() }
 	listening := func(url string) bool {
-		return open(w.lanes[url]) || open(w.lanes[url+partsLane]) || open(w.lanes[url+largePartsLane])
+		return open(w.lanes[url]) || open(w.lanes[url+partsLane]) || open(w.lanes[url+largePartsLane]) || open(w.lanes[url+spareLane])
 	}
 	ask := oldest != nil && (w.newMap > t.Version || remote.Now()-since > overdueAfter || !slices.ContainsFunc(oldest.Backups, listening))
 	w.mu.Unlock()

@@ -12,6 +12,6 @@ The TypeScript client shares credit in the same way, and holds nothing back for 
 
 **Fix.** Parts of 16 KiB or more take their turns apart: on a stream of their own in Go, in their own queue and requests in TypeScript, and with their own account and share of a batch at the node.
 In Go, a transaction's small parts go with a large one that it has for the same node.
-Large transactions still wait for other large ones, since the node must hold each in memory. Giving back a waiting part's credit would end that bound, and was not tried.
+Other large transactions [pass them on a spare lane](large-parts-wait-behind-large-ones.md).
 
 **Tests.** `TestALargePartThatWaitsHoldsUpNoOtherTransaction` on the Go client's fakes, and "large transactions that wait hold up no small one" in TypeScript.

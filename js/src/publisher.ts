@@ -18,6 +18,7 @@ import { Client, NoAnswerError, RefusedError, StaleRootError, VerificationError 
 import { keptAt } from "./history.js";
 import { Inquest } from "./inquest.js";
 import { type Ending, type Item, Lanes } from "./lanes.js";
+import { type Large, LargeTurns } from "./large.js";
 import { Line } from "./line.js";
 import { type Kinds, parseList, parseOptions } from "./options.js";
 import { decides, lookupFailed, newAgent, type Path, Routes, type Verdict } from "./primaries.js";
@@ -96,6 +97,7 @@ const TRANSACTION: Kinds<Transaction> = { writes: "array", checks: "array", retr
 
 /** A transaction that is under way. Each of its operations is retried as a write is, and they share one id and their doubt. */
 interface Commit {
+  large: Large | undefined;
   operations: Operation[];
   pending: Pending[];
   /** The operations that will have no further attempt. Once there is one, the others would wait for it in vain. */
@@ -171,7 +173,13 @@ const PASSES: unknown[] = ["overloaded", "rate_limited", "conflict", "not_primar
 /** The reasons that an honest node would give again. */
 const OBJECTIONS: unknown[] = ["forbidden", "bad_input"];
 
-const classOf = (partBytes: number) => (partBytes < LARGE_PART_BYTES ? "small" : "large");
+const isLarge = (partBytes: number) => partBytes >= LARGE_PART_BYTES;
+
+function lanesOf(statement: Statement, commit: Commit | undefined) {
+  if (!commit) return "writes";
+  if (!isLarge(sizeOf(statement))) return "small";
+  return commit.large?.passes ? "spare" : "large";
+}
 
 function resultOf({ statement, inDoubt, last }: Pending): WriteResult {
   const outcome = decides(last) ? last.outcome : inDoubt ? "unknown" : "refused";
@@ -214,10 +222,11 @@ export class Publisher {
   private routes: Promise<Routes | undefined> | undefined;
   private lastRoutes: Routes | undefined;
   private readonly closing = new AbortController();
-  private readonly txns = { small: new Line(TXNS_AT_ONCE), large: new Line(TXNS_AT_ONCE) };
+  private readonly smallTurns = new Line(TXNS_AT_ONCE);
+  private readonly largeTurns: LargeTurns;
   private readonly keptTurns = new Turns(this.closing.signal);
   private readonly epochs: Epochs;
-  private readonly lanes: Record<"writes" | "small" | "large", Lanes>;
+  private readonly lanes: Record<"writes" | "small" | "large" | "spare", Lanes>;
   /** When the next appeal may start. */
   private appealAt = 0;
   /**
@@ -236,7 +245,8 @@ export class Publisher {
     setMaxListeners(0, this.closing.signal);
     this.epochs = new Epochs(client, this.closing.signal);
     const lanesTo = (path: Path) => new Lanes(path, agent, signer, this.closing.signal);
-    this.lanes = { writes: lanesTo("writes"), small: lanesTo("txns"), large: lanesTo("txns") };
+    this.lanes = { writes: lanesTo("writes"), small: lanesTo("txns"), large: lanesTo("txns"), spare: lanesTo("txns") };
+    this.largeTurns = new LargeTurns(TXN_BYTES_AT_ONCE, patienceMs, this.closing.signal);
   }
 
   /** Takes the parsed client.json that `shardroot issue` wrote. It sends no request. */
@@ -296,16 +306,28 @@ export class Publisher {
     const operations = operationsOf(written.map((p) => p.statement), parseList("the checks", checks));
     const shared = pendingOf({ key: (operations[0] as Operation).key, delete: true, retryOf });
     await this.ready();
-    const parts = new Set(partsOf(operations, await (this.routes ??= this.fetchRoutes())));
-    const sizes = [...parts].map((part) => sizeOf({ ...shared.statement, part }));
-    const line = this.txns[classOf(Math.max(...sizes))];
-    line.fit = Math.ceil(TXN_BYTES_AT_ONCE / sizes.reduce((total, bytes) => total + bytes));
-    await line.enter(this.closing.signal);
+    const routes = await (this.routes ??= this.fetchRoutes());
+    const parts = [...new Set(partsOf(operations, routes))];
+    const sizes = parts.map((part) => sizeOf({ ...shared.statement, part }));
+    const [bytes, shards] = [sizes.reduce((total, size) => total + size), parts.map(({ first }) => routes?.shardOf((operations[first] as Operation).key))];
+    const partners = shards.filter((_, i) => sizes.some((size, other) => other !== i && isLarge(size)));
+    const large: Large | undefined = sizes.some(isLarge) ? { bytes, shards, partners, failures: new Map() } : undefined;
+    if (large) {
+      const refusal = await this.largeTurns.enter(large);
+      if (refusal) {
+        if (!shared.left) renew(shared, this.epochs.signed);
+        return resultOf({ ...shared, last: refusal });
+      }
+    } else {
+      this.smallTurns.fit = Math.ceil(TXN_BYTES_AT_ONCE / bytes);
+      await this.smallTurns.enter(this.closing.signal);
+    }
     return resultOf(await new Promise<Pending>((decide, reject) => {
-      const commit: Commit = { operations, pending: operations.map(() => ({ ...shared })), finished: [], inquest: new Inquest(operations, shared.left), decide };
+      const commit: Commit = { operations, pending: operations.map(() => ({ ...shared })), finished: [], inquest: new Inquest(operations, shared.left), decide, large };
       commit.makeRoom = () => {
         commit.makeRoom = undefined;
-        line.leave();
+        if (large) this.largeTurns.leave(large);
+        else this.smallTurns.leave();
       };
       this.persist(commit.pending, commit).finally(() => commit.makeRoom?.()).then(async () => {
         const givenUp = commit.finished.filter((p) => !decides(p.last));
@@ -359,7 +381,9 @@ export class Publisher {
     };
     const ended = (some: Pending[]) => {
       const waited = performance.now() - started;
-      if (some.length > 0) commit?.makeRoom?.();
+      // The nodes hold the other parts of a large one until it ends.
+      if (some.some((p) => !commit?.large || decides(p.last))) commit?.makeRoom?.();
+      if (commit) this.noteFailures(commit, some);
       if (commit && some.some((p) => p.inDoubt)) for (const p of writes) p.inDoubt = true;
       for (const p of some) {
         p.excusedMs = Math.min(p.excusedMs, waited);
@@ -405,6 +429,16 @@ export class Publisher {
       if (due.some((p) => p.last.reason === "conflict")) pause = Math.max(pause, MAX_PAUSE_MS / 2);
       if (!this.closing.signal.aborted) await sleep(pause * (0.5 + Math.random()));
     }
+  }
+
+  private noteFailures({ large, operations, pending }: Commit, ended: Pending[]): void {
+    if (!large) return;
+    for (const p of ended) {
+      const shard = this.lastRoutes?.shardOf((operations[pending.indexOf(p)] as Operation).key);
+      if (MOVED.includes(p.last.reason)) large.failures.set(shard, p.last);
+      else large.failures.delete(shard);
+    }
+    this.largeTurns.review();
   }
 
   /** Appeals a write that is about to fail, or the transaction of such an operation, unless it is too soon for another appeal. */
@@ -473,7 +507,7 @@ export class Publisher {
     }
     for (const [url, all] of byPrimary) {
       for (const [name, lanes] of Object.entries(this.lanes)) {
-        const some = all.filter(({ statement }) => name === (commit ? classOf(sizeOf(statement)) : "writes"));
+        const some = all.filter(({ statement }) => name === lanesOf(statement, commit));
         if (some.length > 0) lanes.send(url, some, (endings) => void hear(endings));
       }
     }

@@ -52,11 +52,12 @@ test("a bad transaction is rejected before anything is sent", async (t) => {
   assert.equal(requests, 0);
 });
 
-/** Serves two shards, whose primaries give one verdict for each attempt and repeat the last. */
+/** Serves two shards, whose primaries give one verdict for each attempt and repeat the last, or ask a function. */
 async function twoShards(t, lower, upper, epochs) {
   const [log, ids] = [new TestLog().seal(epochs), new Set()];
-  const primaries = await Promise.all([lower, upper].map((script) => servePrimary(t, ({ epoch, nonce }) => {
+  const primaries = await Promise.all([lower, upper].map((script) => servePrimary(t, ({ epoch, nonce, count }) => {
     ids.add(epoch.toString(16).padStart(16, "0") + nonce);
+    if (typeof script === "function") return script(count);
     return script.length > 1 ? script.shift() : script[0];
   })));
   const seed = await serve((url) => (url.pathname !== "/v1/map" ? log.answer(url) : { body: {
@@ -135,6 +136,25 @@ test("large transactions that wait hold up no small one", async (t) => {
   release();
   await Promise.all(large);
   assert.equal(small?.outcome, "sealed");
+});
+
+test("large transactions that wait for a dead shard hold up no other large one", { concurrency: true }, async (t) => {
+  await Promise.all(["silent", "refusing"].map((fault) => t.test(fault, async (t) => {
+    const never = new Promise(() => undefined);
+    let [stranding, held] = [true, 0];
+    // It has credit for eight parts.
+    const lower = (count) => ((held += count) > 8 || stranding ? never : { outcome: "sealed", epoch: 1 });
+    const { config } = await twoShards(t, lower, [fault === "silent" ? never : { outcome: "refused", reason: "no_quorum" }], 2);
+    const [publisher, value] = [await publisherOf(t, config), new Uint8Array(2 ** 20)];
+    const stranded = Array.from({ length: 12 }, () => publisher.commit({ writes: [{ key: "a", value }, ...puts("z")] }));
+    while (held < 4) await sleep(50);
+    await sleep(1000);
+    stranding = false;
+    const other = await Promise.race([publisher.commit({ writes: [{ key: "b", value }] }), sleep(15_000, undefined, { ref: false })]);
+    publisher.close();
+    await Promise.allSettled(stranded);
+    assert.equal(other?.outcome, "sealed");
+  })));
 });
 
 test("on a real cluster", async (t) => {

@@ -49,6 +49,9 @@ func (t *trouble) NoteWorking() {
 	}
 }
 
+// Failing reports whether the last attempt at the shard got nowhere.
+func (t *trouble) Failing() bool { return t.since.Load() != 0 }
+
 // Down reports whether attempts at the shard keep failing, and none has lately got anywhere.
 func (t *trouble) Down(at time.Duration) bool {
 	since, last := time.Duration(t.since.Load()), time.Duration(t.lastAt.Load())
