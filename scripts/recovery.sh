@@ -72,6 +72,7 @@ finish() {
 	local pid status=0
 	for pid in "${senders[@]}"; do wait "$pid" || status=1; done
 	senders=()
+	jq -c '.evidence[]?' "$work"/*.jsonl >&2
 	return $status
 }
 
