@@ -11,12 +11,13 @@
 # A cell passes if, from 60 to 80 s after its trigger has ended, 99% of the requests meet their
 # limits and no shard fails over. No node may be banned, and no answer wrong, at any time. On a
 # machine too noisy to time reads, KINDS=acks leaves out their limits, but not their refusals.
+# If no rate from FROM up keeps the limits there, raise PEAK_LATE_PERCENT. That only makes the loads heavier.
 #
 # PROGRAM, NODES, SHARDS, MEMORY and PORT choose the cluster. KEEP names a folder for the reports and
 # logs. A restart finds the file cache cold unless TMPDIR is in memory.
 set -euo pipefail
 : "${TRIGGERS:=restart burst pause loss leader}" "${REPEATS:=1}" "${KINDS:=acks reads old_reads ranges}"
-: "${NODES:=10}" "${SHARDS:=256}" "${MEMORY:=768MiB}" "${PORT:=7400}" "${FROM:=2000}"
+: "${NODES:=10}" "${SHARDS:=256}" "${MEMORY:=768MiB}" "${PORT:=7400}" "${FROM:=2000}" "${PEAK_LATE_PERCENT:=1}"
 warm_up=15 grace=60 judged=20 records=$((SHARDS * 200))
 
 work=$(mktemp -d)
@@ -109,7 +110,7 @@ measure_peak() {
 		finish
 		late=$(cat "$work"/peak-*.jsonl | late_percent)
 		echo "$1 at $rate a second: $late% late" >&2
-		if jq -en "$late <= 1" >/dev/null; then peak=$rate misses=0; else misses=$((misses + 1)); fi
+		if jq -en "$late <= $PEAK_LATE_PERCENT" >/dev/null; then peak=$rate misses=0; else misses=$((misses + 1)); fi
 	done
 	stop
 	((peak > 0)) || { echo "no rate keeps the limits; lower FROM" >&2 && exit 2; }

@@ -119,6 +119,7 @@ func (r *runner) scan(ctx context.Context, op *Op, options []client.ReadOption) 
 			return nil, err
 		}
 		r.ledger.sawSegment(segment)
+		question.HideVersions = segment.Question.HideVersions
 		root, epoch, proofs = segment.Root, segment.Epoch, append(proofs, segment.Proof)
 	}
 	return func() *Evidence {
