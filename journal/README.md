@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (21)
+## Bugs: open (19)
 
 ### Wrong answer
 
@@ -29,12 +29,10 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [At the full size, a hot shard's first mirrors and its splits delay the writes of other shards](bugs/hot-shard-delays-other-writes.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [A hot shard that is read at many epochs is not steady](bugs/hot-shard-unsteady-over-epochs.md)
-- [Large transactions wait behind their client's large ones for a dead shard](bugs/large-parts-wait-behind-large-ones.md)
 - [While no sealer is up, the last epochs may not be provable](bugs/last-epochs-need-a-sealer.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
-- [After a restart or a burst, transactions failed for as long as the load lasted](bugs/transactions-collapse-at-full-size.md)
 - [In Node.js, unanswered lookups of one seed's name keep a publisher from the other seeds](bugs/ts-lookups-queue-behind-a-dead-name.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
@@ -53,7 +51,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (548)
+## Bugs: fixed (550)
 
 ### Lost data
 
@@ -447,6 +445,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While every store lags, an epoch that is a few seals old is provable nowhere](bugs/lagging-stores-hide-recent-epochs.md)
 - [`revoke --file` takes minutes over a file of 2,100 certificates, and then revokes none, at every try](bugs/large-bundle-is-never-revoked.md)
 - [Large transactions that wait for a dead shard hold up their client's other transactions](bugs/large-parts-hold-up-other-transactions.md)
+- [Large transactions wait behind their client's large ones for a dead shard](bugs/large-parts-wait-behind-large-ones.md)
 - [After an outage of 10 s, a Go publisher of large values stays at one write for each node and epoch](bugs/large-values-crawl-after-an-outage.md)
 - [A last copy on a full disk was not copied](bugs/last-copy-on-a-full-disk-waits.md)
 - [Retiring every seed by the manual left all configs unable to find the registry](bugs/last-seed-is-removed.md)
@@ -574,6 +573,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A dead node's replica was not made anew if the node first chosen for it could not copy](bugs/stuck-learner-blocks-rescue.md)
 - [A primary that ran only now and then kept its shards while the budget of failovers was spent](bugs/stuttering-primary-keeps-its-shards.md)
 - [Two processes could be given one address, spelt in two ways](bugs/taken-address-in-another-case.md)
+- [After a restart or a burst, transactions failed for as long as the load lasted](bugs/transactions-collapse-at-full-size.md)
 - [Transactions overdrew a publisher's rate by minutes' worth at once](bugs/transactions-pass-the-rate.md)
 - [`deleteRange` rejected as if it had sent nothing, after deleting records](bugs/ts-delete-range-rejects-after-deleting.md)
 - [An unsigned log size held a witnessed TypeScript read for 30 s](bugs/ts-false-size-stalls-witnessed-read.md)
@@ -718,6 +718,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The read path](read-path.md)
 - [Serving reads after a restart while no sealer is up](reads-without-sealers.md)
 - [Moving replicas](rebalancing.md)
+- [Whether service comes back while the load lasts](recovery-benchmark.md)
 - [A replica's recovery as a package](recovery-package.md)
 - [Coming back under load](recovery-under-load.md)
 - [Repair](repair.md)
