@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -92,10 +93,11 @@ func TestALiarThatAloneIsInReachMakesNoWatchSkip(t *testing.T) {
 		code             httpwire.Code
 		addresses, seeds int
 	}{
-		"it calls the epoch gone":  {httpwire.OutsideWindow, 1, 4},
-		"it says that all lack it": {httpwire.NotHeld, 1, 4},
-		"it has two addresses":     {httpwire.OutsideWindow, 2, 3},
-		"it is the only seed":      {httpwire.OutsideWindow, 1, 1},
+		"it calls the epoch gone":   {httpwire.OutsideWindow, 1, 4},
+		"it says that all lack it":  {httpwire.NotHeld, 1, 4},
+		"it has two addresses":      {httpwire.OutsideWindow, 2, 3},
+		"it is the only seed":       {httpwire.OutsideWindow, 1, 1},
+		"it makes up a second node": {httpwire.OutsideWindow, 2, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -107,13 +109,19 @@ func TestALiarThatAloneIsInReachMakesNoWatchSkip(t *testing.T) {
 			for _, n := range f.nodes[test.addresses:] {
 				n.kill()
 			}
-			for range 2 {
+			var skipped error
+			for try := 0; try < 2 && skipped == nil; try++ {
 				for range 4 {
 					f.put(map[string]string{"apple": "red"})
 				}
 				if update, err := w.Next(t.Context()); err == nil {
-					t.Fatalf("it went from epoch %d to %d", update.Since, update.Signed.Epoch)
+					skipped = fmt.Errorf("it went from epoch %d to %d", update.Since, update.Signed.Epoch)
 				}
+			}
+			if test.addresses > test.seeds {
+				known.Bug(t, "lone-liar-makes-a-watch-skip", skipped)
+			} else if skipped != nil {
+				t.Error(skipped)
 			}
 		})
 	}

@@ -1,5 +1,5 @@
-# A liar that was the only node in reach could make a watch skip epochs
-State: fixed
+# A liar that is a config's only seed or front can make a watch skip epochs
+State: open
 Kind: broken promise
 Found by: the authors, by reading
 
@@ -10,7 +10,9 @@ One node could also choose how far the watch went when the others only lacked th
 
 **Fix.** In Go and TypeScript, two of the config's seeds must say that they lack the epoch. A watch goes further than one epoch only if two say `outside_window`.
 A node that forwards a read says `outside_window` only if every holder does, and names only the very next epoch.
-A config with one seed or a front has no second source that a liar could not have made up, so what it names is still believed. The manual says so.
+
+**What is open.** A config with one seed or a front has no second source that a liar could not have made up, so what it names is still believed. `skipped` tells of it.
+Ending that needs the sealers to sign which epochs are kept, or a watch that never passes a gap. Neither was built.
 
 **Tests.** `TestALiarThatAloneIsInReachMakesNoWatchSkip`, `TestTwoSeedsTakeAWatchOverAGapAndOneCannotWidenIt`, `TestForwardingCallsAnEpochGoneOnlyIfEveryHolderDoes`, and the lone liar's case in `js/test/watch.test.js`.
 
