@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (19)
+## Bugs: open (20)
 
 ### Wrong answer
 
@@ -30,6 +30,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [A hot shard that is read at many epochs is not steady](bugs/hot-shard-unsteady-over-epochs.md)
 - [While no sealer is up, the last epochs may not be provable](bugs/last-epochs-need-a-sealer.md)
+- [A liar that is a config's only seed or front can make a watch skip epochs](bugs/lone-liar-makes-a-watch-skip.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
@@ -51,7 +52,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (550)
+## Bugs: fixed (549)
 
 ### Lost data
 
@@ -455,7 +456,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A late retry of a failed condition ends unknown](bugs/late-retry-of-failed-condition-is-unknown.md)
 - [A leader gave way on a complaint about a partition that had ended](bugs/leader-gives-way-on-a-stale-complaint.md)
 - [`get --keys-from` drops U+FEFF from the start of any key, and proves another key absent](bugs/listed-key-loses-its-mark.md)
-- [A liar that was the only node in reach could make a watch skip epochs](bugs/lone-liar-makes-a-watch-skip.md)
 - [A spare number whose slice of the opening key is lost keeps a full shard from ever splitting](bugs/lost-spare-slice-stops-splits.md)
 - [Two rivals who published the same release could both exit with 7, and publish nothing](bugs/manifest-rivals-both-lose.md)
 - [`get --keys-from` with `--node` overloads a small idle node by itself, and fails](bugs/many-keys-overload-an-idle-node.md)
