@@ -34,6 +34,7 @@ type appeal struct {
 	offered             bool
 	endEpoch, lastEpoch uint64
 
+	needless bool   // the primary had offered it before it came
 	reviewed uint64 // the last epoch in which it was looked for
 	trial
 }
@@ -145,7 +146,7 @@ func (n *Node) holdAppeal(s *shard, a *appeal, busy wire.Reason) (taken bool) {
 		a.ticket.Request.(*request).refuse(int(a.ticket.Index), reason)
 		return false
 	}
-	a.endEpoch = n.epoch + 2*n.config.Settings.JudgedLag()
+	a.endEpoch, a.needless = n.epoch+2*n.config.Settings.JudgedLag(), s.bypass.wasOffered(a.part.ID)
 	n.appeals.held = append(n.appeals.held, a)
 	return true
 }

@@ -33,7 +33,26 @@ type bypass struct {
 	keys      []string
 	takers    int
 	lastTaker wire.RequestID
+	// offers has the parts of the batches since offersAt, and those of the maxBypassStep before. It is kept only while appeals count.
+	offers   [2]map[wire.RequestID]bool
+	offersAt time.Duration
 }
+
+func (b *bypass) noteOffers(parts []wire.Txn, now time.Duration) {
+	if b.left(now) == 0 {
+		clear(b.offers[:])
+		return
+	}
+	if b.offers[0] == nil || now-b.offersAt > maxBypassStep {
+		b.offers[0], b.offers[1], b.offersAt = map[wire.RequestID]bool{}, b.offers[0], now
+	}
+	for i := range parts {
+		b.offers[0][parts[i].ID] = true
+	}
+}
+
+// wasOffered reports whether the primary has lately offered a part, which then waits only for another shard.
+func (b *bypass) wasOffered(id wire.RequestID) bool { return b.offers[0][id] || b.offers[1][id] }
 
 // noteTakers looks for a transaction that has one of the keys.
 func (b *bypass) noteTakers(parts []wire.Txn) {
@@ -48,6 +67,7 @@ func (b *bypass) left(now time.Duration) time.Duration { return max(0, b.sum-(no
 // noteService looks at a batch of s that has just been computed.
 func (n *Node) noteService(s *shard, batch *replica.Batch) {
 	b := &s.bypass
+	b.noteOffers(batch.Body.Parts(), n.env.Now())
 	if len(b.keys) > 0 && n.env.Now()-b.at < maxBypassStep {
 		b.noteTakers(batch.Body.Parts())
 	}
@@ -64,7 +84,7 @@ func (n *Node) noteService(s *shard, batch *replica.Batch) {
 // noteBypass counts an appeal that has ended, if this node passed it on and it was decided. One that
 // gave the primary little time does not count while its publisher's other writes are sealed.
 func (n *Node) noteBypass(s *shard, a *appeal, result wire.Result) {
-	if result.Epoch == 0 || a.shard != s || a.firstEpoch == 0 || a.generation != s.State().Generation {
+	if result.Epoch == 0 || a.needless || a.shard != s || a.firstEpoch == 0 || a.generation != s.State().Generation {
 		return
 	}
 	b, now := &s.bypass, n.env.Now()

@@ -86,6 +86,24 @@ func TestAppealsForABusyKeyMoveNoShard(t *testing.T) {
 	}
 }
 
+// The other shard gets each part only with the appeal, as when its key is busy.
+func TestAppealsOfPartsThatAPrimaryHasOfferedDoNotCountAgainstIt(t *testing.T) {
+	l := usualEpochs(oneShard)
+	l.shards = 2
+	c := scenario(t, l)
+	generation := c.current[0].Generation
+	for range 12 {
+		x := c.crossTxn()
+		c.submitTxn(x, c.current[1].Shard)
+		c.Run(10 * time.Second)
+		c.appealTxn(x)
+		c.seals(2)
+	}
+	if c.current[0].Generation != generation {
+		t.Errorf("the shard has moved\n%s", c.describe())
+	}
+}
+
 func TestANewLeadingSealerRemembersACensor(t *testing.T) {
 	c := scenario(t, oneShard)
 	c.censor(1)
