@@ -7,6 +7,9 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bn254/fr"
 )
 
+// reportsAtOnce bounds the scratch memory of a check, which takes a few kilobytes for each.
+const reportsAtOnce = 2048
+
 // CheckReports returns, in ascending order, the indexes of the reports whose tag
 // or P's do not fit their data and shard number (condition 8). The senders must
 // be unable to predict random. It says nothing of who sent a report, or when.
@@ -30,7 +33,9 @@ func (c *Checker) CheckReports(shards []uint32, reports []Report, random *rand.C
 			bisect(some[len(some)/2:])
 		}
 	}
-	bisect(suspects)
+	for some := range slices.Chunk(suspects, reportsAtOnce) {
+		bisect(some)
+	}
 	slices.Sort(bad)
 	return bad
 }

@@ -165,6 +165,18 @@ func TestCondition8ReportsStayInTheirOwnSlots(t *testing.T) {
 	}
 }
 
+func TestCondition8HoldsForEachOfThousandsOfReports(t *testing.T) {
+	r := newRegistry(t, committest.Small())
+	shards, reports := slices.Repeat(r.shards, 200), slices.Repeat(r.reports, 200)
+	want := []int{2047, 2048, len(reports) - 1}
+	for _, i := range want {
+		reports[i] = added(reports[i], r.Params.SlotBase(0, 0))
+	}
+	if got := r.Checker.CheckReports(shards, reports, newRandom(5)); !slices.Equal(got, want) {
+		t.Errorf("refused %v, want %v", got, want)
+	}
+}
+
 func TestCondition8ShardsCannotCoverForEachOther(t *testing.T) {
 	r := newRegistry(t, committest.Small())
 	x := r.Params.SlotBase(0, 0)
