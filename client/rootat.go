@@ -25,7 +25,7 @@ const (
 // RootAt returns the root that was the latest at a time, by the times in the signed roots. Pass its epoch to AtEpoch.
 // It takes about twenty requests. For a time that no later root has passed yet, it waits a few seconds, and then
 // returns ErrFutureEpoch. For one before the registry's first root it returns ErrOutsideWindow, and for one that the
-// sealers' clocks have run through twice, ErrAmbiguousTime.
+// sealers' clocks have run through twice or jumped over, ErrAmbiguousTime.
 func (c *Client) RootAt(ctx context.Context, at time.Time) (*verify.SignedRoot, error) {
 	latest, err := c.Root(ctx)
 	for began := time.Now(); err == nil && !latest.Time.After(at); latest, err = c.Root(ctx, MinEpoch(latest.Epoch+1)) {
@@ -106,8 +106,20 @@ func searchRoots(at time.Time, latest *verify.SignedRoot, steps [][]uint64, fetc
 		return nil, s.err
 	} else if len(found) == 0 {
 		return nil, fmt.Errorf("%w: the registry's first root is of %s", ErrOutsideWindow, s.seen[0].Time.Format(time.RFC3339))
+	} else if len(found) == 1 && s.mayBeJump(found[0]) {
+		return nil, fmt.Errorf("%w: it may lie in their jump after epoch %d", ErrAmbiguousTime, found[0].before.Epoch)
 	}
 	return choosePass(found)
+}
+
+// mayBeJump reports whether some step back could pair with c. The moment's own root would then be misdated.
+func (s *rootSearch) mayBeJump(c crossing) bool {
+	for i := 1; i < len(s.seen); i++ {
+		if back := s.seen[i-1].Time.Sub(s.seen[i].Time); steadyGap < back && back < c.gap {
+			return true
+		}
+	}
+	return false
 }
 
 // choosePass returns the root before the one pass of the moment that is no jump of the clocks. A jump is

@@ -10,17 +10,22 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-// searchBesideWrongClocks looks for each rightly dated root of 70, when those from first to last are out by an offset.
-// It may be refused only if a misdated root has the same time. told says whether some node names the step back.
-func searchBesideWrongClocks(first, last uint64, offset time.Duration, told bool) error {
-	misdated := func(epoch uint64) bool { return first <= epoch && epoch <= last }
-	fetch := func(epoch uint64) (*verify.SignedRoot, error) {
+// misdating returns roots that are 2 s apart, of which those from first to last are out by an offset.
+func misdating(first, last uint64, offset time.Duration) func(uint64) (*verify.SignedRoot, error) {
+	return func(epoch uint64) (*verify.SignedRoot, error) {
 		root := new(verify.SignedRoot)
-		if root.Epoch, root.Time = epoch, time.Unix(1e9+2*int64(epoch), 0); misdated(epoch) {
+		if root.Epoch, root.Time = epoch, time.Unix(1e9+2*int64(epoch), 0); first <= epoch && epoch <= last {
 			root.Time = root.Time.Add(offset)
 		}
 		return root, nil
 	}
+}
+
+// searchBesideWrongClocks looks for each rightly dated root of 70, when those from first to last are out by an offset.
+// It may be refused only if a misdated root has the same time. told says whether some node names the step back.
+func searchBesideWrongClocks(first, last uint64, offset time.Duration, told bool) error {
+	misdated := func(epoch uint64) bool { return first <= epoch && epoch <= last }
+	fetch := misdating(first, last, offset)
 	var steps [][]uint64
 	if lie := []uint64{7, 1 << 40}; told && offset > 0 {
 		steps = [][]uint64{lie, {last + 1}}
@@ -63,4 +68,14 @@ func TestATimeThatTwoRootsHaveNeverLeadsToTheMisdatedOne(t *testing.T) {
 
 func TestAStepBackIsSeenThoughNoNodeNamesIt(t *testing.T) {
 	known.Bug(t, "at-misses-the-root-after-clocks-step-back", searchBesideWrongClocks(20, 45, time.Minute, false))
+}
+
+func TestATimeAtWhichTheClocksWereWrongIsRefused(t *testing.T) {
+	for offset, step := range map[time.Duration]uint64{time.Hour: 46, -time.Hour: 20} {
+		fetch := misdating(20, 45, offset)
+		latest, _ := fetch(70)
+		if got, err := searchRoots(time.Unix(1e9+2*30, 0), latest, [][]uint64{{step}}, fetch); !errors.Is(err, ErrAmbiguousTime) {
+			t.Errorf("with clocks %v out: got %v and the error %v", offset, got, err)
+		}
+	}
 }
