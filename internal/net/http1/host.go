@@ -196,10 +196,11 @@ func (h *Host) race(ctx context.Context, silent *hostConn, r *Request) (*hostCon
 	}(*r)
 	err := silent.await(ctx, r.Deadline, nil)
 	stop()
+	winner := silent
 	for c := range rival {
-		silent, err = c, nil
+		winner, err = c, nil
 	}
-	return silent, err
+	return winner, err
 }
 
 // send writes r, and waits for the first byte of its reply until some time.

@@ -191,6 +191,34 @@ func TestASlowReplyIsNotGivenUpForItsRepeat(t *testing.T) {
 	}
 }
 
+func TestARepeatThatIsAnsweredWithTheFirstRequestKeepsItsConnection(t *testing.T) {
+	both := make(chan struct{})
+	h := hostOf(t, func(http.ResponseWriter, *http.Request) {
+		select {
+		case both <- struct{}{}:
+		case <-both:
+		}
+	})
+	for range 500 {
+		r := &Request{Target: []byte("/")}
+		c, err := h.dial(t.Context(), r.Deadline)
+		if err == nil {
+			_, err = c.Write(h.appendRequest(nil, r))
+		}
+		if err == nil {
+			c.ExpectHead()
+			c, err = h.race(t.Context(), c, r)
+		}
+		if err == nil {
+			err = c.SetReadDeadline(r.Deadline)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.close()
+	}
+}
+
 func FuzzReply(f *testing.F) {
 	f.Add("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nab")
 	f.Add("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n9\r\n123456789\r\n0\r\n\r\n")
