@@ -40,7 +40,7 @@ type pool struct {
 }
 
 // poolOf returns nil unless the sources' failure shows damage. Sound ones have no more than they have just given.
-func (a *Archive) poolOf(epoch uint64, keys wire.KeyRange, failure error) *pool {
+func (a *Archive) poolOf(keys wire.KeyRange, failure error) *pool {
 	if !someSaid(failure, wire.Unavailable) && !someLied(failure) {
 		return nil
 	}
@@ -85,7 +85,7 @@ func (p *pool) newestFirst(epoch uint64, kind wire.RemnantKind, keys wire.KeyRan
 
 // pieceShards is archivedAt from remnants. It returns nil if those will not do.
 func (a *Archive) pieceShards(epoch uint64, keys wire.KeyRange, failure error) *sealed {
-	from := a.poolOf(epoch, keys, failure)
+	from := a.poolOf(keys, failure)
 	if from == nil {
 		return nil
 	}
@@ -107,7 +107,7 @@ func (a *Archive) pieceShards(epoch uint64, keys wire.KeyRange, failure error) *
 
 // pieceList is listFrom from remnants. It returns nil if those will not do.
 func (p *puller) pieceList(c *change, failure error) *volume.List {
-	from := p.poolOf(p.epoch, wire.KeyRange{Lo: c.Lo, Hi: c.Hi}, failure)
+	from := p.poolOf(wire.KeyRange{Lo: c.Lo, Hi: c.Hi}, failure)
 	if from == nil {
 		return nil
 	}
@@ -126,7 +126,7 @@ func (p *puller) pieceList(c *change, failure error) *volume.List {
 
 // pieceRows gives each key of some pages its newest remnant, and reports whether they then have their digests.
 func (p *puller) pieceRows(c *change, indexes []int, failure error) (ok bool, err error) {
-	from := p.poolOf(p.epoch, wire.KeyRange{Lo: c.Lo, Hi: c.Hi}, failure)
+	from := p.poolOf(wire.KeyRange{Lo: c.Lo, Hi: c.Hi}, failure)
 	if from == nil {
 		return false, nil
 	}
