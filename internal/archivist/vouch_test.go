@@ -74,14 +74,21 @@ func TestAnArchiveVouchesOnlyForWhatItsDiskStillHas(t *testing.T) {
 				t.Fatalf("a sound archive vouches for %v", got)
 			}
 			m.proves(0, 5) // That fills its caches.
-			fs := m.cfg.FS
+			fs, spoiled := m.cfg.FS, m.shelf.All()[0]
 			volumes, err := fs.List(m.cfg.Dir)
 			w.must(err)
 			for _, name := range slices.DeleteFunc(volumes, func(name string) bool { return strings.HasPrefix(name, contactsFile) }) {
 				w.must(spoil(fs, fs.PathJoin(m.cfg.Dir, name)))
 			}
-			if got := m.vouches(7); got.Has(2) {
-				t.Errorf("it vouches for %v", got)
+			got := m.vouches(7)
+			if !spoiled.Damaged() {
+				t.Errorf("it has not noticed, and vouches for %v", got)
+			}
+			// It may have copied some epochs meanwhile, from files that it had open.
+			m.halt()
+			m.open()
+			for _, run := range got {
+				m.proves(run.First, run.End-1)
 			}
 		})
 	}
