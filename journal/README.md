@@ -37,7 +37,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In Node.js, unanswered lookups of one seed's name keep a publisher from the other seeds](bugs/ts-lookups-queue-behind-a-dead-name.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
-## Bugs: not reproduced (10)
+## Bugs: not reproduced (11)
 
 ### Broken promise
 
@@ -48,11 +48,12 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Roots stopped for 7 to 9 s, once with no fault](bugs/roots-stop-for-seconds.md)
 - [After a power cut, one shard was served by no member until a sealer returned](bugs/shard-unserved-without-sealers.md)
 - [A node that was flooded by strangers, and starved of CPU, passed its memory budget by 3 MiB](bugs/starved-node-passes-its-budget.md)
+- [A starved node was still recovering 150 s after writes had resumed](bugs/starved-node-stays-recovering.md)
 - [Three scripts of fixed bugs failed at times](bugs/three-old-scripts-fail-at-times.md)
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (549)
+## Bugs: fixed (550)
 
 ### Lost data
 
@@ -520,6 +521,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Two credentials of one name did not share a rate if their rates differed, so lowering a rate raised it](bugs/renewed-name-adds-its-rates.md)
 - [Repairs beside a pin can lose the request ids from before a split](bugs/repair-beside-a-pin-loses-ids.md)
 - [A node that learned of deletes by a repair kept the deleted records on its disk](bugs/repair-keeps-garbage.md)
+- [A repeated request could close the connection that had just answered it](bugs/repeat-closes-its-own-connection.md)
 - [`DataDamaged` does not fire for damage that a start finds, if the run before had counted as much](bugs/repeated-damage-raises-no-alert.md)
 - [A member that was storing its replayed batches did not count as starting](bugs/replaying-member-is-not-starting.md)
 - [A node that has not heard of a new pin counts as a copy of it](bugs/report-from-before-a-pin-counts-as-a-copy.md)
