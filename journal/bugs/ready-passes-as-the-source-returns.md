@@ -9,6 +9,7 @@ before any past was copied. The other then got its new disk, and the past was go
 
 **Cause.** The sealers objected only while an archive was down, and left the rest to the archive's own word. That word was from before the other's return.
 
-**Fix.** The sealers object whenever an epoch is on only one of several archives.
+**Fix.** The sealers object while an epoch is on only one archive, and another can copy it. At first they also waited for epochs that no archive could give,
+as a second tester showed: those from before a wider archive joined, and those of a damaged one. For a damaged source they go by the copier's own word, as before.
 
 **Cost.** While a second archive copies the past, `ready` waits on other machines too, and says why.

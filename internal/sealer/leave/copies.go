@@ -140,8 +140,12 @@ func (d *departure) archiveStops(p wire.Peer) error {
 		if len(staying) > 0 && len(down) > 0 && (len(alone) > 0 || !served && all.Up(going)) {
 			return fmt.Errorf("no archive that is up would have some keys' past: first start or remove %v", wire.Names(down))
 		}
-		if len(staying) > 0 && len(alone) > 0 {
-			return fmt.Errorf("%v has yet to copy epoch %d from %v", staying[0], alone[0].First, p)
+		for _, other := range staying {
+			// An archive copies only the epochs that others have of all its keys, and only it knows what a damaged one can give.
+			beyond := alone.Without(all.Stored(all.Find(other).Keys, other))
+			if due := alone.Without(beyond); len(due) > 0 && going.DamagedVolumes == 0 {
+				return fmt.Errorf("%v has yet to copy epoch %d from %v", other, due[0].First, p)
+			}
 		}
 	}
 	return nil

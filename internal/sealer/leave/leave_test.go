@@ -101,6 +101,8 @@ func TestTheNextMachineGoesOnlyIfNoDutyNeedsIt(t *testing.T) {
 		"one archive of three is dead":      {registry(3, 3).archive(true, 0).archive(true, 0).archive(false, 0), ""},
 		"the dead archive has more":         {registry(3, 3).archive(true, 9).archive(true, 9).archive(false, 0), "archive-3"},
 		"an archive has yet to copy":        {registry(3, 3).archive(true, 9).archive(true, 0), "archive-1 has yet to copy"},
+		"the other cannot copy a range":     {registry(3, 3).archive(true, 9).archive(true, 0).with(func(f *Facts) { f.State.Archives[1].Keys.Hi = []byte("k") }), ""},
+		"or from a damaged one":             {registry(3, 3).archive(true, 9).archive(true, 0).with(func(f *Facts) { f.State.Archives[1].DamagedVolumes = 1 }), ""},
 		"one of three has yet to copy":      {registry(3, 3).archive(true, 9).archive(true, 0).archive(true, 0), ""},
 	} {
 		expect(t, name, c.facts.NextMayGo(1), c.want)
