@@ -233,6 +233,30 @@ func TestArchivesThatAreDamagedInDifferentPlacesMendEachOther(t *testing.T) {
 	}
 }
 
+func TestArchivesThatAreDamagedInNeighbouringBlocksMendEachOther(t *testing.T) {
+	w := newWorld(t, readstest.Options{PageRecords: 512})
+	pair := []*member{w.joinKillable(), w.joinKillable()}
+	var writes []wire.Write
+	for i := range 400 { // A block has about 63.
+		writes = append(writes, readstest.Put(fmt.Sprintf("a%03d", i), noise(i, 500)))
+	}
+	w.seal(writes...)
+	for i, m := range pair {
+		m.keeps(0, 1)
+		m.halt()
+		m.rewrite(".sst", flipIn(90+63*i))
+	}
+	w.seal()
+	w.closeWindow()
+	for _, m := range pair {
+		m.start().scrubVolume(t.Context(), m.shelf.All()[0])
+	}
+	for _, m := range pair {
+		m.isMended()
+		m.proves(0, 1)
+	}
+}
+
 func TestAnArchiveMendsFromOneThatHasOnlyTheDamagedKeys(t *testing.T) {
 	w := newWorld(t, readstest.Options{})
 	m, part := w.join(wire.KeyRange{}).start(), w.join(wire.KeyRange{Hi: []byte("b")}).start()

@@ -148,6 +148,19 @@ func TestAnArchiveThatMissedAPurgeServesNothingOfItAlone(t *testing.T) {
 	known.Bug(t, "expired-epochs-come-back", shown)
 }
 
+func TestARetentionThatWasAppliedByTimeIsNotAppliedAgainByCount(t *testing.T) {
+	w := newWorld(t, readstest.Options{})
+	m, _ := w.join(wire.KeyRange{}).start(), w.join(wire.KeyRange{}).start()
+	for range 10 {
+		w.RootTime = w.RootTime.Add(time.Millisecond - interval) // as interim seals are
+		w.seal()
+	}
+	w.purge(6)
+	m.sealUntil("has heard", func(r *wire.ArchiveInfo) bool { return r.Expired > 0 || r.Seen > 20 })
+	m.askAround()
+	m.proves(1, 10)
+}
+
 func TestAFalseWordOfAPurgeDeletesNothing(t *testing.T) {
 	w, m := archived(t, 10)
 	w.eventually("it has saved its contacts", func() bool {

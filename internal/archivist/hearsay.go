@@ -24,12 +24,15 @@ const contactedNodes = 8
 type contacts struct {
 	peers     []wire.PeerInfo
 	retention time.Duration
+	// raisedAt is the last epoch of the last shorter one that they named, which has been applied.
+	raisedAt uint64
 }
 
 func (k *contacts) Walk(c *codec.C) {
 	c.Version(1)
 	codec.List(c, &k.peers)
 	codec.Int(c, &k.retention)
+	codec.Uint(c, &k.raisedAt)
 }
 
 // hearsay is that the epochs before first have expired, but for the leased ones.
@@ -49,6 +52,7 @@ func (a *Archive) answerArchives() (wire.Message, error) {
 		// It has started without sealers too, and has only its limits.
 		first := a.expiredBefore.Load()
 		d = &wire.Archives{Retention: wire.Retention{For: wire.Forever}, Shorter: []wire.PastRetention{{Until: first}}}
+		d.All = []wire.ArchiveInfo{{PeerInfo: wire.PeerInfo{ID: a.cfg.Self}, ArchiveReport: wire.ArchiveReport{Expired: first}}}
 	}
 	return d, nil
 }
@@ -62,6 +66,9 @@ func (a *Archive) noteNodes(nodes []wire.PeerInfo) {
 func (u *upkeep) saveContacts() {
 	d := u.directory.Load()
 	now := contacts{retention: d.Retention.For}
+	for _, r := range d.Shorter {
+		now.raisedAt = r.Until
+	}
 	for i := range d.All {
 		now.peers = append(now.peers, d.All[i].PeerInfo)
 	}
@@ -107,7 +114,7 @@ func (a *Archive) askAround() {
 	for _, d := range slices.DeleteFunc(replies, func(d *wire.Archives) bool { return d == nil }) {
 		heard.first, heard.leased = max(heard.first, d.Expired()), wire.SetOf(slices.Concat(heard.leased, d.Leased)...)
 		for _, r := range append([]wire.PastRetention{{For: d.Retention.For, Until: d.Epoch}}, d.Shorter...) {
-			if r.For < known.retention {
+			if r.For < known.retention && r.Until > known.raisedAt {
 				heard.first = max(heard.first, r.First(a.cfg.Settings.EpochInterval))
 			}
 		}

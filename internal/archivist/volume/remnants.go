@@ -2,10 +2,10 @@ package volume
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -55,19 +55,57 @@ func (v *Volume) Remnants(r *wire.RemnantsRequest) *wire.Remnants {
 		if !ok {
 			break
 		}
-		_ = v.use(func(db *pebble.DB) error {
-			return v.scan(db, r.Keys, 0, epoch, func(s *scan) (failure error) {
-				for ok := s.from(r.Keys.Lo); ok; ok = s.next() {
-					value, err := s.row().value(db)
-					if failure = cmp.Or(failure, err); err == nil && !add(s.offset(), s.key(), value, s.row().deleted()) {
-						break
+		for from := appendRowPrefix(nil, r.Keys.Lo); from != nil && reply.Next == nil; {
+			reached := from
+			err := v.use(func(db *pebble.DB) error {
+				return v.scan(db, r.Keys, 0, epoch, func(s *scan) error {
+					s.SeekGE(from)
+					for ok := s.settle(); ok; ok = s.next() {
+						reached = append(bytes.Clone(s.prefix[:len(s.prefix)-1]), 1)
+						if value, err := s.row().value(db); err == nil && !add(s.offset(), s.key(), value, s.row().deleted()) {
+							break
+						}
 					}
-				}
-				return failure
+					return nil
+				})
 			})
-		})
+			if from = nil; err != nil {
+				from = v.pastDamage(reached)
+			}
+		}
 	}
 	return reply
+}
+
+// pastDamage returns a key from which the rows behind the first bad block after from can be read, or nil.
+// Pebble does not tell where a block ends, so that is found by halving, to within the length of a row's key.
+func (v *Volume) pastDamage(from []byte) []byte {
+	if v.iterate(&pebble.IterOptions{LowerBound: from, UpperBound: []byte{rowKind + 1}}, func(it *pebble.Iterator) error {
+		for it.First(); it.Valid(); it.Next() {
+			from = append(bytes.Clone(it.Key()), 0)
+		}
+		return nil
+	}) == nil {
+		return nil
+	}
+	isPast := func(key []byte) bool {
+		return bytes.Compare(key, from) > 0 && v.iterate(nil, func(it *pebble.Iterator) error {
+			it.SeekGE(key)
+			return nil
+		}) == nil
+	}
+	const spareBytes = 64 // by which the block's last key may be longer than the one before it
+	key := bytes.Repeat([]byte{0xff}, len(from)+spareBytes)
+	if key[0] = rowKind; !isPast(key) {
+		return nil
+	}
+	for i := 1; i < len(key); i++ {
+		key[i] = byte(sort.Search(0xff, func(b int) bool {
+			key[i] = byte(b)
+			return isPast(key)
+		}))
+	}
+	return key
 }
 
 // lastChecked returns epoch, unless v lacks a shard of some keys then. It has kept whatever rows it was
