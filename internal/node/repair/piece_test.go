@@ -8,7 +8,9 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/kept"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/durable"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // loseBlock zeroes the hash of a value, and with it the block of rows that has it.
@@ -79,4 +81,18 @@ func TestAPageThatNoSourceHasIsPiecedTogether(t *testing.T) {
 			ahead.holds(sealed, want)
 		})
 	}
+}
+
+func TestAMemberThatWasRepairedPastASplitMendsTheUpperHalf(t *testing.T) {
+	ahead, behind := newNode(t, nil), newNode(t, nil)
+	behind.seal(0, puts(0, 0, 100, "old"), puts(0, 80, 81, "lost"))
+	v := ahead.seal(0, puts(0, 0, 100, "old"), puts(0, 80, 81, "lost"))
+	lower, upper, err := ahead.Split(v, 2, puts(0, 50, 51, "")[0].Key, 1)
+	must(t, err)
+	must(t, ahead.Commit([]store.Step{{To: upper, Epoch: 2}, {To: lower, Epoch: 2}}))
+	ahead.tidy()
+	must(t, behind.repair(lower, ahead.peer(nil)))
+	behind.Prune(0, 3, nil)
+	behind.tidy()
+	known.Bug(t, "lagging-member-gives-no-clues-across-a-split", Mend(ahead.loseBlock("lost").Store, 1, []Call{behind.peer(nil)}))
 }
