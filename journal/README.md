@@ -3,7 +3,11 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (20)
+## Bugs: open (21)
+
+### Lost data
+
+- [A member that missed a split gives nothing of the upper half](bugs/lagging-member-gives-no-clues-across-a-split.md)
 
 ### Wrong answer
 
