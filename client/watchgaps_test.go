@@ -96,7 +96,6 @@ func TestALiarThatAloneIsInReachMakesNoWatchSkip(t *testing.T) {
 		"it calls the epoch gone":   {httpwire.OutsideWindow, 1, 4},
 		"it says that all lack it":  {httpwire.NotHeld, 1, 4},
 		"it has two addresses":      {httpwire.OutsideWindow, 2, 3},
-		"it is the only seed":       {httpwire.OutsideWindow, 1, 1},
 		"it makes up a second node": {httpwire.OutsideWindow, 2, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -149,4 +148,17 @@ func TestTwoSeedsTakeAWatchOverAGapAndOneCannotWidenIt(t *testing.T) {
 			wantStep(t, w, after, "after")
 		})
 	}
+}
+
+func TestAWatchThatReachesOnlyItsOneSeedPassesAGap(t *testing.T) {
+	t.Parallel()
+	f := newFake(t, fruit)
+	f.config.Seeds = f.config.Seeds[:1]
+	w := must(f.client(client.Options{ReadTimeout: time.Hour}).Watch(t.Context(), client.WatchOptions{Prefix: []byte("a")}))
+	gone, after := f.put(map[string]string{"apple": "gone"}), f.put(map[string]string{"apple": "after"})
+	f.nodes[0].set(lacking(gone, gone, httpwire.Error{Code: httpwire.OutsideWindow, Next: httpwire.Landing{Epoch: after}}))
+	for _, n := range f.nodes[1:] {
+		n.kill()
+	}
+	wantStep(t, w, after, "after")
 }

@@ -18,7 +18,9 @@ const (
 	// Appeals pass by all flow control, so a backup holds only so many, and so many of one publisher.
 	// The parts of one transaction count once.
 	maxAppeals, maxPublisherAppeals = 64, 4
-	maxAppealBytes                  = wire.MaxAppealBytes + 4<<20
+	maxAppealBytes                  = wire.MaxAppealBytes + spareAppealBytes
+	// spareAppealBytes are left for the others beside one transaction.
+	spareAppealBytes = 4 << 20
 	// A publisher's further appeals wait while its others have this many bytes.
 	maxPublisherAppealBytes = 64 << 10
 	// A primary ignores an appeal once censorSkips cuts of later work lack it. Fewer may be for a copy that was lost.
@@ -74,7 +76,9 @@ type appeals struct {
 	heardEpoch uint64
 }
 
-func (a *appeals) hasRoom(next *wire.Txn) bool {
+// hasRoom takes the node's memory for batches. Nodes like it could not order more than that.
+func (a *appeals) hasRoom(next *wire.Txn, batchBytes int64) bool {
+	txnBytes := min(max(int(batchBytes), 2*spareAppealBytes), maxAppealBytes) - spareAppealBytes
 	var all, own tally
 	ids, ownIDs, copies := map[wire.Fingerprint]bool{}, map[wire.Fingerprint]bool{}, 0
 	for _, held := range a.held {
@@ -89,10 +93,10 @@ func (a *appeals) hasRoom(next *wire.Txn) bool {
 		}
 	}
 	switch {
-	case all.full() || copies >= maxPublisherAppeals || own.count >= wire.MaxAppealed/2:
+	case all.full() || all.bytes >= txnBytes+spareAppealBytes || copies >= maxPublisherAppeals || own.count >= wire.MaxAppealed/2:
 		return false
 	case copies == 0 && ownIDs[next.Fingerprint()]:
-		return own.bytes < wire.MaxAppealBytes
+		return own.bytes < txnBytes
 	}
 	return len(ids) < maxAppeals && len(ownIDs) < maxPublisherAppeals && own.bytes < maxPublisherAppealBytes
 }
@@ -139,7 +143,7 @@ func (n *Node) holdAppeal(s *shard, a *appeal, busy wire.Reason) (taken bool) {
 	case !s.Ready() || !s.Orderable(a.part):
 		reason = wire.NotPrimary
 	}
-	if reason == wire.NoReason && !n.appeals.hasRoom(a.part) {
+	if reason == wire.NoReason && !n.appeals.hasRoom(a.part, n.memory(batchMemoryPercent)) {
 		reason = wire.Overloaded
 	}
 	if reason != wire.NoReason {

@@ -13,6 +13,7 @@ A node that forwards a read says `outside_window` only if every holder does, and
 
 **What is open.** A config with one seed or a front has no second source that a liar could not have made up, so what it names is still believed. `skipped` tells of it.
 Ending that needs the sealers to sign which epochs are kept, or a watch that never passes a gap. Neither was built.
+Requiring a second node of any kind was tried. It stopped no liar, and kept a monitor behind a firewall from ever passing a gap.
 
 **Tests.** `TestALiarThatAloneIsInReachMakesNoWatchSkip`, `TestTwoSeedsTakeAWatchOverAGapAndOneCannotWidenIt`, `TestForwardingCallsAnEpochGoneOnlyIfEveryHolderDoes`, and the lone liar's case in `js/test/watch.test.js`.
 

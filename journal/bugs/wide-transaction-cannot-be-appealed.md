@@ -8,7 +8,8 @@ Found by: the authors, by reading
 **Cause.** Every part lists all the keys, so the parts came to 19 MiB, and each backup needed two thirds of them. A backup held 4 MiB of one publisher's parts, and a request had at most 8 MiB.
 
 **Fix.** Both limits now follow from the largest transaction (`wire.MaxAppealBytes`). The same case is sealed in 12 s.
+A tester (a model) then saw nodes of 256 MiB stall and pass their budget under such appeals. So a backup holds no more than its memory for batches, and at least the earlier 8 MiB.
 
-**Test.** `TestAVeryWideTransactionCanBeAppealed`, in the simulation.
+**Test.** `TestAVeryWideTransactionCanBeAppealed` and `TestASmallNodePassesOnNoMoreAppealsThanItHasMemoryFor`, in the simulation.
 
 **Cost.** A backup's appeals may take 23 MiB in place of 8, and it passes them on once an epoch. No format changed.

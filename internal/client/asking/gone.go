@@ -58,19 +58,16 @@ func (s *asking[T]) orUnsettled(err error) error {
 	return fmt.Errorf("%s may have the epoch, and has not answered", awaited.URL)
 }
 
-// seedsAgree reports whether two nodes have refused in some way. Both must be seeds, unless the config has only
-// one, since a liar can put any number of its own addresses in a map or a referral.
+// seedsAgree reports whether two seeds have refused in some way, or the only one. Other nodes
+// do not count, since a liar can put any number of its own addresses in a map or a referral.
 func (s *asking[T]) seedsAgree(says func(error) bool) bool {
-	nodes, seeds, all := 0, 0, s.asker.Seeds
+	seeds, all := 0, s.asker.Seeds
 	for n, failure := range s.failures {
-		if !says(failure) {
-			continue
-		}
-		if nodes++; slices.Contains(all, n) {
+		if says(failure) && slices.Contains(all, n) {
 			seeds++
 		}
 	}
-	return seeds >= 2 || nodes >= 2 && !slices.ContainsFunc(all, func(n *remote.Node) bool { return !says(s.failures[n]) })
+	return seeds >= 2 || !slices.ContainsFunc(all, func(n *remote.Node) bool { return !says(s.failures[n]) })
 }
 
 func nearer(a, b httpwire.Landing) httpwire.Landing {

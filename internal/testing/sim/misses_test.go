@@ -142,9 +142,9 @@ func TestACensorGainsNothingByMissingInEachOfItsShardsByTurns(t *testing.T) {
 }
 
 // Every part lists all the keys, and each of three nodes is a backup of most of the shards.
-func TestAVeryWideTransactionCanBeAppealed(t *testing.T) {
+func appealTheWidestTxn(t *testing.T, memoryBytes int64) (*cluster, *txn) {
 	l := usualEpochs(oneShard)
-	l.shards, l.top, l.memoryBytes = keyCount, []int{12, 8}, 256<<20
+	l.shards, l.top, l.memoryBytes = keyCount, []int{12, 8}, memoryBytes
 	c := scenario(t, l)
 	c.justAfterASeal()
 	var ops []wire.Op
@@ -154,6 +154,25 @@ func TestAVeryWideTransactionCanBeAppealed(t *testing.T) {
 	}
 	x := c.newTxn(ops...)
 	c.appealTxn(x)
+	return c, x
+}
+
+func TestASmallNodePassesOnNoMoreAppealsThanItHasMemoryFor(t *testing.T) {
+	c, _ := appealTheWidestTxn(t, 64<<20)
+	passed, sent := map[wire.Peer]int{}, c.Sent
+	c.Sent = func(from, to wire.Peer, m wire.Message) {
+		if a, ok := m.(*wire.Appeal); ok {
+			passed[from] += a.Part.Size()
+		}
+		sent(from, to, m)
+	}
+	if c.Run(c.interval / 2); passed[1] == 0 || passed[1] > 5<<20 {
+		t.Errorf("node 1 passed on %d bytes", passed[1])
+	}
+}
+
+func TestAVeryWideTransactionCanBeAppealed(t *testing.T) {
+	c, x := appealTheWidestTxn(t, 256<<20)
 	if !c.RunUntil(appealWait, func() bool { return x.answer.Outcome == wire.Sealed }) {
 		t.Errorf("the transaction ended as %+v", x.answer)
 	}
