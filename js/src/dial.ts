@@ -4,10 +4,10 @@
 // work. And it looks a name up for each connection, two at a time, so one name that gets no answer holds up all others.
 
 /// <reference types="node" />
-import type { LookupAddress } from "node:dns";
 import type { Agent, ClientRequestArgs } from "node:http";
 import type { Socket } from "node:net";
 import type { Duplex } from "node:stream";
+import { lookUp } from "./lookup.js";
 
 /** An address may be silent for so long before the next is tried beside it. */
 const ADDRESS_GAP_MS = 200;
@@ -15,24 +15,6 @@ const HANDSHAKE_TIMEOUT_MS = 10_000;
 const IDLE_MS = 4000;
 /** Common firewalls refuse requests that have none. */
 export const USER_AGENT = "shardroot";
-
-const lookups = new Map<string, Promise<string[]>>();
-
-/** Joins or starts a lookup. The second address is of the other family, since all of IPv6 or IPv4 may be silent. */
-export async function lookUp(host: string): Promise<string[]> {
-  if (process.getBuiltinModule("node:net").isIP(host)) return [host];
-  const lookup = lookups.get(host) ?? new Promise<LookupAddress[]>((resolve, reject) => {
-    process.getBuiltinModule("node:dns").lookup(host, { all: true }, (error, found) => {
-      if (error) reject(error);
-      else resolve(found);
-    });
-  }).then((found) => {
-    const other = found.filter(({ family }) => family !== found[0]?.family);
-    return [...new Set([...found.slice(0, 1), ...other.slice(0, 1), ...found])].map(({ address }) => address);
-  }).finally(() => lookups.delete(host));
-  lookups.set(host, lookup);
-  return lookup;
-}
 
 /** Returns a connection to the first of the addresses that accepts one, before signal aborts. */
 export function connectFirst(addresses: readonly string[], port: number, signal: AbortSignal): Promise<Socket> {

@@ -4,6 +4,7 @@ import { onAbort } from "./abort.js";
 import { Distances } from "./distances.js";
 import { type Failure, ForkError, type NamedNode, NoAnswerError, RefusedError, StaleRootError, VerificationError } from "./errors.js";
 import { type Call, Connection, ping } from "./http.js";
+import { type Rivalry, Rivals } from "./rivals.js";
 import { runRound, type Search, type Target } from "./round.js";
 import { Traffic } from "./traffic.js";
 
@@ -69,6 +70,7 @@ export class Nodes {
   /** The suspects whose last failure was no refusal. */
   private readonly away = new Set<string>();
   private readonly traffic: Traffic;
+  private readonly rivals = new Rivals();
   private readonly distances = new Distances(ping);
   /** The nearest node that is no seed. Any node names a key's holders, so calls begin there if the seeds are farther. */
   private nearest: string | undefined;
@@ -104,16 +106,20 @@ export class Nodes {
     const unwatch = onAbort(signal, () => {
       over.abort(signal?.reason);
     });
+    const rivalry = this.rivals.begin();
     try {
-      return await this.inRounds(this.newCall(over.signal), attempt, slowerWay);
+      const result = await this.inRounds(this.newCall(over.signal), rivalry, attempt, slowerWay);
+      this.rivals.noteSuccess(rivalry);
+      return result;
     } finally {
+      this.rivals.end(rivalry);
       unwatch();
       over.abort(null);
     }
   }
 
-  private async inRounds<T>(call: Call, attempt: (node: Connection) => Promise<T>, slowerWay: readonly string[]): Promise<T> {
-    for (let round = 0; ; round++) {
+  private async inRounds<T>(call: Call, rivalry: Rivalry, attempt: (node: Connection) => Promise<T>, slowerWay: readonly string[]): Promise<T> {
+    for (let round = 0, pauses = 0, easedAt = 0; ; round++) {
       const failures: Failure[] = [];
       const search = this.options.front ? this.throughFront(failures) : this.direct(failures, slowerWay);
       const outcome = await runRound(call, search, attempt);
@@ -122,8 +128,13 @@ export class Nodes {
       const codes = failures.map(({ error }) => (error instanceof RefusedError ? error.code : ""));
       const atFront = this.options.front && !codes.some((code) => slowerWay.includes(code));
       const passing = codes.some((code) => PASSING.includes(code) || (atFront && (code === "" || PASSING_AT_FRONT.test(code))));
-      if (!passing || round + 1 === MAX_ROUNDS || performance.now() - call.beganAt > this.timeoutMs) throw new NoAnswerError(failures);
-      await new Promise((resolve) => setTimeout(resolve, FIRST_PAUSE_MS * 2 ** round * (0.5 + Math.random())));
+      const overloaded = codes.includes("overloaded");
+      if (overloaded) this.rivals.noteOverload(rivalry);
+      // Waiting for the client's own calls uses neither rounds nor time.
+      if (overloaded && rivalry.eased) [rivalry.eased, easedAt, round] = [false, performance.now(), 0];
+      const hasRounds = round + 1 < MAX_ROUNDS || (overloaded && this.rivals.underWay > 1);
+      if (!passing || !hasRounds || performance.now() - Math.max(call.beganAt, easedAt) > this.timeoutMs) throw new NoAnswerError(failures);
+      await new Promise((resolve) => setTimeout(resolve, FIRST_PAUSE_MS * 2 ** Math.min(pauses++, MAX_ROUNDS - 2) * (0.5 + Math.random())));
     }
   }
 

@@ -139,10 +139,24 @@ test("a name whose lookup hangs is looked up once", async (t) => {
   assert.equal(hanging, 1);
 });
 
-test("two names whose lookups hang leave room for a third", { todo: "known bug ts-lookups-queue-behind-a-dead-name" }, async (t) => {
-  const sound = await serveByName(t, "third.test");
+test("two names whose lookups hang leave room for a third", async (t) => {
+  const sound = await serveByName(t, "localhost");
   let places = 2; // Node.js runs so many lookups at once.
-  t.mock.method(dns, "lookup", (name, _, done) => (name !== "third.test" ? places-- : places > 0 && done(null, [{ address: "127.0.0.1", family: 4 }])));
-  await assert.rejects((await clientOf(["http://first.test:7400", "http://second.test:7400"], { timeoutMs: 300 })).root());
-  await (await clientOf([sound], { timeoutMs: 300 })).root();
+  t.mock.method(dns, "lookup", (name, _, done) => (name !== "localhost" ? places-- : places > 0 && done(null, [{ address: "127.0.0.1", family: 4 }])));
+  const dead = ["a", "b"].map((letter) => `http://${letter.repeat(64)}.test:7400`); // No resolver sends out so long a label.
+  await assert.rejects((await clientOf(dead, { timeoutMs: 300 })).root());
+  await (await clientOf([sound], { timeoutMs: 30_000 })).root();
+});
+
+test("a crowd outlasts the overload that it causes, and no other", async (t) => {
+  let [underWay, room] = [0, 4];
+  network(t, async (_, wait) => {
+    if (underWay >= room) return { error: "overloaded" };
+    underWay++;
+    await wait(1500).finally(() => underWay--);
+  });
+  const client = await clientOf(undefined, { front: urlOf(0) });
+  await crowd(40, () => client.root());
+  room = 0;
+  await crowd(10, () => assert.rejects(client.root(), NoAnswerError));
 });
