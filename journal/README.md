@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (21)
+## Bugs: open (20)
 
 ### Lost data
 
@@ -38,7 +38,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
-- [In Node.js, unanswered lookups of one seed's name keep a publisher from the other seeds](bugs/ts-lookups-queue-behind-a-dead-name.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
 ## Bugs: not reproduced (11)
@@ -57,7 +56,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (552)
+## Bugs: fixed (554)
 
 ### Lost data
 
@@ -583,11 +582,13 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Two processes could be given one address, spelt in two ways](bugs/taken-address-in-another-case.md)
 - [After a restart or a burst, transactions failed for as long as the load lasted](bugs/transactions-collapse-at-full-size.md)
 - [Transactions overdrew a publisher's rate by minutes' worth at once](bugs/transactions-pass-the-rate.md)
+- [A crowd of TypeScript reads gave up on the overload that it had caused](bugs/ts-crowd-gives-up-on-its-own-overload.md)
 - [`deleteRange` rejected as if it had sent nothing, after deleting records](bugs/ts-delete-range-rejects-after-deleting.md)
 - [An unsigned log size held a witnessed TypeScript read for 30 s](bugs/ts-false-size-stalls-witnessed-read.md)
 - [One TypeScript client's calls of `get` for large values overloaded an idle cluster, and failed](bugs/ts-gets-overload-an-idle-cluster.md)
 - [After one failed read, a TypeScript client's calls of `get` for large values overload an idle node again](bugs/ts-gets-step-aside-past-their-bound.md)
 - [Large values for several nodes all time out together on a slow uplink, and end `unknown`](bugs/ts-large-values-share-a-slow-uplink.md)
+- [In Node.js, unanswered lookups of one seed's name keep a publisher from the other seeds](bugs/ts-lookups-queue-behind-a-dead-name.md)
 - [In Node.js 20, the TypeScript client never saw a `not_held` reply to a POST](bugs/ts-post-loses-referrals.md)
 - [Over a slow uplink, the Node.js publisher stores nothing of a large call, and ends it all as `unknown`](bugs/ts-publisher-fails-on-slow-uplink.md)
 - [Of 2,000 puts that one Node.js publisher started at once, half were refused by an idle cluster](bugs/ts-publisher-many-puts-refused.md)
