@@ -24,4 +24,22 @@ These had 500 plain writes a second and 80 in transactions, for about six minute
 | Peak of budget, MiB | Nodes | Sealers | Archive |
 |---|---|---|---|
 | At c0919c51 | 337 of 240 | 402 of 208 | 1,509 of 128 |
-| With the fixes for [sealers](bugs/sealer-backlog-passes-memory.md), [archives](bugs/flooded-archive-passes-memory.md) and [batches](bugs/grown-pages-pass-memory.md) | 279 of 240 | 255 of 256 | 204 of 256 |
+| With the fixes for [sealers](bugs/sealer-backlog-passes-memory.md), [archives](bugs/flooded-archive-passes-memory.md) and [batches](bugs/overload-passes-the-least-budget.md) | 279 of 240 | 255 of 256 | 204 of 256 |
+
+## The long run
+
+It had half of those rates, and also the fixes for stored epochs and the map. Nodes had 224 MiB, which by calculation is the least with which they take puts. Sealers and the archive had 256, the least with which they start.
+
+| Peak so far, MiB | Minute | Nodes | Sealers | Archive | Plain writes sealed a second, of about 220 |
+|---|--:|--:|--:|--:|--:|
+| Load alone | 3 | 209 | 240 | 171 | 220 |
+| After a flood | 4 | 224 | 246 | 214 | 125 to 216 |
+| While a node is repaired | 6 | 232 | 255 | 214 | 130 to 230 |
+| After a second flood and repair | 14 | 252 | 281 | 216 | Under 35 |
+
+Three cores never finished the first repair, and from then on roots came about every 20 s. We stopped the run there. **So 30 minutes within the budgets are not shown, and the default budget was not run.**
+[What passed them](bugs/overload-passes-the-least-budget.md) is an open bug.
+
+## One account for all memory
+
+That was not built. No cause that we found was a consumer which lacked a share. Each was a wrong size, a reference that kept something larger, or work outside any turn, and an account would have been told the same wrong sizes.

@@ -1,7 +1,7 @@
 # When pages grow for want of shard numbers, nodes pass their memory budget by more and more
-State: open
+State: fixed
 Kind: broken promise
-Found by: an independent tester of the store
+Found by: an independent tester of the store (a model)
 
 **How it showed.** Nodes of 128 MiB with one shard of four slots took every put of 50,000 long keys, and reached 215 MiB.
 
@@ -17,4 +17,20 @@ The script's nodes now stop at 25,000 to 30,000 records, and peaked at 125 MiB. 
 
 **Test.** `TestLargePagesCountAgainstTheLimit`, `TestTheLargestPageIsKnownAsItGrowsAndShrinks`, `TestABatchReadsFewLargePagesAtOnce` and `TestReadsOfLargePagesShareTheirMemory`. The tester's script and its control pass.
 
-**What is left.** On bcc03b26 the script [reached 143 MiB](three-old-scripts-fail-at-times.md). A budget is measured after each collection and reserved by nobody, so [a starved node](starved-node-passes-its-budget.md) passes it too, and machines [probably ran out of memory](../memory.md) at the full size. `TestKnownGrownPagesKeepToTheBudget` shows it at times.
+## It came back
+
+On bcc03b26 the script [reached 143 MiB](three-old-scripts-fail-at-times.md), and on c0919c51 the same load reached 150. The live heap went from 21 to 103 MB within one batch, with pages of 8 MB. The count of three copies was wrong:
+
+| In the heap's profile, with garbage | MB | Why |
+|---|--:|---|
+| Read buffers | 52 | A page is read a megabyte at a time. Each read that did not fit made a new buffer, large enough for all so far, while those still used the old ones |
+| Room for leaves | 14 | It went by the shortest possible entry, so with long keys each hasher took almost another copy |
+
+**Fix.** Read buffers are now chunks that fit their reads, and leaves get their room 64 KiB of entries at a time. The script's peaks were then 125, 122 and 126 MiB.
+
+**Was it a regression?** We did not bisect it. The program has grown from 29 to 33 MB since b9282241, and all of it was resident, which takes 4 MiB of the margin.
+We left the 28 MiB that are set aside for it: a node at the collector's limit has 119 MiB resident, and a lower limit would make the smallest nodes short sooner.
+
+**Tests.** `TestABatchTakesThreeCopiesOfALargePage`, and with `-known` `TestGrownPagesKeepToTheBudget`. **Cost.** Speed is not measured.
+
+[Overload can still pass a tight budget](overload-passes-the-least-budget.md), whatever the pages.

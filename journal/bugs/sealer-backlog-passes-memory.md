@@ -13,6 +13,7 @@ Found by: a developer (a model), in [a long run at the least budgets](../least-b
 
 **Fix.** The pool, those two queues and each peer's get a sixteenth of the memory. A full pool keeps taking attestations, in place of the member's oldest. What is kept is copied.
 The least budget counts 20 KiB for a shard in place of 16, so it is 256 MiB for 8,192. In the same stall, sealers with that budget peaked at 245 to 255.
+A longer one took them [to 281, for other reasons](overload-passes-the-least-budget.md).
 
 **Tests.** `TestAttestationsThatWaitKeepToTheBudget` and `TestAnOutboxKeepsToItsMemory`.
 

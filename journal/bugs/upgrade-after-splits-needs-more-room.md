@@ -39,4 +39,7 @@ So the links turn a refusal that touches nothing into an outage with no way back
 
 That is the heart of it: today's store needs twice the room for a pin from before a split, upgraded or not. No conversion can keep the promise until a shard can read another's rows.
 
+The figures above bound every order of work. The result must have 2,553 MiB, and the old store with the promised room has 742 + 1,172 = 1,914.
+To keep the old store for the past epochs, and convert only the present ones, would fit this case with 671. But that takes a second copy of any store, so it fails from about 1.3 GiB on, and nodes would have to prove reads from the old format.
+
 **Test.** `TestKnownAnUpgradeAfterSplitsNeedsLittleRoom`, which shows it only at times.

@@ -17,4 +17,7 @@ The upgrade's steps now say to let the window pass first, and what a pin from be
 
 **Test.** `TestAConversionTakesTheRoomOfTheOldStoresTrash`. The first case now converts with the same room.
 
+The tester's script later timed out, through no fault of the conversion. It deletes two of the three machines, and since af54cf82 a node rightly waits until the sealers have been upgraded.
+With those machines' sealers kept, one run converted 863 MiB to 1,811 in 18 s, with 1,205 free.
+
 **Cost.** None.

@@ -86,7 +86,8 @@ func TestKnownOneLoadMakesNoOtherLate(t *testing.T) {
 	})
 }
 
-func TestKnownGrownPagesKeepToTheBudget(t *testing.T) {
+// Its margin is a few MiB, so it too wants a quiet machine.
+func TestGrownPagesKeepToTheBudget(t *testing.T) {
 	onlyIfAsked(t)
 	const budgetBytes = 128 << 20
 	c := Start(t, usualEpochs, func(o *devcluster.Options) {
@@ -100,11 +101,26 @@ func TestKnownGrownPagesKeepToTheBudget(t *testing.T) {
 		_, err := c.Client.Write(t.Context(), writes...) // Some may be refused for want of memory.
 		Check(t, err)
 	}
-	var shown error
-	for _, p := range c.Nodes {
+	Check(t, overBudget(t, c, budgetBytes))
+}
+
+func overBudget(t *testing.T, c *Cluster, budgetBytes uint64) (err error) {
+	for _, p := range c.Processes() {
 		if peak := peakBytes(t, p); peak > budgetBytes {
-			shown = fmt.Errorf("%s peaked at %d MiB of %d", p.Name, peak>>20, budgetBytes>>20)
+			err = fmt.Errorf("%s peaked at %d MiB of %d", p.Name, peak>>20, budgetBytes>>20)
 		}
 	}
-	known.BugAtTimes(t, "grown-pages-pass-memory", shown)
+	return err
+}
+
+// It can show only on too few cores for the load.
+func TestKnownThousandsOfReplicasKeepToTheBudget(t *testing.T) {
+	onlyIfAsked(t)
+	const budgetBytes, shards = 256 << 20, 8192
+	c := Start(t, usualEpochs, func(o *devcluster.Options) {
+		o.Nodes, o.Cores, o.MemoryBytes, o.Spec.Shards, o.Spec.Slots = 5, 1, budgetBytes, shards, 8
+	})
+	defer Spawn(t, "bench", "--config", c.ConfigPath(), "--load=steady", "--records=50000", "--rate=500", "--duration=5m")()
+	wait.For(t.Context(), 3*time.Minute)
+	known.BugAtTimes(t, "overload-passes-the-least-budget", overBudget(t, c, budgetBytes))
 }
