@@ -29,18 +29,18 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
 - [A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine](bugs/early-invitation-splits-a-machine.md)
 - [A write takes over 5 s when the leading sealer's site is cut off from two distant ones](bugs/far-leaders-site-holds-writes.md)
-- [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
 - [At the full size, a hot shard's first mirrors and its splits delay the writes of other shards](bugs/hot-shard-delays-other-writes.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [A hot shard that is read at many epochs is not steady](bugs/hot-shard-unsteady-over-epochs.md)
 - [While no sealer is up, the last epochs may not be provable](bugs/last-epochs-need-a-sealer.md)
 - [A liar that is a config's only seed or front can make a watch skip epochs](bugs/lone-liar-makes-a-watch-skip.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
+- [Starved of CPU, nodes and sealers with thousands of shards pass their least budget](bugs/overload-passes-the-least-budget.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
-## Bugs: not reproduced (11)
+## Bugs: not reproduced (10)
 
 ### Broken promise
 
@@ -52,11 +52,10 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After a power cut, one shard was served by no member until a sealer returned](bugs/shard-unserved-without-sealers.md)
 - [A node that was flooded by strangers, and starved of CPU, passed its memory budget by 3 MiB](bugs/starved-node-passes-its-budget.md)
 - [A starved node was still recovering 150 s after writes had resumed](bugs/starved-node-stays-recovering.md)
-- [Three scripts of fixed bugs failed at times](bugs/three-old-scripts-fail-at-times.md)
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (554)
+## Bugs: fixed (556)
 
 ### Lost data
 
@@ -429,6 +428,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Go clients that had last read in different epochs shared nothing in a front's cache](bugs/go-crowd-misses-the-front-cache.md)
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [The Go client gives a new id to a write that it has signed, so a dishonest primary can apply it twice](bugs/go-renews-a-signed-write.md)
+- [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
 - [After an upgrade or a join, a node fetched no old header until it had every epoch of the window](bugs/headers-wait-for-missed-epochs.md)
 - [An update of the chart takes a second machine down](bugs/helm-update-takes-two-machines-down.md)
 - [Both backups took an honest primary for a censor](bugs/honest-primary-taken-for-a-censor.md)
@@ -580,6 +580,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A dead node's replica was not made anew if the node first chosen for it could not copy](bugs/stuck-learner-blocks-rescue.md)
 - [A primary that ran only now and then kept its shards while the budget of failovers was spent](bugs/stuttering-primary-keeps-its-shards.md)
 - [Two processes could be given one address, spelt in two ways](bugs/taken-address-in-another-case.md)
+- [Three scripts of fixed bugs failed at times](bugs/three-old-scripts-fail-at-times.md)
 - [After a restart or a burst, transactions failed for as long as the load lasted](bugs/transactions-collapse-at-full-size.md)
 - [Transactions overdrew a publisher's rate by minutes' worth at once](bugs/transactions-pass-the-rate.md)
 - [A crowd of TypeScript reads gave up on the overload that it had caused](bugs/ts-crowd-gives-up-on-its-own-overload.md)
