@@ -27,3 +27,10 @@ func TestBenchRunsARoundOnlyOnceAndOnAWholePreload(t *testing.T) {
 	}
 	objectsIn(t, out.Stdout)[0].want(t, "transactions", 10, "sealed", 50, "wrong_answers", 0)
 }
+
+func TestBenchVerifiesRangesWhereHistoryIsKept(t *testing.T) {
+	t.Parallel()
+	sh := shell{config: Start(t).ConfigPath()}
+	sh.last(t, 0, "keep-history", "keys/")
+	sh.last(t, 0, "bench", "--seed=1", "--records=3000", "--rate=10", "--read-rate=500", "--duration=2s", "--verify=1").want(t, "wrong_answers", 0)
+}
