@@ -17,8 +17,8 @@
 # logs. A restart finds the file cache cold unless TMPDIR is in memory.
 set -euo pipefail
 : "${TRIGGERS:=restart burst pause loss leader}" "${REPEATS:=1}" "${KINDS:=acks reads old_reads ranges}"
-: "${NODES:=10}" "${SHARDS:=256}" "${MEMORY:=768MiB}" "${PORT:=7400}" "${FROM:=2000}" "${PEAK_LATE_PERCENT:=1}"
-warm_up=15 grace=60 judged=20 records=$((SHARDS * 200))
+: "${NODES:=10}" "${SHARDS:=64}" "${MEMORY:=768MiB}" "${PORT:=7400}" "${FROM:=2000}" "${PEAK_LATE_PERCENT:=1}"
+warm_up=15 grace=60 judged=20
 
 work=$(mktemp -d)
 cluster=$work/cluster servers=() senders=()
@@ -35,11 +35,11 @@ if [ -z "${PROGRAM:-}" ]; then
 fi
 shardroot=("$PROGRAM" --config "$cluster/client.json" --json)
 
-# Half the shards are for the keys whose history is kept, and half for random ones.
+# A quarter of the shards are for the keys whose history is kept, and the rest for random ones.
 seq -f 'kept/%05.0f' 0 19999 >"$work/names"
 {
 	od -An -v -tx1 -w11 "$work/names" | cut -c-30
-	head -c 160000 /dev/urandom | od -An -v -tx1 -w8
+	head -c 480000 /dev/urandom | od -An -v -tx1 -w8
 } | tr -d ' ' >"$work/sample"
 
 # streams LOAD prints the streams of a load, each with its percent of the rate.
@@ -53,10 +53,11 @@ streams() {
 
 # send NAME LOAD RATE flags... starts a load, whose reports go to NAME-*.jsonl. A burst has keys of its own.
 send() {
-	local stream rate seed=1 flags
+	local stream rate records seed=1 flags
 	[ "$1" != burst ] || seed=11
 	for stream in $(streams "$2"); do
-		rate=$(($3 * ${stream#*:} / 100)) seed=$((seed + 1))
+		rate=$(($3 * ${stream#*:} / 100)) seed=$((seed + 1)) records=$((SHARDS * 100))
+		[[ $stream != plain* && $stream != transactions* ]] || records=$((SHARDS * 1500))
 		case ${stream%:*} in
 		plain) flags=(--load registry --publishers 2 --rate "$rate" --reads-per-write 0.05) ;;
 		transactions) flags=(--load transactions --rate "$rate" --reads-per-write 0.05) ;;
@@ -77,10 +78,11 @@ finish() {
 	return $status
 }
 
-# start LOAD makes a cluster, and preloads it.
+# start LOAD makes a cluster, and preloads it. With fewer pages than an epoch has keys, one conflict would drop most transactions.
 start() {
 	: >"$work/dev.out"
-	"$PROGRAM" dev --dir "$cluster" --port "$PORT" --nodes "$NODES" --shards "$SHARDS" --page-records 16 --no-merges \
+	"$PROGRAM" dev --dir "$cluster" --port "$PORT" --nodes "$NODES" --shards "$SHARDS" --max-shards "$SHARDS" --no-merges \
+		--shard-numbers $((SHARDS * 3 / 2)) --slots 1024 --page-records 4 \
 		--cores 1 --memory "$MEMORY" --replace-after 20s --hex --sample "$work/sample" >"$work/dev.out" 2>&1 &
 	servers+=($!)
 	until grep -q '^ready' "$work/dev.out"; do
