@@ -31,7 +31,7 @@ func (n *Node) reportBacklog() {
 		}
 	}
 	room := n.offers.Allows(math.MaxInt32)
-	backlog, senders := &wire.Backlog{Home: n.session.link.Home(), Room: uint32(room)}, replica.Senders{}
+	backlog, senders := &wire.Backlog{Home: n.session.link.Home(), Room: uint32(room), WasLate: n.offers.WasLate()}, replica.Senders{}
 	for i, s := range waiting {
 		most := (wire.MaxBacklog - len(backlog.Parts)) / (len(waiting) - i)
 		backlog.Parts = s.AppendBacklog(backlog.Parts, senders, most, n.offers.Share(s.FreeWork(), n.offers.freeWork))

@@ -15,7 +15,9 @@ type Backlog struct {
 	Home Peer // the sealer that is to pass its Turns on
 	// Room is how much work its next round may have, and LateRoom the same if this one is late.
 	Room, LateRoom uint32
-	Parts          []WaitingPart
+	// WasLate says that a recent round of the node was. Parts that were decided long ago can make this one seem so.
+	WasLate bool
+	Parts   []WaitingPart
 }
 
 // Walk implements codec.Walker.
@@ -23,6 +25,7 @@ func (b *Backlog) Walk(c *codec.C) {
 	codec.Uint(c, &b.Home)
 	codec.Uint(c, &b.Room)
 	codec.Uint(c, &b.LateRoom)
+	c.Bool(&b.WasLate)
 	if codec.List(c, &b.Parts); len(b.Parts) > MaxBacklog {
 		c.Fail("a backlog has too many parts")
 	}

@@ -18,6 +18,8 @@ const (
 	// Work is usual up to usualFloors times that, or usualPercent of what has been in time.
 	usualFloors  = 10
 	usualPercent = 125
+	// lateMemoryEpochs is for how long an appealed part is pursued (R22).
+	lateMemoryEpochs = 8
 )
 
 // A Budget is how much work the parts of transactions may give a node in one epoch, counted in writes.
@@ -80,6 +82,9 @@ func (b *Budget) HadTimeFor(work int) bool {
 func (b *Budget) AllowsIfLate(work, noted int) int {
 	return int(min(float64(work), b.afterLate(float64(noted))))
 }
+
+// WasLate reports whether a round has been late, or the node has started, in the last few epochs.
+func (b *Budget) WasLate() bool { return b.calmEpochs < lateMemoryEpochs }
 
 func (b *Budget) limited() bool { return float64(b.backlog+b.called+b.queued) > b.limit }
 

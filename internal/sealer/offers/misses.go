@@ -22,6 +22,9 @@ type record struct {
 	unchecked map[wire.Peer][]uint32
 	timely    map[uint32]bool             // its other shards, if they have a cut with parts
 	readyAt   map[wire.Peer]time.Duration // of the last of those
+	// rounds is how many nodes had parts to offer, and late has those whose rounds were late.
+	rounds int
+	late   []wire.Peer
 }
 
 // A charge is against a node and not a shard. One that leads several could otherwise miss in each by turns.
@@ -60,7 +63,7 @@ func (b *Book) HearMiss(s *ledger.State, from wire.Peer, m wire.Miss, most int) 
 	if b.lapses == nil {
 		b.lapses, b.appealed = map[charge][]lapse{}, map[wire.Fingerprint]bool{}
 	}
-	if b.appealed[m.Part] = true; !b.last.blames(m) {
+	if b.appealed[m.Part] = true; !b.last.blames(shard.Primary, m) {
 		return false
 	}
 	c := charge{shard.Primary, m.Part}
@@ -78,13 +81,22 @@ func (b *Book) HearMiss(s *ledger.State, from wire.Peer, m wire.Miss, most int) 
 	return len(b.lapses[c])-doubtful >= most
 }
 
+// lateForOthers reports whether two other nodes, and a quarter of them, were late too. Another primary is then no cure.
+func (r *record) lateForOthers(primary wire.Peer) bool {
+	late := len(r.late)
+	if slices.Contains(r.late, primary) {
+		late--
+	}
+	return late >= 2 && 4*late >= r.rounds-1
+}
+
 // blames reports whether the shard failed to offer the part, or offered it behind one that it outranked.
-func (r *record) blames(m wire.Miss) bool {
+func (r *record) blames(primary wire.Peer, m wire.Miss) bool {
 	offers := r.offers[m.Shard]
 	i := slices.IndexFunc(offers, func(o wire.Offer) bool { return o.Fingerprint == m.Part })
 	rank := r.favoured[m.Part].rank
 	if i < 0 {
-		return r.favoured[m.Behind].rank < max(1, rank)
+		return r.favoured[m.Behind].rank < max(1, rank) && (r.timely[m.Shard] || !r.lateForOthers(primary))
 	}
 	return r.txns[m.Part] != nil && r.txns[m.Part].missing == 0 &&
 		slices.ContainsFunc(offers[:i], func(o wire.Offer) bool { return r.favoured[o.Fingerprint].rank < rank })

@@ -78,7 +78,7 @@ func (r *record) took(f wire.Fingerprint) bool {
 
 // Calls follows Choose, and returns the turns of each node that the seal leaves with parts.
 func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration) (calls []*Call) {
-	for _, own := range b.backlogs {
+	for node, own := range b.backlogs {
 		own.offered, own.timely = 0, 0
 		own.Parts = slices.DeleteFunc(own.Parts, func(p wire.WaitingPart) bool {
 			if p.InRound {
@@ -89,6 +89,11 @@ func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration) (calls []*Call) {
 			}
 			return b.last.took(p.Fingerprint) || b.failed[p.Fingerprint] >= seal.Epoch // Only an offer can be doomed.
 		})
+		if own.offered > 0 && own.seals == 0 {
+			if b.last.rounds++; own.WasLate && wire.LateRound(own.offered, own.timely) {
+				b.last.late = append(b.last.late, node)
+			}
+		}
 	}
 	if seal.Interim {
 		return nil
