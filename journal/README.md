@@ -55,7 +55,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (556)
+## Bugs: fixed (558)
 
 ### Lost data
 
@@ -365,6 +365,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One bad bit kept the only archive from being ready](bugs/bad-bit-keeps-an-only-archive-unready.md)
 - [One bad sector kept a node's replicas from serving for four minutes](bugs/bad-sector-keeps-a-node-down.md)
 - [Behind a plain balancer, one node that is down fails some TypeScript reads](bugs/balancer-gives-a-round-to-a-faulty-node.md)
+- [`bench` called honest range proofs wrong in a registry that keeps history](bugs/bench-calls-ranges-wrong-under-history.md)
 - [`bench --keys` splits names at spaces](bugs/bench-splits-names-at-spaces.md)
 - [One run of `bench` counted 21 wrong answers that nobody could trace, and long runs ran out of memory before they compared anything](bugs/bench-wrong-answers-without-evidence.md)
 - [When a copy of a sealer started beside the original, both exited](bugs/both-twins-of-a-sealer-exit.md)
@@ -376,6 +377,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`chaos` passed a run whose service it had hardly judged](bugs/chaos-passes-by-excuse.md)
 - [After a node's clock stepped back, it asked no sealer until the clock had caught up](bugs/clock-step-silences-the-sealers.md)
 - [After the sealers' clocks are set back during an outage, nodes refuse a valid credential for five epochs more](bugs/clocks-set-back-in-an-outage.md)
+- [An honest primary lost shards for offers that were late everywhere](bugs/common-lateness-bans-a-primary.md)
 - [When a node's clock jumps forward, as when a slow one is set right, it refuses valid credentials as `forbidden` until the next root](bugs/corrected-clock-refuses-credentials.md)
 - [One node that was cut off for two minutes made a fifth of all `put` commands fail](bugs/cut-off-node-fails-fresh-writes.md)
 - [A sealer that was cut off kept `KeepersScarce` from firing](bugs/cut-off-sealer-hides-scarce-keepers.md)
