@@ -45,7 +45,7 @@ func TestAttestationsThatWaitKeepToTheBudget(t *testing.T) {
 			t.Fatal("a shard's newest attestation was dropped")
 		}
 	}
-	if count*candidateBytes > budgetBytes/8 {
+	if (count-shards*ownCandidates)*candidateBytes > budgetBytes/backlogShare {
 		t.Errorf("%d attestations wait in a budget of %d bytes", count, budgetBytes)
 	}
 

@@ -12,6 +12,8 @@ const (
 	// maxClaims bounds one member's waiting attestations for one shard. In a full pool, a new one
 	// takes the place of the oldest from minClaims on.
 	minClaims, maxClaims = 2, 32
+	// ownCandidates are part of each shard's working memory, so that no ordinary epoch fills the pool.
+	ownCandidates = 3 * minClaims
 	// candidateBytes is about what a candidate takes, with its terms.
 	candidateBytes = 640
 )
@@ -36,7 +38,7 @@ type candidate struct {
 // A pool holds the candidates of each shard number.
 type pool struct {
 	shards []shardCandidates
-	// It is full once count reaches mostCandidates.
+	// count has the candidates beyond their shards' own. The pool is full once that reaches mostCandidates.
 	count, mostCandidates int64
 }
 
@@ -103,7 +105,7 @@ func (p *pool) add(s *ledger.State, by ledger.NodeBoot, a *wire.Attestation, jud
 	}
 	if count >= maxClaims || count >= minClaims && p.count >= p.mostCandidates {
 		candidates = slices.Delete(candidates, oldest, oldest+1)
-	} else {
+	} else if len(candidates) >= ownCandidates {
 		p.count++
 	}
 	c.Attestation = new(*a) // Otherwise it would keep all the others of its report.
@@ -114,9 +116,9 @@ func (p *pool) add(s *ledger.State, by ledger.NodeBoot, a *wire.Attestation, jud
 func (p *pool) prune(s *ledger.State, shard *ledger.Shard) []*candidate {
 	h := &p.shards[shard.Shard]
 	if !h.pruned {
-		p.count -= int64(len(h.candidates))
+		p.count -= int64(max(0, len(h.candidates)-ownCandidates))
 		h.candidates, h.pruned = slices.DeleteFunc(h.candidates, func(c *candidate) bool { return !c.live(s, shard) }), true
-		p.count += int64(len(h.candidates))
+		p.count += int64(max(0, len(h.candidates)-ownCandidates))
 	}
 	return h.candidates
 }
