@@ -53,6 +53,7 @@ Three details keep that from waiting in vain, or too little.
 
 - A sealer that has been current since it started has itself marked all that the relief kept. So it goes by the full keeping quorum, and a machine may be emptied beside a dead one of four.
 - At a first start all keepers are empty. A boot that has seen a founding quorum without any mark remembers that, or else a half-marked first attempt would make the others look emptied.
+  That [did not outlast a restart](bugs/interrupted-first-start-waits.md), so while no later entry is marked, a promise counts as much as a mark.
 - A founder's base gets no relief. Otherwise the first group could seal while only two nodes had any mark, and look new once one of them was emptied.
 
 ## Choosing the keepers

@@ -141,6 +141,31 @@ func TestAFirstStartOutlastsAHalfMarkedBase(t *testing.T) {
 	w.seals(2)
 }
 
+// The last node has never run. Each attempt gets its promises, and leaves some keepers without its mark.
+func TestAFirstStartOutlastsRestartsOfTheSealers(t *testing.T) {
+	t.Parallel()
+	for _, size := range []struct{ nodes, marked int }{{4, 0}, {4, 1}, {4, 2}, {5, 1}, {5, 2}, {9, 2}} {
+		t.Run(fmt.Sprint(size.marked, " of ", size.nodes), func(t *testing.T) {
+			t.Parallel()
+			w := newWorldOf(t, newRegistry(t, committest.Small(), 3, size.nodes, 4), 1)
+			stopNodes(w.nodes[size.nodes-1])
+			w.Blocked = func(_, to wire.Peer, m wire.Message) bool {
+				_, marks := m.(*wire.KeeperMark)
+				return marks && !to.IsSealer() && to.Number() > size.marked
+			}
+			for range 3 {
+				startAll(w.sealers...)
+				w.run(3 * interval)
+				killAll(w.sealers...)
+			}
+			w.run(interval)
+			w.Blocked = nil
+			startAll(w.sealers...)
+			w.seals(2)
+		})
+	}
+}
+
 func TestAFullStopWithAnEmptyNodeAndALostOne(t *testing.T) {
 	w := running(t, 3)
 	w.run(interval / 2)

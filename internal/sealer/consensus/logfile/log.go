@@ -176,3 +176,6 @@ const upgradeZeros = 8
 func IsUpgrade(m wire.LogMark) bool {
 	return m.Index != 0 && [upgradeZeros]byte(m.Hash[:]) == [upgradeZeros]byte{}
 }
+
+// IsFirst reports whether m is the mark of the entry that names a registry's first keepers, which no group has made.
+func IsFirst(m wire.LogMark) bool { return m.Index == 1 || IsUpgrade(m) }

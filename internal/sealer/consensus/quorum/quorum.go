@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/consensus/logfile"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
 )
 
@@ -40,6 +41,7 @@ type Record struct {
 
 	trail              wire.Trail // of Mark
 	remembers          bool       // its last answer had a mark
+	promised           bool       // its last answer had a promise
 	unchecked          bool       // its last answer had a mark that this sealer could not believe
 	owes               bool       // it has not answered since owesSince
 	owesSince, askedAt time.Duration
@@ -99,7 +101,8 @@ func (t *Tracker) Expects(p wire.Peer) bool { return t.records[p] != nil }
 // Hear takes the answer of a keeper that it Expects.
 func (t *Tracker) Hear(from wire.Peer, a *wire.KeeperAnswer, now time.Duration) {
 	r := t.records[from]
-	r.owes, r.unchecked, r.remembers = false, false, a.Mark.Index != 0
+	r.owes, r.unchecked = false, false
+	r.remembers, r.promised = a.Mark.Index != 0, a.Promise() != wire.Ballot{}
 	if r.Promise.Less(a.Promise()) {
 		r.Promise = a.Promise()
 	}
@@ -239,7 +242,7 @@ func (t *Tracker) ToRecall(c keeper.Committee, kept keeper.Quorum, agrees func(R
 			switch r := t.Record(p); {
 			case !agrees(r) && !t.Excused(p, now):
 				lack.Among = append(lack.Among, p)
-			case !agrees(r) || !r.remembers:
+			case !agrees(r) || t.forgot(r):
 				lack.Forgetful = append(lack.Forgetful, p)
 			}
 		}
@@ -249,6 +252,11 @@ func (t *Tracker) ToRecall(c keeper.Committee, kept keeper.Quorum, agrees func(R
 		}
 	}
 	return Lack{}
+}
+
+// forgot reports whether a keeper has visibly lost its marks. Until a first start is over, a promise may be all that it ever had.
+func (t *Tracker) forgot(r Record) bool {
+	return !r.remembers && (!r.promised || !logfile.IsFirst(t.mark))
 }
 
 func (t *Tracker) lack(c keeper.Committee, need keeper.Quorum, agreed func(wire.Peer) bool, now time.Duration) Lack {
