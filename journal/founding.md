@@ -122,7 +122,7 @@ Version 1 had Raft's terms and no hashes. It is read, and replaced once a group 
 ## The steps of a founding
 
 1. It **prepares** a higher ballot with a founding quorum of the keepers and most sealers. No earlier group can keep anything more.
-2. The highest mark in the answers is the **base**. It gives up if its log lacks that entry, or a keeper's node holds a later root.
+2. The highest mark in the answers is the **base**, unless most sealers' logs [prove its group false](bugs/false-group-outranks-the-newer-disks.md). It gives up if its log lacks that entry, or a keeper's node holds a later root.
 3. It marks the base under its own ballot, and waits until that is kept.
 4. It starts Raft at the base, with the boots that it hears.
 

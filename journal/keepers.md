@@ -47,7 +47,7 @@ Only the last option was built.
 | End the relief | Roots stop with two nodes of four down |
 | An empty keeper never counts | Three nodes could not start with one emptied, and no registry could start at all |
 | It counts only once all others have answered | Among 24, one emptied node and one dead one would stop a start that is safe |
-| **Wait while the silent and the forgetful together could have kept an entry** | Among four or five, one of each stops a full start |
+| **Wait while the silent and the forgetful together could have kept an entry** | Among four or five, one of each stops a full start. It does not help if the forgetful alone kept the entry, as one of three can |
 
 Three details keep that from waiting in vain, or too little.
 

@@ -232,6 +232,7 @@ func (f *Founder) mark(now time.Duration) {
 
 // findBase returns the highest mark that is known, if the log has it and all others of its group.
 func (f *Founder) findBase(now time.Duration) (base wire.LogMark, committee keeper.Committee, ok bool) {
+	f.disownFalseGroups(now)
 	_, base = f.keepers.Highest()
 	// An upgrade's base may be on its founder's disk alone. While that is the highest mark, no
 	// group has kept anything of its own or shown anything, so the logs may be compared again.
@@ -248,6 +249,29 @@ func (f *Founder) findBase(now time.Duration) (base wire.LogMark, committee keep
 		f.awaited, ok = AwaitingLog(stray), false
 	}
 	return base, committee, ok
+}
+
+// disownFalseGroups leaves out each mark that falls short of what most sealers know an earlier group to have kept. Every
+// base has all that was kept before, other than an upgrade's entry, so only disks that had gone back past the limits can
+// have made such a mark. It still counts while a sealer that has applied that group's log is heard.
+func (f *Founder) disownFalseGroups(now time.Duration) {
+	var kept []wire.LogMark
+	for _, p := range f.keepers.Sealers() {
+		s, _ := f.stance(p, now)
+		kept = append(kept, s.Kept)
+	}
+	f.keepers.Disown(func(m wire.LogMark) bool {
+		against := 0
+		for _, k := range kept {
+			if k.Ballot.Less(m.Ballot) && k.Index > m.Index && !logfile.IsUpgrade(k) {
+				against++
+			}
+		}
+		return against >= keeper.Majority(len(kept))
+	})
+	for _, k := range kept {
+		f.keepers.See(wire.Ballot{}, k)
+	}
 }
 
 func (f *Founder) has(m wire.LogMark) bool {

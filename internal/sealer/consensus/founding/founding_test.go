@@ -20,7 +20,7 @@ func mark(count, index uint64) wire.LogMark {
 	return wire.LogMark{Ballot: wire.Ballot{Count: count}, Index: index, Hash: wire.Hash{1}}
 }
 
-// A scene is the first sealer's founder, whose log ends at entry 10, with peers that answer at once.
+// A scene is the first sealer's founder, whose log is kept up to entry 5 and ends at 10, with peers that answer at once.
 type scene struct {
 	now       time.Duration
 	stances   map[wire.Peer]*wire.Stance
@@ -30,10 +30,13 @@ type scene struct {
 	meddle func(founding.Phase)
 }
 
-func (s *scene) CommitteeAt(m wire.LogMark) (keeper.Committee, bool) { return committee, m.Index <= 10 }
-func (s *scene) Lacks(wire.LogMark, [][]byte) bool                   { return s.laterRoot }
-func (s *scene) Current() bool                                       { return false }
-func (s *scene) End() wire.LogMark                                   { return mark(0, 10) }
+func (s *scene) CommitteeAt(m wire.LogMark) (keeper.Committee, bool) {
+	return committee, 5 <= m.Index && m.Index <= 10
+}
+
+func (s *scene) Lacks(wire.LogMark, [][]byte) bool { return s.laterRoot }
+func (s *scene) Current() bool                     { return false }
+func (s *scene) End() wire.LogMark                 { return mark(0, 10) }
 
 func newScene() *scene {
 	s := &scene{stances: map[wire.Peer]*wire.Stance{}, registers: map[wire.Peer]*wire.Register{}}
@@ -100,6 +103,7 @@ func TestFounding(t *testing.T) {
 			delete(s.stances, p)
 		}
 	}
+	falsely := func(s *scene) { s.registers[1].Mark.LogMark = mark(2, 4) }
 	for name, c := range map[string]struct {
 		arrange func(*scene)
 		// base is zero if it must not found. It then says that it awaits something, and has prepared a ballot or not.
@@ -140,6 +144,14 @@ func TestFounding(t *testing.T) {
 		"it turns out too short":  {arrange: func(s *scene) { at(s, founding.Preparing, func() { s.registers[1].Mark.Index = 11 }) }, awaits: "a sealer whose disk has the log up to entry 11", prepares: true},
 		"keepers miss the ballot": {arrange: func(s *scene) { at(s, founding.Preparing, func() { gone(s, 3, 4) }) }, awaits: "1 more of the keepers node-3,node-4", prepares: true},
 		"keepers miss the base":   {arrange: func(s *scene) { at(s, founding.Marking, func() { gone(s, 2, 3, 4) }) }, awaits: "2 more of the keepers node-2,node-3,node-4", prepares: true},
+
+		"a false group":                {arrange: falsely, base: mark(3, 7)},
+		"a false group, a dead keeper": {arrange: func(s *scene) { falsely(s); gone(s, 4) }, awaits: "1 more of the keepers node-4, since the marks of node-1 are gone"},
+		"a false group with a sealer":  {arrange: func(s *scene) { falsely(s); s.stances[sealers[2]].Kept = mark(2, 4) }, awaits: "a sealer whose disk has the log up to entry 4"},
+		"a false group by one's word": {arrange: func(s *scene) {
+			falsely(s)
+			s.stances[sealers[1]].Kept.Index, s.stances[sealers[2]].Kept.Index = 4, 4
+		}, awaits: "a sealer whose disk has the log up to entry 4"},
 
 		"an upgrade":                     {arrange: func(s *scene) { s.upgrading(9, 9, 8) }, base: mark(1, 10)},
 		"an upgrade of a shorter log":    {arrange: func(s *scene) { s.upgrading(8, 9, 8) }, awaits: "a sealer whose disk has the log"},

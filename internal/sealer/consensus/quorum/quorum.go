@@ -142,13 +142,32 @@ func (t *Tracker) Highest() (wire.Ballot, wire.LogMark) { return t.promise, t.ma
 
 // Refute forgets the marks that contradict an entry which is kept. They never will be.
 func (t *Tracker) Refute(kept wire.LogMark) {
-	t.mark = t.told
-	for _, p := range t.asked {
-		r := t.records[p]
+	t.revise(func(r *Record) {
 		if r.trail.Contradicts(r.Mark, kept) {
 			r.Mark, r.trail = wire.LogMark{}, ""
 		}
-		t.mark = higher(t.mark, r.Mark)
+	})
+}
+
+// Disown forgets the marks of groups that should never have been founded. They may
+// have replaced true ones, so a keeper that shows one counts as emptied.
+func (t *Tracker) Disown(isFalse func(wire.LogMark) bool) {
+	if isFalse(t.told) {
+		t.told = wire.LogMark{}
+	}
+	t.revise(func(r *Record) {
+		if isFalse(r.Mark) {
+			r.Mark, r.trail, r.remembers = wire.LogMark{}, "", false
+		}
+	})
+}
+
+// revise lets change lower the mark of each record, and finds the highest anew.
+func (t *Tracker) revise(change func(*Record)) {
+	t.mark = t.told
+	for _, p := range t.asked {
+		change(t.records[p])
+		t.mark = higher(t.mark, t.records[p].Mark)
 	}
 }
 

@@ -1,0 +1,96 @@
+package sealer_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/testing/known"
+	"github.com/shardroot/shardroot/internal/testing/sim"
+)
+
+// This file goes past the limits of three keepers: all sealers go back, and so does the one node that kept their entries.
+
+// onOneKeeperOfThree returns a world that has sealed with two nodes of three down.
+func onOneKeeperOfThree(t *testing.T, seed uint64) *world {
+	w := agreeingOf(t, 3, 3, seed)
+	stopNodes(w.nodes[1:]...)
+	w.seals(2)
+	w.run(interval / 2)
+	return w
+}
+
+// startBesideAnEmptiedNode stops everything, and starts the first three nodes and the given disks. It returns those before.
+func (w *world) startBesideAnEmptiedNode(disks []*sim.Files) []*sim.Files {
+	had := w.coldStart(disks)
+	w.nodes[0].empty()
+	for _, n := range w.nodes[:3] {
+		n.start()
+		n.registered = 0
+	}
+	return had
+}
+
+// foundPastNewKeepers lets two nodes become keepers, and old disks found a group without them. It returns the newer disks.
+func (w *world) foundPastNewKeepers() []*sim.Files {
+	old := w.copyDisks()
+	w.admit().start()
+	w.admit().start()
+	w.await("the new keepers", 30*interval, func() bool {
+		c := w.leader().State().Committee
+		return len(c.Former) == 0 && slices.Contains(c.Keepers, w.nodes[3].id) && slices.Contains(c.Keepers, w.nodes[4].id)
+	})
+	w.seals(6)
+	w.run(w.UpTo(interval))
+	group := w.nodes[0].register.Mark.Ballot
+	killAll(w.sealers...)
+	w.run(interval / 10) // Their last messages would tell of the seals.
+	newer := w.startBesideAnEmptiedNode(old)
+	w.RunUntil(10*interval, func() bool { return group.Less(w.nodes[0].register.Mark.Ballot) })
+	return newer
+}
+
+func TestOldSealersSignNothingAgainBesideAnEmptiedKeeperOfThree(t *testing.T) {
+	t.Parallel()
+	w := onOneKeeperOfThree(t, 1)
+	w.foundPastNewKeepers()
+	w.Sent, w.mayFork = nil, true
+	w.run(10 * interval)
+	known.Bug(t, "old-sealers-and-one-empty-node-fork", w.forked)
+}
+
+// Every process that runs has just the disk that it has in the test above, and here roots must come.
+func TestAFullStopOutlastsTheOnlyKeeperThatWasUp(t *testing.T) {
+	t.Parallel()
+	w := onOneKeeperOfThree(t, 1)
+	w.startBesideAnEmptiedNode(w.copyDisks())
+	w.seals(3)
+}
+
+func TestRandomFalseGroupsGiveWayToTheNewerDisks(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := onOneKeeperOfThree(t, seed)
+		newer := w.foundPastNewKeepers()
+		startNodes(w.nodes[3:]...)
+		w.await("a sealer to stop", 15*interval, w.historyLost)
+		if seed%2 == 0 {
+			killAll(w.sealers...)
+		}
+		for _, i := range w.Rand.Perm(3) {
+			w.sealers[i].restartFrom(newer[i])
+			w.run(w.UpTo(3 * interval))
+		}
+		startAll(w.sealers...) // One that met the false group has exited.
+		w.seals(3)
+	})
+}
+
+func TestNewerDisksSealNothingBesideASecondRoot(t *testing.T) {
+	t.Parallel()
+	w := onOneKeeperOfThree(t, 1)
+	newer := w.foundPastNewKeepers()
+	w.Sent, w.mayFork = nil, true
+	w.await("a second root", 10*interval, func() bool { return w.forked != nil })
+	w.coldStart(newer)
+	startNodes(w.nodes...)
+	w.stalls()
+}
