@@ -309,3 +309,25 @@ func TestSealerWithHungDiskIsNeitherReadyNorUp(t *testing.T) {
 		t.Errorf("%v are still down", down())
 	}
 }
+
+// Three sealers of five are up, so each root needs the signatures of two that cannot reach each other.
+func TestSealersThatReachOnlyTheLeaderGetTheRoots(t *testing.T) {
+	t.Parallel()
+	w := agreeingOf(t, 5, 4, 1)
+	rest := w.followers()
+	killAll(rest[2:]...)
+	apart := []wire.Peer{rest[0].ID, rest[1].ID}
+	w.Blocked = func(from, to wire.Peer, _ wire.Message) bool {
+		return slices.Contains(apart, from) && slices.Contains(apart, to)
+	}
+	for range 15 {
+		w.seals(1)
+		w.run(interval / 2)
+		for _, p := range rest[:2] {
+			if waiting := p.Waiting(); waiting != "" {
+				t.Fatalf("at epoch %d, %v says %q", w.newest, p.ID, waiting)
+			}
+		}
+	}
+	rest[0].servesHistory(2)
+}

@@ -88,6 +88,13 @@ func (s *Sealer) sendSignature(t *tally, ask bool, to ...wire.Peer) {
 	}
 }
 
+// shareSignatures answers with every signature at hand, since the asker may not reach those who made them.
+func (s *Sealer) shareSignatures(t *tally, asker wire.Peer) {
+	for _, signature := range t.signatures {
+		s.env.Send(asker, &wire.RootSignature{Epoch: t.head.Epoch, Signature: signature})
+	}
+}
+
 func (s *Sealer) askSignatures() {
 	if t := s.tallies[s.sealed.Epoch]; t.signedRoot == nil && s.env.Now() >= s.askAt {
 		s.askAt = s.env.Now() + askInterval
@@ -128,7 +135,7 @@ func (s *Sealer) takeSignature(from wire.Peer, m *wire.RootSignature) {
 		}
 	default:
 		if m.Ask && s.current {
-			s.sendSignature(t, false, from)
+			s.shareSignatures(t, from)
 		}
 		s.count(t, m.Signature)
 	}

@@ -143,9 +143,9 @@ func (w *world) isolate(peers ...wire.Peer) {
 
 func (w *world) overhear(from, _ wire.Peer, m wire.Message) {
 	if s, ok := m.(*wire.RootSignature); ok && s.Signature != (wire.Signature{}) {
-		key := [2]uint64{s.Epoch, uint64(from)}
+		key := [2]uint64{s.Epoch, uint64(s.Signature.Sealer)}
 		if old, signed := w.signatures[key]; signed && old != s.Signature.Bytes {
-			w.Fatalf("%v signed two roots for epoch %d", from, s.Epoch)
+			w.Fatalf("%v shows that seat %d signed two roots for epoch %d", from, s.Signature.Sealer, s.Epoch)
 		}
 		w.signatures[key] = s.Signature.Bytes
 	}

@@ -142,11 +142,11 @@ func (s *Signature) Walk(c *codec.C) {
 	c.Fixed(s.Bytes[:])
 }
 
-// A RootSignature passes on the sender's signature of a committed epoch.
+// A RootSignature passes on a sealer's signature of a committed epoch. Only in an answer can that be another's than the sender's.
 type RootSignature struct {
 	Epoch     uint64
 	Signature Signature
-	Ask       bool // the sender lacks the receiver's
+	Ask       bool // the sender has too few
 }
 
 // IsHeartbeat lets a signature overtake the bulk that waits before it.

@@ -100,9 +100,12 @@ func (c *cluster) overhear(from, to wire.Peer, m wire.Message) {
 			c.checkAttestation(from, &m.Attestations[i])
 		}
 	case *wire.RootSignature:
-		signer := [2]uint64{m.Epoch, uint64(from)}
+		if m.Signature == (wire.Signature{}) {
+			break // The epoch is from before the sender had its seat.
+		}
+		signer := [2]uint64{m.Epoch, uint64(m.Signature.Sealer)}
 		if old, signed := c.signatures[signer]; signed && old != m.Signature.Bytes {
-			c.Failf("R4: %v signed two roots for epoch %d", from, m.Epoch)
+			c.Failf("R4: %v shows that seat %d signed two roots for epoch %d", from, m.Signature.Sealer, m.Epoch)
 		}
 		c.signatures[signer] = m.Signature.Bytes
 	case *wire.Notice:
