@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (20)
+## Bugs: open (21)
 
 ### Lost data
 
@@ -12,6 +12,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ### Wrong answer
 
 - [After misdated roots, `--at` can choose the wrong root for a time when the clocks were right](bugs/at-misses-the-root-after-clocks-step-back.md)
+- [In a small registry, old disks on all sealers and one emptied node can give an epoch two roots](bugs/old-sealers-and-one-empty-node-fork.md)
 
 ### Security
 
@@ -55,7 +56,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (558)
+## Bugs: fixed (560)
 
 ### Lost data
 
@@ -192,7 +193,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A replica with a flipped bit can call a refused write sealed](bugs/miscomputed-outcome-is-told.md)
 - [Sealers on old disks signed an epoch a second time, which only a new node had shown](bugs/newcomer-roots-signed-twice.md)
 - [The next page of a listing showed versions as records](bugs/next-page-shows-versions.md)
-- [In a small registry, old disks on all sealers and one emptied node gave an epoch two roots](bugs/old-sealers-and-one-empty-node-fork.md)
 - [A range bound of 1,025 bytes got a proof that no verifier takes](bugs/range-bound-of-1025-bytes.md)
 - [The recipe for a whole release could publish an empty one, for good](bugs/recipe-publishes-empty-release.md)
 - [A `readdress` that was refused had moved the machine's sealer to the wrong address all the same](bugs/refused-readdress-moves-sealer.md)
@@ -281,6 +281,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [If a power cut empties every machine's first folder, the manual's steps do not start the registry](bugs/emptied-first-folders-have-no-log.md)
 - [After a full stop no root came with three of four nodes up, one of them empty, although the manual said that over half suffice](bugs/empty-node-stops-roots.md)
 - [A failover gave shards to a node that clients could not reach, and they stayed there](bugs/failover-to-unreachable-node.md)
+- [After old sealers had founded a group, their newer disks could not start the registry](bugs/false-group-outranks-the-newer-disks.md)
 - [One node's false shard map kept a Go client from the honest nodes for as long as it lived](bugs/false-map-captures-go-client.md)
 - [A sealer that returned from its first folder while no sealer led was never let in, and roots stopped](bugs/first-folder-sealer-stops-roots.md)
 - [After a full stop no root comes, if a node returns from its first folder and the first sealers have all been replaced](bugs/first-folder-waits-on-roll-call.md)
@@ -292,6 +293,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Nobody copied a shard from nodes whose disks were full, so one with two full members and a dead one was never made anew](bugs/full-nodes-give-no-copy.md)
 - [In TypeScript, reads of a shard that does not answer hold up reads of all others](bugs/gets-for-a-silent-shard-hold-up-all.md)
 - [The import of a watch's file waited in silence for a registry that was down](bugs/import-of-a-watch-file-waits-silently.md)
+- [A first start that was interrupted waited for a node that had never run](bugs/interrupted-first-start-waits.md)
 - [The TypeScript client's tests now and then hung for good](bugs/js-tests-hang-at-times.md)
 - [One false acknowledgement that named a far epoch blocked a Go client's reads for five minutes](bugs/k22-false-ack-blocks-reads.md)
 - [While roots have stopped, a node that missed the last one holds up a watch that resumes from before the window](bugs/lagging-node-holds-a-watch.md)
@@ -320,6 +322,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A restore of kept history failed on a split that it had caused](bugs/restore-refuses-its-own-split.md)
 - [A watcher that resumed from outside the window could start over for ever](bugs/resumed-watch-never-catches-up.md)
 - [A sealer that returns beside a dead one waits for keepers that were removed](bugs/returning-sealer-waits-for-removed-keepers.md)
+- [A sealer that reached only the leader said that sealing waits, while roots came](bugs/sealer-apart-lacks-signatures.md)
 - [A sealer that was paused or cut off during a replacement stays out for as long as the successor leads](bugs/sealer-misses-a-replacement.md)
 - [A sealer whose disk hung stayed ready and up, so replacing another was allowed and stopped all roots](bugs/sealer-with-hung-disk-counts-as-up.md)
 - [A process that has heard of seats which the sealers' log does not have takes no further change of seats](bugs/seats-outlive-the-log-that-had-them.md)
