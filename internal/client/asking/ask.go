@@ -364,8 +364,8 @@ func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
 		return busy
 	}
 	if s.next < len(s.queue) && len(s.waiting) > 0 && !bySeeds {
-		waited := remote.Now() - s.waiting[len(s.waiting)-1].sentAt
-		if waited < s.Pace.longest && !s.Pace.MayHedge() {
+		last := s.waiting[len(s.waiting)-1]
+		if waited := remote.Now() - last.sentAt; waited < s.Pace.longest && !last.to.StallsBeside(s.queue[s.next]) && !s.Pace.MayHedge() {
 			return min(waited, s.Pace.longest-waited)
 		}
 	}

@@ -132,3 +132,22 @@ func TestAWaitForCompanyDoesNotPutOffLaterHedges(t *testing.T) {
 		}
 	})
 }
+
+func TestEveryReadOfANodeThatKeepsStallingIsHedged(t *testing.T) {
+	for othersStalls, want := range map[int]int{0: 4 * hedgeBurst, 10: hedgeBurst} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, time.Minute)
+			r.Pace = r.asker.KeyPace
+			r.Pace.usual.Store(int64(time.Millisecond))
+			r.first.PretendReplies(10, 80*time.Millisecond)
+			r.other.PretendReplies(othersStalls, 80*time.Millisecond)
+			for range 4 * hedgeBurst {
+				r.launch(t.Context())
+			}
+			time.Sleep(2 * minKeyHedgeDelay)
+			if got := len(r.take(r.other)); got != want {
+				t.Errorf("after %d stalls of the other node, it got %d hedges, want %d", othersStalls, got, want)
+			}
+		})
+	}
+}

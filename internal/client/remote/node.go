@@ -35,6 +35,7 @@ type Node struct {
 	directory *Directory
 	front     *front // nil unless it stands for Config.Front
 	way       distance
+	stalls    stalls
 
 	heardAt      atomic.Int64        // when it last replied to anything
 	awayAt       atomic.Int64        // when it last left a request without a reply

@@ -17,3 +17,10 @@ func (n *Node) PretendSilence(length time.Duration) {
 
 // PretendDistance makes n seem to have been measured at that round trip.
 func (n *Node) PretendDistance(roundTrip time.Duration) { n.settle(roundTrip) }
+
+// PretendReplies makes n seem to have given so many replies, each after that silence and 100 ms after the last.
+func (n *Node) PretendReplies(count int, silence time.Duration) {
+	for range count {
+		n.stalls.note(silence, time.Duration(n.stalls.notedAt.Load())+100*time.Millisecond)
+	}
+}

@@ -122,15 +122,15 @@ func (n *Node) Delay(at time.Duration) time.Duration {
 	return distance + n.Wait(at)
 }
 
-// end notes the end of a request.
-func (q *readQueue) end() {
+// end notes the end of a request, and returns for how long none had ended.
+func (q *readQueue) end() time.Duration {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	at := Now()
 	if q.requests--; q.requests == 0 {
-		q.awaitedSince.Store(0)
-	} else {
-		q.awaitedSince.Store(int64(Now()))
+		return at - time.Duration(q.awaitedSince.Swap(0))
 	}
+	return at - time.Duration(q.awaitedSince.Swap(int64(at)))
 }
 
 // begin notes a request. The caller holds q.mu.
@@ -310,7 +310,9 @@ func (b *Batcher) sendReads(n *Node, q *readQueue, batch []KeyRead) {
 		} else {
 			b.sendReadBatch(ctx, n, batch)
 		}
-		q.end()
+		if silence := q.end(); q == &n.latestReads {
+			n.stalls.note(silence-n.RoundTrip(), Now())
+		}
 		q.observe(Now()-began, requests)
 	}
 }

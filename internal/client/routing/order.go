@@ -29,6 +29,7 @@ func isOverrun(n, other *remote.Node, at time.Duration) bool {
 // The cheapest is the node that led the shard at the epoch, since it has the pages and openings
 // ready. The backups follow in the map's order, so that all clients keep the same one warm. A read costs
 // them several times as much, so if a short stall moved more than pace's few hedges, they would stall too.
+// Only a node that keeps stalling loses its readers.
 func (r *Route) readOrder(key []byte, epoch httpwire.Optional, pace *asking.Pace) []*remote.Node {
 	at := remote.Now()
 	var order []*remote.Node
@@ -41,8 +42,8 @@ func (r *Route) readOrder(key []byte, epoch httpwire.Optional, pace *asking.Pace
 		near := order[:max(1, r.nearestFirst(order, at))]
 		relieves := func(n *remote.Node) bool {
 			// An older epoch costs any other holder too much to be worth a short wait.
-			return isOverrun(order[0], n, at) ||
-				!epoch.Set && order[0].SilentFor(at) > pace.Silence() && n.Wait(at) < pace.Silence() && pace.MayHedge()
+			return isOverrun(order[0], n, at) || !epoch.Set && n.Wait(at) < pace.Silence() &&
+				(order[0].GivesWayTo(n) || order[0].SilentFor(at) > pace.Silence() && pace.MayHedge())
 		}
 		if i := 1 + slices.IndexFunc(near[1:], relieves); i > 0 {
 			order[0], order[i] = order[i], order[0]

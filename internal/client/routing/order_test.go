@@ -168,3 +168,37 @@ func TestAHolderWhoseHandshakeWasSlowIsMeasuredAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestReadsLeaveOnlyAHolderThatKeepsStallingAlone(t *testing.T) {
+	const stall = 80 * time.Millisecond
+	for name, test := range map[string]struct {
+		stalls, quickSince, othersStalls int
+		underWay                         int32
+		leave                            bool
+	}{
+		"it keeps stalling":      {stalls: 5, underWay: 1, leave: true},
+		"it has stalled once":    {stalls: 1, underWay: 1},
+		"it has no read to time": {stalls: 5},
+		"it has recovered":       {stalls: 100, quickSince: 50, underWay: 1},
+		"all stall":              {stalls: 20, othersStalls: 10, underWay: 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Hour - remote.Now())
+			table, sites := wideTable(t, 1, named)
+			r := &table.Routes[0]
+			measure(r, sites, 1, 1, 1)
+			primary := r.Holders[0]
+			primary.PretendReplies(test.stalls, stall)
+			primary.PretendReplies(test.quickSince, 0)
+			primary.PretendBacklog(test.underWay, 0)
+			for _, n := range r.Holders[1:] {
+				n.PretendReplies(test.othersStalls, stall)
+			}
+			for i := range 2 * hotReads { // The shard turns hot on the way.
+				if left := latestOrder(r)[0] != primary; left != test.leave {
+					t.Fatalf("%s: read %d left the primary: %v", name, i, left)
+				}
+			}
+		})
+	}
+}

@@ -145,7 +145,7 @@ func (r *Route) sharedOrder(key []byte, hot bool, at int64) []*remote.Node {
 	}
 	first, second := serving[home], serving[(home+1)%len(serving)]
 	// Fixed shares would hold every holder to the pace of the slowest.
-	if first.Lags(second, 2) && roster.strays(home, at) || roster.wide && slower(first, second, time.Duration(at)) {
+	if first.Lags(second, 2) && roster.strays(home, at) || roster.wide && slower(first, second, time.Duration(at)) || first.GivesWayTo(second) {
 		first, second = second, first
 	}
 	// Members come early, since mirrors lack the epochs from before they came. An
