@@ -9,13 +9,15 @@
 #   lost   a node is killed, and its shards are copied
 #   slow   a node is stopped for 80 ms in every 100
 #
-# The nodes have the cores from FIRST_CORE on, and the sealers and the loads the next LOAD_CORES.
+# The nodes have NODE_CORES from FIRST_CORE on, and the sealers and the loads the next LOAD_CORES.
+# Nodes that share a core stand for slower machines. LOGS names a file in which to keep their logs.
 set -euo pipefail
 program=$(realpath "$1") trouble=$2
 : "${PORT:=7400}" "${NODES:=6}" "${FIRST_CORE:=0}" "${LOAD_CORES:=4}" "${SHARDS:=48}" "${SLOTS:=4096}" "${RECORDS:=300000}"
 : "${RATE:=30000}" "${HOT_RATE:=50000}" "${HOT_RECORDS:=366000}" "${DURATION_S:=36}" "${INTERVAL:=4s}"
-last_core=$((FIRST_CORE + NODES + LOAD_CORES - 1))
-load_cores=$((FIRST_CORE + NODES))-$last_core work=$(mktemp -d) started=() nodes=()
+: "${NODE_CORES:=$NODES}"
+last_core=$((FIRST_CORE + NODE_CORES + LOAD_CORES - 1))
+load_cores=$((FIRST_CORE + NODE_CORES))-$last_core work=$(mktemp -d) started=() nodes=()
 stop() {
 	for pid in "${started[@]:1}"; do { kill "$pid" && wait "$pid"; } 2>/dev/null || true; done
 	kill -CONT "${nodes[@]}" 2>/dev/null || true
@@ -27,7 +29,7 @@ trap stop EXIT
 
 # shellcheck disable=SC2086 # DEV_FLAGS holds several words.
 taskset -c "$FIRST_CORE-$last_core" "$program" dev --dir "$work/c" --port "$PORT" --nodes "$NODES" --cores 1 --memory 3GiB \
-	--shards "$SHARDS" --shard-numbers $((SHARDS * 3 / 2)) --slots "$SLOTS" --page-records 160 --no-merges ${DEV_FLAGS:-} >"$work/out" &
+	--shards "$SHARDS" --shard-numbers $((SHARDS * 3 / 2)) --slots "$SLOTS" --page-records 160 --no-merges --split-writes 1000000 ${DEV_FLAGS:-} >"$work/out" &
 started+=($!)
 until grep -qs '^ready' "$work/out"; do
 	kill -0 $!
@@ -35,7 +37,7 @@ until grep -qs '^ready' "$work/out"; do
 done
 pids() { jq -r ".[] | select(.role == \"$1\") | .pid" "$work/c/processes.json"; }
 mapfile -t nodes < <(pids node)
-for i in "${!nodes[@]}"; do taskset -apc $((FIRST_CORE + i)) "${nodes[i]}" >/dev/null; done
+for i in "${!nodes[@]}"; do taskset -apc $((FIRST_CORE + i % NODE_CORES)) "${nodes[i]}" >/dev/null; done
 for pid in $(pids sealer); do taskset -apc "$load_cores" "$pid" >/dev/null; done
 
 bench=(taskset -c "$load_cores" "$program" bench --config "$work/c/client.json" --json --batched --verify 0.01)
