@@ -59,6 +59,7 @@ esac
 started+=($!)
 "${steady[@]}" --round 1 --rate "$RATE" --start-at $begin --duration "${DURATION_S}s" --interval "$INTERVAL" >"$work/steady"
 [ "$trouble" = slow ] || wait $!
+"$program" status --config "$work/c/client.json" | grep ^shards >&2 || true
 jq -cs --arg case "$trouble" --slurpfile hot "$work/hot" '
 	def figures: {late_acks_percent: map(.late_acks_percent)[:-1], read_p99_ms: map(.read_p99_ms | round)[:-1]} +
 		(last | {ack_max_ms, sealed_per_s, refused, wrong_answers, server_cpu_s} | map_values(round));

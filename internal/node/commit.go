@@ -140,7 +140,7 @@ func (c *committer) start() {
 	queue := c.queue
 	c.queue, c.committing, c.running = nil, queue, true
 	var err error
-	c.env.Go(machine.ClassFor(c.bytes), func() {
+	c.env.Go(machine.ClassFor(c.bytes+c.halfBytes), func() {
 		var steps []store.Step
 		for _, q := range queue {
 			steps = append(steps, q.Steps...)

@@ -19,6 +19,7 @@ type task struct {
 	prepare  bool // keep opening terms too
 	attests  bool // and report the top ones
 	replays  bool // the shard does not serve yet
+	long     bool // it runs beside the cores' jobs
 	fromSeq  uint64
 	from     replica.Computed
 	batches  []*replica.Batch // a job reads only their bodies
@@ -37,6 +38,9 @@ func newTask(s *shard, keepTerms bool) *task {
 	if i := slices.Index(batches, s.aided.awaited); i >= 0 {
 		batches = batches[:i]
 	}
+	if i := slices.IndexFunc(batches, reshapes); i > 0 { // The writes before it can make their seal without it.
+		batches = batches[:i]
+	}
 	if len(batches) == 0 || s.Is(recovery.Damaged) {
 		return nil
 	}
@@ -52,6 +56,15 @@ func newTask(s *shard, keepTerms bool) *task {
 	}
 	t.planOffers(from)
 	return t
+}
+
+// reshapes reports whether a batch splits or merges its shard.
+func reshapes(batch *replica.Batch) bool {
+	switch batch.Body.Action.(type) {
+	case *wire.SplitOff, *wire.Merge:
+		return true
+	}
+	return false
 }
 
 // compute runs in a job. It applies each task's batches, then does the curve

@@ -57,6 +57,7 @@ func (n *Node) startJobs() {
 		n.log.start()
 		n.computer.start()
 	}
+	n.tellCopies()
 	n.writes.Speed.Running(n.computer.running, n.env.Now())
 	n.writes.SizeWindow(n.commits.bytes)
 	if n.rounds.Ends(n.env.Now()) {
@@ -81,8 +82,9 @@ func (n *Node) finishTask(t *task) {
 		n.recovery.Failed(s.Copy, t.err)
 	default:
 		for i, batch := range t.batches {
-			batch.Computed = t.results[i]
-			n.writes.Speed.Computed(batch.Work(), t.attests)
+			if batch.Computed = t.results[i]; !t.long { // Its time was not counted either.
+				n.writes.Speed.Computed(batch.Work(), t.attests)
+			}
 		}
 		n.finishAids(t)
 		n.finishOffers(t)

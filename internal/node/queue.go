@@ -34,11 +34,16 @@ type computer struct {
 	planAids   func(*task)
 	finished   func(*task)
 
-	// A seal needs two of a shard's replicas. The third's work is spare, as is a replay.
+	// A seal needs two of a shard's replicas. The third's work is spare, as are a mirror's and a replay.
 	// Commit batches go ahead of both, since an epoch's readers and answers wait for them.
 	sealed, needed, spare []waitingShard
 	running               int           // jobs
 	yield                 time.Duration // for which spare work gives way just now
+
+	// Work that grows with a shard's size, and not with its writes, would keep a core from all the shards behind
+	// it. So it has a queue and jobs of its own, which share the cores with the others.
+	long        []*shard
+	runningLong int
 }
 
 type waitingShard struct {
@@ -91,28 +96,61 @@ func (c *computer) next() (s *shard) {
 
 func (c *computer) waiting() bool { return len(c.sealed)+len(c.needed)+len(c.spare) > 0 }
 
+// takesLong reports whether s is about to split or merge, for which it may have to fetch a slice of the
+// opening key too, or is a mirror or a learner that starts from nothing.
+func (c *computer) takesLong(s *shard) bool {
+	_, batches := s.Uncomputed()
+	return len(batches) > 0 && (reshapes(batches[0]) || s.Follows() && !s.Member() && (!s.Serves() || c.keepsTerms(s) && !s.prover.Ready(true)))
+}
+
 func (c *computer) start() {
 	for c.waiting() && c.running < c.env.Cores() {
 		var tasks []*task
 		for writes := 0; c.waiting() && writes < jobWrites; {
-			s := c.next()
-			if t := newTask(s, c.keepsTerms(s)); t != nil {
-				c.planAids(t)
+			if s := c.next(); c.takesLong(s) {
+				c.long = append(c.long, s)
+			} else if t := c.taskOf(s); t != nil {
 				tasks, writes = append(tasks, t), writes+t.writes
-			} else {
-				c.release(s)
 			}
 		}
-		c.running++
-		c.env.Go(c.class(), func() { c.compute(tasks) }, func() {
-			c.running--
-			for _, t := range tasks {
-				c.release(t.shard)
-				c.finished(t)
-			}
-			c.soon()
-		})
+		if len(tasks) > 0 {
+			c.run(c.class(), &c.running, tasks)
+		}
 	}
+	for ; len(c.long) > 0 && c.runningLong < c.env.Cores(); c.long = c.long[1:] {
+		if t := c.taskOf(c.long[0]); t != nil {
+			t.long = true
+			class := c.class()
+			if class == machine.Bulk {
+				class = machine.Patient
+			}
+			c.run(class, &c.runningLong, []*task{t})
+		}
+	}
+}
+
+// taskOf returns the work of a shard that has left its queue, or releases it and returns nil.
+func (c *computer) taskOf(s *shard) *task {
+	t := newTask(s, c.keepsTerms(s))
+	if t == nil {
+		c.release(s)
+	} else {
+		c.planAids(t)
+	}
+	return t
+}
+
+// run starts a job, and counts it in running until it ends.
+func (c *computer) run(class machine.Class, running *int, tasks []*task) {
+	*running++
+	c.env.Go(class, func() { c.compute(tasks) }, func() {
+		*running--
+		for _, t := range tasks {
+			c.release(t.shard)
+			c.finished(t)
+		}
+		c.soon()
+	})
 }
 
 func (c *computer) release(s *shard) {

@@ -74,7 +74,7 @@ func (n *Node) advance(s *shard) {
 		s.Evict()
 	}
 	if n.mayCompute(s) && s.Idle() && !s.Resting(n.env.Now()) {
-		n.computer.enqueue(s, s.Serves() && !n.standsBy(s))
+		n.computer.enqueue(s, s.Serves() && !n.mirrors(s) && !n.standsBy(s))
 	}
 	if s.Serves() && n.session.informed && !n.log.unsettled {
 		s.LogOutcomes(n.log.addOutcomes)

@@ -28,14 +28,20 @@ const (
 	// From tightPercent of the machine in use, a node with writes has copies pause for each main round,
 	// and for a part of latePause that is all of it at fullPercent.
 	tightPercent = 50
+	// copyPoll is how often a copy that gives way looks whether it may go on.
+	copyPoll = 10 * time.Millisecond
 )
 
 type strain struct {
 	starting                           bool // as of the last review
 	lateUntil, overdueUntil, fullUntil time.Duration
 	copyPause                          atomic.Int64
-	tight                              atomic.Bool
+	tight                              bool
 	pieceBytes                         atomic.Int64 // of the last piece of a copy that it sent
+	// inRound says that a tight node has its main round, and computing that batches have all the cores.
+	inRound, computing atomic.Bool
+	// leeway is for how much longer its own copies may wait for those.
+	leeway atomic.Int64
 }
 
 // late reports whether the node's batches have lately waited too long for a core.
@@ -63,8 +69,7 @@ func (n *Node) reviewStrain() {
 	case tight:
 		pause = latePause * time.Duration(min(busy, fullPercent)-tightPercent) / (fullPercent - tightPercent)
 	}
-	n.strain.starting = starting
-	n.strain.tight.Store(tight)
+	n.strain.starting, n.strain.tight = starting, tight
 	n.strain.copyPause.Store(int64(pause) / int64(n.env.Cores()))
 	n.store.Hurry(starting && n.counts.Refused > 0 && n.recovery.Awaited())
 	share := 0.0
@@ -83,13 +88,30 @@ func (n *Node) batchClass() machine.Class {
 	return machine.Bulk
 }
 
+// tellCopies says whether the node's batches need the cores just now.
+func (n *Node) tellCopies() {
+	n.strain.inRound.Store(n.strain.tight && n.rounds.Near(n.env.Now()))
+	n.strain.computing.Store(n.computer.running >= n.env.Cores())
+}
+
+// giveWay has a job wait, before it stores a piece of a copy, until the batches are done. The copy earns
+// that wait by its bytes, so it also ends on a node whose batches never are.
+func (n *Node) giveWay(pieceBytes int) {
+	s, cores := &n.strain, int64(n.env.Cores())
+	if s.leeway.Load() < cores*int64(n.config.Settings.EpochInterval) {
+		s.leeway.Add(int64(latePause) * int64(pieceBytes) >> 20)
+	}
+	for (s.inRound.Load() || s.computing.Load()) && s.leeway.Load() >= int64(copyPoll) {
+		s.leeway.Add(-int64(copyPoll))
+		n.env.Sleep(copyPoll)
+	}
+}
+
 // CopyPause returns how long a piece of a copy that nobody waits for should wait, given the pause that its asker wants.
 // All nodes have their main rounds together, so that spares the asker's too. Any goroutine may call it.
 func (n *Node) CopyPause(wanted time.Duration) time.Duration {
-	interval, mainAt := n.config.Settings.EpochInterval, time.Duration(n.writes.restsUntil.Load())
-	// A piece that leaves just before would be stored during the round.
-	if since := n.env.Now() - mainAt + interval/20; n.strain.tight.Load() && mainAt != 0 && 0 <= since && since < interval/2 {
-		return min(interval/2, time.Second)
+	if n.strain.inRound.Load() {
+		return min(n.config.Settings.EpochInterval/2, time.Second)
 	}
 	return time.Duration(max(n.strain.copyPause.Load(), int64(min(wanted, startingPause))) * n.strain.pieceBytes.Load() >> 20)
 }

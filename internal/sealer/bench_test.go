@@ -280,6 +280,8 @@ func (e *liveEnv) Go(_ machine.Class, work, done func()) {
 	})
 }
 
+func (*liveEnv) Sleep(d time.Duration) { time.Sleep(d) }
+
 func (e *liveEnv) Parallel(n int, f func(int)) {
 	var all sync.WaitGroup
 	for core := range min(n, e.Cores()) {

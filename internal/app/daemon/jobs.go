@@ -3,6 +3,7 @@ package daemon
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/sys/priority"
@@ -26,6 +27,9 @@ func newJobs(cores int, post func(func())) *jobs {
 
 // Cores implements machine.Env.
 func (j *jobs) Cores() int { return cap(j.turns) }
+
+// Sleep implements machine.Env.
+func (*jobs) Sleep(d time.Duration) { time.Sleep(d) }
 
 // Go implements machine.Env.
 func (j *jobs) Go(class machine.Class, work, done func()) {

@@ -146,6 +146,11 @@ func (r *Rounds[S]) Took(shard S, in *Intake, bytes int, now func() time.Duratio
 // Phase returns the phase as of the last call of Take.
 func (r *Rounds[S]) Phase() Phase { return r.phase }
 
+// Near reports whether the main round has begun, or is about to.
+func (r *Rounds[S]) Near(now time.Duration) bool {
+	return r.phase == Closing || r.phase == Midway && now+r.percent(transitPercent) >= r.phaseEnd()
+}
+
 func (r *Rounds[S]) transit() time.Duration { return max(r.delay/2, r.percent(transitPercent)) }
 
 func (r *Rounds[S]) leastLead() time.Duration {

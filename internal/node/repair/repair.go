@@ -52,6 +52,8 @@ type Target struct {
 	Beside int
 	// Patient, unless nil, says whether the peers may now send whole pages when they have time for it.
 	Patient func() bool
+	// GiveWay, unless nil, is called before so many bytes of whole pages are checked and stored. It may wait.
+	GiveWay func(bytes int)
 	// Fits, unless nil, may end the repair with an error. It is given the checked version before any
 	// record is fetched, and again with the size of a large page for as long as more of that comes.
 	Fits func(v *store.Version, pageBytes int64) error

@@ -107,6 +107,9 @@ func (r *run) storeWhole(pages []uint32, reply Pending) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	if r.target.GiveWay != nil {
+		r.target.GiveWay(len(m.Data))
+	}
 	got, err := r.replies.read(m.Data)
 	if err != nil {
 		return 0, err

@@ -96,6 +96,8 @@ type Env interface {
 	// Parallel calls f(0) to f(n-1) on as many cores as there are, and waits.
 	// Inside jobs only.
 	Parallel(n int, f func(i int))
+	// Sleep waits. Inside jobs only.
+	Sleep(d time.Duration)
 	// Cores returns how many cores the process may use.
 	Cores() int
 	// Post runs f on the loop soon. It may be called from anywhere.

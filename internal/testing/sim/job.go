@@ -112,6 +112,9 @@ func (j *job) awaitSync(name string) {
 	}
 }
 
+// Sleep implements machine.Env.
+func (b *boot) Sleep(d time.Duration) { b.world.running.sleep(d) }
+
 // Call implements machine.Env.
 func (b *boot) Call(to wire.Peer, request wire.Message) (wire.Message, error) {
 	if b.world.running == nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -143,4 +144,29 @@ func TestSplitIsReplayedByANodeThatItsParentHasLeft(t *testing.T) {
 	c.await("the parent to leave node 2", func() bool { return !slices.Contains(c.shard().Holders(), 2) })
 	c.leaveNode2Behind()
 	c.finish()
+}
+
+func TestASlowSplitHoldsUpNoOtherShard(t *testing.T) {
+	c, split := splitting(t)
+	split()
+	c.seals(4)
+	for _, p := range c.nodes {
+		p.CoreCount = 1
+	}
+	var w *write
+	c.fetchesSlice = func(machine.Env) {
+		// That was the primary, which fetches ahead. The backups do so while they compute the split.
+		c.fetchesSlice = func(env machine.Env) {
+			if w == nil {
+				w = c.newWrite(keyName(0))
+				c.After(0, func() { c.submit(c.shard().Primary, w) })
+			}
+			env.Sleep(3 * c.interval)
+		}
+	}
+	split()
+	c.await("the answer", w.decided)
+	if took := w.answeredAt - w.bornAt; took > c.interval*3/2 {
+		t.Errorf("a write to the other shard took %v, in epochs of %v", took, c.interval)
+	}
 }
