@@ -43,4 +43,6 @@ func (n *Node) StallsBeside(other *Node) bool {
 
 // GivesWayTo reports whether a read had better not risk one of n's stalls. Such a node
 // still gets one read at a time, which shows when it has recovered.
-func (n *Node) GivesWayTo(other *Node) bool { return n.LatestBacklog() > 0 && n.StallsBeside(other) && !other.Shunned() }
+func (n *Node) GivesWayTo(other *Node) bool {
+	return n.LatestBacklog() > 0 && n.StallsBeside(other) && !other.Shunned()
+}
