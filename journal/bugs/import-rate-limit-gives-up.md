@@ -10,3 +10,6 @@ only 20 seconds' worth under way: the rate's, or what it has lately sealed if th
 The same lines then took about 330 s, where the rate allows 220.
 
 Tests: `internal/tools/importer/resend_test.go`. The tester's script and its control now pass. Cost: none without a rate.
+
+On a starved machine the script later took 775 s, and 6 lines ended `unknown`. A record that was to be sent again went behind all the unsent lines, so its id expired there, and its attempts then used up the rate.
+Such records now go first (`TestARefusedRecordDoesNotWaitBehindTheRestOfTheFile`).

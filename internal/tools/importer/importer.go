@@ -110,7 +110,7 @@ type run struct {
 	// busy holds the keys with a write under way, each with its next record or nil.
 	busy            map[string]*Record
 	repeats         map[string]*repeat
-	ready           []Record
+	ready, again    []Record // The ids of those in again are running out, so they never wait behind the others.
 	unfinishedBytes int
 	// hopedAt is when a record was last sealed, or when those that wait for their ids to run out can be sent anew.
 	hopedAt time.Time
@@ -174,9 +174,11 @@ func (r *run) admit(record Record) {
 }
 
 func (r *run) send(ctx context.Context) {
-	for n := r.sendable(); n > 0; n = r.sendable() {
+	for n := r.sendable(); n+len(r.again) > 0; n = r.sendable() {
 		records := r.ready[:n:n]
-		if r.ready = r.ready[n:]; len(r.ready) == 0 {
+		if len(r.again) > 0 {
+			records, r.again = r.again, nil
+		} else if r.ready = r.ready[n:]; len(r.ready) == 0 {
 			r.ready = nil
 		}
 		writes := make([]client.Write, len(records))

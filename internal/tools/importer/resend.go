@@ -103,6 +103,6 @@ func (r *run) resend(ctx context.Context, e ending) bool {
 			p.write.IfAbsent, p.write.IfValueHash = !e.latest.Present, client.Unchanged(e.latest).ValueHash
 		}
 	}
-	r.ready = append(r.ready, *e.Record)
+	r.again = append(r.again, *e.Record)
 	return true
 }

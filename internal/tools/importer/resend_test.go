@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"testing"
@@ -67,4 +68,33 @@ func TestARateLimitedImportSendsNoMoreThanItsIDsOutlast(t *testing.T) {
 			t.Errorf("got %+v, %v, with up to %d under way; want %d lines sealed, and half a minute's worth under way", s, err, r.mostSeen, lines)
 		}
 	})
+}
+
+// A silentWriter notes the keys that it is sent, and decides nothing.
+type silentWriter struct {
+	Writer
+	keys []string
+}
+
+func (*silentWriter) WriteRate() int { return 1 }
+
+func (w *silentWriter) Submit(_ context.Context, writes []client.Write, _ func(int, client.Result)) error {
+	for i := range writes {
+		w.keys = append(w.keys, string(writes[i].Key))
+	}
+	return nil
+}
+
+func TestARefusedRecordDoesNotWaitBehindTheRestOfTheFile(t *testing.T) {
+	w := new(silentWriter)
+	r := &run{writer: w, busy: map[string]*Record{}, repeats: map[string]*repeat{}, hopedAt: time.Now()}
+	for line := range 100 {
+		r.admit(Record{Key: fmt.Append(nil, line)})
+	}
+	r.send(t.Context())
+	w.keys = nil
+	r.end(t.Context(), ending{Record: &Record{Key: []byte("7")}, Result: client.Result{Outcome: client.Refused, Reason: client.RateLimited}})
+	if r.send(t.Context()); len(w.keys) != 1 || w.keys[0] != "7" {
+		t.Errorf("%q were sent next, want just the refused one", w.keys)
+	}
 }
