@@ -53,9 +53,9 @@ func (r *trial) add() {
 		}
 	}
 	put(r.plain, func() []byte { return keyName(r.Rand.IntN(1 + r.Rand.IntN(keyCount))) })
-	put(r.mix.kept, func() []byte { return fmt.Append([]byte("h/"), r.Rand.Uint64()) })
+	put(r.kept, func() []byte { return fmt.Append([]byte("h/"), r.Rand.Uint64()) })
 	put(r.hot, func() []byte { return keyName(highKey - r.Rand.IntN(4)) })
-	for range r.mix.txns {
+	for range r.txns {
 		x := r.next()
 		r.underWay, r.sentTxns = append(r.underWay, x), append(r.sentTxns, x)
 	}
