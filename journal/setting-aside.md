@@ -53,6 +53,23 @@ The script that showed the memory bug ran on real processes: one shard of 290 Mi
 
 The figures from before are those in [that bug's file](bugs/one-unread-log-copies-whole-shards.md). A store of 100 GB was not tried. By estimate it takes 12,000 links, and one read of all its values.
 
+## Reads that come and go
+
+Seed 2000626 of `TestSeedsWithMerges` at 916af1d7 said that a node had lost data which no fault took. Half of its reads had failed for over ten seconds, so it had set its store aside
+and given up parts of many files. The seed's check came a second later, and opened the store without the folder. All six shards loaded from that folder, at batches no older than the store's.
+So nothing was lost. The check asked for what setting aside gives up on purpose: that the store's own files stay whole.
+
+| Option | Verdict |
+|---|---|
+| Repeat a failed read many times before taking zeros for it | A bad sector can take seconds for each try, and no count tells it from a failure that passes a moment later |
+| Count a node that has a folder as harmed | That would end the check just where a loss is likeliest |
+| **Have the check refill the store from its folders, as a node does whose peers are gone** | Chosen. It still uses one disk alone |
+
+The check now also requires the last batch that the store or any folder has. Before, a shard that had gone back, or had gone from the store altogether, passed.
+`TestStoresThatAreSetAsideForReadsThatComeAndGoLoseNothing` reaches this state on purpose, and fails if `Refill` does nothing.
+
+The price of such a disk is a repair of much of its store. The sample that chooses the wait is taken anew at each probe, so one that fails somewhat more than half of its reads gets the short wait too.
+
 ## Which errors count
 
 The list was `EIO`, `EBADMSG`, `ENODATA` and `EILSEQ`, and `ETIMEDOUT`, `ENOLINK`, `EREMOTEIO` and `EUCLEAN` each ended the start. No such list is ever complete. Now every error of the system

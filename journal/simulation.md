@@ -104,7 +104,7 @@ planner with low thresholds. The others split, move and mirror shards at random.
 At most one node and one sealer at a time have lost data that they had synced. That is what the
 promises cover.
 
-A disk may be damaged for good, or fail its calls for a while. One that only did that must give its shards without a peer. No id may be called too old
+A disk may be damaged for good, or fail its calls for a while. One that only did that must give its shards without a peer, from its store or the folders that it has set aside. No id may be called too old
 inside its two minutes, and an epoch of the window may be unprovable only if every node that attested it has since been harmed.
 
 Clients put and delete, with conditions, and retry with the same id. They send transactions, whose transfers must keep their sum, and one node may lie about its offers. They read keys, ranges in both orders,

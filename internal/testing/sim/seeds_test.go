@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/repair"
+	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
@@ -120,6 +122,7 @@ func runLayout(t *testing.T, seed uint64, l layout) *cluster {
 
 // unharmedStoresAreWhole requires that a disk on which no byte was harmed gives its shards without a
 // peer. A repair would hide that it does not, unless the other copies happened to be gone.
+// What a node gave up while its reads failed is on that disk too, in the folders that it has set aside.
 func (c *cluster) unharmedStoresAreWhole() {
 	c.t.Helper()
 	for _, p := range c.nodes {
@@ -127,17 +130,51 @@ func (c *cluster) unharmedStoresAreWhole() {
 			continue
 		}
 		s := c.openStore(p.Disk.Files.Clone())
+		heads, folders := c.lastBatches(s), repair.NewAsides(s, c.Now)
 		for _, shard := range c.current {
 			// A part of a shard that was dropped on a full disk may come back, so only members count.
-			if _, stored := s.StoredSeq(shard.Shard); !stored || !slices.Contains(shard.Members, p.ID) {
+			seq, stored := heads[shard.Shard]
+			if !stored || !slices.Contains(shard.Members, p.ID) {
 				continue
 			}
-			if _, _, err := s.Load(shard.Shard); err != nil {
+			err := loads(s, shard.Shard, seq)
+			if err != nil && folders.Refill(shard.Shard) {
+				err = loads(s, shard.Shard, seq)
+			}
+			if err != nil {
 				c.t.Errorf("at %v: %v has lost data that no fault took: %v", c.Now(), p.ID, err)
 			}
 		}
+		folders.Close()
 		c.must(s.Close())
 	}
+}
+
+// lastBatches returns each shard's last batch in a store or any of its folders.
+func (c *cluster) lastBatches(s *store.Store) map[uint32]uint64 {
+	heads := map[uint32]uint64{}
+	add := func(s *store.Store) {
+		for _, shard := range s.Shards() {
+			seq, _ := s.StoredSeq(shard)
+			heads[shard] = max(heads[shard], seq)
+		}
+	}
+	add(s)
+	for _, folder := range s.Asides() {
+		old, _, err := folder.Open()
+		c.must(err)
+		add(old)
+		c.must(old.Close())
+	}
+	return heads
+}
+
+func loads(s *store.Store, shard uint32, seq uint64) error {
+	v, _, err := s.Load(shard)
+	if err == nil && v.Seq() != seq {
+		return fmt.Errorf("shard %d is at batch %d, want %d", shard, v.Seq(), seq)
+	}
+	return err
 }
 
 // outlast requires that every shard takes writes and transactions while one process stays faulty.
