@@ -986,7 +986,7 @@ guard "a failing primary's excuse for an appeal" internal/testing/sim TestAPrima
 	internal/node/appeals.go ' || n.primaryFails(s)' ''
 
 guard "the ban on a primary that misses offers" internal/testing/sim TestAPrimaryThatCensorsATransactionLosesTheShard \
-	internal/sealer/plan.go ' && !s.banned(shard.Primary, shard.Shard)' ''
+	internal/sealer/plan.go ' && s.unfitness(shard, shard.Primary) == 0' ''
 
 guard "the leader's check of an appealed offer's rank" internal/testing/sim TestAPrimaryThatCensorsATransactionLosesTheShard \
 	internal/sealer/offers/misses.go 'return r.txns[m.Part] != nil' 'return false && r.txns[m.Part] != nil'
