@@ -24,7 +24,8 @@ func Release(t testing.TB, commit string) string {
 		Lacks(t, "the commit "+commit, err)
 	}
 	dir := t.TempDir()
-	build := exec.Command("sh", "-c", "tar -x && go build -o shardroot ./cmd/shardroot")
+	// Without its folder's name, one build serves every test from the cache.
+	build := exec.Command("sh", "-c", "tar -x && go build -trimpath -o shardroot ./cmd/shardroot")
 	build.Dir, build.Stdin = dir, bytes.NewReader(source)
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("building %s: %v\n%s", commit, err, out)
