@@ -65,3 +65,20 @@ func TestNoMergeMakesAShardThatIsTooLargeToPlace(t *testing.T) {
 		t.Errorf("after %d merges, shard 1 is %+v", w.counts[ledger.ReserveMerge], w.Shard(1))
 	}
 }
+
+func TestAHalfThatShrankBeforeItsFirstReportMergesOnceThatIsAllowed(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	for w.loads[0].Records = 4 * fullRecords; len(w.used()) == 1 && w.Epoch < 50; {
+		w.run(1)
+	}
+	for i := range 2 {
+		w.loads[i] = wire.Load{Records: 2}
+	}
+	if w.run(10); len(w.used()) != 2 {
+		t.Fatalf("got %d shards, want one split", len(w.used()))
+	}
+	w.Apply(&ledger.Entry{Amendment: wire.Amendment{AllowMerges: true, IDSeals: 4}})
+	if w.run(100); len(w.used()) != 1 {
+		t.Errorf("four records keep %d shards", len(w.used()))
+	}
+}
