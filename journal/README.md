@@ -56,7 +56,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (560)
+## Bugs: fixed (561)
 
 ### Lost data
 
@@ -635,6 +635,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node's window of writes grows while nothing is sealed](bugs/write-window-grows-without-seals.md)
 - [A node whose clock is days out refuses valid credentials as `forbidden`, and keeps its primaries](bugs/wrong-clock-refuses-good-credentials.md)
 - [A stored version that agreed with itself, but was not the sealed one, counted as a copy of a pinned epoch for ever](bugs/wrong-pinned-cut-counts-as-a-copy.md)
+- [A half that shrank before its first report never merged](bugs/young-half-never-merges.md)
 
 ## Design
 
