@@ -10,4 +10,10 @@ Found by: the run at full size
 **What was done.** Copies that nobody waits for now pause during the main round. On 60 machines that left 2.5 to 5% of the acknowledgements late for about a minute. The slower tenth of
 the machines were then about 90% busy or stolen, and copied 20 to 30 MB a second. So copies are now also [paced by the busier end](../recovery-under-load.md#the-order-of-work). That has not been shown to be enough.
 
-**What is left.** All of it. `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.
+The busiest nodes skipped that pause for the main round, and a copy's receiver never paused by itself. [Both now do](../giving-way.md).
+
+**Test.** `TestTheBusiestNodesPauseCopiesForTheirMainRoundToo` and `TestACopyEndsBesideBatchesThatNeverDo`.
+
+**Cost.** Copies take longer on busy nodes, by how much was not measured.
+
+**What is left.** To show that this is enough. On one machine under 1% were late, before and after, so that says nothing of the full size. `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.

@@ -25,4 +25,5 @@ still loses reads until its mirrors are ready.
 
 **Test.** `TestAnIdleShardGetsItsLeavesAndKeepsThemThroughWrites` and `TestASlotCacheGrowsToHoldAllTheEpochsThatAreRead`. `scripts/hot-shard.sh` and `BenchmarkLooksBesideApply` report the times.
 
-**What is left.** The reads that a flood loses, and [the writes that it gets refused](hot-shard-refuses-writes.md). `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.
+**What is left.** A large crowd gets its mirrors in four waves, and [larger ones were tried and undone](../giving-way.md#what-failed).
+The reads that a flood loses, and [the writes that it gets refused](hot-shard-refuses-writes.md). `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.

@@ -15,4 +15,8 @@ In the last two rows it was changed to wait, as the client does by default.
 So no refusal showed, and those that were seen were probably `bench`'s own: a wait as long as the last row's is what it gives up. The wait is real. When half a core is too little for a node's share,
 its publishers are slowed, as in [any overload](overload-delays-taken-writes.md), and only spare capacity or cheaper writes shorten that. A slow disk was not tried.
 
-**What is left.** The late writes. With one node of six stopped for 80 ms in every 100, a tester (a model) also saw the reads' p99 stay at 67 to 71 ms, where one run of b9282241 gave 15. `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.
+**The reads are fixed in the Go client.** With one node of six stopped for 80 ms in every 100, a tester (a model) also saw the reads' p99 stay at 67 to 71 ms, where one run of b9282241 gave 15.
+Each stall was too short to shun the node for, and hedges are rationed. The client now [passes over a node that keeps stalling](../giving-way.md). The worst 4 s of three runs had a p99 of 17 to 21 ms, from 77 to 80.
+`TestReadsLeaveOnlyAHolderThatKeepsStallingAlone` and `TestEveryReadOfANodeThatKeepsStallingIsHedged` test it. Those reads cost a backup more, but the servers' CPU time did not rise.
+
+**What is left.** The late writes: 1 to 3% in the worst 4 s of those runs, and the slowest took 4.5 s. The TypeScript client keeps no record of stalls, and was not timed. `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.
