@@ -688,6 +688,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Toward 3 billion records](full-size.md)
 - [What a write still costs between its parsing and its fold](garbage-and-copies.md)
 - [Lone reads are gathered in the node](gathered-reads.md)
+- [Making copies, mirrors and splits give way](giving-way.md)
 - [Who decides that versions are hidden](hiding-versions.md)
 - [The history checker and the fault runner](history-checker.md)
 - [The hot shard at 100,000 proofs a second: the rate, but not the latency](hot-shard.md)
