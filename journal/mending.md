@@ -37,7 +37,24 @@ The member that is ahead may have lost a page, which the other has only in an ol
 
 A WAL may end with batches that were never sealed, so each shorter run of them is tried too. A source that lies can keep the page from being made, but cannot have a false one taken.
 
+## What a node keeps for a mend
+
+A node went on freeing what a waiting mend needed: [the parent's rows](bugs/lagging-member-gives-no-clues-across-a-split.md) and [the WAL](bugs/mend-ignores-stored-batches-in-the-wal.md). No option was timed.
+
+| Option | Verdict |
+|---|---|
+| Do not prune the parent, and make no checkpoint | The other shards' writes fill the disk, and then all of it must go |
+| Log the stored batches again at each checkpoint | They must be in memory before the first one, and are written each time |
+| **Keep the parent's last version before the split, an absorbed shard, and the segments from before the first checkpoint of the wait** | Chosen. Later writes add to none of them. Each restart adds the segments up to its first checkpoint |
+
+A member keeps those while it does not serve the shard, unless both others are known to. One is not enough, since it may find its damage only as it is copied.
+It reads the WAL again at each mend, and every 32 s if it is only a source. It holds the batches that concern the shard in memory until that serves.
+
+A store that has lost a part of its log of rows does not know which keys it lacks, and an upper half has no rows for its parent's deletions. So each run of older records is also tried as the only one that was lost.
+One source's log is also tried with what another has after it.
+
 ## What it cannot do
 
 A page is taken only by its digest, so only a version that some member has stored can be mended. The way from there to the sealed cut must be in that member's own WAL.
 A member that is behind gets its old pages from the others for as long as they keep those rows, which is at least the window.
+Nothing brings back what was freed before the damage was found. A node that is short of disk keeps nothing for a mend, and an absorbed shard also goes if the node needs its memory or its number.

@@ -277,7 +277,7 @@ guard "a wait that one good probe does not end" internal/testing/sim TestSectors
 	'heldUpFor >= 0 && now-cmp.Or(since[failing[0].Name], now) >= store.Lasting'
 
 guard "probing the WAL as a start reads it" internal/testing/sim TestABadSectorInsideTheWAL \
-	internal/node/wal/wal.go 'return s.at > h.at' 'return s.at >= h.at'
+	internal/node/wal/wal.go ') > h.at' ') >= h.at'
 
 guard "excusing a former holder from being whole" internal/testing/sim TestAFormerHolderThatIsDamaged \
 	internal/node/recovery/unread.go 'c.listed && !c.Follows() &&' 'false &&'

@@ -88,6 +88,9 @@ type writeAhead struct {
 	noticed   *noticed
 	// removeOld deletes the segments before a checkpoint, once its records are durable.
 	removeOld func() error
+	// keep is Node.keepSegments, and keptBefore its last answer.
+	keep       func(checkpoint uint64) uint64
+	keptBefore uint64
 }
 
 // openLog replays the WAL into the replicas, which link what they can once
@@ -101,7 +104,7 @@ func (n *Node) openLog() (err error) {
 	if err != nil {
 		return err
 	}
-	n.log.unsettled = n.log.wal.Unsettled()
+	n.log.unsettled, n.log.keep = n.log.wal.Unsettled(), n.keepSegments
 	if err := n.log.wal.Damage(); err != nil {
 		n.upkeep.noticed.add(err)
 	}
@@ -157,6 +160,15 @@ func (n *Node) replay(record []byte) error {
 		n.shard(m.shard).Replay(m.Mark, m.retired)
 	}
 	return nil
+}
+
+// eachBatch reads the batches that are on the disk, stored or not. It runs in a job.
+func (l *writeAhead) eachBatch(use func(*wire.Batch)) {
+	l.wal.Reread(func(record []byte) {
+		if b := new(wire.Batch); record[0] == batchRecord && codec.Decode(record[1:], b) == nil {
+			use(b)
+		}
+	})
 }
 
 func (l *writeAhead) add(kind byte, body []byte) {
@@ -243,7 +255,8 @@ func (l *writeAhead) start() {
 			l.touch(logged.shard)
 		}
 		if job.checkpoint {
-			l.removeOld = l.wal.Detach(segment)
+			l.keptBefore = l.keep(segment)
+			l.removeOld = l.wal.Detach(l.keptBefore, segment)
 		}
 		l.running = false
 		l.soon()

@@ -86,7 +86,7 @@ func (n *Node) eraseOutlived() {
 		if s.split.awaitsNumber {
 			n.touch(s)
 		}
-		if !n.upkeep.dropping && n.recovery.Outlived(s.Copy) && n.commits.deletable(s) {
+		if !n.upkeep.dropping && n.recovery.Outlived(s.Copy) && n.commits.deletable(s) && !n.holdsClues(s) {
 			n.commits.withdraw(s)
 			n.recovery.Erase(s.Copy)
 			s.aging, numbers = nil, append(numbers, s.Shard())

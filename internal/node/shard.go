@@ -41,6 +41,8 @@ type shard struct {
 
 	mirroredAt time.Duration // when it last gained a mirror
 
+	keepsBefore uint64 // the WAL's segments before this one stay for its mend
+
 	writes uint64      // since the last report
 	aging  []wire.Mark // its base now and then, to tell which terms have left the window
 }

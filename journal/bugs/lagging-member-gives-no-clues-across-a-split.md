@@ -1,12 +1,16 @@
-# A member that missed a split gives nothing of the upper half
-State: open
+# A member that missed a split gave nothing of the upper half
+State: fixed
 Kind: lost data
 Found by: a tester (a model)
 
-**How it shows.** One member is down during a split, another loses its disk, and the third has damage in an old record of the upper half. That half stays without a healthy copy, though the first member had the record.
+**How it showed.** One member was down during a split, another lost its disk, and the third had damage in an old record of the upper half. That half stayed without a healthy copy, though the first member had the record.
+The simulation then showed the same of a member that missed a merge.
 
-**Cause.** The first member's lower half is repaired past the split at once. `Store.Clues` looks only at a shard's last range, and nothing keeps the rows beyond it while the upper half is absent.
+**Cause.** The first member's lower half was repaired past the split at once. `Store.Clues` looked only at a shard's last range, and nothing kept the rows beyond it. After a merge, the member deleted the absorbed shard as soon as it heard that the number was spare.
+By reading, cutting all pages anew at a split did not add to this: a page is searched for by its keys, and a repair writes no row beyond its range.
 
-**A fix** would have clues come from earlier ranges too, and keep a parent from being pruned while the node lacks a half that it is to hold. It has not been tried.
+**Fix.** Clues come from every range that a shard has had. A node [keeps](../mending.md#what-a-node-keeps-for-a-mend) the parent's last version before the split, or the absorbed shard, while a mend may need it.
 
-**Test.** `TestAMemberThatWasRepairedPastASplitMendsTheUpperHalf` is expected to fail. It prunes as a node does now, so a fix needs its test in the simulation.
+**Test.** `TestAMemberThatWasRepairedPastASplitMendsTheUpperHalf`, `TestAMemberThatMissedASplitKeepsTheUpperHalfForItsMend`, `TestAMemberThatMissedAMergeKeepsTheUpperHalfForItsMend`, `TestGuessesCombineWhatTheSourcesHave`.
+
+**Cost.** The room of one more version of a shard during the wait. No format changed. The time was not measured.

@@ -156,7 +156,7 @@ func (m *Manager) Advance(c *Copy) (opened bool) {
 	// A copy that is leaving or ahead is not told the commitment of its cut, and is checked read by read.
 	case c.state == Replaying && c.listed && (c.Holds() || !c.Follows() || m.ahead(c)):
 		c.state, c.openedAt = Serving, m.env.Now()
-		m.Unreplayed.Set(c.Shard(), nil)
+		m.Unreplayed.Forget(c.Shard())
 		m.logStart(c)
 		return true
 	}
@@ -212,7 +212,7 @@ func (m *Manager) Erase(c *Copy) {
 	m.host.Withdrawn(c)
 	c.Reset()
 	c.state, c.storedSeq = Absent, 0
-	m.Unreplayed.Set(c.Shard(), nil)
+	m.Unreplayed.Forget(c.Shard())
 }
 
 // PartlyErased notes that the deletion of a shard that had left has failed. What is left is not loaded,

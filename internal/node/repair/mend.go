@@ -14,20 +14,20 @@ import (
 // Mend makes a shard's newest stored version whole, with each page and value from whichever source has it.
 // It is for a sealed cut that no one source can give: the replica then replays its own batches on that version,
 // and checks what comes of them (R10). It stores all that it can get, even if it fails for want of the rest.
-func Mend(s *store.Store, shard uint32, sources []Call) error {
-	if err := mend(s, shard, sources); err != nil {
+func (u *Unreplayed) Mend(s *store.Store, shard uint32, sources []Call) error {
+	if err := u.mend(s, shard, sources); err != nil {
 		return fmt.Errorf("mending shard %d: %w", shard, err)
 	}
 	return nil
 }
 
-func mend(s *store.Store, shard uint32, sources []Call) error {
+func (u *Unreplayed) mend(s *store.Store, shard uint32, sources []Call) error {
 	v, meta, err := s.Head(shard)
 	if err != nil {
 		return err
 	}
 	// The upper half of a split may find in its parent what it has lost.
-	own := func(m wire.Message) (wire.Message, error) { return Serve(s, m.(*wire.RepairRequest)) }
+	own := func(m wire.Message) (wire.Message, error) { return u.Serve(s, m.(*wire.RepairRequest)) }
 	m := mender{version: v, sources: append([]Call{own}, sources...)}
 	m.target = Target{Shard: shard, Seq: v.Seq(), Fits: func(*store.Version, int64) error { return nil }}
 	if m.rebuild, err = s.Rebuild(v); err != nil {

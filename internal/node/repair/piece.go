@@ -1,9 +1,12 @@
 package repair
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
+	"iter"
 	"slices"
+	"sort"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/kept"
@@ -12,7 +15,7 @@ import (
 )
 
 // This file pieces together a page that no source has whole: from older forms of it, the rows that
-// have survived on each disk, and the writes of batches that were never applied. Only its digest decides.
+// have survived on each disk, and the writes in each WAL. Only its digest decides.
 
 var errNoFit = errors.New("what the sources have of a page does not give its digest")
 
@@ -39,39 +42,84 @@ func (m *mender) piece(one []uint32) ([]page.Record, error) {
 		stored, logs = append(stored, clues[:first]...), append(logs, inOrder(clues[first:]))
 		return cmp.Or(err, errNoFit)
 	})
-	tries := [][]wire.Clue{nil}
-	for _, log := range logs {
-		for end := len(log); end > 0; end-- { // Its last batches may be unsealed.
-			if end == len(log) || log[end].Seq != log[end-1].Seq {
-				tries = append(tries, log[:end])
-			}
-		}
-	}
-	// A store that has lost a whole file does not know which keys it lacks.
-	present := slices.DeleteFunc(slices.Clone(stored), func(c wire.Clue) bool { return c.Kind == wire.ClueEmpty })
-	for _, rows := range [][]wire.Clue{stored, present} {
-		for _, log := range tries {
-			records := slices.DeleteFunc(store.RecordsOf(inOrder(slices.Concat(log, rows))), func(r page.Record) bool { return !page.Within(r.Key, lo, hi) })
-			if missing, err := m.rebuild.SetPages(one, [][]page.Record{records}); err == nil {
-				return missing, nil
-			}
+	for records := range guesses(stored, logs, wire.KeyRange{Lo: lo, Hi: hi}) {
+		if missing, err := m.rebuild.SetPages(one, [][]page.Record{records}); err == nil {
+			return missing, nil
 		}
 	}
 	return nil, errNoFit
 }
 
+// guesses yields what a page's records may be, given all the sources' rows and each one's log.
+func guesses(stored []wire.Clue, logs [][]wire.Clue, keys wire.KeyRange) iter.Seq[[]page.Record] {
+	// A store that has lost a file, or a part of its log of rows, does not know which keys it lacks.
+	present := slices.DeleteFunc(slices.Clone(stored), func(c wire.Clue) bool { return c.Kind == wire.ClueEmpty })
+	recent := slices.DeleteFunc(slices.Clone(present), func(c wire.Clue) bool { return c.Former })
+	recordsOf := func(log, rows []wire.Clue) []page.Record {
+		return slices.DeleteFunc(store.RecordsOf(inOrder(slices.Concat(log, rows))), func(r page.Record) bool { return !keys.Has(r.Key) })
+	}
+	logs = append([][]wire.Clue{nil}, slices.DeleteFunc(logs, func(log []wire.Clue) bool { return len(log) == 0 })...)
+	return func(yield func([]page.Record) bool) {
+		for log := range histories(logs) {
+			if !yield(recordsOf(log, stored)) || !yield(recordsOf(log, present)) || len(recent) < len(present) && !yield(recordsOf(log, recent)) {
+				return
+			}
+		}
+		// Of the older records that such a store lacks, one run may be lost and the others deleted.
+		for _, log := range logs {
+			known := recordsOf(log, stored)
+			runs := make([][]page.Record, len(known)+1)
+			for _, r := range recordsOf(log, present) {
+				if at, found := slices.BinarySearchFunc(known, r, func(a, b page.Record) int { return bytes.Compare(a.Key, b.Key) }); !found {
+					runs[at] = append(runs[at], r)
+				}
+			}
+			for at, run := range runs {
+				if run != nil && !yield(slices.Concat(known[:at], run, known[at:])) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// histories yields the writes that may have been sealed. A log's last batches may be
+// unsealed, and another log may go on from there. The first of the logs is empty.
+func histories(logs [][]wire.Clue) iter.Seq[[]wire.Clue] {
+	return func(yield func([]wire.Clue) bool) {
+		if !yield(nil) {
+			return
+		}
+		for i, log := range logs {
+			for end := len(log); end > 0; end-- {
+				if end < len(log) && byAge(log[end], log[end-1]) == 0 {
+					continue
+				}
+				for k, other := range logs {
+					later := other[sort.Search(len(other), func(at int) bool { return byAge(other[at], log[end-1]) > 0 }):]
+					if (k == 0 || k != i && len(later) > 0) && !yield(slices.Concat(log[:end], later)) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
 // inOrder sorts clues from the oldest on, and keeps the order of those of one batch.
 func inOrder(clues []wire.Clue) []wire.Clue {
-	slices.SortStableFunc(clues, func(a, b wire.Clue) int {
-		switch {
-		case a.Former == b.Former:
-			return cmp.Compare(a.Seq, b.Seq)
-		case a.Former:
-			return -1
-		}
-		return 1
-	})
+	slices.SortStableFunc(clues, byAge)
 	return clues
+}
+
+func byAge(a, b wire.Clue) int {
+	switch {
+	case a.Former == b.Former:
+		return cmp.Compare(a.Seq, b.Seq)
+	case a.Former:
+		return -1
+	}
+	return 1
 }
 
 func (r *run) fetchClues(keys wire.KeyRange) (clues []wire.Clue, _ error) {

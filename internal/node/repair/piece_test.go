@@ -10,7 +10,6 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/durable"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // loseBlock zeroes the hash of a value, and with it the block of rows that has it.
@@ -62,7 +61,7 @@ func TestAPageThatNoSourceHasIsPiecedTogether(t *testing.T) {
 			ahead.tidy()
 			sealed := ahead.seal(0, slices.Clone(c.pending), puts(0, 1, 2, "old"))
 			want := ahead.contents(sealed)
-			if ahead = ahead.loseBlock("lost"); Mend(ahead.Store, 0, nil) == nil {
+			if ahead = ahead.loseBlock("lost"); new(Unreplayed).Mend(ahead.Store, 0, nil) == nil {
 				t.Fatal("it has lost nothing")
 			}
 			var batches []*wire.Batch
@@ -71,7 +70,7 @@ func TestAPageThatNoSourceHasIsPiecedTogether(t *testing.T) {
 			}
 			var u Unreplayed
 			u.Set(0, batches)
-			must(t, Mend(ahead.Store, 0, []Call{func(m wire.Message) (wire.Message, error) {
+			must(t, new(Unreplayed).Mend(ahead.Store, 0, []Call{func(m wire.Message) (wire.Message, error) {
 				reply, err := u.Serve(behind.Store, m.(*wire.RepairRequest))
 				if err != nil {
 					return nil, err
@@ -92,7 +91,41 @@ func TestAMemberThatWasRepairedPastASplitMendsTheUpperHalf(t *testing.T) {
 	must(t, ahead.Commit([]store.Step{{To: upper, Epoch: 2}, {To: lower, Epoch: 2}}))
 	ahead.tidy()
 	must(t, behind.repair(lower, ahead.peer(nil)))
+	lo, hi := upper.Range()
+	behind.KeepClues(0, []wire.KeyRange{{Lo: lo, Hi: hi}})
 	behind.Prune(0, 3, nil)
 	behind.tidy()
-	known.Bug(t, "lagging-member-gives-no-clues-across-a-split", Mend(ahead.loseBlock("lost").Store, 1, []Call{behind.peer(nil)}))
+	must(t, new(Unreplayed).Mend(ahead.loseBlock("lost").Store, 1, []Call{behind.peer(nil)}))
+}
+
+func TestGuessesCombineWhatTheSourcesHave(t *testing.T) {
+	put := func(seq uint64, former bool, keys string) (clues []wire.Clue) {
+		for _, key := range []byte(keys) {
+			clues = append(clues, wire.Clue{Key: []byte{key}, Seq: seq, Former: former})
+		}
+		return clues
+	}
+	rows := func(seq uint64, former bool, keys string) []wire.Clue {
+		return append([]wire.Clue{{Kind: wire.ClueEmpty, Seq: seq, Former: former}}, put(seq, former, keys)...)
+	}
+	for name, c := range map[string]struct {
+		stored, logs [][]wire.Clue
+		want         string
+	}{
+		"one run lost and one deleted": {[][]wire.Clue{rows(1, true, "abcdef"), rows(5, false, "adf")}, nil, "abcdf"},
+		"deleted since the split":      {[][]wire.Clue{rows(1, true, "abcde"), rows(5, false, "ad"), rows(5, false, "ce")}, nil, "acde"},
+		"one log after another":        {[][]wire.Clue{rows(1, false, "a")}, [][]wire.Clue{put(3, false, "c"), append(put(2, false, "b"), put(3, false, "x")...)}, "abc"},
+	} {
+		var got []string
+		for records := range guesses(slices.Concat(c.stored...), c.logs, wire.KeyRange{}) {
+			var keys []byte
+			for _, r := range records {
+				keys = append(keys, r.Key...)
+			}
+			got = append(got, string(keys))
+		}
+		if !slices.Contains(got, c.want) {
+			t.Errorf("%s: got %q, want %q among them", name, got, c.want)
+		}
+	}
 }

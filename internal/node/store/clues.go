@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -12,23 +13,25 @@ import (
 
 // This file tells what is left of a page that may be damaged, or of another version than the one that is wanted.
 
-// Clues returns what the rows of every shard say of some keys, as of a shard's batch seq or earlier.
+// Clues returns what the rows of every shard that has had some keys say of them, as of a shard's batch seq or earlier.
 func (s *Store) Clues(shard uint32, seq uint64, keys wire.KeyRange) (clues []wire.Clue, _ error) {
 	type place struct {
-		set  *rows.Set
-		keys wire.KeyRange
-		last uint64
+		set    *rows.Set
+		keys   wire.KeyRange
+		last   uint64
+		pruned bool
 	}
 	var places []place
 	s.mu.RLock()
 	for _, h := range s.shards {
-		if n := len(h.ranges); n > 0 && keys.Overlaps(h.ranges[n-1].lo, h.ranges[n-1].hi) {
-			own := wire.KeyRange{Lo: page.MaxKey(keys.Lo, h.ranges[n-1].lo), Hi: page.MinBound(keys.Hi, h.ranges[n-1].hi)}
-			places = append(places, place{h.set, own, h.steps[len(h.steps)-1].seq})
+		for _, st := range h.lastWith(keys) {
+			e := h.ranges[h.eraOf(st.seq)]
+			own := wire.KeyRange{Lo: page.MaxKey(keys.Lo, e.lo), Hi: page.MinBound(keys.Hi, e.hi)}
+			places = append(places, place{h.set, own, st.seq, st.pruned})
 		}
 	}
 	s.mu.RUnlock()
-	slices.SortFunc(places, func(a, b place) int { return cmp.Compare(a.set.ID, b.set.ID) })
+	slices.SortStableFunc(places, func(a, b place) int { return cmp.Compare(a.set.ID, b.set.ID) })
 	r := s.db.NewReader()
 	defer r.Release()
 	for _, p := range places {
@@ -40,7 +43,7 @@ func (s *Store) Clues(shard uint32, seq uint64, keys wire.KeyRange) (clues []wir
 		items, former := r.Newest(0), shardOf(p.set.ID) != shard
 		// A store that has gone past seq may have freed rows of that time.
 		var whole []wire.KeyRange
-		if p.last <= seq {
+		if p.last <= seq && !p.pruned {
 			whole = intactKeys(r, p.keys)
 		}
 		for _, part := range whole {
@@ -58,6 +61,38 @@ func (s *Store) Clues(shard uint32, seq uint64, keys wire.KeyRange) (clues []wir
 		}
 	}
 	return clues, nil
+}
+
+// KeepClues has Prune leave a shard's last version before each split or merge, if that has keys of the ranges.
+func (s *Store) KeepClues(shard uint32, ranges []wire.KeyRange) {
+	s.withHistory(shard, func(h *history) { h.toMend = ranges })
+}
+
+// HasClues reports whether a shard has had keys of the ranges. It reads only memory.
+func (s *Store) HasClues(shard uint32, ranges []wire.KeyRange) (found bool) {
+	s.viewHistory(shard, func(h *history) {
+		for _, keys := range ranges {
+			for range h.lastWith(keys) {
+				found = true
+			}
+		}
+	})
+	return found
+}
+
+// lastWith yields, with its index, the last step of each era that has some of the keys. The caller holds mu.
+func (h *history) lastWith(keys wire.KeyRange) iter.Seq2[int, stepRef] {
+	return func(yield func(int, stepRef) bool) {
+		for k, e := range h.ranges {
+			end := len(h.steps)
+			if k+1 < len(h.ranges) {
+				end, _ = h.search(h.ranges[k+1].seq)
+			}
+			if end > 0 && h.eraOf(h.steps[end-1].seq) == k && keys.Overlaps(e.lo, e.hi) && !yield(end-1, h.steps[end-1]) {
+				return
+			}
+		}
+	}
 }
 
 // intactKeys returns the parts of a range of which r has lost no record.

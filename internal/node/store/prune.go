@@ -112,6 +112,13 @@ func (s *Store) pruneSteps(h *history, floor int, pinnedEpochs []uint64) {
 	for i, st := range h.steps[:floor] {
 		wanted[i] = wanted[i] || slices.Contains(h.pinned, st.seq) || h.filling != nil && h.filling.nextSeq == st.seq
 	}
+	for _, keys := range h.toMend {
+		for i := range h.lastWith(keys) {
+			if i < floor {
+				wanted[i] = true
+			}
+		}
+	}
 	h.floor = max(h.floor, h.steps[floor].seq)
 	first := floor // of the steps that stay, which are moved up over the others
 	for i := floor - 1; i >= 0; i-- {

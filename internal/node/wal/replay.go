@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -51,6 +52,37 @@ func (l *Log) read(segment segment, replay func([]byte) error) (err error) {
 	}
 	l.unsettled = append(l.unsettled, last)
 	return nil
+}
+
+// Reread passes use each intact record that it can read from the disk now.
+// It may run beside any other call.
+func (l *Log) Reread(use func(record []byte)) {
+	names, _ := l.fs.List(l.dir)
+	slices.Sort(names)
+	for _, name := range names {
+		if s, ok := parseName(name); ok {
+			l.reread(s, use)
+		}
+	}
+}
+
+// reread does that for one segment, and returns how far it got.
+func (l *Log) reread(segment segment, use func(record []byte)) (at int64) {
+	info, err := l.fs.Stat(l.path(segment))
+	if err != nil {
+		return 0
+	}
+	f, err := l.fs.Open(l.path(segment))
+	if err != nil {
+		return 0
+	}
+	defer f.Close()
+	s := newScanner(segment, f, info.Size())
+	_ = s.scan(func(record []byte) error {
+		use(record)
+		return nil
+	})
+	return s.at
 }
 
 // An ending is the last Append of a segment.

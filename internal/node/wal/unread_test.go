@@ -25,7 +25,7 @@ func checkpoint(t *testing.T, l *Log, body string) {
 	t.Helper()
 	segment, err := l.Rotate()
 	add(t, l, body)
-	if err := errors.Join(err, l.Detach(segment)()); err != nil {
+	if err := errors.Join(err, l.Detach(0, segment)()); err != nil {
 		t.Fatal(err)
 	}
 }

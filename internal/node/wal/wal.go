@@ -284,12 +284,12 @@ func (l *Log) last() segment { return l.segments[len(l.segments)-1] }
 // Rotate makes the next Append start a segment, and returns that segment's number.
 func (l *Log) Rotate() (uint64, error) { return l.next(), l.closeSegment() }
 
-// Detach forgets the segments before the given one, but for those that could not be read,
+// Detach forgets the segments in [first, before), but for those that could not be read,
 // and returns a function that deletes them. That function may run beside later Appends.
-func (l *Log) Detach(before uint64) func() error {
+func (l *Log) Detach(first, before uint64) func() error {
 	var old []segment
 	l.segments = slices.DeleteFunc(l.segments, func(s segment) bool {
-		goes := s.number < before && !slices.Contains(l.kept, s)
+		goes := first <= s.number && s.number < before && !slices.Contains(l.kept, s)
 		if goes {
 			old = append(old, s)
 		}
@@ -329,20 +329,7 @@ func (l *Log) ReadsAgain(turn int) bool {
 
 // readsPast reads as Open does. Some file systems fail a whole read for one sector
 // in it, so a hole may begin with bytes that a shorter read would get.
-func (l *Log) readsPast(h hole) bool {
-	info, err := l.fs.Stat(l.path(h.segment))
-	if err != nil {
-		return false
-	}
-	f, err := l.fs.Open(l.path(h.segment))
-	if err != nil {
-		return false
-	}
-	defer f.Close()
-	s := newScanner(h.segment, f, info.Size())
-	_ = s.scan(func([]byte) error { return nil }) // Only how far it got matters.
-	return s.at > h.at
-}
+func (l *Log) readsPast(h hole) bool { return l.reread(h.segment, func([]byte) {}) > h.at }
 
 // Damage returns an error if Open skipped a record that was once durable. It cannot
 // tell that of a segment's last Append, which a crash may have torn.

@@ -109,7 +109,7 @@ func TestDetachRemovesOnlyEarlierSegments(t *testing.T) {
 		t.Fatal(err)
 	}
 	add(t, l, "new")
-	if err := l.Detach(segment)(); err != nil {
+	if err := l.Detach(0, segment)(); err != nil {
 		t.Fatal(err)
 	}
 	if _, got := open(t, fs); !slices.Equal(got, []string{"new"}) {

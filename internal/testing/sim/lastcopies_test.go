@@ -1,0 +1,127 @@
+package sim_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/testing/sim"
+)
+
+// In these scenarios node 2 is behind, node 3 loses its disk, and node 1 loses some rows.
+
+// loseRows leaves the nodes running, but lets none answer another's mend until the cluster heals.
+func (c *cluster) loseRows(lost ...int) {
+	c.t.Helper()
+	c.seals(3)
+	c.nodes[0].stop()
+	c.nodes[2].stop()
+	for _, key := range lost {
+		c.mar(c.nodes[0], blemishes[2], key)
+	}
+	c.replaceDisk(c.nodes[2], sim.NewFiles())
+	c.heal()
+	c.Blocked = func(_, _ wire.Peer, m wire.Message) bool {
+		r, ok := m.(*wire.RepairRequest)
+		return ok && r.Part.ByContent()
+	}
+}
+
+// outlastCheckpoints also restarts the members in between.
+func (c *cluster) outlastCheckpoints() {
+	c.seals(130)
+	for _, p := range c.nodes[:3] {
+		p.Kill()
+	}
+	c.seals(70)
+}
+
+func TestAMemberThatMissedASplitKeepsTheUpperHalfForItsMend(t *testing.T) {
+	t.Parallel()
+	r := tabled(t, 1)
+	r.nodes[1].stop()
+	r.put(keyName(0))
+	r.become(2)
+	r.loseRows(scarred(0))
+	for range 40 {
+		r.put(keys(0, 16)...)
+	}
+	r.outlastCheckpoints()
+	r.finish()
+}
+
+func TestAMemberThatMissedAMergeKeepsTheUpperHalfForItsMend(t *testing.T) {
+	t.Parallel()
+	r := tabled(t, 2)
+	r.want = 1
+	r.await("the merge to be reserved", func() bool { return r.shard().Absorbs != nil })
+	r.nodes[1].stop()
+	r.become(1)
+	r.seals(5 * r.window)
+	r.put(keyName(0))
+	r.loseRows(scarred(0))
+	r.outlastCheckpoints()
+	r.finish()
+}
+
+func TestAMendTakesStoredWritesFromTheWAL(t *testing.T) {
+	t.Parallel()
+	key := keyName(scarred(0) + 1)
+	for name, write := range map[string]func(*reshaper){
+		"put":                   func(r *reshaper) { r.put(key) },
+		"transaction":           func(r *reshaper) { r.commit(func() *txn { return r.newTxn(putOp(scarred(0) + 1)) }) },
+		"put and split":         func(r *reshaper) { r.put(key); r.become(2) },
+		"transaction and split": func(r *reshaper) { r.commit(func() *txn { return r.newTxn(putOp(scarred(0) + 1)) }); r.become(2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := tabled(t, 1)
+			r.memoryBytes = oneShard.memoryBytes // Checkpoints now come only once a minute.
+			r.nodes[0].Kill()
+			r.seals(5)
+			r.nodes[1].stop()
+			r.seals(3)
+			write(r)
+			r.loseRows(scarred(0), scarred(0)+1)
+			if r.nodes[0].Disk.Files.Spoil(".wal", r.epochs[r.epoch()].records[string(key)], func([]byte, func(error)) {}) == 0 {
+				t.Fatal("the WAL does not have the write")
+			}
+			r.outlastCheckpoints()
+			r.finish()
+		})
+	}
+}
+
+func TestTheWALThatIsKeptForAMendDoesNotGrowAndIsFreed(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*reshaper){
+		"mended": func(r *reshaper) { r.finish(); r.seals(62) },
+		"short of room": func(r *reshaper) {
+			r.nodes[0].Disk.FreeBytes = func() uint64 { return 80 << 20 }
+			r.seals(5)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := tabled(t, 1)
+			segments := func() []string {
+				return slices.DeleteFunc(r.nodes[0].Disk.Files.Paths(), func(path string) bool { return !strings.HasSuffix(path, ".wal") })
+			}
+			r.nodes[1].stop()
+			r.put(keyName(0))
+			r.become(2)
+			r.loseRows(scarred(0))
+			first := segments()
+			for range 40 {
+				r.put(keys(0, 16)...)
+			}
+			if got := segments(); !slices.Contains(got, first[0]) || len(got) > len(first)+3 {
+				t.Fatalf("the segments %v became %v", first, got)
+			}
+			if end(r); slices.Contains(segments(), first[0]) {
+				t.Errorf("%s is still there", first[0])
+			}
+		})
+	}
+}
