@@ -3,11 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (21)
-
-### Lost data
-
-- [A member that missed a split gives nothing of the upper half](bugs/lagging-member-gives-no-clues-across-a-split.md)
+## Bugs: open (20)
 
 ### Wrong answer
 
@@ -56,7 +52,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (561)
+## Bugs: fixed (563)
 
 ### Lost data
 
@@ -84,11 +80,13 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Starting a found disk's node, as the manual says for a lost shard, deleted the shard's last copy if that node had been replaced meanwhile](bugs/found-disk-is-erased.md)
 - [`import` took a closed connection for the end of its file, and could exit with 0 with nearly nothing imported](bugs/import-takes-eof-for-end.md)
 - [Nodes that lacked descriptors for a few seconds called intact replicas damaged, and threw away sealed batches](bugs/lack-of-descriptors-loses-shards.md)
+- [A member that missed a split gave nothing of the upper half](bugs/lagging-member-gives-no-clues-across-a-split.md)
 - [A paused sealer commits an old `unpin`, and so ends a later pin](bugs/late-unpin-undoes-a-pin.md)
 - [A node whose folder was replaced by a copy of hard links went on syncing the old one](bugs/linked-copy-of-a-folder.md)
 - [Old roots were lost if the only sealer that had them went back just after a founding](bugs/log-outlives-the-old-roots.md)
 - [A long bulk delete removed records that were written after it began](bugs/long-delete-takes-newer-records.md)
 - [Five minutes of failed reads destroyed the intact rows of a pinned epoch, and of the proof window](bugs/long-read-error-loses-a-pin.md)
+- [A mend ignored the stored batches in the WAL, and the node then deleted them](bugs/mend-ignores-stored-batches-in-the-wal.md)
 - [An export could not bring a lost shard back once that had merged, though nothing was written since](bugs/merge-spoils-export.md)
 - [A node that missed the seal of a batch dropped it, though it was one of two copies of that epoch](bugs/missed-seal-drops-attested-batch.md)
 - [Setting a store aside zeroed up to 256 KiB of readable data for one bad sector](bugs/one-bad-sector-zeroes-its-neighbours.md)
