@@ -9,3 +9,25 @@ A registry that bore a load easily could be pushed into a state that it never le
 - **Each cell has a new cluster,** so no trigger inherits a ban or a low limit from another.
 - **The plain writes have publishers of their own.** The mixed load is thus the hard case, in which transactions [get no earlier round](turns.md#what-else-kept-a-backlog-alive).
 - **The simulation has the same table,** as `TestServiceComesBackWhileTheLoadLasts`. Only links limit its nodes, and its loads are not set by a peak, so it finds a state that lasts and not one that drains slowly.
+- **There are more pages than an epoch has keys.** A first shape had under a thousand pages. Transactions found no peak there, and the mixed load's two cells failed. We blamed [conflicts](bugs/plain-writes-slow-all-transactions.md), but the machine was starved too.
+
+## Results
+
+**The table has not been passed: one cell of 17 did, in one run each, and three cells were not run.** No answer was wrong in any.
+
+Six nodes with 64 shards, three sealers and the load shared three cores, at times with builds and tests. The host took from 17% to 64% of the whole machine, and a node's speed varied tenfold within a run.
+Only acknowledgements were timed, and the program also printed counts. The peaks of transactions and of the mixed load, both 1,875 keys a second, were measured in the one quiet stretch.
+Plain writes and history found no peak, so their rates were chosen. Most cells were late before any trigger, so they say little about recovery.
+
+Each figure is the percent that were late before the trigger, and then from 60 to 80 s after it. For the mixed load the second is that of its worst stream.
+
+| Load, and keys a second | Restart | Burst | Pause | Loss | Leader |
+|---|---|---|---|---|---|
+| Plain, 3,500 | 35, 25 | 0.6, 51 | 67, 3.5 | 0, 13 | 4.3, 4.9 |
+| Transactions, 1,312 | 1.6, 23 | 100, 100 | 20, 100 | 18, 51 | 1.0, 18 |
+| History, 1,400 | 51, 55 | 36, 9.6 | Not run | Not run | Not run |
+| Mixed, 1,312 | 34, 100 | 68, 100 | 7.9, **0.35** | 27, 100 | 19, 100 |
+
+- Failovers had stopped in every cell.
+- Three of the mixed cells banned honest primaries. The two that we looked into had [one cause](bugs/common-lateness-bans-a-primary.md), which was fixed afterwards. They were not run again.
+- After the leader was killed, at most 1% of transactions were late for 55 s, until a stall in the judged stretch. After the burst their backlog drained, and formed again as the nodes slowed to a quarter of their speed.

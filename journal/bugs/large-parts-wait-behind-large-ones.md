@@ -11,6 +11,9 @@ Found by: a model that read the journal
 or until one has, the shards that most of them have in common. In Go the spare lane is one more stream, with which the node divides the publisher's credit, so its memory is bounded as before.
 In TypeScript a large transaction keeps its turn until it ends, so about 4 MiB at most are stranded, and as much again may pass them. One that waits for a failing shard is refused after its patience.
 
+On six real nodes, two members of a shard were paused, and a Go client sent it eight transactions a second with 1 MiB in a sound shard. Its other large ones took a median of 22 s before, and 1.4 s now.
+The slowest took 26 s and 7.4 s. That is one run each, on a busy machine.
+
 Until a silent node has timed out, a client cannot tell it from a sound one that the stranded transactions also need, since neither answers. A transaction that needs the sound one waits for that long, once.
 
 **Other options.** A node could give up a part that lacks its partner at once. But parts of sound transactions often come an epoch apart when credit is short, and would then never meet.

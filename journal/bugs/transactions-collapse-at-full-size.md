@@ -13,7 +13,10 @@ Once the shards agreed, one run still sealed only 53% after the restart, on node
 limits fell for stalls and rose slowly, nodes cut what the leader had called, new parts were offered in vain, and credit filled with parts that had no partners.
 
 **Fix.** The leading sealer hears what waits, times each node's round, and [calls the same transactions at all shards](../turns.md). A backlog brings the round forward where that delays no other publisher.
-The Go client sends parts to all nodes in one order. This was checked on one machine and in the simulation. The full size was not run again.
+The Go client sends parts to all nodes in one order.
+
+**How far that is checked.** On the 24 nodes, at 1,200 a second on starved cores, the old program sealed 8% before any fault. Two builds with most of the fix sealed 145% and 123% of the rate from 70 to 100 s after the restart, as they caught up.
+The final code passes the simulation. It was not run on those 24 nodes or at the full size, and [the recovery benchmark](../recovery-benchmark.md#results) has yet to pass.
 
 **Tests.** `TestT10TransactionsRecoverWhileTheLoadLasts`, `TestT10TransactionsKeepUpBesideRepeatedStalls`, `TestT10APartThatWasLeftOverIsInTheNextBatch`, `TestRepeatedStallsLeaveNoLastingBacklog`,
 `TestABacklogLengthensTheRoundUnlessOthersWritePlainly`, `TestEveryNodeGetsThePartsOfTheSameTransactionsFirst` and `TestPartsThatWaitForCreditEndWithTheirTransactions`. [The recovery benchmark](../recovery-benchmark.md) uses real processes.
