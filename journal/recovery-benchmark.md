@@ -13,7 +13,7 @@ A registry that bore a load easily could be pushed into a state that it never le
 
 ## Results
 
-**The table has not been passed: one cell of 17 did, in one run each, and three cells were not run.** No answer was wrong in any.
+**The table has not been passed: one cell of 18 did, in one run each, and two cells were not run.** No answer was wrong in any.
 
 Six nodes with 64 shards, three sealers and the load shared three cores, at times with builds and tests. The host took from 17% to 64% of the whole machine, and a node's speed varied tenfold within a run.
 Only acknowledgements were timed, and the program also printed counts. The peaks of transactions and of the mixed load, both 1,875 keys a second, were measured in the one quiet stretch.
@@ -25,7 +25,7 @@ Each figure is the percent that were late before the trigger, and then from 60 t
 |---|---|---|---|---|---|
 | Plain, 3,500 | 35, 25 | 0.6, 51 | 67, 3.5 | 0, 13 | 4.3, 4.9 |
 | Transactions, 1,312 | 1.6, 23 | 100, 100 | 20, 100 | 18, 51 | 1.0, 18 |
-| History, 1,400 | 51, 55 | 36, 9.6 | Not run | Not run | Not run |
+| History, 1,400 | 51, 55 | 36, 9.6 | 26, 18 | Not run | Not run |
 | Mixed, 1,312 | 34, 100 | 68, 100 | 7.9, **0.35** | 27, 100 | 19, 100 |
 
 - Failovers had stopped in every cell.
