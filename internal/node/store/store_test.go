@@ -35,8 +35,15 @@ func testOptions(pageRecords int, lower ...int) Options {
 func openStore(tb testing.TB, fs vfs.FS, options Options) *Store {
 	s, err := Open(fs, "store", options)
 	check(tb, err)
-	tb.Cleanup(func() { check(tb, s.Close()) })
+	closeAtEnd(tb, s)
 	return s
+}
+
+func closeAtEnd(tb testing.TB, s *Store) {
+	tb.Cleanup(func() {
+		check(tb, s.Close())
+		s = nil // Package testing keeps this function until every parallel sibling has ended.
+	})
 }
 
 func numbered(i int) []byte { return fmt.Appendf(nil, "key%06d", i) }
