@@ -52,7 +52,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (562)
+## Bugs: fixed (563)
 
 ### Lost data
 
@@ -86,6 +86,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Old roots were lost if the only sealer that had them went back just after a founding](bugs/log-outlives-the-old-roots.md)
 - [A long bulk delete removed records that were written after it began](bugs/long-delete-takes-newer-records.md)
 - [Five minutes of failed reads destroyed the intact rows of a pinned epoch, and of the proof window](bugs/long-read-error-loses-a-pin.md)
+- [A mend ignored the stored batches in the WAL, and the node then deleted them](bugs/mend-ignores-stored-batches-in-the-wal.md)
 - [An export could not bring a lost shard back once that had merged, though nothing was written since](bugs/merge-spoils-export.md)
 - [A node that missed the seal of a batch dropped it, though it was one of two copies of that epoch](bugs/missed-seal-drops-attested-batch.md)
 - [Setting a store aside zeroed up to 256 KiB of readable data for one bad sector](bugs/one-bad-sector-zeroes-its-neighbours.md)
