@@ -87,3 +87,13 @@ That is 6% fewer writes in the median, and 5 to 12% in each pair. Both sealed 44
 
 In turns on a machine that ran nothing else, the servers of bcc03b26 used 13.0, 12.6 and 11.8 s of CPU, and those of c0919c51 used 12.7, 12.2 and 12.8 s.
 The acknowledgements' p99 was 2.3 s in all six runs.
+
+With the later fixes, which add a node's syncs of the past and smaller records in its log:
+
+| | bcc03b26 | 6d0975fe |
+|---|---|---|
+| The servers' CPU, s | 13.3, 13.0, 13.0 | 13.7, 13.0, 12.8 |
+| Acknowledgement p99, ms | 2,329, 2,306, 2,306 | 2,329, 2,329, 2,306 |
+| Read p99, ms | 3.0, 3.1, 3.0 | 3.2, 3.2, 2.9 |
+
+Nothing was refused, and no answer was wrong.
