@@ -47,6 +47,9 @@ func TestReceiptsVerifyUnderTheFoundingKeyWhateverSuccessionsANodeSends(t *testi
 			wantValue(t, c, "apple", "red")
 			f.put(nil)
 			f.setAll(faults{doctor: func(a *httpwire.Answer) {
+				if len(a.SignedRoot) == 0 {
+					return // It answers a late request of the first read, which knew its root.
+				}
 				s := must(verify.ParseSignedRoot(a.SignedRoot))
 				s.Successions = spoil(s.Successions)
 				a.SignedRoot = s.Bytes()

@@ -37,7 +37,7 @@ func TestAPowerCutAtAnyWriteLosesNothingReported(t *testing.T) {
 	var mu sync.Mutex
 	var crashes []crash
 	random := rand.New(rand.NewPCG(3, 4))
-	m.fs = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	m.fs = errorfs.Wrap(lockless{disk}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {
 			mu.Lock()
 			defer mu.Unlock()
@@ -292,4 +292,11 @@ func (c *lockCounter) Lock(name string) (io.Closer, error) {
 func (l countedLock) Close() error {
 	l.open.Add(-1)
 	return l.Closer.Close()
+}
+
+// A lockless disk only creates its lock files. MemFS.Lock takes a read lock twice, and hangs if a CrashClone comes between.
+type lockless struct{ vfs.FS }
+
+func (l lockless) Lock(name string) (io.Closer, error) {
+	return l.Create(name, vfs.WriteCategoryUnspecified)
 }
