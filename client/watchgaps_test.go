@@ -105,8 +105,8 @@ func TestALiarThatAloneIsInReachMakesNoWatchSkip(t *testing.T) {
 			w := must(f.client(client.Options{ReadTimeout: time.Hour}).Watch(t.Context(), client.WatchOptions{Prefix: []byte("a")}))
 			hidden := f.put(map[string]string{"apple": "swapped"})
 			f.setAll(lacking(hidden, hidden, httpwire.Error{Code: test.code, Next: httpwire.Landing{Epoch: hidden + 1}}))
-			for _, n := range f.nodes[test.addresses:] {
-				n.kill()
+			for _, n := range f.nodes[test.addresses:] { // They keep their ports, which another case's liar might get.
+				n.set(faults{intercept: func(*http.Request) *httpwire.Error { panic(http.ErrAbortHandler) }})
 			}
 			var skipped error
 			for try := 0; try < 2 && skipped == nil; try++ {
