@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -169,21 +170,37 @@ func (l *lane) board(at time.Duration) (messages [][]*pending) {
 	return messages
 }
 
+// uncreditedBytes returns how much of the queues waits for credit, and not just for an echo.
+func (l *lane) uncreditedBytes() int64 {
+	if l.stream.stride.room() >= l.stream.credit {
+		return math.MaxInt64
+	}
+	bytes := l.stream.unansweredBytes + l.restingBytes - l.stream.credit
+	for _, p := range slices.Concat(l.again, l.fresh) {
+		bytes += int64(p.Size())
+	}
+	return bytes
+}
+
 // expire removes the writes that are to wait no longer, each with its last verdict: all
 // that have waited out their patience while the node failed others and decided nothing, and with
 // MaxCreditWait those that have waited that long for credit. A message that is still on its way has not failed.
 func (l *lane) expire(at time.Duration, options *Options) (expired []*pending) {
 	stalled := max(options.WritePatience, httpwire.DefaultWait)
-	limited := options.MaxCreditWait > 0 && l.stream != nil && l.stream.open() && !l.stream.stride.isOpening()
+	var uncreditedBytes int64
+	if options.MaxCreditWait > 0 && l.stream != nil && l.stream.open() {
+		uncreditedBytes = l.uncreditedBytes()
+	}
 	for _, q := range []*queue{&l.again, &l.fresh} {
 		for len(*q) > 0 {
 			p := (*q)[0]
 			v := noCredit
 			if l.failure != (verdict{}) && at-max(p.queuedAt, l.decidedAt) > stalled {
 				v.reason, v.detail = cmp.Or(l.sharedReason(), v.reason), "the node has stopped taking writes"
-			} else if !limited || at-p.queuedAt <= options.MaxCreditWait {
+			} else if uncreditedBytes <= 0 || at-p.queuedAt <= options.MaxCreditWait {
 				break
 			}
+			uncreditedBytes -= int64(p.Size())
 			l.countPart(p, -1)
 			if expired = append(expired, q.pop()); p.attempts == 0 {
 				p.last = v

@@ -30,14 +30,24 @@ func TestANewStreamSignsWhatItsLinkCarries(t *testing.T) {
 			if !s.stride.send(bytes, at) {
 				break
 			}
-			if at == 0 && len(l.expire(roundTrip, &Options{MaxCreditWait: 1})) > 0 {
-				t.Fatal("writes were refused for lack of credit while they waited for the first echo")
-			}
 			at += took
 			s.stride.noteEcho(at)
 		}
 		if s.unansweredBytes < creditBytes || bytesPerSecond > 1e6 && at > 4*roundTrip {
 			t.Errorf("at %d bytes a second, %d bytes had left after %v", bytesPerSecond, s.unansweredBytes, at)
+		}
+	}
+}
+
+func TestOnlyWritesBeyondTheCreditExpireWhileAnEchoIsLate(t *testing.T) {
+	for _, slowed := range []bool{false, true} {
+		write := wire.Write{Value: make([]byte, 1000)}
+		l := &lane{stream: &stream{conn: io.Discard, credit: 100 * int64(write.Size()), stride: stride{limitBytes: 1, sentBytes: 1, awaitsEcho: true, slowed: slowed}}}
+		for range 130 {
+			l.add(&pending{Write: write}, 0)
+		}
+		if got := len(l.expire(time.Second, &Options{MaxCreditWait: 1})); got != 30 {
+			t.Errorf("slowed is %v: %d writes expired, want 30", slowed, got)
 		}
 	}
 }

@@ -29,3 +29,5 @@ The next thing to try is to count the registry's shards in `Node.weigh`. That wo
 **Test.** `TestKnownThousandsOfReplicasKeepToTheBudget` has the load, without the floods and repairs. In its one run so far, the bug did not show.
 
 **Cost.** A node with little memory and many shards takes fewer lone writes at once. Speed is not measured.
+
+In one later run at 8,192 shards, on six cores of a busy machine, sealers of 256 MiB stayed under 240 MiB for two minutes. Then 83% of the writes were late or failed, and one reached 282 MiB.

@@ -1,5 +1,5 @@
 # After a restart or a burst, transactions failed for as long as the load lasted
-State: fixed
+State: open
 Kind: broken promise
 Found by: the third run of the full size, and a model that showed it on one machine
 
@@ -16,7 +16,10 @@ limits fell for stalls and rose slowly, nodes cut what the leader had called, ne
 The Go client sends parts to all nodes in one order.
 
 **How far that is checked.** On the 24 nodes, at 1,200 a second on starved cores, the old program sealed 8% before any fault. Two builds with most of the fix sealed 145% and 123% of the rate from 70 to 100 s after the restart, as they caught up.
-The final code passes the simulation. It was not run on those 24 nodes or at the full size, and [the recovery benchmark](../recovery-benchmark.md#results) has yet to pass.
+With all of it, at 1,500 a second on six cores, one run sealed 100% from 70 to 100 s after the restart. It was not run at the full size, and [the recovery benchmark](../recovery-benchmark.md#results) has yet to pass.
+
+**What is open.** Beside other publishers' plain writes the round does not come forward, so a backlog shrinks only by what the usual round has to spare. On starved cores it did not shrink.
+`TestKnownOneLoadMakesNoOtherLate` looks for that.
 
 **Tests.** `TestT10TransactionsRecoverWhileTheLoadLasts`, `TestT10TransactionsKeepUpBesideRepeatedStalls`, `TestT10APartThatWasLeftOverIsInTheNextBatch`, `TestRepeatedStallsLeaveNoLastingBacklog`,
 `TestABacklogLengthensTheRoundUnlessOthersWritePlainly`, `TestEveryNodeGetsThePartsOfTheSameTransactionsFirst` and `TestPartsThatWaitForCreditEndWithTheirTransactions`. [The recovery benchmark](../recovery-benchmark.md) uses real processes.

@@ -9,6 +9,8 @@ Found by: the authors, by reading
 
 **Fix.** Both limits now follow from the largest transaction (`wire.MaxAppealBytes`). The same case is sealed in 12 s.
 A tester (a model) then saw nodes of 256 MiB stall and pass their budget under such appeals. So a backup holds no more than its memory for batches, and at least the earlier 8 MiB.
+That alone left a peak of 409 MiB, since the requests themselves were the cost. One may now have a 32nd of the budget, and again at least 8 MiB. The tester's script, which is that limit's only check, then gave 227 MiB.
+So the widest appeals need nodes of about 600 MiB. Those of 256 MiB seal no such transaction by any way.
 
 **Test.** `TestAVeryWideTransactionCanBeAppealed` and `TestASmallNodePassesOnNoMoreAppealsThanItHasMemoryFor`, in the simulation.
 

@@ -11,7 +11,8 @@ import (
 
 const (
 	// Free ports are sought below those that kernels give to outgoing connections.
-	minFreePort, maxFreePort = 10000, 20000
+	// Browsers and fetch refuse the port 10080.
+	minFreePort, maxFreePort = 10081, 20000
 	maxPortTries             = 200
 )
 

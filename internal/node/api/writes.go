@@ -106,7 +106,7 @@ func (s *Server) writeBatch(x *exchange) error {
 	}
 	appeal, mostBytes := x.r.URL.Path == httpwire.PathAppeals, int64(httpwire.MaxBodyBytes)
 	if appeal {
-		mostBytes = wire.MaxAppealBytes
+		mostBytes = min(wire.MaxAppealBytes, max(mostBytes, cmp.Or(s.cfg.MemoryBytes/appealShare, wire.MaxAppealBytes)))
 	}
 	sub, err := s.receive(x, p, mostBytes, func(body []byte) (*httpwire.Writes, error) {
 		var batch httpwire.Writes
