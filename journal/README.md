@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (20)
+## Bugs: open (21)
 
 ### Wrong answer
 
@@ -35,6 +35,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Starved of CPU, nodes and sealers with thousands of shards pass their least budget](bugs/overload-passes-the-least-budget.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
+- [After a restart or a burst, transactions failed for as long as the load lasted](bugs/transactions-collapse-at-full-size.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
 ## Bugs: not reproduced (10)
@@ -393,6 +394,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Against sealers of an earlier release, `export` waits 30 s to pin nothing, and other commands end with `EOF`](bugs/earlier-sealers-hang-up-on-an-operator.md)
 - [A pulse that went out early could take a flood of reads to be over, and let its readers off for half a second](bugs/early-pulse-forgets-a-flood.md)
 - [A browser could not read the refusal of a node that was starting](bugs/early-refusal-lacks-cors.md)
+- [A new stream's wait for its echo upset `MaxCreditWait`](bugs/echo-upsets-max-credit-wait.md)
 - [A write with an empty Origin header was sealed](bugs/empty-origin-passes.md)
 - [Writes that a credential's expiry overtakes are refused with "may write any key"](bugs/expiry-in-mid-stream-is-misnamed.md)
 - [Once a page had grown past 1 MiB, a node read the whole page again for each of its values, so export timed out](bugs/export-fails-on-grown-pages.md)
@@ -584,7 +586,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A primary that ran only now and then kept its shards while the budget of failovers was spent](bugs/stuttering-primary-keeps-its-shards.md)
 - [Two processes could be given one address, spelt in two ways](bugs/taken-address-in-another-case.md)
 - [Three scripts of fixed bugs failed at times](bugs/three-old-scripts-fail-at-times.md)
-- [After a restart or a burst, transactions failed for as long as the load lasted](bugs/transactions-collapse-at-full-size.md)
 - [Transactions overdrew a publisher's rate by minutes' worth at once](bugs/transactions-pass-the-rate.md)
 - [A crowd of TypeScript reads gave up on the overload that it had caused](bugs/ts-crowd-gives-up-on-its-own-overload.md)
 - [`deleteRange` rejected as if it had sent nothing, after deleting records](bugs/ts-delete-range-rejects-after-deleting.md)
