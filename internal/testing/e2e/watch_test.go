@@ -162,7 +162,8 @@ func TestWatchCatchesUpFromBeyondTheWindow(t *testing.T) {
 	lines := sh.lines(t, 0, "watch", "--prefix", watched, "--state", state, "--until", fmt.Sprint(pinnedWrite(t, c, "other", "1")))
 	lines[0].want(t, "event", "start", "epoch", left)
 	replay(t, mirror, lines, func(object, uint64) {})
-	first := lines[slices.IndexFunc(lines, func(line object) bool { return line["event"] == "epoch" })]
+	// An epoch that repeats the root before it needs no proof, and so is never skipped.
+	first := lines[slices.IndexFunc(lines, func(line object) bool { return line["event"] == "epoch" && line.text("changes") != "0" })]
 	if first.text("skipped") == "0" || !maps.Equal(mirror, want) {
 		t.Errorf("the first step is %v, and the changes add up to %v; want epochs skipped, and %v", first, mirror, want)
 	}

@@ -153,8 +153,13 @@ func TestWatchWaitsAtItsStartAndPassesAnEpochThatNoNodeHolds(t *testing.T) {
 	away.Store(false)
 	said, err := io.ReadAll(output)
 	Check(t, err)
-	if err := running.Wait(); err != nil || !strings.Contains(string(said), "put\tpkg/a\t1\nput\tpkg/b\t1\n") {
-		t.Errorf("got %s, %v; want both changes in one step", said, err)
+	// The step past the lost epoch has the second put too, unless that came later.
+	step := "put\tpkg/a\t1\n"
+	if last == lost+1 {
+		step += "put\tpkg/b\t1\n"
+	}
+	if err := running.Wait(); err != nil || !strings.Contains(string(said), step+"1 epoch could no longer") || !strings.Contains(string(said), "put\tpkg/b\t1\n") {
+		t.Errorf("got %s, %v; want both changes, and only the lost epoch passed over", said, err)
 	}
 }
 
