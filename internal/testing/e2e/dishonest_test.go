@@ -2,20 +2,26 @@ package e2e
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/daemon"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
+	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/signing"
 )
 
 // buildLiar builds the program with the methods in testdata/liar in place of the
@@ -55,6 +61,8 @@ type siege struct {
 	// want has what the publishers have written, and ever each value that a key has had.
 	want map[string]string
 	ever map[[2]string]bool
+	// told has the id under which the liar was last sent each record. put uses the same.
+	told map[[2]string]client.RequestID
 }
 
 // attacks are the cues that the liar knows. Each gets a shard of its own.
@@ -67,7 +75,7 @@ func besiege(t *testing.T, program string, liars int) *siege {
 		p.Command[0] = program
 		c.Restart(t, p)
 	}
-	return &siege{Cluster: c, t: t, liar: c.Nodes[0], want: map[string]string{}, ever: map[[2]string]bool{}}
+	return &siege{Cluster: c, t: t, liar: c.Nodes[0], want: map[string]string{}, ever: map[[2]string]bool{}, told: map[[2]string]client.RequestID{}}
 }
 
 // keys returns a key in each shard whose route passes a test.
@@ -87,17 +95,13 @@ func (s *siege) keys(test func(httpwire.RouteJSON) bool) (keys []string) {
 
 func (s *siege) leads(r httpwire.RouteJSON) bool { return r.Primary.String() == s.liar.Name }
 
-// keepsLeading leaves out the shards that the liar took in a failover. They would be
-// handed back during an attack, to a node that has not overheard the earlier writes.
-func (s *siege) keepsLeading(r httpwire.RouteJSON) bool {
-	return s.leads(r) && r.Primary == r.Members[0]
-}
+func anyRoute(httpwire.RouteJSON) bool { return true }
 
 // put writes a value to keys, which must all be sealed.
 func (s *siege) put(value string, keys ...string) (writes []client.Write, results []client.Result) {
 	s.t.Helper()
 	for _, key := range keys {
-		writes = append(writes, client.Write{Key: []byte(key), Value: []byte(value)})
+		writes = append(writes, client.Write{Key: []byte(key), Value: []byte(value), RetryOf: s.told[[2]string{key, value}]})
 		s.want[key], s.ever[[2]string{key, value}] = value, true
 	}
 	results, err := s.Client.Write(s.t.Context(), writes...)
@@ -110,35 +114,69 @@ func (s *siege) put(value string, keys ...string) (writes []client.Write, result
 	return writes, results
 }
 
-// attackAsPrimary cues each attack once, and returns the keys that were attacked.
-func (s *siege) attackAsPrimary() (victims []string) {
-	Eventually(s.t, func() error {
-		if victims = s.keys(s.keepsLeading); len(victims) < len(attacks) {
-			return fmt.Errorf("the liar leads only %d shards", len(victims))
-		}
-		return nil
-	})
-	s.put("honest, and old", victims...)
-	s.put("honest", victims...)
-	stolen := s.issue(s.t, "publisher", "stolen", "--all-keys")
-	// The liar keeps this write until after the revocation. An appeal would rightly get it sealed before.
-	config, err := client.LoadConfig(stolen.config)
+// tell sends a publisher's writes in one request to the liar, whoever leads their shards, and waits for its answers.
+func (s *siege) tell(configPath, value string, keys ...string) error {
+	s.t.Helper()
+	config, err := client.LoadConfig(configPath)
 	Check(s.t, err)
-	impatient, err := client.New(config, client.Options{WritePatience: -1})
+	signer, err := signing.NewSigner([]byte(config.CA), []byte(config.Certificate+"\n"+config.Key))
 	Check(s.t, err)
-	defer impatient.Close()
-	_, err = impatient.Put(s.t.Context(), []byte(victims[slices.Index(attacks, "revoked")]+"!hold"), []byte("revoked"))
+	settings, err := config.TLS()
 	Check(s.t, err)
-	s.Run(s.t, "", "revoke", "publisher", "stolen").want(s.t, 0, "revoked")
-	var cues []string
-	for i, attack := range attacks {
-		cues = append(cues, victims[i]+"!"+attack)
+	root, err := s.Client.Root(s.t.Context())
+	if err != nil {
+		return err
 	}
-	s.put("honest", cues...)
+	var batch httpwire.Writes
+	for _, key := range keys {
+		w := wire.Write{ID: wire.RequestID{Epoch: root.Epoch}, Key: []byte(key), Value: []byte(value)}
+		_, _ = rand.Read(w.ID.Nonce[:])
+		signer.Sign([]*wire.Write{&w})
+		batch.Writes, s.told[[2]string{key, value}] = append(batch.Writes, w), client.RequestID(w.ID)
+	}
+	direct := http.Client{Transport: &http.Transport{TLSClientConfig: settings, DisableKeepAlives: true}, Timeout: Patience}
+	reply, err := direct.Post(s.liar.WriteURL+httpwire.PathWrites, "application/octet-stream", bytes.NewReader(codec.Append(nil, &batch)))
+	if err != nil {
+		return err
+	}
+	defer reply.Body.Close()
+	body, err := io.ReadAll(reply.Body)
+	if reply.StatusCode != http.StatusOK {
+		return fmt.Errorf("the liar answered %s", body)
+	}
+	return err
+}
+
+// attackAsPrimary cues each attack in a shard that the liar leads, and returns the cues. A failover
+// can come between the two, so it does that until the attacks on those keys have had their effect.
+func (s *siege) attackAsPrimary(effect func(victims []string) error) (cues []string) {
+	keys, held := s.keys(anyRoute), []string{"!keep"}
+	for _, key := range keys {
+		held = append(held, key+"!hold")
+	}
+	stolen := s.issue(s.t, "publisher", "stolen", "--all-keys")
+	Eventually(s.t, func() error { return s.tell(stolen.config, "revoked", held...) })
+	s.Run(s.t, "", "revoke", "publisher", "stolen").want(s.t, 0, "revoked")
+	Eventually(s.t, func() error { return s.tell(s.ConfigPath(), "honest, and old", append([]string{"!keep"}, keys...)...) })
+	s.put("honest, and old", keys...)
+	s.put("honest", keys...)
+	var victims []string
+	Eventually(s.t, func() (err error) {
+		if led := s.keys(s.leads); len(led) >= len(attacks) {
+			victims, cues = led, nil
+			for i, attack := range attacks {
+				cues = append(cues, victims[i]+"!"+attack)
+			}
+			err = s.tell(s.ConfigPath(), "honest", cues...)
+		} else if victims == nil {
+			return fmt.Errorf("the liar leads only %d shards", len(led))
+		}
+		return errors.Join(err, effect(victims))
+	})
 	for _, attack := range attacks {
 		s.awaitLie("as a primary: " + attack)
 	}
-	return victims
+	return cues
 }
 
 func (s *siege) awaitLie(lie string) {
@@ -180,14 +218,20 @@ func TestDishonestNodes(t *testing.T) {
 	t.Run("one gets nothing false sealed", func(t *testing.T) {
 		t.Parallel()
 		s := besiege(t, program, 1)
-		s.attackAsPrimary()
+		cues := s.attackAsPrimary(func([]string) error {
+			if status := s.Run(t, "", "status").Stdout; !strings.Contains(status, "faulty") {
+				return fmt.Errorf("status blames nobody: %s", status)
+			}
+			return nil
+		})
+		s.put("honest", cues...)
 		Eventually(t, func() error {
 			if led := s.keys(s.leads); len(led) > 0 {
 				return fmt.Errorf("the liar still leads %d shards", len(led))
 			}
 			return nil
 		})
-		keys := s.keys(func(httpwire.RouteJSON) bool { return true })
+		keys := s.keys(anyRoute)
 		writes, results := s.put("honest, and first", keys...)
 		s.put("honest, and second", keys...)
 		s.checkHistory()
@@ -238,15 +282,17 @@ func TestDishonestNodes(t *testing.T) {
 	t.Run("two do", func(t *testing.T) {
 		t.Parallel()
 		s := besiege(t, program, 2)
-		keys := s.attackAsPrimary()
-		want := map[string]string{
-			keys[0] + "/invented": "forged", keys[1] + "!alter": "forged", keys[2]: "", keys[3]: "forged", keys[4]: "honest, and old", keys[5] + "!hold": "revoked",
-		}
-		got := contents(t, s.Client)
-		for key, value := range want {
-			if got[key] != value {
-				t.Errorf("%q is %q, want %q", key, got[key], value)
+		s.attackAsPrimary(func(keys []string) (err error) {
+			want := map[string]string{
+				keys[0] + "/invented": "forged", keys[1] + "!alter": "forged", keys[2]: "", keys[3]: "forged", keys[4]: "honest, and old", keys[5] + "!hold": "revoked",
 			}
-		}
+			got := contents(t, s.Client)
+			for key, value := range want {
+				if got[key] != value {
+					err = errors.Join(err, fmt.Errorf("%q is %q, want %q", key, got[key], value))
+				}
+			}
+			return err
+		})
 	})
 }
