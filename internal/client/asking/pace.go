@@ -60,9 +60,10 @@ func (p *Pace) Silence() time.Duration { return min(p.Delay(), minHedgeDelay) }
 
 // MayHedge reports whether a read may go early to a second choice of node, and counts it.
 func (p *Pace) MayHedge() bool {
-	if p.debt.Load() >= hedgeCost*hedgeBurst {
-		return false
+	for debt := p.debt.Load(); debt < hedgeCost*hedgeBurst; debt = p.debt.Load() {
+		if p.debt.CompareAndSwap(debt, debt+hedgeCost) {
+			return true
+		}
 	}
-	p.debt.Add(hedgeCost)
-	return true
+	return false
 }
