@@ -348,7 +348,8 @@ func TestWatchCatchesLiesAcrossASplit(t *testing.T) {
 func TestWatchCatchesLies(t *testing.T) {
 	t.Parallel()
 	// Across a split no node can say which pages changed, and so none could lie about it.
-	c := Start(t, func(o *devcluster.Options) { o.Spec.PageRecords, o.Spec.Scaling.MaxShards = 16, o.Spec.Shards })
+	// With more shards, empty ones would merge to free a number for a split.
+	c := Start(t, func(o *devcluster.Options) { o.Spec.PageRecords, o.Spec.Shards, o.Spec.Scaling.MaxShards = 16, 1, 1 })
 	honest, saved := shell{config: c.ConfigPath()}, filepath.Join(t.TempDir(), "state")
 	churn(t, c.Client, rand.New(rand.NewPCG(5, 6)), 400)
 	key := []byte(watched + "300x")
@@ -356,7 +357,7 @@ func TestWatchCatchesLies(t *testing.T) {
 	Check(t, err)
 	before, until := fmt.Sprint(result.Epoch-1), fmt.Sprint("--until=", result.Epoch)
 	honest.text(t, 0, "watch", "--prefix", watched, "--state", saved, "--since", before, "--until", before)
-	watch := func(sh shell, code int) Output {
+	watch := func(t *testing.T, sh shell, code int) Output {
 		data, err := os.ReadFile(saved)
 		Check(t, err)
 		state := filepath.Join(t.TempDir(), "state")
@@ -396,10 +397,12 @@ func TestWatchCatchesLies(t *testing.T) {
 		"the page is shown as it was": showingOldPages,
 		"the log is rewritten":        newFork(t, c, result.Epoch).lie,
 	} {
-		fooled, _ := behindProxies(t, c, change)
-		if out := watch(fooled, 5); strings.Count(out.Stdout, "\n") != 1 {
-			t.Errorf("%s: got %q, want nothing after the start", name, out.Stdout)
-		}
+		t.Run(name, func(t *testing.T) {
+			fooled, _ := behindProxies(t, c, change)
+			if out := watch(t, fooled, 5); strings.Count(out.Stdout, "\n") != 1 {
+				t.Errorf("got %q, want nothing after the start", out.Stdout)
+			}
+		})
 	}
 
 	// One liar among honest nodes is named, and hides nothing.
@@ -410,7 +413,7 @@ func TestWatchCatchesLies(t *testing.T) {
 		}
 		return reply
 	})
-	if out := watch(fooled, 0); !strings.Contains(out.Stdout, "put\tpkg/300x\tmalware\n") || !strings.Contains(out.Stderr, proxies[holders[0].URL]) {
+	if out := watch(t, fooled, 0); !strings.Contains(out.Stdout, "put\tpkg/300x\tmalware\n") || !strings.Contains(out.Stderr, proxies[holders[0].URL]) {
 		t.Errorf("got %+v, want the change and the liar", out)
 	}
 }
