@@ -2,9 +2,12 @@ package client
 
 import (
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/kept"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
@@ -23,20 +26,36 @@ func (c *Client) checkKept(key []byte) error {
 	return kept.ValidateKey(key)
 }
 
-// keptTurns has a *semaphore.Weighted for each shard number, of the writes under kept prefixes that are under way.
+// keptTurns has a *shardTurns for each shard number.
 type keptTurns struct{ sync.Map }
 
+// shardTurns counts the writes under kept prefixes that are under way to one shard.
+type shardTurns struct {
+	*semaphore.Weighted
+	decidedAt atomic.Int64 // when the shard last decided one
+}
+
+// record takes the end of an attempt at p. A slow shard seals few of these writes in an epoch, so they queue at the
+// node as others do in their lane. Waiting behind those that it decided is no failure, and uses none of p's patience.
+func (t *shardTurns) record(p *pending) {
+	if p.decided() {
+		t.decidedAt.Store(int64(remote.Now()))
+	} else {
+		p.startedAt += max(0, time.Duration(t.decidedAt.Load())-max(p.queuedAt, p.startedAt))
+	}
+}
+
 // turnsOf returns what a write to key must hold one of, or nil.
-func (w *writer) turnsOf(key []byte) *semaphore.Weighted {
+func (w *writer) turnsOf(key []byte) *shardTurns {
 	if w.client.kept.Of(key) == nil {
 		return nil
 	}
 	shard := w.client.router.Table().Find(key).Shard
 	turns, ok := w.keptTurns.Load(shard)
 	if !ok {
-		turns, _ = w.keptTurns.LoadOrStore(shard, semaphore.NewWeighted(keptWritesPerShard))
+		turns, _ = w.keptTurns.LoadOrStore(shard, &shardTurns{Weighted: semaphore.NewWeighted(keptWritesPerShard)})
 	}
-	return turns.(*semaphore.Weighted)
+	return turns.(*shardTurns)
 }
 
 // takeTurn reports whether p may be admitted now. It waits only if mayWait is set, and p's context may end that.

@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -38,7 +36,7 @@ type pending struct {
 	from    *submission
 	index   int
 	invalid error
-	turns   *semaphore.Weighted // of which it holds one, unless nil
+	turns   *shardTurns // of which it holds one, unless nil
 	table   *routing.Table
 	route   *routing.Route // its key's, in table
 
@@ -136,6 +134,8 @@ func (p *pending) record(v verdict, patience time.Duration, disputes bool) (retr
 	p.attempts++
 	if p.isPart() {
 		p.recordPart()
+	} else if p.turns != nil {
+		p.turns.record(p)
 	}
 	if v.outcome == Refused && p.mayHaveMoved() && !p.turnedAway && !p.inDoubt {
 		// It may have waited long for its turn, which must not leave it without time for a split or a failover.

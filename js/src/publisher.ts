@@ -24,7 +24,7 @@ import { type Kinds, parseList, parseOptions } from "./options.js";
 import { decides, lookupFailed, newAgent, type Path, Routes, type Verdict } from "./primaries.js";
 import { MAX_GROUP_WRITES, type Operation, type Part, SHORT_BYTES, Signer, type Signed, sizeOf, type Statement } from "./signing.js";
 import { type Check, keyAndCondition, operationsOf, partsOf } from "./transaction.js";
-import { KEPT_GROUP_WRITES, Turns } from "./turns.js";
+import { KEPT_GROUP_WRITES, type Progress, Turns } from "./turns.js";
 
 const DEFAULT_PATIENCE_MS = 10_000;
 /** A write whose outcome is in doubt is tried this many times as long, since `unknown` is the least useful one. */
@@ -127,6 +127,8 @@ interface Pending {
   turnedAway?: boolean;
   /** The deletes of a range share this, and go on waiting for their turns as long as some are decided. */
   bulk?: { decidedAt: number };
+  /** Under a kept prefix, that of its shard. A slow one seals few such writes in an epoch, so they wait for their turns at the node too. */
+  shard?: Progress;
 }
 
 function pendingOf(write: Write): Pending {
@@ -366,7 +368,10 @@ export class Publisher {
       (byShard.get(shard) ?? byShard.set(shard, []).get(shard))?.push(p);
     }
     await Promise.all([...byShard].flatMap(([shard, some]) =>
-      [...groupsOf(some, KEPT_GROUP_WRITES)].map((group) => this.keptTurns.take(shard, group.length, () => this.persist(group)))));
+      [...groupsOf(some, KEPT_GROUP_WRITES)].map((group) => this.keptTurns.take(shard, group.length, (progress) => {
+        for (const p of group) p.shard = progress;
+        return this.persist(group);
+      }))));
   }
 
   /** Attempts the writes of one group until each is decided or out of time. None waits for another's attempt to end. */
@@ -493,7 +498,8 @@ export class Publisher {
       await this.epochs.confirm(Math.max(0, ...endings.map(({ verdict }) => (decides(verdict) ? (verdict.epoch ?? 0) : 0))));
       end(endings.flatMap(({ write, verdict, excusedMs }) => (sendings[write.index] as Sending)[1].map((p) => {
         record(p, verdict, this.epochs.signed);
-        p.excusedMs += excusedMs;
+        if (p.shard && decides(p.last)) p.shard.decidedAt = performance.now();
+        p.excusedMs += Math.max(excusedMs, (p.shard?.decidedAt ?? 0) - sentAt);
         if (lookupFailed(verdict)) p.lookupMs = Math.max(p.lookupMs, performance.now() - sentAt);
         return p;
       })));

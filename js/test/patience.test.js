@@ -152,3 +152,20 @@ test("a shard is sent no more writes under a kept prefix than it can seal in tim
   assert.deepEqual(outcomes(await publisher.write(Array.from({ length: 6000 }, (_, i) => ({ key: `k${i}`, value: "" })))), ["sealed"]);
   assert.ok(most <= 2048, `${most} were under way`);
 });
+
+test("a write under a kept prefix that queued behind decided ones is sent again", async (t) => {
+  let skippedMs = 0;
+  const now = performance.now.bind(performance);
+  t.mock.method(performance, "now", () => now() + skippedMs);
+  for (const failure of [{ outcome: "refused", reason: "overloaded" }, { outcome: "unknown", reason: "timed_out" }]) {
+    for (const first of [{ outcome: "sealed", epoch: 1 }, failure]) {
+      const { config } = await scripted(t, (log, response, { count }) => {
+        if (count === 1) return seal(log);
+        skippedMs += 4e6;
+        response.end(Buffer.concat([frameOf(first, [0]), frameOf(failure, [1])]));
+      });
+      const publisher = await publisherOf(t, { ...config, history: [{ prefix: "k", from_epoch: 1 }] }, { patienceMs: 1e6 });
+      assert.deepEqual(outcomes(await publisher.write(records(2))), [first.outcome]);
+    }
+  }
+});
