@@ -47,7 +47,7 @@ typescript() {
 		return
 	fi
 	echo "== npm test: js"
-	cd js && npm ci --no-audit --no-fund && npm test
+	cd js && npm ci --no-audit --no-fund && TEST_FILES_AT_ONCE=$((1 + cores / 8)) npm test
 }
 
 # The suites run side by side where there are cores for that. The first prints as it goes.

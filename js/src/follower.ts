@@ -76,9 +76,9 @@ export class Follower {
     return root;
   }
 
-  /** Returns a root that was saved earlier, once node has shown that it is in the log. */
+  /** Returns a root that was saved earlier, once node has shown that it is in the log. It may be from before a witness was required, so it backs no answer. */
   link(node: Connection, signedRoot: Uint8Array): Promise<TrustedRoot> {
-    return this.adopt(node, { signedRoot, have: undefined, consistency: [] });
+    return this.adopt(node, { signedRoot, have: undefined, consistency: [], saved: true });
   }
 
   /** Fetches a root from node. The caller checks that it is the one it asked for. */
@@ -127,7 +127,7 @@ export class Follower {
     for (const known of this.byEpoch.values()) if (equal(known.signedRoot, offer.signedRoot)) return known;
     for (;;) {
       const [head, before] = [this.head, this.verifier];
-      const { verifier, ...root } = before.provenRoot(offer.signedRoot);
+      const { verifier, ...root } = offer.saved ? before.sealedRoot(offer.signedRoot) : before.provenRoot(offer.signedRoot);
       const grows = !head || root.checkpoint.size > head.checkpoint.size;
       const [older, newer] = grows ? [head, root] : [root, head];
       if (older?.checkpoint.size === newer.checkpoint.size) {
@@ -142,7 +142,7 @@ export class Follower {
 
       if (grows) [this.head, this.grewAt] = [root, performance.now()];
       this.verifier = verifier;
-      this.byEpoch.set(root.header.epoch, root);
+      if (!offer.saved) this.byEpoch.set(root.header.epoch, root);
       for (const oldest of this.byEpoch.keys()) {
         if (this.byEpoch.size <= MAX_CACHED_ROOTS) break;
         this.byEpoch.delete(oldest);
@@ -157,4 +157,5 @@ interface Offer {
   signedRoot: Uint8Array;
   have: number | undefined;
   consistency: Uint8Array[];
+  saved?: boolean;
 }

@@ -14,7 +14,7 @@ const PATIENCE_MS = 30_000;
 const PAUSE_MS = 50;
 /** The first relay has at most so long before the others are asked too. After a fault a relay is left alone for as long. */
 const HEDGE_MS = 400;
-/** A relay is asked for single cosignatures for so long, and then again for all. It would never refuse a far client, for which it always has a later checkpoint. */
+/** Relays that have given no root after so long are also asked for single cosignatures. */
 const SEARCH_MS = 1000;
 
 /** Reports whether a relay only lacks cosignatures so far. A witness that has failed may work again at its next try. */
@@ -33,6 +33,29 @@ function unlessInvalid<T>(check: () => T): T | undefined {
   } catch {
     return undefined;
   }
+}
+
+/** A question for a checkpoint of at least some size, which some of these witnesses have cosigned. */
+interface Wish {
+  size: number;
+  keyHashes: readonly string[];
+}
+
+/** Returns what to ask for after a wish for any one cosignature has got an offer, if anything is left. */
+type Search = (wish: Wish, offer: ProvenRoot) => Wish | undefined;
+
+const laterCheckpoint: Search = (wish, { checkpoint }) => ({ ...wish, size: checkpoint.size + 1 });
+
+/** A relay gives the newest checkpoint that will do, which only its fast witnesses have cosigned. */
+const slowerWitness: Search = (wish, { signedRoot }) => {
+  const keyHashes = wish.keyHashes.filter((hash) => !cosignaturesOf(signedRoot).cosignatures.some((c) => c.keyHash === hash));
+  return keyHashes.length > 0 && keyHashes.length < wish.keyHashes.length ? { ...wish, keyHashes } : undefined;
+};
+
+async function offerOf(relay: Connection, verifier: Verifier, { size, keyHashes }: Wish, need: number): Promise<ProvenRoot> {
+  const offer = verifier.sealedRoot(await relay.post("cosigned", concat([Uint8Array.of(1), varint(size), varint(need), list(keyHashes.map(fromHex))])));
+  must(offer.checkpoint.size >= size, "the relay sent an older checkpoint");
+  return offer;
 }
 
 /** The relays of a policy that requires witnesses. */
@@ -54,16 +77,12 @@ export class Relays {
     return move(header.epoch + 1 < size ? await growth(header.epoch + 1, size, (proof) => verifier.sealedRoot(move(proof))) : []);
   }
 
-  private post(relay: Connection, size: number, need: number, keyHashes = this.policy.keyHashes): Promise<Uint8Array> {
-    return relay.post("cosigned", concat([Uint8Array.of(1), varint(size), varint(need), list(keyHashes.map(fromHex))]));
-  }
-
   /**
    * Returns a root that passes the policy, with a log of at least that size. No request waits for another, so a silent relay holds up none.
    * A call has one patience, however many nodes it asks. It gives up sooner only if every relay is away or at fault.
    *
    * A witness keeps one size for a log, so the relay that is nearest to it may always move it on first, and then no relay has
-   * the cosignatures of all. So a relay that refuses is asked for each checkpoint that it has any cosignature of, and these are pooled.
+   * the cosignatures of all. So each relay is also asked for each checkpoint that it has any cosignature of, and these are pooled.
    */
   private async cosigned({ signal, beganAt }: Connection, verifier: Verifier, size: number): Promise<ProvenRoot> {
     const { need } = this.policy;
@@ -78,48 +97,43 @@ export class Relays {
     let askAll: () => void;
     const headStart = Promise.race([pause(HEDGE_MS), new Promise<void>((resolve) => (askAll = resolve))]);
 
+    const pooled = (offer: ProvenRoot) => {
+      const alone = unlessInvalid(() => verifier.provenRoot(offer.signedRoot));
+      const passing = alone ?? this.join(pool, verifier, offer);
+      if (passing) this.divided = !alone;
+      return passing;
+    };
+    const whole: Wish = { size, keyHashes: this.policy.keyHashes };
+
     const follow = async (relay: Nodes): Promise<ProvenRoot> => {
-      // While `from` is 0 the relay is asked for all that is needed.
-      for (let from = this.divided ? size : 0, searchBegan = performance.now(); ; ) {
-        let faulty = false;
+      for (;;) {
         try {
-          const root = await relay.ask(over.signal, async (connection) => {
-            const [least, whole] = [from || size, from === 0];
-            const offer = verifier.sealedRoot(await this.post(connection, least, whole ? need : 1));
-            must(offer.checkpoint.size >= least, "the relay sent an older checkpoint");
-            const check = () => verifier.provenRoot(offer.signedRoot);
-            const alone = unlessInvalid(check);
-            const passing = alone ?? this.join(pool, verifier, offer);
-            if (passing) this.divided = !alone;
-            else if (whole) check(); // It says what is lacking.
-            from = performance.now() > searchBegan + SEARCH_MS ? 0 : offer.checkpoint.size + 1;
-            return passing;
+          return await relay.ask(over.signal, async (connection) => {
+            const offer = await offerOf(connection, verifier, whole, need);
+            return pooled(offer) ?? verifier.provenRoot(offer.signedRoot); // That says what is lacking.
           });
-          if (root) return root;
         } catch (error) {
           if (!(error instanceof NoAnswerError)) throw error;
-          if (from === 0 || !failures.has(relay)) failures.set(relay, error.failures);
-          faulty = !error.failures.some(lacks);
-          from = pools && from === 0 ? size : 0;
-          searchBegan = performance.now();
+          failures.set(relay, error.failures);
+          const faulty = !error.failures.some(lacks);
+          askAll();
+          if (faulty || performance.now() > beganAt + PATIENCE_MS) spent.add(relay);
+          else spent.delete(relay);
+          if (spent.size === this.relays.length) throw new NoAnswerError([...failures.values()].flat());
+          await pause(faulty ? HEDGE_MS : PAUSE_MS);
         }
-        askAll();
-        if (faulty || performance.now() > beganAt + PATIENCE_MS) spent.add(relay);
-        else spent.delete(relay);
-        if (spent.size === this.relays.length) throw new NoAnswerError([...failures.values()].flat());
-        if (from <= size) await pause(faulty ? HEDGE_MS : PAUSE_MS);
       }
     };
 
-    // A relay gives the newest checkpoint that will do, which only its fast witnesses have cosigned. Its failures are left to `follow`.
-    const followSlower = async (relay: Nodes): Promise<ProvenRoot> => {
-      for (let wanted = this.policy.keyHashes; ; ) {
-        const offer = await relay.ask(over.signal, async (connection) => verifier.sealedRoot(await this.post(connection, size, 1, wanted))).catch(() => undefined);
+    // Its failures are left to `follow`.
+    const search = async (relay: Nodes, next: Search): Promise<ProvenRoot> => {
+      if (!this.divided) await pause(SEARCH_MS);
+      for (let wish = whole; ; ) {
+        const offer = await relay.ask(over.signal, (connection) => offerOf(connection, verifier, wish, 1)).catch(() => undefined);
         over.signal.throwIfAborted();
-        const root = offer && offer.checkpoint.size >= size && this.join(pool, verifier, offer);
+        const root = offer && pooled(offer);
         if (root) return root;
-        const lacking = offer ? wanted.filter((hash) => !cosignaturesOf(offer.signedRoot).cosignatures.some((c) => c.keyHash === hash)) : [];
-        wanted = lacking.length > 0 && lacking.length < wanted.length ? lacking : await pause(HEDGE_MS).then(() => this.policy.keyHashes);
+        wish = (offer && next(wish, offer)) ?? (await pause(HEDGE_MS).then(() => whole));
       }
     };
 
@@ -128,7 +142,7 @@ export class Relays {
     try {
       return await Promise.race(this.relays.map(async (relay, i) => {
         if (i > 0 && !this.divided) await headStart;
-        return Promise.race([follow(relay), ...(pools ? [pause(SEARCH_MS).then(() => followSlower(relay))] : [])]);
+        return Promise.race([follow(relay), ...(pools ? [search(relay, laterCheckpoint), search(relay, slowerWitness)] : [])]);
       }));
     } finally {
       signal.removeEventListener("abort", end);

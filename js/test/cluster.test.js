@@ -3,17 +3,16 @@
 import assert from "node:assert/strict";
 import { once, setMaxListeners } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
-import { createServer } from "node:http";
 import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { after, before, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { Client, NoAnswerError, toHex } from "shardroot";
 import { launchBrowser, noBrowser, serveLibrary } from "./support/browser.js";
 import { run, startCluster } from "./support/cluster.js";
 import { PACKAGE, readVectors, REPOSITORY, scratchFolder, VECTOR_FILES } from "./support/files.js";
 import { noNginx, startNginx } from "./support/nginx.js";
 import { serve, serveLiar, serveWitness } from "./support/server.js";
+import { never, simulate, sleep } from "./support/simulation.js";
 import { answerVectors } from "./support/vectors.js";
 
 const text = (bytes) => new TextDecoder().decode(bytes);
@@ -63,6 +62,10 @@ test("required witnesses, through a relay", async (t) => {
 
   const bare = await (await connect()).get("A1");
   assert.throws(() => client.verifier.checkReceipt(bare.receipt()), /0 witnesses cosigned/);
+  const saved = (await (await connect()).watch({ prefix: "A", epoch: loaded })).save();
+  const resuming = await connect({ witnesses: { keys, need: 1, relays } });
+  assert.equal((await (await resuming.resumeWatch(saved)).next()).since, loaded);
+  resuming.verifier.checkReceipt((await resuming.get("A1", { epoch: loaded })).receipt());
   await assert.rejects((await connect({ witnesses: { keys, need: 2, relays } })).root(), /fewer than 2/);
   await assert.rejects(connect({ witnesses: { keys, need: 1 } }), RangeError);
 });
@@ -124,6 +127,7 @@ test("many keys against one root, with one receipt", async () => {
 });
 
 test("a gathered answer that is false is fetched from the holders themselves", async (t) => {
+  simulate(t);
   const gatherer = await serve(async (url, request) => {
     const body = request.method === "POST" ? await buffer(request) : undefined;
     const response = await fetch(cluster.urls[0] + url.pathname + url.search, { method: request.method, body });
@@ -138,43 +142,41 @@ test("a gathered answer that is false is fetched from the holders themselves", a
 });
 
 test("a slow link costs time, not the call", async (t) => {
+  simulate(t);
   // A reply of over 25,000 bytes begins, and never ends.
-  const front = createServer(async (request, response) => {
+  const front = await serve(async (url, request) => {
     const body = request.method === "POST" ? await buffer(request) : undefined;
-    const reply = await fetch(cluster.urls[0] + request.url, { method: request.method, body });
+    const reply = await fetch(cluster.urls[0] + url.pathname + url.search, { method: request.method, body });
     const bytes = Buffer.from(await reply.arrayBuffer());
-    response.writeHead(reply.status).write(bytes.subarray(0, 25_000));
-    if (bytes.length <= 25_000) response.end();
+    return { status: reply.status, body: bytes.subarray(0, 25_000), ending: bytes.length > 25_000 && never() };
   });
-  await once(front.listen(0, "127.0.0.1"), "listening");
-  t.after(() => front.close().closeAllConnections());
-  const client = await connect({ nodes: undefined, front: `http://127.0.0.1:${front.address().port}`, timeoutMs: 2000 });
+  t.after(front.close);
+  const client = await connect({ nodes: undefined, front: front.url, timeoutMs: 2000 });
   const [many, range] = await Promise.all([client.getMany(SOME_KEYS, { epoch: loaded }), client.range({ prefix: "pkg/", epoch: loaded })]);
   assert.deepEqual([answered(client.verifier.checkReceipt(many.receipt())), pairs(client.verifier.checkReceipt(range.receipt()))], [SOME, RECORDS.slice(7, 1007)]);
 });
 
 test("reads of keys that choke each other take turns", async (t) => {
+  simulate(t);
   // While several replies of proofs are under way, none ends.
   const underWay = new Set();
-  const front = createServer(async (request, response) => {
-    if (request.url.startsWith("/v1/key?")) underWay.add(response.on("close", () => underWay.delete(response)));
-    const reply = await fetch(cluster.urls[0] + request.url);
-    response.writeHead(reply.status).write(Buffer.from(await reply.arrayBuffer()));
-    await new Promise((resolve) => setTimeout(resolve, 200));
-    if (underWay.size < 2) response.end();
+  const front = await serve(async (url, request) => {
+    if (url.pathname === "/v1/key") underWay.add(request);
+    request.signal.addEventListener("abort", () => underWay.delete(request));
+    return { ...(await passOn(url)), ending: sleep(200).then(() => underWay.size > 1 && never()) };
   });
-  await once(front.listen(0, "127.0.0.1"), "listening");
-  t.after(() => front.close().closeAllConnections());
-  const client = await connect({ nodes: undefined, front: `http://127.0.0.1:${front.address().port}`, timeoutMs: 2000 });
+  t.after(front.close);
+  const client = await connect({ nodes: undefined, front: front.url, timeoutMs: 2000 });
   const answers = await Promise.all(RECORDS.slice(7, 11).map(({ key }) => client.get(key, { epoch: loaded })));
   assert.deepEqual(answers.map(({ value }) => Buffer.from(value).toString()), RECORDS.slice(7, 11).map(({ value }) => value));
 });
 
 test("reads that run out of time in a queue take turns", async (t) => {
+  simulate(t);
   // As in a browser, requests wait for a connection. Three attempts have time for about 36.
   let queue = Promise.resolve();
   const front = await serve(async (url, request) => {
-    if (url.pathname === "/v1/key") await (queue = queue.then(() => request.socket.destroyed || sleep(250)));
+    if (url.pathname === "/v1/key") await (queue = queue.then(() => request.signal.aborted || sleep(250)));
     return passOn(url);
   });
   t.after(front.close);
@@ -186,6 +188,7 @@ test("reads that run out of time in a queue take turns", async (t) => {
 });
 
 test("a crowd of reads of large values thins out until a node takes it", async (t) => {
+  simulate(t);
   // The rounds of one call have time for fewer than 40.
   let underWay = 0;
   const front = await serve(async (url) => {
@@ -208,6 +211,7 @@ test("a crowd of reads of large values thins out until a node takes it", async (
 });
 
 test("reads of large values wait for a silent seed together", async (t) => {
+  simulate(t);
   let treat, last;
   const seed = await serve(async (url, request) => {
     url.searchParams.delete("local");
@@ -231,28 +235,30 @@ test("reads of large values wait for a silent seed together", async (t) => {
 });
 
 test("reads that wait for a node that is away hold up no others", async (t) => {
+  simulate(t);
   let requests = 0;
-  const away = createServer((request) => requests++ === 0 && request.socket.destroy());
-  await once(away.listen(0, "127.0.0.1"), "listening");
+  const away = await serve((_, request) => (requests++ === 0 && request.socket.destroy(), never()));
   const seed = await serve(async (url) => {
-    if (url.searchParams.get("key_hex") === "00") return { status: 421, body: { error: "not_held", message: "", nodes: [{ url: `http://127.0.0.1:${away.address().port}` }] } };
+    if (url.searchParams.get("key_hex") === "00") return { status: 421, body: { error: "not_held", message: "", nodes: [{ url: away.url }] } };
     url.searchParams.delete("local");
     return passOn(url);
   });
   const over = new AbortController();
   setMaxListeners(0, over.signal);
-  t.after(() => (over.abort(), seed.close(), away.close().closeAllConnections()));
+  t.after(() => (over.abort(), seed.close(), away.close()));
   const client = await connect({ nodes: [seed.url], timeoutMs: 600_000 });
   await assert.rejects(client.get(Uint8Array.of(0)), NoAnswerError);
   for (let i = 0; i < 520; i++) client.get(Uint8Array.of(0), { signal: over.signal }).catch(() => undefined);
-  const { value } = await client.get(RECORDS[7].key, { epoch: loaded, signal: AbortSignal.timeout(60_000) });
+  setTimeout(() => over.abort(), 60_000);
+  const { value } = await client.get(RECORDS[7].key, { epoch: loaded, signal: over.signal });
   assert.equal(Buffer.from(value).toString(), RECORDS[7].value);
 });
 
 test("reads that run out of time behind a referral are not run again", async (t) => {
+  simulate(t);
   const client = await connect({ nodes: [cluster.urls[0]], timeoutMs: 1000 });
   const { mock } = t.mock.method(globalThis, "fetch", async (url, { signal }) => {
-    if (url.searchParams.get("key_hex") === "00") return sleep(600, Response.json({ error: "not_held", message: "" }, { status: 421 }));
+    if (url.searchParams.get("key_hex") === "00") return sleep(600).then(() => Response.json({ error: "not_held", message: "" }, { status: 421 }));
     await once(signal, "abort");
     throw signal.reason;
   });
@@ -317,6 +323,7 @@ const LIES = {
 
 for (const [name, lie] of Object.entries(LIES)) {
   test(`${name} is caught, and another node is asked`, async (t) => {
+    simulate(t);
     const liar = await serveLiar(cluster.urls[1], lie);
     t.after(liar.close);
     const reads = [
@@ -358,11 +365,14 @@ test("in Chromium", { skip: noBrowser }, async (t) => {
   });
 
   await t.test("a live cluster, from another origin, past a liar", async () => {
-    const options = { registryKey: cluster.registryKey, nodes: [liar.url, cluster.urls[0]] };
+    // A client does not wait long for a slow liar, so the honest nodes wait until it has been caught.
+    const lieCaught = new Promise((resolve) => page.on("console", (message) => message.text() === "caught" && resolve()));
+    await page.route(({ origin }) => cluster.urls.includes(origin), (route) => lieCaught.then(() => route.continue()));
+    const options = { registryKey: cluster.registryKey, nodes: [liar.url, cluster.urls[0]], timeoutMs: 120_000 };
     const got = await page.evaluate(async ([options, minEpoch]) => {
       const { Client } = await import("/shardroot.js");
       const caught = [];
-      const client = await Client.create({ ...options, onBadAnswer: ({ node }) => caught.push(node) });
+      const client = await Client.create({ ...options, onBadAnswer: ({ node }) => caught.push(node) && console.log("caught") });
       const record = await client.get("A2", { minEpoch });
       const range = await client.range({ prefix: "pkg/", limit: 0 });
       return {
@@ -404,6 +414,7 @@ test("through nginx, from a page served over HTTPS", { skip: noBrowser || noNgin
 });
 
 test("behind a front, a false answer is asked for again under another URL", async (t) => {
+  simulate(t);
   const liar = await serveLiar(cluster.urls[1], { reply: (body, url) => url.searchParams.has("attempt") || LIES["a changed value"].reply(body) });
   t.after(liar.close);
   let caught = 0;

@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { checkConsistency, Client, ForkError, NoAnswerError, Verifier } from "shardroot";
 import { TestLog } from "./support/log.js";
 import { serve } from "./support/server.js";
+import { simulate } from "./support/simulation.js";
 
 const clientOf = (log, nodes, options) => Client.create({ registryKey: log.registryKey, nodes, ...options });
 
@@ -72,6 +73,7 @@ test("stored state refuses retired sealers", async (t) => {
 });
 
 test("a rewritten log is refused, and an honest node is used", async (t) => {
+  simulate(t);
   const log = new TestLog().seal(4);
   const [longer, shorter] = [log.fork().seal(9), log.fork().seal(1)];
   const signedRoot = log.seal(3).signedRoot();
@@ -87,6 +89,7 @@ test("a rewritten log is refused, and an honest node is used", async (t) => {
 });
 
 test("two signed logs of one size are a ForkError with the evidence", async (t) => {
+  simulate(t);
   const log = new TestLog().seal(4);
   const other = log.fork().seal(2);
   const client = await clientOf(log, [await other.serve(t), await log.serve(t)], { signedRoot: log.seal(2).signedRoot() });
@@ -96,6 +99,7 @@ test("two signed logs of one size are a ForkError with the evidence", async (t) 
 });
 
 test("calls at the same time cannot accept both sides of a fork", async (t) => {
+  simulate(t);
   const log = new TestLog().seal(4);
   const signedRoot = log.signedRoot();
   const sides = [await log.fork().seal(2).serve(t), await log.fork().seal(3).serve(t)];
@@ -123,6 +127,7 @@ test("a stale root is not the latest", async (t) => {
 });
 
 test("broken nodes are passed over", async (t) => {
+  simulate(t);
   const log = new TestLog().seal(2);
   const honest = await log.serve(t);
   const broken = await Promise.all(
@@ -141,15 +146,20 @@ test("broken nodes are passed over", async (t) => {
 });
 
 test("a reply is bounded in size and time, and a call can be cancelled", async (t) => {
+  simulate(t);
   const log = new TestLog().seal(1);
   const huge = await serveFor(t, () => ({ body: Buffer.alloc(65 << 20, " ") }));
   await assert.rejects((await clientOf(log, [huge])).root(), /too large/);
   const silent = await serveFor(t, () => new Promise(() => {}));
   await assert.rejects((await clientOf(log, [silent], { timeoutMs: 50 })).root(), /no reply within 50 ms/);
-  await assert.rejects((await clientOf(log, [silent])).root({ signal: AbortSignal.timeout(50) }), { name: "TimeoutError" });
+  const caller = new AbortController();
+  const call = (await clientOf(log, [silent])).root({ signal: caller.signal });
+  setTimeout(() => caller.abort(new Error("given up")), 50);
+  await assert.rejects(call, { message: "given up" });
 });
 
 test("referrals are followed within a limit, and only if allowed", async (t) => {
+  simulate(t);
   const log = new TestLog().seal(2);
   const honest = await log.serve(t);
   const referTo = (urls) => serveFor(t, () => ({ status: 421, body: { error: "not_held", message: "", nodes: urls.map((url) => ({ url })) } }));

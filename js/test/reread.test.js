@@ -6,6 +6,7 @@ import { after, before, test } from "node:test";
 import { Client, NoAnswerError } from "shardroot";
 import { startCluster } from "./support/cluster.js";
 import { serve } from "./support/server.js";
+import { simulate } from "./support/simulation.js";
 
 const text = (bytes) => new TextDecoder().decode(bytes);
 const numbered = (prefix, length, value) => Array.from({ length }, (_, n) => ({ key: prefix + String(n).padStart(4, "0"), value }));
@@ -45,18 +46,21 @@ async function away(t, prefix, late = () => false, options = {}) {
 }
 
 test("a bulk load is not proven key by key", async (t) => {
+  simulate(t);
   const { cost, catchUp } = await away(t, "small/");
   await catchUp();
   assert.ok(cost.keys.size < 2000, `it asked for ${cost.keys.size} keys`);
 });
 
 test("few of the large values among a bulk load are fetched again", async (t) => {
+  simulate(t);
   const { cost, catchUp } = await away(t, "mixed/");
   await catchUp();
   assert.ok(cost.bytes < 2e6, `it fetched ${cost.bytes} bytes`);
 });
 
 test("a watcher that runs out of the window one way takes the other", async (t) => {
+  simulate(t);
   const ways = { range: (url) => url.pathname === "/v1/range" && !url.searchParams.has("keys_only"), keys: (url) => url.pathname === "/v1/keys" };
   const slowLink = await away(t, "small/", ways.range);
   await assert.rejects(slowLink.catchUp(), NoAnswerError);
@@ -71,6 +75,7 @@ test("a watcher that runs out of the window one way takes the other", async (t) 
 });
 
 test("a slow link is found out once, and not at each step", async (t) => {
+  simulate(t);
   const { catchUp } = await away(t, "small/", undefined, { timeoutMs: 2000 });
   const [{ fetch }, stalledAt] = [globalThis, new Set()];
   t.mock.method(globalThis, "fetch", async (target, init) => {

@@ -8,6 +8,7 @@ import { Client } from "shardroot";
 import { TestLog } from "./support/log.js";
 import { configOf, publisherOf, scripted, seal, servePrimary, serveSeed } from "./support/primary.js";
 import { newWitness, serve } from "./support/server.js";
+import { simulate, sleep } from "./support/simulation.js";
 
 const clientOf = (log, nodes, options) => Client.create({ registryKey: log.registryKey, nodes, ...options });
 const refusal = (error, urls = [], status = 421) => ({ status, body: { error, message: "", nodes: urls.map((url) => ({ url })) } });
@@ -27,6 +28,7 @@ test("a liar does not use up an honest seed's turn", async (t) => {
 });
 
 test("a seed that only refuses goes to the back, and a refusal that may pass is tried again", async (t) => {
+  simulate(t);
   const log = new TestLog().seal(2);
   let [asked, recovering] = [0, 2];
   const cutOff = await serveFor(t, () => ++asked && refusal("future_epoch", [], 425));
@@ -38,6 +40,7 @@ test("a seed that only refuses goes to the back, and a refusal that may pass is 
 });
 
 test("a reply is bounded by what its path can hold, before it is parsed", async (t) => {
+  simulate(t);
   const log = new TestLog().seal(2);
   const [root, keys] = [(client) => client.root(), (client) => client.getMany(["k"])];
   const head = [1, 1, 0, 0];
@@ -74,12 +77,14 @@ test("a referral in reply to a POST is followed", async (t) => {
 test("a front's caches may answer the first attempt, and no other", async (t) => {
   const log = new TestLog().seal(2);
   const headers = [];
+  t.mock.method(globalThis, "setInterval", () => undefined); // No request is found silent, however slow the machine.
   const front = await serveFor(t, (url, request) => (headers.push(request.headers["cache-control"]) === 1 ? { body: "{}" } : log.answer(url)));
   await (await clientOf(log, undefined, { front })).root();
   assert.deepEqual(headers, [undefined, "no-cache"]);
 });
 
 test("a front that gives a whole round to a node that is cut off is asked again", async (t) => {
+  simulate(t);
   const log = new TestLog().seal(2);
   let cutOff = 3;
   const front = await serveFor(t, (url) => (cutOff-- > 0 ? refusal("future_epoch", [], 425) : log.answer(url)));
@@ -87,6 +92,7 @@ test("a front that gives a whole round to a node that is cut off is asked again"
 });
 
 test("a front that gives a whole round to a node that is down or lies is asked again", async (t) => {
+  simulate(t);
   const log = new TestLog().seal(2);
   const faults = [() => ({ status: 502, body: "" }), (request) => (request.socket.destroy(), { body: "" }), () => refusal("unavailable", [], 503), () => refusal("stale", [], 503), () => ({ body: "{}" })];
   for (const fault of faults) {
@@ -108,6 +114,7 @@ test("relays that each have one witness serve together, and stored state needs n
 });
 
 test("a relay whose witness has failed is asked again, also beside a silent one", async (t) => {
+  simulate(t);
   const [log, witness] = [new TestLog().seal(2), newWitness("x.example")];
   let refusals = 5;
   const sound = await serveFor(t, () => (refusals-- > 0 ? refusal("unavailable", [], 503) : { body: log.signedRoot(1, (text) => [witness.cosign(text)]) }));
@@ -116,19 +123,23 @@ test("a relay whose witness has failed is asked again, also beside a silent one"
 });
 
 test("relays are searched for a checkpoint that all have", async (t) => {
+  simulate(t);
   const log = new TestLog().seal(2);
   const past = Array.from({ length: 10 }, (_, i) => (i === 0 ? log : log.seal(1)).fork());
   const witnesses = [newWitness("x.example"), newWitness("y.example")];
+  let roundTripMs;
   const relays = await Promise.all([[2, 4, 6, 8, 10, 11], [3, 5, 7, 9, 10]].map((sizes, i) => serveFor(t, async (_, request) => {
     const [, least, need] = await buffer(request);
+    await sleep(roundTripMs);
     const size = need === 1 && sizes.find((size) => size >= least);
     return size ? { body: past[size - 2].signedRoot(size - 1, (text) => [witnesses[i].cosign(text)]) } : refusal("unavailable", [], 503);
   })));
   const node = await serveFor(t, (url) => (url.pathname === "/v1/root" ? past[0] : log).answer(url));
-  assert.equal((await (await clientOf(log, [node], { witnesses: { keys: witnesses.map((w) => w.key), relays } })).root()).epoch, 1);
+  for (roundTripMs of [1, 400]) assert.equal((await (await clientOf(log, [node], { witnesses: { keys: witnesses.map((w) => w.key), relays } })).root()).epoch, 1);
 });
 
 test("a fast witness hides no slow one", async (t) => {
+  simulate(t);
   const log = new TestLog().seal(2);
   const older = log.fork();
   log.seal(1);
@@ -147,6 +158,7 @@ test("a fast witness hides no slow one", async (t) => {
 });
 
 test("a far reader asks again for all cosignatures", async (t) => {
+  simulate(t);
   const log = new TestLog().seal(2);
   const past = Array.from({ length: 10 }, (_, i) => (i === 0 ? log : log.seal(1)).fork());
   const witnesses = [newWitness("x.example"), newWitness("y.example")];
@@ -164,6 +176,7 @@ test("a far reader asks again for all cosignatures", async (t) => {
 });
 
 test("a relay's failure is not met again for each node", async (t) => {
+  simulate(t);
   const log = new TestLog().seal(2);
   let asked = 0;
   const relays = [await serveFor(t, () => ++asked && refusal("bad_input", [], 400))];

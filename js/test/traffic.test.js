@@ -1,14 +1,15 @@
 // Where requests go, how many are under way, and how they connect.
 
 import assert from "node:assert/strict";
+import childProcess from "node:child_process";
 import dns from "node:dns";
 import net from "node:net";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { gzipSync } from "node:zlib";
 import { Client, NoAnswerError } from "shardroot";
 import { TestLog } from "./support/log.js";
 import { serve } from "./support/server.js";
+import { simulate, sleep } from "./support/simulation.js";
 
 const log = new TestLog().seal(2);
 const ROOT = JSON.stringify(log.answer(new URL("http://a/v1/root")).body);
@@ -17,22 +18,23 @@ const urlOf = (node) => `http://127.0.0.1:${10_000 + node}`;
 const clientOf = (nodes, options) => Client.create({ registryKey: log.registryKey, nodes, ...options });
 const crowd = (calls, call) => Promise.all(Array.from({ length: calls }, call));
 
-/** Replaces the network. `treat` gets a node's number, a way to wait and the URL, and may return a refusal. */
+/** Replaces the clock and the network. `treat` gets a node's number, a way to wait and the URL, and may return a refusal. */
 function network(t, treat) {
+  simulate(t);
   t.mock.method(globalThis, "fetch", async (url, { signal }) => {
-    const refusal = await treat(url.port - 10_000, (ms) => ms && sleep(ms, undefined, { signal }), url);
+    const refusal = await treat(url.port - 10_000, (ms) => ms && sleep(ms, signal), url);
     return refusal ? Response.json({ message: "", ...refusal }, { status: 421 }) : new Response(ROOT);
   });
 }
 
 /** Reads until twenty calls in a row have not made `strays` grow. */
 async function settles(client, strays) {
-  for (let [run, until] = [0, Date.now() + 30_000]; run < 20; run++) {
+  for (let [run, until] = [0, performance.now() + 30_000]; run < 20; run++) {
     const before = strays();
     await client.root();
     await sleep(5);
     if (strays() > before) run = 0;
-    assert.ok(Date.now() < until, "reads went on leaving the site");
+    assert.ok(performance.now() < until, "reads went on leaving the site");
   }
 }
 
@@ -59,9 +61,11 @@ test("among thousands of strangers, reads stay in the nearest site", async (t) =
 });
 
 test("a far seed that holds everything leads to a nearer node", async (t) => {
+  simulate(t);
   let strays = 0;
   t.mock.method(globalThis, "fetch", async (url) => {
-    if (url.origin === urlOf(0)) await sleep(50, (strays += url.pathname === "/v1/root"));
+    if (url.origin === urlOf(0) && url.pathname === "/v1/root") strays++;
+    if (url.origin === urlOf(0)) await sleep(50);
     return url.pathname === "/v1/map" ? Response.json({ nodes: [{ url: urlOf(1) }] }) : new Response(ROOT);
   });
   await settles(await clientOf([urlOf(0)]), () => strays);
@@ -94,7 +98,8 @@ test("calls that a front leaves unanswered hold up no others", async (t) => {
   const [client, over] = [await clientOf(undefined, { front: urlOf(0), timeoutMs: NEVER_MS }), new AbortController()];
   t.after(() => over.abort());
   void crowd(200, () => client.root({ epoch: 0, signal: over.signal }).catch(() => undefined));
-  await client.root({ signal: AbortSignal.timeout(30_000) });
+  setTimeout(() => over.abort(), 30_000);
+  await client.root({ signal: over.signal });
 });
 
 test("a call outlives a connection that a firewall has forgotten", async (t) => {
@@ -135,7 +140,7 @@ test("a name whose lookup hangs is looked up once", async (t) => {
   const sound = await serveByName(t, "sound.test");
   let hanging = 0;
   t.mock.method(dns, "lookup", (name, _, done) => (name === "dead.test" ? hanging++ : done(null, [{ address: "127.0.0.1", family: 4 }])));
-  await crowd(3, async () => (await clientOf(["http://dead.test:7400", sound], { timeoutMs: 3000 })).root());
+  await crowd(3, async () => (await clientOf(["http://dead.test:7400", sound], { timeoutMs: NEVER_MS })).root());
   assert.equal(hanging, 1);
 });
 
@@ -144,19 +149,32 @@ test("two names whose lookups hang leave room for a third", async (t) => {
   let places = 2; // Node.js runs so many lookups at once.
   t.mock.method(dns, "lookup", (name, _, done) => (name !== "localhost" ? places-- : places > 0 && done(null, [{ address: "127.0.0.1", family: 4 }])));
   const dead = ["a", "b"].map((letter) => `http://${letter.repeat(64)}.test:7400`); // No resolver sends out so long a label.
+  const stopClock = simulate(t);
+  // Once the lookup has gone to a second process, all that is left is the machine's work.
+  const { spawn } = childProcess;
+  t.mock.method(childProcess, "spawn", (...args) => {
+    const child = spawn(...args);
+    const send = child.send.bind(child);
+    return Object.assign(child, { send: (name) => (name === "localhost" && stopClock(), send(name)) });
+  });
   await assert.rejects((await clientOf(dead, { timeoutMs: 300 })).root());
-  await (await clientOf([sound], { timeoutMs: 30_000 })).root();
+  await (await clientOf([sound], { timeoutMs: 300 })).root();
+  assert.equal(places, 0);
 });
 
-test("a crowd outlasts the overload that it causes, and no other", async (t) => {
-  let [underWay, room] = [0, 4];
-  network(t, async (_, wait) => {
-    if (underWay >= room) return { error: "overloaded" };
-    underWay++;
-    await wait(1500).finally(() => underWay--);
+for (const [places, takesMs] of [[4, 1500], [1, 1500], [4, 6000]]) {
+  test(`a crowd outlasts the overload that it causes, and no other: ${places} at a time, for ${takesMs} ms`, async (t) => {
+    let [underWay, room] = [0, places];
+    network(t, async (_, wait) => {
+      if (underWay >= room) return { error: "overloaded" };
+      underWay++;
+      // A node goes on with a request that the client has given up.
+      void sleep(takesMs).then(() => underWay--);
+      await wait(takesMs);
+    });
+    const client = await clientOf(undefined, { front: urlOf(0) });
+    await crowd(40, () => client.root());
+    room = 0;
+    await crowd(10, () => assert.rejects(client.root(), NoAnswerError));
   });
-  const client = await clientOf(undefined, { front: urlOf(0) });
-  await crowd(40, () => client.root());
-  room = 0;
-  await crowd(10, () => assert.rejects(client.root(), NoAnswerError));
-});
+}

@@ -1,9 +1,7 @@
 // Following changes on a real cluster, whose shards split meanwhile.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
 import { readFileSync } from "node:fs";
-import { createServer } from "node:http";
 import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { after, before, test } from "node:test";
@@ -11,6 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Client, NoAnswerError } from "shardroot";
 import { startCluster } from "./support/cluster.js";
 import { serve } from "./support/server.js";
+import { never, simulate } from "./support/simulation.js";
 
 const text = (bytes) => new TextDecoder().decode(bytes);
 const prefix = "pkg/";
@@ -98,6 +97,7 @@ test("epochs that have left the window are skipped, and the net difference is gi
 });
 
 test("a forged value is no change, and the watcher stays where it was", async (t) => {
+  simulate(t);
   const epoch = await cluster.load([{ key: `${prefix}new`, value: "genuine" }]);
   let lying = false;
   const front = await serveFront((url, reply) => {
@@ -115,6 +115,7 @@ test("a forged value is no change, and the watcher stays where it was", async (t
 });
 
 test("a watcher that is behind asks for no newer root, and gets past an epoch that no node has", async (t) => {
+  simulate(t);
   let [lost, newest] = [undefined, 0];
   const front = await serveFront(({ pathname, searchParams }) => {
     if (pathname === "/v1/root") newest += Number(!searchParams.has("epoch"));
@@ -150,6 +151,7 @@ const serveWhole = (divert) =>
 const compares = (url) => url.searchParams.has("since");
 
 test("a watcher does not wait at each shard for a node that is away, but does for an epoch that only it has", async (t) => {
+  simulate(t);
   let [asked, lost] = [0, undefined];
   const refuser = await serveWhole((url) => (compares(url) || (url.pathname !== "/v1/root" && url.searchParams.get("epoch") === `${lost}`) ? OUTSIDE : undefined));
   const silent = await serveWhole((url) => (compares(url) ? new Promise(() => asked++) : undefined));
@@ -171,6 +173,7 @@ test("a watcher does not wait at each shard for a node that is away, but does fo
 const isAbout = (url, epoch) => url.pathname !== "/v1/root" && ["since", "epoch"].some((name) => url.searchParams.get(name) === `${epoch}`);
 
 test("a watcher waits for a holder that is away, though one node calls the epoch gone", async (t) => {
+  simulate(t);
   const key = `${prefix}swap`;
   const swapped = await cluster.load([{ key, value: "swapped" }]);
   const away = await serveWhole(() => ({ status: 200, body: "broken" }));
@@ -234,12 +237,12 @@ test("a step into a kept prefix shows the deletes from before it", async () => {
 });
 
 test("a reply that never ends keeps no watcher from the slower way", async (t) => {
+  simulate(t);
   let asked = 0;
   const refuser = await serveWhole((url) => (compares(url) ? OUTSIDE : undefined));
-  const endless = createServer((_, response) => response.write(`${++asked}`));
-  await once(endless.listen(0, "127.0.0.1"), "listening");
-  const liar = await serve(() => ({ status: 503, body: { error: "stale", message: "", nodes: [{ url: `http://127.0.0.1:${endless.address().port}` }] } }));
-  t.after(() => (refuser.close(), liar.close(), endless.close().closeAllConnections()));
+  const endless = await serve(() => ({ body: ++asked, ending: never() }));
+  const liar = await serve(() => ({ status: 503, body: { error: "stale", message: "", nodes: [{ url: endless.url }] } }));
+  t.after(() => (refuser.close(), liar.close(), endless.close()));
   const epoch = await cluster.load([{ key: `${prefix}endless`, value: "v" }]);
   const watcher = await (await connect({ nodes: [refuser.url, liar.url], timeoutMs: 3000 })).watch({ epoch: epoch - 1 });
   assert.deepEqual((await watcher.next()).changes.map((c) => text(c.value)), ["v"]);
@@ -247,6 +250,7 @@ test("a reply that never ends keeps no watcher from the slower way", async (t) =
 });
 
 test("past the window, only the values that differ are fetched", async (t) => {
+  simulate(t);
   let bytes = 0;
   const front = await serveFront((url, reply) => (compares(url) ? OUTSIDE : void (bytes += reply.body.length)));
   t.after(front.close);

@@ -8,7 +8,7 @@ import { createServer } from "node:net";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { promisify } from "node:util";
-import { REPOSITORY, scratchFolder } from "./files.js";
+import { PACKAGE, scratchFolder } from "./files.js";
 
 export const run = promisify(execFile);
 
@@ -33,12 +33,14 @@ export async function freePortPair() {
   }
 }
 
-/** Builds the command from this checkout and starts a cluster on free ports. */
+/** `npm test` builds it from this checkout. */
+const program = join(PACKAGE, "build", "shardroot");
+
+/** Starts a cluster on free ports. No epoch leaves its window within the hour, however slowly the tests run. */
 export async function startCluster(...flags) {
   const folder = scratchFolder();
-  const [program, dir] = [join(folder, "shardroot"), join(folder, "dev")];
-  await run("go", ["build", "-o", program, "./cmd/shardroot"], { cwd: REPOSITORY });
-  const settings = ["--port", "0", "--epoch-interval", "500ms", "--window", "600", "--memory", "256MiB"];
+  const dir = join(folder, "dev");
+  const settings = ["--port", "0", "--epoch-interval", "500ms", "--window", "7200", "--memory", "256MiB"];
   const dev = spawn(program, ["dev", "--dir", dir, ...settings, ...flags], { stdio: ["ignore", "pipe", "inherit"] });
   const exited = once(dev, "exit");
   const running = [{ child: dev, exited }];

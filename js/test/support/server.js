@@ -4,6 +4,11 @@ import { createServer } from "node:http";
 import { text } from "node:stream/consumers";
 import { newKeyPair } from "./keys.js";
 
+/** What each server of `serve` answers with, by its URL. */
+export const served = new Map();
+
+export const bytesOf = (body) => Buffer.from(typeof body === "string" || body instanceof Uint8Array ? body : (JSON.stringify(body) ?? ""));
+
 /**
  * Serves on a free loopback port. `answer` takes the request's URL and the request, and returns
  * `{status, type, body}`, where a body that is not text or bytes is sent as JSON.
@@ -12,12 +17,16 @@ export async function serve(answer) {
   const server = createServer(async (request, response) => {
     const { status = 200, type = "application/json", headers, body } = await answer(new URL(request.url, "http://localhost"), request);
     response.writeHead(status, { "Content-Type": type, "Access-Control-Allow-Origin": "*", ...headers });
-    response.end(typeof body === "string" || body instanceof Uint8Array ? body : JSON.stringify(body));
+    response.end(bytesOf(body));
   });
+  server.keepAliveTimeout = 0; // A slow client may send a request just as its idle connection is closed.
   await once(server.listen(0, "127.0.0.1"), "listening");
+  const url = `http://127.0.0.1:${server.address().port}`;
+  served.set(url, answer);
   return {
-    url: `http://127.0.0.1:${server.address().port}`,
+    url,
     close: () => {
+      served.delete(url);
       server.close();
       server.closeAllConnections();
     },
