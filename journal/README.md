@@ -53,7 +53,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (563)
+## Bugs: fixed (566)
 
 ### Lost data
 
@@ -405,6 +405,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A mirror whose copies kept failing slowed its shard's readers for ever](bugs/failing-mirror-slows-readers.md)
 - [A Go client that is a second's round trip from an HTTPS front can read nothing](bugs/far-https-front-fails-go-reads.md)
 - [A reader that is over a second from two relays never gets a slow witness's cosignature](bugs/far-reader-misses-a-slow-witness.md)
+- [A far or slow TypeScript reader never found a checkpoint that all its relays had](bugs/far-ts-reader-finds-no-common-checkpoint.md)
 - [A relay's fast witness hid its slow one from a client that pools cosignatures](bugs/fast-witness-hides-a-slow-one.md)
 - [An archive that copied from a damaged one never got the sound epochs after the damage](bugs/filler-skips-sound-epochs.md)
 - [A machine could not return from its first folder once the sealers named there had been replaced](bugs/first-folder-after-sealers-replaced.md)
@@ -451,6 +452,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A `join` that failed after the sealers had admitted it could not be finished once the invitation had expired](bugs/interrupted-join-expires.md)
 - [`issue` made a credential for a revoked name, which could never work](bugs/issue-of-a-revoked-name.md)
 - [After a replacement, sealers with old disks took keepers that answered for silent ones](bugs/keepers-that-answer-count-as-silent.md)
+- [On a slow machine, some of 300 writes under a kept prefix ended `refused` with no fault](bugs/kept-writes-spend-patience-in-a-queue.md)
 - [A node that was killed during a repair came back without a value, and counted as whole](bugs/killed-repair-lacks-value.md)
 - [After a watch was killed, its file never imported with success](bugs/killed-watch-spoils-its-file.md)
 - [While every store lags, an epoch that is a few seals old is provable nowhere](bugs/lagging-stores-hide-recent-epochs.md)
@@ -604,6 +606,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The TypeScript client told caches not to answer](bugs/ts-reads-bypass-caches.md)
 - [Once an application required a new witness, the TypeScript client refused its own stored state](bugs/ts-state-refused-after-new-witness.md)
 - [A TypeScript read waited for a silent relay once for each seed, and blamed the nodes](bugs/ts-waits-for-relay-once-per-node.md)
+- [A saved TypeScript watch never resumed once the config required another witness](bugs/ts-watch-refused-after-new-witness.md)
 - [While its first seed was cut off, a TypeScript watcher fell behind and skipped changes](bugs/ts-watch-skips-behind-cut-off-seed.md)
 - [The Node.js publisher spends a write's patience on the lookup of a dead primary's name](bugs/ts-write-waits-for-a-dead-primarys-name.md)
 - [Copies of sealers ran beside their originals for ever](bugs/twin-sealers-never-exit.md)
@@ -773,6 +776,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Transactions across shards](transactions.md)
 - [The transport, and giving a state machine its cores](transport.md)
 - [Which transactions the shards offer from a backlog](turns.md)
+- [A clock for the TypeScript tests](typescript-test-clock.md)
 - [Upgrading from v0.1.0, and files from later releases](upgrade.md)
 - [A watch's cost goes with its changes](watch-log.md)
 - [A client that writes to thousands of nodes](wide-clients.md)
