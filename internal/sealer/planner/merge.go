@@ -46,8 +46,8 @@ func (r *round) planMerges() {
 	slices.SortFunc(small, func(a, b *shard) int { return bytes.Compare(a.Lo, b.Lo) })
 	for i := 0; i+1 < len(small) && underWay < maxMerges; i++ {
 		left, right := small[i], small[i+1]
-		// The founder's shards may be waiting for their records. They go only for a split that needs a number.
-		wanted := right.FirstEpoch != 0 || right.splitOff || right.shrunk() || r.starved && spare*scarceShare < r.policy.MaxShards
+		// Shards that are known never to have split may be waiting for their records. They go only for a split that needs a number.
+		wanted := right.SplitEpoch != 0 || right.shrunk() || r.starved && spare*scarceShare < r.policy.MaxShards
 		if wanted && right.bytes+recordBytes*right.records <= wire.MaxMergeBytes && r.fitsOne(left, right) &&
 			r.state.MayMerge(left.Shard, right.Shard) {
 			r.propose(left, ledger.Change{Kind: ledger.ReserveMerge})

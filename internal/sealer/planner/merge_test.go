@@ -78,6 +78,7 @@ func TestAHalfThatShrankBeforeItsFirstReportMergesOnceThatIsAllowed(t *testing.T
 		t.Fatalf("got %d shards, want one split", len(w.used()))
 	}
 	w.Apply(&ledger.Entry{Amendment: wire.Amendment{AllowMerges: true, IDSeals: 4}})
+	w.planner = New(w.settings, w.shape) // That of a new leader.
 	if w.run(100); len(w.used()) != 1 {
 		t.Errorf("four records keep %d shards", len(w.used()))
 	}

@@ -64,7 +64,6 @@ type trend struct {
 
 	mergeEpochs, mergeAfter uint64 // the same for a merge
 	mostRecords             uint64
-	splitOff                bool // the ledger notes that only while merges are allowed
 
 	shortEpochs uint64 // in a row in which under two members held its cut
 	repairing   bool   // its learners are for members that were away, and go if those return
@@ -83,7 +82,7 @@ func (t *trend) seat(member wire.Peer) wire.Peer { return cmp.Or(t.successors[me
 // divide makes t the trend of the lower half of a split, and returns the upper's.
 func (t *trend) divide() (upper trend) {
 	t.reports, t.outgrown, t.mostRecords = 0, false, 0
-	upper = trend{splitOff: true, repairing: t.repairing, growth: t.growth, strain: t.strain, needs: t.needs, successors: maps.Clone(t.successors)}
+	upper = trend{repairing: t.repairing, growth: t.growth, strain: t.strain, needs: t.needs, successors: maps.Clone(t.successors)}
 	if t.fromLog, upper.fromLog = t.narrow, t.narrow; t.narrow {
 		t.load, t.growth = 0, 0 // Appends go on in the upper half.
 	} else {
