@@ -15,6 +15,8 @@ func (a *Archive) Answer(request wire.Message) (wire.Message, error) {
 	switch r := request.(type) {
 	case *wire.ArchivesRequest:
 		return a.answerArchives()
+	case *wire.ReadinessRequest:
+		return a.answerReadiness()
 	case *wire.RemnantsRequest:
 		return a.answerRemnants(r)
 	case *wire.CutsRequest:

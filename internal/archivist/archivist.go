@@ -100,8 +100,7 @@ type Archive struct {
 	next, oldest atomic.Uint64
 	overBudget   atomic.Bool
 	urge         chan struct{} // asks for a report now
-	// filled says that the filler has looked, and found nothing more to get from the archives that are up.
-	filled atomic.Bool
+	attempts     atomic.Pointer[attempts]
 
 	hearsay atomic.Pointer[hearsay] // nil while a sealer tells of new epochs
 	doubt   chan struct{}           // says that none has
@@ -206,6 +205,7 @@ func (a *Archive) end() uint64 {
 }
 
 func isSound(v *volume.Volume) bool { return !v.Damaged() }
+func isAny(*volume.Volume) bool     { return true }
 
 // lagEpochs is how far an archive may be behind, and still count as following.
 const lagEpochs = 2 * wire.ReportEpochs
@@ -222,7 +222,7 @@ func (a *Archive) Ready() error {
 		return httpwire.Errorf(httpwire.Recovering, "this archive has yet to hear from a sealer, or to copy its first epoch")
 	case end+lagEpochs <= d.Epoch:
 		return httpwire.Errorf(httpwire.Stale, "this archive is at epoch %d, and the registry at %d", end-1, d.Epoch)
-	case !a.filled.Load():
+	case len(a.sources(a.withoutDown(d))) > 0:
 		return httpwire.Errorf(httpwire.Recovering, "this archive has yet to copy past epochs from the others")
 	}
 	return nil

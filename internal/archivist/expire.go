@@ -1,6 +1,7 @@
 package archivist
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sort"
@@ -62,12 +63,7 @@ func (a *Archive) enforce(l limits) {
 
 // due returns the epochs that the archive is to keep and serve, if it has them.
 func (a *Archive) due() wire.EpochSet {
-	retained := wire.Epochs{First: a.oldest.Load(), End: wire.NoEpoch}
-	d := a.directory.Load()
-	if d == nil {
-		return wire.EpochSet{retained}
-	}
-	return wire.SetOf(append(slices.Clone(d.Leased), retained)...)
+	return cmp.Or(a.directory.Load(), new(wire.Archives)).From(a.oldest.Load())
 }
 
 // serves is due for one epoch. It is enough here that another archive has let that expire.

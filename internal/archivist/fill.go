@@ -37,8 +37,10 @@ type filler struct {
 	untried wire.EpochSet
 	// beyondItself were passed over while no other archive had them. They are not tried again until one does.
 	beyondItself wire.EpochSet
-	// drained has, for each other archive, partial epochs at which that lacks all the shards that this one does.
-	drained map[wire.Peer]wire.EpochSet
+	// up are the archives that were so at the last step, which began at stepAt with these sound volumes.
+	up          []wire.Peer
+	stepAt      time.Time
+	soundAtStep []*volume.Volume
 
 	// rescued has, for each damaged volume, epochs that it has no shard of that the sound ones lack.
 	rescued sync.Map
@@ -64,15 +66,15 @@ func (f *filler) leave() {
 
 // offers are the epochs that the other archives which are up have of this one's keys.
 type offers struct {
+	from          []wire.ArchiveInfo
 	whole, stored wire.EpochSet // as in wire.Archives
 	some          wire.EpochSet // of any of the keys
 }
 
 func (f *filler) offers() offers {
-	d := *f.directory.Load()
+	d := f.withoutDown(f.directory.Load())
 	keys := d.Find(f.cfg.Self).Keys
-	d.All = slices.DeleteFunc(slices.Clone(d.All), func(other wire.ArchiveInfo) bool { return !d.Up(&other) })
-	return offers{d.Whole(keys, f.cfg.Self), d.Stored(keys, f.cfg.Self), f.keptElsewhere(&d, keys)}
+	return offers{d.All, d.Whole(keys, f.cfg.Self), d.Stored(keys, f.cfg.Self), f.keptElsewhere(d, keys)}
 }
 
 // keptElsewhere returns the epochs at which another archive has any of some keys.
@@ -104,7 +106,7 @@ func (f *filler) doubtful() map[wire.Peer]wire.EpochSet {
 	partial := f.shelf.Epochs(isSound).Without(f.shelf.Complete(isSound))
 	for i := range d.All {
 		if other := &d.All[i]; other.ID != f.cfg.Self && d.Up(other) {
-			all[other.ID] = partial.Without(partial.Without(other.Kept)).Without(f.drained[other.ID])
+			all[other.ID] = partial.Among(other.Kept).Without(f.attemptsMade().drained[other.ID])
 		}
 	}
 	return all
@@ -112,16 +114,13 @@ func (f *filler) doubtful() map[wire.Peer]wire.EpochSet {
 
 // hasAllThereIs asks about a doubtful epoch.
 func (f *filler) hasAllThereIs(epoch uint64) bool {
-	if f.drained == nil {
-		f.drained = map[wire.Peer]wire.EpochSet{}
-	}
 	d, volumes := f.directory.Load(), slices.DeleteFunc(f.shelf.Having(epoch, epoch), (*volume.Volume).Damaged)
 	for id, epochs := range f.doubtful() {
 		if other := d.Find(id); other != nil && epochs.Has(epoch) {
 			if !slices.ContainsFunc(volumes, func(v *volume.Volume) bool { return f.noneHasMore([]wire.ArchiveInfo{*other}, v, epoch) }) {
 				return false
 			}
-			f.drained[id] = withEpochs(f.drained[id], epoch, 1)
+			f.noteAttempt(func(made attempts) { made.drained[id] = withEpochs(made.drained[id], epoch, 1) })
 		}
 	}
 	return true
@@ -176,17 +175,27 @@ func withEpochs(set wire.EpochSet, first, count uint64) wire.EpochSet {
 	return wire.SetOf(append(slices.Clone(set), wire.Epochs{First: first, End: first + count})...)
 }
 
-// step stores one epoch, and reports whether there was one to try.
-func (f *filler) step(ctx context.Context) (busy bool, err error) {
-	if f.puller == nil && time.Since(f.passedAt) > passEpochs*f.cfg.Settings.EpochInterval {
+// beginStep has the epochs that were passed over wanted again, if it is time or another archive has come up.
+func (f *filler) beginStep(offered offers) {
+	f.stepAt, f.soundAtStep = time.Now(), slices.DeleteFunc(slices.Clone(f.shelf.All()), (*volume.Volume).Damaged)
+	again, before := f.puller == nil && time.Since(f.passedAt) > passEpochs*f.cfg.Settings.EpochInterval, f.up
+	f.up = nil
+	for _, other := range offered.from {
+		f.up, again = append(f.up, other.ID), again || !slices.Contains(before, other.ID)
+	}
+	if again {
 		f.passed, f.stride = nil, 0
 	}
-	oldest, offered := f.oldest.Load(), f.offers()
-	past := wire.Epochs{First: oldest, End: f.next.Load()}
-	wanted := f.wanted(offered).Within(past)
+}
+
+// step stores one epoch, and reports whether there was one to try.
+func (f *filler) step(ctx context.Context) (busy bool, err error) {
+	oldest, next, offered := f.oldest.Load(), f.next.Load(), f.offers()
+	f.beginStep(offered)
+	wanted := f.dueBefore(f.wanted(offered), next)
 	onlyDoubts := len(wanted) == 0
-	if f.filled.Store(slices.Equal(wanted, wanted.Without(offered.some))); onlyDoubts {
-		wanted = wire.SetOf(slices.Concat(slices.Collect(maps.Values(f.doubtful()))...)...).Without(f.passed).Within(past)
+	if onlyDoubts {
+		wanted = f.dueBefore(wire.SetOf(slices.Concat(slices.Collect(maps.Values(f.doubtful()))...)...).Without(f.passed), next)
 	}
 	// The start of a gap may expire while it is being copied, and that is no reason to start again.
 	if p := f.puller; p != nil && (!wanted.Has(max(p.epoch, oldest)) || p.writer != nil && p.writer.Damaged()) {
@@ -217,7 +226,7 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 	}
 	p := f.puller
 	if err = pull(p); err == nil {
-		f.noteStored(p.epoch-1, slices.ContainsFunc(p.lacked, func(c *change) bool { return !isNowhere(p.epoch-1, c, offered) }))
+		f.noteStored(p.epoch-1, offered, slices.ContainsFunc(p.lacked, func(c *change) bool { return !isNowhere(p.epoch-1, c, offered) }))
 	}
 	switch {
 	case err == nil && wanted.Has(p.epoch) && !f.passed.Has(p.epoch-1) && f.outgrown(p.writer):
@@ -228,7 +237,7 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 		}
 	case mayBeDamage(err):
 		if f.failures++; f.failures >= maxFailures || p.epoch < oldest {
-			f.passOver(p.epoch, wanted, offered)
+			f.passOver(ctx, p.epoch, wanted, offered)
 		}
 	}
 	return true, err
@@ -264,28 +273,50 @@ func (f *filler) gains(p *puller) bool {
 
 // noteStored leaves the shards that were given up for the next round. The damage may have ended anywhere
 // in the last leap, so those epochs are wanted again.
-func (f *filler) noteStored(epoch uint64, gaveUp bool) {
+func (f *filler) noteStored(epoch uint64, offered offers, gaveUp bool) {
 	f.noteRescued(epoch)
+	if len(f.untried) > 0 {
+		f.noteAttempt(func(made attempts) {
+			for id, epochs := range made.failed {
+				made.failed[id] = epochs.Without(f.untried)
+			}
+		})
+	}
 	f.passed, f.beyondItself = f.passed.Without(f.untried), f.beyondItself.Without(f.untried)
 	f.failures, f.stride, f.untried = 0, 0, nil
 	if gaveUp {
 		f.passed, f.passedAt = withEpochs(f.passed, epoch, 1), time.Now()
+		f.noteFailed(wire.Epochs{First: epoch, End: epoch + 1}, offered)
 	}
 }
 
 // passOver leaps from an epoch that failed, since each try may cost a copy of all shards. The leaps grow, but never pass
-// a gap's last epoch. They are random, so that each round tries other epochs.
-func (f *filler) passOver(epoch uint64, wanted wire.EpochSet, offered offers) {
+// a gap's last epoch, nor one that can be begun. They are random, so that each round tries other epochs.
+func (f *filler) passOver(ctx context.Context, epoch uint64, wanted wire.EpochSet, offered offers) {
+	keys := f.puller.keys
 	f.leave()
 	var left uint64
 	if i := slices.IndexFunc(wanted, func(gap wire.Epochs) bool { return gap.Has(epoch) }); i >= 0 {
 		left = wanted[i].End - epoch
 	}
 	f.stride, f.passedAt = min(2*f.stride+1, max(1, left/2)), time.Now()
-	leap := 1 + rand.Uint64N(f.stride)
+	leap := uint64(1)
+	for most := 1 + rand.Uint64N(f.stride); leap < most && ctx.Err() == nil && !f.canBegin(epoch+leap, keys); {
+		leap++
+	}
+	f.noteFailed(wire.Epochs{First: epoch, End: epoch + leap}, offered)
 	if f.untried = withEpochs(nil, epoch+1, leap-1); offered.some.Has(epoch) {
 		f.passed = withEpochs(f.passed, epoch, leap)
 	} else {
 		f.beyondItself = withEpochs(f.beyondItself, epoch, leap)
 	}
+}
+
+// canBegin reports whether no volume has an epoch, and its table of shards is to be had.
+func (f *filler) canBegin(epoch uint64, keys wire.KeyRange) bool {
+	if f.shelf.Find(epoch) != nil {
+		return false
+	}
+	_, err := f.sealedAt(epoch, keys)
+	return err == nil
 }

@@ -27,8 +27,24 @@ var (
 )
 
 type peers struct {
-	mu       sync.Mutex
-	failedAt map[wire.Peer]time.Time
+	mu sync.Mutex
+	// silentAt has those failures that were neither a refusal nor a reply.
+	failedAt, silentAt map[wire.Peer]time.Time
+}
+
+func (p *peers) noteSilence(peer wire.Peer) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.silentAt == nil {
+		p.silentAt = map[wire.Peer]time.Time{}
+	}
+	p.silentAt[peer] = time.Now()
+}
+
+func (p *peers) silentSince(peer wire.Peer, then time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.silentAt[peer].Before(then)
 }
 
 func (p *peers) avoid(peer wire.Peer) {
@@ -69,7 +85,11 @@ func ask[T wire.Message](a *Archive, to wire.Peer, request wire.Message) (none T
 	if !a.peers.avoided(to).IsZero() {
 		call()
 	} else if !wait.Within(callPatience, call) {
+		a.peers.noteSilence(to)
 		return none, errSilent
+	}
+	if _, refused := errors.AsType[*wire.Failure](err); err != nil && !refused {
+		a.peers.noteSilence(to)
 	}
 	return reply, err
 }

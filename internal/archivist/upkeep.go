@@ -124,12 +124,11 @@ func (u *upkeep) report() *wire.ArchiveReport {
 		Bytes: u.shelf.Bytes(), Full: u.shelf.Room() != nil, OverBudget: u.overBudget.Load(),
 	}
 	r.Seen = max(u.directory.Load().Epoch, max(r.Next, 1)-1)
-	every := func(*volume.Volume) bool { return true }
 	for _, due := range u.due() {
-		r.Kept = append(r.Kept, u.shelf.Epochs(every).Within(due)...)
+		r.Kept = append(r.Kept, u.shelf.Epochs(isAny).Within(due)...)
 	}
 	r.Kept = r.Kept[max(0, len(r.Kept)-wire.MaxReportedParts):]
-	r.Partial = r.Kept.Without(u.shelf.Complete(every)).Joined(wire.MaxReportedParts)
+	r.Partial = r.Kept.Without(u.shelf.Complete(isAny)).Joined(wire.MaxReportedParts)
 	for _, v := range u.shelf.All() {
 		if v.Damaged() {
 			r.DamagedVolumes++
@@ -151,12 +150,13 @@ func (a *Archive) scrub(ctx context.Context) {
 }
 
 func (a *Archive) scrubVolume(ctx context.Context, v *volume.Volume) {
+	failures := v.Failures()
 	next, err := v.Scrub(nil, scrubBytes)
 	for err == nil && next != nil && wait.For(ctx, scrubStep) {
 		a.scrubbedBytes.Add(scrubBytes)
 		next, err = v.Scrub(next, scrubBytes)
 	}
 	if err == nil && next == nil {
-		v.Acquit()
+		v.Acquit(failures)
 	}
 }

@@ -34,9 +34,7 @@ func (a *Archive) Vouch(r *wire.VouchRequest) (*wire.ArchiveReport, error) {
 	} else if v.err != nil {
 		return nil, wire.Failf(wire.Unavailable, "%v cannot read its volumes: %v", a.cfg.Self, v.err)
 	}
-	sound := func(v *volume.Volume) bool { return !v.Damaged() }
-	asGood := v.asGood.Without(v.asGood.Without(a.shelf.Epochs(sound)))
-	kept := wire.SetOf(slices.Concat(a.shelf.Complete(sound), asGood)...).Within(wire.Epochs{First: a.oldest.Load(), End: wire.NoEpoch})
+	kept := wire.SetOf(slices.Concat(a.shelf.Complete(isSound), v.asGood.Among(a.shelf.Epochs(isSound)))...).Among(a.due())
 	return &wire.ArchiveReport{Expired: a.expiredBefore.Load(), Kept: kept[max(0, len(kept)-wire.MaxReportedParts):]}, nil
 }
 
@@ -71,7 +69,7 @@ func (a *Archive) rereadVolumes(ctx context.Context) (asGood wire.EpochSet, _ er
 		} else if err != nil {
 			return nil, err
 		}
-		for _, run := range v.Partial().Within(wire.Epochs{First: a.oldest.Load(), End: wire.NoEpoch}) {
+		for _, run := range v.Partial().Among(a.due()) {
 			for epoch := run.First; epoch < run.End && ctx.Err() == nil; epoch++ {
 				if a.noneHasMore(a.directory.Load().All, v, epoch) {
 					asGood = wire.SetOf(append(asGood, wire.Epochs{First: epoch, End: epoch + 1})...)

@@ -69,6 +69,9 @@ type Volume struct {
 	owedEnd atomic.Uint64
 	patient atomic.Bool // its writes wait for room
 
+	verdict  sync.Mutex // held to change unread
+	failures atomic.Uint64
+
 	mu       sync.RWMutex // held for reading to use db, and for writing to open or close it
 	db       *pebble.DB
 	salvaged bool // db was opened with a salvagingFS
@@ -125,7 +128,12 @@ func (v *Volume) remove(name string) error {
 func (v *Volume) Condemn(why error) error { return v.note(&v.wrong, wrongFile, why) }
 
 // suspect is Condemn for a read that has failed, which may work again.
-func (v *Volume) suspect(why error) error { return v.note(&v.unread, unreadFile, why) }
+func (v *Volume) suspect(why error) error {
+	v.verdict.Lock()
+	defer v.verdict.Unlock()
+	v.failures.Add(1)
+	return v.note(&v.unread, unreadFile, why)
+}
 
 func (v *Volume) note(flag *atomic.Bool, file string, why error) error {
 	if errors.Is(why, ErrDamaged) || durable.IsShortage(why) {
@@ -287,9 +295,15 @@ func (v *Volume) Scrub(from []byte, budgetBytes int) (next []byte, err error) {
 	return next, err
 }
 
-// Acquit clears a volume whose reads have failed only for a while.
-func (v *Volume) Acquit() {
-	if v.unread.Swap(false) {
+// Failures counts the reads of v that have failed.
+func (v *Volume) Failures() uint64 { return v.failures.Load() }
+
+// Acquit clears a volume whose reads have failed only for a while. It is given
+// the Failures from before the pass, since a later one may lie in a part that had been read.
+func (v *Volume) Acquit(failures uint64) {
+	v.verdict.Lock()
+	defer v.verdict.Unlock()
+	if v.Failures() == failures && v.unread.Swap(false) {
 		_ = v.remove(unreadFile) // Otherwise the next start's scrub clears it again.
 	}
 }

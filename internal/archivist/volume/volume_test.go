@@ -207,3 +207,41 @@ func TestAVolumeThatHasForgottenAnEpochIsNotExtended(t *testing.T) {
 	}
 	p.must(p.shelf.Close())
 }
+
+func TestAScrubDoesNotAcquitWhatARereadHasFoundBehindIt(t *testing.T) {
+	p := newOnePage(t)
+	p.commit(run(0, 9000, false), run(0, 9000, false))
+	p.must(p.Close())
+	scrub := func(meanwhile func()) {
+		failures := p.Failures()
+		next, err := p.Scrub(nil, 200<<10)
+		p.must(err)
+		meanwhile()
+		_, err = p.Scrub(next, 1<<30)
+		p.must(err)
+		p.Acquit(failures)
+	}
+	flip := func() {
+		names, err := p.cfg.FS.List(p.dir)
+		p.must(err)
+		for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") }) {
+			data, err := durable.ReadFile(p.cfg.FS, p.path(name))
+			p.must(err)
+			data[bytes.Index(data, numbered(2000)[8:])-1] ^= 0xff
+			p.must(durable.WriteFile(p.cfg.FS, p.path(name), data))
+		}
+	}
+	scrub(func() {
+		if flip(); p.Reread(t.Context()) == nil {
+			t.Fatal("the reread finds nothing")
+		}
+	})
+	if !p.Damaged() {
+		t.Error("the damaged volume was acquitted")
+	}
+	flip()
+	p.must(p.Reread(t.Context()))
+	if scrub(func() {}); p.Damaged() {
+		t.Error("the volume counts as damaged after its reads have recovered")
+	}
+}

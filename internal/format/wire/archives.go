@@ -100,6 +100,9 @@ func (s EpochSet) Without(other EpochSet) (left EpochSet) {
 	return left
 }
 
+// Among returns those of s that are in other too.
+func (s EpochSet) Among(other EpochSet) EpochSet { return s.Without(s.Without(other)) }
+
 // Joined returns s with its first parts made one, so that it has at most so many.
 func (s EpochSet) Joined(parts int) EpochSet {
 	if extra := len(s) - parts; extra > 0 {
@@ -273,6 +276,11 @@ func (d *Archives) Expired() uint64 {
 		reported = max(reported, d.All[i].Expired)
 	}
 	return min(reported, allowed)
+}
+
+// From returns the epochs that an archive is to keep, if it has given up those before oldest.
+func (d *Archives) From(oldest uint64) EpochSet {
+	return SetOf(append(slices.Clone(d.Leased), Epochs{oldest, NoEpoch})...)
 }
 
 // HasExpired reports whether an epoch is before Expired, and has no lease.

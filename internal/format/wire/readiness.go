@@ -45,6 +45,7 @@ func Lacking(what string, sources []Peer) Lack {
 
 // A ReadinessRequest asks a sealer whether another could be done without. From a process that visits, it asks whether
 // any other failure domain can be stopped. The answer is then Done, with the epoch of the oldest report that says so.
+// An archive that is asked names as Sources the others from which it may still copy something.
 type ReadinessRequest struct{}
 
 // Walk implements codec.Walker.

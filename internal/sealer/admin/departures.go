@@ -77,10 +77,34 @@ func (d *Desk) nextMayGo(ctx context.Context, asker wire.Peer) (wire.Message, er
 			seats, facts.Custodians = append(seats, p.ID), append(facts.Custodians, keyshare.Custodians(facts.State.Sealers, uint32(i)))
 		}
 		facts.Status = status
+		var asking sync.WaitGroup
+		asking.Go(func() { facts.Archives = d.askArchives(ctx, facts.State.Directory()) })
 		facts.Sealers, _ = askEach[*wire.Readiness](ctx, d, seats, &wire.ReadinessRequest{})
+		asking.Wait()
 		s.take(facts)
 	}
 	return objection(s.oldest, s.facts.NextMayGo(asker))
+}
+
+// askArchives returns what those that are up may still copy. It matters only beside damage or a partial epoch.
+func (d *Desk) askArchives(ctx context.Context, all *wire.Archives) map[wire.Peer]*wire.Readiness {
+	if !slices.ContainsFunc(all.All, func(a wire.ArchiveInfo) bool { return a.DamagedVolumes > 0 || len(a.Partial) > 0 }) {
+		return nil
+	}
+	var up []wire.Peer
+	for i := range all.All {
+		if a := &all.All[i]; all.Up(a) {
+			up = append(up, a.ID)
+		}
+	}
+	replies, refusals := askEach[*wire.Readiness](ctx, d, up, &wire.ReadinessRequest{})
+	for id, refusal := range refusals {
+		// One of an earlier release does not know the question, and cannot be upgraded while ready waits for it.
+		if refusal.Code == wire.Invalid && release.InUse() < release.Five {
+			replies[id] = new(wire.Readiness)
+		}
+	}
+	return replies
 }
 
 func (s *survey) take(f *leave.Facts) {

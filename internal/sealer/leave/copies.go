@@ -122,7 +122,7 @@ func (d *departure) archiveStops(p wire.Peer) error {
 	going := all.Find(p)
 	for _, piece := range all.Pieces(going.Keys) {
 		var down, staying []wire.Peer
-		alone, served := going.Complete().Within(wire.Epochs{End: all.WindowStart}), false
+		alone, served := going.Kept.Within(wire.Epochs{End: all.WindowStart}), false
 		for i := range all.All {
 			a := &all.All[i]
 			if !a.Keys.Has(piece.Lo) {
@@ -134,19 +134,33 @@ func (d *departure) archiveStops(p wire.Peer) error {
 			if !all.Up(a) {
 				down = append(down, a.ID)
 			} else if d.stays(a.ID) {
-				alone, served = alone.Within(wire.Epochs{First: a.Oldest, End: wire.NoEpoch}).Without(a.Complete()), true
+				alone, served = alone.Among(all.From(a.Oldest)).Without(d.taken(a, going)), true
 			}
 		}
 		if len(staying) > 0 && len(down) > 0 && (len(alone) > 0 || !served && all.Up(going)) {
 			return fmt.Errorf("no archive that is up would have some keys' past: first start or remove %v", wire.Names(down))
 		}
 		for _, other := range staying {
-			// An archive copies only the epochs that others have of all its keys, and only it knows what a damaged one can give.
-			beyond := alone.Without(all.Stored(all.Find(other).Keys, other))
-			if due := alone.Without(beyond); len(due) > 0 && going.DamagedVolumes == 0 {
+			// An archive copies only the epochs that others have of all its keys.
+			if due := alone.Among(all.Stored(all.Find(other).Keys, other)); len(due) > 0 {
 				return fmt.Errorf("%v has yet to copy epoch %d from %v", other, due[0].First, p)
 			}
 		}
 	}
 	return nil
+}
+
+// taken returns the epochs of which the archive a has all that another can give. Reports do not say which
+// shards of an epoch are lacked, or which epochs are damaged, so for those a must say that it has asked.
+func (d *departure) taken(a, from *wire.ArchiveInfo) wire.EpochSet {
+	switch r := d.Archives[a.ID]; {
+	case r == nil || slices.Contains(r.Sources, from.ID):
+		if a.DamagedVolumes > 0 {
+			return nil
+		}
+		return a.Complete()
+	case from.DamagedVolumes > 0:
+		return from.Kept
+	}
+	return wire.SetOf(slices.Concat(a.Complete(), from.Partial)...)
 }

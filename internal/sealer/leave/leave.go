@@ -37,11 +37,11 @@ type Facts struct {
 	// EarlierLeader says that the leader runs a release which leaves drained nodes among the keepers.
 	EarlierLeader bool
 
-	// Stopped needs the next three. Sealers has the answers of those that gave one, and
-	// Custodians each set of them that keeps some slice of the opening key.
-	Status     *wire.Status
-	Sealers    map[wire.Peer]*wire.Readiness
-	Custodians [][]wire.Peer
+	// Stopped needs the next four. Sealers and Archives have the answers of those that gave one, and
+	// Custodians each set of sealers that keeps some slice of the opening key.
+	Status            *wire.Status
+	Sealers, Archives map[wire.Peer]*wire.Readiness
+	Custodians        [][]wire.Peer
 
 	// Removed needs Expendable for a node that holds shards, and Vouched for an archive. That has
 	// the reports which other archives have made since the removal was asked for.

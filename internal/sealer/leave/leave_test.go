@@ -75,6 +75,17 @@ func TestTheNextMachineGoesOnlyIfNoDutyNeedsIt(t *testing.T) {
 	awaits := func(e wire.ScarceEpoch) func(*Facts) {
 		return func(f *Facts) { f.Status.Awaited = []wire.ScarceEpoch{e} }
 	}
+	damaged := func(i int) func(*Facts) { return func(f *Facts) { f.State.Archives[i].DamagedVolumes = 1 } }
+	partial := func(f *Facts) {
+		for i := range f.State.Archives {
+			f.State.Archives[i].Partial = wire.EpochSet{{First: 3, End: 4}}
+		}
+	}
+	mayCopy := func(from ...wire.Peer) func(*Facts) {
+		return func(f *Facts) {
+			f.Archives = map[wire.Peer]*wire.Readiness{wire.Archive(1): {Lack: wire.Lacking("epochs", from)}, wire.Archive(2): {}}
+		}
+	}
 	sliced := func(f *Facts) { f.Custodians = [][]wire.Peer{{wire.Sealer(5), wire.Sealer(6), wire.Sealer(7)}} }
 	for name, c := range map[string]struct {
 		facts *Facts
@@ -102,7 +113,12 @@ func TestTheNextMachineGoesOnlyIfNoDutyNeedsIt(t *testing.T) {
 		"the dead archive has more":         {registry(3, 3).archive(true, 9).archive(true, 9).archive(false, 0), "archive-3"},
 		"an archive has yet to copy":        {registry(3, 3).archive(true, 9).archive(true, 0), "archive-1 has yet to copy"},
 		"the other cannot copy a range":     {registry(3, 3).archive(true, 9).archive(true, 0).with(func(f *Facts) { f.State.Archives[1].Keys.Hi = []byte("k") }), ""},
-		"or from a damaged one":             {registry(3, 3).archive(true, 9).archive(true, 0).with(func(f *Facts) { f.State.Archives[1].DamagedVolumes = 1 }), ""},
+		"or from a damaged one":             {registry(3, 3).archive(true, 9).archive(true, 0).with(damaged(1)).with(mayCopy()), ""},
+		"it has yet to ask the damaged one": {registry(3, 3).archive(true, 9).archive(true, 0).with(damaged(1)).with(mayCopy(wire.Archive(2))), "archive-1 has yet to copy"},
+		"it does not say whether it has":    {registry(3, 3).archive(true, 9).archive(true, 0).with(damaged(1)), "has yet to copy"},
+		"a damaged one has yet to mend":     {registry(3, 3).archive(true, 0).archive(true, 0).with(damaged(0)).with(mayCopy(wire.Archive(2))), "archive-1 has yet to copy"},
+		"both lack the same shard":          {registry(3, 3).archive(true, 0).archive(true, 0).with(partial).with(mayCopy()), ""},
+		"they may lack different ones":      {registry(3, 3).archive(true, 0).archive(true, 0).with(partial).with(mayCopy(wire.Archive(2))), "archive-1 has yet to copy epoch 3"},
 		"one of three has yet to copy":      {registry(3, 3).archive(true, 9).archive(true, 0).archive(true, 0), ""},
 	} {
 		expect(t, name, c.facts.NextMayGo(1), c.want)

@@ -174,12 +174,12 @@ func (s *State) OnlyIn(p wire.Peer, said func(*wire.ArchiveInfo) *wire.ArchiveRe
 		}
 	}
 	a := &s.Archives[i]
-	alone := a.Kept.Within(wire.Epochs{First: oldest, End: wire.NoEpoch}).Without(sound.Whole(a.Keys, p))
+	alone := a.Kept.Among(s.Directory().From(oldest)).Without(sound.Whole(a.Keys, p))
 	if s.Format < release.Five {
 		return alone
 	}
 	// Where p lacks a shard, no other need ever be whole. Those vouch for such an epoch only if they lack nothing that p has.
-	return alone.Without(a.Partial.Without(a.Partial.Without(sound.Stored(a.Keys, p))))
+	return alone.Without(a.Partial.Among(sound.Stored(a.Keys, p)))
 }
 
 // CanSpareArchive returns an error if OnlyIn has an epoch that has left the window.

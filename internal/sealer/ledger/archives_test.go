@@ -178,3 +178,16 @@ func TestAShardThatNoArchiveHasHoldsUpNoRemoval(t *testing.T) {
 	lacksAShard(first)
 	amend(t, l, wire.Amendment{Remove: first}, "")
 }
+
+func TestTheLastCopyOfALeasedEpochCountsPastTheRetention(t *testing.T) {
+	l := started(t)
+	old, young := joinArchive(t, l, wire.KeyRange{}), joinArchive(t, l, wire.KeyRange{})
+	sealUntil(t, l, 10, false, 0)
+	keeps(t, l, old, 0, 11)
+	keeps(t, l, young, 5, 11)
+	sealUntil(t, l, 11, false, 8)
+	amend(t, l, wire.Amendment{Lease: &wire.Lease{Holder: 1, Epoch: 2, Epochs: 5}}, "")
+	r := &wire.ArchiveReport{Seen: 11, Next: 12, Expired: 5, Oldest: 5, Kept: wire.EpochSet{{First: 5, End: 12}}}
+	amend(t, l, aboutArchives(wire.ArchiveChange{From: young, Report: r}), "")
+	amend(t, l, wire.Amendment{Remove: old}, "epochs 2 to 2")
+}
