@@ -27,6 +27,14 @@ A report from after the request stops the find, but not a volume that was delete
 through caches and open files. So the others read their volumes again, the open one through links to its files. Closing and reopening that would have risked the follower's writer.
 Calling the archive needs one request. Carrying the demand in the log and the reports would have changed three stored records.
 
+For `ready`, reports cannot say what a damaged archive can give, or which shards a partial epoch lacks.
+
+| Option | Why, or why not |
+|---|---|
+| Leave it to the copier's `/readyz` | That was the first way. `ready` asks it only on the copier's own machine, and before the copier has heard of the source |
+| Wait until the copier has every epoch | One lost record would hold up every restart for the retention |
+| **Ask each archive which others it has yet to get an answer from** | Chosen. It needs no new message, so it works during the upgrade to format 5. An archive of an earlier release cannot say, and is not waited for |
+
 ## The window
 
 | Option | Why, or why not |

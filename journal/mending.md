@@ -47,14 +47,47 @@ A node went on freeing what a waiting mend needed: [the parent's rows](bugs/lagg
 | Log the stored batches again at each checkpoint | They must be in memory before the first one, and are written each time |
 | **Keep the parent's last version before the split, an absorbed shard, and the segments from before the first checkpoint of the wait** | Chosen. Later writes add to none of them. Each restart adds the segments up to its first checkpoint |
 
-A member keeps those while it does not serve the shard, unless both others are known to. One is not enough, since it may find its damage only as it is copied.
-It reads the WAL again at each mend, and every 32 s if it is only a source. It holds the batches that concern the shard in memory until that serves.
+A member keeps those while it lacks the sealed cut, unless both others are known to have it. One is not enough, since it may find its damage only as it is copied.
+It keeps them on a short disk too. The first rule freed them there, since the mend may be waiting for room. But room can be added, and a last copy cannot.
+
+An absorbed shard's number may be given to the very shard that is to be mended.
+
+| Option | Verdict |
+|---|---|
+| Repair the new shard only once another member serves it | That member may find its damage only as it is copied, when the old rows are gone |
+| Use no number again until every former member has answered | A dead node would use up the numbers |
+| **Drop the shard, and keep its rows as a relic** | Chosen. Files already name an incarnation, so it takes one record on the shelf and no copy. The node needs no exception for numbers or memory |
+
+The WAL is read when clues are asked for, and what was found is forgotten every 32 s.
+
+| Option | Verdict |
+|---|---|
+| Hold every batch that concerns the shard | Built first. It takes as much memory as the WAL has of the shard, and no budget counted it |
+| Read the WAL for each page | A lost table would cost hundreds of reads of all of it |
+| **Keep keys and hashes from the page onward, as far as a budget goes** | Chosen. A mend takes its pages in order. A value is read from its own record |
+
+## What a store has lost unknowingly
 
 A store that has lost a part of its log of rows does not know which keys it lacks, and an upper half has no rows for its parent's deletions. So each run of older records is also tried as the only one that was lost.
 One source's log is also tried with what another has after it.
+
+Its other rows may be stale too, so the last written of each key's rows is tried. A row is doubtful if a store that has come further has none for the key.
+Trying every choice of those was the first fix, and ends at 12 rows. It failed a test with 60, of which 20 had been deleted.
+So a store that has not passed its check folds no deletion away. What it has folded away is then older than what it has lost, and one cut in the order of writing parts the two.
+Runs in that order and in the keys' are tried as well, up to 4,096 guesses.
+
+## A table without its index
+
+| Option | Verdict |
+|---|---|
+| Write the index twice | It does nothing for the tables that exist, or for one that is cut short, and two copies in one sector die together |
+| Make the index again, and use the table | Only the index names its shard, and says how much of the log it has |
+| **Find its blocks, and use them only as clues** | Chosen. Rows are in order, and the values after them have their hashes. A false find costs nothing, since the digest decides |
+
+Values made of small numbers at first passed for rows, so a row's hash must have 16 different bytes. The test of this then passed 1,500 seeds.
 
 ## What it cannot do
 
 A page is taken only by its digest, so only a version that some member has stored can be mended. The way from there to the sealed cut must be in that member's own WAL.
 A member that is behind gets its old pages from the others for as long as they keep those rows, which is at least the window.
-Nothing brings back what was freed before the damage was found. A node that is short of disk keeps nothing for a mend, and an absorbed shard also goes if the node needs its memory or its number.
+Nothing brings back what was freed before the damage was found. A node that is short of disk lets the versions before its newest leave the window, as long as some other member has the sealed cut.

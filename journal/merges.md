@@ -46,7 +46,7 @@ shard and seq. With a higher start no such pair ever repeats, and an old copy ca
 split is not adopted over another copy. Its parent retires nothing until that is done.
 
 **The founder's shards are not merged for being small.** A new registry's are all empty and idle, and would be gone before its first import.
-One goes only if it has lost half its records, or if a split lacks a number.
+One goes only if it has split or lost half its records, or if a split lacks a number. Any that was written before `allow-merges` counts as having split.
 
 **A queue is told from a busy shard by its puts alone.** With merges only, it would still split every 15 s and hold about 30 numbers
 that wait for ids and the window. Its deletes follow its appends, so no split divides its load for long.

@@ -156,7 +156,7 @@ Folds run in the background, two at once when they lag. If they fall far behind,
 | A value | That record |
 | A block of a table | Its page |
 | One bit of a table's index, or of a log outside its values | Nothing: it is corrected as it is read |
-| A table's index, or a table that is cut short | Its pages |
+| A table's index, or a table that is cut short | Its pages, which a mend can still [find in the file](mending.md#a-table-without-its-index) |
 | More of the log of rows | The pages of the rows within about 4 KiB |
 | More of the log of steps | The shard goes back to an earlier cut, and the epochs between are proved by other replicas |
 - *A repair need not check the values of a page that is only behind.* Checking costs a wait for the disk on each page, twice over.

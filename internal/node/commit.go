@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
-	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/node/wal"
@@ -229,11 +228,10 @@ func (c *committer) trim() {
 	})
 }
 
-// checkpointDue reports whether the log has grown enough, has grown old, has lost records, or keeps segments whose room is needed.
+// checkpointDue reports whether the log has grown enough, has grown old, or has lost records.
 func (n *Node) checkpointDue() bool {
 	limitBytes := min(max(checkpointShare*n.writes.HeldBytes, minCheckpointBytes), n.memory(batchMemoryPercent), n.writes.Limit())
-	return n.log.lost || n.log.keptBefore > 0 && n.lack() == wire.DiskFull ||
-		n.log.bytes >= limitBytes || n.env.Now()-n.commits.checkpointAt >= checkpointInterval
+	return n.log.lost || n.log.bytes >= limitBytes || n.env.Now()-n.commits.checkpointAt >= checkpointInterval
 }
 
 // checkpoint begins a checkpoint. Each logged batch is in the store, on its way there, or

@@ -1,27 +1,27 @@
 package node
 
 import (
-	"slices"
-
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 // This file keeps what a node would otherwise free, while it may be the last trace of a shard's records.
 // None of it grows with the other shards' writes. See journal/mending.md.
 
-// mayNeedMend reports whether s does not serve here, and is not known to on both other members. One alone may
-// find its damage only as it is copied. A disk that is short keeps nothing, since the mend may be waiting for room.
+// mayNeedMend reports whether s lacks the sealed cut here, and is not known to have it on both
+// other members. One alone may find its damage only as it is copied.
 func (n *Node) mayNeedMend(s *shard) bool {
-	if !s.Member() || s.Serves() || n.lack() == wire.DiskFull {
-		return false
-	}
-	able := 0
+	return s.Member() && (!s.Ready() || !s.Linked()) && n.ableMembers(s) < 2
+}
+
+// ableMembers counts the others that are known to have the sealed cut.
+func (n *Node) ableMembers(s *shard) (able int) {
 	for _, id := range s.State().Members {
 		if n.able(id, s.Shard()) {
 			able++
 		}
 	}
-	return able < 2
+	return able
 }
 
 // keysToMend returns the ranges of such shards. Their parents keep the last version that had those keys.
@@ -34,13 +34,18 @@ func (n *Node) keysToMend() (ranges []wire.KeyRange) {
 	return ranges
 }
 
-// holdsClues reports whether a shard that has left is to stay, since it was absorbed by such a shard or split it off.
-// It goes all the same if its memory or its number may be needed.
-func (n *Node) holdsClues(s *shard) bool {
-	return !s.Listed() && n.lack() == wire.NoReason && n.store.HasClues(s.Shard(), n.keysToMend()) &&
-		!slices.ContainsFunc(n.ordered, func(other *shard) bool {
-			return other.Oversized() || other.split.awaitsNumber && slices.Contains(other.Splits(), s.Shard())
-		})
+// forgetClues has the store delete what it has kept for mends that are over.
+func (n *Node) forgetClues() {
+	toMend := n.keysToMend()
+	if n.upkeep.dropping || !n.store.HasSpareClues(toMend) {
+		return
+	}
+	n.upkeep.dropping = true
+	n.env.Go(machine.Urgent, func() {
+		if err := n.store.ForgetClues(toMend); err != nil {
+			n.env.Log().Warn("some files that were kept for a mend stay for now", "error", err)
+		}
+	}, func() { n.upkeep.dropping = false })
 }
 
 // keepSegments returns the segment before which the WAL stays, now that a checkpoint has begun the given one.

@@ -88,9 +88,8 @@ type writeAhead struct {
 	noticed   *noticed
 	// removeOld deletes the segments before a checkpoint, once its records are durable.
 	removeOld func() error
-	// keep is Node.keepSegments, and keptBefore its last answer.
-	keep       func(checkpoint uint64) uint64
-	keptBefore uint64
+	// keep is Node.keepSegments.
+	keep func(checkpoint uint64) uint64
 }
 
 // openLog replays the WAL into the replicas, which link what they can once
@@ -162,11 +161,18 @@ func (n *Node) replay(record []byte) error {
 	return nil
 }
 
-// eachBatch reads the batches that are on the disk, stored or not. It runs in a job.
-func (l *writeAhead) eachBatch(use func(*wire.Batch)) {
-	l.wal.Reread(func(record []byte) {
-		if b := new(wire.Batch); record[0] == batchRecord && codec.Decode(record[1:], b) == nil {
-			use(b)
+// eachBatch reads the batches that are on the disk, stored or not. It does not run on the loop.
+func (l *writeAhead) eachBatch(use func(b *wire.Batch, again func() *wire.Batch)) {
+	batchOf := func(record []byte) *wire.Batch {
+		b := new(wire.Batch)
+		if body, ok := bytes.CutPrefix(record, []byte{batchRecord}); !ok || codec.Decode(body, b) != nil {
+			return nil
+		}
+		return b
+	}
+	l.wal.Reread(func(record []byte, again func() []byte) {
+		if b := batchOf(record); b != nil {
+			use(b, func() *wire.Batch { return batchOf(again()) })
 		}
 	})
 }
@@ -255,8 +261,7 @@ func (l *writeAhead) start() {
 			l.touch(logged.shard)
 		}
 		if job.checkpoint {
-			l.keptBefore = l.keep(segment)
-			l.removeOld = l.wal.Detach(l.keptBefore, segment)
+			l.removeOld = l.wal.Detach(l.keep(segment), segment)
 		}
 		l.running = false
 		l.soon()

@@ -12,7 +12,7 @@ const (
 	readsMemoryPercent = 10
 	batchMemoryPercent = 10
 	lentMemoryPercent  = 15 // more for batches, of what is above smallNodeBytes, while the store has no use for it
-	relayMemoryPercent = 5  // only while shards are copied
+	relayMemoryPercent = 5  // only while shards are copied or mended
 	hotMemoryPercent   = 15 // up to twice, and only while a shard is hot
 )
 

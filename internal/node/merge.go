@@ -86,24 +86,25 @@ func (n *Node) eraseOutlived() {
 		if s.split.awaitsNumber {
 			n.touch(s)
 		}
-		if !n.upkeep.dropping && n.recovery.Outlived(s.Copy) && n.commits.deletable(s) && !n.holdsClues(s) {
+		if !n.upkeep.dropping && n.recovery.Outlived(s.Copy) && n.commits.deletable(s) {
 			n.commits.withdraw(s)
 			n.recovery.Erase(s.Copy)
 			s.aging, numbers = nil, append(numbers, s.Shard())
 		}
 	}
 	if len(numbers) > 0 {
-		n.dropErased(numbers)
+		n.dropErased(numbers, wire.KeyRange{}) // Only the next notice tells who has their keys now.
 	}
 }
 
-// dropErased deletes what the store has of some copies that have been erased. No repair starts meanwhile.
-func (n *Node) dropErased(numbers []uint32) {
+// dropErased deletes what the store has of some copies that have been erased, but for clues to some keys. No repair starts meanwhile.
+func (n *Node) dropErased(numbers []uint32, toMend ...wire.KeyRange) {
 	n.logDropped(numbers)
 	n.upkeep.dropping = true
 	var err error
 	n.env.Go(machine.Urgent, func() {
 		for _, number := range numbers {
+			n.store.KeepClues(number, toMend)
 			err = errors.Join(err, n.store.Drop(number))
 		}
 	}, func() {

@@ -17,4 +17,14 @@ A starting archive holds reads until it has asked the sealers, the other archive
 **What is open.** An archive that missed a purge, and reaches nobody who has heard of it, serves it to whoever asks it directly.
 No fix can keep both promises. Take one run in which all other machines have died, and one in which they made a purge and are cut off. The archive has the same disk in both, and gets the same messages, namely none.
 So it answers alike, but it must serve in the first and refuse in the second.
+The promises are that `retain` acts within seconds, and that reads at named epochs go on while most sealers are down. These ways round the argument were worked out:
+
+| Way | Why not |
+|---|---|
+| Serve only on a lease from the sealers | It ends the bug. But all reads of the past then stop within seconds of any outage of the sealers, and with them the export that saves a registry which has lost its log |
+| Refuse only while nobody at all answers | An archive and one node behind the same partition still serve it, and the last surviving machine serves nothing |
+| Encrypt volumes, and let the sealers destroy keys | An archive that keeps its keys serves the purge, and one that does not is on a lease |
+| Have `retain` wait for every archive | The operator would know, but the archive serves just the same, and a dead one would hold up the purge on the others |
+
+Each root that it proves is a true one, and nobody is referred to it. So reads were kept.
 `TestAnArchiveThatMissedAPurgeServesNothingOfItAlone` is expected to fail.

@@ -10,7 +10,10 @@ The simulation then showed the same of a member that missed a merge.
 By reading, cutting all pages anew at a split did not add to this: a page is searched for by its keys, and a repair writes no row beyond its range.
 
 **Fix.** Clues come from every range that a shard has had. A node [keeps](../mending.md#what-a-node-keeps-for-a-mend) the parent's last version before the split, or the absorbed shard, while a mend may need it.
+At first the absorbed shard stayed as a shard. It then had to go when a split used its number again, or when memory or disk was short. Its rows now stay as a relic, which has no number.
+A member that was cut off, and not restarted, kept nothing either: it still served its old epochs, and that was taken for having the shard.
 
-**Test.** `TestAMemberThatWasRepairedPastASplitMendsTheUpperHalf`, `TestAMemberThatMissedASplitKeepsTheUpperHalfForItsMend`, `TestAMemberThatMissedAMergeKeepsTheUpperHalfForItsMend`, `TestGuessesCombineWhatTheSourcesHave`.
+**Test.** `TestAMemberThatWasRepairedPastASplitMendsTheUpperHalf`, `TestAMemberThatMissedASplitKeepsTheUpperHalfForItsMend`, `TestAMemberThatMissedAMergeKeepsTheUpperHalfForItsMend`, `TestGuessesCombineWhatTheSourcesHave`,
+`TestAMemberThatMissedAMergeAndTheReuseOfItsNumberKeepsItsRows`, `TestAMemberThatWasCutOffKeepsTheUpperHalfForItsMend`, `TestTheRowsOfADroppedShardOutliveItsNumberUntilTheyAreForgotten`.
 
-**Cost.** The room of one more version of a shard during the wait. No format changed. The time was not measured.
+**Cost.** The room of one more version of a shard during the wait. A relic has a record in the log of steps, which earlier releases pass over. The time was not measured.

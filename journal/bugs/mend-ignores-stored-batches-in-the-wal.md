@@ -7,8 +7,9 @@ Found by: a tester (a model)
 
 **Cause.** Only batches that the store lacked were offered as clues, a mend did not ask its own node for any, and checkpoints went on freeing the WAL.
 
-**Fix.** A member whose repairs fail reads its WAL again, and offers every batch that wrote the shard's keys, also under a parent's number. It [keeps](../mending.md#what-a-node-keeps-for-a-mend) the segments that it had when the wait began.
+**Fix.** A node that is asked for clues reads its WAL again, and offers every write to those keys, also under a parent's number. It [keeps](../mending.md#what-a-node-keeps-for-a-mend) the segments that it had when the wait began.
+At first a node that was short of disk kept nothing, and each node held all the shard's batches in memory. Now the segments stay however short the disk is, and memory holds only keys and hashes, for a part of the range at a time.
 
-**Test.** `TestAMendTakesStoredWritesFromTheWAL`, `TestTheWALThatIsKeptForAMendDoesNotGrowAndIsFreed`.
+**Test.** `TestAMendTakesStoredWritesFromTheWAL`, `TestTheWALThatIsKeptForAMendDoesNotGrowAndIsFreed`, `TestANodeThatIsShortOfRoomKeepsTheWALForAMend`, `TestALargeWALGivesItsWritesInLittleMemory`.
 
-**Cost.** During the wait: the room of those segments, the memory of the shard's batches in them, which no budget counts, and a read of the WAL for each mend. No format changed. The time was not measured.
+**Cost.** During the wait: the room of those segments, and up to 5% of the node's memory beside the writes to one page. A repair that lacks just that room waits for a larger disk or another node. No format changed. The time was not measured.

@@ -20,6 +20,8 @@ type Clue struct {
 	Key, End  []byte
 	ValueHash Hash
 	Seq       uint64
+	// Written is the batch that wrote a stored row, which the store takes to hold until Seq.
+	Written uint64
 	// Former says that Seq counts the batches of another shard than the one that was asked about.
 	Former bool
 
@@ -37,6 +39,7 @@ func (k *Clue) Walk(c *codec.C) {
 	c.Bytes(&k.End)
 	c.Fixed(k.ValueHash[:])
 	codec.Uint(c, &k.Seq)
+	codec.Uint(c, &k.Written)
 	c.Bool(&k.Former)
 	c.Bool(&k.Logged)
 	c.Bool(&k.IfChanged)

@@ -77,7 +77,6 @@ func (m *Manager) newAttempt(c *Copy) *attempt {
 	now := m.env.Now()
 	a.sources, a.refill = m.host.Sources(c), c.chore == refilling || c.fallback.due(now)
 	a.mend, a.unreplayed = a.refill && c.fallback.mendDue(now), &m.Unreplayed
-	a.recall = a.refill && !c.fallback.damaged && c.repair.vital && !c.Serves() && now >= c.fallback.recallAt
 	if c.chore == refilling {
 		return a
 	}

@@ -34,8 +34,6 @@ type Builder struct {
 	SkippedIDs func(shard *wire.ShardState, after uint64, own [][]byte, sources []Source, patient func() bool) []byte
 	// GiveWay, unless nil, waits until the node has time to store so many bytes of a copy.
 	GiveWay func(bytes int)
-	// Logged reads the batches that the WAL has.
-	Logged func(use func(*wire.Batch))
 }
 
 // A Source is a node to repair from.
@@ -78,9 +76,7 @@ type attempt struct {
 	// refill has a repair that fails go on to [Builder.refill], and mend has that ask the sources too.
 	refill, mend bool
 	// mendFirst has the repair made only if a mend fails.
-	mendFirst bool
-	// recall has a refill put the WAL's batches in unreplayed for the others' mends, even if it makes none itself.
-	recall     bool
+	mendFirst  bool
 	unreplayed *repair.Unreplayed
 
 	// stored says that the store has the shard, as of the batch storedSeq.
@@ -241,9 +237,6 @@ func (b *Builder) refill(a *attempt) {
 	} else if a.mend {
 		b.mend(a)
 	}
-	if a.recall {
-		a.unreplayed.Recall(&a.state, b.Logged)
-	}
 }
 
 func (b *Builder) mend(a *attempt) {
@@ -251,7 +244,6 @@ func (b *Builder) mend(a *attempt) {
 	for _, source := range a.sources {
 		calls = append(calls, func(m wire.Message) (wire.Message, error) { return source.Call(b.Env, m) })
 	}
-	a.unreplayed.Recall(&a.state, b.Logged)
 	a.mended = a.unreplayed.Mend(b.Store, a.state.Shard, calls) == nil
 }
 

@@ -31,17 +31,14 @@ type fallback struct {
 	// its store then has the cut, and may have what a peer's lacks.
 	replayTo uint64
 	// damaged says that the stored version has been found so since any mend, and mended that one has succeeded.
-	damaged, mended  bool
-	mendAt, recallAt time.Duration
+	damaged, mended bool
+	mendAt          time.Duration
 }
 
 func (f *fallback) mendDue(now time.Duration) bool { return f.damaged && now >= f.mendAt }
 
 // noteMend follows an attempt. A mend reads the whole shard, so one that failed is not repeated at once.
 func (f *fallback) noteMend(a *attempt, now time.Duration) {
-	if a.recall {
-		f.recallAt = now + maxFallbackWait // A read of the WAL may have failed.
-	}
 	if a.mended {
 		f.damaged, f.mended = false, true
 	} else if a.mend {

@@ -116,8 +116,9 @@ type Config struct {
 
 // A Manager has a node's copies, and decides what is done to each and when.
 type Manager struct {
-	// Unreplayed has the batches of the copies that wait for a base. Any goroutine may use it.
+	// Unreplayed has the logged writes, for mends. Any goroutine may use it.
 	Unreplayed repair.Unreplayed
+	rereadAt   time.Duration
 
 	config  Config
 	env     Env
@@ -205,6 +206,11 @@ func (m *Manager) Heard(epoch, windowStart uint64, pins []uint64) {
 
 // Tick returns the background work that is due. With room, the node can store copies of past cuts.
 func (m *Manager) Tick(room bool) []Job {
+	// The WAL grows, and a read of it may have failed.
+	if now := m.env.Now(); now >= m.rereadAt {
+		m.rereadAt = now + maxFallbackWait
+		m.Unreplayed.ForgetLog()
+	}
 	return append(m.tickPins(room), m.scrubber.tick(m.newestVersions)...)
 }
 

@@ -53,6 +53,8 @@ type mender struct {
 	version *store.Version
 	sources []Call // nil for one that has not answered, and would cost a wait for each page
 	failure error
+	// lacksPage says that one could not be pieced together.
+	lacksPage bool
 }
 
 func (m *mender) mendPage(one []uint32) {

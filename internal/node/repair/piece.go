@@ -22,6 +22,9 @@ var errNoFit = errors.New("what the sources have of a page does not give its dig
 // maxClueBytes bounds what one source may say of a page.
 const maxClueBytes = 16 << 20
 
+// maxClues are more than that.
+const maxClues = maxClueBytes / (4 * itemBytes)
+
 func clueBytes(c *wire.Clue) int { return len(c.Key) + len(c.End) + 4*itemBytes }
 
 // piece is SetPages for the one page that the sources' clues make.
@@ -31,23 +34,44 @@ func (m *mender) piece(one []uint32) ([]page.Record, error) {
 	if key, among := kept.KeyOf(lo); among { // Its versions depend on it.
 		keys.Lo = key
 	}
-	var stored []wire.Clue
-	var logs [][]wire.Clue
+	var stores, logs [][]wire.Clue
 	_ = m.fromAny(func() error {
 		clues, err := m.fetchClues(keys)
 		first := len(clues)
 		for first > 0 && clues[first-1].Logged {
 			first--
 		}
-		stored, logs = append(stored, clues[:first]...), append(logs, inOrder(clues[first:]))
+		stores, logs = append(stores, clues[:first]), append(logs, inOrder(clues[first:]))
 		return cmp.Or(err, errNoFit)
 	})
-	for records := range guesses(stored, logs, wire.KeyRange{Lo: lo, Hi: hi}) {
-		if missing, err := m.rebuild.SetPages(one, [][]page.Record{records}); err == nil {
-			return missing, nil
+	// A source that is far behind may only add records that have been deleted since, so each is also tried alone.
+	if stores = slices.DeleteFunc(stores, func(rows []wire.Clue) bool { return len(rows) == 0 }); len(stores) != 1 {
+		stores = slices.Insert(stores, 0, slices.Concat(stores...))
+	}
+	for _, guess := range []func([]wire.Clue, [][]wire.Clue, wire.KeyRange) iter.Seq[[]page.Record]{guesses, longShots} {
+		for _, stored := range stores {
+			for records := range guess(stored, logs, wire.KeyRange{Lo: lo, Hi: hi}) {
+				if missing, err := m.rebuild.SetPages(one, [][]page.Record{records}); err == nil {
+					return missing, nil
+				}
+			}
+		}
+		if m.lacksPage {
+			break // The mend fails anyway, and the next may have another source.
 		}
 	}
+	m.lacksPage = true
 	return nil, errNoFit
+}
+
+// pageOf returns the records that a log and some rows give a page.
+func pageOf(keys wire.KeyRange, log, rows []wire.Clue) []page.Record {
+	return slices.DeleteFunc(store.RecordsOf(inOrder(slices.Concat(log, rows))), func(r page.Record) bool { return !keys.Has(r.Key) })
+}
+
+// withNone returns an empty log, and those that are not.
+func withNone(logs [][]wire.Clue) [][]wire.Clue {
+	return slices.Insert(slices.DeleteFunc(slices.Clone(logs), func(log []wire.Clue) bool { return len(log) == 0 }), 0, nil)
 }
 
 // guesses yields what a page's records may be, given all the sources' rows and each one's log.
@@ -55,13 +79,13 @@ func guesses(stored []wire.Clue, logs [][]wire.Clue, keys wire.KeyRange) iter.Se
 	// A store that has lost a file, or a part of its log of rows, does not know which keys it lacks.
 	present := slices.DeleteFunc(slices.Clone(stored), func(c wire.Clue) bool { return c.Kind == wire.ClueEmpty })
 	recent := slices.DeleteFunc(slices.Clone(present), func(c wire.Clue) bool { return c.Former })
-	recordsOf := func(log, rows []wire.Clue) []page.Record {
-		return slices.DeleteFunc(store.RecordsOf(inOrder(slices.Concat(log, rows))), func(r page.Record) bool { return !keys.Has(r.Key) })
-	}
-	logs = append([][]wire.Clue{nil}, slices.DeleteFunc(logs, func(log []wire.Clue) bool { return len(log) == 0 })...)
+	recordsOf := func(log, rows []wire.Clue) []page.Record { return pageOf(keys, log, rows) }
+	logs = withNone(logs)
+	sure, doubtful := newestRows(stored)
 	return func(yield func([]page.Record) bool) {
 		for log := range histories(logs) {
-			if !yield(recordsOf(log, stored)) || !yield(recordsOf(log, present)) || len(recent) < len(present) && !yield(recordsOf(log, recent)) {
+			if !yield(recordsOf(log, stored)) || !yield(recordsOf(log, present)) || len(recent) < len(present) && !yield(recordsOf(log, recent)) ||
+				!yield(recordsOf(log, sure)) || len(doubtful) > 0 && !yield(recordsOf(log, slices.Concat(sure, doubtful))) {
 				return
 			}
 		}
@@ -142,7 +166,7 @@ func serveClues(s *store.Store, u *Unreplayed, request *wire.RepairRequest) (wir
 		return nil, invalid("no such range")
 	}
 	all, err := s.Clues(request.Shard, request.Seq, keys)
-	all = append(all, u.clues(request.Shard, request.Seq, keys)...)
+	all = append(all, u.excerpt(keys).clues(request.Shard, request.Seq)...)
 	rest, n := all[min(int(request.Skip), len(all)):], 0
 	for size := 0; n < len(rest) && size < replyBytes; n++ {
 		size += clueBytes(&rest[n])

@@ -129,3 +129,44 @@ func TestGuessesCombineWhatTheSourcesHave(t *testing.T) {
 		}
 	}
 }
+
+// The member that is ahead does not know which rows its log has lost, and the other has missed a delete.
+func TestAPageIsPiecedTogetherAfterTheLogOfRowsHasLostARecord(t *testing.T) {
+	each := func(value string, keys ...int) (writes []wire.Write) {
+		for _, i := range keys {
+			writes = append(writes, puts(0, i, i+1, value)...)
+		}
+		return writes
+	}
+	var scattered []int
+	for i := range 40 {
+		scattered = append(scattered, 2500+2*i)
+	}
+	for name, lost := range map[string][]wire.Write{
+		"an overwrite":      each("lost", 2501),
+		"scattered inserts": each("lost", scattered...),
+		"a delete too":      slices.Concat(each("lost", 2500, 2501), each("", 2505)),
+	} {
+		t.Run(name, func(t *testing.T) {
+			ahead, behind := newNodeOf(t, nil, []int{8, 8}, 5000, 1<<20), newNode(t, nil)
+			fold := func() {
+				ahead.seal(0, puts(0, 1, 2, "old"))
+				ahead.Prune(0, wire.NoEpoch-1, nil)
+				ahead.tidy()
+			}
+			for _, n := range []node{ahead, behind} {
+				n.seal(0, puts(0, 0, 5000, "old"), each("", scattered...))
+			}
+			fold()
+			behind.seal(0, puts(0, 1, 2, "old"))
+			for _, n := range []node{ahead, behind} {
+				n.seal(0, slices.Clone(lost))
+			}
+			sealed := ahead.seal(0, each("", 2503, 2511))
+			want := ahead.contents(sealed)
+			ahead = ahead.loseBlock("lost")
+			must(t, new(Unreplayed).Mend(ahead.Store, 0, []Call{behind.peer(nil)}))
+			ahead.holds(sealed, want)
+		})
+	}
+}

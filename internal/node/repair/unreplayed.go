@@ -15,159 +15,102 @@ import (
 // This file offers the writes of batches that a node cannot apply, since it lacks some other page that they
 // write, or since it has stored them already and may have lost their rows.
 
-// Unreplayed holds the batches of the replicas that have no base. It is safe for concurrent use.
+// maxExcerpts is how many mends at once can each have the WAL read ahead of them.
+const maxExcerpts = 4
+
+// Unreplayed finds writes in the WAL, and in the batches of the replicas that have no base. It is safe for concurrent use.
 type Unreplayed struct {
-	mu sync.Mutex
-	// For each such replica, held has the batches from Set, and recalled those from Recall.
-	held, recalled map[uint32][]*wire.Batch
-	// chains, unless nil, has all of those in order, by the shards that they are of.
-	chains map[uint32][]*wire.Batch
+	// Log, unless nil, reads the WAL. With each batch it gives the way to read that again, which may return nil.
+	Log func(use func(b *wire.Batch, again func() *wire.Batch))
+	// MemoryBytes bounds what is remembered of it, apart from the writes to the one page that is being asked for.
+	MemoryBytes int64
+
+	reading sync.Mutex // held to read the WAL
+
+	mu       sync.Mutex
+	held     map[uint32][]*wire.Batch
+	excerpts []*excerpt // of the WAL, oldest first
 }
 
 // Set replaces the batches that a replica holds, which may be in any order and must not change.
-func (u *Unreplayed) Set(shard uint32, batches []*wire.Batch) { u.put(&u.held, shard, batches) }
-
-// Recall takes from a log the batches of a shard, and those that wrote its keys before a split or a merge.
-func (u *Unreplayed) Recall(shard *wire.ShardState, log func(use func(*wire.Batch))) {
-	var batches []*wire.Batch
-	keys, related := wire.KeyRange{Lo: shard.Lo, Hi: shard.Hi}, map[uint32]bool{}
-	log(func(b *wire.Batch) {
-		if b.Shard == shard.Shard || b.Commit() != nil && related[b.Shard] || touches(b, keys) {
-			batches, related[b.Shard] = append(batches, b), true
-		}
-	})
-	u.put(&u.recalled, shard.Shard, batches)
-}
-
-// touches reports whether b, or a commit of its parts, may write any of the keys.
-func touches(b *wire.Batch, keys wire.KeyRange) (found bool) {
-	eachWrite(new(wire.Batch), b, func(w *wire.Write, _ bool) { found = found || keys.Has(w.Key) })
-	return found || slices.ContainsFunc(b.Parts(), func(part wire.Txn) bool {
-		return slices.ContainsFunc(part.Own(), func(op wire.Op) bool { return keys.Has(op.Key) })
-	})
-}
-
-// Forget undoes Set and Recall.
-func (u *Unreplayed) Forget(shard uint32) {
-	u.put(&u.held, shard, nil)
-	u.put(&u.recalled, shard, nil)
-}
-
-func (u *Unreplayed) put(into *map[uint32][]*wire.Batch, shard uint32, batches []*wire.Batch) {
+func (u *Unreplayed) Set(shard uint32, batches []*wire.Batch) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.chains = nil; *into == nil {
-		*into = map[uint32][]*wire.Batch{}
+	if u.held == nil {
+		u.held = map[uint32][]*wire.Batch{}
 	}
-	if (*into)[shard] = batches; batches == nil {
-		delete(*into, shard)
+	if u.held[shard] = slices.SortedStableFunc(slices.Values(batches), func(a, b *wire.Batch) int { return cmp.Compare(a.Seq, b.Seq) }); batches == nil {
+		delete(u.held, shard)
 	}
 }
 
-// byShard returns u.chains, which must not be changed.
-func (u *Unreplayed) byShard() map[uint32][]*wire.Batch {
+// Forget undoes Set.
+func (u *Unreplayed) Forget(shard uint32) { u.Set(shard, nil) }
+
+// ForgetLog has the WAL read again when it is next needed.
+func (u *Unreplayed) ForgetLog() {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.chains != nil {
-		return u.chains
-	}
-	u.chains = map[uint32][]*wire.Batch{}
-	for _, lists := range []map[uint32][]*wire.Batch{u.held, u.recalled} {
-		for _, shard := range slices.Sorted(maps.Keys(lists)) {
-			for _, b := range lists[shard] {
-				u.chains[b.Shard] = append(u.chains[b.Shard], b)
-			}
-		}
-	}
-	for shard, batches := range u.chains {
-		u.chains[shard] = chainOf(batches)
-	}
-	return u.chains
+	u.excerpts = nil
 }
 
-// chainOf returns in order, and once each, those of a shard's batches that may have been sealed.
-func chainOf(batches []*wire.Batch) (chain []*wire.Batch) {
-	slices.SortStableFunc(batches, func(a, b *wire.Batch) int {
-		return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(b.Generation, a.Generation))
-	})
-	// A generation begins after the sealed cut, so what earlier ones had from there on is dead (R5).
-	for _, b := range batches {
-		if n := len(chain); n == 0 || b.Seq > chain[n-1].Seq && b.Generation >= chain[n-1].Generation {
-			chain = append(chain, b)
-		} else if b.Seq == chain[n-1].Seq && b.Commit() != nil { // Only the sealers make one.
-			chain[n-1] = b
+// logged returns an excerpt of the WAL with at least some keys. A mend goes through
+// its pages in order, so that takes as many of the later ones as there is memory for.
+func (u *Unreplayed) logged(keys wire.KeyRange) *excerpt {
+	u.reading.Lock()
+	defer u.reading.Unlock()
+	u.mu.Lock()
+	known := u.excerpts
+	u.mu.Unlock()
+	for _, e := range known {
+		if e.keys.Has(keys.Lo) && bytes.Equal(page.MinBound(e.keys.Hi, keys.Hi), keys.Hi) {
+			return e
 		}
 	}
-	return chain
-}
-
-// each passes use every write to some keys, with its shard and its value.
-func (u *Unreplayed) each(keys wire.KeyRange, use func(shard uint32, c wire.Clue, value []byte)) {
-	all := u.byShard()
-	for _, shard := range slices.Sorted(maps.Keys(all)) {
-		before := new(wire.Batch)
-		for _, b := range all[shard] {
-			eachWrite(before, b, func(w *wire.Write, ifChanged bool) {
-				if !keys.Has(w.Key) {
-					return
-				}
-				c := wire.Clue{Kind: wire.ClueDelete, Key: w.Key, Seq: b.Seq, Logged: true, IfChanged: ifChanged, Condition: w.Condition, ConditionHash: w.ValueHash}
-				if !w.Delete {
-					c.Kind, c.ValueHash = wire.CluePut, sha256.Sum256(w.Value)
-				}
-				use(shard, c, w.Value)
-			})
-			before = b
-		}
+	e, hi, mostBytes := newExcerpt(wire.KeyRange{Lo: bytes.Clone(keys.Lo)}), bytes.Clone(keys.Hi), u.MemoryBytes/(maxExcerpts+1)
+	if u.Log == nil {
+		return e
 	}
-}
-
-// eachWrite lends use the writes of b, given the batch before it.
-func eachWrite(before, b *wire.Batch, use func(w *wire.Write, ifChanged bool)) {
-	switch action := b.Action.(type) {
-	case *wire.Requests:
-		for i := range action.Writes {
-			use(&action.Writes[i], false)
+	u.Log(func(b *wire.Batch, again func() *wire.Batch) {
+		if len(e.writes) > maxClues && bytes.Equal(e.keys.Hi, hi) {
+			return // No mend takes so many.
 		}
-	case *wire.Merge:
-		for _, p := range action.Pages {
-			for _, r := range p.Records {
-				use(&wire.Write{Key: r.Key, Value: r.Value}, false)
-			}
-		}
-	case *wire.Commit:
-		if before.Seq+1 != b.Seq {
-			return
-		}
-		for i := range before.Parts() {
-			for _, op := range before.Parts()[i].Own() {
-				if !action.Taken.Has(i) || op.Kind == wire.OpCheck {
-					continue
-				}
-				alone := wire.Txn{Ops: []wire.Op{op}}
-				for k, effect := range alone.WithVersions(before.Action.(*wire.Requests).Kept, before.Judged+1, func(*wire.Op) bool { return true }).Ops {
-					use(&wire.Write{Key: effect.Key, Value: effect.Value, Delete: effect.Kind == wire.OpDelete}, k > 0)
-				}
-			}
-		}
-	}
-}
-
-// clues returns the writes to some keys up to a shard's batch seq.
-func (u *Unreplayed) clues(shard uint32, seq uint64, keys wire.KeyRange) (clues []wire.Clue) {
-	u.each(keys, func(of uint32, c wire.Clue, _ []byte) {
-		if c.Former = of != shard; c.Former || c.Seq <= seq {
-			clues = append(clues, c)
+		for e.add(b, again); e.bytes > mostBytes && !bytes.Equal(e.keys.Hi, hi); {
+			e = e.halved(hi)
 		}
 	})
-	return clues
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	known = slices.DeleteFunc(slices.Clone(u.excerpts), func(e *excerpt) bool { return e.bytes > mostBytes })
+	u.excerpts = append(known[max(0, len(known)+1-maxExcerpts):], e)
+	return e
+}
+
+// excerpt returns all the writes to some keys.
+func (u *Unreplayed) excerpt(keys wire.KeyRange) *excerpt {
+	e := u.logged(keys).of(keys)
+	u.mu.Lock()
+	held := maps.Clone(u.held)
+	u.mu.Unlock()
+	for _, shard := range slices.Sorted(maps.Keys(held)) {
+		for _, b := range held[shard] {
+			e.add(b, func() *wire.Batch { return b })
+		}
+	}
+	return e
 }
 
 func (u *Unreplayed) value(r page.Record) (found []byte, ok bool) {
-	u.each(wire.KeyRange{Lo: r.Key, Hi: append(slices.Clip(r.Key), 0)}, func(_ uint32, c wire.Clue, value []byte) {
-		if c.Kind == wire.CluePut && c.ValueHash == r.ValueHash {
-			found, ok = bytes.Clone(value), true
+	for _, logged := range u.excerpt(wire.KeyRange{Lo: r.Key, Hi: append(slices.Clip(r.Key), 0)}).writes {
+		if logged.Kind != wire.CluePut || logged.ValueHash != r.ValueHash || ok {
+			continue
+		} else if b := logged.again(); b != nil {
+			eachWrite(b, func(w *wire.Write, _ int, _ bool) {
+				if bytes.Equal(w.Key, r.Key) && sha256.Sum256(w.Value) == r.ValueHash {
+					found, ok = bytes.Clone(w.Value), true
+				}
+			})
 		}
-	})
+	}
 	return found, ok
 }

@@ -16,18 +16,25 @@ import (
 // Clues returns what the rows of every shard that has had some keys say of them, as of a shard's batch seq or earlier.
 func (s *Store) Clues(shard uint32, seq uint64, keys wire.KeyRange) (clues []wire.Clue, _ error) {
 	type place struct {
-		set    *rows.Set
-		keys   wire.KeyRange
-		last   uint64
-		pruned bool
+		set           *rows.Set
+		keys          wire.KeyRange
+		last          uint64
+		pruned, relic bool
 	}
 	var places []place
+	shared := func(lo, hi []byte) wire.KeyRange {
+		return wire.KeyRange{Lo: page.MaxKey(keys.Lo, lo), Hi: page.MinBound(keys.Hi, hi)}
+	}
 	s.mu.RLock()
 	for _, h := range s.shards {
 		for _, st := range h.lastWith(keys) {
 			e := h.ranges[h.eraOf(st.seq)]
-			own := wire.KeyRange{Lo: page.MaxKey(keys.Lo, e.lo), Hi: page.MinBound(keys.Hi, e.hi)}
-			places = append(places, place{h.set, own, st.seq, st.pruned})
+			places = append(places, place{h.set, shared(e.lo, e.hi), st.seq, st.pruned, false})
+		}
+	}
+	for _, r := range s.relics {
+		if r.set != nil && keys.Overlaps(r.keys.Lo, r.keys.Hi) {
+			places = append(places, place{r.set, shared(r.keys.Lo, r.keys.Hi), r.seq, false, true})
 		}
 	}
 	s.mu.RUnlock()
@@ -35,49 +42,55 @@ func (s *Store) Clues(shard uint32, seq uint64, keys wire.KeyRange) (clues []wir
 	r := s.db.NewReader()
 	defer r.Release()
 	for _, p := range places {
+		// The batches of a shard that was absorbed may have any numbers.
+		former, asOf, first := p.relic || shardOf(p.set.ID) != shard, p.last, len(clues)
+		if !former {
+			asOf = min(seq, p.last)
+		}
 		r.Reset()
-		r.WantNewer(p.set, p.keys.Lo, p.keys.Hi, 0, min(seq, p.last))
+		r.WantNewer(p.set, p.keys.Lo, p.keys.Hi, 0, asOf)
 		if err := r.Run(); err != nil {
 			return nil, err
 		}
-		items, former := r.Newest(0), shardOf(p.set.ID) != shard
 		// A store that has gone past seq may have freed rows of that time.
 		var whole []wire.KeyRange
-		if p.last <= seq && !p.pruned {
+		if p.last == asOf && !p.pruned {
 			whole = intactKeys(r, p.keys)
 		}
 		for _, part := range whole {
 			clues = append(clues, wire.Clue{Kind: wire.ClueEmpty, Key: part.Lo, End: part.Hi, Seq: p.last, Former: former})
 		}
-		for _, item := range items {
-			c := wire.Clue{Kind: wire.ClueDelete, Key: bytes.Clone(item.Row.Key()), Seq: item.Row.Seq(), Former: former}
-			if !item.Row.Deleted() {
-				c.Kind, c.ValueHash = wire.CluePut, *item.Row.Hash()
-			}
+		for _, item := range r.Newest(0) {
+			c := clueOf(item.Row, former)
 			if slices.ContainsFunc(whole, func(part wire.KeyRange) bool { return part.Has(c.Key) }) {
 				c.Seq = p.last
 			}
 			clues = append(clues, c)
 		}
+		for i := first; i < len(clues) && p.relic; i++ {
+			clues[i].Seq, clues[i].Written = 0, 0 // It came before the shards that still are.
+		}
 	}
-	return clues, nil
+	err := s.db.Salvage(keys.Lo, keys.Hi, func(row rows.Row, _ func() []byte) {
+		if row.Seq() <= seq {
+			clues = append(clues, clueOf(row, false))
+		}
+	})
+	return clues, err
+}
+
+func clueOf(row rows.Row, former bool) wire.Clue {
+	c := wire.Clue{Kind: wire.ClueDelete, Key: bytes.Clone(row.Key()), Seq: row.Seq(), Written: row.Seq(), Former: former}
+	if !row.Deleted() {
+		c.Kind, c.ValueHash = wire.CluePut, *row.Hash()
+	}
+	return c
 }
 
 // KeepClues has Prune leave a shard's last version before each split or merge, if that has keys of the ranges.
+// Drop leaves the rows of those, and of its newest version, until ForgetClues.
 func (s *Store) KeepClues(shard uint32, ranges []wire.KeyRange) {
 	s.withHistory(shard, func(h *history) { h.toMend = ranges })
-}
-
-// HasClues reports whether a shard has had keys of the ranges. It reads only memory.
-func (s *Store) HasClues(shard uint32, ranges []wire.KeyRange) (found bool) {
-	s.viewHistory(shard, func(h *history) {
-		for _, keys := range ranges {
-			for range h.lastWith(keys) {
-				found = true
-			}
-		}
-	})
-	return found
 }
 
 // lastWith yields, with its index, the last step of each era that has some of the keys. The caller holds mu.

@@ -36,7 +36,17 @@ func (s *Store) FindValue(seq uint64, record page.Record) (found []byte, err err
 			return false
 		}) == nil && found != nil
 	})
-	return found, err
+	if err == nil {
+		return found, nil
+	}
+	failed := s.db.Salvage(record.Key, append(slices.Clip(record.Key), 0), func(row rows.Row, read func() []byte) {
+		if err != nil && *row.Hash() == record.ValueHash {
+			if value := read(); holds(value, &record.ValueHash) {
+				found, err = value, nil
+			}
+		}
+	})
+	return found, cmp.Or(failed, err)
 }
 
 // search lends match the rows that each shard has in [lo, hi), as of seq and as of its last batch, until it returns true.
@@ -51,6 +61,11 @@ func (s *Store) search(lo, hi []byte, seq uint64, match func(*rows.Reader, []row
 		if page.Below(lo, hi) && slices.ContainsFunc(h.ranges, func(e era) bool { return page.Within(lo, e.lo, e.hi) }) {
 			last := h.steps[len(h.steps)-1].seq
 			places = append(places, place{h.set, min(seq, last)}, place{h.set, last})
+		}
+	}
+	for _, r := range s.relics {
+		if r.set != nil && page.Below(lo, hi) && r.keys.Has(lo) {
+			places = append(places, place{r.set, r.seq})
 		}
 	}
 	s.mu.RUnlock()

@@ -34,6 +34,7 @@ func (s *Store) replaySteps(damaged func(error)) (map[uint32]*incarnations, erro
 	return found, s.steps.Replay(func(at seglog.Position, body []byte) {
 		var r storedStep
 		if err := codec.Decode(body, &r); err == nil && r.set == shelfSet && len(r.meta) == len(NoteName{}) {
+			s.replayRelic(&r)
 			s.putOnShelf(NoteName(r.meta), r.ref(at, len(body)))
 			return
 		} else if err != nil || int(shardOf(r.set)) >= s.params.Shards() {
@@ -67,9 +68,22 @@ func (l *incarnations) ended(id rows.SetID) bool {
 
 // adopt makes the histories from what both logs and the tables hold.
 func (s *Store) adopt(found map[uint32]*incarnations) {
+	// A crash may have kept a Drop's mark from following the records of its relics.
+	s.relics = slices.DeleteFunc(s.relics, func(r relic) bool {
+		l := found[shardOf(r.id)]
+		return l != nil && l.current == r.id && !l.dropped
+	})
 	// An incarnation that has rows and no step is an unfinished repair, and ends only another such.
 	sets := slices.SortedFunc(slices.Values(s.db.Sets()), func(a, b *rows.Set) int { return cmp.Compare(a.ID, b.ID) })
 	for _, set := range sets {
+		for i := range s.relics {
+			if r := &s.relics[i]; r.id == set.ID {
+				r.set = set
+			}
+		}
+		if s.isRelic(set.ID) {
+			continue
+		}
 		shard := shardOf(set.ID)
 		if l := found[shard]; l != nil && !l.dropped && l.current != set.ID {
 			set.Drop()
@@ -78,7 +92,7 @@ func (s *Store) adopt(found map[uint32]*incarnations) {
 		if h := s.shards[shard]; h != nil {
 			h.set.Drop()
 		}
-		s.shards[shard] = &history{set: set, unchecked: true}
+		s.shards[shard] = &history{set: set, unchecked: true, mayLack: true}
 	}
 	for _, shard := range slices.Sorted(maps.Keys(found)) {
 		l := found[shard]

@@ -156,6 +156,7 @@ func (s *Store) Drop(shard uint32) error {
 	var gone *history
 	s.withHistory(shard, func(h *history) {
 		gone = h
+		s.makeRelics(h)
 		delete(s.shards, shard)
 		for _, st := range slices.Concat(h.steps, h.replaced) {
 			s.release(&st)
@@ -172,7 +173,9 @@ func (s *Store) Drop(shard uint32) error {
 	if errors.Is(err, ErrDiskFull) {
 		err = nil
 	}
-	gone.set.Drop()
+	if !s.isRelic(gone.set.ID) {
+		gone.set.Drop()
+	}
 	b := s.cache.shard(shard)
 	b.empty()
 	b.records.Store(0)
@@ -185,14 +188,22 @@ func (s *Store) Drop(shard uint32) error {
 
 // appendSteps is the log's Append, after the marks of dropped incarnations. The caller holds its lock.
 func (s *Store) appendSteps(write func()) error {
+	relics := map[NoteName]stepRef{}
 	err := s.steps.Append(func() {
 		for _, id := range s.unmarked {
+			s.putRelics(id, relics)
 			s.steps.Put(codec.Append(nil, &storedStep{set: id, link: dropped}), 0)
 		}
 		write()
 	})
-	if err == nil {
-		s.unmarked = nil
+	if err != nil {
+		return err
 	}
-	return err
+	s.unmarked = nil
+	for name, at := range relics {
+		s.mu.Lock()
+		s.putOnShelf(name, at)
+		s.mu.Unlock()
+	}
+	return nil
 }

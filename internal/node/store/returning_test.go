@@ -206,6 +206,7 @@ func TestRowsOfARepairThatWasCutShortStayOutOfALaterVersion(t *testing.T) {
 				check(t, s.Check(0, 3))
 				recall(t, s, 0, 1, 3)
 			}
+			check(t, s.ForgetClues(nil))
 			if left := filesOf(t, d, c.hidden); slices.Contains(left, hidden[0]) {
 				t.Errorf("the store keeps %s", hidden[0])
 			}

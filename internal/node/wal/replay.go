@@ -54,9 +54,9 @@ func (l *Log) read(segment segment, replay func([]byte) error) (err error) {
 	return nil
 }
 
-// Reread passes use each intact record that it can read from the disk now.
-// It may run beside any other call.
-func (l *Log) Reread(use func(record []byte)) {
+// Reread passes use each intact record that it can read from the disk now, and the way to read that again.
+// The latter returns nil if it cannot. Both may run beside any other call.
+func (l *Log) Reread(use func(record []byte, again func() []byte)) {
 	names, _ := l.fs.List(l.dir)
 	slices.Sort(names)
 	for _, name := range names {
@@ -67,7 +67,7 @@ func (l *Log) Reread(use func(record []byte)) {
 }
 
 // reread does that for one segment, and returns how far it got.
-func (l *Log) reread(segment segment, use func(record []byte)) (at int64) {
+func (l *Log) reread(segment segment, use func(record []byte, again func() []byte)) (at int64) {
 	info, err := l.fs.Stat(l.path(segment))
 	if err != nil {
 		return 0
@@ -79,10 +79,25 @@ func (l *Log) reread(segment segment, use func(record []byte)) (at int64) {
 	defer f.Close()
 	s := newScanner(segment, f, info.Size())
 	_ = s.scan(func(record []byte) error {
-		use(record)
+		at, length := s.at-int64(len(record)), len(record)
+		s.last = nil
+		use(record, func() []byte { return l.readAt(segment, at, length) })
 		return nil
 	})
 	return s.at
+}
+
+func (l *Log) readAt(s segment, at int64, length int) []byte {
+	f, err := l.fs.Open(l.path(s))
+	if err != nil {
+		return nil
+	}
+	defer f.Close()
+	data := make([]byte, length)
+	if n, _ := f.ReadAt(data, at); n < length {
+		return nil
+	}
+	return data
 }
 
 // An ending is the last Append of a segment.

@@ -329,7 +329,9 @@ func (l *Log) ReadsAgain(turn int) bool {
 
 // readsPast reads as Open does. Some file systems fail a whole read for one sector
 // in it, so a hole may begin with bytes that a shorter read would get.
-func (l *Log) readsPast(h hole) bool { return l.reread(h.segment, func([]byte) {}) > h.at }
+func (l *Log) readsPast(h hole) bool {
+	return l.reread(h.segment, func([]byte, func() []byte) {}) > h.at
+}
 
 // Damage returns an error if Open skipped a record that was once durable. It cannot
 // tell that of a segment's last Append, which a crash may have torn.

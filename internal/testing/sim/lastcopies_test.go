@@ -1,11 +1,14 @@
 package sim_test
 
 import (
+	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -65,6 +68,22 @@ func TestAMemberThatMissedAMergeKeepsTheUpperHalfForItsMend(t *testing.T) {
 	r.finish()
 }
 
+// writtenAndLost returns a cluster in which only node 1's WAL has a write.
+func writtenAndLost(t *testing.T, write func(*reshaper)) *reshaper {
+	r := tabled(t, 1)
+	r.memoryBytes = oneShard.memoryBytes // Checkpoints now come only once a minute.
+	r.nodes[0].Kill()
+	r.seals(5)
+	r.nodes[1].stop()
+	r.seals(3)
+	write(r)
+	r.loseRows(scarred(0), scarred(0)+1)
+	if r.nodes[0].Disk.Files.Spoil(".wal", r.epochs[r.epoch()].records[string(keyName(scarred(0)+1))], func([]byte, func(error)) {}) == 0 {
+		t.Fatal("the WAL does not have the write")
+	}
+	return r
+}
+
 func TestAMendTakesStoredWritesFromTheWAL(t *testing.T) {
 	t.Parallel()
 	key := keyName(scarred(0) + 1)
@@ -76,17 +95,7 @@ func TestAMendTakesStoredWritesFromTheWAL(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := tabled(t, 1)
-			r.memoryBytes = oneShard.memoryBytes // Checkpoints now come only once a minute.
-			r.nodes[0].Kill()
-			r.seals(5)
-			r.nodes[1].stop()
-			r.seals(3)
-			write(r)
-			r.loseRows(scarred(0), scarred(0)+1)
-			if r.nodes[0].Disk.Files.Spoil(".wal", r.epochs[r.epoch()].records[string(key)], func([]byte, func(error)) {}) == 0 {
-				t.Fatal("the WAL does not have the write")
-			}
+			r := writtenAndLost(t, write)
 			r.outlastCheckpoints()
 			r.finish()
 		})
@@ -95,33 +104,86 @@ func TestAMendTakesStoredWritesFromTheWAL(t *testing.T) {
 
 func TestTheWALThatIsKeptForAMendDoesNotGrowAndIsFreed(t *testing.T) {
 	t.Parallel()
-	for name, end := range map[string]func(*reshaper){
-		"mended": func(r *reshaper) { r.finish(); r.seals(62) },
-		"short of room": func(r *reshaper) {
-			r.nodes[0].Disk.FreeBytes = func() uint64 { return 80 << 20 }
-			r.seals(5)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := tabled(t, 1)
-			segments := func() []string {
-				return slices.DeleteFunc(r.nodes[0].Disk.Files.Paths(), func(path string) bool { return !strings.HasSuffix(path, ".wal") })
-			}
-			r.nodes[1].stop()
-			r.put(keyName(0))
-			r.become(2)
-			r.loseRows(scarred(0))
-			first := segments()
-			for range 40 {
-				r.put(keys(0, 16)...)
-			}
-			if got := segments(); !slices.Contains(got, first[0]) || len(got) > len(first)+3 {
-				t.Fatalf("the segments %v became %v", first, got)
-			}
-			if end(r); slices.Contains(segments(), first[0]) {
-				t.Errorf("%s is still there", first[0])
-			}
-		})
+	r := tabled(t, 1)
+	segments := func() []string {
+		return slices.DeleteFunc(r.nodes[0].Disk.Files.Paths(), func(path string) bool { return !strings.HasSuffix(path, ".wal") })
 	}
+	r.nodes[1].stop()
+	r.put(keyName(0))
+	r.become(2)
+	r.loseRows(scarred(0))
+	first := segments()
+	for range 40 {
+		r.put(keys(0, 16)...)
+	}
+	if got := segments(); !slices.Contains(got, first[0]) || len(got) > len(first)+3 {
+		t.Fatalf("the segments %v became %v", first, got)
+	}
+	r.finish()
+	if r.seals(62); slices.Contains(segments(), first[0]) {
+		t.Errorf("%s is still there", first[0])
+	}
+}
+
+func TestAMemberThatMissedAMergeAndTheReuseOfItsNumberKeepsItsRows(t *testing.T) {
+	t.Parallel()
+	r := tabled(t, 2)
+	r.want = 1
+	r.await("the merge to be reserved", func() bool { return r.shard().Absorbs != nil })
+	r.nodes[1].stop()
+	r.become(1)
+	r.seals(5 * r.window)
+	r.put(keyName(0))
+	r.reshape(2)
+	r.loseRows(scarred(0))
+	r.outlastCheckpoints()
+	r.finish()
+}
+
+func TestMembersThatHaveAllLostTheirTablesIndexesAreMended(t *testing.T) {
+	t.Parallel()
+	r := tabled(t, 1)
+	r.attempt(r.shard().Primary, r.newWrite(keyName(scarred(0)), func(w *wire.Write) { w.Delete, w.Value = true, nil }))
+	r.seals(3)
+	for _, p := range r.nodes[:3] {
+		p.stop()
+		r.loseIndexes(p)
+	}
+	r.finish()
+}
+
+// loseIndexes zeroes the index of each of p's tables.
+func (c *cluster) loseIndexes(p *process) {
+	c.failCalls([]*process{p}, lapses[0], "", 0)
+	p.harmedAt, c.rotten[p.ID] = c.Now(), true
+	for _, name := range p.storeFiles(".table") {
+		var number, at int
+		_, err := fmt.Sscanf(path.Base(name), "%016x-%x", &number, &at)
+		c.must(err)
+		data, err := durable.ReadFile(p.Disk.Files.FS(), name)
+		c.must(err)
+		p.Disk.Files.Spoil(name, data, func(found []byte, _ func(error)) { clear(found[at:]) })
+	}
+}
+
+func TestANodeThatIsShortOfRoomKeepsTheWALForAMend(t *testing.T) {
+	t.Parallel()
+	r := writtenAndLost(t, func(r *reshaper) { r.put(keyName(scarred(0) + 1)) })
+	r.nodes[0].Disk.FreeBytes = func() uint64 { return 80 << 20 }
+	r.outlastCheckpoints()
+	r.finish()
+}
+
+func TestAMemberThatWasCutOffKeepsTheUpperHalfForItsMend(t *testing.T) {
+	t.Parallel()
+	r := tabled(t, 2)
+	r.want = 1
+	r.await("the merge to be reserved", func() bool { return r.shard().Absorbs != nil })
+	r.isolate(2)
+	r.become(1)
+	r.seals(5 * r.window)
+	r.put(keyName(0))
+	r.loseRows(scarred(0))
+	r.outlastCheckpoints()
+	r.finish()
 }
