@@ -53,7 +53,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (566)
+## Bugs: fixed (571)
 
 ### Lost data
 
@@ -66,6 +66,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Nodes that came and went lost shards for good, though a copy takes seconds](bugs/churn-outruns-repair.md)
 - [`serve` runs a copy such as `node-1.bak` in place of `node-1` about every second time, and acknowledged writes are lost with the copies](bugs/copied-folder-runs-in-place-of-its-original.md)
 - [`watch --into` the watched registry wrote old values over new ones](bugs/copy-into-itself-undoes-writes.md)
+- [A table whose index was damaged was deleted, even if it had the last copies](bugs/damaged-index-deletes-a-table.md)
 - [Archives that were all damaged in one shard's page list did not mend those epochs](bugs/damaged-page-lists-never-mend.md)
 - [A damaged volume was deleted for the disk budget, or for a copy that lacked more](bugs/damaged-volume-deleted-too-soon.md)
 - [A log that was deleted on every running member lost their shards, though each had it open](bugs/deleted-log-on-every-member.md)
@@ -83,10 +84,12 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Nodes that lacked descriptors for a few seconds called intact replicas damaged, and threw away sealed batches](bugs/lack-of-descriptors-loses-shards.md)
 - [A member that missed a split gave nothing of the upper half](bugs/lagging-member-gives-no-clues-across-a-split.md)
 - [A paused sealer commits an old `unpin`, and so ends a later pin](bugs/late-unpin-undoes-a-pin.md)
+- [An epoch under export was neither copied nor guarded once it had passed the retention](bugs/leased-epoch-is-neither-copied-nor-guarded.md)
 - [A node whose folder was replaced by a copy of hard links went on syncing the old one](bugs/linked-copy-of-a-folder.md)
 - [Old roots were lost if the only sealer that had them went back just after a founding](bugs/log-outlives-the-old-roots.md)
 - [A long bulk delete removed records that were written after it began](bugs/long-delete-takes-newer-records.md)
 - [Five minutes of failed reads destroyed the intact rows of a pinned epoch, and of the proof window](bugs/long-read-error-loses-a-pin.md)
+- [A store that had lost a record of its log kept a page from being pieced together](bugs/lost-log-record-defeats-piecing.md)
 - [A mend ignored the stored batches in the WAL, and the node then deleted them](bugs/mend-ignores-stored-batches-in-the-wal.md)
 - [An export could not bring a lost shard back once that had merged, though nothing was written since](bugs/merge-spoils-export.md)
 - [A node that missed the seal of a batch dropped it, though it was one of two copies of that epoch](bugs/missed-seal-drops-attested-batch.md)
@@ -114,6 +117,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A sealer with an old disk was ready before it had fetched the root log, so restoring the machines in turn lost old signed roots](bugs/ready-before-the-root-log-is-back.md)
 - [`ready` counts a node as a copy of past epochs that it cannot read, so new disks lose the proof window](bugs/ready-counts-an-unread-window.md)
 - [`ready` takes two nodes of one machine for two copies of the proof window](bugs/ready-counts-one-machine-twice.md)
+- [`ready` ignored the epochs in which an archive lacks a shard](bugs/ready-ignores-partial-epochs.md)
 - [`ready` passed on an emptied archive the moment that the other one returned](bugs/ready-passes-as-the-source-returns.md)
 - [`ready` stops waiting for the last copy of the proof window when the node that has it restarts or pauses](bugs/ready-passes-beside-a-silent-holder.md)
 - [`ready` passes on a former holder whose new disk leaves one copy of the proof window](bugs/ready-passes-on-a-former-holder.md)
@@ -136,6 +140,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node goes on confirming writes in files that were deleted under it](bugs/running-node-misses-deleted-files.md)
 - [When running nodes' logs are replaced by exact copies, the next write is confirmed and then lost, with its shard](bugs/same-size-copy-loses-a-write.md)
 - [A `--save` that failed on a full disk destroyed the receipt that the file held](bugs/save-destroys-earlier-receipt.md)
+- [A scrub cleared a volume in which damage had just been found](bugs/scrub-acquits-later-damage.md)
 - [A sealer that started on another registry's volume took its log for damage, and replaced it](bugs/sealer-replaces-another-registrys-log.md)
 - [With seven sealers, all three keepers of a slice could be replaced before any successor had it](bugs/seven-sealers-lose-opening-key.md)
 - [A pin that was copied beside unread rows and unread steps counted as a copy, and could go bad when they came back](bugs/skipped-pin-beside-unread-steps.md)
