@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
@@ -30,8 +31,8 @@ func (w *world) startBesideAnEmptiedNode(disks []*sim.Files) []*sim.Files {
 	return had
 }
 
-// foundPastNewKeepers lets two nodes become keepers, and old disks found a group without them. It returns the newer disks.
-func (w *world) foundPastNewKeepers() []*sim.Files {
+// goBackPastNewKeepers lets two nodes become keepers, and starts old disks without them. It returns the newer disks.
+func (w *world) goBackPastNewKeepers(lost ...wire.Peer) []*sim.Files {
 	old := w.copyDisks()
 	w.admit().start()
 	w.admit().start()
@@ -41,29 +42,69 @@ func (w *world) foundPastNewKeepers() []*sim.Files {
 	})
 	w.seals(6)
 	w.run(w.UpTo(interval))
-	group := w.nodes[0].register.Mark.Ballot
 	killAll(w.sealers...)
 	w.run(interval / 10) // Their last messages would tell of the seals.
-	newer := w.startBesideAnEmptiedNode(old)
+	w.sealers[0].lost = lost
+	return w.startBesideAnEmptiedNode(old)
+}
+
+// foundPastNewKeepers has those disks found a group, on the operator's false word that they are the newest.
+func (w *world) foundPastNewKeepers() []*sim.Files {
+	group := w.nodes[0].register.Mark.Ballot
+	newer := w.goBackPastNewKeepers(w.nodes[0].id)
+	w.sealers[0].lost = nil
 	w.RunUntil(10*interval, func() bool { return group.Less(w.nodes[0].register.Mark.Ballot) })
 	return newer
 }
 
+const operatorsWord = "the operator's word that no sealer has a newer disk, since the marks of node-1 are gone"
+
 func TestOldSealersSignNothingAgainBesideAnEmptiedKeeperOfThree(t *testing.T) {
 	t.Parallel()
 	w := onOneKeeperOfThree(t, 1)
-	w.foundPastNewKeepers()
-	w.Sent, w.mayFork = nil, true
-	w.run(10 * interval)
-	known.Bug(t, "old-sealers-and-one-empty-node-fork", w.forked)
+	newer := w.goBackPastNewKeepers()
+	w.waitsFor(operatorsWord)
+	w.coldStart(newer)
+	startNodes(w.nodes...)
+	w.seals(3)
 }
 
-// Every process that runs has just the disk that it has in the test above, and here roots must come.
+// Every process that runs has just the disk that it has in the test above, so roots come only on the operator's word.
 func TestAFullStopOutlastsTheOnlyKeeperThatWasUp(t *testing.T) {
 	t.Parallel()
 	w := onOneKeeperOfThree(t, 1)
 	w.startBesideAnEmptiedNode(w.copyDisks())
+	w.waitsFor(operatorsWord)
+	w.sealers[0].kill()
+	w.sealers[0].lost = []wire.Peer{w.nodes[0].id}
+	w.sealers[0].start()
 	w.seals(3)
+}
+
+func TestAFullStopOutlastsAnEmptiedKeeperOfThreeThatWereUp(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := agreeingOf(t, 3, 3, seed)
+		w.run(w.UpTo(interval))
+		killAll(w.sealers...)
+		w.startBesideAnEmptiedNode(w.copyDisks())
+		w.seals(3)
+	})
+}
+
+// Every process that runs has just the disk that it has in the test above.
+func TestDisksThatAreAsOldAsTheSilenceOfTwoKeepersSignNothingAgain(t *testing.T) {
+	t.Parallel()
+	w := agreeingOf(t, 3, 3, 1)
+	w.run(interval / 2)
+	old := w.copyDisks()
+	stopNodes(w.nodes[1:]...)
+	w.seals(3)
+	killAll(w.sealers...)
+	w.run(interval / 10)
+	w.startBesideAnEmptiedNode(old)
+	w.Sent, w.mayFork = nil, true
+	w.run(10 * interval)
+	known.Bug(t, "old-sealers-and-one-empty-node-fork", w.forked)
 }
 
 func TestRandomFalseGroupsGiveWayToTheNewerDisks(t *testing.T) {

@@ -14,7 +14,7 @@ the two, and those that have just vouched that no succession was missed, [must b
 
 **What is left, and why.** The retired sealer and those that missed its retirement may be a majority by themselves, as any two of three are. Cut off from all else, the victim hears one of three, under a key that its folder names.
 That is also all that it hears when the third is dead, the nodes that it knew are removed, and the second must found a group with it. The retired sealer has every secret that the honest one has in that case, so it can send the same bytes.
-Any rule that refuses the first case refuses the second, and no dead sealer can be replaced without roots. Waiting for the keepers was tried, and [stopped the roots after ordinary faults](returning-sealer-waits-for-removed-keepers.md).
+[Any rule that refuses the first case refuses the second](../look-alikes.md#a-retired-key-and-one-sealer-of-three), and no dead sealer can be replaced without roots. Waiting for the keepers was tried, and [stopped the roots after ordinary faults](returning-sealer-waits-for-removed-keepers.md).
 
 Answers also count for five seconds, in which a retired key is as good as a present one. A folder of format 4 [has none of these guards](retired-sealer-captures-first-folder.md).
 

@@ -10,7 +10,7 @@ Found by: the authors, by reading
 **What is fixed.** Those files are now synced as they are written, which is normally within a second of the notice. The newest notice is in the WAL.
 
 **What is left, and why.** A shard's opening depends on the commitments of all shards, which only the sealers gather. If no notice arrived, no member has it, and in the test no node even has the signed root.
-Showing a root only once every shard has confirmed its opening would prevent that, but one shard that is down would then stop all roots.
+Showing a root only once every shard has confirmed its opening would prevent that, but one shard that is down would then stop all roots. [The argument](../look-alikes.md#the-last-epoch-without-sealers) also has the price of the one way out.
 
 **Tests.** `TestWithoutSealersAFreshClientGetsTheMapAndThePast` failed after a power cut without the fix. `TestWithoutSealersTheLastEpochIsProvenThoughItsNoticesWereLost` is expected to fail.
 

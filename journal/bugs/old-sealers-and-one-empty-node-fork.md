@@ -12,16 +12,16 @@ The case is past [the stated limits](../../docs/threat-model.md#old-disks-and-co
 **Fix, in part.** A keeper that has no mark, or is named as lost, is known to have forgotten. A founder now waits while those and the silent keepers could together have kept an entry, unless none is silent.
 That helps wherever a keeper that the old log names still remembers. [The design](../keepers.md#keepers-that-are-known-to-have-forgotten) has the options.
 
-**What is open.** The emptied nodes may have been the only keepers of the later entries. That takes one of three keepers, or two of four or five. Nobody is then silent, and the sealers go on. On real processes,
-nodes 2 and 3 of three were down while 4 and 5 joined and became keepers. The sealers went back, node 1 was emptied, 4 and 5 stayed off, and six to eight epochs got second roots. The old log does not know of 4 and 5, so it cannot wait for them.
-If they are up first, their roots stop the founding, and if they come within an epoch, [the newer disks mend it](false-group-outranks-the-newer-disks.md).
+**A second rule.** The emptied nodes may have been the only keepers of the later entries. On real processes, nodes 2 and 3 of three were down while 4 and 5 joined and became keepers.
+The sealers went back, node 1 was emptied, 4 and 5 stayed off, and six to eight epochs got second roots. Now, beside an emptied keeper, some other node must have marked the last entry that the sealers know to be kept.
+Otherwise they wait until the operator names the emptied one with `--lost`, and so says that no sealer has a newer disk.
 
-No rule for founders can close this and keep the other promises. Take a second history, in which everything stops at the moment when the sealers' disks were copied, and node 1 is emptied. Every process that runs has the same disk in both.
-The second is the loss of one disk, after which roots must resume with no operator. `TestAFullStopOutlastsTheOnlyKeeperThatWasUp` requires that.
+**What is open.** The sealers' copies may be from the very epoch in which the other keepers fell silent. That [cannot be told from a power cut and one lost disk](../look-alikes.md#an-emptied-keeper-beside-old-sealers).
+The operator's word may also be false. If the missing nodes come within an epoch, [the newer disks mend it](false-group-outranks-the-newer-disks.md).
 
 | Attempt | Result |
 |---|---|
-| Wait whenever the emptied keepers alone could have kept an entry | Built. The fork is gone, and that test hangs |
+| Wait whenever the emptied keepers alone could have kept an entry | Built. The fork is gone, and any full stop of three nodes that loses one disk waits |
 | Never let one keeper of three keep an entry | Built. Roots stop with two nodes of three down |
 | Let only an exchange of keepers need two of three | Not built. Node 1 alone still keeps the seals, so the fork needs no exchange |
 
@@ -30,7 +30,8 @@ Only stopping the roots with two nodes of four down would prevent it. Likewise f
 so it trusts that it has marked whatever two nodes kept. All three are past the stated limits.
 
 **Test.** `TestNoLostOrEmptyNodeAnswersForOneThatWasAway`, on 4 to 9 nodes. Without the fix all 18 cases signed an epoch twice.
-`TestOldSealersSignNothingAgainBesideAnEmptiedKeeperOfThree` shows what is open, and is expected to fail.
+`TestOldSealersSignNothingAgainBesideAnEmptiedKeeperOfThree` forked without the second rule. `TestDisksThatAreAsOldAsTheSilenceOfTwoKeepersSignNothingAgain` shows what is open, and is expected to fail.
 
 **Cost.** Availability: with four or five keepers, a full stop waits for a dead node if another was emptied or is named as lost. `status` says so, and naming the dead one too ends the wait.
-Three tests had required such a start to go on, and now require the wait first. No format changed, and only a founding does more work.
+A full stop also waits if only emptied nodes kept the last entries, as when all nodes are emptied.
+Four tests had required such a start to go on, and now require the wait first. No format changed, and only a founding does more work.

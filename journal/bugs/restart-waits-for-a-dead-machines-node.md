@@ -14,7 +14,7 @@ Found by: reading the code; it is what is left of [the restart during a replacem
 3. C dies, B returns from the copy, and the cut heals.
 
 A has seen C fall silent, then B, and then B restart. B has the disk that a power cut at the end of step 1 would have left. So both have exactly what they have in the bug, and whatever goes on there goes on here,
-and signs the epochs of step 2 again. `TestAnOldMachineWaitsBesideADeadOneOfThree` plays that history.
+and signs the epochs of step 2 again. `TestAnOldMachineWaitsBesideADeadOneOfThree` plays that history, which is [within the limits](../look-alikes.md#a-restart-beside-a-dead-machine-of-three).
 
 | Attempt | Outcome |
 |---|---|

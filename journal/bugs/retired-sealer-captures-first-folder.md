@@ -22,7 +22,7 @@ The leader's power to overrule [ended honest processes](woken-leader-ends-other-
 fork the chain for a first folder, as for a client with the founding key.
 
 A folder of format 4 still takes one signature, and stays misled until it hears a present sealer. That holds in a finalized registry too, since the folder has yet to learn of that.
-Sealers of bcc03b26 send only one signature, so a true word and a retired sealer's have the same form, and asking for more would shut out every machine that returns before the upgrade is finalized.
+Sealers of bcc03b26 send only one signature, so a true word and a retired sealer's [have the same form](../look-alikes.md#a-retired-key-and-a-folder-of-format-4), and asking for more would shut out every machine that returns before the upgrade is finalized.
 Letting one signature change only the seats that successions name would still leave it every address, and each seat that was ever replaced. It ends when no program reads format 4.
 
 **Test.** `TestARetiredSealerGivesAFolderOfFormatFourNoSeats` is expected to fail. `TestAnyPresentSealerUndoesWhatARetiredOneToldAFirstFolder`, `TestSeatsThatCouldNotBeSavedAreSavedLater`.

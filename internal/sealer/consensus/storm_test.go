@@ -170,6 +170,17 @@ func (w *world) reasons() (all []string) {
 	return all
 }
 
+// answersForAnEmptiedNode reports whether the sealers ask for the operator's word on the first node, and then gives it.
+func (w *world) answersForAnEmptiedNode() bool {
+	if !slices.ContainsFunc(w.reasons(), func(reason string) bool { return strings.Contains(reason, "the operator's word") }) {
+		return false
+	}
+	w.lost = []wire.Peer{wire.Node(1)}
+	w.sealers()[0].Kill()
+	w.sealers()[0].Start()
+	return true
+}
+
 func TestNoStormForksTheLog(t *testing.T) {
 	for name, s := range storms {
 		for seed := range *seeds {
@@ -180,7 +191,7 @@ func TestNoStormForksTheLog(t *testing.T) {
 				for _, m := range w.sealers()[:s.sealers-s.deadSealers] {
 					m.Start()
 				}
-				resumed := w.applies(10, 10*time.Second)
+				resumed := w.applies(10, 10*time.Second) || w.answersForAnEmptiedNode() && w.applies(10, 10*time.Second)
 				if w.forked != nil {
 					t.Fatal(w.forked)
 				}

@@ -177,7 +177,7 @@ func (f *Founder) survey(now time.Duration) {
 	if now < f.notBefore {
 		return
 	}
-	if f.lacksRoot(base, committee) {
+	if f.lacksRoot(base, committee) || f.lacksWitness(committee, now) {
 		f.giveUp(now)
 		return
 	}
@@ -198,7 +198,7 @@ func (f *Founder) prepare(now time.Duration) {
 	switch {
 	case !f.mayFound(committee, promised, now):
 	case now-f.since < stragglerWait && slices.ContainsFunc(committee.All(), straggles):
-	case f.lacksRoot(base, committee):
+	case f.lacksRoot(base, committee) || f.lacksWitness(committee, now):
 		f.giveUp(now)
 	default:
 		f.phase, f.base.Index, f.base.Hash = Marking, base.Index, base.Hash
@@ -319,6 +319,30 @@ func (f *Founder) lacksRoot(base wire.LogMark, committee keeper.Committee) bool 
 		return false
 	}
 	f.awaited = "a sealer whose disk has the newest root that the nodes hold"
+	return true
+}
+
+// lacksWitness reports whether only emptied nodes can have kept the last entry that the sealers know to be kept. Those may have
+// kept any number more, so only the operator can say that the sealers' disks are not old, and does so by naming one as lost.
+func (f *Founder) lacksWitness(committee keeper.Committee, now time.Duration) bool {
+	var kept uint64
+	for _, p := range f.keepers.Sealers() {
+		s, _ := f.stance(p, now)
+		kept = max(kept, s.Kept.Index)
+	}
+	var emptied []wire.Peer
+	for _, p := range committee.All() {
+		if r := f.keepers.Record(p); r.Mark.Index >= kept || f.keepers.Excused(p, now) {
+			return false
+		} else if r.Surveyed && f.keepers.Emptied(p) {
+			emptied = append(emptied, p)
+		}
+	}
+	named := func(p wire.Peer) bool { return f.keepers.NamedLost(p, now) }
+	if f.first || f.log.Current() || len(emptied) == 0 || slices.ContainsFunc(emptied, named) {
+		return false
+	}
+	f.awaited = "the operator's word that no sealer has a newer disk, since the marks of " + wire.Names(emptied) + " are gone, and no other node kept the last entries"
 	return true
 }
 

@@ -261,7 +261,7 @@ func (t *Tracker) ToRecall(c keeper.Committee, kept keeper.Quorum, agrees func(R
 			switch r := t.Record(p); {
 			case !agrees(r) && !t.Excused(p, now):
 				lack.Among = append(lack.Among, p)
-			case !agrees(r) || t.forgot(r):
+			case !agrees(r) || t.Emptied(p):
 				lack.Forgetful = append(lack.Forgetful, p)
 			}
 		}
@@ -273,8 +273,9 @@ func (t *Tracker) ToRecall(c keeper.Committee, kept keeper.Quorum, agrees func(R
 	return Lack{}
 }
 
-// forgot reports whether a keeper has visibly lost its marks. Until a first start is over, a promise may be all that it ever had.
-func (t *Tracker) forgot(r Record) bool {
+// Emptied reports whether a keeper has visibly lost its marks. Until a first start is over, a promise may be all that it ever had.
+func (t *Tracker) Emptied(p wire.Peer) bool {
+	r := t.Record(p)
 	return !r.remembers && (!r.promised || !logfile.IsFirst(t.mark))
 }
 

@@ -1,0 +1,80 @@
+# Histories that the sealers cannot tell apart
+
+Five open bugs have one shape. A process must do one thing in a first history and another in a second, and has the same disk and the same messages in both. Its program is all that could choose,
+so it does the same in both. A fix can only move the failure from one history to the other. Each section gives the pair, the promises at stake, and the side that was taken.
+
+All assume that a silent machine may be dead or cut off, that a copy of a disk can be exact, and that no clock shows how long a process was off, as against how old its disk is.
+
+## An emptied keeper beside old sealers
+
+There are three nodes. At a moment T all have marked the log's last entry.
+
+| | Must go on | Must wait |
+|---|---|---|
+| At T | The power fails everywhere | The sealers' disks are copied, and nodes 2 and 3 stop |
+| Then | | Roots go on with node 1, as promise 3 requires. The sealers stop, and get the copies back |
+| At last | Node 1 is emptied, and all start | The same |
+
+Nodes 2 and 3 and the sealers have their disks of T in both, and node 1 has none. The first is the loss of one disk, after which [roots resume with no operator](../docs/faults.md).
+The second loses all four disks that had the later epochs, which is past [the limits](../docs/threat-model.md#old-disks-and-copies), and going on breaks promise 2.
+
+| Rule | Result |
+|---|---|
+| Wait whenever emptied keepers could have kept an entry | No fork. But 3 of the 8 usual storms in which one machine or node of three goes back never resumed |
+| Wait whenever no node has marked the sealers' last kept entry | An old disk on one node stops a start too: 10 of 400 such storms, and `TestWhatFewKeepersHaveMarkedOutlastsOneMachine` |
+| **The same, only if some keeper is empty** | 1 of those 400 waits for the operator. Only copies from the very moment T fork |
+
+Copies from before T lack the marks of nodes 2 and 3, and wait for the log. Copies from after the next kept entry show that node 1 kept it alone, and wait for the operator.
+An old disk in node 1, as old as the sealers', looks like a plain full stop at any moment. [The bug](bugs/old-sealers-and-one-empty-node-fork.md) has the tests.
+
+## A restart beside a dead machine of three
+
+| | Must go on | Must wait |
+|---|---|---|
+| 1 | C dies, and A and B seal | C is cut off, and A and B seal. B's disk is copied |
+| 2 | B loses power | The cut moves to A, and B and C seal |
+| 3 | B starts | C dies, B starts from the copy, and the cut heals |
+
+A has seen C and then B fall silent, and B has its disk of step 1. The second history is *within* the limits, since only one machine goes back, and step 2 is promised to any side with most machines.
+So these three cannot all hold: roots on a majority's side, one root for an epoch though one machine goes back, and this start without an operator. The manual promises the first two, and says that the third takes four nodes.
+Safety was chosen. [The bug](bugs/restart-waits-for-a-dead-machines-node.md) has the attempts.
+
+## A retired key and one sealer of three
+
+Sealer V starts, empty or with a log whose nodes are all gone. Its folder names R and S.
+
+| Must go on | Must wait |
+|---|---|
+| S is dead. R is honest, and needs V for any root | R was replaced while V was away. Whoever has R's disk cuts V off from all else |
+
+In the second, that disk has every secret that R has in the first, so it can run R's program and send V the same bytes. It also certifies nodes, so a node that V does not know adds nothing.
+The retirement is something that happened elsewhere, and no message can prove that something has *not* happened unless it comes from one who would know. Among four sealers or more, a majority has such a one beside V and R.
+
+The first history has only ordinary faults, and the manual promises roots with most sealers. The second needs a retired disk and control of the network, which [the threat model](../docs/threat-model.md#not-safe-from) lists.
+Waiting [was built, and stopped the roots](bugs/returning-sealer-waits-for-removed-keepers.md). So V [goes on](bugs/emptied-sealer-believes-a-retired-one.md).
+
+## A retired key and a folder of format 4
+
+The folder names three sealers, none of which answers where it says. One of them, R, sends it later seats under one signature.
+
+| Must believe | Must refuse |
+|---|---|
+| R leads, the seats have changed, and the sealers run bcc03b26 | R is retired, and lies |
+
+That release sends no second signature, only its leader visits a node that is down, and the liar can speak as that release does. The folder cannot know that the registry has been finalized since.
+Refusing breaks the promise of [upgrades one machine at a time](../docs/upgrades.md), for every upgraded process whenever a sealer moves or is replaced. So it [believes, until a present sealer corrects it](bugs/retired-sealer-captures-first-folder.md).
+This pair ends with the last program that reads format 4.
+
+## The last epoch without sealers
+
+This one is about what nodes have, and not what they believe. A shard's opening at epoch E depends on every shard's commitment, and only the sealers have all those. Let X be the first node that shows E.
+
+| Must show E | Must not |
+|---|---|
+| The three members of some shard are dead | They are cut off from the sealers and from X. The sealers then stop, and the cut heals |
+
+X and the sealers have heard the same in both. Promise 3 says that roots go on in the first. In the second, a client has seen E, and no node can prove that shard at E. The read is refused, as promise 4 allows, and the epoch before is still proven.
+It bears on the manual's word that reads continue while most sealers are down.
+
+Unlike the other pairs, this one has a way out: some nodes could store all commitments of each epoch before it is shown. At 8,192 shards that is up to 2.9 MB for each keeper in every epoch, on the path of every write, and the sealers' code for openings on nodes.
+It was not built for [a refusal that ends when a sealer is back](bugs/last-epochs-need-a-sealer.md).
