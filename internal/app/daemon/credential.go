@@ -3,7 +3,6 @@ package daemon
 import (
 	"bytes"
 	"context"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -20,6 +19,8 @@ import (
 const (
 	// watchInterval is how often the identity file is read for a new certificate.
 	watchInterval = 5 * time.Second
+	// renewalPause spaces the renewals of a process by whose clock every certificate is due.
+	renewalPause = time.Minute
 	// A process that is out of service asks why after watchInterval, and once most sealers
 	// have answered ever less often, up to maxStandingInterval.
 	maxStandingInterval = 5 * time.Minute
@@ -33,9 +34,6 @@ func (p *process) loadCredential(ctx context.Context) error {
 		return err
 	}
 	if p.credential, err = pki.NewCredential([]byte(p.Authority), loaded); err != nil {
-		if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
-			err = fmt.Errorf("%w; unless this machine's clock is wrong, run 'shardroot renew --authority FILE' on its folder", err)
-		}
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	if p.credential.Identity().Peer() != p.Self.ID || pki.Fingerprint(p.credential.Certificate()) != p.Self.Key {
@@ -69,12 +67,18 @@ func (p *process) stopForGood() {
 // watchCredential takes up a new identity file, and asks the sealers for one when
 // it is due or the process has moved.
 func (p *process) watchCredential(ctx context.Context, path string, loaded []byte) {
+	var renewedAt time.Time
 	for wait.For(ctx, watchInterval) {
 		folder, cert := p.gate.current(), p.credential.Certificate()
 		// Only clients such as curl look at the host in a certificate.
 		host, _, _ := net.SplitHostPort(folder.Self.Addr)
-		if time.Now().After(pki.RenewalDue(cert)) || cert.VerifyHostname(host) != nil {
-			if err := operator.Renew(ctx, folder, nil); err != nil {
+		if time.Now().After(pki.RenewalDue(cert)) && time.Since(renewedAt) > renewalPause || cert.VerifyHostname(host) != nil {
+			switch err := operator.Renew(ctx, folder, nil); {
+			case err == nil:
+				renewedAt = time.Now()
+			case errors.Is(err, operator.ErrExpired):
+				p.env.Fail(err)
+			default:
 				p.Log.Error("cannot renew the certificate", "expires", p.credential.Certificate().NotAfter, "err", err)
 			}
 		}

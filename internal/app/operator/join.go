@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/release"
@@ -69,6 +70,9 @@ func Join(ctx context.Context, invitation *Invitation, machineDir string, lost b
 	return applicant.Admit(welcome)
 }
 
+// ErrExpired means that a certificate is past its end, and that a sealer refuses it.
+var ErrExpired = errors.New("the certificate has expired, and only the authority can renew it: run 'shardroot renew --authority FILE' on its folder")
+
 // Renew gives a node or sealer a new certificate for its key, which a running
 // process picks up by itself. The sealers sign it, unless an authority is given.
 func Renew(ctx context.Context, p *registry.Process, authority *pki.Authority) error {
@@ -101,6 +105,13 @@ func askRenewal(ctx context.Context, p *registry.Process, identity []byte) ([]by
 	credential, err := pki.NewCredential([]byte(p.Authority), identity)
 	if err != nil {
 		return nil, fmt.Errorf("only the authority can renew this certificate: %w", err)
+	}
+	if time.Now().After(credential.Certificate().NotAfter) && slices.ContainsFunc(p.Settings.Sealers, func(sealer wire.PeerInfo) bool {
+		_, err := transport.Visit(ctx, sealer.Addr, byKey(credential)(sealer), &wire.StandingRequest{})
+		alert, isNet := errors.AsType[*net.OpError](err)
+		return isNet && alert.Op == "remote error" // as package tls calls a refusal by the other side
+	}) {
+		return nil, ErrExpired
 	}
 	renewal, err := visit[*wire.Renewal](ctx, p.Settings.Sealers, byKey(credential), &wire.RenewRequest{})
 	if err != nil {

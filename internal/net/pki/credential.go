@@ -60,6 +60,9 @@ func (c *Credential) Renew(keyPair []byte) error {
 	if id.serves() && Fingerprint(cert.Leaf) != Fingerprint(c.Certificate()) {
 		return fmt.Errorf("pki: the new certificate has another key than the one by which %v is known", id)
 	}
+	if end := cert.Leaf.NotAfter; end.Before(time.Now()) && end.Before(c.Certificate().NotAfter) {
+		return fmt.Errorf("pki: the new certificate expired on %s", end.Format(time.DateOnly))
+	}
 	c.current.Store(cert)
 	return nil
 }
@@ -73,7 +76,11 @@ func (c *Credential) parse(keyPair []byte) (*tls.Certificate, Identity, error) {
 	if err != nil {
 		return nil, Identity{}, fmt.Errorf("pki: %w", err)
 	}
-	id, err := c.verify(chain, x509.ExtKeyUsageClientAuth, time.Now())
+	now := time.Now()
+	if id, err := IdentityOf(chain[0]); err == nil && id.serves() {
+		now = time.Time{} // A process's clock may be wrong, so its peers say whether it has expired.
+	}
+	id, err := c.verify(chain, x509.ExtKeyUsageClientAuth, now)
 	return &cert, id, err
 }
 

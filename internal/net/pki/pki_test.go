@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -200,4 +201,34 @@ func TestAServersClockEndsCertificatesAndDelaysNone(t *testing.T) {
 			t.Errorf("at %v: got %v", now, err)
 		}
 	}
+}
+
+func TestAProcessWhoseClockIsYearsAheadTakesUpItsCertificates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authority, id := pkitest.NewAuthority(t), pki.PeerIdentity(wire.Node(1))
+		pair := authority.KeyPair(t, id)
+		key, err := pki.ParseKey(pair.Key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		lasting := func(lifetime time.Duration) []byte {
+			cert, err := authority.Certify(id, key.Public(), lifetime)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return pki.KeyPair{Certificate: cert, Key: pair.Key}.PEM()
+		}
+		first, second := lasting(time.Hour), lasting(pki.DefaultLifetime)
+		time.Sleep(100 * 365 * 24 * time.Hour)
+		credential, err := pki.NewCredential(authority.Certificate(), first)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := credential.Renew(second); err != nil {
+			t.Error(err)
+		}
+		if credential.Renew(first) == nil {
+			t.Error("it went back to a certificate that ends sooner, and has ended by its clock")
+		}
+	})
 }

@@ -343,9 +343,19 @@ func TestCertificatesRenewUnderLoad(t *testing.T) {
 	// A machine that was off for too long needs the authority.
 	late := c.Nodes[1]
 	late.Kill()
-	c.shortenCertificate(t, late, -time.Hour)
-	Run(t, "", late.Command[1:]...).want(t, 1, "expired")
-	Run(t, "", "renew", machine).want(t, 1, "only the authority")
+	for _, lifetime := range []time.Duration{-time.Hour, time.Second} {
+		c.shortenCertificate(t, late, lifetime)
+		end := time.Now().Add(lifetime)
+		Eventually(t, func() error {
+			root, err := c.Client.Root(t.Context())
+			if err == nil && !root.Time.After(end) {
+				err = fmt.Errorf("the latest root is of %v", root.Time)
+			}
+			return err
+		})
+		Run(t, "", late.Command[1:]...).want(t, 1, "expired")
+		Run(t, "", "renew", machine).want(t, 1, "only the authority")
+	}
 	Run(t, "", "renew", machine, "--authority", filepath.Join(c.Dir, registry.AuthorityFile)).want(t, 0, "node-2")
 	c.Restart(t, late)
 }
