@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -229,6 +230,9 @@ func (n *fakeNode) read(path string, q *httpwire.Query, body []byte) (codec.Walk
 	if n.faults.history != nil {
 		h = n.faults.history
 	}
+	if strings.HasPrefix(path, "/tile/") {
+		return n.history.tile(path), nil
+	}
 	switch path {
 	case httpwire.PathMap:
 		m := &httpwire.Map{Map: n.shards}
@@ -236,6 +240,8 @@ func (n *fakeNode) read(path string, q *httpwire.Query, body []byte) (codec.Walk
 			n.faults.lieOfMap(&m.Map)
 		}
 		return m, nil
+	case httpwire.PathSteps:
+		return rawReply(nil), nil
 	case httpwire.PathConsistency:
 		return &httpwire.Consistency{Proof: h.consistency(q.OldSize, q.NewSize)}, nil
 	}

@@ -6,15 +6,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/verify"
 )
+
+func rightTime(epoch uint64) time.Time { return time.Unix(18e8+2*int64(epoch), 0) }
 
 // misdating returns roots that are 2 s apart, of which those from first to last are out by an offset.
 func misdating(first, last uint64, offset time.Duration) func(uint64) (*verify.SignedRoot, error) {
 	return func(epoch uint64) (*verify.SignedRoot, error) {
 		root := new(verify.SignedRoot)
-		if root.Epoch, root.Time = epoch, time.Unix(1e9+2*int64(epoch), 0); first <= epoch && epoch <= last {
+		if root.Epoch, root.Time = epoch, rightTime(epoch); first <= epoch && epoch <= last {
 			root.Time = root.Time.Add(offset)
 		}
 		return root, nil
@@ -22,22 +23,24 @@ func misdating(first, last uint64, offset time.Duration) func(uint64) (*verify.S
 }
 
 // searchBesideWrongClocks looks for each rightly dated root of 70, when those from first to last are out by an offset.
-// It may be refused only if a misdated root has the same time. told says whether some node names the step back.
-func searchBesideWrongClocks(first, last uint64, offset time.Duration, told bool) error {
+// It may be refused only if those clocks have passed its time too, between dates that right ones could have given.
+func searchBesideWrongClocks(first, last uint64, offset time.Duration) error {
 	misdated := func(epoch uint64) bool { return first <= epoch && epoch <= last }
 	fetch := misdating(first, last, offset)
-	var steps [][]uint64
-	if lie := []uint64{7, 1 << 40}; told && offset > 0 {
-		steps = [][]uint64{lie, {last + 1}}
-	} else if told {
-		steps = [][]uint64{{first}, lie}
+	var steps []uint64
+	from, to := rightTime(first-1), rightTime(last).Add(offset)
+	if offset > 0 {
+		steps = []uint64{last + 1}
+	} else if from, to = rightTime(first).Add(offset), rightTime(last+1); offset < 0 && first > 1 {
+		steps = []uint64{first}
 	}
 	for newest := last + 1; newest <= 70; newest++ {
 		latest, _ := fetch(newest)
+		possible := offset != 0 && from.After(beforeAnyRegistry) && !rightTime(first).Add(offset).After(latest.Time)
 		for epoch := uint64(1); epoch < newest; epoch++ {
-			want, _ := fetch(epoch)
-			got, err := searchRoots(want.Time.Add(time.Second), latest, steps, fetch)
-			if misdated(epoch) || misdated(epoch+1) || misdated(epoch-uint64(offset/(2*time.Second))) && errors.Is(err, ErrAmbiguousTime) {
+			at := rightTime(epoch).Add(time.Second)
+			got, err := searchRoots(at, latest.Time, latest, steps, fetch)
+			if misdated(epoch) || misdated(epoch+1) || possible && at.After(from) && at.Before(to) && errors.Is(err, ErrAmbiguousTime) {
 				continue
 			} else if err != nil || got.Epoch != epoch {
 				return errors.Join(fmt.Errorf("epoch %d of %d was not found, when %d to %d are %v out", epoch, newest, first, last, offset), err)
@@ -47,10 +50,10 @@ func searchBesideWrongClocks(first, last uint64, offset time.Duration, told bool
 	return nil
 }
 
-func eachWrongClock(t *testing.T, told bool, offsets ...time.Duration) {
+func eachWrongClock(t *testing.T, offsets ...time.Duration) {
 	for _, offset := range offsets {
 		for _, wrong := range [][2]uint64{{1, 4}, {15, 15}, {15, 17}, {20, 45}} {
-			if err := searchBesideWrongClocks(wrong[0], wrong[1], offset, told); err != nil {
+			if err := searchBesideWrongClocks(wrong[0], wrong[1], offset); err != nil {
 				t.Error(err)
 			}
 		}
@@ -58,23 +61,32 @@ func eachWrongClock(t *testing.T, told bool, offsets ...time.Duration) {
 }
 
 func TestATimeIsFoundBesideMisdatedRoots(t *testing.T) {
-	eachWrongClock(t, false, 0, time.Hour, -time.Hour)
-	eachWrongClock(t, true, 0, time.Hour, -time.Hour)
+	eachWrongClock(t, 0, time.Hour, -27*365*24*time.Hour)
 }
 
 func TestATimeThatTwoRootsHaveNeverLeadsToTheMisdatedOne(t *testing.T) {
-	eachWrongClock(t, true, 6*time.Second, -6*time.Second, 20*time.Second, -20*time.Second, time.Minute, -time.Minute)
+	eachWrongClock(t, 6*time.Second, -6*time.Second, 20*time.Second, -20*time.Second, time.Minute, -time.Minute, -time.Hour)
 }
 
-func TestAStepBackIsSeenThoughNoNodeNamesIt(t *testing.T) {
-	known.Bug(t, "at-misses-the-root-after-clocks-step-back", searchBesideWrongClocks(20, 45, time.Minute, false))
+// Sealing stops for two minutes after epoch 19, and from epoch 25 on the clocks are a minute behind.
+func TestATimeInAnOutageThatTheClocksWereSetBackOverIsRefused(t *testing.T) {
+	fetch := func(epoch uint64) (*verify.SignedRoot, error) {
+		if epoch < 25 {
+			return misdating(20, 24, 2*time.Minute)(epoch)
+		}
+		return misdating(25, 70, time.Minute)(epoch)
+	}
+	latest, _ := fetch(70)
+	if got, err := searchRoots(rightTime(60), latest.Time.Add(time.Minute), latest, []uint64{25}, fetch); !errors.Is(err, ErrAmbiguousTime) {
+		t.Errorf("got %v and the error %v", got, err)
+	}
 }
 
 func TestATimeAtWhichTheClocksWereWrongIsRefused(t *testing.T) {
 	for offset, step := range map[time.Duration]uint64{time.Hour: 46, -time.Hour: 20} {
 		fetch := misdating(20, 45, offset)
 		latest, _ := fetch(70)
-		if got, err := searchRoots(time.Unix(1e9+2*30, 0), latest, [][]uint64{{step}}, fetch); !errors.Is(err, ErrAmbiguousTime) {
+		if got, err := searchRoots(rightTime(30), latest.Time, latest, []uint64{step}, fetch); !errors.Is(err, ErrAmbiguousTime) {
 			t.Errorf("with clocks %v out: got %v and the error %v", offset, got, err)
 		}
 	}

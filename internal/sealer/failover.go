@@ -72,6 +72,13 @@ func (s *Sealer) watchSealers() {
 	s.hurry()
 }
 
+func (s *Sealer) heardSealers() []wire.Peer {
+	return slices.DeleteFunc(slices.Clone(s.others), func(p wire.Peer) bool {
+		at, heard := s.heardAt[p]
+		return !heard || s.env.Now()-at > sealerSilence
+	})
+}
+
 // toTell returns the nodes of a silent sealer that stand by here, or if there are none those that are at home here.
 func (s *Sealer) toTell(silent wire.Peer) (nodes []wire.Peer) {
 	for node, home := range s.standbys {

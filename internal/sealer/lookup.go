@@ -27,6 +27,7 @@ type public struct {
 	informed bool
 	silent   []wire.Peer // sealers that say nothing or lag, if informed
 
+	heard         []wire.Peer // the other sealers that are not silent
 	silentKeepers []wire.Peer
 	clockError    time.Duration
 }
@@ -50,7 +51,7 @@ func (s *Sealer) publish() {
 	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.log.Leader(), clockError: s.clock.Skew()}
 	s.health.NotePins(p.state)
 	s.watchProgress()
-	p.silentKeepers = s.silentKeepers()
+	p.heard, p.silentKeepers = s.heardSealers(), s.silentKeepers()
 	p.applied, p.lack, p.stock = s.log.Applied(), s.lack(), s.stock
 	if p.informed = s.term != 0 && s.env.Now()-s.ledSince > s.interval(); p.informed {
 		p.silent = s.idleSealers()
@@ -168,7 +169,7 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.M
 	case *wire.TileRequest:
 		return s.answerTile(p, r)
 	case *wire.StepsBackRequest:
-		return s.answerStepsBack(p)
+		return s.answerStepsBack(p, r)
 	case *wire.ScarceRequest:
 		return s.answerScarce(p, from, r)
 	case *wire.MapRequest:

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/verify"
 )
 
 func TestEverySealerTellsWhereTheTimesSteppedBack(t *testing.T) {
@@ -13,9 +15,18 @@ func TestEverySealerTellsWhereTheTimesSteppedBack(t *testing.T) {
 	var want []uint64
 	check := func(p *process) {
 		t.Helper()
-		got, err := wire.As[*wire.StepsBack](p.Answer(wire.Sealer(1), &wire.StepsBackRequest{}))
-		if err != nil || !slices.Equal(got.Epochs, want) {
-			t.Errorf("%v tells %v, %v; want %v", p.ID, got, err, want)
+		got := askInAJob[*wire.StepsBack](p, &wire.StepsBackRequest{})
+		if !slices.Equal(got.Epochs, want) {
+			t.Fatalf("%v tells %v, want %v", p.ID, got.Epochs, want)
+		}
+		var signatures []verify.Signature
+		for _, signature := range got.Signatures {
+			signatures = append(signatures, verify.Signature(signature))
+		}
+		key, _ := verify.ParseRegistryKey(p.State().RegistryKey)
+		steps := rootlog.StepsBack{Through: got.Through, Epochs: got.Epochs}
+		if !steps.Signed(key, signatures) || steps.Signed(key, []verify.Signature{signatures[0], signatures[0]}) {
+			t.Errorf("%v gives too few signatures, or one is enough", p.ID)
 		}
 	}
 	for range 2 {
@@ -25,6 +36,7 @@ func TestEverySealerTellsWhereTheTimesSteppedBack(t *testing.T) {
 		before := w.newestDate
 		w.await("a step back", 5*interval, func() bool { return w.newestDate.Before(before) })
 		want = append(want, w.newest)
+		w.seals(1)
 		w.run(interval / 10)
 		check(w.leader())
 		w.seals(3)
@@ -36,4 +48,7 @@ func TestEverySealerTellsWhereTheTimesSteppedBack(t *testing.T) {
 	for _, p := range w.sealers {
 		check(p)
 	}
+	w.followers()[0].kill()
+	w.seals(2)
+	check(w.leader())
 }

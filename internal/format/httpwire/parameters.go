@@ -37,6 +37,7 @@ var (
 		PathPages:       withHead("shard", "start", "keys_only"),
 		PathStatus:      reading("detail"),
 		PathSteps:       reading(),
+		PathTiles:       reading(),
 		PathStats:       with(),
 		PathWrites:      with("wait_ms"),
 		PathAppeals:     with("wait_ms"),
@@ -54,6 +55,8 @@ func CheckParameters(method, path, raw string) error {
 	taken := pathParameters[path]
 	if path == PathKey && (method == http.MethodPut || method == http.MethodDelete) {
 		taken = writeParameters
+	} else if strings.HasPrefix(path, PathTiles) {
+		taken = pathParameters[PathTiles]
 	}
 	var given uint64
 	for pair := range strings.SplitSeq(raw, "&") {

@@ -5,13 +5,24 @@ import "github.com/shardroot/shardroot/internal/format/codec"
 func init() { register(155, &StepsBackRequest{}, &StepsBack{}) }
 
 // A StepsBackRequest asks a sealer for StepsBack. It is of format 5.
-type StepsBackRequest struct{}
+type StepsBackRequest struct {
+	// Through, unless zero, asks for the list up to that epoch, with only the sealer's own signature.
+	Through uint64
+}
 
 // Walk implements codec.Walker.
-func (*StepsBackRequest) Walk(*codec.C) {}
+func (m *StepsBackRequest) Walk(c *codec.C) { codec.Uint(c, &m.Through) }
 
-// StepsBack lists the epochs that are dated before the one before them, ascending.
-type StepsBack struct{ Epochs []uint64 }
+// StepsBack is a rootlog.StepsBack with its signatures.
+type StepsBack struct {
+	Through    uint64
+	Epochs     []uint64
+	Signatures []Signature
+}
 
 // Walk implements codec.Walker.
-func (m *StepsBack) Walk(c *codec.C) { codec.Each(c, &m.Epochs, codec.Uint[uint64]) }
+func (m *StepsBack) Walk(c *codec.C) {
+	codec.Uint(c, &m.Through)
+	codec.Each(c, &m.Epochs, codec.Uint[uint64])
+	codec.List(c, &m.Signatures)
+}

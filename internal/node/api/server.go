@@ -127,7 +127,7 @@ func New(cfg Config) *Server {
 		httpwire.PathStream:  {get: s.writeStream},
 		httpwire.PathSteps:   {get: inTurn(s.stepsBack), line: line.New(routeTurns), jsonOnly: true},
 		pathCheckpoint:       {get: s.checkpoint},
-		pathTiles:            {get: inTurn(s.tile), line: line.New(routeTurns)},
+		httpwire.PathTiles:   {get: inTurn(s.tile), line: line.New(routeTurns)},
 		httpwire.PathReady:   {get: s.ready},
 	})
 	return s
@@ -168,8 +168,8 @@ func (s *Server) addRoutes(more map[string]*route) {
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	route := s.routes[r.URL.Path]
-	if route == nil && strings.HasPrefix(r.URL.Path, pathTiles) {
-		route = s.routes[pathTiles]
+	if route == nil && strings.HasPrefix(r.URL.Path, httpwire.PathTiles) {
+		route = s.routes[httpwire.PathTiles]
 	} else if route == nil {
 		s.serveOther(w, r)
 		return

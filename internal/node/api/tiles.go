@@ -11,10 +11,7 @@ import (
 
 // This file serves the root log as c2sp.org/tlog-tiles says.
 
-const (
-	pathCheckpoint = "/checkpoint"
-	pathTiles      = "/tile/" // and all below it
-)
+const pathCheckpoint = "/checkpoint"
 
 var typeText = []string{"text/plain; charset=utf-8"}
 
@@ -40,9 +37,13 @@ func (s *Server) tile(x *exchange) error {
 }
 
 func (s *Server) stepsBack(x *exchange) error {
-	epochs, err := s.cfg.Reads.StepsBack()
+	steps, err := s.cfg.Reads.StepsBack()
 	if err != nil {
 		return err
 	}
-	return x.sendJSON(http.StatusOK, httpwire.StepsBack{Epochs: append([]uint64{}, epochs...)})
+	reply := httpwire.StepsBack{Through: steps.Through, Epochs: append([]uint64{}, steps.Epochs...), Signatures: map[uint8][]byte{}}
+	for _, signature := range steps.Signatures {
+		reply.Signatures[signature.Sealer] = signature.Bytes[:]
+	}
+	return x.sendJSON(http.StatusOK, reply)
 }

@@ -28,16 +28,12 @@ func (s *Service) Checkpoint() ([]byte, error) {
 	return rootlog.Note(key, signed), nil
 }
 
-// StepsBack returns the epochs at which a sealer says that the roots' times have stepped back.
-func (s *Service) StepsBack() ([]uint64, error) {
+// StepsBack returns the epochs at which the sealers say that the roots' times have stepped back.
+func (s *Service) StepsBack() (*wire.StepsBack, error) {
 	if release.InUse() < release.Five {
 		return nil, httpwire.Errorf(httpwire.NotFound, "the sealers tell that once the upgrade is finalized")
 	}
-	reply, err := ask[*wire.StepsBack](s, &wire.StepsBackRequest{})
-	if err != nil {
-		return nil, err
-	}
-	return reply.Epochs, nil
+	return ask[*wire.StepsBack](s, &wire.StepsBackRequest{})
 }
 
 // Tile returns a tile of the root log, from the disk or else from a sealer. Either is checked against a signed root.

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/daemon"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
 )
@@ -54,4 +55,22 @@ func TestANodeTellsWhereTheRootsTimesSteppedBack(t *testing.T) {
 		}
 		return err
 	})
+	config, err := client.LoadConfig(c.ConfigPath())
+	Check(t, err)
+	config.Front = c.Nodes[0].URL
+	fronted, err := client.New(config, client.Options{})
+	Check(t, err)
+	defer fronted.Close()
+	for _, reader := range []*client.Client{c.Client, fronted} {
+		Eventually(t, func() error {
+			want, err := reader.Root(t.Context())
+			if err != nil {
+				return err
+			}
+			if got, err := reader.RootAt(t.Context(), want.Time); err != nil || got.Epoch != want.Epoch {
+				return fmt.Errorf("got %v and %w, want epoch %d", got, err, want.Epoch)
+			}
+			return nil
+		})
+	}
 }
