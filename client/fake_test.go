@@ -231,7 +231,7 @@ func (n *fakeNode) read(path string, q *httpwire.Query, body []byte) (codec.Walk
 		h = n.faults.history
 	}
 	if strings.HasPrefix(path, "/tile/") {
-		return n.history.tile(path), nil
+		return n.tile(path), nil
 	}
 	switch path {
 	case httpwire.PathMap:
