@@ -3,11 +3,10 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (21)
+## Bugs: open (20)
 
 ### Wrong answer
 
-- [After misdated roots, `--at` can choose the wrong root for a time when the clocks were right](bugs/at-misses-the-root-after-clocks-step-back.md)
 - [In a small registry, old disks on all sealers and one emptied node can give an epoch two roots](bugs/old-sealers-and-one-empty-node-fork.md)
 
 ### Security
@@ -53,7 +52,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (571)
+## Bugs: fixed (572)
 
 ### Lost data
 
@@ -167,6 +166,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ### Wrong answer
 
 - [A Go answer changed when its caller reused the key's buffer](bugs/answer-keeps-callers-key.md)
+- [After misdated roots, `--at` can choose the wrong root for a time when the clocks were right](bugs/at-misses-the-root-after-clocks-step-back.md)
 - [Sealers that came back quickly from old disks showed a second root for the last epoch](bugs/bare-epoch-answers-the-roll-call.md)
 - [In a site that was cut off, a bulk delete succeeded and deleted nothing](bugs/bulk-delete-misses-acknowledged-records.md)
 - [A cached page could be used for a key outside it, which gave a proof that does not verify](bugs/cached-page-proves-a-key-outside-it.md)
@@ -711,6 +711,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Closing batches as late as the cores allow](late-batches.md)
 - [Each role at its least budget, with 8,192 shards](least-budgets.md)
 - [Reading the code against its libraries](library-review.md)
+- [Histories that the sealers cannot tell apart](look-alikes.md)
 - [Many keys against one root, and the newest N](many-keys.md)
 - [Membership](membership.md)
 - [Holding a node to its memory budget](memory.md)
