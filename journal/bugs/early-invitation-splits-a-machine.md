@@ -24,3 +24,4 @@ That word never moves a host that has a domain, and never makes one. It travels 
 
 **What is open.** Two names that each have a folder, as two lines for `init` do. `TestTwoNamesOfAMachineShareADomain` is expected to fail.
 Neither other sign was tried, since both mislead: containers and trials share a kernel's id, and machines behind one gateway share an address, while one with two interfaces has two.
+A process could prove that a peer is beside it, by finding that one's key behind its own loopback address. But both run only after `init` has placed the shards, and the ledger cannot change the domain of a node that holds any. That was not built.

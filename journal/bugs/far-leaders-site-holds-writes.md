@@ -19,4 +19,12 @@ That costs nothing unless the word was false. These are the slowest writes at 22
 
 At 1750 ms the old leader's last seal is still in the log. It is applied 1.95 s after the cut, and voids the first grants, which name the cut before it. The next are applied after 2.8 s.
 
-**What would end it.** Keepers that mark an entry while Raft commits it would save two of those. That changes R14, and would need its model first.
+Saving those grants would not end it. A sweep in steps of 125 ms gave 4.7 to 6.1 s, and the worst was at 1500 ms, where the first grants count:
+
+| After the cut, in seconds | 1.47 | 2.15 | 2.44 | 2.83 | 3.28 | 3.50 |
+|---|---|---|---|---|---|---|
+| Done | Elected | Grants applied | First batches attested | Seal proposed | Applied | Notified |
+
+That write was 2.5 s old at the cut, so all this must take 2.5 s. Only 0.4 s of it is plain waiting, behind the new leader's regular seal and the pause between seals.
+
+**What would end it.** Three more round trips must go too. Keepers that mark an entry while Raft commits it would save two. That changes R14, and would need its model first.

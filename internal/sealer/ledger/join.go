@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/internal/sealer/placement"
@@ -140,7 +141,12 @@ func (l *Ledger) locate(place wire.PeerInfo, unixMilli int64) (wire.PeerInfo, er
 			expected = append(expected, placement.LocationOf(i.Place))
 		}
 	}
-	at, err := placement.LocateJoiner(placement.LocationOf(place), l.locations(leftOut), expected)
+	asked := placement.LocationOf(place)
+	settled := l.locationsOf(func(p wire.PeerInfo) bool {
+		// An archive elsewhere that has no site does not excuse a node from naming one.
+		return p.ID != leftOut && (!p.ID.IsArchive() || p.Site != "" || placement.SameHost(placement.LocationOf(p).Host, asked.Host))
+	})
+	at, err := placement.LocateJoiner(asked, settled, expected)
 	place.Domain, place.Site = at.Domain, at.Site
 	return place, err
 }
@@ -166,6 +172,13 @@ func (s *State) locationsOf(chosen func(wire.PeerInfo) bool) (all []placement.Lo
 	for _, p := range s.Sealers {
 		if chosen(p) {
 			all = append(all, placement.LocationOf(p))
+		}
+	}
+	// Format 4 leaves archives out, so one may be in another domain than the nodes on its host, which then decide.
+	for _, a := range s.Archives {
+		at := placement.LocationOf(a.PeerInfo)
+		if s.Format >= release.Five && chosen(a.PeerInfo) && !slices.ContainsFunc(all, func(o placement.Location) bool { return placement.SameHost(o.Host, at.Host) }) {
+			all = append(all, at)
 		}
 	}
 	return all

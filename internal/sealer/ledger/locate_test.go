@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/testing/known"
 )
@@ -136,6 +137,50 @@ func TestAJoinerTakesTheDomainOfItsNeighboursInAFolder(t *testing.T) {
 		if got := l.Nodes[len(l.Nodes)-1].Domain; got != step.want {
 			t.Errorf("after %s, the last node is in %q, want %q", step.place.Addr, got, step.want)
 		}
+	}
+}
+
+func TestAnArchiveHoldsItsMachineToADomain(t *testing.T) {
+	l := started(t)
+	l.Format = release.Five
+	for i, step := range []struct {
+		place         wire.PeerInfo
+		beside        byte
+		want, refusal string
+	}{
+		{place: wire.PeerInfo{ID: wire.NewArchive, Addr: "new:1", Domain: "rack", Site: "east"}},
+		{place: wire.PeerInfo{Addr: "new:2", Domain: "other"}, refusal: "cannot also be in"},
+		{place: wire.PeerInfo{Addr: "new.example:3"}, beside: 1, want: "rack east"},
+		{place: wire.PeerInfo{Addr: "new:4"}, want: "rack east"},
+		{place: wire.PeerInfo{ID: wire.NewArchive, Addr: "cold:1"}},
+	} {
+		if amend(t, l, invite(byte(i+1), step.place), step.refusal); step.refusal != "" {
+			continue
+		}
+		join := joinWith(byte(i + 1))
+		join.Join.Beside = []wire.Hash{joinWith(step.beside).Join.Key}
+		amend(t, l, join, "")
+		if n := l.Nodes[len(l.Nodes)-1]; step.want != "" && n.Domain+" "+n.Site != step.want {
+			t.Errorf("%s is in %q and %q, want %s", n.Addr, n.Domain, n.Site, step.want)
+		}
+	}
+	moved := l.Nodes[len(l.Nodes)-1].PeerInfo
+	moved.Addr = "cold:2"
+	amend(t, l, wire.Amendment{Nodes: []wire.PeerInfo{moved}}, `failure domain "cold"`)
+}
+
+func TestAnArchiveThatWasMisplacedInFormatFourMisplacesNoNode(t *testing.T) {
+	l := started(t)
+	l.Format = release.Five - 1
+	for i, place := range []wire.PeerInfo{{ID: wire.NewArchive, Addr: "new:1"}, {Addr: "new:2", Domain: "rack"}, {Addr: "new:3"}} {
+		if i == 2 {
+			l.Format = release.Five
+		}
+		amend(t, l, invite(byte(i+1), place), "")
+		amend(t, l, joinWith(byte(i+1)), "")
+	}
+	if got := l.Nodes[len(l.Nodes)-1].Domain; got != "rack" {
+		t.Errorf("the second node is in %q, want rack", got)
 	}
 }
 
