@@ -52,7 +52,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (572)
+## Bugs: fixed (573)
 
 ### Lost data
 
@@ -487,6 +487,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With the sealers down, nothing could be read if no node happened to have cached the shard map](bugs/no-reads-without-a-cached-map.md)
 - [With every sealer down, a node that had restarted could not prove epochs from before its restart](bugs/no-reads-without-the-map.md)
 - [Close to --max-shards, a shard at three times --split-writes did not split, though a number was spare](bugs/no-split-near-max-shards.md)
+- [A node that joined beside an archive did not get its failure domain](bugs/node-beside-an-archive-loses-its-rack.md)
 - [A node passed on what a sealer sent without checking it](bugs/node-passes-on-a-sealers-lie.md)
 - [After a running sealer was replaced, a node went on reporting to it, and writes took up to 9 s](bugs/node-reports-to-retired-sealer.md)
 - [With four of five sealers paused, nodes refused half of the requests that one sealer can answer](bugs/nodes-keep-asking-silent-sealers.md)
