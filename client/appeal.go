@@ -36,7 +36,7 @@ const (
 func (r Reason) isObjection() bool { return r == Forbidden || r == BadInput }
 
 // disputes reports whether objections are retried as other refusals are. That spares the writes that cannot be appealed
-// meanwhile. It also gives a primary its time before the next appeal, without which backups hold nothing against it.
+// meanwhile. It also gives a primary its turn before the next appeal, for which backups would otherwise wait.
 func (w *writer) disputes() bool { return int64(remote.Now()) < w.disputeUntil.Load() }
 
 // startAppeal takes over a write whose last attempt has failed, or the last part of such a

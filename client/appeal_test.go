@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 func (n *fakeNode) serveAppeal(w http.ResponseWriter, body []byte) {
@@ -107,7 +109,6 @@ func byKey(results map[string][]wire.Result) faults {
 	return f
 }
 
-// Backups hold an appeal against a primary only if the client has first given that its time.
 func TestObjectionsAreFinalOnlyWhileBackupsUpholdThem(t *testing.T) {
 	for _, reason := range []wire.Reason{wire.Forbidden, wire.BadInput} {
 		for want, answer := range map[client.Outcome]wire.Result{client.Refused: refusal(reason), client.Sealed: {Outcome: wire.Sealed, Epoch: 1}} {
@@ -143,5 +144,24 @@ func TestNoObjectionIsFinalWhileOneIsBeingAppealed(t *testing.T) {
 	f.setAll(censor)
 	if must(c.Put(t.Context(), []byte("a"), nil)); other().Outcome != client.Sealed {
 		t.Errorf("got %+v, want it sealed", other())
+	}
+}
+
+// The epoch that the primary names is signed, and has no such key.
+func TestAWriteThatAPrimaryFalselyCallsDecidedIsAppealed(t *testing.T) {
+	t.Parallel()
+	for _, lie := range []wire.Result{{Outcome: wire.Sealed, Epoch: 1}, {Outcome: wire.Refused, Reason: wire.ConditionFailed, Epoch: 1}} {
+		f, censor := newFake(t, fruit), byKey(map[string][]wire.Result{"a": {lie}})
+		var appealed atomic.Bool
+		censor.appeal = func(wire.Write) wire.Result {
+			appealed.Store(true)
+			return refusal(wire.NoQuorum)
+		}
+		f.setAll(censor)
+		var shown error
+		if got := must(f.client(client.Options{}).Write(t.Context(), client.Write{Key: []byte("a"), IfAbsent: true})); !appealed.Load() {
+			shown = fmt.Errorf("no backup heard of a write that ended as %+v", got[0])
+		}
+		known.Bug(t, "primary-censors-for-ever", shown)
 	}
 }

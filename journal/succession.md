@@ -53,7 +53,21 @@ The first build moved 78 shards when all nodes stuttered together, because those
 Backups see the same whether the primary dropped a write, or the publisher never sent it. So either a censor stays, or a publisher can move a shard. We chose the second, and bounded it: one shard, after a minute of appeals, to a healthy member that is not banned, within the budget.
 Sending all of a client's writes through the backups would move nothing, but needs flow control there, under which the primary could again say that it is overloaded. It was not built.
 
-At first every appeal counted. The simulation's impatient clients then unseated an honest primary in 76 s. So an early appeal does not count while its publisher's other writes are sealed, which [leaves one way open](bugs/primary-censors-for-ever.md).
+## Which appeals count
+
+At first every appeal counted, and the simulation's impatient clients unseated an honest primary in 76 s. Three excuses followed, one for each false ban: the publisher's other writes were sealed, the key took other transactions, or the part had been offered.
+The first two were about other work, so a censor could supply them. Now the question is about the appeal itself: **had the primary the time and the room to put it in a batch unasked?**
+
+| Tried | Result in the simulation |
+|---|---|
+| Drop the first two excuses | Impatient clients unseated the primary in `TestNodesLeaveAHomeThatTheLeaderCannotHear` |
+| An early appeal waits until its id is two epochs old | The same, since those clients' first attempts often go astray. Several waiting appeals also passed the publisher's rate by one write |
+| It waits two epochs from its arrival, one appeal of a shard at a time, and stands only for the time that its write waited | Chosen. Those tests and all nine censors' pass with each of six seeds |
+
+Asking whether the primary has sealed *later* work was not built. A censor of an idle shard seals none, and an honest primary orders later parts while an earlier one waits for another shard.
+Room is judged by the batches: one with 512 parts or 4 MiB of them excuses the primary for 20 to 40 s, since an honest one then refuses writes to a busy kept key.
+
+The cost falls on an appeal that comes within 8 s of its write's epoch, and within about five minutes of another appeal for that shard. It is passed on up to two epochs later.
 
 ## Lateness of 3 s or more
 

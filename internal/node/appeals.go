@@ -36,7 +36,10 @@ type appeal struct {
 	offered             bool
 	endEpoch, lastEpoch uint64
 
-	needless bool   // the primary had offered it before it came
+	// passedOver says that a watched primary has not ordered it unasked, which it had until the epoch turnEnd to do.
+	passedOver bool
+	turnEnd    uint64
+
 	reviewed uint64 // the last epoch in which it was looked for
 	trial
 }
@@ -150,7 +153,8 @@ func (n *Node) holdAppeal(s *shard, a *appeal, busy wire.Reason) (taken bool) {
 		a.ticket.Request.(*request).refuse(int(a.ticket.Index), reason)
 		return false
 	}
-	a.endEpoch, a.needless = n.epoch+2*n.config.Settings.JudgedLag(), s.bypass.wasOffered(a.part.ID)
+	a.endEpoch, a.trial = n.epoch+2*n.config.Settings.JudgedLag(), trial{shard: s, generation: s.State().Generation}
+	n.watchPrimary(s, a)
 	n.appeals.held = append(n.appeals.held, a)
 	return true
 }
@@ -194,7 +198,7 @@ func (n *Node) pursue(s *shard, a *appeal) {
 	if n.excused(s, a) {
 		a.passedEpoch, a.overdue = 0, false
 	}
-	if a.reviewed == n.epoch || state.Primary == 0 || !s.Holds() || !s.Recalls(a.part.ID) {
+	if a.reviewed == n.epoch || state.Primary == 0 || !s.Holds() || !s.Recalls(a.part.ID) || n.isEarly(a) {
 		return
 	}
 	if a.reviewed, a.ignored, a.overdue = n.epoch, false, false; !a.offered && s.Ordered(a.part) {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -9,101 +8,102 @@ import (
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
-// This file notices a primary that orders appeals, and drops the same publishers' other writes (R21). Nobody
-// can tell that from a publisher who appeals without cause, or cannot reach the primary. So it is no proof of
+// This file notices a primary that orders appeals, and drops the same publishers' other writes (R21). One appeal has a
+// backup watch the primary. Each further one counts if the primary had passed it over: it had the time and the room
+// to put it in a batch unasked, and did not.
+//
+// Nobody can tell that from a publisher who appeals without cause, or cannot reach the primary. So it is no proof of
 // censorship, and costs the primary only this shard, if the sealers' rule allows. Another member is the cure for each.
 
 const (
-	// An appeal stands for the time since the last, up to maxBypassStep, so a burst counts as one.
+	// An appeal stands for the time that it has waited since the last, up to maxBypassStep, so a burst counts as one.
 	maxBypassStep = 20 * time.Second
 	// A backup complains once those times come to bypassLimit. One part in bypassDecay of all time is taken off.
 	bypassLimit = time.Minute
 	bypassDecay = 16
+	// Appeals that are further apart than watchTime add up to nothing.
+	watchTime = maxBypassStep * bypassDecay
+	// A primary that holds a write has ordered it within turnEpochs, though it may have missed the last batch of the first.
+	turnEpochs = 2
 )
 
 // A bypass is for how long writes have had to reach one primary of a shard through this backup.
 // It outlasts a generation, since a primary can bring about a new one.
 type bypass struct {
-	primary wire.Peer
-	sum, at time.Duration
-	// publisher is the certificate of the last appeal, and served says that a batch without its appeals has since had its writes.
-	publisher []byte
-	served    bool
-	// keys are those of the last appeal, if it was no plain write. takers counts the transactions that have since had one, of which lastTaker is the last.
-	keys      []string
-	takers    int
-	lastTaker wire.RequestID
-	// offers has the parts of the batches since offersAt, and those of the maxBypassStep before. It is kept only while appeals count.
-	offers   [2]map[wire.RequestID]bool
-	offersAt time.Duration
+	primary      wire.Peer
+	sum, at      time.Duration
+	watchedUntil time.Duration
+	// recent has the parts of the watched batches since recentAt, and those of the maxBypassStep before.
+	recent   [2]triedParts
+	recentAt time.Duration
 }
 
-func (b *bypass) noteOffers(parts []wire.Txn, now time.Duration) {
-	if b.left(now) == 0 {
-		clear(b.offers[:])
-		return
-	}
-	if b.offers[0] == nil || now-b.offersAt > maxBypassStep {
-		b.offers[0], b.offers[1], b.offersAt = map[wire.RequestID]bool{}, b.offers[0], now
-	}
-	for i := range parts {
-		b.offers[0][parts[i].ID] = true
-	}
+// triedParts are those of some batches. Unlike a plain write, a part can be in one and stay undecided.
+type triedParts struct {
+	ids     map[wire.RequestID]bool
+	crowded bool // an honest primary would have turned others away
 }
 
-// wasOffered reports whether the primary has lately offered a part, which then waits only for another shard.
-func (b *bypass) wasOffered(id wire.RequestID) bool { return b.offers[0][id] || b.offers[1][id] }
-
-// noteTakers looks for a transaction that has one of the keys.
-func (b *bypass) noteTakers(parts []wire.Txn) {
-	shared := func(op wire.Op) bool { return slices.Contains(b.keys, string(op.Key)) }
-	if i := slices.IndexFunc(parts, func(p wire.Txn) bool { return slices.ContainsFunc(p.Own(), shared) }); i >= 0 && parts[i].ID != b.lastTaker {
-		b.takers, b.lastTaker = b.takers+1, parts[i].ID
-	}
-}
+func (t *triedParts) excuse(id wire.RequestID) bool { return t.crowded || t.ids[id] }
 
 func (b *bypass) left(now time.Duration) time.Duration { return max(0, b.sum-(now-b.at)/bypassDecay) }
 
-// noteService looks at a batch of s that has just been computed.
-func (n *Node) noteService(s *shard, batch *replica.Batch) {
-	b := &s.bypass
-	b.noteOffers(batch.Body.Parts(), n.env.Now())
-	if len(b.keys) > 0 && n.env.Now()-b.at < maxBypassStep {
-		b.noteTakers(batch.Body.Parts())
+// watchPrimary judges an appeal as it comes. One that comes early waits for the end of the primary's turn, which may clear it.
+func (n *Node) watchPrimary(s *shard, a *appeal) {
+	b, now, id := &s.bypass, n.env.Now(), a.part.ID
+	if b.primary != s.State().Primary || now >= b.watchedUntil {
+		*b = bypass{primary: s.State().Primary, at: now}
+	} else if a.offered {
+		a.passedOver = !b.recent[0].excuse(id) && !b.recent[1].excuse(id)
+	} else {
+		a.passedOver = !s.Ordered(a.part)
 	}
-	if b.publisher == nil || b.served ||
-		!slices.ContainsFunc(batch.Evidence.Signers, func(by *wire.Signer) bool { return bytes.Equal(by.Certificate, b.publisher) }) {
-		return
+	// It has had its time already for a write that is older than a batch may be.
+	b.watchedUntil, a.turnEnd = now+watchTime, max(n.epoch, min(n.epoch+turnEpochs, id.Epoch+n.config.Settings.JudgedLag()))
+	if n.isEarly(a) && slices.ContainsFunc(n.appeals.held, func(other *appeal) bool { return other.shard == s && n.isEarly(other) }) {
+		a.passedOver = false // The two would count as one, so this one need not wait.
 	}
-	b.served = !slices.ContainsFunc(n.appeals.held, func(a *appeal) bool {
-		return a.shard == s && (slices.ContainsFunc(batch.Body.Writes(), func(w wire.Write) bool { return w.ID == a.part.ID }) ||
-			slices.ContainsFunc(batch.Body.Parts(), func(p wire.Txn) bool { return p.ID == a.part.ID }))
-	})
 }
 
-// noteBypass counts an appeal that has ended, if this node passed it on and it was decided. One that
-// gave the primary little time does not count while its publisher's other writes are sealed.
-func (n *Node) noteBypass(s *shard, a *appeal, result wire.Result) {
-	if result.Epoch == 0 || a.needless || a.shard != s || a.firstEpoch == 0 || a.generation != s.State().Generation {
+func (n *Node) isEarly(a *appeal) bool { return a.passedOver && n.epoch < a.turnEnd }
+
+// watchBatch looks at a batch of s that has just been computed.
+func (n *Node) watchBatch(s *shard, batch *replica.Batch) {
+	b, now := &s.bypass, n.env.Now()
+	if now >= b.watchedUntil {
+		clear(b.recent[:])
 		return
 	}
-	b, now := &s.bypass, n.env.Now()
-	if b.primary != s.State().Primary {
-		*b = bypass{primary: s.State().Primary, at: now}
-	}
-	// A key takes one transaction an epoch. Where it takes half as many, its writers wait under any primary.
-	step := max(0, min(now-b.at, maxBypassStep)-2*time.Duration(b.takers)*n.config.Settings.EpochInterval)
-	if b.keys, b.takers = nil, 0; a.offered {
-		for _, op := range a.part.Own() {
-			b.keys = append(b.keys, string(op.Key))
+	unasked := slices.Clone(batch.Body.Parts())
+	for _, a := range n.appeals.held {
+		if a.shard != s || !a.passedOver {
+			continue
+		}
+		isPart, isWrite := func(p wire.Txn) bool { return p.ID == a.part.ID }, func(w wire.Write) bool { return w.ID == a.part.ID }
+		if batch.Body.Judged < a.turnEnd {
+			a.passedOver = !slices.ContainsFunc(unasked, isPart) && !slices.ContainsFunc(batch.Body.Writes(), isWrite)
+		} else {
+			unasked = slices.DeleteFunc(unasked, isPart)
 		}
 	}
-	if b.served && a.firstEpoch < a.part.ID.Epoch+n.config.Settings.JudgedLag() {
-		step = 0
+	if b.recent[0].ids == nil || now-b.recentAt > maxBypassStep {
+		b.recent[0], b.recent[1], b.recentAt = triedParts{ids: map[wire.RequestID]bool{}}, b.recent[0], now
 	}
-	b.publisher, b.served = bytes.Clone(a.part.Proof.Group.Signer.Certificate), false
+	for i := range unasked {
+		b.recent[0].ids[unasked[i].ID] = true
+	}
+	b.recent[0].crowded = b.recent[0].crowded || replica.Crowded(unasked)
+}
+
+// noteBypass counts an appeal that has ended, if the primary had passed it over and it was decided since.
+func (n *Node) noteBypass(s *shard, a *appeal, result wire.Result) {
+	if !a.passedOver || result.Epoch <= a.turnEnd || a.shard != s || s.bypass.primary != s.State().Primary {
+		return
+	}
 	// The cap ends the complaint soon after the last appeal.
-	b.sum, b.at = min(b.left(now)+step, bypassLimit+maxBypassStep/bypassDecay), now
+	b, now := &s.bypass, n.env.Now()
+	waited := time.Duration(result.Epoch-a.part.ID.Epoch) * n.config.Settings.EpochInterval
+	b.sum, b.at = min(b.left(now)+min(waited, now-b.at, maxBypassStep), bypassLimit+maxBypassStep/bypassDecay), now
 }
 
 // bypassed reports whether that has gone on for too long.

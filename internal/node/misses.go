@@ -24,7 +24,7 @@ type rivalry struct {
 // noteRivals looks at the batches of s that have just been computed.
 func (n *Node) noteRivals(s *shard, batches []*replica.Batch) {
 	for _, b := range batches {
-		n.noteService(s, b)
+		n.watchBatch(s, b)
 	}
 	for _, a := range n.appeals.held {
 		if a.shard != s {

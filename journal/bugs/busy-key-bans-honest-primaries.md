@@ -9,7 +9,7 @@ member, it kept the shard, and an import sealed 1 record of 50. [The rule for fa
 
 **Cause.** A key takes one transaction an epoch, so its writers ran out of patience, and each appeal counted against the primary. And a banned member was as unfit as an unreachable one.
 
-**Fix.** The time in which an appeal's keys take transactions does not count. A second tester showed that this still banned the primaries of such a transaction's other shards.
-So the appeal of a part that the primary had already offered does not count either. A banned member relieves a primary that is worse off, if no fit one can.
+**Fix.** The appeal of a part that the primary had already put in a batch [does not count](../succession.md#which-appeals-count).
+A first fix excused the time in which its keys took transactions. That still banned the primaries of the transaction's other shards, and let a censor drop one writer of a busy key. A banned member relieves a primary that is worse off, if no fit one can.
 
-**Cost.** For 20 s after an appealed transaction, a backup compares each batch's parts with its keys, and while appeals count it remembers the ids of 40 s of parts. That was not timed. A primary that drops one writer of a busy key keeps its shard, and that writer goes on appealing.
+**Cost.** For about five minutes after an appeal, a backup remembers the ids of 40 s of that shard's parts. That was not timed.

@@ -1,25 +1,32 @@
-# A dishonest primary could drop writes and transactions for as long as it led
-State: fixed
+# A dishonest primary can drop writes for as long as it leads
+State: open
 Kind: security
 Found by: reading the code
 
 **Cause.** Only a primary takes writes, so to its backups and the sealers a censored shard looked like an idle one.
 
-**Fix.** [Appeals](../appeals.md), first for plain writes, and then for transactions and writes that keep history.
+**What is mended.** [Appeals](../appeals.md), first for plain writes, and then for transactions and writes that keep history.
 
 **Tests.** `TestAPrimaryThatCensorsIsReplaced`, `TestAPrimaryThatCensorsATransactionLosesTheShard` and `TestAPrimaryThatCensorsAWriteThatKeepsHistoryLosesTheShard`, in the simulation.
 
 **A censor that ordered only the appeals kept its shard,** and slowed a client to one write in about 15 s. Backups now add up for how long writes have had to come through them, and complain after a minute.
-[The failover rule](../succession.md) then moves the shard, and keeps it away for ten minutes. In `TestAPrimaryThatOrdersOnlyAppealsLosesTheShard` five kinds of censor lose it after 70 to 165 s. None did before.
+[The failover rule](../succession.md) then moves the shard, and keeps it away for ten minutes. In `TestAPrimaryThatOrdersOnlyAppealsLosesTheShard` nine kinds of censor lose it within three minutes. None did before.
 
 **What that cost.** It needs format 5. A publisher who appeals without cause can now move an honest primary's shard, twice in ten minutes and within the registry's budget. Nobody can tell the two apart.
 
-**A censor that said `forbidden` or `bad_input`, and let a few writes by, still kept its shard.** The clients took those answers as final, and so appealed at once.
-An appeal that comes within 8 s of its write does not count while other writes of its publisher are sealed, or impatient clients would unseat honest primaries.
-Both clients now retry those answers as any other refusal while one is being appealed, and for a minute after backups have not upheld one. So their next appeal comes late enough to count.
-A client that lives for one write still appeals at once, and has it sealed.
-A primary that falsely calls a write decided brings no appeal. A proof at that epoch shows such a lie, as the [threat model](../../docs/threat-model.md#dishonest-replicas) says.
+**A censor that said `forbidden` and let a few writes by kept its shard,** since its clients appealed at once, and early appeals were excused. So did one that dropped one writer of a busy key.
+Now [one rule](../succession.md#which-appeals-count) says which appeals count. Three cases of that test failed without it.
 
-**Its tests.** `TestObjectionsAreFinalOnlyWhileBackupsUpholdThem`, `TestNoObjectionIsFinalWhileOneIsBeingAppealed`, and their twin in `js/test/outcomes.test.js`. One case of the simulation's test shows that such a client unseats that censor.
+The clients also retry `forbidden` and `bad_input` while one is being appealed, and for a minute after backups have not upheld one, since they appeal only one write at a time.
+`TestObjectionsAreFinalOnlyWhileBackupsUpholdThem`, `TestNoObjectionIsFinalWhileOneIsBeingAppealed` and their twin in `js/test/outcomes.test.js` hold that. If a backup stays silent, true refusals of that kind then take the client's patience.
 
-**Its cost.** A true `forbidden` that comes while another is being appealed is sent again until the backups have answered. If one of them stays silent, such refusals take the client's patience for a minute. That was not measured.
+**What is open.** A primary that falsely answers `sealed`, `superseded` or `condition_failed` brings no appeal, and keeps its shard. `TestAWriteThatAPrimaryFalselyCallsDecidedIsAppealed` is expected to fail.
+A proof at that epoch shows a false `sealed`, as the [threat model](../../docs/threat-model.md#dishonest-replicas) says. None of these ways was built:
+
+| Way | Against it |
+|---|---|
+| Read each write back, or ask a backup about it | It adds a proof or a request to every write |
+| Do that for one write a second | A censor of one key among a publisher's thousands is caught too seldom for its appeals to add up |
+| A backup signs each cut's outcomes, and the primary sends each write's path to that signature | It would be whole, but needs a tree of ids, a new stream format, and shard members that the sealers sign for clients |
+
+By reading, a primary can also make a publisher appeal every transaction, if it first puts each in one batch and hides that offer, or keeps its batches crowded. Each appeal is then sealed, but does not count.

@@ -68,7 +68,18 @@ func (r *Replica) WaitingWrites() int { return r.parts.waitingTo.all }
 // write an epoch, so more than a part has epochs are of no use, unless their conditions fail. Half a batch is left for that.
 func (r *Replica) Crowds(key []byte) bool {
 	waiting, ordered := &r.parts.waitingTo, &r.parts.orderedTo
-	return waiting.all+ordered.all >= wire.MaxParts/2 && waiting.byKey[string(key)]+ordered.byKey[string(key)] >= partEpochs
+	return waiting.all+ordered.all >= crowdParts && waiting.byKey[string(key)]+ordered.byKey[string(key)] >= partEpochs
+}
+
+const crowdParts = wire.MaxParts / 2
+
+// Crowded reports whether a batch has so many parts that its primary may have refused others, or had no room for them.
+func Crowded(parts []wire.Txn) bool {
+	size := 0
+	for i := range parts {
+		size += parts[i].Size()
+	}
+	return len(parts) >= crowdParts || size >= MaxBatchBytes
 }
 
 // keyCounts counts the writes among some parts.

@@ -1,7 +1,7 @@
 package sim_test
 
 import (
-	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,18 +16,23 @@ func TestAPrimaryThatOrdersOnlyAppealsLosesTheShard(t *testing.T) {
 	for name, test := range map[string]struct {
 		patience      time.Duration
 		trickles, txn bool
-		// first, unless zero, is the patience until an appeal has shown the client that the refusals are false.
-		first time.Duration
+		busy          bool // others have the key in every epoch
 	}{
 		"it says overloaded":                   {patience: 10 * time.Second},
 		"it says nothing":                      {patience: 30 * time.Second},
 		"it says forbidden":                    {patience: time.Second},
 		"it lets a few writes by":              {patience: 10 * time.Second, trickles: true},
-		"it says forbidden, and lets a few by": {first: 3 * time.Second, patience: 10 * time.Second, trickles: true},
+		"it says forbidden, and lets a few by": {patience: 3 * time.Second, trickles: true},
 		"it drops only transactions":           {patience: 10 * time.Second, trickles: true, txn: true},
+		"its clients appeal at once":           {trickles: true},
+		"they appeal transactions at once":     {trickles: true, txn: true},
+		"it drops one writer of a busy key":    {patience: 10 * time.Second, txn: true, busy: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, patience := scenario(t, usualEpochs(oneShard)), cmp.Or(test.first, test.patience)
+			c := scenario(t, usualEpochs(oneShard))
+			for i := time.Duration(0); test.busy && i < 180; i++ {
+				c.After(i*time.Second, func() { c.submitTxn(c.newTxn(putOp(2))) })
+			}
 			for began := c.Now(); c.shard().Primary == 1; c.Run(time.Second) {
 				if c.Now()-began > 3*time.Minute {
 					t.Fatal("the censor still leads")
@@ -36,13 +41,12 @@ func TestAPrimaryThatOrdersOnlyAppealsLosesTheShard(t *testing.T) {
 				if test.trickles {
 					c.submit(1, c.newWrite(keyName(1)))
 				}
-				if c.Run(patience); test.txn {
+				if c.Run(test.patience); test.txn {
 					c.appealTxn(x)
 				} else {
 					c.appeal(w, 2, 3)
 				}
 				c.await("the appeal's end", func() bool { return w.decided() || x.answer.Outcome == wire.Sealed })
-				patience = test.patience
 			}
 			if t.Log("it lost the shard at", c.Now()); c.RunUntil(time.Minute, func() bool { return c.shard().Primary == 1 }) {
 				t.Error("the censor leads again")
@@ -72,17 +76,43 @@ func TestAPublisherThatAppealsWithoutCauseMovesAShardAtMostTwice(t *testing.T) {
 func TestAppealsForABusyKeyMoveNoShard(t *testing.T) {
 	c := scenario(t, usualEpochs(oneShard))
 	generation := c.shard().Generation
-	var waiting []*txn
+	var waiting, appealed []*txn
 	for i := range 90 {
-		if waiting = append(waiting, c.newTxn(putOp(2))); i >= 6 && i%3 == 0 {
-			c.appealTxn(waiting[i-6])
-		} else {
-			c.submitTxn(c.newTxn(putOp(2)))
+		for range 3 {
+			waiting = append(waiting, c.newTxn(putOp(2)))
+			c.submitTxn(waiting[len(waiting)-1])
+		}
+		if i >= 6 && i%3 == 0 {
+			lost := waiting[slices.IndexFunc(waiting, func(x *txn) bool { return x.ID.Epoch+6 >= c.epoch() && x.open[0] == 0 })]
+			appealed = append(appealed, lost)
+			c.appealTxn(lost)
 		}
 		c.Run(c.interval)
 	}
-	if c.shard().Generation != generation || waiting[60].answer.Outcome != wire.Sealed {
-		t.Errorf("an appeal ended as %+v\n%s", waiting[60].answer, c.describe())
+	if c.shard().Generation != generation || appealed[20].answer.Outcome != wire.Sealed {
+		t.Errorf("an appeal ended as %+v\n%s", appealed[20].answer, c.describe())
+	}
+}
+
+// The primary refuses further writes to such a key, so no batch has them before their appeals.
+func TestAppealsForACrowdedKeptKeyMoveNoShard(t *testing.T) {
+	l := usualEpochs(oneShard)
+	l.memoryBytes = 64 << 20
+	c := withHistory(scenario(t, l))
+	generation := c.shard().Generation
+	for range 12 {
+		var last *write
+		for range wire.MaxParts/2 + 1 {
+			last = c.newWrite(keyName(1))
+			c.submit(1, last)
+		}
+		if c.Run(9 * time.Second); last.last.Reason != wire.Overloaded {
+			t.Fatalf("one write too many got %+v\n%s", last.last, c.describe())
+		}
+		c.appeal(last, 2, 3)
+	}
+	if c.shard().Generation != generation {
+		t.Errorf("the shard has moved\n%s", c.describe())
 	}
 }
 
