@@ -41,7 +41,7 @@ func (q *inquest) sent(part *wire.Txn) {
 	}
 }
 
-// heard takes the end of one attempt. A conflict speaks for the earlier ones too, since the shard has looked the id up.
+// heard takes the end of one attempt that was sent. A conflict speaks for the earlier ones too, since the shard has looked the id up.
 func (q *inquest) heard(part *wire.Txn, v verdict) {
 	for i := range part.Own() {
 		switch op := &q.ops[int(part.Before)+i]; {

@@ -22,6 +22,7 @@ func TestARetryNamesTheFirstEpochInWhichAConditionFailed(t *testing.T) {
 		"a later failure":                  {attempts{failed(4)}, 3},
 		"the other condition holds":        {attempts{timedOut, refusal(wire.Conflict)}, 3},
 		"the other shard stays down":       {attempts{noQuorum}, 0},
+		"its primary cannot be reached":    {nil, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -33,7 +34,11 @@ func TestARetryNamesTheFirstEpochInWhichAConditionFailed(t *testing.T) {
 				patience, want = 200*time.Millisecond, client.Unknown
 			}
 			txn.Writes[0].IfAbsent, txn.Writes[1].IfAbsent, txn.RetryOf = true, true, client.RequestID{Nonce: [16]byte{7}}
-			f.nodes[0].set(byFirstKey(map[string]attempts{"a": test.a, "z": {failed(3)}}))
+			answers := byFirstKey(map[string]attempts{"a": test.a, "z": {failed(3)}})
+			if test.a == nil {
+				answers.lieOfMap = func(m *wire.Map) { m.Routes[0].Primary = 0 }
+			}
+			f.setAll(answers)
 			if got := must(f.client(client.Options{WritePatience: patience}).Commit(t.Context(), txn)); got.Outcome != want || got.Epoch != test.epoch {
 				t.Errorf("got %+v, want %v in epoch %d", got, want, test.epoch)
 			}

@@ -40,6 +40,8 @@ type transaction struct {
 type part struct {
 	wire.Txn
 	of *transaction
+	// away says that its attempt has left. One that ends before that tells nothing of its shard.
+	away bool
 }
 
 func newTransaction(whole wire.Txn, inDoubt bool) *transaction {
@@ -183,7 +185,10 @@ func (p *pending) recordPart() {
 	defer t.mu.Unlock()
 	t.inDoubt = t.inDoubt || inDoubt
 	p.inDoubt = t.inDoubt
-	if t.inquest.heard(&p.part.Txn, p.last); p.last.fails() {
+	if p.part.away {
+		t.inquest.heard(&p.part.Txn, p.last)
+	}
+	if p.part.away = false; p.last.fails() {
 		t.inquest.failed(p.last.epoch)
 	}
 }
@@ -199,7 +204,7 @@ func (p *part) leave(sealedEpoch uint64) {
 	if !t.left {
 		t.inquest.soonest = max(t.id.Epoch, sealedEpoch) + 1
 	}
-	p.ID, t.left = t.id, true
+	p.ID, t.left, p.away = t.id, true, true
 	t.inquest.sent(&p.Txn)
 }
 

@@ -52,7 +52,7 @@ test("a bad transaction is rejected before anything is sent", async (t) => {
   assert.equal(requests, 0);
 });
 
-/** Serves two shards, whose primaries give one verdict for each attempt and repeat the last, or ask a function. */
+/** Serves two shards, whose primaries give one verdict for each attempt and repeat the last, or ask a function. One with neither has no node. */
 async function twoShards(t, lower, upper, epochs) {
   const [log, ids] = [new TestLog().seal(epochs), new Set()];
   const primaries = await Promise.all([lower, upper].map((script) => servePrimary(t, ({ epoch, nonce, count }) => {
@@ -62,7 +62,7 @@ async function twoShards(t, lower, upper, epochs) {
   })));
   const seed = await serve((url) => (url.pathname !== "/v1/map" ? log.answer(url) : { body: {
     version: 1, nodes: primaries.map((primary, id) => ({ id, url: seed.url, write_url: primary.url })),
-    routes: ["", "6d"].map((lo, id) => ({ lo_hex: lo, primary: id, members: [id] })),
+    routes: ["", "6d"].map((lo, id) => ({ lo_hex: lo, ...([lower, upper][id] ? { primary: id, members: [id] } : { primary: 9, members: [] }) })),
   } }));
   t.after(seed.close);
   return { config: configOf(log, [seed.url]), ids };
@@ -76,6 +76,7 @@ test("a retry names the first epoch in which a condition failed", { concurrency:
     [[failed(4)], ["refused", 3]],
     [[timedOut, { outcome: "refused", reason: "conflict" }], ["refused", 3]],
     [[noQuorum], ["unknown", undefined]],
+    [undefined, ["unknown", undefined]],
   ].map(([lower, want], i) => t.test(`${i}: ${want}`, async (t) => {
     const { config } = await twoShards(t, lower, [failed(3)], 5);
     const publisher = await publisherOf(t, config, { patienceMs: want[1] ? 60_000 : 200 });
