@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (20)
+## Bugs: open (21)
 
 ### Wrong answer
 
@@ -13,6 +13,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 - [One of three sealers that has missed a retirement, and has nobody to ask, believes the retired sealer](bugs/emptied-sealer-believes-a-retired-one.md)
 - [Expired epochs came back with an archive that had been down](bugs/expired-epochs-come-back.md)
+- [A dishonest primary can drop writes for as long as it leads](bugs/primary-censors-for-ever.md)
 - [A dishonest primary can apply a write that it has called refused](bugs/refused-write-is-applied-later.md)
 - [One retired sealer can make itself every sealer of a process that returns from its first folder](bugs/retired-sealer-captures-first-folder.md)
 
@@ -207,6 +208,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A retried transaction named another epoch for its failed condition](bugs/retry-names-another-epoch.md)
 - [`put --retry-of` exited with 4 and said "nothing was written" of a write that was in the registry](bugs/retry-of-exits-refused.md)
 - [`put --retry-of` printed `refused` for an applied write, if the credential had expired meanwhile](bugs/retry-of-expired-credential.md)
+- [A retried transaction named a later epoch if one of its shards was out of reach](bugs/retry-skips-a-dead-shard.md)
 - [A sealer that was put back with its memory could give an epoch two roots](bugs/sealer-put-back-with-its-memory.md)
 - [A second `export` into a folder spoiled the first, or reported its old epoch as a new backup](bugs/second-export-spoils-first.md)
 - [A dishonest peer could make an honest node serve proofs that do not verify](bugs/short-check-weights.md)
@@ -243,7 +245,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A sealer that a retired one has misled passes the false seats to sealers that have no leader](bugs/misled-sealer-misleads-the-leaderless.md)
 - [A new leading sealer handed a censor its shards back](bugs/new-leader-forgets-a-censor.md)
 - [An anonymous reader could have all 128 mirrors made at once](bugs/one-reader-gets-all-mirrors.md)
-- [A dishonest primary could drop writes and transactions for as long as it led](bugs/primary-censors-for-ever.md)
 - [Publishers' revocations used up the room to revoke an operator or remove a node](bugs/publishers-fill-the-room-for-operators.md)
 - [`credential accept` of a renewal silently removed the witnesses from a publisher's config](bugs/renewal-drops-publishers-witnesses.md)
 - [`restore --witness KEY` loaded an export that no witness had cosigned](bugs/restore-ignores-witness-flags.md)
