@@ -1,8 +1,11 @@
 package priority
 
 import (
+	"os"
+	"os/exec"
 	"runtime"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -46,6 +49,38 @@ func TestOnlyAPoolsThreadsAreLowered(t *testing.T) {
 		})
 	}
 	ended.Wait()
+}
+
+func TestAProgramThatStartsAgainStillDiesWithItsParent(t *testing.T) {
+	const stage = "PRIORITY_TEST_STAGE"
+	switch os.Getenv(stage) {
+	case "":
+		cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name())
+		cmd.Env, cmd.SysProcAttr = []string{stage + "=first"}, &syscall.SysProcAttr{Pdeathsig: syscall.SIGWINCH}
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Errorf("%v: %s", err, out)
+		}
+	case "first":
+		t.Setenv(stage, "again")
+		offFirstThread(startAgain)
+		t.Error("the program did not start again")
+	default:
+		if got := syscall.Signal(orphanSignal); got != syscall.SIGWINCH {
+			t.Errorf("its parent's death would send it %v", got)
+		}
+	}
+}
+
+func offFirstThread(run func()) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if unix.Gettid() != os.Getpid() {
+		run()
+		return
+	}
+	var other sync.WaitGroup
+	other.Go(func() { offFirstThread(run) })
+	other.Wait()
 }
 
 func TestAPoolCountsWorkAndNotWaits(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -62,8 +63,20 @@ func relaxTimers() {
 		slack, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
 		return err == nil && slack >= int(timerSlack)
 	}
-	program, err := os.Executable()
-	if err == nil && !relaxed() && unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) == nil && relaxed() {
-		_ = syscall.Exec(ownprogram.Path(program), os.Args, os.Environ()) // If it fails, only speed is lost.
+	if !relaxed() && unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) == nil && relaxed() {
+		startAgain()
+	}
+}
+
+// orphanSignal is what the process gets when its parent dies. Only the first thread, which initializes packages, has it.
+var orphanSignal = func() (signal int32) {
+	_, _, _ = syscall.RawSyscall(unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, uintptr(unsafe.Pointer(&signal)), 0)
+	return signal
+}()
+
+// startAgain runs the program anew, with the caller's locked thread as its first. If it fails, only speed is lost.
+func startAgain() {
+	if program, err := os.Executable(); err == nil && unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(orphanSignal), 0, 0, 0) == nil {
+		_ = syscall.Exec(ownprogram.Path(program), os.Args, os.Environ())
 	}
 }
