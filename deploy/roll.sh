@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Restarts the pods that a `helm upgrade` or `helm rollback` has outdated, and waits until all are ready.
 # It evicts them, so the disruption budget lets one go only while every other is ready. It can be repeated safely.
+# A pod in which nothing runs is deleted at once, or two of those would wait for each other.
 set -euo pipefail
 release=${1:?usage: roll.sh RELEASE [KUBECTL FLAG...]}
 flags=("${@:2}")
@@ -12,8 +13,14 @@ evict() {
 		kube create --raw "/api/v1/namespaces/$namespace/pods/$1/eviction" -f -
 }
 
+# is_silent succeeds only if the pod itself says that neither a node nor a sealer listens in it.
+is_silent() {
+	[ "$(kube exec "$1" -c shardroot -- bash -c ': </dev/tcp/$HOSTNAME/7400 || : </dev/tcp/$HOSTNAME/7403' 2>&1 | grep -c 'connect: Connection refused')" = 2 ]
+}
+
 fields='{.metadata.namespace},{.metadata.generation},{.status.observedGeneration},{.status.updateRevision}'
 fields+=',{.spec.replicas},{.status.updatedReplicas},{.status.readyReplicas}'
+pod_fields='{.metadata.name},{.status.conditions[?(@.type=="Ready")].status},{.status.containerStatuses[*].state.running.startedAt}'
 shown=
 while :; do
 	state=$(kube get statefulset "$release" -o "jsonpath=$fields")
@@ -23,13 +30,16 @@ while :; do
 		[ "$progress" = "$shown" ] || echo "$progress"
 		shown=$progress
 		[ "$updated,$ready" != "$wanted,$wanted" ] || exit 0
-		outdated=$(kube get pods -o 'jsonpath={.items[*].metadata.name}' \
+		outdated=$(kube get pods -o "jsonpath={range .items[*]}$pod_fields {end}" \
 			-l "app.kubernetes.io/name=shardroot,app.kubernetes.io/instance=$release,controller-revision-hash!=$revision")
-		for pod in $outdated; do
-			answer=$(evict "$pod" 2>&1) || [[ $answer =~ TooManyRequests|NotFound|Conflict ]] || {
+		for each in $outdated; do
+			IFS=, read -r pod is_ready running <<<"$each"
+			if [ "$is_ready" != True ] && { [ -z "$running" ] || is_silent "$pod"; }; then
+				kube delete pod "$pod" --wait=false --ignore-not-found >/dev/null
+			elif ! answer=$(evict "$pod" 2>&1) && ! [[ $answer =~ TooManyRequests|NotFound|Conflict ]]; then
 				echo "$answer" >&2
 				exit 1
-			}
+			fi
 		done
 	fi
 	sleep 2

@@ -72,8 +72,12 @@ spec:
             timeoutSeconds: 60
             periodSeconds: 5
             failureThreshold: 1000000
+          # With the header, a pod whose sealer is down or whose disk is full uses up the disruption budget.
           readinessProbe:
-            httpGet: {path: /readyz, port: reads}
+            httpGet:
+              path: /readyz
+              port: reads
+              httpHeaders: [{name: Shardroot-Whole-Machine, value: "1"}]
             timeoutSeconds: 3
             periodSeconds: 5
           livenessProbe:

@@ -211,12 +211,3 @@ func (s *Server) stats(x *exchange) error {
 	stats.Replicas, stats.DiskStuck = s.cfg.Reads.Replicas(), s.cfg.Stuck != nil && s.cfg.Stuck()
 	return x.sendJSON(http.StatusOK, stats)
 }
-
-func (s *Server) ready(x *exchange) error {
-	s.keepFresh()
-	if err := s.cfg.Reads.Serving(); err != nil {
-		return err
-	}
-	live(x.w, x.r)
-	return nil
-}

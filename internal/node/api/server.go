@@ -78,6 +78,7 @@ type Server struct {
 	verifier    func() *verify.Verifier
 	fingerprint func() string
 	refreshing  atomic.Bool
+	machine     machineWatch
 }
 
 // A handler writes a reply, or returns the error that is to be the reply.

@@ -21,6 +21,8 @@ const (
 	podsPath = "/api/v1/namespaces/default/pods"
 	// startLooks is for how many of the kubelet's looks a new pod stays unready.
 	startLooks = 8
+	// A pod of brokenImage never starts.
+	brokenImage = "broken"
 )
 
 type controlPlane struct {
@@ -91,7 +93,12 @@ func (k *controlPlane) look() (ready int) {
 			script = `kubectl create --raw ` + podsPath + `/%v/binding -f - <<<'{"metadata": {"name": "%[1]v"}, "target": {"name": "host"}}'`
 		case pod.at("status", "phase").value == "Running":
 			ready++
-		case k.looks[uid] > startLooks:
+		case pod.at("spec", "containers").items()[0].at("image").value == brokenImage:
+		case k.looks[uid] <= startLooks:
+			if pod.at("status", "containerStatuses").value == nil {
+				script = `kubectl patch pod %v --subresource status -p '{"status": {"containerStatuses": [{"name": "shardroot", "state": {"running": {"startedAt": "2026-01-01T00:00:00Z"}}}]}}'`
+			}
+		default:
 			script = `kubectl patch pod %v --subresource status -p '{"status": {"phase": "Running", "conditions": [{"type": "Ready", "status": "True"}]}}'`
 		}
 		if script != "" {
@@ -146,4 +153,21 @@ func TestAnUpdateOfTheChartTakesOnePodAtATime(t *testing.T) {
 	}
 	<-ended
 	Check(t, failure)
+}
+
+func TestAnUpdateOfTheChartReplacesPodsThatCannotStart(t *testing.T) {
+	t.Parallel()
+	k := startControlPlane(t)
+	k.run("helm install reg deploy/chart --set machines=3 --set image=" + brokenImage)
+	k.run("kubectl wait statefulset/reg --for 'jsonpath={.status.replicas}=3' --timeout " + Patience.String())
+	update := k.command("helm upgrade reg deploy/chart --reuse-values --set image=sound; exec deploy/roll.sh reg")
+	update.Stderr = t.Output()
+	Check(t, update.Start())
+	Eventually(t, func() error {
+		if ready := k.look(); ready < 3 {
+			return fmt.Errorf("%d pods are ready", ready)
+		}
+		return nil
+	})
+	Check(t, update.Wait())
 }

@@ -259,10 +259,16 @@ func (k *kube) awaitReady(name string) {
 		return nil
 	})
 	for _, probe := range []string{"readinessProbe", "livenessProbe"} {
-		get := k.container().at(probe, "httpGet")
-		Eventually(k.t, func() error {
-			_, err := k.try(k.router, fmt.Sprintf("curl -fsS http://%s:%v%v", k.pods[name].ip, k.port(get.at("port")), get.at("path")))
-			return err
-		})
+		Eventually(k.t, func() error { return k.probe(name, probe) })
 	}
+}
+
+func (k *kube) probe(pod, kind string) error {
+	get := k.container().at(kind, "httpGet")
+	script := fmt.Sprintf("curl -fsS http://%s:%v%v", k.pods[pod].ip, k.port(get.at("port")), get.at("path"))
+	for _, header := range get.at("httpHeaders").items() {
+		script += fmt.Sprintf(" -H '%v: %v'", header.at("name"), header.at("value"))
+	}
+	_, err := k.try(k.router, script)
+	return err
 }

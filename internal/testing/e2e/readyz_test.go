@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -25,4 +26,25 @@ func TestNodesStayInALoadBalancerWithoutSealers(t *testing.T) {
 	if out := Run(t, "", "ready", "--timeout", "1s", c.MachineDir()); out.Code != 1 || !strings.Contains(out.Stderr, "not ready") {
 		t.Errorf("ready exits with %d: %s", out.Code, out.Stderr)
 	}
+}
+
+func TestAMachineWithoutItsSealerFailsItsProbeWhileRootsGoOn(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Nodes = 3 })
+	await := func(want string) {
+		t.Helper()
+		Eventually(t, func() error {
+			out, err := bash(t, "curl -sS -w ' %{http_code}' -H 'Shardroot-Whole-Machine: 1' "+c.Nodes[0].URL+"/readyz", "curl").Output()
+			if err == nil && !strings.Contains(string(out), want) {
+				err = fmt.Errorf("got %q, want %q", out, want)
+			}
+			return err
+		})
+	}
+	await(" 200")
+	c.Sealers[0].Kill()
+	await("sealer-1 is down")
+	Check(t, c.Nodes[0].Ready(t.Context()))
+	c.Sealers[1].Kill()
+	await(" 200")
 }

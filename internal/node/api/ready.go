@@ -1,0 +1,70 @@
+package api
+
+import (
+	"net"
+	"slices"
+	"sync/atomic"
+
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// headerMachine makes a probe ask about the node's whole machine. An earlier release ignores it, where it would refuse a parameter.
+const headerMachine = "Shardroot-Whole-Machine"
+
+func (s *Server) ready(x *exchange) error {
+	s.keepFresh()
+	if err := s.cfg.Reads.Serving(); err != nil {
+		return err
+	}
+	if x.r.Header.Get(headerMachine) != "" {
+		if fault := s.lastMachineFault(); fault != "" {
+			return httpwire.Errorf(httpwire.Recovering, "%s, so no other machine should go", fault)
+		}
+	}
+	live(x.w, x.r)
+	return nil
+}
+
+// lastMachineFault asks the sealers anew, but does not wait for them: a probe must pass while they are silent.
+func (s *Server) lastMachineFault() string {
+	if !s.machine.asking.CompareAndSwap(false, true) {
+		return ""
+	}
+	last := s.machine.fault
+	go func() {
+		defer s.machine.asking.Store(false)
+		s.machine.fault = ""
+		status, err := s.cfg.Reads.Status()
+		if err != nil {
+			return
+		}
+		if m, err := s.cfg.Reads.Map(0); err == nil {
+			s.machine.fault = machineFault(s.cfg.Self, s.cfg.Stuck != nil && s.cfg.Stuck(), status, m.Peers)
+		}
+	}()
+	return last
+}
+
+type machineWatch struct {
+	asking atomic.Bool
+	fault  string // belongs to whoever has set asking
+}
+
+// machineFault names a duty that the machine of a serving node does not do, or is empty. Reads go only to machines that pass, so
+// some always must: the leading sealer is up, and if no shard takes writes, a full disk is held against nobody.
+func machineFault(self wire.Peer, stuck bool, status *wire.Status, peers []wire.PeerInfo) string {
+	if stuck && slices.ContainsFunc(status.Shards, func(s wire.ShardStatus) bool { return s.Healthy >= quorum }) {
+		return "this node takes no part in writes"
+	}
+	hosts := map[wire.Peer]string{}
+	for _, p := range peers {
+		hosts[p.ID], _, _ = net.SplitHostPort(p.Addr)
+	}
+	for _, p := range status.Down {
+		if p.IsSealer() && hosts[p] == hosts[self] {
+			return p.String() + " is down"
+		}
+	}
+	return ""
+}

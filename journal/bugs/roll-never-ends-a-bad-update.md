@@ -1,0 +1,14 @@
+# A rollback never replaces two pods that cannot start
+State: fixed
+Kind: service
+Found by: a model that tested the operator's tools
+Test: `TestAnUpdateOfTheChartReplacesPodsThatCannotStart`
+
+**How it showed.** Two pods had a bad value. After `helm rollback`, `roll.sh` waited for ever.
+
+**Cause.** The disruption budget let neither go while the other was down.
+
+**Fix.** The script deletes an outdated pod in which nothing runs. Letting the budget evict every unready pod would be unsafe, since one may be serving while its startup probe waits.
+The test has no containers, so it does not cover a container that runs while its processes keep ending.
+
+**Cost.** None.
