@@ -53,7 +53,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (573)
+## Bugs: fixed (576)
 
 ### Lost data
 
@@ -460,6 +460,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After a replacement, sealers with old disks took keepers that answered for silent ones](bugs/keepers-that-answer-count-as-silent.md)
 - [On a slow machine, some of 300 writes under a kept prefix ended `refused` with no fault](bugs/kept-writes-spend-patience-in-a-queue.md)
 - [A node that was killed during a repair came back without a value, and counted as whole](bugs/killed-repair-lacks-value.md)
+- [A process outlives the `serve` that was killed](bugs/killed-serve-leaves-orphans.md)
 - [After a watch was killed, its file never imported with success](bugs/killed-watch-spoils-its-file.md)
 - [While every store lags, an epoch that is a few seals old is provable nowhere](bugs/lagging-stores-hide-recent-epochs.md)
 - [`revoke --file` takes minutes over a file of 2,100 certificates, and then revokes none, at every try](bugs/large-bundle-is-never-revoked.md)
