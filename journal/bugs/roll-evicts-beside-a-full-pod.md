@@ -1,6 +1,6 @@
 # A pod is evicted beside one whose sealer is down
 State: fixed
-Kind: service
+Kind: broken promise
 Found by: a model that tested the operator's tools
 Test: `TestAMachineWithoutItsSealerFailsItsProbeWhileRootsGoOn`, `TestAMachineFailsItsProbeOnlyBesideOthersThatPass`
 

@@ -1,6 +1,6 @@
 # A rollback never replaces two pods that cannot start
 State: fixed
-Kind: service
+Kind: broken promise
 Found by: a model that tested the operator's tools
 Test: `TestAnUpdateOfTheChartReplacesPodsThatCannotStart`
 
