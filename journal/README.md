@@ -556,6 +556,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A shard that returns to a restarted node counts as damage to its disk](bugs/returning-shard-counts-as-damage.md)
 - [`revoke --file` revoked only the first certificate of a bundle, and reported success](bugs/revoke-takes-first-of-a-bundle.md)
 - [`revoke --file` on a publisher's old certificate also revoked its renewal, for good, and did not say so](bugs/revoking-old-file-ends-renewal.md)
+- [A pod is evicted beside one whose sealer is down](bugs/roll-evicts-beside-a-full-pod.md)
+- [A rollback never replaces two pods that cannot start](bugs/roll-never-ends-a-bad-update.md)
 - [--save exited with 0 without writing to an open file that has no name, and failed on a mounted file](bugs/save-misses-open-or-mounted-file.md)
 - [While sealing stalled, attestations took sealers far past their budget](bugs/sealer-backlog-passes-memory.md)
 - [A sealer went on after a failed fsync while it mended its old roots](bugs/sealer-outlives-failed-sync-of-a-mend.md)
