@@ -57,10 +57,13 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		}
 		sh.LearnSplits(n.stateOf)
 	}
-	if n.judgeOffers(m.Interim); !m.Interim {
+	endsRound := !m.Interim || n.offers.turns.Epoch == n.epoch
+	if n.judgeOffers(!endsRound); !m.Interim {
 		n.phaseRounds(m)
 		n.measureLag()
 		n.measurePace()
+	} else if endsRound {
+		n.planRound()
 	}
 	// Readers who have seen the epoch elsewhere wait for it, so it is checked while the loop retires its cuts.
 	steady := !changed && !slices.ContainsFunc(n.ordered, func(s *shard) bool { return !s.Ready() })

@@ -44,6 +44,16 @@ func (n *Node) phaseRounds(m *wire.Notice) {
 	}
 	n.rounds.Sealed(n.env.Now() - age)
 	n.commits.lullAt = n.env.Now() + n.config.Settings.EpochInterval/10
+	n.planRound()
+}
+
+// planRound follows a seal that ends a round, and again its turns if those come later.
+func (n *Node) planRound() {
+	if n.offers.turns.Halved {
+		n.rounds.Halve()
+	} else {
+		n.rounds.EndHalf()
+	}
 	n.writes.restsUntil.Store(int64(n.rounds.RestsUntil()))
 	n.writes.answerBy.Store(int64(n.rounds.AnswerBy()))
 }

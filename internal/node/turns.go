@@ -2,6 +2,7 @@ package node
 
 import (
 	"math"
+	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -14,8 +15,8 @@ import (
 type calling struct {
 	told     []wire.WaitingPart // the last backlog
 	toldRoom int
-	turns    wire.Turns // empty unless they are of the last regular seal, or the coming one
-	// sealedEpoch is that of the last regular seal.
+	turns    wire.Turns // empty unless they are of sealedEpoch, or the coming one
+	// sealedEpoch is that of the last seal that ended a round.
 	sealedEpoch uint64
 }
 
@@ -32,6 +33,8 @@ func (n *Node) reportBacklog() {
 	}
 	room := n.offers.Allows(math.MaxInt32)
 	backlog, senders := &wire.Backlog{Home: n.session.link.Home(), Room: uint32(room), WasLate: n.offers.WasLate()}, replica.Senders{}
+	// A shard that offers early needs a whole epoch for that.
+	backlog.Cramped = n.rounds.Cramped() && !slices.ContainsFunc(waiting, func(s *shard) bool { return s.turn.parts.pace.Early(n.epoch) })
 	for i, s := range waiting {
 		most := (wire.MaxBacklog - len(backlog.Parts)) / (len(waiting) - i)
 		backlog.Parts = s.AppendBacklog(backlog.Parts, senders, most, n.offers.Share(s.FreeWork(), n.offers.freeWork))
@@ -49,11 +52,13 @@ func (n *Node) reportBacklog() {
 func (n *Node) onTurns(from wire.Peer, m *wire.Turns) {
 	if from == n.session.link.Home() && m.Epoch >= n.offers.sealedEpoch && m.Epoch <= n.epoch+n.config.Settings.JudgedLag() {
 		n.offers.turns = *m
-		n.giveTurns()
+		if n.giveTurns(); m.Epoch == n.epoch {
+			n.planRound()
+		}
 	}
 }
 
-// renewTurns follows a regular seal, once that has moved the budget.
+// renewTurns follows a seal that ends a round, once that has moved the budget.
 func (n *Node) renewTurns() {
 	if n.offers.sealedEpoch = n.epoch; n.offers.turns.Epoch == 0 {
 		return

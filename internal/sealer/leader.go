@@ -149,23 +149,25 @@ func (s *Sealer) lead() {
 
 // pace starts a check or a seal if it is time for one.
 func (s *Sealer) pace() {
-	now, interval := s.env.Now(), s.interval()
+	now, interval, roundEnd := s.env.Now(), s.interval(), s.roundEnd()
 	checkAhead := min(max(2*s.lastCheckTime, interval/leastCheckPart), interval/mostCheckPart)
 	switch {
 	case s.checking || s.term == 0 || s.proposed > s.ledger.Epoch || s.ledger.Handover != nil:
 	case now >= max(s.sealAt, s.notBefore):
 		s.check(s.seal)
+	case now >= max(roundEnd, s.notBefore):
+		s.check(s.sealHalf)
 	case s.interimDue():
 		s.check(s.sealInterim)
 	default:
 		if now >= s.sealAt-interval/planAheadPart {
 			s.planAhead()
 		}
-		if now >= max(s.sealAt-checkAhead, s.checkAt) {
+		if now >= max(roundEnd-checkAhead, s.checkAt) {
 			s.checkAt = now + checkAheadPause
 			s.check(s.pace)
-		} else if now >= max(s.sealAt-interval/mostCheckPart, s.checkAt) && s.offers.Any() {
-			s.checkAt = min(now+checkAheadPause, s.sealAt-checkAhead)
+		} else if now >= max(roundEnd-interval/mostCheckPart, s.checkAt) && s.offers.Any() {
+			s.checkAt = min(now+checkAheadPause, roundEnd-checkAhead)
 			s.checkOffers(s.pace) // Nothing overtakes those, and a backlog brings far more than the last epoch had.
 		}
 	}

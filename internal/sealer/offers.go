@@ -3,6 +3,7 @@ package sealer
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
@@ -51,9 +52,23 @@ func (s *Sealer) checkOffers(done func()) {
 	})
 }
 
+// roundEnd returns when the next seal that the nodes expect is due.
+func (s *Sealer) roundEnd() time.Duration {
+	if s.offers.Halved() && s.env.Now()+s.interval()/interimPart <= s.sealAt {
+		return s.sealAt - s.interval()/2
+	}
+	return s.sealAt
+}
+
+// sealHalf ends the first round of a halved epoch.
+func (s *Sealer) sealHalf() { s.propose(&ledger.Seal{Cuts: s.cuts(), Interim: true}, 0) }
+
 // callTurns follows the proposal of a seal, so a node has its turns before the notice (T10).
 func (s *Sealer) callTurns(seal *ledger.Seal) {
-	for _, call := range s.offers.Calls(seal, s.sealAt) {
+	if seal.Interim && s.env.Now() < s.roundEnd() {
+		return
+	}
+	for _, call := range s.offers.Calls(seal, s.roundEnd(), !seal.Interim && s.interval() >= minHurriedEpoch) {
 		if call.Home == s.Self {
 			s.passTurns(s.Self, &call.Turns)
 		} else if slices.Contains(s.others, call.Home) {

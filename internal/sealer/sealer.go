@@ -297,7 +297,7 @@ func (s *Sealer) TickDue() time.Duration {
 	case s.env.Now() < s.hurryUntil:
 		return 0
 	}
-	return min(due, s.sealAt)
+	return min(due, s.roundEnd())
 }
 
 // step starts whatever the last event made possible.

@@ -17,6 +17,8 @@ type Backlog struct {
 	Room, LateRoom uint32
 	// WasLate says that a recent round of the node was. Parts that were decided long ago can make this one seem so.
 	WasLate bool
+	// Cramped says that plain writes keep its round short, and that it could have two in an epoch.
+	Cramped bool
 	Parts   []WaitingPart
 }
 
@@ -26,6 +28,7 @@ func (b *Backlog) Walk(c *codec.C) {
 	codec.Uint(c, &b.Room)
 	codec.Uint(c, &b.LateRoom)
 	c.Bool(&b.WasLate)
+	c.Bool(&b.Cramped)
 	if codec.List(c, &b.Parts); len(b.Parts) > MaxBacklog {
 		c.Fail("a backlog has too many parts")
 	}
@@ -61,7 +64,7 @@ func (p *WaitingPart) Walk(c *codec.C) {
 }
 
 // Turns tell a node what to do with the transactions of its Backlog that the seal of Epoch has left.
-// They hold until the next regular seal.
+// They hold until the next seal that ends a round.
 type Turns struct {
 	Node  Peer
 	Epoch uint64
@@ -70,6 +73,8 @@ type Turns struct {
 	Called, Queued, Incomplete []Fingerprint
 	// Crowded says that the called ones fill so many nodes that most new parts would be offered in vain.
 	Crowded bool
+	// Halved says that the next round ends after half an epoch, in an interim seal.
+	Halved bool
 	// Unchecked has the node's shards whose offers the leader had no time for.
 	Unchecked []uint32
 	// TimeFor is how much work the node's round had time for, going by when its offers came.
@@ -84,6 +89,7 @@ func (t *Turns) Walk(c *codec.C) {
 	walkFingerprints(c, &t.Queued)
 	walkFingerprints(c, &t.Incomplete)
 	c.Bool(&t.Crowded)
+	c.Bool(&t.Halved)
 	codec.Each(c, &t.Unchecked, codec.Uint[uint32])
 	codec.Uint(c, &t.TimeFor)
 }

@@ -42,7 +42,7 @@ func (r *Rounds[S]) earlyAt(now, queueing time.Duration) time.Duration {
 		return never
 	}
 	load := r.speed.load()
-	share, seal := r.mainShare(load), r.sealedAt+r.speed.interval
+	share, seal := r.mainShare(load), r.nextSeal()
 	if r.phase == Closing {
 		seal += r.speed.interval
 	}

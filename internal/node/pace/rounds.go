@@ -85,6 +85,7 @@ type Rounds[S any] struct {
 	caution  time.Duration // the part of the lead that misses have added
 	slowest  time.Duration // that a main round has lately taken to be attested
 	phase    Phase
+	halved   bool // the next seal comes after half an epoch
 
 	queue     []waiting[S] // oldest first
 	openBytes int64
@@ -109,7 +110,25 @@ func (r *Rounds[S]) percent(p time.Duration) time.Duration { return r.speed.inte
 // Sealed lines the rounds up with a seal.
 func (r *Rounds[S]) Sealed(sealedAt time.Duration) {
 	r.sealedAt, r.phase, r.caution = sealedAt, Opening, r.caution-r.caution/memoryEpochs
-	r.slowest -= r.slowest / slowestEpochs
+	r.slowest, r.halved = r.slowest-r.slowest/slowestEpochs, false
+}
+
+// Halve gives the epoch one more main round, for an interim seal in its middle (T10).
+func (r *Rounds[S]) Halve() { r.halved = r.halved || r.phase == Opening }
+
+// EndHalf follows that seal.
+func (r *Rounds[S]) EndHalf() {
+	if r.halved {
+		r.halved, r.phase = false, Opening
+	}
+}
+
+// nextSeal returns when the seal that ends the next main round is due.
+func (r *Rounds[S]) nextSeal() time.Duration {
+	if r.halved {
+		return r.sealedAt + r.speed.interval/2
+	}
+	return r.sealedAt + r.speed.interval
 }
 
 // SealedAt returns the time of the last seal, or when one was due.
@@ -200,9 +219,9 @@ func (r *Rounds[S]) mostLead() time.Duration {
 
 // phaseEnd returns when the next phase begins. After Closing, that is without the notice.
 func (r *Rounds[S]) phaseEnd() time.Duration {
-	switch seal := r.sealedAt + r.speed.interval; r.phase {
+	switch seal := r.nextSeal(); r.phase {
 	case Opening:
-		return r.sealedAt + r.percent(maxAnswerPercent)
+		return seal - r.percent(longestLeadPercent)
 	case Midway:
 		return seal - r.lead()
 	default:
@@ -220,12 +239,12 @@ func (r *Rounds[S]) light() bool {
 // their main round at about the same time, so a light one can then log and compute its own
 // batches and its peers' with one fsync and one job, and attest them in one report.
 func (r *Rounds[S]) Gathering(now time.Duration) bool {
-	return r.gathering || r.phase != Closing && now+machine.TickInterval >= r.sealedAt+r.speed.interval-r.lead() && r.light()
+	return r.gathering || r.phase != Closing && now+machine.TickInterval >= r.nextSeal()-r.lead() && r.light()
 }
 
 // Ends reports, once in an epoch of many writes, that nothing which is computed from now on will make the seal.
 func (r *Rounds[S]) Ends(now time.Duration) bool {
-	if r.ended || r.phase != Closing || now < r.sealedAt+r.speed.interval-r.transit() || r.speed.led < manyWrites {
+	if r.ended || r.phase != Closing || now < r.nextSeal()-r.transit() || r.speed.led < manyWrites {
 		return false
 	}
 	r.ended = true
@@ -237,7 +256,7 @@ func (r *Rounds[S]) RestsUntil() time.Duration {
 	if r.restingLead == 0 {
 		return 0
 	}
-	return r.sealedAt + r.speed.interval - max(r.lead(), r.restingLead+r.caution)
+	return r.nextSeal() - max(r.lead(), r.restingLead+r.caution)
 }
 
 // AnswerBy returns until when the answers of the last seal may wait. Its oldest write just missed the main round of the seal before.
@@ -259,7 +278,7 @@ func (r *Rounds[S]) Take(now, queueing time.Duration, turn func(shard S, main bo
 	if r.gathering = false; now >= r.phaseEnd() {
 		r.nextPhase(now)
 	}
-	seal := r.sealedAt + r.speed.interval
+	seal := r.nextSeal()
 	r.speed.closeAt, r.speed.dueAt = seal-r.mostLead(), seal-r.transit()-r.percent(transitPercent)
 	if r.taken < r.shards {
 		end := r.shards
@@ -299,7 +318,11 @@ func (r *Rounds[S]) nextPhase(now time.Duration) {
 			r.spread = min(r.speed.timeFor(r.openBytes), r.lead()/2)
 		}
 	case Closing:
-		r.Sealed(now - r.percent(usualAnswerPercent))
+		if r.halved {
+			r.EndHalf()
+		} else {
+			r.Sealed(now - r.percent(usualAnswerPercent))
+		}
 	}
 }
 

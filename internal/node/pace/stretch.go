@@ -29,13 +29,16 @@ func (r *Rounds[S]) Called(work int, full bool) { r.stretch.called, r.stretch.fu
 // Ease shortens a lead that a backlog has lengthened.
 func (r *Rounds[S]) Ease() { r.stretch.least -= r.percent(easePercent) }
 
-// stretchedLead returns the least lead of the next main round. One publisher's transactions must not make another's plain writes late.
+// Cramped reports whether the round may not come forward. One publisher's transactions must not make another's plain writes late.
+func (r *Rounds[S]) Cramped() bool { return r.sealedAt < r.stretch.plainUntil && !r.speed.alone }
+
+// stretchedLead returns the least lead of the next main round.
 func (r *Rounds[S]) stretchedLead() time.Duration {
 	s, longest := &r.stretch, r.percent(longestLeadPercent)
 	if r.deferred == 0 {
 		return 0
 	}
-	if r.sealedAt < s.plainUntil && !r.speed.alone {
+	if r.Cramped() {
 		longest = r.mostLead()
 	}
 	if s.full {

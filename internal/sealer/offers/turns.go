@@ -13,7 +13,7 @@ import (
 // This file has all shards offer the same transactions when they cannot offer all (T10). No node can choose alone:
 // it knows neither which of its parts have their partners, nor how many the others have time for. See journal/turns.md.
 
-// backlogSeals is for how many regular seals a backlog counts, so that one report may be late.
+// backlogSeals is for how many rounds a backlog counts, so that one report may be late.
 const backlogSeals = 2
 
 // With more than one in crowdedPart of the nodes full, a quarter of the new transactions of four parts would lack one.
@@ -24,21 +24,34 @@ const fillPercent, mostGrowth = 85, 3
 
 type turns struct {
 	backlogs   map[wire.Peer]*backlog
-	incomplete map[wire.Fingerprint]bool // at the last regular seal
+	incomplete map[wire.Fingerprint]bool // as the last round ended
+	round      span                      // of the next one
 }
+
+// A span is the part of an epoch that one round serves.
+type span uint8
+
+const (
+	wholeEpoch span = iota
+	firstHalf
+	secondHalf
+)
 
 type backlog struct {
 	wire.Backlog
 	seals           int // that it has counted for
 	heardAt         time.Duration
 	offered, timely int // the work of its round, and how much of that the last seal had
+	taken           int
 }
 
 // A Call is one node's turns, and the sealer that is to pass them on.
 type Call struct {
 	Home wire.Peer
 	wire.Turns
-	room int
+	of *backlog
+	// room is what the called transactions leave, and spare what all the whole ones would.
+	room, spare int
 }
 
 // A waiter is one transaction, as the backlogs show it.
@@ -76,16 +89,22 @@ func (r *record) took(f wire.Fingerprint) bool {
 	return t != nil && !t.dropped
 }
 
-// Calls follows Choose, and returns the turns of each node that the seal leaves with parts.
-func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration) (calls []*Call) {
+// Halved reports whether the nodes' next round ends after half an epoch.
+func (b *Book) Halved() bool { return b.round == firstHalf }
+
+// Calls follows Choose for a seal that ends a round, and returns the nodes' turns.
+func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration, mayHalve bool) (calls []*Call) {
 	for node, own := range b.backlogs {
-		own.offered, own.timely = 0, 0
+		own.offered, own.timely, own.taken = 0, 0, 0
 		own.Parts = slices.DeleteFunc(own.Parts, func(p wire.WaitingPart) bool {
 			if p.InRound {
 				own.offered += int(p.Work)
 			}
 			if p.InRound && b.last.timely[p.Shard] {
 				own.timely += int(p.Work)
+			}
+			if b.last.took(p.Fingerprint) {
+				own.taken += int(p.Work)
 			}
 			return b.last.took(p.Fingerprint) || b.failed[p.Fingerprint] >= seal.Epoch // Only an offer can be doomed.
 		})
@@ -95,10 +114,6 @@ func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration) (calls []*Call) {
 			}
 		}
 	}
-	if seal.Interim {
-		return nil
-	}
-	nodes := len(b.backlogs)
 	calls, waiters := b.gatherBacklogs(seal.Epoch, dueAt)
 	before := b.incomplete
 	b.incomplete = map[wire.Fingerprint]bool{}
@@ -114,22 +129,46 @@ func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration) (calls []*Call) {
 	})
 	places := map[uint32]int{}
 	for _, w := range inOrder(whole) {
+		for _, p := range w.parts {
+			p.at.spare -= int(p.Work)
+		}
 		if w.takeRoom(places) {
 			w.tell(func(c *Call) *[]wire.Fingerprint { return &c.Called })
 		} else {
 			w.tell(func(c *Call) *[]wire.Fingerprint { return &c.Queued })
 		}
 	}
-	full := 0
-	for _, c := range calls {
-		if c.room <= 0 {
-			full++
-		}
-	}
-	for _, c := range calls {
-		c.Crowded = full > 1 && full*crowdedPart > nodes // One alone may lie.
-	}
+	b.planRound(calls, mayHalve)
 	return calls
+}
+
+// planRound decides whether the next round ends after half an epoch, and whether it has room for new parts.
+func (b *Book) planRound(calls []*Call, mayHalve bool) {
+	many := func(is func(*Call) bool) bool {
+		count := 0
+		for _, c := range calls {
+			if is(c) {
+				count++
+			}
+		}
+		return count > 1 && count*crowdedPart > len(calls) // One alone may lie.
+	}
+	// What the last round took stands for what will come in as long a time.
+	pressed := func(rounds int) bool {
+		return many(func(c *Call) bool { return c.of.Cramped && c.spare < rounds*c.of.taken })
+	}
+	switch {
+	case !mayHalve && b.round == firstHalf:
+		b.round = secondHalf
+	case mayHalve && (pressed(1) || b.round == secondHalf && pressed(2)):
+		b.round = firstHalf
+	default:
+		b.round = wholeEpoch
+	}
+	crowded := many(func(c *Call) bool { return c.room <= 0 }) || b.round != wholeEpoch && pressed(1)
+	for _, c := range calls {
+		c.Crowded, c.Halved = crowded, b.Halved()
+	}
 }
 
 func (b *Book) gatherBacklogs(epoch uint64, dueAt time.Duration) (calls []*Call, waiters []*waiter) {
@@ -139,11 +178,8 @@ func (b *Book) gatherBacklogs(epoch uint64, dueAt time.Duration) (calls []*Call,
 		if own.seals++; own.seals == backlogSeals {
 			delete(b.backlogs, node)
 		}
-		if len(own.Parts) == 0 {
-			continue
-		}
 		timeFor, room := own.measure(b.last.readyAt[node], dueAt)
-		call := &Call{own.Home, wire.Turns{Node: node, Epoch: epoch, Unchecked: b.last.unchecked[node], TimeFor: uint32(timeFor)}, room}
+		call := &Call{own.Home, wire.Turns{Node: node, Epoch: epoch, Unchecked: b.last.unchecked[node], TimeFor: uint32(timeFor)}, own, room, room}
 		calls = append(calls, call)
 		for i := range own.Parts {
 			p := &own.Parts[i]

@@ -53,6 +53,10 @@ func (s *storm) run(epochs, each int) (sealed int) {
 func (s *storm) resend() {
 	const patienceEpochs = 5
 	s.underWay = slices.DeleteFunc(s.underWay, func(x *txn) bool { return x.epoch != 0 || s.epoch() > x.ID.Epoch+patienceEpochs })
+	s.submitMissing()
+}
+
+func (s *storm) submitMissing() {
 	for _, x := range s.underWay {
 		for _, shard := range s.current {
 			if part := x.Part(shard.Lo, shard.Hi); x.open[part.Before] == 0 {

@@ -1,0 +1,140 @@
+package sim_test
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/signing"
+	"github.com/shardroot/shardroot/internal/net/signing/signingtest"
+)
+
+// A sharedStorm has its transactions come by the clock, beside another publisher's plain writes to every shard.
+type sharedStorm struct {
+	*storm
+	other *signing.Signer
+}
+
+func newSharedStorm(t *testing.T) *sharedStorm {
+	return &sharedStorm{storm: newStorm(t), other: signingtest.Signer(t, signingtest.Creator)}
+}
+
+// run sends so many transactions in each of some intervals, and returns how many of those missed the first seal after them.
+func (s *sharedStorm) run(intervals, each int) (late int) {
+	const patienceIntervals = 8
+	var sent []*txn
+	for range intervals {
+		for range each {
+			x := s.next()
+			s.underWay, sent = append(s.underWay, x), append(sent, x)
+		}
+		s.underWay = slices.DeleteFunc(s.underWay, func(x *txn) bool { return x.epoch != 0 || s.Now() > x.bornAt+patienceIntervals*s.interval })
+		s.submitMissing()
+		for range 10 {
+			for _, key := range [][]byte{keyName(lowKey), keyName(keyCount / 2), keyName(highKey)} {
+				s.signer, s.other = s.other, s.signer
+				w := s.newWrite(fmt.Append(key, s.Rand.Uint64()), func(w *wire.Write) { w.Condition = wire.IfAbsent })
+				s.signer, s.other = s.other, s.signer
+				s.submit(shardOf(s.current, key).Primary, w)
+			}
+			s.Run(s.interval / 10)
+		}
+	}
+	return len(slices.DeleteFunc(sent, func(x *txn) bool { return x.epoch == x.ID.Epoch+1 }))
+}
+
+// One round in an epoch has time for little more than the load.
+func TestT10ABacklogEndsBesideAnothersPlainWrites(t *testing.T) {
+	const load, judgedIntervals = 100, 2
+	s := newSharedStorm(t)
+	s.justAfterASeal()
+	if late := s.run(2, load); late > 0 {
+		t.Fatalf("%d transactions were late before the burst", late)
+	}
+	s.run(2, 3*load)
+	s.run(9, load)
+	before := s.epoch()
+	if late := s.run(judgedIntervals, load); late > 0 {
+		t.Errorf("%d of %d transactions are still late", late, judgedIntervals*load)
+	}
+	if got := s.epoch() - before; got != judgedIntervals {
+		t.Errorf("%d intervals still had %d seals", judgedIntervals, got)
+	}
+}
+
+// halveEpochs keeps transactions coming to the last two shards, whose primaries say that they have far more than they have room for.
+func (c *cluster) halveEpochs() {
+	earlier := c.onSend
+	c.onSend = func(from, to wire.Peer, m wire.Message) {
+		if r, ok := m.(*wire.Report); ok && r.Backlog != nil && len(r.Backlog.Parts) > 0 && !r.Backlog.Cramped && from != 1 {
+			last := r.Backlog.Parts[0]
+			last.Fingerprint, last.Here, last.IDEpoch, last.Work, last.InRound = wire.Fingerprint{byte(from)}, last.Total, math.MaxUint32, math.MaxUint16, false
+			r.Backlog.Parts, r.Backlog.Room, r.Backlog.LateRoom, r.Backlog.Cramped = append(r.Backlog.Parts, last), 1000, 1000, true
+		}
+		if earlier != nil {
+			earlier(from, to, m)
+		}
+	}
+	for i := range time.Duration(100) {
+		c.After(i*c.interval/4, func() {
+			c.submitTxn(c.newTxn(wire.Op{Key: fmt.Append(keyName(keyCount/2), int(i))}, wire.Op{Key: fmt.Append(keyName(highKey-10), int(i))}))
+		})
+	}
+}
+
+func TestT10HalvedEpochsKeepTheRegularSeals(t *testing.T) {
+	c := scenario(t, apart)
+	c.halveEpochs()
+	c.seals(3)
+	before := c.justAfterASeal()
+	var writes []*write
+	for range 40 {
+		w := c.newWrite(keyName(highKey))
+		c.submit(c.current[2].Primary, w)
+		c.Run(c.interval / 10)
+		writes = append(writes, w)
+	}
+	if got := c.epoch() - before; got != 8 {
+		t.Errorf("four intervals had %d seals, want 8", got)
+	}
+	c.Run(c.interval)
+	for _, w := range writes {
+		if !w.decided() || w.answeredAt-w.bornAt > c.interval {
+			t.Fatalf("%v got %+v after %v", w, w.answer, w.answeredAt-w.bornAt)
+		}
+	}
+}
+
+func TestT10ATransactionIsTakenInHalvedEpochs(t *testing.T) {
+	for name, trouble := range map[string]func(*cluster, *txn){
+		"its primary is a censor": func(c *cluster, x *txn) {
+			c.censor(1)
+			c.appealTxn(x)
+		},
+		"its shard needs most of an epoch": func(c *cluster, _ *txn) { c.nodes[0].BulkTime = c.interval * 6 / 10 },
+		"the leader dies": func(c *cluster, _ *txn) { c.leadingSealer().stop() },
+	} {
+		for half := range uint64(2) {
+			t.Run(fmt.Sprint(name, "/", half), func(t *testing.T) {
+				c := scenario(t, usualEpochs(apart))
+				c.halveEpochs()
+				c.seals(3 + half)
+				c.justAfterASeal()
+				x := c.crossTxn()
+				trouble(c, x)
+				for range appealWait / c.interval {
+					if name != "its primary is a censor" && !x.decided() {
+						c.submitTxn(x)
+					}
+					c.Run(c.interval)
+				}
+				if x.answer.Outcome != wire.Sealed {
+					t.Errorf("it got %+v", x.answers)
+				}
+			})
+		}
+	}
+}
