@@ -63,7 +63,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		n.measureLag()
 		n.measurePace()
 	} else if endsRound {
-		n.planRound()
+		n.endHalf()
 	}
 	// Readers who have seen the epoch elsewhere wait for it, so it is checked while the loop retires its cuts.
 	steady := !changed && !slices.ContainsFunc(n.ordered, func(s *shard) bool { return !s.Ready() })

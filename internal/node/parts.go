@@ -108,6 +108,9 @@ func (n *Node) countParts(s *shard) {
 // mayOffer reports whether s is to close its waiting parts in this epoch. They give way to a split or merge
 // that is ready. It could follow them only after the notice, and would then hold up the shard for a whole epoch.
 func (n *Node) mayOffer(s *shard) bool {
+	if n.rounds.Halved() && s.turn.parts.pace.Early(n.epoch) {
+		return false // It would be late, and still busy as the next whole epoch began.
+	}
 	return s.Unanswered().Work > 0 && !s.readyToMerge() &&
 		(s.State().SplitTo == 0 || s.split.at == nil || !n.hasRoomToSplit(s))
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"math"
-	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -33,9 +32,9 @@ func (n *Node) reportBacklog() {
 	}
 	room := n.offers.Allows(math.MaxInt32)
 	backlog, senders := &wire.Backlog{Home: n.session.link.Home(), Room: uint32(room), WasLate: n.offers.WasLate()}, replica.Senders{}
-	// A shard that offers early needs a whole epoch for that.
-	backlog.Cramped = n.rounds.Cramped() && !slices.ContainsFunc(waiting, func(s *shard) bool { return s.turn.parts.pace.Early(n.epoch) })
+	backlog.Cramped = n.rounds.Cramped()
 	for i, s := range waiting {
+		backlog.Slow = backlog.Slow || s.turn.parts.pace.Early(n.epoch)
 		most := (wire.MaxBacklog - len(backlog.Parts)) / (len(waiting) - i)
 		backlog.Parts = s.AppendBacklog(backlog.Parts, senders, most, n.offers.Share(s.FreeWork(), n.offers.freeWork))
 	}
@@ -67,6 +66,16 @@ func (n *Node) renewTurns() {
 		n.offers.turns = wire.Turns{}
 	}
 	n.giveTurns()
+}
+
+// endHalf follows the seal in the middle of a halved epoch. That shows no censor, so it uses up none of an appeal.
+func (n *Node) endHalf() {
+	for _, a := range n.appeals.held {
+		if a.endEpoch >= n.epoch {
+			a.endEpoch++
+		}
+	}
+	n.planRound()
 }
 
 // giveTurns passes the turns to the shards.

@@ -17,9 +17,9 @@ type Backlog struct {
 	Room, LateRoom uint32
 	// WasLate says that a recent round of the node was. Parts that were decided long ago can make this one seem so.
 	WasLate bool
-	// Cramped says that plain writes keep its round short, and that it could have two in an epoch.
-	Cramped bool
-	Parts   []WaitingPart
+	// Cramped says that plain writes keep its round short, and Slow that one of its shards needs a whole epoch for its offers.
+	Cramped, Slow bool
+	Parts         []WaitingPart
 }
 
 // Walk implements codec.Walker.
@@ -29,6 +29,7 @@ func (b *Backlog) Walk(c *codec.C) {
 	codec.Uint(c, &b.LateRoom)
 	c.Bool(&b.WasLate)
 	c.Bool(&b.Cramped)
+	c.Bool(&b.Slow)
 	if codec.List(c, &b.Parts); len(b.Parts) > MaxBacklog {
 		c.Fail("a backlog has too many parts")
 	}

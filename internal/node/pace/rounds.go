@@ -85,7 +85,8 @@ type Rounds[S any] struct {
 	caution  time.Duration // the part of the lead that misses have added
 	slowest  time.Duration // that a main round has lately taken to be attested
 	phase    Phase
-	halved   bool // the next seal comes after half an epoch
+	// A halved epoch has two main rounds, each with its seal.
+	halved, firstHalf bool
 
 	queue     []waiting[S] // oldest first
 	openBytes int64
@@ -110,22 +111,30 @@ func (r *Rounds[S]) percent(p time.Duration) time.Duration { return r.speed.inte
 // Sealed lines the rounds up with a seal.
 func (r *Rounds[S]) Sealed(sealedAt time.Duration) {
 	r.sealedAt, r.phase, r.caution = sealedAt, Opening, r.caution-r.caution/memoryEpochs
-	r.slowest, r.halved = r.slowest-r.slowest/slowestEpochs, false
+	r.slowest -= r.slowest / slowestEpochs
+	r.halved, r.firstHalf = false, false
 }
 
 // Halve gives the epoch one more main round, for an interim seal in its middle (T10).
-func (r *Rounds[S]) Halve() { r.halved = r.halved || r.phase == Opening }
+func (r *Rounds[S]) Halve() {
+	if r.phase == Opening && !r.halved {
+		r.halved, r.firstHalf = true, true
+	}
+}
 
-// EndHalf follows that seal.
+// Halved reports whether this epoch has two.
+func (r *Rounds[S]) Halved() bool { return r.halved }
+
+// EndHalf follows the seal of the first.
 func (r *Rounds[S]) EndHalf() {
-	if r.halved {
-		r.halved, r.phase = false, Opening
+	if r.firstHalf {
+		r.firstHalf, r.phase = false, Opening
 	}
 }
 
 // nextSeal returns when the seal that ends the next main round is due.
 func (r *Rounds[S]) nextSeal() time.Duration {
-	if r.halved {
+	if r.firstHalf {
 		return r.sealedAt + r.speed.interval/2
 	}
 	return r.sealedAt + r.speed.interval
@@ -318,7 +327,7 @@ func (r *Rounds[S]) nextPhase(now time.Duration) {
 			r.spread = min(r.speed.timeFor(r.openBytes), r.lead()/2)
 		}
 	case Closing:
-		if r.halved {
+		if r.firstHalf {
 			r.EndHalf()
 		} else {
 			r.Sealed(now - r.percent(usualAnswerPercent))

@@ -25,6 +25,7 @@ type record struct {
 	// rounds is how many nodes had parts to offer, and late has those whose rounds were late.
 	rounds int
 	late   []wire.Peer
+	satOut []wire.Peer // those that are too slow for half an epoch, and are given the next one whole
 }
 
 // A charge is against a node and not a shard. One that leads several could otherwise miss in each by turns.
@@ -55,7 +56,7 @@ func (b *Book) HearMiss(s *ledger.State, from wire.Peer, m wire.Miss, most int) 
 	}
 	if b.told == nil {
 		b.told = map[wire.Peer]int{}
-		maps.DeleteFunc(b.lapses, func(_ charge, l []lapse) bool { return l[0].epoch+3*uint64(most) < m.Epoch })
+		maps.DeleteFunc(b.lapses, func(_ charge, l []lapse) bool { return l[0].epoch < s.Interims.Back(m.Epoch, 3*uint64(most)) })
 	}
 	if b.told[from]++; b.told[from] > wire.MaxAppealed {
 		return false
@@ -96,7 +97,7 @@ func (r *record) blames(primary wire.Peer, m wire.Miss) bool {
 	i := slices.IndexFunc(offers, func(o wire.Offer) bool { return o.Fingerprint == m.Part })
 	rank := r.favoured[m.Part].rank
 	if i < 0 {
-		return r.favoured[m.Behind].rank < max(1, rank) && (r.timely[m.Shard] || !r.lateForOthers(primary))
+		return r.favoured[m.Behind].rank < max(1, rank) && (r.timely[m.Shard] || !r.lateForOthers(primary) && !slices.Contains(r.satOut, primary))
 	}
 	return r.txns[m.Part] != nil && r.txns[m.Part].missing == 0 &&
 		slices.ContainsFunc(offers[:i], func(o wire.Offer) bool { return r.favoured[o.Fingerprint].rank < rank })

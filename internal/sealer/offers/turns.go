@@ -108,6 +108,9 @@ func (b *Book) Calls(seal *ledger.Seal, dueAt time.Duration, mayHalve bool) (cal
 			}
 			return b.last.took(p.Fingerprint) || b.failed[p.Fingerprint] >= seal.Epoch // Only an offer can be doomed.
 		})
+		if own.Slow && b.round != wholeEpoch {
+			b.last.satOut = append(b.last.satOut, node)
+		}
 		if own.offered > 0 && own.seals == 0 {
 			if b.last.rounds++; own.WasLate && wire.LateRound(own.offered, own.timely) {
 				b.last.late = append(b.last.late, node)
@@ -155,11 +158,13 @@ func (b *Book) planRound(calls []*Call, mayHalve bool) {
 	}
 	// What the last round took stands for what will come in as long a time.
 	pressed := func(rounds int) bool {
-		return many(func(c *Call) bool { return c.of.Cramped && c.spare < rounds*c.of.taken })
+		return many(func(c *Call) bool { return c.of.Cramped && !c.of.Slow && c.spare < rounds*c.of.taken })
 	}
 	switch {
 	case !mayHalve && b.round == firstHalf:
 		b.round = secondHalf
+	case b.round == secondHalf && slices.ContainsFunc(calls, func(c *Call) bool { return c.of.Slow }):
+		b.round = wholeEpoch
 	case mayHalve && (pressed(1) || b.round == secondHalf && pressed(2)):
 		b.round = firstHalf
 	default:

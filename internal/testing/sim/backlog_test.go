@@ -48,13 +48,13 @@ func (s *sharedStorm) run(intervals, each int) (late int) {
 
 // One round in an epoch has time for little more than the load.
 func TestT10ABacklogEndsBesideAnothersPlainWrites(t *testing.T) {
-	const load, judgedIntervals = 100, 2
+	const load, judgedIntervals = 110, 2
 	s := newSharedStorm(t)
 	s.justAfterASeal()
 	if late := s.run(2, load); late > 0 {
 		t.Fatalf("%d transactions were late before the burst", late)
 	}
-	s.run(2, 3*load)
+	s.run(4, 3*load)
 	s.run(9, load)
 	before := s.epoch()
 	if late := s.run(judgedIntervals, load); late > 0 {
@@ -67,18 +67,19 @@ func TestT10ABacklogEndsBesideAnothersPlainWrites(t *testing.T) {
 
 // halveEpochs keeps transactions coming to the last two shards, whose primaries say that they have far more than they have room for.
 func (c *cluster) halveEpochs() {
+	const room = 1000
 	earlier := c.onSend
 	c.onSend = func(from, to wire.Peer, m wire.Message) {
-		if r, ok := m.(*wire.Report); ok && r.Backlog != nil && len(r.Backlog.Parts) > 0 && !r.Backlog.Cramped && from != 1 {
+		if r, ok := m.(*wire.Report); ok && r.Backlog != nil && len(r.Backlog.Parts) > 0 && r.Backlog.Room != room && from != 1 {
 			last := r.Backlog.Parts[0]
 			last.Fingerprint, last.Here, last.IDEpoch, last.Work, last.InRound = wire.Fingerprint{byte(from)}, last.Total, math.MaxUint32, math.MaxUint16, false
-			r.Backlog.Parts, r.Backlog.Room, r.Backlog.LateRoom, r.Backlog.Cramped = append(r.Backlog.Parts, last), 1000, 1000, true
+			r.Backlog.Parts, r.Backlog.Room, r.Backlog.LateRoom, r.Backlog.Cramped = append(r.Backlog.Parts, last), room, room, true
 		}
 		if earlier != nil {
 			earlier(from, to, m)
 		}
 	}
-	for i := range time.Duration(100) {
+	for i := range time.Duration(200) {
 		c.After(i*c.interval/4, func() {
 			c.submitTxn(c.newTxn(wire.Op{Key: fmt.Append(keyName(keyCount/2), int(i))}, wire.Op{Key: fmt.Append(keyName(highKey-10), int(i))}))
 		})
@@ -108,33 +109,68 @@ func TestT10HalvedEpochsKeepTheRegularSeals(t *testing.T) {
 	}
 }
 
-func TestT10ATransactionIsTakenInHalvedEpochs(t *testing.T) {
-	for name, trouble := range map[string]func(*cluster, *txn){
-		"its primary is a censor": func(c *cluster, x *txn) {
+func TestT10HalvedEpochsStarveNoSlowShard(t *testing.T) {
+	c := scenario(t, usualEpochs(apart))
+	c.halveEpochs()
+	c.seals(4)
+	c.nodes[0].BulkTime = c.interval * 6 / 10
+	x := c.crossTxn()
+	for i := 0; i < 10 && !x.decided(); i++ {
+		c.submitTxn(x)
+		c.Run(c.interval)
+	}
+	if x.answer.Outcome != wire.Sealed {
+		t.Errorf("it got %+v", x.answers)
+	}
+}
+
+func TestT10HalvedEpochsHideNoCensor(t *testing.T) {
+	for name, lie := range map[string]func(*cluster, *txn){
+		"it ignores the part":              func(c *cluster, _ *txn) { c.censor(1) },
+		"it puts a decoy first on the key": func(c *cluster, x *txn) { c.putBehind(x, lowKey) },
+		"it says that it is slow": func(c *cluster, _ *txn) {
 			c.censor(1)
-			c.appealTxn(x)
+			c.onSend = func(from, to wire.Peer, m wire.Message) {
+				if r, ok := m.(*wire.Report); ok && from == 1 {
+					r.Backlog = &wire.Backlog{Home: to, Slow: true}
+				}
+			}
 		},
-		"its shard needs most of an epoch": func(c *cluster, _ *txn) { c.nodes[0].BulkTime = c.interval * 6 / 10 },
-		"the leader dies": func(c *cluster, _ *txn) { c.leadingSealer().stop() },
 	} {
 		for half := range uint64(2) {
 			t.Run(fmt.Sprint(name, "/", half), func(t *testing.T) {
 				c := scenario(t, usualEpochs(apart))
-				c.halveEpochs()
-				c.seals(3 + half)
-				c.justAfterASeal()
 				x := c.crossTxn()
-				trouble(c, x)
-				for range appealWait / c.interval {
-					if name != "its primary is a censor" && !x.decided() {
-						c.submitTxn(x)
-					}
-					c.Run(c.interval)
+				lie(c, x)
+				c.halveEpochs()
+				c.seals(4 + half)
+				for range 2 {
+					c.appealTxn(x)
+					c.Run(appealWait)
 				}
 				if x.answer.Outcome != wire.Sealed {
 					t.Errorf("it got %+v", x.answers)
 				}
 			})
 		}
+	}
+}
+
+// The model checks each answer and each root.
+func TestT10FaultsInHalvedEpochs(t *testing.T) {
+	for name, trigger := range triggers {
+		t.Run(name, func(t *testing.T) {
+			r := &trial{storm: &storm{cluster: scenario(t, apart)}, mix: mix{plain: 5, txns: 3, hot: 2}}
+			r.halveEpochs()
+			r.run(4, 1)
+			trigger(r)
+			r.run(20, 1)
+			r.sentTxns = nil
+			r.run(1, 1)
+			r.run(4, 0)
+			if slices.ContainsFunc(r.sentTxns, func(x *txn) bool { return x.epoch == 0 }) {
+				t.Errorf("transactions are no longer taken\n%s", r.describe())
+			}
+		})
 	}
 }
