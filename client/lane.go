@@ -57,6 +57,13 @@ func (q *queue) pop() *pending {
 	return p
 }
 
+func (q *queue) bytes() (sum int64) {
+	for _, p := range *q {
+		sum += int64(p.Size())
+	}
+	return sum
+}
+
 // takesTurns reports whether l shares a slow link's window with other lanes. A transaction needs all its parts
 // at their nodes at once, however slow the link, so there the window only limits which are released.
 func (l *lane) takesTurns() bool {
@@ -175,11 +182,7 @@ func (l *lane) uncreditedBytes() int64 {
 	if l.stream.stride.room() >= l.stream.credit {
 		return math.MaxInt64
 	}
-	bytes := l.stream.unansweredBytes + l.restingBytes - l.stream.credit
-	for _, p := range slices.Concat(l.again, l.fresh) {
-		bytes += int64(p.Size())
-	}
-	return bytes
+	return l.again.bytes() + l.fresh.bytes() + l.stream.unansweredBytes + l.restingBytes - l.stream.credit
 }
 
 // expire removes the writes that are to wait no longer, each with its last verdict: all
@@ -187,8 +190,11 @@ func (l *lane) uncreditedBytes() int64 {
 // MaxCreditWait those that have waited that long for credit. A message that is still on its way has not failed.
 func (l *lane) expire(at time.Duration, options *Options) (expired []*pending) {
 	stalled := max(options.WritePatience, httpwire.DefaultWait)
+	overdue := func(q queue) bool {
+		return options.MaxCreditWait > 0 && len(q) > 0 && at-q[0].queuedAt > options.MaxCreditWait
+	}
 	var uncreditedBytes int64
-	if options.MaxCreditWait > 0 && l.stream != nil && l.stream.open() {
+	if (overdue(l.again) || overdue(l.fresh)) && l.stream != nil && l.stream.open() {
 		uncreditedBytes = l.uncreditedBytes()
 	}
 	for _, q := range []*queue{&l.again, &l.fresh} {
@@ -197,7 +203,7 @@ func (l *lane) expire(at time.Duration, options *Options) (expired []*pending) {
 			v := noCredit
 			if l.failure != (verdict{}) && at-max(p.queuedAt, l.decidedAt) > stalled {
 				v.reason, v.detail = cmp.Or(l.sharedReason(), v.reason), "the node has stopped taking writes"
-			} else if uncreditedBytes <= 0 || at-p.queuedAt <= options.MaxCreditWait {
+			} else if uncreditedBytes <= 0 || !overdue(*q) {
 				break
 			}
 			uncreditedBytes -= int64(p.Size())
