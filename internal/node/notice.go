@@ -58,7 +58,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		sh.LearnSplits(n.stateOf)
 	}
 	endsRound := !m.Interim || n.offers.turns.Epoch == n.epoch
-	if n.judgeOffers(!endsRound); !m.Interim {
+	if n.judgeOffers(endsRound); !m.Interim {
 		n.phaseRounds(m)
 		n.measureLag()
 		n.measurePace()

@@ -147,31 +147,31 @@ func (n *Node) partsDue(s *shard) (work int) {
 	return max(1, n.offers.Share(s.FreeWork(), n.offers.freeWork))
 }
 
-// judgeOffers learns from a notice which batches with parts were in time. An interim seal gives them no fair chance.
-func (n *Node) judgeOffers(interim bool) {
+// judgeOffers learns from a notice which batches with parts were in time. A seal that ends no round gives them no fair chance.
+func (n *Node) judgeOffers(endsRound bool) {
 	timely := func(s *shard) bool {
 		unchecked := n.offers.turns.Epoch == n.epoch && slices.Contains(n.offers.turns.Unchecked, s.Shard())
 		return s.State().Cut.Seq >= s.turn.parts.seq && !unchecked
 	}
 	for _, s := range n.routes {
-		if s.turn.parts.seq != 0 && !interim {
+		if s.turn.parts.seq != 0 && endsRound {
 			n.offers.Note(s.turn.parts.work, timely(s))
 		}
 	}
-	// A node that the seal leaves with no part gets no turns.
-	if m := &n.offers.turns; !interim && (m.Epoch != n.epoch || n.offers.HadTimeFor(int(m.TimeFor))) {
+	// A node that has told of no part gets no turns.
+	if m := &n.offers.turns; endsRound && (m.Epoch != n.epoch || n.offers.HadTimeFor(int(m.TimeFor))) {
 		n.rounds.Ease()
 	}
 	cut := n.offers.Sealed()
 	for _, s := range n.routes {
 		t := &s.turn.parts
-		if t.seq != 0 && !interim && !t.early && !cut {
+		if t.seq != 0 && endsRound && !t.early && !cut {
 			t.pace.Sealed(n.epoch, timely(s))
 		}
 		// Parts of a main round that were closed only now would hold up the shard for a whole epoch.
 		t.seq, t.due = 0, false
 	}
-	if !interim {
+	if endsRound {
 		n.renewTurns()
 	}
 }

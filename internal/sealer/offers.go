@@ -63,7 +63,7 @@ func (s *Sealer) roundEnd() time.Duration {
 // sealHalf ends the first round of a halved epoch.
 func (s *Sealer) sealHalf() { s.propose(&ledger.Seal{Cuts: s.cuts(), Interim: true}, 0) }
 
-// callTurns follows the proposal of a seal, so a node has its turns before the notice (T10).
+// callTurns follows the proposal of a seal, so a node has its turns before the notice (T10). One that a fault has hurried ends no round.
 func (s *Sealer) callTurns(seal *ledger.Seal) {
 	if seal.Interim && s.env.Now() < s.roundEnd() {
 		return
