@@ -184,6 +184,8 @@ func (c *cluster) submitPartBy(send func(*node.Node, []wire.Txn, func(int, wire.
 	for i := range open {
 		open[i]++
 	}
+	// Each node puts its own copy of the signer there, and would take another's for a second publisher.
+	part.Proof.Group = new(*part.Proof.Group)
 	answered := false
 	send((&process{Process: p}).node(), []wire.Txn{part}, func(_ int, r wire.Result) {
 		if answered {
