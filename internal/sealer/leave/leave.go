@@ -62,7 +62,7 @@ func (d *departure) stays(p wire.Peer) bool { return !d.goes(p) }
 // MayGo returns why some processes cannot go together now, or nil.
 func (f *Facts) MayGo(how Manner, peers ...wire.Peer) error {
 	d := &departure{f, how, peers}
-	for _, duty := range []func() error{d.sealers, d.keySlices, d.shards, d.pastEpochs, d.keepers, d.archives} {
+	for _, duty := range []func() error{d.sealers, d.keySlices, d.shards, d.pastEpochs, d.keepers, d.earlierKeepers, d.archives} {
 		if err := duty(); err != nil {
 			return err
 		}
