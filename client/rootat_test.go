@@ -23,8 +23,8 @@ func misdating(first, last uint64, offset time.Duration) func(uint64) (*verify.S
 }
 
 // searchBesideWrongClocks looks for each rightly dated root of 70, when those from first to last are out by an offset.
-// It may be refused only if those clocks have passed its time too, between dates that right ones could have given.
-func searchBesideWrongClocks(first, last uint64, offset time.Duration) error {
+// mayRefuse allows that for a time which those clocks have passed too, unless their dates are still in the future.
+func searchBesideWrongClocks(first, last uint64, offset time.Duration, mayRefuse bool) error {
 	misdated := func(epoch uint64) bool { return first <= epoch && epoch <= last }
 	fetch := misdating(first, last, offset)
 	var steps []uint64
@@ -36,7 +36,7 @@ func searchBesideWrongClocks(first, last uint64, offset time.Duration) error {
 	}
 	for newest := last + 1; newest <= 70; newest++ {
 		latest, _ := fetch(newest)
-		possible := offset != 0 && from.After(beforeAnyRegistry) && !rightTime(first).Add(offset).After(latest.Time)
+		possible := mayRefuse && !rightTime(first).Add(offset).After(latest.Time)
 		for epoch := uint64(1); epoch < newest; epoch++ {
 			at := rightTime(epoch).Add(time.Second)
 			got, err := searchRoots(at, latest.Time, latest, steps, fetch)
@@ -50,10 +50,10 @@ func searchBesideWrongClocks(first, last uint64, offset time.Duration) error {
 	return nil
 }
 
-func eachWrongClock(t *testing.T, offsets ...time.Duration) {
+func eachWrongClock(t *testing.T, mayRefuse bool, offsets ...time.Duration) {
 	for _, offset := range offsets {
 		for _, wrong := range [][2]uint64{{1, 4}, {15, 15}, {15, 17}, {20, 45}} {
-			if err := searchBesideWrongClocks(wrong[0], wrong[1], offset); err != nil {
+			if err := searchBesideWrongClocks(wrong[0], wrong[1], offset, mayRefuse); err != nil {
 				t.Error(err)
 			}
 		}
@@ -61,11 +61,11 @@ func eachWrongClock(t *testing.T, offsets ...time.Duration) {
 }
 
 func TestATimeIsFoundBesideMisdatedRoots(t *testing.T) {
-	eachWrongClock(t, 0, time.Hour, -27*365*24*time.Hour)
+	eachWrongClock(t, false, 0, time.Hour, -27*365*24*time.Hour)
 }
 
 func TestATimeThatTwoRootsHaveNeverLeadsToTheMisdatedOne(t *testing.T) {
-	eachWrongClock(t, 6*time.Second, -6*time.Second, 20*time.Second, -20*time.Second, time.Minute, -time.Minute, -time.Hour)
+	eachWrongClock(t, true, 6*time.Second, -6*time.Second, 20*time.Second, -20*time.Second, time.Minute, -time.Minute, -time.Hour)
 }
 
 // Sealing stops for two minutes after epoch 19, and from epoch 25 on the clocks are a minute behind.

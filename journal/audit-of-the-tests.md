@@ -148,3 +148,6 @@ Both old bounds of the last two were tried, by another than the auditor, who agr
 | `TestAnUpdateOfTheChartTakesOnePodAtATime` | Pods were ready after 4 looks, for 8 (47feab15) | Restored |
 | `TestReadyWaitsForPinsAndForTheWindowsLastCopy` | It no longer expects `ready` to refuse (76dc036a) | Left. The window is now copied, so the refusal does not last, and the test requires that the epoch survives. Only `TestTheNextMachineGoesOnlyIfNoDutyNeedsIt` has the refusal's text |
 | The planner's tests of mirrors | 30 copies for 120, and none by the readers' word (af80e986) | Left. The fix removed that word. A flood now gets a smaller first wave |
+| `TestAFullStopOutlastsTheOnlyKeeperThatWasUp` | It requires a wait, and then `--lost` | Left. The test was not wrong: the product gave up that automatic start, as [the cost of a fix](look-alikes.md#an-emptied-keeper-beside-old-sealers) |
+| `TestNoStormForksTheLog` | It gives `--lost` if the first node is empty, and no other has the last applied mark | Left, as the same cost. That is 1 of 400 storms of three nodes, and none of the usual seeds |
+| `TestATimeIsFoundBesideMisdatedRoots`, `TestATimeThatTwoRootsHaveNeverLeadsToTheMisdatedOne` | A time that the clocks passed twice may be refused, as with clocks an hour behind | Left. They required [a guess that could be wrong](bugs/at-misses-the-root-after-clocks-step-back.md). The first still allows no refusal |

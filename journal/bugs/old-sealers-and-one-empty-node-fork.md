@@ -33,5 +33,5 @@ so it trusts that it has marked whatever two nodes kept. All three are past the 
 `TestOldSealersSignNothingAgainBesideAnEmptiedKeeperOfThree` forked without the second rule. `TestDisksThatAreAsOldAsTheSilenceOfTwoKeepersSignNothingAgain` shows what is open, and is expected to fail.
 
 **Cost.** Availability: with four or five keepers, a full stop waits for a dead node if another was emptied or is named as lost. `status` says so, and naming the dead one too ends the wait.
-A full stop also waits if only emptied nodes kept the last entries, as when all nodes are emptied.
+A full stop also waits if only emptied nodes kept the last entries, as when all nodes are emptied. That start used to need no operator.
 Four tests had required such a start to go on, and now require the wait first. No format changed, and only a founding does more work.
