@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardroot/shardroot/internal/client/asking"
+	"github.com/shardroot/shardroot/internal/format/kept"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -155,7 +156,7 @@ func (d *deletion) send(ctx context.Context, writes []Write) (err error) {
 		for i, r := range results {
 			if w, passes := writes[i].Again(r); passes && d.count > before {
 				again = append(again, w)
-			} else if !isDecided(r) && err == nil {
+			} else if !isDecided(r) && !isOfAVersion(writes[i].Key, r) && err == nil {
 				err = &DeleteError{writes[i].Key, r}
 			}
 		}
@@ -167,4 +168,11 @@ func (d *deletion) send(ctx context.Context, writes []Write) (err error) {
 
 func isDecided(r Result) bool {
 	return r.Outcome == Sealed || r.Outcome == Superseded || r.Outcome == Refused && r.Reason == ConditionFailed
+}
+
+// isOfAVersion reports whether a delete was refused because its key is a version's. A config from before a
+// prefix's history was kept lists those as records. Only the nodes can tell them from keys that look the same.
+func isOfAVersion(key []byte, r Result) bool {
+	_, _, stamped := kept.Parse(key)
+	return stamped && r.Reason == BadInput
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/kept"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -51,5 +53,35 @@ func TestARangeDeleteTakesWhatAnOldLatestRootLacks(t *testing.T) {
 	}})
 	if deleted, _, err := f.client(client.Options{}).DeleteRange(t.Context(), verify.Prefix([]byte("a/"))); deleted != 1 || err != nil {
 		t.Errorf("got %d deleted and %v, want one", deleted, err)
+	}
+}
+
+// The TypeScript client has the same case, in js/test/history.test.js.
+func TestARangeDeleteLeavesVersionsThatItsConfigDoesNotKnowOf(t *testing.T) {
+	version := func(key string) string { return string(kept.Stamp{Epoch: 1}.Of([]byte(key))) }
+	for refused, wantEnd := range map[string]bool{version("a/kept"): true, "a/other\x00": false} {
+		f := newFake(t, map[string]string{"a/kept": "v", refused: "v", version("a/plain"): "v"})
+		next := sync.OnceFunc(func() { f.put(nil) })
+		f.setAll(faults{
+			intercept: func(r *http.Request) *httpwire.Error {
+				if r.URL.Query().Get("min_epoch") > "1" {
+					next()
+				}
+				return nil
+			},
+			write: func(writes []wire.Write, apply func() []wire.Result) []wire.Result {
+				results := apply()
+				for i := range writes {
+					if string(writes[i].Key) == refused {
+						results[i] = wire.Result{Outcome: wire.Refused, Reason: wire.BadInput}
+					}
+				}
+				return results
+			},
+		})
+		deleted, left, err := f.client(client.Options{ReadTimeout: time.Hour}).DeleteRange(t.Context(), verify.Prefix([]byte("a/")))
+		if deleted != 2 || left != 0 || (err == nil) != wantEnd {
+			t.Errorf("with %q refused: got %d deleted, %d kept and %v", refused, deleted, left, err)
+		}
 	}
 }

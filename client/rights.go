@@ -10,9 +10,8 @@ import (
 // rights are what the client's certificate allows. Nodes enforce them, and the
 // client knows them only to say why a write is refused. The zero value has none.
 type rights struct {
-	text    string
+	id      pki.Identity
 	expires time.Time
-	rate    int
 }
 
 func rightsOf(certificate string) (rights, error) {
@@ -21,11 +20,11 @@ func rightsOf(certificate string) (rights, error) {
 		return rights{}, err
 	}
 	id, err := pki.IdentityOf(cert)
-	return rights{id.Rights(), cert.NotAfter, int(id.WritesPerSecond)}, err
+	return rights{id, cert.NotAfter}, err
 }
 
 // WriteRate returns how many writes a second each node takes under the client's credential, or 0 if there is no limit.
-func (c *Client) WriteRate() int { return c.rights.rate }
+func (c *Client) WriteRate() int { return int(c.rights.id.WritesPerSecond) }
 
 // check returns why the client cannot write at all, or nil.
 func (r rights) check() error {
@@ -38,11 +37,11 @@ func (r rights) check() error {
 	return nil
 }
 
-// explain adds the rights to each refusal that they caused.
-func (r rights) explain(done func(int, Result)) func(int, Result) {
+// explain says why each write was forbidden, given whether the certificate allows the one at an index.
+func (r rights) explain(allowed func(int) bool, done func(int, Result)) func(int, Result) {
 	return func(i int, result Result) {
 		if result.Reason == Forbidden && result.Detail == "" {
-			result.Detail = r.text
+			result.Detail = r.id.WhyForbidden(allowed(i))
 			if err := r.check(); err != nil { // It expired while the write was on its way.
 				result.Detail = err.Error()
 			}

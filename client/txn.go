@@ -67,7 +67,8 @@ func (c *Client) Commit(ctx context.Context, t Txn) (Result, error) {
 		_, _ = rand.Read(sent.id.Nonce[:]) // It never fails.
 	}
 	result := make(chan Result, 1)
-	c.writer.commit(&submission{ctx: ctx, done: c.rights.explain(func(_ int, r Result) { result <- r })}, sent)
+	allowed := func(int) bool { return c.rights.id.MayCommit(&whole) }
+	c.writer.commit(&submission{ctx: ctx, done: c.rights.explain(allowed, func(_ int, r Result) { result <- r })}, sent)
 	return <-result, nil
 }
 

@@ -163,8 +163,8 @@ func (c *Client) Submit(ctx context.Context, writes []Write, done func(i int, r 
 	}
 	var nonce [16]byte
 	_, _ = rand.Read(nonce[:]) // It never fails.
-	s := &submission{ctx: ctx, done: c.rights.explain(done)}
 	all, valid := make([]pending, len(writes)), make([]*wire.Write, 0, len(writes))
+	s := &submission{ctx: ctx, done: c.rights.explain(func(i int) bool { return c.rights.id.MayWrite(&all[i].Write) }, done)}
 	for i := range writes {
 		all[i].from, all[i].index = s, i
 		all[i].invalid = all[i].prepare(&writes[i], wire.RequestID{Epoch: epoch, Nonce: nonce})

@@ -14,6 +14,23 @@ A watch [skipped epochs that could still be proven](bugs/watch-skips-while-archi
 | The same, and two of the config's seeds must agree | **Chosen.** The seeds are the only addresses that no node has supplied |
 | The sealers sign the window's start and the archives' runs | Not built. It alone would serve a client behind a front. It needs a new format and a way for clients to know that it is in use, and says nothing of an epoch that all holders have lost |
 
+## One source
+
+With one seed or a front, two promises conflict: that a watch skips only what is gone, and that it resumes however long it was away.
+
+Take two registries with the same key and the same roots. The first has a short window and no archive, and its honest node calls an epoch gone. The second still has that epoch, and its liar sends the first one's bytes.
+Nothing that released sealers sign names the window, the archives or the format, so the client cannot tell the two apart. It must pass the gap in the first, and so passes it in the second.
+
+| Option | Why it does not end the bug |
+|---|---|
+| Never pass a gap on one source's word | It does end it, but then no browser or phone behind a front resumes after the window. That is worse than a skip which `skipped` reports, and whose net difference is proven |
+| A majority of the sealers signs what is gone, as it does for the times' steps back | That is the likeliest next step. But a liar can say that the registry is of an earlier format and has no such statement, so only a config that demands one would gain. The sealers also do not know of an epoch that all holders have lost |
+| Put that in the signed checkpoint, where it cannot be left out | No released client could check a root |
+| Nodes sign their refusals, and two must agree | The same false claim of an earlier format. A browser also has only the registry key, which names no node |
+| The config names the window | It says nothing of archives, and earlier configs lack it |
+
+Under all but the first, the liar can also keep silent until the epoch has truly gone. None was built.
+
 ## Where
 
 | Option | Outcome |

@@ -12,6 +12,9 @@ That is not done on a link that has proved slow, where any node may seem to be a
 
 A line for each node would have made the reads that wait in a paused node's line time out batch after batch, when they could go to another holder.
 
-**Limits.** Until a node's first request has timed out, it is not known to be away. If 512 reads wait for it by then, the others wait with them, once, for up to `timeoutMs` for each silent holder.
+That left a node that had only just fallen silent, for which 512 reads could still hold up the others once. [A line for each node, with hedges](../bounded-reads.md), has since replaced both lines, and ended that:
+see "thousands of reads for holders that have just fallen silent hold up no other" in `js/test/traffic.test.js`.
+
+**Limits.** A front is one origin for all shards. Once it leaves 576 requests unanswered, further calls wait for their turn, since a browser allows few more.
 
 **Test.** "reads that wait for a node that is away hold up no others" in `js/test/cluster.test.js`. On real processes the same three calls now take under 60 ms.

@@ -19,4 +19,7 @@ its publishers are slowed, as in [any overload](overload-delays-taken-writes.md)
 Each stall was too short to shun the node for, and hedges are rationed. The client now [passes over a node that keeps stalling](../giving-way.md). The worst 4 s of three runs had a p99 of 17 to 21 ms, from 77 to 80.
 `TestReadsLeaveOnlyAHolderThatKeepsStallingAlone` and `TestEveryReadOfANodeThatKeepsStallingIsHedged` test it. Those reads cost a backup more, but the servers' CPU time did not rise.
 
-**What is left.** The late writes: 1 to 3% in the worst 4 s of those runs, and the slowest took 4.5 s. The TypeScript client keeps no record of stalls, and was not timed. `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.
+**They are fixed in TypeScript too.** It keeps the same record (`js/src/stalls.ts`), and reads from another node that is less than 20 ms farther. It has no hedge that short, so it gives the node another try after 30 s, which costs a few slow reads.
+"reads leave a node that keeps stalling" in `js/test/traffic.test.js` tests that on a simulated clock. Real processes were not timed.
+
+**What is left.** The late writes: 1 to 3% in the worst 4 s of those runs, and the slowest took 4.5 s. `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.

@@ -3,6 +3,7 @@
 import type { RangeAnswer } from "./answers.js";
 import { type BytesOrText, toBytes } from "./bytes.js";
 import type { Client, Proven } from "./client.js";
+import { stampOf } from "./history.js";
 import { type Kinds, parseOptions } from "./options.js";
 import { decides } from "./primaries.js";
 import type { Write, WriteResult } from "./publisher.js";
@@ -86,6 +87,8 @@ export async function deleteRange(client: Client, write: (writes: Write[]) => Pr
       groups.push(write(writes).then((results) => {
         for (const [i, { key }] of writes.entries()) {
           const result = results[i] as WriteResult;
+          // A config from before a prefix's history was kept lists versions. Only the nodes can tell them from keys that look the same.
+          if (result.reason === "bad_input" && stampOf(toBytes(key))) continue;
           if (decides(result)) counts[result.outcome === "sealed" ? "deleted" : "kept"]++;
           else if (!errors.some((e) => e instanceof DeleteError)) errors.push(new DeleteError(toBytes(key), result, counts));
         }

@@ -1,6 +1,8 @@
 // How far away each node is. Any quicker reply lowers a distance. Slow replies only prompt a survey, and a distance
 // rises only if all of a survey's empty requests are slow too, so load does not pass for distance (journal/nearest-copy.md).
 
+import { STALL_MS, Stalls } from "./stalls.js";
+
 /** Two short distances that differ by less count as equal. */
 const SLACK_MS = 3;
 /** A round trip that takes this much longer than expected shows more than a busy machine. */
@@ -38,6 +40,7 @@ class Way {
   slowRun = 0;
   site: Site | undefined;
   surveys = new Schedule();
+  readonly stalls = new Stalls();
 }
 
 /** Returns the entry of a key, and makes one if there is none. The oldest make room. */
@@ -100,11 +103,29 @@ export class Distances {
     if (way.slowRun >= SLOW_REPLIES) void this.survey(url);
   }
 
+  /** Notes how long a reply took to begin that costs a node little. */
+  noteSmall(url: string, tookMs: number): void {
+    const way = this.way(url);
+    way.stalls.note(tookMs - way.ms);
+  }
+
+  keepsStalling(url: string): boolean {
+    return this.ways.get(url)?.stalls.habitual ?? false;
+  }
+
+  /** Returns nodes by distance, except that one which keeps stalling gives way to another that is less than a stall farther. */
+  sort(urls: readonly string[]): string[] {
+    const sorted = this.byDistance(urls);
+    const [first] = sorted;
+    if (first === undefined || !this.keepsStalling(first)) return sorted;
+    return [...new Set([...sorted.filter((url) => !this.keepsStalling(url) && this.of(url) < this.of(first) + STALL_MS), ...sorted])];
+  }
+
   /**
    * Returns nodes with the nearest first, in the order that they had, and the others by distance. Where the first
    * is not known to be far, it stays the first.
    */
-  sort(urls: readonly string[]): string[] {
+  private byDistance(urls: readonly string[]): string[] {
     const [first] = urls;
     if (first === undefined || !this.isFar(first)) return [...urls];
     const sorted = [...urls].sort((a, b) => this.of(a) - this.of(b) || 0);

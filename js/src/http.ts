@@ -237,7 +237,11 @@ export class Connection {
       try {
         const response = await request(target, { body, cache, signal });
         heard(0);
-        if (!front && !held) call.distances.note(url, performance.now() - sentAt);
+        if (!front && !held) {
+          const tookMs = performance.now() - sentAt;
+          call.distances.note(url, tookMs);
+          if (plan.indivisible) call.distances.noteSmall(url, tookMs);
+        }
         const bytes = await readBody(response, response.status === 200 ? MAX_BYTES[path] : MAX_REFUSAL_BYTES, heard);
         if (response.status !== 200) throw refusal(response.status, textOf(bytes ?? EMPTY));
         must(bytes !== undefined, "the reply is too large");

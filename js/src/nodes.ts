@@ -277,7 +277,8 @@ export class Nodes {
   private seekNearer(url: string, holders: string[] | undefined): void {
     const { distances, seeds } = this;
     const entry = holders ? (this.bestFirst(seeds)[0] as string) : url;
-    const rivals = (used: string, urls: readonly string[]) => urls.filter((other) => distances.isFar(used) || distances.isNearer(other, used));
+    const isSlow = (used: string) => distances.isFar(used) || distances.keepsStalling(used);
+    const rivals = (used: string, urls: readonly string[]) => urls.filter((other) => isSlow(used) || distances.isNearer(other, used));
     // Holders may all be strangers, each of which is asked too seldom to be known as far.
     const unsure = holders && !distances.isNear(url) ? holders : rivals(url, holders ?? []);
     for (const other of [...unsure, ...rivals(entry, [...seeds, ...(this.mapped ?? [])])]) {
@@ -290,13 +291,13 @@ export class Nodes {
     this.noteNear(url);
     // A node that never refers to others holds every shard, so the registry and its map are small.
     this.unreferred = holders ? -Infinity : this.unreferred + 1;
-    if (this.unreferred >= ANSWERS_BEFORE_MAP && distances.isFar(url) && !this.mapped && this.fingerprint) void this.readMap(url);
+    if (this.unreferred >= ANSWERS_BEFORE_MAP && isSlow(url) && !this.mapped && this.fingerprint) void this.readMap(url);
   }
 
   private noteNear(url: string): void {
     const { nearest } = this;
     if (this.seeds.includes(url) || this.suspects.has(url)) return;
-    if (!nearest || this.suspects.has(nearest) || this.distances.isNearer(url, nearest)) this.nearest = url;
+    if (!nearest || this.suspects.has(nearest) || this.distances.isNearer(url, nearest) || this.distances.sort([nearest, url])[0] === url) this.nearest = url;
   }
 
   private async readMap(url: string): Promise<void> {

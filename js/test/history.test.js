@@ -171,3 +171,10 @@ test("the status page shows a key's history, and lists a prefix", { skip: noBrow
   await shows("#result .problem", "leaves a gap");
   assert.deepEqual(errors, []);
 });
+
+test("a range's delete leaves versions that its config does not know of", async (t) => {
+  await write({ key: "keys/zed", value: "v" }, { key: `keyz\0${"x".repeat(9)}\0`, value: "it only looks like a version" });
+  const unaware = await Publisher.create({ ...JSON.parse(readFileSync(join(cluster.folder, "dev", "client.json"), "utf8")), history: [] });
+  t.after(() => unaware.close());
+  assert.deepEqual(await unaware.deleteRange({ start: "keys/z", end: "l" }), { deleted: 2, kept: 0 });
+});

@@ -71,6 +71,50 @@ test("a far seed that holds everything leads to a nearer node", async (t) => {
   await settles(await clientOf([urlOf(0)]), () => strays);
 });
 
+test("reads leave a node that keeps stalling, for a near one only, and come back", async (t) => {
+  let [stalling, othersMs, asked] = [];
+  network(t, async (node, wait, url) => {
+    if (url.pathname === "/v1/root") asked = node;
+    await wait(node === stalling ? Math.max(1, 80 - (performance.now() % 100)) : node === 0 ? 1 : othersMs);
+  });
+  const { fetch } = globalThis;
+  t.mock.method(globalThis, "fetch", async (url, init) => (url.pathname === "/v1/map" ? Response.json({ nodes: [{ url: urlOf(1) }] }) : fetch(url, init)));
+  /** Returns how many of 200 reads went to the first node. */
+  const readsOfFirst = async (client) => {
+    let reads = 0;
+    for (let i = 0; i < 200; i++) {
+      await sleep(10).then(() => client.root());
+      if (asked === 0) reads++;
+    }
+    return reads;
+  };
+  for (const seeds of [[0, 1], [0]]) {
+    [stalling, othersMs] = [0, 150];
+    assert.equal(await readsOfFirst(await clientOf(seeds.map(urlOf))), 200);
+    othersMs = 1;
+    const client = await clientOf(seeds.map(urlOf));
+    assert.ok((await readsOfFirst(client)) < 50, "it stayed");
+    stalling = undefined;
+    await sleep(60_000);
+    assert.equal(await readsOfFirst(client), 200);
+  }
+});
+
+test("thousands of reads for holders that have just fallen silent hold up no other", async (t) => {
+  network(t, async (node, wait, url) => {
+    await wait(node === 0 ? 1 : NEVER_MS);
+    if (url.searchParams.has("epoch")) return { error: "not_held", nodes: [1, 2, 3].map((holder) => ({ url: urlOf(holder) })) };
+  });
+  const [client, over] = [await clientOf([urlOf(0)]), new AbortController()];
+  t.after(() => over.abort());
+  void crowd(2000, () => client.root({ epoch: 0, signal: over.signal }).catch(() => undefined));
+  for (let second = 0; second < 12; second++) {
+    const beganAt = await sleep(1000).then(() => performance.now());
+    await client.root();
+    assert.equal(performance.now() - beganAt, 1);
+  }
+});
+
 test("a crowd of calls takes turns, and its wait uses none of their time", async (t) => {
   let [underWay, most] = [0, 0];
   network(t, async (_, wait) => {

@@ -20,3 +20,11 @@ func (id Identity) Rights() string {
 	}
 	return fmt.Sprintf("%s may %s %s", id.Name, verb, keys)
 }
+
+// WhyForbidden explains the refusal of a write, which id's rights may or may not allow.
+func (id Identity) WhyForbidden(allowed bool) string {
+	if allowed {
+		return fmt.Sprintf("the certificate of %s allows this, so it has probably been revoked", id.Name)
+	}
+	return id.Rights()
+}

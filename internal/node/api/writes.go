@@ -161,7 +161,7 @@ func (s *Server) writeOne(x *exchange) error {
 	reply := func(status int, r wire.Result) error {
 		body := httpwire.WriteJSON{Outcome: r.Outcome.String(), Reason: r.Reason.String(), Epoch: r.Epoch, ID: httpwire.FormatID(w.ID)}
 		if r.Reason == wire.Forbidden {
-			body.Message = p.id.Rights()
+			body.Message = p.id.WhyForbidden(p.id.MayWrite(&w))
 		}
 		return x.sendJSON(status, body)
 	}

@@ -2,6 +2,7 @@ package reads_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // telling has the nodes told only of some shards, from which a node has left as leaving says.
@@ -89,4 +91,40 @@ func TestWithoutSealersARefusalLeadsToAPinWhateverTheShardsNumbers(t *testing.T)
 	n.Reads.KeepMap()
 	c.SealersDown.Store(true)
 	wantRefusal(t, refusal(c, n, pin, "p"), httpwire.Unavailable, 2, 3, 4)
+}
+
+func TestWithoutSealersARefusalLeadsToAPinBehindManyShards(t *testing.T) {
+	const keeper = 4 + 12
+	c := readstest.New(t, readstest.Options{Nodes: 3, Starts: []string{"", "g"}, Window: 2})
+	n := c.Nodes[0]
+	telling(c, nil)
+	pin := c.Seal()
+	c.Pin(pin)
+	for _, at := range []string{"n", "m", "l", "k", "j"} {
+		c.Split(1, at)
+	}
+	for id := 4; id <= keeper; id++ {
+		c.AddPeer(wire.PeerInfo{ID: wire.Node(id), URL: fmt.Sprintf("http://%d.invalid", id)})
+	}
+	telling(c, map[uint32][]wire.Peer{2: nil})
+	sealLog(c, c.Nodes[1], nil, 3)
+
+	// The shard that had the key has the highest number, and the four after it have twelve other members.
+	c.TamperReply = changing(func(m *wire.Map) {
+		m.Routes[1].Shard, m.Routes[1].Members = 7, []wire.Peer{keeper}
+		for i := range 4 {
+			m.Routes[2+i].Members = []wire.Peer{wire.Node(4 + 3*i), wire.Node(5 + 3*i), wire.Node(6 + 3*i)}
+		}
+	})
+	n.Reads.KeepMap()
+	c.SealersDown.Store(true)
+	got, ok := errors.AsType[*httpwire.Error](refusal(c, n, pin, "p"))
+	if !ok {
+		t.Fatal("the read was not refused")
+	}
+	var hidden error
+	if !slices.ContainsFunc(got.Nodes, func(n httpwire.Node) bool { return n.ID == keeper }) {
+		hidden = fmt.Errorf("none of the %d nodes that it names keeps the pin", len(got.Nodes))
+	}
+	known.Bug(t, "twelve-referrals-hide-a-holder", hidden)
 }
