@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (21)
+## Bugs: open (22)
 
 ### Wrong answer
 
@@ -36,6 +36,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [After a restart or a burst, transactions failed for as long as the load lasted](bugs/transactions-collapse-at-full-size.md)
+- [While no sealer is up, a refusal may not name the node that has an old epoch](bugs/twelve-referrals-hide-a-holder.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
 ## Bugs: not reproduced (10)
@@ -53,7 +54,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (577)
+## Bugs: fixed (579)
 
 ### Lost data
 
@@ -495,6 +496,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After a running sealer was replaced, a node went on reporting to it, and writes took up to 9 s](bugs/node-reports-to-retired-sealer.md)
 - [With four of five sealers paused, nodes refused half of the requests that one sealer can answer](bugs/nodes-keep-asking-silent-sealers.md)
 - [`invite` takes `127.4` or `127.0.0.04` for a new host](bugs/odd-address-counts-as-a-new-host.md)
+- [With a config from before `keep-history`, a range's delete stopped part of the way](bugs/old-config-stops-a-range-delete.md)
 - [An earlier release's `join` tried for 30 s, and ended with EOF](bugs/old-join-ends-with-eof.md)
 - [The oldest archived epoch still expired under an export](bugs/oldest-epoch-expires-under-export.md)
 - [One dead node of nine held up the first start after an upgrade](bugs/one-dead-node-holds-up-the-upgrade.md)
@@ -556,6 +558,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With every sealer down, a client could not read from nodes that had restarted since its last read](bugs/returning-client-needs-a-sealer.md)
 - [A shard that returns to a restarted node counts as damage to its disk](bugs/returning-shard-counts-as-damage.md)
 - [`revoke --file` revoked only the first certificate of a bundle, and reported success](bugs/revoke-takes-first-of-a-bundle.md)
+- [A revoked publisher was told "forbidden: NAME may write any key"](bugs/revoked-publisher-is-told-its-rights.md)
 - [`revoke --file` on a publisher's old certificate also revoked its renewal, for good, and did not say so](bugs/revoking-old-file-ends-renewal.md)
 - [A pod is evicted beside one whose sealer is down](bugs/roll-evicts-beside-a-full-pod.md)
 - [A rollback never replaces two pods that cannot start](bugs/roll-never-ends-a-bad-update.md)
