@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/archivist/volume"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
 // This file answers the archives that pull from this one, which may be this one itself. They check the replies.
@@ -41,6 +42,9 @@ func (a *Archive) fromAny(since, epoch uint64, answer func(*volume.Volume) (wire
 	a.answering <- struct{}{}
 	defer func() { <-a.answering }()
 	refusal, told := wire.Failf(wire.NotHeld, "%v lacks epoch %d", a.cfg.Self, epoch), false
+	if unopened, why := a.unopened(); unopened.Has(epoch) {
+		refusal, told = failureOf(why), true
+	}
 	all := slices.Concat(a.shelf.Having(since, epoch), a.shelf.Having(epoch, epoch))
 	for i, v := range all {
 		if slices.Contains(all[:i], v) {
@@ -50,15 +54,21 @@ func (a *Archive) fromAny(since, epoch uint64, answer func(*volume.Volume) (wire
 		if err == nil {
 			return reply, nil
 		}
-		failure, ok := errors.AsType[*wire.Failure](err)
-		if !ok {
-			failure = &wire.Failure{Code: wire.Unavailable, Detail: err.Error()}
-		}
-		if !told {
+		if failure := failureOf(err); !told {
 			refusal, told = failure, failure.Code != wire.NotHeld
 		}
 	}
 	return nil, refusal
+}
+
+// failureOf has the code Waiting for a fault of the machine, which may pass and leave the bytes intact.
+func failureOf(err error) *wire.Failure {
+	if failure, ok := errors.AsType[*wire.Failure](err); ok {
+		return failure
+	} else if durable.IsUnreadable(err) || durable.IsShortage(err) {
+		return &wire.Failure{Code: wire.Waiting, Detail: err.Error()}
+	}
+	return &wire.Failure{Code: wire.Unavailable, Detail: err.Error()}
 }
 
 // stored returns a shard's number and range at an epoch, if v has its records.

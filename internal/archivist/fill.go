@@ -244,7 +244,7 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 }
 
 func mayBeDamage(err error) bool {
-	return someSaid(err, wire.Unavailable) || someSaid(err, wire.NotHeld) || someLied(err)
+	return someAreDamaged(err) || someSaid(err, wire.NotHeld)
 }
 
 // isNowhere reports whether a shard has failed because no archive ever stored it at an epoch.

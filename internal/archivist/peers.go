@@ -28,7 +28,7 @@ var (
 
 type peers struct {
 	mu sync.Mutex
-	// silentAt has those failures that were neither a refusal nor a reply.
+	// silentAt has those failures that say nothing of what the peer has.
 	failedAt, silentAt map[wire.Peer]time.Time
 }
 
@@ -88,7 +88,7 @@ func ask[T wire.Message](a *Archive, to wire.Peer, request wire.Message) (none T
 		a.peers.noteSilence(to)
 		return none, errSilent
 	}
-	if _, refused := errors.AsType[*wire.Failure](err); err != nil && !refused {
+	if failure, refused := errors.AsType[*wire.Failure](err); err != nil && (!refused || failure.Code == wire.Waiting) {
 		a.peers.noteSilence(to)
 	}
 	return reply, err
@@ -159,6 +159,11 @@ func noneHolds(err error) bool {
 func someSaid(err error, code wire.FailureCode) bool {
 	with, _ := refusals(err, code)
 	return with > 0
+}
+
+// someAreDamaged reports whether some peer has the thing, and has not given it whole.
+func someAreDamaged(err error) bool {
+	return someSaid(err, wire.Unavailable) || someSaid(err, wire.Waiting) || someLied(err)
 }
 
 // someLied reports whether some peer's reply failed its check.

@@ -145,11 +145,13 @@ func (a *Archive) cutIn(v *volume.Volume, epoch uint64, key []byte, wanted func(
 // lacks returns the refusal for an epoch that has expired, or at which no volume has key.
 func (a *Archive) lacks(epoch uint64, key []byte) error {
 	d := a.directory.Load()
-	switch {
+	switch unopened, why := a.unopened(); {
 	case epoch >= a.expiredBefore.Load() && a.hearsay.Load().rulesOut(epoch):
 		return httpwire.Errorf(httpwire.Unavailable, "epoch %d is said to have expired, and no sealer answers", epoch)
 	case d == nil:
 		return httpwire.Errorf(httpwire.Unavailable, "this archive lacks epoch %d, and no sealer has said who has it", epoch)
+	case unopened.Has(epoch) && a.serves(epoch):
+		return a.failed(why, epoch, key)
 	case epoch > d.Epoch && epoch >= a.end():
 		return httpwire.Errorf(httpwire.FutureEpoch, "this archive has yet to store epoch %d", epoch)
 	case epoch >= d.WindowStart && epoch >= a.oldest.Load():

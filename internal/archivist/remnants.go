@@ -41,7 +41,7 @@ type pool struct {
 
 // poolOf returns nil unless the sources' failure shows damage. Sound ones have no more than they have just given.
 func (a *Archive) poolOf(keys wire.KeyRange, failure error) *pool {
-	if !someSaid(failure, wire.Unavailable) && !someLied(failure) {
+	if !someAreDamaged(failure) {
 		return nil
 	}
 	d, p := a.directory.Load(), &pool{a, []wire.Peer{a.cfg.Self}}

@@ -90,6 +90,7 @@ func (u *upkeep) run(ctx context.Context) {
 	rest := settings.EpochInterval * time.Duration(min(max(settings.WindowEpochs/4, 1), wire.ReportEpochs))
 	reportedAt := u.startedAt
 	for warnings, hasNews := newWarnings(), false; ctx.Err() == nil; {
+		u.shelf.Reopen(u.directory.Load().Find(u.cfg.Self).Kept)
 		if err := u.expire(); err != nil {
 			warnings.Do(func() { u.cfg.Log.Warn("cannot let epochs expire yet", "err", err) })
 		} else {
@@ -118,19 +119,26 @@ func (u *upkeep) run(ctx context.Context) {
 	}
 }
 
+// unopened returns the epochs that may be in a volume which cannot be opened for now. They are no gap.
+func (a *Archive) unopened() (epochs wire.EpochSet, why error) {
+	if d := a.directory.Load(); d != nil {
+		return a.shelf.Unopened(d.Find(a.cfg.Self).Kept)
+	}
+	return a.shelf.Unopened(wire.EpochSet{{End: wire.NoEpoch}})
+}
+
 func (u *upkeep) report() *wire.ArchiveReport {
 	r := &wire.ArchiveReport{
 		Next: u.next.Load(), Expired: u.expired, Oldest: u.oldest.Load(),
 		Bytes: u.shelf.Bytes(), Full: u.shelf.Room() != nil, OverBudget: u.overBudget.Load(),
 	}
 	r.Seen = max(u.directory.Load().Epoch, max(r.Next, 1)-1)
-	for _, due := range u.due() {
-		r.Kept = append(r.Kept, u.shelf.Epochs(isAny).Within(due)...)
-	}
+	unopened, _ := u.unopened()
+	r.Kept = wire.SetOf(slices.Concat(unopened, u.shelf.Epochs(isAny))...).Among(u.due())
 	r.Kept = r.Kept[max(0, len(r.Kept)-wire.MaxReportedParts):]
-	r.Partial = r.Kept.Without(u.shelf.Complete(isAny)).Joined(wire.MaxReportedParts)
+	r.Partial = r.Kept.Without(unopened).Without(u.shelf.Complete(isAny)).Joined(wire.MaxReportedParts)
 	for _, v := range u.shelf.All() {
-		if v.Damaged() {
+		if v.Damaged() || v.Unopened() != nil {
 			r.DamagedVolumes++
 		}
 	}

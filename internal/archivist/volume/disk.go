@@ -2,8 +2,10 @@ package volume
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"math/bits"
 	"strings"
 	"time"
@@ -58,14 +60,19 @@ func (t table) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (d disk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return d.toWrite(func() (vfs.File, error) { return d.FS.Create(path, category) })
+	return d.toWrite(path, func() (vfs.File, error) { return d.FS.Create(path, category) })
 }
 
 func (d disk) ReuseForWrite(old, path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return d.toWrite(func() (vfs.File, error) { return d.FS.ReuseForWrite(old, path, category) })
+	d.volume.disownFile(old)
+	f, err := d.toWrite(path, func() (vfs.File, error) { return d.FS.ReuseForWrite(old, path, category) })
+	if errors.Is(err, fs.ErrNotExist) {
+		return d.Create(path, category)
+	}
+	return f, err
 }
 
-func (d disk) toWrite(open func() (vfs.File, error)) (f vfs.File, err error) {
+func (d disk) toWrite(path string, open func() (vfs.File, error)) (f vfs.File, err error) {
 	d.volume.withRoom(func() error {
 		f, err = open()
 		return err
@@ -73,13 +80,15 @@ func (d disk) toWrite(open func() (vfs.File, error)) (f vfs.File, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return patientFile{f, d.volume}, nil
+	d.volume.ownFile(path, f)
+	return patientFile{f, d.volume, path}, nil
 }
 
 // A patientFile waits for room. Pebble would end the process, and so the reads, if its log or manifest found none.
 type patientFile struct {
 	vfs.File
 	volume *Volume
+	path   string
 }
 
 func (f patientFile) Write(p []byte) (written int, err error) {

@@ -97,6 +97,12 @@ type salvagedLog struct {
 
 func (l salvagedLog) Read(p []byte) (int, error) { return l.sound.Read(p) }
 
+// List leaves out the file of options, which has no records. Pebble would refuse a volume in which that is damaged.
+func (s salvagingFS) List(dir string) ([]string, error) {
+	names, err := s.FS.List(dir)
+	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "OPTIONS") }), err
+}
+
 func (s salvagingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	name, isLog := strings.CutSuffix(s.PathBase(path), logSuffix)
 	number, err := strconv.ParseUint(name, 10, 64)

@@ -60,6 +60,9 @@ type Shelf struct {
 	uses  atomic.Int64 // orders the uses of volumes
 	// awaitingRoom counts the writes that have found the disk full.
 	awaitingRoom atomic.Int64
+	// refusesFiles is the result of the last probe.
+	refusesFiles atomic.Bool
+	probing      sync.Mutex
 
 	mu      sync.Mutex
 	volumes []*Volume // by ascending first epoch; replaced and never changed
@@ -152,20 +155,39 @@ func (s *Shelf) Find(epoch uint64) *Volume {
 	return nil
 }
 
-// Expect is given the epochs that were reported before this start, and is called before any volume is extended.
+// Expect is given the epochs that were reported before this start, and is called before a volume is extended.
 // Nothing on the disk tells a log that is damaged, cut short or gone from one that a power cut has torn, but a
 // torn one has all that was reported. So a volume that was left open, and is followed by missing epochs, is damaged.
 func (s *Shelf) Expect(reported wire.EpochSet) {
 	for _, missing := range reported.Without(s.Epochs(func(*Volume) bool { return true })) {
 		var before *Volume
 		for _, v := range s.All() {
-			if end := v.Epochs().End; v.owedEnd.Load() == 0 && end <= missing.First && (before == nil || end >= before.Epochs().End) {
+			if end := v.Epochs().End; v.owedEnd.Load() == 0 && !v.BeingWritten() && end <= missing.First && (before == nil || end >= before.Epochs().End) {
 				before = v
 			}
 		}
 		// One that has no epochs could not be opened, which may pass.
 		if before != nil && before.Epochs().End > before.first {
 			before.setAside(missing.End)
+		}
+	}
+}
+
+// Unopened returns those of the reported epochs that no volume is known to have, and that one which could not be opened may.
+func (s *Shelf) Unopened(reported wire.EpochSet) (epochs wire.EpochSet, why error) {
+	for _, v := range slices.Backward(s.All()) {
+		if err := v.Unopened(); err != nil {
+			epochs, why = reported.Within(wire.Epochs{First: v.first, End: wire.NoEpoch}), errors.Join(why, err)
+		}
+	}
+	return epochs.Without(s.Epochs(func(*Volume) bool { return true })), why
+}
+
+// Reopen tries such volumes again. reported is as for Expect.
+func (s *Shelf) Reopen(reported wire.EpochSet) {
+	for _, v := range s.All() {
+		if v.Unopened() != nil && v.load() == nil {
+			s.Expect(reported)
 		}
 	}
 }
@@ -212,7 +234,7 @@ func (s *Shelf) Bytes() (bytes int64) {
 
 // Room returns ErrFull while nothing may be written.
 func (s *Shelf) Room() error {
-	if s.awaitingRoom.Load() > 0 { // A file system that cannot say, or that has a quota, is full when a write says so.
+	if s.awaitingRoom.Load() > 0 || s.refusesFiles.Load() && s.probe() { // A file system that cannot say, or that has a quota, is full when a write says so.
 		return ErrFull
 	}
 	if usage, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir); err == nil && usage.AvailBytes < min(reserveBytes, usage.TotalBytes/reserveShare) {
@@ -221,9 +243,37 @@ func (s *Shelf) Room() error {
 	return nil
 }
 
+// roomToOpen is Room before Pebble opens a volume for writing. It would hang or end the process if it
+// could make no files, and free bytes say nothing of inodes or quotas.
+func (s *Shelf) roomToOpen() error {
+	if s.probe() {
+		return ErrFull
+	}
+	return s.Room()
+}
+
+// probe reports whether the disk refuses as many new files as Pebble needs for that.
+func (s *Shelf) probe() (refused bool) {
+	const files = 8
+	s.probing.Lock()
+	defer s.probing.Unlock()
+	dir := s.cfg.FS.PathJoin(s.cfg.Dir, "probe"+deletedSuffix)
+	err := s.cfg.FS.MkdirAll(dir, 0o700)
+	for i := 0; i < files && err == nil; i++ {
+		var f vfs.File
+		if f, err = s.cfg.FS.Create(s.cfg.FS.PathJoin(dir, fmt.Sprint(i)), vfs.WriteCategoryUnspecified); err == nil {
+			_, err = f.Write([]byte{0})
+			err = errors.Join(err, f.Close())
+		}
+	}
+	_ = s.cfg.FS.RemoveAll(dir) // Otherwise the next start does.
+	s.refusesFiles.Store(durable.IsFull(err))
+	return durable.IsFull(err)
+}
+
 // Create makes a volume whose first epoch is yet to be written. Until then a restart deletes it.
 func (s *Shelf) Create(first uint64) (*Writer, error) {
-	if err := s.Room(); err != nil {
+	if err := s.roomToOpen(); err != nil {
 		return nil, err
 	}
 	s.mu.Lock()

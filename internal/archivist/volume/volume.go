@@ -67,7 +67,10 @@ type Volume struct {
 	usedAt                 atomic.Int64 // zero while it is closed
 	// owedEnd is the End in its summary file, or zero if it has none.
 	owedEnd atomic.Uint64
+	loadErr atomic.Pointer[error]
 	patient atomic.Bool // its writes wait for room
+
+	files ownFiles
 
 	verdict  sync.Mutex // held to change unread
 	failures atomic.Uint64
@@ -148,6 +151,20 @@ func (v *Volume) note(flag *atomic.Bool, file string, why error) error {
 
 // load finds out which epochs v has.
 func (v *Volume) load() error {
+	err := v.loadSummary()
+	v.loadErr.Store(&err)
+	return err
+}
+
+// Unopened returns why that is not known, or nil.
+func (v *Volume) Unopened() error {
+	if err := v.loadErr.Load(); err != nil && v.Epochs().End == v.first {
+		return *err
+	}
+	return nil
+}
+
+func (v *Volume) loadSummary() error {
 	found := new(summary)
 	data, err := durable.ReadFile(v.shelf.cfg.FS, v.path(summaryFile))
 	if err == nil {
@@ -271,7 +288,7 @@ func (v *Volume) close() (err error) {
 // Scrub has Pebble check about so many bytes of v, from one of its keys on. It returns the key to go on from, or
 // nil at the end. A whole pass without an error is the caller's reason to call Acquit.
 func (v *Volume) Scrub(from []byte, budgetBytes int) (next []byte, err error) {
-	if has := v.Epochs(); has.First == has.End && !v.BeingWritten() {
+	if v.Unopened() != nil {
 		if err := v.load(); err != nil {
 			return nil, err
 		}

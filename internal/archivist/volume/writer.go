@@ -47,7 +47,7 @@ type Writer struct {
 
 // Extend returns the one Writer of v, and the shards of its last epoch.
 func (v *Volume) Extend() (*Writer, []wire.SealedShard, error) {
-	if err := v.shelf.Room(); err != nil {
+	if err := v.shelf.roomToOpen(); err != nil {
 		return nil, nil, err
 	}
 	w, last := &Writer{Volume: v, lists: map[uint32]*List{}}, v.Epochs().End-1
@@ -79,7 +79,7 @@ func (v *Volume) openToWrite() (err error) {
 	} else if v.written.Load() {
 		return errors.New("the volume has a writer")
 	}
-	if err := errors.Join(v.close(), v.remove(summaryFile)); err != nil {
+	if err := errors.Join(v.close(), v.remove(summaryFile), v.ownFolder()); err != nil {
 		return err
 	}
 	if v.db, err = pebble.Open(v.dir, v.options(extend)); durable.IsFull(err) {
@@ -270,6 +270,9 @@ func (w *Writer) Commit(signedRoot []byte, shards []wire.SealedShard, changed ma
 		next.DiskBytes = int64(db.Metrics().DiskSpaceUsage())
 		return err
 	})
+	if err == nil {
+		err = w.checkFiles()
+	}
 	if err == nil && epoch == w.first {
 		err = w.remove(unfinishedFile)
 	}

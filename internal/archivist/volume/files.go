@@ -1,0 +1,108 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+// This file notices that a file of a volume which is being written has been deleted or replaced.
+// Pebble has it open and goes on, but no start would find the epochs.
+
+// ownFiles are those that Pebble has and has not deleted, by path.
+type ownFiles struct {
+	mu sync.Mutex
+	// all has nil for one that is not open for writing.
+	all map[string]vfs.File
+}
+
+func isNeeded(name string) bool {
+	return strings.HasSuffix(name, logSuffix) || strings.HasSuffix(name, tableSuffix) || strings.HasPrefix(name, "MANIFEST") || strings.HasPrefix(name, "marker")
+}
+
+func (v *Volume) ownFile(path string, f vfs.File) {
+	v.files.mu.Lock()
+	defer v.files.mu.Unlock()
+	if v.files.all == nil {
+		v.files.all = map[string]vfs.File{}
+	}
+	if isNeeded(v.shelf.cfg.FS.PathBase(path)) {
+		v.files.all[path] = f
+	}
+}
+
+func (v *Volume) disownFile(path string) {
+	v.files.mu.Lock()
+	defer v.files.mu.Unlock()
+	delete(v.files.all, path)
+}
+
+// ownFolder comes before Pebble opens v for writing.
+func (v *Volume) ownFolder() error {
+	names, err := v.shelf.cfg.FS.List(v.dir)
+	v.files.all = nil
+	for _, name := range names {
+		v.ownFile(v.path(name), nil)
+	}
+	return err
+}
+
+func (d disk) Remove(path string) error {
+	d.volume.disownFile(path)
+	return d.FS.Remove(path)
+}
+
+func (f patientFile) Close() error {
+	own := &f.volume.files
+	own.mu.Lock()
+	if own.all[f.path] != nil {
+		own.all[f.path] = nil
+	}
+	own.mu.Unlock()
+	return f.File.Close()
+}
+
+// displaced returns the paths of the files that a start would not find.
+func (v *Volume) displaced() (paths []string) {
+	files := v.shelf.cfg.FS
+	v.files.mu.Lock()
+	defer v.files.mu.Unlock()
+	names, err := files.List(v.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil // A disk that fails to say is no evidence.
+	}
+	slices.Sort(names)
+	for _, path := range slices.Sorted(maps.Keys(v.files.all)) {
+		_, found := slices.BinarySearch(names, files.PathBase(path))
+		if f := v.files.all[path]; v.path(files.PathBase(path)) != path {
+			delete(v.files.all, path) // It is a Reread's.
+		} else if !found || f != nil && durable.CheckDir(files, path, f) != nil {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// checkFiles follows a sync. Memory still has all that a log had, so a flush takes that one's place.
+func (w *Writer) checkFiles() error {
+	paths := w.displaced()
+	if len(paths) == 0 {
+		return nil
+	}
+	if slices.ContainsFunc(paths, func(path string) bool { return !strings.HasSuffix(path, logSuffix) }) || !w.flush() {
+		return w.Condemn(fmt.Errorf("%v was deleted or replaced while in use", paths))
+	}
+	for _, path := range paths {
+		w.disownFile(path)
+	}
+	w.shelf.cfg.Log.Warn("a volume's logs were deleted or replaced while in use, and their epochs have been stored again", "logs", paths)
+	return nil
+}
