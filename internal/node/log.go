@@ -10,6 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/wal"
+	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -79,8 +80,9 @@ type writeAhead struct {
 	// waitingSince is the since of the running append, and longestWait the most that
 	// one has taken from then in this epoch.
 	waitingSince, longestWait time.Duration
-	full                      bool
-	bytes                     int64 // since the last checkpoint
+	// full says that the last append gave wal.ErrFull, and outOfRoom that the disk itself was the reason.
+	full, outOfRoom bool
+	bytes           int64 // since the last checkpoint
 	// lost is set from when the disk is found to lack earlier records until a checkpoint repeats them.
 	lost bool
 	// unsettled says that the batches which were replayed are not durable before the first append.
@@ -241,7 +243,7 @@ func (l *writeAhead) start() {
 			l.lost = true
 			l.noticed.add(err)
 		}
-		if l.full = errors.Is(err, wal.ErrFull); l.full {
+		if l.full, l.outOfRoom = errors.Is(err, wal.ErrFull), durable.IsFull(err); l.full {
 			l.next = appendJob{
 				l.env.Now(), append(job.records, l.next.records...), append(job.batches, l.next.batches...), job.checkpoint || l.next.checkpoint,
 			}

@@ -151,7 +151,7 @@ func (n *Node) reportHealth() {
 	r := &n.session.report
 	r.HasHealth, r.Stuck, r.Unready, r.Stalled, r.Loads = true, n.unfit() || n.peers.absence.Stutters(), nil, nil, nil
 	r.Cores, r.Found = uint32(n.env.Cores()), n.recovery.ReviewListings()
-	r.Room, r.MemoryRoom = n.roomLeft(), n.memoryLeft()
+	r.Room, r.MemoryRoom, r.HoldIsLight = n.roomLeft(), n.memoryLeft(), n.measureHold()
 	reads := n.heat.takeEpoch()
 	r.Gaps, r.Lags = n.recovery.Gaps(), nil
 	elapsed := min(n.env.Now()-n.session.healthAt, n.config.Settings.EpochInterval)

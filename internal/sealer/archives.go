@@ -4,7 +4,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
 // This file answers the archives, and those who ask about them.
@@ -91,15 +93,21 @@ func (s *Sealer) ReviewHold(freeBytes int64) wire.Peer {
 }
 
 func (s *Sealer) shortOfRoom(p *public, freeBytes int64) wire.Peer {
-	if s.heldRoom.isUsedUp(s.Self, freeBytes) { // It keeps a table of the shards for each held epoch.
+	if s.heldRoom.isUsedUp(s.Self, freeBytes) && heldBytes(p.state) >= freeBytes {
 		return s.Self
 	} else if !p.informed {
 		return 0
 	}
 	for _, n := range p.state.Nodes {
-		if n != nil && len(n.Holds) > 0 && s.heldRoom.isUsedUp(n.ID, s.health.Room(n.ID)) && s.health.Answers(p.state, n.ID) {
+		if n != nil && len(n.Holds) > 0 && s.heldRoom.isUsedUp(n.ID, s.health.Room(n.ID)) &&
+			!s.health.HoldIsLight(n.ID) && s.health.Answers(p.state, n.ID) {
 			return n.ID
 		}
 	}
 	return 0
+}
+
+// heldBytes bounds the room that the hold takes on a sealer, which keeps a table of the shards for each epoch.
+func heldBytes(state *ledger.State) int64 {
+	return int64(state.HeldEpochs) * int64(len(codec.Append(nil, state)))
 }

@@ -112,7 +112,7 @@ func (e ending) rewrite(f vfs.File) error {
 	for _, piece := range e.pieces {
 		// A file system may scribble on what it is given to write.
 		if _, err := f.WriteAt(bytes.Clone(piece), e.at); durable.IsFull(err) {
-			return cmp.Or(f.Sync(), ErrFull)
+			return cmp.Or(f.Sync(), fmt.Errorf("%w: %w", ErrFull, err))
 		} else if err != nil {
 			return err
 		}

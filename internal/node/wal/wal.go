@@ -158,7 +158,7 @@ func (l *Log) Append(records []Record) error {
 			l.segments = l.segments[:kept]
 		}
 		if err != nil {
-			break
+			return err
 		}
 	}
 	return ErrFull
@@ -172,7 +172,7 @@ func (l *Log) writeAndSync(records []Record) error {
 		if !durable.IsFull(err) && (created || !durable.IsShortage(err)) {
 			return fmt.Errorf("wal: %w", err)
 		}
-		return ErrFull
+		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	if err := l.file.SyncData(); err != nil {
 		return fmt.Errorf("wal: fsync: %w", err)
