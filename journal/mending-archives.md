@@ -39,4 +39,4 @@ A table of shards, a page list and a page are each made of records from many epo
 
 It is tried only after the plain requests have failed. An archive that lies can then keep the thing from being made, but cannot have a false one stored.
 The property test found that a volume which has lost a step can give the true digests with false fences, so the list is also pieced together when its rows fail.
-Archives run on plain goroutines, so their property test is not in the simulation, and its seed fixes the faults but not their timing.
+Archives run on plain goroutines, so the seed of their property test fixes the faults but not their timing.

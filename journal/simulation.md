@@ -200,3 +200,10 @@ A test without a package is in `internal/testing/sim`. Every seed also checks th
 `go test ./internal/node/repair -run ForAWhile -seeds 10000` fails each kind of file call under one store, whose disk must still give every kept epoch.
 `-run 'SetAsideAtRandom|Sectors'` in the simulation fails reads until nodes set their stores aside.
 `go test ./internal/sealer/consensus -seeds 400` runs the sealers' log through old disks, copies and partitions.
+
+## Archives
+
+An archive is plain goroutines on Pebble, so it cannot be a machine of the simulation. To rewrite it as one would have tested another program, and a stand-in that only reports would test nothing of its own.
+So real archives run as guests. The whole world lies in a `synctest` bubble, and every 20 ms it moves that clock, waits until the guests rest, and puts their requests on its own network.
+A seed runs the usual faults, and cuts off, stops and restarts two archives. Each then gets a new disk as soon as `sealer/leave` allows it, and every epoch must be proven with the model's records.
+The first 200 seeds found no bug.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 const (
@@ -46,6 +47,8 @@ type Network struct {
 	Received func(p *Process, m wire.Message)
 	// Replied, if set, may change each reply before it leaves.
 	Replied func(reply wire.Message)
+	// Answering, if set, returns what answers a request in place of a process's machine, or nil.
+	Answering func(p *Process, env machine.Env, from wire.Peer) func(wire.Peer, wire.Message) (wire.Message, error)
 	// Outside, if set, gets the messages for peers that no process is running as.
 	Outside func(from, to wire.Peer, m wire.Message)
 
@@ -165,9 +168,14 @@ func (w *World) call(from, to wire.Peer, request wire.Message, done func(wire.Me
 			finish(nil, errUnreachable)
 			return
 		}
-		m := p.Machine
+		answer := p.Machine.Answer
+		if w.Answering != nil {
+			if other := w.Answering(p, p.boot, from); other != nil {
+				answer = other
+			}
+		}
 		var reply wire.Message
-		p.Go(func() { reply = asReply(m.Answer(from, request)) }, func() {
+		p.Go(func() { reply = asReply(answer(from, request)) }, func() {
 			if w.Replied != nil {
 				w.Replied(reply)
 			}
