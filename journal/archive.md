@@ -137,7 +137,7 @@ Each sealer now ends the hold for its own disk, which needs no new report.
 - `archives` does not name the shards that are lacked. Mending one copies the whole range into a new volume, and needs an archive that lacks nothing of that epoch.
 - `remove` wants `--force` if no archive has all of an epoch, even if the others lack only the same shard.
 - The hold ends before a node's disk is short, but only once its memory is.
-- Archives are not in the simulation, and the dashboard has no panel for them. Nothing was measured on several machines, or without AVX-512.
+- The dashboard has no panel for archives. Nothing was measured on several machines, or without AVX-512.
 
 ## Gaps
 
