@@ -191,9 +191,13 @@ func TestAnOutageBeyondTheWindowLeavesAGapUntilAnotherArchiveFillsIt(t *testing.
 	m.refuses(7, httpwire.NotHeld)
 	m.refuses(12, httpwire.OutsideWindow)
 
+	if m.Ready() == nil {
+		t.Error("it is ready with a gap that the other can fill")
+	}
 	other.start().keeps(0, 10, 13, 13)
 	w.sealRandom(2)
 	m.keeps(0, 10, 13, 15)
+	w.must(m.Ready()) // No archive can fill the rest.
 	m.proves(0, 10)
 	m.proves(13, 15)
 	if got := m.Stats().Volumes; got != 2 {

@@ -17,7 +17,7 @@ func (n *Node) measureHold() (light bool) {
 	if n.outgrown != nil || n.log.outOfRoom && !s.short {
 		return false
 	}
-	// It has taken less than is left, or than would have to be freed.
-	roomBytes := s.spareBytes - shortBytes
-	return pastBytes-s.unheldBytes < max(roomBytes, -roomBytes)
+	// It has taken less than is left until the disk is short or full, or than would have to be freed to end that.
+	distance := func(limitBytes int64) int64 { return max(s.spareBytes-limitBytes, limitBytes-s.spareBytes) }
+	return pastBytes-s.unheldBytes < min(distance(shortBytes), distance(fullBytes))
 }

@@ -11,4 +11,6 @@ Test: `TestTheHoldEndsOnlyForRoomThatItHasTaken`
 **Fix.** From format 5, a node says whether the hold has taken as much as it has left, or as it lacks. That is by how much its store has outgrown the live records since the hold began.
 A sealer puts the same test to its own tables. A write that finds no room on a disk that claims to have some still ends the hold, as does a lack of memory.
 
-**Cost.** One bit in a report. A node that something else has made short of room may become full during the hold.
+**Cost.** One bit in a report.
+
+`TestANodeOnAFullDiskEndsTheHold` and `TestASealerThatIsShortOfRoomEndsTheHold` had demanded this loss: they filled the disk with another file. In both, the hold now takes the room that is left.

@@ -1,9 +1,12 @@
 package chaos
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -72,8 +75,17 @@ func TestAnArchiveOnAFullDiskServesAndLosesNothing(t *testing.T) {
 
 func TestANodeOnAFullDiskEndsTheHold(t *testing.T) {
 	a := startArchived(t)
-	fill, _ := a.moveToSmallDisk(t, a.Nodes[0])
-	a.fillEndsTheHold(t, fill)
+	a.moveToSmallDisk(t, a.Nodes[0])
+	// Only the hold keeps the replaced values. It must end before they have half of the disk.
+	written := 0
+	a.fillEndsTheHold(t, func() {
+		var writes []client.Write
+		for ; len(writes) < 4 && written < 160; written++ {
+			writes = append(writes, client.Write{Key: fmt.Append(nil, "large", written%4), Value: bytes.Repeat([]byte{byte(written)}, 1<<20)})
+		}
+		_, err := a.Client.Write(t.Context(), writes...)
+		e2e.Check(t, err)
+	})
 }
 
 // A sealer ends on a full disk, so this one is left a little room.
@@ -84,17 +96,23 @@ func TestASealerThatIsShortOfRoomEndsTheHold(t *testing.T) {
 		p = a.Sealers[1]
 	}
 	a.moveToSmallDisk(t, p)
-	a.fillEndsTheHold(t, func() {
-		e2e.Check(t, os.WriteFile(fmt.Sprintf("/proc/%d/root%s/ballast", p.PID, p.DataDir), make([]byte, 240<<20), 0o600))
-	})
+	a.fillEndsTheHold(t, sync.OnceFunc(func() { leaveRoom(t, p, 256<<10) }))
+}
+
+// leaveRoom fills all of p's small disk but so many bytes.
+func leaveRoom(t *testing.T, p *devcluster.Process, freeBytes int64) {
+	dir := fmt.Sprintf("/proc/%d/root%s", p.PID, p.DataDir)
+	var disk syscall.Statfs_t
+	e2e.Check(t, syscall.Statfs(dir, &disk))
+	e2e.Check(t, os.WriteFile(dir+"/ballast", make([]byte, int64(disk.Bavail)*disk.Bsize-freeBytes), 0o600))
 }
 
 func (a *archived) fillEndsTheHold(t *testing.T, fill func()) {
 	a.Archives[0].Kill()
 	held := a.putLongAgo(t, "held")
 	e2e.Check(t, a.prove(t, "held", held))
-	fill()
 	e2e.Eventually(t, func() error {
+		fill()
 		if err := a.prove(t, "held", held); !errors.Is(err, client.ErrOutsideWindow) {
 			return errors.Join(fmt.Errorf("epoch %d has not left the window", held), err)
 		}

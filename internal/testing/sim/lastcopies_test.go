@@ -102,12 +102,14 @@ func TestAMendTakesStoredWritesFromTheWAL(t *testing.T) {
 	}
 }
 
+func (p *process) segments() []string {
+	return slices.DeleteFunc(p.Disk.Files.Paths(), func(path string) bool { return !strings.HasSuffix(path, ".wal") })
+}
+
 func TestTheWALThatIsKeptForAMendDoesNotGrowAndIsFreed(t *testing.T) {
 	t.Parallel()
 	r := tabled(t, 1)
-	segments := func() []string {
-		return slices.DeleteFunc(r.nodes[0].Disk.Files.Paths(), func(path string) bool { return !strings.HasSuffix(path, ".wal") })
-	}
+	segments := r.nodes[0].segments
 	r.nodes[1].stop()
 	r.put(keyName(0))
 	r.become(2)
@@ -145,11 +147,21 @@ func TestMembersThatHaveAllLostTheirTablesIndexesAreMended(t *testing.T) {
 	r := tabled(t, 1)
 	r.attempt(r.shard().Primary, r.newWrite(keyName(scarred(0)), func(w *wire.Write) { w.Delete, w.Value = true, nil }))
 	r.seals(3)
+	var tables [][]string
 	for _, p := range r.nodes[:3] {
 		p.stop()
 		r.loseIndexes(p)
+		tables = append(tables, p.storeFiles(".table"))
 	}
 	r.finish()
+	r.seals(3)
+	for i, p := range r.nodes[:3] {
+		for _, name := range p.storeFiles(".table") {
+			if slices.Contains(tables[i], name) {
+				t.Errorf("%v keeps %s", p.ID, name)
+			}
+		}
+	}
 }
 
 // loseIndexes zeroes the index of each of p's tables.
@@ -169,9 +181,15 @@ func (c *cluster) loseIndexes(p *process) {
 func TestANodeThatIsShortOfRoomKeepsTheWALForAMend(t *testing.T) {
 	t.Parallel()
 	r := writtenAndLost(t, func(r *reshaper) { r.put(keyName(scarred(0) + 1)) })
-	r.nodes[0].Disk.FreeBytes = func() uint64 { return 80 << 20 }
+	short := func() uint64 { return 80 << 20 }
+	first := r.nodes[0].segments()[0]
+	r.nodes[0].Disk.FreeBytes = short
 	r.outlastCheckpoints()
 	r.finish()
+	r.nodes[0].Disk.FreeBytes = short
+	if r.seals(62); slices.Contains(r.nodes[0].segments(), first) {
+		t.Errorf("%s is still there", first)
+	}
 }
 
 func TestAMemberThatWasCutOffKeepsTheUpperHalfForItsMend(t *testing.T) {

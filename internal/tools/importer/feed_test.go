@@ -161,3 +161,19 @@ func TestAWatchsFileIsReadWhereverARunWasCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestALineInDoubtIsNeitherRefusedNorReplacedWhenNoMoreCanBeSent(t *testing.T) {
+	for lines, want := range map[string]Summary{"a,mine\n": {Unknown: 1}, "a,mine\na,later\n": {Unknown: 1, Refused: 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			r := new(registry)
+			r.decide = func(client.Write) client.Result {
+				r.refusal = client.ErrReadOnly
+				return client.Result{Outcome: client.Unknown, Reason: client.Unreachable, ID: client.RequestID{Epoch: 1}}
+			}
+			source, _ := Open(strings.NewReader("key,value\n"+lines), Options{})
+			if got, _, err := r.load(t.Context(), Feed{Source: source, GoesOn: true}); got != want || err == nil {
+				t.Errorf("%q: got %+v and %v, want %+v", lines, got, err, want)
+			}
+		})
+	}
+}

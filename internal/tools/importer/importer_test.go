@@ -21,6 +21,8 @@ import (
 type registry struct {
 	decide func(client.Write) client.Result
 	rate   int
+	// refusal, unless nil, fails each Submit.
+	refusal error
 	// valueAt gives the only key's value in an epoch, or "" for none. An epoch passes every 2 s from start.
 	valueAt func(epoch uint64) (string, error)
 	start   time.Time
@@ -33,6 +35,9 @@ type registry struct {
 func (r *registry) Submit(_ context.Context, writes []client.Write, done func(int, client.Result)) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.refusal != nil {
+		return r.refusal
+	}
 	for i, w := range writes {
 		r.underWay += len(w.Value)
 		r.mostSeen = max(r.mostSeen, r.underWay)
