@@ -54,11 +54,12 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (579)
+## Bugs: fixed (583)
 
 ### Lost data
 
 - [A lagging archive was not told the present holders of an absorbed shard](bugs/archive-misses-later-holders.md)
+- [An archive reported epochs that it had written to a deleted file](bugs/archive-reports-into-a-deleted-log.md)
 - [Two archives with bad bits in neighbouring blocks did not mend](bugs/archives-damaged-in-adjacent-blocks-never-mend.md)
 - [Two archives that were removed at once vouched for each other](bugs/archives-removed-together-vouch-for-each-other.md)
 - [Every archive stayed at an epoch whose table of shards no sealer had](bugs/archives-stall-without-a-table.md)
@@ -97,6 +98,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Setting a store aside zeroed up to 256 KiB of readable data for one bad sector](bugs/one-bad-sector-zeroes-its-neighbours.md)
 - [Sealers on old disks signed an epoch a second time, while the only nodes that knew of it were down](bugs/one-epoch-signed-twice-k1.md)
 - [Once no sealer had one old root, a new disk fetched no later one, so changing disks in turn lost the whole history](bugs/one-lost-root-loses-all-later-ones.md)
+- [One node that was short of room for another reason ended the hold](bugs/one-node-ends-the-hold.md)
 - [An open that failed while the nodes started made them throw away sealed batches from intact WALs](bugs/open-error-at-start-drops-the-wal.md)
 - [A node whose shards had outgrown its memory copied no pins](bugs/outgrown-node-copies-no-pins.md)
 - [When unread steps come back, the copy that is behind goes with its pinned and past epochs](bugs/outranked-copy-takes-its-past.md)
@@ -154,6 +156,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node that started on another node's `data/` deleted that node's shards at once, so swapped volumes lost every record](bugs/swapped-volumes-erase-shards.md)
 - [Two nodes ran on one `data/`, acknowledged writes, and lost them at the next clean restart](bugs/two-nodes-share-one-data-folder.md)
 - [Two starts that cannot read the store give their copies one life, which goes bad when the reads come back](bugs/two-unread-starts-share-a-life.md)
+- [A volume that could not be read at an archive's start counted as gone](bugs/unopened-volume-counts-as-gone.md)
 - [When failed reads come back, a node can delete the newer of its two copies of a shard](bugs/unread-copy-outranks-a-later-one.md)
 - [If a start cannot read that a shard once left the node, the node deletes its later copy when the read comes back](bugs/unread-drop-ends-a-later-copy.md)
 - [On a full disk, an unread mark that a shard once left can still end its idle copy](bugs/unread-drop-on-a-full-disk.md)
@@ -368,6 +371,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Broken promise
 
+- [An archive served nothing after a start on a disk without free inodes](bugs/archive-cannot-start-without-inodes.md)
 - [An archived epoch could expire in the middle of an operator's export](bugs/archived-epoch-expires-under-export.md)
 - [While the first sealer is cut off from the others, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-cut-off-sealer.md)
 - [While the first two sealers of five are silent, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-silent-sealers.md)
