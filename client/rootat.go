@@ -62,7 +62,8 @@ func searchRoots(at, now time.Time, latest *verify.SignedRoot, steps []uint64, f
 		s.see(epoch - 1)
 		s.see(epoch)
 	}
-	found := s.narrow()
+	s.narrow(beforeAnyRegistry) // That shows where clocks which were reset came back.
+	found := s.narrow(at)
 	if s.err != nil {
 		return nil, s.err
 	} else if len(found) == 0 {
@@ -71,24 +72,52 @@ func searchRoots(at, now time.Time, latest *verify.SignedRoot, steps []uint64, f
 	return s.choosePass(found, slices.MaxFunc([]time.Time{now, latest.Time}, time.Time.Compare))
 }
 
-// mayBeJump reports whether some step back could pair with p. The moment's own root would then be misdated.
+// mayBeJump reports whether p is a gap in a log that steps back far. One step may undo several jumps, so their sizes prove nothing.
 func (s *rootSearch) mayBeJump(p pass) bool {
 	for i := 1; i < len(s.seen); i++ {
-		if back := s.seen[i-1].Time.Sub(s.seen[i].Time); steadyGap < back && back < p.after.Time.Sub(p.before.Time) {
-			return true
+		if s.seen[i-1].Time.Sub(s.seen[i].Time) > steadyGap {
+			return p.after.Time.Sub(p.before.Time) > steadyGap
 		}
 	}
 	return false
 }
 
+// A detour is a run of roots whose dates no right clock can have given, between two others.
+type detour struct {
+	before, after *verify.SignedRoot
+	end           time.Time // the earliest, by the time that its roots took
+}
+
+func (s *rootSearch) detours(now time.Time) (all []detour) {
+	impossible := func(i int) bool { return s.seen[i].Time.Before(beforeAnyRegistry) || s.seen[i].Time.After(now) }
+	for i := 0; i+1 < len(s.seen); i++ {
+		if !impossible(i) {
+			continue
+		}
+		before := s.seen[max(0, i-1)]
+		end := before.Time
+		for i++; i+1 < len(s.seen) && impossible(i); i++ {
+			end = end.Add(max(0, s.seen[i].Time.Sub(s.seen[i-1].Time)))
+		}
+		all = append(all, detour{before, s.seen[i], end})
+	}
+	return all
+}
+
 // choosePass returns the root before the only pass of the moment. Clocks that jump ahead and are set right sign the same times
-// as an outage after which they fall behind. So it leaves a pass out only for a date that no right clock can have given.
+// as an outage after which they fall behind. So it leaves out only detours from which the clocks came back in time.
 func (s *rootSearch) choosePass(found []pass, now time.Time) (*verify.SignedRoot, error) {
 	var epochs []uint64
 	for _, p := range found {
 		epochs = append(epochs, p.before.Epoch)
 	}
-	found = slices.DeleteFunc(found, func(p pass) bool { return p.before.Time.Before(beforeAnyRegistry) || p.after.Time.After(now) })
+	for _, d := range s.detours(now) {
+		if !d.after.Time.Before(d.end) {
+			found = slices.DeleteFunc(found, func(p pass) bool { return d.before.Epoch <= p.before.Epoch && p.after.Epoch <= d.after.Epoch })
+		} else if !s.at.Before(d.before.Time) && s.at.Before(d.end.Add(steadyGap)) {
+			found = nil // The clocks came back to a time that had gone by.
+		}
+	}
 	if len(found) != 1 || s.mayBeJump(found[0]) {
 		return nil, fmt.Errorf("%w: they passed it after the epochs %v", ErrAmbiguousTime, epochs)
 	}
@@ -109,11 +138,11 @@ func (s *rootSearch) see(epoch uint64) (root *verify.SignedRoot) {
 	return root
 }
 
-// narrow bisects wherever the times pass the moment, and returns the passes in order.
-func (s *rootSearch) narrow() (found []pass) {
+// narrow bisects wherever the times pass a moment, and returns the passes in order.
+func (s *rootSearch) narrow(at time.Time) (found []pass) {
 	for i := 0; i+1 < len(s.seen) && s.err == nil; {
 		switch a, b := s.seen[i], s.seen[i+1]; {
-		case a.Time.After(s.at) || !b.Time.After(s.at):
+		case a.Time.After(at) || !b.Time.After(at):
 			i++
 		case b.Epoch > a.Epoch+1:
 			s.see(a.Epoch + (b.Epoch-a.Epoch)/2)

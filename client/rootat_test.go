@@ -91,3 +91,31 @@ func TestATimeAtWhichTheClocksWereWrongIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// The clocks are out by one offset from epoch 20, by another from 40, and right from 150.
+func TestNoTimeLeadsToAWrongRootAfterTheClocksWereWrongTwice(t *testing.T) {
+	const reset = -27 * 365 * 24 * time.Hour
+	for _, offsets := range [][2]time.Duration{{time.Hour, -2 * time.Minute}, {time.Hour, -20 * time.Second}, {time.Minute, 2 * time.Minute}, {reset, -20 * time.Second}} {
+		fetch := func(epoch uint64) (*verify.SignedRoot, error) {
+			if epoch < 40 {
+				return misdating(20, 39, offsets[0])(epoch)
+			}
+			return misdating(40, 149, offsets[1])(epoch)
+		}
+		var steps []uint64
+		for _, epoch := range []uint64{20, 40, 150} {
+			before, _ := fetch(epoch - 1)
+			if after, _ := fetch(epoch); after.Time.Before(before.Time) {
+				steps = append(steps, epoch)
+			}
+		}
+		latest, _ := fetch(300)
+		for epoch := uint64(1); epoch < 40; epoch++ {
+			got, err := searchRoots(rightTime(epoch).Add(time.Second), latest.Time, latest, steps, fetch)
+			if !errors.Is(err, ErrAmbiguousTime) && (err != nil || got.Epoch != epoch) {
+				t.Errorf("%v out: got %v and %v for the time of epoch %d", offsets, got, err, epoch)
+				break
+			}
+		}
+	}
+}

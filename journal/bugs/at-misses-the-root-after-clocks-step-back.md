@@ -13,7 +13,7 @@ With no such list it reads them all, and if it cannot, it fails. Between steps t
 
 It answers only if there is one pass. Clocks that jump ahead and are set right sign the same times as an outage after which they fall behind, so no choice among several is always right.
 A pass is left out only for a date that no right clock gave: one in the future, or before 2024. So if the wanted root and the next are rightly dated, the answer is that root or a refusal.
-A time that lies only in a gap is refused too, if a step back of over 10 s could pair with that gap. Only Go and the commands search by time.
+A time that lies only in a gap is refused too, [if the log has a step back of over 10 s](at-answers-in-a-jump.md). Only Go and the commands search by time.
 
 | Option | Why not |
 |---|---|
