@@ -54,7 +54,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (583)
+## Bugs: fixed (584)
 
 ### Lost data
 
@@ -171,6 +171,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ### Wrong answer
 
 - [A Go answer changed when its caller reused the key's buffer](bugs/answer-keeps-callers-key.md)
+- [`--at` gave a wrong root for a time that the clocks had jumped over](bugs/at-answers-in-a-jump.md)
 - [After misdated roots, `--at` can choose the wrong root for a time when the clocks were right](bugs/at-misses-the-root-after-clocks-step-back.md)
 - [Sealers that came back quickly from old disks showed a second root for the last epoch](bugs/bare-epoch-answers-the-roll-call.md)
 - [In a site that was cut off, a bulk delete succeeded and deleted nothing](bugs/bulk-delete-misses-acknowledged-records.md)
