@@ -19,7 +19,7 @@ import (
 
 const (
 	// Once the sources have failed an epoch maxFailures times in a row, as a damaged one does, the filler
-	// stores it without the shards that failed. If it cannot, it passes over some epochs.
+	// stores it without the shards that failed. If it cannot, it passes over some epochs, and then at once over each without a table.
 	maxFailures = 20
 	// It comes back to them after passEpochs.
 	passEpochs = 300
@@ -185,6 +185,7 @@ func (f *filler) beginStep(offered offers) {
 	}
 	if again {
 		f.passed, f.stride = nil, 0
+		f.noteAttempt(func(made attempts) { clear(made.failed) })
 	}
 }
 
@@ -202,6 +203,10 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 		f.leave()
 	}
 	if len(wanted) == 0 {
+		// A source has yet to answer. To ask again for an epoch that could not be begun costs no copy.
+		if len(f.sources(f.withoutDown(f.directory.Load()))) > 0 {
+			f.passed = f.passed.Among(f.shelf.Epochs(isAny))
+		}
 		return false, nil
 	}
 	first := wanted[len(wanted)-1].First
@@ -236,7 +241,7 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 			f.leave()
 		}
 	case mayBeDamage(err):
-		if f.failures++; f.failures >= maxFailures || p.epoch < oldest {
+		if f.failures++; f.failures >= maxFailures || p.epoch < oldest || f.stride > 0 && p.sealed == nil {
 			f.passOver(ctx, p.epoch, wanted, offered)
 		}
 	}

@@ -53,13 +53,12 @@ func TestAVolumeThatCannotBeOpenedYetIsNoGap(t *testing.T) {
 			}
 			second := w.join(wire.KeyRange{}).start()
 			second.keeps(5, w.epoch())
-			second.halt()
-			if second.open().fillRound(); second.Ready() == nil {
+			if w.eventually("the second has given up once", func() bool { return second.attempts.Load() != nil }); second.Ready() == nil {
 				t.Error("a second archive is ready without those epochs")
 			}
 			heal()
 			w.eventually("the volume is opened", func() bool { return m.prove(2) == nil })
-			second.fillRound()
+			w.eventually("the second is ready", func() bool { return second.Ready() == nil })
 			second.proves(0, 5)
 		})
 	}

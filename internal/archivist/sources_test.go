@@ -134,3 +134,20 @@ func TestAnArchiveIsASourceUntilItHasAnswered(t *testing.T) {
 	names()
 	m.proves(0, 20)
 }
+
+func TestRefusalsCountOnlyUntilTheNextRound(t *testing.T) {
+	w, source := archived(t, 20)
+	m := w.joinWithoutPast(source)
+	w.setTamper(func(wire.Peer, wire.Message, wire.Message) (wire.Message, error) {
+		return nil, wire.Failf(wire.Unavailable, "its volume is damaged")
+	})
+	source.list(true)
+	m.fillRound()
+	w.must(m.Ready())
+	w.setTamper(nil)
+	f := &filler{Archive: m.Archive}
+	_, _ = f.step(t.Context())
+	if f.leave(); m.Ready() == nil {
+		t.Error("it is ready while it copies")
+	}
+}

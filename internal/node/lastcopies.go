@@ -37,6 +37,11 @@ func (n *Node) keysToMend() (ranges []wire.KeyRange) {
 // forgetClues has the store delete what it has kept for mends that are over.
 func (n *Node) forgetClues() {
 	toMend := n.keysToMend()
+	for _, s := range n.ordered {
+		if !n.recovery.HasCheckedPins(s.Copy) {
+			toMend = append(toMend, wire.KeyRange{Lo: s.State().Lo, Hi: s.State().Hi})
+		}
+	}
 	if n.upkeep.dropping || !n.store.HasSpareClues(toMend) {
 		return
 	}

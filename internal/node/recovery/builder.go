@@ -240,11 +240,15 @@ func (b *Builder) refill(a *attempt) {
 }
 
 func (b *Builder) mend(a *attempt) {
+	a.mended = a.unreplayed.Mend(b.Store, a.state.Shard, b.everySource(a)) == nil
+}
+
+func (b *Builder) everySource(a *attempt) []repair.Call {
 	calls := []repair.Call{b.Asides.Answer}
 	for _, source := range a.sources {
 		calls = append(calls, func(m wire.Message) (wire.Message, error) { return source.Call(b.Env, m) })
 	}
-	a.mended = a.unreplayed.Mend(b.Store, a.state.Shard, calls) == nil
+	return calls
 }
 
 // checker returns the test that slot values are those of a sealed cut.
@@ -303,6 +307,10 @@ func (b *Builder) copyPinned(a *attempt, cut *wire.ShardState, past bool) error 
 		errs = fmt.Errorf("%w; %v: %w", errs, source.ID, err)
 	}
 	if target.Supply = nil; b.Asides.Offer(cut.Shard, cut.Cut.Seq, run) {
+		return nil
+	}
+	if past && b.Store.Has(cut.Shard, cut.Cut.Seq) && a.mayGoOn.Load() && !errors.Is(errs, ErrOversized) &&
+		a.unreplayed.MendPast(b.Store, target, b.checker(a, cut), b.everySource(a)) == nil {
 		return nil
 	}
 	return errs

@@ -94,8 +94,8 @@ func (m *Manager) pinnedSeqs(c *Copy) (seqs []uint64) {
 	return seqs
 }
 
-// hasCheckedPins reports whether this boot has read all of each pinned cut of c before its newest.
-func (m *Manager) hasCheckedPins(c *Copy) bool {
+// HasCheckedPins reports whether this boot has read all of each pinned cut of c before its newest.
+func (m *Manager) HasCheckedPins(c *Copy) bool {
 	storedSeq, _ := m.store.StoredSeq(c.Shard())
 	return !m.keepsPins(c) || len(m.unplaced(c)) == 0 && !slices.ContainsFunc(m.pinnedCuts(c), func(p *pinnedCut) bool {
 		return p.seq() < storedSeq && (!m.store.Has(c.Shard(), p.seq()) || p.standing != sound)
@@ -277,7 +277,7 @@ func (m *Manager) checkPin(c *Copy, p *pinnedCut) []Job {
 
 func (m *Manager) copyPin(c *Copy, p *pinnedCut) []Job {
 	a := &attempt{state: p.state, slice: c.slice, sources: m.host.Sources(c), patient: true, mayGoOn: &m.pinWork.mayCopy}
-	a.reservation = m.host.Reserve(c)
+	a.reservation, a.unreplayed = m.host.Reserve(c), &m.Unreplayed
 	seqs := m.pinnedSeqs(c)
 	m.pinWork.tending = true
 	return job(machine.Patient, func() {

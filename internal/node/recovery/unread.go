@@ -25,7 +25,7 @@ func (m *Manager) ReviewUnread() (whole bool, former []uint32) {
 			c.servesSince = 0
 		}
 		switch {
-		case c.Serves() && c.servesSince < m.windowStart && m.hasCheckedPins(c):
+		case c.Serves() && c.servesSince < m.windowStart && m.HasCheckedPins(c):
 		case !c.listed && c.state == Absent:
 		case c.listed && !c.Follows() && m.unread.firstEpoch < m.windowStart:
 			former = append(former, c.Shard())

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -26,13 +27,34 @@ func (u *Unreplayed) mend(s *store.Store, shard uint32, sources []Call) error {
 	if err != nil {
 		return err
 	}
+	rebuild, err := s.Rebuild(v)
+	if err != nil {
+		return err
+	}
+	return u.complete(s, v, rebuild, s.StepEpoch(shard, wire.NoEpoch), meta, sources)
+}
+
+// MendPast is Mend for an earlier version, whose page list the store has. check is as for Run.
+func (u *Unreplayed) MendPast(s *store.Store, t Target, check func(commitment.Vector) error, sources []Call) error {
+	v, err := s.At(t.Shard, t.Seq)
+	if err == nil {
+		err = check(v.Values())
+	}
+	if err != nil {
+		return err
+	}
+	rebuild, err := s.Backfill(v)
+	if err != nil {
+		return err
+	}
+	return u.complete(s, v, rebuild, t.Epoch, t.Meta, sources)
+}
+
+func (u *Unreplayed) complete(s *store.Store, v *store.Version, rebuild *store.Rebuild, epoch uint64, meta []byte, sources []Call) error {
 	// The upper half of a split may find in its parent what it has lost.
 	own := func(m wire.Message) (wire.Message, error) { return u.Serve(s, m.(*wire.RepairRequest)) }
 	m := mender{version: v, sources: append([]Call{own}, sources...)}
-	m.target = Target{Shard: shard, Seq: v.Seq(), Fits: func(*store.Version, int64) error { return nil }}
-	if m.rebuild, err = s.Rebuild(v); err != nil {
-		return err
-	}
+	m.rebuild, m.target = rebuild, Target{Shard: v.Shard(), Seq: v.Seq(), Fits: func(*store.Version, int64) error { return nil }}
 	pages, err := m.rebuild.Differing()
 	if err != nil {
 		return err
@@ -43,7 +65,7 @@ func (u *Unreplayed) mend(s *store.Store, shard uint32, sources []Call) error {
 	if m.failure != nil {
 		return m.failure
 	}
-	_, err = m.rebuild.Finish(s.StepEpoch(shard, wire.NoEpoch), meta, nil)
+	_, err = m.rebuild.Finish(epoch, meta, nil)
 	return err
 }
 

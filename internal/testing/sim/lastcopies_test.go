@@ -205,3 +205,20 @@ func TestAMemberThatWasCutOffKeepsTheUpperHalfForItsMend(t *testing.T) {
 	r.outlastCheckpoints()
 	r.finish()
 }
+
+func TestAPinIsMendedFromTablesThatHaveLostTheirIndexes(t *testing.T) {
+	t.Parallel()
+	r := tabled(t, 1)
+	pin := r.pin(r.epoch())
+	for range 12 {
+		r.put(keys(0, keyCount)...)
+	}
+	r.seals(2 * r.window)
+	for _, p := range r.nodes[:3] {
+		p.stop()
+		r.loseIndexes(p)
+	}
+	r.finish()
+	r.awaitPins()
+	r.serves(r.nodes[0], r.recount(pin, r.epochs[pin].shards[0]))
+}
