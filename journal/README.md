@@ -54,7 +54,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (584)
+## Bugs: fixed (586)
 
 ### Lost data
 
@@ -116,6 +116,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A read error that passed, while a sealer started, made it replace its intact log with an empty one](bugs/read-error-at-start-empties-the-log.md)
 - [A read error while the log of steps was cleaned deleted an idle shard's page list](bugs/read-error-in-cleaning-loses-idle-shard.md)
 - [A read error in a fold made it drop what it could not read, and delete the intact table](bugs/read-error-in-fold-destroys-records.md)
+- [After a source's read errors had passed, `ready` let it go with the only copy](bugs/ready-after-passing-read-errors.md)
 - [`ready` passes on an archive that has yet to get the past back](bugs/ready-before-an-archive-has-the-past.md)
 - [A sealer with an old disk was ready before it had fetched the root log, so restoring the machines in turn lost old signed roots](bugs/ready-before-the-root-log-is-back.md)
 - [`ready` counts a node as a copy of past epochs that it cannot read, so new disks lose the proof window](bugs/ready-counts-an-unread-window.md)
@@ -166,6 +167,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One flipped bit in the footer of an old table made the upgrade drop the node's whole store](bugs/upgrade-one-bit-drops-store.md)
 - [A replica that replays past an unread repair loses the rows which that repair replaced](bugs/void-of-an-unread-repair.md)
 - [Epochs of the window are left with one copy, or none](bugs/window-epochs-keep-one-copy.md)
+- [A table without its index was deleted though it had the last copy of a pin](bugs/wreck-with-a-pin-is-deleted.md)
 - [An export did not bring back an unwritten range that had shared a shard with written keys](bugs/written-neighbour-spoils-export.md)
 
 ### Wrong answer
