@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/client/routing"
@@ -34,6 +35,7 @@ type transaction struct {
 	failure         verdict // of a part that was given up
 	failedKey       []byte  // of that part
 	inquest         inquest
+	restartedAt     time.Duration // when the patience of a part last started again, or 0
 }
 
 // A part is what a pending sends in place of its Write, whose Key is only for routing.
@@ -190,6 +192,18 @@ func (p *pending) recordPart() {
 	}
 	if p.part.away = false; p.last.fails() {
 		t.inquest.failed(p.last.epoch)
+	}
+}
+
+// shareRestart starts the patience of all parts again with that of one, since the others can only wait for its shard.
+func (p *pending) shareRestart(restarted bool) {
+	t := p.part.of
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if restarted {
+		t.restartedAt = p.startedAt
+	} else if t.restartedAt != 0 {
+		p.startedAt = max(p.startedAt, t.restartedAt)
 	}
 }
 

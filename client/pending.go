@@ -137,11 +137,15 @@ func (p *pending) record(v verdict, patience time.Duration, disputes bool) (retr
 	} else if p.turns != nil {
 		p.turns.record(p)
 	}
+	restarted := false
 	if v.outcome == Refused && p.mayHaveMoved() && !p.turnedAway && !p.inDoubt {
 		// It may have waited long for its turn, which must not leave it without time for a split or a failover.
 		if p.turnedAway = true; p.attempts > 1 || v.reason != Unreachable {
-			p.startedAt = remote.Now()
+			p.startedAt, restarted = remote.Now(), true
 		}
+	}
+	if p.isPart() {
+		p.shareRestart(restarted)
 	}
 	switch {
 	case p.decided(), v.reason.isObjection() && !disputes:

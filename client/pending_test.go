@@ -37,3 +37,14 @@ func TestAWriteThatWaitedItsTurnOutlastsAChangeOfPrimary(t *testing.T) {
 		}
 	}
 }
+
+// The TypeScript client has the same case, in js/test/transactions.test.js.
+func TestAPartOutlastsAnotherShardsChangeOfPrimary(t *testing.T) {
+	const patience = time.Hour
+	of, startedAt := new(transaction), remote.Now()-2*patience
+	moved, sound := pending{part: &part{of: of}, startedAt: startedAt}, pending{part: &part{of: of}, startedAt: startedAt}
+	moved.record(verdict{outcome: Refused, reason: notPrimary}, patience, false)
+	if !sound.record(verdict{outcome: Refused, reason: Conflict}, patience, false) {
+		t.Error("it gave up the transaction, whose other part had just got time for a failover")
+	}
+}

@@ -151,3 +151,14 @@ Both old bounds of the last two were tried, by another than the auditor, who agr
 | `TestAFullStopOutlastsTheOnlyKeeperThatWasUp` | It requires a wait, and then `--lost` | Left. The test was not wrong: the product gave up that automatic start, as [the cost of a fix](look-alikes.md#an-emptied-keeper-beside-old-sealers) |
 | `TestNoStormForksTheLog` | It gives `--lost` if the first node is empty, and no other has the last applied mark | Left, as the same cost. That is 1 of 400 storms of three nodes, and none of the usual seeds |
 | `TestATimeIsFoundBesideMisdatedRoots`, `TestATimeThatTwoRootsHaveNeverLeadsToTheMisdatedOne` | A time that the clocks passed twice may be refused, as with clocks an hour behind | Left. They required [a guess that could be wrong](bugs/at-misses-the-root-after-clocks-step-back.md). The first still allows no refusal |
+
+## Limits that changed with the TypeScript tests' clock
+
+The tests that went onto [the simulated clock](typescript-test-clock.md) kept their limits. These, which stay on the real one, did not.
+
+| Test | Change | Why it asserts as much |
+|---|---|---|
+| "a name whose lookup hangs is looked up once" | No timeout, for 3 s | It counts lookups. A client that waited for the dead name would now hang, where it passed after 3 s |
+| "a live cluster, from another origin, past a liar" | Requests have 120 s, for 10 | The honest nodes are now held until the liar has been caught. It asserts answers, and no time |
+| "a reply is bounded in size and time" | The reply of 65 MiB has no timeout, for 10 s | Only its size may end it. The 50 ms of the other half are unchanged |
+| All that start a cluster and name no window | A window of 7,200 epochs, for 600 | None of them expects an epoch to leave it |

@@ -400,7 +400,9 @@ export class Publisher {
         }
         // It may have waited long for its turn, which must not leave it without time for a split or a failover.
         if (!p.turnedAway && !inDoubt && last.outcome === "refused" && MOVED.includes(last.reason)) {
-          [p.turnedAway, p.excusedMs] = [true, p.left ? waited : p.excusedMs];
+          p.turnedAway = true;
+          // The other parts of a transaction can only wait for this one's shard.
+          if (p.left) for (const each of commit ? writes : [p]) each.excusedMs = waited;
         }
         const usedMs = Math.max(0, waited - p.excusedMs - p.lookupMs);
         const patienceMs = this.patienceMs * (inDoubt ? DOUBT_PATIENCE : 1);

@@ -146,10 +146,9 @@ test("broken nodes are passed over", async (t) => {
 });
 
 test("a reply is bounded in size and time, and a call can be cancelled", async (t) => {
-  simulate(t);
   const log = new TestLog().seal(1);
   const huge = await serveFor(t, () => ({ body: Buffer.alloc(65 << 20, " ") }));
-  await assert.rejects((await clientOf(log, [huge])).root(), /too large/);
+  await assert.rejects((await clientOf(log, [huge], { timeoutMs: Infinity })).root(), /too large/);
   const silent = await serveFor(t, () => new Promise(() => {}));
   await assert.rejects((await clientOf(log, [silent], { timeoutMs: 50 })).root(), /no reply within 50 ms/);
   const caller = new AbortController();

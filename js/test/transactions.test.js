@@ -85,7 +85,7 @@ test("a retry names the first epoch in which a condition failed", { concurrency:
   })));
 });
 
-test("the attempts at two shards end in one outcome", { concurrency: true }, async (t) => {
+test("the attempts at two shards end in one outcome", async (t) => {
   const refused = (reason) => ({ outcome: "refused", reason });
   const [sealed, timedOut, conflict] = [{ outcome: "sealed", epoch: 1 }, { outcome: "unknown", reason: "timed_out" }, refused("conflict")];
   await Promise.all([
@@ -97,7 +97,16 @@ test("the attempts at two shards end in one outcome", { concurrency: true }, asy
     [[timedOut, conflict], [refused("no_quorum")], ["unknown", "no_quorum"]],
     [[refused("forbidden"), sealed], [conflict], ["refused", "forbidden"]],
   ].map(([lower, upper, want], i) => t.test(`${i}: ${want}`, async (t) => {
-    const { config, ids } = await twoShards(t, lower, upper, 2);
+    // The patience runs only once the lower shard has given its last verdict, however slow the machine is.
+    let [frozenAt, lostMs] = [performance.now(), 0];
+    const now = performance.now.bind(performance);
+    t.mock.method(performance, "now", () => frozenAt ?? now() - lostMs);
+    const next = () => {
+      if (lower.length > 1) return lower.shift();
+      if (frozenAt) [frozenAt, lostMs] = [undefined, now() - frozenAt];
+      return lower[0];
+    };
+    const { config, ids } = await twoShards(t, next, upper, 2);
     const publisher = await publisherOf(t, config, { patienceMs: want[0] === "sealed" ? 60_000 : 500 });
     const result = await publisher.commit({ writes: puts("z", "a", "b") });
     assert.deepEqual([ended(result), [...ids]], [want, [result.id]]);
@@ -109,6 +118,21 @@ test("a part that has waited long still gets time for a failover", async (t) => 
   const treat = (log) => (++requests > 1 ? seal(log) : sleep(500, { outcome: "refused", reason: "not_primary" }));
   const { publisher } = await scripted(t, treat, { patienceMs: 400 });
   assert.equal((await publisher.commit({ writes: puts("a") })).outcome, "sealed");
+});
+
+test("a part outlasts another shard's change of primary", async (t) => {
+  let [skippedMs, attempts, moved] = [0, [0, 0]];
+  const [now, resent] = [performance.now.bind(performance), new Promise((resolve) => (moved = resolve))];
+  t.mock.method(performance, "now", () => now() + skippedMs);
+  const sealed = { outcome: "sealed", epoch: 1 };
+  const lower = () => (++attempts[0] > 1 ? sealed : resent.then(() => ({ outcome: "refused", reason: "conflict" })));
+  const upper = () => {
+    if (++attempts[1] > 1) moved();
+    else skippedMs += 2e6;
+    return { outcome: "refused", reason: attempts[1] > 1 ? "conflict" : "not_primary" };
+  };
+  const publisher = await publisherOf(t, (await twoShards(t, lower, upper, 2)).config, { patienceMs: 1e6 });
+  assert.equal((await publisher.commit({ writes: puts("a", "z") })).outcome, "sealed");
 });
 
 test("transactions wait whole while many bytes await their answers", async (t) => {

@@ -124,6 +124,11 @@ func (w *watch) checkSaved() error {
 	case !w.options.KeysOnly && slices.ContainsFunc(w.log.Unprinted(), func(s watchlog.Step) bool { return s.KeysOnly }):
 		return usageErrorf("%s has steps without values that are yet to be printed; run once more with --keys-only", w.statePath)
 	}
+	for _, s := range slices.Backward(w.log.Unprinted()) {
+		if w.copy != nil && s.Changes > 0 && s.To.Epoch > w.until {
+			return usageErrorf("the last run may have copied the changes of epoch %d, which is after --until", s.To.Epoch)
+		}
+	}
 	return nil
 }
 
