@@ -54,7 +54,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (586)
+## Bugs: fixed (588)
 
 ### Lost data
 
@@ -182,6 +182,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With bounds given as text, the TypeScript verifier took an unrelated proof to show that a range is empty](bugs/check-range-text-bounds-accept-any-proof.md)
 - [A transaction failed its condition on a value that no root ever had](bugs/condition-fails-between-plain-writes.md)
 - [Copies of most sealers, started while the originals run on unheard, give an epoch two roots](bugs/copied-majority-signs-twice.md)
+- [`watch --into --until E` succeeded while the copy held changes from after E](bugs/copy-is-past-until.md)
 - [Ctrl-C on `producer | shardroot import -` could replace a good record with half of its value](bugs/ctrl-c-seals-half-a-line.md)
 - [An edited receipt proved the range of a key's versions empty](bugs/edited-receipt-hides-versions.md)
 - [A cache that revalidates served one old epoch as the latest, for as long as the key's value stayed the same](bugs/etag-freezes-latest-in-caches.md)
@@ -596,6 +597,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A pin that is too large for a small member never gets its third copy, and that node is never ready and does not say why](bugs/small-node-never-copies-a-large-pin.md)
 - [Two small nodes passed all their replicas to each other for as long as a pin fitted neither, and were said to have a full disk](bugs/small-nodes-trade-replicas-over-a-pin.md)
 - [A small node that takes an outgrown node's place copies the shard that does not fit, and takes 2.3 times its --memory](bugs/small-successor-copies-past-memory.md)
+- [A transaction was given up at a sound shard while another of its shards failed over](bugs/sound-shard-gives-up-a-transaction.md)
 - [With no fault, an import gave up lines when their shard split](bugs/split-fails-a-paced-import.md)
 - [A first block that 4e21f80 wrote for another registry is replayed as a node's own steps](bugs/stale-block-of-a-release-outranks-the-seal.md)
 - [A block of an earlier registry in the log of steps keeps a replica from being repaired](bugs/stale-block-outranks-the-seal.md)
