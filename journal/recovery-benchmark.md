@@ -13,7 +13,26 @@ A registry that bore a load easily could be pushed into a state that it never le
 
 ## Results
 
-**The table has not been passed: one cell of 18 did, in one run each, and two cells were not run.** No answer was wrong in any.
+**At 39d17c6a, 19 cells of 20 passed, in one run each. The goal of three passes in three runs has not been shown.** No cell had a wrong answer, a ban, or a failover in its judged stretch.
+
+Ten nodes with 64 shards, three sealers and the load shared six cores of a quiet machine, with five cells side by side. Nothing here ran at the full size.
+Each figure is the percent that were late from 60 to 80 s after the trigger, for the worst kind of request in the worst stream.
+
+| Load | Peak, and rate | Restart | Burst | Pause | Loss | Leader |
+|---|---|--:|--:|--:|--:|--:|
+| Plain | Over 61,033, and 42,723 | 0.10 | 0.06 | 0.02 | 0.01 | 0.06 |
+| Transactions | 3,200, and 2,240 | 0.56 | 0.38 | 0.40 | 0.50 | 0.96 |
+| History | 4,687, and 3,280 | 0.55 | 0.52 | 0.24 | 0.73 | 0.30 |
+| Mixed | 3,250, and 2,275 | **1.10** | 0.37 | 1.00 | 0.66 | 0.66 |
+
+- The search for the plain peak was stopped before any rate failed, so that load is under 70% of it. The peaks of transactions and history go by acknowledgements alone.
+- The cell that failed did so [on reads](bugs/transactions-make-reads-late.md).
+- By acknowledgements alone the mixed peak was 8,000. **At 70% of that all five cells failed,** with 2.9 to 3.6%, as reads were late. [Transactions did recover](halved-epochs.md#figures) there.
+- 28176cdc passed 11 cells of 20, mostly at lower rates, on a machine whose host withheld up to 30% of the CPU time. The other nine had 1.1 to 2.5% late.
+
+## A first run, on starved cores
+
+One cell of 18 passed, in one run each, and two cells were not run. No answer was wrong in any.
 
 Six nodes with 64 shards, three sealers and the load shared three cores, at times with builds and tests. The host took from 17% to 64% of the whole machine, and a node's speed varied tenfold within a run.
 Only acknowledgements were timed, and the program also printed counts. The peaks of transactions and of the mixed load, both 1,875 keys a second, were measured in the one quiet stretch.

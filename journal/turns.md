@@ -54,6 +54,6 @@ The earlier round brought out two mistakes. A shard that was still applying a se
 | Let a backlog make other publishers' plain writes late for 16 epochs | Dropped unmeasured. No publisher may slow another's plain writes by transactions |
 | Let plain writes follow the offers in one epoch | Not built. It would give transactions the whole epoch everywhere, but conditions are tested after the plain writes, and an offer's delta holds only for its pages as they were |
 
-**So the earlier round is not for every registry.** A node that has several publishers, and has taken a plain write in the last hour, keeps the usual round. It works a backlog off only with what that has to spare.
-If the host then takes half its cores, a load that it bore before is too much for it. In two pairs of runs side by side on such cores, with plain writes beside the transactions, the old program sealed 30% and 14%
-after a restart, and builds with part of these changes 44% and 26%. In a pair on quiet cores both recovered within 30 s. [The benchmark](recovery-benchmark.md) has loads below the peak.
+**So the earlier round is not for every registry.** A node that has several publishers, and has taken a plain write in the last hour, keeps the usual round. At first it worked a backlog off only with what that had to spare.
+If the host then took half its cores, a load that it bore before was too much for it. In two pairs of runs side by side on such cores, with plain writes beside the transactions, the old program sealed 30% and 14%
+after a restart, and builds with part of these changes 44% and 26%. In a pair on quiet cores both recovered within 30 s. Such nodes now get [a second round](halved-epochs.md).

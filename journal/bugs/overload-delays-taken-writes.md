@@ -21,6 +21,15 @@ That is a quarter fewer writes and slower answers, so it was undone.
 to the heavy ones, since a light one is always within its share. A publisher who is alone keeps the wide window, and can still wait 3.7 s behind its own writes.
 [backfills.md](../backfills.md) has the figures.
 
+**The narrow window for a lone publisher too.** Four nodes shared two cores, and were offered 110,000 writes a second for 20 s. The builds took turns.
+
+| Window | Sealed a second | Over 3 s since the node took them | Over 3 s since the publisher wrote them |
+|---|---|---|---|
+| Wide | 85,200, 89,600 | 5.3%, 4.0% | 45%, 18% |
+| Narrow | 76,700, 84,100 | 0.3%, 0.9% | 55%, 45% |
+
+The wait only moves to the publisher, who then waits longer in all. So that was not kept.
+
 **Test.** That test, unchanged. `scripts/bench.sh backfill` times a light publisher on real processes.
 
 **What is left.** The wait of a lone publisher, and that of writes under kept history, which took up to 8.3 s. `TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.

@@ -38,6 +38,8 @@ Nothing that the nodes have seen tells that transaction from the rest, so every 
 | Digests of pages that add up | A new commitment, and new proofs for every verifier |
 | A second round, in which shards compute the exact sum of what the leader has chosen | The seal would wait for shards, and a plain write that came between the rounds for the next epoch |
 | Hold the plain write back for an epoch, or let the transaction supersede it | Each breaks a promise to plain writes |
+| Let plain writes follow the offers | A plain write would void every offer on its page, and not just those from its own key's on |
+| [Halve the epoch](../halved-epochs.md) after such a loss | The dropped ones would still wait half an epoch, and one publisher could double the seals at will |
 | One more delta for each offer, for its page without it | Twice the curve work, and it bears only one loss on a page |
 
 None was built. Ranking inserts above updates would suit the test, whose untouched transactions have only new keys, but no load of updates.

@@ -65,12 +65,9 @@ func TestKnownOneLoadMakesNoOtherLate(t *testing.T) {
 		defer Spawn(t, "bench", "--config", c.ConfigPath(), "--load=hot-shard", "--records=15000", "--rate=50000", "--batched", "--duration=1m")()
 		known.BugAtTimes(t, "hot-shard-delays-other-writes", lateWrites(t, c, "--load=overwrite", "--reads-per-write=0"))
 	})
-	t.Run("a burst of transactions beside another's plain writes", func(t *testing.T) {
+	t.Run("reads beside transactions", func(t *testing.T) {
 		c := Start(t, usualEpochs, smallMachines)
-		defer Spawn(t, "bench", "--config", c.issue(t, "publisher", "plain", "--all-keys").config, "--records=15000", "--rate=500", "--duration=5m")()
-		transactions := []string{"--load=transactions", "--records=96000", "--reads-per-write=0"}
-		defer Spawn(t, append([]string{"bench", "--config", c.ConfigPath(), "--rate=14000", "--duration=5s"}, transactions...)...)()
-		known.BugAtTimes(t, "transactions-collapse-at-full-size", missedLimit(t, c, "ack_p50_ms", 5000, append(transactions, "--rate=7000")...))
+		known.BugAtTimes(t, "transactions-make-reads-late", missedLimit(t, c, "read_p99_ms", 25, "--load=transactions", "--records=96000", "--rate=7000"))
 	})
 	t.Run("a flood of reads", func(t *testing.T) {
 		c := Start(t, usualEpochs, smallMachines)

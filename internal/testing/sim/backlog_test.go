@@ -16,6 +16,7 @@ import (
 type sharedStorm struct {
 	*storm
 	other *signing.Signer
+	plain []*write
 }
 
 func newSharedStorm(t *testing.T) *sharedStorm {
@@ -39,6 +40,7 @@ func (s *sharedStorm) run(intervals, each int) (late int) {
 				w := s.newWrite(fmt.Append(key, s.Rand.Uint64()), func(w *wire.Write) { w.Condition = wire.IfAbsent })
 				s.signer, s.other = s.other, s.signer
 				s.submit(shardOf(s.current, key).Primary, w)
+				s.plain = append(s.plain, w)
 			}
 			s.Run(s.interval / 10)
 		}

@@ -1,0 +1,10 @@
+# On shared cores, transactions make over 1% of reads late
+State: open
+Kind: broken promise
+Found by: the recovery benchmark
+Test: `TestKnownOneLoadMakesNoOtherLate`, where it may not show
+
+**How it shows.** Ten nodes, three sealers and a mixed load shared six cores. At 2,275 keys a second, up to 1.1% of a stream's reads took over 25 ms, which failed
+[one cell of the benchmark](../recovery-benchmark.md#results). At 5,600 it was up to 3.6%. It needs no fault: 1.5% of some kind of request were late at 5,077 without one.
+
+**Cause.** It was not traced. All nodes compute their offers at the same moment, and then their commit batches, so reads probably wait for a core. No fix was tried.
