@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (22)
+## Bugs: open (23)
 
 ### Wrong answer
 
@@ -23,6 +23,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Broken promise
 
+- [A burst of transactions can make another publisher's plain writes miss a seal](bugs/burst-of-transactions-delays-plain-writes.md)
 - [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
 - [A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine](bugs/early-invitation-splits-a-machine.md)
 - [A write takes over 5 s when the leading sealer's site is cut off from two distant ones](bugs/far-leaders-site-holds-writes.md)
@@ -35,7 +36,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Starved of CPU, nodes and sealers with thousands of shards pass their least budget](bugs/overload-passes-the-least-budget.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
-- [After a restart or a burst, transactions failed for as long as the load lasted](bugs/transactions-collapse-at-full-size.md)
+- [On shared cores, transactions make over 1% of reads late](bugs/transactions-make-reads-late.md)
 - [While no sealer is up, a refusal may not name the node that has an old epoch](bugs/twelve-referrals-hide-a-holder.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
@@ -54,7 +55,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (588)
+## Bugs: fixed (589)
 
 ### Lost data
 
@@ -611,6 +612,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A primary that ran only now and then kept its shards while the budget of failovers was spent](bugs/stuttering-primary-keeps-its-shards.md)
 - [Two processes could be given one address, spelt in two ways](bugs/taken-address-in-another-case.md)
 - [Three scripts of fixed bugs failed at times](bugs/three-old-scripts-fail-at-times.md)
+- [After a restart or a burst, transactions failed for as long as the load lasted](bugs/transactions-collapse-at-full-size.md)
 - [Transactions overdrew a publisher's rate by minutes' worth at once](bugs/transactions-pass-the-rate.md)
 - [A crowd of TypeScript reads gave up on the overload that it had caused](bugs/ts-crowd-gives-up-on-its-own-overload.md)
 - [`deleteRange` rejected as if it had sent nothing, after deleting records](bugs/ts-delete-range-rejects-after-deleting.md)
@@ -714,6 +716,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [What a write still costs between its parsing and its fold](garbage-and-copies.md)
 - [Lone reads are gathered in the node](gathered-reads.md)
 - [Making copies, mirrors and splits give way](giving-way.md)
+- [A second round for a backlog of transactions](halved-epochs.md)
 - [Who decides that versions are hidden](hiding-versions.md)
 - [The history checker and the fault runner](history-checker.md)
 - [The hot shard at 100,000 proofs a second: the rate, but not the latency](hot-shard.md)
