@@ -26,15 +26,21 @@ The node can also have sealed it already, or call its condition false. So a clie
 - **Backups do not pass a withdrawal on.** A primary that ignores one causes an `unknown`, as it could by silence.
 - **Neither load nor a publisher's rate refuses a withdrawal**, or those refusals would all become `unknown`. It takes credit like any write.
 
-## What no withdrawal can do
+## What no design can do
 
-Take a client that has sent a signed write, and reaches only the primary, which answers `no_quorum`.
+No protocol makes every `refused` true and also leaves every honest refusal a refusal.
 
-1. The primary is honest, and the other members and the sealers are dead.
-2. The primary lies, and the others are well, but cut off from the client. It orders the write.
+Take any protocol, and a run in which a write is sealed. At some step the client first sends what lets it be sealed with no more of the client's help: today, the signature. Any questions come before that step.
+A primary that orders writes gets that message. Let it be slow to arrive, and let the client reach only the primary from then on.
 
-The client sees the same in both. A shard without a quorum must refuse, so it says `refused` in 1, and so falsely in 2. Only asking first escapes that, since nothing is signed in 1.
-So the refusal stays the node's word when every backup is out of reach or says that it cannot seal. So it does when the shard map, which nobody signs, is the liar's.
+1. The other members and the sealers have died. The primary is honest, and says `no_quorum`.
+2. They are well. The primary runs the same code, but drops its own messages to and from them, and so says the same. It then passes the signed write to its successor.
+
+The client sees the same bytes for as long as it cares to wait, since in 2 the liar has all that the honest node had in 1. So it reports the same in both, and `refused` is false in 2.
+`TestATrueRefusalAndAFalseOneLookAlike` has both runs. No withdrawal, promise or signed refusal changes that, since the client hears nobody else. Nor does a deadline, since in 2 the write lands before it.
+Sending the signature to a backup first only moves the lie there. We had thought that asking first escapes this. It does so only for a write whose question comes after the fault.
+
+So a design can only choose which honest refusals to give up. The least that we found to be enough is [below](#what-a-true-refusal-would-cost).
 
 ## Why they were taken out
 
@@ -70,5 +76,16 @@ No mix of them works while clients must also serve registries of format 4. Take 
 
 Nothing that the sealers sign names the format, so the client cannot tell the two apart.
 
-A whole fix therefore has four parts, none of which is built. The client learns from its config or from a signature that format 5 is in use. It asks before it signs.
-It has a signature withdrawn if that is refused all the same. And it has a backup confirm each failed condition. Whatever those cannot settle ends `unknown`.
+## What a true refusal would cost
+
+Each part is needed, or a liar gives the reason that is left. None is built, so the costs are worked out and not measured.
+
+| Part | What honest registries would pay |
+|---|---|
+| The client learns from its config or a signature that format 5 is in use | With an older config it must either believe a liar, or end refusals `unknown` while it reaches one node |
+| It asks before it signs, and a transaction asks all its shards | A round trip for every write. A standing yes saves that, but cannot foresee `rate_limited` or `overloaded` |
+| A signature that is refused all the same is withdrawn | Every `conflict` waits for one more seal. Without a quorum or sealers the write ends `unknown` |
+| A backup confirms each failed condition | A request to a second node, and `unknown` if none is in reach |
+| The sealers sign each shard's members | A larger map. Without it, a false map names a second liar as the backup |
+
+Plain HTTP clients hear one node, and would keep its word. For the other clients we know of nothing that rules this design out, but its size and those costs.
