@@ -108,6 +108,7 @@ func (w *writer) appeal(p *pending, routes *routing.Table, failed *routing.Route
 	post := func(all pleas) {
 		for url, plea := range all {
 			open++
+			plea.OmitKeys()
 			body, judge := codec.Append(nil, &plea), p.plead(plea.Parts)
 			go func() { verdicts <- w.postAppeal(ctx, url, body, plea.Len(), judge) }()
 		}

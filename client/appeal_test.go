@@ -21,6 +21,9 @@ func (n *fakeNode) serveAppeal(w http.ResponseWriter, body []byte) {
 	if err := codec.Decode(body, &appeal); err != nil {
 		return // The client has gone.
 	}
+	if appeal.RestoreKeys(); len(body) > httpwire.MaxBodyBytes {
+		n.t.Errorf("the client sent an appeal of %d bytes", len(body))
+	}
 	for _, part := range appeal.Parts {
 		appeal.Writes = append(appeal.Writes, part.Own()[0].Write(part.ID))
 	}
@@ -97,6 +100,39 @@ func TestATransactionThatAPrimaryRefusesIsBroughtToAllItsBackups(t *testing.T) {
 				t.Errorf("that the other part was appealed is %v", came)
 			}
 		})
+	}
+}
+
+func TestTheWidestTransactionIsAppealedInRequestsThatNodesTake(t *testing.T) {
+	t.Parallel()
+	var keys []string
+	for i := range wire.MaxTxnKeys {
+		keys = append(keys, fmt.Sprintf("%0*d", wire.MaxKeyBytes, i))
+	}
+	f, txn := newFake(t, nil), puts(keys...)
+	f.place([]wire.Peer{1, 2, 3}, keys[1:]...)
+	rest, came := context.WithCancel(t.Context())
+	defer came()
+	f.setAll(faults{
+		part: func(part *wire.Txn) wire.Result {
+			if part.Before == 0 {
+				return refusal(wire.Forbidden)
+			}
+			return refusal(wire.Conflict)
+		},
+		appeal: func(w wire.Write) wire.Result {
+			if string(w.Key) == keys[0] {
+				<-rest.Done()
+			} else if string(w.Key) == keys[len(keys)-1] {
+				came()
+			}
+			return refusal(wire.Conflict)
+		},
+	})
+	for tries := 0; rest.Err() == nil; tries++ { // A slow handshake ends an appeal.
+		if got := must(f.client(client.Options{}).Commit(t.Context(), txn)); tries == 10 {
+			t.Fatalf("the last part was never appealed: %+v", got)
+		}
 	}
 }
 

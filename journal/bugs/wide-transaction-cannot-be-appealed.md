@@ -1,5 +1,5 @@
-# A very wide transaction did not fit in an appeal
-State: fixed
+# A very wide transaction does not fit in the appeals of the smallest nodes
+State: open
 Kind: security
 Found by: the authors, by reading
 
@@ -7,11 +7,14 @@ Found by: the authors, by reading
 
 **Cause.** Every part lists all the keys, so the parts came to 19 MiB, and each backup needed two thirds of them. A backup held 4 MiB of one publisher's parts, and a request had at most 8 MiB.
 
-**Fix.** Both limits now follow from the largest transaction (`wire.MaxAppealBytes`). The same case is sealed in 12 s.
-A tester (a model) then saw nodes of 256 MiB stall and pass their budget under such appeals. So a backup holds no more than its memory for batches, and at least the earlier 8 MiB.
-That alone left a peak of 409 MiB, since the requests themselves were the cost. One may now have a 32nd of the budget, and again at least 8 MiB. The tester's script, which is that limit's only check, then gave 227 MiB.
-So the widest appeals need nodes of about 600 MiB. Those of 256 MiB seal no such transaction by any way.
+**What was tried.** Both limits were raised to the largest transaction's size. A tester (a model) then saw nodes of 256 MiB peak at 409 MiB, so each limit was tied to the budget, by different shares. The widest appeals then needed nodes of about 600 MiB.
 
-**Test.** `TestAVeryWideTransactionCanBeAppealed` and `TestASmallNodePassesOnNoMoreAppealsThanItHasMemoryFor`, in the simulation.
+**What is mended.** An appeal of over 6 MiB now lists its keys only once, so it is an ordinary request of under 4 MiB, and the API has no limit of its own for appeals. One bound is left: a backup holds 13% of its working memory.
+On three real nodes of 256 MiB, the case is sealed in 16 to 18 s, from Go and from TypeScript. Of six such appeals at once, two were sealed and four refused as `overloaded`, with a peak of 216 MiB.
 
-**Cost.** A backup's appeals may take 23 MiB in place of 8, and it passes them on once an epoch. No format changed.
+**What is open.** By that share, three nodes need about 215 MiB each. With 128 MiB and a larger share, the transaction was still not sealed, and the nodes peaked at 158 MiB.
+In one run it was not sealed there without an appeal either. Having parts share one copy of their keys in memory showed no gain, since every batch and message has its own. A whole fix needs batches that list a transaction's keys once.
+
+**Tests.** `TestTheSmallestNodesSealTheWidestAppeal` is expected to fail. `TestAVeryWideTransactionCanBeAppealed`, `TestASmallNodePassesOnNoMoreAppealsThanItHasMemoryFor`, `TestTheWidestAppealFitsInOneRequest` and `TestTheWidestTransactionIsAppealedInRequestsThatNodesTake` hold the rest.
+
+**Cost.** A backup's appeals may take 23 MiB in place of 8, and it passes them on once an epoch. Nodes of format 4 refuse the shortened parts, and had no room for so large an appeal anyway.

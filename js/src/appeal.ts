@@ -4,10 +4,12 @@ import type { Agent } from "node:https";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Inquest } from "./inquest.js";
 import { decides, post, type Routes, Upload, type Verdict } from "./primaries.js";
-import { SHORT_BYTES, type Signed, type Signer, type Statement } from "./signing.js";
+import { SHORT_BYTES, type Signed, type Signer, sizeOf, type Statement } from "./signing.js";
 
 /** Backups that have not refused a part after this long are taken to hold it. */
 const HELD_AFTER_MS = 1500;
+/** A larger appeal lists its keys only once. A smaller one stays as nodes of format 4 take it, which hold less than this. */
+const LARGE_BYTES = 6 << 20;
 
 function ownOperations(signed: Signed | undefined): number[] {
   const { first = 0, end = 0 } = signed?.statement.part ?? {};
@@ -26,7 +28,8 @@ export function appeal(agent: Agent, signer: Signer, routes: Routes, statements:
     const ask = async ([url, some]: [string, Signed[]]) => {
       const heard = new Map<number, Verdict>();
       for (const operation of some.flatMap(ownOperations)) inquest?.sent(operation);
-      const rest = await post(agent, url, "appeals", new Upload(signer.encode(some), () => undefined), 0, closed, (verdicts) => {
+      const body = signer.encode(some, some.reduce((bytes, { statement }) => bytes + sizeOf(statement), 0) > LARGE_BYTES);
+      const rest = await post(agent, url, "appeals", new Upload(body, () => undefined), 0, closed, (verdicts) => {
         for (const [i, verdict] of verdicts) {
           heard.set(i, verdict);
           const decision = inquest ? ownOperations(some[i]).map((operation) => inquest.heard(operation, verdict)).at(-1) : verdict;

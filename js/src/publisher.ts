@@ -233,7 +233,7 @@ export class Publisher {
   private appealAt = 0;
   /**
    * Until then objections are retried as other refusals are. That spares the writes that cannot be appealed
-   * meanwhile. It also gives a primary its time before the next appeal, without which backups hold nothing against it.
+   * meanwhile. It also gives a primary its turn before the next appeal, for which backups would otherwise wait.
    */
   private disputeUntil = 0;
 

@@ -75,12 +75,12 @@ function digestOf({ epoch, nonce, key, value, condition, part }: Statement): Uin
 }
 
 /** Encodes what a request has of a statement between its id and its proof. */
-function bodyOf({ key, value, condition, part }: Statement): Uint8Array[] {
+function bodyOf({ key, value, condition, part }: Statement, omitKeys: boolean): Uint8Array[] {
   if (!part) return [termsOf(value ? "put" : "delete", condition), withLength(key), withLength(value ?? EMPTY)];
   const { operations, first, end } = part;
   const list = operations.flatMap((o, i) => {
     const withheld = o.kind === "put" && (i < first || i >= end);
-    return [termsOf(o.kind, o.condition), withLength(o.key), varint(Number(withheld)), withheld ? o.valueHash : withLength(o.value ?? EMPTY)];
+    return [termsOf(o.kind, o.condition), withLength(omitKeys ? EMPTY : o.key), varint(Number(withheld)), withheld ? o.valueHash : withLength(o.value ?? EMPTY)];
   });
   return [varint(operations.length), ...list, varint(first), varint(operations.length - end)];
 }
@@ -142,12 +142,15 @@ export class Signer {
     });
   }
 
-  /** Encodes a request with any of the writes that this signer signed, or else any of the parts, in one piece for each. */
-  encode(writes: readonly Signed[]): Uint8Array[] {
+  /**
+   * Encodes a request with any of the writes that this signer signed, or else any of the parts, in one piece for each.
+   * With `omitKeys`, which only an appeal allows, the first part's keys stand for the others'.
+   */
+  encode(writes: readonly Signed[], omitKeys = false): Uint8Array[] {
     const numbers = new Map<Uint8Array, number>();
     return writes.map(({ statement, group, index, path }, i) => {
       const parts = i === 0 ? [varint(statement.part ? 3 : 2), varint(writes.length)] : [];
-      parts.push(varint(statement.epoch), statement.nonce, ...bodyOf(statement));
+      parts.push(varint(statement.epoch), statement.nonce, ...bodyOf(statement, omitKeys && i > 0));
       parts.push(varint(numbers.get(group) ?? numbers.size));
       if (!numbers.has(group)) {
         parts.push(varint(0), numbers.size === 0 ? this.identity : EMPTY, group);

@@ -33,6 +33,8 @@ test("a request of parts matches the vector", async () => {
   // Node's ECDSA signatures are random, so the voucher alone may differ.
   const withoutVoucher = (request) => request.replace(new RegExp(`${keys.write_key}.*?${vector.salt}`), "");
   assert.equal(withoutVoucher(toHex(Buffer.concat(signer.encode([signed, { ...signed, statement: upper }])))), withoutVoucher(vector.request));
+  const keyless = { ...upper, part: { ...upper.part, operations: operations.map((o) => ({ ...o, key: new Uint8Array() })) } };
+  assert.deepEqual(signer.encode([signed, { ...signed, statement: upper }], true), signer.encode([signed, { ...signed, statement: keyless }]));
 });
 
 test("a bad transaction is rejected before anything is sent", async (t) => {

@@ -16,8 +16,6 @@ const (
 	// budget if that is less.
 	maxHeldBytes = 128 << 20
 	heldShare    = 16
-	// An appeal may be larger than other requests, up to one part in appealShare of the budget.
-	appealShare = 32
 	// smallBytes is the size up to which a reply is part of what any connection may hold.
 	smallBytes = 16 << 10
 	// lookupBytes is about what a batch needs for each key, beside its proof.

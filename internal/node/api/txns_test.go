@@ -3,7 +3,9 @@ package api_test
 import (
 	"bytes"
 	"crypto/tls"
+	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -86,4 +88,28 @@ func (w writer) Appeal(writes []wire.Write, decided func(int, wire.Result)) {
 
 func (w writer) AppealParts(parts []wire.Txn, decided func(int, wire.Result)) {
 	w.SubmitParts(parts, decided)
+}
+
+func TestTheWidestAppealFitsInOneRequest(t *testing.T) {
+	s := newSite(t)
+	client, signer := s.signingAs(pki.Identity{Role: pki.Publisher, Name: "wide", Prefixes: [][]byte{[]byte("0")}})
+	whole := new(wire.Txn)
+	for i := range wire.MaxTxnKeys {
+		key := fmt.Appendf(nil, "%0*d", wire.MaxKeyBytes, i)
+		whole.Ops = append(whole.Ops, wire.Op{Key: key, Value: make([]byte, wire.MaxTxnBytes/wire.MaxTxnKeys-len(key)), Condition: wire.IfValueHash})
+	}
+	signer.SignTxns([]*wire.Txn{whole})
+	var appeal httpwire.Writes
+	bare := whole.Bare()
+	for _, op := range whole.Ops {
+		part := bare.Part(op.Key, append(bytes.Clone(op.Key), 0))
+		part.Own()[0] = op
+		appeal.Parts = append(appeal.Parts, part)
+	}
+	appeal.OmitKeys()
+	s.do(client, http.MethodPost, s.write[0].URL+httpwire.PathAppeals, codec.Append(nil, &appeal))
+	if digest := whole.Digest(); len(s.parts) != wire.MaxTxnKeys || slices.ContainsFunc(s.parts, func(p wire.Txn) bool { return p.Digest() != digest }) {
+		t.Errorf("the node took %d parts, want %d with the whole's digest", len(s.parts), wire.MaxTxnKeys)
+	}
+	s.do(client, http.MethodPost, s.write[0].URL+httpwire.PathAppeals, make([]byte, httpwire.MaxBodyBytes+1)).refused(httpwire.TooLarge)
 }

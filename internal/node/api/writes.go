@@ -104,11 +104,8 @@ func (s *Server) writeBatch(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	appeal, mostBytes := x.r.URL.Path == httpwire.PathAppeals, int64(httpwire.MaxBodyBytes)
-	if appeal {
-		mostBytes = min(wire.MaxAppealBytes, max(mostBytes, cmp.Or(s.cfg.MemoryBytes/appealShare, wire.MaxAppealBytes)))
-	}
-	sub, err := s.receive(x, p, mostBytes, func(body []byte) (*httpwire.Writes, error) {
+	appeal := x.r.URL.Path == httpwire.PathAppeals
+	sub, err := s.receive(x, p, httpwire.MaxBodyBytes, func(body []byte) (*httpwire.Writes, error) {
 		var batch httpwire.Writes
 		if err := decodeBody(body, &batch); err != nil {
 			return nil, err
@@ -122,6 +119,9 @@ func (s *Server) writeBatch(x *exchange) error {
 		}
 		if appeal && (batch.Len() > wire.MaxTxnKeys || len(batch.Writes) > 0 && (batch.Len() > 1 || batch.Writes[0].Proof.Group == nil)) {
 			return nil, httpwire.Errorf(httpwire.BadInput, "an appeal is one signed write, or parts of one transaction")
+		}
+		if appeal {
+			batch.RestoreKeys()
 		}
 		return &batch, nil
 	})

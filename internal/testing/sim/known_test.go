@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,6 +32,39 @@ func TestAWriteThatAPrimaryCalledRefusedIsNeverSealed(t *testing.T) {
 		shown = errors.New("it is sealed 100 s after both backups refused it too, and after another write had its id")
 	}
 	known.Bug(t, "refused-write-is-applied-later", shown)
+}
+
+// The client reaches only node 1, which runs the honest code in both runs. So no client can be right in both (journal/withdrawals.md).
+func TestATrueRefusalAndAFalseOneLookAlike(t *testing.T) {
+	for name, lies := range map[string]bool{"the others are dead": false, "it only acts as if they were": true} {
+		t.Run(name, func(t *testing.T) {
+			c := scenario(t, oneShard)
+			w := c.newWrite(keyName(0)) // Whatever the client has asked so far, all was well.
+			c.Blocked = func(from, to wire.Peer, _ wire.Message) bool { return from == 1 || to == 1 }
+			for _, p := range slices.Concat(c.nodes[1:], c.sealers) {
+				if !lies {
+					p.Pause(time.Hour)
+				}
+			}
+			c.Run(5 * time.Second)
+			if got := c.attempt(1, w); got != (wire.Result{Outcome: wire.Refused, Reason: wire.NoQuorum}) {
+				t.Fatalf("the client got %+v", got)
+			}
+			if lies && c.attempt(c.shard().Primary, w).Outcome != wire.Sealed {
+				t.Errorf("the copy that node 1 passed on got %+v", w.last)
+			}
+		})
+	}
+}
+
+// That is about what a node has for its own use under the least budget.
+func TestTheSmallestNodesSealTheWidestAppeal(t *testing.T) {
+	var shown error
+	c, x := appealTheWidestTxn(t, 64<<20)
+	if c.await("an answer", func() bool { return len(x.answers) > 0 }); x.answers[0].Reason == wire.Overloaded {
+		shown = errors.New("the backups had no room for all its parts")
+	}
+	known.Bug(t, "wide-transaction-cannot-be-appealed", shown)
 }
 
 func TestTheFirstPlainWritesDelayNoOtherTransaction(t *testing.T) {
