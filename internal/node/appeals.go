@@ -19,8 +19,6 @@ const (
 	// The parts of one transaction count once.
 	maxAppeals, maxPublisherAppeals = 64, 4
 	maxAppealBytes                  = wire.MaxAppealBytes + spareAppealBytes
-	// A small node holds no more than this share of its memory. Nodes like it could not order more than that.
-	appealMemoryPercent = 13
 	// spareAppealBytes are left for the others beside one transaction.
 	spareAppealBytes = 4 << 20
 	// A publisher's further appeals wait while its others have this many bytes.
@@ -81,9 +79,9 @@ type appeals struct {
 	heardEpoch uint64
 }
 
-// hasRoom is the only bound on an appeal's size that depends on the node.
-func (a *appeals) hasRoom(next *wire.Txn, memoryBytes int64) bool {
-	txnBytes := min(max(int(memoryBytes), 2*spareAppealBytes), maxAppealBytes) - spareAppealBytes
+// hasRoom takes the node's memory for batches. Nodes like it could not order more than that.
+func (a *appeals) hasRoom(next *wire.Txn, batchBytes int64) bool {
+	txnBytes := min(max(int(batchBytes), 2*spareAppealBytes), maxAppealBytes) - spareAppealBytes
 	var all, own tally
 	ids, ownIDs, copies := map[wire.Fingerprint]bool{}, map[wire.Fingerprint]bool{}, 0
 	for _, held := range a.held {
@@ -148,7 +146,7 @@ func (n *Node) holdAppeal(s *shard, a *appeal, busy wire.Reason) (taken bool) {
 	case !s.Ready() || !s.Orderable(a.part):
 		reason = wire.NotPrimary
 	}
-	if reason == wire.NoReason && !n.appeals.hasRoom(a.part, n.memory(appealMemoryPercent)) {
+	if reason == wire.NoReason && !n.appeals.hasRoom(a.part, n.memory(batchMemoryPercent)) {
 		reason = wire.Overloaded
 	}
 	if reason != wire.NoReason {

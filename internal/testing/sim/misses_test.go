@@ -172,7 +172,7 @@ func TestASmallNodePassesOnNoMoreAppealsThanItHasMemoryFor(t *testing.T) {
 }
 
 func TestAVeryWideTransactionCanBeAppealed(t *testing.T) {
-	c, x := appealTheWidestTxn(t, 128<<20)
+	c, x := appealTheWidestTxn(t, 256<<20)
 	if !c.RunUntil(appealWait, func() bool { return x.answer.Outcome == wire.Sealed }) {
 		t.Errorf("the transaction ended as %+v", x.answer)
 	}
