@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (23)
+## Bugs: open (24)
 
 ### Wrong answer
 
@@ -16,6 +16,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A dishonest primary can drop writes for as long as it leads](bugs/primary-censors-for-ever.md)
 - [A dishonest primary can apply a write that it has called refused](bugs/refused-write-is-applied-later.md)
 - [One retired sealer can make itself every sealer of a process that returns from its first folder](bugs/retired-sealer-captures-first-folder.md)
+- [A very wide transaction does not fit in the appeals of the smallest nodes](bugs/wide-transaction-cannot-be-appealed.md)
 
 ### Hang
 
@@ -55,7 +56,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (589)
+## Bugs: fixed (588)
 
 ### Lost data
 
@@ -265,7 +266,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Three valid lookups made the shipped nginx front refuse every reader for ten seconds](bugs/three-lookups-take-the-front-down.md)
 - [`Publisher.create` ignored unknown fields of its config, and so a misspelt witness policy](bugs/ts-publisher-ignores-unknown-config.md)
 - [The TypeScript client read `need: 0` as no witnesses, where Go reads it as all](bugs/ts-witness-policy-fails-open.md)
-- [A very wide transaction did not fit in an appeal](bugs/wide-transaction-cannot-be-appealed.md)
 - [`revoke` returned while no node had heard of it, and a write that began afterwards was sealed](bugs/write-after-revoke-is-sealed.md)
 
 ### Crash
