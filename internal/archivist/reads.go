@@ -53,6 +53,7 @@ func (a *Archive) Keys(dst []byte, lookups []reads.Lookup, admit func(bytes int)
 		return cmp.Or(cmp.Compare(x.Epoch, y.Epoch), bytes.Compare(x.Key, y.Key))
 	})
 	var full error // refuses all that are left
+	sizeBytes := 0
 	for began := time.Now(); len(left) > 0; {
 		c, n, err := (*cut)(nil), 1, full
 		if err == nil {
@@ -75,10 +76,17 @@ func (a *Archive) Keys(dst []byte, lookups []reads.Lookup, admit func(bytes int)
 			if l.Proof == nil {
 				l.Found, l.Err = reads.Found{}, err
 			}
-			dst = append(dst, l.Proof...)
+			sizeBytes += len(l.Proof)
 		}
 		if left = left[n:]; full == nil && time.Since(began) > batchTime {
 			full = errBatchTooSlow
+		}
+	}
+	dst = slices.Grow(dst, sizeBytes)
+	for i := range lookups {
+		if l, at := &lookups[i], len(dst); l.Proof != nil {
+			dst = append(dst, l.Proof...)
+			l.Proof = slices.Clip(dst[at:])
 		}
 	}
 	return dst

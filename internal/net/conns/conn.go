@@ -21,6 +21,8 @@ type Conn struct {
 	// A settled connection has finished its handshake, and a trusted one showed a credential in it.
 	settled bool // port.mu guards it
 	trusted atomic.Bool
+	// closingBytes is its part of the port's. port.mu guards it.
+	closingBytes int64
 
 	mu        sync.Mutex
 	heldBytes int64
@@ -124,9 +126,12 @@ func (c *Conn) settle(trusted bool) {
 
 // Leave takes the connection out of its port without closing it.
 func (c *Conn) Leave() {
-	c.port.mu.Lock()
-	defer c.port.mu.Unlock()
-	c.port.remove(c)
+	p := c.port
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.remove(c)
+	p.closingBytes, c.closingBytes = p.closingBytes-c.closingBytes, 0
+	p.closed.Signal()
 }
 
 // Left returns a channel that is closed when the connection leaves its port.
@@ -140,9 +145,9 @@ func (c *Conn) Close() error {
 
 type contextKey struct{}
 
-// NewContext returns a context for the requests that c brings.
+// NewContext returns a context for the requests that c brings. It ends when c leaves its port.
 func NewContext(c *Conn) context.Context {
-	return context.WithValue(context.Background(), contextKey{}, c)
+	return context.WithValue(c.present, contextKey{}, c)
 }
 
 // FromContext returns the connection that brought a request, or nil if no Port accepted it.

@@ -25,6 +25,8 @@ const (
 	openBytes = 24 << 10
 	// An eviction frees one part in evictShare beyond what is needed, since it visits every connection.
 	evictShare = 32
+	// No connection is accepted while those that were closed for room still hold one part in closingShare.
+	closingShare = 8
 	// stalledAfter is how long a connection is unused before it must yield to another's Reserve.
 	stalledAfter = time.Second
 	// idleAfter is how long after the end of its Use a trusted connection is closed as readily as any.
@@ -59,6 +61,9 @@ type Port struct {
 	strangers map[source]int
 	trusted   int                   // the others
 	known     map[netip.Prefix]bool // the sources of trusted connections, past ones too
+	// closingBytes is held by the connections that were closed for room, and are still being served.
+	closingBytes int64
+	closed       sync.Cond // says that it has fallen
 	// searchedAt is when Reserve last found too few stalled connections.
 	searchedAt time.Duration
 	lobbyUntil time.Duration // see lobbyTime
@@ -66,7 +71,9 @@ type Port struct {
 
 // NewPort returns a Port without connections.
 func NewPort(limits Limits) *Port {
-	return &Port{limits: limits, open: map[*Conn]struct{}{}, strangers: map[source]int{}, known: map[netip.Prefix]bool{}, searchedAt: -retryPause}
+	p := &Port{limits: limits, open: map[*Conn]struct{}{}, strangers: map[source]int{}, known: map[netip.Prefix]bool{}, searchedAt: -retryPause}
+	p.closed.L = &p.mu
+	return p
 }
 
 var processStart = time.Now()
@@ -76,7 +83,20 @@ func now() time.Duration { return time.Since(processStart) }
 // Serve calls serve on a new goroutine for each connection, until l is closed.
 // It is for serve to close the connection.
 func (p *Port) Serve(l net.Listener, log *slog.Logger, serve func(*Conn)) error {
-	return accept(l, log, func(socket net.Conn) { go serve(p.Admit(Tune(socket))) })
+	return accept(l, log, func(socket net.Conn) {
+		go serve(p.Admit(Tune(socket)))
+		p.awaitClosing()
+	})
+}
+
+// awaitClosing waits until most of the room that was made is really free. Closing a
+// socket frees nothing while its request still waits for a turn, or is being answered.
+func (p *Port) awaitClosing() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.closingBytes > p.limits.MemoryBytes/closingShare {
+		p.closed.Wait()
+	}
 }
 
 func accept(l net.Listener, log *slog.Logger, take func(net.Conn)) error {
@@ -186,25 +206,28 @@ func (p *Port) makeRoom(c *Conn, connections int, bytes int64, spared, grace tim
 		if fits(1) || inUse && fits(0) || grace != 0 && !victim.settled && victim.at > began-grace {
 			break
 		}
-		p.remove(victim.Conn)
+		victim.closingBytes = p.remove(victim.Conn)
+		p.closingBytes += victim.closingBytes
 		victim.Conn.Conn.Close()
 	}
 	return fits(0)
 }
 
-// remove ends all of c's charges. The caller holds mu.
-func (p *Port) remove(c *Conn) {
+// remove ends all of c's charges, and returns their sum. The caller holds mu.
+func (p *Port) remove(c *Conn) (heldBytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.removed {
-		return
+		return 0
 	}
 	delete(p.open, c)
 	p.count.Add(-1)
 	if p.countStranger(c, -1); c.trusted.Load() {
 		p.trusted--
 	}
-	c.count(-c.heldBytes)
+	heldBytes = c.heldBytes
+	c.count(-heldBytes)
 	c.removed = true
 	c.leave()
+	return heldBytes
 }

@@ -48,6 +48,7 @@ func ServeTLS(l net.Listener, log *slog.Logger, limits Limits, serve func(*Under
 		var sweeper epoll.Sweeper
 		for socket := waiting.take(); socket != nil; socket = waiting.take() {
 			go serve(NewUnderTLS(p.Admit(sweeper.Wrap(Tune(socket))), input))
+			p.awaitClosing()
 		}
 	}()
 	room := func() int { return limits.Connections - int(p.count.Load()) }

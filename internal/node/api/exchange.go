@@ -172,6 +172,9 @@ func decodeBody(body []byte, into codec.Walker) error {
 }
 
 func (x *exchange) sendBinary(reply codec.Walker) error {
+	if len(x.proof) > max(maxPooledBytes, cap(x.body)) {
+		x.body = spare.Take(len(x.proof) + smallBytes)
+	}
 	x.body = x.encoder.Append(x.body[:0], reply)
 	return x.send(http.StatusOK, typeBinary, x.body)
 }

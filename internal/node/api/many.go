@@ -122,7 +122,7 @@ func (s *Server) many(x *exchange, inJSON bool) error {
 	if g.epoch, err = s.epoch(x, keys[0]); err != nil {
 		return err
 	}
-	if err := x.hold(2 * lookupBytes * int64(len(keys))); err != nil {
+	if err := x.hold(2*lookupBytes*int64(len(keys)) + reads.ScratchBytes(len(keys))); err != nil {
 		return err
 	}
 	g.refusals, g.asked = make([]*httpwire.Error, len(keys)), make([][]wire.Peer, len(keys))

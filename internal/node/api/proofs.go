@@ -10,7 +10,6 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
-	"github.com/shardroot/shardroot/internal/sys/spare"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -84,9 +83,7 @@ func (s *Server) sendAnswer(x *exchange, epoch uint64) (err error) {
 	if x.answer.Head, err = s.head(x, epoch); err != nil {
 		return err
 	}
-	if x.answer.Proof = x.proof; len(x.proof) > max(maxPooledBytes, cap(x.body)) {
-		x.body = spare.Take(len(x.proof) + smallBytes)
-	}
+	x.answer.Proof = x.proof
 	return x.sendBinary(&x.answer)
 }
 
@@ -152,15 +149,12 @@ func (s *Server) findKey(ctx context.Context, x *exchange) (epoch uint64, found 
 	}
 	if err == nil {
 		x.proof = found.Proof
+		err = x.holdProof()
 	}
 	return epoch, found, err
 }
 
 func (s *Server) sendKey(x *exchange, epoch uint64, found reads.Found) (err error) {
-	x.proof = found.Proof
-	if err := x.holdProof(); err != nil {
-		return err
-	}
 	if unchanged, err := x.tagRecord(found.Present, found.Value); unchanged || err != nil {
 		return err
 	}
@@ -218,7 +212,7 @@ func (s *Server) answerAll(ctx context.Context, x *exchange, questions []httpwir
 	if err != nil {
 		return nil, err
 	}
-	if err := x.hold(lookupBytes * int64(len(questions))); err != nil {
+	if err := x.hold(lookupBytes*int64(len(questions)) + reads.ScratchBytes(len(questions))); err != nil {
 		return nil, err
 	}
 	reply := &httpwire.Answers{Items: make([]httpwire.Item, len(questions))}

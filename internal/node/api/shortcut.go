@@ -30,7 +30,13 @@ func (s *Server) ServeBrief(b *server.Brief) {
 		return
 	}
 	x := exchanges.Get().(*exchange)
-	defer x.release()
+	defer func() {
+		if b.Handler == nil {
+			x.release()
+		} else {
+			b.Done = x.release
+		}
+	}()
 	if s.understandBrief(x, b) {
 		s.keepFresh()
 		serve(s, b, x)
@@ -47,6 +53,10 @@ func (s *Server) understandBrief(x *exchange, b *server.Brief) bool {
 
 func (s *Server) briefKey(b *server.Brief, x *exchange) {
 	epoch, found, err := s.findKey(context.Background(), x)
+	if err == nil && len(found.Proof) > server.ShortReplyBytes {
+		b.Handler = s.finishing(s.keyRoute, nil, x.passedTo(func(x *exchange) error { return s.sendKey(x, epoch, found) }))
+		return
+	}
 	s.answerKey(b, x, epoch, found, err)
 	b.Gather = s.cfg.Reads != nil && b.Handler == nil
 }
@@ -60,12 +70,12 @@ func (s *Server) answerKey(b *server.Brief, x *exchange, epoch uint64, found rea
 			return
 		}
 	}
-	kept := reads.Found{Proof: x.proof, Present: found.Present, Value: found.Value}
-	if x.proof = nil; len(kept.Proof) == 0 {
-		kept.Proof = bytes.Clone(found.Proof) // It lies among those of other requests.
-	}
+	kept := reads.Found{Proof: bytes.Clone(found.Proof), Present: found.Present, Value: found.Value}
 	b.Handler = s.finishing(s.keyRoute, err, func(x *exchange) error {
-		x.immutable = namesOneAnswer(&x.q)
+		x.immutable, x.proof = namesOneAnswer(&x.q), kept.Proof
+		if err := x.holdProof(); err != nil {
+			return err
+		}
 		return s.sendKey(x, epoch, kept)
 	})
 }
@@ -81,12 +91,7 @@ func (s *Server) briefKeys(b *server.Brief, x *exchange) {
 		x.answerBrief(b, s.keysRoute, answers, cacheNever)
 		return
 	}
-	proofs := x.proof
-	x.proof = nil
-	b.Handler = s.finishing(s.keysRoute, err, func(x *exchange) error {
-		x.proof = proofs
-		return x.sendBinary(answers)
-	})
+	b.Handler = s.finishing(s.keysRoute, err, x.passedTo(func(x *exchange) error { return x.sendBinary(answers) }))
 }
 
 func (s *Server) briefRange(b *server.Brief, x *exchange) {
@@ -98,15 +103,17 @@ func (s *Server) briefRange(b *server.Brief, x *exchange) {
 			return
 		}
 	}
-	segment := x.proof
-	x.proof = nil
-	b.Handler = s.finishing(s.rangeRoute, err, func(x *exchange) error {
-		x.immutable, x.proof = namesOneAnswer(&x.q), segment
-		if err := x.holdProof(); err != nil {
-			return err
-		}
-		return s.sendAnswer(x, epoch)
-	})
+	b.Handler = s.finishing(s.rangeRoute, err, x.passedTo(func(x *exchange) error { return s.sendAnswer(x, epoch) }))
+}
+
+// passedTo returns send for an exchange that first takes over x's proof, and what x holds for it.
+func (x *exchange) passedTo(send handler) handler {
+	return func(next *exchange) error {
+		next.immutable = x.immutable
+		next.proof, x.proof = x.proof, nil
+		next.neededBytes, next.heldBytes, x.heldBytes = x.neededBytes, x.heldBytes, 0
+		return send(next)
+	}
 }
 
 func (x *exchange) answerBrief(b *server.Brief, r *route, reply codec.Walker, policy []string) {

@@ -2,8 +2,10 @@ package reads
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
@@ -31,7 +33,7 @@ type Lookup struct {
 }
 
 // keysPerTurn fill the vector lanes, and take a millisecond or two.
-const keysPerTurn = 64
+const keysPerTurn, largestClass = 1 << largestClass, 6
 
 // Key appends to dst the proof of key's record, or of its absence, at epoch.
 // The Proof that it returns begins with dst. It does not keep key.
@@ -55,8 +57,13 @@ func (s *Service) Keys(dst []byte, lookups []Lookup, admit func(bytes int) error
 }
 
 func (s *Service) keys(dst []byte, lookups []Lookup, admit func(bytes int) error, waits patience) []byte {
-	b := keyBatches.Get().(*keyBatch)
-	defer keyBatches.Put(b)
+	pool := &keyBatches[sizeClass(len(lookups))]
+	b, _ := pool.Get().(*keyBatch)
+	if b == nil {
+		n := 1 << sizeClass(len(lookups))
+		b = &keyBatch{wanted: make([]wantedSlot, n), stored: make([]store.Lookup, n), crests: make([]page.Crest, n)}
+	}
+	defer pool.Put(b)
 	b.waits = waits
 	b.service, b.proofs, b.sizes, b.admit, b.refusal = s, dst, b.sizes[:0], admit, nil
 	for some := range slices.Chunk(lookups, s.large.keysPerTurn()) {
@@ -87,12 +94,20 @@ type keyBatch struct {
 	crests []page.Crest
 }
 
-var keyBatches = sync.Pool{New: func() any { return new(keyBatch) }}
+// keyBatches are kept by sizeClass, so that a read of one key does not wait with the memory of many.
+var keyBatches [largestClass + 1]sync.Pool
+
+// sizeClass returns the least c for which 1<<c keys are as many as one turn takes of a call's.
+func sizeClass(keys int) int { return min(bits.Len(uint(max(keys, 1)-1)), largestClass) }
+
+// ScratchBytes returns what a call of Keys holds for so many keys beside their proofs, even while it waits.
+func ScratchBytes(keys int) int64 {
+	return int64(unsafe.Sizeof(wantedSlot{})+unsafe.Sizeof(store.Lookup{})+unsafe.Sizeof(page.Crest{})) << sizeClass(keys)
+}
 
 // answer does some of the lookups in one turn. Finding a source and wording a
 // refusal may mean asking a sealer, so both are done outside it.
 func (b *keyBatch) answer(lookups []Lookup) {
-	b.wanted = slices.Grow(b.wanted, len(lookups))
 	s, wanted := b.service, b.wanted[:len(lookups)]
 	defer clear(wanted)
 	b.sizes = append(b.sizes, make([]int, len(lookups))...)
@@ -135,7 +150,6 @@ func (b *keyBatch) answer(lookups []Lookup) {
 
 // proveAll is the part of answer that needs the turn.
 func (b *keyBatch) proveAll(t *line.Turn, lookups []Lookup) {
-	b.stored, b.crests = slices.Grow(b.stored, len(lookups)), slices.Grow(b.crests[:0], len(lookups))[:len(lookups)]
 	s, wanted, stored := b.service, b.wanted[:len(lookups)], b.stored[:len(lookups)]
 	defer clear(stored)
 	if b.refusal == nil {

@@ -57,6 +57,8 @@ type conn struct {
 	readBy, writeBy time.Time
 	// next, unless nil, is the Handler that a round has found for the request in the buffer.
 	next http.Handler
+	// done is the Brief.Done of the request in progress.
+	done func()
 	loan
 }
 
@@ -98,6 +100,14 @@ func (c *conn) settle() {
 	c.requestBytes = 0
 }
 
+// finish calls the Done of the last Brief, unless that has been called.
+func (c *conn) finish() {
+	if done := c.done; done != nil {
+		c.done = nil
+		done()
+	}
+}
+
 // Serve serves a connection without TLS, and closes it.
 func (s *Server) Serve(c *conns.Conn) { s.ServeTLS(c, c.Conn, nil) }
 
@@ -121,6 +131,7 @@ func (s *Server) serve(account *conns.Conn, link net.Conn, state *tls.Connection
 	defer g.forget(c)
 	c.reply, c.client = reply{conn: c, header: http.Header{}}, newPresence(c, s.HalfClosedTimeout)
 	defer c.client.end()
+	defer c.finish()
 	// A deadline fails only on a closed connection, and then so does the next read.
 	for more := true; more; {
 		if !g.borrow(c) {
@@ -134,6 +145,7 @@ func (s *Server) serve(account *conns.Conn, link net.Conn, state *tls.Connection
 		}
 		account.Use(0)
 		more = s.serveRequest(c)
+		c.finish()
 		c.settle()
 	}
 	if half, ok := link.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {

@@ -58,6 +58,8 @@ type Brief struct {
 	Fields, Reply []byte
 	// Handler, unless nil, serves the request in place of the server's.
 	Handler http.Handler
+	// Done, if ServeBrief sets it, is called when the request is over, even if it never reaches Handler.
+	Done func()
 	// Gather, from ServeBrief, says that requests like this one are cheaper in ServeBriefs. From
 	// that with AtOnce, it says that this one can be answered Soon.
 	Gather bool
@@ -107,6 +109,7 @@ func (s *Server) tryShortcut(c *conn, data []byte, headBytes int, began time.Tim
 	}
 	c.charge(RequestBytes(headBytes, 0))
 	shortcut.ServeBrief(b)
+	c.done = b.Done
 	c.weigh(b.Gather)
 	if len(b.Fields) == 0 {
 		c.settle()
