@@ -1,7 +1,9 @@
 package conns
 
 import (
+	"context"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -108,4 +110,40 @@ func TestTLSIsChargedForTheMostThatItHasHeld(t *testing.T) {
 	if want := int64(openBytes + tlsBytes + tlsGrowth*3000); c.heldBytes != want {
 		t.Errorf("got %d bytes, want %d", c.heldBytes, want)
 	}
+}
+
+// A queueOfSockets is a listener with so many connections waiting.
+type queueOfSockets struct {
+	net.Listener
+	waiting int
+}
+
+func (l *queueOfSockets) Accept() (net.Conn, error) {
+	if l.waiting--; l.waiting < 0 {
+		return nil, net.ErrClosed
+	}
+	return new(socket), nil
+}
+
+func TestClosedConnectionsCountUntilTheirRequestsEnd(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		const room, crowd = 64, 1000
+		var served, told atomic.Int64
+		turn := make(chan struct{})
+		go func() {
+			_ = NewPort(Limits{Connections: crowd, MemoryBytes: room * openBytes}).Serve(&queueOfSockets{waiting: crowd}, nil, func(c *Conn) {
+				defer c.Close()
+				served.Add(1)
+				context.AfterFunc(NewContext(c), func() { told.Add(1) })
+				<-turn
+			})
+		}()
+		if synctest.Wait(); served.Load() > room*5/4 || told.Load() < served.Load()-room {
+			t.Errorf("with room for %d, %d are served and %d know that they were closed", room, served.Load(), told.Load())
+		}
+		close(turn)
+		if synctest.Wait(); served.Load() != crowd {
+			t.Errorf("in the end %d were served, want %d", served.Load(), crowd)
+		}
+	})
 }

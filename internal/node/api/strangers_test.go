@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -15,6 +16,8 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/http1/server"
+	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 )
 
@@ -112,4 +115,69 @@ type watchedConn struct {
 func (c *watchedConn) Close() error {
 	c.closing()
 	return c.Conn.Close()
+}
+
+// oneRecord returns the Server of a node whose key k has a value of that size.
+func oneRecord(t *testing.T, valueBytes int) (*Server, *reads.Service) {
+	c := readstest.New(t, readstest.Options{Nodes: 1})
+	c.Seal(readstest.Put("k", strings.Repeat("x", valueBytes)))
+	return New(Config{Self: c.Nodes[0].ID, Reads: c.Nodes[0].Reads}), c.Nodes[0].Reads
+}
+
+func briefOfKeys(key string, times int) *server.Brief {
+	questions := httpwire.Questions{Items: slices.Repeat([]httpwire.Question{{Key: []byte(key)}}, times)}
+	return &server.Brief{Method: http.MethodPost, Path: httpwire.PathKeys, Query: "format=bin", ContentType: httpwire.TypeBinary, Body: codec.Append(nil, &questions)}
+}
+
+func TestALongReplyStaysCountedWhenItLeavesTheShortWay(t *testing.T) {
+	const valueBytes = 1 << 18
+	s, _ := oneRecord(t, valueBytes)
+	all := s.replyBytes.left.Load()
+	for _, sent := range []bool{false, true} {
+		for _, b := range []*server.Brief{
+			briefOfKeys("k", 2),
+			{Method: http.MethodGet, Path: httpwire.PathKey, Query: "format=bin&key=k"},
+			{Method: http.MethodGet, Path: httpwire.PathRange, Query: "format=bin&start=k"},
+		} {
+			if s.ServeBrief(b); all-s.replyBytes.left.Load() < valueBytes {
+				t.Fatalf("%s: %d bytes are counted", b.Path, all-s.replyBytes.left.Load())
+			}
+			if w := httptest.NewRecorder(); sent {
+				if b.Handler.ServeHTTP(w, httptest.NewRequest(b.Method, b.Path+"?"+b.Query, nil)); w.Body.Len() < valueBytes {
+					t.Errorf("%s: got %q", b.Path, w.Body)
+				}
+			}
+			if b.Done(); s.replyBytes.left.Load() != all {
+				t.Fatalf("%s: afterwards %d of %d is left", b.Path, s.replyBytes.left.Load(), all)
+			}
+		}
+	}
+}
+
+// A watchedProver tells of each batch of keys as it begins.
+type watchedProver struct {
+	Prover
+	begins func()
+}
+
+func (p watchedProver) Keys(dst []byte, lookups []reads.Lookup, admit func(int) error) []byte {
+	p.begins()
+	return p.Prover.Keys(dst, lookups, admit)
+}
+
+func TestABatchCountsItsScratchMemoryBeforeItWaits(t *testing.T) {
+	const keys = 64
+	s, service := oneRecord(t, 1)
+	all := s.replyBytes.left.Load()
+	for path, body := range map[string][]byte{
+		"/v1/keys":          briefOfKeys("k", keys).Body,
+		"/v1/keys?shared=1": codec.Append(nil, &httpwire.Keys{Keys: slices.Repeat([][]byte{[]byte("k")}, keys)}),
+	} {
+		var counted int64
+		s.prover = watchedProver{service, func() { counted = all - s.replyBytes.left.Load() }}
+		s.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, path, bytes.NewReader(body)))
+		if want := reads.ScratchBytes(keys); counted < want {
+			t.Errorf("%s: counted %d bytes, want %d at least", path, counted, want)
+		}
+	}
 }
