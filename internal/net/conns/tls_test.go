@@ -172,6 +172,7 @@ func testSilentCrowd(t *testing.T, memoryBytes int64) {
 	served, began := make(chan time.Duration, 1), time.Now()
 	go func() {
 		_ = ServeTLS(l, slog.New(slog.DiscardHandler), Limits{Connections: files, MemoryBytes: memoryBytes}, func(c *UnderTLS) {
+			context.AfterFunc(c.present, c.Leave) // A server's read would fail.
 			if c.source == sourceOf(other) {
 				served <- time.Since(began)
 			}
