@@ -16,6 +16,9 @@ Test: `TestClosedConnectionsCountUntilTheirRequestsEnd`, `TestABatchCountsItsScr
 | Replies and an archive's proofs grew by appending | They are made at their size |
 | With cgo, glibc may keep the large blocks that Pebble frees | Its threshold for mapping a block is fixed. This part was not measured by itself |
 
-[The options](../closed-connections.md) have the figures.
+The tester's case now peaks at 119 MiB on a node, and 128 on an archive, in one run each. Five seconds each of 1,000 readers of keys, ranges and batches in JSON peaked at 108 to 128.
+[Other options](../closed-connections.md) were weighed.
 
-**Cost.** New connections to an overfull port wait until closed ones have ended, which for a turn takes up to a second. A node of 128 MiB lets about 100 batches of 64 keys wait, and refuses more as `overloaded`.
+Few of such a crowd are answered, as before: 19 by the node in 20 s, and 991 by the archive. The rest are refused or closed.
+
+**Cost.** New connections to an overfull port wait until closed ones have ended, which for a turn takes up to a second. A node of 128 MiB lets about 95 batches of 64 keys wait, and refuses more as `overloaded`.
