@@ -56,7 +56,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (588)
+## Bugs: fixed (589)
 
 ### Lost data
 
@@ -398,6 +398,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After the sealers' clocks are set back during an outage, nodes refuse a valid credential for five epochs more](bugs/clocks-set-back-in-an-outage.md)
 - [An honest primary lost shards for offers that were late everywhere](bugs/common-lateness-bans-a-primary.md)
 - [When a node's clock jumps forward, as when a slow one is set right, it refuses valid credentials as `forbidden` until the next root](bugs/corrected-clock-refuses-credentials.md)
+- [A thousand readers of many keys took a node or an archive to twice its budget](bugs/crowd-of-large-reads-passes-budget.md)
 - [One node that was cut off for two minutes made a fifth of all `put` commands fail](bugs/cut-off-node-fails-fresh-writes.md)
 - [A sealer that was cut off kept `KeepersScarce` from firing](bugs/cut-off-sealer-hides-scarce-keepers.md)
 - [A node that found its store damaged as it started repaired it without a word](bugs/damage-at-start-raises-no-alert.md)
@@ -690,6 +691,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Bringing CI under twelve minutes](ci-time.md)
 - [The client: retries, freshness and speed](client.md)
 - [Whose clock dates a root](clocks.md)
+- [A closed connection counts until its request ends](closed-connections.md)
 - [What a read of the registry mix costs under writes](cold-reads.md)
 - [A write whose page is not in memory](cold-writes.md)
 - [Combs, and what else was tried on a write's curve work](combs.md)
