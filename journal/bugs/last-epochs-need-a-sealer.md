@@ -13,5 +13,7 @@ Found by: the authors, by reading
 Showing a root only once every shard has confirmed its opening would prevent that, but one shard that is down would then stop all roots. [The argument](../look-alikes.md#the-last-epoch-without-sealers) also has the price of the one way out.
 
 **Tests.** `TestWithoutSealersAFreshClientGetsTheMapAndThePast` failed after a power cut without the fix. `TestWithoutSealersTheLastEpochIsProvenThoughItsNoticesWereLost` is expected to fail.
+Seed 3100693 of `TestHistorySeeds` fails on 1bd61110, and its story suggests the same cause. The last notice reached only a former holder. An emptied member learns of that epoch, cannot copy it
+from members that are still at the one before, and refuses to serve the latest epoch.
 
 **Cost.** Four more fsyncs in each epoch on each node, for which no read or write waits. Their effect on the disk's other work was not measured.
