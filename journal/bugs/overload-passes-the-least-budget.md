@@ -31,3 +31,4 @@ The next thing to try is to count the registry's shards in `Node.weigh`. That wo
 **Cost.** A node with little memory and many shards takes fewer lone writes at once. Speed is not measured.
 
 In one later run at 8,192 shards, on six cores of a busy machine, sealers of 256 MiB stayed under 240 MiB for two minutes. Then 83% of the writes were late or failed, and one reached 282 MiB.
+In another, on four shared cores, one reached 270 MiB, and 97% of the last writes were late or failed.
