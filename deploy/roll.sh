@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Restarts the pods that a `helm upgrade` or `helm rollback` has outdated, and waits until all are ready.
 # It evicts them, so the disruption budget lets one go only while every other is ready. It can be repeated safely.
-# A pod in which nothing runs is deleted at once, or two of those would wait for each other.
+# A pod whose node cannot start is deleted instead, or two of those would wait for each other.
 set -euo pipefail
 release=${1:?usage: roll.sh RELEASE [KUBECTL FLAG...]}
 flags=("${@:2}")
@@ -13,9 +13,20 @@ evict() {
 		kube create --raw "/api/v1/namespaces/$namespace/pods/$1/eviction" -f -
 }
 
-# is_silent succeeds only if the pod itself says that neither a node nor a sealer listens in it.
-is_silent() {
-	[ "$(kube exec "$1" -c shardroot -- bash -c ': </dev/tcp/$HOSTNAME/7400 || : </dev/tcp/$HOSTNAME/7403' 2>&1 | grep -c 'connect: Connection refused')" = 2 ]
+pods() { kube get pods -l "app.kubernetes.io/name=shardroot,app.kubernetes.io/instance=$release$1" -o "jsonpath=$2"; }
+
+reach_node() { kube exec "$1" -c shardroot -- bash -c ': </dev/tcp/$HOSTNAME/7400' 2>&1; }
+
+# is_next_without_node succeeds if a pod's node does not listen. Its sealer may, so each pod that went before it must be back.
+is_next_without_node() {
+	local leaving replaced other
+	[[ $(reach_node "$1") == *"connect: Connection refused"* ]] &&
+		leaving=$(pods "" '{.items[*].metadata.deletionTimestamp}') && [ -z "$leaving" ] &&
+		[ "$(pods "" '{.items[*].metadata.name}' | wc -w)" -ge "$wanted" ] &&
+		replaced=$(pods ",controller-revision-hash=$revision" '{.items[*].metadata.name}') || return
+	for other in $replaced; do
+		reach_node "$other" >/dev/null || return
+	done
 }
 
 fields='{.metadata.namespace},{.metadata.generation},{.status.observedGeneration},{.status.updateRevision}'
@@ -30,11 +41,10 @@ while :; do
 		[ "$progress" = "$shown" ] || echo "$progress"
 		shown=$progress
 		[ "$updated,$ready" != "$wanted,$wanted" ] || exit 0
-		outdated=$(kube get pods -o "jsonpath={range .items[*]}$pod_fields {end}" \
-			-l "app.kubernetes.io/name=shardroot,app.kubernetes.io/instance=$release,controller-revision-hash!=$revision")
+		outdated=$(pods ",controller-revision-hash!=$revision" "{range .items[*]}$pod_fields {end}")
 		for each in $outdated; do
 			IFS=, read -r pod is_ready running <<<"$each"
-			if [ "$is_ready" != True ] && { [ -z "$running" ] || is_silent "$pod"; }; then
+			if [ "$is_ready" != True ] && { [ -z "$running" ] || is_next_without_node "$pod"; }; then
 				kube delete pod "$pod" --wait=false --ignore-not-found >/dev/null
 			elif ! answer=$(evict "$pod" 2>&1) && ! [[ $answer =~ TooManyRequests|NotFound|Conflict ]]; then
 				echo "$answer" >&2

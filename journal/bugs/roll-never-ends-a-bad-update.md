@@ -8,7 +8,7 @@ Test: `TestAnUpdateOfTheChartReplacesPodsThatCannotStart`
 
 **Cause.** The disruption budget let neither go while the other was down.
 
-**Fix.** The script deletes an outdated pod in which nothing runs. Letting the budget evict every unready pod would be unsafe, since one may be serving while its startup probe waits.
-The test has no containers, so it does not cover a container that runs while its processes keep ending.
+**Fix.** The script deletes an outdated pod in which nothing runs. Where only the node keeps ending, as with too little memory, the sealer may still be needed, so such pods go in turn. Letting the budget evict every unready pod would be unsafe, since one may be serving while its startup probe waits.
+The test has no containers, so it stands in for `kubectl exec`.
 
 **Cost.** None.

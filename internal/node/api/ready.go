@@ -28,27 +28,31 @@ func (s *Server) ready(x *exchange) error {
 
 // lastMachineFault asks the sealers anew, but does not wait for them: a probe must pass while they are silent.
 func (s *Server) lastMachineFault() string {
-	if !s.machine.asking.CompareAndSwap(false, true) {
+	last, _ := s.machine.fault.Load().(string)
+	if s.machine.asking.CompareAndSwap(false, true) {
+		go func() {
+			defer s.machine.asking.Store(false)
+			s.machine.fault.Store(s.askMachineFault())
+		}()
+	}
+	return last
+}
+
+func (s *Server) askMachineFault() string {
+	status, err := s.cfg.Reads.Status()
+	if err != nil {
 		return ""
 	}
-	last := s.machine.fault
-	go func() {
-		defer s.machine.asking.Store(false)
-		s.machine.fault = ""
-		status, err := s.cfg.Reads.Status()
-		if err != nil {
-			return
-		}
-		if m, err := s.cfg.Reads.Map(0); err == nil {
-			s.machine.fault = machineFault(s.cfg.Self, s.cfg.Stuck != nil && s.cfg.Stuck(), status, m.Peers)
-		}
-	}()
-	return last
+	m, err := s.cfg.Reads.Map(0)
+	if err != nil {
+		return ""
+	}
+	return machineFault(s.cfg.Self, s.cfg.Stuck != nil && s.cfg.Stuck(), status, m.Peers)
 }
 
 type machineWatch struct {
 	asking atomic.Bool
-	fault  string // belongs to whoever has set asking
+	fault  atomic.Value // a string
 }
 
 // machineFault names a duty that the machine of a serving node does not do, or is empty. Reads go only to machines that pass, so

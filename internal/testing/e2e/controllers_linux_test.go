@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -21,8 +22,8 @@ const (
 	podsPath = "/api/v1/namespaces/default/pods"
 	// startLooks is for how many of the kubelet's looks a new pod stays unready.
 	startLooks = 8
-	// A pod of brokenImage never starts.
-	brokenImage = "broken"
+	// The container of brokenImage never runs. That of nodelessImage does, but its node keeps ending.
+	brokenImage, nodelessImage = "broken", "nodeless"
 )
 
 type controlPlane struct {
@@ -85,20 +86,27 @@ func (k *controlPlane) look() (ready int) {
 	Check(k.t, json.Unmarshal(k.run("kubectl get --raw "+podsPath), &list.value))
 	for _, pod := range list.at("items").items() {
 		name, uid, script := pod.at("metadata", "name"), pod.at("metadata", "uid").String(), ""
+		image := pod.at("spec", "containers").items()[0].at("image").value
+		hopeless := image == brokenImage || image == nodelessImage
 		switch k.looks[uid]++; {
 		case pod.at("metadata", "deletionTimestamp").value != nil:
 			// The budget must have seen it go, or it takes the next pod of that name for this one.
 			script = `[ "$(kubectl get pdb reg -o jsonpath={.status.disruptedPods})" ] || kubectl delete pod %v --force --wait=false`
 		case pod.at("spec", "nodeName").value == nil:
 			script = `kubectl create --raw ` + podsPath + `/%v/binding -f - <<<'{"metadata": {"name": "%[1]v"}, "target": {"name": "host"}}'`
+		case pod.at("status", "containerStatuses").value == nil:
+			phase, state := "Pending", `{"running": {"startedAt": "2026-01-01T00:00:00Z"}}`
+			if image == brokenImage {
+				state = `{"waiting": {"reason": "CrashLoopBackOff"}}`
+			}
+			if hopeless {
+				phase = "Running" // The budget does not hold a pending pod back.
+			}
+			script = `kubectl patch pod %v --subresource status -p '{"status": {"phase": "` + phase + `", "containerStatuses": [{"name": "shardroot", "state": ` + state + `}]}}'`
+		case hopeless:
 		case pod.at("status", "phase").value == "Running":
 			ready++
-		case pod.at("spec", "containers").items()[0].at("image").value == brokenImage:
-		case k.looks[uid] <= startLooks:
-			if pod.at("status", "containerStatuses").value == nil {
-				script = `kubectl patch pod %v --subresource status -p '{"status": {"containerStatuses": [{"name": "shardroot", "state": {"running": {"startedAt": "2026-01-01T00:00:00Z"}}}]}}'`
-			}
-		default:
+		case k.looks[uid] > startLooks:
 			script = `kubectl patch pod %v --subresource status -p '{"status": {"phase": "Running", "conditions": [{"type": "Ready", "status": "True"}]}}'`
 		}
 		if script != "" {
@@ -155,19 +163,44 @@ func TestAnUpdateOfTheChartTakesOnePodAtATime(t *testing.T) {
 	Check(t, failure)
 }
 
+// execStandIn answers `kubectl exec` as a pod does whose node listens only once it is ready.
+const execStandIn = `kubectl() {
+	if [ "$1" != exec ]; then command kubectl "$@"
+	elif [ "$(command kubectl get pod "$2" -o 'jsonpath={.status.phase} {.spec.containers[0].image}')" != "Running sound" ]; then echo 'bash: connect: Connection refused'; false
+	fi
+}; export -f kubectl; `
+
 func TestAnUpdateOfTheChartReplacesPodsThatCannotStart(t *testing.T) {
 	t.Parallel()
-	k := startControlPlane(t)
-	k.run("helm install reg deploy/chart --set machines=3 --set image=" + brokenImage)
-	k.run("kubectl wait statefulset/reg --for 'jsonpath={.status.replicas}=3' --timeout " + Patience.String())
-	update := k.command("helm upgrade reg deploy/chart --reuse-values --set image=sound; exec deploy/roll.sh reg")
-	update.Stderr = t.Output()
-	Check(t, update.Start())
-	Eventually(t, func() error {
-		if ready := k.look(); ready < 3 {
-			return fmt.Errorf("%d pods are ready", ready)
-		}
-		return nil
-	})
-	Check(t, update.Wait())
+	const pods = 3
+	for image, mostAway := range map[string]int{brokenImage: pods, nodelessImage: 1} {
+		t.Run(image, func(t *testing.T) {
+			t.Parallel()
+			k := startControlPlane(t)
+			k.run(fmt.Sprint("helm install reg deploy/chart --set machines=", pods, " --set image=", image))
+			count := func(path, word string) int {
+				return bytes.Count(k.run("kubectl get pods -o 'jsonpath={.items[*]"+path+"}'"), []byte(word))
+			}
+			Eventually(t, func() error {
+				if k.look(); count(".spec.nodeName", "host") < pods || image == nodelessImage && count(".status.containerStatuses", "running") < pods {
+					return errors.New("some pods have yet to start")
+				}
+				return nil
+			})
+			update := k.command(execStandIn + "helm upgrade reg deploy/chart --reuse-values --set image=sound; exec deploy/roll.sh reg")
+			update.Stderr = t.Output()
+			Check(t, update.Start())
+			Eventually(t, func() error {
+				outdated := count(".spec.containers[0].image", image)
+				ready := k.look()
+				if away := pods - outdated - ready; away > mostAway {
+					t.Fatalf("%d pods are away", away)
+				} else if ready < pods {
+					return fmt.Errorf("%d pods are ready", ready)
+				}
+				return nil
+			})
+			Check(t, update.Wait())
+		})
+	}
 }
