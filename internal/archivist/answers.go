@@ -3,10 +3,10 @@ package archivist
 import (
 	"errors"
 	"slices"
+	"syscall"
 
 	"github.com/shardroot/shardroot/internal/archivist/volume"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
 // This file answers the archives that pull from this one, which may be this one itself. They check the replies.
@@ -65,7 +65,7 @@ func (a *Archive) fromAny(since, epoch uint64, answer func(*volume.Volume) (wire
 func failureOf(err error) *wire.Failure {
 	if failure, ok := errors.AsType[*wire.Failure](err); ok {
 		return failure
-	} else if durable.IsUnreadable(err) || durable.IsShortage(err) {
+	} else if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT {
 		return &wire.Failure{Code: wire.Waiting, Detail: err.Error()}
 	}
 	return &wire.Failure{Code: wire.Unavailable, Detail: err.Error()}

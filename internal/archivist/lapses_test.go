@@ -40,7 +40,7 @@ func (m *member) failCalls(err error, fails func(errorfs.Op) bool) (heal func())
 }
 
 func TestAVolumeThatCannotBeOpenedYetIsNoGap(t *testing.T) {
-	for _, fault := range []error{syscall.EIO, syscall.ENOMEM} {
+	for _, fault := range []error{syscall.EIO, syscall.ENOMEM, syscall.EACCES, syscall.EROFS, syscall.EDQUOT} {
 		t.Run(fault.Error(), func(t *testing.T) {
 			w, m := killedAfter(t, 5)
 			files := m.filesOf("")
