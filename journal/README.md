@@ -56,7 +56,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (589)
+## Bugs: fixed (590)
 
 ### Lost data
 
@@ -121,6 +121,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After a source's read errors had passed, `ready` let it go with the only copy](bugs/ready-after-passing-read-errors.md)
 - [`ready` passes on an archive that has yet to get the past back](bugs/ready-before-an-archive-has-the-past.md)
 - [A sealer with an old disk was ready before it had fetched the root log, so restoring the machines in turn lost old signed roots](bugs/ready-before-the-root-log-is-back.md)
+- [`ready` passes on a new archive while the only copy cannot be opened](bugs/ready-beside-an-unopened-volume.md)
 - [`ready` counts a node as a copy of past epochs that it cannot read, so new disks lose the proof window](bugs/ready-counts-an-unread-window.md)
 - [`ready` takes two nodes of one machine for two copies of the proof window](bugs/ready-counts-one-machine-twice.md)
 - [`ready` ignored the epochs in which an archive lacks a shard](bugs/ready-ignores-partial-epochs.md)
