@@ -3,7 +3,6 @@ package archivist
 import (
 	"errors"
 	"slices"
-	"syscall"
 
 	"github.com/shardroot/shardroot/internal/archivist/volume"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -61,11 +60,11 @@ func (a *Archive) fromAny(since, epoch uint64, answer func(*volume.Volume) (wire
 	return nil, refusal
 }
 
-// failureOf has the code Waiting for a fault of the machine, which may pass and leave the bytes intact.
+// failureOf has the code Waiting for a fault that may pass.
 func failureOf(err error) *wire.Failure {
 	if failure, ok := errors.AsType[*wire.Failure](err); ok {
 		return failure
-	} else if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT {
+	} else if volume.MayPass(err) {
 		return &wire.Failure{Code: wire.Waiting, Detail: err.Error()}
 	}
 	return &wire.Failure{Code: wire.Unavailable, Detail: err.Error()}

@@ -1,7 +1,9 @@
 package archivist
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -40,7 +42,7 @@ func (m *member) failCalls(err error, fails func(errorfs.Op) bool) (heal func())
 }
 
 func TestAVolumeThatCannotBeOpenedYetIsNoGap(t *testing.T) {
-	for _, fault := range []error{syscall.EIO, syscall.ENOMEM, syscall.EACCES, syscall.EROFS, syscall.EDQUOT} {
+	for _, fault := range []error{syscall.EIO, syscall.ENOMEM} {
 		t.Run(fault.Error(), func(t *testing.T) {
 			w, m := killedAfter(t, 5)
 			files := m.filesOf("")
@@ -60,6 +62,39 @@ func TestAVolumeThatCannotBeOpenedYetIsNoGap(t *testing.T) {
 			w.eventually("the volume is opened", func() bool { return m.prove(2) == nil })
 			w.eventually("the second is ready", func() bool { return second.Ready() == nil })
 			second.proves(0, 5)
+		})
+	}
+}
+
+func TestOnlyAFaultThatMayPassMakesOthersWaitForAVolume(t *testing.T) {
+	kinds := []errorfs.OpKind{errorfs.OpLock, errorfs.OpOpen, errorfs.OpFileRead, errorfs.OpFileReadAt, errorfs.OpStat, errorfs.OpFileStat}
+	for _, name := range []string{"LOCK", "MANIFEST", ".log", ".sst"} {
+		for i, kind := range kinds {
+			fault := []error{syscall.EROFS, syscall.EACCES, syscall.EIO}[min(i, 2)]
+			t.Run(fmt.Sprint(name, " ", kind, " ", fault), func(t *testing.T) {
+				w, m := killedAfter(t, 5)
+				m.start()
+				w.sealNoise(40)
+				m.keeps(0, 6)
+				m.kill()
+				m.failCalls(fault, func(op errorfs.Op) bool { return op.Kind == kind && strings.Contains(op.Path, name) })
+				if m.open().shelf.Find(2) != nil {
+					return // It opens without that call.
+				}
+				if epochs, why := m.unopened(); !epochs.Has(2) || failureOf(why).Code != wire.Waiting {
+					t.Errorf("it waits for %v, because of %v", epochs, why)
+				}
+			})
+		}
+	}
+	for _, name := range []string{"MANIFEST", "marker"} {
+		t.Run("no "+name, func(t *testing.T) {
+			_, m := killedAfter(t, 5)
+			m.delete(name)
+			m.start().sealUntil("follows", func(r *wire.ArchiveInfo) bool { return r.Next > 8 })
+			if r := m.reported(); r.Kept.Has(2) || r.DamagedVolumes != 1 {
+				t.Errorf("it reports %+v, want a gap and the damage", r.ArchiveReport)
+			}
 		})
 	}
 }

@@ -2,7 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: a model that tested the fixes of archives
-Test: `TestAVolumeThatCannotBeOpenedYetIsNoGap`
+Test: `TestOnlyAFaultThatMayPassMakesOthersWaitForAVolume`
 
 **How it showed.** An archive started on a disk that was read-only, or whose files had another owner. `ready` passed on a second archive that lacked the first one's intact past.
 

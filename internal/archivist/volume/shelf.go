@@ -173,17 +173,17 @@ func (s *Shelf) Expect(reported wire.EpochSet) {
 	}
 }
 
-// Unopened returns those of the reported epochs that no volume is known to have, and that one which could not be opened may.
+// Unopened returns those of the reported epochs that no volume is known to have, and that one which cannot be opened for now may.
 func (s *Shelf) Unopened(reported wire.EpochSet) (epochs wire.EpochSet, why error) {
 	for _, v := range slices.Backward(s.All()) {
-		if err := v.Unopened(); err != nil {
+		if err := v.Unopened(); MayPass(err) {
 			epochs, why = reported.Within(wire.Epochs{First: v.first, End: wire.NoEpoch}), errors.Join(why, err)
 		}
 	}
 	return epochs.Without(s.Epochs(func(*Volume) bool { return true })), why
 }
 
-// Reopen tries such volumes again. reported is as for Expect.
+// Reopen tries each volume again that did not open. reported is as for Expect.
 func (s *Shelf) Reopen(reported wire.EpochSet) {
 	for _, v := range s.All() {
 		if v.Unopened() != nil && v.load() == nil {

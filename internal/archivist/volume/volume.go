@@ -156,7 +156,13 @@ func (v *Volume) load() error {
 	return err
 }
 
-// Unopened returns why that is not known, or nil.
+// MayPass reports whether err is the machine's fault, so that the bytes may be intact.
+func MayPass(err error) bool {
+	errno, ok := errors.AsType[syscall.Errno](err)
+	return ok && errno != syscall.ENOENT
+}
+
+// Unopened returns why v's epochs are not known, or nil.
 func (v *Volume) Unopened() error {
 	if err := v.loadErr.Load(); err != nil && v.Epochs().End == v.first {
 		return *err
