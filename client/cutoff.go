@@ -72,10 +72,18 @@ func (r *read) isCutOff(ctx context.Context, n *remote.Node, s *verify.SignedRoo
 
 // isPast reports whether n shows a signed root of a later epoch.
 func (c *Client) isPast(n *remote.Node, epoch uint64) bool {
-	answer, err := followUp[httpwire.Answer](c.lifetime, n, httpwire.PathRoot, httpwire.Query{Signed: true, Local: true})
+	ctx, cancel := context.WithTimeout(c.lifetime, followUpTimeout)
+	defer cancel()
+	s, err := c.latestOn(ctx, n)
+	return err == nil && s.Epoch > epoch
+}
+
+// latestOn returns n's latest root, of which only the sealers' signatures are checked.
+func (c *Client) latestOn(ctx context.Context, n *remote.Node) (*verify.SignedRoot, error) {
+	answer, err := remote.FetchBinary[httpwire.Answer](ctx, n, httpwire.PathRoot, httpwire.Query{Signed: true, Local: true}, nil)
 	if err != nil {
-		return false
+		return nil, err
 	}
 	s, _, err := c.log.checkSigned(answer.SignedRoot)
-	return err == nil && s.Epoch > epoch
+	return s, err
 }

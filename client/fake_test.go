@@ -230,7 +230,7 @@ func (n *fakeNode) read(path string, q *httpwire.Query, body []byte) (codec.Walk
 	if n.faults.history != nil {
 		h = n.faults.history
 	}
-	if strings.HasPrefix(path, "/tile/") {
+	if path := strings.TrimPrefix(path, "/v1"); strings.HasPrefix(path, "/tile/") {
 		return n.tile(path), nil
 	}
 	switch path {

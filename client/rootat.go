@@ -21,12 +21,21 @@ const (
 var beforeAnyRegistry = time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // RootAt returns the root that was the latest at a time, by the times in the signed roots. Pass its epoch to AtEpoch.
-// It takes about thirty requests. Without most sealers, or before format 5, it takes two more for every 256 epochs.
+// It takes about thirty requests. Without most sealers, or before format 5, it takes two more for every 256 epochs,
+// or for every epoch where it gets no tiles.
 // For a time that no later root has passed yet, it waits a few seconds, and then
 // returns ErrFutureEpoch. For one before the registry's first root it returns ErrOutsideWindow, and for one that the
 // sealers' clocks have run through twice or jumped over, ErrAmbiguousTime.
 func (c *Client) RootAt(ctx context.Context, at time.Time) (*verify.SignedRoot, error) {
 	latest, err := c.Root(ctx)
+	if err != nil {
+		return nil, err
+	}
+	_ = c.ready(ctx, false) // The map names nodes to compare a lone seed with. An archive has none.
+	signed := c.signedSteps(ctx)
+	if newest := max(signed.Through, c.newestEpoch(ctx)); newest > latest.Epoch {
+		latest, err = c.Root(ctx, AtEpoch(newest))
+	}
 	for began := time.Now(); err == nil && !latest.Time.After(at); latest, err = c.Root(ctx, MinEpoch(latest.Epoch+1)) {
 		if time.Since(began) > nextRootPatience {
 			return nil, fmt.Errorf("%w: the newest root is of %s", ErrFutureEpoch, latest.Time.Format(time.RFC3339))
@@ -35,7 +44,7 @@ func (c *Client) RootAt(ctx context.Context, at time.Time) (*verify.SignedRoot, 
 	if err != nil {
 		return nil, err
 	}
-	steps, err := c.stepsBack(ctx, latest)
+	steps, err := c.stepsBack(ctx, signed, latest.Epoch)
 	if err != nil {
 		return nil, err
 	}
@@ -57,10 +66,13 @@ type pass struct{ before, after *verify.SignedRoot }
 // searchRoots takes the latest root, which is after the moment, and all the epochs at which the times step back.
 func searchRoots(at, now time.Time, latest *verify.SignedRoot, steps []uint64, fetch func(epoch uint64) (*verify.SignedRoot, error)) (*verify.SignedRoot, error) {
 	s := &rootSearch{at: at, fetch: fetch, seen: []*verify.SignedRoot{latest}}
-	s.see(min(1, latest.Epoch)) // Epoch 0 is made with the registry, and has no time.
 	for _, epoch := range steps {
 		s.see(epoch - 1)
 		s.see(epoch)
+	}
+	// It goes back no further than it must, since old roots may be out of reach. Epoch 0 has no time.
+	for s.err == nil && s.seen[0].Epoch > 1 && s.seen[0].Time.After(at) {
+		s.see((s.seen[0].Epoch + 1) / 2)
 	}
 	s.narrow(beforeAnyRegistry) // That shows where clocks which were reset came back.
 	found := s.narrow(at)
@@ -72,11 +84,21 @@ func searchRoots(at, now time.Time, latest *verify.SignedRoot, steps []uint64, f
 	return s.choosePass(found, slices.MaxFunc([]time.Time{now, latest.Time}, time.Time.Compare))
 }
 
-// mayBeJump reports whether p is a gap in a log that steps back far. One step may undo several jumps, so their sizes prove nothing.
+// mayBeJump reports whether the log steps back, and p is longer than steadyGap, or twice as long as an epoch beside it.
+// One step may undo several jumps, so their sizes prove nothing.
 func (s *rootSearch) mayBeJump(p pass) bool {
-	for i := 1; i < len(s.seen); i++ {
-		if s.seen[i-1].Time.Sub(s.seen[i].Time) > steadyGap {
-			return p.after.Time.Sub(p.before.Time) > steadyGap
+	gap := p.after.Time.Sub(p.before.Time)
+	if slices.IsSortedFunc(s.seen, func(a, b *verify.SignedRoot) int { return a.Time.Compare(b.Time) }) {
+		return false
+	} else if gap > steadyGap {
+		return true
+	}
+	for _, epoch := range []uint64{p.before.Epoch, p.after.Epoch + 1} {
+		if epoch < 2 || epoch > s.seen[len(s.seen)-1].Epoch {
+			continue
+		}
+		if a, b := s.see(epoch-1), s.see(epoch); s.err != nil || b.Time.After(a.Time) && gap >= 2*b.Time.Sub(a.Time) {
+			return true
 		}
 	}
 	return false
@@ -119,7 +141,7 @@ func (s *rootSearch) choosePass(found []pass, now time.Time) (*verify.SignedRoot
 		}
 	}
 	if len(found) != 1 || s.mayBeJump(found[0]) {
-		return nil, fmt.Errorf("%w: they passed it after the epochs %v", ErrAmbiguousTime, epochs)
+		return nil, cmp.Or(s.err, fmt.Errorf("%w: they passed it after the epochs %v", ErrAmbiguousTime, epochs))
 	}
 	return found[0].before, nil
 }

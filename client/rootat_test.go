@@ -119,3 +119,19 @@ func TestNoTimeLeadsToAWrongRootAfterTheClocksWereWrongTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestATimeInASmallJumpIsRefused(t *testing.T) {
+	for offset := 4 * time.Second; offset <= 14*time.Second; offset += time.Second {
+		for _, c := range []struct {
+			offset     time.Duration
+			jump, step uint64
+		}{{offset, 20, 46}, {-offset, 46, 20}} {
+			fetch := misdating(20, 45, c.offset)
+			latest, _ := fetch(70)
+			after, _ := fetch(c.jump)
+			if _, err := searchRoots(after.Time.Add(-time.Second), latest.Time, latest, []uint64{c.step}, fetch); !errors.Is(err, ErrAmbiguousTime) {
+				t.Errorf("with clocks %v out: got the error %v", c.offset, err)
+			}
+		}
+	}
+}

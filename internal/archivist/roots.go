@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/sys/wait"
@@ -84,6 +85,21 @@ func (a *Archive) Root(epoch uint64) (*reads.Root, error) {
 		root := &reads.Root{Header: signed.Header, LogSize: signed.Checkpoint.Size, Signed: signed.Bytes()}
 		return root, int64(len(root.Signed)) + overheadBytes, nil
 	})
+}
+
+// StepsBack returns the epochs at which the sealers say that the roots' times have stepped back.
+func (a *Archive) StepsBack() (steps *wire.StepsBack, _ error) {
+	if release.InUse() < release.Five {
+		return nil, reads.NoStepsBackYet()
+	}
+	err := askSealers(a, &wire.StepsBackRequest{}, func(reply *wire.StepsBack) error {
+		steps = reply // The reader checks the signatures.
+		return nil
+	})
+	if err != nil {
+		return nil, errOfSealers(err, a.end())
+	}
+	return steps, nil
 }
 
 func errOfSealers(err error, epoch uint64) error {

@@ -55,7 +55,7 @@ func CheckParameters(method, path, raw string) error {
 	taken := pathParameters[path]
 	if path == PathKey && (method == http.MethodPut || method == http.MethodDelete) {
 		taken = writeParameters
-	} else if strings.HasPrefix(path, PathTiles) {
+	} else if IsTilePath(path) {
 		taken = pathParameters[PathTiles]
 	}
 	var given uint64
@@ -74,4 +74,9 @@ func CheckParameters(method, path, raw string) error {
 		given |= 1 << i
 	}
 	return nil
+}
+
+// IsTilePath reports whether path is below PathTiles, or below that after /v1, which is all that a front must pass.
+func IsTilePath(path string) bool {
+	return strings.HasPrefix(strings.TrimPrefix(path, "/v1"), PathTiles)
 }

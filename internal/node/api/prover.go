@@ -21,6 +21,7 @@ type Prover interface {
 	Await(ctx context.Context, key []byte, named httpwire.Optional, minEpoch uint64) (uint64, error)
 	Root(epoch uint64) (*reads.Root, error)
 	Consistency(oldSize, newSize uint64) ([]tlog.Hash, error)
+	StepsBack() (*wire.StepsBack, error)
 
 	AtHand(epoch uint64, key []byte) bool
 	Key(dst []byte, epoch uint64, key []byte) (reads.Found, error)

@@ -126,7 +126,6 @@ func New(cfg Config) *Server {
 		httpwire.PathTxns:    {post: s.writeBatch},
 		httpwire.PathAppeals: {post: s.writeBatch},
 		httpwire.PathStream:  {get: s.writeStream},
-		httpwire.PathSteps:   {get: inTurn(s.stepsBack), line: line.New(routeTurns), jsonOnly: true},
 		pathCheckpoint:       {get: s.checkpoint},
 		httpwire.PathTiles:   {get: inTurn(s.tile), line: line.New(routeTurns)},
 		httpwire.PathReady:   {get: s.ready},
@@ -147,6 +146,7 @@ func newServer(cfg Config, prover Prover) *Server {
 		httpwire.PathRange:       {get: s.segment},
 		httpwire.PathRoot:        {get: s.root},
 		httpwire.PathConsistency: {get: s.consistency},
+		httpwire.PathSteps:       {get: inTurn(s.stepsBack), line: line.New(routeTurns), jsonOnly: true},
 		httpwire.PathRegistryKey: {get: s.registryKey},
 		httpwire.PathCommitments: {get: s.commitments, line: line.New(routeTurns)},
 		httpwire.PathShard:       {get: s.shard},
@@ -169,9 +169,10 @@ func (s *Server) addRoutes(more map[string]*route) {
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	route := s.routes[r.URL.Path]
-	if route == nil && strings.HasPrefix(r.URL.Path, httpwire.PathTiles) {
+	if route == nil && httpwire.IsTilePath(r.URL.Path) {
 		route = s.routes[httpwire.PathTiles]
-	} else if route == nil {
+	}
+	if route == nil {
 		s.serveOther(w, r)
 		return
 	}

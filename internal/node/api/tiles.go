@@ -25,7 +25,7 @@ func (s *Server) checkpoint(x *exchange) error {
 
 // tile lets no cache keep its reply, since the path does not name the registry.
 func (s *Server) tile(x *exchange) error {
-	tile, err := torchwood.ParseTilePath(strings.TrimPrefix(x.r.URL.Path, "/"))
+	tile, err := torchwood.ParseTilePath(strings.TrimPrefix(x.r.URL.Path, "/v1")[1:])
 	if err != nil {
 		return httpwire.Errorf(httpwire.NotFound, "that is not the path of a tile")
 	}
@@ -37,7 +37,7 @@ func (s *Server) tile(x *exchange) error {
 }
 
 func (s *Server) stepsBack(x *exchange) error {
-	steps, err := s.cfg.Reads.StepsBack()
+	steps, err := s.prover.StepsBack()
 	if err != nil {
 		return err
 	}

@@ -31,9 +31,14 @@ func (s *Service) Checkpoint() ([]byte, error) {
 // StepsBack returns the epochs at which the sealers say that the roots' times have stepped back.
 func (s *Service) StepsBack() (*wire.StepsBack, error) {
 	if release.InUse() < release.Five {
-		return nil, httpwire.Errorf(httpwire.NotFound, "the sealers tell that once the upgrade is finalized")
+		return nil, NoStepsBackYet()
 	}
 	return ask[*wire.StepsBack](s, &wire.StepsBackRequest{})
+}
+
+// NoStepsBackYet returns the refusal of StepsBack before format 5.
+func NoStepsBackYet() error {
+	return httpwire.Errorf(httpwire.NotFound, "the sealers tell that once the upgrade is finalized")
 }
 
 // Tile returns a tile of the root log, from the disk or else from a sealer. Either is checked against a signed root.

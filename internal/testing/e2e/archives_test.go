@@ -145,6 +145,45 @@ func TestAReleasedProgramReadsThePastFromArchivesThatDivideTheKeys(t *testing.T)
 			t.Errorf("--at %s: got %+v, want a refusal", at, out)
 		}
 	}
+	searchByTimeFromAnArchive(t, c, then.Epoch)
+}
+
+func searchByTimeFromAnArchive(t *testing.T, c *Cluster, epoch uint64) {
+	var archive string
+	awaitArchives(t, c, func(_ uint64, archives []client.Archive) bool {
+		archive = archives[0].URL
+		return true
+	})
+	for url, want := range map[string]int{
+		c.Nodes[0].URL + "/v1/tile/entries/000.p/2": http.StatusOK,
+		archive + "/v1/steps-back":        http.StatusOK,
+		archive + "/tile/entries/000.p/2": http.StatusNotFound,
+	} {
+		Eventually(t, func() error {
+			reply, err := http.Get(url)
+			if err != nil {
+				return err
+			} else if reply.StatusCode != want {
+				err = fmt.Errorf("%s: got status %d, want %d", url, reply.StatusCode, want)
+			}
+			return errors.Join(err, reply.Body.Close())
+		})
+	}
+	want, err := c.Client.Root(t.Context(), client.AtEpoch(epoch))
+	Check(t, err)
+	config, err := client.LoadConfig(c.ConfigPath())
+	Check(t, err)
+	config.Seeds = []string{archive}
+	reader, err := client.New(config, client.Options{})
+	Check(t, err)
+	defer reader.Close()
+	Eventually(t, func() error {
+		got, err := reader.RootAt(t.Context(), want.Time)
+		if err == nil && got.Epoch != epoch {
+			t.Errorf("got epoch %d, want %d", got.Epoch, epoch)
+		}
+		return err
+	})
 }
 
 func TestAnArchivesOutageLeavesAGapOnlyBeyondTheHold(t *testing.T) {
