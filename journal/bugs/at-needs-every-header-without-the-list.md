@@ -1,6 +1,6 @@
 # Without the sealers' list, `--at` needs every root's header
 State: open
-Kind: service
+Kind: broken promise
 Found by: a tester (a model) of [the search by time](at-misses-the-root-after-clocks-step-back.md)
 Test: `TestASearchByTimeDoesWithoutAnOldRoot`
 

@@ -1,6 +1,6 @@
 # `--at` failed if the first root was lost
 State: fixed
-Kind: service
+Kind: broken promise
 Found by: a tester (a model) of [the search by time](at-misses-the-root-after-clocks-step-back.md)
 Test: `TestASearchByTimeDoesWithoutAnOldRoot`
 
