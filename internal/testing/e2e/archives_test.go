@@ -156,8 +156,8 @@ func searchByTimeFromAnArchive(t *testing.T, c *Cluster, epoch uint64) {
 	})
 	for url, want := range map[string]int{
 		c.Nodes[0].URL + "/v1/tile/entries/000.p/2": http.StatusOK,
-		archive + "/v1/steps-back":        http.StatusOK,
-		archive + "/tile/entries/000.p/2": http.StatusNotFound,
+		archive + "/v1/steps-back":                  http.StatusOK,
+		archive + "/tile/entries/000.p/2":           http.StatusNotFound,
 	} {
 		Eventually(t, func() error {
 			reply, err := http.Get(url)
