@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (24)
+## Bugs: open (25)
 
 ### Wrong answer
 
@@ -24,6 +24,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Broken promise
 
+- [Without the sealers' list, `--at` needs every root's header](bugs/at-needs-every-header-without-the-list.md)
 - [A burst of transactions can make another publisher's plain writes miss a seal](bugs/burst-of-transactions-delays-plain-writes.md)
 - [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
 - [A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine](bugs/early-invitation-splits-a-machine.md)
@@ -56,7 +57,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (591)
+## Bugs: fixed (597)
 
 ### Lost data
 
@@ -177,6 +178,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 - [A Go answer changed when its caller reused the key's buffer](bugs/answer-keeps-callers-key.md)
 - [`--at` gave a wrong root for a time that the clocks had jumped over](bugs/at-answers-in-a-jump.md)
+- [`--at` answered for a time in a jump of 10 s](bugs/at-answers-in-a-small-jump.md)
 - [After misdated roots, `--at` can choose the wrong root for a time when the clocks were right](bugs/at-misses-the-root-after-clocks-step-back.md)
 - [Sealers that came back quickly from old disks showed a second root for the last epoch](bugs/bare-epoch-answers-the-roll-call.md)
 - [In a site that was cut off, a bulk delete succeeded and deleted nothing](bugs/bulk-delete-misses-acknowledged-records.md)
@@ -187,6 +189,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Copies of most sealers, started while the originals run on unheard, give an epoch two roots](bugs/copied-majority-signs-twice.md)
 - [`watch --into --until E` succeeded while the copy held changes from after E](bugs/copy-is-past-until.md)
 - [Ctrl-C on `producer | shardroot import -` could replace a good record with half of its value](bugs/ctrl-c-seals-half-a-line.md)
+- [A node that was cut off made `--at` prove a wrong value](bugs/cut-off-node-hides-a-step-back.md)
 - [An edited receipt proved the range of a key's versions empty](bugs/edited-receipt-hides-versions.md)
 - [A cache that revalidates served one old epoch as the latest, for as long as the key's value stayed the same](bugs/etag-freezes-latest-in-caches.md)
 - [A feed's import called an applied write refused](bugs/feed-calls-applied-write-refused.md)
@@ -380,6 +383,10 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 - [An archive served nothing after a start on a disk without free inodes](bugs/archive-cannot-start-without-inodes.md)
 - [An archived epoch could expire in the middle of an operator's export](bugs/archived-epoch-expires-under-export.md)
+- [`--at` failed behind a front that passes only `/v1/`](bugs/at-fails-behind-a-v1-front.md)
+- [`--at` failed if the only seed was an archive, whose handler panicked](bugs/at-fails-from-an-archive-alone.md)
+- [`--at` failed if the first root was lost](bugs/at-needs-the-first-root.md)
+- [One paused node made `--at` take 10 s](bugs/at-waits-for-a-paused-node.md)
 - [While the first sealer is cut off from the others, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-cut-off-sealer.md)
 - [While the first two sealers of five are silent, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-silent-sealers.md)
 - [A backup that lacked a dead primary's last batch made a whole repair, if it heard of the seal before the other backup](bugs/backup-asks-before-its-helper-hears.md)
