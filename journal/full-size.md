@@ -404,7 +404,8 @@ These machines had an older processor than the rehearsal's, and busier hosts:
 | Bare TCP handshakes over 25 ms | 0.39% | 7.8% |
 
 So a write cost 1.58 times as much, where the key cost 1.42. A node's profile has the first run's shares: commitments 14%, applying 9.5% and system calls 14%. And the rehearsal, on faster machines and half an hour's older code, was 43% busy.
-We therefore think that the machines explain most of it. **But we did not run the older build on them, so a regression is not excluded.**
+We therefore think that the machines explain most of it. [Timed in turns on one machine](giving-way.md#whether-the-third-full-size-run-was-a-regression), with a small, steady load, this code used 10% less CPU for each write than the second run's.
+**But we did not run the older build on the slower machines, so a regression that needs this size, a hot shard or overload is not excluded.**
 
 The hosts are not the whole miss. Four starved load machines had most of the late reads, but the six with the fewest late handshakes, under 1%, still had 3.2 to 3.7% of their reads late. What the run shows of the product is this:
 

@@ -57,6 +57,28 @@ The next thing to try is to bring readers to a new mirror, or to a split's halve
 
 ## Whether the third full-size run was a regression
 
-That is still not known. One try to time d111e696 and bcc03b26 in turns gave no figures, since making the opening key took 72 of the 78 s that each run was allowed. Allow it three minutes:
+**A small, steady case shows no regression in the cost of a write. It does not settle the question for the full size.**
+We timed d111e696, which kept the limits in the second run, and bcc03b26 in turns. Tests apart, bcc03b26 has the same Go code as ccbcd1f9, which missed them in the third.
+The machine was an otherwise idle virtual one with 32 AMD EPYC cores. There were no warm-ups, each build sent its own load, and each run drew its own seed.
 
     NODES=6 SEALERS=3 SHARDS=24 MAX_SHARDS=24 RECORDS=4000000 RATES=24000 DURATION=24s SERVER_CORES=0-6 LOAD_CORES=8-19 scripts/bench.sh full
+
+A run takes about two minutes. A first try gave no figures, since making the opening key took 72 of the 78 s that each run was allowed.
+
+| Run | Build | Sealed/s | Server CPU, s | For each sealed write, us | Acknowledgements' p99, ms | Reads' p99, ms | In their worst 2 s | Old reads' p99, ms | Longest root gap, ms |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | d111e696 | 21,520 | 65.2 | 126 | 2,472 | 5.33 | 6.07 | 5.55 | 2,026 |
+| 2 | bcc03b26 | 21,522 | 55.4 | 107 | 2,497 | 4.97 | 5.95 | 5.23 | 2,026 |
+| 3 | d111e696 | 21,515 | 61.8 | 120 | 2,448 | 5.12 | 5.66 | 5.12 | 2,006 |
+| 4 | bcc03b26 | 21,506 | 58.6 | 114 | 2,522 | 5.02 | 6.84 | 5.28 | 2,026 |
+| 5 | d111e696 | 21,534 | 61.4 | 119 | 2,472 | 5.12 | 5.60 | 5.38 | 2,026 |
+| 6 | bcc03b26 | 21,526 | 55.3 | 107 | 2,522 | 4.83 | 5.28 | 5.12 | 2,026 |
+
+All six kept every limit, refused nothing and gave no wrong answer.
+
+**What they show.** The newer build used 10% less server CPU by the medians, and its worst run used less than the older one's best. At the full size a write had cost 1.58 times as much, and none of that rise appears when the machine is the same.
+That supports blaming the slower machines. One figure is worse: the acknowledgements' p99 was 25 to 74 ms longer in each pair, or 2% by the medians, against a limit of 3 s. We did not look for the cause.
+
+**What they do not show.** These were 24 s on six nodes, with 24 shards and 4 million records, and the servers' cores were only 33 to 39% busy. There was no hot range, no split, no busy host and no network between machines.
+So they would miss a regression in mirrors and splits, in behaviour under overload, or in any cost that grows with the records, shards or nodes. They say nothing of builds after bcc03b26.
+The third run's miss stands, and only both builds at the full size on the same machines would exclude a regression there.
