@@ -145,8 +145,12 @@ func (c *Conn) Close() error {
 
 type contextKey struct{}
 
-// NewContext returns a context for the requests that c brings. It ends when c leaves its port.
+// NewContext returns a context for the requests that c brings. It ends when c leaves its port,
+// and never if c is nil.
 func NewContext(c *Conn) context.Context {
+	if c == nil {
+		return context.Background()
+	}
 	return context.WithValue(c.present, contextKey{}, c)
 }
 

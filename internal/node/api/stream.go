@@ -70,7 +70,7 @@ func (s *Server) writeStream(x *exchange) error {
 	if _, err := io.WriteString(conn, switchingProtocols); err != nil {
 		return nil
 	}
-	ctx, end := context.WithCancel(context.Background())
+	ctx, end := context.WithCancel(conns.NewContext(x.conn)) // The request's would read from the connection.
 	defer end()
 	st := &stream{server: s, conn: conn, end: end, delay: delay, owed: make(chan struct{}, maxOwedMessages), telling: true}
 	st.socket, st.teller = x.conn, time.AfterFunc(time.Hour, st.tell)

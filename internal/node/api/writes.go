@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/node/pace"
 )
 
@@ -61,8 +62,8 @@ func (s *Server) receive(x *exchange, p *publisher, mostBytes int64, parse func(
 	s.submit(&r.submission, p, batch, max(wait, defaultWait(batch)))
 	ctx := x.r.Context()
 	if x.r.ProtoMajor == 1 {
-		// Noticing that the publisher has gone would take a goroutine, and free nothing but its connection.
-		ctx = context.Background()
+		// Noticing that the publisher has gone would take a goroutine. Noticing that the port has closed it takes none.
+		ctx = conns.NewContext(x.conn)
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	r.ctx, r.end = ctx, func() { cancel(); leave() }
