@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"context"
 	"net/http"
 	"time"
 
@@ -52,7 +51,7 @@ func (s *Server) understandBrief(x *exchange, b *server.Brief) bool {
 }
 
 func (s *Server) briefKey(b *server.Brief, x *exchange) {
-	epoch, found, err := s.findKey(context.Background(), x)
+	epoch, found, err := s.findKey(b.Context(), x)
 	if err == nil && len(found.Proof) > server.ShortReplyBytes {
 		b.Handler = s.finishing(s.keyRoute, nil, x.passedTo(func(x *exchange) error { return s.sendKey(x, epoch, found) }))
 		return
@@ -86,7 +85,7 @@ func (s *Server) briefKeys(b *server.Brief, x *exchange) {
 	if err != nil {
 		return
 	}
-	answers, err := s.answerAll(context.Background(), x, questions)
+	answers, err := s.answerAll(b.Context(), x, questions)
 	if err == nil && b.MakeRoom(len(x.proof)) {
 		x.answerBrief(b, s.keysRoute, answers, cacheNever)
 		return
@@ -95,7 +94,7 @@ func (s *Server) briefKeys(b *server.Brief, x *exchange) {
 }
 
 func (s *Server) briefRange(b *server.Brief, x *exchange) {
-	epoch, _, err := s.findSegment(context.Background(), x)
+	epoch, _, err := s.findSegment(b.Context(), x)
 	if err == nil && b.MakeRoom(len(x.proof)) {
 		x.answer.Proof = x.proof
 		if x.answer.Head, err = s.head(x, epoch); err == nil {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"strconv"
 	"strings"
@@ -67,6 +68,14 @@ type Brief struct {
 	conn      *conn
 	headBytes int
 	out       []byte
+}
+
+// Context ends when b's connection, if it has one, leaves its port. It does not watch for a client that goes.
+func (b *Brief) Context() context.Context {
+	if b.conn == nil {
+		return context.Background()
+	}
+	return b.conn.client.Context
 }
 
 // MakeRoom is for ServeBrief, and reports whether b's Reply may have about so many bytes.
