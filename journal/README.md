@@ -57,7 +57,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (597)
+## Bugs: fixed (598)
 
 ### Lost data
 
@@ -373,6 +373,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With one machine of five dead, a restart of two others stopped roots until the operator named the dead node](bugs/two-sealers-of-five-restart-and-roots-stop.md)
 - [After a full stop, three sealers wait for a successor whose `join` is unfinished, and that `join` waits for them](bugs/unfinished-join-blocks-a-full-start.md)
 - [A sealer's `join` that is finished after the upgrade makes a sealer that cannot start, and no root comes](bugs/upgrade-spoils-an-unfinished-join.md)
+- [Writes whose connections were closed for room shut the write port until they were decided](bugs/waiting-writes-shut-the-write-port.md)
 - [A watch hangs at a volume that will never open](bugs/watch-hangs-at-a-dead-volume.md)
 - [A watch stopped for good before a pinned epoch that no node had any more](bugs/watch-stops-at-a-lost-epoch.md)
 - [On a link that carries half a MiB in time, a watch never gets past an epoch that changed 1 MiB of one shard](bugs/watch-stuck-on-a-large-diff.md)
