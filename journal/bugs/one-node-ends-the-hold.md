@@ -8,7 +8,7 @@ Test: `TestTheHoldEndsOnlyForRoomThatItHasTaken`
 
 **Cause.** The sealers compared a node's room with its earlier room, and never with what the hold takes.
 
-**Fix.** From format 5, a node says whether the hold has taken as much as it has left, or as it lacks. That is by how much its store has outgrown the live records since the hold began.
+**Fix.** From format 5, a node says whether the hold has taken as much as it has left, or as it lacks. That is [what the held epochs have replaced](dead-archive-keeps-disks-full.md).
 A sealer puts the same test to its own tables. A write that finds no room on a disk that claims to have some still ends the hold, as does a lack of memory.
 
 **Cost.** One bit in a report.

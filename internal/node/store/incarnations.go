@@ -120,6 +120,7 @@ func (s *Store) adoptSteps(h *history, steps []foundStep) {
 			}
 		}
 		s.addStep(h, st.stepRef, st.previousSeq, st.lo, st.hi)
+		h.countedSeq = st.seq
 		// A restart forgets what was pruned, but not what folds have thrown away.
 		h.floor = min(h.set.Floor(), st.seq)
 	}

@@ -300,3 +300,51 @@ func TestTheHoldEndsOnlyForRoomThatItHasTaken(t *testing.T) {
 		})
 	}
 }
+
+// The values are replaced before the hold begins, and the disks then take no more puts.
+func TestTheHoldEndsIfThatGivesShortDisksTheirRoomBack(t *testing.T) {
+	t.Parallel()
+	const replacedBytes, shortBytes, roomyBytes = keyCount * largeBytes, 96 << 20, 128 << 20
+	for name, test := range map[string]struct {
+		spareBytes              int64
+		pinned, restarted, ends bool
+	}{
+		"it has what they lack":            {spareBytes: shortBytes - replacedBytes/2, ends: true},
+		"it has what ends their refusals":  {spareBytes: roomyBytes - replacedBytes/2, ends: true},
+		"the nodes have restarted":         {spareBytes: shortBytes - replacedBytes/2, restarted: true, ends: true},
+		"they lack more":                   {spareBytes: shortBytes - replacedBytes*4},
+		"a pin has the values, and not it": {spareBytes: shortBytes - replacedBytes/2, pinned: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := checkpointing()
+			l.window = 20
+			c := &archived{cluster: scenario(t, l)}
+			c.writeAll(large)
+			if test.pinned {
+				c.pin(c.epoch())
+				c.put(keys(0, keyCount)...)
+				c.seals(l.window + 2)
+			}
+			id := c.admit()
+			first := c.directory().Find(id).Joined
+			c.seals(2)
+			c.put(keys(0, keyCount)...)
+			if c.seals(2); test.restarted {
+				c.restartNodes(0)
+			}
+			for _, spareBytes := range []int64{shortBytes / 2, test.spareBytes} {
+				for _, p := range c.nodes {
+					p.Disk.FreeBytes = func() uint64 { return uint64(spareBytes) }
+				}
+				c.seals(4)
+			}
+			for range l.window {
+				c.seals(1)
+				c.leader().ReviewHold(1 << 40)
+			}
+			if start := c.directory().WindowStart; start > first != test.ends {
+				t.Errorf("the archive needs epoch %d, and the window starts at %d", first, start)
+			}
+		})
+	}
+}
