@@ -22,6 +22,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/leave"
 	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -306,14 +307,15 @@ func TestTheHoldEndsIfThatGivesShortDisksTheirRoomBack(t *testing.T) {
 	t.Parallel()
 	const replacedBytes, shortBytes, roomyBytes = keyCount * largeBytes, 96 << 20, 128 << 20
 	for name, test := range map[string]struct {
-		spareBytes              int64
-		pinned, restarted, ends bool
+		spareBytes                      int64
+		pinned, shared, restarted, ends bool
 	}{
 		"it has what they lack":            {spareBytes: shortBytes - replacedBytes/2, ends: true},
 		"it has what ends their refusals":  {spareBytes: roomyBytes - replacedBytes/2, ends: true},
 		"the nodes have restarted":         {spareBytes: shortBytes - replacedBytes/2, restarted: true, ends: true},
 		"they lack more":                   {spareBytes: shortBytes - replacedBytes*4},
 		"a pin has the values, and not it": {spareBytes: shortBytes - replacedBytes/2, pinned: true},
+		"a pin has the values too":         {spareBytes: shortBytes - replacedBytes/2, shared: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := checkpointing()
@@ -324,6 +326,8 @@ func TestTheHoldEndsIfThatGivesShortDisksTheirRoomBack(t *testing.T) {
 				c.pin(c.epoch())
 				c.put(keys(0, keyCount)...)
 				c.seals(l.window + 2)
+			} else if test.shared {
+				c.pin(c.epoch())
 			}
 			id := c.admit()
 			first := c.directory().Find(id).Joined
@@ -342,8 +346,14 @@ func TestTheHoldEndsIfThatGivesShortDisksTheirRoomBack(t *testing.T) {
 				c.seals(1)
 				c.leader().ReviewHold(1 << 40)
 			}
+			var wrong error
 			if start := c.directory().WindowStart; start > first != test.ends {
-				t.Errorf("the archive needs epoch %d, and the window starts at %d", first, start)
+				wrong = fmt.Errorf("the archive needs epoch %d, and the window starts at %d", first, start)
+			}
+			if test.shared {
+				known.Bug(t, "pinned-values-end-the-hold", wrong)
+			} else if wrong != nil {
+				t.Error(wrong)
 			}
 		})
 	}
