@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (26)
+## Bugs: open (27)
 
 ### Lost data
 
@@ -33,6 +33,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
 - [A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine](bugs/early-invitation-splits-a-machine.md)
 - [A write takes over 5 s when the leading sealer's site is cut off from two distant ones](bugs/far-leaders-site-holds-writes.md)
+- [With very slow sealers, halved epochs starve transactions](bugs/halving-starves-transactions.md)
 - [At the full size, a hot shard's first mirrors and its splits delay the writes of other shards](bugs/hot-shard-delays-other-writes.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [A hot shard that is read at many epochs is not steady](bugs/hot-shard-unsteady-over-epochs.md)
