@@ -368,8 +368,9 @@ func (w *watch) endStep(step *watchlog.Step) error {
 }
 
 type placeJSON struct {
-	Event   string `json:"event"`
-	Records int    `json:"records"`
+	Event    string `json:"event"`
+	Records  int    `json:"records"`
+	KeysOnly bool   `json:"keys_only,omitempty"`
 	basis
 }
 
@@ -380,7 +381,7 @@ func (w *watch) showStart() error {
 	if !w.options.RootsOnly {
 		what = count(place.Records, "record") + " under " + w.showKey(w.options.Prefix)
 	}
-	return w.print(placeJSON{"start", place.Records, at}, "watching %s, starting %v", what, at)
+	return w.print(placeJSON{"start", place.Records, w.options.KeysOnly, at}, "watching %s, starting %v", what, at)
 }
 
 func (w *watch) showChanges(step *watchlog.Step, changes []client.Change) error {
@@ -392,7 +393,10 @@ func (w *watch) showChanges(step *watchlog.Step, changes []client.Change) error 
 		case isVersion:
 			line, w.versions = w.appendVersion(line, &version), w.versions+1
 		case w.json && c.Deleted:
-			line = append(appendMember(fmt.Appendf(line, `{"event":"delete","epoch":%d,`, step.To.Epoch), "key", c.Key), "}\n"...)
+			if line = fmt.Appendf(line, `{"event":"delete","epoch":%d,`, step.To.Epoch); w.options.KeysOnly {
+				line = append(line, `"keys_only":true,`...) // An import must not apply it without the puts.
+			}
+			line = append(appendMember(line, "key", c.Key), "}\n"...)
 		case w.json:
 			line = append(records.appendMembers(fmt.Appendf(line, `{"event":"put","epoch":%d,`, step.To.Epoch), &c.Record), "}\n"...)
 		case c.Deleted:
@@ -427,7 +431,7 @@ func (w *watch) showStep(step *watchlog.Step) error {
 	changes, versions := step.Changes-w.versions, w.versions
 	w.versions = 0
 	if at := basisOf(step.To.Root, step.To); step.Initial() {
-		return w.print(placeJSON{"initial", step.Changes, at}, "%s proven to be all %v", count(step.Changes, "record"), at)
+		return w.print(placeJSON{"initial", step.Changes, w.options.KeysOnly, at}, "%s proven to be all %v", count(step.Changes, "record"), at)
 	}
 	at, skipped := basisOf(step.To.Root, step.To), step.To.Epoch-step.From.Signed.Epoch-1
 	what := "the log has grown"

@@ -94,6 +94,7 @@ func TestRecordCommands(t *testing.T) {
 		"any bytes":           testAnyBytes,
 		"range":               testRange,
 		"import":              testImport,
+		"import of hashes":    testImportOfAWatchWithoutValues,
 		"usage":               testRecordUsage,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, shell{config: c.ConfigPath()}) })
@@ -224,6 +225,20 @@ func testImport(t *testing.T, sh shell) {
 	printed := sh.text(t, 0, "range", "--prefix=k/", "--json", "--epoch", joined.text("epoch")).Stdout
 	sh.with(printed).last(t, 0, "import", "-").want(t, "sealed", 2, "bad_lines", 0)
 	sh.text(t, 1, "import", filepath.Join(t.TempDir(), "missing.csv"))
+}
+
+// A record is renamed. The watch's lines could delete its old key, and cannot write its new one.
+func testImportOfAWatchWithoutValues(t *testing.T, sh shell) {
+	since := sh.last(t, 0, "put", "renamed/a", "data").text("epoch")
+	sh.text(t, 0, "delete", "renamed/a")
+	until := sh.last(t, 0, "put", "renamed/b", "data").text("epoch")
+	printed := sh.text(t, 0, "watch", "--json", "--keys-only", "--prefix=renamed/", "--since", since, "--until", until).Stdout
+	_, withoutStart, _ := strings.Cut(printed, "\n")
+	sh.text(t, 0, "put", "renamed/a", "data")
+	for _, input := range []string{printed, withoutStart} {
+		sh.with(input).text(t, 1, "import", "-").want(t, 1, "--keys-only")
+		sh.last(t, 0, "get", "renamed/a").want(t, "value", "data")
+	}
 }
 
 func testRecordUsage(t *testing.T, sh shell) {

@@ -18,16 +18,20 @@ import (
 //	{"event":"delete","key":"a/3"}
 //
 // A line with a value never deletes. It skips the lines in which range --json and watch --json name a root or a version.
+// It stops at a line of watch --keys-only, whose deletes alone would leave a copy without a record that was renamed.
 type jsonSource struct {
 	in *lines
 	Options
 }
 
+// hashMember stands in the place of the value with --keys-only.
+const hashMember = "value_hash"
+
 // A jsonLine has the JSON text of the members that matter, or nil.
 type jsonLine struct {
 	Key, KeyHex, Value, ValueHex json.RawMessage
 	// Only a line without a value can be one of these.
-	deletes, namesRoot bool
+	deletes, namesRoot, keysOnly bool
 }
 
 func (s *jsonSource) Next() (Record, error) {
@@ -38,7 +42,9 @@ func (s *jsonSource) Next() (Record, error) {
 		}
 		// Each of several joined files may start with a mark.
 		l, err := s.parse(bytes.TrimSpace(bytes.TrimPrefix(line, []byte(byteOrderMark))))
-		if err == nil && l.namesRoot {
+		if err == nil && l.keysOnly && !names(hashMember, s.ValueColumn) {
+			return Record{}, fmt.Errorf("line %d: it is from watch --keys-only, which prints no values to import", s.in.number)
+		} else if err == nil && l.namesRoot {
 			continue
 		}
 		var key, value field
@@ -99,7 +105,9 @@ func (s *jsonSource) parseWhole(line []byte) (l jsonLine, err error) {
 	if l.Value != nil || l.ValueHex != nil {
 		return l, err
 	}
-	if event := member("event"); l.Key != nil || l.KeyHex != nil {
+	event := member("event")
+	l.keysOnly = event != nil && (string(member("keys_only")) == "true" || member(hashMember) != nil)
+	if l.Key != nil || l.KeyHex != nil {
 		l.deletes = string(event) == `"delete"` || string(member("delete")) == "true"
 	} else {
 		l.namesRoot = member("complete") != nil && member("proof_bytes") != nil || event != nil && member("epoch") != nil && member("root") != nil ||

@@ -58,6 +58,9 @@ var files = []struct {
 	{"JSON deletes", `{"key":"a","delete":true}` + "\n" + `{"event":"delete","key_hex":"ff"}`, Auto, `1:delete "a" 2:delete "\xff"`},
 	{"JSON with a value never deletes", `{"key":"a","value":"1","delete":true,"event":"delete"}`, Auto, `1:"a"="1"`},
 	{"JSON that does not delete", `{"key":"a","delete":"no","event":"put"}`, Auto, "bad line 1: it has no value"},
+	{"the start of a watch without values", `{"event":"start","records":1,"keys_only":true,"epoch":1,"root":""}`, Auto, "stop line 1: it is from watch --keys-only..."},
+	{"a delete of such a watch", `{"event":"delete","keys_only":true,"key":"a"}`, Auto, "stop line 1: it is from watch --keys-only..."},
+	{"a put of such a watch", `{"event":"put","key":"a","value_hash":"00"}` + "\n" + `{"event":"delete","key":"b"}`, Auto, "stop line 1: it is from watch --keys-only..."},
 	{"JSON cut short", `{"key":"a","val`, Auto, "bad line 1: it is not one JSON object..."},
 	{"JSON half a pair", `{"key":"\ud83d","value":""}`, Auto, "bad line 1: key has half of a UTF-16 surrogate pair"},
 	{"JSON replacement character", `{"key":"\uFFFD","value":""}`, Auto, "1:\"\ufffd\"=\"\""},
@@ -115,6 +118,7 @@ func TestNamedColumns(t *testing.T) {
 		{"key,value\na,1\n", "name", "", `stop line 1: want a header with one column "name" and one column "value"`},
 		{`{"key":"x","Name":"a","dist":{"n":1}}`, "name", "dist", `1:"a"="{\"n\":1}"`},
 		{`{"id_hex":"ff","value":"1"}`, "id_hex", "", `1:"\xff"="1"`},
+		{`{"event":"delete","keys_only":true,"key":"a"}` + "\n" + `{"event":"put","key":"b","value_hash":"00"}`, "", "value_hash", `1:delete "a" 2:"b"="00"`},
 		{`{"key":"a","value":"1"}`, "name", "", "bad line 1: it has no name"},
 		{`{"name":"a","NAME":"b","value":"1"}`, "name", "", "bad line 1: it has two members called name"},
 	} {
