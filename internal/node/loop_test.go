@@ -16,7 +16,7 @@ import (
 var waits = regexp.MustCompile(`\.([sS]tore\.\w+|Cuts|build|asides\.\w+|fs\.\w+|wal\.(Append|Rotate)|[kK]eys\.(Slice|Remove)|env\.(Call|Parallel)|service\.Publish\w*)$`)
 
 // inMemory matches those of the store that take only its locks on the lists of steps and of shards.
-var inMemory = regexp.MustCompile(`\.store\.(StoredSeq|Has|HasSpareClues|Gaps|LargestPageBytes|StepEpoch|HasFailed|Stats|Asides|Lead|Ample|Hurry|Expect|ClearShelf)$`)
+var inMemory = regexp.MustCompile(`\.store\.(StoredSeq|Has|HasSpareClues|Gaps|LargestPageBytes|StepEpoch|HasFailed|Stats|Asides|Lead|Ample|Hurry|Expect|ClearShelf|GainBytes)$`)
 
 // ofRecovery matches the calls between a node, its recovery and its copies.
 var ofRecovery = regexp.MustCompile(`^(n\.recovery|m\.host|[mc])\.\w+$`)

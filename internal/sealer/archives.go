@@ -60,7 +60,7 @@ func (s *Sealer) answerCuts(p *public, r *wire.CutsRequest) (wire.Message, error
 
 // A hold ends well before it would make a node refuse puts, since a store takes a while to free what was held.
 // It leaves each node and sealer half of its room, within these bounds.
-const minLeftBytes, maxLeftBytes = 96 << 20, 8 << 30
+const minLeftBytes, maxLeftBytes = 96 << 20, wire.HoldLeavesBytes
 
 // heldRoom has the most room that each of them has had during the present hold.
 type heldRoom map[wire.Peer]int64
@@ -79,7 +79,7 @@ func (h heldRoom) isUsedUp(node wire.Peer, roomBytes int64) bool {
 func (s *Sealer) ReviewHold(freeBytes int64) wire.Peer {
 	p := s.public.Load()
 	if p.state == nil || p.state.HeldEpochs == 0 {
-		s.heldRoom = nil
+		s.heldRoom, s.holdGauge = nil, wire.HoldGauge{}
 		return 0
 	} else if s.heldRoom == nil {
 		s.heldRoom = heldRoom{}
@@ -93,7 +93,9 @@ func (s *Sealer) ReviewHold(freeBytes int64) wire.Peer {
 }
 
 func (s *Sealer) shortOfRoom(p *public, freeBytes int64) wire.Peer {
-	if s.heldRoom.isUsedUp(s.Self, freeBytes) && heldBytes(p.state) >= freeBytes {
+	ownBytes := heldBytes(p.state)
+	s.holdGauge.Note(freeBytes, ownBytes)
+	if s.heldRoom.isUsedUp(s.Self, freeBytes) && ownBytes >= s.holdGauge.EndsAt(freeBytes) {
 		return s.Self
 	} else if !p.informed {
 		return 0

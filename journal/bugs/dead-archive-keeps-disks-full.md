@@ -12,6 +12,6 @@ Test: `TestTheHoldEndsIfThatGivesShortDisksTheirRoomBack`
 To that come the shards that have left the node and are not pinned, and the reserve that a smaller store no longer needs. A disk that is short also counts its distance to the higher mark at which that ends.
 Taking the store's size a window earlier would not do: under steady load it includes a window of old values that have gone since. Counting all but the live records would charge older pins to the hold.
 
-The size is an estimate, which errs towards taking puts. For steps from before a restart or repair, all of the shard's old rows count. A value that a held epoch replaced counts even if a pin keeps it too.
+Beside a pin, and after a restart or repair, that is only a bound, and [the rows are counted](pinned-values-end-the-hold.md).
 
 **Cost.** Eight bytes of memory for each step, and during a hold two searches for each shard whenever the free space is measured. No format changes.

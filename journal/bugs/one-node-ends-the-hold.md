@@ -2,15 +2,17 @@
 State: fixed
 Kind: lost data
 Found by: a tester (a model) who tried the archives
-Test: `TestTheHoldEndsOnlyForRoomThatItHasTaken`
+Test: `TestTheHoldEndsOnlyForRoomThatItHasTaken`, `TestTheHoldEndsIfItHasUsedUpAQuota`, `TestTheHoldEndsIfThatGivesAnOutgrownNodeItsMemoryBack`, `TestAFileThatFillsASealersDiskDoesNotEndTheHold`
 
 **How it showed.** An only archive was stopped. One node lacked descriptors for 40 s, or another file filled its disk for 6 s. The archive then had a gap for good, though the hold had taken under 1 MiB.
 
 **Cause.** The sealers compared a node's room with its earlier room, and never with what the hold takes.
 
 **Fix.** From format 5, a node says whether the hold has taken as much as it has left, or as it lacks. That is [what the held epochs have replaced](dead-archive-keeps-disks-full.md).
-A sealer puts the same test to its own tables. A write that finds no room on a disk that claims to have some still ends the hold, as does a lack of memory.
+A sealer puts the same test to its own tables.
+The first fix still let a quota, a lack of memory, or a file that grew slowly end a hold of any size. [Each now has its measure](../size-of-the-hold.md#what-it-is-compared-with).
 
-**Cost.** One bit in a report.
+**Cost.** One bit in a report. Under a quota, a hold of less than 32 MiB stays, and the node takes no batches meanwhile.
 
 `TestANodeOnAFullDiskEndsTheHold` and `TestASealerThatIsShortOfRoomEndsTheHold` had demanded this loss: they filled the disk with another file. In both, the hold now takes the room that is left.
+Three cases of the simulation had demanded it too: a quota beside a hold of a few KiB, and two disks that would have stayed short without the hold. Each now has a hold that matters, and the first two kinds have a twin in which it must stay.

@@ -1,11 +1,13 @@
-# A short disk ends the hold for room that a pin keeps
-State: open
+# A short disk ended the hold for room that a pin keeps
+State: fixed
 Kind: lost data
 Found by: the authors, while they [measured the hold anew](dead-archive-keeps-disks-full.md)
-Test: `TestTheHoldEndsIfThatGivesShortDisksTheirRoomBack`, in its case "a pin has the values too"
+Test: `TestTheHoldEndsIfThatGivesShortDisksTheirRoomBack`, `TestAPastCountsOnlyWhatNoPinKeeps`
 
-**How it shows.** Every archive of some keys is down, a disk is short, and the held epochs have replaced values of a pinned epoch. The hold ends, so the archive gets a gap, though that frees too little room.
+**How it showed.** An only archive was stopped, and the held epochs replaced 80 MB of a pinned epoch's values. Another file then made the disks short. The hold ended, which freed next to nothing, and the archive had a gap.
 
-**Cause.** The hold's size counts every value that its epochs replaced, even if a pin keeps it too. By reading, so do all of a shard's old rows after a restart or a repair.
+**Cause.** The hold's size counted every value that its epochs had replaced, even if a pin kept it too. After a restart or a repair it counted all of a shard's old rows.
 
-**What a fix needs.** The store must know at which step each replaced value was written, and keep those totals across restarts. That has not been tried.
+**Fix.** Those totals are now only a bound. If the bound would end the hold, the node reads the doubtful shards' rows, and counts those that a fold keeps now and would drop then. [The design](../size-of-the-hold.md) has the other options.
+
+**Cost.** 230 ns for each row in `BenchmarkCountDoubtful`, in the background and for at most a quarter of the time. That is paid only during a hold, with under 8 GiB left, and with a pin or after a restart or repair. The hold then ends later by that time, in which puts may be refused. No format changes.

@@ -95,9 +95,8 @@ func (h *history) stepAt(epoch uint64) int {
 	return sort.Search(len(h.steps), func(i int) bool { return h.steps[i].epoch > epoch }) - 1
 }
 
-// pruneSteps forgets the steps before the index floor that are neither pinned nor held,
-// except those that a later page list builds on, or whose notes are kept. The caller holds mu.
-func (s *Store) pruneSteps(h *history, floor int, pinnedEpochs []uint64) {
+// wanted reports for each step before the index floor whether it stays outside the window, for a pin or for its clues.
+func (h *history) wanted(floor int, pinnedEpochs []uint64) []bool {
 	wanted := make([]bool, floor)
 	for _, epoch := range pinnedEpochs {
 		i := h.stepAt(epoch)
@@ -119,6 +118,13 @@ func (s *Store) pruneSteps(h *history, floor int, pinnedEpochs []uint64) {
 			}
 		}
 	}
+	return wanted
+}
+
+// pruneSteps forgets the steps before the index floor that are neither pinned nor held,
+// except those that a later page list builds on, or whose notes are kept. The caller holds mu.
+func (s *Store) pruneSteps(h *history, floor int, pinnedEpochs []uint64) {
+	wanted := h.wanted(floor, pinnedEpochs)
 	h.floor = max(h.floor, h.steps[floor].seq)
 	first := floor // of the steps that stay, which are moved up over the others
 	for i := floor - 1; i >= 0; i-- {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,7 +21,6 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/leave"
 	"github.com/shardroot/shardroot/internal/sys/machine"
-	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -260,101 +258,6 @@ func TestArchivesKeepEveryEpochThroughFaultsAndNewDisks(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) { runArchived(t, seed) })
-		})
-	}
-}
-
-func TestTheHoldEndsOnlyForRoomThatItHasTaken(t *testing.T) {
-	t.Parallel()
-	for name, test := range map[string]struct {
-		fault       func(*cluster)
-		sealerBytes int64
-		ends        bool
-	}{
-		"a node lacks descriptors":      {func(c *cluster) { c.failCalls(c.nodes[:1], lapse{sim.Create, syscall.EMFILE}, "", 100) }, 1 << 40, false},
-		"another file fills its disk":   {func(c *cluster) { c.nodes[0].Disk.FreeBytes = func() uint64 { return 50 << 20 } }, 1 << 40, false},
-		"another file fills a sealer's": {func(*cluster) {}, 50 << 20, false},
-		"a sealer has no room":          {func(*cluster) {}, 100, true},
-		"a node's quota is used up":     {func(c *cluster) { c.failCalls(c.nodes[:1], lapse{sim.Write, syscall.EDQUOT}, "", 100) }, 1 << 40, true},
-		"the hold fills a node's disk": {func(c *cluster) {
-			disk := &c.nodes[0].Disk
-			sizeBytes := disk.Files.Bytes() + 96<<20 + 100<<10
-			disk.FreeBytes = func() uint64 { return uint64(sizeBytes - disk.Files.Bytes()) }
-		}, 1 << 40, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			l := checkpointing()
-			l.window = 3
-			c := &archived{cluster: scenario(t, l)}
-			id := c.admit()
-			first := c.directory().Find(id).Joined
-			c.seals(6)
-			test.fault(c.cluster)
-			for range 20 {
-				c.put(keys(0, keyCount)...)
-				c.Run(c.interval / 2)
-				c.leader().ReviewHold(test.sealerBytes)
-			}
-			if start := c.directory().WindowStart; start > first != test.ends {
-				t.Errorf("the archive needs epoch %d, and the window starts at %d", first, start)
-			}
-		})
-	}
-}
-
-// The values are replaced before the hold begins, and the disks then take no more puts.
-func TestTheHoldEndsIfThatGivesShortDisksTheirRoomBack(t *testing.T) {
-	t.Parallel()
-	const replacedBytes, shortBytes, roomyBytes = keyCount * largeBytes, 96 << 20, 128 << 20
-	for name, test := range map[string]struct {
-		spareBytes                      int64
-		pinned, shared, restarted, ends bool
-	}{
-		"it has what they lack":            {spareBytes: shortBytes - replacedBytes/2, ends: true},
-		"it has what ends their refusals":  {spareBytes: roomyBytes - replacedBytes/2, ends: true},
-		"the nodes have restarted":         {spareBytes: shortBytes - replacedBytes/2, restarted: true, ends: true},
-		"they lack more":                   {spareBytes: shortBytes - replacedBytes*4},
-		"a pin has the values, and not it": {spareBytes: shortBytes - replacedBytes/2, pinned: true},
-		"a pin has the values too":         {spareBytes: shortBytes - replacedBytes/2, shared: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			l := checkpointing()
-			l.window = 20
-			c := &archived{cluster: scenario(t, l)}
-			c.writeAll(large)
-			if test.pinned {
-				c.pin(c.epoch())
-				c.put(keys(0, keyCount)...)
-				c.seals(l.window + 2)
-			} else if test.shared {
-				c.pin(c.epoch())
-			}
-			id := c.admit()
-			first := c.directory().Find(id).Joined
-			c.seals(2)
-			c.put(keys(0, keyCount)...)
-			if c.seals(2); test.restarted {
-				c.restartNodes(0)
-			}
-			for _, spareBytes := range []int64{shortBytes / 2, test.spareBytes} {
-				for _, p := range c.nodes {
-					p.Disk.FreeBytes = func() uint64 { return uint64(spareBytes) }
-				}
-				c.seals(4)
-			}
-			for range l.window {
-				c.seals(1)
-				c.leader().ReviewHold(1 << 40)
-			}
-			var wrong error
-			if start := c.directory().WindowStart; start > first != test.ends {
-				wrong = fmt.Errorf("the archive needs epoch %d, and the window starts at %d", first, start)
-			}
-			if test.shared {
-				known.Bug(t, "pinned-values-end-the-hold", wrong)
-			} else if wrong != nil {
-				t.Error(wrong)
-			}
 		})
 	}
 }
