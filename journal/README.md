@@ -3,11 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (27)
-
-### Lost data
-
-- [A short disk ends the hold for room that a pin keeps](bugs/pinned-values-end-the-hold.md)
+## Bugs: open (26)
 
 ### Wrong answer
 
@@ -62,7 +58,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (601)
+## Bugs: fixed (602)
 
 ### Lost data
 
@@ -118,6 +114,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node whose store could not be read at its start copied an old pin, which then outranked and deleted the last copy of the shard](bugs/pin-outranks-unread-shard.md)
 - [A replica that had missed some notices pruned pinned epochs when they left the window](bugs/pin-pruned-after-missed-notices.md)
 - [A pinned epoch could no longer be proven after the nodes' disks were replaced one at a time](bugs/pinned-epoch-lost-by-wipes.md)
+- [A short disk ended the hold for room that a pin keeps](bugs/pinned-values-end-the-hold.md)
 - [A pin that is copied over a pruned step counts while unread rows could spoil it](bugs/pruned-pin-counts-beside-unread-rows.md)
 - [A read error at a start made a node skip its log of rows, and then delete it](bugs/read-error-at-start-deletes-row-log.md)
 - [A read error at a start made a node skip its log of steps, and then delete it](bugs/read-error-at-start-deletes-steps.md)
@@ -804,6 +801,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Setting the store aside](setting-aside.md)
 - [Signed writes](signed-writes.md)
 - [Simulating the cluster](simulation.md)
+- [When a hold is worth ending](size-of-the-hold.md)
 - [Speed: the bottlenecks, in the order they were met](speed.md)
 - [Fewer bytes for each write](spills.md)
 - [One cure for four losses at a split](split-recovery.md)
