@@ -49,6 +49,7 @@ func chaosCommand(a *app) *cobra.Command {
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "for how long to start faults")
 	flags.Uint64Var(&options.Seed, "seed", 1, "fixes the faults, their order and their victims")
 	flags.StringSliceVar(&options.Faults, "faults", nil, "the `names` of the faults to draw from (default all)")
+	flags.BoolVar(&options.KeepHistory, "keep-history", false, "put a quarter of the writes under a prefix whose history is kept, and check their versions")
 	flags.StringVar(&cluster.Dir, "dir", "", "a `folder` for the cluster, which is kept (default a temporary one)")
 	flags.IntVar(&cluster.Nodes, "nodes", devcluster.DefaultNodes, "node processes")
 	flags.IntVar(&cluster.Sealers, "sealers", devcluster.DefaultSealers, "sealer processes")

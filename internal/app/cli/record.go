@@ -116,6 +116,9 @@ func (a *app) showVerdict(object any, r *history.Report, circumstances string) e
 		t.Sealed, t.ConditionsFailed, t.Refused, t.Unknown, t.Retries, count(t.Sums, "epoch"))
 	fmt.Fprintf(&text, "checked: %s of %s, %s, %s, %s recomputed; longest root gap %.1f s\n", count(r.Proofs, "proof"), count(r.Keys, "key"),
 		count(r.Epochs, "root"), count(r.Audits, "audit"), count(r.ShardsRecounted, "shard"), float64(r.MaxRootGapMs)/1000)
+	if r.Versions > 0 {
+		fmt.Fprintf(&text, "history: %s checked\n", count(r.Versions, "version"))
+	}
 	if r.ServiceMs > 0 {
 		fmt.Fprintf(&text, "service: demanded for %.0f s, and judged for %d%% of that, beside %s of the machine\n",
 			float64(r.ServiceMs)/1000, 100*r.JudgedMs/r.ServiceMs, count(r.Stalls, "stall"))

@@ -19,6 +19,8 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
+	"github.com/shardroot/shardroot/internal/app/operator"
+	"github.com/shardroot/shardroot/internal/format/kept"
 	"github.com/shardroot/shardroot/internal/testing/history"
 )
 
@@ -28,6 +30,7 @@ const (
 	// shardsProbed is how many shards must take a write after each fault.
 	shardsProbed = 16
 	minSealers   = 3
+	keptPrefix   = "kept/"
 )
 
 // Options say what to run.
@@ -40,6 +43,8 @@ type Options struct {
 	Seed     uint64
 	// Faults names the faults to draw from. Empty means all.
 	Faults []string
+	// KeepHistory puts a share of the load under a prefix whose history is kept.
+	KeepHistory bool
 	// Done, unless nil, is told of each round once the cluster is whole again.
 	Done func(Injected)
 }
@@ -135,6 +140,11 @@ func (r *runner) run() (err error) {
 		return err
 	}
 	defer r.client.Close()
+	if r.KeepHistory {
+		if err := r.operate(r.keepHistory); err != nil {
+			return err
+		}
+	}
 	file, err := os.Create(filepath.Join(r.cluster.Dir, HistoryFile))
 	if err != nil {
 		return err
@@ -154,6 +164,15 @@ func (r *runner) run() (err error) {
 		r.recorder.Finish(r.ctx)
 	}
 	r.reportCrashes()
+	return err
+}
+
+// keepHistory has a prefix kept for the load. The cluster is new, so that needs no proof of being empty.
+func (r *runner) keepHistory(op *operator.Operator) (err error) {
+	r.config.History, err = op.KeepHistory(r.ctx, r.client, kept.Prefixes{{Prefix: keptPrefix}}, func(kept.Prefixes, uint64) error { return nil })
+	if err == nil {
+		r.Load.Kept = &r.config.History[0]
+	}
 	return err
 }
 

@@ -47,6 +47,8 @@ type run struct {
 	demands     []*demand
 	service     service
 	ended       bool
+
+	keptVerifier *verify.Verifier // knows the prefixes of the Start
 }
 
 func (c *checker) checkRun(history io.Reader) error {
@@ -92,6 +94,8 @@ func (r *run) take(e *Event) error {
 		return r.takeResult(e.Result, e.Ms)
 	case e.Read != nil:
 		r.takeRead(e.Read, e.Ms)
+	case e.Versions != nil:
+		r.takeVersions(e.Versions)
 	case e.Root != nil:
 		r.takeRoot(e.Root)
 		r.dates.seen(e.Root.Epoch, e.Ms)
@@ -129,5 +133,6 @@ func (r *run) start(s *Start) error {
 	case r.key.ID() != key.ID():
 		return fmt.Errorf("it is of registry %x, and the first is of %x", key.ID(), r.key.ID())
 	}
-	return nil
+	r.keptVerifier, err = r.verifier.WithHistory(s.Kept)
+	return err
 }

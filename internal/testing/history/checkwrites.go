@@ -62,7 +62,8 @@ type story struct {
 	key       []byte
 	writes    []*write
 	sightings []sighting
-	claims    []sighting        // what sealed transactions have checked
+	claims    []sighting // what sealed transactions have checked, and what versions say
+	pedigrees []pedigree
 	byEpoch   map[uint64]*value // of sightings, once they are all known
 }
 
@@ -142,6 +143,11 @@ func (r *run) checkKeys() {
 	r.enterTxns()
 	r.spreadRanges(keys)
 	r.checkTxns()
+	for _, key := range keys {
+		if s := r.keys[key]; len(s.pedigrees) > 0 {
+			r.checkVersions(s)
+		}
+	}
 	for _, found := range inParallel(keys, func(key string) Violation { return r.keys[key].judge() }) {
 		if found.Kind != "" {
 			r.violatef(found.Kind, "%s", found.Detail)

@@ -18,6 +18,8 @@
 //     seen before it was sent. A client's reads of a key never go back.
 //   - torn: No epoch shows a part of a transaction, and transfers keep their sum in each. Under order, an epoch
 //     equals its plain writes, then its transactions in any order.
+//   - wrong_history: With chaos --keep-history, a key's versions are its changes, and agree with each acknowledgement
+//     and proof of it.
 //   - fork, gap: One signed root for each epoch from every node, with rising times while most clocks are right, in
 //     one log that only grows.
 //   - misdated: Each root is dated between the sending of its writes and its first sight, within a minute by the

@@ -48,14 +48,16 @@ type Event struct {
 	Note    string   `json:"note,omitempty"`     // such as a fault; not checked
 	End     bool     `json:"end,omitempty"`
 
+	Versions   []byte `json:"versions,omitempty"`   // a receipt of all the versions of a key
 	Unarchived string `json:"unarchived,omitempty"` // what an archive failed to do when that was demanded
 }
 
 // Start is the first event.
 type Start struct {
-	Version     int       `json:"version"`
-	Time        time.Time `json:"time"`
-	RegistryKey []byte    `json:"registry_key"`
+	Version     int                 `json:"version"`
+	Time        time.Time           `json:"time"`
+	RegistryKey []byte              `json:"registry_key"`
+	Kept        []verify.KeptPrefix `json:"kept,omitempty"` // those under which it writes
 	// These are known only of a registry on the recorder's machine.
 	EpochMs      int64  `json:"epoch_ms,omitempty"`
 	WindowEpochs uint64 `json:"window_epochs,omitempty"`

@@ -39,6 +39,7 @@ type keyring struct {
 	sync.Mutex
 	all       []*key
 	hot, warm []*key
+	kept      string // the prefix of Options.Kept, if any
 }
 
 // keyIn returns a key that nobody has used, drawn evenly from s if it has room for one.
@@ -75,7 +76,7 @@ func sample[T any](from []T, n int) []T {
 
 // addLocked makes a new key in a shard.
 func (k *keyring) addLocked(s client.Placement) *key {
-	made := &key{bytes: keyIn(s)}
+	made := &key{bytes: k.writableIn(s)}
 	k.all = append(k.all, made)
 	return made
 }
@@ -86,6 +87,15 @@ func (k *keyring) add(s client.Placement) *key {
 	return k.addLocked(s)
 }
 
+// addForWriteLocked makes a new key in any shard, or under the kept prefix.
+func (k *keyring) addForWriteLocked(layout *client.Layout) *key {
+	made := k.addLocked(pick(layout.Shards))
+	if k.kept != "" && oneIn(keptShare) {
+		made.bytes = keptKey(k.kept)
+	}
+	return made
+}
+
 // forWrite chooses a hot, a warm or a new key. New keys are written once, so that
 // no later write can hide their loss. It also returns the hash of the key's value.
 func (k *keyring) forWrite(layout *client.Layout) (*key, *[32]byte) {
@@ -94,7 +104,7 @@ func (k *keyring) forWrite(layout *client.Layout) (*key, *[32]byte) {
 	pool, size := &k.warm, warmKeys
 	switch mathrand.N(4) {
 	case 0:
-		return k.addLocked(pick(layout.Shards)), nil
+		return k.addForWriteLocked(layout), nil
 	case 1:
 		pool, size = &k.hot, hotKeys
 	}
@@ -103,7 +113,7 @@ func (k *keyring) forWrite(layout *client.Layout) (*key, *[32]byte) {
 	}
 	place := &(*pool)[mathrand.N(size)]
 	if old := *place; old == nil || old.writes >= maxWritesOfKey || old.open >= maxOpenWritesOfKey {
-		*place = k.addLocked(pick(layout.Shards))
+		*place = k.addForWriteLocked(layout)
 	}
 	return *place, (*place).valueHash
 }

@@ -215,6 +215,10 @@ func (k *key) settle(w client.Write, result client.Result, patient bool) {
 func (r *Recorder) randomRead(ctx context.Context) {
 	layout := r.layout.Load()
 	k, state := r.keys.forRead(layout)
+	if state.writes > 0 && r.keys.isKept(k.bytes) && oneIn(2) {
+		r.readVersions(ctx, k.bytes)
+		return
+	}
 	read := &Read{Key: k.bytes}
 	if oneIn(4) {
 		read.At = new(r.roots.recent(maxEpochsBehind))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/sys/wait"
+	"github.com/shardroot/shardroot/verify"
 )
 
 const (
@@ -34,6 +35,8 @@ type Options struct {
 	FullAudit bool
 	// Patience is how long a healthy registry gets to meet a Demand.
 	Patience time.Duration
+	// Kept, unless nil, is a prefix of the config's history. A share of the keys lies under it, and their versions are read.
+	Kept *verify.KeptPrefix
 	// Local is needed for DemandService.
 	Local Local
 }
@@ -91,10 +94,14 @@ func Record(ctx context.Context, config client.Config, w io.Writer, options Opti
 		return nil, client.ErrReadOnly
 	}
 	r := &Recorder{options: options, log: &log{started: time.Now(), out: bufio.NewWriter(w)}, http: newHTTPClient()}
-	r.log.add(Event{Start: &Start{
+	start := &Start{
 		Version: Version, Time: r.log.started, RegistryKey: config.RegistryKey,
 		EpochMs: options.Local.EpochInterval.Milliseconds(), WindowEpochs: options.Local.WindowEpochs,
-	}})
+	}
+	if options.Kept != nil {
+		r.keys.kept, start.Kept = options.Kept.Prefix, []verify.KeptPrefix{*options.Kept}
+	}
+	r.log.add(Event{Start: start})
 	onBadAnswer := func(node string, err error) { r.log.add(Event{Lie: fmt.Sprintf("%s: %v", node, err)}) }
 	if r.patient, err = client.New(config, client.Options{OnBadAnswer: onBadAnswer}); err != nil {
 		return nil, err
@@ -167,6 +174,7 @@ func (r *Recorder) Finish(ctx context.Context) {
 	r.DemandCopies(ctx, maxKeys)
 	r.insist(ctx, r.unproven.empty)
 	r.DemandArchives(ctx, false)
+	r.readAllVersions(ctx)
 	var err error
 	if !r.insist(ctx, func() bool { err = r.audit(ctx, shards); return err == nil }) {
 		r.Fail(fmt.Errorf("the last audit could not be finished: %w", err))

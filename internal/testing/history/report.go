@@ -17,6 +17,7 @@ const (
 	AppliedTwice    Kind = "applied_twice"    // one request id had two outcomes
 	Order           Kind = "order"            // no order of a key's writes explains the answers
 	Torn            Kind = "torn"             // an epoch showed a part of a transaction
+	WrongHistory    Kind = "wrong_history"    // a key's versions differed from its writes or proofs
 	Fork            Kind = "fork"             // an epoch had two roots, or the root log went back
 	Misdated        Kind = "misdated"         // a root did not have the time at which it was sealed
 	Gap             Kind = "gap"              // an epoch had no root
@@ -61,6 +62,7 @@ type Report struct {
 
 	Keys            int `json:"keys"`
 	Proofs          int `json:"proofs"`
+	Versions        int `json:"versions,omitempty"`
 	ReadsRefused    int `json:"reads_refused"`
 	Epochs          int `json:"epochs"`
 	Audits          int `json:"audits"`
