@@ -2,6 +2,7 @@
 State: fixed
 Kind: wrong answer
 Found by: the simulation, in 2 of 1,500 seeds of `TestRandomTwinsGiveNoEpochTwoRoots`
+Test: `TestRandomTwinsGiveNoEpochTwoRoots`, `TestASealThatWasNeverCommittedIsNotSigned`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** A leader proposed a seal that no other got, and the others gave that epoch another root. All then went back to before that, so quickly that a node with the root kept its home.
 The election committed the first seal, the roll call ended, and the nodes were shown a second root.

@@ -2,6 +2,7 @@
 State: fixed
 Kind: wrong answer
 Found by: writing a test for the same guard in the tables of hot shards
+Test: `TestAKeptPageProvesNoKeyOutsideItsPage`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 A version's fences say which slot has a key, and the commitment covers only the slots' digests. The tables of hot shards compare the key with the
 checked page's own fences, and then leave the read to the usual path, which took the same page from its cache without that comparison.

@@ -2,6 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: reading the code, after [the same mistake with new nodes](newcomer-roots-signed-twice.md)
+Test: `TestNoLostOrEmptyNodeAnswersForOneThatWasAway`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** Node 4 was recorded as away, and nodes 1 and 2 crashed. Node 4 returned, and acknowledged a write with node 3. Then all stopped, node 3 lost its disk, and the sealers started
 from copies made at the crash, with nodes 1 to 3. The epoch got a second root, under which the key was proven absent, although node 4 still had the first.

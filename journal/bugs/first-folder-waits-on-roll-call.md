@@ -2,6 +2,7 @@
 State: fixed
 Kind: hang
 Found by: an independent tester of the core, with recorded histories
+Test: `TestStatusSaysWhatSealingWaitsFor`, `TestTheWordThatKeepersAreLostCoversOnlyThoseNamed`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** The nodes were stopped a few seconds before the sealers, and one machine was given its first folder, as the manual says for a lost one. With every machine up, the leader
 waited for that node, and the node dialled the sealers that were gone. Nothing was sealed, and a new client could not write.

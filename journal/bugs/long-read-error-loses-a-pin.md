@@ -2,6 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: reading the code
+Test: `TestAPinOutlastsReadsThatFailForLong`, `TestAPinIsCopiedAroundBadSectors`, `TestAFoldThatWaitsForAReadBoundsThePendingRows`, `TestUnreadHistoryGoesOnlyOnceItIsReadOrSetAside`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** In the simulator, with reads of one node's tables that failed from its start or from later on, and peers that did not supply the pin. When the reads came back, the node could no longer prove it.
 

@@ -2,6 +2,7 @@
 State: fixed
 Kind: wrong answer
 Found by: an independent tester of sealers, reading the code
+Test: `TestOldDisksGiveNoEpochThatANewcomerSawASecondRoot`, `TestRandomOldDisksGiveNoEpochTwoRoots`, `TestSealersAndKeepersGoBackAtRandom`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** Three nodes crashed, and a fourth started for the first time and showed epoch 4. Then all stopped, and the sealers started with the three, from copies made at the crash.
 Epoch 4 got a second signed root. It is the same for a founding node that starts late. The manual excused this, and [the first fix](one-epoch-signed-twice-k1.md) called it impossible to cover.

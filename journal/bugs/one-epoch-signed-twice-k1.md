@@ -2,6 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: reading the code, and then shown by an independent tester of sealers
+Test: `TestOldDisksWaitForTheLogThatWasKept`, `TestTwoNodesOfFiveGoOnAndAreWaitedFor`, `TestWhatFewKeepersHaveMarkedOutlastsOneMachine`, `TestASealThatWasNeverCommittedIsNotSigned`, `TestAFirstStartNeedsAFoundingQuorum`, `TestAQuickRollingRestartNeedsNoFounding`, `TestNothingIsSignedOrAmendedWhileTheKeepersAreAway`, `TestNothingIsSealedBeforeAKeeperHasItOnDisk`, `TestANodeWithoutRoomKeepsItsNewestRoot`, `TestANodeWhoseDiskHangsServesNewEpochs`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** With three nodes of five down, a write was acknowledged. The sealers then started from earlier copies of their disks, with those three. The epoch got a second
 root, under which the key was proven absent.

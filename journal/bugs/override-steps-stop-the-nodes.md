@@ -2,6 +2,7 @@
 State: fixed
 Kind: broken promise
 Found by: an independent tester of sealers
+Test: `TestTwoMachinesOfThreeGoOnWithoutTheThird`, `TestTwoSealersOfThreeReturnFromEmptyDisks`, `TestTheWordThatKeepersAreLostCoversOnlyThoseNamed`, `TestATenthOfTheNodesNeverReturnsFromAFullStop`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** With one machine of three lost, the manual said to stop `serve` and run each sealer with `--trust-disk`. `invite` then found no node, and the sealers had sealed without hearing any.
 

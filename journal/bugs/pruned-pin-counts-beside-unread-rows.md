@@ -2,6 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: reading the code
+Test: `TestAPrunedVersionThatIsCopiedBesideUnreadRowsStaysWhole`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** In a test of the store, after a start that missed some rows and steps. A version whose step stayed only for a later page list was copied again, and `Vouches` accepted it at once.
 No loss was shown.

@@ -2,6 +2,7 @@
 State: fixed
 Kind: hang
 Found by: an independent tester of the sealers' fixes
+Test: none, since the mechanism is gone. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it shows.** A leads three sealers. The running follower C gets a new address with `readdress`, and goes on following A. Any time later C is paused, and a short cut of A's network
 moves the lead to B. B logs that C counts as stopped, since "it has not spoken to this sealer since a start or a change of its seat". C resumes and A dies. Neither B nor C has restarted, but

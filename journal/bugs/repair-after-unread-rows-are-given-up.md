@@ -2,6 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: a seeded test of the store
+Test: `TestEveryVersionOutlastsStartsThatCannotReadSomeFiles`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** At seed 1476. A start could not read some steps and rows, and found rows of a shard that had left. After `GiveUpUnread` the shard was repaired.
 With the reads back, a page did not match its digest. The test at first hid that, by dropping such shards.

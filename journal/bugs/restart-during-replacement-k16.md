@@ -2,6 +2,7 @@
 State: fixed
 Kind: hang
 Found by: reading the code, and then shown by an independent tester of sealers
+Test: `TestTwoSealersRestartInTurnBesideADeadMachine`, `TestRandomDeathsLoseNothing`, `TestTwoSealersRestartInTurnBesideAKilledMachine`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** With one sealer dead, another restarted during the `join`. Both `join` commands failed, and no root came.
 

@@ -2,6 +2,7 @@
 State: fixed
 Kind: hang
 Found by: an independent tester of the sealers' fixes
+Test: none, since the mechanism is gone. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** `invite --replace` ran twice, and the second invitation was used. When all were ready, the successor was paused for 8 s, and then the leader died. The two that were left
 had never restarted, but sealed nothing: the successor waited for the dead leader to confirm its "start". With one invitation roots went on.

@@ -2,6 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: an independent tester of the sealers' fixes
+Test: `TestNoLostOrEmptyNodeAnswersForOneThatWasAway`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** As in [the earlier bug](empty-node-excuses-absent-ones.md), node 4 was away, returned, and acknowledged a write with node 3. Then all stopped, node 3 lost its disk, and the sealers
 started from earlier copies, with nodes 1 to 3. They waited for node 4, as they should. One anonymous `GET /v1/status` to node 3 ended the wait. The epoch got a second root, under which the key was proven absent.

@@ -2,6 +2,7 @@
 State: fixed
 Kind: broken promise
 Found by: an independent tester of the operator's tools
+Test: `TestStatusSaysWhatSealingWaitsFor`, `TestTheWordThatKeepersAreLostCoversOnlyThoseNamed`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** All machines restarted but one, which had only a node. A sealer led, and waited for that node, as it should. For as long as that lasted, `status` printed only `this node has just started`, and exited with 4.
 [The manual](../../docs/cli.md#status) promises 0, or 1 if no sealer leads. `members` failed after 30 s, and `/v1/status` showed every node as down.

@@ -2,6 +2,7 @@
 State: fixed
 Kind: hang
 Found by: an independent tester of the dialling
+Test: none, since the mechanism is gone. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it shows.** Of four machines, the three with sealers had names with two addresses. Each listened on the first, and a firewall dropped packets to the second. A follower's processes were killed, so its port refused connections.
 The leader never logged that it counts as stopped. The other follower restarted 20 s later, and after another 30 s a write was refused as `recovering`.

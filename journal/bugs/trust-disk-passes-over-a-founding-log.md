@@ -2,6 +2,7 @@
 State: fixed
 Kind: hang
 Found by: an independent tester of the core
+Test: `TestFirstFoldersWaitForTheLastLog`, `TestEmptiedSealersWaitForTheLongestLog`, `TestAFirstStartOutlastsEmptiedLogsAndAnEarlyStop`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** Four sealers of five were sent their first folders and started with `--trust-disk`, which promises a vote only once all have answered.
 They elected each other before the fifth was up, and never took its log.

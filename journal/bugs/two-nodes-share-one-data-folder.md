@@ -2,6 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: an independent tester of the operator's procedures
+Test: `TestAnEmptyDataFolderIsLockedByOneProcess`, `TestTwoNodesDoNotShareAnEmptyVolume`, `TestADataFolderServesOnlyItsOwner`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** Both nodes of each machine had `data/` linked to one volume. After a restart, up to all 6,000 acknowledged records were unprovable.
 

@@ -2,6 +2,7 @@
 State: fixed
 Kind: hang
 Found by: an independent tester of membership
+Test: `TestTwoSealersOfFiveRestartBesideADeadMachine`, `TestNothingIsSignedOrAmendedWhileTheKeepersAreAway`, `TestNothingIsSealedBeforeAKeeperHasItOnDisk`, `TestAFullStopEndsWithoutTheNodesThatWereDownBefore`, `TestANodeThatWasAwayGetsItsFirstEpochWithTheOthers`, `TestRandomOldDisksGiveNoEpochTwoRoots`, `TestSealersAndKeepersGoBackAtRandom`, `TestAQuickRollingRestartNeedsNoFounding`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** Four sealers and four nodes were up, and the leader waited for the dead node. 4e21f80 resumed by itself. Any full stop did the same, and among thousands of nodes some are always down.
 

@@ -2,6 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: an independent tester of the store
+Test: `TestEveryVersionOutlastsStartsThatCannotReadSomeFiles`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** A node started twice with `EIO` on all its store's files, and copied its shard each time. A record was deleted in between. The node was ready, and the shard had three replicas.
 When the reads came back, a page no longer matched its digest. The other two members had lost their disks by then, and the shard stayed down.

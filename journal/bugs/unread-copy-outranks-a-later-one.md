@@ -2,6 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: an independent tester of the store
+Test: `TestEveryVersionOutlastsStartsThatCannotReadSomeFiles`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** A node started with `EIO` on its store's files, and copied its shard. At its next start those files could be read, and the new ones could not. It was repaired, was ready,
 and was one of the two members that confirmed a write. The other lost its disk, and the reads came back. The node started again and deleted its copy with the write. It logged that it "had shard 0

@@ -2,6 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: an independent tester of the store
+Test: `TestEveryVersionOutlastsStartsThatCannotReadSomeFiles`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** A shard was drained off a node. As it began to move back, the node was killed, and started with `EIO` on its newest `*.steps` file. It copied the shard, was ready, and was
 one of the two members that confirmed a write. The other lost its disk, and the read came back. The node started again, and deleted its whole copy. The shard stayed down.

@@ -2,6 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: an independent tester of the store
+Test: `TestEveryVersionOutlastsStartsThatCannotReadSomeFiles`, `TestAWALIsReplayedBesideUnreadStepsIfNoPeerHasTheCut`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 **How it showed.** Two members confirmed a write while the third was stopped. One lost its disk. The other was killed before its commit, and started with `EIO` on its oldest `*.rows` and `*.steps` files.
 Its WAL had the write, it could read that page, and the third member had all the others. The shard stayed down. Before 66fd72c0 it recovered.

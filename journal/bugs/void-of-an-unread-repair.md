@@ -2,6 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: a seeded test of the store
+Test: `TestEveryVersionOutlastsStartsThatCannotReadSomeFiles`, `TestBatchesReplayedPastAnUnreadRepairStayWhole`. [The audit](../audit-of-the-tests.md) says what became of those named below.
 
 It harms one copy, which gives no wrong answer. It was not tried on a whole node, which must still get the skipped batches.
 

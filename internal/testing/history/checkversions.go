@@ -31,7 +31,7 @@ func (r *run) takeVersions(data []byte) {
 		r.violatef(BadProof, "line %d: a key's versions: %v", r.line, err)
 		return
 	}
-	p := pedigree{epoch: claim.Signed.Header.Epoch, line: r.line}
+	p := pedigree{epoch: claim.Signed.Epoch, line: r.line}
 	for _, v := range claim.History.Versions {
 		seen := sighting{epoch: v.Epoch}
 		if !v.Deleted {

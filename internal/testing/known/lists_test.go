@@ -17,6 +17,9 @@ const root = "../../.."
 var (
 	header   = regexp.MustCompile(`\A# .+\nState: (fixed|open|not reproduced)\nKind: .+\nFound by: .+\n`)
 	mark     = regexp.MustCompile(`(?:known\.Bug(?:AtTimes)?\(t, "|todo: "known bug )([a-z0-9-]+)"`)
+	testLine = regexp.MustCompile(`(?m)^Test: .*`)
+	testName = regexp.MustCompile("`((?:Test|Fuzz)\\w+)`")
+	testFunc = regexp.MustCompile(`(?m)^func ((?:Test|Fuzz)\w+)\(`)
 	journals = regexp.MustCompile(`\(\.\./journal/bugs/([a-z0-9-]+)\.md\)`)
 )
 
@@ -34,12 +37,13 @@ func captured(pattern *regexp.Regexp, text string) (names []string) {
 }
 
 func TestEachOpenBugHasATestARowAndAJournalFile(t *testing.T) {
-	var tested, open []string
+	var tested, open, tests []string
 	e2e.Check(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Name() == "node_modules" {
 			return fs.SkipDir
 		} else if err == nil && (strings.HasSuffix(path, "_test.go") || strings.HasSuffix(path, ".test.js")) {
-			tested = append(tested, captured(mark, read(t, path))...)
+			text := read(t, path)
+			tested, tests = append(tested, captured(mark, text)...), append(tests, captured(testFunc, text)...)
 		}
 		return err
 	}))
@@ -52,6 +56,11 @@ func TestEachOpenBugHasATestARowAndAJournalFile(t *testing.T) {
 			t.Errorf("%s does not start with a title, State, Kind and Found by", path)
 		} else if state[0] == "open" {
 			open = append(open, strings.TrimSuffix(filepath.Base(path), ".md"))
+		}
+		for _, name := range captured(testName, testLine.FindString(read(t, path))) {
+			if !slices.Contains(tests, name) {
+				t.Errorf("%s names %s as its test, and there is none of that name", path, name)
+			}
 		}
 		if !strings.Contains(index, "(bugs/"+filepath.Base(path)+")") {
 			t.Errorf("the journal's index lacks %s; run scripts/journal-index.sh", path)
