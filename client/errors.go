@@ -18,8 +18,8 @@ var (
 	ErrOutsideWindow = remote.ErrOutsideWindow
 	// ErrFutureEpoch means that the epoch is not sealed yet. Ask again later.
 	ErrFutureEpoch = remote.ErrFutureEpoch
-	// ErrAmbiguousTime means that a time has no certain root, since the sealers' clocks were set back. Name an epoch.
-	ErrAmbiguousTime = errors.New("the sealers' clocks were set back, so that time has no certain root")
+	// ErrAmbiguousTime means that a time has no certain root, since the sealers' clocks may have been wrong. Name an epoch.
+	ErrAmbiguousTime = errors.New("the sealers' clocks leave that time without a certain root")
 	// ErrNotWitnessed means that no relay had enough cosignatures of a root's log.
 	// Check the relays and the witnesses, and ask again later.
 	ErrNotWitnessed = remote.ErrNotWitnessed

@@ -3,52 +3,85 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/verify"
 )
 
 const (
 	// nextRootPatience is how long RootAt asks for later roots. The first that a cache gives may be some epochs old.
 	nextRootPatience = 3 * time.Second
-	// Two roots that are more than steadyGap apart lie around an outage, or around a jump of the sealers' clocks.
-	steadyGap = 10 * time.Second
+	// detourSlack is the time that clocks may have taken to go wrong and to come back, which no dates show.
+	detourSlack = 10 * time.Second
+	// A pass is compared with so many epochs on each side.
+	epochsBeside = 3
 )
 
 // beforeAnyRegistry is later than the dates to which clocks are reset, and earlier than this program.
 var beforeAnyRegistry = time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)
 
-// RootAt returns the root that was the latest at a time, by the times in the signed roots. Pass its epoch to AtEpoch.
-// It takes about thirty requests. Without most sealers, or before format 5, it takes two more for every 256 epochs,
-// or for every epoch where it gets no tiles.
+// RootAt returns the root that was the latest at a time by the sealers' clocks: it is dated no later, and the next one is.
+// Pass its epoch to AtEpoch. It takes about thirty requests. Without most sealers, or before format 5, it takes two
+// more for every 256 epochs since that time, or for every epoch where it gets no tiles.
 // For a time that no later root has passed yet, it waits a few seconds, and then
 // returns ErrFutureEpoch. For one before the registry's first root it returns ErrOutsideWindow, and for one that the
-// sealers' clocks have run through twice or jumped over, ErrAmbiguousTime.
+// sealers' clocks have run through twice or may have jumped over, ErrAmbiguousTime.
 func (c *Client) RootAt(ctx context.Context, at time.Time) (*verify.SignedRoot, error) {
 	latest, err := c.Root(ctx)
 	if err != nil {
 		return nil, err
 	}
-	_ = c.ready(ctx, false) // The map names nodes to compare a lone seed with. An archive has none.
-	signed := c.signedSteps(ctx)
-	if newest := max(signed.Through, c.newestEpoch(ctx)); newest > latest.Epoch {
-		latest, err = c.Root(ctx, AtEpoch(newest))
+	signed, newest := c.canvassLog(ctx)
+	if newest > latest.Epoch {
+		if latest, err = c.Root(ctx, AtEpoch(newest)); err != nil {
+			return nil, err
+		}
 	}
+	if latest, err = c.rootAfter(ctx, at, latest); err != nil {
+		return nil, err
+	}
+	root, soonest, err := c.searchLog(ctx, at, signed, latest)
+	if err != nil || signed.Through > 0 || soonest.After(at) {
+		return root, err
+	}
+	// The roots in reach may all be older than the time, and the right one be unknown to nodes that are cut off.
+	// Those can show neither the sealers' list nor a new root.
+	next, err := c.Root(ctx, MinEpoch(latest.Epoch+1))
+	if err != nil || !isRecent(next) || !next.Time.After(at) {
+		return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w: they may have jumped ahead before epoch %d, and no new root shows them right", ErrAmbiguousTime, latest.Epoch))
+	}
+	root, _, err = c.searchLog(ctx, at, signed, next)
+	return root, err
+}
+
+// rootAfter returns latest, or a root that soon follows it, if that is dated after a time.
+func (c *Client) rootAfter(ctx context.Context, at time.Time, latest *verify.SignedRoot) (_ *verify.SignedRoot, err error) {
 	for began := time.Now(); err == nil && !latest.Time.After(at); latest, err = c.Root(ctx, MinEpoch(latest.Epoch+1)) {
 		if time.Since(began) > nextRootPatience {
 			return nil, fmt.Errorf("%w: the newest root is of %s", ErrFutureEpoch, latest.Time.Format(time.RFC3339))
 		}
 	}
-	if err != nil {
-		return nil, err
+	return latest, err
+}
+
+// searchLog finds the root of a time in the log that ends with latest. It also returns the survey's soonest.
+func (c *Client) searchLog(ctx context.Context, at time.Time, signed rootlog.StepsBack, latest *verify.SignedRoot) (*verify.SignedRoot, time.Time, error) {
+	fetch := func(epoch uint64) (*verify.SignedRoot, error) { return c.Root(ctx, AtEpoch(epoch)) }
+	// What is not read may step back, so a time in an outage needs the whole log.
+	for backTo := at; ; backTo = (time.Time{}) {
+		log, err := c.survey(ctx, signed, latest, backTo)
+		if err != nil {
+			return nil, time.Time{}, err
+		}
+		root, err := searchRoots(at, time.Now(), latest, log, fetch)
+		if !errors.Is(err, ErrAmbiguousTime) || log.since == 0 || len(log.steps) > 0 {
+			return root, log.soonest, err
+		}
 	}
-	steps, err := c.stepsBack(ctx, signed, latest.Epoch)
-	if err != nil {
-		return nil, err
-	}
-	return searchRoots(at, time.Now(), latest, steps, func(epoch uint64) (*verify.SignedRoot, error) { return c.Root(ctx, AtEpoch(epoch)) })
 }
 
 // A rootSearch looks for the epochs at which the roots' times pass a moment. There may be several, since the
@@ -63,10 +96,13 @@ type rootSearch struct {
 // A pass is a pair of consecutive roots, of which only the second is dated after the moment.
 type pass struct{ before, after *verify.SignedRoot }
 
-// searchRoots takes the latest root, which is after the moment, and all the epochs at which the times step back.
-func searchRoots(at, now time.Time, latest *verify.SignedRoot, steps []uint64, fetch func(epoch uint64) (*verify.SignedRoot, error)) (*verify.SignedRoot, error) {
+// searchRoots takes the latest root, which is after the moment, and a survey that goes back to the moment.
+func searchRoots(at, now time.Time, latest *verify.SignedRoot, log survey, fetch func(epoch uint64) (*verify.SignedRoot, error)) (*verify.SignedRoot, error) {
 	s := &rootSearch{at: at, fetch: fetch, seen: []*verify.SignedRoot{latest}}
-	for _, epoch := range steps {
+	if log.since > 0 {
+		s.see(log.since)
+	}
+	for _, epoch := range log.steps {
 		s.see(epoch - 1)
 		s.see(epoch)
 	}
@@ -81,27 +117,30 @@ func searchRoots(at, now time.Time, latest *verify.SignedRoot, steps []uint64, f
 	} else if len(found) == 0 {
 		return nil, fmt.Errorf("%w: the registry's first root is of %s", ErrOutsideWindow, s.seen[0].Time.Format(time.RFC3339))
 	}
-	return s.choosePass(found, slices.MaxFunc([]time.Time{now, latest.Time}, time.Time.Compare))
+	p, err := s.choosePass(found, laterOf(now, latest.Time))
+	if err != nil {
+		return nil, err
+	}
+	// A gap is an outage only if nothing speaks against the clocks. One step may undo several jumps, so sizes prove nothing.
+	if suspect := len(log.steps) > 0 || log.since > 0 || latest.Time.Sub(now) > recentRoot; suspect && s.isGap(p, max(1, log.since), latest.Epoch) {
+		return nil, cmp.Or(s.err, fmt.Errorf("%w: they may have jumped over it after epoch %d", ErrAmbiguousTime, p.before.Epoch))
+	}
+	return p.before, nil
 }
 
-// mayBeJump reports whether the log steps back, and p is longer than steadyGap, or twice as long as an epoch beside it.
-// One step may undo several jumps, so their sizes prove nothing.
-func (s *rootSearch) mayBeJump(p pass) bool {
-	gap := p.after.Time.Sub(p.before.Time)
-	if slices.IsSortedFunc(s.seen, func(a, b *verify.SignedRoot) int { return a.Time.Compare(b.Time) }) {
-		return false
-	} else if gap > steadyGap {
-		return true
-	}
-	for _, epoch := range []uint64{p.before.Epoch, p.after.Epoch + 1} {
-		if epoch < 2 || epoch > s.seen[len(s.seen)-1].Epoch {
-			continue
-		}
-		if a, b := s.see(epoch-1), s.see(epoch); s.err != nil || b.Time.After(a.Time) && gap >= 2*b.Time.Sub(a.Time) {
+func laterOf(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
+
+// isGap judges p among the epochs beside it, within first and last. It reports true if the search fails.
+func (s *rootSearch) isGap(p pass, first, last uint64) bool {
+	var dates []time.Time
+	for epoch := max(p.before.Epoch, first+epochsBeside) - epochsBeside; epoch <= min(p.after.Epoch+epochsBeside, last); epoch++ {
+		root := s.see(epoch)
+		if s.err != nil {
 			return true
 		}
+		dates = append(dates, root.Time)
 	}
-	return false
+	return p.after.Time.Sub(p.before.Time) >= leastGap(dates)
 }
 
 // A detour is a run of roots whose dates no right clock can have given, between two others.
@@ -126,9 +165,9 @@ func (s *rootSearch) detours(now time.Time) (all []detour) {
 	return all
 }
 
-// choosePass returns the root before the only pass of the moment. Clocks that jump ahead and are set right sign the same times
+// choosePass returns the only pass of the moment. Clocks that jump ahead and are set right sign the same times
 // as an outage after which they fall behind. So it leaves out only detours from which the clocks came back in time.
-func (s *rootSearch) choosePass(found []pass, now time.Time) (*verify.SignedRoot, error) {
+func (s *rootSearch) choosePass(found []pass, now time.Time) (pass, error) {
 	var epochs []uint64
 	for _, p := range found {
 		epochs = append(epochs, p.before.Epoch)
@@ -136,14 +175,14 @@ func (s *rootSearch) choosePass(found []pass, now time.Time) (*verify.SignedRoot
 	for _, d := range s.detours(now) {
 		if !d.after.Time.Before(d.end) {
 			found = slices.DeleteFunc(found, func(p pass) bool { return d.before.Epoch <= p.before.Epoch && p.after.Epoch <= d.after.Epoch })
-		} else if !s.at.Before(d.before.Time) && s.at.Before(d.end.Add(steadyGap)) {
+		} else if !s.at.Before(d.before.Time) && s.at.Before(d.end.Add(detourSlack)) {
 			found = nil // The clocks came back to a time that had gone by.
 		}
 	}
-	if len(found) != 1 || s.mayBeJump(found[0]) {
-		return nil, cmp.Or(s.err, fmt.Errorf("%w: they passed it after the epochs %v", ErrAmbiguousTime, epochs))
+	if len(found) != 1 {
+		return pass{}, fmt.Errorf("%w: they passed it after the epochs %v", ErrAmbiguousTime, epochs)
 	}
-	return found[0].before, nil
+	return found[0], nil
 }
 
 // see returns an epoch's root, or nil once the search has failed.

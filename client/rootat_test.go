@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -39,7 +40,7 @@ func searchBesideWrongClocks(first, last uint64, offset time.Duration, mayRefuse
 		possible := mayRefuse && !rightTime(first).Add(offset).After(latest.Time)
 		for epoch := uint64(1); epoch < newest; epoch++ {
 			at := rightTime(epoch).Add(time.Second)
-			got, err := searchRoots(at, latest.Time, latest, steps, fetch)
+			got, err := searchRoots(at, latest.Time, latest, survey{steps: steps}, fetch)
 			if misdated(epoch) || misdated(epoch+1) || possible && at.After(from) && at.Before(to) && errors.Is(err, ErrAmbiguousTime) {
 				continue
 			} else if err != nil || got.Epoch != epoch {
@@ -77,7 +78,7 @@ func TestATimeInAnOutageThatTheClocksWereSetBackOverIsRefused(t *testing.T) {
 		return misdating(25, 70, time.Minute)(epoch)
 	}
 	latest, _ := fetch(70)
-	if got, err := searchRoots(rightTime(60), latest.Time.Add(time.Minute), latest, []uint64{25}, fetch); !errors.Is(err, ErrAmbiguousTime) {
+	if got, err := searchRoots(rightTime(60), latest.Time.Add(time.Minute), latest, survey{steps: []uint64{25}}, fetch); !errors.Is(err, ErrAmbiguousTime) {
 		t.Errorf("got %v and the error %v", got, err)
 	}
 }
@@ -86,7 +87,7 @@ func TestATimeAtWhichTheClocksWereWrongIsRefused(t *testing.T) {
 	for offset, step := range map[time.Duration]uint64{time.Hour: 46, -time.Hour: 20} {
 		fetch := misdating(20, 45, offset)
 		latest, _ := fetch(70)
-		if got, err := searchRoots(rightTime(30), latest.Time, latest, []uint64{step}, fetch); !errors.Is(err, ErrAmbiguousTime) {
+		if got, err := searchRoots(rightTime(30), latest.Time, latest, survey{steps: []uint64{step}}, fetch); !errors.Is(err, ErrAmbiguousTime) {
 			t.Errorf("with clocks %v out: got %v and the error %v", offset, got, err)
 		}
 	}
@@ -111,7 +112,7 @@ func TestNoTimeLeadsToAWrongRootAfterTheClocksWereWrongTwice(t *testing.T) {
 		}
 		latest, _ := fetch(300)
 		for epoch := uint64(1); epoch < 40; epoch++ {
-			got, err := searchRoots(rightTime(epoch).Add(time.Second), latest.Time, latest, steps, fetch)
+			got, err := searchRoots(rightTime(epoch).Add(time.Second), latest.Time, latest, survey{steps: steps}, fetch)
 			if !errors.Is(err, ErrAmbiguousTime) && (err != nil || got.Epoch != epoch) {
 				t.Errorf("%v out: got %v and %v for the time of epoch %d", offsets, got, err, epoch)
 				break
@@ -129,9 +130,44 @@ func TestATimeInASmallJumpIsRefused(t *testing.T) {
 			fetch := misdating(20, 45, c.offset)
 			latest, _ := fetch(70)
 			after, _ := fetch(c.jump)
-			if _, err := searchRoots(after.Time.Add(-time.Second), latest.Time, latest, []uint64{c.step}, fetch); !errors.Is(err, ErrAmbiguousTime) {
+			if _, err := searchRoots(after.Time.Add(-time.Second), latest.Time, latest, survey{steps: []uint64{c.step}}, fetch); !errors.Is(err, ErrAmbiguousTime) {
 				t.Errorf("with clocks %v out: got the error %v", c.offset, err)
 			}
 		}
 	}
+}
+
+func TestATimeInAGapIsRefusedWhileTheClocksAreAhead(t *testing.T) {
+	fetch := misdating(20, 70, time.Minute)
+	latest, _ := fetch(70)
+	if got, err := searchRoots(rightTime(30), rightTime(70), latest, survey{}, fetch); !errors.Is(err, ErrAmbiguousTime) {
+		t.Errorf("after a jump: got %v and the error %v", got, err)
+	}
+	if got, err := searchRoots(rightTime(30), latest.Time, latest, survey{}, fetch); err != nil || got.Epoch != 19 {
+		t.Errorf("after an outage: got %v and the error %v, want epoch 19", got, err)
+	}
+}
+
+func TestALongEpochIsNoGapAmongOthersAsLong(t *testing.T) {
+	fetch := func(epoch uint64) (*verify.SignedRoot, error) {
+		root, err := misdating(20, 21, time.Minute)(epoch)
+		root.Time = root.Time.Add(time.Duration(epoch) * 28 * time.Second)
+		return root, err
+	}
+	latest, _ := fetch(70)
+	want, _ := fetch(50)
+	if got, err := searchRoots(want.Time, latest.Time, latest, survey{steps: []uint64{22}}, fetch); err != nil || got.Epoch != 50 {
+		t.Errorf("got %v and the error %v, want epoch 50", got, err)
+	}
+}
+
+// The clocks are 20 s ahead for 51 epochs. The same log has an outage at epoch 20 for its cause, if they fell behind later.
+func TestATimeThatOnlyAMisdatedRootClaimsIsRefused(t *testing.T) {
+	fetch := misdating(20, 70, 20*time.Second)
+	latest, _ := fetch(100)
+	var shown error
+	if got, err := searchRoots(rightTime(50), latest.Time, latest, survey{steps: []uint64{71}}, fetch); err == nil && got.Epoch != 50 {
+		shown = fmt.Errorf("got epoch %d for the time of epoch 50", got.Epoch)
+	}
+	known.Bug(t, "at-misses-the-root-after-clocks-step-back", shown)
 }

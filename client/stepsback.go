@@ -10,6 +10,9 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"filippo.io/torchwood"
 	"golang.org/x/mod/sumdb/tlog"
@@ -22,7 +25,7 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-// This file finds every epoch at which the roots' times step back. It takes no node's word for that.
+// This file finds the epochs at which the roots' times step back. It takes no node's word for that.
 
 const (
 	// A canvass asks up to canvassNodes, for one part in canvassShare of a read's time.
@@ -64,23 +67,23 @@ func canvass[T any](ctx context.Context, c *Client, ask func(context.Context, *r
 	}
 }
 
-// newestEpoch returns the last that any of several nodes shows to be signed. A root's date cannot tell
-// whether its node is cut off, since the date may be wrong.
-func (c *Client) newestEpoch(ctx context.Context) (newest uint64) {
+// canvassLog returns a list that most sealers have signed, or one that covers nothing, and the last epoch that any of
+// several nodes shows to be signed. A root's date cannot tell whether its node is cut off, since the date may be wrong.
+func (c *Client) canvassLog(ctx context.Context) (signed rootlog.StepsBack, newest uint64) {
+	_ = c.ready(ctx, false) // The map names nodes to compare a lone seed with. An archive has none.
+	var listing sync.WaitGroup
+	listing.Go(func() {
+		for signed = range canvass(ctx, c, c.signedStepsOn) {
+			if signed.Through > 0 {
+				break
+			}
+		}
+	})
 	for s := range canvass(ctx, c, c.latestOn) {
 		newest = max(newest, s.Epoch)
 	}
-	return newest
-}
-
-// signedSteps returns a list that most sealers have signed, or one that covers nothing.
-func (c *Client) signedSteps(ctx context.Context) rootlog.StepsBack {
-	for steps := range canvass(ctx, c, c.signedStepsOn) {
-		if steps.Through > 0 {
-			return steps
-		}
-	}
-	return rootlog.StepsBack{}
+	listing.Wait()
+	return signed, max(newest, signed.Through)
 }
 
 // signedStepsOn returns a list that covers nothing if n says that the registry has none, as before format 5.
@@ -104,80 +107,124 @@ func (c *Client) signedStepsOn(ctx context.Context, n *remote.Node) (none rootlo
 	return steps, nil
 }
 
-// stepsBack returns those epochs up to the latest, which steps must not pass. It reads each header that steps does not cover.
-func (c *Client) stepsBack(ctx context.Context, steps rootlog.StepsBack, latest uint64) ([]uint64, error) {
-	for first := max(1, steps.Through); first < latest; {
-		last := min(latest, first+runEpochs)
-		times, err := c.timesOf(ctx, first, last)
-		if err != nil {
-			return nil, fmt.Errorf("a search by time needs most sealers, or every root's header after epoch %d: %w", steps.Through, err)
-		}
-		for i := 1; i < len(times); i++ {
-			if times[i] < times[i-1] {
-				steps.Epochs = append(steps.Epochs, first+uint64(i))
-			}
-		}
-		first = last
-	}
-	return steps.Epochs, nil
+// A survey is what the dates of a log's roots show.
+type survey struct {
+	// steps are all the epochs after since whose roots are dated before the one before them.
+	steps []uint64
+	since uint64
+	// soonest is when the last root was sealed, if every gap among the headers that were read is a jump of the clocks.
+	soonest time.Time
 }
 
-// timesOf returns the dates of the roots from first to last, in milliseconds. Tiles are only the
-// quicker way to them: archives have none, nor have older nodes behind some fronts.
-func (c *Client) timesOf(ctx context.Context, first, last uint64) ([]int64, error) {
-	if last-first >= rootsAtOnce {
-		if times, err := c.timesInTiles(ctx, first, last); err == nil {
-			return times, nil
+// survey reads the headers that signed does not cover, from the latest back. Without a list it may stop at a root from before
+// a time, both by its date and by how long the later epochs took. No earlier root was the latest then, whatever its date.
+func (c *Client) survey(ctx context.Context, signed rootlog.StepsBack, latest *verify.SignedRoot, backTo time.Time) (survey, error) {
+	s := survey{steps: slices.Clone(signed.Epochs), soonest: latest.Time}
+	now, took := laterOf(time.Now(), latest.Time), time.Duration(0)
+	for end, last := max(1, signed.Through), latest.Epoch; last > end; {
+		dates, err := c.datesOf(ctx, max(last, end+runEpochs)-runEpochs, last)
+		gap := leastGap(dates)
+		for i := len(dates) - 1; i > 0; i, last = i-1, last-1 {
+			if length := dates[i].Sub(dates[i-1]); length < 0 {
+				s.steps = append(s.steps, last)
+			} else if length < gap {
+				took += length
+			}
+			if sealed := dates[i-1].Add(took); sealed.Before(s.soonest) {
+				s.soonest = sealed
+			}
+		}
+		if signed.Through == 0 && last > end && len(dates) > 0 && !laterOf(dates[0], now.Add(-took)).After(backTo) {
+			s.since = last
+			break
+		} else if err != nil {
+			return s, fmt.Errorf("a search for that time needs most sealers, or the headers of epoch %d and before: %w", last, err)
 		}
 	}
-	times := make([]int64, last-first+1)
-	group, running := errgroup.WithContext(ctx)
+	return s, nil
+}
+
+// leastGap returns the length from which an epoch among these is a gap, and so an outage or a jump of the clocks.
+// It has room for two of their shorter ones, since several may be gaps.
+func leastGap(dates []time.Time) time.Duration {
+	var lengths []time.Duration
+	for i := 1; i < len(dates); i++ {
+		if dates[i].After(dates[i-1]) {
+			lengths = append(lengths, dates[i].Sub(dates[i-1]))
+		}
+	}
+	if len(lengths) == 0 {
+		return 0
+	}
+	slices.Sort(lengths)
+	return 2 * lengths[len(lengths)/4]
+}
+
+// datesOf returns the dates of the roots from first to last, or with an error those after the last that is out of reach.
+// Tiles are only the quicker way to them: archives have none, nor have older nodes behind some fronts.
+func (c *Client) datesOf(ctx context.Context, first, last uint64) ([]time.Time, error) {
+	if last-first >= rootsAtOnce {
+		if dates, err := c.datesInTiles(ctx, first, last); err == nil {
+			return dates, nil
+		}
+	}
+	dates, errs := make([]time.Time, last-first+1), make([]error, last-first+1)
+	var failed atomic.Bool
+	var group errgroup.Group
 	group.SetLimit(rootsAtOnce)
-	for i := 0; i < len(times) && running.Err() == nil; i++ {
+	for i := len(dates) - 1; i >= 0 && !failed.Load(); i-- {
 		group.Go(func() error {
-			root, err := c.Root(running, AtEpoch(first+uint64(i)))
-			if err == nil {
-				times[i] = root.Time.UnixMilli()
+			if root, err := c.Root(ctx, AtEpoch(first+uint64(i))); err == nil {
+				dates[i] = root.Time
+			} else {
+				errs[i] = err
+				failed.Store(true)
 			}
-			return err
+			return nil
 		})
 	}
-	return times, cmp.Or(group.Wait(), ctx.Err())
+	_ = group.Wait() // The errors are in errs.
+	for i, err := range slices.Backward(errs) {
+		if err != nil {
+			return dates[i+1:], err
+		}
+	}
+	return dates, nil
 }
 
-func (c *Client) timesInTiles(ctx context.Context, first, last uint64) (times []int64, _ error) {
+func (c *Client) datesInTiles(ctx context.Context, first, last uint64) (dates []time.Time, _ error) {
 	end, err := c.Root(ctx, AtEpoch(last))
 	if err != nil {
 		return nil, err
 	}
-	err = asking.Ask[[]int64]{
+	err = asking.Ask[[]time.Time]{
 		Pace: c.asker.SlowPace, Sealed: true, Blameless: true,
 		Nodes: func(int) []*remote.Node { return c.router.NearNodes() },
-		Fetch: func(ctx context.Context, n *remote.Node) (*[]int64, error) {
-			return readTimes(ctx, n, endingWith(end), first)
+		Fetch: func(ctx context.Context, n *remote.Node) (*[]time.Time, error) {
+			return readDates(ctx, n, endingWith(end), first)
 		},
-		Accept: func(_ context.Context, _ *remote.Node, checked *[]int64) error {
-			times = *checked
+		Accept: func(_ context.Context, _ *remote.Node, checked *[]time.Time) error {
+			dates = *checked
 			return nil
 		},
 	}.Run(ctx, c.asker)
-	return times, err
+	return dates, err
 }
 
-// readTimes returns the dates in n's tiles from an epoch to the end of a log, checked against that log.
-func readTimes(ctx context.Context, n *remote.Node, log verify.Checkpoint, first uint64) (*[]int64, error) {
+// readDates returns the dates in n's tiles from an epoch to the end of a log, checked against that log.
+func readDates(ctx context.Context, n *remote.Node, log verify.Checkpoint, first uint64) (*[]time.Time, error) {
 	reader, err := torchwood.NewClient(nodeTiles{n})
 	if err != nil {
 		return nil, err
 	}
-	var times []int64
+	var dates []time.Time
 	for _, leaf := range reader.AllEntries(ctx, tlog.Tree{N: int64(log.Size), Hash: log.Hash}, int64(first)) {
 		if len(leaf) != headerBytes {
 			return nil, remote.BadProof(n, errors.New("the root log has a record that is no header"))
 		}
-		times = append(times, int64(binary.BigEndian.Uint64(leaf[headerBytes-8:])))
+		dates = append(dates, time.UnixMilli(int64(binary.BigEndian.Uint64(leaf[headerBytes-8:]))))
 	}
-	return &times, reader.Err()
+	return &dates, reader.Err()
 }
 
 var headerBytes = len(verify.Header{}.Leaf())

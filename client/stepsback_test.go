@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync"
@@ -111,13 +112,9 @@ func TestANodeThatIsCutOffHidesNoStepBack(t *testing.T) {
 
 func TestASearchByTimeDoesWithoutAnOldRoot(t *testing.T) {
 	f := newFake(t, nil)
-	start := time.Now()
-	for epoch := 2; epoch <= 40; epoch++ {
-		f.clock = func() time.Time { return start.Add(time.Duration(epoch) * time.Second) }
-		f.put(nil)
-	}
-	search := func(list []byte) error {
-		lost := notFinding(func(r *http.Request) bool { return isOfTile(r) || r.URL.Query().Get("epoch") == "1" })
+	dated := f.sealEach(time.Minute, 40, func(int) time.Duration { return 0 })
+	search := func(list []byte, lostEpoch string) error {
+		lost := notFinding(func(r *http.Request) bool { return isOfTile(r) || r.URL.Query().Get("epoch") == lostEpoch })
 		lost.pass = func(w http.ResponseWriter, r *http.Request, body []byte) {
 			if r.URL.Path == httpwire.PathSteps {
 				body = list
@@ -125,17 +122,99 @@ func TestASearchByTimeDoesWithoutAnOldRoot(t *testing.T) {
 			_, _ = w.Write(body)
 		}
 		f.setAll(lost)
-		root, err := f.client(client.Options{ReadTimeout: time.Hour}).RootAt(t.Context(), start.Add(30*time.Second))
+		root, err := f.patientClient().RootAt(t.Context(), dated(30))
 		if err == nil && root.Epoch != 30 {
 			t.Errorf("got epoch %d, want 30", root.Epoch)
 		}
 		return err
 	}
 	signature := must(rootlog.StepsBack{Through: 39}.Sign(f.key, f.sealer))
-	if err := search(must(json.Marshal(httpwire.StepsBack{Through: 39, Signatures: map[uint8][]byte{0: signature.Bytes[:]}}))); err != nil {
-		t.Errorf("with the sealers' list: %v", err)
+	list := must(json.Marshal(httpwire.StepsBack{Through: 39, Signatures: map[uint8][]byte{0: signature.Bytes[:]}}))
+	if err := errors.Join(search(list, "1"), search(list, "38"), search(nil, "1"), search(nil, "20")); err != nil {
+		t.Error(err)
 	}
-	known.Bug(t, "at-needs-every-header-without-the-list", search(nil))
+	known.Bug(t, "at-needs-every-header-without-the-list", search(nil, "38"))
+}
+
+// sealEach adds the epochs up to last at an interval from now, each dated wrongly by its offset. It returns their right dates.
+func (f *fake) sealEach(interval time.Duration, last int, offset func(epoch int) time.Duration) (dated func(epoch int) time.Time) {
+	start := time.Now()
+	dated = func(epoch int) time.Time { return start.Add(time.Duration(epoch-1) * interval) }
+	for epoch := 2; epoch <= last; epoch++ {
+		f.clock = func() time.Time { return dated(epoch).Add(offset(epoch)) }
+		f.put(nil)
+	}
+	return dated
+}
+
+// patientClient takes a root of any date for the latest, and waits for any node that will answer.
+func (f *fake) patientClient() *client.Client {
+	return f.client(client.Options{ReadTimeout: time.Hour, MaxRootAge: -1})
+}
+
+func outBy(offset time.Duration, first, last int) func(int) time.Duration {
+	return func(epoch int) time.Duration {
+		if first <= epoch && epoch <= last {
+			return offset
+		}
+		return 0
+	}
+}
+
+// From the root that is lost, the clocks are behind. So the later roots are dated before the time, but are too few to be so old.
+func TestALostRootHidesNoStepBack(t *testing.T) {
+	f := newFake(t, nil)
+	dated := f.sealEach(time.Minute, 60, outBy(-15*time.Minute, 20, 50))
+	f.setAll(notFinding(func(r *http.Request) bool { return isOfTile(r) || r.URL.Query().Get("epoch") == "20" }))
+	// The first time is rightly dated and has a second root, and the clocks jumped over the other.
+	for _, epoch := range []int{10, 45} {
+		if root, err := f.patientClient().RootAt(t.Context(), dated(epoch)); err == nil {
+			t.Errorf("got epoch %d for the time of epoch %d", root.Epoch, epoch)
+		}
+	}
+}
+
+// The clocks are ahead for some time, and are set right after the last epoch that any node in reach has.
+func TestNodesThatAreAllCutOffHideNoStepBack(t *testing.T) {
+	search := func(offset func(int) time.Duration, epoch int) error {
+		f := newFake(t, nil)
+		dated := f.sealEach(time.Minute, 60, offset)
+		cutOff := faults{lag: 15, intercept: func(r *http.Request) *httpwire.Error {
+			if r.URL.Query().Get("min_epoch") == "46" {
+				return httpwire.Errorf(httpwire.NotFound, "no")
+			}
+			return nil
+		}}
+		f.setAll(cutOff)
+		root, err := f.patientClient().RootAt(t.Context(), dated(epoch))
+		if err == nil && root.Epoch != uint64(epoch) || err != nil && (epoch <= 45 && offset(epoch) == 0 || !errors.Is(err, client.ErrAmbiguousTime)) {
+			return errors.Join(fmt.Errorf("the time of epoch %d did not get its root", epoch), err)
+		}
+		return nil
+	}
+	lately, forLong := outBy(20*time.Minute, 40, 45), outBy(20*time.Minute, 10, 45)
+	if err := errors.Join(search(lately, 10), search(lately, 55), search(forLong, 55)); err != nil {
+		t.Error(err)
+	}
+	known.Bug(t, "cut-off-node-hides-a-step-back", search(func(epoch int) time.Duration {
+		return outBy(time.Duration(epoch)*30*time.Second, 2, 45)(epoch) // They ran fast, and never jumped.
+	}, 55))
+}
+
+func TestANewRootShowsThatAGapWasAnOutage(t *testing.T) {
+	f := newFake(t, nil)
+	dated := f.sealEach(time.Second, 30, func(epoch int) time.Duration { return outBy(-time.Hour, 2, 10)(epoch) - time.Minute })
+	f.clock = time.Now
+	var once sync.Once
+	f.setAll(notFinding(func(r *http.Request) bool {
+		if r.URL.Query().Get("min_epoch") == "31" {
+			once.Do(func() { f.put(nil) })
+		}
+		return false
+	}))
+	if root, err := f.patientClient().RootAt(t.Context(), dated(20).Add(-time.Minute)); err != nil || root.Epoch != 20 {
+		t.Errorf("got %v and %v, want epoch 20", root, err)
+	}
 }
 
 func TestAStepBackIsSeenThoughNoNodeNamesIt(t *testing.T) {
