@@ -8,7 +8,7 @@ Test: `TestNoTimeLeadsToAWrongRootAfterTheClocksWereWrongTwice`
 
 **Cause.** The search left out a jump into the future without asking where the clocks went next. And it took a gap for a jump only if some step back was shorter.
 
-**Fix.** Impossible dates are left out only if the roots around them leave room for the time that they took. Any gap of over 10 s is refused once the log has a step back, and [so are smaller ones](at-answers-in-a-small-jump.md).
+**Fix.** Impossible dates are left out only if the roots around them leave room for the time that they took. [Any gap](at-answers-in-a-small-jump.md) is refused once the log has a step back.
 
 **Cost.** After such a step, no time within an outage is answered.
-The search can still only go by the signed times. Where most sealers' clocks were wrong and just one root claims a time, it gives that root.
+A time that just one misdated root claims is [another bug](at-misses-the-root-after-clocks-step-back.md).

@@ -8,6 +8,6 @@ Test: `TestATimeInASmallJumpIsRefused`
 
 **Cause.** The search ignored steps back, and gaps, of up to 10 s.
 
-**Fix.** A step back of any size counts. So does a gap that is twice as long as an epoch beside it.
+**Fix.** A step back of any size counts. So does a gap that is twice as long as the shorter epochs around it.
 
-**Cost.** Two more roots are read in a log that steps back. In such a log, a time within a short stall is refused too.
+**Cost.** Up to six more roots are read in a log that steps back. In such a log, a time within a short stall is refused too.
