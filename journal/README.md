@@ -3,10 +3,12 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (26)
+## Bugs: open (28)
 
 ### Wrong answer
 
+- [After misdated roots, `--at` can choose the wrong root for a time when the clocks were right](bugs/at-misses-the-root-after-clocks-step-back.md)
+- [A node that was cut off made `--at` prove a wrong value](bugs/cut-off-node-hides-a-step-back.md)
 - [In a small registry, old disks on all sealers and one emptied node can give an epoch two roots](bugs/old-sealers-and-one-empty-node-fork.md)
 
 ### Security
@@ -24,7 +26,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Broken promise
 
-- [Without the sealers' list, `--at` needs every root's header](bugs/at-needs-every-header-without-the-list.md)
+- [Without the sealers' list, `--at` needs the header of every root since its time](bugs/at-needs-every-header-without-the-list.md)
 - [A burst of transactions can make another publisher's plain writes miss a seal](bugs/burst-of-transactions-delays-plain-writes.md)
 - [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
 - [A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine](bugs/early-invitation-splits-a-machine.md)
@@ -58,7 +60,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (602)
+## Bugs: fixed (600)
 
 ### Lost data
 
@@ -183,7 +185,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A Go answer changed when its caller reused the key's buffer](bugs/answer-keeps-callers-key.md)
 - [`--at` gave a wrong root for a time that the clocks had jumped over](bugs/at-answers-in-a-jump.md)
 - [`--at` answered for a time in a jump of 10 s](bugs/at-answers-in-a-small-jump.md)
-- [After misdated roots, `--at` can choose the wrong root for a time when the clocks were right](bugs/at-misses-the-root-after-clocks-step-back.md)
 - [Sealers that came back quickly from old disks showed a second root for the last epoch](bugs/bare-epoch-answers-the-roll-call.md)
 - [In a site that was cut off, a bulk delete succeeded and deleted nothing](bugs/bulk-delete-misses-acknowledged-records.md)
 - [A cached page could be used for a key outside it, which gave a proof that does not verify](bugs/cached-page-proves-a-key-outside-it.md)
@@ -193,7 +194,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Copies of most sealers, started while the originals run on unheard, give an epoch two roots](bugs/copied-majority-signs-twice.md)
 - [`watch --into --until E` succeeded while the copy held changes from after E](bugs/copy-is-past-until.md)
 - [Ctrl-C on `producer | shardroot import -` could replace a good record with half of its value](bugs/ctrl-c-seals-half-a-line.md)
-- [A node that was cut off made `--at` prove a wrong value](bugs/cut-off-node-hides-a-step-back.md)
 - [An edited receipt proved the range of a key's versions empty](bugs/edited-receipt-hides-versions.md)
 - [A cache that revalidates served one old epoch as the latest, for as long as the key's value stayed the same](bugs/etag-freezes-latest-in-caches.md)
 - [A feed's import called an applied write refused](bugs/feed-calls-applied-write-refused.md)
@@ -797,6 +797,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Many small nodes](scale.md)
 - [A sealer that comes back](sealer-recovery.md)
 - [The sealers](sealers.md)
+- [What a search by time can promise](searching-by-time.md)
 - [The six-core peak against b9282241, a second time](second-comparison.md)
 - [Setting the store aside](setting-aside.md)
 - [Signed writes](signed-writes.md)
