@@ -90,7 +90,7 @@ func Renew(ctx context.Context, p *registry.Process, authority *pki.Authority) e
 		pair.Certificate, err = authority.Certify(pki.PeerIdentity(p.Self.ID), key.Public(), pki.DefaultLifetime, host)
 		err = errors.Join(splitErr, err)
 	} else {
-		pair.Certificate, err = askRenewal(ctx, p, old)
+		pair.Certificate, err = askRenewal(ctx, p, old, key)
 	}
 	if err != nil {
 		return err
@@ -101,7 +101,7 @@ func Renew(ctx context.Context, p *registry.Process, authority *pki.Authority) e
 	return p.WriteIdentity(pair)
 }
 
-func askRenewal(ctx context.Context, p *registry.Process, identity []byte) ([]byte, error) {
+func askRenewal(ctx context.Context, p *registry.Process, identity []byte, key *pki.Key) ([]byte, error) {
 	credential, err := pki.NewCredential([]byte(p.Authority), identity)
 	if err != nil {
 		return nil, fmt.Errorf("only the authority can renew this certificate: %w", err)
@@ -116,6 +116,10 @@ func askRenewal(ctx context.Context, p *registry.Process, identity []byte) ([]by
 	renewal, err := visit[*wire.Renewal](ctx, p.Settings.Sealers, byKey(credential), &wire.RenewRequest{})
 	if err != nil {
 		return nil, err
+	}
+	// A running process would pass over a bad one, and find it in its folder at the next start.
+	if err := credential.Renew(pki.KeyPair{Certificate: renewal.Certificate, Key: key.PEM()}.PEM()); err != nil {
+		return nil, fmt.Errorf("keeping the old certificate: %w", err)
 	}
 	return renewal.Certificate, nil
 }

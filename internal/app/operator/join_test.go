@@ -1,14 +1,17 @@
 package operator
 
 import (
+	"bytes"
 	"context"
 	"crypto/x509"
 	"errors"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -26,19 +29,22 @@ var (
 // desks starts a sealer for each list of answers, which it gives in turn until it repeats the last. Nil stands for Done.
 func desks(t *testing.T, authority *pkitest.Authority, answers ...[]error) (seats []wire.PeerInfo) {
 	for i, own := range answers {
-		credential := authority.Credential(t, pki.PeerIdentity(wire.Sealer(i+1)))
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
 		var asked atomic.Int64
-		host := func(context.Context, *x509.Certificate, wire.Message) (wire.Message, error) {
+		seats = append(seats, desk(t, authority, wire.Sealer(i+1), func(context.Context, *x509.Certificate, wire.Message) (wire.Message, error) {
 			return new(wire.Done), own[min(int(asked.Add(1)), len(own))-1]
-		}
-		go transport.New(t.Context(), transport.Config{Credential: credential, Log: slog.New(slog.DiscardHandler), Host: host}).Serve(l)
-		seats = append(seats, wire.PeerInfo{ID: wire.Sealer(i + 1), Addr: l.Addr().String(), Key: pki.Fingerprint(credential.Certificate())})
+		}))
 	}
 	return seats
+}
+
+func desk(t *testing.T, authority *pkitest.Authority, id wire.Peer, host transport.Host) wire.PeerInfo {
+	credential := authority.Credential(t, pki.PeerIdentity(id))
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go transport.New(t.Context(), transport.Config{Credential: credential, Log: slog.New(slog.DiscardHandler), Host: host}).Serve(l)
+	return wire.PeerInfo{ID: id, Addr: l.Addr().String(), Key: pki.Fingerprint(credential.Certificate())}
 }
 
 func TestASealerThatIsBehindHidesNoExpulsion(t *testing.T) {
@@ -89,5 +95,41 @@ func TestOnlyMostSealersRefuseWhatTheyHaveNotHeardOf(t *testing.T) {
 	err := ask([]error{notHeld}, []error{starting}, []error{notHeld})
 	if failure, ok := errors.AsType[*wire.Failure](err); !ok || failure.Code != wire.NotHeld {
 		t.Errorf("got %v, want the refusal of the two", err)
+	}
+}
+
+func TestABadRenewalLeavesTheCertificate(t *testing.T) {
+	authority, self := pkitest.NewAuthority(t), wire.Node(1)
+	old, err := authority.Issue(pki.PeerIdentity(self), time.Hour)
+	if err != nil {
+		t.Fatal(err)
+	}
+	key, err := pki.ParseKey(old.PEM())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, c := range map[string]struct {
+		holder   wire.Peer
+		lifetime time.Duration
+		good     bool
+	}{
+		"a good one":        {self, pki.DefaultLifetime, true},
+		"an expired one":    {self, 0, false},
+		"another process's": {wire.Node(2), pki.DefaultLifetime, false},
+	} {
+		seat := desk(t, authority, wire.Sealer(1), func(context.Context, *x509.Certificate, wire.Message) (wire.Message, error) {
+			certificate, err := authority.Certify(pki.PeerIdentity(c.holder), key.Public(), c.lifetime)
+			return &wire.Renewal{Certificate: certificate}, err
+		})
+		p := &registry.Process{Dir: t.TempDir(), Self: wire.PeerInfo{ID: self}, Authority: string(authority.Certificate())}
+		p.Settings.Sealers = []wire.PeerInfo{seat}
+		if err := p.WriteIdentity(old); err != nil {
+			t.Fatal(err)
+		}
+		refusal := Renew(t.Context(), p, nil)
+		found, err := os.ReadFile(p.Path(registry.IdentityFile))
+		if kept := bytes.Equal(found, old.PEM()); err != nil || kept == c.good || (refusal == nil) != c.good {
+			t.Errorf("%s: Renew = %v, and the old one is kept = %v, %v", name, refusal, kept, err)
+		}
 	}
 }
