@@ -130,7 +130,8 @@ func (s *Sealer) signAhead(seats []wire.PeerInfo) {
 }
 
 // learnSeats has the record hear or recall a word on the seats. It may be ahead of the log.
-func (s *Sealer) learnSeats(take func(*wire.Introduction) error, i *wire.Introduction) {
+// It reports whether the word lacked only a succession.
+func (s *Sealer) learnSeats(take func(*wire.Introduction) error, i *wire.Introduction) (unexplained bool) {
 	before := s.Seats.Introduction()
 	err := take(i)
 	if s.Seats.Introduction() != before {
@@ -141,16 +142,17 @@ func (s *Sealer) learnSeats(take func(*wire.Introduction) error, i *wire.Introdu
 	} else if errors.Is(err, seating.ErrMisled) {
 		s.env.Fail(err)
 	}
+	return errors.Is(err, seating.ErrUnexplained)
 }
 
 // Introduce gives the sealer a word that has come on a visit. It may be called from anywhere.
 func (s *Sealer) Introduce(i *wire.Introduction) { s.env.Post(func() { s.second(i) }) }
 
 // second takes another's word on the seats. A successor may have only its own signature, while the log waits for
-// it. Its succession shows the handover to be committed, so this sealer signs too if its log has that.
+// it. Its succession shows the handover to be committed, so this sealer signs too if its log has that. So it does
+// for seats that an earlier release recorded without their succession.
 func (s *Sealer) second(i *wire.Introduction) {
-	s.learnSeats(s.Seats.Hear, i)
-	if s.ledger != nil && s.Seats.Succeeds(i.Sealers) {
+	if unexplained := s.learnSeats(s.Seats.Hear, i); s.ledger != nil && (unexplained || s.Seats.Succeeds(i.Sealers)) {
 		s.signAhead(i.Sealers)
 	}
 }

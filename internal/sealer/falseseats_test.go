@@ -152,10 +152,8 @@ func TestARetiredSealerMisleadsNoSealerThatHearsOnlyItAndTheNodes(t *testing.T) 
 	w.seals(3)
 }
 
-// The leader is gone as soon as it has welcomed the successor. The third has the handover, and does not know it to be kept.
-func TestASealerSecondsASuccessorThatItsLogHasYetToSeat(t *testing.T) {
-	w := agreeing(t)
-	leader, third, retired := w.leader(), w.followers()[0], w.followers()[1]
+// seatUnbeknownTo stops all sealers as soon as the leader has welcomed a successor. The third has the handover, and does not know it to be kept.
+func (w *world) seatUnbeknownTo(third, retired, leader *process) *process {
 	w.Blocked = func(_, to wire.Peer, m wire.Message) bool {
 		if c, ok := m.(*wire.Consensus); ok && to == third.ID {
 			return c.Kept.Index > third.Applied() && leader.Seats.Introduction() != nil
@@ -167,12 +165,18 @@ func TestASealerSecondsASuccessorThatItsLogHasYetToSeat(t *testing.T) {
 	retired.kill()
 	successor := w.seatSuccessor(retired, leader)
 	if leader.kill(); third.Seats.Introduction() != nil {
-		t.Fatal("the third sealer has applied the handover")
+		w.Fatal("the third sealer has applied the handover")
 	}
 	third.kill()
 	w.run(interval)
 	w.Blocked, successor.Skew = nil, 0
-	startAll(third, successor)
+	return successor
+}
+
+func TestASealerSecondsASuccessorThatItsLogHasYetToSeat(t *testing.T) {
+	w := agreeing(t)
+	leader, third, retired := w.leader(), w.followers()[0], w.followers()[1]
+	startAll(third, w.seatUnbeknownTo(third, retired, leader))
 	w.seals(3)
 }
 

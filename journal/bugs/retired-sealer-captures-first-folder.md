@@ -1,4 +1,4 @@
-# One retired sealer can make itself every sealer of a process that returns from its first folder
+# One retired sealer can give false seats to a process that returns from a folder of format 4
 State: open
 Kind: security
 Found by: an independent tester of membership
@@ -23,8 +23,13 @@ fork the chain for a first folder, as for a client with the founding key.
 
 A folder of format 4 still takes one signature, and stays misled until it hears a present sealer. That holds in a finalized registry too, since the folder has yet to learn of that.
 Sealers of bcc03b26 send only one signature, so a true word and a retired sealer's [have the same form](../look-alikes.md#a-retired-key-and-a-folder-of-format-4), and asking for more would shut out every machine that returns before the upgrade is finalized.
-Letting one signature change only the seats that successions name would still leave it every address, and each seat that was ever replaced. It ends when no program reads format 4.
 
-**Test.** `TestARetiredSealerGivesAFolderOfFormatFourNoSeats` is expected to fail. `TestAnyPresentSealerUndoesWhatARetiredOneToldAFirstFolder`, `TestSeatsThatCouldNotBeSavedAreSavedLater`.
+One signature now changes a seat's key only if a succession has retired its holder (`known.usurped`). So the first sealer to retire after a folder was saved can take no seat, and the present ones are still admitted.
+True seats that an earlier release recorded without their succession are refused too, until a sealer finds them in its log and signs them with it.
+
+The liar can still change every address, and the key of a seat that was replaced before its own. If the folder rests on the word of one who retired before the liar, it can change any key, since that is how a lie is undone.
+It all ends when no program reads format 4.
+
+**Test.** `TestARetiredSealerGivesAFolderOfFormatFourNoSeats` is expected to fail. `TestOneSignatureGivesASeatAnotherKeyOnlyWithASuccession`, `TestALogExplainsSeatsThatAnEarlierReleaseRecordedElsewhere`, `TestAnyPresentSealerUndoesWhatARetiredOneToldAFirstFolder`, `TestSeatsThatCouldNotBeSavedAreSavedLater`.
 
 **Cost.** Protocol: a new field in `Introduction`. Each process writes `process.json` once more for each replacement.

@@ -5,8 +5,8 @@
 // They tell the truth, but perhaps late. Each change of a seat raises its tenure, and no seat ends, so of two
 // true words one extends the other, and that one is kept.
 //
-// In format 4 one signature is enough, so a folder may hold a retired sealer's lie. That lapses as soon as another
-// word shows the retirement.
+// In format 4 one signature is enough, except for a key that no succession explains. So a folder may hold a retired
+// sealer's lie. That lapses as soon as another word shows the retirement.
 package seating
 
 import (
@@ -25,6 +25,9 @@ import (
 // ErrMisled means that a word was taken, and has shown the one before it to be false. Whoever
 // was in those seats may have told other lies, so the process should save its record and start again.
 var ErrMisled = errors.New("a retired sealer had told this process of false seats; it has recorded the true ones, and must be started again")
+
+// ErrUnexplained means that one sealer's word gives a seat another key, and that no succession has retired its holder.
+var ErrUnexplained = errors.New("no succession explains those seats")
 
 // A Record has the latest seats that a process has heard of. It is safe for concurrent use.
 type Record struct {
@@ -229,6 +232,9 @@ func (r *Record) hear(chain []verify.Succession, seats []wire.PeerInfo, signatur
 	if len(good) <= len(had) || had == nil && (!own && len(good) < enough || !old.yields(epoch, seats, len(good) > 1)) {
 		return nil
 	}
+	if !own && len(good) == 1 && old.usurped(seats) && !old.lapsed(epoch) {
+		return ErrUnexplained
+	}
 	signature = wire.SeatsSignature{Epoch: epoch, By: good[0]}
 	copy(signature.Also[:], good[1:])
 	r.known.Store(&known{key, seats, max(old.since, epoch), &wire.Introduction{RegistryKey: key.Bytes(), Sealers: seats, Signature: signature}})
@@ -245,12 +251,27 @@ func (k *known) yields(epoch uint64, seats []wire.PeerInfo, seconded bool) bool 
 		return extends(seats, k.seats)
 	}
 	last := k.word.Signature
-	lapsed := !slices.ContainsFunc(last.All(), func(s wire.Signature) bool {
-		return seated(k.key, max(last.Epoch, epoch), signerOf(k.key, last.Epoch, s))
-	})
 	// A signer that has missed a retirement may have had its log from the retired sealer. But a folder of an earlier
 	// release has true seats without their successions, and only a seconded word is sure to be later than that.
-	return lapsed || epoch >= last.Epoch && extends(seats, k.seats) || epoch > last.Epoch && seconded
+	return k.lapsed(epoch) || epoch >= last.Epoch && extends(seats, k.seats) || epoch > last.Epoch && seconded
+}
+
+// lapsed reports whether k rests on a word whose signers had all retired by an epoch.
+func (k *known) lapsed(epoch uint64) bool {
+	return k.word != nil && !slices.ContainsFunc(k.word.Signature.All(), func(s wire.Signature) bool {
+		return seated(k.key, max(k.word.Signature.Epoch, epoch), signerOf(k.key, k.word.Signature.Epoch, s))
+	})
+}
+
+// usurped reports whether seats give another key to one whose holder no succession has retired.
+func (k *known) usurped(seats []wire.PeerInfo) bool {
+	then := k.key.Sealers(k.since)
+	for i := range min(len(then), len(k.seats), len(seats)) {
+		if seats[i].Key != k.seats[i].Key && seated(k.key, wire.NoEpoch, then[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 // distinct returns the first signature of each sealer, up to a limit.

@@ -126,6 +126,15 @@ func lies(seats []wire.PeerInfo) []wire.PeerInfo {
 	return seats
 }
 
+// misdirected returns seats that keep their keys, at the address of a liar.
+func misdirected(seats []wire.PeerInfo) []wire.PeerInfo {
+	seats = slices.Clone(seats)
+	for i := range seats {
+		seats[i].Addr, seats[i].Tenure = "liar:1", 1000
+	}
+	return seats
+}
+
 // notice returns i as a notice brings it, with a root that has the successions of key.
 func notice(i *wire.Introduction, key *verify.RegistryKey) *wire.Notice {
 	root := &verify.SignedRoot{Header: verify.Header{Time: time.UnixMilli(1)}, Checkpoint: verify.Checkpoint{Size: 1}, Successions: key.Successions()}
@@ -205,7 +214,7 @@ func TestTrueWordsInAnyOrderLeaveTheLatestAndMisleadNobody(t *testing.T) {
 
 func TestAnyPresentSealerUndoesWhatARetiredOneToldAFirstFolder(t *testing.T) {
 	l := inFormatFour(t)
-	retired, present := l.word(3, 1, lies(l.seats[1])), l.word(0, 2, l.seats[2])
+	retired, present := l.word(3, 1, misdirected(l.seats[1])), l.word(0, 2, l.seats[2])
 	for name, hear := range map[string]func(*seating.Record, *wire.Introduction, int) error{
 		"in introductions": func(r *seating.Record, i *wire.Introduction, _ int) error { return r.Hear(i) },
 		"in notices":       func(r *seating.Record, i *wire.Introduction, n int) error { return r.HearNotice(notice(i, l.keys[n])) },
@@ -223,19 +232,51 @@ func TestAnyPresentSealerUndoesWhatARetiredOneToldAFirstFolder(t *testing.T) {
 	}
 }
 
+func TestOneSignatureGivesASeatAnotherKeyOnlyWithASuccession(t *testing.T) {
+	l := inFormatFour(t)
+	readdressed := moved(l.seats[0], 0, "b:1")
+	for _, before := range []*wire.Introduction{nil, l.word(0, 0, readdressed)} {
+		r := l.folder(0)
+		l.check(r.Hear(before))
+		want := r.Seats()
+		for successions, retired := range []int{2, 3} {
+			lie := l.word(retired, successions, lies(l.seats[successions]))
+			for _, err := range []error{r.Hear(lie), r.HearNotice(notice(lie, l.keys[successions]))} {
+				if !errors.Is(err, seating.ErrUnexplained) {
+					t.Errorf("got %v, want ErrUnexplained", err)
+				}
+			}
+			l.wantSeats(r, want)
+		}
+		present := []wire.PeerInfo{readdressed[0], readdressed[1], l.seats[2][2]}
+		l.check(r.Hear(l.word(4, 2, present)))
+		l.wantSeats(r, present)
+	}
+}
+
+func TestOneSignatureUndoesFalseKeysThatAnEarlierReleaseSaved(t *testing.T) {
+	l := inFormatFour(t)
+	r := l.folder(0)
+	l.check(r.Recall(l.word(3, 1, lies(l.seats[1]))))
+	if err := r.Hear(l.word(0, 2, l.seats[2])); !errors.Is(err, seating.ErrMisled) {
+		t.Errorf("got %v, want ErrMisled", err)
+	}
+	l.wantSeats(r, l.seats[2])
+}
+
 func TestARetiredSealerGivesAFolderOfFormatFourNoSeats(t *testing.T) {
 	l := inFormatFour(t)
 	r := l.folder(0)
 	var shown error
-	if _ = r.Hear(l.word(3, 1, lies(l.seats[1]))); !slices.Equal(r.Seats(), l.seats[0]) {
-		shown = errors.New("the retired sealer has every seat")
+	if _ = r.Hear(l.word(3, 1, misdirected(l.seats[1]))); !slices.Equal(r.Seats(), l.seats[0]) {
+		shown = errors.New("the retired sealer has moved every seat")
 	}
 	known.Bug(t, "retired-sealer-captures-first-folder", shown)
 }
 
 func TestALieIsNotBelievedAtSecondHandOrBesideTheNewestRoot(t *testing.T) {
 	l := inFormatFour(t)
-	retired, misled, informed := l.word(3, 1, lies(l.seats[1])), l.folder(0), l.folder(0)
+	retired, misled, informed := l.word(3, 1, misdirected(l.seats[1])), l.folder(0), l.folder(0)
 	l.check(misled.Hear(retired))
 	l.check(informed.Hear(l.word(0, 2, l.seats[2])))
 	if informed.Hear(misled.Introduction()) == nil {
