@@ -2,10 +2,10 @@ package keyshare
 
 import (
 	"maps"
-	"net"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/placement"
 )
 
 // copies is how many sealers keep each slice, so that any two machines can be lost.
@@ -17,8 +17,7 @@ const copies = 3
 func Custodians(sealers []wire.PeerInfo, shard uint32) (custodians []wire.Peer) {
 	hosts, domains, sites := map[string]int{}, map[string]int{}, map[string]int{}
 	for _, p := range sealers {
-		host, _, _ := net.SplitHostPort(p.Addr) // Without one, they count as sharing a machine.
-		hosts[host]++
+		hosts[placement.PlainHost(placement.LocationOf(p).Host)]++ // Without one, they count as sharing a machine.
 		domains[p.Domain]++
 		sites[p.Site]++
 		custodians = append(custodians, p.ID)

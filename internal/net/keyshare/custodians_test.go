@@ -22,8 +22,10 @@ func fiveSealers(hosts ...string) (all []wire.PeerInfo) {
 }
 
 func TestSealersThatShareAMachineKeepEverything(t *testing.T) {
-	if got := Custodians(fiveSealers("a", "b", "c", "a", "b"), 7); len(got) != 5 {
-		t.Errorf("got %v, want all five", got)
+	for _, hosts := range [][]string{{"a", "b", "c", "a", "b"}, {"a", "b", "c", "d", "A."}} {
+		if got := Custodians(fiveSealers(hosts...), 7); len(got) != 5 {
+			t.Errorf("on %v: got %v, want all five", hosts, got)
+		}
 	}
 }
 

@@ -1,12 +1,12 @@
 package api
 
 import (
-	"net"
 	"slices"
 	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/placement"
 )
 
 // headerMachine makes a probe ask about the node's whole machine. An earlier release ignores it, where it would refuse a parameter.
@@ -63,10 +63,10 @@ func machineFault(self wire.Peer, stuck bool, status *wire.Status, peers []wire.
 	}
 	hosts := map[wire.Peer]string{}
 	for _, p := range peers {
-		hosts[p.ID], _, _ = net.SplitHostPort(p.Addr)
+		hosts[p.ID] = placement.LocationOf(p).Host
 	}
 	for _, p := range status.Down {
-		if p.IsSealer() && hosts[p] == hosts[self] {
+		if p.IsSealer() && placement.SameHost(hosts[p], hosts[self]) {
 			return p.String() + " is down"
 		}
 	}

@@ -34,9 +34,10 @@ func SameAddress(a, b string) bool {
 }
 
 // SameHost reports whether a and b are one host, however they are spelt.
-func SameHost(a, b string) bool { return a != "" && plainHost(a) == plainHost(b) }
+func SameHost(a, b string) bool { return a != "" && PlainHost(a) == PlainHost(b) }
 
-func plainHost(host string) string {
+// PlainHost returns the one spelling of a host by which SameHost compares it.
+func PlainHost(host string) string {
 	if ip, err := netip.ParseAddr(host); err == nil {
 		return ip.Unmap().String()
 	}
@@ -105,7 +106,7 @@ func CheckMove(l Location, host string, before, now []Location) error {
 
 // isLocalhost reports whether host is that of a trial on one machine, whose domains are pretended.
 func isLocalhost(host string) bool {
-	return slices.Contains([]string{"localhost", "127.0.0.1", "::1"}, plainHost(host))
+	return slices.Contains([]string{"localhost", "127.0.0.1", "::1"}, PlainHost(host))
 }
 
 func siteOf(l Location, settled, expected []Location) (string, error) {
