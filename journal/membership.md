@@ -92,3 +92,12 @@ A process that a retired sealer has misled records the true seats when it hears 
 - The other machines must be able to [do without any one of them](departures.md).
 - A node that lacks an epoch of the window waits until two others are known to have that, or it leaves the window.
 - If the last copy of a pin may be on a node that is down, or in a former holder's damaged replica, `ready` fails until that is back, even with an empty disk, or the epoch is unpinned.
+
+## A successor in a folder that is in use
+
+`join --replace` was suspected of passing a guard when its folder already has processes. Both cases were run on three machines of real processes.
+
+- Into the old sealer's own folder, it passes the check of the others as anywhere. It then stops with the name of the folder that is in the way. Roots went on, `ready` failed on that machine and on another, and the repeat finished it.
+- Into another sealer's folder, it gives one domain two seats of three, which `--sealer` would refuse. To refuse it here too would leave a seat empty for good once one site or machine of three is lost with none to take its place.
+
+Neither was changed, and the manual now says both.

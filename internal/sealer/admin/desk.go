@@ -202,6 +202,9 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	if a.History != nil {
 		a.History.JudgedLag = d.Welcome.Settings.JudgedLag()
 	}
+	if err := anticipate(state, a); err != nil {
+		return nil, wire.Failf(wire.Invalid, "%v", err)
+	}
 	err := d.checkFormat(ctx, state, a.Format)
 	if err != nil {
 		return nil, err
@@ -234,6 +237,14 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 		}
 	}
 	return &wire.Done{Epoch: state.Epoch, Sealers: state.Sealers}, nil
+}
+
+// anticipate holds an operator's change to the newest rules for failure domains.
+func anticipate(state *ledger.State, a *wire.Amendment) (err error) {
+	if a.Invite != nil {
+		a.Invite.Place, err = state.Anticipate(a.Invite.Place, nil)
+	}
+	return cmp.Or(err, state.AnticipateMoves(a.Nodes))
 }
 
 // describe returns the parts that a has, as attributes for the log.

@@ -52,6 +52,9 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 	}
 	// A repeated join needs no leader, which may be waiting for this very newcomer.
 	if invitation.Place.Key != fingerprint {
+		if err := d.anticipateJoin(ctx, state, invitation, pki.Beside(r.Request)); err != nil {
+			return nil, err
+		}
 		if state, invitation, err = d.use(ctx, invitation.Place.ID, join, r.Lost); err != nil {
 			return nil, err
 		}
@@ -63,6 +66,21 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 		return nil, err
 	}
 	return d.welcome(state, invitation.Place.ID, key, fingerprint)
+}
+
+// anticipateJoin holds a join of format 4 to the newest rules for failure domains, once this sealer has every earlier change.
+func (d *Desk) anticipateJoin(ctx context.Context, state *ledger.State, invitation *ledger.Invitation, beside []wire.Hash) error {
+	if state.Format >= release.Five {
+		return nil
+	}
+	state, err := d.commit(ctx, wire.Amendment{})
+	if err != nil {
+		return err
+	}
+	if err := state.AnticipateJoin(invitation, beside); err != nil {
+		return wire.Failf(wire.Invalid, "%v", err)
+	}
+	return nil
 }
 
 // welcomeSeated finishes a successor's join while this sealer is starting, which may take that very

@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/codec"
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/internal/sealer/placement"
@@ -124,66 +123,6 @@ func (s *State) mayAddSeat(place wire.PeerInfo) error {
 	return nil
 }
 
-// locate gives place its failure domain and site, among the processes and the open
-// invitations. Of those, a later one corrects an earlier.
-func (l *Ledger) locate(place wire.PeerInfo, unixMilli int64) (wire.PeerInfo, error) {
-	if l.earlier {
-		return place, nil // It was admitted as it is.
-	}
-	// A sealer lends its successor a domain, but does not hold it to one.
-	var leftOut wire.Peer
-	if place.Domain != "" {
-		leftOut = place.ID
-	}
-	var expected []placement.Location
-	for _, i := range slices.Backward(l.Invitations) {
-		if !i.used() && i.ExpiresUnixMilli >= unixMilli {
-			expected = append(expected, placement.LocationOf(i.Place))
-		}
-	}
-	asked := placement.LocationOf(place)
-	settled := l.locationsOf(func(p wire.PeerInfo) bool {
-		// An archive elsewhere that has no site does not excuse a node from naming one.
-		return p.ID != leftOut && (!p.ID.IsArchive() || p.Site != "" || placement.SameHost(placement.LocationOf(p).Host, asked.Host))
-	})
-	at, err := placement.LocateJoiner(asked, settled, expected)
-	place.Domain, place.Site = at.Domain, at.Site
-	return place, err
-}
-
-// locations returns where the processes are, but for one sealer.
-func (s *State) locations(leftOut wire.Peer) []placement.Location {
-	return s.locationsOf(func(p wire.PeerInfo) bool { return p.ID != leftOut })
-}
-
-// neighbours returns where the processes are that j has found on its machine, but for the sealer that it replaces.
-func (s *State) neighbours(j *wire.Join, replaced wire.Peer) []placement.Location {
-	return s.locationsOf(func(p wire.PeerInfo) bool {
-		return p.ID != replaced && p.Key != wire.Hash{} && slices.Contains(j.Beside, p.Key)
-	})
-}
-
-func (s *State) locationsOf(chosen func(wire.PeerInfo) bool) (all []placement.Location) {
-	for _, n := range s.Nodes {
-		if n != nil && n.Standing != Gone && chosen(n.PeerInfo) {
-			all = append(all, placement.LocationOf(n.PeerInfo))
-		}
-	}
-	for _, p := range s.Sealers {
-		if chosen(p) {
-			all = append(all, placement.LocationOf(p))
-		}
-	}
-	// Format 4 leaves archives out, so one may be in another domain than the nodes on its host, which then decide.
-	for _, a := range s.Archives {
-		at := placement.LocationOf(a.PeerInfo)
-		if s.Format >= release.Five && chosen(a.PeerInfo) && !slices.ContainsFunc(all, func(o placement.Location) bool { return placement.SameHost(o.Host, at.Host) }) {
-			all = append(all, at)
-		}
-	}
-	return all
-}
-
 // vacant returns nil if no other process has one of place's addresses, or its key.
 func (l *Ledger) vacant(place wire.PeerInfo) error {
 	peers := slices.Clone(l.Sealers)
@@ -223,10 +162,7 @@ func (l *Ledger) join(j *wire.Join, unixMilli int64, unchecked uint64) error {
 	if err := l.vacant(place); err != nil {
 		return err
 	}
-	if place.Domain, err = placement.DomainBeside(placement.LocationOf(place), l.neighbours(j, place.ID), l.locations(place.ID)); err != nil {
-		return err
-	}
-	if place, err = l.locate(place, unixMilli); err != nil {
+	if place, err = l.locateBeside(place, j.Beside, unixMilli); err != nil {
 		return err
 	}
 	if place.ID == wire.NewSealer {

@@ -1,0 +1,131 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/release"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/placement"
+)
+
+// This file gives a process its failure domain and site.
+
+// locateBeside is locate for a joiner that has found the given keys in its machine's folder.
+func (l *Ledger) locateBeside(place wire.PeerInfo, beside []wire.Hash, unixMilli int64) (_ wire.PeerInfo, err error) {
+	if place.Domain, err = placement.DomainBeside(placement.LocationOf(place), l.neighbours(beside, place.ID), l.locations(place.ID)); err != nil {
+		return place, err
+	}
+	return l.locate(place, unixMilli)
+}
+
+// locate gives place its failure domain and site, among the processes and the open
+// invitations. Of those, a later one corrects an earlier.
+func (l *Ledger) locate(place wire.PeerInfo, unixMilli int64) (wire.PeerInfo, error) {
+	if l.earlier {
+		return place, nil // It was admitted as it is.
+	}
+	// A sealer lends its successor a domain, but does not hold it to one.
+	var leftOut wire.Peer
+	if place.Domain != "" {
+		leftOut = place.ID
+	}
+	var expected []placement.Location
+	for _, i := range slices.Backward(l.Invitations) {
+		if !i.used() && i.ExpiresUnixMilli >= unixMilli {
+			expected = append(expected, placement.LocationOf(i.Place))
+		}
+	}
+	asked := placement.LocationOf(place)
+	settled := l.locationsOf(func(p wire.PeerInfo) bool {
+		// An archive elsewhere that has no site does not excuse a node from naming one.
+		return p.ID != leftOut && (!p.ID.IsArchive() || p.Site != "" || placement.SameHost(placement.LocationOf(p).Host, asked.Host))
+	})
+	at, err := placement.LocateJoiner(asked, settled, expected)
+	place.Domain, place.Site = at.Domain, at.Site
+	return place, err
+}
+
+// locations returns where the processes are, but for one sealer.
+func (s *State) locations(leftOut wire.Peer) []placement.Location {
+	return s.locationsOf(func(p wire.PeerInfo) bool { return p.ID != leftOut })
+}
+
+// neighbours returns where the processes are that a joiner has found on its machine, but for the sealer that it replaces.
+func (s *State) neighbours(beside []wire.Hash, replaced wire.Peer) []placement.Location {
+	return s.locationsOf(func(p wire.PeerInfo) bool {
+		return p.ID != replaced && p.Key != wire.Hash{} && slices.Contains(beside, p.Key)
+	})
+}
+
+func (s *State) locationsOf(chosen func(wire.PeerInfo) bool) (all []placement.Location) {
+	for _, n := range s.Nodes {
+		if n != nil && n.Standing != Gone && chosen(n.PeerInfo) {
+			all = append(all, placement.LocationOf(n.PeerInfo))
+		}
+	}
+	for _, p := range s.Sealers {
+		if chosen(p) {
+			all = append(all, placement.LocationOf(p))
+		}
+	}
+	// Format 4 leaves archives out, so one may be in another domain than the nodes on its host, which then decide.
+	for _, a := range s.Archives {
+		at := placement.LocationOf(a.PeerInfo)
+		if s.Format >= release.Five && chosen(a.PeerInfo) && !slices.ContainsFunc(all, func(o placement.Location) bool { return placement.SameHost(o.Host, at.Host) }) {
+			all = append(all, at)
+		}
+	}
+	return all
+}
+
+// Anticipate returns place as format 5 would locate it, if this ledger might locate it otherwise, and else as it is. In format 4
+// a ledger sees no archives and no neighbours, since an earlier release replays the log. So a sealer asks before it offers an entry.
+func (s *State) Anticipate(place wire.PeerInfo, beside []wire.Hash) (wire.PeerInfo, error) {
+	if s.Format >= release.Five {
+		return place, nil
+	}
+	want, err := s.inFormatFive().locateBeside(place, beside, s.UnixMilli)
+	if err != nil {
+		return place, err
+	}
+	// An archive's invitation lends nothing from the moment that it is used.
+	four := &Ledger{State: *s}
+	four.Invitations = dropping(s.Invitations, func(i Invitation) bool { return i.Place.ID == wire.NewArchive })
+	if got, err := four.locate(place, s.UnixMilli); err == nil && got == want {
+		return place, nil
+	}
+	return want, nil
+}
+
+// AnticipateJoin refuses an invitation that Anticipate would now change.
+func (s *State) AnticipateJoin(i *Invitation, beside []wire.Hash) error {
+	want, err := s.Anticipate(i.Place, beside)
+	if err == nil && want != i.Place {
+		return fmt.Errorf("this machine is in the failure domain %q, which the invitation must name until the upgrade is finalized: invite it again with --domain %[1]s", want.Domain)
+	}
+	return err
+}
+
+// AnticipateMoves refuses the new addresses that format 5 would.
+func (s *State) AnticipateMoves(moved []wire.PeerInfo) error {
+	if s.Format >= release.Five || len(moved) == 0 {
+		return nil
+	}
+	all := s.inFormatFive().locations(0)
+	for _, to := range moved {
+		if p, _ := s.Peer(to.ID); p.Addr != to.Addr {
+			if err := placement.CheckMove(placement.LocationOf(p), placement.LocationOf(to).Host, all, all); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// inFormatFive returns a ledger that may only be read.
+func (s *State) inFormatFive() *Ledger {
+	l := &Ledger{State: *s}
+	l.Format = release.Five
+	return l
+}
