@@ -4,6 +4,7 @@ Five open bugs have one shape. A process must do one thing in a first history an
 so it does the same in both. A fix can only move the failure from one history to the other. Each section gives the pair, the promises at stake, and the side that was taken.
 
 All assume that a silent machine may be dead or cut off, that a copy of a disk can be exact, and that no clock shows how long a process was off, as against how old its disk is.
+The first three pairs are played in `internal/sealer/lookalikes_test.go`, where two simulations start from one seed and their disks are compared byte for byte.
 
 ## An emptied keeper beside old sealers
 
@@ -25,7 +26,11 @@ The second loses all four disks that had the later epochs, which is past [the li
 | **The same, only if some keeper is empty** | 1 of those 400 waits for the operator. Only copies from the very moment T fork |
 
 Copies from before T lack the marks of nodes 2 and 3, and wait for the log. Copies from after the next kept entry show that node 1 kept it alone, and wait for the operator.
-An old disk in node 1, as old as the sealers', looks like a plain full stop at any moment. [The bug](bugs/old-sealers-and-one-empty-node-fork.md) has the tests.
+An old disk in node 1, as old as the sealers', looks like a plain full stop at any moment. `TestAPowerCutAndOldSealersLeaveTheSameDisks` checks the pair, and [the bug](bugs/old-sealers-and-one-empty-node-fork.md) has the other tests.
+
+Nothing that is written after T can help, since all four disks that could hold it are gone. What is written before T is the same in both. It could only fix the next roots in advance, and those would then have no writes and no true time.
+So the choice is between three things: roots that stop with two nodes of three down, a power cut with one lost disk that waits for an operator, and this fork. The first two take two faults each.
+The fork takes six, of which five must fall into one epoch: three copies of running sealers, and the silence of two nodes.
 
 ## A restart beside a dead machine of three
 
@@ -37,21 +42,33 @@ An old disk in node 1, as old as the sealers', looks like a plain full stop at a
 
 A has seen C and then B fall silent, and B has its disk of step 1. The second history is *within* the limits, since only one machine goes back, and step 2 is promised to any side with most machines.
 So these three cannot all hold: roots on a majority's side, one root for an epoch though one machine goes back, and this start without an operator. The manual promises the first two, and says that the third takes four nodes.
-Safety was chosen. [The bug](bugs/restart-waits-for-a-dead-machines-node.md) has the attempts.
+Safety was chosen. `TestARestartAndAnOldMachineLookTheSameBesideADeadOne` checks the pair, and [the bug](bugs/restart-waits-for-a-dead-machines-node.md) has the attempts.
+
+The pair needs B to be silent for as long as step 2 takes. A rule that delays step 2 by some time would let shorter restarts go on, by A's clock. But roots would then stop for longer than a restart whenever a cut moves,
+and one root for each epoch would rest on a clock, which a suspended machine stops. A longer restart would still wait. That was not built.
 
 ## A retired key and one sealer of three
 
-Sealer V starts, empty or with a log whose nodes are all gone. Its folder names R and S.
+There are three machines, V, R and S, each with a sealer and a node. V has just told `join` that it is ready, and is then cut off.
+
+| | Must go on | Must wait |
+|---|---|---|
+| 1 | S dies, before the `join` is committed | R and S commit it, and R is retired |
+| 2 | V's link to R heals | Whoever has R's disk reaches V, and keeps S away |
+
+V hears only R's machine and its own in both. That disk has both keys with which R speaks in the first, so it can send the same bytes. No third party is left to ask.
+The first history is one dead machine and a cut that passes, and the manual promises roots. `TestADeadMachineAndAMissedRetirementLookTheSame` shows that V's disks are the same, and that V then signs a root which the true chain refuses.
+
+To make the retirement wait for V's consent only moves the cut to just after that. If V then refused R, the death of S would stop the roots. Among four sealers or more, a majority has one beside V and R who would know.
+
+A sealer that *starts* beside a dead one is not in this pair, since a founding needs three keepers, and so one on a third machine. An earlier argument held that an emptied sealer cannot tell such a node from one that R has certified.
+That is so today, but most sealers could have signed the keepers' keys beforehand. What stands in the way is a second pair:
 
 | Must go on | Must wait |
 |---|---|
-| S is dead. R is honest, and needs V for any root | R was replaced while V was away. Whoever has R's disk cuts V off from all else |
+| S is dead. V restarts, and the operator gives `--lost` for S's node on R, as the manual allows | V returns from a folder that is older than R's retirement. R's disk says that the operator has given `--lost` |
 
-In the second, that disk has every secret that R has in the first, so it can run R's program and send V the same bytes. It also certifies nodes, so a node that V does not know adds nothing.
-The retirement is something that happened elsewhere, and no message can prove that something has *not* happened unless it comes from one who would know. Among four sealers or more, a majority has such a one beside V and R.
-
-The first history has only ordinary faults, and the manual promises roots with most sealers. The second needs a retired disk and control of the network, which [the threat model](../docs/threat-model.md#not-safe-from) lists.
-Waiting [was built, and stopped the roots](bugs/returning-sealer-waits-for-removed-keepers.md). So V [goes on](bugs/emptied-sealer-believes-a-retired-one.md).
+Only a change of that procedure would part those two. So V [goes on](bugs/emptied-sealer-believes-a-retired-one.md). That needs a retired disk and control of the network, which [the threat model](../docs/threat-model.md#not-safe-from) lists.
 
 ## A retired key and a folder of format 4
 
@@ -62,8 +79,12 @@ The folder names three sealers, none of which answers where it says. One of them
 | R leads, the seats have changed, and the sealers run bcc03b26 | R is retired, and lies |
 
 That release sends no second signature, only its leader visits a node that is down, and the liar can speak as that release does. The folder cannot know that the registry has been finalized since.
+Nor can it gather signatures by asking around: a sealer of bcc03b26 passes on the first word that it heard for some seats, so all may hold R's.
+The word is the same bytes in both histories, since it depends only on R's key and on the seats.
 Refusing breaks the promise of [upgrades one machine at a time](../docs/upgrades.md), for every upgraded process whenever a sealer moves or is replaced. So it [believes, until a present sealer corrects it](bugs/retired-sealer-captures-first-folder.md).
 This pair ends with the last program that reads format 4.
+
+It holds only for what could be true. An address can change at any time, but a seat's key changes only with a succession, which takes most sealers. So one signature no longer changes any other key.
 
 ## The last epoch without sealers
 

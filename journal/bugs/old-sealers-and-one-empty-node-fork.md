@@ -31,6 +31,7 @@ so it trusts that it has marked whatever two nodes kept. All three are past the 
 
 **Test.** `TestNoLostOrEmptyNodeAnswersForOneThatWasAway`, on 4 to 9 nodes. Without the fix all 18 cases signed an epoch twice.
 `TestOldSealersSignNothingAgainBesideAnEmptiedKeeperOfThree` forked without the second rule. `TestDisksThatAreAsOldAsTheSilenceOfTwoKeepersSignNothingAgain` shows what is open, and is expected to fail.
+`TestAPowerCutAndOldSealersLeaveTheSameDisks` checks that no program can tell that history from a power cut.
 
 **Cost.** Availability: with four or five keepers, a full stop waits for a dead node if another was emptied or is named as lost. `status` says so, and naming the dead one too ends the wait.
 A full stop also waits if only emptied nodes kept the last entries, as when all nodes are emptied. That start used to need no operator.

@@ -23,9 +23,11 @@ and signs the epochs of step 2 again. `TestAnOldMachineWaitsBesideADeadOneOfThre
 | The same, only once C's port refuses connections | Not built. It misses a loss of power. And a copy of A's machine that seals with B, before B goes back, would [fork again](stale-twin-beside-half-of-the-nodes.md) with no operator's word |
 | B hands A its vote as it stops | Not built. It misses crashes, and forks likewise if the copy of A seals with B and C |
 | Two keepers may found if both nodes have kept running | Not built. It helps only if the sealer restarts alone, and forks if a twin of A's sealer has sealed with the other two and node C, which the limits allow |
+| B and C seal only after a delay, so that A can vouch for any shorter silence | Not built. Roots would stop for that long whenever a cut moves, and safety would rest on a clock |
 
 The third would cover the most and break no stated limit. It was left out since it trades a wait for a wrong answer.
 
 **Cost.** Roots stop from the restart until the operator acts. `status` names the node.
 
 **Tests.** `TestARestartBesideADeadMachineOfThreeNeedsNoOperator` is expected to fail. `TestWithAFourthNodeRestartsBesideAKilledMachineNeedNoOperator` and `TestARestartBesideADeadMachineOfThreeNeedsItsNodeNamed` show the ways around it.
+`TestARestartAndAnOldMachineLookTheSameBesideADeadOne` compares the two histories.
