@@ -30,7 +30,7 @@ An old disk in node 1, as old as the sealers', looks like a plain full stop at a
 
 Nothing that is written after T can help, since all four disks that could hold it are gone. What is written before T is the same in both. It could only fix the next roots in advance, and those would then have no writes and no true time.
 So the choice is between three things: roots that stop with two nodes of three down, a power cut with one lost disk that waits for an operator, and this fork. The first two take two faults each.
-The fork takes six, of which five must fall into one epoch: three copies of running sealers, and the silence of two nodes.
+The fork takes six, and the newest copy must be from the epoch in which the second node fell silent.
 
 ## A restart beside a dead machine of three
 
