@@ -525,10 +525,10 @@ guard "the refusal of a retired sealer's seats" internal/sealer/seating TestOnly
 	internal/sealer/seating/seating.go '!seated(key, wire.NoEpoch, signer) ||' 'signer == nil ||'
 
 guard "keeping the latest seats" internal/sealer/seating TestTrueWordsInAnyOrder \
-	internal/sealer/seating/seating.go 'return lapsed ||' 'return true || lapsed ||'
+	internal/sealer/seating/seating.go 'return k.lapsed(epoch) ||' 'return true || k.lapsed(epoch) ||'
 
 guard "the lapse of a retired sealer's seats" internal/sealer/seating TestAnyPresentSealerUndoes \
-	internal/sealer/seating/seating.go 'return lapsed ||' 'return lapsed && false ||'
+	internal/sealer/seating/seating.go 'return k.lapsed(epoch) ||' 'return k.lapsed(epoch) && false ||'
 
 guard "saving the word that seats rest on" internal/app/daemon TestARestartLeavesALie \
 	internal/app/daemon/gate.go 'word, codec.Append(nil, codec.Func(word.WalkStored)), word.Sealers' 'word, codec.Append(nil, codec.Func(word.WalkStored))[:0], word.Sealers'
