@@ -17,7 +17,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Expired epochs came back with an archive that had been down](bugs/expired-epochs-come-back.md)
 - [A dishonest primary can drop writes for as long as it leads](bugs/primary-censors-for-ever.md)
 - [A dishonest primary can apply a write that it has called refused](bugs/refused-write-is-applied-later.md)
-- [One retired sealer can make itself every sealer of a process that returns from its first folder](bugs/retired-sealer-captures-first-folder.md)
+- [One retired sealer can give false seats to a process that returns from a folder of format 4](bugs/retired-sealer-captures-first-folder.md)
 - [A very wide transaction does not fit in the appeals of the smallest nodes](bugs/wide-transaction-cannot-be-appealed.md)
 
 ### Hang
@@ -60,7 +60,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (600)
+## Bugs: fixed (602)
 
 ### Lost data
 
@@ -249,6 +249,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 - [`allowReferral` let a referral through when it gave `undefined`, `null` or a promise](bugs/allow-referral-fails-open.md)
 - [A backup that sent its refunds just early enough slowed its primaries' publishers for ever](bugs/backup-stays-just-short-of-hopeless.md)
+- [A renewal that had expired, or was another process's, replaced a good certificate in the folder](bugs/bad-renewal-replaces-a-good-certificate.md)
 - [A registry without the ceremony's key passed `ceremony verify` under `SHARDROOT_CONFIG`, and `dev --key` ignored the key](bugs/ceremony-key-silently-unused.md)
 - [After one `issue` had met a full disk, `revoke NAME` and `credential list` failed for every credential](bugs/failed-issue-breaks-revoke.md)
 - [A retired sealer could win its seat back through a sealer that had missed its retirement](bugs/false-log-undoes-a-retirement.md)
@@ -657,6 +658,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Draining two nodes at once put two members of a shard in one site](bugs/two-drains-share-a-site.md)
 - [A node invited onto a machine could count as another failure domain, so shards got two replicas on one machine](bugs/two-replicas-on-one-machine.md)
 - [Two small members of a shard copy a pin that larger nodes made, and take two to three times their --memory](bugs/two-small-nodes-copy-a-pin-past-memory.md)
+- [A node's probe, and the shares of the opening key, took two spellings of a host for two machines](bugs/two-spellings-hide-a-shared-machine.md)
 - [A sealer does not start if its `deputy.pem` cannot be opened](bugs/unopenable-deputy-stops-a-sealer.md)
 - [A node that has restarted a few times keeps its primaries for minutes after clients can no longer reach it](bugs/unreachable-node-waits-out-a-handback-gap.md)
 - [A node that could not read the export in its `restore` folder said nothing](bugs/unreadable-parts-ignored.md)
