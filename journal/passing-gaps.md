@@ -29,7 +29,13 @@ Nothing that released sealers sign names the window, the archives or the format,
 | Nodes sign their refusals, and two must agree | The same false claim of an earlier format. A browser also has only the registry key, which names no node |
 | The config names the window | It says nothing of archives, and earlier configs lack it |
 
-Under all but the first, the liar can also keep silent until the epoch has truly gone. None was built.
+Under all but the first, the liar can also keep silent until the epoch has truly gone, and then say only true things. So any rule that ever passes a gap lets a lone source hide any epoch, whatever is signed. A signature would only make it wait for the window or the retention.
+
+The first was built in Go, by requiring two seeds always. The liar's case then passed. But on a real cluster with honest nodes, a window of 20 epochs and one seed, a watch that had been away for 12 s was still at its old epoch when it was stopped 30 s later, and nothing could ever move it.
+The unchanged program resumed at once. That is no cost in time, but the end of every such watch after plain use, so it was undone.
+A signed statement would do the same behind the front of every released registry, and for a pinned epoch that all holders have lost.
+
+A caller who would rather stop has that choice. No step hides that it has skipped, and Go's `NextUpTo` with the very next epoch never does.
 
 ## Where
 

@@ -21,10 +21,11 @@ The promises are that `retain` acts within seconds, and that reads at named epoc
 
 | Way | Why not |
 |---|---|
-| Serve only on a lease from the sealers | It ends the bug. But all reads of the past then stop within seconds of any outage of the sealers, and with them the export that saves a registry which has lost its log |
+| Serve only on a lease from the sealers | Built, and undone. The test of the bug passed. But on a real cluster, 15 s after its sealers were killed, an archived epoch that the unchanged program proved was refused. If the sealers have lost their log that is for good, so the archives would lose all the history that they exist to keep |
 | Refuse only while nobody at all answers | An archive and one node behind the same partition still serve it, and the last surviving machine serves nothing |
+| Refuse after a start, until somebody answers | An archive that is cut off while it runs still serves it, and the last copy is locked by one restart |
 | Encrypt volumes, and let the sealers destroy keys | An archive that keeps its keys serves the purge, and one that does not is on a lease |
-| Have `retain` wait for every archive | The operator would know, but the archive serves just the same, and a dead one would hold up the purge on the others |
+| Have `retain` wait for every archive | The operator would know, but the archive serves just the same, and a dead one would hold up the purge on the others. It would also miss what expires with no command |
 
 Each root that it proves is a true one, and nobody is referred to it. So reads were kept.
 `TestAnArchiveThatMissedAPurgeServesNothingOfItAlone` is expected to fail.

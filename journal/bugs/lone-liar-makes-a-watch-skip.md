@@ -12,7 +12,7 @@ One node could also choose how far the watch went when the others only lacked th
 A node that forwards a read says `outside_window` only if every holder does, and names only the very next epoch.
 
 **What is open.** A config with one seed or a front has no second source that a liar could not have made up, so what it names is still believed. `skipped` tells of it.
-[No rule of a client can end that](../passing-gaps.md#one-source) while a watch behind a front must also get past the window of a released registry.
+[No rule of a client can end that](../passing-gaps.md#one-source) while such a watch must also resume after the window. Never passing a gap on one word was built, and stopped an honest watch for good.
 Requiring a second node of any kind was tried. It stopped no liar, and kept a monitor behind a firewall from ever passing a gap.
 
 **Tests.** `TestALiarThatAloneIsInReachMakesNoWatchSkip`, `TestTwoSeedsTakeAWatchOverAGapAndOneCannotWidenIt`, `TestForwardingCallsAnEpochGoneOnlyIfEveryHolderDoes`, and the lone liar's case in `js/test/watch.test.js`.
