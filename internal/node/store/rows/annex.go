@@ -13,7 +13,7 @@ import (
 // of any size, which every fold wrote again. Folds move such history to annexes instead.
 //
 // An annex is a table with one block, whose past has some rows of one key. Its maxSeq is that of the
-// key's next row, so only the versions before that read it. It is never folded, but deleted whole.
+// key's next row, so only the versions before that read it. It is never folded, but copied or deleted whole.
 
 // AnnexSuffix ends the name of an annex.
 const AnnexSuffix = ".annex"
@@ -55,7 +55,7 @@ func (db *DB) countAnnex(t *table, sign int64) {
 // addAnnex gives s an annex. The caller holds mu.
 func (s *Set) addAnnex(t *table) {
 	// The newest comes first, since it may have mended a row of another.
-	i, _ := slices.BinarySearchFunc(s.annexes, t, func(a, b *table) int { return cmp.Compare(b.number, a.number) })
+	i, _ := slices.BinarySearchFunc(s.annexes, t, func(a, b *table) int { return cmp.Compare(b.rank, a.rank) })
 	s.annexes, s.annexedUntil = slices.Insert(s.annexes, i, t), max(s.annexedUntil, t.maxSeq)
 	s.db.countAnnex(t, 1)
 }

@@ -57,7 +57,7 @@ func (r *Reader) EachValue(items []Item, yield func(i int, value []byte) bool) e
 			if t := r.tickets[i-start]; t != noTicket {
 				if value = reads.Bytes(t); value == nil && items[i].block >= 0 {
 					// A marginal sector may give it to the repair, which would then leave it there.
-					r.suspect(r.blocks[items[i].block].table)
+					r.db.suspect(r.blocks[items[i].block].table)
 				}
 			}
 			if !yield(i, value) {
