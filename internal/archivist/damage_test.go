@@ -104,10 +104,10 @@ func TestDamageThatLooksLikeATornTailIsReportedAndKept(t *testing.T) {
 		"a bit early in a long log":     {10_000, func(m *member) { m.rewrite(".log", flipIn(5)) }, true},
 		"a log cut short":               {40, func(m *member) { m.rewrite(".log", func(data []byte) []byte { return data[:len(data)/2] }) }, false},
 		"no log":                        {40, func(m *member) { m.delete(".log") }, false},
-		"a bit in the manifest's end": {40, func(m *member) {
+		"a byte at the manifest's end": {40, func(m *member) {
 			m.rewrite("MANIFEST", func(data []byte) []byte {
 				if len(data) > 0 {
-					data[len(data)-1] ^= 1
+					data[len(data)-1] ^= 0xff
 				}
 				return data
 			})

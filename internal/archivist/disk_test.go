@@ -166,7 +166,9 @@ func (m *member) delete(text string) {
 
 func flipAt(share int) func([]byte) []byte {
 	return func(data []byte) []byte {
-		data[len(data)*share/100] ^= 0x10
+		if len(data) > 0 {
+			data[len(data)*share/100] ^= 0x10
+		}
 		return data
 	}
 }

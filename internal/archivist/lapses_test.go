@@ -139,3 +139,25 @@ func TestNoEpochIsReportedFromADeletedFile(t *testing.T) {
 		})
 	}
 }
+
+func TestASoleArchiveOutlivesAFlippedBitInAManifest(t *testing.T) {
+	for _, killed := range []bool{false, true} {
+		for share := 0; share < 100; share += 11 {
+			t.Run(fmt.Sprint(killed, share), func(t *testing.T) {
+				t.Parallel()
+				w, m := killedAfter(t, 3)
+				m.start()
+				w.sealNoise(40)
+				if m.keeps(0, 4); killed {
+					m.kill()
+				}
+				m.halt()
+				w.closeWindow()
+				m.rewrite("MANIFEST", flipAt(share))
+				m.start().scrubVolume(t.Context(), m.shelf.All()[0])
+				m.isMended()
+				m.proves(0, 4)
+			})
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math/bits"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,11 +27,13 @@ const (
 	roomPoll = 100 * time.Millisecond
 )
 
+const checksumOffset = 0xa282ead8
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // checksum is that of the blocks of Pebble's tables, and of the chunks of its logs.
 func checksum(data []byte) uint32 {
-	return bits.RotateLeft32(crc32.Checksum(data, castagnoli), -15) + 0xa282ead8
+	return bits.RotateLeft32(crc32.Checksum(data, castagnoli), -15) + checksumOffset
 }
 
 // A disk is the file system of a volume's database.
@@ -80,8 +83,9 @@ func (d disk) toWrite(path string, open func() (vfs.File, error)) (f vfs.File, e
 	if err != nil {
 		return nil, err
 	}
-	d.volume.ownFile(path, f)
-	return patientFile{f, d.volume, path}, nil
+	patient := &patientFile{File: f, volume: d.volume, path: path}
+	d.volume.ownFile(path, patient)
+	return patient, nil
 }
 
 // A patientFile waits for room. Pebble would end the process, and so the reads, if its log or manifest found none.
@@ -89,13 +93,20 @@ type patientFile struct {
 	vfs.File
 	volume *Volume
 	path   string
+	// cut says that the file has once been shorter than writtenBytes.
+	writtenBytes atomic.Int64
+	cut          atomic.Bool
 }
 
-func (f patientFile) Write(p []byte) (written int, err error) {
+func (f *patientFile) Write(p []byte) (written int, err error) {
+	if !strings.HasSuffix(f.path, tableSuffix) {
+		f.wasCut() // After the write it would have its length again, and a hole.
+	}
 	f.volume.withRoom(func() error {
 		var n int
 		n, err = f.File.Write(p[written:])
 		written += n
+		f.writtenBytes.Add(int64(n))
 		return err
 	})
 	return written, err

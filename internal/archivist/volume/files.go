@@ -9,30 +9,28 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
-// This file notices that a file of a volume which is being written has been deleted or replaced.
+// This file notices that a file of a volume which is being written has been deleted, replaced or cut short.
 // Pebble has it open and goes on, but no start would find the epochs.
 
 // ownFiles are those that Pebble has and has not deleted, by path.
 type ownFiles struct {
 	mu sync.Mutex
-	// all has nil for one that is not open for writing.
-	all map[string]vfs.File
+	// all has nil for one that is not open for writing, unless it was cut short.
+	all map[string]*patientFile
 }
 
 func isNeeded(name string) bool {
-	return strings.HasSuffix(name, logSuffix) || strings.HasSuffix(name, tableSuffix) || strings.HasPrefix(name, "MANIFEST") || strings.HasPrefix(name, "marker")
+	return strings.HasSuffix(name, logSuffix) || strings.HasSuffix(name, tableSuffix) || strings.HasPrefix(name, manifestPrefix) || strings.HasPrefix(name, "marker")
 }
 
-func (v *Volume) ownFile(path string, f vfs.File) {
+func (v *Volume) ownFile(path string, f *patientFile) {
 	v.files.mu.Lock()
 	defer v.files.mu.Unlock()
 	if v.files.all == nil {
-		v.files.all = map[string]vfs.File{}
+		v.files.all = map[string]*patientFile{}
 	}
 	if isNeeded(v.shelf.cfg.FS.PathBase(path)) {
 		v.files.all[path] = f
@@ -60,10 +58,21 @@ func (d disk) Remove(path string) error {
 	return d.FS.Remove(path)
 }
 
-func (f patientFile) Close() error {
+// wasCut reports whether f has lost some of what was written to it.
+func (f *patientFile) wasCut() bool {
+	writtenBytes := f.writtenBytes.Load()
+	if f.cut.Load() {
+		return true // It may be closed.
+	} else if info, err := f.Stat(); err == nil && info.Size() < writtenBytes {
+		f.cut.Store(true)
+	}
+	return f.cut.Load()
+}
+
+func (f *patientFile) Close() error {
 	own := &f.volume.files
 	own.mu.Lock()
-	if own.all[f.path] != nil {
+	if own.all[f.path] != nil && !f.wasCut() {
 		own.all[f.path] = nil
 	}
 	own.mu.Unlock()
@@ -84,7 +93,7 @@ func (v *Volume) displaced() (paths []string) {
 		_, found := slices.BinarySearch(names, files.PathBase(path))
 		if f := v.files.all[path]; v.path(files.PathBase(path)) != path {
 			delete(v.files.all, path) // It is a Reread's.
-		} else if !found || f != nil && durable.CheckDir(files, path, f) != nil {
+		} else if !found || f != nil && (f.wasCut() || durable.CheckDir(files, path, f.File) != nil) {
 			paths = append(paths, path)
 		}
 	}
@@ -98,11 +107,11 @@ func (w *Writer) checkFiles() error {
 		return nil
 	}
 	if slices.ContainsFunc(paths, func(path string) bool { return !strings.HasSuffix(path, logSuffix) }) || !w.flush() {
-		return w.Condemn(fmt.Errorf("%v was deleted or replaced while in use", paths))
+		return w.Condemn(fmt.Errorf("%v was deleted, replaced or cut short while in use", paths))
 	}
 	for _, path := range paths {
 		w.disownFile(path)
 	}
-	w.shelf.cfg.Log.Warn("a volume's logs were deleted or replaced while in use, and their epochs have been stored again", "logs", paths)
+	w.shelf.cfg.Log.Warn("a volume's logs were deleted, replaced or cut short while in use, and their epochs have been stored again", "logs", paths)
 	return nil
 }

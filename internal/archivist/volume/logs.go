@@ -84,7 +84,7 @@ func isCommit(record []byte) bool {
 	return ok && len(key) > 0 && key[0] == rootKind
 }
 
-// A salvagingFS shows Pebble each log with only its sound records. It changes no file.
+// A salvagingFS shows Pebble each log with only its sound records, and a mended manifest. It changes no file.
 type salvagingFS struct {
 	vfs.FS
 	volume *Volume
@@ -104,30 +104,46 @@ func (s salvagingFS) List(dir string) ([]string, error) {
 }
 
 func (s salvagingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasPrefix(s.PathBase(path), manifestPrefix) {
+		return s.openAs(path, options, func(data []byte) ([]byte, error) {
+			if mendManifest(data) {
+				_ = s.volume.Condemn(fmt.Errorf("%s has a flipped bit", s.PathBase(path)))
+			}
+			return data, nil
+		})
+	}
 	name, isLog := strings.CutSuffix(s.PathBase(path), logSuffix)
 	number, err := strconv.ParseUint(name, 10, 64)
 	if !isLog || err != nil {
 		return s.FS.Open(path, options...)
 	}
+	return s.openAs(path, options, func(data []byte) ([]byte, error) {
+		records, holed := soundRecords(data, uint32(number))
+		if holed {
+			_ = s.volume.Condemn(fmt.Errorf("%s has lost records", s.PathBase(path)))
+		}
+		var sound bytes.Buffer
+		w := record.NewWriter(&sound)
+		for i := 0; i < len(records) && err == nil; i++ {
+			_, err = w.WriteRecord(records[i])
+		}
+		err = errors.Join(err, w.Close())
+		return sound.Bytes(), err
+	})
+}
+
+// openAs opens a file that reads as what salvage makes of it.
+func (s salvagingFS) openAs(path string, options []vfs.OpenOption, salvage func([]byte) ([]byte, error)) (vfs.File, error) {
 	data, err := durable.ReadFile(s.FS, path)
+	if err == nil {
+		data, err = salvage(data)
+	}
 	if err != nil {
-		return nil, err
-	}
-	records, holed := soundRecords(data, uint32(number))
-	if holed {
-		_ = s.volume.Condemn(fmt.Errorf("%s has lost records", s.PathBase(path)))
-	}
-	var sound bytes.Buffer
-	w := record.NewWriter(&sound)
-	for i := 0; i < len(records) && err == nil; i++ {
-		_, err = w.WriteRecord(records[i])
-	}
-	if err := errors.Join(err, w.Close()); err != nil {
 		return nil, err
 	}
 	f, err := s.FS.Open(path, options...)
 	if err != nil {
 		return nil, err
 	}
-	return salvagedLog{f, &sound}, nil
+	return salvagedLog{f, bytes.NewReader(data)}, nil
 }

@@ -39,15 +39,17 @@ func (p *onePage) must(err error) {
 	}
 }
 
-func newOnePage(t *testing.T) *onePage {
+func newOnePage(t *testing.T) *onePage { return newOnePageOn(t, vfs.NewMem(), "volumes") }
+
+func newOnePageOn(t *testing.T, files vfs.FS, dir string) *onePage {
 	p := &onePage{T: t}
-	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+	disk := errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileReadAt {
 			p.reads.Add(1)
 		}
 		return nil
 	}))
-	p.cfg = Config{FS: disk, Dir: "volumes", Params: params, MemoryBytes: 64 << 20, Files: 256, Log: slog.Default(), Fail: func(err error) { panic(err) }}
+	p.cfg = Config{FS: disk, Dir: dir, Params: params, MemoryBytes: 64 << 20, Files: 256, Log: slog.Default(), Fail: func(err error) { panic(err) }}
 	s, err := Open(p.cfg)
 	p.must(err)
 	p.Writer, err = s.Create(0)

@@ -78,6 +78,8 @@ func (v *Volume) openToWrite() (err error) {
 		return ErrDeleted
 	} else if v.written.Load() {
 		return errors.New("the volume has a writer")
+	} else if v.Damaged() {
+		return ErrDamaged // What has just passed the checks may have been salvaged, and Pebble would delete that.
 	}
 	if err := errors.Join(v.close(), v.remove(summaryFile), v.ownFolder()); err != nil {
 		return err
