@@ -27,42 +27,37 @@ var (
 )
 
 type peers struct {
+	// silent has those failures that say nothing of what the peer has.
+	failed, silent lastTimes
+}
+
+// lastTimes has when something last happened to each peer.
+type lastTimes struct {
 	mu sync.Mutex
-	// silentAt has those failures that say nothing of what the peer has.
-	failedAt, silentAt map[wire.Peer]time.Time
+	at map[wire.Peer]time.Time
 }
 
-func (p *peers) noteSilence(peer wire.Peer) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.silentAt == nil {
-		p.silentAt = map[wire.Peer]time.Time{}
+func (l *lastTimes) note(peer wire.Peer) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.at == nil {
+		l.at = map[wire.Peer]time.Time{}
 	}
-	p.silentAt[peer] = time.Now()
+	l.at[peer] = time.Now()
 }
 
-func (p *peers) silentSince(peer wire.Peer, then time.Time) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return !p.silentAt[peer].Before(then)
-}
-
-func (p *peers) avoid(peer wire.Peer) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.failedAt == nil {
-		p.failedAt = map[wire.Peer]time.Time{}
+// since returns the peer's time, or zero if that is before then.
+func (l *lastTimes) since(peer wire.Peer, then time.Time) time.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if at := l.at[peer]; !at.Before(then) {
+		return at
 	}
-	p.failedAt[peer] = time.Now()
+	return time.Time{}
 }
 
 func (p *peers) avoided(peer wire.Peer) (since time.Time) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if time.Since(p.failedAt[peer]) > avoidFor {
-		delete(p.failedAt, peer)
-	}
-	return p.failedAt[peer]
+	return p.failed.since(peer, time.Now().Add(-avoidFor))
 }
 
 // inTurn returns all in the order in which to ask them: those that have failed lately come last, as they failed.
@@ -85,11 +80,11 @@ func ask[T wire.Message](a *Archive, to wire.Peer, request wire.Message) (none T
 	if !a.peers.avoided(to).IsZero() {
 		call()
 	} else if !wait.Within(callPatience, call) {
-		a.peers.noteSilence(to)
+		a.peers.silent.note(to)
 		return none, errSilent
 	}
 	if failure, refused := errors.AsType[*wire.Failure](err); err != nil && (!refused || failure.Code == wire.Waiting) {
-		a.peers.noteSilence(to)
+		a.peers.silent.note(to)
 	}
 	return reply, err
 }
@@ -117,7 +112,7 @@ func (a *Archive) firstOf(all []wire.Peer, try func(wire.Peer) error) error {
 			a.badReplies.Add(1)
 		}
 		if _, refused := errors.AsType[*wire.Failure](err); !refused {
-			a.peers.avoid(peer)
+			a.peers.failed.note(peer)
 		}
 		failures = append(failures, fmt.Errorf("%v: %w", peer, err))
 	}

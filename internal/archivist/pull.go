@@ -148,7 +148,7 @@ func (p *puller) pull(ctx context.Context) error {
 			lacked = append(lacked, c)
 		default:
 			for i := 0; i < len(s.tellers) && c.list == nil; i++ {
-				p.peers.avoid(s.tellers[i])
+				p.peers.failed.note(s.tellers[i])
 			}
 			return shardError{c.SealedShard, c.err}
 		}

@@ -50,7 +50,7 @@ func (p *puller) fetchRows(ctx context.Context, c *change) (err error) {
 	}
 	if c.checked = err == nil; !c.checked && !errors.Is(err, errLater) {
 		// The commitment does not bind the list's fences, so those may be what is false.
-		p.peers.avoid(c.lister)
+		p.peers.failed.note(c.lister)
 		c.list = nil
 	}
 	return err

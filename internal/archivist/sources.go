@@ -37,7 +37,7 @@ func (f *filler) noteAttempt(change func(made attempts)) {
 func (f *filler) noteFailed(epochs wire.Epochs, offered offers) {
 	f.noteAttempt(func(made attempts) {
 		for _, other := range offered.from {
-			if !f.peers.silentSince(other.ID, f.stepAt) {
+			if f.peers.silent.since(other.ID, f.stepAt).IsZero() {
 				made.failed[other.ID] = wire.SetOf(slices.Concat(made.failed[other.ID], other.Kept.Within(epochs))...)
 			}
 		}
