@@ -60,16 +60,18 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (602)
+## Bugs: fixed (605)
 
 ### Lost data
 
 - [A lagging archive was not told the present holders of an absorbed shard](bugs/archive-misses-later-holders.md)
+- [An archive did not notice that its log had been cut short](bugs/archive-reports-into-a-cut-log.md)
 - [An archive reported epochs that it had written to a deleted file](bugs/archive-reports-into-a-deleted-log.md)
 - [Two archives with bad bits in neighbouring blocks did not mend](bugs/archives-damaged-in-adjacent-blocks-never-mend.md)
 - [Two archives that were removed at once vouched for each other](bugs/archives-removed-together-vouch-for-each-other.md)
 - [Every archive stayed at an epoch whose table of shards no sealer had](bugs/archives-stall-without-a-table.md)
 - [One wrong byte on each member, in different records of one batch, lost the whole shard](bugs/bad-byte-drops-a-batch.md)
+- [One flipped bit in a manifest cost an only archive the whole volume](bugs/bit-in-a-manifest-loses-a-volume.md)
 - [One flipped bit in a volume's log dropped reported epochs, and no damage was reported](bugs/bit-in-archive-log-drops-epochs.md)
 - [Nodes that came and went lost shards for good, though a copy takes seconds](bugs/churn-outruns-repair.md)
 - [`serve` runs a copy such as `node-1.bak` in place of `node-1` about every second time, and acknowledged writes are lost with the copies](bugs/copied-folder-runs-in-place-of-its-original.md)
@@ -387,6 +389,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Broken promise
 
+- [An annex stayed for good on a sector that read only now and then](bugs/annex-stays-on-a-marginal-sector.md)
 - [An archive served nothing after a start on a disk without free inodes](bugs/archive-cannot-start-without-inodes.md)
 - [An archived epoch could expire in the middle of an operator's export](bugs/archived-epoch-expires-under-export.md)
 - [`--at` failed behind a front that passes only `/v1/`](bugs/at-fails-behind-a-v1-front.md)
