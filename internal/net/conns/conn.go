@@ -14,7 +14,9 @@ type Conn struct {
 	net.Conn
 	port   *Port
 	source source // on a port with a Grace
-	usedAt atomic.Int64
+	// lastUse reads these three.
+	usedAt, favoredUntil atomic.Int64
+	owed                 atomic.Int32
 	// present ends when the connection leaves the port.
 	present context.Context
 	leave   context.CancelFunc
@@ -34,6 +36,35 @@ func (c *Conn) Use(d time.Duration) {
 	if until := int64(now() + d); c != nil && until > c.usedAt.Load() {
 		c.usedAt.Store(until)
 	}
+}
+
+// Favor is Use(0), but the connection keeps its place for d more against strangers, and against all while it is owed an answer.
+func (c *Conn) Favor(d time.Duration) {
+	c.Use(0)
+	c.favoredUntil.Store(int64(now() + d))
+}
+
+// Owe notes that the connection waits for one more answer, until Answered is called.
+func (c *Conn) Owe() {
+	if c != nil {
+		c.owed.Add(1)
+	}
+}
+
+// Answered ends one Owe.
+func (c *Conn) Answered() {
+	if c != nil {
+		c.Use(0)
+		c.owed.Add(-1)
+	}
+}
+
+// lastUse returns until when the connection counts as used, if rival wants its room.
+func (c *Conn) lastUse(rival *Conn) time.Duration {
+	if rival.trusted.Load() && c.owed.Load() == 0 {
+		return time.Duration(c.usedAt.Load())
+	}
+	return time.Duration(max(c.usedAt.Load(), c.favoredUntil.Load()))
 }
 
 // Charge counts memory that the connection cannot do without, such as a request's

@@ -155,9 +155,9 @@ func (p *Port) countStranger(c *Conn, change int) {
 }
 
 // rank is lowest for the connections that are closed first. The caller holds mu.
-func (p *Port) rank(c *Conn) int {
+func (p *Port) rank(c *Conn, lastUse time.Duration) int {
 	switch {
-	case c.trusted.Load() && now()-time.Duration(c.usedAt.Load()) >= idleAfter:
+	case c.trusted.Load() && now()-lastUse >= idleAfter:
 		return 0
 	case c.trusted.Load():
 	case p.strangers[c.source] > crowdSize:
@@ -195,8 +195,8 @@ func (p *Port) makeRoom(c *Conn, connections int, bytes int64, spared, grace tim
 	}
 	candidates, began := make([]candidate, 0, len(p.open)), now()
 	for other := range p.open {
-		if at := time.Duration(other.usedAt.Load()); other != c && (spared == 0 || at <= began-spared) {
-			candidates = append(candidates, candidate{other, p.rank(other), at})
+		if at := other.lastUse(c); other != c && (spared == 0 || at <= began-spared) {
+			candidates = append(candidates, candidate{other, p.rank(other, at), at})
 		}
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.at, b.at)) })

@@ -225,3 +225,33 @@ func TestAKnownSourceKeepsItsShareAmongManyOthers(t *testing.T) {
 		}
 	})
 }
+
+func TestAnIdlePublisherYieldsItsRoomOnlyToAnother(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		const places = 8
+		p := NewPort(Limits{Connections: 100, MemoryBytes: places * openBytes, Grace: handshakeGrace})
+		all := admit(p, places-1)
+		stranger, writer := all[0], all[1]
+		stranger.settle(false)
+		for _, c := range all[1:] {
+			c.settle(true)
+			c.Favor(time.Minute)
+			c.Owe()
+		}
+		all[2].Answered()
+		all[3].Answered()
+		time.Sleep(idleAfter)
+		if _, ok := stranger.Reserve(openBytes); ok {
+			t.Error("a stranger found room")
+		}
+		wantOpen(t, all, "ooooooo")
+		time.Sleep(retryPause)
+		if _, ok := writer.Reserve(2 * openBytes); !ok {
+			t.Error("idle connections kept a publisher's body out")
+		}
+		if _, ok := writer.Reserve(openBytes); ok {
+			t.Error("a body took the room of those that wait")
+		}
+		wantOpen(t, all, "-o--ooo")
+	})
+}

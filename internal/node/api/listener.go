@@ -98,7 +98,7 @@ func (c *secureConn) Read(p []byte) (int, error) {
 
 func (c *secureConn) delivered() {
 	if c.under.Delivered(); c.publisher {
-		c.under.Use(publisherFavor)
+		c.under.Favor(publisherFavor)
 	}
 }
 

@@ -185,6 +185,10 @@ func (s *Server) serveRoute(route *route, w http.ResponseWriter, r *http.Request
 	began := time.Now()
 	x.askedAt = began
 	defer x.release()
+	if r.URL.Path != httpwire.PathStream { // That owes an answer to each message.
+		x.conn.Owe()
+		defer x.conn.Answered()
+	}
 	if err := s.serve(route, x); err != nil {
 		s.refuse(x, err)
 	}

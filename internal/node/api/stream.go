@@ -99,6 +99,7 @@ func (st *stream) receive(ctx context.Context, in *bufio.Reader, p *publisher, n
 	}
 	select {
 	case st.owed <- struct{}{}:
+		st.socket.Owe()
 	case <-ctx.Done():
 		return false
 	}
@@ -201,6 +202,7 @@ func (st *stream) tell() {
 		var undecided int
 		if runs, undecided = sub.collect(runs); undecided == 0 {
 			<-st.owed
+			st.socket.Answered()
 		}
 	}
 	s.meters.countWrites(runs)
