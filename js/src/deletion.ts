@@ -76,8 +76,10 @@ async function* deletesOf(client: Client, { prefix, start, end }: Required<Delet
 
 /** See `Publisher.deleteRange`. */
 export async function deleteRange(client: Client, write: (writes: Write[]) => Promise<WriteResult[]>, range: DeletedRange, writesPerSecond: number): Promise<Deletion> {
-  const { prefix = "", start = "", end = "" } = parseOptions(range, RANGE);
-  if (toBytes(prefix).length + toBytes(end).length === 0) throw new RangeError("a range to delete needs an end, or a prefix that is not empty");
+  const bounds = parseOptions(range, RANGE);
+  // These are copies, since the caller may change its bytes while the next root is awaited.
+  const [prefix, start, end] = [toBytes(bounds.prefix ?? ""), toBytes(bounds.start ?? ""), toBytes(bounds.end ?? "")];
+  if (prefix.length + end.length === 0) throw new RangeError("a range to delete needs an end, or a prefix that is not empty");
   const mostKeys = Math.min(GROUP_KEYS * GROUPS_AT_ONCE, BURST_SECONDS * writesPerSecond);
   const limit = Math.min(GROUP_KEYS, writesPerSecond);
   const counts = { deleted: 0, kept: 0 };

@@ -108,7 +108,10 @@ test("a range is deleted, but for what has changed since it was read", async (t)
     await publisher.write(["ab/1", "ab/999", "ab/new"].map((key) => ({ key, value: "newer" })));
     return answer;
   }, { times: 1 });
-  assert.deepEqual(await publisher.deleteRange({ prefix: "ab/" }), { deleted: 4098, kept: 2 });
+  const [prefix, start, end] = ["ab/", "ab/0", "ab0"].map((bound) => Buffer.from(bound));
+  const deleting = publisher.deleteRange({ prefix, start, end });
+  for (const bound of [prefix, start, end]) bound.fill("0", 2); // The caller may use its buffers again at once.
+  assert.deepEqual(await deleting, { deleted: 4098, kept: 2 });
   assert.deepEqual((await range({ prefix: "ab" })).records.map(({ key }) => text(key)), ["ab/1", "ab/999", "ab/new", "ab0"]);
 
   const { epoch } = await cluster.command(["put", "b/theirs", "1"]);

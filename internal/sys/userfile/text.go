@@ -34,7 +34,7 @@ func ReadText(path string) ([]byte, error) {
 // Text returns the content of a file as if it had been saved in UTF-8, with
 // no byte-order marks and with LF for its line ends. It refuses what is no text.
 func Text(data []byte) (text []byte, err error) {
-	data, err = List(data)
+	data, err = withLF(data, true)
 	for line := range bytes.Lines(data) {
 		text = append(text, bytes.TrimLeft(line, ByteOrderMark)...)
 	}
@@ -42,7 +42,10 @@ func Text(data []byte) (text []byte, err error) {
 }
 
 // List is Text for a file whose lines may start with any character. It drops only the file's first mark.
-func List(data []byte) ([]byte, error) {
+// Beside LF, it refuses a CR within a line, which could be either data or a line end.
+func List(data []byte) ([]byte, error) { return withLF(data, false) }
+
+func withLF(data []byte, anyCREndsLine bool) ([]byte, error) {
 	var text []byte
 	r, err := Unmarked(bytes.NewReader(data))
 	if err == nil {
@@ -63,8 +66,10 @@ func List(data []byte) ([]byte, error) {
 		} else if len(bytes.Trim(line, "\x00")) < len(line) {
 			// A NUL within a line may be part of a key. UTF-16 has one beside each line end.
 			return nil, fmt.Errorf("line %d has NUL bytes: the file is compressed, binary or UTF-16 without a byte-order mark; save it as UTF-8 text", number)
+		} else if !anyCREndsLine && bytes.ContainsRune(line, '\r') {
+			return nil, fmt.Errorf("line %d has a carriage return within it; give all lines the same end, or if it is data, use --hex", number)
 		}
-		if text = append(text, line...); whole[len(whole)-1] == '\n' {
+		if text = append(text, bytes.ReplaceAll(line, []byte("\r"), []byte("\n"))...); whole[len(whole)-1] == '\n' {
 			text = append(text, '\n')
 		}
 	}

@@ -9,7 +9,7 @@ import (
 func TestTextIsTheSameHoweverItWasSaved(t *testing.T) {
 	for saved, want := range map[string]string{
 		"":                                    "",
-		"a\x00b\n\nc\rd":                      "a\x00b\n\nc\rd",
+		"a\x00b\n\nc\rd":                      "a\x00b\n\nc\nd",
 		"\ufeffa\r\n\ufeffé\r\r\n":            "a\né\n",
 		"a\ré\r":                              "a\né\n",
 		"\xff\xfea\x00\r\x00\n\x00\xe9\x00":   "a\né",
@@ -28,6 +28,14 @@ func TestTextIsTheSameHoweverItWasSaved(t *testing.T) {
 	} {
 		if got, err := Text([]byte(saved)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %q, %v; want %q", saved, got, err, want)
+		}
+	}
+}
+
+func TestAListWithMixedLineEndsIsRefused(t *testing.T) {
+	for _, saved := range []string{"a\rb\rc\n", "a\nb\rc\r"} {
+		if got, err := List([]byte(saved)); err == nil || !strings.Contains(err.Error(), "carriage return") {
+			t.Errorf("%q: got %q, %v", saved, got, err)
 		}
 	}
 }

@@ -36,6 +36,11 @@ func TestHTTPReferenceRunsAsWritten(t *testing.T) {
 	page, err := os.ReadFile(filepath.Join("..", "..", "..", "docs", "http-api.md"))
 	Check(t, err)
 	steps := consoleSteps(string(page))
+	for _, step := range steps {
+		if strings.Contains(step.command, "If-Match") { // It must not lose its condition if the read gave no ETag.
+			steps = append(steps, docStep{command: "ETAG=; " + step.command, output: `{"error":"bad_input",…}` + "\n"})
+		}
+	}
 	const separator = "-- end of step --"
 	script := ""
 	for _, step := range steps {

@@ -217,6 +217,8 @@ func (s *tableSource) Next() (Record, error) {
 		return Record{}, err
 	case r.unended && s.piped && len(r.cells) == used:
 		err = errors.New("the input ends without a line end, so it may have been cut short; if it is whole, add one, or import it from a file")
+	case r.unended && len(r.cells) == used && used < len(s.table.Header):
+		err = errors.New("the file ends without a line end and before its last column, so it may have been cut short; if it is whole, add a line end")
 	case r.marked:
 		err = errors.New("it starts with a byte-order mark, as a file does that was joined on without its header; delete the mark")
 	case onlySpaces(r.cells) && !strings.Contains(r.text, `"`):
