@@ -60,7 +60,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (605)
+## Bugs: fixed (610)
 
 ### Lost data
 
@@ -82,6 +82,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A log that was deleted on every running member lost their shards, though each had it open](bugs/deleted-log-on-every-member.md)
 - [A repair that was cut short destroyed a shard's tables, if the start had read its steps and none of its rows](bugs/empty-looking-shard-outranks-its-tables.md)
 - [Sealers on old disks took an emptied node's answer for an absent one's, and signed an epoch twice](bugs/empty-node-excuses-absent-ones.md)
+- [The manual's compare-and-set with curl wrote without a condition if the read gave no ETag](bugs/etag-recipe-drops-its-condition.md)
 - [A feed's import applied a line twice, and undid a later write](bugs/feed-applies-a-line-twice.md)
 - [Sealers that returned from their first folders voted at once, and a confirmed pin was lost although an intact disk had it](bugs/first-folders-vote-away-a-pin.md)
 - [One flipped bit cost a page if no peer had it, where v0.1.0 lost nothing](bugs/flipped-bit-costs-a-page.md)
@@ -167,6 +168,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A start forgets steps that pass over one which their own start could not read](bugs/steps-that-bypass-unread-ones.md)
 - [A member that reached the sealers but no peer was never replaced](bugs/stranded-member-counts-as-a-copy.md)
 - [A node that started on another node's `data/` deleted that node's shards at once, so swapped volumes lost every record](bugs/swapped-volumes-erase-shards.md)
+- [TypeScript's `deleteRange` deleted another range if its caller reused a bound's buffer](bugs/ts-delete-range-keeps-callers-buffer.md)
 - [Two nodes ran on one `data/`, acknowledged writes, and lost them at the next clean restart](bugs/two-nodes-share-one-data-folder.md)
 - [Two starts that cannot read the store give their copies one life, which goes bad when the reads come back](bugs/two-unread-starts-share-a-life.md)
 - [A volume that could not be read at an archive's start counted as gone](bugs/unopened-volume-counts-as-gone.md)
@@ -196,6 +198,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Copies of most sealers, started while the originals run on unheard, give an epoch two roots](bugs/copied-majority-signs-twice.md)
 - [`watch --into --until E` succeeded while the copy held changes from after E](bugs/copy-is-past-until.md)
 - [Ctrl-C on `producer | shardroot import -` could replace a good record with half of its value](bugs/ctrl-c-seals-half-a-line.md)
+- [A table file that was visibly cut short overwrote a value with its fragment](bugs/cut-table-seals-a-fragment.md)
 - [An edited receipt proved the range of a key's versions empty](bugs/edited-receipt-hides-versions.md)
 - [A cache that revalidates served one old epoch as the latest, for as long as the key's value stayed the same](bugs/etag-freezes-latest-in-caches.md)
 - [A feed's import called an applied write refused](bugs/feed-calls-applied-write-refused.md)
@@ -490,6 +493,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`issue` made a credential for a revoked name, which could never work](bugs/issue-of-a-revoked-name.md)
 - [After a replacement, sealers with old disks took keepers that answered for silent ones](bugs/keepers-that-answer-count-as-silent.md)
 - [On a slow machine, some of 300 writes under a kept prefix ended `refused` with no fault](bugs/kept-writes-spend-patience-in-a-queue.md)
+- [A list with CR line ends and one LF was read as one key](bugs/key-list-with-mixed-line-ends.md)
 - [A node that was killed during a repair came back without a value, and counted as whole](bugs/killed-repair-lacks-value.md)
 - [A process outlives the `serve` that was killed](bugs/killed-serve-leaves-orphans.md)
 - [After a watch was killed, its file never imported with success](bugs/killed-watch-spoils-its-file.md)
@@ -505,6 +509,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node that was down during an import and its pin stores the records twice, so on the advised disk it never becomes ready](bugs/late-pin-takes-room-twice.md)
 - [A late retry of a failed condition ends unknown](bugs/late-retry-of-failed-condition-is-unknown.md)
 - [A leader gave way on a complaint about a partition that had ended](bugs/leader-gives-way-on-a-stale-complaint.md)
+- [Idle connections of publishers got every write over 16 KiB refused](bugs/light-writers-shut-out-large-values.md)
 - [`get --keys-from` drops U+FEFF from the start of any key, and proves another key absent](bugs/listed-key-loses-its-mark.md)
 - [A spare number whose slice of the opening key is lost keeps a full shard from ever splitting](bugs/lost-spare-slice-stops-splits.md)
 - [Two rivals who published the same release could both exit with 7, and publish nothing](bugs/manifest-rivals-both-lose.md)
