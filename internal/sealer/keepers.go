@@ -32,15 +32,21 @@ func (s *Sealer) reviewKeepers() {
 		return
 	}
 	s.reviewAt, s.reviewed = now+reviewInterval, committee.Version
+	var returned []wire.Peer
 	next := s.ledger.NextCommittee(func(p wire.Peer) time.Duration {
-		switch silence := s.log.Silence(p); {
-		case silence > s.interval()+keeperGrace:
-			return silence
-		case slices.Contains(committee.Keepers, p) || s.health.Steady(&s.ledger.State, p) > 0:
+		keeps, silence := slices.Contains(committee.Keepers, p), s.log.Silence(p)
+		switch {
+		case !keeps && s.health.Steady(&s.ledger.State, p) == 0:
+			return ledger.KeeperAbsence
+		case silence <= s.interval()+keeperGrace:
 			return 0
+		case !keeps:
+			returned = append(returned, p)
 		}
-		return ledger.KeeperAbsence
+		return silence
 	})
+	// One that was dropped for its silence becomes a candidate again by answering.
+	s.log.Try(returned)
 	// A first committee may have dead keepers, which it must not shrink to before they count as silent.
 	unproven := func(p wire.Peer) bool {
 		silence := s.log.Silence(p)

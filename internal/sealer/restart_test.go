@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
@@ -297,6 +298,44 @@ func TestKeepersThatLeaveAreExchanged(t *testing.T) {
 	killAll(w.sealers...)
 	startAll(w.sealers...)
 	w.resumesWithin(5 * time.Second)
+}
+
+// withoutAFifthKeeper returns a world of five nodes whose last two are down, and one of which was dropped for that.
+func withoutAFifthKeeper(t *testing.T, seed uint64) *world {
+	w := agreeingOf(t, 3, 5, seed)
+	stopNodes(w.nodes[3:]...)
+	w.await("a keeper to be dropped", 10*interval, func() bool { return len(w.leader().State().Committee.All()) == 4 })
+	w.seals(2)
+	return w
+}
+
+func TestADroppedKeeperThatReturnsIsTakenBack(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := withoutAFifthKeeper(t, seed)
+		if leader := w.leader(); seed%2 == 0 { // The others too have asked it in vain.
+			leader.kill()
+			w.seals(2)
+			leader.start()
+		}
+		startNodes(w.nodes[3:]...)
+		w.seals(5)
+		stopNodes(w.nodes[:2]...)
+		w.followers()[0].kill()
+		w.seals(5)
+	})
+}
+
+func TestADroppedKeeperThatReportsButMarksNothingStaysOut(t *testing.T) {
+	t.Parallel()
+	w := withoutAFifthKeeper(t, 1)
+	dropped := w.leader().State().Committee
+	w.Blocked = func(_, to wire.Peer, m wire.Message) bool {
+		return keeper.IsRequest(m) && !to.IsSealer() && !slices.Contains(dropped.Keepers, to)
+	}
+	startNodes(w.nodes[3:]...)
+	if w.seals(10); w.leader().State().Committee.Version != dropped.Version {
+		t.Errorf("the keepers went from %v to %v", dropped, w.leader().State().Committee)
+	}
 }
 
 func TestASealerThatIsOnlyCutOffGoesOnWithEitherOfTheOthers(t *testing.T) {

@@ -57,8 +57,17 @@ func (r *Replica) ask(nodes []wire.Peer, request wire.Message, needs func(wire.P
 func (r *Replica) askToMark(m wire.LogMark) {
 	request := r.Notary.Mark(m)
 	request.Trail = r.log.Trail(m.Index)
-	r.ask(r.committeeAt(m.Index).All(), request, func(p wire.Peer) bool { return !r.keepers.Marked(p, m) })
+	nodes := r.committeeAt(m.Index).All()
+	for _, p := range r.tried {
+		if r.Leading() != 0 && !slices.Contains(nodes, p) {
+			nodes = append(nodes, p)
+		}
+	}
+	r.ask(nodes, request, func(p wire.Peer) bool { return !r.keepers.Marked(p, m) })
 }
+
+// Try has a leader send its marks to some more nodes, in place of those of the last call. An answer ends a node's Silence, and keeps nothing.
+func (r *Replica) Try(nodes []wire.Peer) { r.tried = nodes }
 
 func (r *Replica) hearKeeper(from wire.Peer, a *wire.KeeperAnswer) {
 	if !r.keepers.Expects(from) {

@@ -110,6 +110,7 @@ type Replica struct {
 	surveys  surveys
 	asked    wire.LogMark // what the keepers were last asked to mark
 	askAgain time.Duration
+	tried    []wire.Peer // nodes that are asked too while this sealer leads, though they are no keepers
 
 	busy     bool // advance is on the stack
 	applying bool // so is State.Apply
