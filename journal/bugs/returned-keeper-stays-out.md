@@ -13,3 +13,6 @@ Test: `TestADroppedKeeperThatReturnsIsTakenBack`, `TestADroppedKeeperThatReports
 To forgive the debt at a new boot would miss a node that was only cut off. To go by its reports would take back, again and again, a node that reports but cannot mark. A survey would not show that its disk takes writes.
 
 **Cost.** Such a node gets the marks of each epoch, a few seconds before it would as a keeper. No format changed.
+
+**A test that was wrong.** `TestRootsKeepTimeWhileTheKeepersChurn` stops its last node 4 s after a restart of the sealers, and healed all faults as soon as roots resumed. That took 6.2 s, and now takes 3.7 s,
+so the node stopped after the healing and stayed down. The test now lets its churn end first, and requires that roots keep time until then. Its faults, seed and limits are the same.

@@ -177,15 +177,20 @@ func TestRootsKeepTimeWhileTheKeepersChurn(t *testing.T) {
 		c.rootsKeepTime(1)
 	}
 	// The churn goes on through a restart of all the sealers.
-	for i, id := range c.committee().Keepers[:5] {
+	last := c.committee().Keepers[:5]
+	for i, id := range last {
 		c.After(time.Duration(i)*time.Second, c.process(id).stop)
 	}
+	over := c.Now() + time.Duration(len(last)-1)*time.Second
 	for _, p := range c.sealers {
 		p.CutPower()
 	}
 	c.resumesInTime(c.Now())
 	if now := c.committee(); len(now.Keepers) != keeper.MaxKeepers || now.Version < uint64(len(first)) {
 		t.Errorf("the keepers went from %v to %v", first, now)
+	}
+	for c.Now() <= over { // A node that stopped after the healing would stay down.
+		c.rootsKeepTime(1)
 	}
 	c.finish()
 }
