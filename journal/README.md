@@ -60,7 +60,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (610)
+## Bugs: fixed (611)
 
 ### Lost data
 
@@ -350,6 +350,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A restart while a dead sealer of three was being replaced stopped roots until the operator named the dead one](bugs/restart-during-replacement-k16.md)
 - [A restore of kept history failed on a split that it had caused](bugs/restore-refuses-its-own-split.md)
 - [A watcher that resumed from outside the window could start over for ever](bugs/resumed-watch-never-catches-up.md)
+- [A dropped keeper that returned stayed out for five minutes, and two machines of five then stopped the roots](bugs/returned-keeper-stays-out.md)
 - [A sealer that returns beside a dead one waits for keepers that were removed](bugs/returning-sealer-waits-for-removed-keepers.md)
 - [A sealer that reached only the leader said that sealing waits, while roots came](bugs/sealer-apart-lacks-signatures.md)
 - [A sealer that was paused or cut off during a replacement stays out for as long as the successor leads](bugs/sealer-misses-a-replacement.md)
