@@ -12,6 +12,6 @@ So a test that counts requests, or expects a liar to be caught, also measured th
 
 Writes go over TLS from `node:https`, and stay on the real clock. So "many transactions, while a primary dies" still needs a cluster that seals 200 transactions about as fast as a publisher's 10 s of patience run out.
 With the whole cluster on one core it sealed 13 a second. Beside 24 busy loops none ended as `conflict`, beside 30 loops 14 did, and beside 48 none was sealed, in one run each.
-Before [a fix](bugs/sound-shard-gives-up-a-transaction.md), 49 failed beside 30 loops, and 135 and 139 beside 48. Excusing a transaction's wait behind its client's others was not tried, since it would lengthen every call on a contended key.
+Before [a fix](bugs/sound-shard-gives-up-a-transaction.md), 49 failed beside 30 loops, and 135 and 139 beside 48. Excusing a transaction's wait behind its client's others was not tried, since it would lengthen every call on a contended key. [The parts also miss each other](bugs/parts-fall-out-of-step.md).
 
 The clusters' window was also only five minutes long, and the last tests of a file read its first epoch. It is now an hour. The program is built once, where each cluster linked its own, and a machine with many cores runs several files at once.

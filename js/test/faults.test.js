@@ -7,7 +7,7 @@ import { test } from "node:test";
 import { Client, Verifier } from "shardroot";
 import { REPOSITORY } from "./support/files.js";
 import { TestLog } from "./support/log.js";
-import { configOf, publisherOf, servePrimary } from "./support/primary.js";
+import { configOf, publisherOf, servePrimary, serveShards } from "./support/primary.js";
 import { serve } from "./support/server.js";
 import { simulate } from "./support/simulation.js";
 
@@ -49,11 +49,7 @@ async function write(t, log, c) {
     const reply = next(script);
     return reply === "cut" ? void response.destroy() : parseVerdict(reply);
   })));
-  const seed = await serveFor(t, (url) => (url.pathname !== "/v1/map" ? log.answer(url) : { body: {
-    version: 1, nodes: primaries.map((primary, id) => ({ id, url: seed, write_url: primary.url })),
-    routes: primaries.map((_, id) => ({ lo_hex: ["", "6d"][id], primary: id, members: [id] })),
-  } }));
-  const publisher = await publisherOf(t, configOf(log, [seed]), { patienceMs: c.once ? 0 : 3_600_000 });
+  const publisher = await publisherOf(t, configOf(log, [await serveShards(t, log, primaries)]), { patienceMs: c.once ? 0 : 3_600_000 });
   const [writes, retryOf] = [["a", "z"].map((key) => ({ key, value: "", ifAbsent: true })), c.retry ? "7".padStart(48, "0") : undefined];
   const { outcome, reason, epoch, id } = c.call === "put" ? (await publisher.write([{ ...writes[0], retryOf }]))[0] : await publisher.commit({ writes, retryOf });
   assert.deepEqual([[...ids], (await publisher.client.root()).epoch], [[id], 4]);

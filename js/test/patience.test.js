@@ -5,7 +5,7 @@ import dns from "node:dns";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { TestLog } from "./support/log.js";
-import { configOf, frameOf, publisherOf, scripted, seal, servePrimary } from "./support/primary.js";
+import { configOf, frameOf, publisherOf, scripted, seal, servePrimary, serveShards } from "./support/primary.js";
 import { serve } from "./support/server.js";
 
 const limited = { outcome: "refused", reason: "rate_limited" };
@@ -168,4 +168,16 @@ test("a write under a kept prefix that queued behind decided ones is sent again"
       assert.deepEqual(outcomes(await publisher.write(records(2))), [first.outcome]);
     }
   }
+});
+
+test("parts that have missed each other are sent again together", { todo: "known bug parts-fall-out-of-step" }, async (t) => {
+  const [log, attempts, conflict] = [new TestLog().seal(2), [0, 0], { outcome: "refused", reason: "conflict" }];
+  let runAhead;
+  const ranAhead = new Promise((resolve) => (runAhead = resolve));
+  // The upper shard's second answer is on a slow way back, so that shard has no part while the lower one gets more.
+  const lower = await servePrimary(t, () => (++attempts[0] === 4 && runAhead(true), conflict));
+  const upper = await servePrimary(t, () => (++attempts[1] === 1 ? conflict : undefined));
+  const publisher = await publisherOf(t, configOf(log, [await serveShards(t, log, [lower, upper])]), { patienceMs: 1e6 });
+  void publisher.commit({ writes: two });
+  assert.ok(!(await Promise.race([ranAhead, sleep(10_000, false, { ref: false })])), "one part was sent twice without the other");
 });

@@ -67,6 +67,16 @@ export async function serveSeed(t, logOf, writeURL, version = 1) {
   return server.url;
 }
 
+/** Serves a seed until test t ends, whose map gives one shard to each of one or two primaries. The second has the keys from "m" on. */
+export async function serveShards(t, log, primaries) {
+  const seed = await serve((url) => (url.pathname !== "/v1/map" ? log.answer(url) : { body: {
+    version: 1, nodes: primaries.map((primary, id) => ({ id, url: seed.url, write_url: primary.url })),
+    routes: primaries.map((_, id) => ({ lo_hex: ["", "6d"][id], primary: id, members: [id] })),
+  } }));
+  t.after(seed.close);
+  return seed.url;
+}
+
 export function configOf(log, seeds) {
   const { key_pair: pair } = readVectors(join("writes", "signed.json"));
   return { version: 1, registry_key: log.registryKey.toString("base64"), seeds, ca: identity.cert, certificate: pair, key: pair };
