@@ -87,7 +87,7 @@ type deletion struct {
 
 	mu      sync.Mutex
 	decided func(key []byte, r Result)
-	count   int // of its calls
+	count   int // of the deletes that were decided, or were of versions
 	failed  bool
 }
 
@@ -151,6 +151,8 @@ func (d *deletion) send(ctx context.Context, writes []Write) (err error) {
 			if isDecided(r) {
 				d.count++
 				d.decided(writes[i].Key, r)
+			} else if isOfAVersion(writes[i].Key, r) {
+				d.count++ // It has used up some of the rate as well.
 			}
 		}
 		for i, r := range results {

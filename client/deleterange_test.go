@@ -56,19 +56,25 @@ func TestARangeDeleteTakesWhatAnOldLatestRootLacks(t *testing.T) {
 	}
 }
 
+func version(key string) string { return string(kept.Stamp{Epoch: 1}.Of([]byte(key))) }
+
+// sealOnDemand returns an intercept that seals one more epoch once a read waits for it.
+func (f *fake) sealOnDemand() func(*http.Request) *httpwire.Error {
+	next := sync.OnceFunc(func() { f.put(nil) })
+	return func(r *http.Request) *httpwire.Error {
+		if r.URL.Query().Get("min_epoch") > "1" {
+			next()
+		}
+		return nil
+	}
+}
+
 // The TypeScript client has the same case, in js/test/history.test.js.
 func TestARangeDeleteLeavesVersionsThatItsConfigDoesNotKnowOf(t *testing.T) {
-	version := func(key string) string { return string(kept.Stamp{Epoch: 1}.Of([]byte(key))) }
 	for refused, wantEnd := range map[string]bool{version("a/kept"): true, "a/other\x00": false} {
 		f := newFake(t, map[string]string{"a/kept": "v", refused: "v", version("a/plain"): "v"})
-		next := sync.OnceFunc(func() { f.put(nil) })
 		f.setAll(faults{
-			intercept: func(r *http.Request) *httpwire.Error {
-				if r.URL.Query().Get("min_epoch") > "1" {
-					next()
-				}
-				return nil
-			},
+			intercept: f.sealOnDemand(),
 			write: func(writes []wire.Write, apply func() []wire.Result) []wire.Result {
 				results := apply()
 				for i := range writes {
@@ -83,5 +89,23 @@ func TestARangeDeleteLeavesVersionsThatItsConfigDoesNotKnowOf(t *testing.T) {
 		if deleted != 2 || left != 0 || (err == nil) != wantEnd {
 			t.Errorf("with %q refused: got %d deleted, %d kept and %v", refused, deleted, left, err)
 		}
+	}
+}
+
+// The TypeScript client has the same case, in js/test/patience.test.js.
+func TestARangeDeleteOutlastsVersionsThatUseUpItsRate(t *testing.T) {
+	f := newFake(t, map[string]string{version("a/gone"): "v", "a/live": "v"})
+	f.setAll(faults{
+		intercept: f.sealOnDemand(),
+		write: func(writes []wire.Write, apply func() []wire.Result) []wire.Result {
+			if len(writes) == 1 {
+				return apply()
+			}
+			return []wire.Result{{Outcome: wire.Refused, Reason: wire.BadInput}, {Outcome: wire.Refused, Reason: wire.RateLimited}}
+		},
+	})
+	c := f.client(client.Options{ReadTimeout: time.Hour, WritePatience: -1, MaxCreditWait: time.Hour})
+	if deleted, left, err := c.DeleteRange(t.Context(), verify.Prefix([]byte("a/"))); deleted != 1 || left != 0 || err != nil {
+		t.Errorf("got %d deleted, %d kept and %v", deleted, left, err)
 	}
 }

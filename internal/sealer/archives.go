@@ -46,8 +46,7 @@ func (s *Sealer) answerCuts(p *public, r *wire.CutsRequest) (wire.Message, error
 	nameLaterHolders(p.state, reply.Shards)
 	var holders []wire.Peer
 	for i := range reply.Shards {
-		shard := &reply.Shards[i]
-		holders = append(holders, slices.Concat(shard.Members, shard.Learners, shard.Mirrors, shard.Leaving)...)
+		holders = append(holders, addPresentHolders(p.state, &reply.Shards[i])...)
 	}
 	slices.Sort(holders)
 	for _, holder := range slices.Compact(holders) {
@@ -56,6 +55,20 @@ func (s *Sealer) answerCuts(p *public, r *wire.CutsRequest) (wire.Message, error
 		}
 	}
 	return reply, nil
+}
+
+// addPresentHolders lists under Leaving those who hold a shard of a past epoch now, and did not then. They may have
+// copied that epoch, and an archive has no map to find them by. It returns all the holders.
+func addPresentHolders(state *ledger.State, then *wire.SealedShard) []wire.Peer {
+	all := slices.Concat(then.Members, then.Learners, then.Mirrors, then.Leaving)
+	if now := state.Shard(then.Shard); now != nil {
+		for _, holder := range now.Holders() {
+			if !slices.Contains(all, holder) {
+				all, then.Leaving = append(all, holder), append(slices.Clip(then.Leaving), holder)
+			}
+		}
+	}
+	return all
 }
 
 // A hold ends well before it would make a node refuse puts, since a store takes a while to free what was held.

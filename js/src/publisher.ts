@@ -406,7 +406,8 @@ export class Publisher {
         }
         const usedMs = Math.max(0, waited - p.excusedMs - p.lookupMs);
         const patienceMs = this.patienceMs * (inDoubt ? DOUBT_PATIENCE : 1);
-        if (p.bulk && decides(last)) p.bulk.decidedAt = performance.now();
+        // The delete of a version, which is passed over, has used up some of the rate as well.
+        if (p.bulk && (decides(last) || last.reason === "bad_input")) p.bulk.decidedAt = performance.now();
         const waitsItsTurn = p.bulk !== undefined && PASSES.includes(last.reason) && performance.now() - p.bulk.decidedAt < patienceMs;
         const final = decides(last) || (OBJECTIONS.includes(last.reason) && performance.now() >= this.disputeUntil);
         const again = !final && (usedMs < patienceMs || waitsItsTurn);

@@ -42,6 +42,21 @@ test("a connection does not stay with the wrong node", async (t) => {
   assert.equal((await publisher.put("a", "")).outcome, "sealed");
 });
 
+test("a range's delete outlasts versions that use up its rate", async (t) => {
+  const [now, stamp] = [performance.now.bind(performance), `\0${"x".repeat(9)}\0`];
+  const keys = [`a${stamp}`, `b${stamp}`, `c${stamp}`, "live"];
+  let requests = 0;
+  t.mock.method(performance, "now", () => now() + requests * 40_000);
+  // Each request has the rate for one delete, and they take longer together than one's patience.
+  const { log, publisher } = await scripted(t, (log, response, { count }) => {
+    if (++requests === keys.length) return seal(log);
+    response.end(Buffer.concat([frameOf({ outcome: "refused", reason: "bad_input" }, [0]), frameOf(limited, [...Array(count).keys()].slice(1))]));
+  }, { patienceMs: 60_000 });
+  t.mock.method(publisher.client, "root", async () => ({ epoch: log.headers.length - 1 }), { times: 2 });
+  t.mock.method(publisher.client, "range", async () => ({ records: keys.map((key) => ({ key: Buffer.from(key), valueHash: Buffer.alloc(32) })) }));
+  assert.deepEqual(await publisher.deleteRange({ end: "z" }), { deleted: 1, kept: 0 });
+});
+
 describe("patience", { concurrency: true }, () => {
   test("a refused write is tried again while another primary is silent", async (t) => {
     const log = new TestLog().seal(2);
