@@ -61,11 +61,12 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (611)
+## Bugs: fixed (613)
 
 ### Lost data
 
 - [A lagging archive was not told the present holders of an absorbed shard](bugs/archive-misses-later-holders.md)
+- [A returning archive asked only an epoch's former holders, and lost epochs that the present ones had](bugs/archive-never-asks-new-members.md)
 - [An archive did not notice that its log had been cut short](bugs/archive-reports-into-a-cut-log.md)
 - [An archive reported epochs that it had written to a deleted file](bugs/archive-reports-into-a-deleted-log.md)
 - [Two archives with bad bits in neighbouring blocks did not mend](bugs/archives-damaged-in-adjacent-blocks-never-mend.md)
@@ -543,6 +544,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Two nodes that went on outgrowing their memory left the shards that they share without a quorum](bugs/outgrown-nodes-lose-a-shared-quorum.md)
 - [Nodes whose pages have outgrown their memory refused deletes too, so the shard could never shrink](bugs/outgrown-nodes-refuse-deletes.md)
 - [The manual's steps for the override stopped the nodes that they needed](bugs/override-steps-stop-the-nodes.md)
+- [Under a rate, a range's delete with an old config never got past a run of versions](bugs/paced-delete-stops-at-versions.md)
 - [Anonymous reads of /v1/pages in JSON took a small node well past its memory budget](bugs/pages-json-passes-memory-budget.md)
 - [An archive that lacks a shard in some epoch can never be removed](bugs/partial-epochs-block-removal.md)
 - [The sound shards of an epoch that was both partial and damaged were not copied](bugs/partial-rotten-epochs-not-copied.md)
