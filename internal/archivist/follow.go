@@ -119,7 +119,7 @@ func (f *follower) pull(ctx context.Context, givenUp func(err error) bool) error
 	p, d := f.puller, f.directory.Load()
 	if !f.paced {
 		f.paced, f.resting = true, f.resting && p.epoch < d.Epoch
-		switch p.copyUntil = max(p.epoch, d.Epoch) + max(1, f.epochsLeft(d)/2); {
+		switch p.copyUntil = f.byHold(d, max(p.epoch, d.Epoch)) + max(1, f.epochsLeft(d)/2); {
 		case f.sound(p.epoch) != nil:
 			p.copyUntil = wire.NoEpoch
 		case f.resting || time.Now().Before(f.retryAt):
@@ -145,10 +145,15 @@ func (f *follower) pull(ctx context.Context, givenUp func(err error) bool) error
 	return nil
 }
 
-// epochsLeft returns how many more may be sealed before the follower's leaves the window.
+// epochsLeft returns how many more regular seals may come before the follower's leaves the window.
 func (f *follower) epochsLeft(d *wire.Archives) uint64 {
 	last := f.puller.epoch + uint64(d.Retention.Hold/f.cfg.Settings.EpochInterval) + f.cfg.Settings.WindowEpochs
-	return last - min(last, d.Epoch)
+	return last - min(last, f.byHold(d, d.Epoch))
+}
+
+// byHold returns an epoch as this archive's hold counts it, which is without interim seals.
+func (a *Archive) byHold(d *wire.Archives, epoch uint64) uint64 {
+	return epoch - min(epoch, d.Find(a.cfg.Self).HoldInterims)
 }
 
 // leave closes the follower's volume, and gives up its successor.

@@ -265,6 +265,23 @@ func TestACutOfSilentHoldersIsAwaited(t *testing.T) {
 	m.keeps(0, 2, 6, 13)
 }
 
+func TestInterimSealsLeaveACopyItsHalfOfTheHold(t *testing.T) {
+	const hold = 8
+	w := newWorld(t, readstest.Options{Window: 2})
+	d := &wire.Archives{Retention: wire.Retention{Hold: hold * interval}, All: []wire.ArchiveInfo{{PeerInfo: wire.PeerInfo{ID: wire.Archive(1)}}}}
+	f := &follower{Archive: &Archive{cfg: Config{Self: wire.Archive(1), Settings: w.Settings}}}
+	f.cfg.Settings.EpochInterval, f.puller = interval, &puller{Archive: f.Archive}
+	left := f.epochsLeft(d)
+	f.puller.copyUntil = left / 2
+	for regular := range left {
+		d.Epoch, d.All[0].HoldInterims = 2*regular, regular
+		f.directory.Store(d)
+		if err := f.puller.mayGoOn(t.Context(), &change{}); f.epochsLeft(d) != left-regular || (err == nil) != (regular < left/2) {
+			t.Errorf("after %d halved epochs, %d of %d are left, and the copy gets %v", regular, f.epochsLeft(d), left, err)
+		}
+	}
+}
+
 func TestAnArchiveThatReachesNoNodeSkipsNothing(t *testing.T) {
 	w := newWorld(t, readstest.Options{Window: 2})
 	w.edit(func(d *wire.Archives) { d.Retention.Hold = 0 })

@@ -40,7 +40,7 @@ type puller struct {
 	resumed bool
 
 	// The epoch is added without a shard that failed if spares, unless nil, says so. Its records are then
-	// copied afresh at a later epoch. A copy is left for later once the registry has reached copyUntil.
+	// copied afresh at a later epoch. A copy is left for later once the registry has reached copyUntil, by byHold.
 	spares    func(*change) bool
 	copyUntil uint64
 	// mends has it seek the shards that this archive's other volumes lack.
@@ -256,7 +256,7 @@ func (p *puller) fetch(ctx context.Context, c *change) error {
 
 // mayGoOn returns why work on c must stop, or nil.
 func (p *puller) mayGoOn(ctx context.Context, c *change) error {
-	if c.before == nil && p.directory.Load().Epoch >= p.copyUntil {
+	if d := p.directory.Load(); c.before == nil && p.byHold(d, d.Epoch) >= p.copyUntil {
 		return own(cmp.Or(ctx.Err(), errLater))
 	}
 	return own(ctx.Err())

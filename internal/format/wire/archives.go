@@ -196,6 +196,9 @@ type ArchiveInfo struct {
 	Keys   KeyRange
 	Joined uint64 // the start of the window when it joined
 	ArchiveReport
+	// Of the epochs since its report, and of those that it is behind, so many were interim seals and took no time.
+	// Only Archives has these.
+	SilentInterims, HoldInterims uint64
 }
 
 // Walk implements codec.Walker.
@@ -262,6 +265,10 @@ func (d *Archives) Walk(c *codec.C) {
 	if release.Five.In(c) {
 		codec.List(c, &d.Shorter)
 		d.Leased.Walk(c)
+		for i := range d.All {
+			codec.Uint(c, &d.All[i].SilentInterims)
+			codec.Uint(c, &d.All[i].HoldInterims)
+		}
 	}
 }
 
@@ -299,7 +306,7 @@ const ReportEpochs, reportSlack = 4, 5 * time.Second
 
 // Up reports whether a has been heard from lately.
 func (d *Archives) Up(a *ArchiveInfo) bool {
-	return a.Seen+3*ReportEpochs+uint64(reportSlack/max(1, d.EpochInterval)) >= d.Epoch
+	return a.Seen+a.SilentInterims+3*ReportEpochs+uint64(reportSlack/max(1, d.EpochInterval)) >= d.Epoch
 }
 
 // Lag returns how many sealed epochs a has yet to store.

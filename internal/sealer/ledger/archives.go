@@ -69,8 +69,13 @@ func (s *State) Retention() wire.Retention { return *cmp.Or(s.retention, &wire.D
 func (s *State) Directory() *wire.Archives {
 	d := &wire.Archives{Epoch: s.Epoch, WindowStart: s.WindowStart(), EpochInterval: s.epochInterval, Retention: s.Retention()}
 	d.Shorter, d.Leased = s.shorter, leasedEpochs(s.leases)
-	for i := range s.Archives {
-		d.All = append(d.All, s.Archives[i].ArchiveInfo)
+	usual := s.Interims.Back(s.Epoch, s.WindowEpochs)
+	for _, a := range s.Archives {
+		if s.Format >= release.Five {
+			a.SilentInterims = uint64(len(s.Interims.From(a.Seen + 1)))
+			a.HoldInterims = a.interims + uint64(len(s.Interims.From(max(a.Next, usual))))
+		}
+		d.All = append(d.All, a.ArchiveInfo)
 	}
 	return d
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -78,6 +79,62 @@ func TestInterimSealsUseUpNoneOfTheHold(t *testing.T) {
 	sealUntil(t, l, 100, true, 0)
 	sealUntil(t, l, 100+holdEpochs-2, false, 0)
 	sealUntil(t, l, 100+holdEpochs-1, false, 100+holdEpochs-1-window)
+}
+
+// halve seals so many intervals in two halves each.
+func halve(t *testing.T, l *Ledger, intervals int) {
+	t.Helper()
+	for i := range 2 * intervals {
+		apply(t, l, &Entry{Seal: &Seal{Epoch: l.Epoch + 1, Interim: i%2 == 0}})
+	}
+}
+
+func TestInterimSealsMakeNoArchiveSeemDown(t *testing.T) {
+	const patience = 3*wire.ReportEpochs + 5
+	l := started(t)
+	l.Format = release.Five
+	p := joinArchive(t, l, wire.KeyRange{})
+	for _, step := range []struct {
+		intervals int
+		up        bool
+	}{{patience, true}, {1, false}} {
+		halve(t, l, step.intervals)
+		if d := l.Directory(); d.Up(d.Find(p)) != step.up {
+			t.Errorf("epoch %d: up is %v", l.Epoch, !step.up)
+		}
+	}
+}
+
+// An archive goes by this count to finish, or give up, a copy before the window moves on.
+func TestAnArchiveIsToldWhatIsLeftOfItsHold(t *testing.T) {
+	l := started(t)
+	l.Format = release.Five
+	p := joinArchive(t, l, wire.KeyRange{})
+	keeps(t, l, p, 0, 1)
+	for used := uint64(0); l.WindowStart() == 0; used = l.Epoch - l.Directory().Find(p).HoldInterims {
+		if used > holdEpochs+window {
+			t.Fatalf("epoch %d: the hold lasts, though %d of its epochs are said to be used", l.Epoch, used)
+		}
+		halve(t, l, 1)
+	}
+	if used := l.Epoch - l.Directory().Find(p).HoldInterims; used < holdEpochs+window {
+		t.Errorf("epoch %d: the hold has ended, though only %d of its epochs are said to be used", l.Epoch, used)
+	}
+}
+
+func TestInterimSealsUseUpNoneOfABan(t *testing.T) {
+	const intervals = 10
+	l := started(t)
+	l.Format = release.Five
+	apply(t, l, &Entry{Bans: []Ban{{Node: 1, Shard: AllShards, UntilEpoch: l.Epoch + intervals}}})
+	if halve(t, l, intervals-1); !l.Bans.Cover(1, 0, l.Epoch) {
+		t.Error("it has ended early")
+	}
+	for range 2 {
+		if halve(t, l, 1); l.Bans.Cover(1, 0, l.Epoch) {
+			t.Errorf("it still holds at epoch %d", l.Epoch)
+		}
+	}
 }
 
 func TestANodeShortOfRoomEndsTheHold(t *testing.T) {

@@ -46,6 +46,15 @@ func (bs Bans) With(epoch uint64, more ...Ban) Bans {
 	return bs
 }
 
+// prolonged returns the bans after the interim seal of an epoch, which uses up none of them.
+func (bs Bans) prolonged(epoch uint64) Bans {
+	bs = slices.Clone(bs.With(epoch - 1))
+	for i := range bs {
+		bs[i].UntilEpoch++
+	}
+	return bs
+}
+
 // Cover reports whether p is banned from a shard at an epoch.
 func (bs Bans) Cover(p wire.Peer, shard uint32, epoch uint64) bool {
 	has := func(shard uint32) bool {

@@ -88,6 +88,7 @@ func (l *Ledger) countSeal(interim bool) {
 				pin.Until++
 			}
 		}
+		l.Bans = l.Bans.prolonged(l.Epoch)
 	}
 	l.Interims = l.Interims.From(l.Interims.Back(l.Epoch, max(l.WindowEpochs, MinInterimSpan)))
 }
