@@ -45,3 +45,5 @@ The simulation has no such noise. With 100 transactions in each interval and a b
 
 While a backlog lasts, the sealers make twice the seals, and nodes and archives keep twice the epochs. That was not measured at the full size.
 The cores are busier then: on two that were saturated, 13 to 16% of reads were late, against 6 to 10%. A few dishonest nodes, over one in 16, can keep epochs halved.
+
+Halving needs notices that come within about a quarter of an epoch. [Slow disks and rounds](slow-rounds.md) has what happens otherwise.

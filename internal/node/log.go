@@ -73,6 +73,7 @@ type appendJob struct {
 type writeAhead struct {
 	*agenda
 	wal       *wal.Log
+	logged    func(took time.Duration)
 	next      appendJob
 	cuts      []shardMark
 	running   bool
@@ -255,6 +256,7 @@ func (l *writeAhead) start() {
 			l.env.Fail(err)
 			return
 		}
+		l.logged(l.env.Now() - l.startedAt)
 		l.longestWait, l.unsettled = max(l.longestWait, l.waited()), false
 		// A crash from here on leaves these batches in the log, ahead of the
 		// store, where a restart finds them. Only now may they be attested (R1).

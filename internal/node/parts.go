@@ -108,16 +108,20 @@ func (n *Node) countParts(s *shard) {
 // mayOffer reports whether s is to close its waiting parts in this epoch. They give way to a split or merge
 // that is ready. It could follow them only after the notice, and would then hold up the shard for a whole epoch.
 func (n *Node) mayOffer(s *shard) bool {
-	if n.rounds.Halved() && s.turn.parts.pace.Early(n.epoch) {
+	if n.rounds.Halved() && n.tooSlowForRounds(s) {
 		return false // It would be late, and still busy as the next whole epoch began.
 	}
 	return s.Unanswered().Work > 0 && !s.readyToMerge() &&
 		(s.State().SplitTo == 0 || s.split.at == nil || !n.hasRoomToSplit(s))
 }
 
+func (n *Node) tooSlowForRounds(s *shard) bool {
+	return s.turn.parts.pace.Early(n.epoch) || n.rounds.DiskOutlastsRounds()
+}
+
 // offersEarly reports whether s is to close its parts now, without waiting for the main round.
 func (n *Node) offersEarly(s *shard) bool {
-	return s.turn.parts.pace.Early(n.epoch) && n.rounds.Phase() == pace.Opening && n.mayOffer(s)
+	return n.tooSlowForRounds(s) && n.rounds.Phase() == pace.Opening && n.mayOffer(s)
 }
 
 // A partsTurn is where the parts of a shard stand in an epoch.

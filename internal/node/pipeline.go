@@ -41,7 +41,7 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 	n.offers.Budget = pace.NewBudget(interval, cores)
 	n.rates = primaryRates{}
 	n.signatures = signatures{agenda: &n.agenda, checker: checker, checked: n.onChecked}
-	n.log = writeAhead{agenda: &n.agenda, noticed: &n.upkeep.noticed}
+	n.log = writeAhead{agenda: &n.agenda, noticed: &n.upkeep.noticed, logged: n.rounds.Logged}
 	n.computer = computer{
 		agenda: &n.agenda, store: n.store, keys: n.config.Keys, terms: n.terms,
 		keepsTerms: n.keepsTerms, class: n.batchClass, planAids: n.planAids, finished: n.finishTask,

@@ -43,6 +43,7 @@ func (n *Node) phaseRounds(m *wire.Notice) {
 		n.rounds.Missed()
 	}
 	n.rounds.Sealed(n.env.Now() - age)
+	n.rounds.Noticed(n.env.Now())
 	n.commits.lullAt = n.env.Now() + n.config.Settings.EpochInterval/10
 	n.planRound()
 }

@@ -32,7 +32,7 @@ func (n *Node) reportBacklog() {
 	}
 	room := n.offers.Allows(math.MaxInt32)
 	backlog, senders := &wire.Backlog{Home: n.session.link.Home(), Room: uint32(room), WasLate: n.offers.WasLate()}, replica.Senders{}
-	backlog.Cramped = n.rounds.Cramped()
+	backlog.Cramped, backlog.Slow = n.rounds.Cramped(), n.rounds.NeedsWholeEpochs()
 	for i, s := range waiting {
 		backlog.Slow = backlog.Slow || s.turn.parts.pace.Early(n.epoch)
 		most := (wire.MaxBacklog - len(backlog.Parts)) / (len(waiting) - i)
@@ -75,6 +75,7 @@ func (n *Node) endHalf() {
 			a.endEpoch++
 		}
 	}
+	n.rounds.HalfSealed()
 	n.planRound()
 }
 

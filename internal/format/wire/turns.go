@@ -17,7 +17,7 @@ type Backlog struct {
 	Room, LateRoom uint32
 	// WasLate says that a recent round of the node was. Parts that were decided long ago can make this one seem so.
 	WasLate bool
-	// Cramped says that plain writes keep its round short, and Slow that one of its shards needs a whole epoch for its offers.
+	// Cramped says that plain writes keep its round short, and Slow that it or one of its shards needs a whole epoch for its offers.
 	Cramped, Slow bool
 	Parts         []WaitingPart
 }

@@ -82,9 +82,11 @@ type Rounds[S any] struct {
 
 	sealedAt time.Duration // the last seal, or when one was due
 	delay    time.Duration // from a seal to its answers
+	news     time.Duration // from a seal to its notice
 	caution  time.Duration // the part of the lead that misses have added
 	slowest  time.Duration // that a main round has lately taken to be attested
 	phase    Phase
+	syncs    syncs
 	// A halved epoch has two main rounds, each with its seal.
 	halved, firstHalf bool
 
@@ -122,12 +124,28 @@ func (r *Rounds[S]) Halve() {
 	}
 }
 
+// Noticed follows Sealed if the seal's notice has come.
+func (r *Rounds[S]) Noticed(now time.Duration) {
+	r.news += (now - r.sealedAt - r.news) / memoryEpochs
+	r.syncs.endEpoch()
+}
+
+// NeedsWholeEpochs reports whether notices come so late that half an epoch has no time for a round after one.
+func (r *Rounds[S]) NeedsWholeEpochs() bool { return r.news+r.leastLead() > r.speed.interval/2 }
+
 // Halved reports whether this epoch has two.
 func (r *Rounds[S]) Halved() bool { return r.halved }
 
 // EndHalf follows the seal of the first.
 func (r *Rounds[S]) EndHalf() {
 	if r.firstHalf {
+		r.firstHalf, r.phase = false, Opening
+	}
+}
+
+// HalfSealed follows the notice of that seal. If it is late, the second round may have begun without it, and so without parts.
+func (r *Rounds[S]) HalfSealed() {
+	if r.halved {
 		r.firstHalf, r.phase = false, Opening
 	}
 }
@@ -182,14 +200,14 @@ func (r *Rounds[S]) Near(now time.Duration) bool {
 func (r *Rounds[S]) transit() time.Duration { return max(r.delay/2, r.percent(transitPercent)) }
 
 func (r *Rounds[S]) leastLead() time.Duration {
-	return r.transit() + r.percent(minLeadPercent-transitPercent)
+	return r.transit() + r.passage() + r.percent(minLeadPercent-2*transitPercent)
 }
 
 // needed returns how long before a seal the waiting writes must be closed.
 func (r *Rounds[S]) needed() time.Duration { return r.neededFor(r.work()) }
 
 func (r *Rounds[S]) neededFor(work time.Duration) time.Duration {
-	return r.transit() + r.percent(transitPercent) + work*100/fillPercent
+	return r.transit() + r.passage() + work*100/fillPercent
 }
 
 // workWithin is the inverse of neededFor.
@@ -288,7 +306,7 @@ func (r *Rounds[S]) Take(now, queueing time.Duration, turn func(shard S, main bo
 		r.nextPhase(now)
 	}
 	seal := r.nextSeal()
-	r.speed.closeAt, r.speed.dueAt = seal-r.mostLead(), seal-r.transit()-r.percent(transitPercent)
+	r.speed.closeAt, r.speed.dueAt = seal-r.mostLead(), seal-r.transit()-r.passage()
 	if r.taken < r.shards {
 		end := r.shards
 		if passed := now - r.startAt + machine.TickInterval; passed < r.spread {

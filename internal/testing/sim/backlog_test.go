@@ -67,6 +67,55 @@ func TestT10ABacklogEndsBesideAnothersPlainWrites(t *testing.T) {
 	}
 }
 
+// Slow sealers leave half an epoch no time for a round, and slow nodes need more than the usual one.
+func TestT10SlowDisksStarveNoTransactions(t *testing.T) {
+	const load, judgedIntervals, least = 200, 8, 100
+	for _, percent := range []struct{ sealers, nodes time.Duration }{{35, 0}, {45, 0}, {10, 10}, {0, 30}} {
+		t.Run(fmt.Sprintf("fsyncs take %d%% of an epoch on sealers and %d%% on nodes", percent.sealers, percent.nodes), func(t *testing.T) {
+			s := newSharedStorm(t)
+			for _, p := range s.sealers {
+				p.Disk.SyncTime = s.interval * percent.sealers / 100
+			}
+			for _, p := range s.nodes {
+				p.Disk.SyncTime = s.interval * percent.nodes / 100
+			}
+			s.justAfterASeal()
+			s.run(10, load) // A slow disk takes some epochs to show.
+			before := len(s.taken)
+			s.run(judgedIntervals, load)
+			if got := len(s.taken) - before; got < least*judgedIntervals {
+				t.Errorf("%d intervals took %d transactions, want at least %d", judgedIntervals, got, least*judgedIntervals)
+			}
+		})
+	}
+}
+
+// One slow fsync is too little to end the halving.
+func TestT10ALateNoticeOfTheFirstHalfLosesNoRound(t *testing.T) {
+	c := scenario(t, usualEpochs(apart))
+	c.halveEpochs()
+	c.seals(4)
+	earlier, regular := c.onSend, uint64(0)
+	c.onSend = func(from, to wire.Peer, m wire.Message) {
+		if n, ok := m.(*wire.Notice); ok && !n.Interim {
+			regular = n.Epoch
+		}
+		earlier(from, to, m)
+	}
+	c.await("a regular seal", func() bool { return regular != 0 })
+	want := regular + 2 // The first half's seal calls it.
+	x := c.newTxn(wire.Op{Key: keyName(keyCount/2 + 1)}, wire.Op{Key: keyName(highKey)})
+	c.submitTxn(x)
+	c.Run(c.interval * 45 / 100)
+	for _, p := range c.sealers {
+		p.Disk.SyncTime = c.interval * 35 / 100
+		c.After(c.interval/4, func() { p.Disk.SyncTime = 0 })
+	}
+	if c.awaitAnswers(x, 1); x.epoch != want {
+		t.Errorf("it was sealed in epoch %d, want %d", x.epoch, want)
+	}
+}
+
 // halveEpochs keeps transactions coming to the last two shards, whose primaries say that they have far more than they have room for.
 func (c *cluster) halveEpochs() {
 	const room = 1000
