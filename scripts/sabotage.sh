@@ -810,7 +810,7 @@ guard "a volume's fsync" internal/archivist TestAPowerCutAtAnyWriteLosesNothingR
 	internal/archivist/volume/writer.go 'b.Commit(pebble.Sync)' 'b.Commit(pebble.NoSync)'
 
 guard "the bound on a copy's time" internal/archivist TestACopyGivesWayToFollowing \
-	internal/archivist/pull.go '.Epoch >= p.copyUntil' '.Epoch == wire.NoEpoch'
+	internal/archivist/pull.go ') >= p.copyUntil' ') == wire.NoEpoch'
 
 guard "an expiry that lasts" internal/archivist TestEpochsExpire \
 	internal/archivist/expire.go 'max(u.expired, first)' 'first'
