@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (29)
+## Bugs: open (28)
 
 ### Wrong answer
 
@@ -31,7 +31,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
 - [A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine](bugs/early-invitation-splits-a-machine.md)
 - [A write takes over 5 s when the leading sealer's site is cut off from two distant ones](bugs/far-leaders-site-holds-writes.md)
-- [With very slow sealers, halved epochs starve transactions](bugs/halving-starves-transactions.md)
 - [At the full size, a hot shard's first mirrors and its splits delay the writes of other shards](bugs/hot-shard-delays-other-writes.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [A hot shard that is read at many epochs is not steady](bugs/hot-shard-unsteady-over-epochs.md)
@@ -61,7 +60,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (613)
+## Bugs: fixed (616)
 
 ### Lost data
 
@@ -478,6 +477,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [The Go client gives a new id to a write that it has signed, so a dishonest primary can apply it twice](bugs/go-renews-a-signed-write.md)
 - [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
+- [With very slow sealers, halved epochs starved transactions](bugs/halving-starves-transactions.md)
 - [After an upgrade or a join, a node fetched no old header until it had every epoch of the window](bugs/headers-wait-for-missed-epochs.md)
 - [An update of the chart takes a second machine down](bugs/helm-update-takes-two-machines-down.md)
 - [Both backups took an honest primary for a censor](bugs/honest-primary-taken-for-a-censor.md)
@@ -491,6 +491,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [An import that a rate limit stretched past two minutes gave up on the rest of the file](bugs/import-rate-limit-gives-up.md)
 - [Over a slow uplink, an import ended hundreds of its lines as unknown](bugs/import-unknown-on-slow-uplink.md)
 - [init ignored failure domains when it placed sealers, so one rack got three of five](bugs/init-puts-sealers-in-one-domain.md)
+- [Halved epochs shortened bans, and an archive's patience](bugs/interim-seals-shorten-bans-and-holds.md)
 - [While nodes kept failing over, interim seals shortened a request id's two minutes and the window's five](bugs/interim-seals-shorten-window.md)
 - [A `join` that failed after the sealers had admitted it could not be finished once the invitation had expired](bugs/interrupted-join-expires.md)
 - [`issue` made a credential for a revoked name, which could never work](bugs/issue-of-a-revoked-name.md)
@@ -621,6 +622,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While one shard is silent, a Go client's ranges of other shards wait for tens of seconds](bugs/silent-shard-stalls-other-ranges.md)
 - [If the body of `POST /v1/keys` takes over 7 s, every key that another node holds is `unavailable`](bugs/slow-body-loses-other-holders.md)
 - [A node's slow clock silenced the alert that sealing has stopped](bugs/slow-clock-hides-sealing-stopped.md)
+- [With slow disks on all nodes, transactions nearly stopped](bugs/slow-disks-starve-transactions.md)
 - [With a slow witness, a Go client's first write after two idle minutes was refused](bugs/slow-witness-fails-rare-writes.md)
 - [With a witness that took longer than an epoch, a watch fell ever further behind, and then skipped changes](bugs/slow-witness-makes-watch-skip.md)
 - [With witnesses that take 9 s, a Go client's first read can time out](bugs/slowest-witnesses-outlast-reads.md)
@@ -817,6 +819,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Signed writes](signed-writes.md)
 - [Simulating the cluster](simulation.md)
 - [When a hold is worth ending](size-of-the-hold.md)
+- [Rounds on slow disks](slow-rounds.md)
 - [Speed: the bottlenecks, in the order they were met](speed.md)
 - [Fewer bytes for each write](spills.md)
 - [One cure for four losses at a split](split-recovery.md)
