@@ -285,7 +285,7 @@ func (s *Service) route(key []byte) (route wire.Route, leaving []wire.Peer) {
 // that held it at the epoch asked for, then those that do now. The primary comes first, because only
 // it keeps a cold shard's opening terms ready. A shard with mirrors is hot, so
 // its readers are spread.
-func (s *Service) elsewhere(key []byte, former []wire.Peer, code httpwire.Code, format string, args ...any) error {
+func (s *Service) elsewhere(key []byte, former []wire.Peer, code httpwire.Code, format string, args ...any) *httpwire.Error {
 	route, leaving := s.route(key)
 	peers := slices.Concat(route.Members, route.Mirrors)
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })

@@ -3,14 +3,47 @@ package reads
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 // This file finds the nodes that held a key at an earlier epoch, for a refusal to name.
+
+// elsewhereAt is elsewhere for a key that this node lacks at an epoch. While sealing has stopped, it says what to search for.
+func (s *Service) elsewhereAt(epoch uint64, key []byte, former []wire.Peer, code httpwire.Code, format string, args ...any) error {
+	refusal := s.elsewhere(key, former, code, format, args...)
+	if v, m := s.view.Load(), s.directory.atHand(); epoch < v.epoch && s.overdue(v) && m != nil {
+		refusal.Sought = &httpwire.Sought{Epoch: epoch, Key: bytes.Clone(key), Shard: m.route(key).Shard}
+	}
+	return refusal
+}
+
+// EveryHolder returns all the other nodes that may have key at an epoch, the likeliest first. It asks no sealer.
+func (s *Service) EveryHolder(epoch uint64, key []byte) (nodes []httpwire.Node) {
+	v, m := s.view.Load(), cmp.Or(s.directory.atHand(), new(shardMap))
+	peers := slices.Concat(m.route(key).Members, s.likelyHolders(v, epoch, key))
+	for _, r := range slices.Backward(m.routes) {
+		if bytes.Compare(r.value.Lo, key) <= 0 {
+			peers = append(peers, r.value.Members...)
+		}
+	}
+	listed := map[wire.Peer]bool{s.cfg.Self: true}
+	for _, p := range slices.Concat(peers, slices.Sorted(maps.Keys(m.peers))) {
+		info, ok := v.peers[p]
+		if !ok {
+			info = m.peers[p].value
+		}
+		if !listed[p] && !p.IsSealer() && !p.IsArchive() && info.URL != "" {
+			listed[p], nodes = true, append(nodes, httpwire.NodeOf(info))
+		}
+	}
+	return nodes
+}
 
 // formerHolders returns who may have key as of c's epoch, besides those who hold it now.
 func (s *Service) formerHolders(c *cut, key []byte) []wire.Peer {
@@ -69,7 +102,7 @@ func (s *Service) likelyHolders(v *view, epoch uint64, key []byte) (peers []wire
 	if absorbed := v.absorbedBelow(epoch, key); absorbed != nil {
 		add(slices.Concat(absorbed.Members, absorbed.Leaving))
 	}
-	for _, r := range slices.Backward(cmp.Or(s.directory.current.Load(), new(shardMap)).ended) {
+	for _, r := range slices.Backward(cmp.Or(s.directory.atHand(), new(shardMap)).ended) {
 		if page.Within(key, r.Lo, r.Hi) {
 			add(r.Members)
 		}
@@ -77,7 +110,7 @@ func (s *Service) likelyHolders(v *view, epoch uint64, key []byte) (peers []wire
 	// A pinned epoch outlasts those who left, and is with today's members of the shard that had key.
 	// That one has a lower number than all from there to key, unless a cancelled split gave one back.
 	var unlikely []wire.Peer
-	if m := s.directory.current.Load(); m != nil && epoch < v.windowStart {
+	if m := s.directory.atHand(); m != nil && epoch < v.windowStart {
 		lowest := uint32(math.MaxUint32)
 		for _, r := range slices.Backward(m.routes) {
 			switch {

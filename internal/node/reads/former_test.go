@@ -10,7 +10,6 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // telling has the nodes told only of some shards, from which a node has left as leaving says.
@@ -93,7 +92,7 @@ func TestWithoutSealersARefusalLeadsToAPinWhateverTheShardsNumbers(t *testing.T)
 	wantRefusal(t, refusal(c, n, pin, "p"), httpwire.Unavailable, 2, 3, 4)
 }
 
-func TestWithoutSealersARefusalLeadsToAPinBehindManyShards(t *testing.T) {
+func TestWithoutSealersASearchReachesAPinBehindManyShards(t *testing.T) {
 	const keeper = 4 + 12
 	c := readstest.New(t, readstest.Options{Nodes: 3, Starts: []string{"", "g"}, Window: 2})
 	n := c.Nodes[0]
@@ -118,13 +117,32 @@ func TestWithoutSealersARefusalLeadsToAPinBehindManyShards(t *testing.T) {
 	})
 	n.Reads.KeepMap()
 	c.SealersDown.Store(true)
+	c.Wait(time.Minute)
 	got, ok := errors.AsType[*httpwire.Error](refusal(c, n, pin, "p"))
-	if !ok {
-		t.Fatal("the read was not refused")
+	if !ok || got.Sought == nil {
+		t.Fatalf("got %v, want a refusal that asks for a search", got)
 	}
-	var hidden error
-	if !slices.ContainsFunc(got.Nodes, func(n httpwire.Node) bool { return n.ID == keeper }) {
-		hidden = fmt.Errorf("none of the %d nodes that it names keeps the pin", len(got.Nodes))
+	if nodes := n.Reads.EveryHolder(got.Sought.Epoch, got.Sought.Key); len(nodes) != keeper-1 || nodes[len(nodes)-1].ID != keeper {
+		t.Errorf("the search would ask %v, want each other node once", nodes)
 	}
-	known.Bug(t, "twelve-referrals-hide-a-holder", hidden)
+}
+
+func TestANodeThatStartsWithoutSealersGuessesByTheMapOnItsDisk(t *testing.T) {
+	c := readstest.New(t, readstest.Options{Nodes: 3, Starts: []string{""}, Window: 2})
+	n := c.Nodes[0]
+	telling(c, nil)
+	pin := c.Seal()
+	c.Pin(pin)
+	c.Split(0, "n")
+	c.AddPeer(wire.PeerInfo{ID: wire.Node(4), URL: "http://other.invalid"})
+	telling(c, map[uint32][]wire.Peer{1: nil})
+	sealLog(c, c.Nodes[1], nil, 3)
+	c.TamperReply = changing(func(m *wire.Map) { m.Routes[0].Members = []wire.Peer{4} })
+	n.Reads.KeepMap()
+	_, _ = n.Reads.KeepPast()
+	c.SealersDown.Store(true)
+	c.Restart(n)
+	c.Seal()
+	_, _ = n.Reads.KeepPast()
+	wantRefusal(t, refusal(c, n, pin, "p"), httpwire.Unavailable, 2, 3, 4)
 }
