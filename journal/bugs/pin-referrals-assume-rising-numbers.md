@@ -10,6 +10,6 @@ a holder of the upper half did not name the lower half's members, who keep it. A
 
 **Fix.** What room is left in the refusal goes to the members of the other shards below the key, nearest first. Giving out only rising numbers would change how the sealers replay their stored logs, and would not mend a registry that has such shards.
 
-**Limits.** A refusal names 12 nodes, so such a parent can still be hidden behind many nearer shards, which is [a bug of its own](twelve-referrals-hide-a-holder.md).
+**Limits.** A refusal names 12 nodes, so such a parent can be hidden behind many nearer shards, until [a search finds it](twelve-referrals-hide-a-holder.md).
 
 **Test.** `TestWithoutSealersARefusalLeadsToAPinWhateverTheShardsNumbers`.
