@@ -16,7 +16,7 @@ Three bugs came from judging by something else: [any lack of room](bugs/one-node
 
 | The machine | The hold ends if |
 |---|---|
-| Nears a limit of its disk | It has as much as is left. Under 32 MiB it must also have grown by that much, and by a quarter of the room that went meanwhile |
+| Nears a limit of its disk | It has as much as is left. Under 32 MiB it must also have grown by that much, and by a third of the room that went meanwhile |
 | Is short or full | It has what ends that state, which is 32 MiB above the limit |
 | Has a write refused, though its disk claims room | It has 32 MiB, with which a full node takes batches again |
 | Has outgrown its memory | The shards that have left it, and that only the window keeps, weigh as much as it is over |
@@ -24,3 +24,4 @@ Three bugs came from judging by something else: [any lack of room](bugs/one-node
 The first row once had only its first sentence. But a disk that another file fills slowly passes through every distance from the limit, so a hold of any size ended.
 A floor of 32 MiB alone would let a hold make a disk short that has 110 MiB free, and such a disk stays short after the hold too.
 Measuring from the most room that the disk had during the hold failed for a disk that another file had filled first. So the measure starts anew whenever something else takes most of the room.
+A sealer with no room at all still ended any hold, which grows by the clock there. So the disk must also have lost 64 KiB since, which is more than the odd blocks that a full one has left.

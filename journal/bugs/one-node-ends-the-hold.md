@@ -2,7 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: a tester (a model) who tried the archives
-Test: `TestTheHoldEndsOnlyForRoomThatItHasTaken`, `TestTheHoldEndsIfItHasUsedUpAQuota`, `TestTheHoldEndsIfThatGivesAnOutgrownNodeItsMemoryBack`, `TestAFileThatFillsASealersDiskDoesNotEndTheHold`
+Test: `TestTheHoldEndsOnlyForRoomThatItHasTaken`, `TestTheHoldEndsIfItHasUsedUpAQuota`, `TestTheHoldEndsIfThatGivesAnOutgrownNodeItsMemoryBack`, `TestASealerEndsOnlyAHoldThatFillsItsDisk`
 
 **How it showed.** An only archive was stopped. One node lacked descriptors for 40 s, or another file filled its disk for 6 s. The archive then had a gap for good, though the hold had taken under 1 MiB.
 
@@ -15,4 +15,4 @@ The first fix still let a quota, a lack of memory, or a file that grew slowly en
 **Cost.** One bit in a report. Under a quota, a hold of less than 32 MiB stays, and the node takes no batches meanwhile.
 
 `TestANodeOnAFullDiskEndsTheHold` and `TestASealerThatIsShortOfRoomEndsTheHold` had demanded this loss: they filled the disk with another file. In both, the hold now takes the room that is left.
-Three cases of the simulation had demanded it too: a quota beside a hold of a few KiB, and two disks that would have stayed short without the hold. Each now has a hold that matters, and the first two kinds have a twin in which it must stay.
+Four cases of the simulation had demanded it too: a quota and a full sealer beside a hold of a few KiB, and two disks that would have stayed short without the hold. Each kind now has a case in which the hold must end, and one in which it must stay.

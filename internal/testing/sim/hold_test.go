@@ -40,7 +40,7 @@ func TestTheHoldEndsOnlyForRoomThatItHasTaken(t *testing.T) {
 			c.nodes[0].Disk.FreeBytes = func() uint64 { return 96<<20 + 1<<20 - (c.epoch()-start)*64<<10 }
 		}, 1 << 40, false},
 		"another file fills a sealer's":  {func(*cluster) {}, 50 << 20, false},
-		"a sealer has no room":           {func(*cluster) {}, 100, true},
+		"it leaves a sealer no room":     {func(*cluster) {}, 100, false},
 		"another file uses up its quota": {useUpQuota, 1 << 40, false},
 		"its records outgrow its memory": {func(c *cluster) {
 			c.maxShardBytes = tightBytes / 2
@@ -171,16 +171,28 @@ func TestTheHoldEndsIfThatGivesAnOutgrownNodeItsMemoryBack(t *testing.T) {
 	}
 }
 
-func TestAFileThatFillsASealersDiskDoesNotEndTheHold(t *testing.T) {
-	l := oneShard
-	l.window = 3
-	c := &archived{cluster: scenario(t, l)}
-	id := c.admit()
-	first := c.directory().Find(id).Joined
-	c.reviewHoldFor(3 * l.window)
-	for freeBytes := int64(1 << 20); freeBytes >= 0; freeBytes -= 256 << 10 {
-		c.leader().ReviewHold(freeBytes)
-		c.seals(1)
+func TestASealerEndsOnlyAHoldThatFillsItsDisk(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		freeBytes, epochBytes int64
+		ends                  bool
+	}{
+		"another file fills it":          {1 << 20, 256 << 10, false},
+		"another file has left it a bit": {4 << 10, 512, false},
+		"it fills as the hold grows":     {96 << 10, 1 << 10, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := oneShard
+			l.window = 3
+			c := &archived{cluster: scenario(t, l)}
+			id := c.admit()
+			first := c.directory().Find(id).Joined
+			c.reviewHoldFor(3 * l.window)
+			for freeBytes := test.freeBytes; freeBytes >= -4*test.epochBytes; freeBytes -= test.epochBytes {
+				c.leader().ReviewHold(max(0, freeBytes))
+				c.seals(1)
+			}
+			c.checkHold(first, test.ends)
+		})
 	}
-	c.checkHold(first, false)
 }
