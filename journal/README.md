@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (28)
+## Bugs: open (27)
 
 ### Wrong answer
 
@@ -42,7 +42,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [On shared cores, transactions make over 1% of reads late](bugs/transactions-make-reads-late.md)
-- [While no sealer is up, a refusal may not name the node that has an old epoch](bugs/twelve-referrals-hide-a-holder.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
 ## Bugs: not reproduced (10)
@@ -60,7 +59,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (616)
+## Bugs: fixed (617)
 
 ### Lost data
 
@@ -665,6 +664,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A saved TypeScript watch never resumed once the config required another witness](bugs/ts-watch-refused-after-new-witness.md)
 - [While its first seed was cut off, a TypeScript watcher fell behind and skipped changes](bugs/ts-watch-skips-behind-cut-off-seed.md)
 - [The Node.js publisher spends a write's patience on the lookup of a dead primary's name](bugs/ts-write-waits-for-a-dead-primarys-name.md)
+- [While no sealer was up, a refusal might not name the node that has an old epoch](bugs/twelve-referrals-hide-a-holder.md)
 - [Copies of sealers ran beside their originals for ever](bugs/twin-sealers-never-exit.md)
 - [Under serve, two copies of one node threw each other out for ever](bugs/twins-take-turns-under-serve.md)
 - [Two archives with different bad blocks did not mend each other](bugs/two-damaged-archives-never-mend.md)
