@@ -13,7 +13,10 @@ Found by: the authors, by reading
 Showing a root only once every shard has confirmed its opening would prevent that, but one shard that is down would then stop all roots. [The argument](../look-alikes.md#the-last-epoch-without-sealers) also has the price of the one way out.
 
 **Tests.** `TestWithoutSealersAFreshClientGetsTheMapAndThePast` failed after a power cut without the fix. `TestWithoutSealersTheLastEpochIsProvenThoughItsNoticesWereLost` is expected to fail.
-Seed 3100693 of `TestHistorySeeds` fails on 1bd61110, and its story suggests the same cause. The last notice reached only a former holder. An emptied member learns of that epoch, cannot copy it
-from members that are still at the one before, and refuses to serve the latest epoch.
+
+Seed 3100693 of `TestHistorySeeds` fails on 1bd61110 and be1ed298 for the same cause. The notice of epoch 51 reached only a former holder of one shard. A member that has started without sealers serves epoch 50 at first,
+then hears of 51, and cannot copy that cut from the two members that are still at 50. It refuses the latest epoch, which those two go on serving.
+We had it answer at the epoch before, as a late replica does. That failed too: it keeps only the newest notice of each shard, and so has lost the opening of epoch 50.
+Members could also hand out a version that they have computed but not seen sealed. That was not built, since it fails for a cut with parts of transactions, which are applied only after the notice.
 
 **Cost.** Four more fsyncs in each epoch on each node, for which no read or write waits. Their effect on the disk's other work was not measured.
