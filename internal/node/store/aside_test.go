@@ -100,6 +100,16 @@ func TestAPowerCutWhileTheStoreIsSetAsideLosesNothing(t *testing.T) {
 	}
 }
 
+func TestAStartMakesTheDeletionOfAFolderDurable(t *testing.T) {
+	mem, _ := toldStore(t)
+	check(t, durable.MakeDir(mem, "store/aside/1.tmp"))
+	check(t, mem.RemoveAll("store/aside/1.tmp")) // The process then died.
+	openStore(t, mem, smallFiles())
+	if left, err := mem.CrashClone(vfs.CrashCloneCfg{}).List("store/aside"); err != nil || len(left) > 0 {
+		t.Errorf("a power cut brings back %v (%v)", left, err)
+	}
+}
+
 func TestAStoreThatCannotBeLinkedStaysAsItIs(t *testing.T) {
 	for _, cause := range []error{syscall.ENOSPC, syscall.EPERM} {
 		mem, want := toldStore(t)
