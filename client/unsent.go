@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"container/heap"
 	"maps"
 	"slices"
 	"time"
@@ -24,6 +26,22 @@ const (
 type unsentTxn struct {
 	parts []*pending
 	since time.Duration
+}
+
+// An unsentQueue is a heap with the oldest first. A transaction may wait behind one full lane after another,
+// and would never leave if it went to the end each time.
+type unsentQueue []unsentTxn
+
+func (q unsentQueue) Len() int           { return len(q) }
+func (q unsentQueue) Less(i, j int) bool { return q[i].since < q[j].since }
+func (q unsentQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q *unsentQueue) Push(t any)        { *q = append(*q, t.(unsentTxn)) }
+
+func (q *unsentQueue) Pop() any {
+	last := len(*q) - 1
+	t := (*q)[last]
+	(*q)[last], *q = unsentTxn{}, (*q)[:last]
+	return t
 }
 
 // An obstacle is a shard that is down, or else a lane without room. The zero value is none.
@@ -68,24 +86,7 @@ type release struct {
 func (w *writer) releaseTxns(routes *routing.Table, sweep bool) {
 	r := release{writer: w, routes: routes, at: remote.Now(), added: map[string]int64{}, suspects: map[string][]*routing.History{}}
 	w.mu.Lock()
-	// New ones are under no obstacle, and come last.
-	fresh := w.unsent[obstacle{}]
-	delete(w.unsent, obstacle{})
-	for _, o := range slices.Collect(maps.Keys(w.unsent)) {
-		queue := w.unsent[o]
-		if sweep {
-			queue = slices.DeleteFunc(queue, r.endIfAbandoned)
-		}
-		for len(queue) > 0 && r.leaves(queue[0], o) {
-			queue[0], queue = unsentTxn{}, queue[1:]
-		}
-		if w.unsent[o] = queue; len(queue) == 0 {
-			delete(w.unsent, o)
-		}
-	}
-	for _, t := range fresh {
-		r.leaves(t, obstacle{})
-	}
+	r.look(sweep)
 	if len(w.unsent) > 0 {
 		w.wakeBy(r.at + minLinger)
 	}
@@ -95,6 +96,29 @@ func (w *writer) releaseTxns(routes *routing.Table, sweep bool) {
 	}
 	if len(r.ended) > 0 {
 		go w.finish(r.ended)
+	}
+}
+
+// look goes through the queues, first the one with the oldest transaction. New ones are under no obstacle, and come last.
+func (r *release) look(sweep bool) {
+	oldestFirst := func(a, b obstacle) int { return cmp.Compare(r.unsent[a][0].since, r.unsent[b][0].since) }
+	fresh := r.unsent[obstacle{}]
+	delete(r.unsent, obstacle{})
+	for _, o := range slices.SortedFunc(maps.Keys(r.unsent), oldestFirst) {
+		queue := r.unsent[o]
+		if sweep {
+			queue = slices.DeleteFunc(queue, r.endIfAbandoned)
+			heap.Init(&queue)
+		}
+		for len(queue) > 0 && r.leaves(queue[0], o) {
+			heap.Pop(&queue)
+		}
+		if r.unsent[o] = queue; len(queue) == 0 {
+			delete(r.unsent, o)
+		}
+	}
+	for _, t := range fresh {
+		r.leaves(t, obstacle{})
 	}
 }
 
@@ -119,7 +143,9 @@ func (r *release) leaves(t unsentTxn, behind obstacle) bool {
 	case o == behind:
 		return false
 	default:
-		r.unsent[o] = append(r.unsent[o], t)
+		queue := r.unsent[o]
+		heap.Push(&queue, t)
+		r.unsent[o] = queue
 	}
 	return true
 }

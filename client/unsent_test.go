@@ -1,12 +1,16 @@
 package client
 
 import (
+	"fmt"
 	"io"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -22,6 +26,52 @@ func TestAllPartsOfATransactionCrossANarrowLinkAtOnce(t *testing.T) {
 	}
 	if departures, _ := w.board(); len(departures) != 2*parts {
 		t.Errorf("%d messages left, want one for each of %d parts", len(departures), 2*parts)
+	}
+}
+
+// Senders keep all lanes full, and the nodes answer by turns, so that the lanes never have much room at once.
+func TestATransactionOfManyLanesIsNotStarved(t *testing.T) {
+	const nodes, senders, steps = 4, 1000, 1000
+	w := &writer{client: &Client{}, lanes: map[string]*lane{}, unsent: map[obstacle]unsentQueue{}}
+	routes, random := &routing.Table{}, rand.New(rand.NewPCG(1, 2))
+	var lanes []*lane
+	for n := range byte(nodes) {
+		route := routing.Route{Lo: []byte{n}, WriteURL: fmt.Sprint(n), History: new(routing.History)}
+		routes.Routes, lanes = append(routes.Routes, route), append(lanes, w.lane(route.WriteURL+partsLane))
+		lanes[n].stream = &stream{conn: io.Discard, credit: 16 << 10}
+	}
+	since, count := map[*transaction]time.Duration{}, 0
+	send := func(at time.Duration) {
+		txn, whole := unsentTxn{since: at}, new(transaction)
+		for _, n := range random.Perm(nodes)[:1+random.IntN(nodes)] {
+			p := &pending{from: new(submission), part: &part{Txn: wire.Txn{Ops: []wire.Op{{Value: make([]byte, 200)}}}, of: whole}}
+			p.Key, txn.parts = []byte{byte(n)}, append(txn.parts, p)
+		}
+		since[whole], count, w.unsent[obstacle{}] = at, count+1, append(w.unsent[obstacle{}], txn)
+	}
+	for range senders {
+		send(0)
+	}
+	var longest time.Duration
+	for at := range time.Duration(steps) {
+		s := lanes[random.IntN(nodes)].stream
+		s.unansweredBytes = 0
+		r := release{writer: w, routes: routes, at: at, added: map[string]int64{}}
+		r.look(false)
+		for _, p := range r.sent {
+			w.lanes[p.laneIn(routes)].stream.unansweredBytes += int64(p.Size())
+			if _, waited := since[p.part.of]; waited {
+				delete(since, p.part.of)
+				send(at)
+			}
+		}
+		if at%10 == 0 {
+			longest = max(longest, at-slices.Min(slices.Collect(maps.Values(since))))
+		}
+	}
+	mean := time.Duration(steps * senders / count)
+	if longest > 5*mean {
+		t.Errorf("one waited for %d steps, and the mean is %d", longest, mean)
 	}
 }
 

@@ -46,8 +46,8 @@ type writer struct {
 	mu       sync.Mutex
 	lanes    map[string]*lane // by name
 	retries  []retry
-	unsent   map[obstacle][]unsentTxn // oldest first
-	released uint64                   // transactions
+	unsent   map[obstacle]unsentQueue
+	released uint64 // transactions
 	held     map[*decision]bool
 	// Writes last left at flushedAt, and may leave again at flushAt.
 	flushedAt, flushAt time.Duration
@@ -65,7 +65,7 @@ func newWriter(c *Client, signer *signing.Signer, settings *tls.Config) *writer 
 	return &writer{
 		client: c, signer: signer, dialer: newStreamDialer(settings), room: semaphore.NewWeighted(c.options.MaxPendingBytes),
 		settling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)), lanes: map[string]*lane{}, held: map[*decision]bool{},
-		unsent: map[obstacle][]unsentTxn{}, narrow: map[string]int64{}, alarm: time.NewTimer(0),
+		unsent: map[obstacle]unsentQueue{}, narrow: map[string]int64{}, alarm: time.NewTimer(0),
 	}
 }
 
