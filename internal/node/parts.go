@@ -130,6 +130,7 @@ type partsTurn struct {
 	contested offers.Contested
 	counted   partLoads
 	due       bool // the next batch is that of the main round, and is to have them
+	yielded   bool // a batch of plain writes has gone before them
 	// seq, unless zero, is the batch that has them, and work what they make.
 	seq   uint64
 	work  int
@@ -145,6 +146,11 @@ func (n *Node) partsDue(s *shard) (work int) {
 	}
 	if len(n.writes.readmitted) > 0 {
 		n.touch(s) // Those of the last batch are on their way back.
+		return 0
+	}
+	// Others' plain writes go ahead in a batch of their own, which can be sealed though the parts prove too many.
+	if t := &s.turn.parts; !early && !t.yielded && s.IntakeBytes() > 0 && n.rounds.Cramped() {
+		s.due, t.yielded = true, true
 		return 0
 	}
 	s.due, s.turn.parts.due, s.turn.parts.early = true, false, early
@@ -173,7 +179,7 @@ func (n *Node) judgeOffers(endsRound bool) {
 			t.pace.Sealed(n.epoch, timely(s))
 		}
 		// Parts of a main round that were closed only now would hold up the shard for a whole epoch.
-		t.seq, t.due = 0, false
+		t.seq, t.due, t.yielded = 0, false, false
 	}
 	if endsRound {
 		n.renewTurns()

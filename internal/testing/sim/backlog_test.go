@@ -48,6 +48,25 @@ func (s *sharedStorm) run(intervals, each int) (late int) {
 	return len(slices.DeleteFunc(sent, func(x *txn) bool { return x.epoch == x.ID.Epoch+1 }))
 }
 
+// burst sends so many transactions at once, and returns an error if that makes a plain write late.
+func (s *sharedStorm) burst(txns int) error {
+	s.justAfterASeal()
+	s.run(1, txns)
+	s.run(3, 0)
+	for _, w := range s.plain {
+		if took := w.answeredAt - w.bornAt; took > s.interval*3/2 {
+			return fmt.Errorf("a plain write took %v", took)
+		}
+	}
+	return nil
+}
+
+func TestABurstOfTransactionsDelaysNoOthersPlainWrite(t *testing.T) {
+	if err := newSharedStorm(t).burst(300); err != nil {
+		t.Error(err)
+	}
+}
+
 // One round in an epoch has time for little more than the load.
 func TestT10ABacklogEndsBesideAnothersPlainWrites(t *testing.T) {
 	const load, judgedIntervals = 110, 2

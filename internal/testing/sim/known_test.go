@@ -76,16 +76,8 @@ func TestTheFirstPlainWritesDelayNoOtherTransaction(t *testing.T) {
 	known.Bug(t, "plain-writes-slow-all-transactions", shown)
 }
 
-func TestABurstOfTransactionsDelaysNoOthersPlainWrite(t *testing.T) {
+// The burst's parts fill the links for over an epoch.
+func TestAHugeBurstOfTransactionsDelaysNoOthersPlainWrite(t *testing.T) {
 	s := newSharedStorm(t)
-	s.justAfterASeal()
-	s.run(1, 300)
-	s.run(3, 0)
-	var shown error
-	for _, w := range s.plain {
-		if w.answeredAt-w.bornAt > s.interval*3/2 {
-			shown = errors.New("a plain write took over an epoch and a half")
-		}
-	}
-	known.Bug(t, "burst-of-transactions-delays-plain-writes", shown)
+	known.Bug(t, "burst-of-transactions-delays-plain-writes", s.burst(1500))
 }
