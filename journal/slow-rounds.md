@@ -33,6 +33,7 @@ These are transactions sealed in a second, from 20 to 50 s, in single runs on a 
 | Nodes, 500 | | 330 |
 | Nodes, 650 | 0 | 0 |
 
+With the sealers and the senders on the nodes' two cores as well, two runs at 400 ms on the nodes gave 198 and 655.
 At 200 ms, runs of builds that differed in nothing that applies there gave from 334 to 1,258. Halving now comes and goes at that delay, so plain writes took 2 s beside the backlog, where they had taken 1.15.
 
 ## What still loses rounds

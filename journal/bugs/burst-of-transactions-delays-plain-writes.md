@@ -2,11 +2,24 @@
 State: open
 Kind: broken promise
 Found by: a model that traced backlogs of transactions
-Test: `TestABurstOfTransactionsDelaysNoOthersPlainWrite`
+Test: `TestAHugeBurstOfTransactionsDelaysNoOthersPlainWrite`
 
 **How it shows.** In the simulation, with epochs of 1 s, plain writes beside a burst took up to 2.2 s. On real processes that shared two cores, about 1% took over 3 s.
 
-**Cause.** A shard's last batch has both its plain writes and its parts. A node finds how many parts a round has time for only by trying, so a burst's first rounds are late as a whole.
+**Cause.** A shard's last batch had both its plain writes and its parts. A node finds how many parts a round has time for only by trying, so a burst's first rounds are late as a whole.
 
 **What was tried.** [Halved epochs](../halved-epochs.md) cut the late plain writes from 4.9% to 0.9% in one pair of runs, but they begin only once a round has been late.
-A batch of their own for the plain writes, computed and attested before any parts, was not tried.
+
+**What is fixed.** On a node with several publishers, the plain writes now get a batch of their own, and the parts follow once that is computed. `TestABurstOfTransactionsDelaysNoOthersPlainWrite` shows it.
+These are the late ones of 180 plain writes in the simulation:
+
+| Transactions in the burst | 300 | 600 | 1,500 |
+|---|--:|--:|--:|
+| Before | 19 | 24 | 35 |
+| After | 0 | 0 | 15 |
+
+In two pairs of runs with four real nodes on one core and epochs of 2 s, the slowest plain write took 2.2 and 2.3 s, from 3.0 and 3.0. As many transactions were sealed.
+It costs such a shard one more batch in each round that has both kinds. Shards that offer early keep one batch.
+
+**What is left.** A first batch of parts that takes longer than a whole epoch is still ahead of the next epoch's plain writes. Only a limit on a round that has never been tried would end that,
+and it would cost an epoch to the bursts that fit.
