@@ -59,7 +59,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (618)
+## Bugs: fixed (619)
 
 ### Lost data
 
@@ -402,6 +402,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One paused node made `--at` take 10 s](bugs/at-waits-for-a-paused-node.md)
 - [While the first sealer is cut off from the others, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-cut-off-sealer.md)
 - [While the first two sealers of five are silent, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-silent-sealers.md)
+- [Under a lasting backlog, single commits waited until the load ended](bugs/backlog-starves-wide-transactions.md)
 - [A backup that lacked a dead primary's last batch made a whole repair, if it heard of the seal before the other backup](bugs/backup-asks-before-its-helper-hears.md)
 - [One bad bit kept the only archive from being ready](bugs/bad-bit-keeps-an-only-archive-unready.md)
 - [One bad sector kept a node's replicas from serving for four minutes](bugs/bad-sector-keeps-a-node-down.md)
