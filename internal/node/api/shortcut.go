@@ -69,14 +69,14 @@ func (s *Server) answerKey(b *server.Brief, x *exchange, epoch uint64, found rea
 			return
 		}
 	}
-	kept := reads.Found{Proof: bytes.Clone(found.Proof), Present: found.Present, Value: found.Value}
-	b.Handler = s.finishing(s.keyRoute, err, func(x *exchange) error {
-		x.immutable, x.proof = namesOneAnswer(&x.q), kept.Proof
+	found.Proof = bytes.Clone(found.Proof)
+	kept := &exchange{immutable: x.immutable, proof: found.Proof} // A round's exchanges do not outlast it.
+	b.Handler = s.finishing(s.keyRoute, err, kept.passedTo(func(x *exchange) error {
 		if err := x.holdProof(); err != nil {
 			return err
 		}
-		return s.sendKey(x, epoch, kept)
-	})
+		return s.sendKey(x, epoch, found)
+	}))
 }
 
 func (s *Server) briefKeys(b *server.Brief, x *exchange) {
