@@ -100,7 +100,7 @@ func (w *writer) pleasOf(p *pending, routes *routing.Table, failed *routing.Rout
 // appeal gives p the first decision of a backup. If all refuse, it reports false, and p ends as it would have without them.
 // The other shards are spared if the failed one's refuse at once, as they do while it is down.
 func (w *writer) appeal(p *pending, routes *routing.Table, failed *routing.Route) (taken bool) {
-	ctx, cancel := context.WithCancel(p.from.ctx)
+	ctx, cancel := context.WithTimeout(p.from.ctx, p.appealWait(w.client.options.WritePatience))
 	defer cancel()
 	defer context.AfterFunc(w.client.lifetime, cancel)()
 	first, rest := w.pleasOf(p, routes, failed)

@@ -25,7 +25,7 @@ func TestAWriteThatWasSignedAndNeverLeftCannotLandTwiceOrAfterARefusal(t *testin
 	c := &Client{options: Options{WritePatience: time.Hour}}
 	c.router.Freeze(&routing.Table{Routes: []routing.Route{{History: new(routing.History)}}})
 	w := &writer{client: c, signer: signingtest.Signer(t, signingtest.All), room: semaphore.NewWeighted(0), lanes: map[string]*lane{}, running: true}
-	first, second := &pending{from: new(submission), startedAt: remote.Now()}, &pending{from: new(submission), startedAt: remote.Now()}
+	first, second := &pending{from: new(submission), patience: patience{startedAt: remote.Now()}}, &pending{from: new(submission), patience: patience{startedAt: remote.Now()}}
 	for i, p := range []*pending{first, second} {
 		if err := p.prepare(&Write{Key: []byte{byte(i)}}, wire.RequestID{Nonce: [16]byte{byte(i)}}); err != nil {
 			t.Fatal(err)

@@ -35,14 +35,13 @@ type shardTurns struct {
 	decidedAt atomic.Int64 // when the shard last decided one
 }
 
-// record takes the end of an attempt at p. A slow shard seals few of these writes in an epoch, so they queue at the
-// node as others do in their lane. Waiting behind those that it decided is no failure, and uses none of p's patience.
-func (t *shardTurns) record(p *pending) {
-	if p.decided() {
+// progress takes the end of an attempt, and returns when the shard last decided a write. A slow shard seals
+// few of these writes in an epoch, so they queue at the node as others do in their lane.
+func (t *shardTurns) progress(decided bool) time.Duration {
+	if decided {
 		t.decidedAt.Store(int64(remote.Now()))
-	} else {
-		p.startedAt += max(0, time.Duration(t.decidedAt.Load())-max(p.queuedAt, p.startedAt))
 	}
+	return time.Duration(t.decidedAt.Load())
 }
 
 // turnsOf returns what a write to key must hold one of, or nil.

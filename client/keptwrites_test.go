@@ -9,14 +9,14 @@ import (
 
 // The TypeScript client has the same cases, in js/test/patience.test.js.
 func TestAKeptWriteThatQueuedBehindDecidedOnesIsSentAgain(t *testing.T) {
-	const patience, waited = time.Hour, 4 * time.Hour
+	const each, waited = time.Hour, 4 * time.Hour
 	for _, failure := range []verdict{{outcome: Refused, reason: Overloaded}, {outcome: Unknown, reason: "timed_out"}} {
 		for _, first := range []verdict{{outcome: Sealed, epoch: 1}, failure} {
 			turns, sentAt := new(shardTurns), remote.Now()-waited
 			turns.decidedAt.Store(int64(sentAt))
-			ahead, behind := pending{turns: turns, startedAt: sentAt, queuedAt: sentAt}, pending{turns: turns, startedAt: sentAt, queuedAt: sentAt}
-			ahead.record(first, patience, false)
-			if got, want := behind.record(failure, patience, false), first.decides(); got != want {
+			ahead, behind := pending{turns: turns, patience: patience{startedAt: sentAt}, queuedAt: sentAt}, pending{turns: turns, patience: patience{startedAt: sentAt}, queuedAt: sentAt}
+			ahead.record(first, each, false)
+			if got, want := behind.record(failure, each, false), first.decides(); got != want {
 				t.Errorf("%s behind a write that ended %v: sent again: %v, want %v", failure.reason, first.outcome, got, want)
 			}
 		}

@@ -93,7 +93,7 @@ func (l *lane) add(p *pending, at time.Duration) {
 // release returns p, which has left the lane. Waiting behind writes that the node
 // decided is no failure, so that time does not count against its patience.
 func (l *lane) release(p *pending) *pending {
-	p.startedAt += max(0, l.decidedAt-p.queuedAt)
+	p.waitedBehind(l.decidedAt)
 	l.countPart(p, -1)
 	return p
 }

@@ -35,7 +35,7 @@ type transaction struct {
 	failure         verdict // of a part that was given up
 	failedKey       []byte  // of that part
 	inquest         inquest
-	restartedAt     time.Duration // when the patience of a part last started again, or 0
+	movedAt         time.Duration
 }
 
 // A part is what a pending sends in place of its Write, whose Key is only for routing.
@@ -81,7 +81,7 @@ func (w *writer) commit(s *submission, t *transaction) {
 	w.underWay.Add(int64(len(parts)))
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.unsent[obstacle{}] = append(w.unsent[obstacle{}], unsentTxn{parts, remote.Now()})
+	w.unsent[obstacle{}] = append(w.unsent[obstacle{}], unsentTxn{parts: parts, since: remote.Now()})
 	w.wakeToFlush()
 }
 
@@ -195,16 +195,13 @@ func (p *pending) recordPart() {
 	}
 }
 
-// shareRestart starts the patience of all parts again with that of one, since the others can only wait for its shard.
-func (p *pending) shareRestart(restarted bool) {
-	t := p.part.of
+// lastMove notes when a part met a change of primary, unless that is zero, and returns when one last did.
+// The others can only wait for its shard.
+func (t *transaction) lastMove(at time.Duration) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if restarted {
-		t.restartedAt = p.startedAt
-	} else if t.restartedAt != 0 {
-		p.startedAt = max(p.startedAt, t.restartedAt)
-	}
+	t.movedAt = cmp.Or(at, t.movedAt)
+	return t.movedAt
 }
 
 // leave gives p the id under which it is about to be signed. The first to leave may renew that.

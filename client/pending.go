@@ -10,10 +10,6 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
-// doubtPatience is how many times Options.WritePatience a write is retried
-// when an attempt is unresolved, since Unknown is the least useful outcome.
-const doubtPatience = 3
-
 // pendingOverheadBytes is about the size of a pending.
 const pendingOverheadBytes = 256
 
@@ -40,18 +36,16 @@ type pending struct {
 	table   *routing.Table
 	route   *routing.Route // its key's, in table
 
-	startedAt time.Duration // from which its patience runs
-	queuedAt  time.Duration // when it entered its lane
-	attempts  int
+	patience
+	queuedAt time.Duration // when it entered its lane
+	attempts int
 	// inDoubt is set once an attempt is unresolved. From then on a refusal
 	// covers only its own attempt, and the outcome is Unknown (R6).
 	inDoubt bool
 	// left is set once it has been signed, perhaps in an earlier submission. The id then stays.
-	left bool
-	// turnedAway is set once it has been refused as a primary that was replaced would refuse it.
-	turnedAway bool
-	appealed   bool // it has been brought to the backups, after its last attempt
-	last       verdict
+	left     bool
+	appealed bool // it has been brought to the backups, after its last attempt
+	last     verdict
 	// detours counts the backups tried after the primary stayed unreachable. One
 	// of them can tell whether the shard has a quorum.
 	detours int
@@ -129,24 +123,13 @@ func (p *pending) mayHaveMoved() bool {
 }
 
 // record notes how an attempt ended, and reports whether to make another.
-func (p *pending) record(v verdict, patience time.Duration, disputes bool) (retry bool) {
+func (p *pending) record(v verdict, each time.Duration, disputes bool) (retry bool) {
 	p.last = v
 	p.attempts++
 	if p.isPart() {
 		p.recordPart()
-	} else if p.turns != nil {
-		p.turns.record(p)
 	}
-	restarted := false
-	if v.outcome == Refused && p.mayHaveMoved() && !p.turnedAway && !p.inDoubt {
-		// It may have waited long for its turn, which must not leave it without time for a split or a failover.
-		if p.turnedAway = true; p.attempts > 1 || v.reason != Unreachable {
-			p.startedAt, restarted = remote.Now(), true
-		}
-	}
-	if p.isPart() {
-		p.shareRestart(restarted)
-	}
+	p.reckon(each)
 	switch {
 	case p.decided(), v.reason.isObjection() && !disputes:
 		return false
@@ -159,7 +142,7 @@ func (p *pending) record(v verdict, patience time.Duration, disputes bool) (retr
 	case v.outcome != Refused:
 		p.inDoubt = true
 	}
-	if remote.Now() < p.deadline(patience) {
+	if remote.Now() < p.deadline(each) {
 		p.detours = 0
 		return true
 	}
@@ -168,21 +151,13 @@ func (p *pending) record(v verdict, patience time.Duration, disputes bool) (retr
 		return false
 	}
 	p.detours++
-	return v.reason == Unreachable && !p.inDoubt && patience > 0 && p.detours <= maxDetours
+	return v.reason == Unreachable && !p.inDoubt && each > 0 && p.detours <= maxDetours
 }
 
 // renew gives p a newer id. It must never have been signed under the old one.
 func (p *pending) renew(sealedEpoch uint64) {
 	p.ID.Epoch = max(p.ID.Epoch, sealedEpoch)
 	p.Hash()
-}
-
-// deadline returns the time after which a failed attempt is p's last.
-func (p *pending) deadline(patience time.Duration) time.Duration {
-	if p.inDoubt {
-		patience *= doubtPatience
-	}
-	return p.startedAt + patience
 }
 
 func (p *pending) result() Result { return p.last.result(p.ID, p.attempts, p.inDoubt) }

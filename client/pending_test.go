@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/client/remote"
@@ -13,7 +14,7 @@ import (
 func TestNoRefusalGivesAWriteAnotherID(t *testing.T) {
 	for reason := range wire.TimedOut + 1 {
 		for _, outcome := range []Outcome{Refused, Unknown} {
-			p := &pending{Write: wire.Write{ID: wire.RequestID{Epoch: 7}}, startedAt: remote.Now()}
+			p := &pending{Write: wire.Write{ID: wire.RequestID{Epoch: 7}}, patience: patience{startedAt: remote.Now()}}
 			before := p.Digest()
 			if p.record(verdict{outcome: outcome, reason: reasonOf(reason)}, time.Minute, false); p.Digest() != before || p.attempts == 0 {
 				t.Errorf("after %v/%v the write has the id %v and %d attempts", outcome, reason, p.ID, p.attempts)
@@ -24,7 +25,7 @@ func TestNoRefusalGivesAWriteAnotherID(t *testing.T) {
 
 func TestAWriteThatWaitedItsTurnOutlastsAChangeOfPrimary(t *testing.T) {
 	for _, reason := range []Reason{notPrimary, NoQuorum, Unreachable} {
-		p := &pending{startedAt: remote.Now()}
+		p := &pending{patience: patience{startedAt: remote.Now()}}
 		p.record(verdict{outcome: Refused, reason: Overloaded}, time.Minute, false)
 		p.startedAt -= time.Hour
 		for attempt := range 2 * maxDetours {
@@ -40,11 +41,46 @@ func TestAWriteThatWaitedItsTurnOutlastsAChangeOfPrimary(t *testing.T) {
 
 // The TypeScript client has the same case, in js/test/transactions.test.js.
 func TestAPartOutlastsAnotherShardsChangeOfPrimary(t *testing.T) {
-	const patience = time.Hour
-	of, startedAt := new(transaction), remote.Now()-2*patience
-	moved, sound := pending{part: &part{of: of}, startedAt: startedAt}, pending{part: &part{of: of}, startedAt: startedAt}
-	moved.record(verdict{outcome: Refused, reason: notPrimary}, patience, false)
-	if !sound.record(verdict{outcome: Refused, reason: Conflict}, patience, false) {
+	const each = time.Hour
+	of, startedAt := new(transaction), remote.Now()-2*each
+	moved, sound := pending{part: &part{of: of}, patience: patience{startedAt: startedAt}}, pending{part: &part{of: of}, patience: patience{startedAt: startedAt}}
+	moved.record(verdict{outcome: Refused, reason: notPrimary}, each, false)
+	if !sound.record(verdict{outcome: Refused, reason: Conflict}, each, false) {
 		t.Error("it gave up the transaction, whose other part had just got time for a failover")
 	}
+}
+
+// The TypeScript client has the same cases, in js/test/transactions.test.js.
+func TestChangesOfPrimaryGiveATransactionNoMoreTimeThanDoubtDoes(t *testing.T) {
+	const each, step = 10 * time.Second, 8 * time.Second
+	moved := verdict{outcome: Refused, reason: notPrimary}
+	for name, later := range map[string]verdict{"more of them": moved, "doubt": {reason: "timed_out"}} {
+		synctest.Test(t, func(t *testing.T) {
+			of, parts, began := new(transaction), make([]pending, 20), remote.Now()
+			for i := range parts {
+				parts[i].part, parts[i].startedAt = &part{of: of}, began
+			}
+			for v, again := moved, true; again && len(parts) > 0; v, parts = later, parts[1:] {
+				time.Sleep(step)
+				again = parts[0].record(v, each, false)
+				for i := 1; i < len(parts); i++ {
+					again = parts[i].record(verdict{outcome: Refused, reason: Conflict}, each, false) && again
+				}
+			}
+			if got, want := remote.Now()-began, 4*step; got != want {
+				t.Errorf("with %s it was given up after %v, want %v", name, got, want)
+			}
+		})
+	}
+}
+
+func TestAnAttemptThatOutlastsThePatienceShortensTheAppeal(t *testing.T) {
+	const each = 10 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		for took, want := range map[time.Duration]time.Duration{30 * time.Second: appealTime, 40 * time.Second: appealTime - each, time.Hour: leastAppealTime} {
+			if got := (&patience{startedAt: remote.Now() - took}).appealWait(each); got != want {
+				t.Errorf("after %v the appeal has %v, want %v", took, got, want)
+			}
+		}
+	})
 }

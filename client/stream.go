@@ -355,7 +355,7 @@ func (l *lane) takeAnswered(runs []httpwire.Run, at time.Duration) (answered []*
 			if p := f.writes[i]; p != nil {
 				p.last, answered = v, append(answered, p)
 				if s.narrowBytes > 0 && v.outcome == Refused {
-					p.startedAt += max(0, at-f.sentAt-quickFlight) // A node refuses at once, so that time was the link's.
+					p.excuse(at - f.sentAt - quickFlight) // A node refuses at once, so that time was the link's.
 				}
 			}
 			bytes += int64(f.bytes[i])

@@ -26,6 +26,7 @@ const (
 type unsentTxn struct {
 	parts []*pending
 	since time.Duration
+	held  time.Duration // by a shard that was down, which counts as one change of primary
 }
 
 // An unsentQueue is a heap with the oldest first. A transaction may wait behind one full lane after another,
@@ -127,13 +128,17 @@ func (r *release) leaves(t unsentTxn, behind obstacle) bool {
 	if r.endIfAbandoned(t) {
 		return true
 	}
-	switch o, options := r.obstacleOf(t), &r.client.options; {
+	options := &r.client.options
+	if behind.shard != nil {
+		t.held = min(r.at-t.since, options.WritePatience)
+	}
+	switch o := r.obstacleOf(t); {
 	case o == obstacle{}:
 		r.released++
 		for _, p := range t.parts {
 			r.added[p.laneIn(r.routes)] += int64(p.Size())
 			p.route.NoteTransaction(r.at)
-			p.startedAt, p.place, r.sent = r.at, r.released, append(r.sent, p)
+			p.patience, p.place, r.sent = patience{startedAt: r.at, renewed: t.held}, r.released, append(r.sent, p)
 		}
 	case o.shard != nil && r.at-t.since > options.WritePatience:
 		why := o.shard.LastCause()

@@ -68,7 +68,7 @@ func (s *stream) narrow() {
 	for _, f := range s.flights {
 		for _, p := range f.writes {
 			if p != nil {
-				p.startedAt += max(0, s.heardAt-f.sentAt)
+				p.excuse(s.heardAt - f.sentAt)
 			}
 		}
 	}

@@ -15,6 +15,8 @@ export interface Large {
   failures: Map<Shard, Verdict>;
   /** It goes beside the others, on lanes of its own. */
   passes?: boolean;
+  /** For how long a failing shard held it back, which counts as one change of primary. */
+  heldMs?: number;
 }
 
 interface Waiter {
@@ -72,6 +74,7 @@ export class LargeTurns {
     let suspects = failures.size > 0 ? [...failures.keys()] : undefined;
     for (const [large, waiter] of this.waiting) {
       const failure = large.shards.map((shard) => failures.get(shard)).find(Boolean);
+      if (waiter.since !== undefined) large.heldMs = Math.min(performance.now() - waiter.since, this.patienceMs);
       waiter.since = failure && (waiter.since ?? performance.now());
       if (this.closed.aborted || (waiter.since !== undefined && performance.now() - waiter.since >= this.patienceMs)) {
         this.waiting.delete(large);

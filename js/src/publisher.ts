@@ -21,14 +21,13 @@ import { type Ending, type Item, Lanes } from "./lanes.js";
 import { type Large, LargeTurns } from "./large.js";
 import { Line } from "./line.js";
 import { type Kinds, parseList, parseOptions } from "./options.js";
+import { Patience } from "./patience.js";
 import { decides, lookupFailed, newAgent, type Path, Routes, type Verdict } from "./primaries.js";
 import { MAX_GROUP_WRITES, type Operation, type Part, SHORT_BYTES, Signer, type Signed, sizeOf, type Statement } from "./signing.js";
 import { type Check, keyAndCondition, operationsOf, partsOf } from "./transaction.js";
 import { KEPT_GROUP_WRITES, type Progress, Turns } from "./turns.js";
 
 const DEFAULT_PATIENCE_MS = 10_000;
-/** A write whose outcome is in doubt is tried this many times as long, since `unknown` is the least useful one. */
-const DOUBT_PATIENCE = 3;
 const [FIRST_PAUSE_MS, MAX_PAUSE_MS] = [50, 1000];
 /** A group takes no further write once it has this many bytes. */
 const GROUP_BYTES = 4 << 20;
@@ -118,12 +117,10 @@ interface Pending {
   /** A node may hold a signed copy, so the id must stay: a dishonest primary could apply one copy under each. */
   left: boolean;
   wasSigned: boolean;
-  /** How long it has only waited for its turn. That is no failure, and uses none of its patience. */
-  excusedMs: number;
-  /** Its longest attempt that ended in a failed lookup. That one is excused, or a dead primary's name would leave no time for the successor. */
-  lookupMs: number;
   last: Verdict;
-  /** It is an operation, and has been refused for another reason than a conflict. */
+  /** It runs from when the write has its turn. */
+  patience?: Patience;
+  /** It has been refused as a primary that was replaced would refuse it. */
   turnedAway?: boolean;
   /** The deletes of a range share this, and go on waiting for their turns as long as some are decided. */
   bulk?: { decidedAt: number };
@@ -140,7 +137,7 @@ function pendingOf(write: Write): Pending {
   if (retryOf !== undefined && !/^0{4}[0-9a-f]{44}$/.test(retryOf)) throw new RangeError("retryOf takes the id of an earlier result");
   const id = retryOf === undefined ? concat([uint(8, 0), randomBytes(SHORT_BYTES)]) : fromHex(retryOf);
   const statement: Statement = { epoch: Number(toBigInt(id.subarray(0, 8))), nonce: id.subarray(8), key, value, condition };
-  return { statement, inDoubt: retryOf !== undefined, left: retryOf !== undefined, wasSigned: false, excusedMs: 0, lookupMs: 0, last: { outcome: "refused" } };
+  return { statement, inDoubt: retryOf !== undefined, left: retryOf !== undefined, wasSigned: false, last: { outcome: "refused" } };
 }
 
 /** Gives a write that has never left a newer id. */
@@ -376,7 +373,7 @@ export class Publisher {
 
   /** Attempts the writes of one group until each is decided or out of time. None waits for another's attempt to end. */
   private async persist(writes: Pending[], commit?: Commit): Promise<void> {
-    const started = performance.now();
+    for (const p of writes) p.patience = new Patience(this.patienceMs, commit?.large?.heldMs);
     const due = [...writes];
     let open = writes.length;
     let wake: (() => void) | undefined;
@@ -385,14 +382,12 @@ export class Publisher {
       commit?.finished.push(p);
     };
     const ended = (some: Pending[]) => {
-      const waited = performance.now() - started;
       // The nodes hold the other parts of a large one until it ends.
       if (some.some((p) => !commit?.large || decides(p.last))) commit?.makeRoom?.();
       if (commit) this.noteFailures(commit, some);
       if (commit && some.some((p) => p.inDoubt)) for (const p of writes) p.inDoubt = true;
       for (const p of some) {
-        p.excusedMs = Math.min(p.excusedMs, waited);
-        const { last, inDoubt } = p;
+        const [{ last, inDoubt }, patience] = [p, p.patience as Patience];
         const decision = commit?.inquest.heard(writes.indexOf(p), last);
         if (commit && decision) {
           commit.decided = true;
@@ -402,15 +397,13 @@ export class Publisher {
         if (!p.turnedAway && !inDoubt && last.outcome === "refused" && MOVED.includes(last.reason)) {
           p.turnedAway = true;
           // The other parts of a transaction can only wait for this one's shard.
-          if (p.left) for (const each of commit ? writes : [p]) each.excusedMs = waited;
+          if (p.left) for (const each of commit ? writes : [p]) each.patience?.renew();
         }
-        const usedMs = Math.max(0, waited - p.excusedMs - p.lookupMs);
-        const patienceMs = this.patienceMs * (inDoubt ? DOUBT_PATIENCE : 1);
         // The delete of a version, which is passed over, has used up some of the rate as well.
         if (p.bulk && (decides(last) || last.reason === "bad_input")) p.bulk.decidedAt = performance.now();
-        const waitsItsTurn = p.bulk !== undefined && PASSES.includes(last.reason) && performance.now() - p.bulk.decidedAt < patienceMs;
+        const waitsItsTurn = p.bulk !== undefined && PASSES.includes(last.reason) && performance.now() - p.bulk.decidedAt < patience.spanMs(inDoubt);
         const final = decides(last) || (OBJECTIONS.includes(last.reason) && performance.now() >= this.disputeUntil);
-        const again = !final && (usedMs < patienceMs || waitsItsTurn);
+        const again = !final && (patience.lasts(inDoubt) || waitsItsTurn);
         const appeal = again || commit ? undefined : this.appeal(p);
         if (again) due.push(p);
         else if (!appeal) finish(p);
@@ -458,7 +451,7 @@ export class Publisher {
     if (objected) this.disputeUntil = Infinity;
     const sendings: Sending[] = commit ? sendingsOf(commit, commit.pending, routes) : [[p.statement, [p]]];
     const [statements, failed] = [sendings.map(([statement]) => statement), sendings.findIndex(([, some]) => some.includes(p))];
-    return appeal(this.agent, this.signer, routes, statements, failed, this.closing.signal, commit?.inquest).then(async (verdict) => {
+    const ended = appeal(this.agent, this.signer, routes, statements, failed, this.closing.signal, commit?.inquest).then(async (verdict) => {
       if (decides(verdict)) {
         await this.epochs.confirm(verdict.epoch ?? 0);
         record(p, verdict, this.epochs.signed);
@@ -466,6 +459,17 @@ export class Publisher {
       p.inDoubt ||= verdict.outcome === "unknown";
       this.disputeUntil = objected && (decides(verdict) || verdict.outcome === "unknown") ? performance.now() + DISPUTE_MS : disputeUntil;
       this.appealAt = performance.now() + APPEAL_GAP_MS;
+    });
+    // One that is no longer awaited goes on, so that the backups still judge the primary. The deletes of a range have no limit.
+    return new Promise((resolve, reject) => {
+      const giveUp = () => {
+        p.inDoubt = true;
+        resolve();
+      };
+      const timer = p.patience && !p.bulk ? setTimeout(giveUp, p.patience.appealMs()) : undefined;
+      void ended.then(resolve, reject).finally(() => {
+        clearTimeout(timer);
+      });
     });
   }
 
@@ -502,8 +506,8 @@ export class Publisher {
       end(endings.flatMap(({ write, verdict, excusedMs }) => (sendings[write.index] as Sending)[1].map((p) => {
         record(p, verdict, this.epochs.signed);
         if (p.shard && decides(p.last)) p.shard.decidedAt = performance.now();
-        p.excusedMs += Math.max(excusedMs, (p.shard?.decidedAt ?? 0) - sentAt);
-        if (lookupFailed(verdict)) p.lookupMs = Math.max(p.lookupMs, performance.now() - sentAt);
+        p.patience?.excuse(Math.max(excusedMs, (p.shard?.decidedAt ?? 0) - sentAt));
+        if (lookupFailed(verdict)) p.patience?.excuseLookup(performance.now() - sentAt);
         return p;
       })));
     };

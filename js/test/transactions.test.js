@@ -137,6 +137,32 @@ test("a part outlasts another shard's change of primary", async (t) => {
   assert.equal((await publisher.commit({ writes: puts("a", "z") })).outcome, "sealed");
 });
 
+test("a change of primary gives a transaction no more time than doubt does", async (t) => {
+  let [skippedMs, attempts] = [0, 0];
+  const now = performance.now.bind(performance);
+  t.mock.method(performance, "now", () => now() + skippedMs);
+  const { publisher } = await scripted(t, () => {
+    skippedMs += 8e6;
+    return ++attempts === 1 ? { outcome: "refused", reason: "not_primary" } : { outcome: "unknown", reason: "timed_out" };
+  }, { patienceMs: 1e7 });
+  assert.deepEqual([(await publisher.commit({ writes: puts("a") })).outcome, attempts], ["unknown", 4]);
+});
+
+test("an attempt that outlasts the patience shortens the wait for an appeal", async (t) => {
+  let [skippedMs, abandoned] = [0, false];
+  const [log, now] = [new TestLog().seal(2), performance.now.bind(performance)];
+  t.mock.method(performance, "now", () => now() + skippedMs);
+  const primary = await servePrimary(t, () => ((skippedMs += 60_000), { outcome: "unknown", reason: "timed_out" }));
+  const backup = await servePrimary(t, (_, response) => void response.on("close", () => (abandoned = true)));
+  const nodes = [primary, backup].map(({ url }, i) => ({ id: i + 1, write_url: url }));
+  const seed = await serve((url) => (url.pathname === "/v1/map" ? { body: { version: 1, nodes, routes: [{ lo_hex: "", primary: 1, members: [1, 2] }] } } : log.answer(url)));
+  t.after(seed.close);
+  const publisher = await publisherOf(t, configOf(log, [seed.url]));
+  const { outcome } = await publisher.commit({ writes: puts("a") });
+  await sleep(100);
+  assert.deepEqual([outcome, abandoned], ["unknown", false]);
+});
+
 test("transactions wait whole while many bytes await their answers", async (t) => {
   let [waiting, most] = [0, 0];
   const { publisher } = await scripted(t, async (log, _, { count }) => {
