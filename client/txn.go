@@ -69,7 +69,11 @@ func (c *Client) Commit(ctx context.Context, t Txn) (Result, error) {
 	result := make(chan Result, 1)
 	allowed := func(int) bool { return c.rights.id.MayCommit(&whole) }
 	c.writer.commit(&submission{ctx: ctx, done: c.rights.explain(allowed, func(_ int, r Result) { result <- r })}, sent)
-	return <-result, nil
+	r := <-result
+	if r.Reason == BadInput && r.Detail == "" && whole.KeyBytes()*len(whole.Ops) > wire.NarrowTxnBytes {
+		r.Detail = "its keys are probably too long, in too many shards, for the memory of a node"
+	}
+	return r, nil
 }
 
 // Validate returns why Commit would refuse t as BadInput, or nil.

@@ -433,3 +433,19 @@ func TestPartsThatWaitForCreditEndWithTheirTransactions(t *testing.T) {
 		t.Errorf("all %d parts were sent, though the first was refused for good", sent)
 	}
 }
+
+func TestARefusalOfAWideTransactionSaysWhy(t *testing.T) {
+	t.Parallel()
+	var keys []string
+	for i := range wire.MaxTxnKeys {
+		keys = append(keys, fmt.Sprintf("%0*d", wire.MaxKeyBytes, i))
+	}
+	f := newFake(t, nil)
+	f.setAll(faults{part: func(*wire.Txn) wire.Result { return refusal(wire.BadInput) }})
+	c := f.client(client.Options{WritePatience: -1})
+	for _, some := range [][]string{keys[:1], keys} {
+		if got := must(c.Commit(t.Context(), puts(some...))); got.Reason != client.BadInput || strings.Contains(got.Detail, "memory") != (len(some) > 1) {
+			t.Errorf("with %d keys: got %+v", len(some), got)
+		}
+	}
+}

@@ -79,9 +79,8 @@ type appeals struct {
 	heardEpoch uint64
 }
 
-// hasRoom takes the node's memory for batches. Nodes like it could not order more than that.
-func (a *appeals) hasRoom(next *wire.Txn, batchBytes int64) bool {
-	txnBytes := min(max(int(batchBytes), 2*spareAppealBytes), maxAppealBytes) - spareAppealBytes
+// hasRoom takes the size of the widest transaction that the node has memory for.
+func (a *appeals) hasRoom(next *wire.Txn, txnBytes int) bool {
 	var all, own tally
 	ids, ownIDs, copies := map[wire.Fingerprint]bool{}, map[wire.Fingerprint]bool{}, 0
 	for _, held := range a.held {
@@ -146,7 +145,7 @@ func (n *Node) holdAppeal(s *shard, a *appeal, busy wire.Reason) (taken bool) {
 	case !s.Ready() || !s.Orderable(a.part):
 		reason = wire.NotPrimary
 	}
-	if reason == wire.NoReason && !n.appeals.hasRoom(a.part, n.memory(batchMemoryPercent)) {
+	if reason == wire.NoReason && !n.appeals.hasRoom(a.part, n.txnBytes()) {
 		reason = wire.Overloaded
 	}
 	if reason != wire.NoReason {

@@ -68,6 +68,9 @@ func (n *Node) admitPart(p *replica.Part, busy wire.Reason) {
 		s = nil
 	}
 	busy = cmp.Or(n.histories.ObjectionTo(p.Txn, n.epoch), busy)
+	if p.PassedBy == 0 { // A primary must order what a backup with more memory has taken.
+		busy = cmp.Or(n.tooWide(p.Txn), busy)
+	}
 	if n.isAppeal(s, p.Ticket) {
 		n.holdAppeal(s, &appeal{part: p.Txn, ticket: p.Ticket, offered: true}, cmp.Or(busy, n.overRate(s, p.Txn)))
 		return

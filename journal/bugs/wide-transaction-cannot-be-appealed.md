@@ -1,7 +1,8 @@
 # A very wide transaction does not fit in the appeals of the smallest nodes
-State: open
+State: fixed
 Kind: security
 Found by: the authors, by reading
+Test: `TestTheSmallestNodesSealTheWidestAppealThatTheyTake`, `TestATransactionThatIsTooWideForANodeIsRefusedAtOnce`, `TestAVeryWideTransactionCanBeAppealed`, `TestASmallNodePassesOnNoMoreAppealsThanItHasMemoryFor`, `TestTheWidestTransactionIsAppealedInRequestsThatNodesTake`
 
 **How it showed.** On three real nodes, a client that could not reach one primary sent a transaction with keys of 1 KiB in 128 shards. It was refused after 26 s, in spite of its appeal. A censor could have dropped it as freely.
 
@@ -9,13 +10,26 @@ Found by: the authors, by reading
 
 **What was tried.** Both limits were raised to the largest transaction's size. A tester (a model) then saw nodes of 256 MiB peak at 409 MiB, so each limit was tied to the budget, by different shares. The widest appeals then needed nodes of about 600 MiB.
 
-**What is mended.** An appeal of over 6 MiB now lists its keys only once, so it is an ordinary request of under 4 MiB, and the API has no limit of its own for appeals. One bound is left: a backup holds no more than its memory for batches.
-On three real nodes of 384 MiB, the case is sealed in 16 to 18 s, where it was refused. Six such appeals at once, on starved cores, were all refused, with a peak of 340 MiB.
+Having parts share one copy of their keys in memory showed no gain, since every batch and message has its own. A larger share for appeals took a node of 192 MiB to 295 MiB, with six of the widest at once.
+Our wrong guess was that such a node lacked room only for the appeal. It could not seal that transaction at all: with no fault, three nodes of 128 or 192 MiB refused it as `conflict` after 30 s.
 
-**What is open.** Three nodes of 256 MiB refuse the last of its parts. With 13% of their working memory in place of 10% they sealed it, from Go and from TypeScript. But six at once then took a node of 192 MiB to 295 MiB, against 174, so that was undone.
-With 128 MiB and a far larger share, the transaction was still not sealed, and the nodes peaked at 158 MiB.
-In one run it was not sealed there without an appeal either. Having parts share one copy of their keys in memory showed no gain, since every batch and message has its own. A whole fix needs batches that list a transaction's keys once.
+**Fix.** An appeal of over 6 MiB lists its keys only once, so it is an ordinary request of under 4 MiB. And primaries and backups have one limit, in `node/wide.go`: a transaction's keys, counted once for each of the node's shards that has some, must fit in its memory for batches.
+Past that, any part is refused at once as `bad_input`, and the clients say why. Up to it, a backup holds all the parts. Nodes of 256 MiB take every transaction.
 
-**Tests.** `TestTheSmallestNodesSealTheWidestAppeal` is expected to fail. `TestAVeryWideTransactionCanBeAppealed`, `TestASmallNodePassesOnNoMoreAppealsThanItHasMemoryFor`, `TestTheWidestAppealFitsInOneRequest` and `TestTheWidestTransactionIsAppealedInRequestsThatNodesTake` hold the rest.
+On three real nodes that shared three cores, with 128 keys in 128 shards and 1.9 MB of values, one run each:
 
-**Cost.** A backup's appeals may take 23 MiB in place of 8, and it passes them on once an epoch. Nodes of format 4 refuse the shortened parts, and had no room for so large an appeal anyway.
+| Budget, MiB | Key, bytes | Fault | Outcome | Peak, MiB |
+|---|---|---|---|---|
+| 128 | 1,024 | None | `bad_input` in 1 s | 65 |
+| 128 | 435, the limit | None | Sealed in 1 s | 102 |
+| 128 | 435 | One primary is out of reach | Sealed in 18 s | 119 |
+| 128 | 435 | One node is dead | Sealed in 16 s | 112 |
+| 128 | 435 | The first, with six at once | None sealed, as before | 123 |
+| 192 | 740, the limit | One primary is out of reach | Sealed in 18 s | 174 |
+| 192 | 740 | The same, with six at once | Two sealed, four `overloaded` | 164 |
+| 256 | 1,024 | One primary is out of reach | Sealed in 17 s | 225 |
+| 256 | 1,024 | The same, with six at once | Two sealed, four `overloaded` | 225 |
+| 256 | 1,024 | One node is dead | Sealed in 18 s | 209 |
+
+**Cost.** Nodes of under 256 MiB may refuse a transaction that they could just have sealed. The band is narrow: with 128 MiB, keys of 500 bytes already failed.
+A backup's appeals may take 23 MiB in place of 8, and it passes them on once an epoch. Nodes of format 4 refuse the shortened parts, and had no room for so large an appeal anyway.

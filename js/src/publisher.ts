@@ -40,6 +40,8 @@ const GROUPS_AT_ONCE = 8;
 const [TXNS_AT_ONCE, TXN_BYTES_AT_ONCE] = [4096, 4 << 20];
 /** Parts of this size take their turns apart. A few that wait for a dead shard could otherwise have all the room. */
 const LARGE_PART_BYTES = 16 << 10;
+/** Every node takes a transaction whose keys come to this much, counted once for each of its shards. */
+const NARROW_TXN_BYTES = 4 << 20;
 /** A map is kept for at least this long, however many writes fail. */
 const MIN_ROUTES_AGE_MS = 300;
 /** The least time from the end of an appeal to the next. */
@@ -321,7 +323,7 @@ export class Publisher {
       this.smallTurns.fit = Math.ceil(TXN_BYTES_AT_ONCE / bytes);
       await this.smallTurns.enter(this.closing.signal);
     }
-    return resultOf(await new Promise<Pending>((decide, reject) => {
+    const result = resultOf(await new Promise<Pending>((decide, reject) => {
       const commit: Commit = { operations, pending: operations.map(() => ({ ...shared })), finished: [], inquest: new Inquest(operations, shared.left), decide, large };
       commit.makeRoom = () => {
         commit.makeRoom = undefined;
@@ -336,6 +338,10 @@ export class Publisher {
         return failed;
       }).then(decide, reject);
     }));
+    if (result.reason === "bad_input" && operations.reduce((total, { key }) => total + key.length, 0) * operations.length > NARROW_TXN_BYTES) {
+      result.detail ??= "its keys are probably too long, in too many shards, for the memory of a node";
+    }
+    return result;
   }
 
   /** Ends the writes that are under way, each as `refused` if it cannot have been applied, and closes the connections. */

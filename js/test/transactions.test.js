@@ -163,6 +163,13 @@ test("an attempt that outlasts the patience shortens the wait for an appeal", as
   assert.deepEqual([outcome, abandoned], ["unknown", false]);
 });
 
+test("a refusal of a wide transaction says why", async (t) => {
+  const { publisher } = await scripted(t, () => ({ outcome: "refused", reason: "bad_input" }));
+  const keys = Array.from({ length: 128 }, (_, i) => String(i).padStart(1024, "0"));
+  assert.match((await publisher.commit({ writes: puts(...keys) })).detail, /memory/);
+  assert.equal((await publisher.commit({ writes: puts("a") })).detail, undefined);
+});
+
 test("transactions wait whole while many bytes await their answers", async (t) => {
   let [waiting, most] = [0, 0];
   const { publisher } = await scripted(t, async (log, _, { count }) => {

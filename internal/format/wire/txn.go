@@ -19,6 +19,10 @@ const (
 	MaxTxnBytes = 2 << 20 // of keys and values
 )
 
+// A transaction's width is the bytes of all its keys, once for each shard that has some. Every node takes
+// NarrowTxnBytes of that in its own shards, and more as its memory allows.
+const NarrowTxnBytes, WidestTxnBytes = 4 << 20, MaxTxnKeys * MaxTxnKeys * MaxKeyBytes
+
 // txnTag starts what a transaction's digest covers. A write's digest starts with its id's epoch,
 // and no registry reaches the epoch that these bytes spell.
 const txnTag = "shardroot txn 1\n"
@@ -191,6 +195,14 @@ func (t *Txn) Size() int {
 	size := writeOverheadBytes
 	for i := range t.Ops {
 		size += len(t.Ops[i].Key) + len(t.Ops[i].Value) + opOverheadBytes
+	}
+	return size
+}
+
+// KeyBytes returns the size of all of t's keys.
+func (t *Txn) KeyBytes() (size int) {
+	for i := range t.Ops {
+		size += len(t.Ops[i].Key)
 	}
 	return size
 }

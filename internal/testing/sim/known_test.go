@@ -57,16 +57,6 @@ func TestATrueRefusalAndAFalseOneLookAlike(t *testing.T) {
 	}
 }
 
-// That is about what a node has for its own use under the least budget.
-func TestTheSmallestNodesSealTheWidestAppeal(t *testing.T) {
-	var shown error
-	c, x := appealTheWidestTxn(t, 64<<20)
-	if c.await("an answer", func() bool { return len(x.answers) > 0 }); x.answers[0].Reason == wire.Overloaded {
-		shown = errors.New("the backups had no room for all its parts")
-	}
-	known.Bug(t, "wide-transaction-cannot-be-appealed", shown)
-}
-
 func TestTheFirstPlainWritesDelayNoOtherTransaction(t *testing.T) {
 	t.Parallel()
 	var shown error

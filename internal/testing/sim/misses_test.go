@@ -142,23 +142,46 @@ func TestACensorGainsNothingByMissingInEachOfItsShardsByTurns(t *testing.T) {
 }
 
 // Every part lists all the keys, and each of three nodes is a backup of most of the shards.
-func appealTheWidestTxn(t *testing.T, memoryBytes int64) (*cluster, *txn) {
+func wideTxn(t *testing.T, memoryBytes int64, keyBytes int) (*cluster, *txn) {
 	l := usualEpochs(oneShard)
 	l.shards, l.top, l.memoryBytes = keyCount, []int{12, 8}, memoryBytes
 	c := scenario(t, l)
 	c.justAfterASeal()
 	var ops []wire.Op
 	for i := range wire.MaxTxnKeys {
-		key := fmt.Appendf(nil, "%-*s", wire.MaxKeyBytes, fmt.Append(keyName(i%keyCount), i))
+		key := fmt.Appendf(nil, "%-*s", keyBytes, fmt.Append(keyName(i%keyCount), i))
 		ops = append(ops, wire.Op{Key: key, Value: make([]byte, wire.MaxTxnBytes/wire.MaxTxnKeys-len(key)-tagBytes)})
 	}
-	x := c.newTxn(ops...)
-	c.appealTxn(x)
-	return c, x
+	return c, c.newTxn(ops...)
+}
+
+// leastMemory is about what a node has for its own use under the least budget. It takes keys of fittingKeyBytes in all of wideTxn's shards.
+const leastMemory, fittingKeyBytes = 64 << 20, leastMemory / 10 / wire.MaxTxnKeys / keyCount
+
+func TestTheSmallestNodesSealTheWidestAppealThatTheyTake(t *testing.T) {
+	c, x := wideTxn(t, leastMemory, fittingKeyBytes)
+	if c.appealTxn(x); !c.RunUntil(appealWait, func() bool { return x.answer.Outcome == wire.Sealed }) {
+		t.Errorf("the transaction ended as %+v, after %d answers", x.answer, len(x.answers))
+	}
+}
+
+func TestATransactionThatIsTooWideForANodeIsRefusedAtOnce(t *testing.T) {
+	c, x := wideTxn(t, leastMemory, fittingKeyBytes+1)
+	for _, send := range []func(*txn, ...uint32){c.submitTxn, c.appealTxn} {
+		send(x)
+		c.Run(c.interval / 4)
+	}
+	other := func(r wire.Result) bool { return r != wire.Result{Outcome: wire.Refused, Reason: wire.BadInput} }
+	if len(x.answers) != 3*keyCount || slices.ContainsFunc(x.answers, other) {
+		t.Errorf("got %d answers, want bad_input from each member for each of %d parts: %v", len(x.answers), keyCount, x.answers)
+	}
 }
 
 func TestASmallNodePassesOnNoMoreAppealsThanItHasMemoryFor(t *testing.T) {
-	c, _ := appealTheWidestTxn(t, 64<<20)
+	c, x := wideTxn(t, leastMemory, fittingKeyBytes)
+	for range 4 {
+		c.appealTxn(c.newTxn(slices.Clone(x.Ops[1:])...))
+	}
 	passed, sent := map[wire.Peer]int{}, c.Sent
 	c.Sent = func(from, to wire.Peer, m wire.Message) {
 		if a, ok := m.(*wire.Appeal); ok {
@@ -166,14 +189,14 @@ func TestASmallNodePassesOnNoMoreAppealsThanItHasMemoryFor(t *testing.T) {
 		}
 		sent(from, to, m)
 	}
-	if c.Run(c.interval / 2); passed[1] == 0 || passed[1] > 5<<20 {
+	if c.Run(c.interval / 2); passed[1] == 0 || passed[1] > 7<<20 {
 		t.Errorf("node 1 passed on %d bytes", passed[1])
 	}
 }
 
 func TestAVeryWideTransactionCanBeAppealed(t *testing.T) {
-	c, x := appealTheWidestTxn(t, 256<<20)
-	if !c.RunUntil(appealWait, func() bool { return x.answer.Outcome == wire.Sealed }) {
+	c, x := wideTxn(t, 256<<20, wire.MaxKeyBytes)
+	if c.appealTxn(x); !c.RunUntil(appealWait, func() bool { return x.answer.Outcome == wire.Sealed }) {
 		t.Errorf("the transaction ended as %+v", x.answer)
 	}
 }

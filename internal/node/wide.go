@@ -1,0 +1,35 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file limits how wide a transaction a node takes. Every part lists all the keys, and all parts must be
+// in batches at once. So the keys, once for each of the node's shards that has some, must fit in its memory for batches.
+
+// tooWide returns BadInput for a part whose transaction does not fit. It would otherwise be tried in vain until its patience ended.
+func (n *Node) tooWide(part *wire.Txn) wire.Reason {
+	keyBytes, mostBytes := part.KeyBytes(), n.wideBytes()
+	if keyBytes*len(part.Ops) <= mostBytes {
+		return wire.NoReason
+	}
+	var own []*shard
+	for i := range part.Ops {
+		if s := n.route(part.Ops[i].Key); s != nil && s.Member() {
+			own = append(own, s)
+		}
+	}
+	if keyBytes*len(slices.Compact(own)) <= mostBytes {
+		return wire.NoReason
+	}
+	return wire.BadInput
+}
+
+func (n *Node) wideBytes() int {
+	return int(min(max(n.memory(batchMemoryPercent), wire.NarrowTxnBytes), wire.WidestTxnBytes))
+}
+
+// txnBytes returns the most that the parts of one transaction come to in this node's shards.
+func (n *Node) txnBytes() int { return n.wideBytes() + wire.MaxAppealBytes - wire.WidestTxnBytes }
