@@ -60,7 +60,7 @@ Withdrawals also cost time. On three local nodes with epochs of 2 s, four refusa
 
 ## Why none of the other ways is enough alone
 
-A liar chooses the reason that it gives. So while a client believes any one refusal of a signed write, the others' truth gains nothing. Only the first of these was run, in the Go client.
+A liar chooses the reason that it gives. So while a client believes any one refusal of a signed write, the others' truth gains nothing. Only the first of these was [built](#saying-unknown-instead).
 
 | Way | What stops it |
 |---|---|
@@ -75,6 +75,28 @@ No mix of them works while clients must also serve registries of format 4. Take 
 2. The primary is a liar in a healthy registry of format 5. It sends the same bytes, and orders the write later.
 
 Nothing that the sealers sign names the format, so the client cannot tell the two apart.
+
+## Saying unknown instead
+
+This needs no new message, so it was built in the clients. An undecided write ends `unknown` once its signature has left, unless the client's own certificate forbids it, in which case no backup would attest it.
+A second version also kept to the certificate's rate before it signed, so that it could refuse for the rate by itself. Each cell has the ends of the writes that were not sealed, of 100 from the Go client with its default patience.
+
+| Case | Today | `unknown` once signed | And pacing itself |
+|---|---|---|---|
+| A scripted liar gives any of eight reasons, and the backups are well | 99 `refused` | 99 `unknown` | Not run |
+| It says `condition_failed`, or `superseded` | 100 believed | 100 believed | Not run |
+| Three honest nodes: a key is too long, or outside the prefix | 100 `refused` | The same | The same |
+| A rate of 2 | 75 `refused` | **75 `unknown`** | 76 `refused` |
+| Two clients share that rate | 73 `refused` | **74 `unknown`** | 69 `refused`, **5 `unknown`** |
+| Transactions on one key | 79 `refused` | **79 `unknown`** | **80 `unknown`** |
+| The shard has one member left | 100 `refused` | **100 `unknown`** | **100 `unknown`** |
+
+The liar's rows had a patience of 0.3 s. The first version failed 9 of the Go client's tests. In TypeScript, without the exception for the certificate, it failed 11 of 81 tests and subtests.
+
+It was not kept, for two reasons. It gives up a promise among honest nodes, that a shard without a quorum refuses writes, and the documented `refused: conflict` with it.
+And it gains nothing for that, since a liar can say `superseded` of any write, and apply it later. To doubt that too, a client needs a second node's word on every decision.
+
+We also weighed doubting only the refusals that backups have not upheld. They take appeals while a primary is honestly overloaded or just at a rate, so those refusals would turn `unknown`. And a refusal that all three members uphold can still be false.
 
 ## What a true refusal would cost
 
