@@ -21,12 +21,16 @@ The clients also retry `forbidden` and `bad_input` while one is being appealed, 
 `TestObjectionsAreFinalOnlyWhileBackupsUpholdThem`, `TestNoObjectionIsFinalWhileOneIsBeingAppealed` and their twin in `js/test/outcomes.test.js` hold that. If a backup stays silent, true refusals of that kind then take the client's patience.
 
 **What is open.** A primary that falsely answers `sealed`, `superseded` or `condition_failed` brings no appeal, and keeps its shard. `TestAWriteThatAPrimaryFalselyCallsDecidedIsAppealed` is expected to fail.
-A proof at that epoch shows a false `sealed`, as the [threat model](../../docs/threat-model.md#dishonest-replicas) says. None of these ways was built:
+A proof at that epoch shows a false `sealed`, as the [threat model](../../docs/threat-model.md#dishonest-replicas) says. Only the second of these ways was built:
 
 | Way | Against it |
 |---|---|
 | Read each write back, or ask a backup about it | It adds a proof or a request to every write |
 | Do that for one write a second | A censor of one key among a publisher's thousands is caught too seldom for its appeals to add up |
 | A backup signs each cut's outcomes, and the primary sends each write's path to that signature | It would be whole, but needs a tree of ids, a new stream format, and shard members that the sealers sign for clients |
+
+That one was tried in the Go client. Once a second it held back one decision, read the key at that epoch, and appealed if the proof disagreed. A condition or a `superseded` took a second read, at the epoch before.
+Against a scripted censor of one key, it caught 30 of 30 lone writes, but none of 30 that each went with 99 others. On three honest nodes the check took 1 to 4 ms, or 4 to 17 ms for a value of 1 MB, which it fetched back whole.
+It was not kept. It puts a read into every rare write, which waits up to a second where reads fail or need witnesses, and it leaves the censor of a busy publisher in place.
 
 By reading, a primary can also make a publisher appeal every transaction, if it first puts each in one batch and hides that offer, or keeps its batches crowded. Each appeal is then sealed, but does not count.
