@@ -21,7 +21,10 @@ const (
 
 // A transaction's width is the bytes of all its keys, once for each shard that has some. Every node takes
 // NarrowTxnBytes of that in its own shards, and more as its memory allows.
-const NarrowTxnBytes, WidestTxnBytes = 4 << 20, MaxTxnKeys * MaxTxnKeys * MaxKeyBytes
+const (
+	NarrowTxnBytes = 4 << 20
+	WidestTxnBytes = MaxTxnKeys * MaxTxnKeys * MaxKeyBytes
+)
 
 // txnTag starts what a transaction's digest covers. A write's digest starts with its id's epoch,
 // and no registry reaches the epoch that these bytes spell.
