@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (27)
+## Bugs: open (26)
 
 ### Wrong answer
 
@@ -18,7 +18,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A dishonest primary can drop writes for as long as it leads](bugs/primary-censors-for-ever.md)
 - [A dishonest primary can apply a write that it has called refused](bugs/refused-write-is-applied-later.md)
 - [One retired sealer can give false seats to a process that returns from a folder of format 4](bugs/retired-sealer-captures-first-folder.md)
-- [A very wide transaction does not fit in the appeals of the smallest nodes](bugs/wide-transaction-cannot-be-appealed.md)
 
 ### Hang
 
@@ -59,7 +58,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (619)
+## Bugs: fixed (621)
 
 ### Lost data
 
@@ -280,6 +279,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Three valid lookups made the shipped nginx front refuse every reader for ten seconds](bugs/three-lookups-take-the-front-down.md)
 - [`Publisher.create` ignored unknown fields of its config, and so a misspelt witness policy](bugs/ts-publisher-ignores-unknown-config.md)
 - [The TypeScript client read `need: 0` as no witnesses, where Go reads it as all](bugs/ts-witness-policy-fails-open.md)
+- [A very wide transaction does not fit in the appeals of the smallest nodes](bugs/wide-transaction-cannot-be-appealed.md)
 - [`revoke` returned while no node had heard of it, and a write that began afterwards was sealed](bugs/write-after-revoke-is-sealed.md)
 
 ### Crash
@@ -419,6 +419,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`chaos` passed a run whose service it had hardly judged](bugs/chaos-passes-by-excuse.md)
 - [After a node's clock stepped back, it asked no sealer until the clock had caught up](bugs/clock-step-silences-the-sealers.md)
 - [After the sealers' clocks are set back during an outage, nodes refuse a valid credential for five epochs more](bugs/clocks-set-back-in-an-outage.md)
+- [A transaction could take far longer than the manual's 54 s](bugs/commit-outlasts-its-patience.md)
 - [An honest primary lost shards for offers that were late everywhere](bugs/common-lateness-bans-a-primary.md)
 - [When a node's clock jumps forward, as when a slow one is set right, it refuses valid credentials as `forbidden` until the next root](bugs/corrected-clock-refuses-credentials.md)
 - [A thousand readers of many keys took a node or an archive to twice its budget](bugs/crowd-of-large-reads-passes-budget.md)
