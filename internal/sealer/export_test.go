@@ -1,8 +1,11 @@
 package sealer
 
 import (
-	"github.com/shardroot/shardroot/internal/format/wire"
+	"runtime"
 	"slices"
+	"weak"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 // ForgetEpoch drops an epoch from the cache, as a larger registry's would, and reports whether it was there.
@@ -13,6 +16,15 @@ func (s *Sealer) ForgetEpoch(number uint64) bool {
 	had := len(h.epochs)
 	h.epochs = slices.DeleteFunc(h.epochs, func(e *pastEpoch) bool { return e.number == number })
 	return len(h.epochs) < had
+}
+
+// WatchEpoch returns a function that reports whether anything still holds an epoch that is now in the cache.
+func (s *Sealer) WatchEpoch(number uint64) (held func() bool) {
+	view := weak.Make(s.history.get(number).view)
+	return func() bool {
+		runtime.GC()
+		return view.Value() != nil
+	}
 }
 
 // Ban keeps a node from a shard, as if it had failed an appeal.

@@ -35,10 +35,8 @@ type history struct {
 	epochs   []*pastEpoch // the most recently used comes last
 	sketches []*sketch    // the most recently made comes last
 
-	// loading lets one epoch be read at a time. base is the view of the last one
-	// read, so that its deeds, which are costly, serve the next.
+	// loading lets one epoch be read at a time.
 	loading sync.Mutex
-	base    *view
 }
 
 func (h *history) get(number uint64) *pastEpoch {
@@ -53,10 +51,24 @@ func (h *history) get(number uint64) *pastEpoch {
 	return e
 }
 
-func (h *history) put(e *pastEpoch, roomBytes int64) {
+// nearest returns the view of the epoch at hand that is closest to number, and so has most of its sums and deeds.
+func (h *history) nearest(number uint64, shown *epoch) *view {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for len(h.epochs) >= min(max(int(roomBytes/shardRecordBytes)/len(e.shards), minHistory), maxHistory) {
+	distance := func(other uint64) uint64 { return max(number, other) - min(number, other) }
+	best, least := shown.view, distance(shown.state.Epoch)
+	for _, e := range h.epochs {
+		if d := distance(e.number); d < least {
+			best, least = e.view, d
+		}
+	}
+	return best
+}
+
+func (h *history) put(e *pastEpoch, mostEpochs int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for len(h.epochs) >= mostEpochs {
 		h.epochs = slices.Delete(h.epochs, 0, 1)
 	}
 	h.epochs = append(h.epochs, e)
@@ -66,7 +78,7 @@ func (h *history) put(e *pastEpoch, roomBytes int64) {
 func (s *Sealer) remember(e *epoch) {
 	head := &e.state.Head
 	s.history.tail.Add(&verify.SignedRoot{Header: head.Header(), Checkpoint: verify.Checkpoint{Size: head.Epoch + 1}, Inclusion: head.Inclusion})
-	s.history.put(&pastEpoch{head.Epoch, &view{shards: e.shards, top: e.top, byStart: e.byStart}, e.signedRoot}, s.historyBytes(e.shards))
+	s.history.put(&pastEpoch{head.Epoch, &view{shards: e.shards, top: e.top, byStart: e.byStart}, e.signedRoot}, s.historyEpochs(e.shards))
 }
 
 func (s *Sealer) signedRootOf(number uint64) ([]byte, error) {
@@ -104,15 +116,11 @@ func (s *Sealer) load(p *public, number uint64) (*pastEpoch, error) {
 	if err != nil {
 		return nil, err
 	}
-	if h.base == nil {
-		h.base = s.emptyView()
-	}
-	e := &pastEpoch{number, newView(s.env, h.base, shards), signedRoot}
+	e := &pastEpoch{number, newView(s.env, h.nearest(number, p.shown), shards), signedRoot}
 	if root := e.top.Root(); root.Bytes() != signed.Root {
 		return nil, fmt.Errorf("%w: the table of epoch %d does not add up to its root", chronicle.ErrMissing, number)
 	}
-	h.base = e.view
-	h.put(e, s.historyBytes(e.shards))
+	h.put(e, s.historyEpochs(e.shards))
 	h.keepSketch(e, index, p.state)
 	return e, nil
 }

@@ -12,10 +12,10 @@ import (
 const (
 	// shardWorkingBytes is for one shard that is written in every epoch: its records, claims, entries and notices.
 	shardWorkingBytes = 20 << 10
-	// shardRecordBytes is for one shard in one cached epoch, with its sums.
-	shardRecordBytes = 1 << 10
-	// maxHistoryBytes is as much as lookups have use for.
-	maxHistoryBytes = 256 << 20
+	// A cached epoch is charged pastNumberBytes for each shard number, and pastRecordBytes more for each that is in use.
+	pastNumberBytes, pastRecordBytes = 1 << 10, 512
+	// maxHistoryNumbers, in all cached epochs together, are as many as lookups have use for.
+	maxHistoryNumbers = 256 << 10
 	// While nothing is sealed, attestations gather in three places. Each has one part in backlogShare.
 	backlogShare = 16
 )
@@ -34,19 +34,22 @@ func (s *Sealer) NeededBytes() int64 {
 	return workingBytes(s.ledger.Shards)
 }
 
-func workingBytes(shards []*ledger.Shard) (bytes int64) {
+func workingBytes(shards []*ledger.Shard) int64 { return records(shards) * shardWorkingBytes }
+
+// records returns how many of the shard numbers are in use.
+func records(shards []*ledger.Shard) (count int64) {
 	for _, shard := range shards {
 		if shard != nil {
-			bytes += shardWorkingBytes
+			count++
 		}
 	}
-	return bytes
+	return count
 }
 
-// historyBytes returns the room for past epochs. It leaves as much for a backlog, and for their sketches.
-func (s *Sealer) historyBytes(shards []*ledger.Shard) int64 {
-	if s.MemoryBytes == 0 {
-		return maxHistoryBytes
-	}
-	return min(max(0, s.MemoryBytes-workingBytes(shards))/2, maxHistoryBytes)
+// historyEpochs returns how many past epochs there is room for. It leaves as much for a backlog, and for their sketches.
+func (s *Sealer) historyEpochs(shards []*ledger.Shard) int {
+	numbers := int64(len(shards))
+	roomBytes := (cmp.Or(s.MemoryBytes, math.MaxInt64) - workingBytes(shards)) / 2
+	epochBytes := numbers*pastNumberBytes + records(shards)*pastRecordBytes
+	return int(max(min(roomBytes/epochBytes, maxHistoryNumbers/numbers, maxHistory), minHistory))
 }

@@ -9,14 +9,17 @@ import (
 )
 
 func TestPastEpochsKeepToTheBudget(t *testing.T) {
-	shards := slices.Repeat([]*ledger.Shard{{}}, 8192)
-	for budgetMiB, want := range map[int64]int{164: minHistory, 356: 12, 6000: 32} {
-		s := &Sealer{Config: Config{MemoryBytes: budgetMiB << 20}}
+	for _, c := range []struct{ used, budgetMiB, want int }{
+		{8192, 164, minHistory}, {8192, 356, 8}, {8192, 6000, 32}, {8192, 0, 32}, {64, 164, 10},
+	} {
+		shards := make([]*ledger.Shard, 8192)
+		copy(shards, slices.Repeat([]*ledger.Shard{{}}, c.used))
+		s := &Sealer{Config: Config{MemoryBytes: int64(c.budgetMiB) << 20}}
 		for epoch := range uint64(100) {
-			s.history.put(&pastEpoch{number: epoch, view: &view{shards: shards}}, s.historyBytes(shards))
+			s.history.put(&pastEpoch{number: epoch, view: &view{shards: shards}}, s.historyEpochs(shards))
 		}
-		if got := len(s.history.epochs); got != want {
-			t.Errorf("with %d MiB it keeps %d epochs, want %d", budgetMiB, got, want)
+		if got := len(s.history.epochs); got != c.want {
+			t.Errorf("with %d shards and %d MiB it keeps %d epochs, want %d", c.used, c.budgetMiB, got, c.want)
 		}
 	}
 }

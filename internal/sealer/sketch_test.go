@@ -38,6 +38,21 @@ func TestAPastEpochIsLoadedOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestAnEpochThatLeavesTheCacheLeavesMemory(t *testing.T) {
+	w := planned(t, func(*ledger.State, *health.Tracker) []ledger.Change { return nil })
+	w.seals(6)
+	p := w.followers()[0]
+	p.ForgetEpoch(3)
+	askInAJob[*wire.EpochReply](p, &wire.EpochRequest{Epoch: 3, All: true})
+	held := p.WatchEpoch(3)
+	if !held() {
+		t.Fatal("the epoch was not cached")
+	}
+	if p.ForgetEpoch(3); held() {
+		t.Error("the epoch that was last loaded stays in memory beside the cache")
+	}
+}
+
 func TestEpochsAreLookedUpOnlyInATurn(t *testing.T) {
 	w := planned(t, func(*ledger.State, *health.Tracker) []ledger.Change { return nil })
 	w.seals(4)
