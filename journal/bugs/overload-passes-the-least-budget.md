@@ -13,22 +13,33 @@ Found by: a developer (a model), in [a long run at the least budgets](../least-b
 | Each read of a stored epoch decoded all the node's shards | It keeps only the wanted one | `TestAStoredEpochTakesMemoryOnlyForTheWantedShards` |
 | Each copy of the whole map grew by appending | It is made at its size | None |
 | A sealer checked all shards' attestations at once, in 40 MB | 2,048 at a time | None for its memory |
+| A sealer kept the epoch that it had last loaded beside its cache, to derive the next from | It starts from the nearest epoch in the cache | `TestAnEpochThatLeavesTheCacheLeavesMemory` |
+| A cached epoch counted 1 KiB for each shard. It took 1,160 bytes with keys of five bytes, and about 1.5 KB in the long run | A shard in use counts 1.5 KiB | `TestPastEpochsKeepToTheBudget` |
 
-**What is left.** With all but the last fix, 14 minutes took nodes to 252 MiB of 224, and sealers to 281 of 256. Both kept their budgets through a flood of reads, and passed them only after a repair had stalled the roots.
+**What is left.** With the first three fixes, 14 minutes took nodes to 252 MiB of 224, and sealers to 281 of 256. Both kept their budgets through a flood of reads, and passed them only after a repair had stalled the roots.
 No one holder is large any more:
 
 - A node's live heap is about 120 MB at rest, of which `Node.weigh` counts about 70. The map and the epochs, which grow with the registry, are in no part of the budget.
 - Four readers of stored epochs hold 16 MB of files. Notices wait for the loop at their encoded size, and took 15 MB decoded.
-- A sealer's five past epochs take about 60 MB, where 40 are assumed. Its log's entries and its notices are not sized by the budget, and its peers' queues have no common limit.
+- A sealer keeps four past epochs whatever its budget, which take about 48 MB. Its log's entries and its notices are not sized by the budget, and its peers' queues have no common limit.
 
 Memory is still measured after each collection, and only copies reserve theirs first. Nothing holds up intake while the collector is behind, so [a starved node](starved-node-passes-its-budget.md) can pass any budget a little.
 That machines [ran out of memory at the full size](../memory.md#what-the-kernel-does-not-count) is neither shown nor ruled out, since that size has not been run again.
 
 The next thing to try is to count the registry's shards in `Node.weigh`. That would make such nodes refuse puts at a budget with which they take them now.
 
+**Changes that were weighed, and not made.** These are from reading the code, and none was run.
+
+| Change | Why not |
+|---|---|
+| Weighing a waiting notice at its decoded size | With 4,096 replicas one notice would take half of a 7 MiB inbox. The next would then hold up every peer, and the keeper's requests behind it, after one late epoch in place of about three. It would save about 7 MB |
+| Fewer readers of stored epochs | A read that waits too long for its turn asks a sealer, which is short of memory too |
+| Compacting the sealers' log sooner | Its two stretches take up to eight times the state, so they grow with the shards and not with the load. More snapshots would cost CPU, which is what these sealers lack |
+| One limit for all peers' queues | One node that does not read could fill it, and the others would lose their notices |
+
 **Test.** `TestKnownThousandsOfReplicasKeepToTheBudget` has the load, without the floods and repairs. In its one run so far, the bug did not show.
 
-**Cost.** A node with little memory and many shards takes fewer lone writes at once. Speed is not measured.
+**Cost.** A node with little memory and many shards takes fewer lone writes at once. A sealer with little memory caches up to a third fewer past epochs. Speed is not measured.
 
 In one later run at 8,192 shards, on six cores of a busy machine, sealers of 256 MiB stayed under 240 MiB for two minutes. Then 83% of the writes were late or failed, and one reached 282 MiB.
 In another, on four shared cores, one reached 270 MiB, and 97% of the last writes were late or failed.
