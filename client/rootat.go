@@ -51,8 +51,8 @@ func (c *Client) RootAt(ctx context.Context, at time.Time) (*verify.SignedRoot, 
 	// The roots in reach may all be older than the time, and the right one be unknown to nodes that are cut off.
 	// Those can show neither the sealers' list nor a new root.
 	next, err := c.Root(ctx, MinEpoch(latest.Epoch+1))
-	if err != nil || !isRecent(next) || !next.Time.After(at) {
-		return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w: they may have jumped ahead before epoch %d, and no new root shows them right", ErrAmbiguousTime, latest.Epoch))
+	if err != nil || !next.Time.After(at) {
+		return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w: they may have jumped ahead before epoch %d, and no new root shows that the log is current", ErrAmbiguousTime, latest.Epoch))
 	}
 	root, _, err = c.searchLog(ctx, at, signed, next)
 	return root, err

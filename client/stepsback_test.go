@@ -202,18 +202,20 @@ func TestNodesThatAreAllCutOffHideNoStepBack(t *testing.T) {
 }
 
 func TestANewRootShowsThatAGapWasAnOutage(t *testing.T) {
-	f := newFake(t, nil)
-	dated := f.sealEach(time.Second, 30, func(epoch int) time.Duration { return outBy(-time.Hour, 2, 10)(epoch) - time.Minute })
-	f.clock = time.Now
-	var once sync.Once
-	f.setAll(notFinding(func(r *http.Request) bool {
-		if r.URL.Query().Get("min_epoch") == "31" {
-			once.Do(func() { f.put(nil) })
+	for _, skew := range []time.Duration{0, -20 * time.Second, 20 * time.Second} { // of the sealers' clocks from the client's
+		f := newFake(t, nil)
+		dated := f.sealEach(time.Second, 30, func(epoch int) time.Duration { return outBy(-time.Hour, 2, 10)(epoch) - time.Minute })
+		f.clock = func() time.Time { return time.Now().Add(skew) }
+		var once sync.Once
+		f.setAll(notFinding(func(r *http.Request) bool {
+			if r.URL.Query().Get("min_epoch") == "31" {
+				once.Do(func() { f.put(nil) })
+			}
+			return false
+		}))
+		if root, err := f.patientClient().RootAt(t.Context(), dated(20).Add(-time.Minute)); err != nil || root.Epoch != 20 {
+			t.Errorf("with a skew of %v: got %v and %v, want epoch 20", skew, root, err)
 		}
-		return false
-	}))
-	if root, err := f.patientClient().RootAt(t.Context(), dated(20).Add(-time.Minute)); err != nil || root.Epoch != 20 {
-		t.Errorf("got %v and %v, want epoch 20", root, err)
 	}
 }
 

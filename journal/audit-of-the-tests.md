@@ -151,6 +151,9 @@ Both old bounds of the last two were tried, by another than the auditor, who agr
 | `TestAFullStopOutlastsTheOnlyKeeperThatWasUp` | It requires a wait, and then `--lost` | Left. The test was not wrong: the product gave up that automatic start, as [the cost of a fix](look-alikes.md#an-emptied-keeper-beside-old-sealers) |
 | `TestNoStormForksTheLog` | It gives `--lost` if the first node is empty, and no other has the last applied mark | Left, as the same cost. That is 1 of 400 storms of three nodes, and none of the usual seeds |
 | `TestATimeIsFoundBesideMisdatedRoots`, `TestATimeThatTwoRootsHaveNeverLeadsToTheMisdatedOne` | A time that the clocks passed twice may be refused, as with clocks an hour behind | Left. They required [a guess that could be wrong](bugs/at-misses-the-root-after-clocks-step-back.md). The first still allows no refusal |
+| `TestDishonestNodes` | Its liar remembers request ids until its first cue | Left. It forgot them from the start, so an honest resend across a handback got it banned before any attack, and the test timed out. The attacks and the checks are the same |
+| `TestRootsKeepTimeWhileTheKeepersChurn` | It waits for its last scheduled stop before it heals the faults | Left, and checked by another. The faults, seed and limits are the same |
+| Four cases of the hold's tests | They expect the hold to last | Left, and checked by another. They had demanded [a loss that freed nothing](size-of-the-hold.md) |
 
 ## Limits that changed with the TypeScript tests' clock
 

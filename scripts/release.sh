@@ -22,7 +22,7 @@ for platform in "$@"; do
 	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -C "$root" -trimpath \
 		-ldflags "-s -w -X github.com/shardroot/shardroot/internal/format/release.name=$version" -o "$stage/$name/" ./cmd/shardroot
 	# These are all that the README and the manual link to.
-	(cd "$root" && tar -c LICENSE ./*.md deploy docs journal client/example_test.go testdata/vectors \
+	(cd "$root" && tar -c LICENSE ./*.md deploy docs journal client/example_test.go testdata/vectors testdata/faults \
 		cmd/libshardroot/shardroot.h python/pyproject.toml python/shardroot/*.py python/shardroot/py.typed) | tar -C "$stage/$name" -x
 	if [ "$platform" = "$(go env GOHOSTOS)/$(go env GOHOSTARCH)" ]; then
 		CGO_ENABLED=1 go build -C "$root" -trimpath -buildmode=c-shared -ldflags "-s -w" -o "$stage/libshardroot.so" ./cmd/libshardroot

@@ -149,16 +149,26 @@ func TestAWatchsFileIsReadWhereverARunWasCutOff(t *testing.T) {
 		return bad
 	}
 	for cut := range len(run) {
-		for _, file := range []string{run[:cut] + run, run + run[:cut] + run[:cut] + run, run + run[:cut] + "\x00\x00" + run} {
+		for _, file := range []string{run[:cut] + run, run + run[:cut] + run[:cut] + run, run + run[:cut] + "\x00\x00" + run, run[:cut] + "\x00\x00" + run} {
 			if got := badLines(file); got != 0 {
 				t.Errorf("%q has %d bad lines, want none", file, got)
 			}
 		}
 	}
+	if zeros := strings.Repeat("\x00", maxLineBytes+1); badLines(zeros+run+run[:20]+zeros+run) != 0 {
+		t.Error("more zeros than a line may have made a bad line")
+	}
 	for _, file := range []string{run[:len(run)-3], run + `{"key":"mine","val` + run} {
 		if got := badLines(file); got != 1 {
 			t.Errorf("%q has %d bad lines, want one", file, got)
 		}
+	}
+}
+
+func TestAnImportOfHashesStopsAtAWatchThatPrintsValues(t *testing.T) {
+	const run = `{"event":"start","records":0,"epoch":1,"root":""}` + "\n" + `{"event":"delete","epoch":2,"key":"a"}` + "\n"
+	if got := readWith(run, Options{ValueColumn: hashMember}); !strings.HasPrefix(got, "stop line 1: it starts a watch without --keys-only") {
+		t.Errorf("got %s", got)
 	}
 }
 

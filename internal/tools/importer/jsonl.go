@@ -31,7 +31,7 @@ const hashMember = "value_hash"
 type jsonLine struct {
 	Key, KeyHex, Value, ValueHex json.RawMessage
 	// Only a line without a value can be one of these.
-	deletes, namesRoot, keysOnly bool
+	deletes, namesRoot, keysOnly, startsWatch bool
 }
 
 func (s *jsonSource) Next() (Record, error) {
@@ -44,6 +44,8 @@ func (s *jsonSource) Next() (Record, error) {
 		l, err := s.parse(bytes.TrimSpace(bytes.TrimPrefix(line, []byte(byteOrderMark))))
 		if err == nil && l.keysOnly && !names(hashMember, s.ValueColumn) {
 			return Record{}, fmt.Errorf("line %d: it is from watch --keys-only, which prints no values to import", s.in.number)
+		} else if err == nil && l.startsWatch && !l.keysOnly && names(hashMember, s.ValueColumn) {
+			return Record{}, fmt.Errorf("line %d: it starts a watch without --keys-only, which prints no %s to import", s.in.number, hashMember)
 		} else if err == nil && l.namesRoot {
 			continue
 		}
@@ -106,6 +108,7 @@ func (s *jsonSource) parseWhole(line []byte) (l jsonLine, err error) {
 		return l, err
 	}
 	event := member("event")
+	l.startsWatch = string(event) == `"start"`
 	l.keysOnly = event != nil && (string(member("keys_only")) == "true" || member(hashMember) != nil)
 	if l.Key != nil || l.KeyHex != nil {
 		l.deletes = string(event) == `"delete"` || string(member("delete")) == "true"

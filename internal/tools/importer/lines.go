@@ -13,7 +13,9 @@ import (
 
 const (
 	// maxLineBytes leaves room for the largest record with every byte escaped.
-	maxLineBytes    = 8 * wire.MaxValueBytes
+	maxLineBytes = 8 * wire.MaxValueBytes
+	// A power cut can leave any number of zeros in a file. A line keeps only maxZeros in a row, which is more than any value has.
+	maxZeros        = 2 * wire.MaxValueBytes
 	readBufferBytes = 1 << 16
 	byteOrderMark   = userfile.ByteOrderMark
 )
@@ -29,7 +31,10 @@ func firstLine(r io.Reader) (in *lines, first []byte, err error) {
 		return nil, nil, err
 	}
 	in = &lines{r: bufio.NewReaderSize(text, readBufferBytes)}
-	switch first, err = in.next(); {
+	if first, err = in.next(); err == nil {
+		first = afterTear(first)
+	}
+	switch {
 	case err != nil:
 	case bytes.HasPrefix(first, []byte("PK\x03\x04")):
 		err = errors.New("the file is a workbook or a zip archive; save the sheet as CSV in UTF-8")
@@ -68,9 +73,12 @@ func (l *lines) next() ([]byte, error) {
 // read moves to the following line, even if it is blank.
 func (l *lines) read() error {
 	l.line, l.end = l.line[:0], ""
-	for l.err == nil && l.end == "" {
+	for zeros := 0; l.err == nil && l.end == ""; {
 		part, err := l.r.ReadSlice('\n')
-		if len(l.line) <= maxLineBytes {
+		if zeros += len(part); len(bytes.TrimLeft(part, "\x00")) > 0 {
+			zeros = 0
+		}
+		if len(l.line) <= maxLineBytes && zeros <= maxZeros {
 			l.line = append(l.line, part...)
 		}
 		if err == nil {
