@@ -58,7 +58,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (621)
+## Bugs: fixed (624)
 
 ### Lost data
 
@@ -399,6 +399,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`--at` failed behind a front that passes only `/v1/`](bugs/at-fails-behind-a-v1-front.md)
 - [`--at` failed if the only seed was an archive, whose handler panicked](bugs/at-fails-from-an-archive-alone.md)
 - [`--at` failed if the first root was lost](bugs/at-needs-the-first-root.md)
+- [In format 4, `--at` refused a client whose clock was 12 s off after any outage](bugs/at-refuses-after-an-outage.md)
 - [One paused node made `--at` take 10 s](bugs/at-waits-for-a-paused-node.md)
 - [While the first sealer is cut off from the others, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-cut-off-sealer.md)
 - [While the first two sealers of five are silent, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-silent-sealers.md)
@@ -480,6 +481,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The Go client gives a new id to a write that it has signed, so a dishonest primary can apply it twice](bugs/go-renews-a-signed-write.md)
 - [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
 - [With very slow sealers, halved epochs starved transactions](bugs/halving-starves-transactions.md)
+- [With `--value-column value_hash`, `import` applied an ordinary watch's deletes and none of its puts](bugs/hash-import-applies-only-deletes.md)
 - [After an upgrade or a join, a node fetched no old header until it had every epoch of the window](bugs/headers-wait-for-missed-epochs.md)
 - [An update of the chart takes a second machine down](bugs/helm-update-takes-two-machines-down.md)
 - [Both backups took an honest primary for a censor](bugs/honest-primary-taken-for-a-censor.md)
@@ -562,6 +564,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Nodes that were all at their limit of peers never gave a shard to a new node](bugs/planner-stops-at-limit-of-peers.md)
 - [A power cut soon after a machine's first start empties its keys, and the manual's steps do not bring it back](bugs/power-cut-empties-first-folder.md)
 - [After a power cut, nodes on sound disks reported damage](bugs/power-cut-reports-false-damage.md)
+- [After a power cut, a watch's file could fail every import](bugs/power-cut-spoils-a-watchs-file.md)
 - [A `put` or `import` that begins while all nodes are starting gives up after under 2 s, not the documented 10](bugs/put-gives-up-on-starting-nodes.md)
 - [A lone write stays with a primary that is cut off from its peers for 5 s or more after the failover, and can be refused](bugs/put-stays-with-a-cut-off-primary.md)
 - [The upper half of a quiet shard could not recall the request ids of its split](bugs/quiet-split-hides-ids.md)
