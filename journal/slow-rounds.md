@@ -36,6 +36,15 @@ These are transactions sealed in a second, from 20 to 50 s, in single runs on a 
 With the sealers and the senders on the nodes' two cores as well, two runs at 400 ms on the nodes gave 198 and 655.
 At 200 ms, runs of builds that differed in nothing that applies there gave from 334 to 1,258. Halving now comes and goes at that delay, so plain writes took 2 s beside the backlog, where they had taken 1.15.
 
+With 300 plain writes a second and no transactions, these are the median and the slowest acknowledgement in seconds, from one run each:
+
+| Delay, ms | Before | After |
+|---|--:|--:|
+| All nodes, 100 | 1.53, 2.62 | 1.66, 2.70 |
+| All nodes, 200 | 1.89, 2.99 | 1.99, **3.08** |
+| All nodes, 300 | 3.75, 5.01 | 2.35, 3.40 |
+| One node, 250 | 1.44, 2.70 | 1.39, 2.47 |
+
 ## What still loses rounds
 
 A build that printed each batch showed two more losses. Neither stopped transactions.

@@ -12,5 +12,5 @@ They did that at different times, and a transaction needs all its shards in one 
 **Fix.** A round leaves time for two of the node's quickest appends of the last five epochs. If no round is long enough for that, all the node's shards offer as soon as they have the notice.
 The same runs now seal 700 to 780 a second, and 200 to 650 on fewer cores. [Slow disks and rounds](../slow-rounds.md) has the sweep.
 
-**Cost.** None while the quickest append takes under 2% of an epoch. Above that, plain writes are closed earlier by twice the excess.
+**Cost.** None while the quickest append takes under 2% of an epoch. Above that, plain writes are closed earlier by twice the excess. That cost them 0.1 s at delays of 100 and 200 ms, and saved them 1.4 s at 300.
 From about a third of an epoch on, a notice and two appends outlast the epoch, and [no transaction lands](../../docs/protocol.md#transactions), as before.
