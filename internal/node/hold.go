@@ -101,9 +101,7 @@ func (n *Node) heldPasts() (pasts []store.Past) {
 	for _, s := range n.ordered {
 		p := store.Past{Shard: s.Shard(), FromEpoch: start, ToEpoch: usualStart}
 		p.PinnedSeqs, p.PinnedEpochs = n.recovery.AgePins(s.Copy)
-		// A shard that has moved or was merged away stays for a pin from before that.
-		pinned := len(p.PinnedEpochs) > 0 || len(p.PinnedSeqs) > 0 && p.PinnedSeqs[0] <= s.StoredSeq()
-		p.Left = s.Listed() && (!s.Follows() || s.State().AbsorbedEpoch != 0) && !pinned
+		p.Left = s.Listed() && (!s.Follows() || s.State().AbsorbedEpoch != 0) && !n.recovery.MayStayForPin(s.Copy)
 		pasts = append(pasts, p)
 	}
 	return pasts

@@ -179,6 +179,16 @@ func (m *Manager) AgePins(c *Copy) (seqs, unplaced []uint64) {
 	return m.pinnedSeqs(c), m.unplaced(c)
 }
 
+// MayStayForPin reports whether a pin may be from before c left the node. The sealers then keep the node as a holder.
+func (m *Manager) MayStayForPin(c *Copy) bool {
+	if len(m.pins) == 0 {
+		return false
+	}
+	storedSeq, _ := m.store.StoredSeq(c.Shard())
+	oldest := c.pins[m.pins[0]]
+	return oldest == nil || oldest.seq() <= storedSeq
+}
+
 // PinTooLarge reports whether the copy of a pinned cut of c was given up for its size.
 func (m *Manager) PinTooLarge(c *Copy) bool {
 	return slices.ContainsFunc(m.pinnedCuts(c), func(p *pinnedCut) bool { return p.oversized })

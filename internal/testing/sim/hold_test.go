@@ -146,6 +146,34 @@ func TestTheHoldEndsIfThatGivesShortDisksTheirRoomBack(t *testing.T) {
 	}
 }
 
+// The node has not restarted since the shard was written and pinned.
+func TestTheHoldEndsIfThatFreesAShardThatHasLeftAShortDisk(t *testing.T) {
+	t.Parallel()
+	const roomyBytes = 128 << 20
+	for name, pinned := range map[string]bool{"only the hold keeps the shard": false, "a pin keeps it too": true} {
+		t.Run(name, func(t *testing.T) {
+			l := oneShard
+			l.nodes, l.window = 4, 3
+			l.planner = func(c *cluster) sealer.Planner { return plannerFunc(c.move) }
+			c := &archived{cluster: scenario(t, l)}
+			if c.writeAll(large); pinned {
+				c.pin(c.epoch())
+			}
+			id := c.admit()
+			first := c.directory().Find(id).Joined
+			c.mover = 3
+			c.await("the move", func() bool { return len(c.shard().Leaving) > 0 })
+			c.mover = 0
+			for _, spareBytes := range []uint64{48 << 20, roomyBytes - keyCount*largeBytes/2} {
+				c.nodes[2].Disk.FreeBytes = func() uint64 { return spareBytes }
+				c.seals(4)
+			}
+			c.reviewHoldFor(4 * l.window)
+			c.checkHold(first, !pinned)
+		})
+	}
+}
+
 // Node 3 gives up its only shard, which it keeps until the window has passed that moment.
 func TestTheHoldEndsIfThatGivesAnOutgrownNodeItsMemoryBack(t *testing.T) {
 	t.Parallel()
