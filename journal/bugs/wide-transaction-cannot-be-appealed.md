@@ -31,5 +31,6 @@ On three real nodes that shared three cores, with 128 keys in 128 shards and 1.9
 | 256 | 1,024 | The same, with six at once | Two sealed, four `overloaded` | 225 |
 | 256 | 1,024 | One node is dead | Sealed in 18 s | 209 |
 
-**Cost.** Nodes of under 256 MiB may refuse a transaction that they could just have sealed. The band is narrow: with 128 MiB, keys of 500 bytes already failed.
+**Cost.** Nodes of under 256 MiB refuse some transactions that bcc03b26 sealed while no appeal was needed. With those large values, 128 MiB already failed at keys of 500 bytes.
+With values of one byte, a tester (a model) saw keys of up to 550 bytes sealed with 128 MiB, and of 950 with 192 MiB, which is about a quarter above each limit. Where only some nodes are that small, the refusal took 20 to 25 s.
 A backup's appeals may take 23 MiB in place of 8, and it passes them on once an epoch. Nodes of format 4 refuse the shortened parts, and had no room for so large an appeal anyway.
