@@ -11,7 +11,7 @@ Test: `TestAnArchiveHoldsItsMachineToADomain`, `TestAnArchiveHoldsItsMachineToAD
 **Fix.** From format 5 on it has the archives too. A host's nodes and sealers come first, since format 4 may have put its archive in another domain.
 
 In format 4 the ledger must keep the old rule, since bcc03b26 replays the same log. So the sealer that takes the request applies the new one first (`State.Anticipate`). It writes the domain and site into the invitation,
-and refuses an invitation or a new address that conflicts. An invitation from before the archive's can no longer be changed, so its `join` is refused and names the domain.
+and refuses an invitation that conflicts. For `readdress`, [archives hold only each other](readdress-refuses-a-machine-with-an-archive.md). An invitation from before the archive's can no longer be changed, so its `join` is refused and names the domain.
 
 On real processes, upgraded from bcc03b26 and not finalized, the tester's case had all 8 writes refused without the rack, and now has all 8 sealed.
 

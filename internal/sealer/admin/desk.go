@@ -244,6 +244,10 @@ func anticipate(state *ledger.State, a *wire.Amendment) (err error) {
 	if a.Invite != nil {
 		a.Invite.Place, err = state.Anticipate(a.Invite.Place, nil)
 	}
+	// Archives move first, since the ledger lets no archive follow its machine's node of another domain within a request.
+	isArchive := func(p wire.PeerInfo) bool { return p.ID.IsArchive() }
+	archives := slices.DeleteFunc(slices.Clone(a.Nodes), func(p wire.PeerInfo) bool { return !isArchive(p) })
+	a.Nodes = append(archives, slices.DeleteFunc(a.Nodes, isArchive)...)
 	return cmp.Or(err, state.AnticipateMoves(a.Nodes))
 }
 

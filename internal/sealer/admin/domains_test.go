@@ -91,14 +91,14 @@ func TestAnArchiveHoldsItsMachineToADomainInFormatFour(t *testing.T) {
 
 	moved := u.join(4, "")
 	wantPlace(t, moved, "elsewhere", "")
-	moved.Addr = "new:6"
-	u.amend(&wire.Amendment{Nodes: []wire.PeerInfo{moved}}, `failure domain "rack"`)
 	moved.Addr = "further:2"
 	u.amend(&wire.Amendment{Nodes: []wire.PeerInfo{moved}}, "")
 
 	for _, secret := range []byte{6, 1} {
 		wantPlace(t, u.join(secret, ""), "rack", "east")
 	}
+	moved.Addr = "new:6"
+	u.amend(&wire.Amendment{Nodes: []wire.PeerInfo{moved}}, `failure domain "rack"`)
 }
 
 func TestAnInvitationKeepsWhatAnArchivesInvitationLentItInFormatFour(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sealer/placement"
 )
 
 // This file applies what operators decide about pins, credentials and nodes.
@@ -46,9 +45,9 @@ func (l *Ledger) amendOnce(a *wire.Amendment) error {
 
 // amend applies a's parts in order, and returns why it stopped.
 func (l *Ledger) amend(a *wire.Amendment) error {
-	var before []placement.Location
+	var before *State
 	if len(a.Nodes) > 0 {
-		before = l.locations(0)
+		before = l.Freeze()
 	}
 	for _, info := range a.Nodes {
 		if known, ok := l.Peer(info.ID); ok && (info.ID.IsSealer() || info.ID.IsArchive() || known.Addr != info.Addr) {
@@ -113,8 +112,8 @@ func (s *State) Peer(p wire.Peer) (wire.PeerInfo, bool) {
 }
 
 // readdress gives p the addresses of to. It keeps its key and its failure domain,
-// so what it holds and what it may say do not change. before has the locations at the request's start.
-func (l *Ledger) readdress(p, to wire.PeerInfo, before []placement.Location) error {
+// so what it holds and what it may say do not change. before is the state at the request's start.
+func (l *Ledger) readdress(p, to wire.PeerInfo, before *State) error {
 	if to.Key != p.Key || to.Domain != p.Domain || l.Handover != nil {
 		return fmt.Errorf("%v is not as the request describes it, or a sealer is being replaced", p.ID)
 	}
@@ -124,7 +123,7 @@ func (l *Ledger) readdress(p, to wire.PeerInfo, before []placement.Location) err
 	if err := l.vacant(wire.PeerInfo{ID: p.ID, Addr: to.Addr, URL: to.URL, WriteURL: to.WriteURL}); err != nil {
 		return err
 	}
-	if err := placement.CheckMove(placement.LocationOf(p), placement.LocationOf(to).Host, before, l.locations(0)); err != nil && !l.earlier {
+	if err := l.checkMove(p, to, before); err != nil && !l.earlier {
 		return err
 	}
 	if p.Addr, p.URL, p.WriteURL = to.Addr, to.URL, to.WriteURL; p.ID.IsArchive() {

@@ -79,6 +79,30 @@ func (s *State) locationsOf(chosen func(wire.PeerInfo) bool) (all []placement.Lo
 	return all
 }
 
+// checkMove returns why p cannot go to the host of to, if it cannot. before is the state at the request's start.
+// Archives hold only each other to a domain. In format 4 a node may have joined beside one of another domain,
+// and once either has moved, nothing shows that the two are one machine.
+func (s *State) checkMove(p, to wire.PeerInfo, before *State) error {
+	from, host := placement.LocationOf(p), placement.LocationOf(to).Host
+	notArchive := func(o wire.PeerInfo) bool { return !o.ID.IsArchive() }
+	err := placement.CheckMove(from, host, before.locationsOf(notArchive), s.locationsOf(notArchive))
+	if i := s.archive(p.ID); err == nil && i >= 0 && s.Format >= release.Five {
+		keys := s.Archives[i].Keys
+		err = placement.CheckMove(from, host, before.archivesOf(keys), s.archivesOf(keys))
+	}
+	return err
+}
+
+// archivesOf returns where the archives are that follow any of keys.
+func (s *State) archivesOf(keys wire.KeyRange) (all []placement.Location) {
+	for _, a := range s.Archives {
+		if a.Keys.Overlaps(keys.Lo, keys.Hi) {
+			all = append(all, placement.LocationOf(a.PeerInfo))
+		}
+	}
+	return all
+}
+
 // Anticipate returns place as format 5 would locate it, if this ledger might locate it otherwise, and else as it is. In format 4
 // a ledger sees no archives and no neighbours, since an earlier release replays the log. So a sealer asks before it offers an entry.
 func (s *State) Anticipate(place wire.PeerInfo, beside []wire.Hash) (wire.PeerInfo, error) {
@@ -112,10 +136,10 @@ func (s *State) AnticipateMoves(moved []wire.PeerInfo) error {
 	if s.Format >= release.Five || len(moved) == 0 {
 		return nil
 	}
-	all := s.inFormatFive().locations(0)
+	five := s.inFormatFive()
 	for _, to := range moved {
 		if p, _ := s.Peer(to.ID); p.Addr != to.Addr {
-			if err := placement.CheckMove(placement.LocationOf(p), placement.LocationOf(to).Host, all, all); err != nil {
+			if err := five.checkMove(p, to, s); err != nil {
 				return err
 			}
 		}

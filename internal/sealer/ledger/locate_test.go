@@ -164,7 +164,7 @@ func TestAnArchiveHoldsItsMachineToADomain(t *testing.T) {
 			t.Errorf("%s is in %q and %q, want %s", n.Addr, n.Domain, n.Site, step.want)
 		}
 	}
-	moved := l.Nodes[len(l.Nodes)-1].PeerInfo
+	moved := l.Archives[0].PeerInfo
 	moved.Addr = "cold:2"
 	amend(t, l, wire.Amendment{Nodes: []wire.PeerInfo{moved}}, `failure domain "cold"`)
 }

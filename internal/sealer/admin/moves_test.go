@@ -1,0 +1,89 @@
+package admin
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/format/release"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// admitAsReleased lets a process join as the ledger of format 4 does by itself.
+func (u *upgrading) admitAsReleased(place wire.PeerInfo, keys wire.KeyRange) wire.Peer {
+	u.t.Helper()
+	digest := wire.Hash{byte(len(u.ledger.Invitations) + 1)}
+	invite := wire.Amendment{Invite: &wire.Invite{Digest: digest, Place: place, ValidFor: wire.MaxInvitationLife}}
+	if place.ID == wire.NewArchive {
+		invite.Archive = &wire.ArchiveChange{EpochInterval: 1, Keys: keys}
+	}
+	for _, a := range []wire.Amendment{invite, {Join: &wire.Join{Digest: digest, Key: digest}}} {
+		if _, err := u.desk.commit(u.t.Context(), a); err != nil {
+			u.t.Fatal(err)
+		}
+	}
+	return u.ledger.Invitations[len(u.ledger.Invitations)-1].Place.ID
+}
+
+func (u *upgrading) move(host, refusal string, peers ...wire.Peer) {
+	u.t.Helper()
+	var a wire.Amendment
+	for _, id := range peers {
+		p, _ := u.State().Peer(id)
+		p.Addr = host + p.Addr[strings.Index(p.Addr, ":"):]
+		a.Nodes = append(a.Nodes, p)
+	}
+	u.amend(&a, refusal)
+	for _, id := range peers {
+		if p, _ := u.State().Peer(id); strings.HasPrefix(p.Addr, host+":") != (refusal == "") {
+			u.t.Errorf("%v is at %s after a move to %s", id, p.Addr, host)
+		}
+	}
+}
+
+func TestAMachineWhoseArchiveHasAnotherDomainMovesInAnyOrder(t *testing.T) {
+	for _, finalized := range []bool{false, true} {
+		for _, domains := range [][2]string{{"rack", ""}, {"", "rack"}, {"rack", "other"}} {
+			t.Run(fmt.Sprint(finalized, domains), func(t *testing.T) {
+				u := newUpgrading(t)
+				archive := u.admitAsReleased(wire.PeerInfo{ID: wire.NewArchive, Addr: "old:1", Domain: domains[0]}, wire.KeyRange{})
+				node := u.admitAsReleased(wire.PeerInfo{Addr: "old:2", Domain: domains[1]}, wire.KeyRange{})
+				if finalized {
+					u.ledger.Format = release.Five
+				}
+				for _, order := range [][]wire.Peer{{archive, node}, {node, archive}} {
+					u.move("new", "", order[0])
+					u.move("old", "", order[0])
+					for _, host := range []string{"new", "newer", "old"} {
+						u.move(host, "", order[0])
+						u.move(host, "", order[1])
+					}
+					u.move("new", "", order...)
+					u.move("old", "", order...)
+				}
+			})
+		}
+	}
+}
+
+func TestAMoveJoinsNoTwoCopiesOnAMachine(t *testing.T) {
+	for _, finalized := range []bool{false, true} {
+		t.Run(fmt.Sprint(finalized), func(t *testing.T) {
+			u := newUpgrading(t)
+			low := u.admitAsReleased(wire.PeerInfo{ID: wire.NewArchive, Addr: "one:1", Domain: "a"}, wire.KeyRange{Hi: []byte("m")})
+			high := u.admitAsReleased(wire.PeerInfo{ID: wire.NewArchive, Addr: "two:2", Domain: "b"}, wire.KeyRange{Lo: []byte("m")})
+			whole := u.admitAsReleased(wire.PeerInfo{ID: wire.NewArchive, Addr: "three:3", Domain: "c"}, wire.KeyRange{})
+			first := u.admitAsReleased(wire.PeerInfo{Addr: "one:4", Domain: "d"}, wire.KeyRange{})
+			second := u.admitAsReleased(wire.PeerInfo{Addr: "three:5", Domain: "e"}, wire.KeyRange{})
+			if finalized {
+				u.ledger.Format = release.Five
+			}
+			u.move("one", `failure domain "d"`, second)
+			u.move("two", `failure domain "b"`, whole)
+			u.move("two", `failure domain "b"`, second, whole)
+			u.move("two", "", first, low)
+			u.move("one", "", second, whole)
+			u.move("one", `failure domain "`, high)
+		})
+	}
+}
