@@ -1,6 +1,6 @@
 # A machine whose archive and node were in two domains could not get a new address
 State: fixed
-Kind: service
+Kind: broken promise
 Found by: a tester (a model)
 Test: `TestAMachineWhoseArchiveHasAnotherDomainMovesInAnyOrder`, `TestAMoveJoinsNoTwoCopiesOnAMachine`
 
