@@ -577,6 +577,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`export`, `init` and `issue` fail on a volume that is mounted within a read-only system image](bugs/read-only-parent-fails-export.md)
 - [No process starts from a volume that is mounted within a read-only system image](bugs/read-only-parent-stops-every-start.md)
 - [`readdress` could put two replicas of a shard, or two sealers, on one machine](bugs/readdress-mixes-domains.md)
+- [A machine whose archive and node were in two domains could not get a new address](bugs/readdress-refuses-a-machine-with-an-archive.md)
 - [`status` failed while a sealer led that had been readdressed and had not moved yet](bugs/readdressed-leader-hides-from-status.md)
 - [`ready` asked a machine's old address until it timed out, if the machine was readdressed while it was off](bugs/ready-asks-old-address.md)
 - [`ready` says that the next machine can go, though that stops the roots](bugs/ready-passes-beside-a-dead-machine.md)
