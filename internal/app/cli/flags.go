@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -26,14 +27,14 @@ var (
 	// mayBeEmpty are the flags for which the empty string is a value like any other.
 	mayBeEmpty = []string{"prefix", "bind"}
 
-	padding = regexp.MustCompile(`^([-+]?)0+(\d)`)
+	padding = regexp.MustCompile(`^([-+]?)0[0_]*(\d[\d_]*)$`)
 )
 
 // A strictValue is a flag's value that refuses what would be lost or misread.
 type strictValue struct {
 	pflag.Value
 	mayBeEmpty, mayRepeat bool
-	given                 bool
+	given                 *string
 }
 
 // Set implements pflag.Value.
@@ -46,21 +47,21 @@ func (v *strictValue) Set(text string) error {
 	if strings.Contains(v.Type(), "int") {
 		text = padding.ReplaceAllString(text, "$1$2")
 	}
-	earlier := v.String()
 	if err := v.Value.Set(text); err != nil {
 		return err
 	}
-	if v.given && !v.mayRepeat && v.String() != earlier {
-		return fmt.Errorf("it was already given as %q, and takes one value", earlier)
+	value := cmp.Or(v.String(), text) // A flag that calls a function shows no value.
+	if v.given != nil && !v.mayRepeat && value != *v.given {
+		return fmt.Errorf("it was already given as %q, and takes one value", *v.given)
 	}
-	v.given = true
+	v.given = &value
 	return nil
 }
 
 // makeStrict applies the rules to cmd and its subcommands.
 func makeStrict(cmd *cobra.Command) {
 	wrap := func(f *pflag.Flag) {
-		if _, isList := f.Value.(pflag.SliceValue); !isList && f.Value.Type() != "bool" {
+		if _, isList := f.Value.(pflag.SliceValue); !isList {
 			mayRepeat := f.Name == "config" || f.Name == "port" || slices.Contains(tunedCommands, cmd.Name()) && f.Name != "key"
 			f.Value = &strictValue{Value: f.Value, mayBeEmpty: slices.Contains(mayBeEmpty, f.Name), mayRepeat: mayRepeat}
 			if f.DefValue == "0s" {
