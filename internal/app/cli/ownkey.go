@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/kept"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/userfile"
@@ -61,7 +62,7 @@ func acceptCommand(a *app) *cobra.Command {
 		Short: "Complete a requested credential with the operator's answer",
 		Long: "Join the key in a folder that 'credential request' made with the client.json that the operator sent\n" +
 			"back. The folder then holds a credential like any other. A renewed one is accepted the same way,\n" +
-			"and changes only the credential in the folder's client.json.",
+			"and changes only the credential in the folder's client.json, which also gains any newly kept prefix.",
 		Args: cobra.ExactArgs(2),
 		RunE: func(_ *cobra.Command, args []string) error {
 			key, err := userfile.ReadText(filepath.Join(args[0], ownKeyFile))
@@ -115,8 +116,11 @@ func renewed(path string, answer client.Config) (client.Config, error) {
 	if own.Certificate, own.CA = answer.Certificate, cmp.Or(own.CA, answer.CA); len(own.Witnesses.Keys) == 0 {
 		own.Witnesses = answer.Witnesses
 	}
-	if len(own.History) == 0 {
-		own.History = answer.History
+	// The prefixes that it lists stay too, since a later first epoch would hide their earlier versions.
+	for _, prefix := range answer.History {
+		if more := append(own.History, prefix); kept.Prefixes(more).Validate() == nil {
+			own.History = more
+		}
 	}
 	return own, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
+	"github.com/shardroot/shardroot/verify"
 )
 
 func editConfig(t *testing.T, path string, change func(*client.Config)) client.Config {
@@ -65,6 +66,17 @@ func TestGuardsThatWereAskedForHold(t *testing.T) {
 		Run(t, "", "credential", "accept", own, answer(c)).want(t, 0, "may write")
 		if !requires(path) || editConfig(t, path, func(*client.Config) {}).Certificate == first.Certificate {
 			t.Error("the config has lost its witnesses, or kept its old certificate")
+		}
+
+		listed := []verify.KeptPrefix{{Prefix: "a/", From: 5}, {Prefix: "b/", From: 6}, {Prefix: "c/", From: 7}}
+		editConfig(t, path, func(c *client.Config) { c.History = listed[:2] })
+		later := answer(c)
+		editConfig(t, later, func(c *client.Config) {
+			c.History = []verify.KeptPrefix{{Prefix: "a/", From: 9}, {Prefix: "b", From: 9}, listed[2]}
+		})
+		Run(t, "", "credential", "accept", own, later).want(t, 0, "may write")
+		if got := editConfig(t, path, func(*client.Config) {}).History; !slices.Equal(got, listed) {
+			t.Errorf("got the kept prefixes %v, want its own and the new one: %v", got, listed)
 		}
 	})
 
