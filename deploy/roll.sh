@@ -17,6 +17,33 @@ pods() { kube get pods -l "app.kubernetes.io/name=shardroot,app.kubernetes.io/in
 
 reach_node() { kube exec "$1" -c shardroot -- bash -c ': </dev/tcp/$HOSTNAME/7400' 2>&1; }
 
+# sealer_of prints none, down, unready or ready. It prints nothing if the pod cannot be asked.
+sealer_of() {
+	kube exec "$1" -c shardroot -- bash -c '
+		if ! compgen -G "machine/sealer-*" >/dev/null; then echo none
+		elif ! exec 3<>/dev/tcp/$HOSTNAME/7403; then echo down
+		elif printf "GET /readyz HTTP/1.0\r\n\r\n" >&3 && read -rt 3 _ code _ <&3 && [ "$code" = 200 ]; then echo ready
+		else echo unready
+		fi' 2>/dev/null
+}
+
+# can_spare_sealer succeeds if a pod runs no sealer, or if all other sealers, or most of all, are as fit as its own.
+# Asking for more would wait for ever where the sealers cannot get ready without this pod's node.
+can_spare_sealer() {
+	local own all other fit=0 unfit=0
+	own=$(sealer_of "$1") && all=$(pods "" '{.items[*].metadata.name}') || return
+	[[ $own != none && $own != down ]] || return 0
+	for other in $all; do
+		[ "$other" != "$1" ] || continue
+		case $(sealer_of "$other") in
+		none) ;;
+		ready | "$own") fit=$((fit + 1)) ;;
+		*) unfit=$((unfit + 1)) ;;
+		esac
+	done
+	((unfit == 0 || fit > unfit + 1))
+}
+
 # is_next_without_node succeeds if a pod's node does not listen. Its sealer may, so each pod that went before it must be back.
 is_next_without_node() {
 	local leaving replaced other
@@ -27,6 +54,7 @@ is_next_without_node() {
 	for other in $replaced; do
 		reach_node "$other" >/dev/null || return
 	done
+	can_spare_sealer "$1"
 }
 
 fields='{.metadata.namespace},{.metadata.generation},{.status.observedGeneration},{.status.updateRevision}'

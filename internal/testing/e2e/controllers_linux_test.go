@@ -164,19 +164,31 @@ func TestAnUpdateOfTheChartTakesOnePodAtATime(t *testing.T) {
 }
 
 // execStandIn answers `kubectl exec` as a pod does whose node listens only once it is ready.
+// Its sealer is ready whenever it runs, except in the pod $sealerless until that is updated.
 const execStandIn = `kubectl() {
-	if [ "$1" != exec ]; then command kubectl "$@"
-	elif [ "$(command kubectl get pod "$2" -o 'jsonpath={.status.phase} {.spec.containers[0].image}')" != "Running sound" ]; then echo 'bash: connect: Connection refused'; false
-	fi
+	if [ "$1" != exec ]; then command kubectl "$@"; return; fi
+	case "$(command kubectl get pod "$2" -o 'jsonpath={.status.phase} {.spec.containers[0].image}'),$2,$*" in
+	"Running nodeless,$sealerless,"*7403*) echo down ;;
+	Running*7403*) echo ready ;;
+	"Running sound,"*) ;;
+	*) echo 'bash: connect: Connection refused'; false ;;
+	esac
 }; export -f kubectl; `
 
 func TestAnUpdateOfTheChartReplacesPodsThatCannotStart(t *testing.T) {
 	t.Parallel()
 	const pods = 3
-	for image, mostAway := range map[string]int{brokenImage: pods, nodelessImage: 1} {
-		t.Run(image, func(t *testing.T) {
+	for name, c := range map[string]struct {
+		image, sealerless string
+		mostAway          int
+	}{
+		brokenImage:                    {brokenImage, "", pods},
+		nodelessImage:                  {nodelessImage, "", 1},
+		"beside a sealer that is down": {nodelessImage, "reg-2", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			k := startControlPlane(t)
+			k, image := startControlPlane(t), c.image
 			k.run(fmt.Sprint("helm install reg deploy/chart --set machines=", pods, " --set image=", image))
 			count := func(path, word string) int {
 				return bytes.Count(k.run("kubectl get pods -o 'jsonpath={.items[*]"+path+"}'"), []byte(word))
@@ -187,13 +199,17 @@ func TestAnUpdateOfTheChartReplacesPodsThatCannotStart(t *testing.T) {
 				}
 				return nil
 			})
-			update := k.command(execStandIn + "helm upgrade reg deploy/chart --reuse-values --set image=sound; exec deploy/roll.sh reg")
+			update := k.command(execStandIn + "export sealerless=" + c.sealerless + "; helm upgrade reg deploy/chart --reuse-values --set image=sound; exec deploy/roll.sh reg")
 			update.Stderr = t.Output()
 			Check(t, update.Start())
 			Eventually(t, func() error {
 				outdated := count(".spec.containers[0].image", image)
+				if c.sealerless != "" && outdated < pods &&
+					string(k.run("kubectl get pod --ignore-not-found -o 'jsonpath={.spec.containers[0].image}' "+c.sealerless)) == image {
+					t.Fatalf("another pod went while the sealer of %s was down", c.sealerless)
+				}
 				ready := k.look()
-				if away := pods - outdated - ready; away > mostAway {
+				if away := pods - outdated - ready; away > c.mostAway {
 					t.Fatalf("%d pods are away", away)
 				} else if ready < pods {
 					return fmt.Errorf("%d pods are ready", ready)
