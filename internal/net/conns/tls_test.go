@@ -2,14 +2,18 @@ package conns
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 func from(ip string) *socket { return &socket{from: net.ParseIP(ip)} }
@@ -253,5 +257,38 @@ func TestAnIdlePublisherYieldsItsRoomOnlyToAnother(t *testing.T) {
 			t.Error("a body took the room of those that wait")
 		}
 		wantOpen(t, all, "-o--ooo")
+	})
+}
+
+// Each writer's handshake takes a millisecond, and its write waits a second for the seal.
+func TestMoreWritersThanPlacesTakeTurns(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		const places, writers = 500, 900
+		p := NewPort(Limits{Connections: places, MemoryBytes: 1 << 30, Grace: handshakeGrace})
+		var cut atomic.Int32
+		var writes sync.WaitGroup
+		began := time.Now()
+		for range writers {
+			c := p.Admit(from("192.0.2.1"))
+			writes.Go(func() {
+				time.Sleep(time.Millisecond)
+				c.settle(true)
+				c.Favor(time.Minute)
+				c.Owe()
+				select {
+				case <-c.Left():
+					cut.Add(1)
+				case <-time.After(time.Second):
+					c.Answered()
+				}
+			})
+		}
+		waited := time.Since(began)
+		writes.Wait()
+		var shown error
+		if cut.Load() > 0 || waited > MaxHandshakeWait {
+			shown = fmt.Errorf("%d writes were cut off, and the last writer waited %v for a place", cut.Load(), waited)
+		}
+		known.Bug(t, "crowded-write-port-cuts-writes", shown)
 	})
 }
