@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (26)
+## Bugs: open (27)
 
 ### Wrong answer
 
@@ -28,6 +28,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Without the sealers' list, `--at` needs the header of every root since its time](bugs/at-needs-every-header-without-the-list.md)
 - [A burst of transactions can make another publisher's plain writes miss a seal](bugs/burst-of-transactions-delays-plain-writes.md)
 - [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
+- [A write port with more busy connections than places cuts writes off, and keeps newcomers waiting](bugs/crowded-write-port-cuts-writes.md)
 - [A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine](bugs/early-invitation-splits-a-machine.md)
 - [A write takes over 5 s when the leading sealer's site is cut off from two distant ones](bugs/far-leaders-site-holds-writes.md)
 - [At the full size, a hot shard's first mirrors and its splits delay the writes of other shards](bugs/hot-shard-delays-other-writes.md)
@@ -58,7 +59,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (626)
+## Bugs: fixed (629)
 
 ### Lost data
 
@@ -204,6 +205,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A feed's import called an applied write refused](bugs/feed-calls-applied-write-refused.md)
 - [`watch | import` drops the changes that come while its target is down](bugs/feed-drops-changes-in-an-outage.md)
 - [After `restore --fill-from`, a key and its history disagreed](bugs/filled-restore-splits-a-history.md)
+- [`--epoch 0_10` was read as 8, and some flags took the last of two values](bugs/flags-misread-padding-and-repeats.md)
 - [`join` could call a fresh invitation expired](bugs/fresh-invitation-called-expired.md)
 - [Reads with `FromNode` went back in time if the client had no shard map](bugs/from-node-reads-go-back.md)
 - [A Go client's `Get` returned an older value than its own watcher had just proven](bugs/get-after-watch-goes-back.md)
@@ -587,6 +589,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Refused writes pass a publisher's rate](bugs/refused-writes-pass-the-rate.md)
 - [A witness that fails for five seconds fails reads, above all beside a silent relay](bugs/relay-is-not-asked-after-a-witness-failed.md)
 - [`shardroot_cluster_nodes_down` counted every removed node, for ever](bugs/removed-node-counted-down.md)
+- [`credential accept` of a renewal never added a second kept prefix](bugs/renewal-misses-a-kept-prefix.md)
 - [Two credentials of one name did not share a rate if their rates differed, so lowering a rate raised it](bugs/renewed-name-adds-its-rates.md)
 - [Repairs beside a pin can lose the request ids from before a split](bugs/repair-beside-a-pin-loses-ids.md)
 - [A node that learned of deletes by a repair kept the deleted records on its disk](bugs/repair-keeps-garbage.md)
@@ -606,6 +609,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`revoke --file` revoked only the first certificate of a bundle, and reported success](bugs/revoke-takes-first-of-a-bundle.md)
 - [A revoked publisher was told "forbidden: NAME may write any key"](bugs/revoked-publisher-is-told-its-rights.md)
 - [`revoke --file` on a publisher's old certificate also revoked its renewal, for good, and did not say so](bugs/revoking-old-file-ends-renewal.md)
+- [`roll.sh` deletes a pod without a node while another pod's sealer is down](bugs/roll-deletes-a-needed-sealer.md)
 - [A pod is evicted beside one whose sealer is down](bugs/roll-evicts-beside-a-full-pod.md)
 - [A rollback never replaces two pods that cannot start](bugs/roll-never-ends-a-bad-update.md)
 - [--save exited with 0 without writing to an open file that has no name, and failed on a mounted file](bugs/save-misses-open-or-mounted-file.md)
