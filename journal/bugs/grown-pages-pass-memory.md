@@ -1,5 +1,5 @@
 # When pages grow for want of shard numbers, nodes pass their memory budget by more and more
-State: fixed
+State: open
 Kind: broken promise
 Found by: an independent tester of the store (a model)
 
@@ -31,6 +31,14 @@ On bcc03b26 the script [reached 143 MiB](three-old-scripts-fail-at-times.md), an
 **Was it a regression?** We did not bisect it. The program has grown from 29 to 33 MB since b9282241, and all of it was resident, which takes 4 MiB of the margin.
 We left the 28 MiB that are set aside for it: a node at the collector's limit has 119 MiB resident, and a lower limit would make the smallest nodes short sooner.
 
-**Tests.** `TestABatchTakesThreeCopiesOfALargePage`, and with `-known` `TestGrownPagesKeepToTheBudget`. **Cost.** Speed is not measured.
+**Tests.** `TestABatchTakesThreeCopiesOfALargePage`, and with `-known` `TestKnownGrownPagesKeepToTheBudget`. **Cost.** Speed is not measured.
+
+## What is left
+
+A node still passes its budget at times, also on an idle machine. In 13 runs of the script on four commits up to 70bfc57c, the fullest node had 121 to 127 MiB in ten, and 132, 139 and 145 in the others.
+The script allows a tenth more, so it failed once. That run and the one with 132 MiB had eight cores of an idle machine. Each time it was one node of the three, with 32,000 to 33,300 records.
+
+No profile of such a peak was taken, and no fix has been tried. One guess is that the copies of one page, each of about 8 MiB, are made between two collections, while the margin for that is 8 MiB in all.
+Counting more copies would refuse puts that are taken today, so a profile should come first.
 
 [Overload can still pass a tight budget](overload-passes-the-least-budget.md), whatever the pages.

@@ -41,5 +41,7 @@ The next thing to try is to count the registry's shards in `Node.weigh`. That wo
 
 **Cost.** A node with little memory and many shards takes fewer lone writes at once. A sealer with little memory caches up to a third fewer past epochs. Speed is not measured.
 
+On six idle cores, with 7,000 writes a second and no reads of old epochs, sealers of 256 MiB peaked at 241 to 242 in three runs each before and after the last two fixes. So that load shows no gain from them, and no cost in CPU.
+
 In one later run at 8,192 shards, on six cores of a busy machine, sealers of 256 MiB stayed under 240 MiB for two minutes. Then 83% of the writes were late or failed, and one reached 282 MiB.
 In another, on four shared cores, one reached 270 MiB, and 97% of the last writes were late or failed.
