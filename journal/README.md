@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (27)
+## Bugs: open (28)
 
 ### Wrong answer
 
@@ -31,6 +31,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A write port with more busy connections than places cuts writes off, and keeps newcomers waiting](bugs/crowded-write-port-cuts-writes.md)
 - [A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine](bugs/early-invitation-splits-a-machine.md)
 - [A write takes over 5 s when the leading sealer's site is cut off from two distant ones](bugs/far-leaders-site-holds-writes.md)
+- [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
 - [At the full size, a hot shard's first mirrors and its splits delay the writes of other shards](bugs/hot-shard-delays-other-writes.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [A hot shard that is read at many epochs is not steady](bugs/hot-shard-unsteady-over-epochs.md)
@@ -59,7 +60,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (629)
+## Bugs: fixed (628)
 
 ### Lost data
 
@@ -482,7 +483,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Go clients that had last read in different epochs shared nothing in a front's cache](bugs/go-crowd-misses-the-front-cache.md)
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [The Go client gives a new id to a write that it has signed, so a dishonest primary can apply it twice](bugs/go-renews-a-signed-write.md)
-- [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
 - [With very slow sealers, halved epochs starved transactions](bugs/halving-starves-transactions.md)
 - [With `--value-column value_hash`, `import` applied an ordinary watch's deletes and none of its puts](bugs/hash-import-applies-only-deletes.md)
 - [After an upgrade or a join, a node fetched no old header until it had every epoch of the window](bugs/headers-wait-for-missed-epochs.md)
