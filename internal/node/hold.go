@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -101,7 +102,7 @@ func (n *Node) heldPasts() (pasts []store.Past) {
 	for _, s := range n.ordered {
 		p := store.Past{Shard: s.Shard(), FromEpoch: start, ToEpoch: usualStart}
 		p.PinnedSeqs, p.PinnedEpochs = n.recovery.AgePins(s.Copy)
-		p.Left = s.Listed() && (!s.Follows() || s.State().AbsorbedEpoch != 0) && !n.recovery.MayStayForPin(s.Copy)
+		p.Left = s.Listed() && (!s.Follows() || s.State().AbsorbedEpoch != 0) && !n.recovery.MayStayForPin(s.Copy, cmp.Or(s.leftBy, wire.NoEpoch))
 		pasts = append(pasts, p)
 	}
 	return pasts

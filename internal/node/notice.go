@@ -127,6 +127,11 @@ func (n *Node) setState(s *shard, old wire.ShardState, state *wire.ShardState) b
 	// A follower that misses this notice could otherwise get the commit batch only by asking the sealers.
 	n.feed(s, s.SetState(state, n.epoch))
 	n.touch(s)
+	if s.Follows() && state.AbsorbedEpoch == 0 {
+		s.leftBy = 0
+	} else if s.leftBy == 0 {
+		s.leftBy = n.epoch
+	}
 	if slices.ContainsFunc(state.Mirrors, func(p wire.Peer) bool { return !slices.Contains(old.Mirrors, p) }) {
 		s.mirroredAt = n.env.Now()
 	}

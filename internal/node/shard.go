@@ -25,6 +25,7 @@ type shard struct {
 	bypass     bypass
 	lastSealed lastSealed
 	lag        wire.Lag // as last reported
+	leftBy     uint64   // the first epoch in which this boot saw that it had moved or was merged away, or zero
 	hasHeld    bool     // the sealed cut, as a member in this boot
 
 	quorum bool        // another member can attest

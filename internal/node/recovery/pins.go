@@ -179,9 +179,10 @@ func (m *Manager) AgePins(c *Copy) (seqs, unplaced []uint64) {
 	return m.pinnedSeqs(c), m.unplaced(c)
 }
 
-// MayStayForPin reports whether a pin may be from before c left the node. The sealers then keep the node as a holder.
-func (m *Manager) MayStayForPin(c *Copy) bool {
-	if len(m.pins) == 0 {
+// MayStayForPin reports whether a pin may be from before c left the node, which was no later than leftBy.
+// The sealers then keep the node as a holder.
+func (m *Manager) MayStayForPin(c *Copy, leftBy uint64) bool {
+	if len(m.pins) == 0 || m.pins[0] > leftBy {
 		return false
 	}
 	storedSeq, _ := m.store.StoredSeq(c.Shard())

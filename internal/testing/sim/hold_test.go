@@ -150,9 +150,9 @@ func TestTheHoldEndsIfThatGivesShortDisksTheirRoomBack(t *testing.T) {
 func TestTheHoldEndsIfThatFreesAShardThatHasLeftAShortDisk(t *testing.T) {
 	t.Parallel()
 	const roomyBytes = 128 << 20
-	for name, pinned := range map[string]bool{"only the hold keeps the shard": false, "a pin keeps it too": true} {
-		t.Run(name, func(t *testing.T) {
-			l := oneShard
+	for _, pin := range []string{"no pin", "an earlier pin", "a later pin"} {
+		t.Run(pin, func(t *testing.T) {
+			l, pinned := oneShard, pin == "an earlier pin"
 			l.nodes, l.window = 4, 3
 			l.planner = func(c *cluster) sealer.Planner { return plannerFunc(c.move) }
 			c := &archived{cluster: scenario(t, l)}
@@ -164,6 +164,9 @@ func TestTheHoldEndsIfThatFreesAShardThatHasLeftAShortDisk(t *testing.T) {
 			c.mover = 3
 			c.await("the move", func() bool { return len(c.shard().Leaving) > 0 })
 			c.mover = 0
+			if c.seals(3); pin == "a later pin" {
+				c.pin(c.epoch())
+			}
 			for _, spareBytes := range []uint64{48 << 20, roomyBytes - keyCount*largeBytes/2} {
 				c.nodes[2].Disk.FreeBytes = func() uint64 { return spareBytes }
 				c.seals(4)
