@@ -101,7 +101,7 @@ func TestAFullDiskPausesFollowingAndNotReads(t *testing.T) {
 	w := newWorld(t, readstest.Options{})
 	m, disk, mem := w.join(wire.KeyRange{}), new(fullDisk), vfs.NewCrashableMem()
 	failing := func(mem vfs.FS) vfs.FS {
-		return errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		return errorfs.Wrap(lockless{mem}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if disk.full.Load() && slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt}, op.Kind) {
 				return syscall.ENOSPC
 			}

@@ -166,8 +166,12 @@ func (w *world) join(keys wire.KeyRange) *member {
 func (m *member) open() *member {
 	w, settings := m.world, m.world.Settings
 	settings.EpochInterval = interval
+	disk := m.fs
+	if _, mayBeKilled := disk.(*vfs.MemFS); mayBeKilled {
+		disk = lockless{disk}
+	}
 	a, err := Open(Config{
-		Self: m.id, Settings: settings, Keys: committest.New(w.tb, w.options.Shape).Folder, FS: m.fs, Dir: m.dir, VolumeBytes: m.volumeBytes,
+		Self: m.id, Settings: settings, Keys: committest.New(w.tb, w.options.Shape).Folder, FS: disk, Dir: m.dir, VolumeBytes: m.volumeBytes,
 		MemoryBytes: m.memoryBytes, Cores: 2, Files: 256, Log: slog.New(slog.NewTextHandler(w.tb.Output(), &slog.HandlerOptions{Level: slog.LevelError})),
 		Call:    func(to wire.Peer, request wire.Message) (wire.Message, error) { return w.call(m.id, to, request) },
 		Learn:   func([]wire.PeerInfo) {},
