@@ -940,6 +940,7 @@ judges=(./internal/testing/e2e -run TestDishonestNodes/one)
 
 sabotage "backups' check of signatures" 'has .* = "forged"' \
 	internal/node/signatures.go 'slices.Contains(publishers, nil)' 'false' \
+	internal/node/signatures.go 'slices.ContainsFunc(publishers, hasRate)' 'false' \
 	internal/node/signatures.go '!seen[p] {' 'p != nil && !seen[p] {'
 
 sabotage "backups' check for a replay" 'has .* = "honest, and old"' \
