@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (28)
+## Bugs: open (29)
 
 ### Wrong answer
 
@@ -40,6 +40,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [Starved of CPU, nodes and sealers with thousands of shards pass their least budget](bugs/overload-passes-the-least-budget.md)
 - [A starved client's transactions end as `conflict`, because their parts keep missing each other](bugs/parts-fall-out-of-step.md)
+- [With a pin, added nodes do not end `memory_full`](bugs/pin-makes-added-nodes-useless.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [On shared cores, transactions make over 1% of reads late](bugs/transactions-make-reads-late.md)
@@ -60,7 +61,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (628)
+## Bugs: fixed (629)
 
 ### Lost data
 
@@ -519,6 +520,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A peer that had been a second late did not get all its grace](bugs/late-peer-loses-its-grace.md)
 - [A node that was down during an import and its pin stores the records twice, so on the advised disk it never becomes ready](bugs/late-pin-takes-room-twice.md)
 - [A late retry of a failed condition ends unknown](bugs/late-retry-of-failed-condition-is-unknown.md)
+- [A pin that was made after idle shards had moved kept the hold, and puts were refused](bugs/later-pin-keeps-the-hold.md)
 - [A leader gave way on a complaint about a partition that had ended](bugs/leader-gives-way-on-a-stale-complaint.md)
 - [Idle connections of publishers got every write over 16 KiB refused](bugs/light-writers-shut-out-large-values.md)
 - [`get --keys-from` drops U+FEFF from the start of any key, and proves another key absent](bugs/listed-key-loses-its-mark.md)
