@@ -49,10 +49,10 @@ func (c *Client) RootAt(ctx context.Context, at time.Time) (*verify.SignedRoot, 
 		return root, err
 	}
 	// The roots in reach may all be older than the time, and the right one be unknown to nodes that are cut off.
-	// Those can show neither the sealers' list nor a new root.
+	// Those can show neither the sealers' list nor a new root. A later one that is not dated about now may be another such node's last.
 	next, err := c.Root(ctx, MinEpoch(latest.Epoch+1))
-	if err != nil || !next.Time.After(at) {
-		return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w: they may have jumped ahead before epoch %d, and no new root shows that the log is current", ErrAmbiguousTime, latest.Epoch))
+	if err != nil || !isRecent(next) || !next.Time.After(at) {
+		return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w: they may have jumped ahead before epoch %d, and no new root, dated about now, shows that the log is current", ErrAmbiguousTime, latest.Epoch))
 	}
 	root, _, err = c.searchLog(ctx, at, signed, next)
 	return root, err

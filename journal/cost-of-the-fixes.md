@@ -97,3 +97,16 @@ With the later fixes, which add a node's syncs of the past and smaller records i
 | Read p99, ms | 3.0, 3.1, 3.0 | 3.2, 3.2, 2.9 |
 
 Nothing was refused, and no answer was wrong.
+
+## All fixes since bcc03b26
+
+The command is the same, and so is the method.
+
+| | bcc03b26 | af8b5f6b |
+|---|---|---|
+| The servers' CPU, s | 14.3, 13.0, 11.1 | 14.4, 12.6, 12.4 |
+| Acknowledgement p99, ms | 2,306, 2,329, 2,306 | 2,329, 2,329, 2,329 |
+| Read p99, ms | 3.1, 2.8, 2.8 | 3.0, 2.8, 2.9 |
+
+The medians of the CPU differ by less than the runs of either commit, though the last pair had 12% more. Both sealed 7,100 writes a second. Nothing was refused, and no answer was wrong.
+This load has no transactions and no fault, and is far below the peak.

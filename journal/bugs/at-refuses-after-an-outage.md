@@ -1,13 +1,11 @@
-# In format 4, `--at` refused a client whose clock was 12 s off after any outage
-State: fixed
+# In format 4, `--at` refuses a client whose clock is over 10 s off, after an outage
+State: open
 Kind: broken promise
 Found by: a tester (a model)
-Test: `TestANewRootShowsThatAGapWasAnOutage`
+Test: `TestARootThatIsNotDatedAboutNowShowsNoCurrentLog`, which is marked as showing it
 
-**How it showed.** After an outage of 50 s, with everything up again, recent times were refused as doubtful. No release has this bug.
+**How it shows.** After an outage of 50 s, with everything up again, a client whose clock was 12 s ahead had recent times refused as doubtful. bcc03b26 answers those.
 
-**Cause.** [A new root shows that the log is current](../searching-by-time.md), but it also had to be dated within 10 s of the client's clock.
+**Cause.** Without the sealers' list, [a new root must show that the log is current](../searching-by-time.md). It counts as new only if it is dated within 10 s of the client's clock.
 
-**Fix.** A root that follows the newest that any node had is enough, as the sealers' list is in format 5.
-
-**Cost.** While the sealers' clocks are still ahead, a time that they claim gets [their misdated root](at-misses-the-root-after-clocks-step-back.md), as it does in format 5.
+**What was tried.** Any root after the newest that the nodes had named was taken as new. That ended this bug, but [gave wrong answers](at-wrong-behind-two-cut-off-nodes.md), so it was undone.

@@ -19,8 +19,8 @@ func readdressCommand(a *app) *cobra.Command {
 		Short: "Tell the registry that a machine is reached at another host name or address",
 		Long: "Record the host NEW for every process at the host OLD, or for the one process that OLD names.\n" +
 			"They keep their ports, keys, data and failure domain.\n\n" +
-			"A host that has a node or sealer of another failure domain is refused. So is, for an archive,\n" +
-			"one that has an archive of the same keys in another domain.",
+			"A node or sealer is refused a host that has one of another failure domain. An archive is refused\n" +
+			"a host that has an archive of the same keys in another domain.",
 		Example: "  shardroot readdress 10.0.0.3 10.0.0.9",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -45,7 +45,7 @@ func (s *jsonSource) Next() (Record, error) {
 		if err == nil && l.keysOnly && !names(hashMember, s.ValueColumn) {
 			return Record{}, fmt.Errorf("line %d: it is from watch --keys-only, which prints no values to import", s.in.number)
 		} else if err == nil && l.startsWatch && !l.keysOnly && names(hashMember, s.ValueColumn) {
-			return Record{}, fmt.Errorf("line %d: it starts a watch without --keys-only, which prints no %s to import", s.in.number, hashMember)
+			return Record{}, fmt.Errorf("line %d: it starts a watch without --keys-only, or one of an earlier release, so its puts may have no %s to import", s.in.number, hashMember)
 		} else if err == nil && l.namesRoot {
 			continue
 		}
