@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (29)
+## Bugs: open (30)
 
 ### Wrong answer
 
@@ -26,6 +26,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ### Broken promise
 
 - [Without the sealers' list, `--at` needs the header of every root since its time](bugs/at-needs-every-header-without-the-list.md)
+- [In format 4, `--at` refuses a client whose clock is over 10 s off, after an outage](bugs/at-refuses-after-an-outage.md)
 - [A burst of transactions can make another publisher's plain writes miss a seal](bugs/burst-of-transactions-delays-plain-writes.md)
 - [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
 - [A write port with more busy connections than places cuts writes off, and keeps newcomers waiting](bugs/crowded-write-port-cuts-writes.md)
@@ -192,6 +193,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A Go answer changed when its caller reused the key's buffer](bugs/answer-keeps-callers-key.md)
 - [`--at` gave a wrong root for a time that the clocks had jumped over](bugs/at-answers-in-a-jump.md)
 - [`--at` answered for a time in a jump of 10 s](bugs/at-answers-in-a-small-jump.md)
+- [Behind a front with two cut-off nodes, `--at` took one's last root for a new one](bugs/at-wrong-behind-two-cut-off-nodes.md)
 - [Sealers that came back quickly from old disks showed a second root for the last epoch](bugs/bare-epoch-answers-the-roll-call.md)
 - [In a site that was cut off, a bulk delete succeeded and deleted nothing](bugs/bulk-delete-misses-acknowledged-records.md)
 - [A cached page could be used for a key outside it, which gave a proof that does not verify](bugs/cached-page-proves-a-key-outside-it.md)
@@ -404,7 +406,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`--at` failed behind a front that passes only `/v1/`](bugs/at-fails-behind-a-v1-front.md)
 - [`--at` failed if the only seed was an archive, whose handler panicked](bugs/at-fails-from-an-archive-alone.md)
 - [`--at` failed if the first root was lost](bugs/at-needs-the-first-root.md)
-- [In format 4, `--at` refused a client whose clock was 12 s off after any outage](bugs/at-refuses-after-an-outage.md)
 - [One paused node made `--at` take 10 s](bugs/at-waits-for-a-paused-node.md)
 - [While the first sealer is cut off from the others, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-cut-off-sealer.md)
 - [While the first two sealers of five are silent, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-silent-sealers.md)
