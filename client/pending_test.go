@@ -1,12 +1,15 @@
 package client
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/client/remote"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // A dishonest primary may apply a write that it says it refused. With another id it
@@ -83,4 +86,15 @@ func TestAnAttemptThatOutlastsThePatienceShortensTheAppeal(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The last attempt begins just in time, and its node holds it for as long as any is awaited.
+func TestAnAttemptThatIsHeldKeepsACommitWithinItsTime(t *testing.T) {
+	const each, promised = 10 * time.Second, 54 * time.Second
+	took := mostPatience*each + httpwire.MaxWait
+	var shown error
+	if all := took + (&patience{startedAt: remote.Now() - took}).appealWait(each); all > promised {
+		shown = fmt.Errorf("it takes %v", all)
+	}
+	known.Bug(t, "commit-outlasts-its-patience", shown)
 }

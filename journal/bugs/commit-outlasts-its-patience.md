@@ -1,5 +1,5 @@
 # A transaction could take far longer than the manual's 54 s
-State: fixed
+State: open
 Kind: broken promise
 Found by: reading the code
 Test: `TestChangesOfPrimaryGiveATransactionNoMoreTimeThanDoubtDoes`, `TestAnAttemptThatOutlastsThePatienceShortensTheAppeal`, and their twins in `js/test/transactions.test.js`
@@ -11,4 +11,6 @@ Test: `TestChangesOfPrimaryGiveATransactionNoMoreTimeThanDoubtDoes`, `TestAnAtte
 **Fix.** One rule, in `client/patience.go` and `js/src/patience.ts`. Renewals and doubt together give three times the patience, and an appeal is awaited until 24 s after that. The two cases now take 53.5 and 53.6 s.
 
 **Cost.** A transaction that meets changes of primary for over 30 s is now refused. One that a censor holds to the end has as little as 4 s for its appeal, or 2 s in TypeScript. It may then end `unknown`, though the backups go on with it.
-Attempts are not cut short, since their answers are worth more than the bound. So a node that holds one beyond its own 20 s can still add up to 10 s.
+
+**What is open.** Attempts are not cut short, since their answers are worth more than the bound. So a node that holds one beyond its own 20 s can still add up to 10 s.
+`TestAnAttemptThatIsHeldKeepsACommitWithinItsTime` works that out from the rule, and is expected to fail. It was not seen on real processes.

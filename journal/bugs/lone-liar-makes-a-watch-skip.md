@@ -1,6 +1,6 @@
 # A liar that is a config's only seed or front can make a watch skip epochs
 State: open
-Kind: broken promise
+Kind: wrong answer
 Found by: the authors, by reading
 
 **How it showed.** A key is changed in epoch 2 and changed back in epoch 3. The only node in reach called epoch 2 `outside_window`, or `not_held` for three epochs. The watch went from 1 to 3 with no change, and only `skipped` told of it.
