@@ -37,8 +37,26 @@ It had half of those rates, and also the fixes for stored epochs and the map. No
 | While a node is repaired | 6 | 232 | 255 | 214 | 130 to 230 |
 | After a second flood and repair | 14 | 252 | 281 | 216 | Under 35 |
 
-Three cores never finished the first repair, and from then on roots came about every 20 s. We stopped the run there. **So 30 minutes within the budgets are not shown, and the default budget was not run.**
+Three cores never finished the first repair, and from then on roots came about every 20 s. We stopped the run there. **So 30 minutes within the least budgets are not shown.**
 [What passed them](bugs/overload-passes-the-least-budget.md) is an open bug.
+
+## At the default budget
+
+One run of 20 minutes on 41713b8b had the load above, with 500 plain writes a second and 80 in transactions. It had four floods, four emptied nodes, and a restart of each sealer and of the archive.
+All shared nine cores of a busy machine, on which `dev` gave each process 7,164 MiB.
+
+| Peak so far, MiB of 7,164 | Minute | Nodes | Sealers | Archive |
+|---|--:|--:|--:|--:|
+| Load alone | 1 | 473 | 495 | 319 |
+| After one flood, repair and restart | 5 | 1,123 | 715 | 463 |
+| After two | 10 | 1,523 | 803 | 536 |
+| After three | 15 | 1,710 | 896 | 656 |
+| After four | 20 | 1,767 | 896 | 656 |
+
+Each new peak of the nodes came in a flood, on the flooded node. The archive refused about two in five of a flood's reads as overloaded. Each repair took at most a minute.
+`bench` had 548,541 plain writes sealed, 0.1% of them late, and 94,400 in transactions, 2.1% late. It found no refusal, unknown outcome or wrong answer. The floods' proofs were not checked.
+
+No process used more than a quarter of its budget, so this run tests none of the limits. The nodes' peak was still rising, and 30 minutes were not run.
 
 ## One account for all memory
 
