@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -102,7 +101,8 @@ func (n *Node) heldPasts() (pasts []store.Past) {
 	for _, s := range n.ordered {
 		p := store.Past{Shard: s.Shard(), FromEpoch: start, ToEpoch: usualStart}
 		p.PinnedSeqs, p.PinnedEpochs = n.recovery.AgePins(s.Copy)
-		p.Left = s.Listed() && (!s.Follows() || s.State().AbsorbedEpoch != 0) && !n.recovery.MayStayForPin(s.Copy, cmp.Or(s.leftBy, wire.NoEpoch))
+		// The sealers keep a former holder for any pin from before it left, even if it does not have that cut.
+		p.Left = s.Listed() && s.leftBy != 0 && !n.recovery.PinnedBy(s.leftBy)
 		pasts = append(pasts, p)
 	}
 	return pasts

@@ -8,6 +8,6 @@ Test: `TestTheHoldEndsIfThatFreesAShardThatHasLeftAShortDisk`
 
 **Cause.** [The measure of the hold](../size-of-the-hold.md) counts a shard that has left, unless a pin keeps it. It compared the pin with the batch that the store had at the node's start, so it missed every later pin. The test had restarted the node.
 
-**Fix.** It asks the store, and counts the shard only if the oldest pin is known to be later than its last batch. The tester's case now leaves no gap.
+**Fix.** It counts the shard only if the oldest pin is later than the epoch in which it saw the shard leave. Comparing with the store's last batch was built first, and [was wrong too](lagging-holder-ends-the-hold.md).
 
 **Cost.** None.

@@ -11,4 +11,4 @@ Test: `TestAFormerHolderGoesOnceTheMembersHaveItsPin`, which is expected to fail
 **Why it is open.** No fix was tried. The leader already counts a pin's copies before it proposes a release, so the ledger's own rule could go in format 5.
 But that rule also keeps the holders of a range's past across splits and merges, and a mistake there loses a pin for good.
 
-While an only archive is down, a node that has restarted [also keeps an idle shard for a later pin](later-pin-keeps-the-hold.md), until the hold expires.
+While an only archive is down, a node that has restarted [also keeps a shard for a later pin](later-pin-keeps-the-hold.md), until the hold expires.

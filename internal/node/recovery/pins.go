@@ -179,16 +179,8 @@ func (m *Manager) AgePins(c *Copy) (seqs, unplaced []uint64) {
 	return m.pinnedSeqs(c), m.unplaced(c)
 }
 
-// MayStayForPin reports whether a pin may be from before c left the node, which was no later than leftBy.
-// The sealers then keep the node as a holder.
-func (m *Manager) MayStayForPin(c *Copy, leftBy uint64) bool {
-	if len(m.pins) == 0 || m.pins[0] > leftBy {
-		return false
-	}
-	storedSeq, _ := m.store.StoredSeq(c.Shard())
-	oldest := c.pins[m.pins[0]]
-	return oldest == nil || oldest.seq() <= storedSeq
-}
+// PinnedBy reports whether an epoch or an earlier one is pinned.
+func (m *Manager) PinnedBy(epoch uint64) bool { return len(m.pins) > 0 && m.pins[0] <= epoch }
 
 // PinTooLarge reports whether the copy of a pinned cut of c was given up for its size.
 func (m *Manager) PinTooLarge(c *Copy) bool {

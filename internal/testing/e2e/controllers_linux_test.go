@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/app/daemon"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // This file gives the chart to Kubernetes' own API server and controllers, which decide when a pod goes.
@@ -219,4 +220,17 @@ func TestAnUpdateOfTheChartReplacesPodsThatCannotStart(t *testing.T) {
 			Check(t, update.Wait())
 		})
 	}
+}
+
+// reg-0 has only the folder of a sealer that was replaced, and the other three pods have ready sealers.
+func TestAnUpdateOfTheChartIgnoresAReplacedSealer(t *testing.T) {
+	const pods = `kubectl() { case "$1 $2" in "exec reg-0") echo down ;; exec*) echo ready ;; *) echo reg-0 reg-1 reg-2 reg-3 ;; esac; }; `
+	functions, _, _ := strings.Cut(string(readFile(t, filepath.Join("..", "..", "..", "deploy", "roll.sh"))), "\nfields=")
+	out, err := exec.CommandContext(t.Context(), "bash", "-c", pods+"\n"+functions+"\ncan_spare_sealer reg-1 || echo -n waits", "roll.sh", "reg").CombinedOutput()
+	Check(t, err)
+	var shown error
+	if string(out) == "waits" {
+		shown = errors.New("no pod without a node may go")
+	}
+	known.Bug(t, "roll-waits-for-a-replaced-sealer", shown)
 }

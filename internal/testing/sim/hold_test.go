@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 
@@ -150,13 +151,18 @@ func TestTheHoldEndsIfThatGivesShortDisksTheirRoomBack(t *testing.T) {
 func TestTheHoldEndsIfThatFreesAShardThatHasLeftAShortDisk(t *testing.T) {
 	t.Parallel()
 	const roomyBytes = 128 << 20
-	for _, pin := range []string{"no pin", "an earlier pin", "a later pin"} {
+	for _, pin := range []string{"no pin", "an earlier pin", "an earlier pin that it missed", "a later pin"} {
 		t.Run(pin, func(t *testing.T) {
-			l, pinned := oneShard, pin == "an earlier pin"
+			l, pinned := oneShard, strings.HasPrefix(pin, "an earlier pin")
 			l.nodes, l.window = 4, 3
 			l.planner = func(c *cluster) sealer.Planner { return plannerFunc(c.move) }
 			c := &archived{cluster: scenario(t, l)}
-			if c.writeAll(large); pinned {
+			if c.writeAll(large); pin == "an earlier pin that it missed" {
+				c.seals(2)
+				c.nodes[2].stop()
+				c.put(keyName(0))
+			}
+			if pinned {
 				c.pin(c.epoch())
 			}
 			id := c.admit()
@@ -164,6 +170,7 @@ func TestTheHoldEndsIfThatFreesAShardThatHasLeftAShortDisk(t *testing.T) {
 			c.mover = 3
 			c.await("the move", func() bool { return len(c.shard().Leaving) > 0 })
 			c.mover = 0
+			c.heal()
 			if c.seals(3); pin == "a later pin" {
 				c.pin(c.epoch())
 			}
