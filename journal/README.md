@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (31)
+## Bugs: open (32)
 
 ### Wrong answer
 
@@ -23,6 +23,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ### Hang
 
 - [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
+- [`roll.sh` takes a replaced sealer's leftover folder for a sealer that is down](bugs/roll-waits-for-a-replaced-sealer.md)
 
 ### Broken promise
 
@@ -63,7 +64,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (628)
+## Bugs: fixed (629)
 
 ### Lost data
 
@@ -98,6 +99,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`import` applied the deletes of `watch --keys-only`, and none of its puts](bugs/import-applies-deletes-without-puts.md)
 - [`import` took a closed connection for the end of its file, and could exit with 0 with nearly nothing imported](bugs/import-takes-eof-for-end.md)
 - [Nodes that lacked descriptors for a few seconds called intact replicas damaged, and threw away sealed batches](bugs/lack-of-descriptors-loses-shards.md)
+- [A restarted node ended the hold for shards that a pin kept on it](bugs/lagging-holder-ends-the-hold.md)
 - [A member that missed a split gave nothing of the upper half](bugs/lagging-member-gives-no-clues-across-a-split.md)
 - [A paused sealer commits an old `unpin`, and so ends a later pin](bugs/late-unpin-undoes-a-pin.md)
 - [An epoch under export was neither copied nor guarded once it had passed the retention](bugs/leased-epoch-is-neither-copied-nor-guarded.md)
