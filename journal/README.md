@@ -49,7 +49,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [On shared cores, transactions make over 1% of reads late](bugs/transactions-make-reads-late.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
-## Bugs: not reproduced (10)
+## Bugs: not reproduced (11)
 
 ### Broken promise
 
@@ -57,6 +57,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Under overload the sealers held 17 elections in 21 s, and every primary failed over](bugs/elections-under-overload.md)
 - [At the full size, the limits do not return after a power cut everywhere while the load lasts](bugs/full-size-recovers-slowly.md)
 - [Anonymous reads of a hot shard got 11 to 35% of its writes refused](bugs/hot-shard-refuses-writes.md)
+- [After three overlapping faults, only one node proved some shards at the latest epoch](bugs/latest-epoch-had-one-prover.md)
 - [Roots stopped for 7 to 9 s, once with no fault](bugs/roots-stop-for-seconds.md)
 - [After a power cut, one shard was served by no member until a sealer returned](bugs/shard-unserved-without-sealers.md)
 - [A node that was flooded by strangers, and starved of CPU, passed its memory budget by 3 MiB](bugs/starved-node-passes-its-budget.md)
