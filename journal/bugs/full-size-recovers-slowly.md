@@ -1,5 +1,5 @@
 # At the full size, the limits do not return after a power cut everywhere while the load lasts
-State: not reproduced
+State: open
 Kind: broken promise
 Found by: all three runs of the full size
 
@@ -16,4 +16,5 @@ and `TestARationTurnsAwayOnlyACrowdOfColdReads`. Each covers one cause. The coll
 the sealers kept their leader and nothing was lost. But the slowest write took 215 s. After seven minutes 62% of the acknowledgements were late, and 3,000 shards a minute still failed over.
 [Copies](copies-make-acknowledgements-late.md) for machines that stay off also keep some writes late.
 
-**The failovers are now bounded** by [one rule](../succession.md), in format 5. `TestFailoversDoNotFeedThemselves` shows their storm in a simulation of 12 nodes, and fails without the rule. The full size has not been run since.
+**The failovers are now bounded** by [one rule](../succession.md), in format 5. `TestFailoversDoNotFeedThemselves` shows their storm in a simulation of 12 nodes, and fails without the rule. The full size has not been run since, so the bug stays open.
+`TestKnownOneLoadMakesNoOtherLate` has the case, on six nodes, where it may not show.

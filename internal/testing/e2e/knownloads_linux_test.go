@@ -60,6 +60,17 @@ func TestKnownOneLoadMakesNoOtherLate(t *testing.T) {
 		wait.For(t.Context(), 20*time.Second) // Its shards' copies begin within the next ten.
 		known.BugAtTimes(t, "copies-make-acknowledgements-late", lateWrites(t, c, "--round=1", "--seed=7", "--value-bytes=2000"))
 	})
+	t.Run("all stop under load", func(t *testing.T) {
+		c := Start(t, usualEpochs, smallMachines)
+		shell{config: c.ConfigPath()}.text(t, 0, "bench", "--duration=0", "--seed=7")
+		defer Spawn(t, "bench", "--config", c.ConfigPath(), "--round=1", "--seed=7", "--rate=5000", "--batched", "--duration=1m")()
+		wait.For(t.Context(), 5*time.Second)
+		for _, p := range c.Processes() {
+			p.Kill()
+		}
+		c.Restart(t, c.Processes()...)
+		known.BugAtTimes(t, "full-size-recovers-slowly", lateWrites(t, c, "--rate=10000"))
+	})
 	t.Run("a hot shard", func(t *testing.T) {
 		c := Start(t, usualEpochs, smallMachines)
 		defer Spawn(t, "bench", "--config", c.ConfigPath(), "--load=hot-shard", "--records=15000", "--rate=50000", "--batched", "--duration=1m")()
