@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (32)
+## Bugs: open (33)
 
 ### Wrong answer
 
@@ -35,6 +35,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A write port with more busy connections than places cuts writes off, and keeps newcomers waiting](bugs/crowded-write-port-cuts-writes.md)
 - [A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine](bugs/early-invitation-splits-a-machine.md)
 - [A write takes over 5 s when the leading sealer's site is cut off from two distant ones](bugs/far-leaders-site-holds-writes.md)
+- [At the full size, the limits do not return after a power cut everywhere while the load lasts](bugs/full-size-recovers-slowly.md)
 - [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
 - [At the full size, a hot shard's first mirrors and its splits delay the writes of other shards](bugs/hot-shard-delays-other-writes.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
@@ -49,13 +50,12 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [On shared cores, transactions make over 1% of reads late](bugs/transactions-make-reads-late.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
-## Bugs: not reproduced (11)
+## Bugs: not reproduced (10)
 
 ### Broken promise
 
 - [On starved cores an appender that fell behind never recovered](bugs/appender-never-recovers.md)
 - [Under overload the sealers held 17 elections in 21 s, and every primary failed over](bugs/elections-under-overload.md)
-- [At the full size, the limits do not return after a power cut everywhere while the load lasts](bugs/full-size-recovers-slowly.md)
 - [Anonymous reads of a hot shard got 11 to 35% of its writes refused](bugs/hot-shard-refuses-writes.md)
 - [After three overlapping faults, only one node proved some shards at the latest epoch](bugs/latest-epoch-had-one-prover.md)
 - [Roots stopped for 7 to 9 s, once with no fault](bugs/roots-stop-for-seconds.md)
