@@ -11,7 +11,7 @@
 // A message, and an entry or a snapshot of the sealers' log, begins with a version that names its format. So
 // a new field anywhere in one of those needs only this:
 //
-//	if release.Five.In(c) {
+//	if release.Six.In(c) {
 //		codec.Uint(c, &m.Field)
 //	}
 //
@@ -31,11 +31,14 @@ import (
 // The formats that this program can use. It also converts folders of earlier ones.
 const (
 	Oldest Format = 4
-	Newest Format = Five
+	Newest Format = Six
 )
 
-// Five is the format after that of release bcc03b26.
-const Five Format = 5
+// The formats that added fields to something that is stored.
+const (
+	Five Format = 5 // of release 3a833e14
+	Six  Format = 6
+)
 
 // A Format is a version of a process's whole folder, and of the messages among processes.
 type Format uint32

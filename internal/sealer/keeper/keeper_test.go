@@ -199,7 +199,7 @@ func TestOnlyASealerIsHeeded(t *testing.T) {
 func TestAFileOfALaterVersionStopsTheStart(t *testing.T) {
 	b := newBench(t, 1)
 	b.CutPower()
-	later := frame.Append(nil, codec.Func(func(c *codec.C) { c.Version(3) }))
+	later := frame.Append(nil, codec.Func(func(c *codec.C) { c.Version(255) }))
 	if err := durable.WriteFile(b.Disk.Files.FS(), path, later); err != nil {
 		t.Fatal(err)
 	}
