@@ -993,7 +993,7 @@ guard "the leader's check of an appealed offer's rank" internal/testing/sim Test
 	internal/sealer/offers/misses.go 'return r.txns[m.Part] != nil' 'return false && r.txns[m.Part] != nil'
 
 guard "the planner's shunning of a censor" internal/testing/sim TestACensorGainsNothingByMissing \
-	internal/sealer/planner/spread.go ' !r.health.Shunned(r.state, p) &&' ''
+	internal/sealer/planner/spread.go ' !r.state.Bans.Name(p, r.state.Epoch) &&' ''
 
 guard "the second witness of a miss" internal/testing/sim TestNoAppealOfAPartUnseatsAnHonestPrimary \
 	internal/sealer/offers/misses.go '-doubtful >= most' ' >= most'

@@ -9,7 +9,6 @@ import (
 	"github.com/shardroot/shardroot/internal/archivist/volume"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/frame"
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
@@ -45,7 +44,7 @@ func (a *Archive) load(name string, into codec.Walker) bool {
 
 // save writes one, and reports whether it has.
 func (a *Archive) save(name string, from codec.Walker) bool {
-	return release.InUse() >= release.Five && durable.WriteFile(a.cfg.FS, a.cfg.FS.PathJoin(a.cfg.Dir, name), frame.Append(nil, from)) == nil
+	return durable.WriteFile(a.cfg.FS, a.cfg.FS.PathJoin(a.cfg.Dir, name), frame.Append(nil, from)) == nil
 }
 
 // savedLimits reports false if there are none that can be read. The last report then has to do.

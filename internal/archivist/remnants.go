@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/archivist/volume"
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -45,7 +44,7 @@ func (a *Archive) poolOf(keys wire.KeyRange, failure error) *pool {
 		return nil
 	}
 	d, p := a.directory.Load(), &pool{a, []wire.Peer{a.cfg.Self}}
-	for i := 0; d != nil && i < len(d.All) && release.InUse() >= release.Five; i++ {
+	for i := 0; d != nil && i < len(d.All); i++ {
 		if other := &d.All[i]; other.ID != a.cfg.Self && d.Up(other) && other.Keys.Overlaps(keys.Lo, keys.Hi) {
 			p.members = append(p.members, other.ID)
 		}

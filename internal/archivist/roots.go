@@ -9,7 +9,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/sys/wait"
@@ -89,9 +88,6 @@ func (a *Archive) Root(epoch uint64) (*reads.Root, error) {
 
 // StepsBack returns the epochs at which the sealers say that the roots' times have stepped back.
 func (a *Archive) StepsBack() (steps *wire.StepsBack, _ error) {
-	if release.InUse() < release.Five {
-		return nil, reads.NoStepsBackYet()
-	}
 	err := askSealers(a, &wire.StepsBackRequest{}, func(reply *wire.StepsBack) error {
 		steps = reply // The reader checks the signatures.
 		return nil

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -12,11 +11,8 @@ func (n *Node) complain(s *shard) {
 	state, fails := s.State(), n.primaryFails(s)
 	c := wire.Complaint{Shard: s.Shard(), Generation: state.Generation, Holds: state.Cut, Accuses: s.Accusation() != nil}
 	c.Ignored, c.Unserved = n.appeals.failedIn(s)
-	if release.InUse() < release.Five {
-		c.Ignored = c.Ignored || c.Unserved // Nothing else would keep the shard from going straight back.
-	}
 	if c.Late = !fails && !c.Accuses && !c.Ignored && !c.Unserved; c.Late && !n.hopeless(s) {
-		if c.Late, c.Bypassed = false, release.InUse() >= release.Five && n.bypassed(s); !c.Bypassed {
+		if c.Late, c.Bypassed = false, n.bypassed(s); !c.Bypassed {
 			return
 		}
 	}

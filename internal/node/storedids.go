@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/node/replica"
@@ -17,14 +16,7 @@ import (
 // maxRepairIDBytes bounds the ids that a repair waits for if a quorum waits for it, or if they go in its one step.
 const maxRepairIDBytes = 8 << 20
 
-// shelves reports whether the registry's format has the shelf, and outcomes in the WAL.
-func shelves() bool { return release.InUse() >= release.Five }
-
-func (l *writeAhead) addOutcomes(o *replica.Outcomes) {
-	if shelves() {
-		l.add(outcomesRecord, codec.Append(nil, o))
-	}
-}
+func (l *writeAhead) addOutcomes(o *replica.Outcomes) { l.add(outcomesRecord, codec.Append(nil, o)) }
 
 // An idDebt is the part of a shard's chain of ids that the disk may lack.
 type idDebt struct {
@@ -42,7 +34,7 @@ func (s *shard) oweIDs() { s.idDebt = idDebt{owed: true} }
 func (n *Node) payIDs() {
 	for _, s := range n.routes {
 		d := &s.idDebt
-		if !d.owed || !s.Ready() || n.mirrors(s) || !s.Follows() || !shelves() {
+		if !d.owed || !s.Ready() || n.mirrors(s) || !s.Follows() {
 			continue
 		}
 		if d.through == nil {
@@ -86,9 +78,6 @@ func (n *Node) gatherIDs(want *wire.WantIDs, sources []recovery.Source, mayGoOn 
 // skippedIDs stores the ids of the cuts that a repair skips, before the replica counts as a copy. It returns the note of the repair's step.
 func (n *Node) skippedIDs(state *wire.ShardState, after uint64, own [][]byte, sources []recovery.Source, patient func() bool) []byte {
 	want := wire.WantIDs{Lo: state.Lo, After: after, Through: state.IDChain()}
-	if !shelves() {
-		return n.noteOfRepair(&want, own, sources)
-	}
 	if n.store.Shelve(replica.ForShelf(own)) != nil {
 		return n.noteOfRepair(&want, own, sources) // A step may use the room that is reserved.
 	}
@@ -118,7 +107,7 @@ func (n *Node) noteOfRepair(want *wire.WantIDs, own [][]byte, sources []recovery
 // shelveForHalves runs in a job, before a shard is deleted. It is given the first keys of the shards that stay, since
 // those that were split off need its ids. It reports whether it could store them. A full disk needs the deletion more.
 func (n *Node) shelveForHalves(number uint32, firstKeys [][]byte, after, newest uint64) bool {
-	for first := after + 1; shelves() && first <= newest; first += recallEpochs {
+	for first := after + 1; first <= newest; first += recallEpochs {
 		if n.store.Shelve(replica.ForShelf(n.store.NotesFor(number, firstKeys, first, first+recallEpochs-1))) != nil {
 			return false
 		}

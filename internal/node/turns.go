@@ -3,7 +3,6 @@ package node
 import (
 	"math"
 
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
@@ -21,7 +20,7 @@ type calling struct {
 
 // reportBacklog comes as the main round begins, so the leader has it even if all the round's offers are late.
 func (n *Node) reportBacklog() {
-	if n.offers.told = nil; n.offers.unanswered.Work == 0 || release.InUse() < release.Five {
+	if n.offers.told = nil; n.offers.unanswered.Work == 0 {
 		return
 	}
 	var waiting []*shard

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
@@ -52,9 +51,6 @@ func (s *Sealer) answered(age time.Duration) func(wire.Peer) bool {
 
 // assured reports whether enough have answered, if answers count only up to some age.
 func (s *Sealer) assured(age time.Duration) bool {
-	if release.InUse() < release.Five {
-		return true
-	}
 	// Most sealers have consented to a retirement, and one of those may be the retired one.
 	if unheard := slices.DeleteFunc(slices.Clone(s.others), s.answered(age)); len(unheard) == 0 || len(unheard) < s.majority()-1 {
 		return true

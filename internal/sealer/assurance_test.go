@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment/committest"
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -15,7 +14,6 @@ import (
 // withEmptyKeepers returns a running world with three sealers and eight keepers, of which the first three hold a shard.
 func withEmptyKeepers(t *testing.T) *world {
 	r := newRegistry(t, committest.Small(), 3, 8, 1)
-	r.genesis.Format = release.InUse()
 	w := newWorldOf(t, r, 1)
 	for _, p := range w.sealers {
 		p.Skew = 0

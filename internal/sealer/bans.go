@@ -3,7 +3,6 @@ package sealer
 import (
 	"time"
 
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
@@ -17,18 +16,14 @@ const (
 	shardBan = 10 * time.Minute
 )
 
-// ban goes through the log, so that the next leader knows of it. A log of format 4 has no place for it.
+// ban goes through the log, so that the next leader knows of it.
 func (s *Sealer) ban(p wire.Peer, shard uint32, d time.Duration) {
 	b := ledger.Ban{Node: p, Shard: shard, UntilEpoch: s.ledger.Epoch + uint64(d/s.interval()) + 1}
-	if min(s.ledger.Format, release.InUse()) >= release.Five {
-		s.pending.Bans = append(s.pending.Bans, b)
-	} else {
-		s.health.Ban(&s.ledger.State, b)
-	}
+	s.pending.Bans = append(s.pending.Bans, b)
 }
 
 func (s *Sealer) banned(p wire.Peer, shard uint32) bool {
-	return s.health.Banned(&s.ledger.State, p, shard)
+	return s.ledger.Bans.Cover(p, shard, s.ledger.Epoch)
 }
 
 // hearMisses bans a primary from a shard whose offers it keeps missing, if the rule would replace it. A hand-back then does that.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/succession"
@@ -130,10 +129,6 @@ func (s *Sealer) addComplaints(c *succession.Case, shard *ledger.Shard, g *compl
 		c.Unsealed = s.env.Now() - g.cutAt
 	}
 	c.Gone = c.Gone || own != nil && own.Gone || g.twoSay(func(c complaint) bool { return c.Gone })
-	// Complaints of format 4 do not say what is wrong, so only a slow disk is known not to be death.
-	if s.ledger.Format < release.Five {
-		c.Gone, c.Unheard = c.Gone || !s.health.SlowDisk(c.Primary), false
-	}
 
 	// The shard's number orders its backups, so that they share a dead node's shards.
 	members := slices.Clone(shard.Members)

@@ -3,7 +3,6 @@ package sealer
 import (
 	"fmt"
 
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
@@ -25,8 +24,8 @@ func (s *Sealer) inherit(from wire.Peer, snapshot []byte, done func(whole []byte
 	if s.ledger != nil {
 		first = s.ledger.Epoch + 1
 	}
-	// Restore reports what is damaged. A leader of an earlier release shows no roots before it has this sealer's vote.
-	if err != nil || (first >= state.Epoch || release.InUse() < release.Five) && shown.revocations == 0 {
+	// Restore reports what is damaged.
+	if err != nil || first >= state.Epoch && shown.revocations == 0 {
 		return false, false
 	} else if s.filling || s.writing {
 		return true, false

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
@@ -58,18 +57,6 @@ func (s *Sealer) reviewKeepers() {
 	if next != nil && s.log.Propose(codec.Append(nil, &ledger.Entry{Committee: next})) && len(next.Former) > 0 {
 		s.env.Log().Info("the keepers change", "to", wire.Names(next.Keepers))
 	}
-}
-
-// holdsBack reports whether the leader must leave a out of the log for now. A ledger of format 5 removes one keeper
-// at a time. One of format 4 must replay as its release did, so there the leader sees to that.
-func (s *Sealer) holdsBack(a *wire.Amendment) bool {
-	if s.ledger.Format >= release.Five || s.ledger.Node(a.Remove) == nil {
-		return false
-	}
-	return s.ledger.RemovalMustWait(a.Remove) || slices.ContainsFunc(s.log.Unapplied(), func(data []byte) bool {
-		var entry ledger.Entry
-		return codec.Decode(data, &entry) == nil && (entry.Committee != nil || slices.Contains(s.ledger.Committee.Keepers, entry.Remove))
-	})
 }
 
 func (r *replicated) Committee() keeper.Committee { return r.ledger.Committee }

@@ -108,7 +108,7 @@ func (s *Sealer) gather(r *wire.Relay) {
 
 // amend dates a change and proposes it. One that comes too early is offered again.
 func (s *Sealer) amend(a wire.Amendment) {
-	if now, ok := s.clock.Now(); ok && s.log.Leading() != 0 && !s.lacksWitness() && !s.holdsBack(&a) {
+	if now, ok := s.clock.Now(); ok && s.log.Leading() != 0 && !s.lacksWitness() {
 		if a.UnixMilli = now.UnixMilli(); a.AllowMerges {
 			a.IDSeals = s.Settings.NoticedSeals()
 		}

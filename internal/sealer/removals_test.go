@@ -4,19 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
-func TestRemovalsAtOnceStopNoRootsInFormatFour(t *testing.T) {
-	defer release.Use(release.InUse())
-	release.Use(release.Five - 1)
+func TestRemovalsAtOnceStopNoRoots(t *testing.T) {
+	t.Parallel()
 	w := withEmptyKeepers(t)
 	leader := w.leader()
-	if format := leader.State().Format; format >= release.Five {
-		t.Fatalf("the ledger has format %d", format)
-	}
 	removed := func(p wire.Peer) bool { return !p.IsSealer() && leader.State().Node(p).Standing == ledger.Gone }
 	w.Blocked = func(from, _ wire.Peer, _ wire.Message) bool { return removed(from) }
 	for range 5 {

@@ -2,7 +2,6 @@ package sealer
 
 import (
 	"github.com/shardroot/shardroot/internal/format/codec"
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
@@ -10,9 +9,7 @@ import (
 // This file sends the list of revocations in pieces, so that no message's size limits it.
 
 // inPieces reports whether so many revocations are too many for one message.
-func inPieces(count int) bool {
-	return count > wire.RevokedPerMessage && release.InUse() >= release.Five
-}
+func inPieces(count int) bool { return count > wire.RevokedPerMessage }
 
 // sendsRevoked reports whether a node lacks too many revocations for a notice, and then sends it the next piece.
 func (s *Sealer) sendsRevoked(g *nodeSession, all []wire.Revocation) bool {

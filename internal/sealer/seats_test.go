@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/seating"
@@ -258,18 +257,4 @@ func TestStartingSealersFindTheKeyOfSeatsThatAnEarlierReleaseRecorded(t *testing
 			}
 		})
 	}
-}
-
-func TestALogExplainsSeatsThatAnEarlierReleaseRecordedElsewhere(t *testing.T) {
-	release.Use(4)
-	t.Cleanup(func() { release.Use(release.Newest) })
-	w := agreeingOf(t, 3, 4, 1)
-	leader, third, retired := w.leader(), w.followers()[0], w.followers()[1]
-	want := w.seatUnbeknownTo(third, retired, leader).successor
-	third.start()
-	third.Receive(leader.ID, &wire.Relay{Seats: seating.Sign(w.key, want.Sealers, leader.Signer)})
-	w.await("a word with the succession", time.Second, func() bool {
-		word := third.Introduction()
-		return word != nil && slices.Equal(word.Sealers, want.Sealers) && slices.Equal(word.RegistryKey, want.RegistryKey)
-	})
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -30,15 +29,7 @@ func (s *Service) Checkpoint() ([]byte, error) {
 
 // StepsBack returns the epochs at which the sealers say that the roots' times have stepped back.
 func (s *Service) StepsBack() (*wire.StepsBack, error) {
-	if release.InUse() < release.Five {
-		return nil, NoStepsBackYet()
-	}
 	return ask[*wire.StepsBack](s, &wire.StepsBackRequest{})
-}
-
-// NoStepsBackYet returns the refusal of StepsBack before format 5.
-func NoStepsBackYet() error {
-	return httpwire.Errorf(httpwire.NotFound, "the sealers tell that once the upgrade is finalized")
 }
 
 // Tile returns a tile of the root log, from the disk or else from a sealer. Either is checked against a signed root.

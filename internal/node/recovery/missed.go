@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
@@ -56,7 +55,7 @@ func (m *Manager) AskMissed() []Job {
 	numbers := m.numbers()
 	got := map[uint64][]wire.SealedShard{}
 	var scarce *wire.Scarce
-	late := w.giveUpAt != 0 && m.epoch >= w.giveUpAt && release.InUse() >= release.Five
+	late := w.giveUpAt != 0 && m.epoch >= w.giveUpAt
 	w.asking = true
 	return job(machine.Urgent, func() {
 		for _, epoch := range epochs {
@@ -102,7 +101,7 @@ func (m *Manager) learnMissed(c *Copy, epoch uint64, got map[uint64][]wire.Seale
 // maySkip reports whether c may give up its cuts from an epoch on, though no sealer has named them.
 func (m *Manager) maySkip(c *Copy, epoch uint64) bool {
 	last := func(g wire.Gap) bool { return g.Shard == c.Shard() && g.Unsure && g.Last >= epoch }
-	return release.InUse() < release.Five || m.host.Vital(c) || m.missed.scarce != nil && !slices.ContainsFunc(m.missed.scarce.Gaps, last)
+	return m.host.Vital(c) || m.missed.scarce != nil && !slices.ContainsFunc(m.missed.scarce.Gaps, last)
 }
 
 // Missing returns the shards whose repairs wait for word of a missed cut.

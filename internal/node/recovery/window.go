@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
@@ -83,7 +82,7 @@ func (m *Manager) filled(c *Copy) wire.EpochSet {
 // askScarce asks the leader which of the node's gaps matter.
 func (m *Manager) askScarce() []Job {
 	w, now, interval := &m.window, m.env.Now(), m.config.Settings.EpochInterval
-	if w.asking || now < w.askAt || !m.informed || release.InUse() < release.Five {
+	if w.asking || now < w.askAt || !m.informed {
 		return nil
 	}
 	told := w.gapped

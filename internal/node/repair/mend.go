@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/page"
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
@@ -88,7 +87,7 @@ func (m *mender) mendPage(one []uint32) {
 		}
 		return err
 	})
-	if err != nil && release.InUse() >= release.Five {
+	if err != nil {
 		missing, err = m.piece(one)
 	}
 	m.failure = cmp.Or(err, m.failure)
@@ -109,10 +108,7 @@ func (m *mender) fromAny(fetch func() error) (err error) {
 			continue
 		}
 		m.call = func(request wire.Message) (wire.Message, error) {
-			if i == 0 || release.InUse() >= release.Five {
-				request = byContent(m.version, request.(*wire.RepairRequest))
-			}
-			reply, err := source(request)
+			reply, err := source(byContent(m.version, request.(*wire.RepairRequest)))
 			if _, answered := errors.AsType[*wire.Failure](err); err != nil && !answered && i > 0 {
 				m.sources[i] = nil
 			}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -18,7 +17,7 @@ func (r *Replica) CloseMerge(m *wire.Merge) *Batch {
 	if !r.mayExtend() || !r.reserved(m) {
 		return nil
 	}
-	m.Repacks = release.InUse() >= release.Five
+	m.Repacks = true
 	return r.extend(&Batch{Body: wire.Batch{Action: m}}, 0)
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -174,7 +173,7 @@ func (r *Replica) closeParts(b *Batch, requests *wire.Requests, proofs *wire.Pro
 		}
 	}
 	requests.Kept = r.host.Histories().KeptFor(requests.Parts, r.epoch)
-	requests.Provisional = len(requests.Parts) > 0 && release.InUse() >= release.Five
+	requests.Provisional = len(requests.Parts) > 0
 	return size
 }
 

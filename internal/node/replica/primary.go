@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
@@ -192,7 +191,7 @@ func (r *Replica) CloseSplit(at []byte) *Batch {
 	if r.state.SplitTo == 0 || !r.mayExtend() || !r.state.Covers(at) || string(at) == string(r.state.Lo) {
 		return nil
 	}
-	split := &wire.SplitOff{To: r.state.SplitTo, At: at, FirstSeq: r.state.SplitFirstSeq, Repacks: release.InUse() >= release.Five}
+	split := &wire.SplitOff{To: r.state.SplitTo, At: at, FirstSeq: r.state.SplitFirstSeq, Repacks: true}
 	return r.extend(&Batch{Body: wire.Batch{Action: split}}, len(at))
 }
 

@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -168,7 +167,5 @@ func trueFirst(a, b bool) int {
 	return 1
 }
 
-// whole reports whether p is known to lack no partner. Before format 5 nothing is called, so writes would starve transactions.
-func (p *Part) whole() bool {
-	return p.turn == Called || p.Txn.IsWrite && release.InUse() >= release.Five
-}
+// whole reports whether p is known to lack no partner.
+func (p *Part) whole() bool { return p.turn == Called || p.Txn.IsWrite }

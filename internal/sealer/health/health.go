@@ -74,7 +74,6 @@ type Tracker struct {
 	nodes     []node                    // by number
 	repairs   []wire.Repair             // by shard number; replaced and never changed
 	obstacles map[wire.Peer]wire.Repair // the same
-	bans      ledger.Bans               // those that the ledger has no place for
 	pinnedBy  map[uint64]uint64         // for each pin, an epoch from which on the notices list it
 }
 
@@ -194,27 +193,6 @@ func (t *Tracker) Known(s *ledger.State, p wire.Peer) bool {
 
 // Unreachable reports whether p's ports for clients have been found not to answer.
 func (t *Tracker) Unreachable(p wire.Peer) bool { return t.last(p).missedProbes >= unreachableProbes }
-
-// Ban keeps a ban for as long as this sealer runs.
-func (t *Tracker) Ban(s *ledger.State, b ledger.Ban) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.bans = t.bans.With(s.Epoch, b)
-}
-
-// Banned reports whether p is banned from a shard, here or in the ledger.
-func (t *Tracker) Banned(s *ledger.State, p wire.Peer, shard uint32) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return s.Bans.Cover(p, shard, s.Epoch) || t.bans.Cover(p, shard, s.Epoch)
-}
-
-// Shunned reports whether p is banned from any shard. It is then given no other to make up for that.
-func (t *Tracker) Shunned(s *ledger.State, p wire.Peer) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return s.Bans.Name(p, s.Epoch) || t.bans.Name(p, s.Epoch)
-}
 
 // SlowDisk reports whether p has lately said that its disk is slow.
 func (t *Tracker) SlowDisk(p wire.Peer) bool { return t.now() < t.last(p).slowUntil }

@@ -25,14 +25,15 @@ type Entry struct {
 	Reliefs       []FirstMirrors
 	Committee     *keeper.Committee // as in Committee.After
 
-	earlier bool // it was read in a version before the fifth, and keeps the rules of that
+	format  release.Format // in which it was read
+	earlier bool           // it was read in a version before the fifth, and keeps the rules of that
 }
 
 // Walk implements codec.Walker.
 func (e *Entry) Walk(c *codec.C) {
 	version := release.InUse().WalkVersion(c, entryVersion)
 	if c.Decoding() {
-		e.earlier = version < rollVersion
+		e.format, e.earlier = release.Format(c.Format), version < rollVersion
 	}
 	if version >= keptVersion {
 		codec.Optional(c, &e.Committee)

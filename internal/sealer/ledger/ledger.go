@@ -157,6 +157,7 @@ type Effects struct {
 // Apply takes the next committed entry. The ledger keeps its lists of points.
 func (l *Ledger) Apply(e *Entry) Effects {
 	l.earlier = e.earlier
+	l.enter(e.format)
 	effects := Effects{Refusal: l.amendOnce(&e.Amendment)}
 	for _, r := range e.Registrations {
 		if n := l.Node(r.Node); n != nil && n.Standing != Gone && r.Boot != 0 && r.Boot != n.Boot && r.Replaces == n.Boot {

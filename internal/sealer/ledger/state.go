@@ -105,7 +105,7 @@ type State struct {
 
 	Archiving
 	Histories wire.Histories
-	Format    release.Format // the last that an operator has finalized, or else the genesis's; zero stands for 4
+	Format    release.Format // whose rules the ledger follows, as format.go explains; zero stands for 4
 	// IDSeals is zero unless shards may merge. No request id is good for so many regular seals.
 	IDSeals uint64
 	Reuses  []wire.Reuse // by ascending number

@@ -140,7 +140,7 @@ func (r *round) evensLeads(s *shard, to *host) bool {
 func (r *round) leastLeading(backups []wire.Peer, accept func(*host) bool) (best *host) {
 	for _, p := range backups {
 		h := r.host(p)
-		if accept(h) && !r.state.IsFaulty(p) && !r.health.Shunned(r.state, p) &&
+		if accept(h) && !r.state.IsFaulty(p) && !r.state.Bans.Name(p, r.state.Epoch) &&
 			(best == nil || h.usable && !best.usable || h.usable == best.usable && h.leads < best.leads) {
 			best = h
 		}
