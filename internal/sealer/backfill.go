@@ -10,6 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/signing"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -84,7 +85,7 @@ func (s *Sealer) backfill() {
 	}
 	s.filling = true
 	end := s.chronicled.Epoch
-	r := &round{Sealer: s, state: s.chronicled, due: max(s.followedFrom, end-min(end, tallyEpochs))}
+	r := &round{Sealer: s, state: s.chronicled, due: max(s.followedFrom, end-min(end, signing.Epochs))}
 	// The rotation is random, so that a dead sealer is not always first.
 	for i, first := 0, s.env.Rand().Uint64()>>1; i < len(s.others); i++ {
 		r.peers = append(r.peers, s.others[(first+uint64(i))%uint64(len(s.others))])

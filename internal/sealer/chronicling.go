@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/signing"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -18,7 +19,7 @@ const maxUnchronicled = 1024
 
 type chronicling struct {
 	unchronicled  []*ledger.State
-	signedTallies []*tally
+	signedTallies []*signing.Tally
 	chronicled    *ledger.State // the newest epoch that was written
 	chronicledEnd atomic.Uint64 // the epoch after that, for Answer
 	// From followedFrom on, this boot has chronicled each epoch as it was sealed.
@@ -84,14 +85,14 @@ func (s *Sealer) writeChronicle() {
 	})
 }
 
-func (s *Sealer) store(states []*ledger.State, tallies []*tally, newest *ledger.State) error {
+func (s *Sealer) store(states []*ledger.State, tallies []*signing.Tally, newest *ledger.State) error {
 	for _, state := range states {
 		if err := s.roots.Put(&state.Head); err != nil {
 			return err
 		}
 	}
 	for _, t := range tallies {
-		if err := s.roots.PutSignatures(t.head.Epoch, t.signatures); err != nil {
+		if err := s.roots.PutSignatures(t.Epoch(), t.Signatures()); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/chronicle"
+	"github.com/shardroot/shardroot/internal/sealer/signing"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -109,7 +110,7 @@ type rootMend struct {
 	*Sealer
 	epoch   uint64
 	root    *wire.StoredRoot
-	tally   *tally // once the header and the log before it are known
+	tally   *signing.Tally // once the header and the log before it are known
 	changed bool
 }
 
@@ -128,7 +129,7 @@ func (m *rootMend) take(other *wire.StoredRoot) {
 				return
 			}
 			m.changed = m.changed || !root.HasHeader || !slices.Equal(root.Hashes, parts.Hashes)
-			root.Hashes, m.tally = parts.Hashes, m.newTally(head)
+			root.Hashes, m.tally = parts.Hashes, m.signer.Tally(head)
 		}
 	}
 	if other.HasHeader && !root.HasHeader {
@@ -141,8 +142,8 @@ func (m *rootMend) take(other *wire.StoredRoot) {
 	}
 	signatures := other.Signatures
 	if m.tally != nil {
-		m.add(m.tally, signatures...)
-		signatures = m.tally.signatures
+		m.tally.Add(signatures...)
+		signatures = m.tally.Signatures()
 	}
 	if len(root.Signatures) == 0 && len(signatures) == m.roots.Majority(m.epoch) {
 		root.Signatures, m.changed = signatures, true
@@ -168,7 +169,7 @@ func (s *Sealer) storedRoots(r *wire.RootsRequest, end uint64) *wire.RootsReply 
 	for i := range roots {
 		if root := &roots[i]; root.HasHeader && root.Signatures == nil {
 			if head, err := s.roots.Head(r.From+uint64(i), &root.LoggedRoot); err == nil {
-				root.Signatures = s.newTally(head).signatures
+				root.Signatures = s.signer.Tally(head).Signatures()
 			}
 		}
 	}

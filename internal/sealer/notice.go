@@ -147,11 +147,11 @@ func (s *Sealer) show() {
 	if !s.current || s.built == nil || s.built.signedRoot != nil || s.shown == nil && s.built.state != s.sealed {
 		return
 	}
-	t := s.tallies[s.built.state.Epoch]
-	if t == nil || t.signedRoot == nil {
+	signedRoot := s.signing.SignedRoot(s.built.state.Epoch)
+	if signedRoot == nil {
 		return
 	}
-	s.shown = &epoch{state: s.built.state, view: s.built.view, signedRoot: t.signedRoot, interim: s.built.interim}
+	s.shown = &epoch{state: s.built.state, view: s.built.view, signedRoot: signedRoot, interim: s.built.interim}
 	s.built = s.shown
 	s.remember(s.shown)
 	s.publish()

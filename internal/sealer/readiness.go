@@ -8,6 +8,8 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/clock"
+	"github.com/shardroot/shardroot/internal/sealer/consensus/founding"
+	"github.com/shardroot/shardroot/internal/sealer/consensus/quorum"
 	"github.com/shardroot/shardroot/internal/sealer/leave"
 )
 
@@ -149,4 +151,20 @@ func (s *Sealer) answerScarce(p *public, from wire.Peer, r *wire.ScarceRequest) 
 		return nil, wire.Failf(wire.Unavailable, "the sealers are changing their leader")
 	}
 	return s.Ask(p.leader, r)
+}
+
+// awaitedSignatures says whose signatures the roots have long lacked, or nothing. Raft
+// can do without a sealer that was added and has not started, but a majority counts that too.
+func (s *Sealer) awaitedSignatures() string {
+	if !s.current || s.signing.Waited(s.env.Now()) < 2*s.interval()+sealerSilence {
+		return ""
+	}
+	silent := slices.DeleteFunc(slices.Clone(s.others), func(p wire.Peer) bool {
+		c, fresh := s.clock.Last(p)
+		return fresh && c.Epoch != 0
+	})
+	if short := s.majority() - (1 + len(s.others) - len(silent)); short > 0 {
+		return founding.Awaiting(quorum.Lack{Short: short, Among: silent})
+	}
+	return ""
 }

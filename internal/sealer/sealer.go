@@ -26,6 +26,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/seating"
+	"github.com/shardroot/shardroot/internal/sealer/signing"
 	"github.com/shardroot/shardroot/internal/sealer/succession"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/verify"
@@ -71,6 +72,9 @@ type Sealer struct {
 	// newestKey is the registry key with every succession that this sealer knows.
 	newestKey atomic.Pointer[verify.RegistryKey]
 
+	signer  signing.Signer
+	signing *signing.Collector
+
 	log    *consensus.Replica
 	ledger *ledger.Ledger // nil until an empty sealer gets a snapshot
 	// current is the log's Current, as of the last step.
@@ -85,7 +89,6 @@ type Sealer struct {
 	keeperCount keeperCount
 
 	home
-	signing
 	notices
 	witnesses
 	failover
@@ -122,7 +125,9 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 		checker: commitment.NewChecker(key.Params(), *key.VerifyingKey()),
 		health:  health.NewTracker(env.Now, config.Settings.EpochInterval),
 	}
-	s.sessions, s.tallies = map[wire.Peer]*nodeSession{}, map[uint64]*tally{}
+	s.signer = signing.Signer{Key: s.key, Private: config.Signer}
+	s.signing = signing.New(s.signer)
+	s.sessions = map[wire.Peer]*nodeSession{}
 	s.sizeBacklogs(key.Params().Shards())
 	s.succession = succession.New(config.Settings.BatchLife())
 	s.complaintsByShard, s.handbacks = map[uint32]*complaints{}, map[uint32]handback{}
@@ -209,7 +214,7 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 		s.hearLog(from, m)
 	case *wire.RootSignature:
 		s.stirred = true
-		s.takeSignature(from, m)
+		s.doSigning(from, s.signing.Hear(m, s.env.Now()))
 	case *wire.CheckInRequest:
 		answer := s.clock.Answer(m)
 		answer.Successions = s.Seats.Successions()
@@ -272,7 +277,7 @@ func (s *Sealer) Tick() {
 		s.recallKey()
 		return
 	}
-	s.askSignatures()
+	s.doSigning(0, s.signing.Tick(s.env.Now()))
 	s.heedWitness()
 	s.consent()
 	s.lead()
@@ -303,7 +308,8 @@ func (s *Sealer) TickDue() time.Duration {
 // step starts whatever the last event made possible.
 func (s *Sealer) step() {
 	if !s.current && s.log.Current() {
-		s.current, s.signedAt = true, s.env.Now()
+		s.current = true
+		s.signing.ResetWait(s.env.Now())
 		s.awaitWitnesses()
 		s.show()
 	}
@@ -385,7 +391,33 @@ func (s *Sealer) sealedEpoch() {
 	s.lastSealed.Store(s.sealed)
 	s.outbox.Sealed()
 	s.toChronicle(s.sealed)
-	s.sign(&s.sealed.Head)
+	s.doSigning(0, s.signing.Sign(s.sealed.Head, s.env.Now()))
+}
+
+// doSigning does the work that signing has left. A sealer that is not current shows no signature (R14).
+func (s *Sealer) doSigning(heard wire.Peer, w signing.Work) {
+	if s.current {
+		s.broadcast(w.Broadcast)
+		for _, m := range w.Replies {
+			s.env.Send(heard, m)
+		}
+	}
+	if w.Err != nil {
+		s.env.Fail(w.Err)
+	} else if w.Signed != nil {
+		s.signedTallies = append(s.signedTallies, w.Signed)
+		s.show()
+	}
+}
+
+// broadcast sends m, unless it is nil, to the other sealers.
+func (s *Sealer) broadcast(m wire.Message) {
+	if m == nil {
+		return
+	}
+	for _, p := range s.others {
+		s.env.Send(p, m)
+	}
 }
 
 func (s *Sealer) interval() time.Duration { return s.Settings.EpochInterval }

@@ -56,7 +56,7 @@ func (s *Sealer) takeWitness(signedRoot []byte) {
 	if err != nil {
 		return
 	}
-	if t := s.tallies[shown.Epoch]; t != nil && t.head != nil && !s.contradicts(shown) {
+	if s.signing.Head(shown.Epoch) != nil && !s.contradicts(shown) {
 		return
 	}
 	if bytes.Equal(signedRoot, s.witness) {
@@ -70,8 +70,8 @@ func (s *Sealer) takeWitness(signedRoot []byte) {
 
 // contradicts reports whether the log has lately given the epoch of shown another root.
 func (s *Sealer) contradicts(shown *verify.SignedRoot) bool {
-	t := s.tallies[shown.Epoch]
-	return t != nil && t.head != nil && !bytes.Equal(t.head.Header().Leaf(), shown.Leaf())
+	head := s.signing.Head(shown.Epoch)
+	return head != nil && !bytes.Equal(head.Header().Leaf(), shown.Leaf())
 }
 
 func errOtherRoot(epoch uint64) error {
