@@ -525,16 +525,13 @@ guard "the refusal of a retired sealer's seats" internal/sealer/seating TestOnly
 	internal/sealer/seating/seating.go '!seated(key, wire.NoEpoch, signer) ||' 'signer == nil ||'
 
 guard "keeping the latest seats" internal/sealer/seating TestTrueWordsInAnyOrder \
-	internal/sealer/seating/seating.go 'return k.lapsed(epoch) ||' 'return true || k.lapsed(epoch) ||'
+	internal/sealer/seating/seating.go 'return epoch >= last.Epoch &&' 'return true || epoch >= last.Epoch &&'
 
-guard "the lapse of a retired sealer's seats" internal/sealer/seating TestAnyPresentSealerUndoes \
-	internal/sealer/seating/seating.go 'return k.lapsed(epoch) ||' 'return k.lapsed(epoch) && false ||'
+guard "the end of a retired sealer's seats" internal/sealer/seating TestMostSealersConfirmOrUndo \
+	internal/sealer/seating/seating.go 'last.Epoch && ofMost' 'last.Epoch && ofMost && false'
 
 guard "saving the word that seats rest on" internal/app/daemon TestARestartLeavesALie \
 	internal/app/daemon/gate.go 'word, codec.Append(nil, codec.Func(word.WalkStored)), word.Sealers' 'word, codec.Append(nil, codec.Func(word.WalkStored))[:0], word.Sealers'
-
-guard "telling a process that it was misled" internal/app/daemon TestARestartLeavesALie \
-	internal/sealer/seating/seating.go 'if !extends(seats, old.seats) {' 'if false {'
 
 guard "the registry of a word on seats" internal/app/daemon TestOnlyASuccessorInItsOwnRegistry \
 	internal/sealer/seating/seating.go 'return r.hear(shown.Successions(),' 'r.known.Store(&known{shown, r.Seats(), 0, r.Introduction()}); return r.hear(shown.Successions(),'

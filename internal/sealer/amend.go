@@ -130,29 +130,24 @@ func (s *Sealer) signAhead(seats []wire.PeerInfo) {
 }
 
 // learnSeats has the record hear or recall a word on the seats. It may be ahead of the log.
-// It reports whether the word lacked only a succession.
-func (s *Sealer) learnSeats(take func(*wire.Introduction) error, i *wire.Introduction) (unexplained bool) {
+func (s *Sealer) learnSeats(take func(*wire.Introduction) error, i *wire.Introduction) {
 	before := s.Seats.Introduction()
-	err := take(i)
+	_ = take(i) // It may be old, or false.
 	if s.Seats.Introduction() != before {
 		s.env.Learn(s.Seats.Seats())
 	}
 	if s.followSeats(); s.Seats.Retired(s.Signer) {
 		s.env.Fail(ErrRetired)
-	} else if errors.Is(err, seating.ErrMisled) {
-		s.env.Fail(err)
 	}
-	return errors.Is(err, seating.ErrUnexplained)
 }
 
 // Introduce gives the sealer a word that has come on a visit. It may be called from anywhere.
 func (s *Sealer) Introduce(i *wire.Introduction) { s.env.Post(func() { s.second(i) }) }
 
 // second takes another's word on the seats. A successor may have only its own signature, while the log waits for
-// it. Its succession shows the handover to be committed, so this sealer signs too if its log has that. So it does
-// for seats that an earlier release recorded without their succession.
+// it. Its succession shows the handover to be committed, so this sealer signs too if its log has that.
 func (s *Sealer) second(i *wire.Introduction) {
-	if unexplained := s.learnSeats(s.Seats.Hear, i); s.ledger != nil && (unexplained || s.Seats.Succeeds(i.Sealers)) {
+	if s.learnSeats(s.Seats.Hear, i); s.ledger != nil && s.Seats.Succeeds(i.Sealers) {
 		s.signAhead(i.Sealers)
 	}
 }

@@ -94,7 +94,7 @@ func TestASealerThatWasGivenAFalseLogIsCorrected(t *testing.T) {
 	leader := w.leader()
 	w.run(interval / 4)
 	misled.Receive(leader.ID, &wire.Relay{Seats: leader.Seats.Introduction()})
-	if w.run(interval); !slices.Equal(misled.Seats.Seats(), leader.State().Sealers) || !errors.Is(misled.failure, seating.ErrMisled) {
+	if w.run(interval); !slices.Equal(misled.Seats.Seats(), leader.State().Sealers) || !errors.Is(misled.failure, sealer.ErrFalseLog) {
 		t.Fatalf("it has the seats %v, and ended with %v", misled.Seats.Seats(), misled.failure)
 	}
 	w.Blocked = nil

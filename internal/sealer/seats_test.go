@@ -137,7 +137,7 @@ func TestARetiredSealerDoesNotEndItsSuccessor(t *testing.T) {
 }
 
 // mislead replaces one sealer. Another then starts from its first folder without a leader, and the
-// retired one tells it that a stranger has the victim's seat. It believes that, as it would in format 4.
+// retired one tells it that a stranger has the victim's seat. It believes that, as a folder of format 4 may.
 func (w *world) mislead() (misled, victim *process) {
 	leader, followers := w.leader(), w.followers()
 	misled, victim, retired := followers[0], followers[1], followers[2]
@@ -147,7 +147,7 @@ func (w *world) mislead() (misled, victim *process) {
 
 	w.isolate(misled.ID)
 	misled.wipe()
-	misled.seats, misled.mayFail = nil, true
+	misled.seats = nil
 	misled.start()
 	lies := slices.Clone(w.genesis.Sealers)
 	lies[victim.ID.Number()-1] = wire.PeerInfo{ID: victim.ID, Key: wire.Hash{9}, Tenure: 1000}
@@ -158,15 +158,10 @@ func (w *world) mislead() (misled, victim *process) {
 	return misled, victim
 }
 
-// corrects requires that misled alone stops, once, and that all then have the log's seats.
+// corrects requires that all come to have the log's seats, and that none stops.
 func (w *world) corrects(misled *process) {
 	w.Blocked = nil
-	w.await("the misled sealer to be corrected", 10*interval, func() bool { return misled.failure != nil })
-	if !errors.Is(misled.failure, seating.ErrMisled) {
-		w.Fatalf("it ended with %v", misled.failure)
-	}
-	misled.mayFail = false
-	misled.start()
+	w.await("the misled sealer to be corrected", 10*interval, func() bool { return slices.Equal(misled.Seats.Seats(), w.leader().State().Sealers) })
 	w.seals(3)
 	w.await("the misled sealer to return", 20*interval, misled.Ready)
 	for _, p := range w.sealers {

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,8 +13,6 @@ import (
 	"github.com/shardroot/shardroot/internal/app/operator"
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
-	"github.com/shardroot/shardroot/internal/format/release"
-	"github.com/shardroot/shardroot/internal/net/pki"
 )
 
 func init() { register(groupOperate, readyCommand) }
@@ -109,39 +106,10 @@ func probeOthers(ctx context.Context, folders []*registry.Process, after uint64)
 		return err
 	}
 	switch epoch, err := operator.NextMayGo(ctx, p); {
-	case errors.Is(err, operator.ErrEarlierSealers) && release.Format(p.Version) < release.Five:
-		return probeHistory(ctx, folders)
 	case err != nil:
 		return fmt.Errorf("this machine is in service, but the registry is not ready to lose another: %w", err)
 	case epoch <= after:
 		return errOldReports
-	}
-	return nil
-}
-
-// probeHistory is all that sealers of an earlier release can be asked. It returns an error if
-// one of the nodes lacks a past epoch that the next machine may have the last copy of.
-func probeHistory(ctx context.Context, folders []*registry.Process) error {
-	i := slices.IndexFunc(folders, func(p *registry.Process) bool { return p.Role() == pki.Node })
-	if i < 0 {
-		return nil
-	}
-	p, err := registry.ReadProcess(folders[i].Dir)
-	if err != nil {
-		return err
-	}
-	var status httpwire.Status
-	body, err := daemon.Probe(ctx, p.Self.URL+httpwire.PathStatus)
-	if err == nil {
-		err = json.Unmarshal(body, &status)
-	}
-	if err != nil {
-		return fmt.Errorf("%v is not known to be ready: %w", p.Self.ID, err)
-	}
-	for _, e := range status.Awaited {
-		if slices.ContainsFunc(folders, func(p *registry.Process) bool { return p.Self.ID.String() == e.Name }) {
-			return fmt.Errorf("%s is not ready: shard %d has too few copies as of epoch %d, which is pinned or in the proof window", e.Name, e.Shard, e.Epoch)
-		}
 	}
 	return nil
 }

@@ -50,8 +50,8 @@ type process struct {
 	gate       *gate
 	credential *pki.Credential
 	site       lateHandler
-	// unconverted, unless nil, is what the conversion of the folder waits for.
-	unconverted atomic.Pointer[error]
+	// heldBack, unless nil, is what the process waits for before it opens its data.
+	heldBack atomic.Pointer[error]
 }
 
 // Run runs a node or a sealer until ctx ends. The program must exit after it,
@@ -119,7 +119,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	go p.watchDataLock(ctx, dataLock)
 	go p.env.Serve(ports.peers)
 	p.serveHTTP(ports, &p.site)
-	if !p.awaitConversion(ctx) {
+	if !p.awaitConversion(ctx) || !p.awaitSeats(ctx) {
 		return nil
 	}
 	if err := p.DropDeadKeyLink(); err != nil {

@@ -18,7 +18,6 @@ import (
 	"github.com/shardroot/shardroot/internal/net/transport"
 	"github.com/shardroot/shardroot/internal/node"
 	"github.com/shardroot/shardroot/internal/sealer/consensus"
-	"github.com/shardroot/shardroot/internal/sealer/seating"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -84,9 +83,7 @@ func (e *env) Learn(peers []wire.PeerInfo) {
 
 // seated follows an attempt to change the record of seats, and returns its error.
 func (e *env) seated(err error) error {
-	if e.Learn(nil); errors.Is(err, seating.ErrMisled) {
-		e.Fail(err)
-	}
+	e.Learn(nil)
 	return err
 }
 

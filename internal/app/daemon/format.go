@@ -72,7 +72,7 @@ func (p *process) shutOut() error {
 			refusals = append(refusals, err)
 		}
 	}
-	switch why := p.unconverted.Load(); {
+	switch why := p.heldBack.Load(); {
 	case 2*len(refusals) > len(seats), len(refusals) > 0 && why != nil:
 		return refusals[0]
 	case why != nil:
@@ -84,7 +84,7 @@ func (p *process) shutOut() error {
 // awaitConversion holds back a process whose folder has a format that this program can only convert. Until it
 // returns, the release that wrote the folder can still run it.
 func (p *process) awaitConversion(ctx context.Context) (allowed bool) {
-	defer p.unconverted.Store(nil)
+	defer p.heldBack.Store(nil)
 	logged := ""
 	for began := time.Now(); p.gate.format() < release.Oldest; {
 		var seats []wire.Peer
@@ -104,7 +104,7 @@ func (p *process) awaitConversion(ctx context.Context) (allowed bool) {
 			p.gate.raiseFormat(release.Oldest)
 		} else if why != nil {
 			why = fmt.Errorf("its folder stays in format %d until the whole registry is upgraded to this release: %w", p.gate.format(), why)
-			if p.unconverted.Store(&why); witnessed && logged != why.Error() {
+			if p.heldBack.Store(&why); witnessed && logged != why.Error() {
 				logged = why.Error()
 				p.Log.Warn("waiting; the earlier release can still run this folder", "why", logged)
 			}

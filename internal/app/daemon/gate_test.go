@@ -3,7 +3,6 @@ package daemon
 import (
 	"crypto/ed25519"
 	"encoding/json"
-	"errors"
 	"log/slog"
 	"os"
 	"slices"
@@ -157,9 +156,10 @@ func TestARestartLeavesALieOpenToCorrectionAndKeepsThat(t *testing.T) {
 	truth.Signature.Also[0] = seating.Sign(next, truth.Sealers, signer(1)).Signature.By
 	check(t, g.seats.Recall(lie)) // It was heard in format 4.
 	restartWith(lie)
-	if err := g.seats.Hear(truth); !errors.Is(err, seating.ErrMisled) {
-		t.Fatalf("got %v, want ErrMisled", err)
+	if !g.seats.Unconfirmed() {
+		t.Error("a restart has confirmed the lie")
 	}
+	check(t, g.seats.Hear(truth))
 	restartWith(truth)
 	if g.seats.Hear(lie) == nil {
 		t.Error("the retired sealer was believed again")

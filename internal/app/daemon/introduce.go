@@ -4,10 +4,12 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/x509"
+	"errors"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -64,6 +66,31 @@ func (p *process) introduceSealers(ctx context.Context, s *sealer.Sealer) {
 	}
 }
 
+// confirmSeats shows a sealer the word that the folder has, and hears the word of most sealers in return.
+func (p *process) confirmSeats(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	seats := p.gate.seats.Seats()
+	seat := seats[rand.N(len(seats))]
+	if word, err := wire.As[*wire.Introduction](transport.Visit(ctx, seat.Addr, pki.KnownServer(p.credential, seat.Key), p.gate.seats.Introduction())); err == nil {
+		_ = p.env.seated(p.gate.seats.Hear(word)) // The seat may be a retired sealer's.
+	}
+}
+
+// awaitSeats holds back a node or an archive whose seats rest on one sealer's word, as the releases up to format 4 saved
+// it. That sealer may have retired before it spoke, so its seats serve only to ask for the word of most. If they are false,
+// a present sealer comes with that. A sealer does not wait, since it finds the seats in its log.
+func (p *process) awaitSeats(ctx context.Context) (confirmed bool) {
+	defer p.heldBack.Store(nil)
+	for !p.Self.ID.IsSealer() && p.gate.seats.Unconfirmed() {
+		p.heldBack.Store(new(errors.New("only one sealer had told it who the sealers are, and it waits until most have")))
+		if p.confirmSeats(ctx); p.gate.seats.Unconfirmed() && !wait.For(ctx, time.Second/2+rand.N(time.Second)) {
+			return false
+		}
+	}
+	return true
+}
+
 // watchSeat ends a sealer that has missed its retirement, and can no longer find any sealer to ask.
 // Nobody visits it, since it is no member, but others are told the present seats.
 func (p *process) watchSeat(ctx context.Context, s *sealer.Sealer, signer ed25519.PrivateKey) {
@@ -114,7 +141,10 @@ func (p *process) host(ctx context.Context, visitor *x509.Certificate, request w
 	case visitor == nil || !introduces:
 		return nil, wire.Failf(wire.Denied, "%v does not answer this visitor's %T", p.Self.ID, request)
 	}
-	if err := p.env.seated(p.gate.seats.Hear(introduction)); err != nil {
+	err := p.env.seated(p.gate.seats.Hear(introduction))
+	if seats := p.gate.seats; !seats.Convinces(introduction) && seats.Introduction() != nil && !seats.Unconfirmed() {
+		return seats.Introduction(), nil
+	} else if err != nil {
 		return nil, wire.Failf(wire.Denied, "%v", err)
 	}
 	if hosted := p.env.hosted.Load(); hosted != nil && p.Self.ID.IsSealer() {

@@ -17,9 +17,6 @@ import (
 
 // This file asks the sealers whether a machine can go.
 
-// ErrEarlierSealers means that every sealer which answers runs a release that cannot say whether a machine may go.
-var ErrEarlierSealers = errors.New("the sealers refuse the question")
-
 func refusedAs(code wire.FailureCode, err error) (reason string, ok bool) {
 	if failure, answered := errors.AsType[*wire.Failure](err); answered && failure.Code == code {
 		return failure.Detail, true
@@ -42,7 +39,7 @@ func NextMayGo(ctx context.Context, p *registry.Process) (epoch uint64, _ error)
 	for _, sealer := range p.Settings.Sealers {
 		doors = append(doors, transport.Door{Addr: sealer.Addr, TLS: byKey(credential)(sealer)})
 	}
-	var silence, denial, answer error
+	var silence, answer error
 	for len(doors) > 0 {
 		i, reply, err := transport.VisitFirst(ctx, doors, &wire.ReadinessRequest{})
 		doors = slices.Concat(doors[i+1:], doors[:i])
@@ -54,13 +51,11 @@ func NextMayGo(ctx context.Context, p *registry.Process) (epoch uint64, _ error)
 			silence = fmt.Errorf("no sealer answers: %w", err)
 		case failure.Code == wire.Waiting:
 			return 0, errors.New(failure.Detail)
-		case failure.Code == wire.Denied:
-			denial = fmt.Errorf("%w: %w", ErrEarlierSealers, err)
 		default:
 			answer = err
 		}
 	}
-	return 0, cmp.Or(answer, denial, silence)
+	return 0, cmp.Or(answer, silence)
 }
 
 // AwaitDrained waits until a draining node has no duty left. Meanwhile it reports what the node
@@ -78,9 +73,6 @@ func (o *Operator) AwaitDrained(ctx context.Context, node wire.Peer, holds func(
 			continue
 		}
 		_, err = ask[*wire.Done](ctx, o, &wire.ExpendableRequest{Node: node})
-		if _, earlier := refusedAs(wire.Invalid, err); earlier {
-			return nil // A sealer of format 4 may not know the question.
-		}
 		reason, waits := refusedAs(wire.Waiting, err)
 		if !waits {
 			return err

@@ -8,7 +8,7 @@ import (
 func init() { register(110, &Introduction{}) }
 
 // An Introduction is the sealers' word on who has each seat, and where. Others pass it on
-// as it is. It comes in a Relay, or on a visit whose reply is Done.
+// as it is. It comes in a Relay, or on a visit. The reply to that is Done, or the whole word if the visitor's lacks signatures.
 type Introduction struct {
 	RegistryKey []byte // with the successions up to the signature's epoch, or more
 	Sealers     []PeerInfo

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/keyshare"
 	"github.com/shardroot/shardroot/internal/sealer/health"
@@ -47,14 +46,8 @@ func objection(epoch uint64, err error) (wire.Message, error) {
 }
 
 // drained answers an operator who asks whether a node has no duty left.
-func (d *Desk) drained(ctx context.Context, node wire.Peer) (wire.Message, error) {
+func (d *Desk) drained(node wire.Peer) (wire.Message, error) {
 	facts := d.facts()
-	if facts.State.Format < release.Five && slices.Contains(facts.State.Committee.All(), node) {
-		leader := d.Sealer.Leader()
-		facts.EarlierLeader = slices.ContainsFunc(d.releases(ctx, facts.State).Processes, func(r wire.Running) bool {
-			return r.Peer == leader && r.Heard() && r.Program.Newest < release.Five
-		})
-	}
 	return objection(facts.State.Epoch, facts.MayGo(leave.Drained, node))
 }
 
@@ -97,13 +90,7 @@ func (d *Desk) askArchives(ctx context.Context, all *wire.Archives) map[wire.Pee
 			up = append(up, a.ID)
 		}
 	}
-	replies, refusals := askEach[*wire.Readiness](ctx, d, up, &wire.ReadinessRequest{})
-	for id, refusal := range refusals {
-		// One of an earlier release does not know the question, and cannot be upgraded while ready waits for it.
-		if refusal.Code == wire.Invalid && release.InUse() < release.Five {
-			replies[id] = new(wire.Readiness)
-		}
-	}
+	replies, _ := askEach[*wire.Readiness](ctx, d, up, &wire.ReadinessRequest{})
 	return replies
 }
 

@@ -15,7 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
@@ -55,8 +54,6 @@ type Desk struct {
 
 	waiting sync.Map // from an amendment's ID to a chan outcome
 	survey  survey
-	// removing puts removals of nodes in a row, which a leader of an earlier release does not.
-	removing sync.Mutex
 }
 
 type outcome struct {
@@ -83,7 +80,7 @@ func (d *Desk) commitUnless(ctx context.Context, a wire.Amendment, overtaken fun
 	d.waiting.Store(a.ID, applied)
 	defer d.waiting.Delete(a.ID)
 	for range maxOffers {
-		// The ledger tests that too, but only in format 5.
+		// The ledger tests that too, when it applies the entry.
 		if state := d.Sealer.State(); len(applied) == 0 && (a.IsLate(state.Recent) || overtaken(state)) {
 			return nil, ledger.ErrOvertaken
 		}
@@ -159,7 +156,7 @@ func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wi
 	case *wire.RosterRequest:
 		return roster(state, r.Node)
 	case *wire.ExpendableRequest:
-		return d.drained(ctx, r.Node)
+		return d.drained(r.Node)
 	case *wire.RevokedRequest:
 		return wire.RevokedPiece(state.Revoked, r.From), nil
 	case *wire.ReleasesRequest:
@@ -202,9 +199,7 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	if a.History != nil {
 		a.History.JudgedLag = d.Welcome.Settings.JudgedLag()
 	}
-	if err := anticipate(state, a); err != nil {
-		return nil, wire.Failf(wire.Invalid, "%v", err)
-	}
+	moveArchivesFirst(a)
 	err := d.checkFormat(ctx, state, a.Format)
 	if err != nil {
 		return nil, err
@@ -239,16 +234,11 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	return &wire.Done{Epoch: state.Epoch, Sealers: state.Sealers}, nil
 }
 
-// anticipate holds an operator's change to the newest rules for failure domains.
-func anticipate(state *ledger.State, a *wire.Amendment) (err error) {
-	if a.Invite != nil {
-		a.Invite.Place, err = state.Anticipate(a.Invite.Place, nil)
-	}
-	// Archives move first, since the ledger lets no archive follow its machine's node of another domain within a request.
+// moveArchivesFirst orders a's moves, since the ledger lets no archive follow its machine's node of another domain within a request.
+func moveArchivesFirst(a *wire.Amendment) {
 	isArchive := func(p wire.PeerInfo) bool { return p.ID.IsArchive() }
 	archives := slices.DeleteFunc(slices.Clone(a.Nodes), func(p wire.PeerInfo) bool { return !isArchive(p) })
 	a.Nodes = append(archives, slices.DeleteFunc(a.Nodes, isArchive)...)
-	return cmp.Or(err, state.AnticipateMoves(a.Nodes))
 }
 
 // describe returns the parts that a has, as attributes for the log.
@@ -294,9 +284,7 @@ func roster(state *ledger.State, only wire.Peer) (*wire.Roster, error) {
 		}
 		nodes, r.Revoked = []*ledger.Node{n}, nil
 	} else {
-		if release.InUse() >= release.Five {
-			r.Revoked, r.Revocations = wire.RevokedPiece(state.Revoked, 0).List, uint64(len(state.Revoked))
-		}
+		r.Revoked, r.Revocations = wire.RevokedPiece(state.Revoked, 0).List, uint64(len(state.Revoked))
 		for _, u := range state.Unsigned {
 			if u.InForce() {
 				r.Unsigned = append(r.Unsigned, u.Certificate)

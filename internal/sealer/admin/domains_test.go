@@ -13,47 +13,46 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
-// An upgrading sealer applies each amendment at once, to a ledger of format 4.
-type upgrading struct {
+// An applying sealer applies each amendment at once.
+type applying struct {
 	punctual
 	t      *testing.T
 	ledger *ledger.Ledger
 }
 
-func newUpgrading(t *testing.T) *upgrading {
-	release.Use(4)
-	t.Cleanup(func() { release.Use(release.Newest) })
+func newApplying(t *testing.T) *applying {
 	s, authority := newStandIn(), pkitest.NewAuthority(t)
 	deputy, err := authority.NewDeputy()
 	if err != nil {
 		t.Fatal(err)
 	}
-	u := &upgrading{punctual{s}, t, &ledger.Ledger{State: *s.State()}}
+	u := &applying{punctual{s}, t, &ledger.Ledger{State: *s.State()}}
+	u.ledger.Format = release.Newest
 	s.desk.Sealer, s.desk.Log = u, slog.New(slog.DiscardHandler)
 	s.desk.Welcome.Authority, s.desk.Welcome.Issuer = authority.Certificate(), deputy.PEM()
 	return u
 }
 
-func (u *upgrading) State() *ledger.State { return u.ledger.Freeze() }
+func (u *applying) State() *ledger.State { return u.ledger.Freeze() }
 
-func (u *upgrading) Amend(a wire.Amendment) {
+func (u *applying) Amend(a wire.Amendment) {
 	refusal := u.ledger.Apply(&ledger.Entry{Amendment: a}).Refusal
 	u.desk.Amended(a.ID, u.State(), refusal)
 }
 
-func (u *upgrading) amend(a *wire.Amendment, refusal string) {
+func (u *applying) amend(a *wire.Amendment, refusal string) {
 	u.t.Helper()
 	_, err := u.desk.amend(u.t.Context(), u.State(), pki.Identity{}, a, wire.Grantor{})
 	wantRefusal(u.t, err, refusal)
 }
 
-func (u *upgrading) invite(secret byte, place wire.PeerInfo, refusal string) {
+func (u *applying) invite(secret byte, place wire.PeerInfo, refusal string) {
 	u.t.Helper()
 	whole := [32]byte{secret}
 	u.amend(&wire.Amendment{Invite: &wire.Invite{Digest: sha256.Sum256(whole[:]), Place: place, ValidFor: time.Hour}}, refusal)
 }
 
-func (u *upgrading) join(secret byte, refusal string, beside ...wire.Hash) (self wire.PeerInfo) {
+func (u *applying) join(secret byte, refusal string, beside ...wire.Hash) (self wire.PeerInfo) {
 	u.t.Helper()
 	key, err := pki.NewKey()
 	if err != nil {
@@ -79,13 +78,12 @@ func wantPlace(t *testing.T, p wire.PeerInfo, domain, site string) {
 
 var rackedArchive = wire.PeerInfo{ID: wire.NewArchive, Addr: "new:1", Domain: "rack", Site: "east"}
 
-func TestAnArchiveHoldsItsMachineToADomainInFormatFour(t *testing.T) {
-	u := newUpgrading(t)
+func TestAnArchiveHoldsItsMachineToADomain(t *testing.T) {
+	u := newApplying(t)
 	u.invite(1, wire.PeerInfo{Addr: "new:2"}, "")
 	u.invite(2, rackedArchive, "")
 	u.invite(4, wire.PeerInfo{Addr: "elsewhere:2"}, "")
 	u.join(2, "")
-	u.join(1, "invite it again with --domain rack")
 	u.invite(5, wire.PeerInfo{Addr: "new:4", Domain: "other"}, "cannot also be in")
 	u.invite(6, wire.PeerInfo{Addr: "NEW:5"}, "")
 
@@ -101,20 +99,18 @@ func TestAnArchiveHoldsItsMachineToADomainInFormatFour(t *testing.T) {
 	u.amend(&wire.Amendment{Nodes: []wire.PeerInfo{moved}}, `failure domain "rack"`)
 }
 
-func TestAnInvitationKeepsWhatAnArchivesInvitationLentItInFormatFour(t *testing.T) {
-	u := newUpgrading(t)
+func TestAnInvitationKeepsWhatAnArchivesInvitationLentIt(t *testing.T) {
+	u := newApplying(t)
 	u.invite(1, rackedArchive, "")
 	u.invite(2, wire.PeerInfo{Addr: "new:2"}, "")
 	u.join(1, "")
 	wantPlace(t, u.join(2, ""), "rack", "east")
 }
 
-func TestASecondNameInAFolderGetsNoSecondDomainInFormatFour(t *testing.T) {
-	u := newUpgrading(t)
+func TestASecondNameInAFolderGetsNoSecondDomain(t *testing.T) {
+	u := newApplying(t)
 	u.invite(1, wire.PeerInfo{Addr: "new:1", Domain: "rack"}, "")
 	first := u.join(1, "")
 	u.invite(2, wire.PeerInfo{Addr: "new.example:2"}, "")
-	u.join(2, "invite it again with --domain rack", first.Key)
-	u.invite(3, wire.PeerInfo{Addr: "new.example:2", Domain: "rack"}, "")
-	wantPlace(t, u.join(3, "", first.Key), "rack", "")
+	wantPlace(t, u.join(2, "", first.Key), "rack", "")
 }

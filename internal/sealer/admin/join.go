@@ -39,10 +39,7 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 	if state == nil {
 		return d.welcomeSeated(key, fingerprint, r.Signer[:])
 	}
-	join := &wire.Join{Digest: sha256.Sum256(r.Secret[:]), Key: fingerprint, Signer: r.Signer}
-	if format(state) >= release.Five {
-		join.Beside = pki.Beside(r.Request)
-	}
+	join := &wire.Join{Digest: sha256.Sum256(r.Secret[:]), Key: fingerprint, Signer: r.Signer, Beside: pki.Beside(r.Request)}
 	// Anyone can come this far, and must not be able to add to the log.
 	invitation, err := state.Invitation(join, state.UnixMilli)
 	if errors.Is(err, ledger.ErrNoInvitation) {
@@ -52,9 +49,6 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 	}
 	// A repeated join needs no leader, which may be waiting for this very newcomer.
 	if invitation.Place.Key != fingerprint {
-		if err := d.anticipateJoin(ctx, state, invitation, pki.Beside(r.Request)); err != nil {
-			return nil, err
-		}
 		if state, invitation, err = d.use(ctx, invitation.Place.ID, join, r.Lost); err != nil {
 			return nil, err
 		}
@@ -66,21 +60,6 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 		return nil, err
 	}
 	return d.welcome(state, invitation.Place.ID, key, fingerprint)
-}
-
-// anticipateJoin holds a join of format 4 to the newest rules for failure domains, once this sealer has every earlier change.
-func (d *Desk) anticipateJoin(ctx context.Context, state *ledger.State, invitation *ledger.Invitation, beside []wire.Hash) error {
-	if state.Format >= release.Five {
-		return nil
-	}
-	state, err := d.commit(ctx, wire.Amendment{})
-	if err != nil {
-		return err
-	}
-	if err := state.AnticipateJoin(invitation, beside); err != nil {
-		return wire.Failf(wire.Invalid, "%v", err)
-	}
-	return nil
 }
 
 // welcomeSeated finishes a successor's join while this sealer is starting, which may take that very

@@ -9,9 +9,11 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
-// admitAsReleased lets a process join as the ledger of format 4 does by itself.
-func (u *upgrading) admitAsReleased(place wire.PeerInfo, keys wire.KeyRange) wire.Peer {
+// admitAsReleased lets a process join as a ledger of format 4 did.
+func (u *applying) admitAsReleased(place wire.PeerInfo, keys wire.KeyRange) wire.Peer {
 	u.t.Helper()
+	u.ledger.Format = 4
+	defer func() { u.ledger.Format = release.Newest }()
 	digest := wire.Hash{byte(len(u.ledger.Invitations) + 1)}
 	invite := wire.Amendment{Invite: &wire.Invite{Digest: digest, Place: place, ValidFor: wire.MaxInvitationLife}}
 	if place.ID == wire.NewArchive {
@@ -25,7 +27,7 @@ func (u *upgrading) admitAsReleased(place wire.PeerInfo, keys wire.KeyRange) wir
 	return u.ledger.Invitations[len(u.ledger.Invitations)-1].Place.ID
 }
 
-func (u *upgrading) move(host, refusal string, peers ...wire.Peer) {
+func (u *applying) move(host, refusal string, peers ...wire.Peer) {
 	u.t.Helper()
 	var a wire.Amendment
 	for _, id := range peers {
@@ -42,48 +44,36 @@ func (u *upgrading) move(host, refusal string, peers ...wire.Peer) {
 }
 
 func TestAMachineWhoseArchiveHasAnotherDomainMovesInAnyOrder(t *testing.T) {
-	for _, finalized := range []bool{false, true} {
-		for _, domains := range [][2]string{{"rack", ""}, {"", "rack"}, {"rack", "other"}} {
-			t.Run(fmt.Sprint(finalized, domains), func(t *testing.T) {
-				u := newUpgrading(t)
-				archive := u.admitAsReleased(wire.PeerInfo{ID: wire.NewArchive, Addr: "old:1", Domain: domains[0]}, wire.KeyRange{})
-				node := u.admitAsReleased(wire.PeerInfo{Addr: "old:2", Domain: domains[1]}, wire.KeyRange{})
-				if finalized {
-					u.ledger.Format = release.Five
+	for _, domains := range [][2]string{{"rack", ""}, {"", "rack"}, {"rack", "other"}} {
+		t.Run(fmt.Sprint(domains), func(t *testing.T) {
+			u := newApplying(t)
+			archive := u.admitAsReleased(wire.PeerInfo{ID: wire.NewArchive, Addr: "old:1", Domain: domains[0]}, wire.KeyRange{})
+			node := u.admitAsReleased(wire.PeerInfo{Addr: "old:2", Domain: domains[1]}, wire.KeyRange{})
+			for _, order := range [][]wire.Peer{{archive, node}, {node, archive}} {
+				u.move("new", "", order[0])
+				u.move("old", "", order[0])
+				for _, host := range []string{"new", "newer", "old"} {
+					u.move(host, "", order[0])
+					u.move(host, "", order[1])
 				}
-				for _, order := range [][]wire.Peer{{archive, node}, {node, archive}} {
-					u.move("new", "", order[0])
-					u.move("old", "", order[0])
-					for _, host := range []string{"new", "newer", "old"} {
-						u.move(host, "", order[0])
-						u.move(host, "", order[1])
-					}
-					u.move("new", "", order...)
-					u.move("old", "", order...)
-				}
-			})
-		}
+				u.move("new", "", order...)
+				u.move("old", "", order...)
+			}
+		})
 	}
 }
 
 func TestAMoveJoinsNoTwoCopiesOnAMachine(t *testing.T) {
-	for _, finalized := range []bool{false, true} {
-		t.Run(fmt.Sprint(finalized), func(t *testing.T) {
-			u := newUpgrading(t)
-			low := u.admitAsReleased(wire.PeerInfo{ID: wire.NewArchive, Addr: "one:1", Domain: "a"}, wire.KeyRange{Hi: []byte("m")})
-			high := u.admitAsReleased(wire.PeerInfo{ID: wire.NewArchive, Addr: "two:2", Domain: "b"}, wire.KeyRange{Lo: []byte("m")})
-			whole := u.admitAsReleased(wire.PeerInfo{ID: wire.NewArchive, Addr: "three:3", Domain: "c"}, wire.KeyRange{})
-			first := u.admitAsReleased(wire.PeerInfo{Addr: "one:4", Domain: "d"}, wire.KeyRange{})
-			second := u.admitAsReleased(wire.PeerInfo{Addr: "three:5", Domain: "e"}, wire.KeyRange{})
-			if finalized {
-				u.ledger.Format = release.Five
-			}
-			u.move("one", `failure domain "d"`, second)
-			u.move("two", `failure domain "b"`, whole)
-			u.move("two", `failure domain "b"`, second, whole)
-			u.move("two", "", first, low)
-			u.move("one", "", second, whole)
-			u.move("one", `failure domain "`, high)
-		})
-	}
+	u := newApplying(t)
+	low := u.admitAsReleased(wire.PeerInfo{ID: wire.NewArchive, Addr: "one:1", Domain: "a"}, wire.KeyRange{Hi: []byte("m")})
+	high := u.admitAsReleased(wire.PeerInfo{ID: wire.NewArchive, Addr: "two:2", Domain: "b"}, wire.KeyRange{Lo: []byte("m")})
+	whole := u.admitAsReleased(wire.PeerInfo{ID: wire.NewArchive, Addr: "three:3", Domain: "c"}, wire.KeyRange{})
+	first := u.admitAsReleased(wire.PeerInfo{Addr: "one:4", Domain: "d"}, wire.KeyRange{})
+	second := u.admitAsReleased(wire.PeerInfo{Addr: "three:5", Domain: "e"}, wire.KeyRange{})
+	u.move("one", `failure domain "d"`, second)
+	u.move("two", `failure domain "b"`, whole)
+	u.move("two", `failure domain "b"`, second, whole)
+	u.move("two", "", first, low)
+	u.move("one", "", second, whole)
+	u.move("one", `failure domain "`, high)
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/leave"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
@@ -66,8 +65,6 @@ func (d *Desk) removeNode(ctx context.Context, a wire.Amendment, asked uint64) (
 
 // commitRemoval commits the removal of a node, unless it is a keeper and the committee is no longer the one that was checked.
 func (d *Desk) commitRemoval(ctx context.Context, a wire.Amendment, checked *ledger.State) (*ledger.State, error) {
-	d.removing.Lock()
-	defer d.removing.Unlock()
 	return d.commitUnless(ctx, a, func(now *ledger.State) bool {
 		return now.RemovalMustWait(a.Remove) || now.Committee.Version != checked.Committee.Version && slices.Contains(now.Committee.All(), a.Remove)
 	})
@@ -111,16 +108,13 @@ func (d *Desk) gatherVouches(ctx context.Context, f *leave.Facts, p wire.Peer, s
 	all := f.State.Directory()
 	going := all.Find(p)
 	var others []wire.Peer
-	f.Vouched = map[wire.Peer]*wire.ArchiveReport{}
 	for i := range all.All {
 		if a := &all.All[i]; going != nil && a != going && all.Up(a) && a.Keys.Overlaps(going.Keys.Lo, going.Keys.Hi) {
-			others, f.Vouched[a.ID] = append(others, a.ID), &a.ArchiveReport
+			others = append(others, a.ID)
 		}
 	}
 	var refusals map[wire.Peer]*wire.Failure
-	if release.InUse() >= release.Five {
-		f.Vouched, refusals = askEach[*wire.ArchiveReport](ctx, d, others, &wire.VouchRequest{Since: since})
-	}
+	f.Vouched, refusals = askEach[*wire.ArchiveReport](ctx, d, others, &wire.VouchRequest{Since: since})
 	for _, other := range others {
 		reading := refusals[other] != nil && refusals[other].Code == wire.Waiting
 		if f.Vouched[other] == nil && !reading {

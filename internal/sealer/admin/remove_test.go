@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/leave"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
@@ -49,22 +48,16 @@ func TestAnArchiveIsRemovedOnlyOnWhatOthersShowAfterTheRequest(t *testing.T) {
 	}
 	for name, c := range map[string]struct {
 		twoArchives
-		format4, nodesLack, removed bool
+		nodesLack, removed bool
 	}{
-		"the other has everything":        {twoArchives: twoArchives{reports: true, vouch: has(0, 10)}, removed: true},
-		"it has just died":                {twoArchives: twoArchives{vouch: fails(errors.New("connection refused"))}},
-		"it has lost a volume":            {twoArchives: twoArchives{reports: true, vouch: has(1, 10)}},
-		"it is still reading":             {twoArchives: twoArchives{reports: true, vouch: fails(wire.Failf(wire.Waiting, "reading"))}},
-		"it lacks what the nodes have":    {twoArchives: twoArchives{reports: true, vouch: has(0, 9)}, removed: true},
-		"it lacks what the nodes lack":    {twoArchives: twoArchives{reports: true, vouch: has(0, 9)}, nodesLack: true},
-		"in format 4 it reports":          {twoArchives: twoArchives{reports: true}, format4: true, removed: true},
-		"in format 4 it has died as well": {format4: true},
+		"the other has everything":     {twoArchives: twoArchives{reports: true, vouch: has(0, 10)}, removed: true},
+		"it has just died":             {twoArchives: twoArchives{vouch: fails(errors.New("connection refused"))}},
+		"it has lost a volume":         {twoArchives: twoArchives{reports: true, vouch: has(1, 10)}},
+		"it is still reading":          {twoArchives: twoArchives{reports: true, vouch: fails(wire.Failf(wire.Waiting, "reading"))}},
+		"it lacks what the nodes have": {twoArchives: twoArchives{reports: true, vouch: has(0, 9)}, removed: true},
+		"it lacks what the nodes lack": {twoArchives: twoArchives{reports: true, vouch: has(0, 9)}, nodesLack: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			defer release.Use(release.InUse())
-			if c.format4 {
-				release.Use(release.Five - 1)
-			}
 			synctest.Test(t, func(t *testing.T) {
 				s := &c.twoArchives
 				s.standIn = newStandIn()

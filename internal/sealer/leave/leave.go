@@ -34,8 +34,6 @@ type Facts struct {
 	State *ledger.State
 	// SilentKeepers have left its marks unanswered for KeeperPatience.
 	SilentKeepers []wire.Peer
-	// EarlierLeader says that the leader runs a release which leaves drained nodes among the keepers.
-	EarlierLeader bool
 
 	// Stopped needs the next four. Sealers and Archives have the answers of those that gave one, and
 	// Custodians each set of sealers that keeps some slice of the opening key.
@@ -62,7 +60,7 @@ func (d *departure) stays(p wire.Peer) bool { return !d.goes(p) }
 // MayGo returns why some processes cannot go together now, or nil.
 func (f *Facts) MayGo(how Manner, peers ...wire.Peer) error {
 	d := &departure{f, how, peers}
-	for _, duty := range []func() error{d.sealers, d.keySlices, d.shards, d.pastEpochs, d.keepers, d.earlierKeepers, d.archives} {
+	for _, duty := range []func() error{d.sealers, d.keySlices, d.shards, d.pastEpochs, d.keepers, d.archives} {
 		if err := duty(); err != nil {
 			return err
 		}

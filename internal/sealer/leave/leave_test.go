@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
@@ -19,7 +18,6 @@ func registry(machines, sealers int) *Facts {
 		Sealers: map[wire.Peer]*wire.Readiness{},
 	}
 	s := f.State
-	s.Format = release.Five
 	s.Epoch, s.WindowEpochs = 100+uint64(10*time.Second), 10 // Without an interval, an archive is down only after so many epochs.
 	for i := 1; i <= machines; i++ {
 		s.Nodes = append(s.Nodes, &ledger.Node{PeerInfo: wire.PeerInfo{ID: wire.Node(i), Domain: fmt.Sprint(i)}})
@@ -145,24 +143,4 @@ func TestANodeGoesForGoodOnlyIfTheKeepersCanSpareIt(t *testing.T) {
 		expect(t, name, c.facts.MayGo(Drained, 4), c.drained)
 		expect(t, name, c.facts.MayGo(Removed, 4), c.removed)
 	}
-}
-
-func TestUnderAnEarlierLeaderADrainEndsIfRootsCanDoWithoutAllWhoDrain(t *testing.T) {
-	f := registry(6, 3)
-	f.EarlierLeader = true
-	for i, want := range []string{"", "", "upgrade the sealers"} {
-		f.State.Nodes[4+i].Standing = ledger.Draining
-		expect(t, fmt.Sprint(i+1, " drained"), f.MayGo(Drained, 4), want)
-	}
-}
-
-func TestInFormatFourADrainEndsOnlyIfAnEarlierLeaderCouldTakeTheNodesBack(t *testing.T) {
-	f := registry(8, 3)
-	f.State.Format = release.Five - 1
-	for i, want := range []string{"", "", "", "finalize the upgrade"} {
-		f.State.Nodes[8-i].Standing, f.State.Committee.Keepers = ledger.Draining, f.State.Committee.Keepers[:7-i]
-		expect(t, fmt.Sprint(i+1, " drained"), f.MayGo(Drained, wire.Node(8-i)), want)
-	}
-	f.State.Format = release.Five
-	expect(t, "in format 5", f.MayGo(Drained, 5), "")
 }

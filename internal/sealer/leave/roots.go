@@ -6,10 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
-	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
 // This file has the duties that roots rest on. A registry may be laid out so that it cannot do without
@@ -83,43 +81,12 @@ func (d *departure) keepers() error {
 	left := func(p wire.Peer) bool { return d.stays(p) && !slices.Contains(mute, p) }
 	everySealerMarks := d.how == Stopped && !slices.ContainsFunc(d.seats(), func(p wire.Peer) bool { return d.goes(p) || d.fault(p) != "" })
 	switch {
-	case d.how == Drained && d.EarlierLeader:
-		if !c.Has(c.Keeping, func(p wire.Peer) bool { return left(p) && d.State.Node(p).Standing != ledger.Draining }) {
-			return errors.New("it is needed as a keeper, since the leading sealer's release leaves drained nodes among those; upgrade the sealers and finalize that, or remove the node")
-		}
 	case d.how == Drained:
 		return errors.New("it is still a keeper; if that lasts, start or remove the nodes that are down")
 	case len(those(c.All(), d.goes)) == len(mute)-len(awaited): // Roots do without them already.
 	case len(awaited) == 0, c.Has(c.Keeping, left), everySealerMarks && c.Has(c.Meeting, left):
 	default:
 		return fmt.Errorf("too few keepers would be left for roots to go on: first start or remove %v", wire.Names(awaited))
-	}
-	return nil
-}
-
-// earlierKeepers judges a drain by the committee that an earlier release would choose. That takes
-// drained nodes back, and in format 4 a sealer of that release may lead at any time.
-func (d *departure) earlierKeepers() error {
-	if d.how != Drained || d.State.Format >= release.Five {
-		return nil
-	}
-	c := d.State.Committee
-	var candidates []keeper.Candidate
-	for _, n := range d.State.Nodes {
-		if n != nil && n.Standing == ledger.Draining {
-			candidates = append(candidates, keeper.Candidate{PeerInfo: &n.PeerInfo, Fitness: keeper.Leaving})
-		} else if n != nil && n.Standing != ledger.Gone && slices.Contains(c.Keepers, n.ID) {
-			candidates = append(candidates, keeper.Candidate{PeerInfo: &n.PeerInfo})
-		}
-	}
-	earlier := keeper.Committee{Full: c.Full}
-	for _, chosen := range c.Choose(candidates, d.State.Sealers, d.State.Epoch) {
-		earlier.Keepers = append(earlier.Keepers, chosen.ID)
-	}
-	if !earlier.Has(earlier.Keeping, func(p wire.Peer) bool {
-		return d.State.Node(p).Standing != ledger.Draining && !slices.Contains(d.SilentKeepers, p)
-	}) {
-		return errors.New("a sealer of the earlier release would need it as a keeper; finalize the upgrade, or remove the node before you switch it off")
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/release"
@@ -101,55 +100,4 @@ func (s *State) archivesOf(keys wire.KeyRange) (all []placement.Location) {
 		}
 	}
 	return all
-}
-
-// Anticipate returns place as format 5 would locate it, if this ledger might locate it otherwise, and else as it is. In format 4
-// a ledger sees no archives and no neighbours, since an earlier release replays the log. So a sealer asks before it offers an entry.
-func (s *State) Anticipate(place wire.PeerInfo, beside []wire.Hash) (wire.PeerInfo, error) {
-	if s.Format >= release.Five {
-		return place, nil
-	}
-	want, err := s.inFormatFive().locateBeside(place, beside, s.UnixMilli)
-	if err != nil {
-		return place, err
-	}
-	// An archive's invitation lends nothing from the moment that it is used.
-	four := &Ledger{State: *s}
-	four.Invitations = dropping(s.Invitations, func(i Invitation) bool { return i.Place.ID == wire.NewArchive })
-	if got, err := four.locate(place, s.UnixMilli); err == nil && got == want {
-		return place, nil
-	}
-	return want, nil
-}
-
-// AnticipateJoin refuses an invitation that Anticipate would now change.
-func (s *State) AnticipateJoin(i *Invitation, beside []wire.Hash) error {
-	want, err := s.Anticipate(i.Place, beside)
-	if err == nil && want != i.Place {
-		return fmt.Errorf("this machine is in the failure domain %q, which the invitation must name until the upgrade is finalized: invite it again with --domain %[1]s", want.Domain)
-	}
-	return err
-}
-
-// AnticipateMoves refuses the new addresses that format 5 would.
-func (s *State) AnticipateMoves(moved []wire.PeerInfo) error {
-	if s.Format >= release.Five || len(moved) == 0 {
-		return nil
-	}
-	five := s.inFormatFive()
-	for _, to := range moved {
-		if p, _ := s.Peer(to.ID); p.Addr != to.Addr {
-			if err := five.checkMove(p, to, s); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// inFormatFive returns a ledger that may only be read.
-func (s *State) inFormatFive() *Ledger {
-	l := &Ledger{State: *s}
-	l.Format = release.Five
-	return l
 }

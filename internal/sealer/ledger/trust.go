@@ -105,7 +105,7 @@ func (l *Ledger) chargeRevocations(n int, name wire.Hash, ofOperators bool) erro
 		return nil
 	}
 	if len(l.Revoked) > MaxRevocations && !ofOperators && l.Format < release.Five {
-		return fmt.Errorf("past %d revocations, publishers can be revoked only once the upgrade is finalized", MaxRevocations)
+		return fmt.Errorf("past %d revocations, publishers can be revoked only from format 5 on", MaxRevocations)
 	}
 	l.Revokers = slices.Clone(l.Revokers)
 	i := slices.IndexFunc(l.Revokers, func(r Revoker) bool { return r.Name == name && r.OfOperators == ofOperators })

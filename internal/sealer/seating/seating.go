@@ -5,8 +5,8 @@
 // They tell the truth, but perhaps late. Each change of a seat raises its tenure, and no seat ends, so of two
 // true words one extends the other, and that one is kept.
 //
-// In format 4 one signature is enough, except for a key that no succession explains. So a folder may hold a retired
-// sealer's lie. That lapses as soon as another word shows the retirement.
+// A process may still hold a word with one signature: a sealer has its own, and the releases up to format 4 took any
+// sealer's. Such a word gives way to one by most sealers that shows a later succession.
 package seating
 
 import (
@@ -17,17 +17,9 @@ import (
 	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/verify"
 )
-
-// ErrMisled means that a word was taken, and has shown the one before it to be false. Whoever
-// was in those seats may have told other lies, so the process should save its record and start again.
-var ErrMisled = errors.New("a retired sealer had told this process of false seats; it has recorded the true ones, and must be started again")
-
-// ErrUnexplained means that one sealer's word gives a seat another key, and that no succession has retired its holder.
-var ErrUnexplained = errors.New("no succession explains those seats")
 
 // A Record has the latest seats that a process has heard of. It is safe for concurrent use.
 type Record struct {
@@ -67,12 +59,11 @@ func (r *Record) Retired(signer ed25519.PrivateKey) bool {
 // Successions returns how many of them the process has heard of.
 func (r *Record) Successions() int { return len(r.known.Load().key.Successions()) }
 
-// Replaced reports whether a succession has retired the holder that Seats still names for p. Before format 5
-// it cannot tell, since a folder may name successors without their successions.
+// Replaced reports whether a succession has retired the holder that Seats still names for p.
 func (r *Record) Replaced(p wire.Peer) bool {
 	k := r.known.Load()
 	seat, then := slices.IndexFunc(k.seats, func(s wire.PeerInfo) bool { return s.ID == p }), k.key.Sealers(k.since)
-	return release.InUse() >= release.Five && seat >= 0 && seat < len(then) && !seated(k.key, wire.NoEpoch, then[seat])
+	return seat >= 0 && seat < len(then) && !seated(k.key, wire.NoEpoch, then[seat])
 }
 
 // Succeeds reports whether seats differ from the record's, and only where successions have given them new holders.
@@ -87,10 +78,13 @@ func (r *Record) Convinces(i *wire.Introduction) bool {
 	return len(i.Signature.All()) >= needed(r.known.Load().key, i.Signature.Epoch)
 }
 
+// Unconfirmed reports whether the seats rest on a word that most sealers have not signed.
+func (r *Record) Unconfirmed() bool {
+	word := r.Introduction()
+	return word != nil && !r.Convinces(word)
+}
+
 func needed(key *verify.RegistryKey, epoch uint64) int {
-	if release.InUse() < release.Five {
-		return 1
-	}
 	return min(len(key.Sealers(epoch)), wire.MaxSealers)/2 + 1
 }
 
@@ -146,7 +140,7 @@ func text(key *verify.RegistryKey, epoch uint64, seats []wire.PeerInfo) []byte {
 }
 
 // Hear takes another's word if it is later than the record's and has enough signatures, and does nothing if it is nil.
-// Of the record's own seats it gathers the signatures. Any error but ErrMisled says why the word is not believed.
+// Of the record's own seats it gathers the signatures. An error says why the word is not believed.
 func (r *Record) Hear(i *wire.Introduction) error { return r.take(i, false) }
 
 // Recall is Hear for a word from the process's own log or folder, for which one signature is enough.
@@ -229,49 +223,25 @@ func (r *Record) hear(chain []verify.Succession, seats []wire.PeerInfo, signatur
 	}
 	enough := needed(key, epoch)
 	good = distinct(slices.Concat(had, good), enough)
-	if len(good) <= len(had) || had == nil && (!own && len(good) < enough || !old.yields(epoch, seats, len(good) > 1)) {
+	if len(good) <= len(had) || had == nil && (!own && len(good) < enough || !old.yields(epoch, seats, len(good) >= enough)) {
 		return nil
-	}
-	if !own && len(good) == 1 && old.usurped(seats) && !old.lapsed(epoch) {
-		return ErrUnexplained
 	}
 	signature = wire.SeatsSignature{Epoch: epoch, By: good[0]}
 	copy(signature.Also[:], good[1:])
 	r.known.Store(&known{key, seats, max(old.since, epoch), &wire.Introduction{RegistryKey: key.Bytes(), Sealers: seats, Signature: signature}})
-	if !extends(seats, old.seats) {
-		return ErrMisled
-	}
 	return nil
 }
 
 // yields reports whether k gives way to seats that reflect the successions up to an epoch.
-// seconded says that more than one sealer has signed those.
-func (k *known) yields(epoch uint64, seats []wire.PeerInfo, seconded bool) bool {
+// ofMost says that most sealers have signed those.
+func (k *known) yields(epoch uint64, seats []wire.PeerInfo, ofMost bool) bool {
 	if k.word == nil {
 		return extends(seats, k.seats)
 	}
 	last := k.word.Signature
 	// A signer that has missed a retirement may have had its log from the retired sealer. But a folder of an earlier
-	// release has true seats without their successions, and only a seconded word is sure to be later than that.
-	return k.lapsed(epoch) || epoch >= last.Epoch && extends(seats, k.seats) || epoch > last.Epoch && seconded
-}
-
-// lapsed reports whether k rests on a word whose signers had all retired by an epoch.
-func (k *known) lapsed(epoch uint64) bool {
-	return k.word != nil && !slices.ContainsFunc(k.word.Signature.All(), func(s wire.Signature) bool {
-		return seated(k.key, max(k.word.Signature.Epoch, epoch), signerOf(k.key, k.word.Signature.Epoch, s))
-	})
-}
-
-// usurped reports whether seats give another key to one whose holder no succession has retired.
-func (k *known) usurped(seats []wire.PeerInfo) bool {
-	then := k.key.Sealers(k.since)
-	for i := range min(len(then), len(k.seats), len(seats)) {
-		if seats[i].Key != k.seats[i].Key && seated(k.key, wire.NoEpoch, then[i]) {
-			return true
-		}
-	}
-	return false
+	// release has true seats without their successions, and only a word of most is sure to be later than that.
+	return epoch >= last.Epoch && extends(seats, k.seats) || epoch > last.Epoch && ofMost
 }
 
 // distinct returns the first signature of each sealer, up to a limit.

@@ -2,7 +2,6 @@ package seating_test
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -11,10 +10,8 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment/committest"
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
-	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/seating"
-	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -57,18 +54,6 @@ func newLineage(t *testing.T) *lineage {
 	return l
 }
 
-// inFormatFour returns a lineage in which one signature makes a word.
-func inFormatFour(t *testing.T) *lineage {
-	release.Use(4)
-	t.Cleanup(func() { release.Use(release.Newest) })
-	return newLineage(t)
-}
-
-func eachFormat(t *testing.T, test func(*testing.T, *lineage)) {
-	t.Run("format 4", func(t *testing.T) { test(t, inFormatFour(t)) })
-	t.Run("the newest", func(t *testing.T) { test(t, newLineage(t)) })
-}
-
 func (l *lineage) check(err error) {
 	l.Helper()
 	if err != nil {
@@ -87,18 +72,16 @@ func (l *lineage) word(signer, successions int, seats []wire.PeerInfo) *wire.Int
 	return seating.Sign(l.keys[successions], seats, l.signers[signer])
 }
 
-// enough is word, with the further signatures that the format needs.
+// enough is word, with the further signatures that make a majority.
 func (l *lineage) enough(signer, successions int, seats []wire.PeerInfo) *wire.Introduction {
 	return l.seconded(l.keys[successions], seats, signer)
 }
 
 func (l *lineage) seconded(key *verify.RegistryKey, seats []wire.PeerInfo, signer int) *wire.Introduction {
 	word := seating.Sign(key, seats, l.signers[signer])
-	if release.InUse() >= release.Five {
-		word.Signature.Also[0] = seating.Sign(key, seats, l.signers[(signer+1)%2]).Signature.By
-		if len(key.Sealers(wire.NoEpoch)) > 3 {
-			word.Signature.Also[1] = seating.Sign(key, seats, l.signers[4]).Signature.By
-		}
+	word.Signature.Also[0] = seating.Sign(key, seats, l.signers[(signer+1)%2]).Signature.By
+	if len(key.Sealers(wire.NoEpoch)) > 3 {
+		word.Signature.Also[1] = seating.Sign(key, seats, l.signers[4]).Signature.By
 	}
 	return word
 }
@@ -141,8 +124,9 @@ func notice(i *wire.Introduction, key *verify.RegistryKey) *wire.Notice {
 	return &wire.Notice{SignedRoot: root.Bytes(), Peers: append([]wire.PeerInfo{{ID: wire.Node(1)}}, i.Sealers...), Seats: &i.Signature}
 }
 
+// Recall takes one signature, so it shows whose count.
 func TestOnlyAPresentSealerIntroducesTheOthers(t *testing.T) {
-	l := inFormatFour(t)
+	l := newLineage(t)
 	later := moved(l.seats[2], 0, "b:1")
 	strange := l.word(3, 1, later)
 	strange.Signature.By = seating.Sign(l.forged, later, l.signers[5]).Signature.By
@@ -164,121 +148,83 @@ func TestOnlyAPresentSealerIntroducesTheOthers(t *testing.T) {
 		otherSigner.Signature.By.Sealer = 200
 		r := l.folder(c.knows)
 		for _, changed := range []*wire.Introduction{&otherSeats, &otherEpoch, &otherSigner} {
-			if r.Hear(changed) == nil {
+			if r.Recall(changed) == nil {
 				t.Errorf("%s: another text passed under the same signature", name)
 			}
 		}
 		l.wantSeats(r, l.seats[c.knows])
-		if err := r.Hear(c.word); (err == nil) != c.good || slices.Equal(r.Seats(), later) != c.good {
+		if err := r.Recall(c.word); (err == nil) != c.good || slices.Equal(r.Seats(), later) != c.good {
 			t.Errorf("%s: got %v, and the seats %v", name, err, r.Seats())
 		}
 	}
 }
 
 // A leader that wakes from a pause says what was true before it.
-func TestTrueWordsInAnyOrderLeaveTheLatestAndMisleadNobody(t *testing.T) {
-	eachFormat(t, func(t *testing.T, l *lineage) {
-		first := moved(l.seats[0], 0, "b:1")
-		second := []wire.PeerInfo{first[0], first[1], l.seats[1][2]}
-		third := moved(second, 1, "c:1")
-		fourth := []wire.PeerInfo{third[0], third[1], l.seats[2][2]}
-		last := moved(fourth, 1, "d:1")
-		var words []*wire.Introduction
-		for _, past := range []struct {
-			successions int
-			seats       []wire.PeerInfo
-		}{{0, first}, {1, second}, {1, third}, {2, fourth}, {2, last}} {
-			for _, signer := range []int{0, 1, 2 + past.successions} {
-				words = append(words, l.enough(signer, past.successions, past.seats))
-			}
-			words = append(words, l.word(0, 0, past.seats)) // A folder of an earlier release has the seats without their successions.
+func TestTrueWordsInAnyOrderLeaveTheLatest(t *testing.T) {
+	l := newLineage(t)
+	first := moved(l.seats[0], 0, "b:1")
+	second := []wire.PeerInfo{first[0], first[1], l.seats[1][2]}
+	third := moved(second, 1, "c:1")
+	fourth := []wire.PeerInfo{third[0], third[1], l.seats[2][2]}
+	last := moved(fourth, 1, "d:1")
+	var words []*wire.Introduction
+	for _, past := range []struct {
+		successions int
+		seats       []wire.PeerInfo
+	}{{0, first}, {1, second}, {1, third}, {2, fourth}, {2, last}} {
+		for _, signer := range []int{0, 1, 2 + past.successions} {
+			words = append(words, l.enough(signer, past.successions, past.seats))
 		}
-		random := rand.New(rand.NewPCG(1, 2))
-		for range 100 {
-			r := l.folder(0)
-			for _, n := range random.Perm(len(words)) {
-				before := r.Seats()
-				if err := r.Hear(words[n]); errors.Is(err, seating.ErrMisled) {
-					t.Fatalf("%v after %v: %v", words[n].Sealers, before, err)
-				}
-				for i, seat := range r.Seats() {
-					if seat.Tenure < before[i].Tenure {
-						t.Fatalf("the seats went back from %v to %v", before, r.Seats())
-					}
+		words = append(words, l.word(0, 0, past.seats)) // A folder of an earlier release has the seats without their successions.
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 100 {
+		r := l.folder(0)
+		for _, n := range random.Perm(len(words)) {
+			before := r.Seats()
+			_ = r.Hear(words[n]) // Its signers may have retired.
+			for i, seat := range r.Seats() {
+				if seat.Tenure < before[i].Tenure {
+					t.Fatalf("the seats went back from %v to %v", before, r.Seats())
 				}
 			}
-			l.wantSeats(r, last)
 		}
-	})
+		l.wantSeats(r, last)
+	}
 }
 
-func TestAnyPresentSealerUndoesWhatARetiredOneToldAFirstFolder(t *testing.T) {
-	l := inFormatFour(t)
-	retired, present := l.word(3, 1, misdirected(l.seats[1])), l.word(0, 2, l.seats[2])
-	for name, hear := range map[string]func(*seating.Record, *wire.Introduction, int) error{
-		"in introductions": func(r *seating.Record, i *wire.Introduction, _ int) error { return r.Hear(i) },
-		"in notices":       func(r *seating.Record, i *wire.Introduction, n int) error { return r.HearNotice(notice(i, l.keys[n])) },
+func TestARetiredSealerGivesAFirstFolderNoSeats(t *testing.T) {
+	l := newLineage(t)
+	r := l.folder(0)
+	l.check(r.Hear(l.word(3, 1, misdirected(l.seats[1]))))
+	l.wantSeats(r, l.seats[0])
+}
+
+func TestMostSealersConfirmOrUndoAWordThatAnEarlierReleaseSaved(t *testing.T) {
+	l := newLineage(t)
+	for name, saved := range map[string]*wire.Introduction{
+		"the truth":       l.word(0, 2, l.seats[2]),
+		"an older truth":  l.word(3, 1, l.seats[1]),
+		"false addresses": l.word(3, 1, misdirected(l.seats[1])),
+		"false keys":      l.word(2, 0, lies(l.seats[0])),
 	} {
 		r := l.folder(0)
-		l.check(hear(r, retired, 1))
-		l.wantSeats(r, retired.Sealers)
-		if err := hear(r, present, 2); !errors.Is(err, seating.ErrMisled) {
-			t.Errorf("%s: got %v, want ErrMisled", name, err)
+		l.check(r.Recall(saved))
+		if l.check(r.Hear(saved)); !r.Unconfirmed() {
+			t.Errorf("%s: one signature has confirmed the seats", name)
 		}
-		if hear(r, retired, 1) == nil {
-			t.Errorf("%s: the retired sealer was believed again", name)
+		if l.check(r.Hear(l.joint(2, l.seats[2], 1, 4))); r.Unconfirmed() {
+			t.Errorf("%s: most sealers have not confirmed the seats", name)
 		}
 		l.wantSeats(r, l.seats[2])
 	}
 }
 
-func TestOneSignatureGivesASeatAnotherKeyOnlyWithASuccession(t *testing.T) {
-	l := inFormatFour(t)
-	readdressed := moved(l.seats[0], 0, "b:1")
-	for _, before := range []*wire.Introduction{nil, l.word(0, 0, readdressed)} {
-		r := l.folder(0)
-		l.check(r.Hear(before))
-		want := r.Seats()
-		for successions, retired := range []int{2, 3} {
-			lie := l.word(retired, successions, lies(l.seats[successions]))
-			for _, err := range []error{r.Hear(lie), r.HearNotice(notice(lie, l.keys[successions]))} {
-				if !errors.Is(err, seating.ErrUnexplained) {
-					t.Errorf("got %v, want ErrUnexplained", err)
-				}
-			}
-			l.wantSeats(r, want)
-		}
-		present := []wire.PeerInfo{readdressed[0], readdressed[1], l.seats[2][2]}
-		l.check(r.Hear(l.word(4, 2, present)))
-		l.wantSeats(r, present)
-	}
-}
-
-func TestOneSignatureUndoesFalseKeysThatAnEarlierReleaseSaved(t *testing.T) {
-	l := inFormatFour(t)
-	r := l.folder(0)
-	l.check(r.Recall(l.word(3, 1, lies(l.seats[1]))))
-	if err := r.Hear(l.word(0, 2, l.seats[2])); !errors.Is(err, seating.ErrMisled) {
-		t.Errorf("got %v, want ErrMisled", err)
-	}
-	l.wantSeats(r, l.seats[2])
-}
-
-func TestARetiredSealerGivesAFolderOfFormatFourNoSeats(t *testing.T) {
-	l := inFormatFour(t)
-	r := l.folder(0)
-	var shown error
-	if _ = r.Hear(l.word(3, 1, misdirected(l.seats[1]))); !slices.Equal(r.Seats(), l.seats[0]) {
-		shown = errors.New("the retired sealer has moved every seat")
-	}
-	known.Bug(t, "retired-sealer-captures-first-folder", shown)
-}
-
 func TestALieIsNotBelievedAtSecondHandOrBesideTheNewestRoot(t *testing.T) {
-	l := inFormatFour(t)
+	l := newLineage(t)
 	retired, misled, informed := l.word(3, 1, misdirected(l.seats[1])), l.folder(0), l.folder(0)
-	l.check(misled.Hear(retired))
-	l.check(informed.Hear(l.word(0, 2, l.seats[2])))
+	l.check(misled.Recall(retired))
+	l.check(informed.Hear(l.enough(0, 2, l.seats[2])))
 	if informed.Hear(misled.Introduction()) == nil {
 		t.Error("the lie was taken from the sealer that it had misled")
 	}
@@ -294,48 +240,46 @@ func TestALieIsNotBelievedAtSecondHandOrBesideTheNewestRoot(t *testing.T) {
 }
 
 func TestAFolderOfAnEarlierReleaseKeepsItsSeatsAndLearnsTheirSuccessions(t *testing.T) {
-	eachFormat(t, func(t *testing.T, l *lineage) {
-		r, err := seating.New(&wire.Settings{RegistryKey: l.keys[0].Bytes(), Sealers: l.seats[2]})
-		l.check(err)
-		l.check(r.Hear(l.enough(3, 1, l.seats[1])))
-		l.wantSeats(r, l.seats[2])
-		l.check(r.HearNotice(notice(l.enough(0, 2, l.seats[2]), l.keys[2])))
-		for signer, want := range []bool{false, false, true, true, false} {
-			if got := r.Retired(l.signers[signer]); got != want {
-				t.Errorf("signer %d: retired = %v, want %v", signer, got, want)
-			}
+	l := newLineage(t)
+	r, err := seating.New(&wire.Settings{RegistryKey: l.keys[0].Bytes(), Sealers: l.seats[2]})
+	l.check(err)
+	l.check(r.Hear(l.enough(3, 1, l.seats[1])))
+	l.wantSeats(r, l.seats[2])
+	l.check(r.HearNotice(notice(l.enough(0, 2, l.seats[2]), l.keys[2])))
+	for signer, want := range []bool{false, false, true, true, false} {
+		if got := r.Retired(l.signers[signer]); got != want {
+			t.Errorf("signer %d: retired = %v, want %v", signer, got, want)
 		}
-	})
+	}
 }
 
 func TestOnlyASuccessionAddsASeat(t *testing.T) {
-	eachFormat(t, func(t *testing.T, l *lineage) {
-		next := verify.Succession{Epoch: 20, Sealers: append(slices.Clone(l.keys[2].Sealers(20)), l.signers[5].Public().(ed25519.PublicKey))}
-		for _, signer := range l.signers[:2] {
-			signature, err := rootlog.SignSuccession(l.keys[2], signer, next.Epoch, next.Sealers)
-			l.check(err)
-			next.Signatures = append(next.Signatures, signature)
-		}
-		grown, err := l.keys[2].Succeed(next)
+	l := newLineage(t)
+	next := verify.Succession{Epoch: 20, Sealers: append(slices.Clone(l.keys[2].Sealers(20)), l.signers[5].Public().(ed25519.PublicKey))}
+	for _, signer := range l.signers[:2] {
+		signature, err := rootlog.SignSuccession(l.keys[2], signer, next.Epoch, next.Sealers)
 		l.check(err)
-		named := func(n int) []wire.PeerInfo {
-			return append(slices.Clone(l.seats[2]), wire.PeerInfo{ID: wire.Sealer(n), Key: wire.Hash{9}, Tenure: 1})
+		next.Signatures = append(next.Signatures, signature)
+	}
+	grown, err := l.keys[2].Succeed(next)
+	l.check(err)
+	named := func(n int) []wire.PeerInfo {
+		return append(slices.Clone(l.seats[2]), wire.PeerInfo{ID: wire.Sealer(n), Key: wire.Hash{9}, Tenure: 1})
+	}
+	r := l.folder(0)
+	for name, word := range map[string]*wire.Introduction{
+		"a seat without a succession": l.enough(0, 2, named(4)),
+		"a succession without a seat": l.seconded(grown, l.seats[2], 0),
+		"a seat of another name":      l.seconded(grown, named(6), 0),
+	} {
+		if r.Hear(word) == nil {
+			t.Errorf("%s was taken", name)
 		}
-		r := l.folder(0)
-		for name, word := range map[string]*wire.Introduction{
-			"a seat without a succession": l.enough(0, 2, named(4)),
-			"a succession without a seat": l.seconded(grown, l.seats[2], 0),
-			"a seat of another name":      l.seconded(grown, named(6), 0),
-		} {
-			if r.Hear(word) == nil {
-				t.Errorf("%s was taken", name)
-			}
-		}
-		// The newcomer's own word will do, and no earlier one takes its seat away.
-		l.check(r.HearNotice(notice(l.seconded(grown, named(4), 5), grown)))
-		l.check(r.Hear(l.enough(0, 2, moved(l.seats[2], 0, "b:1"))))
-		l.wantSeats(r, named(4))
-	})
+	}
+	// The newcomer's own word will do, and no earlier one takes its seat away.
+	l.check(r.HearNotice(notice(l.seconded(grown, named(4), 5), grown)))
+	l.check(r.Hear(l.enough(0, 2, moved(l.seats[2], 0, "b:1"))))
+	l.wantSeats(r, named(4))
 }
 
 // joint returns the word of several signers.
@@ -385,9 +329,7 @@ func TestMostSealersOverruleOneThatHasMissedARetirement(t *testing.T) {
 	l := newLineage(t)
 	r := l.folder(0)
 	l.check(r.Hear(l.joint(0, lies(l.seats[0]), 0, 2)))
-	if err := r.Hear(l.joint(1, l.seats[1], 1, 3)); !errors.Is(err, seating.ErrMisled) {
-		t.Errorf("got %v, want ErrMisled", err)
-	}
+	l.check(r.Hear(l.joint(1, l.seats[1], 1, 3)))
 	l.wantSeats(r, l.seats[1])
 }
 
