@@ -62,8 +62,11 @@ func sign(sealers []ed25519.PublicKey, private ed25519.PrivateKey, text []byte) 
 
 // Signed reports whether s is a good signature of c by one of its sealers.
 func Signed(key *verify.RegistryKey, c verify.Checkpoint, s verify.Signature) bool {
-	sealers := key.Sealers(c.Size - 1)
-	return int(s.Sealer) < len(sealers) && ed25519.Verify(sealers[s.Sealer], key.CheckpointText(c), s.Bytes[:])
+	return signedBy(key.Sealers(c.Size-1), key.CheckpointText(c), s)
+}
+
+func signedBy(sealers []ed25519.PublicKey, text []byte, s verify.Signature) bool {
+	return int(s.Sealer) < len(sealers) && ed25519.Verify(sealers[s.Sealer], text, s.Bytes[:])
 }
 
 // Sorted returns signatures in the order that verifiers require, one for each sealer.
@@ -75,22 +78,35 @@ func Sorted(signatures []verify.Signature) []verify.Signature {
 // Assemble returns the signed root of h under c, a checkpoint of log that ends
 // with h or later. The signatures of c, in any order, have each passed Signed.
 func Assemble(key *verify.RegistryKey, h verify.Header, c verify.Checkpoint, signatures []verify.Signature, log tlog.HashReader) (*verify.SignedRoot, error) {
-	signatures = Sorted(signatures)
-	majority := len(key.Sealers(c.Size-1))/2 + 1
-	if len(signatures) < majority {
-		return nil, fmt.Errorf("checkpoint of size %d has %d signatures and needs %d", c.Size, len(signatures), majority)
+	signatures, err := majorityOf(key, c.Size-1, signatures)
+	if err != nil {
+		return nil, fmt.Errorf("checkpoint of size %d: %w", c.Size, err)
 	}
 	inclusion, err := tlog.ProveRecord(int64(c.Size), int64(h.Epoch), log)
 	if err != nil {
 		return nil, fmt.Errorf("prove epoch %d in the root log: %w", h.Epoch, err)
 	}
-	s := &verify.SignedRoot{Header: h, Checkpoint: c, Inclusion: inclusion, Signatures: signatures[:majority]}
+	return &verify.SignedRoot{Header: h, Checkpoint: c, Inclusion: inclusion, Signatures: signatures, Successions: successionsThrough(key, c.Size-1)}, nil
+}
+
+// majorityOf returns just enough of signatures for an epoch's sealers, in order.
+func majorityOf(key *verify.RegistryKey, epoch uint64, signatures []verify.Signature) ([]verify.Signature, error) {
+	signatures = Sorted(signatures)
+	majority := len(key.Sealers(epoch))/2 + 1
+	if len(signatures) < majority {
+		return nil, fmt.Errorf("it has %d signatures and needs %d", len(signatures), majority)
+	}
+	return signatures[:majority], nil
+}
+
+// successionsThrough returns those that lead to an epoch's sealers.
+func successionsThrough(key *verify.RegistryKey, epoch uint64) (chain []verify.Succession) {
 	for _, succession := range key.Successions() {
-		if succession.Epoch < c.Size {
-			s.Successions = append(s.Successions, succession)
+		if succession.Epoch <= epoch {
+			chain = append(chain, succession)
 		}
 	}
-	return s, nil
+	return chain
 }
 
 // Move returns s under the checkpoint and signatures of to, whose log is no shorter
