@@ -4,8 +4,10 @@ import (
 	"time"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
+	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 )
 
 // This file holds the stream messages from a sealer to a node. Each shows
@@ -54,6 +56,11 @@ type Notice struct {
 	Boot       Boot
 	Epoch      uint64
 	SignedRoot []byte
+	// Statement is the epoch's verify.SignedStatement, and Beat is as in that. Branches are
+	// what its tree has beside the Shards that own keys; see ShardPaths.
+	Statement []byte
+	Beat      uint64
+	Branches  []tlog.Hash
 	// Age is how long ago the root was sealed, when this was sent. Interim says that
 	// the seal came between two regular ones, whose times it does not change.
 	Age     time.Duration
@@ -94,6 +101,11 @@ func (n *Notice) Walk(c *codec.C) {
 	codec.Uint(c, &n.Boot)
 	codec.Uint(c, &n.Epoch)
 	c.Bytes(&n.SignedRoot)
+	if release.Six.In(c) {
+		c.Bytes(&n.Statement)
+		codec.Uint(c, &n.Beat)
+		codec.Hashes(c, &n.Branches)
+	}
 	codec.Int(c, &n.Age)
 	c.Bool(&n.Interim)
 	n.Interims.Walk(c)
