@@ -237,7 +237,7 @@ func TestEntriesOfAnEarlierVersionKeepTheirRules(t *testing.T) {
 func TestARegistryThatHasRevokedVeryManyCanRevokeMore(t *testing.T) {
 	l := having(t, MaxRevocations)
 	l.Format = 4
-	amend(t, l, by(alice, revoking(fingerprint(-3))), "finalized")
+	amend(t, l, by(alice, revoking(fingerprint(-3))), "from format 5 on")
 	l.Format = 5
 	if amend(t, l, by(alice, revoking(fingerprint(-3))), ""); !reopened(t, l).IsRevoked(fingerprint(-3)) {
 		t.Error("the revocation is missing")
