@@ -10,6 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/lineage"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -97,6 +98,7 @@ type epoch struct {
 	*view
 	signedRoot []byte
 	interim    bool
+	lineages   func() map[uint32]wire.Lineage // set once it is shown
 }
 
 type notices struct {
@@ -152,6 +154,7 @@ func (s *Sealer) show() {
 		return
 	}
 	s.shown = &epoch{state: s.built.state, view: s.built.view, signedRoot: signedRoot, interim: s.built.interim}
+	s.shown.lineages = lineage.Lazily(s.built.state)
 	s.built = s.shown
 	s.remember(s.shown)
 	s.publish()
@@ -229,9 +232,11 @@ func (s *Sealer) notice(e *epoch, n *ledger.Node, openings []commitment.Opening)
 	notice.Interims = e.state.Interims.From(e.state.Interims.Back(e.state.Epoch, s.Settings.NoticedSeals()))
 	notice.WindowInterims = e.state.Epoch - min(e.state.Epoch, e.state.WindowEpochs) - e.state.WindowStart()
 	notice.Archives, notice.Histories = len(e.state.Archives) > 0, e.state.Histories
+	lineages := e.lineages()
 	peers := []wire.Peer{n.ID} // A node hears of its own address too, in case that has changed.
 	for i, shard := range n.Holds {
 		notice.Shards[i] = sealedShard(e.shards[shard], openings[shard])
+		notice.Lineage = append(notice.Lineage, lineages[shard]...)
 		peers = e.shards[shard].AppendHolders(peers)
 		if neighbour := e.shards[shard].Absorbs; neighbour != nil {
 			peers = append(peers, neighbour.Members...)

@@ -15,7 +15,7 @@ it first names the members of the shards that the key may have split from, which
 
 **Options.** Fetching the window's epochs after each move would cost the sealers 150 sums of all shards, and would still miss a move just before the outage.
 
-**Limits.** A refusal names 12 nodes and a read asks 24, so very many moves around one key within one window can hide a holder, which [a search then finds](twelve-referrals-hide-a-holder.md).
+**Limits.** A refusal names 12 nodes and a read asks 24, so very many moves around one key within one window can hide a holder, so [the sealers now name the former holders](../former-holders.md), and only the guess for pins is left.
 A shard may also have [a lower number than its parent](pin-referrals-assume-rising-numbers.md).
 
 **Test.** `TestWithoutSealersARefusalLeadsToWhoHadTheKeyBeforeASplit` and `TestWithoutSealersARefusalLeadsToWhoKeepsAPinFromBeforeASplit`. The tester's script and its control pass.

@@ -61,15 +61,6 @@ type Error struct {
 	Epoch   uint64  `json:"epoch"`           // the newest that this node knows
 	Nodes   []Node  `json:"nodes,omitempty"` // others that may be able to answer
 	Next    Landing `json:"next,omitzero"`   // only with OutsideWindow
-	// Sought is not sent. Unless it is nil, Nodes are only guesses.
-	Sought *Sought `json:"-"`
-}
-
-// Sought is a key at an old epoch, whose holders no sealer could name. Shard has the key today.
-type Sought struct {
-	Epoch uint64
-	Key   []byte
-	Shard uint32
 }
 
 // A Landing is the first epoch after a refused one at which the key may be provable.

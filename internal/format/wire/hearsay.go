@@ -43,7 +43,7 @@ func (s *NoticeSignature) text(origin string) []byte {
 func (n *Notice) Signed() *Notice {
 	return &Notice{
 		Boot: n.Boot, Epoch: n.Epoch, SignedRoot: n.SignedRoot, Interims: n.Interims, WindowInterims: n.WindowInterims,
-		Archives: n.Archives, Shards: n.Shards, Peers: n.Peers, Pins: n.Pins, MapVersion: n.MapVersion, Signature: n.Signature,
+		Archives: n.Archives, Shards: n.Shards, Lineage: n.Lineage, Peers: n.Peers, Pins: n.Pins, MapVersion: n.MapVersion, Signature: n.Signature,
 	}
 }
 

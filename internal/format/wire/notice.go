@@ -81,6 +81,7 @@ type Notice struct {
 	// Shards are all that list the node as a member, learner, mirror or leaving,
 	// in ascending order, as they were when the epoch was sealed or with later grants.
 	Shards     []SealedShard
+	Lineage    Lineage    // of Shards
 	Peers      []PeerInfo // the other nodes that Shards name, and the current sealers
 	Pins       []uint64   // epochs to keep provable beyond the window
 	MapVersion uint64     // rises when a range, holder, primary or address changes
@@ -136,10 +137,13 @@ func (n *Notice) hasMerging() bool {
 }
 
 // walkFlags puts several in the byte that was Standby's alone, since nodes have stored signed notices with that.
-// The Histories and SentAfter follow it, if they are set. It reports whether each shard has its Merging.
+// The Histories, SentAfter and Lineage follow it, if they are set. It reports whether each shard has its Merging.
 func (n *Notice) walkFlags(c *codec.C) bool {
-	const standby, archives, histories, timed, merging = 1, 2, 4, 8, 16
+	const standby, archives, histories, timed, merging, lineage = 1, 2, 4, 8, 16, 32
 	var flags uint8
+	if len(n.Lineage) > 0 {
+		flags |= lineage
+	}
 	if n.hasMerging() {
 		flags |= merging
 	}
@@ -155,7 +159,7 @@ func (n *Notice) walkFlags(c *codec.C) bool {
 	if n.SentAfter != 0 {
 		flags |= timed
 	}
-	if codec.Uint(c, &flags); flags > standby|archives|histories|timed|merging {
+	if codec.Uint(c, &flags); flags > standby|archives|histories|timed|merging|lineage {
 		c.Fail("a notice has an unknown flag")
 	} else if c.Decoding() {
 		n.Standby, n.Archives = flags&standby != 0, flags&archives != 0
@@ -168,6 +172,11 @@ func (n *Notice) walkFlags(c *codec.C) bool {
 	if flags&timed != 0 {
 		if codec.Int(c, &n.SentAfter); n.SentAfter == 0 {
 			c.Fail("a notice has an uptime of zero")
+		}
+	}
+	if flags&lineage != 0 {
+		if codec.List(c, (*[]Former)(&n.Lineage)); len(n.Lineage) == 0 {
+			c.Fail("a notice has an empty lineage")
 		}
 	}
 	return flags&merging != 0

@@ -158,7 +158,6 @@ func (s *Server) proveOwn(x *exchange, g *gathering) (err error) {
 		if l := &lookups[i]; l.Err != nil {
 			g.refusals[i] = new(asRefusal(l.Err))
 			g.refusals[i].Nodes = x.inOrderOfAttempt(g.refusals[i].Nodes)
-			s.lead(x, g.refusals[i])
 		} else {
 			part.Indexes, keys, proofs = append(part.Indexes, i), append(keys, l.Key), append(proofs, l.Proof)
 		}

@@ -108,12 +108,11 @@ func (s *Server) metrics() []Metric {
 		}
 	}
 	rootAge, clockError := math.Inf(1), math.NaN()
-	if !newest.Time.IsZero() {
-		now := s.cfg.Reads.RegistryTime()
+	if now := s.cfg.Reads.RegistryTime(); !now.IsZero() && !newest.Time.IsZero() {
 		rootAge, clockError = now.Sub(newest.Time).Seconds(), time.Since(now).Seconds()
 	}
 	all := []Metric{
-		{Name: "root_age_seconds", Help: "Age of the newest root that this node serves; +Inf if it has none.", Value: rootAge},
+		{Name: "root_age_seconds", Help: "Age of the newest root that this node serves; +Inf until a sealer has given it one.", Value: rootAge},
 		{Name: "clock_error_seconds", Help: "How far this machine's clock is ahead of the time that the sealers agree on.", Value: clockError},
 		{Name: "served_epoch", Help: "The newest epoch that this node serves.", Value: float64(newest.Epoch)},
 		{Name: "served_replicas", Help: "Replicas that serve the newest epoch.", Value: serving},

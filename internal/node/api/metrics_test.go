@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
 	"testing"
@@ -25,4 +26,18 @@ func TestWritesThatEndUnknownAreCounted(t *testing.T) {
 	want("1")
 	s.do(s.as(acme), http.MethodPost, s.write[0].URL+"/v1/writes?wait_ms=20", batchOf("a", "b"))
 	want("3")
+}
+
+// The alert that sealing has stopped takes the least age of all nodes, so no node may report one that it does not know.
+func TestANodeThatKnowsItsRootOnlyFromPeersReportsNoAge(t *testing.T) {
+	s := newSite(t)
+	var notice *wire.Notice
+	s.Tamper = func(n *wire.Notice) { notice = cmp.Or(notice, n) }
+	s.Seal()
+	check(t, s.Nodes[0].Reads.PublishHearsay([]*wire.Notice{notice}))
+	for _, line := range []string{"\nshardroot_root_age_seconds +Inf\n", "\nshardroot_clock_error_seconds NaN\n"} {
+		if !strings.Contains(string(s.get("/metrics").body), line) {
+			t.Errorf("the metrics lack %q", line)
+		}
+	}
 }

@@ -22,7 +22,7 @@ func asRefusal(err error) httpwire.Error {
 // refuse answers with err, unless another node may do better: then it redirects or forwards.
 func (s *Server) refuse(x *exchange, err error) {
 	refusal := asRefusal(err)
-	if s.lead(x, &refusal); x.q.Forward && len(refusal.Nodes) > 0 {
+	if x.q.Forward && len(refusal.Nodes) > 0 {
 		if err = s.forward(x, refusal); err == nil {
 			return
 		}

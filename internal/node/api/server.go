@@ -74,7 +74,6 @@ type Server struct {
 	senders     *senders
 	liveness    *liveness
 	forwarder   *http.Client
-	searches    searches
 	meters      *meters
 	verifier    func() *verify.Verifier
 	fingerprint func() string

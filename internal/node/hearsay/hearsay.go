@@ -184,11 +184,12 @@ func (r *Record) Confirmed() (confirmed []*wire.Notice) {
 	words := r.newest(r.notices)
 	for _, n := range r.notices {
 		if len(confirmed) == 0 || confirmed[len(confirmed)-1].Epoch != n.Epoch {
-			confirmed = append(confirmed, n.Signed())
-			confirmed[len(confirmed)-1].Shards, confirmed[len(confirmed)-1].Peers = nil, nil
+			bare := n.Signed()
+			bare.Shards, bare.Lineage, bare.Peers = nil, nil, nil
+			confirmed = append(confirmed, bare)
 		}
 		merged := confirmed[len(confirmed)-1]
-		merged.Peers = append(merged.Peers, n.Peers...)
+		merged.Peers, merged.Lineage = append(merged.Peers, n.Peers...), append(merged.Lineage, n.Lineage...)
 		for _, s := range n.Shards {
 			if words[s.Shard].notice == n && r.keeps(&s) && slices.ContainsFunc(s.Members, r.Answered) {
 				s.PrimaryBoot = 0 // Only a sealer's own word lets a boot lead (R8).

@@ -2,7 +2,6 @@ package reads
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -10,9 +9,6 @@ import (
 )
 
 // This file finds the shards that merges have taken out of the root. Their holders still prove the epochs before (M5).
-
-// maxEndedRoutes bounds the routes of such shards that a map remembers.
-const maxEndedRoutes = 1024
 
 // setAbsorbedApart gives v the absorbed shards of a notice, and returns the notice and its versions without them.
 func (v *view) setAbsorbedApart(n *wire.Notice, versions []*store.Version) (*wire.Notice, []*store.Version) {
@@ -51,9 +47,7 @@ func (v *view) absorbedBelow(epoch uint64, key []byte) (last *wire.ShardState) {
 
 // keep appends an unchanged route, unless it starts inside the one before. No change of the map names an absorbed shard.
 func (m *shardMap) keep(r dated[wire.Route]) {
-	if n := len(m.routes); n > 0 && page.Below(r.value.Lo, m.routes[n-1].value.Hi) {
-		m.ended = append(slices.Clip(m.ended[len(m.ended)/maxEndedRoutes:]), r.value)
-	} else {
+	if n := len(m.routes); n == 0 || !page.Below(r.value.Lo, m.routes[n-1].value.Hi) {
 		m.routes = append(m.routes, r)
 	}
 }

@@ -105,11 +105,7 @@ func (s *Service) findSource(epoch uint64, key []byte, oneKey bool) (source, err
 
 // notHeld returns the refusal for a key that was in none of the node's shards at epoch.
 func (s *Service) notHeld(v *view, epoch uint64, key []byte) error {
-	var former []wire.Peer
-	if epoch < v.epoch && s.overdue(v) { // Otherwise today's holders learn them from a sealer.
-		former = s.likelyHolders(v, epoch, key)
-	}
-	return s.elsewhereAt(epoch, key, former, httpwire.NotHeld, "this node does not hold that key's shard")
+	return s.elsewhere(key, s.likelyHolders(v, epoch, key), httpwire.NotHeld, "this node does not hold that key's shard")
 }
 
 // oldSource is sourceOf for a cut that costs something to make.
@@ -182,7 +178,7 @@ func (s *Service) fetchCut(v *view, epoch uint64, key []byte) (*cut, error) {
 		reply, err = ask[*wire.EpochReply](s, request)
 	}
 	if refusal, ok := errors.AsType[*httpwire.Error](err); ok && refusal.Code != httpwire.OutsideWindow {
-		return nil, s.elsewhereAt(epoch, key, s.likelyHolders(v, epoch, key), refusal.Code, "%s", refusal.Message)
+		return nil, s.elsewhere(key, s.likelyHolders(v, epoch, key), refusal.Code, "%s", refusal.Message)
 	} else if err != nil {
 		return nil, s.orArchived(err, epoch, key)
 	}
@@ -197,7 +193,7 @@ func (s *Service) fetchCut(v *view, epoch uint64, key []byte) (*cut, error) {
 		err = s.checkTops(root, reply.Shards)
 	}
 	if err != nil {
-		return nil, s.elsewhereAt(epoch, key, s.likelyHolders(v, epoch, key), httpwire.Unavailable, "a sealer's record of epoch %d: %v", epoch, err)
+		return nil, s.elsewhere(key, s.likelyHolders(v, epoch, key), httpwire.Unavailable, "a sealer's record of epoch %d: %v", epoch, err)
 	}
 	s.keepRoot(root)
 	sealed := &reply.Shards[0]
@@ -237,7 +233,7 @@ func (s *Service) sourceOf(c *cut, key []byte, glance bool) (source, error) {
 	src := source{cut: c, prover: s.cfg.Replica(c.shard)}
 	if src.prover == nil {
 		if c.holding == nil || !c.holding.holders.Load().follower {
-			return src, s.elsewhereAt(c.epoch, key, s.formerHolders(c, key), httpwire.NotHeld, "this node does not serve shard %d", c.shard)
+			return src, s.elsewhere(key, s.formerHolders(c, key), httpwire.NotHeld, "this node does not serve shard %d", c.shard)
 		}
 		return src, s.elsewhere(key, s.withPinHolders(c, c.former), httpwire.Recovering, "this replica of shard %d is recovering", c.shard)
 	}
@@ -339,7 +335,7 @@ func (s *Service) failed(src source, key []byte, err error) error {
 	code := httpwire.Unavailable
 	switch {
 	case errors.Is(err, store.ErrNotKept), errors.Is(err, store.ErrNotFound):
-		err = s.elsewhereAt(src.epoch, key, s.formerHolders(src.cut, key), httpwire.NotHeld, "this node lacks shard %d as of epoch %d", src.shard, src.epoch)
+		err = s.elsewhere(key, s.formerHolders(src.cut, key), httpwire.NotHeld, "this node lacks shard %d as of epoch %d", src.shard, src.epoch)
 		return s.andArchives(err, src.epoch, key)
 	case errors.Is(err, store.ErrDamaged), errors.Is(err, commitment.ErrMismatch):
 		code = httpwire.NotHeld

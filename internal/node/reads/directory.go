@@ -49,13 +49,12 @@ type dated[T any] struct {
 type shardMap struct {
 	version uint64
 	routes  []dated[wire.Route] // in key order
-	ended   []wire.Route        // of the shards that this process has seen absorbed, oldest first
 	peers   map[wire.Peer]dated[wire.PeerInfo]
 }
 
 // with returns m after changes.
 func (m *shardMap) with(changes *wire.Map) *shardMap {
-	next := &shardMap{version: changes.Version, ended: m.ended, peers: make(map[wire.Peer]dated[wire.PeerInfo], len(m.peers))}
+	next := &shardMap{version: changes.Version, peers: make(map[wire.Peer]dated[wire.PeerInfo], len(m.peers))}
 	maps.Copy(next.peers, m.peers)
 	for _, p := range changes.Peers {
 		next.peers[p.ID] = dated[wire.PeerInfo]{p, changes.Version}
@@ -285,7 +284,7 @@ func (s *Service) route(key []byte) (route wire.Route, leaving []wire.Peer) {
 // that held it at the epoch asked for, then those that do now. The primary comes first, because only
 // it keeps a cold shard's opening terms ready. A shard with mirrors is hot, so
 // its readers are spread.
-func (s *Service) elsewhere(key []byte, former []wire.Peer, code httpwire.Code, format string, args ...any) *httpwire.Error {
+func (s *Service) elsewhere(key []byte, former []wire.Peer, code httpwire.Code, format string, args ...any) error {
 	route, leaving := s.route(key)
 	peers := slices.Concat(route.Members, route.Mirrors)
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })

@@ -3,47 +3,13 @@ package reads
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 
-	"github.com/shardroot/shardroot/internal/crypto/page"
-	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 // This file finds the nodes that held a key at an earlier epoch, for a refusal to name.
-
-// elsewhereAt is elsewhere for a key that this node lacks at an epoch. While sealing has stopped, it says what to search for.
-func (s *Service) elsewhereAt(epoch uint64, key []byte, former []wire.Peer, code httpwire.Code, format string, args ...any) error {
-	refusal := s.elsewhere(key, former, code, format, args...)
-	if v, m := s.view.Load(), s.directory.atHand(); epoch < v.epoch && s.overdue(v) && m != nil {
-		refusal.Sought = &httpwire.Sought{Epoch: epoch, Key: bytes.Clone(key), Shard: m.route(key).Shard}
-	}
-	return refusal
-}
-
-// EveryHolder returns all the other nodes that may have key at an epoch, the likeliest first. It asks no sealer.
-func (s *Service) EveryHolder(epoch uint64, key []byte) (nodes []httpwire.Node) {
-	v, m := s.view.Load(), cmp.Or(s.directory.atHand(), new(shardMap))
-	peers := slices.Concat(m.route(key).Members, s.likelyHolders(v, epoch, key))
-	for _, r := range slices.Backward(m.routes) {
-		if bytes.Compare(r.value.Lo, key) <= 0 {
-			peers = append(peers, r.value.Members...)
-		}
-	}
-	listed := map[wire.Peer]bool{s.cfg.Self: true}
-	for _, p := range slices.Concat(peers, slices.Sorted(maps.Keys(m.peers))) {
-		info, ok := v.peers[p]
-		if !ok {
-			info = m.peers[p].value
-		}
-		if !listed[p] && !p.IsSealer() && !p.IsArchive() && info.URL != "" {
-			listed[p], nodes = true, append(nodes, httpwire.NodeOf(info))
-		}
-	}
-	return nodes
-}
 
 // formerHolders returns who may have key as of c's epoch, besides those who hold it now.
 func (s *Service) formerHolders(c *cut, key []byte) []wire.Peer {
@@ -85,49 +51,33 @@ func (s *Service) holdersThen(c *cut, key []byte) []wire.Peer {
 	return fetched.former
 }
 
-// likelyHolders is holdersThen without a sealer, the likeliest first.
-//
-// Keys split off to the right, and both halves start with the same holders. Those are told
-// of the lower half, and of who has left it, for as long as the window has an epoch of before the split.
-// So if each node names those who have left its shards at and below key, the referrals lead to a holder.
-func (s *Service) likelyHolders(v *view, epoch uint64, key []byte) (peers []wire.Peer) {
-	add := func(more []wire.Peer) {
-		for _, p := range more {
-			if len(peers) < maxSuggestions && p != s.cfg.Self && !slices.Contains(peers, p) {
-				peers = append(peers, p)
-			}
+// likelyHolders is holdersThen without a sealer. Only a present holder of key knows its lineage,
+// and the refusal of any other node leads to those.
+func (s *Service) likelyHolders(v *view, epoch uint64, key []byte) []wire.Peer {
+	h := v.holding(key)
+	if h == nil {
+		return nil
+	}
+	if peers := v.lineage.Holders(h.shard, key, epoch); peers != nil || epoch >= v.windowStart {
+		return peers
+	}
+	return s.undatedParents(key)
+}
+
+// undatedParents guesses who keeps a pin from before a split whose epoch the sealers do not know, which an earlier
+// format recorded only where shards could merge. The pin is with today's members of the shard that had key.
+// That one has a lower number than all from there to key, unless a cancelled split gave one back.
+func (s *Service) undatedParents(key []byte) []wire.Peer {
+	var likely, unlikely []wire.Peer
+	lowest := uint32(math.MaxUint32)
+	for _, r := range slices.Backward(cmp.Or(s.directory.atHand(), new(shardMap)).routes) {
+		switch {
+		case bytes.Compare(r.value.Lo, key) > 0:
+		case r.value.Shard < lowest && len(likely) < maxSuggestions:
+			lowest, likely = r.value.Shard, append(likely, r.value.Members...)
+		case len(unlikely) < maxSuggestions:
+			unlikely = append(unlikely, r.value.Members...)
 		}
 	}
-	// No map has the holders of a shard that was absorbed.
-	if absorbed := v.absorbedBelow(epoch, key); absorbed != nil {
-		add(slices.Concat(absorbed.Members, absorbed.Leaving))
-	}
-	for _, r := range slices.Backward(cmp.Or(s.directory.atHand(), new(shardMap)).ended) {
-		if page.Within(key, r.Lo, r.Hi) {
-			add(r.Members)
-		}
-	}
-	// A pinned epoch outlasts those who left, and is with today's members of the shard that had key.
-	// That one has a lower number than all from there to key, unless a cancelled split gave one back.
-	var unlikely []wire.Peer
-	if m := s.directory.atHand(); m != nil && epoch < v.windowStart {
-		lowest := uint32(math.MaxUint32)
-		for _, r := range slices.Backward(m.routes) {
-			switch {
-			case bytes.Compare(r.value.Lo, key) > 0:
-			case r.value.Shard < lowest:
-				lowest = r.value.Shard
-				add(r.value.Members)
-			case len(unlikely) < maxSuggestions:
-				unlikely = append(unlikely, r.value.Members...)
-			}
-		}
-	}
-	for i, held := range slices.Backward(v.latest().layout) {
-		if bytes.Compare(held.lo, key) <= 0 {
-			add(v.holdings[i].holders.Load().leaving)
-		}
-	}
-	add(unlikely)
-	return peers
+	return append(likely, unlikely...)
 }

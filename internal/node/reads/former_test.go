@@ -22,6 +22,14 @@ func telling(c *readstest.Cluster, leaving map[uint32][]wire.Peer) {
 	}
 }
 
+// descended is telling for one shard, whose keys were with another up to an epoch.
+func descended(c *readstest.Cluster, former wire.Former) {
+	c.Tamper = func(n *wire.Notice) {
+		n.Shards = slices.DeleteFunc(n.Shards, func(s wire.SealedShard) bool { return s.Shard != former.Heir })
+		n.Lineage = wire.Lineage{former}
+	}
+}
+
 func TestWithoutSealersARefusalLeadsToWhoHadTheKeyBeforeASplit(t *testing.T) {
 	c := readstest.New(t, readstest.Options{Nodes: 3, Starts: []string{"", "t"}})
 	n := c.Nodes[0]
@@ -29,16 +37,16 @@ func TestWithoutSealersARefusalLeadsToWhoHadTheKeyBeforeASplit(t *testing.T) {
 	c.AddPeer(wire.PeerInfo{ID: wire.Node(5), URL: "http://5.invalid"})
 	telling(c, nil)
 	before := c.Seal()
-	c.Split(0, "g")
+	split := c.Split(0, "g")
 	c.Split(2, "n")
 	c.SealersDown.Store(true)
 
-	// Shard 0 came from node 4, and then split. Node 5 has left a shard that never had the key.
-	telling(c, map[uint32][]wire.Peer{0: {4}, 2: nil, 3: nil, 1: {5}})
+	// Shard 0 came from node 4, and then split. Node 5 had left it before.
+	descended(c, wire.Former{Heir: 3, End: split, Members: []wire.Peer{1, 2, 3}, Leaving: []wire.Departure{{Node: 5, Epoch: before - 1}, {Node: 4, Epoch: before}}})
 	c.Seal()
 	wantRefusal(t, refusal(c, n, before, "p"), httpwire.Unavailable, 2, 3, 4)
 
-	// The node that is asked may have only the lower half.
+	// A node that has only the lower half names the present holders, and nobody else.
 	telling(c, map[uint32][]wire.Peer{0: {4}})
 	c.Seal()
 	c.SealersDown.Store(false)
@@ -46,7 +54,7 @@ func TestWithoutSealersARefusalLeadsToWhoHadTheKeyBeforeASplit(t *testing.T) {
 	wantRefusal(t, refusal(c, n, before, "p"), httpwire.NotHeld, 2, 3)
 	c.SealersDown.Store(true)
 	c.Wait(time.Minute)
-	wantRefusal(t, refusal(c, n, before, "p"), httpwire.NotHeld, 2, 3, 4)
+	wantRefusal(t, refusal(c, n, before, "p"), httpwire.NotHeld, 2, 3)
 }
 
 func TestWithoutSealersARefusalLeadsToWhoKeepsAPinFromBeforeASplit(t *testing.T) {
@@ -92,7 +100,7 @@ func TestWithoutSealersARefusalLeadsToAPinWhateverTheShardsNumbers(t *testing.T)
 	wantRefusal(t, refusal(c, n, pin, "p"), httpwire.Unavailable, 2, 3, 4)
 }
 
-func TestWithoutSealersASearchReachesAPinBehindManyShards(t *testing.T) {
+func TestWithoutSealersARefusalNamesAPinBehindManyShardsFirst(t *testing.T) {
 	const keeper = 4 + 12
 	c := readstest.New(t, readstest.Options{Nodes: 3, Starts: []string{"", "g"}, Window: 2})
 	n := c.Nodes[0]
@@ -105,7 +113,7 @@ func TestWithoutSealersASearchReachesAPinBehindManyShards(t *testing.T) {
 	for id := 4; id <= keeper; id++ {
 		c.AddPeer(wire.PeerInfo{ID: wire.Node(id), URL: fmt.Sprintf("http://%d.invalid", id)})
 	}
-	telling(c, map[uint32][]wire.Peer{2: nil})
+	descended(c, wire.Former{Heir: 2, End: pin + 1, Members: []wire.Peer{keeper}})
 	sealLog(c, c.Nodes[1], nil, 3)
 
 	// The shard that had the key has the highest number, and the four after it have twelve other members.
@@ -119,11 +127,8 @@ func TestWithoutSealersASearchReachesAPinBehindManyShards(t *testing.T) {
 	c.SealersDown.Store(true)
 	c.Wait(time.Minute)
 	got, ok := errors.AsType[*httpwire.Error](refusal(c, n, pin, "p"))
-	if !ok || got.Sought == nil {
-		t.Fatalf("got %v, want a refusal that asks for a search", got)
-	}
-	if nodes := n.Reads.EveryHolder(got.Sought.Epoch, got.Sought.Key); len(nodes) != keeper-1 || nodes[len(nodes)-1].ID != keeper {
-		t.Errorf("the search would ask %v, want each other node once", nodes)
+	if !ok || len(got.Nodes) == 0 || got.Nodes[0].ID != keeper {
+		t.Fatalf("got %v, want a refusal that names node %d first", got, keeper)
 	}
 }
 

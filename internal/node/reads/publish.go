@@ -55,7 +55,7 @@ func (s *Service) extend(old *view, n *wire.Notice, versions []*store.Version) (
 	}
 	v := &view{
 		epoch: n.Epoch, windowStart: n.WindowStart(&s.cfg.Settings), mapVersion: n.MapVersion, pins: n.Pins, replaced: make(chan struct{}),
-		peers: make(map[wire.Peer]wire.PeerInfo, len(n.Peers)), archived: n.Archives,
+		peers: make(map[wire.Peer]wire.PeerInfo, len(n.Peers)), archived: n.Archives, lineage: n.Lineage,
 	}
 	for _, p := range n.Peers {
 		v.peers[p.ID] = p

@@ -24,6 +24,7 @@ type view struct {
 	pins        []uint64
 	archived    bool // the registry has archives
 	peers       map[wire.Peer]wire.PeerInfo
+	lineage     wire.Lineage
 
 	holdings []*holding        // one for each span of the latest layout
 	index    map[uint32]int    // from a shard to its place in holdings

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -16,7 +17,7 @@ import (
 // its record for at least as long, since the tables in between cannot say that one has gone.
 const FullEvery = 16
 
-// Dates are what merges must know of a shard's past. They count only in a registry that merges.
+// Dates are what merges must know of a shard's past. All but FirstEpoch count only in a registry that merges.
 type Dates struct {
 	FirstEpoch uint64 // in which it was split off, or zero if that is not known
 	SplitEpoch uint64 // the last in which it split, or was split off
@@ -25,6 +26,11 @@ type Dates struct {
 
 func (s *State) walkMerges(c *codec.C) {
 	if codec.Uint(c, &s.IDSeals); !s.Merges() {
+		for _, shard := range s.Shards {
+			if shard != nil && release.Six.In(c) {
+				codec.Uint(c, &shard.FirstEpoch)
+			}
+		}
 		return
 	}
 	codec.List(c, &s.Reuses)
@@ -54,12 +60,29 @@ func (l *Ledger) allowMerges(idSeals uint64) {
 		if s != nil {
 			l.Shards[i] = new(*s)
 			l.Shards[i].Dates = Dates{SplitEpoch: s.CutEpoch, IDsEpoch: s.CutEpoch}
+			if l.Format >= release.Six {
+				l.Shards[i].FirstEpoch = s.FirstEpoch
+			}
 		}
 	}
 }
 
-// provesAny reports whether an epoch in [first, end) is in the window or pinned.
-func (s *State) provesAny(first, end uint64) bool {
+// forgetUnstoredDates clears the dates that the snapshots of earlier formats left out, since only some sealers may have them.
+func (l *Ledger) forgetUnstoredDates() {
+	if l.Merges() {
+		return
+	}
+	l.Shards = slices.Clone(l.Shards)
+	for i, s := range l.Shards {
+		if s != nil && s.Dates != (Dates{}) {
+			l.Shards[i] = new(*s)
+			l.Shards[i].Dates = Dates{}
+		}
+	}
+}
+
+// ProvesAny reports whether an epoch in [first, end) is in the window or pinned.
+func (s *State) ProvesAny(first, end uint64) bool {
 	i, _ := slices.BinarySearch(s.Pins, first)
 	return first < end && (s.WindowStart() < end || i < len(s.Pins) && s.Pins[i] < end)
 }
@@ -75,7 +98,7 @@ func (s *State) MayMerge(left, right *Shard) bool {
 		return false
 	case left.SplitEpoch > expired: // A later half would look for the ids of before that split under the wrong keys.
 		return false
-	case s.provesAny(left.FirstEpoch, left.SplitEpoch): // The copy of such a pin would store old rows in the new range.
+	case s.ProvesAny(left.FirstEpoch, left.SplitEpoch): // The copy of such a pin would store old rows in the new range.
 		return false
 	}
 	return true
@@ -136,7 +159,7 @@ func (l *Ledger) reviewMerges() {
 			next := *s
 			next.Absorbs, next.Generation = nil, s.Generation+1
 			l.place(&next)
-		case s.Absorbed() && l.Epoch >= s.AbsorbedEpoch+FullEvery && !l.provesAny(s.FirstEpoch, s.AbsorbedEpoch):
+		case s.Absorbed() && l.Epoch >= s.AbsorbedEpoch+FullEvery && !l.ProvesAny(s.FirstEpoch, s.AbsorbedEpoch):
 			l.free(s)
 		}
 	}
