@@ -119,7 +119,7 @@ guard "the readiness of all before a seat is added" internal/sealer/admin TestAS
 	internal/sealer/admin/evidence.go 'if len(unready) > 0 {' 'if false {'
 
 guard "the roots in the keepers' answers" internal/sealer TestOldDisksDoNotGoOnBeside \
-	internal/sealer/keepers.go 'root.Epoch > epoch {' 'root.Epoch > epoch+100 {'
+	internal/sealer/keepers/keepers.go 'root.Epoch > epoch {' 'root.Epoch > epoch+100 {'
 
 guard "the doubt of a retired sealer's marks" internal/sealer TestARetiredKeyMakesNoMark \
 	internal/sealer/consensus/keeping.go 'from.IsSealer() || r.harmless(m)' 'true'

@@ -120,7 +120,7 @@ func (s *Sealer) recallKey() {
 
 // signAhead signs seats that are known to be committed, if the stored log leads to them.
 func (s *Sealer) signAhead(seats []wire.PeerInfo) {
-	trial, err := s.try(s.log.Unapplied(), func(state *ledger.State) bool { return slices.Equal(state.Sealers, seats) })
+	trial, err := s.ledger.Try(s.log.Unapplied(), func(state *ledger.State) bool { return slices.Equal(state.Sealers, seats) })
 	if err != nil || !slices.Equal(trial.Sealers, seats) {
 		return // Restore and Apply report what is damaged.
 	}

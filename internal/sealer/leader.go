@@ -46,9 +46,6 @@ type leadership struct {
 	notBefore time.Duration
 	proposed  uint64 // the epoch that is on its way through the log
 
-	reviewAt time.Duration // when to look at the keepers again
-	reviewed uint64        // the version of the committee that was last looked at
-
 	pool     pool
 	offers   offers.Book
 	checking bool
@@ -145,6 +142,18 @@ func (s *Sealer) lead() {
 	s.reviewKeepers()
 	s.relieve()
 	s.pace()
+}
+
+// reviewKeepers proposes the next change of the committee, if one is needed.
+func (s *Sealer) reviewKeepers() {
+	review := s.keepers.Review(&s.ledger.State, s.env.Now())
+	if review == nil {
+		return
+	}
+	s.log.Try(review.Try)
+	if next := review.Next; next != nil && s.log.Propose(codec.Append(nil, &ledger.Entry{Committee: next})) && len(next.Former) > 0 {
+		s.env.Log().Info("the keepers change", "to", wire.Names(next.Keepers))
+	}
 }
 
 // pace starts a check or a seal if it is time for one.

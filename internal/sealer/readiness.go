@@ -10,7 +10,6 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/clock"
 	"github.com/shardroot/shardroot/internal/sealer/consensus/founding"
 	"github.com/shardroot/shardroot/internal/sealer/consensus/quorum"
-	"github.com/shardroot/shardroot/internal/sealer/leave"
 )
 
 // This file says whether a sealer could stand in for another. That takes progress
@@ -136,10 +135,6 @@ func (s *Sealer) Ready() bool { return s.Unready() == nil }
 // LostRecords returns how many old roots and shard tables no sealer has. It may be called from anywhere.
 func (s *Sealer) LostRecords() int { return s.public.Load().stock.lost }
 
-func (s *Sealer) silentKeepers() []wire.Peer {
-	return slices.DeleteFunc(s.ledger.Committee.All(), func(p wire.Peer) bool { return s.log.Silence(p) <= leave.KeeperPatience })
-}
-
 // SilentKeepers returns leave.Facts.SilentKeepers. It may be called from anywhere.
 func (s *Sealer) SilentKeepers() []wire.Peer { return s.public.Load().silentKeepers }
 
@@ -168,3 +163,47 @@ func (s *Sealer) awaitedSignatures() string {
 	}
 	return ""
 }
+
+// A wait is what keeps a sealer from going on. It is zero while nothing does.
+type wait struct {
+	what  string
+	peers []wire.PeerInfo // those whose answers could end it
+}
+
+// publishWait shows the log's wait to other goroutines.
+func (s *Sealer) publishWait() {
+	what, among := s.log.Waiting()
+	if what == "" && s.clock.StopsRoots(s.interval()) {
+		what = "the sealers' clocks, which disagree"
+	}
+	if what == "" {
+		what = s.awaitedSignatures()
+	}
+	if what == "" && s.waiting.Load().what == "" {
+		return
+	}
+	w := &wait{what: what}
+	for _, p := range among {
+		if s.ledger != nil && s.ledger.Node(p) != nil {
+			w.peers = append(w.peers, s.ledger.Node(p).PeerInfo)
+		}
+	}
+	s.waiting.Store(w)
+}
+
+// Waiting returns a line that says what sealing waits for, as far as this sealer
+// can tell, or an empty one. It may be called from anywhere.
+func (s *Sealer) Waiting() string {
+	if what := s.waiting.Load().what; what != "" {
+		return wire.SealingWaits + what
+	}
+	return ""
+}
+
+// AwaitedKeepers returns the nodes whose silence stops sealing. It needs
+// no state that may be shown, and may be called from anywhere.
+func (s *Sealer) AwaitedKeepers() []wire.PeerInfo { return s.waiting.Load().peers }
+
+// Keepers returns how many keepers there were at the last seal, and how many more could have fallen silent before
+// a founding lacked its quorum. That is negative if it did already. It may be called from anywhere.
+func (s *Sealer) Keepers() (all, spare int) { return s.keepers.Counted() }

@@ -24,6 +24,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/consensus"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
+	"github.com/shardroot/shardroot/internal/sealer/keepers"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/seating"
 	"github.com/shardroot/shardroot/internal/sealer/signing"
@@ -74,6 +75,7 @@ type Sealer struct {
 
 	signer  signing.Signer
 	signing *signing.Collector
+	keepers *keepers.Roster
 
 	log    *consensus.Replica
 	ledger *ledger.Ledger // nil until an empty sealer gets a snapshot
@@ -81,12 +83,9 @@ type Sealer struct {
 	current bool
 	// stirred says that more than heartbeats and check-ins has happened since the last tick.
 	stirred bool
-	// located has the version of each keeper's address that the transport was given.
-	located map[wire.Peer]uint64
 	// public and waiting are all that Answer may see of the above.
-	public      atomic.Pointer[public]
-	waiting     atomic.Pointer[wait]
-	keeperCount keeperCount
+	public  atomic.Pointer[public]
+	waiting atomic.Pointer[wait]
 
 	home
 	notices
@@ -132,7 +131,11 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	s.succession = succession.New(config.Settings.BatchLife())
 	s.complaintsByShard, s.handbacks = map[uint32]*complaints{}, map[uint32]handback{}
 	s.cannotCall, s.wasSilent = map[wire.Peer]time.Duration{}, map[wire.Peer]bool{}
-	s.heardAt, s.located = map[wire.Peer]time.Duration{}, map[wire.Peer]uint64{}
+	s.heardAt = map[wire.Peer]time.Duration{}
+	s.keepers = keepers.New(keepers.Config{
+		EpochInterval: s.interval(), Steady: s.health.Steady,
+		Silence: func(p wire.Peer) time.Duration { return s.log.Silence(p) },
+	})
 	s.standbys, s.assuredAt = map[wire.Peer]wire.Peer{}, map[wire.Peer]time.Duration{}
 	if err := s.openSeats(key); err != nil {
 		return nil, err
@@ -326,72 +329,6 @@ func (s *Sealer) background(class machine.Class, work, done func()) {
 		s.stirred = true
 		s.step()
 	})
-}
-
-// replicated is a Sealer as the log sees it.
-type replicated Sealer
-
-func (r *replicated) Restore(snapshot []byte) (err error) {
-	s := (*Sealer)(r)
-	s.stirred, s.recalled = true, nil
-	if s.ledger, err = ledger.Restore(s.key().Params(), snapshot); err != nil {
-		return err
-	}
-	s.pool.ledgerChanged()
-	if err := s.followLedger(); err != nil {
-		return err
-	}
-	s.sealedEpoch()
-	return nil
-}
-
-func (r *replicated) Apply(data []byte) error {
-	s := (*Sealer)(r)
-	var entry ledger.Entry
-	if err := codec.Decode(data, &entry); err != nil {
-		return err
-	}
-	if s.ledger == nil {
-		return errors.New("sealer: an entry came before any snapshot")
-	}
-	s.stirred = true
-	s.noteGrants(entry.Grants)
-	effects := s.ledger.Apply(&entry)
-	s.pool.ledgerChanged()
-	if err := s.followLedger(); err != nil {
-		return err
-	}
-	if entry.ID != 0 && s.Amended != nil && s.current {
-		s.publish()
-		s.Amended(entry.ID, s.State(), effects.Refusal)
-	}
-	s.greet(entry.Registrations)
-	s.assign(effects.Granted)
-	if !effects.Sealed {
-		if entry.Seal != nil && entry.Seal.Epoch == s.proposed {
-			s.proposed = 0 // A handover came first.
-		}
-		return nil
-	}
-	s.noteSeal(entry.Seal)
-	if s.current {
-		s.countKeepers()
-	}
-	s.rhythm(s.env.Now())
-	s.sealedEpoch()
-	s.build()
-	return nil
-}
-
-// sealedEpoch starts to sign, show and archive the ledger's newest epoch, which
-// the log has committed (R4).
-func (s *Sealer) sealedEpoch() {
-	s.sealed = s.ledger.Freeze()
-	s.clock.Sealed(s.sealed.UnixMilli)
-	s.lastSealed.Store(s.sealed)
-	s.outbox.Sealed()
-	s.toChronicle(s.sealed)
-	s.doSigning(0, s.signing.Sign(s.sealed.Head, s.env.Now()))
 }
 
 // doSigning does the work that signing has left. A sealer that is not current shows no signature (R14).

@@ -1,0 +1,110 @@
+package sealer
+
+import (
+	"errors"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/keeper"
+	"github.com/shardroot/shardroot/internal/sealer/keepers"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+)
+
+// This file is what the log calls. It applies entries to the ledger, and tells the parts what they changed.
+
+// replicated is a Sealer as the log sees it.
+type replicated Sealer
+
+func (r *replicated) Restore(snapshot []byte) (err error) {
+	s := (*Sealer)(r)
+	s.stirred, s.recalled = true, nil
+	if s.ledger, err = ledger.Restore(s.key().Params(), snapshot); err != nil {
+		return err
+	}
+	s.pool.ledgerChanged()
+	if err := s.followLedger(); err != nil {
+		return err
+	}
+	s.sealedEpoch()
+	return nil
+}
+
+func (r *replicated) Apply(data []byte) error {
+	s := (*Sealer)(r)
+	var entry ledger.Entry
+	if err := codec.Decode(data, &entry); err != nil {
+		return err
+	}
+	if s.ledger == nil {
+		return errors.New("sealer: an entry came before any snapshot")
+	}
+	s.stirred = true
+	s.noteGrants(entry.Grants)
+	effects := s.ledger.Apply(&entry)
+	s.pool.ledgerChanged()
+	if err := s.followLedger(); err != nil {
+		return err
+	}
+	if entry.ID != 0 && s.Amended != nil && s.current {
+		s.publish()
+		s.Amended(entry.ID, s.State(), effects.Refusal)
+	}
+	s.greet(entry.Registrations)
+	s.assign(effects.Granted)
+	if !effects.Sealed {
+		if entry.Seal != nil && entry.Seal.Epoch == s.proposed {
+			s.proposed = 0 // A handover came first.
+		}
+		return nil
+	}
+	s.noteSeal(entry.Seal)
+	if s.current {
+		s.keepers.Count(s.ledger.Committee)
+	}
+	s.rhythm(s.env.Now())
+	s.sealedEpoch()
+	s.build()
+	return nil
+}
+
+// sealedEpoch starts to sign, show and archive the ledger's newest epoch, which
+// the log has committed (R4).
+func (s *Sealer) sealedEpoch() {
+	s.sealed = s.ledger.Freeze()
+	s.clock.Sealed(s.sealed.UnixMilli)
+	s.lastSealed.Store(s.sealed)
+	s.outbox.Sealed()
+	s.toChronicle(s.sealed)
+	s.doSigning(0, s.signing.Sign(s.sealed.Head, s.env.Now()))
+}
+
+func (r *replicated) Committee() keeper.Committee { return r.ledger.Committee }
+
+func (r *replicated) Locate(keepers []wire.Peer) {
+	if r.ledger != nil {
+		r.locate(&r.ledger.State, keepers)
+	}
+}
+
+func (r *replicated) locate(state *ledger.State, keepers []wire.Peer) {
+	if moved := r.keepers.Locate(state, keepers); len(moved) > 0 {
+		r.env.Learn(moved)
+	}
+}
+
+func (r *replicated) Lacks(entries, signedRoots [][]byte) bool {
+	return keepers.Ahead((*Sealer)(r).key(), signedRoots, r.ledger.Epoch, entries)
+}
+
+func (r *replicated) Upgrade(entries [][]byte) ([]byte, error) {
+	if r.ledger == nil {
+		return nil, errors.New("sealer: there is no snapshot")
+	}
+	trial, err := r.ledger.Try(entries, func(*ledger.State) bool { return false })
+	if err != nil {
+		return nil, err
+	}
+	committee := trial.FirstCommittee()
+	r.locate(&trial.State, committee.Keepers)
+	return codec.Append(nil, &ledger.Entry{Committee: &committee}), nil
+}
