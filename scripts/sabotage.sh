@@ -267,7 +267,7 @@ guard "reloading a former holder for its WAL" internal/testing/sim TestAFormerHo
 	internal/node/recovery/queue.go 'case c.stranded() && ' 'case false && '
 
 guard "reporting shards that only a folder has" internal/testing/sim TestAShardThatOnlyAFolderHas \
-	internal/node/unread.go 'n.shard(number).FoundAside()' ''
+	internal/node/unread.go 'n.shards.Add(number).FoundAside()' ''
 
 guard "keeping a folder until the registry is whole" internal/testing/sim TestAShardThatOnlyAFolderHas \
 	internal/node/unread.go 'whole && nodeWhole' 'nodeWhole'
@@ -378,7 +378,7 @@ sabotage "a half's wait for all its parents" 'FAIL: TestAHalfWaits' \
 	internal/node/recovery/queue.go 'c.state == Stored || c.state == Absent && m.awaitsSplit(c, halves...)' 'c.state == Stored'
 
 sabotage "a half's word that its split was sealed" 'FAIL: .*MissedItsSeal' \
-	internal/node/notice.go 'sh.LearnSplits(n.stateOf)' ''
+	internal/node/notice.go 'sh.LearnSplits(n.shards.StateOf)' ''
 
 sabotage "logging the mark of a half at once" 'FAIL: .*RetiredItLate' \
 	internal/node/commit.go 'n.logCuts()' ''
@@ -669,7 +669,7 @@ guard "another member's answer before a node serves" internal/testing/sim TestWi
 	internal/node/hearsay.go 'if !h.changed {' 'if !h.changed && h.epoch != 0 {'
 
 guard "a node's silence until its own notice" internal/testing/sim TestANodeThatGoesByHearsay \
-	internal/node/review.go 'if !n.session.informed {' 'if false {'
+	internal/node/review.go 'if !n.session.Informed() {' 'if false {'
 
 guard "pruning by hearsay" internal/testing/sim TestANodeThatFollowsItsPeers \
 	internal/node/hearsay.go 'n.ageShards()' ''
@@ -870,7 +870,7 @@ guard "asking for a missed commit batch" internal/testing/sim TestT7ANodeThatMis
 	internal/node/replica/missed.go 'max(loggedSeq, b.Seq+1)' 'max(loggedSeq, b.Seq)'
 
 guard "passing commit batches on" internal/testing/sim TestT7AMirror \
-	internal/node/notice.go 'n.feed(s, s.SetState(state, n.epoch))' 's.SetState(state, n.epoch)'
+	internal/node/notice.go 'n.feed(s, s.SetState(state, n.session.Epoch()))' 's.SetState(state, n.session.Epoch())'
 
 guard "an epoch's wait for its commit batches" internal/testing/sim TestATransactionTakesOneEpoch \
 	internal/node/readcontrol.go 'p.awaited[s] = i' ''
@@ -1008,10 +1008,10 @@ guard "strain: the calm after a grant for lateness" internal/testing/sim TestNew
 	internal/sealer/failover.go 'late < len(from)' 'true'
 
 guard "strain: the preference for members as sources" internal/testing/sim TestAMemberCatchesUpFromAMember \
-	internal/node/repair.go 'case !s.Is(recovery.Absent) &&' 'case false &&'
+	internal/node/peers/holders.go 'case !s.Is(recovery.Absent) &&' 'case false &&'
 
 guard "strain: a learner's patience" internal/testing/sim TestALearnerGivesWay \
-	internal/node/recover.go 'Starting && !c.Member()' 'Starting && false'
+	internal/node/peers/holders.go 'Starting && !s.Member()' 'Starting && false'
 
 guard "strain: a learner's hurry" internal/testing/sim TestALearnerHurries \
 	internal/node/recovery/queue.go 'c.hurried.Store(c.repair.vital)' ''
@@ -1032,7 +1032,7 @@ guard "the checksum of a part of a past table" internal/sealer/chronicle TestARu
 	internal/sealer/chronicle/index.go 'crc32.ChecksumIEEE(data) != s.sum' 'false'
 
 guard "the keeping of an upper half that only hearsay omits" internal/testing/sim TestASplitThatIsKnownOnlyByHearsay \
-	internal/node/commit.go 'child == nil && !n.session.informed' 'false'
+	internal/node/commit.go 'child == nil && !n.session.Informed()' 'false'
 
 guard "the comparison of a cut's outcomes" internal/testing/sim TestABackupThatMiscomputesAnOutcome \
 	internal/node/replica/seal.go 'last.Position != r.state.Cut || r.decidesAsSealed' 'true || r.decidesAsSealed'

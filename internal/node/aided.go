@@ -25,7 +25,6 @@ const (
 // aided is a backup's side of one shard's aids.
 type aided struct {
 	aids.Inbox
-	cold                   bool // its pages did not fit in memory at its last batch
 	briefed                bool // an unsealed batch may be
 	extractRest, briefRest aids.Rest
 	awaited                *replica.Batch // the first that waits for aids, as of the last advance
@@ -43,63 +42,63 @@ func (n *Node) otherBackup(s *shard) wire.Peer {
 
 // askForAids adds a shard to the lists in the pulse for its primary.
 func (n *Node) askForAids(s *shard) {
-	if !s.aided.cold || !s.Member() || !s.Linked() || n.keepsTerms(s) {
+	if !s.Cold || !s.Member() || !s.Linked() || n.keepsTerms(s) {
 		return
 	}
-	p, now := n.peers.byID[s.State().Primary], n.env.Now()
+	p, now := n.peers.Get(s.State().Primary), n.env.Now()
 	if p == nil {
 		return
 	}
-	if !s.aided.extractRest.Lasts(now) && !p.extractRest.Lasts(now) {
-		p.out.Pulse.WantsExtracts = append(p.out.Pulse.WantsExtracts, s.Shard())
+	if !tracked(s).aided.extractRest.Lasts(now) && !linkTo(p).extractRest.Lasts(now) {
+		p.Draft.WantsExtracts = append(p.Draft.WantsExtracts, s.Shard())
 	}
 	if s.Serves() && n.reliesOnOther(s) && n.standsBy(s) {
-		p.out.Pulse.WantsBriefs = append(p.out.Pulse.WantsBriefs, s.Shard())
+		p.Draft.WantsBriefs = append(p.Draft.WantsBriefs, s.Shard())
 	}
 }
 
 // reliesOnOther reports whether this backup may leave the attesting of a shard to the other.
 func (n *Node) reliesOnOther(s *shard) bool {
-	return !s.aided.briefRest.Lasts(n.env.Now()) && n.attestsInTime(n.otherBackup(s), s)
+	return !tracked(s).aided.briefRest.Lasts(n.env.Now()) && n.attestsInTime(n.otherBackup(s), s)
 }
 
 func (n *Node) onAids(from wire.Peer, m *wire.Aids) {
-	p, now := n.peers.byID[from], n.env.Now()
+	p, now := n.peers.Get(from), n.env.Now()
 	if p == nil {
 		return
 	}
 	if p.Pulse.Count >= m.Pulses+overtakingPulses {
-		p.extractRest.Begin(now, n.config.Settings.EpochInterval)
+		linkTo(p).extractRest.Begin(now, n.config.Settings.EpochInterval)
 	}
 	for _, aid := range m.List {
-		s := n.shards[aid.Shard]
+		s := n.shards.Get(aid.Shard)
 		if s == nil || !s.Member() || !slices.Contains(s.State().Members, from) {
 			continue
 		}
-		if n.peers.aidBytes+int64(len(aid.Data)) > n.writes.HeldLimit()/2 {
+		if n.aidBytes+int64(len(aid.Data)) > n.writes.HeldLimit()/2 {
 			aid.Data = nil // Its batch then waits no longer.
 		}
-		n.peers.aidBytes += int64(len(aid.Data))
-		s.aided.Add(from, aid, now)
-		n.touch(s)
+		n.aidBytes += int64(len(aid.Data))
+		tracked(s).aided.Add(from, aid, now)
+		n.shards.Touch(s)
 	}
 }
 
 // reviewAids lets go of the aids whose batches have not come, and looks again at the shards that wait.
 func (n *Node) reviewAids() {
-	n.peers.aidBytes = 0
+	n.aidBytes = 0
 	before := n.env.Now() - max(2*n.config.Settings.EpochInterval, pace.HopelessLag) // A backup that lags needs them most.
-	for _, s := range n.ordered {
-		n.peers.aidBytes += s.aided.Expire(before)
-		if s.aided.awaited != nil || s.firstBriefed() != nil && !n.reliesOnOther(s) {
-			n.touch(s)
+	for _, s := range n.shards.All() {
+		n.aidBytes += tracked(s).aided.Expire(before)
+		if tracked(s).aided.awaited != nil || firstBriefed(s) != nil && !n.reliesOnOther(s) {
+			n.shards.Touch(s)
 		}
 	}
 }
 
 // mayCompute reports whether a shard has a batch to apply that need not wait for aids.
 func (n *Node) mayCompute(s *shard) bool {
-	if s.aided.awaited = nil; !s.Advances() {
+	if tracked(s).aided.awaited = nil; !s.Advances() {
 		return false
 	}
 	n.reviewBriefed(s)
@@ -109,7 +108,7 @@ func (n *Node) mayCompute(s *shard) bool {
 	ready := false
 	for _, batch := range s.After(0) {
 		if batch.Version == nil && n.awaitsAids(s, batch) {
-			s.aided.awaited = batch
+			tracked(s).aided.awaited = batch
 			break
 		}
 		ready = ready || batch.Version == nil
@@ -118,22 +117,22 @@ func (n *Node) mayCompute(s *shard) bool {
 }
 
 // firstBriefed is FirstBriefed, without a walk along the chain for each of a node's many shards.
-func (s *shard) firstBriefed() (first *replica.Batch) {
-	if s.aided.briefed {
+func firstBriefed(s *shard) (first *replica.Batch) {
+	if tracked(s).aided.briefed {
 		first = s.FirstBriefed()
-		s.aided.briefed = first != nil
+		tracked(s).aided.briefed = first != nil
 	}
 	return first
 }
 
 // reviewBriefed has a shard's briefed batches computed after all, if the other backup does not get them sealed.
 func (n *Node) reviewBriefed(s *shard) {
-	first, epoch := s.firstBriefed(), n.config.Settings.EpochInterval
+	first, epoch := firstBriefed(s), n.config.Settings.EpochInterval
 	if first == nil {
 		return
 	}
 	if first.BriefedAt+epoch/attestPart < n.rounds.SealedAt() {
-		s.aided.briefRest.Begin(n.env.Now(), epoch)
+		tracked(s).aided.briefRest.Begin(n.env.Now(), epoch)
 	}
 	if s.Idle() && !n.reliesOnOther(s) {
 		n.counts.FailedAids += uint64(s.Unbrief())
@@ -143,8 +142,8 @@ func (n *Node) reviewBriefed(s *shard) {
 
 // relieve tells the sealers if batches are late because the other backup has failed.
 func (n *Node) relieve(s *shard) {
-	if p := n.peers.byID[n.otherBackup(s)]; p != nil && n.failing(p) {
-		n.session.report.Relieves = true
+	if p := n.peers.Get(n.otherBackup(s)); p != nil && n.peers.Failing(p) {
+		n.session.Report().Relieves = true
 	}
 }
 
@@ -154,18 +153,18 @@ func (n *Node) awaitsAids(s *shard, batch *replica.Batch) bool {
 		return false
 	}
 	state, now, epoch := s.State(), n.env.Now(), n.config.Settings.EpochInterval
-	_, came := s.aided.Extract(batch.Position, state.Primary)
-	deadline, rest, hopeful := batch.LinkedAt()+epoch, &s.aided.extractRest, true
+	_, came := tracked(s).aided.Extract(batch.Position, state.Primary)
+	deadline, rest, hopeful := batch.LinkedAt()+epoch, &tracked(s).aided.extractRest, true
 	if batch.Promise.Has(wire.BriefsFollow) {
-		_, came = s.aided.Brief(batch.Position, state.Primary, n.otherBackup(s))
-		deadline, rest, hopeful = n.briefDeadline(s, batch), &s.aided.briefRest, n.reliesOnOther(s)
+		_, came = tracked(s).aided.Brief(batch.Position, state.Primary, n.otherBackup(s))
+		deadline, rest, hopeful = n.briefDeadline(s, batch), &tracked(s).aided.briefRest, n.reliesOnOther(s)
 	}
 	if came {
 		return false
 	}
 	if now >= deadline {
 		rest.Begin(now, epoch)
-	} else if hopeful && batch.Seq > state.Cut.Seq && n.able(state.Primary, s.Shard()) {
+	} else if hopeful && batch.Seq > state.Cut.Seq && n.peers.Able(state.Primary, s.Shard()) {
 		return true
 	}
 	if batch.Promise.Has(wire.BriefsFollow) && batch.Seq > state.Cut.Seq {
@@ -178,7 +177,7 @@ func (n *Node) awaitsAids(s *shard, batch *replica.Batch) bool {
 
 // briefDeadline allows the primary an epoch for its brief, and then the other backup half of one.
 func (n *Node) briefDeadline(s *shard, batch *replica.Batch) time.Duration {
-	if at, came := s.aided.BriefedAt(batch.Position, s.State().Primary); came {
+	if at, came := tracked(s).aided.BriefedAt(batch.Position, s.State().Primary); came {
 		return at + n.config.Settings.EpochInterval/2
 	}
 	return batch.LinkedAt() + n.config.Settings.EpochInterval
@@ -196,14 +195,14 @@ func (n *Node) planAids(t *task) {
 		if t.attests {
 			continue
 		}
-		a.Given, _ = s.aided.Extract(batch.Position, s.State().Primary)
+		a.Given, _ = tracked(s).aided.Extract(batch.Position, s.State().Primary)
 		// Briefs that were given up on are still good once nothing is left to attest.
 		standsBy := batch.Promise.Has(wire.BriefsFollow) && n.reliesOnOther(s) || batch.Seq <= s.State().Cut.Seq
 		if standsBy && len(batch.Body.Parts()) == 0 {
 			var came bool
-			a.agreed, came = s.aided.Brief(batch.Position, s.State().Primary, n.otherBackup(s))
+			a.agreed, came = tracked(s).aided.Brief(batch.Position, s.State().Primary, n.otherBackup(s))
 			if came && a.agreed == nil {
-				n.aidFailed(&s.aided.briefRest)
+				n.aidFailed(&tracked(s).aided.briefRest)
 			}
 		}
 	}
@@ -217,23 +216,23 @@ func (n *Node) aidFailed(rest *aids.Rest) {
 // finishAids follows the computing of a shard's batches.
 func (n *Node) finishAids(t *task) {
 	s := t.shard
-	s.aided.cold = t.cold
+	s.Cold = t.cold
 	for i, batch := range t.batches {
 		switch a := &t.aids[i]; {
 		case batch.Briefed:
-			batch.BriefedAt, _ = s.aided.BriefedAt(batch.Position, n.otherBackup(s))
-			at, _ := s.aided.BriefedAt(batch.Position, s.State().Primary)
+			batch.BriefedAt, _ = tracked(s).aided.BriefedAt(batch.Position, n.otherBackup(s))
+			at, _ := tracked(s).aided.BriefedAt(batch.Position, s.State().Primary)
 			batch.BriefedAt = max(batch.BriefedAt, at)
-			s.aided.briefed = true
+			tracked(s).aided.briefed = true
 			n.counts.BriefedBatches++
 		case a.agreed != nil:
-			n.aidFailed(&s.aided.briefRest)
+			n.aidFailed(&tracked(s).aided.briefRest)
 		case a.Refused:
-			n.aidFailed(&s.aided.extractRest)
+			n.aidFailed(&tracked(s).aided.extractRest)
 		case len(a.Given) > 0:
 			n.counts.ExtractedBatches++
 		}
-		n.peers.aidBytes -= s.aided.Drop(batch.Position)
+		n.aidBytes -= tracked(s).aided.Drop(batch.Position)
 		spare.Give(t.aids[i].Given)
 		spare.Give(t.aids[i].agreed)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
@@ -42,25 +43,25 @@ func (n *Node) promise(p *peer, s *shard, batch *replica.Batch) wire.Promise {
 	if !s.Leads() || batch != s.Head() || batch.Version != nil || len(batch.Body.Writes()) == 0 {
 		return 0
 	}
-	if s.promises.batch != batch.Position {
+	if tracked(s).promises.batch != batch.Position {
 		n.choosePromises(s, batch)
 	}
-	if i := slices.IndexFunc(s.promises.to, func(to promised) bool { return to.peer == p.id }); i >= 0 {
-		return s.promises.to[i].Promise
+	if i := slices.IndexFunc(tracked(s).promises.to, func(to promised) bool { return to.peer == p.ID }); i >= 0 {
+		return tracked(s).promises.to[i].Promise
 	}
 	return 0
 }
 
 func (n *Node) choosePromises(s *shard, batch *replica.Batch) {
-	ps, briefed := &s.promises, n.chooseBriefed(s, batch)
+	ps, briefed := &tracked(s).promises, n.chooseBriefed(s, batch)
 	if ps.batch, ps.to = batch.Position, ps.to[:0]; briefed != 0 {
 		ps.briefed, ps.briefedSeq, ps.briefedIn = briefed, batch.Seq, batch.Body.Generation
 	}
 	for _, id := range s.State().Members {
 		var promise wire.Promise
-		if p := n.peers.byID[id]; p == nil {
+		if p := n.peers.Get(id); p == nil {
 			continue
-		} else if lists(p.Pulse.WantsExtracts, s.Shard()) && !n.silent(p) {
+		} else if peers.Lists(p.Pulse.WantsExtracts, s.Shard()) && !n.peers.Silent(p) {
 			promise = wire.ExtractFollows
 		}
 		if id == briefed {
@@ -78,10 +79,10 @@ func (n *Node) choosePromises(s *shard, batch *replica.Batch) {
 // until the batch is sealed, so the other must be fit to. Parts are tried on whole pages, and
 // the sizes of large pages count against a node's memory, so a brief would not do for those.
 func (n *Node) chooseBriefed(s *shard, batch *replica.Batch) wire.Peer {
-	state, ps := s.State(), &s.promises
+	state, ps := s.State(), &tracked(s).promises
 	asks := func(id wire.Peer) bool {
-		p := n.peers.byID[id]
-		return p != nil && lists(p.Pulse.WantsBriefs, s.Shard())
+		p := n.peers.Get(id)
+		return p != nil && peers.Lists(p.Pulse.WantsBriefs, s.Shard())
 	}
 	i := slices.IndexFunc(state.Members, asks)
 	if i < 0 || len(batch.Body.Parts()) > 0 || n.store.LargestPageBytes(s.Shard()) > 0 {
@@ -89,7 +90,7 @@ func (n *Node) chooseBriefed(s *shard, batch *replica.Batch) wire.Peer {
 	}
 	id := state.Members[i]
 	other := thirdMember(state, n.config.Self, id)
-	if !n.able(id, s.Shard()) || !n.attestsInTime(other, s) || asks(other) ||
+	if !n.peers.Able(id, s.Shard()) || !n.attestsInTime(other, s) || asks(other) ||
 		ps.briefed == other && ps.briefedIn == state.Generation && ps.briefedSeq > state.Cut.Seq {
 		return 0
 	}
@@ -98,10 +99,10 @@ func (n *Node) chooseBriefed(s *shard, batch *replica.Batch) wire.Peer {
 
 // attestsInTime reports whether nothing is known to keep a peer from attesting a shard's batches at once.
 func (n *Node) attestsInTime(id wire.Peer, s *shard) bool {
-	if !n.able(id, s.Shard()) {
+	if !n.peers.Able(id, s.Shard()) {
 		return false
 	}
-	pulse := &n.peers.byID[id].Pulse
+	pulse := &n.peers.Get(id).Pulse
 	return !pulse.SlowDisk && !pulse.Stuck && !pulse.Deaf
 }
 
@@ -113,15 +114,10 @@ func thirdMember(state *wire.ShardState, a, b wire.Peer) wire.Peer {
 	return 0
 }
 
-func lists(ascending []uint32, shard uint32) bool {
-	_, found := slices.BinarySearch(ascending, shard)
-	return found
-}
-
 // owedAids returns who waits for aids from this node for a batch, and for which.
 func (n *Node) owedAids(s *shard, batch *replica.Batch) []promised {
-	if s.promises.batch == batch.Position {
-		return s.promises.to
+	if tracked(s).promises.batch == batch.Position {
+		return tracked(s).promises.to
 	} else if batch.Promise.Has(wire.BriefIsOwed) {
 		return []promised{{n.otherBackup(s), wire.BriefsFollow}}
 	}
@@ -133,23 +129,23 @@ func (n *Node) sendAids(t *task) {
 	for i, batch := range t.batches {
 		owed, given := n.owedAids(t.shard, batch), false
 		for _, to := range owed {
-			p, aid := n.peers.byID[to.peer], wire.Aid{Shard: t.shard.Shard(), Batch: batch.Position, Data: t.aids[i].Extract}
+			p, aid := n.peers.Get(to.peer), wire.Aid{Shard: t.shard.Shard(), Batch: batch.Position, Data: t.aids[i].Extract}
 			// Each aid has bytes of its own, since flushAids gives them away.
 			switch {
 			case p == nil || !to.Has(wire.ExtractFollows|wire.BriefsFollow):
 				continue
 			case to.Has(wire.BriefsFollow):
 				aid.IsBrief, aid.Data = true, spare.Copy(t.aids[i].Brief)
-				p.reliesUntil = n.env.Now() + relianceEpochs*n.config.Settings.EpochInterval
+				p.RelyUntil(n.env.Now() + relianceEpochs*n.config.Settings.EpochInterval)
 			case given:
 				aid.Data = spare.Copy(aid.Data)
 			default:
 				given = true
 			}
-			p.aids.list, p.aids.bytes = append(p.aids.list, aid), p.aids.bytes+len(aid.Data)
+			linkTo(p).aids.list, linkTo(p).aids.bytes = append(linkTo(p).aids.list, aid), linkTo(p).aids.bytes+len(aid.Data)
 		}
 		for _, to := range owed {
-			if p := n.peers.byID[to.peer]; p != nil && p.aids.bytes >= maxReplicateBytes {
+			if p := n.peers.Get(to.peer); p != nil && linkTo(p).aids.bytes >= maxReplicateBytes {
 				n.flushAids(p)
 			}
 		}
@@ -158,9 +154,9 @@ func (n *Node) sendAids(t *task) {
 }
 
 func (n *Node) flushAids(p *peer) {
-	if list := p.aids.list; len(list) > 0 {
-		p.aids = outgoingAids{}
-		n.env.Send(p.id, &wire.Aids{Pulses: n.peers.pulses, List: list})
+	if list := linkTo(p).aids.list; len(list) > 0 {
+		linkTo(p).aids = outgoingAids{}
+		n.env.Send(p.ID, &wire.Aids{Pulses: n.peers.Pulses(), List: list})
 		for _, aid := range list {
 			spare.Give(aid.Data)
 		}

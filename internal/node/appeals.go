@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
@@ -129,7 +130,7 @@ func (n *Node) AppealParts(parts []wire.Txn, decided func(i int, r wire.Result))
 
 // isAppeal reports whether something has been brought to this node as a backup of s, which may be nil.
 func (n *Node) isAppeal(s *shard, t replica.Ticket) bool {
-	return t.Request.(*request).source == fromAppellant && s != nil && s.Member() && !s.Leads() && n.session.informed
+	return t.Request.(*request).source == fromAppellant && s != nil && s.Member() && !s.Leads() && n.session.Informed()
 }
 
 // holdAppeal takes or refuses a valid write or part for a shard that another member leads.
@@ -138,10 +139,10 @@ func (n *Node) holdAppeal(s *shard, a *appeal, busy wire.Reason) (taken bool) {
 	switch _, known := s.Outcome(a.part); {
 	case known:
 		reason = wire.NoReason
-	case !s.quorum:
+	case !s.Quorum:
 		reason = wire.NoQuorum
-	case s.lack != wire.NoReason && hasPut(a.part):
-		reason = s.lack
+	case s.Lack != wire.NoReason && hasPut(a.part):
+		reason = s.Lack
 	case !s.Ready() || !s.Orderable(a.part):
 		reason = wire.NotPrimary
 	}
@@ -152,7 +153,7 @@ func (n *Node) holdAppeal(s *shard, a *appeal, busy wire.Reason) (taken bool) {
 		a.ticket.Request.(*request).refuse(int(a.ticket.Index), reason)
 		return false
 	}
-	a.endEpoch, a.trial = n.epoch+2*n.config.Settings.JudgedLag(), trial{shard: s, generation: s.State().Generation}
+	a.endEpoch, a.trial = n.session.Epoch()+2*n.config.Settings.JudgedLag(), trial{shard: s, generation: s.State().Generation}
 	n.watchPrimary(s, a)
 	n.appeals.held = append(n.appeals.held, a)
 	return true
@@ -160,7 +161,7 @@ func (n *Node) holdAppeal(s *shard, a *appeal, busy wire.Reason) (taken bool) {
 
 func (n *Node) reviewAppeals() {
 	n.appeals.held = slices.DeleteFunc(n.appeals.held, func(a *appeal) bool {
-		s := n.route(a.part.Own()[0].Key)
+		s := n.shards.Route(a.part.Own()[0].Key)
 		result, ended := n.endOf(s, a)
 		if ended {
 			n.noteBypass(s, a, result)
@@ -181,7 +182,7 @@ func (n *Node) endOf(s *shard, a *appeal) (_ wire.Result, ended bool) {
 	switch outcome, known := s.Outcome(a.part); {
 	case known:
 		return outcome, true
-	case !s.Orderable(a.part) || !a.offered && n.histories.Of(a.part.Ops[0].Key, n.epoch) != nil:
+	case !s.Orderable(a.part) || !a.offered && n.session.Histories().Of(a.part.Ops[0].Key, n.session.Epoch()) != nil:
 		return unknown, true
 	}
 	// No copy can be taken any more, and none was (T9).
@@ -197,20 +198,20 @@ func (n *Node) pursue(s *shard, a *appeal) {
 	if n.excused(s, a) {
 		a.passedEpoch, a.overdue = 0, false
 	}
-	if a.reviewed == n.epoch || state.Primary == 0 || !s.Holds() || !s.Recalls(a.part.ID) || n.isEarly(a) {
+	if a.reviewed == n.session.Epoch() || state.Primary == 0 || !s.Holds() || !s.Recalls(a.part.ID) || n.isEarly(a) {
 		return
 	}
-	if a.reviewed, a.ignored, a.overdue = n.epoch, false, false; !a.offered && s.Ordered(a.part) {
+	if a.reviewed, a.ignored, a.overdue = n.session.Epoch(), false, false; !a.offered && s.Ordered(a.part) {
 		return
 	}
 	if state.Primary != n.config.Self {
 		n.countSkips(a)
 		n.holdAgainstPrimary(a)
 	}
-	if a.offered && n.epoch >= a.endEpoch {
+	if a.offered && n.session.Epoch() >= a.endEpoch {
 		return
 	}
-	a.passedEpoch, a.passedAt, a.cutSeq, a.lastEpoch = n.epoch, n.env.Now(), state.Cut.Seq, n.epoch+n.reviewEpochs()+1
+	a.passedEpoch, a.passedAt, a.cutSeq, a.lastEpoch = n.session.Epoch(), n.env.Now(), state.Cut.Seq, n.session.Epoch()+n.reviewEpochs()+1
 	if m := (&wire.Appeal{Part: *a.part, LastEpoch: a.lastEpoch}); state.Primary != n.config.Self {
 		n.env.Send(state.Primary, m)
 	} else {
@@ -221,22 +222,22 @@ func (n *Node) pursue(s *shard, a *appeal) {
 }
 
 // reviewEpochs returns how many epochs may pass between two looks at an appeal.
-func (n *Node) reviewEpochs() uint64 { return 1 + n.epochsIn(pulseInterval) }
+func (n *Node) reviewEpochs() uint64 { return 1 + n.session.EpochsIn(peers.PulseInterval) }
 
 // countSkips judges the primary by what it has had sealed. No trouble excuses that, and none looks like it.
 func (n *Node) countSkips(a *appeal) {
 	if a.firstEpoch == 0 {
-		a.firstEpoch, a.firstAt = n.epoch, n.env.Now()
+		a.firstEpoch, a.firstAt = n.session.Epoch(), n.env.Now()
 	}
 	if seq := a.shard.State().Cut.Seq; a.laterSeq != 0 && seq >= a.laterSeq && seq > a.cutSeq {
 		a.skips++
 	}
-	a.ignored = a.skips >= censorSkips && n.outlivesBatch(n.epoch-a.firstEpoch, n.env.Now()-a.firstAt)
+	a.ignored = a.skips >= censorSkips && n.outlivesBatch(n.session.Epoch()-a.firstEpoch, n.env.Now()-a.firstAt)
 }
 
 // noteLaterWork looks at a batch that has just been computed. A shard without room takes deletes, and no puts.
 func (a *appeal) noteLaterWork(b *replica.Batch) {
-	if a.shard.lack != wire.NoReason && hasPut(a.part) {
+	if a.shard.Lack != wire.NoReason && hasPut(a.part) {
 		a.laterSeq, a.skips = 0, 0
 	} else if a.laterSeq == 0 && a.firstEpoch != 0 && b.Body.Judged > a.firstEpoch {
 		a.laterSeq = b.Seq
@@ -253,10 +254,10 @@ func (n *Node) holdAgainstPrimary(a *appeal) {
 	// A batch that is overdue may hold up the next, and brings a complaint of its own unless the cut moves.
 	overdue, _ := a.shard.Waited()
 	stalled := overdue > 0 && a.shard.State().CutEpoch <= a.passedEpoch
-	if a.passedEpoch == 0 || n.epoch > a.passedEpoch+n.reviewEpochs() || stalled {
+	if a.passedEpoch == 0 || n.session.Epoch() > a.passedEpoch+n.reviewEpochs() || stalled {
 		return
 	}
-	if a.epochs, a.elapsed = a.epochs+n.epoch-a.passedEpoch, a.elapsed+n.env.Now()-a.passedAt; a.offered {
+	if a.epochs, a.elapsed = a.epochs+n.session.Epoch()-a.passedEpoch, a.elapsed+n.env.Now()-a.passedAt; a.offered {
 		n.reportMiss(a)
 		return
 	}
@@ -266,7 +267,7 @@ func (n *Node) holdAgainstPrimary(a *appeal) {
 // excused reports whether an honest primary of s might not order an appeal now. A censor
 // gains nothing by feigning that, since a member that sees it asks for another primary anyway.
 func (n *Node) excused(s *shard, a *appeal) bool {
-	return !s.quorum || s.lack != wire.NoReason && hasPut(a.part) || n.primaryFails(s)
+	return !s.Quorum || s.Lack != wire.NoReason && hasPut(a.part) || n.primaryFails(s)
 }
 
 // onAppeal checks what a backup has passed on. Only that backup answers the publisher.
@@ -275,10 +276,10 @@ func (n *Node) onAppeal(from wire.Peer, m *wire.Appeal) {
 		return
 	}
 	a := &n.appeals
-	if a.heardEpoch != n.epoch || a.heard == nil {
-		a.heard, a.heardEpoch = map[wire.Peer]tally{}, n.epoch
+	if a.heardEpoch != n.session.Epoch() || a.heard == nil {
+		a.heard, a.heardEpoch = map[wire.Peer]tally{}, n.session.Epoch()
 	}
-	s, heard := n.route(m.Part.Own()[0].Key), a.heard[from]
+	s, heard := n.shards.Route(m.Part.Own()[0].Key), a.heard[from]
 	if s == nil || !s.Leads() || !slices.Contains(s.State().Members, from) || heard.full() {
 		return
 	}
@@ -297,7 +298,7 @@ func (n *Node) requestOfAppeal(from wire.Peer, m *wire.Appeal) (r *request) {
 	} else {
 		r = requestOfParts([]wire.Txn{m.Part}, unheard)
 	}
-	r.source, r.passedBy, r.lastEpoch = fromBackup, from, min(m.LastEpoch, n.epoch+n.reviewEpochs()+2)
+	r.source, r.passedBy, r.lastEpoch = fromBackup, from, min(m.LastEpoch, n.session.Epoch()+n.reviewEpochs()+2)
 	return r
 }
 
@@ -307,5 +308,5 @@ func (n *Node) orderAppeal(r *request) {
 	} else {
 		n.takeWrites(r, wire.NoReason)
 	}
-	n.soon()
+	n.shards.Soon()
 }

@@ -50,7 +50,7 @@ func (b *bypass) left(now time.Duration) time.Duration { return max(0, b.sum-(no
 
 // watchPrimary judges an appeal as it comes. One that comes early waits for the end of the primary's turn, which may clear it.
 func (n *Node) watchPrimary(s *shard, a *appeal) {
-	b, now, id := &s.bypass, n.env.Now(), a.part.ID
+	b, now, id := &tracked(s).bypass, n.env.Now(), a.part.ID
 	if b.primary != s.State().Primary || now >= b.watchedUntil {
 		*b = bypass{primary: s.State().Primary, at: now}
 	} else if a.offered {
@@ -59,17 +59,17 @@ func (n *Node) watchPrimary(s *shard, a *appeal) {
 		a.passedOver = !s.Ordered(a.part)
 	}
 	// It has had its time already for a write that is older than a batch may be.
-	b.watchedUntil, a.turnEnd = now+watchTime, max(n.epoch, min(n.epoch+turnEpochs, id.Epoch+n.config.Settings.JudgedLag()))
+	b.watchedUntil, a.turnEnd = now+watchTime, max(n.session.Epoch(), min(n.session.Epoch()+turnEpochs, id.Epoch+n.config.Settings.JudgedLag()))
 	if n.isEarly(a) && slices.ContainsFunc(n.appeals.held, func(other *appeal) bool { return other.shard == s && n.isEarly(other) }) {
 		a.passedOver = false // The two would count as one, so this one need not wait.
 	}
 }
 
-func (n *Node) isEarly(a *appeal) bool { return a.passedOver && n.epoch < a.turnEnd }
+func (n *Node) isEarly(a *appeal) bool { return a.passedOver && n.session.Epoch() < a.turnEnd }
 
 // watchBatch looks at a batch of s that has just been computed.
 func (n *Node) watchBatch(s *shard, batch *replica.Batch) {
-	b, now := &s.bypass, n.env.Now()
+	b, now := &tracked(s).bypass, n.env.Now()
 	if now >= b.watchedUntil {
 		clear(b.recent[:])
 		return
@@ -97,16 +97,16 @@ func (n *Node) watchBatch(s *shard, batch *replica.Batch) {
 
 // noteBypass counts an appeal that has ended, if the primary had passed it over and it was decided since.
 func (n *Node) noteBypass(s *shard, a *appeal, result wire.Result) {
-	if !a.passedOver || result.Epoch <= a.turnEnd || a.shard != s || s.bypass.primary != s.State().Primary {
+	if !a.passedOver || result.Epoch <= a.turnEnd || a.shard != s || tracked(s).bypass.primary != s.State().Primary {
 		return
 	}
 	// The cap ends the complaint soon after the last appeal.
-	b, now := &s.bypass, n.env.Now()
+	b, now := &tracked(s).bypass, n.env.Now()
 	waited := time.Duration(result.Epoch-a.part.ID.Epoch) * n.config.Settings.EpochInterval
 	b.sum, b.at = min(b.left(now)+min(waited, now-b.at, maxBypassStep), bypassLimit+maxBypassStep/bypassDecay), now
 }
 
 // bypassed reports whether that has gone on for too long.
 func (n *Node) bypassed(s *shard) bool {
-	return s.bypass.primary == s.State().Primary && s.bypass.left(n.env.Now()) >= bypassLimit
+	return tracked(s).bypass.primary == s.State().Primary && tracked(s).bypass.left(n.env.Now()) >= bypassLimit
 }

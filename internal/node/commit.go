@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/node/wal"
 	"github.com/shardroot/shardroot/internal/sys/machine"
@@ -32,7 +33,8 @@ type retired struct {
 
 // committer moves sealed cuts into the store, in order.
 type committer struct {
-	*agenda
+	env    machine.Env
+	shards *shards.Table
 	store  *store.Store
 	tidier tidier
 	log    *writeAhead
@@ -66,21 +68,21 @@ func (n *Node) retire(s *shard) {
 			return
 		}
 		if r.Steps[0].Served = s.Leads(); r.Steps[0].Note == nil {
-			s.oweIDs()
+			oweIDs(s)
 		}
 		n.keepSealed(s, r.Raw)
-		q := retired{Retirement: r, shard: s, prover: s.prover, at: n.env.Now()}
+		q := retired{Retirement: r, shard: s, prover: s.Prover, at: n.env.Now()}
 		s.Commits++
 		if r.Child != nil {
 			if q.child = n.adopt(s, r); q.child != nil {
-				q.child.focus = s.focus // Appends go on in the upper half.
-				q.child.idDebt.owed = s.idDebt.owed
+				tracked(q.child).focus = tracked(s).focus // Appends go on in the upper half.
+				tracked(q.child).idDebt.owed = tracked(s).idDebt.owed
 				n.commits.halfBytes += r.Child.Version.StoredBytes()
 			}
 		}
 		n.commits.queue = append(n.commits.queue, q)
 		n.commits.outstanding++
-		if q.overdueAt(n.epoch) {
+		if q.overdueAt(n.session.Epoch()) {
 			n.store.Expect(q.Steps)
 		}
 		n.commits.bytes += r.Bytes
@@ -97,11 +99,11 @@ func (n *Node) retire(s *shard) {
 // adopt starts the upper half of a split from its parent's result, and returns
 // it. A half that has moved on without it is left out of the commit.
 func (n *Node) adopt(parent *shard, r *replica.Retirement) *shard {
-	child := n.shards[r.Child.Version.Shard()]
-	if child == nil && !n.session.informed {
+	child := n.shards.Get(r.Child.Version.Shard())
+	if child == nil && !n.session.Informed() {
 		// Only a sealer's notice shows that a half is not this node's. A peer's names just the peer's own shards.
-		child = n.shard(r.Child.Version.Shard())
-		n.reorder()
+		child = n.shards.Add(r.Child.Version.Shard())
+		n.shards.Reorder()
 	}
 	if child == nil || !n.recovery.Adopt(child.Copy, parent.Copy, r) {
 		r.Steps = r.Steps[:1]
@@ -160,8 +162,8 @@ func (c *committer) start() {
 		c.awaited = max(0, c.awaited-len(queue))
 		for _, q := range queue {
 			c.settle(q)
-			if c.touch(q.shard); q.child != nil {
-				c.touch(q.child)
+			if c.shards.Touch(q.shard); q.child != nil {
+				c.shards.Touch(q.child)
 			}
 		}
 	})
@@ -240,7 +242,7 @@ func (n *Node) checkpointDue() bool {
 func (n *Node) checkpoint() {
 	n.commits.checkpointing, n.commits.checkpointAt, n.log.next.checkpoint = true, n.env.Now(), true
 	n.commits.awaited = n.commits.outstanding
-	for _, s := range n.ordered {
+	for _, s := range n.shards.All() {
 		s.Batches(func(batch *replica.Batch) {
 			if batch.Logged {
 				n.log.add(batchRecord, batch.Raw)

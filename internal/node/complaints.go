@@ -17,22 +17,22 @@ func (n *Node) complain(s *shard) {
 		}
 	}
 	behind := c.Late && n.behind(s)
-	c.Behind = behind || n.late() || n.peers.absence.Stutters()
-	c.Able = s.Ready() && s.Holds() && !n.stuckIn(s) && s.quorum && (s.Leads() || !behind) && !n.givesWay(s)
-	if p := n.peers.byID[state.Primary]; p != nil {
-		c.Gone, c.Heard = p.Broken() || p.lacks(s.Shard()), p.Heard(n.env.Now())
+	c.Behind = behind || n.late() || n.peers.Stutters()
+	c.Able = s.Ready() && s.Holds() && !n.stuckIn(s) && s.Quorum && (s.Leads() || !behind) && !n.givesWay(s)
+	if p := n.peers.Get(state.Primary); p != nil {
+		c.Gone, c.Heard = p.Broken() || p.Lacks(s.Shard()), p.Heard(n.env.Now())
 	} else {
 		c.Gone = !s.Leads() || !s.Ready() || n.full() || n.declines(s)
 	}
 	if n.primaryStutters(s) {
 		c.Gone, c.Able = true, c.Able && !s.Leads()
 	}
-	n.session.report.Complaints = append(n.session.report.Complaints, c)
+	n.session.Report().Complaints = append(n.session.Report().Complaints, c)
 }
 
 // hopeless reports whether a batch has waited so long that only a new generation lets the shard go on.
 func (n *Node) hopeless(s *shard) bool {
-	return n.lifeSpent(s) >= 1 || s.Stale(n.session.judgedLag.Load())
+	return n.lifeSpent(s) >= 1 || s.Stale(n.session.JudgedLag())
 }
 
 // behind reports whether this node is too late with its own computing to do better than a late primary.
@@ -49,18 +49,18 @@ func (n *Node) primaryFails(s *shard) bool {
 		return true
 	}
 	if state.Primary == n.config.Self {
-		return !s.Leads() || n.stuckIn(s) || !s.quorum
+		return !s.Leads() || n.stuckIn(s) || !s.Quorum
 	}
-	p := n.peers.byID[state.Primary]
+	p := n.peers.Get(state.Primary)
 	// A primary that hears no backup refuses writes, however well it is heard.
-	return p == nil || n.failing(p) || p.lacks(s.Shard()) || p.Pulse.Boot != 0 && p.Pulse.Boot != state.PrimaryBoot
+	return p == nil || n.peers.Failing(p) || p.Lacks(s.Shard()) || p.Pulse.Boot != 0 && p.Pulse.Boot != state.PrimaryBoot
 }
 
 // primaryStutters reports whether the primary of s says that it runs too seldom. A backup that
 // stutters too would do no better, as when the two share a host.
 func (n *Node) primaryStutters(s *shard) bool {
-	if p := n.peers.byID[s.State().Primary]; p != nil {
-		return p.Pulse.Stutters && n.peers.absence.Steady()
+	if p := n.peers.Get(s.State().Primary); p != nil {
+		return p.Pulse.Stutters && n.peers.Steady()
 	}
-	return s.Leads() && n.peers.absence.Stutters()
+	return s.Leads() && n.peers.Stutters()
 }

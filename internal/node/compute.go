@@ -35,7 +35,7 @@ type task struct {
 // newTask returns the work that s has, or nil.
 func newTask(s *shard, keepTerms bool) *task {
 	from, batches := s.Uncomputed()
-	if i := slices.Index(batches, s.aided.awaited); i >= 0 {
+	if i := slices.Index(batches, tracked(s).aided.awaited); i >= 0 {
 		batches = batches[:i]
 	}
 	if i := slices.IndexFunc(batches, reshapes); i > 0 { // The writes before it can make their seal without it.
@@ -45,7 +45,7 @@ func newTask(s *shard, keepTerms bool) *task {
 		return nil
 	}
 	t := &task{
-		shard: s, slice: s.Slice(), prover: s.prover, prepare: keepTerms, attests: s.Leads(), replays: !s.Serves(),
+		shard: s, slice: s.Slice(), prover: s.Prover, prepare: keepTerms, attests: s.Leads(), replays: !s.Serves(),
 		fromSeq: from.Seq, from: from.Computed, batches: batches,
 	}
 	if t.prepare && !t.prover.Ready(!t.attests) {

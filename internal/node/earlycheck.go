@@ -14,13 +14,13 @@ const earlyCheckShards = 64
 // Between the notice and the epoch's publishing, readers and answers would wait for that (journal/tails.md).
 func (n *Node) checkTermsEarly() {
 	var states []commitment.State
-	for _, s := range n.ordered {
+	for _, s := range n.shards.All() {
 		if !s.Leads() || !s.Ready() {
 			continue
 		}
 		for _, batch := range slices.Backward(s.After(0)) {
 			if batch.Version != nil {
-				states = append(states, commitment.State{Prover: s.prover, Seq: batch.Seq, Data: batch.Data})
+				states = append(states, commitment.State{Prover: s.Prover, Seq: batch.Seq, Data: batch.Data})
 				break
 			}
 		}

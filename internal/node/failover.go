@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/liveness"
+	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
@@ -28,7 +29,7 @@ type rescue struct {
 
 // tookOver is called when this node has become the primary of s in place of from.
 func (n *Node) tookOver(s *shard, from wire.Peer) {
-	if p := n.peers.byID[from]; p != nil && n.failing(p) {
+	if p := n.peers.Get(from); p != nil && n.peers.Failing(p) {
 		n.rescue.shards = append(n.rescue.shards, s)
 		n.rescue.until = n.env.Now() + n.config.Settings.EpochInterval
 		// Reading its heads ahead, and spilling to make room for them, would take half of the core from its first batches.
@@ -52,8 +53,8 @@ func (n *Node) tickRescue() {
 	r.shards = slices.DeleteFunc(r.shards, func(s *shard) bool { return now >= r.until || !s.Leads() })
 	for _, s := range r.shards {
 		if s.IntakeBytes() > 0 {
-			s.due = true
-			n.touch(s)
+			tracked(s).due = true
+			n.shards.Touch(s)
 		}
 	}
 }
@@ -61,7 +62,7 @@ func (n *Node) tickRescue() {
 // givesWay reports whether this node has only just got s, and leaves it to a preferred member that had it
 // before. That one cannot offer to lead until a pulse has told it of its quorum.
 func (n *Node) givesWay(s *shard) bool {
-	return n.env.Now()-s.OpenedAt() < 4*pulseInterval && n.able(s.State().Members[0], s.Shard())
+	return n.env.Now()-s.OpenedAt() < 4*peers.PulseInterval && n.peers.Able(s.State().Members[0], s.Shard())
 }
 
 // lastSealed has a backup's copy of the batches that were sealed a moment ago, for as long as a
@@ -81,14 +82,14 @@ type lastSealed struct {
 
 // answerResend sends p the batches after seq. If p knew of a later epoch, it gets those that it sealed when this node does too.
 func (n *Node) answerResend(s *shard, p *peer, seq, epoch uint64) {
-	if early := &s.lastSealed.early; epoch > n.epoch && !s.Leads() {
+	if early := &tracked(s).lastSealed.early; epoch > n.session.Epoch() && !s.Leads() {
 		early.by, early.seq, early.epoch = p, seq, epoch
 	}
 	n.resend(s, p, seq)
 }
 
 func (n *Node) keepSealed(s *shard, batches [][]byte) {
-	if k := &s.lastSealed; s.Member() && !s.Leads() && !n.short() {
+	if k := &tracked(s).lastSealed; s.Member() && !s.Leads() && !n.short() {
 		k.batches, k.seq, k.until = batches, s.Base().Seq, n.env.Now()+liveness.Silence
 	}
 }
@@ -96,11 +97,11 @@ func (n *Node) keepSealed(s *shard, batches [][]byte) {
 // reviewLastSealed lets old batches go, and asks the other backup for those that a quiet
 // primary owes, or that were sealed while this node was starting.
 func (n *Node) reviewLastSealed(s *shard) {
-	k, now, state := &s.lastSealed, n.env.Now(), s.State()
+	k, now, state := &tracked(s).lastSealed, n.env.Now(), s.State()
 	if now >= k.until {
 		k.batches = nil
 	}
-	if k.early.by != nil && n.epoch >= k.early.epoch {
+	if k.early.by != nil && n.session.Epoch() >= k.early.epoch {
 		n.resendSealed(s, k.early.by, k.early.seq)
 		k.early.by = nil
 	}
@@ -108,7 +109,7 @@ func (n *Node) reviewLastSealed(s *shard) {
 		return
 	}
 	quiet := func(id wire.Peer) bool {
-		p := n.peers.byID[id]
+		p := n.peers.Get(id)
 		return p != nil && p.Pulse.Boot != 0 && (p.Broken() || p.Unheard(now) > p.Pulse.Next+quietAfter)
 	}
 	if s.Serves() && !slices.ContainsFunc(state.Members, quiet) {
@@ -118,8 +119,8 @@ func (n *Node) reviewLastSealed(s *shard) {
 	k.asked = s.Head().Seq + 1
 	s.ExpectBatches()
 	for _, id := range state.Members {
-		if p := n.peers.byID[id]; p != nil && !quiet(id) {
-			p.out.Resends = append(p.out.Resends, wire.Resend{Shard: s.Shard(), Seq: s.Base().Seq})
+		if p := n.peers.Get(id); p != nil && !quiet(id) {
+			linkTo(p).out.Resends = append(linkTo(p).out.Resends, wire.Resend{Shard: s.Shard(), Seq: s.Base().Seq})
 		}
 	}
 }
@@ -127,10 +128,10 @@ func (n *Node) reviewLastSealed(s *shard) {
 // resendSealed sends a member the sealed batches after seq that resend would not. They
 // need no proofs, since the cut's hash vouches for them.
 func (n *Node) resendSealed(s *shard, p *peer, seq uint64) {
-	if !slices.Contains(s.State().Members, p.id) {
+	if !slices.Contains(s.State().Members, p.ID) {
 		return
 	}
-	k := &s.lastSealed
+	k := &tracked(s).lastSealed
 	for i, raw := range k.batches {
 		if k.seq+uint64(i+1) > seq+uint64(len(k.batches)) {
 			n.sendBatch(p, s, &replica.Batch{Raw: raw})
@@ -146,12 +147,11 @@ func (n *Node) resendSealed(s *shard, p *peer, seq uint64) {
 // onSealerDown passes a sealer's word on to the peers, one of which may have its home there.
 func (n *Node) onSealerDown(from wire.Peer, m *wire.SealerDown) {
 	if from.IsSealer() {
-		for _, p := range n.peers.ordered {
-			n.env.Send(p.id, m)
+		for _, p := range n.peers.All() {
+			n.env.Send(p.ID, m)
 		}
 	}
-	if n.session.link.SealerDown(m.Sealer, n.env.Now()) {
-		n.env.Abandon(m.Sealer) // Clients may be waiting for the map that was asked of it.
+	if n.session.SealerDown(m.Sealer) {
 		n.reattest()
 	}
 }

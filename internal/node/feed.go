@@ -6,53 +6,22 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/liveness"
+	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
-// This file decides who sends a follower its batches. A primary that sent them to
-// every mirror would spend its core on that, so it sends to one mirror of each
-// group, which passes them on.
-
-const groupMirrors = 8
-
-// feeder returns the node that should send id the batches of a shard.
-func feeder(state *wire.ShardState, id wire.Peer) wire.Peer {
-	if i := slices.Index(state.Mirrors, id); i > 0 && i%groupMirrors > 0 {
-		return state.Mirrors[i-i%groupMirrors]
-	}
-	return state.Primary
-}
-
-// neighbours reports whether two followers of a shard have anything to tell each other.
-func neighbours(state *wire.ShardState, a, b wire.Peer) bool {
-	return !slices.Contains(state.Mirrors, a) || !slices.Contains(state.Mirrors, b) || feeder(state, a) == b || feeder(state, b) == a
-}
-
-// liveFeeder returns the node from which this one gets a shard's batches. A mirror
-// that is cut off from its feeder turns to a member that it can reach.
-func (n *Node) liveFeeder(state *wire.ShardState) wire.Peer {
-	usual := feeder(state, n.config.Self)
-	if !slices.Contains(state.Mirrors, n.config.Self) {
-		return usual
-	}
-	for _, id := range slices.Concat([]wire.Peer{usual, state.Primary}, state.Members) {
-		if p := n.peers.byID[id]; p != nil && !n.silent(p) {
-			return id
-		}
-	}
-	return usual
-}
+// This file sends each follower its batches, from the node that peers.Feeder names.
 
 // askForFeeds runs at each pulse. Only a mirror knows that it is cut off, since the
 // primary may well hear both it and its feeder.
 func (n *Node) askForFeeds() {
 	wanted := map[wire.Peer][]uint32{}
-	for _, s := range n.ordered {
-		if !s.Listed() || !n.mirrors(s) {
+	for _, s := range n.shards.All() {
+		if !s.Listed() || !s.Mirrored() {
 			continue
 		}
-		if id := n.liveFeeder(s.State()); id != feeder(s.State(), n.config.Self) {
+		if id := n.peers.LiveFeeder(s.State()); id != peers.Feeder(s.State(), n.config.Self) {
 			wanted[id] = append(wanted[id], s.Shard())
 		}
 	}
@@ -63,30 +32,30 @@ func (n *Node) askForFeeds() {
 
 // onWantFeed feeds a mirror until it has stopped asking, starting with the unsealed batches.
 func (n *Node) onWantFeed(from wire.Peer, m *wire.WantFeed) {
-	p := n.peers.byID[from]
+	p := n.peers.Get(from)
 	if p == nil {
 		return
 	}
 	var begun []*shard
 	for _, number := range m.Shards {
-		if s := n.shards[number]; s != nil && s.Listed() && !n.feeds(s, p) {
+		if s := n.shards.Get(number); s != nil && s.Listed() && !n.feeds(s, p) {
 			begun = append(begun, s)
 		}
 	}
-	p.wantsFeed, p.wantsUntil = m.Shards, n.env.Now()+liveness.Silence
+	linkTo(p).wantsFeed, linkTo(p).wantsUntil = m.Shards, n.env.Now()+liveness.Silence
 	for _, s := range begun {
 		n.resend(s, p, s.State().Cut.Seq)
 	}
-	n.soon()
+	n.shards.Soon()
 }
 
 // feeds reports whether this node is to send p the batches of s.
 func (n *Node) feeds(s *shard, p *peer) bool {
 	state := s.State()
-	if feeder(state, p.id) == n.config.Self {
-		return state.Follows(p.id) && (s.Leads() || n.mirrors(s))
+	if peers.Feeder(state, p.ID) == n.config.Self {
+		return state.Follows(p.ID) && (s.Leads() || s.Mirrored())
 	}
-	return n.env.Now() < p.wantsUntil && slices.Contains(p.wantsFeed, s.Shard()) && slices.Contains(state.Mirrors, p.id)
+	return n.env.Now() < linkTo(p).wantsUntil && slices.Contains(linkTo(p).wantsFeed, s.Shard()) && slices.Contains(state.Mirrors, p.ID)
 }
 
 // feed sends a batch, unless it is nil, to the followers that get theirs from this node.
@@ -95,7 +64,7 @@ func (n *Node) feed(s *shard, batch *replica.Batch) {
 		return
 	}
 	for _, id := range s.State().Followers() {
-		if p := n.peers.byID[id]; p != nil && n.feeds(s, p) {
+		if p := n.peers.Get(id); p != nil && n.feeds(s, p) {
 			n.sendBatch(p, s, batch)
 		}
 	}
@@ -105,7 +74,7 @@ func (n *Node) feed(s *shard, batch *replica.Batch) {
 func (n *Node) resend(s *shard, p *peer, seq uint64) {
 	n.resendSealed(s, p, seq)
 	switch {
-	case s.Leads() && s.State().Follows(p.id):
+	case s.Leads() && s.State().Follows(p.ID):
 		for _, batch := range s.After(seq) {
 			n.sendBatch(p, s, batch)
 		}
@@ -121,8 +90,8 @@ func (n *Node) resend(s *shard, p *peer, seq uint64) {
 
 // askResend asks for a shard's batches after seq.
 func (n *Node) askResend(s *shard, seq uint64) {
-	if p := n.peers.byID[n.liveFeeder(s.State())]; p != nil {
-		p.out.Resends = append(p.out.Resends, wire.Resend{Shard: s.Shard(), Seq: seq})
+	if p := n.peers.Get(n.peers.LiveFeeder(s.State())); p != nil {
+		linkTo(p).out.Resends = append(linkTo(p).out.Resends, wire.Resend{Shard: s.Shard(), Seq: seq})
 	}
 }
 
@@ -134,7 +103,7 @@ type newcomer struct {
 
 func appendNewcomers(all []newcomer, s *shard, was, next *wire.ShardState) []newcomer {
 	for _, id := range slices.Concat(next.Learners, next.Mirrors) {
-		if !was.Follows(id) || feeder(was, id) != feeder(next, id) {
+		if !was.Follows(id) || peers.Feeder(was, id) != peers.Feeder(next, id) {
 			all = append(all, newcomer{s, id})
 		}
 	}
@@ -146,7 +115,7 @@ func appendNewcomers(all []newcomer, s *shard, was, next *wire.ShardState) []new
 func (n *Node) welcome(newcomers []newcomer) {
 	for _, c := range newcomers {
 		state := c.shard.State()
-		if p := n.peers.byID[c.id]; p != nil && feeder(state, c.id) == n.config.Self {
+		if p := n.peers.Get(c.id); p != nil && peers.Feeder(state, c.id) == n.config.Self {
 			n.resend(c.shard, p, state.Cut.Seq)
 		} else if c.id == n.config.Self && !c.shard.Is(recovery.Absent) {
 			n.askResend(c.shard, state.Cut.Seq)

@@ -72,41 +72,28 @@ func slotKeyBytes(params scheme.Params) int { return (2 + params.Levels()) * poi
 // A weight is the memory that a shard needs now, and needed when its node was found to be outgrown.
 type weight struct{ bytes, outgrownBytes int64 }
 
-func (s *shard) measure(v *store.Version) {
+func measure(s *shard, v *store.Version) {
 	if v != nil {
-		s.extent = extentOf(v)
+		tracked(s).extent = extentOf(v)
 	}
-}
-
-// newestVersion returns the last that s has computed, sealed or not, or nil.
-func (s *shard) newestVersion() *store.Version {
-	if s.Base() == nil {
-		return nil
-	}
-	for _, batch := range slices.Backward(s.After(0)) {
-		if batch.Version != nil {
-			return batch.Version
-		}
-	}
-	return s.Base().Version
 }
 
 // weigh returns what the node's shards need, with the writes under way that have been applied.
 func (n *Node) weigh() *OutgrownError {
 	params := n.config.Keys.Manifest().Params
-	need := &OutgrownError{Replicas: len(n.ordered)}
+	need := &OutgrownError{Replicas: len(n.shards.All())}
 	var largest []int64
 	fenceBytes := 0
-	for _, s := range n.ordered {
+	for _, s := range n.shards.All() {
 		var largeBytes int64
-		if s.measure(s.newestVersion()); s.Is(recovery.Absent) {
-			s.extent = extent{}
+		if measure(s, s.NewestVersion()); s.Is(recovery.Absent) {
+			tracked(s).extent = extent{}
 		} else if largeBytes = n.store.LargestPageBytes(s.Shard()); largeBytes > 0 {
 			largest = append(largest, largeBytes)
 		}
-		need.Pages, fenceBytes = need.Pages+max(1, s.extent.pages), fenceBytes+s.extent.fenceBytes
-		bytes := s.extent.bytes(params)
-		need.ShardBytes, s.weight.bytes = need.ShardBytes+bytes, bytes+(applyCopies+1)*largeBytes
+		need.Pages, fenceBytes = need.Pages+max(1, tracked(s).extent.pages), fenceBytes+tracked(s).extent.fenceBytes
+		bytes := tracked(s).extent.bytes(params)
+		need.ShardBytes, tracked(s).weight.bytes = need.ShardBytes+bytes, bytes+(applyCopies+1)*largeBytes
 	}
 	need.bytesPerPage = int64(pageBytes + slotKeyBytes(params) + fenceBytes*fenceCopies/max(1, need.Pages))
 	slices.SortFunc(largest, func(a, b int64) int { return cmp.Compare(b, a) })
@@ -129,8 +116,8 @@ func (n *Node) checkStoredFit() error {
 	if limitBytes == 0 {
 		return nil
 	}
-	for _, s := range n.ordered {
-		s.measure(n.store.Newest(s.Shard()))
+	for _, s := range n.shards.All() {
+		measure(s, n.store.Newest(s.Shard()))
 	}
 	// Without a readable file the limit counts as unchanged.
 	text, _ := durable.ReadFile(n.fs, path)
@@ -157,9 +144,9 @@ func (n *Node) checkStoredFit() error {
 func (n *Node) reviewFit() {
 	need := n.weigh()
 	n.terms.Hold(need.Pages)
-	for _, s := range n.ordered {
-		if s.prover != nil {
-			s.prover.ReviewRakes()
+	for _, s := range n.shards.All() {
+		if s.Prover != nil {
+			s.Prover.ReviewRakes()
 		}
 	}
 	n.reads.SetLargestPage(need.LargestPageBytes)
@@ -173,8 +160,8 @@ func (n *Node) reviewFit() {
 	if need.ShardBytes <= limitBytes {
 		need = nil
 	} else if n.outgrown == nil {
-		for _, s := range n.ordered {
-			s.weight.outgrownBytes = s.weight.bytes
+		for _, s := range n.shards.All() {
+			tracked(s).weight.outgrownBytes = tracked(s).weight.bytes
 		}
 	}
 	if isNews(n.outgrown, need) {

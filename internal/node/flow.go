@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
@@ -34,7 +35,7 @@ func (n *Node) countHeld() {
 	a := n.writes.Allowance
 	a.OwnBytes, a.HeldBytes = n.writes.earlyBytes, n.writes.earlyBytes+n.signatures.bytes
 	var batches, requests int64
-	for _, s := range n.ordered {
+	for _, s := range n.shards.All() {
 		size := int64(s.IntakeBytes() + s.Backlog().Bytes)
 		a.HeldBytes += size
 		s.Batches(func(batch *replica.Batch) {
@@ -51,8 +52,8 @@ func (n *Node) countHeld() {
 // expectRefunds notes a batch that this node has just closed.
 func (n *Node) expectRefunds(s *shard, batch *replica.Batch) {
 	for _, id := range s.State().Members {
-		if p := n.peers.byID[id]; p != nil {
-			p.debt.Add(wire.Refund{Shard: s.Shard(), Seq: batch.Seq}, batch.PlainBytes(), n.env.Now())
+		if p := n.peers.Get(id); p != nil {
+			linkTo(p).debt.Add(wire.Refund{Shard: s.Shard(), Seq: batch.Seq}, batch.PlainBytes(), n.env.Now())
 		}
 	}
 }
@@ -65,10 +66,10 @@ type owedRefunds struct {
 
 // giveRefunds follows the computing of another node's batches.
 func (n *Node) giveRefunds(s *shard, batches []*replica.Batch) {
-	if p := n.peers.byID[s.State().Primary]; p != nil && s.Member() && s.Serves() && !n.silent(p) {
+	if p := n.peers.Get(s.State().Primary); p != nil && s.Member() && s.Serves() && !n.peers.Silent(p) {
 		for _, batch := range batches {
-			p.refunds.list = append(p.refunds.list, wire.Refund{Shard: s.Shard(), Seq: batch.Seq})
-			p.refunds.bytes += len(batch.Raw)
+			linkTo(p).refunds.list = append(linkTo(p).refunds.list, wire.Refund{Shard: s.Shard(), Seq: batch.Seq})
+			linkTo(p).refunds.bytes += len(batch.Raw)
 		}
 	}
 }
@@ -76,18 +77,18 @@ func (n *Node) giveRefunds(s *shard, batches []*replica.Batch) {
 // attachRefunds adds p's refunds to a message that is leaving anyway, or makes one if they
 // are for many writes. They are held back while the store is too far behind to take more.
 func (n *Node) attachRefunds(p *peer, leaving bool) {
-	if (leaving || p.refunds.bytes >= maxReplicateBytes/4) && !n.writes.StoreBehind(n.commits.bytes, n.env.Now()) {
-		p.out.Refunds, p.refunds = p.refunds.list, owedRefunds{}
+	if (leaving || linkTo(p).refunds.bytes >= maxReplicateBytes/4) && !n.writes.StoreBehind(n.commits.bytes, n.env.Now()) {
+		linkTo(p).out.Refunds, linkTo(p).refunds = linkTo(p).refunds.list, owedRefunds{}
 	}
 }
 
 func (n *Node) onRefunds(p *peer, refunds []wire.Refund) {
 	for _, r := range refunds {
-		bytes, lag, owed := p.debt.Pay(r, n.env.Now())
-		if s := n.shards[r.Shard]; owed && s != nil && r.Seq > s.flow.refundSeq {
-			s.flow.refundSeq = r.Seq
+		bytes, lag, owed := linkTo(p).debt.Pay(r, n.env.Now())
+		if s := n.shards.Get(r.Shard); owed && s != nil && r.Seq > tracked(s).flow.refundSeq {
+			tracked(s).flow.refundSeq = r.Seq
 			n.writes.Speed.Finished(bytes, lag)
-			n.touch(s)
+			n.shards.Touch(s)
 		}
 	}
 }
@@ -95,12 +96,12 @@ func (n *Node) onRefunds(p *peer, refunds []wire.Refund) {
 // inLine reports whether a backup is still working its way to a batch, or its attestation
 // to the sealers. Sending the batch again would only add to what holds them up.
 func (n *Node) inLine(s *shard, batch *replica.Batch) bool {
-	if _, waited := s.Waited(); batch.Seq <= s.flow.refundSeq && waited < pace.MaxLag {
+	if _, waited := s.Waited(); batch.Seq <= tracked(s).flow.refundSeq && waited < pace.MaxLag {
 		return true
 	}
 	refund := wire.Refund{Shard: s.Shard(), Seq: batch.Seq}
 	return slices.ContainsFunc(s.State().Members, func(id wire.Peer) bool {
-		return n.able(id, s.Shard()) && n.peers.byID[id].debt.Nears(refund, n.env.Now())
+		return n.peers.Able(id, s.Shard()) && linkTo(n.peers.Get(id)).debt.Nears(refund, n.env.Now())
 	})
 }
 
@@ -109,22 +110,22 @@ func (n *Node) countFinished(s *shard) {
 	var bytes int64
 	if n.countParts(s); s.Leads() {
 		for _, batch := range s.After(0) {
-			if batch.Version != nil && batch.Seq <= s.flow.refundSeq {
+			if batch.Version != nil && batch.Seq <= tracked(s).flow.refundSeq {
 				bytes += int64(batch.PlainBytes())
 			}
 		}
 	}
-	n.writes.FinishedBytes, s.flow.finishedBytes = n.writes.FinishedBytes+bytes-s.flow.finishedBytes, bytes
+	n.writes.FinishedBytes, tracked(s).flow.finishedBytes = n.writes.FinishedBytes+bytes-tracked(s).flow.finishedBytes, bytes
 }
 
 // reviewDebts finds out how much the slowest backup that is worth waiting for is behind.
 // One that has failed is not, nor is one whose disk alone is slow.
 func (n *Node) reviewDebts() {
-	now, debts := n.env.Now(), make([]*pace.Debt, len(n.peers.ordered))
-	for i, p := range n.peers.ordered {
-		excused := p.suspected || p.Pulse.SlowDisk && !n.slowDisk()
-		p.debt.Review(now, func(shard uint32) bool { return excused || p.lacks(shard) })
-		debts[i] = &p.debt
+	now, debts := n.env.Now(), make([]*pace.Debt, len(n.peers.All()))
+	for i, p := range n.peers.All() {
+		excused := p.Suspected() || p.Pulse.SlowDisk && !n.slowDisk()
+		linkTo(p).debt.Review(now, func(shard uint32) bool { return excused || p.Lacks(shard) })
+		debts[i] = &linkTo(p).debt
 	}
-	n.writes.OverdueBytes, n.peers.debtsAt = pace.Overdue(debts, min(now-n.peers.debtsAt, pauseThreshold)), now
+	n.writes.OverdueBytes, n.debtsAt = pace.Overdue(debts, min(now-n.debtsAt, peers.PauseThreshold)), now
 }

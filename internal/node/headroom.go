@@ -41,7 +41,7 @@ type reservation struct {
 func (n *Node) stoppedInTime(s *shard) bool {
 	small := 0
 	for _, id := range s.State().Members {
-		p := n.peers.byID[id]
+		p := n.peers.Get(id)
 		if id == n.config.Self || p != nil && p.Pulse.MaxShardBytes > 0 && p.Pulse.MaxShardBytes <= n.mostShardBytes() {
 			small++
 		}
@@ -54,7 +54,7 @@ func (n *Node) newReservation(s *shard) *reservation {
 	if n.config.MaxShardBytes == 0 {
 		return nil
 	}
-	params, need, had := n.config.Keys.Manifest().Params, n.headroom.need, s.extent
+	params, need, had := n.config.Keys.Manifest().Params, n.headroom.need, tracked(s).extent
 	countedBytes := max(need.leastCountedBytes, n.store.LargestPageBytes(s.Shard()))
 	added := func(v *store.Version, pageBytes int64) int64 {
 		return extentOf(v).bytes(params) - had.bytes(params) +

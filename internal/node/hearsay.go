@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -87,7 +86,7 @@ func (n *Node) learnHolders() {
 
 func (n *Node) tickHearsay() {
 	h, now := &n.hearsay, n.env.Now()
-	if n.session.informed || now < max(h.askAt, h.deferUntil) {
+	if n.session.Informed() || now < max(h.askAt, h.deferUntil) {
 		return
 	}
 	if h.askAt = now + askInterval; h.asked {
@@ -107,7 +106,7 @@ func (n *Node) tickHearsay() {
 
 // noteCaller follows any message from a node.
 func (n *Node) noteCaller(from wire.Peer) {
-	if h := &n.hearsay; !n.session.informed && !h.record.Answered(from) {
+	if h := &n.hearsay; !n.session.Informed() && !h.record.Answered(from) {
 		h.callers[from] = true
 	}
 }
@@ -117,8 +116,8 @@ func (n *Node) onWantHearsay(from wire.Peer, m *wire.WantHearsay) {
 	if told == nil {
 		return
 	}
-	for _, number := range m.Missed[:min(len(m.Missed), len(n.ordered))] {
-		if s := n.shards[number]; s != nil {
+	for _, number := range m.Missed[:min(len(m.Missed), len(n.shards.All()))] {
+		if s := n.shards.Get(number); s != nil {
 			told.Proven = append(told.Proven, wire.Proven{Shard: number, Epoch: n.recovery.ProvesFrom(s.Copy)})
 		}
 	}
@@ -126,7 +125,7 @@ func (n *Node) onWantHearsay(from wire.Peer, m *wire.WantHearsay) {
 }
 
 func (n *Node) onHearsay(from wire.Peer, m *wire.Hearsay) {
-	if n.session.informed {
+	if n.session.Informed() {
 		return
 	}
 	h := &n.hearsay
@@ -159,29 +158,25 @@ func (n *Node) followHearsay() {
 	if h.epoch == 0 {
 		n.env.Log().Warn("no sealer has sent an epoch, so this node serves reads by what its peers have", "epoch", newest.Epoch)
 	}
-	h.epoch, n.epoch = newest.Epoch, newest.Epoch
-	n.session.interims, n.session.windowStart = newest.Interims, newest.WindowStart(&n.config.Settings)
+	h.epoch = newest.Epoch
 	h.witnesses.Store(new(slices.DeleteFunc(h.record.Witnesses(), func(id wire.Peer) bool { return !h.record.Answered(id) })))
-	if newest.Epoch > n.session.witnessEpoch {
-		n.session.witness, n.session.witnessEpoch = bytes.Clone(newest.SignedRoot), newest.Epoch
-		n.storeWitness()
-	}
-	n.reads.Heard(n.session.witnessEpoch)
-	n.recovery.Heard(newest.Epoch, n.session.windowStart, newest.Pins)
+	n.session.Hearsay(newest)
+	n.reads.Heard(n.session.Root().Epoch)
+	n.recovery.Heard(newest.Epoch, n.session.WindowStart(), newest.Pins)
 	for _, notice := range confirmed {
 		for i := range notice.Shards {
-			s := n.shard(notice.Shards[i].Shard)
+			s := n.shards.Add(notice.Shards[i].Shard)
 			s.List()
 			s.SetState(&notice.Shards[i].ShardState, notice.Epoch)
 		}
 	}
-	n.reorder()
-	for _, s := range n.ordered {
+	n.shards.Reorder()
+	for _, s := range n.shards.All() {
 		if !s.Listed() {
 			s.Unlist()
 		}
-		s.LearnSplits(n.stateOf)
-		n.touch(s)
+		s.LearnSplits(n.shards.StateOf)
+		n.shards.Touch(s)
 	}
 	n.advanceTouched()
 	n.logEpoch()
@@ -205,7 +200,7 @@ func (n *Node) expectNotice() {
 // cannot go back to it, so the node asks them nothing more until the next has had the time to come.
 func (n *Node) defersToHearsay(m *wire.Notice) bool {
 	h := &n.hearsay
-	if n.session.informed || m.Epoch > h.epoch || h.epoch == 0 {
+	if m.Boot != n.boot || n.session.Informed() || m.Epoch > h.epoch || h.epoch == 0 {
 		return false
 	}
 	n.expectNotice()

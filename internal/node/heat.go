@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
@@ -22,7 +23,7 @@ const overrunLogGap = 10 * time.Second
 const overrunShare = 8
 
 // lateAfter is how long computing takes, with its wait, before it counts as held up.
-const lateAfter = pulseInterval * 3 / 2
+const lateAfter = peers.PulseInterval * 3 / 2
 
 // maxCopyPause is the longest that reads give way after a sign of a copy: the grant
 // of mirrors, or a request from one. Replies may queue for seconds.
@@ -67,7 +68,7 @@ func (h *heat) expectCopy(now time.Duration) { h.copyUntil = now + maxCopyPause 
 func (n *Node) reportHeat() {
 	h, now := &n.heat, n.env.Now()
 	elapsed := now - h.at
-	if elapsed < pulseInterval-maxPulseShift {
+	if elapsed < peers.PulseInterval-peers.MaxPulseShift {
 		return // An early pulse may fall between two bursts of reads, and would take the flood to be over.
 	}
 	counts := n.reads.TakeReadCounts(elapsed)
@@ -83,15 +84,15 @@ func (n *Node) reportHeat() {
 		} else {
 			reads += float64(count)
 		}
-		if s := n.shards[shard]; s != nil && (n.reads.Hot(shard) || len(s.State().Mirrors) > 0) {
+		if s := n.shards.Get(shard); s != nil && (n.reads.Hot(shard) || len(s.State().Mirrors) > 0) {
 			rates[shard] = float64(count) / elapsed.Seconds()
 		}
 	}
 	surplus, hotSurplus := n.reads.TakeSurplus()
 	crowded := (len(counts) > 0 || surplus > 0) && n.config.Crowded != nil && n.config.Crowded()
 	crowded = n.reads.Backlogged() || crowded
-	late := slices.ContainsFunc(n.ordered, func(s *shard) bool {
-		return s.Computing() && s.Serves() && now-s.turn.enqueuedAt > lateAfter
+	late := slices.ContainsFunc(n.shards.All(), func(s *shard) bool {
+		return s.Computing() && s.Serves() && now-tracked(s).turn.enqueuedAt > lateAfter
 	})
 	n.paceFlood(pace.Sign{ReadsPerSecond: (reads + float64(surplus)) / elapsed.Seconds(), Crowded: crowded, WritersWait: late})
 	// Mirrors relieve a node only of shards that make most of its work. A pace
@@ -102,7 +103,7 @@ func (n *Node) reportHeat() {
 	if n.config.Busy != nil && len(rates) > 0 {
 		sign.Busy = min(1, n.config.Busy())
 	}
-	r, before := &n.session.report, len(h.overrun)
+	r, before := n.session.Report(), len(h.overrun)
 	r.Heat, h.overrun = nil, nil
 	for _, number := range slices.Sorted(maps.Keys(rates)) {
 		rate, last := rates[number], h.rates[number]
@@ -114,7 +115,7 @@ func (n *Node) reportHeat() {
 		}
 		report := wire.Heat{Shard: number, ReadsPerSecond: uint32((rate + last) / 2), BusyPercent: uint8(100 * sign.Busy)}
 		if report.Overrun = overrun && n.reads.Hot(number) && overrunShare*float64(counts[number]) >= hotReads; report.Overrun {
-			h.overrun = append(h.overrun, n.shards[number])
+			h.overrun = append(h.overrun, n.shards.Get(number))
 		}
 		r.Heat = append(r.Heat, report)
 	}
@@ -177,15 +178,15 @@ func (n *Node) holdReaders() { n.reads.Hold(n.heat.yield.Holds(), n.heat.yield.P
 // A mirror's own readers never wait for that. It sends little of a copy, and if it held them back the shard
 // would seem to need still more mirrors.
 func (n *Node) copyWaits(s *shard, copier wire.Peer) bool {
-	if n.mirrors(s) {
+	if s.Mirrored() {
 		return false
 	}
 	h := &n.heat
 	if slices.Contains(s.State().Mirrors, copier) {
 		h.expectCopy(n.env.Now())
 	}
-	return n.env.Now() < min(h.copyUntil, s.mirroredAt+maxCopyTime) && slices.ContainsFunc(s.State().Mirrors, func(id wire.Peer) bool {
-		p := n.peers.byID[id]
-		return p != nil && !p.Broken() && (p.Pulse.Boot == 0 || p.lacks(s.Shard()))
+	return n.env.Now() < min(h.copyUntil, tracked(s).mirroredAt+maxCopyTime) && slices.ContainsFunc(s.State().Mirrors, func(id wire.Peer) bool {
+		p := n.peers.Get(id)
+		return p != nil && !p.Broken() && (p.Pulse.Boot == 0 || p.Lacks(s.Shard()))
 	})
 }

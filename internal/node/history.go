@@ -2,7 +2,6 @@ package node
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/kept"
@@ -21,24 +20,13 @@ const (
 )
 
 // Histories implements replica.Host.
-func (h host) Histories() wire.Histories { return h.n.histories }
-
-// learnHistories takes a notice's list. What waits was admitted under the last one, and is judged again.
-func (n *Node) learnHistories(list wire.Histories) {
-	if slices.Equal(n.histories, list) {
-		return
-	}
-	n.histories = list
-	for _, s := range n.ordered {
-		s.Evict()
-	}
-}
+func (h host) Histories() wire.Histories { return h.n.session.Histories() }
 
 // admitKept admits a write under a closed or kept prefix as a part, since only an offer knows its epoch.
 func (n *Node) admitKept(w *wire.Write, t replica.Ticket, busy wire.Reason) {
-	if s := n.route(w.Key); s != nil && busy == wire.NoReason && (s.WaitingWrites() >= maxWaitingWrites || s.Crowds(w.Key)) {
+	if s := n.shards.Route(w.Key); s != nil && busy == wire.NoReason && (s.WaitingWrites() >= maxWaitingWrites || s.Crowds(w.Key)) {
 		busy = wire.Overloaded
-		s.writes += keptWeight
+		tracked(s).writes += keptWeight
 	}
 	n.admitPart(detachPart(w.AsPart(), t), busy)
 }
@@ -46,7 +34,7 @@ func (n *Node) admitKept(w *wire.Write, t replica.Ticket, busy wire.Reason) {
 // weightOf returns how many writes the planner counts for a part's operations.
 func (n *Node) weightOf(own []wire.Op) uint64 {
 	for i := range own {
-		if own[i].Kind != wire.OpCheck && n.histories.Of(own[i].Key, n.epoch) != nil {
+		if own[i].Kind != wire.OpCheck && n.session.Histories().Of(own[i].Key, n.session.Epoch()) != nil {
 			return max(keptWeight, uint64(len(own)))
 		}
 	}

@@ -37,7 +37,7 @@ func (n *Node) measureHold() (light bool) {
 		keptBytes := n.headroom.need.ShardBytes
 		for _, p := range pasts {
 			if p.Left {
-				keptBytes -= n.shards[p.Shard].weight.bytes
+				keptBytes -= tracked(n.shards.Get(p.Shard)).weight.bytes
 			}
 		}
 		if keptBytes <= n.config.MaxShardBytes {
@@ -94,15 +94,15 @@ func (n *Node) countHold(pasts []store.Past) {
 
 // heldPasts returns what the window has of each shard only because of a hold.
 func (n *Node) heldPasts() (pasts []store.Past) {
-	start, usualStart := n.session.windowStart, n.session.interims.Back(n.epoch, n.config.Settings.WindowEpochs)
+	start, usualStart := n.session.WindowStart(), n.session.Interims().Back(n.session.Epoch(), n.config.Settings.WindowEpochs)
 	if start >= usualStart {
 		return nil
 	}
-	for _, s := range n.ordered {
+	for _, s := range n.shards.All() {
 		p := store.Past{Shard: s.Shard(), FromEpoch: start, ToEpoch: usualStart}
 		p.PinnedSeqs, p.PinnedEpochs = n.recovery.AgePins(s.Copy)
 		// The sealers keep a former holder for any pin from before it left, even if it does not have that cut.
-		p.Left = s.Listed() && s.leftBy != 0 && !n.recovery.PinnedBy(s.leftBy)
+		p.Left = s.Listed() && tracked(s).leftBy != 0 && !n.recovery.PinnedBy(tracked(s).leftBy)
 		pasts = append(pasts, p)
 	}
 	return pasts

@@ -29,11 +29,11 @@ func (n *Node) makeLeaves() {
 	if work.running || n.env.Now() < work.restUntil || n.upkeep.warming || n.computer.waiting() || n.rounds.Phase() != pace.Midway {
 		return
 	}
-	for _, s := range n.routes {
+	for _, s := range n.shards.Routes() {
 		if !s.Leads() || !s.Ready() || s.IntakeBytes() > 0 || s.Head().Seq != s.Base().Seq || s.Base().Version.SlotsUsed() < leafySlots {
 			continue
 		}
-		state := commitment.State{Prover: s.prover, Seq: s.Base().Seq, Data: s.Base().Data}
+		state := commitment.State{Prover: s.Prover, Seq: s.Base().Seq, Data: s.Base().Data}
 		bare := state.BareFamilies()
 		if bare == 0 {
 			continue

@@ -27,16 +27,16 @@ const (
 func (n *Node) askForIDs() {
 	now := n.env.Now()
 	var urgent, first, rest []*shard
-	for _, s := range n.routes {
+	for _, s := range n.shards.Routes() {
 		wanted := s.WantsIDs()
 		if wanted {
-			n.touch(s) // Its writes wait only for so long.
+			n.shards.Touch(s) // Its writes wait only for so long.
 		}
 		switch {
-		case now < s.idsAt || !s.Ready() || !s.Member() || !wanted && s.IDsFrom() <= n.oldestKeptID(n.epoch):
+		case now < tracked(s).idsAt || !s.Ready() || !s.Member() || !wanted && s.IDsFrom() <= n.oldestKeptID(n.session.Epoch()):
 		case wanted:
 			urgent = append(urgent, s)
-		case s.Leads() || s.State().Members[0] == n.config.Self:
+		case s.Leads() || s.Preferred():
 			first = append(first, s)
 		default:
 			rest = append(rest, s)
@@ -49,15 +49,15 @@ func (n *Node) askForIDs() {
 }
 
 // WantsIDs implements replica.Host.
-func (h host) WantsIDs(r *replica.Replica) { h.n.recallIDs(h.n.shards[r.Shard()]) }
+func (h host) WantsIDs(r *replica.Replica) { h.n.recallIDs(h.n.shards.Get(r.Shard())) }
 
 // recallIDs takes the table of s further back, a piece at a time.
 func (n *Node) recallIDs(s *shard) {
-	rc := s.NextRecall(n.oldestKeptID(n.epoch))
+	rc := s.NextRecall(n.oldestKeptID(n.session.Epoch()))
 	if rc == nil {
 		return
 	}
-	sources := n.sources(s)
+	sources := n.peers.Sources(s)
 	var answered []wire.Peer
 	stored, newest := false, rc.Through.Epoch
 	n.env.Go(machine.Patient, func() {
@@ -66,21 +66,21 @@ func (n *Node) recallIDs(s *shard) {
 		}
 	}, func() {
 		everyone := !slices.ContainsFunc(s.State().Members, func(id wire.Peer) bool { return id != n.config.Self && !slices.Contains(answered, id) })
-		if n.shards[s.Shard()] != s {
+		if n.shards.Get(s.Shard()) != s {
 			return
 		}
-		n.touch(s)
+		n.shards.Touch(s)
 		if s.Recalled(rc, &n.ids, everyone) {
-			if s.idRest = 0; !stored {
+			if tracked(s).idRest = 0; !stored {
 				n.borrowed.Store(new(append(n.borrowings(), borrowing{s, rc, newest})))
 			}
 			n.recallIDs(s)
 			return
 		}
-		if s.idRest = min(max(2*s.idRest, retryWait), maxIDRest); s.WantsIDs() {
-			s.idRest = retryWait
+		if tracked(s).idRest = min(max(2*tracked(s).idRest, retryWait), maxIDRest); s.WantsIDs() {
+			tracked(s).idRest = retryWait
 		}
-		s.idsAt = n.env.Now() + s.idRest
+		tracked(s).idsAt = n.env.Now() + tracked(s).idRest
 	})
 }
 
@@ -143,10 +143,10 @@ func (n *Node) borrowings() []borrowing {
 
 // forgetIDs lets go of what no table has any longer.
 func (n *Node) forgetIDs() {
-	n.ids.Forget(n.oldestKeptID(n.epoch))
+	n.ids.Forget(n.oldestKeptID(n.session.Epoch()))
 	n.store.ClearShelf(n.oldestStoredID())
 	n.borrowed.Store(new(slices.DeleteFunc(slices.Clone(n.borrowings()), func(b borrowing) bool {
-		return n.shards[b.shard.Shard()] != b.shard || b.shard.IDsFrom() >= b.newest
+		return n.shards.Get(b.shard.Shard()) != b.shard || b.shard.IDsFrom() >= b.newest
 	})))
 }
 
@@ -154,19 +154,19 @@ func (n *Node) forgetIDs() {
 // judged by the given one. An older write has expired. Every node gets the same, or else zero: the
 // notice may not reach back far enough for a batch that is too old to be sealed, and a guess could blame an honest primary.
 func (n *Node) oldestID(judged uint64) uint64 {
-	interims, settings := n.session.interims, &n.config.Settings
-	if oldest := interims.Back(judged, settings.IDSeals()); oldest >= interims.Back(n.epoch, settings.NoticedSeals()) {
+	interims, settings := n.session.Interims(), &n.config.Settings
+	if oldest := interims.Back(judged, settings.IDSeals()); oldest >= interims.Back(n.session.Epoch(), settings.NoticedSeals()) {
 		return oldest
 	}
 	return 0
 }
 
 // oldestStoredID is oldestID for the oldest batch that a backup may yet vet.
-func (n *Node) oldestStoredID() uint64 { return n.oldestID(n.oldestKeptID(n.epoch)) }
+func (n *Node) oldestStoredID() uint64 { return n.oldestID(n.oldestKeptID(n.session.Epoch())) }
 
 // oldestKeptID returns from which epoch on a table keeps ids in memory. That covers a
 // first attempt, a retry after a failover, and a backup that vets a batch late.
 func (n *Node) oldestKeptID(epoch uint64) uint64 {
 	const usualIDEpochs = 2 // how far a client's newest epoch is behind
-	return epoch - min(epoch, max(n.config.Settings.JudgedLag(), n.session.judgedLag.Load())+usualIDEpochs)
+	return epoch - min(epoch, max(n.config.Settings.JudgedLag(), n.session.JudgedLag())+usualIDEpochs)
 }

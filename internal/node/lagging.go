@@ -18,12 +18,12 @@ type lagMeter struct{ sum, measuredAt time.Duration }
 // nor those that it cannot copy at all, since the sealers wait for each of these in its own way.
 func (n *Node) measureLag() {
 	members, lost := 0, 0
-	for _, s := range n.ordered {
+	for _, s := range n.shards.All() {
 		member, holds := s.Listed() && s.Member(), s.Ready() && s.Linked()
-		if s.hasHeld = member && (s.hasHeld || holds); member {
+		if tracked(s).hasHeld = member && (tracked(s).hasHeld || holds); member {
 			members++
 		}
-		if s.hasHeld && !holds && !n.copyStalled(s) {
+		if tracked(s).hasHeld && !holds && !n.peers.CopyStalled(s) {
 			lost++
 		}
 	}

@@ -11,22 +11,12 @@ import (
 // mayNeedMend reports whether s lacks the sealed cut here, and is not known to have it on both
 // other members. One alone may find its damage only as it is copied.
 func (n *Node) mayNeedMend(s *shard) bool {
-	return s.Member() && (!s.Ready() || !s.Linked()) && n.ableMembers(s) < 2
-}
-
-// ableMembers counts the others that are known to have the sealed cut.
-func (n *Node) ableMembers(s *shard) (able int) {
-	for _, id := range s.State().Members {
-		if n.able(id, s.Shard()) {
-			able++
-		}
-	}
-	return able
+	return s.Member() && (!s.Ready() || !s.Linked()) && n.peers.AbleMembers(s) < 2
 }
 
 // keysToMend returns the ranges of such shards. Their parents keep the last version that had those keys.
 func (n *Node) keysToMend() (ranges []wire.KeyRange) {
-	for _, s := range n.ordered {
+	for _, s := range n.shards.All() {
 		if n.mayNeedMend(s) {
 			ranges = append(ranges, wire.KeyRange{Lo: s.State().Lo, Hi: s.State().Hi})
 		}
@@ -37,7 +27,7 @@ func (n *Node) keysToMend() (ranges []wire.KeyRange) {
 // forgetClues has the store delete what it has kept for mends that are over.
 func (n *Node) forgetClues() {
 	toMend := n.keysToMend()
-	for _, s := range n.ordered {
+	for _, s := range n.shards.All() {
 		if !n.recovery.HasCheckedPins(s.Copy) {
 			toMend = append(toMend, wire.KeyRange{Lo: s.State().Lo, Hi: s.State().Hi})
 		}
@@ -56,13 +46,13 @@ func (n *Node) forgetClues() {
 // keepSegments returns the segment before which the WAL stays, now that a checkpoint has begun the given one.
 // A shard stores no more batches while it waits, so it keeps only what came before the first checkpoint of that time.
 func (n *Node) keepSegments(checkpoint uint64) (before uint64) {
-	for _, s := range n.ordered {
+	for _, s := range n.shards.All() {
 		if !n.mayNeedMend(s) {
-			s.keepsBefore = 0
-		} else if s.keepsBefore == 0 {
-			s.keepsBefore = checkpoint
+			tracked(s).keepsBefore = 0
+		} else if tracked(s).keepsBefore == 0 {
+			tracked(s).keepsBefore = checkpoint
 		}
-		before = max(before, s.keepsBefore)
+		before = max(before, tracked(s).keepsBefore)
 	}
 	return before
 }

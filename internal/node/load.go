@@ -65,7 +65,7 @@ func (n *Node) measurePace() {
 	if n.config.Busy != nil {
 		m.pace.MachinePercent = uint8(100 * min(1, n.config.Busy()))
 	}
-	n.session.report.Pace = new(m.pace)
+	n.session.Report().Pace = new(m.pace)
 }
 
 // storeWait returns for how long sealed cuts have waited for a store that hangs or crawls. It is zero until they
@@ -102,10 +102,10 @@ func (n *Node) standsBy(s *shard) bool {
 			other = id
 		}
 	}
-	if !n.able(other, s.Shard()) {
+	if !n.peers.Able(other, s.Shard()) {
 		return false
 	}
-	pulse := &n.peers.byID[other].Pulse
+	pulse := &n.peers.Get(other).Pulse
 	if slow := n.slowDisk(); slow != pulse.SlowDisk {
 		return slow
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/node/wal"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/machine"
@@ -71,7 +72,8 @@ type appendJob struct {
 // writeAhead is the node's side of its WAL. One append runs at a time, and
 // takes everything that gathered during the one before.
 type writeAhead struct {
-	*agenda
+	env       machine.Env
+	shards    *shards.Table
 	wal       *wal.Log
 	logged    func(took time.Duration)
 	next      appendJob
@@ -120,7 +122,7 @@ func (n *Node) replay(record []byte) error {
 			return err
 		}
 		// Neither a load nor a repair has any use for a batch that the store has.
-		if s := n.shard(batch.Body.Shard); batch.Seq > s.StoredSeq() {
+		if s := n.shards.Add(batch.Body.Shard); batch.Seq > s.StoredSeq() {
 			s.Receive(batch)
 		}
 		return nil
@@ -131,7 +133,7 @@ func (n *Node) replay(record []byte) error {
 			return err
 		}
 		for _, s := range e {
-			n.shard(s.shard).Checkpointed(s.seq)
+			n.shards.Add(s.shard).Checkpointed(s.seq)
 		}
 		return nil
 	}
@@ -144,7 +146,7 @@ func (n *Node) replay(record []byte) error {
 		if err := codec.Decode(body, &o); err != nil {
 			return err
 		}
-		n.shard(o.Shard).ReplayOutcomes(&o)
+		n.shards.Add(o.Shard).ReplayOutcomes(&o)
 		return nil
 	}
 	body, ok := bytes.CutPrefix(record, []byte{epochRecord})
@@ -155,11 +157,9 @@ func (n *Node) replay(record []byte) error {
 	if err := codec.Decode(body, &e); err != nil {
 		return err
 	}
-	if e.epoch >= n.session.witnessEpoch {
-		n.session.witness, n.session.witnessEpoch = bytes.Clone(e.signedRoot), e.epoch
-	}
+	n.session.ReplayRoot(e.epoch, e.signedRoot)
 	for _, m := range e.cuts {
-		n.shard(m.shard).Replay(m.Mark, m.retired)
+		n.shards.Add(m.shard).Replay(m.Mark, m.retired)
 	}
 	return nil
 }
@@ -186,7 +186,7 @@ func (l *writeAhead) add(kind byte, body []byte) {
 	}
 	l.next.records = append(l.next.records, wal.Record{Kind: kind, Body: body})
 	l.bytes += int64(len(body))
-	l.soon()
+	l.shards.Soon()
 }
 
 // addBatch logs a batch, and touches its shard once that is durable.
@@ -206,7 +206,7 @@ func (n *Node) logEpoch() {
 }
 
 func (n *Node) logCuts() {
-	n.log.add(epochRecord, codec.Append(nil, &epochEntry{n.session.witnessEpoch, n.session.witness, n.log.cuts}))
+	n.log.add(epochRecord, codec.Append(nil, &epochEntry{n.session.Root().Epoch, n.session.Root().Signed, n.log.cuts}))
 	n.log.cuts = nil
 }
 
@@ -262,12 +262,12 @@ func (l *writeAhead) start() {
 		// store, where a restart finds them. Only now may they be attested (R1).
 		for _, logged := range job.batches {
 			logged.batch.Durable = true
-			l.touch(logged.shard)
+			l.shards.Touch(logged.shard)
 		}
 		if job.checkpoint {
 			l.removeOld = l.wal.Detach(l.keep(segment), segment)
 		}
 		l.running = false
-		l.soon()
+		l.shards.Soon()
 	})
 }

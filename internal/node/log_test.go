@@ -12,6 +12,8 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/session"
+	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/node/wal"
 )
 
@@ -19,7 +21,9 @@ import (
 
 // bareNode returns a node that has a table of shards, and nothing else.
 func bareNode() *Node {
-	return &Node{shardTable: shardTable{shards: map[uint32]*shard{}}, recovery: recovery.New(recovery.Config{Builder: &recovery.Builder{}})}
+	n := &Node{recovery: recovery.New(recovery.Config{Builder: &recovery.Builder{}}), session: new(session.Session)}
+	n.shards = shards.NewTable(1, n.newCopy, nil, nil)
+	return n
 }
 
 func TestARecordOfAnotherReleaseStopsTheStart(t *testing.T) {
@@ -56,14 +60,14 @@ func TestARecordOfAnotherReleaseStopsTheStart(t *testing.T) {
 
 func TestAReplayKeepsNoBatchThatTheStoreHas(t *testing.T) {
 	n := bareNode()
-	n.shard(3).FoundStored(2)
+	n.shards.Add(3).FoundStored(2)
 	for seq := uint64(1); seq <= 4; seq++ {
 		if err := n.replay(codec.Append([]byte{batchRecord}, &wire.Batch{Shard: 3, Seq: seq, Action: &wire.SplitOff{To: 1, At: []byte("k")}})); err != nil {
 			t.Fatal(err)
 		}
 	}
 	var got []uint64
-	n.shard(3).Batches(func(batch *replica.Batch) { got = append(got, batch.Seq) })
+	n.shards.Add(3).Batches(func(batch *replica.Batch) { got = append(got, batch.Seq) })
 	if want := []uint64{3, 4}; !slices.Equal(got, want) {
 		t.Errorf("kept the batches %v, want %v", got, want)
 	}
@@ -75,10 +79,11 @@ func FuzzReplay(f *testing.F) {
 	f.Add(codec.Append([]byte{epochRecord}, &epochEntry{7, []byte("root"), []shardMark{{shard: 3}}}))
 	f.Fuzz(func(t *testing.T, record []byte) {
 		n := bareNode()
-		if err := n.replay(record); err != nil && (len(n.shards) > 0 || n.session.witness != nil) {
+		err := n.replay(record)
+		if n.shards.Reorder(); err != nil && (len(n.shards.All()) > 0 || n.session.Root().Signed != nil) {
 			t.Errorf("a record was refused with %v, and left something behind", err)
 		}
-		for _, s := range n.shards {
+		for _, s := range n.shards.All() {
 			s.Batches(func(batch *replica.Batch) {
 				if got := codec.Append([]byte{batchRecord}, &batch.Body); !bytes.Equal(got, record) {
 					t.Errorf("%x was replayed as %x", record, got)

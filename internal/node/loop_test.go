@@ -18,18 +18,28 @@ var waits = regexp.MustCompile(`\.([sS]tore\.\w+|Cuts|build|asides\.\w+|fs\.\w+|
 // inMemory matches those of the store that take only its locks on the lists of steps and of shards.
 var inMemory = regexp.MustCompile(`\.store\.(StoredSeq|Has|HasSpareClues|Gaps|LargestPageBytes|StepEpoch|HasFailed|Stats|Asides|Lead|Ample|Hurry|Expect|ClearShelf|GainBytes)$`)
 
-// ofRecovery matches the calls between a node, its recovery and its copies.
-var ofRecovery = regexp.MustCompile(`^(n\.recovery|m\.host|[mc])\.\w+$`)
+// parts are the packages whose code runs on the node's loop, and may use the store or the Env.
+var parts = []string{
+	".", "peers", "recovery", "session", "shards",
+}
+
+// foreign matches the calls that leave those packages, though one of them may have a function of the same name.
+var foreign = regexp.MustCompile(`(^|\.)([sS]tore|reads|service|env|[pP]rover|wal|link|relay|record|Unreplayed|slices|maps|codec|replica)\.\w+$`)
 
 // TestTheLoopCallsNothingThatCanWait follows every path of calls from the loop's
-// entry points. It goes by names, within this package and recovery.
+// entry points. It goes by names, within the parts.
 func TestTheLoopCallsNothingThatCanWait(t *testing.T) {
 	files := token.NewFileSet()
 	bodies := map[string][]ast.Node{}
 	var posted []ast.Node
-	names, _ := filepath.Glob("*.go")
-	more, _ := filepath.Glob("recovery/*.go")
-	for _, name := range append(names, more...) {
+	var names []string
+	for _, part := range parts {
+		more, _ := filepath.Glob(part + "/*.go")
+		if names = append(names, more...); len(more) == 0 {
+			t.Fatalf("there is no package %s", part)
+		}
+	}
+	for _, name := range names {
 		if strings.HasSuffix(name, "_test.go") {
 			continue
 		}
@@ -45,6 +55,8 @@ func TestTheLoopCallsNothingThatCanWait(t *testing.T) {
 			}
 		}
 	}
+
+	delete(bodies, "Close") // Only the node has one that waits, and that follows the end of the loop.
 
 	var follow func(name string)
 	var visit func(ast.Node) bool
@@ -70,7 +82,7 @@ func TestTheLoopCallsNothingThatCanWait(t *testing.T) {
 			if waits.MatchString(callee) && !inMemory.MatchString(callee) {
 				t.Errorf("%v: the loop can wait in %s", files.Position(node.Pos()), callee)
 			}
-			if name := callee[strings.LastIndex(callee, ".")+1:]; !ast.IsExported(name) || ofRecovery.MatchString(callee) {
+			if name := callee[strings.LastIndex(callee, ".")+1:]; !foreign.MatchString(callee) {
 				follow(name)
 			}
 		}

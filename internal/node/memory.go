@@ -29,8 +29,8 @@ func (n *Node) OutsideBytes() int64 { return n.store.OutsideBytes() }
 // and a mirror to be read.
 func (n *Node) rankShards() {
 	n.store.Lead(func(shard uint32) bool {
-		s := n.shards[shard]
-		return s != nil && (s.Leads() || s.Listed() && (s.State().Members[0] == n.config.Self || n.mirrors(s)))
+		s := n.shards.Get(shard)
+		return s != nil && (s.Leads() || s.Listed() && (s.Preferred() || s.Mirrored()))
 	})
 	// A node with large values has few records, and the memory for batches is all that limits its rate.
 	n.writes.Borrow(max(0, n.config.MemoryBytes-smallNodeBytes)*lentMemoryPercent/100, n.store.Ample() && !n.short())

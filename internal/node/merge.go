@@ -21,10 +21,10 @@ type mergePlan struct {
 
 // fetchNeighbour gets the records that s is to absorb, from the first member whose answer gives the sealed commitment.
 func (n *Node) fetchNeighbour(s *shard) {
-	if !s.Ready() || s.merge.fetching || s.merge.checked != nil {
+	if !s.Ready() || tracked(s).merge.fetching || tracked(s).merge.checked != nil {
 		return
 	}
-	s.merge.fetching = true
+	tracked(s).merge.fetching = true
 	next, generation, params := s.State().Absorbs, s.State().Generation, n.config.Keys.Manifest().Params
 	var checked *wire.Merge
 	n.env.Go(machine.Urgent, func() {
@@ -44,19 +44,19 @@ func (n *Node) fetchNeighbour(s *shard) {
 			}
 		}
 	}, func() {
-		if s.merge.fetching = false; s.State().Generation == generation {
-			s.merge.checked = checked
-			n.touch(s)
+		if tracked(s).merge.fetching = false; s.State().Generation == generation {
+			tracked(s).merge.checked = checked
+			n.shards.Touch(s)
 		}
 	})
 }
 
 // readyToMerge reports whether a primary needs only its turn.
-func (s *shard) readyToMerge() bool { return s.merge.checked != nil && s.lack == wire.NoReason }
+func readyToMerge(s *shard) bool { return tracked(s).merge.checked != nil && s.Lack == wire.NoReason }
 
 func (n *Node) onReuses(m *wire.Reuses) {
 	for _, reuse := range m.List {
-		if s := n.shards[reuse.Shard]; s != nil {
+		if s := n.shards.Get(reuse.Shard); s != nil {
 			s.LearnFirstSeq(reuse.FirstSeq)
 		}
 	}
@@ -65,31 +65,31 @@ func (n *Node) onReuses(m *wire.Reuses) {
 // awaitsNumber reports whether s is to retire nothing for now, because it splits to a number under which the node has
 // an earlier shard. The upper half would be left out, and the other members may be leaving it out too.
 func (n *Node) awaitsNumber(s *shard) bool {
-	s.split.awaitsNumber = slices.ContainsFunc(s.After(0), func(b *replica.Batch) bool {
+	tracked(s).split.awaitsNumber = slices.ContainsFunc(s.After(0), func(b *replica.Batch) bool {
 		split := b.Body.Split()
 		if split == nil || split.FirstSeq == 0 {
 			return false
 		}
-		half := n.shards[split.To]
+		half := n.shards.Get(split.To)
 		if half != nil {
 			half.LearnFirstSeq(split.FirstSeq) // A batch is in the chain only if the sealers have said the same.
 		}
 		return n.upkeep.dropping || half != nil && n.recovery.Precedes(half.Copy, split.FirstSeq)
 	})
-	return s.split.awaitsNumber
+	return tracked(s).split.awaitsNumber
 }
 
 // eraseOutlived deletes the copies of shards whose numbers have been spare since.
 func (n *Node) eraseOutlived() {
 	var numbers []uint32
-	for _, s := range n.ordered {
-		if s.split.awaitsNumber {
-			n.touch(s)
+	for _, s := range n.shards.All() {
+		if tracked(s).split.awaitsNumber {
+			n.shards.Touch(s)
 		}
 		if !n.upkeep.dropping && n.recovery.Outlived(s.Copy) && n.commits.deletable(s) {
 			n.commits.withdraw(s)
 			n.recovery.Erase(s.Copy)
-			s.aging, numbers = nil, append(numbers, s.Shard())
+			tracked(s).aging, numbers = nil, append(numbers, s.Shard())
 		}
 	}
 	if len(numbers) > 0 {

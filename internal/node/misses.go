@@ -73,9 +73,9 @@ func (n *Node) reportMiss(a *appeal) {
 	if a.epochs < 2 || a.rightfulSeq > a.cutSeq {
 		return
 	}
-	miss := wire.Miss{Shard: a.shard.Shard(), Generation: a.generation, Epoch: n.epoch, Part: a.part.Fingerprint()}
-	if a.behindEpoch == n.epoch {
+	miss := wire.Miss{Shard: a.shard.Shard(), Generation: a.generation, Epoch: n.session.Epoch(), Part: a.part.Fingerprint()}
+	if a.behindEpoch == n.session.Epoch() {
 		miss.Behind = a.behind
 	}
-	n.session.report.Misses = append(n.session.report.Misses, miss)
+	n.session.Report().Misses = append(n.session.Report().Misses, miss)
 }

@@ -9,36 +9,26 @@ import (
 
 // onNotice moves the node to a sealed epoch.
 func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
-	s := &n.session
-	if m.Boot == n.boot && s.informed && m.Epoch == n.epoch {
-		s.link.Current(from)
-	}
-	// A sealer that is behind this node's own disk is not believed (R14).
-	if m.Boot != n.boot || n.defersToHearsay(m) || m.Epoch < s.witnessEpoch || s.informed && m.Epoch <= n.epoch {
+	first, histories := !n.session.Informed(), n.session.Histories()
+	if n.defersToHearsay(m) || !n.session.Notice(from, m) {
 		return
 	}
-	now, first := n.env.Now(), !s.informed
-	s.informed, s.noticeAt, s.interim = true, now, m.Interim
-	s.judgedLag.Store(m.JudgedLag)
-	s.interims, s.windowStart = m.Interims, m.WindowStart(&n.config.Settings)
-	s.link.Notice(from, m, now)
-	s.witness, s.witnessEpoch = bytes.Clone(m.SignedRoot), m.Epoch
-	n.storeWitness()
-	s.report.Attestations = nil
-	n.epoch = m.Epoch
-	n.commits.exposeOverdue(n.epoch)
-	n.revoked.Extend(m.RevokedFrom, m.Revoked)
+	n.commits.exposeOverdue(n.session.Epoch())
 	n.signatures.unsigned.Store(new(m.Unsigned))
-	n.learnHistories(m.Histories)
+	if !slices.Equal(histories, m.Histories) {
+		for _, s := range n.shards.All() {
+			s.Evict() // What waits was admitted under the last list, and is judged again.
+		}
+	}
 	n.reads.Heard(m.Epoch)
 	n.env.Learn(m.Peers)
 	n.hearsay.record.Sealed(m)
 
-	changed := first || len(m.Shards) != len(n.ordered)
+	changed := first || len(m.Shards) != len(n.shards.All())
 	var newcomers []newcomer
-	n.recovery.Sealed(m.Epoch, s.windowStart, m.Pins)
+	n.recovery.Sealed(m.Epoch, n.session.WindowStart(), m.Pins)
 	for i := range m.Shards {
-		sh := n.shard(m.Shards[i].Shard)
+		sh := n.shards.Add(m.Shards[i].Shard)
 		was := *sh.State()
 		if first {
 			was = wire.ShardState{} // The node has not acted on what it had by hearsay.
@@ -47,17 +37,17 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		changed = n.setState(sh, was, &m.Shards[i].ShardState) || changed
 	}
 	if changed {
-		n.reorder()
-		n.meetPeers()
+		n.shards.Reorder()
+		n.peers.Meet()
 	}
-	for _, sh := range n.ordered {
+	for _, sh := range n.shards.All() {
 		if !sh.Listed() {
 			sh.Unlist()
-			n.touch(sh)
+			n.shards.Touch(sh)
 		}
-		sh.LearnSplits(n.stateOf)
+		sh.LearnSplits(n.shards.StateOf)
 	}
-	endsRound := !m.Interim || n.offers.turns.Epoch == n.epoch
+	endsRound := !m.Interim || n.offers.turns.Epoch == n.session.Epoch()
 	if n.judgeOffers(endsRound); !m.Interim {
 		n.phaseRounds(m)
 		n.measureLag()
@@ -66,9 +56,9 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		n.endHalf()
 	}
 	// Readers who have seen the epoch elsewhere wait for it, so it is checked while the loop retires its cuts.
-	steady := !changed && !slices.ContainsFunc(n.ordered, func(s *shard) bool { return !s.Ready() })
+	steady := !changed && !slices.ContainsFunc(n.shards.All(), func(s *shard) bool { return !s.Ready() })
 	if steady {
-		n.readers.publish(m, &n.shardTable)
+		n.readers.publish(m, n.shards)
 	}
 	n.writes.newEpoch()
 	n.advanceTouched()
@@ -77,7 +67,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		n.recovery.ReviewMirrors()
 	}
 	if n.logEpoch(); !steady {
-		n.readers.publish(m, &n.shardTable)
+		n.readers.publish(m, n.shards)
 	}
 	n.reportHealth()
 	n.ageShards()
@@ -86,7 +76,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 }
 
 func (n *Node) onAssignment(m *wire.Assignment) {
-	if !n.session.informed || m.Epoch != n.epoch {
+	if !n.session.Informed() || m.Epoch != n.session.Epoch() {
 		return
 	}
 	n.env.Learn(m.Peers)
@@ -94,9 +84,9 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 	changed := false
 	for i := range m.Shards {
 		state := &m.Shards[i]
-		s := n.shards[state.Shard]
+		s := n.shards.Get(state.Shard)
 		if listed := s != nil && s.Listed(); listed && supersedes(state, s.State()) || !listed && slices.Contains(state.Mirrors, n.config.Self) {
-			s = n.shard(state.Shard)
+			s = n.shards.Add(state.Shard)
 			if s.Member() && len(state.Mirrors) > len(s.State().Mirrors) {
 				n.heat.expectCopy(n.env.Now())
 			}
@@ -105,8 +95,8 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 		}
 	}
 	if changed || len(newcomers) > 0 {
-		n.reorder()
-		n.meetPeers()
+		n.shards.Reorder()
+		n.peers.Meet()
 		n.welcome(newcomers)
 		n.recovery.ReviewMirrors()
 	}
@@ -125,23 +115,24 @@ func (n *Node) setState(s *shard, old wire.ShardState, state *wire.ShardState) b
 	followed := s.Follows()
 	s.List()
 	// A follower that misses this notice could otherwise get the commit batch only by asking the sealers.
-	n.feed(s, s.SetState(state, n.epoch))
-	n.touch(s)
+	n.feed(s, s.SetState(state, n.session.Epoch()))
+	n.shards.Touch(s)
 	if s.Follows() && state.AbsorbedEpoch == 0 {
-		s.leftBy = 0
-	} else if s.leftBy == 0 {
-		s.leftBy = n.epoch
+		tracked(s).leftBy = 0
+	} else if tracked(s).leftBy == 0 {
+		tracked(s).leftBy = n.session.Epoch()
 	}
 	if slices.ContainsFunc(state.Mirrors, func(p wire.Peer) bool { return !slices.Contains(old.Mirrors, p) }) {
-		s.mirroredAt = n.env.Now()
+		tracked(s).mirroredAt = n.env.Now()
 	}
 	if old.Generation != state.Generation {
 		// Writes that wait may now belong to another node or to a new half, and
 		// the new primary's first batches may have come too early to be kept.
 		s.Evict()
-		s.split.at, s.split.due, s.quorum = nil, false, n.hasQuorum(s)
-		s.merge.checked, s.merge.due, s.turn.parts.seq = nil, false, 0
-		s.flow.refundSeq, s.turn.warm = 0, s.turn.warm && old.Primary == state.Primary
+		tracked(s).split.at, tracked(s).split.due = nil, false
+		n.peers.ReviewQuorum(s)
+		tracked(s).merge.checked, tracked(s).merge.due, tracked(s).turn.parts.seq = nil, false, 0
+		tracked(s).flow.refundSeq, tracked(s).turn.warm = 0, tracked(s).turn.warm && old.Primary == state.Primary
 		if s.Leads() {
 			n.tookOver(s, old.Primary)
 		}
@@ -153,42 +144,42 @@ func (n *Node) setState(s *shard, old wire.ShardState, state *wire.ShardState) b
 
 // reportHealth adds the once-an-epoch part to the next report.
 func (n *Node) reportHealth() {
-	r := &n.session.report
-	r.HasHealth, r.Stuck, r.Unready, r.Stalled, r.Loads = true, n.unfit() || n.peers.absence.Stutters(), nil, nil, nil
+	r := n.session.Report()
+	r.HasHealth, r.Stuck, r.Unready, r.Stalled, r.Loads = true, n.unfit() || n.peers.Stutters(), nil, nil, nil
 	r.Cores, r.Found = uint32(n.env.Cores()), n.recovery.ReviewListings()
 	r.Room, r.MemoryRoom, r.HoldIsLight = n.roomLeft(), n.memoryLeft(), n.measureHold()
 	reads := n.heat.takeEpoch()
 	r.Gaps, r.Lags = n.recovery.Gaps(), nil
-	elapsed := min(n.env.Now()-n.session.healthAt, n.config.Settings.EpochInterval)
-	n.session.healthAt = n.env.Now()
-	for _, s := range n.ordered {
+	elapsed := min(n.env.Now()-n.healthAt, n.config.Settings.EpochInterval)
+	n.healthAt = n.env.Now()
+	for _, s := range n.shards.All() {
 		if !s.Listed() || !s.Follows() {
-			s.lag = wire.Lag{}
+			tracked(s).lag = wire.Lag{}
 			continue
 		}
 		read := reads[s.Shard()]
 		unready := !s.Ready() || !s.Linked()
-		if unready && n.copyStalled(s) {
-			r.Stalled, s.lag.Stalled = append(r.Stalled, s.Shard()), s.lag.Stalled+elapsed
+		if unready && n.peers.CopyStalled(s) {
+			r.Stalled, tracked(s).lag.Stalled = append(r.Stalled, s.Shard()), tracked(s).lag.Stalled+elapsed
 		} else if !unready && s.Member() && n.recovery.PinTooLarge(s.Copy) {
 			r.Stalled = append(r.Stalled, s.Shard())
 		}
 		if unready {
-			s.lag.Shard, s.lag.For = s.Shard(), s.lag.For+elapsed
-			r.Unready, r.Lags = append(r.Unready, s.Shard()), append(r.Lags, s.lag)
+			tracked(s).lag.Shard, tracked(s).lag.For = s.Shard(), tracked(s).lag.For+elapsed
+			r.Unready, r.Lags = append(r.Unready, s.Shard()), append(r.Lags, tracked(s).lag)
 			continue
 		}
-		s.lag = wire.Lag{}
+		tracked(s).lag = wire.Lag{}
 		// Backups give the size too, so that a shard is counted while it has no primary.
 		if v := s.Base().Version; read > 0 || slices.Contains(s.State().Members, n.config.Self) {
 			r.Loads = append(r.Loads, wire.Load{
 				Shard: s.Shard(), SlotsUsed: uint32(v.SlotsUsed()), Records: uint64(v.Records()), Bytes: uint64(v.Bytes()),
-				Writes: s.writes, Reads: read, Narrow: s.focus.narrow, MemoryBytes: uint64(s.weight.bytes),
+				Writes: tracked(s).writes, Reads: read, Narrow: tracked(s).focus.narrow, MemoryBytes: uint64(tracked(s).weight.bytes),
 			})
 		}
-		if s.writes < focusKeys {
-			s.focus = focus{}
+		if tracked(s).writes < focusKeys {
+			tracked(s).focus = focus{}
 		}
-		s.writes = 0
+		tracked(s).writes = 0
 	}
 }

@@ -50,7 +50,7 @@ func (e *storedEntry) Walk(c *codec.C) {
 
 func (n *Node) logStored() {
 	var e storedEntry
-	for _, s := range n.ordered {
+	for _, s := range n.shards.All() {
 		if seq, ok := n.store.StoredSeq(s.Shard()); ok && s.Base() != nil {
 			e = append(e, storedShard{s.Shard(), seq})
 		}

@@ -86,7 +86,7 @@ func (c *computer) applyParts(t *task, i int, v *store.Version, requests *wire.R
 func (n *Node) finishOffers(t *task) {
 	if n.noteRivals(t.shard, t.batches); t.attests && t.offering.made != nil {
 		last := t.batches[len(t.batches)-1]
-		last.Offers.Contested = t.shard.turn.parts.contested.Mark(t.offering.made, last.Body.Parts(), n.epoch)
+		last.Offers.Contested = tracked(t.shard).turn.parts.contested.Mark(t.offering.made, last.Body.Parts(), n.session.Epoch())
 	}
 }
 

@@ -63,11 +63,11 @@ func hasPut(part *wire.Txn) bool {
 
 func (n *Node) admitPart(p *replica.Part, busy wire.Reason) {
 	own, size := p.Txn.Own(), p.Txn.Size()
-	s := n.route(own[0].Key)
+	s := n.shards.Route(own[0].Key)
 	if s != nil && !p.Txn.Serves(s.State().Lo, s.State().Hi) {
 		s = nil
 	}
-	busy = cmp.Or(n.histories.ObjectionTo(p.Txn, n.epoch), busy)
+	busy = cmp.Or(n.session.Histories().ObjectionTo(p.Txn, n.session.Epoch()), busy)
 	if p.PassedBy == 0 { // A primary must order what a backup with more memory has taken.
 		busy = cmp.Or(n.tooWide(p.Txn), busy)
 	}
@@ -80,9 +80,9 @@ func (n *Node) admitPart(p *replica.Part, busy wire.Reason) {
 	}
 	s.AdmitPart(p)
 	if n.countParts(s); n.offersEarly(s) {
-		n.touch(s)
+		n.shards.Touch(s)
 	}
-	s.writes, n.heat.writes = s.writes+n.weightOf(own), n.heat.writes+uint64(len(own))
+	tracked(s).writes, n.heat.writes = tracked(s).writes+n.weightOf(own), n.heat.writes+uint64(len(own))
 	work := replica.WorkOf(p.Txn)
 	for range work {
 		n.writes.Speed.Took(size / work)
@@ -95,7 +95,7 @@ func (n *Node) admitPart(p *replica.Part, busy wire.Reason) {
 // as one round has time for take no place in the window. That also leaves it to plain writes while parts wait for a
 // dead partner. With more room, a node would run so far ahead of a slower one that their offers never met.
 func (n *Node) countParts(s *shard) {
-	own, was, all := partLoads{s.Backlog(), s.Unanswered(), s.FreeWork()}, &s.turn.parts.counted, &n.offers
+	own, was, all := partLoads{s.Backlog(), s.Unanswered(), s.FreeWork()}, &tracked(s).turn.parts.counted, &n.offers
 	if own == *was {
 		return
 	}
@@ -114,12 +114,12 @@ func (n *Node) mayOffer(s *shard) bool {
 	if n.rounds.Halved() && n.tooSlowForRounds(s) {
 		return false // It would be late, and still busy as the next whole epoch began.
 	}
-	return s.Unanswered().Work > 0 && !s.readyToMerge() &&
-		(s.State().SplitTo == 0 || s.split.at == nil || !n.hasRoomToSplit(s))
+	return s.Unanswered().Work > 0 && !readyToMerge(s) &&
+		(s.State().SplitTo == 0 || tracked(s).split.at == nil || !n.hasRoomToSplit(s))
 }
 
 func (n *Node) tooSlowForRounds(s *shard) bool {
-	return s.turn.parts.pace.Early(n.epoch) || n.rounds.DiskOutlastsRounds()
+	return tracked(s).turn.parts.pace.Early(n.session.Epoch()) || n.rounds.DiskOutlastsRounds()
 }
 
 // offersEarly reports whether s is to close its parts now, without waiting for the main round.
@@ -144,42 +144,42 @@ type partsTurn struct {
 // It is zero only if the batch is to have no parts at all.
 func (n *Node) partsDue(s *shard) (work int) {
 	early := n.offersEarly(s)
-	if !early && !s.turn.parts.due || !s.MayClose() {
+	if !early && !tracked(s).turn.parts.due || !s.MayClose() {
 		return 0
 	}
 	if len(n.writes.readmitted) > 0 {
-		n.touch(s) // Those of the last batch are on their way back.
+		n.shards.Touch(s) // Those of the last batch are on their way back.
 		return 0
 	}
 	// Others' plain writes go ahead in a batch of their own, which can be sealed though the parts prove too many.
-	if t := &s.turn.parts; !early && !t.yielded && s.IntakeBytes() > 0 && n.rounds.Cramped() {
-		s.due, t.yielded = true, true
+	if t := &tracked(s).turn.parts; !early && !t.yielded && s.IntakeBytes() > 0 && n.rounds.Cramped() {
+		tracked(s).due, t.yielded = true, true
 		return 0
 	}
-	s.due, s.turn.parts.due, s.turn.parts.early = true, false, early
+	tracked(s).due, tracked(s).turn.parts.due, tracked(s).turn.parts.early = true, false, early
 	return max(1, n.offers.Share(s.FreeWork(), n.offers.freeWork))
 }
 
 // judgeOffers learns from a notice which batches with parts were in time. A seal that ends no round gives them no fair chance.
 func (n *Node) judgeOffers(endsRound bool) {
 	timely := func(s *shard) bool {
-		unchecked := n.offers.turns.Epoch == n.epoch && slices.Contains(n.offers.turns.Unchecked, s.Shard())
-		return s.State().Cut.Seq >= s.turn.parts.seq && !unchecked
+		unchecked := n.offers.turns.Epoch == n.session.Epoch() && slices.Contains(n.offers.turns.Unchecked, s.Shard())
+		return s.State().Cut.Seq >= tracked(s).turn.parts.seq && !unchecked
 	}
-	for _, s := range n.routes {
-		if s.turn.parts.seq != 0 && endsRound {
-			n.offers.Note(s.turn.parts.work, timely(s))
+	for _, s := range n.shards.Routes() {
+		if tracked(s).turn.parts.seq != 0 && endsRound {
+			n.offers.Note(tracked(s).turn.parts.work, timely(s))
 		}
 	}
 	// A node that has told of no part gets no turns.
-	if m := &n.offers.turns; endsRound && (m.Epoch != n.epoch || n.offers.HadTimeFor(int(m.TimeFor))) {
+	if m := &n.offers.turns; endsRound && (m.Epoch != n.session.Epoch() || n.offers.HadTimeFor(int(m.TimeFor))) {
 		n.rounds.Ease()
 	}
 	cut := n.offers.Sealed()
-	for _, s := range n.routes {
-		t := &s.turn.parts
+	for _, s := range n.shards.Routes() {
+		t := &tracked(s).turn.parts
 		if t.seq != 0 && endsRound && !t.early && !cut {
-			t.pace.Sealed(n.epoch, timely(s))
+			t.pace.Sealed(n.session.Epoch(), timely(s))
 		}
 		// Parts of a main round that were closed only now would hold up the shard for a whole epoch.
 		t.seq, t.due, t.yielded = 0, false, false

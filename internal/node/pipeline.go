@@ -40,13 +40,13 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 	n.rounds = pace.NewRounds[*shard](n.writes.Speed)
 	n.offers.Budget = pace.NewBudget(interval, cores)
 	n.rates = primaryRates{}
-	n.signatures = signatures{agenda: &n.agenda, checker: checker, checked: n.onChecked}
-	n.log = writeAhead{agenda: &n.agenda, noticed: &n.upkeep.noticed, logged: n.rounds.Logged}
+	n.signatures = signatures{env: n.env, shards: n.shards, checker: checker, checked: n.onChecked}
+	n.log = writeAhead{env: n.env, shards: n.shards, noticed: &n.upkeep.noticed, logged: n.rounds.Logged}
 	n.computer = computer{
-		agenda: &n.agenda, store: n.store, keys: n.config.Keys, terms: n.terms,
+		env: n.env, shards: n.shards, store: n.store, keys: n.config.Keys, terms: n.terms,
 		keepsTerms: n.keepsTerms, class: n.batchClass, planAids: n.planAids, finished: n.finishTask,
 	}
-	n.commits = committer{agenda: &n.agenda, store: n.store, tidier: tidier{env: n.env, store: n.store}, log: &n.log, failed: n.storeFailed}
+	n.commits = committer{env: n.env, shards: n.shards, store: n.store, tidier: tidier{env: n.env, store: n.store}, log: &n.log, failed: n.storeFailed}
 }
 
 // startJobs has each stage start on what has gathered for it.
@@ -64,7 +64,7 @@ func (n *Node) startJobs() {
 		n.checkTermsEarly()
 	}
 	n.commits.trim()
-	if n.commits.start(); !n.commits.checkpointing && n.session.informed && !n.recovery.Loading() && n.checkpointDue() {
+	if n.commits.start(); !n.commits.checkpointing && n.session.Informed() && !n.recovery.Loading() && n.checkpointDue() {
 		n.checkpoint()
 	}
 }
@@ -72,7 +72,7 @@ func (n *Node) startJobs() {
 // keepsTerms reports whether s is computed with its opening terms. Other
 // members are sent them, but the preferred one is about to be handed the shard.
 func (n *Node) keepsTerms(s *shard) bool {
-	return s.Leads() || n.mirrors(s) || s.Listed() && s.State().Members[0] == n.config.Self || n.readSteadily(s)
+	return s.Leads() || s.Mirrored() || s.Listed() && s.Preferred() || n.readSteadily(s)
 }
 
 // finishTask takes what a job computed for a shard.
@@ -111,5 +111,5 @@ func (n *Node) stuckIn(s *shard) bool { return n.stuck() || n.declines(s) }
 
 // unfit reports whether they do so in any shard, so that the node's replicas should go elsewhere if that lasts.
 func (n *Node) unfit() bool {
-	return n.stuck() || n.upkeep.space.growing || slices.ContainsFunc(n.routes, (*shard).Oversized)
+	return n.stuck() || n.upkeep.space.growing || slices.ContainsFunc(n.shards.Routes(), (*shard).Oversized)
 }

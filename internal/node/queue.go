@@ -6,6 +6,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/setup"
 	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
@@ -25,7 +26,8 @@ const (
 // A computer applies batches and moves commitments. It keeps one job under way for
 // each core, so that under load the shards behind them gather into larger ones.
 type computer struct {
-	*agenda
+	env        machine.Env
+	shards     *shards.Table
 	store      *store.Store
 	keys       *setup.Folder
 	terms      *commitment.Budget
@@ -55,7 +57,7 @@ type waitingShard struct {
 // enqueue has the new batches of an idle shard computed.
 func (c *computer) enqueue(s *shard, needed bool) {
 	s.BeginComputing()
-	s.turn.enqueuedAt = c.env.Now()
+	tracked(s).turn.enqueuedAt = c.env.Now()
 	queue := &c.spare
 	if s.AwaitsCommit() {
 		queue = &c.sealed
@@ -100,7 +102,7 @@ func (c *computer) waiting() bool { return len(c.sealed)+len(c.needed)+len(c.spa
 // opening key too, or is a mirror or a learner that starts from nothing.
 func (c *computer) takesLong(s *shard) bool {
 	_, batches := s.Uncomputed()
-	return len(batches) > 0 && (reshapes(batches[0]) || s.Follows() && !s.Member() && (!s.Serves() || c.keepsTerms(s) && !s.prover.Ready(true)))
+	return len(batches) > 0 && (reshapes(batches[0]) || s.Follows() && !s.Member() && (!s.Serves() || c.keepsTerms(s) && !s.Prover.Ready(true)))
 }
 
 func (c *computer) start() {
@@ -149,11 +151,11 @@ func (c *computer) run(class machine.Class, running *int, tasks []*task) {
 			c.release(t.shard)
 			c.finished(t)
 		}
-		c.soon()
+		c.shards.Soon()
 	})
 }
 
 func (c *computer) release(s *shard) {
 	s.EndComputing()
-	c.touch(s)
+	c.shards.Touch(s)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
+	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
@@ -54,7 +55,7 @@ func (c *readControl) prover(shard uint32) *commitment.Prover {
 
 // open lets readers at a shard that has begun to serve.
 func (c *readControl) open(s *shard) {
-	c.provers[s.Shard()].Store(s.prover)
+	c.provers[s.Shard()].Store(s.Prover)
 	c.offer(s)
 }
 
@@ -80,11 +81,11 @@ func (c *readControl) offer(s *shard) {
 }
 
 // publish queues an epoch, with the states of the shards that hold it already.
-func (c *readControl) publish(m *wire.Notice, table *shardTable) {
+func (c *readControl) publish(m *wire.Notice, table *shards.Table) {
 	p := publication{notice: m, versions: make([]*store.Version, len(m.Shards))}
 	p.awaited, p.until = map[*shard]int{}, c.env.Now()+maxCommitWait
 	for i := range m.Shards {
-		s := table.shards[m.Shards[i].Shard]
+		s := table.Get(m.Shards[i].Shard)
 		if !s.Ready() {
 			continue
 		}

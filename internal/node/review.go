@@ -1,10 +1,8 @@
 package node
 
 import (
-	"slices"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/recovery"
 )
 
@@ -19,18 +17,23 @@ func (n *Node) review() {
 	n.payIDs()
 	n.eraseOutlived()
 	n.run(n.recovery.AskMissed())
-	n.session.report.Complaints = nil
-	n.reviewPeers()
+	n.session.Report().Complaints = nil
+	for _, p := range n.peers.All() {
+		if linkTo(p).unchecked > 0 {
+			linkTo(p).batchAt = n.env.Now()
+		}
+	}
+	n.peers.Review()
 	n.reviewStrain()
 	n.reviewDebts()
 	n.reviewAids()
-	n.writes.SealLate = n.env.Now()-n.session.noticeAt > n.config.Settings.EpochInterval*3/2
+	n.writes.SealLate = n.session.SinceNotice() > n.config.Settings.EpochInterval*3/2
 	n.reviewFit()
 	n.rankShards()
 	n.reviewRoom()
 	n.reviewAppeals()
-	status := Status{Counts: n.counts, Epoch: n.epoch, Informed: n.session.informed, Stuck: n.unfit()}
-	for _, s := range n.ordered {
+	status := Status{Counts: n.counts, Epoch: n.session.Epoch(), Informed: n.session.Informed(), Stuck: n.unfit()}
+	for _, s := range n.shards.All() {
 		if s.Leads() {
 			status.Primaries++
 		}
@@ -46,12 +49,12 @@ func (n *Node) review() {
 		if !s.Ready() {
 			status.Unready++
 		}
-		if !n.session.informed {
+		if !n.session.Informed() {
 			continue // It goes by hearsay, and only serves reads.
 		}
 		n.reviewGaps(s)
-		if s.quorum = n.hasQuorum(s); !s.quorum && s.IntakeBytes() > 0 {
-			n.touch(s)
+		if n.peers.ReviewQuorum(s); !s.Quorum && s.IntakeBytes() > 0 {
+			n.shards.Touch(s)
 		}
 		if s.Member() {
 			n.complain(s)
@@ -64,11 +67,6 @@ func (n *Node) review() {
 		status.WriteLimit = n.writes.Speed.PerSecond()
 	}
 	n.status.Store(&status)
-}
-
-// hasQuorum reports whether another member could attest beside this node.
-func (n *Node) hasQuorum(s *shard) bool {
-	return slices.ContainsFunc(s.State().Members, func(id wire.Peer) bool { return n.able(id, s.Shard()) })
 }
 
 // lifeSpent returns for how long the oldest batch of s has waited for a seal, as a
@@ -86,19 +84,19 @@ func (n *Node) reviewGaps(s *shard) {
 	missed, _ := s.Waited()
 	switch lost := s.Missing() || s.Leads() && missed >= 2; {
 	case !lost:
-		s.askAt = 0
-	case s.askAt == 0:
-		s.askAt = now + resendDelay
-	case now < s.askAt:
+		tracked(s).askAt = 0
+	case tracked(s).askAt == 0:
+		tracked(s).askAt = now + resendDelay
+	case now < tracked(s).askAt:
 	case s.Leads():
-		s.askAt = now + n.config.Settings.EpochInterval
+		tracked(s).askAt = now + n.config.Settings.EpochInterval
 		for _, batch := range s.After(s.State().Cut.Seq) {
 			if !n.inLine(s, batch) {
 				n.feed(s, batch)
 			}
 		}
 	default:
-		s.askAt = now + n.config.Settings.EpochInterval/2
+		tracked(s).askAt = now + n.config.Settings.EpochInterval/2
 		n.askResend(s, s.Head().Seq)
 	}
 }

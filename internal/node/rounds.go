@@ -29,14 +29,14 @@ func (n *Node) phaseRounds(m *wire.Notice) {
 	}
 
 	expected, missed := 0, 0
-	for _, s := range n.ordered {
-		if s.turn.expectedSeq == 0 {
+	for _, s := range n.shards.All() {
+		if tracked(s).turn.expectedSeq == 0 {
 			continue
 		}
-		if expected++; s.State().Cut.Seq < s.turn.expectedSeq {
+		if expected++; s.State().Cut.Seq < tracked(s).turn.expectedSeq {
 			missed++
 		}
-		s.turn.expectedSeq = 0
+		tracked(s).turn.expectedSeq = 0
 	}
 	n.counts.LateBatches += uint64(missed)
 	if missed*missedPart > expected {
@@ -68,7 +68,7 @@ func (n *Node) tickRounds() {
 	if n.rounds.Phase() == pace.Closing {
 		n.reportBacklog()
 	}
-	for _, s := range n.routes {
+	for _, s := range n.shards.Routes() {
 		if n.rounds.Phase() == pace.Closing && n.mayOffer(s) {
 			n.takeTurn(s, true)
 		}
@@ -82,9 +82,9 @@ func (n *Node) tickRounds() {
 			n.chooseSplit(s)
 		case phase == pace.Closing:
 			// A split or a merge ends its generation, so it comes after the epoch's last writes.
-			s.split.due, s.merge.due = splits, s.readyToMerge()
+			tracked(s).split.due, tracked(s).merge.due = splits, readyToMerge(s)
 			n.takeTurn(s, true)
-			n.touch(s)
+			n.shards.Touch(s)
 		}
 	}
 }
@@ -93,54 +93,54 @@ func (n *Node) tickRounds() {
 // node goes at once, since its terms may have to be made from nothing. So does a batch that
 // fills a message: it is sent, checked and applied on one core, so a larger one could miss its seal.
 func (n *Node) awaitTurn(s *shard, bytes int) {
-	if s.due || !s.turn.warm || s.IntakeBytes() >= maxReplicateBytes {
-		s.turn.warm = true
+	if tracked(s).due || !tracked(s).turn.warm || s.IntakeBytes() >= maxReplicateBytes {
+		tracked(s).turn.warm = true
 		n.takeTurn(s, false)
 	} else {
-		n.rounds.Took(s, &s.turn.intake, bytes, n.env.Now)
+		n.rounds.Took(s, &tracked(s).turn.intake, bytes, n.env.Now)
 	}
 }
 
 // takeTurn has the next pass close what a shard has gathered.
 func (n *Node) takeTurn(s *shard, main bool) {
-	n.rounds.Emptied(&s.turn.intake)
-	s.turn.parts.due = s.turn.parts.due || main && n.mayOffer(s)
-	if s.due = s.Leads() && (s.IntakeBytes() > 0 || s.turn.parts.due); !s.due {
+	n.rounds.Emptied(&tracked(s).turn.intake)
+	tracked(s).turn.parts.due = tracked(s).turn.parts.due || main && n.mayOffer(s)
+	if tracked(s).due = s.Leads() && (s.IntakeBytes() > 0 || tracked(s).turn.parts.due); !tracked(s).due {
 		return
 	}
 	// A shard that has parts has had its main turn ahead of the others.
 	if main && s.Head() != nil && !s.Offering() {
-		s.turn.expectedSeq = s.Head().Seq + 1
+		tracked(s).turn.expectedSeq = s.Head().Seq + 1
 	}
-	n.touch(s)
+	n.shards.Touch(s)
 }
 
 // closeBatches closes what is due on a shard that this node leads.
 func (n *Node) closeBatches(s *shard) {
-	if s.Lapse(); !s.quorum {
+	if s.Lapse(); !s.Quorum {
 		s.Evict()
 		return
 	}
 	closed := false
-	if partWork := n.partsDue(s); s.due {
+	if partWork := n.partsDue(s); tracked(s).due {
 		batch := n.closeBatch(s, partWork)
 		if batch != nil && s.Offering() {
-			s.turn.parts.seq, s.turn.parts.work = batch.Seq, batch.Work()-len(batch.Body.Writes())
+			tracked(s).turn.parts.seq, tracked(s).turn.parts.work = batch.Seq, batch.Work()-len(batch.Body.Writes())
 		}
 		if closed = batch != nil; closed {
 			n.counts.Batches++
 			n.expectRefunds(s, batch)
 		} else if partWork > 0 && s.IntakeBytes() == 0 {
-			s.turn.expectedSeq = 0 // None of its parts has its turn.
+			tracked(s).turn.expectedSeq = 0 // None of its parts has its turn.
 		}
 		n.feed(s, batch)
-		s.due = s.IntakeBytes() > 0 || s.turn.parts.due
+		tracked(s).due = s.IntakeBytes() > 0 || tracked(s).turn.parts.due
 	}
 	// A split does not wait for the intake to empty, which under a flood it never does.
-	if s.split.due && s.split.at != nil && (!s.due || closed) && n.hasRoomToSplit(s) {
-		n.feed(s, s.CloseSplit(s.split.at))
+	if tracked(s).split.due && tracked(s).split.at != nil && (!tracked(s).due || closed) && n.hasRoomToSplit(s) {
+		n.feed(s, s.CloseSplit(tracked(s).split.at))
 	}
-	if s.merge.due && (!s.due || closed) && s.readyToMerge() {
-		n.feed(s, s.CloseMerge(s.merge.checked))
+	if tracked(s).merge.due && (!tracked(s).due || closed) && readyToMerge(s) {
+		n.feed(s, s.CloseMerge(tracked(s).merge.checked))
 	}
 }

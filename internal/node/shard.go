@@ -3,18 +3,22 @@ package node
 import (
 	"time"
 
-	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/shards"
 )
 
-// A shard is a replica with what the node tracks about it.
-type shard struct {
-	*recovery.Copy
-	prover  *commitment.Prover // set with the first base
-	touched bool               // it is on the agenda
+type (
+	shard = shards.Shard
+	peer  = peers.Peer
+)
 
+var tracked = shards.NewLocal[tracking]()
+
+// A tracking is what this package knows of a shard.
+type tracking struct {
 	extent extent
 	weight weight
 
@@ -28,14 +32,12 @@ type shard struct {
 	leftBy     uint64   // the first epoch in which this boot saw that it had moved or was merged away, or zero
 	hasHeld    bool     // the sealed cut, as a member in this boot
 
-	quorum bool        // another member can attest
-	lack   wire.Reason // why it takes no puts for want of room, if so
-	due    bool        // its intake is to be closed as soon as it can be
-	turn   turn
-	flow   shardFlow
-	focus  focus
-	split  splitPlan
-	merge  mergePlan
+	due   bool // its intake is to be closed as soon as it can be
+	turn  turn
+	flow  shardFlow
+	focus focus
+	split splitPlan
+	merge mergePlan
 
 	promises promises
 	aided    aided
@@ -48,14 +50,8 @@ type shard struct {
 	aging  []wire.Mark // its base now and then, to tell which terms have left the window
 }
 
-// shard returns the given shard, adding it if need be.
-func (n *Node) shard(number uint32) *shard {
-	s := n.shards[number]
-	if s == nil {
-		s = &shard{Copy: n.recovery.Add(replica.New(host{n}, n.config.Self, n.boot, number))}
-		n.shards[number] = s
-	}
-	return s
+func (n *Node) newCopy(number uint32) *recovery.Copy {
+	return n.recovery.Add(replica.New(host{n}, n.config.Self, n.boot, number))
 }
 
 // advance takes a shard as far as it can go without waiting.
@@ -77,13 +73,13 @@ func (n *Node) advance(s *shard) {
 		s.Evict()
 	}
 	if n.mayCompute(s) && s.Idle() && !s.Resting(n.env.Now()) {
-		n.computer.enqueue(s, s.Serves() && !n.mirrors(s) && !n.standsBy(s))
+		n.computer.enqueue(s, s.Serves() && !s.Mirrored() && !n.standsBy(s))
 	}
-	if s.Serves() && n.session.informed && !n.log.unsettled {
+	if s.Serves() && n.session.Informed() && !n.log.unsettled {
 		s.LogOutcomes(n.log.addOutcomes)
-		before := len(n.session.report.Attestations)
-		n.session.report.Attestations = s.Attest(n.session.report.Attestations)
-		if len(n.session.report.Attestations) > before && s.turn.expectedSeq != 0 {
+		before := len(n.session.Report().Attestations)
+		n.session.Report().Attestations = s.Attest(n.session.Report().Attestations)
+		if len(n.session.Report().Attestations) > before && tracked(s).turn.expectedSeq != 0 {
 			n.rounds.Attested(n.env.Now())
 		}
 	}
@@ -96,17 +92,19 @@ func (h host) Now() time.Duration { return h.n.env.Now() }
 
 func (h host) OldestID(judged uint64) uint64 { return h.n.oldestID(judged) }
 
-func (h host) Log(r *replica.Replica, s *replica.Batch) { h.n.log.addBatch(h.n.shards[r.Shard()], s) }
+func (h host) Log(r *replica.Replica, s *replica.Batch) {
+	h.n.log.addBatch(h.n.shards.Get(r.Shard()), s)
+}
 
 func (h host) Decide(t replica.Ticket, result wire.Result) {
 	if result.Outcome == wire.Sealed {
 		h.n.counts.Sealed++
 	}
 	h.n.writes.answer(t, result)
-	h.n.soon()
+	h.n.shards.Soon()
 }
 
 func (h host) Readmit(t replica.Ticket, w *wire.Write) {
 	h.n.writes.readmitted = append(h.n.writes.readmitted, readmission{ticket: t, write: w})
-	h.n.soon()
+	h.n.shards.Soon()
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/signing"
 	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
@@ -40,7 +41,8 @@ type arrival struct {
 // runs at a time and takes all that gathered during the one before. That keeps the
 // batches in order, and lets their signatures be verified together.
 type signatures struct {
-	*agenda
+	env     machine.Env
+	shards  *shards.Table
 	checker *signing.Checker
 	checked func(*arrival)
 
@@ -145,7 +147,7 @@ func (c *signatures) start() {
 			c.checked(&arrivals[i])
 			clear(arrivals[i].Proofs.Runs) // A backup passes none on.
 		}
-		c.soon()
+		c.shards.Soon()
 	})
 }
 
@@ -165,7 +167,7 @@ func (c *signatures) check(arrivals []arrival) {
 	var proven []*arrival
 	for i := range arrivals {
 		a := &arrivals[i]
-		if a.batch, a.err = replica.Decode(a.Raw, a.from.id); a.err != nil {
+		if a.batch, a.err = replica.Decode(a.Raw, a.from.ID); a.err != nil {
 			continue
 		}
 		decoded = append(decoded, a.batch)
@@ -228,22 +230,22 @@ func checkProven[L wire.Leaf](leaves []L, check func([]L) []*signing.Publisher) 
 func (n *Node) onChecked(a *arrival) {
 	// Only now can the shard tell that a batch from before this one is missing.
 	p := a.from
-	p.batchAt, p.batchEpoch, p.unchecked = n.env.Now(), a.epoch, p.unchecked-1
+	linkTo(p).batchAt, linkTo(p).batchEpoch, linkTo(p).unchecked = n.env.Now(), a.epoch, linkTo(p).unchecked-1
 	if a.err != nil {
 		// There is no telling which shard it was meant for.
-		for _, s := range n.routes {
-			s.Accuse(a.from.id, 0, a.err)
+		for _, s := range n.shards.Routes() {
+			s.Accuse(a.from.ID, 0, a.err)
 		}
 		return
 	}
-	if s := n.shards[a.batch.Body.Shard]; s != nil && s.Listed() && !s.Outrun() && !n.declines(s) {
+	if s := n.shards.Get(a.batch.Body.Shard); s != nil && s.Listed() && !s.Outrun() && !n.declines(s) {
 		n.writes.HeldBytes += a.batch.MemoryBytes() - int64(len(a.Raw))
 		n.heat.followed += uint64(a.batch.Requests())
 		if a.batch.Promise = a.Promise; s.Receive(a.batch) && !s.Leads() {
 			n.feed(s, a.batch)
-			n.chargeRates(p.id, a.batch, a.rated)
+			n.chargeRates(p.ID, a.batch, a.rated)
 		}
-		n.touch(s)
+		n.shards.Touch(s)
 	}
 }
 
@@ -265,11 +267,11 @@ func (h host) Standing(signer *wire.Signer, judged uint64) replica.Standing {
 		last.signer, last.publisher = signer, n.signatures.checker.Publisher(signer)
 	}
 	p := last.publisher
-	if p == nil || n.revoked.Had(p.Fingerprints[0], judged) || n.revoked.Had(p.Fingerprints[1], judged) {
+	if p == nil || n.session.Revocations().Had(p.Fingerprints[0], judged) || n.session.Revocations().Had(p.Fingerprints[1], judged) {
 		return replica.Barred
 	}
 	if list := n.signatures.unsigned.Load(); !p.Signs() && (list == nil || !allowed(*list, p.CertificateHash, judged)) {
-		if judged+wire.AllowanceMemory < n.epoch {
+		if judged+wire.AllowanceMemory < n.session.Epoch() {
 			return replica.Expired // It may have been allowed then, so nobody is blamed.
 		}
 		return replica.Barred

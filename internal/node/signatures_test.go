@@ -12,7 +12,7 @@ import (
 
 func TestACheckedBatchKeepsNoProof(t *testing.T) {
 	raw := codec.Append(nil, &wire.Batch{Seq: 1, Action: &wire.Requests{Writes: []wire.Write{{Key: []byte("k"), Value: []byte("v")}}}})
-	arrivals := []arrival{{from: &peer{id: 2}, ProvenBatch: wire.ProvenBatch{
+	arrivals := []arrival{{from: &peer{ID: 2}, ProvenBatch: wire.ProvenBatch{
 		Raw: raw, Proofs: wire.Pack([]wire.WriteProof{{Group: &wire.Group{Signer: new(wire.Signer)}}}),
 	}}}
 	checker, err := signing.NewChecker(pkitest.NewAuthority(t).KeyPair(t, pki.Identity{Role: pki.Publisher, Name: "a"}).Certificate)

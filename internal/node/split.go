@@ -85,7 +85,7 @@ func focusOfKeys(v *store.Version, keys [][]byte) focus {
 func (n *Node) closeBatch(s *shard, partWork int) *replica.Batch {
 	before, batch := s.Head(), s.Close(partWork)
 	if batch != nil && (batch.Requests() >= focusKeys || s.State().SplitTo != 0) {
-		s.focus = focusOf(before.Version, batch)
+		tracked(s).focus = focusOf(before.Version, batch)
 	}
 	return batch
 }
@@ -108,16 +108,16 @@ func (n *Node) splitKey(v *store.Version, f focus) []byte {
 // chooseSplit picks the key at which a shard will split, and fetches the new
 // half's slice of the opening key.
 func (n *Node) chooseSplit(s *shard) {
-	if !s.Ready() || s.split.choosing {
+	if !s.Ready() || tracked(s).split.choosing {
 		return
 	}
-	s.split.choosing = true
-	version, state, focus := s.newestVersion(), *s.State(), s.focus
+	tracked(s).split.choosing = true
+	version, state, focus := s.NewestVersion(), *s.State(), tracked(s).focus
 	// Each attempt draws another number, and their slices must not pile up.
-	last := s.split.number
-	calledOff := last != 0 && last != state.SplitTo && n.shards[last] == nil
-	s.split.number = state.SplitTo
-	histories, next := n.histories, n.epoch+1
+	last := tracked(s).split.number
+	calledOff := last != 0 && last != state.SplitTo && n.shards.Get(last) == nil
+	tracked(s).split.number = state.SplitTo
+	histories, next := n.session.Histories(), n.session.Epoch()+1
 	var at []byte
 	var halfBytes int64
 	var err error
@@ -133,9 +133,9 @@ func (n *Node) chooseSplit(s *shard) {
 		if err != nil && last != state.SplitTo {
 			n.env.Log().Warn("a split waits for its slice, and will be tried under another number if that does not come", "shard", state.Shard, "error", err)
 		}
-		if s.split.choosing = false; s.State().Generation == state.Generation {
-			s.split.at, s.split.halfBytes = at, halfBytes
-			n.touch(s)
+		if tracked(s).split.choosing = false; s.State().Generation == state.Generation {
+			tracked(s).split.at, tracked(s).split.halfBytes = at, halfBytes
+			n.shards.Touch(s)
 		}
 	})
 }

@@ -28,19 +28,19 @@ type idDebt struct {
 }
 
 // oweIDs follows anything that takes s to a cut without the ids of those before.
-func (s *shard) oweIDs() { s.idDebt = idDebt{owed: true} }
+func oweIDs(s *shard) { tracked(s).idDebt = idDebt{owed: true} }
 
 // payIDs has one shard at a time make sure of its ids.
 func (n *Node) payIDs() {
-	for _, s := range n.routes {
-		d := &s.idDebt
-		if !d.owed || !s.Ready() || n.mirrors(s) || !s.Follows() {
+	for _, s := range n.shards.Routes() {
+		d := &tracked(s).idDebt
+		if !d.owed || !s.Ready() || s.Mirrored() || !s.Follows() {
 			continue
 		}
 		if d.through == nil {
 			d.through, d.seq = new(s.State().IDChain()), s.State().Cut.Seq
 		}
-		d.owed = d.through.Epoch > n.oldestID(n.epoch)
+		d.owed = d.through.Epoch > n.oldestID(n.session.Epoch())
 		if seq, _ := n.store.StoredSeq(s.Shard()); d.owed && !n.upkeep.payingIDs && seq >= d.seq && n.env.Now() >= d.retryAt {
 			n.payIDsOf(s)
 		}
@@ -48,8 +48,8 @@ func (n *Node) payIDs() {
 }
 
 func (n *Node) payIDsOf(s *shard) {
-	d, from, sources := &s.idDebt, s.idDebt.through, n.sources(s)
-	want := wire.WantIDs{Lo: s.State().Lo, After: n.oldestID(n.epoch), Through: *from}
+	d, from, sources := &tracked(s).idDebt, tracked(s).idDebt.through, n.peers.Sources(s)
+	want := wire.WantIDs{Lo: s.State().Lo, After: n.oldestID(n.session.Epoch()), Through: *from}
 	n.upkeep.payingIDs = true
 	n.env.Go(machine.Patient, func() { n.gatherIDs(&want, sources, func(int) bool { return true }) }, func() {
 		if n.upkeep.payingIDs = false; d.through == from {

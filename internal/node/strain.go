@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -53,13 +54,13 @@ func (n *Node) reviewStrain() {
 		n.strain.lateUntil = n.env.Now() + lateEpochs*interval
 	}
 	if delay > max(interval, overdueDelay) {
-		n.strain.overdueUntil = n.env.Now() + 2*pulseInterval
+		n.strain.overdueUntil = n.env.Now() + 2*peers.PulseInterval
 	}
 	busy := int(n.meter.pace.MachinePercent)
 	if busy >= fullPercent {
 		n.strain.fullUntil = n.env.Now() + fullMemory
 	}
-	starting, tight := n.recovery.Starting(), busy >= tightPercent && n.peers.writes+n.heat.followedBefore >= busyPulses
+	starting, tight := n.recovery.Starting(), busy >= tightPercent && n.peers.RecentWrites()+n.heat.followedBefore >= peers.BusyPulses
 	var pause time.Duration
 	switch {
 	case starting:

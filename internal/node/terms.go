@@ -19,11 +19,11 @@ func (n *Node) sendTerms(s *shard, seq uint64) {
 	if !s.Leads() {
 		return
 	}
-	c, prepared := s.prover.Copy(seq)
+	c, prepared := s.Prover.Copy(seq)
 	for _, id := range s.State().Members {
-		if p := n.peers.byID[id]; prepared && p != nil && !n.silent(p) {
-			p.terms.Shards = append(p.terms.Shards, wire.ShardTerms{Shard: s.Shard(), Copy: wire.TermsCopy(c)})
-			if p.terms.points += len(c.Points); p.terms.points*pointBytes >= maxReplicateBytes {
+		if p := n.peers.Get(id); prepared && p != nil && !n.peers.Silent(p) {
+			linkTo(p).terms.Shards = append(linkTo(p).terms.Shards, wire.ShardTerms{Shard: s.Shard(), Copy: wire.TermsCopy(c)})
+			if linkTo(p).terms.points += len(c.Points); linkTo(p).terms.points*pointBytes >= maxReplicateBytes {
 				n.flushTerms(p)
 			}
 		}
@@ -31,9 +31,9 @@ func (n *Node) sendTerms(s *shard, seq uint64) {
 }
 
 func (n *Node) flushTerms(p *peer) {
-	if m := p.terms.Terms; len(m.Shards) > 0 {
-		p.terms = outgoingTerms{}
-		n.env.Send(p.id, &m)
+	if m := linkTo(p).terms.Terms; len(m.Shards) > 0 {
+		linkTo(p).terms = outgoingTerms{}
+		n.env.Send(p.ID, &m)
 	}
 }
 
@@ -42,8 +42,8 @@ func (n *Node) flushTerms(p *peer) {
 func (n *Node) onTerms(from wire.Peer, m *wire.Terms) {
 	for i := range m.Shards {
 		t := &m.Shards[i]
-		if s := n.shards[t.Shard]; s != nil && s.Ready() && s.State().Primary == from {
-			s.prover.Receive((*commitment.Copy)(&t.Copy))
+		if s := n.shards.Get(t.Shard); s != nil && s.Ready() && s.State().Primary == from {
+			s.Prover.Receive((*commitment.Copy)(&t.Copy))
 		}
 	}
 }
@@ -51,9 +51,9 @@ func (n *Node) onTerms(from wire.Peer, m *wire.Terms) {
 // readSteadily reports whether a backup serves so many of a shard's reads, as it does of a hot one or in another site than
 // its primary, that terms of its own cost less. A backup without room for the shard's pages would lose its extracts.
 func (n *Node) readSteadily(s *shard) bool {
-	if s.aided.cold || s.prover == nil || !s.prover.WorthPreparing() {
+	if s.Cold || s.Prover == nil || !s.Prover.WorthPreparing() {
 		return false
 	}
 	// Under a flood, the work must stay with the readers, who can be held back. In a batch it would delay the seal.
-	return len(n.heat.overrun) == 0 || !n.reads.Paced() && s.prover.Ready(true)
+	return len(n.heat.overrun) == 0 || !n.reads.Paced() && s.Prover.Ready(true)
 }

@@ -24,16 +24,16 @@ func (n *Node) reportBacklog() {
 		return
 	}
 	var waiting []*shard
-	for _, s := range n.routes {
+	for _, s := range n.shards.Routes() {
 		if s.Leads() && s.Unanswered().Work > 0 {
 			waiting = append(waiting, s)
 		}
 	}
 	room := n.offers.Allows(math.MaxInt32)
-	backlog, senders := &wire.Backlog{Home: n.session.link.Home(), Room: uint32(room), WasLate: n.offers.WasLate()}, replica.Senders{}
+	backlog, senders := &wire.Backlog{Home: n.session.Home(), Room: uint32(room), WasLate: n.offers.WasLate()}, replica.Senders{}
 	backlog.Cramped, backlog.Slow = n.rounds.Cramped(), n.rounds.NeedsWholeEpochs()
 	for i, s := range waiting {
-		backlog.Slow = backlog.Slow || s.turn.parts.pace.Early(n.epoch)
+		backlog.Slow = backlog.Slow || tracked(s).turn.parts.pace.Early(n.session.Epoch())
 		most := (wire.MaxBacklog - len(backlog.Parts)) / (len(waiting) - i)
 		backlog.Parts = s.AppendBacklog(backlog.Parts, senders, most, n.offers.Share(s.FreeWork(), n.offers.freeWork))
 	}
@@ -44,13 +44,13 @@ func (n *Node) reportBacklog() {
 		}
 	}
 	backlog.LateRoom = uint32(n.offers.AllowsIfLate(room, work))
-	n.session.report.Backlog, n.offers.told, n.offers.toldRoom = backlog, backlog.Parts, room
+	n.session.Report().Backlog, n.offers.told, n.offers.toldRoom = backlog, backlog.Parts, room
 }
 
 func (n *Node) onTurns(from wire.Peer, m *wire.Turns) {
-	if from == n.session.link.Home() && m.Epoch >= n.offers.sealedEpoch && m.Epoch <= n.epoch+n.config.Settings.JudgedLag() {
+	if from == n.session.Home() && m.Epoch >= n.offers.sealedEpoch && m.Epoch <= n.session.Epoch()+n.config.Settings.JudgedLag() {
 		n.offers.turns = *m
-		if n.giveTurns(); m.Epoch == n.epoch {
+		if n.giveTurns(); m.Epoch == n.session.Epoch() {
 			n.planRound()
 		}
 	}
@@ -58,10 +58,10 @@ func (n *Node) onTurns(from wire.Peer, m *wire.Turns) {
 
 // renewTurns follows a seal that ends a round, once that has moved the budget.
 func (n *Node) renewTurns() {
-	if n.offers.sealedEpoch = n.epoch; n.offers.turns.Epoch == 0 {
+	if n.offers.sealedEpoch = n.session.Epoch(); n.offers.turns.Epoch == 0 {
 		return
 	}
-	if n.offers.turns.Epoch < n.epoch {
+	if n.offers.turns.Epoch < n.session.Epoch() {
 		n.offers.turns = wire.Turns{}
 	}
 	n.giveTurns()
@@ -70,7 +70,7 @@ func (n *Node) renewTurns() {
 // endHalf follows the seal in the middle of a halved epoch. That shows no censor, so it uses up none of an appeal.
 func (n *Node) endHalf() {
 	for _, a := range n.appeals.held {
-		if a.endEpoch >= n.epoch {
+		if a.endEpoch >= n.session.Epoch() {
 			a.endEpoch++
 		}
 	}
@@ -96,7 +96,7 @@ func (n *Node) giveTurns() {
 	}
 	n.offers.Reserve(called, queued)
 	n.rounds.Called(called, queued > 0 && called >= min(room, n.offers.toldRoom))
-	for _, s := range n.ordered {
+	for _, s := range n.shards.All() {
 		s.SetTurns(replica.Turns{Of: of, Full: called >= room || m.Crowded})
 		n.countParts(s)
 	}

@@ -14,14 +14,14 @@ func (n *Node) warmTerms() {
 	var shards []*shard
 	var jobs []commitment.Job
 	writes := 0
-	for _, s := range n.ordered {
+	for _, s := range n.shards.All() {
 		if !s.Listed() || !s.Ready() || !n.keepsTerms(s) || s.Head().Seq != s.Base().Seq {
 			continue
 		}
-		forReads := !s.Leads() && s.State().Members[0] != n.config.Self
-		if v := s.Base().Version; v.SlotsUsed() > 1 && s.prover.WorthWarming(forReads) {
+		forReads := !s.Leads() && !s.Preferred()
+		if v := s.Base().Version; v.SlotsUsed() > 1 && s.Prover.WorthWarming(forReads) {
 			shards = append(shards, s)
-			jobs = append(jobs, commitment.Job{Prover: s.prover, Seq: v.Seq(), Values: v.Values(), ForReads: forReads})
+			jobs = append(jobs, commitment.Job{Prover: s.Prover, Seq: v.Seq(), Values: v.Values(), ForReads: forReads})
 			if writes += v.SlotsUsed() / coldSlotsPerWrite; writes >= jobWrites {
 				break
 			}
@@ -38,7 +38,7 @@ func (n *Node) warmTerms() {
 			n.sendTerms(s, jobs[i].Seq)
 		}
 		n.upkeep.warming = false
-		n.soon()
+		n.shards.Soon()
 		n.warmTerms()
 	})
 }

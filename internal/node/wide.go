@@ -17,7 +17,7 @@ func (n *Node) tooWide(part *wire.Txn) wire.Reason {
 	}
 	var own []*shard
 	for i := range part.Ops {
-		if s := n.route(part.Ops[i].Key); s != nil && s.Member() {
+		if s := n.shards.Route(part.Ops[i].Key); s != nil && s.Member() {
 			own = append(own, s)
 		}
 	}

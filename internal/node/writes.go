@@ -204,11 +204,11 @@ func (n *Node) readmit() {
 }
 
 func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) (taken bool) {
-	if n.histories.Of(w.Key, n.epoch) != nil {
+	if n.session.Histories().Of(w.Key, n.session.Epoch()) != nil {
 		n.admitKept(w, t, busy)
 		return false // The part has its own copy.
 	}
-	s := n.route(w.Key)
+	s := n.shards.Route(w.Key)
 	if n.isAppeal(s, t) {
 		part := w.AsPart()
 		return n.holdAppeal(s, &appeal{part: part, ticket: t}, cmp.Or(busy, n.overRate(s, part)))
@@ -220,7 +220,7 @@ func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) (taken b
 		return true
 	}
 	s.Admit(w, t)
-	s.writes++
+	tracked(s).writes++
 	n.heat.writes++
 	n.writes.Speed.Took(w.Size())
 	n.awaitTurn(s, w.Size())
@@ -243,7 +243,7 @@ func (n *Node) refuses(s *shard, id wire.RequestID, puts bool, t replica.Ticket,
 // holdsBack counts a write or a part in, and reports whether it has to wait for its id's epoch. A retry is
 // looked for only in the cuts after that (R7), and a batch is sealed after the epoch in which it was closed.
 func (n *Node) holdsBack(r readmission, id wire.RequestID, sizeBytes int) bool {
-	if n.writes.OwnBytes += int64(sizeBytes); id.Epoch <= n.epoch {
+	if n.writes.OwnBytes += int64(sizeBytes); id.Epoch <= n.session.Epoch() {
 		return false
 	}
 	n.writes.early = append(n.writes.early, r)
@@ -254,13 +254,13 @@ func (n *Node) holdsBack(r readmission, id wire.RequestID, sizeBytes int) bool {
 // refusal returns why a write or a part is not taken, if it is not.
 func (n *Node) refusal(s *shard, id wire.RequestID, puts bool, busy wire.Reason) wire.Reason {
 	switch {
-	case !n.session.informed:
+	case !n.session.Informed():
 		return wire.Recovering
 	case s == nil:
 		return wire.NotPrimary
-	case s.lack != wire.NoReason && (puts || !s.quorum):
-		return s.lack
-	case !s.quorum:
+	case s.Lack != wire.NoReason && (puts || !s.Quorum):
+		return s.Lack
+	case !s.Quorum:
 		return wire.NoQuorum
 	case !s.Leads():
 		return wire.NotPrimary
@@ -270,9 +270,9 @@ func (n *Node) refusal(s *shard, id wire.RequestID, puts bool, busy wire.Reason)
 		return wire.MemoryFull
 	case !s.Ready() || !s.Linked():
 		return wire.Recovering
-	case id.Epoch > n.epoch+n.epochsIn(longestLag):
+	case id.Epoch > n.session.Epoch()+n.session.EpochsIn(longestLag):
 		return wire.BadInput
-	case id.Epoch > n.epoch+n.epochsIn(sealSilence)+n.config.Settings.JudgedLag():
+	case id.Epoch > n.session.Epoch()+n.session.EpochsIn(sealSilence)+n.config.Settings.JudgedLag():
 		return wire.Recovering // The epoch may be sealed: after a pause, a notice that has just come is old.
 	case n.writes.OwnBytes >= n.writes.OwnLimit(), s.Lags() && n.lifeSpent(s) > 0.5:
 		return wire.Overloaded
@@ -284,7 +284,7 @@ func (n *Node) refusal(s *shard, id wire.RequestID, puts bool, busy wire.Reason)
 func (n *Node) busyReason() wire.Reason {
 	interval := n.config.Settings.EpochInterval
 	switch {
-	case n.env.Now()-n.session.noticeAt > interval+sealSilence:
+	case n.session.SinceNotice() > interval+sealSilence:
 		return wire.NoQuorum
 	case n.full():
 		return n.lack()
@@ -294,12 +294,10 @@ func (n *Node) busyReason() wire.Reason {
 	return wire.NoReason
 }
 
-func (n *Node) epochsIn(d time.Duration) uint64 { return uint64(d / n.config.Settings.EpochInterval) }
-
 // ReadmitPart implements replica.Host.
 func (h host) ReadmitPart(p *replica.Part) {
 	h.n.writes.readmitted = append(h.n.writes.readmitted, readmission{part: p})
-	h.n.soon()
+	h.n.shards.Soon()
 }
 
 // answer keeps a write's result until releaseAnswers.
@@ -327,7 +325,7 @@ func (n *Node) releaseAnswers() {
 
 // published is called when more epochs are readable.
 func (n *Node) published() {
-	if !n.session.interim {
+	if !n.session.Interim() {
 		n.rounds.Answered(n.env.Now())
 		select {
 		case n.config.Sealed <- struct{}{}:

@@ -1,0 +1,121 @@
+package peers
+
+import (
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/liveness"
+	"github.com/shardroot/shardroot/internal/node/recovery"
+	"github.com/shardroot/shardroot/internal/node/shards"
+)
+
+// This file says which of a shard's other holders this node can count on, and for what.
+
+// ReviewQuorum sets s.Quorum, by whether another member could attest beside this node.
+func (ps *Set) ReviewQuorum(s *shards.Shard) {
+	s.Quorum = slices.ContainsFunc(s.State().Members, func(id wire.Peer) bool { return ps.Able(id, s.Shard()) })
+}
+
+// AbleMembers counts the others that are known to have the sealed cut.
+func (ps *Set) AbleMembers(s *shards.Shard) (able int) {
+	for _, id := range s.State().Members {
+		if ps.Able(id, s.Shard()) {
+			able++
+		}
+	}
+	return able
+}
+
+// Vital reports whether s has no quorum without this node's copy.
+//
+// It takes a member that has yet to be heard from to be well, or all shards would be vital at a start.
+// A learner is vital too, so that a shard's last copy is copied ahead of all others. To a learner,
+// a member that is starting counts as able, since it will be ready long before.
+func (ps *Set) Vital(s *shards.Shard) bool {
+	able := 0
+	for _, id := range s.State().Members {
+		if p := ps.byID[id]; p != nil && !ps.Silent(p) && (!p.Lacks(s.Shard()) || p.Pulse.Starting && !s.Member()) {
+			able++
+		}
+	}
+	return able < 2 && s.Follows() && !s.Mirrored()
+}
+
+// Sources lists the nodes to repair a shard from, best first: those known to
+// hold it, and among them backups before the primary, which is busier. A replica that is only behind
+// turns to learners and mirrors after the members, since a new copy cannot tell what has changed.
+func (ps *Set) Sources(s *shards.Shard) (sources []recovery.Source) {
+	state := s.State()
+	var best, primary, copies, rest, stuck []wire.Peer
+	for _, id := range slices.Concat(state.Followers(), state.Leaving) {
+		switch p := ps.byID[id]; {
+		case id == ps.session.Self():
+		case p != nil && ps.Silent(p):
+			if p.Pulse.Stuck && p.Unheard(ps.env.Now()) < liveness.Silence {
+				stuck = append(stuck, id)
+			}
+		// A new mirror has had no pulse yet, and takes the members to be well.
+		case !ps.Able(id, s.Shard()) && (p == nil || p.Pulse.Boot != 0 || !slices.Contains(state.Members, id)):
+			rest = append(rest, id)
+		case id == state.Primary:
+			primary = append(primary, id)
+		case !s.Is(recovery.Absent) && !slices.Contains(state.Members, id):
+			copies = append(copies, id)
+		default:
+			best = append(best, id)
+		}
+	}
+	// Nodes that copy one shard at the same time, as new mirrors do, share its holders.
+	first := ps.session.Self().Number() % max(1, len(best))
+	for _, id := range slices.Concat(best[first:], best[:first], primary, copies, rest) {
+		source := recovery.Source{ID: id}
+		if p := ps.byID[id]; p != nil { // One that only keeps old epochs is no peer.
+			source.Gone = &p.gone
+		}
+		sources = append(sources, source)
+	}
+	// A full disk can still be read. A hung one would hold the repair up, so they are the last hope.
+	if len(best)+len(primary)+len(copies) == 0 {
+		for _, id := range stuck {
+			sources = append(sources, recovery.Source{ID: id})
+		}
+	}
+	return sources
+}
+
+// CopyStalled reports whether this node has nobody to copy s from, or has just failed to.
+func (ps *Set) CopyStalled(s *shards.Shard) bool {
+	return s.FailedSince(ps.env.Now()-ps.session.Interval()) || len(ps.Sources(s)) == 0
+}
+
+// A primary that sent its batches to every mirror would spend its core on that, so it
+// sends to one mirror of each groupMirrors, which passes them on.
+const groupMirrors = 8
+
+// Feeder returns the node that should send id the batches of a shard.
+func Feeder(state *wire.ShardState, id wire.Peer) wire.Peer {
+	if i := slices.Index(state.Mirrors, id); i > 0 && i%groupMirrors > 0 {
+		return state.Mirrors[i-i%groupMirrors]
+	}
+	return state.Primary
+}
+
+// neighbours reports whether two followers of a shard have anything to tell each other.
+func neighbours(state *wire.ShardState, a, b wire.Peer) bool {
+	return !slices.Contains(state.Mirrors, a) || !slices.Contains(state.Mirrors, b) || Feeder(state, a) == b || Feeder(state, b) == a
+}
+
+// LiveFeeder returns the node from which this one gets a shard's batches. A mirror
+// that is cut off from its feeder turns to a member that it can reach.
+func (ps *Set) LiveFeeder(state *wire.ShardState) wire.Peer {
+	usual := Feeder(state, ps.session.Self())
+	if !slices.Contains(state.Mirrors, ps.session.Self()) {
+		return usual
+	}
+	for _, id := range slices.Concat([]wire.Peer{usual, state.Primary}, state.Members) {
+		if p := ps.byID[id]; p != nil && !ps.Silent(p) {
+			return id
+		}
+	}
+	return usual
+}

@@ -1,0 +1,110 @@
+package peers
+
+import (
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/liveness"
+	"github.com/shardroot/shardroot/internal/node/shards"
+	"github.com/shardroot/shardroot/internal/sys/assert"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+// This file says when pulses go, and to whom. A pulse takes three steps, between which the node's
+// other parts have their say: [Set.BeginPulse], [Set.DraftPulses] and [Set.SpacePulses].
+
+const (
+	// PulseInterval is how often shards are reviewed, and the least time between two pulses.
+	PulseInterval = machine.Beat
+	// MaxPulseShift is how early each pulse may come, until they fall on the beat.
+	MaxPulseShift = PulseInterval / 8
+	// PauseThreshold is the gap between ticks beyond which this process, and not
+	// its peers, is taken to have been silent.
+	PauseThreshold = 400 * time.Millisecond
+	// BusyPulses is how many pulses RecentWrites is a sum over, since clients send a resting node its writes in a few bursts.
+	BusyPulses = 8
+	// A node is busy if it takes writesPerPulse for each pulse that it would send.
+	writesPerPulse = 8
+)
+
+// PulseDue reports whether it is time for a pulse.
+func (ps *Set) PulseDue() bool { return ps.env.Now() >= ps.pulseAt }
+
+// PulseBy has the next pulse come no later than the given time.
+func (ps *Set) PulseBy(at time.Duration) { ps.pulseAt = min(ps.pulseAt, at) }
+
+// Pulses returns the number of the newest pulse.
+func (ps *Set) Pulses() uint64 { return ps.pulses }
+
+// RecentWrites returns a fading sum of the writes that the node has taken.
+func (ps *Set) RecentWrites() uint64 { return ps.writes }
+
+// RelyUntil has p get pulses as from a primary for a time, since it must soon notice if this node fails.
+func (p *Peer) RelyUntil(at time.Duration) { p.reliesUntil = at }
+
+// BeginPulse counts a pulse and sets the time of the next, given the writes that the node has taken since the last.
+func (ps *Set) BeginPulse(writes uint64) {
+	ps.writes += writes - ps.writes/BusyPulses
+	ps.busy = ps.writes >= BusyPulses*writesPerPulse*uint64(len(ps.ordered))
+	ps.pulseAt = ps.env.Now() + PulseInterval - min(machine.SinceBeat(ps.env.Wall()), MaxPulseShift)
+	ps.pulses++
+}
+
+// DraftPulses gives each peer a Draft. That has what own says of the node's health, what this package
+// knows, and the shards that are not ready, among them those that the node declines to follow.
+func (ps *Set) DraftPulses(own wire.Pulse, declines func(*shards.Shard) bool) {
+	own.Boot, own.Count, own.Epoch, own.Stutters = ps.session.Boot(), ps.pulses, ps.session.Epoch(), ps.Stutters()
+	for _, p := range ps.ordered {
+		if ps.Silent(p) && p.Punctual() {
+			own.Silent = append(own.Silent, p.ID)
+		}
+	}
+	for _, p := range ps.ordered {
+		assert.That(p.Draft == nil, "each pulse leaves before the next is drafted")
+		own.Deaf = ps.Silent(p)
+		p.led, p.Draft = ps.env.Now() < p.reliesUntil, new(own)
+	}
+	for _, s := range ps.shards.All() {
+		if !s.Listed() {
+			continue
+		}
+		unready, leads := !s.Ready() || s.Abdicated() || declines(s), s.State().Primary == ps.session.Self() || s.Mirrored()
+		if !unready && (ps.busy || !leads) {
+			continue
+		}
+		for _, id := range s.State().Followers() {
+			if p := ps.byID[id]; p != nil {
+				if p.led = p.led || leads; unready {
+					p.Draft.Unready = append(p.Draft.Unready, s.Shard())
+				}
+			}
+		}
+	}
+}
+
+// SpacePulses completes the drafts, and drops those that need not go.
+func (ps *Set) SpacePulses() {
+	for _, p := range ps.ordered {
+		p.spacePulse(ps.busy)
+	}
+}
+
+// spacePulse says in the pulse for p when the next will come, or drops it if p
+// expects none yet and it has no news. Waking for pulses is much of a small node's work.
+func (p *Peer) spacePulse(busy bool) {
+	pulse, every := p.Draft, uint64(liveness.SparsePulses)
+	switch {
+	case busy || pulse.Stuck || pulse.Deaf || pulse.SlowDisk || pulse.Lack != wire.NoReason || len(pulse.Unready)+len(pulse.Silent)+len(pulse.SplitRoom) > 0 ||
+		p.Pulse.Boot == 0 || p.Pulse.Deaf:
+		every = 1
+	case p.led:
+		every = liveness.CalmPulses
+	}
+	// Pulses for different peers fall together, so that fewer ticks have any to send.
+	next := pulse.Count - pulse.Count%every + every
+	if pulse.Count < p.owedPulse && p.owedPulse <= next {
+		p.Draft = nil
+		return
+	}
+	p.owedPulse, pulse.Next = next, time.Duration(next-pulse.Count)*PulseInterval
+}
