@@ -42,6 +42,7 @@ type Write struct {
 type RequestID struct {
 	Epoch uint64 // sealed before the write was first sent
 	Nonce [16]byte
+	Bound bool // to the write key that the nonce starts with
 }
 
 // String returns the id in hex, as the HTTP API spells it.

@@ -840,7 +840,7 @@ sabotage "a plain write's priority over an offer" ': T3:' \
 	internal/node/offers/offers.go 'wire.OpCheck && u.plain' 'wire.OpCheck && false'
 
 sabotage "taken transactions in the table of ids" ': T8:' \
-	internal/node/replica/ids.go 'wire.CompareFingerprints); taken {' 'wire.CompareFingerprints); taken && false {'
+	internal/node/replica/cutids.go 'e == nil && cut.taken != nil' 'false'
 
 sabotage "the wait for the notice of an offer" ': T[89]:' \
 	internal/node/replica/parts.go 'b.Body.Judged < r.epoch && ' ''

@@ -51,6 +51,9 @@ func (n *Node) askForIDs() {
 // WantsIDs implements replica.Host.
 func (h host) WantsIDs(r *replica.Replica) { h.n.recallIDs(h.n.shards.Get(r.Shard())) }
 
+// BeatOf implements replica.Host.
+func (h host) BeatOf(epoch uint64) uint64 { return h.n.session.BeatOf(epoch) }
+
 // recallIDs takes the table of s further back, a piece at a time.
 func (n *Node) recallIDs(s *shard) {
 	rc := s.NextRecall(n.oldestKeptID(n.session.Epoch()))

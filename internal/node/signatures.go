@@ -180,6 +180,7 @@ func (c *signatures) check(arrivals []arrival) {
 			}
 			continue
 		}
+		a.batch.Evidence.Deadline = replica.EarliestDeadline(&a.Proofs)
 		writes, parts = appendLeaves(writes, body.Writes()), appendLeaves(parts, body.Parts())
 		proven = append(proven, a)
 	}

@@ -227,8 +227,10 @@ func (r *Results) AppendFrame(dst []byte) []byte { return AppendFrame(dst, r) }
 // The caller checks each Index against its batch.
 func ReadResults(body io.Reader) (*Results, error) {
 	r := new(Results)
-	return r, ReadFrame(body, 64+20*MaxBatchWrites, r)
+	return r, ReadFrame(body, maxResultsBytes, r)
 }
+
+const maxResultsBytes = 64 + 20*MaxBatchWrites
 
 const idBytes = 8 + len(wire.RequestID{}.Nonce)
 

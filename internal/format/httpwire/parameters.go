@@ -39,9 +39,10 @@ var (
 		PathSteps:       reading(),
 		PathTiles:       reading(),
 		PathStats:       with(),
-		PathWrites:      with("wait_ms"),
-		PathAppeals:     with("wait_ms"),
-		PathTxns:        with("wait_ms"),
+		PathOutcomes:    reading("min_epoch"),
+		PathWrites:      with("wait_ms", "proof"),
+		PathAppeals:     with("wait_ms", "proof"),
+		PathTxns:        with("wait_ms", "proof"),
 		PathReady:       with(),
 	}
 	// writeParameters replaces the list of PathKey for a PUT or DELETE.

@@ -36,6 +36,7 @@ type Query struct {
 	KeyRoom []byte
 	Shared  bool // shared: answer a binary batch of keys with Parts
 	AtHand  bool // at_hand: in a batch of Questions, refuse those of named epochs that would be slow
+	Proof   bool // proof: prove the results of writes
 
 	// Start and End bound a range; an empty End has no bound. The parameter
 	// prefix narrows them to its own keys. Start also continues a shard's pages.
@@ -101,6 +102,7 @@ func (q *Query) Append(dst []byte) []byte {
 	e.flag("descending", q.Descending)
 	e.flag("shared", q.Shared)
 	e.flag("at_hand", q.AtHand)
+	e.flag("proof", q.Proof)
 	e.optional("shard", q.Shard)
 	e.optional("epoch", q.Epoch)
 	e.nonzero("min_epoch", q.MinEpoch)
@@ -211,6 +213,8 @@ func (q *Query) set(name, value string, prefix *[]byte) (err error) {
 		q.Descending, err = parseFlag(value)
 	case "shared":
 		q.Shared, err = parseFlag(value)
+	case "proof":
+		q.Proof, err = parseFlag(value)
 	case "at_hand":
 		q.AtHand, err = parseFlag(value)
 	case "epoch":

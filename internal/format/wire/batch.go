@@ -37,6 +37,8 @@ type Requests struct {
 	// Provisional, with Parts, says that a part's failed condition ceases to count if a later batch of the same
 	// cut writes a key that it tests (T8), and that the parts move no page until one is taken (T3). It is set from format 5 on.
 	Provisional bool
+	// FlatIDs marks a batch from before format 6. Its cut's ids were hashed as one string, of which no part can be proven.
+	FlatIDs bool
 }
 
 // A Commit applies some parts of the batch before it. Only the sealers make one (T7).
@@ -64,6 +66,12 @@ func (b *Batch) Writes() []Write {
 		return r.Writes
 	}
 	return nil
+}
+
+// HasFlatIDs reports whether the batch has Requests with FlatIDs.
+func (b *Batch) HasFlatIDs() bool {
+	r, ok := b.Action.(*Requests)
+	return ok && r.FlatIDs
 }
 
 // Parts returns the batch's parts of transactions, if it has any.
@@ -96,13 +104,14 @@ func (b *Batch) Split() *SplitOff {
 }
 
 // BatchVersion is the newest format version of batches.
-const BatchVersion = 3
+const BatchVersion = 4
 
 // Version 3 has the kind of action after the header. It is used only for what version 2 cannot
-// say, so each batch still has one encoding.
+// say, so each batch still has one encoding. Version 4 is the same for Requests without FlatIDs.
 const (
-	plainVersion = 2
+	plainVersion, kindsVersion = 2, 3
 
+	writesKind = 0 // only in version 4
 	partsKind  = 1
 	commitKind = 2
 	keptKind   = 3 // partsKind, and then what history adds
@@ -116,7 +125,7 @@ const (
 // Walk implements codec.Walker. It also decodes version 1, which a WAL may still
 // hold. Such a batch has no Judged epoch, and a checksum after each write.
 func (b *Batch) Walk(c *codec.C) {
-	version, kind := uint8(BatchVersion), uint8(0)
+	version, kind := uint8(kindsVersion), uint8(writesKind)
 	switch {
 	case len(b.Parts()) > 0 && len(b.Action.(*Requests).Kept) > 0:
 		kind = keptKind
@@ -138,6 +147,9 @@ func (b *Batch) Walk(c *codec.C) {
 	if len(b.Parts()) > 0 && b.Action.(*Requests).Provisional {
 		kind |= provisionalBit
 	}
+	if r, ok := b.Action.(*Requests); ok && !r.FlatIDs {
+		version = BatchVersion
+	}
 	c.Versions(&version, BatchVersion)
 	codec.Uint(c, &b.Shard)
 	codec.Uint(c, &b.Generation)
@@ -150,7 +162,26 @@ func (b *Batch) Walk(c *codec.C) {
 		b.walkWritesOrSplit(c, version)
 		return
 	}
-	switch codec.Uint(c, &kind); kind {
+	codec.Uint(c, &kind)
+	b.walkAction(c, kind)
+	if !c.Decoding() {
+		return
+	}
+	r, ok := b.Action.(*Requests)
+	if version == BatchVersion && !ok || version == kindsVersion && kind == writesKind {
+		c.Fail("the action is of another version")
+	} else if ok {
+		r.FlatIDs = version == kindsVersion
+	}
+}
+
+func (b *Batch) walkAction(c *codec.C, kind uint8) {
+	switch kind {
+	case writesKind:
+		r := actionOf[Requests](c, b)
+		if codec.List(c, &r.Writes); len(r.Writes) == 0 {
+			c.Fail("a batch has no writes")
+		}
 	case partsKind, keptKind, partsKind | provisionalBit, keptKind | provisionalBit:
 		r := actionOf[Requests](c, b)
 		if c.Decoding() {
@@ -227,7 +258,7 @@ func (b *Batch) walkWritesOrSplit(c *codec.C, version uint8) {
 	switch {
 	case !c.Decoding():
 	case len(writes) > 0 && split.To == 0 && len(split.At) == 0:
-		b.Action = &Requests{Writes: writes}
+		b.Action = &Requests{Writes: writes, FlatIDs: true}
 	case len(writes) == 0 && split.wellFormed():
 		b.Action = new(split)
 	default:

@@ -16,7 +16,13 @@ var batchSamples = []struct {
 	action        Action
 	version, rest string
 }{
-	{&Requests{Writes: []Write{{Key: []byte("k"), Value: []byte("v")}}}, "02", "01" + sampleWrite + "0000"},
+	{&Requests{Writes: []Write{{Key: []byte("k"), Value: []byte("v")}}, FlatIDs: true}, "02", "01" + sampleWrite + "0000"},
+	{&Requests{Writes: []Write{{Key: []byte("k"), Value: []byte("v")}}}, "04", "00" + "01" + sampleWrite},
+	{&Requests{Writes: []Write{{ID: RequestID{Bound: true}, Key: []byte("k"), Delete: true}}}, "04", "00" + "01" + sampleID + "0500016b00"},
+	{
+		&Requests{Parts: []Txn{{ID: RequestID{Bound: true}, Ops: []Op{{Kind: OpDelete, Key: []byte("d")}}}}, CutSeq: 2, Provisional: true},
+		"04", "41" + "00" + "01" + sampleID + "01" + "050001640000" + "0000" + "02",
+	},
 	{&SplitOff{To: 9, At: []byte("m")}, "02", "00" + "09016d"},
 	{&SplitOff{To: 9, At: []byte("m"), FirstSeq: 7}, "03", "04" + "09016d07"},
 	{
@@ -28,7 +34,7 @@ var batchSamples = []struct {
 	{&Commit{Taken: Bitmap{5}}, "03", "02" + "0105"},
 	{
 		&Requests{
-			Writes: []Write{{Key: []byte("k"), Value: []byte("v")}}, CutSeq: 2,
+			Writes: []Write{{Key: []byte("k"), Value: []byte("v")}}, CutSeq: 2, FlatIDs: true,
 			Parts: []Txn{{Ops: []Op{{Kind: OpDelete, Key: []byte("d")}}}},
 		},
 		"03", "01" + "01" + sampleWrite + "01" + sampleID + "01" + "010001640000" + "0000" + "02",
@@ -60,11 +66,14 @@ func TestEachActionKeepsItsEncoding(t *testing.T) {
 
 func TestABatchWithoutExactlyOneActionIsMalformed(t *testing.T) {
 	for name, raw := range map[string][]byte{
-		"nothing":            sampleBatch("02", "000000"),
-		"writes and a split": sampleBatch("02", "01"+sampleWrite+"09016d"),
-		"a split at no key":  sampleBatch("02", "000900"),
-		"no parts":           sampleBatch("03", "01"+"01"+sampleWrite+"0002"),
-		"an unknown action":  sampleBatch("03", "03"),
+		"nothing":               sampleBatch("02", "000000"),
+		"writes and a split":    sampleBatch("02", "01"+sampleWrite+"09016d"),
+		"a split at no key":     sampleBatch("02", "000900"),
+		"no parts":              sampleBatch("03", "01"+"01"+sampleWrite+"0002"),
+		"no writes":             sampleBatch("04", "0000"),
+		"writes of version 3":   sampleBatch("03", "0001"+sampleWrite),
+		"a commit of version 4": sampleBatch("04", "020105"),
+		"an unknown action":     sampleBatch("03", "03"),
 	} {
 		if codec.Decode(raw, new(Batch)) == nil {
 			t.Errorf("a batch with %s was decoded", name)

@@ -123,10 +123,7 @@ func (h *HistoryChange) Walk(c *codec.C) {
 
 // AsPart returns a hashed write as a transaction of one operation, which has the write's Digest and Proof (H1).
 func (w *Write) AsPart() *Txn {
-	op := Op{Condition: w.Condition, ValueHash: w.ValueHash, Key: w.Key, Value: w.Value}
-	if w.Delete {
-		op.Kind = OpDelete
-	}
+	op := Op{Kind: w.Kind(), Condition: w.Condition, ValueHash: w.ValueHash, Key: w.Key, Value: w.Value}
 	return &Txn{ID: w.ID, Ops: []Op{op}, IsWrite: true, hashed: true, digest: w.Digest(), Proof: w.Proof}
 }
 

@@ -1,10 +1,10 @@
 package wire
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"slices"
 
+	"github.com/shardroot/shardroot/internal/crypto/idtable"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/release"
 )
@@ -136,22 +136,11 @@ func CommitBatch(shard uint32, generation uint64, head Position, epoch uint64, t
 	return raw, Position{Seq: head.Seq + 1, Hash: sha256.Sum256(raw)}
 }
 
-// SortFingerprints puts fingerprints in the order that CommittedIDs needs.
-func SortFingerprints(list []Fingerprint) { slices.SortFunc(list, CompareFingerprints) }
-
 // CompareFingerprints orders fingerprints by their bytes.
-func CompareFingerprints(a, b Fingerprint) int { return bytes.Compare(a[:], b[:]) }
+func CompareFingerprints(a, b Fingerprint) int { return idtable.Compare(a, b) }
 
 // CommittedIDs returns what a cut with a commit batch adds to its shard's IDChain, in place of the
-// attested hash of its ids. taken has the fingerprints of the parts that were taken, sorted (T8).
+// attested hash of its ids. taken has the fingerprints of the parts that were taken (T8).
 func CommittedIDs(attested Hash, taken []Fingerprint) Hash {
-	if len(taken) == 0 {
-		return attested
-	}
-	// The attested hash is one of entries of 17 bytes whose last is at most 3, so none starts like this.
-	in := append(append(make([]byte, 0, 64+16*len(taken)), "shardroot taken 1\n"...), attested[:]...)
-	for i := range taken {
-		in = append(in, taken[i][:]...)
-	}
-	return sha256.Sum256(in)
+	return idtable.CutHash(attested, idtable.Taken(taken).Hash())
 }

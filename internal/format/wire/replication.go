@@ -1,10 +1,9 @@
 package wire
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/crypto/idtable"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/release"
 )
@@ -160,10 +159,14 @@ type IDChain struct {
 
 // Next returns the chain after a cut with the given Attestation.IDs is sealed in epoch.
 func (l IDChain) Next(epoch uint64, ids Hash) IDChain {
-	var room [2 * (8 + sha256.Size)]byte
-	in := binary.BigEndian.AppendUint64(append(room[:0], l.Hash[:]...), l.Epoch)
-	return IDChain{sha256.Sum256(binary.BigEndian.AppendUint64(append(in, ids[:]...), epoch)), epoch}
+	return ChainAt(l.Link().Next(epoch, ids))
 }
+
+// Link returns l as proofs have it.
+func (l IDChain) Link() idtable.Link { return idtable.Link{Hash: l.Hash, Epoch: l.Epoch} }
+
+// ChainAt reverses IDChain.Link.
+func ChainAt(l idtable.Link) IDChain { return IDChain{l.Hash, l.Epoch} }
 
 // Walk implements codec.Walker.
 func (l *IDChain) Walk(c *codec.C) {

@@ -39,6 +39,29 @@ type Group struct {
 	Salt      [GroupHashBytes]byte
 	Depth     uint8
 	Signature [64]byte
+	// Deadline is the last beat by whose epochs a batch may judge the writes (R17). Zero leaves that to their ids' life.
+	Deadline uint64
+}
+
+// deadlineBit is added to a group's depth if a deadline follows.
+const deadlineBit = 64
+
+// Allows reports whether a batch that is judged in the given beat may have the group's writes.
+func (g *Group) Allows(beat uint64) bool { return g.Deadline == 0 || beat <= g.Deadline }
+
+func (g *Group) walkDepthAndDeadline(c *codec.C) {
+	depth := g.Depth
+	if g.Deadline != 0 {
+		depth |= deadlineBit
+	}
+	if codec.Uint(c, &depth); c.Decoding() {
+		g.Depth = depth &^ deadlineBit
+	}
+	if depth&deadlineBit != 0 {
+		if codec.Uint(c, &g.Deadline); g.Deadline == 0 {
+			c.Fail("a deadline is zero")
+		}
+	}
 }
 
 // A WriteProof leads from one write to the root that its Group signs.
@@ -56,7 +79,7 @@ type ProofMeter struct {
 
 // Add counts the next proof.
 func (m *ProofMeter) Add(p *WriteProof) {
-	const groupBytes = 96 // with the numbers around it
+	const groupBytes = 112 // with the numbers around it
 	if m.Bytes += len(p.Path) + groupBytes; p.Group.Signer != m.last {
 		m.last = p.Group.Signer
 		m.Bytes += len(m.last.Certificate) + len(m.last.Key) + len(m.last.Voucher)
@@ -90,7 +113,7 @@ func (pc *ProofCodec) walkGroup(c *codec.C, group **Group) {
 			g.Signer.Walk(c)
 		}
 		c.Fixed(g.Salt[:])
-		codec.Uint(c, &g.Depth)
+		g.walkDepthAndDeadline(c)
 		c.Fixed(g.Signature[:])
 	}
 }

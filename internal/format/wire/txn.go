@@ -51,9 +51,8 @@ type Op struct {
 	Withheld *Hash
 }
 
-// Walk implements codec.Walker.
-func (o *Op) Walk(c *codec.C) {
-	codec.Uint(c, &o.Kind)
+// walkOperands walks all that follows the Kind.
+func (o *Op) walkOperands(c *codec.C) {
 	codec.Uint(c, &o.Condition)
 	if o.Condition == IfValueHash {
 		c.Fixed(o.ValueHash[:])
@@ -115,7 +114,14 @@ type Txn struct {
 // Walk implements codec.Walker. It leaves out the Proof.
 func (t *Txn) Walk(c *codec.C) {
 	t.ID.Walk(c)
-	codec.List(c, &t.Ops)
+	codec.Each(c, &t.Ops, func(c *codec.C, o *Op) {
+		if o != &t.Ops[0] {
+			codec.Uint(c, &o.Kind)
+		} else if kind := t.ID.walkOperation(c, o.Kind); c.Decoding() {
+			o.Kind = kind
+		}
+		o.walkOperands(c)
+	})
 	codec.Uint(c, &t.Before)
 	codec.Uint(c, &t.After)
 }
@@ -137,8 +143,11 @@ func (t *Txn) Digest() Hash {
 	in := append(binary.BigEndian.AppendUint64(append(room[:0], txnTag...), t.ID.Epoch), t.ID.Nonce[:]...)
 	in = binary.AppendUvarint(in, uint64(len(t.Ops)))
 	for i := range t.Ops {
-		o := &t.Ops[i]
-		if in = append(in, byte(o.Kind), byte(o.Condition)); o.Condition == IfValueHash {
+		o, code := &t.Ops[i], uint8(t.Ops[i].Kind)
+		if i == 0 {
+			code = t.ID.operationCode(o.Kind)
+		}
+		if in = append(in, code, byte(o.Condition)); o.Condition == IfValueHash {
 			in = append(in, o.ValueHash[:]...)
 		}
 		sum := o.ValueSum()
@@ -261,7 +270,15 @@ type Leaf interface {
 	Digest() Hash
 	// LeafProof returns where its Proof is kept.
 	LeafProof() *WriteProof
+	// LeafID returns its request id.
+	LeafID() *RequestID
 }
+
+// LeafID implements Leaf.
+func (t *Txn) LeafID() *RequestID { return &t.ID }
+
+// LeafID implements Leaf.
+func (w *Write) LeafID() *RequestID { return &w.ID }
 
 // LeafProof implements Leaf.
 func (t *Txn) LeafProof() *WriteProof { return &t.Proof }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/shardroot/shardroot/internal/crypto/idtable"
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/sys/prefetch"
@@ -25,12 +26,37 @@ const (
 type RequestID struct {
 	Epoch uint64 // an epoch that the client saw sealed before it first sent the write
 	Nonce [16]byte
+	// Bound says that the nonce starts as a write key does. Only that key can sign the write, and only with a deadline.
+	Bound bool
 }
 
-// Walk implements codec.Walker.
+// OwnerBytes is how much of a bound id's nonce names its write key.
+const OwnerBytes = 8
+
+// boundBit is added to the code of a request's first operation if its id is Bound.
+const boundBit = 4
+
+// Walk implements codec.Walker. It leaves out Bound, which goes with the first operation.
 func (id *RequestID) Walk(c *codec.C) {
 	codec.Uint(c, &id.Epoch)
 	c.Fixed(id.Nonce[:])
+}
+
+// operationCode returns the byte of the request's first operation.
+func (id *RequestID) operationCode(kind OpKind) uint8 {
+	if id.Bound {
+		return uint8(kind) | boundBit
+	}
+	return uint8(kind)
+}
+
+// walkOperation walks that byte, and returns the operation.
+func (id *RequestID) walkOperation(c *codec.C, kind OpKind) OpKind {
+	code := id.operationCode(kind)
+	if codec.Uint(c, &code); c.Decoding() {
+		id.Bound = code&boundBit != 0
+	}
+	return OpKind(code &^ boundBit)
 }
 
 // A Condition is what a write requires of its key's current state.
@@ -64,13 +90,25 @@ type Write struct {
 // Walk implements codec.Walker. It leaves out the Proof.
 func (w *Write) Walk(c *codec.C) {
 	w.ID.Walk(c)
-	c.Bool(&w.Delete)
+	if kind := w.ID.walkOperation(c, w.Kind()); kind > OpDelete {
+		c.Fail("a write is a put or a delete")
+	} else if c.Decoding() {
+		w.Delete = kind == OpDelete
+	}
 	codec.Uint(c, &w.Condition)
 	if w.Condition == IfValueHash {
 		c.Fixed(w.ValueHash[:])
 	}
 	c.Bytes(&w.Key)
 	c.Bytes(&w.Value)
+}
+
+// Kind returns the write's operation.
+func (w *Write) Kind() OpKind {
+	if w.Delete {
+		return OpDelete
+	}
+	return OpPut
 }
 
 // Hash computes the write's ValueSum and Digest, and keeps them, so that each
@@ -116,11 +154,7 @@ func (w *Write) digestWith(valueSum *Hash) Hash {
 // appendDigested appends what the Digest is the hash of.
 func (w *Write) appendDigested(in []byte, valueSum *Hash) []byte {
 	in = append(binary.BigEndian.AppendUint64(in, w.ID.Epoch), w.ID.Nonce[:]...)
-	var operation byte
-	if w.Delete {
-		operation = 1
-	}
-	in = append(in, operation, byte(w.Condition))
+	in = append(in, w.ID.operationCode(w.Kind()), byte(w.Condition))
 	if w.Condition == IfValueHash {
 		in = append(in, w.ValueHash[:]...)
 	}
@@ -203,9 +237,8 @@ const writeOverheadBytes = 32
 // Size returns about how many bytes w takes when encoded.
 func (w *Write) Size() int { return len(w.Key) + len(w.Value) + writeOverheadBytes }
 
-// A Fingerprint tells writes apart in a table of request ids. It is the start of
-// the Digest, so an id that is reused for other content is another write.
-type Fingerprint [16]byte
+// A Fingerprint tells writes apart in a table of request ids. It is the start of the Digest.
+type Fingerprint = idtable.Fingerprint
 
 // Fingerprint returns w's fingerprint.
 func (w *Write) Fingerprint() Fingerprint {
@@ -250,12 +283,13 @@ const (
 	TimedOut               // with Unknown: the wait ended first
 	MemoryFull             // as DiskFull, for their memory budgets
 	Conflict               // a transaction was not taken in time, for others' keys or a missing part; retry
+	Expired                // the deadline of its signature has passed; sign it again
 )
 
 var reasonNames = [...]string{
 	"", "not_primary", "no_quorum", "overloaded", "recovering", "disk_full",
 	"condition_failed", "bad_input", "forbidden", "rate_limited", "id_too_old", "timed_out", "memory_full",
-	"conflict",
+	"conflict", "expired",
 }
 
 func (r Reason) String() string { return name(reasonNames[:], r) }

@@ -125,9 +125,9 @@ type groupCheck struct {
 	good      bool
 }
 
-// Check returns the publisher of each write, or nil if the write's proof is false or
-// the certificate gives no right to it. Every write must have a proof. Whether the
-// certificate is still in force is for the caller to judge.
+// Check returns the publisher of each write, or nil if the write's proof is false, its id is another's, or
+// the certificate gives no right to it. Every write must have a proof. Whether the certificate
+// is still in force, and whether the deadline has passed, is for the caller to judge.
 // Check changes nothing that it is given, so concurrent calls may share groups.
 func (c *Checker) Check(writes []*wire.Write) []*Publisher {
 	return checkLeaves(c, writes, func(p *Publisher, w *wire.Write) bool { return p.MayWrite(w) })
@@ -192,11 +192,17 @@ func checkLeaves[L wire.Leaf](checker *Checker, writes []L, allowed func(*Publis
 				c.roots.put(c.nameOf(&check.signedRoot), new(check.signedRoot))
 			}
 		}
-		if check.good && allowed(check.publisher, writes[i]) {
+		if check.good && check.maySign(writes[i].LeafID()) && allowed(check.publisher, writes[i]) {
 			publishers[i] = check.publisher
 		}
 	}
 	return publishers
+}
+
+// maySign reports whether the group may have a write with that id. A bound one ends with its owner's
+// last deadline: nobody else can sign it again, and no primary can pass it off as unsigned.
+func (c *groupCheck) maySign(id *wire.RequestID) bool {
+	return !id.Bound || c.publisher.Signs() && c.group.Deadline != 0 && owns(c.group.Signer, id)
 }
 
 // nameOf returns a short name for s, which another may have too.

@@ -20,6 +20,7 @@ import (
 // What is signed starts with one of these, so that no signature serves two purposes.
 const (
 	groupTag   = "shardroot writes 1\n"
+	datedTag   = "shardroot writes 2\n" // for a group with a deadline
 	voucherTag = "shardroot write key 1\n"
 )
 
@@ -181,8 +182,15 @@ func plant[L wire.Leaf](g *wire.Group, writes []L) treeHash {
 // appendGroupMessage appends what a group's signature is on. The registry is named
 // by the fingerprint of its certificate authority.
 func appendGroupMessage(in []byte, registry *wire.Hash, g *wire.Group, root *treeHash) []byte {
-	in = append(append(in, groupTag...), registry[:]...)
-	return append(append(append(in, g.Salt[:]...), g.Depth), root[:]...)
+	tag := groupTag
+	if g.Deadline != 0 {
+		tag = datedTag
+	}
+	in = append(append(in, tag...), registry[:]...)
+	if in = append(append(append(in, g.Salt[:]...), g.Depth), root[:]...); g.Deadline != 0 {
+		in = binary.BigEndian.AppendUint64(in, g.Deadline)
+	}
+	return in
 }
 
 // voucherMessage returns what a certificate's key signs to vouch for a write key.

@@ -79,6 +79,14 @@ func sampleWrites(n int) []*wire.Write {
 	return writes
 }
 
+func vectorOf(w *wire.Write) writeVector {
+	vector := writeVector{w.ID.Epoch, w.ID.Nonce[:], w.Delete, uint8(w.Condition), nil, w.Key, w.Value, new(w.Digest())[:], w.Proof.Path}
+	if w.Condition == wire.IfValueHash {
+		vector.ValueHash = w.ValueHash[:]
+	}
+	return vector
+}
+
 var sampleSalt = [16]byte([]byte("0123456789abcdef"))
 
 func makeVectors(t *testing.T) *vectors {
@@ -95,11 +103,7 @@ func makeVectors(t *testing.T) *vectors {
 		group := groupVector{Salt: g.Salt[:], Signature: g.Signature[:], Request: encode(writes)}
 		batch := new(wire.Requests)
 		for _, w := range writes {
-			vector := writeVector{w.ID.Epoch, w.ID.Nonce[:], w.Delete, uint8(w.Condition), nil, w.Key, w.Value, new(w.Digest())[:], w.Proof.Path}
-			if w.Condition == wire.IfValueHash {
-				vector.ValueHash = w.ValueHash[:]
-			}
-			group.Writes, batch.Writes = append(group.Writes, vector), append(batch.Writes, *w)
+			group.Writes, batch.Writes = append(group.Writes, vectorOf(w)), append(batch.Writes, *w)
 		}
 		group.Batch = codec.Append(nil, &wire.Batch{Shard: 3, Generation: 2, Seq: 1, Judged: 301, Action: batch})
 		group.ChainHash = new(sha256.Sum256(group.Batch))[:]

@@ -16,7 +16,7 @@ func (r *Replica) Outcome(t *wire.Txn) (wire.Result, bool) {
 
 // Orderable reports whether an honest primary would put t in a batch now, unless it is in one already.
 func (r *Replica) Orderable(t *wire.Txn) bool {
-	return r.host.OldestID(r.epoch) <= t.ID.Epoch && t.ID.Epoch <= r.epoch && t.Serves(r.state.Lo, r.state.Hi) &&
+	return r.host.OldestID(r.epoch) <= t.ID.Epoch && t.ID.Epoch <= r.epoch && t.Serves(r.state.Lo, r.state.Hi) && t.Proof.Group.Allows(r.host.BeatOf(r.epoch)) &&
 		r.host.Standing(t.Proof.Group.Signer, r.epoch) == InForce && r.host.Histories().ObjectionTo(t, r.epoch) == wire.NoReason
 }
 

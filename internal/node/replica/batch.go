@@ -53,6 +53,18 @@ type Evidence struct {
 	Checked bool
 	Fault   error
 	Signers []*wire.Signer // with Checked and no Fault, each of the writes' signers once
+	// Deadline, with those, is the earliest that any of their signatures has, or zero.
+	Deadline uint64
+}
+
+// EarliestDeadline returns the Deadline of some proofs.
+func EarliestDeadline(proofs *wire.PackedProofs) (earliest uint64) {
+	for _, run := range proofs.Runs {
+		if d := run.Group.Deadline; d != 0 && (earliest == 0 || d < earliest) {
+			earliest = d
+		}
+	}
+	return earliest
 }
 
 // Computed is the result of applying a batch to the state before it.

@@ -2,13 +2,10 @@ package replica
 
 import (
 	"bytes"
-	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"math/bits"
 	"slices"
-	"unsafe"
 
+	"github.com/shardroot/shardroot/internal/crypto/idtable"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
@@ -16,125 +13,28 @@ import (
 // This file works out what a run of batches comes to, if it is sealed as one cut:
 // which writes it has, and how each ends.
 
-// An idEntry is how one write ended.
-type idEntry struct {
-	id      wire.Fingerprint
-	outcome wire.Outcome // Refused stands for a failed condition
+var results = [...]wire.Result{
+	idtable.Sealed:     {Outcome: wire.Sealed},
+	idtable.Superseded: {Outcome: wire.Superseded},
+	idtable.Failed:     {Outcome: wire.Refused, Reason: wire.ConditionFailed},
 }
 
-func compareID(e idEntry, id wire.Fingerprint) int {
-	if c := cmp.Compare(binary.LittleEndian.Uint64(e.id[:]), binary.LittleEndian.Uint64(id[:])); c != 0 {
-		return c
-	}
-	return cmp.Compare(binary.LittleEndian.Uint64(e.id[8:]), binary.LittleEndian.Uint64(id[8:]))
-}
-
-func (e idEntry) result(epoch uint64) wire.Result {
-	r := wire.Result{Outcome: e.outcome, Epoch: epoch}
-	if e.outcome == wire.Refused {
-		r.Reason = wire.ConditionFailed
-	}
+func resultOf(e *idtable.Entry, epoch uint64) wire.Result {
+	r := results[e.Outcome]
+	r.Epoch = epoch
 	return r
-}
-
-// entries are sorted by id.
-type entries []idEntry
-
-// find returns the entry of a write, or nil.
-//
-// Ids are hashes, so the gap between two of them tells about how many entries lie between.
-// A few such guesses leave at most a handful to search, at two cache misses in place of
-// twenty. Ids that were made to cluster cost only the usual binary search.
-func (es entries) find(id wire.Fingerprint) *idEntry {
-	const guesses, handful = 6, 4
-	share := func(gap uint64) int {
-		entries, _ := bits.Mul64(gap, uint64(len(es)))
-		return int(entries)
-	}
-	want, lo, hi := binary.LittleEndian.Uint64(id[:]), 0, len(es)
-	for at, round := share(want), 0; round < guesses && hi-lo > handful; round++ {
-		at = min(max(at, lo), hi-1)
-		if got := binary.LittleEndian.Uint64(es[at].id[:]); got < want {
-			lo, at = at+1, at+1+share(want-got)
-		} else if got > want {
-			hi, at = at, at-1-share(got-want)
-		} else if es[at].id == id {
-			return &es[at]
-		}
-	}
-	if i, found := slices.BinarySearchFunc(es[lo:hi], id, compareID); found {
-		return &es[lo+i]
-	}
-	return nil
-}
-
-// sorted returns entries in order. Ids are hashes, so one pass by their first bits puts
-// each near its place, and leaves little for the comparisons.
-func sorted(es []idEntry) entries {
-	shift := 64 - bits.Len(uint(len(es)))
-	bucket := func(e *idEntry) uint64 { return binary.LittleEndian.Uint64(e.id[:]) >> shift }
-	var room [257]uint32
-	ends := append(room[:0], make([]uint32, 1<<(64-shift)+1)...)
-	for i := range es {
-		ends[bucket(&es[i])+1]++
-	}
-	for b := 1; b < len(ends); b++ {
-		ends[b] += ends[b-1]
-	}
-	out := make(entries, len(es))
-	for i := range es {
-		b := bucket(&es[i])
-		out[ends[b]] = es[i]
-		ends[b]++
-	}
-	start := uint32(0)
-	for _, end := range ends {
-		if end-start == 2 {
-			if compareID(out[start], out[start+1].id) > 0 {
-				out[start], out[start+1] = out[start+1], out[start]
-			}
-		} else if end-start > 2 {
-			slices.SortFunc(out[start:end], func(a, b idEntry) int { return compareID(a, b.id) })
-		}
-		start = end
-	}
-	return out
-}
-
-// sum returns the hash of the entries, which members attest.
-func (es entries) sum() wire.Hash {
-	// An entry is an array of bytes and one more, so it has no padding.
-	return sha256.Sum256(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(es))), len(es)*int(unsafe.Sizeof(idEntry{}))))
-}
-
-// merge returns es with the sorted entries of more, and whether an id came twice.
-func (es entries) merge(more entries) (all entries, repeated bool) {
-	all = more
-	if len(es) > 0 {
-		all = make(entries, 0, len(es)+len(more))
-		for _, e := range more {
-			for len(es) > 0 && compareID(es[0], e.id) < 0 {
-				all, es = append(all, es[0]), es[1:]
-			}
-			all = append(all, e)
-		}
-		all = append(all, es...)
-	}
-	for i := 1; i < len(all); i++ {
-		repeated = repeated || all[i-1].id == all[i].id
-	}
-	return all, repeated
 }
 
 // A draft is the cut that would be sealed with the batches after base, up to head.
 // It grows a batch at a time, as the batches are attested.
 type draft struct {
 	base, head wire.Position
-	entries    entries            // its writes, and the parts that have failed their conditions
-	taken      []wire.Fingerprint // the parts that its commit batch takes, sorted
+	entries    idtable.Entries    // its writes, and the parts that have failed their conditions
+	taken      []wire.Fingerprint // the parts that its commit batch takes
 	parts      []wire.Txn         // of head
 	failed     []*wire.Txn        // the parts among the entries whose failure a later write would undo
-	sum        wire.Hash          // of the entries
+	table      *idtable.Table     // of the entries
+	flat       bool               // its batches have FlatIDs
 	judged     uint64             // the oldest of its batches'
 	repeated   bool               // some write is in it twice
 	lastTo     lastWrites
@@ -151,12 +51,19 @@ func (r *Replica) draftOf(n int) *draft {
 		d.add(b)
 	}
 	if done < n {
-		d.sum = d.entries.sum()
+		d.table = idtable.NewTable(d.entries)
 	}
 	return d
 }
 
-var entryRooms spare.List[[]idEntry]
+// sealedIn returns the cut that the draft is, with its table made.
+func (d *draft) sealedIn(epoch uint64) *cutIDs {
+	cut := &cutIDs{epoch: epoch, attested: d.table, taken: idtable.Taken(d.taken), flat: d.flat}
+	cut.hash()
+	return cut
+}
+
+var entryRooms spare.List[[]idtable.Entry]
 
 // add takes the next batch. Of the applied writes to a key, only the last is Sealed.
 func (d *draft) add(b *Batch) {
@@ -170,12 +77,12 @@ func (d *draft) add(b *Batch) {
 	first := d.lastTo.expect(writes)
 	for i := range writes {
 		w := &writes[i]
-		fresh[i] = idEntry{w.Fingerprint(), wire.Refused}
+		fresh[i] = idtable.Entry{ID: w.Fingerprint(), Outcome: idtable.Failed}
 		if b.Applied[i] {
 			if earlier := d.lastTo.swap(w, first+i); earlier != nil {
 				superseded = append(superseded, earlier.Fingerprint())
 			}
-			fresh[i].outcome = wire.Sealed
+			fresh[i].Outcome = idtable.Sealed
 		}
 	}
 	if commit := b.Body.Commit(); commit != nil {
@@ -184,23 +91,22 @@ func (d *draft) add(b *Batch) {
 				d.taken = append(d.taken, d.parts[i].Fingerprint())
 			}
 		}
-		wire.SortFingerprints(d.taken)
 	}
 	d.undoFailures(first)
 	// A part that was only offered leaves no trace, and may come again (T8).
 	d.parts = b.Body.Parts()
 	for i := range d.parts {
 		if !b.Met[i] {
-			fresh = append(fresh, idEntry{d.parts[i].Fingerprint(), wire.Refused})
+			fresh = append(fresh, idtable.Entry{ID: d.parts[i].Fingerprint(), Outcome: idtable.Failed})
 			if b.Body.Action.(*wire.Requests).Provisional {
 				d.failed = append(d.failed, &d.parts[i])
 			}
 		}
 	}
-	d.head, d.judged = b.Position, min(d.judged, b.Body.Judged)
-	d.entries, d.repeated = d.entries.merge(sorted(fresh))
+	d.head, d.judged, d.flat = b.Position, min(d.judged, b.Body.Judged), d.flat || b.Body.HasFlatIDs()
+	d.entries, d.repeated = d.entries.Merge(idtable.Sorted(fresh))
 	for _, id := range superseded {
-		d.entries.find(id).outcome = wire.Superseded
+		d.entries.Find(id).Outcome = idtable.Superseded
 	}
 }
 
@@ -219,7 +125,7 @@ func (d *draft) undoFailures(firstWrite int) {
 	}
 	if undone != nil {
 		d.failed = slices.DeleteFunc(d.failed, func(part *wire.Txn) bool { return undone[part.Fingerprint()] })
-		d.entries = slices.DeleteFunc(d.entries, func(e idEntry) bool { return undone[e.id] })
+		d.entries = slices.DeleteFunc(d.entries, func(e idtable.Entry) bool { return undone[e.ID] })
 	}
 }
 

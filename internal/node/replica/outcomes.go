@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/shardroot/shardroot/internal/crypto/idtable"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
@@ -128,8 +129,8 @@ func (r *Replica) OwnNotes() (notes [][]byte) {
 			continue
 		}
 		if d := r.draftLoose(anchors[i].At, mark.Seq); d != nil {
-			cut := &cutIDs{epoch: mark.Epoch, entries: d.entries, taken: d.taken, before: anchors[i].Chain}
-			cut.sum = wire.CommittedIDs(d.entries.sum(), d.taken)
+			cut := d.sealedIn(mark.Epoch)
+			cut.before = anchors[i].Chain
 			notes, anchors = append(notes, cut.encode()), append(anchors, Outcomes{At: d.head, Chain: new(cut.link())})
 		}
 	}
@@ -152,5 +153,6 @@ func (r *Replica) draftLoose(at wire.Position, seq uint64) *draft {
 		}
 		d.add(next.withOutcomes())
 	}
+	d.table = idtable.NewTable(d.entries)
 	return d
 }

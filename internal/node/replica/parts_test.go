@@ -59,7 +59,6 @@ func (b *bench) take(s *Batch, taken ...int) {
 		b.state.Commit, cut = wire.CommitBatch(0, s.Body.Generation, s.Position, b.epoch+1, bitmap)
 	}
 	b.advance(cut)
-	wire.SortFingerprints(ids)
 	b.state.IDs = chain.Next(b.epoch, wire.CommittedIDs(attested[len(attested)-1].IDs, ids)).Hash
 }
 

@@ -30,6 +30,7 @@ const (
 var (
 	tooOld      = wire.Result{Outcome: wire.Unknown, Reason: wire.IDTooOld}
 	recovering  = wire.Result{Outcome: wire.Refused, Reason: wire.Recovering}
+	late        = wire.Result{Outcome: wire.Refused, Reason: wire.Expired}
 	mayBeSealed = wire.Result{Outcome: wire.Unknown, Reason: wire.NotPrimary}
 )
 
@@ -171,6 +172,8 @@ func (r *Replica) screen(id wire.Fingerprint, idEpoch, oldest uint64, proof *wir
 	case standing != InForce:
 		result = wire.Result{Outcome: wire.Refused, Reason: wire.Forbidden}
 	case idEpoch < oldest:
+	case !proof.Group.Allows(r.host.BeatOf(r.epoch)):
+		result = late
 	case idEpoch >= r.ids.from:
 		return accepted
 	default:

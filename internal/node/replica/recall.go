@@ -146,7 +146,7 @@ func (rc *Recall) Share() *wire.IDs {
 type Note []cutIDs
 
 // noteVersion tells a Note from the note of one cut.
-const noteVersion = cutVersion + 1
+const noteVersion = 3
 
 // Walk implements codec.Walker.
 func (n *Note) Walk(c *codec.C) {

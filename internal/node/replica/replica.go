@@ -31,6 +31,8 @@ type Host interface {
 	// OldestID returns the oldest epoch that a request id may name, in a batch that
 	// is judged by the given one.
 	OldestID(judged uint64) uint64
+	// BeatOf returns the beat of an epoch that the replica has heard of.
+	BeatOf(epoch uint64) uint64
 	// Standing returns what the writes of a signer are worth, in such a batch.
 	Standing(s *wire.Signer, judged uint64) Standing
 	// Histories returns the closed and kept prefixes, as of the newest epoch.
@@ -229,7 +231,7 @@ func (r *Replica) Attest(to []wire.Attestation) []wire.Attestation {
 		b.attested = true
 		a := wire.Attestation{
 			Shard: r.Shard(), Generation: b.Body.Generation,
-			Base: r.state.Cut, Head: b.Position, Commitment: b.Commitment, Judged: d.judged, IDs: d.sum,
+			Base: r.state.Cut, Head: b.Position, Commitment: b.Commitment, Judged: d.judged, IDs: d.table.Hash(),
 			Offers: r.offersOf(b), Merges: b.Body.Merge() != nil,
 		}
 		if split := b.Body.Split(); split != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 
+	"github.com/shardroot/shardroot/internal/crypto/idtable"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store"
@@ -45,6 +46,7 @@ func newBench(t testing.TB, self wire.Peer) *bench {
 
 func (b *bench) Now() time.Duration                     { return time.Second + b.passed }
 func (b *bench) OldestID(uint64) uint64                 { return b.oldestID }
+func (b *bench) BeatOf(epoch uint64) uint64             { return epoch }
 func (b *bench) Histories() wire.Histories              { return b.histories }
 func (b *bench) Standing(*wire.Signer, uint64) Standing { return b.standing }
 func (b *bench) Accused(*Replica)                       {}
@@ -458,7 +460,7 @@ func FuzzParse(f *testing.F) {
 
 // A table that is loaded from the disk vouches for no more than its Meta allows.
 func FuzzStoredIDs(f *testing.F) {
-	f.Add(codec.Append(nil, &Meta{Epoch: 9, IDsFrom: 4}), codec.Append(nil, &cutIDs{epoch: 8, entries: make([]idEntry, 2)}), uint64(3))
+	f.Add(codec.Append(nil, &Meta{Epoch: 9, IDsFrom: 4}), codec.Append(nil, &cutIDs{epoch: 8, attested: idtable.Taken([]wire.Fingerprint{{1}, {2}})}), uint64(3))
 	f.Fuzz(func(t *testing.T, rawMeta, note []byte, idEpoch uint64) {
 		var meta Meta
 		if codec.Decode(rawMeta, &meta) != nil {

@@ -185,8 +185,7 @@ func (r *Replica) decidesAsSealed(n int) bool {
 	if before == nil || r.state.IDs == (wire.Hash{}) {
 		return true
 	}
-	d := r.draftOf(n)
-	return before.Next(r.state.CutEpoch, wire.CommittedIDs(d.sum, d.taken)) == r.state.IDChain()
+	return before.Next(r.state.CutEpoch, r.draftOf(n).sealedIn(r.state.CutEpoch).sum) == r.state.IDChain()
 }
 
 func storeStep(b *Batch, ids *IDs, epoch uint64, note []byte) store.Step {
@@ -196,12 +195,11 @@ func storeStep(b *Batch, ids *IDs, epoch uint64, note []byte) store.Step {
 
 // decide answers the writes in one cut that are waited for, and returns its ids.
 func (r *Replica) decide(batches []*Batch, epoch uint64) *cutIDs {
-	d := r.draftOf(len(batches))
-	cut := &cutIDs{epoch: epoch, entries: d.entries, taken: d.taken, sum: wire.CommittedIDs(d.sum, d.taken)}
+	cut := r.draftOf(len(batches)).sealedIn(epoch)
 	r.draft = draft{}
 	for _, b := range batches {
 		b.answer(func(w waiter) {
-			r.host.Decide(w.ticket, cut.entries.find(b.Body.Writes()[w.index].Fingerprint()).result(epoch))
+			r.host.Decide(w.ticket, resultOf(cut.attested.Entries().Find(b.Body.Writes()[w.index].Fingerprint()), epoch))
 		})
 		r.decideParts(b, cut)
 	}

@@ -33,6 +33,8 @@ var (
 	errOutOfRange = errors.New("it has a key outside the shard's range")
 	errEarlyID    = errors.New("a request id is newer than the batch")
 	errExpiredID  = errors.New("a write has expired")
+	errLate       = errors.New("a write is past the deadline of its signature")
+	errFlatIDs    = errors.New("it is of an earlier format, in which no outcome can be proven")
 	errReplay     = errors.New("it repeats a write")
 )
 
@@ -102,6 +104,10 @@ func (r *Replica) judge(b *Batch, d *draft) (known bool, _ error) {
 		return true, b.Evidence.Fault
 	case !b.Evidence.Checked || body.Judged > r.epoch:
 		return false, nil
+	case b.Evidence.Deadline != 0 && b.Evidence.Deadline < r.host.BeatOf(body.Judged):
+		return true, errLate
+	case d.flat:
+		return true, errFlatIDs
 	case d.repeated:
 		return true, errReplay
 	case r.forges(b):
@@ -125,7 +131,7 @@ func (r *Replica) judge(b *Batch, d *draft) (known bool, _ error) {
 		var idEpoch uint64
 		if j := i - len(writes); j < 0 {
 			id, idEpoch = writes[i].Fingerprint(), writes[i].ID.Epoch
-		} else if id, idEpoch = parts[j].Fingerprint(), parts[j].ID.Epoch; b.Met[j] && d.entries.find(id) != nil {
+		} else if id, idEpoch = parts[j].Fingerprint(), parts[j].ID.Epoch; b.Met[j] && d.entries.Find(id) != nil {
 			return true, errReplay // It has failed its condition earlier in this cut.
 		}
 		switch _, sealed := r.ids.find(id, idEpoch); {

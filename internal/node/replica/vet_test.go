@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/shardroot/shardroot/internal/crypto/idtable"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
@@ -46,16 +47,19 @@ func TestR17ABackupAttestsOnlyWhatAnHonestPrimaryWouldSend(t *testing.T) {
 		attests  bool
 		accusing error
 	}{
-		"a good batch":          {attests: true},
-		"a certificate's last":  {change: func(b *bench, _ *wire.Batch, _ *Evidence) { b.standing = Expiring }, attests: true},
-		"a false signature":     {change: func(_ *bench, _ *wire.Batch, e *Evidence) { e.Fault = errSignature }, accusing: errSignature},
-		"a revoked signer":      {change: func(b *bench, _ *wire.Batch, _ *Evidence) { b.standing = Barred }, accusing: errBarred},
-		"a sealed write":        {writes: []wire.Write{sealed}, accusing: errReplay},
-		"an unsealed write":     {writes: []wire.Write{unsealed}, accusing: errReplay},
-		"one write twice":       {writes: []wire.Write{fresh}, accusing: errReplay},
-		"an expired write":      {writes: []wire.Write{writeOf("old", 1)}, accusing: errExpiredID},
-		"an id from the future": {writes: []wire.Write{writeOf("early", 6)}, accusing: errEarlyID},
-		"another shard's key":   {writes: []wire.Write{writeOf("z", 5)}, accusing: errOutOfRange},
+		"a good batch":               {attests: true},
+		"a certificate's last":       {change: func(b *bench, _ *wire.Batch, _ *Evidence) { b.standing = Expiring }, attests: true},
+		"a false signature":          {change: func(_ *bench, _ *wire.Batch, e *Evidence) { e.Fault = errSignature }, accusing: errSignature},
+		"a revoked signer":           {change: func(b *bench, _ *wire.Batch, _ *Evidence) { b.standing = Barred }, accusing: errBarred},
+		"a deadline's last beat":     {change: func(_ *bench, _ *wire.Batch, e *Evidence) { e.Deadline = 5 }, attests: true},
+		"a deadline that has passed": {change: func(_ *bench, _ *wire.Batch, e *Evidence) { e.Deadline = 4 }, accusing: errLate},
+		"ids that prove nothing":     {change: func(_ *bench, batch *wire.Batch, _ *Evidence) { batch.Action.(*wire.Requests).FlatIDs = true }, accusing: errFlatIDs},
+		"a sealed write":             {writes: []wire.Write{sealed}, accusing: errReplay},
+		"an unsealed write":          {writes: []wire.Write{unsealed}, accusing: errReplay},
+		"one write twice":            {writes: []wire.Write{fresh}, accusing: errReplay},
+		"an expired write":           {writes: []wire.Write{writeOf("old", 1)}, accusing: errExpiredID},
+		"an id from the future":      {writes: []wire.Write{writeOf("early", 6)}, accusing: errEarlyID},
+		"another shard's key":        {writes: []wire.Write{writeOf("z", 5)}, accusing: errOutOfRange},
 		"a split outside": {change: func(_ *bench, batch *wire.Batch, _ *Evidence) {
 			*batch = wire.Batch{Judged: 5, Action: &wire.SplitOff{To: 1, At: []byte("z")}}
 		}, accusing: errOutOfRange},
@@ -101,6 +105,27 @@ func TestR17APrimaryLeavesOutWhatABackupWouldRefuse(t *testing.T) {
 	b.standing, b.oldestID = InForce, 1
 	b.batch(9)
 	b.want(9, wire.Result{Outcome: wire.Unknown, Reason: wire.IDTooOld})
+}
+
+func TestR17APrimaryOrdersAWriteOnlyUntilItsDeadline(t *testing.T) {
+	b := newBench(t, 1)
+	put := func(ticket uint32, key string, deadline uint64) {
+		w := writeOf(key, 0)
+		w.Proof.Group = &wire.Group{Signer: new(wire.Signer), Deadline: deadline}
+		b.Admit(&w, Ticket{Index: ticket})
+	}
+	b.epoch = 5
+	b.hear()
+	put(0, "in time", 5)
+	put(1, "late", 4)
+	s := b.Close(0)
+	b.compute()
+	b.seal(s)
+	put(2, "in time", 5)
+	b.Close(0)
+	b.want(0, wire.Result{Outcome: wire.Sealed, Epoch: 6})
+	b.want(1, wire.Result{Outcome: wire.Refused, Reason: wire.Expired})
+	b.want(2, wire.Result{Outcome: wire.Sealed, Epoch: 6})
 }
 
 func TestR17ABackupCannotSpoilThePrimarysBatch(t *testing.T) {
@@ -168,9 +193,9 @@ func TestR7FalseIDsAreNotTaken(t *testing.T) {
 	}
 	for name, lie := range map[string]func(*wire.IDs){
 		"":                    func(*wire.IDs) {},
-		"a write left out":    changeCut(func(cut *cutIDs) { cut.entries = nil }),
-		"a write made up":     changeCut(func(cut *cutIDs) { cut.entries = append(cut.entries, idEntry{}) }),
-		"another outcome":     changeCut(func(cut *cutIDs) { cut.entries[0].outcome = wire.Superseded }),
+		"a write left out":    changeCut(func(cut *cutIDs) { cut.attested = nil }),
+		"a write made up":     changeCut(func(cut *cutIDs) { cut.taken = idtable.Taken([]wire.Fingerprint{{}}) }),
+		"another outcome":     changeCut(func(cut *cutIDs) { cut.attested.Entries()[0].Outcome = idtable.Superseded }),
 		"another epoch":       changeCut(func(cut *cutIDs) { cut.epoch-- }),
 		"a cut left out":      func(m *wire.IDs) { m.Cuts = slices.Delete(m.Cuts, 1, 2) },
 		"no cuts at all":      func(m *wire.IDs) { m.Cuts = nil },

@@ -31,6 +31,7 @@ type Session struct {
 	noticeAt time.Duration
 	// These are as in the newest notice.
 	epoch, windowStart uint64
+	beat               uint64
 	judgedLag          atomic.Uint64
 	interims           wire.Interims
 	interim            bool
@@ -77,6 +78,9 @@ func (s *Session) WindowStart() uint64 { return s.windowStart }
 
 // Interims returns which of the recent seals were interim ones.
 func (s *Session) Interims() wire.Interims { return s.interims }
+
+// BeatOf returns the beat of an epoch up to the newest. It is exact for any by which a batch can still be judged.
+func (s *Session) BeatOf(epoch uint64) uint64 { return s.interims.BeatOf(epoch, s.epoch, s.beat) }
 
 // Interim reports whether the newest notice was of an interim seal.
 func (s *Session) Interim() bool { return s.interim }
@@ -132,7 +136,7 @@ func (s *Session) Notice(from wire.Peer, m *wire.Notice) (taken bool) {
 	}
 	s.informed, s.noticeAt, s.interim = true, s.env.Now(), m.Interim
 	s.judgedLag.Store(m.JudgedLag)
-	s.epoch, s.interims, s.windowStart = m.Epoch, m.Interims, m.WindowStart(&s.settings)
+	s.epoch, s.beat, s.interims, s.windowStart = m.Epoch, m.Beat, m.Interims, m.WindowStart(&s.settings)
 	s.link.Notice(from, m, s.noticeAt)
 	s.takeRoot(m)
 	s.report.Attestations = nil
@@ -146,7 +150,7 @@ func (s *Session) Notice(from wire.Peer, m *wire.Notice) (taken bool) {
 // Hearsay moves to the epoch of a notice that the node's peers have confirmed.
 func (s *Session) Hearsay(m *wire.Notice) {
 	assert.That(!s.informed, "a node that has had a notice does not go by hearsay")
-	s.epoch, s.interims, s.windowStart = m.Epoch, m.Interims, m.WindowStart(&s.settings)
+	s.epoch, s.beat, s.interims, s.windowStart = m.Epoch, m.Beat, m.Interims, m.WindowStart(&s.settings)
 	if m.Epoch > s.root.Epoch {
 		s.takeRoot(m)
 	}

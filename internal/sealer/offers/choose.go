@@ -161,7 +161,6 @@ func take(offerings []offering) {
 		if len(taken) == 0 {
 			continue
 		}
-		wire.SortFingerprints(taken)
 		outcome.IDs, outcome.Top = wire.CommittedIDs(f.cut.IDs, taken), make([]curve.Point, len(f.cut.Top))
 		f.cut.Second, outcomes = outcome, append(outcomes, outcome)
 		for _, terms := range points {

@@ -139,7 +139,6 @@ func (d *desk) fates(cut *ledger.Cut, words []string) (fates string) {
 			fates += word[:1] + "-"
 		}
 	}
-	wire.SortFingerprints(taken)
 	if got, want := cut.Second, d.times(cut.Shard, sum); got != nil && (len(taken) == 0 || got.Data != want.Data ||
 		!slices.Equal(got.Top, want.Terms[1:]) || got.IDs != wire.CommittedIDs(cut.IDs, taken)) {
 		d.Errorf("shard %d: the second outcome is not that of %q", cut.Shard, fates)
