@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 )
@@ -100,16 +101,21 @@ func TestOldRootsAndTilesWithoutSealers(t *testing.T) {
 	}
 }
 
-// Another node's checkpoint may be a moment ahead.
-func TestATileMayEndWithTheNextEpoch(t *testing.T) {
-	c := readstest.New(t, readstest.Options{Nodes: 1})
+// Behind a front, a monitor gets its checkpoint from one node and the tiles from another.
+func TestANodeThatLagsNeverCallsATileMissing(t *testing.T) {
+	c := readstest.New(t, readstest.Options{Nodes: 1, Starts: []string{""}})
 	n := c.Nodes[0]
 	n.Deaf = true
-	c.Seal()
-	c.Seal()
+	sealLog(c, n, nil, 19)
+	width := int(c.Seal()) + 1
 	for _, level := range []int{-1, 0} {
-		if !servesTile(t, c, n, tileAt(level, 0, 2)) || servesTile(t, c, n, tileAt(level, 0, 3)) {
-			t.Errorf("at level %d, want the tile of two epochs and not that of three", level)
+		if !servesTile(t, c, n, tileAt(level, 0, 2)) || !servesTile(t, c, n, tileAt(level, 0, width)) || servesTile(t, c, n, tileAt(level, 0, width+1)) {
+			t.Errorf("at level %d, want every tile of the log and no longer one", level)
 		}
 	}
+	_, err := n.Reads.Tile(tileAt(0, 0, width+2))
+	wantRefusal(t, err, httpwire.NotFound)
+	c.SealersDown.Store(true)
+	_, err = n.Reads.Tile(tileAt(0, 0, width))
+	wantRefusal(t, err, httpwire.Unavailable)
 }

@@ -1,6 +1,8 @@
 package reads
 
 import (
+	"math"
+
 	"filippo.io/torchwood"
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -35,7 +37,15 @@ func (s *Service) StepsBack() (*wire.StepsBack, error) {
 // Tile returns a tile of the root log, from the disk or else from a sealer. Either is checked against a signed root.
 func (s *Service) Tile(tile tlog.Tile) ([]byte, error) {
 	request, epoch := &wire.TileRequest{Tile: tile}, s.Newest().Epoch
-	// Another node's checkpoint may be an epoch ahead of this one's.
+	if !request.Within(epoch+1) && request.Within(math.MaxUint64) {
+		// The checkpoint may be another node's, and only a sealer can say that the log is not that long.
+		newest, err := s.askRoot(wire.NoEpoch)
+		if err != nil {
+			return nil, err
+		}
+		epoch = max(epoch, newest.Epoch)
+	}
+	// Another sealer may be an epoch ahead of that one.
 	if !request.Within(epoch + 2) {
 		return nil, httpwire.Errorf(httpwire.NotFound, "the root log has no such tile yet")
 	} else if !request.Within(epoch + 1) {
