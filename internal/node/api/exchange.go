@@ -63,11 +63,12 @@ const (
 
 // Header values are shared among replies, and never changed.
 var (
-	anyOrigin    = []string{"*"}
-	typeBinary   = []string{httpwire.TypeBinary}
-	typeJSON     = []string{httpwire.TypeJSON}
-	noSniff      = []string{"nosniff"}
-	cacheForEver = []string{"public, max-age=31536000, immutable"}
+	anyOrigin  = []string{"*"}
+	typeBinary = []string{httpwire.TypeBinary}
+	typeJSON   = []string{httpwire.TypeJSON}
+	noSniff    = []string{"nosniff"}
+	// An answer at a named epoch never changes, but its epoch may be purged, and a cache would go on serving the values.
+	cacheMinutes = []string{"public, max-age=300, immutable"}
 	cacheBriefly = []string{"public, max-age=1, stale-while-revalidate=1"}
 	cacheNever   = []string{"no-store"}
 )
@@ -205,7 +206,7 @@ func (x *exchange) setCacheControl(answered bool) {
 func (x *exchange) answerPolicy() []string {
 	switch {
 	case x.immutable && x.q.Attempt == 0:
-		return cacheForEver
+		return cacheMinutes
 	case x.q.Forward && x.q.Registry != "":
 		return cacheBriefly
 	}

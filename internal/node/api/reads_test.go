@@ -45,7 +45,7 @@ func TestNamedEpochIsCacheable(t *testing.T) {
 	for range 4 {
 		s.Seal(readstest.Put("a/1", "later"))
 	}
-	if again := s.get(path); string(again.body) != string(first.body) || !strings.Contains(again.header.Get("Cache-Control"), "immutable") {
+	if again := s.get(path); string(again.body) != string(first.body) || again.header.Get("Cache-Control") != "public, max-age=300, immutable" {
 		t.Errorf("got %x, cached %q; want %x for ever", again.body, again.header.Get("Cache-Control"), first.body)
 	}
 }
