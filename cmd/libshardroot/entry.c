@@ -20,18 +20,22 @@ static void free_stack(void *stack) {
 	munmap(stack, stack_bytes);
 }
 
-/* Go would give a thread that has none a stack of 32 KiB inside its heap, which the program's handlers could overrun. */
+/* The program's handlers come to run on the signal stack, and could overrun a small one: the few KiB that some
+ * runtimes give each thread, or the 32 KiB inside its heap that Go would give a thread that has none. */
 static void give_stack(void) {
 	stack_t own;
-	if (pthread_getspecific(stack_key) || sigaltstack(NULL, &own) != 0 || !(own.ss_flags & SS_DISABLE)) {
+	if (sigaltstack(NULL, &own) != 0 || (!(own.ss_flags & SS_DISABLE) && own.ss_size >= stack_bytes - guard_bytes)) {
 		return;
 	}
-	char *stack = mmap(NULL, stack_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANON, -1, 0);
-	if (stack != MAP_FAILED) {
+	char *stack = pthread_getspecific(stack_key);
+	if (!stack) {
+		if ((stack = mmap(NULL, stack_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANON, -1, 0)) == MAP_FAILED) {
+			return;
+		}
 		mprotect(stack, guard_bytes, PROT_NONE);
-		sigaltstack(&(stack_t){.ss_sp = stack + guard_bytes, .ss_size = stack_bytes - guard_bytes}, NULL);
 		pthread_setspecific(stack_key, stack);
 	}
+	sigaltstack(&(stack_t){.ss_sp = stack + guard_bytes, .ss_size = stack_bytes - guard_bytes}, NULL);
 }
 
 /* Go starts between these two, and its threads inherit the mask. So the program's signals go to its own threads. */

@@ -1,6 +1,8 @@
 /* Checks and fetches the proofs of a Shardroot registry. docs/other-languages.md describes the JSON.
  *
  * Any thread may make any call. After a fork, only a process that had not yet loaded the library may use it.
+ * Go makes the program's signal handlers run on each thread's signal stack. A thread that calls the library gets a
+ * large one. Any other keeps its own, which in .NET and in Rust may be too small for a handler that needs much.
  * A call that takes `reply` always sets it, to JSON if it returns SHARDROOT_OK and otherwise to a message.
  * Pass that to shardroot_free. */
 #ifndef SHARDROOT_H
@@ -35,7 +37,7 @@ int shardroot_check(shardroot_registry registry, shardroot_text request, char **
 /* Asks the registry's nodes, and replies with what their proofs show. */
 int shardroot_fetch(shardroot_registry registry, shardroot_text request, char **reply);
 
-/* Ends the fetches that are under way. Later calls with the registry get SHARDROOT_BAD_INPUT. */
+/* Ends the fetches that are under way. Later calls with the registry get SHARDROOT_BAD_INPUT. Zero is no registry. */
 void shardroot_close(shardroot_registry registry);
 
 void shardroot_free(char *reply);

@@ -14,3 +14,6 @@ Blocking signals for the length of a call would have held up Ctrl-C for as long 
 **Test.** `TestOtherLanguages`, with its `signals.c`.
 
 **Cost.** Each call makes one system call for each signal number. That was not timed.
+
+**What remained.** A thread that already had a small signal stack kept it, and a handler with a large frame then overran that. Each call now replaces a stack that is smaller than the library's.
+A thread that never calls the library cannot be reached from inside it, and Go itself sets `SA_ONSTACK` when it is loaded, so the header names the runtimes that are at risk.

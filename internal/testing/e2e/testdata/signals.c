@@ -4,6 +4,7 @@
 #include <signal.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -12,6 +13,28 @@
 static volatile sig_atomic_t handled;
 
 static void count(int number) { handled++; }
+
+static void count_with_a_large_frame(int number) {
+	volatile char frame[256 << 10];
+	for (size_t i = sizeof frame; i > 0; i--) {
+		frame[i - 1] = 1;
+	}
+	handled += frame[0];
+}
+
+/* Some runtimes give each thread a small signal stack, and may do so again at any time. A guard page lies below this one. */
+static void *with_a_small_stack(void *unused) {
+	enum { guard = 1 << 20, small = 32 << 10 };
+	char *memory = mmap(NULL, guard + small, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANON, -1, 0);
+	assert(memory != MAP_FAILED && mprotect(memory, guard, PROT_NONE) == 0);
+	signal(SIGUSR2, count_with_a_large_frame);
+	for (int round = 0; round < 2; round++) {
+		assert(sigaltstack(&(stack_t){.ss_sp = memory + guard, .ss_size = small}, NULL) == 0);
+		shardroot_close(0);
+		raise(SIGUSR2);
+	}
+	return NULL;
+}
 
 int main(void) {
 	static char config[1 << 20];
@@ -41,5 +64,8 @@ int main(void) {
 	assert(shardroot_fetch(registry, "{\"kind\": \"signed_root\"}", &reply) == SHARDROOT_OK && handled == 0);
 	pthread_sigmask(SIG_UNBLOCK, &set, &before);
 	assert(handled == 1 && !sigismember(&before, SIGINT));
+
+	pthread_t thread;
+	assert(pthread_create(&thread, NULL, with_a_small_stack, NULL) == 0 && pthread_join(thread, NULL) == 0 && handled == 3);
 	return 0;
 }
