@@ -15,3 +15,6 @@ An unnamed first column, as pandas writes, is still ignored.
 **Test.** Six cases of `TestALineIsReadAsItStandsOrNamed`, of which four failed before.
 
 **Cost.** A table with notes in an unnamed column needs a name for it, and TSV cannot carry a NUL except in hex.
+
+**The guard was too wide.** It refused 5 of 620 public tables, all surveys, whose further answers have no heading. It now applies only right after the key or the value, and passes a row there too if that has all its cells,
+a later column has a name, and the text does not start with a space. Dropping the guard would bring the cut value back under `key,value,`.

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/tools/importer"
@@ -31,7 +34,7 @@ func importCommand(a *app) *cobra.Command {
 			"seal. Of lines with one key the last wins, unless an earlier one ended unknown. Running it\n" +
 			"again is safe. From a pipe, the last line of a table needs its line end.\n\n" +
 			"Among bad lines are those with two members for the key or value, a carriage return or NUL\n" +
-			"outside quotes, text in an unnamed column that follows a named one, or half of a UTF-16\n" +
+			"outside quotes, text in an unnamed column that may be the rest of a value, or half of a UTF-16\n" +
 			"character. What leaves later lines in doubt, such as a misplaced quote, stops the import.\n\n" +
 			"Blank lines, empty rows and repeated headers are skipped, so a record whose key is \"key\" and\n" +
 			"whose value is \"value\" needs JSON Lines. Spaces are data, unless the header has one after each\n" +
@@ -44,11 +47,18 @@ func importCommand(a *app) *cobra.Command {
 	format := cmd.Flags().String("format", string(importer.Auto), "auto, jsonl, csv (fields may be quoted) or tsv (quotes are data)")
 	keyColumn := cmd.Flags().String("key-column", "key", "the column or JSON member `NAME` that holds the keys")
 	valueColumn := cmd.Flags().String("value-column", "value", "the column or JSON member `NAME` that holds the values")
+	charset := cmd.Flags().String("encoding", "utf-8", "the `NAME` of the encoding of a file without a byte-order mark, such as windows-1252, macintosh or shift_jis")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if !slices.Contains([]importer.Format{importer.Auto, importer.JSONL, importer.CSV, importer.TSV}, importer.Format(*format)) {
 			return usageErrorf("--format is auto, jsonl, csv or tsv, not %q", *format)
 		}
-		return a.importFile(cmd.Context(), args[0], importer.Options{Format: importer.Format(*format), KeyColumn: *keyColumn, ValueColumn: *valueColumn, HexKeys: a.hex})
+		options := importer.Options{Format: importer.Format(*format), KeyColumn: *keyColumn, ValueColumn: *valueColumn, HexKeys: a.hex}
+		if named, err := htmlindex.Get(*charset); err != nil || named == encoding.Replacement {
+			return usageErrorf("--encoding %q is not known; use a name that browsers know, such as windows-1252", *charset)
+		} else if named != unicode.UTF8 {
+			options.Encoding = named
+		}
+		return a.importFile(cmd.Context(), args[0], options)
 	}
 	return cmd
 }

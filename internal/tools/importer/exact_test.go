@@ -11,6 +11,8 @@ import (
 	"testing/iotest"
 	"testing/synctest"
 
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/shardroot/shardroot/client"
@@ -43,6 +45,13 @@ func TestALineIsReadAsItStandsOrNamed(t *testing.T) {
 		{"NUL in quotes", "key,value\na,\"1\x002\"\n", `2:"a"="1\x002"`},
 		{"a header that ends with a comma", "key,value,\na,1,\nb,2\nc,one, two\n", `2:"a"="1" 3:"b"="2" bad line 4: it has text in column 3, which has no name...`},
 		{"a gap in the header", "key,value,,note\na,1,,x\nb,one, two,\n", `2:"a"="1" bad line 3: it has text in column 3...`},
+		{"a survey's further answers", "key,value,Which?,,\na,1,x,y, z\nb,2,x\n", `2:"a"="1" 3:"b"="2"`},
+		{"further answers after the value", "key,value,,Age\na,x,y,30\nb,1,5\nc,x,y,30,\n", `2:"a"="x" bad line 3: it has text in column 3...`},
+		{"CR alone", "\rkey,value\ra,1\r\rb,\"2\r3\n4\"\r\nc,5\n", `3:"a"="1" 5:"b"="2\n3\n4" 7:"c"="5"`},
+		{"CR alone in TSV", "key\tvalue\ra\t1\rb\t2", `2:"a"="1" 3:"b"="2"`},
+		{"CR alone in JSON Lines", `{"key":"a","value":"1"}` + "\r" + `{"key":"b","value":"2"}` + "\r", `1:"a"="1" 2:"b"="2"`},
+		{"CR alone in UTF-16", wide("\ufeffkey,value\ra,1\r"), `2:"a"="1"`},
+		{"LF among CRs", "key,value\ra,1\n2\r", "bad line 2: it has a carriage return or line feed..."},
 		{"a first column without a name", ",key,value\n0,a,1\n", `2:"a"="1"`},
 		{"UTF-16 joined to UTF-8", "key,value\na,1\n" + wide("\ufeffkey,value\nb,2\n"), `2:"a"="1" stop a file in UTF-16 starts on line 3...`},
 	} {
@@ -141,6 +150,23 @@ func TestHexKeysAreNotGuessedInJSON(t *testing.T) {
 	} {
 		if got := readWith(c.input, Options{HexKeys: true, KeyColumn: c.column}); !strings.HasPrefix(got, c.want) {
 			t.Errorf("%s: got %s, want %s", c.input, got, c.want)
+		}
+	}
+}
+
+func TestANamedEncodingIsDecodedExactly(t *testing.T) {
+	for _, c := range []struct {
+		encoding    encoding.Encoding
+		input, want string
+	}{
+		{charmap.Windows1252, "key,value\r\ncaf\xe9,\x80 5\r\n", `2:"café"="€ 5"`},
+		{charmap.Macintosh, "key,value\rcaf\x8e,1\r", `2:"café"="1"`},
+		{charmap.Windows1252, "\ufeffkey,value\ncafé,1\n", `2:"café"="1"`},
+		{charmap.Windows1252, inUTF16("key,value\ncafé,1\n", unicode.LittleEndian, unicode.UseBOM), `2:"café"="1"`},
+		{charmap.Windows1252, "key,value\na,\x81\n", "bad line 2: it is not UTF-8"},
+	} {
+		if got := readWith(c.input, Options{Encoding: c.encoding}); !strings.HasPrefix(got, c.want) {
+			t.Errorf("%q as %v: got %s, want %s", c.input, c.encoding, got, c.want)
 		}
 	}
 }

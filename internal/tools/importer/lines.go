@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 
+	"golang.org/x/text/encoding"
+
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/userfile"
 )
@@ -25,12 +27,24 @@ const (
 func isEnd(err error) bool { return err == io.EOF } //nolint:errorlint // See above.
 
 // firstLine starts to read text, and returns its first line that is not blank.
-func firstLine(r io.Reader) (in *lines, first []byte, err error) {
+// Unless legacy is nil, it is the encoding of a file that has no byte-order mark.
+func firstLine(r io.Reader, legacy encoding.Encoding) (in *lines, first []byte, err error) {
 	text, err := userfile.Decode(r)
 	if err != nil {
 		return nil, nil, err
 	}
 	in = &lines{r: bufio.NewReaderSize(text, readBufferBytes)}
+	if legacy != nil {
+		start, err := in.r.Peek(len(byteOrderMark))
+		if err != nil && !isEnd(err) {
+			return nil, nil, err
+		} else if string(start) != byteOrderMark {
+			in.r, in.legacy = bufio.NewReaderSize(legacy.NewDecoder().Reader(in.r), readBufferBytes), true
+		}
+	}
+	if in.byCR, err = endsWithCRAlone(in.r); err != nil {
+		return nil, nil, err
+	}
 	if first, err = in.next(); err == nil {
 		first = afterTear(first)
 	}
@@ -40,10 +54,30 @@ func firstLine(r io.Reader) (in *lines, first []byte, err error) {
 		err = errors.New("the file is a workbook or a zip archive; save the sheet as CSV in UTF-8")
 	case bytes.IndexByte(first, 0) >= 0:
 		err = fmt.Errorf("line %d has NUL bytes: the file is compressed, binary or UTF-16 without a byte-order mark; save it as UTF-8 text", in.number)
-	case bytes.IndexByte(bytes.TrimSpace(first), '\r') >= 0:
-		err = errors.New("lines end with a carriage return alone; save the file with LF or CRLF line ends")
+	case bytes.ContainsAny(bytes.TrimSpace(first), "\r\n"):
+		err = errors.New("some lines end with a carriage return alone, and others do not; give all lines the same end")
 	}
 	return in, first, err
+}
+
+// endsWithCRAlone reports whether the first line end is a CR that no LF follows. It waits for no more input than shows that.
+func endsWithCRAlone(r *bufio.Reader) (afterCR bool, _ error) {
+	for n := 1; n <= r.Size(); n++ {
+		start, err := r.Peek(n)
+		switch {
+		case isEnd(err):
+			return afterCR, nil
+		case err != nil:
+			return false, err
+		case start[n-1] == '\n':
+			return false, nil
+		case start[n-1] == '\r':
+			afterCR = true
+		case afterCR:
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // lines reads whole lines. What came of a line before a read failed is never returned.
@@ -51,7 +85,9 @@ type lines struct {
 	r      *bufio.Reader
 	number int
 	line   []byte
-	end    string // of the line: LF, CRLF, or at the end of the input CR or nothing
+	end    string // of the line: LF, CRLF, or at the end of the input CR or nothing. With byCR, LF stands for CR.
+	byCR   bool   // lines end with CR alone, as on old Macs
+	legacy bool   // the text was in another encoding than Unicode's
 	again  bool
 	err    error
 }
@@ -73,8 +109,12 @@ func (l *lines) next() ([]byte, error) {
 // read moves to the following line, even if it is blank.
 func (l *lines) read() error {
 	l.line, l.end = l.line[:0], ""
+	last := byte('\n')
+	if l.byCR {
+		last = '\r'
+	}
 	for zeros := 0; l.err == nil && l.end == ""; {
-		part, err := l.r.ReadSlice('\n')
+		part, err := l.r.ReadSlice(last)
 		if zeros += len(part); len(bytes.TrimLeft(part, "\x00")) > 0 {
 			zeros = 0
 		}
@@ -97,6 +137,12 @@ func (l *lines) read() error {
 	if l.line, hasCR = bytes.CutSuffix(l.line[:len(l.line)-len(l.end)], []byte("\r")); hasCR {
 		l.end = "\r" + l.end
 	}
+	if l.byCR {
+		l.dropLF()
+	}
+	if l.legacy { // Its decoder gives U+FFFD for what is no character, and no record may have that in its place.
+		l.line = bytes.ReplaceAll(l.line, []byte("\ufffd"), []byte{0xff})
+	}
 	if l.number == 1 {
 		l.line = bytes.TrimPrefix(l.line, []byte(byteOrderMark))
 	} else if userfile.StartsUTF16(l.line) {
@@ -105,4 +151,12 @@ func (l *lines) read() error {
 		return l.err
 	}
 	return nil
+}
+
+// dropLF lets a CRLF, or an LF at the end of the input, pass for a line end among CRs. Editors add those.
+func (l *lines) dropLF() {
+	l.line = bytes.TrimPrefix(l.line, []byte("\n"))
+	if rest, ended := bytes.CutSuffix(l.line, []byte("\n")); ended && l.end == "" {
+		l.line, l.end = rest, "\n"
+	}
 }

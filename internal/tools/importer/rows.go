@@ -17,13 +17,13 @@ type row struct {
 	line     int      // where it starts
 	marked   bool     // a byte-order mark came before it
 	unended  bool     // the input ends without a line end
-	strayCR  bool     // outside quotes
+	strayCR  bool     // outside quotes; or an LF, if lines end with CR
 	strayNUL bool     // likewise
 }
 
 // noteBare looks at a part of r that is outside quotes.
 func (r *row) noteBare(part string) {
-	r.strayCR = r.strayCR || strings.Contains(part, "\r")
+	r.strayCR = r.strayCR || strings.ContainsAny(part, "\r\n")
 	r.strayNUL = r.strayNUL || strings.Contains(part, "\x00")
 }
 

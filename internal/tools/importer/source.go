@@ -10,6 +10,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"golang.org/x/text/encoding"
+
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -27,6 +29,8 @@ const (
 // Options say how to read a file. A zero field takes its default.
 type Options struct {
 	Format Format
+	// Encoding, unless nil, is that of a file without a byte-order mark.
+	Encoding encoding.Encoding
 	// KeyColumn and ValueColumn name a table's columns or a JSON object's members,
 	// in any case. They are "key" and "value" by default.
 	KeyColumn, ValueColumn string
@@ -70,11 +74,11 @@ type Feed struct {
 	GoesOn bool
 }
 
-// Open starts to read UTF-8, or UTF-16 that begins with a byte-order mark.
+// Open starts to read UTF-8, or UTF-16 that begins with a byte-order mark, unless o names another encoding.
 func Open(r io.Reader, o Options) (Source, error) {
 	o.Format = cmp.Or(o.Format, Auto)
 	o.KeyColumn, o.ValueColumn = cmp.Or(trimName(o.KeyColumn), "key"), cmp.Or(trimName(o.ValueColumn), "value")
-	in, first, err := firstLine(r)
+	in, first, err := firstLine(r, o.Encoding)
 	if isEnd(err) {
 		return &jsonSource{in, o}, nil
 	} else if err != nil {
@@ -95,7 +99,7 @@ func Open(r io.Reader, o Options) (Source, error) {
 	return openTableSource(in, string(first), o)
 }
 
-var errNotUTF8 = errors.New("it is not UTF-8, or has half of a UTF-16 character: save the file as UTF-8, or give raw bytes as key_hex and value_hex")
+var errNotUTF8 = errors.New("it is not UTF-8, or has half of a UTF-16 character: save the file as UTF-8, name its encoding with --encoding, or give raw bytes as key_hex and value_hex")
 
 // A field is a key or value as the file spells it.
 type field struct {

@@ -91,7 +91,7 @@ var files = []struct {
 	{"workbook", "PK\x03\x04\x14\x00", Auto, "stop the file is a workbook..."},
 	{"CSV with two key columns", "key,Key,value\n", Auto, "stop line 1: want a header..."},
 	{"CSV cut before its last column", "key,value,note\na,1\nb,25", Auto, `2:"a"="1" bad line 3: the file ends without a line end and before its last column...`},
-	{"CSV with old line ends", "key,value\ra,1\r", Auto, "stop lines end with a carriage return..."},
+	{"CSV with old line ends", "key,value\ra,1\r", Auto, `2:"a"="1"`},
 	{"TSV", "key\tvalue\na\t{\"b\":1}\nc\t\n", Auto, `2:"a"="{\"b\":1}" 3:"c"=""`},
 	{"TSV quote is ambiguous", "key\tvalue\na\t\"x\"\n", Auto, "stop line 2: the field..."},
 	{"TSV quote as data", "key\tvalue\na\t\"x\"\n", TSV, `2:"a"="\"x\""`},

@@ -20,12 +20,13 @@ type Table struct {
 	Header []string // trimmed, in lower case
 	rows   rowReader
 	fits   func(cells []string) bool // whether a row could be a header
+	read   []int                     // the columns that are used, unless all are
 	ahead  func() (row, error)       // unless nil, gives a row that was read too early
 }
 
 // OpenTable starts to read CSV whose header has the given column.
 func OpenTable(r io.Reader, column string) (*Table, error) {
-	in, first, err := firstLine(r)
+	in, first, err := firstLine(r, nil)
 	if isEnd(err) {
 		return nil, errors.New("the file is empty")
 	} else if err != nil {
@@ -132,7 +133,7 @@ func (t *Table) next(leastCells int, blank func(*row) bool) (row, error) {
 	case r.strayNUL:
 		err = errors.New("it has NUL bytes, as UTF-16 or a damaged file does; if they are data, quote them in CSV or use JSON Lines")
 	case r.strayCR:
-		err = errors.New("it has a carriage return that is no part of its line end; if that is data, quote it in CSV or use JSON Lines")
+		err = errors.New("it has a carriage return or line feed that is no part of its line end; if that is data, quote it in CSV or use JSON Lines")
 	case len(r.cells) < leastCells || len(r.cells) > len(t.Header):
 		// Cells beyond the header are most likely part of an unquoted value.
 		err = fmt.Errorf("it has %d fields, and the header has %d", len(r.cells), len(t.Header))
@@ -144,15 +145,20 @@ func (t *Table) next(leastCells int, blank func(*row) bool) (row, error) {
 	return row{}, &LineError{r.line, err}
 }
 
-// stray returns the number of the first cell that has text though its column has no name, or zero.
-// Columns before the first name do not count: they hold the row numbers of a data frame.
+// stray returns the number of the first cell without a name that may be the rest of a used one, cut off at a delimiter. It is zero if there is none.
+//
+// Surveys give a question's further answers no names, and a data frame gives its row numbers none. Those are ignored like any
+// other column. After a used column that takes a sound row: one with all its cells, a named column further on, and no space after the delimiter.
 func (t *Table) stray(cells []string) int {
-	named := false
+	named := -1
 	for i, cell := range cells {
-		if t.Header[i] == "" && named && strings.TrimSpace(cell) != "" {
+		if t.Header[i] != "" {
+			named = i
+		} else if named < 0 || strings.TrimSpace(cell) == "" {
+			continue
+		} else if t.read == nil || slices.Contains(t.read, named) && (len(cells) < len(t.Header) || cell[0] == ' ' || onlySpaces(t.Header[i:])) {
 			return i + 1
 		}
-		named = named || t.Header[i] != ""
 	}
 	return 0
 }
@@ -197,6 +203,7 @@ func openTableSource(in *lines, first string, o Options) (Source, error) {
 	s.key, _ = findColumn(table.Header, o.KeyColumn)
 	s.key.isHex = s.key.isHex || o.HexKeys
 	s.value, _ = findColumn(table.Header, o.ValueColumn)
+	table.read = []int{s.key.index, s.value.index}
 	return s, nil
 }
 

@@ -46,7 +46,7 @@ var ErrTxnTooLarge = fmt.Errorf("the input is larger than a transaction, which h
 // hexKeys says that all keys are in hex. The result has yet to be validated.
 func ReadTxn(r io.Reader, hexKeys bool) (t client.Txn, _ error) {
 	limited := &io.LimitedReader{R: r, N: maxTxnText}
-	in, line, err := firstLine(limited)
+	in, line, err := firstLine(limited, nil)
 	if err == nil && bytes.TrimSpace(line)[0] == '[' {
 		err = &LineError{in.number, errors.New("it starts a JSON array, not one object a line (jq -c '.[]' converts)")}
 	}
