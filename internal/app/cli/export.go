@@ -132,10 +132,10 @@ const resumeWithin = 15 * time.Minute
 
 // checkResumable keeps a job that runs nightly from mending an earlier night's export, and calling that its backup.
 func checkResumable(e *backup.Export) error {
-	last, err := e.LastWritten()
-	if err == nil && time.Since(last) > resumeWithin {
+	idle, err := e.Idle()
+	if err == nil && idle > resumeWithin {
 		err = fmt.Errorf("nothing was exported: %s holds an export of epoch %d from %s. Name a new folder for a new one, "+
-			"or add --epoch %[2]d to check and mend this one", e.Dir, e.Signed.Epoch, humanize.Time(last))
+			"or add --epoch %[2]d to check and mend this one", e.Dir, e.Signed.Epoch, humanize.Time(time.Now().Add(-idle)))
 	}
 	return err
 }

@@ -34,6 +34,7 @@ var (
 type strictValue struct {
 	pflag.Value
 	mayBeEmpty, mayRepeat bool
+	isPath                bool
 	given                 *string
 }
 
@@ -42,6 +43,9 @@ func (v *strictValue) Set(text string) error {
 	// An unset variable in a script must not stand for leaving the flag out.
 	if text == "" && !v.mayBeEmpty {
 		return errors.New("it is empty")
+	}
+	if err := checkLocal(text); v.isPath && err != nil {
+		return err
 	}
 	// A padded number, as from a folder's name, is not octal.
 	if strings.Contains(v.Type(), "int") {
@@ -63,7 +67,7 @@ func makeStrict(cmd *cobra.Command) {
 	wrap := func(f *pflag.Flag) {
 		if _, isList := f.Value.(pflag.SliceValue); !isList {
 			mayRepeat := f.Name == "config" || f.Name == "port" || slices.Contains(tunedCommands, cmd.Name()) && f.Name != "key"
-			f.Value = &strictValue{Value: f.Value, mayBeEmpty: slices.Contains(mayBeEmpty, f.Name), mayRepeat: mayRepeat}
+			f.Value = &strictValue{Value: f.Value, mayBeEmpty: slices.Contains(mayBeEmpty, f.Name), mayRepeat: mayRepeat, isPath: takesPath(f)}
 			if f.DefValue == "0s" {
 				f.DefValue = "0" // Help leaves out a default of zero.
 			}
@@ -71,6 +75,7 @@ func makeStrict(cmd *cobra.Command) {
 	}
 	cmd.Flags().VisitAll(wrap)
 	cmd.PersistentFlags().VisitAll(wrap)
+	checkPathArgument(cmd)
 	// Cobra would answer a mistyped subcommand with help, and exit with 0.
 	if cmd.HasParent() && !cmd.Runnable() {
 		cmd.Args = cobra.NoArgs

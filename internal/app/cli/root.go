@@ -21,6 +21,7 @@ import (
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/sys/priority"
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 )
 
 // An app holds what every command shares: the streams and the global flags.
@@ -57,6 +58,7 @@ func register(group string, build func(*app) *cobra.Command) {
 // ends the command's context, and the second ends the process.
 func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	a := &app{stdin: stdin, stdout: stdout, stderr: stderr}
+	userfile.WarnOfLacks(func(message string) { a.warn("%s", message) })
 	root := a.rootCommand()
 	if cmd, _, err := root.Find(args); err == nil && cmd.Annotations[runsProcess] != "" {
 		priority.RelaxTimers() // It could lose a signal that had been caught.

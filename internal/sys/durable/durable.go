@@ -13,6 +13,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 )
 
 // IsFull reports whether a write failed for lack of room.
@@ -173,5 +175,8 @@ func SyncDir(fs vfs.FS, dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.Sync(), d.Close())
+	if err = d.Sync(); userfile.IsLacking(err) {
+		err = fmt.Errorf("the file system of %s cannot sync a folder, so it cannot keep data through a power cut; use a local disk: %w", dir, err)
+	}
+	return errors.Join(err, d.Close())
 }

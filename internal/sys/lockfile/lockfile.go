@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 )
 
 // Name is that of the file which is locked.
@@ -19,17 +21,23 @@ const Name = "lock"
 type Held struct{ file *os.File }
 
 // Lock takes a folder's lock.
-func Lock(dir string) (*Held, error) { return lock(dir, filepath.Join(dir, Name)) }
+func Lock(dir string) (*Held, error) { return lock(dir, filepath.Join(dir, Name), false) }
 
-// LockFile takes the lock of a file that is replaced as it is used. The lock lies beside it.
-func LockFile(path string) (*Held, error) { return lock(path, path+"."+Name) }
+// LockUsers is Lock for a folder that a person keeps, which may be on a share that has no locks.
+func LockUsers(dir string) (*Held, error) { return lock(dir, filepath.Join(dir, Name), true) }
 
-func lock(what, path string) (*Held, error) {
+// LockFile is LockUsers for a file that is replaced as it is used. The lock lies beside it.
+func LockFile(path string) (*Held, error) { return lock(path, path+"."+Name, true) }
+
+func lock(what, path string, users bool) (*Held, error) {
 	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.FcntlFlock(f.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
+	if err = unix.FcntlFlock(f.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); users {
+		err = userfile.Locks.Bear(what, err)
+	}
+	if err != nil {
 		f.Close()
 		if pid := holder(path); pid != 0 {
 			return nil, fmt.Errorf("%s is in use by process %d", what, pid)

@@ -23,14 +23,18 @@ func inherit(f *os.File, old fs.FileInfo) error {
 	}
 	if is.Uid != was.Uid {
 		// Only root can give a file away. Anyone else who may replace it becomes its owner.
-		if err := f.Chown(int(was.Uid), -1); err != nil && !errors.Is(err, fs.ErrPermission) {
+		if err := f.Chown(int(was.Uid), -1); !errors.Is(err, fs.ErrPermission) && Modes.Bear(f.Name(), err) != nil {
 			return err
 		}
 	}
 	if info.Mode() == mode {
 		return nil
 	}
-	return f.Chmod(mode)
+	// The file is this process's own, so only a file system without modes denies it this.
+	if err = f.Chmod(mode); errors.Is(err, fs.ErrPermission) {
+		err = errors.ErrUnsupported
+	}
+	return Modes.Bear(f.Name(), err)
 }
 
 func syncDir(dir string) error {
@@ -38,5 +42,5 @@ func syncDir(dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.Sync(), d.Close())
+	return errors.Join(FolderSync.Bear(dir, d.Sync()), d.Close())
 }

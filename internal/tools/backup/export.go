@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/sys/durable"
@@ -33,7 +31,7 @@ func Lock(dir string) (io.Closer, error) {
 	for _, entry := range entries {
 		switch entry.Name() {
 		case manifestFile:
-			return lockfile.Lock(dir)
+			return lockfile.LockUsers(dir)
 		case lockfile.Name, ReaderFile, ReaderFile + durable.TempSuffix, manifestFile + durable.TempSuffix:
 		default:
 			foreign = true
@@ -42,10 +40,10 @@ func Lock(dir string) (io.Closer, error) {
 	if foreign {
 		return nil, fmt.Errorf("%s is not empty, and holds no export to go on with", dir)
 	}
-	if err := durable.MakeDir(vfs.Default, dir); err != nil {
+	if err := durable.MakeDir(durable.UserFiles, dir); err != nil {
 		return nil, err
 	}
-	return lockfile.Lock(dir)
+	return lockfile.LockUsers(dir)
 }
 
 // Begin starts an export of the epoch that when names, in a locked folder that holds
@@ -60,10 +58,10 @@ func Begin(ctx context.Context, c *client.Client, config client.Config, dir stri
 		History: config.History,
 	}.Bytes()
 	if err == nil {
-		err = durable.WriteFile(vfs.Default, filepath.Join(dir, ReaderFile), reader)
+		err = durable.WriteFile(durable.UserFiles, filepath.Join(dir, ReaderFile), reader)
 	}
 	if err == nil {
-		err = durable.WriteFile(vfs.Default, filepath.Join(dir, manifestFile), codec.Append(nil, &m))
+		err = durable.WriteFile(durable.UserFiles, filepath.Join(dir, manifestFile), codec.Append(nil, &m))
 	}
 	if err != nil {
 		return nil, err
@@ -84,8 +82,25 @@ func (e *Export) Resume(ctx context.Context, c *client.Client, required client.W
 	return err
 }
 
-// LastWritten returns when the manifest or a part, whole or not, was last written.
-func (e *Export) LastWritten() (last time.Time, err error) {
+// Idle returns for how long neither the manifest nor a part, whole or not, has been written.
+// A file server dates files by its own clock, so the present is the date of a new file.
+func (e *Export) Idle() (time.Duration, error) {
+	last, err := e.lastWritten()
+	if err != nil {
+		return 0, err
+	}
+	probe, err := os.Create(filepath.Join(e.Dir, "clock"+durable.TempSuffix))
+	if err != nil {
+		return 0, err
+	}
+	now, err := probe.Stat()
+	if err = errors.Join(err, probe.Close(), os.Remove(probe.Name())); err != nil {
+		return 0, err
+	}
+	return now.ModTime().Sub(last), nil
+}
+
+func (e *Export) lastWritten() (last time.Time, err error) {
 	entries, err := os.ReadDir(e.Dir)
 	for _, entry := range entries {
 		if entry.Name() != manifestFile && !strings.HasPrefix(entry.Name(), partPrefix) {
@@ -120,7 +135,7 @@ func (e *Export) Fetch(ctx context.Context, c *client.Client, share Share, progr
 		return found, err
 	})
 	report.Fetches = int(fetched.Load())
-	return report, errors.Join(err, durable.SyncDir(vfs.Default, e.Dir))
+	return report, errors.Join(err, durable.SyncDir(durable.UserFiles, e.Dir))
 }
 
 func (e *Export) fetchPart(ctx context.Context, c *client.Client, shard verify.Shard) (Part, error) {
