@@ -184,6 +184,7 @@ func (s *Sealer) countSeats() (all []wire.Peer) {
 	}
 	s.others = slices.DeleteFunc(slices.Clone(all), func(p wire.Peer) bool { return p == s.Self })
 	s.clock.Seat(s.others)
+	s.presence.Seat(s.others)
 	return all
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 // This file keeps a fault from costing its writes a whole epoch. Nodes are told
@@ -13,11 +14,6 @@ import (
 // interim seals between the regular ones. See journal/failover.md.
 
 const (
-	// sealerSilence is how long another sealer may say nothing before its nodes are sent elsewhere.
-	sealerSilence = 600 * time.Millisecond
-	// A gap between ticks beyond ownPause shows that this sealer was the silent one.
-	ownPause = 260 * time.Millisecond
-
 	// From standbyNodes on, nodes keep a connection to a second sealer. With fewer
 	// their handshakes are quick, and it would only keep them awake.
 	standbyNodes = 128
@@ -32,8 +28,6 @@ const (
 )
 
 type failover struct {
-	heardAt  map[wire.Peer]time.Duration // the other sealers that are not silent
-	lastTick time.Duration
 	standbys map[wire.Peer]wire.Peer // the home of each node that would come here next
 
 	hurryFrom, hurryUntil time.Duration
@@ -46,36 +40,29 @@ type failover struct {
 // watchSealers tells nodes of a sealer that has fallen silent. They tell their
 // peers, and so its own nodes hear of it long before they would miss a notice.
 func (s *Sealer) watchSealers() {
-	now := s.env.Now()
-	paused := now-s.lastTick > ownPause
-	s.lastTick = now
-	var silent []wire.Peer
-	for _, p := range s.others {
-		if at, heard := s.heardAt[p]; heard && paused {
-			s.heardAt[p] = now
-		} else if heard && now-at > sealerSilence {
-			silent = append(silent, p)
-		}
-	}
-	// A sealer that hears no majority is more likely cut off than they are.
-	if len(silent) == 0 || 1+len(s.heardAt)-len(silent) < s.majority() {
-		return
-	}
+	silent := s.presence.Tick(s.env.Now())
 	for _, p := range silent {
-		delete(s.heardAt, p)
-		s.discountCalls(p)
 		m := &wire.SealerDown{Sealer: p}
 		for _, node := range s.toTell(p) {
 			s.env.Send(node, m)
 		}
 	}
-	s.hurry()
+	if len(silent) > 0 {
+		s.hurry()
+	}
 }
 
-func (s *Sealer) heardSealers() []wire.Peer {
-	return slices.DeleteFunc(slices.Clone(s.others), func(p wire.Peer) bool {
-		at, heard := s.heardAt[p]
-		return !heard || s.env.Now()-at > sealerSilence
+// callLeader starts a call that shows whether the leader can be reached, if one is due.
+func (s *Sealer) callLeader() {
+	leader := s.log.Leader()
+	if !s.presence.StartCall(leader, s.env.Now()) {
+		return
+	}
+	var err error
+	s.background(machine.Urgent, func() { _, err = s.env.Call(leader, &wire.ReadinessRequest{}) }, func() {
+		if s.presence.EndCall(leader, err, s.env.Now()) {
+			s.env.Send(leader, &wire.CannotCall{})
+		}
 	})
 }
 

@@ -51,8 +51,8 @@ const maxMaps = 64
 func (s *Sealer) publish() {
 	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.log.Leader(), clockError: s.clock.Skew()}
 	s.health.NotePins(p.state)
-	s.watchProgress()
-	p.heard, p.silentKeepers = s.heardSealers(), s.keepers.Silent(s.ledger.Committee)
+	s.presence.Progress(s.ledger.Epoch, s.env.Now())
+	p.heard, p.silentKeepers = s.presence.Heard(s.env.Now()), s.keepers.Silent(s.ledger.Committee)
 	p.applied, p.lack, p.stock = s.log.Applied(), s.lack(), s.stock
 	if p.informed = s.term != 0 && s.env.Now()-s.ledSince > s.interval(); p.informed {
 		p.silent = s.idleSealers()

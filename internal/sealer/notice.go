@@ -181,7 +181,7 @@ func (s *Sealer) owes(g *nodeSession) bool {
 
 // notify sends the shown epoch to the nodes that are due, unless another sealer would do that better.
 func (s *Sealer) notify() {
-	if s.notifying || len(s.due) == 0 || s.trails() {
+	if s.notifying || len(s.due) == 0 || s.presence.Trails(s.log.Leader(), s.interval(), s.env.Now()) {
 		return
 	}
 	e := s.shown

@@ -7,81 +7,22 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sealer/clock"
 	"github.com/shardroot/shardroot/internal/sealer/consensus/founding"
 	"github.com/shardroot/shardroot/internal/sealer/consensus/quorum"
+	"github.com/shardroot/shardroot/internal/sealer/presence"
 )
 
-// This file says whether a sealer could stand in for another. That takes progress
-// and not just replies, since heartbeats are answered without the disk.
+// This file says whether a sealer could stand in for another, and what sealing waits for.
 
-const (
-	// maxLag is how long a sealer may lack an epoch that another has.
-	maxLag = 4 * time.Second
-	// A sealer trails if it lags by an epoch, and at least by minTrail.
-	minTrail = time.Second
-	// maxChronicleWait is how long one write of the chronicle may take.
-	maxChronicleWait = 10 * time.Second
-)
-
-// progress has, for each sealer, the epoch that it is to reach next.
-type progress struct{ goals map[wire.Peer]goal }
-
-type goal struct {
-	epoch uint64
-	since time.Duration
-	took  time.Duration // to reach the one before
-}
-
-// watchProgress gives each sealer that has reached its goal the newest epoch as its next.
-func (s *Sealer) watchProgress() {
-	if s.goals == nil {
-		s.goals = map[wire.Peer]goal{}
-	}
-	newest := s.ledger.Epoch
-	for _, p := range s.others {
-		c, _ := s.clock.Last(p)
-		newest = max(newest, c.Epoch)
-	}
-	reached := func(p wire.Peer, epoch uint64) {
-		if _, begun := s.goals[p]; !begun {
-			s.goals[p] = goal{since: s.env.Now()}
-		}
-		if epoch >= min(s.goals[p].epoch, newest) {
-			s.goals[p] = goal{newest, s.env.Now(), s.env.Now() - s.goals[p].since}
-		}
-	}
-	reached(s.Self, s.ledger.Epoch)
-	for _, p := range s.others {
-		c, _ := s.clock.Last(p)
-		reached(p, c.Epoch)
-	}
-}
-
-// lag returns how long after the first sealer p gets each epoch. Word of later epochs may itself
-// be late, so this one also counts how long ago it asked for the leader's last answer.
-func (s *Sealer) lag(p wire.Peer) time.Duration {
-	lag := max(s.goals[p].took, s.env.Now()-s.goals[p].since)
-	if leader := s.log.Leader(); p == s.Self && leader != 0 && leader != s.Self {
-		c, _ := s.clock.Last(leader)
-		lag = max(lag, s.env.Now()-c.Asked-clock.CheckInInterval)
-	}
-	return lag
-}
-
-func (s *Sealer) lags(p wire.Peer) bool { return s.lag(p) > maxLag }
-
-// trails reports whether this sealer is too late to be a home. It then gives no notices, and its nodes
-// go to another. They would not notice a delay that grows slowly, though their writes miss their seals.
-func (s *Sealer) trails() bool {
-	leader := s.log.Leader()
-	return leader != 0 && leader != s.Self && s.lag(s.Self) > max(s.interval(), minTrail)
-}
+// maxChronicleWait is how long one write of the chronicle may take.
+const maxChronicleWait = 10 * time.Second
 
 // idleSealers returns those that a leader does not hear, or that do not keep up with it.
 func (s *Sealer) idleSealers() []wire.Peer {
 	silent := s.log.Silent()
-	return slices.DeleteFunc(slices.Clone(s.others), func(p wire.Peer) bool { return !s.lags(p) && !slices.Contains(silent, p) })
+	return slices.DeleteFunc(slices.Clone(s.others), func(p wire.Peer) bool {
+		return !s.presence.Lags(p, s.log.Leader(), s.env.Now()) && !slices.Contains(silent, p)
+	})
 }
 
 // lack returns what keeps the log or the chronicle from being ready.
@@ -91,7 +32,7 @@ func (s *Sealer) lack() wire.Lack {
 		return wire.Lack{What: "it knows no leader"}
 	case s.log.Swapping():
 		return wire.Lack{What: "a sealer that has started is still taking its seat"}
-	case s.lags(s.Self):
+	case s.presence.Lags(s.Self, s.log.Leader(), s.env.Now()):
 		return wire.Lack{What: fmt.Sprintf("it is stuck at epoch %d behind the others, as when its disk hangs", s.ledger.Epoch)}
 	case s.writing && s.env.Now()-s.writingSince > maxChronicleWait:
 		return wire.Lack{What: "its disk does not finish writing old roots"}
@@ -151,15 +92,11 @@ func (s *Sealer) answerScarce(p *public, from wire.Peer, r *wire.ScarceRequest) 
 // awaitedSignatures says whose signatures the roots have long lacked, or nothing. Raft
 // can do without a sealer that was added and has not started, but a majority counts that too.
 func (s *Sealer) awaitedSignatures() string {
-	if !s.current || s.signing.Waited(s.env.Now()) < 2*s.interval()+sealerSilence {
+	if !s.current || s.signing.Waited(s.env.Now()) < 2*s.interval()+presence.Silence {
 		return ""
 	}
-	silent := slices.DeleteFunc(slices.Clone(s.others), func(p wire.Peer) bool {
-		c, fresh := s.clock.Last(p)
-		return fresh && c.Epoch != 0
-	})
-	if short := s.majority() - (1 + len(s.others) - len(silent)); short > 0 {
-		return founding.Awaiting(quorum.Lack{Short: short, Among: silent})
+	if absent, short := s.presence.Absent(); short > 0 {
+		return founding.Awaiting(quorum.Lack{Short: short, Among: absent})
 	}
 	return ""
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/internal/sealer/keepers"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/presence"
 	"github.com/shardroot/shardroot/internal/sealer/seating"
 	"github.com/shardroot/shardroot/internal/sealer/signing"
 	"github.com/shardroot/shardroot/internal/sealer/succession"
@@ -73,9 +74,10 @@ type Sealer struct {
 	// newestKey is the registry key with every succession that this sealer knows.
 	newestKey atomic.Pointer[verify.RegistryKey]
 
-	signer  signing.Signer
-	signing *signing.Collector
-	keepers *keepers.Roster
+	signer   signing.Signer
+	signing  *signing.Collector
+	keepers  *keepers.Roster
+	presence *presence.Tracker
 
 	log    *consensus.Replica
 	ledger *ledger.Ledger // nil until an empty sealer gets a snapshot
@@ -96,8 +98,6 @@ type Sealer struct {
 	lookups
 	amending
 	assurance
-	progress
-	calling
 }
 
 // Create makes the first disk of a founding sealer (R13). It is the same for each.
@@ -130,8 +130,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	s.sizeBacklogs(key.Params().Shards())
 	s.succession = succession.New(config.Settings.BatchLife())
 	s.complaintsByShard, s.handbacks = map[uint32]*complaints{}, map[uint32]handback{}
-	s.cannotCall, s.wasSilent = map[wire.Peer]time.Duration{}, map[wire.Peer]bool{}
-	s.heardAt = map[wire.Peer]time.Duration{}
+	s.presence = presence.New(config.Self, s.clock)
 	s.keepers = keepers.New(keepers.Config{
 		EpochInterval: s.interval(), Steady: s.health.Steady,
 		Silence: func(p wire.Peer) time.Duration { return s.log.Silence(p) },
@@ -211,7 +210,7 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 	if !slices.Contains(s.others, from) {
 		return
 	}
-	s.heardAt[from] = s.env.Now()
+	s.presence.Hear(from, s.env.Now())
 	switch m := m.(type) {
 	case *wire.Consensus:
 		s.hearLog(from, m)
@@ -230,7 +229,9 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 	case *wire.Turns:
 		s.passTurns(from, m)
 	case *wire.CannotCall:
-		s.hearCannotCall(from)
+		if s.presence.HearCannotCall(from, s.log.Leading() != 0, s.env.Now()) {
+			s.log.Resign("the others cannot reach it at its recorded address")
+		}
 	case *wire.CheckIn:
 		if m.Successions <= s.Seats.Successions() {
 			s.takeAssurance(from, m.Asked)
@@ -295,10 +296,7 @@ func (s *Sealer) TickDue() time.Duration {
 	if s.stirred || !s.current || s.outbox.Waits() || s.log.Leader() != s.public.Load().leader || s.log.Leading() != s.term {
 		return 0
 	}
-	due := s.log.TickDue()
-	for _, at := range s.heardAt {
-		due = min(due, at+sealerSilence)
-	}
+	due := min(s.log.TickDue(), s.presence.TickDue())
 	switch {
 	case s.term == 0:
 		return due

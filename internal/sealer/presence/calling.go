@@ -1,11 +1,10 @@
-package sealer
+package presence
 
 import (
 	"errors"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 // This file has a leader give way that the others cannot call, as when its recorded address
@@ -31,25 +30,24 @@ type calling struct {
 	giveWayAt  time.Duration
 }
 
-// callLeader starts a call, if one is due.
-func (s *Sealer) callLeader() {
-	leader := s.log.Leader()
-	if s.callRunning || s.env.Now() < s.callAt || leader == 0 || leader == s.Self {
-		return
+// StartCall reports whether the leader is to be called now. Then EndCall must follow.
+func (t *Tracker) StartCall(leader wire.Peer, now time.Duration) bool {
+	if t.callRunning || now < t.callAt || leader == 0 || leader == t.self {
+		return false
 	}
-	var err error
-	s.callRunning = true
-	s.background(machine.Urgent, func() { _, err = s.env.Call(leader, &wire.ReadinessRequest{}) }, func() {
-		s.callRunning, s.callAt = false, s.env.Now()+callInterval
-		if _, answered := errors.AsType[*wire.Failure](err); err == nil || answered {
-			s.uncalled = 0
-			return
-		}
-		if s.uncalled == leader {
-			s.env.Send(leader, &wire.CannotCall{})
-		}
-		s.uncalled = leader
-	})
+	t.callRunning = true
+	return true
+}
+
+// EndCall takes the call's error, and reports whether the leader is to be sent a complaint.
+func (t *Tracker) EndCall(leader wire.Peer, err error, now time.Duration) (complain bool) {
+	t.callRunning, t.callAt = false, now+callInterval
+	if _, answered := errors.AsType[*wire.Failure](err); err == nil || answered {
+		t.uncalled = 0
+		return false
+	}
+	complain, t.uncalled = t.uncalled == leader, leader
+	return complain
 }
 
 // discountCalls is told of a sealer that has fallen silent. Calls that fail while nothing of it arrives
@@ -59,19 +57,18 @@ func (c *calling) discountCalls(silent wire.Peer) {
 	c.wasSilent[silent] = true
 }
 
-// hearCannotCall gives way once every sealer that is heard has complained.
-func (s *Sealer) hearCannotCall(from wire.Peer) {
-	now := s.env.Now()
-	stale := s.wasSilent[from]
-	if delete(s.wasSilent, from); stale || s.log.Leading() == 0 || now < s.giveWayAt {
-		return
+// HearCannotCall takes a complaint, and reports whether this sealer is to give way. It is once every sealer that is heard has complained.
+func (t *Tracker) HearCannotCall(from wire.Peer, leading bool, now time.Duration) (giveWay bool) {
+	stale := t.wasSilent[from]
+	if delete(t.wasSilent, from); stale || !leading || now < t.giveWayAt {
+		return false
 	}
-	s.cannotCall[from] = now + cannotCallLife
-	for p := range s.heardAt {
-		if now > s.cannotCall[p] {
-			return
+	t.cannotCall[from] = now + cannotCallLife
+	for p := range t.heardAt {
+		if now > t.cannotCall[p] {
+			return false
 		}
 	}
-	s.giveWayAt = now + giveWayInterval
-	s.log.Resign("the others cannot reach it at its recorded address")
+	t.giveWayAt = now + giveWayInterval
+	return true
 }
