@@ -91,7 +91,7 @@ func (s *Sealer) backfill() {
 		r.peers = append(r.peers, s.others[(first+uint64(i))%uint64(len(s.others))])
 	}
 	var err error
-	s.background(machine.Urgent, func() { err = r.run(now) }, func() {
+	s.env.Go(machine.Urgent, func() { err = r.run(now) }, func() {
 		if err != nil {
 			s.env.Fail(fmt.Errorf("sealer chronicle: %w", err))
 			return

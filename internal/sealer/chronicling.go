@@ -58,7 +58,7 @@ func (s *Sealer) writeChronicle() {
 	index, newest := s.log.Applied(), s.sealed
 	var snapshot []byte
 	var err error
-	s.background(machine.Urgent, func() {
+	s.env.Go(machine.Urgent, func() {
 		err = s.store(states, tallies, newest)
 		if err == nil && (compacted != nil || found != nil) {
 			// Until this sync, a crash is mended by applying the log again, and by the backfill.

@@ -59,7 +59,7 @@ func (s *Sealer) callLeader() {
 		return
 	}
 	var err error
-	s.background(machine.Urgent, func() { _, err = s.env.Call(leader, &wire.ReadinessRequest{}) }, func() {
+	s.env.Go(machine.Urgent, func() { _, err = s.env.Call(leader, &wire.ReadinessRequest{}) }, func() {
 		if s.presence.EndCall(leader, err, s.env.Now()) {
 			s.env.Send(leader, &wire.CannotCall{})
 		}

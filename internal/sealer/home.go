@@ -40,9 +40,9 @@ type home struct {
 func (s *Sealer) host(from wire.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hello:
-		s.takeWitness(m.Witness)
+		s.crosscheck.Take(m.Witness)
 	case *wire.Report:
-		s.takeWitness(m.Witness)
+		s.crosscheck.Take(m.Witness)
 	case *wire.CheckIn:
 		s.clock.Hear(from, m)
 	}

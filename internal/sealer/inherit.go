@@ -33,7 +33,7 @@ func (s *Sealer) inherit(from wire.Peer, snapshot []byte, done func(whole []byte
 	r := &round{Sealer: s, state: state, due: state.Epoch, peers: []wire.Peer{from}}
 	var whole bool
 	s.filling, s.writing, s.writingSince = true, true, s.env.Now()
-	s.background(machine.Urgent, func() {
+	s.env.Go(machine.Urgent, func() {
 		if whole, err = r.fetchChronicle(first); whole && shown.revocations > 0 {
 			snapshot = s.unabridge(shown, from)
 		}

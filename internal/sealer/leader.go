@@ -105,7 +105,7 @@ func (s *Sealer) gather(r *wire.Relay) {
 
 // amend dates a change and proposes it. One that comes too early is offered again.
 func (s *Sealer) amend(a wire.Amendment) {
-	if now, ok := s.clock.Now(); ok && s.log.Leading() != 0 && !s.lacksWitness() {
+	if now, ok := s.clock.Now(); ok && s.log.Leading() != 0 && !s.crosscheck.Beyond(s.ledger.Epoch) {
 		if a.UnixMilli = now.UnixMilli(); a.AllowMerges {
 			a.IDSeals = s.Settings.NoticedSeals()
 		}
@@ -120,7 +120,7 @@ func (s *Sealer) lead() {
 	if term == 0 {
 		// Over long links the complaints come well before a new leader's first entry is kept.
 		// The ledger tests each grant when it is applied, so they need not wait for that.
-		if s.term = 0; len(pending.Grants) > 0 && !s.lacksWitness() {
+		if s.term = 0; len(pending.Grants) > 0 && !s.crosscheck.Beyond(s.ledger.Epoch) {
 			s.log.ProposeAhead(codec.Append(nil, &ledger.Entry{Grants: pending.Grants, Bans: pending.Bans}))
 		}
 		return
@@ -132,7 +132,7 @@ func (s *Sealer) lead() {
 		}
 	}
 	s.ledUntil = now
-	if s.lacksWitness() {
+	if s.crosscheck.Beyond(s.ledger.Epoch) {
 		s.pending.Registrations = pending.Registrations
 		return
 	}
@@ -206,7 +206,7 @@ func (s *Sealer) check(then func()) {
 	failed := make([][]*candidate, batches)
 	s.checking = true
 	startedAt := s.env.Now()
-	s.background(machine.Urgent, func() {
+	s.env.Go(machine.Urgent, func() {
 		s.env.Parallel(batches, func(i int) {
 			failed[i] = s.misfits(candidates[i*len(candidates)/batches:(i+1)*len(candidates)/batches], rand.NewChaCha8(seeds[i]))
 		})
@@ -267,7 +267,7 @@ func (s *Sealer) seal() {
 // propose makes seal the next epoch, dated so long ago, and reports whether it is in the log.
 func (s *Sealer) propose(seal *ledger.Seal, ago time.Duration) bool {
 	now, dated := s.clock.Now()
-	if s.log.Leading() != s.term || s.lacksWitness() || !dated {
+	if s.log.Leading() != s.term || s.crosscheck.Beyond(s.ledger.Epoch) || !dated {
 		return false
 	}
 	seal.Epoch, seal.UnixMilli = s.ledger.Epoch+1, now.Add(-ago).UnixMilli()

@@ -127,7 +127,7 @@ func (s *Sealer) build() {
 		}
 	}
 	s.building = true
-	s.background(machine.Urgent, func() {
+	s.env.Go(machine.Urgent, func() {
 		if previous == nil {
 			previous = &epoch{view: s.emptyView()}
 		}
@@ -196,7 +196,7 @@ func (s *Sealer) notify() {
 	}
 	s.due, s.notifying = nil, true
 	out, origin := make([]*wire.Notice, len(nodes)), s.key().Origin()
-	s.background(machine.Urgent, func() {
+	s.env.Go(machine.Urgent, func() {
 		var wanted []uint32
 		for _, n := range nodes {
 			wanted = append(wanted, n.Holds...)

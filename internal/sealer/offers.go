@@ -32,7 +32,7 @@ func (s *Sealer) checkOffers(done func()) {
 	}
 	s.checking = true
 	startedAt := s.env.Now()
-	s.background(machine.Urgent, func() {
+	s.env.Go(machine.Urgent, func() {
 		s.env.Parallel(batches, func(i int) {
 			some := lists[i*len(lists)/batches : (i+1)*len(lists)/batches]
 			failed[i] = offers.Misfits(s.checker, some, rand.NewChaCha8(seeds[i]))

@@ -73,7 +73,7 @@ func (s *Sealer) planAhead() {
 	state := s.ledger.Freeze()
 	s.draft = draftPlan{epoch: state.Epoch + 1, running: true}
 	var changes []ledger.Change
-	s.background(machine.Urgent, func() { changes = s.Planner.Plan(state, s.health) }, func() {
+	s.env.Go(machine.Urgent, func() { changes = s.Planner.Plan(state, s.health) }, func() {
 		s.draft.running, s.draft.changes = false, changes
 	})
 }
@@ -96,7 +96,7 @@ func (s *Sealer) relieve() {
 	s.overrun, s.draft.running = false, true
 	state := s.ledger.Freeze()
 	var entry ledger.Entry
-	s.background(machine.Urgent, func() { entry.Reliefs = reliever.Relieve(state, s.health) }, func() {
+	s.env.Go(machine.Urgent, func() { entry.Reliefs = reliever.Relieve(state, s.health) }, func() {
 		if s.draft.running = false; len(entry.Reliefs) > 0 {
 			s.log.Propose(codec.Append(nil, &entry))
 		}

@@ -22,6 +22,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 	"github.com/shardroot/shardroot/internal/sealer/clock"
 	"github.com/shardroot/shardroot/internal/sealer/consensus"
+	"github.com/shardroot/shardroot/internal/sealer/crosscheck"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/internal/sealer/keepers"
@@ -33,6 +34,9 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/verify"
 )
+
+// ErrHistoryLost ends a sealer whose log lacks a signed root that a node holds.
+var ErrHistoryLost = crosscheck.ErrHistoryLost
 
 // Config is what a sealer needs beside its disk. With it alone, a sealer whose
 // disk was emptied rejoins.
@@ -74,10 +78,11 @@ type Sealer struct {
 	// newestKey is the registry key with every succession that this sealer knows.
 	newestKey atomic.Pointer[verify.RegistryKey]
 
-	signer   signing.Signer
-	signing  *signing.Collector
-	keepers  *keepers.Roster
-	presence *presence.Tracker
+	signer     signing.Signer
+	signing    *signing.Collector
+	keepers    *keepers.Roster
+	crosscheck *crosscheck.Checker
+	presence   *presence.Tracker
 
 	log    *consensus.Replica
 	ledger *ledger.Ledger // nil until an empty sealer gets a snapshot
@@ -91,7 +96,6 @@ type Sealer struct {
 
 	home
 	notices
-	witnesses
 	failover
 	chronicling
 	leadership
@@ -120,16 +124,21 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 		return nil, err
 	}
 	s := &Sealer{
-		Config: config, env: env, clock: clock.New(env),
+		Config: config, clock: clock.New(env),
 		checker: commitment.NewChecker(key.Params(), *key.VerifyingKey()),
 		health:  health.NewTracker(env.Now, config.Settings.EpochInterval),
 	}
+	s.env = steppingEnv{env, s}
 	s.signer = signing.Signer{Key: s.key, Private: config.Signer}
 	s.signing = signing.New(s.signer)
 	s.sessions = map[wire.Peer]*nodeSession{}
 	s.sizeBacklogs(key.Params().Shards())
 	s.succession = succession.New(config.Settings.BatchLife())
 	s.complaintsByShard, s.handbacks = map[uint32]*complaints{}, map[uint32]handback{}
+	s.crosscheck = crosscheck.New(s.env, crosscheck.Config{
+		Key: s.key, Recent: s.signing.Head,
+		Stored: func(epoch uint64) (wire.LoggedRoot, error) { return s.roots.Get(epoch) },
+	})
 	s.presence = presence.New(config.Self, s.clock)
 	s.keepers = keepers.New(keepers.Config{
 		EpochInterval: s.interval(), Steady: s.health.Steady,
@@ -241,7 +250,7 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 		}
 	case *wire.Relay:
 		s.stirred = true
-		s.takeWitness(m.Witness)
+		s.crosscheck.Take(m.Witness)
 		if m.Seats != nil {
 			s.hearSeats(from, m.Seats)
 		}
@@ -282,7 +291,7 @@ func (s *Sealer) Tick() {
 		return
 	}
 	s.doSigning(0, s.signing.Tick(s.env.Now()))
-	s.heedWitness()
+	s.broadcast(s.crosscheck.Tick(s.ledger.Epoch, s.log.Leading() != 0))
 	s.consent()
 	s.lead()
 	s.callLeader()
@@ -311,7 +320,7 @@ func (s *Sealer) step() {
 	if !s.current && s.log.Current() {
 		s.current = true
 		s.signing.ResetWait(s.env.Now())
-		s.awaitWitnesses()
+		s.sealAt = s.env.Now() + crosscheck.ListenFor(s.interval())
 		s.show()
 	}
 	s.outbox.Flush(s.log.Leader(), s.env.Now(), s.toLeader)
@@ -320,12 +329,17 @@ func (s *Sealer) step() {
 	s.writeChronicle()
 }
 
-// background runs work in a job, and then done and step on the loop.
-func (s *Sealer) background(class machine.Class, work, done func()) {
-	s.env.Go(class, work, func() {
+// A steppingEnv is the parts'. It follows each of their jobs with a step, so that no part need know who waits for it.
+type steppingEnv struct {
+	machine.Env
+	sealer *Sealer
+}
+
+func (e steppingEnv) Go(class machine.Class, work, done func()) {
+	e.Env.Go(class, work, func() {
 		done()
-		s.stirred = true
-		s.step()
+		e.sealer.stirred = true
+		e.sealer.step()
 	})
 }
 

@@ -10,7 +10,9 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/commitment/committest"
+	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -79,3 +81,29 @@ func (r *Registry) Seal() *ledger.State {
 	r.Apply(&ledger.Entry{Seal: &ledger.Seal{Epoch: r.Epoch + 1, UnixMilli: r.UnixMilli + Interval.Milliseconds()}})
 	return r.Freeze()
 }
+
+// Signatures returns those of the first two sealers, which are a majority.
+func (r *Registry) Signatures(tb testing.TB, head *ledger.Head) (signatures []wire.Signature) {
+	tb.Helper()
+	for _, signer := range r.Signers[:2] {
+		signature, err := rootlog.Sign(r.Key, signer, head.Checkpoint())
+		if err != nil {
+			tb.Fatal(err)
+		}
+		signatures = append(signatures, wire.Signature(signature))
+	}
+	return signatures
+}
+
+// SignedRoot returns that of an epoch.
+func (r *Registry) SignedRoot(tb testing.TB, head *ledger.Head) []byte {
+	tb.Helper()
+	signedRoot, err := chronicle.Assemble(r.Key, head, r.Signatures(tb, head))
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return signedRoot
+}
+
+// NewestKey returns Key, for the parts that take a function.
+func (r *Registry) NewestKey() *verify.RegistryKey { return r.Key }
