@@ -549,7 +549,7 @@ guard "a succession's shutting out a retired sealer" internal/sealer TestARetire
 	internal/sealer/assurance.go 's.Seats.HearRoot(a.Root)' ''
 
 guard "a sealer's seconding a successor" internal/sealer TestASealerSecondsASuccessor \
-	internal/sealer/amend.go 's.signAhead(i.Sealers)' ''
+	internal/sealer/amendments/seats.go 'f.signAhead(&w, i.Sealers)' ''
 
 guard "a keeper's check of a mark's trail" internal/sealer TestSealersThatArePutBackAndCommit \
 	internal/sealer/keeper/keeper.go ' && !m.Trail.Contradicts(m.Mark.LogMark, r.Mark.LogMark)' ''
@@ -574,7 +574,7 @@ guard "the roots beside a damaged log" internal/sealer TestADamagedLogBesideAnot
 	internal/sealer/consensus/logfile/read.go 'checks.AmongForeign != nil' 'false'
 
 guard "revocations in pieces" internal/testing/sim TestNoMessageGrowsWithTheRevocations \
-	internal/sealer/revocations.go 'count > wire.RevokedPerMessage' 'count < 0'
+	internal/sealer/ledger/abridged.go 'count > wire.RevokedPerMessage' 'count < 0'
 
 guard "missing a sealer that shuts the leader out" internal/sealer TestALeaderMissesAMisledSealer \
 	internal/sealer/lookup.go 'p.silent = s.idleSealers()' 'p.silent = nil'

@@ -187,11 +187,3 @@ func (s *Sealer) hearAssurance(from wire.Peer, m wire.Message) bool {
 	}
 	return true
 }
-
-// checkLog returns ErrFalseLog if the seats have shown the log to be false.
-func (s *Sealer) checkLog() error {
-	if s.ledger != nil && s.Seats.Refutes(s.logSuccessions, s.ledger.Epoch, s.logSeats) {
-		return ErrFalseLog
-	}
-	return nil
-}

@@ -7,7 +7,6 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sys/machine"
-	"github.com/shardroot/shardroot/verify"
 )
 
 // This file has a sealer that is sent a snapshot fetch the sender's chronicle first. So every disk
@@ -15,17 +14,17 @@ import (
 
 // inherit is a consensus.Inheritor.
 func (s *Sealer) inherit(from wire.Peer, snapshot []byte, done func(whole []byte)) (needed, started bool) {
-	shown, err := readSnapshot(snapshot)
+	shown, err := ledger.ReadSnapshot(snapshot)
 	state := &shown.State
 	if err == nil {
-		_, err = s.followKey(state)
+		_, err = s.amendments.FollowKey(state)
 	}
 	var first uint64 // that this sealer has missed
 	if s.ledger != nil {
 		first = s.ledger.Epoch + 1
 	}
 	// Restore reports what is damaged.
-	if err != nil || first >= state.Epoch && shown.revocations == 0 {
+	if err != nil || first >= state.Epoch && shown.Revocations == 0 {
 		return false, false
 	} else if s.filling || s.writing {
 		return true, false
@@ -34,8 +33,8 @@ func (s *Sealer) inherit(from wire.Peer, snapshot []byte, done func(whole []byte
 	var whole bool
 	s.filling, s.writing, s.writingSince = true, true, s.env.Now()
 	s.env.Go(machine.Urgent, func() {
-		if whole, err = r.fetchChronicle(first); whole && shown.revocations > 0 {
-			snapshot = s.unabridge(shown, from)
+		if whole, err = r.fetchChronicle(first); whole && shown.Revocations > 0 {
+			snapshot = shown.Unabridge(func(m wire.Message) (wire.Message, error) { return s.env.Call(from, m) })
 		}
 	}, func() {
 		switch s.filling, s.writing = false, false; {
@@ -48,20 +47,6 @@ func (s *Sealer) inherit(from wire.Peer, snapshot []byte, done func(whole []byte
 		}
 	})
 	return true, true
-}
-
-// followKey takes up the successions of a state, without which its roots cannot be checked, and returns its key.
-func (s *Sealer) followKey(state *ledger.State) (*verify.RegistryKey, error) {
-	committed, err := verify.ParseRegistryKey(state.RegistryKey)
-	if err != nil {
-		return nil, err
-	}
-	// A sealer that has just joined was given a key that is ahead of its log.
-	key, err := s.key().Follow(committed.Successions())
-	if err == nil {
-		s.newestKey.Store(key)
-	}
-	return committed, err
 }
 
 // fetchChronicle reports whether this sealer now has all that the round's one peer does, from an epoch on.

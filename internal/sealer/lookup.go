@@ -200,7 +200,7 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.M
 	case *wire.RootsRequest:
 		return s.storedRoots(r, s.chronicledEnd.Load()), nil
 	case *wire.RevokedRequest:
-		return wire.RevokedPiece(*s.revokedList.Load(), r.From), nil
+		return wire.RevokedPiece(s.amendments.Revoked(), r.From), nil
 	case *wire.TableRequest:
 		if r.Epoch >= s.chronicledEnd.Load() {
 			return nil, wire.Failf(wire.TooNew, "%v has not chronicled epoch %d", s.Self, r.Epoch)
@@ -341,7 +341,7 @@ func (s *Sealer) answerStatus(p *public, from wire.Peer) (wire.Message, error) {
 // unsignedInForce returns the certificates for unsigned writes that are not withdrawn, revoked or expired.
 func (s *Sealer) unsignedInForce(state *ledger.State) (certificates [][]byte) {
 	for _, u := range state.Unsigned {
-		if cert, err := x509.ParseCertificate(u.Certificate); err == nil && u.InForce() && !s.revoked.Covers(cert) && cert.NotAfter.UnixMilli() > state.UnixMilli {
+		if cert, err := x509.ParseCertificate(u.Certificate); err == nil && u.InForce() && !s.amendments.Revocations().Covers(cert) && cert.NotAfter.UnixMilli() > state.UnixMilli {
 			certificates = append(certificates, u.Certificate)
 		}
 	}

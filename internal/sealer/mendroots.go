@@ -155,7 +155,7 @@ func (m *rootMend) take(other *wire.StoredRoot) {
 // A sealer that joined later has none to give if those are lost, and its word must do.
 func (s *Sealer) vouchedFor(c verify.Checkpoint, signatures []wire.Signature) bool {
 	return len(signatures) == 0 || slices.ContainsFunc(signatures, func(signature wire.Signature) bool {
-		return rootlog.Signed(s.key(), c, verify.Signature(signature))
+		return rootlog.Signed(s.amendments.Key(), c, verify.Signature(signature))
 	})
 }
 

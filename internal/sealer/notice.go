@@ -110,7 +110,9 @@ type notices struct {
 }
 
 // emptyView returns the view of a registry without shards.
-func (s *Sealer) emptyView() *view { return &view{top: commitment.NewTop(s.key().Params(), s.Deeds)} }
+func (s *Sealer) emptyView() *view {
+	return &view{top: commitment.NewTop(s.amendments.Key().Params(), s.Deeds)}
+}
 
 // build computes the view of the newest epoch. A sealer that is behind skips
 // epochs, as notices may.
@@ -195,7 +197,7 @@ func (s *Sealer) notify() {
 		}
 	}
 	s.due, s.notifying = nil, true
-	out, origin := make([]*wire.Notice, len(nodes)), s.key().Origin()
+	out, origin := make([]*wire.Notice, len(nodes)), s.amendments.Key().Origin()
 	s.env.Go(machine.Urgent, func() {
 		var wanted []uint32
 		for _, n := range nodes {
@@ -213,7 +215,7 @@ func (s *Sealer) notify() {
 		now, guessed := s.clock.Estimate()
 		uptime, age := s.env.Uptime(), now.Sub(time.UnixMilli(e.state.UnixMilli))
 		for i, n := range nodes {
-			out[i].Seats = s.seatsSignature(e.state)
+			out[i].Seats = s.amendments.SeatsSignature(e.state)
 			out[i].Age, out[i].JudgedLag, out[i].Standby = age, s.judgedLag(), s.wantsStandbys(len(e.state.Nodes))
 			if g := s.sessions[n.ID]; g != nil && g.boot == n.Boot && !guessed {
 				out[i].SentAfter = uptime + g.uptimeLead
@@ -268,4 +270,16 @@ func (s *Sealer) assignSince(sealed *ledger.State, n *ledger.Node) {
 		}
 	}
 	s.sendAssignment(n.ID, granted)
+}
+
+// sendsRevoked reports whether a node lacks too many revocations for a notice, and then sends it the next piece.
+func (s *Sealer) sendsRevoked(g *nodeSession, all []wire.Revocation) bool {
+	if g.revocations > uint64(len(all)) || !ledger.InPieces(len(all)-int(g.revocations)) {
+		return false
+	}
+	if end := g.revocations + wire.RevokedPerMessage; end != g.revokedSent || s.env.Now()-g.notified > resendAfter {
+		g.revokedSent, g.notified = end, s.env.Now()
+		s.env.Send(g.node, wire.RevokedPiece(all, g.revocations))
+	}
+	return true
 }

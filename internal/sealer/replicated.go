@@ -17,11 +17,10 @@ type replicated Sealer
 
 func (r *replicated) Restore(snapshot []byte) (err error) {
 	s := (*Sealer)(r)
-	s.stirred, s.recalled = true, nil
-	if s.ledger, err = ledger.Restore(s.key().Params(), snapshot); err != nil {
+	s.stirred = true
+	if s.ledger, err = ledger.Restore(s.amendments.Key().Params(), snapshot); err != nil {
 		return err
 	}
-	s.pool.ledgerChanged()
 	if err := s.followLedger(); err != nil {
 		return err
 	}
@@ -41,7 +40,6 @@ func (r *replicated) Apply(data []byte) error {
 	s.stirred = true
 	s.noteGrants(entry.Grants)
 	effects := s.ledger.Apply(&entry)
-	s.pool.ledgerChanged()
 	if err := s.followLedger(); err != nil {
 		return err
 	}
@@ -65,6 +63,17 @@ func (r *replicated) Apply(data []byte) error {
 	s.sealedEpoch()
 	s.build()
 	return nil
+}
+
+// followLedger tells the parts that the ledger has changed, or is another.
+func (s *Sealer) followLedger() error {
+	s.pool.ledgerChanged()
+	w, err := s.amendments.Follow(s.ledger)
+	if err != nil {
+		return err
+	}
+	s.doSeats(0, w)
+	return s.amendments.CheckLog()
 }
 
 // sealedEpoch starts to sign, show and archive the ledger's newest epoch, which
@@ -93,7 +102,7 @@ func (r *replicated) locate(state *ledger.State, keepers []wire.Peer) {
 }
 
 func (r *replicated) Lacks(entries, signedRoots [][]byte) bool {
-	return keepers.Ahead((*Sealer)(r).key(), signedRoots, r.ledger.Epoch, entries)
+	return keepers.Ahead(r.amendments.Key(), signedRoots, r.ledger.Epoch, entries)
 }
 
 func (r *replicated) Upgrade(entries [][]byte) ([]byte, error) {
@@ -108,3 +117,5 @@ func (r *replicated) Upgrade(entries [][]byte) ([]byte, error) {
 	r.locate(&trial.State, committee.Keepers)
 	return codec.Append(nil, &ledger.Entry{Committee: &committee}), nil
 }
+
+func (r *replicated) Snapshot() []byte { return r.ledger.Snapshot() }

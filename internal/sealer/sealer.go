@@ -19,6 +19,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/amendments"
 	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 	"github.com/shardroot/shardroot/internal/sealer/clock"
 	"github.com/shardroot/shardroot/internal/sealer/consensus"
@@ -35,8 +36,12 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-// ErrHistoryLost ends a sealer whose log lacks a signed root that a node holds.
-var ErrHistoryLost = crosscheck.ErrHistoryLost
+// The errors that end a sealer and need an operator. The parts that raise them say what to do.
+var (
+	ErrHistoryLost = crosscheck.ErrHistoryLost
+	ErrRetired     = amendments.ErrRetired
+	ErrFalseLog    = amendments.ErrFalseLog
+)
 
 // Config is what a sealer needs beside its disk. With it alone, a sealer whose
 // disk was emptied rejoins.
@@ -75,12 +80,10 @@ type Sealer struct {
 	roots   *chronicle.Roots
 	tables  *chronicle.Tables
 
-	// newestKey is the registry key with every succession that this sealer knows.
-	newestKey atomic.Pointer[verify.RegistryKey]
-
 	signer     signing.Signer
 	signing    *signing.Collector
 	keepers    *keepers.Roster
+	amendments *amendments.Follower
 	crosscheck *crosscheck.Checker
 	presence   *presence.Tracker
 
@@ -91,8 +94,9 @@ type Sealer struct {
 	// stirred says that more than heartbeats and check-ins has happened since the last tick.
 	stirred bool
 	// public and waiting are all that Answer may see of the above.
-	public  atomic.Pointer[public]
-	waiting atomic.Pointer[wait]
+	public     atomic.Pointer[public]
+	lastSealed atomic.Pointer[ledger.State] // for Nodes
+	waiting    atomic.Pointer[wait]
 
 	home
 	notices
@@ -100,7 +104,6 @@ type Sealer struct {
 	chronicling
 	leadership
 	lookups
-	amending
 	assurance
 }
 
@@ -129,14 +132,26 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 		health:  health.NewTracker(env.Now, config.Settings.EpochInterval),
 	}
 	s.env = steppingEnv{env, s}
-	s.signer = signing.Signer{Key: s.key, Private: config.Signer}
+	if s.Seats == nil {
+		if s.Seats, err = seating.New(&s.Settings); err != nil {
+			return nil, err
+		}
+	}
+	if s.amendments, err = amendments.New(amendments.Config{
+		Key: key, Founded: s.Settings.Sealers, Signer: s.Signer, Seats: s.Seats,
+		Unapplied: func() [][]byte { return s.log.Unapplied() },
+	}); err != nil {
+		return nil, err
+	}
+	env.Learn(s.Seats.Seats())
+	s.signer = signing.Signer{Key: s.amendments.Key, Private: config.Signer}
 	s.signing = signing.New(s.signer)
 	s.sessions = map[wire.Peer]*nodeSession{}
 	s.sizeBacklogs(key.Params().Shards())
 	s.succession = succession.New(config.Settings.BatchLife())
 	s.complaintsByShard, s.handbacks = map[uint32]*complaints{}, map[uint32]handback{}
 	s.crosscheck = crosscheck.New(s.env, crosscheck.Config{
-		Key: s.key, Recent: s.signing.Head,
+		Key: s.amendments.Key, Recent: s.signing.Head,
 		Stored: func(epoch uint64) (wire.LoggedRoot, error) { return s.roots.Get(epoch) },
 	})
 	s.presence = presence.New(config.Self, s.clock)
@@ -145,18 +160,13 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 		Silence: func(p wire.Peer) time.Duration { return s.log.Silence(p) },
 	})
 	s.standbys, s.assuredAt = map[wire.Peer]wire.Peer{}, map[wire.Peer]time.Duration{}
-	if err := s.openSeats(key); err != nil {
-		return nil, err
-	}
-	s.newestKey.Store(key)
 	s.assureAt = env.Now() + clock.CheckInInterval // The first check-ins may spare the keepers a survey.
 	s.inquiryAt = s.assureAt
 	s.survey.gaps, s.stepsBack.epochs = map[uint64]gap{}, map[uint64]bool{}
-	s.revokedList.Store(new([]wire.Revocation))
 	s.public.Store(&public{})
 	s.waiting.Store(&wait{})
 	s.history.tail = rootlog.NewTail(maxHistory)
-	log := consensus.Config{Self: config.Self, Lost: config.Lost, Notary: keeper.NewNotary(s.key, config.Signer), Exchange: ledger.PeekCommittee}
+	log := consensus.Config{Self: config.Self, Lost: config.Lost, Notary: keeper.NewNotary(s.amendments.Key, config.Signer), Exchange: ledger.PeekCommittee}
 	log.Checks.Entry = func(data []byte) error { return codec.Decode(data, new(ledger.Entry)) }
 	log.Checks.Foreign = func(snapshot []byte) bool { return isForeign(key, snapshot) }
 	log.Checks.AmongForeign = func() bool { return chronicle.IsForeign(fs, fs.PathJoin(dir, "roots"), key) }
@@ -164,7 +174,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	// Opening the chronicle writes to it, and only the log tells whose folder this is.
 	log.Accepted = func() (err error) {
 		if s.tables, err = chronicle.OpenTables(fs, fs.PathJoin(dir, "tables")); err == nil {
-			s.roots, err = chronicle.OpenRoots(fs, fs.PathJoin(dir, "roots"), s.key)
+			s.roots, err = chronicle.OpenRoots(fs, fs.PathJoin(dir, "roots"), s.amendments.Key)
 		}
 		return err
 	}
@@ -222,7 +232,8 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 	s.presence.Hear(from, s.env.Now())
 	switch m := m.(type) {
 	case *wire.Consensus:
-		s.hearLog(from, m)
+		s.doSeats(from, s.amendments.HearLog(m))
+		s.toLog(from, m)
 	case *wire.RootSignature:
 		s.stirred = true
 		s.doSigning(from, s.signing.Hear(m, s.env.Now()))
@@ -252,7 +263,7 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 		s.stirred = true
 		s.crosscheck.Take(m.Witness)
 		if m.Seats != nil {
-			s.hearSeats(from, m.Seats)
+			s.doSeats(from, s.amendments.HearSeats(m.Seats))
 		}
 		s.gather(m)
 	default:
@@ -270,12 +281,12 @@ func (s *Sealer) PeerDown(p wire.Peer) {
 // Tick implements machine.Machine.
 func (s *Sealer) Tick() {
 	s.stirred = false
-	if err := s.checkLog(); err != nil {
+	if err := s.amendments.CheckLog(); err != nil {
 		s.env.Fail(err)
 		return
 	}
 	s.followSeats()
-	s.canvass()
+	s.broadcast(s.amendments.Canvass(s.env.Now()))
 	s.seekAssurance()
 	s.log.Tick()
 	s.step()
@@ -287,12 +298,14 @@ func (s *Sealer) Tick() {
 	s.watchSealers()
 	s.publishWait()
 	if !s.current {
-		s.recallKey()
+		s.doSeats(0, s.amendments.RecallKey())
 		return
 	}
 	s.doSigning(0, s.signing.Tick(s.env.Now()))
 	s.broadcast(s.crosscheck.Tick(s.ledger.Epoch, s.log.Leading() != 0))
-	s.consent()
+	if consent := s.amendments.Consent(s.env.Now()); consent != nil {
+		s.toLeader(&wire.Relay{Amendment: consent})
+	}
 	s.lead()
 	s.callLeader()
 	s.backfill()

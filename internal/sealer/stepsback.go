@@ -83,7 +83,7 @@ func (s *Sealer) signStepsBack(p *public, through uint64) (*wire.StepsBack, erro
 		before = header.Time.UnixMilli()
 	}
 	steps := rootlog.StepsBack{Through: through, Epochs: slices.Sorted(maps.Keys(epochs))}
-	signature, err := steps.Sign(s.key(), s.Signer)
+	signature, err := steps.Sign(s.amendments.Key(), s.Signer)
 	if err != nil {
 		return nil, wire.Failf(wire.Unavailable, "%v did not seal epoch %d", s.Self, through)
 	}
