@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (33)
+## Bugs: open (34)
 
 ### Wrong answer
 
@@ -46,11 +46,12 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A starved client's transactions end as `conflict`, because their parts keep missing each other](bugs/parts-fall-out-of-step.md)
 - [With a pin, added nodes do not end `memory_full`](bugs/pin-makes-added-nodes-useless.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
+- [With slow disks on all nodes, transactions nearly stopped](bugs/slow-disks-starve-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [On shared cores, transactions make over 1% of reads late](bugs/transactions-make-reads-late.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
-## Bugs: not reproduced (10)
+## Bugs: not reproduced (9)
 
 ### Broken promise
 
@@ -59,13 +60,12 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Anonymous reads of a hot shard got 11 to 35% of its writes refused](bugs/hot-shard-refuses-writes.md)
 - [After three overlapping faults, only one node proved some shards at the latest epoch](bugs/latest-epoch-had-one-prover.md)
 - [Roots stopped for 7 to 9 s, once with no fault](bugs/roots-stop-for-seconds.md)
-- [After a power cut, one shard was served by no member until a sealer returned](bugs/shard-unserved-without-sealers.md)
 - [A node that was flooded by strangers, and starved of CPU, passed its memory budget by 3 MiB](bugs/starved-node-passes-its-budget.md)
 - [A starved node was still recovering 150 s after writes had resumed](bugs/starved-node-stays-recovering.md)
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (629)
+## Bugs: fixed (633)
 
 ### Lost data
 
@@ -89,6 +89,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A repair that was cut short destroyed a shard's tables, if the start had read its steps and none of its rows](bugs/empty-looking-shard-outranks-its-tables.md)
 - [Sealers on old disks took an emptied node's answer for an absent one's, and signed an epoch twice](bugs/empty-node-excuses-absent-ones.md)
 - [The manual's compare-and-set with curl wrote without a condition if the read gave no ETag](bugs/etag-recipe-drops-its-condition.md)
+- [An export to a URL reported success, and stayed on the local disk](bugs/export-to-a-url.md)
 - [A feed's import applied a line twice, and undid a later write](bugs/feed-applies-a-line-twice.md)
 - [Sealers that returned from their first folders voted at once, and a confirmed pin was lost although an intact disk had it](bugs/first-folders-vote-away-a-pin.md)
 - [One flipped bit cost a page if no peer had it, where v0.1.0 lost nothing](bugs/flipped-bit-costs-a-page.md)
@@ -229,6 +230,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A killed `import` behind `watch --state` left the copy wrong for good](bugs/killed-import-leaves-a-copy-wrong.md)
 - [`export` mended an old export, and reported it as a new backup](bugs/mended-export-passes-for-new.md)
 - [A replica with a flipped bit can call a refused write sealed](bugs/miscomputed-outcome-is-told.md)
+- [A restarted node reported a root age of -9.2e9 s, which silenced the alert](bugs/negative-root-age-silences-the-alert.md)
 - [Sealers on old disks signed an epoch a second time, which only a new node had shown](bugs/newcomer-roots-signed-twice.md)
 - [The next page of a listing showed versions as records](bugs/next-page-shows-versions.md)
 - [A range bound of 1,025 bytes got a proof that no verifier takes](bugs/range-bound-of-1025-bytes.md)
@@ -280,6 +282,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A new leading sealer handed a censor its shards back](bugs/new-leader-forgets-a-censor.md)
 - [An anonymous reader could have all 128 mirrors made at once](bugs/one-reader-gets-all-mirrors.md)
 - [Publishers' revocations used up the room to revoke an operator or remove a node](bugs/publishers-fill-the-room-for-operators.md)
+- [A purged value stayed in a front's cache for a year](bugs/purge-misses-a-front.md)
 - [`credential accept` of a renewal silently removed the witnesses from a publisher's config](bugs/renewal-drops-publishers-witnesses.md)
 - [`restore --witness KEY` loaded an export that no witness had cosigned](bugs/restore-ignores-witness-flags.md)
 - [Retired sealers' keys could forge the latest root for a client that knew of their retirement](bugs/retired-sealers-pass-as-latest.md)
@@ -347,6 +350,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One retried write stopped a shard again and again, when a replica that had missed notices led beside a wiped one](bugs/old-id-stalls-shard.md)
 - [One lying node kept a TypeScript watcher from resuming past the window](bugs/one-liar-holds-a-ts-watch.md)
 - [One node stopped a witness relay with false consistency proofs](bugs/one-node-stops-the-relay.md)
+- [One read made a node ask every other node, and 3,000 nodes never recovered from a power cut](bugs/one-read-asks-every-node.md)
 - [One repeated write stopped all writes to a shard that had a quorum for 11 s](bugs/one-retry-stalls-a-shard.md)
 - [A node that has outgrown its memory never learns of deletes, and stays out of service](bugs/outgrown-node-misses-deletes.md)
 - [The override elected a survivor that was behind, when the one with everything answered a little later](bugs/override-elects-the-shorter-log.md)
@@ -627,6 +631,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A seed of the simulation did not always replay exactly, once a cache of the read path was full](bugs/seed-did-not-replay.md)
 - [Several `remove` commands at once take all of a config's seeds, and then no command finds the registry](bugs/seeds-removed-at-once.md)
 - [One `remove` after another takes all of a config's seeds, and then no command finds the registry](bugs/seeds-removed-in-a-row.md)
+- [After a power cut, one shard was served by no member until a sealer returned](bugs/shard-unserved-without-sealers.md)
 - [An overloaded node shared its room among connections, so a publisher with eight got eight shares](bugs/shares-go-by-connection.md)
 - [On a slow link, a range with a limit of 100 or less fails, while the same records are read with a higher limit](bugs/short-range-fails-on-slow-link.md)
 - [With a short window, a retry inside its two minutes ended `unknown`](bugs/short-window-loses-ids.md)
@@ -639,7 +644,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While one shard is silent, a Go client's ranges of other shards wait for tens of seconds](bugs/silent-shard-stalls-other-ranges.md)
 - [If the body of `POST /v1/keys` takes over 7 s, every key that another node holds is `unavailable`](bugs/slow-body-loses-other-holders.md)
 - [A node's slow clock silenced the alert that sealing has stopped](bugs/slow-clock-hides-sealing-stopped.md)
-- [With slow disks on all nodes, transactions nearly stopped](bugs/slow-disks-starve-transactions.md)
 - [With a slow witness, a Go client's first write after two idle minutes was refused](bugs/slow-witness-fails-rare-writes.md)
 - [With a witness that took longer than an epoch, a watch fell ever further behind, and then skipped changes](bugs/slow-witness-makes-watch-skip.md)
 - [With witnesses that take 9 s, a Go client's first read can time out](bugs/slowest-witnesses-outlast-reads.md)
@@ -761,6 +765,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The final checks](final-check.md)
 - [What a nearly idle node pays](fixed-costs.md)
 - [Credit from the socket to the store](flow-control.md)
+- [Who had a key at an old epoch, while no sealer can say](former-holders.md)
 - [Raft among boots: the sealers' side of the keepers](founding.md)
 - [Reading through one URL](front.md)
 - [Toward 3 billion records](full-size.md)

@@ -13,7 +13,7 @@ link() { echo "- [$(sed -n '1s/^# //p' "$1")]($1)"; }
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 TEXT
-	for state in open 'not reproduced' fixed; do
+	for state in open limit 'not reproduced' fixed; do
 		mapfile -t files < <(grep -lx "State: $state" bugs/*.md)
 		[ ${#files[@]} -gt 0 ] || continue
 		printf '\n## Bugs: %s (%d)\n' "$state" ${#files[@]}

@@ -1,5 +1,5 @@
 # After a power cut, one shard was served by no member until a sealer returned
-State: not reproduced
+State: fixed
 Kind: broken promise
 Found by: seed 902417 of the simulation with merges
 

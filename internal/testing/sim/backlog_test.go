@@ -10,6 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/signing"
 	"github.com/shardroot/shardroot/internal/net/signing/signingtest"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // A sharedStorm has its transactions come by the clock, beside another publisher's plain writes to every shard.
@@ -88,25 +89,38 @@ func TestT10ABacklogEndsBesideAnothersPlainWrites(t *testing.T) {
 
 // Slow sealers leave half an epoch no time for a round, and slow nodes need more than the usual one.
 func TestT10SlowDisksStarveNoTransactions(t *testing.T) {
-	const load, judgedIntervals, least = 200, 8, 100
 	for _, percent := range []struct{ sealers, nodes time.Duration }{{35, 0}, {45, 0}, {10, 10}, {0, 30}} {
 		t.Run(fmt.Sprintf("fsyncs take %d%% of an epoch on sealers and %d%% on nodes", percent.sealers, percent.nodes), func(t *testing.T) {
-			s := newSharedStorm(t)
-			for _, p := range s.sealers {
-				p.Disk.SyncTime = s.interval * percent.sealers / 100
-			}
-			for _, p := range s.nodes {
-				p.Disk.SyncTime = s.interval * percent.nodes / 100
-			}
-			s.justAfterASeal()
-			s.run(10, load) // A slow disk takes some epochs to show.
-			before := len(s.taken)
-			s.run(judgedIntervals, load)
-			if got := len(s.taken) - before; got < least*judgedIntervals {
-				t.Errorf("%d intervals took %d transactions, want at least %d", judgedIntervals, got, least*judgedIntervals)
+			if err := starvedBySlowDisks(t, percent.sealers, percent.nodes); err != nil {
+				t.Error(err)
 			}
 		})
 	}
+}
+
+// A notice and two appends then outlast the epoch, for which an offer is good.
+func TestDisksThatTakeMostOfAnEpochStarveNoTransactions(t *testing.T) {
+	known.Bug(t, "slow-disks-starve-transactions", starvedBySlowDisks(t, 0, 60))
+}
+
+// starvedBySlowDisks returns an error if few transactions land while fsyncs take these percentages of an epoch.
+func starvedBySlowDisks(t *testing.T, sealers, nodes time.Duration) error {
+	const load, judgedIntervals, least = 200, 8, 100
+	s := newSharedStorm(t)
+	for _, p := range s.sealers {
+		p.Disk.SyncTime = s.interval * sealers / 100
+	}
+	for _, p := range s.nodes {
+		p.Disk.SyncTime = s.interval * nodes / 100
+	}
+	s.justAfterASeal()
+	s.run(10, load) // A slow disk takes some epochs to show.
+	before := len(s.taken)
+	s.run(judgedIntervals, load)
+	if got := len(s.taken) - before; got < least*judgedIntervals {
+		return fmt.Errorf("%d intervals took %d transactions, want at least %d", judgedIntervals, got, least*judgedIntervals)
+	}
+	return nil
 }
 
 // One slow fsync is too little to end the halving.
