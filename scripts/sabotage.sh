@@ -936,9 +936,9 @@ guard "computing a briefed batch that a seal has passed by" internal/testing/sim
 judges=(./internal/testing/e2e -run TestDishonestNodes/one)
 
 sabotage "backups' check of signatures" 'has .* = "forged"' \
-	internal/node/signatures.go 'slices.Contains(publishers, nil)' 'false' \
-	internal/node/signatures.go 'slices.ContainsFunc(publishers, hasRate)' 'false' \
-	internal/node/signatures.go '!seen[p] {' 'p != nil && !seen[p] {'
+	internal/node/intake/signatures.go 'slices.Contains(publishers, nil)' 'false' \
+	internal/node/intake/signatures.go 'slices.ContainsFunc(publishers, hasRate)' 'false' \
+	internal/node/intake/signatures.go '!seen[p] {' 'p != nil && !seen[p] {'
 
 sabotage "backups' check for a replay" 'has .* = "honest, and old"' \
 	internal/node/replica/vet.go 'case sealed:' 'case sealed && false:'
@@ -999,7 +999,7 @@ guard "a rival's right to an appealed part's key" internal/testing/sim TestNoApp
 	internal/node/misses.go ' || a.rightfulSeq > a.cutSeq' ''
 
 guard "an appeal's way past an overload" internal/testing/sim TestAnAppealIsOrderedByAPrimaryThatIsOverloaded \
-	internal/node/writes.go 'source == fromBackup' 'source > fromBackup'
+	internal/node/intake/admit.go 'sourceOf(t) == fromBackup' 'sourceOf(t) > fromBackup'
 
 guard "strain: the priority of overdue batches" internal/testing/sim TestBatchesStopYielding \
 	internal/node/strain.go 'return machine.Pressing' 'return machine.Bulk'

@@ -75,7 +75,7 @@ func (n *Node) onAids(from wire.Peer, m *wire.Aids) {
 		if s == nil || !s.Member() || !slices.Contains(s.State().Members, from) {
 			continue
 		}
-		if n.aidBytes+int64(len(aid.Data)) > n.writes.HeldLimit()/2 {
+		if n.aidBytes+int64(len(aid.Data)) > n.allowance.HeldLimit()/2 {
 			aid.Data = nil // Its batch then waits no longer.
 		}
 		n.aidBytes += int64(len(aid.Data))

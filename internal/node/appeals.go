@@ -1,13 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/intake"
 	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/replica"
-	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 // This file keeps a primary from ignoring a publisher (R21). The publisher brings its write to both backups. Each
@@ -114,43 +115,25 @@ func (a *appeals) failedIn(s *shard) (ignored, overdue bool) {
 	return ignored, overdue
 }
 
-// Appeal is Submit that also takes a few writes for the shards of which this node is a backup.
-func (n *Node) Appeal(writes []wire.Write, decided func(i int, r wire.Result)) {
-	r := requestOf(writes, decided)
-	r.source = fromAppellant
-	n.submit(r)
-}
-
-// AppealParts is Appeal for parts of transactions.
-func (n *Node) AppealParts(parts []wire.Txn, decided func(i int, r wire.Result)) {
-	r := requestOfParts(parts, decided)
-	r.source = fromAppellant
-	n.submit(r)
-}
-
-// isAppeal reports whether something has been brought to this node as a backup of s, which may be nil.
-func (n *Node) isAppeal(s *shard, t replica.Ticket) bool {
-	return t.Request.(*request).source == fromAppellant && s != nil && s.Member() && !s.Leads() && n.session.Informed()
-}
-
 // holdAppeal takes or refuses a valid write or part for a shard that another member leads.
-func (n *Node) holdAppeal(s *shard, a *appeal, busy wire.Reason) (taken bool) {
-	reason := busy
+func (n *Node) holdAppeal(brought intake.Appeal) (taken bool) {
+	s, a := brought.Shard, &appeal{part: brought.Part, ticket: brought.Ticket, offered: brought.Offered}
+	reason := cmp.Or(brought.Busy, n.overRate(s, a.part))
 	switch _, known := s.Outcome(a.part); {
 	case known:
 		reason = wire.NoReason
 	case !s.Quorum:
 		reason = wire.NoQuorum
-	case s.Lack != wire.NoReason && hasPut(a.part):
+	case s.Lack != wire.NoReason && intake.HasPut(a.part):
 		reason = s.Lack
 	case !s.Ready() || !s.Orderable(a.part):
 		reason = wire.NotPrimary
 	}
-	if reason == wire.NoReason && !n.appeals.hasRoom(a.part, n.txnBytes()) {
+	if reason == wire.NoReason && !n.appeals.hasRoom(a.part, n.intake.TxnBytes()) {
 		reason = wire.Overloaded
 	}
 	if reason != wire.NoReason {
-		a.ticket.Request.(*request).refuse(int(a.ticket.Index), reason)
+		intake.Refuse(a.ticket, reason)
 		return false
 	}
 	a.endEpoch, a.trial = n.session.Epoch()+2*n.config.Settings.JudgedLag(), trial{shard: s, generation: s.State().Generation}
@@ -165,7 +148,7 @@ func (n *Node) reviewAppeals() {
 		result, ended := n.endOf(s, a)
 		if ended {
 			n.noteBypass(s, a, result)
-			n.writes.answer(a.ticket, result)
+			n.intake.Answer(a.ticket, result)
 		} else {
 			n.pursue(s, a)
 		}
@@ -215,9 +198,7 @@ func (n *Node) pursue(s *shard, a *appeal) {
 	if m := (&wire.Appeal{Part: *a.part, LastEpoch: a.lastEpoch}); state.Primary != n.config.Self {
 		n.env.Send(state.Primary, m)
 	} else {
-		r := n.requestOfAppeal(n.config.Self, m)
-		r.valid = []uint32{0}
-		n.orderAppeal(r)
+		n.intake.OrderAppeal(n.config.Self, a.part, a.lastEpoch)
 	}
 }
 
@@ -237,7 +218,7 @@ func (n *Node) countSkips(a *appeal) {
 
 // noteLaterWork looks at a batch that has just been computed. A shard without room takes deletes, and no puts.
 func (a *appeal) noteLaterWork(b *replica.Batch) {
-	if a.shard.Lack != wire.NoReason && hasPut(a.part) {
+	if a.shard.Lack != wire.NoReason && intake.HasPut(a.part) {
 		a.laterSeq, a.skips = 0, 0
 	} else if a.laterSeq == 0 && a.firstEpoch != 0 && b.Body.Judged > a.firstEpoch {
 		a.laterSeq = b.Seq
@@ -267,7 +248,7 @@ func (n *Node) holdAgainstPrimary(a *appeal) {
 // excused reports whether an honest primary of s might not order an appeal now. A censor
 // gains nothing by feigning that, since a member that sees it asks for another primary anyway.
 func (n *Node) excused(s *shard, a *appeal) bool {
-	return !s.Quorum || s.Lack != wire.NoReason && hasPut(a.part) || n.primaryFails(s)
+	return !s.Quorum || s.Lack != wire.NoReason && intake.HasPut(a.part) || n.primaryFails(s)
 }
 
 // onAppeal checks what a backup has passed on. Only that backup answers the publisher.
@@ -285,28 +266,5 @@ func (n *Node) onAppeal(from wire.Peer, m *wire.Appeal) {
 	}
 	heard.add(&m.Part)
 	a.heard[from] = heard
-	r := n.requestOfAppeal(from, m)
-	// Behind other jobs it would be overtaken by later writes, as if it were censored. The tally bounds this work.
-	n.env.Go(machine.Urgent, func() { n.signatures.screen([]*request{r}) }, func() { n.orderAppeal(r) })
-}
-
-func (n *Node) requestOfAppeal(from wire.Peer, m *wire.Appeal) (r *request) {
-	if unheard := func(int, wire.Result) {}; m.Part.IsWrite {
-		w := m.Part.Ops[0].Write(m.Part.ID)
-		w.Proof = m.Part.Proof
-		r = requestOf([]wire.Write{w}, unheard)
-	} else {
-		r = requestOfParts([]wire.Txn{m.Part}, unheard)
-	}
-	r.source, r.passedBy, r.lastEpoch = fromBackup, from, min(m.LastEpoch, n.session.Epoch()+n.reviewEpochs()+2)
-	return r
-}
-
-func (n *Node) orderAppeal(r *request) {
-	if r.parts != nil {
-		n.takeParts(r, wire.NoReason)
-	} else {
-		n.takeWrites(r, wire.NoReason)
-	}
-	n.shards.Soon()
+	n.intake.OrderAppeal(from, &m.Part, min(m.LastEpoch, n.session.Epoch()+n.reviewEpochs()+2))
 }

@@ -232,7 +232,7 @@ func (c *committer) trim() {
 
 // checkpointDue reports whether the log has grown enough, has grown old, or has lost records.
 func (n *Node) checkpointDue() bool {
-	limitBytes := min(max(checkpointShare*n.writes.HeldBytes, minCheckpointBytes), n.memory(batchMemoryPercent), n.writes.Limit())
+	limitBytes := min(max(checkpointShare*n.allowance.HeldBytes, minCheckpointBytes), n.memory(batchMemoryPercent), n.allowance.Limit())
 	return n.log.lost || n.log.bytes >= limitBytes || n.env.Now()-n.commits.checkpointAt >= checkpointInterval
 }
 

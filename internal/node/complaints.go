@@ -32,7 +32,7 @@ func (n *Node) complain(s *shard) {
 
 // hopeless reports whether a batch has waited so long that only a new generation lets the shard go on.
 func (n *Node) hopeless(s *shard) bool {
-	return n.lifeSpent(s) >= 1 || s.Stale(n.session.JudgedLag())
+	return s.LifeSpent(n.session.Settings()) >= 1 || s.Stale(n.session.JudgedLag())
 }
 
 // behind reports whether this node is too late with its own computing to do better than a late primary.

@@ -156,7 +156,7 @@ func (n *Node) reviewFit() {
 	}
 	n.headroom.need = *need
 	n.headroom.leftBytes.Store(n.mostShardBytes() - need.ShardBytes)
-	n.writes.FittingWrites = fittingWrites(need, limitBytes, n.config.Settings.PageRecords)
+	n.allowance.FittingWrites = fittingWrites(need, limitBytes, n.config.Settings.PageRecords)
 	if need.ShardBytes <= limitBytes {
 		need = nil
 	} else if n.outgrown == nil {

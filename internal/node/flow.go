@@ -2,8 +2,6 @@ package node
 
 import (
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/pace"
@@ -20,33 +18,6 @@ import (
 type shardFlow struct {
 	refundSeq     uint64 // the newest batch with a refund
 	finishedBytes int64  // of the unsealed batches up to there that this node has computed too
-}
-
-// newAllowance returns that of a node with so many cores and so much memory for batches.
-func newAllowance(interval time.Duration, cores int, memoryBytes int64, shortBytes *atomic.Int64) *pace.Allowance {
-	return pace.NewAllowance(pace.Means{
-		Interval: interval, Cores: cores, MemoryBytes: memoryBytes, ShortBytes: shortBytes,
-		BatchBytes: replica.MaxBatchBytes, DecodedBytes: replica.DecodedWriteBytes,
-	})
-}
-
-// countHeld counts afresh what the shards hold, and what is in none of them yet.
-func (n *Node) countHeld() {
-	a := n.writes.Allowance
-	a.OwnBytes, a.HeldBytes = n.writes.earlyBytes, n.writes.earlyBytes+n.signatures.bytes
-	var batches, requests int64
-	for _, s := range n.shards.All() {
-		size := int64(s.IntakeBytes() + s.Backlog().Bytes)
-		a.HeldBytes += size
-		s.Batches(func(batch *replica.Batch) {
-			size, a.HeldBytes = size+int64(len(batch.Raw)), a.HeldBytes+batch.MemoryBytes()
-			batches, requests = batches+1, requests+int64(max(1, batch.Requests()))
-		})
-		if s.Leads() {
-			a.OwnBytes += size
-		}
-	}
-	a.OverheadBytes = batches * replica.BatchOverheadBytes / max(1, requests)
 }
 
 // expectRefunds notes a batch that this node has just closed.
@@ -77,7 +48,7 @@ func (n *Node) giveRefunds(s *shard, batches []*replica.Batch) {
 // attachRefunds adds p's refunds to a message that is leaving anyway, or makes one if they
 // are for many writes. They are held back while the store is too far behind to take more.
 func (n *Node) attachRefunds(p *peer, leaving bool) {
-	if (leaving || linkTo(p).refunds.bytes >= maxReplicateBytes/4) && !n.writes.StoreBehind(n.commits.bytes, n.env.Now()) {
+	if (leaving || linkTo(p).refunds.bytes >= maxReplicateBytes/4) && !n.allowance.StoreBehind(n.commits.bytes, n.env.Now()) {
 		linkTo(p).out.Refunds, linkTo(p).refunds = linkTo(p).refunds.list, owedRefunds{}
 	}
 }
@@ -87,7 +58,7 @@ func (n *Node) onRefunds(p *peer, refunds []wire.Refund) {
 		bytes, lag, owed := linkTo(p).debt.Pay(r, n.env.Now())
 		if s := n.shards.Get(r.Shard); owed && s != nil && r.Seq > tracked(s).flow.refundSeq {
 			tracked(s).flow.refundSeq = r.Seq
-			n.writes.Speed.Finished(bytes, lag)
+			n.allowance.Speed.Finished(bytes, lag)
 			n.shards.Touch(s)
 		}
 	}
@@ -115,7 +86,7 @@ func (n *Node) countFinished(s *shard) {
 			}
 		}
 	}
-	n.writes.FinishedBytes, tracked(s).flow.finishedBytes = n.writes.FinishedBytes+bytes-tracked(s).flow.finishedBytes, bytes
+	n.allowance.FinishedBytes, tracked(s).flow.finishedBytes = n.allowance.FinishedBytes+bytes-tracked(s).flow.finishedBytes, bytes
 }
 
 // reviewDebts finds out how much the slowest backup that is worth waiting for is behind.
@@ -127,5 +98,5 @@ func (n *Node) reviewDebts() {
 		linkTo(p).debt.Review(now, func(shard uint32) bool { return excused || p.Lacks(shard) })
 		debts[i] = &linkTo(p).debt
 	}
-	n.writes.OverdueBytes, n.debtsAt = pace.Overdue(debts, min(now-n.debtsAt, peers.PauseThreshold)), now
+	n.allowance.OverdueBytes, n.debtsAt = pace.Overdue(debts, min(now-n.debtsAt, peers.PauseThreshold)), now
 }

@@ -34,10 +34,10 @@ const maxCopyTime = 30 * time.Second
 
 // heat is the node's traffic at the last pulse.
 type heat struct {
-	at     time.Duration
-	writes uint64             // taken since then
-	epoch  map[uint32]uint64  // reads by shard since the last report of health
-	rates  map[uint32]float64 // reads a second of the shards that are hot or have mirrors
+	at    time.Duration
+	taken uint64             // the writes that the node had taken by then
+	epoch map[uint32]uint64  // reads by shard since the last report of health
+	rates map[uint32]float64 // reads a second of the shards that are hot or have mirrors
 
 	// The writes that came in batches, in this epoch and the last. They come in bursts.
 	followed, followedBefore uint64
@@ -75,7 +75,7 @@ func (n *Node) reportHeat() {
 	if h.epoch == nil {
 		h.epoch = map[uint32]uint64{}
 	}
-	work := float64(h.writes) + float64(max(h.followed, h.followedBefore))*elapsed.Seconds()/n.config.Settings.EpochInterval.Seconds()
+	work := float64(n.intake.Taken()-h.taken) + float64(max(h.followed, h.followedBefore))*elapsed.Seconds()/n.config.Settings.EpochInterval.Seconds()
 	rates, reads, hotReads := map[uint32]float64{}, 0.0, 0.0
 	for shard, count := range counts {
 		h.epoch[shard], work = h.epoch[shard]+count, work+float64(count)
@@ -125,7 +125,7 @@ func (n *Node) reportHeat() {
 	}
 	n.fillValues()
 	n.makeLeaves()
-	h.at, h.writes, h.rates = now, 0, rates
+	h.at, h.taken, h.rates = now, n.intake.Taken(), rates
 	sign.Late = len(h.overrun) > 0 && late
 	copier := wire.Peer(h.copier.Swap(0))
 	sign.Copying = slices.ContainsFunc(h.overrun, func(s *shard) bool { return n.copyWaits(s, copier) }) && crowded
@@ -163,8 +163,8 @@ func (n *Node) fillValues() {
 
 // paceFlood sets the pace of the reads of shards that are not hot.
 func (n *Node) paceFlood(s pace.Sign) {
-	s.Cores, s.WritersWait = n.env.Cores(), s.WritersWait || n.writes.Full()
-	s.WritesPerSecond = n.writes.Speed.Rate()
+	s.Cores, s.WritersWait = n.env.Cores(), s.WritersWait || n.allowance.Full()
+	s.WritesPerSecond = n.allowance.Speed.Rate()
 	if s.Many() && n.config.CPU != nil && n.config.Busy != nil { // A quiet node saves the system calls.
 		s.CPU, s.Busy = n.config.CPU(), n.config.Busy()
 	}

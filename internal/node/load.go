@@ -71,7 +71,7 @@ func (n *Node) measurePace() {
 // storeWait returns for how long sealed cuts have waited for a store that hangs or crawls. It is zero until they
 // take so much room that writers are held up, since a long fold or the copy of a split's half harms nobody before.
 func (n *Node) storeWait() time.Duration {
-	if waited := n.commits.waited(); waited > n.config.Settings.BatchLife() && n.commits.bytes > n.writes.HeldLimit()/2 {
+	if waited := n.commits.waited(); waited > n.config.Settings.BatchLife() && n.commits.bytes > n.allowance.HeldLimit()/2 {
 		return waited
 	}
 	return 0

@@ -20,7 +20,7 @@ var inMemory = regexp.MustCompile(`\.store\.(StoredSeq|Has|HasSpareClues|Gaps|La
 
 // parts are the packages whose code runs on the node's loop, and may use the store or the Env.
 var parts = []string{
-	".", "peers", "recovery", "session", "shards",
+	".", "intake", "peers", "recovery", "session", "shards",
 }
 
 // foreign matches the calls that leave those packages, though one of them may have a function of the same name.
@@ -49,14 +49,16 @@ func TestTheLoopCallsNothingThatCanWait(t *testing.T) {
 		}
 		for node := range ast.Preorder(file) {
 			if f, ok := node.(*ast.FuncDecl); ok {
-				bodies[f.Name.Name] = append(bodies[f.Name.Name], f.Body)
+				name := f.Name.Name
+				if f.Recv != nil && types.ExprString(f.Recv.List[0].Type) == "*Node" {
+					name = "n." + name // No part can call these.
+				}
+				bodies[name] = append(bodies[name], f.Body)
 			} else if call, ok := node.(*ast.CallExpr); ok && strings.HasSuffix(types.ExprString(call.Fun), "env.Post") {
 				posted = append(posted, call.Args[0])
 			}
 		}
 	}
-
-	delete(bodies, "Close") // Only the node has one that waits, and that follows the end of the loop.
 
 	var follow func(name string)
 	var visit func(ast.Node) bool
@@ -70,8 +72,8 @@ func TestTheLoopCallsNothingThatCanWait(t *testing.T) {
 	visit = func(node ast.Node) bool {
 		switch node := node.(type) {
 		case *ast.SelectorExpr:
-			if types.ExprString(node.X) == "n" {
-				follow(node.Sel.Name) // It may be a method that is passed on.
+			if x := types.ExprString(node.X); x == "n" || x == "h.n" {
+				follow("n." + node.Sel.Name) // It may be a method that is passed on.
 			}
 		case *ast.CallExpr:
 			callee := types.ExprString(node.Fun)
@@ -90,11 +92,12 @@ func TestTheLoopCallsNothingThatCanWait(t *testing.T) {
 	}
 	for _, name := range []string{"Receive", "PeerDown", "Tick", "TickDue", "pass", "published", "finishTask", "keepsTerms", "storeFailed", "Log", "Decide", "Readmit"} {
 		follow(name)
+		follow("n." + name)
 	}
 	for _, f := range posted {
 		ast.Inspect(f, visit)
 	}
-	for _, name := range []string{"advance", "finishRepair", "Based", "tended"} {
+	for _, name := range []string{"n.advance", "admit", "finishRepair", "Based", "tended"} {
 		if bodies[name] != nil {
 			t.Errorf("the test did not get as far as %s", name)
 		}

@@ -33,7 +33,7 @@ func (n *Node) rankShards() {
 		return s != nil && (s.Leads() || s.Listed() && (s.Preferred() || s.Mirrored()))
 	})
 	// A node with large values has few records, and the memory for batches is all that limits its rate.
-	n.writes.Borrow(max(0, n.config.MemoryBytes-smallNodeBytes)*lentMemoryPercent/100, n.store.Ample() && !n.short())
+	n.allowance.Borrow(max(0, n.config.MemoryBytes-smallNodeBytes)*lentMemoryPercent/100, n.store.Ample() && !n.short())
 }
 
 // Squeeze tells the node that its process holds overBytes more than is best, or if that is

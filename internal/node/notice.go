@@ -14,7 +14,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		return
 	}
 	n.commits.exposeOverdue(n.session.Epoch())
-	n.signatures.unsigned.Store(new(m.Unsigned))
+	n.signatures.AllowUnsigned(m.Unsigned)
 	if !slices.Equal(histories, m.Histories) {
 		for _, s := range n.shards.All() {
 			s.Evict() // What waits was admitted under the last list, and is judged again.
@@ -60,7 +60,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	if steady {
 		n.readers.publish(m, n.shards)
 	}
-	n.writes.newEpoch()
+	n.intake.NewEpoch()
 	n.advanceTouched()
 	if changed {
 		n.welcome(newcomers)
@@ -170,16 +170,16 @@ func (n *Node) reportHealth() {
 			continue
 		}
 		tracked(s).lag = wire.Lag{}
+		writes := n.intake.TakeWrites(s)
 		// Backups give the size too, so that a shard is counted while it has no primary.
 		if v := s.Base().Version; read > 0 || slices.Contains(s.State().Members, n.config.Self) {
 			r.Loads = append(r.Loads, wire.Load{
 				Shard: s.Shard(), SlotsUsed: uint32(v.SlotsUsed()), Records: uint64(v.Records()), Bytes: uint64(v.Bytes()),
-				Writes: tracked(s).writes, Reads: read, Narrow: tracked(s).focus.narrow, MemoryBytes: uint64(tracked(s).weight.bytes),
+				Writes: writes, Reads: read, Narrow: tracked(s).focus.narrow, MemoryBytes: uint64(tracked(s).weight.bytes),
 			})
 		}
-		if tracked(s).writes < focusKeys {
+		if writes < focusKeys {
 			tracked(s).focus = focus{}
 		}
-		tracked(s).writes = 0
 	}
 }

@@ -1,16 +1,14 @@
 package node
 
 import (
-	"cmp"
 	"slices"
 
-	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/offers"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
-// This file admits the parts of transactions, and gives them their turn in the main round (T2).
+// This file gives the parts of transactions their turn in the main round (T2).
 
 // partsFlow is a node's flow control for parts.
 type partsFlow struct {
@@ -22,71 +20,6 @@ type partsFlow struct {
 type partLoads struct {
 	backlog, unanswered replica.Load
 	freeWork            int
-}
-
-// SubmitParts is Submit for parts of transactions. A part gets NotPrimary unless it is for
-// exactly the keys that its transaction has in a shard that this node leads.
-func (n *Node) SubmitParts(parts []wire.Txn, decided func(i int, r wire.Result)) {
-	n.submit(requestOfParts(parts, decided))
-}
-
-func requestOfParts(parts []wire.Txn, decided func(i int, r wire.Result)) *request {
-	r := &request{decided: decided, parts: parts}
-	for i := range parts {
-		r.bytes += int64(parts[i].Size())
-	}
-	return r
-}
-
-// takeParts admits or refuses the valid parts of a request.
-func (n *Node) takeParts(r *request, busy wire.Reason) {
-	for _, i := range r.valid {
-		n.admitPart(detachPart(&r.parts[i], replica.Ticket{Request: r, Index: i}), busy)
-	}
-}
-
-// detachPart copies a part out of its request's body. It may wait for several
-// epochs, and would keep all those that came with it.
-func detachPart(from *wire.Txn, t replica.Ticket) *replica.Part {
-	part, r := *from, t.Request.(*request)
-	part.Ops, part.Proof.Path = slices.Clone(part.Ops), slices.Clone(part.Proof.Path)
-	for i := range part.Ops {
-		op := &part.Ops[i]
-		op.Key, op.Value = slices.Clone(op.Key), slices.Clone(op.Value)
-	}
-	return &replica.Part{Txn: &part, Ticket: t, PassedBy: r.passedBy, LastEpoch: r.lastEpoch}
-}
-
-func hasPut(part *wire.Txn) bool {
-	return slices.ContainsFunc(part.Own(), func(op wire.Op) bool { return op.Kind == wire.OpPut })
-}
-
-func (n *Node) admitPart(p *replica.Part, busy wire.Reason) {
-	own, size := p.Txn.Own(), p.Txn.Size()
-	s := n.shards.Route(own[0].Key)
-	if s != nil && !p.Txn.Serves(s.State().Lo, s.State().Hi) {
-		s = nil
-	}
-	busy = cmp.Or(n.session.Histories().ObjectionTo(p.Txn, n.session.Epoch()), busy)
-	if p.PassedBy == 0 { // A primary must order what a backup with more memory has taken.
-		busy = cmp.Or(n.tooWide(p.Txn), busy)
-	}
-	if n.isAppeal(s, p.Ticket) {
-		n.holdAppeal(s, &appeal{part: p.Txn, ticket: p.Ticket, offered: true}, cmp.Or(busy, n.overRate(s, p.Txn)))
-		return
-	}
-	if n.refuses(s, p.Txn.ID, hasPut(p.Txn), p.Ticket, busy) || n.holdsBack(readmission{part: p}, p.Txn.ID, size) {
-		return
-	}
-	s.AdmitPart(p)
-	if n.countParts(s); n.offersEarly(s) {
-		n.shards.Touch(s)
-	}
-	tracked(s).writes, n.heat.writes = tracked(s).writes+n.weightOf(own), n.heat.writes+uint64(len(own))
-	work := replica.WorkOf(p.Txn)
-	for range work {
-		n.writes.Speed.Took(size / work)
-	}
 }
 
 // countParts brings the rounds and the window up to date with the parts of s.
@@ -105,7 +38,7 @@ func (n *Node) countParts(s *shard) {
 	n.rounds.Defer(all.Allows(all.backlog.Work))
 	// However slow the node, one transaction must have room for all its parts at once.
 	free := min(all.unanswered.Work, max(all.Allows(n.rounds.Capacity()), replica.MaxTxnWork))
-	n.writes.PartsBytes = int64(all.unanswered.Bytes) * int64(free) / int64(max(1, all.unanswered.Work))
+	n.allowance.PartsBytes = int64(all.unanswered.Bytes) * int64(free) / int64(max(1, all.unanswered.Work))
 }
 
 // mayOffer reports whether s is to close its waiting parts in this epoch. They give way to a split or merge
@@ -147,7 +80,7 @@ func (n *Node) partsDue(s *shard) (work int) {
 	if !early && !tracked(s).turn.parts.due || !s.MayClose() {
 		return 0
 	}
-	if len(n.writes.readmitted) > 0 {
+	if n.intake.Returned() {
 		n.shards.Touch(s) // Those of the last batch are on their way back.
 		return 0
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/aids"
+	"github.com/shardroot/shardroot/internal/node/intake"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/replica"
@@ -60,9 +61,9 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 			break
 		}
 		b := &m.Batches[i]
-		n.writes.HeldBytes += int64(len(b.Raw))
+		n.allowance.HeldBytes += int64(len(b.Raw))
 		linkTo(p).unchecked++
-		n.signatures.add(arrival{ProvenBatch: *b, from: p, epoch: m.Epoch})
+		n.signatures.Add(intake.Arrival{ProvenBatch: *b, From: p, Epoch: m.Epoch})
 	}
 	n.onRefunds(p, m.Refunds)
 	for _, r := range m.Resends {
@@ -113,7 +114,7 @@ func (n *Node) tickPeers() {
 		}
 		return
 	}
-	n.peers.BeginPulse(n.heat.writes)
+	n.peers.BeginPulse(n.intake.Taken() - n.heat.taken)
 	if n.log.running && !n.log.stalled() { // If the disk has stalled, the peers hear of it at once.
 		n.peers.PulseBy(n.env.Now() + stuckAppend - n.log.waited() + machine.TickInterval)
 	}
@@ -134,4 +135,27 @@ func (n *Node) tickPeers() {
 	n.tellOfRoom()
 	n.peers.SpacePulses()
 	n.sendToPeers()
+}
+
+// onChecked gives a peer's batch to its shard.
+func (n *Node) onChecked(a *intake.Arrival) {
+	// Only now can the shard tell that a batch from before this one is missing.
+	p := a.From
+	linkTo(p).batchAt, linkTo(p).batchEpoch, linkTo(p).unchecked = n.env.Now(), a.Epoch, linkTo(p).unchecked-1
+	if a.Err != nil {
+		// There is no telling which shard it was meant for.
+		for _, s := range n.shards.Routes() {
+			s.Accuse(a.From.ID, 0, a.Err)
+		}
+		return
+	}
+	if s := n.shards.Get(a.Batch.Body.Shard); s != nil && s.Listed() && !s.Outrun() && !n.declines(s) {
+		n.allowance.HeldBytes += a.Batch.MemoryBytes() - int64(len(a.Raw))
+		n.heat.followed += uint64(a.Batch.Requests())
+		if a.Batch.Promise = a.Promise; s.Receive(a.Batch) && !s.Leads() {
+			n.feed(s, a.Batch)
+			n.chargeRates(p.ID, a.Batch, a.Rated)
+		}
+		n.shards.Touch(s)
+	}
 }

@@ -3,9 +3,12 @@ package node
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/signing"
+	"github.com/shardroot/shardroot/internal/node/intake"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/durable"
@@ -23,24 +26,30 @@ const retryWait = 300 * time.Millisecond
 // on the agenda, and [Node.advance] hands it to the next. A backup's batches
 // pass signatures, and enter at the fork.
 type pipeline struct {
-	writes     admission
-	signatures signatures
-	rounds     *pace.Rounds[*shard]
-	offers     partsFlow
-	rates      primaryRates
-	log        writeAhead
-	computer   computer
-	commits    committer
+	allowance            *pace.Allowance
+	intake               *intake.Intake
+	signatures           *intake.Signatures
+	restsUntil, answerBy atomic.Int64
+	rounds               *pace.Rounds[*shard]
+	offers               partsFlow
+	rates                primaryRates
+	log                  writeAhead
+	computer             computer
+	commits              committer
 }
 
 // connectPipeline gives each stage what it works with. The store must be open.
 func (n *Node) connectPipeline(checker *signing.Checker) {
 	interval, cores := n.config.Settings.EpochInterval, n.env.Cores()
-	n.writes.Allowance = newAllowance(interval, cores, n.memory(batchMemoryPercent), &n.shortBytes)
-	n.rounds = pace.NewRounds[*shard](n.writes.Speed)
+	n.allowance = intake.NewAllowance(interval, cores, n.memory(batchMemoryPercent), &n.shortBytes)
+	n.rounds = pace.NewRounds[*shard](n.allowance.Speed)
 	n.offers.Budget = pace.NewBudget(interval, cores)
 	n.rates = primaryRates{}
-	n.signatures = signatures{env: n.env, shards: n.shards, checker: checker, checked: n.onChecked}
+	n.signatures = intake.NewSignatures(n.env, n.session, n.shards, checker, n.reads.Newest, n.onChecked)
+	n.intake = intake.New(intake.Config{
+		Env: n.env, Session: n.session, Shards: n.shards, Signatures: n.signatures, Allowance: n.allowance, Room: intakeHost{n}, Schedule: intakeHost{n},
+		Appealed: n.holdAppeal, UnstoredBytes: func() int64 { return n.commits.bytes }, MemoryBytes: n.memory(batchMemoryPercent),
+	})
 	n.log = writeAhead{env: n.env, shards: n.shards, noticed: &n.upkeep.noticed, logged: n.rounds.Logged}
 	n.computer = computer{
 		env: n.env, shards: n.shards, store: n.store, keys: n.config.Keys, terms: n.terms,
@@ -51,15 +60,15 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 
 // startJobs has each stage start on what has gathered for it.
 func (n *Node) startJobs() {
-	n.signatures.start()
+	n.signatures.Start()
 	n.computer.setPhase(n.rounds.Phase())
 	if !n.rounds.Gathering(n.env.Now()) {
 		n.log.start()
 		n.computer.start()
 	}
 	n.tellCopies()
-	n.writes.Speed.Running(n.computer.running, n.env.Now())
-	n.writes.SizeWindow(n.commits.bytes)
+	n.allowance.Speed.Running(n.computer.running, n.env.Now())
+	n.allowance.SizeWindow(n.commits.bytes)
 	if n.rounds.Ends(n.env.Now()) {
 		n.checkTermsEarly()
 	}
@@ -83,7 +92,7 @@ func (n *Node) finishTask(t *task) {
 	default:
 		for i, batch := range t.batches {
 			if batch.Computed = t.results[i]; !t.long { // Its time was not counted either.
-				n.writes.Speed.Computed(batch.Work(), t.attests)
+				n.allowance.Speed.Computed(batch.Work(), t.attests)
 			}
 		}
 		n.finishAids(t)
@@ -112,4 +121,27 @@ func (n *Node) stuckIn(s *shard) bool { return n.stuck() || n.declines(s) }
 // unfit reports whether they do so in any shard, so that the node's replicas should go elsewhere if that lasts.
 func (n *Node) unfit() bool {
 	return n.stuck() || n.upkeep.space.growing || slices.ContainsFunc(n.shards.Routes(), (*shard).Oversized)
+}
+
+// intakeHost is the node as package intake sees it.
+type intakeHost struct{ n *Node }
+
+func (h intakeHost) Refusal() wire.Reason {
+	switch {
+	case h.n.full():
+		return h.n.lack()
+	case h.n.stuck():
+		return wire.Overloaded
+	}
+	return wire.NoReason
+}
+
+func (h intakeHost) Declines(s *shard) bool { return h.n.declines(s) }
+
+func (h intakeHost) Took(s *shard, bytes int) { h.n.awaitTurn(s, bytes) }
+
+func (h intakeHost) TookPart(s *shard) {
+	if h.n.countParts(s); h.n.offersEarly(s) {
+		h.n.shards.Touch(s)
+	}
 }

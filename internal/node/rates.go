@@ -25,12 +25,10 @@ type primaryRates map[rateKey]*pace.Quota
 
 func (n *Node) rateClock() time.Time { return time.Unix(0, 0).Add(n.env.Now()) }
 
-func hasRate(p *signing.Publisher) bool { return p.WritesPerSecond > 0 }
-
 // chargeRates counts a new batch of a primary, given who made each of its writes and then each part.
 func (n *Node) chargeRates(primary wire.Peer, b *replica.Batch, publishers []*signing.Publisher) {
 	for i, p := range publishers {
-		if !hasRate(p) {
+		if p.WritesPerSecond == 0 {
 			continue
 		}
 		key, now := rateKey{primary, p.Name}, n.rateClock()
@@ -48,8 +46,8 @@ func (n *Node) chargeRates(primary wire.Peer, b *replica.Batch, publishers []*si
 // overRate returns RateLimited if the primary of s has had all of the rate of a write's or a part's publisher.
 // A transaction that is being appealed gets its other parts in.
 func (n *Node) overRate(s *shard, part *wire.Txn) wire.Reason {
-	p := n.signatures.checker.Publisher(part.Proof.Group.Signer)
-	if p == nil || !hasRate(p) || slices.ContainsFunc(n.appeals.held, func(a *appeal) bool { return a.part.Fingerprint() == part.Fingerprint() }) {
+	p := n.signatures.Publisher(part.Proof.Group.Signer)
+	if p == nil || p.WritesPerSecond == 0 || slices.ContainsFunc(n.appeals.held, func(a *appeal) bool { return a.part.Fingerprint() == part.Fingerprint() }) {
 		return wire.NoReason
 	}
 	if q := n.rates[rateKey{s.State().Primary, p.Name}]; q != nil && q.Debt(n.rateClock()) > 0 && !q.HasPaid(part) {

@@ -12,7 +12,7 @@ const resendDelay = 200 * time.Millisecond
 // review looks at every shard a few times a second, for what no event
 // announces: a silent primary, a lost quorum, a gap, a replica left behind.
 func (n *Node) review() {
-	n.countHeld()
+	n.intake.CountHeld()
 	n.askForIDs()
 	n.payIDs()
 	n.eraseOutlived()
@@ -27,12 +27,12 @@ func (n *Node) review() {
 	n.reviewStrain()
 	n.reviewDebts()
 	n.reviewAids()
-	n.writes.SealLate = n.session.SinceNotice() > n.config.Settings.EpochInterval*3/2
+	n.allowance.SealLate = n.session.SinceNotice() > n.config.Settings.EpochInterval*3/2
 	n.reviewFit()
 	n.rankShards()
 	n.reviewRoom()
 	n.reviewAppeals()
-	status := Status{Counts: n.counts, Epoch: n.session.Epoch(), Informed: n.session.Informed(), Stuck: n.unfit()}
+	status := Status{Counts: n.totals(), Epoch: n.session.Epoch(), Informed: n.session.Informed(), Stuck: n.unfit()}
 	for _, s := range n.shards.All() {
 		if s.Leads() {
 			status.Primaries++
@@ -60,20 +60,13 @@ func (n *Node) review() {
 			n.complain(s)
 		}
 	}
-	status.UnsealedBytes, status.ComputeDelay = n.writes.HeldBytes, n.computer.delay()
+	status.UnsealedBytes, status.ComputeDelay = n.allowance.HeldBytes, n.computer.delay()
 	status.ReadsFailingFor, status.FoldersAside = n.upkeep.failures.lastedFor(n.env.Now()), n.upkeep.unread.folders
 	status.ShortOfMemory = n.short() || n.outgrown != nil
-	if n.writes.Full() {
-		status.WriteLimit = n.writes.Speed.PerSecond()
+	if n.allowance.Full() {
+		status.WriteLimit = n.allowance.Speed.PerSecond()
 	}
 	n.status.Store(&status)
-}
-
-// lifeSpent returns for how long the oldest batch of s has waited for a seal, as a
-// share of the time in which it can get one (R17).
-func (n *Node) lifeSpent(s *shard) float64 {
-	epochs, elapsed := s.Waited()
-	return min(float64(epochs), float64(elapsed)/float64(n.config.Settings.EpochInterval)) / float64(n.config.Settings.JudgedLag())
 }
 
 // reviewGaps gets batches sent again. A follower asks when it sees a gap. It

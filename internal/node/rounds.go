@@ -55,8 +55,8 @@ func (n *Node) planRound() {
 	} else {
 		n.rounds.EndHalf()
 	}
-	n.writes.restsUntil.Store(int64(n.rounds.RestsUntil()))
-	n.writes.answerBy.Store(int64(n.rounds.AnswerBy()))
+	n.restsUntil.Store(int64(n.rounds.RestsUntil()))
+	n.answerBy.Store(int64(n.rounds.AnswerBy()))
 }
 
 func (n *Node) tickRounds() {

@@ -46,8 +46,7 @@ type tracking struct {
 
 	keepsBefore uint64 // the WAL's segments before this one stay for its mend
 
-	writes uint64      // since the last report
-	aging  []wire.Mark // its base now and then, to tell which terms have left the window
+	aging []wire.Mark // its base now and then, to tell which terms have left the window
 }
 
 func (n *Node) newCopy(number uint32) *recovery.Copy {
@@ -96,15 +95,20 @@ func (h host) Log(r *replica.Replica, s *replica.Batch) {
 	h.n.log.addBatch(h.n.shards.Get(r.Shard()), s)
 }
 
-func (h host) Decide(t replica.Ticket, result wire.Result) {
-	if result.Outcome == wire.Sealed {
-		h.n.counts.Sealed++
-	}
-	h.n.writes.answer(t, result)
-	h.n.shards.Soon()
+func (h host) Decide(t replica.Ticket, result wire.Result) { h.n.intake.Decide(t, result) }
+
+func (h host) Readmit(t replica.Ticket, w *wire.Write) { h.n.intake.Readmit(t, w) }
+
+func (h host) ReadmitPart(p *replica.Part) { h.n.intake.ReadmitPart(p) }
+
+func (h host) Standing(signer *wire.Signer, judged uint64) replica.Standing {
+	return h.n.signatures.Standing(signer, judged)
 }
 
-func (h host) Readmit(t replica.Ticket, w *wire.Write) {
-	h.n.writes.readmitted = append(h.n.writes.readmitted, readmission{ticket: t, write: w})
-	h.n.shards.Soon()
+func (h host) Histories() wire.Histories { return h.n.session.Histories() }
+
+// Accused has the shards reviewed with the next tick, so that the complaint goes out at once.
+func (h host) Accused(r *replica.Replica) {
+	h.n.env.Log().Error("the primary sent a bad batch", "primary", r.State().Primary, "shard", r.Shard(), "error", r.Accusation())
+	h.n.peers.PulseBy(0)
 }

@@ -43,11 +43,18 @@ func (s Status) Ready() bool { return s.Informed && !s.Stuck && s.Unready == 0 }
 // Status may be called from any goroutine.
 func (n *Node) Status() Status { return *n.status.Load() }
 
+// totals gathers the parts' counts.
+func (n *Node) totals() Counts {
+	c := n.counts
+	c.Sealed, c.Refused = n.intake.Answered()
+	return c
+}
+
 // showCounts brings the counts of Status up to date before the next review, so that
 // nobody sees a replica serve and its repair not yet counted.
 func (n *Node) showCounts() {
 	status := n.Status()
-	status.Counts = n.counts
+	status.Counts = n.totals()
 	n.status.Store(&status)
 }
 

@@ -72,7 +72,8 @@ func (n *Node) reviewStrain() {
 	}
 	n.strain.starting, n.strain.tight = starting, tight
 	n.strain.copyPause.Store(int64(pause) / int64(n.env.Cores()))
-	n.store.Hurry(starting && n.counts.Refused > 0 && n.recovery.Awaited())
+	_, refused := n.intake.Answered()
+	n.store.Hurry(starting && refused > 0 && n.recovery.Awaited())
 	share := 0.0
 	if n.config.Busy != nil && (starting || n.late() || tight && n.env.Now() < n.strain.fullUntil) { // Simulated reads take no time.
 		share = coldShare * float64(n.env.Cores())

@@ -55,3 +55,10 @@ func (s *Shard) NewestVersion() *store.Version {
 	}
 	return s.Base().Version
 }
+
+// LifeSpent returns for how long the oldest batch of s has waited for a seal, as a
+// share of the time in which it can get one (R17).
+func (s *Shard) LifeSpent(settings *wire.Settings) float64 {
+	epochs, elapsed := s.Waited()
+	return min(float64(epochs), float64(elapsed)/float64(settings.EpochInterval)) / float64(settings.JudgedLag())
+}

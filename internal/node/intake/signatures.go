@@ -1,4 +1,4 @@
-package node
+package intake
 
 import (
 	"errors"
@@ -8,8 +8,12 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/signing"
+	"github.com/shardroot/shardroot/internal/node/peers"
+	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/session"
 	"github.com/shardroot/shardroot/internal/node/shards"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
@@ -26,27 +30,30 @@ const expiryGrace = 10 * time.Minute
 
 var errForged = errors.New("a write is not signed by a publisher with a right to it")
 
-// An arrival is a batch from a peer, and what its check found.
-type arrival struct {
+// An Arrival is a batch from a peer, and what its check found.
+type Arrival struct {
 	wire.ProvenBatch
-	from  *peer
-	epoch uint64 // that it knew on sending the batch
-	batch *replica.Batch
-	err   error // why there is no batch
-	// rated has who made each of its requests, if any of them has a rate.
-	rated []*signing.Publisher
+	From  *peers.Peer
+	Epoch uint64 // that it knew on sending the batch
+
+	Batch *replica.Batch
+	Err   error // why there is no batch
+	// Rated has who made each of its requests, if any of them has a rate.
+	Rated []*signing.Publisher
 }
 
-// signatures is the stage that parses and checks the batches of other nodes. One job
+// Signatures is the stage that parses and checks the batches of other nodes. One job
 // runs at a time and takes all that gathered during the one before. That keeps the
 // batches in order, and lets their signatures be verified together.
-type signatures struct {
+type Signatures struct {
 	env     machine.Env
+	session *session.Session
 	shards  *shards.Table
+	newest  func() reads.Newest
 	checker *signing.Checker
-	checked func(*arrival)
+	checked func(*Arrival)
 
-	waiting []arrival
+	waiting []Arrival
 	bytes   int64 // waiting or being checked
 	running bool
 
@@ -58,9 +65,25 @@ type signatures struct {
 	}
 }
 
+// NewSignatures returns the checks of a node. Newest returns the newest root that the read path
+// serves, and checked is called on the loop for each batch that was added, in order.
+func NewSignatures(
+	env machine.Env, session *session.Session, table *shards.Table, checker *signing.Checker, newest func() reads.Newest, checked func(*Arrival),
+) *Signatures {
+	return &Signatures{env: env, session: session, shards: table, checker: checker, newest: newest, checked: checked}
+}
+
+// AllowUnsigned takes a notice's list of the certificates whose writes need no signature.
+func (c *Signatures) AllowUnsigned(list []wire.Allowance) { c.unsigned.Store(&list) }
+
+// Publisher returns whose a signer's certificate is, or nil if it is nobody's.
+func (c *Signatures) Publisher(signer *wire.Signer) *signing.Publisher {
+	return c.checker.Publisher(signer)
+}
+
 // screen hashes and checks the writes and parts that publishers sent. It refuses those that no
 // backup would accept, and notes the others as valid. It may be called from anywhere.
-func (c *signatures) screen(requests []*request) {
+func (c *Signatures) screen(requests []*request) {
 	screenLeaves(requests, func(r *request) []wire.Write { return r.writes }, wire.HashWrites, c.checker.Check)
 	screenLeaves(requests, func(r *request) []wire.Txn { return r.parts }, hashParts, c.checker.CheckTxns)
 }
@@ -126,12 +149,14 @@ func screenLeaves[T any, L leaf[T]](
 	}
 }
 
-func (c *signatures) add(a arrival) {
+// Add queues a batch from a peer.
+func (c *Signatures) Add(a Arrival) {
 	c.waiting = append(c.waiting, a)
 	c.bytes += int64(len(a.Raw))
 }
 
-func (c *signatures) start() {
+// Start checks what has gathered, unless a check is under way.
+func (c *Signatures) Start() {
 	if c.running || len(c.waiting) == 0 {
 		return
 	}
@@ -147,6 +172,7 @@ func (c *signatures) start() {
 			c.checked(&arrivals[i])
 			clear(arrivals[i].Proofs.Runs) // A backup passes none on.
 		}
+		assert.That(len(c.waiting) > 0 || c.bytes == 0, "the bytes of each checked batch are counted out")
 		c.shards.Soon()
 	})
 }
@@ -157,30 +183,30 @@ var pathRooms spare.List[[]byte]
 // kept, since it needs none if it turns out to be sealed already.
 //
 // A batch keeps no proof, since the paths are in memory that the next check uses again.
-func (c *signatures) check(arrivals []arrival) {
+func (c *Signatures) check(arrivals []Arrival) {
 	paths := pathRooms.Get()
 	defer pathRooms.Put(paths)
 	*paths = (*paths)[:0]
 	var writes []*wire.Write
 	var parts []*wire.Txn
 	var decoded []*replica.Batch
-	var proven []*arrival
+	var proven []*Arrival
 	for i := range arrivals {
 		a := &arrivals[i]
-		if a.batch, a.err = replica.Decode(a.Raw, a.from.ID); a.err != nil {
+		if a.Batch, a.Err = replica.Decode(a.Raw, a.From.ID); a.Err != nil {
 			continue
 		}
-		decoded = append(decoded, a.batch)
+		decoded = append(decoded, a.Batch)
 		// An honest primary leaves them out once it knows the batch to be sealed, which this
 		// node may not know yet. So their lack keeps a batch from being attested, and is no fault.
-		body := &a.batch.Body
-		if a.batch.Evidence.Checked = a.Proofs.Unpack(paths, a.batch.Requests(), body.Proof); !a.batch.Evidence.Checked {
-			for i := range a.batch.Requests() {
+		body := &a.Batch.Body
+		if a.Batch.Evidence.Checked = a.Proofs.Unpack(paths, a.Batch.Requests(), body.Proof); !a.Batch.Evidence.Checked {
+			for i := range a.Batch.Requests() {
 				*body.Proof(i) = wire.WriteProof{}
 			}
 			continue
 		}
-		a.batch.Evidence.Deadline = replica.EarliestDeadline(&a.Proofs)
+		a.Batch.Evidence.Deadline = replica.EarliestDeadline(&a.Proofs)
 		writes, parts = appendLeaves(writes, body.Writes()), appendLeaves(parts, body.Parts())
 		proven = append(proven, a)
 	}
@@ -188,7 +214,7 @@ func (c *signatures) check(arrivals []arrival) {
 	ofWrites, ofParts := checkProven(writes, c.checker.Check), checkProven(parts, c.checker.CheckTxns)
 	seen := map[*signing.Publisher]bool{}
 	for _, a := range proven {
-		batch := a.batch
+		batch := a.Batch
 		n, m := len(batch.Body.Writes()), len(batch.Body.Parts())
 		publishers := append(ofWrites[:n:n], ofParts[:m]...)
 		if ofWrites, ofParts = ofWrites[n:], ofParts[m:]; slices.Contains(publishers, nil) {
@@ -196,7 +222,7 @@ func (c *signatures) check(arrivals []arrival) {
 			continue
 		}
 		if slices.ContainsFunc(publishers, hasRate) {
-			a.rated = publishers
+			a.Rated = publishers
 		}
 		clear(seen)
 		for i, p := range publishers {
@@ -206,6 +232,8 @@ func (c *signatures) check(arrivals []arrival) {
 		}
 	}
 }
+
+func hasRate(p *signing.Publisher) bool { return p.WritesPerSecond > 0 }
 
 func appendLeaves[T any](leaves []*T, of []T) []*T {
 	leaves = slices.Grow(leaves, len(of))
@@ -227,33 +255,10 @@ func checkProven[L wire.Leaf](leaves []L, check func([]L) []*signing.Publisher) 
 	return publishers
 }
 
-// onChecked gives a peer's batch to its shard.
-func (n *Node) onChecked(a *arrival) {
-	// Only now can the shard tell that a batch from before this one is missing.
-	p := a.from
-	linkTo(p).batchAt, linkTo(p).batchEpoch, linkTo(p).unchecked = n.env.Now(), a.epoch, linkTo(p).unchecked-1
-	if a.err != nil {
-		// There is no telling which shard it was meant for.
-		for _, s := range n.shards.Routes() {
-			s.Accuse(a.from.ID, 0, a.err)
-		}
-		return
-	}
-	if s := n.shards.Get(a.batch.Body.Shard); s != nil && s.Listed() && !s.Outrun() && !n.declines(s) {
-		n.writes.HeldBytes += a.batch.MemoryBytes() - int64(len(a.Raw))
-		n.heat.followed += uint64(a.batch.Requests())
-		if a.batch.Promise = a.Promise; s.Receive(a.batch) && !s.Leads() {
-			n.feed(s, a.batch)
-			n.chargeRates(p.ID, a.batch, a.rated)
-		}
-		n.shards.Touch(s)
-	}
-}
-
 // MustSign reports whether the node knows that the sealers do not list a certificate,
 // given by its SHA-256, for unsigned writes. It may be called from anywhere.
-func (n *Node) MustSign(certificate wire.Hash) bool {
-	list := n.signatures.unsigned.Load()
+func (c *Signatures) MustSign(certificate wire.Hash) bool {
+	list := c.unsigned.Load()
 	return list != nil && !allowed(*list, certificate, wire.NoEpoch-1)
 }
 
@@ -261,23 +266,23 @@ func allowed(list []wire.Allowance, certificate wire.Hash, judged uint64) bool {
 	return slices.ContainsFunc(list, func(a wire.Allowance) bool { return a.Hash == certificate && judged < a.Until })
 }
 
-// Standing goes by the time of the newest root, since this node's own clock may be wrong.
-func (h host) Standing(signer *wire.Signer, judged uint64) replica.Standing {
-	n, last := h.n, &h.n.signatures.last
+// Standing implements replica.Host. It goes by the time of the newest root, since this node's own clock may be wrong.
+func (c *Signatures) Standing(signer *wire.Signer, judged uint64) replica.Standing {
+	last := &c.last
 	if last.signer != signer {
-		last.signer, last.publisher = signer, n.signatures.checker.Publisher(signer)
+		last.signer, last.publisher = signer, c.checker.Publisher(signer)
 	}
 	p := last.publisher
-	if p == nil || n.session.Revocations().Had(p.Fingerprints[0], judged) || n.session.Revocations().Had(p.Fingerprints[1], judged) {
+	if p == nil || c.session.Revocations().Had(p.Fingerprints[0], judged) || c.session.Revocations().Had(p.Fingerprints[1], judged) {
 		return replica.Barred
 	}
-	if list := n.signatures.unsigned.Load(); !p.Signs() && (list == nil || !allowed(*list, p.CertificateHash, judged)) {
-		if judged+wire.AllowanceMemory < n.session.Epoch() {
+	if list := c.unsigned.Load(); !p.Signs() && (list == nil || !allowed(*list, p.CertificateHash, judged)) {
+		if judged+wire.AllowanceMemory < c.session.Epoch() {
 			return replica.Expired // It may have been allowed then, so nobody is blamed.
 		}
 		return replica.Barred
 	}
-	newest := n.reads.Newest()
+	newest := c.newest()
 	switch over := newest.Time.Sub(p.Expires); {
 	case newest.Time.IsZero(), newest.Hearsay:
 		return replica.Undated

@@ -1,4 +1,4 @@
-package node
+package intake
 
 import (
 	"testing"
@@ -8,19 +8,20 @@ import (
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/net/pki/pkitest"
 	"github.com/shardroot/shardroot/internal/net/signing"
+	"github.com/shardroot/shardroot/internal/node/peers"
 )
 
 func TestACheckedBatchKeepsNoProof(t *testing.T) {
 	raw := codec.Append(nil, &wire.Batch{Seq: 1, Action: &wire.Requests{Writes: []wire.Write{{Key: []byte("k"), Value: []byte("v")}}}})
-	arrivals := []arrival{{from: &peer{ID: 2}, ProvenBatch: wire.ProvenBatch{
+	arrivals := []Arrival{{From: &peers.Peer{ID: 2}, ProvenBatch: wire.ProvenBatch{
 		Raw: raw, Proofs: wire.Pack([]wire.WriteProof{{Group: &wire.Group{Signer: new(wire.Signer)}}}),
 	}}}
 	checker, err := signing.NewChecker(pkitest.NewAuthority(t).KeyPair(t, pki.Identity{Role: pki.Publisher, Name: "a"}).Certificate)
 	if err != nil {
 		t.Fatal(err)
 	}
-	(&signatures{checker: checker}).check(arrivals)
-	if w := arrivals[0].batch.Body.Writes()[0]; w.Proof.Group != nil {
+	(&Signatures{checker: checker}).check(arrivals)
+	if w := arrivals[0].Batch.Body.Writes()[0]; w.Proof.Group != nil {
 		t.Errorf("got %+v, want a write without its proof", w)
 	}
 }

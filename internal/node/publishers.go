@@ -1,0 +1,55 @@
+package node
+
+import (
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/pace"
+)
+
+// This file is what the API uses of a node to pass writes to it. Any goroutine may call these.
+
+// Window returns how many bytes of undecided writes, by Write.Size, the node wants
+// to hold now. Senders should wait for room in it, and may be refused when they hold
+// twice as much.
+func (n *Node) Window() int64 { return n.allowance.Window() }
+
+// Credit returns the Window as its senders share it.
+func (n *Node) Credit() *pace.Credit { return n.allowance.Credit }
+
+// Rest returns the time until the main round, if that can take all the epoch's writes,
+// and otherwise zero.
+func (n *Node) Rest() time.Duration {
+	return max(0, time.Duration(n.restsUntil.Load())-n.env.Now())
+}
+
+// Leeway returns how long the answers of the last seal may still wait.
+func (n *Node) Leeway() time.Duration {
+	return max(0, time.Duration(n.answerBy.Load())-n.env.Now())
+}
+
+// Submit offers writes to the shards that this node leads. It does not block,
+// and keeps the writes, which it may change. It calls decided at most once for each, perhaps on the
+// loop; a write that is never sealed nor known to be dead gets no call.
+func (n *Node) Submit(writes []wire.Write, decided func(i int, r wire.Result)) {
+	n.intake.Submit(writes, decided)
+}
+
+// SubmitParts is Submit for parts of transactions. A part gets NotPrimary unless it is for
+// exactly the keys that its transaction has in a shard that this node leads.
+func (n *Node) SubmitParts(parts []wire.Txn, decided func(i int, r wire.Result)) {
+	n.intake.SubmitParts(parts, decided)
+}
+
+// Appeal is Submit that also takes a few writes for the shards of which this node is a backup.
+func (n *Node) Appeal(writes []wire.Write, decided func(i int, r wire.Result)) {
+	n.intake.Appeal(writes, decided)
+}
+
+// AppealParts is Appeal for parts of transactions.
+func (n *Node) AppealParts(parts []wire.Txn, decided func(i int, r wire.Result)) {
+	n.intake.AppealParts(parts, decided)
+}
+
+// MustSign reports whether the node knows that the sealers do not list a certificate, given by its SHA-256, for unsigned writes.
+func (n *Node) MustSign(certificate wire.Hash) bool { return n.signatures.MustSign(certificate) }
