@@ -47,13 +47,13 @@ Only the last option was built.
 | End the relief | Roots stop with two nodes of four down |
 | An empty keeper never counts | Three nodes could not start with one emptied, and no registry could start at all |
 | It counts only once all others have answered | Among 24, one emptied node and one dead one would stop a start that is safe |
-| **Wait while the silent and the forgetful together could have kept an entry** | Among four or five, one of each stops a full start. It does not help if the forgetful alone kept the entry, as one of three can |
+| **Wait while the silent and the forgetful together could have kept an entry** | Among four or five, one of each stops a full start. If the forgetful alone could have kept it, as one of three can, the start [waits for the operator](bugs/old-sealers-and-one-empty-node-fork.md) |
 
 Three details keep that from waiting in vain, or too little.
 
 - A sealer that has been current since it started has itself marked all that the relief kept. So it goes by the full keeping quorum, and a machine may be emptied beside a dead one of four.
-- At a first start all keepers are empty. A boot that has seen a founding quorum without any mark remembers that, or else a half-marked first attempt would make the others look emptied.
-  That [did not outlast a restart](bugs/interrupted-first-start-waits.md), so while no later entry is marked, a promise counts as much as a mark.
+- At a first start all keepers are empty, and a half-marked first attempt would make the others look emptied. So while no later entry is marked, a promise counts as much as a mark.
+  At first a boot remembered that it had seen no mark. That [did not outlast a restart](bugs/interrupted-first-start-waits.md), and was dropped.
 - A founder's base gets no relief. Otherwise the first group could seal while only two nodes had any mark, and look new once one of them was emptied.
 
 ## Choosing the keepers

@@ -1,6 +1,6 @@
 # Histories that the sealers cannot tell apart
 
-Five open bugs have one shape. A process must do one thing in a first history and another in a second, and has the same disk and the same messages in both. Its program is all that could choose,
+Five bugs have had one shape. A process must do one thing in a first history and another in a second, and has the same disk and the same messages in both. Its program is all that could choose,
 so it does the same in both. A fix can only move the failure from one history to the other. Each section gives the pair, the promises at stake, and the side that was taken.
 
 All assume that a silent machine may be dead or cut off, that a copy of a disk can be exact, and that no clock shows how long a process was off, as against how old its disk is.
@@ -16,21 +16,21 @@ There are three nodes. At a moment T all have marked the log's last entry.
 | Then | | Roots go on with node 1, as promise 3 requires. The sealers stop, and get the copies back |
 | At last | Node 1 is emptied, and all start | The same |
 
-Nodes 2 and 3 and the sealers have their disks of T in both, and node 1 has none. The first is the loss of one disk, after which [roots resume with no operator](../docs/faults.md).
+Nodes 2 and 3 and the sealers have their disks of T in both, and node 1 has none. The first is the loss of one disk, after which roots should resume.
 The second loses all four disks that had the later epochs, which is past [the limits](../docs/threat-model.md#old-disks-and-copies), and going on breaks promise 2.
 
 | Rule | Result |
 |---|---|
-| Wait whenever emptied keepers could have kept an entry | No fork. But 3 of the 8 usual storms in which one machine or node of three goes back never resumed |
+| **Wait whenever emptied keepers could have kept an entry** | No fork. 3 of the 8 usual storms in which one machine or node of three goes back need the operator |
 | Wait whenever no node has marked the sealers' last kept entry | An old disk on one node stops a start too: 10 of 400 such storms, and `TestWhatFewKeepersHaveMarkedOutlastsOneMachine` |
-| **The same, only if some keeper is empty** | 1 of those 400 waits for the operator. Only copies from the very moment T fork |
+| The same, only if some keeper is empty | 1 of those 400 waits for the operator. Only copies from the very moment T fork |
 
-Copies from before T lack the marks of nodes 2 and 3, and wait for the log. Copies from after the next kept entry show that node 1 kept it alone, and wait for the operator.
+The third rule was chosen at first, and format 5 has it. It left a wrong answer to spare a wait, so the first has taken its place.
 An old disk in node 1, as old as the sealers', looks like a plain full stop at any moment. `TestAPowerCutAndOldSealersLeaveTheSameDisks` checks the pair, and [the bug](bugs/old-sealers-and-one-empty-node-fork.md) has the other tests.
 
 Nothing that is written after T can help, since all four disks that could hold it are gone. What is written before T is the same in both. It could only fix the next roots in advance, and those would then have no writes and no true time.
 So the choice is between three things: roots that stop with two nodes of three down, a power cut with one lost disk that waits for an operator, and this fork. The first two take two faults each.
-The fork takes six, and the newest copy must be from the epoch in which the second node fell silent.
+The fork takes six, and the newest copy must be from the epoch in which the second node fell silent. The wait was chosen all the same, since it costs only time.
 
 ## A restart beside a dead machine of three
 

@@ -2,10 +2,10 @@ package sealer_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -59,6 +59,23 @@ func (w *world) foundPastNewKeepers() []*sim.Files {
 
 const operatorsWord = "the operator's word that no sealer has a newer disk, since the marks of node-1 are gone"
 
+// giveTheWord restarts one sealer with the first node named as lost.
+func (w *world) giveTheWord() {
+	w.sealers[0].kill()
+	w.sealers[0].lost = []wire.Peer{w.nodes[0].id}
+	w.sealers[0].start()
+}
+
+// giveTheWordIfAsked is giveTheWord if the sealers come to wait for it. They must have their newest disks.
+func (w *world) giveTheWordIfAsked() {
+	asks := func(p *process) bool {
+		return p.up() && strings.Contains(p.Waiting(), "the operator's word that no sealer has a newer disk")
+	}
+	if want := w.newest + 1; !w.RunUntil(10*interval, func() bool { return w.newest >= want }) && slices.ContainsFunc(w.sealers, asks) {
+		w.giveTheWord()
+	}
+}
+
 func TestOldSealersSignNothingAgainBesideAnEmptiedKeeperOfThree(t *testing.T) {
 	t.Parallel()
 	w := onOneKeeperOfThree(t, 1)
@@ -66,6 +83,7 @@ func TestOldSealersSignNothingAgainBesideAnEmptiedKeeperOfThree(t *testing.T) {
 	w.waitsFor(operatorsWord)
 	w.coldStart(newer)
 	startNodes(w.nodes...)
+	w.giveTheWordIfAsked()
 	w.seals(3)
 }
 
@@ -75,23 +93,34 @@ func TestAFullStopOutlastsTheOnlyKeeperThatWasUp(t *testing.T) {
 	w := onOneKeeperOfThree(t, 1)
 	w.startBesideAnEmptiedNode(w.copyDisks())
 	w.waitsFor(operatorsWord)
-	w.sealers[0].kill()
-	w.sealers[0].lost = []wire.Peer{w.nodes[0].id}
-	w.sealers[0].start()
+	w.giveTheWord()
 	w.seals(3)
 }
 
-func TestAFullStopOutlastsAnEmptiedKeeperOfThreeThatWereUp(t *testing.T) {
+func TestAFullStopWaitsBesideAnEmptiedKeeperOfThreeThatWereUp(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w := agreeingOf(t, 3, 3, seed)
 		w.run(w.UpTo(interval))
 		killAll(w.sealers...)
 		w.startBesideAnEmptiedNode(w.copyDisks())
+		w.waitsFor(operatorsWord)
+		w.giveTheWord()
 		w.seals(3)
 	})
 }
 
-// Every process that runs has just the disk that it has in the test above.
+func TestAFullStopOutlastsAnEmptiedKeeperOfFour(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := agreeingOf(t, 3, 4, seed)
+		w.run(w.UpTo(interval))
+		killAll(w.sealers...)
+		w.startBesideAnEmptiedNode(w.copyDisks())
+		w.nodes[3].start()
+		w.seals(3)
+	})
+}
+
+// Every process has just the disk that it has after a full stop of three nodes which empties one.
 func TestDisksThatAreAsOldAsTheSilenceOfTwoKeepersSignNothingAgain(t *testing.T) {
 	t.Parallel()
 	w := agreeingOf(t, 3, 3, 1)
@@ -102,9 +131,7 @@ func TestDisksThatAreAsOldAsTheSilenceOfTwoKeepersSignNothingAgain(t *testing.T)
 	killAll(w.sealers...)
 	w.run(interval / 10)
 	w.startBesideAnEmptiedNode(old)
-	w.Sent, w.mayFork = nil, true
-	w.run(10 * interval)
-	known.Bug(t, "old-sealers-and-one-empty-node-fork", w.forked)
+	w.waitsFor(operatorsWord)
 }
 
 func TestRandomFalseGroupsGiveWayToTheNewerDisks(t *testing.T) {
@@ -121,6 +148,7 @@ func TestRandomFalseGroupsGiveWayToTheNewerDisks(t *testing.T) {
 			w.run(w.UpTo(3 * interval))
 		}
 		startAll(w.sealers...) // One that met the false group has exited.
+		w.giveTheWordIfAsked()
 		w.seals(3)
 	})
 }

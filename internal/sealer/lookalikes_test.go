@@ -76,6 +76,8 @@ func TestAPowerCutAndOldSealersLeaveTheSameDisks(t *testing.T) {
 	}
 
 	cut.startBesideAnEmptiedNode(cut.copyDisks())
+	cut.waitsFor(operatorsWord)
+	cut.giveTheWord()
 	cut.seals(3)
 	if theirs, sealed := old.roots[cut.newest]; !sealed || bytes.Equal(theirs, cut.roots[cut.newest]) {
 		t.Errorf("epoch %d has one root in the two histories", cut.newest)

@@ -1,7 +1,6 @@
 package sealer_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
-	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -438,20 +436,20 @@ func randomDeaths(w *world) {
 	}
 }
 
-func TestARestartBesideADeadMachineOfThreeNeedsNoOperator(t *testing.T) {
+// This is a limit. Roots stop until the dead machine returns, or its node is named as lost.
+func TestARestartBesideADeadMachineOfThreeWaitsUntilThatReturns(t *testing.T) {
 	t.Parallel()
 	w := agreeingOf(t, 3, 3, 1)
-	leader, dead, other := w.leader(), w.followers()[0], w.followers()[1]
+	dead, other := w.followers()[0], w.followers()[1]
 	dead.kill()
 	stopNodes(w.nodes[0])
 	w.seals(4)
 	other.kill()
 	other.start()
-	var shown error
-	if w.run(time.Minute); leader.Waiting() != "" {
-		shown = errors.New(leader.Waiting())
-	}
-	known.Bug(t, "restart-waits-for-a-dead-machines-node", shown)
+	w.waitsFor("1 more of the keepers node-1")
+	dead.start()
+	w.nodes[0].start()
+	w.resumesWithin(10 * time.Second)
 }
 
 // The first two machines see just what they see in the test above, and here they must wait.

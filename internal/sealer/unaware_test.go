@@ -97,7 +97,12 @@ func TestNoLostOrEmptyNodeAnswersForOneThatWasAway(t *testing.T) {
 					startNodes(forgetful...)
 				}
 				w.waitsFor(fmt.Sprint("1 more of the keepers ", away.id, ", since the marks of node-1"))
-				w.resumesWith(newer)
+				startNodes(w.nodes...)
+				w.waitsForTheLog()
+				w.coldStart(newer)
+				startNodes(w.nodes...)
+				w.giveTheWordIfAsked()
+				w.seals(2)
 			})
 		}
 	}

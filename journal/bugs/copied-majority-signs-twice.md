@@ -1,7 +1,9 @@
 # Copies of most sealers, started while the originals run on unheard, give an epoch two roots
-State: fixed
+State: limit
 Kind: wrong answer
 Found by: reading the code, and then shown in the simulation
+
+**The limit.** Copies of machines that alone make a quorum of sealers and of keepers are a second registry. [The threat model](../../docs/threat-model.md#old-disks-and-copies) states this.
 
 **How it showed.** Two machines of three, each with a sealer and a node, are cut off together and run on. Copies of both are started beside the third. Both sides seal, and show their nodes different
 roots for the same epochs. No disk is lost or old, so this breaks the promises that an epoch has one root, and that one of two copies exits.
@@ -21,7 +23,7 @@ Only something that cannot be copied with a disk tells the histories apart, such
 
 **Cost.** Writes that one side has acknowledged are missing on the other.
 
-**Fix.** With [keepers](../keepers.md), the originals seal only while most keepers mark their log, and the copies start only with the promise of two thirds. So the argument above holds only where the copied machines alone
+**What was closed.** With [keepers](../keepers.md), the originals seal only while most keepers mark their log, and the copies start only with the promise of two thirds. So the argument above holds only where the copied machines alone
 make a quorum of keepers: two machines of three, or three of five with five sealers. That is now a limit in [the threat model](../../docs/threat-model.md#old-disks-and-copies), which has the bound for each size. The wrong guess was that a party which each seal waits for must be outside the registry.
 
 **Tests.** `TestCopiesOfTwoRunningMachinesGiveNoEpochTwoRoots`, and for the limit `TestCopiesOfTwoMachinesOfThreeAreTwoRegistries`.

@@ -1,7 +1,9 @@
 # While no sealer is up, the last epochs may not be provable
-State: open
+State: limit
 Kind: broken promise
 Found by: the authors, by reading
+
+**The limit.** While no sealer is up, a shard is proven up to the last epoch of which a member heard. Later ones are refused. Acknowledged writes stay provable, since their primary had the notice.
 
 **How it shows.** No node proves a shard at an epoch whose notice reached none of its members. After a power cut, the last half minute's openings and hashes of the root log were missing too. All is well once a sealer is back.
 
@@ -12,7 +14,7 @@ Found by: the authors, by reading
 **What is left, and why.** A shard's opening depends on the commitments of all shards, which only the sealers gather. If no notice arrived, no member has it, and in the test no node even has the signed root.
 Showing a root only once every shard has confirmed its opening would prevent that, but one shard that is down would then stop all roots. [The argument](../look-alikes.md#the-last-epoch-without-sealers) also has the price of the one way out.
 
-**Tests.** `TestWithoutSealersAFreshClientGetsTheMapAndThePast` failed after a power cut without the fix. `TestWithoutSealersTheLastEpochIsProvenThoughItsNoticesWereLost` is expected to fail.
+**Tests.** `TestWithoutSealersAFreshClientGetsTheMapAndThePast` failed after a power cut without the fix. `TestWithoutSealersAShardIsProvenUpToTheLastEpochThatAMemberHeardOf` requires the limit, and that it ends with the sealers' return.
 
 Seed 3100693 of `TestHistorySeeds` fails on 1bd61110 and be1ed298 for the same cause. The notice of epoch 51 reached only a former holder of one shard. A member that has started without sealers serves epoch 50 at first,
 then hears of 51, and cannot copy that cut from the two members that are still at 50. It refuses the latest epoch, which those two go on serving.

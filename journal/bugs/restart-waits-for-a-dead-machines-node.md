@@ -1,7 +1,9 @@
 # While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node
-State: open
+State: limit
 Kind: hang
 Found by: reading the code; it is what is left of [the restart during a replacement](restart-during-replacement-k16.md) in a registry of three nodes
+
+**The limit.** With three nodes, a sealer's restart beside a dead machine stops roots until that returns or is named with `--lost`. Four nodes need no operator.
 
 **How it shows.** Machine C is dead, with its sealer and node, and A and B seal. B restarts. Sealing then `waits for 1 more of the keepers`, until C returns or is named with `--lost`.
 
@@ -29,5 +31,5 @@ The third would cover the most and break no stated limit. It was left out since 
 
 **Cost.** Roots stop from the restart until the operator acts. `status` names the node.
 
-**Tests.** `TestARestartBesideADeadMachineOfThreeNeedsNoOperator` is expected to fail. `TestWithAFourthNodeRestartsBesideAKilledMachineNeedNoOperator` and `TestARestartBesideADeadMachineOfThreeNeedsItsNodeNamed` show the ways around it.
+**Tests.** `TestARestartBesideADeadMachineOfThreeWaitsUntilThatReturns` requires the wait, and its end. `TestWithAFourthNodeRestartsBesideAKilledMachineNeedNoOperator` and `TestARestartBesideADeadMachineOfThreeNeedsItsNodeNamed` show the ways around it.
 `TestARestartAndAnOldMachineLookTheSameBesideADeadOne` compares the two histories.

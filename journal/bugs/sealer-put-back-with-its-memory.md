@@ -1,7 +1,10 @@
-# A sealer that was put back with its memory could give an epoch two roots
-State: fixed
+# A sealer that was put back with its memory can give an epoch two roots
+State: limit
 Kind: wrong answer
 Found by: a model that read the code, and then shown in the simulation
+
+**The limit.** One machine of three that resumes from a snapshot of its memory, and a cut that moves, can still give an epoch two roots. By the quorums, so can one of five, though not one of four.
+[The threat model](../../docs/threat-model.md#old-disks-and-copies) states this. What follows closed the cases that a protocol can.
 
 **How it showed.** Sealers were resumed from a snapshot of their running machines, two epochs old. They committed three entries before a keeper answered, and then signed an epoch again.
 
@@ -11,7 +14,7 @@ Found by: a model that read the code, and then shown in the simulation
 - A founder took the highest mark as its base, which after a restart was the false one.
 - A follower took its leader's word that an index was kept, before it had the entry, and then applied whatever came in that place.
 
-**Fix.** A mark has a [trail](../trails.md), and a keeper refuses one whose trail contradicts the mark that it holds. A sealer counts nothing, and founds nothing, while its log lacks any mark of the group.
+**What was closed.** A mark has a [trail](../trails.md), and a keeper refuses one whose trail contradicts the mark that it holds. A sealer counts nothing, and founds nothing, while its log lacks any mark of the group.
 One that has applied the true entry forgets the marks that contradict it, so roots resume from the true disk with no operator. A word that an entry is kept counts only for that entry's hash.
 
 **What no fix can reach.** Take machines A, B and C. C is cut off while A and B seal. Then A is put back with its memory, its node included, and B is cut off in place of C.

@@ -30,6 +30,7 @@ const (
 	UnaskedSealers Flaw = "a founder asks only the nodes"
 	OneOfFour      Flaw = "one keeper of four suffices beside all the sealers"
 	ReliefForAll   Flaw = "large committees too need only meet each founding quorum"
+	TrustEmptied   Flaw = "a founder goes on beside keepers that are visibly emptied"
 	ServeOwnDisk   Flaw = "a node that restarts serves the root on its disk"
 )
 

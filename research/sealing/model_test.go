@@ -25,6 +25,9 @@ func TestHistories(t *testing.T) {
 		"5+24 of 30, all sealers and four nodes back": {Sealers: 5, Keepers: 24, Nodes: 30, BackSealers: 31, BackNodes: 15, NoFullStop: true},
 		"3+4, a lying keeper, one sealer back":        {Sealers: 3, Keepers: 4, Nodes: 6, BackSealers: 1, Liars: 2, NoFullStop: true},
 		"3+3, all sealers back":                       {Sealers: 3, Keepers: 3, Nodes: 3, BackSealers: 7},
+		"3+3, all sealers back, one node emptied":     {Sealers: 3, Keepers: 3, Nodes: 3, BackSealers: 7, EmptyNodes: 1},
+		"3+4, all sealers back, one node emptied":     {Sealers: 3, Keepers: 4, Nodes: 4, BackSealers: 7, EmptyNodes: 1},
+		"3+5, all sealers back, two nodes emptied":    {Sealers: 3, Keepers: 5, Nodes: 5, BackSealers: 7, EmptyNodes: 3},
 		"3+5, all sealers back":                       {Sealers: 3, Keepers: 5, Nodes: 5, BackSealers: 7},
 		"3+5, one machine back":                       {Sealers: 3, Keepers: 5, Nodes: 5, BackSealers: 1, BackNodes: 1},
 		"3+4, all sealers back":                       {Sealers: 3, Keepers: 4, Nodes: 4, BackSealers: 7},
@@ -74,6 +77,7 @@ func TestWeakenedRulesFail(t *testing.T) {
 		{21, Setup{Flaw: OneOfFour, Sealers: 1, Keepers: 4, Nodes: 4, BackSealers: 1}},
 		{237, Setup{Flaw: ReliefForAll, Sealers: 1, Keepers: 6, Nodes: 6, BackSealers: 1, BackNodes: 1}},
 		{0, Setup{Flaw: ServeOwnDisk, Sealers: 3, Keepers: 3, Nodes: 3, BackNodes: 1}},
+		{0, Setup{Flaw: TrustEmptied, Sealers: 3, Keepers: 3, Nodes: 3, BackSealers: 7, EmptyNodes: 1}},
 		// These are beyond the limits.
 		{58, Setup{Sealers: 3, Keepers: 3, Nodes: 3, BackNodes: 7}},
 		{0, Setup{Sealers: 3, Keepers: 3, Nodes: 3, BackSealers: 3, BackNodes: 3}},

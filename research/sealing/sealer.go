@@ -281,6 +281,9 @@ func (s *Sealer) kept(group Ballot, at State) bool {
 		}
 	}
 	all, few := int(at.Seats), meetingQuorum
+	if s.phase == marking && s.w.EmptyNodes != 0 {
+		few = keepQuorum // Or else a registry that has applied entries could look new once a node is emptied.
+	}
 	switch s.w.Flaw {
 	case MostSealers:
 		all = keepQuorum(all)
@@ -422,7 +425,30 @@ func (s *Sealer) findBase() (State, bool) {
 	if s.w.Flaw == MajorityFounds || s.w.Flaw == NoSurvey && s.phase == surveying {
 		need = keepQuorum
 	}
-	return base, ok && base.quorum(have, need) && (seats&(1<<base.Seats-1)).Len() >= keepQuorum(int(base.Seats))
+	return base, ok && !s.awaitsWord(base, highest) && base.quorum(have, need) && (seats&(1<<base.Seats-1)).Len() >= keepQuorum(int(base.Seats))
+}
+
+// awaitsWord reports whether the keepers that are silent or show no mark could have kept an entry by themselves.
+// The rule is on only where nodes are emptied, which shows that the other histories are safe without it.
+func (s *Sealer) awaitsWord(base State, highest Mark) bool {
+	if s.w.EmptyNodes == 0 || s.w.word || s.w.Flaw == TrustEmptied || highest.Ballot == (Ballot{}) {
+		return false
+	}
+	var remember Set
+	for keeper, r := range s.answers {
+		if keeper < firstSeat && r.Mark != (Mark{}) {
+			remember |= 1 << keeper
+		}
+	}
+	return slices.ContainsFunc([]Set{base.Keepers, base.Old}, func(keepers Set) bool {
+		return keepers != 0 && (keepers&^remember).Len() >= meetingQuorum(keepers.Len())
+	})
+}
+
+// hasNewest reports whether the sealer's own keeper shows a founder all that was ever applied.
+func (s *Sealer) hasNewest() bool {
+	mark := s.answer(Register{}).Mark
+	return !s.down && mark.Index >= s.w.newest.Index
 }
 
 func (s *Sealer) proceed() {

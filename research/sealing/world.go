@@ -13,6 +13,7 @@ type Setup struct {
 	Sealers, Keepers, Nodes int
 	GrowTo                  int // seats, if they are to become more
 	BackSealers, BackNodes  Set // these may return with old or empty disks, or get twins
+	EmptyNodes              Set // these may return with empty disks, but never with old ones
 	DeadSealers, DeadNodes  Set // these never return from the end of the storm
 	Lost                    Set
 	InTurn                  bool // any one machine may go back, once the last has stored a new entry that is kept
@@ -64,6 +65,7 @@ type World struct {
 	keepers  [][]*Keeper
 
 	storm, sites bool
+	word         bool // the operator has said that no sealer has a newer disk
 	wantedSeats  int
 	backAt       uint64 // the end of the longest log when a machine last went back or had a twin
 
@@ -338,6 +340,8 @@ func (w *World) fault() {
 		for i := range w.keepers {
 			if w.BackNodes.Has(i) && r.IntN(2) == 0 {
 				w.restartNode(i, recent(r, w.oldRegisters[i]))
+			} else if w.EmptyNodes.Has(i) && r.IntN(2) == 0 {
+				w.restartNode(i, Register{})
 			}
 		}
 	case n < 19: // Twins, on the other side.
@@ -403,6 +407,13 @@ func (w *World) History() string {
 	}
 	w.startAll()
 	took := w.resumes()
+	if took < 0 && w.EmptyNodes != 0 && w.Failure == "" {
+		// The operator gives the word only if it is true.
+		if w.word = slices.ContainsFunc(w.sealers, func(s []*Sealer) bool { return s[0].hasNewest() }); !w.word {
+			return "stopped: the operator cannot give the word"
+		}
+		took = w.resumes()
+	}
 	switch {
 	case w.Failure != "":
 		return w.Failure

@@ -171,19 +171,10 @@ func (w *world) reasons() (all []string) {
 }
 
 // answersForAnEmptiedNode gives the operator's word on the first node, and reports true, if the sealers have cause to
-// ask for it: that node has no mark, and no other has marked the last entry that they applied.
+// ask for it: that node has no mark, and is one of three, which can keep an entry alone.
 func (w *world) answersForAnEmptiedNode() bool {
-	var applied uint64
-	for _, m := range w.sealers() {
-		if m.log != nil {
-			applied = max(applied, m.log.Applied())
-		}
-	}
-	for i, m := range w.nodes() {
-		b, runs := m.Machine.(*boot)
-		if !runs || b.keeper.Stored().Mark.Index >= applied || i == 0 && b.keeper.Stored().Mark.Index != 0 {
-			return false
-		}
+	if b, runs := w.nodes()[0].Machine.(*boot); !runs || len(w.nodes()) > 3 || b.keeper.Stored().Mark.Index != 0 {
+		return false
 	}
 	if !slices.ContainsFunc(w.reasons(), func(reason string) bool { return strings.Contains(reason, "the operator's word") }) {
 		return false

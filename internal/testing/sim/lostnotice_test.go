@@ -4,17 +4,28 @@ import (
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
-func TestWithoutSealersTheLastEpochIsProvenThoughItsNoticesWereLost(t *testing.T) {
+// This is a limit. Only the sealers have the opening of an epoch whose notice reached no member.
+func TestWithoutSealersAShardIsProvenUpToTheLastEpochThatAMemberHeardOf(t *testing.T) {
 	c := scenario(t, oneShard)
 	c.put(keyName(0))
+	c.seals(1)
+	c.Run(c.interval / 2)
+	heard := c.epoch()
 	c.Blocked = func(_, _ wire.Peer, m wire.Message) bool {
 		_, isNotice := m.(*wire.Notice)
 		return isNotice
 	}
-	epoch := c.restEpoch()
+	last := c.restEpoch()
 	c.Run(hearsayTime)
-	known.Bug(t, "last-epochs-need-a-sealer", c.ask(c.nodes[0], c.keyAt(epoch, keyName(0))))
+	if err := c.ask(c.nodes[0], c.keyAt(heard, keyName(0))); err != nil {
+		t.Errorf("epoch %d, of which the members heard, is refused: %v", heard, err)
+	}
+	if err := c.ask(c.nodes[0], c.keyAt(last, keyName(0))); err == nil {
+		t.Errorf("epoch %d is proven without a sealer, so the manual can promise more", last)
+	}
+	c.heal()
+	c.seals(2)
+	c.must(c.ask(c.nodes[0], c.keyAt(last, keyName(0))))
 }

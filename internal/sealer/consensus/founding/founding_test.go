@@ -134,6 +134,7 @@ func TestFounding(t *testing.T) {
 
 		"one is down, one lost":   {arrange: func(s *scene) { gone(s, 3, 4); s.stances[sealers[1]].Lost = []wire.Peer{4} }, awaits: "1 more of the keepers node-3, since the marks of node-4 are gone"},
 		"one is down, one empty":  {arrange: func(s *scene) { gone(s, 3); *s.registers[4] = wire.Register{} }, awaits: "1 more of the keepers node-3, since the marks of node-4 are gone"},
+		"two are empty":           {arrange: func(s *scene) { *s.registers[3], *s.registers[4] = wire.Register{}, wire.Register{} }, awaits: "the operator's word that no sealer has a newer disk, since the marks of node-3,node-4 are gone"},
 		"two keepers are down":    {arrange: func(s *scene) { gone(s, 3, 4) }, awaits: "1 more of the keepers node-3,node-4"},
 		"two sealers are down":    {arrange: func(s *scene) { gone(s, sealers[1:]...) }, awaits: "1 more of the sealers sealer-2,sealer-3"},
 		"two sealers are calm":    {arrange: func(s *scene) { s.stances[sealers[1]].Troubled, s.stances[sealers[2]].Troubled = false, false }, awaits: "1 more of the sealers sealer-2,sealer-3"},
@@ -165,6 +166,8 @@ func TestFounding(t *testing.T) {
 		"an upgrade whose founder has lost its disk": {arrange: func(s *scene) {
 			s.upgrading(9, 0, 8)
 			s.stances[sealers[1]].Partial, s.registers[1].Mark.LogMark = true, wire.LogMark{Ballot: wire.Ballot{Count: 1}, Index: 12}
+			// That mark was made only after a founding quorum had promised.
+			s.registers[2].Prepared.Ballot.Count, s.registers[3].Prepared.Ballot.Count = 1, 1
 		}, base: mark(2, 10)},
 		"an upgrade that another sealer has taken": {arrange: func(s *scene) {
 			s.upgrading(9, 0, 8)
