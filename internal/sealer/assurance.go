@@ -100,7 +100,7 @@ func withoutClaims(m wire.Message) wire.Message {
 	case *wire.Consensus:
 		if s := m.Stance; m.Kind == wire.Survey && s != nil {
 			return &wire.Consensus{Kind: wire.Survey, Stance: &wire.Stance{
-				Boot: s.Boot, Floor: s.Floor, Troubled: s.Troubled, Earlier: s.Earlier, Partial: s.Partial,
+				Boot: s.Boot, Floor: s.Floor, Troubled: s.Troubled, Earlier: s.Earlier, Partial: s.Partial, FirstStart: s.FirstStart,
 				// Nobody founds beside a busy sealer, and so not while a group's log is left out here.
 				Busy: s.Busy || s.Kept.Ballot != wire.Ballot{},
 			}}

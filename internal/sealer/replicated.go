@@ -105,6 +105,10 @@ func (r *replicated) Lacks(entries, signedRoots [][]byte) bool {
 	return keepers.Ahead(r.amendments.Key(), signedRoots, r.ledger.Epoch, entries)
 }
 
+func (r *replicated) HasSealed(entries [][]byte) bool {
+	return keepers.EpochAfter(r.ledger.Epoch, entries) > 0
+}
+
 func (r *replicated) Upgrade(entries [][]byte) ([]byte, error) {
 	if r.ledger == nil {
 		return nil, errors.New("sealer: there is no snapshot")

@@ -54,6 +54,8 @@ type Config struct {
 	Seats *seating.Record
 	// Lost has those that are gone for good, and are not waited for; see consensus.Config.
 	Lost []wire.Peer
+	// FirstStart says whether this sealer may help to seal the registry's first epoch; see consensus.Config.
+	FirstStart func() wire.FirstStart
 	// MaxConnections, unless zero, is how many connections of nodes the process accepts.
 	MaxConnections int
 	// MemoryBytes, unless zero, is what its state, queues and caches may take together.
@@ -166,7 +168,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	s.public.Store(&public{})
 	s.waiting.Store(&wait{})
 	s.history.tail = rootlog.NewTail(maxHistory)
-	log := consensus.Config{Self: config.Self, Lost: config.Lost, Notary: keeper.NewNotary(s.amendments.Key, config.Signer), Exchange: ledger.PeekCommittee}
+	log := consensus.Config{Self: config.Self, Lost: config.Lost, FirstStart: config.FirstStart, Notary: keeper.NewNotary(s.amendments.Key, config.Signer), Exchange: ledger.PeekCommittee}
 	log.Checks.Entry = func(data []byte) error { return codec.Decode(data, new(ledger.Entry)) }
 	log.Checks.Foreign = func(snapshot []byte) bool { return isForeign(key, snapshot) }
 	log.Checks.AmongForeign = func() bool { return chronicle.IsForeign(fs, fs.PathJoin(dir, "roots"), key) }

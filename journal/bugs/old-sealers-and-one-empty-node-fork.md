@@ -33,7 +33,8 @@ These are 27 histories in which all sealers and one node go back, on three to fi
 None of the four has a lost disk without a false word. They are [a stated limit](restored-copies-sign-again.md).
 
 **Tests.** `TestDisksThatAreAsOldAsTheSilenceOfTwoKeepersSignNothingAgain` and one case of `TestAllSealersAndOneNodeGoBackAtEachSize` forked without the fix. `TestNoLostOrEmptyNodeAnswersForOneThatWasAway` covers the first rule, on 4 to 9 nodes.
-[The model](../../research/sealing) has the rule too, and forks without it.
+[The model](../../research/sealing) has the rule too, and forks without it. At first its sealers could also have twins, and one history of 1,500 forked:
+copies of the sealers ran on, and marked an emptied node again, which had forgotten its promise and no longer looked emptied. That is past [the limits for copies that run on](../../docs/threat-model.md#old-disks-and-copies), as it was before.
 
 **Cost.** Availability. With four or five keepers, a full stop waits for a dead node if another was emptied or is named as lost. It waits for the operator if one keeper of three, or two of four or five, are emptied.
 `status` says so. No format changed, and only a founding does more work.

@@ -13,7 +13,7 @@ type Setup struct {
 	Sealers, Keepers, Nodes int
 	GrowTo                  int // seats, if they are to become more
 	BackSealers, BackNodes  Set // these may return with old or empty disks, or get twins
-	EmptyNodes              Set // these may return with empty disks, but never with old ones
+	EmptyNodes              Set // these may return with empty disks, but never with old ones; no sealer then has a twin
 	DeadSealers, DeadNodes  Set // these never return from the end of the storm
 	Lost                    Set
 	InTurn                  bool // any one machine may go back, once the last has stored a new entry that is kept
@@ -346,7 +346,7 @@ func (w *World) fault() {
 		}
 	case n < 19: // Twins, on the other side.
 		for i, s := range w.sealers {
-			if w.BackSealers.Has(i) && r.IntN(3) > 0 {
+			if w.BackSealers.Has(i) && w.EmptyNodes == 0 && r.IntN(3) > 0 {
 				s[len(s)-1].down = s[len(s)-1].down || len(s) > 1
 				w.sealers[i] = []*Sealer{s[0], w.boot(i, recent(r, append(slices.Clone(w.oldDisks[i]), s[0].disk)), 1-s[0].side)}
 			}

@@ -68,6 +68,7 @@ func (a *app) connect(options client.Options) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	a.lookOutForRoot(config)
 	return client.New(config, options)
 }
 

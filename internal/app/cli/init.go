@@ -98,7 +98,7 @@ func (a *app) runInit(cmd *cobra.Command, f *initFlags, hosts []string) error {
 		"shards": f.Shards, "shard_numbers": key.Params().Shards(), "slots": key.Params().Slots(), "key_parties": parties,
 	}, "Created a registry of %d shards (room for %d) with %d slots each, for %d machines.\n\n"+
 		"1. Copy each folder in %s to its machine. All are small but\n   the sealers', which hold the opening key.\n"+
-		"2. On each machine: shardroot serve FOLDER\n"+
+		"2. On each machine, within a day: shardroot serve FOLDER\n"+
 		"3. Here: shardroot --config %s status\n\n"+
 		"Keep %s secret: it issues every certificate.\n\n%s",
 		f.Shards, key.Params().Shards(), key.Params().Slots(), len(folders), filepath.Dir(keyHolder),

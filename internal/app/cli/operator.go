@@ -60,6 +60,7 @@ func (a *app) operatorWithin(ctx context.Context, cmd *cobra.Command) (*operator
 	if err != nil {
 		return nil, err
 	}
+	a.lookOutForRoot(config)
 	return operator.Open(ctx, config, credential)
 }
 

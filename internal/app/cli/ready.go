@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +14,7 @@ import (
 	"github.com/shardroot/shardroot/internal/app/operator"
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 func init() { register(groupOperate, readyCommand) }
@@ -92,9 +94,22 @@ func awaitReady(ctx context.Context, folders []*registry.Process, deadline time.
 			return nil
 		case errors.Is(waiting, errOldReports) && ctx.Err() == nil && time.Since(since) < reportSettles*settle:
 		case waiting != nil && (ctx.Err() != nil || time.Now().After(deadline) && (settled || len(first) == 0)):
-			return waiting
+			return withSealersWait(ctx, folders, waiting)
 		}
 	}
+}
+
+// withSealersWait adds what sealing waits for, if a sealer of the machine knows. A node can only say that it gets no epochs.
+func withSealersWait(ctx context.Context, folders []*registry.Process, cause error) error {
+	for _, p := range folders {
+		if !p.Self.ID.IsSealer() || strings.Contains(cause.Error(), wire.SealingWaits) {
+			continue
+		}
+		if _, err := probeProcess(ctx, p.Dir); err != nil && strings.Contains(err.Error(), wire.SealingWaits) {
+			return fmt.Errorf("%w\n%v is not ready: %w", cause, p.Self.ID, err)
+		}
+	}
+	return cause
 }
 
 var errOldReports = errors.New("some other processes have yet to report")

@@ -34,6 +34,8 @@ type app struct {
 	hex       bool
 	witnesses client.Witnesses // in place of the config's
 	needGiven bool             // witnesses.Need is too, even if it is 0
+
+	lookout *lookout // nil in an app that Main has not made
 }
 
 // The groups under which help lists commands.
@@ -57,7 +59,7 @@ func register(group string, build func(*app) *cobra.Command) {
 // Main runs one command and returns its exit code. The first SIGINT or SIGTERM
 // ends the command's context, and the second ends the process.
 func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	a := &app{stdin: stdin, stdout: stdout, stderr: stderr}
+	a := &app{stdin: stdin, stdout: stdout, stderr: stderr, lookout: new(lookout)}
 	userfile.WarnOfLacks(func(message string) { a.warn("%s", message) })
 	root := a.rootCommand()
 	if cmd, _, err := root.Find(args); err == nil && cmd.Annotations[runsProcess] != "" {
@@ -69,7 +71,7 @@ func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 
 	root.SetArgs(args)
 	cmd, err := root.ExecuteContextC(ctx)
-	if err == nil {
+	if a.awaitLookout(); err == nil {
 		return exitDone
 	}
 	// Every error from a command's own work has a code, so one without is cobra's.

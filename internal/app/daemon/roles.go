@@ -115,11 +115,12 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	}
 	desk := &admin.Desk{Log: p.Log, Survey: p.env.survey, Welcome: wire.Welcome{Settings: p.Settings, ManifestHash: p.ManifestHash, Authority: []byte(p.Authority), Issuer: deputy}}
 	disk := newTimedDisk(vfs.Default, p.Path(registry.DataDir))
+	first := readFirstStart(p.Process)
 	s, err := sealer.New(p.env, disk, disk.dir, sealer.Config{
 		Self: p.Self.ID, Settings: p.Settings, Seats: p.gate.seats, Signer: signer, Deeds: keys.Manifest().DeedKeys, Lost: p.Lost,
 		Amended: desk.Amended, MemoryBytes: p.liveBytes(), MaxConnections: openfiles.Of(true).Nodes,
 		Planner: planner.New(p.Settings, keys.Manifest().Params.Shape), KeyShare: p.env.key.Lack,
-		Aside: newLookups(p.env.Cores()).aside,
+		Aside: newLookups(p.env.Cores()).aside, FirstStart: first.get,
 	})
 	if errors.Is(err, sealer.ErrRetired) {
 		p.stopForGood()
@@ -146,6 +147,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 		}
 		return 0
 	}
+	go first.watch(ctx, p.Log, epoch)
 	cluster := &clusterMeter{ask: func() (*wire.Status, error) { return wire.As[*wire.Status](s.Answer(0, &wire.StatusRequest{})) }}
 	return s, api.NewProcess(api.Process{
 		Self: p.Self.ID, Epoch: epoch,

@@ -19,6 +19,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -124,6 +125,12 @@ func (c *Cluster) start(ctx context.Context, o Options) error {
 	}
 	if err := checkPorts(c.Spec.Machines[0].Port, c.Spec.Machines[0].Ports()); err != nil {
 		return err
+	}
+	// These folders are the only ones, so a cluster that was stopped before its first root may still start.
+	for _, p := range c.Sealers {
+		if err := p.Folder.AllowFirstStart(time.Now()); err != nil && !errors.Is(err, registry.ErrStarted) {
+			return err
+		}
 	}
 	for _, p := range slices.Concat(c.Sealers, c.Nodes, c.Archives) {
 		if err := p.spawn(); err != nil {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -169,6 +170,9 @@ func (f *founding) writeSealerDisks() error {
 	for _, p := range f.sealers {
 		if err := sealer.Create(vfs.Default, p.Path(DataDir), &f.genesis); err != nil {
 			return fmt.Errorf("create %v: %w", p.Self.ID, err)
+		}
+		if err := p.AllowFirstStart(time.Now()); err != nil {
+			return err
 		}
 	}
 	return nil

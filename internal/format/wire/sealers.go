@@ -81,6 +81,8 @@ type Stance struct {
 	Partial bool
 	Lost    []Peer // those that its operator has called gone for good
 	Holder  Boot   // from a leader, the boot that has the receiver's seat
+	// FirstStart is what its folder says of starting the registry's log from the beginning.
+	FirstStart FirstStart
 }
 
 // Walk implements codec.Walker.
@@ -95,7 +97,22 @@ func (s *Stance) Walk(c *codec.C) {
 	c.Bool(&s.Partial)
 	codec.Each(c, &s.Lost, codec.Uint[Peer])
 	codec.Uint(c, &s.Holder)
+	codec.Uint(c, &s.FirstStart)
 }
+
+// A FirstStart says whether a sealer may help to seal a registry's first epoch. First disks beside
+// empty keepers look the same at a first start and after the loss of every disk, so only this tells them apart.
+type FirstStart uint8
+
+// The states of a first start.
+const (
+	// FirstStartUnallowed means that the sealer has no right to one, or that its right has expired.
+	FirstStartUnallowed FirstStart = iota
+	// FirstStartAllowed means that it has the right, and knows of no root.
+	FirstStartAllowed
+	// FirstStartOver means that the registry is known to have had a root.
+	FirstStartOver
+)
 
 // Relayed is one message that a node sent to its home sealer.
 type Relayed struct {

@@ -42,6 +42,8 @@ type State interface {
 	// Lacks reports whether any of some signed roots is genuine, and of a later epoch than the
 	// state would have after some more entries.
 	Lacks(entries, signedRoots [][]byte) bool
+	// HasSealed reports whether the state would have sealed an epoch after some more entries.
+	HasSealed(entries [][]byte) bool
 	// Upgrade returns the entry that names the first keepers, to follow the entries of a release that had none.
 	Upgrade(entries [][]byte) ([]byte, error)
 }
@@ -53,6 +55,9 @@ type Config struct {
 	// Lost is the operator's word that these are gone for good. A node then counts as a keeper that agrees
 	// to everything, for as long as it is silent. A sealer is left out when an upgrade compares the logs.
 	Lost []wire.Peer
+	// FirstStart says whether this sealer may help to seal the registry's first epoch. It must be quick.
+	// It is nil for a sealer without a folder, as in a simulation, which always may.
+	FirstStart func() wire.FirstStart
 	// Notary signs this sealer's ballots and marks.
 	Notary *keeper.Notary
 	// Exchange returns the committee that an entry proposes, or nil. It must be quick.
@@ -126,6 +131,9 @@ func Create(fs vfs.FS, dir string, snapshot []byte) error {
 func Open(env machine.Env, fs vfs.FS, dir string, config Config, state State) (*Replica, error) {
 	if err := config.Check(); err != nil {
 		return nil, err
+	}
+	if config.FirstStart == nil {
+		config.FirstStart = func() wire.FirstStart { return wire.FirstStartAllowed }
 	}
 	seat := slices.Index(config.Sealers, config.Self)
 	r := &Replica{Config: config, env: env, state: state, boot: newBoot(env.Rand().Uint64(), seat)}

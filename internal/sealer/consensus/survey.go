@@ -75,7 +75,7 @@ func (r *Replica) stance() *wire.Stance {
 	phase, _ := r.founder.Phase()
 	s := &wire.Stance{
 		Boot: r.boot, Floor: r.floor(), Troubled: r.troubled(), Busy: phase != founding.Surveying || r.mayElect(),
-		Earlier: r.log.Earlier(), Partial: r.disk.partial, Lost: r.Lost,
+		Earlier: r.log.Earlier(), Partial: r.disk.partial, Lost: r.Lost, FirstStart: r.FirstStart(),
 	}
 	if s.Promise, _ = r.keepers.Highest(); s.Earlier.Index == 0 {
 		s.Kept = r.log.Mark(r.log.Kept())
@@ -235,6 +235,10 @@ func (f *foundersLog) CommitteeAt(m wire.LogMark) (keeper.Committee, bool) {
 
 func (f *foundersLog) Lacks(m wire.LogMark, signedRoots [][]byte) bool {
 	return f.state.Lacks(f.log.Entries(f.applied, m.Index), signedRoots)
+}
+
+func (f *foundersLog) HasSealed(m wire.LogMark) bool {
+	return f.state.HasSealed(f.log.Entries(f.applied, m.Index))
 }
 
 func (f *foundersLog) End() wire.LogMark { return f.log.Mark(f.log.Last()) }

@@ -306,5 +306,6 @@ func (m *member) Restore(snapshot []byte) error {
 func (m *member) Snapshot() []byte                 { return codec.Append(nil, &m.tally) }
 func (m *member) Committee() keeper.Committee      { return m.committee }
 func (m *member) Locate([]wire.Peer)               {}
+func (m *member) HasSealed([][]byte) bool          { return true }
 func (m *member) Lacks(_, _ [][]byte) bool         { return false }
 func (m *member) Upgrade([][]byte) ([]byte, error) { return exchangeEntry(&m.w.first), nil }

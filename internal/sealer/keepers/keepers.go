@@ -122,12 +122,7 @@ func (r *Roster) Silent(committee keeper.Committee) []wire.Peer {
 // Ahead reports whether any of the signed roots that keepers have shown is genuine, and of a later epoch than a
 // ledger at epoch would have after some more entries.
 func Ahead(key *verify.RegistryKey, signedRoots [][]byte, epoch uint64, entries [][]byte) bool {
-	for _, data := range entries {
-		var entry ledger.Entry
-		if codec.Decode(data, &entry) == nil && entry.Seal != nil {
-			epoch = max(epoch, entry.Seal.Epoch)
-		}
-	}
+	epoch = EpochAfter(epoch, entries)
 	for _, data := range signedRoots {
 		if root, err := verify.ParseSignedRoot(data); err == nil && root.Epoch > epoch {
 			if _, err := key.CheckSignedRoot(data); err == nil {
@@ -136,4 +131,15 @@ func Ahead(key *verify.RegistryKey, signedRoots [][]byte, epoch uint64, entries 
 		}
 	}
 	return false
+}
+
+// EpochAfter returns the newest epoch of a ledger that is at epoch, once it has applied some entries.
+func EpochAfter(epoch uint64, entries [][]byte) uint64 {
+	for _, data := range entries {
+		var entry ledger.Entry
+		if codec.Decode(data, &entry) == nil && entry.Seal != nil {
+			epoch = max(epoch, entry.Seal.Epoch)
+		}
+	}
+	return epoch
 }

@@ -229,12 +229,19 @@ func TestTheManualMendsEmptiedFilesBehindLinksAndDeletesNoOthers(t *testing.T) {
 	m.run(`for host in $hosts; do ls $host/other/mark; done`)
 }
 
-// mendEveryMachine takes the steps for a lost disk on each, and requires that the registry then seals.
+// mendEveryMachine takes the steps for a lost disk on each, before the first start, and requires that the registry then seals.
 func (m *manual) mendEveryMachine() {
+	m.Helper()
+	m.sendEveryFolderAgain()
+	m.follow("operations.md", "shardroot first-start")
+	m.run(m.localize.Replace("for host in $hosts; do ssh $host shardroot ready /var/lib/shardroot; done"))
+	seal(m.T, m.client(), 0, 10)
+}
+
+// sendEveryFolderAgain takes the steps for a lost disk on each machine, up to its start.
+func (m *manual) sendEveryFolderAgain() {
 	m.Helper()
 	steps, _, _ := strings.Cut(m.localize.Replace(shellBlock(m.T, "operations.md", "lost=")), " && shardroot ready")
 	_, steps, _ = strings.Cut(steps, "\n")
 	m.run("for lost in $hosts; do\n" + steps + "'\ndone")
-	m.run(m.localize.Replace("for host in $hosts; do ssh $host shardroot ready /var/lib/shardroot; done"))
-	seal(m.T, m.client(), 0, 10)
 }

@@ -402,3 +402,26 @@ func twin(c *cluster, p *process) func() {
 	c.startTwin(c.harm(p))
 	return c.endTwin
 }
+
+// answerForEmptiedKeepers plays the operator until stop is called. If the sealers of a registry with three nodes ask
+// for the word that their disks are the newest, it restarts one with a node named as lost. Larger ones get no answer.
+func (c *cluster) answerForEmptiedKeepers() (stop func()) {
+	lost, stopped := c.lost, len(c.nodes) > 3
+	var look func()
+	look = func() {
+		if stopped {
+			return
+		}
+		for _, p := range c.sealers {
+			if p.sealer() != nil && strings.Contains(p.sealer().Waiting(), "the operator's word that no sealer has a newer disk") {
+				c.Tell("the operator gives the word")
+				c.lost = []wire.Peer{c.nodes[0].ID}
+				p.Kill()
+				return
+			}
+		}
+		c.After(time.Second, look)
+	}
+	c.After(5*time.Second, look)
+	return func() { c.lost, stopped = lost, true }
+}

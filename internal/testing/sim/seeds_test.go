@@ -225,6 +225,7 @@ func (c *cluster) victim() *process {
 func (c *cluster) settle() {
 	c.t.Helper()
 	c.writeGap, c.readGap = 0, 0
+	defer c.answerForEmptiedKeepers()()
 	c.putToEachShard()
 	c.commitToEachShard()
 	c.everyReplicaServes()

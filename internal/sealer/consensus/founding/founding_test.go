@@ -26,6 +26,7 @@ type scene struct {
 	stances   map[wire.Peer]*wire.Stance
 	registers map[wire.Peer]*wire.Register
 	laterRoot bool
+	unsealed  bool
 	// meddle, unless nil, is called before each round of answers.
 	meddle func(founding.Phase)
 }
@@ -35,6 +36,7 @@ func (s *scene) CommitteeAt(m wire.LogMark) (keeper.Committee, bool) {
 }
 
 func (s *scene) Lacks(wire.LogMark, [][]byte) bool { return s.laterRoot }
+func (s *scene) HasSealed(wire.LogMark) bool       { return !s.unsealed }
 func (s *scene) Current() bool                     { return false }
 func (s *scene) End() wire.LogMark                 { return mark(0, 10) }
 
@@ -53,6 +55,17 @@ func newScene() *scene {
 func (s *scene) upgrading(ends ...uint64) {
 	for i, p := range sealers {
 		s.stances[p].Kept, s.stances[p].Earlier = wire.LogMark{}, wire.LogPosition{Term: 2, Index: ends[i]}
+	}
+	for _, r := range s.registers {
+		*r = wire.Register{}
+	}
+}
+
+// first has no keeper show a mark, and gives the sealers a log without a seal and the given rights.
+func (s *scene) first(rights ...wire.FirstStart) {
+	s.unsealed = true
+	for i, p := range sealers {
+		s.stances[p].Kept, s.stances[p].FirstStart = mark(0, 5), rights[i]
 	}
 	for _, r := range s.registers {
 		*r = wire.Register{}
@@ -103,6 +116,7 @@ func TestFounding(t *testing.T) {
 			delete(s.stances, p)
 		}
 	}
+	const none, allowed, over = wire.FirstStartUnallowed, wire.FirstStartAllowed, wire.FirstStartOver
 	falsely := func(s *scene) { s.registers[1].Mark.LogMark = mark(2, 4) }
 	for name, c := range map[string]struct {
 		arrange func(*scene)
@@ -145,6 +159,12 @@ func TestFounding(t *testing.T) {
 		"it turns out too short":  {arrange: func(s *scene) { at(s, founding.Preparing, func() { s.registers[1].Mark.Index = 11 }) }, awaits: "a sealer whose disk has the log up to entry 11", prepares: true},
 		"keepers miss the ballot": {arrange: func(s *scene) { at(s, founding.Preparing, func() { gone(s, 3, 4) }) }, awaits: "1 more of the keepers node-3,node-4", prepares: true},
 		"keepers miss the base":   {arrange: func(s *scene) { at(s, founding.Marking, func() { gone(s, 2, 3, 4) }) }, awaits: "2 more of the keepers node-2,node-3,node-4", prepares: true},
+
+		"a first start": {arrange: func(s *scene) { s.first(none, allowed, allowed) }, base: mark(1, 5)},
+		"one right to a first start": {arrange: func(s *scene) { s.first(allowed, none, none) },
+			awaits: "the operator's word that this registry has never had a root, since most sealers have no right to a first start; see 'shardroot first-start --help'"},
+		"one folder knows of a root": {arrange: func(s *scene) { s.first(allowed, allowed, over) },
+			awaits: "a sealer whose disk has the log, since this registry has had roots and cannot start again from its first folders"},
 
 		"a false group":                {arrange: falsely, base: mark(3, 7)},
 		"a false group, a dead keeper": {arrange: func(s *scene) { falsely(s); gone(s, 4) }, awaits: "1 more of the keepers node-4, since the marks of node-1 are gone"},
