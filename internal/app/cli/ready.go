@@ -29,6 +29,9 @@ const (
 	settleEpochs = 4
 	// Within reportSettles times as long, every process has reported or counts as down. No timeout cuts that short.
 	reportSettles = 5
+	// stopPatience lets a command that restarts all machines at once reach the last of them. After
+	// that, a machine that still hears the earlier release was upgraded alone, and waiting is of no use.
+	stopPatience = 15 * time.Second
 )
 
 func readyCommand(a *app) *cobra.Command {
@@ -66,7 +69,8 @@ func readyCommand(a *app) *cobra.Command {
 // new epochs meanwhile, since a node that is cut off, or has no sealers, goes on serving reads.
 func awaitReady(ctx context.Context, folders []*registry.Process, deadline time.Time, others func(context.Context, []*registry.Process, uint64) error) error {
 	settle := settleEpochs * folders[0].Settings.EpochInterval
-	since, first := time.Now(), map[string]uint64{}
+	began := time.Now()
+	since, first := began, map[string]uint64{}
 	for ; ; time.Sleep(readyPoll) {
 		var waiting error
 		for _, p := range folders {
@@ -92,6 +96,8 @@ func awaitReady(ctx context.Context, folders []*registry.Process, deadline time.
 		switch {
 		case waiting == nil && settled:
 			return nil
+		case errors.Is(waiting, daemon.ErrFullStop) && time.Since(began) > stopPatience:
+			return waiting
 		case errors.Is(waiting, errOldReports) && ctx.Err() == nil && time.Since(since) < reportSettles*settle:
 		case waiting != nil && (ctx.Err() != nil || time.Now().After(deadline) && (settled || len(first) == 0)):
 			return withSealersWait(ctx, folders, waiting)

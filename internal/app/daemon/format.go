@@ -22,6 +22,11 @@ const (
 	stopWitness = 3 * time.Second
 )
 
+// ErrFullStop means that a process has been upgraded while others of its registry still run a release that it cannot work with.
+var ErrFullStop = errors.New("this upgrade cannot go one machine at a time. Stop `serve` on every machine, install this release " +
+	"on all, and start them again; on Kubernetes, delete all the pods at once. Until then this folder is unchanged, " +
+	"so you can also put the earlier program back")
+
 func (p *process) greeting() release.Greeting {
 	return release.Greeting{Program: release.This(), Format: p.gate.format(), Domain: p.Self.Domain}
 }
@@ -73,6 +78,8 @@ func (p *process) shutOut() error {
 		}
 	}
 	switch why := p.heldBack.Load(); {
+	case len(refusals) > 0 && p.gate.format() < release.Oldest:
+		return fmt.Errorf("%w: %w", refusals[0], ErrFullStop)
 	case 2*len(refusals) > len(seats), len(refusals) > 0 && why != nil:
 		return refusals[0]
 	case why != nil:
@@ -98,12 +105,14 @@ func (p *process) awaitConversion(ctx context.Context) (allowed bool) {
 		why := errors.New("no sealer has converted its own")
 		if p.Self.ID.IsSealer() {
 			why = stoppedForUpgrade(seats, connected, refused)
+		} else if slices.ContainsFunc(seats, func(seat wire.Peer) bool { return p.env.Misfit(seat) != nil }) {
+			why = ErrFullStop
 		}
 		witnessed := time.Since(began) >= stopWitness
 		if why == nil && witnessed {
 			p.gate.raiseFormat(release.Oldest)
 		} else if why != nil {
-			why = fmt.Errorf("its folder stays in format %d until the whole registry is upgraded to this release: %w", p.gate.format(), why)
+			why = fmt.Errorf("its folder stays in format %d until the whole registry runs this release: %w", p.gate.format(), why)
 			if p.heldBack.Store(&why); witnessed && logged != why.Error() {
 				logged = why.Error()
 				p.Log.Warn("waiting; the earlier release can still run this folder", "why", logged)
@@ -129,7 +138,7 @@ func stoppedForUpgrade(otherSeats []wire.Peer, connected, refused map[wire.Peer]
 	}
 	for p := range refused {
 		if p.IsSealer() || 2*len(refused) > nodes {
-			return errors.New("other machines still run an earlier one")
+			return ErrFullStop
 		}
 	}
 	switch {

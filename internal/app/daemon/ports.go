@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -83,6 +84,9 @@ type lateHandler struct {
 func (h *lateHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Path == httpwire.PathReady || h.Load() == nil && r.URL.Path != httpwire.PathLive {
 		if err := h.shutOut(); err != nil {
+			if errors.Is(err, ErrFullStop) {
+				w.Header().Set(headerFullStop, "1")
+			}
 			api.WriteRefusal(w, httpwire.Errorf(httpwire.Recovering, "%v", err))
 			return
 		}

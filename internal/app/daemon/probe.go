@@ -3,6 +3,7 @@ package daemon
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -29,7 +30,21 @@ func Probe(ctx context.Context, url string) ([]byte, error) {
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s: %s", url, bytes.TrimSpace(body))
+		err = &refusal{fmt.Sprintf("%s: %s", url, bytes.TrimSpace(body)), response.Header.Get(headerFullStop) != ""}
 	}
 	return body, err
 }
+
+// headerFullStop marks a refusal that ErrFullStop has caused. deploy/roll.sh looks for it too.
+const headerFullStop = "Shardroot-Full-Stop"
+
+// A refusal is a process's answer to a probe.
+type refusal struct {
+	text     string
+	fullStop bool
+}
+
+func (r *refusal) Error() string { return r.text }
+
+// Is lets errors.Is find ErrFullStop.
+func (r *refusal) Is(target error) bool { return r.fullStop && errors.Is(target, ErrFullStop) }

@@ -1,15 +1,19 @@
 // Package release says which program this is, and which formats it knows.
 //
-// One number, the format, stands for all that a process stores and sends. A program reads every
+// One number, the format, stands for all that a process stores and sends. A program runs every
 // format from Oldest to Newest, and writes only the one that is InUse, which is its registry's. So two
-// releases work together, and open each other's folders, until an operator finalizes a format that one lacks.
+// releases that have a format in common work together, and open each other's folders, until an operator
+// finalizes a format that one lacks. Between two that have none, the whole registry stops once.
 //
-// To change a file or a message, raise Newest once in a release, go on reading the old form, and
-// write the new one only if InUse has reached that number. It may do so at any moment, and peers reach it at
+// A program reads what was stored in any earlier format too. That includes batches and entries of the sealers' log
+// that have yet to be applied, and those keep the rules of the format in which they were written.
+//
+// To change a file or a message, raise Newest once in a release, and go on reading the old form. Unless Oldest is raised
+// too, write the new form only if InUse has reached that number. It may do so at any moment, and peers reach it at
 // different ones. A rule of the ledger goes by the ledger's own Format instead.
 //
-// A message, and an entry or a snapshot of the sealers' log, begins with a version that names its format. So
-// a new field anywhere in one of those needs only this:
+// A message, a keeper's file, and an entry or a snapshot of the sealers' log begin with a version that names
+// their format. So a new field anywhere in one of those needs only this:
 //
 //	if release.Six.In(c) {
 //		codec.Uint(c, &m.Field)
@@ -28,9 +32,9 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 )
 
-// The formats that this program can use. It also converts folders of earlier ones.
+// The formats that this program can run. It also converts folders of earlier ones.
 const (
-	Oldest Format = 4
+	Oldest Format = Six
 	Newest Format = Six
 )
 

@@ -2,7 +2,7 @@ package wire
 
 import "github.com/shardroot/shardroot/internal/format/codec"
 
-// This file holds what replicas tell each other of a page that none of them has whole. It came with format 5.
+// This file holds what replicas tell each other of a page that none of them has whole.
 
 // A ClueKind is what a Clue says of its Key.
 type ClueKind uint8

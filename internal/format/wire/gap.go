@@ -53,7 +53,7 @@ func (e *ScarceEpoch) Walk(c *codec.C) {
 	c.Bool(&e.Pinned)
 }
 
-// A ScarceRequest asks the leader, through any sealer, which of a node's gaps in the window matter. It needs format 5.
+// A ScarceRequest asks the leader, through any sealer, which of a node's gaps in the window matter.
 type ScarceRequest struct{ Node Peer }
 
 // Walk implements codec.Walker.

@@ -51,16 +51,25 @@ func register(first uint8, messages ...Message) {
 	}
 }
 
-// An Envelope is a Message of any kind, as a field or on its own.
+// failureFormat is the one in which a Failure is always written. Its form never changes, so that
+// a release can tell any other since then why it does not answer.
+const failureFormat release.Format = 4
+
+// An Envelope is a Message of any kind.
 type Envelope struct{ Message Message }
 
 // Walk implements codec.Walker.
 func (e *Envelope) Walk(c *codec.C) {
-	if release.InUse().WalkVersion(c, messageVersion) < messageVersion {
-		c.Fail("a message of a release that had no formats in common with this")
+	format := release.InUse()
+	if _, fails := e.Message.(*Failure); fails {
+		format = failureFormat
 	}
+	version := format.WalkVersion(c, messageVersion)
 	kind := kindOf[reflect.TypeOf(e.Message)]
 	codec.Uint(c, &kind)
+	if version < messageVersion || !release.Oldest.In(c) && typeOf[kind] != reflect.TypeFor[Failure]() {
+		c.Fail("a message of a release that has no format in common with this")
+	}
 	if c.Decoding() {
 		t := typeOf[kind]
 		if t == nil {

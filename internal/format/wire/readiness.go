@@ -110,7 +110,7 @@ func (u *Uncopied) Walk(c *codec.C) {
 }
 
 // A VouchRequest asks an archive for an ArchiveReport that follows a reading of all its volumes, begun when the epoch
-// Since or a later one was asked for. Until then it fails with the code Waiting. It needs format 5.
+// Since or a later one was asked for. Until then it fails with the code Waiting.
 type VouchRequest struct{ Since uint64 }
 
 // Walk implements codec.Walker.

@@ -2,7 +2,7 @@ package wire
 
 import "github.com/shardroot/shardroot/internal/format/codec"
 
-// This file holds how archives share the records of an epoch that none of them has whole. It came with format 5.
+// This file holds how archives share the records of an epoch that none of them has whole.
 
 func init() { register(215, &RemnantsRequest{}, &Remnants{}) }
 

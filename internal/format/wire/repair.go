@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/codec"
-	"github.com/shardroot/shardroot/internal/format/release"
 )
 
 func init() {
@@ -52,10 +51,10 @@ const (
 	WholePart                      // answered by RepairWhole, in place of the last two
 	ChangesPart                    // answered by RepairChanges, in place of the same two
 	ContentsPart                   // answered by Contents, for a merge
-	// These two came with format 5. They are answered like RecordsPart and ValuesPart, from any version of any shard.
+	// These two are answered like RecordsPart and ValuesPart, from any version of any shard.
 	AnyRecordsPart
 	AnyValuesPart
-	CluesPart // also of format 5, and answered by RepairClues, with the Logged ones last
+	CluesPart // answered by RepairClues, with the Logged ones last
 )
 
 // ByContent reports whether a peer needs no particular version to answer.
@@ -97,10 +96,8 @@ func (r *RepairRequest) Walk(c *codec.C) {
 	codec.Uint(c, &r.Since)
 	c.Bool(&r.Patient)
 	codec.Int(c, &r.Pause)
-	if release.Five.In(c) {
-		r.Page.Walk(c)
-		c.Bytes(&r.Hi)
-	}
+	r.Page.Walk(c)
+	c.Bytes(&r.Hi)
 }
 
 // RepairPages is a piece of a page list, in key order.

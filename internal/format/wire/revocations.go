@@ -2,7 +2,7 @@ package wire
 
 import "github.com/shardroot/shardroot/internal/format/codec"
 
-// This file holds the messages that carry a long list of revocations in pieces, from format 5 on.
+// This file holds the messages that carry a long list of revocations in pieces.
 
 func init() { register(115, &RevokedRequest{}, &Revoked{}) }
 

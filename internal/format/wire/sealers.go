@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
-	"github.com/shardroot/shardroot/internal/format/release"
 )
 
 // This file holds the messages among sealers.
@@ -246,9 +245,7 @@ func (m *CheckIn) Walk(c *codec.C) {
 	codec.Int(c, &m.UnixMilli)
 	codec.Int(c, &m.TimerMilli)
 	codec.Uint(c, &m.Epoch)
-	if release.Five.In(c) {
-		codec.Int(c, &m.Successions)
-	}
+	codec.Int(c, &m.Successions)
 }
 
 // An UnawareRequest asks the leader which nodes may still take writes without

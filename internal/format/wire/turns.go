@@ -3,7 +3,7 @@ package wire
 import "github.com/shardroot/shardroot/internal/format/codec"
 
 // This file holds how primaries and the leading sealer agree on which transactions to offer next (T10).
-// All of it is of format 5, and only time depends on it.
+// Only time depends on it.
 
 func init() { register(190, &Turns{}) }
 

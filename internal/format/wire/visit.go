@@ -87,9 +87,7 @@ func (r *Roster) Walk(c *codec.C) {
 	r.Histories.Walk(c)
 	codec.List(c, &r.Revoked)
 	codec.Each(c, &r.Unsigned, (*codec.C).Bytes)
-	if release.Five.In(c) {
-		codec.Uint(c, &r.Revocations)
-	}
+	codec.Uint(c, &r.Revocations)
 }
 
 // A JoinRequest is the one request that needs no certificate.

@@ -9,7 +9,7 @@ import (
 func init() { register(112, &Vouching{}) }
 
 // A Vouching asks sealers to sign that they know no more successions than the asker does. With a
-// signature it is an answer. A sealer passes on both for an asker that may reach no other. It is of format 5.
+// signature it is an answer. A sealer passes on both for an asker that may reach no other.
 type Vouching struct {
 	Asker       Peer
 	Boot        Boot          // the asker's, so that no answer to an earlier one counts

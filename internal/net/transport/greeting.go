@@ -98,7 +98,7 @@ func (g *greetings) explain(p wire.Peer, theirs release.Greeting) error {
 	if theirs.Format > g.own.Newest {
 		advice = "upgrade this one"
 	} else if theirs.Oldest > g.own.Newest || g.own.Format < g.own.Oldest || theirs.Format < theirs.Oldest {
-		advice = "see the changelog for the steps between them"
+		advice = "the whole registry must stop once between them"
 	}
 	return fmt.Errorf("%v runs release %v, and this process runs %v: %s", p, theirs.Program, g.own.Program, advice)
 }

@@ -25,7 +25,7 @@ import (
 const visitProtocol = "shardroot-visit/2"
 
 // The earlier protocol differs only in that its hosts hang up on a request that they cannot decode.
-// The export before an upgrade must not wait for them.
+// An operator who comes with the wrong release must not wait for them.
 const earlierVisitProtocol = "shardroot-visit/1"
 
 var visitProtocols = []string{visitProtocol, earlierVisitProtocol}

@@ -138,8 +138,6 @@ func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wi
 	var empty wire.Amendment
 	if a, ok := request.(*wire.Amendment); ok && a.IsMarker() {
 		empty.ID = a.ID
-	} else if ok && a.ID == 0 { // An earlier release's command sends no marker.
-		empty = *cmp.Or(a.Mark(rand.Uint64()), &empty)
 	}
 	if state, err = d.commit(ctx, empty); err != nil {
 		return nil, err

@@ -16,7 +16,7 @@ import (
 // surveyTimeout is how long a silent sealer is waited for.
 const surveyTimeout = 2 * time.Second
 
-// format returns the registry's. A log from before format 5 has none until the first is finalized.
+// format returns the registry's. A ledger that an earlier release left has an earlier one until its next entry.
 func format(state *ledger.State) release.Format {
 	if state == nil {
 		return release.InUse()

@@ -29,7 +29,7 @@ type site struct {
 func newSite(t *testing.T) *site { return siteOf(t, Binary(t)) }
 
 // siteOf is newSite for any release.
-func siteOf(t *testing.T, program string) *site {
+func siteOf(t *testing.T, program string, flags ...string) *site {
 	dir, machines := filepath.Join(t.TempDir(), "registry"), "host,domain,port\n"
 	first := devcluster.FreePorts(4 * portsEach)
 	for i := range 3 {
@@ -37,7 +37,8 @@ func siteOf(t *testing.T, program string) *site {
 	}
 	list := filepath.Join(t.TempDir(), "machines.csv")
 	Check(t, os.WriteFile(list, []byte(machines), 0o644))
-	runTool(t, exec.Command(program, "init", "--dir", dir, "--machines", list, "--shards=4", "--slots=16", "--epoch-interval="+EpochInterval.String()))
+	args := []string{"init", "--dir", dir, "--machines", list, "--shards=4", "--slots=16", "--epoch-interval=" + EpochInterval.String()}
+	runTool(t, exec.Command(program, append(args, flags...)...))
 	folders, err := filepath.Glob(filepath.Join(dir, "machines", "*"))
 	Check(t, err)
 	return &site{folders: folders, config: filepath.Join(dir, "client.json"), sparePort: first + 3*portsEach}

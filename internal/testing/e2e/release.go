@@ -7,12 +7,13 @@ import (
 	"testing"
 )
 
-// The commits of the releases with formats 1 (v0.1.0), 2 and 3. Not every clone has the tags.
+// The commits of the releases with formats 1 (v0.1.0) to 5. Not every clone has the tags.
 const (
 	FirstRelease  = "167632a"
 	SecondRelease = "4e21f80"
 	ThirdRelease  = "b9282241"
 	FourthRelease = "bcc03b26"
+	FifthRelease  = "3a833e14"
 )
 
 // Release builds the program of a release from this repository's history.

@@ -5,22 +5,18 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/daemon"
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/release"
-	"github.com/shardroot/shardroot/internal/sys/lockfile"
 )
 
 // buildNext builds a release called "next", with one more format. In that, every message and every entry
@@ -58,6 +54,7 @@ type server struct {
 	t                 *testing.T
 	dir, program, log string
 	stop              func()
+	serve             *os.Process
 }
 
 func (s *site) servers(t *testing.T, program string) (all []*server) {
@@ -73,9 +70,17 @@ func (s *site) servers(t *testing.T, program string) (all []*server) {
 		m.restart(program)
 		all = append(all, m)
 	}
-	awaitMachines(t, s.folders...)
+	for _, m := range all {
+		m.awaitReady()
+	}
 	s.client = Open(t, s.config)
 	return all
+}
+
+// awaitReady asks the program that is installed.
+func (m *server) awaitReady() {
+	m.t.Helper()
+	RunProgram(m.t, m.program, "", "ready", m.dir, "--timeout", Patience.String()).want(m.t, 0, "")
 }
 
 func (m *server) install(program string) {
@@ -96,6 +101,7 @@ func (m *server) restart(program string) {
 		_ = cmd.Wait() // It was told to end.
 	})
 	Check(m.t, cmd.Start())
+	m.serve = cmd.Process
 }
 
 // processes also reads the folders that today's program refuses.
@@ -141,18 +147,10 @@ func (m *server) awaitShutOut(theirs string, ownNewest release.Format) {
 	}
 }
 
+// Until the upgrade is finalized, the two programs are two builds of today's format.
 func TestARollingUpgradeAndARollbackUnderLoad(t *testing.T) {
 	t.Parallel()
-	rollBetween(t, Binary(t), buildNext(t), release.Newest)
-}
-
-func TestARollingUpgradeFromTheLastReleaseAndARollbackUnderLoad(t *testing.T) {
-	t.Parallel()
-	rollBetween(t, Release(t, FourthRelease), Binary(t), 4)
-}
-
-// rollBetween takes a registry from the program today, whose newest format is given, to next, which has one more.
-func rollBetween(t *testing.T, today, next string, format release.Format) {
+	today, next, format := Binary(t), buildNext(t), release.Newest
 	var later release.Program
 	Check(t, json.Unmarshal([]byte(RunProgram(t, next, "", "version", "--json").want(t, 0, "").Stdout), &later))
 	s := siteOf(t, today)
@@ -213,53 +211,4 @@ func rollBetween(t *testing.T, today, next string, format release.Format) {
 	Check(t, recorder.Process.Signal(os.Interrupt))
 	Check(t, recorder.Wait())
 	Run(t, "", "check", history).want(t, 0, "0 violations")
-}
-
-func TestAMachineThatIsUpgradedAloneCanGoBack(t *testing.T) {
-	t.Parallel()
-	old, today := Release(t, ThirdRelease), Binary(t)
-	s := siteOf(t, old)
-	machines := s.servers(t, old)
-	s.works(t)
-	alone := machines[0]
-	stored := func() map[string]string {
-		files := Files(t, alone.dir)
-		maps.DeleteFunc(files, func(name, _ string) bool { return strings.HasSuffix(strings.ToLower(name), "lock") })
-		return files
-	}
-	alone.stop()
-	before := stored()
-	alone.restart(today)
-	alone.awaitShutOut(ThirdRelease, release.Newest)
-	s.works(t)
-	// Nor does it take silence for a full stop.
-	machines[1].stop()
-	machines[2].stop()
-	Eventually(t, func() error {
-		if !strings.Contains(string(readFile(t, alone.log)), "most sealers have yet to start") {
-			return errors.New("the sealer does not say what it waits for")
-		}
-		return nil
-	})
-	if alone.stop(); !maps.Equal(stored(), before) {
-		t.Error("the machine's folder has changed")
-	}
-	for _, program := range []string{old, today} {
-		for _, m := range machines {
-			m.restart(program)
-		}
-		awaitMachines(t, s.folders...)
-		s.works(t)
-	}
-
-	if runtime.GOOS == "linux" {
-		// A program that is installed runs only once serve is restarted. This one would refuse the folder.
-		alone.install(old)
-		pid := lockfile.Holder(alone.processes()[0].Dir)
-		if pid == 0 {
-			t.Fatal("the node is not running")
-		}
-		Check(t, syscall.Kill(pid, syscall.SIGKILL))
-		awaitMachines(t, alone.dir)
-	}
 }

@@ -95,7 +95,7 @@ func testUpgrade(t *testing.T, release string) {
 
 	before := Files(t, filepath.Join(dir, "registry"))
 	for _, command := range [][]string{{old, "dev", "--dir", dir}, processes[0].Command, processes[len(processes)-1].Command} {
-		if out, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput(); err == nil || !bytes.Contains(out, []byte("format version 4")) {
+		if out, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput(); err == nil || !bytes.Contains(out, []byte("format version 6")) {
 			t.Errorf("%q: got %v, %s; want a refusal", command, err, out)
 		}
 	}
