@@ -51,7 +51,7 @@ type Run struct{ First, End uint64 }
 type Piece struct {
 	Lo []byte
 	// Runs ascend, and have the epochs in which some archive has all those keys. They count only
-	// from a statement's Expired up to its WindowStart, so that they need not change as those move.
+	// from a statement's ArchivedFrom up to its WindowStart, so that they need not change as those move.
 	Runs []Run
 }
 
@@ -92,7 +92,7 @@ func (s *Statement) NextKept(a *Annex, lo, hi []byte, epoch uint64) uint64 {
 	if epoch >= s.WindowStart || len(a.Archived) == 0 {
 		return max(epoch, s.WindowStart)
 	}
-	epoch = max(epoch, s.Expired)
+	epoch = max(epoch, s.ArchivedFrom)
 	for moved := true; moved && epoch < s.WindowStart; {
 		moved = false
 		for i, piece := range a.Archived {

@@ -45,6 +45,9 @@ type Statement struct {
 
 	// WindowStart is the oldest epoch that the nodes must prove. The archives have let those before Expired go.
 	WindowStart, Expired uint64
+	// ArchivedFrom is the oldest epoch that they must still prove. It is a few epochs past
+	// Expired while that moves, because an archive tells what it has let go only now and then.
+	ArchivedFrom uint64
 	// Annex is the SHA-256 of the lists that go with the statement. See [Statement.CheckAnnex].
 	Annex [sha256.Size]byte
 
@@ -82,7 +85,7 @@ func ParseStatement(data []byte) (*SignedStatement, error) {
 		return nil, invalid("the statement is of era %d, which needs a later release", s.Era)
 	case s.Checkpoint.Size > maxLogSize || s.Checkpoint.Size == 0 || s.Epoch != s.Checkpoint.Size-1:
 		return nil, invalid("the statement's checkpoint does not end with its epoch")
-	case s.Beat > s.Epoch || s.JudgedFromBeat > s.Beat || max(s.OldestID, s.WindowStart, s.Expired) > s.Epoch:
+	case s.Beat > s.Epoch || s.JudgedFromBeat > s.Beat || max(s.OldestID, s.WindowStart, s.Expired, s.ArchivedFrom) > s.Epoch:
 		return nil, invalid("the statement speaks of what comes after its epoch")
 	}
 	return s, nil
@@ -154,6 +157,7 @@ func (s *Statement) Walk(c *codec.C) {
 	c.Fixed(s.Shards[:])
 	codec.Uint(c, &s.WindowStart)
 	codec.Uint(c, &s.Expired)
+	codec.Uint(c, &s.ArchivedFrom)
 	c.Fixed(s.Annex[:])
 	c.Bytes(&s.Later)
 }

@@ -128,7 +128,7 @@ var statedAnnex = verify.Annex{
 func (h *history) statement(epoch uint64) *verify.Statement {
 	s := &verify.Statement{
 		Epoch: epoch, Time: h.header(epoch).Time, Checkpoint: must(rootlog.Head(epoch+1, h.log)),
-		Beat: epoch - 1, JudgedFromBeat: epoch - 4, OldestID: epoch - 3, WindowStart: epoch - 2, Expired: 2,
+		Beat: epoch - 1, JudgedFromBeat: epoch - 4, OldestID: epoch - 3, WindowStart: epoch - 2, Expired: 1, ArchivedFrom: 2,
 		Annex: sha256.Sum256(statedAnnex.Bytes()),
 	}
 	s.ShardSlots, s.Shards = shardtree.New(statedLeaves).Root()
@@ -293,7 +293,7 @@ func FuzzStatement(f *testing.F) {
 func FuzzAnnex(f *testing.F) {
 	f.Add(statedAnnex.Bytes(), []byte("a"), []byte("h"), uint64(4))
 	f.Fuzz(func(t *testing.T, data, lo, hi []byte, from uint64) {
-		s := verify.Statement{WindowStart: 10, Expired: 2, Annex: sha256.Sum256(data)}
+		s := verify.Statement{WindowStart: 10, ArchivedFrom: 2, Annex: sha256.Sum256(data)}
 		a, err := s.CheckAnnex(data)
 		if err != nil {
 			return

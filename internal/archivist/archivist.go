@@ -25,6 +25,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
+	"github.com/shardroot/shardroot/internal/node/statements"
 	"github.com/shardroot/shardroot/internal/sys/line"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 	"github.com/shardroot/shardroot/verify"
@@ -93,6 +94,9 @@ type Archive struct {
 	shelf   *volume.Shelf
 	peers   peers
 
+	statements       *statements.Holder
+	storingStatement sync.Mutex
+
 	// directory is the sealers' last word. It is nil until one has answered, and then always lists this archive.
 	directory atomic.Pointer[wire.Archives]
 	reported  atomic.Bool // the last report was answered
@@ -152,6 +156,7 @@ func Open(cfg Config) (*Archive, error) {
 		openers: newCache[uint32](part*openersShare, (*opener).Close),
 	}
 	a.key.Store(key)
+	a.statements = statements.Open(cfg.FS, cfg.Dir, cfg.Log)
 	a.briefed, a.admitReads = context.WithCancel(context.Background())
 	a.askedAround, a.endAsking = context.WithCancel(context.Background())
 	saved, _ := a.savedLimits()
@@ -183,6 +188,7 @@ func (a *Archive) Run(ctx context.Context) {
 	f, u := a.newFollower(), a.newUpkeep()
 	running.Go(func() { f.run(ctx) })
 	running.Go(func() { u.run(ctx) })
+	running.Go(func() { a.followStatements(ctx) })
 	running.Go(func() { a.rereadWhenAsked(ctx) })
 }
 

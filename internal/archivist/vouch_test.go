@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/statements"
 )
 
 func TestAnArchiveIsNotReadyWhileItCanGetMoreOfThePast(t *testing.T) {
@@ -77,7 +78,9 @@ func TestAnArchiveVouchesOnlyForWhatItsDiskStillHas(t *testing.T) {
 			fs, spoiled := m.cfg.FS, m.shelf.All()[0]
 			volumes, err := fs.List(m.cfg.Dir)
 			w.must(err)
-			for _, name := range slices.DeleteFunc(volumes, func(name string) bool { return strings.HasPrefix(name, contactsFile) }) {
+			for _, name := range slices.DeleteFunc(volumes, func(name string) bool {
+				return strings.HasPrefix(name, contactsFile) || strings.HasPrefix(name, statements.FileName)
+			}) {
 				w.must(spoil(fs, fs.PathJoin(m.cfg.Dir, name)))
 			}
 			got := m.vouches(7)

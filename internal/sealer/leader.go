@@ -8,9 +8,9 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sealer/clock"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/offers"
+	"github.com/shardroot/shardroot/internal/sealer/steps"
 	"github.com/shardroot/shardroot/internal/sealer/succession"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
@@ -59,6 +59,7 @@ type leadership struct {
 	handbacks         map[uint32]handback
 	draft             draftPlan
 	slowDisk          slowDisk
+	oldSteps          steps.Old
 	overrun           bool // a shard without mirrors has been reported so
 }
 
@@ -270,9 +271,12 @@ func (s *Sealer) propose(seal *ledger.Seal, ago time.Duration) bool {
 	if s.log.Leading() != s.term || s.crosscheck.Beyond(s.ledger.Epoch) || !dated {
 		return false
 	}
-	seal.Epoch, seal.UnixMilli = s.ledger.Epoch+1, now.Add(-ago).UnixMilli()
+	seal.Epoch, seal.JudgedLag, seal.IDSeals = s.ledger.Epoch+1, s.Settings.JudgedLag(), s.Settings.IDSeals()
+	s.clock.Date(seal, &s.ledger.State, now, ago)
+	if s.ledger.StepsOwed && s.stock.surveyed && s.stock.end > s.ledger.StepsFrom && s.stock.lack.What == "" {
+		s.oldSteps.Offer(s.env, seal, &s.ledger.State, s.roots, s.interval())
+	}
 	s.offers.Choose(&s.ledger.State, seal, s.granting)
-	seal.StepsBack = s.ledger.UnixMilli-seal.UnixMilli > clock.MaxRootLead.Milliseconds()
 	if !s.log.Propose(codec.Append(make([]byte, 0, len(seal.Cuts)*usualCutBytes), &ledger.Entry{Seal: seal})) {
 		return false
 	}

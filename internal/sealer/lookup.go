@@ -10,6 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/steps"
 )
 
 // This file answers requests, off the loop.
@@ -33,8 +34,7 @@ type public struct {
 }
 
 type lookups struct {
-	history   history
-	stepsBack stepsBack
+	history history
 	// reportedAt has the epoch in which each archive's report was last offered to the log.
 	reportedAt sync.Map
 	heldRoom   heldRoom       // ReviewHold's own
@@ -170,7 +170,9 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.M
 	case *wire.TileRequest:
 		return s.answerTile(p, r)
 	case *wire.StepsBackRequest:
-		return s.answerStepsBack(p, r)
+		return steps.Answer(s.env, s.signer, p.shown.state, p.heard, r)
+	case *wire.StatementRequest:
+		return p.shown.statement.Answer(r, p.shown.byKey)
 	case *wire.ScarceRequest:
 		return s.answerScarce(p, from, r)
 	case *wire.MapRequest:

@@ -57,7 +57,6 @@ func (r *round) fillBlock(block uint64) (fetched bool, _ error) {
 			remains.lack = remains.lack.And(wire.Lacking(fmt.Sprintf("it lacks the root of epoch %d", epoch), sources))
 		}
 	}
-	r.noteStepsBack(first, own)
 	if mended > 0 {
 		r.found.more = true
 		r.env.Log().Info("fetched roots that were damaged or missing", "count", mended, "from_epoch", missing[0])

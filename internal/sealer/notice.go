@@ -11,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/lineage"
+	"github.com/shardroot/shardroot/internal/sealer/signing"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -97,6 +98,7 @@ type epoch struct {
 	state *ledger.State
 	*view
 	signedRoot []byte
+	statement  signing.Statement
 	interim    bool
 	lineages   func() map[uint32]wire.Lineage // set once it is shown
 }
@@ -151,11 +153,11 @@ func (s *Sealer) show() {
 	if !s.current || s.built == nil || s.built.signedRoot != nil || s.shown == nil && s.built.state != s.sealed {
 		return
 	}
-	signedRoot := s.signing.SignedRoot(s.built.state.Epoch)
-	if signedRoot == nil {
+	statement, whole := s.signing.Statement(s.built.state.Epoch)
+	if !whole {
 		return
 	}
-	s.shown = &epoch{state: s.built.state, view: s.built.view, signedRoot: signedRoot, interim: s.built.interim}
+	s.shown = &epoch{state: s.built.state, view: s.built.view, signedRoot: s.signing.SignedRoot(s.built.state.Epoch), statement: statement, interim: s.built.interim}
 	s.shown.lineages = lineage.Lazily(s.built.state)
 	s.built = s.shown
 	s.remember(s.shown)
@@ -244,6 +246,7 @@ func (s *Sealer) notice(e *epoch, n *ledger.Node, openings []commitment.Opening)
 			peers = append(peers, neighbour.Members...)
 		}
 	}
+	e.statement.AddTo(notice)
 	for _, u := range e.state.Unsigned {
 		notice.Unsigned = append(notice.Unsigned, u.Allowance)
 	}

@@ -172,7 +172,7 @@ func (p *pool) cuts(s *ledger.State, judgedFrom uint64) (cuts []ledger.Cut) {
 		}
 		cut := ledger.Cut{
 			Shard: c.Shard, Generation: c.Generation, BaseSeq: c.Base.Seq, Head: c.Head,
-			Primary: c.by, Backup: backup.by, Sums: sums(&c.Commitment), IDs: c.IDs, Merges: c.Merges,
+			Primary: c.by, Backup: backup.by, Sums: sums(&c.Commitment), IDs: c.IDs, Judged: c.Judged, Merges: c.Merges,
 		}
 		if c.Split != nil {
 			cut.Split = &ledger.Split{Child: c.Split.Child, At: c.Split.At, Sums: sums(&c.Split.Commitment)}

@@ -80,11 +80,11 @@ func (s *Sealer) followLedger() error {
 // the log has committed (R4).
 func (s *Sealer) sealedEpoch() {
 	s.sealed = s.ledger.Freeze()
-	s.clock.Sealed(s.sealed.UnixMilli)
+	s.clock.Sealed(s.sealed.Epoch, s.sealed.UnixMilli)
 	s.lastSealed.Store(s.sealed)
 	s.outbox.Sealed()
 	s.toChronicle(s.sealed)
-	s.doSigning(0, s.signing.Sign(s.sealed.Head, s.env.Now()))
+	s.doSigning(0, s.signing.Sign(s.sealed.Head, s.sealed.Stated(), s.env.Now()))
 }
 
 func (r *replicated) Committee() keeper.Committee { return r.ledger.Committee }

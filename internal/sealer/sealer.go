@@ -164,7 +164,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	s.standbys, s.assuredAt = map[wire.Peer]wire.Peer{}, map[wire.Peer]time.Duration{}
 	s.assureAt = env.Now() + clock.CheckInInterval // The first check-ins may spare the keepers a survey.
 	s.inquiryAt = s.assureAt
-	s.survey.gaps, s.stepsBack.epochs = map[uint64]gap{}, map[uint64]bool{}
+	s.survey.gaps = map[uint64]gap{}
 	s.public.Store(&public{})
 	s.waiting.Store(&wait{})
 	s.history.tail = rootlog.NewTail(maxHistory)
@@ -370,6 +370,8 @@ func (s *Sealer) doSigning(heard wire.Peer, w signing.Work) {
 		s.env.Fail(w.Err)
 	} else if w.Signed != nil {
 		s.signedTallies = append(s.signedTallies, w.Signed)
+	}
+	if w.Whole {
 		s.show()
 	}
 }

@@ -135,6 +135,9 @@ func (e *env) Answer(from wire.Peer, request wire.Message) (wire.Message, error)
 	if _, surveys := request.(*wire.ReleasesRequest); surveys && from.IsSealer() {
 		return e.survey(e.self)
 	}
+	if _, asks := request.(*wire.StatementRequest); asks && e.keeper.Load() != nil {
+		return e.keeper.Load().service.Answer(from, request)
+	}
 	switch request.(type) {
 	case *wire.SliceRequest, *wire.ManifestRequest:
 		answer, pacer = e.key.Answer, e.keyPacer

@@ -22,6 +22,8 @@ const (
 	PathKeys        = "/v1/keys"         // POST Questions, for Answers; or POST Keys, for Parts or PartsJSON
 	PathRange       = "/v1/range"        // Answer, RangeJSON
 	PathRoot        = "/v1/root"         // Answer without a proof, RootJSON
+	PathStatement   = "/v1/statement"    // the bytes of a verify.SignedStatement, StatementJSON
+	PathAnnex       = "/v1/annex"        // Annexed, AnnexJSON
 	PathConsistency = "/v1/consistency"  // Consistency, ConsistencyJSON
 	PathRegistryKey = "/v1/registry-key" // the bytes of a verify.RegistryKey, RegistryKeyJSON
 	PathMap         = "/v1/map"          // Map, MapJSON

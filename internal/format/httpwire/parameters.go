@@ -27,6 +27,8 @@ var (
 		PathKeys:        withHead("shared", "at_hand"),
 		PathRange:       withHead("start", "end", "prefix", "limit", "keys_only", "descending"),
 		PathRoot:        withHead(),
+		PathStatement:   reading("min_epoch"),
+		PathAnnex:       reading("min_epoch"),
 		PathConsistency: reading("old_size", "new_size"),
 		PathRegistryKey: reading(),
 		PathMap:         reading("since"),

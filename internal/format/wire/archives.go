@@ -275,14 +275,20 @@ func (d *Archives) Walk(c *codec.C) {
 // Expired returns the epoch before which some archive has let all expire, though others may
 // still list them. No archive is believed about more than a retention allows.
 func (d *Archives) Expired() uint64 {
-	reported, allowed := uint64(0), PastRetention{d.Retention.For, d.Epoch}.First(d.EpochInterval)
-	for _, r := range d.Shorter {
-		allowed = max(allowed, r.First(d.EpochInterval))
-	}
+	var reported uint64
 	for i := range d.All {
 		reported = max(reported, d.All[i].Expired)
 	}
-	return min(reported, allowed)
+	return min(reported, d.mayExpire())
+}
+
+// mayExpire returns the epoch before which some retention has let all expire, by the count of epochs.
+func (d *Archives) mayExpire() uint64 {
+	allowed := PastRetention{d.Retention.For, d.Epoch}.First(d.EpochInterval)
+	for _, r := range d.Shorter {
+		allowed = max(allowed, r.First(d.EpochInterval))
+	}
+	return allowed
 }
 
 // From returns the epochs that an archive is to keep, if it has given up those before oldest.

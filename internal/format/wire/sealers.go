@@ -162,7 +162,9 @@ func (s *Signature) Walk(c *codec.C) {
 type RootSignature struct {
 	Epoch     uint64
 	Signature Signature
-	Ask       bool // the sender has too few
+	// OfStatement is the signature of the epoch's statement. Either may be zero.
+	OfStatement Signature
+	Ask         bool // the sender has too few
 }
 
 // IsHeartbeat lets a signature overtake the bulk that waits before it.
@@ -172,6 +174,7 @@ func (*RootSignature) IsHeartbeat() bool { return true }
 func (r *RootSignature) Walk(c *codec.C) {
 	codec.Uint(c, &r.Epoch)
 	r.Signature.Walk(c)
+	r.OfStatement.Walk(c)
 	c.Bool(&r.Ask)
 }
 
@@ -234,6 +237,10 @@ type CheckIn struct {
 	Epoch      uint64 // the newest that a sealer has applied, or zero until it is current
 	// Successions is how many of them a sealer has heard of.
 	Successions int
+	// The root of DatedEpoch, unless that is zero, has the date DatedMilli, which was DatedAgo by the sender's timer.
+	DatedEpoch uint64
+	DatedMilli int64
+	DatedAgo   time.Duration
 }
 
 // IsHeartbeat lets the answer overtake the bulk that waits before it.
@@ -244,6 +251,9 @@ func (m *CheckIn) Walk(c *codec.C) {
 	codec.Int(c, &m.Asked)
 	codec.Int(c, &m.UnixMilli)
 	codec.Int(c, &m.TimerMilli)
+	codec.Uint(c, &m.DatedEpoch)
+	codec.Int(c, &m.DatedMilli)
+	codec.Int(c, &m.DatedAgo)
 	codec.Uint(c, &m.Epoch)
 	codec.Int(c, &m.Successions)
 }

@@ -112,3 +112,48 @@ func (p *ShardPaths) Of(number uint32) (_ StatedShard, ok bool) {
 	}
 	return StatedShard{leaf, tree.Path(number)}, true
 }
+
+// ArchivedFrom returns the oldest epoch that a watcher should still count on. Archives have let more expire than
+// they have reported, and a watcher that went by their reports would for ever arrive just too late.
+func (d *Archives) ArchivedFrom() uint64 {
+	if d.Expired() == 0 {
+		return 0
+	}
+	return min(d.Expired()+2*ReportEpochs, d.mayExpire())
+}
+
+// Annex returns what a statement's annex says of d.
+func (d *Archives) Annex() *verify.Annex {
+	a := &verify.Annex{EpochInterval: d.EpochInterval, Retention: d.Retention.For}
+	for _, r := range d.Shorter {
+		a.Shorter = append(a.Shorter, verify.PastRetention(r))
+	}
+	for _, leased := range d.Leased {
+		a.Leased = append(a.Leased, verify.Run(leased))
+	}
+	if len(d.All) == 0 {
+		return a
+	}
+	// A run that reaches either end of what counts is left open there, so it stays the same from epoch to epoch.
+	counted := Epochs{First: d.ArchivedFrom(), End: d.WindowStart}
+	for _, keys := range d.Pieces(KeyRange{}) {
+		var kept []Epochs
+		for i := range d.All {
+			if d.All[i].Keys.Has(keys.Lo) {
+				kept = append(kept, d.All[i].Complete()...)
+			}
+		}
+		piece := verify.Piece{Lo: keys.Lo}
+		for _, run := range SetOf(kept...).Within(counted) {
+			if run.First == counted.First {
+				run.First = 0
+			}
+			if run.End == counted.End {
+				run.End = 0
+			}
+			piece.Runs = append(piece.Runs, verify.Run(run))
+		}
+		a.Archived = append(a.Archived, piece)
+	}
+	return a
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
+	"github.com/shardroot/shardroot/internal/node/statements"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -21,6 +22,7 @@ type Prover interface {
 	Await(ctx context.Context, key []byte, named httpwire.Optional, minEpoch uint64) (uint64, error)
 	Root(epoch uint64) (*reads.Root, error)
 	Consistency(oldSize, newSize uint64) ([]tlog.Hash, error)
+	Statements() *statements.Holder
 	StepsBack() (*wire.StepsBack, error)
 
 	AtHand(epoch uint64, key []byte) bool

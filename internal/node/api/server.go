@@ -146,6 +146,8 @@ func newServer(cfg Config, prover Prover) *Server {
 		httpwire.PathRange:       {get: s.segment},
 		httpwire.PathRoot:        {get: s.root},
 		httpwire.PathConsistency: {get: s.consistency},
+		httpwire.PathStatement:   {get: s.statement},
+		httpwire.PathAnnex:       {get: s.annex},
 		httpwire.PathSteps:       {get: inTurn(s.stepsBack), line: line.New(routeTurns), jsonOnly: true},
 		httpwire.PathRegistryKey: {get: s.registryKey},
 		httpwire.PathCommitments: {get: s.commitments, line: line.New(routeTurns)},

@@ -1,5 +1,5 @@
 // Package keeping is a node's service to the sealers (R14): it answers as their keeper, and stores the newest
-// signed root, by which a founder whose log is too old finds that out.
+// signed root, by which a founder whose log is too old finds that out. It stores the newest statement too.
 //
 // It is a machine of its own, which starts before the node and shares no loop with it. So sealing waits for no
 // node's replay, registration or load.
@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/statements"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/machine"
@@ -27,6 +28,9 @@ type Service struct {
 	newest  atomic.Pointer[Root]
 	files   rootFiles
 	writing bool
+
+	statements *statements.Holder
+	fetching   bool
 }
 
 // Open reads the keeper's files in a node's folder, and blocks.
@@ -41,6 +45,10 @@ func Open(env machine.Env, fs vfs.FS, dir string) (*Service, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.newest.Store(&root)
+	s.statements = statements.Open(fs, dir, env.Log())
+	if held, err := s.statements.Join(&wire.Stated{Statement: root.statement}); err == nil {
+		s.statements.Take(held)
+	}
 	return s, nil
 }
 
@@ -59,6 +67,9 @@ func (s *Service) write() {
 	root := s.Newest()
 	if s.writing || root.Epoch <= s.files.epoch() {
 		return
+	}
+	if held := s.statements.Annexed(); held != nil {
+		root.statement = held.Signed
 	}
 	var err error
 	s.writing = true
@@ -85,6 +96,9 @@ func (*Service) Tick() {}
 func (*Service) TickDue() time.Duration { return math.MaxInt64 }
 
 // Answer implements machine.Machine.
-func (*Service) Answer(_ wire.Peer, request wire.Message) (wire.Message, error) {
+func (s *Service) Answer(_ wire.Peer, request wire.Message) (wire.Message, error) {
+	if r, ok := request.(*wire.StatementRequest); ok {
+		return s.statements.Answer(r)
+	}
 	return nil, wire.Failf(wire.Denied, "a keeper does not answer a %T", request)
 }

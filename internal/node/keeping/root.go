@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	rootVersion = 1
+	// The second version added the statement.
+	rootVersion = 2
 	// rootPadding follows a root that does not fit its file, so that later ones need no room.
 	rootPadding = 16 << 10
 )
@@ -26,13 +27,18 @@ var errSync = errors.New("sync the newest root")
 type Root struct {
 	Epoch  uint64
 	Signed []byte
+	// statement is the newest whose annex the node had when the root was written.
+	statement []byte
 }
 
 // Walk implements codec.Walker.
 func (r *Root) Walk(c *codec.C) {
-	c.Version(rootVersion)
+	version := uint8(rootVersion)
+	c.Versions(&version, rootVersion)
 	codec.Uint(c, &r.Epoch)
-	c.Bytes(&r.Signed)
+	if c.Bytes(&r.Signed); version == rootVersion {
+		c.Bytes(&r.statement)
+	}
 }
 
 // rootFiles are two files that take the newest root in turn, in place. A crash tears at most one.

@@ -23,6 +23,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/statements"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -30,9 +31,10 @@ import (
 // Config is what a Service needs of its node. The functions are called from
 // any goroutine.
 type Config struct {
-	Self     wire.Peer
-	Settings wire.Settings
-	Store    *store.Store
+	Self       wire.Peer
+	Settings   wire.Settings
+	Store      *store.Store
+	Statements *statements.Holder
 	// Dir is a folder of FS for what KeepPast stores.
 	FS  vfs.FS
 	Dir string

@@ -9,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/statements"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -28,6 +29,9 @@ func (s *Service) Checkpoint() ([]byte, error) {
 	}
 	return rootlog.Note(key, signed), nil
 }
+
+// Statements returns the node's newest statement.
+func (s *Service) Statements() *statements.Holder { return s.cfg.Statements }
 
 // StepsBack returns the epochs at which the sealers say that the roots' times have stepped back.
 func (s *Service) StepsBack() (*wire.StepsBack, error) {

@@ -138,6 +138,9 @@ func (s *Session) Notice(from wire.Peer, m *wire.Notice) (taken bool) {
 	s.judgedLag.Store(m.JudgedLag)
 	s.epoch, s.beat, s.interims, s.windowStart = m.Epoch, m.Beat, m.Interims, m.WindowStart(&s.settings)
 	s.link.Notice(from, m, s.noticeAt)
+	if s.keeper != nil {
+		s.keeper.Noticed(from, m)
+	}
 	s.takeRoot(m)
 	s.report.Attestations = nil
 	s.revoked.Extend(m.RevokedFrom, m.Revoked)

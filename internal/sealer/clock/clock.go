@@ -74,6 +74,9 @@ type Clock struct {
 	rootMilli int64         // the newest root's date, or zero
 	sealedAt  time.Duration // when its epoch was applied here
 
+	dated    dating // the newest committed root of which that is known
+	proposed dating
+
 	timerStart int64 // the agreed time when Env.Now was zero, or zero if there has been none
 	leap       leap
 	disputed   bool // the candidates were last far apart
@@ -92,8 +95,13 @@ func New(env Env) *Clock { return &Clock{env: env, checkIns: map[wire.Peer]check
 // Seat names the other sealers.
 func (k *Clock) Seat(others []wire.Peer) { k.others = others }
 
-// Sealed takes the date of a root that has just been applied.
-func (k *Clock) Sealed(unixMilli int64) { k.rootMilli, k.sealedAt = unixMilli, k.env.Now() }
+// Sealed takes a root that has just been applied.
+func (k *Clock) Sealed(epoch uint64, unixMilli int64) {
+	k.rootMilli, k.sealedAt = unixMilli, k.env.Now()
+	if k.proposed.epoch == epoch && k.proposed.unixMilli == unixMilli {
+		k.dated = k.proposed
+	}
+}
 
 // Tick asks the other sealers for their clocks, and compares this one's with them. state is nil unless this sealer is current.
 func (k *Clock) Tick(state *ledger.State) {
@@ -139,7 +147,9 @@ func (k *Clock) clockOffsets() (offsets []string) {
 
 // Answer returns this sealer's readings, without its epoch.
 func (k *Clock) Answer(m *wire.CheckInRequest) *wire.CheckIn {
-	return &wire.CheckIn{Asked: m.Asked, UnixMilli: k.env.Wall().UnixMilli(), TimerMilli: k.timerMilli()}
+	answer := &wire.CheckIn{Asked: m.Asked, UnixMilli: k.env.Wall().UnixMilli(), TimerMilli: k.timerMilli()}
+	k.tellDating(answer)
+	return answer
 }
 
 // Hear takes the answer of a sealer or a node, and reports whether it is a sealer's newest.
@@ -149,6 +159,7 @@ func (k *Clock) Hear(from wire.Peer, m *wire.CheckIn) bool {
 		k.jury.hear(from, m, now)
 	} else if m.Asked <= now && m.Asked >= k.checkIns[from].Asked {
 		k.checkIns[from] = checkIn{*m, now}
+		k.hearDating(m, now-m.Asked)
 		return true
 	}
 	return false

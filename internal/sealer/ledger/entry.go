@@ -85,6 +85,9 @@ func (e *Entry) Walk(c *codec.C) {
 			c.Bool(&e.Seal.Cuts[i].Merges)
 		}
 	}
+	if release.Six.In(c) && e.Seal != nil {
+		e.Seal.walkStating(c)
+	}
 }
 
 // PeekCommittee returns the Committee of an encoded Entry. It costs nothing for the many that have none.
@@ -165,6 +168,7 @@ type Seal struct {
 	Interim bool
 	Cuts    []Cut
 	Changes []Change
+	SealTerms
 }
 
 // Walk implements codec.Walker.
@@ -199,6 +203,7 @@ type Cut struct {
 	Split  *Split
 	Merges bool      // as in wire.Attestation
 	IDs    wire.Hash // as in wire.Attestation; zero in an entry from before they were attested
+	Judged uint64    // as in wire.Attestation
 
 	// Second, unless nil, is sealed in its place if all such cuts of the Seal fit (T6).
 	Second *Outcome

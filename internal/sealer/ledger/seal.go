@@ -8,6 +8,7 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
 
 	"github.com/shardroot/shardroot/internal/crypto/curve"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -74,6 +75,9 @@ func (l *Ledger) seal(e *Seal) {
 	if l.reviewMerges(); !e.Interim {
 		l.countLapses(e.Changes)
 	}
+	if l.Format >= release.Six {
+		l.state(e, &before.Head)
+	}
 }
 
 // MinInterimSpan is at least Settings.NoticedSeals, for any interval that has interim seals.
@@ -93,13 +97,13 @@ func (l *Ledger) countSeal(interim bool) {
 	l.Interims = l.Interims.From(l.Interims.Back(l.Epoch, max(l.WindowEpochs, MinInterimSpan)))
 }
 
-// fits applies R2 to a cut.
+// fits applies R2 and S2 to a cut.
 func (l *Ledger) fits(s *Shard, cut *Cut) bool {
 	if cut.Generation != s.Generation || cut.BaseSeq != s.Cut.Seq || cut.Head.Seq <= s.Cut.Seq || len(cut.Top) != len(s.Top) ||
 		!l.twoMembers(s, cut.Primary, cut.Backup) || cut.Primary.Node != s.Primary || l.Node(s.Primary).Boot != s.PrimaryBoot {
 		return false
 	}
-	if s.Absorbed() || cut.Merges && !l.mergeStands(s) {
+	if s.Absorbed() || cut.Judged < l.judgedFrom || cut.Merges && !l.mergeStands(s) {
 		return false
 	}
 	split := cut.Split

@@ -104,6 +104,7 @@ type State struct {
 	Pins         []uint64 // the epochs in Pinned, ascending
 
 	Archiving
+	Stating
 	Histories wire.Histories
 	Format    release.Format // whose rules the ledger follows, as format.go explains; zero stands for 4
 	// IDSeals is zero unless shards may merge. No request id is good for so many regular seals.
@@ -227,5 +228,8 @@ func (s *State) Walk(c *codec.C) {
 		s.Histories.Walk(c)
 		codec.Uint(c, &s.Format)
 		s.walkMerges(c)
+	}
+	if release.Six.In(c) {
+		s.Stating.Walk(c)
 	}
 }

@@ -35,14 +35,14 @@ func (s *State) RevokedFrom(fingerprints []wire.Hash) uint64 {
 	return 0
 }
 
-// JudgedFrom returns the oldest epoch that a batch of the next seal may have been judged by, as far
-// as revocations and closed prefixes go. A batch that does not know of one gets lag epochs, and is then never sealed.
+// JudgedFrom returns the oldest epoch that a batch of the next seal may have been judged by (S2).
+// A batch that does not know of a revocation or a closed prefix gets lag epochs, interim ones too, and is then never sealed.
 func (s *State) JudgedFrom(lag uint64) uint64 {
 	known, _ := slices.BinarySearchFunc(s.Revoked, s.Epoch+1, func(r wire.Revocation, next uint64) int { return cmp.Compare(r.Epoch+lag, next) })
 	if known == 0 {
-		return s.closedBy()
+		return max(s.judgedFrom, s.closedBy())
 	}
-	return max(s.Revoked[known-1].Epoch, s.closedBy())
+	return max(s.Revoked[known-1].Epoch, s.judgedFrom, s.closedBy())
 }
 
 func (l *Ledger) hasRevoked(g wire.Grantor) bool {

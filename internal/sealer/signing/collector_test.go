@@ -15,7 +15,7 @@ import (
 func collectors(r *ledgertest.Registry) (all []*signing.Collector) {
 	for _, private := range r.Signers {
 		c := signing.New(signing.Signer{Key: func() *verify.RegistryKey { return r.Key }, Private: private})
-		c.Sign(r.Head, 0)
+		c.Sign(r.Head, nil, 0)
 		all = append(all, c)
 	}
 	return all
@@ -26,7 +26,7 @@ func signature(w signing.Work) *wire.RootSignature { return w.Broadcast.(*wire.R
 func TestOnlyAMajorityOfGoodSignaturesMakesARoot(t *testing.T) {
 	r := ledgertest.New(t)
 	c, head := collectors(r), r.Seal().Head
-	own, other := signature(c[0].Sign(head, 0)), signature(c[1].Sign(head, 0))
+	own, other := signature(c[0].Sign(head, nil, 0)), signature(c[1].Sign(head, nil, 0))
 	forged := *other
 	forged.Signature.Bytes[0]++
 	for _, m := range []*wire.RootSignature{own, &forged} {
@@ -40,7 +40,7 @@ func TestOnlyAMajorityOfGoodSignaturesMakesARoot(t *testing.T) {
 	if root, err := r.Key.CheckSignedRoot(c[0].SignedRoot(head.Epoch)); err != nil || root.Root != head.Root {
 		t.Errorf("the signed root is %+v, %v", root, err)
 	}
-	if c[0].Hear(signature(c[2].Sign(head, 0)), 0).Signed != nil {
+	if c[0].Hear(signature(c[2].Sign(head, nil, 0)), 0).Signed != nil {
 		t.Error("the root was completed twice")
 	}
 }
@@ -51,10 +51,10 @@ func TestEarlySignaturesCountOnlyForNearEpochs(t *testing.T) {
 	var states []*ledger.State
 	for range signing.Epochs + 1 {
 		states = append(states, r.Seal())
-		c[0].Hear(signature(c[1].Sign(r.Head, 0)), 0)
+		c[0].Hear(signature(c[1].Sign(r.Head, nil, 0)), 0)
 	}
 	for _, state := range states {
-		if got, want := c[0].Sign(state.Head, 0).Signed != nil, state.Epoch <= signing.Epochs; got != want {
+		if got, want := c[0].Sign(state.Head, nil, 0).Signed != nil, state.Epoch <= signing.Epochs; got != want {
 			t.Errorf("epoch %d is signed at once: %v, want %v", state.Epoch, got, want)
 		}
 	}

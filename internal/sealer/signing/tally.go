@@ -25,6 +25,8 @@ type Tally struct {
 	signatures []wire.Signature // good ones
 	own        wire.Signature   // zero if the epoch is from before this sealer joined
 	signedRoot []byte           // set by a Collector once a majority has signed
+	// stated is set by a Collector, unless the epoch has no statement.
+	stated *statementTally
 }
 
 // Tally signs an epoch, which must be committed (R4), unless it is from before this sealer joined.
@@ -58,4 +60,18 @@ func (t *Tally) Add(signatures ...wire.Signature) bool {
 
 func signedBy(signatures []wire.Signature, sealer uint8) bool {
 	return slices.ContainsFunc(signatures, func(s wire.Signature) bool { return s.Sealer == sealer })
+}
+
+// whole reports whether a majority has signed the root, and the statement if there is one.
+func (t *Tally) whole() bool {
+	return t.signedRoot != nil && (t.stated == nil || t.stated.signed != nil)
+}
+
+// message returns this sealer's own signatures.
+func (t *Tally) message(ask bool) *wire.RootSignature {
+	m := &wire.RootSignature{Epoch: t.Epoch(), Signature: t.own, Ask: ask}
+	if t.stated != nil {
+		m.OfStatement = t.stated.own
+	}
+	return m
 }

@@ -20,6 +20,7 @@ import (
 // What the writes do, and what their answers must be, it works out by itself.
 
 type model struct {
+	statementModel
 	epochs []*sealedEpoch
 	// current has the shards of the newest epoch, with the grants made since.
 	current []*ledger.Shard
@@ -110,6 +111,7 @@ func (c *cluster) overhear(from, to wire.Peer, m wire.Message) {
 		c.signatures[signer] = m.Signature.Bytes
 	case *wire.Notice:
 		c.checkSignedRoot(m.SignedRoot, m.Epoch)
+		c.checkStatement(m)
 	}
 	if c.onSend != nil {
 		c.onSend(from, to, m)
@@ -188,6 +190,7 @@ func (c *cluster) seal(s *ledger.State) {
 		c.addVersions(last, e)
 	}
 	c.checkSum(e)
+	c.state(s)
 	c.epochs, c.current, c.mapSeen = append(c.epochs, e), e.shards, s.MapVersion
 	if c.Story != nil {
 		c.Tell("%s", c.describe())
@@ -209,6 +212,7 @@ func (c *cluster) chain(old, now *ledger.Shard) (batches []*batch) {
 		if b.Generation < old.Generation {
 			c.Failf("R8: shard %d sealed a batch of generation %d in generation %d", now.Shard, b.Generation, old.Generation)
 		}
+		c.checkJudged(b)
 		batches, at = append(batches, b), wire.Position{Seq: at.Seq - 1, Hash: b.Previous}
 	}
 	last, sealedData, agree := batches[0], now.Data, 0

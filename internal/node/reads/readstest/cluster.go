@@ -21,6 +21,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/node/repair"
+	"github.com/shardroot/shardroot/internal/node/statements"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -55,6 +56,9 @@ type Cluster struct {
 	Archives *wire.Archives
 	// RootTime, if set, dates the roots in place of the machine's clock.
 	RootTime time.Time
+	// Steps and StepsFrom go into each statement's annex.
+	Steps     []verify.ClockStep
+	StepsFrom uint64
 	// Tamper, if set, changes each Notice on its way.
 	Tamper func(*wire.Notice)
 	// TamperReply, if set, returns what a node gets in place of a sealer's answer.
@@ -81,6 +85,8 @@ type Node struct {
 	ID    wire.Peer
 	Reads *reads.Service
 	Store *store.Store
+	// Statements outlasts a Restart.
+	Statements statements.Holder
 	// Disk has the read path's folder, PastDir.
 	Disk vfs.FS
 	// Heads holds the newest version of each shard.
@@ -153,7 +159,7 @@ func (c *Cluster) Restart(n *Node) {
 	var err error
 	n.Reads, err = reads.New(reads.Config{
 		Self: n.ID, Settings: c.Settings, Store: n.Store, MemoryBytes: c.options.MemoryBytes, Cores: 2, Ask: c.ask,
-		FS: n.Disk, Dir: PastDir, LogEpochs: c.options.LogEpochs,
+		Statements: &n.Statements, FS: n.Disk, Dir: PastDir, LogEpochs: c.options.LogEpochs,
 		Now:     func() time.Time { return time.Unix(0, c.elapsed.Load()+c.stepped.Load()) },
 		Uptime:  func() time.Duration { return time.Duration(c.elapsed.Load() + c.suspended.Load()) },
 		Damaged: func(uint32, error) { n.Damaged.Add(1) },
@@ -326,6 +332,9 @@ func (c *Cluster) seal(changed []wire.ShardState) uint64 {
 			n.provers[step.To.Shard()].Load().Sealed(step.To.Seq())
 		}
 		if !n.Deaf {
+			held, err := n.Statements.Join(&c.epochs[epoch].stated)
+			c.must(err)
+			n.Statements.Take(held)
 			if err := n.Reads.Publish(c.Notice(n)); c.Tamper == nil {
 				c.must(err)
 			}

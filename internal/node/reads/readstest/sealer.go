@@ -2,6 +2,7 @@ package readstest
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
+	"github.com/shardroot/shardroot/internal/crypto/shardtree"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -20,6 +22,7 @@ import (
 type sealedEpoch struct {
 	header verify.Header
 	signed []byte
+	stated wire.Stated
 	shards []wire.SealedShard
 }
 
@@ -52,8 +55,36 @@ func (c *Cluster) record(changed []wire.ShardState, reports []commitment.Report)
 	c.must(err)
 	signed, err := rootlog.Assemble(c.Key, header, checkpoint, []verify.Signature{signature}, c.log)
 	c.must(err)
-	e.signed = signed.Bytes()
+	e.signed, e.stated = signed.Bytes(), c.state(signed)
 	c.epochs = append(c.epochs, e)
+}
+
+// state returns the statement of the next epoch. Each epoch is a beat.
+func (c *Cluster) state(root *verify.SignedRoot) wire.Stated {
+	back := func(epochs uint64) uint64 { return root.Epoch - min(root.Epoch, epochs) }
+	var archives wire.Archives
+	if c.Archives != nil {
+		archives = *c.Archives
+	}
+	archives.Epoch, archives.WindowStart = root.Epoch, back(c.Settings.WindowEpochs)
+	annex := archives.Annex()
+	annex.Steps, annex.StepsFrom = c.Steps, c.StepsFrom
+	s := &verify.Statement{
+		Epoch: root.Epoch, Time: root.Time, Checkpoint: root.Checkpoint,
+		Beat: root.Epoch, JudgedFromBeat: back(c.Settings.JudgedLag()), OldestID: back(c.Settings.IDSeals()),
+		WindowStart: archives.WindowStart, Expired: archives.Expired(), ArchivedFrom: archives.ArchivedFrom(),
+		Annex: sha256.Sum256(annex.Bytes()),
+	}
+	var leaves []verify.ShardLeaf
+	for _, shard := range c.inRoot() {
+		leaves = append(leaves, shard.Leaf())
+	}
+	s.ShardSlots, s.Shards = shardtree.New(leaves).Root()
+	signature, err := rootlog.SignStatement(c.Key, c.signer, s)
+	c.must(err)
+	signed, err := rootlog.AssembleStatement(c.Key, s, []verify.Signature{signature})
+	c.must(err)
+	return wire.Stated{Statement: signed.Bytes(), Annex: annex.Bytes()}
 }
 
 // Root returns the root of a sealed epoch.
@@ -108,6 +139,8 @@ func (c *Cluster) answer(request wire.Message) (wire.Message, error) {
 		return c.answerRoot(r, newest)
 	case *wire.TileRequest:
 		return c.answerTile(r.Tile)
+	case *wire.StatementRequest:
+		return new(c.epochs[newest].stated), nil
 	case *wire.ArchivesRequest:
 		return c.Archives, nil
 	case *wire.MapRequest:

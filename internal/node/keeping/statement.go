@@ -1,0 +1,56 @@
+package keeping
+
+import (
+	"bytes"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/statements"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+// This file keeps the newest statement (S5). It is written with each root, and so costs no sync of its own.
+// Only a new annex is fetched and written, with the statement that it came with.
+
+// Statements returns what the node has, which is nothing if s is nil. It may be called from anywhere.
+func (s *Service) Statements() *statements.Holder {
+	if s == nil {
+		return new(statements.Holder)
+	}
+	return s.statements
+}
+
+// Noticed takes the statement in a sealer's notice. It is called on the node's loop, before Store gets that notice's root.
+func (s *Service) Noticed(sealer wire.Peer, n *wire.Notice) {
+	held, err := s.statements.Join(&wire.Stated{Statement: bytes.Clone(n.Statement)})
+	if err != nil || held.Epoch != n.Epoch {
+		return
+	}
+	if s.statements.Take(held); held.Lists == nil {
+		s.env.Post(func() { s.fetchAnnex(sealer) })
+	}
+}
+
+// fetchAnnex asks once. After a failure the next notice asks again, so a node never asks more often than it is told.
+func (s *Service) fetchAnnex(sealer wire.Peer) {
+	if s.fetching || s.statements.Newest().Lists != nil {
+		return
+	}
+	s.fetching = true
+	s.env.Go(machine.Patient, func() {
+		reply, err := wire.As[*wire.Stated](s.env.Call(sealer, s.statements.Request()))
+		if err != nil {
+			return
+		}
+		held, err := s.statements.Join(reply)
+		if err != nil || held.Lists == nil {
+			return
+		}
+		// An archive counts on what a keeper has shown it of the retentions, so that is on the disk first.
+		if err = s.statements.Store(held); err == nil {
+			s.statements.Take(held)
+		} else if !durable.IsFull(err) {
+			s.env.Log().Warn("the newest statement cannot be written", "error", err.Error())
+		}
+	}, func() { s.fetching = false })
+}
