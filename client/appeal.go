@@ -146,7 +146,7 @@ func (w *writer) postAppeal(ctx context.Context, url string, body []byte, count 
 		return verdict{outcome: Refused}
 	}
 	request.Header.Set("User-Agent", http1.UserAgent)
-	reply, err := w.dialer.transportFor(request).RoundTrip(request)
+	reply, err := w.dialer.roundTrip(request)
 	if err != nil {
 		if !connected.Load() || refusalOfStream(url, err).reason == Forbidden {
 			return verdict{outcome: Refused}

@@ -114,8 +114,8 @@ func New(config Config, options Options) (*Client, error) {
 	options.MaxPendingBytes = max(cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes), minPendingBytes)
 	c := &Client{options: options, verifier: verifier, kept: slices.Clone(config.History), starting: semaphore.NewWeighted(1)}
 	c.lifetime, c.end = context.WithCancel(context.Background())
-	nodes := remote.NewDirectory(c.lifetime, options.ReadTimeout)
-	seeds, err := config.seeds(nodes, verifier.Key())
+	nodes := remote.NewDirectory(c.lifetime, options.ReadTimeout, verifier.Key().Fingerprint())
+	seeds, err := config.seeds(nodes)
 	if err != nil {
 		return nil, fmt.Errorf("client config: %w", err)
 	}

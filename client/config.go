@@ -14,6 +14,7 @@ import (
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/jsonobject"
+	"github.com/shardroot/shardroot/internal/net/dial"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sys/userfile"
 	"github.com/shardroot/shardroot/verify"
@@ -42,6 +43,9 @@ type Config struct {
 	// Front, unless empty, is the URL of a proxy or CDN with nodes behind it. Every
 	// read then goes there, and Seeds is not used.
 	Front string `json:"front,omitempty"`
+	// AllowAddresses lists kinds of address to which nodes may send the client although no
+	// seed has one of that kind: "private", "loopback" or "link-local".
+	AllowAddresses []string `json:"allow_addresses,omitempty"`
 	// CA is the registry's certificate authority in PEM. Writes need it.
 	CA string `json:"ca,omitempty"`
 	// Certificate and Key are a publisher's credential in PEM. A client
@@ -152,15 +156,24 @@ func (c Config) TLS() (*tls.Config, error) {
 }
 
 // seeds returns the nodes that a client starts from. With a front it has no others.
-func (c Config) seeds(d *remote.Directory, key *verify.RegistryKey) (seeds []*remote.Node, err error) {
+func (c Config) seeds(d *remote.Directory) (seeds []*remote.Node, err error) {
+	for _, name := range c.AllowAddresses {
+		kind, err := dial.ParseKind(name)
+		if err != nil {
+			return nil, fmt.Errorf("allow_addresses: %w", err)
+		}
+		d.Reach().Allow(kind)
+	}
 	if c.Front != "" {
-		if seeds, err = d.FrontNodes(c.Front, key.Fingerprint()); err != nil {
+		if seeds, err = d.FrontNodes(c.Front); err != nil {
 			return nil, fmt.Errorf("front: %w", err)
 		}
+		// Only writes go around a front, to nodes that need no public address. They send nothing until TLS has shown a node.
+		d.Reach().Allow(dial.Private)
 		return seeds, nil
 	}
 	for _, seed := range c.Seeds {
-		n, err := d.Node(seed)
+		n, err := d.Seed(seed)
 		if err != nil {
 			return nil, fmt.Errorf("seeds: %w", err)
 		}

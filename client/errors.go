@@ -23,6 +23,9 @@ var (
 	// ErrNotWitnessed means that no relay had enough cosignatures of a root's log.
 	// Check the relays and the witnesses, and ask again later.
 	ErrNotWitnessed = remote.ErrNotWitnessed
+	// ErrWrongRegistry means that the nodes say that they serve another registry, as they do after a
+	// restore. Check the seeds, or get the new registry key from its operator.
+	ErrWrongRegistry = remote.ErrWrongRegistry
 	// ErrReadOnly means that the config has no publisher's credential.
 	ErrReadOnly = errors.New("writing needs a publisher's certificate and key in the client config")
 	// ErrClosed means that Close was called.
@@ -31,5 +34,5 @@ var (
 
 // A Refusal is the error of a read that a node declined to answer. Its fields are Node, which is the
 // node's URL; Code, as the HTTP API lists them, such as "recovering"; and Message, the node's own words.
-// With errors.Is it matches ErrOutsideWindow, ErrFutureEpoch and ErrStale by its code.
+// With errors.Is it matches ErrOutsideWindow, ErrFutureEpoch, ErrStale and ErrWrongRegistry by its code.
 type Refusal = remote.Refusal

@@ -230,6 +230,9 @@ func (n *fakeNode) read(path string, q *httpwire.Query, body []byte) (codec.Walk
 	if n.faults.history != nil {
 		h = n.faults.history
 	}
+	if !strings.HasPrefix(n.key.Fingerprint(), q.Registry) {
+		return nil, httpwire.Errorf(httpwire.WrongRegistry, "another one")
+	}
 	if path := strings.TrimPrefix(path, "/v1"); strings.HasPrefix(path, "/tile/") {
 		return n.tile(path), nil
 	}

@@ -1,9 +1,14 @@
 package client_test
 
 import (
+	"bytes"
+	"compress/gzip"
+	"compress/zlib"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"slices"
@@ -23,11 +28,44 @@ import (
 type faultCase struct {
 	Name, Call, Log, Want string
 	Front, Once, Retry    bool
+	Lies                  bool
+	MostRequests          int64
 	Scripts               [][]string
+}
+
+// proxyReplies has, by name, what a proxy may send in a node's place.
+var proxyReplies map[string]struct {
+	Status  int
+	Headers map[string]string
+	Body    string
+}
+
+// sendAsProxy reports whether it has sent the reply of that name.
+func sendAsProxy(w http.ResponseWriter, name string) bool {
+	reply, ok := proxyReplies[name]
+	if ok {
+		for name, value := range reply.Headers {
+			w.Header().Set(name, value)
+		}
+		w.WriteHeader(reply.Status)
+		_, _ = w.Write([]byte(reply.Body))
+	}
+	return ok
+}
+
+func compressed(body []byte, coding string) []byte {
+	var b bytes.Buffer
+	w := map[string]io.WriteCloser{"gzip": gzip.NewWriter(&b), "deflate": zlib.NewWriter(&b)}[coding]
+	must(w.Write(body))
+	w.Close()
+	return b.Bytes()
 }
 
 func TestTheFaultCasesOfBothClients(t *testing.T) {
 	var cases []faultCase
+	if err := json.Unmarshal(must(os.ReadFile("../testdata/faults/proxies.json")), &proxyReplies); err != nil {
+		t.Fatal(err)
+	}
 	if err := json.Unmarshal(must(os.ReadFile("../testdata/faults/cases.json")), &cases); err != nil {
 		t.Fatal(err)
 	}
@@ -64,18 +102,34 @@ func (c faultCase) readRoot(t *testing.T, f *fake) string {
 		}
 		f.config.RegistryKey = f.key.Bytes()
 	}
+	if c.Log == "restored" {
+		stranger, _, _ := ed25519.GenerateKey(nil) // It never fails.
+		f.config.RegistryKey = must(verify.NewRegistryKey(f.setup.Params, f.setup.VerifyingKey, []ed25519.PublicKey{stranger})).Bytes()
+	}
+	var requests, lies atomic.Int64
 	for i, script := range c.Scripts {
 		next := replies(script)
-		f.nodes[i].set(faults{history: served, pass: func(w http.ResponseWriter, _ *http.Request, body []byte) {
+		f.nodes[i].set(faults{history: served, pass: func(w http.ResponseWriter, r *http.Request, body []byte) {
+			if r.URL.Path == httpwire.PathRoot {
+				requests.Add(1)
+			}
 			switch reply := next(); reply {
 			case "honest":
 			case "garbage":
 				body = []byte("{}")
+			case "forged":
+				if r.URL.Path == httpwire.PathRoot {
+					body[len(body)-8] ^= 1 // It is in a signature.
+				}
 			case "cut":
 				panic(http.ErrAbortHandler)
-			case "502":
-				w.WriteHeader(http.StatusBadGateway)
+			case "gzip", "deflate":
+				w.Header().Set("Content-Encoding", reply)
+				body = compressed(body, reply)
 			default:
+				if sendAsProxy(w, reply) {
+					return
+				}
 				w.WriteHeader(httpwire.Code(reply).HTTPStatus())
 				body = must(json.Marshal(httpwire.Error{Code: httpwire.Code(reply)}))
 			}
@@ -85,13 +139,24 @@ func (c faultCase) readRoot(t *testing.T, f *fake) string {
 	if f.config.Seeds = f.config.Seeds[:len(c.Scripts)]; c.Front {
 		f.config.Front = f.config.Seeds[0]
 	}
-	root, err := f.client(client.Options{ReadTimeout: time.Hour}).Root(t.Context())
-	if errors.Is(err, client.ErrStale) {
-		return "stale"
-	} else if err != nil {
-		return err.Error()
+	root, err := f.client(client.Options{ReadTimeout: time.Hour, OnBadAnswer: func(string, error) { lies.Add(1) }}).Root(t.Context())
+	if c.MostRequests > 0 && requests.Load() > c.MostRequests || lies.Load() > 0 && !c.Lies {
+		t.Errorf("there were %d requests, and %d answers were called false", requests.Load(), lies.Load())
 	}
-	return fmt.Sprint("epoch ", root.Epoch)
+	refusal, refused := errors.AsType[*client.Refusal](err)
+	switch {
+	case err == nil:
+		return fmt.Sprint("epoch ", root.Epoch)
+	case errors.Is(err, client.ErrStale):
+		return "stale"
+	case errors.Is(err, client.ErrBadProof):
+		return "false"
+	case refused:
+		return refusal.Code
+	case strings.Contains(err.Error(), "https://moved.example/"):
+		return "moved"
+	}
+	return "no answer"
 }
 
 func parseVerdict(text string) (r wire.Result) {

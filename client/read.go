@@ -109,7 +109,7 @@ func (c *Client) newRead(options []ReadOption) (*read, error) {
 		return r, nil
 	}
 	var err error
-	r.only, err = c.asker.Directory.Node(*r.nodeURL)
+	r.only, err = c.asker.Directory.Named(*r.nodeURL)
 	return r, err
 }
 

@@ -224,11 +224,14 @@ type streamDialer struct {
 	// A transport checks a proxy's certificate as it does the server's, unless it is told how to dial
 	// the first hop. It would then dial nodes that way too, so a proxy with TLS has a transport of its own.
 	plain, secureProxy *http.Transport
+	// direct is for nodes that no proxy stands before. It alone dials addresses that the shard map has chosen.
+	direct *http.Transport
+	guard  dial.Guard
 }
 
-func newStreamDialer(settings *tls.Config) streamDialer {
+func newStreamDialer(settings *tls.Config, guard dial.Guard) streamDialer {
 	settings.DynamicRecordSizingDisabled = true
-	dialer := &dial.Dialer{Timeout: remote.DialTimeout, KeepAlive: -1}
+	dialer := &net.Dialer{Timeout: remote.DialTimeout, KeepAlive: -1}
 	// A connection that is only closed goes on sending what the system holds of it, which can fill a slow link for long.
 	connect := func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dialer.DialContext(ctx, network, address)
@@ -237,26 +240,36 @@ func newStreamDialer(settings *tls.Config) streamDialer {
 		}
 		return conn, err
 	}
-	newTransport := func() *http.Transport {
+	newTransport := func(guard dial.Guard) *http.Transport {
 		return &http.Transport{
-			Proxy: http.ProxyFromEnvironment, DialContext: connect,
+			Proxy: http.ProxyFromEnvironment,
+			DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+				return dial.Through(ctx, nil, guard.Before(connect), network, address)
+			},
 			// A connection that is not upgraded is not kept.
 			TLSClientConfig: settings, TLSHandshakeTimeout: openTimeout, MaxIdleConnsPerHost: -1,
 			MaxResponseHeaderBytes: remote.MaxErrorBytes, DisableCompression: true,
 		}
 	}
-	d := streamDialer{newTransport(), newTransport()}
+	d := streamDialer{newTransport(nil), newTransport(nil), newTransport(guard), guard}
 	d.secureProxy.DialTLSContext = func(ctx context.Context, _, address string) (net.Conn, error) {
 		return (&dial.Dialer{Timeout: openTimeout, KeepAlive: -1}).DialTLS(ctx, address, new(tls.Config))
 	}
 	return d
 }
 
-func (d streamDialer) transportFor(request *http.Request) *http.Transport {
-	if proxy, _ := d.plain.Proxy(request); proxy != nil && proxy.Scheme == "https" { // The transport reports an error.
-		return d.secureProxy
+func (d streamDialer) roundTrip(request *http.Request) (*http.Response, error) {
+	proxy, _ := d.plain.Proxy(request) // The transport reports an error.
+	if proxy == nil {
+		return d.direct.RoundTrip(request)
 	}
-	return d.plain
+	if err := d.guard.CheckProxied(request.Context(), request.URL.Host); err != nil {
+		return nil, err
+	}
+	if proxy.Scheme == "https" {
+		return d.secureProxy.RoundTrip(request)
+	}
+	return d.plain.RoundTrip(request)
 }
 
 type streamConn struct {
@@ -277,7 +290,7 @@ func (w *writer) dialStream(ctx context.Context, url string, answerDelay time.Du
 	if answerDelay > 0 {
 		request.Header.Set(httpwire.HeaderAnswerDelay, strconv.FormatInt(answerDelay.Milliseconds(), 10))
 	}
-	reply, err := w.dialer.transportFor(request).RoundTrip(request)
+	reply, err := w.dialer.roundTrip(request)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -289,7 +302,7 @@ func (w *writer) dialStream(ctx context.Context, url string, answerDelay time.Du
 	conn, upgraded := reply.Body.(io.ReadWriter)
 	if !upgraded {
 		text, _ := io.ReadAll(io.LimitReader(reply.Body, remote.MaxErrorBytes))
-		return nil, nil, remote.Failure(url, reply.StatusCode, text)
+		return nil, nil, remote.Failure(url, http1.Reply{Status: reply.StatusCode, Header: reply.Header, Body: text})
 	}
 	first := new(httpwire.Progress)
 	return &streamConn{conn, reply.Header.Get(httpwire.HeaderEchoes) != ""}, first, httpwire.ReadFrame(conn, httpwire.MaxProgressBytes, first)

@@ -93,7 +93,7 @@ func (c *Client) useWitnesses(w Witnesses) (err error) {
 		return errors.New("witnesses: there are keys and no relays")
 	}
 	for _, url := range w.Relays {
-		relay, err := c.asker.Directory.Node(url)
+		relay, err := c.asker.Directory.Named(url)
 		if err != nil {
 			return fmt.Errorf("witnesses: %w", err)
 		}

@@ -63,7 +63,7 @@ type writer struct {
 
 func newWriter(c *Client, signer *signing.Signer, settings *tls.Config) *writer {
 	return &writer{
-		client: c, signer: signer, dialer: newStreamDialer(settings), room: semaphore.NewWeighted(c.options.MaxPendingBytes),
+		client: c, signer: signer, dialer: newStreamDialer(settings, c.asker.Directory.Reach().Check), room: semaphore.NewWeighted(c.options.MaxPendingBytes),
 		settling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)), lanes: map[string]*lane{}, held: map[*decision]bool{},
 		unsent: map[obstacle]unsentQueue{}, narrow: map[string]int64{}, alarm: time.NewTimer(0),
 	}

@@ -20,6 +20,6 @@ export class Keeping {
       const kept = history.map(({ prefix }) => JSON.stringify(prefix)).join(", ");
       throw new Error(kept ? `History is kept only under ${kept}.` : "This registry keeps no history. An operator begins one with shardroot keep-history.");
     }
-    return Client.create({ ...this.follower.state, history, nodes: [NODE_URL], maxRootAgeMs: Infinity });
+    return Client.create({ ...this.follower.state, history, nodes: [NODE_URL], allowReferral: () => true, maxRootAgeMs: Infinity });
   }
 }

@@ -53,7 +53,8 @@ async function connect(): Promise<Client> {
     try {
       const { registry_key: registryKey } = await getJSON<{ registry_key: string }>("v1/registry-key");
       // A stalled registry is what an operator most needs to see, so old roots are shown with their age.
-      return await Client.create({ registryKey, nodes: [NODE_URL], maxRootAgeMs: Infinity });
+      // The node has sent this very script, so a guard against its referrals would protect nobody.
+      return await Client.create({ registryKey, nodes: [NODE_URL], allowReferral: () => true, maxRootAgeMs: Infinity });
     } catch (error) {
       showVerdict("bad", `The registry key is not loaded: ${messageOf(error)}`);
       await pause(POLL_MS);

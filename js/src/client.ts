@@ -93,7 +93,7 @@ export interface WatchOptions extends ReadOptions, ResumeOptions {
 
 const CLIENT_OPTIONS: Kinds<ClientOptions> = {
   registryKey: "bytes", signedRoot: "bytes?", maxRootAgeMs: "number", witnesses: "object", history: "array?",
-  nodes: "strings?", front: "string?", allowReferral: "function", timeoutMs: "number", onBadAnswer: "function?",
+  nodes: "strings?", front: "string?", allowAddresses: "strings?", allowReferral: "function", timeoutMs: "number", onBadAnswer: "function?",
 };
 const READ_OPTIONS: Kinds<ReadOptions> = { epoch: "number", minEpoch: "number", signal: "signal?" };
 const RESUME_OPTIONS: Kinds<ResumeOptions> = { keysOnly: "boolean?", checkHistory: "boolean?", signal: "signal?" };

@@ -3,6 +3,7 @@
 import type { ClientOptions } from "./client.js";
 import type { KeptPrefix } from "./history.js";
 import { type Kinds, parseOptions } from "./options.js";
+import type { AddressKind } from "./reach.js";
 import type { WitnessPolicy } from "./rootlog.js";
 
 const CONFIG_VERSION = 1;
@@ -14,6 +15,7 @@ export interface ReaderConfig {
   seeds: string[];
   /** Unless it is empty, every read goes there, and `seeds` is not used. */
   front?: string;
+  allow_addresses?: AddressKind[];
   witnesses?: WitnessPolicy;
   history?: KeptPrefix[];
 }
@@ -29,12 +31,12 @@ export interface PublisherConfig extends ReaderConfig, Credential {}
 
 const CONFIG: Kinds<PublisherConfig> = {
   version: "number", registry_key: "bytes", seeds: "strings?", front: "string?", ca: "string", certificate: "string", key: "string", witnesses: "object",
-  history: "array?",
+  history: "array?", allow_addresses: "strings?",
 };
 
 /** Returns a config's credential, and the options of a client that reads as the config says. */
 export function parseConfig(config: ReaderConfig & Partial<Credential>): { reader: ClientOptions } & Partial<Credential> {
-  const { version = CONFIG_VERSION, registry_key: registryKey, seeds, front, ca, certificate, key, witnesses, history } = parseOptions(config, CONFIG);
+  const { version = CONFIG_VERSION, registry_key: registryKey, seeds, front, ca, certificate, key, witnesses, history, allow_addresses: allowAddresses } = parseOptions(config, CONFIG);
   if (version !== CONFIG_VERSION) throw new RangeError(`the config is of version ${version}, and this package reads version ${CONFIG_VERSION}`);
-  return { reader: { registryKey, witnesses, history, ...(front ? { front } : { nodes: seeds }) }, ca, certificate, key };
+  return { reader: { registryKey, witnesses, history, allowAddresses, ...(front ? { front } : { nodes: seeds }) }, ca, certificate, key };
 }

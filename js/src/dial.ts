@@ -4,10 +4,12 @@
 // work. And it looks a name up for each connection, two at a time, so one name that gets no answer holds up all others.
 
 /// <reference types="node" />
-import type { Agent, ClientRequestArgs } from "node:http";
+import type { Agent, ClientRequestArgs, IncomingMessage } from "node:http";
 import type { Socket } from "node:net";
 import type { Duplex } from "node:stream";
-import { lookUp } from "./lookup.js";
+import { canLookUp, lookUp } from "./lookup.js";
+import type { Head } from "./proxies.js";
+import { type Guard, guarded } from "./reach.js";
 
 /** An address may be silent for so long before the next is tried beside it. */
 const ADDRESS_GAP_MS = 200;
@@ -48,15 +50,20 @@ export function connectFirst(addresses: readonly string[], port: number, signal:
   });
 }
 
-const agents = new Map<string, Agent>();
+/** No guard is given a connection that another has allowed. */
+const agentsByGuard = new WeakMap<Guard, Map<string, Agent>>();
+const allowAll: Guard = () => Promise.resolve();
 
-function agentOf(protocol: "node:http" | "node:https"): Agent {
+function agentOf(protocol: "node:http" | "node:https", guard = allowAll): Agent {
+  const agents = agentsByGuard.get(guard) ?? new Map<string, Agent>();
+  agentsByGuard.set(guard, agents);
   const known = agents.get(protocol);
   if (known) return known;
   const agent = new (process.getBuiltinModule(protocol).Agent)({ keepAlive: true, timeout: IDLE_MS });
   const secure = agent.createConnection.bind(agent);
   agent.createConnection = (options: ClientRequestArgs & { until?: AbortSignal }, done) => {
     lookUp(options.host ?? "localhost")
+      .then((addresses) => guarded(addresses, guard))
       .then((addresses) => connectFirst(addresses, Number(options.port), options.until ?? AbortSignal.timeout(HANDSHAKE_TIMEOUT_MS)))
       .then((socket) => (protocol === "node:https" ? (secure({ ...options, socket } as ClientRequestArgs) as Duplex) : socket))
       .then((stream) => done?.(null, stream), done as (error: unknown) => void);
@@ -68,21 +75,25 @@ function agentOf(protocol: "node:http" | "node:https"): Agent {
 
 /** Reports whether fetchByName should stand in for fetch. */
 export function needsLookup({ hostname }: URL): boolean {
-  const inNode = typeof process === "object" && "getBuiltinModule" in process && !("Deno" in globalThis || "Bun" in globalThis || "caches" in globalThis);
-  return inNode && !/^(\[.*\]|[\d.]+)$/.test(hostname);
+  return canLookUp() && !/^(\[.*\]|[\d.]+)$/.test(hostname);
 }
 
+/** Returns the head of a reply as fetch would give it. */
+export const headOf = (reply: IncomingMessage): Head => ({ status: reply.statusCode ?? 0, headers: { get: (name) => reply.headers[name]?.toString() ?? null } });
+
 /** It is fetch over those connections. It follows no redirect. */
-export function fetchByName(url: URL, { body, cache, signal }: { body?: Uint8Array; cache: RequestCache; signal: AbortSignal }): Promise<Pick<Response, "status" | "body">> {
+export function fetchByName(url: URL, { body, cache, signal }: { body?: Uint8Array; cache: RequestCache; signal: AbortSignal }, guard?: Guard): Promise<Head & Pick<Response, "body">> {
   const protocol = url.protocol === "https:" ? "node:https" : "node:http";
   const headers = { "User-Agent": USER_AGENT, "Accept-Encoding": "gzip", ...(cache === "no-store" && { "Cache-Control": "no-cache" }) };
-  const options = { method: body ? "POST" : "GET", agent: agentOf(protocol), headers, signal, until: signal };
+  const options = { method: body ? "POST" : "GET", agent: agentOf(protocol, guard), headers, signal, until: signal };
   return new Promise((resolve, reject) => {
     let replied = false;
     const sent = process.getBuiltinModule(protocol).request(url, options, (reply) => {
       replied = true;
       const bytes = process.getBuiltinModule("node:stream").Readable.toWeb(reply) as ReadableStream<Uint8Array<ArrayBuffer>>;
-      resolve({ status: reply.statusCode ?? 0, body: reply.headers["content-encoding"] === "gzip" ? bytes.pipeThrough(new DecompressionStream("gzip")) : bytes });
+      const head = headOf(reply);
+      const coding = head.headers.get("content-encoding")?.toLowerCase().replace("x-", "");
+      resolve({ ...head, body: coding === "gzip" || coding === "deflate" ? bytes.pipeThrough(new DecompressionStream(coding)) : bytes });
     });
     // A request that has no connection yet does not end with its signal. After an upgrade, "close" is the only event.
     const fail = (error?: unknown) => {
@@ -91,7 +102,7 @@ export function fetchByName(url: URL, { body, cache, signal }: { body?: Uint8Arr
     signal.addEventListener("abort", fail);
     sent.on("error", (error) => {
       // The server may just have closed a connection that was idle.
-      if (sent.reusedSocket && !replied && !signal.aborted) resolve(fetchByName(url, { body, cache, signal }));
+      if (sent.reusedSocket && !replied && !signal.aborted) resolve(fetchByName(url, { body, cache, signal }, guard));
       else fail(error);
     });
     sent.on("close", fail).end(body);

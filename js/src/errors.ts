@@ -23,6 +23,21 @@ export class SlowReplyError extends Error {}
 /** @internal No reply had begun when its time ran out. */
 export class NoReplyError extends Error {}
 
+/** A proxy, a gateway or a captive portal replied in a node's place. That is neither a refusal nor a forgery. */
+export class ProxyError extends Error {
+  override readonly name = "ProxyError";
+
+  constructor(
+    /** It is 0 for a redirect that the browser hides. */
+    readonly status: number,
+    /** The wait that it asks for, or 0. */
+    readonly retryAfterMs: number,
+    detail: string,
+  ) {
+    super(`HTTP status ${status}, and not from a Shardroot node${detail && `: ${detail}`}`);
+  }
+}
+
 /** A node, as another names it. Its site may be empty. */
 export interface NamedNode {
   url: string;

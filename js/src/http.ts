@@ -5,7 +5,10 @@ import { concat, EMPTY, fromHex, HASH_BYTES } from "./bytes.js";
 import { fetchByName, needsLookup } from "./dial.js";
 import type { Distances } from "./distances.js";
 import { Reader } from "./encoding.js";
-import { must, type NamedNode, RefusedError, VerificationError } from "./errors.js";
+import { must, type NamedNode, ProxyError, RefusedError, VerificationError } from "./errors.js";
+import { type Head, isDecoded, proxyError } from "./proxies.js";
+import type { Guard } from "./reach.js";
+import type { Throttle } from "./throttle.js";
 import type { Traffic } from "./traffic.js";
 
 /** The paths under /v1, each with room for its largest proof and signed root, and for its records again as escaped JSON text. */
@@ -21,6 +24,10 @@ const DIVISIBLE = ["changes", "diff", "keys", "range"];
 /** A node that sends nothing for so long beyond two round trips counts as silent. A reply from those paths takes it longer to make. */
 const [SILENCE_MS, LARGE_SILENCE_MS] = [500, 2000];
 const PING_TIMEOUT_MS = 2000;
+/** Other reads may be waiting for the replies from these paths. */
+const FOLLOW_UPS = ["root", "consistency", "map"];
+/** The first byte of every binary reply. */
+const VERSION = 1;
 
 export type Path = keyof typeof MAX_BYTES;
 
@@ -75,7 +82,7 @@ export class Reply {
 /** Returns a reader of what follows the head of a binary reply. The caller has the root that it named. */
 export function afterHead(body: Uint8Array): Reader {
   const r = new Reader(body, Infinity);
-  must(r.u8() === 1, "the reply is not of version 1");
+  must(r.u8() === VERSION, "the reply is not of version 1");
   r.varint("the epoch");
   r.varint("the map's version");
   r.bytes("the signed root");
@@ -120,37 +127,49 @@ function countValues(json: Uint8Array): number {
   return count;
 }
 
-/** Parses the body of a reply whose status is not 200. */
-export function refusal(status: number, body: string): RefusedError {
+/** Returns the error for a reply whose status is not 200. Gateways have errors in JSON too, but those name no epoch and no other node. */
+export function refusal(head: Head, body: string): RefusedError | ProxyError {
   try {
     const parsed = JSON.parse(body) as { next?: { expiring?: unknown } };
     const reply = new Reply(parsed);
+    must(reply.has("epoch") || reply.has("nodes"), "the reply is not one of the API's errors");
     const next = parsed.next && { epoch: new Reply(parsed.next).integer("epoch"), expiring: parsed.next.expiring === true };
     const clip = (name: string) => reply.text(name).slice(0, MAX_MESSAGE_CHARS).replace(/\p{Cc}/gu, " ");
     const nodes = reply.nodes();
     return Object.assign(new RefusedError(clip("error"), clip("message"), nodes.map(({ url }) => url)), { nodes, next });
   } catch {
-    // A proxy in front of the node answers in its own format.
-    return new RefusedError(`http_${status}`, "the reply is not one of the API's errors", []);
+    return proxyError(head);
+  }
+}
+
+/** Returns the JSON of a reply from a path, unless it is not as a node's would be. */
+function jsonOf(path: Path, body: Uint8Array): Reply | undefined {
+  if (body[0] !== BRACE) return undefined;
+  must(countValues(body) <= (path === "map" || path === "status" ? MAX_MAP_VALUES : MAX_VALUES), "the reply has too many values");
+  try {
+    const reply = new Reply(JSON.parse(textOf(body)));
+    return ["epoch", "signed_root", "consistency", "routes"].some((name) => reply.has(name)) ? reply : undefined;
+  } catch {
+    return undefined;
   }
 }
 
 /** Sends one request, with no credentials. */
-function request(target: URL, init: { body?: Uint8Array<ArrayBuffer>; cache: RequestCache; signal: AbortSignal }) {
-  if (needsLookup(target)) return fetchByName(target, init);
+function request(target: URL, init: { body?: Uint8Array<ArrayBuffer>; cache: RequestCache; signal: AbortSignal }, guard: Guard | undefined) {
+  if (needsLookup(target)) return fetchByName(target, init, guard);
   // A redirect would hide which node answered, and could lead to any path. With "error" in place of "manual",
   // Node.js 20 fails a POST that gets status 421, and the referrals in that reply are lost.
   return fetch(target, { ...init, method: init.body ? "POST" : "GET", redirect: "manual", credentials: "omit" });
 }
 
 /** Makes a round trip that costs a node nothing. The path names nothing, and any reply will do. */
-export async function ping(url: string): Promise<void> {
+export async function ping(url: string, guard: Guard | undefined): Promise<void> {
   const over = new AbortController();
   const timer = setTimeout(() => {
     over.abort();
   }, PING_TIMEOUT_MS);
   try {
-    await readBody(await request(new URL(`${url}/v1/`), { cache: "no-store", signal: over.signal }), MAX_REFUSAL_BYTES);
+    await readBody(await request(new URL(`${url}/v1/`), { cache: "no-store", signal: over.signal }, guard), MAX_REFUSAL_BYTES);
   } finally {
     clearTimeout(timer);
     over.abort();
@@ -161,6 +180,12 @@ export async function ping(url: string): Promise<void> {
 export interface Call {
   traffic: Traffic;
   distances: Distances;
+  /** Returns what tests the addresses of a URL's name, unless any will do. */
+  guardOf: (url: string) => Guard | undefined;
+  /** How queries name the registry, so that a node of another one says so. Relays get none. */
+  registry: string | undefined;
+  /** Only with a front. */
+  throttle: Throttle | undefined;
   signal: AbortSignal;
   /** When its first request left, by `performance.now`, or else when it began. */
   beganAt: number;
@@ -194,7 +219,7 @@ export class Connection {
     return this.call.beganAt;
   }
 
-  /** Fetches a path under /v1. It throws a RefusedError unless the status is 200. */
+  /** Fetches a path under /v1. It throws a RefusedError if the node refuses, and a ProxyError if something else replies. */
   async get(path: Path, query: Query): Promise<Reply> {
     // Readers have seen different epochs, so they share a cached answer only if they first ask without theirs.
     if (this.front && typeof query.min_epoch === "number") {
@@ -204,21 +229,21 @@ export class Connection {
     return this.getJSON(path, query);
   }
 
-  private async getJSON(path: Path, query: Query): Promise<Reply> {
-    const body = await this.send(path, query);
-    must(countValues(body) <= (path === "map" || path === "status" ? MAX_MAP_VALUES : MAX_VALUES), "the reply has too many values");
-    return new Reply(decoded("JSON", (): unknown => JSON.parse(textOf(body))));
+  private getJSON(path: Path, query: Query): Promise<Reply> {
+    return this.send(path, query, (body) => jsonOf(path, body));
   }
 
   /** Posts bytes to a path under /v1, and returns those of the reply. It throws as `get` does. */
   post(path: Path, body: Uint8Array, query: Query = {}): Promise<Uint8Array> {
-    return this.send(path, query, body.slice());
+    return this.send(path, query, (reply) => (reply[0] === VERSION ? reply : undefined), body.slice());
   }
 
-  private async send(path: Path, query: Query, body?: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
+  /** `recognize` returns nothing for a body that no node would send. */
+  private async send<T>(path: Path, query: Query, recognize: (reply: Uint8Array) => T | undefined, body?: Uint8Array<ArrayBuffer>): Promise<T> {
     const { call, front, listener, url } = this;
     const target = new URL(`${url}/v1/${path}`);
-    for (const [name, value] of Object.entries({ ...query, ...front })) {
+    const whole: Query = { ...query, ...front, registry: call.registry };
+    for (const [name, value] of Object.entries(whole)) {
       if (value !== undefined) target.searchParams.set(name, String(value));
     }
     // A node may call a lie immutable, so the browser keeps nothing. But fetch then tells every cache on the way
@@ -231,11 +256,12 @@ export class Connection {
       patienceMs: (DIVISIBLE.includes(path) ? LARGE_SILENCE_MS : SILENCE_MS) + 2 * roundTripMs, onSilence: () => listener?.silent(),
     };
     listener?.asking();
-    const reply = await call.traffic.run(plan, async (signal, heard) => {
+    const way = Number(front?.attempt ?? 0);
+    const reply = await call.traffic.run({ ...plan, turn: call.throttle?.turnFor(call.signal, way > 0 || FOLLOW_UPS.includes(path)) }, async (signal, heard) => {
       const sentAt = performance.now();
       if (!call.sent) [call.sent, call.beganAt] = [true, sentAt];
       try {
-        const response = await request(target, { body, cache, signal });
+        const response = await request(target, { body, cache, signal }, call.guardOf(url));
         heard(0);
         if (!front && !held) {
           const tookMs = performance.now() - sentAt;
@@ -243,10 +269,15 @@ export class Connection {
           if (plan.indivisible) call.distances.noteSmall(url, tookMs);
         }
         const bytes = await readBody(response, response.status === 200 ? MAX_BYTES[path] : MAX_REFUSAL_BYTES, heard);
-        if (response.status !== 200) throw refusal(response.status, textOf(bytes ?? EMPTY));
+        if (response.status !== 200) throw refusal(response, textOf(bytes ?? EMPTY));
         must(bytes !== undefined, "the reply is too large");
-        return bytes;
+        const recognized = isDecoded(response) ? recognize(bytes) : undefined;
+        if (recognized === undefined) throw proxyError(response);
+        call.throttle?.noteServed(true);
+        return recognized;
       } catch (error) {
+        if (error instanceof ProxyError) call.throttle?.noteProxy(way, error);
+        else if (error instanceof RefusedError) call.throttle?.noteServed(false);
         signal.throwIfAborted();
         throw error;
       }

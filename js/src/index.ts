@@ -9,9 +9,10 @@ export type { AskedRange, Checkpoint, Header, HeldRecord, KeyAnswer, Part, Range
 export type { Change, KeyVersion } from "./audit.js";
 export { type BytesOrText, fromHex, toHex } from "./bytes.js";
 export { Client, type ClientOptions, type ClientState, type HistoryOptions, type Proven, type RangeOptions, type ReadOptions, type ResumeOptions, type WatchOptions } from "./client.js";
-export { type Failure, ForkError, HistoryError, NoAnswerError, RefusedError, StaleRootError, VerificationError } from "./errors.js";
+export { type Failure, ForkError, HistoryError, NoAnswerError, ProxyError, RefusedError, StaleRootError, VerificationError } from "./errors.js";
 export type { History, KeptPrefix, Version } from "./history.js";
 export type { ReaderConfig } from "./config.js";
+export type { AddressKind } from "./reach.js";
 export { checkConsistency, type WitnessPolicy } from "./rootlog.js";
 export { type ReceiptAnswer, type ShardProof, type SignedRoot, Verifier } from "./verifier.js";
 export type { Update, Watcher } from "./watch.js";

@@ -82,6 +82,9 @@ function lookUpAnywhere(host: string): Promise<LookupAddress[]> {
   });
 }
 
+/** Reports whether this is Node.js. Elsewhere only the runtime sees a name's addresses. */
+export const canLookUp = () => typeof process === "object" && "getBuiltinModule" in process && !("Deno" in globalThis || "Bun" in globalThis || "caches" in globalThis);
+
 /** Joins or starts a lookup. The second address is of the other family, since all of IPv6 or IPv4 may be silent. */
 export async function lookUp(host: string): Promise<string[]> {
   if (process.getBuiltinModule("node:net").isIP(host)) return [host];

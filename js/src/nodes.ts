@@ -4,8 +4,11 @@ import { onAbort } from "./abort.js";
 import { Distances } from "./distances.js";
 import { type Failure, ForkError, type NamedNode, NoAnswerError, RefusedError, StaleRootError, VerificationError } from "./errors.js";
 import { type Call, Connection, ping } from "./http.js";
+import { isLasting, pushesBack } from "./proxies.js";
+import { type AddressKind, Reach } from "./reach.js";
 import { type Rivalry, Rivals } from "./rivals.js";
 import { runRound, type Search, type Target } from "./round.js";
+import { Throttle } from "./throttle.js";
 import { Traffic } from "./traffic.js";
 
 /** Nodes that one seed may send a call on to. The limit is per seed, so that a liar cannot use up the others' turn. */
@@ -20,8 +23,12 @@ const [ANSWERS_BEFORE_MAP, MAX_MAPPED] = [16, 16];
 /** After one of these refusals a call goes through its nodes again, at most MAX_ROUNDS times in all, with pauses that double. */
 const PASSING = ["recovering", "overloaded"];
 /** Behind a front, all attempts of a round may reach one node that is down, cut off or lying. So these may pass too, as may all that is no refusal. */
-const PASSING_AT_FRONT = /^(future_epoch|stale|not_held|unavailable|http_5..)$/;
+const PASSING_AT_FRONT = /^(future_epoch|stale|not_held|unavailable)$/;
 const MAX_ROUNDS = 6;
+/** A proxy's redirect or refusal would only come again. The second round is for a node that has posed as one. */
+const MAX_PROXY_ROUNDS = 2;
+/** So many more rounds may fail for a front's rate limit. */
+const MAX_THROTTLED_ROUNDS = 24;
 const FIRST_PAUSE_MS = 100;
 /** How long a race waits for a seed before it asks the next too. */
 const HEDGE_MS = 500;
@@ -44,7 +51,9 @@ export interface NodeOptions {
   nodes?: readonly string[];
   /** In place of `nodes`: the base URL of a proxy or CDN with nodes behind it. Every request goes there. */
   front?: string;
-  /** Only if it gives `true` is a node asked that another node names. By default, any HTTP or HTTPS origin is asked. */
+  /** Kinds of address to which nodes may send the client although none of `nodes` has one of that kind. */
+  allowAddresses?: readonly AddressKind[];
+  /** In place of that rule: only if it gives `true` is a node asked that another node names. */
   allowReferral?: (origin: string) => boolean | Promise<boolean>;
   /** How long one request may take. The default is 10 seconds. */
   timeoutMs?: number;
@@ -69,9 +78,11 @@ export class Nodes {
   private readonly suspects = new Map<string, number>();
   /** The suspects whose last failure was no refusal. */
   private readonly away = new Set<string>();
+  readonly reach: Reach;
   private readonly traffic: Traffic;
+  private readonly throttle: Throttle | undefined;
   private readonly rivals = new Rivals();
-  private readonly distances = new Distances(ping);
+  private readonly distances = new Distances((url) => ping(url, this.guardOf(url)));
   /** The nearest node that is no seed. Any node names a key's holders, so calls begin there if the seeds are farther. */
   private nearest: string | undefined;
   /** How many answers have come, unless any needed a referral. */
@@ -79,7 +90,7 @@ export class Nodes {
   /** Some nodes of the shard map, once it has been asked for. */
   private mapped: string[] | undefined;
 
-  /** A front needs the registry key's fingerprint. */
+  /** Relays are asked without the registry key's fingerprint. */
   constructor(
     private readonly options: NodeOptions,
     private readonly fingerprint = "",
@@ -94,6 +105,9 @@ export class Nodes {
     });
     if (this.seeds.length === 0) throw new RangeError("give the URL of at least one node, or a front");
     this.traffic = new Traffic(this.timeoutMs, Boolean(options.front));
+    this.throttle = options.front ? new Throttle(this.timeoutMs) : undefined;
+    // Only writes go around a front, to nodes that need no public address. They send nothing until TLS has shown a node.
+    this.reach = new Reach(this.seeds, [...(options.allowAddresses ?? []), ...(options.front ? (["private"] as const) : [])]);
   }
 
   /**
@@ -119,22 +133,30 @@ export class Nodes {
   }
 
   private async inRounds<T>(call: Call, rivalry: Rivalry, attempt: (node: Connection) => Promise<T>, slowerWay: readonly string[]): Promise<T> {
-    for (let round = 0, pauses = 0, easedAt = 0; ; round++) {
+    for (let round = 0, pauses = 0, easedAt = 0, throttled = 0; ; round++) {
       const failures: Failure[] = [];
       const search = this.options.front ? this.throughFront(failures) : this.direct(failures, slowerWay);
       const outcome = await runRound(call, search, attempt);
       if (outcome) return outcome.result;
       // A round that waited for a timeout has been long enough.
-      const codes = failures.map(({ error }) => (error instanceof RefusedError ? error.code : ""));
+      const errors = failures.map(({ error }) => error).filter((error) => !isLasting(error) || round + 1 < MAX_PROXY_ROUNDS);
+      const codes = errors.map((error) => (error instanceof RefusedError ? error.code : ""));
+      const pushed = errors.filter(pushesBack);
       const atFront = this.options.front && !codes.some((code) => slowerWay.includes(code));
-      const passing = codes.some((code) => PASSING.includes(code) || (atFront && (code === "" || PASSING_AT_FRONT.test(code))));
+      const passing = pushed.length > 0 || codes.some((code) => PASSING.includes(code) || (atFront && (code === "" || PASSING_AT_FRONT.test(code))));
       const overloaded = codes.includes("overloaded");
       if (overloaded) this.rivals.noteOverload(rivalry);
       // Waiting for the client's own calls uses neither rounds nor time.
       if (overloaded && rivalry.eased) [rivalry.eased, easedAt, round] = [false, performance.now(), 0];
+      const allPushed = pushed.length === failures.length;
+      if (allPushed && this.throttle && throttled++ < MAX_THROTTLED_ROUNDS) round--;
+      // A front's requests wait in its throttle instead.
+      const askedMs = allPushed && !this.throttle ? Math.min(...pushed.map(({ retryAfterMs }) => retryAfterMs)) : 0;
+      const usedMs = performance.now() + askedMs - Math.max(call.beganAt, easedAt, this.throttle?.excusedUntil ?? 0);
       const hasRounds = round + 1 < MAX_ROUNDS || (overloaded && this.rivals.underWay > 1);
-      if (!passing || !hasRounds || performance.now() - Math.max(call.beganAt, easedAt) > this.timeoutMs) throw new NoAnswerError(failures);
-      await new Promise((resolve) => setTimeout(resolve, FIRST_PAUSE_MS * 2 ** Math.min(pauses++, MAX_ROUNDS - 2) * (0.5 + Math.random())));
+      if (!passing || !hasRounds || usedMs > this.timeoutMs) throw new NoAnswerError(failures);
+      const ownMs = FIRST_PAUSE_MS * 2 ** Math.min(pauses++, MAX_ROUNDS - 2) * (0.5 + Math.random());
+      await new Promise((resolve) => setTimeout(resolve, Math.max(ownMs, askedMs)));
     }
   }
 
@@ -204,8 +226,11 @@ export class Nodes {
   }
 
   private newCall(signal: AbortSignal): Call {
-    return { traffic: this.traffic, distances: this.distances, signal, beganAt: performance.now(), sent: false };
+    const { traffic, distances, throttle, guardOf } = this;
+    return { traffic, distances, throttle, guardOf, registry: this.fingerprint.slice(0, REGISTRY_DIGITS) || undefined, signal, beganAt: performance.now(), sent: false };
   }
+
+  private readonly guardOf = (url: string) => (this.options.allowReferral || this.seeds.includes(url) ? undefined : this.reach.check);
 
   /** Notes a node's failure. It throws one that no other node can make good: a fork, or the failure of all relays. */
   private failed(node: Connection, error: unknown): Failure {
@@ -221,8 +246,8 @@ export class Nodes {
   }
 
   private waysToFront(): Target[] {
-    const [url, registry] = [this.seeds[0] as string, this.fingerprint.slice(0, REGISTRY_DIGITS)];
-    return Array.from({ length: FRONT_ATTEMPTS_IN_RACE }, (_, n) => ({ url, front: { local: undefined, forward: 1, registry, attempt: n || undefined } }));
+    const url = this.seeds[0] as string;
+    return Array.from({ length: FRONT_ATTEMPTS_IN_RACE }, (_, n) => ({ url, front: { local: undefined, forward: 1, attempt: n || undefined } }));
   }
 
   private throughFront(failures: Failure[]): Search {
@@ -312,7 +337,7 @@ export class Nodes {
 
   /** Returns the origins of those nodes that the guard allows. A guard that is at fault allows nothing, and adds to failures. */
   private async allowed(nodes: readonly NamedNode[], failures: Failure[]): Promise<string[]> {
-    const { allowReferral = () => true } = this.options;
+    const { allowReferral = (origin: string) => this.reach.check(new URL(origin).hostname).then(() => true) } = this.options;
     const allowed = [];
     for (const { url, site } of nodes.slice(0, MAX_SUSPECTS)) {
       const origin = httpURL(url)?.origin;

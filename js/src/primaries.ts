@@ -3,18 +3,19 @@
 /// <reference types="node" />
 import { once } from "node:events";
 import type { ClientRequest, IncomingMessage } from "node:http";
-import { Agent, request, type RequestOptions } from "node:https";
+import { Agent, type AgentOptions, request, type RequestOptions } from "node:https";
 import type { Socket } from "node:net";
 import type { Duplex } from "node:stream";
 import { setImmediate } from "node:timers/promises";
 import { TLSSocket } from "node:tls";
 import { compare, concat, EMPTY, fromHex, toBigInt } from "./bytes.js";
-import { connectFirst, USER_AGENT } from "./dial.js";
+import { connectFirst, headOf, USER_AGENT } from "./dial.js";
 import { lookUp } from "./lookup.js";
 import { Reader } from "./encoding.js";
 import { must, RefusedError } from "./errors.js";
 import { refusal, Reply } from "./http.js";
 import type { Nodes } from "./nodes.js";
+import { type Guard, guarded } from "./reach.js";
 
 /** For each path, it runs from when a request has its connection, and outlasts the node's own wait for the seal. */
 const REQUEST_TIMEOUTS_MS = { writes: 12_000, txns: 22_000, appeals: 22_000 };
@@ -117,6 +118,10 @@ class ResettableAgent extends Agent {
   /** An agent learns of a socket only once it has connected. */
   private readonly connecting = new Set<AbortController>();
 
+  constructor(options: AgentOptions, private readonly guard: Guard) {
+    super(options);
+  }
+
   override destroy(): void {
     for (const dial of this.connecting) dial.abort(new Error("the publisher is closed"));
     super.destroy();
@@ -132,7 +137,7 @@ class ResettableAgent extends Agent {
   }
 
   private async open(options: RequestOptions, dial: AbortController): Promise<Duplex> {
-    const addresses = await lookUp(options.host ?? "localhost");
+    const addresses = await guarded(await lookUp(options.host ?? "localhost"), this.guard);
     const timer = setTimeout(() => {
       dial.abort(new Error(`no handshake within ${HANDSHAKE_TIMEOUT_MS} ms`));
     }, HANDSHAKE_TIMEOUT_MS).unref();
@@ -147,12 +152,12 @@ class ResettableAgent extends Agent {
 }
 
 /** Returns connections that show a publisher's certificate, and accept any node of the registry under any host name. */
-export function newAgent(ca: string, cert: string, key: string): Agent {
+export function newAgent(ca: string, cert: string, key: string, guard: Guard): Agent {
   return new ResettableAgent({
     ca, cert, key, rejectUnauthorized: true, keepAlive: true, minVersion: "TLSv1.3",
     checkServerIdentity: (_, { subjectaltname = "" }) =>
       subjectaltname.split(", ").some((name) => name.startsWith("URI:shardroot://v1/node/")) ? undefined : new Error("the server is not a node"),
-  });
+  }, guard);
 }
 
 /** Verdicts, by the index of each write in its request. */
@@ -262,7 +267,7 @@ export async function post(agent: Agent, url: string, path: Path, body: Upload, 
       unread = concat([unread, chunk]);
       if (response.statusCode === 200) unread = readFrames(unread, note);
     }
-    if (response.statusCode !== 200) throw refusal(response.statusCode ?? 0, new TextDecoder().decode(unread));
+    if (response.statusCode !== 200) throw refusal(headOf(response), new TextDecoder().decode(unread));
     rest = { outcome: "unknown", reason: "timed_out" };
   } catch (error) {
     const detail = error instanceof Error ? error.message : String(error);

@@ -48,8 +48,8 @@ const MIN_ROUTES_AGE_MS = 300;
 const APPEAL_GAP_MS = 1000;
 /** For how long no primary's objection is final, once backups have not upheld one. */
 const DISPUTE_MS = 60_000;
-/** The refusals of a node that is starting or busy, or of a front before it. */
-const PASSING = /^(recovering|overloaded|unavailable|http_50[234])$/;
+/** The refusals of a node that is starting or busy. */
+const PASSING = /^(recovering|overloaded|unavailable)$/;
 
 export type { Check, DeletedRange, Deletion, PublisherConfig };
 export { DeleteError, DeleteStoppedError };
@@ -255,7 +255,8 @@ export class Publisher {
     const { patienceMs = DEFAULT_PATIENCE_MS } = parseOptions(options, PUBLISHER_OPTIONS);
     const { reader, ca, certificate, key } = parseConfig(config);
     if (!ca || !certificate || !key) throw new RangeError("the config has no publisher's credential");
-    return new Publisher(await Client.create(reader), new Signer(ca, certificate, key), newAgent(ca, certificate, key), patienceMs);
+    const client = await Client.create(reader);
+    return new Publisher(client, new Signer(ca, certificate, key), newAgent(ca, certificate, key, client.nodes.reach.check), patienceMs);
   }
 
   /** Writes one record, and waits for the outcome. */

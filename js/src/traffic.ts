@@ -37,6 +37,8 @@ export interface Plan {
   patienceMs: number;
   /** Hears that the request, or one that it waits behind, has found the origin silent. */
   onSilence: () => void;
+  /** Resolves when a front's rate limit lets the request leave. */
+  turn?: () => Promise<void> | undefined;
 }
 
 /** Makes a request until signal aborts. It calls heard with 0 when the reply begins, and with the size of each piece. */
@@ -100,6 +102,7 @@ export class Traffic {
       for (let tries = 1; ; tries++) {
         await origin.line.enter(plan.signal, plan.urgent || tries > 1);
         try {
+          await plan.turn?.();
           await this.link.enter(plan.signal);
         } catch (error) {
           origin.line.leave();

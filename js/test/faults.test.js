@@ -4,14 +4,18 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import { deflateSync, gzipSync } from "node:zlib";
 import { Client, Verifier } from "shardroot";
 import { REPOSITORY } from "./support/files.js";
 import { TestLog } from "./support/log.js";
 import { configOf, publisherOf, servePrimary, serveShards } from "./support/primary.js";
-import { serve } from "./support/server.js";
+import { bytesOf, serve } from "./support/server.js";
 import { simulate } from "./support/simulation.js";
 
-const STATUS = { future_epoch: 425, recovering: 503, stale: 503 };
+const STATUS = { future_epoch: 425, recovering: 503, stale: 503, wrong_registry: 421 };
+const COMPRESS = { gzip: gzipSync, deflate: deflateSync };
+const load = (name) => JSON.parse(readFileSync(join(REPOSITORY, "testdata", "faults", name), "utf8"));
+const PROXY_REPLIES = load("proxies.json");
 const next = (script) => (script.length > 1 ? script.shift() : script[0]);
 
 async function serveFor(t, answer) {
@@ -26,15 +30,31 @@ async function readRoot(t, log, c) {
     const heirs = log.fork().replaceSealers().seal(1);
     ({ registryKey } = (await Verifier.create(registryKey)).checkSignedRoot(heirs.signedRoot()).verifier);
   }
-  simulate(t);
+  if (c.log === "restored") ({ registryKey } = new TestLog());
+  // The simulation has no codings.
+  if (!c.scripts.flat().some((reply) => reply in COMPRESS)) simulate(t);
+  let [requests, lies] = [0, 0];
+  const { fingerprint } = await Verifier.create(log.registryKey);
   const nodes = await Promise.all(c.scripts.map((script) => serveFor(t, (url, request) => {
-    const reply = next(script);
+    requests++;
+    const reply = fingerprint.startsWith(url.searchParams.get("registry") ?? "") ? next(script) : "wrong_registry";
+    const honest = log.answer(url);
     if (reply === "cut") request.socket.destroy();
-    const others = { honest: log.answer(url), garbage: { body: "{}" }, 502: { status: 502, body: "" } };
-    return others[reply] ?? { status: STATUS[reply], body: { error: reply, message: "" } };
+    if (reply in COMPRESS) return { headers: { "Content-Encoding": reply }, body: COMPRESS[reply](bytesOf(honest.body)) };
+    const others = { honest, garbage: { body: "{}" }, forged: { body: { ...honest.body, signed_root: forge(honest.body.signed_root) } }, ...PROXY_REPLIES };
+    return others[reply] ?? { status: STATUS[reply], body: { error: reply, message: "", epoch: 4 } };
   })));
-  const client = await Client.create({ registryKey, ...(c.front ? { front: nodes[0] } : { nodes }) });
-  return client.root().then(({ epoch }) => `epoch ${epoch}`, (error) => (error.failures?.every((f) => f.error.name === "StaleRootError") ? "stale" : error));
+  const client = await Client.create({ registryKey, onBadAnswer: () => lies++, ...(c.front ? { front: nodes[0] } : { nodes }) });
+  const outcome = await client.root().then(({ epoch }) => `epoch ${epoch}`, ({ failures: [{ error }] }) =>
+    ({ StaleRootError: "stale", VerificationError: "false", RefusedError: error.code })[error.name] ?? (error.message.includes("https://moved.example/") ? "moved" : "no answer"));
+  assert.ok(requests <= (c.mostRequests ?? Infinity) && (lies === 0 || c.lies), `there were ${requests} requests, and ${lies} answers were called false`);
+  return outcome;
+}
+
+function forge(signedRoot) {
+  const bytes = Buffer.from(signedRoot, "base64");
+  bytes[bytes.length - 8] ^= 1; // It is in a signature.
+  return bytes.toString("base64");
 }
 
 function parseVerdict(text) {
@@ -56,7 +76,7 @@ async function write(t, log, c) {
   return [outcome, reason, epoch].filter(Boolean).join(" ");
 }
 
-for (const c of JSON.parse(readFileSync(join(REPOSITORY, "testdata", "faults", "cases.json"), "utf8"))) {
+for (const c of load("cases.json")) {
   test(c.name, async (t) => {
     const log = new TestLog().seal(4).seal(1, Date.now() + (c.log === "dated ahead" ? 3_600_000 : 0));
     assert.equal(await { root: readRoot, put: write, commit: write }[c.call](t, log, c), c.want);

@@ -140,7 +140,7 @@ test("broken nodes are passed over", async (t) => {
       () => ({ status: 307, headers: { Location: `${honest}/v1/root` }, body: "" }),
     ].map((answer) => serveFor(t, answer)),
   );
-  const names = [...Array(4).fill("VerificationError"), "RefusedError", "RefusedError"];
+  const names = ["ProxyError", "ProxyError", "VerificationError", "VerificationError", "ProxyError", "ProxyError"];
   assert.deepEqual(await failuresOf((await clientOf(log, broken)).root()), names);
   assert.equal((await (await clientOf(log, [...broken, honest])).root()).epoch, 1);
 });

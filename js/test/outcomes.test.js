@@ -44,9 +44,9 @@ test("a condition is never dropped", async (t) => {
 test("only a write that cannot have been applied is refused", async (t) => {
   const reply = (status, body) => (_, response) => void response.writeHead(status).end(body);
   for (const [treat, want] of [
-    [reply(429, '{"error": "overloaded", "message": ""}'), ["refused", "overloaded"]],
+    [reply(429, '{"error": "overloaded", "message": "", "epoch": 1}'), ["refused", "overloaded"]],
     [reply(502, "<html>"), ["unknown", "unreachable"]],
-    [reply(500, '{"error": "condition_failed", "message": "alert: bad certificate"}'), ["unknown", "unreachable"]],
+    [reply(500, '{"error": "condition_failed", "message": "alert: bad certificate", "epoch": 1}'), ["unknown", "unreachable"]],
     [(_, response) => void response.destroy(), ["unknown", "unreachable"]],
   ]) {
     assert.deepEqual(ended(await (await scripted(t, treat, once)).publisher.put("k", "v")), want);

@@ -47,8 +47,8 @@ test("a reply is bounded by what its path can hold, before it is parsed", async 
   for (const [call, path, lie, want] of [
     [root, "/v1/root", { body: { padding: "x".repeat(5 << 20) } }, /too large/],
     [root, "/v1/root", { body: { signed_root: "", consistency: Array(20_000).fill("") } }, /too many values/],
-    [root, "/v1/root", { body: { padding: '\\",[{'.repeat(20_000) } }, /signed_root is malformed/],
-    [root, "/v1/root", refusal("not_held", Array(20_000).fill("")), /http_421/],
+    [root, "/v1/root", { body: { epoch: 1, padding: '\\",[{'.repeat(20_000) } }, /signed_root is malformed/],
+    [root, "/v1/root", refusal("not_held", Array(20_000).fill("")), /status 421, and not from/],
     [keys, "/v1/keys", { body: Buffer.from([...head, 0xff, 0x7f]) }, /the number of hashes/],
     [keys, "/v1/keys", { body: Buffer.from([...head, 0, 2]) }, /the number of parts/],
   ]) {

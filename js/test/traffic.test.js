@@ -23,7 +23,7 @@ function network(t, treat) {
   simulate(t);
   t.mock.method(globalThis, "fetch", async (url, { signal }) => {
     const refusal = await treat(url.port - 10_000, (ms) => ms && sleep(ms, signal), url);
-    return refusal ? Response.json({ message: "", ...refusal }, { status: 421 }) : new Response(ROOT);
+    return refusal ? Response.json({ message: "", epoch: 1, ...refusal }, { status: 421 }) : new Response(ROOT);
   });
 }
 
@@ -66,7 +66,7 @@ test("a far seed that holds everything leads to a nearer node", async (t) => {
   t.mock.method(globalThis, "fetch", async (url) => {
     if (url.origin === urlOf(0) && url.pathname === "/v1/root") strays++;
     if (url.origin === urlOf(0)) await sleep(50);
-    return url.pathname === "/v1/map" ? Response.json({ nodes: [{ url: urlOf(1) }] }) : new Response(ROOT);
+    return url.pathname === "/v1/map" ? Response.json({ routes: [], nodes: [{ url: urlOf(1) }] }) : new Response(ROOT);
   });
   await settles(await clientOf([urlOf(0)]), () => strays);
 });
@@ -78,7 +78,7 @@ test("reads leave a node that keeps stalling, for a near one only, and come back
     await wait(node === stalling ? Math.max(1, 80 - (performance.now() % 100)) : node === 0 ? 1 : othersMs);
   });
   const { fetch } = globalThis;
-  t.mock.method(globalThis, "fetch", async (url, init) => (url.pathname === "/v1/map" ? Response.json({ nodes: [{ url: urlOf(1) }] }) : fetch(url, init)));
+  t.mock.method(globalThis, "fetch", async (url, init) => (url.pathname === "/v1/map" ? Response.json({ routes: [], nodes: [{ url: urlOf(1) }] }) : fetch(url, init)));
   /** Returns how many of 200 reads went to the first node. */
   const readsOfFirst = async (client) => {
     let reads = 0;

@@ -147,7 +147,7 @@ func (w *watch) run(ctx context.Context, saved *client.WatchState) error {
 	}
 	for w.watcher == nil {
 		err := w.start(ctx, c, saved)
-		if errors.Is(err, client.ErrBadProof) || errors.Is(err, errGone) || errors.Is(err, errUnsaved) {
+		if errors.Is(err, client.ErrBadProof) || errors.Is(err, client.ErrWrongRegistry) || errors.Is(err, errGone) || errors.Is(err, errUnsaved) {
 			return err
 		} else if err != nil && !w.pause(ctx, "not started", err) {
 			return w.stoppedEarly()
@@ -312,7 +312,7 @@ func (w *watch) follow(ctx context.Context, c *client.Client) error {
 			failure = goneIfOutside(failure, w.until)
 		}
 		switch {
-		case errors.Is(failure, client.ErrBadProof), errors.Is(failure, errGone):
+		case errors.Is(failure, client.ErrBadProof), errors.Is(failure, client.ErrWrongRegistry), errors.Is(failure, errGone):
 			return errors.Join(failure, w.log.Settle())
 		case errors.Is(failure, client.ErrOutsideWindow) && w.bounded:
 			// If --until is sealed, the next try aims at it, and there is no later epoch to fall back on.

@@ -24,6 +24,8 @@ const (
 	// A read goes through its nodes at most maxRounds times. A round asks at most maxRoundNodes.
 	maxRounds     = 6
 	maxRoundNodes = 24
+	// A proxy's redirect or refusal would only come again, so it gets maxProxyRounds. The second is for a node that has posed as one.
+	maxProxyRounds = 2
 	// A read waits for at most maxWaiting of a round's nodes at a time, and with those
 	// that the seeds lead to, for maxWaitingInAll.
 	maxWaiting      = 6
@@ -101,6 +103,7 @@ type asking[T any] struct {
 	waiting   []attempt
 	cutOff    []attempt // that ended only because the time had run out
 	transient bool      // some failure in this round may pass
+	throttled int       // rounds that did not count, since a front's rate limit refused them
 
 	failures   map[*remote.Node]error          // the most telling of each, if it was asked in several rounds
 	named      map[*remote.Node][]*remote.Node // to which each has referred
@@ -130,7 +133,7 @@ func (a *Ask[T]) subject() *Subject { return cmp.Or(a.Subject, &a.Pace.subject) 
 
 func (a Ask[T]) runOnce(ctx context.Context, k *Asker) (*asking[T], error) {
 	s := &asking[T]{Ask: a, asker: k, began: remote.Now() - a.Spent, replies: make(chan remote.Reply[T], maxWaitingInAll)}
-	limited, cancel := context.WithTimeout(ctx, k.Timeout-a.Spent)
+	limited, cancel := k.limit(ctx, k.Timeout-a.Spent)
 	s.deliver = func(r remote.Reply[T]) { s.replies <- r }
 	s.beginRound()
 	s.askNext(limited)
@@ -198,7 +201,7 @@ func (s *asking[T]) await(ctx context.Context, wait time.Duration) error {
 			}
 			wait = s.delay()
 		default:
-			wait = FirstPause<<s.round + rand.N(FirstPause)
+			wait = max(FirstPause<<s.round, s.askedPause()) + rand.N(FirstPause)
 		}
 	}
 }
@@ -341,6 +344,9 @@ func (s *asking[T]) mayBeNearer() bool {
 
 // onSilence hedges or begins another round, and returns how long to wait next.
 func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
+	if len(s.waiting) > 0 && s.waiting[0].to.Throttled() {
+		return MaxHedgeDelay
+	}
 	if s.move(ctx) {
 		return s.Pace.Delay()
 	}
@@ -373,7 +379,11 @@ func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
 		return s.delay()
 	}
 	if s.mayRepeat() {
-		s.round++
+		if s.isThrottled() {
+			s.throttled++
+		} else {
+			s.round++
+		}
 		s.beginRound()
 		s.askNext(ctx)
 	}
@@ -431,7 +441,13 @@ func (s *asking[T]) fail(n *remote.Node, err error) {
 		return
 	}
 	_, refused := errors.AsType[*remote.Refusal](err)
+	proxy, _ := errors.AsType[*remote.ProxyReply](err)
 	switch code := remote.CodeOf(err); {
+	case proxy.PushesBack() && n.IsFront():
+		s.transient = true // All the ways are as good as before.
+	case proxy.IsLasting():
+		n.NoteAway()
+		s.transient = s.transient || s.round+1 < maxProxyRounds
 	case errors.Is(err, remote.ErrNotWitnessed):
 		s.transient = true
 	case errors.Is(err, remote.ErrStale):

@@ -18,7 +18,7 @@ func telling(err error) int {
 	switch code := remote.CodeOf(err); {
 	case errors.Is(err, remote.ErrBadProof):
 		return 4
-	case errors.Is(err, remote.ErrStale), errors.Is(err, remote.ErrNotWitnessed), code == httpwire.OutsideWindow, code == httpwire.FutureEpoch, code == httpwire.BadInput:
+	case errors.Is(err, remote.ErrStale), errors.Is(err, remote.ErrNotWitnessed), code == httpwire.OutsideWindow, code == httpwire.FutureEpoch, code == httpwire.BadInput, code == httpwire.WrongRegistry:
 		return 3
 	case code == httpwire.NotHeld:
 		return 1

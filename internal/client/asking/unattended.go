@@ -89,7 +89,7 @@ func (u *unattended[T]) onTimer() {
 func (u *unattended[T]) attend(wait time.Duration) {
 	u.replies = make(chan remote.Reply[T], maxWaitingInAll)
 	go func() {
-		limited, cancel := context.WithTimeout(u.ctx, u.asker.Timeout-(remote.Now()-u.began))
+		limited, cancel := u.asker.limit(u.ctx, u.asker.Timeout-(remote.Now()-u.began))
 		err := orEnded(u.ctx, u.await(limited, wait))
 		cancel()
 		s, err := u.orAfterStop(u.ctx, err)

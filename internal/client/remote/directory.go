@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"net/url"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/net/dial"
 	"github.com/shardroot/shardroot/internal/net/http1"
 )
 
@@ -31,6 +33,8 @@ const (
 type Directory struct {
 	lifetime context.Context // It ends the nodes' connections.
 	timeout  time.Duration
+	registry string // as queries name it
+	reach    dial.Reach
 	mu       sync.Mutex
 	nodes    map[string]*Node
 	sites    map[string]*site
@@ -40,11 +44,33 @@ type Directory struct {
 }
 
 // NewDirectory returns a directory whose nodes' requests end with lifetime, or after timeout.
-func NewDirectory(lifetime context.Context, timeout time.Duration) *Directory {
-	return &Directory{lifetime: lifetime, timeout: timeout}
+// Each request names the registry by its fingerprint, so a node of another one says so.
+func NewDirectory(lifetime context.Context, timeout time.Duration, fingerprint string) *Directory {
+	return &Directory{lifetime: lifetime, timeout: timeout, registry: fingerprint[:min(len(fingerprint), httpwire.RegistryDigits)]}
 }
 
-// Node returns the node at a URL without a path.
+// Reach returns the rule for the addresses that other nodes name.
+func (d *Directory) Reach() *dial.Reach { return &d.reach }
+
+// Seed is Named for a node from which the client learns of others. Those may have the same kinds of address.
+func (d *Directory) Seed(address string) (*Node, error) {
+	n, err := d.Named(address)
+	if err == nil {
+		d.reach.Trust(n.hostname)
+	}
+	return n, err
+}
+
+// Named is Node for a URL that the client's user has given, which may lead to any address.
+func (d *Directory) Named(address string) (*Node, error) {
+	n, err := d.Node(address)
+	if err == nil {
+		n.named.Store(true)
+	}
+	return n, err
+}
+
+// Node returns the node at a URL without a path. Its requests go only to addresses within the directory's Reach.
 func (d *Directory) Node(address string) (*Node, error) {
 	address = strings.TrimSuffix(address, "/")
 	d.mu.Lock()
@@ -62,10 +88,16 @@ func (d *Directory) Node(address string) (*Node, error) {
 	if d.nodes == nil || len(d.nodes) >= MaxKnownNodes {
 		d.nodes = map[string]*Node{}
 	}
-	n := &Node{URL: address, directory: d, host: http1.NewHost(d.lifetime, u, http1.Limits{
+	n := &Node{URL: address, hostname: u.Hostname(), directory: d, host: http1.NewHost(d.lifetime, u, http1.Limits{
 		Connections: maxConnsPerNode, ReplyBytes: httpwire.MaxReplyBytes, DialTimeout: DialTimeout, IdleTimeout: IdleConnTimeout,
 	})}
 	n.arriving, n.host.Observer = n.NoteSending, n
+	n.host.Guard = func(ctx context.Context, ip netip.Addr) error {
+		if n.named.Load() {
+			return nil
+		}
+		return d.reach.Check(ctx, ip)
+	}
 	d.nodes[address] = n
 	return n, nil
 }

@@ -170,7 +170,7 @@ func (n *Node) survey() {
 		}
 		began := time.Now()
 		request := http1.Request{Target: []byte(httpwire.PathLive), Deadline: began.Add(DialTimeout)}
-		_, _, err := n.host.Do(context.Background(), &request)
+		_, err := n.host.Do(context.Background(), &request)
 		if least = min(least, time.Since(began)); err != nil || least <= n.RoundTrip()+farMargin {
 			return // Replied has seen to a quick one.
 		}

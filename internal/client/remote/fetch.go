@@ -22,28 +22,44 @@ func (n *Node) Fetch(ctx context.Context, path string, q *httpwire.Query, body [
 		held = epochWait
 	}
 	n.seek()
-	if n.front != nil {
-		path, q = n.front.path+path, n.front.query(*q)
+	target, asked := make([]byte, 0, 192), *q
+	if path != httpwire.PathCosigned { // That goes to a relay.
+		asked.Registry = n.directory.registry
 	}
-	target := q.Append(append(append(make([]byte, 0, 192), path...), '?'))
-	status, reply, err := n.host.Do(ctx, &http1.Request{
-		Target: target, ContentType: httpwire.TypeBinary, Body: body, Deadline: time.Now().Add(n.directory.timeout),
-		Held: held, Arriving: n.arriving,
+	if f := n.front; f != nil {
+		if err := f.throttle.wait(ctx, f.attempt > 0 || isFollowUp(path)); err != nil {
+			return nil, fmt.Errorf("%s: %w", n.URL, err)
+		}
+		target = append(target, f.path...)
+		asked.Local, asked.Forward, asked.Attempt = false, true, f.attempt // All readers spell it alike, so that they share a cache.
+	}
+	reply, err := n.host.Do(ctx, &http1.Request{
+		Target: asked.Append(append(append(target, path...), '?')), ContentType: httpwire.TypeBinary, Body: body, Uncoded: n.front != nil,
+		Deadline: time.Now().Add(n.directory.timeout), Held: held, Arriving: n.arriving,
 	})
-	switch {
-	case errors.Is(err, http1.ErrTooLarge):
-		return nil, BadProof(n, fmt.Errorf("the reply has more than %d bytes", httpwire.MaxReplyBytes))
-	case err != nil:
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", n.URL, err)
-	case status != http.StatusOK:
-		err := Failure(n.URL, status, reply)
-		if refusal, ok := errors.AsType[*Refusal](err); ok && n.front != nil {
+	}
+	if reply.Status != http.StatusOK || !isOfAPI(path, q, reply) {
+		err = Failure(n.URL, reply)
+	} else {
+		n.Heard()
+	}
+	if n.front != nil {
+		n.front.throttle.note(n.front.attempt, err)
+		if refusal, ok := errors.AsType[*Refusal](err); ok {
 			refusal.others = nil // No read goes around a front.
 		}
+	}
+	if err != nil {
 		return nil, err
 	}
-	n.Heard()
-	return reply, nil
+	return reply.Body, nil
+}
+
+// isFollowUp reports whether other reads may be waiting for the reply from a path.
+func isFollowUp(path string) bool {
+	return path == httpwire.PathRoot || path == httpwire.PathConsistency || path == httpwire.PathMap
 }
 
 // A Walker is a pointer to a message.
@@ -61,7 +77,8 @@ func FetchBinary[T any, P Walker[T]](ctx context.Context, n *Node, path string, 
 	}
 	reply := new(T)
 	if err := codec.Decode(data, P(reply)); err != nil {
-		return nil, BadProof(n, err)
+		// A proxy may have cut it short. A liar gains nothing by this, since it could as well be silent.
+		return nil, fmt.Errorf("%s: the reply is malformed: %w", n.URL, err)
 	}
 	return reply, nil
 }

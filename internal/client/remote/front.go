@@ -5,28 +5,27 @@ import (
 	"fmt"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 )
 
 // This file reads through one URL, such as a CDN's, behind which any node may answer.
 
-// frontAttempts is how many ways there are to put a question to a front.
-const frontAttempts = 6
+const (
+	// frontAttempts is how many ways there are to put a question to a front.
+	frontAttempts = 6
+	// UsualAttempts is how many of them a read takes. No one node gets all of those.
+	UsualAttempts = 3
+)
 
 // A front makes a node stand for one way of asking Config.Front. An answer that is
 // false or slow may be a cache's or one holder's, and the next attempt has another
 // URL and goes to another holder. So retries and hedges work as they do among nodes.
 type front struct {
 	path     string // what comes before /v1
-	registry string
 	attempt  uint64
-}
-
-// query returns q as a front is asked it. All readers spell it alike, so that they share a cache.
-func (f *front) query(q httpwire.Query) *httpwire.Query {
-	q.Local, q.Forward, q.Registry, q.Attempt = false, true, f.registry, f.attempt
-	return &q
+	throttle *throttle // of all the ways
 }
 
 // FetchShared is fetchBinary, but first asks a front for what it has for all readers of the latest epoch. They
@@ -43,19 +42,21 @@ func FetchShared[T any, P Walker[T]](ctx context.Context, n *Node, path string, 
 	return FetchBinary[T, P](ctx, n, path, q, nil)
 }
 
-// FrontNodes returns the ways to ask the front at a URL about the registry with that fingerprint.
-func (d *Directory) FrontNodes(address, fingerprint string) (ways []*Node, _ error) {
+// FrontNodes returns the ways to ask the front at a URL.
+func (d *Directory) FrontNodes(address string) (ways []*Node, _ error) {
 	u, err := url.Parse(address)
 	if err != nil || u.User != nil || u.RawQuery != "" || u.Fragment != "" {
 		return nil, fmt.Errorf("%.100q is not a URL such as https://host/path", address)
 	}
+	d.reach.Trust(u.Hostname())
+	shared := &throttle{lifetime: d.lifetime, timeout: d.timeout}
 	for attempt := range uint64(frontAttempts) {
 		// A directory gives a URL one node, so each attempt has its own.
-		n, err := NewDirectory(d.lifetime, d.timeout).Node(u.Scheme + "://" + u.Host)
+		n, err := NewDirectory(d.lifetime, d.timeout, d.registry).Named(u.Scheme + "://" + u.Host)
 		if err != nil {
 			return nil, err
 		}
-		n.front = &front{strings.TrimSuffix(u.EscapedPath(), "/"), fingerprint[:httpwire.RegistryDigits], attempt}
+		n.front = &front{strings.TrimSuffix(u.EscapedPath(), "/"), attempt, shared}
 		ways = append(ways, n)
 	}
 	return ways, nil
@@ -63,3 +64,14 @@ func (d *Directory) FrontNodes(address, fingerprint string) (ways []*Node, _ err
 
 // IsFront reports whether n stands for a front, behind which any node may answer.
 func (n *Node) IsFront() bool { return n.front != nil }
+
+// Throttled reports whether n is a front whose rate limit is keeping requests waiting. Another would only wait too.
+func (n *Node) Throttled() bool { return n.front != nil && n.front.throttle.isHolding() }
+
+// ExcusedUntil returns the time up to which reads have been waiting for n's rate limit, and not for an answer. It is zero unless n is a front.
+func (n *Node) ExcusedUntil() time.Duration {
+	if n.front == nil {
+		return 0
+	}
+	return time.Duration(n.front.throttle.excusedUntil.Load())
+}

@@ -31,6 +31,8 @@ func Now() time.Duration { return time.Since(processStart) }
 // A Node is what the client has learned about one server.
 type Node struct {
 	URL       string
+	hostname  string
+	named     atomic.Bool // by the client's user
 	host      *http1.Host
 	directory *Directory
 	front     *front // nil unless it stands for Config.Front

@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -18,6 +17,7 @@ var (
 	ErrOutsideWindow = errors.New("the epoch has left the proof window")
 	ErrFutureEpoch   = errors.New("the epoch is not sealed yet")
 	ErrNotWitnessed  = errors.New("too few witnesses have cosigned the root")
+	ErrWrongRegistry = errors.New("the nodes are not of the registry that the config names")
 	ErrClosed        = errors.New("the client is closed")
 )
 
@@ -37,14 +37,18 @@ func (r *Refusal) Error() string {
 	if r.Message != "" {
 		text += fmt.Sprintf(": %.300q", r.Message)
 	}
+	if r.Is(ErrWrongRegistry) {
+		text += "; after a restore, get the new registry key from the operator"
+	}
 	return text
 }
 
-// Is matches ErrOutsideWindow, ErrFutureEpoch and ErrStale to their codes.
+// Is matches ErrOutsideWindow, ErrFutureEpoch, ErrStale and ErrWrongRegistry to their codes.
 func (r *Refusal) Is(target error) bool {
 	code := httpwire.Code(r.Code)
 	return target == ErrOutsideWindow && code == httpwire.OutsideWindow ||
 		target == ErrFutureEpoch && code == httpwire.FutureEpoch ||
+		target == ErrWrongRegistry && code == httpwire.WrongRegistry ||
 		target == ErrStale && code == httpwire.Stale
 }
 
@@ -67,15 +71,6 @@ func LandingOf(err error) httpwire.Landing {
 // BadProof returns the error for an answer of n that did not verify.
 func BadProof(n *Node, cause error) error {
 	return fmt.Errorf("%w: from %s: %w", ErrBadProof, n.URL, cause)
-}
-
-// Failure returns the error for a status other than 200: a *Refusal if the node explained it.
-func Failure(base string, status int, body []byte) error {
-	var e httpwire.Error
-	if len(body) > MaxErrorBytes || json.Unmarshal(body, &e) != nil || e.Code == "" {
-		return fmt.Errorf("%s: HTTP status %d, and not from a Shardroot node", base, status)
-	}
-	return &Refusal{Node: base, Code: string(e.Code), Message: e.Message, others: e.Nodes, next: e.Next}
 }
 
 // maxReferrals is more nodes than an honest refusal names.

@@ -12,7 +12,7 @@ import (
 func TestSlowRepliesToReadsCountAsStalls(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(80 * time.Millisecond) }))
 	defer server.Close()
-	n, _ := NewDirectory(t.Context(), time.Minute).Node(server.URL)
+	n, _ := NewDirectory(t.Context(), time.Minute, "").Named(server.URL)
 	n.PretendDistance(time.Millisecond)
 	for range slowReplies - 1 {
 		ended := make(chan struct{})

@@ -31,7 +31,7 @@ func wideTable(t *testing.T, shards int, siteName func(site int) string) (*Table
 	m.Routes[0].Lo, m.Routes[shards-1].Hi = nil, nil
 	ended, end := context.WithCancel(t.Context())
 	end() // So nothing is dialled.
-	d := remote.NewDirectory(ended, 0)
+	d := remote.NewDirectory(ended, 0, "")
 	var router Router
 	if err := router.install(nil, &m, nil, d, 0); err != nil {
 		t.Fatal(err)
@@ -153,11 +153,11 @@ func TestAStallMovesFewReadsToABackupThatIsBusyToo(t *testing.T) {
 }
 
 func TestAHolderWhoseHandshakeWasSlowIsMeasuredAgain(t *testing.T) {
-	d, r := remote.NewDirectory(t.Context(), 0), &Route{members: 2, History: new(History)}
+	d, r := remote.NewDirectory(t.Context(), 0, ""), &Route{members: 2, History: new(History)}
 	for _, handshake := range []time.Duration{time.Millisecond, time.Second} {
 		server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 		defer server.Close()
-		n, _ := d.Node(server.URL)
+		n, _ := d.Named(server.URL)
 		n.Connected(handshake)
 		n.Replied(handshake)
 		r.Holders = append(r.Holders, n)

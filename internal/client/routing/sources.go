@@ -20,14 +20,12 @@ const (
 	minReloadGap  = 3 * time.Second
 	// spareNodes is how many nodes are asked when the map's choice will not do.
 	spareNodes = 6
-	// usualAttempts is how many ways a read is put to a front.
-	usualAttempts = 3
 )
 
 // AnyNodes returns first, then a few nodes of the map, then a few seeds.
 func (r *Router) AnyNodes(first ...*remote.Node) []*remote.Node {
 	if r.asker.BehindFront() {
-		return slices.Clone(r.asker.Seeds[:usualAttempts])
+		return slices.Clone(r.asker.Seeds[:remote.UsualAttempts])
 	}
 	nodes := slices.Clone(first)
 	if t := r.current.Load(); t != nil && len(t.Nodes) > 0 {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -61,6 +60,8 @@ type Observer interface {
 type Host struct {
 	// Observer may be set before the first request.
 	Observer Observer
+	// Guard may be set before the first request. It is asked about each address of the server before that is dialled.
+	Guard dial.Guard
 
 	name, address string
 	tls           *tls.Config // nil for plain HTTP
@@ -105,18 +106,27 @@ type Request struct {
 	Target      []byte // the path and query, escaped
 	ContentType string
 	Body        []byte
-	Deadline    time.Time // zero for none
+	// Uncoded asks for a reply that is not compressed. Servers seldom need telling, but proxies do.
+	Uncoded  bool
+	Deadline time.Time // zero for none
 	// Held is how long the server may rightly keep the reply back.
 	Held time.Duration
 	// Arriving, unless nil, is called as each piece of a large reply comes, with the time since its head came.
 	Arriving func(time.Duration)
 }
 
-// Do returns the status and body of the reply to r. It follows no redirect. If ctx
-// ends first, that costs the connection.
-func (h *Host) Do(ctx context.Context, r *Request) (status int, body []byte, err error) {
+// A Reply is a whole response.
+type Reply struct {
+	Status int
+	// Header is nil if the reply is of the usual kind, which has status 200 and a binary body.
+	Header http.Header
+	Body   []byte // without any content coding
+}
+
+// Do returns the reply to r. It follows no redirect. If ctx ends first, that costs the connection.
+func (h *Host) Do(ctx context.Context, r *Request) (Reply, error) {
 	if err := h.takeTurn(ctx, r.Deadline); err != nil {
-		return 0, nil, err
+		return Reply{}, err
 	}
 	defer func() { <-h.turns }()
 	if h.proxied != nil {
@@ -124,20 +134,20 @@ func (h *Host) Do(ctx context.Context, r *Request) (status int, body []byte, err
 	}
 	c, err := h.begin(ctx, r)
 	if err != nil {
-		return 0, nil, cmp.Or(ctx.Err(), err)
+		return Reply{}, cmp.Or(ctx.Err(), err)
 	}
 	keep := c.endWith(ctx)
 	_ = c.SetReadDeadline(r.Deadline) // It fails only if the read will.
-	status, body, last, err := h.readReply(c, r)
+	reply, last, err := h.readReply(c, r)
 	if keep() && err == nil && !last && c.Reader.Buffered() == 0 {
 		h.putIdle(c)
 	} else {
 		c.close()
 	}
 	if err != nil {
-		return 0, nil, cmp.Or(ctx.Err(), err)
+		return Reply{}, cmp.Or(ctx.Err(), err)
 	}
-	return status, body, nil
+	return reply, nil
 }
 
 // begin returns a connection on which the reply to r has begun.
@@ -234,26 +244,29 @@ func (c *hostConn) await(ctx context.Context, until time.Time, request []byte) (
 }
 
 // readReply also reports whether the reply is the last that c will bring.
-func (h *Host) readReply(c *hostConn, r *Request) (status int, body []byte, last bool, err error) {
+func (h *Host) readReply(c *hostConn, r *Request) (_ Reply, last bool, _ error) {
 	if body, ok := plainReply(c.Reader, h.limits.ReplyBytes); ok {
-		return http.StatusOK, body, false, nil
+		return Reply{Status: http.StatusOK, Body: body}, false, nil
 	}
 	for range maxInterimReplies {
 		reply, err := http.ReadResponse(c.Reader, nil) //nolint:bodyclose // That would read a body of any length.
 		if err != nil {
-			return 0, nil, true, err
+			return Reply{}, true, err
 		}
 		if reply.StatusCode >= http.StatusOK {
 			c.ExpectBody()
-			body, err := readBody(reply, h.limits.ReplyBytes, r.Arriving)
-			return reply.StatusCode, body, reply.Close, err
+			whole, err := readWhole(reply, h.limits.ReplyBytes, r.Arriving)
+			return whole, reply.Close, err
 		}
 	}
-	return 0, nil, true, errors.New("too many interim replies")
+	return Reply{}, true, errors.New("too many interim replies")
 }
 
 // doProxied leaves the exchange to net/http, which knows every kind of proxy.
-func (h *Host) doProxied(ctx context.Context, r *Request) (int, []byte, error) {
+func (h *Host) doProxied(ctx context.Context, r *Request) (Reply, error) {
+	if err := h.Guard.CheckProxied(ctx, h.address); err != nil {
+		return Reply{}, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(h.lifetime, cancel)()
@@ -266,7 +279,7 @@ func (h *Host) doProxied(ctx context.Context, r *Request) (int, []byte, error) {
 	}
 	request, err := http.NewRequestWithContext(ctx, method, h.origin+string(r.Target), bytes.NewReader(r.Body))
 	if err != nil {
-		return 0, nil, err
+		return Reply{}, err
 	}
 	if r.Body != nil {
 		request.Header.Set("Content-Type", r.ContentType)
@@ -275,14 +288,13 @@ func (h *Host) doProxied(ctx context.Context, r *Request) (int, []byte, error) {
 	began := time.Now()
 	reply, err := h.proxied.RoundTrip(request)
 	if err != nil {
-		return 0, nil, err
+		return Reply{}, err
 	}
 	if h.Observer != nil {
 		h.Observer.Replied(time.Since(began))
 	}
 	defer reply.Body.Close()
-	body, err := readBody(reply, h.limits.ReplyBytes, r.Arriving)
-	return reply.StatusCode, body, err
+	return readWhole(reply, h.limits.ReplyBytes, r.Arriving)
 }
 
 func (h *Host) takeTurn(ctx context.Context, deadline time.Time) error {
@@ -312,45 +324,12 @@ func (h *Host) appendRequest(b []byte, r *Request) []byte {
 	}
 	b = append(append(b, method...), r.Target...)
 	b = append(append(b, " HTTP/1.1\r\nUser-Agent: "+UserAgent+"\r\nHost: "...), h.name...)
+	if r.Uncoded {
+		b = append(b, "\r\nAccept-Encoding: identity"...)
+	}
 	if r.Body != nil {
 		b = append(append(b, "\r\nContent-Type: "...), r.ContentType...)
 		b = strconv.AppendInt(append(b, "\r\nContent-Length: "...), int64(len(r.Body)), 10)
 	}
 	return append(append(b, "\r\n\r\n"...), r.Body...)
-}
-
-// A watchedBody tells of each read that brings bytes.
-type watchedBody struct {
-	io.ReadCloser
-	arriving func(time.Duration)
-	began    time.Time
-}
-
-func (b watchedBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	if n > 0 {
-		b.arriving(time.Since(b.began))
-	}
-	return n, err
-}
-
-func readBody(reply *http.Response, mostBytes int64, arriving func(time.Duration)) ([]byte, error) {
-	if arriving != nil && (reply.ContentLength < 0 || reply.ContentLength > smallBodyBytes) {
-		reply.Body = watchedBody{reply.Body, arriving, time.Now()}
-	}
-	switch size := reply.ContentLength; {
-	case size > mostBytes:
-		return nil, ErrTooLarge
-	case size >= 0 && size <= maxPreallocBytes:
-		body := make([]byte, size)
-		_, err := io.ReadFull(reply.Body, body)
-		return body, err
-	}
-	var body bytes.Buffer
-	if n, err := body.ReadFrom(io.LimitReader(reply.Body, mostBytes+1)); err != nil {
-		return nil, err
-	} else if n > mostBytes {
-		return nil, ErrTooLarge
-	}
-	return body.Bytes(), nil
 }

@@ -64,7 +64,7 @@ func newPeer(lifetime context.Context, t *testing.T, limits Limits) *peer {
 }
 
 func (p *peer) get(ctx context.Context, target string) error {
-	_, _, err := p.host.Do(ctx, &Request{Target: []byte(target)})
+	_, err := p.host.Do(ctx, &Request{Target: []byte(target)})
 	return err
 }
 
@@ -80,8 +80,8 @@ func TestRequestsShareAConnection(t *testing.T) {
 		{Request{Target: []byte("/hints")}, 418, ""},
 		{Request{Target: []byte("/?5")}, 200, "hello"},
 	} {
-		if status, body, err := p.host.Do(t.Context(), &test.request); status != test.status || string(body) != test.body || err != nil {
-			t.Errorf("%s: got %d %.20q, %v; want %d %.20q", test.request.Target, status, body, err, test.status, test.body)
+		if got, err := p.host.Do(t.Context(), &test.request); got.Status != test.status || string(got.Body) != test.body || err != nil {
+			t.Errorf("%s: got %d %.20q, %v; want %d %.20q", test.request.Target, got.Status, got.Body, err, test.status, test.body)
 		}
 	}
 	if got := p.dialed.Load(); got != 1 {
@@ -101,7 +101,7 @@ func TestBadRepliesAreErrors(t *testing.T) {
 	if err := p.get(t.Context(), "/?100001"); !errors.Is(err, ErrTooLarge) {
 		t.Errorf("a long reply: got %v", err)
 	}
-	if _, _, err := p.host.Do(t.Context(), &Request{Target: []byte("/echo"), Body: make([]byte, 100_001)}); !errors.Is(err, ErrTooLarge) {
+	if _, err := p.host.Do(t.Context(), &Request{Target: []byte("/echo"), Body: make([]byte, 100_001)}); !errors.Is(err, ErrTooLarge) {
 		t.Errorf("a long reply in chunks: got %v", err)
 	}
 }
@@ -111,7 +111,7 @@ func TestAStalledRequestEnds(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	p, ended := newPeer(lifetime, t, testLimits), make(chan error)
 	soon := func(when string) {
-		_, _, err := p.host.Do(t.Context(), &Request{Target: []byte("/stall"), Deadline: time.Now().Add(20 * time.Millisecond)})
+		_, err := p.host.Do(t.Context(), &Request{Target: []byte("/stall"), Deadline: time.Now().Add(20 * time.Millisecond)})
 		if timeout, ok := errors.AsType[net.Error](err); !errors.Is(err, os.ErrDeadlineExceeded) && (!ok || !timeout.Timeout()) {
 			t.Errorf("%s: got %v, want the deadline's error", when, err)
 		}
@@ -164,9 +164,9 @@ func TestARequestOutlivesAConnectionThatAFirewallHasForgotten(t *testing.T) {
 		_, _ = io.WriteString(w, r.UserAgent())
 	})
 	for range 2 {
-		_, body, err := h.Do(t.Context(), &Request{Target: []byte("/"), Deadline: time.Now().Add(20 * time.Second)})
-		if err != nil || string(body) != UserAgent {
-			t.Fatalf("got %q and %v, want the user agent", body, err)
+		reply, err := h.Do(t.Context(), &Request{Target: []byte("/"), Deadline: time.Now().Add(20 * time.Second)})
+		if err != nil || string(reply.Body) != UserAgent {
+			t.Fatalf("got %q and %v, want the user agent", reply.Body, err)
 		}
 	}
 }
@@ -185,7 +185,7 @@ func TestASlowReplyIsNotGivenUpForItsRepeat(t *testing.T) {
 		}
 	})
 	for range 2 {
-		if _, _, err := h.Do(t.Context(), &Request{Target: []byte("/"), Deadline: time.Now().Add(20 * time.Second)}); err != nil {
+		if _, err := h.Do(t.Context(), &Request{Target: []byte("/"), Deadline: time.Now().Add(20 * time.Second)}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -226,9 +226,9 @@ func FuzzReply(f *testing.F) {
 		h := &Host{limits: Limits{ReplyBytes: 8}}
 		c := &hostConn{Conn: NewConn(recording{from: strings.NewReader(received)})}
 		c.ExpectHead()
-		_, body, _, err := h.readReply(c, &Request{})
-		if err == nil && len(body) > 8 {
-			t.Errorf("got %d bytes, want at most 8", len(body))
+		reply, _, err := h.readReply(c, &Request{})
+		if err == nil && len(reply.Body) > 8 {
+			t.Errorf("got %d bytes, want at most 8", len(reply.Body))
 		}
 	})
 }
@@ -253,16 +253,16 @@ func TestASlowTLSHandshakeHasTheTimeOfItsRequest(t *testing.T) {
 	defer server.Close()
 	h := NewHost(t.Context(), &url.URL{Scheme: "https", Host: server.Listener.Addr().String()}, limits)
 	request := &Request{Target: []byte("/"), Deadline: time.Now().Add(limits.DialTimeout / 10)}
-	if _, _, err := h.Do(t.Context(), request); !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, context.DeadlineExceeded) {
+	if _, err := h.Do(t.Context(), request); !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("past the deadline: got %v", err)
 	}
 	request.Deadline = time.Time{}
-	if _, _, err := h.Do(t.Context(), request); !errors.As(err, new(x509.UnknownAuthorityError)) {
+	if _, err := h.Do(t.Context(), request); !errors.As(err, new(x509.UnknownAuthorityError)) {
 		t.Errorf("with an unknown certificate: got %v", err)
 	}
 	h.tls.RootCAs = x509.NewCertPool()
 	h.tls.RootCAs.AddCert(server.Certificate())
-	if status, _, err := h.Do(t.Context(), request); status != http.StatusNotFound {
-		t.Errorf("got %d, %v", status, err)
+	if reply, err := h.Do(t.Context(), request); reply.Status != http.StatusNotFound {
+		t.Errorf("got %d, %v", reply.Status, err)
 	}
 }

@@ -7,7 +7,8 @@ import (
 )
 
 // plainReply takes a whole reply from r's buffer if it is of the usual kind: status 200, one
-// Content-Length, and nothing else that bears on its framing. It leaves any other to net/http,
+// Content-Length, no type but the binary one, and nothing else that bears on its framing or coding.
+// It leaves any other to net/http,
 // whose map of headers would cost a seventh of a read.
 func plainReply(r *bufio.Reader, mostBytes int64) (body []byte, ok bool) {
 	all, _ := r.Peek(r.Buffered())
@@ -24,7 +25,8 @@ func plainReply(r *bufio.Reader, mostBytes int64) (body []byte, ok bool) {
 		if is("content-length") {
 			ok, length = length == nil, value
 		}
-		ok = ok && named && line[0] > ' ' && !is("transfer-encoding") && !is("connection")
+		ok = ok && named && line[0] > ' ' && !is("transfer-encoding") && !is("content-encoding") && !is("connection") &&
+			(!is("content-type") || string(value) == " application/octet-stream\r")
 	}
 	want := append(strconv.AppendInt(append(make([]byte, 0, 24), ' '), int64(len(rest)), 10), '\r')
 	if !ok || !bytes.Equal(length, want) || int64(len(rest)) > mostBytes {

@@ -89,14 +89,14 @@ func (h *Host) shakeHands(ctx context.Context) (*hostConn, error) {
 	if err := h.lifetime.Err(); err != nil {
 		return nil, err
 	}
-	socket, err := dial.Through(ctx, nil, func(ctx context.Context, network, address string) (net.Conn, error) {
+	socket, err := dial.Through(ctx, nil, h.Guard.Before(func(ctx context.Context, network, address string) (net.Conn, error) {
 		began := time.Now()
 		c, err := (&net.Dialer{Timeout: h.limits.DialTimeout, KeepAlive: -1}).DialContext(ctx, network, address)
 		if err == nil && h.Observer != nil {
 			h.Observer.Connected(handshakeTime(c, time.Since(began)))
 		}
 		return c, err
-	}, "tcp", h.address)
+	}), "tcp", h.address)
 	if err != nil {
 		return nil, err
 	}

@@ -25,7 +25,7 @@ func BenchmarkExchange(b *testing.B) {
 	lean := func(u *url.URL) func() error {
 		h := http1.NewHost(b.Context(), u, http1.Limits{Connections: 1024, ReplyBytes: 1024, IdleTimeout: time.Minute})
 		return func() error {
-			_, _, err := h.Do(context.Background(), &http1.Request{Target: []byte(target), Deadline: time.Now().Add(time.Minute)})
+			_, err := h.Do(context.Background(), &http1.Request{Target: []byte(target), Deadline: time.Now().Add(time.Minute)})
 			return err
 		}
 	}

@@ -9,6 +9,9 @@ export const served = new Map();
 
 export const bytesOf = (body) => Buffer.from(typeof body === "string" || body instanceof Uint8Array ? body : (JSON.stringify(body) ?? ""));
 
+/** A node's refusal names its newest epoch, which few tests care about. */
+export const stamped = (status, body) => (status !== 200 && body?.error ? { epoch: 0, ...body } : body);
+
 /**
  * Serves on a free loopback port. `answer` takes the request's URL and the request, and returns
  * `{status, type, body}`, where a body that is not text or bytes is sent as JSON.
@@ -17,7 +20,7 @@ export async function serve(answer) {
   const server = createServer(async (request, response) => {
     const { status = 200, type = "application/json", headers, body } = await answer(new URL(request.url, "http://localhost"), request);
     response.writeHead(status, { "Content-Type": type, "Access-Control-Allow-Origin": "*", ...headers });
-    response.end(bytesOf(body));
+    response.end(bytesOf(stamped(status, body)));
   });
   server.keepAliveTimeout = 0; // A slow client may send a request just as its idle connection is closed.
   await once(server.listen(0, "127.0.0.1"), "listening");

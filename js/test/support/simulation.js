@@ -8,7 +8,7 @@ import { request } from "node:http";
 import { Readable } from "node:stream";
 import { buffer } from "node:stream/consumers";
 import { setImmediate, setTimeout as reallySleep } from "node:timers/promises";
-import { bytesOf, served } from "./server.js";
+import { bytesOf, served, stamped } from "./server.js";
 
 /** Beside a real cluster the clock is no faster than the real one, which it follows in such steps. */
 const STEP_MS = 20;
@@ -42,13 +42,13 @@ function askServed(url, { method = "GET", body, signal }) {
 }
 
 /** A reply that has `ending` stays open until that resolves. */
-function responseOf({ status = 200, body, ending }, signal) {
+function responseOf({ status = 200, headers, body, ending }, signal) {
   return new Response(new ReadableStream({
     start(stream) {
-      stream.enqueue(bytesOf(body));
+      stream.enqueue(bytesOf(stamped(status, body)));
       unlessAborted(signal, Promise.resolve(ending)).then(() => stream.close(), (error) => stream.error(error));
     },
-  }), { status });
+  }), { status, headers });
 }
 
 /** Replaces the timers, `performance.now` and `fetch` until test t ends. It returns a function that stops the clock for good. */

@@ -116,7 +116,7 @@ var Keeping = class {
       const kept = history.map(({ prefix }) => JSON.stringify(prefix)).join(", ");
       throw new Error(kept ? `History is kept only under ${kept}.` : "This registry keeps no history. An operator begins one with shardroot keep-history.");
     }
-    return Client.create({ ...this.follower.state, history, nodes: [NODE_URL], maxRootAgeMs: Infinity });
+    return Client.create({ ...this.follower.state, history, nodes: [NODE_URL], allowReferral: () => true, maxRootAgeMs: Infinity });
   }
 };
 
@@ -618,7 +618,7 @@ async function connect() {
   for (; ; ) {
     try {
       const { registry_key: registryKey } = await getJSON("v1/registry-key");
-      return await Client3.create({ registryKey, nodes: [NODE_URL], maxRootAgeMs: Infinity });
+      return await Client3.create({ registryKey, nodes: [NODE_URL], allowReferral: () => true, maxRootAgeMs: Infinity });
     } catch (error) {
       showVerdict("bad", `The registry key is not loaded: ${messageOf(error)}`);
       await pause(POLL_MS2);
