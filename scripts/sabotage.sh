@@ -267,13 +267,13 @@ guard "reloading a former holder for its WAL" internal/testing/sim TestAFormerHo
 	internal/node/recovery/queue.go 'case c.stranded() && ' 'case false && '
 
 guard "reporting shards that only a folder has" internal/testing/sim TestAShardThatOnlyAFolderHas \
-	internal/node/unread.go 'n.shards.Add(number).FoundAside()' ''
+	internal/node/diskfault/unread.go 'w.shards.Add(number).FoundAside()' ''
 
 guard "keeping a folder until the registry is whole" internal/testing/sim TestAShardThatOnlyAFolderHas \
-	internal/node/unread.go 'whole && nodeWhole' 'nodeWhole'
+	internal/node/diskfault/unread.go 'whole && nodeWhole' 'nodeWhole'
 
 guard "a wait that one good probe does not end" internal/testing/sim TestSectorsThatReadNowAndThen \
-	internal/node/unread.go '(now-spellAt >= store.Lasting || HasLasted(n.fs, n.dir, heldUpFor))' \
+	internal/node/diskfault/failures.go '(now-spellAt >= store.Lasting || HasLasted(w.fs, w.storeDir, heldUpFor))' \
 	'heldUpFor >= 0 && now-cmp.Or(since[failing[0].Name], now) >= store.Lasting'
 
 guard "probing the WAL as a start reads it" internal/testing/sim TestABadSectorInsideTheWAL \
@@ -283,7 +283,7 @@ guard "excusing a former holder from being whole" internal/testing/sim TestAForm
 	internal/node/recovery/unread.go 'c.listed && !c.Follows() &&' 'false &&'
 
 guard "keeping a pin's tables on a full disk" internal/testing/sim TestAFullDiskGivesUpAFolder \
-	internal/node/unread.go ' || s.PinCopiesLacking > 0' ''
+	internal/node/diskfault/unread.go ' || s.PinCopiesLacking > 0' ''
 
 guard "ranking incarnations by their batches" internal/node/store TestFoldersOfRelease \
 	internal/node/store/incarnations.go 'r.seq >= l.seq' 'r.set >= l.current'
@@ -381,7 +381,7 @@ sabotage "a half's word that its split was sealed" 'FAIL: .*MissedItsSeal' \
 	internal/node/notice.go 'sh.LearnSplits(n.shards.StateOf)' ''
 
 sabotage "logging the mark of a half at once" 'FAIL: .*RetiredItLate' \
-	internal/node/commit.go 'n.logCuts()' ''
+	internal/node/pipeline/commit.go 'c.log.addCuts()' ''
 
 sabotage "the replay of a half whose parent has left" 'FAIL: TestAParentThatLeft' \
 	internal/node/notice.go 'sh.Unlist()' ''
@@ -711,7 +711,7 @@ guard "taking a later format in a released WAL for damage" internal/node/wal Tes
 	internal/node/wal/replay.go ' && s.segment.stamped() {' ' {'
 
 guard "logging a displaced segment's batches again" internal/testing/sim TestAWALThatIsTakenAway \
-	internal/node/commit.go 'n.log.lost || ' ''
+	internal/node/pipeline/commit.go 'c.log.lost || ' ''
 
 guard "noticing a displaced log of the store" internal/testing/sim TestANodeEndsWhenALog \
 	internal/node/store/disk/write.go 'durable.Displaced(f.dir.fs,' 'false && durable.Displaced(f.dir.fs,'
@@ -873,7 +873,7 @@ guard "passing commit batches on" internal/testing/sim TestT7AMirror \
 	internal/node/notice.go 'n.feed(s, s.SetState(state, n.session.Epoch()))' 's.SetState(state, n.session.Epoch())'
 
 guard "an epoch's wait for its commit batches" internal/testing/sim TestATransactionTakesOneEpoch \
-	internal/node/readcontrol.go 'p.awaited[s] = i' ''
+	internal/node/readable/readable.go 'p.awaited[s] = i' ''
 
 guard "counting a copy that awaits its commit batch" internal/testing/sim TestAMoveEndsThoughEvery \
 	internal/node/recovery/gaps.go 'c.AwaitsCommit() || ' ''
@@ -1032,7 +1032,7 @@ guard "the checksum of a part of a past table" internal/sealer/chronicle TestARu
 	internal/sealer/chronicle/index.go 'crc32.ChecksumIEEE(data) != s.sum' 'false'
 
 guard "the keeping of an upper half that only hearsay omits" internal/testing/sim TestASplitThatIsKnownOnlyByHearsay \
-	internal/node/commit.go 'child == nil && !n.session.Informed()' 'false'
+	internal/node/pipeline/commit.go 'child == nil && !c.session.Informed()' 'false'
 
 guard "the comparison of a cut's outcomes" internal/testing/sim TestABackupThatMiscomputesAnOutcome \
 	internal/node/replica/seal.go 'last.Position != r.state.Cut || r.decidesAsSealed' 'true || r.decidesAsSealed'
@@ -1062,13 +1062,13 @@ guard "the naming of an absorbed shard's later holders" internal/testing/sim Tes
 	internal/sealer/merges.go 'now != nil && now.Absorbed()' 'false'
 
 guard "the keeping of a folder for an absorbed shard" internal/testing/sim TestM5AFolderStays \
-	internal/node/unread.go 'status.Shards, status.Absorbed' 'status.Shards'
+	internal/node/diskfault/unread.go 'status.Shards, status.Absorbed' 'status.Shards'
 
 guard "the higher start of a reused number" internal/testing/sim TestM6OldCopiesGiveWay \
 	internal/sealer/ledger/merge.go 'FirstSeq: s.Cut.Seq + 1,' ''
 
 guard "a split's wait for the deletion of an old copy" internal/testing/sim TestM6OldCopiesGiveWay \
-	internal/node/commit.go 'for !n.awaitsNumber(s) {' 'for {'
+	internal/node/shard.go 'for !n.awaitsNumber(s) {' 'for {'
 
 guard "the deletion of old rows in a merged range" internal/node/store TestNoRecordReturnsOrGoes \
 	internal/node/store/merge.go 'more := g.set != nil' 'more := false'

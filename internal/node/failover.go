@@ -33,7 +33,7 @@ func (n *Node) tookOver(s *shard, from wire.Peer) {
 		n.rescue.shards = append(n.rescue.shards, s)
 		n.rescue.until = n.env.Now() + n.config.Settings.EpochInterval
 		// Reading its heads ahead, and spilling to make room for them, would take half of the core from its first batches.
-		n.commits.tidier.restsUntil = n.rescue.until + n.config.Settings.EpochInterval/2
+		n.commits.PutOffTidying(n.rescue.until + n.config.Settings.EpochInterval/2)
 	}
 }
 

@@ -48,7 +48,7 @@ func (n *Node) giveRefunds(s *shard, batches []*replica.Batch) {
 // attachRefunds adds p's refunds to a message that is leaving anyway, or makes one if they
 // are for many writes. They are held back while the store is too far behind to take more.
 func (n *Node) attachRefunds(p *peer, leaving bool) {
-	if (leaving || linkTo(p).refunds.bytes >= maxReplicateBytes/4) && !n.allowance.StoreBehind(n.commits.bytes, n.env.Now()) {
+	if (leaving || linkTo(p).refunds.bytes >= maxReplicateBytes/4) && !n.allowance.StoreBehind(n.commits.Bytes(), n.env.Now()) {
 		linkTo(p).out.Refunds, linkTo(p).refunds = linkTo(p).refunds.list, owedRefunds{}
 	}
 }

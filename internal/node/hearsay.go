@@ -24,8 +24,6 @@ const (
 // secondhand is the node's talk with its peers about notices.
 type secondhand struct {
 	record *hearsay.Record
-	// logged has the WAL's last record of notices, until the start has read it.
-	logged []byte
 
 	askAt time.Duration
 	// Until deferUntil a sealer is about to send a notice.
@@ -53,18 +51,19 @@ func (n *Node) openHearsay() {
 	h.record, h.callers = hearsay.New(n.config.Self, n.reads.RegistryKey()), map[wire.Peer]bool{}
 	h.askAt = n.env.Now() + askInterval
 	var notices noticesEntry
-	if codec.Decode(h.logged, &notices) == nil {
+	if codec.Decode(n.log.TakeNotices(), &notices) == nil {
 		for i := range slices.Backward(notices) {
 			_, _ = h.record.Add(&notices[i]) // The peers have what fails.
 		}
 	}
-	h.logged = nil
 }
 
-func (n *Node) logNotices() {
+// noticesToLog returns the WAL's record of the newest notices, or nil.
+func (n *Node) noticesToLog() []byte {
 	if told := n.hearsay.record.Tell(wire.Hash{}); told != nil {
-		n.log.add(noticesRecord, codec.Append(nil, (*noticesEntry)(&told.Notices)))
+		return codec.Append(nil, (*noticesEntry)(&told.Notices))
 	}
+	return nil
 }
 
 // learnHolders takes the other nodes' addresses from the notices.
@@ -179,8 +178,8 @@ func (n *Node) followHearsay() {
 		n.shards.Touch(s)
 	}
 	n.advanceTouched()
-	n.logEpoch()
-	n.readers.publishHearsay(confirmed)
+	n.log.AddEpoch()
+	n.readers.PublishHearsay(confirmed)
 	n.ageShards()
 }
 

@@ -45,7 +45,7 @@ func (n *Node) measureHold() (light bool) {
 		}
 	}
 	// It is not the hold's doing if a node with that much room lacks memory or descriptors.
-	if spareBytes-shortBytes >= wire.HoldLeavesBytes && !n.log.outOfRoom {
+	if spareBytes-shortBytes >= wire.HoldLeavesBytes && !n.log.OutOfRoom() {
 		h.countedBytes = 0
 		return true
 	}
@@ -68,7 +68,7 @@ func (n *Node) roomAtStake() int64 {
 		return n.upkeep.hold.gauge.EndsAt(s.spareBytes - limitBytes)
 	}
 	// Under a quota, only a write tells that the room is used up.
-	if n.log.outOfRoom && !s.full {
+	if n.log.OutOfRoom() && !s.full {
 		return fullBytes
 	}
 	return min(stake(s.short, shortBytes), stake(s.full, fullBytes))

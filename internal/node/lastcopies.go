@@ -8,16 +8,10 @@ import (
 // This file keeps what a node would otherwise free, while it may be the last trace of a shard's records.
 // None of it grows with the other shards' writes. See journal/mending.md.
 
-// mayNeedMend reports whether s lacks the sealed cut here, and is not known to have it on both
-// other members. One alone may find its damage only as it is copied.
-func (n *Node) mayNeedMend(s *shard) bool {
-	return s.Member() && (!s.Ready() || !s.Linked()) && n.peers.AbleMembers(s) < 2
-}
-
 // keysToMend returns the ranges of such shards. Their parents keep the last version that had those keys.
 func (n *Node) keysToMend() (ranges []wire.KeyRange) {
 	for _, s := range n.shards.All() {
-		if n.mayNeedMend(s) {
+		if n.peers.MayNeedMend(s) {
 			ranges = append(ranges, wire.KeyRange{Lo: s.State().Lo, Hi: s.State().Hi})
 		}
 	}
@@ -41,18 +35,4 @@ func (n *Node) forgetClues() {
 			n.env.Log().Warn("some files that were kept for a mend stay for now", "error", err)
 		}
 	}, func() { n.upkeep.dropping = false })
-}
-
-// keepSegments returns the segment before which the WAL stays, now that a checkpoint has begun the given one.
-// A shard stores no more batches while it waits, so it keeps only what came before the first checkpoint of that time.
-func (n *Node) keepSegments(checkpoint uint64) (before uint64) {
-	for _, s := range n.shards.All() {
-		if !n.mayNeedMend(s) {
-			tracked(s).keepsBefore = 0
-		} else if tracked(s).keepsBefore == 0 {
-			tracked(s).keepsBefore = checkpoint
-		}
-		before = max(before, tracked(s).keepsBefore)
-	}
-	return before
 }

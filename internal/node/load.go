@@ -60,8 +60,9 @@ func (n *Node) measurePace() {
 		m.stalled, m.stallsSince = stalled, m.changedAt
 	}
 	m.pace.Behind = n.computer.delay() > n.config.Settings.EpochInterval/2
-	m.pace.LogWait = max(n.log.longestWait, n.log.waited(), n.storeWait())
-	m.since, m.working, n.log.longestWait = m.changedAt, 0, 0
+	m.pace.LogWait = max(n.log.LongestWait(), n.storeWait())
+	m.since, m.working = m.changedAt, 0
+	n.log.ForgetWaits()
 	if n.config.Busy != nil {
 		m.pace.MachinePercent = uint8(100 * min(1, n.config.Busy()))
 	}
@@ -71,7 +72,7 @@ func (n *Node) measurePace() {
 // storeWait returns for how long sealed cuts have waited for a store that hangs or crawls. It is zero until they
 // take so much room that writers are held up, since a long fold or the copy of a split's half harms nobody before.
 func (n *Node) storeWait() time.Duration {
-	if waited := n.commits.waited(); waited > n.config.Settings.BatchLife() && n.commits.bytes > n.allowance.HeldLimit()/2 {
+	if waited := n.commits.Waited(); waited > n.config.Settings.BatchLife() && n.commits.Bytes() > n.allowance.HeldLimit()/2 {
 		return waited
 	}
 	return 0
@@ -79,7 +80,7 @@ func (n *Node) storeWait() time.Duration {
 
 // slowDisk reports whether anything has waited long for the disk in this epoch or the last.
 func (n *Node) slowDisk() bool {
-	return max(n.meter.pace.LogWait, n.log.longestWait, n.log.waited()) > wire.SlowLogWait
+	return max(n.meter.pace.LogWait, n.log.LongestWait()) > wire.SlowLogWait
 }
 
 // A backup leaves it to the other to attest first if it is busier by over yieldPercent.

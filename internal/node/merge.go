@@ -86,8 +86,8 @@ func (n *Node) eraseOutlived() {
 		if tracked(s).split.awaitsNumber {
 			n.shards.Touch(s)
 		}
-		if !n.upkeep.dropping && n.recovery.Outlived(s.Copy) && n.commits.deletable(s) {
-			n.commits.withdraw(s)
+		if !n.upkeep.dropping && n.recovery.Outlived(s.Copy) && n.commits.Deletable(s) {
+			n.commits.Withdraw(s)
 			n.recovery.Erase(s.Copy)
 			tracked(s).aging, numbers = nil, append(numbers, s.Shard())
 		}
@@ -99,7 +99,7 @@ func (n *Node) eraseOutlived() {
 
 // dropErased deletes what the store has of some copies that have been erased, but for clues to some keys. No repair starts meanwhile.
 func (n *Node) dropErased(numbers []uint32, toMend ...wire.KeyRange) {
-	n.logDropped(numbers)
+	n.log.AddDropped(numbers)
 	n.upkeep.dropping = true
 	var err error
 	n.env.Go(machine.Urgent, func() {

@@ -13,7 +13,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	if n.defersToHearsay(m) || !n.session.Notice(from, m) {
 		return
 	}
-	n.commits.exposeOverdue(n.session.Epoch())
+	n.commits.ExposeOverdue(n.session.Epoch())
 	n.signatures.AllowUnsigned(m.Unsigned)
 	if !slices.Equal(histories, m.Histories) {
 		for _, s := range n.shards.All() {
@@ -58,7 +58,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	// Readers who have seen the epoch elsewhere wait for it, so it is checked while the loop retires its cuts.
 	steady := !changed && !slices.ContainsFunc(n.shards.All(), func(s *shard) bool { return !s.Ready() })
 	if steady {
-		n.readers.publish(m, n.shards)
+		n.readers.Publish(m)
 	}
 	n.intake.NewEpoch()
 	n.advanceTouched()
@@ -66,8 +66,8 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		n.welcome(newcomers)
 		n.recovery.ReviewMirrors()
 	}
-	if n.logEpoch(); !steady {
-		n.readers.publish(m, n.shards)
+	if n.log.AddEpoch(); !steady {
+		n.readers.Publish(m)
 	}
 	n.reportHealth()
 	n.ageShards()

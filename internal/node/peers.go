@@ -115,8 +115,8 @@ func (n *Node) tickPeers() {
 		return
 	}
 	n.peers.BeginPulse(n.intake.Taken() - n.heat.taken)
-	if n.log.running && !n.log.stalled() { // If the disk has stalled, the peers hear of it at once.
-		n.peers.PulseBy(n.env.Now() + stuckAppend - n.log.waited() + machine.TickInterval)
+	if at, running := n.log.StallsAt(); running { // If the disk has stalled, the peers hear of it at once.
+		n.peers.PulseBy(at + machine.TickInterval)
 	}
 	n.reportHeat()
 	n.askForFeeds()

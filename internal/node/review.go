@@ -61,7 +61,7 @@ func (n *Node) review() {
 		}
 	}
 	status.UnsealedBytes, status.ComputeDelay = n.allowance.HeldBytes, n.computer.delay()
-	status.ReadsFailingFor, status.FoldersAside = n.upkeep.failures.lastedFor(n.env.Now()), n.upkeep.unread.folders
+	status.ReadsFailingFor, status.FoldersAside = n.disk.FailingFor(), n.disk.FoldersAside()
 	status.ShortOfMemory = n.short() || n.outgrown != nil
 	if n.allowance.Full() {
 		status.WriteLimit = n.allowance.Speed.PerSecond()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/pipeline"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
 
@@ -45,7 +46,7 @@ func emptyStore(t *testing.T, memoryBytes int64) *store.Store {
 func TestTheAdvisedDiskHoldsTheRecordsAndEveryReserve(t *testing.T) {
 	const records, keyBytes, batchWrites, windowBatches = 40_000, 32, 250, 2
 	// The node keeps its reserve, and the WAL from before a checkpoint beside the one after it.
-	storeBytes := (advised(t, "writes, and %s MiB")-advised(t, "up to %s for the root log"))*(1<<20) - shortBytes - fullBytes - 2*minCheckpointBytes
+	storeBytes := (advised(t, "writes, and %s MiB")-advised(t, "up to %s for the root log"))*(1<<20) - shortBytes - fullBytes - 2*pipeline.MinCheckpointBytes
 	largestReserveBytes := float64(emptyStore(t, 1<<30).ReserveBytes())
 	if storeBytes < 2*largestReserveBytes {
 		t.Fatalf("the advice leaves the store %.0f bytes, for a reserve of %.0f and as much in its logs", storeBytes, largestReserveBytes)

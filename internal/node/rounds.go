@@ -44,7 +44,7 @@ func (n *Node) phaseRounds(m *wire.Notice) {
 	}
 	n.rounds.Sealed(n.env.Now() - age)
 	n.rounds.Noticed(n.env.Now())
-	n.commits.lullAt = n.env.Now() + n.config.Settings.EpochInterval/10
+	n.commits.Lull(n.env.Now() + n.config.Settings.EpochInterval/10)
 	n.planRound()
 }
 

@@ -44,8 +44,6 @@ type tracking struct {
 
 	mirroredAt time.Duration // when it last gained a mirror
 
-	keepsBefore uint64 // the WAL's segments before this one stay for its mend
-
 	aging []wire.Mark // its base now and then, to tell which terms have left the window
 }
 
@@ -60,7 +58,7 @@ func (n *Node) advance(s *shard) {
 	}
 	damaged := s.Is(recovery.Damaged)
 	if n.recovery.Advance(s.Copy) {
-		n.readers.open(s)
+		n.readers.Open(s)
 	}
 	if damaged {
 		s.Evict()
@@ -74,8 +72,8 @@ func (n *Node) advance(s *shard) {
 	if n.mayCompute(s) && s.Idle() && !s.Resting(n.env.Now()) {
 		n.computer.enqueue(s, s.Serves() && !s.Mirrored() && !n.standsBy(s))
 	}
-	if s.Serves() && n.session.Informed() && !n.log.unsettled {
-		s.LogOutcomes(n.log.addOutcomes)
+	if s.Serves() && n.session.Informed() && n.log.Settled() {
+		s.LogOutcomes(n.log.AddOutcomes)
 		before := len(n.session.Report().Attestations)
 		n.session.Report().Attestations = s.Attest(n.session.Report().Attestations)
 		if len(n.session.Report().Attestations) > before && tracked(s).turn.expectedSeq != 0 {
@@ -92,7 +90,7 @@ func (h host) Now() time.Duration { return h.n.env.Now() }
 func (h host) OldestID(judged uint64) uint64 { return h.n.oldestID(judged) }
 
 func (h host) Log(r *replica.Replica, s *replica.Batch) {
-	h.n.log.addBatch(h.n.shards.Get(r.Shard()), s)
+	h.n.log.AddBatch(h.n.shards.Get(r.Shard()), s)
 }
 
 func (h host) Decide(t replica.Ticket, result wire.Result) { h.n.intake.Decide(t, result) }
@@ -111,4 +109,23 @@ func (h host) Histories() wire.Histories { return h.n.session.Histories() }
 func (h host) Accused(r *replica.Replica) {
 	h.n.env.Log().Error("the primary sent a bad batch", "primary", r.State().Primary, "shard", r.Shard(), "error", r.Accusation())
 	h.n.peers.PulseBy(0)
+}
+
+// retire sends every sealed cut that a shard has computed on to the store and the readers.
+func (n *Node) retire(s *shard) {
+	for !n.awaitsNumber(s) {
+		r, half := n.commits.Retire(s)
+		if r == nil {
+			return
+		}
+		if r.Steps[0].Note == nil {
+			oweIDs(s)
+		}
+		n.keepSealed(s, r.Raw)
+		if half != nil {
+			tracked(half).focus = tracked(s).focus // Appends go on in the upper half.
+			tracked(half).idDebt.owed = tracked(s).idDebt.owed
+		}
+		n.readers.Offer(s)
+	}
 }

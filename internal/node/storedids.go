@@ -3,7 +3,6 @@ package node
 import (
 	"time"
 
-	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/node/replica"
@@ -15,8 +14,6 @@ import (
 
 // maxRepairIDBytes bounds the ids that a repair waits for if a quorum waits for it, or if they go in its one step.
 const maxRepairIDBytes = 8 << 20
-
-func (l *writeAhead) addOutcomes(o *replica.Outcomes) { l.add(outcomesRecord, codec.Append(nil, o)) }
 
 // An idDebt is the part of a shard's chain of ids that the disk may lack.
 type idDebt struct {

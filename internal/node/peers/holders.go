@@ -119,3 +119,9 @@ func (ps *Set) LiveFeeder(state *wire.ShardState) wire.Peer {
 	}
 	return usual
 }
+
+// MayNeedMend reports whether s lacks the sealed cut here, and is not known to have it on both
+// other members. One alone may find its damage only as it is copied.
+func (ps *Set) MayNeedMend(s *shards.Shard) bool {
+	return s.Member() && (!s.Ready() || !s.Linked()) && ps.AbleMembers(s) < 2
+}

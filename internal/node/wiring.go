@@ -10,6 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/net/signing"
 	"github.com/shardroot/shardroot/internal/node/intake"
 	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/node/pipeline"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
@@ -17,7 +18,7 @@ import (
 // retryWait is the wait before any job that failed is tried again.
 const retryWait = 300 * time.Millisecond
 
-// A pipeline is the stages that a write passes, in order.
+// The stages are those that a write passes, in order.
 //
 //	writes ──> rounds ──┬──> log ───────┬──> attested, sealed ──> commits
 //	                    └──> computer ──┘
@@ -25,7 +26,7 @@ const retryWait = 300 * time.Millisecond
 // Each stage owns its queue and its jobs. When it is done with a shard it puts that
 // on the agenda, and [Node.advance] hands it to the next. A backup's batches
 // pass signatures, and enter at the fork.
-type pipeline struct {
+type stages struct {
 	allowance            *pace.Allowance
 	intake               *intake.Intake
 	signatures           *intake.Signatures
@@ -33,9 +34,9 @@ type pipeline struct {
 	rounds               *pace.Rounds[*shard]
 	offers               partsFlow
 	rates                primaryRates
-	log                  writeAhead
+	log                  *pipeline.Log
 	computer             computer
-	commits              committer
+	commits              *pipeline.Committer
 }
 
 // connectPipeline gives each stage what it works with. The store must be open.
@@ -48,14 +49,15 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 	n.signatures = intake.NewSignatures(n.env, n.session, n.shards, checker, n.reads.Newest, n.onChecked)
 	n.intake = intake.New(intake.Config{
 		Env: n.env, Session: n.session, Shards: n.shards, Signatures: n.signatures, Allowance: n.allowance, Room: intakeHost{n}, Schedule: intakeHost{n},
-		Appealed: n.holdAppeal, UnstoredBytes: func() int64 { return n.commits.bytes }, MemoryBytes: n.memory(batchMemoryPercent),
+		Appealed: n.holdAppeal, UnstoredBytes: func() int64 { return n.commits.Bytes() }, MemoryBytes: n.memory(batchMemoryPercent),
 	})
-	n.log = writeAhead{env: n.env, shards: n.shards, noticed: &n.upkeep.noticed, logged: n.rounds.Logged}
 	n.computer = computer{
 		env: n.env, shards: n.shards, store: n.store, keys: n.config.Keys, terms: n.terms,
 		keepsTerms: n.keepsTerms, class: n.batchClass, planAids: n.planAids, finished: n.finishTask,
 	}
-	n.commits = committer{env: n.env, shards: n.shards, store: n.store, tidier: tidier{env: n.env, store: n.store}, log: &n.log, failed: n.storeFailed}
+	n.commits = pipeline.NewCommitter(pipeline.CommitterConfig{
+		Log: n.log, Recovery: n.recovery, Allowance: n.allowance, MemoryBytes: n.memory(batchMemoryPercent), Failed: n.storeFailed,
+	})
 }
 
 // startJobs has each stage start on what has gathered for it.
@@ -63,19 +65,16 @@ func (n *Node) startJobs() {
 	n.signatures.Start()
 	n.computer.setPhase(n.rounds.Phase())
 	if !n.rounds.Gathering(n.env.Now()) {
-		n.log.start()
+		n.log.Start()
 		n.computer.start()
 	}
 	n.tellCopies()
 	n.allowance.Speed.Running(n.computer.running, n.env.Now())
-	n.allowance.SizeWindow(n.commits.bytes)
+	n.allowance.SizeWindow(n.commits.Bytes())
 	if n.rounds.Ends(n.env.Now()) {
 		n.checkTermsEarly()
 	}
-	n.commits.trim()
-	if n.commits.start(); !n.commits.checkpointing && n.session.Informed() && !n.recovery.Loading() && n.checkpointDue() {
-		n.checkpoint()
-	}
+	n.commits.Start()
 }
 
 // keepsTerms reports whether s is computed with its opening terms. Other
@@ -113,7 +112,7 @@ func (n *Node) storeFailed(err error) {
 }
 
 // stuck reports whether the node's disk or memory keeps it from making progress.
-func (n *Node) stuck() bool { return n.full() || n.log.stalled() }
+func (n *Node) stuck() bool { return n.full() || n.log.Stalled() }
 
 // stuckIn reports whether they keep it from making progress in s.
 func (n *Node) stuckIn(s *shard) bool { return n.stuck() || n.declines(s) }
@@ -145,3 +144,12 @@ func (h intakeHost) TookPart(s *shard) {
 		h.n.shards.Touch(s)
 	}
 }
+
+// logHost is the node as its log sees it.
+type logHost struct{ n *Node }
+
+func (h logHost) Stuck() bool               { return h.n.stuck() }
+func (h logHost) Notices() []byte           { return h.n.noticesToLog() }
+func (h logHost) NeedsMend(s *shard) bool   { return h.n.peers.MayNeedMend(s) }
+func (h logHost) Logged(took time.Duration) { h.n.rounds.Logged(took) }
+func (h logHost) Noticed(err error)         { h.n.noticed.Add(err) }

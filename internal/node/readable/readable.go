@@ -1,4 +1,5 @@
-package node
+// Package readable is the loop's side of the read path. It says which replicas may be read, and makes each sealed epoch readable.
+package readable
 
 import (
 	"slices"
@@ -7,25 +8,37 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 // maxPublications bounds the epochs that wait for the read path.
 const maxPublications = 8
 
-// readControl is the loop's side of the read path. It says which replicas may be
-// read, and makes each sealed epoch readable.
-type readControl struct {
+// A Service is the part of a reads.Service that is told of epochs. The last two methods are called in a job.
+type Service interface {
+	Offer(v *store.Version)
+	Publish(m *wire.Notice, versions []*store.Version) error
+	PublishHearsay(notices []*wire.Notice) error
+}
+
+// A Control belongs to the node's loop, but for Prover.
+type Control struct {
 	env       machine.Env
-	service   *reads.Service
-	published func() // called on the loop when more epochs are readable
+	shards    *shards.Table
+	service   Service
+	published func()
 
 	provers    []atomic.Pointer[commitment.Prover] // by shard number, while the shard serves (R10)
 	queue      []publication
 	publishing bool
+}
+
+// New returns a Control for a registry with so many shard numbers. It calls published on the loop when more epochs are readable.
+func New(env machine.Env, table *shards.Table, numbers int, service Service, published func()) *Control {
+	return &Control{env: env, shards: table, service: service, published: published, provers: make([]atomic.Pointer[commitment.Prover], numbers)}
 }
 
 // A publication is an epoch on its way to the read path.
@@ -35,57 +48,58 @@ type publication struct {
 	hearsay  []*wire.Notice // if the epoch is known only by these
 	// awaited has the places of the shards whose commit batches are being computed. The epoch waits for them
 	// until the given time, or its first readers would be turned away from all replicas at once.
-	awaited map[*shard]int
+	awaited map[*shards.Shard]int
 	until   time.Duration
 }
 
 // maxCommitWait is far more than commit batches take, unless their disk or node is in trouble.
 const maxCommitWait = 250 * time.Millisecond
 
-// behind reports whether an epoch is yet to be readable.
-func (c *readControl) behind() bool { return c.publishing || len(c.queue) > 0 }
+// Behind reports whether an epoch is yet to be readable.
+func (c *Control) Behind() bool { return c.publishing || len(c.queue) > 0 }
 
-// prover returns the Prover of a shard that serves, or nil. Any goroutine may call it.
-func (c *readControl) prover(shard uint32) *commitment.Prover {
+// Prover returns the Prover of a shard that serves, or nil. Any goroutine may call it.
+func (c *Control) Prover(shard uint32) *commitment.Prover {
 	if uint64(shard) >= uint64(len(c.provers)) {
 		return nil
 	}
 	return c.provers[shard].Load()
 }
 
-// open lets readers at a shard that has begun to serve.
-func (c *readControl) open(s *shard) {
+// Open lets readers at a shard that has begun to serve.
+func (c *Control) Open(s *shards.Shard) {
+	assert.That(s.Serves(), "readers get only a replica that has reproduced the sealed commitment (R10)")
 	c.provers[s.Shard()].Store(s.Prover)
-	c.offer(s)
+	c.Offer(s)
 }
 
-// close keeps readers from a shard.
-func (c *readControl) close(s *shard) {
-	if c.prover(s.Shard()) != nil {
+// Close keeps readers from a shard.
+func (c *Control) Close(s *shards.Shard) {
+	if c.Prover(s.Shard()) != nil {
 		c.provers[s.Shard()].Store(nil)
 	}
 }
 
-// offer gives readers a shard's sealed state, for the epochs that were published without it.
-func (c *readControl) offer(s *shard) {
+// Offer gives readers a shard's sealed state, for the epochs that were published without it.
+func (c *Control) Offer(s *shards.Shard) {
 	if s.Serves() && s.Holds() {
 		c.service.Offer(s.Base().Version)
 		for _, p := range c.queue {
 			if i, ok := p.awaited[s]; ok && p.notice.Shards[i].Cut == s.Base().Position {
 				p.versions[i] = s.Base().Version
 				delete(p.awaited, s)
-				c.startPublishing()
+				c.Start()
 			}
 		}
 	}
 }
 
-// publish queues an epoch, with the states of the shards that hold it already.
-func (c *readControl) publish(m *wire.Notice, table *shards.Table) {
+// Publish queues an epoch, with the states of the shards that hold it already.
+func (c *Control) Publish(m *wire.Notice) {
 	p := publication{notice: m, versions: make([]*store.Version, len(m.Shards))}
-	p.awaited, p.until = map[*shard]int{}, c.env.Now()+maxCommitWait
+	p.awaited, p.until = map[*shards.Shard]int{}, c.env.Now()+maxCommitWait
 	for i := range m.Shards {
-		s := table.Get(m.Shards[i].Shard)
+		s := c.shards.Get(m.Shards[i].Shard)
 		if !s.Ready() {
 			continue
 		}
@@ -96,19 +110,19 @@ func (c *readControl) publish(m *wire.Notice, table *shards.Table) {
 	c.enqueue(p)
 }
 
-// publishHearsay queues what the peers have confirmed. Readers find its states in the store.
-func (c *readControl) publishHearsay(notices []*wire.Notice) {
+// PublishHearsay queues what the peers have confirmed. Readers find its states in the store.
+func (c *Control) PublishHearsay(notices []*wire.Notice) {
 	c.enqueue(publication{notice: notices[len(notices)-1], hearsay: notices})
 }
 
-func (c *readControl) enqueue(p publication) {
+func (c *Control) enqueue(p publication) {
 	c.queue = append(c.queue, p)
 	c.queue = c.queue[max(0, len(c.queue)-maxPublications):]
-	c.startPublishing()
+	c.Start()
 }
 
-// startPublishing checks the waiting epochs' top openings and makes them readable, as far as they await nothing.
-func (c *readControl) startPublishing() {
+// Start checks the waiting epochs' top openings and makes them readable, as far as they await nothing.
+func (c *Control) Start() {
 	due := 0
 	for due < len(c.queue) && (len(c.queue[due].awaited) == 0 || c.env.Now() >= c.queue[due].until) {
 		due++
@@ -132,7 +146,7 @@ func (c *readControl) startPublishing() {
 		}
 	}, func() {
 		c.publishing = false
-		c.startPublishing()
+		c.Start()
 		c.published()
 	})
 }
