@@ -56,12 +56,12 @@ sabotage "the WAL's fsync" ': (R1|promise 1):' \
 
 sabotage "the generation fence" ': R[68]:' \
 	internal/sealer/ledger/seal.go 'cut.Generation != s.Generation ||' '' \
-	internal/sealer/pool.go 'c.Generation >= shard.Generation &&' '' \
-	internal/sealer/pool.go 'c.Generation == shard.Generation &&' ''
+	internal/sealer/proposer/pool.go 'c.Generation >= shard.Generation &&' '' \
+	internal/sealer/proposer/pool.go 'c.Generation == shard.Generation &&' ''
 
 sabotage "the second attestation" ': (R2|promise 1):' \
 	internal/sealer/ledger/seal.go '!l.twoMembers(s, cut.Primary, cut.Backup) ||' '' \
-	internal/sealer/pool.go 'd.by.Node != c.by.Node &&' ''
+	internal/sealer/proposer/pool.go 'd.by.Node != c.by.Node &&' ''
 
 sabotage "the recovery check" ': R10:' \
 	internal/node/replica/replica.go '&& r.base.Data == r.state.Data' '' \
@@ -602,7 +602,7 @@ guard "the advised disk's room for the node's reserve" internal/node TestTheAdvi
 	internal/node/room.go 'shortBytes = 96' 'shortBytes = 256'
 
 guard "a pin's copies before a holder's release" internal/testing/sim TestAFormerHolderStays \
-	internal/sealer/plan.go 's.health.KeepingIn(state, shard, p) != nil' 'false'
+	internal/sealer/proposer/plan.go 'p.config.Health.KeepingIn(state, shard, node) != nil' 'false'
 
 guard "the keeper's fsync" internal/sealer/keeper TestNoCrashTakesBackAnAnswer \
 	internal/sealer/keeper/file.go 'err := f.handle.SyncData()' 'err := error(nil)'
@@ -924,7 +924,7 @@ guard "the silence of a briefed backup" internal/testing/sim TestABriefedBatchIs
 	internal/node/replica/replica.go '!b.computed() || b.Briefed' '!b.computed()'
 
 guard "interim seals for a backup that relieves another" internal/testing/sim TestTheDeathOfAnAttester \
-	internal/sealer/leader.go 'if m.Report.Relieves {' 'if false {'
+	internal/sealer/cadence/hurry.go 'if r.Relieves {' 'if false {'
 
 guard "a full link's rest from extracts" internal/testing/sim TestAFullLinkCarries \
 	internal/node/aided.go 'p.Pulse.Count >= m.Pulses+overtakingPulses' 'false'
@@ -954,7 +954,7 @@ guard "backups' check of a batch's kept prefixes" internal/testing/sim TestH4NoB
 
 guard "the sealers' refusal of batches from before a closing" internal/testing/sim TestH4NoBatchFromBefore \
 	internal/sealer/ledger/history.go 'h.Still <= s.Epoch' 'false' \
-	internal/sealer/pool.go 's.Epoch <= c.until &&' ''
+	internal/sealer/proposer/pool.go 's.Epoch <= c.until &&' ''
 
 guard "the ledger's test of a split among versions" internal/sealer/ledger TestH3 \
 	internal/sealer/ledger/seal.go '&& !l.separates(split.At)' ''
@@ -975,7 +975,7 @@ guard "a backup's complaint of an ignored appeal" internal/testing/sim TestAPrim
 	internal/node/complaints.go 'c.Ignored, c.Unserved = n.appeals.failedIn(s)' ''
 
 guard "the ban on a censor" internal/testing/sim TestAPrimaryThatCensorsIsReplaced \
-	internal/sealer/grants.go 's.ban(shard.Primary, ledger.AllShards, censorBan)' ''
+	internal/sealer/failover/complaints.go 'a.ban(w, shard.Primary, ledger.AllShards, censorBan)' ''
 
 guard "a backup's check that an appeal can be ordered" internal/testing/sim TestNoPublisherUnseatsAnHonestPrimary \
 	internal/node/replica/appeal.go 'return r.host.OldestID(' 'return true || r.host.OldestID('
@@ -984,7 +984,7 @@ guard "a failing primary's excuse for an appeal" internal/testing/sim TestAPrima
 	internal/node/appeals.go ' || n.primaryFails(s)' ''
 
 guard "the ban on a primary that misses offers" internal/testing/sim TestAPrimaryThatCensorsATransactionLosesTheShard \
-	internal/sealer/plan.go ' && s.unfitness(shard, shard.Primary) == 0' ''
+	internal/sealer/failover/handbacks.go ' && a.unfitness(shard, shard.Primary) == 0' ''
 
 guard "the leader's check of an appealed offer's rank" internal/testing/sim TestAPrimaryThatCensorsATransactionLosesTheShard \
 	internal/sealer/offers/misses.go 'return r.txns[m.Part] != nil' 'return false && r.txns[m.Part] != nil'
@@ -1005,7 +1005,7 @@ guard "strain: the priority of overdue batches" internal/testing/sim TestBatches
 	internal/node/strain.go 'return machine.Pressing' 'return machine.Bulk'
 
 guard "strain: the calm after a grant for lateness" internal/testing/sim TestNewGenerationsForOverloaded \
-	internal/sealer/failover.go 'late < len(from)' 'true'
+	internal/sealer/leading.go 'late < len(from)' 'true'
 
 guard "strain: the preference for members as sources" internal/testing/sim TestAMemberCatchesUpFromAMember \
 	internal/node/peers/holders.go 'case !s.Is(recovery.Absent) &&' 'case false &&'

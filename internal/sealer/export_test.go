@@ -3,9 +3,12 @@ package sealer
 import (
 	"runtime"
 	"slices"
+	"time"
 	"weak"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/failover"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
 // ForgetEpoch drops an epoch from the cache, as a larger registry's would, and reports whether it was there.
@@ -27,5 +30,7 @@ func (s *Sealer) WatchEpoch(number uint64) (held func() bool) {
 	}
 }
 
-// Ban keeps a node from a shard, as if it had failed an appeal.
-func (s *Sealer) Ban(p wire.Peer, shard uint32) { s.ban(p, shard, shardBan) }
+// Ban keeps a node from a shard for ten minutes, as if it had failed an appeal.
+func (s *Sealer) Ban(p wire.Peer, shard uint32) {
+	s.proposer.Queue(failover.Work{Bans: []ledger.Ban{{Node: p, Shard: shard, UntilEpoch: s.ledger.Epoch + uint64(10*time.Minute/s.interval()) + 1}}})
+}

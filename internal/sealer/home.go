@@ -32,7 +32,8 @@ type nodeSession struct {
 
 type home struct {
 	sessions    map[wire.Peer]*nodeSession
-	sessionList []*nodeSession // in order of arrival
+	sessionList []*nodeSession          // in order of arrival
+	standbys    map[wire.Peer]wire.Peer // the home of each node that would come here next
 	outbox      relay.Outbox
 }
 
@@ -163,12 +164,34 @@ func (s *Sealer) sendAssignment(to wire.Peer, shards []uint32) {
 	s.env.Send(to, a)
 }
 
-func (s *Sealer) toLeader(r *wire.Relay) {
-	switch leader := s.log.Leader(); leader {
-	case 0:
-	case s.Self:
-		s.gather(r)
-	default:
-		s.env.Send(leader, r)
+// From standbyNodes on, nodes keep a connection to a second sealer. With fewer
+// their handshakes are quick, and it would only keep them awake.
+const standbyNodes = 128
+
+// toTell returns the nodes of a silent sealer that stand by here, or if there are none those that are at home here.
+func (s *Sealer) toTell(silent wire.Peer) (nodes []wire.Peer) {
+	for node, home := range s.standbys {
+		if home == silent {
+			nodes = append(nodes, node)
+		}
+	}
+	if slices.Sort(nodes); len(nodes) > 0 {
+		return nodes
+	}
+	for _, g := range s.sessionList {
+		nodes = append(nodes, g.node)
+	}
+	return nodes
+}
+
+// wantsStandbys reports whether so many nodes are to keep a second connection. They
+// are not if those would take the places that first ones need.
+func (s *Sealer) wantsStandbys(nodes int) bool {
+	return nodes >= standbyNodes && (s.MaxConnections == 0 || 2*nodes/len(s.Seats.Seats()) <= s.MaxConnections*15/16)
+}
+
+func (s *Sealer) passTurns(from wire.Peer, m *wire.Turns) {
+	if from == s.log.Leader() && s.sessions[m.Node] != nil {
+		s.env.Send(m.Node, m)
 	}
 }

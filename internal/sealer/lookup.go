@@ -54,7 +54,7 @@ func (s *Sealer) publish() {
 	s.presence.Progress(s.ledger.Epoch, s.env.Now())
 	p.heard, p.silentKeepers = s.presence.Heard(s.env.Now()), s.keepers.Silent(s.ledger.Committee)
 	p.applied, p.lack, p.stock = s.log.Applied(), s.lack(), s.stock
-	if p.informed = s.term != 0 && s.env.Now()-s.ledSince > s.interval(); p.informed {
+	if p.informed = s.proposer.Informed(); p.informed {
 		p.silent = s.idleSealers()
 	}
 	s.public.Store(p)

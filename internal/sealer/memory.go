@@ -20,12 +20,6 @@ const (
 	backlogShare = 16
 )
 
-// sizeBacklogs makes the pool for so many shard numbers, and bounds it and the outbox.
-func (s *Sealer) sizeBacklogs(shards int) {
-	bytes := cmp.Or(s.MemoryBytes, math.MaxInt64) / backlogShare
-	s.pool, s.outbox.MemoryBytes = newPool(shards, bytes), bytes
-}
-
 // NeededBytes returns the least Config.MemoryBytes for the shards in the sealer's log. Call it before the sealer runs.
 func (s *Sealer) NeededBytes() int64 {
 	if s.ledger == nil {

@@ -105,6 +105,7 @@ type epoch struct {
 
 type notices struct {
 	sealed       *ledger.State // the newest that the log has committed
+	interim      bool          // its seal was not a regular one
 	built, shown *epoch
 	due          []*nodeSession
 
@@ -218,7 +219,7 @@ func (s *Sealer) notify() {
 		uptime, age := s.env.Uptime(), now.Sub(time.UnixMilli(e.state.UnixMilli))
 		for i, n := range nodes {
 			out[i].Seats = s.amendments.SeatsSignature(e.state)
-			out[i].Age, out[i].JudgedLag, out[i].Standby = age, s.judgedLag(), s.wantsStandbys(len(e.state.Nodes))
+			out[i].Age, out[i].JudgedLag, out[i].Standby = age, s.ledger.EpochsIn(s.Settings.JudgedLag()), s.wantsStandbys(len(e.state.Nodes))
 			if g := s.sessions[n.ID]; g != nil && g.boot == n.Boot && !guessed {
 				out[i].SentAfter = uptime + g.uptimeLead
 			}

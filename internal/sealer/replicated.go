@@ -49,17 +49,16 @@ func (r *replicated) Apply(data []byte) error {
 	}
 	s.greet(entry.Registrations)
 	s.assign(effects.Granted)
+	if entry.Seal != nil {
+		s.proposer.Applied(entry.Seal, effects.Sealed)
+	}
 	if !effects.Sealed {
-		if entry.Seal != nil && entry.Seal.Epoch == s.proposed {
-			s.proposed = 0 // A handover came first.
-		}
 		return nil
 	}
-	s.noteSeal(entry.Seal)
+	s.interim = entry.Seal.Interim
 	if s.current {
 		s.keepers.Count(s.ledger.Committee)
 	}
-	s.rhythm(s.env.Now())
 	s.sealedEpoch()
 	s.build()
 	return nil
@@ -67,7 +66,8 @@ func (r *replicated) Apply(data []byte) error {
 
 // followLedger tells the parts that the ledger has changed, or is another.
 func (s *Sealer) followLedger() error {
-	s.pool.ledgerChanged()
+	s.proposer.Follow(s.ledger)
+	s.failover.Follow(&s.ledger.State)
 	w, err := s.amendments.Follow(s.ledger)
 	if err != nil {
 		return err

@@ -6,8 +6,10 @@
 package sealer
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,18 +22,21 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/amendments"
+	"github.com/shardroot/shardroot/internal/sealer/cadence"
 	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 	"github.com/shardroot/shardroot/internal/sealer/clock"
 	"github.com/shardroot/shardroot/internal/sealer/consensus"
 	"github.com/shardroot/shardroot/internal/sealer/crosscheck"
+	"github.com/shardroot/shardroot/internal/sealer/failover"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/internal/sealer/keepers"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/presence"
+	"github.com/shardroot/shardroot/internal/sealer/proposer"
 	"github.com/shardroot/shardroot/internal/sealer/seating"
 	"github.com/shardroot/shardroot/internal/sealer/signing"
-	"github.com/shardroot/shardroot/internal/sealer/succession"
+	"github.com/shardroot/shardroot/internal/sealer/steps"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -71,20 +76,26 @@ type Config struct {
 	Amended func(id uint64, state *ledger.State, refusal error)
 }
 
+// A Planner decides splits, moves and mirrors.
+type Planner = proposer.Planner
+
 // A Sealer is a machine.Machine.
 type Sealer struct {
 	Config
-	env     machine.Env
-	others  []wire.Peer // it grows with the seats, on the loop
-	checker *commitment.Checker
-	health  *health.Tracker
-	clock   *clock.Clock
-	roots   *chronicle.Roots
-	tables  *chronicle.Tables
+	env    machine.Env
+	others []wire.Peer // it grows with the seats, on the loop
+	health *health.Tracker
+	clock  *clock.Clock
+	roots  *chronicle.Roots
+	tables *chronicle.Tables
 
 	signer     signing.Signer
 	signing    *signing.Collector
 	keepers    *keepers.Roster
+	oldSteps   steps.Old
+	failover   *failover.Arbiter
+	cadence    *cadence.Cadence
+	proposer   *proposer.Proposer
 	amendments *amendments.Follower
 	crosscheck *crosscheck.Checker
 	presence   *presence.Tracker
@@ -102,9 +113,7 @@ type Sealer struct {
 
 	home
 	notices
-	failover
 	chronicling
-	leadership
 	lookups
 	assurance
 }
@@ -130,8 +139,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	}
 	s := &Sealer{
 		Config: config, clock: clock.New(env),
-		checker: commitment.NewChecker(key.Params(), *key.VerifyingKey()),
-		health:  health.NewTracker(env.Now, config.Settings.EpochInterval),
+		health: health.NewTracker(env.Now, config.Settings.EpochInterval),
 	}
 	s.env = steppingEnv{env, s}
 	if s.Seats == nil {
@@ -149,12 +157,16 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	s.signer = signing.Signer{Key: s.amendments.Key, Private: config.Signer}
 	s.signing = signing.New(s.signer)
 	s.sessions = map[wire.Peer]*nodeSession{}
-	s.sizeBacklogs(key.Params().Shards())
-	s.succession = succession.New(config.Settings.BatchLife())
-	s.complaintsByShard, s.handbacks = map[uint32]*complaints{}, map[uint32]handback{}
 	s.crosscheck = crosscheck.New(s.env, crosscheck.Config{
 		Key: s.amendments.Key, Recent: s.signing.Head,
 		Stored: func(epoch uint64) (wire.LoggedRoot, error) { return s.roots.Get(epoch) },
+	})
+	s.cadence, s.failover = cadence.New(s.interval()), failover.New(&s.Settings, s.health, env.Log())
+	s.outbox.MemoryBytes = cmp.Or(s.MemoryBytes, math.MaxInt64) / backlogShare
+	s.proposer = proposer.New(s.env, proposer.Config{
+		Settings: &s.Settings, Shards: key.Params().Shards(), PoolBytes: s.outbox.MemoryBytes, Checker: commitment.NewChecker(key.Params(), *key.VerifyingKey()),
+		Cadence: s.cadence, Failover: s.failover, Planner: s.Planner, Health: s.health, Clock: s.clock,
+		Barred: s.crosscheck.Beyond, Complete: s.offerOldSteps, SendTurns: s.sendTurns,
 	})
 	s.presence = presence.New(config.Self, s.clock)
 	s.keepers = keepers.New(keepers.Config{
@@ -186,6 +198,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 		}
 		return nil, err
 	}
+	s.proposer.Attach(s.log)
 	s.followSeats()
 	return s, nil
 }
@@ -308,7 +321,10 @@ func (s *Sealer) Tick() {
 	if consent := s.amendments.Consent(s.env.Now()); consent != nil {
 		s.toLeader(&wire.Relay{Amendment: consent})
 	}
-	s.lead()
+	if s.proposer.Flush() {
+		s.reviewKeepers()
+		s.proposer.Pace()
+	}
 	s.callLeader()
 	s.backfill()
 	s.publish()
@@ -317,17 +333,10 @@ func (s *Sealer) Tick() {
 // TickDue implements machine.Sleeper. Retries and checks ahead of a seal ride on the
 // ticks that the log needs, which are at most a tenth of a second apart.
 func (s *Sealer) TickDue() time.Duration {
-	if s.stirred || !s.current || s.outbox.Waits() || s.log.Leader() != s.public.Load().leader || s.log.Leading() != s.term {
+	if s.stirred || !s.current || s.outbox.Waits() || s.log.Leader() != s.public.Load().leader {
 		return 0
 	}
-	due := min(s.log.TickDue(), s.presence.TickDue())
-	switch {
-	case s.term == 0:
-		return due
-	case s.env.Now() < s.hurryUntil:
-		return 0
-	}
-	return min(due, s.roundEnd())
+	return min(s.log.TickDue(), s.presence.TickDue(), s.proposer.TickDue())
 }
 
 // step starts whatever the last event made possible.
@@ -335,7 +344,7 @@ func (s *Sealer) step() {
 	if !s.current && s.log.Current() {
 		s.current = true
 		s.signing.ResetWait(s.env.Now())
-		s.sealAt = s.env.Now() + crosscheck.ListenFor(s.interval())
+		s.cadence.Start(s.env.Now() + crosscheck.ListenFor(s.interval()))
 		s.show()
 	}
 	s.outbox.Flush(s.log.Leader(), s.env.Now(), s.toLeader)

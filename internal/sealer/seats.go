@@ -89,3 +89,32 @@ func (s *Sealer) doSeats(heard wire.Peer, w amendments.Work) {
 		s.env.Send(heard, w.Reply)
 	}
 }
+
+// watchSealers tells nodes of a sealer that has fallen silent. They tell their
+// peers, and so its own nodes hear of it long before they would miss a notice.
+func (s *Sealer) watchSealers() {
+	silent := s.presence.Tick(s.env.Now())
+	for _, p := range silent {
+		m := &wire.SealerDown{Sealer: p}
+		for _, node := range s.toTell(p) {
+			s.env.Send(node, m)
+		}
+	}
+	if len(silent) > 0 {
+		s.cadence.Fault(s.env.Now())
+	}
+}
+
+// callLeader starts a call that shows whether the leader can be reached, if one is due.
+func (s *Sealer) callLeader() {
+	leader := s.log.Leader()
+	if !s.presence.StartCall(leader, s.env.Now()) {
+		return
+	}
+	var err error
+	s.env.Go(machine.Urgent, func() { _, err = s.env.Call(leader, &wire.ReadinessRequest{}) }, func() {
+		if s.presence.EndCall(leader, err, s.env.Now()) {
+			s.env.Send(leader, &wire.CannotCall{})
+		}
+	})
+}

@@ -233,3 +233,8 @@ func (s *State) Walk(c *codec.C) {
 		s.Stating.Walk(c)
 	}
 }
+
+// EpochsIn returns how many epochs the last so many regular seals span, with the interim seals among them.
+func (s *State) EpochsIn(seals uint64) uint64 {
+	return max(seals, s.Epoch-s.Interims.Back(s.Epoch, seals))
+}

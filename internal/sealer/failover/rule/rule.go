@@ -1,10 +1,10 @@
-// Package succession is the one rule that decides when a shard gets another primary, and which (R8).
+// Package rule is the one rule that decides when a shard gets another primary, and which (R8).
 // Nodes and the leading sealer only report what they see. It does no I/O, and its times are those of machine.Env.Now.
 //
 // A primary that is gone is replaced at once. Any other is replaced only by a healthier member, within a
 // budget for the whole registry, and after a pause that grows with each such change of its shard. A change
 // costs work, so without these bounds overload would feed itself. See docs/failover.md.
-package succession
+package rule
 
 import (
 	"slices"

@@ -1,15 +1,15 @@
-package sealer
+package failover
 
 import (
 	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/failover/rule"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
-	"github.com/shardroot/shardroot/internal/sealer/succession"
 )
 
-// This file gathers complaints, puts them to the rule in package succession, and proposes its grants (R8).
+// This file gathers complaints, puts them to the rule in package rule, and returns its grants (R8).
 
 const (
 	// complaintLife is how long a complaint counts unless it is repeated.
@@ -52,17 +52,17 @@ func (g *complaints) twoSay(says func(complaint) bool) bool {
 	return first >= 0 && slices.ContainsFunc(g.complaints[first+1:], says)
 }
 
-func (s *Sealer) hearComplaint(from *ledger.Node, c wire.Complaint) {
-	shard, now := s.ledger.Shard(c.Shard), s.env.Now()
+func (a *Arbiter) hearComplaint(w *Work, from *ledger.Node, c wire.Complaint, now time.Duration) {
+	shard := a.state.Shard(c.Shard)
 	if shard == nil || c.Generation != shard.Generation || !slices.Contains(shard.Members, from.ID) {
 		return
 	}
-	g := s.complaintsByShard[c.Shard]
+	g := a.complaintsByShard[c.Shard]
 	if g == nil || g.generation != c.Generation {
 		g = &complaints{generation: c.Generation, since: now}
-		s.complaintsByShard[c.Shard] = g
+		a.complaintsByShard[c.Shard] = g
 	}
-	g.complaints = slices.DeleteFunc(g.complaints, func(old complaint) bool { return now-old.at > complaintLife || !s.ledger.IsCurrent(old.by) })
+	g.complaints = slices.DeleteFunc(g.complaints, func(old complaint) bool { return now-old.at > complaintLife || !a.state.IsCurrent(old.by) })
 	if len(g.complaints) < 2 {
 		g.pairedAt = now
 	}
@@ -71,17 +71,17 @@ func (s *Sealer) hearComplaint(from *ledger.Node, c wire.Complaint) {
 	}
 	g.complaints = append(slices.DeleteFunc(g.complaints, func(old complaint) bool { return old.by.Node == from.ID }), complaint{c, from.CurrentBoot(), now})
 	if len(g.complaints) >= 2 && now >= g.notBefore {
-		s.judge(shard, g)
+		a.judge(w, shard, g, now)
 	}
 }
 
-// judge proposes the grant that the rule allows for two or more complaints, if it allows one.
-func (s *Sealer) judge(shard *ledger.Shard, g *complaints) {
-	now, c := s.env.Now(), s.caseOf(shard)
-	s.addComplaints(c, shard, g)
+// judge adds the grant that the rule allows for two or more complaints, if it allows one.
+func (a *Arbiter) judge(w *Work, shard *ledger.Shard, g *complaints, now time.Duration) {
+	c := a.caseOf(shard)
+	a.addComplaints(c, shard, g, now)
 	censors := g.twoSay(func(c complaint) bool { return c.Ignored })
 	c.Gone = c.Gone || censors || g.twoSay(func(c complaint) bool { return c.Accuses })
-	next := s.succession.Decide(c, now)
+	next := a.rule.Decide(c, now)
 	if next == 0 || shard.Primary == 0 && next != shard.Members[0] && now-g.since < foundingWait {
 		return
 	}
@@ -93,40 +93,40 @@ func (s *Sealer) judge(shard *ledger.Shard, g *complaints) {
 	}
 	g.notBefore, g.late = now+regrantAfter, to.Late && supporter.Late
 	if censors {
-		s.env.Log().Warn("both backups say that a primary ignores a write", "primary", shard.Primary, "shard", shard.Shard)
-		s.ban(shard.Primary, ledger.AllShards, censorBan)
+		a.log.Warn("both backups say that a primary ignores a write", "primary", shard.Primary, "shard", shard.Shard)
+		a.ban(w, shard.Primary, ledger.AllShards, censorBan)
 	} else if next != shard.Primary && g.twoSay(func(c complaint) bool { return c.Ignored || c.Unserved || c.Bypassed }) {
-		s.env.Log().Warn("a primary does not serve its publishers, and loses the shard", "primary", shard.Primary, "shard", shard.Shard)
-		s.ban(shard.Primary, shard.Shard, shardBan)
+		a.log.Warn("a primary does not serve its publishers, and loses the shard", "primary", shard.Primary, "shard", shard.Shard)
+		a.ban(w, shard.Primary, shard.Shard, shardBan)
 	}
-	s.pending.Grants = append(s.pending.Grants, ledger.Grant{
+	w.Grants = append(w.Grants, ledger.Grant{
 		Shard: shard.Shard, Generation: shard.Generation, Holds: to.Holds,
 		To: to.by, Supporter: supporter.by, Accused: to.Accuses && supporter.Accuses,
 	})
 }
 
 // caseOf returns what this sealer itself knows of a shard's primary. A later boot of that node is like any other member.
-func (s *Sealer) caseOf(shard *ledger.Shard) *succession.Case {
-	c := &succession.Case{Shard: shard.Shard, Generation: shard.Generation, CutSeq: shard.Cut.Seq, Preferred: shard.Members[0], Gone: true}
-	if p := shard.Primary; p != 0 && s.ledger.Node(p).Boot == shard.PrimaryBoot {
-		c.Primary, c.Gone = p, !s.health.Answers(&s.ledger.State, p)
+func (a *Arbiter) caseOf(shard *ledger.Shard) *rule.Case {
+	c := &rule.Case{Shard: shard.Shard, Generation: shard.Generation, CutSeq: shard.Cut.Seq, Preferred: shard.Members[0], Gone: true}
+	if p := shard.Primary; p != 0 && a.state.Node(p).Boot == shard.PrimaryBoot {
+		c.Primary, c.Gone = p, !a.health.Answers(a.state, p)
 	}
 	return c
 }
 
-func (s *Sealer) memberOf(shard *ledger.Shard, p wire.Peer) succession.Member {
-	return succession.Member{Node: p, Unfitness: s.unfitness(shard, p), Strained: s.health.Strained(p)}
+func (a *Arbiter) memberOf(shard *ledger.Shard, p wire.Peer) rule.Member {
+	return rule.Member{Node: p, Unfitness: a.unfitness(shard, p), Strained: a.health.Strained(p)}
 }
 
 // addComplaints adds what the members say.
-func (s *Sealer) addComplaints(c *succession.Case, shard *ledger.Shard, g *complaints) {
+func (a *Arbiter) addComplaints(c *rule.Case, shard *ledger.Shard, g *complaints, now time.Duration) {
 	own := g.of(c.Primary)
-	heardAt, _ := s.health.Heard(c.Primary)
+	heardAt, _ := a.health.Heard(c.Primary)
 	c.Late = !g.twoSay(func(c complaint) bool { return !c.Late })
 	c.Unheard = own == nil && heardAt <= g.pairedAt && g.twoSay(func(c complaint) bool { return !c.Late && !c.Heard })
 	// A primary that is only bypassed may have nothing to seal.
 	if g.twoSay(func(c complaint) bool { return !c.Bypassed }) {
-		c.Unsealed = s.env.Now() - g.cutAt
+		c.Unsealed = now - g.cutAt
 	}
 	c.Gone = c.Gone || own != nil && own.Gone || g.twoSay(func(c complaint) bool { return c.Gone })
 
@@ -137,7 +137,7 @@ func (s *Sealer) addComplaints(c *succession.Case, shard *ledger.Shard, g *compl
 	}
 	for _, p := range members {
 		if said := g.of(p); said != nil && said.Able && said.Holds == shard.Cut {
-			m := s.memberOf(shard, p)
+			m := a.memberOf(shard, p)
 			m.Strained = m.Strained || said.Behind
 			c.Able = append(c.Able, m)
 		}
@@ -146,13 +146,13 @@ func (s *Sealer) addComplaints(c *succession.Case, shard *ledger.Shard, g *compl
 
 // unfitness is zero for a node that may lead a shard, and higher the less it should. A banned
 // node has failed some clients, one that they cannot reach fails all, and a faulty one may do harm.
-func (s *Sealer) unfitness(shard *ledger.Shard, p wire.Peer) int {
+func (a *Arbiter) unfitness(shard *ledger.Shard, p wire.Peer) int {
 	switch {
-	case s.ledger.IsFaulty(p):
+	case a.state.IsFaulty(p):
 		return 3
-	case s.health.Unreachable(p):
+	case a.health.Unreachable(p):
 		return 2
-	case s.banned(p, shard.Shard):
+	case a.banned(p, shard.Shard):
 		return 1
 	}
 	return 0

@@ -1,0 +1,86 @@
+package failover_test
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/failover"
+	"github.com/shardroot/shardroot/internal/sealer/health"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/ledger/ledgertest"
+)
+
+// A scene is an Arbiter whose nodes have all been up for a while.
+type scene struct {
+	*ledgertest.Registry
+	*failover.Arbiter
+	now time.Duration
+}
+
+func newScene(t *testing.T) *scene {
+	s := &scene{Registry: ledgertest.New(t), now: time.Minute}
+	tracker := health.NewTracker(func() time.Duration { return s.now }, ledgertest.Interval)
+	s.Arbiter = failover.New(&s.Settings, tracker, slog.New(slog.DiscardHandler))
+	s.Follow(&s.State)
+	for range 10 {
+		s.now += time.Second
+		for _, n := range s.Nodes[1:] {
+			tracker.Hear(n.CurrentBoot(), &wire.Report{Boot: n.Boot, HasHealth: true})
+		}
+	}
+	return s
+}
+
+// complain has a node say c of shard 0, which it could lead.
+func (s *scene) complain(from wire.Peer, c wire.Complaint) failover.Work {
+	c.Generation, c.Holds, c.Able = cmp.Or(c.Generation, s.Shard(0).Generation), s.Shard(0).Cut, true
+	return s.Hear(s.Node(from), []wire.Complaint{c}, nil, s.now)
+}
+
+func TestOnlyTwoMembersFreshComplaintsOfThisGenerationMakeAGrant(t *testing.T) {
+	s, gone := newScene(t), wire.Complaint{Gone: true}
+	refuses := func(what string, w failover.Work) {
+		t.Helper()
+		if len(w.Grants) > 0 || s.Granting(s.Shard(0), s.now) {
+			t.Fatalf("%s makes a grant", what)
+		}
+	}
+	refuses("one complaint", s.complain(2, gone))
+	refuses("the same member's second", s.complain(2, gone))
+	refuses("a stranger's", s.complain(4, gone))
+	refuses("one of another generation", s.complain(3, wire.Complaint{Gone: true, Generation: 9}))
+	s.now += 2 * time.Second
+	refuses("one beside a stale one", s.complain(3, gone))
+
+	w := s.complain(2, gone)
+	if len(w.Grants) != 1 || len(w.Bans) != 0 || !s.Granting(s.Shard(0), s.now) || len(s.complain(3, gone).Grants) != 0 {
+		t.Fatalf("two complaints give %+v, want one grant, once", w)
+	}
+	if unseated, late := s.Applying(w.Grants); !slices.Equal(unseated, []wire.Peer{1}) || late != 0 {
+		t.Errorf("it unseats %v, %d of them only late", unseated, late)
+	}
+	if s.Apply(&ledger.Entry{Grants: w.Grants}); s.Shard(0).Primary != 2 {
+		t.Errorf("the ledger has %v as primary, want node 2", s.Shard(0).Primary)
+	}
+}
+
+func TestACensorIsBannedAndLosesItsOtherShards(t *testing.T) {
+	s := newScene(t)
+	if changes := s.HandBacks(new(ledger.Seal), nil, 10, s.now); len(changes) != 0 {
+		t.Fatalf("fit primaries get the changes %+v", changes)
+	}
+	s.complain(2, wire.Complaint{Ignored: true})
+	w := s.complain(3, wire.Complaint{Ignored: true})
+	if len(w.Bans) != 1 || w.Bans[0].Node != 1 || w.Bans[0].Shard != ledger.AllShards {
+		t.Fatalf("the bans are %+v, want node 1 from all shards", w.Bans)
+	}
+	s.Apply(&ledger.Entry{Grants: w.Grants, Bans: w.Bans})
+	changes := s.HandBacks(new(ledger.Seal), nil, 10, s.now)
+	if len(changes) != 1 || changes[0].Kind != ledger.Prefer || changes[0].Shard != 1 || changes[0].Node == 1 {
+		t.Errorf("the changes are %+v, want another preferred member for shard 1", changes)
+	}
+}

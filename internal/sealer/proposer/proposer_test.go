@@ -1,0 +1,126 @@
+package proposer_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/cadence"
+	"github.com/shardroot/shardroot/internal/sealer/clock"
+	"github.com/shardroot/shardroot/internal/sealer/failover"
+	"github.com/shardroot/shardroot/internal/sealer/health"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/ledger/ledgertest"
+	"github.com/shardroot/shardroot/internal/sealer/proposer"
+	"github.com/shardroot/shardroot/internal/sys/machine/machinetest"
+)
+
+// A scene is a leading Proposer, and stands in for its log, its schedule and failover.
+type scene struct {
+	*ledgertest.Registry
+	*machinetest.Env
+	p       *proposer.Proposer
+	entries []*ledger.Entry // that were proposed
+	due     cadence.Kind
+	barred  bool
+}
+
+func (s *scene) Leading() uint64            { return 1 }
+func (s *scene) ProposeAhead(e []byte) bool { return s.Propose(e) }
+func (s *scene) Propose(data []byte) bool {
+	s.entries = append(s.entries, new(ledger.Entry))
+	return codec.Decode(data, s.entries[len(s.entries)-1]) == nil
+}
+
+func (s *scene) Outlook(bool, time.Duration) cadence.Outlook {
+	return cadence.Outlook{Due: s.due, MayHurry: true, RegularAt: time.Hour, RoundEnd: time.Hour}
+}
+func (s *scene) TookOver(time.Duration)                     {}
+func (s *scene) Tried(cadence.Kind, bool, time.Duration)    {}
+func (s *scene) Sealed(bool, bool, time.Duration)           {}
+func (s *scene) Granting(*ledger.Shard, time.Duration) bool { return false }
+func (s *scene) HandBacks(*ledger.Seal, failover.Attester, int, time.Duration) []ledger.Change {
+	return nil
+}
+
+func (s *scene) Wall() time.Time { return time.UnixMilli(1 << 40).Add(s.Time) }
+
+func newScene(t *testing.T) *scene {
+	s := &scene{Registry: ledgertest.New(t), Env: &machinetest.Env{Time: time.Minute}}
+	alone := clock.New(s)
+	for _, known := alone.Now(); !known; _, known = alone.Now() {
+		s.Time += clock.CheckInInterval // A clock first holds to its time for a while.
+	}
+	s.p = proposer.New(s.Env, proposer.Config{
+		Settings: &s.Settings, Shards: len(s.Shards), PoolBytes: 1 << 20, Checker: s.Setup.Checker, Cadence: s, Failover: s,
+		Complete: func(*ledger.Seal) {},
+		Health:   health.NewTracker(s.Now, ledgertest.Interval), Clock: alone, Barred: func(uint64) bool { return s.barred },
+	})
+	s.p.Attach(s)
+	s.p.Follow(s.Ledger)
+	return s
+}
+
+// attest has some nodes attest a shard's next batch, with a commitment that is true of the shard termsOf.
+func (s *scene) attest(shard, termsOf uint32, nodes ...wire.Peer) {
+	for _, node := range nodes {
+		a := wire.Attestation{Shard: shard, Generation: 1, Head: wire.Position{Seq: 1}, Commitment: wire.Commitment(s.Commitments[termsOf])}
+		s.p.HearReport(s.Node(node), &wire.Report{Attestations: []wire.Attestation{a}})
+	}
+}
+
+// tick returns the seal that is proposed while a kind is due, or nil.
+func (s *scene) tick(due cadence.Kind) *ledger.Seal {
+	if s.due, s.entries = due, nil; s.p.Flush() {
+		s.p.Pace()
+	}
+	if s.RunJobs(); len(s.entries) == 0 {
+		return nil
+	}
+	return s.entries[0].Seal
+}
+
+func TestASealHasOnlyCheckedCutsOfThePrimaryAndABackup(t *testing.T) {
+	for name, c := range map[string]struct {
+		termsOf uint32
+		nodes   []wire.Peer
+		want    int
+	}{
+		"primary and backup":    {0, []wire.Peer{1, 2}, 1},
+		"the primary twice":     {0, []wire.Peer{1, 1}, 0},
+		"both backups":          {0, []wire.Peer{2, 3}, 0},
+		"primary and stranger":  {0, []wire.Peer{1, 4}, 0},
+		"another shard's terms": {1, []wire.Peer{1, 2}, 0},
+	} {
+		s := newScene(t)
+		s.attest(0, c.termsOf, c.nodes...)
+		if seal := s.tick(cadence.Regular); seal == nil || len(seal.Cuts) != c.want {
+			t.Errorf("%s: the seal is %+v, want %d cuts", name, seal, c.want)
+		}
+	}
+}
+
+func TestItSealsOnlyWhenTheCadenceSaysAndOneEpochAtATime(t *testing.T) {
+	s := newScene(t)
+	if s.tick(cadence.Hurried) != nil {
+		t.Error("it hurries a seal without cuts")
+	}
+	if s.attest(0, 0, 1, 2); s.tick(cadence.None) != nil {
+		t.Error("it seals when nothing is due")
+	}
+	if s.barred = true; s.tick(cadence.Regular) != nil {
+		t.Error("it seals on a log that lacks a signed root")
+	}
+	s.barred = false
+	first := s.tick(cadence.Hurried)
+	if first == nil || !first.Interim || s.tick(cadence.Regular) != nil {
+		t.Fatalf("the hurried seal is %+v, want an interim one that the next waits for", first)
+	}
+	effects := s.Apply(&ledger.Entry{Seal: first})
+	s.p.Follow(s.Ledger)
+	s.p.Applied(first, effects.Sealed)
+	if next := s.tick(cadence.Regular); next == nil || next.Epoch != 2 || next.Interim || len(next.Cuts) != 0 {
+		t.Errorf("the next seal is %+v, want epoch 2 without the cut that is sealed", next)
+	}
+}

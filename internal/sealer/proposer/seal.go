@@ -1,0 +1,146 @@
+package proposer
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/cadence"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+// This file checks the attestations ahead of each seal, and proposes the seal when the Cadence says so.
+
+const (
+	// The seal is planned in the last 1/planAheadPart of an epoch.
+	planAheadPart = 4
+	// Claims are checked in rounds at least checkAheadPause apart, and as late as can
+	// be, since earlier ones are often overtaken: for twice as long as the last epoch's
+	// checks took, but between these parts of an epoch.
+	leastCheckPart, mostCheckPart = 10, 3
+	checkAheadPause               = 80 * time.Millisecond
+	// minCheckBatch is the fewest reports that are worth a core and its pairings.
+	minCheckBatch = 256
+	// usualCutBytes sizes the buffer of a seal entry.
+	usualCutBytes = 352
+)
+
+// pace starts a check or a seal if it is time for one.
+func (p *Proposer) pace() {
+	now, interval, o := p.env.Now(), p.config.Settings.EpochInterval, p.outlook()
+	checkAhead := min(max(2*p.lastCheckTime, interval/leastCheckPart), interval/mostCheckPart)
+	switch {
+	case p.checking || p.term == 0 || p.proposed > p.ledger.Epoch || p.ledger.Handover != nil:
+	case o.Due != cadence.None:
+		p.check(func() { p.config.Cadence.Tried(o.Due, p.seal(o.Due), p.env.Now()) })
+	default:
+		if now >= o.RegularAt-interval/planAheadPart {
+			p.planAhead()
+		}
+		if now >= max(o.RoundEnd-checkAhead, p.checkAt) {
+			p.checkAt = now + checkAheadPause
+			p.check(p.pace)
+		} else if now >= max(o.RoundEnd-interval/mostCheckPart, p.checkAt) && p.offers.Any() {
+			p.checkAt = min(now+checkAheadPause, o.RoundEnd-checkAhead)
+			p.checkOffers(p.pace) // Nothing overtakes those, and a backlog brings far more than the last epoch had.
+		}
+	}
+}
+
+func (p *Proposer) outlook() cadence.Outlook {
+	return p.config.Cadence.Outlook(p.offers.Halved(), p.env.Now())
+}
+
+// check gives a verdict to each shard's best candidate, next to offers, and calls then.
+func (p *Proposer) check(then func()) {
+	done := func() { p.checkOffers(then) }
+	candidates := p.pool.unchecked(&p.ledger.State)
+	if len(candidates) == 0 {
+		done()
+		return
+	}
+	batches := min(p.env.Cores(), (len(candidates)+minCheckBatch-1)/minCheckBatch)
+	seeds := make([][32]byte, batches)
+	for i := range seeds {
+		_, _ = p.env.Rand().Read(seeds[i][:]) // It never fails.
+	}
+	failed := make([][]*candidate, batches)
+	p.checking = true
+	startedAt := p.env.Now()
+	p.env.Go(machine.Urgent, func() {
+		p.env.Parallel(batches, func(i int) {
+			failed[i] = p.misfits(candidates[i*len(candidates)/batches:(i+1)*len(candidates)/batches], rand.NewChaCha8(seeds[i]))
+		})
+	}, func() {
+		p.checking, p.checkTime = false, p.checkTime+p.env.Now()-startedAt
+		for _, c := range candidates {
+			c.verdict = good
+		}
+		for _, c := range slices.Concat(failed...) {
+			p.pool.reject(c)
+			p.env.Log().Warn("an attestation's terms do not fit its commitment", "node", c.by.Node, "shard", c.Shard, "seq", c.Head.Seq)
+		}
+		done()
+	})
+}
+
+// misfits returns the candidates that fail condition 8, for either half of a split.
+func (p *Proposer) misfits(candidates []*candidate, random *rand.ChaCha8) (failed []*candidate) {
+	var owners []*candidate
+	var shards []uint32
+	var reports []commitment.Report
+	add := func(c *candidate, shard uint32, m wire.Commitment) {
+		owners, shards, reports = append(owners, c), append(shards, shard), append(reports, commitment.Report(m))
+	}
+	for _, c := range candidates {
+		if add(c, c.Shard, c.Commitment); c.Split != nil {
+			add(c, c.Split.Child, c.Split.Commitment)
+		}
+	}
+	for _, i := range p.config.Checker.CheckReports(shards, reports, random) {
+		failed = append(failed, owners[i])
+	}
+	return failed
+}
+
+// cuts returns what the next seal can have.
+func (p *Proposer) cuts() []ledger.Cut {
+	return p.pool.cuts(&p.ledger.State, p.ledger.JudgedFrom(p.config.Settings.JudgedLag()))
+}
+
+// seal proposes the next epoch with whatever is checked, and reports whether it did. It waits for no shard (R3).
+func (p *Proposer) seal(kind cadence.Kind) bool {
+	o, cuts := p.outlook(), p.cuts()
+	switch {
+	case kind == cadence.Hurried && (len(cuts) == 0 || !o.MayHurry):
+		return false
+	case kind != cadence.Regular:
+		return p.propose(&ledger.Seal{Cuts: cuts, Interim: true}, 0)
+	case !p.propose(p.plan(cuts), o.Backdate):
+		return false
+	}
+	p.checkTime, p.lastCheckTime = 0, p.checkTime
+	return true
+}
+
+// propose makes seal the next epoch, dated so long ago, and reports whether it is in the log.
+func (p *Proposer) propose(seal *ledger.Seal, ago time.Duration) bool {
+	now, dated := p.config.Clock.Now()
+	if p.log.Leading() != p.term || p.barred() || !dated {
+		return false
+	}
+	seal.Epoch, seal.JudgedLag, seal.IDSeals = p.ledger.Epoch+1, p.config.Settings.JudgedLag(), p.config.Settings.IDSeals()
+	p.config.Clock.Date(seal, &p.ledger.State, now, ago)
+	p.config.Complete(seal)
+	p.offers.Choose(&p.ledger.State, seal, func(shard *ledger.Shard) bool { return p.config.Failover.Granting(shard, p.env.Now()) })
+	if !p.log.Propose(codec.Append(make([]byte, 0, len(seal.Cuts)*usualCutBytes), &ledger.Entry{Seal: seal})) {
+		return false
+	}
+	p.proposed = seal.Epoch
+	p.callTurns(seal)
+	return true
+}
