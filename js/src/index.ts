@@ -14,5 +14,6 @@ export type { History, KeptPrefix, Version } from "./history.js";
 export type { ReaderConfig } from "./config.js";
 export type { AddressKind } from "./reach.js";
 export { checkConsistency, type WitnessPolicy } from "./rootlog.js";
+export type { Annex, ClockStep, SealedStatement, ShardLeaf } from "./statement.js";
 export { type ReceiptAnswer, type ShardProof, type SignedRoot, Verifier } from "./verifier.js";
 export type { Update, Watcher } from "./watch.js";

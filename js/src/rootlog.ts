@@ -48,7 +48,7 @@ const inner = (left: Uint8Array, right: Uint8Array) => hash(Uint8Array.of(1), le
 function climb(start: Uint8Array, at: bigint, last: bigint, path: readonly Uint8Array[]) {
   let [whole, prefix] = [start, start];
   for (const sibling of path) {
-    must(last > 0n && sibling.length === HASH_BYTES, "a path in the root log is too long or malformed");
+    must(last > 0n && sibling.length === HASH_BYTES, "a path in a tree is too long or malformed");
     if (at % 2n === 1n || at === last) {
       [whole, prefix] = [inner(sibling, whole), inner(sibling, prefix)];
       while (at % 2n === 0n) [at, last] = [at >> 1n, last >> 1n];
@@ -57,8 +57,13 @@ function climb(start: Uint8Array, at: bigint, last: bigint, path: readonly Uint8
     }
     [at, last] = [at >> 1n, last >> 1n];
   }
-  must(last === 0n, "a path in the root log is too short");
+  must(last === 0n, "a path in a tree is too short");
   return { whole, prefix };
+}
+
+/** Returns the hash of the tree with so many leaves, in which path leads from the leaf at an index. */
+export function rootOfPath(leaf: Uint8Array, index: number, leaves: number, path: readonly Uint8Array[]): Uint8Array {
+  return climb(leaf, BigInt(index), BigInt(leaves - 1), path).whole;
 }
 
 /** Throws a VerificationError unless proof shows that the newer log extends the older. */
@@ -178,8 +183,7 @@ export function readSignedRoot(id: Uint8Array, known: Lineage, witnesses: Witnes
   must(header.epoch < checkpoint.size, "the epoch is past the end of the root log");
   const lineage = known.extend(successions);
   const leaf = hash(toBytes("\0shardroot header 1\n"), uint(8, header.epoch), header.root, uint(8, header.timeMs));
-  const { whole: top } = climb(leaf, BigInt(header.epoch), BigInt(checkpoint.size - 1), inclusion);
-  must(equal(top, checkpoint.hash), "the root is not in the root log");
+  must(equal(rootOfPath(leaf, header.epoch, checkpoint.size, inclusion), checkpoint.hash), "the root is not in the root log");
   const text = toBytes(`shardroot/${toHex(id)}\n${checkpoint.size}\n${base64.encode(checkpoint.hash)}\n`);
   lineage.checkSigned(checkpoint.size - 1, text, signatures);
   witnesses.check(text, cosignatures);

@@ -13,6 +13,7 @@ import { decodeReceipt } from "./receipt.js";
 import { readSignedRoot, Witnesses, type WitnessPolicy } from "./rootlog.js";
 import { type Move, Scheme } from "./scheme.js";
 import { Lineage, readSealers, readSuccessions } from "./sealers.js";
+import { SealedStatement } from "./statement.js";
 
 const MAX_REGISTRY_KEY_BYTES = 2 << 20;
 
@@ -90,6 +91,11 @@ export class Verifier {
   /** @internal The first epoch of the last sealers that it knows. */
   get lastSuccession(): number {
     return this.lineage.lastEpoch;
+  }
+
+  /** Checks a signed statement. An old one stays validly signed, so only its time shows whether there may be a newer one. */
+  checkStatement(statement: Uint8Array): SealedStatement {
+    return new SealedStatement(this.scheme.id, this.lineage, statement);
   }
 
   /** Checks a record or absence proof for key under root. */
