@@ -972,7 +972,7 @@ guard "the check that every live process has a format" internal/sealer/admin Tes
 	internal/sealer/admin/upgrade.go 'len(behind) > 0' 'false'
 
 guard "a backup's complaint of an ignored appeal" internal/testing/sim TestAPrimaryThatCensorsIsReplaced \
-	internal/node/complaints.go 'c.Ignored, c.Unserved = n.appeals.failedIn(s)' ''
+	internal/node/complaints.go 'c.Ignored, c.Unserved = n.appeals.FailedIn(s)' ''
 
 guard "the ban on a censor" internal/testing/sim TestAPrimaryThatCensorsIsReplaced \
 	internal/sealer/failover/complaints.go 'a.ban(w, shard.Primary, ledger.AllShards, censorBan)' ''
@@ -981,7 +981,7 @@ guard "a backup's check that an appeal can be ordered" internal/testing/sim Test
 	internal/node/replica/appeal.go 'return r.host.OldestID(' 'return true || r.host.OldestID('
 
 guard "a failing primary's excuse for an appeal" internal/testing/sim TestAPrimaryInTroubleIsNotTakenForACensor \
-	internal/node/appeals.go ' || n.primaryFails(s)' ''
+	internal/node/appeals/appeals.go ' || d.primaryFails(s)' ''
 
 guard "the ban on a primary that misses offers" internal/testing/sim TestAPrimaryThatCensorsATransactionLosesTheShard \
 	internal/sealer/failover/handbacks.go ' && a.unfitness(shard, shard.Primary) == 0' ''
@@ -996,7 +996,7 @@ guard "the second witness of a miss" internal/testing/sim TestNoAppealOfAPartUns
 	internal/sealer/offers/misses.go '-doubtful >= most' ' >= most'
 
 guard "a rival's right to an appealed part's key" internal/testing/sim TestNoAppealOfAPartUnseatsAnHonestPrimary \
-	internal/node/misses.go ' || a.rightfulSeq > a.cutSeq' ''
+	internal/node/appeals/misses.go ' || a.rightfulSeq > a.cutSeq' ''
 
 guard "an appeal's way past an overload" internal/testing/sim TestAnAppealIsOrderedByAPrimaryThatIsOverloaded \
 	internal/node/intake/admit.go 'sourceOf(t) == fromBackup' 'sourceOf(t) > fromBackup'

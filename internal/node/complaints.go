@@ -10,9 +10,9 @@ import (
 func (n *Node) complain(s *shard) {
 	state, fails := s.State(), n.primaryFails(s)
 	c := wire.Complaint{Shard: s.Shard(), Generation: state.Generation, Holds: state.Cut, Accuses: s.Accusation() != nil}
-	c.Ignored, c.Unserved = n.appeals.failedIn(s)
+	c.Ignored, c.Unserved = n.appeals.FailedIn(s)
 	if c.Late = !fails && !c.Accuses && !c.Ignored && !c.Unserved; c.Late && !n.hopeless(s) {
-		if c.Late, c.Bypassed = false, n.bypassed(s); !c.Bypassed {
+		if c.Late, c.Bypassed = false, n.appeals.Bypassed(s); !c.Bypassed {
 			return
 		}
 	}

@@ -178,6 +178,7 @@ func (n *Node) followHearsay() {
 		n.shards.Touch(s)
 	}
 	n.advanceTouched()
+	n.ids.Sealed(confirmed...)
 	n.log.AddEpoch()
 	n.readers.PublishHearsay(confirmed)
 	n.ageShards()

@@ -62,6 +62,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	}
 	n.intake.NewEpoch()
 	n.advanceTouched()
+	n.ids.Sealed(m)
 	if changed {
 		n.welcome(newcomers)
 		n.recovery.ReviewMirrors()
@@ -71,7 +72,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	}
 	n.reportHealth()
 	n.ageShards()
-	n.forgetRates()
+	n.appeals.ForgetRates()
 	n.warmTerms()
 }
 

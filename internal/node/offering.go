@@ -84,7 +84,7 @@ func (c *computer) applyParts(t *task, i int, v *store.Version, requests *wire.R
 
 // finishOffers follows a task on the loop, before its batches are attested.
 func (n *Node) finishOffers(t *task) {
-	if n.noteRivals(t.shard, t.batches); t.attests && t.offering.made != nil {
+	if n.appeals.Computed(t.shard, t.batches); t.attests && t.offering.made != nil {
 		last := t.batches[len(t.batches)-1]
 		last.Offers.Contested = tracked(t.shard).turn.parts.contested.Mark(t.offering.made, last.Body.Parts(), n.session.Epoch())
 	}

@@ -154,7 +154,7 @@ func (n *Node) onChecked(a *intake.Arrival) {
 		n.heat.followed += uint64(a.Batch.Requests())
 		if a.Batch.Promise = a.Promise; s.Receive(a.Batch) && !s.Leads() {
 			n.feed(s, a.Batch)
-			n.chargeRates(p.ID, a.Batch, a.Rated)
+			n.appeals.ChargeRates(p.ID, a.Batch, a.Rated)
 		}
 		n.shards.Touch(s)
 	}

@@ -13,8 +13,7 @@ const resendDelay = 200 * time.Millisecond
 // announces: a silent primary, a lost quorum, a gap, a replica left behind.
 func (n *Node) review() {
 	n.intake.CountHeld()
-	n.askForIDs()
-	n.payIDs()
+	n.ids.Review()
 	n.eraseOutlived()
 	n.run(n.recovery.AskMissed())
 	n.session.Report().Complaints = nil
@@ -31,7 +30,7 @@ func (n *Node) review() {
 	n.reviewFit()
 	n.rankShards()
 	n.reviewRoom()
-	n.reviewAppeals()
+	n.appeals.Review()
 	status := Status{Counts: n.totals(), Epoch: n.session.Epoch(), Informed: n.session.Informed(), Stuck: n.unfit()}
 	for _, s := range n.shards.All() {
 		if s.Leads() {

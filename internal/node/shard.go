@@ -23,10 +23,6 @@ type tracking struct {
 	weight weight
 
 	askAt      time.Duration // when to ask the primary for missing batches, or zero
-	idsAt      time.Duration // when it may next ask for request ids
-	idRest     time.Duration
-	idDebt     idDebt
-	bypass     bypass
 	lastSealed lastSealed
 	lag        wire.Lag // as last reported
 	leftBy     uint64   // the first epoch in which this boot saw that it had moved or was merged away, or zero
@@ -87,7 +83,11 @@ type host struct{ n *Node }
 
 func (h host) Now() time.Duration { return h.n.env.Now() }
 
-func (h host) OldestID(judged uint64) uint64 { return h.n.oldestID(judged) }
+func (h host) OldestID(judged uint64) uint64 { return h.n.ids.Oldest(judged) }
+
+func (h host) BeatOf(epoch uint64) uint64 { return h.n.session.BeatOf(epoch) }
+
+func (h host) WantsIDs(r *replica.Replica) { h.n.ids.Recall(h.n.shards.Get(r.Shard())) }
 
 func (h host) Log(r *replica.Replica, s *replica.Batch) {
 	h.n.log.AddBatch(h.n.shards.Get(r.Shard()), s)
@@ -118,13 +118,10 @@ func (n *Node) retire(s *shard) {
 		if r == nil {
 			return
 		}
-		if r.Steps[0].Note == nil {
-			oweIDs(s)
-		}
+		n.ids.Retired(s, r, half)
 		n.keepSealed(s, r.Raw)
 		if half != nil {
 			tracked(half).focus = tracked(s).focus // Appends go on in the upper half.
-			tracked(half).idDebt.owed = tracked(s).idDebt.owed
 		}
 		n.readers.Offer(s)
 	}

@@ -67,13 +67,9 @@ func (n *Node) renewTurns() {
 	n.giveTurns()
 }
 
-// endHalf follows the seal in the middle of a halved epoch. That shows no censor, so it uses up none of an appeal.
+// endHalf follows the seal in the middle of a halved epoch.
 func (n *Node) endHalf() {
-	for _, a := range n.appeals.held {
-		if a.endEpoch >= n.session.Epoch() {
-			a.endEpoch++
-		}
-	}
+	n.appeals.HalfSealed()
 	n.rounds.HalfSealed()
 	n.planRound()
 }

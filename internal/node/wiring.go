@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/signing"
+	"github.com/shardroot/shardroot/internal/node/appeals"
 	"github.com/shardroot/shardroot/internal/node/intake"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/pipeline"
@@ -33,7 +34,6 @@ type stages struct {
 	restsUntil, answerBy atomic.Int64
 	rounds               *pace.Rounds[*shard]
 	offers               partsFlow
-	rates                primaryRates
 	log                  *pipeline.Log
 	computer             computer
 	commits              *pipeline.Committer
@@ -45,11 +45,14 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 	n.allowance = intake.NewAllowance(interval, cores, n.memory(batchMemoryPercent), &n.shortBytes)
 	n.rounds = pace.NewRounds[*shard](n.allowance.Speed)
 	n.offers.Budget = pace.NewBudget(interval, cores)
-	n.rates = primaryRates{}
 	n.signatures = intake.NewSignatures(n.env, n.session, n.shards, checker, n.reads.Newest, n.onChecked)
 	n.intake = intake.New(intake.Config{
 		Env: n.env, Session: n.session, Shards: n.shards, Signatures: n.signatures, Allowance: n.allowance, Room: intakeHost{n}, Schedule: intakeHost{n},
-		Appealed: n.holdAppeal, UnstoredBytes: func() int64 { return n.commits.Bytes() }, MemoryBytes: n.memory(batchMemoryPercent),
+		Appealed:      func(a intake.Appeal) bool { return n.appeals.Hold(a) },
+		UnstoredBytes: func() int64 { return n.commits.Bytes() }, MemoryBytes: n.memory(batchMemoryPercent),
+	})
+	n.appeals = appeals.New(appeals.Config{
+		Env: n.env, Session: n.session, Shards: n.shards, Intake: n.intake, Publisher: n.signatures.Publisher, PrimaryFails: n.primaryFails,
 	})
 	n.computer = computer{
 		env: n.env, shards: n.shards, store: n.store, keys: n.config.Keys, terms: n.terms,

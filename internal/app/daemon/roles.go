@@ -75,7 +75,8 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	go p.watchStanding(ctx, func() bool { return n.Reads().Ready() == nil })
 	opened := time.Now()
 	site := api.New(api.Config{
-		Self: p.Self.ID, Reads: n.Reads(), Writer: n, MemoryBytes: p.MemoryBytes, Revoked: n.Revocations().Covers, MustSign: n.MustSign,
+		Self: p.Self.ID, Reads: n.Reads(), Writer: n, Outcomes: n.Outcomes(),
+		MemoryBytes: p.MemoryBytes, Revoked: n.Revocations().Covers, MustSign: n.MustSign,
 		Stuck: func() bool { return n.Status().Stuck },
 		Metrics: func() []api.Metric {
 			serving := api.Metric{Name: "serving_seconds", Help: "Time since this start opened the node's disk.", Value: time.Since(opened).Seconds()}

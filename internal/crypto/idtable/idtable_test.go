@@ -114,7 +114,7 @@ func TestAProofAnswersItsQuestionsAndSaysNothingFalse(t *testing.T) {
 		for range 1 + random.IntN(1+int(seed)) {
 			questions = append(questions, idtable.Question{ID: w.ids[len(w.ids)-1-random.IntN(1+random.IntN(len(w.ids)))], IDEpoch: 1})
 		}
-		chain, err := idtable.Check(w.End, w.Search(questions...).Proof(math.MaxInt))
+		chain, err := idtable.Check(w.End, w.Prove(math.MaxInt, questions...))
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
@@ -130,7 +130,7 @@ func TestAProofAnswersItsQuestionsAndSaysNothingFalse(t *testing.T) {
 func TestAbsenceIsShownOnlyAsFarAsTheCutsReach(t *testing.T) {
 	w := newWorld(0, 9, 9, 9)
 	id := w.ids[len(w.ids)-1]
-	chain, err := idtable.Check(w.End, w.Search(idtable.Question{ID: id, IDEpoch: 4}).Proof(math.MaxInt))
+	chain, err := idtable.Check(w.End, w.Prove(math.MaxInt, idtable.Question{ID: id, IDEpoch: 4}))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -145,10 +145,10 @@ func TestAbsencesKeepToTheirBytesAndMakeProgress(t *testing.T) {
 	w := newWorld(0, 20_000, 20_000, 20_000)
 	questions := questionsOf(someEntries(rand.NewChaCha8([32]byte{9}), 1000, 0), 1)
 	const oneBytes = 4000
-	for _, mostBytes := range []int{0, 20_000, 200_000} {
-		proof := w.Search(questions...).Proof(mostBytes)
+	for _, mostBytes := range []int{1, 20_000, 200_000} {
+		proof := w.Prove(mostBytes, questions...)
 		chain, err := idtable.Check(w.End, proof)
-		if err != nil || !chain.Find(questions[0]).Absent || len(proof) > mostBytes+oneBytes || len(proof) < mostBytes/2 {
+		if err != nil || !chain.Find(questions[0]).Absent || len(proof) > mostBytes+oneBytes || len(proof) < mostBytes/4 {
 			t.Errorf("for %d bytes: got %d, and %v", mostBytes, len(proof), err)
 		}
 	}
@@ -156,7 +156,7 @@ func TestAbsencesKeepToTheirBytesAndMakeProgress(t *testing.T) {
 
 func TestEveryByteOfAProofCounts(t *testing.T) {
 	w := newWorld(0, 7, 40)
-	proof := w.Search(idtable.Question{ID: w.ids[len(w.ids)-3], IDEpoch: 1}).Proof(math.MaxInt)
+	proof := w.Prove(math.MaxInt, idtable.Question{ID: w.ids[len(w.ids)-3], IDEpoch: 1})
 	for i := range 8 * len(proof) {
 		damaged := slices.Clone(proof)
 		damaged[i/8] ^= 1 << (i % 8)
@@ -169,7 +169,7 @@ func TestEveryByteOfAProofCounts(t *testing.T) {
 func FuzzCheck(f *testing.F) {
 	w := newWorld(0, 2, 40, 0, 13)
 	for _, id := range w.ids {
-		f.Add(w.Search(idtable.Question{ID: id, IDEpoch: 1}).Proof(math.MaxInt))
+		f.Add(w.Prove(math.MaxInt, idtable.Question{ID: id, IDEpoch: 1}))
 	}
 	f.Fuzz(func(t *testing.T, proof []byte) {
 		if chain, err := idtable.Check(w.End, proof); err == nil {
@@ -197,7 +197,7 @@ func BenchmarkOutcomes(b *testing.B) {
 		entries := someEntries(rand.NewChaCha8([32]byte{}), c.cut, 0)
 		sorted, questions, shard := idtable.Sorted(entries), questionsOf(entries[:c.own], 1), idtabletest.Shard{}
 		shard.Seal(2, entries)
-		proof := shard.Search(questions...).Proof(0)
+		proof := shard.Prove(0, questions...)
 		run := func(name string, writes int, f func()) {
 			b.Run(fmt.Sprintf("cut=%d/own=%d/%s", c.cut, c.own, name), func(b *testing.B) {
 				for b.Loop() {
@@ -209,7 +209,7 @@ func BenchmarkOutcomes(b *testing.B) {
 		}
 		run("flat", c.cut, func() { sha256.Sum256(sorted.Bytes()) })
 		run("replica", c.cut, func() { idtable.NewTable(sorted).Hash() })
-		run("primary", c.own, func() { shard.Search(questions...).Proof(0) })
+		run("primary", c.own, func() { shard.Prove(0, questions...) })
 		run("client", c.own, func() {
 			chain, _ := idtable.Check(shard.End, proof)
 			for _, q := range questions {

@@ -31,18 +31,17 @@ type Question struct {
 }
 
 // A Search goes back along a chain, until it has the cuts that answer some questions.
+// It keeps only their proofs, so its memory does not grow with the tables that it passes.
 type Search struct {
 	start Link       // of the oldest cut's predecessor
 	open  []Question // that none of the cuts has
-	cuts  []searched // newest first
+	// The proof shows that the cuts lack the first followed of those. It may take absenceBytes more for that.
+	followed, absenceBytes int
+	found                  int
+	cuts                   [][]byte // newest first
 }
 
-// searched is a cut, with a bit for each leaf that the proof shows of its tables.
-type searched struct {
-	*Cut
-	shown [2]leafSet
-}
-
+// A leafSet has a bit for each leaf that a proof shows of a table.
 type leafSet []uint64
 
 func (s leafSet) add(entry int) { s[entry/leafEntries/64] |= 1 << (entry / leafEntries % 64) }
@@ -55,8 +54,15 @@ func (s leafSet) hasAny(first, level int) bool {
 	return slices.ContainsFunc(s[first/64:min(len(s), (first+1<<level)/64)], func(word uint64) bool { return word != 0 })
 }
 
-// NewSearch starts from the end of a chain. It takes the questions over.
-func NewSearch(end Link, questions []Question) *Search { return &Search{start: end, open: questions} }
+// NewSearch starts from the end of a chain, and takes the questions over. It shows absences
+// for about absenceBytes, but unless that is zero at least one, so asking again makes progress.
+func NewSearch(end Link, questions []Question, absenceBytes int) *Search {
+	s := &Search{start: end, open: questions, absenceBytes: absenceBytes}
+	if absenceBytes > 0 {
+		s.followed = len(questions)
+	}
+	return s
+}
 
 // Next returns the link of the cut that the search needs next, if it needs one.
 func (s *Search) Next() (_ Link, needed bool) {
@@ -65,61 +71,85 @@ func (s *Search) Next() (_ Link, needed bool) {
 
 // Add takes the cut that leads to the link from Next.
 func (s *Search) Add(cut *Cut) {
-	next := searched{Cut: cut}
+	var shown [2]leafSet
 	for i, t := range cut.tables() {
-		es := t.Entries()
-		if len(es) == 0 {
+		shown[i] = make(leafSet, (leavesOf(len(t.Entries()))+63)/64)
+		s.showFound(t.Entries(), shown[i])
+	}
+	s.showAbsent(cut, shown)
+	out := binary.AppendUvarint(nil, cut.Epoch)
+	for i, t := range cut.tables() {
+		out = t.appendProof(out, shown[i])
+	}
+	s.start, s.cuts = cut.Before, append(s.cuts, out)
+}
+
+// showFound closes the questions that a table answers.
+func (s *Search) showFound(es Entries, shown leafSet) {
+	if len(es) == 0 {
+		return
+	}
+	open, followed := s.open[:0], s.followed
+	for i, q := range s.open {
+		at, found := es.Search(q.ID)
+		if !found {
+			open = append(open, q)
 			continue
 		}
-		shown := make(leafSet, (leavesOf(len(es))+63)/64)
-		next.shown[i], s.open = shown, slices.DeleteFunc(s.open, func(q Question) bool {
-			at, found := es.Search(q.ID)
-			if found {
-				shown.add(at)
-			}
-			return found
-		})
-	}
-	s.start, s.cuts = cut.Before, append(s.cuts, next)
-}
-
-// Proof returns the proof of all that the search has found, and of the absence of the other writes as far as its cuts
-// reach. It shows absences only until they may take absenceBytes, but at least one, so asking again makes progress.
-func (s *Search) Proof(absenceBytes int) []byte {
-	for _, q := range s.open {
-		if q.IDEpoch >= s.start.Epoch {
-			if absenceBytes -= s.showAbsence(q); absenceBytes <= 0 {
-				break
-			}
+		shown.add(at)
+		if s.found++; i < followed {
+			s.followed--
 		}
 	}
-	out := binary.AppendUvarint(append([]byte(nil), s.start.Hash[:]...), s.start.Epoch)
-	out = binary.AppendUvarint(out, uint64(len(s.cuts)))
-	for _, cut := range slices.Backward(s.cuts) {
-		out = binary.AppendUvarint(out, cut.Epoch)
-		for i, t := range cut.tables() {
-			out = t.appendProof(out, cut.shown[i])
-		}
-	}
-	return out
+	s.open = open
 }
 
-// showAbsence shows the entries on both sides of where a write would be, and returns a bound on the bytes that this adds.
-func (s *Search) showAbsence(q Question) (addedBytes int) {
-	for _, cut := range s.cuts {
-		if cut.Epoch <= q.IDEpoch {
+// showAbsent shows the entries on both sides of where each followed write would be. The cut gets an
+// equal share of the bytes with all that may come before it, and the writes beyond that are followed no further.
+func (s *Search) showAbsent(cut *Cut, shown [2]leafSet) {
+	oldest := cut.Epoch - 1
+	for _, q := range s.open[:s.followed] {
+		oldest = min(oldest, q.IDEpoch)
+	}
+	share, spent := uint64(max(0, s.absenceBytes))/(cut.Epoch-oldest), 0
+	for n, q := range s.open[:s.followed] {
+		if uint64(spent) > share {
+			s.followed = n
 			break
+		} else if q.IDEpoch >= cut.Epoch {
+			continue
 		}
 		for i, t := range cut.tables() {
 			es := t.Entries()
 			at, _ := es.Search(q.ID)
 			for entry := max(0, at-1); entry < min(len(es), at+1); entry++ {
-				addedBytes += cut.shown[i].costOf(entry/leafEntries, height(len(es)))
-				cut.shown[i].add(entry)
+				spent += shown[i].costOf(entry/leafEntries, height(len(es)))
+				shown[i].add(entry)
 			}
 		}
 	}
-	return addedBytes
+	s.absenceBytes -= spent
+}
+
+// Answered returns how many of the questions the Proof answers.
+func (s *Search) Answered() int {
+	answered := s.found
+	for _, q := range s.open[:s.followed] {
+		if q.IDEpoch >= s.start.Epoch {
+			answered++
+		}
+	}
+	return answered
+}
+
+// Proof returns the proof of all that the search has found, and of the absence of other writes as far as its cuts reach.
+func (s *Search) Proof() []byte {
+	out := binary.AppendUvarint(append([]byte(nil), s.start.Hash[:]...), s.start.Epoch)
+	out = binary.AppendUvarint(out, uint64(len(s.cuts)))
+	for _, cut := range slices.Backward(s.cuts) {
+		out = append(out, cut...)
+	}
+	return out
 }
 
 // costOf returns at most how many bytes it takes to show one more leaf.

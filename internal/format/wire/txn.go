@@ -132,6 +132,9 @@ func (t *Txn) Hash() {
 	t.digest, t.hashed = t.Digest(), true
 }
 
+// Hashed reports whether Hash has been called.
+func (t *Txn) Hashed() bool { return t.hashed }
+
 // Digest returns the hash of all that the transaction says, which its publisher signs.
 func (t *Txn) Digest() Hash {
 	if t.hashed {

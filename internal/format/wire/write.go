@@ -118,6 +118,9 @@ func (w *Write) Hash() {
 	w.digest, w.keyHash, w.hashed = w.digestWith(&w.valueSum), hashKey(w.Key), true
 }
 
+// Hashed reports whether Hash has been called. A decoded write has yet to be.
+func (w *Write) Hashed() bool { return w.hashed }
+
 var keySeed = maphash.MakeSeed()
 
 func hashKey(key []byte) uint32 { return uint32(maphash.Bytes(keySeed, key)) }

@@ -47,9 +47,10 @@ type Writer interface {
 
 // Config is what a Server needs of its node.
 type Config struct {
-	Self   wire.Peer
-	Reads  *reads.Service
-	Writer Writer
+	Self     wire.Peer
+	Reads    *reads.Service
+	Writer   Writer
+	Outcomes Outcomes
 	// MemoryBytes is the whole process's budget. Zero means that it has none.
 	MemoryBytes int64
 
@@ -119,16 +120,17 @@ func New(cfg Config) *Server {
 	s.publishers.time, s.publishers.revoked, s.publishers.mustSign = cfg.Reads.RegistryTime, cfg.Revoked, cfg.MustSign
 	s.keyRoute.change = s.writeOne
 	s.addRoutes(map[string]*route{
-		httpwire.PathMap:     {get: inTurn(s.shardMap), line: line.New(routeTurns)},
-		httpwire.PathStatus:  {get: inTurn(s.status), line: line.New(routeTurns), jsonOnly: true},
-		httpwire.PathStats:   {get: s.stats, jsonOnly: true},
-		httpwire.PathWrites:  {post: s.writeBatch},
-		httpwire.PathTxns:    {post: s.writeBatch},
-		httpwire.PathAppeals: {post: s.writeBatch},
-		httpwire.PathStream:  {get: s.writeStream},
-		pathCheckpoint:       {get: s.checkpoint},
-		httpwire.PathTiles:   {get: inTurn(s.tile), line: line.New(routeTurns)},
-		httpwire.PathReady:   {get: s.ready},
+		httpwire.PathMap:      {get: inTurn(s.shardMap), line: line.New(routeTurns)},
+		httpwire.PathStatus:   {get: inTurn(s.status), line: line.New(routeTurns), jsonOnly: true},
+		httpwire.PathStats:    {get: s.stats, jsonOnly: true},
+		httpwire.PathWrites:   {post: s.writeBatch},
+		httpwire.PathTxns:     {post: s.writeBatch},
+		httpwire.PathAppeals:  {post: s.writeBatch},
+		httpwire.PathOutcomes: {post: s.inquire(line.New(slowInquiries)), line: line.New(routeTurns)},
+		httpwire.PathStream:   {get: s.writeStream},
+		pathCheckpoint:        {get: s.checkpoint},
+		httpwire.PathTiles:    {get: inTurn(s.tile), line: line.New(routeTurns)},
+		httpwire.PathReady:    {get: s.ready},
 	})
 	return s
 }

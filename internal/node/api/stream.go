@@ -16,8 +16,9 @@ import (
 	"github.com/shardroot/shardroot/internal/node/pace"
 )
 
-const switchingProtocols = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + httpwire.StreamProtocol + "\r\n" +
-	httpwire.HeaderEchoes + ": 1\r\n\r\n"
+func switchingProtocols(protocol string) string {
+	return "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n" + httpwire.HeaderEchoes + ": 1\r\n\r\n"
+}
 
 // maxOwedMessages bounds the messages of a stream whose results have not been sent. Their
 // credit may be back already, so it does not bound them if the publisher reads nothing.
@@ -37,6 +38,7 @@ type stream struct {
 	owed    chan struct{} // holds one for each message that is not wholly answered
 	teller  *time.Timer
 	delay   time.Duration // as the publisher asked
+	proving bool          // it speaks httpwire.ProvenStreamProtocol
 	place   float64       // its publisher's among a crowd, from 0 to 1
 
 	mu      sync.Mutex
@@ -55,8 +57,10 @@ func (s *Server) writeStream(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if x.r.Method != http.MethodGet || x.r.Header.Get("Upgrade") != httpwire.StreamProtocol || x.r.ContentLength != 0 {
-		return httpwire.Errorf(httpwire.BadInput, "a stream starts with a GET that has Upgrade: %s, and no body", httpwire.StreamProtocol)
+	protocol := x.r.Header.Get("Upgrade")
+	proving := protocol == httpwire.ProvenStreamProtocol
+	if x.r.Method != http.MethodGet || !proving && protocol != httpwire.StreamProtocol || x.r.ContentLength != 0 {
+		return httpwire.Errorf(httpwire.BadInput, "a stream starts with a GET that has Upgrade: %s, and no body", httpwire.ProvenStreamProtocol)
 	}
 	delayMillis, err := strconv.ParseUint(cmp.Or(x.r.Header.Get(httpwire.HeaderAnswerDelay), "0"), 10, 16)
 	delay := time.Duration(delayMillis) * time.Millisecond
@@ -67,12 +71,12 @@ func (s *Server) writeStream(x *exchange) error {
 	if err != nil {
 		return httpwire.Errorf(httpwire.BadInput, "a stream needs HTTP/1.1")
 	}
-	if _, err := io.WriteString(conn, switchingProtocols); err != nil {
+	if _, err := io.WriteString(conn, switchingProtocols(protocol)); err != nil {
 		return nil
 	}
 	ctx, end := context.WithCancel(conns.NewContext(x.conn)) // The request's would read from the connection.
 	defer end()
-	st := &stream{server: s, conn: conn, end: end, delay: delay, owed: make(chan struct{}, maxOwedMessages), telling: true}
+	st := &stream{server: s, conn: conn, end: end, delay: delay, proving: proving, owed: make(chan struct{}, maxOwedMessages), telling: true}
 	st.socket, st.teller = x.conn, time.AfterFunc(time.Hour, st.tell)
 	defer s.senders.addStream(st, p.id.Name)()
 	st.teller.Reset(0)
@@ -120,7 +124,7 @@ func (st *stream) receive(ctx context.Context, in *bufio.Reader, p *publisher, n
 	// Of what the frame took, the writes keep their own size, which is what the publisher counts.
 	st.account.Return(int64(size) - sizeOf(&message))
 	p.barred = st.server.publishers.check(p) != nil
-	st.server.submit(&submission{number: number, account: st.account, ready: st.noteReady}, p, &message, defaultWait(&message))
+	st.server.submit(&submission{number: number, account: st.account, proving: st.proving, ready: st.noteReady}, p, &message, defaultWait(&message))
 	return true
 }
 
@@ -186,6 +190,24 @@ func runsInFrame(runs []httpwire.Run) (n int) {
 	return n
 }
 
+// provenWrites is about the most that one proof covers. That is all of a seal's, but for the very busiest streams.
+const provenWrites = 1 << 16
+
+// appendFrames appends at least one frame. The first has the proof of them all.
+func (st *stream) appendFrames(frames []byte, progress httpwire.Progress, results *report) []byte {
+	runs, proven := results.runs, st.server.prove(results)
+	st.server.meters.countWrites(runs)
+	for first := true; first || len(runs) > 0; first = false {
+		n := runsInFrame(runs)
+		if progress.Runs, runs = runs[:n], runs[n:]; st.proving {
+			frames, proven = httpwire.AppendFrame(frames, &httpwire.ProvenProgress{Progress: progress, Proven: proven}), httpwire.Proven{}
+		} else {
+			frames = httpwire.AppendFrame(frames, &progress)
+		}
+	}
+	return frames
+}
+
 // tell sends the results that are ready, with the publisher's credit.
 func (st *stream) tell() {
 	s := st.server
@@ -197,24 +219,21 @@ func (st *stream) tell() {
 	st.ready, st.toldAt, st.toldLevel, st.toldMapVersion = nil, time.Now(), level, newest.MapVersion
 	st.mu.Unlock()
 
-	var runs []httpwire.Run
-	for _, sub := range ready {
-		var undecided int
-		if runs, undecided = sub.collect(runs); undecided == 0 {
+	progress := httpwire.Progress{
+		Epoch: newest.Epoch, MapVersion: newest.MapVersion, CreditBytes: uint64(level), RestMillis: uint32(s.cfg.Writer.Rest().Milliseconds()),
+	}
+	var frames []byte
+	var results report
+	for i, sub := range ready {
+		if sub.collect(&results) == 0 {
 			<-st.owed
 			st.socket.Answered()
 		}
+		if len(results.decided) >= provenWrites && i+1 < len(ready) {
+			frames, results = st.appendFrames(frames, progress, &results), report{decided: results.decided[:0]}
+		}
 	}
-	s.meters.countWrites(runs)
-	var frames []byte
-	for first := true; first || len(runs) > 0; first = false {
-		n := runsInFrame(runs)
-		frames = httpwire.AppendFrame(frames, &httpwire.Progress{
-			Epoch: newest.Epoch, MapVersion: newest.MapVersion, CreditBytes: uint64(level),
-			RestMillis: uint32(s.cfg.Writer.Rest().Milliseconds()), Runs: runs[:n],
-		})
-		runs = runs[n:]
-	}
+	frames = st.appendFrames(frames, progress, &results)
 	if echoDue {
 		frames = httpwire.AppendEmptyFrame(frames)
 	}

@@ -21,6 +21,9 @@ type submission struct {
 	number  uint64 // on its stream
 	account *pace.Account
 	appeal  bool
+	// proving says that the publisher wants proofs. inquiries then has one for each slot.
+	proving   bool
+	inquiries []httpwire.Inquired
 	// ready is called when there are results to collect, and there were none.
 	ready func(*submission)
 
@@ -68,6 +71,9 @@ func (s *Server) submit(sub *submission, p *publisher, batch *httpwire.Writes, p
 	sub.slots, sub.undecided = make([]slot, batch.Len()), batch.Len()
 	for i := range sub.slots {
 		sub.slots[i].bytes = int32(batch.Size(i))
+	}
+	if sub.proving {
+		sub.inquiries = inquiriesOf(batch)
 	}
 	sub.mu.Lock()
 	sub.expiry = time.AfterFunc(patience, sub.expire)
@@ -121,22 +127,27 @@ func (sub *submission) expire() {
 	}
 }
 
-// collect appends the results that have come since the last call, and
+// collect adds to r the results that have come since the last call, and
 // returns how many writes still have none.
-func (sub *submission) collect(runs []httpwire.Run) (_ []httpwire.Run, undecided int) {
+func (sub *submission) collect(r *report) (undecided int) {
 	sub.mu.Lock()
 	defer sub.mu.Unlock()
+	runs := r.runs
 	for i, start := 0, len(runs); sub.fresh > 0; i++ {
 		s := &sub.slots[i]
 		if !s.fresh {
 			continue
 		}
 		s.fresh, sub.fresh = false, sub.fresh-1
+		if sub.proving && s.result.Epoch != 0 {
+			r.decided, r.epoch = append(r.decided, sub.inquiries[i]), max(r.epoch, s.result.Epoch)
+		}
 		if last := len(runs) - 1; last >= start && runs[last].Result == s.result && int(runs[last].First+runs[last].Count) == i {
 			runs[last].Count++
 		} else {
 			runs = append(runs, httpwire.Run{Message: sub.number, First: uint32(i), Count: 1, Result: s.result})
 		}
 	}
-	return runs, sub.undecided
+	r.runs = runs
+	return sub.undecided
 }

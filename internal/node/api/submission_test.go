@@ -40,7 +40,9 @@ func TestAWriteThatIsNeverDecidedTimesOutAndReturnsItsCreditOnce(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		node.decided(1, sealed)
 		want := []httpwire.Run{{Count: 1, Result: sealed}, {First: 1, Count: 2, Result: timedOut}}
-		if got, undecided := sub.collect(nil); !slices.Equal(got, want) || undecided != 0 || pool.Held() != 0 {
+		var results report
+		undecided := sub.collect(&results)
+		if got := results.runs; !slices.Equal(got, want) || undecided != 0 || pool.Held() != 0 {
 			t.Errorf("got %+v, with %d undecided and %d bytes held; want %+v", got, undecided, pool.Held(), want)
 		}
 	})

@@ -51,7 +51,7 @@ func (s *Server) receive(x *exchange, p *publisher, mostBytes int64, parse func(
 	x.conn.Free(x.connBytes)
 	x.connBytes = 0
 	r := &request{some: make(chan struct{}, 1)}
-	r.appeal = appeal
+	r.appeal, r.proving = appeal, x.q.Proof
 	r.account, r.ready = account, func(*submission) {
 		select {
 		case r.some <- struct{}{}:
@@ -81,7 +81,7 @@ func takeCredit(ctx context.Context, account *pace.Account, bytes int64, wait ti
 
 // next waits for more results, and reports whether they are the last: all are
 // decided, or the wait has ended.
-func (s *Server) next(r *request) (runs []httpwire.Run, last bool) {
+func (s *Server) next(r *request) (results report, last bool) {
 	select {
 	case <-r.ctx.Done():
 		last = true
@@ -90,12 +90,12 @@ func (s *Server) next(r *request) (runs []httpwire.Run, last bool) {
 			time.Sleep(gatherDelay)
 		}
 	}
-	runs, undecided := r.collect(nil)
+	undecided := r.collect(&results)
 	s.senders.credit.Grant()
-	if s.meters.countWrites(runs); last && undecided > 0 {
+	if s.meters.countWrites(results.runs); last && undecided > 0 {
 		s.meters.countWrites([]httpwire.Run{{Count: uint32(undecided), Result: timedOut}})
 	}
-	return runs, last || undecided == 0
+	return results, last || undecided == 0
 }
 
 // writeBatch streams results as they are decided. Once anything is submitted it
@@ -132,15 +132,19 @@ func (s *Server) writeBatch(x *exchange) error {
 	defer sub.end()
 	x.w.Header()["Content-Type"] = typeBinary
 	for {
-		runs, last := s.next(sub)
+		results, last := s.next(sub)
 		newest := s.cfg.Reads.Newest()
 		frame := httpwire.Results{Epoch: newest.Epoch, MapVersion: newest.MapVersion}
-		for _, run := range runs {
+		for _, run := range results.runs {
 			for i := range run.Count {
 				frame.Decided = append(frame.Decided, httpwire.Decided{Index: run.First + i, Result: run.Result})
 			}
 		}
-		x.body = frame.AppendFrame(x.body[:0])
+		if x.q.Proof {
+			x.body = httpwire.AppendFrame(x.body[:0], &httpwire.ProvenResults{Results: frame, Proven: s.prove(&results)})
+		} else {
+			x.body = frame.AppendFrame(x.body[:0])
+		}
 		if _, err := x.w.Write(x.body); err != nil || last || http.NewResponseController(x.w).Flush() != nil {
 			return nil
 		}
@@ -183,8 +187,8 @@ func (s *Server) writeOne(x *exchange) error {
 	}
 	defer sub.end()
 	result := timedOut
-	if runs, _ := s.next(sub); len(runs) > 0 {
-		result = runs[0].Result
+	if results, _ := s.next(sub); len(results.runs) > 0 {
+		result = results.runs[0].Result
 	}
 	if result.Outcome == wire.Sealed && !w.Delete {
 		x.w.Header().Set("ETag", etag)

@@ -99,6 +99,7 @@ type leaf[T any] interface {
 	*T
 	wire.Leaf
 	Validate() error
+	Hashed() bool
 }
 
 // screenLeaves is screen for one of the two kinds. A request has only one.
@@ -126,7 +127,10 @@ func screenLeaves[T any, L leaf[T]](
 	if len(leaves) == 0 {
 		return
 	}
-	hash(leaves)
+	// The API has hashed those whose outcomes it is to prove.
+	if slices.ContainsFunc(leaves, func(l L) bool { return !l.Hashed() }) {
+		hash(leaves)
+	}
 	publishers := check(leaves)
 	for _, r := range requests {
 		if len(of(r)) == 0 {

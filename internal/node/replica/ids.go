@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -95,29 +94,3 @@ func (t *IDs) find(id wire.Fingerprint, idEpoch uint64) (wire.Result, bool) {
 
 // IDsFrom returns the epoch after which the table has every sealed write.
 func (r *Replica) IDsFrom() uint64 { return r.ids.from }
-
-// An IDPool has one copy of each cut that a node's replicas have recalled. Every
-// half of a split needs its parent's cuts, and there may be hundreds of halves.
-type IDPool struct {
-	byEpoch map[uint64]map[wire.Hash]*cutIDs
-}
-
-// share returns the pool's copy of cut.
-func (p *IDPool) share(cut *cutIDs) *cutIDs {
-	if p.byEpoch == nil {
-		p.byEpoch = map[uint64]map[wire.Hash]*cutIDs{}
-	}
-	if p.byEpoch[cut.epoch] == nil {
-		p.byEpoch[cut.epoch] = map[wire.Hash]*cutIDs{}
-	}
-	cuts, name := p.byEpoch[cut.epoch], cut.link().Hash
-	if cuts[name] == nil {
-		cuts[name] = cut
-	}
-	return cuts[name]
-}
-
-// Forget drops the cuts sealed before the given epoch.
-func (p *IDPool) Forget(before uint64) {
-	maps.DeleteFunc(p.byEpoch, func(epoch uint64, _ map[wire.Hash]*cutIDs) bool { return epoch < before })
-}

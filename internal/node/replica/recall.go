@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/crypto/idtable"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store"
@@ -119,6 +120,17 @@ func (rc *Recall) follow(cuts []*cutIDs) bool {
 		}
 	}
 	return len(rc.cuts) > had
+}
+
+// Provable returns its cuts, newest first, as far back as they can be shown to a client.
+func (rc *Recall) Provable() (cuts []*idtable.Cut) {
+	for _, cut := range rc.cuts {
+		if cut.flat {
+			break
+		}
+		cuts = append(cuts, cut.provable())
+	}
+	return cuts
 }
 
 // FillsAReply reports whether Share would leave out any further cut.

@@ -101,6 +101,8 @@ type Retirement struct {
 	// After a split, the upper half starts from Child and ChildIDs.
 	Child    *Batch
 	ChildIDs IDs
+
+	ids *cutIDs // nil if the replica cannot vouch for them
 }
 
 // Retire moves the base over the next sealed cut, if it is computed, and
@@ -151,9 +153,9 @@ func (r *Replica) Retire() (*Retirement, error) {
 	out := &Retirement{Mark: mark, To: last.Position}
 	var note []byte
 	if exact && (last.Position != r.state.Cut || r.decidesAsSealed(len(batches))) {
-		cut := r.decide(batches, mark.Epoch)
-		r.ids.add(cut)
-		note = cut.encode()
+		out.ids = r.decide(batches, mark.Epoch)
+		r.ids.add(out.ids)
+		note = out.ids.encode()
 	} else {
 		for _, b := range batches {
 			r.release(b, false)

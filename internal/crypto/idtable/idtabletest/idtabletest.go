@@ -25,15 +25,15 @@ func (s *Shard) Seal(epoch uint64, entries []idtable.Entry, taken ...idtable.Fin
 	s.Cuts = append(s.Cuts[:len(s.Cuts):len(s.Cuts)], cut)
 }
 
-// Search returns a search that has all the cuts that it needs, or all that s has.
-func (s *Shard) Search(questions ...idtable.Question) *idtable.Search {
-	search := idtable.NewSearch(s.End, append([]idtable.Question(nil), questions...))
+// Prove returns the proof of a search that has had all the cuts that it needs, or all that s has.
+func (s *Shard) Prove(absenceBytes int, questions ...idtable.Question) []byte {
+	search := idtable.NewSearch(s.End, append([]idtable.Question(nil), questions...), absenceBytes)
 	for i := len(s.Cuts) - 1; i >= 0; i-- {
 		if _, needed := search.Next(); needed {
 			search.Add(s.Cuts[i])
 		}
 	}
-	return search
+	return search.Proof()
 }
 
 // Prove puts the shards, which are in key order, into a statement that is yet to be signed.
@@ -53,7 +53,7 @@ func Prove(statement *verify.Statement, shards []Shard, requests ...verify.Reque
 			}
 		}
 		if len(questions) > 0 {
-			proof = append(proof, verify.ShardChain{Leaf: leaves[i], Path: tree.Path(uint32(i)), Cuts: s.Search(questions...).Proof(math.MaxInt)})
+			proof = append(proof, verify.ShardChain{Leaf: leaves[i], Path: tree.Path(uint32(i)), Cuts: s.Prove(math.MaxInt, questions...)})
 		}
 	}
 	return proof

@@ -1,4 +1,4 @@
-package node
+package appeals
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/shards"
 )
 
 // This file notices a primary that orders appeals, and drops the same publishers' other writes (R21). One appeal has a
@@ -38,6 +39,8 @@ type bypass struct {
 	recentAt time.Duration
 }
 
+var bypassOf = shards.NewLocal[bypass]()
+
 // triedParts are those of some batches. Unlike a plain write, a part can be in one and stay undecided.
 type triedParts struct {
 	ids     map[wire.RequestID]bool
@@ -49,8 +52,8 @@ func (t *triedParts) excuse(id wire.RequestID) bool { return t.crowded || t.ids[
 func (b *bypass) left(now time.Duration) time.Duration { return max(0, b.sum-(now-b.at)/bypassDecay) }
 
 // watchPrimary judges an appeal as it comes. One that comes early waits for the end of the primary's turn, which may clear it.
-func (n *Node) watchPrimary(s *shard, a *appeal) {
-	b, now, id := &tracked(s).bypass, n.env.Now(), a.part.ID
+func (d *Docket) watchPrimary(s *shards.Shard, a *appeal) {
+	b, now, id := bypassOf(s), d.env.Now(), a.part.ID
 	if b.primary != s.State().Primary || now >= b.watchedUntil {
 		*b = bypass{primary: s.State().Primary, at: now}
 	} else if a.offered {
@@ -59,23 +62,23 @@ func (n *Node) watchPrimary(s *shard, a *appeal) {
 		a.passedOver = !s.Ordered(a.part)
 	}
 	// It has had its time already for a write that is older than a batch may be.
-	b.watchedUntil, a.turnEnd = now+watchTime, max(n.session.Epoch(), min(n.session.Epoch()+turnEpochs, id.Epoch+n.config.Settings.JudgedLag()))
-	if n.isEarly(a) && slices.ContainsFunc(n.appeals.held, func(other *appeal) bool { return other.shard == s && n.isEarly(other) }) {
+	b.watchedUntil, a.turnEnd = now+watchTime, max(d.session.Epoch(), min(d.session.Epoch()+turnEpochs, id.Epoch+d.session.Settings().JudgedLag()))
+	if d.isEarly(a) && slices.ContainsFunc(d.held, func(other *appeal) bool { return other.shard == s && d.isEarly(other) }) {
 		a.passedOver = false // The two would count as one, so this one need not wait.
 	}
 }
 
-func (n *Node) isEarly(a *appeal) bool { return a.passedOver && n.session.Epoch() < a.turnEnd }
+func (d *Docket) isEarly(a *appeal) bool { return a.passedOver && d.session.Epoch() < a.turnEnd }
 
 // watchBatch looks at a batch of s that has just been computed.
-func (n *Node) watchBatch(s *shard, batch *replica.Batch) {
-	b, now := &tracked(s).bypass, n.env.Now()
+func (d *Docket) watchBatch(s *shards.Shard, batch *replica.Batch) {
+	b, now := bypassOf(s), d.env.Now()
 	if now >= b.watchedUntil {
 		clear(b.recent[:])
 		return
 	}
 	unasked := slices.Clone(batch.Body.Parts())
-	for _, a := range n.appeals.held {
+	for _, a := range d.held {
 		if a.shard != s || !a.passedOver {
 			continue
 		}
@@ -96,17 +99,17 @@ func (n *Node) watchBatch(s *shard, batch *replica.Batch) {
 }
 
 // noteBypass counts an appeal that has ended, if the primary had passed it over and it was decided since.
-func (n *Node) noteBypass(s *shard, a *appeal, result wire.Result) {
-	if !a.passedOver || result.Epoch <= a.turnEnd || a.shard != s || tracked(s).bypass.primary != s.State().Primary {
+func (d *Docket) noteBypass(s *shards.Shard, a *appeal, result wire.Result) {
+	if !a.passedOver || result.Epoch <= a.turnEnd || a.shard != s || bypassOf(s).primary != s.State().Primary {
 		return
 	}
 	// The cap ends the complaint soon after the last appeal.
-	b, now := &tracked(s).bypass, n.env.Now()
-	waited := time.Duration(result.Epoch-a.part.ID.Epoch) * n.config.Settings.EpochInterval
+	b, now := bypassOf(s), d.env.Now()
+	waited := time.Duration(result.Epoch-a.part.ID.Epoch) * d.session.Settings().EpochInterval
 	b.sum, b.at = min(b.left(now)+min(waited, now-b.at, maxBypassStep), bypassLimit+maxBypassStep/bypassDecay), now
 }
 
-// bypassed reports whether that has gone on for too long.
-func (n *Node) bypassed(s *shard) bool {
-	return tracked(s).bypass.primary == s.State().Primary && tracked(s).bypass.left(n.env.Now()) >= bypassLimit
+// Bypassed reports whether writes have had to come through this backup, and that has gone on for too long.
+func (d *Docket) Bypassed(s *shards.Shard) bool {
+	return bypassOf(s).primary == s.State().Primary && bypassOf(s).left(d.env.Now()) >= bypassLimit
 }

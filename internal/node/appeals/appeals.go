@@ -1,4 +1,10 @@
-package node
+// Package appeals keeps a primary from ignoring a publisher (R21, R22).
+//
+// A publisher that has no proven outcome brings its write to both backups. Each passes it on, and complains if it
+// is not ordered. Since they deliver it themselves, no publisher can have an honest primary taken for a censor.
+// misses.go has what parts need besides, and bypass.go watches for a primary that orders only appeals.
+// See journal/appeals.md.
+package appeals
 
 import (
 	"cmp"
@@ -6,15 +12,15 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/signing"
 	"github.com/shardroot/shardroot/internal/node/intake"
+	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/session"
+	"github.com/shardroot/shardroot/internal/node/shards"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 )
-
-// This file keeps a primary from ignoring a publisher (R21). The publisher brings its write to both backups. Each
-// passes it on, and complains if it is not ordered. Since they deliver it themselves, no publisher can have an honest
-// primary taken for a censor. misses.go has what parts need besides, and bypass.go watches for one that orders only appeals.
-// See journal/appeals.md.
 
 const (
 	// Appeals pass by all flow control, so a backup holds only so many, and so many of one publisher.
@@ -48,7 +54,7 @@ type appeal struct {
 
 // A trial is how one generation's primary has dealt with an appeal.
 type trial struct {
-	shard      *shard
+	shard      *shards.Shard
 	generation uint64
 	// It was last passed on then. passedEpoch is zero if the primary has had an excuse since.
 	passedEpoch uint64
@@ -74,18 +80,55 @@ func (t *tally) add(part *wire.Txn) { t.count, t.bytes = t.count+1, t.bytes+part
 
 func (t *tally) full() bool { return t.count >= wire.MaxAppealed || t.bytes >= maxAppealBytes }
 
-type appeals struct {
+// An Intake is the node's way in for writes, and out for their answers. Package intake documents the methods.
+type Intake interface {
+	Answer(replica.Ticket, wire.Result)
+	OrderAppeal(from wire.Peer, part *wire.Txn, lastEpoch uint64)
+	TxnBytes() int
+}
+
+// Config describes a Docket.
+type Config struct {
+	Env     machine.Env
+	Session *session.Session
+	Shards  *shards.Table
+	Intake  Intake
+	// Publisher returns who a signer is, or nil.
+	Publisher func(*wire.Signer) *signing.Publisher
+	// PrimaryFails reports whether a shard's primary seems unable to lead it.
+	PrimaryFails func(*shards.Shard) bool
+}
+
+// A Docket has the appeals that a node holds as a backup, and counts those that it is passed as a primary. It belongs to the node's loop.
+type Docket struct {
+	env          machine.Env
+	session      *session.Session
+	shards       *shards.Table
+	intake       Intake
+	publisher    func(*wire.Signer) *signing.Publisher
+	primaryFails func(*shards.Shard) bool
+
 	held []*appeal
 	// heard counts what each backup has passed to this node in heardEpoch.
 	heard      map[wire.Peer]tally
 	heardEpoch uint64
+	// rates has what the primaries have ordered of the publishers that have a rate.
+	rates map[rateKey]*pace.Quota
+}
+
+// New returns an empty Docket.
+func New(c Config) *Docket {
+	return &Docket{
+		env: c.Env, session: c.Session, shards: c.Shards, intake: c.Intake, publisher: c.Publisher, primaryFails: c.PrimaryFails,
+		rates: map[rateKey]*pace.Quota{},
+	}
 }
 
 // hasRoom takes the size of the widest transaction that the node has memory for.
-func (a *appeals) hasRoom(next *wire.Txn, txnBytes int) bool {
+func (d *Docket) hasRoom(next *wire.Txn, txnBytes int) bool {
 	var all, own tally
 	ids, ownIDs, copies := map[wire.Fingerprint]bool{}, map[wire.Fingerprint]bool{}, 0
-	for _, held := range a.held {
+	for _, held := range d.held {
 		part := held.part
 		all.add(part)
 		if ids[part.Fingerprint()] = true; slices.Equal(part.Proof.Group.Signer.Certificate, next.Proof.Group.Signer.Certificate) {
@@ -105,9 +148,9 @@ func (a *appeals) hasRoom(next *wire.Txn, txnBytes int) bool {
 	return len(ids) < maxAppeals && len(ownIDs) < maxPublisherAppeals && own.bytes < maxPublisherAppealBytes
 }
 
-// failedIn reports whether the primary of s has left some appeal out of later work, and whether it is overdue with one.
-func (a *appeals) failedIn(s *shard) (ignored, overdue bool) {
-	for _, held := range a.held {
+// FailedIn reports whether the primary of s has left some appeal out of later work, and whether it is overdue with one.
+func (d *Docket) FailedIn(s *shards.Shard) (ignored, overdue bool) {
+	for _, held := range d.held {
 		if held.shard == s && held.generation == s.State().Generation {
 			ignored, overdue = ignored || held.ignored, overdue || held.overdue
 		}
@@ -115,10 +158,10 @@ func (a *appeals) failedIn(s *shard) (ignored, overdue bool) {
 	return ignored, overdue
 }
 
-// holdAppeal takes or refuses a valid write or part for a shard that another member leads.
-func (n *Node) holdAppeal(brought intake.Appeal) (taken bool) {
+// Hold takes or refuses a valid write or part for a shard that another member leads.
+func (d *Docket) Hold(brought intake.Appeal) (taken bool) {
 	s, a := brought.Shard, &appeal{part: brought.Part, ticket: brought.Ticket, offered: brought.Offered}
-	reason := cmp.Or(brought.Busy, n.overRate(s, a.part))
+	reason := cmp.Or(brought.Busy, d.overRate(s, a.part))
 	switch _, known := s.Outcome(a.part); {
 	case known:
 		reason = wire.NoReason
@@ -126,38 +169,55 @@ func (n *Node) holdAppeal(brought intake.Appeal) (taken bool) {
 		reason = wire.NoQuorum
 	case s.Lack != wire.NoReason && intake.HasPut(a.part):
 		reason = s.Lack
+	case d.late(a):
+		reason = wire.Expired // Unlike those above, this tells the publisher that a later deadline would help.
 	case !s.Ready() || !s.Orderable(a.part):
 		reason = wire.NotPrimary
 	}
-	if reason == wire.NoReason && !n.appeals.hasRoom(a.part, n.intake.TxnBytes()) {
+	if reason == wire.NoReason && !d.hasRoom(a.part, d.intake.TxnBytes()) {
 		reason = wire.Overloaded
 	}
 	if reason != wire.NoReason {
 		intake.Refuse(a.ticket, reason)
 		return false
 	}
-	a.endEpoch, a.trial = n.session.Epoch()+2*n.config.Settings.JudgedLag(), trial{shard: s, generation: s.State().Generation}
-	n.watchPrimary(s, a)
-	n.appeals.held = append(n.appeals.held, a)
+	a.endEpoch, a.trial = d.session.Epoch()+2*d.session.Settings().JudgedLag(), trial{shard: s, generation: s.State().Generation}
+	d.watchPrimary(s, a)
+	d.held = append(d.held, a)
 	return true
 }
 
-func (n *Node) reviewAppeals() {
-	n.appeals.held = slices.DeleteFunc(n.appeals.held, func(a *appeal) bool {
-		s := n.shards.Route(a.part.Own()[0].Key)
-		result, ended := n.endOf(s, a)
+// Review answers the appeals that have ended, and pursues the others.
+func (d *Docket) Review() {
+	d.held = slices.DeleteFunc(d.held, func(a *appeal) bool {
+		s := d.shards.Route(a.part.Own()[0].Key)
+		result, ended := d.endOf(s, a)
 		if ended {
-			n.noteBypass(s, a, result)
-			n.intake.Answer(a.ticket, result)
+			d.noteBypass(s, a, result)
+			d.intake.Answer(a.ticket, result)
 		} else {
-			n.pursue(s, a)
+			d.pursue(s, a)
 		}
 		return ended
 	})
 }
 
+// HalfSealed follows the seal in the middle of a halved epoch. That shows no censor, so it uses up none of an appeal.
+func (d *Docket) HalfSealed() {
+	for _, a := range d.held {
+		if a.endEpoch >= d.session.Epoch() {
+			a.endEpoch++
+		}
+	}
+}
+
+// late reports whether no further batch may have an appealed write, by the signature that it came with.
+func (d *Docket) late(a *appeal) bool {
+	return !a.part.Proof.Group.Allows(d.session.BeatOf(d.session.Epoch()))
+}
+
 // endOf returns the answer to an appeal, if it is time for one.
-func (n *Node) endOf(s *shard, a *appeal) (_ wire.Result, ended bool) {
+func (d *Docket) endOf(s *shards.Shard, a *appeal) (_ wire.Result, ended bool) {
 	unknown := wire.Result{Outcome: wire.Unknown, Reason: wire.NotPrimary}
 	if s == nil || !s.Member() {
 		return unknown, true
@@ -165,7 +225,9 @@ func (n *Node) endOf(s *shard, a *appeal) (_ wire.Result, ended bool) {
 	switch outcome, known := s.Outcome(a.part); {
 	case known:
 		return outcome, true
-	case !s.Orderable(a.part) || !a.offered && n.session.Histories().Of(a.part.Ops[0].Key, n.session.Epoch()) != nil:
+	case d.late(a):
+		return wire.Result{Outcome: wire.Unknown, Reason: wire.Expired}, true
+	case !s.Orderable(a.part) || !a.offered && d.session.Histories().Of(a.part.Ops[0].Key, d.session.Epoch()) != nil:
 		return unknown, true
 	}
 	// No copy can be taken any more, and none was (T9).
@@ -173,47 +235,47 @@ func (n *Node) endOf(s *shard, a *appeal) (_ wire.Result, ended bool) {
 }
 
 // pursue gives the primary an appeal that it has not ordered, once an epoch.
-func (n *Node) pursue(s *shard, a *appeal) {
+func (d *Docket) pursue(s *shards.Shard, a *appeal) {
 	state := s.State()
 	if a.shard != s || a.generation != state.Generation {
 		a.trial = trial{shard: s, generation: state.Generation}
 	}
-	if n.excused(s, a) {
+	if d.excused(s, a) {
 		a.passedEpoch, a.overdue = 0, false
 	}
-	if a.reviewed == n.session.Epoch() || state.Primary == 0 || !s.Holds() || !s.Recalls(a.part.ID) || n.isEarly(a) {
+	if a.reviewed == d.session.Epoch() || state.Primary == 0 || !s.Holds() || !s.Recalls(a.part.ID) || d.isEarly(a) {
 		return
 	}
-	if a.reviewed, a.ignored, a.overdue = n.session.Epoch(), false, false; !a.offered && s.Ordered(a.part) {
+	if a.reviewed, a.ignored, a.overdue = d.session.Epoch(), false, false; !a.offered && s.Ordered(a.part) {
 		return
 	}
-	if state.Primary != n.config.Self {
-		n.countSkips(a)
-		n.holdAgainstPrimary(a)
+	if state.Primary != d.session.Self() {
+		d.countSkips(a)
+		d.holdAgainstPrimary(a)
 	}
-	if a.offered && n.session.Epoch() >= a.endEpoch {
+	if a.offered && d.session.Epoch() >= a.endEpoch {
 		return
 	}
-	a.passedEpoch, a.passedAt, a.cutSeq, a.lastEpoch = n.session.Epoch(), n.env.Now(), state.Cut.Seq, n.session.Epoch()+n.reviewEpochs()+1
-	if m := (&wire.Appeal{Part: *a.part, LastEpoch: a.lastEpoch}); state.Primary != n.config.Self {
-		n.env.Send(state.Primary, m)
+	a.passedEpoch, a.passedAt, a.cutSeq, a.lastEpoch = d.session.Epoch(), d.env.Now(), state.Cut.Seq, d.session.Epoch()+d.reviewEpochs()+1
+	if m := (&wire.Appeal{Part: *a.part, LastEpoch: a.lastEpoch}); state.Primary != d.session.Self() {
+		d.env.Send(state.Primary, m)
 	} else {
-		n.intake.OrderAppeal(n.config.Self, a.part, a.lastEpoch)
+		d.intake.OrderAppeal(d.session.Self(), a.part, a.lastEpoch)
 	}
 }
 
 // reviewEpochs returns how many epochs may pass between two looks at an appeal.
-func (n *Node) reviewEpochs() uint64 { return 1 + n.session.EpochsIn(peers.PulseInterval) }
+func (d *Docket) reviewEpochs() uint64 { return 1 + d.session.EpochsIn(peers.PulseInterval) }
 
 // countSkips judges the primary by what it has had sealed. No trouble excuses that, and none looks like it.
-func (n *Node) countSkips(a *appeal) {
+func (d *Docket) countSkips(a *appeal) {
 	if a.firstEpoch == 0 {
-		a.firstEpoch, a.firstAt = n.session.Epoch(), n.env.Now()
+		a.firstEpoch, a.firstAt = d.session.Epoch(), d.env.Now()
 	}
 	if seq := a.shard.State().Cut.Seq; a.laterSeq != 0 && seq >= a.laterSeq && seq > a.cutSeq {
 		a.skips++
 	}
-	a.ignored = a.skips >= censorSkips && n.outlivesBatch(n.session.Epoch()-a.firstEpoch, n.env.Now()-a.firstAt)
+	a.ignored = a.skips >= censorSkips && d.outlivesBatch(d.session.Epoch()-a.firstEpoch, d.env.Now()-a.firstAt)
 }
 
 // noteLaterWork looks at a batch that has just been computed. A shard without room takes deletes, and no puts.
@@ -226,45 +288,44 @@ func (a *appeal) noteLaterWork(b *replica.Batch) {
 }
 
 // outlivesBatch reports whether a wait is longer than a batch has to be sealed, and so than any load that a shard survives would make it.
-func (n *Node) outlivesBatch(epochs uint64, elapsed time.Duration) bool {
-	return epochs > n.config.Settings.JudgedLag() && elapsed > n.config.Settings.BatchLife()
+func (d *Docket) outlivesBatch(epochs uint64, elapsed time.Duration) bool {
+	return epochs > d.session.Settings().JudgedLag() && elapsed > d.session.Settings().BatchLife()
 }
 
 // holdAgainstPrimary counts the time since an appeal was last passed on, in which it has not been dealt with.
-func (n *Node) holdAgainstPrimary(a *appeal) {
+func (d *Docket) holdAgainstPrimary(a *appeal) {
 	// A batch that is overdue may hold up the next, and brings a complaint of its own unless the cut moves.
 	overdue, _ := a.shard.Waited()
 	stalled := overdue > 0 && a.shard.State().CutEpoch <= a.passedEpoch
-	if a.passedEpoch == 0 || n.session.Epoch() > a.passedEpoch+n.reviewEpochs() || stalled {
+	if a.passedEpoch == 0 || d.session.Epoch() > a.passedEpoch+d.reviewEpochs() || stalled {
 		return
 	}
-	if a.epochs, a.elapsed = a.epochs+n.session.Epoch()-a.passedEpoch, a.elapsed+n.env.Now()-a.passedAt; a.offered {
-		n.reportMiss(a)
+	if a.epochs, a.elapsed = a.epochs+d.session.Epoch()-a.passedEpoch, a.elapsed+d.env.Now()-a.passedAt; a.offered {
+		d.reportMiss(a)
 		return
 	}
-	a.overdue = n.outlivesBatch(a.epochs, a.elapsed)
+	a.overdue = d.outlivesBatch(a.epochs, a.elapsed)
 }
 
 // excused reports whether an honest primary of s might not order an appeal now. A censor
 // gains nothing by feigning that, since a member that sees it asks for another primary anyway.
-func (n *Node) excused(s *shard, a *appeal) bool {
-	return !s.Quorum || s.Lack != wire.NoReason && intake.HasPut(a.part) || n.primaryFails(s)
+func (d *Docket) excused(s *shards.Shard, a *appeal) bool {
+	return !s.Quorum || s.Lack != wire.NoReason && intake.HasPut(a.part) || d.primaryFails(s)
 }
 
-// onAppeal checks what a backup has passed on. Only that backup answers the publisher.
-func (n *Node) onAppeal(from wire.Peer, m *wire.Appeal) {
+// Passed checks what a backup has passed on. Only that backup answers the publisher.
+func (d *Docket) Passed(from wire.Peer, m *wire.Appeal) {
 	if m.Part.Validate() != nil {
 		return
 	}
-	a := &n.appeals
-	if a.heardEpoch != n.session.Epoch() || a.heard == nil {
-		a.heard, a.heardEpoch = map[wire.Peer]tally{}, n.session.Epoch()
+	if d.heardEpoch != d.session.Epoch() || d.heard == nil {
+		d.heard, d.heardEpoch = map[wire.Peer]tally{}, d.session.Epoch()
 	}
-	s, heard := n.shards.Route(m.Part.Own()[0].Key), a.heard[from]
+	s, heard := d.shards.Route(m.Part.Own()[0].Key), d.heard[from]
 	if s == nil || !s.Leads() || !slices.Contains(s.State().Members, from) || heard.full() {
 		return
 	}
 	heard.add(&m.Part)
-	a.heard[from] = heard
-	n.intake.OrderAppeal(from, &m.Part, min(m.LastEpoch, n.session.Epoch()+n.reviewEpochs()+2))
+	d.heard[from] = heard
+	d.intake.OrderAppeal(from, &m.Part, min(m.LastEpoch, d.session.Epoch()+d.reviewEpochs()+2))
 }

@@ -1,4 +1,4 @@
-package node
+package appeals
 
 import (
 	"bytes"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/shards"
 )
 
 // This file is what a backup adds to an appeal that has to be offered (R22). To order it is not enough: a primary
@@ -21,18 +22,18 @@ type rivalry struct {
 	behindEpoch uint64
 }
 
-// noteRivals looks at the batches of s that have just been computed.
-func (n *Node) noteRivals(s *shard, batches []*replica.Batch) {
+// Computed looks at the batches of s that have just been computed.
+func (d *Docket) Computed(s *shards.Shard, batches []*replica.Batch) {
 	for _, b := range batches {
-		n.watchBatch(s, b)
+		d.watchBatch(s, b)
 	}
-	for _, a := range n.appeals.held {
+	for _, a := range d.held {
 		if a.shard != s {
 			continue
 		}
 		for _, b := range batches {
 			if a.offered {
-				n.noteRivalsIn(b, a)
+				d.noteRivalsIn(b, a)
 			} else {
 				a.noteLaterWork(b)
 			}
@@ -40,7 +41,7 @@ func (n *Node) noteRivals(s *shard, batches []*replica.Batch) {
 	}
 }
 
-func (n *Node) noteRivalsIn(b *replica.Batch, a *appeal) {
+func (d *Docket) noteRivalsIn(b *replica.Batch, a *appeal) {
 	own := a.part.Own()
 	find := func(key []byte) (int, bool) {
 		return slices.BinarySearchFunc(own, key, func(op wire.Op, key []byte) int { return bytes.Compare(op.Key, key) })
@@ -59,8 +60,8 @@ func (n *Node) noteRivalsIn(b *replica.Batch, a *appeal) {
 			continue
 		}
 		a.behind, a.behindEpoch = parts[i].Fingerprint(), b.Body.Judged+1
-		passed := slices.ContainsFunc(n.appeals.held, func(other *appeal) bool { return other.part.Fingerprint() == a.behind })
-		if passed || !a.shard.GoesFirst(n.config.Self, b.Body.Judged) {
+		passed := slices.ContainsFunc(d.held, func(other *appeal) bool { return other.part.Fingerprint() == a.behind })
+		if passed || !a.shard.GoesFirst(d.session.Self(), b.Body.Judged) {
 			a.rightfulSeq = b.Seq
 		}
 		return
@@ -68,14 +69,14 @@ func (n *Node) noteRivalsIn(b *replica.Batch, a *appeal) {
 }
 
 // reportMiss follows an epoch for all of which the primary has had the part.
-func (n *Node) reportMiss(a *appeal) {
+func (d *Docket) reportMiss(a *appeal) {
 	// A shard that offers early has closed its batch before the first copy comes.
 	if a.epochs < 2 || a.rightfulSeq > a.cutSeq {
 		return
 	}
-	miss := wire.Miss{Shard: a.shard.Shard(), Generation: a.generation, Epoch: n.session.Epoch(), Part: a.part.Fingerprint()}
-	if a.behindEpoch == n.session.Epoch() {
+	miss := wire.Miss{Shard: a.shard.Shard(), Generation: a.generation, Epoch: d.session.Epoch(), Part: a.part.Fingerprint()}
+	if a.behindEpoch == d.session.Epoch() {
 		miss.Behind = a.behind
 	}
-	n.session.Report().Misses = append(n.session.Report().Misses, miss)
+	d.session.Report().Misses = append(d.session.Report().Misses, miss)
 }

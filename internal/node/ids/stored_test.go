@@ -1,4 +1,4 @@
-package node
+package ids
 
 import (
 	"crypto/sha256"
@@ -8,34 +8,26 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/nodetest"
 	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/store"
-	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// An idPeer is a world in which every call reaches one node.
-type idPeer struct {
-	machine.Env
-	*Node
-}
-
-func (p idPeer) Call(_ wire.Peer, m wire.Message) (wire.Message, error) { return p.Answer(0, m) }
-
-func storingNode(t *testing.T, fs vfs.FS) *Node {
-	params := scheme.Params{Shape: scheme.Shape{Top: []int{8}, Lower: []int{16, 16}}}
-	s, err := store.Open(fs, "store", store.Options{Params: params, PageRecords: 4})
+// storing returns the Service of a node whose store is on fs.
+func storing(t *testing.T, fs vfs.FS) (*Service, *nodetest.Node) {
+	st, err := store.Open(fs, "store", store.Options{Params: nodetest.Params, PageRecords: 4})
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _ = s.Close() })
-	return &Node{store: s}
+	t.Cleanup(func() { _ = st.Close() })
+	n := nodetest.New(t)
+	return New(n.Env, n.Session, n.Shards, st, n.Peers.Sources), n
 }
 
-// busyCut returns the note of a cut of many writes, and the chain after it.
+// busyCut returns the note that format 5 kept of a cut of many writes, and the chain after it.
 func busyCut(before wire.IDChain, writes int) ([]byte, wire.IDChain) {
 	entries, epoch := make([][]byte, writes), before.Epoch+1
 	for i := range entries {
@@ -52,22 +44,24 @@ func busyCut(before wire.IDChain, writes int) ([]byte, wire.IDChain) {
 
 func TestARepairCarriesAllTheIDsOfABusyShard(t *testing.T) {
 	const cuts, writes = 30, 25_000 // That is 12 MiB.
-	holder, chain := storingNode(t, vfs.NewMem()), wire.IDChain{}
+	holder, _ := storing(t, vfs.NewMem())
+	var chain wire.IDChain
 	for range cuts {
 		var note []byte
 		note, chain = busyCut(chain, writes)
-		if err := holder.store.Shelve(replica.ForShelf([][]byte{note})); err != nil {
+		if err := holder.disk.Shelve(replica.ForShelf([][]byte{note})); err != nil {
 			t.Fatal(err)
 		}
 	}
 	disk := vfs.NewCrashableMem()
-	n := storingNode(t, disk)
-	n.env = idPeer{Node: holder}
-	n.skippedIDs(&wire.ShardState{IDs: chain.Hash, CutEpoch: chain.Epoch}, 0, nil, []recovery.Source{{ID: 1}}, func() bool { return true })
+	s, n := storing(t, disk)
+	n.Answer = func(_ wire.Peer, m wire.Message) (wire.Message, error) { return holder.Answer(m.(*wire.WantIDs)), nil }
+	s.StoreSkipped(&wire.ShardState{IDs: chain.Hash, CutEpoch: chain.Epoch}, 0, nil, []recovery.Source{{ID: 1}}, func() bool { return true })
 
-	n, rc := storingNode(t, disk.CrashClone(vfs.CrashCloneCfg{})), replica.NewRecall(&wire.WantIDs{Through: chain})
+	s, _ = storing(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+	rc := replica.NewRecall(&wire.WantIDs{Through: chain})
 	for !rc.Done() {
-		if !n.recallOwn(rc, recallEpochs) {
+		if !s.disk.recall(rc, recallEpochs) {
 			t.Fatalf("after a power cut the store lacks the ids of epoch %d", rc.Through.Epoch)
 		}
 	}
