@@ -1026,7 +1026,7 @@ guard "a watcher's search for the next archived epoch" internal/testing/e2e Test
 	client/watchgaps.go 'min(max(next.Epoch, epoch+1), w.latest)' 'w.latest'
 
 guard "a sealer's own room in a hold" internal/testing/chaos TestASealerThatIsShortOfRoom \
-	internal/sealer/archives.go 'if s.heldRoom.isUsedUp(s.Self, freeBytes) && ownBytes >= s.holdGauge.EndsAt(freeBytes) {' 'if false {'
+	internal/sealer/archiving/archiving.go 'cost.Margins = []int64{cost.FreeBytes}' ''
 
 guard "the checksum of a part of a past table" internal/sealer/chronicle TestARunIsReadAloneAndChecked \
 	internal/sealer/chronicle/index.go 'crc32.ChecksumIEEE(data) != s.sum' 'false'

@@ -147,7 +147,7 @@ func (f *follower) pull(ctx context.Context, givenUp func(err error) bool) error
 
 // epochsLeft returns how many more regular seals may come before the follower's leaves the window.
 func (f *follower) epochsLeft(d *wire.Archives) uint64 {
-	last := f.puller.epoch + uint64(d.Retention.Hold/f.cfg.Settings.EpochInterval) + f.cfg.Settings.WindowEpochs
+	last := max(f.puller.epoch, d.Find(f.cfg.Self).Reached) + uint64(d.Retention.Hold/f.cfg.Settings.EpochInterval) + f.cfg.Settings.WindowEpochs
 	return last - min(last, f.byHold(d, d.Epoch))
 }
 

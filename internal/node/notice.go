@@ -118,11 +118,6 @@ func (n *Node) setState(s *shard, old wire.ShardState, state *wire.ShardState) b
 	// A follower that misses this notice could otherwise get the commit batch only by asking the sealers.
 	n.feed(s, s.SetState(state, n.session.Epoch()))
 	n.shards.Touch(s)
-	if s.Follows() && state.AbsorbedEpoch == 0 {
-		tracked(s).leftBy = 0
-	} else if tracked(s).leftBy == 0 {
-		tracked(s).leftBy = n.session.Epoch()
-	}
 	if slices.ContainsFunc(state.Mirrors, func(p wire.Peer) bool { return !slices.Contains(old.Mirrors, p) }) {
 		tracked(s).mirroredAt = n.env.Now()
 	}
@@ -148,7 +143,7 @@ func (n *Node) reportHealth() {
 	r := n.session.Report()
 	r.HasHealth, r.Stuck, r.Unready, r.Stalled, r.Loads = true, n.unfit() || n.peers.Stutters(), nil, nil, nil
 	r.Cores, r.Found = uint32(n.env.Cores()), n.recovery.ReviewListings()
-	r.Room, r.MemoryRoom, r.HoldIsLight = n.roomLeft(), n.memoryLeft(), n.measureHold()
+	r.Room, r.MemoryRoom, r.Hold = n.roomLeft(), n.memoryLeft(), n.hold.Report(n.surveyHold())
 	reads := n.heat.takeEpoch()
 	r.Gaps, r.Lags = n.recovery.Gaps(), nil
 	elapsed := min(n.env.Now()-n.healthAt, n.config.Settings.EpochInterval)

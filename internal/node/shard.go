@@ -25,8 +25,8 @@ type tracking struct {
 	askAt      time.Duration // when to ask the primary for missing batches, or zero
 	lastSealed lastSealed
 	lag        wire.Lag // as last reported
-	leftBy     uint64   // the first epoch in which this boot saw that it had moved or was merged away, or zero
-	hasHeld    bool     // the sealed cut, as a member in this boot
+
+	hasHeld bool // the sealed cut, as a member in this boot
 
 	due   bool // its intake is to be closed as soon as it can be
 	turn  turn

@@ -1,10 +1,8 @@
 package sealer
 
 import (
-	"math"
 	"slices"
 
-	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
@@ -13,14 +11,9 @@ import (
 
 // answerReport offers an archive's report to the log, and returns the list of archives.
 func (s *Sealer) answerReport(p *public, from wire.Peer, report *wire.ArchiveReport) (wire.Message, error) {
-	d := p.state.Directory()
-	known := d.Find(from)
-	if known == nil {
-		return nil, wire.Failf(wire.Unavailable, "%v knows no archive called %v", s.Self, from)
-	}
-	// An archive is not trusted with more of the log than an entry an epoch.
-	if last, _ := s.reportedAt.Swap(from, d.Epoch); last != d.Epoch {
-		s.Amend(wire.Amendment{Archive: &wire.ArchiveChange{EpochInterval: s.Settings.EpochInterval, From: from, Report: report}})
+	d, err := s.archiving.TakeReport(p.state, from, report)
+	if err != nil {
+		return nil, err
 	}
 	d.Seats = s.Introduction()
 	return d, nil
@@ -69,60 +62,4 @@ func addPresentHolders(state *ledger.State, then *wire.SealedShard) []wire.Peer 
 		}
 	}
 	return all
-}
-
-// A hold ends well before it would make a node refuse puts, since a store takes a while to free what was held.
-// It leaves each node and sealer half of its room, within these bounds.
-const minLeftBytes, maxLeftBytes = 96 << 20, wire.HoldLeavesBytes
-
-// heldRoom has the most room that each of them has had during the present hold.
-type heldRoom map[wire.Peer]int64
-
-// isUsedUp notes a node's room, and reports whether the hold has taken its share of it.
-func (h heldRoom) isUsedUp(node wire.Peer, roomBytes int64) bool {
-	if roomBytes == math.MaxInt64 {
-		return false // It is not known.
-	}
-	h[node] = max(h[node], roomBytes)
-	return roomBytes < min(max(h[node]/2, minLeftBytes), maxLeftBytes)
-}
-
-// ReviewHold gives up the epochs that are held for archives, if this sealer, whose disk has so much free, is running
-// out of room, or if it leads and a node is (R18). One goroutine is to call it once an epoch. It returns who is, or zero.
-func (s *Sealer) ReviewHold(freeBytes int64) wire.Peer {
-	p := s.public.Load()
-	if p.state == nil || p.state.HeldEpochs == 0 {
-		s.heldRoom, s.holdGauge = nil, wire.HoldGauge{}
-		return 0
-	} else if s.heldRoom == nil {
-		s.heldRoom = heldRoom{}
-	}
-	short := s.shortOfRoom(p, freeBytes)
-	if short != 0 {
-		s.Amend(wire.Amendment{Archive: &wire.ArchiveChange{EpochInterval: s.Settings.EpochInterval, Release: true}})
-		s.heldRoom = nil // If something else has taken the room, the next hold may have half of what is left.
-	}
-	return short
-}
-
-func (s *Sealer) shortOfRoom(p *public, freeBytes int64) wire.Peer {
-	ownBytes := heldBytes(p.state)
-	s.holdGauge.Note(freeBytes, ownBytes)
-	if s.heldRoom.isUsedUp(s.Self, freeBytes) && ownBytes >= s.holdGauge.EndsAt(freeBytes) {
-		return s.Self
-	} else if !p.informed {
-		return 0
-	}
-	for _, n := range p.state.Nodes {
-		if n != nil && len(n.Holds) > 0 && s.heldRoom.isUsedUp(n.ID, s.health.Room(n.ID)) &&
-			!s.health.HoldIsLight(n.ID) && s.health.Answers(p.state, n.ID) {
-			return n.ID
-		}
-	}
-	return 0
-}
-
-// heldBytes bounds the room that the hold takes on a sealer, which keeps a table of the shards for each epoch.
-func heldBytes(state *ledger.State) int64 {
-	return int64(state.HeldEpochs) * int64(len(codec.Append(nil, state)))
 }

@@ -38,6 +38,9 @@ func (s *Sealer) gather(r *wire.Relay) {
 		case m.Report != nil && m.Report.Boot == node.Boot:
 			now := s.env.Now()
 			s.health.Hear(node.CurrentBoot(), m.Report)
+			if m.Report.HasHealth {
+				s.archiving.Hear(node.ID, m.Report.Hold)
+			}
 			s.cadence.Hear(node.ID, m.Report, now)
 			missed := s.proposer.HearReport(node, m.Report)
 			s.proposer.Queue(s.failover.Hear(node, m.Report.Complaints, missed, now))

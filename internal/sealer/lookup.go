@@ -35,10 +35,6 @@ type public struct {
 
 type lookups struct {
 	history history
-	// reportedAt has the epoch in which each archive's report was last offered to the log.
-	reportedAt sync.Map
-	heldRoom   heldRoom       // ReviewHold's own
-	holdGauge  wire.HoldGauge // the same
 
 	mapsMu sync.Mutex
 	maps   map[uint64]wire.Message // of mapsOf, by the version asked from

@@ -84,6 +84,9 @@ func (s *Sealer) sealedEpoch() {
 	s.lastSealed.Store(s.sealed)
 	s.outbox.Sealed()
 	s.toChronicle(s.sealed)
+	if s.current {
+		s.archiving.Sealed(s.sealed)
+	}
 	s.doSigning(0, s.signing.Sign(s.sealed.Head, s.sealed.Stated(), s.env.Now()))
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/amendments"
+	"github.com/shardroot/shardroot/internal/sealer/archiving"
 	"github.com/shardroot/shardroot/internal/sealer/cadence"
 	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 	"github.com/shardroot/shardroot/internal/sealer/clock"
@@ -99,6 +100,7 @@ type Sealer struct {
 	amendments *amendments.Follower
 	crosscheck *crosscheck.Checker
 	presence   *presence.Tracker
+	archiving  *archiving.Office
 
 	log    *consensus.Replica
 	ledger *ledger.Ledger // nil until an empty sealer gets a snapshot
@@ -163,10 +165,14 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	})
 	s.cadence, s.failover = cadence.New(s.interval()), failover.New(&s.Settings, s.health, env.Log())
 	s.outbox.MemoryBytes = cmp.Or(s.MemoryBytes, math.MaxInt64) / backlogShare
+	s.archiving = archiving.New(s.env, archiving.Config{
+		Self: config.Self, Settings: config.Settings, FS: fs, Dir: dir, Copies: s.health, Amend: s.Amend, Leader: s.Leader,
+		TableBytes: func(state *ledger.State) int64 { return s.tables.HeldBytes(state) },
+	})
 	s.proposer = proposer.New(s.env, proposer.Config{
 		Settings: &s.Settings, Shards: key.Params().Shards(), PoolBytes: s.outbox.MemoryBytes, Checker: commitment.NewChecker(key.Params(), *key.VerifyingKey()),
 		Cadence: s.cadence, Failover: s.failover, Planner: s.Planner, Health: s.health, Clock: s.clock,
-		Barred: s.crosscheck.Beyond, Complete: s.offerOldSteps, SendTurns: s.sendTurns,
+		Barred: s.crosscheck.Beyond, ReviewHold: s.archiving.ReviewHold, Complete: s.offerOldSteps, SendTurns: s.sendTurns,
 	})
 	s.presence = presence.New(config.Self, s.clock)
 	s.keepers = keepers.New(keepers.Config{
@@ -263,6 +269,8 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 		s.hearVouching(from, m)
 	case *wire.Turns:
 		s.passTurns(from, m)
+	case *wire.HoldCost:
+		s.archiving.Hear(from, m)
 	case *wire.CannotCall:
 		if s.presence.HearCannotCall(from, s.log.Leading() != 0, s.env.Now()) {
 			s.log.Resign("the others cannot reach it at its recorded address")

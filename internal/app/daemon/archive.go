@@ -16,11 +16,9 @@ import (
 	"github.com/shardroot/shardroot/internal/archivist"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/api"
-	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
-	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
 // This file runs an archive, and what nodes and sealers do for archives beside their loops.
@@ -82,19 +80,6 @@ func (g *gate) answerArchive(_ wire.Peer, request wire.Message) (wire.Message, e
 		return service.Pull(request)
 	}
 	return nil, errStarting
-}
-
-func (p *process) reviewHold(ctx context.Context, s *sealer.Sealer, disk *timedDisk) {
-	for last := wire.Peer(0); wait.For(ctx, p.Settings.EpochInterval); {
-		freeBytes := int64(math.MaxInt64)
-		if usage, err := disk.GetDiskUsage(disk.dir); err == nil {
-			freeBytes = int64(min(usage.AvailBytes, math.MaxInt64))
-		}
-		if short := s.ReviewHold(freeBytes); short != 0 && short != last {
-			p.Log.Warn("giving up the epochs that were held for an archive, since a disk is short of room", "of", short.String())
-			last = short
-		}
-	}
 }
 
 func archiveMetrics(a *archivist.Archive) []api.Metric {

@@ -137,7 +137,6 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	go p.watchStanding(ctx, s.Ready)
 	go p.followFormat(ctx)
 	go p.watchReach(ctx, s)
-	go p.reviewHold(ctx, s, disk)
 	go p.introduceSealers(ctx, s)
 	go p.watchSeat(ctx, s, signer)
 	go p.watchAddress(ctx)

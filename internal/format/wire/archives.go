@@ -14,7 +14,7 @@ import (
 
 // This file holds what the sealers know of the archives.
 
-func init() { register(200, &ArchiveReport{}, &ArchivesRequest{}, &Archives{}) }
+func init() { register(200, &ArchiveReport{}, &ArchivesRequest{}, &Archives{}, &HoldCost{}) }
 
 // A KeyRange is the keys in [Lo, Hi). An empty Hi has no bound.
 type KeyRange struct{ Lo, Hi []byte }
@@ -196,6 +196,8 @@ type ArchiveInfo struct {
 	Keys   KeyRange
 	Joined uint64 // the start of the window when it joined
 	ArchiveReport
+	// Reached is the highest Next that it has reported, from which its hold is counted. It is zero before format 6.
+	Reached uint64
 	// Of the epochs since its report, and of those that it is behind, so many were interim seals and took no time.
 	// Only Archives has these.
 	SilentInterims, HoldInterims uint64
@@ -269,6 +271,9 @@ func (d *Archives) Walk(c *codec.C) {
 			codec.Uint(c, &d.All[i].SilentInterims)
 			codec.Uint(c, &d.All[i].HoldInterims)
 		}
+	}
+	for i := 0; release.Six.In(c) && i < len(d.All); i++ {
+		codec.Uint(c, &d.All[i].Reached)
 	}
 }
 

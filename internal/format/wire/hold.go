@@ -1,37 +1,44 @@
 package wire
 
-// HoldLeavesBytes is the free disk above which a hold never ends for the room that it takes.
-const HoldLeavesBytes = 8 << 30
+import "github.com/shardroot/shardroot/internal/format/codec"
 
-const (
-	// The end of a hold that has largeHoldBytes helps a disk, whatever has filled it.
-	largeHoldBytes = 32 << 20
-	// What a hold keeps was also written to logs and to the usual window, so it has one part in holdShare of the room that goes.
-	holdShare = 3
-	// Less than leastGoneBytes may be the odd blocks that are left on a disk which something else has filled.
-	leastGoneBytes = 64 << 10
-)
-
-// A HoldGauge tells a node or sealer whether it is the hold that fills its disk.
-type HoldGauge struct {
-	// Since the disk had freeBytes and the hold heldBytes, nothing else has taken most of the room.
-	freeBytes, heldBytes int64
-	goneBytes            int64
+// A HoldCost is what one machine has measured of the epochs that are held for archives. It has no opinion in it:
+// only the leading sealer decides whether the hold ends (R18). A node sends it in its Report, and a sealer by itself.
+type HoldCost struct {
+	// Epochs are those that were held when it was measured.
+	Epochs Epochs
+	// DiskBytes is the room that the disk would gain without them, and FreeBytes what it has now.
+	DiskBytes, FreeBytes int64
+	// Margins has one figure for each limit at which the machine refuses some work: the room that is left until
+	// then. If it is refusing that work now, the figure is negative, and says how much room would end the refusals.
+	Margins []int64
+	// MemoryBytes is the memory that the epochs take, of which the machine can spare MostMemoryBytes.
+	MemoryBytes, MostMemoryBytes int64
+	// OutgrownBytes is by how much the node's shards pass the memory that it has for shards, or zero.
+	OutgrownBytes int64
+	Leftovers     []Leftover
 }
 
-// Note takes each epoch's measurements.
-func (g *HoldGauge) Note(freeBytes, heldBytes int64) {
-	g.freeBytes = max(g.freeBytes, freeBytes)
-	if g.goneBytes = g.freeBytes - freeBytes; heldBytes-g.heldBytes < g.goneBytes/holdShare {
-		*g = HoldGauge{freeBytes: freeBytes, heldBytes: heldBytes}
+// Walk implements codec.Walker.
+func (h *HoldCost) Walk(c *codec.C) {
+	h.Epochs.Walk(c)
+	for _, v := range []*int64{&h.DiskBytes, &h.FreeBytes, &h.MemoryBytes, &h.MostMemoryBytes, &h.OutgrownBytes} {
+		codec.Int(c, v)
 	}
+	codec.Each(c, &h.Margins, codec.Int[int64])
+	codec.List(c, &h.Leftovers)
 }
 
-// EndsAt returns the size at which the hold is to end, on a disk that has leftBytes until some limit. That is
-// as much as is left. Near the limit any hold has that, so a small one must also be what is taking the room.
-func (g *HoldGauge) EndsAt(leftBytes int64) int64 {
-	if g.goneBytes < leastGoneBytes {
-		return max(leftBytes, largeHoldBytes)
-	}
-	return max(leftBytes, min(largeHoldBytes, g.heldBytes+max(leftBytes, g.goneBytes/holdShare)))
+// A Leftover is a shard that a node keeps only for past epochs, since it has moved away or was absorbed by a merge.
+type Leftover struct {
+	Shard uint32
+	// DiskBytes is what deleting it would add to HoldCost.DiskBytes, and MemoryBytes is as in Load.
+	DiskBytes, MemoryBytes int64
+}
+
+// Walk implements codec.Walker.
+func (l *Leftover) Walk(c *codec.C) {
+	codec.Uint(c, &l.Shard)
+	codec.Int(c, &l.DiskBytes)
+	codec.Int(c, &l.MemoryBytes)
 }

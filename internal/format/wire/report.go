@@ -60,15 +60,15 @@ type Report struct {
 	Room      int64 // the bytes it can store before it is short of disk; -1 if it is short of that or memory, 0 if not known
 	// MemoryRoom is the same for the sum of its shards' Load.MemoryBytes.
 	MemoryRoom int64
-	// HoldIsLight says that the node would gain little room if the epochs that are held for archives were given up.
-	HoldIsLight bool
-	Pace        *Pace    // nil after an interim seal
-	Unready     []uint32 // the shards it follows whose cut at Epoch it does not hold
-	Found       []uint32 // some shards on its disk that it is not listed for, and did not see released
-	Stalled     []uint32 // those that it finds no source for or has just failed to copy, or holds but for a pin too large for it
-	Lags        []Lag    // one for each of Unready
-	Loads       []Load   // the shards that it is a member of, or that were read
-	Gaps        []Gap    // of the shards that it holds, except as a mirror
+	// Hold is nil unless epochs are held for archives.
+	Hold    *HoldCost
+	Pace    *Pace    // nil after an interim seal
+	Unready []uint32 // the shards it follows whose cut at Epoch it does not hold
+	Found   []uint32 // some shards on its disk that it is not listed for, and did not see released
+	Stalled []uint32 // those that it finds no source for or has just failed to copy, or holds but for a pin too large for it
+	Lags    []Lag    // one for each of Unready
+	Loads   []Load   // the shards that it is a member of, or that were read
+	Gaps    []Gap    // of the shards that it holds, except as a mirror
 }
 
 // NoEpoch stands in Report.Epoch for a boot that has had no Notice.
@@ -93,9 +93,8 @@ func (r *Report) Walk(c *codec.C) {
 	c.Bool(&r.Stuck)
 	codec.Uint(c, &r.Cores)
 	codec.Int(c, &r.Room)
-	if codec.Int(c, &r.MemoryRoom); release.Five.In(c) {
-		c.Bool(&r.HoldIsLight)
-	}
+	codec.Int(c, &r.MemoryRoom)
+	codec.Optional(c, &r.Hold)
 	codec.Optional(c, &r.Pace)
 	codec.Each(c, &r.Unready, codec.Uint[uint32])
 	codec.Each(c, &r.Found, codec.Uint[uint32])

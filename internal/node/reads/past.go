@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/line"
 )
@@ -70,6 +72,8 @@ type past struct {
 	mu      sync.Mutex
 	doubted map[pastName]bool
 	fetched map[uint64]*epochRecord // by Cuts, and not yet written
+	// epochBytes has the room that each epoch's file takes, once this process has written or read it.
+	epochBytes map[uint64]int64
 
 	// The rest belongs to KeepPast. files has every file of the folder, and how much of it
 	// is known to be right: so many hashes or headers, or 1 for an epoch. Or it has doubtedFile.
@@ -79,7 +83,9 @@ type past struct {
 }
 
 func newPast() *past {
-	return &past{line: line.New(pastTurns), doubted: map[pastName]bool{}, fetched: map[uint64]*epochRecord{}}
+	return &past{
+		line: line.New(pastTurns), doubted: map[pastName]bool{}, fetched: map[uint64]*epochRecord{}, epochBytes: map[uint64]int64{},
+	}
 }
 
 // KeepPast writes the newest epochs to disk, deletes what is no longer needed, and fetches
@@ -103,6 +109,7 @@ func (s *Service) KeepPast() (rest time.Duration, err error) {
 		if name.level == epochLevel && s.provable(v, name.number) != nil || name.level != epochLevel && !tiles.has(name) {
 			if e := s.cfg.FS.Remove(s.pastPath(name)); e == nil || errors.Is(e, fs.ErrNotExist) {
 				delete(p.files, name)
+				p.noteSize(name, 0)
 			} else {
 				err = e
 			}
@@ -183,8 +190,34 @@ func (s *Service) writePast(name pastName, data []byte, right int) error {
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
 		s.past.files[name] = right
+		s.past.noteSize(name, len(data))
 	}
 	return err
+}
+
+// noteSize takes the length of a file, which is zero once it is gone.
+func (p *past) noteSize(name pastName, length int) {
+	if name.level != epochLevel {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.epochBytes[name.number] = durable.RoomFor(int64(length)); length == 0 {
+		delete(p.epochBytes, name.number)
+	}
+}
+
+// EpochFileBytes returns the room that is taken by the files of some epochs, leaving out the pinned ones.
+func (s *Service) EpochFileBytes(epochs wire.Epochs) (sizeBytes int64) {
+	p, pins := s.past, s.view.Load().pins
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for epoch, fileBytes := range p.epochBytes {
+		if epochs.Has(epoch) && !slices.Contains(pins, epoch) {
+			sizeBytes += fileBytes
+		}
+	}
+	return sizeBytes
 }
 
 // doubt tells KeepPast that a reader has missed a file, or found it wrong.

@@ -110,6 +110,7 @@ func (s *Service) readRecord(epoch uint64, wanted func(*wire.SealedShard) bool) 
 	if err != nil {
 		return nil, err
 	}
+	s.past.noteSize(pastName{epochLevel, epoch}, len(data))
 	r := new(epochRecord)
 	if data, err = frame.Next(data, codec.Func(func(c *codec.C) { r.decodeSome(c, wanted) })); err != nil {
 		return nil, err

@@ -179,8 +179,8 @@ func (m *Manager) AgePins(c *Copy) (seqs, unplaced []uint64) {
 	return m.pinnedSeqs(c), m.unplaced(c)
 }
 
-// PinnedBy reports whether an epoch or an earlier one is pinned.
-func (m *Manager) PinnedBy(epoch uint64) bool { return len(m.pins) > 0 && m.pins[0] <= epoch }
+// Pins returns the pinned epochs in ascending order. The list must not be changed.
+func (m *Manager) Pins() []uint64 { return m.pins }
 
 // PinTooLarge reports whether the copy of a pinned cut of c was given up for its size.
 func (m *Manager) PinTooLarge(c *Copy) bool {

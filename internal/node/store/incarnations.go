@@ -1,11 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/node/store/seglog"
 )
@@ -23,10 +25,27 @@ type incarnations struct {
 	dropped bool
 }
 
+// A foundStep takes no more memory than stepMemoryBytes, so that a start fits the budget which the store ran with.
 type foundStep struct {
 	stepRef
 	previousSeq uint64
-	lo, hi      []byte
+	keys        *wire.KeyRange // shared with its neighbours
+}
+
+// add notes a step of the incarnation that it names.
+func (l *incarnations) add(r *storedStep, ref stepRef) {
+	steps := l.steps[r.set]
+	var keys *wire.KeyRange
+	if len(steps) > 0 {
+		keys = steps[len(steps)-1].keys
+	}
+	if keys == nil || !bytes.Equal(keys.Lo, r.lo) || !bytes.Equal(keys.Hi, r.hi) {
+		keys = &wire.KeyRange{Lo: slices.Clone(r.lo), Hi: slices.Clone(r.hi)}
+	}
+	if len(steps) == cap(steps) { // All lists grow at once, so none may double.
+		steps = append(make([]foundStep, 0, len(steps)+len(steps)/8+1), steps...)
+	}
+	l.steps[r.set] = append(steps, foundStep{ref, r.previousSeq, keys})
 }
 
 func (s *Store) replaySteps(damaged func(error)) (map[uint32]*incarnations, error) {
@@ -50,7 +69,7 @@ func (s *Store) replaySteps(damaged func(error)) (map[uint32]*incarnations, erro
 			l.current, l.seq, l.dropped = r.set, r.seq, r.link == dropped
 		}
 		if r.link != dropped {
-			l.steps[r.set] = append(l.steps[r.set], foundStep{r.ref(at, len(body)), r.previousSeq, slices.Clone(r.lo), slices.Clone(r.hi)})
+			l.add(&r, r.ref(at, len(body)))
 		}
 	}, damaged)
 }
@@ -102,6 +121,10 @@ func (s *Store) adopt(found map[uint32]*incarnations) {
 		if h := s.shards[shard]; h != nil && h.set.ID == l.current {
 			s.adoptSteps(h, l.steps[l.current])
 		}
+		// The rows keep a function that refers to found. It asks only which incarnations had steps.
+		for id := range l.steps {
+			l.steps[id] = []foundStep{}
+		}
 	}
 }
 
@@ -109,6 +132,7 @@ func (s *Store) adopt(found map[uint32]*incarnations) {
 func (s *Store) adoptSteps(h *history, steps []foundStep) {
 	// Cleaning moves steps within the log. Of two with one seq, the later is a copy or a mend, and replaces the other.
 	slices.SortStableFunc(steps, func(a, b foundStep) int { return cmp.Compare(a.seq, b.seq) })
+	h.steps = slices.Grow(h.steps, len(steps))
 	for _, st := range steps {
 		if !st.whole {
 			base, ok := h.search(st.previousSeq)
@@ -119,7 +143,7 @@ func (s *Store) adoptSteps(h *history, steps []foundStep) {
 				h.steps[i].bypassed = true
 			}
 		}
-		s.addStep(h, st.stepRef, st.previousSeq, st.lo, st.hi)
+		s.addStep(h, st.stepRef, st.previousSeq, st.keys.Lo, st.keys.Hi)
 		h.countedSeq = st.seq
 		// A restart forgets what was pruned, but not what folds have thrown away.
 		h.floor = min(h.set.Floor(), st.seq)

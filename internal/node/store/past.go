@@ -12,44 +12,52 @@ import (
 type Past struct {
 	Shard              uint32
 	FromEpoch, ToEpoch uint64
-	// Left says that it has left the node, and goes whole once the window has passed it.
-	Left bool
 	// PinnedSeqs and PinnedEpochs are what Pin and Prune would be told.
 	PinnedSeqs, PinnedEpochs []uint64
 }
 
-// PastBytes returns about how much room p takes, and reads nothing. Unless it is sure, that is only a bound:
-// a pin may keep the same records, or it is not known which of the steps replaced them.
-func (s *Store) PastBytes(p Past) (sizeBytes int64, sure bool) {
+// A PastSize is what a Past takes.
+type PastSize struct {
+	// Unless it is Sure, DiskBytes is only a bound: a pin may keep the same records, or it is not known
+	// which of the steps replaced them.
+	DiskBytes int64
+	Sure      bool
+	// MemoryBytes is for the list of its steps.
+	MemoryBytes int64
+}
+
+// PastSize measures p by the store's totals, and reads nothing.
+func (s *Store) PastSize(p Past) PastSize {
 	var whole *rows.Set // unless nil, all of its rows count but for keptBytes
 	var keptBytes int64
-	sure = true
+	size := PastSize{Sure: true}
 	s.viewHistory(p.Shard, func(h *history) {
 		first, last := max(0, h.stepAt(p.FromEpoch)), h.stepAt(p.ToEpoch)
 		if last < 0 {
 			return
 		}
 		from, to, head := h.steps[first], h.steps[last], h.steps[len(h.steps)-1]
-		sizeBytes = to.pastBytes - from.pastBytes
-		switch {
-		case p.Left && to.seq == head.seq:
-			whole = h.set
-		case from.seq < min(to.seq, h.countedSeq) && h.newest != nil:
-			whole, keptBytes, sure = h.set, h.newest.StoredBytes()+head.pastBytes-to.pastBytes, false
-		default:
-			sure = first == last || len(p.PinnedSeqs)+len(p.PinnedEpochs) == 0
+		size.DiskBytes, size.MemoryBytes = to.pastBytes-from.pastBytes, int64((last-first)*stepMemoryBytes)
+		if from.seq < min(to.seq, h.countedSeq) && h.newest != nil {
+			whole, keptBytes, size.Sure = h.set, h.newest.StoredBytes()+head.pastBytes-to.pastBytes, false
+		} else {
+			size.Sure = first == last || len(p.PinnedSeqs)+len(p.PinnedEpochs) == 0
 		}
 	})
 	if whole != nil {
-		sizeBytes = max(sizeBytes, whole.BytesFrom(nil)-keptBytes)
+		size.DiskBytes = max(size.DiskBytes, whole.BytesFrom(nil)-keptBytes)
 	}
-	return sizeBytes, sure
+	return size
 }
 
-// CountDoubtful returns the room that p takes if PastBytes is not sure of it, and otherwise zero.
+// SpareStepBytes returns the most memory that the store can spare for the steps of a longer window. They cannot give way,
+// so they are taken from cached pages and pending rows, which need the other half.
+func (s *Store) SpareStepBytes() int64 { return s.cache.fullBytes / 2 }
+
+// CountDoubtful returns the room that p takes if PastSize is not sure of it, and otherwise zero.
 // It reads all the shard's rows without their values.
 func (s *Store) CountDoubtful(p Past) (sizeBytes int64) {
-	if _, sure := s.PastBytes(p); sure {
+	if s.PastSize(p).Sure {
 		return 0
 	}
 	var set *rows.Set

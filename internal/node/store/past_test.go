@@ -33,7 +33,7 @@ func TestAPastCountsOnlyWhatNoPinKeeps(t *testing.T) {
 				}{{[]uint64{4}, nil, 3}, {[]uint64{1}, nil, 2}, {[]uint64{1}, []uint64{3}, 1}, {[]uint64{1, 2, 3}, nil, 0}} {
 					p := Past{FromEpoch: 1, ToEpoch: 4, PinnedSeqs: c.seqs, PinnedEpochs: c.epochs}
 					stepBytes := int64(size.records * size.valueBytes)
-					boundBytes, _ := s.PastBytes(p)
+					boundBytes := s.PastSize(p).DiskBytes
 					if got := s.CountDoubtful(p); got/stepBytes != c.steps || boundBytes/stepBytes < c.steps {
 						t.Errorf("%+v has %d bytes of at most %d, want %d times %d", p, got, boundBytes, c.steps, stepBytes)
 					}

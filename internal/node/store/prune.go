@@ -15,6 +15,8 @@ const (
 	holdEpochs = 30
 	// maxHolds bounds the versions held of one shard.
 	maxHolds = 8
+	// A list of steps may always have room for minStepsRoom more.
+	minStepsRoom = 32
 )
 
 // ErrNotYet is the ErrNotKept of a version that is later than the shard's last. It may yet be committed.
@@ -141,7 +143,9 @@ func (s *Store) pruneSteps(h *history, floor int, pinnedEpochs []uint64) {
 		first--
 		h.steps[first] = st
 	}
-	h.steps = slices.Delete(h.steps, 0, first)
+	if h.steps = slices.Delete(h.steps, 0, first); cap(h.steps) > 2*len(h.steps)+minStepsRoom {
+		h.steps = slices.Clone(h.steps) // The window has shrunk, and the memory is counted as given back.
+	}
 	h.ranges = h.ranges[h.eraOf(h.steps[0].seq):]
 	h.replaced = slices.DeleteFunc(h.replaced, func(st stepRef) bool {
 		if h.keepsNote(st) {

@@ -100,6 +100,8 @@ type Tables struct {
 	mu sync.Mutex
 	// held has the files that exist. One is true if this process wrote it, or found it intact when it last read it.
 	held map[uint64]bool
+	// room has the room that each takes, once this process has written or read it.
+	room map[uint64]int64
 }
 
 // OpenTables opens or creates the tables in dir.
@@ -112,7 +114,7 @@ func OpenTables(fs vfs.FS, dir string) (*Tables, error) {
 		return nil, err
 	}
 	slices.Sort(names)
-	t := &Tables{fs: fs, dir: dir, held: map[uint64]bool{}}
+	t := &Tables{fs: fs, dir: dir, held: map[uint64]bool{}, room: map[uint64]int64{}}
 	for _, name := range names {
 		if epoch, err := strconv.ParseUint(name, 10, 64); err == nil {
 			t.held[epoch] = false
@@ -176,7 +178,7 @@ func (t *Tables) write(epoch uint64, file []byte) error {
 		return err
 	}
 	t.mu.Lock()
-	t.held[epoch] = true
+	t.held[epoch], t.room[epoch] = true, durable.RoomFor(int64(len(file)))
 	t.mu.Unlock()
 	return nil
 }
@@ -215,7 +217,7 @@ func (t *Tables) read(epoch uint64, all bool) (file []byte, rows *table, err err
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if _, exists = t.held[epoch]; exists {
-		t.held[epoch] = err == nil
+		t.held[epoch], t.room[epoch] = err == nil, durable.RoomFor(int64(len(file)))
 	}
 	return file, rows, err
 }
@@ -260,6 +262,19 @@ func Wanted(s *ledger.State) []uint64 {
 // Missing returns the files that s needs and that are not known to be intact, oldest first.
 func (t *Tables) Missing(s *ledger.State) []uint64 { return slices.DeleteFunc(Wanted(s), t.has) }
 
+// HeldBytes returns the room that is taken by the files which s needs only because of its hold.
+func (t *Tables) HeldBytes(s *ledger.State) (sizeBytes int64) {
+	now, then := Wanted(s), Wanted(s.Unheld())
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, epoch := range now {
+		if _, stays := slices.BinarySearch(then, epoch); !stays {
+			sizeBytes += t.room[epoch]
+		}
+	}
+	return sizeBytes
+}
+
 // Prune removes the files before the epoch of s that it does not need.
 func (t *Tables) Prune(s *ledger.State) error {
 	keep := Wanted(s)
@@ -272,6 +287,7 @@ func (t *Tables) Prune(s *ledger.State) error {
 		}
 		t.mu.Lock()
 		delete(t.held, epoch)
+		delete(t.room, epoch)
 		t.mu.Unlock()
 		if err := t.fs.Remove(t.path(epoch)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

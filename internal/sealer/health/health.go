@@ -47,19 +47,18 @@ type node struct {
 	heatAt time.Duration
 
 	// The rest is from its last report with HasHealth.
-	known       bool
-	epoch       uint64
-	stuck       bool
-	cores       int
-	paces       paces
-	unready     []uint32   // ascending
-	stalled     []uint32   // ascending
-	lags        []wire.Lag // by ascending shard
-	room        int64
-	holdIsLight bool
-	memory      int64
-	found       []uint32
-	gaps        []wire.Gap // by ascending shard
+	known   bool
+	epoch   uint64
+	stuck   bool
+	cores   int
+	paces   paces
+	unready []uint32   // ascending
+	stalled []uint32   // ascending
+	lags    []wire.Lag // by ascending shard
+	room    int64
+	memory  int64
+	found   []uint32
+	gaps    []wire.Gap // by ascending shard
 	// recoveringAt is the epoch of its last report in which it was recovering.
 	recoveringAt uint64
 	loads        []wire.Load
@@ -97,7 +96,7 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 	n, now := *t.record(from.Node), t.now()
 	if n.nodeBoot != from || now-n.heard > t.silence {
 		// Neither a silence nor a restart makes room.
-		n = node{nodeBoot: from, steadySince: now, room: n.room, memory: n.memory, holdIsLight: n.holdIsLight}
+		n = node{nodeBoot: from, steadySince: now, room: n.room, memory: n.memory}
 	}
 	if r.SlowDisk {
 		n.slowUntil = now + slowDiskMemory
@@ -122,7 +121,7 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 			n.recoveringAt = r.Epoch
 		}
 		n.known, n.epoch, n.stuck, n.loads = true, r.Epoch, r.Stuck, r.Loads
-		n.room, n.memory, n.holdIsLight = r.Room, r.MemoryRoom, r.HoldIsLight
+		n.room, n.memory = r.Room, r.MemoryRoom
 		n.cores, n.stalled, n.found = int(r.Cores), slices.Sorted(slices.Values(r.Stalled)), r.Found
 		n.lags = slices.SortedStableFunc(slices.Values(r.Lags), func(a, b wire.Lag) int { return cmp.Compare(a.Shard, b.Shard) })
 		n.unready = slices.Sorted(slices.Values(r.Unready))
@@ -238,9 +237,6 @@ func (t *Tracker) Cores(p wire.Peer) int { return t.last(p).cores }
 
 // Room returns how many more bytes p last said it can store. That is negative if it is short of disk or memory.
 func (t *Tracker) Room(p wire.Peer) int64 { return cmp.Or(t.last(p).room, math.MaxInt64) }
-
-// HoldIsLight returns what p last said of that.
-func (t *Tracker) HoldIsLight(p wire.Peer) bool { return t.last(p).holdIsLight }
 
 // MemoryRoom is Room for the memory that p's shards cannot do without.
 func (t *Tracker) MemoryRoom(p wire.Peer) int64 { return cmp.Or(t.last(p).memory, math.MaxInt64) }

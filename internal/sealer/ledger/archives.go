@@ -60,10 +60,20 @@ func (s *State) walkArchiving(c *codec.C) {
 		codec.List(c, &s.shorter)
 		codec.List(c, &s.leases)
 	}
+	for i := 0; release.Six.In(c) && i < len(s.Archives); i++ {
+		codec.Uint(c, &s.Archives[i].Reached)
+	}
 }
 
 // Retention returns what the archives keep.
 func (s *State) Retention() wire.Retention { return *cmp.Or(s.retention, &wire.DefaultRetention) }
+
+// Unheld returns s as it would be if the hold ended now. The result may only be read.
+func (s *State) Unheld() *State {
+	unheld := *s
+	unheld.HeldEpochs = 0
+	return &unheld
+}
 
 // Directory returns the archives as nodes, operators and they themselves are told of them.
 func (s *State) Directory() *wire.Archives {
@@ -73,7 +83,7 @@ func (s *State) Directory() *wire.Archives {
 	for _, a := range s.Archives {
 		if s.Format >= release.Five {
 			a.SilentInterims = uint64(len(s.Interims.From(a.Seen + 1)))
-			a.HoldInterims = a.interims + uint64(len(s.Interims.From(max(a.Next, usual))))
+			a.HoldInterims = a.interims + uint64(len(s.Interims.From(max(a.Next, a.Reached, usual))))
 		}
 		d.All = append(d.All, a.ArchiveInfo)
 	}
@@ -106,7 +116,11 @@ func (l *Ledger) changeArchiving(change *wire.ArchiveChange, invite *wire.Invite
 	}
 	if i := l.archive(change.From); i >= 0 && change.Report != nil {
 		if r := change.Report; r.Seen >= l.Archives[i].Seen && r.Seen <= l.Epoch && r.Next <= l.Epoch+1 {
-			l.editArchive(i).ArchiveReport = *r
+			a := l.editArchive(i)
+			if l.Format >= release.Six {
+				a.Reached = max(a.Reached, a.Next, r.Next)
+			}
+			a.ArchiveReport = *r
 		}
 	}
 	if change.Retain == nil {
@@ -197,18 +211,21 @@ func (s *State) CanSpareArchive(p wire.Peer, said func(*wire.ArchiveInfo) *wire.
 }
 
 // holdWindow follows a seal, before which the window started at start. It keeps the epoch from which each
-// archive is to go on, unless that is further behind the usual window than the hold. The start never moves back.
+// archive is to go on, until the hold has passed. The start never moves back.
+//
+// The hold is counted from the furthest that an archive has ever got. One that says less has an old disk, or cannot
+// read all of it, and then needs the held epochs all the more.
 func (l *Ledger) holdWindow(start uint64, interim bool) {
 	usual := l.Interims.Back(l.Epoch, l.WindowEpochs)
 	held := usual
 	for i, a := range l.Archives {
-		base := max(a.Next, 1) - 1
-		if base >= usual && a.interims > 0 {
+		base, furthest := max(a.Next, 1)-1, max(a.Next, a.Reached, 1)-1
+		if furthest >= usual && a.interims > 0 {
 			l.editArchive(i).interims = 0
-		} else if base < usual && interim {
+		} else if furthest < usual && interim {
 			l.editArchive(i).interims++
 		}
-		if base+uint64(l.Retention().Hold/max(1, l.epochInterval))+l.Archives[i].interims >= usual {
+		if furthest+uint64(l.Retention().Hold/max(1, l.epochInterval))+l.Archives[i].interims >= usual {
 			held = min(held, max(base, start))
 		}
 	}

@@ -248,3 +248,16 @@ func TestTheLastCopyOfALeasedEpochCountsPastTheRetention(t *testing.T) {
 	amend(t, l, aboutArchives(wire.ArchiveChange{From: young, Report: r}), "")
 	amend(t, l, wire.Amendment{Remove: old}, "epochs 2 to 2")
 }
+
+func TestAnArchiveThatSaysLessThanBeforeKeepsItsHold(t *testing.T) {
+	l := started(t)
+	p := joinArchive(t, l, wire.KeyRange{})
+	for l.Epoch < 40 {
+		keeps(t, l, p, 1, l.Epoch+1)
+		apply(t, l, &Entry{Seal: &Seal{Epoch: l.Epoch + 1}})
+	}
+	sealUntil(t, l, 46, false, 39)
+	keeps(t, l, p, 1, 5) // Its newest volume cannot be read.
+	sealUntil(t, l, 39+holdEpochs+window, false, 39)
+	sealUntil(t, l, l.Epoch+1, false, l.Epoch+1-window)
+}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -141,7 +142,7 @@ func (l *Ledger) handBack(s *Shard, h *Change) bool {
 
 func (l *Ledger) release(s *Shard, h *Change) bool {
 	i := slices.Index(s.Leaving, h.Node)
-	if i < 0 || !l.Outlived(s.Left[i]) || h.HoldsSeq < s.Left[i].Seq ||
+	if i < 0 || !l.outlived(s.Left[i]) || h.HoldsSeq < s.Left[i].Seq ||
 		len(h.Holders) != 2 || !l.twoMembers(s, h.Holders[0], h.Holders[1]) {
 		return false
 	}
@@ -149,8 +150,12 @@ func (l *Ledger) release(s *Shard, h *Change) bool {
 	return true
 }
 
-// Outlived reports whether no provable epoch precedes a holder's departure.
-func (s *State) Outlived(left wire.Mark) bool {
+// outlived reports whether the usual window has passed a holder's departure. Whether it has one of the last copies
+// of a pinned or a held epoch is for the leader to judge, who has heard the holders. Earlier formats waited for both to end.
+func (s *State) outlived(left wire.Mark) bool {
+	if s.Format >= release.Six {
+		return s.WindowStart()+s.HeldEpochs > left.Epoch
+	}
 	return s.WindowStart() > left.Epoch && (len(s.Pins) == 0 || s.Pins[0] > left.Epoch)
 }
 

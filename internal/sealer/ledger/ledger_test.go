@@ -13,6 +13,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/rootlog/rootlogtest"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -262,7 +263,7 @@ func TestMove(t *testing.T) {
 	if !slices.Equal(s.Holders(), []wire.Peer{1, 2, 4, 5, 3}) || s.Generation != 2 {
 		t.Fatalf("got %+v, want node 4 a member and node 3 leaving", s)
 	}
-	left := l.Epoch
+	left, formatFive := l.Epoch, release.Five
 	release := Change{Kind: Release, Node: 3, Holders: []NodeBoot{nodeBoot(1), nodeBoot(4)}, HoldsSeq: s.Cut.Seq}
 	for range window {
 		if len(seal(t, l, nil, release).Leaving) == 0 {
@@ -271,10 +272,15 @@ func TestMove(t *testing.T) {
 	}
 	amend(t, l, wire.Amendment{Pin: []uint64{left}}, "")
 	amend(t, l, wire.Amendment{Pin: []uint64{left - 1}}, "left the proof window")
-	if len(seal(t, l, nil, release).Leaving) == 0 || !slices.Equal(l.Pins, []uint64{left}) {
-		t.Fatalf("released with pins %v, want it held by the one pin that was in the window", l.Pins)
+	if !slices.Equal(l.Pins, []uint64{left}) {
+		t.Fatalf("got the pins %v, want the one that was in the window", l.Pins)
 	}
-	apply(t, l, &Entry{Amendment: wire.Amendment{Unpin: []uint64{left}}})
+	// The leader judges the pin's copies. A log of format 5 must still replay as it ran.
+	five := l.Freeze()
+	five.Format, five.Epoch = formatFive, five.Epoch+window
+	if five.outlived(s.Left[0]) {
+		t.Fatal("in format 5 a pin does not keep a former holder")
+	}
 	early, alone := release, release
 	early.HoldsSeq, alone.Holders = held, []NodeBoot{nodeBoot(1), nodeBoot(3)}
 	if len(seal(t, l, nil, early, alone).Leaving) == 0 {

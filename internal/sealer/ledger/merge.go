@@ -159,10 +159,15 @@ func (l *Ledger) reviewMerges() {
 			next := *s
 			next.Absorbs, next.Generation = nil, s.Generation+1
 			l.place(&next)
-		case s.Absorbed() && l.Epoch >= s.AbsorbedEpoch+FullEvery && !l.ProvesAny(s.FirstEpoch, s.AbsorbedEpoch):
+		case l.MayFree(s):
 			l.free(s)
 		}
 	}
+}
+
+// MayFree reports whether a shard was absorbed, and nothing needs it any more.
+func (s *State) MayFree(shard *Shard) bool {
+	return shard.Absorbed() && s.Epoch >= shard.AbsorbedEpoch+FullEvery && !s.ProvesAny(shard.FirstEpoch, shard.AbsorbedEpoch)
 }
 
 // free releases all holders of an absorbed shard, and makes its number spare (M5, M6).

@@ -95,40 +95,14 @@ func (p *Proposer) plan(cuts []ledger.Cut) *ledger.Seal {
 		planned = p.draft.changes
 	}
 	handbacks := p.config.Failover.HandBacks(seal, p.pool.attester, maxChanges, p.env.Now())
+	early := p.config.ReviewHold(&p.ledger.State)
 	for _, shard := range p.ledger.Shards {
 		if shard != nil && len(shard.Leaving) > 0 && len(releases) < maxChanges {
-			releases = p.release(releases, shard)
+			if release, ok := p.config.Health.Release(&p.ledger.State, shard, early); ok {
+				releases = append(releases, release)
+			}
 		}
 	}
 	seal.Changes = slices.Concat(planned[:min(len(planned), maxChanges)], handbacks, releases, p.config.Health.Relistings(&p.ledger.State, maxChanges))
 	return seal
-}
-
-// release appends the change that lets the oldest leaving holder that R12 and the proof window
-// do not need delete its data. Only one goes with each seal, since two may count on each other's copies.
-func (p *Proposer) release(changes []ledger.Change, shard *ledger.Shard) []ledger.Change {
-	state := &p.ledger.State
-	if !slices.ContainsFunc(shard.Left, state.Outlived) {
-		return changes
-	}
-	var holders []ledger.NodeBoot
-	for _, member := range shard.Members {
-		if nodeBoot, holds := p.config.Health.Holds(state, shard.Shard, member); holds {
-			holders = append(holders, nodeBoot)
-		}
-	}
-	if len(holders) < 2 {
-		return changes
-	}
-	for i, node := range shard.Leaving {
-		// A shard that stood still after the holder left has the same cut at later epochs, which the members may have lost.
-		if !state.Outlived(shard.Left[i]) || state.Node(node).Standing != ledger.Gone && p.config.Health.KeepingIn(state, shard, node) != nil {
-			continue
-		}
-		return append(changes, ledger.Change{
-			Kind: ledger.Release, Shard: shard.Shard, Generation: shard.Generation, Node: node,
-			Holders: holders[:2], HoldsSeq: shard.Cut.Seq,
-		})
-	}
-	return changes
 }

@@ -59,6 +59,8 @@ type Config struct {
 	Clock    *clock.Clock
 	// Barred reports whether a log that ends with an epoch is known to lack a later one. Nothing is proposed to that.
 	Barred func(epoch uint64) bool
+	// ReviewHold comes before each regular seal. It returns the former holders that need not wait for the end of a hold.
+	ReviewHold func(*ledger.State) map[wire.Peer]bool
 	// Complete lets other parts add to a seal that is about to be proposed.
 	Complete func(*ledger.Seal)
 	// SendTurns gives a node's turns to its home.

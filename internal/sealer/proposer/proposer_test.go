@@ -54,8 +54,8 @@ func newScene(t *testing.T) *scene {
 	}
 	s.p = proposer.New(s.Env, proposer.Config{
 		Settings: &s.Settings, Shards: len(s.Shards), PoolBytes: 1 << 20, Checker: s.Setup.Checker, Cadence: s, Failover: s,
-		Complete: func(*ledger.Seal) {},
-		Health:   health.NewTracker(s.Now, ledgertest.Interval), Clock: alone, Barred: func(uint64) bool { return s.barred },
+		Complete: func(*ledger.Seal) {}, ReviewHold: func(*ledger.State) map[wire.Peer]bool { return nil },
+		Health: health.NewTracker(s.Now, ledgertest.Interval), Clock: alone, Barred: func(uint64) bool { return s.barred },
 	})
 	s.p.Attach(s)
 	s.p.Follow(s.Ledger)

@@ -101,6 +101,9 @@ func items(m wire.Relayed) int {
 		return 1
 	}
 	n := 1 + len(r.Complaints) + len(r.Misses) + len(r.Heat) + len(r.Loads) + len(r.Unready) + len(r.Stalled)
+	if r.Hold != nil {
+		n += 1 + len(r.Hold.Leftovers)/4
+	}
 	if r.Backlog != nil {
 		n += len(r.Backlog.Parts) / 8
 	}

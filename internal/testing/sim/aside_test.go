@@ -220,7 +220,7 @@ func TestANodeStartsWhateverErrorItsDiskGives(t *testing.T) {
 	}
 }
 
-// An older pin keeps node 3 listed after the shard has left it, and nothing repairs its copy.
+// An older pin keeps node 3 listed after the shard has left it, since node 2 cannot say that it has that. Nothing repairs its copy.
 func TestAFormerHolderThatIsDamagedDeletesItsFolder(t *testing.T) {
 	l := oneShard
 	l.nodes, l.window = 4, 4
@@ -233,6 +233,7 @@ func TestAFormerHolderThatIsDamagedDeletesItsFolder(t *testing.T) {
 	c.mover = p.ID
 	c.await("the move", func() bool { return slices.Contains(c.shard().Leaving, p.ID) })
 	c.mover = 0
+	c.isolate(2)
 	c.spoilSectors(p, slices.Concat(p.storeFiles(".rows"), p.storeFiles(".table"))...)
 	p.resume()
 	c.Run(store.Lasting - 10*time.Second)
@@ -240,6 +241,7 @@ func TestAFormerHolderThatIsDamagedDeletesItsFolder(t *testing.T) {
 	if c.awaitNoneAside(); !slices.Contains(c.shard().Leaving, p.ID) {
 		t.Error("the node has been released")
 	}
+	c.heal()
 	c.membersProve(pin)
 }
 

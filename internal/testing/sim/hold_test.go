@@ -1,12 +1,11 @@
 package sim_test
 
 import (
-	"strings"
+	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -18,11 +17,10 @@ func (c *archived) checkHold(first uint64, ends bool) {
 	}
 }
 
-func (c *archived) reviewHoldFor(epochs uint64) {
-	for range epochs {
-		c.seals(1)
-		c.leader().ReviewHold(1 << 40)
-	}
+// beginHold lists an archive that never starts, and returns the first epoch that it needs.
+func (c *archived) beginHold() uint64 {
+	id := c.admit()
+	return c.directory().Find(id).Joined
 }
 
 func useUpQuota(c *cluster) { c.failCalls(c.nodes[:1], lapse{sim.Write, syscall.EDQUOT}, "", 100) }
@@ -63,10 +61,12 @@ func TestTheHoldEndsOnlyForRoomThatItHasTaken(t *testing.T) {
 			first := c.directory().Find(id).Joined
 			c.seals(6)
 			test.fault(c.cluster)
+			for _, p := range c.sealers {
+				p.Disk.FreeBytes = func() uint64 { return uint64(test.sealerBytes) }
+			}
 			for range 20 {
 				c.put(keys(0, keyCount)...)
 				c.Run(c.interval / 2)
-				c.leader().ReviewHold(test.sealerBytes)
 			}
 			c.checkHold(first, test.ends)
 		})
@@ -83,10 +83,10 @@ func TestTheHoldEndsIfItHasUsedUpAQuota(t *testing.T) {
 	for range 18 {
 		c.writeAtOnce(keys(0, 4), func(w *wire.Write) { w.Value = append(w.Value, make([]byte, 512<<10)...) })
 	}
-	c.reviewHoldFor(2 * l.window)
+	c.seals(2 * l.window)
 	c.checkHold(first, false)
 	useUpQuota(c.cluster)
-	c.reviewHoldFor(2 * l.window)
+	c.seals(2 * l.window)
 	c.checkHold(first, true)
 }
 
@@ -141,70 +141,8 @@ func TestTheHoldEndsIfThatGivesShortDisksTheirRoomBack(t *testing.T) {
 				}
 				c.seals(4)
 			}
-			c.reviewHoldFor(l.window)
+			c.seals(l.window)
 			c.checkHold(first, test.ends)
-		})
-	}
-}
-
-// The node has not restarted since the shard was written and pinned.
-func TestTheHoldEndsIfThatFreesAShardThatHasLeftAShortDisk(t *testing.T) {
-	t.Parallel()
-	const roomyBytes = 128 << 20
-	for _, pin := range []string{"no pin", "an earlier pin", "an earlier pin that it missed", "a later pin"} {
-		t.Run(pin, func(t *testing.T) {
-			l, pinned := oneShard, strings.HasPrefix(pin, "an earlier pin")
-			l.nodes, l.window = 4, 3
-			l.planner = func(c *cluster) sealer.Planner { return plannerFunc(c.move) }
-			c := &archived{cluster: scenario(t, l)}
-			if c.writeAll(large); pin == "an earlier pin that it missed" {
-				c.seals(2)
-				c.nodes[2].stop()
-				c.put(keyName(0))
-			}
-			if pinned {
-				c.pin(c.epoch())
-			}
-			id := c.admit()
-			first := c.directory().Find(id).Joined
-			c.mover = 3
-			c.await("the move", func() bool { return len(c.shard().Leaving) > 0 })
-			c.mover = 0
-			c.heal()
-			if c.seals(3); pin == "a later pin" {
-				c.pin(c.epoch())
-			}
-			for _, spareBytes := range []uint64{48 << 20, roomyBytes - keyCount*largeBytes/2} {
-				c.nodes[2].Disk.FreeBytes = func() uint64 { return spareBytes }
-				c.seals(4)
-			}
-			c.reviewHoldFor(4 * l.window)
-			c.checkHold(first, !pinned)
-		})
-	}
-}
-
-// Node 3 gives up its only shard, which it keeps until the window has passed that moment.
-func TestTheHoldEndsIfThatGivesAnOutgrownNodeItsMemoryBack(t *testing.T) {
-	t.Parallel()
-	for name, pinned := range map[string]bool{"only the hold keeps the shard": false, "a pin keeps it too": true} {
-		t.Run(name, func(t *testing.T) {
-			l := oneShard
-			l.nodes, l.window = 4, 3
-			l.planner = func(c *cluster) sealer.Planner { return plannerFunc(c.move) }
-			c := &archived{cluster: scenario(t, l)}
-			if c.put(keys(0, keyCount)...); pinned {
-				c.pin(c.epoch())
-			}
-			id := c.admit()
-			first := c.directory().Find(id).Joined
-			c.mover = 3
-			c.await("the move", func() bool { return len(c.shard().Leaving) > 0 })
-			c.mover, c.maxShardBytes = 0, tightBytes/2
-			c.nodes[2].Kill()
-			c.await("the node to be outgrown", func() bool { return c.outgrown != nil })
-			c.reviewHoldFor(4 * l.window)
-			c.checkHold(first, !pinned)
 		})
 	}
 }
@@ -225,12 +163,99 @@ func TestASealerEndsOnlyAHoldThatFillsItsDisk(t *testing.T) {
 			c := &archived{cluster: scenario(t, l)}
 			id := c.admit()
 			first := c.directory().Find(id).Joined
-			c.reviewHoldFor(3 * l.window)
+			c.seals(3 * l.window)
+			follower := c.sealers[slices.IndexFunc(c.sealers, func(p *process) bool { return p != c.leadingSealer() })]
 			for freeBytes := test.freeBytes; freeBytes >= -4*test.epochBytes; freeBytes -= test.epochBytes {
-				c.leader().ReviewHold(max(0, freeBytes))
+				follower.Disk.FreeBytes = func() uint64 { return uint64(max(0, freeBytes)) }
 				c.seals(1)
 			}
 			c.checkHold(first, test.ends)
 		})
 	}
+}
+
+// The ledger is large, and little of it is in the tables that a sealer keeps for each epoch.
+func TestASealerKeepsAHoldWhoseTablesAreSmall(t *testing.T) {
+	l := oneShard
+	l.window = 3
+	c := &archived{cluster: scenario(t, l)}
+	revoked := make([]wire.Hash, 20_000)
+	for i := range revoked {
+		revoked[i] = wire.Hash{9, byte(i), byte(i >> 8)}
+	}
+	for part := range slices.Chunk(revoked, 1000) {
+		c.leader().Amend(wire.Amendment{Revoke: part})
+		c.seals(1)
+	}
+	if got := len(c.leader().State().Revoked); got != len(revoked) {
+		t.Fatalf("got %d revocations, want %d", got, len(revoked))
+	}
+	first := c.beginHold()
+	c.seals(60)
+	for _, p := range c.sealers {
+		p.Disk.FreeBytes = func() uint64 { return 16 << 20 }
+	}
+	c.seals(10)
+	c.checkHold(first, false)
+}
+
+// No shard is written, so all that the hold keeps on a node is a file of openings for each epoch.
+func TestTheHoldEndsIfTheFilesOfItsEpochsFillANodesDisk(t *testing.T) {
+	l := oneShard
+	l.window = 3
+	c := &archived{cluster: scenario(t, l)}
+	first := c.beginHold()
+	c.seals(2 * l.window)
+	start := c.epoch()
+	c.nodes[0].Disk.FreeBytes = func() uint64 { return 96<<20 + 400<<10 - (c.epoch()-start)*4<<10 }
+	keepPastFor := func(epochs int) {
+		for range epochs {
+			c.seals(1)
+			c.keepPast()
+		}
+	}
+	keepPastFor(20)
+	c.checkHold(first, false)
+	keepPastFor(60)
+	c.checkHold(first, true)
+}
+
+func TestTheHoldEndsBeforeItsStepsFillANodesMemory(t *testing.T) {
+	l := oneShard
+	l.shards, l.window, l.memoryBytes = 4, 3, 64<<10
+	c := &archived{cluster: scenario(t, l)}
+	first := c.beginHold()
+	writeFor := func(epochs uint64) {
+		for end := c.epoch() + epochs; c.epoch() < end; {
+			c.put(keys(0, keyCount)...)
+		}
+	}
+	writeFor(20)
+	c.checkHold(first, false)
+	writeFor(120)
+	c.checkHold(first, true)
+}
+
+// The archive returns half way through its hold, and says that it is to go on from long before that.
+func TestAnArchiveThatReturnsWithAnOldDiskKeepsItsHold(t *testing.T) {
+	l := oneShard
+	l.window = 3
+	c := &archived{cluster: scenario(t, l)}
+	id := c.admit()
+	report := func(next uint64) {
+		c.leader().Amend(wire.Amendment{Archive: &wire.ArchiveChange{
+			EpochInterval: c.interval, From: id, Report: &wire.ArchiveReport{Seen: c.directory().Epoch, Next: next},
+			Retain: &wire.Retention{For: -1, Hold: 20 * c.interval, DiskBytes: -1},
+		}})
+		c.await("the report", func() bool { return c.directory().Find(id).Next == next })
+	}
+	c.seals(40)
+	first := c.directory().Epoch
+	report(first)
+	c.seals(10)
+	report(2)
+	c.seals(5)
+	c.checkHold(first, false)
+	c.seals(15)
+	c.checkHold(first, true)
 }

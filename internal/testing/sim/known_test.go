@@ -2,13 +2,11 @@ package sim_test
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
@@ -72,22 +70,4 @@ func TestTheFirstPlainWritesDelayNoOtherTransaction(t *testing.T) {
 func TestAHugeBurstOfTransactionsDelaysNoOthersPlainWrite(t *testing.T) {
 	s := newSharedStorm(t)
 	known.Bug(t, "burst-of-transactions-delays-plain-writes", s.burst(1500))
-}
-
-func TestAFormerHolderGoesOnceTheMembersHaveItsPin(t *testing.T) {
-	l := oneShard
-	l.nodes, l.window = 4, 3
-	l.planner = func(c *cluster) sealer.Planner { return plannerFunc(c.move) }
-	c := scenario(t, l)
-	c.put(keys(0, keyCount)...)
-	c.pin(c.epoch())
-	c.mover = 3
-	c.await("the move", func() bool { return len(c.shard().Leaving) > 0 })
-	c.mover = 0
-	c.awaitPins()
-	var shown error
-	if c.seals(10 * l.window); len(c.shard().Leaving) > 0 {
-		shown = fmt.Errorf("%v still holds the shard", c.shard().Leaving)
-	}
-	known.Bug(t, "pin-makes-added-nodes-useless", shown)
 }

@@ -1,0 +1,45 @@
+package archiving
+
+// This file tells whether it is the hold that fills a disk. The figures are explained in journal/size-of-the-hold.md.
+
+const (
+	// A disk that has ampleBytes left until a limit never ends a hold.
+	ampleBytes = 8 << 30
+	// The end of a hold that has largeBytes helps a disk, whatever has filled it.
+	largeBytes = 32 << 20
+	// What a hold keeps was also written to logs and to the usual window, so it has one part in holdShare of the room that goes.
+	holdShare = 3
+	// Less than leastGoneBytes may be the odd blocks that are left on a disk which something else has filled.
+	leastGoneBytes = 64 << 10
+)
+
+// A gauge compares the growth of a hold with the room that its disk loses meanwhile.
+type gauge struct {
+	// Since the disk had freeBytes and the hold heldBytes, nothing else has taken most of the room, which is goneBytes.
+	freeBytes, heldBytes int64
+	goneBytes            int64
+}
+
+// note takes each epoch's measurements.
+func (g *gauge) note(freeBytes, heldBytes int64) {
+	g.freeBytes = max(g.freeBytes, freeBytes)
+	if g.goneBytes = g.freeBytes - freeBytes; heldBytes-g.heldBytes < g.goneBytes/holdShare {
+		*g = gauge{freeBytes: freeBytes, heldBytes: heldBytes}
+	}
+}
+
+// isWorth reports whether a gain is worth the held epochs, for one of wire.HoldCost.Margins.
+//
+// Past the limit, it must end the refusals. Before the limit, the hold may take half of the room, since a store needs
+// a while to free it. Near the limit any hold has that much, so a small one must also be what is taking the room.
+func (g *gauge) isWorth(gainBytes, marginBytes int64) bool {
+	switch {
+	case marginBytes < 0:
+		return gainBytes >= -marginBytes
+	case marginBytes >= ampleBytes || gainBytes < marginBytes:
+		return false
+	case gainBytes >= largeBytes:
+		return true
+	}
+	return g.goneBytes >= leastGoneBytes && gainBytes-g.heldBytes >= max(marginBytes, g.goneBytes/holdShare)
+}

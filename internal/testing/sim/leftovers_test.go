@@ -1,0 +1,160 @@
+package sim_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer"
+)
+
+// These scenarios move the only shard from node 3 to node 4. Node 3 then keeps it for pins, the window and the hold.
+
+func moving(t *testing.T, nodes int) *archived {
+	l := oneShard
+	l.nodes, l.window = nodes, 3
+	l.planner = func(c *cluster) sealer.Planner { return plannerFunc(c.move) }
+	return &archived{cluster: scenario(t, l)}
+}
+
+func (c *archived) moveOffNodeThree() {
+	c.mover = 3
+	c.await("the move", func() bool { return len(c.shard().Leaving) > 0 })
+	c.mover = 0
+}
+
+// makeNodeThreeShort leaves it short of half of what writeAll(large) takes.
+func (c *archived) makeNodeThreeShort() {
+	const roomyBytes = 128 << 20
+	for _, spareBytes := range []uint64{48 << 20, roomyBytes - keyCount*largeBytes/2} {
+		c.nodes[2].Disk.FreeBytes = func() uint64 { return spareBytes }
+		c.seals(4)
+	}
+}
+
+func (c *archived) checkReleased(want bool) {
+	c.t.Helper()
+	if leaving := c.shard().Leaving; len(leaving) == 0 != want {
+		c.t.Errorf("the former holders are %v, want them released: %v", leaving, want)
+	}
+}
+
+// checkProven requires that two members prove each epoch from first until the window's usual start.
+func (c *archived) checkProven(first uint64) {
+	c.t.Helper()
+	for epoch, end := first, c.epoch()-c.window; epoch < end; epoch++ {
+		provers := slices.DeleteFunc(slices.Clone(c.shard().Members), func(id wire.Peer) bool {
+			return c.ask(c.process(id), c.keyAt(epoch, keyName(1))) != nil
+		})
+		if len(provers) < 2 {
+			c.t.Fatalf("epoch %d is held, and of the members only %v prove it", epoch, provers)
+		}
+	}
+}
+
+func TestAFormerHolderGoesOnceTheMembersHaveItsPin(t *testing.T) {
+	c := moving(t, 4)
+	c.put(keys(0, keyCount)...)
+	pinned := c.pin(c.epoch())
+	c.blockRepairsTo(c.shard().Cut.Seq)
+	c.put(keys(0, keyCount)...)
+	c.moveOffNodeThree()
+	c.seals(10 * c.window)
+	c.checkReleased(false)
+	c.heal()
+	c.awaitPins()
+	c.seals(10 * c.window)
+	c.checkReleased(true)
+	c.membersProve(pinned)
+}
+
+// A node that is short of disk gets the room of the shard that has left it, and the archive loses no epoch for that.
+// The hold ends only if the shard can go in no other way, and does go then.
+func TestTheHoldEndsOnlyIfTheSealersThenReleaseTheShard(t *testing.T) {
+	t.Parallel()
+	for name, want := range map[string]struct{ released, ends bool }{
+		"no fault":                            {released: true},
+		"the node has room":                   {},
+		"an earlier pin":                      {released: true},
+		"an earlier pin that it missed":       {released: true},
+		"an earlier pin, and a restart":       {released: true},
+		"an earlier pin that is ended":        {released: true},
+		"an earlier pin that is never copied": {},
+		"a later pin":                         {released: true},
+		"a later pin, and a restart":          {released: true},
+		"two members are down":                {},
+		"it has the last copy of held epochs": {released: true, ends: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := moving(t, 5)
+			if c.writeAll(large); strings.HasSuffix(name, "missed") {
+				c.seals(2)
+				c.nodes[2].stop()
+				c.put(keyName(0))
+			}
+			pinned, pinnedSeq := c.epoch(), c.shard().Cut.Seq
+			if strings.HasPrefix(name, "an earlier") {
+				c.pin(pinned)
+			}
+			first := c.beginHold()
+			blocks := strings.HasSuffix(name, "never copied") || strings.HasSuffix(name, "held epochs")
+			if blocks {
+				c.blockRepairsTo(pinnedSeq)
+				c.put(keyName(0))
+			}
+			if c.moveOffNodeThree(); !blocks {
+				c.heal()
+			}
+			if c.seals(3); strings.HasPrefix(name, "a later") {
+				c.pin(c.epoch())
+			}
+			switch name {
+			case "a later pin, and a restart", "an earlier pin, and a restart":
+				c.seals(2)
+				c.nodes[2].stop()
+				c.heal()
+				c.seals(3)
+			case "an earlier pin that is ended":
+				c.leader().Amend(wire.Amendment{Unpin: []uint64{pinned}})
+			case "two members are down":
+				c.nodes[0].stop()
+				c.nodes[1].stop()
+			case "it has the last copy of held epochs":
+				for _, p := range c.nodes[:2] {
+					c.wipe(p)
+					c.seals(10)
+				}
+			}
+			if name != "the node has room" {
+				c.makeNodeThreeShort()
+			}
+			c.seals(4 * c.window)
+			c.checkReleased(want.released)
+			if c.checkHold(first, want.ends); want.released && !want.ends {
+				c.checkProven(first)
+			}
+		})
+	}
+}
+
+func TestAnOutgrownNodeGetsItsMemoryBackDuringAHold(t *testing.T) {
+	t.Parallel()
+	for name, pinned := range map[string]bool{"only the hold keeps the shard": false, "it is pinned too": true} {
+		t.Run(name, func(t *testing.T) {
+			c := moving(t, 4)
+			if c.put(keys(0, keyCount)...); pinned {
+				c.pin(c.epoch())
+			}
+			first := c.beginHold()
+			c.moveOffNodeThree()
+			c.maxShardBytes = tightBytes / 2
+			c.nodes[2].Kill()
+			c.await("the node to be outgrown", func() bool { return c.outgrown != nil })
+			c.seals(4 * c.window)
+			c.checkReleased(true)
+			c.checkHold(first, false)
+			c.checkProven(first)
+		})
+	}
+}
