@@ -5,6 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,7 +16,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/app/daemon"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // This file gives the chart to Kubernetes' own API server and controllers, which decide when a pod goes.
@@ -24,7 +26,8 @@ const (
 	// startLooks is for how many of the kubelet's looks a new pod stays unready.
 	startLooks = 8
 	// The container of brokenImage never runs. That of nodelessImage does, but its node keeps ending.
-	brokenImage, nodelessImage = "broken", "nodeless"
+	// That of aloneImage runs, and waits for a full stop.
+	brokenImage, nodelessImage, aloneImage = "broken", "nodeless", "alone"
 )
 
 type controlPlane struct {
@@ -88,7 +91,7 @@ func (k *controlPlane) look() (ready int) {
 	for _, pod := range list.at("items").items() {
 		name, uid, script := pod.at("metadata", "name"), pod.at("metadata", "uid").String(), ""
 		image := pod.at("spec", "containers").items()[0].at("image").value
-		hopeless := image == brokenImage || image == nodelessImage
+		hopeless := image == brokenImage || image == nodelessImage || image == aloneImage
 		switch k.looks[uid]++; {
 		case pod.at("metadata", "deletionTimestamp").value != nil:
 			// The budget must have seen it go, or it takes the next pod of that name for this one.
@@ -96,14 +99,17 @@ func (k *controlPlane) look() (ready int) {
 		case pod.at("spec", "nodeName").value == nil:
 			script = `kubectl create --raw ` + podsPath + `/%v/binding -f - <<<'{"metadata": {"name": "%[1]v"}, "target": {"name": "host"}}'`
 		case pod.at("status", "containerStatuses").value == nil:
-			phase, state := "Pending", `{"running": {"startedAt": "2026-01-01T00:00:00Z"}}`
+			// Each pod has a sidecar, which always runs.
+			const runs = `{"running": {"startedAt": "2026-01-01T00:00:00Z"}}`
+			phase, state := "Pending", runs
 			if image == brokenImage {
 				state = `{"waiting": {"reason": "CrashLoopBackOff"}}`
 			}
 			if hopeless {
 				phase = "Running" // The budget does not hold a pending pod back.
 			}
-			script = `kubectl patch pod %v --subresource status -p '{"status": {"phase": "` + phase + `", "containerStatuses": [{"name": "shardroot", "state": ` + state + `}]}}'`
+			script = `kubectl patch pod %v --subresource status -p '{"status": {"phase": "` + phase + `", "containerStatuses": [` +
+				`{"name": "proxy", "state": ` + runs + `}, {"name": "shardroot", "state": ` + state + `}]}}'`
 		case hopeless:
 		case pod.at("status", "phase").value == "Running":
 			ready++
@@ -169,9 +175,11 @@ func TestAnUpdateOfTheChartTakesOnePodAtATime(t *testing.T) {
 const execStandIn = `kubectl() {
 	if [ "$1" != exec ]; then command kubectl "$@"; return; fi
 	case "$(command kubectl get pod "$2" -o 'jsonpath={.status.phase} {.spec.containers[0].image}'),$2,$*" in
-	"Running nodeless,$sealerless,"*7403*) echo down ;;
-	Running*7403*) echo ready ;;
-	"Running sound,"*) ;;
+	"Running nodeless,$sealerless,"*7403*) echo "down sealer-${2#reg-}" ;;
+	Running*7403*) echo "ready sealer-${2#reg-}" ;;
+	"Running alone,"*readyz*) printf 'HTTP/1.0 503 Service Unavailable\r\nShardroot-Full-Stop: 1\r\n\r\n' ;;
+	"Running broken,"*) echo 'container not found'; false ;;
+	"Running sound,"* | "Running alone,"*) ;;
 	*) echo 'bash: connect: Connection refused'; false ;;
 	esac
 }; export -f kubectl; `
@@ -195,7 +203,7 @@ func TestAnUpdateOfTheChartReplacesPodsThatCannotStart(t *testing.T) {
 				return bytes.Count(k.run("kubectl get pods -o 'jsonpath={.items[*]"+path+"}'"), []byte(word))
 			}
 			Eventually(t, func() error {
-				if k.look(); count(".spec.nodeName", "host") < pods || image == nodelessImage && count(".status.containerStatuses", "running") < pods {
+				if k.look(); count(".spec.nodeName", "host") < pods || image == nodelessImage && count(".status.containerStatuses[1]", "running") < pods {
 					return errors.New("some pods have yet to start")
 				}
 				return nil
@@ -222,15 +230,70 @@ func TestAnUpdateOfTheChartReplacesPodsThatCannotStart(t *testing.T) {
 	}
 }
 
-// reg-0 has only the folder of a sealer that was replaced, and the other three pods have ready sealers.
-func TestAnUpdateOfTheChartIgnoresAReplacedSealer(t *testing.T) {
-	const pods = `kubectl() { case "$1 $2" in "exec reg-0") echo down ;; exec*) echo ready ;; *) echo reg-0 reg-1 reg-2 reg-3 ;; esac; }; `
-	functions, _, _ := strings.Cut(string(readFile(t, filepath.Join("..", "..", "..", "deploy", "roll.sh"))), "\nfields=")
-	out, err := exec.CommandContext(t.Context(), "bash", "-c", pods+"\n"+functions+"\ncan_spare_sealer reg-1 || echo -n waits", "roll.sh", "reg").CombinedOutput()
-	Check(t, err)
-	var shown error
-	if string(out) == "waits" {
-		shown = errors.New("no pod without a node may go")
+func TestAnUpdateOfTheChartThatNeedsAFullStopEndsAtTheFirstPod(t *testing.T) {
+	t.Parallel()
+	const pods = 3
+	k := startControlPlane(t)
+	k.run(fmt.Sprint("helm install reg deploy/chart --set image=sound --set machines=", pods))
+	roll := func(helm string) (string, error) {
+		var out bytes.Buffer
+		update := k.command(execStandIn + helm + "; exec deploy/roll.sh reg")
+		update.Stderr = &out
+		ended := make(chan error, 1)
+		go func() { ended <- update.Run() }()
+		Eventually(t, func() error {
+			if ready := k.look(); len(ended) == 0 {
+				return fmt.Errorf("the script still runs, and %d pods are ready", ready)
+			}
+			return nil
+		})
+		err := <-ended
+		return out.String(), err
 	}
-	known.Bug(t, "roll-waits-for-a-replaced-sealer", shown)
+	_, err := roll("true")
+	Check(t, err)
+	if out, err := roll("helm upgrade reg deploy/chart --reuse-values --set image=" + aloneImage); err == nil || !strings.Contains(out, "kubectl delete pods") {
+		t.Errorf("got %v and %q, want a failure with the steps", err, out)
+	}
+	if ready := k.look(); ready != pods-1 {
+		t.Errorf("%d of %d pods are ready, want all but the first", ready, pods)
+	}
+	_, err = roll("helm rollback reg")
+	Check(t, err)
+}
+
+// The script's own questions are put to folders and ports that stand in for the pods reg-0, reg-1 and so on.
+func TestAnUpdateOfTheChartSparesTheSeatsAndIgnoresAReplacedSealer(t *testing.T) {
+	functions, _, _ := strings.Cut(string(readFile(t, filepath.Join("..", "..", "..", "deploy", "roll.sh"))), "\nfields=")
+	ready := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer ready.Close()
+	ports := map[string]int{"up": ready.Listener.Addr().(*net.TCPAddr).Port, "down": devcluster.FreePorts(1)}
+	for name, c := range map[string]struct{ pods, want string }{
+		"a replaced sealer's folder is left":  {"sealer-1:up sealer-2:up sealer-3:down sealer-3:up", "goes"},
+		"its own predecessor's is":            {"sealer-1:up sealer-2:up sealer-3:up sealer-1:down", "goes"},
+		"a copy of a folder is":               {"sealer-1:up sealer-2:up sealer-3:up sealer-3.bak:down", "goes"},
+		"a sealer is down":                    {"sealer-1:up sealer-2:up sealer-3:down node-4:down", "reg-0 stays until these are back: sealer-3\n"},
+		"the successor is down too":           {"sealer-1:up sealer-2:up sealer-3:down sealer-3:down", "reg-0 stays until these are back: sealer-3\n"},
+		"a pod cannot be asked":               {"sealer-1:up sealer-2:up :", "reg-0 stays until these are back: reg-2\n"},
+		"one of five is down, and has a twin": {"sealer-1:up sealer-2:up sealer-3:up sealer-4:up sealer-5:down sealer-5:down", "goes"},
+	} {
+		dir := t.TempDir()
+		for i, pod := range strings.Fields(c.pods) {
+			folder, state, _ := strings.Cut(pod, ":")
+			home := filepath.Join(dir, fmt.Sprint("reg-", i))
+			if Check(t, os.MkdirAll(filepath.Join(home, "machine", folder), 0o755)); state != "" {
+				Check(t, os.WriteFile(filepath.Join(home, "port"), fmt.Append(nil, ports[state]), 0o644))
+			}
+		}
+		const kubectl = `kubectl() {
+			if [ "$1" != exec ]; then echo reg-*; return; fi
+			(cd "$2" && port=$(cat port) && HOSTNAME=127.0.0.1 bash -c "${8//7403/$port}")
+		}; `
+		cmd := exec.CommandContext(t.Context(), "bash", "-c", kubectl+functions+`
+			if can_spare_sealer reg-0; then echo -n goes; else printf %s "$waiting"; fi`, "roll.sh", "reg")
+		cmd.Dir = dir
+		if out, err := cmd.CombinedOutput(); err != nil || string(out) != c.want {
+			t.Errorf("%s: got %q, %v, want %q", name, out, err, c.want)
+		}
+	}
 }
