@@ -34,7 +34,7 @@ sealer_of() {
 # Asking for more would wait for ever where the sealers cannot get ready without this pod's node.
 # A replaced sealer's folder may be left beside its successor's, so a seat is as fit as the best of its pods.
 can_spare_sealer() {
-	local own own_seat all other state seat seats= fit= unfit=
+	local own own_seat all other state seat seats='' fit='' unfit=''
 	read -r own own_seat < <(sealer_of "$1") && all=$(pods "" '{.items[*].metadata.name}') || return
 	[[ $own != none && $own != down ]] || return 0
 	for other in $all; do
