@@ -1,5 +1,7 @@
 # Upgrades without a stop
 
+This mechanism stays for later formats. The step to format 6 [takes a full stop](one-format.md).
+
 ## The problem
 
 Each of the three releases needed a full stop, and nothing protected an operator who forgot that. With three machines on

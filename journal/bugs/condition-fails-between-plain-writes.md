@@ -17,3 +17,5 @@ Counting only the last batch's failures would delay every failure behind a misse
 **Test.** `TestT3NoConditionFailsOnAValueThatNoRootHas`. The simulation's model now applies the rule to every seed.
 
 **Cost.** Such a part is answered an epoch later. A replay must reach the ids that were sealed, so a batch says in its kind that it follows this rule. That is format 5, and a registry has the old behaviour until it is finalized. Speed was not measured.
+
+**Since then.** [Format 4 no longer runs](../one-format.md), so the fix holds in every registry.

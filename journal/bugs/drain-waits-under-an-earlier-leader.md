@@ -12,3 +12,5 @@ Found by: a model that tested the fixes of the operator's commands
 **Test.** `TestUnderAnEarlierLeaderADrainEndsIfRootsCanDoWithoutAllWhoDrain`.
 
 **Cost.** In format 4, the sealer asks the others for their releases while an empty, draining node is a keeper. Speed was not measured.
+
+**Since then.** [No sealer of an earlier release runs beside a later one](../one-format.md), so this rule and its test were deleted.

@@ -17,7 +17,7 @@ decides at the join, from the members and then the open invitations. An open inv
 
 **Two names.** `join` names the keys of the processes in its machine's folder, and the ledger gives a new host their domain, or refuses an invitation that names another (`placement.DomainBeside`).
 That word never moves a host that has a domain, and never makes one. It travels in the certificate request, since the command cannot know the registry's format.
-In format 4 the log cannot carry it, so the sealer refuses such a `join` and names the domain to invite with (`TestASecondNameInAFolderGetsNoSecondDomainInFormatFour`).
+In format 4 the log could not carry it, so the sealer refused such a `join` and named the domain to invite with, until [format 4 stopped running](../one-format.md).
 
 **Tests.** `TestInvitationsForOneHostShareItsDomainInAnyOrder`, `TestAHostCannotJoinASecondDomain`, `TestAListOfMachinesPutsAHostInOneDomain` and `TestAJoinerTakesTheDomainOfItsNeighboursInAFolder`.
 

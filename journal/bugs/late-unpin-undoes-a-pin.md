@@ -12,3 +12,5 @@ Found by: a model that tested the operator's tools
 **Cost.** One more visit and log entry for each such change; not measured. The rule is exact only in format 5 and with this release's command. Otherwise the sealer tests it just before it offers the change, or makes the marker itself.
 
 **Test.** `TestALateChangeUndoesNoLaterOne`.
+
+**Since then.** [Format 4 no longer runs](../one-format.md), so the fix holds in every registry.

@@ -14,3 +14,5 @@ A sealer serves its chronicle to other sealers before it is current. If the foun
 
 **Cost.** Where roots need the vote of a new or emptied sealer, they now wait until it has copied the root log. That grows with the registry's age, and was not measured. Until format 5 is
 finalized a sealer does not wait, since a leader of the last release would not answer it.
+
+**Since then.** [Format 4 no longer runs](../one-format.md), so the fix holds in every registry.

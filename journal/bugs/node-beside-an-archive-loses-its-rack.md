@@ -2,7 +2,7 @@
 State: fixed
 Kind: broken promise
 Found by: a tester (a model)
-Test: `TestAnArchiveHoldsItsMachineToADomain`, `TestAnArchiveHoldsItsMachineToADomainInFormatFour`, `TestAnInvitationKeepsWhatAnArchivesInvitationLentItInFormatFour`
+Test: `TestAnArchiveHoldsItsMachineToADomain`, `TestAnInvitationKeepsWhatAnArchivesInvitationLentIt`
 
 **How it showed.** After `invite HOST --archive --domain rack`, a node that joined on that host got the domain `HOST`. The loss of the rack then stopped roots and writes.
 

@@ -10,6 +10,6 @@ Found by: a model that tested the fixes of the operator's commands
 **Fix.** In format 4 the leader proposes no keeper's removal while another, or a change of the committee, is under way. The sealer that was asked checks a removal again if the committee has changed.
 It also offers one removal at a time, which helps under a leader of the earlier release. Such a leader still takes removals that come through different sealers at once.
 
-**Tests.** `TestRemovalsAtOnceStopNoRootsInFormatFour` and `TestARemovalIsNotOfferedIfTheKeepersHaveChangedSinceItsCheck`.
+**Tests.** `TestRemovalsAtOnceStopNoRoots` and `TestARemovalIsNotOfferedIfTheKeepersHaveChangedSinceItsCheck`.
 
 **Cost.** A removal that is held back is offered again after a second. No format changed, and speed was not measured.

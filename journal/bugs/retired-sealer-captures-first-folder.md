@@ -1,5 +1,5 @@
 # One retired sealer can give false seats to a process that returns from a folder of format 4
-State: open
+State: fixed
 Kind: security
 Found by: an independent tester of membership
 
@@ -18,18 +18,23 @@ The first idea was that any longer chain replaces the seats. But a retired seale
 
 The leader's power to overrule [ended honest processes](woken-leader-ends-other-processes.md), and [one rule for all words](misled-sealer-misleads-the-leaderless.md) has replaced the first three points.
 
-**What is left.** From format 5 on, seats take [most sealers' signatures](../retired-keys.md), as `TestOnlyMostSealersChangeTheSeats` shows. Whoever has most of the keys of one past set of sealers can
+**What was left.** From format 5 on, seats take [most sealers' signatures](../retired-keys.md), as `TestOnlyMostSealersChangeTheSeats` shows. Whoever has most of the keys of one past set of sealers can
 fork the chain for a first folder, as for a client with the founding key.
 
-A folder of format 4 still takes one signature, and stays misled until it hears a present sealer. That holds in a finalized registry too, since the folder has yet to learn of that.
+A folder of format 4 still took one signature, and stayed misled until it heard a present sealer. That held in a finalized registry too, since the folder had yet to learn of that.
 Sealers of bcc03b26 send only one signature, so a true word and a retired sealer's [have the same form](../look-alikes.md#a-retired-key-and-a-folder-of-format-4), and asking for more would shut out every machine that returns before the upgrade is finalized.
 
-One signature now changes a seat's key only if a succession has retired its holder (`known.usurped`). So the first sealer to retire after a folder was saved can take no seat, and the present ones are still admitted.
+In 3a833e14 one signature changes a seat's key only if a succession has retired its holder (`known.usurped`). So the first sealer to retire after a folder was saved can take no seat, and the present ones are still admitted.
 True seats that an earlier release recorded without their succession are refused too, until a sealer finds them in its log and signs them with it.
 
-The liar can still change every address, and the key of a seat that was replaced before its own. If the folder rests on the word of one who retired before the liar, it can change any key, since that is how a lie is undone.
-It all ends when no program reads format 4.
+The liar could still change every address, and the key of a seat that was replaced before its own. If the folder rests on the word of one who retired before the liar, it can change any key, since that is how a lie is undone.
 
-**Test.** `TestARetiredSealerGivesAFolderOfFormatFourNoSeats` is expected to fail. `TestOneSignatureGivesASeatAnotherKeyOnlyWithASuccession`, `TestALogExplainsSeatsThatAnEarlierReleaseRecordedElsewhere`, `TestAnyPresentSealerUndoesWhatARetiredOneToldAFirstFolder`, `TestSeatsThatCouldNotBeSavedAreSavedLater`.
+**The end of it.** [The program runs only format 6](../one-format.md), in which a word always needs most sealers. `usurped`, `lapsed` and the exit of a misled process are deleted.
 
-**Cost.** Protocol: a new field in `Introduction`. Each process writes `process.json` once more for each replacement.
+An old folder may already rest on one signature, and that includes folders of format 5 which heard their seats before the upgrade was finalized. The plan was to discard such a word at the conversion.
+But the word has overwritten the first seats in `process.json`, so nothing is there to go back to. Without it the false seats would count as the settings', which yield to less, and a sealer would sign them as its own.
+So the word stays, and a node or an archive opens no data until most sealers have confirmed or replaced it (`awaitSeats`). It uses those seats only to ask. A sealer does not wait: it finds the seats in its log, and most sealers' word overrules its folder.
+
+**Test.** `TestARetiredSealerGivesAFirstFolderNoSeats`, `TestMostSealersConfirmOrUndoAWordThatAnEarlierReleaseSaved`, `TestAPowerCutAndKillsInTheUpgradeLoseNothing` with real folders of bcc03b26, and `TestSeatsThatCouldNotBeSavedAreSavedLater`.
+
+**Cost.** Protocol: a new field in `Introduction`. Each process writes `process.json` once more for each replacement. Nodes that wait for most sealers' word cannot be keepers meanwhile, so at that upgrade most sealers must have the change of seats in their own logs.

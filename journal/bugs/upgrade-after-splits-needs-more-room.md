@@ -43,3 +43,6 @@ The figures above bound every order of work. The result must have 2,553 MiB, and
 To keep the old store for the past epochs, and convert only the present ones, would fit this case with 671. But that takes a second copy of any store, so it fails from about 1.3 GiB on, and nodes would have to prove reads from the old format.
 
 **Test.** `TestKnownAnUpgradeAfterSplitsNeedsLittleRoom`, which shows it only at times.
+
+**In format 6.** The conversion of a store is the same, and so is the bound. A pin from before the splits alone doubles a store, so links to shared tables could not keep the promise above about 1.3 GiB even if no fold parted them.
+The refusal now says that nothing was changed, and names the two ways on.

@@ -16,6 +16,6 @@ With a machine that is down before the pause and starts during it, that showed a
 
 **Fix.** No word overrules a later one, whoever leads ([the rule](misled-sealer-misleads-the-leaderless.md)). The woken sealer's seats have a lower tenure, and are ignored. `Leading` and the two passes are gone.
 
-**Test.** `TestTrueWordsInAnyOrderLeaveTheLatestAndMisleadNobody`. On the real programs, with that machine down before each pause, no process exited in 8 wakings.
+**Test.** `TestTrueWordsInAnyOrderLeaveTheLatest`. On the real programs, with that machine down before each pause, no process exited in 8 wakings.
 
 **Cost.** None. The first visit comes 6 s sooner again.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/idtable"
 	"github.com/shardroot/shardroot/internal/format/codec"
-	"github.com/shardroot/shardroot/internal/format/release"
 )
 
 // This file holds what nodes and sealers tell each other of transactions (T4 to T7).
@@ -64,9 +63,7 @@ func (o *Offers) Walk(c *codec.C) {
 	codec.List(c, &o.List)
 	walkFingerprints(c, &o.Failed)
 	o.Contested.Walk(c)
-	if release.Five.In(c) {
-		codec.Optional(c, &o.Arranging)
-	}
+	codec.Optional(c, &o.Arranging)
 }
 
 // Sum returns the hash of all that a backup computes of o.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/idtable"
 	"github.com/shardroot/shardroot/internal/format/codec"
-	"github.com/shardroot/shardroot/internal/format/release"
 )
 
 func init() { register(1, &Replicate{}, &WantIDs{}, &IDs{}) }
@@ -58,7 +57,7 @@ type Pulse struct {
 	MaxShardBytes int64
 	// These list, ascending, the shards that the receiver leads and for which the sender asks for aids (R19, R20).
 	WantsExtracts, WantsBriefs []uint32
-	// Stutters says that it runs too seldom to lead. Format 4 lacks this.
+	// Stutters says that it runs too seldom to lead.
 	Stutters bool
 }
 
@@ -94,9 +93,7 @@ func (p *Pulse) Walk(c *codec.C) {
 	codec.Int(c, &p.MaxShardBytes)
 	codec.Each(c, &p.WantsExtracts, codec.Uint[uint32])
 	codec.Each(c, &p.WantsBriefs, codec.Uint[uint32])
-	if release.Five.In(c) {
-		c.Bool(&p.Stutters)
-	}
+	c.Bool(&p.Stutters)
 }
 
 // A ProvenBatch is an encoded Batch with a proof for each of its writes. It has

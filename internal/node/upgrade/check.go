@@ -91,7 +91,7 @@ func checkRoom(disk vfs.FS, dataDir, dir string, todo []*oldShard, log *slog.Log
 	_, err = disk.Stat(disk.PathJoin(dataDir, oldDir, doneFile))
 	if begun := err == nil; freeBytes < growthBytes && !begun {
 		return fmt.Errorf("converting the store of v0.1.0 needs %d MiB free, since its shards have split within the proof window or since a pin, "+
-			"and %s has %d MiB: %w", wantBytes>>20, dataDir, freeBytes>>20, store.ErrDiskFull)
+			"and %s has %d MiB: %w. Nothing was changed: make room, or run v0.1.0 again, unpin, and let the window pass", wantBytes>>20, dataDir, freeBytes>>20, store.ErrDiskFull)
 	}
 	if freeBytes < wantBytes {
 		log.Warn("converting the store of v0.1.0 may run out of room", "free_mib", freeBytes>>20, "wanted_mib", wantBytes>>20)

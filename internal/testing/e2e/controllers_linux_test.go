@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -175,7 +176,7 @@ func TestAnUpdateOfTheChartTakesOnePodAtATime(t *testing.T) {
 const execStandIn = `kubectl() {
 	if [ "$1" != exec ]; then command kubectl "$@"; return; fi
 	case "$(command kubectl get pod "$2" -o 'jsonpath={.status.phase} {.spec.containers[0].image}'),$2,$*" in
-	"Running nodeless,$sealerless,"*7403*) echo "down sealer-${2#reg-}" ;;
+	"Running nodeless,${sealerless-},"*7403*) echo "down sealer-${2#reg-}" ;;
 	Running*7403*) echo "ready sealer-${2#reg-}" ;;
 	"Running alone,"*readyz*) printf 'HTTP/1.0 503 Service Unavailable\r\nShardroot-Full-Stop: 1\r\n\r\n' ;;
 	"Running broken,"*) echo 'container not found'; false ;;
@@ -238,7 +239,7 @@ func TestAnUpdateOfTheChartThatNeedsAFullStopEndsAtTheFirstPod(t *testing.T) {
 	roll := func(helm string) (string, error) {
 		var out bytes.Buffer
 		update := k.command(execStandIn + helm + "; exec deploy/roll.sh reg")
-		update.Stderr = &out
+		update.Stdout, update.Stderr = t.Output(), io.MultiWriter(&out, t.Output())
 		ended := make(chan error, 1)
 		go func() { ended <- update.Run() }()
 		Eventually(t, func() error {
