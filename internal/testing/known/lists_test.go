@@ -15,7 +15,7 @@ import (
 const root = "../../.."
 
 var (
-	header   = regexp.MustCompile(`\A# .+\nState: (fixed|open|not reproduced)\nKind: .+\nFound by: .+\n`)
+	header   = regexp.MustCompile(`\A# .+\nState: (fixed|open|limit|not reproduced)\nKind: .+\nFound by: .+\n`)
 	mark     = regexp.MustCompile(`(?:known\.Bug(?:AtTimes)?\(t, "|todo: "known bug )([a-z0-9-]+)"`)
 	testLine = regexp.MustCompile(`(?m)^Test: .*`)
 	testName = regexp.MustCompile("`((?:Test|Fuzz)\\w+)`")
