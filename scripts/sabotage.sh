@@ -325,17 +325,17 @@ sabotage "the window's end for gathered reads" 'FAIL' \
 judges=(./internal/sealer -run 'RootLog|SyncFailed|FailedReadOfTheArchive')
 
 sabotage "the sync of old roots before a sealer is ready" 'FAIL: TestReadySealerHolds' \
-	internal/sealer/chronicling.go '(compacted != nil || found != nil)' 'compacted != nil' \
-	internal/sealer/inherit.go 'r.roots.Sync()' 'nil'
+	internal/sealer/chronicler/chronicler.go '(compacted != nil || found != nil)' 'compacted != nil' \
+	internal/sealer/chronicler/inherit.go 'r.roots.Sync()' 'nil'
 
 sabotage "the rewriting of roots whose sync may have failed" 'FAIL: TestRootsWhoseSyncFailed' \
 	internal/sealer/chronicle/mend.go 'err := r.write(epoch, root); err != nil' 'err := error(nil); err != nil'
 
 sabotage "the check that the root log keeps its names" 'FAIL: TestRootLogThatLoses' \
-	internal/sealer/backfill.go 'err := r.roots.CheckNames()' 'err := error(nil)'
+	internal/sealer/chronicler/backfill.go 'err := r.roots.CheckNames()' 'err := error(nil)'
 
 sabotage "the wait for roots that another sealer cannot read" 'FAIL: TestFailedRead' \
-	internal/sealer/mendroots.go 'other == nil || other.Unread' 'other == nil'
+	internal/sealer/chronicler/mendroots.go 'other == nil || other.Unread' 'other == nil'
 
 judges=(./internal/sealer/admin ./internal/sealer/ledger)
 
@@ -423,8 +423,8 @@ guard "the nodes' word on a disputed time" internal/sealer TestWrongClocksAfterA
 	internal/sealer/clock/clock.go 'best, ok := k.jury.choose(now, walls, best)' 'ok := true'
 
 guard "the root log's part in a sealer's readiness" internal/sealer TestSealerIsNotReadyBefore \
-	internal/sealer/readiness.go '!s.stock.surveyed || s.stock.end < s.followedFrom' 'false' \
-	internal/sealer/readiness.go 'return s.stock.lack' 'return wire.Lack{}'
+	internal/sealer/chronicler/chronicler.go '!c.stock.surveyed || c.stock.end < c.followedFrom' 'false' \
+	internal/sealer/chronicler/chronicler.go 'return c.stock.lack' 'return wire.Lack{}'
 
 guard "the other custodians of a sealer's slices" internal/sealer/admin TestTheLastRunningCustodian \
 	internal/sealer/admin/evidence.go 'needed = max(needed, len(state.Sealers)-2)' ''
@@ -516,7 +516,7 @@ guard "the doubt of a retry that was not sent" internal/testing/e2e TestExitCode
 	internal/app/cli/put.go 'h.retryOf != (client.RequestID{}) {' 'false {'
 
 guard "the end of a sealer whose mend was not synced" internal/sealer TestFailedSyncOfAMend \
-	internal/sealer/mendroots.go '!errors.Is(err, chronicle.ErrSync)' '(true || errors.Is(err, chronicle.ErrSync))'
+	internal/sealer/chronicler/mendroots.go '!errors.Is(err, chronicle.ErrSync)' '(true || errors.Is(err, chronicle.ErrSync))'
 
 guard "the signature on seats" internal/sealer/seating TestOnlyAPresentSealer \
 	internal/sealer/seating/seating.go ' || !ed25519.Verify(signer, text(key, epoch, seats), s.Bytes[:])' ''

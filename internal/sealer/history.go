@@ -85,7 +85,7 @@ func (s *Sealer) signedRootOf(number uint64) ([]byte, error) {
 	if e := s.history.get(number); e != nil {
 		return e.signedRoot, nil
 	}
-	return s.roots.SignedRoot(number)
+	return s.chronicler.Roots().SignedRoot(number)
 }
 
 // recall returns a provable epoch, from the cache or the chronicle.
@@ -104,7 +104,7 @@ func (s *Sealer) load(p *public, number uint64) (*pastEpoch, error) {
 	if e := h.get(number); e != nil {
 		return e, nil
 	}
-	signedRoot, err := s.roots.SignedRoot(number)
+	signedRoot, err := s.chronicler.Roots().SignedRoot(number)
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +112,7 @@ func (s *Sealer) load(p *public, number uint64) (*pastEpoch, error) {
 	if err != nil {
 		return nil, err
 	}
-	shards, index, err := s.tables.Get(number, len(p.shown.shards), p.shown.top.FamilySize())
+	shards, index, err := s.chronicler.Tables().Get(number, len(p.shown.shards), p.shown.top.FamilySize())
 	if err != nil {
 		return nil, err
 	}

@@ -85,7 +85,7 @@ func (s *Sealer) sendTurns(home wire.Peer, m *wire.Turns) {
 
 // offerOldSteps gives a converted ledger the clocks' steps among its old roots, once the chronicle has them all.
 func (s *Sealer) offerOldSteps(seal *ledger.Seal) {
-	if s.ledger.StepsOwed && s.stock.surveyed && s.stock.end > s.ledger.StepsFrom && s.stock.lack.What == "" {
-		s.oldSteps.Offer(s.env, seal, &s.ledger.State, s.roots, s.interval())
+	if s.ledger.StepsOwed && s.chronicler.HasThrough(s.ledger.StepsFrom) {
+		s.oldSteps.Offer(s.env, seal, &s.ledger.State, s.chronicler.Roots(), s.interval())
 	}
 }

@@ -21,9 +21,9 @@ type public struct {
 	shown  *epoch
 	leader wire.Peer
 	// applied is the last entry of the log that state holds.
-	applied uint64
-	lack    wire.Lack
-	stock   stock
+	applied     uint64
+	lack        wire.Lack
+	lostRecords int
 	// informed is set on a leader that has had time to hear every node.
 	informed bool
 	silent   []wire.Peer // sealers that say nothing or lag, if informed
@@ -49,7 +49,7 @@ func (s *Sealer) publish() {
 	s.health.NotePins(p.state)
 	s.presence.Progress(s.ledger.Epoch, s.env.Now())
 	p.heard, p.silentKeepers = s.presence.Heard(s.env.Now()), s.keepers.Silent(s.ledger.Committee)
-	p.applied, p.lack, p.stock = s.log.Applied(), s.lack(), s.stock
+	p.applied, p.lack, p.lostRecords = s.log.Applied(), s.lack(), s.chronicler.Lost()
 	if p.informed = s.proposer.Informed(); p.informed {
 		p.silent = s.idleSealers()
 	}
@@ -196,15 +196,11 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.M
 		}
 		return nil, wire.Failf(wire.Unavailable, "%v does not lead", s.Self)
 	case *wire.RootsRequest:
-		return s.storedRoots(r, s.chronicledEnd.Load()), nil
+		return s.chronicler.AnswerRoots(r), nil
 	case *wire.RevokedRequest:
 		return wire.RevokedPiece(s.amendments.Revoked(), r.From), nil
 	case *wire.TableRequest:
-		if r.Epoch >= s.chronicledEnd.Load() {
-			return nil, wire.Failf(wire.TooNew, "%v has not chronicled epoch %d", s.Self, r.Epoch)
-		}
-		file, err := s.tables.File(r.Epoch)
-		return &wire.TableReply{File: file}, err
+		return s.chronicler.AnswerTable(r)
 	}
 	return nil, wire.Failf(wire.Invalid, "a sealer does not answer a %T", request)
 }
@@ -274,7 +270,7 @@ func (s *Sealer) answerRoot(p *public, r *wire.RootRequest) (wire.Message, error
 	if err := p.tooNew(r.NewSize - 1); err != nil {
 		return nil, err
 	}
-	reply.Consistency, err = rootlog.ProveConsistency(r.OldSize, r.NewSize, eitherHashes{s.history.tail, s.roots})
+	reply.Consistency, err = rootlog.ProveConsistency(r.OldSize, r.NewSize, eitherHashes{s.history.tail, s.chronicler.Roots()})
 	return reply, err
 }
 

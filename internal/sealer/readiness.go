@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/consensus/founding"
@@ -13,9 +12,6 @@ import (
 )
 
 // This file says whether a sealer could stand in for another, and what sealing waits for.
-
-// maxChronicleWait is how long one write of the chronicle may take.
-const maxChronicleWait = 10 * time.Second
 
 // idleSealers returns those that a leader does not hear, or that do not keep up with it.
 func (s *Sealer) idleSealers() []wire.Peer {
@@ -34,12 +30,8 @@ func (s *Sealer) lack() wire.Lack {
 		return wire.Lack{What: "a sealer that has started is still taking its seat"}
 	case s.presence.Lags(s.Self, s.log.Leader(), s.env.Now()):
 		return wire.Lack{What: fmt.Sprintf("it is stuck at epoch %d behind the others, as when its disk hangs", s.ledger.Epoch)}
-	case s.writing && s.env.Now()-s.writingSince > maxChronicleWait:
-		return wire.Lack{What: "its disk does not finish writing old roots"}
-	case !s.stock.surveyed || s.stock.end < s.followedFrom:
-		return wire.Lack{What: "it is still checking or fetching old roots"}
 	}
-	return s.stock.lack
+	return s.chronicler.Lack()
 }
 
 func (s *Sealer) allLacks(p *public) wire.Lack {
@@ -74,7 +66,7 @@ func (s *Sealer) Unready() error {
 func (s *Sealer) Ready() bool { return s.Unready() == nil }
 
 // LostRecords returns how many old roots and shard tables no sealer has. It may be called from anywhere.
-func (s *Sealer) LostRecords() int { return s.public.Load().stock.lost }
+func (s *Sealer) LostRecords() int { return s.public.Load().lostRecords }
 
 // SilentKeepers returns leave.Facts.SilentKeepers. It may be called from anywhere.
 func (s *Sealer) SilentKeepers() []wire.Peer { return s.public.Load().silentKeepers }

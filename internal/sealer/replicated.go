@@ -83,7 +83,7 @@ func (s *Sealer) sealedEpoch() {
 	s.clock.Sealed(s.sealed.Epoch, s.sealed.UnixMilli)
 	s.lastSealed.Store(s.sealed)
 	s.outbox.Sealed()
-	s.toChronicle(s.sealed)
+	s.chronicler.Sealed(s.sealed, s.current)
 	if s.current {
 		s.archiving.Sealed(s.sealed)
 	}
@@ -126,3 +126,21 @@ func (r *replicated) Upgrade(entries [][]byte) ([]byte, error) {
 }
 
 func (r *replicated) Snapshot() []byte { return r.ledger.Snapshot() }
+
+// inherit is a consensus.Inheritor.
+func (s *Sealer) inherit(from wire.Peer, snapshot []byte, done func(whole []byte)) (needed, started bool) {
+	shown, err := ledger.ReadSnapshot(snapshot)
+	state := &shown.State
+	if err == nil {
+		_, err = s.amendments.FollowKey(state)
+	}
+	var first uint64 // that this sealer has missed
+	if s.ledger != nil {
+		first = s.ledger.Epoch + 1
+	}
+	// Restore reports what is damaged.
+	if err != nil || first >= state.Epoch && shown.Revocations == 0 {
+		return false, false
+	}
+	return true, s.chronicler.Inherit(from, snapshot, shown, first, done)
+}

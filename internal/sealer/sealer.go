@@ -24,7 +24,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/amendments"
 	"github.com/shardroot/shardroot/internal/sealer/archiving"
 	"github.com/shardroot/shardroot/internal/sealer/cadence"
-	"github.com/shardroot/shardroot/internal/sealer/chronicle"
+	"github.com/shardroot/shardroot/internal/sealer/chronicler"
 	"github.com/shardroot/shardroot/internal/sealer/clock"
 	"github.com/shardroot/shardroot/internal/sealer/consensus"
 	"github.com/shardroot/shardroot/internal/sealer/crosscheck"
@@ -87,12 +87,11 @@ type Sealer struct {
 	others []wire.Peer // it grows with the seats, on the loop
 	health *health.Tracker
 	clock  *clock.Clock
-	roots  *chronicle.Roots
-	tables *chronicle.Tables
 
 	signer     signing.Signer
 	signing    *signing.Collector
 	keepers    *keepers.Roster
+	chronicler *chronicler.Chronicler
 	oldSteps   steps.Old
 	failover   *failover.Arbiter
 	cadence    *cadence.Cadence
@@ -115,7 +114,6 @@ type Sealer struct {
 
 	home
 	notices
-	chronicling
 	lookups
 	assurance
 }
@@ -158,16 +156,17 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	env.Learn(s.Seats.Seats())
 	s.signer = signing.Signer{Key: s.amendments.Key, Private: config.Signer}
 	s.signing = signing.New(s.signer)
+	s.chronicler = chronicler.New(s.env, s.Self, s.signer)
 	s.sessions = map[wire.Peer]*nodeSession{}
 	s.crosscheck = crosscheck.New(s.env, crosscheck.Config{
 		Key: s.amendments.Key, Recent: s.signing.Head,
-		Stored: func(epoch uint64) (wire.LoggedRoot, error) { return s.roots.Get(epoch) },
+		Stored: func(epoch uint64) (wire.LoggedRoot, error) { return s.chronicler.Roots().Get(epoch) },
 	})
 	s.cadence, s.failover = cadence.New(s.interval()), failover.New(&s.Settings, s.health, env.Log())
 	s.outbox.MemoryBytes = cmp.Or(s.MemoryBytes, math.MaxInt64) / backlogShare
 	s.archiving = archiving.New(s.env, archiving.Config{
 		Self: config.Self, Settings: config.Settings, FS: fs, Dir: dir, Copies: s.health, Amend: s.Amend, Leader: s.Leader,
-		TableBytes: func(state *ledger.State) int64 { return s.tables.HeldBytes(state) },
+		TableBytes: func(state *ledger.State) int64 { return s.chronicler.Tables().HeldBytes(state) },
 	})
 	s.proposer = proposer.New(s.env, proposer.Config{
 		Settings: &s.Settings, Shards: key.Params().Shards(), PoolBytes: s.outbox.MemoryBytes, Checker: commitment.NewChecker(key.Params(), *key.VerifyingKey()),
@@ -182,27 +181,18 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	s.standbys, s.assuredAt = map[wire.Peer]wire.Peer{}, map[wire.Peer]time.Duration{}
 	s.assureAt = env.Now() + clock.CheckInInterval // The first check-ins may spare the keepers a survey.
 	s.inquiryAt = s.assureAt
-	s.survey.gaps = map[uint64]gap{}
 	s.public.Store(&public{})
 	s.waiting.Store(&wait{})
 	s.history.tail = rootlog.NewTail(maxHistory)
 	log := consensus.Config{Self: config.Self, Lost: config.Lost, FirstStart: config.FirstStart, Notary: keeper.NewNotary(s.amendments.Key, config.Signer), Exchange: ledger.PeekCommittee}
 	log.Checks.Entry = func(data []byte) error { return codec.Decode(data, new(ledger.Entry)) }
 	log.Checks.Foreign = func(snapshot []byte) bool { return isForeign(key, snapshot) }
-	log.Checks.AmongForeign = func() bool { return chronicle.IsForeign(fs, fs.PathJoin(dir, "roots"), key) }
+	log.Checks.AmongForeign = func() bool { return chronicler.IsForeign(fs, dir, key) }
 	log.Sealers, log.Inherit = s.countSeats(), s.inherit
 	// Opening the chronicle writes to it, and only the log tells whose folder this is.
-	log.Accepted = func() (err error) {
-		if s.tables, err = chronicle.OpenTables(fs, fs.PathJoin(dir, "tables")); err == nil {
-			s.roots, err = chronicle.OpenRoots(fs, fs.PathJoin(dir, "roots"), s.amendments.Key)
-		}
-		return err
-	}
+	log.Accepted = func() error { return s.chronicler.Open(fs, dir) }
 	if s.log, err = consensus.Open(seatedEnv{env, s.Seats}, fs, dir, log, (*replicated)(s)); err != nil {
-		if s.roots != nil {
-			err = errors.Join(err, s.roots.Close())
-		}
-		return nil, err
+		return nil, errors.Join(err, s.chronicler.Close())
 	}
 	s.proposer.Attach(s.log)
 	s.followSeats()
@@ -236,7 +226,7 @@ func (c *Config) check() (*verify.RegistryKey, error) {
 }
 
 // Close releases the files, after the loop and its jobs have stopped.
-func (s *Sealer) Close() error { return errors.Join(s.log.Close(), s.roots.Close()) }
+func (s *Sealer) Close() error { return errors.Join(s.log.Close(), s.chronicler.Close()) }
 
 // Receive implements machine.Machine.
 func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
@@ -334,7 +324,7 @@ func (s *Sealer) Tick() {
 		s.proposer.Pace()
 	}
 	s.callLeader()
-	s.backfill()
+	s.chronicler.Backfill(s.others)
 	s.publish()
 }
 
@@ -358,7 +348,7 @@ func (s *Sealer) step() {
 	s.outbox.Flush(s.log.Leader(), s.env.Now(), s.toLeader)
 	s.build()
 	s.notify()
-	s.writeChronicle()
+	s.chronicler.Write(s.log, s.ledger, s.building || s.notifying)
 }
 
 // A steppingEnv is the parts'. It follows each of their jobs with a step, so that no part need know who waits for it.
@@ -386,7 +376,7 @@ func (s *Sealer) doSigning(heard wire.Peer, w signing.Work) {
 	if w.Err != nil {
 		s.env.Fail(w.Err)
 	} else if w.Signed != nil {
-		s.signedTallies = append(s.signedTallies, w.Signed)
+		s.chronicler.Signed(w.Signed)
 	}
 	if w.Whole {
 		s.show()

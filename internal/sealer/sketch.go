@@ -83,7 +83,7 @@ func (s *Sealer) answerSome(p *public, r *wire.EpochRequest) (wire.Message, erro
 func (s *Sealer) answerSketch(newest *view, k *sketch, r *wire.EpochRequest) *wire.EpochReply {
 	reply, size := &wire.EpochReply{SignedRoot: k.signedRoot}, uint32(newest.top.FamilySize())
 	for numbers := newest.asked(r, func(n uint32) bool { return k.used[n] }); len(numbers) > 0; {
-		family, err := s.tables.Run(k.index, numbers[0])
+		family, err := s.chronicler.Tables().Run(k.index, numbers[0])
 		if err != nil {
 			return nil
 		}

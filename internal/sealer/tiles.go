@@ -15,7 +15,7 @@ func (s *Sealer) answerTile(p *public, r *wire.TileRequest) (wire.Message, error
 		return nil, wire.Failf(wire.TooNew, "the root log has no such tile at epoch %d", newest)
 	}
 	if r.L >= 0 {
-		data, err := tlog.ReadTileData(r.Tile, eitherHashes{s.history.tail, s.roots})
+		data, err := tlog.ReadTileData(r.Tile, eitherHashes{s.history.tail, s.chronicler.Roots()})
 		return &wire.TileReply{Data: data}, err
 	}
 	reply := new(wire.TileReply)
@@ -40,6 +40,6 @@ func (s *Sealer) headerOf(epoch uint64) (verify.Header, error) {
 		}
 		return signed.Header, nil
 	}
-	root, err := s.roots.Get(epoch)
+	root, err := s.chronicler.Roots().Get(epoch)
 	return verify.Header{Epoch: epoch, Root: verify.Root(root.Root), Time: time.UnixMilli(root.UnixMilli)}, err
 }

@@ -1,4 +1,4 @@
-package sealer
+package chronicler
 
 import (
 	"errors"
@@ -81,9 +81,9 @@ func (r *round) fetchRoots(p wire.Peer, first, end uint64) func(epoch uint64) *w
 // fillRoot adds to root what the sealers have of it, and stores that. If it is still
 // not whole, the result says who may have more.
 func (r *round) fillRoot(epoch uint64, root *wire.StoredRoot, offer func(wire.Peer, uint64) *wire.StoredRoot) (sources []wire.Peer, _ error) {
-	m := rootMend{Sealer: r.Sealer, epoch: epoch, root: root}
+	m := rootMend{Chronicler: r.Chronicler, epoch: epoch, root: root}
 	if root.Unread {
-		sources = append(sources, r.Self)
+		sources = append(sources, r.self)
 	}
 	m.take(new(*root))
 	for _, p := range r.peers {
@@ -106,7 +106,7 @@ func (r *round) fillRoot(epoch uint64, root *wire.StoredRoot, offer func(wire.Pe
 
 // A rootMend puts one epoch together.
 type rootMend struct {
-	*Sealer
+	*Chronicler
 	epoch   uint64
 	root    *wire.StoredRoot
 	tally   *signing.Tally // once the header and the log before it are known
@@ -149,26 +149,27 @@ func (m *rootMend) take(other *wire.StoredRoot) {
 	}
 }
 
-// vouchedFor reports whether a header that continues the stored log to c may be stored and
+// vouchedFor reports whether a header that continues the stored log to checkpoint may be stored and
 // signed. Sealers sign only what is committed, so one good signature shows that it is (R4).
 // A sealer that joined later has none to give if those are lost, and its word must do.
-func (s *Sealer) vouchedFor(c verify.Checkpoint, signatures []wire.Signature) bool {
+func (c *Chronicler) vouchedFor(checkpoint verify.Checkpoint, signatures []wire.Signature) bool {
 	return len(signatures) == 0 || slices.ContainsFunc(signatures, func(signature wire.Signature) bool {
-		return rootlog.Signed(s.amendments.Key(), c, verify.Signature(signature))
+		return rootlog.Signed(c.signer.Key(), checkpoint, verify.Signature(signature))
 	})
 }
 
-// storedRoots answers another sealer's request, from the epochs before end.
+// AnswerRoots answers another sealer's request, from the epochs that have been written.
 // Where it lacks a majority's signatures, it gives its own.
-func (s *Sealer) storedRoots(r *wire.RootsRequest, end uint64) *wire.RootsReply {
+func (c *Chronicler) AnswerRoots(r *wire.RootsRequest) *wire.RootsReply {
+	end := c.chronicledEnd.Load()
 	if r.From >= end {
 		return new(wire.RootsReply)
 	}
-	roots := s.roots.Read(r.From, r.From+min(end-r.From, r.Count, chronicle.BlockEpochs))
+	roots := c.roots.Read(r.From, r.From+min(end-r.From, r.Count, chronicle.BlockEpochs))
 	for i := range roots {
 		if root := &roots[i]; root.HasHeader && root.Signatures == nil {
-			if head, err := s.roots.Head(r.From+uint64(i), &root.LoggedRoot); err == nil {
-				root.Signatures = s.signer.Tally(head).Signatures()
+			if head, err := c.roots.Head(r.From+uint64(i), &root.LoggedRoot); err == nil {
+				root.Signatures = c.signer.Tally(head).Signatures()
 			}
 		}
 	}

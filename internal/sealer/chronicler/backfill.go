@@ -1,4 +1,4 @@
-package sealer
+package chronicler
 
 import (
 	"errors"
@@ -68,7 +68,7 @@ type gap struct {
 
 // A round is one job of the backfill.
 type round struct {
-	*Sealer
+	*Chronicler
 	state *ledger.State
 	// Epochs from due on may still have their signatures on the way.
 	due    uint64
@@ -77,36 +77,36 @@ type round struct {
 	found  stock
 }
 
-// backfill starts a round, if it is time for one.
-func (s *Sealer) backfill() {
-	now := s.env.Now()
-	if s.filling || s.chronicled == nil || s.chronicled.Epoch < s.followedFrom || now < s.backfillAt && s.stock.end >= s.followedFrom {
+// Backfill starts a round with the other sealers, if it is time for one.
+func (c *Chronicler) Backfill(others []wire.Peer) {
+	now := c.env.Now()
+	if c.filling || c.chronicled == nil || c.chronicled.Epoch < c.followedFrom || now < c.backfillAt && c.stock.end >= c.followedFrom {
 		return
 	}
-	s.filling = true
-	end := s.chronicled.Epoch
-	r := &round{Sealer: s, state: s.chronicled, due: max(s.followedFrom, end-min(end, signing.Epochs))}
+	c.filling = true
+	end := c.chronicled.Epoch
+	r := &round{Chronicler: c, state: c.chronicled, due: max(c.followedFrom, end-min(end, signing.Epochs))}
 	// The rotation is random, so that a dead sealer is not always first.
-	for i, first := 0, s.env.Rand().Uint64()>>1; i < len(s.others); i++ {
-		r.peers = append(r.peers, s.others[(first+uint64(i))%uint64(len(s.others))])
+	for i, first := 0, c.env.Rand().Uint64()>>1; i < len(others); i++ {
+		r.peers = append(r.peers, others[(first+uint64(i))%uint64(len(others))])
 	}
 	var err error
-	s.env.Go(machine.Urgent, func() { err = r.run(now) }, func() {
+	c.env.Go(machine.Urgent, func() { err = r.run(now) }, func() {
 		if err != nil {
-			s.env.Fail(fmt.Errorf("sealer chronicle: %w", err))
+			c.env.Fail(fmt.Errorf("sealer chronicle: %w", err))
 			return
 		}
-		s.unsynced = &r.found
+		c.unsynced = &r.found
 	})
 }
 
 // takeStock ends a round whose writes are durable.
-func (s *Sealer) takeStock(found *stock) {
-	if found.lost > s.stock.lost {
-		s.env.Log().Error("some old roots or shard tables are damaged or missing on every sealer", "count", found.lost)
+func (c *Chronicler) takeStock(found *stock) {
+	if found.lost > c.stock.lost {
+		c.env.Log().Error("some old roots or shard tables are damaged or missing on every sealer", "count", found.lost)
 	}
-	if s.stock, s.filling, s.backfillAt = *found, false, s.env.Now(); !found.more {
-		s.backfillAt += backfillPause
+	if c.stock, c.filling, c.backfillAt = *found, false, c.env.Now(); !found.more {
+		c.backfillAt += backfillPause
 	}
 }
 
@@ -229,7 +229,7 @@ func (r *round) fillTable(epoch uint64) (held bool, sources []wire.Peer, _ error
 	if err := r.tables.Check(epoch); err == nil {
 		return true, nil, nil
 	} else if errors.Is(err, chronicle.ErrUnread) {
-		sources = append(sources, r.Self)
+		sources = append(sources, r.self)
 	}
 	for _, p := range r.peers {
 		reply, err := wire.As[*wire.TableReply](r.call(p, &wire.TableRequest{Epoch: epoch}))

@@ -1,4 +1,4 @@
-package sealer
+package chronicler
 
 import (
 	"fmt"
@@ -12,41 +12,32 @@ import (
 // This file has a sealer that is sent a snapshot fetch the sender's chronicle first. So every disk
 // that has the log also has the old roots and shard tables, and one such disk is enough (R14).
 
-// inherit is a consensus.Inheritor.
-func (s *Sealer) inherit(from wire.Peer, snapshot []byte, done func(whole []byte)) (needed, started bool) {
-	shown, err := ledger.ReadSnapshot(snapshot)
+// Inherit fetches the epochs from first up to a snapshot's from its sender, and reports whether it could start to.
+// done is then given the whole snapshot, or nil if the sender has failed to give something.
+func (c *Chronicler) Inherit(from wire.Peer, snapshot []byte, shown *ledger.Abridged, first uint64, done func(whole []byte)) (started bool) {
+	if c.filling || c.writing {
+		return false
+	}
 	state := &shown.State
-	if err == nil {
-		_, err = s.amendments.FollowKey(state)
-	}
-	var first uint64 // that this sealer has missed
-	if s.ledger != nil {
-		first = s.ledger.Epoch + 1
-	}
-	// Restore reports what is damaged.
-	if err != nil || first >= state.Epoch && shown.Revocations == 0 {
-		return false, false
-	} else if s.filling || s.writing {
-		return true, false
-	}
-	r := &round{Sealer: s, state: state, due: state.Epoch, peers: []wire.Peer{from}}
+	var err error
+	r := &round{Chronicler: c, state: state, due: state.Epoch, peers: []wire.Peer{from}}
 	var whole bool
-	s.filling, s.writing, s.writingSince = true, true, s.env.Now()
-	s.env.Go(machine.Urgent, func() {
+	c.filling, c.writing, c.writingSince = true, true, c.env.Now()
+	c.env.Go(machine.Urgent, func() {
 		if whole, err = r.fetchChronicle(first); whole && shown.Revocations > 0 {
-			snapshot = shown.Unabridge(func(m wire.Message) (wire.Message, error) { return s.env.Call(from, m) })
+			snapshot = shown.Unabridge(func(m wire.Message) (wire.Message, error) { return c.env.Call(from, m) })
 		}
 	}, func() {
-		switch s.filling, s.writing = false, false; {
+		switch c.filling, c.writing = false, false; {
 		case err != nil:
-			s.env.Fail(fmt.Errorf("sealer chronicle: %w", err)) // R13
+			c.env.Fail(fmt.Errorf("sealer chronicle: %w", err)) // R13
 		case whole:
 			done(snapshot)
 		default:
 			done(nil)
 		}
 	})
-	return true, true
+	return true
 }
 
 // fetchChronicle reports whether this sealer now has all that the round's one peer does, from an epoch on.
