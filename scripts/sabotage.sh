@@ -577,7 +577,7 @@ guard "revocations in pieces" internal/testing/sim TestNoMessageGrowsWithTheRevo
 	internal/sealer/ledger/abridged.go 'count > wire.RevokedPerMessage' 'count < 0'
 
 guard "missing a sealer that shuts the leader out" internal/sealer TestALeaderMissesAMisledSealer \
-	internal/sealer/lookup.go 'p.silent = s.idleSealers()' 'p.silent = nil'
+	internal/sealer/answers.go 'p.Idle = s.idleSealers()' 'p.Idle = nil'
 
 guard "the whole gap after a request for a tile" internal/node/reads TestAllNodesTogetherAsk \
 	internal/node/reads/pastlog.go 'tileGap = 20' 'tileGap = 19'
@@ -1059,7 +1059,7 @@ guard "the keeping of an absorbed shard for a pin" internal/testing/sim TestM5An
 	internal/sealer/ledger/merge.go ' && !l.provesAny(s.FirstEpoch, s.AbsorbedEpoch)' ''
 
 guard "the naming of an absorbed shard's later holders" internal/testing/sim TestM5AnAbsorbedShardKeeps \
-	internal/sealer/merges.go 'now != nil && now.Absorbed()' 'false'
+	internal/sealer/lookups/holders.go 'now != nil && now.Absorbed()' 'false'
 
 guard "the keeping of a folder for an absorbed shard" internal/testing/sim TestM5AFolderStays \
 	internal/node/diskfault/unread.go 'status.Shards, status.Absorbed' 'status.Shards'

@@ -2,7 +2,6 @@ package sealer
 
 import (
 	"runtime"
-	"slices"
 	"time"
 	"weak"
 
@@ -12,18 +11,11 @@ import (
 )
 
 // ForgetEpoch drops an epoch from the cache, as a larger registry's would, and reports whether it was there.
-func (s *Sealer) ForgetEpoch(number uint64) bool {
-	h := &s.history
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	had := len(h.epochs)
-	h.epochs = slices.DeleteFunc(h.epochs, func(e *pastEpoch) bool { return e.number == number })
-	return len(h.epochs) < had
-}
+func (s *Sealer) ForgetEpoch(number uint64) bool { return s.lookups.Evict(number) }
 
 // WatchEpoch returns a function that reports whether anything still holds an epoch that is now in the cache.
 func (s *Sealer) WatchEpoch(number uint64) (held func() bool) {
-	view := weak.Make(s.history.get(number).view)
+	view := weak.Make(s.lookups.Cached(number))
 	return func() bool {
 		runtime.GC()
 		return view.Value() != nil

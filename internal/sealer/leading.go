@@ -89,3 +89,9 @@ func (s *Sealer) offerOldSteps(seal *ledger.Seal) {
 		s.oldSteps.Offer(s.env, seal, &s.ledger.State, s.chronicler.Roots(), s.interval())
 	}
 }
+
+func (s *Sealer) passTurns(from wire.Peer, m *wire.Turns) {
+	if from == s.log.Leader() && s.home.Hosts(m.Node) {
+		s.env.Send(m.Node, m)
+	}
+}

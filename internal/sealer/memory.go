@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/lookups"
 )
 
 // This file divides a sealer's memory.
@@ -14,6 +15,8 @@ const (
 	shardWorkingBytes = 20 << 10
 	// A cached epoch is charged pastNumberBytes for each shard number, and pastRecordBytes more for each that is in use.
 	pastNumberBytes, pastRecordBytes = 1 << 10, 512
+	// The cache holds at least minHistory epochs.
+	minHistory = 4
 	// maxHistoryNumbers, in all cached epochs together, are as many as lookups have use for.
 	maxHistoryNumbers = 256 << 10
 	// While nothing is sealed, attestations gather in three places. Each has one part in backlogShare.
@@ -41,9 +44,9 @@ func records(shards []*ledger.Shard) (count int64) {
 }
 
 // historyEpochs returns how many past epochs there is room for. It leaves as much for a backlog, and for their sketches.
-func (s *Sealer) historyEpochs(shards []*ledger.Shard) int {
+func (c *Config) historyEpochs(shards []*ledger.Shard) int {
 	numbers := int64(len(shards))
-	roomBytes := (cmp.Or(s.MemoryBytes, math.MaxInt64) - workingBytes(shards)) / 2
+	roomBytes := (cmp.Or(c.MemoryBytes, math.MaxInt64) - workingBytes(shards)) / 2
 	epochBytes := numbers*pastNumberBytes + records(shards)*pastRecordBytes
-	return int(max(min(roomBytes/epochBytes, maxHistoryNumbers/numbers, maxHistory), minHistory))
+	return int(max(min(roomBytes/epochBytes, maxHistoryNumbers/numbers, lookups.MaxCached), minHistory))
 }

@@ -13,11 +13,8 @@ func TestPastEpochsKeepToTheBudget(t *testing.T) {
 	} {
 		shards := make([]*ledger.Shard, 8192)
 		copy(shards, slices.Repeat([]*ledger.Shard{{}}, c.used))
-		s := &Sealer{Config: Config{MemoryBytes: int64(c.budgetMiB) << 20}}
-		for epoch := range uint64(100) {
-			s.history.put(&pastEpoch{number: epoch, view: &view{shards: shards}}, s.historyEpochs(shards))
-		}
-		if got := len(s.history.epochs); got != c.want {
+		config := Config{MemoryBytes: int64(c.budgetMiB) << 20}
+		if got := config.historyEpochs(shards); got != c.want {
 			t.Errorf("with %d shards and %d MiB it keeps %d epochs, want %d", c.used, c.budgetMiB, got, c.want)
 		}
 	}

@@ -38,7 +38,7 @@ func (s *Sealer) allLacks(p *public) wire.Lack {
 	switch waiting := s.Waiting(); {
 	case waiting != "":
 		return wire.Lack{What: waiting}
-	case p.shown == nil:
+	case p.Shown == nil:
 		return wire.Lack{What: "it has not caught up with the others' log and old roots"}
 	case s.KeyShare == nil:
 		return p.lack
@@ -70,16 +70,6 @@ func (s *Sealer) LostRecords() int { return s.public.Load().lostRecords }
 
 // SilentKeepers returns leave.Facts.SilentKeepers. It may be called from anywhere.
 func (s *Sealer) SilentKeepers() []wire.Peer { return s.public.Load().silentKeepers }
-
-func (s *Sealer) answerScarce(p *public, from wire.Peer, r *wire.ScarceRequest) (wire.Message, error) {
-	switch {
-	case p.informed:
-		return s.health.Scarce(p.state, r.Node), nil
-	case p.leader == s.Self || from.IsSealer():
-		return nil, wire.Failf(wire.Unavailable, "the sealers are changing their leader")
-	}
-	return s.Ask(p.leader, r)
-}
 
 // awaitedSignatures says whose signatures the roots have long lacked, or nothing. Raft
 // can do without a sealer that was added and has not started, but a majority counts that too.

@@ -47,8 +47,8 @@ func (r *replicated) Apply(data []byte) error {
 		s.publish()
 		s.Amended(entry.ID, s.State(), effects.Refusal)
 	}
-	s.greet(entry.Registrations)
-	s.assign(effects.Granted)
+	s.home.Greet(entry.Registrations)
+	s.home.Assign(effects.Granted)
 	if entry.Seal != nil {
 		s.proposer.Applied(entry.Seal, effects.Sealed)
 	}
@@ -60,13 +60,14 @@ func (r *replicated) Apply(data []byte) error {
 		s.keepers.Count(s.ledger.Committee)
 	}
 	s.sealedEpoch()
-	s.build()
+	s.views.Build(s.home.Wanted, s.show)
 	return nil
 }
 
 // followLedger tells the parts that the ledger has changed, or is another.
 func (s *Sealer) followLedger() error {
 	s.proposer.Follow(s.ledger)
+	s.home.Follow(&s.ledger.State)
 	s.failover.Follow(&s.ledger.State)
 	w, err := s.amendments.Follow(s.ledger)
 	if err != nil {
@@ -79,15 +80,16 @@ func (s *Sealer) followLedger() error {
 // sealedEpoch starts to sign, show and archive the ledger's newest epoch, which
 // the log has committed (R4).
 func (s *Sealer) sealedEpoch() {
-	s.sealed = s.ledger.Freeze()
-	s.clock.Sealed(s.sealed.Epoch, s.sealed.UnixMilli)
-	s.lastSealed.Store(s.sealed)
+	sealed := s.ledger.Freeze()
+	s.clock.Sealed(sealed.Epoch, sealed.UnixMilli)
+	s.lastSealed.Store(sealed)
+	s.views.Sealed(sealed, s.interim)
 	s.outbox.Sealed()
-	s.chronicler.Sealed(s.sealed, s.current)
+	s.chronicler.Sealed(sealed, s.current)
 	if s.current {
-		s.archiving.Sealed(s.sealed)
+		s.archiving.Sealed(sealed)
 	}
-	s.doSigning(0, s.signing.Sign(s.sealed.Head, s.sealed.Stated(), s.env.Now()))
+	s.doSigning(0, s.signing.Sign(sealed.Head, sealed.Stated(), s.env.Now()))
 }
 
 func (r *replicated) Committee() keeper.Committee { return r.ledger.Committee }

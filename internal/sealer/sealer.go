@@ -18,7 +18,6 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
-	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/amendments"
@@ -30,14 +29,18 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/crosscheck"
 	"github.com/shardroot/shardroot/internal/sealer/failover"
 	"github.com/shardroot/shardroot/internal/sealer/health"
+	"github.com/shardroot/shardroot/internal/sealer/home"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/internal/sealer/keepers"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/lookups"
 	"github.com/shardroot/shardroot/internal/sealer/presence"
 	"github.com/shardroot/shardroot/internal/sealer/proposer"
+	"github.com/shardroot/shardroot/internal/sealer/relay"
 	"github.com/shardroot/shardroot/internal/sealer/seating"
 	"github.com/shardroot/shardroot/internal/sealer/signing"
 	"github.com/shardroot/shardroot/internal/sealer/steps"
+	"github.com/shardroot/shardroot/internal/sealer/view"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -91,6 +94,10 @@ type Sealer struct {
 	signer     signing.Signer
 	signing    *signing.Collector
 	keepers    *keepers.Roster
+	views      *view.Builder
+	home       *home.Home
+	lookups    *lookups.Service
+	outbox     relay.Outbox
 	chronicler *chronicler.Chronicler
 	oldSteps   steps.Old
 	failover   *failover.Arbiter
@@ -105,6 +112,8 @@ type Sealer struct {
 	ledger *ledger.Ledger // nil until an empty sealer gets a snapshot
 	// current is the log's Current, as of the last step.
 	current bool
+	// interim says that the last seal which was applied was not a regular one.
+	interim bool
 	// stirred says that more than heartbeats and check-ins has happened since the last tick.
 	stirred bool
 	// public and waiting are all that Answer may see of the above.
@@ -112,9 +121,6 @@ type Sealer struct {
 	lastSealed atomic.Pointer[ledger.State] // for Nodes
 	waiting    atomic.Pointer[wait]
 
-	home
-	notices
-	lookups
 	assurance
 }
 
@@ -157,7 +163,11 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	s.signer = signing.Signer{Key: s.amendments.Key, Private: config.Signer}
 	s.signing = signing.New(s.signer)
 	s.chronicler = chronicler.New(s.env, s.Self, s.signer)
-	s.sessions = map[wire.Peer]*nodeSession{}
+	s.views = view.NewBuilder(s.env, key.Params(), s.Deeds)
+	s.home = home.New(s.env, home.Config{
+		Settings: &s.Settings, Signer: s.Signer, Origin: key.Origin(), MaxConnections: s.MaxConnections,
+		Seats: s.Seats.Seats, SeatsSignature: s.amendments.SeatsSignature, Time: s.clock.Estimate,
+	})
 	s.crosscheck = crosscheck.New(s.env, crosscheck.Config{
 		Key: s.amendments.Key, Recent: s.signing.Head,
 		Stored: func(epoch uint64) (wire.LoggedRoot, error) { return s.chronicler.Roots().Get(epoch) },
@@ -178,12 +188,11 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 		EpochInterval: s.interval(), Steady: s.health.Steady,
 		Silence: func(p wire.Peer) time.Duration { return s.log.Silence(p) },
 	})
-	s.standbys, s.assuredAt = map[wire.Peer]wire.Peer{}, map[wire.Peer]time.Duration{}
+	s.assuredAt = map[wire.Peer]time.Duration{}
 	s.assureAt = env.Now() + clock.CheckInInterval // The first check-ins may spare the keepers a survey.
 	s.inquiryAt = s.assureAt
 	s.public.Store(&public{})
 	s.waiting.Store(&wait{})
-	s.history.tail = rootlog.NewTail(maxHistory)
 	log := consensus.Config{Self: config.Self, Lost: config.Lost, FirstStart: config.FirstStart, Notary: keeper.NewNotary(s.amendments.Key, config.Signer), Exchange: ledger.PeekCommittee}
 	log.Checks.Entry = func(data []byte) error { return codec.Decode(data, new(ledger.Entry)) }
 	log.Checks.Foreign = func(snapshot []byte) bool { return isForeign(key, snapshot) }
@@ -194,6 +203,10 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	if s.log, err = consensus.Open(seatedEnv{env, s.Seats}, fs, dir, log, (*replicated)(s)); err != nil {
 		return nil, errors.Join(err, s.chronicler.Close())
 	}
+	s.lookups = lookups.New(env, lookups.Config{
+		Self: s.Self, Scaling: s.Settings.Scaling, Signer: s.signer, Roots: s.chronicler.Roots(), Tables: s.chronicler.Tables(),
+		Health: s.health, Revocations: s.amendments.Revocations(), CacheEpochs: s.historyEpochs,
+	})
 	s.proposer.Attach(s.log)
 	s.followSeats()
 	return s, nil
@@ -284,6 +297,24 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 	}
 }
 
+// host takes a node's message.
+func (s *Sealer) host(from wire.Peer, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Hello:
+		s.crosscheck.Take(m.Witness)
+	case *wire.Report:
+		s.crosscheck.Take(m.Witness)
+	case *wire.CheckIn:
+		s.clock.Hear(from, m)
+	}
+	if !s.current {
+		return
+	}
+	if relayed, ok := s.home.Hear(from, m); ok {
+		s.outbox.Add(relayed)
+	}
+}
+
 // PeerDown implements machine.Machine.
 func (s *Sealer) PeerDown(p wire.Peer) {
 	if p.IsSealer() {
@@ -331,7 +362,7 @@ func (s *Sealer) Tick() {
 // TickDue implements machine.Sleeper. Retries and checks ahead of a seal ride on the
 // ticks that the log needs, which are at most a tenth of a second apart.
 func (s *Sealer) TickDue() time.Duration {
-	if s.stirred || !s.current || s.outbox.Waits() || s.log.Leader() != s.public.Load().leader {
+	if s.stirred || !s.current || s.outbox.Waits() || s.log.Leader() != s.public.Load().Leader {
 		return 0
 	}
 	return min(s.log.TickDue(), s.presence.TickDue(), s.proposer.TickDue())
@@ -346,9 +377,24 @@ func (s *Sealer) step() {
 		s.show()
 	}
 	s.outbox.Flush(s.log.Leader(), s.env.Now(), s.toLeader)
-	s.build()
-	s.notify()
-	s.chronicler.Write(s.log, s.ledger, s.building || s.notifying)
+	s.views.Build(s.home.Wanted, s.show)
+	// A sealer that trails leaves its nodes to another.
+	if s.home.Due() && !s.presence.Trails(s.log.Leader(), s.interval(), s.env.Now()) {
+		s.home.Notify()
+	}
+	s.chronicler.Write(s.log, s.ledger, s.views.Building() || s.home.Notifying())
+}
+
+// show makes the newest epoch public, once it is built and a majority has signed it.
+func (s *Sealer) show() {
+	if !s.current {
+		return
+	}
+	if e := s.views.Show(s.signing); e != nil {
+		s.lookups.Remember(e)
+		s.publish()
+		s.home.Show(e)
+	}
 }
 
 // A steppingEnv is the parts'. It follows each of their jobs with a step, so that no part need know who waits for it.

@@ -90,15 +90,11 @@ func (s *Sealer) doSeats(heard wire.Peer, w amendments.Work) {
 	}
 }
 
-// watchSealers tells nodes of a sealer that has fallen silent. They tell their
-// peers, and so its own nodes hear of it long before they would miss a notice.
+// watchSealers acts on the sealers that have fallen silent.
 func (s *Sealer) watchSealers() {
 	silent := s.presence.Tick(s.env.Now())
 	for _, p := range silent {
-		m := &wire.SealerDown{Sealer: p}
-		for _, node := range s.toTell(p) {
-			s.env.Send(node, m)
-		}
+		s.home.TellSilence(p)
 	}
 	if len(silent) > 0 {
 		s.cadence.Fault(s.env.Now())

@@ -1,4 +1,4 @@
-package sealer
+package lookups
 
 import (
 	"time"
@@ -10,12 +10,12 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-func (s *Sealer) answerTile(p *public, r *wire.TileRequest) (wire.Message, error) {
-	if newest := p.shown.state.Epoch; !r.Within(newest + 1) {
+func (s *Service) answerTile(p *Present, r *wire.TileRequest) (wire.Message, error) {
+	if newest := p.Shown.State.Epoch; !r.Within(newest + 1) {
 		return nil, wire.Failf(wire.TooNew, "the root log has no such tile at epoch %d", newest)
 	}
 	if r.L >= 0 {
-		data, err := tlog.ReadTileData(r.Tile, eitherHashes{s.history.tail, s.chronicler.Roots()})
+		data, err := tlog.ReadTileData(r.Tile, eitherHashes{s.history.tail, s.config.Roots})
 		return &wire.TileReply{Data: data}, err
 	}
 	reply := new(wire.TileReply)
@@ -32,7 +32,7 @@ func (s *Sealer) answerTile(p *public, r *wire.TileRequest) (wire.Message, error
 }
 
 // headerOf looks in memory first, since the chronicle lags by an epoch or so.
-func (s *Sealer) headerOf(epoch uint64) (verify.Header, error) {
+func (s *Service) headerOf(epoch uint64) (verify.Header, error) {
 	if e := s.history.get(epoch); e != nil {
 		signed, err := verify.ParseSignedRoot(e.signedRoot)
 		if err != nil {
@@ -40,6 +40,6 @@ func (s *Sealer) headerOf(epoch uint64) (verify.Header, error) {
 		}
 		return signed.Header, nil
 	}
-	root, err := s.chronicler.Roots().Get(epoch)
+	root, err := s.config.Roots.Get(epoch)
 	return verify.Header{Epoch: epoch, Root: verify.Root(root.Root), Time: time.UnixMilli(root.UnixMilli)}, err
 }

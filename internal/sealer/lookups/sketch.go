@@ -1,14 +1,13 @@
-package sealer
+package lookups
 
 import (
-	"bytes"
 	"slices"
-	"sort"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/view"
 )
 
 // This file answers for a few shards of a past epoch without loading all the others. A large registry's cache
@@ -37,8 +36,8 @@ func (h *history) sketchOf(number uint64) *sketch {
 
 // keepSketch makes the sketch of e, and drops those that state can no longer prove.
 func (h *history) keepSketch(e *pastEpoch, index *chronicle.Index, state *ledger.State) {
-	k := &sketch{e.number, e.signedRoot, make([]bool, len(e.shards)), e.top.Crown(), index}
-	for i, shard := range e.shards {
+	k := &sketch{e.number, e.signedRoot, make([]bool, len(e.Shards)), e.Top.Crown(), index}
+	for i, shard := range e.Shards {
 		k.used[i] = shard.InRoot()
 	}
 	h.mu.Lock()
@@ -48,7 +47,7 @@ func (h *history) keepSketch(e *pastEpoch, index *chronicle.Index, state *ledger
 }
 
 // answerSome answers a request that is not for all shards, from the cache, a sketch or the chronicle.
-func (s *Sealer) answerSome(p *public, r *wire.EpochRequest) (wire.Message, error) {
+func (s *Service) answerSome(p *Present, r *wire.EpochRequest) (wire.Message, error) {
 	h := &s.history
 	e, k := h.get(r.Epoch), h.sketchOf(r.Epoch)
 	var err error
@@ -61,8 +60,8 @@ func (s *Sealer) answerSome(p *public, r *wire.EpochRequest) (wire.Message, erro
 		h.loading.Unlock()
 	}
 	if e == nil && k != nil {
-		if reply := s.answerSketch(p.shown.view, k, r); reply != nil {
-			nameLaterHolders(p.state, reply.Shards)
+		if reply := s.answerSketch(p.Shown.View, k, r); reply != nil {
+			nameLaterHolders(p.State, reply.Shards)
 			return reply, nil
 		}
 		e, err = s.recall(p, r.Epoch) // Its files are damaged, or have been replaced.
@@ -71,50 +70,33 @@ func (s *Sealer) answerSome(p *public, r *wire.EpochRequest) (wire.Message, erro
 		return nil, err
 	}
 	reply := &wire.EpochReply{SignedRoot: e.signedRoot}
-	numbers := e.asked(r, func(n uint32) bool { return e.shards[n].InRoot() })
-	for i, opening := range e.top.Open(numbers) {
-		reply.Shards = append(reply.Shards, sealedShard(e.shards[numbers[i]], opening))
+	numbers := e.Asked(r, func(n uint32) bool { return e.Shards[n].InRoot() })
+	for i, opening := range e.Top.Open(numbers) {
+		reply.Shards = append(reply.Shards, view.SealedShard(e.Shards[numbers[i]], opening))
 	}
-	nameLaterHolders(p.state, reply.Shards)
+	nameLaterHolders(p.State, reply.Shards)
 	return reply, nil
 }
 
 // answerSketch returns nil if the chronicle no longer has what the sketch was made from.
-func (s *Sealer) answerSketch(newest *view, k *sketch, r *wire.EpochRequest) *wire.EpochReply {
-	reply, size := &wire.EpochReply{SignedRoot: k.signedRoot}, uint32(newest.top.FamilySize())
-	for numbers := newest.asked(r, func(n uint32) bool { return k.used[n] }); len(numbers) > 0; {
-		family, err := s.chronicler.Tables().Run(k.index, numbers[0])
+func (s *Service) answerSketch(newest *view.View, k *sketch, r *wire.EpochRequest) *wire.EpochReply {
+	reply, size := &wire.EpochReply{SignedRoot: k.signedRoot}, uint32(newest.Top.FamilySize())
+	for numbers := newest.Asked(r, func(n uint32) bool { return k.used[n] }); len(numbers) > 0; {
+		family, err := s.config.Tables.Run(k.index, numbers[0])
 		if err != nil {
 			return nil
 		}
 		var changes []commitment.TopChange
 		for _, shard := range family {
 			if shard != nil {
-				changes = append(changes, topChange(shard))
+				changes = append(changes, view.TopChange(shard))
 			}
 		}
 		end, _ := slices.BinarySearch(numbers, (numbers[0]/size+1)*size)
-		for i, opening := range newest.top.OpenUnder(k.crown, changes, numbers[:end]) {
-			reply.Shards = append(reply.Shards, sealedShard(family[numbers[i]%size], opening))
+		for i, opening := range newest.Top.OpenUnder(k.crown, changes, numbers[:end]) {
+			reply.Shards = append(reply.Shards, view.SealedShard(family[numbers[i]%size], opening))
 		}
 		numbers = numbers[end:]
 	}
 	return reply
-}
-
-// asked returns the shards that r asks for, by ascending number, of those that were used at its epoch.
-// v may be of a later one, since a shard keeps its record and its first key while any provable epoch has it (M5).
-func (v *view) asked(r *wire.EpochRequest, used func(uint32) bool) []uint32 {
-	numbers := slices.DeleteFunc(slices.Clone(r.Shards), func(n uint32) bool { return uint64(n) >= uint64(len(v.shards)) || !used(n) })
-	if len(r.Key) > 0 {
-		// The first shard starts before every key. An absorbed one may start where another does.
-		shards := v.byStart()
-		i := sort.Search(len(shards), func(i int) bool { return bytes.Compare(shards[i].Lo, r.Key) > 0 }) - 1
-		for !used(shards[i].Shard) {
-			i--
-		}
-		numbers = append(numbers, shards[i].Shard)
-	}
-	slices.Sort(numbers)
-	return slices.Compact(numbers)
 }

@@ -1,4 +1,4 @@
-package sealer
+package lookups
 
 import (
 	"fmt"
@@ -9,21 +9,19 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/sealer/chronicle"
+	"github.com/shardroot/shardroot/internal/sealer/view"
 	"github.com/shardroot/shardroot/verify"
 )
 
 // This file keeps past epochs at hand for lookups.
 
-const (
-	// The cache holds at least minHistory and at most maxHistory epochs.
-	minHistory = 4
-	maxHistory = 256
-)
+// MaxCached is the most epochs that the cache may hold.
+const MaxCached = 256
 
 // A pastEpoch is a cached view with its signed root.
 type pastEpoch struct {
 	number uint64
-	*view
+	*view.View
 	signedRoot []byte
 }
 
@@ -52,14 +50,14 @@ func (h *history) get(number uint64) *pastEpoch {
 }
 
 // nearest returns the view of the epoch at hand that is closest to number, and so has most of its sums and deeds.
-func (h *history) nearest(number uint64, shown *epoch) *view {
+func (h *history) nearest(number uint64, shown *view.Epoch) *view.View {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	distance := func(other uint64) uint64 { return max(number, other) - min(number, other) }
-	best, least := shown.view, distance(shown.state.Epoch)
+	best, least := shown.View, distance(shown.State.Epoch)
 	for _, e := range h.epochs {
 		if d := distance(e.number); d < least {
-			best, least = e.view, d
+			best, least = e.View, d
 		}
 	}
 	return best
@@ -74,22 +72,22 @@ func (h *history) put(e *pastEpoch, mostEpochs int) {
 	h.epochs = append(h.epochs, e)
 }
 
-// remember caches an epoch that is being shown, without its nodes' openings.
-func (s *Sealer) remember(e *epoch) {
-	head := &e.state.Head
+// Remember caches an epoch that is being shown, without its nodes' openings.
+func (s *Service) Remember(e *view.Epoch) {
+	head := &e.State.Head
 	s.history.tail.Add(&verify.SignedRoot{Header: head.Header(), Checkpoint: verify.Checkpoint{Size: head.Epoch + 1}, Inclusion: head.Inclusion})
-	s.history.put(&pastEpoch{head.Epoch, &view{shards: e.shards, top: e.top, byStart: e.byStart}, e.signedRoot}, s.historyEpochs(e.shards))
+	s.history.put(&pastEpoch{head.Epoch, e.WithoutOpenings(), e.SignedRoot}, s.config.CacheEpochs(e.Shards))
 }
 
-func (s *Sealer) signedRootOf(number uint64) ([]byte, error) {
+func (s *Service) signedRootOf(number uint64) ([]byte, error) {
 	if e := s.history.get(number); e != nil {
 		return e.signedRoot, nil
 	}
-	return s.chronicler.Roots().SignedRoot(number)
+	return s.config.Roots.SignedRoot(number)
 }
 
 // recall returns a provable epoch, from the cache or the chronicle.
-func (s *Sealer) recall(p *public, number uint64) (*pastEpoch, error) {
+func (s *Service) recall(p *Present, number uint64) (*pastEpoch, error) {
 	if e := s.history.get(number); e != nil {
 		return e, nil
 	}
@@ -99,12 +97,12 @@ func (s *Sealer) recall(p *public, number uint64) (*pastEpoch, error) {
 }
 
 // load is recall for a caller that holds history.loading.
-func (s *Sealer) load(p *public, number uint64) (*pastEpoch, error) {
+func (s *Service) load(p *Present, number uint64) (*pastEpoch, error) {
 	h := &s.history
 	if e := h.get(number); e != nil {
 		return e, nil
 	}
-	signedRoot, err := s.chronicler.Roots().SignedRoot(number)
+	signedRoot, err := s.config.Roots.SignedRoot(number)
 	if err != nil {
 		return nil, err
 	}
@@ -112,17 +110,36 @@ func (s *Sealer) load(p *public, number uint64) (*pastEpoch, error) {
 	if err != nil {
 		return nil, err
 	}
-	shards, index, err := s.chronicler.Tables().Get(number, len(p.shown.shards), p.shown.top.FamilySize())
+	shards, index, err := s.config.Tables.Get(number, len(p.Shown.Shards), p.Shown.Top.FamilySize())
 	if err != nil {
 		return nil, err
 	}
-	e := &pastEpoch{number, newView(s.env, h.nearest(number, p.shown), shards), signedRoot}
-	if root := e.top.Root(); root.Bytes() != signed.Root {
+	e := &pastEpoch{number, view.Derive(s.env, h.nearest(number, p.Shown), shards), signedRoot}
+	if root := e.Top.Root(); root.Bytes() != signed.Root {
 		return nil, fmt.Errorf("%w: the table of epoch %d does not add up to its root", chronicle.ErrMissing, number)
 	}
-	h.put(e, s.historyEpochs(e.shards))
-	h.keepSketch(e, index, p.state)
+	h.put(e, s.config.CacheEpochs(e.Shards))
+	h.keepSketch(e, index, p.State)
 	return e, nil
+}
+
+// Cached returns the view of an epoch that is in the cache, or nil.
+func (s *Service) Cached(number uint64) *view.View {
+	if e := s.history.get(number); e != nil {
+		return e.View
+	}
+	return nil
+}
+
+// Evict drops an epoch from the cache, and reports whether it was there. Tests and benchmarks
+// use it to reach what a large registry does all the time.
+func (s *Service) Evict(number uint64) bool {
+	h := &s.history
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	had := len(h.epochs)
+	h.epochs = slices.DeleteFunc(h.epochs, func(e *pastEpoch) bool { return e.number == number })
+	return len(h.epochs) < had
 }
 
 // eitherHashes reads each hash from the first reader that has it.

@@ -1,0 +1,78 @@
+package lookups_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/chronicle"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/ledger/ledgertest"
+	"github.com/shardroot/shardroot/internal/sealer/lookups"
+	"github.com/shardroot/shardroot/internal/sealer/view/viewtest"
+	"github.com/shardroot/shardroot/internal/sys/machine/machinetest"
+)
+
+const epochs, cached = 12, 4
+
+// serving returns a follower's Service that has shown some epochs. Its chronicle is empty.
+func serving(t *testing.T) (*lookups.Service, *lookups.Present, *machinetest.Env) {
+	r, env := ledgertest.New(t), new(machinetest.Env)
+	roots, err := chronicle.OpenRoots(vfs.NewMem(), "roots", r.NewestKey)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = roots.Close() })
+	s := lookups.New(env, lookups.Config{Self: wire.Sealer(1), Roots: roots, CacheEpochs: func([]*ledger.Shard) int { return cached }})
+	p := &lookups.Present{Leader: wire.Sealer(2)}
+	for range epochs {
+		p.Shown = viewtest.Seal(t, r)
+		s.Remember(p.Shown)
+	}
+	p.State = p.Shown.State
+	return s, p, env
+}
+
+func failsWith(err error, code wire.FailureCode) bool {
+	failure, ok := errors.AsType[*wire.Failure](err)
+	return ok && failure.Code == code
+}
+
+func TestAnEpochIsAnsweredFromABoundedCacheOrRefusedWithItsReason(t *testing.T) {
+	s, p, _ := serving(t)
+	ask := func(epoch uint64) (*wire.EpochReply, error) {
+		return wire.As[*wire.EpochReply](s.Answer(p, wire.Node(1), &wire.EpochRequest{Epoch: epoch, Key: []byte("n"), Shards: []uint32{7, 1 << 30}}))
+	}
+	if reply, err := ask(epochs - cached + 1); err != nil || len(reply.Shards) != 1 || reply.Shards[0].Shard != 1 {
+		t.Errorf("a cached epoch gives %+v, %v, want the key's shard alone", reply, err)
+	}
+	if _, err := ask(epochs - cached); !errors.Is(err, chronicle.ErrMissing) {
+		t.Errorf("an epoch beyond the cache gives %v, want a miss of the chronicle", err)
+	}
+	for epoch, code := range map[uint64]wire.FailureCode{1: wire.TooOld, epochs + 1: wire.TooNew} {
+		if _, err := ask(epoch); !failsWith(err, code) {
+			t.Errorf("epoch %d gives %v, want code %v", epoch, err, code)
+		}
+	}
+}
+
+func TestAFollowerPassesOnOnlyWhatANodeMayAskTheLeader(t *testing.T) {
+	s, p, env := serving(t)
+	var asked []wire.Peer
+	env.Answer = func(to wire.Peer, _ wire.Message) (wire.Message, error) {
+		asked = append(asked, to)
+		return new(wire.Status), nil
+	}
+	if _, err := s.Status(p, wire.Sealer(3)); !failsWith(err, wire.Unavailable) {
+		t.Errorf("a sealer's question gives %v", err)
+	}
+	if _, err := s.Answer(p, wire.Node(1), &wire.ExpendableRequest{}); !failsWith(err, wire.Denied) {
+		t.Errorf("a sealer's question from a node gives %v", err)
+	}
+	if _, err := s.Status(p, wire.Node(1)); err != nil || !slices.Equal(asked, []wire.Peer{p.Leader}) {
+		t.Errorf("it has asked %v, with %v, want the leader once", asked, err)
+	}
+}

@@ -1,0 +1,99 @@
+package view
+
+import (
+	"fmt"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/lineage"
+	"github.com/shardroot/shardroot/internal/sealer/signing"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+// An Epoch is a sealed state with its view, and with its signed root and statement once it is shown. It then changes no more.
+type Epoch struct {
+	State *ledger.State
+	*View
+	// Interim says that its seal was not a regular one.
+	Interim    bool
+	SignedRoot []byte
+	Statement  signing.Statement
+	Lineages   func() map[uint32]wire.Lineage
+}
+
+// Signatures has what a majority has signed of the newest epochs, as *signing.Collector documents it.
+type Signatures interface {
+	SignedRoot(epoch uint64) []byte
+	Statement(epoch uint64) (_ signing.Statement, whole bool)
+}
+
+// A Builder makes the Epoch of the newest seal. One that is behind skips epochs, as notices may. It belongs to the sealer's loop.
+type Builder struct {
+	env    machine.Env
+	params scheme.Params
+	deeds  []bn254.G1Affine
+
+	sealed       *ledger.State // the newest that the log has committed
+	interim      bool
+	built, shown *Epoch
+	building     bool
+}
+
+// NewBuilder takes the deed keys of the opening key's manifest.
+func NewBuilder(env machine.Env, params scheme.Params, deeds []bn254.G1Affine) *Builder {
+	return &Builder{env: env, params: params, deeds: deeds}
+}
+
+// Sealed takes the newest epoch.
+func (b *Builder) Sealed(state *ledger.State, interim bool) { b.sealed, b.interim = state, interim }
+
+// Build starts on the newest epoch, unless that or another is under way. It opens the shards
+// that wanted names, and then calls done on the loop.
+func (b *Builder) Build(wanted func(*ledger.State) []uint32, done func()) {
+	if b.building || b.sealed == nil || b.built != nil && b.built.State == b.sealed {
+		return
+	}
+	next, previous, shards := &Epoch{State: b.sealed, Interim: b.interim}, b.built, wanted(b.sealed)
+	b.building = true
+	b.env.Go(machine.Urgent, func() {
+		if previous == nil {
+			previous = &Epoch{View: &View{Top: commitment.NewTop(b.params, b.deeds)}}
+		}
+		next.View = Derive(b.env, previous.View, next.State.Shards)
+		next.openings = next.Open(b.env, shards)
+	}, func() {
+		// The ledger moves the root by deltas, and the view adds it up afresh.
+		if next.Top.Root() != next.State.Sum {
+			b.env.Fail(fmt.Errorf("epoch %d: the shards do not add up to the root; are the deed keys this registry's?", next.State.Epoch))
+			return
+		}
+		b.building, b.built = false, next
+		done()
+	})
+}
+
+// Building reports whether a job of Build is under way.
+func (b *Builder) Building() bool { return b.building }
+
+// Show returns the epoch that was last built, once, as soon as a majority has signed it. Otherwise it returns nil.
+// The first that it returns is the newest that is sealed.
+func (b *Builder) Show(signatures Signatures) *Epoch {
+	if b.built == nil || b.built == b.shown || b.shown == nil && b.built.State != b.sealed {
+		return nil
+	}
+	e := *b.built
+	var whole bool
+	if e.Statement, whole = signatures.Statement(e.State.Epoch); !whole {
+		return nil
+	}
+	e.SignedRoot, e.Lineages = signatures.SignedRoot(e.State.Epoch), lineage.Lazily(e.State)
+	b.built, b.shown = &e, &e
+	return b.shown
+}
+
+// Shown returns what Show last did, or nil.
+func (b *Builder) Shown() *Epoch { return b.shown }

@@ -1,0 +1,114 @@
+// Package view turns each sealed epoch into what notices and lookups show of it: its shards, their top
+// openings, and its signed root. The openings are computed while the signatures travel.
+package view
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+// openStretch is how many neighbouring shard numbers one core opens at a time.
+const openStretch = 256
+
+// A View is one epoch as lookups and notices see it. It does not change.
+type View struct {
+	Shards []*ledger.Shard // by number
+	Top    *commitment.Top
+	// openings are those that the nodes were expected to need, by shard number.
+	openings []commitment.Opening
+	// byStart has the absorbed shards too.
+	byStart func() []*ledger.Shard
+}
+
+// ByKey returns the shards that are in the root, in order.
+func (v *View) ByKey() []*ledger.Shard {
+	return slices.DeleteFunc(slices.Clone(v.byStart()), (*ledger.Shard).Absorbed)
+}
+
+// Derive makes the view of shards from any other. It runs in a job.
+func Derive(env machine.Env, from *View, shards []*ledger.Shard) *View {
+	changes := make([]commitment.TopChange, 0, len(shards))
+	for i, shard := range shards {
+		var old *ledger.Shard
+		if from.Shards != nil {
+			old = from.Shards[i]
+		}
+		switch {
+		case shard == old:
+		case !shard.InRoot():
+			changes = append(changes, commitment.TopChange{Shard: uint32(i), Unused: true})
+		case !old.InRoot() || old.Data != shard.Data || !bytes.Equal(old.Lo, shard.Lo) || !bytes.Equal(old.Hi, shard.Hi):
+			changes = append(changes, TopChange(shard))
+		}
+	}
+	return &View{Shards: shards, Top: from.Top.UpdateOn(env.Parallel, changes), byStart: sync.OnceValue(func() []*ledger.Shard {
+		used := slices.DeleteFunc(slices.Clone(shards), func(s *ledger.Shard) bool { return s == nil })
+		slices.SortFunc(used, func(a, b *ledger.Shard) int { return bytes.Compare(a.Lo, b.Lo) })
+		return used
+	})}
+}
+
+// TopChange returns the change that puts a shard into the top sums.
+func TopChange(s *ledger.Shard) commitment.TopChange {
+	// The tag, which comes first among the terms, has no part in the sums.
+	terms := append(make([]commitment.Point, 1, 1+len(s.Top)), s.Top...)
+	return commitment.TopChange{Shard: s.Shard, Lo: s.Lo, Hi: s.Hi, Report: commitment.Report{Data: s.Data, Terms: terms}}
+}
+
+// Open returns the openings of v by shard number, with at least those of wanted.
+func (v *View) Open(env machine.Env, wanted []uint32) []commitment.Opening {
+	stretches := make([][]uint32, len(v.Shards)/openStretch+1)
+	seen, missing := make([]bool, len(v.Shards)), false
+	for _, shard := range wanted {
+		if !seen[shard] && (v.openings == nil || v.openings[shard].A == nil) {
+			seen[shard], missing = true, true
+			stretches[shard/openStretch] = append(stretches[shard/openStretch], shard)
+		}
+	}
+	if !missing {
+		return v.openings
+	}
+	openings := make([]commitment.Opening, len(v.Shards))
+	copy(openings, v.openings)
+	stretches = slices.DeleteFunc(stretches, func(s []uint32) bool { return s == nil })
+	env.Parallel(len(stretches), func(i int) {
+		for j, opening := range v.Top.Open(stretches[i]) {
+			openings[stretches[i][j]] = opening
+		}
+	})
+	return openings
+}
+
+// SealedShard returns a shard with its opening.
+func SealedShard(s *ledger.Shard, o commitment.Opening) wire.SealedShard {
+	return wire.SealedShard{ShardState: s.ShardState, TopA: o.A, TopB: o.B}
+}
+
+// Asked returns the shards that r asks for, by ascending number, of those that were used at its epoch.
+// v may be of a later one, since a shard keeps its record and its first key while any provable epoch has it (M5).
+func (v *View) Asked(r *wire.EpochRequest, used func(uint32) bool) []uint32 {
+	numbers := slices.DeleteFunc(slices.Clone(r.Shards), func(n uint32) bool { return uint64(n) >= uint64(len(v.Shards)) || !used(n) })
+	if len(r.Key) > 0 {
+		// The first shard starts before every key. An absorbed one may start where another does.
+		shards := v.byStart()
+		i := sort.Search(len(shards), func(i int) bool { return bytes.Compare(shards[i].Lo, r.Key) > 0 }) - 1
+		for !used(shards[i].Shard) {
+			i--
+		}
+		numbers = append(numbers, shards[i].Shard)
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
+}
+
+// WithoutOpenings returns a copy that takes less memory.
+func (v *View) WithoutOpenings() *View {
+	return &View{Shards: v.Shards, Top: v.Top, byStart: v.byStart}
+}
