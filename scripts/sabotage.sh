@@ -147,7 +147,7 @@ sabotage "keeping a WAL segment that could not be read" 'FAIL' \
 judges=(./internal/testing/sim -run StaleCopy)
 
 sabotage "two other holders before a stale copy goes" 'FAIL.*one_other_holder' \
-	internal/node/reserve.go 'holders >= 2' 'holders >= 1'
+	internal/node/stale.go 'holders >= 2' 'holders >= 1'
 
 sabotage "keeping a stale copy for a pin" 'FAIL.*pinned' \
 	internal/node/recovery/gaps.go 'pin <= c.staleSince' 'false'
@@ -594,12 +594,12 @@ guard "a spill's checksum" internal/node/store TestALostSpill \
 guard "a block outlasts the Apply that has it" internal/node/store TestPagesAreEvictedAndMoved \
 	internal/node/store/blocks.go 'b.lent = true' ''
 
-guard "the advised disk's room for the log and garbage" internal/node TestTheAdvisedDisk \
+guard "the advised disk's room for the log and garbage" internal/node/space TestTheAdvisedDisk \
 	internal/node/store/rows/tidy.go 'pendingShare = 14' 'pendingShare = 4' \
 	internal/node/store/rows/tidy.go 'garbageShare = 8' 'garbageShare = 2'
 
-guard "the advised disk's room for the node's reserve" internal/node TestTheAdvisedDisk \
-	internal/node/room.go 'shortBytes = 96' 'shortBytes = 256'
+guard "the advised disk's room for the node's reserve" internal/node/space TestTheAdvisedDisk \
+	internal/node/space/room.go 'shortBytes = 96' 'shortBytes = 256'
 
 guard "a pin's copies before a holder's release" internal/testing/sim TestAFormerHolderStays \
 	internal/sealer/proposer/plan.go 'p.config.Health.KeepingIn(state, shard, node) != nil' 'false'

@@ -18,11 +18,11 @@ func (n *Node) complain(s *shard) {
 	}
 	behind := c.Late && n.behind(s)
 	c.Behind = behind || n.late() || n.peers.Stutters()
-	c.Able = s.Ready() && s.Holds() && !n.stuckIn(s) && s.Quorum && (s.Leads() || !behind) && !n.givesWay(s)
+	c.Able = s.Ready() && s.Holds() && !n.room.StuckIn(s) && s.Quorum && (s.Leads() || !behind) && !n.givesWay(s)
 	if p := n.peers.Get(state.Primary); p != nil {
 		c.Gone, c.Heard = p.Broken() || p.Lacks(s.Shard()), p.Heard(n.env.Now())
 	} else {
-		c.Gone = !s.Leads() || !s.Ready() || n.full() || n.declines(s)
+		c.Gone = !s.Leads() || !s.Ready() || n.room.Full() || n.room.Declines(s)
 	}
 	if n.primaryStutters(s) {
 		c.Gone, c.Able = true, c.Able && !s.Leads()
@@ -49,7 +49,7 @@ func (n *Node) primaryFails(s *shard) bool {
 		return true
 	}
 	if state.Primary == n.config.Self {
-		return !s.Leads() || n.stuckIn(s) || !s.Quorum
+		return !s.Leads() || n.room.StuckIn(s) || !s.Quorum
 	}
 	p := n.peers.Get(state.Primary)
 	// A primary that hears no backup refuses writes, however well it is heard.

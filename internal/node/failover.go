@@ -89,7 +89,7 @@ func (n *Node) answerResend(s *shard, p *peer, seq, epoch uint64) {
 }
 
 func (n *Node) keepSealed(s *shard, batches [][]byte) {
-	if k := &tracked(s).lastSealed; s.Member() && !s.Leads() && !n.short() {
+	if k := &tracked(s).lastSealed; s.Member() && !s.Leads() && !n.memory.Short() {
 		k.batches, k.seq, k.until = batches, s.Base().Seq, n.env.Now()+liveness.Silence
 	}
 }

@@ -12,15 +12,13 @@ func (n *Node) surveyHold() *hold.Survey {
 	if held.First >= held.End {
 		return nil
 	}
-	survey := &hold.Survey{Epochs: held, Pins: n.recovery.Pins(), FreeBytes: n.upkeep.space.spareBytes, Margins: n.margins()}
-	if n.outgrown != nil {
-		survey.OutgrownBytes = n.headroom.need.ShardBytes - n.config.MaxShardBytes
-	}
+	survey := &hold.Survey{Epochs: held, Pins: n.recovery.Pins(), FreeBytes: n.room.SpareBytes(), Margins: n.room.Margins()}
+	survey.OutgrownBytes = n.room.OutgrownBytes()
 	for _, s := range n.shards.All() {
 		past := store.Past{Shard: s.Shard(), FromEpoch: held.First, ToEpoch: held.End}
 		past.PinnedSeqs, past.PinnedEpochs = n.recovery.AgePins(s.Copy)
 		leftover := s.Listed() && (!s.Follows() || s.State().Absorbed())
-		survey.Shards = append(survey.Shards, hold.Shard{Past: past, Leftover: leftover, MemoryBytes: tracked(s).weight.bytes})
+		survey.Shards = append(survey.Shards, hold.Shard{Past: past, Leftover: leftover, MemoryBytes: n.room.Weight(s)})
 	}
 	return survey
 }

@@ -141,9 +141,9 @@ func (n *Node) setState(s *shard, old wire.ShardState, state *wire.ShardState) b
 // reportHealth adds the once-an-epoch part to the next report.
 func (n *Node) reportHealth() {
 	r := n.session.Report()
-	r.HasHealth, r.Stuck, r.Unready, r.Stalled, r.Loads = true, n.unfit() || n.peers.Stutters(), nil, nil, nil
+	r.HasHealth, r.Stuck, r.Unready, r.Stalled, r.Loads = true, n.room.Unfit() || n.peers.Stutters(), nil, nil, nil
 	r.Cores, r.Found = uint32(n.env.Cores()), n.recovery.ReviewListings()
-	r.Room, r.MemoryRoom, r.Hold = n.roomLeft(), n.memoryLeft(), n.hold.Report(n.surveyHold())
+	r.Room, r.MemoryRoom, r.Hold = n.room.DiskLeft(), n.room.MemoryLeft(), n.hold.Report(n.surveyHold())
 	reads := n.heat.takeEpoch()
 	r.Gaps, r.Lags = n.recovery.Gaps(), nil
 	elapsed := min(n.env.Now()-n.healthAt, n.config.Settings.EpochInterval)
@@ -171,7 +171,7 @@ func (n *Node) reportHealth() {
 		if v := s.Base().Version; read > 0 || slices.Contains(s.State().Members, n.config.Self) {
 			r.Loads = append(r.Loads, wire.Load{
 				Shard: s.Shard(), SlotsUsed: uint32(v.SlotsUsed()), Records: uint64(v.Records()), Bytes: uint64(v.Bytes()),
-				Writes: writes, Reads: read, Narrow: tracked(s).focus.narrow, MemoryBytes: uint64(tracked(s).weight.bytes),
+				Writes: writes, Reads: read, Narrow: tracked(s).focus.narrow, MemoryBytes: uint64(n.room.Weight(s)),
 			})
 		}
 		if writes < focusKeys {

@@ -48,7 +48,7 @@ func (n *Node) mayOffer(s *shard) bool {
 		return false // It would be late, and still busy as the next whole epoch began.
 	}
 	return s.Unanswered().Work > 0 && !readyToMerge(s) &&
-		(s.State().SplitTo == 0 || tracked(s).split.at == nil || !n.hasRoomToSplit(s))
+		(s.State().SplitTo == 0 || tracked(s).split.at == nil || !n.room.HasRoomToSplit(s, tracked(s).split.halfBytes))
 }
 
 func (n *Node) tooSlowForRounds(s *shard) bool {

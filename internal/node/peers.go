@@ -57,7 +57,7 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 	n.peers.Hear(p, m.Pulse)
 	for i := range m.Batches {
 		// A node without room drops batches, and is repaired later.
-		if n.full() || !n.makeRoom() {
+		if n.room.Full() || !n.makeRoom() {
 			break
 		}
 		b := &m.Batches[i]
@@ -125,14 +125,14 @@ func (n *Node) tickPeers() {
 	n.sendToPeers()
 	n.peers.DraftPulses(wire.Pulse{
 		MaxShardBytes: n.config.MaxShardBytes, Starting: n.strain.starting,
-		BusyPercent: n.meter.pace.BusyPercent, SlowDisk: n.slowDisk(), Stuck: n.stuck(), Lack: n.lack(),
-	}, n.declines)
+		BusyPercent: n.meter.pace.BusyPercent, SlowDisk: n.slowDisk(), Stuck: n.room.Stuck(), Lack: n.room.Lack(),
+	}, n.room.Declines)
 	for _, s := range n.shards.All() {
 		if s.Listed() {
 			n.askForAids(s)
 		}
 	}
-	n.tellOfRoom()
+	n.room.TellPeers()
 	n.peers.SpacePulses()
 	n.sendToPeers()
 }
@@ -149,7 +149,7 @@ func (n *Node) onChecked(a *intake.Arrival) {
 		}
 		return
 	}
-	if s := n.shards.Get(a.Batch.Body.Shard); s != nil && s.Listed() && !s.Outrun() && !n.declines(s) {
+	if s := n.shards.Get(a.Batch.Body.Shard); s != nil && s.Listed() && !s.Outrun() && !n.room.Declines(s) {
 		n.allowance.HeldBytes += a.Batch.MemoryBytes() - int64(len(a.Raw))
 		n.heat.followed += uint64(a.Batch.Requests())
 		if a.Batch.Promise = a.Promise; s.Receive(a.Batch) && !s.Leads() {

@@ -27,11 +27,9 @@ func (n *Node) review() {
 	n.reviewDebts()
 	n.reviewAids()
 	n.allowance.SealLate = n.session.SinceNotice() > n.config.Settings.EpochInterval*3/2
-	n.reviewFit()
-	n.rankShards()
-	n.reviewRoom()
+	n.memory.Review(n.room.Review(), n.allowance)
 	n.appeals.Review()
-	status := Status{Counts: n.totals(), Epoch: n.session.Epoch(), Informed: n.session.Informed(), Stuck: n.unfit()}
+	status := Status{Counts: n.totals(), Epoch: n.session.Epoch(), Informed: n.session.Informed(), Stuck: n.room.Unfit()}
 	for _, s := range n.shards.All() {
 		if s.Leads() {
 			status.Primaries++
@@ -61,7 +59,7 @@ func (n *Node) review() {
 	}
 	status.UnsealedBytes, status.ComputeDelay = n.allowance.HeldBytes, n.computer.delay()
 	status.ReadsFailingFor, status.FoldersAside = n.disk.FailingFor(), n.disk.FoldersAside()
-	status.ShortOfMemory = n.short() || n.outgrown != nil
+	status.ShortOfMemory = n.memory.Short() || n.room.OutgrownBytes() > 0
 	if n.allowance.Full() {
 		status.WriteLimit = n.allowance.Speed.PerSecond()
 	}

@@ -137,7 +137,7 @@ func (n *Node) closeBatches(s *shard) {
 		tracked(s).due = s.IntakeBytes() > 0 || tracked(s).turn.parts.due
 	}
 	// A split does not wait for the intake to empty, which under a flood it never does.
-	if tracked(s).split.due && tracked(s).split.at != nil && (!tracked(s).due || closed) && n.hasRoomToSplit(s) {
+	if tracked(s).split.due && tracked(s).split.at != nil && (!tracked(s).due || closed) && n.room.HasRoomToSplit(s, tracked(s).split.halfBytes) {
 		n.feed(s, s.CloseSplit(tracked(s).split.at))
 	}
 	if tracked(s).merge.due && (!tracked(s).due || closed) && readyToMerge(s) {

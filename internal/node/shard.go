@@ -19,9 +19,6 @@ var tracked = shards.NewLocal[tracking]()
 
 // A tracking is what this package knows of a shard.
 type tracking struct {
-	extent extent
-	weight weight
-
 	askAt      time.Duration // when to ask the primary for missing batches, or zero
 	lastSealed lastSealed
 	lag        wire.Lag // as last reported

@@ -29,8 +29,6 @@ type splitPlan struct {
 	at        []byte // nil until it is chosen
 	due       bool   // the epoch's last writes have had their turn
 	halfBytes int64  // the room that the half from at on will take
-	// roomBytes is what this node, primary or not, sets aside for that.
-	roomBytes int64
 	// awaitsNumber is the last result of Node.awaitsNumber.
 	awaitsNumber bool
 }

@@ -8,6 +8,9 @@ import (
 // This file passes a primary's opening terms to the other members, so that a reader
 // who turns to one of them is answered about as quickly.
 
+// pointBytes is the size of a term in a message.
+const pointBytes = 64
+
 // An outgoingTerms gathers the terms for one peer until the end of the loop's pass.
 type outgoingTerms struct {
 	wire.Terms

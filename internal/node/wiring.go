@@ -2,16 +2,15 @@ package node
 
 import (
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/signing"
 	"github.com/shardroot/shardroot/internal/node/appeals"
 	"github.com/shardroot/shardroot/internal/node/intake"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/pipeline"
+	"github.com/shardroot/shardroot/internal/node/space"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
@@ -42,14 +41,23 @@ type stages struct {
 // connectPipeline gives each stage what it works with. The store must be open.
 func (n *Node) connectPipeline(checker *signing.Checker) {
 	interval, cores := n.config.Settings.EpochInterval, n.env.Cores()
-	n.allowance = intake.NewAllowance(interval, cores, n.memory(batchMemoryPercent), &n.shortBytes)
+	n.memory = space.NewMemory(n.shares, n.shards, n.store, n.terms, n.reads)
+	n.allowance = intake.NewAllowance(interval, cores, n.shares.Batches, n.memory.ShortBytes())
+	n.commits = pipeline.NewCommitter(pipeline.CommitterConfig{
+		Log: n.log, Recovery: n.recovery, Allowance: n.allowance, MemoryBytes: n.shares.Batches, Failed: n.storeFailed,
+	})
+	n.room = space.NewRoom(space.Config{
+		Env: n.env, Session: n.session, Shards: n.shards, Peers: n.peers, Params: n.config.Keys.Manifest().Params, Store: n.store,
+		Log: n.log, Commits: n.commits, Allowance: n.allowance, FS: n.fs, Dir: n.dir, StoreDir: n.fs.PathJoin(n.dir, StoreDir),
+		MaxShardBytes: n.config.MaxShardBytes, Outgrown: n.config.Outgrown,
+	})
 	n.rounds = pace.NewRounds[*shard](n.allowance.Speed)
 	n.offers.Budget = pace.NewBudget(interval, cores)
 	n.signatures = intake.NewSignatures(n.env, n.session, n.shards, checker, n.reads.Newest, n.onChecked)
 	n.intake = intake.New(intake.Config{
-		Env: n.env, Session: n.session, Shards: n.shards, Signatures: n.signatures, Allowance: n.allowance, Room: intakeHost{n}, Schedule: intakeHost{n},
+		Env: n.env, Session: n.session, Shards: n.shards, Signatures: n.signatures, Allowance: n.allowance, Room: n.room, Schedule: intakeHost{n},
 		Appealed:      func(a intake.Appeal) bool { return n.appeals.Hold(a) },
-		UnstoredBytes: func() int64 { return n.commits.Bytes() }, MemoryBytes: n.memory(batchMemoryPercent),
+		UnstoredBytes: func() int64 { return n.commits.Bytes() }, MemoryBytes: n.shares.Batches,
 	})
 	n.appeals = appeals.New(appeals.Config{
 		Env: n.env, Session: n.session, Shards: n.shards, Intake: n.intake, Publisher: n.signatures.Publisher, PrimaryFails: n.primaryFails,
@@ -58,9 +66,6 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 		env: n.env, shards: n.shards, store: n.store, keys: n.config.Keys, terms: n.terms,
 		keepsTerms: n.keepsTerms, class: n.batchClass, planAids: n.planAids, finished: n.finishTask,
 	}
-	n.commits = pipeline.NewCommitter(pipeline.CommitterConfig{
-		Log: n.log, Recovery: n.recovery, Allowance: n.allowance, MemoryBytes: n.memory(batchMemoryPercent), Failed: n.storeFailed,
-	})
 }
 
 // startJobs has each stage start on what has gathered for it.
@@ -108,37 +113,14 @@ func (n *Node) finishTask(t *task) {
 // storeFailed ends the process (R13), unless the store only lacks room or descriptors.
 func (n *Node) storeFailed(err error) {
 	if errors.Is(err, store.ErrDiskFull) {
-		n.upkeep.space.full = true
+		n.room.NoteDiskFull()
 	} else if !durable.IsShortage(err) {
 		n.env.Fail(err)
 	}
 }
 
-// stuck reports whether the node's disk or memory keeps it from making progress.
-func (n *Node) stuck() bool { return n.full() || n.log.Stalled() }
-
-// stuckIn reports whether they keep it from making progress in s.
-func (n *Node) stuckIn(s *shard) bool { return n.stuck() || n.declines(s) }
-
-// unfit reports whether they do so in any shard, so that the node's replicas should go elsewhere if that lasts.
-func (n *Node) unfit() bool {
-	return n.stuck() || n.upkeep.space.growing || slices.ContainsFunc(n.shards.Routes(), (*shard).Oversized)
-}
-
 // intakeHost is the node as package intake sees it.
 type intakeHost struct{ n *Node }
-
-func (h intakeHost) Refusal() wire.Reason {
-	switch {
-	case h.n.full():
-		return h.n.lack()
-	case h.n.stuck():
-		return wire.Overloaded
-	}
-	return wire.NoReason
-}
-
-func (h intakeHost) Declines(s *shard) bool { return h.n.declines(s) }
 
 func (h intakeHost) Took(s *shard, bytes int) { h.n.awaitTurn(s, bytes) }
 
@@ -151,7 +133,7 @@ func (h intakeHost) TookPart(s *shard) {
 // logHost is the node as its log sees it.
 type logHost struct{ n *Node }
 
-func (h logHost) Stuck() bool               { return h.n.stuck() }
+func (h logHost) Stuck() bool               { return h.n.room.Stuck() }
 func (h logHost) Notices() []byte           { return h.n.noticesToLog() }
 func (h logHost) NeedsMend(s *shard) bool   { return h.n.peers.MayNeedMend(s) }
 func (h logHost) Logged(took time.Duration) { h.n.rounds.Logged(took) }

@@ -201,3 +201,11 @@ func (ps *Set) Stutters() bool { return ps.absence.Stutters() }
 
 // Steady reports whether it is well clear of that.
 func (ps *Set) Steady() bool { return ps.absence.Steady() }
+
+// BytesOf returns what one of a pulse's lists of sizes says of a shard.
+func BytesOf(list []wire.ShardBytes, shard uint32) (sizeBytes int64, ok bool) {
+	if i := slices.IndexFunc(list, func(e wire.ShardBytes) bool { return e.Shard == shard }); i >= 0 {
+		return list[i].Bytes, true
+	}
+	return 0, false
+}

@@ -1,20 +1,22 @@
-package node
+package space
 
 import (
 	"errors"
 	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/node/recovery"
+	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 )
 
 // This file keeps a node from copying a shard that larger nodes have let grow past its memory. A repair
 // brings all of that growth at once, so it is weighed as it comes, and given up before it does harm.
 
-var errNoTurn = errors.New("other copies have the memory that this one needs")
+var errReserved = errors.New("other copies have the memory that this one needs")
 
 // mostShardBytes is how far copies may take a node past its limit. Writes under way take it about as far.
-func (n *Node) mostShardBytes() int64 { return n.config.MaxShardBytes / 2 * 3 }
+func (r *Room) mostShardBytes() int64 { return r.maxShardBytes / 2 * 3 }
 
 // headroom is the memory that copies may still take.
 type headroom struct {
@@ -38,33 +40,33 @@ type reservation struct {
 
 // stoppedInTime reports whether two members of s are about as small as this node, which may be one
 // of them. A shard takes no puts without one of the two, so it has stopped growing in time for both.
-func (n *Node) stoppedInTime(s *shard) bool {
+func (r *Room) stoppedInTime(s *shards.Shard) bool {
 	small := 0
 	for _, id := range s.State().Members {
-		p := n.peers.Get(id)
-		if id == n.config.Self || p != nil && p.Pulse.MaxShardBytes > 0 && p.Pulse.MaxShardBytes <= n.mostShardBytes() {
+		p := r.peers.Get(id)
+		if id == r.session.Self() || p != nil && p.Pulse.MaxShardBytes > 0 && p.Pulse.MaxShardBytes <= r.mostShardBytes() {
 			small++
 		}
 	}
 	return small >= 2
 }
 
-// newReservation returns the reservation of a copy of s. It is nil if the node has no limit.
-func (n *Node) newReservation(s *shard) *reservation {
-	if n.config.MaxShardBytes == 0 {
-		return nil
+// Reserve returns the reservation of a copy of s.
+func (r *Room) Reserve(s *shards.Shard) recovery.Reservation {
+	if r.maxShardBytes == 0 {
+		return (*reservation)(nil) // Everything fits that.
 	}
-	params, need, had := n.config.Keys.Manifest().Params, n.headroom.need, tracked(s).extent
-	countedBytes := max(need.leastCountedBytes, n.store.LargestPageBytes(s.Shard()))
+	params, need, had := r.params, r.headroom.need, sizeOf(s).extent
+	countedBytes := max(need.leastCountedBytes, r.store.LargestPageBytes(s.Shard()))
 	added := func(v *store.Version, pageBytes int64) int64 {
 		return extentOf(v).bytes(params) - had.bytes(params) +
 			applyCopies*max(0, pageBytes-countedBytes) + max(0, pageBytes-need.LargestPageBytes)
 	}
-	r := &reservation{room: &n.headroom, added: added, smallBytes: n.config.MaxShardBytes / 16, mostBytes: n.mostShardBytes() - need.ShardBytes}
-	if n.stoppedInTime(s) {
-		r.pinBytes = n.mostShardBytes()
+	res := &reservation{room: &r.headroom, added: added, smallBytes: r.maxShardBytes / 16, mostBytes: r.mostShardBytes() - need.ShardBytes}
+	if r.stoppedInTime(s) {
+		res.pinBytes = r.mostShardBytes()
 	}
-	return r
+	return res
 }
 
 // FitsPinned is Fits for a pinned cut.
@@ -91,7 +93,7 @@ func (r *reservation) Fits(v *store.Version, pageBytes int64) error {
 	allBytes := r.room.takenBytes.Add(addedBytes - r.takenBytes)
 	if r.takenBytes = addedBytes; allBytes > r.room.leftBytes.Load() {
 		r.End(false)
-		return errNoTurn
+		return errReserved
 	}
 	return nil
 }
@@ -104,6 +106,6 @@ func (r *reservation) End(kept bool) {
 	if kept {
 		r.room.leftBytes.Add(-r.takenBytes)
 	}
-	r.room.takenBytes.Add(-r.takenBytes)
+	assert.That(r.room.takenBytes.Add(-r.takenBytes) >= 0, "copies give back only the memory that they took")
 	r.takenBytes = 0
 }

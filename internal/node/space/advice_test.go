@@ -1,4 +1,4 @@
-package node
+package space
 
 import (
 	"fmt"
@@ -18,7 +18,7 @@ import (
 
 // advised returns the number that docs/sizing.md has in the place of a phrase's %s.
 func advised(t *testing.T, phrase string) float64 {
-	doc, err := os.ReadFile("../../docs/sizing.md")
+	doc, err := os.ReadFile("../../../docs/sizing.md")
 	match := regexp.MustCompile(fmt.Sprintf(phrase, `([0-9.]+)`)).FindSubmatch(doc)
 	if match == nil {
 		t.Fatalf("the manual does not say %q (%v)", phrase, err)

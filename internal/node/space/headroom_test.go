@@ -1,4 +1,4 @@
-package node
+package space
 
 import (
 	"errors"
@@ -24,10 +24,10 @@ func TestOnlyItsOwnSizeMakesACopyTooLarge(t *testing.T) {
 	first, second := begin(), begin()
 	take(first, 40, nil)
 	take(second, 40, nil)
-	take(second, 70, errNoTurn)
+	take(second, 70, errReserved)
 	take(first, 70, nil)
 	first.End(true)
-	take(second, 70, errNoTurn)
+	take(second, 70, errReserved)
 	take(second, leftBytes+1, recovery.ErrOversized)
 	room.leftBytes.Store(leftBytes) // A review finds that the first has added nothing.
 	take(second, 70, nil)

@@ -1,4 +1,4 @@
-package node
+package space
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/node/recovery"
+	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
@@ -72,66 +73,65 @@ func slotKeyBytes(params scheme.Params) int { return (2 + params.Levels()) * poi
 // A weight is the memory that a shard needs now, and needed when its node was found to be outgrown.
 type weight struct{ bytes, outgrownBytes int64 }
 
-func measure(s *shard, v *store.Version) {
+func measure(s *shards.Shard, v *store.Version) {
 	if v != nil {
-		tracked(s).extent = extentOf(v)
+		sizeOf(s).extent = extentOf(v)
 	}
 }
 
 // weigh returns what the node's shards need, with the writes under way that have been applied.
-func (n *Node) weigh() *OutgrownError {
-	params := n.config.Keys.Manifest().Params
-	need := &OutgrownError{Replicas: len(n.shards.All())}
+func (r *Room) weigh() *OutgrownError {
+	need := &OutgrownError{Replicas: len(r.shards.All())}
 	var largest []int64
 	fenceBytes := 0
-	for _, s := range n.shards.All() {
+	for _, s := range r.shards.All() {
 		var largeBytes int64
 		if measure(s, s.NewestVersion()); s.Is(recovery.Absent) {
-			tracked(s).extent = extent{}
-		} else if largeBytes = n.store.LargestPageBytes(s.Shard()); largeBytes > 0 {
+			sizeOf(s).extent = extent{}
+		} else if largeBytes = r.store.LargestPageBytes(s.Shard()); largeBytes > 0 {
 			largest = append(largest, largeBytes)
 		}
-		need.Pages, fenceBytes = need.Pages+max(1, tracked(s).extent.pages), fenceBytes+tracked(s).extent.fenceBytes
-		bytes := tracked(s).extent.bytes(params)
-		need.ShardBytes, tracked(s).weight.bytes = need.ShardBytes+bytes, bytes+(applyCopies+1)*largeBytes
+		need.Pages, fenceBytes = need.Pages+max(1, sizeOf(s).extent.pages), fenceBytes+sizeOf(s).extent.fenceBytes
+		bytes := sizeOf(s).extent.bytes(r.params)
+		need.ShardBytes, sizeOf(s).weight.bytes = need.ShardBytes+bytes, bytes+(applyCopies+1)*largeBytes
 	}
-	need.bytesPerPage = int64(pageBytes + slotKeyBytes(params) + fenceBytes*fenceCopies/max(1, need.Pages))
+	need.bytesPerPage = int64(pageBytes + slotKeyBytes(r.params) + fenceBytes*fenceCopies/max(1, need.Pages))
 	slices.SortFunc(largest, func(a, b int64) int { return cmp.Compare(b, a) })
-	for _, size := range largest[:min(len(largest), n.env.Cores())] {
+	for _, size := range largest[:min(len(largest), r.env.Cores())] {
 		need.LargestPageBytes = max(need.LargestPageBytes, size)
 		need.ShardBytes += applyCopies * size
 	}
-	if len(largest) >= n.env.Cores() {
-		need.leastCountedBytes = largest[n.env.Cores()-1]
+	if len(largest) >= r.env.Cores() {
+		need.leastCountedBytes = largest[r.env.Cores()-1]
 	}
 	need.ShardBytes += need.LargestPageBytes
 	return need
 }
 
-// checkStoredFit refuses a store that was filled under a larger limit and does not fit this
+// CheckStoredFit refuses a store that was filled under a larger limit and does not fit this
 // one, before any of it is loaded. It allows an eighth more of both. A node always starts on what it
 // accepted under its own limit, however far that is passed, since only then can it take deletes.
-func (n *Node) checkStoredFit() error {
-	limitBytes, path := n.config.MaxShardBytes, n.fs.PathJoin(n.dir, limitFile)
+func (r *Room) CheckStoredFit() error {
+	limitBytes, path := r.maxShardBytes, r.fs.PathJoin(r.dir, limitFile)
 	if limitBytes == 0 {
 		return nil
 	}
-	for _, s := range n.shards.All() {
-		measure(s, n.store.Newest(s.Shard()))
+	for _, s := range r.shards.All() {
+		measure(s, r.store.Newest(s.Shard()))
 	}
 	// Without a readable file the limit counts as unchanged.
-	text, _ := durable.ReadFile(n.fs, path)
+	text, _ := durable.ReadFile(r.fs, path)
 	lastBytes, _ := strconv.ParseInt(string(text), 10, 64)
-	if need := n.weigh(); min(lastBytes, need.ShardBytes) > limitBytes/8*9 {
+	if need := r.weigh(); min(lastBytes, need.ShardBytes) > limitBytes/8*9 {
 		return need
 	}
 	if lastBytes == limitBytes {
 		return nil
 	}
 	// The old figure goes first, since a full disk may not take the new one.
-	err := n.fs.Remove(path)
+	err := r.fs.Remove(path)
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		err = durable.WriteFile(n.fs, path, strconv.AppendInt(nil, limitBytes, 10))
+		err = durable.WriteFile(r.fs, path, strconv.AppendInt(nil, limitBytes, 10))
 	}
 	if err != nil && !durable.IsFull(err) {
 		return fmt.Errorf("noting the memory budget: %w", err)
@@ -141,32 +141,24 @@ func (n *Node) checkStoredFit() error {
 
 // reviewFit stops a node from growing past its memory. It is then short of room, as
 // with a disk that is nearly full, and goes on serving proofs.
-func (n *Node) reviewFit() {
-	need := n.weigh()
-	n.terms.Hold(need.Pages)
-	for _, s := range n.shards.All() {
-		if s.Prover != nil {
-			s.Prover.ReviewRakes()
-		}
-	}
-	n.reads.SetLargestPage(need.LargestPageBytes)
-	limitBytes := n.config.MaxShardBytes
+func (r *Room) reviewFit(need *OutgrownError) {
+	limitBytes := r.maxShardBytes
 	if limitBytes == 0 {
 		return
 	}
-	n.headroom.need = *need
-	n.headroom.leftBytes.Store(n.mostShardBytes() - need.ShardBytes)
-	n.allowance.FittingWrites = fittingWrites(need, limitBytes, n.config.Settings.PageRecords)
+	r.headroom.need = *need
+	r.headroom.leftBytes.Store(r.mostShardBytes() - need.ShardBytes)
+	r.allowance.FittingWrites = fittingWrites(need, limitBytes, r.session.Settings().PageRecords)
 	if need.ShardBytes <= limitBytes {
 		need = nil
-	} else if n.outgrown == nil {
-		for _, s := range n.shards.All() {
-			tracked(s).weight.outgrownBytes = tracked(s).weight.bytes
+	} else if r.outgrown == nil {
+		for _, s := range r.shards.All() {
+			sizeOf(s).weight.outgrownBytes = sizeOf(s).weight.bytes
 		}
 	}
-	if isNews(n.outgrown, need) {
-		n.outgrown = need
-		n.config.Outgrown(need)
+	if isNews(r.outgrown, need) {
+		r.outgrown = need
+		r.tellOutgrown(need)
 	}
 }
 
@@ -185,4 +177,15 @@ func isNews(told, now *OutgrownError) bool {
 		return told != now
 	}
 	return now.ShardBytes > told.ShardBytes+told.ShardBytes/64
+}
+
+// Weight returns the memory that s needed at the last review.
+func (r *Room) Weight(s *shards.Shard) int64 { return sizeOf(s).weight.bytes }
+
+// OutgrownBytes returns by how much the shards then needed more than their limit, or zero if they fitted.
+func (r *Room) OutgrownBytes() int64 {
+	if r.outgrown == nil {
+		return 0
+	}
+	return r.headroom.need.ShardBytes - r.maxShardBytes
 }
