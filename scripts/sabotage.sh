@@ -891,7 +891,7 @@ guard "the outcomes of a replica that is reset" internal/node/replica TestR7ARep
 	internal/node/replica/replica.go 'Computed{Applied: b.Applied, Met: b.Met}' 'Computed{}'
 
 guard "a split's priority over offers" internal/testing/sim TestAShardThatOffers \
-	internal/node/parts.go '(s.State().SplitTo == 0 ||' '(true ||'
+	internal/node/reshape/reshape.go ' || s.State().SplitTo != 0 && p.readyToSplit(s)' ''
 
 guard "the comparison of an extract with its slot" internal/node/store TestAidsGiveThePrimarysState \
 	internal/node/store/apply.go 'oldAndNew[2*n] != v.values.Get(slot)' 'oldAndNew[2*n] != v.values.Get(slot) && false'
@@ -930,7 +930,7 @@ guard "a full link's rest from extracts" internal/testing/sim TestAFullLinkCarri
 	internal/node/aided.go 'p.Pulse.Count >= m.Pulses+overtakingPulses' 'false'
 
 guard "computing a briefed batch that a seal has passed by" internal/testing/sim TestABackupThatBriefs \
-	internal/node/aided.go 'first.BriefedAt+epoch/attestPart < n.rounds.SealedAt()' 'false'
+	internal/node/aided.go 'first.BriefedAt+epoch/attestPart < n.schedule.SealedAt()' 'false'
 
 # The dishonest node is built from the checkout, and the honest ones lack the safeguard.
 judges=(./internal/testing/e2e -run TestDishonestNodes/one)
@@ -1047,7 +1047,7 @@ guard "a backup's check of the records in a merge" internal/testing/sim TestM3AP
 	internal/node/replica/vet.go 'r.forges(b)' 'false'
 
 guard "a primary's check of the records for a merge" internal/testing/sim TestM3AHolderCannotSpoil \
-	internal/node/merge.go ' == next.Data' ' == repair.DataOf(params, m)'
+	internal/node/reshape/merge.go ' == next.Data' ' == repair.DataOf(params, m)'
 
 guard "the test for an earlier cut of an absorbed shard" internal/sealer/ledger TestACutOfTheAbsorbedShard \
 	internal/sealer/ledger/merge.go ' && right.Cut.Seq == left.Absorbs.Seq' ''

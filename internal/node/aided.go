@@ -131,7 +131,7 @@ func (n *Node) reviewBriefed(s *shard) {
 	if first == nil {
 		return
 	}
-	if first.BriefedAt+epoch/attestPart < n.rounds.SealedAt() {
+	if first.BriefedAt+epoch/attestPart < n.schedule.SealedAt() {
 		tracked(s).aided.briefRest.Begin(n.env.Now(), epoch)
 	}
 	if s.Idle() && !n.reliesOnOther(s) {

@@ -145,7 +145,7 @@ func (n *Node) sendAids(t *task) {
 			linkTo(p).aids.list, linkTo(p).aids.bytes = append(linkTo(p).aids.list, aid), linkTo(p).aids.bytes+len(aid.Data)
 		}
 		for _, to := range owed {
-			if p := n.peers.Get(to.peer); p != nil && linkTo(p).aids.bytes >= maxReplicateBytes {
+			if p := n.peers.Get(to.peer); p != nil && linkTo(p).aids.bytes >= peers.MaxMessageBytes {
 				n.flushAids(p)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/repair"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/node/txn"
 )
 
 // A task applies one shard's new batches and moves its commitment.
@@ -24,7 +25,7 @@ type task struct {
 	from     replica.Computed
 	batches  []*replica.Batch // a job reads only their bodies
 	aids     []batchAids      // for each batch
-	offering offering
+	offering txn.Offering
 	writes   int // or as many as would take as long
 
 	results []replica.Computed
@@ -33,7 +34,7 @@ type task struct {
 }
 
 // newTask returns the work that s has, or nil.
-func newTask(s *shard, keepTerms bool) *task {
+func newTask(store *store.Store, s *shard, keepTerms bool) *task {
 	from, batches := s.Uncomputed()
 	if i := slices.Index(batches, tracked(s).aided.awaited); i >= 0 {
 		batches = batches[:i]
@@ -54,7 +55,7 @@ func newTask(s *shard, keepTerms bool) *task {
 	for _, batch := range batches {
 		t.writes += max(1, batch.Work())
 	}
-	t.planOffers(from)
+	t.offering = txn.Plan(store, s, from, batches)
 	return t
 }
 
@@ -92,10 +93,10 @@ func (c *computer) apply(t *task) (err error) {
 			if len(action.Parts) == 0 {
 				err = c.applyWrites(r, &t.aids[i], version, batch.Seq, action.Writes)
 			} else {
-				err = c.applyParts(t, i, version, action)
+				err = t.offering.ApplyParts(t.results, i, version, &t.aids[i].Aids)
 			}
 		case *wire.Commit:
-			r.Version, err = c.applyCommit(t, i, version, action)
+			r.Version, err = t.offering.ApplyCommit(t.results, i, version, action)
 		case *wire.SplitOff:
 			err = c.applySplit(t, r, version, batch.Seq, action)
 		case *wire.Merge:

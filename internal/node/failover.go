@@ -13,51 +13,8 @@ import (
 // This file is a node's part in a quick failover: it leaves a silent sealer, and
 // gets the writes of a failed primary into the sealers' interim seals.
 
-const (
-	// rescueInterval is how often a shard that was taken over closes a batch, in its first epoch.
-	rescueInterval = 60 * time.Millisecond
-	// A peer whose pulse is quietAfter late will send no more batches in time.
-	quietAfter = 100 * time.Millisecond
-)
-
-// rescue holds the shards that this node has just taken from a failed primary. Their
-// writes come again from the clients, and have waited for up to an epoch already.
-type rescue struct {
-	shards    []*shard
-	at, until time.Duration
-}
-
-// tookOver is called when this node has become the primary of s in place of from.
-func (n *Node) tookOver(s *shard, from wire.Peer) {
-	if p := n.peers.Get(from); p != nil && n.peers.Failing(p) {
-		n.rescue.shards = append(n.rescue.shards, s)
-		n.rescue.until = n.env.Now() + n.config.Settings.EpochInterval
-		// Reading its heads ahead, and spilling to make room for them, would take half of the core from its first batches.
-		n.commits.PutOffTidying(n.rescue.until + n.config.Settings.EpochInterval/2)
-	}
-}
-
-func (r *rescue) due() time.Duration {
-	if len(r.shards) == 0 {
-		return never
-	}
-	return r.at
-}
-
-func (n *Node) tickRescue() {
-	r, now := &n.rescue, n.env.Now()
-	if now < r.due() {
-		return
-	}
-	r.at = now + rescueInterval
-	r.shards = slices.DeleteFunc(r.shards, func(s *shard) bool { return now >= r.until || !s.Leads() })
-	for _, s := range r.shards {
-		if s.IntakeBytes() > 0 {
-			tracked(s).due = true
-			n.shards.Touch(s)
-		}
-	}
-}
+// A peer whose pulse is quietAfter late will send no more batches in time.
+const quietAfter = 100 * time.Millisecond
 
 // givesWay reports whether this node has only just got s, and leaves it to a preferred member that had it
 // before. That one cannot offer to lead until a pulse has told it of its quorum.

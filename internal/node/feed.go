@@ -122,3 +122,9 @@ func (n *Node) welcome(newcomers []newcomer) {
 		}
 	}
 }
+
+// followers is the node as its schedule sees it.
+type followers struct{ n *Node }
+
+func (f followers) ExpectRefunds(s *shard, batch *replica.Batch) { f.n.expectRefunds(s, batch) }
+func (f followers) Feed(s *shard, batch *replica.Batch)          { f.n.feed(s, batch) }

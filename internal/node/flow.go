@@ -48,7 +48,7 @@ func (n *Node) giveRefunds(s *shard, batches []*replica.Batch) {
 // attachRefunds adds p's refunds to a message that is leaving anyway, or makes one if they
 // are for many writes. They are held back while the store is too far behind to take more.
 func (n *Node) attachRefunds(p *peer, leaving bool) {
-	if (leaving || linkTo(p).refunds.bytes >= maxReplicateBytes/4) && !n.allowance.StoreBehind(n.commits.Bytes(), n.env.Now()) {
+	if (leaving || linkTo(p).refunds.bytes >= peers.MaxMessageBytes/4) && !n.allowance.StoreBehind(n.commits.Bytes(), n.env.Now()) {
 		linkTo(p).out.Refunds, linkTo(p).refunds = linkTo(p).refunds.list, owedRefunds{}
 	}
 }
@@ -79,7 +79,7 @@ func (n *Node) inLine(s *shard, batch *replica.Batch) bool {
 // countFinished brings the allowance up to date with a shard that has advanced.
 func (n *Node) countFinished(s *shard) {
 	var bytes int64
-	if n.countParts(s); s.Leads() {
+	if n.parts.Count(s); s.Leads() {
 		for _, batch := range s.After(0) {
 			if batch.Version != nil && batch.Seq <= tracked(s).flow.refundSeq {
 				bytes += int64(batch.PlainBytes())

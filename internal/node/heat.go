@@ -92,7 +92,7 @@ func (n *Node) reportHeat() {
 	crowded := (len(counts) > 0 || surplus > 0) && n.config.Crowded != nil && n.config.Crowded()
 	crowded = n.reads.Backlogged() || crowded
 	late := slices.ContainsFunc(n.shards.All(), func(s *shard) bool {
-		return s.Computing() && s.Serves() && now-tracked(s).turn.enqueuedAt > lateAfter
+		return s.Computing() && s.Serves() && now-tracked(s).enqueuedAt > lateAfter
 	})
 	n.paceFlood(pace.Sign{ReadsPerSecond: (reads + float64(surplus)) / elapsed.Seconds(), Crowded: crowded, WritersWait: late})
 	// Mirrors relieve a node only of shards that make most of its work. A pace
@@ -141,7 +141,7 @@ const aheadReads = 15_000
 
 // openAhead follows the computing of a batch. One of the main round is usually the cut.
 func (n *Node) openAhead(batch *replica.Batch) {
-	if n.rounds.Phase() != pace.Closing || batch.Version == nil || n.heat.rates[batch.Version.Shard()] < aheadReads || n.reads.Paced() {
+	if n.schedule.Phase() != pace.Closing || batch.Version == nil || n.heat.rates[batch.Version.Shard()] < aheadReads || n.reads.Paced() {
 		return
 	}
 	if job := n.reads.OpenAhead(batch.Version, batch.Data); job != nil {

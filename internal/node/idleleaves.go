@@ -26,7 +26,7 @@ type leafWork struct {
 // makeLeaves readies a shard that the node leads for its first readers, while nothing is written to it (journal/hot-start.md).
 func (n *Node) makeLeaves() {
 	work := &n.heat.leaves
-	if work.running || n.env.Now() < work.restUntil || n.upkeep.warming || n.computer.waiting() || n.rounds.Phase() != pace.Midway {
+	if work.running || n.env.Now() < work.restUntil || n.upkeep.warming || n.computer.waiting() || n.schedule.Phase() != pace.Midway {
 		return
 	}
 	for _, s := range n.shards.Routes() {

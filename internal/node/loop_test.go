@@ -20,7 +20,8 @@ var inMemory = regexp.MustCompile(`\.store\.(StoredSeq|Has|HasSpareClues|Gaps|La
 
 // parts are the packages whose code runs on the node's loop, and may use the store or the Env.
 var parts = []string{
-	".", "diskfault", "intake", "peers", "pipeline", "readable", "recovery", "session", "shards", "space",
+	".", "diskfault", "intake", "peers", "pipeline", "readable", "recovery", "reshape", "schedule", "session", "shards", "space",
+	"txn",
 }
 
 // foreign matches the calls that leave those packages, though one of them may have a function of the same name.

@@ -47,13 +47,14 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		}
 		sh.LearnSplits(n.shards.StateOf)
 	}
-	endsRound := !m.Interim || n.offers.turns.Epoch == n.session.Epoch()
-	if n.judgeOffers(endsRound); !m.Interim {
-		n.phaseRounds(m)
+	if endsRound := n.parts.Sealed(); !m.Interim {
+		n.schedule.Sealed(m)
+		n.commits.Lull(n.env.Now() + n.session.Interval()/10)
 		n.measureLag()
 		n.measurePace()
 	} else if endsRound {
-		n.endHalf()
+		n.appeals.HalfSealed()
+		n.schedule.HalfSealed()
 	}
 	// Readers who have seen the epoch elsewhere wait for it, so it is checked while the loop retires its cuts.
 	steady := !changed && !slices.ContainsFunc(n.shards.All(), func(s *shard) bool { return !s.Ready() })
@@ -125,12 +126,14 @@ func (n *Node) setState(s *shard, old wire.ShardState, state *wire.ShardState) b
 		// Writes that wait may now belong to another node or to a new half, and
 		// the new primary's first batches may have come too early to be kept.
 		s.Evict()
-		tracked(s).split.at, tracked(s).split.due = nil, false
 		n.peers.ReviewQuorum(s)
-		tracked(s).merge.checked, tracked(s).merge.due, tracked(s).turn.parts.seq = nil, false, 0
-		tracked(s).flow.refundSeq, tracked(s).turn.warm = 0, tracked(s).turn.warm && old.Primary == state.Primary
-		if s.Leads() {
-			n.tookOver(s, old.Primary)
+		n.reshapes.NewGeneration(s)
+		n.parts.NewGeneration(s)
+		n.schedule.NewGeneration(s, old.Primary == state.Primary)
+		tracked(s).flow.refundSeq = 0
+		if p := n.peers.Get(old.Primary); s.Leads() && p != nil && n.peers.Failing(p) {
+			// Reading the shard's heads ahead, and spilling to make room for them, would take half of the core from its first batches.
+			n.commits.PutOffTidying(n.schedule.Rescue(s) + n.session.Interval()/2)
 		}
 	}
 	return followed != s.Follows() || !bytes.Equal(old.Hi, state.Hi) || !slices.Equal(old.Members, state.Members) ||
@@ -167,15 +170,13 @@ func (n *Node) reportHealth() {
 		}
 		tracked(s).lag = wire.Lag{}
 		writes := n.intake.TakeWrites(s)
+		narrow := n.reshapes.EndEpoch(s, writes)
 		// Backups give the size too, so that a shard is counted while it has no primary.
 		if v := s.Base().Version; read > 0 || slices.Contains(s.State().Members, n.config.Self) {
 			r.Loads = append(r.Loads, wire.Load{
 				Shard: s.Shard(), SlotsUsed: uint32(v.SlotsUsed()), Records: uint64(v.Records()), Bytes: uint64(v.Bytes()),
-				Writes: writes, Reads: read, Narrow: tracked(s).focus.narrow, MemoryBytes: uint64(n.room.Weight(s)),
+				Writes: writes, Reads: read, Narrow: narrow, MemoryBytes: uint64(n.room.Weight(s)),
 			})
-		}
-		if writes < focusKeys {
-			tracked(s).focus = focus{}
 		}
 	}
 }

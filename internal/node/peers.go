@@ -1,7 +1,6 @@
 package node
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -12,13 +11,6 @@ import (
 	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/sys/machine"
-)
-
-const (
-	// maxReplicateBytes is the size at which a message takes no further batch.
-	maxReplicateBytes = 1 << 20
-
-	never = time.Duration(math.MaxInt64)
 )
 
 // A link is what passes between this node and one peer.
@@ -82,7 +74,7 @@ func (n *Node) sendBatch(p *peer, s *shard, batch *replica.Batch) {
 		linkTo(p).outSize += batch.Evidence.ProofBytes
 	}
 	linkTo(p).out.Batches = append(linkTo(p).out.Batches, b)
-	if linkTo(p).outSize += len(b.Raw); linkTo(p).outSize >= maxReplicateBytes {
+	if linkTo(p).outSize += len(b.Raw); linkTo(p).outSize >= peers.MaxMessageBytes {
 		n.sendTo(p)
 	}
 }

@@ -19,14 +19,10 @@ func (n *Node) Credit() *pace.Credit { return n.allowance.Credit }
 
 // Rest returns the time until the main round, if that can take all the epoch's writes,
 // and otherwise zero.
-func (n *Node) Rest() time.Duration {
-	return max(0, time.Duration(n.restsUntil.Load())-n.env.Now())
-}
+func (n *Node) Rest() time.Duration { return n.schedule.Rest() }
 
 // Leeway returns how long the answers of the last seal may still wait.
-func (n *Node) Leeway() time.Duration {
-	return max(0, time.Duration(n.answerBy.Load())-n.env.Now())
-}
+func (n *Node) Leeway() time.Duration { return n.schedule.Leeway() }
 
 // Submit offers writes to the shards that this node leads. It does not block,
 // and keeps the writes, which it may change. It calls decided at most once for each, perhaps on the

@@ -57,7 +57,7 @@ type waitingShard struct {
 // enqueue has the new batches of an idle shard computed.
 func (c *computer) enqueue(s *shard, needed bool) {
 	s.BeginComputing()
-	tracked(s).turn.enqueuedAt = c.env.Now()
+	tracked(s).enqueuedAt = c.env.Now()
 	queue := &c.spare
 	if s.AwaitsCommit() {
 		queue = &c.sealed
@@ -133,7 +133,7 @@ func (c *computer) start() {
 
 // taskOf returns the work of a shard that has left its queue, or releases it and returns nil.
 func (c *computer) taskOf(s *shard) *task {
-	t := newTask(s, c.keepsTerms(s))
+	t := newTask(c.store, s, c.keepsTerms(s))
 	if t == nil {
 		c.release(s)
 	} else {

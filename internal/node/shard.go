@@ -25,12 +25,9 @@ type tracking struct {
 
 	hasHeld bool // the sealed cut, as a member in this boot
 
-	due   bool // its intake is to be closed as soon as it can be
-	turn  turn
-	flow  shardFlow
-	focus focus
-	split splitPlan
-	merge mergePlan
+	enqueuedAt   time.Duration
+	awaitsNumber bool
+	flow         shardFlow
 
 	promises promises
 	aided    aided
@@ -58,7 +55,7 @@ func (n *Node) advance(s *shard) {
 		return
 	}
 	if s.Leads() {
-		n.closeBatches(s)
+		n.schedule.CloseBatches(s)
 	} else {
 		s.Evict()
 	}
@@ -69,8 +66,8 @@ func (n *Node) advance(s *shard) {
 		s.LogOutcomes(n.log.AddOutcomes)
 		before := len(n.session.Report().Attestations)
 		n.session.Report().Attestations = s.Attest(n.session.Report().Attestations)
-		if len(n.session.Report().Attestations) > before && tracked(s).turn.expectedSeq != 0 {
-			n.rounds.Attested(n.env.Now())
+		if len(n.session.Report().Attestations) > before {
+			n.schedule.Attested(s)
 		}
 	}
 }
@@ -118,7 +115,7 @@ func (n *Node) retire(s *shard) {
 		n.ids.Retired(s, r, half)
 		n.keepSealed(s, r.Raw)
 		if half != nil {
-			tracked(half).focus = tracked(s).focus // Appends go on in the upper half.
+			n.reshapes.Split(s, half)
 		}
 		n.readers.Offer(s)
 	}

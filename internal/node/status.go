@@ -47,6 +47,7 @@ func (n *Node) Status() Status { return *n.status.Load() }
 func (n *Node) totals() Counts {
 	c := n.counts
 	c.Sealed, c.Refused = n.intake.Answered()
+	c.Batches, c.LateBatches = n.schedule.Batches()
 	return c
 }
 

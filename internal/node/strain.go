@@ -92,7 +92,7 @@ func (n *Node) batchClass() machine.Class {
 
 // tellCopies says whether the node's batches need the cores just now.
 func (n *Node) tellCopies() {
-	n.strain.inRound.Store(n.strain.tight && n.rounds.Near(n.env.Now()))
+	n.strain.inRound.Store(n.strain.tight && n.schedule.Near())
 	n.strain.computing.Store(n.computer.running >= n.env.Cores())
 }
 

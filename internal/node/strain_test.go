@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/node/schedule"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -29,16 +30,17 @@ const strainInterval = 2 * time.Second
 func overfullNode() (*Node, *sleepyEnv) {
 	env, n := new(sleepyEnv), new(Node)
 	n.env, n.config.Settings.EpochInterval, n.strain.tight = env, strainInterval, true
-	n.rounds = pace.NewRounds[*shard](pace.NewSpeed(strainInterval, 1))
+	rounds := pace.NewRounds[*shard](pace.NewSpeed(strainInterval, 1))
+	n.schedule = schedule.New(schedule.Config{Env: env, Rounds: rounds, Followers: followers{}})
 	env.woken = func() {
 		if env.now%strainInterval == 0 {
-			n.rounds.Sealed(env.now)
+			rounds.Sealed(env.now)
 		}
-		n.rounds.Took(nil, new(pace.Intake), 1<<20, env.Now)
-		n.rounds.Take(env.now, 0, func(*shard, bool) {})
+		rounds.Took(nil, new(pace.Intake), 1<<20, env.Now)
+		rounds.Take(env.now, 0, func(*shard, bool) {})
 		n.tellCopies()
 	}
-	for n.rounds.Phase() != pace.Closing {
+	for rounds.Phase() != pace.Closing {
 		env.Sleep(copyPoll)
 	}
 	return n, env

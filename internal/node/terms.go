@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/peers"
 )
 
 // This file passes a primary's opening terms to the other members, so that a reader
@@ -26,7 +27,7 @@ func (n *Node) sendTerms(s *shard, seq uint64) {
 	for _, id := range s.State().Members {
 		if p := n.peers.Get(id); prepared && p != nil && !n.peers.Silent(p) {
 			linkTo(p).terms.Shards = append(linkTo(p).terms.Shards, wire.ShardTerms{Shard: s.Shard(), Copy: wire.TermsCopy(c)})
-			if linkTo(p).terms.points += len(c.Points); linkTo(p).terms.points*pointBytes >= maxReplicateBytes {
+			if linkTo(p).terms.points += len(c.Points); linkTo(p).terms.points*pointBytes >= peers.MaxMessageBytes {
 				n.flushTerms(p)
 			}
 		}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/net/signing"
@@ -10,8 +9,11 @@ import (
 	"github.com/shardroot/shardroot/internal/node/intake"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/pipeline"
+	"github.com/shardroot/shardroot/internal/node/reshape"
+	"github.com/shardroot/shardroot/internal/node/schedule"
 	"github.com/shardroot/shardroot/internal/node/space"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/node/txn"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
@@ -27,15 +29,15 @@ const retryWait = 300 * time.Millisecond
 // on the agenda, and [Node.advance] hands it to the next. A backup's batches
 // pass signatures, and enter at the fork.
 type stages struct {
-	allowance            *pace.Allowance
-	intake               *intake.Intake
-	signatures           *intake.Signatures
-	restsUntil, answerBy atomic.Int64
-	rounds               *pace.Rounds[*shard]
-	offers               partsFlow
-	log                  *pipeline.Log
-	computer             computer
-	commits              *pipeline.Committer
+	allowance  *pace.Allowance
+	intake     *intake.Intake
+	signatures *intake.Signatures
+	schedule   *schedule.Schedule
+	parts      *txn.Flow
+	reshapes   *reshape.Plans
+	log        *pipeline.Log
+	computer   computer
+	commits    *pipeline.Committer
 }
 
 // connectPipeline gives each stage what it works with. The store must be open.
@@ -51,11 +53,20 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 		Log: n.log, Commits: n.commits, Allowance: n.allowance, FS: n.fs, Dir: n.dir, StoreDir: n.fs.PathJoin(n.dir, StoreDir),
 		MaxShardBytes: n.config.MaxShardBytes, Outgrown: n.config.Outgrown,
 	})
-	n.rounds = pace.NewRounds[*shard](n.allowance.Speed)
-	n.offers.Budget = pace.NewBudget(interval, cores)
+	n.reshapes = reshape.New(reshape.Config{
+		Env: n.env, Session: n.session, Shards: n.shards, Store: n.store, Keys: n.config.Keys, HasRoom: n.room.HasRoomToSplit, Answer: n.Answer,
+	})
+	rounds := pace.NewRounds[*shard](n.allowance.Speed)
+	n.parts = txn.NewFlow(txn.Config{
+		Session: n.session, Shards: n.shards, Rounds: rounds, Cores: cores, Allowance: n.allowance,
+		Reshapes: n.reshapes.Ready, Returning: func() bool { return n.intake.Returned() },
+	})
+	n.schedule = schedule.New(schedule.Config{
+		Env: n.env, Session: n.session, Shards: n.shards, Rounds: rounds, Parts: n.parts, Reshapes: n.reshapes, Followers: followers{n},
+	})
 	n.signatures = intake.NewSignatures(n.env, n.session, n.shards, checker, n.reads.Newest, n.onChecked)
 	n.intake = intake.New(intake.Config{
-		Env: n.env, Session: n.session, Shards: n.shards, Signatures: n.signatures, Allowance: n.allowance, Room: n.room, Schedule: intakeHost{n},
+		Env: n.env, Session: n.session, Shards: n.shards, Signatures: n.signatures, Allowance: n.allowance, Room: n.room, Schedule: n.schedule,
 		Appealed:      func(a intake.Appeal) bool { return n.appeals.Hold(a) },
 		UnstoredBytes: func() int64 { return n.commits.Bytes() }, MemoryBytes: n.shares.Batches,
 	})
@@ -71,15 +82,15 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 // startJobs has each stage start on what has gathered for it.
 func (n *Node) startJobs() {
 	n.signatures.Start()
-	n.computer.setPhase(n.rounds.Phase())
-	if !n.rounds.Gathering(n.env.Now()) {
+	n.computer.setPhase(n.schedule.Phase())
+	if !n.schedule.Gathering() {
 		n.log.Start()
 		n.computer.start()
 	}
 	n.tellCopies()
 	n.allowance.Speed.Running(n.computer.running, n.env.Now())
 	n.allowance.SizeWindow(n.commits.Bytes())
-	if n.rounds.Ends(n.env.Now()) {
+	if n.schedule.Ends() {
 		n.checkTermsEarly()
 	}
 	n.commits.Start()
@@ -103,7 +114,8 @@ func (n *Node) finishTask(t *task) {
 			}
 		}
 		n.finishAids(t)
-		n.finishOffers(t)
+		n.appeals.Computed(t.shard, t.batches)
+		n.parts.Offered(s, &t.offering)
 		n.giveRefunds(s, t.batches)
 		n.sendTerms(s, t.batches[len(t.batches)-1].Seq)
 		n.openAhead(t.batches[len(t.batches)-1])
@@ -119,22 +131,11 @@ func (n *Node) storeFailed(err error) {
 	}
 }
 
-// intakeHost is the node as package intake sees it.
-type intakeHost struct{ n *Node }
-
-func (h intakeHost) Took(s *shard, bytes int) { h.n.awaitTurn(s, bytes) }
-
-func (h intakeHost) TookPart(s *shard) {
-	if h.n.countParts(s); h.n.offersEarly(s) {
-		h.n.shards.Touch(s)
-	}
-}
-
 // logHost is the node as its log sees it.
 type logHost struct{ n *Node }
 
 func (h logHost) Stuck() bool               { return h.n.room.Stuck() }
 func (h logHost) Notices() []byte           { return h.n.noticesToLog() }
 func (h logHost) NeedsMend(s *shard) bool   { return h.n.peers.MayNeedMend(s) }
-func (h logHost) Logged(took time.Duration) { h.n.rounds.Logged(took) }
+func (h logHost) Logged(took time.Duration) { h.n.schedule.Logged(took) }
 func (h logHost) Noticed(err error)         { h.n.noticed.Add(err) }

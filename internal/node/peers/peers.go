@@ -209,3 +209,6 @@ func BytesOf(list []wire.ShardBytes, shard uint32) (sizeBytes int64, ok bool) {
 	}
 	return 0, false
 }
+
+// MaxMessageBytes is the size at which a message to a peer takes no further batch, aid or terms.
+const MaxMessageBytes = 1 << 20

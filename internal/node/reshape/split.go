@@ -1,12 +1,14 @@
-package node
+package reshape
 
 import (
 	"bytes"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/kept"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
@@ -27,10 +29,8 @@ type splitPlan struct {
 	choosing  bool   // a job is choosing at
 	number    uint32 // the last whose slice it has tried to fetch
 	at        []byte // nil until it is chosen
-	due       bool   // the epoch's last writes have had their turn
+	due       bool   // the epoch's last writes have been closed
 	halfBytes int64  // the room that the half from at on will take
-	// awaitsNumber is the last result of Node.awaitsNumber.
-	awaitsNumber bool
 }
 
 // A focus says where a shard's writes go.
@@ -78,62 +78,68 @@ func focusOfKeys(v *store.Version, keys [][]byte) focus {
 	return focus{narrow: true, key: bytes.Clone(together[len(together)-1])}
 }
 
-// closeBatch closes a batch of requests, and notes where they go if they are many
-// or the shard is about to split.
-func (n *Node) closeBatch(s *shard, partWork int) *replica.Batch {
-	before, batch := s.Head(), s.Close(partWork)
-	if batch != nil && (batch.Requests() >= focusKeys || s.State().SplitTo != 0) {
-		tracked(s).focus = focusOf(before.Version, batch)
-	}
-	return batch
-}
-
 // splitKey returns the key at which v should split, or nil.
 //
 // Appends leave a full shard behind and go on in an empty one. Any other shard
 // that is short of slots halves its pages, and one that is not halves its writes.
-func (n *Node) splitKey(v *store.Version, f focus) []byte {
-	pages, slots := v.SlotsUsed(), n.config.Keys.Manifest().Params.Slots()
+func (p *Plans) splitKey(v *store.Version, f focus) []byte {
+	pages, slots := v.SlotsUsed(), p.keys.Manifest().Params.Slots()
 	if lo, hi := v.Range(); f.key != nil && page.Within(f.key, lo, hi) {
 		i := v.PageOf(f.key)
 		if i > 0 && (f.narrow && i >= pages/2 || !f.narrow && pages < slots-slots/roomyShare) {
 			return bytes.Clone(v.PageInfo(i).Lo)
 		}
 	}
-	return n.store.SplitKey(v)
+	return p.store.SplitKey(v)
 }
 
 // chooseSplit picks the key at which a shard will split, and fetches the new
 // half's slice of the opening key.
-func (n *Node) chooseSplit(s *shard) {
-	if !s.Ready() || tracked(s).split.choosing {
+func (p *Plans) chooseSplit(s *shards.Shard) {
+	if !s.Ready() || planOf(s).split.choosing {
 		return
 	}
-	tracked(s).split.choosing = true
-	version, state, focus := s.NewestVersion(), *s.State(), tracked(s).focus
+	planOf(s).split.choosing = true
+	version, state, focus := s.NewestVersion(), *s.State(), planOf(s).focus
 	// Each attempt draws another number, and their slices must not pile up.
-	last := tracked(s).split.number
-	calledOff := last != 0 && last != state.SplitTo && n.shards.Get(last) == nil
-	tracked(s).split.number = state.SplitTo
-	histories, next := n.session.Histories(), n.session.Epoch()+1
+	last := planOf(s).split.number
+	calledOff := last != 0 && last != state.SplitTo && p.shards.Get(last) == nil
+	planOf(s).split.number = state.SplitTo
+	histories, next := p.session.Histories(), p.session.Epoch()+1
 	var at []byte
 	var halfBytes int64
 	var err error
-	n.env.Go(machine.Urgent, func() {
+	p.env.Go(machine.Urgent, func() {
 		if calledOff {
-			_ = n.config.Keys.Remove(last) // If it stays, it only takes room.
+			_ = p.keys.Remove(last) // If it stays, it only takes room.
 		}
-		if _, err = n.config.Keys.Slice(state.SplitTo); err == nil {
-			at = besideVersions(n.splitKey(version, focus), state.Lo, state.Hi, histories, next)
-			halfBytes = n.store.HalfBytes(version, at)
+		if _, err = p.keys.Slice(state.SplitTo); err == nil {
+			at = besideVersions(p.splitKey(version, focus), state.Lo, state.Hi, histories, next)
+			halfBytes = p.store.HalfBytes(version, at)
 		}
 	}, func() {
 		if err != nil && last != state.SplitTo {
-			n.env.Log().Warn("a split waits for its slice, and will be tried under another number if that does not come", "shard", state.Shard, "error", err)
+			p.env.Log().Warn("a split waits for its slice, and will be tried under another number if that does not come", "shard", state.Shard, "error", err)
 		}
-		if tracked(s).split.choosing = false; s.State().Generation == state.Generation {
-			tracked(s).split.at, tracked(s).split.halfBytes = at, halfBytes
-			n.shards.Touch(s)
+		if planOf(s).split.choosing = false; s.State().Generation == state.Generation {
+			planOf(s).split.at, planOf(s).split.halfBytes = at, halfBytes
+			p.shards.Touch(s)
 		}
 	})
+}
+
+// besideVersions moves a split key within [lo, hi) so that every key stays with its next version, and returns
+// nil if it cannot. A final zero goes under any prefix, since a restore keeps its prefixes last.
+func besideVersions(at, lo, hi []byte, all wire.Histories, next uint64) []byte {
+	key, _ := kept.KeyOf(at)
+	h := all.Of(at, wire.NoEpoch)
+	switch {
+	case !kept.StartsVersions(at) && (h == nil || !h.Separates(at, next)):
+		return at
+	case bytes.Compare(key, lo) > 0:
+		return key
+	case page.Below(kept.End(key), hi):
+		return kept.End(key)
+	}
+	return nil
 }

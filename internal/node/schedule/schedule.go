@@ -1,0 +1,135 @@
+// Package schedule decides when a primary closes what it has taken into a batch, so that the batch makes the next seal.
+//
+// It is all that a node knows of when seals come. The rest of the node tells it what has happened, and asks it
+// where in the epoch they are. The arithmetic is that of [pace.Rounds].
+// A [Schedule] belongs to the node's loop, but for the methods that say otherwise.
+package schedule
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/session"
+	"github.com/shardroot/shardroot/internal/node/shards"
+	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+// Parts says when the parts of transactions go into a batch. See txn.Flow.
+type Parts interface {
+	Took(s *shards.Shard)
+	MayOffer(s *shards.Shard) bool
+	Due(s *shards.Shard, mainRound bool) bool
+	Next(s *shards.Shard) (work int, now bool)
+	Closed(s *shards.Shard, batch *replica.Batch)
+	ReportBacklog()
+	Halves() bool
+}
+
+// Reshapes has the batches that split and merge shards. See reshape.Plans.
+type Reshapes interface {
+	Prepare(s *shards.Shard, phase pace.Phase) (closing bool)
+	Sample(s *shards.Shard, v *store.Version, batch *replica.Batch)
+	Close(s *shards.Shard, send func(*shards.Shard, *replica.Batch))
+}
+
+// Followers are sent each batch that is closed. See replication.Links.
+type Followers interface {
+	ExpectRefunds(s *shards.Shard, batch *replica.Batch)
+	// Feed ignores a nil batch.
+	Feed(s *shards.Shard, batch *replica.Batch)
+}
+
+// Config describes a Schedule.
+type Config struct {
+	Env       machine.Env
+	Session   *session.Session
+	Shards    *shards.Table
+	Rounds    *pace.Rounds[*shards.Shard]
+	Parts     Parts
+	Reshapes  Reshapes
+	Followers Followers
+}
+
+// A Schedule has a node's place in the epoch, and each shard's place in the rounds.
+type Schedule struct {
+	env       machine.Env
+	session   *session.Session
+	shards    *shards.Table
+	rounds    *pace.Rounds[*shards.Shard]
+	parts     Parts
+	reshapes  Reshapes
+	followers Followers
+	feed      func(*shards.Shard, *replica.Batch) // that of the followers, bound once
+
+	rescue               rescue
+	restsUntil, answerBy atomic.Int64
+	batches, lateBatches uint64
+}
+
+// A place is a shard's place in the rounds.
+type place struct {
+	intake      pace.Intake
+	due         bool   // what it has taken is to be closed as soon as it can be
+	expectedSeq uint64 // the batch that the next seal should take, or zero
+	warm        bool   // it has taken a write since this node came to lead it
+}
+
+var placeOf = shards.NewLocal[place]()
+
+// New returns the Schedule of a node that has heard of no seal.
+func New(c Config) *Schedule {
+	return &Schedule{
+		env: c.Env, session: c.Session, shards: c.Shards, rounds: c.Rounds,
+		parts: c.Parts, reshapes: c.Reshapes, followers: c.Followers, feed: c.Followers.Feed,
+	}
+}
+
+// Batches returns how many batches of requests the node has closed, and how many missed the seal that they were closed for.
+func (sc *Schedule) Batches() (closed, late uint64) { return sc.batches, sc.lateBatches }
+
+// Phase returns how far the epoch had come at the last tick.
+func (sc *Schedule) Phase() pace.Phase { return sc.rounds.Phase() }
+
+// SealedAt returns the time of the last seal, or when one was due.
+func (sc *Schedule) SealedAt() time.Duration { return sc.rounds.SealedAt() }
+
+// Near reports whether the main round has begun, or is about to.
+func (sc *Schedule) Near() bool { return sc.rounds.Near(sc.env.Now()) }
+
+// Gathering reports whether batches are worth keeping from the log and the cores until the next tick, for company.
+func (sc *Schedule) Gathering() bool { return sc.rounds.Gathering(sc.env.Now()) }
+
+// Ends reports, once in an epoch of many writes, that nothing which is computed from now on will make the seal.
+func (sc *Schedule) Ends() bool { return sc.rounds.Ends(sc.env.Now()) }
+
+// Rest returns the time until the main round, if that can take all the epoch's writes,
+// and otherwise zero. Any goroutine may call it.
+func (sc *Schedule) Rest() time.Duration {
+	return max(0, time.Duration(sc.restsUntil.Load())-sc.env.Now())
+}
+
+// Leeway returns how long the answers of the last seal may still wait. Any goroutine may call it.
+func (sc *Schedule) Leeway() time.Duration {
+	return max(0, time.Duration(sc.answerBy.Load())-sc.env.Now())
+}
+
+// Logged tells how long an append to the node's log took.
+func (sc *Schedule) Logged(took time.Duration) { sc.rounds.Logged(took) }
+
+// Attested tells that a batch of s has been attested.
+func (sc *Schedule) Attested(s *shards.Shard) {
+	if placeOf(s).expectedSeq != 0 {
+		sc.rounds.Attested(sc.env.Now())
+	}
+}
+
+// Answered tells that the writes of the last regular seal have their answers.
+func (sc *Schedule) Answered() { sc.rounds.Answered(sc.env.Now()) }
+
+// NewGeneration tells that s has one. It stays warm only with the same primary.
+func (sc *Schedule) NewGeneration(s *shards.Shard, samePrimary bool) {
+	placeOf(s).warm = placeOf(s).warm && samePrimary
+}

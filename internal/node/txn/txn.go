@@ -1,0 +1,91 @@
+// Package txn is a node's share of transactions. [Flow] decides which of the parts that wait in its shards
+// are offered in which epoch (T2, T10), and an [Offering] computes the batches that have them (T3, T7).
+//
+// A Flow belongs to the node's loop.
+package txn
+
+import (
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/offers"
+	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/session"
+	"github.com/shardroot/shardroot/internal/node/shards"
+)
+
+// Rounds is the node's clock of main rounds, as far as parts depend on it or move it. See pace.Rounds.
+type Rounds interface {
+	Phase() pace.Phase
+	Capacity() int
+	Halved() bool
+	Cramped() bool
+	DiskOutlastsRounds() bool
+	NeedsWholeEpochs() bool
+
+	Defer(work int)
+	Called(work int, full bool)
+	Ease()
+}
+
+// Config describes a Flow.
+type Config struct {
+	Session *session.Session
+	Shards  *shards.Table
+	Rounds  Rounds
+	Cores   int
+	// Allowance is told how much of the window the waiting parts leave free.
+	Allowance *pace.Allowance
+	// Reshapes reports whether s is ready to split or merge.
+	Reshapes func(s *shards.Shard) bool
+	// Returning reports whether parts that a shard has given back have yet to be admitted again.
+	Returning func() bool
+}
+
+// A Flow is a node's flow control for parts.
+type Flow struct {
+	session   *session.Session
+	shards    *shards.Table
+	rounds    Rounds
+	allowance *pace.Allowance
+	reshapes  func(*shards.Shard) bool
+	returning func() bool
+
+	budget *pace.Budget
+	all    loads // of all shards
+
+	// told is the last backlog that the leading sealer was told of, and toldRoom the room that went with it.
+	told     []wire.WaitingPart
+	toldRoom int
+	// calls is that sealer's word on which parts to offer. It is empty unless it is of sealedEpoch, or the coming one.
+	calls wire.Turns
+	// sealedEpoch is that of the last seal that ended a round.
+	sealedEpoch uint64
+}
+
+type loads struct {
+	backlog, unanswered replica.Load
+	freeWork            int
+}
+
+// A standing is where the parts of a shard stand in an epoch.
+type standing struct {
+	pace      pace.Offers
+	contested offers.Contested
+	counted   loads
+	due       bool // the next batch is that of the main round, and is to have them
+	yielded   bool // a batch of plain writes has gone before them
+	// seq, unless zero, is the batch that has them, and work what they make.
+	seq   uint64
+	work  int
+	early bool
+}
+
+var partsOf = shards.NewLocal[standing]()
+
+// NewFlow returns a Flow that limits nothing until some offers are late.
+func NewFlow(c Config) *Flow {
+	return &Flow{
+		session: c.Session, shards: c.Shards, rounds: c.Rounds, allowance: c.Allowance, reshapes: c.Reshapes, returning: c.Returning,
+		budget: pace.NewBudget(c.Session.Interval(), c.Cores),
+	}
+}
