@@ -927,10 +927,10 @@ guard "interim seals for a backup that relieves another" internal/testing/sim Te
 	internal/sealer/cadence/hurry.go 'if r.Relieves {' 'if false {'
 
 guard "a full link's rest from extracts" internal/testing/sim TestAFullLinkCarries \
-	internal/node/aided.go 'p.Pulse.Count >= m.Pulses+overtakingPulses' 'false'
+	internal/node/aids/take.go 'p.Pulse.Count >= m.Pulses+overtakingPulses' 'false'
 
 guard "computing a briefed batch that a seal has passed by" internal/testing/sim TestABackupThatBriefs \
-	internal/node/aided.go 'first.BriefedAt+epoch/attestPart < n.schedule.SealedAt()' 'false'
+	internal/node/aids/take.go 'first.BriefedAt+epoch/attestPart < x.host.SealedAt()' 'false'
 
 # The dishonest node is built from the checkout, and the honest ones lack the safeguard.
 judges=(./internal/testing/e2e -run TestDishonestNodes/one)
@@ -1002,7 +1002,7 @@ guard "an appeal's way past an overload" internal/testing/sim TestAnAppealIsOrde
 	internal/node/intake/admit.go 'sourceOf(t) == fromBackup' 'sourceOf(t) > fromBackup'
 
 guard "strain: the priority of overdue batches" internal/testing/sim TestBatchesStopYielding \
-	internal/node/strain.go 'return machine.Pressing' 'return machine.Bulk'
+	internal/node/cores/strain.go 'return machine.Pressing' 'return machine.Bulk'
 
 guard "strain: the calm after a grant for lateness" internal/testing/sim TestNewGenerationsForOverloaded \
 	internal/sealer/leading.go 'late < len(from)' 'true'

@@ -17,7 +17,7 @@ func (n *Node) complain(s *shard) {
 		}
 	}
 	behind := c.Late && n.behind(s)
-	c.Behind = behind || n.late() || n.peers.Stutters()
+	c.Behind = behind || n.strain.Late() || n.peers.Stutters()
 	c.Able = s.Ready() && s.Holds() && !n.room.StuckIn(s) && s.Quorum && (s.Leads() || !behind) && !n.givesWay(s)
 	if p := n.peers.Get(state.Primary); p != nil {
 		c.Gone, c.Heard = p.Broken() || p.Lacks(s.Shard()), p.Heard(n.env.Now())
@@ -39,7 +39,7 @@ func (n *Node) hopeless(s *shard) bool {
 // It would have the shard's terms to make too, so the new generation goes to the same primary.
 func (n *Node) behind(s *shard) bool {
 	unsealed := s.After(s.State().Cut.Seq)
-	return len(unsealed) > 0 && unsealed[0].Version == nil || n.computer.delay() > n.config.Settings.EpochInterval
+	return len(unsealed) > 0 && unsealed[0].Version == nil || n.queue.Delay() > n.config.Settings.EpochInterval
 }
 
 // primaryFails reports whether the primary of s seems unable to lead it.

@@ -94,7 +94,7 @@ func (n *Node) countFinished(s *shard) {
 func (n *Node) reviewDebts() {
 	now, debts := n.env.Now(), make([]*pace.Debt, len(n.peers.All()))
 	for i, p := range n.peers.All() {
-		excused := p.Suspected() || p.Pulse.SlowDisk && !n.slowDisk()
+		excused := p.Suspected() || p.Pulse.SlowDisk && !n.log.Slow()
 		linkTo(p).debt.Review(now, func(shard uint32) bool { return excused || p.Lacks(shard) })
 		debts[i] = &linkTo(p).debt
 	}

@@ -12,11 +12,14 @@ const (
 	laggingTime = 30 * time.Second
 )
 
-type lagMeter struct{ sum, measuredAt time.Duration }
+type lagMeter struct {
+	sum, measuredAt time.Duration
+	lagging         bool
+}
 
 // measureLag sets wire.Pace.Lagging. Shards that it has yet to get after a start do not count,
 // nor those that it cannot copy at all, since the sealers wait for each of these in its own way.
-func (n *Node) measureLag() {
+func (n *Node) measureLag() bool {
 	members, lost := 0, 0
 	for _, s := range n.shards.All() {
 		member, holds := s.Listed() && s.Member(), s.Ready() && s.Linked()
@@ -27,12 +30,13 @@ func (n *Node) measureLag() {
 			lost++
 		}
 	}
-	m := &n.meter.lag
+	m := &n.lag
 	elapsed := min(n.env.Now()-m.measuredAt, n.config.Settings.EpochInterval)
 	if m.measuredAt = n.env.Now(); lost*laggingPart > members {
 		m.sum = min(m.sum+elapsed, laggingTime)
 	} else {
 		m.sum = max(m.sum-elapsed/2, 0)
 	}
-	n.meter.pace.Lagging = m.sum == laggingTime || n.meter.pace.Lagging && m.sum > laggingTime/2
+	m.lagging = m.sum == laggingTime || m.lagging && m.sum > laggingTime/2
+	return m.lagging
 }

@@ -20,8 +20,8 @@ var inMemory = regexp.MustCompile(`\.store\.(StoredSeq|Has|HasSpareClues|Gaps|La
 
 // parts are the packages whose code runs on the node's loop, and may use the store or the Env.
 var parts = []string{
-	".", "diskfault", "intake", "peers", "pipeline", "readable", "recovery", "reshape", "schedule", "session", "shards", "space",
-	"txn",
+	".", "aids", "cores", "diskfault", "heat", "intake", "peers", "pipeline", "readable", "recovery", "reshape", "schedule",
+	"session", "shards", "space", "terms", "txn",
 }
 
 // foreign matches the calls that leave those packages, though one of them may have a function of the same name.
@@ -91,7 +91,7 @@ func TestTheLoopCallsNothingThatCanWait(t *testing.T) {
 		}
 		return true
 	}
-	for _, name := range []string{"Receive", "PeerDown", "Tick", "TickDue", "pass", "published", "finishTask", "keepsTerms", "storeFailed", "Log", "Decide", "Readmit"} {
+	for _, name := range []string{"Receive", "PeerDown", "Tick", "TickDue", "pass", "published", "computed", "Keeps", "storeFailed", "Log", "Decide", "Readmit"} {
 		follow(name)
 		follow("n." + name)
 	}

@@ -50,8 +50,9 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	if endsRound := n.parts.Sealed(); !m.Interim {
 		n.schedule.Sealed(m)
 		n.commits.Lull(n.env.Now() + n.session.Interval()/10)
-		n.measureLag()
-		n.measurePace()
+		pace := n.meter.EndEpoch()
+		pace.Behind, pace.LogWait, pace.Lagging = n.queue.Delay() > n.session.Interval()/2, n.commits.EndEpoch(), n.measureLag()
+		n.session.Report().Pace = &pace
 	} else if endsRound {
 		n.appeals.HalfSealed()
 		n.schedule.HalfSealed()
@@ -74,7 +75,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	n.reportHealth()
 	n.ageShards()
 	n.appeals.ForgetRates()
-	n.warmTerms()
+	n.terms.Warm()
 }
 
 func (n *Node) onAssignment(m *wire.Assignment) {
@@ -90,7 +91,7 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 		if listed := s != nil && s.Listed(); listed && supersedes(state, s.State()) || !listed && slices.Contains(state.Mirrors, n.config.Self) {
 			s = n.shards.Add(state.Shard)
 			if s.Member() && len(state.Mirrors) > len(s.State().Mirrors) {
-				n.heat.expectCopy(n.env.Now())
+				n.heat.ExpectCopy()
 			}
 			newcomers = appendNewcomers(newcomers, s, s.State(), state)
 			changed = n.setState(s, *s.State(), state) || changed
@@ -120,7 +121,7 @@ func (n *Node) setState(s *shard, old wire.ShardState, state *wire.ShardState) b
 	n.feed(s, s.SetState(state, n.session.Epoch()))
 	n.shards.Touch(s)
 	if slices.ContainsFunc(state.Mirrors, func(p wire.Peer) bool { return !slices.Contains(old.Mirrors, p) }) {
-		tracked(s).mirroredAt = n.env.Now()
+		n.heat.Mirrored(s)
 	}
 	if old.Generation != state.Generation {
 		// Writes that wait may now belong to another node or to a new half, and
@@ -147,7 +148,7 @@ func (n *Node) reportHealth() {
 	r.HasHealth, r.Stuck, r.Unready, r.Stalled, r.Loads = true, n.room.Unfit() || n.peers.Stutters(), nil, nil, nil
 	r.Cores, r.Found = uint32(n.env.Cores()), n.recovery.ReviewListings()
 	r.Room, r.MemoryRoom, r.Hold = n.room.DiskLeft(), n.room.MemoryLeft(), n.hold.Report(n.surveyHold())
-	reads := n.heat.takeEpoch()
+	reads := n.heat.TakeEpoch()
 	r.Gaps, r.Lags = n.recovery.Gaps(), nil
 	elapsed := min(n.env.Now()-n.healthAt, n.config.Settings.EpochInterval)
 	n.healthAt = n.env.Now()

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/aids"
 	"github.com/shardroot/shardroot/internal/node/intake"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/peers"
@@ -15,18 +14,15 @@ import (
 
 // A link is what passes between this node and one peer.
 type link struct {
-	batchAt     time.Duration // when its batches were last being checked
-	batchEpoch  uint64        // the epoch that it knew on sending the last one that has been
-	unchecked   int           // its batches that have yet to be
-	out         wire.Replicate
-	outSize     int
-	terms       outgoingTerms
-	aids        outgoingAids
-	extractRest aids.Rest // its link has had no room for extracts
-	refunds     owedRefunds
-	debt        pace.Debt
-	wantsFeed   []uint32      // the shards whose batches it last asked for, as a mirror
-	wantsUntil  time.Duration // when that request lapses
+	batchAt    time.Duration // when its batches were last being checked
+	batchEpoch uint64        // the epoch that it knew on sending the last one that has been
+	unchecked  int           // its batches that have yet to be
+	out        wire.Replicate
+	outSize    int
+	refunds    owedRefunds
+	debt       pace.Debt
+	wantsFeed  []uint32      // the shards whose batches it last asked for, as a mirror
+	wantsUntil time.Duration // when that request lapses
 }
 
 var linkTo = peers.NewLocal[link]()
@@ -68,7 +64,7 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 
 // sendBatch sends a batch of s, with its proofs if the peer is one that attests.
 func (n *Node) sendBatch(p *peer, s *shard, batch *replica.Batch) {
-	b := wire.ProvenBatch{Raw: batch.Raw, Promise: n.promise(p, s, batch)}
+	b := wire.ProvenBatch{Raw: batch.Raw, Promise: n.aids.Promise(p, s, batch)}
 	if slices.Contains(s.State().Members, p.ID) {
 		b.Proofs = batch.Evidence.Proofs
 		linkTo(p).outSize += batch.Evidence.ProofBytes
@@ -93,8 +89,8 @@ func (n *Node) sendTo(p *peer) {
 func (n *Node) sendToPeers() {
 	for _, p := range n.peers.All() {
 		n.sendTo(p)
-		n.flushAids(p)
-		n.flushTerms(p)
+		n.aids.Flush(p)
+		n.terms.Flush(p)
 	}
 }
 
@@ -106,24 +102,22 @@ func (n *Node) tickPeers() {
 		}
 		return
 	}
-	n.peers.BeginPulse(n.intake.Taken() - n.heat.taken)
+	n.peers.BeginPulse(n.heat.Unmeasured(n.intake.Taken()))
 	if at, running := n.log.StallsAt(); running { // If the disk has stalled, the peers hear of it at once.
 		n.peers.PulseBy(at + machine.TickInterval)
 	}
-	n.reportHeat()
+	if n.heat.Pulse(n.intake.Taken()) {
+		n.terms.MakeLeaves()
+	}
 	n.askForFeeds()
 	n.review()
 	// A pulse goes without batches, so that it can overtake them.
 	n.sendToPeers()
 	n.peers.DraftPulses(wire.Pulse{
-		MaxShardBytes: n.config.MaxShardBytes, Starting: n.strain.starting,
-		BusyPercent: n.meter.pace.BusyPercent, SlowDisk: n.slowDisk(), Stuck: n.room.Stuck(), Lack: n.room.Lack(),
+		MaxShardBytes: n.config.MaxShardBytes, Starting: n.strain.Starting(),
+		BusyPercent: n.meter.Pace().BusyPercent, SlowDisk: n.log.Slow(), Stuck: n.room.Stuck(), Lack: n.room.Lack(),
 	}, n.room.Declines)
-	for _, s := range n.shards.All() {
-		if s.Listed() {
-			n.askForAids(s)
-		}
-	}
+	n.aids.AskInPulses()
 	n.room.TellPeers()
 	n.peers.SpacePulses()
 	n.sendToPeers()
@@ -143,7 +137,7 @@ func (n *Node) onChecked(a *intake.Arrival) {
 	}
 	if s := n.shards.Get(a.Batch.Body.Shard); s != nil && s.Listed() && !s.Outrun() && !n.room.Declines(s) {
 		n.allowance.HeldBytes += a.Batch.MemoryBytes() - int64(len(a.Raw))
-		n.heat.followed += uint64(a.Batch.Requests())
+		n.heat.Follow(a.Batch.Requests())
 		if a.Batch.Promise = a.Promise; s.Receive(a.Batch) && !s.Leads() {
 			n.feed(s, a.Batch)
 			n.appeals.ChargeRates(p.ID, a.Batch, a.Rated)

@@ -3,6 +3,8 @@ package node
 import (
 	"time"
 
+	"github.com/shardroot/shardroot/internal/node/cores"
+	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/recovery"
 )
 
@@ -25,7 +27,7 @@ func (n *Node) review() {
 	n.peers.Review()
 	n.reviewStrain()
 	n.reviewDebts()
-	n.reviewAids()
+	n.aids.Review()
 	n.allowance.SealLate = n.session.SinceNotice() > n.config.Settings.EpochInterval*3/2
 	n.memory.Review(n.room.Review(), n.allowance)
 	n.appeals.Review()
@@ -57,7 +59,7 @@ func (n *Node) review() {
 			n.complain(s)
 		}
 	}
-	status.UnsealedBytes, status.ComputeDelay = n.allowance.HeldBytes, n.computer.delay()
+	status.UnsealedBytes, status.ComputeDelay = n.allowance.HeldBytes, n.queue.Delay()
 	status.ReadsFailingFor, status.FoldersAside = n.disk.FailingFor(), n.disk.FoldersAside()
 	status.ShortOfMemory = n.memory.Short() || n.room.OutgrownBytes() > 0
 	if n.allowance.Full() {
@@ -89,4 +91,19 @@ func (n *Node) reviewGaps(s *shard) {
 		tracked(s).askAt = now + n.config.Settings.EpochInterval/2
 		n.askResend(s, s.Head().Seq)
 	}
+}
+
+// reviewStrain tells the store and the read path how far they must give way to the node's batches.
+func (n *Node) reviewStrain() {
+	starting := n.recovery.Starting()
+	coldCores := n.strain.Review(cores.Sign{
+		Delay: n.queue.DelayOf(cores.ForSeal), MachinePercent: int(n.meter.Pace().MachinePercent), Starting: starting,
+		Writing: n.peers.RecentWrites()+n.heat.Followed() >= peers.BusyPulses,
+	})
+	_, refused := n.intake.Answered()
+	n.store.Hurry(starting && refused > 0 && n.recovery.Awaited())
+	if n.config.Busy == nil {
+		coldCores = 0 // Simulated reads take no time.
+	}
+	n.reads.RationCold(coldCores)
 }

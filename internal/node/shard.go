@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/cores"
 	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/recovery"
 	"github.com/shardroot/shardroot/internal/node/replica"
@@ -25,14 +26,8 @@ type tracking struct {
 
 	hasHeld bool // the sealed cut, as a member in this boot
 
-	enqueuedAt   time.Duration
 	awaitsNumber bool
 	flow         shardFlow
-
-	promises promises
-	aided    aided
-
-	mirroredAt time.Duration // when it last gained a mirror
 
 	aging []wire.Mark // its base now and then, to tell which terms have left the window
 }
@@ -59,8 +54,14 @@ func (n *Node) advance(s *shard) {
 	} else {
 		s.Evict()
 	}
-	if n.mayCompute(s) && s.Idle() && !s.Resting(n.env.Now()) {
-		n.computer.enqueue(s, s.Serves() && !s.Mirrored() && !n.standsBy(s))
+	if n.aids.MayCompute(s) && s.Idle() && !s.Resting(n.env.Now()) {
+		need := cores.Spare
+		if s.AwaitsCommit() {
+			need = cores.ForCommit
+		} else if s.Serves() && !s.Mirrored() && !n.aids.StandsBy(s) {
+			need = cores.ForSeal
+		}
+		n.queue.Add(s, need)
 	}
 	if s.Serves() && n.session.Informed() && n.log.Settled() {
 		s.LogOutcomes(n.log.AddOutcomes)

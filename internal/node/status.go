@@ -48,6 +48,8 @@ func (n *Node) totals() Counts {
 	c := n.counts
 	c.Sealed, c.Refused = n.intake.Answered()
 	c.Batches, c.LateBatches = n.schedule.Batches()
+	aided := n.aids.Counts()
+	c.ExtractedBatches, c.BriefedBatches, c.FailedAids = aided.Extracted, aided.Briefed, aided.Failed
 	return c
 }
 

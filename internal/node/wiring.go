@@ -5,16 +5,22 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/net/signing"
+	"github.com/shardroot/shardroot/internal/node/aids"
 	"github.com/shardroot/shardroot/internal/node/appeals"
+	"github.com/shardroot/shardroot/internal/node/cores"
+	"github.com/shardroot/shardroot/internal/node/heat"
 	"github.com/shardroot/shardroot/internal/node/intake"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/pipeline"
+	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/reshape"
 	"github.com/shardroot/shardroot/internal/node/schedule"
 	"github.com/shardroot/shardroot/internal/node/space"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/node/terms"
 	"github.com/shardroot/shardroot/internal/node/txn"
 	"github.com/shardroot/shardroot/internal/sys/durable"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 // retryWait is the wait before any job that failed is tried again.
@@ -36,15 +42,17 @@ type stages struct {
 	parts      *txn.Flow
 	reshapes   *reshape.Plans
 	log        *pipeline.Log
-	computer   computer
+	queue      *cores.Queue[*pipeline.Task]
+	aids       *aids.Exchange
+	terms      *terms.Supply
 	commits    *pipeline.Committer
 }
 
 // connectPipeline gives each stage what it works with. The store must be open.
 func (n *Node) connectPipeline(checker *signing.Checker) {
-	interval, cores := n.config.Settings.EpochInterval, n.env.Cores()
-	n.memory = space.NewMemory(n.shares, n.shards, n.store, n.terms, n.reads)
-	n.allowance = intake.NewAllowance(interval, cores, n.shares.Batches, n.memory.ShortBytes())
+	interval := n.session.Interval()
+	n.memory = space.NewMemory(n.shares, n.shards, n.store, n.termsBudget, n.reads)
+	n.allowance = intake.NewAllowance(interval, n.env.Cores(), n.shares.Batches, n.memory.ShortBytes())
 	n.commits = pipeline.NewCommitter(pipeline.CommitterConfig{
 		Log: n.log, Recovery: n.recovery, Allowance: n.allowance, MemoryBytes: n.shares.Batches, Failed: n.storeFailed,
 	})
@@ -58,7 +66,7 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 	})
 	rounds := pace.NewRounds[*shard](n.allowance.Speed)
 	n.parts = txn.NewFlow(txn.Config{
-		Session: n.session, Shards: n.shards, Rounds: rounds, Cores: cores, Allowance: n.allowance,
+		Session: n.session, Shards: n.shards, Rounds: rounds, Cores: n.env.Cores(), Allowance: n.allowance,
 		Reshapes: n.reshapes.Ready, Returning: func() bool { return n.intake.Returned() },
 	})
 	n.schedule = schedule.New(schedule.Config{
@@ -73,52 +81,44 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 	n.appeals = appeals.New(appeals.Config{
 		Env: n.env, Session: n.session, Shards: n.shards, Intake: n.intake, Publisher: n.signatures.Publisher, PrimaryFails: n.primaryFails,
 	})
-	n.computer = computer{
-		env: n.env, shards: n.shards, store: n.store, keys: n.config.Keys, terms: n.terms,
-		keepsTerms: n.keepsTerms, class: n.batchClass, planAids: n.planAids, finished: n.finishTask,
-	}
+	n.terms = terms.NewSupply(n.env, n.shards, n.peers, load{n})
+	n.aids = aids.NewExchange(n.env, n.session, n.shards, n.peers, n.store, n.allowance, load{n})
+	computer := pipeline.NewComputer(pipeline.ComputerConfig{
+		Store: n.store, Keys: n.config.Keys, Terms: n.termsBudget, Recovery: n.recovery, Speed: n.allowance.Speed,
+		Aids: n.aids, KeepsTerms: n.terms.Keeps, Computed: n.computed,
+	})
+	n.queue = cores.NewQueue(n.env, n.shards, computer, func() machine.Class { return n.strain.BatchClass(n.recovery.Busy()) })
+	n.heat = heat.New(heat.Config{
+		Meter: n.meter, Session: n.session, Shards: n.shards, Peers: n.peers, Reads: n.reads, Allowance: n.allowance,
+		Outlasts: n.queue.Outlasts, Crowded: n.config.Crowded, Busy: n.config.Busy, CPU: n.config.CPU,
+	})
 }
 
 // startJobs has each stage start on what has gathered for it.
 func (n *Node) startJobs() {
 	n.signatures.Start()
-	n.computer.setPhase(n.schedule.Phase())
 	if !n.schedule.Gathering() {
 		n.log.Start()
-		n.computer.start()
+		n.queue.Start(n.schedule.Phase())
 	}
-	n.tellCopies()
-	n.allowance.Speed.Running(n.computer.running, n.env.Now())
+	n.strain.TellCopies(n.schedule.Near(), n.queue.Running())
+	n.allowance.Speed.Running(n.queue.Running(), n.env.Now())
 	n.allowance.SizeWindow(n.commits.Bytes())
 	if n.schedule.Ends() {
-		n.checkTermsEarly()
+		n.terms.CheckEarly()
 	}
 	n.commits.Start()
 }
 
-// keepsTerms reports whether s is computed with its opening terms. Other
-// members are sent them, but the preferred one is about to be handed the shard.
-func (n *Node) keepsTerms(s *shard) bool {
-	return s.Leads() || s.Mirrored() || s.Listed() && s.Preferred() || n.readSteadily(s)
-}
-
-// finishTask takes what a job computed for a shard.
-func (n *Node) finishTask(t *task) {
-	switch s := t.shard; {
-	case t.err != nil:
-		n.recovery.Failed(s.Copy, t.err)
-	default:
-		for i, batch := range t.batches {
-			if batch.Computed = t.results[i]; !t.long { // Its time was not counted either.
-				n.allowance.Speed.Computed(batch.Work(), t.attests)
-			}
-		}
-		n.finishAids(t)
-		n.appeals.Computed(t.shard, t.batches)
-		n.parts.Offered(s, &t.offering)
-		n.giveRefunds(s, t.batches)
-		n.sendTerms(s, t.batches[len(t.batches)-1].Seq)
-		n.openAhead(t.batches[len(t.batches)-1])
+// computed follows the computing of some batches of a shard, before they are attested.
+func (n *Node) computed(s *shard, batches []*replica.Batch, offering *txn.Offering) {
+	last := batches[len(batches)-1]
+	n.appeals.Computed(s, batches)
+	n.parts.Offered(s, offering)
+	n.giveRefunds(s, batches)
+	n.terms.Send(s, last.Seq)
+	if n.schedule.Phase() == pace.Closing { // A batch of the main round is usually the cut.
+		n.heat.OpenAhead(last)
 	}
 }
 
@@ -139,3 +139,15 @@ func (h logHost) Notices() []byte           { return h.n.noticesToLog() }
 func (h logHost) NeedsMend(s *shard) bool   { return h.n.peers.MayNeedMend(s) }
 func (h logHost) Logged(took time.Duration) { h.n.schedule.Logged(took) }
 func (h logHost) Noticed(err error)         { h.n.noticed.Add(err) }
+
+// load is how busy the node is, for the parts that fit their work to that.
+type load struct{ n *Node }
+
+func (h load) BatchesWait() bool        { return h.n.queue.Waiting() }
+func (h load) Phase() pace.Phase        { return h.n.schedule.Phase() }
+func (h load) SealedAt() time.Duration  { return h.n.schedule.SealedAt() }
+func (h load) Overrun() bool            { return h.n.heat.Overrun() }
+func (h load) Paced() bool              { return h.n.reads.Paced() }
+func (h load) KeepsTerms(s *shard) bool { return h.n.terms.Keeps(s) }
+func (h load) SlowDisk() bool           { return h.n.log.Slow() }
+func (h load) BusyPercent() uint8       { return h.n.meter.Pace().BusyPercent }

@@ -1,5 +1,3 @@
-// Package aids keeps the extracts and briefs that a backup is sent until their batches are
-// applied, and says for how long to do without aids that have failed it. It does no I/O.
 package aids
 
 import (

@@ -166,12 +166,23 @@ func (c *Committer) ExposeOverdue(epoch uint64) {
 	}
 }
 
-// Waited returns for how long the oldest sealed cut has been waiting for the store.
-func (c *Committer) Waited() time.Duration {
+// EndEpoch returns the longest that anything has waited for the disk in the epoch, and begins the next measurement.
+func (c *Committer) EndEpoch() time.Duration {
+	l := c.log
+	l.lastWait, l.longestWait = max(l.longestWait, l.Waited(), c.storeWait()), 0
+	return l.lastWait
+}
+
+// storeWait returns for how long sealed cuts have waited for a store that hangs or crawls. It is zero until they
+// take so much room that writers are held up, since a long fold or the copy of a split's half harms nobody before.
+func (c *Committer) storeWait() time.Duration {
 	if len(c.committing) == 0 {
 		return 0
 	}
-	return c.env.Now() - c.committing[0].at
+	if waited := c.env.Now() - c.committing[0].at; waited > c.session.Settings().BatchLife() && c.bytes > c.allowance.HeldLimit()/2 {
+		return waited
+	}
+	return 0
 }
 
 // Start begins whatever is due: the end of a checkpoint, a commit, and the next checkpoint.

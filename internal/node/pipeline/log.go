@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/session"
 	"github.com/shardroot/shardroot/internal/node/shards"
@@ -62,8 +63,8 @@ type Log struct {
 	running   bool
 	startedAt time.Duration
 	// waitingSince is the since of the running append, and longestWait the most that
-	// one has taken from then in this epoch.
-	waitingSince, longestWait time.Duration
+	// one has taken from then in this epoch. lastWait is the result of the last Committer.EndEpoch.
+	waitingSince, longestWait, lastWait time.Duration
 	// full says that the last append gave wal.ErrFull, and outOfRoom that the disk itself was the reason.
 	full, outOfRoom bool
 	bytes           int64 // since the last checkpoint
@@ -129,12 +130,6 @@ func (l *Log) StallsAt() (at time.Duration, running bool) {
 
 // Excuse takes a time in which the process was paused off the wait for the disk.
 func (l *Log) Excuse(pause time.Duration) { l.waitingSince = min(l.waitingSince+pause, l.env.Now()) }
-
-// LongestWait returns the most that a record has waited for the disk since the last ForgetWaits.
-func (l *Log) LongestWait() time.Duration { return max(l.longestWait, l.Waited()) }
-
-// ForgetWaits begins a new measurement.
-func (l *Log) ForgetWaits() { l.longestWait = 0 }
 
 // Full reports whether the last append found no room or no descriptor. Its records wait, and are tried again.
 func (l *Log) Full() bool { return l.full }
@@ -213,3 +208,6 @@ func (l *Log) keepSegments(checkpoint uint64) (before uint64) {
 	}
 	return before
 }
+
+// Slow reports whether anything has waited long for the disk in this epoch or the last.
+func (l *Log) Slow() bool { return max(l.lastWait, l.longestWait, l.Waited()) > wire.SlowLogWait }

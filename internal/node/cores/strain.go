@@ -1,4 +1,4 @@
-package node
+package cores
 
 import (
 	"sync/atomic"
@@ -33,7 +33,11 @@ const (
 	copyPoll = 10 * time.Millisecond
 )
 
-type strain struct {
+// Strain is how far a node is from keeping up, and who must wait for that.
+type Strain struct {
+	env      machine.Env
+	interval time.Duration
+
 	starting                           bool // as of the last review
 	lateUntil, overdueUntil, fullUntil time.Duration
 	copyPause                          atomic.Int64
@@ -45,83 +49,104 @@ type strain struct {
 	leeway atomic.Int64
 }
 
-// late reports whether the node's batches have lately waited too long for a core.
-func (n *Node) late() bool { return n.env.Now() < n.strain.lateUntil }
+// NewStrain returns that of a node with nothing to do, in a registry that seals once in each interval.
+func NewStrain(env machine.Env, interval time.Duration) *Strain {
+	return &Strain{env: env, interval: interval}
+}
 
-func (n *Node) reviewStrain() {
-	interval, delay := n.config.Settings.EpochInterval, n.computer.delayOf(n.computer.needed)
+// A Sign is what a node sees of its own load at a review.
+type Sign struct {
+	// Delay is for how long a batch that a seal needs has been waiting for a core.
+	Delay          time.Duration
+	MachinePercent int
+	// Writing says that the node has lately led or followed more than a few writes.
+	Writing bool
+	// Starting says that it has yet to check some of its stored shards, or to catch up on them.
+	Starting bool
+}
+
+// Starting reports whether the node was at the last review.
+func (s *Strain) Starting() bool { return s.starting }
+
+// Late reports whether the node's batches have lately waited too long for a core.
+func (s *Strain) Late() bool { return s.env.Now() < s.lateUntil }
+
+// Review returns how many cores the reads of cold epochs may take from now on, or zero for any number.
+func (s *Strain) Review(sign Sign) (coldCores float64) {
+	interval, delay := s.interval, sign.Delay
 	if delay > interval/latePart {
-		n.strain.lateUntil = n.env.Now() + lateEpochs*interval
+		s.lateUntil = s.env.Now() + lateEpochs*interval
 	}
 	if delay > max(interval, overdueDelay) {
-		n.strain.overdueUntil = n.env.Now() + 2*peers.PulseInterval
+		s.overdueUntil = s.env.Now() + 2*peers.PulseInterval
 	}
-	busy := int(n.meter.pace.MachinePercent)
+	busy := sign.MachinePercent
 	if busy >= fullPercent {
-		n.strain.fullUntil = n.env.Now() + fullMemory
+		s.fullUntil = s.env.Now() + fullMemory
 	}
-	starting, tight := n.recovery.Starting(), busy >= tightPercent && n.peers.RecentWrites()+n.heat.followedBefore >= peers.BusyPulses
+	starting, tight := sign.Starting, busy >= tightPercent && sign.Writing
 	var pause time.Duration
 	switch {
 	case starting:
 		pause = startingPause
-	case n.late():
+	case s.Late():
 		pause = latePause
 	case tight:
 		pause = latePause * time.Duration(min(busy, fullPercent)-tightPercent) / (fullPercent - tightPercent)
 	}
-	n.strain.starting, n.strain.tight = starting, tight
-	n.strain.copyPause.Store(int64(pause) / int64(n.env.Cores()))
-	_, refused := n.intake.Answered()
-	n.store.Hurry(starting && refused > 0 && n.recovery.Awaited())
-	share := 0.0
-	if n.config.Busy != nil && (starting || n.late() || tight && n.env.Now() < n.strain.fullUntil) { // Simulated reads take no time.
-		share = coldShare * float64(n.env.Cores())
+	s.starting, s.tight = starting, tight
+	s.copyPause.Store(int64(pause) / int64(s.env.Cores()))
+	if starting || s.Late() || tight && s.env.Now() < s.fullUntil {
+		return coldShare * float64(s.env.Cores())
 	}
-	n.reads.RationCold(share)
+	return 0
 }
 
-// batchClass lets batches yield to reads, unless the node is starting, or they are overdue, or late beside a repair.
+// BatchClass lets batches yield to reads, unless the node is starting, or they are overdue, or late beside a repair.
 // A thread that yields gets a fifth of what any other does, and checks and repairs have such others.
-func (n *Node) batchClass() machine.Class {
-	if n.strain.starting || n.late() && n.recovery.Busy() || n.env.Now() < n.strain.overdueUntil {
+func (s *Strain) BatchClass(repairing bool) machine.Class {
+	if s.starting || s.Late() && repairing || s.env.Now() < s.overdueUntil {
 		return machine.Pressing
 	}
 	return machine.Bulk
 }
 
-// tellCopies says whether the node's batches need the cores just now.
-func (n *Node) tellCopies() {
-	n.strain.inRound.Store(n.strain.tight && n.schedule.Near())
-	n.strain.computing.Store(n.computer.running >= n.env.Cores())
+// TellCopies says whether the node's batches need the cores just now: whether
+// its main round has begun or is about to, and how many jobs compute them.
+func (s *Strain) TellCopies(nearRound bool, jobs int) {
+	s.inRound.Store(s.tight && nearRound)
+	s.computing.Store(jobs >= s.env.Cores())
 }
 
-// giveWay has a job wait, before it stores a piece of a copy, until the batches are done. The copy earns
+// GiveWay has a job wait, before it stores a piece of a copy, until the batches are done. The copy earns
 // that wait by its bytes, so it also ends on a node whose batches never are.
-func (n *Node) giveWay(pieceBytes int) {
-	s, cores := &n.strain, int64(n.env.Cores())
-	if s.leeway.Load() < cores*int64(n.config.Settings.EpochInterval) {
+func (s *Strain) GiveWay(pieceBytes int) {
+	cores := int64(s.env.Cores())
+	if s.leeway.Load() < cores*int64(s.interval) {
 		s.leeway.Add(int64(latePause) * int64(pieceBytes) >> 20)
 	}
 	for (s.inRound.Load() || s.computing.Load()) && s.leeway.Load() >= int64(copyPoll) {
 		s.leeway.Add(-int64(copyPoll))
-		n.env.Sleep(copyPoll)
+		s.env.Sleep(copyPoll)
 	}
 }
 
 // CopyPause returns how long a piece of a copy that nobody waits for should wait, given the pause that its asker wants.
 // All nodes have their main rounds together, so that spares the asker's too. Any goroutine may call it.
-func (n *Node) CopyPause(wanted time.Duration) time.Duration {
-	if n.strain.inRound.Load() {
-		return min(n.config.Settings.EpochInterval/2, time.Second)
+func (s *Strain) CopyPause(wanted time.Duration) time.Duration {
+	if s.inRound.Load() {
+		return min(s.interval/2, time.Second)
 	}
-	return time.Duration(max(n.strain.copyPause.Load(), int64(min(wanted, startingPause))) * n.strain.pieceBytes.Load() >> 20)
+	return time.Duration(max(s.copyPause.Load(), int64(min(wanted, startingPause))) * s.pieceBytes.Load() >> 20)
 }
 
-// beginCopy is Env.Begin for a piece of a copy. Storing one costs as much as sending it.
-func (n *Node) beginCopy(to wire.Peer, request wire.Message) func() (wire.Message, error) {
+// SentPiece notes the size of a piece of a copy that the node has sent. Any goroutine may call it.
+func (s *Strain) SentPiece(bytes int) { s.pieceBytes.Store(int64(bytes)) }
+
+// BeginCopy is Env.Begin for a piece of a copy. Storing one costs as much as sending it.
+func (s *Strain) BeginCopy(to wire.Peer, request wire.Message) func() (wire.Message, error) {
 	if r, ok := request.(*wire.RepairRequest); ok && r.Patient {
-		r.Pause = time.Duration(n.strain.copyPause.Load())
+		r.Pause = time.Duration(s.copyPause.Load())
 	}
-	return n.env.Begin(to, request)
+	return s.env.Begin(to, request)
 }

@@ -1,4 +1,4 @@
-package node
+package terms
 
 import (
 	"time"
@@ -17,19 +17,19 @@ const (
 	leavesRest = time.Minute
 )
 
-// leafWork is the state of makeLeaves.
+// leafWork is the state of MakeLeaves.
 type leafWork struct {
 	running   bool
 	restUntil time.Duration
 }
 
-// makeLeaves readies a shard that the node leads for its first readers, while nothing is written to it (journal/hot-start.md).
-func (n *Node) makeLeaves() {
-	work := &n.heat.leaves
-	if work.running || n.env.Now() < work.restUntil || n.upkeep.warming || n.computer.waiting() || n.schedule.Phase() != pace.Midway {
+// MakeLeaves readies a shard that the node leads for its first readers, while nothing is written to it (journal/hot-start.md).
+func (u *Supply) MakeLeaves() {
+	work := &u.leaves
+	if work.running || u.env.Now() < work.restUntil || u.warming || u.host.BatchesWait() || u.host.Phase() != pace.Midway {
 		return
 	}
-	for _, s := range n.shards.Routes() {
+	for _, s := range u.shards.Routes() {
 		if !s.Leads() || !s.Ready() || s.IntakeBytes() > 0 || s.Head().Seq != s.Base().Seq || s.Base().Version.SlotsUsed() < leafySlots {
 			continue
 		}
@@ -40,13 +40,13 @@ func (n *Node) makeLeaves() {
 		}
 		var failed bool
 		work.running = true
-		n.env.Go(machine.Bulk, func() {
-			failed = state.MakeLeaves(jobLeaves*n.env.Cores(), n.env.Parallel) != nil || state.BareFamilies() == bare
+		u.env.Go(machine.Bulk, func() {
+			failed = state.MakeLeaves(jobLeaves*u.env.Cores(), u.env.Parallel) != nil || state.BareFamilies() == bare
 		}, func() {
 			if work.running = false; failed {
-				work.restUntil = n.env.Now() + leavesRest
+				work.restUntil = u.env.Now() + leavesRest
 			}
-			n.makeLeaves()
+			u.MakeLeaves()
 		})
 		return
 	}

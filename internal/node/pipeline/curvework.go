@@ -1,13 +1,10 @@
-package node
+package pipeline
 
 import (
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
-
-// RakeBytes returns the memory of the tables that make busy shards quicker to move. Any goroutine may call it.
-func (n *Node) RakeBytes() int64 { return n.terms.RakeBytes() }
 
 // curveWork is a list of commitments to compute in two batched calls.
 type curveWork struct {

@@ -1,4 +1,4 @@
-package node
+package terms
 
 import (
 	"slices"
@@ -10,11 +10,11 @@ import (
 // earlyCheckShards share a pairing. The seal then has to check only those whose job has not ended.
 const earlyCheckShards = 64
 
-// checkTermsEarly checks the terms of the cuts that are about to be sealed (R15), while the sealers work.
+// CheckEarly checks the terms of the cuts that are about to be sealed (R15), while the sealers work.
 // Between the notice and the epoch's publishing, readers and answers would wait for that (journal/tails.md).
-func (n *Node) checkTermsEarly() {
+func (u *Supply) CheckEarly() {
 	var states []commitment.State
-	for _, s := range n.shards.All() {
+	for _, s := range u.shards.All() {
 		if !s.Leads() || !s.Ready() {
 			continue
 		}
@@ -26,9 +26,9 @@ func (n *Node) checkTermsEarly() {
 		}
 	}
 	for some := range slices.Chunk(states, earlyCheckShards) {
-		n.env.Go(machine.Bulk, func() {
+		u.env.Go(machine.Bulk, func() {
 			if err := commitment.Check(some); err != nil {
-				n.env.Log().Error("opening terms were dropped", "error", err)
+				u.env.Log().Error("opening terms were dropped", "error", err)
 			}
 		}, nil)
 	}

@@ -1,0 +1,39 @@
+package aids
+
+import (
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/shards"
+)
+
+// This file decides which of a shard's two backups computes its batches first.
+
+// A backup leaves it to the other to attest first if it is busier by over yieldPercent.
+// That one takes it on from takeOnPercent, so that both never stand by.
+const yieldPercent, takeOnPercent = 25, 15
+
+// StandsBy reports whether another backup is the one to attest first. Among two that
+// are about as busy the shard's number picks it, so that each is picked as often.
+func (x *Exchange) StandsBy(s *shards.Shard) bool {
+	state := s.State()
+	if state.Primary == x.session.Self() || x.host.KeepsTerms(s) {
+		return false
+	}
+	var first, other wire.Peer
+	for _, id := range state.Members {
+		if id != state.Primary && (first == 0 || s.Shard()%2 == 1) {
+			first = id
+		}
+		if id != state.Primary && id != x.session.Self() {
+			other = id
+		}
+	}
+	if !x.peers.Able(other, s.Shard()) {
+		return false
+	}
+	pulse := &x.peers.Get(other).Pulse
+	if slow := x.host.SlowDisk(); slow != pulse.SlowDisk {
+		return slow
+	}
+	busier := int(x.host.BusyPercent()) - int(pulse.BusyPercent)
+	return !s.Member() || busier > yieldPercent || first == other && busier > -takeOnPercent
+}

@@ -1,0 +1,248 @@
+package aids
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/shards"
+	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/spare"
+)
+
+// This file has a backup whose pages do not fit in memory ask for aids, wait for them, and
+// do without. Its own pages are always there to fall back on, so only time depends on any of this.
+
+const (
+	// An attestation reaches the sealers within one part in attestPart of an epoch.
+	attestPart = 16
+	// A link has no room for extracts if overtakingPulses pass one on its way.
+	overtakingPulses = 3
+)
+
+// aided is a backup's side of one shard's aids.
+type aided struct {
+	Inbox
+	briefed                bool // an unsealed batch may be
+	extractRest, briefRest Rest
+	awaited                *replica.Batch // the first that waits for aids, as of the last advance
+}
+
+// A Use is what a job applies one batch with, and what it makes of it.
+type Use struct {
+	store.Aids
+	Agreed []byte // the brief that both other members have sent
+}
+
+func (x *Exchange) otherBackup(s *shards.Shard) wire.Peer {
+	return thirdMember(s.State(), x.session.Self(), s.State().Primary)
+}
+
+// AskInPulses adds each shard that needs aids to the lists in the pulse for its primary.
+func (x *Exchange) AskInPulses() {
+	for _, s := range x.shards.All() {
+		x.askFor(s)
+	}
+}
+
+func (x *Exchange) askFor(s *shards.Shard) {
+	if !s.Listed() || !s.Cold || !s.Member() || !s.Linked() || x.host.KeepsTerms(s) {
+		return
+	}
+	p, now := x.peers.Get(s.State().Primary), x.env.Now()
+	if p == nil {
+		return
+	}
+	if !aidedOf(s).extractRest.Lasts(now) && !linkTo(p).extractRest.Lasts(now) {
+		p.Draft.WantsExtracts = append(p.Draft.WantsExtracts, s.Shard())
+	}
+	if s.Serves() && x.reliesOnOther(s) && x.StandsBy(s) {
+		p.Draft.WantsBriefs = append(p.Draft.WantsBriefs, s.Shard())
+	}
+}
+
+// reliesOnOther reports whether this backup may leave the attesting of a shard to the other.
+func (x *Exchange) reliesOnOther(s *shards.Shard) bool {
+	return !aidedOf(s).briefRest.Lasts(x.env.Now()) && x.attestsInTime(x.otherBackup(s), s)
+}
+
+// Receive keeps the aids that a member has sent.
+func (x *Exchange) Receive(from wire.Peer, m *wire.Aids) {
+	p, now := x.peers.Get(from), x.env.Now()
+	if p == nil {
+		return
+	}
+	if p.Pulse.Count >= m.Pulses+overtakingPulses {
+		linkTo(p).extractRest.Begin(now, x.session.Interval())
+	}
+	for _, aid := range m.List {
+		s := x.shards.Get(aid.Shard)
+		if s == nil || !s.Member() || !slices.Contains(s.State().Members, from) {
+			continue
+		}
+		if x.keptBytes+int64(len(aid.Data)) > x.allowance.HeldLimit()/2 {
+			aid.Data = nil // Its batch then waits no longer.
+		}
+		x.keptBytes += int64(len(aid.Data))
+		aidedOf(s).Add(from, aid, now)
+		x.shards.Touch(s)
+	}
+}
+
+// Review lets go of the aids whose batches have not come, and looks again at the shards that wait.
+func (x *Exchange) Review() {
+	x.keptBytes = 0
+	before := x.env.Now() - max(2*x.session.Interval(), pace.HopelessLag) // A backup that lags needs them most.
+	for _, s := range x.shards.All() {
+		x.keptBytes += aidedOf(s).Expire(before)
+		if aidedOf(s).awaited != nil || firstBriefed(s) != nil && !x.reliesOnOther(s) {
+			x.shards.Touch(s)
+		}
+	}
+}
+
+// MayCompute reports whether a shard has a batch to apply that need not wait for aids.
+func (x *Exchange) MayCompute(s *shards.Shard) bool {
+	if aidedOf(s).awaited = nil; !s.Advances() {
+		return false
+	}
+	x.reviewBriefed(s)
+	if s.Head().Version != nil {
+		return false
+	}
+	ready := false
+	for _, batch := range s.After(0) {
+		if batch.Version == nil && x.awaitsAids(s, batch) {
+			aidedOf(s).awaited = batch
+			break
+		}
+		ready = ready || batch.Version == nil
+	}
+	return ready
+}
+
+// firstBriefed is FirstBriefed, without a walk along the chain for each of a node's many shards.
+func firstBriefed(s *shards.Shard) (first *replica.Batch) {
+	if aidedOf(s).briefed {
+		first = s.FirstBriefed()
+		aidedOf(s).briefed = first != nil
+	}
+	return first
+}
+
+// reviewBriefed has a shard's briefed batches computed after all, if the other backup does not get them sealed.
+func (x *Exchange) reviewBriefed(s *shards.Shard) {
+	first, epoch := firstBriefed(s), x.session.Interval()
+	if first == nil {
+		return
+	}
+	if first.BriefedAt+epoch/attestPart < x.host.SealedAt() {
+		aidedOf(s).briefRest.Begin(x.env.Now(), epoch)
+	}
+	if s.Idle() && !x.reliesOnOther(s) {
+		x.counts.Failed += uint64(s.Unbrief())
+		x.relieve(s)
+	}
+}
+
+// relieve tells the sealers if batches are late because the other backup has failed.
+func (x *Exchange) relieve(s *shards.Shard) {
+	if p := x.peers.Get(x.otherBackup(s)); p != nil && x.peers.Failing(p) {
+		x.session.Report().Relieves = true
+	}
+}
+
+// awaitsAids reports whether the aids that were promised for a batch are still worth waiting for.
+func (x *Exchange) awaitsAids(s *shards.Shard, batch *replica.Batch) bool {
+	if !batch.Promise.Has(wire.ExtractFollows | wire.BriefsFollow) {
+		return false
+	}
+	state, now, epoch := s.State(), x.env.Now(), x.session.Interval()
+	_, came := aidedOf(s).Extract(batch.Position, state.Primary)
+	deadline, rest, hopeful := batch.LinkedAt()+epoch, &aidedOf(s).extractRest, true
+	if batch.Promise.Has(wire.BriefsFollow) {
+		_, came = aidedOf(s).Brief(batch.Position, state.Primary, x.otherBackup(s))
+		deadline, rest, hopeful = x.briefDeadline(s, batch), &aidedOf(s).briefRest, x.reliesOnOther(s)
+	}
+	if came {
+		return false
+	}
+	if now >= deadline {
+		rest.Begin(now, epoch)
+	} else if hopeful && batch.Seq > state.Cut.Seq && x.peers.Able(state.Primary, s.Shard()) {
+		return true
+	}
+	if batch.Promise.Has(wire.BriefsFollow) && batch.Seq > state.Cut.Seq {
+		x.relieve(s)
+	}
+	batch.Promise &^= wire.ExtractFollows | wire.BriefsFollow
+	x.counts.Failed++
+	return false
+}
+
+// briefDeadline allows the primary an epoch for its brief, and then the other backup half of one.
+func (x *Exchange) briefDeadline(s *shards.Shard, batch *replica.Batch) time.Duration {
+	if at, came := aidedOf(s).BriefedAt(batch.Position, s.State().Primary); came {
+		return at + x.session.Interval()/2
+	}
+	return batch.LinkedAt() + x.session.Interval()
+}
+
+// Awaited returns the first batch of s that waited for aids at the last MayCompute, or nil.
+func (x *Exchange) Awaited(s *shards.Shard) *replica.Batch { return aidedOf(s).awaited }
+
+// Plan returns, for each batch of a job, the aids that have come and those that it must make.
+func (x *Exchange) Plan(s *shards.Shard, batches []*replica.Batch) []Use {
+	uses := make([]Use, len(batches))
+	for i, batch := range batches {
+		a := &uses[i]
+		for _, to := range x.owedAids(s, batch) {
+			a.WantsExtract, a.WantsBrief = a.WantsExtract || to.Has(wire.ExtractFollows), a.WantsBrief || to.Has(wire.BriefsFollow)
+		}
+		if s.Leads() {
+			continue
+		}
+		a.Given, _ = aidedOf(s).Extract(batch.Position, s.State().Primary)
+		// Briefs that were given up on are still good once nothing is left to attest.
+		standsBy := batch.Promise.Has(wire.BriefsFollow) && x.reliesOnOther(s) || batch.Seq <= s.State().Cut.Seq
+		if standsBy && len(batch.Body.Parts()) == 0 {
+			var came bool
+			a.Agreed, came = aidedOf(s).Brief(batch.Position, s.State().Primary, x.otherBackup(s))
+			if came && a.Agreed == nil {
+				x.aidFailed(&aidedOf(s).briefRest)
+			}
+		}
+	}
+	return uses
+}
+
+func (x *Exchange) aidFailed(rest *Rest) {
+	x.counts.Failed++
+	rest.Begin(x.env.Now(), x.session.Interval())
+}
+
+// Finish follows the computing of a shard's batches.
+func (x *Exchange) Finish(s *shards.Shard, batches []*replica.Batch, uses []Use) {
+	for i, batch := range batches {
+		switch a := &uses[i]; {
+		case batch.Briefed:
+			batch.BriefedAt, _ = aidedOf(s).BriefedAt(batch.Position, x.otherBackup(s))
+			at, _ := aidedOf(s).BriefedAt(batch.Position, s.State().Primary)
+			batch.BriefedAt = max(batch.BriefedAt, at)
+			aidedOf(s).briefed = true
+			x.counts.Briefed++
+		case a.Agreed != nil:
+			x.aidFailed(&aidedOf(s).briefRest)
+		case a.Refused:
+			x.aidFailed(&aidedOf(s).extractRest)
+		case len(a.Given) > 0:
+			x.counts.Extracted++
+		}
+		x.keptBytes -= aidedOf(s).Drop(batch.Position)
+		spare.Give(uses[i].Given)
+		spare.Give(uses[i].Agreed)
+	}
+	x.send(s, batches, uses)
+}

@@ -1,0 +1,184 @@
+package cores
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/node/shards"
+	"github.com/shardroot/shardroot/internal/sys/assert"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+// This file decides which shards are computed when.
+
+const (
+	// JobWrites fill the curve kernel's lanes, so a job takes shards until it has that many.
+	JobWrites = 768
+	// maxYield is for how long spare work gives way to what a seal needs, before the main round.
+	maxYield = 1200 * time.Millisecond
+)
+
+// Work is what a Queue has done, as one T for each shard. See pipeline.Computer.
+type Work[T any] interface {
+	// TakesLong reports whether the next task of s grows with its size, and not with its writes.
+	TakesLong(s *shards.Shard) bool
+	// Plan returns that task, and how many writes would take as long. That is zero if there is none.
+	Plan(s *shards.Shard) (task T, writes int)
+	// Compute runs in a job.
+	Compute(tasks []T)
+	// Finish follows it on the loop. Timed says that the job was among those that Running counts.
+	Finish(task T, timed bool)
+}
+
+// A Need says who waits for a shard's batches.
+type Need uint8
+
+// The needs, from the least urgent. A seal needs two of a shard's replicas. The third's work is spare, as are
+// a mirror's and a replay. Commit batches go ahead of both, since an epoch's readers and answers wait for them.
+const (
+	Spare Need = iota
+	ForSeal
+	ForCommit
+)
+
+// A Queue keeps one job under way for each core, so that under load the shards behind them gather into larger ones.
+type Queue[T any] struct {
+	env    machine.Env
+	shards *shards.Table
+	work   Work[T]
+	class  func() machine.Class
+
+	waiting [ForCommit + 1][]waitingShard // by need
+	running int                           // jobs
+
+	// Work that grows with a shard's size, and not with its writes, would keep a core from all the shards behind
+	// it. So it has a queue and jobs of its own, which share the cores with the others.
+	long        []*shards.Shard
+	runningLong int
+}
+
+type waitingShard struct {
+	shard  *shards.Shard
+	since  time.Duration
+	replay bool
+}
+
+// addedAt is when a shard's computing was last asked for.
+var addedAt = shards.NewLocal[time.Duration]()
+
+// NewQueue returns an empty Queue. It asks class for that of each job.
+func NewQueue[T any](env machine.Env, table *shards.Table, work Work[T], class func() machine.Class) *Queue[T] {
+	return &Queue[T]{env: env, shards: table, work: work, class: class}
+}
+
+// Add has the new batches of an idle shard computed. The shard is touched when that is over.
+func (q *Queue[T]) Add(s *shards.Shard, need Need) {
+	assert.That(s.Idle(), "one job at a time uses a shard")
+	s.BeginComputing()
+	now := q.env.Now()
+	*addedAt(s), q.waiting[need] = now, append(q.waiting[need], waitingShard{s, now, !s.Serves()})
+}
+
+// Waiting reports whether any shard waits for a core.
+func (q *Queue[T]) Waiting() bool {
+	return len(q.waiting[ForCommit])+len(q.waiting[ForSeal])+len(q.waiting[Spare]) > 0
+}
+
+// Running returns how many jobs are under way, the long ones aside.
+func (q *Queue[T]) Running() int { return q.running }
+
+// Delay returns for how long the oldest shard has been waiting for a core, replays aside.
+func (q *Queue[T]) Delay() time.Duration { return max(q.DelayOf(ForSeal), q.DelayOf(Spare)) }
+
+// DelayOf is Delay among the shards of one need.
+func (q *Queue[T]) DelayOf(need Need) time.Duration {
+	for _, w := range q.waiting[need] {
+		if !w.replay {
+			return q.env.Now() - w.since
+		}
+	}
+	return 0
+}
+
+// Outlasts reports whether the computing of some shard that serves has taken longer than d, with its wait.
+func (q *Queue[T]) Outlasts(d time.Duration) bool {
+	now := q.env.Now()
+	return slices.ContainsFunc(q.shards.All(), func(s *shards.Shard) bool { return s.Computing() && s.Serves() && now-*addedAt(s) > d })
+}
+
+// next takes the shard to compute next off its queue. Spare work
+// catches up early in an epoch, and waits in the main round until it is overdue.
+func (q *Queue[T]) next(phase pace.Phase) (s *shards.Shard) {
+	yield := [...]time.Duration{pace.Opening: 0, pace.Midway: maxYield, pace.Closing: pace.MaxLag}[phase]
+	need, needed, spare := Spare, q.waiting[ForSeal], q.waiting[Spare]
+	if len(q.waiting[ForCommit]) > 0 {
+		need = ForCommit
+	} else if len(needed) > 0 && (len(spare) == 0 || spare[0].since+yield > needed[0].since) {
+		need = ForSeal
+	}
+	s, q.waiting[need] = q.waiting[need][0].shard, q.waiting[need][1:]
+	return s
+}
+
+// Start gives each free core a job.
+func (q *Queue[T]) Start(phase pace.Phase) {
+	for q.Waiting() && q.running < q.env.Cores() {
+		var j job[T]
+		for q.Waiting() && j.writes < JobWrites {
+			if s := q.next(phase); q.work.TakesLong(s) {
+				q.long = append(q.long, s)
+			} else {
+				q.plan(&j, s)
+			}
+		}
+		if j.writes > 0 {
+			q.run(q.class(), &q.running, j)
+		}
+	}
+	for ; len(q.long) > 0 && q.runningLong < q.env.Cores(); q.long = q.long[1:] {
+		var j job[T]
+		if q.plan(&j, q.long[0]); j.writes > 0 {
+			class := q.class()
+			if class == machine.Bulk {
+				class = machine.Patient
+			}
+			q.run(class, &q.runningLong, j)
+		}
+	}
+}
+
+// A job has one task for each of its shards.
+type job[T any] struct {
+	shards []*shards.Shard
+	tasks  []T
+	writes int
+}
+
+// plan adds to j the work of a shard that has left its queue, or releases it if it has none.
+func (q *Queue[T]) plan(j *job[T], s *shards.Shard) {
+	if task, writes := q.work.Plan(s); writes > 0 {
+		j.shards, j.tasks, j.writes = append(j.shards, s), append(j.tasks, task), j.writes+writes
+	} else {
+		q.release(s)
+	}
+}
+
+// run starts a job, and counts it in running until it ends.
+func (q *Queue[T]) run(class machine.Class, running *int, j job[T]) {
+	*running++
+	q.env.Go(class, func() { q.work.Compute(j.tasks) }, func() {
+		*running--
+		for i, s := range j.shards {
+			q.release(s)
+			q.work.Finish(j.tasks[i], running == &q.running)
+		}
+		q.shards.Soon()
+	})
+}
+
+func (q *Queue[T]) release(s *shards.Shard) {
+	assert.That(s.Computing(), "no other job takes a shard that is queued or being computed")
+	s.EndComputing()
+	q.shards.Touch(s)
+}

@@ -1,0 +1,263 @@
+package pipeline
+
+import (
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/setup"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/aids"
+	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/node/recovery"
+	"github.com/shardroot/shardroot/internal/node/repair"
+	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/shards"
+	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/node/txn"
+	"github.com/shardroot/shardroot/internal/sys/assert"
+)
+
+// Making a shard's terms from nothing costs a write's work for coldSlotsPerWrite slots.
+const coldSlotsPerWrite = 3
+
+// ColdWrites returns how many writes take as long as making the terms of v from nothing.
+func ColdWrites(v *store.Version) int { return v.SlotsUsed() / coldSlotsPerWrite }
+
+// Aids says what a shard's batches are computed with, beside its own pages. See aids.Exchange.
+type Aids interface {
+	Awaited(s *shards.Shard) *replica.Batch
+	Plan(s *shards.Shard, batches []*replica.Batch) []aids.Use
+	Finish(s *shards.Shard, batches []*replica.Batch, uses []aids.Use)
+}
+
+// ComputerConfig describes a Computer.
+type ComputerConfig struct {
+	Store    *store.Store
+	Keys     *setup.Folder
+	Terms    *commitment.Budget
+	Recovery *recovery.Manager
+	Speed    *pace.Speed
+	Aids     Aids
+	// KeepsTerms reports whether s is computed with its opening terms.
+	KeepsTerms func(s *shards.Shard) bool
+	// Computed is called on the loop when some batches of s have their results, before they are attested.
+	Computed func(s *shards.Shard, batches []*replica.Batch, offering *txn.Offering)
+}
+
+// A Computer applies batches and moves commitments. It starts no job: a cores.Queue says which shards go when.
+type Computer struct {
+	store      *store.Store
+	keys       *setup.Folder
+	terms      *commitment.Budget
+	recovery   *recovery.Manager
+	speed      *pace.Speed
+	aids       Aids
+	keepsTerms func(*shards.Shard) bool
+	computed   func(*shards.Shard, []*replica.Batch, *txn.Offering)
+}
+
+// NewComputer returns a Computer.
+func NewComputer(c ComputerConfig) *Computer {
+	return &Computer{
+		store: c.Store, keys: c.Keys, terms: c.Terms, recovery: c.Recovery, speed: c.Speed,
+		aids: c.Aids, keepsTerms: c.KeepsTerms, computed: c.Computed,
+	}
+}
+
+// TakesLong reports whether s is about to split or merge, for which it may have to fetch a slice of the
+// opening key too, or is a mirror or a learner that starts from nothing.
+func (c *Computer) TakesLong(s *shards.Shard) bool {
+	_, batches := s.Uncomputed()
+	return len(batches) > 0 && (reshapes(batches[0]) || s.Follows() && !s.Member() && (!s.Serves() || c.keepsTerms(s) && !s.Prover.Ready(true)))
+}
+
+// A Task applies one shard's new batches and moves its commitment.
+type Task struct {
+	shard    *shards.Shard
+	slice    *commitment.Slice
+	prover   *commitment.Prover
+	prepare  bool // keep opening terms too
+	attests  bool // and report the top ones
+	replays  bool // the shard does not serve yet
+	fromSeq  uint64
+	from     replica.Computed
+	batches  []*replica.Batch // a job reads only their bodies
+	aids     []aids.Use       // for each batch
+	offering txn.Offering
+
+	results []replica.Computed
+	cold    bool // the shard's pages do not fit in memory
+	err     error
+}
+
+// Plan returns the work that s has, and how many writes would take as long. That is zero if it has none.
+func (c *Computer) Plan(s *shards.Shard) (_ *Task, writes int) {
+	keepTerms := c.keepsTerms(s)
+	from, batches := s.Uncomputed()
+	if i := slices.Index(batches, c.aids.Awaited(s)); i >= 0 {
+		batches = batches[:i]
+	}
+	if i := slices.IndexFunc(batches, reshapes); i > 0 { // The writes before it can make their seal without it.
+		batches = batches[:i]
+	}
+	if len(batches) == 0 || s.Is(recovery.Damaged) {
+		return nil, 0
+	}
+	t := &Task{
+		shard: s, slice: s.Slice(), prover: s.Prover, prepare: keepTerms, attests: s.Leads(), replays: !s.Serves(),
+		fromSeq: from.Seq, from: from.Computed, batches: batches,
+	}
+	if t.prepare && !t.prover.Ready(!t.attests) {
+		writes = ColdWrites(from.Version)
+	}
+	for _, batch := range batches {
+		writes += max(1, batch.Work())
+	}
+	t.offering, t.aids = txn.Plan(c.store, s, from, batches), c.aids.Plan(s, batches)
+	return t, writes
+}
+
+// Finish takes what a job has computed for a shard. Timed says that the job's time counts in the node's speed.
+func (c *Computer) Finish(t *Task, timed bool) {
+	s := t.shard
+	if t.err != nil {
+		c.recovery.Failed(s.Copy, t.err)
+		return
+	}
+	for i, batch := range t.batches {
+		assert.That(t.results[i].Version.Seq() == batch.Seq, "each batch leads to the version of its own number")
+		if batch.Computed = t.results[i]; timed {
+			c.speed.Computed(batch.Work(), t.attests)
+		}
+	}
+	s.Cold = t.cold
+	c.aids.Finish(s, t.batches, t.aids)
+	c.computed(s, t.batches, &t.offering)
+}
+
+// reshapes reports whether a batch splits or merges its shard.
+func reshapes(batch *replica.Batch) bool {
+	switch batch.Body.Action.(type) {
+	case *wire.SplitOff, *wire.Merge:
+		return true
+	}
+	return false
+}
+
+// Compute runs in a job. It applies each task's batches, then does the curve
+// work of all of them together.
+func (c *Computer) Compute(tasks []*Task) {
+	tasks = slices.DeleteFunc(slices.Clone(tasks), func(t *Task) bool {
+		t.err = c.apply(t)
+		return t.err != nil
+	})
+	if c.moveCommitments(tasks) != nil {
+		// One shard's failure must not be taken for its neighbours'.
+		for _, t := range tasks {
+			t.err = c.moveCommitments([]*Task{t})
+		}
+	}
+}
+
+func (c *Computer) apply(t *Task) (err error) {
+	t.results = make([]replica.Computed, len(t.batches))
+	version := t.from.Version
+	for i, batch := range t.batches {
+		r := &t.results[i]
+		switch action := batch.Body.Action.(type) {
+		case *wire.Requests:
+			if len(action.Parts) == 0 {
+				err = c.applyWrites(r, &t.aids[i], version, batch.Seq, action.Writes)
+			} else {
+				err = t.offering.ApplyParts(t.results, i, version, &t.aids[i].Aids)
+			}
+		case *wire.Commit:
+			r.Version, err = t.offering.ApplyCommit(t.results, i, version, action)
+		case *wire.SplitOff:
+			err = c.applySplit(t, r, version, batch.Seq, action)
+		case *wire.Merge:
+			r.Absorbed = new(repair.DataOf(c.keys.Manifest().Params, action))
+			if r.Version, err = c.store.Merge(version, batch.Seq, action); err == nil && action.Repacks {
+				err = c.store.Repack(r.Version)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		version = r.Version
+	}
+	t.cold = !t.attests && !c.store.Caches(version.Shard())
+	return nil
+}
+
+// applyWrites computes a batch without parts.
+func (c *Computer) applyWrites(r *replica.Computed, a *aids.Use, v *store.Version, seq uint64, writes []wire.Write) (err error) {
+	if a.Agreed != nil {
+		if r.Version, r.Applied, err = c.store.ApplyBrief(v, seq, writes, a.Agreed); err == nil {
+			r.Briefed = true
+			return nil
+		}
+	}
+	r.Version, r.Applied, err = c.store.ApplyWith(&a.Aids, v, seq, writes, nil)
+	return err
+}
+
+// applySplit computes a split. A commit that cannot read the upper half ends the process,
+// so a replay must find that out first, and have the shard mended instead.
+func (c *Computer) applySplit(t *Task, r *replica.Computed, v *store.Version, seq uint64, split *wire.SplitOff) error {
+	lower, upper, err := c.store.Split(v, seq, split.At, split.To)
+	if err == nil && split.Repacks {
+		err = c.store.Repack(lower, upper)
+	}
+	if err == nil && t.replays {
+		err = c.store.Rehearse(upper)
+	}
+	if err == nil {
+		r.Version, r.Child = lower, &replica.Computed{Version: upper.Reusing(split.FirstSeq)}
+	}
+	return err
+}
+
+// moveCommitments fills in the commitments of the tasks' results, by deltas.
+func (c *Computer) moveCommitments(tasks []*Task) error {
+	work := curveWork{budget: c.terms}
+	defer work.close()
+	for _, t := range tasks {
+		if err := c.planCurveWork(&work, t); err != nil {
+			return err
+		}
+	}
+	return work.run()
+}
+
+func (c *Computer) planCurveWork(work *curveWork, t *Task) error {
+	// The prover may still hold terms of batches that were since abandoned.
+	t.prover.DropAfter(t.fromSeq)
+	if !t.prepare {
+		t.prover.Follow()
+	}
+	before := &t.from
+	for i := range t.results {
+		r := &t.results[i]
+		last := i == len(t.results)-1
+		if last && t.prepare {
+			work.prepare(t.prover, r, t.attests)
+		} else {
+			work.move(t.slice, before, r, i == 0)
+		}
+		if r.Child != nil {
+			childSlice, err := c.keys.Slice(r.Child.Version.Shard())
+			if err != nil {
+				return err
+			}
+			r.Child.Slice = childSlice
+			if last && t.attests {
+				work.prepareOnce(commitment.NewProver(childSlice, c.terms), r.Child)
+			} else {
+				work.move(childSlice, nil, r.Child, false)
+			}
+		}
+		before = r
+	}
+	return nil
+}

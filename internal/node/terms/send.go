@@ -1,0 +1,57 @@
+package terms
+
+import (
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/peers"
+	"github.com/shardroot/shardroot/internal/node/shards"
+)
+
+// This file passes a primary's opening terms to the other members, so that a reader
+// who turns to one of them is answered about as quickly.
+
+// pointBytes is the size of a term in a message.
+const pointBytes = 64
+
+// An outgoing gathers the terms for one peer until the end of the loop's pass.
+type outgoing struct {
+	wire.Terms
+	points int
+}
+
+var outgoingTo = peers.NewLocal[outgoing]()
+
+// Send follows the computing of a shard's batches.
+func (u *Supply) Send(s *shards.Shard, seq uint64) {
+	if !s.Leads() {
+		return
+	}
+	c, prepared := s.Prover.Copy(seq)
+	for _, id := range s.State().Members {
+		if p := u.peers.Get(id); prepared && p != nil && !u.peers.Silent(p) {
+			outgoingTo(p).Shards = append(outgoingTo(p).Shards, wire.ShardTerms{Shard: s.Shard(), Copy: wire.TermsCopy(c)})
+			if outgoingTo(p).points += len(c.Points); outgoingTo(p).points*pointBytes >= peers.MaxMessageBytes {
+				u.Flush(p)
+			}
+		}
+	}
+}
+
+// Flush sends p what has gathered for it.
+func (u *Supply) Flush(p *peers.Peer) {
+	if m := outgoingTo(p).Terms; len(m.Shards) > 0 {
+		*outgoingTo(p) = outgoing{}
+		u.env.Send(p.ID, &m)
+	}
+}
+
+// Receive keeps what a shard's primary sends. Nothing is served from it until the
+// read path has checked it (R15).
+func (u *Supply) Receive(from wire.Peer, m *wire.Terms) {
+	for i := range m.Shards {
+		t := &m.Shards[i]
+		if s := u.shards.Get(t.Shard); s != nil && s.Ready() && s.State().Primary == from {
+			s.Prover.Receive((*commitment.Copy)(&t.Copy))
+		}
+	}
+}
