@@ -38,6 +38,17 @@ Messages of earlier formats are refused. A `Failure` is the exception, and is al
 The first machine hears sealers of the earlier release, and so leaves its folder alone. `ready` would have waited ten minutes before it said why, with a third of a small registry down.
 It now fails after 15 s. It does not fail at once, because a command that restarts all machines in parallel passes through the same state. `roll.sh` reads the same mark from the pod's `/readyz`.
 
+## What the stop costs
+
+Three machines' processes shared four cores of a busy host, with 20,000 records in 8 shards and two-second epochs. These are the seconds from the start of `serve` until 3a833e14's `put` was confirmed, in alternating runs:
+
+| Start | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| 3a833e14 on its own folders | 3.2 | 3.2 | 3.0 |
+| Format 6 on the same folders | 6.4 | 6.3 | 6.8 |
+
+The difference is the three seconds for which a sealer listens for earlier releases. Reads came back after 0.9 to 2.7 s, and after 4.6 to 5.7 s. No large registry was measured.
+
 ## What stays
 
 The greetings, `upgrade status`, `upgrade finalize` and `release.InUse` stay, since a later format may be cheap to run beside this one. `TestARollingUpgradeAndARollbackUnderLoad` keeps them working, with a made-up format 7.

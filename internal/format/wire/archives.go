@@ -264,13 +264,11 @@ func (d *Archives) Walk(c *codec.C) {
 	d.Retention.Walk(c)
 	codec.List(c, &d.All)
 	codec.Optional(c, &d.Seats)
-	if release.Five.In(c) {
-		codec.List(c, &d.Shorter)
-		d.Leased.Walk(c)
-		for i := range d.All {
-			codec.Uint(c, &d.All[i].SilentInterims)
-			codec.Uint(c, &d.All[i].HoldInterims)
-		}
+	codec.List(c, &d.Shorter)
+	d.Leased.Walk(c)
+	for i := range d.All {
+		codec.Uint(c, &d.All[i].SilentInterims)
+		codec.Uint(c, &d.All[i].HoldInterims)
 	}
 	for i := 0; release.Six.In(c) && i < len(d.All); i++ {
 		codec.Uint(c, &d.All[i].Reached)

@@ -6,7 +6,6 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
-	"github.com/shardroot/shardroot/internal/format/release"
 )
 
 // This file holds the stream messages from a node to its home sealer.
@@ -86,9 +85,8 @@ func (r *Report) Walk(c *codec.C) {
 	codec.List(c, &r.Attestations)
 	codec.List(c, &r.Complaints)
 	codec.List(c, &r.Misses)
-	if codec.List(c, &r.Heat); release.Five.In(c) {
-		codec.Optional(c, &r.Backlog)
-	}
+	codec.List(c, &r.Heat)
+	codec.Optional(c, &r.Backlog)
 	c.Bool(&r.HasHealth)
 	c.Bool(&r.Stuck)
 	codec.Uint(c, &r.Cores)
@@ -181,7 +179,6 @@ type Complaint struct {
 	Ignored    bool     // the primary has had later work sealed, and left an Appeal out (R21)
 	Late       bool     // nothing is wrong but that a batch has grown too old to seal (R17)
 
-	// Format 4 lacks the rest.
 	Gone     bool // the primary's process has ended, or it says that it cannot lead the shard at all
 	Heard    bool // its messages still come
 	Unserved bool // it has not ordered an Appeal in time (R21)
@@ -198,13 +195,11 @@ func (m *Complaint) Walk(c *codec.C) {
 	c.Bool(&m.Accuses)
 	c.Bool(&m.Ignored)
 	c.Bool(&m.Late)
-	if release.Five.In(c) {
-		c.Bool(&m.Gone)
-		c.Bool(&m.Heard)
-		c.Bool(&m.Unserved)
-		c.Bool(&m.Bypassed)
-		c.Bool(&m.Behind)
-	}
+	c.Bool(&m.Gone)
+	c.Bool(&m.Heard)
+	c.Bool(&m.Unserved)
+	c.Bool(&m.Bypassed)
+	c.Bool(&m.Behind)
 }
 
 // Heat says that a replica is much read at this moment. It is repeated several
@@ -223,9 +218,6 @@ func (h *Heat) Walk(c *codec.C) {
 	codec.Uint(c, &h.ReadsPerSecond)
 	c.Bool(&h.Overrun)
 	codec.Uint(c, &h.BusyPercent)
-	if !release.Five.In(c) {
-		codec.Uint(c, new(uint32)) // the reads that readers claimed to want
-	}
 }
 
 // Load is a replica's size, and its traffic since the last report of it.

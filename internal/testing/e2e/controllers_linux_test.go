@@ -265,7 +265,6 @@ func TestAnUpdateOfTheChartThatNeedsAFullStopEndsAtTheFirstPod(t *testing.T) {
 
 // The script's own questions are put to folders and ports that stand in for the pods reg-0, reg-1 and so on.
 func TestAnUpdateOfTheChartSparesTheSeatsAndIgnoresAReplacedSealer(t *testing.T) {
-	functions, _, _ := strings.Cut(string(readFile(t, filepath.Join("..", "..", "..", "deploy", "roll.sh"))), "\nfields=")
 	ready := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	defer ready.Close()
 	ports := map[string]int{"up": ready.Listener.Addr().(*net.TCPAddr).Port, "down": devcluster.FreePorts(1)}
@@ -290,7 +289,7 @@ func TestAnUpdateOfTheChartSparesTheSeatsAndIgnoresAReplacedSealer(t *testing.T)
 			if [ "$1" != exec ]; then echo reg-*; return; fi
 			(cd "$2" && port=$(cat port) && HOSTNAME=127.0.0.1 bash -c "${8//7403/$port}")
 		}; `
-		cmd := exec.CommandContext(t.Context(), "bash", "-c", kubectl+functions+`
+		cmd := exec.CommandContext(t.Context(), "bash", "-c", kubectl+rollFunctions(t)+`
 			if can_spare_sealer reg-0; then echo -n goes; else printf %s "$waiting"; fi`, "roll.sh", "reg")
 		cmd.Dir = dir
 		if out, err := cmd.CombinedOutput(); err != nil || string(out) != c.want {

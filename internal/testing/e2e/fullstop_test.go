@@ -237,6 +237,19 @@ func TestAMachineThatIsUpgradedAloneCanGoBack(t *testing.T) {
 	}
 }
 
+// rollFunctions returns deploy/roll.sh without its main loop.
+func rollFunctions(t *testing.T) string {
+	functions, _, _ := strings.Cut(string(readFile(t, filepath.Join("..", "..", "..", "deploy", "roll.sh"))), "\nfields=")
+	return functions
+}
+
+// rollSeesFullStop has the script ask a machine's node, as it would ask a pod.
+func rollSeesFullStop(t *testing.T, m *server) bool {
+	_, port, _ := strings.Cut(strings.TrimPrefix(m.processes()[0].Self.URL, "http://"), ":")
+	kubectl := `kubectl() { HOSTNAME=127.0.0.1 bash -c "${8//7400/` + port + `}"; }; `
+	return exec.CommandContext(t.Context(), "bash", "-c", kubectl+rollFunctions(t)+"\nneeds_full_stop reg-0", "roll.sh", "reg").Run() == nil
+}
+
 func testUpgradeAlone(t *testing.T, commit string) {
 	s, today := startOldSite(t, commit), Binary(t)
 	works := func() {
@@ -261,6 +274,9 @@ func testUpgradeAlone(t *testing.T, commit string) {
 	// The loop of a rolling upgrade gives ready ten minutes, which is longer than Run waits.
 	Run(t, "", "ready", alone.dir).want(t, 1, "Stop `serve` on every machine")
 	alone.awaitShutOut("", release.Newest)
+	if !rollSeesFullStop(t, alone) || rollSeesFullStop(t, s.machines[1]) {
+		t.Error("roll.sh does not tell the machine that waits from one that runs")
+	}
 	works()
 	// Nor does it take silence for a full stop.
 	s.machines[1].stop()
