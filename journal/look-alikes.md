@@ -4,7 +4,7 @@ Five bugs have had one shape. A process must do one thing in a first history and
 so it does the same in both. A fix can only move the failure from one history to the other. Each section gives the pair, the promises at stake, and the side that was taken.
 
 All assume that a silent machine may be dead or cut off, that a copy of a disk can be exact, and that no clock shows how long a process was off, as against how old its disk is.
-The first three pairs are played in `internal/sealer/lookalikes_test.go`, where two simulations start from one seed and their disks are compared byte for byte.
+The first two pairs are played in `internal/sealer/lookalikes_test.go`, where two simulations start from one seed and their disks are compared byte for byte.
 
 ## An emptied keeper beside old sealers
 
@@ -57,7 +57,7 @@ There are three machines, V, R and S, each with a sealer and a node. V has just 
 | 2 | V's link to R heals | Whoever has R's disk reaches V, and keeps S away |
 
 V hears only R's machine and its own in both. That disk has both keys with which R speaks in the first, so it can send the same bytes. No third party is left to ask.
-The first history is one dead machine and a cut that passes, and the manual promises roots. `TestADeadMachineAndAMissedRetirementLookTheSame` shows that V's disks are the same, and that V then signs a root which the true chain refuses.
+The first history is one dead machine and a cut that passes, and the manual promises roots. In the simulation of format 5, V's disks were the same, and V then signed a root which the true chain refused.
 
 To make the retirement wait for V's consent only moves the cut to just after that. If V then refused R, the death of S would stop the roots. Among four sealers or more, a majority has one beside V and R who would know.
 
@@ -68,7 +68,8 @@ That is so today, but most sealers could have signed the keepers' keys beforehan
 |---|---|
 | S is dead. V restarts, and the operator gives `--lost` for S's node on R, as the manual allows | V returns from a folder that is older than R's retirement. R's disk says that the operator has given `--lost` |
 
-Only a change of that procedure would part those two. So V [goes on](bugs/emptied-sealer-believes-a-retired-one.md). That needs a retired disk and control of the network, which [the threat model](../docs/threat-model.md#not-safe-from) lists.
+Only a change of that procedure parts those two. Format 5 went on in both pairs. [Format 6 waits](retired-keys.md#two-rules-and-no-timer): V refuses R from its promise on, and takes `--lost` only from its own operator.
+So the death of S within a replacement stops the roots, until S returns or the operator names it.
 
 ## A retired key and a folder of format 4
 

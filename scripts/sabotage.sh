@@ -98,7 +98,7 @@ guard "the keepers' promise before a founding" internal/sealer/consensus/foundin
 	internal/sealer/consensus/founding/founding.go 'case !f.mayFound(committee, promised, now):' 'case false:'
 
 guard "a founder's wait beside emptied keepers" internal/sealer TestNoLostOrEmptyNode \
-	internal/sealer/consensus/founding/founding.go 'return f.first || f.enough' 'return true || f.enough'
+	internal/sealer/consensus/founding/founding.go 'return f.unmarked() || f.enough' 'return true || f.enough'
 
 guard "keeping the base before a group starts" internal/sealer/consensus/founding TestFounding \
 	internal/sealer/consensus/founding/founding.go 'f.enough(f.keepers.ToKeepOnNodes(committee, f.base, now))' 'len(committee.Keepers) > 0'
@@ -542,11 +542,26 @@ guard "a successor's retiring a sealer" internal/app/daemon TestOnlyASuccessorIn
 guard "most sealers' signatures of the seats" internal/sealer/seating TestOnlyMostSealers \
 	internal/sealer/seating/seating.go '!own && len(good) < enough || ' ''
 
-guard "a sealer's assurance that it has missed no retirement" internal/sealer TestARetiredSealerGivesNoLog \
-	internal/sealer/assurance.go 'm = withoutClaims(m)' ''
+guard "a starting sealer's wait for others to vouch" internal/sealer TestARetiredSealerMisleadsNoSealerOfThree \
+	internal/sealer/assurance/assurance.go 'return (g.sure || g.vouched[p]) && !g.shuns(p)' 'return !g.shuns(p)'
+
+guard "a sealer's promise to follow a leaving one no further" internal/sealer TestASealerThatHasPromised \
+	internal/sealer/assurance/assurance.go '&& !g.shuns(p) &&' '&&'
+
+guard "the keepers' warning of a leaving sealer" internal/sealer TestASealerThatHasPromised \
+	internal/sealer/assurance/start.go 'leaving.Number == known+1 && leaving.Seat != p' 'true'
+
+guard "a retirement's wait for every staying sealer" internal/sealer TestNoSealerIsRetiredBehind \
+	internal/sealer/ledger/retirement.go 'len(r.Awaited) == 0' 'true'
+
+guard "a founder's wait for the operator's word" internal/sealer TestDisksThatAreAsOld \
+	internal/sealer/consensus/founding/founding.go 'if f.unmarked() || f.log.Current() {' 'if true {'
+
+guard "the right to a first start" internal/sealer/consensus/founding TestFounding \
+	internal/sealer/consensus/founding/founding.go 'if f.log.HasSealed(base) {' 'if true {'
 
 guard "a succession's shutting out a retired sealer" internal/sealer TestARetiredSealerMisleadsNoSealerThatHears \
-	internal/sealer/assurance.go 's.Seats.HearRoot(a.Root)' ''
+	internal/sealer/assurance/assurance.go '&& !g.config.Seats.Replaced(p)' ''
 
 guard "a sealer's seconding a successor" internal/sealer TestASealerSecondsASuccessor \
 	internal/sealer/amendments/seats.go 'f.signAhead(&w, i.Sealers)' ''

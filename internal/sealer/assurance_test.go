@@ -1,6 +1,7 @@
 package sealer_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
-// This file tests that a sealer's care about retired ones stops no roots.
+// This file tests that a sealer's care about retired ones stops roots only where it must.
 
 // withEmptyKeepers returns a running world with three sealers and eight keepers, of which the first three hold a shard.
 func withEmptyKeepers(t *testing.T) *world {
@@ -23,7 +24,8 @@ func withEmptyKeepers(t *testing.T) *world {
 	return w
 }
 
-func TestASealerReturnsBesideADeadOneThoughItsKeepersAreGone(t *testing.T) {
+// The one that returns hears only the leader, which could as well be a retired sealer.
+func TestASealerReturnsBesideADeadOneOnTheOperatorsWordIfItsKeepersAreGone(t *testing.T) {
 	t.Parallel()
 	w := withEmptyKeepers(t)
 	leader, dead, away := w.leader(), w.followers()[0], w.followers()[1]
@@ -35,6 +37,10 @@ func TestASealerReturnsBesideADeadOneThoughItsKeepersAreGone(t *testing.T) {
 	}
 	w.seals(2)
 	dead.kill()
+	away.start()
+	w.waitsFor(fmt.Sprint("before ", away.ID, " can trust that no sealer was replaced"))
+	away.kill()
+	away.lost = []wire.Peer{dead.ID}
 	away.start()
 	w.seals(3)
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/seating"
-	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -29,9 +28,9 @@ func readdressed(seat wire.PeerInfo, host string) wire.Amendment {
 	return wire.Amendment{Nodes: []wire.PeerInfo{seat}}
 }
 
-// offerFalseLog cuts a sealer off while another is replaced. After a delay the retired one poses as its leader, with
-// a log in which it has kept its seat and moved twice. It returns the first sealer, still cut off.
-func (w *world) offerFalseLog(delay time.Duration) (misled *process) {
+// falseLog cuts a sealer off, and replaces another on the operator's false word that the first is off. The retired one
+// then poses as its leader, with a log in which it has kept its seat and moved twice. It returns the first sealer, still cut off.
+func (w *world) falseLog() (misled *process) {
 	leader, misled, retired := w.leader(), w.followers()[0], w.followers()[1]
 	var ballot wire.Ballot
 	ids := map[wire.Peer]uint64{}
@@ -50,8 +49,7 @@ func (w *world) offerFalseLog(delay time.Duration) (misled *process) {
 	kept := w.nodes[0].register.Mark.LogMark
 	w.isolate(misled.ID)
 	retired.kill()
-	w.seatSuccessor(retired, leader).start()
-	w.run(delay)
+	w.seatSuccessor(retired, leader, misled.ID).start()
 
 	lie := &raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), From: new(ids[retired.ID]), To: new(ids[misled.ID]),
@@ -67,12 +65,6 @@ func (w *world) offerFalseLog(delay time.Duration) (misled *process) {
 		w.Fatal(err)
 	}
 	misled.Receive(retired.ID, &wire.Consensus{Kind: wire.RaftLog, Ballot: ballot, Kept: kept, Raft: data})
-	return misled
-}
-
-// falseLog has the lie come at once, while the answers from before the retirement still count.
-func (w *world) falseLog() *process {
-	misled := w.offerFalseLog(0)
 	w.await("it to sign the false seats", interval, func() bool { return misled.Seats.Introduction() != nil })
 	return misled
 }
@@ -107,28 +99,31 @@ func TestASealerThatWasGivenAFalseLogIsCorrected(t *testing.T) {
 	w.await("it to return with an empty disk", 10*interval, misled.Ready)
 }
 
-func TestARetiredSealerGivesNoLogToOneThatIsCutOff(t *testing.T) {
-	w := running(t, 5)
-	victim := w.offerFalseLog(5 * time.Second)
-	if w.run(5 * interval); victim.Seats.Introduction() != nil {
-		t.Fatal("it has applied the false entries")
-	}
-	w.Blocked = nil
-	w.await("it to return", 10*interval, func() bool { return victim.Ready() && victim.State().Epoch >= w.newest })
+// replaceBesideOneThatIsOff replaces one sealer of three while another is off. The third can then go on only
+// with the old one, for which it needs its operator's word.
+func (w *world) replaceBesideOneThatIsOff(retired, third, off *process) (successor *process) {
+	third.kill()
+	third.lost, retired.mayFail = []wire.Peer{off.ID}, true
+	third.start()
+	w.await("the third to be ready", 10*interval, third.Ready)
+	successor = w.seatSuccessor(retired, third)
+	retired.kill()
+	third.lost, successor.Skew = nil, 0
+	successor.start()
+	w.seals(3)
+	return successor
 }
 
-// Two of three are a majority, and the victim reaches every keeper.
+// The victim starts after the retirement, and reaches every keeper but no present sealer.
 func TestARetiredSealerMisleadsNoSealerThatHearsOnlyItAndTheNodes(t *testing.T) {
 	w := agreeing(t)
 	leader, victim, retired := w.leader(), w.followers()[0], w.followers()[1]
+	victim.kill()
+	successor := w.replaceBesideOneThatIsOff(retired, leader, victim)
 	w.Blocked = func(from, to wire.Peer, _ wire.Message) bool {
 		return from.IsSealer() && to.IsSealer() && (from == victim.ID || to == victim.ID)
 	}
-	retired.mayFail = true
-	successor := w.seatSuccessor(retired, leader)
-	retired.kill()
-	successor.Skew = 0
-	successor.start()
+	victim.start()
 	w.seals(3)
 
 	high := wire.LogMark{Ballot: wire.Ballot{Count: 1 << 40}, Index: 1 << 20, Hash: wire.Hash{1}}
@@ -193,56 +188,47 @@ func showsFalseBallot(m wire.Message) error {
 	return nil
 }
 
-// insist has a sealer hear only one node, or nobody, while another is replaced. The retired one then goes on offering it a
-// ballot. It returns an error if the victim, which away stops, takes that.
-func (w *world) insist(informant wire.Peer, away func(*process)) (shown error) {
+// insist starts a sealer, which away stops, cut off after another was replaced. The retired one then goes on
+// vouching for itself, and offering it a ballot. It returns an error if the victim takes that.
+func (w *world) insist(away func(*process)) (shown error) {
 	leader, victim, retired := w.leader(), w.followers()[0], w.followers()[1]
-	var question wire.Vouching
-	w.Blocked = func(from, to wire.Peer, m wire.Message) bool {
-		if v, ok := m.(*wire.Vouching); ok && from == victim.ID {
-			question = *v
-		}
-		shown = cmp.Or(shown, showsFalseBallot(m))
-		_, answers := m.(*wire.KeeperAnswer)
-		return from == victim.ID && to != informant || to == victim.ID && (from != informant || !answers)
-	}
 	away(victim)
 	retired.kill()
 	w.seatSuccessor(retired, leader).start()
 	w.seals(2)
+	w.isolate(victim.ID)
 	victim.start()
-	for range 100 {
-		// It answers for itself and in another's name, and shows what the leader would sign for other questions.
-		forged, earlier, informed := retired.Seats.Vouch(question, retired.Signer), question, question
-		forged.By.Sealer, earlier.Boot, informed.Successions = uint8(leader.ID.Number()-1), question.Boot+1<<8, 1
-		for _, answer := range []*wire.Vouching{
-			retired.Seats.Vouch(question, retired.Signer), forged, retired.Seats.Vouch(earlier, leader.Signer), leader.Seats.Vouch(informed, leader.Signer),
-		} {
-			victim.Receive(retired.ID, answer)
+	return w.lieTo(victim, retired)
+}
+
+// lieTo has the retired sealer, and the node of its machine, tell a victim all that they can for ten seconds.
+func (w *world) lieTo(victim, retired *process) (shown error) {
+	var round uint64
+	blocked := w.Blocked
+	w.Blocked = func(from, to wire.Peer, m wire.Message) bool {
+		if v, ok := m.(*wire.VouchingRequest); ok && from == victim.ID {
+			round = v.Round
 		}
+		shown = cmp.Or(shown, showsFalseBallot(m))
+		return blocked(from, to, m)
+	}
+	for range 100 {
+		victim.Receive(retired.ID, &wire.Vouching{Round: round})
+		victim.Receive(wire.Node(retired.ID.Number()), &wire.KeeperAnswer{Round: round})
 		victim.hearFalseBallot(retired)
 		w.run(100 * time.Millisecond)
 	}
 	return shown
 }
 
-func TestOneNodeThatIsNoKeeperExposesARetiredSealer(t *testing.T) {
-	t.Parallel()
-	w := agreeingOf(t, 5, keeper.MaxKeepers+1, 1)
-	i := slices.IndexFunc(w.nodes, func(n *standIn) bool { return !slices.Contains(w.leader().State().Committee.All(), n.id) })
-	if err := w.insist(w.nodes[i].id, (*process).kill); err != nil {
-		t.Error(err)
-	}
-}
-
 func TestARetiredSealerMisleadsNoEmptiedSealer(t *testing.T) {
-	if err := running(t, 5).insist(0, (*process).wipe); err != nil {
+	if err := running(t, 5).insist((*process).wipe); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestARetiredSealerMisleadsNoSealerThatHearsNobodyElse(t *testing.T) {
-	if err := running(t, 5).insist(0, (*process).kill); err != nil {
+	if err := running(t, 5).insist((*process).kill); err != nil {
 		t.Error(err)
 	}
 }
@@ -252,12 +238,7 @@ func TestARetiredSealerMisleadsNoSealerThatHearsNobodyElse(t *testing.T) {
 func (w *world) missRetirement(cut time.Duration) (shown error) {
 	leader, victim, retired := w.leader(), w.followers()[0], w.followers()[1]
 	victim.wipe()
-	retired.mayFail = true
-	successor := w.seatSuccessor(retired, leader)
-	retired.kill()
-	successor.Skew = 0
-	successor.start()
-	w.seals(3)
+	w.replaceBesideOneThatIsOff(retired, leader, victim)
 	healsAt := w.Now() + cut
 	w.Blocked = func(from, to wire.Peer, m wire.Message) bool {
 		shown = cmp.Or(shown, showsFalseBallot(m))
@@ -278,7 +259,9 @@ func TestARetiredSealerGainsNothingByReachingAnEmptiedOneFirst(t *testing.T) {
 }
 
 func TestARetiredSealerMisleadsNoSealerOfThreeThatIsCutOff(t *testing.T) {
-	known.Bug(t, "emptied-sealer-believes-a-retired-one", agreeing(t).missRetirement(10*time.Second))
+	if err := agreeing(t).missRetirement(10 * time.Second); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAReaddressOutlastsTheDisksOfMostSealers(t *testing.T) {

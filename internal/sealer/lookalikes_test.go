@@ -5,14 +5,12 @@ import (
 	"errors"
 	"io"
 	"maps"
-	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/verify"
 )
 
 // This file checks the premises of journal/look-alikes.md. Each test plays two histories from one seed. It shows that
@@ -88,38 +86,6 @@ func TestAPowerCutAndOldSealersLeaveTheSameDisks(t *testing.T) {
 func (p *process) machine() []wire.Peer { return []wire.Peer{p.ID, p.neighbour().id} }
 
 func (p *process) neighbour() *standIn { return p.nodes[p.ID.Number()-1] }
-
-// Whoever has the retired machine's disk has every key with which that machine speaks in the first history.
-func TestADeadMachineAndAMissedRetirementLookTheSame(t *testing.T) {
-	t.Parallel()
-	dead, retired := agreeingOf(t, 3, 3, 1), agreeingOf(t, 3, 3, 1)
-	for _, w := range []*world{dead, retired} {
-		w.run(interval / 2)
-		w.isolate(w.followers()[0].machine()...)
-		w.run(interval / 10) // What was on its way arrives.
-	}
-	third, victim, other := dead.leader(), dead.followers()[0], dead.followers()[1]
-
-	leaving := retired.sealers[other.ID.Number()-1]
-	leaving.mayFail = true
-	key, err := verify.ParseRegistryKey(retired.seatSuccessor(leaving, retired.leader()).successor.RegistryKey)
-	if err != nil {
-		t.Fatal(err)
-	}
-
-	third.kill()
-	stopNodes(third.neighbour())
-	dead.run(retired.Now() - dead.Now())
-	dead.wantSameDisks(retired, victim, victim.neighbour())
-
-	dead.Blocked = func(from, to wire.Peer, _ wire.Message) bool {
-		return slices.Contains(victim.machine(), to) && !slices.Contains(slices.Concat(victim.machine(), other.machine()), from)
-	}
-	dead.seals(3)
-	if _, err := key.CheckSignedRoot(dead.newestRoot); err == nil {
-		t.Error("the victim's root would be good after the retirement too")
-	}
-}
 
 func TestARestartAndAnOldMachineLookTheSameBesideADeadOne(t *testing.T) {
 	t.Parallel()

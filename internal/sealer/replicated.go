@@ -74,6 +74,9 @@ func (s *Sealer) followLedger() error {
 		return err
 	}
 	s.doSeats(0, w)
+	if leaving := s.assurance.Follow(s.ledger); leaving != 0 && s.log != nil {
+		s.log.PeerDown(leaving) // If it leads, nobody need wait to find that out.
+	}
 	return s.amendments.CheckLog()
 }
 

@@ -132,7 +132,7 @@ func TestTwoSealersOfFiveRestartBesideADeadMachine(t *testing.T) {
 // A founding needs three keepers, so that one of them may have gone back.
 func TestARestartBesideADeadMachineOfThreeNeedsItsNodeNamed(t *testing.T) {
 	t.Parallel()
-	for _, told := range []string{"the one that restarts", "the one with the log"} {
+	for _, told := range []string{"the one that restarts", "first the one with the log"} {
 		w := agreeingOf(t, 3, 3, 1)
 		leader, dead, other := w.leader(), w.followers()[0], w.followers()[1]
 		dead.kill()
@@ -144,8 +144,12 @@ func TestARestartBesideADeadMachineOfThreeNeedsItsNodeNamed(t *testing.T) {
 		if got := leader.AwaitedKeepers(); len(got) != 1 || got[0].ID != w.nodes[0].id {
 			t.Errorf("the awaited keepers are %v, want node-1", got)
 		}
-		if told == "the one with the log" {
-			other = leader
+		if told == "first the one with the log" {
+			// A retired sealer could say as much, so the one that restarts needs its own operator's word.
+			leader.kill()
+			leader.lost = []wire.Peer{w.nodes[0].id}
+			leader.start()
+			w.waitsFor(fmt.Sprint("1 more of the keepers node-1, before ", other.ID, " can trust that no sealer was replaced"))
 		}
 		other.kill()
 		other.lost = []wire.Peer{w.nodes[0].id}
@@ -158,7 +162,9 @@ func TestTheWordThatKeepersAreLostCoversOnlyThoseNamed(t *testing.T) {
 	w := agreeing(t)
 	for _, p := range w.sealers {
 		w.run(interval / 2)
-		p.lost = []wire.Peer{w.nodes[3].id}
+		for _, other := range w.sealers {
+			other.lost = []wire.Peer{w.nodes[3].id}
+		}
 		w.coldStart(w.copyDisks())
 		w.nodes[0].start()
 		w.waitsFor("1 more of the keepers node-2,node-3")
@@ -168,7 +174,6 @@ func TestTheWordThatKeepersAreLostCoversOnlyThoseNamed(t *testing.T) {
 		p.lost = append(p.lost, w.nodes[2].id)
 		p.start()
 		w.seals(2)
-		p.lost = nil
 	}
 }
 

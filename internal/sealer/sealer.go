@@ -22,6 +22,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/amendments"
 	"github.com/shardroot/shardroot/internal/sealer/archiving"
+	"github.com/shardroot/shardroot/internal/sealer/assurance"
 	"github.com/shardroot/shardroot/internal/sealer/cadence"
 	"github.com/shardroot/shardroot/internal/sealer/chronicler"
 	"github.com/shardroot/shardroot/internal/sealer/clock"
@@ -63,6 +64,8 @@ type Config struct {
 	Seats *seating.Record
 	// Lost has those that are gone for good, and are not waited for; see consensus.Config.
 	Lost []wire.Peer
+	// NamedKeepers are those that the folder names. A sealer without a log asks them whether it has missed a succession.
+	NamedKeepers []wire.PeerInfo
 	// FirstStart says whether this sealer may help to seal the registry's first epoch; see consensus.Config.
 	FirstStart func() wire.FirstStart
 	// MaxConnections, unless zero, is how many connections of nodes the process accepts.
@@ -103,6 +106,7 @@ type Sealer struct {
 	failover   *failover.Arbiter
 	cadence    *cadence.Cadence
 	proposer   *proposer.Proposer
+	assurance  *assurance.Guard
 	amendments *amendments.Follower
 	crosscheck *crosscheck.Checker
 	presence   *presence.Tracker
@@ -120,8 +124,6 @@ type Sealer struct {
 	public     atomic.Pointer[public]
 	lastSealed atomic.Pointer[ledger.State] // for Nodes
 	waiting    atomic.Pointer[wait]
-
-	assurance
 }
 
 // Create makes the first disk of a founding sealer (R13). It is the same for each.
@@ -188,12 +190,15 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 		EpochInterval: s.interval(), Steady: s.health.Steady,
 		Silence: func(p wire.Peer) time.Duration { return s.log.Silence(p) },
 	})
-	s.assuredAt = map[wire.Peer]time.Duration{}
-	s.assureAt = env.Now() + clock.CheckInInterval // The first check-ins may spare the keepers a survey.
-	s.inquiryAt = s.assureAt
 	s.public.Store(&public{})
 	s.waiting.Store(&wait{})
 	log := consensus.Config{Self: config.Self, Lost: config.Lost, FirstStart: config.FirstStart, Notary: keeper.NewNotary(s.amendments.Key, config.Signer), Exchange: ledger.PeekCommittee}
+	s.assurance = assurance.New(assurance.Config{
+		Self: config.Self, Nonce: env.Rand().Uint64(), Seats: s.Seats, Lost: config.Lost, Keepers: config.NamedKeepers,
+		LastCommittee: func() keeper.Committee { return s.log.LastCommittee() },
+	})
+	env.Learn(config.NamedKeepers)
+	log.Unheeding = s.assurance.Awaited
 	log.Checks.Entry = func(data []byte) error { return codec.Decode(data, new(ledger.Entry)) }
 	log.Checks.Foreign = func(snapshot []byte) bool { return isForeign(key, snapshot) }
 	log.Checks.AmongForeign = func() bool { return chronicler.IsForeign(fs, dir, key) }
@@ -244,13 +249,19 @@ func (s *Sealer) Close() error { return errors.Join(s.log.Close(), s.chronicler.
 // Receive implements machine.Machine.
 func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 	defer s.step()
-	if !from.IsSealer() {
-		if s.stirred = true; !s.hearAssurance(from, m) && !s.log.Receive(from, m) {
-			s.host(from, m)
+	if from.IsSealer() && !slices.Contains(s.others, from) {
+		return
+	}
+	if reply, meant := s.assurance.Hear(from, m); meant {
+		if s.stirred = true; reply != nil {
+			s.env.Send(from, reply)
 		}
 		return
 	}
-	if !slices.Contains(s.others, from) {
+	if !from.IsSealer() {
+		if s.stirred = true; !s.log.Receive(from, m) {
+			s.host(from, m)
+		}
 		return
 	}
 	s.presence.Hear(from, s.env.Now())
@@ -263,13 +274,10 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 		s.doSigning(from, s.signing.Hear(m, s.env.Now()))
 	case *wire.CheckInRequest:
 		answer := s.clock.Answer(m)
-		answer.Successions = s.Seats.Successions()
 		if s.current {
 			answer.Epoch = s.ledger.Epoch
 		}
 		s.env.Send(from, answer)
-	case *wire.Vouching:
-		s.hearVouching(from, m)
 	case *wire.Turns:
 		s.passTurns(from, m)
 	case *wire.HoldCost:
@@ -279,9 +287,6 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 			s.log.Resign("the others cannot reach it at its recorded address")
 		}
 	case *wire.CheckIn:
-		if m.Successions <= s.Seats.Successions() {
-			s.takeAssurance(from, m.Asked)
-		}
 		if s.clock.Hear(from, m) {
 			s.log.TimedRoundTrip(from, s.env.Now()-m.Asked)
 		}
@@ -331,7 +336,7 @@ func (s *Sealer) Tick() {
 	}
 	s.followSeats()
 	s.broadcast(s.amendments.Canvass(s.env.Now()))
-	s.seekAssurance()
+	s.doAssurance(s.assurance.Tick(s.env.Now()))
 	s.log.Tick()
 	s.step()
 	if s.current {

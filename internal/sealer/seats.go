@@ -6,6 +6,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sealer/amendments"
+	"github.com/shardroot/shardroot/internal/sealer/assurance"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/seating"
 	"github.com/shardroot/shardroot/internal/sys/machine"
@@ -58,8 +59,23 @@ func (s *Sealer) countSeats() (all []wire.Peer) {
 	return all
 }
 
-// majority is that of the seats which this sealer knows.
-func (s *Sealer) majority() int { return (1+len(s.others))/2 + 1 }
+// toLog gives the log another sealer's message, if that one is sure to be a present sealer.
+func (s *Sealer) toLog(from wire.Peer, m wire.Message) {
+	if s.assurance.Heeds(from) {
+		s.log.Receive(from, m)
+	}
+}
+
+// doAssurance sends what the guard against retired sealers has to say.
+func (s *Sealer) doAssurance(w assurance.Work) {
+	(*replicated)(s).Locate(w.Keepers)
+	for _, p := range w.Keepers {
+		s.env.Send(p, w.ToKeepers)
+	}
+	if s.broadcast(w.ToSealers); w.ToLeader != nil {
+		s.toLeader(&wire.Relay{Amendment: w.ToLeader})
+	}
+}
 
 // A seatedEnv is the log's. It marks each message with the seats' tenures.
 type seatedEnv struct {

@@ -31,8 +31,15 @@ func eachSeatSeed(t *testing.T, test func(w *world)) {
 }
 
 // seatSuccessor gives old's seat to a new machine, which it starts. The old one is left as it is.
-func (w *world) seatSuccessor(old, through *process) *process {
+// The operator names the other sealers that are off, and also those in falsely, which run.
+func (w *world) seatSuccessor(old, through *process, falsely ...wire.Peer) *process {
 	name, amendment := replacement(old.ID)
+	amendment.Join.Without = falsely
+	for _, p := range w.sealers {
+		if !slices.ContainsFunc(w.sealers, func(other *process) bool { return other.ID == p.ID && other.up() }) {
+			amendment.Join.Without = append(amendment.Join.Without, p.ID)
+		}
+	}
 	for deadline := w.Now() + time.Minute; through.State().Sealers[through.State().Seat(old.ID)].Key != name; w.run(200 * time.Millisecond) {
 		if w.Now() > deadline {
 			w.Fatalf("the seat of %v was not handed over", old.ID)
@@ -56,7 +63,7 @@ func (e seatWatcher) Learn(peers []wire.PeerInfo) {
 // hand gives p a message about the log or the seats, unless admitted has turned false on the way.
 func (w *world) hand(p *process, from wire.Peer, m wire.Message, admitted func() bool) {
 	switch m.(type) {
-	case *wire.Consensus, *wire.Relay, *wire.KeeperSurvey, *wire.KeeperPrepare, *wire.KeeperMark, *wire.KeeperAnswer:
+	case *wire.Consensus, *wire.Relay, *wire.KeeperSurvey, *wire.KeeperPrepare, *wire.KeeperMark, *wire.KeeperAnswer, *wire.VouchingRequest, *wire.Vouching:
 		copied, err := wire.Decode(wire.Append(nil, m))
 		if err != nil {
 			w.Fatal(err)
@@ -83,15 +90,15 @@ func (w *world) elect(p *process, others ...*process) {
 	}
 }
 
-// missHandover cuts two sealers off, gives the seat of one to a successor that comes to lead, and lets the
-// other return. As in the transport, that one takes the retired sealer for the seat's holder until it learns better.
+// missHandover cuts two sealers off, and falsely calls one of them off. It gives the seat of the other to a successor that comes
+// to lead, and lets the first return. As in the transport, that one takes the retired sealer for the seat's holder until it learns better.
 func (w *world) missHandover(meanwhile func(retired *process)) {
 	order := w.Rand.Perm(5)
 	old, mate := w.sealers[order[0]], w.sealers[order[1]]
 	rest := []*process{w.sealers[order[2]], w.sealers[order[3]], w.sealers[order[4]]}
 	w.isolate(old.ID, mate.ID)
 	w.run(4 * time.Second)
-	successor := w.seatSuccessor(old, rest[0])
+	successor := w.seatSuccessor(old, rest[0], mate.ID)
 
 	seat, away := old.ID, true
 	old.ID, old.mayFail = wire.Sealer(9), true // The network has one process for each name.
@@ -189,7 +196,8 @@ func TestALeaderMissesAMisledSealerUntilItIsCorrected(t *testing.T) {
 		misled, _ := w.mislead()
 		w.Blocked = func(_, to wire.Peer, m wire.Message) bool {
 			relay, ok := m.(*wire.Relay)
-			return ok && relay.Seats != nil && to == misled.ID
+			_, showsRoot := m.(*wire.KeeperAnswer)
+			return (ok && relay.Seats != nil || showsRoot) && to == misled.ID
 		}
 		w.run(10 * time.Second)
 		if missing := w.leader().Missing(); !slices.Equal(missing, []wire.Peer{misled.ID}) {

@@ -18,6 +18,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -79,7 +80,7 @@ func newRegistry(tb testing.TB, shape scheme.Shape, sealers, nodes, shards int) 
 }
 
 func (r *registry) config(id wire.Peer) sealer.Config {
-	config := sealer.Config{Self: id, Settings: r.genesis.Settings, Deeds: r.setup.Manifest.DeedKeys}
+	config := sealer.Config{Self: id, Settings: r.genesis.Settings, Deeds: r.setup.Manifest.DeedKeys, NamedKeepers: ledger.FirstKeepers(r.genesis)}
 	if id.Number() <= len(r.signers) {
 		config.Signer = r.signers[id.Number()-1]
 	}

@@ -89,7 +89,9 @@ func TestNoLostOrEmptyNodeAnswersForOneThatWasAway(t *testing.T) {
 				w.seals(4)
 				for _, n := range forgetful {
 					if n.empty(); fate == "named as lost" {
-						w.sealers[0].lost = append(w.sealers[0].lost, n.id)
+						for _, p := range w.sealers {
+							p.lost = append(p.lost, n.id)
+						}
 					}
 				}
 				newer := w.coldStart(old)

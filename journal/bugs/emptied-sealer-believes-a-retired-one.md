@@ -1,31 +1,23 @@
-# One of three sealers that has missed a retirement, and has nobody to ask, believes the retired sealer
-State: open
+# One of three sealers that had missed a retirement, and had nobody to ask, believed the retired sealer
+State: fixed
 Kind: security
 Found by: a model that read the code, and then shown in the simulation
 
-**How it shows.** A sealer's data is emptied while it is away, and another is replaced meanwhile. Whoever has the retired key reaches it before any present sealer does, and gives it a ballot or a log.
-It then counts as a sealer that lies, until it hears a present one and [stops](seats-outlive-the-log-that-had-them.md). The same holds for a sealer with a log, if for three seconds it hears no sealer or node that knows of the retirement,
-and for any sealer that is cut off, in the first five seconds and an epoch after a retirement.
+**How it showed.** A sealer was emptied, off or cut off while another was replaced. Whoever had the retired key reached it before any present sealer did, and gave it a ballot or a log.
+It then counted as a sealer that lies, until it heard a present one and [stopped](seats-outlive-the-log-that-had-them.md).
 
-**Cause.** It knows no nodes, or reaches none, so it has [nobody else to ask](../retired-keys.md).
+**Cause.** A retirement needed only most sealers, so one could miss it. That one asked around for three seconds and then did without the silent, and its answers counted for five seconds. Both were guesses about time.
 
-**What is fixed.** An emptied sealer now listens for the others for three seconds, as one with a log does, so being first gains nothing. And no sealer heeds another on that one's word alone:
-the two, and those that have just vouched that no succession was missed, [must be a majority](../retired-keys.md#a-majority-must-vouch). Among four sealers or more, one retired key cannot make that, even with control of the network.
+**Fix.** [Two rules, and no timer](../retired-keys.md#two-rules-and-no-timer). A sealer that starts heeds no other until enough sealers or keepers have vouched for that one. Before a sealer is retired, each that stays promises in the log to follow it no further, or is named as off.
 
-**What is left, and why.** The retired sealer and those that missed its retirement may be a majority by themselves, as any two of three are. Cut off from all else, the victim hears one of three, under a key that its folder names.
-Among three machines that is also all that it hears when the third is dead. [Any rule that refuses the first case refuses the second](../look-alikes.md#a-retired-key-and-one-sealer-of-three), and no dead sealer can be replaced without roots.
-
-| Attempt | Result |
+| Earlier attempt | Result |
 |---|---|
-| Wait for a quorum of the keepers | It [stopped the roots after ordinary faults](returning-sealer-waits-for-removed-keepers.md) |
-| A sealer that has just started needs the answer of the third sealer, or of a node on a third machine | Built in the simulation, where an emptied sealer was simply given the nodes. This bug's test passes. Of the sealers' other tests only `TestARestartBesideADeadMachineOfThreeNeedsItsNodeNamed` fails: `--lost` on the other machine no longer brings the roots back |
-| Any known node's answer will do | Not built. It would pass the test and protect nobody, since the retired machine's disk has a node's key too |
+| Wait for a quorum of the keepers, all the time | It [stopped the roots after ordinary faults](returning-sealer-waits-for-removed-keepers.md) |
+| Ask for three seconds, and need a majority of the sealers to vouch | Format 5 has this. It protects four sealers or more, and never three |
+| Only the first rule | It leaves a sealer that has kept running |
+| Any known node's answer will do | Not built. The retired machine's disk has a node's key too |
 
-The second is the most that could be had. It would need the keepers' keys under most sealers' signatures, and `--lost` on both machines. It leaves a sealer that has kept running, so it was not landed.
+**Tests.** `TestARetiredSealerMisleadsNoSealerOfThreeThatIsCutOff` and `TestNoSealerIsRetiredBehindTheBackOfOneThatRuns` fail without the fix. `TestASealerThatHasPromisedFollowsTheLeavingOneNoFurther` has a victim that keeps running, and one that restarts in the middle.
 
-Answers also count for five seconds, in which a retired key is as good as a present one. A folder of format 4 [has none of these guards](retired-sealer-captures-first-folder.md).
-
-**Tests.** `TestARetiredSealerMisleadsNoEmptiedSealer`, `TestARetiredSealerMisleadsNoSealerThatHearsNobodyElse` and `TestARetiredSealerGainsNothingByReachingAnEmptiedOneFirst` fail without the fix.
-`TestARetiredSealerMisleadsNoSealerOfThreeThatIsCutOff` is expected to fail, and `TestADeadMachineAndAMissedRetirementLookTheSame` checks the argument.
-
-**Cost.** An emptied sealer that hears only a bare majority joins three seconds later. Format 5: a new message, sent only while too few answer directly. Speed was not measured.
+**Cost.** Three waits for the operator, which [no rule can avoid](../look-alikes.md#a-retired-key-and-one-sealer-of-three). `--lost` must be given on each sealer that restarts. A replacement beside a dead sealer must name that one.
+And roots stop if one sealer of three dies while another is leaving. A false `--lost` or `--without` lets the retired key mislead that sealer as before.

@@ -100,6 +100,7 @@ func joinCommand(a *app) *cobra.Command {
 		serve   serveFlags
 		noServe bool
 		lost    bool
+		without []wire.Peer
 	)
 	cmd := &cobra.Command{
 		Use:   "join FOLDER INVITATION",
@@ -108,14 +109,16 @@ func joinCommand(a *app) *cobra.Command {
 			"on as 'shardroot serve FOLDER'. The same command can be run again, also after it was interrupted.\n\n" +
 			"A sealer that does not answer may only be paused, so it is not replaced while it may have the\n" +
 			"last copy of an old root or a part of the opening key. --lost gives those up, and needs only a\n" +
-			"majority of the sealers.",
+			"majority of the sealers.\n\n" +
+			"Each sealer that stays must promise to follow the old one no further. Name any that is off with\n" +
+			"--without. It finds out when it starts, but not if it was only paused or cut off.",
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			invitation, err := operator.ParseInvitation(args[1])
 			if err != nil {
 				return withCode(exitUsage, err)
 			}
-			p, err := operator.Join(cmd.Context(), invitation, args[0], lost)
+			p, err := operator.Join(cmd.Context(), invitation, args[0], lost, without...)
 			if err != nil {
 				return operatorError(err)
 			}
@@ -133,5 +136,6 @@ func joinCommand(a *app) *cobra.Command {
 	serve.add(cmd.Flags())
 	cmd.Flags().BoolVar(&noServe, "no-serve", false, "stop once the folder is written")
 	cmd.Flags().BoolVar(&lost, "lost", false, "the sealer to be replaced is gone for good; what only it holds is lost")
+	addPeersFlag(cmd.Flags(), &without, "without", "replace a sealer without these other `sealers`, whose machines you know to be off")
 	return cmd
 }

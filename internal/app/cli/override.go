@@ -18,15 +18,18 @@ type override struct {
 
 const lostUsage = "as a last resort, count these `names` that status waits for, such as node-3, as gone for good"
 
-func (o *override) add(flags *pflag.FlagSet) {
-	flags.Func("lost", lostUsage, func(list string) error {
+func (o *override) add(flags *pflag.FlagSet) { addPeersFlag(flags, &o.lost, "lost", lostUsage) }
+
+// addPeersFlag adds a flag that takes names with commas between them, and may be repeated.
+func addPeersFlag(flags *pflag.FlagSet, peers *[]wire.Peer, name, usage string) {
+	flags.Func(name, usage, func(list string) error {
 		for name := range strings.SplitSeq(list, ",") {
 			p, err := wire.ParsePeer(strings.TrimSpace(name))
 			if err != nil {
 				return err
 			}
-			if !slices.Contains(o.lost, p) {
-				o.lost = append(o.lost, p)
+			if !slices.Contains(*peers, p) {
+				*peers = append(*peers, p)
 			}
 		}
 		return nil

@@ -59,9 +59,13 @@ func newGate(folder *registry.Process, log *slog.Logger) (*gate, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the sealers that %s names are damaged: %w", folder.Dir, err)
 	}
+	keys := map[wire.Peer]wire.Hash{}
+	for _, p := range folder.Keepers {
+		keys[p.ID] = p.Key
+	}
 	return &gate{
 		log: log, boot: wire.Boot(rand.Uint64()), seats: seats, saved: func(release.Format) {},
-		folder: *folder, word: seats.Introduction(), stored: release.Format(folder.Version), keys: map[wire.Peer]wire.Hash{},
+		folder: *folder, word: seats.Introduction(), stored: release.Format(folder.Version), keys: keys,
 	}, nil
 }
 
@@ -149,10 +153,14 @@ func (g *gate) raiseFormat(to release.Format) {
 	}
 }
 
-// keep repeats a save that has failed.
+// keep records a sealer's keepers in its folder, and repeats a save that has failed.
 func (g *gate) keep(ctx context.Context, interval time.Duration) {
 	for wait.For(ctx, interval) {
+		state := g.ledger()
 		g.mu.Lock()
+		if state != nil && !slices.Equal(g.folder.Keepers, state.KeeperInfos()) {
+			g.folder.Keepers, g.unsaved = state.KeeperInfos(), true
+		}
 		g.save()
 		g.mu.Unlock()
 	}

@@ -51,15 +51,15 @@ func Expelled(ctx context.Context, p *registry.Process, credential *pki.Credenti
 // Join uses an invitation, and writes the new process's folder within a
 // machine's folder. The private keys are made here and never leave. Called again
 // with the same arguments, it finishes an interrupted join or returns the result.
-// If lost, what only the sealer to be replaced may have is given up.
-func Join(ctx context.Context, invitation *Invitation, machineDir string, lost bool) (*registry.Process, error) {
+// If lost, what only the sealer to be replaced may have is given up. without names other sealers that are off.
+func Join(ctx context.Context, invitation *Invitation, machineDir string, lost bool, without ...wire.Peer) (*registry.Process, error) {
 	applicant, err := registry.Apply(machineDir, invitation.Digest())
 	if err != nil {
 		return nil, err
 	} else if applicant.Joined != nil {
 		return applicant.Joined, nil
 	}
-	request := &wire.JoinRequest{Secret: invitation.Secret, Signer: [32]byte(applicant.Signer), Lost: lost, Program: release.This()}
+	request := &wire.JoinRequest{Secret: invitation.Secret, Signer: [32]byte(applicant.Signer), Lost: lost, Without: without, Program: release.This()}
 	if request.Request, err = applicant.Key.Request(applicant.Beside...); err != nil {
 		return nil, err
 	}

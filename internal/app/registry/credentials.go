@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sys/userfile"
 )
 
@@ -90,7 +91,10 @@ func (f *founding) writeIdentities(authority *pki.Authority) error {
 	if err != nil {
 		return err
 	}
-	manifestHash := f.manifest.Hash()
+	manifestHash, keepers := f.manifest.Hash(), ledger.FirstKeepers(&f.genesis)
+	for _, p := range f.sealers {
+		p.Keepers = keepers
+	}
 	for i, p := range processes {
 		p.Settings, p.Authority, p.ManifestHash = f.genesis.Settings, string(authority.Certificate()), manifestHash[:]
 		err := p.Write(identities[i])

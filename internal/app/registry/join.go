@@ -84,7 +84,7 @@ func (a *Applicant) makeKeys() ([]byte, error) {
 func (a *Applicant) Admit(w *wire.Welcome) (*Process, error) {
 	p, machineDir := &a.folder, filepath.Dir(a.folder.Dir)
 	p.Self, p.Settings, p.Authority, p.ManifestHash = w.Self, w.Settings, string(w.Authority), w.ManifestHash
-	p.Version = int(w.Format)
+	p.Version, p.Keepers = int(w.Format), w.Keepers
 	err := p.Write(pki.KeyPair{Certificate: w.Certificate, Key: a.Key.PEM()})
 	if err == nil && p.Self.ID.IsSealer() {
 		err = userfile.Write(p.Path(DeputyFile), w.Issuer, 0o600)

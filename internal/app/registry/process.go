@@ -15,7 +15,7 @@ import (
 )
 
 // The files of a process's folder. Those outside DataDir change only with a new
-// certificate or sealer, and are enough to start again with that one empty.
+// certificate, sealer or keeper, and are enough to start again with that one empty.
 const (
 	processFile = "process.json"
 	// IdentityFile holds the process's certificate and private key.
@@ -50,6 +50,8 @@ type Process struct {
 	Invitation wire.Hash `json:"invitation,omitzero"`
 	// Introduction is the encoded wire.Introduction that the sealers in Settings rest on, if it has heard one.
 	Introduction []byte `json:"introduction,omitempty"`
+	// Keepers are those that a sealer last knew. Without a log, it asks them whether it has missed a succession.
+	Keepers []wire.PeerInfo `json:"keepers,omitempty"`
 
 	// Dir is the folder that it was read from.
 	Dir string `json:"-"`

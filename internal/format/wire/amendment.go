@@ -24,6 +24,7 @@ type Amendment struct {
 	Force   bool
 	Invite  *Invite
 	Join    *Join
+	Parting *Parting   // from the sealer that is being replaced
 	Consent *Signature // a sealer's, to the handover under way
 	// Unsigned has publishers' certificates, in DER, whose writes are to need no
 	// signature. Any primary can then forge those writes, until they are revoked.
@@ -104,6 +105,9 @@ func (a *Amendment) WalkFirst(c *codec.C) {
 	codec.Optional(c, &a.Invite)
 	codec.Optional(c, &a.Join)
 	codec.Optional(c, &a.Consent)
+	if release.Six.In(c) {
+		codec.Optional(c, &a.Parting)
+	}
 }
 
 // A Revocation ends the rights of a key or a name, in the batches that are judged
@@ -175,6 +179,8 @@ type Join struct {
 	Signer [32]byte // the Ed25519 key with which a sealer will sign roots
 	// Beside has the keys of the processes on its machine, by its own word.
 	Beside []Hash
+	// Without has the staying sealers that are off by the operator's word, so that a replacement need not wait for them.
+	Without []Peer
 }
 
 // Walk implements codec.Walker.
@@ -184,5 +190,8 @@ func (j *Join) Walk(c *codec.C) {
 	c.Fixed(j.Signer[:])
 	if release.Five.In(c) {
 		codec.List(c, &j.Beside)
+	}
+	if release.Six.In(c) {
+		codec.Each(c, &j.Without, codec.Uint[Peer])
 	}
 }

@@ -98,7 +98,8 @@ func (t *Trail) Walk(c *codec.C) {
 // A Register is all that a keeper stores: the highest ballot that was prepared and the highest mark, or zeros.
 type Register struct {
 	Prepared, Mark SignedMark
-	Trail          Trail // of Mark
+	Trail          Trail   // of Mark
+	Leaving        Leaving // the last of which a sealer has warned
 }
 
 // Promise returns the ballot below which the keeper takes nothing.
@@ -114,6 +115,9 @@ func (r *Register) Walk(c *codec.C) {
 	r.Prepared.Walk(c)
 	r.Mark.Walk(c)
 	r.Trail.Walk(c)
+	if release.Six.In(c) {
+		r.Leaving.Walk(c)
+	}
 }
 
 // A KeeperSurvey asks for a keeper's register, and changes nothing.

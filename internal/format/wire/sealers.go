@@ -235,8 +235,6 @@ type CheckIn struct {
 	// TimerMilli is the time on which the sealers last agreed plus what the sender has counted since, or zero.
 	TimerMilli int64
 	Epoch      uint64 // the newest that a sealer has applied, or zero until it is current
-	// Successions is how many of them a sealer has heard of.
-	Successions int
 	// The root of DatedEpoch, unless that is zero, has the date DatedMilli, which was DatedAgo by the sender's timer.
 	DatedEpoch uint64
 	DatedMilli int64
@@ -255,7 +253,6 @@ func (m *CheckIn) Walk(c *codec.C) {
 	codec.Int(c, &m.DatedMilli)
 	codec.Int(c, &m.DatedAgo)
 	codec.Uint(c, &m.Epoch)
-	codec.Int(c, &m.Successions)
 }
 
 // An UnawareRequest asks the leader which nodes may still take writes without

@@ -97,6 +97,7 @@ type JoinRequest struct {
 	Signer  [32]byte // as in Join
 	Lost    bool     // the operator has called the sealer to be replaced gone for good
 	Program release.Program
+	Without []Peer // as in Join
 }
 
 // Walk implements codec.Walker.
@@ -106,6 +107,9 @@ func (r *JoinRequest) Walk(c *codec.C) {
 	c.Fixed(r.Signer[:])
 	c.Bool(&r.Lost)
 	r.Program.Walk(c)
+	if release.Six.In(c) {
+		codec.Each(c, &r.Without, codec.Uint[Peer])
+	}
 }
 
 // A Welcome answers a JoinRequest with all that a process's folder needs.
@@ -113,8 +117,9 @@ type Welcome struct {
 	Self                   PeerInfo
 	Settings               Settings
 	ManifestHash           []byte
-	Authority, Certificate []byte // in PEM
-	Issuer                 []byte // for a sealer, the key that certifies nodes and sealers
+	Authority, Certificate []byte     // in PEM
+	Issuer                 []byte     // for a sealer, the key that certifies nodes and sealers
+	Keepers                []PeerInfo // for a sealer, those that it can ask before it has a log
 	Format                 release.Format
 }
 
@@ -123,6 +128,7 @@ func (w *Welcome) Walk(c *codec.C) {
 	w.Self.Walk(c)
 	w.Settings.Walk(c)
 	codec.Uint(c, &w.Format)
+	codec.List(c, &w.Keepers)
 	for _, b := range []*[]byte{&w.ManifestHash, &w.Authority, &w.Certificate, &w.Issuer} {
 		c.Bytes(b)
 	}

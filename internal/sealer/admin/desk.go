@@ -183,7 +183,7 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 		known.Addr, known.URL, known.WriteURL, known.Tenure = p.Addr, p.URL, p.WriteURL, p.Tenure
 		return !ok || p != known || p.Addr == ""
 	}
-	if a.Join != nil || a.Consent != nil || slices.ContainsFunc(a.Nodes, isNew) {
+	if a.Join != nil || a.Parting != nil || a.Consent != nil || slices.ContainsFunc(a.Nodes, isNew) {
 		return nil, wire.Failf(wire.Denied, "a process is added only by invitation")
 	}
 	if a.Invite != nil && a.Invite.ValidFor > wire.MaxInvitationLife {

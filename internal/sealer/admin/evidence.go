@@ -42,8 +42,13 @@ func (d *Desk) replace(ctx context.Context, a wire.Amendment, seat wire.Peer, lo
 	if err != nil {
 		return nil, err
 	}
-	if err := d.checkReplaceable(ctx, state, seat, d.Sealer.Applied(), lost); err != nil {
+	if err := d.checkReplaceable(ctx, state, seat, d.Sealer.Applied(), lost, a.Join.Without); err != nil {
 		return nil, err
+	}
+	// The staying sealers follow the old one no further, so its marks cannot stand in for those of keepers.
+	silent := d.Sealer.SilentKeepers()
+	if short, among := state.Committee.Lacks(state.Committee.Keeping, func(p wire.Peer) bool { return !slices.Contains(silent, p) }); short > 0 && seat != wire.NewSealer {
+		return nil, wire.Failf(wire.Invalid, "replacing %v needs %d more of the keepers %s", seat, short, wire.Names(among))
 	}
 	a.Unchecked = state.Epoch + 1
 	if state, err = d.commit(ctx, a); errors.Is(err, ledger.ErrOvertaken) {
@@ -54,7 +59,7 @@ func (d *Desk) replace(ctx context.Context, a wire.Amendment, seat wire.Peer, lo
 
 // checkReplaceable returns nil if enough sealers other than seat are ready, and have applied an entry of the log.
 // A silent sealer may only be paused, so what it alone may have is given up only if the operator has called it lost.
-func (d *Desk) checkReplaceable(ctx context.Context, state *ledger.State, seat wire.Peer, applied uint64, lost bool) error {
+func (d *Desk) checkReplaceable(ctx context.Context, state *ledger.State, seat wire.Peer, applied uint64, lost bool, without []wire.Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, sealersWait)
 	defer cancel()
 	said := map[wire.Peer]*wire.Readiness{}
@@ -71,8 +76,11 @@ func (d *Desk) checkReplaceable(ctx context.Context, state *ledger.State, seat w
 		late := ctx.Err() != nil // read once for each verdict, so that all of it goes by one moment
 		silent := func(p wire.Peer) bool { return late && said[p] == nil }
 		refusal := judgeReplacement(state, seat, applied, said, silent, lost)
+		unnamed := judgeStaying(state, seat, applied, said, without)
 		switch {
-		case refusal == nil || late && judgeReplacement(state, seat, applied, said, silent, true) != nil:
+		case refusal == nil && (unnamed == nil || late):
+			return unnamed
+		case late && judgeReplacement(state, seat, applied, said, silent, true) != nil:
 			return refusal
 		case late:
 			return wire.Failf(wire.Invalid, "%v does not answer, and may have the last copy of something: start it, or give join --lost if it is gone for good; %v", seat, refusal)
@@ -118,6 +126,17 @@ func judgeReplacement(state *ledger.State, seat wire.Peer, applied uint64, said 
 	}
 	if ready := len(state.Sealers) - 1 - len(unready); ready < needed {
 		return wire.Failf(wire.Invalid, "replacing %v needs %d other sealers up, and there are %d: %s", seat, needed, ready, strings.Join(unready, "; "))
+	}
+	return nil
+}
+
+// judgeStaying returns nil if each sealer that stays can promise to follow seat no further, or is off by the operator's word.
+func judgeStaying(state *ledger.State, seat wire.Peer, applied uint64, said map[wire.Peer]*wire.Readiness, without []wire.Peer) error {
+	for _, p := range state.Sealers {
+		if r := said[p.ID]; p.ID != seat && (r == nil || r.Applied < applied) && !slices.Contains(without, p.ID) {
+			return wire.Failf(wire.Invalid, "%v is down or stuck, and if it is only cut off it would go on trusting %v: "+
+				"start it, or make sure that it is off and give join --without %[1]v", p.ID, seat)
+		}
 	}
 	return nil
 }

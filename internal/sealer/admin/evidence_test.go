@@ -163,6 +163,33 @@ func TestForcedRemovalThatIsOvertakenIsCheckedAgain(t *testing.T) {
 	})
 }
 
+// joinWithoutTheDead returns a join for which the operator has named each sealer that does not answer.
+func (s *standIn) joinWithoutTheDead() wire.Amendment {
+	join := new(wire.Join)
+	for _, p := range s.State().Sealers {
+		if s.readiness[p.ID] == nil {
+			join.Without = append(join.Without, p.ID)
+		}
+	}
+	return wire.Amendment{Join: join}
+}
+
+func TestASealerThatStaysMustAnswerOrBeNamed(t *testing.T) {
+	for name, fifth := range map[string]*wire.Readiness{"silent": nil, "stuck": {Applied: 49}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, ready := newStandIn(), &wire.Readiness{Applied: 50}
+				s.moreSeats = []wire.PeerInfo{{ID: wire.Sealer(4)}, {ID: wire.Sealer(5)}}
+				s.readiness = map[wire.Peer]*wire.Readiness{wire.Sealer(2): ready, wire.Sealer(3): ready, wire.Sealer(4): ready, wire.Sealer(5): fifth}
+				for named, refusal := range map[wire.Peer]string{wire.Sealer(4): "join --without sealer-5", wire.Sealer(5): ""} {
+					_, err := s.desk.replace(t.Context(), wire.Amendment{Join: &wire.Join{Without: []wire.Peer{named}}}, wire.Sealer(1), true)
+					wantRefusal(t, err, refusal)
+				}
+			})
+		})
+	}
+}
+
 // replaceEitherWay checks that a replacement without the operator's word gets refusal, or asks for
 // that word if it is needed. It returns the result of one with the word.
 func (s *standIn) replaceEitherWay(t *testing.T, seat wire.Peer, refusal string, needsWord bool) error {
@@ -170,10 +197,10 @@ func (s *standIn) replaceEitherWay(t *testing.T, seat wire.Peer, refusal string,
 	if needsWord {
 		refusal = "join --lost"
 	}
-	_, err := s.desk.replace(t.Context(), wire.Amendment{Join: new(wire.Join)}, seat, false)
+	_, err := s.desk.replace(t.Context(), s.joinWithoutTheDead(), seat, false)
 	wantRefusal(t, err, refusal)
 	s.began, s.amended = time.Now(), nil
-	_, err = s.desk.replace(t.Context(), wire.Amendment{Join: new(wire.Join)}, seat, true)
+	_, err = s.desk.replace(t.Context(), s.joinWithoutTheDead(), seat, true)
 	return err
 }
 
@@ -285,7 +312,7 @@ func TestSilenceAloneGivesUpNoLastCopy(t *testing.T) {
 				for i := range c.up {
 					s.readiness[wire.Sealer(i+2)] = &wire.Readiness{Applied: 50, Lack: wire.Lacking("it lacks a root", c.sources)}
 				}
-				_, err := s.desk.replace(t.Context(), wire.Amendment{Join: new(wire.Join)}, seat, false)
+				_, err := s.desk.replace(t.Context(), s.joinWithoutTheDead(), seat, false)
 				wantRefusal(t, err, c.refusal)
 			})
 		})

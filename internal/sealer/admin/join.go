@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/release"
@@ -15,6 +16,7 @@ import (
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/seating"
+	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
 // This file gives certificates to nodes and sealers. A certificate counts only
@@ -23,6 +25,8 @@ import (
 const (
 	// handoverPoll is how often a joining sealer's seat is looked at.
 	handoverPoll = 20 * time.Millisecond
+	// partingsWait is how long one visit waits for the staying sealers, which may first have to elect a leader.
+	partingsWait = 5 * time.Second
 	// A sealer whose clock is further out than maxClockError would misdate a
 	// certificate, and leaves that work to the others.
 	maxClockError = time.Hour
@@ -39,7 +43,7 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 	if state == nil {
 		return d.welcomeSeated(key, fingerprint, r.Signer[:])
 	}
-	join := &wire.Join{Digest: sha256.Sum256(r.Secret[:]), Key: fingerprint, Signer: r.Signer, Beside: pki.Beside(r.Request)}
+	join := &wire.Join{Digest: sha256.Sum256(r.Secret[:]), Key: fingerprint, Signer: r.Signer, Beside: pki.Beside(r.Request), Without: r.Without}
 	// Anyone can come this far, and must not be able to add to the log.
 	invitation, err := state.Invitation(join, state.UnixMilli)
 	if errors.Is(err, ledger.ErrNoInvitation) {
@@ -53,6 +57,9 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 			return nil, err
 		}
 	}
+	if state, err = d.awaitPartings(ctx, state, join); err != nil {
+		return nil, err
+	}
 	for ; state.Handover != nil && ctx.Err() == nil; state = d.Sealer.State() {
 		time.Sleep(handoverPoll)
 	}
@@ -60,6 +67,25 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 		return nil, err
 	}
 	return d.welcome(state, invitation.Place.ID, key, fingerprint)
+}
+
+// awaitPartings returns a state in which the staying sealers hold up no replacement that join has begun.
+func (d *Desk) awaitPartings(ctx context.Context, state *ledger.State, join *wire.Join) (_ *ledger.State, err error) {
+	waits := func() bool { return state.Retirement != nil && state.Retirement.To.Key == join.Key }
+	named := func(p wire.Peer) bool { return slices.Contains(join.Without, p) }
+	if waits() && slices.ContainsFunc(state.Retirement.Awaited, named) {
+		parting := &wire.Parting{Number: state.Retirement.Number, Sealers: join.Without}
+		if state, err = d.commit(ctx, wire.Amendment{Parting: parting}); err != nil {
+			return nil, err
+		}
+	}
+	for deadline := time.Now().Add(partingsWait); waits(); state = d.Sealer.State() {
+		if !wait.For(ctx, handoverPoll) || time.Now().After(deadline) {
+			return nil, wire.Failf(wire.Unavailable, "the replacement of %v has begun, and waits for %s or for the keepers: start any that is down, and repeat this "+
+				"command; name a sealer that is off with --without", state.Retirement.To.ID, wire.Names(state.Retirement.Awaited))
+		}
+	}
+	return state, nil
 }
 
 // welcomeSeated finishes a successor's join while this sealer is starting, which may take that very
@@ -85,7 +111,9 @@ func (d *Desk) welcome(state *ledger.State, p wire.Peer, key crypto.PublicKey, f
 	}
 	welcome.Settings.RegistryKey, welcome.Settings.Sealers = state.RegistryKey, state.Sealers
 	if !welcome.Self.ID.IsSealer() {
-		welcome.Issuer = nil
+		welcome.Issuer, welcome.Keepers = nil, nil
+	} else if keepers := state.KeeperInfos(); len(keepers) > 0 {
+		welcome.Keepers = keepers
 	}
 	d.Log.Info("an invitation was used", "by", welcome.Self.ID.String(), "address", welcome.Self.Addr)
 	return &welcome, nil

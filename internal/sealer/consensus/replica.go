@@ -58,6 +58,8 @@ type Config struct {
 	// FirstStart says whether this sealer may help to seal the registry's first epoch. It must be quick.
 	// It is nil for a sealer without a folder, as in a simulation, which always may.
 	FirstStart func() wire.FirstStart
+	// Unheeding, unless nil, says what the sealer waits for before it gives the log the others' messages, as Waiting does.
+	Unheeding func() (string, []wire.Peer)
 	// Notary signs this sealer's ballots and marks.
 	Notary *keeper.Notary
 	// Exchange returns the committee that an entry proposes, or nil. It must be quick.
@@ -200,6 +202,14 @@ func (r *Replica) Applied() uint64 { return r.applied }
 
 // Unapplied returns the entries that follow the state in the log, which need not be committed.
 func (r *Replica) Unapplied() [][]byte { return r.log.Entries(r.applied, r.log.Last()) }
+
+// LastCommittee returns the keepers that the whole log names, though its end need not be committed. An empty log names none.
+func (r *Replica) LastCommittee() keeper.Committee {
+	if r.log.Empty() {
+		return keeper.Committee{}
+	}
+	return r.committeeAt(r.log.Last())
+}
 
 // Propose offers an entry, which must not be empty. It reports whether this
 // sealer put it in its log; if so it is applied unless the leadership ends.

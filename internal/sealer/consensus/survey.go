@@ -195,6 +195,11 @@ func (r *Replica) Swapping() bool {
 // Waiting says what keeps this sealer from applying entries, as in "sealing waits for ...". It is
 // empty if nothing does. The peers are those that could end the wait.
 func (r *Replica) Waiting() (string, []wire.Peer) {
+	if r.Unheeding != nil && !r.current {
+		if what, among := r.Unheeding(); what != "" {
+			return what, among
+		}
+	}
 	switch {
 	case r.timing.clock < r.surveys.ledUntil: // The others go on, and this sealer is about to be swapped in.
 	case r.troubled() && (r.Leader() == 0 || r.group.leads() && r.leaderless() || r.stalled()):

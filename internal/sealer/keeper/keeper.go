@@ -23,10 +23,14 @@ import (
 const maxWaiting = 32
 
 // Step is the whole rule of a keeper. It ignores a request below its promise, and a mark that leaves the log which
-// the same group has marked. Otherwise it keeps the higher ballot or mark. It reports whether m is a request to a keeper at all.
+// the same group has marked. Otherwise it keeps the higher ballot, mark or warning. It reports whether m is a request to a keeper at all.
 func Step(r *wire.Register, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.KeeperSurvey:
+	case *wire.KeeperWarning:
+		if r.Leaving.Number < m.Number {
+			r.Leaving = m.Leaving
+		}
 	case *wire.KeeperPrepare:
 		if r.Promise().Less(m.Prepared.Ballot) {
 			r.Prepared = m.Prepared
@@ -48,6 +52,8 @@ func IsRequest(m wire.Message) bool { return Step(new(wire.Register), m) }
 func Answer(r wire.Register, request wire.Message, root []byte) *wire.KeeperAnswer {
 	switch request := request.(type) {
 	case *wire.KeeperSurvey:
+		return &wire.KeeperAnswer{Register: r, Round: request.Round, Root: root}
+	case *wire.KeeperWarning:
 		return &wire.KeeperAnswer{Register: r, Round: request.Round, Root: root}
 	case *wire.KeeperPrepare:
 		return &wire.KeeperAnswer{Register: r, Round: request.Round, Root: root}

@@ -87,6 +87,7 @@ func (l *Ledger) amend(a *wire.Amendment) error {
 		{a.Archive != nil, func() error { return l.changeArchiving(a.Archive, a.Invite) }},
 		{a.History != nil, func() error { return l.changeHistory(a.History) }},
 		{a.Join != nil, func() error { return l.join(a.Join, a.UnixMilli, a.Unchecked) }},
+		{a.Parting != nil, func() error { l.part(a.Parting); return nil }},
 		{a.Consent != nil, func() error { return l.consent(*a.Consent) }},
 	} {
 		if part.present {
@@ -114,7 +115,7 @@ func (s *State) Peer(p wire.Peer) (wire.PeerInfo, bool) {
 // readdress gives p the addresses of to. It keeps its key and its failure domain,
 // so what it holds and what it may say do not change. before is the state at the request's start.
 func (l *Ledger) readdress(p, to wire.PeerInfo, before *State) error {
-	if to.Key != p.Key || to.Domain != p.Domain || l.Handover != nil {
+	if to.Key != p.Key || to.Domain != p.Domain || l.Handover != nil || l.Retirement != nil && l.Retirement.To.ID == p.ID {
 		return fmt.Errorf("%v is not as the request describes it, or a sealer is being replaced", p.ID)
 	}
 	if to.Addr == p.Addr {

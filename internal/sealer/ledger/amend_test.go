@@ -121,6 +121,15 @@ func TestNothingIsSealedUntilAHandoverIsSigned(t *testing.T) {
 	amend(t, l, join(1, 0), "already a sealer's")
 	amend(t, l, join(1, 3), "")
 	amend(t, l, join(2, 3), "being replaced")
+	parting := func(number, sealer int) wire.Amendment {
+		return wire.Amendment{Parting: &wire.Parting{Number: number, Sealers: []wire.Peer{wire.Sealer(sealer)}}}
+	}
+	for _, a := range []wire.Amendment{parting(1, 1), parting(1, 2), parting(2, 3), consent(0, 1), consent(1, 1)} {
+		if amend(t, l, a, ""); l.Handover != nil || l.Retirement == nil {
+			t.Fatalf("after %+v the handover is %+v, though sealer-3 has not promised", a, l.Handover)
+		}
+	}
+	amend(t, l, parting(1, 3), "")
 	amend(t, l, consent(2, 1), "")
 	amend(t, l, consent(2, 1), "")
 	amend(t, l, consent(0, 2), "not a sealer's consent")

@@ -141,3 +141,13 @@ func (s *State) RemovalMustWait(p wire.Peer) bool {
 	keepers := s.Committee.All()
 	return slices.Contains(keepers, p) && !gone(p) && (len(s.Committee.Former) > 0 || slices.ContainsFunc(keepers, gone))
 }
+
+// FirstKeepers returns those of a new registry's FirstCommittee.
+func FirstKeepers(g *wire.Genesis) []wire.PeerInfo {
+	l := &Ledger{State: State{Sealers: g.Sealers}}
+	for _, info := range g.Nodes {
+		l.putNode(info)
+	}
+	l.Committee = l.FirstCommittee()
+	return l.KeeperInfos()
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/internal/sealer/placement"
@@ -44,6 +45,9 @@ func (i *Invitation) used() bool { return i.Place.Key != wire.Hash{} }
 // node that has never started, or a sealer, whose starts the ledger does not know.
 func (s *State) mayFinish(i *Invitation) bool {
 	p, ok := s.Peer(i.Place.ID)
+	if r := s.Retirement; r != nil && r.To == i.Place {
+		return true
+	}
 	return ok && i.used() && p.Key == i.Place.Key && (p.ID.IsSealer() || p.ID.IsArchive() || s.Node(p.ID).BootCount == 0)
 }
 
@@ -169,11 +173,11 @@ func (l *Ledger) join(j *wire.Join, unixMilli int64, unchecked uint64) error {
 		// No first folder knows of the seat, and a tenure is how a process tells that it has missed a change.
 		if err = l.mayAddSeat(place); err == nil {
 			place.ID, place.Tenure = wire.Sealer(len(l.Sealers)+1), 1
-			err = l.startHandover(place, j.Signer, unchecked)
+			err = l.startHandover(place, j, unchecked)
 		}
 	} else if place.ID.IsSealer() {
 		place.Tenure = l.Sealers[l.Seat(place.ID)].Tenure + 1
-		err = l.startHandover(place, j.Signer, unchecked)
+		err = l.startHandover(place, j, unchecked)
 	} else if place.ID.IsArchive() {
 		place.ID, err = l.addArchive(place, invitation.Keys)
 	} else if place.ID = wire.Node(max(1, len(l.Nodes))); !l.putNode(place) {
@@ -222,22 +226,26 @@ func seated[T any](list []T, seat int, item T) []T {
 
 // startHandover refuses whatever the registry key would, since a Handover that
 // cannot complete would end all sealing.
-func (l *Ledger) startHandover(to wire.PeerInfo, signer [ed25519.PublicKeySize]byte, unchecked uint64) error {
+func (l *Ledger) startHandover(to wire.PeerInfo, j *wire.Join, unchecked uint64) error {
 	key, err := verify.ParseRegistryKey(l.RegistryKey)
 	if err != nil {
 		return err
 	}
 	switch past := key.Successions(); {
-	case l.Handover != nil || len(past) > 0 && past[len(past)-1].Epoch > l.Epoch:
+	case l.Handover != nil || l.Retirement != nil || len(past) > 0 && past[len(past)-1].Epoch > l.Epoch:
 		return errors.New("another sealer is being replaced or added")
 	case unchecked != 0 && len(past) > 0 && past[len(past)-1].Epoch >= unchecked:
 		return fmt.Errorf("%w: another sealer was replaced or added", ErrOvertaken)
 	case len(past) >= verify.MaxSuccessions:
 		return fmt.Errorf("sealers can be replaced at most %d times", verify.MaxSuccessions)
-	case slices.ContainsFunc(key.Sealers(l.Epoch), func(k ed25519.PublicKey) bool { return k.Equal(ed25519.PublicKey(signer[:])) }):
+	case slices.ContainsFunc(key.Sealers(l.Epoch), func(k ed25519.PublicKey) bool { return k.Equal(ed25519.PublicKey(j.Signer[:])) }):
 		return errors.New("that signing key is already a sealer's")
 	}
-	l.Handover = &Handover{To: to, Signer: signer}
+	if h := (Handover{To: to, Signer: j.Signer}); l.Format >= release.Six && l.Seat(to.ID) >= 0 {
+		l.retire(h, len(key.Successions())+1, j.Without)
+	} else {
+		l.Handover = &h
+	}
 	return nil
 }
 

@@ -113,7 +113,8 @@ type State struct {
 
 	RegistryKey    []byte // with every succession
 	Sealers        []wire.PeerInfo
-	SealersVersion uint64 // the MapVersion when Sealers last changed
+	SealersVersion uint64      // the MapVersion when Sealers last changed
+	Retirement     *Retirement // it ends as a Handover
 	Handover       *Handover
 	Committee      keeper.Committee
 	Invitations    []Invitation
@@ -184,6 +185,9 @@ func (s *State) Walk(c *codec.C) {
 	codec.List(c, &s.Sealers)
 	codec.Uint(c, &s.SealersVersion)
 	codec.Optional(c, &s.Handover)
+	if release.Six.In(c) {
+		codec.Optional(c, &s.Retirement)
+	}
 	codec.List(c, &s.Invitations)
 	if version < signedSnapshotVersion {
 		codec.Each(c, &s.Revoked, func(c *codec.C, r *wire.Revocation) { r.Fingerprint.Walk(c) })

@@ -24,12 +24,12 @@ func awaitReady(t *testing.T, url string) {
 }
 
 // replace gives a sealer's seat to a new process, and waits until that is ready.
-func (c *Cluster) replace(t *testing.T, old *devcluster.Process) (dir string, stop func()) {
+func (c *Cluster) replace(t *testing.T, old *devcluster.Process, flags ...string) (dir string, stop func()) {
 	t.Helper()
 	dir, invitation := t.TempDir(), c.invite(t, "--replace", old.Name)
 	// The sealers may still count one that has just started as down.
 	Eventually(t, func() error {
-		if out := Run(t, "", "join", "--no-serve", dir, invitation); out.Code != 0 {
+		if out := Run(t, "", append([]string{"join", "--no-serve", dir, invitation}, flags...)...); out.Code != 0 {
 			return errors.New(out.Stderr)
 		}
 		return nil
@@ -142,7 +142,8 @@ func TestASealerThatMissedAHandoverReturns(t *testing.T) {
 	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Sealers = 3, 5 })
 	absent := c.Sealers[4]
 	absent.Kill()
-	c.replace(t, c.Sealers[0])
+	Run(t, "", "join", "--no-serve", t.TempDir(), c.invite(t, "--replace", c.Sealers[0].Name)).want(t, exitRefused, "")
+	c.replace(t, c.Sealers[0], "--without", absent.Name)
 	c.Sealers[1].Kill()
 	Check(t, absent.Start())
 	awaitReady(t, absent.URL)

@@ -201,12 +201,14 @@ func TestAKeeperThatIsNamedAsLostIsNotWaitedFor(t *testing.T) {
 	c.startAllBut(c.nodes[2])
 	c.Run(resumeLimit)
 	for _, p := range c.sealers {
-		if got, want := p.sealer().Waiting(), wire.SealingWaits+"1 more of the keepers node-3"; got != want {
+		if got, want := p.sealer().Waiting(), fmt.Sprint(wire.SealingWaits, "1 more of the keepers node-3, before ", p.ID, " can trust that no sealer was replaced"); got != want {
 			t.Errorf("%v says %q, want %q", p.ID, got, want)
 		}
 	}
 	c.lost = []wire.Peer{3}
-	c.sealers[0].Kill()
+	for _, p := range c.sealers {
+		p.Kill()
+	}
 	c.resumesInTime(c.Now())
 	c.put(keyName(1))
 	c.finish()
