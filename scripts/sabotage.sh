@@ -147,7 +147,7 @@ sabotage "keeping a WAL segment that could not be read" 'FAIL' \
 judges=(./internal/testing/sim -run StaleCopy)
 
 sabotage "two other holders before a stale copy goes" 'FAIL.*one_other_holder' \
-	internal/node/stale.go 'holders >= 2' 'holders >= 1'
+	internal/node/upkeep/stale.go 'holders >= 2' 'holders >= 1'
 
 sabotage "keeping a stale copy for a pin" 'FAIL.*pinned' \
 	internal/node/recovery/gaps.go 'pin <= c.staleSince' 'false'
@@ -681,13 +681,13 @@ guard "the signature of a peer's notice" internal/testing/sim TestWithoutSealers
 
 guard "another member's answer before a node serves" internal/testing/sim TestWithoutSealersANodeServesNothing \
 	internal/node/hearsay/hearsay.go 'return ok && id != r.self' 'return ok || true' \
-	internal/node/hearsay.go 'if !h.changed {' 'if !h.changed && h.epoch != 0 {'
+	internal/node/hearsay/talk.go 'if !h.changed {' 'if !h.changed && h.epoch != 0 {'
 
 guard "a node's silence until its own notice" internal/testing/sim TestANodeThatGoesByHearsay \
 	internal/node/review.go 'if !n.session.Informed() {' 'if false {'
 
 guard "pruning by hearsay" internal/testing/sim TestANodeThatFollowsItsPeers \
-	internal/node/hearsay.go 'n.ageShards()' ''
+	internal/node/notice.go $'PublishHearsay(confirmed)\n\tn.relay.Age()\n\tn.upkeep.Age()' 'PublishHearsay(confirmed)'
 
 guard "asking for a missed cut" internal/testing/sim TestACutIsReplayedByANode \
 	internal/node/review.go 'n.run(n.recovery.AskMissed())' ''
@@ -885,7 +885,7 @@ guard "asking for a missed commit batch" internal/testing/sim TestT7ANodeThatMis
 	internal/node/replica/missed.go 'max(loggedSeq, b.Seq+1)' 'max(loggedSeq, b.Seq)'
 
 guard "passing commit batches on" internal/testing/sim TestT7AMirror \
-	internal/node/notice.go 'n.feed(s, s.SetState(state, n.session.Epoch()))' 's.SetState(state, n.session.Epoch())'
+	internal/node/notice.go 'n.links.Feed(s, s.SetState(state, n.session.Epoch()))' 's.SetState(state, n.session.Epoch())'
 
 guard "an epoch's wait for its commit batches" internal/testing/sim TestATransactionTakesOneEpoch \
 	internal/node/readable/readable.go 'p.awaited[s] = i' ''
@@ -987,7 +987,7 @@ guard "the check that every live process has a format" internal/sealer/admin Tes
 	internal/sealer/admin/upgrade.go 'len(behind) > 0' 'false'
 
 guard "a backup's complaint of an ignored appeal" internal/testing/sim TestAPrimaryThatCensorsIsReplaced \
-	internal/node/complaints.go 'c.Ignored, c.Unserved = n.appeals.FailedIn(s)' ''
+	internal/node/complaints/complaints.go 'c.Ignored, c.Unserved = o.appeals.FailedIn(s)' ''
 
 guard "the ban on a censor" internal/testing/sim TestAPrimaryThatCensorsIsReplaced \
 	internal/sealer/failover/complaints.go 'a.ban(w, shard.Primary, ledger.AllShards, censorBan)' ''
@@ -1083,7 +1083,7 @@ guard "the higher start of a reused number" internal/testing/sim TestM6OldCopies
 	internal/sealer/ledger/merge.go 'FirstSeq: s.Cut.Seq + 1,' ''
 
 guard "a split's wait for the deletion of an old copy" internal/testing/sim TestM6OldCopiesGiveWay \
-	internal/node/shard.go 'for !n.awaitsNumber(s) {' 'for {'
+	internal/node/shard.go 'for !n.upkeep.AwaitsNumber(s) {' 'for {'
 
 guard "the deletion of old rows in a merged range" internal/node/store TestNoRecordReturnsOrGoes \
 	internal/node/store/merge.go 'more := g.set != nil' 'more := false'

@@ -16,12 +16,13 @@ import (
 var waits = regexp.MustCompile(`\.([sS]tore\.\w+|Cuts|build|asides\.\w+|fs\.\w+|wal\.(Append|Rotate)|[kK]eys\.(Slice|Remove)|env\.(Call|Parallel)|service\.Publish\w*)$`)
 
 // inMemory matches those of the store that take only its locks on the lists of steps and of shards.
-var inMemory = regexp.MustCompile(`\.store\.(StoredSeq|Has|HasSpareClues|Gaps|LargestPageBytes|StepEpoch|HasFailed|Stats|Asides|Lead|Ample|Hurry|Expect|ClearShelf|GainBytes)$`)
+var inMemory = regexp.MustCompile(`\.store\.(StoredSeq|Has|HasSpareClues|Gaps|LargestPageBytes|StepEpoch|HasFailed|Stats|Asides|Lead|Ample|Hurry|Expect|ClearShelf|SpareStepBytes|GainBytes)$`)
 
 // parts are the packages whose code runs on the node's loop, and may use the store or the Env.
 var parts = []string{
-	".", "aids", "cores", "diskfault", "heat", "intake", "peers", "pipeline", "readable", "recovery", "reshape", "schedule",
-	"session", "shards", "space", "terms", "txn",
+	".", "aids", "appeals", "complaints", "cores", "diskfault", "hearsay", "heat", "hold", "ids", "intake", "lagging",
+	"peers", "pipeline", "readable", "recovery", "replication", "reshape", "schedule", "session", "shards", "space", "terms", "txn",
+	"upkeep",
 }
 
 // foreign matches the calls that leave those packages, though one of them may have a function of the same name.
@@ -60,6 +61,8 @@ func TestTheLoopCallsNothingThatCanWait(t *testing.T) {
 			}
 		}
 	}
+
+	delete(bodies, "New") // Every part has one, and all are called before the loop runs.
 
 	var follow func(name string)
 	var visit func(ast.Node) bool

@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/replication"
 )
 
 // onNotice moves the node to a sealed epoch.
 func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	first, histories := !n.session.Informed(), n.session.Histories()
-	if n.defersToHearsay(m) || !n.session.Notice(from, m) {
+	if n.hearsay.Defers(m) || !n.session.Notice(from, m) {
 		return
 	}
 	n.commits.ExposeOverdue(n.session.Epoch())
@@ -22,10 +23,10 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	}
 	n.reads.Heard(m.Epoch)
 	n.env.Learn(m.Peers)
-	n.hearsay.record.Sealed(m)
+	n.hearsay.Sealed(m)
 
 	changed := first || len(m.Shards) != len(n.shards.All())
-	var newcomers []newcomer
+	var newcomers []replication.Newcomer
 	n.recovery.Sealed(m.Epoch, n.session.WindowStart(), m.Pins)
 	for i := range m.Shards {
 		sh := n.shards.Add(m.Shards[i].Shard)
@@ -33,7 +34,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		if first {
 			was = wire.ShardState{} // The node has not acted on what it had by hearsay.
 		}
-		newcomers = appendNewcomers(newcomers, sh, &was, &m.Shards[i].ShardState)
+		newcomers = replication.AppendNewcomers(newcomers, sh, &was, &m.Shards[i].ShardState)
 		changed = n.setState(sh, was, &m.Shards[i].ShardState) || changed
 	}
 	if changed {
@@ -50,9 +51,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	if endsRound := n.parts.Sealed(); !m.Interim {
 		n.schedule.Sealed(m)
 		n.commits.Lull(n.env.Now() + n.session.Interval()/10)
-		pace := n.meter.EndEpoch()
-		pace.Behind, pace.LogWait, pace.Lagging = n.queue.Delay() > n.session.Interval()/2, n.commits.EndEpoch(), n.measureLag()
-		n.session.Report().Pace = &pace
+		n.reportPace()
 	} else if endsRound {
 		n.appeals.HalfSealed()
 		n.schedule.HalfSealed()
@@ -66,14 +65,15 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	n.advanceTouched()
 	n.ids.Sealed(m)
 	if changed {
-		n.welcome(newcomers)
+		n.links.Welcome(newcomers)
 		n.recovery.ReviewMirrors()
 	}
 	if n.log.AddEpoch(); !steady {
 		n.readers.Publish(m)
 	}
 	n.reportHealth()
-	n.ageShards()
+	n.relay.Age()
+	n.upkeep.Age()
 	n.appeals.ForgetRates()
 	n.terms.Warm()
 }
@@ -83,7 +83,7 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 		return
 	}
 	n.env.Learn(m.Peers)
-	var newcomers []newcomer
+	var newcomers []replication.Newcomer
 	changed := false
 	for i := range m.Shards {
 		state := &m.Shards[i]
@@ -93,14 +93,14 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 			if s.Member() && len(state.Mirrors) > len(s.State().Mirrors) {
 				n.heat.ExpectCopy()
 			}
-			newcomers = appendNewcomers(newcomers, s, s.State(), state)
+			newcomers = replication.AppendNewcomers(newcomers, s, s.State(), state)
 			changed = n.setState(s, *s.State(), state) || changed
 		}
 	}
 	if changed || len(newcomers) > 0 {
 		n.shards.Reorder()
 		n.peers.Meet()
-		n.welcome(newcomers)
+		n.links.Welcome(newcomers)
 		n.recovery.ReviewMirrors()
 	}
 	n.reads.Assign(m)
@@ -118,7 +118,7 @@ func (n *Node) setState(s *shard, old wire.ShardState, state *wire.ShardState) b
 	followed := s.Follows()
 	s.List()
 	// A follower that misses this notice could otherwise get the commit batch only by asking the sealers.
-	n.feed(s, s.SetState(state, n.session.Epoch()))
+	n.links.Feed(s, s.SetState(state, n.session.Epoch()))
 	n.shards.Touch(s)
 	if slices.ContainsFunc(state.Mirrors, func(p wire.Peer) bool { return !slices.Contains(old.Mirrors, p) }) {
 		n.heat.Mirrored(s)
@@ -131,7 +131,7 @@ func (n *Node) setState(s *shard, old wire.ShardState, state *wire.ShardState) b
 		n.reshapes.NewGeneration(s)
 		n.parts.NewGeneration(s)
 		n.schedule.NewGeneration(s, old.Primary == state.Primary)
-		tracked(s).flow.refundSeq = 0
+		n.links.NewGeneration(s)
 		if p := n.peers.Get(old.Primary); s.Leads() && p != nil && n.peers.Failing(p) {
 			// Reading the shard's heads ahead, and spilling to make room for them, would take half of the core from its first batches.
 			n.commits.PutOffTidying(n.schedule.Rescue(s) + n.session.Interval()/2)
@@ -142,42 +142,31 @@ func (n *Node) setState(s *shard, old wire.ShardState, state *wire.ShardState) b
 		old.AbsorbedEpoch != state.AbsorbedEpoch || old.FirstSeq != state.FirstSeq
 }
 
-// reportHealth adds the once-an-epoch part to the next report.
-func (n *Node) reportHealth() {
-	r := n.session.Report()
-	r.HasHealth, r.Stuck, r.Unready, r.Stalled, r.Loads = true, n.room.Unfit() || n.peers.Stutters(), nil, nil, nil
-	r.Cores, r.Found = uint32(n.env.Cores()), n.recovery.ReviewListings()
-	r.Room, r.MemoryRoom, r.Hold = n.room.DiskLeft(), n.room.MemoryLeft(), n.hold.Report(n.surveyHold())
-	reads := n.heat.TakeEpoch()
-	r.Gaps, r.Lags = n.recovery.Gaps(), nil
-	elapsed := min(n.env.Now()-n.healthAt, n.config.Settings.EpochInterval)
-	n.healthAt = n.env.Now()
-	for _, s := range n.shards.All() {
-		if !s.Listed() || !s.Follows() {
-			tracked(s).lag = wire.Lag{}
-			continue
-		}
-		read := reads[s.Shard()]
-		unready := !s.Ready() || !s.Linked()
-		if unready && n.peers.CopyStalled(s) {
-			r.Stalled, tracked(s).lag.Stalled = append(r.Stalled, s.Shard()), tracked(s).lag.Stalled+elapsed
-		} else if !unready && s.Member() && n.recovery.PinTooLarge(s.Copy) {
-			r.Stalled = append(r.Stalled, s.Shard())
-		}
-		if unready {
-			tracked(s).lag.Shard, tracked(s).lag.For = s.Shard(), tracked(s).lag.For+elapsed
-			r.Unready, r.Lags = append(r.Unready, s.Shard()), append(r.Lags, tracked(s).lag)
-			continue
-		}
-		tracked(s).lag = wire.Lag{}
-		writes := n.intake.TakeWrites(s)
-		narrow := n.reshapes.EndEpoch(s, writes)
-		// Backups give the size too, so that a shard is counted while it has no primary.
-		if v := s.Base().Version; read > 0 || slices.Contains(s.State().Members, n.config.Self) {
-			r.Loads = append(r.Loads, wire.Load{
-				Shard: s.Shard(), SlotsUsed: uint32(v.SlotsUsed()), Records: uint64(v.Records()), Bytes: uint64(v.Bytes()),
-				Writes: writes, Reads: read, Narrow: narrow, MemoryBytes: uint64(n.room.Weight(s)),
-			})
+// onHearsay moves the node to what its peers have confirmed, while no sealer sends it a notice.
+func (n *Node) onHearsay(confirmed []*wire.Notice) {
+	newest := confirmed[len(confirmed)-1]
+	n.session.Hearsay(newest)
+	n.reads.Heard(n.session.Root().Epoch)
+	n.recovery.Heard(newest.Epoch, n.session.WindowStart(), newest.Pins)
+	for _, notice := range confirmed {
+		for i := range notice.Shards {
+			s := n.shards.Add(notice.Shards[i].Shard)
+			s.List()
+			s.SetState(&notice.Shards[i].ShardState, notice.Epoch)
 		}
 	}
+	n.shards.Reorder()
+	for _, s := range n.shards.All() {
+		if !s.Listed() {
+			s.Unlist()
+		}
+		s.LearnSplits(n.shards.StateOf)
+		n.shards.Touch(s)
+	}
+	n.advanceTouched()
+	n.ids.Sealed(confirmed...)
+	n.log.AddEpoch()
+	n.readers.PublishHearsay(confirmed)
+	n.relay.Age()
+	n.upkeep.Age()
 }

@@ -1,32 +1,22 @@
 package node
 
 import (
-	"time"
-
 	"github.com/shardroot/shardroot/internal/node/cores"
 	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/recovery"
 )
-
-// resendDelay is how long a gap may be a message still on its way.
-const resendDelay = 200 * time.Millisecond
 
 // review looks at every shard a few times a second, for what no event
 // announces: a silent primary, a lost quorum, a gap, a replica left behind.
 func (n *Node) review() {
 	n.intake.CountHeld()
 	n.ids.Review()
-	n.eraseOutlived()
+	n.upkeep.EraseOutlived()
 	n.run(n.recovery.AskMissed())
 	n.session.Report().Complaints = nil
-	for _, p := range n.peers.All() {
-		if linkTo(p).unchecked > 0 {
-			linkTo(p).batchAt = n.env.Now()
-		}
-	}
 	n.peers.Review()
 	n.reviewStrain()
-	n.reviewDebts()
+	n.links.Review()
 	n.aids.Review()
 	n.allowance.SealLate = n.session.SinceNotice() > n.config.Settings.EpochInterval*3/2
 	n.memory.Review(n.room.Review(), n.allowance)
@@ -36,7 +26,7 @@ func (n *Node) review() {
 		if s.Leads() {
 			status.Primaries++
 		}
-		n.reviewLastSealed(s)
+		n.links.ReviewSealed(s)
 		n.recovery.Review(s.Copy)
 		if !s.Listed() || !s.Follows() {
 			if !s.Is(recovery.Absent) {
@@ -51,12 +41,12 @@ func (n *Node) review() {
 		if !n.session.Informed() {
 			continue // It goes by hearsay, and only serves reads.
 		}
-		n.reviewGaps(s)
+		n.links.ReviewGaps(s)
 		if n.peers.ReviewQuorum(s); !s.Quorum && s.IntakeBytes() > 0 {
 			n.shards.Touch(s)
 		}
 		if s.Member() {
-			n.complain(s)
+			n.complaints.Complain(s)
 		}
 	}
 	status.UnsealedBytes, status.ComputeDelay = n.allowance.HeldBytes, n.queue.Delay()
@@ -66,31 +56,6 @@ func (n *Node) review() {
 		status.WriteLimit = n.allowance.Speed.PerSecond()
 	}
 	n.status.Store(&status)
-}
-
-// reviewGaps gets batches sent again. A follower asks when it sees a gap. It
-// cannot see that the last batch is missing, so a primary repeats batches that
-// have missed two seals.
-func (n *Node) reviewGaps(s *shard) {
-	now := n.env.Now()
-	missed, _ := s.Waited()
-	switch lost := s.Missing() || s.Leads() && missed >= 2; {
-	case !lost:
-		tracked(s).askAt = 0
-	case tracked(s).askAt == 0:
-		tracked(s).askAt = now + resendDelay
-	case now < tracked(s).askAt:
-	case s.Leads():
-		tracked(s).askAt = now + n.config.Settings.EpochInterval
-		for _, batch := range s.After(s.State().Cut.Seq) {
-			if !n.inLine(s, batch) {
-				n.feed(s, batch)
-			}
-		}
-	default:
-		tracked(s).askAt = now + n.config.Settings.EpochInterval/2
-		n.askResend(s, s.Head().Seq)
-	}
 }
 
 // reviewStrain tells the store and the read path how far they must give way to the node's batches.

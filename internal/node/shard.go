@@ -16,22 +16,6 @@ type (
 	peer  = peers.Peer
 )
 
-var tracked = shards.NewLocal[tracking]()
-
-// A tracking is what this package knows of a shard.
-type tracking struct {
-	askAt      time.Duration // when to ask the primary for missing batches, or zero
-	lastSealed lastSealed
-	lag        wire.Lag // as last reported
-
-	hasHeld bool // the sealed cut, as a member in this boot
-
-	awaitsNumber bool
-	flow         shardFlow
-
-	aging []wire.Mark // its base now and then, to tell which terms have left the window
-}
-
 func (n *Node) newCopy(number uint32) *recovery.Copy {
 	return n.recovery.Add(replica.New(host{n}, n.config.Self, n.boot, number))
 }
@@ -108,13 +92,13 @@ func (h host) Accused(r *replica.Replica) {
 
 // retire sends every sealed cut that a shard has computed on to the store and the readers.
 func (n *Node) retire(s *shard) {
-	for !n.awaitsNumber(s) {
+	for !n.upkeep.AwaitsNumber(s) {
 		r, half := n.commits.Retire(s)
 		if r == nil {
 			return
 		}
 		n.ids.Retired(s, r, half)
-		n.keepSealed(s, r.Raw)
+		n.links.KeepSealed(s, r.Raw)
 		if half != nil {
 			n.reshapes.Split(s, half)
 		}

@@ -7,18 +7,22 @@ import (
 	"github.com/shardroot/shardroot/internal/net/signing"
 	"github.com/shardroot/shardroot/internal/node/aids"
 	"github.com/shardroot/shardroot/internal/node/appeals"
+	"github.com/shardroot/shardroot/internal/node/complaints"
 	"github.com/shardroot/shardroot/internal/node/cores"
 	"github.com/shardroot/shardroot/internal/node/heat"
 	"github.com/shardroot/shardroot/internal/node/intake"
+	"github.com/shardroot/shardroot/internal/node/lagging"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/pipeline"
 	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/replication"
 	"github.com/shardroot/shardroot/internal/node/reshape"
 	"github.com/shardroot/shardroot/internal/node/schedule"
 	"github.com/shardroot/shardroot/internal/node/space"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/node/terms"
 	"github.com/shardroot/shardroot/internal/node/txn"
+	"github.com/shardroot/shardroot/internal/node/upkeep"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
@@ -61,6 +65,12 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 		Log: n.log, Commits: n.commits, Allowance: n.allowance, FS: n.fs, Dir: n.dir, StoreDir: n.fs.PathJoin(n.dir, StoreDir),
 		MaxShardBytes: n.config.MaxShardBytes, Outgrown: n.config.Outgrown,
 	})
+	n.signatures = intake.NewSignatures(n.env, n.session, n.shards, checker, n.reads.Newest, n.onChecked)
+	n.aids = aids.NewExchange(n.env, n.session, n.shards, n.peers, n.store, n.allowance, load{n})
+	n.links = replication.New(replication.Config{
+		Env: n.env, Session: n.session, Shards: n.shards, Peers: n.peers, Allowance: n.allowance, Room: n.room, Check: n.signatures.Add,
+		Promise: n.aids.Promise, Shed: n.recovery.ShedLargest, UnstoredBytes: n.commits.Bytes, SlowDisk: n.log.Slow, ShortOfMemory: n.memory.Short,
+	})
 	n.reshapes = reshape.New(reshape.Config{
 		Env: n.env, Session: n.session, Shards: n.shards, Store: n.store, Keys: n.config.Keys, HasRoom: n.room.HasRoomToSplit, Answer: n.Answer,
 	})
@@ -70,24 +80,31 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 		Reshapes: n.reshapes.Ready, Returning: func() bool { return n.intake.Returned() },
 	})
 	n.schedule = schedule.New(schedule.Config{
-		Env: n.env, Session: n.session, Shards: n.shards, Rounds: rounds, Parts: n.parts, Reshapes: n.reshapes, Followers: followers{n},
+		Env: n.env, Session: n.session, Shards: n.shards, Rounds: rounds, Parts: n.parts, Reshapes: n.reshapes, Followers: n.links,
 	})
-	n.signatures = intake.NewSignatures(n.env, n.session, n.shards, checker, n.reads.Newest, n.onChecked)
 	n.intake = intake.New(intake.Config{
 		Env: n.env, Session: n.session, Shards: n.shards, Signatures: n.signatures, Allowance: n.allowance, Room: n.room, Schedule: n.schedule,
 		Appealed:      func(a intake.Appeal) bool { return n.appeals.Hold(a) },
-		UnstoredBytes: func() int64 { return n.commits.Bytes() }, MemoryBytes: n.shares.Batches,
+		UnstoredBytes: n.commits.Bytes, MemoryBytes: n.shares.Batches,
 	})
 	n.appeals = appeals.New(appeals.Config{
-		Env: n.env, Session: n.session, Shards: n.shards, Intake: n.intake, Publisher: n.signatures.Publisher, PrimaryFails: n.primaryFails,
+		Env: n.env, Session: n.session, Shards: n.shards, Intake: n.intake, Publisher: n.signatures.Publisher,
+		PrimaryFails: func(s *shard) bool { return n.complaints.PrimaryFails(s) },
 	})
 	n.terms = terms.NewSupply(n.env, n.shards, n.peers, load{n})
-	n.aids = aids.NewExchange(n.env, n.session, n.shards, n.peers, n.store, n.allowance, load{n})
 	computer := pipeline.NewComputer(pipeline.ComputerConfig{
 		Store: n.store, Keys: n.config.Keys, Terms: n.termsBudget, Recovery: n.recovery, Speed: n.allowance.Speed,
 		Aids: n.aids, KeepsTerms: n.terms.Keeps, Computed: n.computed,
 	})
 	n.queue = cores.NewQueue(n.env, n.shards, computer, func() machine.Class { return n.strain.BatchClass(n.recovery.Busy()) })
+	n.complaints = complaints.New(complaints.Config{
+		Env: n.env, Session: n.session, Peers: n.peers, Room: n.room, Appeals: n.appeals, Late: n.strain.Late, Delay: n.queue.Delay,
+	})
+	n.lags = lagging.NewMeter(n.env, n.session, n.shards, n.peers, n.recovery.PinTooLarge)
+	n.upkeep = upkeep.New(upkeep.Config{
+		Env: n.env, Session: n.session, Shards: n.shards, Peers: n.peers, Recovery: n.recovery, IDs: n.ids,
+		Store: n.store, Keys: n.config.Keys, Commits: n.commits, Log: n.log, Room: n.room,
+	})
 	n.heat = heat.New(heat.Config{
 		Meter: n.meter, Session: n.session, Shards: n.shards, Peers: n.peers, Reads: n.reads, Allowance: n.allowance,
 		Outlasts: n.queue.Outlasts, Crowded: n.config.Crowded, Busy: n.config.Busy, CPU: n.config.CPU,
@@ -115,7 +132,7 @@ func (n *Node) computed(s *shard, batches []*replica.Batch, offering *txn.Offeri
 	last := batches[len(batches)-1]
 	n.appeals.Computed(s, batches)
 	n.parts.Offered(s, offering)
-	n.giveRefunds(s, batches)
+	n.links.GiveRefunds(s, batches)
 	n.terms.Send(s, last.Seq)
 	if n.schedule.Phase() == pace.Closing { // A batch of the main round is usually the cut.
 		n.heat.OpenAhead(last)
@@ -135,7 +152,7 @@ func (n *Node) storeFailed(err error) {
 type logHost struct{ n *Node }
 
 func (h logHost) Stuck() bool               { return h.n.room.Stuck() }
-func (h logHost) Notices() []byte           { return h.n.noticesToLog() }
+func (h logHost) Notices() []byte           { return h.n.hearsay.ForLog() }
 func (h logHost) NeedsMend(s *shard) bool   { return h.n.peers.MayNeedMend(s) }
 func (h logHost) Logged(took time.Duration) { h.n.schedule.Logged(took) }
 func (h logHost) Noticed(err error)         { h.n.noticed.Add(err) }

@@ -1,7 +1,7 @@
 // Package hearsay works out what a node may serve when it has started and no sealer answers. It goes by
 // the notices on the node's own disk and on its peers', which the sealers have signed. It does no I/O.
 //
-// A peer can withhold a notice, but make none up. The node's own disk may be old, so it is no witness:
+// A peer can withhold a notice, but make none up. The node's own disk may be old, so it is no informant:
 // a shard counts only once another of its members has answered (R10).
 package hearsay
 
@@ -25,10 +25,10 @@ type Record struct {
 	self wire.Peer
 	key  *verify.RegistryKey // with every succession in the notices so far
 	// notices has the newest of all, and the newest that names each of ours. It is ascending.
-	notices   []*wire.Notice
-	ours      map[uint32]bool // the shards for which any notice has listed the node
-	witnessed bool            // a member of one has answered
-	answers   map[wire.Peer]answer
+	notices  []*wire.Notice
+	ours     map[uint32]bool // the shards for which any notice has listed the node
+	informed bool            // a member of one has answered
+	answers  map[wire.Peer]answer
 }
 
 type answer struct {
@@ -114,8 +114,8 @@ func (r *Record) keeps(s *wire.SealedShard) bool {
 	return slices.Contains(s.Members, r.self) || slices.Contains(s.Learners, r.self) || slices.Contains(s.Leaving, r.self)
 }
 
-// Witnesses returns whom to ask: the other members of the node's shards, in order.
-func (r *Record) Witnesses() []wire.Peer {
+// Informants returns whom to ask: the other members of the node's shards, in order.
+func (r *Record) Informants() []wire.Peer {
 	peers := map[wire.Peer]bool{}
 	for _, word := range r.newest(r.notices) {
 		for _, id := range word.Members {
@@ -132,14 +132,14 @@ func (r *Record) Answered(id wire.Peer) bool {
 	return ok && id != r.self
 }
 
-// Unanswered returns the Witnesses that have not.
-func (r *Record) Unanswered() []wire.Peer { return slices.DeleteFunc(r.Witnesses(), r.Answered) }
+// Unanswered returns the Informants that have not.
+func (r *Record) Unanswered() []wire.Peer { return slices.DeleteFunc(r.Informants(), r.Answered) }
 
 // Stamp returns what a request to a peer names, so that it need not repeat its notices.
 func (r *Record) Stamp(of wire.Peer) wire.Hash { return r.answers[of].stamp }
 
 // Tell returns what to send a peer that has the notices with the given stamp.
-// It is nil if there are none, since a node that knows nothing is no witness.
+// It is nil if there are none, since a node that knows nothing is no informant.
 func (r *Record) Tell(stamp wire.Hash) *wire.Hearsay {
 	if len(r.notices) == 0 {
 		return nil
@@ -178,7 +178,7 @@ func (r *Record) Hear(from wire.Peer, h *wire.Hearsay) (changed bool, err error)
 // Confirmed returns the shards that the node may serve, in one notice for each epoch, oldest first. The last
 // is of the newest epoch, even if it has no shard. There is none until some member has answered.
 func (r *Record) Confirmed() (confirmed []*wire.Notice) {
-	if r.witnessed = r.witnessed || slices.ContainsFunc(r.Witnesses(), r.Answered); !r.witnessed {
+	if r.informed = r.informed || slices.ContainsFunc(r.Informants(), r.Answered); !r.informed {
 		return nil
 	}
 	words := r.newest(r.notices)

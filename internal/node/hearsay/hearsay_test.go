@@ -86,19 +86,19 @@ func TestWhatIsConfirmed(t *testing.T) {
 		tellings []telling
 		want     string
 	}{
-		{"the node's own disk is no witness", []telling{{1, 5, first}}, ""},
+		{"the node's own disk is no informant", []telling{{1, 5, first}}, ""},
 		{"a member is", []telling{{1, 5, first}, {2, 5, first}}, "5[0]"},
 		{"also one that is behind", []telling{{1, 5, first}, {2, 3, first}}, "5[0]"},
 		{"a stranger is not", []telling{{1, 5, first}, {9, 5, nil}}, ""},
 		{"the newest counts, in any order", []telling{{1, 3, first}, {2, 8, first}, {3, 5, first}}, "8[0]"},
 		{"an empty disk learns its shards", []telling{{2, 8, first}, {4, 8, second}}, "8[0 1]"},
-		{"each shard needs a witness", []telling{{1, 5, both}, {2, 5, first}}, "5[0]"},
+		{"each shard needs an informant", []telling{{1, 5, both}, {2, 5, first}}, "5[0]"},
 		{"each has its own epoch", []telling{{1, 5, both}, {2, 6, first}, {4, 5, second}}, "5[1] 6[0]"},
 		{"a split brings a half", []telling{{1, 5, first}, {2, 8, split}}, "8[0 7]"},
 		{"a shard has left", []telling{{1, 5, first}, {3, 5, first}, {2, 8, without}}, "8[]"},
 		{"and stays away", []telling{{1, 5, first}, {2, 8, without}, {9, 9, nil}, {3, 4, first}}, "8[] 9[]"},
 		{"a former member shows a later epoch", []telling{{1, 5, first}, {2, 8, nil}}, "5[0] 8[]"},
-		{"and is no witness once it is known to be one", []telling{{1, 5, first}, {2, 5, first}, {9, 8, moved}}, ""},
+		{"and is no informant once it is known to be one", []telling{{1, 5, first}, {2, 5, first}, {9, 8, moved}}, ""},
 	} {
 		g := newRegistry(t)
 		r := hearsay.New(self, g.key)

@@ -1,0 +1,61 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/hold"
+	"github.com/shardroot/shardroot/internal/node/store"
+)
+
+// This file gathers what the node's parts have to tell the sealers once an epoch.
+
+// reportPace follows a regular seal.
+func (n *Node) reportPace() {
+	pace := n.meter.EndEpoch()
+	pace.Behind, pace.LogWait, pace.Lagging = n.queue.Delay() > n.session.Interval()/2, n.commits.EndEpoch(), n.lags.Measure()
+	n.session.Report().Pace = &pace
+}
+
+// reportHealth follows any seal.
+func (n *Node) reportHealth() {
+	r := n.session.Report()
+	r.HasHealth, r.Stuck, r.Loads = true, n.room.Unfit() || n.peers.Stutters(), nil
+	r.Cores, r.Found = uint32(n.env.Cores()), n.recovery.ReviewListings()
+	r.Room, r.MemoryRoom, r.Hold = n.room.DiskLeft(), n.room.MemoryLeft(), n.hold.Report(n.surveyHold())
+	reads := n.heat.TakeEpoch()
+	r.Gaps = n.recovery.Gaps()
+	n.lags.Report()
+	for _, s := range n.shards.All() {
+		if !s.Listed() || !s.Follows() || !s.Ready() || !s.Linked() {
+			continue
+		}
+		read := reads[s.Shard()]
+		writes := n.intake.TakeWrites(s)
+		narrow := n.reshapes.EndEpoch(s, writes)
+		// Backups give the size too, so that a shard is counted while it has no primary.
+		if v := s.Base().Version; read > 0 || slices.Contains(s.State().Members, n.config.Self) {
+			r.Loads = append(r.Loads, wire.Load{
+				Shard: s.Shard(), SlotsUsed: uint32(v.SlotsUsed()), Records: uint64(v.Records()), Bytes: uint64(v.Bytes()),
+				Writes: writes, Reads: read, Narrow: narrow, MemoryBytes: uint64(n.room.Weight(s)),
+			})
+		}
+	}
+}
+
+// surveyHold returns what the hold's meter needs of the other parts, or nil if no epochs are held for archives.
+func (n *Node) surveyHold() *hold.Survey {
+	held := wire.Epochs{First: n.session.WindowStart(), End: n.session.Interims().Back(n.session.Epoch(), n.config.Settings.WindowEpochs)}
+	if held.First >= held.End {
+		return nil
+	}
+	survey := &hold.Survey{Epochs: held, Pins: n.recovery.Pins(), FreeBytes: n.room.SpareBytes(), Margins: n.room.Margins()}
+	survey.OutgrownBytes = n.room.OutgrownBytes()
+	for _, s := range n.shards.All() {
+		past := store.Past{Shard: s.Shard(), FromEpoch: held.First, ToEpoch: held.End}
+		past.PinnedSeqs, past.PinnedEpochs = n.recovery.AgePins(s.Copy)
+		leftover := s.Listed() && (!s.Follows() || s.State().Absorbed())
+		survey.Shards = append(survey.Shards, hold.Shard{Past: past, Leftover: leftover, MemoryBytes: n.room.Weight(s)})
+	}
+	return survey
+}
