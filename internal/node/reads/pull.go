@@ -2,6 +2,7 @@ package reads
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -18,8 +19,6 @@ func (s *Service) Pull(request wire.Message) (reply wire.Message, err error) {
 		reply, err = s.pullPages(r)
 	case *wire.RecordsRequest:
 		reply, err = s.pullRecords(r)
-	case *wire.ArchivesRequest: // from one that reaches no sealer
-		reply, err = s.Archives()
 	default:
 		err = wire.Failf(wire.Denied, "a node does not answer an archive's %T", request)
 	}
@@ -43,11 +42,29 @@ func (s *Service) pulled(shard uint32, at wire.Mark) (*store.Version, error) {
 	if state := v.state(at.Epoch); state != nil {
 		for i := range state.cuts {
 			if c := &state.cuts[i]; c.shard == shard && c.seq == at.Seq {
-				return s.versionOf(c)
+				version, err := s.versionOf(c)
+				return version, s.unlessComing(v, shard, at.Seq, err)
 			}
 		}
 	}
-	return s.cfg.Store.At(shard, at.Seq)
+	version, err := s.cfg.Store.At(shard, at.Seq)
+	return version, s.unlessComing(v, shard, at.Seq, err)
+}
+
+// unlessComing returns err, but does not deny a cut that the store has yet to reach. It may still be in the WAL or on its
+// way to the disk, and an archive gives up a cut that every holder denies. A former holder gets no more once it has recovered.
+func (s *Service) unlessComing(v *view, shard uint32, seq uint64, err error) error {
+	if !errors.Is(err, store.ErrNotKept) && !errors.Is(err, store.ErrNotFound) {
+		return err
+	}
+	follows := slices.ContainsFunc(v.absorbed, func(a wire.ShardState) bool { return a.Shard == shard && a.Follows(s.cfg.Self) })
+	h := v.holdingOf(shard)
+	follows = follows || h != nil && h.holders.Load().follower
+	storedSeq, stored := s.cfg.Store.StoredSeq(shard)
+	if (!stored || storedSeq < seq) && (follows || stored && h != nil && s.cfg.Replica(shard) == nil) {
+		return store.ErrNotYet
+	}
+	return err
 }
 
 func (s *Service) pullPages(r *wire.PagesRequest) (wire.Message, error) {

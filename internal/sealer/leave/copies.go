@@ -122,6 +122,9 @@ func (d *departure) archiveStops(p wire.Peer) error {
 	going := all.Find(p)
 	for _, piece := range all.Pieces(going.Keys) {
 		var down, staying []wire.Peer
+		// Each archive lets epochs expire at its own moment. One that its budget has made give up more speaks only for itself.
+		var expired uint64
+		wantedFrom := wire.NoEpoch
 		alone, served := going.Kept.Within(wire.Epochs{End: all.WindowStart}), false
 		for i := range all.All {
 			a := &all.All[i]
@@ -129,20 +132,24 @@ func (d *departure) archiveStops(p wire.Peer) error {
 				continue
 			}
 			if d.stays(a.ID) {
-				staying = append(staying, a.ID)
+				staying, wantedFrom = append(staying, a.ID), min(wantedFrom, a.Oldest)
 			}
 			if !all.Up(a) {
 				down = append(down, a.ID)
 			} else if d.stays(a.ID) {
-				alone, served = alone.Among(all.From(a.Oldest)).Without(d.taken(a, going)), true
+				alone, served, expired = alone.Without(d.taken(a, going)), true, max(expired, a.Expired)
 			}
+		}
+		if served {
+			alone = alone.Among(all.From(max(expired, wantedFrom)))
 		}
 		if len(staying) > 0 && len(down) > 0 && (len(alone) > 0 || !served && all.Up(going)) {
 			return fmt.Errorf("no archive that is up would have some keys' past: first start or remove %v", wire.Names(down))
 		}
 		for _, other := range staying {
 			// An archive copies only the epochs that others have of all its keys.
-			if due := alone.Among(all.Stored(all.Find(other).Keys, other)); len(due) > 0 {
+			a := all.Find(other)
+			if due := alone.Among(all.From(a.Oldest)).Among(all.Stored(a.Keys, other)); len(due) > 0 {
 				return fmt.Errorf("%v has yet to copy epoch %d from %v", other, due[0].First, p)
 			}
 		}

@@ -144,3 +144,22 @@ func TestANodeGoesForGoodOnlyIfTheKeepersCanSpareIt(t *testing.T) {
 		expect(t, name, c.facts.MayGo(Removed, 4), c.removed)
 	}
 }
+
+// The disk budget has made the second archive give up the first 30 epochs. The third is to keep them, and has only the last 10.
+func TestAnArchiveWaitsForOneThatStillCopiesWhatAnotherHasGivenUp(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(second, third *ledger.Archive)
+		want   string
+	}{
+		"the third is copying":       {func(_, _ *ledger.Archive) {}, "archive-3 has yet to copy epoch 1 "},
+		"the third is down":          {func(_, third *ledger.Archive) { third.Seen = 0 }, "first start or remove archive-3"},
+		"it has the same budget":     {func(_, third *ledger.Archive) { third.Oldest = 30 }, ""},
+		"the epochs have expired":    {func(second, _ *ledger.Archive) { second.Expired = 30 }, ""},
+		"the third has got them all": {func(_, third *ledger.Archive) { third.Kept[0].First = 1 }, ""},
+	} {
+		f := registry(3, 3).archive(true, 1).archive(true, 30).archive(true, 40)
+		f.State.Archives[1].Oldest = 30
+		test.change(&f.State.Archives[1], &f.State.Archives[2])
+		expect(t, name, f.MayGo(Stopped, wire.Archive(1)), test.want)
+	}
+}
