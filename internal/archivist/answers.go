@@ -13,8 +13,8 @@ import (
 // Answer serves a request for what this archive has on its disk.
 func (a *Archive) Answer(request wire.Message) (wire.Message, error) {
 	switch r := request.(type) {
-	case *wire.ArchivesRequest:
-		return a.answerArchives()
+	case *wire.StatementRequest:
+		return a.answerStatement()
 	case *wire.ReadinessRequest:
 		return a.answerReadiness()
 	case *wire.RemnantsRequest:

@@ -81,6 +81,10 @@ type Config struct {
 	Sealers func() []wire.PeerInfo
 	// Fits returns an error if so many shards need more memory.
 	Fits func(shards int) error
+	// Lost has those that the operator has called gone for good. They count as if they had renewed the lease.
+	Lost []wire.Peer
+	// Uptime is machine.Env's, which goes on while the machine sleeps.
+	Uptime func() time.Duration
 	// Fail ends the process (R13).
 	Fail func(error)
 }
@@ -94,8 +98,8 @@ type Archive struct {
 	shelf   *volume.Shelf
 	peers   peers
 
-	statements       *statements.Holder
-	storingStatement sync.Mutex
+	statements      *statements.Holder
+	storedStatement atomic.Pointer[statements.Held] // the newest that is on the disk
 
 	// directory is the sealers' last word. It is nil until one has answered, and then always lists this archive.
 	directory atomic.Pointer[wire.Archives]
@@ -106,9 +110,7 @@ type Archive struct {
 	urge         chan struct{} // asks for a report now
 	attempts     atomic.Pointer[attempts]
 
-	hearsay atomic.Pointer[hearsay] // nil while a sealer tells of new epochs
-	doubt   chan struct{}           // says that none has
-	nodes   atomic.Pointer[[]wire.PeerInfo]
+	lease lease
 
 	vouching      vouching
 	reread        chan struct{}
@@ -127,10 +129,9 @@ type Archive struct {
 	lists   *cache[listName, *volume.List]
 	openers *cache[uint32, *opener]
 
-	// Reads wait for briefed and askedAround, until the sealers and the contacts
-	// have said what expired while the archive was down, or have failed to.
-	briefed, askedAround  context.Context
-	admitReads, endAsking func()
+	// Reads wait for briefed, until the sealers have said what expired while the archive was down, or have failed to.
+	briefed    context.Context
+	admitReads func()
 
 	proofs, storedEpochs, pulledBytes, scrubbedBytes, badReplies atomic.Uint64
 }
@@ -146,7 +147,6 @@ func Open(cfg Config) (*Archive, error) {
 	cfg.VolumeBytes = cmp.Or(cfg.VolumeBytes, defaultVolumeBytes)
 	a := &Archive{
 		cfg: cfg, params: key.Params(), checker: cfg.Keys.Checker(), urge: make(chan struct{}, 1), reread: make(chan struct{}, 1),
-		doubt:   make(chan struct{}, 1),
 		finding: line.New(cfg.Cores), answering: make(chan struct{}, cfg.Cores),
 		turns:   line.New(cfg.Cores),
 		terms:   commitment.NewBudget(part * termsShare),
@@ -157,8 +157,9 @@ func Open(cfg Config) (*Archive, error) {
 	}
 	a.key.Store(key)
 	a.statements = statements.Open(cfg.FS, cfg.Dir, cfg.Log)
+	a.storedStatement.Store(a.statements.Annexed())
 	a.briefed, a.admitReads = context.WithCancel(context.Background())
-	a.askedAround, a.endAsking = context.WithCancel(context.Background())
+	a.openLease()
 	saved, _ := a.savedLimits()
 	a.enforce(saved)
 	a.shelf, err = volume.Open(volume.Config{
@@ -172,14 +173,10 @@ func (a *Archive) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { a.scrub(ctx) })
-	if known := new(contacts); a.load(contactsFile, known) {
-		a.cfg.Learn(known.peers)
-	}
-	running.Go(func() { a.keepAskingAround(ctx) })
+	running.Go(func() { a.keepLease(ctx) })
 	for warnings := newWarnings(); a.askDirectory(&wire.ArchivesRequest{}) != nil; {
 		warnings.Do(func() { a.cfg.Log.Warn("waiting for a sealer that knows this archive") })
 		a.admitReads()
-		nudge(a.doubt)
 		if !wait.For(ctx, a.pause()) {
 			return
 		}
@@ -188,7 +185,6 @@ func (a *Archive) Run(ctx context.Context) {
 	f, u := a.newFollower(), a.newUpkeep()
 	running.Go(func() { f.run(ctx) })
 	running.Go(func() { u.run(ctx) })
-	running.Go(func() { a.followStatements(ctx) })
 	running.Go(func() { a.rereadWhenAsked(ctx) })
 }
 
@@ -219,7 +215,7 @@ const lagEpochs = 2 * wire.ReportEpochs
 // InService reports whether the sealers still take this archive's reports.
 func (a *Archive) InService() bool { return a.reported.Load() }
 
-// Ready returns why the archive could not stand in for another, or nil. It serves what it has all the same.
+// Ready returns why the archive could not stand in for another, or nil. While it has a lease, it serves what it has all the same.
 func (a *Archive) Ready() error {
 	switch d, end := a.directory.Load(), a.end(); {
 	case a.shelf.Room() != nil:
@@ -231,11 +227,16 @@ func (a *Archive) Ready() error {
 	case len(a.sources(a.withoutDown(d))) > 0:
 		return httpwire.Errorf(httpwire.Recovering, "this archive has yet to copy past epochs from the others")
 	}
+	if err := a.leaseRefusal(); err != nil {
+		return httpwire.Errorf(httpwire.Stale, "%v", err)
+	}
 	return nil
 }
 
 // Stats are an archive's figures. The totals are since Open.
 type Stats struct {
+	// Serving says that it has a lease.
+	Serving                                                      bool
 	Volumes                                                      int
 	Bytes                                                        int64
 	Proofs, StoredEpochs, PulledBytes, ScrubbedBytes, BadReplies uint64
@@ -244,6 +245,7 @@ type Stats struct {
 // Stats returns the archive's figures.
 func (a *Archive) Stats() Stats {
 	return Stats{
+		Serving: a.leaseRefusal() == nil,
 		Volumes: len(a.shelf.All()), Bytes: a.shelf.Bytes(), Proofs: a.proofs.Load(), StoredEpochs: a.storedEpochs.Load(),
 		PulledBytes: a.pulledBytes.Load(), ScrubbedBytes: a.scrubbedBytes.Load(), BadReplies: a.badReplies.Load(),
 	}

@@ -99,7 +99,7 @@ func (a *Archive) sealedAt(epoch uint64, keys wire.KeyRange) (*sealed, error) {
 			if err == nil && !done {
 				return errBadReply
 			}
-			a.noteNodes(reply.Peers)
+			a.cfg.Learn(reply.Peers)
 			return err
 		})
 		switch {

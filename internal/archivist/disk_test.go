@@ -57,6 +57,9 @@ func TestAPowerCutAtAnyWriteLosesNothingReported(t *testing.T) {
 	m.halt()
 	t.Logf("%d crashes", len(crashes))
 	oldest := w.epoch() - kept
+	// Each disk is tried as if nothing had expired since its crash, so the newest statement must say that too.
+	w.edit(func(d *wire.Archives) { d.Retention.For, d.Find(m.id).Expired = wire.Forever, 0 })
+	w.seal()
 	for i, c := range crashes {
 		m.fs = c.disk
 		m.open()

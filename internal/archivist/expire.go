@@ -65,10 +65,15 @@ func (a *Archive) due() wire.EpochSet {
 	return cmp.Or(a.directory.Load(), new(wire.Archives)).From(a.oldest.Load())
 }
 
-// serves is due for one epoch. It is enough here that another archive has let that expire.
+// serves is due for one epoch, and needs a lease. It is enough here that another archive or the statement has let that expire.
 func (a *Archive) serves(epoch uint64) bool {
 	d := a.directory.Load()
-	return a.due().Has(epoch) && (d == nil || !d.HasExpired(epoch)) && !a.hearsay.Load().rulesOut(epoch)
+	// The lease is looked at first, since it vouches only for the statements that came before it.
+	if a.leaseRefusal() != nil || !a.due().Has(epoch) || d != nil && d.HasExpired(epoch) {
+		return false
+	}
+	expired, _ := a.statedExpiry(epoch)
+	return !expired
 }
 
 // retained returns the first epoch that a retention leaves, or zero if all before that have expired already.

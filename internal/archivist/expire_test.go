@@ -2,7 +2,6 @@ package archivist
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // read is prove as the API goes about it.
@@ -97,57 +95,6 @@ func TestABudgetThatWasRaisedWhileAnArchiveWasDownCounts(t *testing.T) {
 	m.sealUntil("has its first epochs again", func(r *wire.ArchiveInfo) bool { return r.Kept.Has(0) })
 }
 
-// missPurge returns an archive that has started without sealers, after one purge that witness has had time to hear of.
-func missPurge(t *testing.T, witness func(*world) (hear func())) *member {
-	w, m := archived(t, 10)
-	hear := witness(w)
-	w.eventually("it has saved its contacts", func() bool {
-		var known contacts
-		w.seal()
-		return m.load(contactsFile, &known) && len(known.peers) == len(w.listed().All)+len(w.Nodes)
-	})
-	m.halt()
-	w.purge(6)
-	hear()
-	w.SealersDown.Store(true)
-	return m.start()
-}
-
-func TestAnArchiveThatMissedAPurgeServesNothingOfItWithoutSealers(t *testing.T) {
-	anArchive := func(restarts bool) func(*world) func() {
-		return func(w *world) func() {
-			other := w.join(wire.KeyRange{}).start()
-			return func() {
-				if other.sealUntil("has heard", func(r *wire.ArchiveInfo) bool { return r.Expired == 6 }); restarts {
-					other.halt()
-					other.open()
-				}
-			}
-		}
-	}
-	aNode := func(w *world) func() {
-		w.Archives, w.Tamper = w.listed(), func(n *wire.Notice) { n.Archives = true }
-		return func() {
-			w.Archives = w.listed()
-			w.Nodes[1].Reads.KeepArchives()
-		}
-	}
-	for name, witness := range map[string]func(*world) func(){"an archive": anArchive(false), "a restarted archive": anArchive(true), "a node": aNode} {
-		m := missPurge(t, witness)
-		if expired, kept := m.read(t.Context(), 5), m.read(t.Context(), 6); expired == nil || kept != nil {
-			t.Errorf("beside %s: got %v for an expired epoch, and %v for the next", name, expired, kept)
-		}
-	}
-}
-
-func TestAnArchiveThatMissedAPurgeServesNothingOfItAlone(t *testing.T) {
-	var shown error
-	if missPurge(t, func(*world) func() { return func() {} }).read(t.Context(), 5) == nil {
-		shown = errors.New("it proves an expired epoch")
-	}
-	known.Bug(t, "expired-epochs-come-back", shown)
-}
-
 func TestARetentionThatWasAppliedByTimeIsNotAppliedAgainByCount(t *testing.T) {
 	w := newWorld(t, readstest.Options{})
 	m, _ := w.join(wire.KeyRange{}).start(), w.join(wire.KeyRange{}).start()
@@ -157,34 +104,13 @@ func TestARetentionThatWasAppliedByTimeIsNotAppliedAgainByCount(t *testing.T) {
 	}
 	w.purge(6)
 	m.sealUntil("has heard", func(r *wire.ArchiveInfo) bool { return r.Expired > 0 || r.Seen > 20 })
-	m.askAround()
 	m.proves(1, 10)
-}
-
-func TestAFalseWordOfAPurgeDeletesNothing(t *testing.T) {
-	w, m := archived(t, 10)
-	w.eventually("it has saved its contacts", func() bool {
-		var known contacts
-		return m.load(contactsFile, &known) && len(known.peers) > 1
-	})
-	w.setTamper(func(from wire.Peer, _, reply wire.Message) (wire.Message, error) {
-		if d, ok := reply.(*wire.Archives); ok && !from.IsSealer() {
-			d.Shorter = []wire.PastRetention{{Until: 10}}
-		}
-		return reply, nil
-	})
-	w.SealersDown.Store(true)
-	m.refuses(5, httpwire.Unavailable)
-	w.SealersDown.Store(false)
-	for epoch := range uint64(10) {
-		m.sealUntil("serves again", func(*wire.ArchiveInfo) bool { return m.prove(epoch) == nil })
-	}
 }
 
 // An urgent report, or one just after a request for the list, finds the sealers at the same epoch.
 func TestALeaseIsHeededAfterAReportThatBroughtNoNews(t *testing.T) {
 	w, m := archived(t, 10)
-	w.eventually("it has reported the newest epoch twice", func() bool { return m.reported().Seen == 10 && m.hearsay.Load() != nil })
+	w.eventually("it has reported the newest epoch twice", func() bool { return m.reported().Seen == 10 && m.InService() })
 	w.edit(func(d *wire.Archives) { d.Leased = wire.EpochSet{{First: 2, End: 3}} })
 	w.eventually("it has heard of the lease", func() bool { return m.directory.Load().Leased.Has(2) })
 }

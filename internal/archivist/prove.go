@@ -145,9 +145,13 @@ func (a *Archive) cutIn(v *volume.Volume, epoch uint64, key []byte, wanted func(
 // lacks returns the refusal for an epoch that has expired, or at which no volume has key.
 func (a *Archive) lacks(epoch uint64, key []byte) error {
 	d := a.directory.Load()
+	if err := a.leaseRefusal(); err != nil && a.shelf.Find(epoch) != nil && a.due().Has(epoch) {
+		return a.failed(err, epoch, key)
+	}
+	expired, doubt := a.statedExpiry(epoch)
 	switch unopened, why := a.unopened(); {
-	case epoch >= a.expiredBefore.Load() && a.hearsay.Load().rulesOut(epoch):
-		return httpwire.Errorf(httpwire.Unavailable, "epoch %d is said to have expired, and no sealer answers", epoch)
+	case expired && a.due().Has(epoch) && (doubt != nil || d == nil):
+		return httpwire.Errorf(httpwire.Unavailable, "epoch %d seems to have expired, and no sealer answers", epoch)
 	case d == nil:
 		return httpwire.Errorf(httpwire.Unavailable, "this archive lacks epoch %d, and no sealer has said who has it", epoch)
 	case unopened.Has(epoch) && a.serves(epoch):
@@ -158,7 +162,7 @@ func (a *Archive) lacks(epoch uint64, key []byte) error {
 		return a.elsewhere(epoch, key, httpwire.NotHeld, "this archive lacks epoch %d, which the nodes may have", epoch)
 	}
 	refusal := a.elsewhere(epoch, key, httpwire.NotHeld, "this archive lacks epoch %d", epoch)
-	if len(refusal.Nodes) == 0 || epoch < a.expiredBefore.Load() && !d.Leased.Has(epoch) {
+	if len(refusal.Nodes) == 0 || expired || epoch < a.expiredBefore.Load() && !d.Leased.Has(epoch) {
 		return a.gone(d, epoch, key)
 	}
 	return refusal

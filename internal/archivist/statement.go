@@ -1,40 +1,91 @@
 package archivist
 
 import (
-	"context"
+	"bytes"
+	"errors"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/statements"
 	"github.com/shardroot/shardroot/internal/sys/durable"
-	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
-// This file keeps the newest statement (S5). An archive gets no notices, so it asks.
+// This file keeps the newest statement (S5), and says which epochs that lets expire.
+
+var errNoAnnex = errors.New("the statement came without its annex")
 
 // Statements returns what the archive has.
 func (a *Archive) Statements() *statements.Holder { return a.statements }
 
-// followStatements asks the sealers twice an epoch, until ctx ends.
-func (a *Archive) followStatements(ctx context.Context) {
-	for going := true; going; going = wait.For(ctx, a.cfg.Settings.EpochInterval/2) {
-		_ = askSealers(a, a.statements.Request(), a.takeStated) // The follower warns of sealers that do not answer.
-	}
-}
-
-// takeStated checks an answer to a.statements.Request, and holds and stores it if it is news.
+// takeStated checks an answer to a.statements.Request, and holds and stores it if it is news. Unless it
+// returns an error, the archive then goes by that statement or a later one. Calls must not overlap.
 func (a *Archive) takeStated(reply *wire.Stated) error {
-	if _, err := a.key.Load().CheckStatement(reply.Statement); err != nil {
+	old := a.statements.Annexed()
+	if old != nil && bytes.Equal(old.Signed, reply.Statement) {
+		return nil
+	} else if _, err := a.key.Load().CheckStatement(reply.Statement); err != nil {
 		return err
 	}
-	a.storingStatement.Lock()
-	defer a.storingStatement.Unlock()
 	held, err := a.statements.Join(reply)
-	if old := a.statements.Annexed(); err != nil || held.Lists == nil || old != nil && held.Epoch <= old.Epoch {
+	if err != nil || old != nil && held.Epoch <= old.Epoch {
 		return err
+	} else if held.Lists == nil {
+		return errNoAnnex
 	}
 	a.statements.Take(held)
-	if err := a.statements.Store(held); err != nil && !durable.IsFull(err) {
+	if err := a.statements.Store(held); err == nil {
+		a.storedStatement.Store(held)
+	} else if !durable.IsFull(err) {
 		a.cfg.Log.Warn("the newest statement cannot be written", "error", err.Error())
 	}
 	return nil
+}
+
+// answerStatement gives the statement that the archive will go by even after a crash. A change of the retention waits for that.
+func (a *Archive) answerStatement() (wire.Message, error) {
+	if held := a.storedStatement.Load(); held != nil {
+		return &wire.Stated{Statement: held.Signed}, nil
+	}
+	return nil, wire.Failf(wire.Unavailable, "%v has stored no statement", a.cfg.Self)
+}
+
+// statedExpiry reports whether an epoch has expired by the newest statement. Like upkeep.retained, that takes both the count
+// of epochs and the roots' times. If a root is out of reach the count has to do, and the error says that it is not sure.
+func (a *Archive) statedExpiry(epoch uint64) (expired bool, err error) {
+	held, d := a.statements.Annexed(), a.directory.Load()
+	if held == nil || held.Lists.EpochInterval == 0 || d != nil && d.Epoch >= held.Epoch && d.Leased.Has(epoch) {
+		return false, nil
+	}
+	for _, run := range held.Lists.Leased {
+		if wire.Epochs(run).Has(epoch) {
+			return false, nil
+		}
+	}
+	if epoch < held.Expired {
+		return true, nil
+	}
+	retentions := []wire.PastRetention{{For: held.Lists.Retention, Until: held.Epoch}}
+	for _, r := range held.Lists.Shorter {
+		retentions = append(retentions, wire.PastRetention(r))
+	}
+	for _, r := range retentions {
+		if epoch >= r.First(held.Lists.EpochInterval) {
+			continue
+		}
+		then, err := a.Root(epoch)
+		if err != nil {
+			return true, err
+		}
+		until := held.Time
+		if r.Until != held.Epoch {
+			root, err := a.Root(r.Until)
+			if err != nil {
+				return true, err
+			}
+			until = root.Time
+		}
+		if until.Sub(then.Time) > r.For {
+			return true, nil
+		}
+	}
+	return false, nil
 }

@@ -62,8 +62,7 @@ type upkeep struct {
 	// startedAt is the newest epoch at the start. A volume that cannot be opened has none later.
 	startedAt uint64
 	limits
-	saved         limits
-	savedContacts []byte
+	saved limits
 }
 
 func (a *Archive) newUpkeep() *upkeep {
@@ -89,25 +88,19 @@ func (u *upkeep) run(ctx context.Context) {
 	settings := &u.cfg.Settings
 	rest := settings.EpochInterval * time.Duration(min(max(settings.WindowEpochs/4, 1), wire.ReportEpochs))
 	reportedAt := u.startedAt
-	for warnings, hasNews := newWarnings(), false; ctx.Err() == nil; {
+	for warnings := newWarnings(); ctx.Err() == nil; {
 		u.shelf.Reopen(u.directory.Load().Find(u.cfg.Self).Kept)
 		if err := u.expire(); err != nil {
 			warnings.Do(func() { u.cfg.Log.Warn("cannot let epochs expire yet", "err", err) })
 		} else {
 			fill()
-			u.saveContacts()
-			if hasNews {
-				u.hearsay.Store(nil)
-			}
 		}
+		u.followLessors()
 		u.admitReads()
 		// A sealer that shows no newer epoch than at the last report may be cut off, so the next is asked.
 		err := u.askDirectoryFrom(reportedAt+1, u.report())
 		reportedAt = u.directory.Load().Epoch
 		u.reported.Store(err == nil || someSaid(err, wire.TooNew))
-		if hasNews = err == nil; !hasNews {
-			nudge(u.doubt)
-		}
 		select {
 		case <-ctx.Done():
 		case <-u.urge:
@@ -131,6 +124,7 @@ func (u *upkeep) report() *wire.ArchiveReport {
 	r := &wire.ArchiveReport{
 		Next: u.next.Load(), Expired: u.expired, Oldest: u.oldest.Load(),
 		Bytes: u.shelf.Bytes(), Full: u.shelf.Room() != nil, OverBudget: u.overBudget.Load(),
+		Lessors: u.lease.roll.Load().proposed,
 	}
 	r.Seen = max(u.directory.Load().Epoch, max(r.Next, 1)-1)
 	unopened, _ := u.unopened()

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,6 +29,8 @@ import (
 // interval is what the archives take for the epoch interval, and by how much each root is dated after the last.
 const interval = 4 * time.Millisecond
 
+var began = time.Now()
+
 // A world is real nodes' read paths and stores, under a stand-in for the sealers, and real archives.
 type world struct {
 	*readstest.Cluster
@@ -39,6 +43,9 @@ type world struct {
 	mu        sync.Mutex
 	directory wire.Archives
 	members   map[wire.Peer]*member
+	// cutOff has the peers that answer nobody, and skipped is added to every archive's uptime.
+	cutOff  map[wire.Peer]bool
+	skipped atomic.Int64
 	// tamper, unless nil, returns what an archive gets in place of a reply.
 	tamper func(from wire.Peer, request, reply wire.Message) (wire.Message, error)
 }
@@ -52,6 +59,7 @@ type member struct {
 	dir         string
 	volumeBytes int64
 	memoryBytes int64
+	lost        []wire.Peer
 	serving     sync.RWMutex
 	stop        func()
 }
@@ -64,7 +72,10 @@ func newWorld(tb testing.TB, o readstest.Options) *world {
 		Cluster: readstest.New(tb, o), tb: tb, options: o, random: rand.New(rand.NewPCG(1, 2)), states: []map[string]string{{}},
 		directory: wire.Archives{EpochInterval: interval, Retention: wire.DefaultRetention}, members: map[wire.Peer]*member{},
 	}
-	w.RootTime = time.Now()
+	w.RootTime, w.cutOff, w.directory.Sealers = time.Now(), map[wire.Peer]bool{}, []wire.Peer{wire.Sealer(1)}
+	for i := range min(3, len(w.Nodes)) {
+		w.directory.Keepers = append(w.directory.Keepers, wire.PeerInfo{ID: wire.Node(i + 1)})
+	}
 	return w
 }
 
@@ -114,7 +125,7 @@ func (w *world) record(sealed func(), writes []wire.Write) {
 			delete(state, string(write.Key))
 		}
 	}
-	w.RootTime = w.RootTime.Add(interval)
+	w.RootTime, w.Archives = w.RootTime.Add(interval), w.listed()
 	sealed()
 	w.states = append(w.states, state)
 	w.edit(func(d *wire.Archives) { d.Epoch = w.epoch() })
@@ -156,14 +167,20 @@ func (w *world) join(keys wire.KeyRange) *member {
 		w.members[m.id] = m
 		d.All = append(d.All, wire.ArchiveInfo{
 			PeerInfo: wire.PeerInfo{ID: m.id, URL: "http://" + m.id.String() + ".invalid"}, Keys: keys, Joined: d.WindowStart,
-			ArchiveReport: wire.ArchiveReport{Seen: d.Epoch, Next: d.WindowStart},
+			ArchiveReport: wire.ArchiveReport{Seen: d.Epoch, Next: d.WindowStart, Lessors: d.Lessors()},
 		})
 	})
 	w.tb.Cleanup(m.halt)
 	return m
 }
 
+// open gives the archive a lease, since it does not run and cannot get one.
 func (m *member) open() *member {
+	m.openUnleased().lease.until.Store(math.MaxInt64)
+	return m
+}
+
+func (m *member) openUnleased() *member {
 	w, settings := m.world, m.world.Settings
 	settings.EpochInterval = interval
 	disk := m.fs
@@ -176,8 +193,9 @@ func (m *member) open() *member {
 		Call:    func(to wire.Peer, request wire.Message) (wire.Message, error) { return w.call(m.id, to, request) },
 		Learn:   func([]wire.PeerInfo) {},
 		Sealers: func() []wire.PeerInfo { return []wire.PeerInfo{{ID: wire.Sealer(1)}} },
-		Fits:    func(int) error { return nil },
-		Fail:    func(err error) { panic(err) },
+		Lost:    m.lost, Uptime: func() time.Duration { return time.Since(began) + time.Duration(w.skipped.Load()) },
+		Fits: func(int) error { return nil },
+		Fail: func(err error) { panic(err) },
 	})
 	w.must(err)
 	m.serving.Lock()
@@ -189,12 +207,13 @@ func (m *member) open() *member {
 func (m *member) start() *member {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	a := m.open().Archive
+	a := m.openUnleased().Archive
 	running.Go(func() { a.Run(ctx) })
 	m.stop = func() {
 		cancel()
 		running.Wait()
 	}
+	<-a.lease.tried.Done()
 	return m
 }
 
@@ -259,7 +278,12 @@ func (w *world) call(from, to wire.Peer, request wire.Message) (wire.Message, er
 var errDown = errors.New("it is down")
 
 func (w *world) answer(from, to wire.Peer, request wire.Message) (wire.Message, error) {
-	switch {
+	w.mu.Lock()
+	cutOff := w.cutOff[to]
+	w.mu.Unlock()
+	switch r, asksStatement := request.(*wire.StatementRequest); {
+	case cutOff:
+		return nil, errDown
 	case to.IsArchive():
 		w.mu.Lock()
 		m := w.members[to]
@@ -274,6 +298,8 @@ func (w *world) answer(from, to wire.Peer, request wire.Message) (wire.Message, 
 			err = wire.Failf(wire.Unavailable, "%v", err)
 		}
 		return reply, err
+	case !to.IsSealer() && asksStatement:
+		return w.Nodes[to.Number()-1].Statements.Answer(r)
 	case !to.IsSealer():
 		return w.Nodes[to.Number()-1].Reads.Pull(request)
 	case w.SealersDown.Load():

@@ -74,7 +74,7 @@ func (s *Sealer) Ask(to wire.Peer, request wire.Message) (wire.Message, error) {
 	case s.Self:
 		return s.Answer(to, request)
 	}
-	if to.IsArchive() { // They call the sealers, which otherwise need not know where they are.
+	if !to.IsSealer() { // They call the sealers, which otherwise need not know where they are.
 		if info, listed := s.State().Peer(to); listed {
 			s.env.Learn([]wire.PeerInfo{info})
 		}

@@ -163,8 +163,9 @@ func retainCommand(a *app) *cobra.Command {
 	cmd := withOperator(&cobra.Command{
 		Use:   "retain [TIME | forever]",
 		Short: "Set or show how long the archives keep each epoch provable",
-		Long: "Set how long the archives keep each epoch provable, with its values, deleted ones included. It takes\n" +
-			"effect at once, and what a shorter time lets expire is gone for good. What is left out stays as it is.",
+		Long: "Set how long the archives keep each epoch provable, with its values, deleted ones included. Once it\n" +
+			"has returned, no archive serves what has expired, and that is gone for good. It takes about 15 seconds if an\n" +
+			"archive is down. What is left out stays as it is.",
 		Example: "  shardroot retain 30d\n  shardroot retain forever --disk 4TB --hold 2h",
 		Args:    cobra.MaximumNArgs(1),
 	})

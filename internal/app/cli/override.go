@@ -11,12 +11,12 @@ import (
 	"github.com/shardroot/shardroot/internal/net/pki"
 )
 
-// An override is the operator's word to sealers that cannot start by themselves (R14).
+// An override is the operator's word to sealers that cannot start by themselves (R14), and to archives that get no lease.
 type override struct {
 	lost []wire.Peer
 }
 
-const lostUsage = "as a last resort, count these `names` that status waits for, such as node-3, as gone for good"
+const lostUsage = "as a last resort, count these `names` that status or an archive waits for, such as node-3, as gone for good"
 
 func (o *override) add(flags *pflag.FlagSet) { addPeersFlag(flags, &o.lost, "lost", lostUsage) }
 
@@ -40,7 +40,7 @@ func addPeersFlag(flags *pflag.FlagSet, peers *[]wire.Peer, name, usage string) 
 func (o *override) check(folders ...*registry.Process) error {
 	heeded := len(o.args()) == 0
 	for _, folder := range folders {
-		if folder.Role() != pki.Sealer {
+		if heeded = heeded || folder.Self.ID.IsArchive(); folder.Role() != pki.Sealer {
 			continue
 		}
 		heeded = true
@@ -59,7 +59,7 @@ func (o *override) check(folders ...*registry.Process) error {
 		}
 	}
 	if !heeded {
-		return usageErrorf("--lost is for a machine with a sealer, and this one has none")
+		return usageErrorf("--lost is for a machine with a sealer or an archive, and this one has neither")
 	}
 	return nil
 }

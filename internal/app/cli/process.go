@@ -63,8 +63,10 @@ func processCommand(a *app, role pki.Role) *cobra.Command {
 	flags.StringVar(&options.PeerProxy, "peer-proxy", "", "dial this `address` in place of every peer, for fault tests")
 	flags.IntVar(&options.ProfilePort, "pprof-port", 0, "serve Go profiles on this loopback `port`")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
-	if role == pki.Sealer {
+	if role == pki.Sealer || role == pki.Archive {
 		word.add(flags)
+	}
+	if role == pki.Sealer {
 		flags.DurationVar(&options.ClockOffset, "clock-offset", 0, "add this `duration` to the time of day, for fault tests")
 	}
 	return cmd
@@ -119,7 +121,7 @@ func (a *app) serve(ctx context.Context, dir string, f serveFlags) error {
 	commandLines := daemon.CommandLines(binary, folders, f.resources, f.profilePort)
 	for i := range commandLines {
 		commandLines[i] = append(commandLines[i], "--bind="+f.bind, fmt.Sprint("--json=", a.json))
-		if folders[i].Role() == pki.Sealer {
+		if folders[i].Role() == pki.Sealer || folders[i].Self.ID.IsArchive() {
 			commandLines[i] = append(commandLines[i], f.word.args()...)
 		}
 	}

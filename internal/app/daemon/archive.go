@@ -37,6 +37,7 @@ func (p *process) openArchive(ctx context.Context) (machine.Machine, http.Handle
 		Self: p.Self.ID, Settings: p.Settings, Keys: keys, FS: disk, Dir: filepath.Join(data, volumesDir),
 		MemoryBytes: p.liveBytes(), Cores: p.Cores, Files: openfiles.Node().StoreFiles, Log: p.Log,
 		Call: p.env.Call, Learn: p.env.Learn, Sealers: p.gate.seats.Seats, Fail: p.env.Fail, Fits: p.archiveFits,
+		Lost: p.Lost, Uptime: p.env.Uptime,
 		Hear: func(word *wire.Introduction) { _ = p.env.seated(p.gate.seats.Hear(word)) }, // It may be an old one.
 	})
 	if err != nil {
@@ -86,6 +87,7 @@ func archiveMetrics(a *archivist.Archive) []api.Metric {
 	s := a.Stats()
 	return []api.Metric{
 		{Name: "archive_epoch", Help: "The newest epoch that this archive has stored.", Value: float64(a.Newest().Epoch)},
+		{Name: "archive_serving", Help: "Whether it has a lease, without which it refuses reads.", Value: oneIf(s.Serving)},
 		{Name: "archive_volumes", Help: "Volumes on its disk.", Value: float64(s.Volumes)},
 		{Name: "archive_disk_bytes", Help: "Room that they take.", Value: float64(s.Bytes)},
 		{Name: "archive_proofs_total", Help: "Key proofs and range segments made.", Counter: true, Value: float64(s.Proofs)},

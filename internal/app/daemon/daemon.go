@@ -38,7 +38,7 @@ type Options struct {
 	ProfilePort int
 	// ClockOffset is added to the time of day that the machine sees, for fault tests.
 	ClockOffset time.Duration
-	// Lost is the operator's word to a sealer (R14); see sealer.Config.
+	// Lost is the operator's word to a sealer (R14) or an archive; see sealer.Config and archivist.Config.
 	Lost []wire.Peer
 }
 

@@ -143,15 +143,18 @@ func ask[T wire.Message](ctx context.Context, o *Operator, request wire.Message)
 	return visit[T](ctx, sealers, func(wire.PeerInfo) *tls.Config { return o.tls }, request)
 }
 
-// Amend commits a change, and returns the newest epoch at that moment.
+// Amend commits a change, waits until it has taken effect, and returns the newest epoch at its commit.
 func (o *Operator) Amend(ctx context.Context, a wire.Amendment) (epoch uint64, err error) {
 	done, err := ask[*wire.Done](ctx, o, &a)
 	if err != nil {
 		return 0, err
 	}
 	o.mu.Lock()
-	defer o.mu.Unlock()
 	o.sealers = slices.Clone(done.Sealers)
+	o.mu.Unlock()
+	if done.Wait > 0 && !wait.For(ctx, done.Wait) {
+		return 0, fmt.Errorf("the change is committed, but may not have taken effect everywhere: %w", ctx.Err())
+	}
 	return done.Epoch, nil
 }
 

@@ -169,6 +169,8 @@ type ArchiveReport struct {
 	DamagedVolumes uint32
 	// Full says that it waits for room on its disk, and OverBudget that the disk budget cuts the retention short.
 	Full, OverBudget bool
+	// Lessors are those that it asks for its lease. The ledger keeps the latest list.
+	Lessors Lessors
 }
 
 // Walk implements codec.Walker.
@@ -183,7 +185,9 @@ func (r *ArchiveReport) Walk(c *codec.C) {
 	codec.Int(c, &r.Bytes)
 	codec.Uint(c, &r.DamagedVolumes)
 	c.Bool(&r.Full)
-	c.Bool(&r.OverBudget)
+	if c.Bool(&r.OverBudget); release.Six.In(c) {
+		r.Lessors.Walk(c)
+	}
 }
 
 // Complete returns the epochs in which the archive has all its shards.
@@ -254,6 +258,9 @@ type Archives struct {
 	Shorter []PastRetention
 	// Leased are the archived epochs that operators are exporting. They do not expire meanwhile.
 	Leased EpochSet
+	// Sealers and Keepers are whom an archive should ask for its lease.
+	Sealers []Peer
+	Keepers []PeerInfo
 }
 
 // Walk implements codec.Walker.
@@ -270,9 +277,22 @@ func (d *Archives) Walk(c *codec.C) {
 		codec.Uint(c, &d.All[i].SilentInterims)
 		codec.Uint(c, &d.All[i].HoldInterims)
 	}
-	for i := 0; release.Six.In(c) && i < len(d.All); i++ {
-		codec.Uint(c, &d.All[i].Reached)
+	if release.Six.In(c) {
+		for i := range d.All {
+			codec.Uint(c, &d.All[i].Reached)
+		}
+		codec.Each(c, &d.Sealers, codec.Uint[Peer])
+		codec.List(c, &d.Keepers)
 	}
+}
+
+// Lessors returns those that an archive should have as of d.
+func (d *Archives) Lessors() Lessors {
+	l := Lessors{Epoch: d.Epoch, Peers: slices.Clone(d.Sealers)}
+	for _, p := range d.Keepers {
+		l.Peers = append(l.Peers, p.ID)
+	}
+	return l
 }
 
 // Expired returns the epoch before which some archive has let all expire, though others may

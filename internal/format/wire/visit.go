@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/release"
 )
@@ -18,12 +20,15 @@ func init() {
 type Done struct {
 	Epoch   uint64 // the newest; nodes hear of the change with the next
 	Sealers []PeerInfo
+	// Wait is how much longer it takes until the change is in force everywhere. It may be too long for one visit.
+	Wait time.Duration
 }
 
 // Walk implements codec.Walker.
 func (d *Done) Walk(c *codec.C) {
 	codec.Uint(c, &d.Epoch)
 	codec.List(c, &d.Sealers)
+	codec.Int(c, &d.Wait)
 }
 
 // A RosterRequest asks an operator's question about one node, or all if Node is zero.

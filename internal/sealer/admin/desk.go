@@ -197,7 +197,6 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	if a.History != nil {
 		a.History.JudgedLag = d.Welcome.Settings.JudgedLag()
 	}
-	moveArchivesFirst(a)
 	err := d.checkFormat(ctx, state, a.Format)
 	if err != nil {
 		return nil, err
@@ -229,14 +228,13 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 			return nil, err
 		}
 	}
-	return &wire.Done{Epoch: state.Epoch, Sealers: state.Sealers}, nil
-}
-
-// moveArchivesFirst orders a's moves, since the ledger lets no archive follow its machine's node of another domain within a request.
-func moveArchivesFirst(a *wire.Amendment) {
-	isArchive := func(p wire.PeerInfo) bool { return p.ID.IsArchive() }
-	archives := slices.DeleteFunc(slices.Clone(a.Nodes), func(p wire.PeerInfo) bool { return !isArchive(p) })
-	a.Nodes = append(archives, slices.DeleteFunc(a.Nodes, isArchive)...)
+	done := &wire.Done{Epoch: state.Epoch, Sealers: state.Sealers}
+	if a.Archive != nil && a.Archive.Retain != nil && a.Archive.Retain.For >= 0 {
+		if done.Wait, err = d.awaitRetention(ctx, state); err != nil {
+			return nil, err
+		}
+	}
+	return done, nil
 }
 
 // describe returns the parts that a has, as attributes for the log.

@@ -5,14 +5,21 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
 // admitAsReleased lets a process join as a ledger of format 4 did.
 func (u *applying) admitAsReleased(place wire.PeerInfo, keys wire.KeyRange) wire.Peer {
 	u.t.Helper()
-	u.ledger.Format = 4
+	return u.admitIn(4, place, keys)
+}
+
+func (u *applying) admitIn(format release.Format, place wire.PeerInfo, keys wire.KeyRange) wire.Peer {
+	u.t.Helper()
+	u.ledger.Format = format
 	defer func() { u.ledger.Format = release.Newest }()
 	digest := wire.Hash{byte(len(u.ledger.Invitations) + 1)}
 	invite := wire.Amendment{Invite: &wire.Invite{Digest: digest, Place: place, ValidFor: wire.MaxInvitationLife}}
@@ -76,4 +83,60 @@ func TestAMoveJoinsNoTwoCopiesOnAMachine(t *testing.T) {
 	u.move("two", "", first, low)
 	u.move("one", "", second, whole)
 	u.move("one", `failure domain "`, high)
+}
+
+// admit lets a process join by the present rules.
+func (u *applying) admit(place wire.PeerInfo) wire.Peer {
+	u.t.Helper()
+	return u.admitIn(release.Newest, place, wire.KeyRange{})
+}
+
+func (u *applying) checkCopies(want int) {
+	u.t.Helper()
+	if d := u.State().Directory(); d.Copies([]byte("k")) != want {
+		u.t.Errorf("%+v count as %d copies, want %d", d.All, d.Copies([]byte("k")), want)
+	}
+}
+
+func TestTwoArchivesOnOneHostAreOneCopy(t *testing.T) {
+	for _, mover := range []string{"nobody", "the node", "the archive"} {
+		u := newApplying(t)
+		archive, node, host := u.admit(wire.PeerInfo{ID: wire.NewArchive, Addr: "one:1"}), u.admit(wire.PeerInfo{Addr: "two:2"}), "one"
+		switch mover {
+		case "the node":
+			u.move("one", "", node)
+		case "the archive":
+			host = "two"
+			u.move(host, "", archive)
+		}
+		u.admit(wire.PeerInfo{ID: wire.NewArchive, Addr: host + ":3"})
+		u.checkCopies(1)
+		if want, _ := u.State().Peer(node); mover != "nobody" && u.State().Archives[0].Domain != want.Domain {
+			t.Errorf("after %s has moved, the archive is in %q and its machine's node in %q", mover, u.State().Archives[0].Domain, want.Domain)
+		}
+	}
+}
+
+func TestAnArchiveKeepsADomainThatItShares(t *testing.T) {
+	u := newApplying(t)
+	first := u.admit(wire.PeerInfo{ID: wire.NewArchive, Addr: "one:1", Domain: "rack"})
+	u.admit(wire.PeerInfo{ID: wire.NewArchive, Addr: "two:2", Domain: "rack"})
+	node := u.admit(wire.PeerInfo{Addr: "three:3"})
+	u.move("one", `failure domain "rack", which also has two`, node)
+	u.move("three", `failure domain "rack", which also has two`, first)
+	u.checkCopies(1)
+}
+
+func TestTheUpgradeUnitesTheArchivesOfAHost(t *testing.T) {
+	u := newApplying(t)
+	u.admitAsReleased(wire.PeerInfo{ID: wire.NewArchive, Addr: "one:1", Domain: "a"}, wire.KeyRange{})
+	u.admitAsReleased(wire.PeerInfo{ID: wire.NewArchive, Addr: "one:2", Domain: "b"}, wire.KeyRange{})
+	u.checkCopies(2)
+	u.ledger.Format = release.Five
+	var entry ledger.Entry
+	if err := codec.Decode(codec.Append(nil, &entry), &entry); err != nil {
+		t.Fatal(err)
+	}
+	u.ledger.Apply(&entry)
+	u.checkCopies(1)
 }

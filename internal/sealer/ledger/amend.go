@@ -58,6 +58,11 @@ func (l *Ledger) amend(a *wire.Amendment) error {
 			return fmt.Errorf("%v cannot be given that place", info.ID)
 		}
 	}
+	if l.Format >= release.Six {
+		if err := l.settleMoves(a.Nodes); err != nil {
+			return err
+		}
+	}
 	for _, epoch := range a.Pin {
 		if err := l.pin(wire.Pin{Epoch: epoch, Until: wire.NoEpoch}); err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/placement"
 )
 
 // This file keeps the archives, and holds the window open for those that are behind (R18).
@@ -79,6 +80,14 @@ func (s *State) Unheld() *State {
 func (s *State) Directory() *wire.Archives {
 	d := &wire.Archives{Epoch: s.Epoch, WindowStart: s.WindowStart(), EpochInterval: s.epochInterval, Retention: s.Retention()}
 	d.Shorter, d.Leased = s.shorter, leasedEpochs(s.leases)
+	for _, seat := range s.Sealers {
+		d.Sealers = append(d.Sealers, seat.ID)
+	}
+	for _, p := range s.Committee.Keepers {
+		if n := s.Node(p); n != nil {
+			d.Keepers = append(d.Keepers, n.PeerInfo)
+		}
+	}
 	usual := s.Interims.Back(s.Epoch, s.WindowEpochs)
 	for _, a := range s.Archives {
 		if s.Format >= release.Five {
@@ -120,7 +129,10 @@ func (l *Ledger) changeArchiving(change *wire.ArchiveChange, invite *wire.Invite
 			if l.Format >= release.Six {
 				a.Reached = max(a.Reached, a.Next, r.Next)
 			}
-			a.ArchiveReport = *r
+			lessors := a.Lessors
+			if a.ArchiveReport = *r; r.Lessors.Epoch <= lessors.Epoch || r.Lessors.Epoch > l.Epoch {
+				a.Lessors = lessors // A late report, or one from an emptied disk, changes nothing.
+			}
 		}
 	}
 	if change.Retain == nil {
@@ -140,7 +152,19 @@ func (l *Ledger) addArchive(place wire.PeerInfo, keys wire.KeyRange) (wire.Peer,
 	l.Archives = with(l.Archives, Archive{ArchiveInfo: wire.ArchiveInfo{
 		PeerInfo: place, Keys: keys, Joined: start, ArchiveReport: wire.ArchiveReport{Seen: l.Epoch, Next: start},
 	}})
+	if l.Format >= release.Six {
+		l.editArchive(len(l.Archives) - 1).Lessors = l.Directory().Lessors()
+	}
 	return place.ID, nil
+}
+
+// convertArchives gives the archives of an earlier format their lessors, and the failure domains of their hosts.
+func (l *Ledger) convertArchives() {
+	lessors := l.Directory().Lessors()
+	for i := range l.Archives {
+		l.editArchive(i).Lessors = lessors
+		l.settleHost(placement.LocationOf(l.Archives[i].PeerInfo).Host)
+	}
 }
 
 // removeArchive revokes an archive's key. Without force, others that are up and undamaged must have all that it has,

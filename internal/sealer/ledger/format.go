@@ -18,6 +18,7 @@ func (l *Ledger) enter(written release.Format) {
 // enterSix converts the state of any earlier format. It may depend on nothing but that state.
 func (l *Ledger) enterSix() {
 	l.Format = release.Six
+	l.convertArchives()
 	l.beginStating()
 	l.forgetUnstoredDates()
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/release"
@@ -68,7 +69,7 @@ func (s *State) locationsOf(chosen func(wire.PeerInfo) bool) (all []placement.Lo
 			all = append(all, placement.LocationOf(p))
 		}
 	}
-	// Format 4 leaves archives out, so one may be in another domain than the nodes on its host, which then decide.
+	// Before format 6 an archive may be in another domain than the nodes on its host, which then decide.
 	for _, a := range s.Archives {
 		at := placement.LocationOf(a.PeerInfo)
 		if s.Format >= release.Five && chosen(a.PeerInfo) && !slices.ContainsFunc(all, func(o placement.Location) bool { return placement.SameHost(o.Host, at.Host) }) {
@@ -84,12 +85,52 @@ func (s *State) locationsOf(chosen func(wire.PeerInfo) bool) (all []placement.Lo
 func (s *State) checkMove(p, to wire.PeerInfo, before *State) error {
 	from, host := placement.LocationOf(p), placement.LocationOf(to).Host
 	notArchive := func(o wire.PeerInfo) bool { return !o.ID.IsArchive() }
-	err := placement.CheckMove(from, host, before.locationsOf(notArchive), s.locationsOf(notArchive))
+	others := s
+	if p.ID.IsArchive() && s.Format >= release.Six {
+		others = before // It may follow its machine's node, whichever of the two the request names first.
+	}
+	err := placement.CheckMove(from, host, before.locationsOf(notArchive), others.locationsOf(notArchive))
 	if i := s.archive(p.ID); err == nil && i >= 0 && s.Format >= release.Five {
 		keys := s.Archives[i].Keys
 		err = placement.CheckMove(from, host, before.archivesOf(keys), s.archivesOf(keys))
 	}
 	return err
+}
+
+// settleMoves follows the moves of one request. An archive that has come to share a host with others takes their failure
+// domain, so that the machine counts once. It is refused if its own has other hosts too, since one of the two must be wrong.
+func (l *Ledger) settleMoves(moved []wire.PeerInfo) error {
+	var hosts []string
+	for _, p := range moved {
+		hosts = append(hosts, placement.LocationOf(p).Host)
+	}
+	for _, host := range hosts {
+		for _, domain := range l.settleHost(host) {
+			if i := slices.IndexFunc(l.locations(0), func(o placement.Location) bool { return o.Domain == domain }); i >= 0 {
+				return fmt.Errorf("%s would have an archive of the failure domain %q, which also has %s, beside a process of another: readdress or remove that first",
+					host, domain, l.locations(0)[i].Host)
+			}
+		}
+	}
+	return nil
+}
+
+// settleHost gives the archives on a host the domain and site of its nodes and sealers, or else of its oldest archive.
+// It returns the domains that they have left.
+func (l *Ledger) settleHost(host string) (left []string) {
+	onHost := func(p wire.PeerInfo) bool { return placement.SameHost(placement.LocationOf(p).Host, host) }
+	if !slices.ContainsFunc(l.Archives, func(a Archive) bool { return onHost(a.PeerInfo) }) {
+		return nil
+	}
+	machine, ok := placement.Machine(l.locationsOf(onHost))
+	for i, a := range l.Archives {
+		if ok && onHost(a.PeerInfo) && a.Domain != machine.Domain {
+			left = append(left, a.Domain)
+			settled := l.editArchive(i)
+			settled.Domain, settled.Site = machine.Domain, machine.Site
+		}
+	}
+	return left
 }
 
 // archivesOf returns where the archives are that follow any of keys.

@@ -104,6 +104,15 @@ func CheckMove(l Location, host string, before, now []Location) error {
 	return nil
 }
 
+// Machine returns the one place of the processes on a host. It reports false if the host stands in for several machines.
+func Machine(onHost []Location) (Location, bool) {
+	domains := distinct(onHost, func(o Location) string { return o.Domain }, func(Location) bool { return true })
+	if len(domains) != 1 || domains[0] == "" || isLocalhost(onHost[0].Host) {
+		return Location{}, false
+	}
+	return onHost[0], true
+}
+
 // isLocalhost reports whether host is that of a trial on one machine, whose domains are pretended.
 func isLocalhost(host string) bool {
 	return slices.Contains([]string{"localhost", "127.0.0.1", "::1"}, PlainHost(host))

@@ -96,6 +96,7 @@ func (c *archived) join() {
 
 func (c *archived) open(a *archive, env machine.Env) (machine.Machine, error) {
 	ctx, cancel := context.WithCancel(context.Background())
+	opening := time.Now()
 	opened, err := archivist.Open(archivist.Config{
 		Self: a.ID, Settings: c.genesis.Settings, Keys: setup.NewFolder(vfs.NewMem(), "key", c.setup.Manifest, c.setup.Folder.Piece),
 		FS: a.disk, Dir: "volumes", VolumeBytes: 64 << 10, MemoryBytes: 16 << 20, Cores: 2, Files: 256, Log: env.Log(),
@@ -103,6 +104,7 @@ func (c *archived) open(a *archive, env machine.Env) (machine.Machine, error) {
 		Learn:   func([]wire.PeerInfo) {},
 		Hear:    func(*wire.Introduction) {},
 		Sealers: func() []wire.PeerInfo { return c.genesis.Sealers },
+		Uptime:  func() time.Duration { return time.Since(opening) + time.Hour },
 		Fits:    func(int) error { return nil },
 		Fail:    func(err error) { panic(err) },
 	})
@@ -131,6 +133,9 @@ func (c *archived) answerArchive(to *sim.Process, env machine.Env, from wire.Pee
 		return nil
 	}
 	return func(_ wire.Peer, request wire.Message) (wire.Message, error) {
+		if _, ok := request.(*wire.StatementRequest); ok {
+			return sim.FirstOf(env).Answer(from, request)
+		}
 		p := c.process(to.ID)
 		for p.node() == n && p.reading {
 			env.Sleep(5 * time.Millisecond)

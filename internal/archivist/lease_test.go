@@ -1,0 +1,149 @@
+package archivist
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// outlastLeases lets the time pass for which every round so far has renewed a lease.
+func (w *world) outlastLeases() { w.skipped.Add(int64(wire.ServingTime)) }
+
+func (w *world) cut(off bool, peers ...wire.Peer) {
+	w.edit(func(*wire.Archives) {
+		for _, p := range peers {
+			w.cutOff[p] = off
+		}
+	})
+}
+
+// missPurge returns a stopped archive that has missed a purge of the epochs before 6, and so have the deaf nodes.
+// The sealer is dead.
+func missPurge(t *testing.T, deaf ...wire.Peer) (*world, *member) {
+	w, m := archived(t, 10)
+	m.halt()
+	for _, p := range deaf {
+		w.Nodes[p.Number()-1].Deaf = true
+	}
+	w.purge(6)
+	w.seal()
+	w.SealersDown.Store(true)
+	return w, m
+}
+
+func (m *member) checkPurged() {
+	m.world.tb.Helper()
+	if expired, kept := m.read(m.world.tb.Context(), 5), m.read(m.world.tb.Context(), 6); expired == nil || kept != nil {
+		m.world.tb.Errorf("got %v for an expired epoch, and %v for the next", expired, kept)
+	}
+}
+
+func TestAnArchiveThatMissedAPurgeServesNothingOfItWithoutSealers(t *testing.T) {
+	w, m := missPurge(t)
+	w.cut(true, 3)
+	m.start().checkPurged()
+}
+
+func TestAnArchiveThatMissedAPurgeServesNothingOfItAlone(t *testing.T) {
+	w, m := missPurge(t, 1)
+	for _, unreached := range [][]wire.Peer{{2, 3}, {1, 2, 3}} {
+		w.cut(true, unreached...)
+		err := m.start().read(t.Context(), 5)
+		if codeOf(err) != httpwire.Unavailable || !strings.Contains(err.Error(), wire.Names(unreached)) || m.Ready() == nil {
+			t.Errorf("without %v: got %v, want a refusal that names them", unreached, err)
+		}
+		m.halt()
+	}
+	m.start()
+	w.cut(false, 1, 2)
+	w.eventually("it serves again", func() bool { return m.prove(6) == nil })
+	m.checkPurged()
+}
+
+func TestAnArchiveThatIsCutOffWhileItRunsStopsServing(t *testing.T) {
+	w, m := archived(t, 10)
+	w.cut(true, wire.Sealer(1), 1, 2)
+	w.eventually("a round has failed", func() bool { return len(*m.lease.silent.Load()) == 3 })
+	m.proves(5, 5)
+	w.outlastLeases()
+	if err := m.prove(5); codeOf(err) != httpwire.Unavailable {
+		t.Errorf("got %v after the lease", err)
+	}
+}
+
+func TestDeadSealersAloneStopNoReads(t *testing.T) {
+	w, m := archived(t, 10)
+	w.SealersDown.Store(true)
+	for _, restarts := range []bool{false, true} {
+		if w.outlastLeases(); restarts {
+			m.halt()
+			m.start()
+		}
+		w.eventually("the keepers renew its lease", func() bool { return m.leaseRefusal() == nil })
+		m.proves(0, 10)
+	}
+}
+
+func TestALastSurvivorServesOnTheOperatorsWord(t *testing.T) {
+	w, m := missPurge(t)
+	w.cut(true, 1, 2, 3)
+	m.lost = []wire.Peer{1}
+	if m.start().prove(5) == nil {
+		t.Error("it serves though most keepers may be alive")
+	}
+	m.halt()
+	m.lost = []wire.Peer{1, 2}
+	m.start().proves(0, 10)
+	m.halt()
+	w.cut(false, 3) // Whoever is left is heard all the same.
+	m.start().checkPurged()
+}
+
+// Node 1 gives the true statement of before the purge, or a false one that would purge all.
+func TestALyingKeeperNeitherHidesAPurgeNorStopsReads(t *testing.T) {
+	for _, forges := range []bool{false, true} {
+		w, m := missPurge(t, 1)
+		w.setTamper(func(from wire.Peer, _, reply wire.Message) (wire.Message, error) {
+			if stated, ok := reply.(*wire.Stated); ok && from == 1 && forges {
+				stated.Statement[len(stated.Statement)/4]++
+			}
+			return reply, nil
+		})
+		m.start().checkPurged()
+	}
+}
+
+// The keepers change from nodes 1 to 3 to nodes 3 to 5, and the archive is cut off at any point.
+func TestAnArchiveAsksWhomeverTheLedgerMayHave(t *testing.T) {
+	self := wire.Archive(1)
+	directory := func(epoch uint64, listed wire.Lessors, keepers ...wire.Peer) *wire.Archives {
+		d := &wire.Archives{Epoch: epoch, All: []wire.ArchiveInfo{{PeerInfo: wire.PeerInfo{ID: self}, ArchiveReport: wire.ArchiveReport{Lessors: listed}}}}
+		for _, p := range keepers {
+			d.Keepers = append(d.Keepers, wire.PeerInfo{ID: p})
+		}
+		return d
+	}
+	r := new(roll)
+	check := func(when string, addresses int, want map[[3]wire.Peer]bool) {
+		for answered, grants := range want {
+			if r.grants(func(p wire.Peer) bool { return slices.Contains(answered[:], p) }) != grants {
+				t.Errorf("%s: the answers of %v grant a lease: want %v", when, answered, grants)
+			}
+		}
+		if len(r.keepers) != addresses {
+			t.Errorf("%s: it has the addresses of %v", when, r.keepers)
+		}
+	}
+	old := wire.Lessors{Peers: []wire.Peer{1, 2, 3}}
+	r = r.following(directory(5, old, 1, 2, 3), self)
+	check("at first", 3, map[[3]wire.Peer]bool{{1, 2}: true, {3, 4, 5}: false})
+	r = r.following(directory(9, old, 3, 4, 5), self)
+	proposed := r.proposed
+	r = r.following(directory(12, old, 4, 5, 6), self)
+	check("while its report may be lost", 6, map[[3]wire.Peer]bool{{1, 2, 3}: false, {3, 4, 5}: false, {2, 3, 4}: true})
+	r = r.following(directory(13, proposed, 3, 4, 5), self)
+	check("in the end", 3, map[[3]wire.Peer]bool{{1, 2, 3}: false, {4, 5}: true})
+}
