@@ -17,6 +17,7 @@ import (
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/seating"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -129,6 +130,7 @@ func (f *Follower) FollowKey(state *ledger.State) (*verify.RegistryKey, error) {
 	// A sealer that has just joined was given a key that is ahead of its log.
 	key, err := f.Key().Follow(committed.Successions())
 	if err == nil {
+		assert.That(len(key.Successions()) >= len(f.Key().Successions()), "a sealer forgets no succession")
 		f.newestKey.Store(key)
 	}
 	return committed, err

@@ -3,7 +3,11 @@
 // It does no I/O, and its times are those of machine.Env.Now.
 package cadence
 
-import "time"
+import (
+	"time"
+
+	"github.com/shardroot/shardroot/internal/sys/assert"
+)
 
 const (
 	// takeoverGrace lets the homes repeat their reports to a new leader.
@@ -86,6 +90,7 @@ func (c *Cadence) tooLate(now time.Duration) bool { return now-c.sealAt > c.inte
 
 // Tried is told that the proposer has acted on a seal that was due, and whether that is now in the log.
 func (c *Cadence) Tried(kind Kind, proposed bool, now time.Duration) {
+	assert.That(kind != None, "a proposer seals only when a seal is due")
 	switch {
 	case kind == Hurried:
 		c.interimAt = now + retryPause

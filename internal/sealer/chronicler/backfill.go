@@ -11,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/signing"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -96,12 +97,14 @@ func (c *Chronicler) Backfill(others []wire.Peer) {
 			c.env.Fail(fmt.Errorf("sealer chronicle: %w", err))
 			return
 		}
+		assert.That(c.unsynced == nil, "one round of backfill runs at a time")
 		c.unsynced = &r.found
 	})
 }
 
 // takeStock ends a round whose writes are durable.
 func (c *Chronicler) takeStock(found *stock) {
+	assert.That(c.filling, "a round of backfill lasts until its writes are durable")
 	if found.lost > c.stock.lost {
 		c.env.Log().Error("some old roots or shard tables are damaged or missing on every sealer", "count", found.lost)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/signing"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -137,6 +138,7 @@ func (c *Chronicler) Write(log Log, l *ledger.Ledger, notifying bool) {
 			c.env.Fail(fmt.Errorf("sealer chronicle: %w", err)) // R13
 			return
 		}
+		assert.That(c.writing, "one write of the chronicle runs at a time")
 		c.chronicledEnd.Store(newest.Epoch + 1)
 		if c.writing, c.chronicled = false, newest; found != nil {
 			c.takeStock(found)

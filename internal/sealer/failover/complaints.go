@@ -7,6 +7,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/failover/rule"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 )
 
 // This file gathers complaints, puts them to the rule in package rule, and returns its grants (R8).
@@ -91,6 +92,7 @@ func (a *Arbiter) judge(w *Work, shard *ledger.Shard, g *complaints, now time.Du
 			supporter = other
 		}
 	}
+	assert.That(to != nil && supporter != nil && to.by.Node != supporter.by.Node, "a grant goes to a member that has complained, and another supports it")
 	g.notBefore, g.late = now+regrantAfter, to.Late && supporter.Late
 	if censors {
 		a.log.Warn("both backups say that a primary ignores a write", "primary", shard.Primary, "shard", shard.Shard)

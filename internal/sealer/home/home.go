@@ -11,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/view"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -140,6 +141,7 @@ func (h *Home) dropSilentGuests() {
 		}
 		return g.heard < oldest
 	})
+	assert.That(len(h.sessions) == len(h.sessionList), "each session is listed once")
 }
 
 // takeReport returns what the leader needs of r.

@@ -8,6 +8,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/view"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -15,6 +16,7 @@ import (
 
 // Show takes an epoch that a majority has signed.
 func (h *Home) Show(e *view.Epoch) {
+	assert.That(e.SignedRoot != nil, "nodes hear only of epochs that a majority has signed (R4)")
 	h.shown = e
 	for _, g := range h.sessionList {
 		h.markDue(g)

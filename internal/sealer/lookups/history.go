@@ -10,6 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/sealer/chronicle"
 	"github.com/shardroot/shardroot/internal/sealer/view"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -66,6 +67,7 @@ func (h *history) nearest(number uint64, shown *view.Epoch) *view.View {
 func (h *history) put(e *pastEpoch, mostEpochs int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	assert.That(0 < mostEpochs && mostEpochs <= MaxCached, "the cache has room for an epoch, and the root log's tail covers it")
 	for len(h.epochs) >= mostEpochs {
 		h.epochs = slices.Delete(h.epochs, 0, 1)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 )
 
 // This file has a leader give way that the others cannot call, as when its recorded address
@@ -41,6 +42,7 @@ func (t *Tracker) StartCall(leader wire.Peer, now time.Duration) bool {
 
 // EndCall takes the call's error, and reports whether the leader is to be sent a complaint.
 func (t *Tracker) EndCall(leader wire.Peer, err error, now time.Duration) (complain bool) {
+	assert.That(t.callRunning, "each call to the leader ends once")
 	t.callRunning, t.callAt = false, now+callInterval
 	if _, answered := errors.AsType[*wire.Failure](err); err == nil || answered {
 		t.uncalled = 0

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 )
 
 const (
@@ -42,7 +43,10 @@ func New(self wire.Peer, checkIns CheckIns) *Tracker {
 }
 
 // Seat names the other sealers.
-func (t *Tracker) Seat(others []wire.Peer) { t.others = others }
+func (t *Tracker) Seat(others []wire.Peer) {
+	assert.That(!slices.Contains(others, t.self), "a sealer counts itself once toward a majority")
+	t.others = others
+}
 
 // Hear notes any message of another sealer.
 func (t *Tracker) Hear(from wire.Peer, now time.Duration) { t.heardAt[from] = now }

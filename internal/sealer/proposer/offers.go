@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/offers"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -28,6 +29,7 @@ func (p *Proposer) checkOffers(done func()) {
 	for i := range seeds {
 		_, _ = p.env.Rand().Read(seeds[i][:]) // It never fails.
 	}
+	assert.That(!p.checking, "one check of attestations or offers runs at a time")
 	p.checking = true
 	startedAt := p.env.Now()
 	p.env.Go(machine.Urgent, func() {

@@ -7,6 +7,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -56,6 +57,7 @@ func (p *Proposer) planAhead() {
 	p.draft = draftPlan{epoch: state.Epoch + 1, running: true}
 	var changes []ledger.Change
 	p.env.Go(machine.Urgent, func() { changes = p.config.Planner.Plan(state, p.config.Health) }, func() {
+		assert.That(p.draft.running && p.draft.epoch == state.Epoch+1, "the Planner's calls never overlap")
 		p.draft.running, p.draft.changes = false, changes
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 )
 
 const (
@@ -119,6 +120,7 @@ func (p *pool) prune(s *ledger.State, shard *ledger.Shard) []*candidate {
 		p.count -= int64(max(0, len(h.candidates)-ownCandidates))
 		h.candidates, h.pruned = slices.DeleteFunc(h.candidates, func(c *candidate) bool { return !c.live(s, shard) }), true
 		p.count += int64(max(0, len(h.candidates)-ownCandidates))
+		assert.That(p.count >= 0, "the pool counts every candidate that it drops")
 	}
 	return h.candidates
 }
@@ -170,6 +172,7 @@ func (p *pool) cuts(s *ledger.State, judgedFrom uint64) (cuts []ledger.Cut) {
 		if c == nil || c.Judged < judgedFrom {
 			continue
 		}
+		assert.That(c.verdict == good, "only a candidate whose terms were checked is sealed")
 		cut := ledger.Cut{
 			Shard: c.Shard, Generation: c.Generation, BaseSeq: c.Base.Seq, Head: c.Head,
 			Primary: c.by, Backup: backup.by, Sums: sums(&c.Commitment), IDs: c.IDs, Judged: c.Judged, Merges: c.Merges,

@@ -10,6 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/cadence"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -69,6 +70,7 @@ func (p *Proposer) check(then func()) {
 		_, _ = p.env.Rand().Read(seeds[i][:]) // It never fails.
 	}
 	failed := make([][]*candidate, batches)
+	assert.That(!p.checking, "one check of attestations or offers runs at a time")
 	p.checking = true
 	startedAt := p.env.Now()
 	p.env.Go(machine.Urgent, func() {
@@ -140,6 +142,7 @@ func (p *Proposer) propose(seal *ledger.Seal, ago time.Duration) bool {
 	if !p.log.Propose(codec.Append(make([]byte, 0, len(seal.Cuts)*usualCutBytes), &ledger.Entry{Seal: seal})) {
 		return false
 	}
+	assert.That(p.proposed < seal.Epoch, "a leader proposes each epoch once in its term")
 	p.proposed = seal.Epoch
 	p.callTurns(seal)
 	return true

@@ -11,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/lineage"
 	"github.com/shardroot/shardroot/internal/sealer/signing"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -71,6 +72,7 @@ func (b *Builder) Build(wanted func(*ledger.State) []uint32, done func()) {
 			b.env.Fail(fmt.Errorf("epoch %d: the shards do not add up to the root; are the deed keys this registry's?", next.State.Epoch))
 			return
 		}
+		assert.That(b.building, "one view is built at a time")
 		b.building, b.built = false, next
 		done()
 	})
