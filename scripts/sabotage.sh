@@ -1074,7 +1074,7 @@ guard "the keeping of an absorbed shard for a pin" internal/testing/sim TestM5An
 	internal/sealer/ledger/merge.go ' && !l.provesAny(s.FirstEpoch, s.AbsorbedEpoch)' ''
 
 guard "the naming of an absorbed shard's later holders" internal/testing/sim TestM5AnAbsorbedShardKeeps \
-	internal/sealer/lookups/holders.go 'now != nil && now.Absorbed()' 'false'
+	internal/sealer/lookups/holders.go 'now == nil {' 'true {'
 
 guard "the keeping of a folder for an absorbed shard" internal/testing/sim TestM5AFolderStays \
 	internal/node/diskfault/unread.go 'status.Shards, status.Absorbed' 'status.Shards'

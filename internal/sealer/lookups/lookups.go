@@ -206,7 +206,7 @@ func (s *Service) answerCuts(p *Present, r *wire.CutsRequest) (wire.Message, err
 	nameLaterHolders(p.State, reply.Shards)
 	var holders []wire.Peer
 	for i := range reply.Shards {
-		holders = append(holders, addPresentHolders(p.State, &reply.Shards[i])...)
+		holders = append(holders, holdersOf(&reply.Shards[i])...)
 	}
 	slices.Sort(holders)
 	for _, holder := range slices.Compact(holders) {

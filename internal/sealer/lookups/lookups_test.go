@@ -76,3 +76,27 @@ func TestAFollowerPassesOnOnlyWhatANodeMayAskTheLeader(t *testing.T) {
 		t.Errorf("it has asked %v, with %v, want the leader once", asked, err)
 	}
 }
+
+func TestNodesAndArchivesAreToldTheSameLaterHolders(t *testing.T) {
+	s, p, _ := serving(t)
+	moved, now := *p.State.Shard(0), *p.State
+	moved.Members, moved.Leaving = []wire.Peer{4, 2, 3}, []wire.Peer{1}
+	now.Shards = slices.Concat([]*ledger.Shard{&moved}, now.Shards[1:])
+	p.State = &now
+	forNode, err := wire.As[*wire.EpochReply](s.Answer(p, wire.Node(5), &wire.EpochRequest{Epoch: epochs, Shards: []uint32{0}}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	forArchive, err := wire.As[*wire.Cuts](s.Answer(p, wire.Archive(1), &wire.CutsRequest{Epoch: epochs}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for asker, got := range map[string]wire.SealedShard{"a node": forNode.Shards[0], "an archive": forArchive.Shards[0]} {
+		if !slices.Equal(got.Members, []wire.Peer{1, 2, 3}) || !slices.Equal(got.Leaving, []wire.Peer{4}) {
+			t.Errorf("%s is told the members %v and then %v, want the epoch's members and then node 4", asker, got.Members, got.Leaving)
+		}
+	}
+	if len(forArchive.Peers) != 4 || len(s.Cached(epochs).Shards[0].Leaving) != 0 {
+		t.Errorf("an archive gets %d addresses, want 4, and the cached epoch unchanged", len(forArchive.Peers))
+	}
+}
