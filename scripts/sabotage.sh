@@ -1083,7 +1083,7 @@ guard "the higher start of a reused number" internal/testing/sim TestM6OldCopies
 	internal/sealer/ledger/merge.go 'FirstSeq: s.Cut.Seq + 1,' ''
 
 guard "a split's wait for the deletion of an old copy" internal/testing/sim TestM6OldCopiesGiveWay \
-	internal/node/shard.go 'for !n.upkeep.AwaitsNumber(s) {' 'for {'
+	internal/node/pass.go 'for !n.upkeep.AwaitsNumber(s) {' 'for {'
 
 guard "the deletion of old rows in a merged range" internal/node/store TestNoRecordReturnsOrGoes \
 	internal/node/store/merge.go 'more := g.set != nil' 'more := false'

@@ -28,12 +28,16 @@ var parts = []string{
 // foreign matches the calls that leave those packages, though one of them may have a function of the same name.
 var foreign = regexp.MustCompile(`(^|\.)([sS]tore|reads|service|env|[pP]rover|wal|link|relay|record|Unreplayed|slices|maps|codec|replica)\.\w+$`)
 
+// offLoop matches what wiring.go has that only jobs call, or only the start.
+var offLoop = regexp.MustCompile(`^n\.(connect\w+|Answer|strain\.GiveWay|ids\.StoreSkipped|log\.EachBatch)$`)
+
 // TestTheLoopCallsNothingThatCanWait follows every path of calls from the loop's
 // entry points. It goes by names, within the parts.
 func TestTheLoopCallsNothingThatCanWait(t *testing.T) {
 	files := token.NewFileSet()
 	bodies := map[string][]ast.Node{}
 	var posted []ast.Node
+	var wiring *ast.File
 	var names []string
 	for _, part := range parts {
 		more, _ := filepath.Glob(part + "/*.go")
@@ -48,6 +52,9 @@ func TestTheLoopCallsNothingThatCanWait(t *testing.T) {
 		file, err := parser.ParseFile(files, name, nil, 0)
 		if err != nil {
 			t.Fatal(err)
+		}
+		if name == "wiring.go" {
+			wiring = file
 		}
 		for node := range ast.Preorder(file) {
 			if f, ok := node.(*ast.FuncDecl); ok {
@@ -94,14 +101,26 @@ func TestTheLoopCallsNothingThatCanWait(t *testing.T) {
 		}
 		return true
 	}
-	for _, name := range []string{"Receive", "PeerDown", "Tick", "TickDue", "pass", "published", "computed", "Keeps", "storeFailed", "Log", "Decide", "Readmit"} {
-		follow(name)
+	for _, name := range []string{"Receive", "PeerDown", "Tick", "TickDue", "pass", "onHearsay", "computed", "published"} {
 		follow("n." + name)
+	}
+	for _, name := range []string{"Log", "Decide", "Readmit"} { // The replicas call these.
+		follow(name)
+	}
+	// A part calls what it was wired to under a name of its own.
+	for node := range ast.Preorder(wiring) {
+		if method, ok := node.(*ast.SelectorExpr); ok && !offLoop.MatchString(types.ExprString(method)) {
+			if x := types.ExprString(method.X); x == "n" {
+				follow("n." + method.Sel.Name)
+			} else if strings.HasPrefix(x, "n.") {
+				follow(method.Sel.Name)
+			}
+		}
 	}
 	for _, f := range posted {
 		ast.Inspect(f, visit)
 	}
-	for _, name := range []string{"n.advance", "admit", "finishRepair", "Based", "tended"} {
+	for _, name := range []string{"n.advance", "admit", "n.onChecked", "Promise", "askFor", "dropShards", "finishRepair", "Based", "tended"} {
 		if bodies[name] != nil {
 			t.Errorf("the test did not get as far as %s", name)
 		}

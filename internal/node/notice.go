@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replication"
+	"github.com/shardroot/shardroot/internal/node/shards"
 )
 
 // onNotice moves the node to a sealed epoch.
@@ -57,7 +58,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		n.schedule.HalfSealed()
 	}
 	// Readers who have seen the epoch elsewhere wait for it, so it is checked while the loop retires its cuts.
-	steady := !changed && !slices.ContainsFunc(n.shards.All(), func(s *shard) bool { return !s.Ready() })
+	steady := !changed && !slices.ContainsFunc(n.shards.All(), func(s *shards.Shard) bool { return !s.Ready() })
 	if steady {
 		n.readers.Publish(m)
 	}
@@ -114,7 +115,7 @@ func supersedes(next, old *wire.ShardState) bool {
 
 // setState gives a shard committed state, and reports whether its range or its
 // holders changed. A shard that has come back may have missed such changes.
-func (n *Node) setState(s *shard, old wire.ShardState, state *wire.ShardState) bool {
+func (n *Node) setState(s *shards.Shard, old wire.ShardState, state *wire.ShardState) bool {
 	followed := s.Follows()
 	s.List()
 	// A follower that misses this notice could otherwise get the commit batch only by asking the sealers.

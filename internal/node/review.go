@@ -1,10 +1,43 @@
 package node
 
 import (
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/cores"
 	"github.com/shardroot/shardroot/internal/node/peers"
 	"github.com/shardroot/shardroot/internal/node/recovery"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 )
+
+// This file is what a node does at each pulse.
+
+// tickPeers reviews the shards and tells each peer how this node is doing.
+func (n *Node) tickPeers() {
+	if !n.peers.PulseDue() {
+		if n.peers.ReviewDue() {
+			n.review()
+		}
+		return
+	}
+	n.peers.BeginPulse(n.heat.Unmeasured(n.intake.Taken()))
+	if at, running := n.log.StallsAt(); running { // If the disk has stalled, the peers hear of it at once.
+		n.peers.PulseBy(at + machine.TickInterval)
+	}
+	if n.heat.Pulse(n.intake.Taken()) {
+		n.terms.MakeLeaves()
+	}
+	n.links.AskForFeeds()
+	n.review()
+	// A pulse goes without batches, so that it can overtake them.
+	n.sendToPeers()
+	n.peers.DraftPulses(wire.Pulse{
+		MaxShardBytes: n.config.MaxShardBytes, Starting: n.strain.Starting(),
+		BusyPercent: n.meter.Pace().BusyPercent, SlowDisk: n.log.Slow(), Stuck: n.room.Stuck(), Lack: n.room.Lack(),
+	}, n.room.Declines)
+	n.aids.AskInPulses()
+	n.room.TellPeers()
+	n.peers.SpacePulses()
+	n.sendToPeers()
+}
 
 // review looks at every shard a few times a second, for what no event
 // announces: a silent primary, a lost quorum, a gap, a replica left behind.
@@ -18,7 +51,7 @@ func (n *Node) review() {
 	n.reviewStrain()
 	n.links.Review()
 	n.aids.Review()
-	n.allowance.SealLate = n.session.SinceNotice() > n.config.Settings.EpochInterval*3/2
+	n.allowance.SealLate = n.session.SinceNotice() > n.session.Interval()*3/2
 	n.memory.Review(n.room.Review(), n.allowance)
 	n.appeals.Review()
 	status := Status{Counts: n.totals(), Epoch: n.session.Epoch(), Informed: n.session.Informed(), Stuck: n.room.Unfit()}

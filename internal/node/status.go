@@ -45,7 +45,7 @@ func (n *Node) Status() Status { return *n.status.Load() }
 
 // totals gathers the parts' counts.
 func (n *Node) totals() Counts {
-	c := n.counts
+	c := Counts{Counts: n.recovered}
 	c.Sealed, c.Refused = n.intake.Answered()
 	c.Batches, c.LateBatches = n.schedule.Batches()
 	aided := n.aids.Counts()

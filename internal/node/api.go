@@ -4,10 +4,13 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/node/ids"
 	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/node/reads"
 )
 
-// This file is what the API uses of a node to pass writes to it. Any goroutine may call these.
+// This file is what the rest of the process uses of a running node. Any goroutine may call these.
 
 // Window returns how many bytes of undecided writes, by Write.Size, the node wants
 // to hold now. Senders should wait for room in it, and may be refused when they hold
@@ -49,3 +52,30 @@ func (n *Node) AppealParts(parts []wire.Txn, decided func(i int, r wire.Result))
 
 // MustSign reports whether the node knows that the sealers do not list a certificate, given by its SHA-256, for unsigned writes.
 func (n *Node) MustSign(certificate wire.Hash) bool { return n.signatures.MustSign(certificate) }
+
+// Reads returns the node's read path.
+func (n *Node) Reads() *reads.Service { return n.reads }
+
+// Outcomes returns what proves the outcomes of writes.
+func (n *Node) Outcomes() *ids.Prover { return n.ids.Prover() }
+
+// Revocations returns what the sealers had revoked by the node's newest epoch.
+func (n *Node) Revocations() *pki.Revocations { return n.session.Revocations() }
+
+// Ask sends a request to the sealers. It blocks, and must not be called on the loop.
+func (n *Node) Ask(request wire.Message) (wire.Message, error) { return n.session.Ask(request) }
+
+// OutsideBytes returns the memory that the node holds outside Go's heap.
+func (n *Node) OutsideBytes() int64 { return n.store.OutsideBytes() }
+
+// Squeeze is [space.Memory.Squeeze].
+func (n *Node) Squeeze(overBytes, slackBytes int64) (short bool) {
+	return n.memory.Squeeze(overBytes, slackBytes)
+}
+
+// RakeBytes returns the memory of the tables that make busy shards quicker to move.
+func (n *Node) RakeBytes() int64 { return n.termsBudget.RakeBytes() }
+
+// CopyPause returns how long a piece of a copy that nobody waits for should wait, given the pause that its asker wants.
+// All nodes have their main rounds together, so that spares the asker's too.
+func (n *Node) CopyPause(wanted time.Duration) time.Duration { return n.strain.CopyPause(wanted) }

@@ -1,0 +1,205 @@
+package node
+
+import (
+	"errors"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/cores"
+	"github.com/shardroot/shardroot/internal/node/intake"
+	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/shards"
+	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/node/txn"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+// This file passes each event to the parts that it concerns. Those mark what there is to do, and pass.go does it.
+
+// Receive implements machine.Machine.
+func (n *Node) Receive(from wire.Peer, m wire.Message) {
+	if down, ok := m.(*wire.SealerDown); ok {
+		n.onSealerDown(from, down)
+		return
+	}
+	if !from.IsSealer() {
+		n.hearsay.NoteCaller(from)
+		switch m := m.(type) {
+		case *wire.Replicate:
+			n.links.Receive(from, m)
+		case *wire.WantFeed:
+			n.links.FeedMirror(from, m)
+		case *wire.Aids:
+			n.aids.Receive(from, m)
+		case *wire.Appeal:
+			n.appeals.Passed(from, m)
+		case *wire.Terms:
+			n.terms.Receive(from, m)
+		case *wire.WantHearsay:
+			n.hearsay.Tell(from, m)
+		case *wire.Hearsay:
+			n.hearsay.Hear(from, m)
+		}
+		return
+	}
+	switch m := m.(type) {
+	case *wire.CheckInRequest:
+		n.env.Send(from, &wire.CheckIn{Asked: m.Asked, UnixMilli: n.env.Wall().UnixMilli()})
+	case *wire.BootIs:
+		n.hearsay.NoteBootIs(m)
+		if err := n.session.BootIs(m); err != nil {
+			n.env.Fail(err)
+			return
+		}
+		n.shards.Soon()
+	case *wire.Notice:
+		n.onNotice(from, m)
+	case *wire.Revoked:
+		n.session.Revoked(m)
+		n.shards.Soon()
+	case *wire.Assignment:
+		n.onAssignment(m)
+	case *wire.Turns:
+		if n.parts.Called(from, m) {
+			n.schedule.Plan()
+		}
+	case *wire.Reuses:
+		n.upkeep.LearnReuses(m)
+	}
+}
+
+// onSealerDown passes a sealer's word on to the peers, one of which may have its home there.
+func (n *Node) onSealerDown(from wire.Peer, m *wire.SealerDown) {
+	if from.IsSealer() {
+		for _, p := range n.peers.All() {
+			n.env.Send(p.ID, m)
+		}
+	}
+	if n.session.SealerDown(m.Sealer) {
+		n.reattest()
+	}
+}
+
+// PeerDown implements machine.Machine.
+func (n *Node) PeerDown(id wire.Peer) {
+	if n.peers.Down(id) {
+		n.review()
+	} else if n.session.PeerDown(id) {
+		n.reattest()
+	}
+	n.shards.Soon()
+}
+
+// reattest has a new home told of everything that is not sealed.
+func (n *Node) reattest() {
+	for _, s := range n.shards.All() {
+		s.Reattest()
+		n.shards.Touch(s)
+	}
+	n.review()
+	n.shards.Soon()
+}
+
+// Tick implements machine.Machine.
+func (n *Node) Tick() {
+	now := n.env.Now()
+	if gap := now - n.lastTick; n.peers.Ticked(gap) {
+		n.log.Excuse(gap)
+	}
+	n.lastTick = now
+	if n.session.Tick() {
+		n.reattest()
+	}
+	n.hearsay.Tick()
+	n.intake.Tick()
+	n.schedule.Tick(n.queue.DelayOf(cores.ForSeal))
+	n.tickPeers()
+	n.schedule.TickRescue()
+	n.room.Measure()
+	n.disk.Tick()
+	if n.allowance.SealLate {
+		n.upkeep.SealIsLate(n.recovered.FailedRecoveries)
+	}
+	n.run(n.recovery.Tick(n.room.FitsPastCuts()))
+	n.readers.Start()
+	n.shards.Soon()
+}
+
+// TickDue implements machine.Sleeper. Retries and upkeep are not urgent, and
+// ride on the ticks that review the shards.
+func (n *Node) TickDue() time.Duration {
+	return min(n.peers.Due(), n.schedule.Due(), n.session.Due())
+}
+
+// Answer implements machine.Machine. A node answers other nodes' repairs and recalls.
+func (n *Node) Answer(from wire.Peer, request wire.Message) (wire.Message, error) {
+	switch r := request.(type) {
+	case *wire.WantIDs:
+		return n.ids.Answer(r), nil
+	case *wire.MapRequest, *wire.TileRequest:
+		return n.reads.AnswerPeer(request)
+	case *wire.RepairRequest:
+		if r.From == 0 {
+			n.heat.AskedForCopy(from)
+		}
+		return n.recovery.Answer(r, n.strain.SentPiece)
+	}
+	return nil, wire.Failf(wire.Invalid, "a node does not answer a %T", request)
+}
+
+// onChecked follows the check of a peer's batch.
+func (n *Node) onChecked(a *intake.Arrival) {
+	followed, fresh := n.links.Checked(a)
+	if followed {
+		n.heat.Follow(a.Batch.Requests())
+	}
+	if fresh {
+		n.appeals.ChargeRates(a.From.ID, a.Batch, a.Rated)
+	}
+}
+
+// computed follows the computing of some batches of a shard, before they are attested.
+func (n *Node) computed(s *shards.Shard, batches []*replica.Batch, offering *txn.Offering) {
+	last := batches[len(batches)-1]
+	n.appeals.Computed(s, batches)
+	n.parts.Offered(s, offering)
+	n.links.GiveRefunds(s, batches)
+	n.terms.Send(s, last.Seq)
+	if n.schedule.Phase() == pace.Closing { // A batch of the main round is usually the cut.
+		n.heat.OpenAhead(last)
+	}
+}
+
+// published is called when more epochs are readable.
+func (n *Node) published() {
+	if !n.session.Interim() {
+		n.schedule.Answered()
+		select {
+		case n.config.Sealed <- struct{}{}:
+		default:
+		}
+	}
+	n.intake.CountHeld()
+	n.allowance.SizeWindow(n.commits.Bytes()) // The answers make senders fill it again.
+	n.releaseAnswers()
+}
+
+// storeFailed ends the process (R13), unless the store only lacks room or descriptors.
+func (n *Node) storeFailed(err error) {
+	if errors.Is(err, store.ErrDiskFull) {
+		n.room.NoteDiskFull()
+	} else if !durable.IsShortage(err) {
+		n.env.Fail(err)
+	}
+}
+
+// reportDamage and reportFailedRead are for callers off the loop. The store has them before
+// there is a recovery to tell, so they look for that only on the loop.
+func (n *Node) reportDamage(number uint32, err error) {
+	n.env.Post(func() { n.recovery.FoundDamaged(number, err) })
+}
+
+func (n *Node) reportFailedRead(number uint32, seq uint64) {
+	n.env.Post(func() { n.recovery.DoubtPin(number, seq) })
+}
