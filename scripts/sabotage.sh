@@ -1100,4 +1100,44 @@ guard "the range of the step after a pin" internal/node/store TestNoRecordReturn
 guard "the deletion of an unfinished repair under a reused number" internal/node/store TestAReusedNumberHasNothing \
 	internal/node/store/commit.go 'if v.reuses {' 'if false {'
 
+guard "outcomes: a backup's test of the deadline" internal/testing/sim TestAWriteThatAPrimaryCalledRefusedIsNeverSealed \
+	internal/node/replica/vet.go 'b.Evidence.Deadline != 0 &&' 'false &&'
+
+guard "outcomes: a primary's test of the deadline" internal/testing/sim TestOutcomeSeeds \
+	internal/node/replica/primary.go '!proof.Group.Allows(r.host.BeatOf(r.epoch))' 'false' \
+	internal/node/replica/vet.go 'b.Evidence.Deadline != 0 &&' 'false &&'
+
+guard "outcomes: a refusal's wait for the judged lag" internal/testing/sim TestAWriteThatIsHeldBack \
+	verify/outcome.go 'r.Deadline < o.judgedFromBeat' 'r.Deadline <= o.judgedFromBeat'
+
+guard "outcomes: the end of absences with an id's life" internal/testing/sim TestAMergeMakesNoSealedWriteLookRefused \
+	verify/outcome.go ' || r.IDEpoch < o.oldestID' ''
+
+guard "outcomes: the range of a proof's shard" verify TestOutcomeVectors \
+	verify/outcome.go ' || !page.Within(r.Key, o.shards[i].lo, o.shards[i].hi)' ' || page.Within(r.Key, nil, nil) == false'
+
+guard "outcomes: every cut since an id's epoch" verify TestOutcomeVectors \
+	internal/crypto/idtable/check.go 'absent := c.start.Epoch <= q.IDEpoch' 'absent := true'
+
+guard "outcomes: the hidden entries beside an absence" internal/crypto/idtable TestAProofAnswersItsQuestions \
+	internal/crypto/idtable/check.go 'at); mayBeHidden {' 'at); mayBeHidden && false {'
+
+guard "outcomes: the earliest failed condition" verify TestOutcomeVectors \
+	verify/outcome.go 'best.Outcome = Doomed' '_ = Doomed'
+
+guard "outcomes: the owner of a bound id" internal/net/signing TestOnlyItsOwnerSignsABoundID \
+	internal/net/signing/checker.go ' && owns(c.group.Signer, id)' ''
+
+guard "outcomes: the proof of cuts that have left memory" internal/testing/sim TestOutcomesAreProvenFromTheDisk \
+	internal/node/ids/prover.go 'p.disk.recall(rc, diskEpochs)' ''
+
+guard "outcomes: the end of an appeal at its deadline" internal/node/appeals TestAnAppealEndsWithItsDeadline \
+	internal/node/appeals/appeals.go 'case d.late(a):' 'case false:'
+
+guard "outcomes: the flat hash of an earlier format's stored ids" internal/testing/e2e TestIDsOfAnEarlierFormat \
+	internal/node/replica/cutids.go 'if !cut.flat {' 'if true {'
+
+guard "outcomes: the flat hash of an earlier format's logged batches" internal/testing/e2e TestIDsOfAnEarlierFormat \
+	internal/node/replica/cut.go 'flat: d.flat}' '}'
+
 exit $status

@@ -165,7 +165,6 @@ func (n *Node) onHearsay(confirmed []*wire.Notice) {
 		n.shards.Touch(s)
 	}
 	n.advanceTouched()
-	n.ids.Sealed(confirmed...)
 	n.log.AddEpoch()
 	n.readers.PublishHearsay(confirmed)
 	n.relay.Age()

@@ -32,6 +32,7 @@ type site struct {
 	authority     *pki.Authority
 	public, write []*httptest.Server
 	revoked       atomic.Bool
+	outcomes      outcomes
 	window        atomic.Int64 // of every node, unless zero
 
 	mu     sync.Mutex
@@ -80,7 +81,7 @@ func newSite(t *testing.T) *site {
 	check(t, err)
 	for _, n := range s.Nodes {
 		handler := api.New(api.Config{
-			Self: n.ID, Reads: n.Reads, Writer: writer{s, n.ID},
+			Self: n.ID, Reads: n.Reads, Writer: writer{s, n.ID}, Outcomes: &s.outcomes,
 			Revoked: func(*x509.Certificate) bool { return s.revoked.Load() },
 			Metrics: func() []api.Metric {
 				return []api.Metric{{Name: "own_total", Help: "A test's.", Counter: true, Value: 7}}

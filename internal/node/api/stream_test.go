@@ -24,17 +24,22 @@ type testStream struct {
 }
 
 func (s *site) stream(id pki.Identity) *testStream {
+	st := s.upgrade(id, httpwire.StreamProtocol)
+	st.next()
+	return st
+}
+
+func (s *site) upgrade(id pki.Identity, protocol string) *testStream {
 	conn, err := tls.Dial("tcp", strings.TrimPrefix(s.write[0].URL, "https://"), s.credential(id).ClientConfig(func(pki.Identity) bool { return true }))
 	check(s.t, err)
 	s.t.Cleanup(func() { conn.Close() })
 	st := &testStream{t: s.t, Conn: conn, in: bufio.NewReader(conn)}
-	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", httpwire.PathStream, httpwire.StreamProtocol)
+	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", httpwire.PathStream, protocol)
 	reply, err := http.ReadResponse(st.in, nil)
 	check(s.t, err)
-	if reply.Body.Close(); reply.StatusCode != http.StatusSwitchingProtocols {
+	if reply.Body.Close(); reply.StatusCode != http.StatusSwitchingProtocols || reply.Header.Get("Upgrade") != protocol {
 		s.t.Fatalf("got status %d", reply.StatusCode)
 	}
-	st.next()
 	return st
 }
 

@@ -83,6 +83,7 @@ func (t *tally) full() bool { return t.count >= wire.MaxAppealed || t.bytes >= m
 // An Intake is the node's way in for writes, and out for their answers. Package intake documents the methods.
 type Intake interface {
 	Answer(replica.Ticket, wire.Result)
+	Refuse(replica.Ticket, wire.Reason)
 	OrderAppeal(from wire.Peer, part *wire.Txn, lastEpoch uint64)
 	TxnBytes() int
 }
@@ -178,7 +179,7 @@ func (d *Docket) Hold(brought intake.Appeal) (taken bool) {
 		reason = wire.Overloaded
 	}
 	if reason != wire.NoReason {
-		intake.Refuse(a.ticket, reason)
+		d.intake.Refuse(a.ticket, reason)
 		return false
 	}
 	a.endEpoch, a.trial = d.session.Epoch()+2*d.session.Settings().JudgedLag(), trial{shard: s, generation: s.State().Generation}

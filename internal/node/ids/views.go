@@ -64,16 +64,11 @@ func viewOfStated(m *wire.Stated) (*view, error) {
 	}}, nil
 }
 
-// Sealed takes the notices that the node has acted on, oldest first: a sealer's, or those that its peers have confirmed.
-func (s *Service) Sealed(notices ...*wire.Notice) {
-	old, next := s.prover.views.Load(), &views{replaced: make(chan struct{})}
-	for _, m := range slices.Backward(notices) {
-		if len(m.Statement) > 0 { // An earlier format stored none.
-			next.list = append(next.list, viewOfNotice(m))
-		}
-	}
-	next.list = append(next.list, old.list[:min(len(old.list), max(0, keptViews-len(next.list)))]...)
-	s.prover.views.Store(next)
+// Sealed takes a sealer's notice, once the node has retired the cuts that it could.
+func (s *Service) Sealed(m *wire.Notice) {
+	old := s.prover.views.Load()
+	list := append([]*view{viewOfNotice(m)}, old.list[:min(len(old.list), keptViews-1)]...)
+	s.prover.views.Store(&views{list, make(chan struct{})})
 	close(old.replaced)
 }
 

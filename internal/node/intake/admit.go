@@ -84,7 +84,7 @@ func (in *Intake) refuses(s *shards.Shard, id wire.RequestID, puts bool, t repli
 	}
 	if reason != wire.NoReason {
 		in.refused++
-		Refuse(t, reason)
+		refuse(t, reason)
 	}
 	return reason != wire.NoReason
 }

@@ -26,6 +26,9 @@ func (in *Intake) Answer(t replica.Ticket, result wire.Result) {
 	in.answers = append(in.answers, answer{t, result})
 }
 
+// Refuse gives the answer to an appeal that has not been taken, at once.
+func (*Intake) Refuse(t replica.Ticket, why wire.Reason) { refuse(t, why) }
+
 // Release gives the answers out. The node calls it only when every sealed
 // epoch is readable, so that an acknowledged write can be read back at once.
 func (in *Intake) Release() {

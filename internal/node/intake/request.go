@@ -62,8 +62,8 @@ func (r *request) refuse(i int, why wire.Reason) {
 	r.decided(i, wire.Result{Outcome: wire.Refused, Reason: why})
 }
 
-// Refuse gives the answer to a write or a part that has not been taken, at once.
-func Refuse(t replica.Ticket, why wire.Reason) { t.Request.(*request).refuse(int(t.Index), why) }
+// refuse gives the answer to a write or a part that has not been taken, at once.
+func refuse(t replica.Ticket, why wire.Reason) { t.Request.(*request).refuse(int(t.Index), why) }
 
 func sourceOf(t replica.Ticket) source { return t.Request.(*request).source }
 

@@ -70,7 +70,9 @@ func New(t testing.TB) *Node {
 }
 
 // Notice returns one for the next epoch, which names no shard.
-func (n *Node) Notice() *wire.Notice { return &wire.Notice{Boot: Boot, Epoch: n.Session.Epoch() + 1} }
+func (n *Node) Notice() *wire.Notice {
+	return &wire.Notice{Boot: Boot, Epoch: n.Session.Epoch() + 1, Beat: n.Session.Epoch() + 1}
+}
 
 // Seal moves the session and the shards to the next epoch, which cuts nothing.
 func (n *Node) Seal() {
@@ -138,6 +140,7 @@ type replicaHost struct {
 
 func (h replicaHost) Now() time.Duration                           { return h.n.Time }
 func (replicaHost) Log(*replica.Replica, *replica.Batch)           {}
+func (replicaHost) WantsIDs(*replica.Replica)                      {}
 func (replicaHost) Accused(*replica.Replica)                       {}
 func (replicaHost) OldestID(uint64) uint64                         { return 0 }
 func (replicaHost) Standing(*wire.Signer, uint64) replica.Standing { return replica.InForce }
