@@ -1111,7 +1111,10 @@ guard "outcomes: a refusal's wait for the judged lag" internal/testing/sim TestA
 	verify/outcome.go 'r.Deadline < o.judgedFromBeat' 'r.Deadline <= o.judgedFromBeat'
 
 guard "outcomes: the end of absences with an id's life" internal/testing/sim TestAMergeMakesNoSealedWriteLookRefused \
-	verify/outcome.go ' || r.IDEpoch < o.oldestID' ''
+	verify/outcome.go ' || !lives:' ':'
+
+guard "outcomes: the end of failures with an id's life" verify TestOutcomeVectors \
+	verify/outcome.go ' && (lives || found.Outcome != idtable.Failed)' ''
 
 guard "outcomes: the range of a proof's shard" verify TestOutcomeVectors \
 	verify/outcome.go ' || !page.Within(r.Key, o.shards[i].lo, o.shards[i].hi)' ' || page.Within(r.Key, nil, nil) == false'

@@ -157,10 +157,13 @@ func (o *Outcomes) Verdict(r Request) Verdict {
 	if i < 0 || !page.Within(r.Key, o.shards[i].lo, o.shards[i].hi) {
 		return Verdict{}
 	}
+	// Once an id has expired, a merge may have dropped the chain that has its write, or
+	// the earlier of a transaction's failed conditions. What was applied stays so.
+	lives := r.IDEpoch >= o.oldestID
 	switch found := o.shards[i].chain.Find(idtable.Question{ID: r.Fingerprint, IDEpoch: r.IDEpoch}); {
-	case found.Outcome != 0:
+	case found.Outcome != 0 && (lives || found.Outcome != idtable.Failed):
 		return Verdict{decided[found.Outcome], found.Epoch}
-	case !found.Absent || r.IDEpoch < o.oldestID: // A merge may have dropped the chain that has so old a write.
+	case !found.Absent || !lives:
 		return Verdict{}
 	case r.Deadline != 0 && r.Deadline < o.judgedFromBeat:
 		return Verdict{Expired, o.epoch}

@@ -172,6 +172,8 @@ func outcomeVectors() (vectors []outcomeVector) {
 	honest("absent, with the oldest live id", ask("a", absentWrite, 2, 2), is(verify.Expired, 4))
 	honest("absent, with an id that has expired", ask("a", absentWrite, 1, 2), is(verify.Unproven, 0))
 	honest("sealed, with an id that has expired", ask("a", 30, 1, 2), is(verify.Sealed, 3))
+	honest("a failed condition, with the oldest live id", ask("a", 32, 2, 2), is(verify.ConditionFailed, 3))
+	honest("a failed condition, with an id that has expired", ask("a", 32, 1, 2), is(verify.Unproven, 0))
 	shards[3].Seal(5, []idtable.Entry{{ID: writeID(1), Outcome: 4}})
 	add("an outcome that is none", prove(ask("z", 1, 4, 9)).Bytes(), many[:1])
 	return vectors
