@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,18 @@ import (
 )
 
 // These scenarios show bugs that are still open.
+
+// A primary says that it refuses a write, and keeps it. Without a deadline, nothing makes that refusal true.
+func TestAWriteWithoutADeadlineCanBeSealedAfterItsRefusal(t *testing.T) {
+	c := scenario(t, oneShard)
+	kept := c.newWrite(keyName(0))
+	c.Run(100 * time.Second)
+	var shown error
+	if c.attempt(1, kept).Outcome == wire.Sealed {
+		shown = errors.New("it is sealed 100 s after it was signed")
+	}
+	known.Bug(t, "refused-write-is-applied-later", shown)
+}
 
 // The client reaches only node 1, which runs the honest code in both runs. So no client can be right in both (journal/withdrawals.md).
 func TestATrueRefusalAndAFalseOneLookAlike(t *testing.T) {
