@@ -3,22 +3,16 @@
 // Every sealer applies the committed log to a ledger, signs each epoch, stores
 // it, answers lookups, and is home to the nodes that report to it. The one that
 // leads also gathers what the homes relay, and proposes grants and seals.
+//
+// Each of those jobs is a package below this one, with its own state. Sealer gives them
+// their events in order, and does the work that they return. ARCHITECTURE.md lists them.
 package sealer
 
 import (
-	"cmp"
-	"crypto/ed25519"
-	"errors"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/consensys/gnark-crypto/ecc/bn254"
-
-	"github.com/shardroot/shardroot/internal/crypto/commitment"
-	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/amendments"
 	"github.com/shardroot/shardroot/internal/sealer/archiving"
@@ -31,19 +25,16 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/failover"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/home"
-	"github.com/shardroot/shardroot/internal/sealer/keeper"
 	"github.com/shardroot/shardroot/internal/sealer/keepers"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/lookups"
 	"github.com/shardroot/shardroot/internal/sealer/presence"
 	"github.com/shardroot/shardroot/internal/sealer/proposer"
 	"github.com/shardroot/shardroot/internal/sealer/relay"
-	"github.com/shardroot/shardroot/internal/sealer/seating"
 	"github.com/shardroot/shardroot/internal/sealer/signing"
 	"github.com/shardroot/shardroot/internal/sealer/steps"
 	"github.com/shardroot/shardroot/internal/sealer/view"
 	"github.com/shardroot/shardroot/internal/sys/machine"
-	"github.com/shardroot/shardroot/verify"
 )
 
 // The errors that end a sealer and need an operator. The parts that raise them say what to do.
@@ -53,39 +44,6 @@ var (
 	ErrFalseLog    = amendments.ErrFalseLog
 )
 
-// Config is what a sealer needs beside its disk. With it alone, a sealer whose
-// disk was emptied rejoins.
-type Config struct {
-	Self     wire.Peer
-	Settings wire.Settings
-	Signer   ed25519.PrivateKey
-	Deeds    []bn254.G1Affine // the deed keys of the opening key's manifest
-	// Seats, if set, is the process's own record of them, which may have heard more than Settings.
-	Seats *seating.Record
-	// Lost has those that are gone for good, and are not waited for; see consensus.Config.
-	Lost []wire.Peer
-	// NamedKeepers are those that the folder names. A sealer without a log asks them whether it has missed a succession.
-	NamedKeepers []wire.PeerInfo
-	// FirstStart says whether this sealer may help to seal the registry's first epoch; see consensus.Config.
-	FirstStart func() wire.FirstStart
-	// MaxConnections, unless zero, is how many connections of nodes the process accepts.
-	MaxConnections int
-	// MemoryBytes, unless zero, is what its state, queues and caches may take together.
-	MemoryBytes int64
-	// Planner, if set, decides splits and moves.
-	Planner Planner
-	// KeyShare, if set, says what the process lacks of its share of the opening key.
-	KeyShare func() wire.Lack
-	// Aside, if set, runs a lookup of an epoch where it cannot delay the loop, and waits for it. Or it refuses to.
-	Aside func(forReader bool, work func()) error
-	// Amended, if set, is told on the loop of each amendment that is applied,
-	// with the state that it left and why it was refused, if it was.
-	Amended func(id uint64, state *ledger.State, refusal error)
-}
-
-// A Planner decides splits, moves and mirrors.
-type Planner = proposer.Planner
-
 // A Sealer is a machine.Machine.
 type Sealer struct {
 	Config
@@ -94,23 +52,28 @@ type Sealer struct {
 	health *health.Tracker
 	clock  *clock.Clock
 
+	// Who the sealers and the keepers are.
+	amendments *amendments.Follower
+	assurance  *assurance.Guard
+	presence   *presence.Tracker
+	keepers    *keepers.Roster
+
+	// What becomes of each committed epoch.
 	signer     signing.Signer
 	signing    *signing.Collector
-	keepers    *keepers.Roster
 	views      *view.Builder
 	home       *home.Home
-	lookups    *lookups.Service
-	outbox     relay.Outbox
 	chronicler *chronicler.Chronicler
-	oldSteps   steps.Old
-	failover   *failover.Arbiter
-	cadence    *cadence.Cadence
-	proposer   *proposer.Proposer
-	assurance  *assurance.Guard
-	amendments *amendments.Follower
 	crosscheck *crosscheck.Checker
-	presence   *presence.Tracker
-	archiving  *archiving.Office
+	lookups    *lookups.Service
+
+	// What the log is to hold.
+	outbox    relay.Outbox
+	proposer  *proposer.Proposer
+	cadence   *cadence.Cadence
+	failover  *failover.Arbiter
+	archiving *archiving.Office
+	oldSteps  steps.Old
 
 	log    *consensus.Replica
 	ledger *ledger.Ledger // nil until an empty sealer gets a snapshot
@@ -125,126 +88,6 @@ type Sealer struct {
 	lastSealed atomic.Pointer[ledger.State] // for Nodes
 	waiting    atomic.Pointer[wait]
 }
-
-// Create makes the first disk of a founding sealer (R13). It is the same for each.
-func Create(fs vfs.FS, dir string, g *wire.Genesis) error {
-	key, err := verify.ParseRegistryKey(g.RegistryKey)
-	if err != nil {
-		return err
-	}
-	founded, err := ledger.Found(key.Params(), g)
-	if err != nil {
-		return err
-	}
-	return consensus.Create(fs, dir, codec.Append(nil, &founded.State))
-}
-
-// New opens the sealer in dir. It blocks, and runs before the loop does.
-func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error) {
-	key, err := config.check()
-	if err != nil {
-		return nil, err
-	}
-	s := &Sealer{
-		Config: config, clock: clock.New(env),
-		health: health.NewTracker(env.Now, config.Settings.EpochInterval),
-	}
-	s.env = steppingEnv{env, s}
-	if s.Seats == nil {
-		if s.Seats, err = seating.New(&s.Settings); err != nil {
-			return nil, err
-		}
-	}
-	if s.amendments, err = amendments.New(amendments.Config{
-		Key: key, Founded: s.Settings.Sealers, Signer: s.Signer, Seats: s.Seats,
-		Unapplied: func() [][]byte { return s.log.Unapplied() },
-	}); err != nil {
-		return nil, err
-	}
-	env.Learn(s.Seats.Seats())
-	s.signer = signing.Signer{Key: s.amendments.Key, Private: config.Signer}
-	s.signing = signing.New(s.signer)
-	s.chronicler = chronicler.New(s.env, s.Self, s.signer)
-	s.views = view.NewBuilder(s.env, key.Params(), s.Deeds)
-	s.home = home.New(s.env, home.Config{
-		Settings: &s.Settings, Signer: s.Signer, Origin: key.Origin(), MaxConnections: s.MaxConnections,
-		Seats: s.Seats.Seats, SeatsSignature: s.amendments.SeatsSignature, Time: s.clock.Estimate,
-	})
-	s.crosscheck = crosscheck.New(s.env, crosscheck.Config{
-		Key: s.amendments.Key, Recent: s.signing.Head,
-		Stored: func(epoch uint64) (wire.LoggedRoot, error) { return s.chronicler.Roots().Get(epoch) },
-	})
-	s.cadence, s.failover = cadence.New(s.interval()), failover.New(&s.Settings, s.health, env.Log())
-	s.outbox.MemoryBytes = cmp.Or(s.MemoryBytes, math.MaxInt64) / backlogShare
-	s.archiving = archiving.New(s.env, archiving.Config{
-		Self: config.Self, Settings: config.Settings, FS: fs, Dir: dir, Copies: s.health, Amend: s.Amend, Leader: s.Leader,
-		TableBytes: func(state *ledger.State) int64 { return s.chronicler.Tables().HeldBytes(state) },
-	})
-	s.proposer = proposer.New(s.env, proposer.Config{
-		Settings: &s.Settings, Shards: key.Params().Shards(), PoolBytes: s.outbox.MemoryBytes, Checker: commitment.NewChecker(key.Params(), *key.VerifyingKey()),
-		Cadence: s.cadence, Failover: s.failover, Planner: s.Planner, Health: s.health, Clock: s.clock,
-		Barred: s.crosscheck.Beyond, ReviewHold: s.archiving.ReviewHold, Complete: s.offerOldSteps, SendTurns: s.sendTurns,
-	})
-	s.presence = presence.New(config.Self, s.clock)
-	s.keepers = keepers.New(keepers.Config{
-		EpochInterval: s.interval(), Steady: s.health.Steady,
-		Silence: func(p wire.Peer) time.Duration { return s.log.Silence(p) },
-	})
-	s.public.Store(&public{})
-	s.waiting.Store(&wait{})
-	log := consensus.Config{Self: config.Self, Lost: config.Lost, FirstStart: config.FirstStart, Notary: keeper.NewNotary(s.amendments.Key, config.Signer), Exchange: ledger.PeekCommittee}
-	s.assurance = assurance.New(assurance.Config{
-		Self: config.Self, Nonce: env.Rand().Uint64(), Seats: s.Seats, Lost: config.Lost, Keepers: config.NamedKeepers,
-		LastCommittee: func() keeper.Committee { return s.log.LastCommittee() },
-	})
-	env.Learn(config.NamedKeepers)
-	log.Unheeding = s.assurance.Awaited
-	log.Checks.Entry = func(data []byte) error { return codec.Decode(data, new(ledger.Entry)) }
-	log.Checks.Foreign = func(snapshot []byte) bool { return isForeign(key, snapshot) }
-	log.Checks.AmongForeign = func() bool { return chronicler.IsForeign(fs, dir, key) }
-	log.Sealers, log.Inherit = s.countSeats(), s.inherit
-	// Opening the chronicle writes to it, and only the log tells whose folder this is.
-	log.Accepted = func() error { return s.chronicler.Open(fs, dir) }
-	if s.log, err = consensus.Open(seatedEnv{env, s.Seats}, fs, dir, log, (*replicated)(s)); err != nil {
-		return nil, errors.Join(err, s.chronicler.Close())
-	}
-	s.lookups = lookups.New(env, lookups.Config{
-		Self: s.Self, Scaling: s.Settings.Scaling, Signer: s.signer, Roots: s.chronicler.Roots(), Tables: s.chronicler.Tables(),
-		Health: s.health, Revocations: s.amendments.Revocations(), CacheEpochs: s.historyEpochs,
-	})
-	s.proposer.Attach(s.log)
-	s.followSeats()
-	return s, nil
-}
-
-// isForeign reports whether a snapshot names another registry than key does. Restore judges one that names none.
-func isForeign(key *verify.RegistryKey, snapshot []byte) bool {
-	var state ledger.State
-	if codec.Decode(snapshot, &state) != nil {
-		return false
-	}
-	named, err := verify.ParseRegistryKey(state.RegistryKey)
-	return err == nil && named.Params().ID != key.Params().ID
-}
-
-func (c *Config) check() (*verify.RegistryKey, error) {
-	key, err := verify.ParseRegistryKey(c.Settings.RegistryKey)
-	switch {
-	case err != nil:
-		return nil, err
-	case c.Settings.EpochInterval <= 0:
-		return nil, errors.New("sealer: the epoch interval must be positive")
-	case len(c.Deeds) != key.Params().Shards()*(1+len(key.Params().Top)):
-		return nil, errors.New("sealer: the deed keys do not fit the registry's shape")
-	case len(c.Signer) != ed25519.PrivateKeySize ||
-		!slices.ContainsFunc(key.Sealers(wire.NoEpoch), func(k ed25519.PublicKey) bool { return k.Equal(c.Signer.Public()) }):
-		return nil, errors.New("sealer: the signing key is not one of the registry's")
-	}
-	return key, nil
-}
-
-// Close releases the files, after the loop and its jobs have stopped.
-func (s *Sealer) Close() error { return errors.Join(s.log.Close(), s.chronicler.Close()) }
 
 // Receive implements machine.Machine.
 func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
