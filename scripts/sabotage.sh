@@ -1007,7 +1007,7 @@ guard "the leader's check of an appealed offer's rank" internal/testing/sim Test
 guard "the planner's shunning of a censor" internal/testing/sim TestACensorGainsNothingByMissing \
 	internal/sealer/planner/spread.go ' !r.state.Bans.Name(p, r.state.Epoch) &&' ''
 
-guard "the second witness of a miss" internal/testing/sim TestNoAppealOfAPartUnseatsAnHonestPrimary \
+guard "the second reporter of a miss" internal/testing/sim TestNoAppealOfAPartUnseatsAnHonestPrimary \
 	internal/sealer/offers/misses.go '-doubtful >= most' ' >= most'
 
 guard "a rival's right to an appealed part's key" internal/testing/sim TestNoAppealOfAPartUnseatsAnHonestPrimary \

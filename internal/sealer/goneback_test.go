@@ -108,7 +108,7 @@ func TestWhatFewKeepersHaveMarkedOutlastsOneMachine(t *testing.T) {
 	w.seals(3)
 	killAll(w.sealers...)
 	stopNodes(w.nodes[1])
-	w.nodes[0].register, w.nodes[0].witness = register, nil
+	w.nodes[0].register, w.nodes[0].newestRoot = register, nil
 	startNodes(w.nodes[0], w.nodes[2], w.nodes[3])
 	w.sealers[0].restartFrom(old[0])
 	// The second has lost its log, and remembers only as a keeper.
@@ -131,7 +131,7 @@ func TestOldDisksDoNotGoOnBesideANodeThatHoldsALaterRoot(t *testing.T) {
 		n.register = wire.Register{}
 	}
 	for _, n := range w.nodes[1:] {
-		n.witness = nil
+		n.newestRoot = nil
 	}
 	startNodes(w.nodes...)
 	w.waitsFor("the newest root that the nodes hold")
@@ -144,7 +144,7 @@ func TestAKeeperCannotMakeUpAMarkOrARoot(t *testing.T) {
 	forged := w.sawRoot(w.newestRoot)
 	forged.Epoch, forged.Checkpoint.Size = forged.Epoch+100, forged.Checkpoint.Size+100
 	w.coldStart(w.copyDisks())
-	w.nodes[1].witness = forged.Bytes()
+	w.nodes[1].newestRoot = forged.Bytes()
 	startNodes(w.nodes...)
 	w.resumesWithin(10 * time.Second)
 }
@@ -397,7 +397,7 @@ func TestOldDisksSignAgainIfAFoundingQuorumHasGoneBackToo(t *testing.T) {
 	w.coldStart(old)
 	w.Sent, w.mayFork = nil, true
 	for _, n := range w.nodes[:3] {
-		n.register, n.witness = before.register, before.witness
+		n.register, n.newestRoot = before.register, before.newestRoot
 		n.start()
 		n.registered = 0
 	}
@@ -431,7 +431,7 @@ func TestRandomOldDisksGiveNoEpochTwoRoots(t *testing.T) {
 		away := slices.DeleteFunc(slices.Clone(w.nodes), func(n *standIn) bool { return !n.down })
 		back := max(0, len(copies)-1-w.Rand.IntN(2))
 		newest := w.coldStart(copies[back])
-		if w.nodes[0].witness = nil; nodes == 6 {
+		if w.nodes[0].newestRoot = nil; nodes == 6 {
 			w.nodes[0].register = registers[back]
 		}
 		// Those that know least come first.

@@ -22,7 +22,7 @@ func TestAllSealersAndOneNodeGoBackAtEachSize(t *testing.T) {
 					t.Parallel()
 					w := agreeingOf(t, 3, nodes, 1)
 					w.run(interval / 2)
-					old, register, witness := w.copyDisks(), w.nodes[0].register, w.nodes[0].witness
+					old, register, newestRoot := w.copyDisks(), w.nodes[0].register, w.nodes[0].newestRoot
 					stopNodes(w.nodes[nodes-silent:]...)
 					w.run(3 * interval)
 					killAll(w.sealers...)
@@ -31,7 +31,7 @@ func TestAllSealersAndOneNodeGoBackAtEachSize(t *testing.T) {
 						w.sealers[0].lost = []wire.Peer{w.nodes[0].id}
 					}
 					w.coldStart(old)
-					if w.nodes[0].register, w.nodes[0].witness = register, witness; how != "old" {
+					if w.nodes[0].register, w.nodes[0].newestRoot = register, newestRoot; how != "old" {
 						w.nodes[0].empty()
 					}
 					for _, n := range append(w.nodes[:1:1], w.nodes[min(nodes-silent, max(1, nodes-2-nodes/5)):]...) {

@@ -49,7 +49,7 @@ func (w *world) wantSameDisks(other *world, p *process, n *standIn) {
 		w.Fatalf("the disks of %v differ", p.ID)
 	}
 	twin := other.nodes[n.id.Number()-1]
-	if !bytes.Equal(codec.Append(nil, &n.register), codec.Append(nil, &twin.register)) || !bytes.Equal(n.witness, twin.witness) {
+	if !bytes.Equal(codec.Append(nil, &n.register), codec.Append(nil, &twin.register)) || !bytes.Equal(n.newestRoot, twin.newestRoot) {
 		w.Fatalf("the disks of %v differ", n.id)
 	}
 }
@@ -96,16 +96,16 @@ func TestARestartAndAnOldMachineLookTheSameBesideADeadOne(t *testing.T) {
 		w.run(interval / 2)
 	}
 	first, second := old.leader(), old.followers()[0]
-	disk, register, witness := second.Disk.Files.Clone(), second.neighbour().register, second.neighbour().witness
+	disk, register, newestRoot := second.Disk.Files.Clone(), second.neighbour().register, second.neighbour().newestRoot
 	before := old.newest
 	old.isolate(first.machine()...)
 	old.seals(3)
 	second.kill()
-	second.Disk.Files, second.neighbour().register, second.neighbour().witness = disk, register, witness
+	second.Disk.Files, second.neighbour().register, second.neighbour().newestRoot = disk, register, newestRoot
 	restarted.wantSameDisks(old, restarted.followers()[0], restarted.followers()[0].neighbour())
 
 	// The first machine has heard nothing of the later epochs, just as if the second had been off.
-	if root := old.sawRoot(first.neighbour().witness); root.Epoch != before || first.State().Epoch != before {
+	if root := old.sawRoot(first.neighbour().newestRoot); root.Epoch != before || first.State().Epoch != before {
 		t.Errorf("the first machine knows of an epoch after %d", before)
 	}
 }

@@ -327,12 +327,12 @@ func TestColdStartWithOneEmptyDisk(t *testing.T) {
 	wiped.servesHistory()
 }
 
-func TestForgedWitnessStopsNobody(t *testing.T) {
+func TestAForgedRootStopsNobody(t *testing.T) {
 	w := running(t, 3)
-	forged := w.sawRoot(w.nodes[0].witness)
+	forged := w.sawRoot(w.nodes[0].newestRoot)
 	forged.Epoch, forged.Checkpoint.Size = forged.Epoch+100, forged.Checkpoint.Size+100
-	w.nodes[0].tamper = func(r *wire.Report) { r.Witness = forged.Bytes() }
-	w.nodes[1].tamper = func(r *wire.Report) { r.Witness = []byte("nonsense") }
+	w.nodes[0].tamper = func(r *wire.Report) { r.ShownRoot = forged.Bytes() }
+	w.nodes[1].tamper = func(r *wire.Report) { r.ShownRoot = []byte("nonsense") }
 	w.seals(8)
 	w.gapAtMost(interval + 50*time.Millisecond)
 }

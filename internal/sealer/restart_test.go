@@ -465,13 +465,13 @@ func TestAnOldMachineWaitsBesideADeadOneOfThree(t *testing.T) {
 	w.isolate(third.ID, w.nodes[2].id)
 	w.seals(4)
 	w.run(interval / 2)
-	old, register, witness := second.Disk.Files.Clone(), w.nodes[1].register, w.nodes[1].witness
+	old, register, newestRoot := second.Disk.Files.Clone(), w.nodes[1].register, w.nodes[1].newestRoot
 	w.isolate(first.ID, w.nodes[0].id)
 	w.seals(3)
 	killAll(second, third)
 	stopNodes(w.nodes[1:]...)
 	w.run(interval / 10) // Their last messages would tell of the seals.
-	w.Blocked, w.nodes[1].register, w.nodes[1].witness = nil, register, witness
+	w.Blocked, w.nodes[1].register, w.nodes[1].newestRoot = nil, register, newestRoot
 	w.nodes[1].start()
 	second.restartFrom(old)
 	w.waitsFor("1 more of the keepers node-3")

@@ -135,7 +135,7 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 		}
 	case *wire.Relay:
 		s.stirred = true
-		s.crosscheck.Take(m.Witness)
+		s.crosscheck.Take(m.ShownRoot)
 		if m.Seats != nil {
 			s.doSeats(from, s.amendments.HearSeats(m.Seats))
 		}
@@ -149,9 +149,9 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 func (s *Sealer) host(from wire.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hello:
-		s.crosscheck.Take(m.Witness)
+		s.crosscheck.Take(m.ShownRoot)
 	case *wire.Report:
-		s.crosscheck.Take(m.Witness)
+		s.crosscheck.Take(m.ShownRoot)
 	case *wire.CheckIn:
 		s.clock.Hear(from, m)
 	}

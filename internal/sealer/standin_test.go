@@ -147,7 +147,7 @@ type standIn struct {
 	home       int
 	switchAt   time.Duration
 	epoch      uint64
-	witness    []byte
+	newestRoot []byte
 	greeted    bool
 	register   wire.Register
 	shards     []wire.ShardState
@@ -186,12 +186,12 @@ func (n *standIn) resume() {
 func (n *standIn) report(full bool) {
 	home := wire.Sealer(n.home%len(n.sealers) + 1)
 	if n.known.Boot != n.boot {
-		n.Send(n.id, home, &wire.Hello{Boot: n.boot, Replaces: n.known.Boot, Witness: n.shown()})
+		n.Send(n.id, home, &wire.Hello{Boot: n.boot, Replaces: n.known.Boot, ShownRoot: n.shown()})
 		return
 	}
 	r := &wire.Report{Boot: n.boot, Epoch: n.epoch, HasHealth: full, Uptime: day + n.Now()}
 	if !n.greeted {
-		r.Witness = n.witness
+		r.ShownRoot = n.newestRoot
 	}
 	for i := range n.shards {
 		s := &n.shards[i]
@@ -217,11 +217,11 @@ func (n *standIn) report(full bool) {
 func (w *world) hideRoots() {
 	for _, n := range w.nodes {
 		n.tamper = func(r *wire.Report) {
-			root, err := verify.ParseSignedRoot(r.Witness)
+			root, err := verify.ParseSignedRoot(r.ShownRoot)
 			if err != nil || !slices.ContainsFunc(w.sealers, func(p *process) bool {
 				return p.up() && p.Leading() && p.State() != nil && p.State().Epoch >= root.Epoch
 			}) {
-				r.Witness = nil
+				r.ShownRoot = nil
 			}
 		}
 	}
@@ -229,11 +229,11 @@ func (w *world) hideRoots() {
 
 // shown returns the root that the node shows, after any tampering.
 func (n *standIn) shown() []byte {
-	r := &wire.Report{Witness: n.witness}
+	r := &wire.Report{ShownRoot: n.newestRoot}
 	if n.tamper != nil {
 		n.tamper(r)
 	}
-	return r.Witness
+	return r.ShownRoot
 }
 
 func (n *standIn) receive(from wire.Peer, m wire.Message) {
@@ -264,7 +264,7 @@ func (n *standIn) receive(from wire.Peer, m wire.Message) {
 		if !n.greeted {
 			n.home = from.Number() - 1
 		}
-		n.epoch, n.witness, n.greeted, n.shards = m.Epoch, m.SignedRoot, true, nil
+		n.epoch, n.newestRoot, n.greeted, n.shards = m.Epoch, m.SignedRoot, true, nil
 		n.switchAt = n.Now() + interval + 500*time.Millisecond
 		for _, s := range m.Shards {
 			n.shards = append(n.shards, s.ShardState)

@@ -62,7 +62,7 @@ func TestOldDisksGiveNoEpochThatANewcomerSawASecondRoot(t *testing.T) {
 	}
 }
 
-func (n *standIn) empty() { n.register, n.witness = wire.Register{}, nil }
+func (n *standIn) empty() { n.register, n.newestRoot = wire.Register{}, nil }
 
 // The old disks know the last node as silent. It came back, and only it and some that then forget kept the later entries.
 func TestNoLostOrEmptyNodeAnswersForOneThatWasAway(t *testing.T) {

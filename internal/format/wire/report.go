@@ -17,14 +17,14 @@ func init() { register(10, &Hello{}, &Report{}) }
 // Hello displaces nobody. Any other Hello is answered with a BootIs.
 type Hello struct {
 	Boot, Replaces Boot
-	Witness        []byte // as in Report
+	ShownRoot      []byte // as in Report
 }
 
 // Walk implements codec.Walker.
 func (h *Hello) Walk(c *codec.C) {
 	codec.Uint(c, &h.Boot)
 	codec.Uint(c, &h.Replaces)
-	c.Bytes(&h.Witness)
+	c.Bytes(&h.ShownRoot)
 }
 
 // A Report is everything that a registered node tells the sealers. One goes
@@ -35,9 +35,9 @@ func (h *Hello) Walk(c *codec.C) {
 type Report struct {
 	Boot  Boot
 	Epoch uint64 // the newest Notice that this boot has; NoEpoch before the first
-	// Witness is the newest signed root on the node's disk. It comes with the
+	// ShownRoot is the newest signed root on the node's disk. It comes with the
 	// reports to a new home, until that home has sent a Notice (R14).
-	Witness []byte
+	ShownRoot []byte
 	// Uptime is the node's when this was sent, for Notice.SentAfter.
 	Uptime time.Duration
 	// Revocations is how many of them this boot knows.
@@ -77,7 +77,7 @@ const NoEpoch = ^uint64(0)
 func (r *Report) Walk(c *codec.C) {
 	codec.Uint(c, &r.Boot)
 	codec.Uint(c, &r.Epoch)
-	c.Bytes(&r.Witness)
+	c.Bytes(&r.ShownRoot)
 	codec.Int(c, &r.Uptime)
 	codec.Uint(c, &r.Revocations)
 	c.Bool(&r.SlowDisk)

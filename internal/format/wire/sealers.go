@@ -130,9 +130,9 @@ func (r *Relayed) Walk(c *codec.C) {
 // A Relay carries nodes' messages from their home to the leading sealer.
 type Relay struct {
 	Messages []Relayed
-	// Witness is a signed root that a node showed and that the sender lacks. A
+	// ShownRoot is a signed root that a node showed and that the sender lacks. A
 	// Relay with one goes to every sealer.
-	Witness   []byte
+	ShownRoot []byte
 	Amendment *Amendment
 	// Seats are the sealers as the sender knows them, for one that is behind.
 	Seats *Introduction
@@ -141,7 +141,7 @@ type Relay struct {
 // Walk implements codec.Walker.
 func (r *Relay) Walk(c *codec.C) {
 	codec.List(c, &r.Messages)
-	c.Bytes(&r.Witness)
+	c.Bytes(&r.ShownRoot)
 	codec.Optional(c, &r.Amendment)
 	codec.Optional(c, &r.Seats)
 }

@@ -43,7 +43,7 @@ func BenchmarkSealerWithManyNodes(b *testing.B) {
 	}
 	round := func() {
 		for _, node := range nodes {
-			node.Send(sealer.info.ID, &wire.Report{Witness: make([]byte, 500)})
+			node.Send(sealer.info.ID, &wire.Report{ShownRoot: make([]byte, 500)})
 		}
 		for range nodes {
 			sealer.Send(await(b, sealer.received).from, &wire.Notice{SignedRoot: make([]byte, 2000)})

@@ -286,13 +286,13 @@ func (l *Link) speakAt(r *wire.Report) time.Duration {
 
 // Next returns a message to send now, or nil: a Hello, a call, or what has
 // gathered, which it empties. The caller fills in a Report's other fields.
-// witness is the newest signed root that the node has.
-func (l *Link) Next(gathered *wire.Report, witness []byte, now time.Duration) (wire.Peer, wire.Message) {
+// newestRoot is the newest signed root that the node has.
+func (l *Link) Next(gathered *wire.Report, newestRoot []byte, now time.Duration) (wire.Peer, wire.Message) {
 	if away := l.greeted && l.Home() != l.own; !away {
 		l.callAt = now + callEpochs*l.interval
 	} else if now >= l.callAt && now < l.speakAt(gathered) {
 		l.callAt = now + callEpochs*l.interval
-		return l.own, &wire.Report{Boot: l.boot, Witness: witness}
+		return l.own, &wire.Report{Boot: l.boot, ShownRoot: newestRoot}
 	}
 	if now < l.speakAt(gathered) {
 		return 0, nil
@@ -302,12 +302,12 @@ func (l *Link) Next(gathered *wire.Report, witness []byte, now time.Duration) (w
 	}
 	l.sentAt, l.urgent = now, false
 	if !l.registered {
-		return l.Home(), &wire.Hello{Boot: l.boot, Replaces: l.current.Boot, Witness: witness}
+		return l.Home(), &wire.Hello{Boot: l.boot, Replaces: l.current.Boot, ShownRoot: newestRoot}
 	}
 	r := *gathered
 	*gathered, r.Boot = wire.Report{}, l.boot
 	if !l.greeted {
-		r.Witness = witness
+		r.ShownRoot = newestRoot
 	}
 	if len(r.Complaints) > 0 {
 		if !slices.Equal(r.Complaints, l.complaints) || now-l.complainedAt > 2*maxComplaintGap {

@@ -40,15 +40,15 @@ func TestNodesOfADeadHomeSpreadOverTheRest(t *testing.T) {
 
 func TestNodeReturnsToAHomeThatWasOnlyLate(t *testing.T) {
 	l := settled(1)
-	first, late, witness := l.Home(), interval+noticeGrace, []byte("root")
+	first, late, newestRoot := l.Home(), interval+noticeGrace, []byte("root")
 	if !l.Tick(late) || l.Home() == first {
 		t.Fatalf("the home is still %v after a late notice", first)
 	}
-	if _, m := l.Next(&wire.Report{}, witness, late); m.(*wire.Report).Witness == nil {
+	if _, m := l.Next(&wire.Report{}, newestRoot, late); m.(*wire.Report).ShownRoot == nil {
 		t.Error("a new home was not shown the newest root (R14)")
 	}
 	l.Notice(first, &wire.Notice{}, late)
-	if _, m := l.Next(&wire.Report{}, witness, late+interval); l.Home() != first || m != nil {
+	if _, m := l.Next(&wire.Report{}, newestRoot, late+interval); l.Home() != first || m != nil {
 		t.Errorf("after its notice the home is %v and is told %v, want %v and nothing", l.Home(), m, first)
 	}
 }

@@ -44,7 +44,7 @@ func (s *Session) Send(slowDisk bool) {
 			r.Epoch = s.epoch
 		}
 		if s.root.Epoch > s.epoch {
-			r.Witness = s.root.Signed
+			r.ShownRoot = s.root.Signed
 		}
 	}
 	if m != nil {

@@ -139,7 +139,7 @@ func (c *Checker) Tick(epoch uint64, leading bool) (warning wire.Message) {
 	now := c.env.Now()
 	if c.Beyond(epoch) && now >= c.spreadAt {
 		c.spreadAt = now + spreadInterval
-		warning = &wire.Relay{Witness: c.newestBytes}
+		warning = &wire.Relay{ShownRoot: c.newestBytes}
 	}
 	switch {
 	case c.newest != nil && c.contradicts(c.newest): // It was shown before the log got there.

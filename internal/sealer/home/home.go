@@ -164,7 +164,7 @@ func (h *Home) takeReport(g *nodeSession, r *wire.Report) *wire.Report {
 	h.tellReuses(g.node, r.Found)
 
 	relayed := *r
-	relayed.Witness, relayed.Uptime = nil, 0
+	relayed.ShownRoot, relayed.Uptime = nil, 0
 	return &relayed
 }
 

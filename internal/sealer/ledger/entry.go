@@ -111,7 +111,7 @@ func (r *FirstMirrors) Walk(c *codec.C) {
 	codec.Each(c, &r.Mirrors, codec.Uint[wire.Peer])
 }
 
-// A Registration is a node's wire.Hello. The log leaves out its Witness.
+// A Registration is a node's wire.Hello. The log leaves out its ShownRoot.
 type Registration struct {
 	Node wire.Peer
 	wire.Hello

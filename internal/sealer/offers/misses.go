@@ -34,10 +34,10 @@ type charge struct {
 	part    wire.Fingerprint
 }
 
-// A lapse is an epoch that was missed. It has the witness if there is only one.
+// A lapse is an epoch that was missed. It has the reporter if there is only one.
 type lapse struct {
-	epoch   uint64
-	witness wire.Peer
+	epoch    uint64
+	reporter wire.Peer
 }
 
 type misses struct {
@@ -47,7 +47,7 @@ type misses struct {
 }
 
 // HearMiss takes a node's word, and reports whether the shard should have another primary. That is so once its
-// primary has missed most epochs of one transaction, even if any single witness lies.
+// primary has missed most epochs of one transaction, even if any single reporter lies.
 func (b *Book) HearMiss(s *ledger.State, from wire.Peer, m wire.Miss, most int) bool {
 	shard := s.Shard(m.Shard)
 	if shard == nil || shard.Generation != m.Generation || from == shard.Primary || !slices.Contains(shard.Members, from) ||
@@ -70,13 +70,13 @@ func (b *Book) HearMiss(s *ledger.State, from wire.Peer, m wire.Miss, most int) 
 	c := charge{shard.Primary, m.Part}
 	if l := b.lapses[c]; len(l) == 0 || l[len(l)-1].epoch != m.Epoch {
 		b.lapses[c] = append(l, lapse{m.Epoch, from})
-	} else if l[len(l)-1].witness != from {
-		l[len(l)-1].witness = 0
+	} else if l[len(l)-1].reporter != from {
+		l[len(l)-1].reporter = 0
 	}
 	alone, doubtful := map[wire.Peer]int{}, 0
 	for _, l := range b.lapses[c] {
-		if alone[l.witness]++; l.witness != 0 {
-			doubtful = max(doubtful, alone[l.witness])
+		if alone[l.reporter]++; l.reporter != 0 {
+			doubtful = max(doubtful, alone[l.reporter])
 		}
 	}
 	return len(b.lapses[c])-doubtful >= most

@@ -251,7 +251,7 @@ func TestANodeWithoutRoomKeepsItsNewestRoot(t *testing.T) {
 	}
 	p.CutPower()
 	c.await("it to start", func() bool { return hello != nil })
-	if root, err := c.key.CheckSignedRoot(hello.Witness); err != nil || root.Epoch < shown {
+	if root, err := c.key.CheckSignedRoot(hello.ShownRoot); err != nil || root.Epoch < shown {
 		t.Errorf("R14: it showed epoch %d, and starts with %+v, %v", shown, root, err)
 	}
 	c.finish()
