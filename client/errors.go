@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 
+	"github.com/shardroot/shardroot/internal/client/dates"
 	"github.com/shardroot/shardroot/internal/client/remote"
 )
 
@@ -19,7 +20,7 @@ var (
 	// ErrFutureEpoch means that the epoch is not sealed yet. Ask again later.
 	ErrFutureEpoch = remote.ErrFutureEpoch
 	// ErrAmbiguousTime means that a time has no certain root, since the sealers' clocks may have been wrong. Name an epoch.
-	ErrAmbiguousTime = errors.New("the sealers' clocks leave that time without a certain root")
+	ErrAmbiguousTime = dates.ErrAmbiguous
 	// ErrNotWitnessed means that no relay had enough cosignatures of a root's log.
 	// Check the relays and the witnesses, and ask again later.
 	ErrNotWitnessed = remote.ErrNotWitnessed

@@ -39,6 +39,7 @@ type fake struct {
 
 	mu sync.Mutex
 	*history
+	keeping
 	clock   func() time.Time
 	shards  wire.Map
 	records map[string]string
@@ -233,9 +234,6 @@ func (n *fakeNode) read(path string, q *httpwire.Query, body []byte) (codec.Walk
 	if !strings.HasPrefix(n.key.Fingerprint(), q.Registry) {
 		return nil, httpwire.Errorf(httpwire.WrongRegistry, "another one")
 	}
-	if path := strings.TrimPrefix(path, "/v1"); strings.HasPrefix(path, "/tile/") {
-		return n.tile(path), nil
-	}
 	switch path {
 	case httpwire.PathMap:
 		m := &httpwire.Map{Map: n.shards}
@@ -243,8 +241,11 @@ func (n *fakeNode) read(path string, q *httpwire.Query, body []byte) (codec.Walk
 			n.faults.lieOfMap(&m.Map)
 		}
 		return m, nil
-	case httpwire.PathSteps:
-		return rawReply(nil), nil
+	case httpwire.PathAnnex:
+		if epoch := uint64(len(h.states) - 1 - n.faults.lag); epoch >= q.MinEpoch {
+			return n.annexed(h, epoch), nil
+		}
+		return nil, httpwire.Errorf(httpwire.FutureEpoch, "not yet")
 	case httpwire.PathConsistency:
 		return &httpwire.Consistency{Proof: h.consistency(q.OldSize, q.NewSize)}, nil
 	}

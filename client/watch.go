@@ -36,7 +36,7 @@ type Change struct {
 // An Update takes a Watcher from one epoch to a later one. It shares memory with
 // the Watcher, so the caller must not change it.
 type Update struct {
-	Since   uint64 // the epoch before, unless nobody could prove those between any more
+	Since   uint64 // the epoch before, unless those between are gone
 	Signed  *verify.SignedRoot
 	Changes []Change // all keys that differ between the two, in order
 	// Versions has those that came meanwhile under the prefixes of Config.History, by key and then
@@ -104,8 +104,8 @@ func (w *Watcher) State() *WatchState { return w.state }
 // Behind reports whether w knows of a later epoch than its own. If not, Next may have to wait for one.
 func (w *Watcher) Behind() bool { return w.latest > w.state.Signed.Epoch }
 
-// Next moves to the next epoch. It passes over only those that two of the config's nodes say are gone, and fails
-// while one that may have the epoch is away.
+// Next moves to the next epoch. It passes over only those that the sealers' statement calls gone,
+// and fails while no node proves one that should still be kept.
 // If none is sealed within a few seconds it returns ErrFutureEpoch, and may be called again.
 func (w *Watcher) Next(ctx context.Context) (*Update, error) { return w.NextUpTo(ctx, math.MaxUint64) }
 
@@ -148,6 +148,9 @@ func (w *Watcher) step(ctx context.Context, last uint64, take func(uint64, []Cha
 	if next > last {
 		return nil, fmt.Errorf("the watcher is already at epoch %d, and may not go past %d", next-1, last)
 	}
+	if len(w.gap.ahead) > 0 {
+		return w.takeAhead(take)
+	}
 	// The latest root may have to wait for its witnesses, so one that is behind does not ask at each step.
 	if w.latest < next {
 		if err := w.learnLatest(ctx); err != nil {
@@ -161,10 +164,21 @@ func (w *Watcher) step(ctx context.Context, last uint64, take func(uint64, []Cha
 		w.linked = true
 	}
 	for {
-		epoch := min(max(next, w.gap.end), w.latest, last)
-		update, err := w.moveTo(ctx, epoch, take)
-		if again, err := w.passOver(ctx, epoch, last, err); !again {
-			return update, err
+		epoch := w.aim(last)
+		state, err := w.stateAt(ctx, epoch, take)
+		switch {
+		case err != nil:
+			if err := w.passOver(ctx, epoch, last, err); err != nil {
+				return nil, err
+			}
+		case epoch == next:
+			w.gap = gap{}
+			return w.moveTo(state), nil
+		default:
+			if err := w.awaitGone(ctx, state, last); err != nil {
+				return nil, err
+			}
+			return w.moveTo(state), nil
 		}
 	}
 }
@@ -199,13 +213,13 @@ func (c *Client) checkInLog(ctx context.Context, s *verify.SignedRoot) error {
 	}.Run(ctx, c.asker)
 }
 
-func (w *Watcher) moveTo(ctx context.Context, epoch uint64, take func(uint64, []Change) error) (*Update, error) {
+// stateAt proves the watched keys at an epoch, and passes take how they differ from the watcher's.
+func (w *Watcher) stateAt(ctx context.Context, epoch uint64, take func(uint64, []Change) error) (*WatchState, error) {
 	signed, err := w.client.Root(ctx, AtEpoch(epoch))
 	if err != nil {
 		return nil, err
 	}
 	state := *w.state
-	update := &Update{Since: state.Signed.Epoch, Signed: signed}
 	audit := audit{older: w.state, epoch: signed.Epoch}
 	if w.checksHistory {
 		audit.prefixes = w.client.kept
@@ -227,8 +241,11 @@ func (w *Watcher) moveTo(ctx context.Context, epoch uint64, take func(uint64, []
 	if err := audit.end(&state); err != nil {
 		return nil, fmt.Errorf("epoch %d: %w", signed.Epoch, err)
 	}
-	if w.state, w.gap = &state, (gap{slack: w.gap.slack}); epoch == update.Since+1 {
-		w.gap.slack = 0
-	}
-	return update, nil
+	return &state, nil
+}
+
+func (w *Watcher) moveTo(state *WatchState) *Update {
+	update := &Update{Since: w.state.Signed.Epoch, Signed: state.Signed}
+	w.state = state
+	return update
 }

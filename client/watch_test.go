@@ -133,12 +133,8 @@ func TestNodesThatAreBehindDoNotHoldUpAWatch(t *testing.T) {
 				if update, err := w.Next(t.Context()); err == nil {
 					t.Fatalf("one node's word took it from epoch %d to %d", update.Since, update.Signed.Epoch)
 				}
-				f.nodes[3].set(refusing(func(q url.Values) httpwire.Code {
-					if !q.Has("since") && q.Get("epoch") == fmt.Sprint(gone) {
-						return httpwire.OutsideWindow
-					}
-					return behind
-				}))
+				f.keep(1)
+				f.put(nil)
 				wantStep(t, w, last, "newer")
 			})
 		}

@@ -1,92 +1,157 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"time"
+	"slices"
 
 	"github.com/shardroot/shardroot/internal/client/asking"
-	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/verify"
 )
 
-// This file finds where a watcher goes on after epochs that nobody can prove.
+// This file takes a watcher past epochs that are gone. A refusal only makes it look: what it passes, a statement decides.
 
 const (
-	// lackedEpochs is for how long a watcher asks for an epoch that is in the window, and that all its
-	// holders say they lack. After a split or a move that passes sooner, and after repairs it lasts.
-	lackedEpochs = 3
-	// statusPatience is short, since a watcher must also go on while the sealers are down.
-	statusPatience = 3 * time.Second
+	// restingBeats is for how long the oldest kept epoch may stay the same while it still moves with time. Archives report that seldom.
+	restingBeats = 3 * wire.ReportEpochs
+	// mostAheadBytes bounds the steps that are proven ahead. Each counts its changes, and heldPageBytes for each page of its state.
+	mostAheadBytes, heldPageBytes = 64 << 20, 96
 )
 
 // A gap is what a watcher has learned of the epochs after its own.
+//
+// The oldest kept epoch may go before a long step has ended. So each further try aims twice as far past it, and
+// a step that succeeds there waits until all the epochs that it passes are gone. That leaves the watcher at the
+// very edge again, with no time for its next step, so it proves the next ones while it waits.
 type gap struct {
-	end         uint64 // those before it are gone
-	lackedSince uint64 // the latest epoch when all holders first lacked one, or 0
-	// slack is how far to go past an epoch that is about to expire. It doubles until the watcher is quick enough to take the next step.
-	slack uint64
+	end uint64 // a statement has called those before it gone
+	// tries counts the epochs that were found gone since the watcher last kept up.
+	tries int
+	ahead []provenStep // the steps that follow the watcher's, one epoch each
 }
 
-// passOver is given the error, if any, of a move to an epoch. It reports whether to move again, or else returns the step's error.
-func (w *Watcher) passOver(ctx context.Context, epoch, last uint64, failure error) (again bool, _ error) {
-	g := &w.gap
-	lacked, ok := errors.AsType[asking.Lacked](failure)
-	if !ok || errors.Is(failure, context.DeadlineExceeded) {
-		g.lackedSince = 0
-		return false, failure
-	}
-	next, outside, outrun := lacked.Next, lacked.Outside, g.end == w.latest
-	if next.Epoch <= epoch || next.Epoch >= w.latest-min(w.latest, g.slack) {
-		if err := w.learnLatest(ctx); err != nil {
-			return false, err
-		}
-	}
-	switch {
-	case !outside:
-		if g.lackedSince = cmp.Or(g.lackedSince, w.latest); w.latest < max(g.lackedSince, epoch)+lackedEpochs {
-			return false, failure
-		}
-	case next.Epoch == 0:
-		if next = w.landingByStatus(ctx, epoch); ctx.Err() != nil {
-			return false, ctx.Err()
-		}
-	}
-	if epoch >= min(w.latest, last) {
-		return false, failure
-	}
-	if g.end = min(max(next.Epoch, epoch+1), w.latest); next.Expiring {
-		g.end, g.slack = min(g.end+g.slack, w.latest), min(2*g.slack+1, w.latest)
-	}
-	if outrun { // The call might never end.
-		return false, fmt.Errorf("epoch %d was the latest, and was gone before it was proven", epoch)
-	}
-	return true, nil
+type provenStep struct {
+	state *WatchState
+	parts [][]Change
 }
 
-// landingByStatus is for nodes of earlier releases. It returns the next archived epoch, or else the latest.
-func (w *Watcher) landingByStatus(ctx context.Context, after uint64) httpwire.Landing {
-	ctx, cancel := context.WithTimeout(ctx, statusPatience)
-	defer cancel()
-	next := httpwire.Landing{Epoch: w.latest}
-	status, err := w.client.Status(ctx)
-	if err != nil {
+// slack returns how far past the gap's end to aim.
+func (g *gap) slack() uint64 { return 1<<min(max(g.tries-1, 0), 32) - 1 }
+
+// aim returns the epoch to prove next.
+func (w *Watcher) aim(last uint64) uint64 {
+	next := w.state.Signed.Epoch + 1
+	if w.gap.end <= next {
 		return next
 	}
-	start, end := hex.EncodeToString(w.state.Prefix), hex.EncodeToString(verify.Prefix(w.state.Prefix).End)
-	for _, a := range status.Archives {
-		if a.HiHex != "" && a.HiHex <= start || end != "" && end <= a.LoHex {
-			continue
+	return min(w.gap.end+w.gap.slack(), w.latest, last)
+}
+
+// firstKept returns the first epoch from the given one on that s does not call gone for the watched keys.
+func (w *Watcher) firstKept(s annexed, from uint64) uint64 {
+	keys := verify.Prefix(w.state.Prefix)
+	return s.NextKept(s.lists, keys.Start, keys.End, from)
+}
+
+// passOver is given the failure to prove an epoch. It returns nil if the watcher now aims at a later one, and else the step's error.
+func (w *Watcher) passOver(ctx context.Context, epoch, last uint64, failure error) error {
+	if !cannotCompare(failure) || ctx.Err() != nil {
+		return failure
+	}
+	next, g := w.state.Signed.Epoch+1, &w.gap
+	s, err := w.client.annexed(ctx, w.latest)
+	if err == nil && errors.Is(failure, ErrOutsideWindow) && w.firstKept(s, epoch-1) == epoch {
+		// It is the oldest that is kept, and the node that refused may be an epoch ahead of the statement.
+		s, err = w.client.annexed(ctx, s.Epoch+1)
+	}
+	if err != nil {
+		return fmt.Errorf("%s, and no statement says whether it is gone: %w", failure.Error(), err)
+	}
+	if g.end = w.firstKept(s, max(next, g.end)); g.end <= epoch {
+		if g.tries = 0; !asking.LacksEpoch(failure) {
+			return failure
 		}
-		for _, run := range a.Epochs {
-			if run.Last > after {
-				next.Epoch = min(next.Epoch, max(run.First, after+1))
-			}
+		return fmt.Errorf("the statement of epoch %d does not let the watch pass %s", s.Epoch, failure.Error())
+	}
+	switch {
+	case epoch == last && asking.LacksEpoch(failure):
+		return fmt.Errorf("%w: %w", ErrOutsideWindow, failure)
+	case epoch == last:
+		return failure
+	}
+	outrun := epoch > next && epoch == w.latest
+	if g.tries++; g.end+g.slack() > w.latest {
+		if err := w.learnLatest(ctx); err != nil {
+			return err
 		}
 	}
-	next.Expiring = next.Epoch == after+1 // The start of its run has expired since it was reported.
-	return next
+	if outrun || epoch >= w.latest { // The call might never end.
+		return fmt.Errorf("epoch %d was the latest, and was gone before it was proven", epoch)
+	}
+	return nil
+}
+
+// awaitGone returns nil once a statement has called all epochs between the watcher's and a proven state's gone.
+func (w *Watcher) awaitGone(ctx context.Context, state *WatchState, last uint64) error {
+	g, epoch := &w.gap, state.Signed.Epoch
+	scout := scout{Watcher: *w, roomBytes: mostAheadBytes}
+	scout.state = state
+	for minEpoch, movedAt := w.latest, uint64(0); epoch > g.end; {
+		s, err := w.client.annexed(ctx, minEpoch)
+		if err != nil {
+			g.tries = 0 // Nothing expires while no epoch is sealed.
+			return fmt.Errorf("no statement says whether the epochs before %d are gone: %w", epoch, err)
+		}
+		if end := w.firstKept(s, g.end); end > g.end || movedAt == 0 {
+			g.end, movedAt = end, s.Beat
+		} else if s.Beat > movedAt+restingBeats {
+			g.tries = 0
+			return fmt.Errorf("epoch %d is still kept, so the watch goes on from there", g.end)
+		}
+		scout.proveUpTo(ctx, min(s.Epoch, last))
+		minEpoch = s.Epoch + 1
+	}
+	g.ahead, w.latest = scout.steps, max(w.latest, scout.state.Signed.Epoch)
+	return nil
+}
+
+// A scout is a copy of a Watcher that goes ahead of it.
+type scout struct {
+	Watcher
+	steps     []provenStep
+	roomBytes int
+}
+
+// proveUpTo takes steps while it has room for them. It ignores a failure, which the watcher will meet itself.
+func (s *scout) proveUpTo(ctx context.Context, last uint64) {
+	for s.roomBytes > 0 && s.state.Signed.Epoch < last {
+		var parts [][]Change
+		state, err := s.stateAt(ctx, s.state.Signed.Epoch+1, func(_ uint64, part []Change) error {
+			for i := range part {
+				s.roomBytes -= len(part[i].Key) + len(part[i].Value) + len(part[i].ValueHash)
+			}
+			if parts = append(parts, slices.Clone(part)); s.roomBytes <= 0 {
+				return errors.New("no room")
+			}
+			return nil
+		})
+		if err != nil {
+			return
+		}
+		s.state, s.steps, s.roomBytes = state, append(s.steps, provenStep{state, parts}), s.roomBytes-len(state.pages)*heldPageBytes
+	}
+}
+
+// takeAhead moves the watcher by the first of the steps that were proven ahead.
+func (w *Watcher) takeAhead(take func(uint64, []Change) error) (*Update, error) {
+	step := w.gap.ahead[0]
+	for _, part := range step.parts {
+		if err := take(step.state.Signed.Epoch, slices.Clone(part)); err != nil {
+			return nil, err
+		}
+	}
+	w.gap.ahead = slices.Delete(w.gap.ahead, 0, 1)
+	return w.moveTo(step.state), nil
 }

@@ -1,14 +1,15 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
-	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -52,25 +53,90 @@ func TestAWatchWaitsForAHolderThatIsAway(t *testing.T) {
 	}
 }
 
-// The fake gives no status, as nodes do while the sealers are down.
 func TestAWatchPassesOnlyTheEpochsThatAreGone(t *testing.T) {
 	for _, code := range []httpwire.Code{httpwire.OutsideWindow, httpwire.NotHeld} {
 		t.Run(string(code), func(t *testing.T) {
 			t.Parallel()
 			f := newFake(t, fruit)
+			f.keep(4)
 			w := must(f.client(client.Options{ReadTimeout: time.Hour}).Watch(t.Context(), client.WatchOptions{Prefix: []byte("a")}))
 			gone, after := f.put(map[string]string{"apple": "gone"}), f.put(map[string]string{"apple": "after"})
-			f.setAll(lacking(gone, gone, httpwire.Error{Code: code, Next: httpwire.Landing{Epoch: after}}))
-			if code == httpwire.NotHeld {
-				if _, err := w.Next(t.Context()); err == nil {
-					t.Fatal("it did not wait for an epoch of the window")
-				}
-			}
+			// What the nodes say of later epochs counts for nothing.
+			f.setAll(lacking(gone, gone, httpwire.Error{Code: code, Next: httpwire.Landing{Epoch: after + 3, Expiring: true}}))
 			for range 4 {
+				if update, err := w.Next(t.Context()); err == nil || errors.Is(err, client.ErrOutsideWindow) {
+					t.Fatalf("got %v and %v for an epoch of the window", update, err)
+				}
 				f.put(map[string]string{"apple": "latest"})
+			}
+			if _, err := w.NextUpTo(t.Context(), gone); !errors.Is(err, client.ErrOutsideWindow) {
+				t.Errorf("got %v for a last epoch that is gone", err)
 			}
 			wantStep(t, w, after, "after")
 		})
+	}
+}
+
+func TestAWatchWaitsForTheArchivesOfItsKeysAlone(t *testing.T) {
+	t.Parallel()
+	f := newFake(t, fruit)
+	c := f.client(client.Options{ReadTimeout: time.Hour})
+	archived, other := must(c.Watch(t.Context(), client.WatchOptions{Prefix: []byte("a")})), must(c.Watch(t.Context(), client.WatchOptions{}))
+	first := f.put(map[string]string{"apple": "lost"})
+	for i := range 6 {
+		f.put(map[string]string{"apple": fmt.Sprint(i + 1)})
+	}
+	f.keep(1, verify.Piece{Runs: []verify.Run{{First: first + 2}}}, verify.Piece{Lo: []byte("b")})
+	f.setAll(lacking(first, first+4, httpwire.Error{Code: httpwire.OutsideWindow}))
+	if update, err := archived.Next(t.Context()); err == nil {
+		t.Fatalf("it went past its archive to epoch %d", update.Signed.Epoch)
+	}
+	wantStep(t, other, first+5, "5")
+	f.setAll(lacking(first, first+1, httpwire.Error{Code: httpwire.OutsideWindow}))
+	wantStep(t, archived, first+2, "2")
+}
+
+// A step over a gap takes five epochs, so the oldest of the window never lasts. The caller then takes as long over it.
+func TestASlowWatchResumesAndStillSkipsOnlyWhatIsGone(t *testing.T) {
+	t.Parallel()
+	const window, stepEpochs = 20, 5
+	f := newFake(t, fruit)
+	f.keep(window)
+	w := must(f.client(client.Options{ReadTimeout: time.Hour}).Watch(t.Context(), client.WatchOptions{Prefix: []byte("a")}))
+	var mu sync.Mutex
+	var newest, tried uint64
+	seal := func(epochs int) {
+		for range epochs {
+			newest = f.put(map[string]string{"apple": fmt.Sprint(newest)})
+		}
+	}
+	seal(2 * window)
+	f.setAll(faults{noChanges: true, intercept: func(r *http.Request) *httpwire.Error {
+		mu.Lock()
+		defer mu.Unlock()
+		var q httpwire.Query
+		if _ = q.Parse(r.URL.RawQuery); q.MinEpoch == newest+1 {
+			seal(1)
+		} else if q.Epoch.Set && r.URL.Path != httpwire.PathRoot {
+			if q.Epoch.N != tried && (q.Epoch.N != tried+1 || tried < newest-window) {
+				seal(stepEpochs)
+			}
+			if tried = q.Epoch.N; tried < newest-window {
+				return httpwire.Errorf(httpwire.OutsideWindow, "gone")
+			}
+		}
+		return nil
+	}})
+	update := must(w.Next(t.Context()))
+	mu.Lock()
+	if got, start := update.Signed.Epoch, newest-window; got > start {
+		t.Errorf("it went to epoch %d, and the window starts with %d", got, start)
+	}
+	seal(stepEpochs)
+	last := newest
+	mu.Unlock()
+	for epoch := update.Signed.Epoch + 1; epoch <= last; epoch++ {
+		wantStep(t, w, epoch, fmt.Sprint(epoch-1))
 	}
 }
 
@@ -96,6 +162,7 @@ func TestALiarThatAloneIsInReachMakesNoWatchSkip(t *testing.T) {
 		"it calls the epoch gone":   {httpwire.OutsideWindow, 1, 4},
 		"it says that all lack it":  {httpwire.NotHeld, 1, 4},
 		"it has two addresses":      {httpwire.OutsideWindow, 2, 3},
+		"it is the only seed":       {httpwire.OutsideWindow, 1, 1},
 		"it makes up a second node": {httpwire.OutsideWindow, 2, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -117,35 +184,9 @@ func TestALiarThatAloneIsInReachMakesNoWatchSkip(t *testing.T) {
 					skipped = fmt.Errorf("it went from epoch %d to %d", update.Since, update.Signed.Epoch)
 				}
 			}
-			if test.addresses > test.seeds {
-				known.Bug(t, "lone-liar-makes-a-watch-skip", skipped)
-			} else if skipped != nil {
+			if skipped != nil {
 				t.Error(skipped)
 			}
-		})
-	}
-}
-
-func TestTwoSeedsTakeAWatchOverAGapAndOneCannotWidenIt(t *testing.T) {
-	for _, code := range []httpwire.Code{httpwire.OutsideWindow, httpwire.NotHeld} {
-		t.Run(string(code), func(t *testing.T) {
-			t.Parallel()
-			f := newFake(t, fruit)
-			w := must(f.client(client.Options{ReadTimeout: time.Hour}).Watch(t.Context(), client.WatchOptions{Prefix: []byte("a")}))
-			gone, after := f.put(map[string]string{"apple": "gone"}), f.put(map[string]string{"apple": "after"})
-			f.nodes[0].set(lacking(gone, gone, httpwire.Error{Code: httpwire.OutsideWindow, Next: httpwire.Landing{Epoch: after + 3}}))
-			f.nodes[1].set(lacking(gone, gone, httpwire.Error{Code: code, Next: httpwire.Landing{Epoch: after}}))
-			f.nodes[2].kill()
-			f.nodes[3].kill()
-			if code == httpwire.NotHeld {
-				if _, err := w.Next(t.Context()); err == nil {
-					t.Fatal("it did not wait for an epoch that only one node calls gone")
-				}
-			}
-			for range 4 {
-				f.put(map[string]string{"apple": "latest"})
-			}
-			wantStep(t, w, after, "after")
 		})
 	}
 }
@@ -156,7 +197,9 @@ func TestAWatchThatReachesOnlyItsOneSeedPassesAGap(t *testing.T) {
 	f.config.Seeds = f.config.Seeds[:1]
 	w := must(f.client(client.Options{ReadTimeout: time.Hour}).Watch(t.Context(), client.WatchOptions{Prefix: []byte("a")}))
 	gone, after := f.put(map[string]string{"apple": "gone"}), f.put(map[string]string{"apple": "after"})
-	f.nodes[0].set(lacking(gone, gone, httpwire.Error{Code: httpwire.OutsideWindow, Next: httpwire.Landing{Epoch: after}}))
+	f.keep(1)
+	f.put(nil)
+	f.nodes[0].set(lacking(gone, gone, httpwire.Error{Code: httpwire.OutsideWindow}))
 	for _, n := range f.nodes[1:] {
 		n.kill()
 	}

@@ -304,6 +304,7 @@ export class Client {
     return {
       nodes: this.nodes,
       verifier: this.verifier,
+      newestVerifier: () => this.verifier,
       held: () => (this.log.head?.checkpoint.size ?? 0) - 1,
       root: (when) => this.trustedRoot(when),
       scan: ({ lo, hi }, what, epoch, signal, most) => this.scan({ start: lo, end: hi, ...what }, { epoch, signal }, most),

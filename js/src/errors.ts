@@ -44,19 +44,11 @@ export interface NamedNode {
   site: string;
 }
 
-/** @internal The first epoch after a refused one that may be provable. If it is the oldest of the window or of the retention, it is expiring too. */
-export interface Landing {
-  epoch: number;
-  expiring: boolean;
-}
-
 /** A node declined to answer. Nothing about a refusal is proven. */
 export class RefusedError extends Error {
   override readonly name = "RefusedError";
   /** @internal The referrals, with their sites. */
   nodes: readonly NamedNode[] = [];
-  /** @internal What `outside_window` names, except in earlier releases. */
-  next: Landing | undefined;
 
   constructor(
     /** The HTTP API's error code, such as `future_epoch`. */

@@ -12,7 +12,7 @@ import type { Throttle } from "./throttle.js";
 import type { Traffic } from "./traffic.js";
 
 /** The paths under /v1, each with room for its largest proof and signed root, and for its records again as escaped JSON text. */
-const MAX_BYTES = { consistency: 64 << 10, root: 4 << 20, cosigned: 4 << 20, key: 20 << 20, changes: 16 << 20, diff: 16 << 20, keys: 64 << 20, range: 64 << 20, map: 64 << 20, status: 64 << 20 };
+const MAX_BYTES = { consistency: 64 << 10, root: 4 << 20, cosigned: 4 << 20, key: 20 << 20, changes: 16 << 20, diff: 16 << 20, keys: 64 << 20, range: 64 << 20, annex: 16 << 20, map: 64 << 20, status: 64 << 20 };
 const MAX_REFUSAL_BYTES = 64 << 10;
 /** A parsed value takes many times its bytes. A segment of a range has about 5,000, and a map one for every 9 bytes or more. */
 const [MAX_VALUES, MAX_MAP_VALUES] = [1 << 14, 1 << 23];
@@ -130,13 +130,11 @@ function countValues(json: Uint8Array): number {
 /** Returns the error for a reply whose status is not 200. Gateways have errors in JSON too, but those name no epoch and no other node. */
 export function refusal(head: Head, body: string): RefusedError | ProxyError {
   try {
-    const parsed = JSON.parse(body) as { next?: { expiring?: unknown } };
-    const reply = new Reply(parsed);
+    const reply = new Reply(JSON.parse(body));
     must(reply.has("epoch") || reply.has("nodes"), "the reply is not one of the API's errors");
-    const next = parsed.next && { epoch: new Reply(parsed.next).integer("epoch"), expiring: parsed.next.expiring === true };
     const clip = (name: string) => reply.text(name).slice(0, MAX_MESSAGE_CHARS).replace(/\p{Cc}/gu, " ");
     const nodes = reply.nodes();
-    return Object.assign(new RefusedError(clip("error"), clip("message"), nodes.map(({ url }) => url)), { nodes, next });
+    return Object.assign(new RefusedError(clip("error"), clip("message"), nodes.map(({ url }) => url)), { nodes });
   } catch {
     return proxyError(head);
   }
@@ -145,7 +143,7 @@ export function refusal(head: Head, body: string): RefusedError | ProxyError {
 /** Returns the JSON of a reply from a path, unless it is not as a node's would be. */
 function jsonOf(path: Path, body: Uint8Array): Reply | undefined {
   if (body[0] !== BRACE) return undefined;
-  must(countValues(body) <= (path === "map" || path === "status" ? MAX_MAP_VALUES : MAX_VALUES), "the reply has too many values");
+  must(countValues(body) <= (path === "map" || path === "status" || path === "annex" ? MAX_MAP_VALUES : MAX_VALUES), "the reply has too many values");
   try {
     const reply = new Reply(JSON.parse(textOf(body)));
     return ["epoch", "signed_root", "consistency", "routes"].some((name) => reply.has(name)) ? reply : undefined;

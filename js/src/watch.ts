@@ -14,9 +14,9 @@ import { decodeG1, R } from "./curve.js";
 import { list, withLength } from "./encoding.js";
 import { must, NoAnswerError, RefusedError, StaleRootError } from "./errors.js";
 import type { TrustedRoot } from "./follower.js";
+import { Gap, type GapSource } from "./gap.js";
 import { meets } from "./history.js";
 import { afterHead, type Connection } from "./http.js";
-import { lacked, landingByStatus } from "./landings.js";
 import type { Nodes } from "./nodes.js";
 import { parseOptions } from "./options.js";
 import { choked, inPieces } from "./parallel.js";
@@ -26,8 +26,8 @@ import { encodeWatchState } from "./watchstate.js";
 
 /** Changed pages in one request. Checking more at once would freeze a page. */
 const REQUEST_PAGES = 128;
-/** For how long to ask for an epoch that is in the window, and that all its holders say they lack. After a split or a move that passes sooner, and after repairs it lasts. */
-const LACKED_EPOCHS = 3;
+/** The steps that are proven ahead take at most so much. Each counts its changes, and its list of pages. */
+const [MOST_AHEAD_BYTES, HELD_PAGE_BYTES] = [16 << 20, 8];
 /** Records in one step of a rereading. The first step with values is short, since they may be large. */
 const [STEP_RECORDS, TRIAL_RECORDS] = [1000, 32];
 /** Proving a key by itself costs about as much as so many records of a range. */
@@ -39,7 +39,7 @@ const CANNOT_COMPARE = ["outside_window", "not_held", "not_found", "unavailable"
 
 /** Takes a watcher from one epoch to a later one. */
 export interface Update {
-  /** The epoch before, unless nobody could prove those between any more. */
+  /** The epoch before, unless those between are gone. */
   since: number;
   header: Header;
   /** All the keys that differ between the two, in order. */
@@ -49,11 +49,8 @@ export interface Update {
 }
 
 /** @internal What a watcher needs of its client. */
-export interface WatchSource {
-  nodes: Nodes;
+export interface WatchSource extends GapSource {
   verifier: Verifier;
-  /** Returns the last epoch of the log that the client follows. */
-  held(): number;
   root(when: { epoch?: number; minEpoch?: number; signal?: AbortSignal }): Promise<TrustedRoot>;
   /** `most` is how many records the link carries in one request, as far as is known before and after. */
   scan(span: Span, what: { limit: number; keysOnly: boolean }, epoch: number, signal?: AbortSignal, most?: number): Promise<{ scan: RangeScan; most: number }>;
@@ -62,6 +59,13 @@ export interface WatchSource {
 
 /** One from a saved state has no digest. */
 type HeldPage = Omit<ProvenPage, "records" | "digest"> & { records: Held[]; digest?: bigint };
+
+/** A proven state, and how it differs from the one before. */
+interface Step {
+  root: TrustedRoot;
+  pages: HeldPage[];
+  update: Update;
+}
 
 interface Manner {
   keysOnly?: boolean | undefined;
@@ -172,10 +176,9 @@ class Shortcuts {
 /** Proves each epoch's changes under a prefix. After an error it is where it was. */
 export class Watcher {
   private moving = false;
-  /** The epochs before `end` are gone. `lackedSince` is the latest when all holders first lacked one. */
-  private gap: { end?: number; lackedSince?: number | undefined } = {};
-  /** How far to go past an epoch that is about to expire. It doubles until the watcher is quick enough to take the next step. */
-  private slack = 0;
+  private readonly gap: Gap;
+  /** The steps that follow the watcher's, if they were proven while it waited at a gap. */
+  private ahead: Step[] = [];
   /** Whether the next move may reread values by range. That saves time and may waste bytes, so moves that fail take the two ways in turn. */
   private byRange = true;
 
@@ -190,6 +193,7 @@ export class Watcher {
     private root: TrustedRoot,
     private pages: HeldPage[],
   ) {
+    this.gap = new Gap(source, span);
     this.keysOnly = keysOnly;
     this.checksHistory = checkHistory;
     if (!checkHistory) return;
@@ -220,50 +224,61 @@ export class Watcher {
   }
 
   /**
-   * Moves to the next epoch. It passes over only those that two of the given nodes say are gone. If one that may have
-   * the epoch is away, or none is sealed within a few seconds, it rejects with a NoAnswerError, and may be called again.
+   * Moves to the next epoch. It passes over only those that the sealers' statement calls gone. If no node proves
+   * one that should still be kept, or none is sealed within a few seconds, it rejects with a NoAnswerError, and may be called again.
    */
   async next(options: { signal?: AbortSignal } = {}): Promise<Update> {
     const { signal } = parseOptions(options, { signal: "signal?" });
     if (this.moving) throw new Error("next was called before the last call had ended");
+    const proven = this.ahead.shift();
+    if (proven) return this.take(proven);
     this.moving = true;
     try {
       const next = this.at.epoch + 1;
       // Each newer root waits for witnesses, so a watcher that is behind goes through those that it has.
       if (this.source.held() < next) await this.latest(next, signal);
       for (;;) {
-        const epoch = this.gap.end ?? next;
-        const root = await this.source.root({ epoch, signal });
-        try {
-          return await this.moveTo(root, signal);
-        } catch (error) {
-          if (!(await this.passOver(epoch, error, signal))) throw error;
-        }
+        const epoch = Math.min(this.gap.aim(next), this.source.held());
+        const step = await this.prove(epoch, signal).catch((error: unknown) => this.passOver(epoch, error, signal));
+        const ahead: Step[] = [];
+        if (!step || !(await this.gap.closes(next, epoch, (newest) => this.scout(step, ahead, newest, signal), signal))) continue;
+        this.ahead = ahead;
+        return this.take(step);
       }
     } finally {
       this.moving = false;
     }
   }
 
-  /** Reports whether to move again, after a move to an epoch has failed. */
-  private async passOver(epoch: number, error: unknown, signal?: AbortSignal): Promise<boolean> {
-    const [{ gap, source }, said] = [this, lacked(error, this.source.nodes.seeds)];
-    if (!said) {
-      gap.lackedSince = undefined;
-      return false;
+  private take({ root, pages, update }: Step): Update {
+    [this.root, this.pages, this.byRange] = [root, pages, true];
+    return update;
+  }
+
+  /** Adds the steps after a first one to ahead, while that has room. It ignores a failure, which the watcher will meet itself. */
+  private async scout(first: Step, ahead: Step[], last: number, signal?: AbortSignal): Promise<void> {
+    const sizeOf = ({ pages, update }: Step) => [...update.changes, ...update.versions].reduce((sum, c) => sum + c.key.length + ("value" in c ? (c.value?.length ?? 0) : 0), pages.length * HELD_PAGE_BYTES);
+    const { root, pages } = ahead.at(-1) ?? first;
+    let room = ahead.reduce((left, step) => left - sizeOf(step), MOST_AHEAD_BYTES);
+    const scout = new Watcher(this.source, this.span, { keysOnly: this.keysOnly, checkHistory: this.checksHistory }, root, pages);
+    while (room > 0 && scout.at.epoch < last) {
+      const step = await scout.prove(scout.at.epoch + 1, signal).catch(() => undefined);
+      if (!step) return;
+      scout.take(step);
+      ahead.push(step);
+      room -= sizeOf(step);
     }
-    let { next } = said;
+  }
+
+  /** Throws the failure to prove an epoch, unless the watcher may aim at a later one. */
+  private async passOver(epoch: number, error: unknown, signal?: AbortSignal): Promise<undefined> {
+    const [{ gap, source }, next, codes] = [this, this.at.epoch + 1, codesOf(error)];
+    if (!CANNOT_COMPARE.some((code) => codes.includes(code)) || !(await gap.passes(next, epoch, codes.includes("outside_window"), signal))) throw error;
     // A watcher that is too slow even for the latest epoch would otherwise never end the call.
-    const outrun = gap.end === source.held();
-    const known = next && next.epoch > epoch && next.epoch + this.slack < source.held();
-    const latest = known ? source.held() : (await this.latest(this.at.epoch + 1, signal)).header.epoch;
-    if (!said.outside) {
-      if (latest < Math.max((gap.lackedSince ??= latest), epoch) + LACKED_EPOCHS) return false;
-    } else next ??= await landingByStatus(source.nodes, this.span, epoch, latest, signal);
-    if (epoch >= latest) return false;
-    gap.end = Math.min(Math.max(next?.epoch ?? 0, epoch + 1) + (next?.expiring ? this.slack : 0), latest);
-    if (next?.expiring) this.slack = Math.min(2 * this.slack + 1, latest);
-    return !outrun;
+    const outrun = epoch > next && epoch === source.held();
+    if (gap.aim(next) > source.held()) await this.latest(next, signal);
+    if (outrun || epoch >= source.held()) throw error;
+    return undefined;
   }
 
   /** A step is true however old its root is, so the newest will do if no node has a recent one. It looks for that first, or one node could keep a watcher behind. */
@@ -275,7 +290,9 @@ export class Watcher {
     });
   }
 
-  private async moveTo(root: TrustedRoot, signal?: AbortSignal): Promise<Update> {
+  /** Proves the watched keys at an epoch. It leaves the watcher where it is. */
+  private async prove(epoch: number, signal?: AbortSignal): Promise<Step> {
+    const root = await this.source.root({ epoch, signal });
     const [{ header }, { kept }] = [root, this.source.verifier];
     const [shortcuts, byRange] = [new Shortcuts(this.source.nodes, signal), this.byRange];
     const changed = equal(header.root, this.at.root) ? [] : await this.changedPages(header, shortcuts);
@@ -293,9 +310,7 @@ export class Watcher {
       checkChanges(kept, changes, since, header.epoch, (key) => hashOf(held, key));
       if (kept.some(({ from }) => since < from && from <= header.epoch)) checkHeld(kept, recordsOf(pages), header.epoch);
     }
-    [this.root, this.pages, this.gap, this.byRange] = [root, pages, {}, true];
-    if (header.epoch === since + 1) this.slack = 0;
-    return { since, header: this.header, ...takeVersions(kept, changes, since, header.epoch) };
+    return { root, pages, update: { since, header: { ...header, root: header.root.slice() }, ...takeVersions(kept, changes, since, header.epoch) } };
   }
 
   /** Gives their values to the changes that were found by their hashes. */

@@ -77,25 +77,6 @@ test("through a front, changes come as diffs", async (t) => {
   assert.ok(paths.includes("/v1/diff"));
 });
 
-test("epochs that have left the window are skipped, and the net difference is given", async (t) => {
-  const gone = (url) => ["since", "epoch"].some((name) => Number(url.searchParams.get(name) ?? last) < last);
-  let forgetting = false;
-  const refusal = { status: 410, body: { error: "outside_window", message: "" } };
-  const front = await serveFront((url) => (forgetting && url.pathname !== "/v1/root" && gone(url) ? refusal : undefined));
-  t.after(front.close);
-  const [client, honest] = [await connect({ nodes: undefined, front: front.url }), await connect()];
-  const watcher = await client.watch({ prefix, epoch: first });
-  const mirror = await recordsAt(honest, first);
-  forgetting = true;
-  while (watcher.header.epoch < last) {
-    for (const { key, value, deleted } of (await watcher.next()).changes) {
-      if (deleted) mirror.delete(text(key));
-      else mirror.set(text(key), text(value));
-    }
-  }
-  assert.deepEqual(mirror, await recordsAt(honest, last));
-});
-
 test("a forged value is no change, and the watcher stays where it was", async (t) => {
   simulate(t);
   const epoch = await cluster.load([{ key: `${prefix}new`, value: "genuine" }]);
@@ -114,12 +95,11 @@ test("a forged value is no change, and the watcher stays where it was", async (t
   assert.deepEqual([(await watcher.next()).changes.map((c) => text(c.value)), caught[0]], [["genuine"], "VerificationError"]);
 });
 
-test("a watcher that is behind asks for no newer root, and gets past an epoch that no node has", async (t) => {
+test("a watcher that is behind asks for no newer root", async (t) => {
   simulate(t);
-  let [lost, newest] = [undefined, 0];
+  let newest = 0;
   const front = await serveFront(({ pathname, searchParams }) => {
     if (pathname === "/v1/root") newest += Number(!searchParams.has("epoch"));
-    else if (["since", "epoch"].some((name) => searchParams.get(name) === `${lost}`)) return { status: 421, body: { error: "not_held", message: "" } };
   });
   t.after(front.close);
   const epoch = await cluster.load([{ key: `${prefix}lost`, value: "v" }]);
@@ -129,11 +109,6 @@ test("a watcher that is behind asks for no newer root, and gets past an epoch th
   newest = 0;
   while (watcher.header.epoch < epoch - 1) await watcher.next();
   assert.equal(newest, 0);
-
-  lost = epoch;
-  let update;
-  while (!update && (await client.root()).epoch < epoch + 100) update = await watcher.next().catch(() => undefined);
-  assert.deepEqual(update?.changes.map((c) => text(c.value)), ["v"]);
 });
 
 const OUTSIDE = { status: 410, body: { error: "outside_window", message: "" } };
@@ -194,37 +169,29 @@ test("a watcher waits for a holder that is away, though one node calls the epoch
   for (const watcher of watchers) assert.deepEqual((await watcher.next()).changes.map((c) => text(c.value)), ["swapped"]);
 });
 
-test("a liar that alone is in reach makes no watcher skip, under any number of addresses", async (t) => {
+test("a liar that alone is in reach makes no watcher skip, as one seed of several, the only one or a front", async (t) => {
   const key = `${prefix}lone`;
   const swapped = await cluster.load([{ key, value: "swapped" }]);
-  let [code, away] = [undefined, true];
-  const lie = (nodes) => (url) => (isAbout(url, swapped) ? { status: 410, body: { error: code, message: "", nodes } } : undefined);
+  let [code, away] = ["outside_window", true];
+  const lie = (nodes) => (url) => (code && isAbout(url, swapped) ? { status: 410, body: { error: code, message: "", nodes, next: { epoch: swapped + 2 } } } : undefined);
   const alias = await serveWhole(lie([]));
   const liar = await serveWhole(lie([{ url: alias.url }]));
   const honest = await serveWhole((url) => (away && isAbout(url, swapped) ? { status: 200, body: "broken" } : undefined));
   t.after(() => [alias, liar, honest].forEach((server) => server.close()));
-  const client = await connect({ nodes: [liar.url, honest.url] });
-  const watcher = await client.watch({ prefix: key, epoch: swapped - 1 });
+  const clients = await Promise.all([{ nodes: [liar.url, honest.url] }, { nodes: [liar.url] }, { nodes: undefined, front: liar.url }].map(connect));
+  const watchers = await Promise.all(clients.map((client) => client.watch({ prefix: key, epoch: swapped - 1 })));
   for (code of ["outside_window", "not_held", "not_held"]) {
-    for (let n = 0; n < 4; n++) await client.root({ minEpoch: await cluster.load([{ key, value: "back" }]) });
-    await assert.rejects(watcher.next(), NoAnswerError);
+    for (let n = 0; n < 4; n++) {
+      const minEpoch = await cluster.load([{ key, value: "back" }]);
+      for (const client of clients) await client.root({ minEpoch });
+    }
+    for (const watcher of watchers) await assert.rejects(watcher.next(), NoAnswerError);
   }
   away = false;
-  assert.deepEqual((await watcher.next()).changes.map((c) => text(c.value)), ["swapped"]);
-});
-
-test("without the sealers' status, a watcher passes only the epochs that are gone", async (t) => {
-  const put = (value) => cluster.load([{ key: `${prefix}gap`, value }]);
-  const [gone, after, latest] = [await put("gone"), await put("after"), await put("latest")];
-  const node = await serveWhole((url) => {
-    if (url.pathname === "/v1/status") return { status: 503, body: { error: "unavailable", message: "" } };
-    if (isAbout(url, gone)) return { status: 410, body: { ...OUTSIDE.body, next: { epoch: after, expiring: false } } };
-  });
-  t.after(node.close);
-  const client = await connect({ nodes: [node.url] });
-  await client.root({ minEpoch: latest });
-  const { header, changes } = await (await client.watch({ prefix: `${prefix}gap`, epoch: gone - 1 })).next();
-  assert.deepEqual([header.epoch, changes.map((c) => text(c.value))], [after, ["after"]]);
+  for (const watcher of watchers) {
+    assert.deepEqual((await watcher.next()).changes.map((c) => text(c.value)), ["swapped"]);
+    code = undefined;
+  }
 });
 
 test("a step into a kept prefix shows the deletes from before it", async () => {
@@ -262,15 +229,10 @@ test("past the window, only the values that differ are fetched", async (t) => {
   assert.ok(bytes < large.length, `it fetched ${bytes} bytes`);
 });
 
-test("a watcher catches up under roots that are too old to be the latest", async (t) => {
-  let forgetting = false;
-  const node = await serveWhole((url) => (compares(url) || (forgetting && url.pathname !== "/v1/root" && Number(url.searchParams.get("epoch") ?? last) < last) ? OUTSIDE : undefined));
-  t.after(node.close);
-  const client = await connect({ nodes: [node.url], maxRootAgeMs: 0.001 });
+test("a watcher catches up under roots that are too old to be the latest", async () => {
+  const client = await connect({ maxRootAgeMs: 0.001 });
   const watcher = await client.watch({ prefix, epoch: first });
-  assert.equal((await watcher.next()).header.epoch, first + 1);
-  forgetting = true;
-  while (watcher.header.epoch < last) await watcher.next();
+  while (watcher.header.epoch < last) assert.equal(watcher.header.epoch + 1, (await watcher.next()).header.epoch);
   await assert.rejects(client.root(), NoAnswerError);
 });
 

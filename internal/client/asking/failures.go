@@ -34,6 +34,12 @@ func MayPass(err error) bool {
 	return telling(err) == 0 && !errors.Is(err, remote.ErrClosed) || code == httpwire.Recovering || code == httpwire.Overloaded || code == httpwire.Unavailable
 }
 
+// LacksEpoch reports whether err says that an epoch is not to be had.
+func LacksEpoch(err error) bool {
+	code := remote.CodeOf(err)
+	return code == httpwire.OutsideWindow || code == httpwire.NotHeld
+}
+
 // isBehind reports whether a node failed only because it has yet to reach an epoch.
 func isBehind(err error) bool {
 	code := remote.CodeOf(err)
@@ -43,13 +49,6 @@ func isBehind(err error) bool {
 // failure returns the one error of the ask so far. If the caller has a way around what the
 // other nodes say, those that are behind have no more say than dead ones: they may stay behind for good.
 func (s *asking[T]) failure() error {
-	if s.OfWatch {
-		return s.orUnsettled(s.commonest())
-	}
-	return s.commonest()
-}
-
-func (s *asking[T]) commonest() error {
 	if s.SlowerWay != nil || s.OfWatch {
 		others := maps.Clone(s.failures)
 		maps.DeleteFunc(others, func(_ *remote.Node, err error) bool { return isBehind(err) })

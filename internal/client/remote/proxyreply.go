@@ -73,7 +73,7 @@ func Failure(base string, reply http1.Reply) error {
 		Epoch *uint64 `json:"epoch"`
 	}
 	if reply.Status != http.StatusOK && len(reply.Body) <= MaxErrorBytes && json.Unmarshal(reply.Body, &e) == nil && e.Code != "" && (e.Epoch != nil || e.Nodes != nil) {
-		return &Refusal{Node: base, Code: string(e.Code), Message: e.Message, others: e.Nodes, next: e.Next}
+		return &Refusal{Node: base, Code: string(e.Code), Message: e.Message, others: e.Nodes}
 	}
 	return &ProxyReply{
 		URL: base, Status: reply.Status, RetryAfter: retryAfter(reply.Header.Get("Retry-After")),

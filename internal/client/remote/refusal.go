@@ -28,7 +28,6 @@ type Refusal struct {
 	Message string // the node's own words
 
 	others []httpwire.Node
-	next   httpwire.Landing
 }
 
 // Error quotes the node's words, since nobody vouches for them.
@@ -58,14 +57,6 @@ func CodeOf(err error) httpwire.Code {
 		return httpwire.Code(r.Code)
 	}
 	return ""
-}
-
-// LandingOf returns the later epoch that the refusal in err names, if any.
-func LandingOf(err error) httpwire.Landing {
-	if r, ok := errors.AsType[*Refusal](err); ok {
-		return r.next
-	}
-	return httpwire.Landing{}
 }
 
 // BadProof returns the error for an answer of n that did not verify.

@@ -131,10 +131,14 @@ func frontThatRefuses(t *testing.T, c *Cluster, refuse func(*http.Request) httpw
 
 func TestWatchWaitsAtItsStartAndPassesAnEpochThatNoNodeHolds(t *testing.T) {
 	t.Parallel()
-	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Sealers, o.Spec.WindowEpochs = 3, 1, 1000 })
-	direct := shell{config: c.ConfigPath()}
-	lost := epochOf(t, direct.last(t, 0, "put", "pkg/a", "1"))
-	last := epochOf(t, direct.last(t, 0, "put", "pkg/b", "1"))
+	c := Start(t, shortWindow)
+	lost := pinnedWrite(t, c, "pkg/a", "1")
+	// The watch waits until the lost epoch has left the window. By then the next may have too, but for a pin.
+	last := lost + 1
+	_, err := c.Client.Root(t.Context(), client.MinEpoch(last))
+	Check(t, err)
+	_, err = c.Operator(t).Amend(t.Context(), wire.Amendment{Pin: []uint64{last}})
+	Check(t, err)
 	var away atomic.Bool
 	away.Store(true)
 	sh := frontThatRefuses(t, c, func(r *http.Request) httpwire.Code {
@@ -153,13 +157,11 @@ func TestWatchWaitsAtItsStartAndPassesAnEpochThatNoNodeHolds(t *testing.T) {
 	away.Store(false)
 	said, err := io.ReadAll(output)
 	Check(t, err)
-	// The step past the lost epoch has the second put too, unless that came later.
-	step := "put\tpkg/a\t1\n"
-	if last == lost+1 {
-		step += "put\tpkg/b\t1\n"
+	if err := running.Wait(); err != nil || !strings.Contains(string(said), "put\tpkg/a\t1\n1 epoch could no longer") {
+		t.Errorf("got %s, %v; want the change, and only the lost epoch passed over", said, err)
 	}
-	if err := running.Wait(); err != nil || !strings.Contains(string(said), step+"1 epoch could no longer") || !strings.Contains(string(said), "put\tpkg/b\t1\n") {
-		t.Errorf("got %s, %v; want both changes, and only the lost epoch passed over", said, err)
+	if s, err := c.Client.Statement(t.Context(), 0); err != nil || s.WindowStart+1 < last {
+		t.Errorf("got %v and %v: it passed epoch %d while that was in the window", s, err, lost)
 	}
 }
 
