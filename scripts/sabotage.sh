@@ -510,7 +510,7 @@ guard "saving a file whole or not at all" internal/sys/userfile TestAFailedWrite
 	internal/sys/userfile/userfile.go 'return Replace(path, data, perm)' 'return os.WriteFile(path, data, perm)'
 
 guard "a watch's stop at its last epoch" internal/testing/e2e TestWatchEndsAtUntil \
-	client/watch.go ', w.latest, last)' ', w.latest)'
+	client/watchgaps.go ', w.latest, last)' ', w.latest)'
 
 guard "the doubt of a retry that was not sent" internal/testing/e2e TestExitCodesSayWhatWasDone \
 	internal/app/cli/put.go 'h.retryOf != (client.RequestID{}) {' 'false {'
@@ -1038,7 +1038,13 @@ guard "strain: the trail after a restart" internal/node/store TestAPartialVersio
 	internal/node/store/retrace.go 'if !due ||' 'if true || !due ||'
 
 guard "a watcher's search for the next archived epoch" internal/testing/e2e TestAnArchivesOutageLeaves \
-	client/watchgaps.go 'min(max(next.Epoch, epoch+1), w.latest)' 'w.latest'
+	client/watchgaps.go 'w.gap.end+w.gap.slack(), w.latest' 'w.latest'
+
+guard "a watch's wait until what it passes is gone" client TestASlowWatchResumes \
+	client/watchgaps.go 'uint64(0); epoch > g.end; {' 'uint64(0); false && epoch > g.end; {'
+
+guard "the ledger's test of a cut's judged epoch" internal/sealer/ledger TestNoBatchIsSealedOnceAStatement \
+	internal/sealer/ledger/seal.go ' || cut.Judged < l.judgedFrom' ''
 
 guard "a sealer's own room in a hold" internal/testing/chaos TestASealerThatIsShortOfRoom \
 	internal/sealer/archiving/archiving.go 'cost.Margins = []int64{cost.FreeBytes}' ''

@@ -2,7 +2,7 @@
 State: fixed
 Kind: broken promise
 Found by: a tester (a model) of [the search by time](at-misses-the-root-after-clocks-step-back.md)
-Test: `TestASearchByTimeNeedsNoTiles`
+Test: `TestASearchByTimeGoesByTheStepsOfTheClocks`
 
 **How it showed.** 6 of 6 searches failed, with no fault. No release had this bug.
 

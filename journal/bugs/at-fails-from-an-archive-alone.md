@@ -2,7 +2,7 @@
 State: fixed
 Kind: broken promise
 Found by: a tester (a model) of [the search by time](at-misses-the-root-after-clocks-step-back.md)
-Test: `TestASearchByTimeNeedsNoTiles`, `TestAReleasedProgramReadsThePastFromArchivesThatDivideTheKeys`
+Test: `TestTheStatementOutlivesEverySealerAndARestart`, `TestAReleasedProgramReadsThePastFromArchivesThatDivideTheKeys`
 
 **How it showed.** `get --at T --node ARCHIVE` failed every time. No release had this bug.
 

@@ -1,6 +1,8 @@
 // A watcher that was away past the window while many records were written.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { after, before, test } from "node:test";
 import { Client, NoAnswerError } from "shardroot";
@@ -15,21 +17,27 @@ const among = (records, every, value) => records.filter((_, n) => n % every === 
 const NEW = { "small/": numbered("small/", 5000, "new"), "mixed/": numbered("mixed/", 1500, "new") };
 const LARGE = among(NEW["mixed/"], 5, "x".repeat(20_000));
 
-let cluster, left, loaded;
+let cluster, sealer, left, loaded;
 before(async () => {
-  cluster = await startCluster();
+  cluster = await startCluster("--nodes", "3", "--sealers", "1", "--window", "30");
   await cluster.load([...among(NEW["small/"], 50, "old"), ...LARGE]);
   left = (await cluster.load([{ key: "other", value: "" }])) - 1;
+  await cluster.command(["pin", `${left}`]);
   loaded = await cluster.load(Object.values(NEW).flat());
+  const statement = async (minEpoch) => (await fetch(`${cluster.urls[0]}/v1/statement?min_epoch=${minEpoch}`)).json();
+  for (let s = await statement(0); !(s.window_start > loaded); ) s = await statement(s.epoch + 1);
+  // The window then stands still, so each watcher catches up in one step, however long that takes.
+  sealer = JSON.parse(readFileSync(join(cluster.folder, "dev", "processes.json"), "utf8")).find((p) => p.role === "sealer").pid;
+  process.kill(sealer, "SIGSTOP");
 });
-after(() => cluster.stop());
+after(() => (process.kill(sealer, "SIGCONT"), cluster.stop()));
 
-/** Starts a watcher whose next epoch has left the window. So has the latest, for the requests that `late` picks. */
+/** Starts a watcher whose next epoch has left the window. The requests that `late` picks find that nobody holds their epoch any more. */
 async function away(t, prefix, late = () => false, options = {}) {
   const cost = { keys: new Set(), bytes: 0 };
   const front = await serve(async (url, request) => {
-    const old = url.searchParams.has("since") || (url.pathname !== "/v1/root" && url.searchParams.get("epoch") === `${left + 1}`);
-    if (old || late(url)) return { status: 410, body: { error: "outside_window", message: "" } };
+    if (url.searchParams.has("since")) return { status: 410, body: { error: "outside_window", message: "" } };
+    if (late(url)) return { status: 421, body: { error: "not_held", message: "" } };
     const posted = request.method === "POST" ? await buffer(request) : undefined;
     for (const key of text(posted).match(/\/\d{4}/g) ?? []) cost.keys.add(key);
     const response = await fetch(cluster.urls[0] + url.pathname + url.search, { method: request.method, body: posted });

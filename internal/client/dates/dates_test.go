@@ -151,6 +151,24 @@ func TestWhichTimesAreRefused(t *testing.T) {
 	}
 }
 
+// The clocks are out by one offset from epoch 20, by another from 40, and right from 150.
+func TestNoTimeLeadsToAWrongRootAfterTheClocksWereWrongTwice(t *testing.T) {
+	for _, off := range [][2]time.Duration{{time.Hour, -2 * time.Minute}, {time.Hour, -20 * time.Second}, {time.Minute, 2 * time.Minute}, {reset, -20 * time.Second}} {
+		newPast(0).until(20).step(off[0]).until(40).step(off[1]).until(150).step(0).until(300).refused(t)
+	}
+}
+
+func TestATimeInASmallJumpIsRefused(t *testing.T) {
+	for off := 3 * time.Second; off <= 14*time.Second; off += time.Second {
+		for jump, off := range map[uint64]time.Duration{20: off, 46: -off} {
+			p := newPast(0).until(20).step(off).until(46).step(0).until(70)
+			if got, err := p.find(p.dates[jump].Add(-time.Second)); !errors.Is(err, ErrAmbiguous) {
+				t.Errorf("with clocks %v out: got epoch %d and the error %v", off, got, err)
+			}
+		}
+	}
+}
+
 // The clocks are 20 s ahead for 51 epochs. The dates alone would give epoch 40.
 func TestATimeThatOnlyAMisdatedRootClaimsIsRefused(t *testing.T) {
 	p := newPast(0).until(20).step(20 * time.Second).until(71).step(0).until(101)

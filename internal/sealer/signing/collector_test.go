@@ -78,3 +78,26 @@ func TestAnAskerIsGivenEverySignatureAtHand(t *testing.T) {
 		t.Error("it still waits with a majority's signatures")
 	}
 }
+
+func TestAnEpochIsWholeOnlyOnceItsStatementIsSignedToo(t *testing.T) {
+	r := ledgertest.New(t)
+	c, state := collectors(r), r.Seal()
+	early := signature(c[1].Sign(state.Head, state.Stated(), 0))
+	other := state.Stated()
+	other.WindowStart++
+	ofAnother := signature(c[2].Sign(state.Head, other, 0))
+	c[0].Sign(state.Head, state.Stated(), 0)
+	if w := c[0].Hear(ofAnother, 0); w.Signed == nil || w.Whole {
+		t.Fatalf("the signature of another statement gives %+v, want only the root", w)
+	}
+	if _, whole := c[0].Statement(state.Epoch); whole || c[0].Waited(time.Second) == 0 {
+		t.Fatal("nothing is awaited")
+	}
+	for _, reply := range c[1].Hear(signature(c[0].Tick(time.Second)), time.Second).Replies {
+		c[0].Hear(reply.(*wire.RootSignature), time.Second)
+	}
+	s, whole := c[0].Statement(state.Epoch)
+	if _, err := r.Key.CheckStatement(s.Signed); !whole || err != nil || c[0].Hear(early, 0).Whole {
+		t.Errorf("after asking: whole is %v, and the statement gives %v", whole, err)
+	}
+}

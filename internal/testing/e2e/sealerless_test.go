@@ -18,6 +18,7 @@ import (
 	"github.com/shardroot/shardroot/internal/app/daemon"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 func TestAWatchResumesAndAnExportIsMadeWithoutSealers(t *testing.T) {
@@ -166,8 +167,11 @@ func TestAnExportIsMadeWhenNodesAreTooBusyToListTheShards(t *testing.T) {
 // Some minutes after the last root, every question for the latest fails as stale.
 func TestAWatchEndsAtAnUntilThatIsGoneThoughNoRootIsTheLatest(t *testing.T) {
 	t.Parallel()
-	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Sealers, o.Spec.WindowEpochs = 3, 1, 1000 })
-	until := epochOf(t, shell{config: c.ConfigPath()}.last(t, 0, "put", "pkg/a", "1"))
+	c := Start(t, shortWindow)
+	until := pinnedWrite(t, c, "pkg/a", "1")
+	_, err := c.Operator(t).Amend(t.Context(), wire.Amendment{Unpin: []uint64{until}})
+	Check(t, err)
+	awaitForgotten(t, c, until)
 	var stale atomic.Bool
 	sh := frontThatRefuses(t, c, func(r *http.Request) httpwire.Code {
 		if epoch := r.URL.Query().Get("epoch"); r.URL.Path != httpwire.PathRoot && epoch == fmt.Sprint(until) {

@@ -120,7 +120,7 @@ func frontThatRefuses(t *testing.T, c *Cluster, refuse func(*http.Request) httpw
 		if code := refuse(r); code != "" {
 			w.Header().Set("Content-Type", "application/json")
 			w.WriteHeader(http.StatusServiceUnavailable)
-			fmt.Fprintf(w, `{"error":%q}`, code)
+			fmt.Fprintf(w, `{"error":%q,"epoch":0}`, code)
 			return
 		}
 		proxy.ServeHTTP(w, r)

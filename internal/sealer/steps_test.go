@@ -1,0 +1,121 @@
+package sealer_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/crypto/rootlog"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+func TestEverySealerTellsWhereTheTimesSteppedBack(t *testing.T) {
+	w := agreeing(t)
+	var want []uint64
+	check := func(p *process) {
+		t.Helper()
+		got := askInAJob[*wire.StepsBack](p, &wire.StepsBackRequest{})
+		if !slices.Equal(got.Epochs, want) {
+			t.Fatalf("%v tells %v, want %v", p.ID, got.Epochs, want)
+		}
+		var signatures []verify.Signature
+		for _, signature := range got.Signatures {
+			signatures = append(signatures, verify.Signature(signature))
+		}
+		key, _ := verify.ParseRegistryKey(p.State().RegistryKey)
+		steps := rootlog.StepsBack{Through: got.Through, Epochs: got.Epochs}
+		if !steps.Signed(key, signatures) || steps.Signed(key, []verify.Signature{signatures[0], signatures[0]}) {
+			t.Errorf("%v gives too few signatures, or one is enough", p.ID)
+		}
+	}
+	for range 2 {
+		for _, p := range w.sealers {
+			p.Skew -= time.Minute
+		}
+		before := w.newestDate
+		w.await("a step back", 5*interval, func() bool { return w.newestDate.Before(before) })
+		want = append(want, w.newest)
+		w.seals(1)
+		w.run(interval / 10)
+		check(w.leader())
+		w.seals(3)
+	}
+	killAll(w.sealers...)
+	w.sealers[0].wipe()
+	startAll(w.sealers...)
+	w.seals(4)
+	for _, p := range w.sealers {
+		check(p)
+	}
+	w.followers()[0].kill()
+	w.seals(2)
+	check(w.leader())
+}
+
+// stepsOf returns the steps in a sealer's newest signed statement.
+func stepsOf(t *testing.T, p *process) []verify.ClockStep {
+	t.Helper()
+	reply := askInAJob[*wire.Stated](p, new(wire.StatementRequest))
+	key, _ := verify.ParseRegistryKey(p.State().RegistryKey)
+	s, err := key.CheckStatement(reply.Statement)
+	if err != nil {
+		t.Fatal(err)
+	}
+	annex, err := s.CheckAnnex(reply.Annex)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return annex.Steps
+}
+
+func TestOnlyAFullStopLosesTheTimers(t *testing.T) {
+	w := agreeing(t)
+	for range 2 * len(w.sealers) {
+		leader := w.leader()
+		leader.kill()
+		w.seals(2)
+		leader.start()
+		w.seals(2)
+	}
+	survivor := w.followers()[0]
+	others := slices.DeleteFunc(slices.Clone(w.sealers), func(p *process) bool { return p == survivor })
+	killAll(others...)
+	w.run(time.Minute)
+	startAll(others...)
+	w.seals(3)
+	if got := stepsOf(t, w.leader()); len(got) > 0 {
+		t.Fatalf("one sealer was always up, and the clocks are right: got the steps %+v", got)
+	}
+	killAll(w.sealers...)
+	w.run(time.Minute)
+	startAll(w.sealers...)
+	w.seals(3)
+	if got := stepsOf(t, w.leader()); len(got) != 1 || got[0].Timed || got[0].By() < time.Minute {
+		t.Errorf("after a full stop: got the steps %+v", got)
+	}
+}
+
+func TestAStepOfTheClocksIsListedOnceAtItsSize(t *testing.T) {
+	for _, by := range []time.Duration{3 * time.Second, -3 * time.Second, time.Hour, -365 * 24 * time.Hour} {
+		// The leader dies so long after the step, if at all.
+		for _, dies := range []time.Duration{-1, 0, interval / 2, interval, 2 * interval} {
+			t.Run(fmt.Sprint(by, ",", dies), func(t *testing.T) {
+				w := agreeing(t)
+				w.seals(2)
+				for _, p := range w.sealers {
+					p.Skew += by
+				}
+				if leader := w.leader(); dies >= 0 {
+					w.run(dies)
+					leader.kill()
+				}
+				w.seals(5)
+				if got := stepsOf(t, w.leader()); len(got) != 1 || !got[0].Timed || (got[0].By()-by).Abs() > 100*time.Millisecond {
+					t.Errorf("got the steps %+v", got)
+				}
+			})
+		}
+	}
+}
