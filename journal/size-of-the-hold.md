@@ -2,6 +2,7 @@
 
 Epochs that are given up while an only archive is down are lost for good. A hold that never ends makes writes wait for the archive. So a hold should end exactly when that gives a node or a sealer room that it needs.
 Three bugs came from judging by something else: [any lack of room](bugs/one-node-ends-the-hold.md), [the store's growth](bugs/dead-archive-keeps-disks-full.md) and [all replaced values](bugs/pinned-values-end-the-hold.md).
+This page has the measures. [Another](who-ends-the-hold.md) says who applies them, and has what changed for memory and for shards that have left.
 
 ## Its size
 

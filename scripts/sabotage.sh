@@ -824,6 +824,12 @@ guard "a volume's fsync" internal/archivist TestAPowerCutAtAnyWriteLosesNothingR
 guard "the bound on a copy's time" internal/archivist TestACopyGivesWayToFollowing \
 	internal/archivist/pull.go ') >= p.copyUntil' ') == wire.NoEpoch'
 
+guard "an archive's lease" internal/archivist TestAnArchiveThatMissedAPurgeServesNothingOfItAlone \
+	internal/archivist/expire.go 'a.leaseRefusal() != nil || ' ''
+
+guard "the hold of an archive with an old disk" internal/sealer/ledger TestAnArchiveThatSaysLessThanBeforeKeepsItsHold \
+	internal/sealer/ledger/archives.go 'max(a.Next, a.Reached, 1)-1' 'max(a.Next, 1)-1'
+
 guard "an expiry that lasts" internal/archivist TestEpochsExpire \
 	internal/archivist/expire.go 'max(u.expired, first)' 'first'
 

@@ -2,12 +2,14 @@
 State: fixed
 Kind: broken promise
 Found by: a tester (a model)
-Test: `TestTheHoldEndsIfThatFreesAShardThatHasLeftAShortDisk`
+Test: `TestTheHoldEndsOnlyIfTheSealersThenReleaseTheShard`
 
 **How it showed.** The only archive was down, the nodes had outgrown their memory, and shards moved to a new node. After a pin, puts got `memory_full` for the 90 s watched. No release has this bug.
 
 **Cause.** [The node compared batches](moved-pinned-shard-ends-the-hold.md), and an idle shard has the same one at a later pin. The sealers compare epochs.
 
-**Fix.** The node notes the epoch in which it saw the shard leave, and a later pin does not count.
+**First fix.** The node noted the epoch in which it saw the shard leave. A restart forgot that epoch, so the bug remained, and puts could be refused until the hold expired.
 
-**Cost.** A restart forgets that epoch. The node then keeps the hold for such a pin, which loses nothing.
+**Fix.** The node no longer judges pins. It reports the shard's size, and [the leader releases it](../who-ends-the-hold.md#a-shard-that-has-left-a-node).
+
+**Cost.** None.

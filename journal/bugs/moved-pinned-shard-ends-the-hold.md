@@ -2,7 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: a tester (a model)
-Test: `TestTheHoldEndsIfThatFreesAShardThatHasLeftAShortDisk`
+Test: `TestTheHoldEndsOnlyIfTheSealersThenReleaseTheShard`
 
 **How it showed.** With a pin, the only archive down and the nodes short of disk, a node joined and took over some shards. The hold ended within 14 s, no room came back, and the archive had a gap. No release has this bug.
 
@@ -11,3 +11,5 @@ Test: `TestTheHoldEndsIfThatFreesAShardThatHasLeftAShortDisk`
 **Fix.** It counts the shard only if the oldest pin is later than the epoch in which it saw the shard leave. Comparing with the store's last batch was built first, and [was wrong too](lagging-holder-ends-the-hold.md).
 
 **Cost.** None.
+
+Since format 6 a node makes no such comparison, and [the leader decides](../who-ends-the-hold.md).

@@ -56,9 +56,10 @@ func (w *drainWatch) describe(m wire.Member, pins []wire.Pin) string {
 		line += "; some cannot move, since " + advice
 	}
 	if w.pinned = pinned; len(pinned) > 0 {
-		line += fmt.Sprintf("; it keeps what it held at the pinned epoch %d until 'shardroot unpin %[1]d'", slices.Min(pinned))
-	} else if m.Follows == 0 {
-		line += "; those must leave the proof window, which takes five minutes by default"
+		line += fmt.Sprintf("; it keeps what it held at the pinned epoch %d until the members have copied that, or until 'shardroot unpin %[1]d'", slices.Min(pinned))
+	}
+	if m.Follows == 0 {
+		line += "; their old epochs must leave the proof window, which takes five minutes by default"
 	}
 	return line
 }

@@ -27,8 +27,8 @@ func pinCommand(a *app) *cobra.Command {
 		Use:   "pin [EPOCH]",
 		Short: "Keep an epoch provable past the proof window, or list the pins",
 		Long: "Keep an epoch that is still provable so, until 'shardroot unpin'. Nodes keep the records that\n" +
-			"it needs, and one that is drained meanwhile does not become empty. 'shardroot status' says if a\n" +
-			"pin lacks a copy. Without EPOCH, list the pins.\n\n" +
+			"it needs, and one that is drained meanwhile waits until others have copied them. 'shardroot status'\n" +
+			"says if a pin lacks a copy. Without EPOCH, list the pins.\n\n" +
 			"It is refused if some shard is on no node that is up. If a second copy is not made within 30 s,\n" +
 			"the epoch stays pinned but the command fails: start what is down, and run it again.",
 		Args: cobra.MaximumNArgs(1),
