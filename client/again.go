@@ -1,17 +1,16 @@
 package client
 
-// Again returns w as it must be sent after it has ended as r: under the same request id, and in doubt if it ever
-// was. It reports whether what stood in its way passes by itself, as a busy shard, a split or a failover do.
+// Again returns w as it must be sent after it has ended as r: under the same request id if that was Unknown, and
+// as a new write if it was Refused. It reports whether what stood in its way passes by itself, as a busy shard, a split or a failover do.
 func (w Write) Again(r Result) (_ Write, passes bool) {
-	if r.Outcome == Unknown || w.RetryOf != (RequestID{}) {
+	if w.RetryOf, w.ResendOf = (RequestID{}), (RequestID{}); r.Outcome != Refused {
 		w.RetryOf = r.ID
 	}
-	w.ResendOf = r.ID
 	switch r.Reason {
-	case Overloaded, RateLimited, Conflict, notPrimary:
+	case Overloaded, RateLimited, Conflict, Expired, notPrimary:
 		return w, true
 	case IDTooOld:
-		return w, r.Outcome == Refused // The primary may yet recall the ids.
+		return w, r.Outcome == Refused
 	}
 	return w, false
 }

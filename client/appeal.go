@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/outcomes"
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -28,21 +29,15 @@ const (
 	appealTimeout     = httpwire.DefaultTxnWait + 2*time.Second
 	// Backups that have not refused a part after appealHeldAfter are taken to hold it.
 	appealHeldAfter = appealDialTimeout * 3 / 2
-	// disputeTime is for how long no primary's objection is final, once backups have not upheld one.
-	disputeTime = time.Minute
 )
 
-// isObjection reports whether an honest node that gives this reason would give it again.
-func (r Reason) isObjection() bool { return r == Forbidden || r == BadInput }
-
-// disputes reports whether objections are retried as other refusals are. That spares the writes that cannot be appealed
-// meanwhile. It also gives a primary its turn before the next appeal, for which backups would otherwise wait.
-func (w *writer) disputes() bool { return int64(remote.Now()) < w.disputeUntil.Load() }
-
-// startAppeal takes over a write whose last attempt has failed, or the last part of such a
+// startAppeal takes over a write whose last attempt has failed, or the part that speaks for such a
 // transaction, and reports whether it did. The key is of the shard that it has failed at.
 func (w *writer) startAppeal(p *pending, key []byte, why Reason) bool {
-	if p.decided() || p.appealed || w.client.options.WritePatience <= 0 || w.abandoned(p) {
+	var live bool
+	p.withTerm(func(t *term) { live = t.live })
+	// Backups that have turned the credential away would do so again, and a write that they were sent could not be refused at once.
+	if p.attempts == 0 || why == Forbidden && !live || w.client.options.WritePatience <= 0 || !w.statements.Date().Fresh {
 		return false
 	}
 	routes, due := w.client.router.Table(), w.appealAt.Load()
@@ -50,18 +45,10 @@ func (w *writer) startAppeal(p *pending, key []byte, why Reason) bool {
 	if at := remote.Now(); int64(at) < due || len(failed.Backups) == 0 || !w.appealAt.CompareAndSwap(due, math.MaxInt64) {
 		return false
 	}
-	p.appealed, p.left = true, true
-	disputeUntil := w.disputeUntil.Load()
-	if why.isObjection() {
-		w.disputeUntil.Store(math.MaxInt64)
-	}
 	go func() {
-		if taken := w.appeal(p, routes, failed); taken && why.isObjection() {
-			disputeUntil = int64(remote.Now() + disputeTime)
-		}
-		w.disputeUntil.Store(disputeUntil)
+		w.appeal(p, routes, failed, live)
 		w.appealAt.Store(int64(remote.Now() + appealGap))
-		w.conclude([]*pending{p}, nil)
+		w.finish([]*pending{p})
 	}()
 	return true
 }
@@ -69,69 +56,89 @@ func (w *writer) startAppeal(p *pending, key []byte, why Reason) bool {
 // pleas has what each backup is sent, by its URL.
 type pleas map[string]httpwire.Writes
 
-// pleasOf signs p anew, and returns it for the backups of the failed shard, and the rest of its transaction for the others'.
-func (w *writer) pleasOf(p *pending, routes *routing.Table, failed *routing.Route) (first, rest pleas) {
-	first, rest = pleas{}, pleas{}
-	if !p.isPart() {
-		w.signer.Sign([]*wire.Write{&p.Write})
-		for _, url := range failed.Backups {
-			first[url] = httpwire.Writes{Writes: []wire.Write{p.Write}}
+// pleasOf signs p anew, and returns it for the backups of the failed shard. In earnest, it gets a deadline that
+// outlasts a censor, and the rest of its transaction goes to the other shards' backups.
+func (w *writer) pleasOf(p *pending, routes *routing.Table, failed *routing.Route, earnest bool) pleas {
+	all, date := pleas{}, w.statements.Date()
+	var id wire.RequestID
+	var deadline uint64
+	p.withTerm(func(t *term) {
+		if id = p.id(); earnest {
+			t.extend(id, date, outcomes.MostSpans)
 		}
-		return first, rest
+		deadline = t.leave(id, date, true, false)
+	})
+	if !p.isPart() {
+		w.signer.SignUntil(deadline, []*wire.Write{&p.Write})
+		for _, url := range failed.Backups {
+			all[url] = httpwire.Writes{Writes: []wire.Write{p.Write}}
+		}
+		return all
 	}
 	t := p.part.of
 	signed := t.bare
-	signed.ID = t.id
-	w.signer.SignTxns([]*wire.Txn{&signed})
+	signed.ID = id
+	w.signer.SignTxnsUntil(deadline, []*wire.Txn{&signed})
 	for next := 0; next < len(t.whole.Ops); {
-		route, to := routes.Find(t.whole.Ops[next].Key), rest
-		if route == failed {
-			to = first
-		}
+		route := routes.Find(t.whole.Ops[next].Key)
 		part := t.cut(route).Txn
 		part.ID, part.Proof, next = signed.ID, signed.Proof, len(part.Ops)-int(part.After)
 		for _, url := range route.Backups {
-			to[url] = httpwire.Writes{Parts: append(to[url].Parts, part)}
+			if earnest || route == failed {
+				all[url] = httpwire.Writes{Parts: append(all[url].Parts, part)}
+			}
 		}
 	}
-	return first, rest
+	return all
 }
 
-// appeal gives p the first decision of a backup. If all refuse, it reports false, and p ends as it would have without them.
-// The other shards are spared if the failed one's refuse at once, as they do while it is down.
-func (w *writer) appeal(p *pending, routes *routing.Table, failed *routing.Route) (taken bool) {
+// A hearing is how a backup has dealt with an appeal.
+type hearing struct {
+	reached bool // it may have seen the signature
+	taken   bool // it has not refused everything
+	expired bool // it would take a later deadline
+	proof   *outcomes.Proof
+}
+
+// appeal gives p a decision, if a backup proves one. It first goes only to the failed shard and keeps its
+// deadline, so it costs no time and no other shard's work if those backups refuse at once, as they do while it is down.
+func (w *writer) appeal(p *pending, routes *routing.Table, failed *routing.Route, live bool) {
 	ctx, cancel := context.WithTimeout(p.from.ctx, p.appealWait(w.client.options.WritePatience))
 	defer cancel()
 	defer context.AfterFunc(w.client.lifetime, cancel)()
-	first, rest := w.pleasOf(p, routes, failed)
-	verdicts, open := make(chan verdict, len(first)+len(rest)), 0
-	post := func(all pleas) {
-		for url, plea := range all {
+	hearings, open, earnest := make(chan hearing), 0, false
+	post := func() {
+		for url, plea := range w.pleasOf(p, routes, failed, earnest) {
 			open++
 			plea.OmitKeys()
-			body, judge := codec.Append(nil, &plea), p.plead(plea.Parts)
-			go func() { verdicts <- w.postAppeal(ctx, url, body, plea.Len(), judge) }()
+			body := codec.Append(nil, &plea)
+			go func() { hearings <- w.postAppeal(ctx, url, body, plea.Len()) }()
 		}
 	}
-	post(first)
-	for held := time.After(appealHeldAfter); open > 0 && !p.decided(); {
+	post()
+	for held := time.After(appealHeldAfter); open > 0; {
+		h := hearing{expired: true}
 		select {
 		case <-held:
-			post(rest)
-		case v := <-verdicts:
-			if open--; v.decides() {
-				p.last = v
-				p.attempts++
-			}
-			taken = taken || v.decides() || v.outcome != Refused
+		case h = <-hearings:
+			open--
+		}
+		live, p.inDoubt = live || h.reached, p.inDoubt || h.taken
+		if v := p.provenBy(h.proof); v.decides() && !p.decided() {
+			p.last = v
+			p.attempts++
+			cancel()
+		}
+		if h.expired && !earnest && ctx.Err() == nil {
+			earnest = true
+			post()
 		}
 	}
-	p.inDoubt = p.inDoubt || taken // A decision leaves it so unless a root bears it out.
-	return taken
+	p.withTerm(func(t *term) { t.live = live })
 }
 
-// postAppeal returns a backup's first decision on so many writes or parts, or else whether it has refused them all.
-func (w *writer) postAppeal(ctx context.Context, url string, body []byte, count int, judge func(i int, v verdict) verdict) verdict {
+// postAppeal returns once a backup has claimed a decision on one of so many writes or parts, or has refused them all.
+func (w *writer) postAppeal(ctx context.Context, url string, body []byte, count int) (h hearing) {
 	ctx, cancel := context.WithTimeout(ctx, appealTimeout)
 	defer cancel()
 	var connected atomic.Bool
@@ -141,34 +148,31 @@ func (w *writer) postAppeal(ctx context.Context, url string, body []byte, count 
 		connected.Store(true)
 		late.Stop()
 	}})
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url+httpwire.PathAppeals, bytes.NewReader(body))
+	target := url + httpwire.PathAppeals + "?" + (&httpwire.Query{Proof: true}).Encode()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(body))
 	if err != nil || request.URL.Scheme != "https" {
-		return verdict{outcome: Refused}
+		return h
 	}
 	request.Header.Set("User-Agent", http1.UserAgent)
 	reply, err := w.dialer.roundTrip(request)
-	if err != nil {
-		if !connected.Load() || refusalOfStream(url, err).reason == Forbidden {
-			return verdict{outcome: Refused}
-		}
-		return verdict{}
+	if h.reached = connected.Load(); err != nil {
+		h.taken = h.reached
+		return h
 	}
 	defer reply.Body.Close()
-	if reply.StatusCode != http.StatusOK { // A node sends an error only before it has taken anything.
-		return verdict{outcome: Refused}
-	}
-	for count > 0 {
-		results, err := httpwire.ReadResults(reply.Body)
+	for count > 0 && reply.StatusCode == http.StatusOK {
+		results, err := httpwire.ReadProvenResults(reply.Body)
 		if err != nil {
-			return verdict{}
+			h.taken = true
+			return h
 		}
 		for _, d := range results.Decided {
-			if v := judge(int(d.Index), verdictOf(d.Result)); v.decides() {
-				return v
-			} else if v.outcome == Refused {
-				count--
+			v := verdictOf(d.Result)
+			if count, h.taken, h.expired = count-1, h.taken || v.outcome != Refused, h.expired || v.reason == Expired; v.decides() {
+				h.taken, h.proof = true, w.open(url, results.Proven)
+				return h
 			}
 		}
 	}
-	return verdict{outcome: Refused}
+	return h
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,7 +13,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/testing/known"
+	"github.com/shardroot/shardroot/verify"
 )
 
 func (n *fakeNode) serveAppeal(w http.ResponseWriter, body []byte) {
@@ -24,18 +24,27 @@ func (n *fakeNode) serveAppeal(w http.ResponseWriter, body []byte) {
 	if appeal.RestoreKeys(); len(body) > httpwire.MaxBodyBytes {
 		n.t.Errorf("the client sent an appeal of %d bytes", len(body))
 	}
+	var claims []claim
+	for i := range appeal.Writes {
+		claims = append(claims, claimOfWrite(&appeal.Writes[i]))
+	}
 	for _, part := range appeal.Parts {
-		appeal.Writes = append(appeal.Writes, part.Own()[0].Write(part.ID))
+		appeal.Writes, claims = append(appeal.Writes, part.Own()[0].Write(part.ID)), append(claims, claimOf(&part))
 	}
 	n.mu.Lock()
 	answer := n.faults.appeal
+	n.requests[httpwire.PathAppeals]++
 	n.mu.Unlock()
 	for i, write := range appeal.Writes {
-		result := wire.Result{Outcome: wire.Refused, Reason: wire.Overloaded}
+		results := []wire.Result{{Outcome: wire.Refused, Reason: wire.Overloaded}}
 		if answer != nil {
-			result = answer(write)
+			results[0] = answer(write)
 		}
-		_, _ = w.Write((&httpwire.Results{Decided: []httpwire.Decided{{Index: uint32(i), Result: result}}}).AppendFrame(nil))
+		n.mu.Lock()
+		frame := httpwire.ProvenResults{Proven: n.bearOut(claims[i:i+1], results)}
+		n.mu.Unlock()
+		frame.Decided = []httpwire.Decided{{Index: uint32(i), Result: results[0]}}
+		_, _ = w.Write(frame.AppendFrame(nil))
 	}
 }
 
@@ -44,10 +53,10 @@ func TestAWriteThatItsPrimaryRefusesIsBroughtToTheBackups(t *testing.T) {
 		answer wire.Result
 		want   client.Outcome
 	}{
-		"one has it sealed":       {wire.Result{Outcome: wire.Sealed, Epoch: 1}, client.Sealed},
-		"one names a false epoch": {wire.Result{Outcome: wire.Sealed, Epoch: 99}, client.Unknown},
-		"one may have passed it":  {wire.Result{Outcome: wire.Unknown, Reason: wire.TimedOut}, client.Unknown},
-		"both refuse":             {wire.Result{Outcome: wire.Refused, Reason: wire.NoQuorum}, client.Refused},
+		"one has it sealed":        {wire.Result{Outcome: wire.Sealed, Epoch: 1}, client.Sealed},
+		"one names a false epoch":  {wire.Result{Outcome: wire.Sealed, Epoch: 99}, client.Refused},
+		"one passes it on in vain": {wire.Result{Outcome: wire.Unknown, Reason: wire.TimedOut}, client.Refused},
+		"both refuse":              {wire.Result{Outcome: wire.Refused, Reason: wire.NoQuorum}, client.Refused},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -55,8 +64,8 @@ func TestAWriteThatItsPrimaryRefusesIsBroughtToTheBackups(t *testing.T) {
 			f.nodes[0].set(faults{write: func([]wire.Write, func() []wire.Result) []wire.Result {
 				return []wire.Result{{Outcome: wire.Refused, Reason: wire.Forbidden}}
 			}})
-			f.nodes[1].set(faults{appeal: func(wire.Write) wire.Result { return test.answer }})
-			got := must(f.client(client.Options{ReadTimeout: 3 * time.Second}).Put(t.Context(), []byte("a"), []byte("1")))
+			f.nodes[1].set(faults{lies: test.answer.Epoch == 99, appeal: func(wire.Write) wire.Result { return test.answer }})
+			got := must(f.client(client.Options{WritePatience: 300 * time.Millisecond}).Put(t.Context(), []byte("a"), []byte("1")))
 			if got.Outcome != test.want || got.Outcome == client.Refused && got.Reason != client.Forbidden {
 				t.Errorf("got %+v, want %v", got, test.want)
 			}
@@ -71,8 +80,8 @@ func TestATransactionThatAPrimaryRefusesIsBroughtToAllItsBackups(t *testing.T) {
 		want   client.Outcome
 	}{
 		"it is sealed":                      {true, wire.Result{Outcome: wire.Sealed, Epoch: 1}, client.Sealed},
-		"they name a false epoch":           {true, wire.Result{Outcome: wire.Sealed, Epoch: 99}, client.Unknown},
-		"they may have passed it":           {true, wire.Result{Reason: wire.TimedOut}, client.Unknown},
+		"they name a false epoch":           {true, wire.Result{Outcome: wire.Sealed, Epoch: 99}, client.Refused},
+		"they pass it on in vain":           {true, wire.Result{Reason: wire.TimedOut}, client.Refused},
 		"they try in vain":                  {true, refusal(wire.Conflict), client.Refused},
 		"the failed shard's refuse at once": {false, refusal(wire.NoQuorum), client.Refused},
 	} {
@@ -90,6 +99,7 @@ func TestATransactionThatAPrimaryRefusesIsBroughtToAllItsBackups(t *testing.T) {
 				}
 				return test.answer
 			}
+			censor.lies = test.answer.Epoch == 99
 			f.setAll(censor)
 			c := f.client(client.Options{WritePatience: 300 * time.Millisecond, ReadTimeout: 3 * time.Second})
 			got := must(c.Commit(t.Context(), puts("a", "z")))
@@ -113,6 +123,7 @@ func TestTheWidestTransactionIsAppealedInRequestsThatNodesTake(t *testing.T) {
 	f.place([]wire.Peer{1, 2, 3}, keys[1:]...)
 	rest, came := context.WithCancel(t.Context())
 	defer came()
+	var pleas atomic.Int32 // Each of the two backups holds the first.
 	f.setAll(faults{
 		part: func(part *wire.Txn) wire.Result {
 			if part.Before == 0 {
@@ -121,7 +132,7 @@ func TestTheWidestTransactionIsAppealedInRequestsThatNodesTake(t *testing.T) {
 			return refusal(wire.Conflict)
 		},
 		appeal: func(w wire.Write) wire.Result {
-			if string(w.Key) == keys[0] {
+			if string(w.Key) == keys[0] && pleas.Add(1) <= 2 {
 				<-rest.Done()
 			} else if string(w.Key) == keys[len(keys)-1] {
 				came()
@@ -130,74 +141,44 @@ func TestTheWidestTransactionIsAppealedInRequestsThatNodesTake(t *testing.T) {
 		},
 	})
 	for tries := 0; rest.Err() == nil; tries++ { // A slow handshake ends an appeal.
-		if got := must(f.client(client.Options{}).Commit(t.Context(), txn)); tries == 10 {
+		if got := must(f.client(client.Options{WritePatience: time.Millisecond}).Commit(t.Context(), txn)); tries == 10 {
 			t.Fatalf("the last part was never appealed: %+v", got)
 		}
 	}
 }
 
-// byKey is byFirstKey that also answers lone writes.
-func byKey(results map[string][]wire.Result) faults {
-	f := byFirstKey(results)
-	f.write = func(writes []wire.Write, _ func() []wire.Result) []wire.Result {
-		return []wire.Result{f.part(writes[0].AsPart())}
-	}
-	return f
-}
-
-func TestObjectionsAreFinalOnlyWhileBackupsUpholdThem(t *testing.T) {
-	for _, reason := range []wire.Reason{wire.Forbidden, wire.BadInput} {
-		for want, answer := range map[client.Outcome]wire.Result{client.Refused: refusal(reason), client.Sealed: {Outcome: wire.Sealed, Epoch: 1}} {
-			t.Run(fmt.Sprint(reason, ",", want), func(t *testing.T) {
-				t.Parallel()
-				f := newFake(t, fruit)
-				relents := []wire.Result{refusal(reason), refusal(reason), {Outcome: wire.Sealed, Epoch: 1}}
-				censor := byKey(map[string][]wire.Result{"a": relents, "b": relents, "c": relents})
-				censor.appeal = func(wire.Write) wire.Result { return answer }
-				f.setAll(censor)
-				c := f.client(client.Options{WritePatience: time.Hour})
-				must(c.Put(t.Context(), []byte("a"), nil))
-				for _, got := range []client.Result{must(c.Put(t.Context(), []byte("b"), nil)), must(c.Commit(t.Context(), puts("c")))} {
-					if got.Outcome != want || want == client.Sealed && got.Attempts != len(relents) {
-						t.Errorf("got %+v, want %v", got, want)
-					}
-				}
-			})
-		}
-	}
-}
-
-func TestNoObjectionIsFinalWhileOneIsBeingAppealed(t *testing.T) {
-	t.Parallel()
-	f, sealed := newFake(t, fruit), wire.Result{Outcome: wire.Sealed, Epoch: 1}
-	c := f.client(client.Options{WritePatience: time.Hour})
-	censor := byKey(map[string][]wire.Result{"a": {refusal(wire.Forbidden)}, "b": {refusal(wire.Forbidden), sealed}})
-	other := sync.OnceValue(func() client.Result { return must(c.Put(t.Context(), []byte("b"), nil)) })
-	censor.appeal = func(wire.Write) wire.Result {
-		other()
-		return sealed
-	}
-	f.setAll(censor)
-	if must(c.Put(t.Context(), []byte("a"), nil)); other().Outcome != client.Sealed {
-		t.Errorf("got %+v, want it sealed", other())
-	}
-}
-
-// The epoch that the primary names is signed, and has no such key.
 func TestAWriteThatAPrimaryFalselyCallsDecidedIsAppealed(t *testing.T) {
-	t.Parallel()
-	for _, lie := range []wire.Result{{Outcome: wire.Sealed, Epoch: 1}, {Outcome: wire.Refused, Reason: wire.ConditionFailed, Epoch: 1}} {
-		f, censor := newFake(t, fruit), byKey(map[string][]wire.Result{"a": {lie}})
-		var appealed atomic.Bool
-		censor.appeal = func(wire.Write) wire.Result {
-			appealed.Store(true)
-			return refusal(wire.NoQuorum)
-		}
-		f.setAll(censor)
-		var shown error
-		if got := must(f.client(client.Options{}).Write(t.Context(), client.Write{Key: []byte("a"), IfAbsent: true})); !appealed.Load() {
-			shown = fmt.Errorf("no backup heard of a write that ended as %+v", got[0])
-		}
-		known.Bug(t, "primary-censors-for-ever", shown)
+	for _, lie := range []wire.Result{{Outcome: wire.Sealed, Epoch: 1}, {Outcome: wire.Superseded, Epoch: 1}, {Outcome: wire.Refused, Reason: wire.ConditionFailed, Epoch: 1}} {
+		t.Run(fmt.Sprint(lie), func(t *testing.T) {
+			t.Parallel()
+			f := newFake(t, fruit)
+			f.setAll(faults{appeal: func(wire.Write) wire.Result { return wire.Result{Outcome: wire.Sealed} }})
+			f.nodes[0].set(faults{
+				lies: true, part: func(*wire.Txn) wire.Result { return lie },
+				write: func([]wire.Write, func() []wire.Result) []wire.Result { return []wire.Result{lie} },
+			})
+			options, w := client.Options{WritePatience: 100 * time.Millisecond}, client.Write{Key: []byte("a"), IfAbsent: true}
+			for _, got := range []client.Result{must(f.client(options).Write(t.Context(), w))[0], must(f.client(options).Commit(t.Context(), puts("a", "z")))} {
+				if got.Outcome != client.Sealed || got.Epoch <= lie.Epoch {
+					t.Errorf("got %+v, want it sealed through the backups", got)
+				}
+			}
+		})
+	}
+}
+
+func TestAnAppealOutlastsACensorOnlyIfTheBackupsWouldTakeIt(t *testing.T) {
+	for reason, extends := range map[wire.Reason]bool{wire.NoQuorum: false, wire.Forbidden: false, wire.Expired: true} {
+		t.Run(reason.String(), func(t *testing.T) {
+			t.Parallel()
+			f := newFake(t, fruit)
+			f.setAll(faults{write: answer(wire.Refused, wire.Forbidden), appeal: func(wire.Write) wire.Result { return refusal(reason) }})
+			got := must(f.client(client.Options{WritePatience: 100 * time.Millisecond}).Put(t.Context(), []byte("a"), nil))
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			if highest := slices.Max(f.deadlines); got.Outcome != client.Refused || got.ID.Deadline != highest || (highest >= verify.AppealBeats) != extends {
+				t.Errorf("got %+v, after signatures until %v", got, f.deadlines)
+			}
+		})
 	}
 }

@@ -1,56 +1,84 @@
 package client
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"slices"
 	"sync"
 
+	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/verify"
 )
 
-// The clients of one process all meet a new root within moments. If each of a thousand checked
-// its signatures, their reads would wait for a third of a second of that (journal/crowd-reads.md).
-var rootChecks checkedRoots
+// The clients of one process all meet a new root and its statement within moments. If each of a thousand checked
+// their signatures, their reads would wait for a third of a second of that (journal/crowd-reads.md).
+var (
+	rootChecks      checkedRoots
+	statementChecks recentChecks[*verify.SignedStatement]
+)
 
-// maxCheckedRoots is enough for the newest few roots of a few registries.
-const maxCheckedRoots = 16
+// maxRecentChecks is enough for the newest few epochs of a few registries.
+const maxRecentChecks = 16
 
-// checkedRoots remembers what CheckSignedRoot has lately returned, which depends only on its key and its data.
-type checkedRoots struct {
+// recentChecks remembers what a check has lately returned, which depends only on its key and its data.
+type recentChecks[T any] struct {
 	mu     sync.Mutex
-	checks [maxCheckedRoots]rootCheck
+	checks [maxRecentChecks]recentCheck[T]
 	oldest int
 }
 
-type rootCheck struct {
+type recentCheck[T any] struct {
 	key, data [sha256.Size]byte
-	result    func() ([]byte, error)
+	result    func() (T, error)
 }
+
+// do returns the result of check, which may be another caller's.
+func (c *recentChecks[T]) do(key *verify.RegistryKey, data []byte, check func() (T, error)) (T, error) {
+	wanted := recentCheck[T]{key: sha256.Sum256(key.Bytes()), data: sha256.Sum256(data)}
+	c.mu.Lock()
+	if i := slices.IndexFunc(c.checks[:], func(known recentCheck[T]) bool { return known.data == wanted.data && known.key == wanted.key }); i >= 0 {
+		wanted = c.checks[i]
+	} else {
+		wanted.result = sync.OnceValues(check)
+		c.checks[c.oldest], c.oldest = wanted, (c.oldest+1)%maxRecentChecks
+	}
+	c.mu.Unlock()
+	return wanted.result()
+}
+
+type checkedRoots struct{ recentChecks[[]byte] }
 
 // check is key.CheckSignedRoot. No two callers share the memory of a result.
 func (c *checkedRoots) check(key *verify.RegistryKey, data []byte) (*verify.SignedRoot, error) {
-	checked, err := c.find(key, data)()
-	if err != nil {
-		return nil, err
-	}
-	return verify.ParseSignedRoot(checked)
-}
-
-func (c *checkedRoots) find(key *verify.RegistryKey, data []byte) (result func() ([]byte, error)) {
-	wanted := rootCheck{key: sha256.Sum256(key.Bytes()), data: sha256.Sum256(data)}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for i := range c.checks {
-		if known := &c.checks[i]; known.data == wanted.data && known.key == wanted.key {
-			return known.result
-		}
-	}
-	wanted.result = sync.OnceValues(func() ([]byte, error) {
+	checked, err := c.do(key, data, func() ([]byte, error) {
 		s, err := key.CheckSignedRoot(data)
 		if err != nil {
 			return nil, err
 		}
 		return s.Bytes(), nil
 	})
-	c.checks[c.oldest], c.oldest = wanted, (c.oldest+1)%maxCheckedRoots
-	return wanted.result
+	if err != nil {
+		return nil, err
+	}
+	return verify.ParseSignedRoot(checked)
+}
+
+// checkStatement returns a statement if the sealers signed it. The result is shared, and not to be changed.
+func (l *rootLog) checkStatement(data []byte) (*verify.SignedStatement, error) {
+	key, _ := l.trusted()
+	// A statement refers to its bytes, and those may be part of a large proof's frame.
+	s, err := statementChecks.do(key, data, func() (*verify.SignedStatement, error) { return key.CheckStatement(bytes.Clone(data)) })
+	if err != nil {
+		return nil, err
+	}
+	routing.Raise(&l.signed, s.Epoch)
+	// A publisher may see no root for days, and must not go on believing sealers that have retired.
+	if len(s.Successions) > len(key.Successions()) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if followed, err := l.key.Follow(s.Successions); err == nil {
+			l.key = followed
+		}
+	}
+	return s, nil
 }

@@ -45,8 +45,9 @@ type Options struct {
 	// shard gives no answer.
 	ReadTimeout time.Duration
 	// WritePatience is for how long a write is sent again after refusals that may
-	// pass, such as during a failover. One whose outcome is in doubt gets three
-	// times as long. If negative, a write has one attempt.
+	// pass, such as during a failover. One that has had no answer gets three times as long. A
+	// transaction or a RetryOf gets no more than half its id's life of two minutes. If negative, a write has one attempt. If it was
+	// sent, the proof of its refusal comes about 18 s after the last attempt that had hope.
 	WritePatience time.Duration
 	// MaxCreditWait, unless zero, is for how long a write waits for a busy node's credit
 	// before it is refused as Overloaded. It suits a sender that cannot slow down. By
@@ -60,6 +61,9 @@ type Options struct {
 	// OnBadAnswer is told of each answer that did not verify, even if another
 	// node then gave a good one. It may be called concurrently.
 	OnBadAnswer func(nodeURL string, err error)
+	// OnWait is told why an attempt at some write has failed, which may be long before that write has its
+	// result. The reason is a node's word. It may be called often and concurrently, and must not block.
+	OnWait func(why Reason, detail string)
 }
 
 // A Client is safe for concurrent use, and one is enough for a process.

@@ -4,76 +4,113 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/shardroot/shardroot/internal/client/asking"
+	"github.com/shardroot/shardroot/internal/client/outcomes"
 	"github.com/shardroot/shardroot/internal/client/remote"
-	"github.com/shardroot/shardroot/verify"
+	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
-// This file finds the epoch for request ids. Nodes forget an id two minutes after its epoch, and it
-// cannot change once its write has left. So a write is dated as it leaves, by a recent signed root.
+// This file keeps writes from leaving unless the client knows the registry's time. A write's id and its deadline
+// come from a statement as it leaves, and without further statements nothing could be proven of it.
 
 const (
-	// maxIDEpochAge is how long an epoch is used for request ids without looking for a newer one.
-	maxIDEpochAge = 4 * time.Second
-	// A root that is dated within recentRoot of now is taken for the newest. After an older one other nodes
-	// are asked too, since a node that is cut off goes on serving its last.
-	recentRoot = 10 * time.Second
-	// A node that is more than maxStreamLead epochs ahead of every signed root gets no
+	// A node that is more than maxStreamLead epochs ahead of every statement gets no
 	// write until there is a newer one, or for maxHold.
 	maxStreamLead = 4
 	maxHold       = 5 * time.Second
 )
 
-func isRecent(s *verify.SignedRoot) bool { return time.Since(s.Time).Abs() <= recentRoot }
+var noRoot = verdict{outcome: Refused, reason: NoRoot, detail: "no node shows a recent root, so sealing has stopped or the nodes in reach are cut off"}
 
-// recentEpoch readies the client for writes, and returns an epoch for their ids.
-func (c *Client) recentEpoch(ctx context.Context) (uint64, error) {
+// readyToWrite gets the map, a root and a statement.
+func (c *Client) readyToWrite(ctx context.Context) (outcomes.Date, error) {
 	if c.closed.Load() {
-		return 0, ErrClosed
+		return outcomes.Date{}, ErrClosed
 	}
 	// Nodes that are away or starting get the time that a write would give them.
 	for until := remote.Now() + c.options.WritePatience; ; {
-		err := c.ready(ctx, true)
-		if err == nil {
-			break
+		var starting errgroup.Group
+		if !c.isReady(true) {
+			starting.Go(func() error { return c.ready(ctx, true) })
+		}
+		err := c.writer.statements.Update(ctx)
+		if failure := starting.Wait(); failure != nil {
+			err = failure
+		}
+		// With an older statement, a call that has been canceled still gives each write its result.
+		if date := c.writer.statements.Date(); err == nil || ctx.Err() != nil && c.isReady(true) && date.Epoch > 0 {
+			return date, nil
 		} else if !asking.MayPass(err) || remote.Now() >= until {
-			return 0, err
+			return date, err
 		}
-		select {
-		case <-time.After(firstRetryDelay):
-		case <-ctx.Done():
-			return 0, ctx.Err()
+		if !wait.For(ctx, firstRetryDelay) {
+			return outcomes.Date{}, ctx.Err()
 		}
 	}
-	if remote.Now()-time.Duration(c.log.datedAt.Load()) >= maxIDEpochAge {
-		// After a pause every caller waits for the one poll. If it fails, the primary's stream tells of the epoch.
-		polled := c.log.seeking.DoChan("latest", func() (any, error) {
-			limited, cancel := context.WithTimeout(c.lifetime, followUpTimeout)
-			defer cancel()
-			defer func() { c.log.datedAt.Store(int64(remote.Now())) }()
-			return nil, c.askSigned(limited, c.log.signed.Load(), nil, isRecent)
-		})
-		select {
-		case <-polled:
-		case <-ctx.Done():
-		}
-	}
-	return c.log.signed.Load(), nil
 }
 
-// holdForRoot keeps writes from a stream whose node names a far later epoch than any that is known to be
-// signed. The caller holds mu.
+// holdForRoot keeps writes from a stream whose node names a far later epoch than the newest statement's. The caller holds mu.
 func (w *writer) holdForRoot(l *lane, s *stream, epoch uint64) {
-	if s.heldUntil != 0 || s.undated || epoch <= w.client.log.signed.Load()+maxStreamLead {
+	if s.heldUntil != 0 || s.undated || epoch <= w.statements.Date().Epoch+maxStreamLead {
 		return
 	}
 	s.heldUntil = remote.Now() + maxHold
 	go func() {
-		err := w.client.seekSigned(epoch, w.client.router.Table().ReaderAt(l.url))
+		err := w.statements.Seek(epoch, w.client.router.Table().ReaderAt(l.url))
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		if s.heldUntil, s.undated = 0, err != nil; l.waiting() {
 			w.wakeToFlush()
 		}
 	}()
+}
+
+// keepDate asks for a statement when answers have brought none. While roots do not come, it ends the writes that have waited long enough for one.
+func (w *writer) keepDate() {
+	if w.statements.Date().Fresh {
+		w.statements.UpdateSoon()
+		return
+	}
+	w.statements.Follow()
+	w.explainWait(noRoot)
+	var ended []*pending
+	at, each := remote.Now(), w.client.options.WritePatience
+	w.mu.Lock()
+	for _, l := range w.lanes {
+		ended = append(ended, l.takeIf(func(p *pending) bool { return at >= p.giveUpAt(each) && at-l.decidedAt >= each })...)
+	}
+	w.mu.Unlock()
+	for _, p := range ended {
+		p.last = noRoot
+	}
+	if len(ended) > 0 {
+		go w.finish(ended)
+	}
+}
+
+// AwaitEarlierWrites returns once no write that was signed before the call can still be applied, whichever
+// process signed it. That takes about 50 seconds of roots. A program that was killed with writes under way calls it before it
+// writes their keys again, unless it has kept their ids. Writes of releases that set no deadline last two minutes instead.
+func (c *Client) AwaitEarlierWrites(ctx context.Context) error {
+	if err := c.rights.check(); err != nil {
+		return err
+	}
+	const pollGap = 100 * time.Millisecond
+	for horizon := uint64(0); ; {
+		date, err := c.readyToWrite(ctx)
+		if err != nil && !asking.MayPass(err) {
+			return err
+		}
+		if horizon == 0 && date.Fresh {
+			horizon = date.Horizon()
+		}
+		if horizon != 0 && date.Closes(horizon) {
+			return nil
+		}
+		if c.writer.statements.Follow(); !wait.For(ctx, pollGap) {
+			return ctx.Err()
+		}
+	}
 }

@@ -75,17 +75,16 @@ func TestARangeDeleteLeavesVersionsThatItsConfigDoesNotKnowOf(t *testing.T) {
 		f := newFake(t, map[string]string{"a/kept": "v", refused: "v", version("a/plain"): "v"})
 		f.setAll(faults{
 			intercept: f.sealOnDemand(),
-			write: func(writes []wire.Write, apply func() []wire.Result) []wire.Result {
-				results := apply()
+			write: func(writes []wire.Write, _ func() []wire.Result) (results []wire.Result) {
 				for i := range writes {
-					if string(writes[i].Key) == refused {
+					if results = append(results, wire.Result{Outcome: wire.Sealed}); string(writes[i].Key) == refused {
 						results[i] = wire.Result{Outcome: wire.Refused, Reason: wire.BadInput}
 					}
 				}
 				return results
 			},
 		})
-		deleted, left, err := f.client(client.Options{ReadTimeout: time.Hour}).DeleteRange(t.Context(), verify.Prefix([]byte("a/")))
+		deleted, left, err := f.client(client.Options{ReadTimeout: time.Hour, WritePatience: time.Second}).DeleteRange(t.Context(), verify.Prefix([]byte("a/")))
 		if deleted != 2 || left != 0 || (err == nil) != wantEnd {
 			t.Errorf("with %q refused: got %d deleted, %d kept and %v", refused, deleted, left, err)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shardroot/shardroot/internal/client/outcomes"
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
@@ -27,9 +28,7 @@ func TestAWriteThatWasSignedAndNeverLeftCannotLandTwiceOrAfterARefusal(t *testin
 	w := &writer{client: c, signer: signingtest.Signer(t, signingtest.All), room: semaphore.NewWeighted(0), lanes: map[string]*lane{}, running: true}
 	first, second := &pending{from: new(submission), patience: patience{startedAt: remote.Now()}}, &pending{from: new(submission), patience: patience{startedAt: remote.Now()}}
 	for i, p := range []*pending{first, second} {
-		if err := p.prepare(&Write{Key: []byte{byte(i)}}, wire.RequestID{Nonce: [16]byte{byte(i)}}); err != nil {
-			t.Fatal(err)
-		}
+		p.Write, p.term.deadline = wire.Write{Key: []byte{byte(i)}, ID: w.signer.NewID(0, [8]byte{7: byte(i)})}, 1
 	}
 	open := &stream{conn: io.Discard, sending: true}
 	received := func(message int) *wire.Write {
@@ -41,19 +40,18 @@ func TestAWriteThatWasSignedAndNeverLeftCannotLandTwiceOrAfterARefusal(t *testin
 	}
 	synctest.Test(t, func(*testing.T) { // It waits for the goroutines that depart starts.
 		w.alarm = time.NewTimer(0)
-		w.depart([]departure{{stream: open, writes: []*pending{first}}, {stream: new(stream), writes: []*pending{second}}})
+		w.depart([]departure{{stream: open, writes: []*pending{first}}, {stream: new(stream), writes: []*pending{second}}}, outcomes.Date{})
 	})
 	if got := second.result(); got.Outcome != Unknown {
 		t.Errorf("if it were canceled now, it would end %v", got.Outcome)
 	}
-	c.log.signed.Store(maxIDEpochLag + 1)
-	w.depart([]departure{{stream: open, writes: []*pending{second}}})
+	w.depart([]departure{{stream: open, writes: []*pending{second}}}, outcomes.Date{Epoch: maxIDEpochLag + 1})
 
 	neighbour, sent := received(0), received(1)
 	digest := neighbour.Digest()
 	leaf := sha256.Sum256(slices.Concat(neighbour.Proof.Group.Salt[:], []byte{0, 2}, digest[:]))
 	rebuilt := &wire.Write{ID: neighbour.ID, Key: sent.Key, Proof: wire.WriteProof{Group: neighbour.Proof.Group, Index: 1, Path: leaf[:wire.GroupHashBytes]}}
-	increment(&rebuilt.ID.Nonce)
+	rebuilt.ID.Nonce[15]++
 	checker, err := signing.NewChecker(signingtest.Authority())
 	if err != nil {
 		t.Fatal(err)

@@ -40,10 +40,10 @@ type fake struct {
 	mu sync.Mutex
 	*history
 	keeping
+	deciding
 	clock   func() time.Time
 	shards  wire.Map
 	records map[string]string
-	ids     map[wire.RequestID]wire.Result
 	applied int
 	parts   []wire.Txn // that came to their primaries
 }
@@ -81,6 +81,10 @@ type faults struct {
 	// write, unless nil, replaces the results of a message. It calls apply to
 	// act honestly, and the writes beyond its results time out. If it returns nil, the connection is cut.
 	write func(writes []wire.Write, apply func() []wire.Result) []wire.Result
+	// A decision that a script gives comes true, in the next epoch, unless the node lies.
+	lies bool
+	// These withhold all proofs of outcomes, or those of keys before idFence from an inquiry.
+	provesNothing, lacksLowIDs bool
 	// appeal, unless nil, gives the result of an appeal, in place of a refusal.
 	appeal func(wire.Write) wire.Result
 	// part, unless nil, gives the result of a part of a transaction, in place of sealed.
@@ -88,7 +92,7 @@ type faults struct {
 }
 
 func newFake(t testing.TB, records map[string]string) *fake {
-	f := &fake{t: t, history: newHistory(t), clock: time.Now, records: map[string]string{}, ids: map[wire.RequestID]wire.Result{}}
+	f := &fake{t: t, history: newHistory(t), clock: time.Now, records: map[string]string{}}
 	authority := pkitest.NewAuthority(t)
 	publisher := string(authority.KeyPair(t, pki.Identity{Role: pki.Publisher, Name: "test"}).PEM())
 	f.config = client.Config{RegistryKey: f.key.Bytes(), CA: string(authority.Certificate()), Certificate: publisher}
@@ -246,6 +250,8 @@ func (n *fakeNode) read(path string, q *httpwire.Query, body []byte) (codec.Walk
 			return n.annexed(h, epoch), nil
 		}
 		return nil, httpwire.Errorf(httpwire.FutureEpoch, "not yet")
+	case httpwire.PathStatement, httpwire.PathOutcomes:
+		return n.readOutcomes(path, q, body)
 	case httpwire.PathConsistency:
 		return &httpwire.Consistency{Proof: h.consistency(q.OldSize, q.NewSize)}, nil
 	}
@@ -314,7 +320,7 @@ func (h *history) answers(t testing.TB, head httpwire.Head, body []byte) *httpwi
 func (n *fakeNode) apply(writes []wire.Write) (results []wire.Result) {
 	epoch := uint64(len(n.states))
 	for _, w := range writes {
-		result, repeated := n.ids[w.ID]
+		result, repeated := n.results[chainOf(w.Key)][w.Fingerprint()]
 		_, present := n.records[string(w.Key)]
 		switch {
 		case w.Validate() != nil || w.ID.Epoch >= epoch:
@@ -322,18 +328,18 @@ func (n *fakeNode) apply(writes []wire.Write) (results []wire.Result) {
 		case n.route(w.Key).Primary != n.id:
 			result = wire.Result{Outcome: wire.Refused, Reason: wire.NotPrimary}
 		case repeated:
+		case w.Proof.Group.Deadline < n.beat:
+			result = refusal(wire.Expired)
 		case w.Condition == wire.IfAbsent && present:
-			result = wire.Result{Outcome: wire.Refused, Reason: wire.ConditionFailed, Epoch: epoch}
-			n.ids[w.ID] = result
+			result = n.decide(w.Key, w.Fingerprint(), refusal(wire.ConditionFailed))
 		default:
 			if n.records[string(w.Key)] = string(w.Value); w.Delete {
 				delete(n.records, string(w.Key))
 			}
-			result = wire.Result{Outcome: wire.Sealed, Epoch: epoch}
-			n.ids[w.ID], n.applied = result, n.applied+1
+			result, n.applied = n.decide(w.Key, w.Fingerprint(), wire.Result{Outcome: wire.Sealed}), n.applied+1
 		}
 		results = append(results, result)
 	}
-	n.seal(n.t, verify.Header{Time: n.clock()}, n.shards.Routes, n.records)
+	n.sealDecided()
 	return results
 }

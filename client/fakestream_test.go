@@ -19,14 +19,15 @@ func (n *fakeNode) serveStream(w http.ResponseWriter) {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(n.lifetime, func() { conn.Close() })()
-	_, _ = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+httpwire.StreamProtocol+"\r\n\r\n") // A failure shows in the next read.
+	_, _ = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+httpwire.ProvenStreamProtocol+"\r\n\r\n") // A failure shows in the next read.
 	var runs []httpwire.Run
+	var proven httpwire.Proven
 	for number := uint64(0); ; number++ {
 		n.mu.Lock()
 		progress := httpwire.Progress{Epoch: uint64(len(n.states) - 1), MapVersion: n.faults.toldMap, CreditBytes: cmp.Or(n.faults.credit, 1<<30), Runs: runs}
 		most := n.faults.mostMessageWrites
 		n.mu.Unlock()
-		_, _ = conn.Write(httpwire.AppendFrame(nil, &progress))
+		_, _ = conn.Write(httpwire.AppendFrame(nil, &httpwire.ProvenProgress{Progress: progress, Proven: proven}))
 		var message httpwire.Writes
 		if httpwire.ReadFrame(buffered, httpwire.MaxBodyBytes, &message) != nil {
 			return
@@ -36,9 +37,9 @@ func (n *fakeNode) serveStream(w http.ResponseWriter) {
 			return
 		}
 		if len(message.Parts) > 0 {
-			runs = n.answerParts(number, message.Parts)
+			runs, proven = n.answerParts(number, message.Parts)
 		} else {
-			runs = n.answer(number, message.Writes)
+			runs, proven = n.answer(number, message.Writes)
 		}
 		if runs == nil {
 			return
@@ -47,12 +48,12 @@ func (n *fakeNode) serveStream(w http.ResponseWriter) {
 }
 
 // answer returns the result of every write, or nil if the connection is to be cut.
-func (n *fakeNode) answer(number uint64, writes []wire.Write) (runs []httpwire.Run) {
+func (n *fakeNode) answer(number uint64, writes []wire.Write) (runs []httpwire.Run, proven httpwire.Proven) {
 	n.mu.Lock()
 	n.requests[httpwire.PathWrites]++
 	n.mu.Unlock()
 	if n.await(n.lifetime, func() bool { return n.faults.stall != httpwire.PathWrites }); n.lifetime.Err() != nil {
-		return nil
+		return nil, proven
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -61,6 +62,11 @@ func (n *fakeNode) answer(number uint64, writes []wire.Write) (runs []httpwire.R
 		treat = honest
 	}
 	results := treat(writes, func() []wire.Result { return n.apply(writes) })
+	claims := make([]claim, len(writes))
+	for i := range writes {
+		claims[i] = claimOfWrite(&writes[i])
+	}
+	proven = n.bearOut(claims, results)
 	for i := 0; results != nil && i < len(writes); i++ {
 		run := httpwire.Run{Message: number, First: uint32(i), Count: 1, Result: wire.Result{Reason: wire.TimedOut}}
 		if i < len(results) {
@@ -68,5 +74,5 @@ func (n *fakeNode) answer(number uint64, writes []wire.Write) (runs []httpwire.R
 		}
 		runs = append(runs, run)
 	}
-	return runs
+	return runs, proven
 }

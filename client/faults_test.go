@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -29,6 +28,7 @@ type faultCase struct {
 	Name, Call, Log, Want string
 	Front, Once, Retry    bool
 	Lies                  bool
+	Proofs                string
 	MostRequests          int64
 	Scripts               [][]string
 }
@@ -62,14 +62,17 @@ func compressed(body []byte, coding string) []byte {
 }
 
 func TestTheFaultCasesOfBothClients(t *testing.T) {
-	var cases []faultCase
+	var cases, writes []faultCase
 	if err := json.Unmarshal(must(os.ReadFile("../testdata/faults/proxies.json")), &proxyReplies); err != nil {
 		t.Fatal(err)
 	}
 	if err := json.Unmarshal(must(os.ReadFile("../testdata/faults/cases.json")), &cases); err != nil {
 		t.Fatal(err)
 	}
-	for _, c := range cases {
+	if err := json.Unmarshal(must(os.ReadFile("../testdata/faults/writes.json")), &writes); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range append(slices.DeleteFunc(cases, func(c faultCase) bool { return c.Call != "root" }), writes...) {
 		t.Run(c.Name, func(t *testing.T) {
 			t.Parallel()
 			f := newFake(t, nil)
@@ -162,33 +165,41 @@ func (c faultCase) readRoot(t *testing.T, f *fake) string {
 func parseVerdict(text string) (r wire.Result) {
 	words := strings.Fields(text)
 	for n := range 32 {
-		if wire.Outcome(n).String() == words[0] {
+		if slices.Contains(words, wire.Outcome(n).String()) {
 			r.Outcome = wire.Outcome(n)
 		}
-		if slices.Contains(words[1:], wire.Reason(n).String()) {
+		if slices.Contains(words, wire.Reason(n).String()) {
 			r.Reason = wire.Reason(n)
 		}
 	}
-	r.Epoch, _ = strconv.ParseUint(words[len(words)-1], 10, 64) // It is 0 if there is none.
 	return r
 }
 
 func (c faultCase) write(t *testing.T, f *fake) string {
 	var ids []wire.RequestID // guarded by f.mu
-	next := map[string]func() string{"a": replies(c.Scripts[0]), "z": replies(c.Scripts[len(c.Scripts)-1])}
-	f.nodes[0].set(faults{
-		write: func(writes []wire.Write, _ func() []wire.Result) []wire.Result {
-			ids = append(ids, writes[0].ID)
-			if reply := next["a"](); reply != "cut" {
-				return []wire.Result{parseVerdict(reply)}
-			}
+	primary, next := f.nodes[0], map[string]func() string{"a": replies(c.Scripts[0]), "z": replies(c.Scripts[len(c.Scripts)-1])}
+	// treat returns no result for a cut.
+	treat := func(about claim) []wire.Result {
+		ids = append(ids, about.id)
+		reply := next[string(about.keys[0])]()
+		results := []wire.Result{parseVerdict(reply)}
+		if primary.faults.lies = false; strings.HasPrefix(reply, "hidden ") {
+			primary.bearOut([]claim{about}, results)
+			return []wire.Result{refusal(wire.Overloaded)}
+		}
+		// The fake would otherwise make it true.
+		if primary.faults.lies = strings.HasPrefix(reply, "false "); reply == "cut" {
 			return nil
-		},
-		part: func(part *wire.Txn) wire.Result {
-			ids = append(ids, part.ID)
-			return parseVerdict(next[string(part.Own()[0].Key)]())
-		},
-	})
+		}
+		return results
+	}
+	f.setAll(faults{provesNothing: c.Proofs == "none", lacksLowIDs: c.Proofs == "not of a"})
+	f.mu.Lock()
+	primary.faults.write = func(writes []wire.Write, _ func() []wire.Result) []wire.Result {
+		return treat(claimOfWrite(&writes[0]))
+	}
+	primary.faults.part = func(part *wire.Txn) wire.Result { return treat(claimOf(part))[0] }
+	f.mu.Unlock()
 	options, earlier := client.Options{ReadTimeout: time.Hour, WritePatience: time.Hour, MaxCreditWait: time.Hour}, client.RequestID{}
 	if c.Once {
 		options.WritePatience = -1
@@ -202,12 +213,12 @@ func (c faultCase) write(t *testing.T, f *fake) string {
 	} else {
 		got = must(writer.Commit(t.Context(), client.Txn{Writes: []client.Write{{Key: []byte("a"), IfAbsent: true}, {Key: []byte("z"), IfAbsent: true}}, RetryOf: earlier}))
 	}
-	if root, err := writer.Root(t.Context()); err != nil || root.Epoch != 4 {
+	if root, err := writer.Root(t.Context()); err != nil || root.Epoch < got.Epoch {
 		t.Errorf("afterwards the latest root is %v, with the error %v", root, err)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if len(ids) == 0 || slices.ContainsFunc(ids, func(id wire.RequestID) bool { return client.RequestID(id) != got.ID }) {
+	if len(ids) == 0 || slices.ContainsFunc(ids, func(id wire.RequestID) bool { return !isOf(id, got) }) {
 		t.Errorf("the attempts have the ids %v, and the result has %v", ids, got.ID)
 	}
 	return strings.Join(strings.Fields(strings.TrimSuffix(fmt.Sprintf("%v %v %d", got.Outcome, got.Reason, got.Epoch), " 0")), " ")

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/outcomes"
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -46,13 +47,15 @@ type departure struct {
 	stream *stream
 	writes []*pending
 	frame  []byte
+	slow   bool // the stream is narrow
 }
 
 // flush sends the writes for which there is credit.
 func (w *writer) flush() {
-	departures, ended := w.board()
+	date := w.statements.Date()
+	departures, ended := w.board(date.Fresh)
 	departures, needless := dropNeedless(departures)
-	if w.depart(departures); len(needless) > 0 {
+	if w.depart(departures, date); len(needless) > 0 {
 		ended = append(ended, needless...)
 		w.wakeSoon() // Their credit is unused.
 	}
@@ -61,30 +64,41 @@ func (w *writer) flush() {
 	}
 }
 
-// depart signs messages together, and launches them.
-func (w *writer) depart(departures []departure) {
-	var all []*wire.Write
-	var parts []*wire.Txn
-	epoch := w.client.log.signed.Load()
+// sign signs the writes of some messages. Nearly always they all get one deadline, and so share signatures.
+func (w *writer) sign(departures []departure, date outcomes.Date) {
+	usual, count := date.Deadline(1), 0
+	for _, d := range departures {
+		count += len(d.writes)
+	}
+	all := make([]*wire.Write, 0, count)
+	others, parts := map[uint64][]*wire.Write{}, map[uint64][]*wire.Txn{}
 	for _, d := range departures {
 		if !d.writes[0].isPart() {
 			groupByShard(d.writes)
-			all = slices.Grow(all, len(d.writes))
 		}
 		for _, p := range d.writes {
-			if p.isPart() {
-				p.part.leave(epoch)
-				parts = append(parts, &p.part.Txn)
-				continue
+			switch deadline := p.leave(date, d.slow); {
+			case p.isPart():
+				parts[deadline] = append(parts[deadline], &p.part.Txn)
+			case deadline == usual:
+				all = append(all, &p.Write)
+			default:
+				others[deadline] = append(others[deadline], &p.Write)
 			}
-			if !p.left && p.ID.Epoch+maxIDEpochLag < epoch {
-				p.renew(epoch) // It has waited long, and nodes forget old ids.
-			}
-			all, p.left = append(all, &p.Write), true
 		}
 	}
-	w.signer.Sign(all)
-	w.signer.SignTxns(parts)
+	w.signer.SignUntil(usual, all)
+	for deadline, writes := range others {
+		w.signer.SignUntil(deadline, writes)
+	}
+	for deadline, txns := range parts {
+		w.signer.SignTxnsUntil(deadline, txns)
+	}
+}
+
+// depart signs messages together, and launches them.
+func (w *writer) depart(departures []departure, date outcomes.Date) {
+	w.sign(departures, date)
 	// Once the writes can be answered or recalled, their owners may reuse the keys and values.
 	var message httpwire.Writes
 	for i := range departures {
@@ -199,8 +213,8 @@ func (l *lane) noteRest(rest, at time.Duration) {
 	}
 }
 
-// board takes the writes that are to leave now from their lanes, and those that never will.
-func (w *writer) board() (departures []departure, ended []*pending) {
+// board takes the writes that are to leave now from their lanes, and those that never will. None leaves unless roots are fresh.
+func (w *writer) board(fresh bool) (departures []departure, ended []*pending) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	at, blocked, lingering, wide := remote.Now(), false, false, len(w.lanes) > wideLanes
@@ -224,7 +238,7 @@ func (w *writer) board() (departures []departure, ended []*pending) {
 			}
 			continue
 		}
-		if s := w.openStream(l); at < s.heldUntil {
+		if s := w.openStream(l); at < s.heldUntil || !fresh {
 			continue
 		} else if s.open() && wide && l.ripeAt(at) > at {
 			lingering, nextRipe = true, min(nextRipe, l.ripeAt(at))
@@ -232,7 +246,7 @@ func (w *writer) board() (departures []departure, ended []*pending) {
 			narrow = append(narrow, l)
 		} else if s.open() && at >= w.flushAt {
 			for _, writes := range l.board(at) {
-				departures = append(departures, departure{stream: s, writes: writes})
+				departures = append(departures, departure{stream: s, writes: writes, slow: s.narrowBytes > 0})
 			}
 			ended = append(ended, l.expire(at, &w.client.options)...)
 		}

@@ -24,7 +24,7 @@ func TestWritesForThousandsOfNodesLeaveAFewAtATime(t *testing.T) {
 			for ; step < 50 && sent < (step+1)*writesPerStep; sent++ {
 				w.lane(fmt.Sprint(sent%lanes)).add(&pending{Write: wire.Write{Key: []byte("k")}}, remote.Now())
 			}
-			departures, _ := w.board()
+			departures, _ := w.board(true)
 			if len(departures) > 2*writesPerStep {
 				t.Fatalf("step %d: %d messages left at once", step, len(departures))
 			}
@@ -77,7 +77,7 @@ func TestABusyClientSendsRestingNodesFewMessagesAndMissesNoRound(t *testing.T) {
 		messages := 0
 		for ; remote.Now() < rest; time.Sleep(wideStep) {
 			l.add(&pending{Write: wire.Write{Key: []byte("k")}}, remote.Now())
-			departures, _ := w.board()
+			departures, _ := w.board(true)
 			messages += len(departures)
 		}
 		if messages > 6 || l.waiting() && l.head().queuedAt < rest-maxLinger {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/outcomes"
 	"github.com/shardroot/shardroot/internal/client/remote"
 )
 
@@ -15,8 +16,8 @@ func TestAKeptWriteThatQueuedBehindDecidedOnesIsSentAgain(t *testing.T) {
 			turns, sentAt := new(shardTurns), remote.Now()-waited
 			turns.decidedAt.Store(int64(sentAt))
 			ahead, behind := pending{turns: turns, patience: patience{startedAt: sentAt}, queuedAt: sentAt}, pending{turns: turns, patience: patience{startedAt: sentAt}, queuedAt: sentAt}
-			ahead.record(first, each, false)
-			if got, want := behind.record(failure, each, false), first.decides(); got != want {
+			ahead.record(first, each, outcomes.Date{})
+			if got, want := behind.record(failure, each, outcomes.Date{}), first.decides(); got != want {
 				t.Errorf("%s behind a write that ended %v: sent again: %v, want %v", failure.reason, first.outcome, got, want)
 			}
 		}

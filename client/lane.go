@@ -218,7 +218,7 @@ func (l *lane) expire(at time.Duration, options *Options) (expired []*pending) {
 
 // sharedReason returns the reason of the last failure, unless that was about the one write which met it.
 func (l *lane) sharedReason() Reason {
-	if r := l.failure.reason; r != Forbidden && r != BadInput && r != IDTooOld && r != Conflict {
+	if r := l.failure.reason; r != Forbidden && r != BadInput && r != IDTooOld && r != Conflict && r != Expired {
 		return r
 	}
 	return ""

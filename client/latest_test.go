@@ -108,10 +108,16 @@ func TestAFalseAcknowledgementBlocksNoRead(t *testing.T) {
 		falselyAcknowledge(wire.Sealed, 0), falselyAcknowledge(wire.Superseded, 0), falselyAcknowledge(wire.Refused, wire.ConditionFailed),
 	} {
 		f := newFake(t, fruit)
-		f.nodes[0].set(script(lie, lie, honest))
+		attempts := 0
+		f.nodes[0].set(faults{lies: true, write: func(writes []wire.Write, apply func() []wire.Result) []wire.Result {
+			if attempts++; attempts > 2 {
+				return apply()
+			}
+			return lie(writes, apply)
+		}})
 		c := f.client(client.Options{WritePatience: -1})
-		if got := must(c.Put(t.Context(), []byte("apple"), []byte("lost"))); got.Outcome != client.Unknown || got.Reason != client.Unconfirmed {
-			t.Errorf("got %+v, want unknown and unconfirmed", got)
+		if got := must(c.Put(t.Context(), []byte("apple"), []byte("lost"))); got.Outcome != client.Refused || got.Reason != client.Unconfirmed {
+			t.Errorf("got %+v, want refused and unconfirmed", got)
 		}
 		wantValue(t, c, "apple", "red")
 		if got, err := scan(t, c, verify.Question{Start: []byte("h")}, func() {}); got != "kiwiplum" || err != nil {
@@ -133,20 +139,20 @@ func TestAFalseAcknowledgementBlocksNoRead(t *testing.T) {
 	}
 }
 
-func TestAWriteThatWaitsForItsRootEndsWhenTheCallerDoes(t *testing.T) {
+func TestAWriteThatWaitsForItsProofEndsWhenTheCallerDoes(t *testing.T) {
 	f := newFake(t, nil)
 	c := f.client(client.Options{ReadTimeout: time.Hour})
 	must(c.Put(t.Context(), []byte("k"), nil))
 	f.nodes[0].set(script(func(_ []wire.Write, apply func() []wire.Result) []wire.Result {
 		for _, n := range f.nodes {
-			n.faults.stall, n.requests[httpwire.PathRoot] = httpwire.PathRoot, 0
+			n.faults.stall, n.faults.provesNothing = httpwire.PathOutcomes, true
 		}
 		return apply()
 	}))
 	ctx, end := context.WithCancel(t.Context())
 	defer end()
 	go func() {
-		f.await(ctx, func() bool { return f.applied == 2 && f.nodes[0].requests[httpwire.PathRoot] > 0 })
+		f.await(ctx, func() bool { return f.applied == 2 && f.nodes[0].requests[httpwire.PathOutcomes] > 0 })
 		end()
 	}()
 	if got := must(c.Put(ctx, []byte("k"), nil)); got.Outcome != client.Unknown || got.Reason != client.Canceled {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/outcomes"
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -41,8 +42,8 @@ func TestAWriteThatWasTooSlowToArriveIsTriedOnANarrowStream(t *testing.T) {
 	p, sentAt := new(pending), remote.Now()-flightTimeout-time.Second
 	p.startedAt = sentAt
 	s := &stream{heardAt: remote.Now(), unansweredBytes: 1 << 20, flights: []*flight{{sentAt: sentAt, writes: []*pending{nil, p}}}}
-	if s.narrow(); s.narrowBytes != firstNarrowBytes || !p.record(verdict{reason: Unreachable}, DefaultWritePatience, false) {
-		t.Errorf("messages have %d bytes, and the write has %v of patience left", s.narrowBytes, p.deadline(DefaultWritePatience)-remote.Now())
+	if s.narrow(); s.narrowBytes != firstNarrowBytes || !p.record(verdict{reason: Unreachable}, DefaultWritePatience, outcomes.Date{}) {
+		t.Errorf("messages have %d bytes, and the write has %v of patience left", s.narrowBytes, p.giveUpAt(DefaultWritePatience)-remote.Now())
 	}
 }
 
@@ -73,7 +74,7 @@ func TestNarrowStreamsTakeTurnsOnTheLink(t *testing.T) {
 	turns := map[*stream]bool{}
 	for range 3 {
 		w.flushAt = 0
-		departures, _ := w.board()
+		departures, _ := w.board(true)
 		if len(departures) != 2 || departures[0].stream.narrowBytes != 0 || turns[departures[1].stream] {
 			t.Fatalf("got %d messages, want one for the wide stream and one for a narrow one that has had no turn", len(departures))
 		}
@@ -82,7 +83,7 @@ func TestNarrowStreamsTakeTurnsOnTheLink(t *testing.T) {
 			w.launch(d.stream, d.writes, nil)
 		}
 		w.flushAt = 0
-		if more, _ := w.board(); len(more) > 0 {
+		if more, _ := w.board(true); len(more) > 0 {
 			t.Fatalf("%d messages left on a full link", len(more))
 		}
 		for url, l := range w.lanes {

@@ -6,9 +6,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/outcomes"
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // This file sends a transaction as one pending write for each of its shards. The parts are routed
@@ -25,16 +27,21 @@ type transaction struct {
 
 	mu sync.Mutex
 	id wire.RequestID
-	// left and inDoubt are as in a pending, for all the parts together (R6).
+	// These are as in a pending, for all the parts together.
 	left, inDoubt bool
-	unfinished    int // parts
-	attempts      int // the most of any part
-	// over is set once a part has finished. The others are then not sent again: either the
-	// outcome is known, or they would wait in vain for that one. Only the inquest may still need them.
+	term          term
+	fingerprint   wire.Fingerprint // under id
+	verdicts      []verify.Verdict // what is proven, for each operation
+	// stalled is one more than the index of an operation whose last attempt was hopeless, or zero. The other parts then keep the deadline too.
+	stalled    int
+	unfinished int // parts
+	attempts   int // the most of any part
+	// over is set once a part has finished. The others are then not sent again: either the outcome is
+	// known, or they would wait in vain for that one. Only an appeal moves the deadline from then on.
 	over, delivered bool
-	failure         verdict // of a part that was given up
-	failedKey       []byte  // of that part
-	inquest         inquest
+	speaker         *pending // the part that is pursued for the whole, if any
+	failure         verdict  // of a part that was given up
+	failedKey       []byte   // of that part
 	movedAt         time.Duration
 }
 
@@ -42,15 +49,23 @@ type transaction struct {
 type part struct {
 	wire.Txn
 	of *transaction
-	// away says that its attempt has left. One that ends before that tells nothing of its shard.
-	away bool
+	// kept says that its attempt did not get a later deadline.
+	kept bool
 }
 
-func newTransaction(whole wire.Txn, inDoubt bool) *transaction {
-	return &transaction{
-		whole: whole, bare: whole.Bare(), id: whole.ID, left: whole.ID != wire.RequestID{}, inDoubt: inDoubt,
-		failedKey: whole.Ops[0].Key, inquest: newInquest(&whole),
+func newTransaction(whole wire.Txn, id wire.RequestID, term term) *transaction {
+	t := &transaction{
+		whole: whole, bare: whole.Bare(), term: term, left: term.given, inDoubt: term.live,
+		failedKey: whole.Ops[0].Key, verdicts: make([]verify.Verdict, len(whole.Ops)),
 	}
+	t.name(id)
+	return t
+}
+
+func (t *transaction) name(id wire.RequestID) {
+	named := t.bare
+	named.ID = id
+	t.id, t.fingerprint = id, named.Fingerprint()
 }
 
 // cut returns the part for a shard in which t has keys.
@@ -75,10 +90,16 @@ func (w *writer) commit(s *submission, t *transaction) {
 	t.weight = min(t.weight, w.client.options.MaxPendingBytes)
 	if w.room.Acquire(s.ctx, t.weight) != nil {
 		t.failure = verdict{reason: Canceled}
-		s.deliver(0, t.result(t.failure))
+		s.deliver(0, t.result(""))
 		return
 	}
-	w.underWay.Add(int64(len(parts)))
+	if w.underWay.Add(int64(len(parts))); t.term.foreign {
+		for _, p := range parts {
+			p.last = foreignID
+		}
+		w.finish(parts)
+		return
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.unsent[obstacle{}] = append(w.unsent[obstacle{}], unsentTxn{parts: parts, since: remote.Now()})
@@ -119,7 +140,7 @@ func (w *writer) fitParts(writes []*pending, routes *routing.Table) []*pending {
 		case p.part.isNeedless():
 			needless = append(needless, p)
 		case p.last.reason == Conflict && p.part.of.hasShardDown(routes) && !w.abandoned(p) &&
-			remote.Now() < p.deadline(w.client.options.WritePatience):
+			remote.Now() < p.giveUpAt(w.client.options.WritePatience):
 			idle = append(idle, p)
 		default:
 			fitted = p.divide(fitted, routes)
@@ -155,7 +176,7 @@ func (p *part) isNeedless() bool {
 	t := p.of
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.over && (t.delivered || !t.inquest.needs(&p.Txn))
+	return t.over
 }
 
 // dropNeedless takes out the parts whose transactions have been refused elsewhere while they waited for credit.
@@ -179,20 +200,23 @@ func dropNeedless(departures []departure) (_ []departure, needless []*pending) {
 // comparePlaces puts parts in the order in which their transactions were released.
 func comparePlaces(a, b *pending) int { return cmp.Compare(a.place, b.place) }
 
-// recordPart is what record does for a part alone.
-func (p *pending) recordPart() {
+// recordPart is what record does for a part alone. It reports whether the attempt expired only because it kept a deadline that can now move.
+func (p *pending) recordPart() (revived bool) {
 	t, v := p.part.of, &p.last
-	inDoubt := !p.decided() && v.outcome != Refused && v.reason != IDTooOld
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.inDoubt = t.inDoubt || inDoubt
-	p.inDoubt = t.inDoubt
-	if p.part.away {
-		t.inquest.heard(&p.part.Txn, p.last)
+	if v.reason.isHopeless() {
+		t.stalled = int(p.part.Before) + 1
+	} else if first := int(p.part.Before); first < t.stalled && t.stalled <= first+len(p.part.Own()) {
+		t.stalled = 0
 	}
-	if p.part.away = false; p.last.fails() {
-		t.inquest.failed(p.last.epoch)
+	if v.reason == Expired && t.stalled != 0 {
+		*v = verdict{outcome: Refused, reason: Conflict} // It waits for the other shard.
 	}
+	revived = v.reason == Expired && p.part.kept
+	t.inDoubt = t.inDoubt || !p.decided() && v.outcome != Refused && v.reason != IDTooOld
+	p.inDoubt = p.inDoubt || t.inDoubt
+	return revived
 }
 
 // lastMove notes when a part met a change of primary, unless that is zero, and returns when one last did.
@@ -204,58 +228,47 @@ func (t *transaction) lastMove(at time.Duration) time.Duration {
 	return t.movedAt
 }
 
-// leave gives p the id under which it is about to be signed. The first to leave may renew that.
-func (p *part) leave(sealedEpoch uint64) {
+// leave is pending.leave for a part. The first to leave may renew the id.
+func (p *part) leave(date outcomes.Date, slow bool) uint64 {
 	t := p.of
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.left && t.id.Epoch+maxIDEpochLag < sealedEpoch {
-		t.id.Epoch = sealedEpoch
+	if id := t.id; !t.left && id.Epoch+maxIDEpochLag < date.Epoch {
+		id.Epoch = date.Epoch
+		t.name(id)
 	}
-	if !t.left {
-		t.inquest.soonest = max(t.id.Epoch, sealedEpoch) + 1
-	}
-	p.ID, t.left, p.away = t.id, true, true
-	t.inquest.sent(&p.Txn)
+	p.ID, t.left, p.kept = t.id, true, t.stalled != 0 || t.over
+	return t.term.leave(t.id, date, p.kept, slow && !t.over)
 }
 
-// finishPart takes the end of one part, and returns the room that this frees. The first part that
-// is sealed speaks for the transaction, and so does the first failure once the inquest is closed.
-// Otherwise the result must wait for every attempt, and the last part may stay under way to appeal them all.
-func (w *writer) finishPart(p *pending) (weight int64, appealed bool) {
+// finishPart takes the end of one part, and returns the room that this frees. A proof from any shard can speak for the
+// transaction. Failing that, one part stays under way and is pursued for it: the first whose condition fails, or else the last.
+func (w *writer) finishPart(p *pending) (weight int64, pursued bool) {
 	t := p.part.of
 	t.mu.Lock()
-	t.over, t.inDoubt = true, t.inDoubt || p.inDoubt
-	t.attempts = max(t.attempts, p.attempts)
-	// A conflict is what the other shards see of any trouble at one.
-	if p.last.fails() {
-		t.inquest.failed(p.last.epoch) // It may come from an appeal.
-	} else if p.last.reason != "" && cmp.Or(t.failure.reason, Conflict) == Conflict {
+	t.over, t.attempts = true, max(t.attempts, p.attempts)
+	// A conflict or an expiry is what the other shards see of any trouble at one.
+	if !p.decided() && p.last.reason != "" && (t.failure.reason == "" || t.failure.reason == Conflict || t.failure.reason == Expired) {
 		t.failure, t.failedKey = p.last, p.Key
 	}
-	if t.unfinished == 1 && !t.delivered && !t.inquest.closed() && t.attempts > 0 && w.startAppeal(p, t.failedKey, t.failure.reason) {
-		t.mu.Unlock()
+	final := t.verdict().Final()
+	if t.speaker == nil && (t.unfinished == 1 || p.decided()) {
+		t.speaker, p.attempts, p.inDoubt = p, t.attempts, p.inDoubt || t.inDoubt
+	}
+	speaks, key, why := t.speaker == p, t.failedKey, t.failure.reason
+	t.mu.Unlock()
+	if speaks && !final && w.pursue(p, key, why) {
 		return 0, true
 	}
+	t.mu.Lock()
 	if t.unfinished--; t.unfinished == 0 {
 		weight = t.weight
 	}
-	deliver, result := !t.delivered && (p.decided() && !p.last.fails() || t.inquest.closed() || t.unfinished == 0), t.result(p.last)
+	deliver, result := !t.delivered && (final || speaks), t.result(p.doubt)
 	t.delivered = t.delivered || deliver
 	t.mu.Unlock()
 	if deliver {
 		p.from.deliver(0, result)
 	}
 	return weight, false
-}
-
-func (t *transaction) result(last verdict) Result {
-	switch {
-	case last.decides() && !last.fails():
-	case t.inquest.closed():
-		last = failureIn(t.inquest.first)
-	default:
-		last = t.failure
-	}
-	return last.result(t.id, t.attempts, t.inDoubt)
 }

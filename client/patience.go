@@ -13,7 +13,7 @@ import (
 // no more than mostPatience times the first.
 
 const (
-	// A write whose attempt is unresolved has all of mostPatience, since Unknown is the least useful outcome.
+	// A write whose attempt is unresolved has all of mostPatience, since it may only have met a slow failover.
 	mostPatience = 3
 	// An appeal ends appealTime after the most patience, so an attempt that has run past that shortens it.
 	// It always has leastAppealTime, or a censor could hold attempts until none was left to reach the backups.
@@ -51,8 +51,8 @@ func (p *patience) appealWait(each time.Duration) time.Duration {
 	return max(p.limit(each)+appealTime-remote.Now(), leastAppealTime)
 }
 
-// deadline returns the time after which a failed attempt is p's last.
-func (p *pending) deadline(each time.Duration) time.Duration {
+// giveUpAt returns the time after which a failed attempt is p's last.
+func (p *pending) giveUpAt(each time.Duration) time.Duration {
 	if p.inDoubt {
 		return p.limit(each)
 	}

@@ -5,13 +5,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/outcomes"
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 // pendingOverheadBytes is about the size of a pending.
-const pendingOverheadBytes = 256
+const pendingOverheadBytes = 320
 
 // A submission is one call of Submit.
 type submission struct {
@@ -27,31 +28,35 @@ type submission struct {
 // time: whichever took it from a lane or a flight.
 type pending struct {
 	wire.Write
-	part    *part  // nil unless it is one of a transaction
-	place   uint64 // of that transaction, among all that were released
-	from    *submission
-	index   int
-	invalid error
-	turns   *shardTurns // of which it holds one, unless nil
-	table   *routing.Table
-	route   *routing.Route // its key's, in table
+	part  *part  // nil unless it is one of a transaction
+	place uint64 // of that transaction, among all that were released
+	from  *submission
+	index int
+	turns *shardTurns // of which it holds one, unless nil
+	table *routing.Table
+	route *routing.Route // its key's, in table
 
 	patience
 	queuedAt time.Duration // when it entered its lane
 	attempts int
-	// inDoubt is set once an attempt is unresolved. From then on a refusal
-	// covers only its own attempt, and the outcome is Unknown (R6).
+	// inDoubt is set once an attempt has had no answer, or none that was a refusal.
 	inDoubt bool
 	// left is set once it has been signed, perhaps in an earlier submission. The id then stays.
-	left     bool
-	appealed bool // it has been brought to the backups, after its last attempt
-	last     verdict
+	left bool
+	// hopeless says that its next attempt keeps the deadline. term is unused in a part, whose transaction has one.
+	hopeless bool
+	// outlastsID says that its patience has not ended, but its id is too old for another deadline.
+	outlastsID bool
+	term       term
+	stage      stage
+	doubt      Reason // unless empty, why its outcome is unknown
+	last       verdict
 	// detours counts the backups tried after the primary stayed unreachable. One
 	// of them can tell whether the shard has a quorum.
 	detours int
 }
 
-// A verdict is how one attempt ended.
+// A verdict is how one attempt ended. One that decides is only a node's word until writer.conclude has seen its proof.
 type verdict struct {
 	outcome Outcome
 	epoch   uint64
@@ -122,27 +127,63 @@ func (p *pending) mayHaveMoved() bool {
 	return p.last.reason == Unreachable || p.last.reason == NoQuorum || p.last.reason == notPrimary
 }
 
+// id returns the request id of p, or of its transaction. The caller of a part's holds that one's lock.
+func (p *pending) id() wire.RequestID {
+	if p.isPart() {
+		return p.part.of.id
+	}
+	return p.ID
+}
+
+// withTerm calls use with the term of p, or of its transaction.
+func (p *pending) withTerm(use func(*term)) {
+	if !p.isPart() {
+		use(&p.term)
+		return
+	}
+	p.part.of.mu.Lock()
+	defer p.part.of.mu.Unlock()
+	use(&p.part.of.term)
+}
+
 // record notes how an attempt ended, and reports whether to make another.
-func (p *pending) record(v verdict, each time.Duration, disputes bool) (retry bool) {
+func (p *pending) record(v verdict, each time.Duration, date outcomes.Date) (retry bool) {
 	p.last = v
 	p.attempts++
+	// A deadline that was kept on purpose says nothing of the attempt but that the shard is back.
+	revived := v.reason == Expired && p.hopeless
 	if p.isPart() {
-		p.recordPart()
+		revived = p.recordPart()
 	}
-	p.reckon(each)
-	switch {
-	case p.decided(), v.reason.isObjection() && !disputes:
+	if p.reckon(each); p.decided() {
 		return false
-	case v.reason == IDTooOld:
-		if p.inDoubt {
-			return false
-		}
-		// The primary may yet recall the ids. The write keeps its own, or a dishonest
-		// primary could get it signed twice and apply both (R7).
-	case v.outcome != Refused:
-		p.inDoubt = true
 	}
-	if remote.Now() < p.deadline(each) {
+	v, p.hopeless = p.last, p.last.reason.isHopeless()
+	// An expiry shows that the write has waited, at the node or on the way, as one without an answer does.
+	expired := v.reason == Expired && !revived
+	p.inDoubt = p.inDoubt || expired || v.outcome != Refused && v.reason != IDTooOld
+	var t term
+	var idEpoch uint64
+	p.withTerm(func(own *term) {
+		if expired {
+			own.expiries++
+		}
+		t, idEpoch = *own, p.id().Epoch
+	})
+	giveUpAt := p.giveUpAt(each)
+	switch {
+	case date.IsAging(idEpoch) && t.live && (v.reason == Expired || date.IsPast(t.deadline)), v.reason == IDTooOld && date.Forgets(idEpoch):
+		p.outlastsID = !p.isPart() && !t.given && !v.reason.isObjection() && remote.Now() < giveUpAt
+		return false
+	case revived:
+		p.detours = 0
+		return each > 0
+	case v.reason.isObjection() && (!t.live || date.IsPast(t.deadline)):
+		giveUpAt = 0
+	case v.reason == NoQuorum && date.Closes(t.deadline):
+		giveUpAt = min(giveUpAt, p.startedAt+each) // Its refusal can be proven now.
+	}
+	if remote.Now() < giveUpAt && (p.detours == 0 || !v.reason.isObjection()) {
 		p.detours = 0
 		return true
 	}
@@ -151,24 +192,39 @@ func (p *pending) record(v verdict, each time.Duration, disputes bool) (retry bo
 		return false
 	}
 	p.detours++
-	return v.reason == Unreachable && !p.inDoubt && each > 0 && p.detours <= maxDetours
+	return (v.reason == Unreachable && !p.inDoubt || v.reason == Forbidden && !t.live) && each > 0 && p.detours <= maxDetours
 }
 
-// renew gives p a newer id. It must never have been signed under the old one.
-func (p *pending) renew(sealedEpoch uint64) {
-	p.ID.Epoch = max(p.ID.Epoch, sealedEpoch)
-	p.Hash()
+// leave readies p for a signature, and returns the deadline for that. On a slow link it gets a far one in any case.
+func (p *pending) leave(date outcomes.Date, slow bool) (deadline uint64) {
+	if p.isPart() {
+		return p.part.leave(date, slow)
+	}
+	if !p.left && p.ID.Epoch+maxIDEpochLag < date.Epoch {
+		p.ID.Epoch = date.Epoch // It has waited long, and nodes forget old ids.
+		p.Hash()
+	}
+	p.left = true
+	return p.term.leave(p.ID, date, p.hopeless, slow)
 }
 
-func (p *pending) result() Result { return p.last.result(p.ID, p.attempts, p.inDoubt) }
+func (p *pending) result() Result {
+	return p.last.result(p.term.publicID(p.ID), p.attempts, p.term.live, p.doubt)
+}
 
-// result returns how a write ends whose last attempt ended as v.
-func (v *verdict) result(id wire.RequestID, attempts int, inDoubt bool) Result {
-	r := Result{Outcome: Refused, Reason: v.reason, Detail: v.detail, ID: RequestID(id), Attempts: attempts}
-	if v.decides() {
+// result returns how a write ends whose last attempt ended as v. If it is live and undecided, doubt may say why.
+func (v *verdict) result(id RequestID, attempts int, live bool, doubt Reason) Result {
+	r := Result{Outcome: Refused, Reason: v.reason, Detail: v.detail, ID: id, Attempts: attempts}
+	switch {
+	case v.decides():
 		r.Outcome, r.Epoch = v.outcome, v.epoch
-	} else if inDoubt {
-		r.Outcome = Unknown
+	case live:
+		if r.Outcome = Unknown; doubt != "" && doubt != v.reason {
+			r.Reason, r.Detail = doubt, ""
+			if v.reason != "" {
+				r.Detail = "its last attempt ended as " + string(v.reason)
+			}
+		}
 	}
 	return r
 }

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/outcomes"
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -19,7 +20,7 @@ func TestNoRefusalGivesAWriteAnotherID(t *testing.T) {
 		for _, outcome := range []Outcome{Refused, Unknown} {
 			p := &pending{Write: wire.Write{ID: wire.RequestID{Epoch: 7}}, patience: patience{startedAt: remote.Now()}}
 			before := p.Digest()
-			if p.record(verdict{outcome: outcome, reason: reasonOf(reason)}, time.Minute, false); p.Digest() != before || p.attempts == 0 {
+			if p.record(verdict{outcome: outcome, reason: reasonOf(reason)}, time.Minute, outcomes.Date{}); p.Digest() != before || p.attempts == 0 {
 				t.Errorf("after %v/%v the write has the id %v and %d attempts", outcome, reason, p.ID, p.attempts)
 			}
 		}
@@ -29,14 +30,14 @@ func TestNoRefusalGivesAWriteAnotherID(t *testing.T) {
 func TestAWriteThatWaitedItsTurnOutlastsAChangeOfPrimary(t *testing.T) {
 	for _, reason := range []Reason{notPrimary, NoQuorum, Unreachable} {
 		p := &pending{patience: patience{startedAt: remote.Now()}}
-		p.record(verdict{outcome: Refused, reason: Overloaded}, time.Minute, false)
+		p.record(verdict{outcome: Refused, reason: Overloaded}, time.Minute, outcomes.Date{})
 		p.startedAt -= time.Hour
 		for attempt := range 2 * maxDetours {
-			if !p.record(verdict{outcome: Refused, reason: reason}, time.Minute, false) {
+			if !p.record(verdict{outcome: Refused, reason: reason}, time.Minute, outcomes.Date{}) {
 				t.Fatalf("it gave up after %d refusals as %s", attempt+1, reason)
 			}
 		}
-		if p.startedAt -= time.Hour; reason != Unreachable && p.record(verdict{outcome: Refused, reason: reason}, time.Minute, false) {
+		if p.startedAt -= time.Hour; reason != Unreachable && p.record(verdict{outcome: Refused, reason: reason}, time.Minute, outcomes.Date{}) {
 			t.Errorf("%s gave it its patience a third time", reason)
 		}
 	}
@@ -47,8 +48,8 @@ func TestAPartOutlastsAnotherShardsChangeOfPrimary(t *testing.T) {
 	const each = time.Hour
 	of, startedAt := new(transaction), remote.Now()-2*each
 	moved, sound := pending{part: &part{of: of}, patience: patience{startedAt: startedAt}}, pending{part: &part{of: of}, patience: patience{startedAt: startedAt}}
-	moved.record(verdict{outcome: Refused, reason: notPrimary}, each, false)
-	if !sound.record(verdict{outcome: Refused, reason: Conflict}, each, false) {
+	moved.record(verdict{outcome: Refused, reason: notPrimary}, each, outcomes.Date{})
+	if !sound.record(verdict{outcome: Refused, reason: Conflict}, each, outcomes.Date{}) {
 		t.Error("it gave up the transaction, whose other part had just got time for a failover")
 	}
 }
@@ -65,9 +66,9 @@ func TestChangesOfPrimaryGiveATransactionNoMoreTimeThanDoubtDoes(t *testing.T) {
 			}
 			for v, again := moved, true; again && len(parts) > 0; v, parts = later, parts[1:] {
 				time.Sleep(step)
-				again = parts[0].record(v, each, false)
+				again = parts[0].record(v, each, outcomes.Date{})
 				for i := 1; i < len(parts); i++ {
-					again = parts[i].record(verdict{outcome: Refused, reason: Conflict}, each, false) && again
+					again = parts[i].record(verdict{outcome: Refused, reason: Conflict}, each, outcomes.Date{}) && again
 				}
 			}
 			if got, want := remote.Now()-began, 4*step; got != want {

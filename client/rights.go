@@ -8,7 +8,7 @@ import (
 )
 
 // rights are what the client's certificate allows. Nodes enforce them, and the
-// client knows them only to say why a write is refused. The zero value has none.
+// client knows them so as to refuse a write before it is sent. The zero value has none.
 type rights struct {
 	id      pki.Identity
 	expires time.Time
@@ -37,11 +37,22 @@ func (r rights) check() error {
 	return nil
 }
 
-// explain says why each write was forbidden, given whether the certificate allows the one at an index.
-func (r rights) explain(allowed func(int) bool, done func(int, Result)) func(int, Result) {
+// refusal returns why a write is not sent, if it is invalid or not allowed.
+func (r rights) refusal(invalid error, allowed bool) verdict {
+	switch {
+	case invalid != nil:
+		return verdict{outcome: Refused, reason: BadInput, detail: invalid.Error()}
+	case !allowed:
+		return verdict{outcome: Refused, reason: Forbidden, detail: r.id.WhyForbidden(false)}
+	}
+	return verdict{}
+}
+
+// explain says why nodes may have forbidden a write that the certificate allows.
+func (r rights) explain(done func(int, Result)) func(int, Result) {
 	return func(i int, result Result) {
 		if result.Reason == Forbidden && result.Detail == "" {
-			result.Detail = r.id.WhyForbidden(allowed(i))
+			result.Detail = r.id.WhyForbidden(true)
 			if err := r.check(); err != nil { // It expired while the write was on its way.
 				result.Detail = err.Error()
 			}

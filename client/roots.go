@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/client/routing"
@@ -41,18 +40,13 @@ type rootLog struct {
 	awaitedUntil time.Duration
 
 	// signed is the newest epoch that the sealers are known to have signed, whether or not witnesses have.
-	signed  atomic.Uint64
-	seeking singleflight.Group // the searches for a later one, by epoch
+	signed atomic.Uint64
 	// shown is the newest epoch whose root the caller has asked for or given.
 	shown atomic.Uint64
-
-	// datedAt is when a node last gave its newest root for the sake of writes.
-	datedAt atomic.Int64
 }
 
 func (l *rootLog) start(key *verify.RegistryKey, known []byte, witnesses policy) error {
 	l.key, l.roots = key, map[uint64]*verify.SignedRoot{}
-	l.datedAt.Store(-int64(maxIDEpochAge))
 	if known == nil {
 		return nil
 	}
@@ -274,9 +268,6 @@ func (c *Client) firstRoot(ctx context.Context) error {
 	if c.witnessing.need > 0 {
 		fetch = r.rootAheadOfWitnesses
 	}
-	s, err := fetch(ctx)
-	if err == nil && isRecent(s) {
-		c.log.datedAt.Store(int64(remote.Now()))
-	}
+	_, err := fetch(ctx)
 	return err
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/client/outcomes"
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/net/dial"
@@ -57,6 +58,8 @@ type stream struct {
 	narrowBytes int64
 	besideBytes int64 // that other narrow streams had unanswered at its last turn
 	stride      stride
+
+	proof *outcomes.Proof // the node's last, which only the goroutine that reads uses
 }
 
 // A flight is one message of writes.
@@ -182,7 +185,7 @@ func (w *writer) runStream(ctx context.Context, l *lane, s *stream) {
 
 // hearNext reads a frame, and acts on it.
 func (w *writer) hearNext(l *lane, s *stream, conn io.Reader) error {
-	size, err := httpwire.ReadFrameSize(conn, httpwire.MaxProgressBytes)
+	size, err := httpwire.ReadFrameSize(conn, httpwire.MaxProvenProgressBytes)
 	if err != nil {
 		return err
 	}
@@ -196,7 +199,7 @@ func (w *writer) hearNext(l *lane, s *stream, conn io.Reader) error {
 		w.wakeToFlush()
 		return nil
 	}
-	var progress httpwire.Progress
+	var progress httpwire.ProvenProgress
 	if err := httpwire.ReadFrameBody(conn, size, &progress); err != nil {
 		return err
 	}
@@ -278,7 +281,7 @@ type streamConn struct {
 }
 
 // dialStream returns a connection that ends with ctx, and its first frame.
-func (w *writer) dialStream(ctx context.Context, url string, answerDelay time.Duration) (*streamConn, *httpwire.Progress, error) {
+func (w *writer) dialStream(ctx context.Context, url string, answerDelay time.Duration) (*streamConn, *httpwire.ProvenProgress, error) {
 	if !strings.HasPrefix(url, "https://") {
 		return nil, nil, errNoPrimary
 	}
@@ -286,7 +289,7 @@ func (w *writer) dialStream(ctx context.Context, url string, answerDelay time.Du
 	if err != nil {
 		return nil, nil, err
 	}
-	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {httpwire.StreamProtocol}, "User-Agent": {http1.UserAgent}}
+	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {httpwire.ProvenStreamProtocol}, "User-Agent": {http1.UserAgent}}
 	if answerDelay > 0 {
 		request.Header.Set(httpwire.HeaderAnswerDelay, strconv.FormatInt(answerDelay.Milliseconds(), 10))
 	}
@@ -304,8 +307,8 @@ func (w *writer) dialStream(ctx context.Context, url string, answerDelay time.Du
 		text, _ := io.ReadAll(io.LimitReader(reply.Body, remote.MaxErrorBytes))
 		return nil, nil, remote.Failure(url, http1.Reply{Status: reply.StatusCode, Header: reply.Header, Body: text})
 	}
-	first := new(httpwire.Progress)
-	return &streamConn{conn, reply.Header.Get(httpwire.HeaderEchoes) != ""}, first, httpwire.ReadFrame(conn, httpwire.MaxProgressBytes, first)
+	first := new(httpwire.ProvenProgress)
+	return &streamConn{conn, reply.Header.Get(httpwire.HeaderEchoes) != ""}, first, httpwire.ReadFrame(conn, httpwire.MaxProvenProgressBytes, first)
 }
 
 // endWhenIdle ends the stream once it has not been used for idleConnTimeout, or at most twice that.
@@ -325,7 +328,10 @@ func (w *writer) endWhenIdle(s *stream) {
 const manyAnswers = 512
 
 // hear settles the writes that a frame answers, and acts on its news.
-func (w *writer) hear(l *lane, s *stream, progress *httpwire.Progress) error {
+func (w *writer) hear(l *lane, s *stream, progress *httpwire.ProvenProgress) error {
+	if len(progress.Proof) > 0 {
+		s.proof = w.open(l.url, progress.Proven)
+	}
 	w.mu.Lock()
 	s.heardAt, s.credit = remote.Now(), int64(min(max(progress.CreditBytes, 1), math.MaxInt32))
 	narrowBytes := s.narrowBytes
@@ -344,9 +350,9 @@ func (w *writer) hear(l *lane, s *stream, progress *httpwire.Progress) error {
 		w.noteNewMap(t.ReaderAt(l.url), progress.MapVersion)
 	}
 	if len(answered) >= manyAnswers {
-		go w.conclude(answered, t.ReaderAt(l.url))
+		go w.conclude(answered, s.proof)
 	} else if len(answered) > 0 {
-		w.conclude(answered, t.ReaderAt(l.url))
+		w.conclude(answered, s.proof)
 	}
 	return err
 }

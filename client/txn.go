@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -53,22 +54,23 @@ func (c *Client) Commit(ctx context.Context, t Txn) (Result, error) {
 	for i := 0; i < len(whole.Ops) && err == nil; i++ {
 		err = c.checkKept(whole.Ops[i].Key)
 	}
-	inDoubt := t.RetryOf != RequestID{}
-	if err != nil {
-		return (&verdict{reason: BadInput, detail: err.Error()}).result(whole.ID, 0, inDoubt), nil
+	refusal := c.rights.refusal(err, err == nil && c.rights.id.MayCommit(&whole))
+	if refusal.reason != "" {
+		return refusal.result(cmp.Or(t.RetryOf, t.ResendOf), 0, t.RetryOf != RequestID{}, ""), nil
 	}
-	sent := newTransaction(whole, inDoubt)
-	epoch, err := c.recentEpoch(ctx)
+	date, err := c.readyToWrite(ctx)
 	if err != nil {
 		return Result{}, err
 	}
-	if !sent.left {
-		sent.id.Epoch = epoch
-		_, _ = rand.Read(sent.id.Nonce[:]) // It never fails.
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // It never fails.
+	id, term := c.writer.begin(t.RetryOf, t.ResendOf, c.writer.signer.NewID(date.Epoch, random), date)
+	if refusal := term.refusal(id, date); refusal.reason != "" {
+		return refusal.result(t.ResendOf, 0, false, ""), nil
 	}
 	result := make(chan Result, 1)
-	allowed := func(int) bool { return c.rights.id.MayCommit(&whole) }
-	c.writer.commit(&submission{ctx: ctx, done: c.rights.explain(allowed, func(_ int, r Result) { result <- r })}, sent)
+	done := c.rights.explain(func(_ int, r Result) { result <- r })
+	c.writer.commit(&submission{ctx: ctx, done: done}, newTransaction(whole, id, term))
 	r := <-result
 	if r.Reason == BadInput && r.Detail == "" && whole.KeyBytes()*len(whole.Ops) > wire.NarrowTxnBytes {
 		r.Detail = "its keys are probably too long, in too many shards, for the memory of a node"
@@ -83,10 +85,9 @@ func (t *Txn) Validate() error {
 }
 
 // encode returns t as it is signed, with its own copy of the keys and values, since a part may
-// still be on its way when another has settled the transaction. Its id is zero unless t names one.
+// still be on its way when another has settled the transaction. It has no id.
 func (t *Txn) encode() (whole wire.Txn, err error) {
-	id, err := earlierID(t.RetryOf, t.ResendOf)
-	if whole.ID = wire.RequestID(id); err != nil {
+	if err := checkEarlierIDs(t.RetryOf, t.ResendOf); err != nil {
 		return whole, err
 	}
 	written := make(map[string]int, min(len(t.Writes), MaxTxnKeys))

@@ -17,24 +17,30 @@ import (
 )
 
 // answerParts checks each part as a primary would, and applies none.
-func (n *fakeNode) answerParts(number uint64, parts []wire.Txn) (runs []httpwire.Run) {
+func (n *fakeNode) answerParts(number uint64, parts []wire.Txn) (runs []httpwire.Run, _ httpwire.Proven) {
 	checker := must(signing.NewChecker([]byte(n.config.CA)))
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	var claims []claim
+	var results []wire.Result
 	for i := range parts {
 		part, result := &parts[i], wire.Result{Outcome: wire.Sealed, Epoch: uint64(len(n.states) - 1)}
 		if err := part.Validate(); err != nil || checker.CheckTxns([]*wire.Txn{part})[0] == nil {
 			n.t.Errorf("the client sent a part that is unsigned or invalid (%v): %+v", err, part)
-			return nil
+			return nil, httpwire.Proven{}
 		}
 		if r := n.route(part.Own()[0].Key); r.Primary != n.id || !part.Serves(r.Lo, r.Hi) {
 			result = wire.Result{Outcome: wire.Refused, Reason: wire.NotPrimary}
 		} else if n.parts = append(n.parts, *part); n.faults.part != nil {
 			result = n.faults.part(part)
 		}
+		claims, results = append(claims, claimOf(part)), append(results, result)
+	}
+	proven := n.bearOut(claims, results)
+	for i, result := range results {
 		runs = append(runs, httpwire.Run{Message: number, First: uint32(i), Count: 1, Result: result})
 	}
-	return runs
+	return runs, proven
 }
 
 func puts(keys ...string) (t client.Txn) {
@@ -42,6 +48,10 @@ func puts(keys ...string) (t client.Txn) {
 		t.Writes = append(t.Writes, client.Write{Key: []byte(key), Value: []byte("value of " + key)})
 	}
 	return t
+}
+
+func isOf(id wire.RequestID, r client.Result) bool {
+	return id.Epoch == r.ID.Epoch && id.Nonce == r.ID.Nonce
 }
 
 func refusal(reason wire.Reason) wire.Result {
@@ -78,15 +88,15 @@ func TestATransactionEndsInOneOutcome(t *testing.T) {
 		{"a conflict is retried", attempts{conflict, sealed}, attempts{conflict, sealed}, false, client.Sealed, ""},
 		{"only conflicts", attempts{conflict}, attempts{conflict}, false, client.Refused, client.Conflict},
 		{"the cause of a conflict", attempts{conflict}, attempts{noQuorum}, false, client.Refused, client.NoQuorum},
-		{"R6: doubt at another shard", attempts{timedOut, conflict}, attempts{noQuorum}, false, client.Unknown, client.NoQuorum},
-		{"R6: doubt from before", attempts{conflict}, attempts{conflict}, true, client.Unknown, client.Conflict},
-		{"forbidden is final", attempts{refusal(wire.Forbidden), sealed}, attempts{conflict}, false, client.Refused, client.Forbidden},
+		{"a proof ends the doubt at another shard", attempts{timedOut, conflict}, attempts{noQuorum}, false, client.Refused, client.NoQuorum},
+		{"none ends that of an id which anyone may sign", attempts{conflict}, attempts{conflict}, true, client.Unknown, client.Conflict},
+		{"an objection hides behind no conflict", attempts{refusal(wire.Forbidden)}, attempts{conflict}, false, client.Refused, client.Forbidden},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			f, txn, patience := newFake(t, nil), puts("a", "z"), time.Minute
 			f.nodes[0].set(byFirstKey(map[string]attempts{"a": test.a, "z": test.z}))
-			if test.reason == client.Conflict || test.reason == client.NoQuorum {
+			if test.reason != "" && test.reason != client.ConditionFailed {
 				patience = 500 * time.Millisecond
 			}
 			if test.retry {
@@ -99,7 +109,7 @@ func TestATransactionEndsInOneOutcome(t *testing.T) {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			for _, part := range f.parts {
-				if part.Digest() != f.parts[0].Digest() || client.RequestID(part.ID) != got.ID {
+				if part.Digest() != f.parts[0].Digest() || !isOf(part.ID, got) {
 					t.Errorf("the parts %+v and %+v differ", part, f.parts[0])
 				}
 			}
@@ -424,7 +434,7 @@ func TestPartsThatWaitForCreditEndWithTheirTransactions(t *testing.T) {
 		keys, fences = append(keys, string(key)), append(fences, string(key))
 	}
 	f.place([]wire.Peer{1, 2, 3}, fences...)
-	if got := must(f.client(client.Options{}).Commit(t.Context(), puts(keys...))); got.Outcome != client.Refused || got.Reason != client.Forbidden {
+	if got := must(f.client(client.Options{WritePatience: -1, MaxCreditWait: time.Hour}).Commit(t.Context(), puts(keys...))); got.Outcome != client.Refused || got.Reason != client.Forbidden {
 		t.Errorf("got %+v", got)
 	}
 	f.mu.Lock()

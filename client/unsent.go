@@ -77,6 +77,7 @@ type release struct {
 	*writer
 	routes      *routing.Table
 	at          time.Duration
+	fresh       bool                          // roots are coming
 	added       map[string]int64              // bytes, to each lane
 	suspects    map[string][]*routing.History // of each full lane
 	sent, ended []*pending
@@ -85,7 +86,7 @@ type release struct {
 // releaseTxns routes the transactions that nothing holds up, and ends those that are to wait no longer.
 // With sweep, some may have been abandoned.
 func (w *writer) releaseTxns(routes *routing.Table, sweep bool) {
-	r := release{writer: w, routes: routes, at: remote.Now(), added: map[string]int64{}, suspects: map[string][]*routing.History{}}
+	r := release{writer: w, routes: routes, at: remote.Now(), fresh: w.statements.Date().Fresh, added: map[string]int64{}, suspects: map[string][]*routing.History{}}
 	w.mu.Lock()
 	r.look(sweep)
 	if len(w.unsent) > 0 {
@@ -133,6 +134,8 @@ func (r *release) leaves(t unsentTxn, behind obstacle) bool {
 		t.held = min(r.at-t.since, options.WritePatience)
 	}
 	switch o := r.obstacleOf(t); {
+	case !r.fresh && r.at-t.since > max(options.WritePatience, watchInterval):
+		r.end(t, noRoot)
 	case o == obstacle{}:
 		r.released++
 		for _, p := range t.parts {

@@ -24,7 +24,7 @@ func TestAllPartsOfATransactionCrossANarrowLinkAtOnce(t *testing.T) {
 			l.add(&pending{part: &part{Txn: wire.Txn{Ops: make([]wire.Op, MaxTxnKeys)}}}, remote.Now())
 		}
 	}
-	if departures, _ := w.board(); len(departures) != 2*parts {
+	if departures, _ := w.board(true); len(departures) != 2*parts {
 		t.Errorf("%d messages left, want one for each of %d parts", len(departures), 2*parts)
 	}
 }

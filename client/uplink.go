@@ -49,7 +49,7 @@ func boardInTurn(lanes []*lane, crowdBytes int64, at time.Duration) (departures 
 			continue
 		}
 		for _, writes := range l.board(at) {
-			departures = append(departures, departure{stream: s, writes: writes})
+			departures = append(departures, departure{stream: s, writes: writes, slow: true})
 			for _, p := range writes {
 				crowdBytes += int64(p.Size())
 			}

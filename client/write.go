@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"sync"
 
+	"github.com/shardroot/shardroot/internal/client/outcomes"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
@@ -30,11 +32,11 @@ type Write struct {
 	IfAbsent    bool
 	IfValueHash *[32]byte
 
-	// RetryOf is the Result.ID of this same write, if it has ended Unknown
+	// RetryOf is the last Result.ID of this same write, if it has ended Unknown
 	// before. The two are then applied at most once.
 	RetryOf RequestID
-	// ResendOf is the Result.ID of this same write, if it has only ended Refused before.
-	// Under a new id, a dishonest primary could apply the refused copy as well.
+	// ResendOf is the Result.ID of this same write, if it has only ended Refused before. The
+	// write then keeps that id. A refusal is proven, so it is just as safe to leave this out.
 	ResendOf RequestID
 }
 
@@ -42,44 +44,56 @@ type Write struct {
 type RequestID struct {
 	Epoch uint64 // sealed before the write was first sent
 	Nonce [16]byte
-	Bound bool // to the write key that the nonce starts with
+	// Deadline is a beat that no signature of the write outlasts, so a retry may raise
+	// it. It is zero in the ids of earlier releases, of which no refusal can be proven.
+	Deadline uint64
 }
 
-// String returns the id in hex, as the HTTP API spells it.
+// String returns the id in hex. It is as the HTTP API spells it, and then has any deadline.
 func (id RequestID) String() string {
-	return hex.EncodeToString(httpwire.FormatID(wire.RequestID(id)))
+	b := httpwire.FormatID(wire.RequestID{Epoch: id.Epoch, Nonce: id.Nonce})
+	if id.Deadline != 0 {
+		b = binary.BigEndian.AppendUint64(b, id.Deadline)
+	}
+	return hex.EncodeToString(b)
 }
 
 // ParseRequestID reverses RequestID.String.
 func ParseRequestID(text string) (RequestID, error) {
+	const plainBytes = 24
+	var deadline uint64
 	b, err := hex.DecodeString(text)
+	if len(b) == plainBytes+8 {
+		b, deadline = b[:plainBytes], binary.BigEndian.Uint64(b[plainBytes:])
+	}
 	id, ok := (&httpwire.Query{ID: b}).RequestID()
 	if err != nil || !ok {
-		return RequestID{}, fmt.Errorf("%.60q is not a request id", text)
+		return RequestID{}, fmt.Errorf("%.70q is not a request id", text)
 	}
-	return RequestID(id), nil
+	return RequestID{Epoch: id.Epoch, Nonce: id.Nonce, Deadline: deadline}, nil
 }
 
 // An Outcome is how a write ended.
 type Outcome uint8
 
-// The outcomes. Only Sealed is an acknowledgement.
+// The outcomes. Only Sealed is an acknowledgement. None but Unknown rests on a node's word.
 const (
 	// Unknown means that the write may or may not be applied, now or later.
 	// Write.RetryOf makes it safe to try again.
 	Unknown = Outcome(wire.Unknown)
-	// Sealed means that a proof at Result.Epoch shows the write. That is the primary's word until it is read.
+	// Sealed means that the root of Result.Epoch has the write.
 	Sealed = Outcome(wire.Sealed)
-	// Superseded means that a later write to the key landed in the same epoch, by the primary's word.
+	// Superseded means that a later write to the key landed in the same epoch.
 	Superseded = Outcome(wire.Superseded)
-	// Refused means that every node which got the write has turned it down. An honest one never applies it then.
-	// No proof backs that word: a dishonest primary can still apply it while its id lasts, about two minutes.
+	// Refused means that the write was not applied and never will be. It was never sent, or
+	// its condition failed, or its deadline has passed without it.
 	Refused = Outcome(wire.Refused)
 )
 
 func (o Outcome) String() string { return wire.Outcome(o).String() }
 
-// A Reason says why a write was refused or its outcome is unknown.
+// A Reason says why a write was refused or its outcome is unknown. Only ConditionFailed is proven. Most others are
+// what a node said of the last attempt.
 type Reason string
 
 // The reasons that callers most often act on. The HTTP API lists the others.
@@ -90,15 +104,19 @@ const (
 	DiskFull        Reason = "disk_full"   // deletes are still taken
 	MemoryFull      Reason = "memory_full" // likewise
 	RateLimited     Reason = "rate_limited"
-	IDTooOld        Reason = "id_too_old" // the nodes may have forgotten the write's id
+	IDTooOld        Reason = "id_too_old" // with Unknown: it can no longer be applied, but may have been
 	Conflict        Reason = "conflict"   // others kept a transaction from its keys, or one of its shards lacked its part
 	Forbidden       Reason = "forbidden"
 	BadInput        Reason = "bad_input"
 	Unreachable     Reason = "unreachable" // the connection to the primary failed
-	Unconfirmed     Reason = "unconfirmed" // the primary named an epoch that no node showed to be signed
+	Unconfirmed     Reason = "unconfirmed" // a node called it decided, and gave no proof
+	Expired         Reason = "expired"     // its shard did not get to it before its deadline
+	NoRoot          Reason = "no_root"     // no new roots come, so nothing is sent and nothing can be proven
 	Canceled        Reason = "canceled"    // the context ended, or the client was closed
 
 	notPrimary Reason = "not_primary"
+	timedOut   Reason = "timed_out"
+	recovering Reason = "recovering"
 )
 
 // A Result is how a write ended, after all its attempts.
@@ -153,66 +171,53 @@ func (c *Client) Write(ctx context.Context, writes ...Write) ([]Result, error) {
 // index. The calls come from several goroutines and must not block.
 //
 // Keys and values must not change until then. If ctx ends, the undecided
-// writes end at once: Refused if they cannot have been applied, else Unknown.
+// writes end at once: Refused if they were never sent, else Unknown.
 func (c *Client) Submit(ctx context.Context, writes []Write, done func(i int, r Result)) error {
 	if err := c.rights.check(); err != nil {
 		return err
 	}
-	epoch, err := c.recentEpoch(ctx)
+	date, err := c.readyToWrite(ctx)
 	if err != nil || len(writes) == 0 {
 		return err
 	}
-	var nonce [16]byte
-	_, _ = rand.Read(nonce[:]) // It never fails.
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // It never fails.
 	all, valid := make([]pending, len(writes)), make([]*wire.Write, 0, len(writes))
-	s := &submission{ctx: ctx, done: c.rights.explain(func(i int) bool { return c.rights.id.MayWrite(&all[i].Write) }, done)}
+	s := &submission{ctx: ctx, done: c.rights.explain(done)}
 	for i := range writes {
-		all[i].from, all[i].index = s, i
-		all[i].invalid = all[i].prepare(&writes[i], wire.RequestID{Epoch: epoch, Nonce: nonce})
-		if all[i].invalid == nil {
-			all[i].invalid = c.checkKept(writes[i].Key)
+		p := &all[i]
+		p.from, p.index = s, i
+		if p.last = c.prepare(p, &writes[i], c.writer.signer.NewID(date.Epoch, random), date); p.last.reason == "" {
+			valid = append(valid, &p.Write)
 		}
-		if increment(&nonce); all[i].invalid == nil {
-			valid = append(valid, &all[i].Write)
-		}
+		// Counting up from a random start keeps ids as distinct as random ones would be.
+		binary.BigEndian.PutUint64(random[:], binary.BigEndian.Uint64(random[:])+1)
 	}
 	wire.HashWrites(valid)
 	c.writer.submit(s, all)
 	return nil
 }
 
-// increment counts up from a random start, which keeps nonces as distinct as
-// fresh random ones would be.
-func increment(nonce *[16]byte) {
-	for i := range nonce {
-		if nonce[i]++; nonce[i] != 0 {
-			return
-		}
+// prepare makes p stand for w, and returns why it is not to be sent, if it is not.
+func (c *Client) prepare(p *pending, w *Write, fresh wire.RequestID, date outcomes.Date) verdict {
+	p.Write = wire.Write{Key: w.Key, Value: w.Value, Delete: w.Delete}
+	p.ID, p.term = c.writer.begin(w.RetryOf, w.ResendOf, fresh, date)
+	p.inDoubt, p.left = p.term.live, p.term.given
+	var invalid error
+	if p.Condition, p.ValueHash, invalid = w.condition(); invalid == nil {
+		invalid = cmp.Or(checkEarlierIDs(w.RetryOf, w.ResendOf), p.Validate(), c.checkKept(w.Key))
 	}
+	if refusal := c.rights.refusal(invalid, c.rights.id.MayWrite(&p.Write)); refusal.reason != "" {
+		return refusal
+	}
+	return p.term.refusal(p.ID, date)
 }
 
-func (p *pending) prepare(w *Write, id wire.RequestID) error {
-	p.Write = wire.Write{ID: id, Key: w.Key, Value: w.Value, Delete: w.Delete}
-	earlier, err := earlierID(w.RetryOf, w.ResendOf)
-	if earlier != (RequestID{}) {
-		p.ID, p.inDoubt, p.left = wire.RequestID(earlier), w.RetryOf != RequestID{}, true
+func checkEarlierIDs(retryOf, resendOf RequestID) error {
+	if retryOf != (RequestID{}) && resendOf != (RequestID{}) && (retryOf.Epoch != resendOf.Epoch || retryOf.Nonce != resendOf.Nonce) {
+		return errors.New("RetryOf and ResendOf name different ids")
 	}
-	if err != nil {
-		return err
-	}
-	if p.Condition, p.ValueHash, err = w.condition(); err != nil {
-		return err
-	}
-	return p.Validate()
-}
-
-// earlierID returns the id under which something was sent before, or zero.
-func earlierID(retryOf, resendOf RequestID) (RequestID, error) {
-	id := cmp.Or(retryOf, resendOf)
-	if resendOf != (RequestID{}) && resendOf != id {
-		return id, errors.New("RetryOf and ResendOf name different ids")
-	}
-	return id, nil
+	return nil
 }
 
 func (w *Write) condition() (wire.Condition, wire.Hash, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -63,19 +64,19 @@ func TestOutcomes(t *testing.T) {
 		{"a lost request", []treatment{lostRequest, honest}, client.Sealed, "", 1},
 		{"no result", []treatment{silent, honest}, client.Sealed, "", 1},
 		{"only refusals", []treatment{noQuorum}, client.Refused, client.NoQuorum, 0},
-		{"forbidden is final", []treatment{answer(wire.Refused, wire.Forbidden), honest}, client.Refused, client.Forbidden, 0},
-		{"R6: refusals after a lost reply", []treatment{lostReply, noQuorum}, client.Unknown, client.NoQuorum, 1},
-		{"R6: forbidden after unknown", []treatment{answer(wire.Unknown, wire.TimedOut), answer(wire.Refused, wire.Forbidden)}, client.Unknown, client.Forbidden, 0},
+		{"an objection is only a node's word", []treatment{answer(wire.Refused, wire.Forbidden), honest}, client.Sealed, "", 1},
+		{"refusals hide no write whose reply was lost", []treatment{lostReply, noQuorum}, client.Sealed, "", 1},
+		{"a proof ends a doubt", []treatment{answer(wire.Unknown, wire.TimedOut), noQuorum}, client.Refused, client.NoQuorum, 0},
 		{"a failed condition settles a doubt", []treatment{lostRequest, answer(wire.Refused, wire.ConditionFailed)}, client.Refused, client.ConditionFailed, 0},
-		{"R7: an old id that was never in doubt", []treatment{tooOld, honest}, client.Sealed, "", 1},
-		{"R7: an old id in doubt", []treatment{lostReply, tooOld, honest}, client.Unknown, "id_too_old", 1},
+		{"R7: an id that is called old", []treatment{tooOld, honest}, client.Sealed, "", 1},
+		{"R7: an id in doubt that is called old", []treatment{lostReply, tooOld, honest}, client.Sealed, "", 1},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			f := newFake(t, nil)
 			f.nodes[0].set(script(test.steps...))
 			patience := time.Minute
-			if test.reason == client.NoQuorum {
+			if test.reason == client.NoQuorum || strings.HasPrefix(test.name, "refusals hide") {
 				patience = 700 * time.Millisecond
 			}
 			got := must(f.client(client.Options{WritePatience: patience}).Write(t.Context(), client.Write{Key: []byte("k"), IfAbsent: true}))[0]
@@ -89,13 +90,17 @@ func TestOutcomes(t *testing.T) {
 }
 
 func TestRetryOfIsAppliedOnce(t *testing.T) {
+	t.Parallel()
 	f := newFake(t, nil)
-	f.nodes[0].set(script(lostReply, answer(wire.Refused, wire.NoQuorum), honest))
 	w := client.Write{Key: []byte("k"), Value: []byte("v"), IfAbsent: true}
-	for _, want := range []client.Outcome{client.Unknown, client.Unknown, client.Sealed} {
+	for _, step := range []struct {
+		treatment
+		want client.Outcome
+	}{{lostReply, client.Unknown}, {answer(wire.Refused, wire.NoQuorum), client.Unknown}, {honest, client.Sealed}} {
+		f.setAll(faults{write: step.treatment, provesNothing: step.want == client.Unknown})
 		got := must(f.client(client.Options{WritePatience: -1}).Write(t.Context(), w))[0]
-		if got.Outcome != want {
-			t.Fatalf("got %+v, want %v", got, want)
+		if got.Outcome != step.want {
+			t.Fatalf("got %+v, want %v", got, step.want)
 		}
 		w.RetryOf = must(client.ParseRequestID(got.ID.String()))
 	}
@@ -110,7 +115,7 @@ func TestResendOfKeepsTheIDAndStaysRefused(t *testing.T) {
 	w := client.Write{Key: []byte("k"), Value: []byte("v")}
 	for i, want := range []client.Outcome{client.Refused, client.Refused, client.Sealed} {
 		got := must(f.client(client.Options{WritePatience: -1}).Write(t.Context(), w))[0]
-		if got.Outcome != want || i > 0 && got.ID != w.ResendOf {
+		if got.Outcome != want || i > 0 && got.ID.Nonce != w.ResendOf.Nonce {
 			t.Fatalf("got %+v, want %v under the id %v", got, want, w.ResendOf)
 		}
 		w.ResendOf = got.ID

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shardroot/shardroot/internal/client/outcomes"
 	"github.com/shardroot/shardroot/internal/client/remote"
 	"github.com/shardroot/shardroot/internal/client/routing"
 	"github.com/shardroot/shardroot/internal/net/signing"
@@ -40,15 +41,15 @@ type writer struct {
 	underWay atomic.Int64 // writes that are admitted and not finished
 	appealAt atomic.Int64 // when the next appeal may start
 	sweepDue atomic.Bool  // some submission was canceled
-	// Only the appeal that is under way changes disputeUntil.
-	disputeUntil atomic.Int64
+
+	statements outcomes.Statements
+	inquirer   outcomes.Inquirer[*pending]
 
 	mu       sync.Mutex
 	lanes    map[string]*lane // by name
 	retries  []retry
 	unsent   map[obstacle]unsentQueue
 	released uint64 // transactions
-	held     map[*decision]bool
 	// Writes last left at flushedAt, and may leave again at flushAt.
 	flushedAt, flushAt time.Duration
 	hadCompany         bool // several left then
@@ -62,11 +63,14 @@ type writer struct {
 }
 
 func newWriter(c *Client, signer *signing.Signer, settings *tls.Config) *writer {
-	return &writer{
+	w := &writer{
 		client: c, signer: signer, dialer: newStreamDialer(settings, c.asker.Directory.Reach().Check), room: semaphore.NewWeighted(c.options.MaxPendingBytes),
-		settling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)), lanes: map[string]*lane{}, held: map[*decision]bool{},
+		settling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)), lanes: map[string]*lane{},
 		unsent: map[obstacle]unsentQueue{}, narrow: map[string]int64{}, alarm: time.NewTimer(0),
 	}
+	w.statements.Config = outcomes.Config{Asker: c.asker, Check: c.log.checkStatement, AnyNodes: c.router.ManyNodes, Changed: w.wakeSoon}
+	w.inquirer = outcomes.Inquirer[*pending]{Statements: &w.statements, Holders: w.holdersOf, Abandoned: w.abandoned, Done: w.hearCases}
+	return w
 }
 
 // follow watches the context of a submission until it has had so many results.
@@ -86,8 +90,7 @@ func (w *writer) submit(s *submission, all []pending) {
 		var piece []*pending
 		var weight int64
 		for ; len(all) > 0 && weight < maxMessageBytes; all = all[1:] {
-			if p := &all[0]; p.invalid != nil {
-				p.last = verdict{outcome: Refused, reason: BadInput, detail: p.invalid.Error()}
+			if p := &all[0]; p.last.reason != "" {
 				p.deliver()
 			} else if w.takeTurn(p, len(piece) == 0) {
 				piece, weight = append(piece, p), weight+p.weight()
@@ -110,7 +113,16 @@ func (w *writer) submit(s *submission, all []pending) {
 			p.startedAt = at
 		}
 		w.underWay.Add(int64(len(piece)))
-		w.route(piece)
+		var foreign []*pending
+		piece = slices.DeleteFunc(piece, func(p *pending) bool {
+			if p.term.foreign {
+				p.last, foreign = foreignID, append(foreign, p)
+			}
+			return p.term.foreign
+		})
+		if w.route(piece); len(foreign) > 0 {
+			w.finish(foreign)
+		}
 	}
 }
 
@@ -149,21 +161,23 @@ func (w *writer) witness(writes []*pending) {
 	}
 }
 
-// finish gives admitted writes their results.
+// finish gives admitted writes their results. It first has those pursued that may have been applied.
 func (w *writer) finish(writes []*pending) {
 	var weight int64
 	w.witness(writes)
 	finished := len(writes)
 	for _, p := range writes {
 		if p.isPart() {
-			freed, appealed := w.finishPart(p)
-			if weight += freed; appealed {
+			freed, pursued := w.finishPart(p)
+			if weight += freed; pursued {
 				finished--
 			}
-			continue
+		} else if !p.decided() && w.pursue(p, p.Key, p.last.reason) {
+			finished--
+		} else {
+			weight += p.weight()
+			p.deliver()
 		}
-		weight += p.weight()
-		p.deliver()
 	}
 	w.room.Release(weight)
 	w.underWay.Add(-int64(finished))
@@ -220,8 +234,9 @@ func (w *writer) wakeBy(at time.Duration) {
 	}
 }
 
-// wakeSoon has run look at the map and at what was canceled.
+// wakeSoon has run look at the map, the date and what was canceled.
 func (w *writer) wakeSoon() {
+	w.inquirer.Wake()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.running {
@@ -233,24 +248,24 @@ func (w *writer) wakeSoon() {
 // last field says.
 func (w *writer) settle(writes []*pending) {
 	var final, again, conflicting []*pending
+	var why verdict
 	attempts, suspect := 0, false
-	t, at := w.client.router.Table(), remote.Now()
+	t, at, date := w.client.router.Table(), remote.Now(), w.statements.Date()
 	for _, p := range writes {
 		if p.last.reason == Conflict {
 			p.routeIn(t).NoteWorking() // The trouble is elsewhere.
 		} else if !p.decided() && !w.abandoned(p) {
 			suspect = p.routeIn(t).NoteFailure(at) > suspectMapAfter || suspect
-			if v := &p.last; v.reason != Forbidden && v.reason != RateLimited && v.reason != IDTooOld { // Those say nothing of the shard.
+			if v := &p.last; v.reason != Forbidden && v.reason != RateLimited && v.reason != IDTooOld && v.reason != Expired { // Those say nothing of the shard.
 				p.route.Blame(routing.Cause{Reason: string(v.reason), Detail: v.detail}, at)
 			}
 		}
+		if !p.decided() && p.last.reason != Expired {
+			why = p.last
+		}
 		switch {
-		case p.appealed:
+		case !p.record(p.last, w.client.options.WritePatience, date):
 			final = append(final, p)
-		case !p.record(p.last, w.client.options.WritePatience, w.disputes()):
-			if p.isPart() || !w.startAppeal(p, p.Key, p.last.reason) {
-				final = append(final, p)
-			}
 		case w.abandoned(p):
 			p.last.reason = Canceled
 			final = append(final, p)
@@ -258,10 +273,13 @@ func (w *writer) settle(writes []*pending) {
 			final = append(final, p)
 		case p.last.reason == Conflict:
 			conflicting = append(conflicting, p)
+		case p.last.reason == Expired:
+			again, attempts = append(again, p), max(attempts, 1+int(p.term.expiries))
 		default:
 			again, attempts = append(again, p), max(attempts, p.attempts)
 		}
 	}
+	w.explainWait(why)
 	w.finish(final)
 	if suspect {
 		w.client.router.Doubt()
@@ -309,6 +327,7 @@ func (w *writer) run() {
 		}
 		if watch {
 			w.watch()
+			w.keepDate()
 		}
 		w.releaseTxns(t, sweep)
 		w.flush()
@@ -374,7 +393,6 @@ func (w *writer) followPrimaries(t *routing.Table) {
 // sweep ends the writes that are abandoned.
 func (w *writer) sweep() {
 	waiting, sent := w.recall(func(_ *lane, p *pending) bool { return w.abandoned(p) }, Canceled)
-	sent = append(sent, w.recallHeld()...)
 	for _, p := range waiting {
 		p.last.reason = Canceled
 	}

@@ -800,8 +800,17 @@ guard "a backup's word on the offers" internal/sealer/offers TestOffersThatMustN
 guard "the check of an offer's terms" internal/sealer/offers TestOffersThatMustNotCount \
 	internal/crypto/commitment/lists.go 'bad = append(bad, suspects[first])' ''
 
-guard "the doubt that a transaction's parts share" client TestATransactionEndsInOneOutcome \
-	client/parts.go 't.inDoubt = t.inDoubt || inDoubt' ''
+guard "the proof of a decision" client TestAWriteThatAPrimaryFalselyCallsDecidedIsAppealed \
+	client/proving.go 'p.last = p.provenBy(proof); p.decided()' 'p.provenBy(proof); p.decided()'
+
+guard "the proof of a refusal" client TestAWriteThatAPrimaryCalledRefusedAndKeptIsNotReportedRefused \
+	client/term.go 't.live = true' ''
+
+guard "the deadlines of earlier calls" client TestARetryUnderAnOlderIDOutwaitsEveryEarlierCall \
+	client/term.go 'max(t.earlier, date.Horizon())' 't.earlier'
+
+guard "sending nothing without a fresh root" client TestNothingIsSentWithoutAFreshRoot \
+	client/flush.go ' || !fresh {' ' || !fresh && false {'
 
 guard "the right to all of a transaction's writes" internal/net/signing TestEveryPartOfATransaction \
 	internal/net/pki/identity.go 't.Ops[i].Kind != wire.OpCheck &&' 't.Ops[i].Kind != wire.OpCheck && t.Ops[i].Withheld == nil &&'

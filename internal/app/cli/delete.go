@@ -68,7 +68,7 @@ func deleteCommand(a *app) *cobra.Command {
 }
 
 func (a *app) deleteRange(ctx context.Context, q verify.Question) error {
-	c, err := a.connect(client.Options{WritePatience: importPatience})
+	c, err := a.connect(a.bulkOptions())
 	if err != nil {
 		return err
 	}

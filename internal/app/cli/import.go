@@ -64,7 +64,7 @@ func importCommand(a *app) *cobra.Command {
 }
 
 func (a *app) importFile(ctx context.Context, path string, options importer.Options) error {
-	c, err := a.connect(client.Options{WritePatience: importPatience})
+	c, err := a.connect(a.bulkOptions())
 	if err != nil {
 		return err
 	}

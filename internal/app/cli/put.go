@@ -226,13 +226,14 @@ func (h change) outcome(ctx context.Context, c *client.Client) (client.Result, e
 }
 
 func (a *app) sendAndConfirm(ctx context.Context, save string, h change) error {
-	c, err := a.connect(client.Options{})
+	waits := &waitLog{app: a}
+	c, err := a.connect(client.Options{OnWait: waits.note})
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	result, err := h.outcome(ctx, c)
-	if err != nil {
+	if waits.end(); err != nil {
 		return err
 	}
 	object, remark := outcomeOf(result), ""
@@ -266,7 +267,7 @@ func (a *app) sendAndConfirm(ctx context.Context, save string, h change) error {
 
 // unconfirmed never has the exit code of a refusal, which would say that the change was not applied.
 func (h change) unconfirmed(err error) error {
-	err = fmt.Errorf("the primary acknowledged the %s, but it is not confirmed: %w", h.noun, err)
+	err = fmt.Errorf("the %s is sealed, but no read of that epoch has shown it: %w", h.noun, err)
 	if errors.Is(err, client.ErrBadProof) {
 		return withCode(exitBadProof, err)
 	}

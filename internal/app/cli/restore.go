@@ -121,7 +121,7 @@ func (a *app) restore(cmd *cobra.Command, dir, oldConfig, fillDir string, comple
 	if a.witnesses.Relays == nil {
 		target.witnesses, target.needGiven = client.Witnesses{}, false
 	}
-	c, err := target.connect(client.Options{WritePatience: importPatience})
+	c, err := target.connect(target.bulkOptions())
 	if err != nil {
 		return err
 	}

@@ -92,7 +92,7 @@ func watchCommand(a *app) *cobra.Command {
 		if flags.Changed("into") {
 			if w.options.RootsOnly || w.options.KeysOnly {
 				return usageErrorf("--into needs --prefix, and does not go with --keys-only")
-			} else if w.copy, err = connectCopy(*into); err != nil {
+			} else if w.copy, err = a.connectCopy(*into); err != nil {
 				return err
 			}
 			defer w.copy.Close()

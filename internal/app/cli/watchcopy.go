@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -16,12 +15,12 @@ import (
 
 // This file writes a watch's steps into another registry, before they count as printed.
 
-func connectCopy(path string) (*client.Client, error) {
+func (a *app) connectCopy(path string) (*client.Client, error) {
 	config, err := client.LoadConfig(path)
 	if err != nil {
 		return nil, fmt.Errorf("--into: %w", err)
 	}
-	return client.New(config, client.Options{WritePatience: importPatience})
+	return client.New(config, a.bulkOptions())
 }
 
 // A recordQueue is an importer.Source.
@@ -44,19 +43,16 @@ func (w *watch) checkCopy(c *client.Client) error {
 
 // outlastEarlierRun waits for the writes that a run may have left on their way, which could land over this one's.
 func (w *watch) outlastEarlierRun(ctx context.Context) error {
-	var key []byte
-	err := w.eachChange(math.MaxUint64, func(c *client.Change) error {
-		key = append(key[:0], c.Key...)
+	unsettled := false
+	err := w.eachChange(math.MaxUint64, func(*client.Change) error {
+		unsettled = true
 		return nil
 	})
-	if err != nil || key == nil {
+	if err != nil || !unsettled {
 		return err
 	}
-	w.warn("the last run ended with writes under way; waiting about two minutes, until they can no longer be applied")
-	if err = importer.AwaitExpiry(ctx, importer.Client{Client: w.copy}, key); errors.Is(err, importer.ErrUnwritable) {
-		return withCode(exitRefused, fmt.Errorf("%s: %w", w.showKey(key), err))
-	}
-	return err
+	w.warn("the last run ended with writes under way; waiting about a minute, until they can no longer be applied")
+	return w.copy.AwaitEarlierWrites(ctx)
 }
 
 // copySteps returns nil once the copy has sealed every change that is yet to be printed.

@@ -436,7 +436,7 @@ func (s *asking[T]) fail(n *remote.Node, err error) {
 	}
 	if errors.Is(err, remote.ErrBadProof) {
 		if !s.Blameless {
-			s.asker.caughtLying(n, err)
+			s.asker.CaughtLying(n, err)
 		}
 		return
 	}

@@ -52,7 +52,8 @@ func New(config Config) *Asker {
 // BehindFront reports whether every read goes to a front.
 func (k *Asker) BehindFront() bool { return k.Seeds[0].IsFront() }
 
-func (k *Asker) caughtLying(n *remote.Node, err error) {
+// CaughtLying has n asked last, and reports its false answer.
+func (k *Asker) CaughtLying(n *remote.Node, err error) {
 	n.ShunAsLiar()
 	if k.OnBadAnswer != nil {
 		k.OnBadAnswer(n.URL, err)

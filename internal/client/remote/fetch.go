@@ -18,7 +18,7 @@ const epochWait = 3 * time.Second
 // Fetch returns the body of n's reply to a read. It ends with ctx, or as n's directory says.
 func (n *Node) Fetch(ctx context.Context, path string, q *httpwire.Query, body []byte) ([]byte, error) {
 	var held time.Duration
-	if q.Have.Set && q.MinEpoch > q.Have.N || path == httpwire.PathCosigned {
+	if q.Have.Set && q.MinEpoch > q.Have.N || path == httpwire.PathCosigned || path == httpwire.PathStatement && q.MinEpoch > 0 {
 		held = epochWait
 	}
 	n.seek()
@@ -59,7 +59,7 @@ func (n *Node) Fetch(ctx context.Context, path string, q *httpwire.Query, body [
 
 // isFollowUp reports whether other reads may be waiting for the reply from a path.
 func isFollowUp(path string) bool {
-	return path == httpwire.PathRoot || path == httpwire.PathConsistency || path == httpwire.PathMap
+	return path == httpwire.PathRoot || path == httpwire.PathConsistency || path == httpwire.PathMap || path == httpwire.PathStatement
 }
 
 // A Walker is a pointer to a message.

@@ -56,6 +56,7 @@ func (p *ProxyReply) IsLasting() bool {
 // isOfAPI reports whether a reply of status 200 begins as a node's would.
 func isOfAPI(path string, q *httpwire.Query, reply http1.Reply) bool {
 	switch {
+	case path == httpwire.PathOutcomes: // It starts with a length.
 	case q.Binary, path == httpwire.PathCosigned:
 		return bytes.HasPrefix(reply.Body, []byte{httpwire.Version})
 	case path == httpwire.PathStatus:

@@ -2,17 +2,9 @@ package httpwire
 
 import "slices"
 
-// largeAppealBytes is more than a node of format 4 holds of one transaction.
-const largeAppealBytes = 6 << 20
-
-// OmitKeys shortens a large appeal, whose parts all list the same keys, by emptying those of all but the first.
-// A smaller one stays as nodes of format 4 take it.
+// OmitKeys shortens an appeal, whose parts all list the same keys, by emptying those of all but the first.
 func (m *Writes) OmitKeys() {
-	size := 0
-	for i := range m.Parts {
-		size += m.Size(i)
-	}
-	for i := 1; i < len(m.Parts) && size > largeAppealBytes; i++ {
+	for i := 1; i < len(m.Parts); i++ {
 		ops := slices.Clone(m.Parts[i].Ops)
 		for k := range ops {
 			ops[k].Key = nil

@@ -16,11 +16,8 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 )
 
-func TestAWriteThatCannotReachItsPrimaryIsSealedThroughTheBackups(t *testing.T) {
-	t.Parallel()
-	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Sealers, o.Spec.Shards = 3, 1, 1 })
-	deaf := httptest.NewServer(http.NotFoundHandler())
-	defer deaf.Close()
+// redirected returns a config whose shard map sends the writes for the first shard's primary to another address.
+func redirected(t *testing.T, c *Cluster, to *httptest.Server) client.Config {
 	node, err := url.Parse(c.Nodes[0].URL)
 	Check(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(node)
@@ -35,7 +32,7 @@ func TestAWriteThatCannotReachItsPrimaryIsSealedThroughTheBackups(t *testing.T) 
 		}
 		for i := range m.Peers {
 			if len(m.Routes) > 0 && m.Peers[i].ID == m.Routes[0].Primary {
-				m.Peers[i].WriteURL = "https://" + deaf.Listener.Addr().String()
+				m.Peers[i].WriteURL = "https://" + to.Listener.Addr().String()
 			}
 		}
 		r.Header.Del("Content-Length")
@@ -43,11 +40,19 @@ func TestAWriteThatCannotReachItsPrimaryIsSealedThroughTheBackups(t *testing.T) 
 		return nil
 	}
 	front := httptest.NewServer(proxy)
-	defer front.Close()
+	t.Cleanup(front.Close)
 	config, err := client.LoadConfig(c.ConfigPath())
 	Check(t, err)
 	config.Front = front.URL
+	return config
+}
 
+func TestAWriteThatCannotReachItsPrimaryIsSealedThroughTheBackups(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Sealers, o.Spec.Shards = 3, 1, 1 })
+	deaf := httptest.NewServer(http.NotFoundHandler())
+	defer deaf.Close()
+	config := redirected(t, c, deaf)
 	for patience, want := range map[time.Duration]client.Outcome{-1: client.Refused, time.Second: client.Sealed} {
 		publisher, err := client.New(config, client.Options{WritePatience: patience})
 		Check(t, err)

@@ -192,8 +192,8 @@ func TestACopyPassesNoChangeThatWasRefused(t *testing.T) {
 	sh.text(t, exitRefused, append(args, narrow.text("config"))...).want(t, exitRefused, "forbidden")
 	began := newestEpoch(t, to.Client)
 	finishCopy(t, from, append(args, to.ConfigPath())...)
-	if epochs := newestEpoch(t, to.Client) - began; epochs < to.Nodes[0].Folder.Settings.IDSeals() {
-		t.Errorf("the second run wrote after %d epochs, while the first one's ids were still good", epochs)
+	if epochs := newestEpoch(t, to.Client) - began; epochs <= verify.AppealBeats+to.Nodes[0].Folder.Settings.JudgedLag() {
+		t.Errorf("the second run wrote after %d epochs, while the first one's signatures may still have been good", epochs)
 	}
 	shell{config: to.ConfigPath()}.last(t, 0, "get", "b/00000", fmt.Sprint("--epoch=", pinnedWrite(t, to, "other", "1"))).want(t, "value", "v")
 }

@@ -132,7 +132,7 @@ func (s *siege) tell(configPath, value string, keys ...string) error {
 		w := wire.Write{ID: wire.RequestID{Epoch: root.Epoch}, Key: []byte(key), Value: []byte(value)}
 		_, _ = rand.Read(w.ID.Nonce[:])
 		signer.Sign([]*wire.Write{&w})
-		batch.Writes, s.told[[2]string{key, value}] = append(batch.Writes, w), client.RequestID(w.ID)
+		batch.Writes, s.told[[2]string{key, value}] = append(batch.Writes, w), client.RequestID{Epoch: w.ID.Epoch, Nonce: w.ID.Nonce}
 	}
 	direct := http.Client{Transport: &http.Transport{TLSClientConfig: settings, DisableKeepAlives: true}, Timeout: Patience}
 	reply, err := direct.Post(s.liar.WriteURL+httpwire.PathWrites, "application/octet-stream", bytes.NewReader(codec.Append(nil, &batch)))

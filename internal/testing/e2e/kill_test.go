@@ -132,9 +132,14 @@ func TestShardWithOneReplicaLeftRefusesWritesAndServesProofs(t *testing.T) {
 	Check(t, err)
 	later := before.Epoch + 6
 	Eventually(t, func() error { return prove(t, c.Client, written, client.FromNode(survivor.URL), client.AtEpoch(later)) })
+	began := newestEpoch(t, c.Client)
 	result, err := Open(t, c.ConfigPath()).Put(t.Context(), written.Key, []byte("refused"))
 	if err != nil || result.Outcome != client.Refused || result.Reason != client.NoQuorum {
 		t.Fatalf("got %+v, %v, want a refusal for no quorum", result, err)
+	}
+	// The proof comes one batch's life after the deadline. Both are counted in beats, so a slow machine does not matter.
+	if lag := survivor.Folder.Settings.JudgedLag(); result.ID.Deadline > began+lag+lag/2 {
+		t.Errorf("the write began in epoch %d and was signed until beat %d, so its refusal took over 20 s", began, result.ID.Deadline)
 	}
 	Eventually(t, func() error {
 		status, err := c.Client.Status(t.Context())

@@ -32,7 +32,7 @@ func failingSeed(t *testing.T) string {
 	seed := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		w.WriteHeader(http.StatusServiceUnavailable)
-		_, _ = w.Write([]byte(`{"error":"unavailable","message":"asking a sealer"}`))
+		_, _ = w.Write([]byte(`{"error":"unavailable","message":"asking a sealer","epoch":1}`))
 	}))
 	t.Cleanup(seed.Close)
 	return seed.URL

@@ -26,7 +26,8 @@ func TestARefusalSpendsNoID(t *testing.T) {
 	results, err := slow.Write(t.Context(), writes...)
 	Check(t, err)
 	last, refused := writes[len(writes)-1], results[len(writes)-1]
-	if refused.Outcome != client.Refused || refused.ID != last.ResendOf {
+	// Anyone may sign such an id, so no refusal of it can be proven.
+	if refused.Outcome != client.Unknown || refused.Reason != client.RateLimited || refused.ID != last.ResendOf {
 		t.Fatalf("got %+v, want a refusal of %v", refused, last.ResendOf)
 	}
 	results, err = c.Client.Write(t.Context(), client.Write{Key: last.Key, RetryOf: last.ResendOf})

@@ -118,6 +118,8 @@ func (r *run) takeResult(result *Result, ms int64) error {
 		// Each shard tests its own conditions, so several may fail, in different epochs.
 		w.txn.failedAlso = append(w.txn.failedAlso, result.Epoch)
 		return nil
+	case w.txn != nil && w.fate == conditionFailed && fate == refused:
+		return nil // A retry names no epoch while one of its shards shows nothing.
 	case w.fate != fate || w.epoch != result.Epoch:
 		r.violatef(AppliedTwice, "line %d: write %d ended %v in epoch %d, and its retry %v in epoch %d", r.line, w.op, w.fate, w.epoch, fate, result.Epoch)
 		return nil

@@ -10,7 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
-// This file settles by proofs what the nodes' answers leave open about a record.
+// This file settles by proofs of its key what a record's outcome leaves open.
 
 // A finding is what proofs have shown of a record in doubt, if not that it is sealed.
 type finding uint8
@@ -22,7 +22,7 @@ const (
 	undecidable                // its key has changed otherwise, or those epochs are gone
 )
 
-// rereadPause bounds how often a key's epochs are read, since a node answers an expired id at once.
+// rereadPause bounds how often a key's epochs are read, and how often a registry that is away is asked.
 const rereadPause = 5 * time.Second
 
 // shownBy reports whether an answer is what r would leave.

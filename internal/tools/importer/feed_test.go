@@ -90,10 +90,8 @@ func TestALineInDoubtIsSettledByProofs(t *testing.T) {
 				}
 				r.decide = func(w client.Write) client.Result {
 					result := client.Result{Outcome: client.Unknown, Reason: client.Unreachable, ID: client.RequestID{Epoch: 1}}
-					if w.ResendOf == (client.RequestID{}) {
+					if w.RetryOf != result.ID {
 						ids++
-					} else if w.RetryOf != result.ID {
-						result.Outcome = client.Refused
 					}
 					if ids > 1 && w.IfValueHash == nil {
 						t.Error("the line got a new id, and no condition")
@@ -115,15 +113,15 @@ func TestALineInDoubtIsSettledByProofs(t *testing.T) {
 	}
 }
 
-func TestALineKeepsItsIDWhileNoEpochPasses(t *testing.T) {
+func TestALineInDoubtKeepsItsIDWhileNoEpochPasses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start, ids := time.Now(), 0
 		r := &registry{decide: func(w client.Write) client.Result {
-			if w.ResendOf == (client.RequestID{}) {
+			if w.RetryOf == (client.RequestID{}) {
 				ids++
 			}
 			if time.Since(start) < time.Hour {
-				return client.Result{Outcome: client.Refused, Reason: client.NoQuorum, ID: client.RequestID{Epoch: 1}}
+				return client.Result{Outcome: client.Unknown, Reason: client.NoRoot, ID: client.RequestID{Epoch: 1}}
 			}
 			return sealed
 		}}

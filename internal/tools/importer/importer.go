@@ -110,9 +110,9 @@ type run struct {
 	// busy holds the keys with a write under way, each with its next record or nil.
 	busy            map[string]*Record
 	repeats         map[string]*repeat
-	ready, again    []Record // The ids of those in again are running out, so they never wait behind the others.
+	ready, again    []Record // Those in again may have ids that are running out, so they never wait behind the others.
 	unfinishedBytes int
-	// hopedAt is when a record was last sealed, or when those that wait for their ids to run out can be sent anew.
+	// hopedAt is when a record was last sealed, or the run began.
 	hopedAt time.Time
 	lately  tally // of the sealed records
 
@@ -189,7 +189,7 @@ func (r *run) send(ctx context.Context) {
 		if err == nil {
 			return
 		}
-		if r.isPatient() && !errors.Is(err, client.ErrReadOnly) && !errors.Is(err, client.ErrBadProof) && wait.For(ctx, rereadPause) {
+		if r.isPatient() && !errors.Is(err, client.ErrReadOnly) && !errors.Is(err, client.ErrBadProof) && !errors.Is(err, client.ErrWrongRegistry) && wait.For(ctx, rereadPause) {
 			// No node has given a root for the request ids yet.
 			r.events.Waits(err)
 			r.ready = append(records, r.ready...)
@@ -198,7 +198,7 @@ func (r *run) send(ctx context.Context) {
 		}
 		r.stop(err)
 		for i := range records {
-			r.end(ctx, ending{Record: &records[i], Result: client.Result{Outcome: client.Refused, Reason: client.Canceled}})
+			r.end(ctx, ending{Record: &records[i], Result: client.Result{Outcome: client.Refused, Reason: client.Canceled}, unsent: true})
 		}
 	}
 }
@@ -208,13 +208,13 @@ func (r *run) end(ctx context.Context, e ending) {
 		return
 	}
 	if e.Outcome == client.Refused && r.repeats[string(e.Key)].inDoubt() {
-		e.Outcome = client.Unknown // The refusal covers only the last attempts (R6).
+		e.Outcome = client.Unknown // The refusal covers only the last id, or nothing.
 	}
 	delete(r.repeats, string(e.Key))
 	next := r.busy[string(e.Key)]
 	switch {
 	case e.Outcome == client.Sealed:
-		r.hopeAt(time.Now())
+		r.hopedAt = time.Now()
 		r.lately.add(1)
 		r.summary.Sealed++
 		r.summary.Epoch = max(r.summary.Epoch, e.Epoch)

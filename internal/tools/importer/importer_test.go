@@ -129,7 +129,7 @@ func TestLastLineWinsAcrossRetries(t *testing.T) {
 	})
 }
 
-func TestARefusedRecordKeepsItsIDUntilThatExpires(t *testing.T) {
+func TestARefusedRecordIsSentAgainWhileOthersAreSealed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const lines, refusedFor = 300, 4 * time.Minute
 		line, start := 0, time.Now()
@@ -142,27 +142,14 @@ func TestARefusedRecordKeepsItsIDUntilThatExpires(t *testing.T) {
 			time.Sleep(time.Second)
 			return Record{line, fmt.Append(nil, line), nil, false}, nil
 		})
-		var issued []time.Time
 		r := &registry{decide: func(w client.Write) client.Result {
 			if string(w.Key) != "refused" || time.Since(start) > refusedFor {
 				return sealed
 			}
-			if w.ResendOf == (client.RequestID{}) {
-				issued = append(issued, time.Now())
-			} else if w.ResendOf.Epoch != uint64(len(issued)) {
-				t.Errorf("the record was sent under id %d, want %d", w.ResendOf.Epoch, len(issued))
-			}
-			result := overloaded
-			if result.ID.Epoch = uint64(len(issued)); time.Since(issued[len(issued)-1]) > time.Minute {
-				result.Reason = client.IDTooOld // That is too early to be believed.
-			}
-			return result
+			return overloaded
 		}}
 		if s, _, err := r.load(t.Context(), source); err != nil || s.Sealed != lines {
 			t.Errorf("got %+v, %v; want %d lines sealed", s, err, lines)
-		}
-		if len(issued) != 2 || issued[1].Sub(issued[0]) < idLife {
-			t.Errorf("the record got ids at %v, want two that are %v apart", issued, idLife)
 		}
 	})
 }

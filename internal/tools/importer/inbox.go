@@ -27,6 +27,7 @@ type line struct {
 }
 
 type ending struct {
+	unsent bool // the result is the importer's own, since the client took no write
 	*Record
 	client.Result
 	compared bool // with the record that superseded it

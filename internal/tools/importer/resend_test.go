@@ -11,12 +11,11 @@ import (
 	"github.com/shardroot/shardroot/client"
 )
 
-// The registry seals one record a second. Its first refusals reach the importer late, as they do
-// behind a backlog, so the ids run out well before the importer may replace them.
+// The registry seals one record a second, so most are refused under several ids.
 func TestABacklogThatOutlastsItsIDsIsSealed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const lines, epochTime, idEpochs, lateEpochs = 300, 2 * time.Second, 60, 40
-		line, start := 0, time.Now()
+		const lines = 300
+		line := 0
 		source := sourceFunc(func() (Record, error) {
 			if line++; line > lines {
 				return Record{}, io.EOF
@@ -25,17 +24,14 @@ func TestABacklogThatOutlastsItsIDsIsSealed(t *testing.T) {
 		})
 		var sealedAt time.Time
 		r := &registry{decide: func(w client.Write) client.Result {
-			epoch := 1 + lateEpochs + uint64(time.Since(start)/epochTime)
-			result := client.Result{Outcome: client.Refused, Reason: client.RateLimited, ID: w.ResendOf}
-			if result.ID.Epoch == 0 {
-				result.ID.Epoch = epoch - lateEpochs
+			if w.RetryOf != (client.RequestID{}) || w.ResendOf != (client.RequestID{}) {
+				t.Errorf("a record that was proven refused has kept its id: %+v", w)
 			}
-			if result.ID.Epoch+idEpochs < epoch {
-				result.Reason = client.IDTooOld
-			} else if time.Since(sealedAt) >= time.Second {
-				sealedAt, result.Outcome, result.Reason, result.Epoch = time.Now(), client.Sealed, "", epoch+1
+			if time.Since(sealedAt) < time.Second {
+				return client.Result{Outcome: client.Refused, Reason: client.RateLimited, ID: client.RequestID{Epoch: 1}}
 			}
-			return result
+			sealedAt = time.Now()
+			return sealed
 		}}
 		if s, _, err := r.load(t.Context(), source); err != nil || s.Sealed != lines {
 			t.Errorf("got %+v, %v; want %d lines sealed", s, err, lines)
