@@ -93,6 +93,3 @@ func (c *Client) canvassEpoch(ctx context.Context) (newest uint64) {
 	}
 	return newest
 }
-
-// A root that is dated within recentRoot of now is taken for the newest.
-const recentRoot = 10 * time.Second
