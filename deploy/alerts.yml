@@ -139,6 +139,17 @@ groups:
           or shardroot_damaged_replicas_total > 0 and shardroot_serving_seconds < 600
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.process }} found damage on its disk."}
+      - alert: ShardrootDiskRefusesWrites
+        # A process that starts again misses a scrape or two.
+        expr: max_over_time(shardroot_disk_refuses_writes[1m]) > 0
+        for: 70s
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.folder }} on {{ $labels.host }} refuses writes."}
+      - alert: ShardrootVolumeMissing
+        expr: max by (host, folders) (shardroot_folders_missing) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.folders }} on {{ $labels.host }} cannot be read, so a process does not run."}
       - alert: ShardrootDiskFailsReads
         expr: shardroot_disk_failing_seconds > 30
         labels: {severity: warning}

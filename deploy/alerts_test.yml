@@ -181,6 +181,23 @@ tests:
       - {eval_time: 5m, expr: ALERTS, exp_samples: []}
       - {eval_time: 7m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootDataDamaged",process="node-1"}', value: 1}]}
       - {eval_time: 17m, expr: ALERTS, exp_samples: []}
+  - name: DiskRefusesWrites
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_disk_refuses_writes{job="shardroot",instance="a",process="node-1",host="h",folder="/d"}', values: 0x10 1x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 8m, expr: 'count by (alertname, folder) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootDiskRefusesWrites",folder="/d"}', value: 1}]}
+  - name: VolumeMissing
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_folders_missing{job="shardroot",instance="a",process="node-1",host="h",folders="/d"}', values: _x10 1x40}
+      - {series: 'shardroot_folders_missing{job="shardroot",instance="b",process="node-2",host="h",folders="/d"}', values: _x10 1x40}
+    promql_expr_test:
+      - {eval_time: 4m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 7m, expr: 'count by (alertname, folders) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootVolumeMissing",folders="/d"}', value: 1}]}
   - name: DiskFailsReads
     interval: 30s
     input_series:

@@ -1,5 +1,5 @@
-# A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine
-State: open
+# A second invitation for a new machine ignored the domain of the first, so shards got two replicas on that machine
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the operator's tools
 
@@ -23,6 +23,17 @@ In format 4 the log could not carry it, so the sealer refused such a `join` and 
 
 **Cost.** With several sites, a new domain must name its site. The log's entry for a join has one more field in format 5.
 
-**What is open.** Two names that each have a folder, as two lines for `init` do. `TestTwoNamesOfAMachineShareADomain` is expected to fail.
-Neither other sign was tried, since both mislead: containers and trials share a kernel's id, and machines behind one gateway share an address, while one with two interfaces has two.
-A process could prove that a peer is beside it, by finding that one's key behind its own loopback address. But both run only after `init` has placed the shards, and the ledger cannot change the domain of a node that holds any. That was not built.
+**Two names, each with a folder.** Two lines for `init` make that, and so does a second `join` elsewhere on the machine. Each running process now holds a socket in Linux's abstract namespace, whose name has its key, host and domain (`app/neighbours`).
+`join` names the keys that it finds there too. `init` cannot see the machines, and the ledger cannot change the domain of a node with shards. So a node without data does not start beside a node of another name and domain, and says why. One with data runs, and logs an error.
+
+| Other sign of one machine | Why not |
+|---|---|
+| The kernel's or the machine's id | Containers and trials share it, and so do clones of one image |
+| The address that a name has | Machines behind one gateway share it, one with two interfaces has two, and `init` would look up every name |
+| Finding a peer's key behind the own loopback address | Each process would try every node's port |
+| A file in a shared folder | It outlasts its process, and units with a private `/tmp` share none |
+
+Containers on one host, and systems other than Linux, see no neighbours, so those need `--domain`. Each address of the loopback interface plays a machine of its own, for trials.
+If both names join before either runs, the second node is held back at its start.
+
+`TestAJoinerNamesAProcessOfItsMachineThatHasAnotherFolderAndName` and `TestANodeWithoutDataWaitsBesideAnotherDomainOfItsMachine` cover this. On real processes, with three addresses in one network namespace, the second node of `init` was held back, and a third that joined got the first one's domain.

@@ -75,6 +75,10 @@ func (a *app) runInit(cmd *cobra.Command, f *initFlags, hosts []string) error {
 	if err := f.Validate(); err != nil {
 		return withCode(exitUsage, err)
 	}
+	domains, sites, err := f.Places()
+	if err != nil {
+		return err
+	}
 	bar := a.progress("Writing the opening key")
 	key, err := registry.Create(cmd.Context(), f.dir, f.Spec, bar.set)
 	bar.clear()
@@ -96,12 +100,13 @@ func (a *app) runInit(cmd *cobra.Command, f *initFlags, hosts []string) error {
 	return a.print(map[string]any{
 		"registry": hex.EncodeToString(id[:]), "config": config, "machines": folders, "key_holder": keyHolder,
 		"shards": f.Shards, "shard_numbers": key.Params().Shards(), "slots": key.Params().Slots(), "key_parties": parties,
-	}, "Created a registry of %d shards (room for %d) with %d slots each, for %d machines.\n\n"+
+		"domains": domains, "sites": sites,
+	}, "Created a registry of %d shards (room for %d) with %d slots each, for %d machines.\nFailure domains: %d. Sites: %d.\n\n"+
 		"1. Copy each folder in %s to its machine. All are small but\n   the sealers', which hold the opening key.\n"+
 		"2. On each machine, within a day: shardroot serve FOLDER\n"+
 		"3. Here: shardroot --config %s status\n\n"+
 		"Keep %s secret: it issues every certificate.\n\n%s",
-		f.Shards, key.Params().Shards(), key.Params().Slots(), len(folders), filepath.Dir(keyHolder),
+		f.Shards, key.Params().Shards(), key.Params().Slots(), len(folders), domains, sites, filepath.Dir(keyHolder),
 		config, filepath.Join(f.dir, registry.AuthorityFile), trust)
 }
 

@@ -43,7 +43,9 @@ func (o *override) check(folders ...*registry.Process) error {
 		if heeded = heeded || folder.Self.ID.IsArchive(); folder.Role() != pki.Sealer {
 			continue
 		}
-		heeded = true
+		if heeded = true; folder.Absent != nil {
+			continue // The sealer checks the word itself, once its folder is there.
+		}
 		for _, p := range o.lost {
 			seated := slices.ContainsFunc(folder.Settings.Sealers, func(seat wire.PeerInfo) bool { return seat.ID == p })
 			if p == folder.Self.ID {

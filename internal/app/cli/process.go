@@ -14,6 +14,7 @@ import (
 	"github.com/shardroot/shardroot/internal/app/daemon"
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/lockfile"
 )
 
@@ -113,11 +114,13 @@ func (a *app) serve(ctx context.Context, dir string, f serveFlags) error {
 	if err := f.word.check(folders...); err != nil {
 		return err
 	}
-	lock, err := lockfile.Lock(dir)
-	if err != nil {
-		return err
+	// Each process locks its own folder too, which may be on a volume that is sound.
+	lock, unlocked := lockfile.Lock(dir)
+	if unlocked == nil {
+		defer lock.Close()
+	} else if !durable.RefusesWrites(unlocked) {
+		return unlocked
 	}
-	defer lock.Close()
 	commandLines := daemon.CommandLines(binary, folders, f.resources, f.profilePort)
 	for i := range commandLines {
 		commandLines[i] = append(commandLines[i], "--bind="+f.bind, fmt.Sprint("--json=", a.json))
@@ -127,6 +130,14 @@ func (a *app) serve(ctx context.Context, dir string, f serveFlags) error {
 	}
 	output := a.stderr // Each process has a queue of its own in front of it.
 	log := a.logger(slog.LevelInfo)
+	if unlocked != nil {
+		log.Error("the machine's folder takes no writes, so only processes on volumes of their own can run", "folder", dir, "err", unlocked)
+	}
+	for _, p := range folders {
+		if p.Absent != nil {
+			log.Error("the other processes run without one whose folder cannot be read", "folder", p.Dir, "err", p.Absent)
+		}
+	}
 	for _, p := range copies {
 		log.Warn("not running a copy, since another folder has its process's name or ports", "folder", p.Dir, "process", p.Self.ID.String())
 	}

@@ -19,7 +19,6 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/net/transport"
-	"github.com/shardroot/shardroot/internal/sys/lockfile"
 )
 
 // A process started by hand assumes that it is one of aloneShare on its machine.
@@ -50,6 +49,7 @@ type process struct {
 	gate       *gate
 	credential *pki.Credential
 	site       lateHandler
+	volumes    volumeMeter
 	// heldBack, unless nil, is what the process waits for before it opens its data.
 	heldBack atomic.Pointer[error]
 }
@@ -65,18 +65,16 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	if err := folder.SyncStored(); err != nil {
 		options.Log.Warn("a file could not be synced", "err", err)
 	}
-	lock, err := lockfile.Lock(folder.Dir)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	dataLock, err := folder.LockData()
-	if err != nil {
-		return err
-	}
-	defer dataLock.Close()
 	p := &process{Process: folder, Options: options}
 	p.Resources = p.orShare(folder, aloneShare)
+	held, err := p.lock(ctx)
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer held.Close()
+	dataLock := held.data
 	p.apply(p.Self.ID.IsSealer())
 	if p.ProfilePort == 0 {
 		runtime.MemProfileRate = 0 // Nobody could read the samples, which cost a small node 1%.
@@ -119,7 +117,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	go p.watchDataLock(ctx, dataLock)
 	go p.env.Serve(ports.peers)
 	p.serveHTTP(ports, &p.site)
-	if !p.awaitConversion(ctx) || !p.awaitSeats(ctx) {
+	if !p.awaitConversion(ctx) || !p.awaitSeats(ctx) || !p.announce(ctx, dataLock.HasData) {
 		return nil
 	}
 	if err := p.DropDeadKeyLink(); err != nil {
@@ -133,6 +131,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 		if errors.Is(err, context.Canceled) {
 			return nil
 		}
+		p.awaitWrites(ctx)
 		return fmt.Errorf("start %v: %w", p.Self.ID, err)
 	}
 	p.env.hosted.Store(&m)

@@ -54,9 +54,14 @@ func (p *process) waitingSite(disk *timedDisk, since time.Time, cause error) htt
 	reason := func() error {
 		return fmt.Errorf("the node has waited %v for its disk: %w", time.Since(since).Round(time.Second), cause)
 	}
-	own := api.NewProcess(api.Process{Self: p.Self.ID, Ready: reason, Metrics: func() []api.Metric {
+	return p.waitingFor(reason, func() []api.Metric {
 		return slices.Concat(p.metrics(), p.hostMetrics(disk), []api.Metric{failingMetric(time.Since(since))})
-	}})
+	})
+}
+
+// waitingFor is the site of a process that waits for its disk. It answers only monitors.
+func (p *process) waitingFor(reason func() error, metrics func() []api.Metric) http.Handler {
+	own := api.NewProcess(api.Process{Self: p.Self.ID, Ready: reason, Metrics: metrics})
 	return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case httpwire.PathLive, httpwire.PathReady, httpwire.PathMetrics:

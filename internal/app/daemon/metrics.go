@@ -27,14 +27,14 @@ func (p *process) hostMetrics(disk *timedDisk) []api.Metric {
 	if usage, err := disk.GetDiskUsage(disk.dir); err == nil {
 		free, size = float64(usage.AvailBytes), float64(usage.TotalBytes)
 	}
-	return []api.Metric{
+	return append([]api.Metric{
 		{Name: "disk_syncs_total", Help: "Fsyncs finished.", Counter: true, Value: float64(syncs)},
 		{Name: "disk_sync_seconds_total", Help: "Time in fsyncs, including those that have not returned.", Counter: true, Value: spent.Seconds()},
 		{Name: "disk_free_bytes", Help: "Room left on the data folder's file system.", Value: free},
 		{Name: "disk_size_bytes", Help: "The size of that file system.", Value: size},
 		{Name: "stalled_seconds_total", Help: "Time by which the event loop ran late: paused, swapped out or short of CPU.", Counter: true, Value: p.env.stalledFor().Seconds()},
 		{Name: "certificate_expiry_timestamp_seconds", Help: "When the process's certificate ends.", Value: float64(p.credential.Certificate().NotAfter.Unix())},
-	}
+	}, volumeMetrics(p.Process, p.volumes.look(p.Process))...)
 }
 
 // A clusterMeter gives a sealer the leader's view of the whole registry. While no

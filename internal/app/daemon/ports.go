@@ -37,15 +37,9 @@ func (p *process) listen() (ports, error) {
 		if addr == "" {
 			continue
 		}
-		host, port, err := net.SplitHostPort(addr)
-		if err != nil {
+		var err error
+		if *listener, err = p.listenAt(addr); err != nil {
 			return l, err
-		}
-		if p.Bind != "" || !isLoopback(host) {
-			host = p.Bind
-		}
-		if *listener, err = net.Listen("tcp", net.JoinHostPort(host, port)); err != nil {
-			return l, fmt.Errorf("%v: %w", p.Self.ID, err)
 		}
 	}
 	var err error
@@ -53,6 +47,22 @@ func (p *process) listen() (ports, error) {
 		l.profile, err = net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(p.ProfilePort)))
 	}
 	return l, err
+}
+
+// listenAt listens on the port of one of the process's addresses.
+func (p *process) listenAt(addr string) (net.Listener, error) {
+	host, port, err := net.SplitHostPort(addr)
+	if err != nil {
+		return nil, err
+	}
+	if p.Bind != "" || !isLoopback(host) {
+		host = p.Bind
+	}
+	l, err := net.Listen("tcp", net.JoinHostPort(host, port))
+	if err != nil {
+		return nil, fmt.Errorf("%v: %w", p.Self.ID, err)
+	}
+	return l, nil
 }
 
 func (p *process) serveHTTP(l ports, site http.Handler) {

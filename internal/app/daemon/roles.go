@@ -114,14 +114,14 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	if err != nil {
 		p.Log.Error("leaving certificates to the other sealers; copy this file from one of them, and restart", "file", p.Path(registry.DeputyFile), "err", err)
 	}
-	desk := &admin.Desk{Log: p.Log, Survey: p.env.survey, Welcome: wire.Welcome{Settings: p.Settings, ManifestHash: p.ManifestHash, Authority: []byte(p.Authority), Issuer: deputy, Keepers: p.Process.Keepers}}
+	desk := &admin.Desk{Log: p.Log, Survey: p.env.survey, Welcome: wire.Welcome{Settings: p.Settings, ManifestHash: p.ManifestHash, Authority: []byte(p.Authority), Issuer: deputy, Keepers: p.Keepers}}
 	disk := newTimedDisk(vfs.Default, p.Path(registry.DataDir))
 	first := readFirstStart(p.Process)
 	s, err := sealer.New(p.env, disk, disk.dir, sealer.Config{
 		Self: p.Self.ID, Settings: p.Settings, Seats: p.gate.seats, Signer: signer, Deeds: keys.Manifest().DeedKeys, Lost: p.Lost,
 		Amended: desk.Amended, MemoryBytes: p.liveBytes(), MaxConnections: openfiles.Of(true).Nodes,
 		Planner: planner.New(p.Settings, keys.Manifest().Params.Shape), KeyShare: p.env.key.Lack,
-		Aside: newLookups(p.env.Cores()).aside, FirstStart: first.get, NamedKeepers: p.Process.Keepers,
+		Aside: newLookups(p.env.Cores()).aside, FirstStart: first.get, NamedKeepers: p.Keepers,
 	})
 	if errors.Is(err, sealer.ErrRetired) {
 		p.stopForGood()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/placement"
 )
 
 const invitationPrefix = "shardroot-invitation-1."
@@ -20,12 +21,22 @@ const invitationPrefix = "shardroot-invitation-1."
 // bring it. The sealers' keys in it keep the secret from anyone else. As text it
 // is one word, the prefix and then its fields in URL-safe base64.
 type Invitation struct {
-	Secret  [32]byte
+	Secret [32]byte
+	// Epoch was the newest when it was committed, so a sealer that has a later one is sure to have heard of it.
+	Epoch   uint64
+	Host    string          // the name by which the machine will be reached
 	Sealers []wire.PeerInfo // only Addr and Key
 }
 
 // Walk implements codec.Walker.
 func (i *Invitation) Walk(c *codec.C) {
+	i.walkFirst(c)
+	codec.Uint(c, &i.Epoch)
+	c.String(&i.Host)
+}
+
+// walkFirst walks all that an invitation had before format 6. A join that was begun with one may be finished after the upgrade.
+func (i *Invitation) walkFirst(c *codec.C) {
 	c.Fixed(i.Secret[:])
 	codec.Each(c, &i.Sealers, func(c *codec.C, p *wire.PeerInfo) {
 		c.String(&p.Addr)
@@ -47,7 +58,12 @@ func ParseInvitation(text string) (*Invitation, error) {
 		return nil, fmt.Errorf("an invitation starts with %q", invitationPrefix)
 	}
 	i := new(Invitation)
-	if data, err := base64.RawURLEncoding.DecodeString(encoded); err != nil || codec.Decode(data, i) != nil || len(i.Sealers) == 0 {
+	data, err := base64.RawURLEncoding.DecodeString(encoded)
+	if err == nil && codec.Decode(data, codec.Func(i.walkFirst)) != nil {
+		i = new(Invitation)
+		err = codec.Decode(data, i)
+	}
+	if err != nil || len(i.Sealers) == 0 {
 		return nil, errors.New("the invitation is damaged or cut short")
 	}
 	return i, nil
@@ -72,6 +88,7 @@ func (o *Operator) invite(ctx context.Context, place wire.PeerInfo, validFor tim
 	if err != nil {
 		return nil, err
 	}
+	i.Epoch, i.Host = done.Epoch, placement.LocationOf(place).Host
 	for _, p := range done.Sealers {
 		if p.ID != place.ID {
 			i.Sealers = append(i.Sealers, wire.PeerInfo{Addr: p.Addr, Key: p.Key})

@@ -8,7 +8,7 @@ import (
 )
 
 func FuzzInvitation(f *testing.F) {
-	good := &Invitation{Secret: [32]byte{1}, Sealers: []wire.PeerInfo{{Addr: "sealer.example:7404", Key: wire.Hash{2}}}}
+	good := &Invitation{Secret: [32]byte{1}, Epoch: 7, Host: "new.example", Sealers: []wire.PeerInfo{{Addr: "sealer.example:7404", Key: wire.Hash{2}}}}
 	if got, err := ParseInvitation(" " + good.String() + "\r\n"); err != nil || !reflect.DeepEqual(got, good) {
 		f.Fatalf("got %+v, %v, want %+v", got, err, good)
 	}

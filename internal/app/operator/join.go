@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/app/neighbours"
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -59,8 +60,12 @@ func Join(ctx context.Context, invitation *Invitation, machineDir string, lost b
 	} else if applicant.Joined != nil {
 		return applicant.Joined, nil
 	}
-	request := &wire.JoinRequest{Secret: invitation.Secret, Signer: [32]byte(applicant.Signer), Lost: lost, Without: without, Program: release.This()}
-	if request.Request, err = applicant.Key.Request(applicant.Beside...); err != nil {
+	request := &wire.JoinRequest{Secret: invitation.Secret, Epoch: invitation.Epoch, Signer: [32]byte(applicant.Signer), Lost: lost, Without: without, Program: release.This()}
+	beside := applicant.Beside
+	for _, other := range neighbours.Find(ctx, invitation.Host) {
+		beside = append(beside, other.Key)
+	}
+	if request.Request, err = applicant.Key.Request(beside...); err != nil {
 		return nil, err
 	}
 	welcome, err := visit[*wire.Welcome](ctx, invitation.Sealers, byKey(nil), request)

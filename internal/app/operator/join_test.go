@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/x509"
-	"errors"
 	"log/slog"
 	"net"
 	"os"
@@ -23,7 +22,6 @@ import (
 var (
 	revoked  = wire.Failf(wire.Denied, "revoked")
 	starting = wire.Failf(wire.Unavailable, "starting")
-	notHeld  = wire.Failf(wire.NotHeld, "unknown")
 )
 
 // desks starts a sealer for each list of answers, which it gives in turn until it repeats the last. Nil stands for Done.
@@ -80,21 +78,13 @@ func TestSilentSealersKeepNoRequestFromTheOthers(t *testing.T) {
 	}
 }
 
-func TestOnlyMostSealersRefuseWhatTheyHaveNotHeardOf(t *testing.T) {
-	authority := pkitest.NewAuthority(t)
-	ask := func(answers ...[]error) error {
-		_, err := visit[*wire.Done](t.Context(), desks(t, authority, answers...), byKey(nil), &wire.JoinRequest{})
-		return err
-	}
-	if err := ask([]error{notHeld}, []error{starting, nil}, []error{starting}); err != nil {
-		t.Errorf("with one sealer behind and the others away for a moment: %v", err)
-	}
-	if err := ask([]error{starting}, []error{notHeld, notHeld, nil}, []error{notHeld}); err != nil {
-		t.Errorf("with a leader that died before it told the others of its commit: %v", err)
-	}
-	err := ask([]error{notHeld}, []error{starting}, []error{notHeld})
-	if failure, ok := errors.AsType[*wire.Failure](err); !ok || failure.Code != wire.NotHeld {
-		t.Errorf("got %v, want the refusal of the two", err)
+// Six rounds take longer than the three seconds after which most sealers' ignorance once counted as a refusal.
+func TestSealersThatCannotTellRefuseNothingHoweverLongTheyTake(t *testing.T) {
+	t.Parallel()
+	behind := slices.Repeat([]error{starting}, 6)
+	seats := desks(t, pkitest.NewAuthority(t), behind, append(behind, nil), behind)
+	if _, err := visit[*wire.Done](t.Context(), seats, byKey(nil), &wire.JoinRequest{}); err != nil {
+		t.Error(err)
 	}
 }
 

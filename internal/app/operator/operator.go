@@ -28,8 +28,6 @@ const (
 	// rounds that grows by roundPause each time.
 	patience   = 30 * time.Second
 	roundPause = 250 * time.Millisecond
-	// newsTime is how long most sealers may lack what is committed, as when its leader has died.
-	newsTime = 3 * time.Second
 
 	// A Hold's lease lasts leaseEpochs, which is 10 minutes of 2 s epochs and half
 	// a minute of the shortest. It is renewed every leaseRenewal.
@@ -82,14 +80,13 @@ func Open(ctx context.Context, config client.Config, credential []byte) (*Operat
 	return o, nil
 }
 
-// visit asks each sealer in turn, round after round, until one decides or most go on knowing nothing of the matter.
+// visit asks each sealer in turn, round after round, until one decides. One that may be behind does not.
 func visit[T wire.Message](ctx context.Context, sealers []wire.PeerInfo, config func(wire.PeerInfo) *tls.Config, request wire.Message) (reply T, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	last, began := errors.New("none is known"), time.Now()
+	last := errors.New("none is known")
 	var answer error // the last that a sealer gave, which says more than another's silence
 	for pause := roundPause; ctx.Err() == nil; pause += roundPause {
-		var unknown []error // what sealers said that may only be behind
 		var doors []transport.Door
 		for _, sealer := range sealers {
 			doors = append(doors, transport.Door{Addr: sealer.Addr, TLS: config(sealer)})
@@ -101,8 +98,6 @@ func visit[T wire.Message](ctx context.Context, sealers []wire.PeerInfo, config 
 			reply, err = wire.As[T](message, visitErr)
 			failure, answered := errors.AsType[*wire.Failure](err)
 			switch {
-			case answered && failure.Code == wire.NotHeld:
-				unknown = append(unknown, err)
 			case err == nil || answered && failure.Code != wire.Unavailable:
 				return reply, err
 			case answered: // Not wrapped: it is no refusal.
@@ -110,9 +105,6 @@ func visit[T wire.Message](ctx context.Context, sealers []wire.PeerInfo, config 
 			case ctx.Err() == nil:
 				last = fmt.Errorf("%s: %s", addr, err.Error())
 			}
-		}
-		if len(unknown) > len(sealers)/2 && time.Since(began) > newsTime {
-			return reply, unknown[0]
 		}
 		wait.For(ctx, pause)
 	}

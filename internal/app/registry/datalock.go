@@ -22,7 +22,9 @@ const OwnerPrefix = "owner-"
 type DataLock struct {
 	*lockfile.Held
 	// Unclaimed says that the folder has data of this process's role, and no label.
-	Unclaimed  bool
+	Unclaimed bool
+	// HasData says that a process has started on the folder before.
+	HasData    bool
 	dir, label string
 	role       string
 }
@@ -68,6 +70,7 @@ func (l *DataLock) checkOwner() error {
 				l.dir, owner, strings.TrimPrefix(l.label, OwnerPrefix))
 		}
 	}
+	l.HasData = labelled || role != ""
 	if l.Unclaimed = !labelled && role != ""; l.Unclaimed && role != l.role {
 		return fmt.Errorf("%s holds the data of a %s: mount this process's own volume there, or an empty one", l.dir, role)
 	}

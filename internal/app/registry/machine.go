@@ -3,14 +3,11 @@ package registry
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
@@ -18,18 +15,17 @@ import (
 // This file finds the processes in a machine's folder.
 
 // ReadMachine reads the folders of all the processes of one machine, nodes first.
-// It fails if one has a process's name and no content, as when its volume is not mounted.
+// It fails if one has a process's name and cannot be read, as when its volume is not mounted.
 func ReadMachine(dir string) ([]*Process, error) {
 	processes, _, err := ExpectedOn(dir)
 	if i := slices.IndexFunc(processes, (*Process).isAbsent); i >= 0 {
-		p := processes[i]
-		return nil, fmt.Errorf("%v cannot run, since %s has no readable %s: mount its volume, or delete the folder if %v was removed or replaced", p.Self.ID, p.Dir, processFile, p.Self.ID)
+		return nil, processes[i].Absent
 	}
 	return processes, err
 }
 
 // ExpectedOn is ReadMachine for a supervisor, which runs the rest while one folder is
-// without its content. That process has only its Dir and its ID.
+// missing, unreadable or damaged. That process has only its Dir, its ID and why it is Absent.
 //
 // Of rival folders, the one that is named after its process runs. The others, such as
 // node-1.bak, are copies. Where the names do not decide, it fails.
@@ -57,7 +53,7 @@ func ExpectedOn(dir string) (processes, copies []*Process, _ error) {
 	return processes, copies, nil
 }
 
-func (p *Process) isAbsent() bool { return p.Version == 0 }
+func (p *Process) isAbsent() bool { return p.Absent != nil }
 
 func (p *Process) hasOwnName() bool { return filepath.Base(p.Dir) == p.Self.ID.String() }
 
@@ -91,15 +87,20 @@ func readProcesses(dir string) (processes []*Process, _ error) {
 		}
 		folder := filepath.Join(dir, entry.Name())
 		_, err := os.Stat(filepath.Join(folder, processFile))
-		if id, unnamed := wire.ParsePeer(entry.Name()); err != nil && unnamed == nil {
-			processes = append(processes, &Process{Dir: folder, Self: wire.PeerInfo{ID: id}})
+		id, unnamed := wire.ParsePeer(entry.Name())
+		var p *Process
+		switch {
+		case err == nil:
+			p, err = ReadProcess(folder)
+		case unnamed != nil:
 			continue
-		} else if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR) {
-			continue
+		default:
+			err = fmt.Errorf("%v cannot run, since %s has no readable %s: mount its volume, or delete the folder if %[1]v was removed or replaced", id, folder, processFile)
 		}
-		p, err := ReadProcess(folder)
-		if err != nil {
+		if err != nil && unnamed != nil {
 			return nil, err
+		} else if err != nil {
+			p = &Process{Dir: folder, Self: wire.PeerInfo{ID: id}, Absent: err}
 		}
 		processes = append(processes, p)
 	}

@@ -110,7 +110,17 @@ func located(machines []Machine) ([]Machine, error) {
 		}
 		machines[i].Domain, machines[i].Site, settled = l.Domain, l.Site, append(settled, l)
 	}
-	return machines, nil
+	return machines, placement.CheckSpellings(nil, settled)
+}
+
+// Places returns how many failure domains and sites the machines are in.
+func (s *Spec) Places() (domains, sites int, _ error) {
+	machines, err := located(s.Machines)
+	inDomain, inSite := map[string]bool{}, map[string]bool{}
+	for _, m := range machines {
+		inDomain[m.Domain], inSite[m.Site] = true, true
+	}
+	return len(inDomain), len(inSite), err
 }
 
 // SpreadSealers gives one sealer each to count machines, taking sites in turn, and within them domains.

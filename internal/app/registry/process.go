@@ -55,6 +55,8 @@ type Process struct {
 
 	// Dir is the folder that it was read from.
 	Dir string `json:"-"`
+	// Absent, unless nil, says why ExpectedOn could not read that.
+	Absent error `json:"-"`
 }
 
 // ReadProcess reads the folder of a node or a sealer.

@@ -21,7 +21,7 @@ func (p *Process) SyncIdentity() (err error) {
 		return err
 	}
 	machine := filepath.Dir(dir)
-	for _, name := range []string{processFile, IdentityFile, SignerFile, "."} {
+	for _, name := range []string{processFile, IdentityFile, SignerFile, FirstStartFile, startedFile, "."} {
 		err = errors.Join(err, ifOurs(syncPath(p.Path(name))))
 	}
 	return errors.Join(err, ifOurs(syncPath(machine)), ifOurs(syncPath(filepath.Dir(machine))))

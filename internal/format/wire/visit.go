@@ -103,6 +103,7 @@ type JoinRequest struct {
 	Lost    bool     // the operator has called the sealer to be replaced gone for good
 	Program release.Program
 	Without []Peer // as in Join
+	Epoch   uint64 // the newest when the invitation was committed
 }
 
 // Walk implements codec.Walker.
@@ -114,6 +115,7 @@ func (r *JoinRequest) Walk(c *codec.C) {
 	r.Program.Walk(c)
 	if release.Six.In(c) {
 		codec.Each(c, &r.Without, codec.Uint[Peer])
+		codec.Uint(c, &r.Epoch)
 	}
 }
 

@@ -29,7 +29,7 @@ func TestASealerWithADamagedDeputyLeavesCertificatesToOthers(t *testing.T) {
 		t.Fatal(err, foreignErr)
 	}
 	s.desk.Welcome.Issuer = sound.PEM()
-	if _, err := s.desk.renew(state, id, old); err != nil {
+	if _, err := s.desk.renew(t.Context(), state, id, old); err != nil {
 		t.Fatalf("with a sound deputy: %v", err)
 	}
 
@@ -42,7 +42,7 @@ func TestASealerWithADamagedDeputyLeavesCertificatesToOthers(t *testing.T) {
 	}
 	for i, file := range damaged {
 		s.desk.Welcome.Issuer = file
-		_, renewal := s.desk.renew(state, id, old)
+		_, renewal := s.desk.renew(t.Context(), state, id, old)
 		_, _, join := s.desk.use(t.Context(), 0, new(wire.Join), false)
 		for _, err := range []error{renewal, join} {
 			if failure, ok := errors.AsType[*wire.Failure](err); !ok || failure.Code != wire.Unavailable || len(s.amended) > 0 {

@@ -121,7 +121,7 @@ func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wi
 	case *wire.StandingRequest:
 		return &wire.Done{Epoch: state.Epoch}, nil
 	case *wire.RenewRequest:
-		return d.renew(state, id, visitor)
+		return d.renew(ctx, state, id, visitor)
 	case *wire.ReadinessRequest:
 		if id.Peer() != 0 {
 			return d.nextMayGo(ctx, id.Peer())
@@ -188,6 +188,9 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	}
 	if a.Invite != nil && a.Invite.ValidFor > wire.MaxInvitationLife {
 		return nil, wire.Failf(wire.Invalid, "an invitation is valid for at most %v", wire.MaxInvitationLife)
+	}
+	if err := checkSpelling(state, a.Invite); err != nil {
+		return nil, err
 	}
 	if change := a.Archive; change != nil && (change.Report != nil || change.Release) {
 		return nil, wire.Failf(wire.Denied, "only archives and sealers say that")

@@ -46,8 +46,8 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 	join := &wire.Join{Digest: sha256.Sum256(r.Secret[:]), Key: fingerprint, Signer: r.Signer, Beside: pki.Beside(r.Request), Without: r.Without}
 	// Anyone can come this far, and must not be able to add to the log.
 	invitation, err := state.Invitation(join, state.UnixMilli)
-	if errors.Is(err, ledger.ErrNoInvitation) {
-		return nil, wire.Failf(wire.NotHeld, "%v", err) // This sealer may be behind.
+	if errors.Is(err, ledger.ErrNoInvitation) && state.Epoch <= r.Epoch {
+		return nil, wire.Failf(wire.Unavailable, "this sealer cannot tell yet whether the invitation is good, since it has no epoch after the one in which that was made")
 	} else if err != nil {
 		return nil, wire.Failf(wire.Denied, "%v", err)
 	}
@@ -137,12 +137,16 @@ func (d *Desk) use(ctx context.Context, seat wire.Peer, join *wire.Join, lost bo
 	return state, invitation, err
 }
 
-func (d *Desk) renew(state *ledger.State, id pki.Identity, old *x509.Certificate) (wire.Message, error) {
+func (d *Desk) renew(ctx context.Context, state *ledger.State, id pki.Identity, old *x509.Certificate) (wire.Message, error) {
 	if id.Peer() == 0 {
 		return nil, wire.Failf(wire.Denied, "only the authority can renew the certificate of %v", id)
 	}
 	if known, _ := state.Peer(id.Peer()); known.Key != pki.Fingerprint(old) {
-		return nil, wire.Failf(wire.NotHeld, "%v is not known by that key", id.Peer()) // This sealer may be behind.
+		// This sealer may be behind. Once it has applied an entry of its own, it is not.
+		var err error
+		if state, err = d.commit(ctx, wire.Amendment{}); err != nil {
+			return nil, err
+		}
 	}
 	_, certificate, err := d.certify(state, id.Peer(), old.PublicKey, pki.Fingerprint(old))
 	return &wire.Renewal{Certificate: certificate}, err

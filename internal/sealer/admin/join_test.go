@@ -17,13 +17,32 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-func TestASealerLeavesTheRenewalOfAKeyThatItHasNotHeardOfToOthers(t *testing.T) {
-	s, authority := newStandIn(), pkitest.NewAuthority(t)
+func TestASealerCatchesUpBeforeItRefusesTheRenewalOfAKey(t *testing.T) {
+	authority := pkitest.NewAuthority(t)
 	for _, newcomer := range []wire.Peer{wire.Node(4), wire.Sealer(2)} {
-		id := pki.PeerIdentity(newcomer)
-		_, err := s.desk.renew(s.State(), id, authority.Credential(t, id).Certificate())
-		if failure, ok := errors.AsType[*wire.Failure](err); !ok || failure.Code != wire.NotHeld {
-			t.Errorf("%v: got %v, want NotHeld", newcomer, err)
+		s, id := newStandIn(), pki.PeerIdentity(newcomer)
+		_, err := s.desk.renew(t.Context(), s.State(), id, authority.Credential(t, id).Certificate())
+		if failure, ok := errors.AsType[*wire.Failure](err); !ok || failure.Code != wire.Denied || len(s.amended) != 1 {
+			t.Errorf("%v: got %v after %d entries, want a refusal after one", newcomer, err, len(s.amended))
+		}
+	}
+}
+
+func TestOnlyASealerThatMustHaveHeardOfAnInvitationRefusesIt(t *testing.T) {
+	s := newStandIn()
+	key, err := pki.NewKey()
+	if err != nil {
+		t.Fatal(err)
+	}
+	request, err := key.Request()
+	if err != nil {
+		t.Fatal(err)
+	}
+	state := s.State()
+	for made, want := range map[uint64]wire.FailureCode{state.Epoch - 1: wire.Denied, state.Epoch: wire.Unavailable, state.Epoch + 1: wire.Unavailable} {
+		_, err := s.desk.join(t.Context(), state, &wire.JoinRequest{Request: request, Program: release.This(), Epoch: made})
+		if failure, ok := errors.AsType[*wire.Failure](err); !ok || failure.Code != want || len(s.amended) > 0 {
+			t.Errorf("at epoch %d, one of epoch %d gets %v, want the code %v and no entry", state.Epoch, made, err, want)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/release"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 func joinWith(digest byte) wire.Amendment {
@@ -182,18 +180,4 @@ func TestAnArchiveThatWasMisplacedInFormatFourMisplacesNoNode(t *testing.T) {
 	if got := l.Nodes[len(l.Nodes)-1].Domain; got != "rack" {
 		t.Errorf("the second node is in %q, want rack", got)
 	}
-}
-
-// The second joins in a folder of its own, where it finds no neighbour.
-func TestTwoNamesOfAMachineShareADomain(t *testing.T) {
-	l := started(t)
-	amend(t, l, invite(1, wire.PeerInfo{Addr: "new:1", Domain: "rack"}), "")
-	amend(t, l, joinWith(1), "")
-	amend(t, l, invite(2, wire.PeerInfo{Addr: "new.example:2"}), "")
-	amend(t, l, joinWith(2), "")
-	var shown error
-	if l.Nodes[len(l.Nodes)-1].Domain != "rack" {
-		shown = errors.New("the second node is in a domain of its own")
-	}
-	known.Bug(t, "early-invitation-splits-a-machine", shown)
 }

@@ -20,6 +20,11 @@ import (
 // IsFull reports whether a write failed for lack of room.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
+// RefusesWrites reports whether a write failed for the state of its disk: full, past a quota, out of inodes, read-only or broken.
+func RefusesWrites(err error) bool {
+	return IsFull(err) || errors.Is(err, syscall.EROFS) || IsUnreadable(err)
+}
+
 // IsUnreadable reports whether the device or the file system failed a read. Drivers have dozens of errors for that,
 // so every error of the system counts, unless it is about the process or the name that it gave.
 // A bad sector fails for ever, and storage that is out of reach does so for a while. The error
