@@ -617,7 +617,7 @@ guard "the advised disk's room for the node's reserve" internal/node/space TestT
 	internal/node/space/room.go 'shortBytes = 96' 'shortBytes = 256'
 
 guard "a pin's copies before a holder's release" internal/testing/sim TestAFormerHolderStays \
-	internal/sealer/proposer/plan.go 'p.config.Health.KeepingIn(state, shard, node) != nil' 'false'
+	internal/sealer/health/release.go 't.KeepingIn(s, shard, p) == nil && t.pinsAreReplaced(s, shard, p, shard.Left[i].Epoch)' 'true'
 
 guard "the keeper's fsync" internal/sealer/keeper TestNoCrashTakesBackAnAnswer \
 	internal/sealer/keeper/file.go 'err := f.handle.SyncData()' 'err := error(nil)'
@@ -1077,7 +1077,7 @@ guard "a merge's wait for request ids" internal/sealer/ledger TestAMergeWaitsUnt
 	internal/sealer/ledger/merge.go 'right.IDsEpoch > expired' 'false'
 
 guard "a merge's wait for a pin from before a split" internal/sealer/ledger TestAMergeWaitsUntilItIsSafe \
-	internal/sealer/ledger/merge.go 's.provesAny(left.FirstEpoch, left.SplitEpoch)' 'false'
+	internal/sealer/ledger/merge.go 's.ProvesAny(left.FirstEpoch, left.SplitEpoch)' 'false'
 
 guard "a backup's check of the records in a merge" internal/testing/sim TestM3APrimaryCannotForge \
 	internal/node/replica/vet.go 'r.forges(b)' 'false'
@@ -1092,7 +1092,7 @@ guard "the test for a cut of an absorbed shard in the same seal" internal/sealer
 	internal/sealer/ledger/seal.go ' || yields(old, cut, e.Cuts)' ''
 
 guard "the keeping of an absorbed shard for a pin" internal/testing/sim TestM5AnAbsorbedShardKeeps \
-	internal/sealer/ledger/merge.go ' && !l.provesAny(s.FirstEpoch, s.AbsorbedEpoch)' ''
+	internal/sealer/ledger/merge.go ' && !s.ProvesAny(shard.FirstEpoch, shard.AbsorbedEpoch)' ''
 
 guard "the naming of an absorbed shard's later holders" internal/testing/sim TestM5AnAbsorbedShardKeeps \
 	internal/sealer/lookups/holders.go 'now == nil {' 'true {'
