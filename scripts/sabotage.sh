@@ -422,7 +422,7 @@ guard "a folder of its own for the live log" internal/sealer TestFilesPutOverALi
 guard "the nodes' word on a disputed time" internal/sealer TestWrongClocksAfterAFullStop \
 	internal/sealer/clock/clock.go 'best, ok := k.jury.choose(now, walls, best)' 'ok := true'
 
-guard "the root log's part in a sealer's readiness" internal/sealer TestSealerIsNotReadyBefore \
+guard "the root log's part in a sealer's readiness" internal/sealer/chronicler TestWhatASealerMissed \
 	internal/sealer/chronicler/chronicler.go '!c.stock.surveyed || c.stock.end < c.followedFrom' 'false' \
 	internal/sealer/chronicler/chronicler.go 'return c.stock.lack' 'return wire.Lack{}'
 
@@ -984,6 +984,7 @@ guard "backups' check of a batch's kept prefixes" internal/testing/sim TestH4NoB
 
 guard "the sealers' refusal of batches from before a closing" internal/testing/sim TestH4NoBatchFromBefore \
 	internal/sealer/ledger/history.go 'h.Still <= s.Epoch' 'false' \
+	internal/sealer/ledger/statement.go 'e.JudgedLag != 0' 'false' \
 	internal/sealer/proposer/pool.go 's.Epoch <= c.until &&' ''
 
 guard "the ledger's test of a split among versions" internal/sealer/ledger TestH3 \
