@@ -95,7 +95,13 @@ func FuzzBodies(f *testing.F) {
 			Ops:   []wire.Op{{Key: []byte("k")}, {Key: []byte("l"), Withheld: new(wire.Hash)}},
 			Proof: wire.WriteProof{Group: &wire.Group{Signer: new(wire.Signer)}},
 		}}},
+		&Writes{Writes: []wire.Write{{
+			ID: wire.RequestID{Bound: true}, Key: []byte("k"), Proof: wire.WriteProof{Group: &wire.Group{Signer: new(wire.Signer), Deadline: 300}},
+		}}},
 		&Results{Decided: make([]Decided, 2)},
+		&Inquiry{Items: []Inquired{{Key: []byte("k"), IDEpoch: 3}}},
+		&ProvenResults{Results{Decided: make([]Decided, 1)}, Proven{[]byte("statement"), []byte("proof")}},
+		&ProvenProgress{Progress{Runs: make([]Run, 1)}, Proven{[]byte("statement"), []byte("proof")}},
 		&CosignedRequest{MinSize: 3, Need: 1, KeyHashes: make([][4]byte, 2)},
 	}
 	for _, sample := range samples {

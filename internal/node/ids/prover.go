@@ -22,7 +22,8 @@ const (
 	// A proof shows absences until they take absenceBytes, and takes no further shard after proofBytes.
 	absenceBytes, proofBytes = 4 << 20, 8 << 20
 	// An inquiry reads diskEpochs of notes at a time, and starts on no further shard once it has read diskBytes.
-	diskEpochs, diskBytes = 4, 32 << 20
+	// A read counts as at least leastReadBytes, so that thousands of small cuts are bounded too.
+	diskEpochs, diskBytes, leastReadBytes = 4, 32 << 20, 64 << 10
 	// A node asks the sealers for other shards' paths at most maxAsks times an epoch, each for up to askedKeys keys.
 	maxAsks, askedKeys = 8, 128
 )
@@ -165,10 +166,10 @@ func (p *proving) prove(v *view, items []httpwire.Inquired) (proof verify.Outcom
 			asked[at] = append(asked[at], idtable.Question{ID: items[i].Fingerprint, IDEpoch: items[i].IDEpoch})
 		}
 	}
-	sizeBytes, firstRead := 0, p.readBytes
+	sizeBytes := 0
 	for _, i := range slices.Sorted(maps.Keys(asked)) {
 		stated, ok := v.path(leaves[i].Number)
-		if !ok || sizeBytes >= proofBytes || p.readBytes-firstRead >= diskBytes {
+		if !ok || sizeBytes >= proofBytes || p.readBytes >= diskBytes {
 			continue
 		}
 		end := idtable.Link{Hash: stated.IDs, Epoch: stated.CutEpoch}
@@ -202,7 +203,7 @@ func (p *proving) follow(search *idtable.Search, lo []byte) {
 			}
 			rc := replica.NewRecall(&wire.WantIDs{Lo: lo, After: link.Epoch - min(link.Epoch, diskEpochs), Through: wire.ChainAt(link)})
 			p.disk.recall(rc, diskEpochs)
-			if read, p.readBytes = rc.Provable(), p.readBytes+rc.Bytes(); len(read) == 0 {
+			if read, p.readBytes = rc.Provable(), p.readBytes+max(rc.Bytes(), leastReadBytes); len(read) == 0 {
 				return
 			}
 		}
