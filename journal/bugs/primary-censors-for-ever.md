@@ -1,5 +1,5 @@
 # A dishonest primary can drop writes for as long as it leads
-State: open
+State: fixed
 Kind: security
 Found by: reading the code
 
@@ -17,11 +17,8 @@ Found by: reading the code
 **A censor that said `forbidden` and let a few writes by kept its shard,** since its clients appealed at once, and early appeals were excused. So did one that dropped one writer of a busy key.
 Now [one rule](../succession.md#which-appeals-count) says which appeals count. Three cases of that test failed without it.
 
-The clients also retry `forbidden` and `bad_input` while one is being appealed, and for a minute after backups have not upheld one, since they appeal only one write at a time.
-`TestObjectionsAreFinalOnlyWhileBackupsUpholdThem`, `TestNoObjectionIsFinalWhileOneIsBeingAppealed` and their twin in `js/test/outcomes.test.js` hold that. If a backup stays silent, true refusals of that kind then take the client's patience.
-
-**What is open.** A primary that falsely answers `sealed`, `superseded` or `condition_failed` brings no appeal, and keeps its shard. `TestAWriteThatAPrimaryFalselyCallsDecidedIsAppealed` is expected to fail.
-A proof at that epoch shows a false `sealed`, as the [threat model](../../docs/threat-model.md#dishonest-replicas) says. Only the second of these ways was built:
+**A primary that falsely answered `sealed`, `superseded` or `condition_failed` brought no appeal,** and kept its shard.
+Of these ways only the second was tried at first:
 
 | Way | Against it |
 |---|---|
@@ -33,4 +30,7 @@ That one was tried in the Go client. Once a second it held back one decision, re
 Against a scripted censor of one key, it caught 30 of 30 lone writes, but none of 30 that each went with 99 others. On three honest nodes the check took 1 to 4 ms, or 4 to 17 ms for a value of 1 MB, which it fetched back whole.
 It was not kept. It puts a read into every rare write, which waits up to a second where reads fail or need witnesses, and it leaves the censor of a busy publisher in place.
 
-By reading, a primary can also make a publisher appeal every transaction, if it first puts each in one batch and hides that offer, or keeps its batches crowded. Each appeal is then sealed, but does not count.
+**Fix.** [Every such answer now comes with a proof](../proven-outcomes.md), under the sealers' signature. A client takes one without for silence, and appeals.
+A censor that hides its offers, and so lets through only appealed transactions, tells no such lie and [has a file of its own](primary-offers-only-appeals.md).
+
+Test: `TestAWriteThatAPrimaryFalselyCallsDecidedIsAppealed`, `TestAPrimaryThatFalselyCallsWritesDecidedLosesTheShard` and `TestAWriteThatAPrimaryFalselyCallsSealedIsSealedThroughTheBackups`.

@@ -1,7 +1,7 @@
 package sim_test
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,19 +12,32 @@ import (
 
 // These scenarios show bugs that are still open.
 
-// A primary says that it refuses a write, and keeps it. Without a deadline, nothing makes that refusal true.
-func TestAWriteWithoutADeadlineCanBeSealedAfterItsRefusal(t *testing.T) {
-	c := scenario(t, oneShard)
-	kept := c.newWrite(keyName(0))
-	c.Run(100 * time.Second)
-	var shown error
-	if c.attempt(1, kept).Outcome == wire.Sealed {
-		shown = errors.New("it is sealed 100 s after it was signed")
+// The primary puts each transaction in its batches, and hides its offers from the sealers until that is appealed.
+func TestAPrimaryThatOffersOnlyAppealedTransactionsLosesTheShard(t *testing.T) {
+	c := scenario(t, usualEpochs(oneShard))
+	appealed, sealed := false, 0
+	c.editAttestations(1, func(a *wire.Attestation) {
+		if !appealed {
+			a.Offers = nil
+		}
+	})
+	for began := c.Now(); c.shard().Primary == 1 && c.Now()-began < 5*time.Minute; sealed++ {
+		x := c.newTxn(putOp(2), putOp(3))
+		appealed = false
+		c.submitTxn(x)
+		c.Run(12 * time.Second)
+		appealed = true
+		c.appealTxn(x)
+		c.await("the appeal's end", func() bool { return x.answer.Outcome == wire.Sealed })
 	}
-	known.Bug(t, "refused-write-is-applied-later", shown)
+	var shown error
+	if c.shard().Primary == 1 {
+		shown = fmt.Errorf("it still leads after five minutes, in which %d transactions were sealed, all by appeal", sealed)
+	}
+	known.Bug(t, "primary-offers-only-appeals", shown)
 }
 
-// The client reaches only node 1, which runs the honest code in both runs. So no client can be right in both (journal/withdrawals.md).
+// The client reaches only node 1, which runs the honest code in both runs. So it must say unknown in both (journal/withdrawals.md).
 func TestATrueRefusalAndAFalseOneLookAlike(t *testing.T) {
 	for name, lies := range map[string]bool{"the others are dead": false, "it only acts as if they were": true} {
 		t.Run(name, func(t *testing.T) {

@@ -85,7 +85,15 @@ func TestABackupThatIsAlwaysAlmostTooLateIsGivenUp(t *testing.T) {
 	}
 }
 
-// A primary that keeps a write looks like one that got it late, so only the end of its id bounds a false refusal.
+func TestAWriteWithoutADeadlineIsGoodForAsLongAsItsID(t *testing.T) {
+	c := scenario(t, oneShard)
+	w := c.newWrite(keyName(0))
+	if c.Run(110 * time.Second); c.attempt(1, w).Outcome != wire.Sealed {
+		t.Errorf("got %+v", w.last)
+	}
+}
+
+// A primary that keeps a write looks like one that got it late. Without a deadline, only the end of its id bounds a false refusal.
 func TestAWriteThatAPrimaryCalledRefusedIsNotSealedAfterItsID(t *testing.T) {
 	c := scenario(t, oneShard)
 	kept := c.newWrite(keyName(0))
