@@ -22,6 +22,8 @@ So the seal makes it, and the snapshot keeps it. Only the shards' tree is left o
 The judged lag was enforced only by the leader's pool, which is no promise that a later leader must keep. The ledger now keeps the oldest judged epoch, never lowers it, and tests each cut against it.
 
 The steps back of an earlier format are not in the ledger, and each sealer's chronicle may have other holes. So the conversion cannot list them by itself. The first leader whose chronicle is whole puts them into a seal.
+That was tried on real processes. Three sealers of 3a833e14 ran four minutes ahead for 13 epochs and were converted. They were then restarted in turn, and later ran 20 s behind for 13 epochs.
+The annex had both old steps, the full stop, and the two new steps within 10 ms of their size, and nothing for the restarts. Of seven searches, the new client and the released one each answered the same four rightly, and refused the other three.
 
 ## What a node pays
 
@@ -34,7 +36,7 @@ Measured by `BenchmarkTree`, on one core of a busy machine. The node holds ten s
 | 100,000 | 54 ms | 4,032 B | 5,440 B | 5.5 µs | 36 µs |
 
 A path for each shard was the first plan. It would add 3.4 MB to each notice of a node that holds all of 8,192 shards, and such a node needs no branch at all.
-The statement itself is about 290 bytes. A node checks no signature of it, since every client does. It writes it into the file of its newest root, so there is no further sync.
+The statement itself is about 280 bytes with three sealers. A node checks no signature of it, since every client does. It writes it into the file of its newest root, so there is no further sync.
 
 ## The long lists
 
