@@ -555,7 +555,7 @@ guard "a retirement's wait for every staying sealer" internal/sealer TestNoSeale
 	internal/sealer/ledger/retirement.go 'len(r.Awaited) == 0' 'true'
 
 guard "a founder's wait for the operator's word" internal/sealer TestDisksThatAreAsOld \
-	internal/sealer/consensus/founding/founding.go 'if f.unmarked() || f.log.Current() {' 'if true {'
+	internal/sealer/consensus/founding/founding.go 'len(keepers) > 0 && len(emptied) >=' 'false && len(emptied) >='
 
 guard "the right to a first start" internal/sealer/consensus/founding TestFounding \
 	internal/sealer/consensus/founding/founding.go 'if f.log.HasSealed(base) {' 'if true {'

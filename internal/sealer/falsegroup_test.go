@@ -163,3 +163,40 @@ func TestNewerDisksSealNothingBesideASecondRoot(t *testing.T) {
 	startNodes(w.nodes...)
 	w.stalls()
 }
+
+// No disk is old. One machine of three keeps running behind a cut, while the other two seal and then lose their disks.
+func TestASealerThatKeptRunningSignsNothingAgainBesideTwoEmptiedMachines(t *testing.T) {
+	t.Parallel()
+	for _, moment := range []string{"between seals", "before its last entry is kept"} {
+		t.Run(moment, func(t *testing.T) {
+			t.Parallel()
+			w := agreeingOf(t, 3, 3, 1)
+			w.run(interval / 2)
+			stale, others := w.leader(), w.followers()
+			if moment != "between seals" {
+				marks := false
+				w.Blocked = func(from, to wire.Peer, m wire.Message) bool {
+					_, isMark := m.(*wire.KeeperMark)
+					marks = marks || isMark && from == stale.ID
+					return marks && (from == stale.ID || to == stale.ID)
+				}
+				w.await("its mark", 2*interval, func() bool { return marks })
+			}
+			w.isolate(stale.machine()...)
+			w.seals(4)
+			for _, p := range others {
+				p.wipe()
+			}
+			w.run(interval / 10) // Their last messages would tell of the seals.
+			for _, p := range others {
+				p.neighbour().empty()
+				p.neighbour().start()
+				p.neighbour().registered = 0
+			}
+			w.Blocked = nil
+			w.run(interval)
+			startAll(others...)
+			w.waitsFor("the operator's word that no sealer has a newer disk")
+		})
+	}
+}

@@ -21,6 +21,10 @@ That left copies from the very epoch in which the other keepers fell silent, whi
 **Fix.** The second rule gave way to a shorter one. A founding waits for the operator whenever the emptied keepers could have kept an entry alone: one of three, two of four or five, or a keeping quorum of more.
 A founder also used to remember that it had once seen no mark, and then skipped these rules for as long as it ran. It now skips them only while it still sees none.
 
+The first draft spared a sealer that had kept running. But one that is cut off is as far behind as an old disk: when the other two machines of three sealed and then lost their disks, it signed their epochs again.
+It now waits if most keepers are emptied. It also repeated its last mark to the emptied keepers, which then no longer looked emptied, so a sealer without a leader sends none (`TestASealerThatKeptRunningSignsNothingAgainBesideTwoEmptiedMachines`).
+A mark that is already on its way can still do that, or one from a sealer that was frozen in the few milliseconds between a commit and its marks, if it arrives only after most keepers' disks were replaced.
+
 These are 27 histories in which all sealers and one node go back, on three to five nodes:
 
 | Rule | Forks | Cost |

@@ -128,7 +128,8 @@ func (r *Replica) heedKept() {
 // is on most sealers' disks, so that the next founder is sure to find it.
 func (r *Replica) mark() bool {
 	g := r.group
-	if g == nil || g.committed <= r.applied {
+	// A sealer that has lost its group may be far behind. Its mark would hide that a keeper was emptied meanwhile.
+	if g == nil || g.committed <= r.applied || r.leaderless() {
 		return false
 	}
 	m := r.log.Mark(min(g.committed, r.log.Kept()+1+wire.MaxTrail))
