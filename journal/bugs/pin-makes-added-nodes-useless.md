@@ -2,7 +2,7 @@
 State: fixed
 Kind: broken promise
 Found by: a tester (a model)
-Test: `TestAFormerHolderGoesOnceTheMembersHaveItsPin`, `TestAnOutgrownNodeGetsItsMemoryBackDuringAHold`
+Test: `TestAFormerHolderGoesOnceTheMembersHaveItsPin`, `TestAPinFromBeforeASplitOutlivesAllItsFirstHolders`, `TestAnOutgrownNodeGetsItsMemoryBackDuringAHold`
 
 **How it showed.** Three nodes had outgrown their memory, and one epoch was pinned. A fourth joined and took 11 replicas. All puts were refused for the 85 s watched, and sealed 3 s after `unpin`. bcc03b26 does the same.
 

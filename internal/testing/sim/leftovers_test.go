@@ -5,8 +5,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/internal/sealer/health"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
 // These scenarios move the only shard from node 3 to node 4. Node 3 then keeps it for pins, the window and the hold.
@@ -67,6 +70,50 @@ func TestAFormerHolderGoesOnceTheMembersHaveItsPin(t *testing.T) {
 	c.seals(10 * c.window)
 	c.checkReleased(true)
 	c.membersProve(pinned)
+}
+
+// The lower half moves off all three nodes that had the pinned cut, which also has the upper half's keys. They keep only that half.
+func TestAPinFromBeforeASplitOutlivesAllItsFirstHolders(t *testing.T) {
+	l := oneShard
+	l.nodes, l.window = 6, 3
+	var split bool
+	var from, to wire.Peer
+	l.planner = func(*cluster) sealer.Planner {
+		return plannerFunc(func(s *ledger.State, h *health.Tracker) []ledger.Change {
+			shard := s.Shard(0)
+			change := ledger.Change{Kind: ledger.AddLearner, Generation: shard.Generation, Node: to}
+			switch nodeBoot, holds := h.Holds(s, 0, to); {
+			case split && len(shardsOf(s)) == 1 && shard.SplitTo == 0:
+				change.Kind = ledger.ReserveSplit
+			case !slices.Contains(shard.Members, from):
+				return nil
+			case shard.Members[0] == from:
+				change.Kind, change.Node = ledger.Prefer, shard.Members[1]
+			case holds && len(shard.Learners) > 0:
+				change.Kind, change.Node, change.Holders, change.HoldsSeq = ledger.Swap, from, []ledger.NodeBoot{nodeBoot}, shard.Cut.Seq
+			}
+			return []ledger.Change{change}
+		})
+	}
+	c := scenario(t, l)
+	c.put(keys(0, keyCount)...)
+	pin := c.pin(c.epoch())
+	split = true
+	c.put(keys(0, keyCount)...)
+	c.await("the split", func() bool { return len(c.current) == 2 })
+	c.put(keys(0, keyCount)...)
+	for first := wire.Node(1); first <= 3; first++ {
+		from, to = first, first+3
+		c.await("the move, and the release", func() bool { return !slices.Contains(c.shard().Holders(), from) })
+	}
+	c.seals(l.window + 18)
+	c.membersProve(pin)
+	for _, p := range c.nodes[:3] {
+		named := refusalOf(c.ask(p, c.keyAt(pin, keyName(keyCount-1)))).Nodes
+		if !slices.ContainsFunc(named, func(n httpwire.Node) bool { return n.ID > 3 }) {
+			t.Errorf("%v has only the upper half, and sends a reader of the pin to %v", p.ID, named)
+		}
+	}
 }
 
 // A node that is short of disk gets the room of the shard that has left it, and the archive loses no epoch for that.
