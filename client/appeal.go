@@ -124,7 +124,7 @@ func (w *writer) appeal(p *pending, routes *routing.Table, failed *routing.Route
 			open--
 		}
 		live, p.inDoubt = live || h.reached, p.inDoubt || h.taken
-		if v := p.provenBy(h.proof); v.decides() && !p.decided() {
+		if v := p.provenBy(h.proof); v.proven && !p.decided() {
 			p.last = v
 			p.attempts++
 			cancel()
@@ -168,7 +168,7 @@ func (w *writer) postAppeal(ctx context.Context, url string, body []byte, count 
 		}
 		for _, d := range results.Decided {
 			v := verdictOf(d.Result)
-			if count, h.taken, h.expired = count-1, h.taken || v.outcome != Refused, h.expired || v.reason == Expired; v.decides() {
+			if count, h.taken, h.expired = count-1, h.taken || v.outcome != Refused, h.expired || v.reason == Expired; v.claims() {
 				h.taken, h.proof = true, w.open(url, results.Proven)
 				return h
 			}

@@ -83,6 +83,8 @@ type faults struct {
 	write func(writes []wire.Write, apply func() []wire.Result) []wire.Result
 	// A decision that a script gives comes true, in the next epoch, unless the node lies.
 	lies bool
+	// refuseStream, unless empty, is the answer to every request for a stream.
+	refuseStream httpwire.Code
 	// These withhold all proofs of outcomes, or those of keys before idFence from an inquiry.
 	provesNothing, lacksLowIDs bool
 	// appeal, unless nil, gives the result of an appeal, in place of a refusal.

@@ -3,6 +3,7 @@ package client_test
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"io"
 	"net/http"
 
@@ -12,6 +13,13 @@ import (
 
 // serveStream answers each message before it reads the next.
 func (n *fakeNode) serveStream(w http.ResponseWriter) {
+	n.mu.Lock()
+	code := n.faults.refuseStream
+	if n.mu.Unlock(); code != "" {
+		w.WriteHeader(code.HTTPStatus())
+		_, _ = w.Write(must(json.Marshal(httpwire.Error{Code: code})))
+		return
+	}
 	conn, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		n.t.Error(err)

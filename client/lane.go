@@ -117,7 +117,7 @@ func (l *lane) takeIf(chosen func(*pending) bool) (taken []*pending) {
 
 // note takes account of how an attempt ended.
 func (l *lane) note(v verdict, bytes int64, at time.Duration) {
-	if v.decides() {
+	if v.claims() {
 		l.decidedAt, l.failure = at, verdict{}
 		return
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -53,19 +54,21 @@ type pending struct {
 	last       verdict
 	// detours counts the backups tried after the primary stayed unreachable. One
 	// of them can tell whether the shard has a quorum.
-	detours int
+	detours, firstDetour uint8
 }
 
-// A verdict is how one attempt ended. One that decides is only a node's word until writer.conclude has seen its proof.
+// A verdict is how one attempt ended.
 type verdict struct {
 	outcome Outcome
-	epoch   uint64
-	reason  Reason
-	detail  string
+	// proven is set only by verdictFrom. Without it, all the rest is a node's word.
+	proven bool
+	epoch  uint64
+	reason Reason
+	detail string
 }
 
 func verdictOf(r wire.Result) verdict {
-	return verdict{outcome: Outcome(r.Outcome), epoch: r.Epoch, reason: reasonOf(r.Reason)}
+	return verdict{outcome: Outcome(r.Outcome), reason: reasonOf(r.Reason)}
 }
 
 func reasonOf(r wire.Reason) Reason { return Reason(r.String()) }
@@ -93,10 +96,19 @@ func (p *pending) routeIn(t *routing.Table) *routing.Route {
 // target returns the URL that p's next attempt goes to.
 func (p *pending) target(t *routing.Table) string {
 	r := p.routeIn(t)
-	if p.detours > 0 && p.detours <= len(r.Backups) {
-		return r.Backups[p.detours-1]
+	if p.detours > 0 && int(p.detours) <= len(r.Backups) {
+		return r.Backups[int(p.firstDetour+p.detours-1)%len(r.Backups)]
 	}
 	return r.WriteURL
+}
+
+// chooseDetour has p's detours start with a backup that has lately answered a read, if there is one. A silent one takes seconds to give up.
+func (p *pending) chooseDetour(t *routing.Table) {
+	answers := func(url string) bool {
+		reader := t.ReaderAt(url)
+		return len(reader) > 0 && !reader[0].Quiet()
+	}
+	p.firstDetour = uint8(max(0, slices.IndexFunc(p.routeIn(t).Backups, answers)))
 }
 
 // laneIn returns the name of the lane for p's next attempt.
@@ -112,15 +124,13 @@ func (p *pending) laneIn(t *routing.Table) string {
 	return p.target(t) + largePartsLane
 }
 
-// decided reports whether the last attempt speaks for the request id, and so
-// for every attempt.
-func (p *pending) decided() bool { return p.last.decides() }
+// decided reports whether a proof has decided the request id, and so every attempt.
+func (p *pending) decided() bool { return p.last.proven }
 
-func (v *verdict) decides() bool {
-	return v.outcome == Sealed || v.outcome == Superseded || v.fails()
+// claims reports whether v says that the request id is decided, truly or not.
+func (v *verdict) claims() bool {
+	return v.outcome == Sealed || v.outcome == Superseded || v.reason == ConditionFailed
 }
-
-func (v *verdict) fails() bool { return v.outcome == Refused && v.reason == ConditionFailed }
 
 // mayHaveMoved reports whether the last attempt failed as it does at a primary that has been replaced.
 func (p *pending) mayHaveMoved() bool {
@@ -216,7 +226,7 @@ func (p *pending) result() Result {
 func (v *verdict) result(id RequestID, attempts int, live bool, doubt Reason) Result {
 	r := Result{Outcome: Refused, Reason: v.reason, Detail: v.detail, ID: id, Attempts: attempts}
 	switch {
-	case v.decides():
+	case v.proven:
 		r.Outcome, r.Epoch = v.outcome, v.epoch
 	case live:
 		if r.Outcome = Unknown; doubt != "" && doubt != v.reason {

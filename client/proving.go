@@ -28,11 +28,11 @@ const (
 func verdictFrom(v verify.Verdict) verdict {
 	switch v.Outcome {
 	case verify.Sealed:
-		return verdict{outcome: Sealed, epoch: v.Epoch}
+		return verdict{outcome: Sealed, epoch: v.Epoch, proven: true}
 	case verify.Superseded:
-		return verdict{outcome: Superseded, epoch: v.Epoch}
+		return verdict{outcome: Superseded, epoch: v.Epoch, proven: true}
 	case verify.ConditionFailed:
-		return verdict{outcome: Refused, reason: ConditionFailed, epoch: v.Epoch}
+		return verdict{outcome: Refused, reason: ConditionFailed, epoch: v.Epoch, proven: true}
 	default:
 		return verdict{}
 	}
@@ -61,7 +61,7 @@ func (w *writer) conclude(answered []*pending, proof *outcomes.Proof) {
 	defer func() { <-w.settling }()
 	var unproven []*outcomes.Case[*pending]
 	answered = slices.DeleteFunc(answered, func(p *pending) bool {
-		if !p.decided() {
+		if !p.last.claims() {
 			return false
 		}
 		if p.last = p.provenBy(proof); p.decided() {
@@ -122,7 +122,7 @@ func (w *writer) hearCases(cases []*outcomes.Case[*pending]) {
 		if p.isPart() {
 			whole = p.part.of.merge(c.Verdicts)
 		}
-		if v := verdictFrom(whole); v.decides() {
+		if v := verdictFrom(whole); v.proven {
 			p.last = v
 		} else if whole.Outcome == verify.Expired {
 			p.withTerm(func(t *term) { t.live = false })
@@ -166,7 +166,9 @@ func (w *writer) whyUnknown(p *pending, c *outcomes.Case[*pending]) Reason {
 // holdersOf serves the inquirer.
 func (w *writer) holdersOf(key []byte) (uint32, []*remote.Node) {
 	route := w.client.router.Table().Find(key)
-	return route.Shard, route.Holders
+	holders := slices.Clone(route.Holders)
+	remote.PutLast(holders, (*remote.Node).Quiet) // A write that has failed may have met silent ones.
+	return route.Shard, holders
 }
 
 // explainWait tells the caller why some write is taking long.

@@ -120,6 +120,10 @@ func TestNothingIsSentWithoutAFreshRoot(t *testing.T) {
 	f := newFake(t, nil)
 	f.clock, f.stopped = func() time.Time { return time.Now().Add(-time.Minute) }, true
 	f.put(nil)
+	f.put(nil)
+	for _, n := range f.nodes[1:] { // That one node is an epoch ahead does not show that roots are coming.
+		n.set(faults{lag: 1})
+	}
 	var told atomic.Value
 	c := f.client(client.Options{WritePatience: 500 * time.Millisecond, OnWait: func(why client.Reason, _ string) { told.Store(why) }})
 	for _, got := range []client.Result{must(c.Put(t.Context(), []byte("k"), nil)), must(c.Commit(t.Context(), puts("a", "z")))} {
@@ -159,6 +163,21 @@ func TestAnIDThatHasEndedIsNotCalledRefused(t *testing.T) {
 	}})
 	if got := must(f.client(client.Options{WritePatience: -1}).Put(t.Context(), []byte("k"), nil)); got.Outcome != client.Unknown || got.Reason != client.IDTooOld {
 		t.Errorf("got %+v, want unknown since the id is too old", got)
+	}
+}
+
+func TestAWriteForWhichNoNodeOpensAStreamIsRefusedUnsent(t *testing.T) {
+	for code, want := range map[httpwire.Code]client.Reason{httpwire.Forbidden: client.Forbidden, httpwire.ConditionFailed: client.Unconfirmed} {
+		f := newFake(t, nil)
+		f.stopped = true // So no proof could come.
+		f.setAll(faults{refuseStream: code})
+		options := client.Options{WritePatience: -1}
+		if code == httpwire.Forbidden {
+			options.WritePatience = time.Hour
+		}
+		if got := must(f.client(options).Put(t.Context(), []byte("k"), nil)); got.Outcome != client.Refused || got.Reason != want {
+			t.Errorf("with %s: got %+v, want refused as %s", code, got, want)
+		}
 	}
 }
 

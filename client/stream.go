@@ -212,6 +212,8 @@ func refusalOfStream(url string, err error) verdict {
 	v := verdict{outcome: Refused, reason: Unreachable, detail: fmt.Sprintf("%s: %v", url, err)}
 	alert, isAlert := errors.AsType[*net.OpError](err)
 	switch refusal, isRefusal := errors.AsType[*remote.Refusal](err); {
+	case isRefusal && Reason(refusal.Code) == ConditionFailed: // Callers take that reason for proven.
+		v.reason, v.detail = Unconfirmed, refusal.Error()
 	case isRefusal:
 		v.reason, v.detail = Reason(refusal.Code), refusal.Error()
 	case isAlert && alert.Op == "remote error" && strings.Contains(alert.Err.Error(), "certificate"):

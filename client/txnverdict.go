@@ -67,7 +67,7 @@ func (t *transaction) asCase(p *pending) *outcomes.Case[*pending] {
 // result is called with mu held.
 func (t *transaction) result(doubt Reason) Result {
 	id, proven := t.term.publicID(t.id), t.verdict()
-	if v := verdictFrom(proven); v.decides() {
+	if v := verdictFrom(proven); v.proven {
 		return v.result(id, t.attempts, false, "")
 	} else if proven.Outcome != verify.Doomed {
 		return t.failure.result(id, t.attempts, t.term.live, doubt)

@@ -276,6 +276,9 @@ func (w *writer) settle(writes []*pending) {
 		case p.last.reason == Expired:
 			again, attempts = append(again, p), max(attempts, 1+int(p.term.expiries))
 		default:
+			if p.detours == 1 {
+				p.chooseDetour(t)
+			}
 			again, attempts = append(again, p), max(attempts, p.attempts)
 		}
 	}

@@ -20,7 +20,7 @@ const (
 	maxInquiries    = 8
 	maxInquiryBytes = 1 << 20
 	inquiryTimeout  = 4 * time.Second
-	// The first pass asks each primary about all its shards. Each later one asks about what is left, shard by shard, starting at the next holder.
+	// The first pass asks each node about all the shards for which it is the best. Each later one asks about what is left, shard by shard, starting at the next holder.
 	maxPasses = 3
 	// spareNodes are asked after a shard's holders. Any node can prove that a shard has decided nothing.
 	spareNodes = 3

@@ -11,7 +11,7 @@ import (
 const (
 	// MostSpans is the furthest that any deadline is set ahead, in spans. Appeals get that much.
 	MostSpans = verify.AppealBeats / verify.DeadlineBeats
-	// spanTime is how long a span lasts, unless beats are slower than usual.
+	// spanTime is how long a span lasts.
 	spanTime = 8 * time.Second
 	// maxGuessedBeats is how many beats a client assumes to have passed before it asks for a newer statement.
 	maxGuessedBeats = 2
@@ -30,7 +30,7 @@ type Date struct {
 }
 
 // Span returns the beats for which a signature is usually good. It is as many as a batch has to be
-// sealed in, which makes it eight seconds at any pace of beats that is not slower than usual.
+// sealed in, which makes it eight seconds at any pace of beats.
 func (d Date) Span() uint64 { return max(verify.DeadlineBeats, d.Beat-d.JudgedFromBeat) }
 
 func (d Date) beatTime() time.Duration { return spanTime / time.Duration(min(d.Span(), 1<<20)) }

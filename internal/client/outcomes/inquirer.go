@@ -46,7 +46,7 @@ func (c *Case[T]) Verdict() verify.Verdict { return verify.TxnVerdict(c.Verdicts
 // An Inquirer asks for the outcomes of cases in batches. Its goroutine runs only while it has some. It is safe for concurrent use.
 type Inquirer[T any] struct {
 	Statements *Statements
-	// Holders returns a key's shard, and the nodes that hold it with the primary first.
+	// Holders returns a key's shard, and the nodes that hold it with the best to ask first.
 	Holders func(key []byte) (shard uint32, nodes []*remote.Node)
 	// Abandoned reports whether a case is to end at once.
 	Abandoned func(T) bool

@@ -19,9 +19,8 @@ import (
 )
 
 const (
-	// A statement is fresh for leastFreshTime, or for freshBeats if those take longer.
-	leastFreshTime = 10 * time.Second
-	freshBeats     = 3
+	// freshTime is for how long a statement shows that roots are coming. Beats are never over two seconds apart.
+	freshTime = 10 * time.Second
 	// pollTimeout bounds how long a write waits for a newer statement than one that it could use.
 	pollTimeout = 2 * time.Second
 )
@@ -50,8 +49,6 @@ type Statements struct {
 	learnedAt, askedAt time.Duration
 	// skew is how old the last statement that was seen to follow another seemed on arrival. So a wrong clock stops no write.
 	skew time.Duration
-	// interval is the time between beats. It is zero unless a statement has seemed old, since only then does it matter.
-	interval time.Duration
 }
 
 // Date returns the registry's time.
@@ -67,15 +64,13 @@ func (s *Statements) date() Date {
 	}
 	d := Date{Epoch: s.newest.Epoch, Beat: s.newest.Beat, JudgedFromBeat: s.newest.JudgedFromBeat, OldestID: s.newest.OldestID}
 	held, dated := remote.Now()-s.learnedAt, time.Since(s.newest.Time)
-	age, beatTime := max(held, min(dated.Abs(), (dated-s.skew).Abs())), max(d.beatTime(), s.interval)
-	d.Fresh, d.Passed, d.MayHavePassed = age <= s.freshTime(), uint64(held/beatTime), uint64(age/beatTime)+1
+	age, beatTime := max(held, min(dated.Abs(), (dated-s.skew).Abs())), d.beatTime()
+	d.Fresh, d.Passed, d.MayHavePassed = age <= freshTime, uint64(held/beatTime), uint64(age/beatTime)+1
 	return d
 }
 
-func (s *Statements) freshTime() time.Duration { return max(leastFreshTime, freshBeats*s.interval) }
-
-// Take checks a statement, and keeps it if it is the newest.
-func (s *Statements) Take(signed []byte) (*verify.SignedStatement, error) {
+// take checks a statement, and keeps it if it is the newest. If it was awaited, it has probably just been signed.
+func (s *Statements) take(signed []byte, awaited bool) (*verify.SignedStatement, error) {
 	s.mu.Lock()
 	statement, known := s.newest, s.signed
 	s.mu.Unlock()
@@ -90,7 +85,7 @@ func (s *Statements) Take(signed []byte) (*verify.SignedStatement, error) {
 	last, at := s.newest, remote.Now()
 	newer := last == nil || statement.Epoch > last.Epoch
 	if newer {
-		if last != nil && at-s.askedAt <= s.freshTime() && statement.Time.Sub(last.Time).Abs() <= s.freshTime() {
+		if awaited && last != nil && at-s.askedAt <= freshTime && statement.Time.Sub(last.Time).Abs() <= freshTime {
 			s.skew = time.Since(statement.Time)
 		}
 		s.newest, s.signed, s.learnedAt, s.askedAt = statement, bytes.Clone(signed), at, at
@@ -107,7 +102,7 @@ func (s *Statements) Open(p httpwire.Proven) (*Proof, error) {
 	if len(p.Proof) == 0 {
 		return nil, nil
 	}
-	statement, err := s.Take(p.Statement)
+	statement, err := s.take(p.Statement, true)
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +131,7 @@ func (p *Proof) Verdict(r verify.Request) verify.Verdict {
 func (s *Statements) isDue() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.newest == nil || remote.Now()-s.askedAt >= maxGuessedBeats*max(s.date().beatTime(), s.interval)
+	return s.newest == nil || remote.Now()-s.askedAt >= maxGuessedBeats*s.date().beatTime()
 }
 
 // Update asks for the newest statement, unless that has been done lately. It fails only if the client still has none.
@@ -179,7 +174,7 @@ func (s *Statements) Follow() {
 		s.mu.Lock()
 		// Nodes hold the request until the statement comes, and each wait of a hedge's length would cost another.
 		d, since := s.date(), remote.Now()-s.askedAt
-		pause := max(d.beatTime(), s.interval)/2 - since
+		pause := d.beatTime()/2 - since
 		s.mu.Unlock()
 		if wait.For(s.Asker.Lifetime, pause) && !s.has(d.Epoch+1) {
 			_ = s.Seek(d.Epoch+1, nil) // Whoever still waits asks again.
@@ -224,13 +219,10 @@ func (s *Statements) ask(ctx context.Context, epoch uint64, first []*remote.Node
 			signed, err := n.Fetch(ctx, httpwire.PathStatement, &httpwire.Query{MinEpoch: epoch, Binary: true, Local: true}, nil)
 			return &signed, err
 		},
-		Accept: func(ctx context.Context, n *remote.Node, signed *[]byte) error {
-			statement, err := s.Take(*signed)
+		Accept: func(_ context.Context, n *remote.Node, signed *[]byte) error {
+			statement, err := s.take(*signed, epoch > 0)
 			if err != nil {
 				return remote.BadProof(n, err)
-			}
-			if !s.Date().Fresh {
-				s.learnInterval(ctx, n)
 			}
 			// A node that is cut off goes on serving its last, so others are asked too.
 			if statement.Epoch < epoch || !s.Date().Fresh {
@@ -243,27 +235,4 @@ func (s *Statements) ask(ctx context.Context, epoch uint64, first []*remote.Node
 		a.Pace, a.Blameless = s.Asker.SlowPace, true
 	}
 	return a.Run(ctx, s.Asker)
-}
-
-// learnInterval asks n how often beats come, unless that is known. A statement may only seem old because they are slow.
-func (s *Statements) learnInterval(ctx context.Context, n *remote.Node) {
-	s.mu.Lock()
-	known := s.interval != 0
-	s.mu.Unlock()
-	if known {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, asking.MaxHedgeDelay+n.RoundTrip())
-	defer cancel()
-	reply, err := remote.FetchBinary[httpwire.Annexed](ctx, n, httpwire.PathAnnex, httpwire.Query{Local: true}, nil)
-	if err != nil {
-		return // Another node may tell.
-	}
-	if statement, err := s.Take(reply.Statement); err == nil {
-		if annex, err := statement.CheckAnnex(reply.Annex); err == nil {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.interval = annex.EpochInterval
-		}
-	}
 }

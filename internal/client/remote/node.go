@@ -17,6 +17,7 @@ const (
 
 	// awayMemory is for how long a node that gave no reply is not waited for again, unless it answers something else.
 	awayMemory = time.Minute
+	quietTime  = 5 * time.Second
 	// A node counts as sending if some of a large reply has come from it within flowSilence.
 	flowSilence = 3 * time.Second
 	// A reply that is still arriving crawlTime after its start shows a slow link.
@@ -72,6 +73,12 @@ func (n *Node) Shun() {
 func (n *Node) Familiar() bool {
 	at := time.Duration(n.heardAt.Load())
 	return at != 0 && Now()-at < IdleConnTimeout/2
+}
+
+// Quiet reports whether the node has not replied to anything in the last few seconds. It may not have been asked.
+func (n *Node) Quiet() bool {
+	at := time.Duration(n.heardAt.Load())
+	return at == 0 || Now()-at > quietTime
 }
 
 // Heard notes a reply.
