@@ -190,8 +190,8 @@ func (p *pending) record(v verdict, each time.Duration, date outcomes.Date) (ret
 		return each > 0
 	case v.reason.isObjection() && (!t.live || date.IsPast(t.deadline)):
 		giveUpAt = 0
-	case v.reason == NoQuorum && date.Closes(t.deadline):
-		giveUpAt = min(giveUpAt, p.startedAt+each) // Its refusal can be proven now.
+	case v.reason == NoQuorum && date.Deadline(0) > t.deadline+date.Span()/2:
+		giveUpAt = min(giveUpAt, p.startedAt+each) // Its refusal can soon be proven, and the appeal comes first.
 	}
 	if remote.Now() < giveUpAt && (p.detours == 0 || !v.reason.isObjection()) {
 		p.detours = 0
