@@ -30,6 +30,7 @@ type faultCase struct {
 	Lies                  bool
 	Proofs                string
 	MostRequests          int64
+	Reads                 []string
 	Scripts               [][]string
 }
 
@@ -199,6 +200,14 @@ func (c faultCase) write(t *testing.T, f *fake) string {
 		return treat(claimOfWrite(&writes[0]))
 	}
 	primary.faults.part = func(part *wire.Txn) wire.Result { return treat(claimOf(part))[0] }
+	if read := replies(c.Reads); c.Reads != nil {
+		f.config.Front = f.config.Seeds[0]
+		primary.faults.pass = func(w http.ResponseWriter, _ *http.Request, body []byte) {
+			if !sendAsProxy(w, read()) {
+				_, _ = w.Write(body)
+			}
+		}
+	}
 	f.mu.Unlock()
 	options, earlier := client.Options{ReadTimeout: time.Hour, WritePatience: time.Hour, MaxCreditWait: time.Hour}, client.RequestID{}
 	if c.Once {

@@ -11,4 +11,4 @@ Found by: letting a publisher's certificate expire during an import
 
 **Cost.** None.
 
-**Test.** `TestARefusalNamesTheExpiryThatCausedIt`.
+**Test.** `TestARefusalByANodeBlamesNoRightsThatAllowTheWrite`.

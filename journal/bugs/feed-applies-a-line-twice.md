@@ -9,6 +9,6 @@ Found by: a tester (a model)
 
 **Fix.** A line gets a new id only after a node has called the old one expired. If it is in doubt, [proofs decide](../resending.md) whether it was applied.
 
-**Test.** `TestALineInDoubtIsSettledByProofs` and `TestALineKeepsItsIDWhileNoEpochPasses`.
+**Test.** `TestALineInDoubtIsSettledByProofs` and `TestALineInDoubtKeepsItsIDWhileNoEpochPasses`.
 
 **Cost.** Such a line takes one read for each epoch since it was sent. If those epochs have left the window and the key lacks the line's value, the line is `unknown` and a feed stops, where it went on before.

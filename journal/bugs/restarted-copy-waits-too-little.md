@@ -10,6 +10,8 @@ Found by: a tester (a model)
 **Fix.** A root says neither whether it is interim nor what the interval is, so no count by a client can be exact. `AwaitExpiry` now asks a primary, with writes whose condition nothing meets: first for the present epoch, and last until an id of that epoch is too old.
 In between it still follows the roots, so that a primary which lies or has lost its table cannot cut the wait short. No gap counts for more than it took.
 
-**Test.** `TestTheWaitForExpiryOutlastsEveryEarlierID`.
+**Test.** `TestAwaitEarlierWritesOutlastsTheFurthestDeadline`.
 
 **Cost.** A few more seals of waiting, and the shard of the last unfinished key must be up. The copy could not go on without that anyway.
+
+The wait now goes by [the deadlines of signatures](../proven-writes.md), and sends no write of its own.

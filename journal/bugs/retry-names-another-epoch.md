@@ -12,7 +12,7 @@ A failure that is recorded after that has a later epoch. They wait for nothing i
 
 The sealers could instead record each failure for an id's life. At 10,000 a second that is over a million entries in the ledger, so it was not built.
 
-**Tests.** `TestARetryNamesTheFirstEpochInWhichAConditionFailed`, and "a retry names the first epoch in which a condition failed" in TypeScript.
+**Tests.** "a retry finds an earlier failure" in `testdata/faults/writes.json`, which both clients run.
 
 **Cost.** Only for failed transactions with conditions in several shards. The answer waits for the slowest of those, which by the rules is up to four epochs on a late retry. If one of them may have had its part and stays down,
 the call ends `unknown`, where it was `refused`. No format changed. Speed was not measured.

@@ -2,7 +2,7 @@
 State: fixed
 Kind: wrong answer
 Found by: a tester (a model) that checked a record of clients' requests
-Test: the case "its primary cannot be reached" of `TestARetryNamesTheFirstEpochInWhichAConditionFailed`
+Test: "a retry names no epoch while a shard shows nothing" in `testdata/faults/writes.json`.
 
 **How it showed.** A transaction failed in one shard in epoch 6. With two members of that shard killed, its retry got `condition_failed` as of epoch 11, from its other shard.
 

@@ -2,7 +2,7 @@
 State: fixed
 Kind: broken promise
 Found by: a tester (a model)
-Test: `TestARefusalBlamesNoRightsThatAllowTheWrite`
+Test: `TestARefusalByANodeBlamesNoRightsThatAllowTheWrite`
 
 **Cause.** A write's result has only its reason. The Go client, and a node's reply to a single write, explained every `forbidden` by the certificate's rights.
 
