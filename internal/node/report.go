@@ -31,13 +31,13 @@ func (n *Node) reportHealth() {
 			continue
 		}
 		read := reads[s.Shard()]
-		writes := n.intake.TakeWrites(s)
-		narrow := n.reshapes.EndEpoch(s, writes)
+		writes, extraWeight := n.intake.TakeTraffic(s)
+		narrow := n.reshapes.EndEpoch(s, writes+extraWeight)
 		// Backups give the size too, so that a shard is counted while it has no primary.
 		if v := s.Base().Version; read > 0 || slices.Contains(s.State().Members, n.config.Self) {
 			r.Loads = append(r.Loads, wire.Load{
 				Shard: s.Shard(), SlotsUsed: uint32(v.SlotsUsed()), Records: uint64(v.Records()), Bytes: uint64(v.Bytes()),
-				Writes: writes, Reads: read, Narrow: narrow, MemoryBytes: uint64(n.room.Weight(s)),
+				Writes: writes, ExtraWeight: extraWeight, Reads: read, Narrow: narrow, MemoryBytes: uint64(n.room.Weight(s)),
 			})
 		}
 	}

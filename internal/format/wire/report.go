@@ -225,7 +225,10 @@ type Load struct {
 	Shard          uint32
 	SlotsUsed      uint32
 	Records, Bytes uint64
-	Writes, Reads  uint64
+	// Writes counts each operation that a primary has taken once.
+	Writes, Reads uint64
+	// ExtraWeight is how many more plain writes the planner is to count, for the work that Writes does not show.
+	ExtraWeight uint64
 	// Narrow says that most writes go to one page, so that no split divides them.
 	Narrow bool
 	// MemoryBytes is what a replica needs however small its caches are.
@@ -236,7 +239,7 @@ type Load struct {
 func (l *Load) Walk(c *codec.C) {
 	codec.Uint(c, &l.Shard)
 	codec.Uint(c, &l.SlotsUsed)
-	for _, v := range []*uint64{&l.Records, &l.Bytes, &l.Writes, &l.Reads} {
+	for _, v := range []*uint64{&l.Records, &l.Bytes, &l.Writes, &l.Reads, &l.ExtraWeight} {
 		codec.Uint(c, v)
 	}
 	c.Bool(&l.Narrow)

@@ -36,13 +36,13 @@ func (in *Intake) take(requests []*request) {
 func (in *Intake) admitAll(r *request, busy wire.Reason) {
 	if r.parts != nil {
 		for _, i := range r.valid {
-			in.admitPart(detachPart(&r.parts[i], replica.Ticket{Request: r, Index: i}), busy)
+			in.admitPart(detachPart(&r.parts[i], replica.Ticket{Request: r, Index: i}), busy, false)
 		}
 		return
 	}
 	taken := r.valid[:0]
 	for _, i := range r.valid {
-		if in.admit(&r.writes[i], replica.Ticket{Request: r, Index: i}, busy) {
+		if in.admit(&r.writes[i], replica.Ticket{Request: r, Index: i}, busy, false) {
 			taken = append(taken, i)
 		}
 	}
@@ -51,11 +51,11 @@ func (in *Intake) admitAll(r *request, busy wire.Reason) {
 	}
 }
 
-// admit gives a write to its shard, or refuses it. Busy is why the node as a whole takes none, if so.
-// It reports whether the write's bytes are still in use.
-func (in *Intake) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) (taken bool) {
+// admit gives a write to its shard, or refuses it. Busy is why the node as a whole takes none, if so, and
+// again says that a shard has taken this one before. It reports whether the write's bytes are still in use.
+func (in *Intake) admit(w *wire.Write, t replica.Ticket, busy wire.Reason, again bool) (taken bool) {
 	if in.session.Histories().Of(w.Key, in.session.Epoch()) != nil {
-		in.admitKept(w, t, busy)
+		in.admitKept(w, t, busy, again)
 		return false // The part has its own copy.
 	}
 	s := in.shards.Route(w.Key)
@@ -65,12 +65,11 @@ func (in *Intake) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) (take
 	if in.refuses(s, w.ID, !w.Delete, t, busy) {
 		return false
 	}
-	if in.waitsForEpoch(readmission{ticket: t, write: w}, w.ID, w.Size()) {
+	if in.waitsForEpoch(readmission{ticket: t, write: w, again: again}, w.ID, w.Size()) {
 		return true
 	}
 	s.Admit(w, t)
-	(*writesOf(s))++
-	in.taken++
+	in.count(s, 1, 1, again)
 	in.allowance.Speed.Took(w.Size())
 	in.schedule.Took(s, w.Size())
 	return true
@@ -147,7 +146,7 @@ func (in *Intake) isAppeal(s *shards.Shard, t replica.Ticket) bool {
 }
 
 // admitPart is admit for a part.
-func (in *Intake) admitPart(p *replica.Part, busy wire.Reason) {
+func (in *Intake) admitPart(p *replica.Part, busy wire.Reason, again bool) {
 	own, size := p.Txn.Own(), p.Txn.Size()
 	s := in.shards.Route(own[0].Key)
 	if s != nil && !p.Txn.Serves(s.State().Lo, s.State().Hi) {
@@ -161,12 +160,12 @@ func (in *Intake) admitPart(p *replica.Part, busy wire.Reason) {
 		in.appealed(Appeal{Shard: s, Part: p.Txn, Ticket: p.Ticket, Offered: true, Busy: busy})
 		return
 	}
-	if in.refuses(s, p.Txn.ID, HasPut(p.Txn), p.Ticket, busy) || in.waitsForEpoch(readmission{part: p}, p.Txn.ID, size) {
+	if in.refuses(s, p.Txn.ID, HasPut(p.Txn), p.Ticket, busy) || in.waitsForEpoch(readmission{part: p, again: again}, p.Txn.ID, size) {
 		return
 	}
 	s.AdmitPart(p)
 	in.schedule.TookPart(s)
-	*writesOf(s), in.taken = *writesOf(s)+in.weightOf(own), in.taken+uint64(len(own))
+	in.count(s, uint64(len(own)), in.weightOf(own), again)
 	work := replica.WorkOf(p.Txn)
 	for range work {
 		in.allowance.Speed.Took(size / work)

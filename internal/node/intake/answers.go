@@ -49,17 +49,18 @@ type readmission struct {
 	ticket replica.Ticket
 	write  *wire.Write
 	part   *replica.Part
+	again  bool // a shard has had it, and given it back
 }
 
 // Readmit implements replica.Host.
 func (in *Intake) Readmit(t replica.Ticket, w *wire.Write) {
-	in.readmitted = append(in.readmitted, readmission{ticket: t, write: w})
+	in.readmitted = append(in.readmitted, readmission{ticket: t, write: w, again: true})
 	in.shards.Soon()
 }
 
 // ReadmitPart implements replica.Host.
 func (in *Intake) ReadmitPart(p *replica.Part) {
-	in.readmitted = append(in.readmitted, readmission{part: p})
+	in.readmitted = append(in.readmitted, readmission{part: p, again: true})
 	in.shards.Soon()
 }
 
@@ -82,9 +83,9 @@ func (in *Intake) AdmitReturned() {
 	}
 	for _, r := range again {
 		if r.part != nil {
-			in.admitPart(r.part, wire.NoReason)
+			in.admitPart(r.part, wire.NoReason, r.again)
 		} else {
-			in.admit(r.write, r.ticket, wire.NoReason)
+			in.admit(r.write, r.ticket, wire.NoReason, r.again)
 		}
 	}
 }

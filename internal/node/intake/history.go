@@ -16,12 +16,12 @@ const (
 )
 
 // admitKept admits a write under a closed or kept prefix as a part, since only an offer knows its epoch.
-func (in *Intake) admitKept(w *wire.Write, t replica.Ticket, busy wire.Reason) {
+func (in *Intake) admitKept(w *wire.Write, t replica.Ticket, busy wire.Reason, again bool) {
 	if s := in.shards.Route(w.Key); s != nil && busy == wire.NoReason && (s.WaitingWrites() >= maxWaitingWrites || s.Crowds(w.Key)) {
 		busy = wire.Overloaded
-		*writesOf(s) += keptWeight
+		in.count(s, 0, keptWeight, again)
 	}
-	in.admitPart(detachPart(w.AsPart(), t), busy)
+	in.admitPart(detachPart(w.AsPart(), t), busy, again)
 }
 
 // weightOf returns how many writes the planner counts for a part's operations.

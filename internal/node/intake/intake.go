@@ -87,8 +87,10 @@ type Intake struct {
 	taken, sealed, refused uint64
 }
 
-// writesOf counts a shard's writes for the planner, since the last TakeWrites.
-var writesOf = shards.NewLocal[uint64]()
+// A traffic is what a shard has taken since the last TakeTraffic, as in a wire.Load.
+type traffic struct{ writes, extraWeight uint64 }
+
+var trafficOf = shards.NewLocal[traffic]()
 
 // New returns an Intake that has taken nothing.
 func New(c Config) *Intake {
@@ -112,10 +114,22 @@ func (in *Intake) Taken() uint64 { return in.taken }
 // Answered returns how many writes it has acknowledged, and how many it has refused before they reached a batch.
 func (in *Intake) Answered() (sealed, refused uint64) { return in.sealed, in.refused }
 
-// TakeWrites returns how many writes the planner is to count for s, since the last call.
-func (in *Intake) TakeWrites(s *shards.Shard) (writes uint64) {
-	writes, *writesOf(s) = *writesOf(s), 0
-	return writes
+// TakeTraffic returns the Writes and the ExtraWeight of a wire.Load for s, since the last call.
+func (in *Intake) TakeTraffic(s *shards.Shard) (writes, extraWeight uint64) {
+	t := *trafficOf(s)
+	*trafficOf(s) = traffic{}
+	return t.writes, t.extraWeight
+}
+
+// count notes operations that s has taken, and that cost as much as weight plain writes.
+// Those that it has taken again are more work, but no more writes.
+func (in *Intake) count(s *shards.Shard, operations, weight uint64, again bool) {
+	in.taken += operations
+	if again {
+		operations = 0
+	}
+	t := trafficOf(s)
+	t.writes, t.extraWeight = t.writes+operations, t.extraWeight+weight-operations
 }
 
 // CountHeld counts afresh what the shards hold, and what is in none of them yet.

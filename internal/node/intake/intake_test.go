@@ -101,7 +101,8 @@ func TestR7AWriteWaitsForTheEpochOfItsID(t *testing.T) {
 	}
 	r.Seal()
 	r.in.NewEpoch()
-	if r.in.AdmitReturned(); r.shard.IntakeBytes() == 0 || r.in.TakeWrites(r.shard) != 1 || r.in.Taken() != 1 {
+	r.in.AdmitReturned()
+	if writes, _ := r.in.TakeTraffic(r.shard); r.shard.IntakeBytes() == 0 || writes != 1 || r.in.Taken() != 1 {
 		t.Errorf("in its epoch the write was not taken and counted once; the answers are %v", r.results)
 	}
 }
@@ -115,6 +116,16 @@ func TestAWriteThatComesBackIsJudgedAgain(t *testing.T) {
 	}
 	if r.in.AdmitReturned(); len(r.results) != 1 || r.results[0].Reason != wire.NotPrimary {
 		t.Errorf("got %v, want a refusal by a node that is not the primary", r.results)
+	}
+}
+
+func TestAWriteThatIsTakenAgainIsStillOneWrite(t *testing.T) {
+	r := newRig(t, nodetest.Self)
+	r.submit(r.signed(1))
+	r.shard.Evict()
+	r.in.AdmitReturned()
+	if writes, extraWeight := r.in.TakeTraffic(r.shard); writes != 1 || extraWeight != 1 {
+		t.Errorf("got %d writes and an extra weight of %d, want 1 of each", writes, extraWeight)
 	}
 }
 

@@ -384,6 +384,7 @@ func addLoads(all []wire.ShardStatus, sizedAt []uint64, s *ledger.State, n *node
 		}
 		if up {
 			sum.Writes += load.Writes
+			sum.ExtraWeight += load.ExtraWeight
 			sum.Reads += load.Reads
 		}
 	}

@@ -95,11 +95,12 @@ func TestWhatSplits(t *testing.T) {
 		growth uint64
 		splits int
 	}{
-		"a full shard that grows":  {wire.Load{Records: fullRecords}, 1, 1},
-		"a full shard that rests":  {wire.Load{Records: fullRecords, Writes: 100}, 0, 0},
-		"an overfull shard":        {wire.Load{Records: 3 * testSlots * testPage}, 0, 1},
-		"a busy shard":             {wire.Load{Records: 100, Writes: hot}, 0, 1},
-		"a shard with a busy page": {wire.Load{Records: 100, Writes: hot, Narrow: true}, 0, 0},
+		"a full shard that grows":   {wire.Load{Records: fullRecords}, 1, 1},
+		"a full shard that rests":   {wire.Load{Records: fullRecords, Writes: 100}, 0, 0},
+		"an overfull shard":         {wire.Load{Records: 3 * testSlots * testPage}, 0, 1},
+		"a busy shard":              {wire.Load{Records: 100, Writes: hot}, 0, 1},
+		"a shard with heavy writes": {wire.Load{Records: 100, Writes: hot / 20, ExtraWeight: hot - hot/20}, 0, 1},
+		"a shard with a busy page":  {wire.Load{Records: 100, Writes: hot, Narrow: true}, 0, 0},
 	} {
 		w := newWorld(t, 3, 4)
 		w.loads[0] = test.load

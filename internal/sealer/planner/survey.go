@@ -278,7 +278,7 @@ func (r *round) perSecond(count uint64) float64 { return float64(count) / r.inte
 
 // observe adds a report to a shard's trend.
 func (r *round) observe(s *shard, load wire.Load) {
-	writes := r.perSecond(load.Writes)
+	writes := r.perSecond(load.Writes) + r.perSecond(load.ExtraWeight)
 	// A shard that has just split reports the traffic of both halves.
 	if justSplit := s.splitEpochs > 0 && s.reports == 0; justSplit {
 		writes = 0

@@ -234,6 +234,7 @@ func (w *world) serve(s *ledger.Shard, seal *ledger.Seal) {
 		return
 	}
 	load.Records, load.Writes, load.Reads = load.Records/2, load.Writes/2, load.Reads/2
+	load.ExtraWeight /= 2
 	load.Bytes /= 2
 	w.loads[s.SplitTo] = *load
 }

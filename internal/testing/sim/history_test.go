@@ -63,6 +63,27 @@ func TestH1WritesToOneKeyTakeTurns(t *testing.T) {
 	c.finish()
 }
 
+// The planner counts such a write as many plain ones, in each epoch that it waits. Status must not.
+func TestAKeptWriteIsReportedAsOneWrite(t *testing.T) {
+	c := withHistory(scenario(t, oneShard))
+	c.seals(2)
+	var reported uint64
+	c.onSend = func(_, _ wire.Peer, m wire.Message) {
+		if r, ok := m.(*wire.Report); ok {
+			for _, load := range r.Loads {
+				reported += load.Writes
+			}
+		}
+	}
+	for range 6 {
+		c.submit(1, c.newWrite(keyName(1)))
+	}
+	if c.seals(8); reported != 6 {
+		t.Errorf("the nodes reported %d writes, want the 6 that were sent", reported)
+	}
+	c.finish()
+}
+
 func TestH1AKeyMustLeaveRoomForItsVersions(t *testing.T) {
 	c := withHistory(scenario(t, oneShard))
 	longest := append([]byte("k0"), bytes.Repeat([]byte{'x'}, kept.MaxKeyBytes-2)...)
