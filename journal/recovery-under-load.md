@@ -44,7 +44,7 @@ and stayed at 3 to 7% while learners copied. Returning nodes were whole in 45 s,
 
 ## The order of work
 
-`node/strain.go` has it.
+`node/cores/strain.go` has it.
 
 1. **Batches.** They stop yielding to reads while the node starts, when they are late beside a repair, and when they have waited for 2 s. A late node also runs half as many checks and repairs.
 2. **Its own replicas.** Hot shards go first, then those without a quorum, and catching up before whole copies. While writes wait for a check it caches nothing: the first touch of that memory was 60% of a check on the real machines.

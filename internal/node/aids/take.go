@@ -9,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/shards"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
@@ -228,6 +229,7 @@ func (x *Exchange) Finish(s *shards.Shard, batches []*replica.Batch, uses []Use)
 	for i, batch := range batches {
 		switch a := &uses[i]; {
 		case batch.Briefed:
+			assert.That(len(batch.Body.Parts()) == 0, "parts are tried on the replica's own pages (R20)")
 			batch.BriefedAt, _ = aidedOf(s).BriefedAt(batch.Position, x.otherBackup(s))
 			at, _ := aidedOf(s).BriefedAt(batch.Position, s.State().Primary)
 			batch.BriefedAt = max(batch.BriefedAt, at)

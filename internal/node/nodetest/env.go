@@ -45,7 +45,8 @@ func (e *Env) Step() bool {
 
 // Run takes steps until none is left.
 func (e *Env) Run() {
-	for e.Step() { //nolint:revive // The condition does the work.
+	for len(e.waiting) > 0 {
+		e.Step()
 	}
 }
 

@@ -274,6 +274,7 @@ func (c *Committer) trim() {
 	if remove == nil || c.awaited > 0 {
 		return
 	}
+	assert.That(c.checkpointing, "only a checkpoint lets segments of the WAL go (R9)")
 	c.log.removeOld = nil
 	var err error
 	// A crash in here leaves some old segments, whose batches the store has and the replay skips.

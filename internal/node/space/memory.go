@@ -66,15 +66,15 @@ func (m *Memory) Short() bool { return m.shortBytes.Load() > 0 }
 // ShortBytes returns by how much, for flow control to watch.
 func (m *Memory) ShortBytes() *atomic.Int64 { return &m.shortBytes }
 
-// Review fits the caches to what the shards need, and lends the allowance what the store leaves.
-func (m *Memory) Review(need *OutgrownError, allowance *pace.Allowance) {
-	m.terms.Hold(need.Pages)
+// Review fits the caches to the shards' pages, and lends the allowance what the store leaves.
+func (m *Memory) Review(pages Pages, allowance *pace.Allowance) {
+	m.terms.Hold(pages.Count)
 	for _, s := range m.shards.All() {
 		if s.Prover != nil {
 			s.Prover.ReviewRakes()
 		}
 	}
-	m.reads.SetLargestPage(need.LargestPageBytes)
+	m.reads.SetLargestPage(pages.LargestBytes)
 	// The store keeps these shards' pages in memory. The preferred member is about to be handed its shard, and a mirror to be read.
 	m.store.Lead(func(shard uint32) bool {
 		s := m.shards.Get(shard)

@@ -91,10 +91,16 @@ func NewRoom(c Config) *Room {
 	}
 }
 
-// Review weighs the shards, and sets the Lack of each. It returns their need, which must not be changed.
-func (r *Room) Review() (need *OutgrownError) {
-	need = r.weigh()
+// Pages says how many pages a node's shards have, and the size of the largest if that is large.
+type Pages struct {
+	Count        int
+	LargestBytes int64
+}
+
+// Review weighs the shards, and sets the Lack of each.
+func (r *Room) Review() Pages {
+	need := r.weigh()
 	r.reviewFit(need)
 	r.reviewLacks()
-	return need
+	return Pages{need.Pages, need.LargestPageBytes}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/ids"
 	"github.com/shardroot/shardroot/internal/node/shards"
+	"github.com/shardroot/shardroot/internal/sys/assert"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -79,6 +80,7 @@ func (u *Upkeep) dropShards() {
 	for _, s := range u.shards.All() {
 		if gone(s) {
 			u.commits.Withdraw(s)
+			assert.That(s.AtRest(), "no job uses a shard that is deleted")
 			u.recovery.Remove(s.Copy)
 			s.Evict()
 			dropped = append(dropped, s.Shard())
