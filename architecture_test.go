@@ -183,3 +183,11 @@ func TestStateMachinesHaveNoGoroutineSocketOrClock(t *testing.T) {
 		}
 	}
 }
+
+// Each knows the other only by an interface of its own, so that they can be changed one at a time.
+func TestNeitherHalfOfTheStoreImportsTheOther(t *testing.T) {
+	const pages, versions = module + "internal/node/store/pages", module + "internal/node/store/versions"
+	if all := packages(t); slices.Contains(reach(all, pages), versions) || slices.Contains(reach(all, versions), pages) {
+		t.Error("one half of the store depends on the other")
+	}
+}

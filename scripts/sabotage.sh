@@ -195,17 +195,17 @@ guard "the check of a backup's rakes" internal/crypto/commitment TestDamagedRake
 judges=(./internal/node/repair ./internal/node/replica)
 
 sabotage "the check of a peer's changes" 'FAIL: TestFalseChangesAreNotStored' \
-	internal/node/store/catchup.go 'after, ok = h.matchesAfresh(' 'after, _ = h.matchesAfresh('
+	internal/node/store/versions/catchup.go 'after, ok = h.MatchesAfresh(' 'after, _ = h.MatchesAfresh('
 sabotage 'reading every page after a repair that was cut short' 'does not match its digest' \
-	internal/node/store/catchup.go '.set.NewestSeq() > r.headSeq' ' == nil'
+	internal/node/store/versions/catchup.go '.set.NewestSeq() > r.headSeq' ' == nil'
 
 sabotage "the check of the values that a crash left" 'FAIL: TestAValueThatACrashTore' \
-	internal/node/store/rebuild.go 'item.Row.Seq() > r.headSeq' 'false'
+	internal/node/store/versions/rebuild.go 'item.Row.Seq() > r.headSeq' 'false'
 
 sabotage "the check of recalled ids" 'FAIL: TestR7FalseIDsAreNotTaken' \
 	internal/node/replica/recall.go 'cut.link() == rc.Through' 'cut.epoch == rc.Through.Epoch'
 
-judges=(./internal/node/store)
+judges=(./internal/node/store/...)
 lost='came back at batch|is lost'
 
 sabotage "the fsync of the store's logs" "$lost" \
@@ -221,23 +221,23 @@ sabotage "the fsync of a table's name" 'leave the table .* unnamed' \
 	internal/node/store/disk/write.go $'f.name = name\n\t\t\tw.syncName()' 'f.name = name'
 
 sabotage "rows before their step" "$lost" \
-	internal/node/store/commit.go 'err := s.db.Put(runs);' 'err := errors.Join(s.writeSteps(halves), s.writeSteps(others), s.db.Put(runs));' \
-	internal/node/store/commit.go 's.noteSaved(others)' 'halves, others = nil, nil'
+	internal/node/store/versions/commit.go 'err := s.db.Put(runs);' 'err := errors.Join(s.writeSteps(halves), s.writeSteps(others), s.db.Put(runs));' \
+	internal/node/store/versions/commit.go 's.noteSaved(others)' 'halves, others = nil, nil'
 
 sabotage "a split's upper half before its parent" "$lost" \
-	internal/node/store/commit.go 's.noteSaved(others)' 's.noteSaved(others); halves, others = others, halves'
+	internal/node/store/versions/commit.go 's.noteSaved(others)' 's.noteSaved(others); halves, others = others, halves'
 
 sabotage "the end of writing after a failed fsync" 'failures told' \
 	internal/node/store/disk/write.go 'd.failure.CompareAndSwap(nil, &err)' 'true'
 
 sabotage "keeping a step that could not be copied" 'FAIL: TestFoldsAndCleaning' \
-	internal/node/store/tidy.go 'needed[segment] > 0' 'len(needed) < 0'
+	internal/node/store/versions/tidy.go 'needed[segment] > 0' 'len(needed) < 0'
 
 sabotage "the check of what replaces a damaged block" 'FAIL: TestABlockThatReadsWrong' \
 	internal/node/store/rows/loss.go 'without.omitted = r.losses' ''
 
-guard "the check of a cell from memory" internal/node/store TestALookGivesNoCellThatHasRotted \
-	internal/node/store/lookup.go 'if sound && l.Cell.Hash() ==' 'if sound || l.Cell.Hash() =='
+guard "the check of a cell from memory" internal/node/store/pages TestALookGivesNoCellThatHasRotted \
+	internal/node/store/pages/lookup.go 'if sound && l.Cell.Hash() ==' 'if sound || l.Cell.Hash() =='
 
 guard "ending a start at a failed read" internal/node/store TestAStartThatCannotRead \
 	internal/node/store/disk/holes.go 'cmp.Or(err, b.failure)' 'cmp.Or(err, nil)'
@@ -246,13 +246,13 @@ guard "ending a fold at a failed read" internal/node/store TestUnreadHistoryGoes
 	internal/node/store/rows/loss.go 'r.Failure() != nil' 'false'
 
 guard "ending a repair at a failed read" internal/node/store TestWhatARepairCouldNotRead \
-	internal/node/store/rebuild.go 'failure = g.Failure()' ''
+	internal/node/store/versions/rebuild.go 'failure = g.Failure()' ''
 
 guard "syncing the links before files are given up" internal/node/store TestAPowerCutWhileTheStoreIsSetAside \
 	internal/node/store/aside.go 'return durable.SyncDir(a.fs, folder)' 'return nil'
 
 guard "checking values after files were given up" internal/node/store TestOneBadSectorCostsOneValue \
-	internal/node/store/aside.go 'h.badValue = len(s.asides) > 0' 'h.badValue = false'
+	internal/node/store/aside.go 's.disk.FoundBadValue(shard)' '_ = shard'
 
 guard "an earlier release's voids" internal/node/store TestFoldersOfRelease \
 	internal/node/store/rows/amendments.go 's.take(deletions, v.at, 0)' ''
@@ -286,28 +286,28 @@ guard "keeping a pin's tables on a full disk" internal/testing/sim TestAFullDisk
 	internal/node/diskfault/unread.go ' || s.PinCopiesLacking > 0' ''
 
 guard "ranking incarnations by their batches" internal/node/store TestFoldersOfRelease \
-	internal/node/store/incarnations.go 'r.seq >= l.seq' 'r.set >= l.current'
+	internal/node/store/versions/incarnations.go 'r.seq >= l.seq' 'r.set >= l.current'
 
 sabotage "the check of a page against its digest" 'want ErrDamaged|Load gave' \
-	internal/node/store/gather.go 'if h.matches(params, v, i, e) {' 'if h.matches(params, v, i, e) || true {'
+	internal/node/store/gather/hasher.go 'if h.Matches(params, v, i, e) {' 'if h.Matches(params, v, i, e) || true {'
 
 sabotage "the check of a known page's leaves" 'want ErrDamaged' \
-	internal/node/store/pagecache.go 'b.marks[slot] == digest[0]^leafSum' 'true'
+	internal/node/store/pages/pagecache.go 'b.marks[slot] == digest[0]^leafSum' 'true'
 
 sabotage "the checksum of a partial version's digests" 'wrong digest' \
-	internal/node/store/trail.go ' || disk.Sum(p.data) != p.sum' ''
+	internal/node/store/versions/trail.go ' || disk.Sum(p.Data) != p.Sum' ''
 
 sabotage "the check of a bough against its crest" 'FAIL: TestACrest' \
 	internal/crypto/page/crest.go ' || bough.Subtree(0, to-from) != c.nodes[node]' ''
 
 sabotage "the check of a cached value against its hash" 'FAIL' \
-	internal/node/store/valuecache.go ' || sha256.Sum256(valueIn(guess)) != *hash' ''
+	internal/node/store/valuecache/valuecache.go ' || sha256.Sum256(valueIn(guess)) != *hash' ''
 
-guard "the digest of a crown that a reader uses" internal/node/store TestAReaderUsesACrownUnlessItIsDamaged \
+guard "the digest of a crown that a reader uses" internal/node/store/pages TestAReaderUsesACrownUnlessItIsDamaged \
 	internal/crypto/page/crest.go 'crown.cells, t[0]) != digest' 'crown.cells, t[0]) != digest && false'
 
-guard "the hashes of values that are checked together" internal/node/store TestWrongValuesAreDropped \
-	internal/node/store/values.go 'check.sums[i] != records[i].ValueHash' 'false'
+guard "the hashes of values that are checked together" internal/node/store/valuecache TestWrongValuesAreDropped \
+	internal/node/store/valuecache/check.go 'check.sums[i] != records[i].ValueHash' 'false'
 
 judges=(./internal/testing/fixtures -run 'OldRowsStay|ReadErrorsThatPass')
 
@@ -354,10 +354,10 @@ sabotage "the ledger's refusal of a removal that was overtaken" 'FAIL: TestRemov
 judges=(./internal/node/store -run ABackfill)
 
 sabotage "the deletions that hide a backfill's rows" 'has changed a version' \
-	internal/node/store/backfill.go 'case !present && !c.Deleted:' 'case false:'
+	internal/node/store/versions/backfill.go 'case !present && !c.Deleted:' 'case false:'
 
 sabotage "the records that a backfill stores again" 'has changed a version' \
-	internal/node/store/backfill.go 'case present && next' 'case false && next'
+	internal/node/store/versions/backfill.go 'case present && next' 'case false && next'
 
 judges=(./internal/testing/sim -run 'Pin')
 
@@ -365,9 +365,9 @@ sabotage "the copying of pins" 'still lack copies' \
 	internal/node/recovery/pins.go '&& w.mayCopy.Load():' '&& false :'
 
 sabotage "keeping a pin by its batch" 'lacks shard 0 at the pinned epoch' \
-	internal/node/store/prune.go 'slices.Contains(h.pinned, st.seq) ||' '' \
+	internal/node/store/versions/prune.go 'slices.Contains(h.pinned, st.seq) ||' '' \
 	internal/node/recovery/pins.go 'm.pinnedSeqs(c), m.unplaced(c)' 'm.pinnedSeqs(c), m.pins' \
-	internal/node/store/prune.go 'wanted[k] = true' ''
+	internal/node/store/versions/prune.go 'wanted[k] = true' ''
 
 sabotage "the scrub of pins" 'node-3 to find the damage' \
 	internal/node/recovery/pins.go ', m.pinWork.scrubber.tick(m.pinnedVersions)' ''
@@ -606,8 +606,8 @@ guard "no fold without a spill's rows" internal/node/store TestALostSpill \
 guard "a spill's checksum" internal/node/store TestALostSpill \
 	internal/node/store/rows/spill.go ' || disk.Sum(rows) != t.blocks[wanted.index].headSum' ''
 
-guard "a block outlasts the Apply that has it" internal/node/store TestPagesAreEvictedAndMoved \
-	internal/node/store/blocks.go 'b.lent = true' ''
+guard "a block outlasts the Apply that has it" internal/node/store/pages TestPagesAreEvictedAndMoved \
+	internal/node/store/pages/blocks.go 'b.lent = true' ''
 
 guard "the advised disk's room for the log and garbage" internal/node/space TestTheAdvisedDisk \
 	internal/node/store/rows/tidy.go 'pendingShare = 14' 'pendingShare = 4' \
@@ -737,8 +737,8 @@ guard "the scrub's look for displaced files" internal/testing/sim TestTheScrubFi
 guard "the key in a shared check of a root" client TestARootsCheckIsShared \
 	client/checked.go ' && known.key == wanted.key' ''
 
-guard "a writer's wait for the readers of pages" internal/node/store TestAPageLockKeeps \
-	internal/node/store/pagelock.go 'l.readers.Load() == 0' 'true'
+guard "a writer's wait for the readers of pages" internal/node/store/pages TestAPageLockKeeps \
+	internal/node/store/pages/pagelock.go 'l.readers.Load() == 0' 'true'
 
 guard "the check of a sealer's root" internal/node/reads TestNothingFalseFromASealer \
 	internal/node/reads/roots.go 's.key.Load().CheckSignedRoot(data)' 'verify.ParseSignedRoot(data)'
@@ -882,10 +882,10 @@ guard "the offers that an offer needs" internal/node/offers TestT7TheDeltas \
 	internal/node/offers/offers.go 'offer.Needs = append(offer.Needs, last)' '_ = last'
 
 guard "fixed fences in a commit batch" internal/node/offers TestT7TheDeltas \
-	internal/node/store/trial.go ', keepsFences: true' ''
+	internal/node/store/pages/trial.go ', keepsFences: true' ''
 
 guard "splitting the pages that parts write" internal/node/offers TestPagesThatOnly \
-	internal/node/store/apply.go 'withVisits(writes, parts)' 'withVisits(writes, nil)'
+	internal/node/store/pages/apply.go 'withVisits(writes, parts)' 'withVisits(writes, nil)'
 
 guard "the cut that offers are made on" internal/node/replica TestT4NoOffers \
 	internal/node/replica/commit.go '.CutSeq != r.state.Cut.Seq' '.CutSeq > b.Seq'
@@ -923,29 +923,29 @@ guard "the outcomes of a replica that is reset" internal/node/replica TestR7ARep
 guard "a split's priority over offers" internal/testing/sim TestAShardThatOffers \
 	internal/node/reshape/reshape.go ' || s.State().SplitTo != 0 && p.readyToSplit(s)' ''
 
-guard "the comparison of an extract with its slot" internal/node/store TestAidsGiveThePrimarysState \
-	internal/node/store/apply.go 'oldAndNew[2*n] != v.values.Get(slot)' 'oldAndNew[2*n] != v.values.Get(slot) && false'
+guard "the comparison of an extract with its slot" internal/node/store/pages TestAidsGiveThePrimarysState \
+	internal/node/store/pages/apply.go 'oldAndNew[2*n] != v.Values().Get(slot)' 'oldAndNew[2*n] != v.Values().Get(slot) && false'
 
-guard "a deletion's neighbours in an extract" internal/node/store TestAnExtractForOtherWrites \
-	internal/node/store/extract.go 'len(changes) > 0 && changes[0].Deleted && bytes' 'false && bytes'
+guard "a deletion's neighbours in an extract" internal/node/store/pages TestAnExtractForOtherWrites \
+	internal/node/store/pages/extract.go 'len(changes) > 0 && changes[0].Deleted && bytes' 'false && bytes'
 
-guard "each write's cell in an extract" internal/node/store TestAnExtractForOtherWrites \
-	internal/node/store/extract.go '!ok || !b.patchesHold(order)' '!ok'
+guard "each write's cell in an extract" internal/node/store/pages TestAnExtractForOtherWrites \
+	internal/node/store/pages/extract.go '!ok || !b.patchesHold(order)' '!ok'
 
-guard "the page's own end, for an append under an extract" internal/node/store TestExtractsGiveTheSameSplits \
-	internal/node/store/extract.go 'last.At+last.Old < cells' 'last.At < 0'
+guard "the page's own end, for an append under an extract" internal/node/store/pages TestExtractsGiveTheSameSplits \
+	internal/node/store/pages/extract.go 'last.At+last.Old < cells' 'last.At < 0'
 
 guard "a retry's search of the unsealed batches" internal/node/replica TestRetriesFindTheirWrites \
 	internal/node/replica/primary.go '{ return b.await(id, t) }' '{ return false }'
 
-guard "the memory of a squeeze" internal/node/store TestALimitThatRisesAndFalls \
-	internal/node/store/resident.go 's.ebbCalls.Load() > 0' 'false'
+guard "the memory of a squeeze" internal/node/store/pages TestALimitThatRisesAndFalls \
+	internal/node/store/pages/resident.go 's.ebbCalls.Load() > 0' 'false'
 
-guard "keeping whole pages out of a full cache of values" internal/node/store TestAFullCacheOfValues \
-	internal/node/store/valuecache.go 'v.Bytes()/holders <= sizeBytes' 'sizeBytes > holders'
+guard "keeping whole pages out of a full cache of values" internal/node/store/pages TestAFullCacheOfValues \
+	internal/node/store/valuecache/valuecache.go 'v.Bytes()/holders <= sizeBytes' 'sizeBytes > holders'
 
-guard "the checksum of a brief" internal/node/store TestABriefIsRefused \
-	internal/node/store/brief.go ' || checksumOf(changes) != f.checksum' ''
+guard "the checksum of a brief" internal/node/store/pages TestABriefIsRefused \
+	internal/node/store/pages/brief.go ' || checksumOf(changes) != f.checksum' ''
 
 guard "the second member's word for a brief" internal/testing/sim TestABriefFromOneMember \
 	internal/node/aids/inbox.go 'bytes.Equal(a.Data, b.Data)' 'bytes.Equal(a.Data, a.Data)'
@@ -1050,8 +1050,8 @@ guard "strain: a learner's hurry" internal/testing/sim TestALearnerHurries \
 guard "strain: the ration of cold reads" internal/node/reads TestARationTurnsAway \
 	internal/node/reads/lines.go 'Share(cores)' 'Share(0)'
 
-guard "strain: the trail after a restart" internal/node/store TestAPartialVersionAgrees \
-	internal/node/store/retrace.go 'if !due ||' 'if true || !due ||'
+guard "strain: the trail after a restart" internal/node/store/versions TestAPartialVersionAgrees \
+	internal/node/store/versions/retrace.go 'if !due ||' 'if true || !due ||'
 
 guard "a watcher's search for the next archived epoch" internal/testing/e2e TestAnArchivesOutageLeaves \
 	client/watchgaps.go 'w.gap.end+w.gap.slack(), w.latest' 'w.latest'
@@ -1108,19 +1108,19 @@ guard "a split's wait for the deletion of an old copy" internal/testing/sim Test
 	internal/node/pass.go 'for !n.upkeep.AwaitsNumber(s) {' 'for {'
 
 guard "the deletion of old rows in a merged range" internal/node/store TestNoRecordReturnsOrGoes \
-	internal/node/store/merge.go 'more := g.set != nil' 'more := false'
+	internal/node/store/pages/merge.go 'more := g.Set != nil' 'more := false'
 
 guard "the keeping of a merge's rows until its step" internal/node/store TestAFoldKeepsTheRowsOfAMerge \
-	internal/node/store/commit.go 's.expectMerges(p)' ''
+	internal/node/store/versions/commit.go 's.expectMerges(p)' ''
 
 guard "a repair's wait for folds after a merge" internal/node/store TestARepairPastAMerge \
-	internal/node/store/merge.go 'grows && h.set.Folding()' 'grows && false'
+	internal/node/store/versions/merge.go 'grows && h.set.Folding()' 'grows && false'
 
 guard "the range of the step after a pin" internal/node/store TestNoRecordReturnsOrGoes \
-	internal/node/store/backfill.go 'h.eraOf(h.steps[i+1].seq) == k' 'false'
+	internal/node/store/versions/backfill.go 'h.eraOf(h.steps[i+1].seq) == k' 'false'
 
 guard "the deletion of an unfinished repair under a reused number" internal/node/store TestAReusedNumberHasNothing \
-	internal/node/store/commit.go 'if v.reuses {' 'if false {'
+	internal/node/store/versions/commit.go 'if v.Reuses() {' 'if false {'
 
 guard "outcomes: a backup's test of the deadline" internal/testing/sim TestAWriteThatAPrimaryCalledRefusedIsNeverSealed \
 	internal/node/replica/vet.go 'b.Evidence.Deadline != 0 &&' 'false &&'

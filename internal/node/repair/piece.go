@@ -12,6 +12,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/kept"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/node/store/versions"
 )
 
 // This file pieces together a page that no source has whole: from older forms of it, the rows that
@@ -66,7 +67,7 @@ func (m *mender) piece(one []uint32) ([]page.Record, error) {
 
 // pageOf returns the records that a log and some rows give a page.
 func pageOf(keys wire.KeyRange, log, rows []wire.Clue) []page.Record {
-	return slices.DeleteFunc(store.RecordsOf(inOrder(slices.Concat(log, rows))), func(r page.Record) bool { return !keys.Has(r.Key) })
+	return slices.DeleteFunc(versions.RecordsOf(inOrder(slices.Concat(log, rows))), func(r page.Record) bool { return !keys.Has(r.Key) })
 }
 
 // withNone returns an empty log, and those that are not.

@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"encoding/binary"
@@ -16,6 +16,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
 )
 
 var (
@@ -56,8 +57,8 @@ func BenchmarkApply(b *testing.B) {
 	type way struct {
 		name     string
 		cached   bool
-		store    *Store
-		versions []*Version
+		store    *store.Store
+		versions []*store.Version
 		// spent is in applying, and stored in the commits.
 		spent, stored time.Duration
 	}
@@ -65,7 +66,7 @@ func BenchmarkApply(b *testing.B) {
 	ways = slices.DeleteFunc(ways, func(w way) bool { return !strings.Contains(*benchWays, w.name) })
 	for i := range ways {
 		w := &ways[i]
-		options := Options{
+		options := store.Options{
 			Params:      scheme.Params{Shape: scheme.Shape{Top: []int{32, 16, 16}, Lower: []int{16, 16, 16}}},
 			PageRecords: *benchPageRecords, MemoryBytes: int64(*benchRecords) * 16,
 		}
@@ -73,7 +74,7 @@ func BenchmarkApply(b *testing.B) {
 			options.MemoryBytes = *benchMemoryMiB << 20
 		}
 		var err error
-		w.store, err = Open(vfs.Default, b.TempDir(), options)
+		w.store, err = store.Open(vfs.Default, b.TempDir(), options)
 		check(b, err)
 		b.Cleanup(func() { check(b, w.store.Close()) })
 		for shard := range *benchShards {
@@ -82,7 +83,7 @@ func BenchmarkApply(b *testing.B) {
 	}
 	const preloadEpochs = 10
 	random, keyOf, inserted := rand.New(rand.NewPCG(3, 4)), keyMaker(b), make([]uint64, *benchShards)
-	batches, aids := make([][]wire.Write, *benchShards), make([]Aids, *benchShards)
+	batches, aids := make([][]wire.Write, *benchShards), make([]store.Aids, *benchShards)
 	var writes, extractBytes, briefBytes int
 	for epoch := uint64(1); epoch <= preloadEpochs+*benchWarmEpochs+*benchEpochs; epoch++ {
 		count, rolls, timed := *benchWrites, 100, epoch > preloadEpochs+*benchWarmEpochs
@@ -105,7 +106,7 @@ func BenchmarkApply(b *testing.B) {
 			}
 		}
 		for i := range ways {
-			w, steps := &ways[i], make([]Step, *benchShards)
+			w, steps := &ways[i], make([]store.Step, *benchShards)
 			applyAll := func() {
 				for shard, v := range w.versions {
 					var err error
@@ -113,17 +114,17 @@ func BenchmarkApply(b *testing.B) {
 					case epoch <= preloadEpochs || w.name == "cached" || w.name == "disk":
 						v, _, err = w.store.Apply(v, epoch, batches[shard])
 					case w.name == "making":
-						*made = Aids{WantsExtract: true, WantsBrief: true}
+						*made = store.Aids{WantsExtract: true, WantsBrief: true}
 						v, _, err = w.store.ApplyWith(made, v, epoch, batches[shard], nil)
 					case w.name == "extract":
-						v, _, err = w.store.ApplyWith(&Aids{Given: made.Extract, WantsBrief: true}, v, epoch, batches[shard], nil)
+						v, _, err = w.store.ApplyWith(&store.Aids{Given: made.Extract, WantsBrief: true}, v, epoch, batches[shard], nil)
 					default:
 						v, _, err = w.store.ApplyBrief(v, epoch, batches[shard], made.Brief)
 					}
 					if err != nil {
 						b.Fatal(err)
 					}
-					w.versions[shard], steps[shard] = v, Step{To: v, Epoch: epoch, Served: w.cached}
+					w.versions[shard], steps[shard] = v, store.Step{To: v, Epoch: epoch, Served: w.cached}
 				}
 			}
 			spent, stored := timeOf(applyAll), timeOf(func() { check(b, w.store.Commit(steps)) })

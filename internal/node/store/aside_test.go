@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"bytes"
@@ -12,18 +12,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/node/store/gather"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
 func toldStore(t *testing.T) (*vfs.MemFS, story) {
 	mem, want := vfs.NewCrashableMem(), story{}
-	want.tell(t, openStore(t, mem, smallFiles()), func([]*Version) {})
+	want.tell(t, openStore(t, mem, smallFiles()), func([]*store.Version) {})
 	check(t, durable.SyncDir(mem, "store"))
 	return mem, want
 }
 
-func lasted() Options {
+func lasted() store.Options {
 	options := smallFiles()
 	options.SetAside = true
 	return options
@@ -54,10 +56,10 @@ func TestEveryErrorOfADiskIsAFailedRead(t *testing.T) {
 	causes := []error{syscall.EIO, syscall.EBADMSG, syscall.ENODATA, syscall.ESTALE, syscall.ETIMEDOUT, syscall.ENXIO, syscall.Errno(117)}
 	for _, cause := range causes {
 		for _, kind := range []errorfs.OpKind{errorfs.OpFileReadAt, errorfs.OpOpen, errorfs.OpStat} {
-			for _, suffix := range []string{rows.TableSuffix, rows.LogSuffix, stepsSuffix} {
+			for _, suffix := range []string{rows.TableSuffix, rows.LogSuffix, store.StepsSuffix} {
 				sound := mem.CrashClone(vfs.CrashCloneCfg{})
 				fs := failing(sound, kind, cause, filesOf(t, mem, suffix)...)
-				if _, err := Open(fs, "store", smallFiles()); !errors.As(err, new(*ReadError)) {
+				if _, err := store.Open(fs, "store", smallFiles()); !errors.As(err, new(*store.ReadError)) {
 					t.Errorf("%v in call %v of %s: got %v, want a failed read", cause, kind, suffix, err)
 				}
 				if s := openStore(t, fs, lasted()); len(s.Asides()) != 1 {
@@ -72,8 +74,8 @@ func TestEveryErrorOfADiskIsAFailedRead(t *testing.T) {
 func TestAnErrorOfTheProcessSetsNothingAside(t *testing.T) {
 	mem, _ := toldStore(t)
 	for _, cause := range []error{syscall.EACCES, syscall.EMFILE, syscall.ENOMEM} {
-		_, err := Open(failing(mem, errorfs.OpOpen, cause, filesOf(t, mem, rows.TableSuffix)[0]), "store", lasted())
-		if _, absent := mem.Stat("store/" + AsideDir); !errors.Is(err, cause) || absent == nil {
+		_, err := store.Open(failing(mem, errorfs.OpOpen, cause, filesOf(t, mem, rows.TableSuffix)[0]), "store", lasted())
+		if _, absent := mem.Stat("store/" + store.AsideDir); !errors.Is(err, cause) || absent == nil {
 			t.Errorf("%v: got %v, want that error and no folder", cause, err)
 		}
 	}
@@ -81,7 +83,7 @@ func TestAnErrorOfTheProcessSetsNothingAside(t *testing.T) {
 
 func TestAPowerCutWhileTheStoreIsSetAsideLosesNothing(t *testing.T) {
 	mem, want := toldStore(t)
-	bad := []string{filesOf(t, mem, rows.TableSuffix)[0], slices.Max(filesOf(t, mem, stepsSuffix))}
+	bad := []string{filesOf(t, mem, rows.TableSuffix)[0], slices.Max(filesOf(t, mem, store.StepsSuffix))}
 	for n := 1; ; n++ {
 		disk := newCrashingDisk(mem.CrashClone(vfs.CrashCloneCfg{}))
 		disk.crashIn(n, rand.New(rand.NewPCG(uint64(n), 0)))
@@ -115,13 +117,13 @@ func TestAStoreThatCannotBeLinkedStaysAsItIs(t *testing.T) {
 		mem, want := toldStore(t)
 		table := filesOf(t, mem, rows.TableSuffix)[0]
 		fs := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpLink && strings.HasSuffix(op.Path, stepsSuffix) {
+			if op.Kind == errorfs.OpLink && strings.HasSuffix(op.Path, store.StepsSuffix) {
 				return cause
 			}
 			return nil
 		}))
-		_, err := Open(failing(fs, errorfs.OpFileReadAt, syscall.EIO, table), "store", lasted())
-		if !errors.As(err, new(*ReadError)) || !errors.Is(err, cause) {
+		_, err := store.Open(failing(fs, errorfs.OpFileReadAt, syscall.EIO, table), "store", lasted())
+		if !errors.As(err, new(*store.ReadError)) || !errors.Is(err, cause) {
 			t.Errorf("got %v, want the failed read and %v", err, cause)
 		}
 		check(t, openStore(t, mem, smallFiles()).GiveUp([]string{mem.PathBase(table)}))
@@ -134,7 +136,7 @@ func TestAStoreThatCannotBeLinkedStaysAsItIs(t *testing.T) {
 
 func TestAFileIsGivenUpOnADiskWithNoRoomForItsCopy(t *testing.T) {
 	disk, want := newSmallDisk(1<<30), story{}
-	want.tell(t, openStore(t, disk, smallFiles()), func([]*Version) {})
+	want.tell(t, openStore(t, disk, smallFiles()), func([]*store.Version) {})
 	table := filesOf(t, disk, rows.TableSuffix)[0]
 	check(t, openStore(t, disk, smallFiles()).GiveUp([]string{disk.PathBase(table)}))
 	disk.sizeBytes.Store(0)
@@ -193,7 +195,7 @@ func TestOneBadSectorCostsOneValueWhichALoadFinds(t *testing.T) {
 		t.Errorf("only %d bytes of the values are left", bytes.Count(data, []byte("x")))
 	}
 	s = openStore(t, mem, options)
-	if _, _, err := s.Load(0); !errors.Is(err, errBadValue) {
+	if _, _, err := s.Load(0); !errors.Is(err, gather.ErrBadValue) {
 		t.Errorf("got %v, want a bad value", err)
 	}
 	recall(t, s, 0, 1)

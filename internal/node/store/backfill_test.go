@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"bytes"
@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
@@ -21,7 +22,7 @@ func (m *model) backfill(t *rapid.T) {
 	shard := m.anyShard(t)
 	c := m.cuts[shard][rapid.IntRange(0, len(m.cuts[shard])-1).Draw(t, "cut")]
 	lo, hi := c.version.Range()
-	v, err := m.follower.Describe(shard, c.version.Seq(), lo, hi, c.version.pageList())
+	v, err := m.follower.Describe(shard, c.version.Seq(), lo, hi, c.version.PageList())
 	ok(t, err)
 	r, err := m.follower.Backfill(v)
 	if err != nil {
@@ -80,7 +81,7 @@ func TestAPinKeepsAStepThatIsDatedLate(t *testing.T) {
 		v := s.Empty(0, nil, nil)
 		for i, epoch := range []uint64{1, 6, 6, 6, 6, 6, 7, 8} {
 			v = apply(t, s, v, puts(0, 8, []byte{byte(i)}))
-			check(t, s.Commit([]Step{{To: v, Epoch: epoch}}))
+			check(t, s.Commit([]store.Step{{To: v, Epoch: epoch}}))
 		}
 		if name == "by its epoch" {
 			s.Prune(0, 8, []uint64{3})
@@ -119,7 +120,7 @@ func TestEveryPinIsMendedBesideADamagedAnnex(t *testing.T) {
 	for name, at := range map[string]int{"in its row": 0, "in its value": 4096} {
 		fs, options, large := vfs.NewMem(), smallFiles(), bytes.Repeat([]byte("large"), 2000)
 		peer, s, pins := openStore(t, vfs.NewMem(), options), openStore(t, fs, options), []uint64{1, 2, 3}
-		own, versions := s.Empty(0, nil, nil), []*Version{peer.Empty(0, nil, nil)}
+		own, versions := s.Empty(0, nil, nil), []*store.Version{peer.Empty(0, nil, nil)}
 		for i, writes := range [][]wire.Write{puts(0, 1, large), puts(1, 2, []byte("a")), puts(2, 3, []byte("b")), puts(0, 1, large[1:])} {
 			own, versions = seal(t, s, own, writes), append(versions, seal(t, peer, versions[i], writes))
 		}
@@ -150,7 +151,7 @@ func TestEveryPinIsMendedBesideADamagedAnnex(t *testing.T) {
 }
 
 // latePins returns a store that has the newest of three versions, which share all but two records, and has pinned the others.
-func latePins(t *testing.T, fs vfs.FS) (s, peer *Store, versions []*Version) {
+func latePins(t *testing.T, fs vfs.FS) (s, peer *store.Store, versions []*store.Version) {
 	options := testOptions(16, 16, 16)
 	options.MemoryBytes = 256 << 10
 	s, peer = openStore(t, fs, options), openStore(t, vfs.NewMem(), options)
@@ -210,7 +211,7 @@ func TestAFoldMergesNoRowsAroundABackfill(t *testing.T) {
 	repairTo(t, s, peer, seal(t, peer, second, puts(0, 1, usual)))
 	s.Pin(0, []uint64{1, 2})
 	check(t, copyVersion(s, s.Backfill, peer, first))
-	to, err := s.Describe(0, 2, nil, nil, second.pageList())
+	to, err := s.Describe(0, 2, nil, nil, second.PageList())
 	check(t, err)
 	r, err := s.Backfill(to)
 	check(t, err)
@@ -235,13 +236,13 @@ func TestAFoldKeepsARepeatThatIsAheadOfTheLastStep(t *testing.T) {
 	third := seal(t, peer, second, puts(0, 1, usual))
 	seal(t, s, s.Empty(0, nil, nil), puts(0, 1, usual))
 	s.Pin(0, []uint64{1})
-	to, err := s.Describe(0, 3, nil, nil, third.pageList())
+	to, err := s.Describe(0, 3, nil, nil, third.PageList())
 	check(t, err)
 	r, err := s.Rebuild(to)
 	check(t, err)
 	p, err := peer.PageAt(third, 0)
 	check(t, err)
-	check(t, r.PutPages([]uint32{0}, [][]Change{{{Key: p.Records[0].Key, Value: usual}}}))
+	check(t, r.PutPages([]uint32{0}, [][]store.Change{{{Key: p.Records[0].Key, Value: usual}}}))
 	meanwhile = func() {
 		check(t, copyVersion(s, s.Rebuild, peer, second))
 		check(t, copyVersion(s, s.Rebuild, peer, third))

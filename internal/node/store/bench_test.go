@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"crypto/sha256"
@@ -17,6 +17,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
 )
 
 var (
@@ -45,7 +46,7 @@ type registryLoad struct {
 	source   *rand.ChaCha8
 	rng      *rand.Rand
 	inserted []uint64
-	versions []*Version
+	versions []*store.Version
 }
 
 func shardFence(shard int) []byte {
@@ -86,8 +87,8 @@ func (l *registryLoad) writes(shard, n, insertPercent int) []wire.Write {
 }
 
 // epoch runs one epoch, and returns the time that making its writes took.
-func (l *registryLoad) epoch(b *testing.B, s *Store, epoch uint64, n, insertPercent int) (making time.Duration) {
-	var steps []Step
+func (l *registryLoad) epoch(b *testing.B, s *store.Store, epoch uint64, n, insertPercent int) (making time.Duration) {
+	var steps []store.Step
 	for shard, v := range l.versions {
 		start := time.Now()
 		writes := l.writes(shard, n, insertPercent)
@@ -98,7 +99,7 @@ func (l *registryLoad) epoch(b *testing.B, s *Store, epoch uint64, n, insertPerc
 			_, err = s.PageAt(v, 0)
 			check(b, err)
 		}
-		steps = append(steps, Step{To: v, Epoch: epoch, Meta: make([]byte, 40), Note: make([]byte, 17*n)})
+		steps = append(steps, store.Step{To: v, Epoch: epoch, Meta: make([]byte, 40), Note: make([]byte, 17*n)})
 	}
 	check(b, s.Commit(steps))
 	const pruneEpochs = 16
@@ -113,14 +114,14 @@ func (l *registryLoad) epoch(b *testing.B, s *Store, epoch uint64, n, insertPerc
 // folds and garbage collection count. Run it with -benchtime 1x.
 func BenchmarkRegistryLoad(b *testing.B) {
 	dir := b.TempDir()
-	options := Options{
+	options := store.Options{
 		Params:      scheme.Params{Shape: scheme.Shape{Top: []int{32, 16, 16}, Lower: []int{16, 16, 16}}},
 		PageRecords: *benchPageRecords, MemoryBytes: *benchMemoryMiB << 20,
 	}
 	// The preload has ample memory, which saves a minute where the run has little.
 	ample := options
 	ample.MemoryBytes = max(options.MemoryBytes, 2<<30)
-	s, err := Open(vfs.Default, dir, ample)
+	s, err := store.Open(vfs.Default, dir, ample)
 	check(b, err)
 	l := registryLoad{source: rand.NewChaCha8([32]byte{}), inserted: make([]uint64, *benchShards)}
 	l.rng = rand.New(l.source)
@@ -139,7 +140,7 @@ func BenchmarkRegistryLoad(b *testing.B) {
 	report(*benchRecords, "us/preloaded")
 
 	check(b, s.Close())
-	s, err = Open(vfs.Default, dir, options)
+	s, err = store.Open(vfs.Default, dir, options)
 	check(b, err)
 	for shard := range l.versions {
 		l.versions[shard], _, err = s.Load(uint32(shard))
@@ -172,8 +173,8 @@ func BenchmarkRegistryLoad(b *testing.B) {
 	b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MiB")
 	b.ReportMetric(float64(records / *benchShards)/float64(l.versions[0].SlotsUsed()), "records/page")
 
-	read := func(v *Version) {
-		one := []Lookup{{Version: v, Key: l.popularKey(int(v.Shard()))}}
+	read := func(v *store.Version) {
+		one := []store.Lookup{{Version: v, Key: l.popularKey(int(v.Shard()))}}
 		s.Look(one)()
 		check(b, one[0].Err)
 	}

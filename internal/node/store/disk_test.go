@@ -1,13 +1,11 @@
-package store
+package store_test
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -18,7 +16,9 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/frame"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/node/store/storetest"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
@@ -45,28 +45,21 @@ func newCrashingDisk(fs *vfs.MemFS) *crashingDisk {
 
 func (d *crashingDisk) crashIn(changes int, rng *rand.Rand) { d.left, d.rng = changes, rng }
 
-// smallFiles makes tables and segments of a few kilobytes.
-func smallFiles() Options {
-	options := testOptions(8, 16, 16)
-	options.MemoryBytes = 64 << 10
-	return options
-}
-
 // A story is a fixed run of writes, folds, a pin and a split, and what each step should hold.
 type story map[[2]uint64]map[string]string // by shard and seq
 
 const storyPin = 3
 
 // tell runs the story on s, and calls committed after each Commit.
-func (want story) tell(t *testing.T, s *Store, committed func(heads []*Version)) {
+func (want story) tell(t *testing.T, s *store.Store, committed func(heads []*store.Version)) {
 	rng, records := rand.New(rand.NewPCG(1, 1)), map[string]string{}
-	heads := []*Version{s.Empty(0, nil, nil)}
+	heads := []*store.Version{s.Empty(0, nil, nil)}
 	for epoch := uint64(1); epoch <= 16; epoch++ {
-		var steps []Step
+		var steps []store.Step
 		if epoch == 9 {
 			left, right, err := s.Split(heads[0], epoch, numbered(60), 1)
 			check(t, err)
-			heads = []*Version{left, right}
+			heads = []*store.Version{left, right}
 		}
 		for i, v := range heads {
 			lo, hi := v.Range()
@@ -84,7 +77,7 @@ func (want story) tell(t *testing.T, s *Store, committed func(heads []*Version))
 			}
 			held := maps.Clone(records)
 			maps.DeleteFunc(held, func(key, _ string) bool { return outside(key) })
-			want[[2]uint64{uint64(i), epoch}], steps = held, append(steps, Step{To: heads[i], Epoch: epoch})
+			want[[2]uint64{uint64(i), epoch}], steps = held, append(steps, store.Step{To: heads[i], Epoch: epoch})
 		}
 		check(t, s.Commit(steps))
 		committed(heads)
@@ -96,7 +89,7 @@ func (want story) tell(t *testing.T, s *Store, committed func(heads []*Version))
 }
 
 // holds checks a shard's head, window and pin, and returns the seq of its head.
-func (want story) holds(s *Store, shard uint32) (uint64, error) {
+func (want story) holds(s *store.Store, shard uint32) (uint64, error) {
 	head, _, err := s.Load(shard)
 	if err != nil {
 		return 0, err
@@ -125,7 +118,7 @@ func TestAPowerCutAtEveryChangeLosesNothingCommitted(t *testing.T) {
 		s := openStore(t, disk, smallFiles())
 		disk.crashIn(n, rand.New(rand.NewPCG(uint64(n), 0)))
 		var committed uint64
-		want.tell(t, s, func(heads []*Version) {
+		want.tell(t, s, func(heads []*store.Version) {
 			if disk.crashed == nil {
 				committed = heads[0].Seq()
 			}
@@ -138,7 +131,7 @@ func TestAPowerCutAtEveryChangeLosesNothingCommitted(t *testing.T) {
 		}
 		s = openStore(t, disk.crashed, smallFiles())
 		parent, err := want.holds(s, 0)
-		if committed == 0 && errors.Is(err, ErrNotFound) {
+		if committed == 0 && errors.Is(err, store.ErrNotFound) {
 			continue
 		}
 		if err != nil || parent < committed {
@@ -150,17 +143,6 @@ func TestAPowerCutAtEveryChangeLosesNothingCommitted(t *testing.T) {
 	}
 }
 
-func filesOf(tb testing.TB, fs vfs.FS, suffix string) (paths []string) {
-	names, err := fs.List("store")
-	check(tb, err)
-	for _, name := range slices.Sorted(slices.Values(names)) {
-		if strings.HasSuffix(name, suffix) && name != AsideDir && name != SpillDir {
-			paths = append(paths, "store/"+name)
-		}
-	}
-	return paths
-}
-
 func editFile(tb testing.TB, fs vfs.FS, path string, edit func([]byte) []byte) {
 	data, err := durable.ReadFile(fs, path)
 	check(tb, err)
@@ -168,13 +150,13 @@ func editFile(tb testing.TB, fs vfs.FS, path string, edit func([]byte) []byte) {
 }
 
 // damagedPages counts the pages of v that cannot be read with their values.
-func damagedPages(t *testing.T, s *Store, v *Version) (n int) {
+func damagedPages(t *testing.T, s *store.Store, v *store.Version) (n int) {
 	for i := range v.SlotsUsed() {
 		p, err := s.PageAt(v, i)
 		if err == nil {
-			err = checkValues(s, v, p.Records)
+			err = storetest.CheckValues(s, v, p.Records)
 		}
-		if errors.Is(err, ErrDamaged) {
+		if errors.Is(err, store.ErrDamaged) {
 			n++
 		} else {
 			check(t, err)
@@ -185,7 +167,7 @@ func damagedPages(t *testing.T, s *Store, v *Version) (n int) {
 
 func TestAFlippedBitInAnyFileCostsNoRecord(t *testing.T) {
 	fs, want := vfs.NewCrashableMem(), story{}
-	want.tell(t, openStore(t, fs, smallFiles()), func([]*Version) {})
+	want.tell(t, openStore(t, fs, smallFiles()), func([]*store.Version) {})
 	rng, hurt, noticed := rand.New(rand.NewPCG(1, 1)), 0, 0
 	for _, path := range filesOf(t, fs, "") {
 		for range 40 {
@@ -237,7 +219,7 @@ func TestATornTableCostsOnlyItsPages(t *testing.T) {
 
 // These rows pass every checksum, as they would if a bit had flipped in memory.
 func TestWrongRowsAreFound(t *testing.T) {
-	right := apply(t, openStore(t, vfs.NewMem(), smallFiles()), fromEmpty(t), puts(30, 31, []byte("x"))).top.unsaved.Load().changes[0]
+	right := apply(t, openStore(t, vfs.NewMem(), smallFiles()), fromEmpty(t), puts(30, 31, []byte("x"))).Top().Delta().Changes[0]
 	for name, tc := range map[string]struct {
 		spoil func(*rows.Change)
 		loads bool
@@ -247,66 +229,44 @@ func TestWrongRowsAreFound(t *testing.T) {
 		"wrong hash":   {spoil: func(c *rows.Change) { c.ValueHash[0]++ }},
 		"wrong value":  {spoil: func(c *rows.Change) { c.Value = []byte("y") }, loads: true},
 	} {
-		for _, options := range []Options{smallFiles(), {Params: smallFiles().Params, PageRecords: 8, MemoryBytes: 1}} {
+		for _, options := range []store.Options{smallFiles(), {Params: smallFiles().Params, PageRecords: 8, MemoryBytes: 1}} {
 			s, wrong := openStore(t, vfs.NewMem(), options), right
 			v := seal(t, s, s.Empty(0, nil, nil), puts(0, 50, []byte("x")))
 			tc.spoil(&wrong)
-			check(t, s.putRows(s.shards[0], []rows.Change{wrong}))
-			if _, _, err := s.Load(0); errors.Is(err, ErrDamaged) == tc.loads {
+			check(t, s.PutRows(0, []rows.Change{wrong}))
+			if _, _, err := s.Load(0); errors.Is(err, store.ErrDamaged) == tc.loads {
 				t.Errorf("%s: Load gave %v", name, err)
 			}
 			next, err := s.Scrub(v, nil, 100)
 			for next != nil && err == nil {
 				next, err = s.Scrub(v, next, 100)
 			}
-			if !errors.Is(err, ErrDamaged) {
+			if !errors.Is(err, store.ErrDamaged) {
 				t.Errorf("%s: Scrub gave %v, want ErrDamaged", name, err)
 			}
-			if got, err := contents(s, v); !errors.Is(err, ErrDamaged) && (len(got) != 50 || got[string(numbered(30))] != "x") {
+			if got, err := contents(s, v); !errors.Is(err, store.ErrDamaged) && (len(got) != 50 || got[string(numbered(30))] != "x") {
 				t.Errorf("%s: reading gave %d records (%v)", name, len(got), err)
 			}
 		}
 	}
 }
 
-func fromEmpty(tb testing.TB) *Version {
+func fromEmpty(tb testing.TB) *store.Version {
 	return openStore(tb, vfs.NewMem(), smallFiles()).Empty(0, nil, nil)
-}
-
-func TestALostStepIsReported(t *testing.T) {
-	fs := vfs.NewMem()
-	s := openStore(t, fs, testOptions(8, 16))
-	v := s.Empty(0, nil, nil)
-	for range 6 {
-		v = seal(t, s, v, nil)
-	}
-	if notes, from, err := s.Notes(0, 3); err != nil || from != 3 || !bytes.Equal(slices.Concat(notes...), []byte{3, 4, 5, 6}) {
-		t.Errorf("got notes %v, complete from %d (%v); want 3 to 6, from 3", notes, from, err)
-	}
-	f, err := fs.OpenReadWrite(filesOf(t, fs, stepsSuffix)[0], vfs.WriteCategoryUnspecified)
-	check(t, err)
-	_, err = f.WriteAt([]byte("junk"), s.shards[0].steps[3].at.Offset())
-	check(t, err)
-	if _, from, err := s.Notes(0, 3); err != nil || from <= 4 {
-		t.Errorf("got notes complete from %d (%v), though epoch 4's is lost", from, err)
-	}
-	if _, err := s.Scrub(v, nil, 100); !errors.Is(err, ErrDamaged) {
-		t.Errorf("Scrub gave %v, want ErrDamaged", err)
-	}
 }
 
 func TestAFileOfALaterReleaseStopsTheStartUntouched(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	story{}.tell(t, openStore(t, fs, smallFiles()), func([]*Version) {})
+	story{}.tell(t, openStore(t, fs, smallFiles()), func([]*store.Version) {})
 	check(t, durable.WriteFile(fs, "store/0"+rows.TableSuffix, []byte("a damaged one")))
-	for _, suffix := range []string{rows.TableSuffix, rows.LogSuffix, stepsSuffix} {
+	for _, suffix := range []string{rows.TableSuffix, rows.LogSuffix, store.StepsSuffix} {
 		later := fs.CrashClone(vfs.CrashCloneCfg{})
 		id := smallFiles().Params.ID
 		check(t, durable.WriteFile(later, "store/new"+suffix, frame.Append(nil, codec.Func(func(c *codec.C) {
-			c.Fixed(append([]byte(label[:len(label)-1]+"\x03"), id[:]...))
+			c.Fixed(append([]byte(store.Label[:len(store.Label)-1]+"\x03"), id[:]...))
 		}))))
 		before := later.String()
-		if _, err := Open(later, "store", smallFiles()); !errors.Is(err, codec.ErrVersion) || later.String() != before {
+		if _, err := store.Open(later, "store", smallFiles()); !errors.Is(err, codec.ErrVersion) || later.String() != before {
 			t.Errorf("a later %s gave %v, or the folder changed", suffix, err)
 		}
 	}
@@ -361,14 +321,14 @@ func TestCallsOnAFullDiskCanBeRepeated(t *testing.T) {
 	disk := newSmallDisk(1 << 30)
 	s := openStore(t, disk, testOptions(8, 16))
 	v := seal(t, s, s.Empty(0, nil, nil), puts(0, 20, []byte("old")))
-	steps := []Step{{To: apply(t, s, v, puts(10, 30, []byte("x"))), Epoch: 2}, {To: s.Empty(1, nil, nil)}}
+	steps := []store.Step{{To: apply(t, s, v, puts(10, 30, []byte("x"))), Epoch: 2}, {To: s.Empty(1, nil, nil)}}
 	disk.sizeBytes.Store(0)
 	for _, step := range steps {
-		if err := s.Commit([]Step{step}); !errors.Is(err, ErrDiskFull) {
+		if err := s.Commit([]store.Step{step}); !errors.Is(err, store.ErrDiskFull) {
 			t.Errorf("got %v, want ErrDiskFull", err)
 		}
 	}
-	for _, s := range []*Store{s, openStore(t, disk, testOptions(8, 16))} {
+	for _, s := range []*store.Store{s, openStore(t, disk, testOptions(8, 16))} {
 		if got, _, err := s.Load(0); err != nil || !got.Values().Equal(v.Values()) || len(s.Shards()) != 1 {
 			t.Errorf("a refused call changed the store, or it does not open on a full disk (%v)", err)
 		}
@@ -421,13 +381,13 @@ func TestAFailedSyncEndsAllWriting(t *testing.T) {
 		})), options)
 		left.Store(n)
 		v := apply(t, s, s.Empty(0, nil, nil), puts(0, 50, []byte("value")))
-		err := s.Commit([]Step{{To: v}})
+		err := s.Commit([]store.Step{{To: v}})
 		_, tidyErr := s.Tidy()
 		if left.Load() > 0 {
 			return
 		}
-		again := s.Commit([]Step{{To: s.Empty(1, nil, nil)}})
-		if err == nil && tidyErr == nil || again == nil || errors.Is(again, ErrDiskFull) || failures.Load() != 1 {
+		again := s.Commit([]store.Step{{To: s.Empty(1, nil, nil)}})
+		if err == nil && tidyErr == nil || again == nil || errors.Is(again, store.ErrDiskFull) || failures.Load() != 1 {
 			t.Errorf("sync %d: got %v, %v and then %v, with %d failures told", n, err, tidyErr, again, failures.Load())
 		}
 	}
@@ -436,11 +396,11 @@ func TestAFailedSyncEndsAllWriting(t *testing.T) {
 // On Linux this takes the direct and batched path, which files in memory do not.
 func TestARealDisk(t *testing.T) {
 	dir, want := t.TempDir(), story{}
-	s, err := Open(vfs.Default, dir, smallFiles())
+	s, err := store.Open(vfs.Default, dir, smallFiles())
 	check(t, err)
-	want.tell(t, s, func([]*Version) {})
+	want.tell(t, s, func([]*store.Version) {})
 	check(t, s.Close())
-	s, err = Open(vfs.Default, dir, smallFiles())
+	s, err = store.Open(vfs.Default, dir, smallFiles())
 	check(t, err)
 	defer s.Close()
 	for shard := range uint32(2) {
@@ -460,7 +420,7 @@ func FuzzFiles(f *testing.F) {
 	f.Fuzz(func(t *testing.T, file uint8, at uint16, patch []byte, cut bool) {
 		if fs == nil {
 			fs = vfs.NewCrashableMem()
-			want.tell(t, openStore(t, fs, smallFiles()), func([]*Version) {})
+			want.tell(t, openStore(t, fs, smallFiles()), func([]*store.Version) {})
 		}
 		rotten, paths := fs.CrashClone(vfs.CrashCloneCfg{}), filesOf(t, fs, "")
 		editFile(t, rotten, paths[int(file)%len(paths)], func(data []byte) []byte {
@@ -472,24 +432,11 @@ func FuzzFiles(f *testing.F) {
 		})
 		s := openStore(t, rotten, smallFiles())
 		for _, shard := range s.Shards() {
-			if _, err := want.holds(s, shard); err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrNotKept) {
+			if _, err := want.holds(s, shard); err != nil && !errors.Is(err, store.ErrDamaged) && !errors.Is(err, store.ErrNotKept) {
 				t.Error(err)
 			}
 			s.Prune(shard, 16, nil)
 		}
 		tidy(t, s)
-	})
-}
-
-// The checksums keep FuzzFiles from the parser of page lists.
-func FuzzPageLists(f *testing.F) {
-	s := openStore(f, vfs.NewMem(), testOptions(4, 16))
-	before := apply(f, s, s.Empty(0, nil, nil), puts(0, 9, []byte("x")))
-	f.Add(wholeList(before), appendEdits(nil, before, apply(f, s, before, puts(9, 20, []byte("x")))))
-	f.Fuzz(func(_ *testing.T, whole, edits []byte) {
-		if v, err := s.replay(0, 1, []storedStep{{pages: whole}, {pages: edits}}); err == nil {
-			v.Slot(numbered(5))
-			v.pageList()
-		}
 	})
 }

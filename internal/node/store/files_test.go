@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"errors"
@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
@@ -33,7 +34,7 @@ func TestNothingIsDeletedBeforeANewTablesNameIsDurable(t *testing.T) {
 		}
 		return nil
 	})), smallFiles())
-	if (story{}).tell(t, s, func([]*Version) {}); deletions == 0 {
+	if (story{}).tell(t, s, func([]*store.Version) {}); deletions == 0 {
 		t.Error("the story deleted no file")
 	}
 }
@@ -44,7 +45,7 @@ func TestAPowerCutIsNoDamage(t *testing.T) {
 		disk := newCrashingDisk(vfs.NewCrashableMem())
 		s := openStore(t, disk, smallFiles())
 		disk.crashIn(n, rand.New(rand.NewPCG(uint64(n), 1)))
-		if (story{}).tell(t, s, func([]*Version) {}); disk.crashed == nil {
+		if (story{}).tell(t, s, func([]*store.Version) {}); disk.crashed == nil {
 			return
 		}
 		options := smallFiles()
@@ -63,13 +64,13 @@ func TestAPowerCutIsNoDamage(t *testing.T) {
 
 func TestLackOfDescriptorsIsNoDamage(t *testing.T) {
 	fs, want := vfs.NewCrashableMem(), story{}
-	want.tell(t, openStore(t, fs, smallFiles()), func([]*Version) {})
+	want.tell(t, openStore(t, fs, smallFiles()), func([]*store.Version) {})
 	check(t, durable.SyncDir(fs, "store"))
 	for n := int32(1); ; n++ {
 		var left atomic.Int32
 		left.Store(n)
 		copied := fs.CrashClone(vfs.CrashCloneCfg{})
-		s, err := Open(errorfs.Wrap(copied, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		s, err := store.Open(errorfs.Wrap(copied, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpOpen && left.Add(-1) == 0 {
 				return syscall.EMFILE
 			}
@@ -80,7 +81,7 @@ func TestLackOfDescriptorsIsNoDamage(t *testing.T) {
 		}
 		if left.Load() > 0 {
 			return
-		} else if !errors.Is(err, syscall.EMFILE) || errors.Is(err, ErrDamaged) {
+		} else if !errors.Is(err, syscall.EMFILE) || errors.Is(err, store.ErrDamaged) {
 			t.Fatalf("file %d: Open gave %v, want EMFILE", n, err)
 		}
 		s = openStore(t, copied, smallFiles())
@@ -150,13 +151,13 @@ func TestWhatAStartFindsIsDurable(t *testing.T) {
 		v, err := s.Empty(0, nil, nil), error(nil)
 		for i := 0; i < 2 && err == nil; i++ {
 			v = apply(t, s, v, puts(5*i, 5*i+5, []byte("value")))
-			err = s.Commit([]Step{{To: v}})
+			err = s.Commit([]store.Step{{To: v}})
 		}
 		if err == nil {
 			return
 		}
 		found, _, err := openStore(t, fs, smallFiles()).Load(0)
-		if errors.Is(err, ErrNotFound) {
+		if errors.Is(err, store.ErrNotFound) {
 			continue
 		}
 		check(t, err)
@@ -170,9 +171,9 @@ func TestAReaderKeepsTheFilesThatAFoldReplaces(t *testing.T) {
 	s := openStore(t, vfs.NewMem(), smallFiles())
 	v := seal(t, s, s.Empty(0, nil, nil), puts(0, 600, []byte("old")))
 	tidy(t, s)
-	g, folds := s.newGatherer(v), s.Stats().Folds
+	g, folds := s.Gather(v), s.Stats().Folds
 	defer g.Release()
-	g.want(0, rows.Heads)
+	g.WantPage(0, rows.Heads)
 	s.Prune(0, seal(t, s, v, puts(0, 600, []byte("new"))).Seq(), nil)
 	tidy(t, s)
 	check(t, g.Run())
@@ -188,12 +189,12 @@ func TestAFoldKeepsADeletionThatAnOlderRowMayFollow(t *testing.T) {
 	s := openStore(t, vfs.NewMem(), options)
 	first := seal(t, s, s.Empty(0, nil, nil), puts(0, 5, []byte("x")))
 	second := apply(t, s, first, puts(5, 6, []byte("x")))
-	check(t, s.putRows(s.shards[0], []rows.Change{{Record: page.Record{Key: numbered(5)}, Seq: 3, Deleted: true}}))
+	check(t, s.PutRows(0, []rows.Change{{Record: page.Record{Key: numbered(5)}, Seq: 3, Deleted: true}}))
 	tidy(t, s)
-	check(t, s.Commit([]Step{{To: second}}))
-	r := s.db.NewReader()
+	check(t, s.Commit([]store.Step{{To: second}}))
+	r := s.DB().NewReader()
 	defer r.Release()
-	r.Want(s.shards[0].set, nil, nil, 3, rows.Heads)
+	r.Want(s.Set(0), nil, nil, 3, rows.Heads)
 	if check(t, r.Run()); len(r.Rows(0)) != 5 {
 		t.Errorf("batch 3 has %d records, want 5 without the deleted one", len(r.Rows(0)))
 	}
@@ -206,8 +207,8 @@ func TestAWriteFindsThatAPageWhichItKnowsHasChanged(t *testing.T) {
 	s := openStore(t, vfs.NewMem(), options)
 	v := seal(t, s, s.Empty(0, nil, nil), puts(0, 5, []byte("x")))
 	v = seal(t, s, v, puts(0, 1, []byte("y")))
-	check(t, s.putRows(s.shards[0], []rows.Change{{Record: page.Record{Key: numbered(3)}, Seq: v.Seq(), Deleted: true}}))
-	if _, _, err := s.Apply(v, v.Seq()+1, puts(0, 1, []byte("z"))); !errors.Is(err, ErrDamaged) {
+	check(t, s.PutRows(0, []rows.Change{{Record: page.Record{Key: numbered(3)}, Seq: v.Seq(), Deleted: true}}))
+	if _, _, err := s.Apply(v, v.Seq()+1, puts(0, 1, []byte("z"))); !errors.Is(err, store.ErrDamaged) {
 		t.Errorf("a write to a page that has lost a record gave %v, want ErrDamaged", err)
 	}
 }

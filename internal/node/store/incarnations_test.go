@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"errors"
@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
@@ -20,7 +21,7 @@ var sagaSeeds = flag.Uint64("seeds", 1500, "how many seeds TestEveryVersionOutla
 
 // A sealedBatch is a version of the source, and the writes or the split that made it.
 type sealedBatch struct {
-	to, half *Version
+	to, half *store.Version
 	writes   []wire.Write
 }
 
@@ -29,23 +30,23 @@ type saga struct {
 	*testing.T
 	rng       *rand.Rand
 	disk      *ailingDisk
-	source, s *Store
+	source, s *store.Store
 	sealed    [][]sealedBatch // by shard
 	// serving has the versions that this start has found or made whole.
-	serving map[uint32]*Version
+	serving map[uint32]*store.Version
 	// owed has every batch that the store has served and not let go, and owedAside the same for each folder set aside.
 	owed      map[uint32][]uint64
 	owedAside []map[uint32][]uint64
 }
 
-func (g *saga) newest(shard uint32) *Version { return g.sealed[shard][len(g.sealed[shard])-1].to }
+func (g *saga) newest(shard uint32) *store.Version { return g.sealed[shard][len(g.sealed[shard])-1].to }
 
-func (g *saga) serve(how string, v *Version) {
-	g.Logf("%s shard %d at batch %d in incarnation %x", how, v.shard, v.Seq(), incarnationOf(g.s.shards[v.shard].set.ID))
-	g.serving[v.shard], g.owed[v.shard] = v, append(g.owed[v.shard], v.Seq())
+func (g *saga) serve(how string, v *store.Version) {
+	g.Logf("%s shard %d at batch %d in incarnation %x", how, v.Shard(), v.Seq(), g.s.Set(v.Shard()).ID)
+	g.serving[v.Shard()], g.owed[v.Shard()] = v, append(g.owed[v.Shard()], v.Seq())
 }
 
-func (g *saga) holds(s *Store, owed map[uint32][]uint64) {
+func (g *saga) holds(s *store.Store, owed map[uint32][]uint64) {
 	for shard, seqs := range owed {
 		for _, seq := range seqs {
 			if err := s.Check(shard, seq); err != nil {
@@ -60,18 +61,18 @@ func (g *saga) start(hidden []string) {
 	g.disk.fail(syscall.EIO, hidden...)
 	salt := g.rng.Int64() // Half the time, half the blocks of those files can be read.
 	g.disk.spared = func(at int64) bool { return salt%2 == 0 && at > 0 && salt>>(1+at/4096%60)&1 == 0 }
-	if g.s, g.serving = g.disk.open(g.T), map[uint32]*Version{}; len(g.s.Asides()) > len(g.owedAside) {
+	if g.s, g.serving = g.disk.open(g.T), map[uint32]*store.Version{}; len(g.s.Asides()) > len(g.owedAside) {
 		g.owedAside, g.owed = append(g.owedAside, g.owed), map[uint32][]uint64{}
 	}
 	g.holds(g.s, g.owed)
 	for _, shard := range g.s.Shards() {
 		// The WAL is replayed before the pages are checked.
 		if v, _, err := g.s.Head(shard); err == nil && len(hidden) > 0 && g.rng.IntN(2) == 0 {
-			g.Log("replayed:", g.replay(v, func(*Version) {}))
+			g.Log("replayed:", g.replay(v, func(*store.Version) {}))
 		}
 		if v, _, err := g.s.Load(shard); err == nil {
 			g.serve("loaded", v)
-		} else if g.Log(err); !errors.Is(err, ErrDamaged) {
+		} else if g.Log(err); !errors.Is(err, store.ErrDamaged) {
 			g.FailNow()
 		}
 	}
@@ -81,7 +82,7 @@ func (g *saga) start(hidden []string) {
 }
 
 func (g *saga) someFiles() (paths []string) {
-	for _, suffix := range []string{stepsSuffix, rows.LogSuffix, rows.TableSuffix} {
+	for _, suffix := range []string{store.StepsSuffix, rows.LogSuffix, rows.TableSuffix} {
 		thirds := g.rng.IntN(4)
 		paths = append(paths, slices.DeleteFunc(filesOf(g, g.disk, suffix), func(string) bool { return g.rng.IntN(3) >= thirds })...)
 	}
@@ -108,22 +109,22 @@ func (g *saga) split(shard uint32) {
 }
 
 // replay applies the batches that follow v, and commits some of them.
-func (g *saga) replay(v *Version, committed func(*Version)) (err error) {
-	for _, b := range g.sealed[v.shard] {
-		var half *Version
+func (g *saga) replay(v *store.Version, committed func(*store.Version)) (err error) {
+	for _, b := range g.sealed[v.Shard()] {
+		var half *store.Version
 		if b.to.Seq() <= v.Seq() {
 			continue
 		} else if b.half != nil {
-			v, half, err = g.s.Split(v, b.to.Seq(), b.half.dir.fence(0), b.half.shard)
+			v, half, err = g.s.Split(v, b.to.Seq(), b.half.Dir().Fence(0), b.half.Shard())
 		} else if v, _, err = g.s.Apply(v, b.to.Seq(), b.writes); err == nil && g.rng.IntN(3) == 0 {
 			continue
 		}
 		if err != nil {
 			return err
 		}
-		steps := []Step{{To: v, Epoch: v.Seq()}}
-		if half != nil && !slices.Contains(g.s.Shards(), half.shard) {
-			steps = append(steps, Step{To: half, Epoch: v.Seq()})
+		steps := []store.Step{{To: v, Epoch: v.Seq()}}
+		if half != nil && !slices.Contains(g.s.Shards(), half.Shard()) {
+			steps = append(steps, store.Step{To: half, Epoch: v.Seq()})
 		}
 		if err := g.s.Commit(steps); err != nil {
 			return err
@@ -137,7 +138,7 @@ func (g *saga) replay(v *Version, committed func(*Version)) (err error) {
 
 func (g *saga) follow(shard uint32) {
 	if v := g.serving[shard]; v != nil {
-		check(g, g.replay(v, func(v *Version) { g.serve("committed", v) }))
+		check(g, g.replay(v, func(v *store.Version) { g.serve("committed", v) }))
 	}
 }
 
@@ -213,13 +214,13 @@ func TestStepsThatBypassUnreadOnesAreAllKept(t *testing.T) {
 	s := d.open(t)
 	seal(t, s, s.Empty(0, nil, nil), puts(0, 200, []byte("first")))
 	for _, seqs := range [][]uint64{{2, 3, 6}, {2, 4, 5, 7}} {
-		d.fail(syscall.EIO, filesOf(t, d, stepsSuffix)[1:]...)
+		d.fail(syscall.EIO, filesOf(t, d, store.StepsSuffix)[1:]...)
 		s = d.open(t)
 		v, _, err := s.Load(0)
 		check(t, err)
 		for seq := uint64(2); seq <= 7; seq++ {
 			if v = apply(t, s, v, puts(int(seq)*20, int(seq)*20+1, []byte("later"))); slices.Contains(seqs, seq) {
-				check(t, s.Commit([]Step{{To: v, Epoch: seq}}))
+				check(t, s.Commit([]store.Step{{To: v, Epoch: seq}}))
 			}
 		}
 	}
@@ -237,11 +238,11 @@ func TestUnreadStepsGoWithTheirFolder(t *testing.T) {
 	d := newAilingDisk(vfs.NewMem())
 	s := d.open(t)
 	seal(t, s, s.Empty(0, nil, nil), nil)
-	d.fail(syscall.EIO, stepsSuffix)
+	d.fail(syscall.EIO, store.StepsSuffix)
 	check(t, d.open(t).Asides()[0].Delete())
 	clear(d.copies)
 	s = openStore(t, d, smallFiles())
-	if left, err := d.List("store/" + AsideDir); err != nil || len(left)+len(s.Asides()) > 0 {
+	if left, err := d.List("store/" + store.AsideDir); err != nil || len(left)+len(s.Asides()) > 0 {
 		t.Errorf("%v have stayed (%v)", left, err)
 	}
 }
@@ -287,7 +288,7 @@ func TestAnIdleCopyOnAFullDiskOutlastsAnUnreadDrop(t *testing.T) {
 		repairTo(t, s, source, v)
 		seal(t, s, s.Empty(1, nil, nil), puts(0, 1, []byte("keeps the log")))
 		check(t, d.open(t).Drop(0))
-		d.fail(syscall.EIO, slices.Max(filesOf(t, d, stepsSuffix)))
+		d.fail(syscall.EIO, slices.Max(filesOf(t, d, store.StepsSuffix)))
 		if full {
 			small.sizeBytes.Store(0)
 		}
@@ -306,7 +307,7 @@ func TestBatchesReplayedBelowAnUnreadRepairDoNotShowInIt(t *testing.T) {
 		v, passing := seal(t, source, source.Empty(0, nil, nil), puts(0, 5, []byte("first"))), puts(5, 6, []byte("passing"))
 		repairTo(t, d.open(t), source, v)
 		repairTo(t, d.open(t), source, seal(t, source, seal(t, source, v, passing), puts(5, 6, nil)))
-		d.fail(syscall.EIO, slices.Max(filesOf(t, d, stepsSuffix)))
+		d.fail(syscall.EIO, slices.Max(filesOf(t, d, store.StepsSuffix)))
 		s := d.open(t)
 		v, _, err := s.Load(0)
 		if check(t, err); replayed {
@@ -331,7 +332,7 @@ func TestBatchesReplayedPastAnUnreadRepairStayWhole(t *testing.T) {
 		d.fail(syscall.EIO, earlier...)
 		repairTo(t, d.open(t), source, second)
 		logs := slices.Sorted(slices.Values(filesOf(t, d, rows.LogSuffix)))
-		hidden := []string{slices.Max(filesOf(t, d, stepsSuffix))}
+		hidden := []string{slices.Max(filesOf(t, d, store.StepsSuffix))}
 		if rowsUnread {
 			hidden = append(hidden, logs[len(earlier):len(logs)-1]...)
 		}
@@ -359,7 +360,7 @@ func TestOfTwoIncarnationsAtOneBatchTheOneRepairedLastIsKept(t *testing.T) {
 			check(t, d.Remove(path))
 		}
 	}
-	d.fail(syscall.EIO, filesOf(t, d, stepsSuffix)[1:]...)
+	d.fail(syscall.EIO, filesOf(t, d, store.StepsSuffix)[1:]...)
 	repairTo(t, d.open(t), source, second)
 	d.bad = nil
 	check(t, d.open(t).Check(0, second.Seq()))

@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"errors"
@@ -15,6 +15,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
 )
 
 // mergeOf returns a merge of the keys numbered from first up to end, with some puts as its records.
@@ -27,7 +28,7 @@ func mergeOf(first, end int, records []wire.Write) *wire.Merge {
 }
 
 // act applies a batch's action. The upper half of a split is left to other nodes.
-func act(t *testing.T, s *Store, v *Version, action wire.Action) (next *Version) {
+func act(t *testing.T, s *store.Store, v *store.Version, action wire.Action) (next *store.Version) {
 	var err error
 	switch a := action.(type) {
 	case *wire.Requests:
@@ -46,11 +47,11 @@ type accordion struct {
 	*testing.T
 	rng       *rand.Rand
 	fs        vfs.FS
-	source, s *Store
+	source, s *store.Store
 	end       int // of the shard's keys
 	// These are by seq.
 	actions  []wire.Action
-	versions []*Version
+	versions []*store.Version
 	records  []map[string]string
 
 	pins  []uint64 // as the store was last told of them
@@ -91,19 +92,19 @@ func (a *accordion) grow() {
 }
 
 func (a *accordion) follow() {
-	var steps []Step
+	var steps []store.Step
 	v := a.s.Newest(0)
 	for _, action := range a.actions[v.Seq()+1:] {
 		_, plain := action.(*wire.Requests)
 		if v = act(a.T, a.s, v, action); !plain || a.rng.IntN(3) > 0 {
-			steps, a.owed = append(steps, Step{To: v, Epoch: v.Seq()}), append(a.owed, v.Seq())
+			steps, a.owed = append(steps, store.Step{To: v, Epoch: v.Seq()}), append(a.owed, v.Seq())
 		}
 	}
 	a.has(v)
 	check(a, a.s.Commit(steps))
 }
 
-func (a *accordion) has(v *Version) {
+func (a *accordion) has(v *store.Version) {
 	if got, err := contents(a.s, v); err != nil || !maps.Equal(got, a.records[v.Seq()]) {
 		a.Fatalf("batch %d: got %v, %v; want %v", v.Seq(), got, err, a.records[v.Seq()])
 	}
@@ -149,7 +150,7 @@ func TestNoRecordReturnsOrGoesWhenAShardSplitsAndMerges(t *testing.T) {
 			t.Parallel()
 			a := &accordion{T: t, rng: rand.New(rand.NewPCG(seed, 0)), fs: vfs.NewMem(), end: 100, floor: 1}
 			a.source, a.s = openStore(t, vfs.NewMem(), smallFiles()), openStore(t, a.fs, smallFiles())
-			a.actions, a.versions, a.records = []wire.Action{nil}, []*Version{a.source.Empty(0, nil, numbered(100))}, []map[string]string{{}}
+			a.actions, a.versions, a.records = []wire.Action{nil}, []*store.Version{a.source.Empty(0, nil, numbered(100))}, []map[string]string{{}}
 			a.grow()
 			repairTo(t, a.s, a.source, a.versions[1])
 			for range 20 {
@@ -176,21 +177,21 @@ func splitAndMerge() []wire.Action {
 }
 
 // foldAll has every row of shard 0 folded.
-func foldAll(t *testing.T, s *Store) {
-	s.db.Limit(1, 1)
+func foldAll(t *testing.T, s *store.Store) {
+	s.DB().Limit(1, 1)
 	for more := true; more; {
 		var err error
-		more, err = s.db.Tidy()
+		more, err = s.DB().Tidy()
 		check(t, err)
 	}
 }
 
-func beforeTheMerge(t *testing.T, fs vfs.FS) (s *Store, merged *Version) {
+func beforeTheMerge(t *testing.T, fs vfs.FS) (s *store.Store, merged *store.Version) {
 	s = openStore(t, fs, smallFiles())
 	v := s.Empty(0, nil, nil)
 	for _, action := range splitAndMerge()[:2] {
 		v = act(t, s, v, action)
-		check(t, s.Commit([]Step{{To: v, Epoch: v.Seq()}}))
+		check(t, s.Commit([]store.Step{{To: v, Epoch: v.Seq()}}))
 	}
 	s.Prune(0, 2, nil)
 	return s, act(t, s, v, splitAndMerge()[2])
@@ -199,18 +200,18 @@ func beforeTheMerge(t *testing.T, fs vfs.FS) (s *Store, merged *Version) {
 func TestAFoldKeepsTheRowsOfAMergeThatLacksItsStep(t *testing.T) {
 	full := false
 	s, merged := beforeTheMerge(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if full && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.Contains(op.Path, stepsSuffix) {
+		if full && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.Contains(op.Path, store.StepsSuffix) {
 			return syscall.ENOSPC
 		}
 		return nil
 	})))
 	full = true
-	if err := s.Commit([]Step{{To: merged, Epoch: 3}}); !errors.Is(err, ErrDiskFull) {
+	if err := s.Commit([]store.Step{{To: merged, Epoch: 3}}); !errors.Is(err, store.ErrDiskFull) {
 		t.Fatalf("got %v, want ErrDiskFull", err)
 	}
 	full = false
 	foldAll(t, s)
-	check(t, s.Commit([]Step{{To: merged, Epoch: 3}}))
+	check(t, s.Commit([]store.Step{{To: merged, Epoch: 3}}))
 	check(t, s.Check(0, 3))
 }
 
@@ -220,7 +221,7 @@ func TestARepairPastAMergeWaitsForAFold(t *testing.T) {
 	s, _ := beforeTheMerge(t, beforeTables(&meanwhile))
 	var err error
 	meanwhile = func() { err = copyVersion(s, s.Rebuild, source, merged) }
-	if foldAll(t, s); errors.Is(err, ErrFolding) {
+	if foldAll(t, s); errors.Is(err, store.ErrFolding) {
 		repairTo(t, s, source, merged)
 	}
 	check(t, s.Check(0, 3))
@@ -232,6 +233,6 @@ func TestAReusedNumberHasNothingOfAnUnfinishedRepair(t *testing.T) {
 	check(t, err)
 	left, right, err := s.Split(seal(t, s, s.Empty(0, nil, nil), puts(0, 20, []byte("later"))), 2, numbered(10), 1)
 	check(t, err)
-	check(t, s.Commit([]Step{{To: left}, {To: right.Reusing(9)}}))
+	check(t, s.Commit([]store.Step{{To: left}, {To: right.Reusing(9)}}))
 	check(t, s.Check(1, 9))
 }

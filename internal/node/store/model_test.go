@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"bytes"
@@ -16,97 +16,14 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
 )
-
-// contents reads all of v, and checks it against the plain definition of a page.
-func contents(s *Store, v *Version) (map[string]string, error) {
-	got, slots, size := map[string]string{}, 0, 0
-	lo, hi := v.Range()
-	for key := lo; ; slots++ {
-		slot, p, err := s.Page(v, key)
-		if err != nil {
-			return nil, err
-		}
-		if !bytes.Equal(p.Lo, key) || !wellFormed(p) || page.Digest(s.params, v.shard, slot, p) != v.Values().Get(slot) {
-			return nil, fmt.Errorf("the page at %q is wrong: %v", key, p)
-		}
-		if err := checkExcerpts(s, v, slot, p); err != nil {
-			return nil, err
-		}
-		if err := checkValues(s, v, p.Records); err != nil {
-			return nil, err
-		}
-		for _, r := range p.Records {
-			value, err := s.Value(v, r)
-			if err != nil {
-				return nil, err
-			}
-			got[string(r.Key)], size = string(value), size+len(r.Key)+len(value)
-		}
-		if key = p.Hi; bytes.Equal(key, hi) {
-			break
-		}
-	}
-	for range v.Values().All() {
-		slots--
-	}
-	if slots != -1 || v.Records() != int64(len(got)) || v.Bytes() != int64(size) {
-		return nil, fmt.Errorf("%d slots have no page, or %d records of %d bytes are counted as %v", -1-slots, len(got), size, v.totals)
-	}
-	return got, nil
-}
-
-// checkValues asks for the values of records together.
-func checkValues(s *Store, v *Version, records []page.Record) error {
-	var got []page.Record
-	err := s.EachValue(v, records, func(value []byte) bool {
-		got = append(got, page.Record{ValueHash: sha256.Sum256(value)})
-		return true
-	})
-	if err == nil && !slices.EqualFunc(got, records, func(a, b page.Record) bool { return a.ValueHash == b.ValueHash }) {
-		err = fmt.Errorf("EachValue gave %d values for %d records, or other ones", len(got), len(records))
-	}
-	return err
-}
-
-func look(s *Store, v *Version, key []byte) Lookup {
-	// The second shares the first one's reads.
-	lo, _ := v.Range()
-	lookups := []Lookup{{Version: v, Key: lo}, {}, {Version: v, Key: key}}
-	defer s.Look(lookups)()
-	l := lookups[2]
-	l.Tree, l.Cell.Lo, l.Cell.Hi, l.Cell.Key = slices.Clone(l.Tree), slices.Clone(l.Cell.Lo), slices.Clone(l.Cell.Hi), slices.Clone(l.Cell.Key)
-	return l
-}
-
-// checkExcerpts asks for each cell of p by its first key or by its record's.
-func checkExcerpts(s *Store, v *Version, slot uint32, p *page.Page) error {
-	tree := p.Tree()
-	for i := range p.Cells() {
-		want := p.Cell(i)
-		key := want.Lo
-		if (i+int(v.Seq()))%2 == 0 && len(p.Records) > 0 {
-			key = want.Key
-		}
-		got := look(s, v, key)
-		if got.Err != nil {
-			return got.Err
-		}
-		if bytes.Equal(key, want.Key) && len(key) > 0 && !holds(got.Value, &want.ValueHash) {
-			return fmt.Errorf("the value of %q is %q", key, got.Value)
-		}
-		if v.Slot(key) != slot || got.Index != i || got.Cell.Hash() != want.Hash() || !slices.Equal(got.Tree, tree) {
-			return fmt.Errorf("the excerpt for %q is %v, want cell %d, %v", key, got, i, want)
-		}
-	}
-	return nil
-}
 
 // A cut is a sealed state of a shard, as a plain map and as the leader made it.
 type cut struct {
 	epoch   uint64
 	records map[string]string
-	version *Version
+	version *store.Version
 	// from is the state that the batches, or the split, were applied to.
 	from    *cut
 	batches [][]wire.Write
@@ -117,7 +34,7 @@ type cut struct {
 
 // A replica is what the follower should have of one shard.
 type replica struct {
-	head *Version
+	head *store.Version
 	kept []*cut // oldest first
 }
 
@@ -125,8 +42,8 @@ type replica struct {
 // checked against maps. The follower has a tiny cache, lags, commits, repairs,
 // prunes, folds, drops and loses power, and must agree with the leader slot by slot.
 type model struct {
-	options          Options
-	leader, follower *Store
+	options          store.Options
+	leader, follower *store.Store
 
 	epoch, oldest uint64
 	pins          []uint64
@@ -165,7 +82,7 @@ func (m *model) anyShard(t *rapid.T) uint32 {
 
 func (m *model) newest(shard uint32) *cut { return m.cuts[shard][len(m.cuts[shard])-1] }
 
-func drawWrites(t *rapid.T, v *Version) (writes []wire.Write) {
+func drawWrites(t *rapid.T, v *store.Version) (writes []wire.Write) {
 	lo, hi := v.Range()
 	deleting := rapid.SampledFrom([]int{0, 3, 10}).Draw(t, "deleting")
 	for range rapid.SampledFrom([]int{0, 2, 8, 60}).Draw(t, "writes") {
@@ -182,20 +99,6 @@ func drawWrites(t *rapid.T, v *Version) (writes []wire.Write) {
 		}
 	}
 	return writes
-}
-
-func applyToMap(records map[string]string, w wire.Write) bool {
-	old, present := records[string(w.Key)]
-	switch {
-	case w.Condition == wire.IfAbsent && present,
-		w.Condition == wire.IfValueHash && (!present || sha256.Sum256([]byte(old)) != w.ValueHash):
-		return false
-	case w.Delete:
-		delete(records, string(w.Key))
-	default:
-		records[string(w.Key)] = string(w.Value)
-	}
-	return true
 }
 
 func (m *model) write(t *rapid.T) {
@@ -241,7 +144,7 @@ func (m *model) split(t *rapid.T) {
 		ok(t, m.leader.Repack(left, right))
 	}
 	m.epoch++
-	half := func(v *Version) *cut {
+	half := func(v *store.Version) *cut {
 		c := &cut{epoch: m.epoch, records: maps.Clone(from.records), version: v}
 		maps.DeleteFunc(c.records, func(key, _ string) bool { return (key < string(at)) != (v == left) })
 		agree(t, m.leader, v, c)
@@ -253,21 +156,21 @@ func (m *model) split(t *rapid.T) {
 	m.cuts = append(m.cuts, []*cut{c.child})
 }
 
-func agree(t *rapid.T, s *Store, v *Version, want *cut) {
+func agree(t *rapid.T, s *store.Store, v *store.Version, want *cut) {
 	got, err := contents(s, v)
 	ok(t, err)
 	same(t, v, got, want)
 }
 
-func same(t *rapid.T, v *Version, got map[string]string, want *cut) {
+func same(t *rapid.T, v *store.Version, got map[string]string, want *cut) {
 	if !maps.Equal(got, want.records) || !v.Values().Equal(want.version.Values()) {
-		t.Fatalf("shard %d at batch %d: got %q in %v, want %q in %v", v.shard, v.Seq(), got, v.dir, want.records, want.version.dir)
+		t.Fatalf("shard %d at batch %d: got %q in %v, want %q in %v", v.Shard(), v.Seq(), got, v.Dir(), want.records, want.version.Dir())
 	}
 }
 
-func (m *model) advance(v *Version, c *cut) {
-	kept := slices.DeleteFunc(slices.Clone(m.replicas[v.shard].kept), func(old *cut) bool { return old == c })
-	m.replicas[v.shard] = replica{v, append(kept, c)}
+func (m *model) advance(v *store.Version, c *cut) {
+	kept := slices.DeleteFunc(slices.Clone(m.replicas[v.Shard()].kept), func(old *cut) bool { return old == c })
+	m.replicas[v.Shard()] = replica{v, append(kept, c)}
 }
 
 func metaOf(c *cut) []byte { return fmt.Append(nil, c.epoch) }
@@ -278,9 +181,9 @@ func (m *model) follow(t *rapid.T, shard uint32) {
 	if !held {
 		return
 	}
-	var steps []Step
-	step := func(v *Version, c *cut) {
-		steps = append(steps, Step{To: v, Epoch: c.epoch, Meta: metaOf(c)})
+	var steps []store.Step
+	step := func(v *store.Version, c *cut) {
+		steps = append(steps, store.Step{To: v, Epoch: c.epoch, Meta: metaOf(c)})
 		m.advance(v, c)
 	}
 	v, err := r.head, error(nil)
@@ -294,12 +197,12 @@ func (m *model) follow(t *rapid.T, shard uint32) {
 			ok(t, err)
 		}
 		if c.child != nil {
-			var right *Version
-			v, right, err = m.follower.Split(v, v.Seq()+1, c.splitAt, c.child.version.shard)
+			var right *store.Version
+			v, right, err = m.follower.Split(v, v.Seq()+1, c.splitAt, c.child.version.Shard())
 			if ok(t, err); c.repacks {
 				ok(t, m.follower.Repack(v, right))
 			}
-			if _, held := m.replicas[right.shard]; !held && rapid.IntRange(0, 3).Draw(t, "disown") < 3 {
+			if _, held := m.replicas[right.Shard()]; !held && rapid.IntRange(0, 3).Draw(t, "disown") < 3 {
 				step(right, c.child)
 			}
 		}
@@ -313,7 +216,7 @@ func (m *model) follow(t *rapid.T, shard uint32) {
 func (m *model) repair(t *rapid.T) {
 	c := m.newest(m.anyShard(t))
 	lo, hi := c.version.Range()
-	v, err := m.follower.Describe(c.version.shard, c.version.Seq(), lo, hi, c.version.pageList())
+	v, err := m.follower.Describe(c.version.Shard(), c.version.Seq(), lo, hi, c.version.PageList())
 	ok(t, err)
 	r, err := m.follower.Rebuild(v)
 	ok(t, err)
@@ -375,7 +278,7 @@ func (m *model) tidy(t *rapid.T) {
 }
 
 // spill has the follower spill all its pending rows.
-func (m *model) spill(*rapid.T) { m.follower.db.SpillDownTo(0) }
+func (m *model) spill(*rapid.T) { m.follower.DB().SpillDownTo(0) }
 
 func (m *model) armCrash(t *rapid.T) {
 	m.disk.crashIn(rapid.IntRange(1, 24).Draw(t, "changes"), rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)))
@@ -384,7 +287,7 @@ func (m *model) armCrash(t *rapid.T) {
 func (m *model) open(t *rapid.T, fs *vfs.MemFS) {
 	var err error
 	m.disk, m.starts = newCrashingDisk(fs), m.starts+1
-	m.follower, err = Open(m.disk, "store", m.options)
+	m.follower, err = store.Open(m.disk, "store", m.options)
 	ok(t, err)
 }
 
@@ -415,7 +318,7 @@ func (m *model) recover(t *rapid.T) {
 		}
 		for _, c := range got.kept {
 			if c.child != nil && !slices.Contains(m.before[shard].kept, c) && slices.Contains(r.kept, c) {
-				if child := c.child.version.shard; after[child].head != nil && m.replicas[child].head == nil {
+				if child := c.child.version.Shard(); after[child].head != nil && m.replicas[child].head == nil {
 					t.Fatalf("shard %d has split, and its upper half is lost", shard)
 				}
 			}
@@ -444,7 +347,7 @@ func (m *model) verify(t *rapid.T) {
 				got, err = contents(m.follower, v)
 			}
 			revived := m.overlaid[c] > 0 && m.overlaid[c] < m.starts
-			if (errors.Is(err, ErrNotKept) || revived && errors.Is(err, ErrDamaged)) && c.epoch < m.oldest && !inForce(m.oldest) && !slices.ContainsFunc(m.pins, inForce) {
+			if (errors.Is(err, store.ErrNotKept) || revived && errors.Is(err, store.ErrDamaged)) && c.epoch < m.oldest && !inForce(m.oldest) && !slices.ContainsFunc(m.pins, inForce) {
 				continue
 			}
 			ok(t, err)
@@ -462,7 +365,7 @@ func TestAgainstAMap(t *testing.T) {
 		m := &model{replicas: map[uint32]replica{}, wanted: map[uint32][]uint64{}, filled: map[uint32][]*cut{}, inserted: map[*cut]bool{}, overlaid: map[*cut]int{}}
 		m.options = testOptions(rapid.SampledFrom([]int{4, 1, 8}).Draw(t, "page records"), rapid.SampledFrom([]int{32, 4}).Draw(t, "slots"))
 		var err error
-		m.leader, err = Open(vfs.NewMem(), "store", m.options)
+		m.leader, err = store.Open(vfs.NewMem(), "store", m.options)
 		ok(t, err)
 		defer m.leader.Close()
 		m.options.MemoryBytes = rapid.SampledFrom([]int64{1, 4 << 10, 64 << 10, 1 << 20}).Draw(t, "memory")
@@ -472,7 +375,7 @@ func TestAgainstAMap(t *testing.T) {
 		first := &cut{records: map[string]string{}, version: m.leader.Empty(0, nil, nil)}
 		m.cuts = [][]*cut{{first}}
 		m.advance(m.follower.Empty(0, nil, nil), first)
-		ok(t, m.follower.Commit([]Step{{To: m.replicas[0].head, Meta: metaOf(first)}}))
+		ok(t, m.follower.Commit([]store.Step{{To: m.replicas[0].head, Meta: metaOf(first)}}))
 		t.Repeat(map[string]func(*rapid.T){
 			"write": m.write, "write again": m.write, "write more": m.write, "split": m.split,
 			"follow": func(t *rapid.T) { m.follow(t, m.anyShard(t)) },

@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"crypto/sha256"
@@ -8,13 +8,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
 )
 
 // lead is seal for a shard that the node leads.
-func lead(tb testing.TB, s *Store, v *Version, writes []wire.Write) *Version {
+func lead(tb testing.TB, s *store.Store, v *store.Version, writes []wire.Write) *store.Version {
 	v = apply(tb, s, v, writes)
-	check(tb, s.Commit([]Step{{To: v, Epoch: v.Seq(), Served: true}}))
-	s.Lead(func(shard uint32) bool { return shard == v.shard })
+	check(tb, s.Commit([]store.Step{{To: v, Epoch: v.Seq(), Served: true}}))
+	s.Lead(func(shard uint32) bool { return shard == v.Shard() })
 	return v
 }
 
@@ -44,8 +45,8 @@ func TestAValueOfALedShardIsReadWithoutItsBlock(t *testing.T) {
 	}
 	missed, valueBytes, before := 0, 0, s.Stats().ReadBytes
 	for key, value := range want {
-		g := s.newGatherer(v)
-		ticket, ok := g.WantValue(g.set, []byte(key), new(sha256.Sum256([]byte(value))))
+		g := s.Gather(v)
+		ticket, ok := g.WantValue(g.Set, []byte(key), new(sha256.Sum256([]byte(value))))
 		if check(t, g.Run()); !ok || string(g.Group().Bytes(ticket)) != value {
 			missed++
 		}
@@ -56,7 +57,7 @@ func TestAValueOfALedShardIsReadWithoutItsBlock(t *testing.T) {
 		t.Errorf("missed %d of %d values, and read %d bytes for their %d", missed, len(want), got, valueBytes)
 	}
 	check(t, s.Drop(0))
-	if _, got := s.db.MemoryBytes(); got != 0 {
+	if _, got := s.DB().MemoryBytes(); got != 0 {
 		t.Errorf("the indexes of a dropped shard take %d bytes", got)
 	}
 }

@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"archive/zip"
@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
@@ -34,7 +35,7 @@ func TestFoldersOfReleaseB9282241OpenWhole(t *testing.T) {
 			}
 			want, err := fs.ReadFile(archive, folder.Name()+"/whole")
 			check(t, err)
-			start := func(when string) *Store {
+			start := func(when string) *store.Store {
 				s := openStore(t, disk, smallFiles())
 				for line := range strings.Lines(string(want)) {
 					var shard uint32

@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"errors"
@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
@@ -111,7 +112,7 @@ func TestAPastVersionIsNotCopiedBesideRowsThatMayComeBack(t *testing.T) {
 
 // The same, where the start could not read a record that batch 2 deletes.
 func TestAPastVersionIsNotCopiedBesideRowsThatAStartMissed(t *testing.T) {
-	for _, hidden := range [][]string{{rows.TableSuffix}, {rows.LogSuffix}, {rows.LogSuffix, stepsSuffix}} {
+	for _, hidden := range [][]string{{rows.TableSuffix}, {rows.LogSuffix}, {rows.LogSuffix, store.StepsSuffix}} {
 		d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
 		s := d.open(t)
 		seal(t, s, s.Empty(0, nil, nil), puts(0, 600, []byte("first")))
@@ -195,7 +196,7 @@ func TestRowsOfARepairThatWasCutShortStayOutOfALaterVersion(t *testing.T) {
 			writeElsewhere := func() {
 				for other, i := s.Empty(uint32(len(s.Shards())), nil, nil), 0; i < 40; i++ {
 					other = seal(t, s, other, puts(0, 50, []byte{byte(i)}))
-					s.Prune(other.shard, other.Seq(), nil)
+					s.Prune(other.Shard(), other.Seq(), nil)
 					tidy(t, s)
 				}
 			}
@@ -225,7 +226,9 @@ func TestARepairBesideAnotherShardsUnreadFilesStoresOnlyWhatChanged(t *testing.T
 	other := seal(t, s, s.Empty(1, nil, nil), puts(0, 600, []byte("first")))
 	tidy(t, s)
 	seal(t, s, other, puts(0, 1, nil))
-	d.fail(syscall.EIO, slices.DeleteFunc(filesOf(t, d, ""), func(path string) bool { return slices.Contains(old, path) || strings.HasSuffix(path, stepsSuffix) })...)
+	d.fail(syscall.EIO, slices.DeleteFunc(filesOf(t, d, ""), func(path string) bool {
+		return slices.Contains(old, path) || strings.HasSuffix(path, store.StepsSuffix)
+	})...)
 	s = d.open(t)
 	before := s.Stats().PendingBytes
 	repairTo(t, s, source, seal(t, source, seal(t, source, source.Empty(0, nil, nil), puts(0, 600, []byte("first"))), puts(10, 11, nil)))
@@ -316,7 +319,7 @@ func TestAPrunedVersionThatIsCopiedBesideUnreadRowsStaysWhole(t *testing.T) {
 	pinned := seal(t, source, seal(t, source, source.Empty(0, nil, nil), puts(0, 600, []byte("first"))), done)
 	s = d.open(t)
 	seal(t, s, s.Empty(1, nil, nil), done)
-	d.fail(syscall.EIO, slices.Max(filesOf(t, d, rows.LogSuffix)), slices.Max(filesOf(t, d, stepsSuffix)))
+	d.fail(syscall.EIO, slices.Max(filesOf(t, d, rows.LogSuffix)), slices.Max(filesOf(t, d, store.StepsSuffix)))
 	s = d.open(t)
 	s.Prune(0, 3, nil)
 	s.Pin(0, []uint64{2})

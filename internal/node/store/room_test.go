@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"errors"
@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
 )
 
 func TestScatteredDeletesFreeTheirRoomOnceItIsScarce(t *testing.T) {
@@ -110,15 +111,15 @@ func TestDeletesThatARepairBringsFreeTheirRoom(t *testing.T) {
 		before := s.Stats().TableBytes
 		v := seal(t, source, seal(t, source, source.Empty(0, nil, nil), writes), puts(0, records, nil))
 		if byChanges {
-			var changes []Change
+			var changes []store.Change
 			for i := range records {
-				changes = append(changes, Change{Key: numbered(i), Deleted: true})
+				changes = append(changes, store.Change{Key: numbered(i), Deleted: true})
 			}
-			to, err := s.Describe(0, v.Seq(), nil, nil, v.pageList())
+			to, err := s.Describe(0, v.Seq(), nil, nil, v.PageList())
 			check(t, err)
 			r, err := s.Rebuild(to)
 			check(t, err)
-			_, err = r.PutChanges(0, [][]Change{changes})
+			_, err = r.PutChanges(0, [][]store.Change{changes})
 			check(t, err)
 		}
 		repairTo(t, s, source, v)
@@ -146,8 +147,8 @@ func TestOneKeysHistoryIsWrittenOnceAndMakesNoLargeFile(t *testing.T) {
 		tidy(t, s)
 	}
 	for _, path := range filesOf(t, disk, "") {
-		if info, err := disk.Stat(path); err != nil || info.Size() > s.db.FoldRoomBytes()*5/4 {
-			t.Errorf("%s has %d bytes, and a fold has the room for %d (%v)", path, info.Size(), s.db.FoldRoomBytes(), err)
+		if info, err := disk.Stat(path); err != nil || info.Size() > s.DB().FoldRoomBytes()*5/4 {
+			t.Errorf("%s has %d bytes, and a fold has the room for %d (%v)", path, info.Size(), s.DB().FoldRoomBytes(), err)
 		}
 	}
 	if written := s.Stats().WrittenBytes; written > 3*versions*valueBytes {
@@ -189,7 +190,7 @@ func TestARepairThatFillsTheDiskLeavesTheRoomToFreeGarbage(t *testing.T) {
 	}
 	v = seal(t, s, v, writes)
 	disk.sizeBytes.Store(s.Stats().DiskBytes + s.ReserveBytes() + 1<<20)
-	if err := copyVersion(s, s.Rebuild, source, seal(t, source, source.Empty(1, nil, nil), puts(0, records, value))); !errors.Is(err, ErrDiskFull) {
+	if err := copyVersion(s, s.Rebuild, source, seal(t, source, source.Empty(1, nil, nil), puts(0, records, value))); !errors.Is(err, store.ErrDiskFull) {
 		t.Fatalf("got %v, want a full disk", err)
 	}
 	s.Prune(0, v.Seq(), nil)

@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"crypto/sha256"
@@ -16,15 +16,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/node/store/state"
 )
 
 func spillFiles(fs vfs.FS) (paths []string) {
-	folders, _ := fs.List("store/" + SpillDir)
+	folders, _ := fs.List("store/" + store.SpillDir)
 	for _, folder := range folders {
-		names, _ := fs.List("store/" + SpillDir + "/" + folder)
+		names, _ := fs.List("store/" + store.SpillDir + "/" + folder)
 		for _, name := range names {
-			paths = append(paths, "store/"+SpillDir+"/"+folder+"/"+name)
+			paths = append(paths, "store/"+store.SpillDir+"/"+folder+"/"+name)
 		}
 	}
 	return paths
@@ -33,14 +35,14 @@ func spillFiles(fs vfs.FS) (paths []string) {
 // A spiller is a store whose pending rows do not fit its memory, on a disk with room to spare.
 // Like a backup, it reads no pages: another store applies its batches.
 type spiller struct {
-	*Store
+	*store.Store
 	t       *testing.T
-	options Options
+	options store.Options
 	disk    *smallDisk
 	fs      vfs.FS
-	primary *Store
+	primary *store.Store
 	rng     *rand.Rand
-	led, v  *Version
+	led, v  *store.Version
 	want    map[string]string
 	now     time.Duration
 	damages int
@@ -80,20 +82,21 @@ func (s *spiller) write(batches int) {
 			writes = append(writes, w)
 		}
 		s.led = apply(s.t, s.primary, s.led, writes)
-		v, d := *s.led, *s.led.top.unsaved.Load()
-		d.below = s.v.top
-		v.top, s.v = newLayer(0, &d), &v
-		check(s.t, s.primary.Commit([]Step{{To: s.led, Epoch: v.Seq()}}))
-		check(s.t, s.Commit([]Step{{To: s.v, Epoch: v.Seq()}}))
-		s.historyOf(0).set.KeepOffsets(true)
+		d := *s.led.Top().Delta()
+		d.Below = s.v.Top()
+		v := state.New(state.NewLayer(0, &d), s.led.Dir(), s.led.Values(), s.led.Totals())
+		s.v = v
+		check(s.t, s.primary.Commit([]store.Step{{To: s.led, Epoch: v.Seq()}}))
+		check(s.t, s.Commit([]store.Step{{To: s.v, Epoch: v.Seq()}}))
+		s.Set(0).KeepOffsets(true)
 		tidy(s.t, s.Store)
 	}
 }
 
 // holds compares a version, as the disk has it, with want.
-func (s *spiller) holds(v *Version, want map[string]string) {
+func (s *spiller) holds(v *store.Version, want map[string]string) {
 	s.t.Helper()
-	s.cache.shard(0).empty()
+	s.Cache(0).Empty()
 	if _, err := s.Scrub(v, nil, 1<<30); err != nil {
 		s.t.Fatal(err)
 	}
@@ -120,8 +123,8 @@ func TestSpillsSaveFoldsAndAStartNeedsNone(t *testing.T) {
 	with := s.Stats().WrittenBytes - before.WrittenBytes
 	missed := 0
 	for key, value := range s.want {
-		g := s.newGatherer(s.v)
-		ticket, ok := g.WantValue(g.set, []byte(key), new(sha256.Sum256([]byte(value))))
+		g := s.Gather(s.v)
+		ticket, ok := g.WantValue(g.Set, []byte(key), new(sha256.Sum256([]byte(value))))
 		if check(t, g.Run()); !ok || string(g.Group().Bytes(ticket)) != value {
 			missed++
 		}
@@ -152,7 +155,7 @@ func TestSpillsSaveFoldsAndAStartNeedsNone(t *testing.T) {
 	if tidy(t, s.Store); len(spillFiles(s.disk)) > 0 {
 		t.Errorf("a dropped shard has left %v", spillFiles(s.disk))
 	}
-	if pending, indexes := s.db.MemoryBytes(); pending != 0 || indexes != 0 {
+	if pending, indexes := s.DB().MemoryBytes(); pending != 0 || indexes != 0 {
 		t.Errorf("a dropped shard takes %d and %d bytes", pending, indexes)
 	}
 }
@@ -210,7 +213,7 @@ func TestRowsAreSpilledBesideCommitsFoldsAndReads(t *testing.T) {
 	defer done.Store(true)
 	others.Go(func() {
 		for !done.Load() {
-			s.db.SpillDownTo(s.options.MemoryBytes / 8)
+			s.DB().SpillDownTo(s.options.MemoryBytes / 8)
 			runtime.Gosched()
 		}
 	})

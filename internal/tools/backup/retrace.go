@@ -8,7 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/node/store/pages"
 )
 
 // This file works out what splits and merges have made of an export's pages. From format 5 on they cut all
@@ -124,15 +124,15 @@ func (r *retracer) repack(l layout) (layout, error) {
 	if err := eachKey(func([]byte) { count++ }); err != nil {
 		return l, err
 	}
-	pages, each, passed := []wire.PageInfo{{Lo: l.pages[0].Lo}}, store.RepackedRecords(count, r.pageRecords, r.slots), 0
+	list, each, passed := []wire.PageInfo{{Lo: l.pages[0].Lo}}, pages.RepackedRecords(count, r.pageRecords, r.slots), 0
 	var last []byte
 	err := eachKey(func(key []byte) {
-		if passed == len(pages)*each {
-			pages = append(pages, wire.PageInfo{Slot: uint32(len(pages)), Lo: page.Fence(last, key)})
+		if passed == len(list)*each {
+			list = append(list, wire.PageInfo{Slot: uint32(len(list)), Lo: page.Fence(last, key)})
 		}
 		last, passed = key, passed+1
 	})
-	return layout{pages, l.hi, l.recordsHi}, err
+	return layout{list, l.hi, l.recordsHi}, err
 }
 
 // widen returns l after it has absorbed any keys that it lacks below hi, as in store.Merge.
@@ -149,7 +149,7 @@ func (r *retracer) widen(l layout, hi []byte) (layout, error) {
 	for _, p := range l.pages {
 		used[p.Slot] = true
 	}
-	cutting := store.NewCutting(len(records), r.pageRecords, r.slots-len(l.pages), page.Below(records[0].Key, l.hi))
+	cutting := pages.NewCutting(len(records), r.pageRecords, r.slots-len(l.pages), page.Below(records[0].Key, l.hi))
 	for i, at, slot := 0, 0, uint32(0); i < cutting.Pieces-1; i, slot = i+1, slot+1 {
 		for used[slot] {
 			slot++

@@ -1,0 +1,62 @@
+package store
+
+import (
+	"github.com/shardroot/shardroot/internal/node/store/pages"
+	"github.com/shardroot/shardroot/internal/node/store/state"
+	"github.com/shardroot/shardroot/internal/node/store/versions"
+)
+
+// This file names what the methods of a Store take and return, so that its callers need not know which part defines it.
+
+// A Version is the state of one shard after one batch.
+type Version = state.Version
+
+// These belong to pages in memory.
+type (
+	// Aids are what a replica is given to apply a batch with.
+	Aids = pages.Aids
+	// An Excerpt is what a proof about one key needs of a page.
+	Excerpt = pages.Excerpt
+	// A Lookup asks for one key of one version.
+	Lookup = pages.Lookup
+	// A PageRoom is the memory of some pages and their trees.
+	PageRoom = pages.PageRoom
+	// A Trial works out the parts of transactions on copies of their pages.
+	Trial = pages.Trial
+)
+
+// These belong to versions on disk.
+type (
+	// A Change is a key with its value, or its deletion.
+	Change = versions.Change
+	// A Link says how a step came after the one before it.
+	Link = versions.Link
+	// A NoteName stands for a note's content.
+	NoteName = versions.NoteName
+	// A Past is what a shard lets go of if the window starts later.
+	Past = versions.Past
+	// A PastSize is what a Past takes.
+	PastSize = versions.PastSize
+	// A Rebuild brings a shard to a version of which only the page list is known.
+	Rebuild = versions.Rebuild
+	// A RestoredStep is a Step from another store.
+	RestoredStep = versions.RestoredStep
+	// A ShelvedNote is a note that belongs to no shard.
+	ShelvedNote = versions.ShelvedNote
+	// A Step brings a shard's stored state to a sealed version.
+	Step = versions.Step
+)
+
+// Applied is the Link of a step whose batches were applied to the step before.
+const Applied = versions.Applied
+
+// The errors of all three.
+var (
+	ErrNotFound = state.ErrNotFound
+	ErrNotKept  = state.ErrNotKept
+	ErrDamaged  = state.ErrDamaged
+	ErrDiskFull = state.ErrDiskFull
+	ErrOnDisk   = pages.ErrOnDisk
+	ErrNotYet   = versions.ErrNotYet
+	ErrFolding  = versions.ErrFolding
+)
