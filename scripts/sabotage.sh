@@ -230,7 +230,7 @@ sabotage "a split's upper half before its parent" "$lost" \
 sabotage "the end of writing after a failed fsync" 'failures told' \
 	internal/node/store/disk/write.go 'd.failure.CompareAndSwap(nil, &err)' 'true'
 
-sabotage "keeping a step that could not be copied" 'FAIL: TestFoldsAndCleaning' \
+sabotage "keeping a step that could not be copied" 'FAIL: TestCompactionsAndCleaning' \
 	internal/node/store/versions/tidy.go 'needed[segment] > 0' 'len(needed) < 0'
 
 sabotage "the check of what replaces a damaged block" 'FAIL: TestABlockThatReadsWrong' \
@@ -242,7 +242,7 @@ guard "the check of a cell from memory" internal/node/store/pages TestALookGives
 guard "ending a start at a failed read" internal/node/store TestAStartThatCannotRead \
 	internal/node/store/disk/holes.go 'cmp.Or(err, b.failure)' 'cmp.Or(err, nil)'
 
-guard "ending a fold at a failed read" internal/node/store TestUnreadHistoryGoes \
+guard "ending a compaction at a failed read" internal/node/store TestUnreadHistoryGoes \
 	internal/node/store/rows/loss.go 'r.Failure() != nil' 'false'
 
 guard "ending a repair at a failed read" internal/node/store TestWhatARepairCouldNotRead \
@@ -600,8 +600,8 @@ guard "the whole gap after a request for a tile" internal/node/reads TestAllNode
 guard "the whole gap after a request for an epoch" internal/node/reads TestAllNodesTogetherAsk \
 	internal/node/reads/pastcuts.go 'epochGapPerShard = 20' 'epochGapPerShard = 19'
 
-guard "no fold without a spill's rows" internal/node/store TestALostSpill \
-	internal/node/store/rows/fold.go 'if r.Lost() {' 'if false {'
+guard "no compaction without a spill's rows" internal/node/store TestALostSpill \
+	internal/node/store/rows/compaction.go 'if r.Lost() {' 'if false {'
 
 guard "a spill's checksum" internal/node/store TestALostSpill \
 	internal/node/store/rows/spill.go ' || disk.Sum(rows) != t.blocks[wanted.index].headSum' ''
@@ -1110,11 +1110,11 @@ guard "a split's wait for the deletion of an old copy" internal/testing/sim Test
 guard "the deletion of old rows in a merged range" internal/node/store TestNoRecordReturnsOrGoes \
 	internal/node/store/pages/merge.go 'more := g.Set != nil' 'more := false'
 
-guard "the keeping of a merge's rows until its step" internal/node/store TestAFoldKeepsTheRowsOfAMerge \
+guard "the keeping of a merge's rows until its step" internal/node/store TestACompactionKeepsTheRowsOfAMerge \
 	internal/node/store/versions/commit.go 's.expectMerges(p)' ''
 
-guard "a repair's wait for folds after a merge" internal/node/store TestARepairPastAMerge \
-	internal/node/store/versions/merge.go 'grows && h.set.Folding()' 'grows && false'
+guard "a repair's wait for compactions after a merge" internal/node/store TestARepairPastAMerge \
+	internal/node/store/versions/merge.go 'grows && h.set.Compacting()' 'grows && false'
 
 guard "the range of the step after a pin" internal/node/store TestNoRecordReturnsOrGoes \
 	internal/node/store/versions/backfill.go 'h.eraOf(h.steps[i+1].seq) == k' 'false'

@@ -18,7 +18,7 @@ type jobs struct {
 	spare    *spareThreads
 }
 
-// patientThreads stay beside those of the cores: for a commit, a check of signatures and a fold.
+// patientThreads stay beside those of the cores: for a commit, a check of signatures and a compaction.
 const patientThreads = 3
 
 func newJobs(cores int, post func(func())) *jobs {

@@ -125,7 +125,7 @@ func storeMetrics(s store.Stats) []api.Metric {
 	return []api.Metric{
 		{Name: "store_disk_bytes", Help: "Room that the store takes on disk.", Value: float64(s.DiskBytes)},
 		{Name: "store_table_bytes", Help: "The part of that which tables take.", Value: float64(s.TableBytes)},
-		{Name: "store_pending_bytes", Help: "Writes that are in the store's log, and not yet folded into its tables.", Value: float64(s.PendingBytes)},
+		{Name: "store_pending_bytes", Help: "Writes that are in the store's log, and not yet compacted into its tables.", Value: float64(s.PendingBytes)},
 		{Name: "store_pending_memory_bytes", Help: "Memory that those writes take.", Value: float64(s.PendingMemoryBytes)},
 		{Name: "store_page_cache_bytes", Help: "Pages held in memory.", Value: float64(s.PageCacheBytes)},
 		{Name: "store_page_reads_total", Help: "Pages that memory lacked.", Counter: true, Value: float64(s.PageReads)},

@@ -24,7 +24,7 @@ import (
 const (
 	// probeInterval is how often reads that have failed are repeated.
 	probeInterval = time.Second
-	// calmTime without a failure ends a spell of them. A marginal sector passes many a probe, but no fold or repair.
+	// calmTime without a failure ends a spell of them. A marginal sector passes many a probe, but no compaction or repair.
 	calmTime = time.Minute
 	// warnInterval is the least time between two warnings of what could not be done about such files.
 	warnInterval = 15 * time.Second

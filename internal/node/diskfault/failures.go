@@ -91,9 +91,9 @@ func (w *Watch) tickFailures() {
 			w.env.Fail(fmt.Errorf("giving up files whose reads go on failing: %w", err)) // It may be an fsync (R13).
 		case lasted:
 			f.dueAt += warnInterval
-			w.env.Log().Warn("the store cannot be set aside, and its folds and repairs go on waiting", "error", err)
+			w.env.Log().Warn("the store cannot be set aside, and its compactions and repairs go on waiting", "error", err)
 		case len(since) == 0 && len(failing) > 0:
-			w.env.Log().Warn("the disk fails reads, so folds and repairs wait for it; if that lasts, the store is set aside", "error", failing[0])
+			w.env.Log().Warn("the disk fails reads, so compactions and repairs wait for it; if that lasts, the store is set aside", "error", failing[0])
 		case len(since) > 0 && len(failing) == 0:
 			w.env.Log().Info("the disk's reads succeed again")
 		}

@@ -51,7 +51,7 @@ func (w *Watch) tickUnread() {
 	}
 	whole, former := w.recovery.ReviewUnread()
 	whole = whole && (u.wal == nil || now-u.since >= store.Lasting)
-	// The links keep every file that a fold or a drop lets go, so repairs could wait for their room for ever.
+	// The links keep every file that a compaction or a drop lets go, so repairs could wait for their room for ever.
 	cramped := u.folders > 0 && w.session.Informed() && w.host.Cramped()
 	probe, readable, done := u.probe, false, false
 	var found []uint32

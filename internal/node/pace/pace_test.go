@@ -359,7 +359,7 @@ func TestAfterAStallSendersAreNotHeldBack(t *testing.T) {
 	}
 }
 
-// A collection or a fold takes the cores for a while, at any time of an epoch.
+// A collection or a compaction takes the cores for a while, at any time of an epoch.
 func TestAHalfBusyNodeMakesUpForAPause(t *testing.T) {
 	const perSecond, pause = 5500, 250 * time.Millisecond
 	for at := time.Duration(0); at < interval; at += interval / 10 {

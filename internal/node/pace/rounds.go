@@ -232,7 +232,7 @@ func (r *Rounds[S]) leadFor(work time.Duration) time.Duration {
 }
 
 // reserve returns the part of the lead that a node with many writes keeps for an epoch that is slower than the last, as with
-// a collection or a fold. Its idle time then comes before the seal, where late work can use it (journal/peak.md).
+// a collection or a compaction. Its idle time then comes before the seal, where late work can use it (journal/peak.md).
 func (r *Rounds[S]) reserve() time.Duration {
 	if r.speed.led < manyWrites {
 		return 0

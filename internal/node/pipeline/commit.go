@@ -174,7 +174,7 @@ func (c *Committer) EndEpoch() time.Duration {
 }
 
 // storeWait returns for how long sealed cuts have waited for a store that hangs or crawls. It is zero until they
-// take so much room that writers are held up, since a long fold or the copy of a split's half harms nobody before.
+// take so much room that writers are held up, since a long compaction or the copy of a split's half harms nobody before.
 func (c *Committer) storeWait() time.Duration {
 	if len(c.committing) == 0 {
 		return 0

@@ -301,7 +301,7 @@ func (b *Builder) copyPinned(a *attempt, cut *wire.ShardState, past bool) error 
 	for _, source := range a.sources {
 		target.Supply = b.supply(a, source.ID)
 		err := run(func(m wire.Message) (wire.Message, error) { return source.Call(b.Env, m) })
-		if err == nil || errors.Is(err, setup.ErrUnavailable) || errors.Is(err, store.ErrFolding) {
+		if err == nil || errors.Is(err, setup.ErrUnavailable) || errors.Is(err, store.ErrCompacting) {
 			return err
 		}
 		errs = fmt.Errorf("%w; %v: %w", errs, source.ID, err)

@@ -245,7 +245,7 @@ func (m *Manager) tended(p *pinnedCut, err error) []Job {
 	switch w.tending, w.tendAt = false, 0; {
 	case err == nil:
 		p.standing, p.wait, p.oversized = sound, 0, false
-	case errors.Is(err, store.ErrFolding):
+	case errors.Is(err, store.ErrCompacting):
 		p.retryAt = m.env.Now() + pinReview
 	default:
 		p.wait = min(max(2*p.wait, retryWait), maxCopyWait)

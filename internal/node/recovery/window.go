@@ -189,7 +189,7 @@ func (m *Manager) tendWindow() []Job {
 		}
 	}
 	switch {
-	case owner == nil || m.env.Now() < oldest.retryAt: // It waits for a fold.
+	case owner == nil || m.env.Now() < oldest.retryAt: // It waits for a compaction.
 		return nil
 	case oldest.standing == doubted && m.store.Has(owner.Shard(), oldest.seq()):
 		return m.checkPin(owner, oldest.pinnedCut)

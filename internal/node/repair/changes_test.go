@@ -42,15 +42,15 @@ func behind(t *testing.T, value string) (source, n node, sealed *store.Version) 
 }
 
 func TestAReplicaThatIsBehindIsSentNoPage(t *testing.T) {
-	for name, folded := range map[string]bool{"from the log": false, "from tables": true} {
+	for name, compacted := range map[string]bool{"from the log": false, "from tables": true} {
 		t.Run(name, func(t *testing.T) {
 			source, n, sealed := behind(t, "new")
-			if folded {
+			if compacted {
 				source.seal(0, puts(0, 0, 3000, strings.Repeat("later", 100)))
 				source.tidy()
 			}
-			if got := source.Stats().Folds > 0; got != folded {
-				t.Fatalf("folded: %v", got)
+			if got := source.Stats().Compactions > 0; got != compacted {
+				t.Fatalf("compacted: %v", got)
 			}
 			fetched := 0
 			must(t, n.repair(sealed, source.peer(func(m wire.Message) error {

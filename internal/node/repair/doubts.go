@@ -11,7 +11,7 @@ import (
 )
 
 // This file guesses at what a store has lost without knowing it, with a record of its log of rows or with a table.
-// Its rows may then be stale, and it lacks a record alike if that was lost and if its deletion was folded away.
+// Its rows may then be stale, and it lacks a record alike if that was lost and if its deletion was compacted away.
 
 // maxChoices bounds the guesses at one page that are made here.
 const maxChoices = 4096

@@ -128,7 +128,7 @@ func TestALargeWALGivesItsWritesInLittleMemory(t *testing.T) {
 	}
 }
 
-func TestLostRowsAreToldFromThoseWhoseDeletionsWereFolded(t *testing.T) {
+func TestLostRowsAreToldFromThoseWhoseDeletionsWereCompacted(t *testing.T) {
 	for name, c := range map[string]struct {
 		keys int
 		lost func(key int) bool
@@ -179,7 +179,7 @@ func BenchmarkGuessesAtALostPage(b *testing.B) {
 	}
 }
 
-func TestAStoreThatMayHaveLostRowsFoldsNoDeletionAway(t *testing.T) {
+func TestAStoreThatMayHaveLostRowsCompactsNoDeletionAway(t *testing.T) {
 	ahead, behind := newNodeOf(t, nil, []int{8, 8}, 5000, 1<<20), newNode(t, nil)
 	var deletes []wire.Write
 	for i := 0; i < 60; i += 3 {
@@ -196,7 +196,7 @@ func TestAStoreThatMayHaveLostRowsFoldsNoDeletionAway(t *testing.T) {
 		t.Fatal("nothing is lost")
 	}
 	ahead.Prune(0, sealed.Seq(), nil)
-	for i := range 200 { // The log is folded as it grows old.
+	for i := range 200 { // The log is compacted as it grows old.
 		ahead.Prune(1, ahead.seal(1, puts(1, 0, 50, fmt.Sprint(i))).Seq(), nil)
 		ahead.tidy()
 	}

@@ -37,15 +37,15 @@ func TestAPageThatNoSourceHasIsPiecedTogether(t *testing.T) {
 	version := wire.Write{Key: kept.Stamp{Epoch: 1}.Of(plain[1].Key), Value: plain[1].Value}
 	for name, c := range map[string]struct {
 		// The member that mends has these writes in its tables, and then these in its log.
-		folded, pending []wire.Write
+		compacted, pending []wire.Write
 		// The other has the first batch in its store, and these after it.
 		logged []wire.Action
 	}{
-		"logged writes":               {folded: plain, logged: []wire.Action{writes(plain...)}},
-		"and an unsealed batch":       {folded: plain, pending: puts(0, lost+3, lost+4, "last"), logged: []wire.Action{writes(plain...), writes(put(lost+4, "dead"))}},
+		"logged writes":               {compacted: plain, logged: []wire.Action{writes(plain...)}},
+		"and an unsealed batch":       {compacted: plain, pending: puts(0, lost+3, lost+4, "last"), logged: []wire.Action{writes(plain...), writes(put(lost+4, "dead"))}},
 		"rows that outlive the block": {pending: plain},
-		"a delete in another block":   {folded: []wire.Write{put(0, ""), put(4999, "new")}, pending: plain},
-		"transactions with versions": {folded: []wire.Write{plain[1], version}, logged: []wire.Action{
+		"a delete in another block":   {compacted: []wire.Write{put(0, ""), put(4999, "new")}, pending: plain},
+		"transactions with versions": {compacted: []wire.Write{plain[1], version}, logged: []wire.Action{
 			&wire.Requests{Kept: kept.Prefixes{{Prefix: "\x01"}}, Parts: []wire.Txn{part(plain[1]), part(put(lost+2, "old")), part(put(lost+3, "refused"))}},
 			&wire.Commit{Taken: wire.Bitmap{0b011}},
 		}},
@@ -55,7 +55,7 @@ func TestAPageThatNoSourceHasIsPiecedTogether(t *testing.T) {
 			for _, n := range []node{ahead, behind} {
 				n.seal(0, puts(0, 0, 5000, "old"), puts(0, lost, lost+1, "lost"))
 			}
-			ahead.seal(0, slices.Clone(c.folded))
+			ahead.seal(0, slices.Clone(c.compacted))
 			ahead.seal(0, puts(0, 1, 2, "old"))
 			ahead.Prune(0, 3, nil)
 			ahead.tidy()
@@ -149,7 +149,7 @@ func TestAPageIsPiecedTogetherAfterTheLogOfRowsHasLostARecord(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			ahead, behind := newNodeOf(t, nil, []int{8, 8}, 5000, 1<<20), newNode(t, nil)
-			fold := func() {
+			compaction := func() {
 				ahead.seal(0, puts(0, 1, 2, "old"))
 				ahead.Prune(0, wire.NoEpoch-1, nil)
 				ahead.tidy()
@@ -157,7 +157,7 @@ func TestAPageIsPiecedTogetherAfterTheLogOfRowsHasLostARecord(t *testing.T) {
 			for _, n := range []node{ahead, behind} {
 				n.seal(0, puts(0, 0, 5000, "old"), each("", scattered...))
 			}
-			fold()
+			compaction()
 			behind.seal(0, puts(0, 1, 2, "old"))
 			for _, n := range []node{ahead, behind} {
 				n.seal(0, slices.Clone(lost))

@@ -157,11 +157,11 @@ func (s interrupted) Ask(request wire.RepairRequest, failures int) Pending {
 	}
 }
 
-func TestACopyNoticesWhatAFoldLostOfIt(t *testing.T) {
+func TestACopyNoticesWhatACompactionLostOfIt(t *testing.T) {
 	s, n := newSwarm(t), newNodeOf(t, nil, []int{8, 8}, 16, 32<<10)
 	sealed, replies := s.source.seal(0, puts(0, 0, 900, "value")), 0
 	supply := s.relays[4].Supply(4, holders[:1], nil)
-	// A shard that has any row takes its pages through the log, and so through folds.
+	// A shard that has any row takes its pages through the log, and so through compactions.
 	must(t, n.Restore(0, nil, []rows.Change{{Record: page.Record{Key: []byte{1}}, Seq: 1, Deleted: true}}))
 	err := n.repairWith(sealed, interrupted{supply, func() {
 		if replies++; replies != 2 {
@@ -202,7 +202,7 @@ func TestACopyIsWrittenOnceAndSurvivesACrashAtEachReply(t *testing.T) {
 
 	n, sealed = newNode(t, nil), s.source.seal(1, puts(1, 0, 900, strings.Repeat("v", 500)))
 	must(t, n.repairWith(sealed, supply, s.source.peer(nil)))
-	if n.tidy(); n.Stats().Folds > 0 || n.Stats().LogBytes > 0 {
+	if n.tidy(); n.Stats().Compactions > 0 || n.Stats().LogBytes > 0 {
 		t.Errorf("a copy went through the log: %+v", n.Stats())
 	}
 }

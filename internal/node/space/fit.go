@@ -27,7 +27,7 @@ const (
 	// A fence is in its table's index, and in the directories of the newest few versions.
 	fenceCopies = 6
 	// A page is worked on whole. Each core holds applyCopies of the one that it applies a batch to. Reads
-	// and folds have a part of the memory of their own, which the largest page may pass.
+	// and compactions have a part of the memory of their own, which the largest page may pass.
 	applyCopies = 3
 )
 

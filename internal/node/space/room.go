@@ -33,7 +33,7 @@ const (
 // disk is what a node knows of its free space.
 type disk struct {
 	short, full bool
-	clogged     bool  // the store's folds wait for failed reads to pass, and its memory is used up
+	clogged     bool  // the store's compactions wait for failed reads to pass, and its memory is used up
 	spareBytes  int64 // free beyond the store's reserve, and what is accepted and not yet stored
 	measuring   bool
 	measureAt   time.Duration

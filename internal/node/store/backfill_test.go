@@ -17,7 +17,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
-// backfill has the follower store any earlier cut, with writes, prunes and folds in between.
+// backfill has the follower store any earlier cut, with writes, prunes and compactions in between.
 func (m *model) backfill(t *rapid.T) {
 	shard := m.anyShard(t)
 	c := m.cuts[shard][rapid.IntRange(0, len(m.cuts[shard])-1).Draw(t, "cut")]
@@ -124,24 +124,24 @@ func TestEveryPinIsMendedBesideADamagedAnnex(t *testing.T) {
 		for i, writes := range [][]wire.Write{puts(0, 1, large), puts(1, 2, []byte("a")), puts(2, 3, []byte("b")), puts(0, 1, large[1:])} {
 			own, versions = seal(t, s, own, writes), append(versions, seal(t, peer, versions[i], writes))
 		}
-		fold := func() {
+		compaction := func() {
 			own = seal(t, s, seal(t, s, own, puts(0, 1, large[2:])), puts(0, 1, large[3:]))
 			s.Pin(0, pins)
 			s.Prune(0, own.Seq(), nil)
 			tidy(t, s)
 		}
-		fold()
+		compaction()
 		for _, path := range filesOf(t, fs, rows.AnnexSuffix) {
 			editFile(t, fs, path, func(data []byte) []byte { clear(data[at:][:512]); return data })
 		}
 		s = openStore(t, fs, options)
-		if fold(); s.Check(0, 1) == nil {
+		if compaction(); s.Check(0, 1) == nil {
 			t.Fatalf("%s: the damage has missed the pins", name)
 		}
 		for _, seq := range slices.Backward(pins) {
 			check(t, copyVersion(s, s.Backfill, peer, versions[seq]))
 		}
-		fold()
+		compaction()
 		for _, seq := range pins {
 			if err := s.Check(0, seq); err != nil {
 				t.Errorf("with damage %s: %v", name, err)
@@ -195,14 +195,14 @@ func TestADamagedCopyOfAPinDoesNotReplaceTheNewestRecords(t *testing.T) {
 	}
 	s = openStore(t, fs, smallFiles())
 	s.Pin(0, []uint64{1})
-	if tidy(t, s); s.Check(0, 1) == nil || s.Stats().Folds == 0 {
-		t.Fatal("no damage was folded")
+	if tidy(t, s); s.Check(0, 1) == nil || s.Stats().Compactions == 0 {
+		t.Fatal("no damage was compacted")
 	}
 	check(t, s.Check(0, 3))
 }
 
-// A value changed in batch 2 and changed back. The row of batch 2 comes when a fold has read the other two.
-func TestAFoldMergesNoRowsAroundABackfill(t *testing.T) {
+// A value changed in batch 2 and changed back. The row of batch 2 comes when a compaction has read the other two.
+func TestACompactionMergesNoRowsAroundABackfill(t *testing.T) {
 	var meanwhile func()
 	peer, usual := openStore(t, vfs.NewMem(), smallFiles()), make([]byte, 1500)
 	s := openStore(t, beforeTables(&meanwhile), smallFiles())
@@ -220,14 +220,14 @@ func TestAFoldMergesNoRowsAroundABackfill(t *testing.T) {
 	meanwhile = func() { check(t, r.PutValues(p.Records, [][]byte{[]byte("changed")})) }
 	s.Prune(0, 3, nil)
 	if tidy(t, s); meanwhile != nil {
-		t.Fatal("nothing was folded")
+		t.Fatal("nothing was compacted")
 	}
 	check(t, s.Check(0, 3))
 }
 
-// A repair to batch 3 was cut short, and left a row that repeats the pin's. When a fold has read
+// A repair to batch 3 was cut short, and left a row that repeats the pin's. When a compaction has read
 // the two, one repair brings batch 2, and the next finds that it need not store that row again.
-func TestAFoldKeepsARepeatThatIsAheadOfTheLastStep(t *testing.T) {
+func TestACompactionKeepsARepeatThatIsAheadOfTheLastStep(t *testing.T) {
 	var meanwhile func()
 	peer, usual := openStore(t, vfs.NewMem(), smallFiles()), make([]byte, 1500)
 	s := openStore(t, beforeTables(&meanwhile), smallFiles())
@@ -249,7 +249,7 @@ func TestAFoldKeepsARepeatThatIsAheadOfTheLastStep(t *testing.T) {
 	}
 	s.Prune(0, 1, nil)
 	if tidy(t, s); meanwhile != nil {
-		t.Fatal("nothing was folded")
+		t.Fatal("nothing was compacted")
 	}
 	check(t, s.Check(0, 3))
 }

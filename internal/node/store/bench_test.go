@@ -111,7 +111,7 @@ func (l *registryLoad) epoch(b *testing.B, s *store.Store, epoch uint64, n, inse
 }
 
 // BenchmarkRegistryLoad measures the CPU time of the whole process, so that
-// folds and garbage collection count. Run it with -benchtime 1x.
+// compactions and garbage collection count. Run it with -benchtime 1x.
 func BenchmarkRegistryLoad(b *testing.B) {
 	dir := b.TempDir()
 	options := store.Options{

@@ -45,7 +45,7 @@ func newCrashingDisk(fs *vfs.MemFS) *crashingDisk {
 
 func (d *crashingDisk) crashIn(changes int, rng *rand.Rand) { d.left, d.rng = changes, rng }
 
-// A story is a fixed run of writes, folds, a pin and a split, and what each step should hold.
+// A story is a fixed run of writes, compactions, a pin and a split, and what each step should hold.
 type story map[[2]uint64]map[string]string // by shard and seq
 
 const storyPin = 3
@@ -124,8 +124,8 @@ func TestAPowerCutAtEveryChangeLosesNothingCommitted(t *testing.T) {
 			}
 		})
 		if disk.crashed == nil {
-			if folds := s.Stats().Folds; folds < 5 {
-				t.Errorf("the story has only %d folds in %d changes", folds, n)
+			if compactions := s.Stats().Compactions; compactions < 5 {
+				t.Errorf("the story has only %d compactions in %d changes", compactions, n)
 			}
 			return
 		}

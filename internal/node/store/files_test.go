@@ -18,7 +18,7 @@ import (
 )
 
 // A file system may keep a deletion and lose an earlier rename, which the crashes
-// of a vfs.MemFS never do. A fold's rows would then be in no file.
+// of a vfs.MemFS never do. A compaction's rows would then be in no file.
 func TestNothingIsDeletedBeforeANewTablesNameIsDurable(t *testing.T) {
 	renamed, deletions := "", 0
 	s := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -167,25 +167,25 @@ func TestWhatAStartFindsIsDurable(t *testing.T) {
 	}
 }
 
-func TestAReaderKeepsTheFilesThatAFoldReplaces(t *testing.T) {
+func TestAReaderKeepsTheFilesThatACompactionReplaces(t *testing.T) {
 	s := openStore(t, vfs.NewMem(), smallFiles())
 	v := seal(t, s, s.Empty(0, nil, nil), puts(0, 600, []byte("old")))
 	tidy(t, s)
-	g, folds := s.Gather(v), s.Stats().Folds
+	g, compactions := s.Gather(v), s.Stats().Compactions
 	defer g.Release()
 	g.WantPage(0, rows.Heads)
 	s.Prune(0, seal(t, s, v, puts(0, 600, []byte("new"))).Seq(), nil)
 	tidy(t, s)
 	check(t, g.Run())
-	if items := g.Rows(0); g.Lost() || len(items) == 0 || s.Stats().Folds == folds {
-		t.Errorf("after %d folds the reader got %d rows, and lost some: %v", s.Stats().Folds-folds, len(items), g.Lost())
+	if items := g.Rows(0); g.Lost() || len(items) == 0 || s.Stats().Compactions == compactions {
+		t.Errorf("after %d compactions the reader got %d rows, and lost some: %v", s.Stats().Compactions-compactions, len(items), g.Lost())
 	}
 }
 
 // A repair may store a deletion before the WAL brings the older put again.
-func TestAFoldKeepsADeletionThatAnOlderRowMayFollow(t *testing.T) {
+func TestACompactionKeepsADeletionThatAnOlderRowMayFollow(t *testing.T) {
 	options := smallFiles()
-	options.MemoryBytes = 1 // Every row is folded at once.
+	options.MemoryBytes = 1 // Every row is compacted at once.
 	s := openStore(t, vfs.NewMem(), options)
 	first := seal(t, s, s.Empty(0, nil, nil), puts(0, 5, []byte("x")))
 	second := apply(t, s, first, puts(5, 6, []byte("x")))

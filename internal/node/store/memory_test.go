@@ -55,10 +55,10 @@ func TestAnOldPageIsReadWithoutAllThatWasAppendedSince(t *testing.T) {
 	}
 }
 
-func TestASqueezeWithinTheSlackCostsFewerFolds(t *testing.T) {
+func TestASqueezeWithinTheSlackCostsFewerCompactions(t *testing.T) {
 	options := testOptions(128, 16, 16)
 	options.MemoryBytes = 160 << 10
-	foldsAfter := func(slackBytes int64) uint64 {
+	compactionsAfter := func(slackBytes int64) uint64 {
 		s := openStore(t, vfs.NewMem(), options)
 		s.Squeeze(options.MemoryBytes, slackBytes)
 		const records, stride = 5000, 100
@@ -71,14 +71,14 @@ func TestASqueezeWithinTheSlackCostsFewerFolds(t *testing.T) {
 			v = seal(t, s, v, scattered)
 			tidy(t, s)
 		}
-		return s.Stats().Folds
+		return s.Stats().Compactions
 	}
-	if with, without := foldsAfter(2*options.MemoryBytes), foldsAfter(0); with >= without {
-		t.Errorf("got %d folds with slack and %d without, want fewer with", with, without)
+	if with, without := compactionsAfter(2*options.MemoryBytes), compactionsAfter(0); with >= without {
+		t.Errorf("got %d compactions with slack and %d without, want fewer with", with, without)
 	}
 }
 
-// A commit that waited for folds would hold more memory, in the batches behind it, than they free.
+// A commit that waited for compactions would hold more memory, in the batches behind it, than they free.
 func TestASqueezeHoldsUpNoCommit(t *testing.T) {
 	options := testOptions(128, 16, 16)
 	options.MemoryBytes = 1 << 20
@@ -87,8 +87,8 @@ func TestASqueezeHoldsUpNoCommit(t *testing.T) {
 	s.Squeeze(options.MemoryBytes, 0)
 	seal(t, s, v, puts(0, 1, []byte("y")))
 	before := s.Stats()
-	if before.Folds > 0 || s.Tidiers() < 2 {
-		t.Errorf("commits made %d folds and %d tidiers are wanted; want none, and more than one", before.Folds, s.Tidiers())
+	if before.Compactions > 0 || s.Tidiers() < 2 {
+		t.Errorf("commits made %d compactions and %d tidiers are wanted; want none, and more than one", before.Compactions, s.Tidiers())
 	}
 	if tidy(t, s); s.Stats().PendingMemoryBytes > before.PendingMemoryBytes/2 || s.Tidiers() != 1 {
 		t.Errorf("pending rows went from %d bytes to %d", before.PendingMemoryBytes, s.Stats().PendingMemoryBytes)

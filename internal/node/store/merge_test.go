@@ -176,8 +176,8 @@ func splitAndMerge() []wire.Action {
 	}
 }
 
-// foldAll has every row of shard 0 folded.
-func foldAll(t *testing.T, s *store.Store) {
+// compactAll has every row of shard 0 compacted.
+func compactAll(t *testing.T, s *store.Store) {
 	s.DB().Limit(1, 1)
 	for more := true; more; {
 		var err error
@@ -197,7 +197,7 @@ func beforeTheMerge(t *testing.T, fs vfs.FS) (s *store.Store, merged *store.Vers
 	return s, act(t, s, v, splitAndMerge()[2])
 }
 
-func TestAFoldKeepsTheRowsOfAMergeThatLacksItsStep(t *testing.T) {
+func TestACompactionKeepsTheRowsOfAMergeThatLacksItsStep(t *testing.T) {
 	full := false
 	s, merged := beforeTheMerge(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if full && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.Contains(op.Path, store.StepsSuffix) {
@@ -210,18 +210,18 @@ func TestAFoldKeepsTheRowsOfAMergeThatLacksItsStep(t *testing.T) {
 		t.Fatalf("got %v, want ErrDiskFull", err)
 	}
 	full = false
-	foldAll(t, s)
+	compactAll(t, s)
 	check(t, s.Commit([]store.Step{{To: merged, Epoch: 3}}))
 	check(t, s.Check(0, 3))
 }
 
-func TestARepairPastAMergeWaitsForAFold(t *testing.T) {
+func TestARepairPastAMergeWaitsForACompaction(t *testing.T) {
 	var meanwhile func()
 	source, merged := beforeTheMerge(t, vfs.NewMem())
 	s, _ := beforeTheMerge(t, beforeTables(&meanwhile))
 	var err error
 	meanwhile = func() { err = copyVersion(s, s.Rebuild, source, merged) }
-	if foldAll(t, s); errors.Is(err, store.ErrFolding) {
+	if compactAll(t, s); errors.Is(err, store.ErrCompacting) {
 		repairTo(t, s, source, merged)
 	}
 	check(t, s.Check(0, 3))

@@ -40,7 +40,7 @@ type replica struct {
 
 // The model has two stores. The leader only ever applies, in memory, and is
 // checked against maps. The follower has a tiny cache, lags, commits, repairs,
-// prunes, folds, drops and loses power, and must agree with the leader slot by slot.
+// prunes, compacts, drops and loses power, and must agree with the leader slot by slot.
 type model struct {
 	options          store.Options
 	leader, follower *store.Store

@@ -52,11 +52,11 @@ const Applied = versions.Applied
 
 // The errors of all three.
 var (
-	ErrNotFound = state.ErrNotFound
-	ErrNotKept  = state.ErrNotKept
-	ErrDamaged  = state.ErrDamaged
-	ErrDiskFull = state.ErrDiskFull
-	ErrOnDisk   = pages.ErrOnDisk
-	ErrNotYet   = versions.ErrNotYet
-	ErrFolding  = versions.ErrFolding
+	ErrNotFound   = state.ErrNotFound
+	ErrNotKept    = state.ErrNotKept
+	ErrDamaged    = state.ErrDamaged
+	ErrDiskFull   = state.ErrDiskFull
+	ErrOnDisk     = pages.ErrOnDisk
+	ErrNotYet     = versions.ErrNotYet
+	ErrCompacting = versions.ErrCompacting
 )

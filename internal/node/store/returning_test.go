@@ -63,9 +63,9 @@ func TestWhatARepairCouldNotReadStaysOutOfItsVersion(t *testing.T) {
 			recall(t, s, 0, 1, 2, 3)
 			tidy(t, s)
 			logs := filesOf(t, d, rows.LogSuffix)
-			whole("after folds")
+			whole("after compactions")
 			s = d.open(t)
-			whole("after folds and a start")
+			whole("after compactions and a start")
 			for other, i := s.Empty(1, nil, nil), 0; i < 40; i++ {
 				other = seal(t, s, other, puts(0, 50, []byte{byte(i)}))
 				s.Prune(1, other.Seq(), nil)
@@ -245,9 +245,9 @@ var (
 
 // The store has batch 3, and is repaired to it without the files of batches 2 and 3.
 func TestARepairInPlaceStaysWholeIfOnlySomeFilesComeBack(t *testing.T) {
-	for name, c := range map[string]struct{ folded, retried bool }{
+	for name, c := range map[string]struct{ compacted, retried bool }{
 		"two logs":                    {},
-		"a table and a log":           {folded: true},
+		"a table and a log":           {compacted: true},
 		"two logs, at the second try": {retried: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -262,7 +262,7 @@ func TestARepairInPlaceStaysWholeIfOnlySomeFilesComeBack(t *testing.T) {
 				check(t, err)
 				seal(t, s, own, writes)
 				v, files[i] = seal(t, source, v, writes), []string{slices.Max(filesOf(t, d, rows.LogSuffix))}
-				if c.folded && i == 0 {
+				if c.compacted && i == 0 {
 					tidy(t, s)
 					files[i] = filesOf(t, d, rows.TableSuffix)
 				}

@@ -27,7 +27,7 @@ func TestScatteredDeletesFreeTheirRoomOnceItIsScarce(t *testing.T) {
 	tidy(t, s)
 	before := s.Stats().TableBytes
 	if before < records*valueBytes {
-		t.Fatalf("the tables take %d bytes, so a little garbage was folded though there is room", before)
+		t.Fatalf("the tables take %d bytes, so a little garbage was compacted though there is room", before)
 	}
 	disk.sizeBytes.Store(s.Stats().DiskBytes + s.ReserveBytes() + options.ScarceBytes/2)
 	if tidy(t, s); before-s.Stats().TableBytes < records/10*valueBytes {
@@ -147,8 +147,8 @@ func TestOneKeysHistoryIsWrittenOnceAndMakesNoLargeFile(t *testing.T) {
 		tidy(t, s)
 	}
 	for _, path := range filesOf(t, disk, "") {
-		if info, err := disk.Stat(path); err != nil || info.Size() > s.DB().FoldRoomBytes()*5/4 {
-			t.Errorf("%s has %d bytes, and a fold has the room for %d (%v)", path, info.Size(), s.DB().FoldRoomBytes(), err)
+		if info, err := disk.Stat(path); err != nil || info.Size() > s.DB().CompactionRoomBytes()*5/4 {
+			t.Errorf("%s has %d bytes, and a compaction has the room for %d (%v)", path, info.Size(), s.DB().CompactionRoomBytes(), err)
 		}
 	}
 	if written := s.Stats().WrittenBytes; written > 3*versions*valueBytes {

@@ -116,7 +116,7 @@ func (s *spiller) fail(kind errorfs.OpReadWrite, suffixes ...string) {
 	}))
 }
 
-func TestSpillsSaveFoldsAndAStartNeedsNone(t *testing.T) {
+func TestSpillsSaveCompactionsAndAStartNeedsNone(t *testing.T) {
 	s := newSpiller(t)
 	old, oldWant, before := s.v, maps.Clone(s.want), s.Stats()
 	s.write(30)
@@ -176,7 +176,7 @@ func TestALostSpillCostsNoRow(t *testing.T) {
 				harm(s, path)
 			}
 			s.Reopen()
-			s.write(60) // Only folds meet it, until each table has had one.
+			s.write(60) // Only compactions meet it, until each table has had one.
 			if s.holds(s.v, s.want); s.damages > 0 || s.HasFailed() {
 				t.Errorf("the store reported damage %d times, and a failed read: %v", s.damages, s.HasFailed())
 			}
@@ -184,7 +184,7 @@ func TestALostSpillCostsNoRow(t *testing.T) {
 	}
 }
 
-func TestNoFoldGoesOnWhileNeitherASpillNorTheLogCanBeRead(t *testing.T) {
+func TestNoCompactionGoesOnWhileNeitherASpillNorTheLogCanBeRead(t *testing.T) {
 	s := newSpiller(t)
 	s.fail(errorfs.OpIsRead, ".spill", rows.LogSuffix)
 	s.write(30)
@@ -204,7 +204,7 @@ func TestPendingRowsGiveWayAsTheDiskFills(t *testing.T) {
 	s.holds(s.v, s.want)
 }
 
-func TestRowsAreSpilledBesideCommitsFoldsAndReads(t *testing.T) {
+func TestRowsAreSpilledBesideCommitsCompactionsAndReads(t *testing.T) {
 	s := newSpiller(t)
 	old := s.v
 	var done atomic.Bool

@@ -333,7 +333,7 @@ func (c *conversion) readBack(ctx context.Context, steps []store.RestoredStep) e
 	return nil
 }
 
-// restore stores rows, and does the folds that a running node would do in the background.
+// restore stores rows, and does the compactions that a running node would do in the background.
 func (c *conversion) restore(newest *store.Version, run []rows.Change) error {
 	err := c.store.Restore(newest.Shard(), newest, run)
 	for more := true; more && err == nil; {

@@ -266,7 +266,7 @@ func TestTheDeathOfAnAttesterThatLeadsNothingCostsLessThanAnEpoch(t *testing.T) 
 	}
 }
 
-// No write makes such a backup read its pages, so the scrub and the folds must.
+// No write makes such a backup read its pages, so the scrub and the compactions must.
 func TestDamageIsFoundOnABackupThatGetsAids(t *testing.T) {
 	t.Parallel()
 	for _, backup := range []wire.Peer{2, 3} {

@@ -386,7 +386,7 @@ func (c *cluster) failing(percent int) func() error {
 	}
 }
 
-// The node's probe of a sector succeeds now and then, but no fold or repair, which takes many reads.
+// The node's probe of a sector succeeds now and then, but no compaction or repair, which takes many reads.
 func TestSectorsThatReadNowAndThenAreSetAside(t *testing.T) {
 	t.Parallel()
 	f := newFragile(t, *firstSeed)

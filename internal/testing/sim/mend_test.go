@@ -41,7 +41,7 @@ func (c *cluster) mar(p *process, b blemish, key int) {
 	}
 }
 
-// tabled returns a cluster whose nodes have folded all but the first few records into tables.
+// tabled returns a cluster whose nodes have compacted all but the first few records into tables.
 func tabled(t *testing.T, shards int) *reshaper {
 	l, r := checkpointing(), &reshaper{want: shards}
 	l.shards, l.window, l.merges, l.idLife = shards, 8, true, time.Minute/10

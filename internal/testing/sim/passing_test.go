@@ -37,7 +37,7 @@ var lapses = []lapse{
 }
 
 // A fragile cluster has history that only its disks hold: a pinned epoch far outside the window, and
-// a shard that has long been idle. Its nodes have so little memory that they fold and clean all the time.
+// a shard that has long been idle. Its nodes have so little memory that they compact and clean all the time.
 type fragile struct {
 	*cluster
 	pinned uint64

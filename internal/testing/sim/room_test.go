@@ -47,7 +47,7 @@ func (p *process) storeBytes() (total int64) {
 	return total
 }
 
-// fillAt has p be full while its store is over a size. It then has the room to fold, and no more.
+// fillAt has p be full while its store is over a size. It then has the room to compact, and no more.
 func (c *cluster) fillAt(p *process, limitBytes int64) {
 	p.Disk.FreeBytes = func() uint64 {
 		if p.storeBytes() > limitBytes {

@@ -100,13 +100,13 @@ func (b *ShardCache) makeRoom(slot uint32, p *cachedPage, sizeBytes int) {
 	}
 }
 
-// compact closes the gaps that evicted and grown pages have left in the arena, and gives that memory back.
-func (s *pageCache) compact() {
+// defragment closes the gaps that evicted and grown pages have left in the arena, and gives that memory back.
+func (s *pageCache) defragment() {
 	const rounds = 3
-	if !s.compacting.TryLock() {
+	if !s.defragmenting.TryLock() {
 		return
 	}
-	defer s.compacting.Unlock()
+	defer s.defragmenting.Unlock()
 	for range rounds {
 		s.arena.Trim()
 		if !s.arena.Plan() {

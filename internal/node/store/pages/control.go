@@ -22,15 +22,15 @@ func (c Control) Start(shards []uint32, headBytes func(shard uint32) int64) {
 	c.s.limitPending()
 }
 
-// Tidy shares the budget out anew, and compacts the arena.
+// Tidy shares the budget out anew, and defragments the arena.
 func (c Control) Tidy() {
 	c.s.returnValueRoom()
 	c.s.limitPending()
-	c.Compact()
+	c.Defragment()
 }
 
-// Compact gives back the memory that evicted pages have left.
-func (c Control) Compact() { c.s.cache.compact() }
+// Defragment gives back the memory that evicted pages have left.
+func (c Control) Defragment() { c.s.cache.defragment() }
 
 // ReadAhead caches a few more pages of a favoured shard, and reports whether it did.
 func (c Control) ReadAhead() bool { return c.s.readAhead() }
@@ -46,7 +46,7 @@ func (c Control) Close() {
 	c.s.cache.arena.Trim()
 }
 
-// Squeeze moves the budget's limit as Store.Squeeze says, and evicts what is over it. Compact should follow.
+// Squeeze moves the budget's limit as Store.Squeeze says, and evicts what is over it. Defragment should follow.
 func (c Control) Squeeze(bytes, slackBytes int64) (unmetBytes int64) {
 	s := c.s
 	heldBytes := s.cache.Bytes()

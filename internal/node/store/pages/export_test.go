@@ -17,7 +17,7 @@ var ErrBadExtract = errBadExtract
 func (s *Memory) Budget() *budget.Budget          { return s.cache.Budget }
 func (s *Memory) Cache(shard uint32) *ShardCache  { return s.cache.shard(shard) }
 func (s *Memory) CachedValues() *valuecache.Cache { return &s.values }
-func (s *Memory) Compact()                        { s.cache.compact() }
+func (s *Memory) Defragment()                     { s.cache.defragment() }
 func (s *Memory) HasRoomForFavoured(sizeBytes int) bool {
 	return s.cache.hasRoomAt(favoured, sizeBytes)
 }

@@ -13,7 +13,7 @@ import (
 
 // This file lets a shard's range grow.
 //
-// Rows outside a shard's range are garbage that waits for a fold. So the keys that a shard
+// Rows outside a shard's range are garbage that waits for a compaction. So the keys that a shard
 // gains may still have rows from before a split, and those must never show again.
 
 // Merge returns what v becomes when batch seq takes over the next shard's keys and records. Its
@@ -55,7 +55,7 @@ func (s *Memory) Merge(v *Version, seq uint64, m *wire.Merge) (*Version, error) 
 }
 
 // formerKeys returns a deletion at seq for each key from v's end up to hi that has any earlier row. Even
-// a key that is deleted gets one, since a fold may yet drop that deletion and keep the record under it.
+// a key that is deleted gets one, since a compaction may yet drop that deletion and keep the record under it.
 func (s *Memory) formerKeys(v *Version, hi []byte, seq uint64) ([]rows.Change, error) {
 	g := s.source.Gather(v)
 	defer g.Release()

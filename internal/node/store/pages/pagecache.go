@@ -25,7 +25,7 @@ type pageCache struct {
 	// favouredBytes is about what all the pages of the favoured shards would take.
 	favouredBytes atomic.Int64
 	arena         *arena.Arena
-	compacting    sync.Mutex
+	defragmenting sync.Mutex
 	aheadBytes    atomic.Int64 // that may yet be read ahead
 	hurried       atomic.Bool
 	ample         atomic.Bool // the pages of all shards fit, with a quarter of the limit to spare

@@ -121,7 +121,7 @@ func TestPagesAreEvictedAndMovedUnderAppliesAndReads(t *testing.T) {
 	others.Go(func() {
 		for turn := uint32(0); !done.Load(); turn++ {
 			s.Cache(0).Evict(func(slot uint32) bool { return (slot+turn)%7 == 0 })
-			s.Compact()
+			s.Defragment()
 		}
 	})
 	others.Go(func() {

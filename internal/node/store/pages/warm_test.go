@@ -14,7 +14,7 @@ import (
 func TestWarmLeavesReadersNothingToFetch(t *testing.T) {
 	const records = 2000
 	valueOf := func(i int) []byte { return fmt.Appendf(nil, "%0100d", i) }
-	for _, folded := range []bool{false, true} {
+	for _, compacted := range []bool{false, true} {
 		s := openStore(t, vfs.NewMem(), testOptions(16, 16, 16))
 		v := s.Empty(0, nil, nil)
 		// Each batch has some of every page.
@@ -25,7 +25,7 @@ func TestWarmLeavesReadersNothingToFetch(t *testing.T) {
 			}
 			v = seal(t, s, v, writes)
 		}
-		if folded {
+		if compacted {
 			tidy(t, s)
 		}
 		var pages []int
@@ -35,7 +35,7 @@ func TestWarmLeavesReadersNothingToFetch(t *testing.T) {
 		before := s.Stats().DiskReads
 		check(t, s.Warm(v, pages))
 		if got := s.Stats().DiskReads - before; got > 20 {
-			t.Errorf("folded %v: warming %d pages took %d reads", folded, len(pages), got)
+			t.Errorf("compacted %v: warming %d pages took %d reads", compacted, len(pages), got)
 		}
 
 		before = s.Stats().DiskReads
@@ -47,7 +47,7 @@ func TestWarmLeavesReadersNothingToFetch(t *testing.T) {
 		}
 		// The cache's table may lose a value by chance.
 		if got := s.Stats().DiskReads - before; got > records/100 {
-			t.Errorf("folded %v: readers made %d reads of the disk", folded, got)
+			t.Errorf("compacted %v: readers made %d reads of the disk", compacted, got)
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // Release b9282241 logged two kinds of record that amend earlier rows. Nothing writes them now. Open applies
-// them to the pending rows, which needs no room on the disk, and has folds make the result permanent.
+// them to the pending rows, which needs no room on the disk, and has compactions make the result permanent.
 
 // These start a void, and the seq of a retraction. They are lengths of keys that no Row has.
 const voidMark, retractionMark = "\x00\x00", "\xff\xff"
@@ -55,7 +55,7 @@ func (s *Set) takeAmendment(at seglog.Position, body []byte, voids *[]void) bool
 	return true
 }
 
-// awaitsAmendment reports whether the log must keep the amendments, since some part is not folded past them.
+// awaitsAmendment reports whether the log must keep the amendments, since some part is not compacted past them.
 func (s *Set) awaitsAmendment() bool {
 	return s.amendedAt != 0 && slices.ContainsFunc(s.parts, func(p *part) bool { return p.awaits(s.amendedAt) })
 }

@@ -10,10 +10,10 @@ import (
 )
 
 // A block ends only between keys, so the history of one key that is often replaced would make a table
-// of any size, which every fold wrote again. Folds move such history to annexes instead.
+// of any size, which every compaction wrote again. Compactions move such history to annexes instead.
 //
 // An annex is a table with one block, whose past has some rows of one key. Its maxSeq is that of the
-// key's next row, so only the versions before that read it. It is never folded, but copied or deleted whole.
+// key's next row, so only the versions before that read it. It is never compacted, but copied or deleted whole.
 
 // AnnexSuffix ends the name of an annex.
 const AnnexSuffix = ".annex"
@@ -84,14 +84,14 @@ func (r *Reader) wantAnnexes(s *Set, w *want) (sizeBytes int64) {
 	return sizeBytes
 }
 
-// hasAnnex reports whether a key had an annex when the fold began.
-func (f *fold) hasAnnex(key []byte) bool {
+// hasAnnex reports whether a key had an annex when the compaction began.
+func (f *compaction) hasAnnex(key []byte) bool {
 	return slices.ContainsFunc(f.oldAnnexes, func(t *table) bool { return bytes.Equal(t.annexKey(), key) })
 }
 
 // planAnnexes takes the rows of one key from f.past[first:], for as long as they fill annexes of
 // limitBytes. newer is the row of that key before them, which stays. It returns the sizes that it took.
-func (f *fold) planAnnexes(first int, newer Row, limitBytes int64) (rowBytes, valueBytes int64) {
+func (f *compaction) planAnnexes(first int, newer Row, limitBytes int64) (rowBytes, valueBytes int64) {
 	start, until := first, newer.Seq()
 	var rows, values int64
 	for k := first; k < len(f.past); k++ {
@@ -108,10 +108,10 @@ func (f *fold) planAnnexes(first int, newer Row, limitBytes int64) (rowBytes, va
 }
 
 // writeAnnexes makes the planned annexes durable, before any table that lacks their rows is.
-func (f *fold) writeAnnexes(r *Reader) {
+func (f *compaction) writeAnnexes(r *Reader) {
 	for ; len(f.planning) > 0 && f.err == nil; f.planning = f.planning[1:] {
 		p := f.planning[0]
-		g := fold{db: f.db, set: f.set, folded: f.folded, needs: f.needs, targetBytes: math.MaxInt64, foldScratch: f.foldScratch}
+		g := compaction{db: f.db, set: f.set, compacted: f.compacted, needs: f.needs, targetBytes: math.MaxInt64, compactionScratch: f.compactionScratch}
 		key := p.rows[0].Row.Key()
 		g.beginBlock(key, append(slices.Clone(key), 0), nil, p.rows)
 		if f.err = g.err; g.err != nil {

@@ -76,9 +76,9 @@ func (s *benchSet) run(rng *rand.Rand, seq uint64, writes, insertPercent int, va
 	return run
 }
 
-// BenchmarkFolds measures the log and the folds of one replica on a real disk, once every table has
-// been folded, over as many writes as there were records. Run it with -benchtime 1x.
-func BenchmarkFolds(b *testing.B) {
+// BenchmarkCompactions measures the log and the compactions of one replica on a real disk, once every table has
+// been compacted, over as many writes as there were records. Run it with -benchtime 1x.
+func BenchmarkCompactions(b *testing.B) {
 	must := func(err error) {
 		if err != nil {
 			b.Fatal(err)
@@ -117,7 +117,7 @@ func BenchmarkFolds(b *testing.B) {
 	for i := range sets {
 		sets[i].Set = db.NewSet(SetID(i))
 	}
-	var putting, folding time.Duration
+	var putting, compacting time.Duration
 	var peak float64
 	epoch := func(writes, insertPercent int) {
 		var runs []Run
@@ -136,7 +136,7 @@ func BenchmarkFolds(b *testing.B) {
 				must(err)
 				peak = max(peak, float64(dir.Bytes.Load())/float64(len(sets))/float64(sets[0].next-sets[0].oldest))
 			}
-			seq, putting, folding = seq+1, putting+put-start, folding+cpuTime()-put
+			seq, putting, compacting = seq+1, putting+put-start, compacting+cpuTime()-put
 		})
 	}
 	for range 10 {
@@ -145,14 +145,14 @@ func BenchmarkFolds(b *testing.B) {
 	for range each / 2 / *benchWrites {
 		epoch(*benchWrites, *benchInserts)
 	}
-	putting, folding, peak = 0, 0, 0
+	putting, compacting, peak = 0, 0, 0
 	written, read, reads := dir.WrittenBytes.Load(), dir.ReadBytes.Load(), dir.Reads.Load()
 	for range each / *benchWrites {
 		epoch(*benchWrites, *benchInserts)
 	}
 	writes := float64(each / *benchWrites * *benchWrites * len(sets))
 	b.ReportMetric(float64(putting)/1e3/writes, "put-us")
-	b.ReportMetric(float64(folding)/1e3/writes, "fold-us")
+	b.ReportMetric(float64(compacting)/1e3/writes, "compaction-us")
 	b.ReportMetric(float64(dir.WrittenBytes.Load()-written)/writes, "written-B")
 	b.ReportMetric(float64(dir.ReadBytes.Load()-read)/writes, "read-B")
 	b.ReportMetric(float64(dir.Reads.Load()-reads)/writes, "reads")

@@ -180,7 +180,7 @@ func (p *memory) settle() {
 // mostUnsorted bounds what the first reader of a part has to scan and sort.
 const mostUnsorted = 1024
 
-// endAdding follows a batch's adds. Most parts are not read before their fold, so readers do the settling.
+// endAdding follows a batch's adds. Most parts are not read before their compaction, so readers do the settling.
 func (p *memory) endAdding() {
 	if len(p.index)-p.sorted > mostUnsorted {
 		p.settle()

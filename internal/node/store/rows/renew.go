@@ -9,7 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store/disk"
 )
 
-// A table that has given trouble is folded, and so leaves its sectors. No fold reads an annex, so this file copies those.
+// A table that has given trouble is compacted, and so leaves its sectors. No compaction reads an annex, so this file copies those.
 
 // renewAnnexes copies the suspect annexes, unless it has tried of late.
 func (db *DB) renewAnnexes() error {
@@ -25,7 +25,7 @@ func (db *DB) renewAnnexes() error {
 			if !t.suspect.Swap(false) {
 				continue
 			}
-			db.renewAt.Store(int64(now + foldRetry))
+			db.renewAt.Store(int64(now + compactionRetry))
 			if err := s.renew(t); err != nil {
 				if db.suspect(t); !disk.IsFailedRead(err) {
 					return err
@@ -47,7 +47,7 @@ func (s *Set) renew(old *table) error {
 	if err := codec.Decode(codec.Append(nil, old), t); err != nil {
 		return err
 	}
-	f := fold{db: s.db, foldScratch: new(foldScratch)}
+	f := compaction{db: s.db, compactionScratch: new(compactionScratch)}
 	if f.begin(t); f.err != nil {
 		return f.err
 	}

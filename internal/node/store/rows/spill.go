@@ -12,12 +12,12 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
-// This file lets more rows be pending than memory holds. A fold writes a whole table, with its values,
+// This file lets more rows be pending than memory holds. A compaction writes a whole table, with its values,
 // to free the memory of a few rows. A spill writes just those rows, and their values stay in the log.
 // The price is one more read for each spill, whenever a page of that part comes from the disk.
 //
 // A spill stands in for memory, and is never the only copy. It is not synced, and no start reads it. If it
-// is damaged or unreadable, its rows are taken from the log again, and no fold of its part goes on before that.
+// is damaged or unreadable, its rows are taken from the log again, and no compaction of its part goes on before that.
 
 // A spill has some pending rows of a part, in key order and each followed by its Position. They are the
 // heads of a table's blocks, of which only memory has the index.
@@ -33,15 +33,15 @@ const (
 	spillSuffix = ".spill"
 	// A block ends at the next key once it has spillBlockBytes.
 	spillBlockBytes = 2 << 10
-	// A part is folded once it has mostSpills, except during Open.
+	// A part is compacted once it has mostSpills, except during Open.
 	mostSpills = 7
 	// Rows are worth a spill from one part in spillShare of a table's usual size.
 	spillShare = 256
-	// One read of a spill costs about as much as folding spillReadBytes.
+	// One read of a spill costs about as much as compacting spillReadBytes.
 	spillReadBytes = 4 << 10
 )
 
-// spillsWell reports whether it is cheaper to spill p than to fold it. That needs its pages to be read
+// spillsWell reports whether it is cheaper to spill p than to compact it. That needs its pages to be read
 // from the disk less than half as often as they are written, counting each spill.
 func (db *DB) spillsWell(s *Set, p *part, now pressure) bool {
 	// The log does not have the rows that an amendment has made.
@@ -49,13 +49,13 @@ func (db *DB) spillsWell(s *Set, p *part, now pressure) bool {
 		p.memoryBytes >= db.tableBytes/spillShare && 2*p.pageReads.Load()*int64(len(p.spills)+1) < p.count
 }
 
-// readTooOften reports whether p's spills have cost its readers as much as a fold would.
+// readTooOften reports whether p's spills have cost its readers as much as a compaction would.
 func (p *part) readTooOften() bool {
 	return p.spillReads.Load() > max(p.count, (p.tableBytes()+p.logBytes)/spillReadBytes)
 }
 
-// spill moves the rows that memory has of the fold's one part to a spill.
-func (f *fold) spill() error {
+// spill moves the rows that memory has of the compaction's one part to a spill.
+func (f *compaction) spill() error {
 	defer f.borrowScratch()()
 	s, p := f.set, f.parts[0]
 	s.mu.RLock()
@@ -66,7 +66,7 @@ func (f *fold) spill() error {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if p.folding = false; err != nil || len(s.parts) == 0 {
+	if p.compacting = false; err != nil || len(s.parts) == 0 {
 		if f.db.forgetOffsets(&made.table, &retiredOffsets); made.file != nil && made.file != p.spillFile {
 			f.db.scratch.Retire(made.file)
 		}
@@ -85,7 +85,7 @@ func (f *fold) spill() error {
 	return nil
 }
 
-func (f *fold) writeSpill(p *pending) (*spill, error) {
+func (f *compaction) writeSpill(p *pending) (*spill, error) {
 	const rowsAhead = 12
 	t := &spill{oldest: p.newest, lastSeq: MaxSeq}
 	t.number, t.fences, t.firstEnd = f.db.lastSpill.Add(1), slices.Clone(f.lo), uint32(len(f.lo))
@@ -149,12 +149,12 @@ func (db *DB) discardSpill(p *part, t *spill) {
 func (db *DB) SpillDownTo(memoryBytes int64) bool {
 	for db.pendingMemoryBytes.Load() > memoryBytes {
 		s, p := db.best(func(s *Set, p *part) float64 {
-			if p.folding || s.awaitsAmendment() {
+			if p.compacting || s.awaitsAmendment() {
 				return 0
 			}
 			return float64(p.memoryBytes - db.tableBytes/spillShare)
 		})
-		if p == nil || db.dir.FreeBytes() < 3*db.FoldRoomBytes() {
+		if p == nil || db.dir.FreeBytes() < 3*db.CompactionRoomBytes() {
 			return false
 		}
 		if f := s.claim(p, true); f != nil && !db.runSpill(f) {
@@ -164,12 +164,12 @@ func (db *DB) SpillDownTo(memoryBytes int64) bool {
 	return true
 }
 
-// runSpill makes a spill. If that fails, folds take the place of spills for a while.
-func (db *DB) runSpill(f *fold) (ok bool) {
+// runSpill makes a spill. If that fails, compactions take the place of spills for a while.
+func (db *DB) runSpill(f *compaction) (ok bool) {
 	err := f.spill()
 	if err != nil {
-		if db.noSpillsUntil.Store(int64(db.options.Now() + 12*foldRetry)); !errors.Is(err, disk.ErrFull) {
-			db.options.Log.Warn("pending rows could not be spilled, and will be folded sooner", "error", err)
+		if db.noSpillsUntil.Store(int64(db.options.Now() + 12*compactionRetry)); !errors.Is(err, disk.ErrFull) {
+			db.options.Log.Warn("pending rows could not be spilled, and will be compacted sooner", "error", err)
 		}
 	}
 	return err == nil

@@ -26,9 +26,9 @@ func (p *part) suspectSpill() *spill {
 	return nil
 }
 
-// unspill takes the rows of a suspect spill of the fold's one part from the log again, and discards the spill.
+// unspill takes the rows of a suspect spill of the compaction's one part from the log again, and discards the spill.
 // One that can be read after all stays.
-func (f *fold) unspill(t *spill) error {
+func (f *compaction) unspill(t *spill) error {
 	s, p := f.set, f.parts[0]
 	var found memory
 	intact, err := t.intact()
@@ -36,7 +36,7 @@ func (f *fold) unspill(t *spill) error {
 		f.err = f.reread(t, &found)
 	}
 	s.mu.Lock()
-	if p.folding, p.setback = false, nil; f.err != nil {
+	if p.compacting, p.setback = false, nil; f.err != nil {
 		f.setBack()
 	} else if intact {
 		t.suspect.Store(false)
@@ -52,7 +52,7 @@ func (f *fold) unspill(t *spill) error {
 	}
 	s.mu.Unlock()
 	if disk.IsFailedRead(f.err) {
-		return nil // The part waits, and other folds go on.
+		return nil // The part waits, and other compactions go on.
 	} else if f.err != nil {
 		return f.err
 	}
@@ -84,7 +84,7 @@ func (t *spill) intact() (bool, error) {
 }
 
 // reread adds to found what the log has of a spill's rows.
-func (f *fold) reread(t *spill, found *memory) error {
+func (f *compaction) reread(t *spill, found *memory) error {
 	keys := intervalOf(f.lo, f.hi)
 	return f.db.log.Reread(t.oldest, t.newest, func(at seglog.Position, body []byte) {
 		if len(body) < recordRowsAt || SetID(binary.LittleEndian.Uint64(body)) != f.set.ID {

@@ -17,14 +17,14 @@ type valueScratch struct {
 	valueReads disk.ReadGroup
 	// valueFailure is the first Failure of those.
 	valueFailure error
-	folding      bool
+	compacting   bool
 }
 
 const orderItemBits, orderOffsetBits = 20, 28
 
 const noTicket = -1
 
-// scatteredBytes bounds the values that are read at once, except by a fold, whose values lie
+// scatteredBytes bounds the values that are read at once, except by a compaction, whose values lie
 // side by side. Others may take ten times their size with the gaps between them.
 const scatteredBytes = 256 << 10
 
@@ -75,7 +75,7 @@ func (r *Reader) askValues(reads *disk.ReadGroup, items []Item) int {
 	// Gaps and alignment make a small value take more memory than its length.
 	const overheadBytes = 256
 	limitBytes := min(r.db.tableBytes, scatteredBytes)
-	if r.folding {
+	if r.compacting {
 		limitBytes = r.db.tableBytes
 	}
 	r.order, r.tickets = r.order[:0], r.tickets[:0]

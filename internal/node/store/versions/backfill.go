@@ -19,14 +19,14 @@ import (
 // A row holds until the next row of its key, and a store that skipped the batches in between may have
 // no such row. So each old row is stored in one record with whatever keeps the next version as it is.
 
-// ErrFolding means that a Backfill or a Rebuild must be repeated shortly.
-var ErrFolding = errors.New("that version must wait for folds")
+// ErrCompacting means that a Backfill or a Rebuild must be repeated shortly.
+var ErrCompacting = errors.New("that version must wait for compactions")
 
-// A filling is the target of an unfinished Backfill. Folds keep its rows, and those of the next version.
+// A filling is the target of an unfinished Backfill. Compactions keep its rows, and those of the next version.
 type filling struct {
 	to      *Version
 	nextSeq uint64
-	// settled says that every fold under way knows of it.
+	// settled says that every compaction under way knows of it.
 	settled bool
 }
 
@@ -54,8 +54,8 @@ func (s *Disk) Backfill(to *Version) (*Rebuild, error) {
 	switch {
 	case r.past == nil:
 		return nil, to.Errorf("the shard's history has no place for it")
-	case !settled && r.past.set.Folding():
-		return nil, to.Errorf("%w", ErrFolding)
+	case !settled && r.past.set.Compacting():
+		return nil, to.Errorf("%w", ErrCompacting)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -141,12 +141,12 @@ func addShields(run *rows.Run, g *gather.Gatherer, i int, changes []rows.Change)
 	for _, c := range changes {
 		switch i, present := gather.FindItem(next, c.Key); {
 		case !present && !c.Deleted:
-			// Any deletion that the disk has may be garbage to a fold under way.
+			// Any deletion that the disk has may be garbage to a compaction under way.
 			run.Changes = append(run.Changes, rows.Change{Record: page.Record{Key: c.Key}, Seq: seq, Deleted: true})
 		case present && next[i].Row.Seq() <= c.Seq && (c.Deleted || *next[i].Row.Hash() != c.ValueHash):
 			restored = append(restored, next[i]) // It changed, and changed back.
 		case present && !c.Deleted && *next[i].Row.Hash() == c.ValueHash:
-			run.GarbageBytes += int64(rows.EntryBytes + len(c.Key) + len(c.Value)) // A fold makes the two rows one.
+			run.GarbageBytes += int64(rows.EntryBytes + len(c.Key) + len(c.Value)) // A compaction makes the two rows one.
 		}
 	}
 	var failure error

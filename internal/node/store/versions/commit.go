@@ -207,7 +207,7 @@ func (s *Disk) copyRows(p *plan) error {
 		kept = append(append(kept, row.Key()...), value...)
 		c := rows.Change{Value: kept[start+len(row.Key()):], Seq: row.Seq()}
 		c.Key, c.ValueHash = kept[start:start+len(row.Key())], *row.Hash()
-		if changes = append(changes, c); int64(len(kept)) < s.db.FoldRoomBytes()/8 {
+		if changes = append(changes, c); int64(len(kept)) < s.db.CompactionRoomBytes()/8 {
 			return nil
 		}
 		full := changes

@@ -76,10 +76,10 @@ func (c Control) Window() (epoch, oldestEpoch uint64) {
 	return c.s.epoch, c.s.oldestEpoch
 }
 
-// Tidy cleans a segment of the log of steps and folds some rows, if those are due. It reports whether there may be more to do.
+// Tidy cleans a segment of the log of steps and compacts some rows, if those are due. It reports whether there may be more to do.
 func (c Control) Tidy() (more bool, err error) {
 	// Each of these may make the room that the other lacks.
 	cleaned, cleanErr := c.s.cleanSteps()
-	folded, err := c.s.db.Tidy()
-	return cleaned || folded, errors.Join(cleanErr, err)
+	compacted, err := c.s.db.Tidy()
+	return cleaned || compacted, errors.Join(cleanErr, err)
 }

@@ -127,7 +127,7 @@ func Open(c Config) (*Disk, Control, error) {
 		return found[shardOf(id)].ended(id) && !s.isRelic(id)
 	}
 	options.GaveUp = func(id rows.SetID) {
-		s.damaged(shardOf(id), fmt.Errorf("store: %w: a fold has left out rows that past epochs may need", state.ErrDamaged))
+		s.damaged(shardOf(id), fmt.Errorf("store: %w: a compaction has left out rows that past epochs may need", state.ErrDamaged))
 	}
 	options.Lost = func(id rows.SetID, err error) {
 		if errors.Is(err, state.ErrDamaged) {

@@ -145,7 +145,7 @@ func (s *Disk) adoptSteps(h *history, steps []foundStep) {
 		}
 		s.addStep(h, st.stepRef, st.previousSeq, st.keys.Lo, st.keys.Hi)
 		h.countedSeq = st.seq
-		// A restart forgets what was pruned, but not what folds have thrown away.
+		// A restart forgets what was pruned, but not what compactions have thrown away.
 		h.floor = min(h.set.Floor(), st.seq)
 	}
 }

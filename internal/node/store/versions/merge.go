@@ -8,9 +8,9 @@ import (
 )
 
 // This file keeps old rows from showing when a shard's range grows, or its number serves again.
-// Rows outside a shard's range are garbage that waits for a fold, so they may still be there.
+// Rows outside a shard's range are garbage that waits for a compaction, so they may still be there.
 
-// expectMerges keeps folds from taking the rows of a merge for garbage, until its step says that they are in range.
+// expectMerges keeps compactions from taking the rows of a merge for garbage, until its step says that they are in range.
 func (s *Disk) expectMerges(p *plan) {
 	for _, d := range p.unsaved {
 		if d.Merges {
@@ -19,15 +19,15 @@ func (s *Disk) expectMerges(p *plan) {
 	}
 }
 
-// awaitFolds returns ErrFolding if a Rebuild goes past a merge, and a fold may have begun that does not know of
-// it. The Rebuild would count on rows beyond the stored range, which that fold is about to drop.
-func (s *Disk) awaitFolds(h *history, to *Version) error {
+// awaitCompactions returns ErrCompacting if a Rebuild goes past a merge, and a compaction may have begun that does not know of
+// it. The Rebuild would count on rows beyond the stored range, which that compaction is about to drop.
+func (s *Disk) awaitCompactions(h *history, to *Version) error {
 	_, hi := to.Range()
 	s.mu.RLock()
 	grows := len(h.ranges) > 0 && !bytes.Equal(page.MinBound(hi, h.ranges[len(h.ranges)-1].hi), hi)
 	s.mu.RUnlock()
-	if grows && h.set.Folding() {
-		return to.Errorf("%w", ErrFolding)
+	if grows && h.set.Compacting() {
+		return to.Errorf("%w", ErrCompacting)
 	}
 	return nil
 }

@@ -74,7 +74,7 @@ func (s *Disk) Rebuild(to *Version) (*Rebuild, error) {
 		badValue: h.badValue, losses: s.db.Losses(), headSeq: head.seq,
 	}
 	s.mu.Unlock()
-	return r, s.awaitFolds(h, to)
+	return r, s.awaitCompactions(h, to)
 }
 
 // eachSeen is g.Each, but ends at a failed read. A repair stores only how its version
@@ -290,7 +290,7 @@ func (r *Rebuild) put(changes []rows.Change) error {
 }
 
 // check returns the version's totals once its rows are known to be right. It reads back
-// the pages that were neither found right nor written whole, or all if a fold has lost a block since.
+// the pages that were neither found right nor written whole, or all if a compaction has lost a block since.
 func (r *Rebuild) check() (found state.Totals, err error) {
 	if err := r.put(nil); err != nil {
 		return state.Totals{}, err

@@ -10,11 +10,11 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store/seglog"
 )
 
-// catchUp has a writer fold when Tidy has not kept up, which holds pending rows to their
-// limits and slows the writer down. A fold that fails is Tidy's to try again, and to report.
+// catchUp has a writer compact when Tidy has not kept up, which holds pending rows to their
+// limits and slows the writer down. A compaction that fails is Tidy's to try again, and to report.
 func (s *Disk) catchUp() {
 	for s.db.Behind() {
-		if folded, _ := s.db.Tidy(); !folded {
+		if compacted, _ := s.db.Tidy(); !compacted {
 			return
 		}
 	}
@@ -112,7 +112,7 @@ func (s *Disk) worthCleaning() bool {
 	oldest, totalBytes := s.steps.Oldest()
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if totalBytes < s.db.FoldRoomBytes()/4 || oldest.Number > s.cleanThrough {
+	if totalBytes < s.db.CompactionRoomBytes()/4 || oldest.Number > s.cleanThrough {
 		return false
 	}
 	var neededBytes int64
@@ -121,7 +121,7 @@ func (s *Disk) worthCleaning() bool {
 	}
 	// Headers make a segment of small steps larger than they are, however clean it is.
 	neededBytes += int64(s.stepCount) * stepHeaderBytes
-	return totalBytes > 2*neededBytes+s.db.FoldRoomBytes()/4+disk.PaddingBytes ||
+	return totalBytes > 2*neededBytes+s.db.CompactionRoomBytes()/4+disk.PaddingBytes ||
 		4*s.stepBytes[oldest.Number] < oldest.File.Size() && s.steps.Last().Segment() != oldest.Number
 }
 
@@ -151,5 +151,5 @@ func (s *Disk) checkNewest(r *rows.Reader, id rows.SetID, lo, hi []byte) error {
 	return g.Scrub(first, end, func(int, entries) error { return nil })
 }
 
-// Clogged reports whether the store should be given no more rows, because its folds wait for reads to succeed.
+// Clogged reports whether the store should be given no more rows, because its compactions wait for reads to succeed.
 func (s *Disk) Clogged() bool { return s.db.Clogged() }

@@ -53,23 +53,23 @@ func (n *Needs) sum() uint32 {
 const (
 	// A block ends at the next key once it has blockRowBytes of rows, or a table's worth of values.
 	blockRowBytes = 32 << 10
-	// A fold takes a page in pieces of at most stepBlocks old blocks and about stepRows pending rows.
+	// A compaction takes a page in pieces of at most stepBlocks old blocks and about stepRows pending rows.
 	stepBlocks = 16
 	stepRows   = 2048
-	// pendingItemBytes is what a fold takes for each pending row of a round.
+	// pendingItemBytes is what a compaction takes for each pending row of a round.
 	pendingItemBytes = int(unsafe.Sizeof(Row{}) + unsafe.Sizeof(Item{}))
 )
 
-// A fold merges some neighbouring parts with their pending rows into new tables.
-type fold struct {
+// A compaction merges some neighbouring parts with their pending rows into new tables.
+type compaction struct {
 	db     *DB
 	set    *Set
 	parts  []*part
 	lo, hi []byte
-	// folded is where the log stood for the Set at the start. Later rows stay pending,
-	// even if the fold takes them too.
-	folded  seglog.Position
-	endings []ending // of each part's rows then
+	// compacted is where the log stood for the Set at the start. Later rows stay pending,
+	// even if the compaction takes them too.
+	compacted seglog.Position
+	endings   []ending // of each part's rows then
 	// garbageBytes is what each part's rows had replaced then.
 	garbageBytes []int64
 	needs        Needs
@@ -88,12 +88,12 @@ type fold struct {
 	mostItems           int  // of any round
 	lacksSpill          bool // which the next Tidy takes from the log again
 
-	*foldScratch
+	*compactionScratch
 }
 
-// A foldScratch has buffers of several tables. A DB keeps them, since a pool would give them
-// to the collector just when memory is tight and folds are many.
-type foldScratch struct {
+// A compactionScratch has buffers of several tables. A DB keeps them, since a pool would give them
+// to the collector just when memory is tight and compactions are many.
+type compactionScratch struct {
 	reader Reader
 	hasher Hasher
 	ranges []Need
@@ -113,13 +113,13 @@ type plannedBlock struct {
 // A crash at any point is safe. Each table is whole before it has its name, and
 // outranks the older ones in its range. The older ones, and the log's segments, are
 // retired only after all the new ones are durable.
-func (f *fold) run() error {
+func (f *compaction) run() error {
 	defer f.borrowScratch()()
 	f.needs = f.db.options.Needs(f.set.ID)
 	r := &f.reader
 	r.begin(f.db)
 	r.Yield()
-	r.folding = true
+	r.compacting = true
 	for lo, done := f.lo, false; !done && f.err == nil; r.Reset() {
 		// Each round holds about a table in memory.
 		for sizeBytes := int64(0); !done && sizeBytes < f.db.tableBytes*5/4; {
@@ -132,7 +132,7 @@ func (f *fold) run() error {
 		}
 	}
 	r.clear()
-	clear(f.items[:cap(f.items)]) // or they would keep the pending rows that have just been folded
+	clear(f.items[:cap(f.items)]) // or they would keep the pending rows that have just been compacted
 	if f.writer != nil {
 		f.publish(TableSuffix)
 	}
@@ -140,32 +140,32 @@ func (f *fold) run() error {
 		return nil
 	}
 	if f.review(); f.lacked() {
-		return nil // The parts wait, and other folds go on.
+		return nil // The parts wait, and other compactions go on.
 	}
 	return f.err
 }
 
-func (f *fold) borrowScratch() (giveBack func()) {
+func (f *compaction) borrowScratch() (giveBack func()) {
 	select {
-	case f.foldScratch = <-f.db.spareScratch:
+	case f.compactionScratch = <-f.db.spareScratch:
 	default:
-		f.foldScratch = &foldScratch{hasher: NewHasher()}
+		f.compactionScratch = &compactionScratch{hasher: NewHasher()}
 	}
 	return func() {
-		// A bulk load leaves room for ten times the items of a usual fold.
+		// A bulk load leaves room for ten times the items of a usual compaction.
 		const slack, leastItems = 4, 1 << 14
 		if f.mostItems > 0 && cap(f.items) > slack*max(f.mostItems, leastItems) {
 			return
 		}
 		select {
-		case f.db.spareScratch <- f.foldScratch:
+		case f.db.spareScratch <- f.compactionScratch:
 		default:
 		}
 	}
 }
 
 // stepEnd returns where the piece that starts at lo ends.
-func (f *fold) stepEnd(lo []byte) (hi []byte) {
+func (f *compaction) stepEnd(lo []byte) (hi []byte) {
 	if hi = f.hi; f.needs.FenceAfter != nil {
 		hi = page.MinBound(hi, f.needs.FenceAfter(lo))
 	}
@@ -198,7 +198,7 @@ func (s *Set) PieceEnd(lo, hi []byte) []byte {
 }
 
 // writeRound writes the blocks for all that r has read.
-func (f *fold) writeRound(r *Reader) {
+func (f *compaction) writeRound(r *Reader) {
 	f.items, f.planned = f.items[:0], f.planned[:0]
 	for i := range r.wants {
 		// A row that is the only one of its key is needed if the newest version has that key.
@@ -243,7 +243,7 @@ func (f *fold) writeRound(r *Reader) {
 }
 
 // plan cuts the rows of [lo, hi) that are not garbage into blocks.
-func (f *fold) plan(lo, hi []byte, items []Item) {
+func (f *compaction) plan(lo, hi []byte, items []Item) {
 	f.ranges = f.ranges[:0]
 	for _, s := range f.needs.Ranges {
 		if within(lo, hi, s.Lo, s.Hi) {
@@ -314,7 +314,7 @@ func needed(ranges []Need, row Row, until uint64) bool {
 }
 
 // beginBlock writes a block's rows. Its values must follow.
-func (f *fold) beginBlock(lo, hi []byte, head, past []Item) {
+func (f *compaction) beginBlock(lo, hi []byte, head, past []Item) {
 	if f.writer != nil && f.writer.Offset() >= f.targetBytes && len(head)+len(past) > 0 {
 		f.publish(TableSuffix)
 	}
@@ -360,15 +360,15 @@ func (b *block) count(row Row) {
 	b.minSeq, b.maxSeq, b.valueBytes = min(b.minSeq, row.Seq()), max(b.maxSeq, row.Seq()), b.valueBytes+int64(row.ValueBytes())
 }
 
-func (f *fold) create(lo []byte) {
+func (f *compaction) create(lo []byte) {
 	f.begin(&table{
-		set: f.set.ID, folded: f.folded, floor: f.needs.Floor, needsSum: f.needs.sum(),
+		set: f.set.ID, compacted: f.compacted, floor: f.needs.Floor, needsSum: f.needs.sum(),
 		fences: slices.Clone(lo), firstEnd: uint32(len(lo)),
 	})
 }
 
 // begin gives t a number and a file.
-func (f *fold) begin(t *table) {
+func (f *compaction) begin(t *table) {
 	t.number = f.db.lastTable.Add(1)
 	t.rank = t.number
 	if f.writer, f.err = f.db.dir.Create(fmt.Sprintf("%016x", t.number) + TableSuffix + durable.TempSuffix); f.err == nil {
@@ -377,7 +377,7 @@ func (f *fold) begin(t *table) {
 }
 
 // publish ends the table that is being written.
-func (f *fold) publish(suffix string) {
+func (f *compaction) publish(suffix string) {
 	w, t := f.writer, f.tables[len(f.tables)-1]
 	if f.writer = nil; f.err != nil {
 		f.err = errors.Join(f.err, w.Close())
@@ -392,7 +392,7 @@ func (f *fold) publish(suffix string) {
 }
 
 // install puts the new tables in the place of the parts, or after an error discards them.
-func (f *fold) install() {
+func (f *compaction) install() {
 	s := f.set
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -402,7 +402,7 @@ func (f *fold) install() {
 	}
 	if f.err != nil {
 		for _, p := range f.parts {
-			p.folding, f.lacksSpill = false, f.lacksSpill || f.lacked() && p.suspectSpill() != nil
+			p.compacting, f.lacksSpill = false, f.lacksSpill || f.lacked() && p.suspectSpill() != nil
 		}
 		if !f.lacksSpill {
 			f.setBack()
@@ -432,6 +432,6 @@ func (f *fold) install() {
 			s.take(row[:row.Size()], positionOf(row), (p.garbageBytes-f.garbageBytes[i]+count-1)/count)
 		}
 	}
-	f.db.folds.Add(1)
+	f.db.compactions.Add(1)
 	f.db.trimDue.Store(true)
 }
