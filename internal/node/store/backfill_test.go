@@ -116,7 +116,7 @@ func TestABackfillDoesNotShowInLaterVersions(t *testing.T) {
 }
 
 // Three pins need one large value, which the first of them wrote.
-func TestEveryPinIsMendedBesideADamagedAnnex(t *testing.T) {
+func TestEveryPinIsMendedBesideADamagedOverflow(t *testing.T) {
 	for name, at := range map[string]int{"in its row": 0, "in its value": 4096} {
 		fs, options, large := vfs.NewMem(), smallFiles(), bytes.Repeat([]byte("large"), 2000)
 		peer, s, pins := openStore(t, vfs.NewMem(), options), openStore(t, fs, options), []uint64{1, 2, 3}
@@ -131,7 +131,7 @@ func TestEveryPinIsMendedBesideADamagedAnnex(t *testing.T) {
 			tidy(t, s)
 		}
 		compaction()
-		for _, path := range filesOf(t, fs, rows.AnnexSuffix) {
+		for _, path := range filesOf(t, fs, rows.OverflowSuffix) {
 			editFile(t, fs, path, func(data []byte) []byte { clear(data[at:][:512]); return data })
 		}
 		s = openStore(t, fs, options)

@@ -140,8 +140,8 @@ func TestAPastVersionIsNotCopiedBesideRowsThatAStartMissed(t *testing.T) {
 	}
 }
 
-// The annex has a record that the skipped batch 4 deletes.
-func TestAPastVersionBesideAnUnreadAnnexStaysWhole(t *testing.T) {
+// The overflow file has a record that the skipped batch 4 deletes.
+func TestAPastVersionBesideAnUnreadOverflowStaysWhole(t *testing.T) {
 	d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
 	s := d.open(t)
 	own, v := s.Empty(0, nil, nil), source.Empty(0, nil, nil)
@@ -153,7 +153,7 @@ func TestAPastVersionBesideAnUnreadAnnexStaysWhole(t *testing.T) {
 	v = seal(t, source, pinned, puts(0, 1, make([]byte, 10000)))
 	repairTo(t, s, source, v)
 	tidy(t, s)
-	d.fail(syscall.EIO, filesOf(t, d, rows.AnnexSuffix)...)
+	d.fail(syscall.EIO, filesOf(t, d, rows.OverflowSuffix)...)
 	s = d.open(t)
 	s.Pin(0, []uint64{4})
 	s.Prune(0, 5, nil)

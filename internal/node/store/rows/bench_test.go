@@ -104,7 +104,7 @@ func BenchmarkCompactions(b *testing.B) {
 	}
 	open := func() (*disk.Dir, *DB) {
 		dir, err := disk.Open(vfs.Default, path, disk.Options{
-			Label: []byte("bench"), Suffixes: []string{LogSuffix, TableSuffix, AnnexSuffix}, MaxOpen: 900, BufferBytes: 32 << 20, Failed: must,
+			Label: []byte("bench"), Suffixes: []string{LogSuffix, TableSuffix, OverflowSuffix}, MaxOpen: 900, BufferBytes: 32 << 20, Failed: must,
 		})
 		must(err)
 		db, err := Open(dir, dir.Scratch(vfs.Default, b.TempDir(), 900), options)

@@ -80,13 +80,13 @@ type compaction struct {
 
 	writer *disk.Writer
 	tables []*table // the last is being written, unless writer is nil
-	// oldAnnexes are those of its keys from before it, and annexes those that it has made.
-	oldAnnexes, annexes []*table
-	planning            []plannedAnnex
-	err                 error
-	gaveUp              bool // on something that it could not read
-	mostItems           int  // of any round
-	lacksSpill          bool // which the next Tidy takes from the log again
+	// oldOverflows are those of its keys from before it, and overflow files those that it has made.
+	oldOverflows, overflows []*table
+	planning                []plannedOverflow
+	err                     error
+	gaveUp                  bool // on something that it could not read
+	mostItems               int  // of any round
+	lacksSpill              bool // which the next Tidy takes from the log again
 
 	*compactionScratch
 }
@@ -215,7 +215,7 @@ func (f *compaction) writeRound(r *Reader) {
 			return
 		}
 	}
-	if f.writeAnnexes(r); f.err != nil {
+	if f.writeOverflows(r); f.err != nil {
 		return
 	}
 	next, start := 0, 0
@@ -286,8 +286,8 @@ func (f *compaction) plan(lo, hi []byte, items []Item) {
 			}
 			until = row.Seq()
 		}
-		// A deletion with nothing under it says nothing, unless an older row may still come, or lie in an annex.
-		for n := len(f.past); n > firstPast && !f.needs.Deletions && f.past[n-1].Row.Deleted() && f.past[n-1].Row.Seq() <= f.needs.Floor && !f.hasAnnex(f.past[n-1].Row.Key()); n-- {
+		// A deletion with nothing under it says nothing, unless an older row may still come, or lie in an overflow file.
+		for n := len(f.past); n > firstPast && !f.needs.Deletions && f.past[n-1].Row.Deleted() && f.past[n-1].Row.Seq() <= f.needs.Floor && !f.hasOverflow(f.past[n-1].Row.Key()); n-- {
 			f.past = f.past[:n-1]
 		}
 		if len(f.past) > firstPast {
@@ -295,7 +295,7 @@ func (f *compaction) plan(lo, hi []byte, items []Item) {
 			if len(f.items) > firstItem {
 				first, newest = firstPast, f.items[firstItem].Row
 			}
-			rows, values := f.planAnnexes(first, newest, mostValueBytes)
+			rows, values := f.planOverflows(first, newest, mostValueBytes)
 			rowBytes, valueBytes = rowBytes-rows, valueBytes-values
 		}
 		i = end
@@ -407,16 +407,16 @@ func (f *compaction) install() {
 		if !f.lacksSpill {
 			f.setBack()
 		}
-		for _, t := range slices.Concat(f.tables, f.annexes) {
+		for _, t := range slices.Concat(f.tables, f.overflows) {
 			f.db.forgetOffsets(t, &retiredOffsets)
 			f.db.dir.Retire(t.file)
 		}
 		return
 	}
 	// The new tables have the floor that tells a restart what has gone.
-	s.dropAnnexes(func(t *table) bool { return slices.Contains(f.oldAnnexes, t) && !f.needs.needsAnnex(t) })
-	for _, t := range f.annexes {
-		s.addAnnex(t)
+	s.dropOverflows(func(t *table) bool { return slices.Contains(f.oldOverflows, t) && !f.needs.needsOverflow(t) })
+	for _, t := range f.overflows {
+		s.addOverflow(t)
 	}
 	fresh := make([]*part, len(f.tables))
 	for i, t := range f.tables {

@@ -9,19 +9,19 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store/disk"
 )
 
-// A table that has given trouble is compacted, and so leaves its sectors. No compaction reads an annex, so this file copies those.
+// A table that has given trouble is compacted, and so leaves its sectors. No compaction reads an overflow file, so this file copies those.
 
-// renewAnnexes copies the suspect annexes, unless it has tried of late.
-func (db *DB) renewAnnexes() error {
+// renewOverflows copies the suspect overflow files, unless it has tried of late.
+func (db *DB) renewOverflows() error {
 	now := db.options.Now()
 	if int64(now) < db.renewAt.Load() || !db.renewalDue.Swap(false) {
 		return nil
 	}
 	for _, s := range db.Sets() {
 		s.mu.RLock()
-		annexes := slices.Clone(s.annexes)
+		overflows := slices.Clone(s.overflows)
 		s.mu.RUnlock()
-		for _, t := range annexes {
+		for _, t := range overflows {
 			if !t.suspect.Swap(false) {
 				continue
 			}
@@ -36,10 +36,10 @@ func (db *DB) renewAnnexes() error {
 	return nil
 }
 
-// renew puts a copy in the place of an annex. One that is damaged stays as it is, and a repair stores its rows again.
+// renew puts a copy in the place of an overflow file. One that is damaged stays as it is, and a repair stores its rows again.
 // A crash leaves both, which say the same.
 func (s *Set) renew(old *table) error {
-	data, err := s.readAnnex(old)
+	data, err := s.readOverflow(old)
 	if data == nil {
 		return err
 	}
@@ -53,23 +53,23 @@ func (s *Set) renew(old *table) error {
 	}
 	t.rank, t.blocks[0].at = old.rank, f.writer.Offset()
 	f.writer.Write(data)
-	f.publish(fmt.Sprintf(rankFormat, t.rank) + AnnexSuffix)
+	f.publish(fmt.Sprintf(rankFormat, t.rank) + OverflowSuffix)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if f.err != nil || !slices.Contains(s.annexes, old) {
+	if f.err != nil || !slices.Contains(s.overflows, old) {
 		s.db.dir.Retire(t.file)
 		return f.err
 	}
-	s.dropAnnexes(func(t *table) bool { return t == old })
-	s.addAnnex(t)
+	s.dropOverflows(func(t *table) bool { return t == old })
+	s.addOverflow(t)
 	return nil
 }
 
-// readAnnex returns the block of an annex, or nil if that has gone, or some row or value is damaged.
-func (s *Set) readAnnex(t *table) ([]byte, error) {
+// readOverflow returns the block of an overflow file, or nil if that has gone, or some row or value is damaged.
+func (s *Set) readOverflow(t *table) ([]byte, error) {
 	defer s.db.dir.Leave(s.db.dir.Visit())
 	s.mu.RLock()
-	kept := slices.Contains(s.annexes, t)
+	kept := slices.Contains(s.overflows, t)
 	if s.mu.RUnlock(); !kept {
 		return nil, nil
 	}

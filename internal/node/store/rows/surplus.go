@@ -8,8 +8,8 @@ import (
 // Set's rows without their values, and leaves out those that cannot be read.
 func (s *Set) SurplusBytes(now, then Needs) (sizeBytes int64) {
 	s.mu.RLock()
-	for _, t := range s.annexes {
-		if now.needsAnnex(t) && !then.needsAnnex(t) {
+	for _, t := range s.overflows {
+		if now.needsOverflow(t) && !then.needsOverflow(t) {
 			sizeBytes += t.file.Size()
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 // Each of four steps writes every record. The window is to start at the last.
 func TestAPastCountsOnlyWhatNoPinKeeps(t *testing.T) {
-	for _, size := range []struct{ records, valueBytes int }{{300, 1000}, {3, 100_000}} { // The larger go to annexes.
+	for _, size := range []struct{ records, valueBytes int }{{300, 1000}, {3, 100_000}} { // The larger go to overflow files.
 		for _, stage := range []string{"pending", "compacted", "reopened"} {
 			t.Run(fmt.Sprint(size, stage), func(t *testing.T) {
 				fs, options := vfs.NewMem(), smallFiles()
