@@ -189,7 +189,7 @@ guard "the sum of a reader's leaf" internal/crypto/commitment TestValuesThatAreN
 	internal/crypto/commitment/leaf.go '!addsUp(split(g.leaf).u, total)' 'false'
 guard "a kept leaf's total" internal/crypto/commitment TestAKeptLeaf \
 	internal/crypto/commitment/kept.go '|| l.total != *total' ''
-guard "the check of a backup's rakes" internal/crypto/commitment TestDamagedRakes \
+guard "the check of a backup's fixed-base tables" internal/crypto/commitment TestDamagedFixedBases \
 	internal/crypto/commitment/data.go 'if !onCurve(data[i]) {' 'if onCurve(data[i]); false {'
 
 judges=(./internal/node/repair ./internal/node/replica)

@@ -69,7 +69,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 		}
 	}()
 	go p.keepPast(ctx, n.Reads())
-	go collectAfterSeals(ctx, sealed, n.RakeBytes)
+	go collectAfterSeals(ctx, sealed, n.FixedBaseBytes)
 	p.gate.revoked.Store(n.Revocations())
 	p.gate.reads.Store(n.Reads())
 	go p.watchStanding(ctx, func() bool { return n.Reads().Ready() == nil })

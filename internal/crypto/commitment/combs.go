@@ -107,11 +107,11 @@ type combHome struct {
 // moveLower arranges for the slots of d from lo up to hi to move a lower term,
 // which sums the given column.
 func (b *sumSet) moveLower(to *Point, d *keyedDifference, column, lo, hi int) {
-	level, raked := len(d.slice.checker.top)+column, leafBases
+	level, byFixedBases := len(d.slice.checker.top)+column, leafBases
 	if column != baseColumn {
-		raked = rakeColumn(level)
+		byFixedBases = fixedBaseColumn(level)
 	}
-	if b.raked.move(to, d.rakes[raked], &d.difference, lo, hi) {
+	if b.byFixedBases.move(to, d.fixedBases[byFixedBases], &d.difference, lo, hi) {
 		return
 	}
 	points := d.bases

@@ -50,10 +50,10 @@ func (b *sumSet) moveData(to *Point, m *Move, d *difference) error {
 	if n == 0 {
 		return nil
 	}
-	if _, err := m.Slice.growRakes(b, m.Budget, n, int(d.slots[n-1])+1, dataBases); err != nil {
+	if _, err := m.Slice.growFixedBases(b, m.Budget, n, int(d.slots[n-1])+1, dataBases); err != nil {
 		return err
 	}
-	if b.raked.move(to, m.Slice.rakes.column(dataBases), d, 0, n) {
+	if b.byFixedBases.move(to, m.Slice.fixedBases.column(dataBases), d, 0, n) {
 		return nil
 	}
 	bases, err := b.columns(m.Slice, Bases, d.slots)
@@ -123,10 +123,10 @@ func diffWithin(from, to Vector, lo, hi int) difference {
 	return d
 }
 
-// A keyedDifference has the keys of its slots too, or their rakes, until its sumSet has run.
+// A keyedDifference has the keys of its slots too, or their fixed-base tables, until its sumSet has run.
 type keyedDifference struct {
 	difference
-	rakes       [rakeColumns][]curve.Rake // The slice may drop its own at any time.
+	fixedBases  [fixedBaseColumns][]curve.FixedBase // The slice may drop its own at any time.
 	bases, keys []Point
 	slice       *Slice
 	combBudget  *Budget // pays for the combs that are missing; nil to make none
@@ -135,15 +135,15 @@ type keyedDifference struct {
 // key returns each slot's W of a level, counted from 1, or its tag for 0.
 func (d *keyedDifference) key(level int) []Point { return d.keys[level*len(d.slots):][:len(d.slots)] }
 
-// keyed takes the rakes of the columns that will be summed. It leaves the keys out if those have every slot.
-func (b *sumSet) keyed(s *Slice, d difference, columns ...rakeColumn) (k keyedDifference, err error) {
+// keyed takes the fixed-base tables of the columns that will be summed. It leaves the keys out if those have every slot.
+func (b *sumSet) keyed(s *Slice, d difference, columns ...fixedBaseColumn) (k keyedDifference, err error) {
 	k.difference, k.slice = d, s
-	raked := len(columns) > 0 && len(d.slots) > 0
+	byFixedBases := len(columns) > 0 && len(d.slots) > 0
 	for _, column := range columns {
-		k.rakes[column] = s.rakes.column(column)
-		raked = raked && int(d.slots[len(d.slots)-1]) < len(k.rakes[column])
+		k.fixedBases[column] = s.fixedBases.column(column)
+		byFixedBases = byFixedBases && int(d.slots[len(d.slots)-1]) < len(k.fixedBases[column])
 	}
-	if raked {
+	if byFixedBases {
 		return k, nil
 	}
 	if k.bases, err = b.columns(s, Bases, d.slots); err == nil {

@@ -52,9 +52,9 @@ func (p *Prover) CachedPoints() (points []*Point) {
 			add(kept.terms)
 		}
 	}
-	for column := range rakeColumns {
-		for _, rake := range p.slice.rakes.column(column) {
-			add(rake)
+	for column := range fixedBaseColumns {
+		for _, fixedBase := range p.slice.fixedBases.column(column) {
+			add(fixedBase)
 		}
 	}
 	for i := range p.slice.chunks {

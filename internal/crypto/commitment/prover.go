@@ -38,7 +38,7 @@ type Budget struct {
 	replacedBytes atomic.Int64 // and replaced terms
 	extraBytes    atomic.Int64
 	pinched       atomic.Bool
-	rakes         rakeBudget
+	fixedBases    fixedBaseBudget
 	// With scarce memory, pages save more time than combs and replaced terms would. That is never
 	// so without lanes, where a product costs ten times as much (journal/curve-costs.md).
 	scarce atomic.Bool
@@ -53,7 +53,7 @@ func NewBudget(limitBytes int64) *Budget { return &Budget{limitBytes: limitBytes
 func (b *Budget) Stretch(extraBytes int64) { b.extraBytes.Store(extraBytes) }
 
 // Pinch says whether the process is so short of memory that it holds writes back. Provers then give up
-// their rakes, combs and replaced terms as they next change, since those only save a part of their time.
+// their fixed-base tables, combs and replaced terms as they next change, since those only save a part of their time.
 func (b *Budget) Pinch(short bool) {
 	if b.pinched.Store(short); short {
 		b.remade.forget()

@@ -35,11 +35,11 @@ type Slice struct {
 	// leanKeys has each slot's W of the last leanLevels, for the chunks whose Keys are not loaded.
 	leanKeys []atomic.Pointer[[]Point]
 	// wanted marks the chunks whose Keys or leanKeys have been used since Follow last looked.
-	wanted  []atomic.Bool
-	follows atomic.Uint32 // calls of Follow
-	combs   combCache
-	rakes   rakeCache
-	demand  demand
+	wanted     []atomic.Bool
+	follows    atomic.Uint32 // calls of Follow
+	combs      combCache
+	fixedBases fixedBaseCache
+	demand     demand
 }
 
 // NewSlice returns a shard's slice. load must return only points that it has
@@ -63,7 +63,7 @@ const idleBatches = 32
 // reads, go once they lie idle.
 func (p *Prover) Follow() {
 	s := p.slice
-	s.rakes.drop(0, dataBases)
+	s.fixedBases.drop(0, dataBases)
 	if s.dropCombs(); s.follows.Add(1)%idleBatches != 0 || !p.budget.isTight() {
 		return
 	}
@@ -147,7 +147,7 @@ func (b *sumSet) leanColumns(s *Slice, slots []uint32, back int) (bases, keys []
 // dropMultiples gives back all the memory that only makes products quicker.
 func (s *Slice) dropMultiples() {
 	s.dropCombs()
-	s.rakes.drop(0, rakeColumns)
+	s.fixedBases.drop(0, fixedBaseColumns)
 }
 
 // unload forgets what was loaded, because memory may have damaged it.

@@ -11,16 +11,16 @@ import (
 // A sumSet collects sums, so that one call of the curve package computes them
 // all. No sum may need the result of another in the same set.
 type sumSet struct {
-	sums        []curve.Sum
-	sumsTo      []*Point
-	smalls      []curve.SmallSum
-	smallsTo    []*Point
-	combed      combSums
-	raked       rakeSums
-	arena       []Point    // what room has given out
-	differences difference // what diff has given out
-	ones        []int64
-	out         []Point
+	sums         []curve.Sum
+	sumsTo       []*Point
+	smalls       []curve.SmallSum
+	smallsTo     []*Point
+	combed       combSums
+	byFixedBases fixedBaseSums
+	arena        []Point    // what room has given out
+	differences  difference // what diff has given out
+	ones         []int64
+	out          []Point
 }
 
 // batches holds empty batches for the calls that every write or read makes.
@@ -69,10 +69,10 @@ func (b *sumSet) room(n int) []Point {
 
 // run computes what was arranged, and leaves b empty.
 func (b *sumSet) run() {
-	b.out = slices.Grow(b.out[:0], max(len(b.sums), len(b.smalls), len(b.combed.sums), len(b.raked.sums)))
+	b.out = slices.Grow(b.out[:0], max(len(b.sums), len(b.smalls), len(b.combed.sums), len(b.byFixedBases.sums)))
 	out := b.out[:cap(b.out)]
 	b.combed.run(out)
-	b.raked.run(out)
+	b.byFixedBases.run(out)
 	if len(b.sums) > 0 {
 		curve.Sums(out[:len(b.sums)], b.sums)
 		for i, to := range b.sumsTo {

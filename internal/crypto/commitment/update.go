@@ -16,7 +16,7 @@ type versionUpdate struct {
 	adopt  []*madeLeaf // leaves for bare families, which are checked as if they had moved
 	bare   bool        // no leaves are kept
 	later  bool        // the terms are checked before they are first read, unless they start from nothing
-	// combBudget, unless nil, pays for rakes, and for combs of the slots that have changed since from.
+	// combBudget, unless nil, pays for fixed-base tables, and for combs of the slots that have changed since from.
 	combBudget *Budget
 
 	to *version
@@ -105,8 +105,8 @@ func (s *versionUpdate) multiply(b *sumSet) error {
 		budget = s.combBudget
 		slice.demand.changed(len(changes.slots))
 	}
-	columns := c.movedColumns(make([]rakeColumn, 0, rakeColumns), span, s.report)
-	grown, err := slice.growRakes(b, budget, len(changes.slots), span, columns...)
+	columns := c.movedColumns(make([]fixedBaseColumn, 0, fixedBaseColumns), span, s.report)
+	grown, err := slice.growFixedBases(b, budget, len(changes.slots), span, columns...)
 	if err != nil {
 		return err
 	}
@@ -115,10 +115,10 @@ func (s *versionUpdate) multiply(b *sumSet) error {
 		return err
 	}
 	if !grown {
-		dirty.combBudget = budget // A comb costs nearly as much as the rake that would soon replace it.
+		dirty.combBudget = budget // A comb costs nearly as much as the fixed-base table that would soon replace it.
 	}
-	if len(dirty.rakes[columns[len(columns)-1]]) >= span {
-		slice.dropCombs() // Rakes have taken over.
+	if len(dirty.fixedBases[columns[len(columns)-1]]) >= span {
+		slice.dropCombs() // Fixed-base tables have taken over.
 	}
 	keepsUpper, keepsReport := c.levelsWithSiblings(span) == c.levelsWithSiblings(from.span), from.live.report != nil
 	all := dirty
@@ -160,7 +160,7 @@ func (s *versionUpdate) moveReport(b *sumSet, old []Point, d *keyedDifference) {
 	report := make([]Point, 1+len(s.prover.slice.checker.top))
 	copy(report, old)
 	for level := range report {
-		if !b.raked.move(&report[level], d.rakes[level], &d.difference, 0, len(d.slots)) {
+		if !b.byFixedBases.move(&report[level], d.fixedBases[level], &d.difference, 0, len(d.slots)) {
 			b.move(&report[level], d.key(level), d.deltas)
 		}
 	}

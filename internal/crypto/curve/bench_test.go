@@ -108,19 +108,19 @@ func BenchmarkDeltas(b *testing.B) {
 		b.Run(fmt.Sprintf("%dx%dx%d", shape.shards, shape.columns, shape.terms), func(b *testing.B) {
 			measure(b, len(sums)*shape.terms, "term", func() { Sums(out, sums) })
 		})
-		b.Run(fmt.Sprintf("%dx%dx%d-rakes", shape.shards, shape.columns, shape.terms), func(b *testing.B) {
+		b.Run(fmt.Sprintf("%dx%dx%d-fixed-base", shape.shards, shape.columns, shape.terms), func(b *testing.B) {
 			pitch := Fine
 			if shape.terms >= minSortedTerms {
 				pitch = Coarse
 			}
-			// A node finds its rakes cold, so there are several copies.
-			copies, n := make([][]RakeSum, 60000/(len(sums)*shape.terms)), 0
+			// A node finds its fixed-base tables cold, so there are several copies.
+			copies, n := make([][]FixedBaseSum, 60000/(len(sums)*shape.terms)), 0
 			for i := range copies {
 				for _, sum := range sums {
-					copies[i] = append(copies[i], RakeSum{sum.Start, AppendRakes(nil, sum.Points, pitch), sum.Scalars})
+					copies[i] = append(copies[i], FixedBaseSum{sum.Start, AppendFixedBases(nil, sum.Points, pitch), sum.Scalars})
 				}
 			}
-			measure(b, len(sums)*shape.terms, "term", func() { n++; RakeSums(out, copies[n%len(copies)]) })
+			measure(b, len(sums)*shape.terms, "term", func() { n++; FixedBaseSums(out, copies[n%len(copies)]) })
 		})
 	}
 	combs, sums := make([]*Comb, 1200), make([]CombSum, 1200)

@@ -30,8 +30,8 @@ type kernel interface {
 	listAdder() listAdder
 	// recode writes the digits of eight weights, as many as the longest halves have.
 	recode(z *residueRows, weights *weightRow, how *sorting)
-	// fillRakes completes up to eight rakes from their first teeth.
-	fillRakes(rakes []Rake, pitch Pitch)
+	// fillFixedBases completes up to eight fixed-base tables from their first teeth.
+	fillFixedBases(fixedBases []FixedBase, pitch Pitch)
 	// applyStencil is Stencil.Apply.
 	applyStencil(out []Jacobian, s *Stencil, rows []Row)
 	// squareRoots replaces each element by a square root, or by 0 if it has none.

@@ -49,7 +49,7 @@ type accumulator struct {
 }
 
 // maxAccumulators is the most that share one inversion.
-const maxAccumulators = rakeBits / int(Fine)
+const maxAccumulators = fixedBaseBits / int(Fine)
 
 // vectorScratch is large, has no pointers and has only fields of whole cache
 // lines, so every vector in it is aligned.
@@ -190,10 +190,10 @@ func (k *vectorKernel) affine(count int, each func(n int, points *[lanes]Point, 
 	}
 }
 
-func (k *vectorKernel) fillRakes(rakes []Rake, pitch Pitch) {
+func (k *vectorKernel) fillFixedBases(fixedBases []FixedBase, pitch Pitch) {
 	s := k.scratch
 	var refs [lanes]ref
-	for lane, r := range rakes {
+	for lane, r := range fixedBases {
 		s.points[lane], refs[lane] = r[0], refTo(lane)
 	}
 	teeth := s.accumulators[:pitch.Teeth()-1]
@@ -206,7 +206,7 @@ func (k *vectorKernel) fillRakes(rakes []Rake, pitch Pitch) {
 		}
 	}
 	k.affine(len(teeth), func(n int, points *[lanes]Point, _ uint8) {
-		for lane, r := range rakes {
+		for lane, r := range fixedBases {
 			r[1+n] = points[lane]
 		}
 	})

@@ -21,7 +21,7 @@ const (
 	totalBlocks = 3
 	startsBlock = totalBlocks
 
-	// minSortedTerms and maxSortedTerms bound the sums that are sorted without rakes.
+	// minSortedTerms and maxSortedTerms bound the sums that are sorted without fixed-base tables.
 	minSortedTerms, maxSortedTerms = 32, blockPoints
 	// A plan is run once it has planDigits in all its columns, or planLists lists or blocks.
 	planDigits, planLists = 16 << 10, 16 << 10
@@ -83,7 +83,7 @@ type sortedSum struct {
 	first, positions int
 	from, to         int // its terms
 	digits           int // of each
-	// A term's digits go to one list further on each, or with rakes take one tooth further on.
+	// A term's digits go to one list further on each, or with fixed-base tables take one tooth further on.
 	listStep                        int
 	firstPlace, termStep, toothStep place
 }

@@ -71,7 +71,7 @@ func lightestJoins(set *digitSet, e eisenstein, loads []int) (best [2]join) {
 	return best
 }
 
-// sortingFor returns the quickest sorting for a sum without rakes (journal/rakes.md).
+// sortingFor returns the quickest sorting for a sum without fixed-base tables (journal/rakes.md).
 func sortingFor(terms int) *sorting {
 	switch {
 	case terms < 170:

@@ -13,7 +13,7 @@ type workspace struct {
 	tabled  evaluation            // Sums with few terms and long weights.
 	// orbited are the sums with more terms and long weights.
 	orbited [len(orbitRecodings)]evaluation
-	sorter  sorter     // The same with lanes, and sums of rakes.
+	sorter  sorter     // The same with lanes, and sums of fixed-base tables.
 	combed  evaluation // Sums of combs.
 	buckets buckets
 	mapper  mapper

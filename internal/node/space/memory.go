@@ -71,7 +71,7 @@ func (m *Memory) Review(pages Pages, allowance *pace.Allowance) {
 	m.terms.Hold(pages.Count)
 	for _, s := range m.shards.All() {
 		if s.Prover != nil {
-			s.Prover.ReviewRakes()
+			s.Prover.ReviewFixedBases()
 		}
 	}
 	m.reads.SetLargestPage(pages.LargestBytes)

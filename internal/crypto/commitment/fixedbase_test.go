@@ -65,7 +65,7 @@ func (s *busyShard) write(t *testing.T, batches, writes int) {
 	}
 }
 
-func TestOnlyABusyShardWithAmpleMemoryKeepsRakes(t *testing.T) {
+func TestOnlyABusyShardWithAmpleMemoryKeepsFixedBases(t *testing.T) {
 	s := newBusyShard(t)
 	for _, step := range []struct {
 		name            string
@@ -82,36 +82,36 @@ func TestOnlyABusyShardWithAmpleMemoryKeepsRakes(t *testing.T) {
 		{"few again", func() { s.budget.Hold(1 << 10) }, 1, 60, true},
 	} {
 		step.change()
-		if s.write(t, step.batches, step.writes); (s.budget.RakeBytes() > 0) != step.want {
-			t.Errorf("%s: got %d bytes of rakes", step.name, s.budget.RakeBytes())
+		if s.write(t, step.batches, step.writes); (s.budget.FixedBaseBytes() > 0) != step.want {
+			t.Errorf("%s: got %d bytes of fixed-base tables", step.name, s.budget.FixedBaseBytes())
 		}
 	}
 	s.primary.Close()
-	if s.backup.Close(); s.budget.RakeBytes() != 0 {
-		t.Errorf("%d bytes are left after Close", s.budget.RakeBytes())
+	if s.backup.Close(); s.budget.FixedBaseBytes() != 0 {
+		t.Errorf("%d bytes are left after Close", s.budget.FixedBaseBytes())
 	}
 }
 
-func TestRakesTakeOnlySpareMemory(t *testing.T) {
+func TestFixedBasesTakeOnlySpareMemory(t *testing.T) {
 	const roomBytes, batchBytes = 300 << 10, 150 << 10
 	s := newBusyShard(t)
 	s.budget.Spare(busyLimitBytes + roomBytes)
-	if s.write(t, 30, 60); s.budget.RakeBytes() < roomBytes || s.budget.RakeBytes() > roomBytes+batchBytes {
-		t.Errorf("rakes take %d bytes, want about %d", s.budget.RakeBytes(), roomBytes)
+	if s.write(t, 30, 60); s.budget.FixedBaseBytes() < roomBytes || s.budget.FixedBaseBytes() > roomBytes+batchBytes {
+		t.Errorf("fixed-base tables take %d bytes, want about %d", s.budget.FixedBaseBytes(), roomBytes)
 	}
 	for _, spareBytes := range []int64{busyLimitBytes * 3 / 4, busyLimitBytes / 4} {
 		s.budget.Spare(spareBytes)
-		s.primary.ReviewRakes()
-		if s.backup.ReviewRakes(); (s.budget.RakeBytes() > 0) != (spareBytes > busyLimitBytes/2) {
-			t.Errorf("with %d bytes to spare, idle shards keep %d of rakes", spareBytes, s.budget.RakeBytes())
+		s.primary.ReviewFixedBases()
+		if s.backup.ReviewFixedBases(); (s.budget.FixedBaseBytes() > 0) != (spareBytes > busyLimitBytes/2) {
+			t.Errorf("with %d bytes to spare, idle shards keep %d of fixed-base tables", spareBytes, s.budget.FixedBaseBytes())
 		}
 	}
 }
 
-func TestDamagedRakesGiveNoWrongData(t *testing.T) {
+func TestDamagedFixedBasesGiveNoWrongData(t *testing.T) {
 	s := newBusyShard(t)
 	s.write(t, 30, 60)
-	// A backup's points start with its rakes.
+	// A backup's points start with its fixed-base tables.
 	for _, p := range s.backup.CachedPoints()[:200] {
 		p.X[1] ^= 1
 	}
@@ -122,10 +122,10 @@ func TestDamagedRakesGiveNoWrongData(t *testing.T) {
 	s.write(t, 1, 60)
 }
 
-func TestNoCombIsMadeWhileRakesGrow(t *testing.T) {
+func TestNoCombIsMadeWhileFixedBasesGrow(t *testing.T) {
 	s := newBusyShard(t)
-	if s.write(t, 2, 60); s.budget.RakeBytes() == 0 || s.budget.CombBytes() != 0 {
-		t.Errorf("got %d bytes of rakes and %d of combs, want only rakes", s.budget.RakeBytes(), s.budget.CombBytes())
+	if s.write(t, 2, 60); s.budget.FixedBaseBytes() == 0 || s.budget.CombBytes() != 0 {
+		t.Errorf("got %d bytes of fixed-base tables and %d of combs, want only fixed-base tables", s.budget.FixedBaseBytes(), s.budget.CombBytes())
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestRakesGiveTheSameSums(t *testing.T) {
+func TestFixedBasesGiveTheSameSums(t *testing.T) {
 	eachKernel(t, func(t *testing.T, w *workspace, s *source) {
 		// The largest differences of digests have a carry for the last tooth.
 		var largest []Scalar
@@ -15,36 +15,36 @@ func TestRakesGiveTheSameSums(t *testing.T) {
 			largest = append(largest, *new(Scalar).SetBigInt(k.Lsh(k.Add(k, big.NewInt(e.a)), 104)))
 		}
 		for _, points := range [][]Point{append(s.points(300), Point{}), s.relatedPoints()} {
-			rakes := [2][]Rake{w.appendRakes(nil, points, Fine), w.appendRakes(nil, points, Coarse)}
+			fixedBases := [2][]FixedBase{w.appendFixedBases(nil, points, Fine), w.appendFixedBases(nil, points, Coarse)}
 			var sums []Sum
-			var raked []RakeSum
+			var byFixedBases []FixedBaseSum
 			for i, n := range slices.Concat(slices.Repeat([]int{1, 1, 1, 2, 9}, 30), []int{0, 30, 30, 200, 200, 700}) {
 				scalars := [][]Scalar{s.deltas(n), s.deltas(n), s.deltas(n), s.deltas(n), s.scalars(n, 2), draw(s, largest, n), draw(s, edgeScalars(), n)}[i%7]
 				for column := range 1 + i%3 {
 					sum := Sum{Start: draw(s, points, 1)[0], Scalars: scalars}
-					r := RakeSum{Start: sum.Start, Scalars: scalars}
+					r := FixedBaseSum{Start: sum.Start, Scalars: scalars}
 					for range n {
 						k := s.IntN(len(points))
 						// A few neighbours differ in their pitch.
-						sum.Points, r.Rakes = append(sum.Points, points[k]), append(r.Rakes, rakes[(i+column*(i%11/10))%2][k])
+						sum.Points, r.FixedBases = append(sum.Points, points[k]), append(r.FixedBases, fixedBases[(i+column*(i%11/10))%2][k])
 					}
-					sums, raked = append(sums, sum), append(raked, r)
+					sums, byFixedBases = append(sums, sum), append(byFixedBases, r)
 				}
 			}
 			got := slices.Repeat(points[:1], len(sums))
-			w.rakeSums(got, raked)
+			w.fixedBaseSums(got, byFixedBases)
 			s.check(t, got, sums)
 		}
 	})
 }
 
 // The other methods would hide a sorter that refused them.
-func TestRakesHaveAToothForEveryDelta(t *testing.T) {
+func TestFixedBasesHaveAToothForEveryDelta(t *testing.T) {
 	s, w := newSource(2), newFastWorkspace()
 	scalars := s.deltas(2000)
 	for _, pitch := range []Pitch{Fine, Coarse} {
-		sum := RakeSum{Rakes: slices.Repeat(w.appendRakes(nil, s.points(1), pitch), len(scalars)), Scalars: scalars}
-		if !newFastWorkspace().sorter.addRaked(make([]Point, 1), 0, []RakeSum{sum}) {
+		sum := FixedBaseSum{FixedBases: slices.Repeat(w.appendFixedBases(nil, s.points(1), pitch), len(scalars)), Scalars: scalars}
+		if !newFastWorkspace().sorter.addFixedBase(make([]Point, 1), 0, []FixedBaseSum{sum}) {
 			t.Errorf("pitch %d: the sum was refused", pitch)
 		}
 	}
