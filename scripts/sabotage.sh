@@ -297,14 +297,14 @@ sabotage "the check of a known page's leaves" 'want ErrDamaged' \
 sabotage "the checksum of a partial version's digests" 'wrong digest' \
 	internal/node/store/versions/trail.go ' || disk.Sum(p.Data) != p.Sum' ''
 
-sabotage "the check of a bough against its crest" 'FAIL: TestACrest' \
-	internal/crypto/page/crest.go ' || bough.Subtree(0, to-from) != c.nodes[node]' ''
+sabotage "the check of a bough against its upper nodes" 'FAIL: TestUpperNodes' \
+	internal/crypto/page/uppernodes.go ' || bough.Subtree(0, to-from) != c.nodes[node]' ''
 
 sabotage "the check of a cached value against its hash" 'FAIL' \
 	internal/node/store/valuecache/valuecache.go ' || sha256.Sum256(valueIn(guess)) != *hash' ''
 
 guard "the digest of a crown that a reader uses" internal/node/store/pages TestAReaderUsesACrownUnlessItIsDamaged \
-	internal/crypto/page/crest.go 'crown.cells, t[0]) != digest' 'crown.cells, t[0]) != digest && false'
+	internal/crypto/page/uppernodes.go 'crown.cells, t[0]) != digest' 'crown.cells, t[0]) != digest && false'
 
 guard "the hashes of values that are checked together" internal/node/store/valuecache TestWrongValuesAreDropped \
 	internal/node/store/valuecache/check.go 'check.sums[i] != records[i].ValueHash' 'false'

@@ -6,7 +6,7 @@ import (
 )
 
 // This file loads pages, and decides what to keep of them. A slot's first readers each hash its page from the
-// store's leaves. Then its crest is kept, so that a reader hashes an eighth. The whole page is kept only if it is read
+// store's leaves. Then its upper nodes are kept, so that a reader hashes an eighth. The whole page is kept only if it is read
 // very often or costs much. Both are believed only for their own digest, so neither can go stale.
 
 // A hashedPage is a page with its tree. It is immutable.
@@ -29,8 +29,8 @@ func (s *Service) cachedPage(src source, slot uint32) *keptPage {
 }
 
 const (
-	// A page's crest is kept by this reader of its slot.
-	crestReaders = 2
+	// A page's upper nodes are kept by this reader of its slot.
+	upperNodesReaders = 2
 	// A page that is longer than costlyPageBytes, or that the store does not cache, is kept by its fewReaders'th reader.
 	costlyPageBytes, fewReaders = 32 << 10, 4
 	// Any other saves each reader only a few microseconds. To keep all of a hot shard's for each epoch would cost
@@ -45,16 +45,16 @@ func (h *holding) noteKeptPage(epoch uint64) {
 	}
 }
 
-// addKept gives a lookup in w's slot what is kept of its page. room is the memory for a crest.
-func (s *Service) addKept(l *store.Lookup, w *wantedSlot, room *page.Crest) {
+// addKept gives a lookup in w's slot what is kept of its page. room is the memory for upper nodes.
+func (s *Service) addKept(l *store.Lookup, w *wantedSlot, room *page.UpperNodes) {
 	// The state only says where to look. It is the page that was checked.
 	if p := s.cachedPage(w.source, w.slot); p != nil && page.Within(l.Key, p.lo, p.hi) {
 		l.Excerpt = p.excerpt(l.Key)
 		return
 	}
 	// For a first reader, the store may make it from what the last write has left.
-	if s.pageMisses.Add(1); w.readers < crestReaders || w.readers > crestReaders && s.crests.get(w.name(), room) > 0 {
-		l.Crest = room
+	if s.pageMisses.Add(1); w.readers < upperNodesReaders || w.readers > upperNodesReaders && s.uppers.get(w.name(), room) > 0 {
+		l.UpperNodes = room
 	}
 }
 
@@ -67,10 +67,10 @@ func (s *Service) weighPage(w *wantedSlot, l *store.Lookup) {
 	if worth && l.PageBytes > 0 && s.mayKeepPage() && s.cachedPage(w.source, w.slot) == nil {
 		_, _ = s.loadPage(nil, w.source, l.Key, true) // Damage to another cell is for its reader to meet.
 	}
-	if l.Crest == nil && l.PageBytes > 0 && w.readers >= crestReaders && l.Tree.Cells() >= page.MinCrestCells {
-		var crest page.Crest
-		crest.Take(l.Tree, w.state.Values().Get(w.slot))
-		s.crests.put(w.name(), &crest)
+	if l.UpperNodes == nil && l.PageBytes > 0 && w.readers >= upperNodesReaders && l.Tree.Cells() >= page.MinUpperNodesCells {
+		var upper page.UpperNodes
+		upper.Take(l.Tree, w.state.Values().Get(w.slot))
+		s.uppers.put(w.name(), &upper)
 	}
 }
 

@@ -61,7 +61,7 @@ func (s *Service) keys(dst []byte, lookups []Lookup, admit func(bytes int) error
 	b, _ := pool.Get().(*keyBatch)
 	if b == nil {
 		n := 1 << sizeClass(len(lookups))
-		b = &keyBatch{wanted: make([]wantedSlot, n), stored: make([]store.Lookup, n), crests: make([]page.Crest, n)}
+		b = &keyBatch{wanted: make([]wantedSlot, n), stored: make([]store.Lookup, n), uppers: make([]page.UpperNodes, n)}
 	}
 	defer pool.Put(b)
 	b.waits = waits
@@ -91,7 +91,7 @@ type keyBatch struct {
 
 	wanted []wantedSlot
 	stored []store.Lookup
-	crests []page.Crest
+	uppers []page.UpperNodes
 }
 
 // keyBatches are kept by sizeClass, so that a read of one key does not wait with the memory of many.
@@ -102,7 +102,7 @@ func sizeClass(keys int) int { return min(bits.Len(uint(max(keys, 1)-1)), larges
 
 // ScratchBytes returns what a call of Keys holds for so many keys beside their proofs, even while it waits.
 func ScratchBytes(keys int) int64 {
-	return int64(unsafe.Sizeof(wantedSlot{})+unsafe.Sizeof(store.Lookup{})+unsafe.Sizeof(page.Crest{})) << sizeClass(keys)
+	return int64(unsafe.Sizeof(wantedSlot{})+unsafe.Sizeof(store.Lookup{})+unsafe.Sizeof(page.UpperNodes{})) << sizeClass(keys)
 }
 
 // answer does some of the lookups in one turn. Finding a source and wording a
@@ -159,7 +159,7 @@ func (b *keyBatch) proveAll(t *line.Turn, lookups []Lookup) {
 		if w := &wanted[i]; w.err == nil && b.refusal == nil && t.Line() != nil {
 			l := &stored[i]
 			l.Version, l.Key, l.NoDisk = w.state, lookups[i].Key, b.waits == noWait
-			s.addKept(l, w, &b.crests[i])
+			s.addKept(l, w, &b.uppers[i])
 		}
 	}
 	defer s.cfg.Store.Look(stored)()

@@ -28,7 +28,7 @@ func (s *Service) Publish(n *wire.Notice, versions []*store.Version) error {
 		return err
 	}
 	s.openings.age()
-	s.crests.age()
+	s.uppers.age()
 	s.pages.age()
 
 	v.clock = old.clock.hear(n, v.latest().root.Time, s.cfg.Uptime())

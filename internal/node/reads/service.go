@@ -90,7 +90,7 @@ type Service struct {
 	heat      heat
 	backlog   backlog
 	openings  slotCache[opening]
-	crests    slotCache[page.Crest]
+	uppers    slotCache[page.UpperNodes]
 	pages     *cache[scheme.Scalar, *keptPage] // by digest
 	oldCuts   *cache[cutName, *cut]
 	oldRoots  *cache[uint64, *Root]
@@ -103,12 +103,12 @@ type Service struct {
 
 // The most that each cache takes of Config.MemoryBytes, in sixteenths.
 const (
-	windowShare   = 4
-	oldCutsShare  = 2
-	openingsShare = 4
-	crestsShare   = 3
-	pagesShare    = 3
-	oldRootsBytes = 1 << 20
+	windowShare     = 4
+	oldCutsShare    = 2
+	openingsShare   = 4
+	upperNodesShare = 3
+	pagesShare      = 3
+	oldRootsBytes   = 1 << 20
 )
 
 // New returns a Service that refuses every read until the first Publish.
@@ -128,7 +128,7 @@ func New(cfg Config) (*Service, error) {
 		lines:     newLines(cfg.Cores, cfg.MemoryBytes),
 		large:     largePages{limitBytes: cfg.MemoryBytes, room: semaphore.NewWeighted(cfg.MemoryBytes)},
 		openings:  slotCache[opening]{limitBytes: cfg.MemoryBytes / 16 * openingsShare},
-		crests:    slotCache[page.Crest]{limitBytes: cfg.MemoryBytes / 16 * crestsShare},
+		uppers:    slotCache[page.UpperNodes]{limitBytes: cfg.MemoryBytes / 16 * upperNodesShare},
 		pages:     newCache[scheme.Scalar, *keptPage](cfg.MemoryBytes / 16 * pagesShare),
 		oldCuts:   newCache[cutName, *cut](cfg.MemoryBytes / 16 * oldCutsShare),
 		oldRoots:  newCache[uint64, *Root](oldRootsBytes),
@@ -191,7 +191,7 @@ func (s *Service) Counts() Counts {
 	return Counts{
 		Proofs: s.proofs.Load(), PageMisses: s.pageMisses.Load(),
 		OpeningMisses: s.openingMisses.Load(), SlowOpenings: s.slowOpenings.Load(), SealerRequests: s.sealerRequests.Load(),
-		CacheBytes: s.openings.bytes() + s.crests.bytes() + s.pages.bytes() + s.view.Load().windowBytes + s.oldCuts.bytes() + s.oldRoots.bytes(),
+		CacheBytes: s.openings.bytes() + s.uppers.bytes() + s.pages.bytes() + s.view.Load().windowBytes + s.oldCuts.bytes() + s.oldRoots.bytes(),
 	}
 }
 

@@ -103,7 +103,7 @@ const pinchedShare = 8
 // Pinch says whether the node is so short of memory that it holds writes back.
 func (s *Service) Pinch(short bool) {
 	s.openings.pinch(short)
-	s.crests.pinch(short)
+	s.uppers.pinch(short)
 }
 
 func (c *slotCache[V]) pinch(short bool) {

@@ -21,7 +21,7 @@ type sketch struct {
 	number     uint64
 	signedRoot []byte
 	used       []bool // by shard number
-	crown      commitment.Crown
+	upperSums  commitment.UpperSums
 	index      *chronicle.Index
 }
 
@@ -36,7 +36,7 @@ func (h *history) sketchOf(number uint64) *sketch {
 
 // keepSketch makes the sketch of e, and drops those that state can no longer prove.
 func (h *history) keepSketch(e *pastEpoch, index *chronicle.Index, state *ledger.State) {
-	k := &sketch{e.number, e.signedRoot, make([]bool, len(e.Shards)), e.Top.Crown(), index}
+	k := &sketch{e.number, e.signedRoot, make([]bool, len(e.Shards)), e.Top.UpperSums(), index}
 	for i, shard := range e.Shards {
 		k.used[i] = shard.InRoot()
 	}
@@ -93,7 +93,7 @@ func (s *Service) answerSketch(newest *view.View, k *sketch, r *wire.EpochReques
 			}
 		}
 		end, _ := slices.BinarySearch(numbers, (numbers[0]/size+1)*size)
-		for i, opening := range newest.Top.OpenUnder(k.crown, changes, numbers[:end]) {
+		for i, opening := range newest.Top.OpenUnder(k.upperSums, changes, numbers[:end]) {
 			reply.Shards = append(reply.Shards, view.SealedShard(family[numbers[i]%size], opening))
 		}
 		numbers = numbers[end:]

@@ -62,10 +62,10 @@ func TestAReaderUsesACrownUnlessItIsDamaged(t *testing.T) {
 			(*[unsafe.Sizeof(page.Crown{})]byte)(unsafe.Pointer(&s.Cache(0).Crowns()[0]))[100] ^= 1
 		}
 		for i := range 100 {
-			want, got := look(s, v, numbered(i)), []store.Lookup{{Version: v, Key: numbered(i), Crest: new(page.Crest)}}
+			want, got := look(s, v, numbered(i)), []store.Lookup{{Version: v, Key: numbered(i), UpperNodes: new(page.UpperNodes)}}
 			done, l := s.Look(got), &got[0]
-			if l.Err != nil || l.PageRead || (l.Crest == nil) != damaged {
-				t.Fatalf("damaged=%v, key %d: error %v, read %v, crest %v", damaged, i, l.Err, l.PageRead, l.Crest != nil)
+			if l.Err != nil || l.PageRead || (l.UpperNodes == nil) != damaged {
+				t.Fatalf("damaged=%v, key %d: error %v, read %v, upper nodes %v", damaged, i, l.Err, l.PageRead, l.UpperNodes != nil)
 			}
 			for from, to := 0, 100; to-from > 1; {
 				middle := page.Middle(from, to)

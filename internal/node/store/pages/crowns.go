@@ -25,9 +25,9 @@ func (b *ShardCache) crownOf(slot uint32, pages int) *page.Crown {
 	return &b.crowns[slot]
 }
 
-// giveCrest reports whether c is the crest of a page of v, or has been made so from its crown. The caller holds mu, at
+// giveUpperNodes reports whether c has the upper nodes of a page of v, or has got them from its crown. The caller holds mu, at
 // least for reading.
-func (b *ShardCache) giveCrest(c *page.Crest, params *scheme.Params, v *Version, slot uint32) bool {
+func (b *ShardCache) giveUpperNodes(c *page.UpperNodes, params *scheme.Params, v *Version, slot uint32) bool {
 	digest := v.Values().Get(slot)
 	return c.IsOf(digest) ||
 		c != nil && int(slot) < len(b.crowns) && c.TakeCrown(&b.crowns[slot], params, v.Shard(), slot, digest)

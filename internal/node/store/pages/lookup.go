@@ -17,7 +17,7 @@ import (
 type Excerpt struct {
 	Index int // of Cell in its page
 	Cell  page.Cell
-	Tree  page.Tree // if it was made with a Crest, right only along the path of Cell
+	Tree  page.Tree // if it was made with UpperNodes, right only along the path of Cell
 }
 
 // A Lookup asks for one key of one version, and holds the answer.
@@ -25,8 +25,8 @@ type Lookup struct {
 	Version *Version
 	Key     []byte
 	NoDisk  bool // fail with ErrOnDisk rather than wait for it, or for a job that is changing the page
-	// Crest, unless nil, may be that of the page, or else is room for it. It is nil afterwards unless it was used.
-	Crest *page.Crest
+	// UpperNodes, unless nil, may be those of the page, or else is room for them. It is nil afterwards unless they were used.
+	UpperNodes *page.UpperNodes
 	// The caller may give the Excerpt, if it has the page already.
 	Excerpt
 	// Value is that of the key's record, checked against its hash. It is nil if there is no
@@ -201,8 +201,8 @@ func (s *Memory) lookInMemory(h *looker, lookups []Lookup) {
 		if l.Version == nil {
 			continue
 		}
-		v, b, crest := l.Version, s.cache.shard(l.Version.Shard()), l.Crest
-		l.Crest = nil
+		v, b, upper := l.Version, s.cache.shard(l.Version.Shard()), l.UpperNodes
+		l.UpperNodes = nil
 		if b.noteRead(); l.Tree != nil {
 			continue
 		}
@@ -216,9 +216,9 @@ func (s *Memory) lookInMemory(h *looker, lookups []Lookup) {
 				s.values.Prefetch(&l.Cell.ValueHash)
 			}
 			lo, hi := v.Dir().Fence(i), v.Dir().Fence(i+1)
-			if b.giveCrest(crest, &s.params, v, l.slot) {
-				from, to := crest.Bough(l.Index)
-				l.Crest = crest
+			if b.giveUpperNodes(upper, &s.params, v, l.slot) {
+				from, to := upper.Bough(l.Index)
+				l.UpperNodes = upper
 				e, lo, hi = e.Cells(from, to, lo, hi)
 			}
 			h.Add(l.slot, lo, hi, e)
@@ -227,16 +227,16 @@ func (s *Memory) lookInMemory(h *looker, lookups []Lookup) {
 	h.Forest.Hash()
 	for k, l := range found {
 		v, tree, sound := l.Version, h.Forest.Tree(k), false
-		if l.Crest == nil {
+		if l.UpperNodes == nil {
 			sound = page.TreeDigest(s.params, v.Shard(), l.slot, tree.Cells(), tree.Subtree(0, tree.Cells())) == v.Values().Get(l.slot)
 		} else {
-			tree = h.newTree(l.Crest.TreeLength())
-			sound = l.Crest.Graft(tree, l.Index, h.Forest.Tree(k))
+			tree = h.newTree(l.UpperNodes.TreeLength())
+			sound = l.UpperNodes.Graft(tree, l.Index, h.Forest.Tree(k))
 		}
 		if sound && l.Cell.Hash() == tree.Subtree(l.Index, l.Index+1) {
 			l.Tree = tree
 		} else {
-			l.Crest = nil
+			l.UpperNodes = nil
 		}
 	}
 }

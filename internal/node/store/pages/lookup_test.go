@@ -16,7 +16,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store"
 )
 
-func TestACrestSparesNoCheckOfTheCellsThatAProofShows(t *testing.T) {
+func TestUpperNodesSpareNoCheckOfTheCellsThatAProofShows(t *testing.T) {
 	const records = 100
 	s := openStore(t, vfs.NewMem(), testOptions(2*records, 16, 16))
 	var writes []wire.Write
@@ -26,24 +26,24 @@ func TestACrestSparesNoCheckOfTheCellsThatAProofShows(t *testing.T) {
 	v := seal(t, s, s.Empty(0, nil, nil), writes)
 	slot, p, tree, err := s.PageTree(new(store.PageRoom), v, numbered(0))
 	check(t, err)
-	var crest page.Crest
-	crest.Take(tree, v.Values().Get(slot))
-	usesCrest := func(i int) bool {
-		l := []store.Lookup{{Version: v, Key: p.Records[i].Key, Crest: &crest}}
+	var upper page.UpperNodes
+	upper.Take(tree, v.Values().Get(slot))
+	usesUpperNodes := func(i int) bool {
+		l := []store.Lookup{{Version: v, Key: p.Records[i].Key, UpperNodes: &upper}}
 		defer s.Look(l)()
 		if want := p.Cell(i); l[0].Err != nil || l[0].Index != i || l[0].Cell.Hash() != want.Hash() {
 			t.Fatalf("cell %d: got %+v", i, l[0])
 		}
-		return l[0].Crest != nil
+		return l[0].UpperNodes != nil
 	}
 	for i := range records {
-		if !usesCrest(i) {
-			t.Errorf("cell %d was found without the crest", i)
+		if !usesUpperNodes(i) {
+			t.Errorf("cell %d was found without the upper nodes", i)
 		}
 	}
 	cached := s.Cache(0).Entries(slot)
 	cached.Rest().Leaf()[20] ^= 1
-	if usesCrest(0) {
+	if usesUpperNodes(0) {
 		t.Error("a path was made from a damaged leaf")
 	}
 }
@@ -79,23 +79,23 @@ func TestALookGivesNoCellThatHasRottedInMemory(t *testing.T) {
 			}
 		},
 	} {
-		for _, withCrest := range []bool{false, true} {
+		for _, withUpper := range []bool{false, true} {
 			s := openStore(t, vfs.NewMem(), testOptions(16, 16))
 			v := seal(t, s, s.Empty(0, nil, nil), puts(0, 60, []byte("value")))
 			slot, p, tree, err := s.PageTree(new(store.PageRoom), v, v.Dir().Fence(1))
 			check(t, err)
 			lookups, leaves := make([]store.Lookup, len(p.Records)), make([]page.Hash, len(p.Records))
 			for i, r := range p.Records {
-				if lookups[i], leaves[i] = (store.Lookup{Version: v, Key: r.Key}), tree.Subtree(i, i+1); withCrest {
-					lookups[i].Crest = new(page.Crest)
-					lookups[i].Crest.Take(tree, v.Values().Get(slot))
+				if lookups[i], leaves[i] = (store.Lookup{Version: v, Key: r.Key}), tree.Subtree(i, i+1); withUpper {
+					lookups[i].UpperNodes = new(page.UpperNodes)
+					lookups[i].UpperNodes.Take(tree, v.Values().Get(slot))
 				}
 			}
 			rot(s, v)
 			done := s.Look(lookups)
 			for i, l := range lookups {
 				if l.Err == nil && l.Cell.Hash() != leaves[i] {
-					t.Errorf("with rot in %s, and a crest: %v, cell %d is given as %+v", name, withCrest, i, l.Cell)
+					t.Errorf("with rot in %s, and upper nodes: %v, cell %d is given as %+v", name, withUpper, i, l.Cell)
 				}
 			}
 			done()

@@ -2,25 +2,25 @@ package page
 
 import "github.com/shardroot/shardroot/internal/crypto/scheme"
 
-// A Crest is the top of a page's tree, down to its boughs. Whoever has one proves a cell by hashing
-// its bough alone, which is an eighth of the page. The zero Crest is that of no page.
-type Crest struct {
+// UpperNodes are the upper Merkle nodes of a page's tree, down to its boughs. Whoever has them proves a cell by hashing
+// its bough alone, which is an eighth of the page. The zero value is that of no page.
+type UpperNodes struct {
 	digest scheme.Scalar
 	cells  int
 	// nodes[i] has the children nodes[2*i+2] and nodes[2*i+3]. The top itself is left out.
 	nodes [2*boughs - 2]Hash
 }
 
-// MinCrestCells is the size from which a Crest saves more than it costs.
-const MinCrestCells = 6 * boughs
+// MinUpperNodesCells is the size from which UpperNodes save more than they cost.
+const MinUpperNodesCells = 6 * boughs
 
-// Take makes c the Crest of a tree of at least MinCrestCells, which has been checked against a digest.
-func (c *Crest) Take(t Tree, digest scheme.Scalar) {
+// Take makes c the UpperNodes of a tree of at least MinUpperNodesCells, which has been checked against a digest.
+func (c *UpperNodes) Take(t Tree, digest scheme.Scalar) {
 	c.digest, c.cells = digest, t.Cells()
 	c.takeBelow(t, -1, 0, c.cells)
 }
 
-func (c *Crest) takeBelow(t Tree, node, from, to int) {
+func (c *UpperNodes) takeBelow(t Tree, node, from, to int) {
 	if left, middle := 2*node+2, Middle(from, to); left < len(c.nodes) {
 		c.nodes[left], c.nodes[left+1] = t.Subtree(from, middle), t.Subtree(middle, to)
 		c.takeBelow(t, left, from, middle)
@@ -28,9 +28,9 @@ func (c *Crest) takeBelow(t Tree, node, from, to int) {
 	}
 }
 
-// TakeCrown makes c the Crest of a slot's page from a Crown, and reports whether that leads to the page's digest.
-func (c *Crest) TakeCrown(crown *Crown, params *scheme.Params, shard, slot uint32, digest scheme.Scalar) bool {
-	if crown.digest != digest || crown.cells < MinCrestCells || crown.cells > maxPlanCells {
+// TakeCrown makes c the UpperNodes of a slot's page from a Crown, and reports whether that leads to the page's digest.
+func (c *UpperNodes) TakeCrown(crown *Crown, params *scheme.Params, shard, slot uint32, digest scheme.Scalar) bool {
+	if crown.digest != digest || crown.cells < MinUpperNodesCells || crown.cells > maxPlanCells {
 		return false
 	}
 	var t [1 + len(c.nodes)]Hash // t[i] has the children t[2*i+1] and t[2*i+2]
@@ -52,11 +52,13 @@ func (c *Crest) TakeCrown(crown *Crown, params *scheme.Params, shard, slot uint3
 }
 
 // IsOf reports whether c, which may be nil, is that of the page with a digest.
-func (c *Crest) IsOf(digest scheme.Scalar) bool { return c != nil && c.cells > 0 && c.digest == digest }
+func (c *UpperNodes) IsOf(digest scheme.Scalar) bool {
+	return c != nil && c.cells > 0 && c.digest == digest
+}
 
 // descend returns the bough that holds a cell, and its cells [from, to). Unless t is nil,
 // it puts there the siblings that it passes.
-func (c *Crest) descend(t Tree, cell int) (node, from, to int) {
+func (c *UpperNodes) descend(t Tree, cell int) (node, from, to int) {
 	node, to = -1, c.cells
 	for range boughDepth {
 		middle := Middle(from, to)
@@ -74,17 +76,17 @@ func (c *Crest) descend(t Tree, cell int) (node, from, to int) {
 }
 
 // Bough returns the cells [from, to) of the bough that holds a cell.
-func (c *Crest) Bough(cell int) (from, to int) {
+func (c *UpperNodes) Bough(cell int) (from, to int) {
 	_, from, to = c.descend(nil, cell)
 	return from, to
 }
 
 // TreeLength returns the length of the page's Tree.
-func (c *Crest) TreeLength() int { return 2*c.cells - 1 }
+func (c *UpperNodes) TreeLength() int { return 2*c.cells - 1 }
 
 // Graft reports whether bough is the tree of the bough that holds a cell. If so t, which has
 // TreeLength, gets that cell's leaf and every hash of its path. The rest of t means nothing.
-func (c *Crest) Graft(t Tree, cell int, bough Tree) bool {
+func (c *UpperNodes) Graft(t Tree, cell int, bough Tree) bool {
 	node, from, to := c.descend(t, cell)
 	if cell >= to || bough.Cells() != to-from || bough.Subtree(0, to-from) != c.nodes[node] {
 		return false

@@ -7,16 +7,16 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 )
 
-func TestACrestAndABoughGiveEachCellsPath(t *testing.T) {
-	for _, cells := range []int{MinCrestCells, 49, 63, 64, 65, 127, 300} {
+func TestUpperNodesAndABoughGiveEachCellsPath(t *testing.T) {
+	for _, cells := range []int{MinUpperNodesCells, 49, 63, 64, 65, 127, 300} {
 		var p Page
 		for i := range cells {
 			p.Records = append(p.Records, Record{Key: fmt.Appendf(nil, "%03d", i)})
 		}
-		var c Crest
+		var c UpperNodes
 		whole := p.Tree()
 		if c.Take(whole, scheme.Scalar{7}); !c.IsOf(scheme.Scalar{7}) || c.IsOf(scheme.Scalar{8}) {
-			t.Fatal("a Crest does not know its digest")
+			t.Fatal("UpperNodes do not know their digest")
 		}
 		for cell := range cells {
 			from, to := c.Bough(cell)

@@ -9,7 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 )
 
-func TestACrownAndAFamilyGiveTheTopsOpenings(t *testing.T) {
+func TestUpperSumsAndAFamilyGiveTheTopsOpenings(t *testing.T) {
 	for _, radices := range [][]int{{5}, {3, 4}, {2, 2, 3, 2}} {
 		r := newRegistry(t, scheme.Shape{Top: radices, Lower: []int{2}})
 		later := r.top.Update([]commitment.TopChange{{Shard: 1, Lo: []byte("another"), Hi: []byte("range")}})
@@ -19,7 +19,7 @@ func TestACrownAndAFamilyGiveTheTopsOpenings(t *testing.T) {
 				family = append(family, change(shard, r.reports[shard]))
 			}
 			for i, other := range []*commitment.Top{r.Top(), r.top, later} {
-				if got, want := other.OpenUnder(r.top.Crown(), family, shards), r.top.Open(shards); !reflect.DeepEqual(got, want) {
+				if got, want := other.OpenUnder(r.top.UpperSums(), family, shards), r.top.Open(shards); !reflect.DeepEqual(got, want) {
 					t.Errorf("%v, by top %d: the openings of %v differ", radices, i, shards)
 				}
 			}
