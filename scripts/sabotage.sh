@@ -923,17 +923,17 @@ guard "the outcomes of a replica that is reset" internal/node/replica TestR7ARep
 guard "a split's priority over offers" internal/testing/sim TestAShardThatOffers \
 	internal/node/reshape/reshape.go ' || s.State().SplitTo != 0 && p.readyToSplit(s)' ''
 
-guard "the comparison of an extract with its slot" internal/node/store/pages TestAidsGiveThePrimarysState \
+guard "the comparison of a multiproof with its slot" internal/node/store/pages TestAidsGiveThePrimarysState \
 	internal/node/store/pages/apply.go 'oldAndNew[2*n] != v.Values().Get(slot)' 'oldAndNew[2*n] != v.Values().Get(slot) && false'
 
-guard "a deletion's neighbours in an extract" internal/node/store/pages TestAnExtractForOtherWrites \
-	internal/node/store/pages/extract.go 'len(changes) > 0 && changes[0].Deleted && bytes' 'false && bytes'
+guard "a deletion's neighbours in a multiproof" internal/node/store/pages TestAMultiproofForOtherWrites \
+	internal/node/store/pages/multiproof.go 'len(changes) > 0 && changes[0].Deleted && bytes' 'false && bytes'
 
-guard "each write's cell in an extract" internal/node/store/pages TestAnExtractForOtherWrites \
-	internal/node/store/pages/extract.go '!ok || !b.patchesHold(order)' '!ok'
+guard "each write's cell in a multiproof" internal/node/store/pages TestAMultiproofForOtherWrites \
+	internal/node/store/pages/multiproof.go '!ok || !b.patchesHold(order)' '!ok'
 
-guard "the page's own end, for an append under an extract" internal/node/store/pages TestExtractsGiveTheSameSplits \
-	internal/node/store/pages/extract.go 'last.At+last.Old < cells' 'last.At < 0'
+guard "the page's own end, for an append under a multiproof" internal/node/store/pages TestMultiproofsGiveTheSameSplits \
+	internal/node/store/pages/multiproof.go 'last.At+last.Old < cells' 'last.At < 0'
 
 guard "a retry's search of the unsealed batches" internal/node/replica TestRetriesFindTheirWrites \
 	internal/node/replica/primary.go '{ return b.await(id, t) }' '{ return false }'
@@ -956,7 +956,7 @@ guard "the silence of a briefed backup" internal/testing/sim TestABriefedBatchIs
 guard "interim seals for a backup that relieves another" internal/testing/sim TestTheDeathOfAnAttester \
 	internal/sealer/cadence/hurry.go 'if r.Relieves {' 'if false {'
 
-guard "a full link's rest from extracts" internal/testing/sim TestAFullLinkCarries \
+guard "a full link's rest from multiproofs" internal/testing/sim TestAFullLinkCarries \
 	internal/node/aids/take.go 'p.Pulse.Count >= m.Pulses+overtakingPulses' 'false'
 
 guard "computing a briefed batch that a seal has passed by" internal/testing/sim TestABackupThatBriefs \

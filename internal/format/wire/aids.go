@@ -9,9 +9,9 @@ type Promise uint8
 
 // The parts of a Promise.
 const (
-	ExtractFollows Promise = 1 << iota // from the primary
-	BriefsFollow                       // from the primary and the other backup
-	BriefIsOwed                        // by the receiver, to the other backup
+	MultiproofFollows Promise = 1 << iota // from the primary
+	BriefsFollow                          // from the primary and the other backup
+	BriefIsOwed                           // by the receiver, to the other backup
 )
 
 // Has reports whether p includes any of the parts.
@@ -30,7 +30,7 @@ func (m *Aids) Walk(c *codec.C) {
 	codec.List(c, &m.List)
 }
 
-// An Aid is the extract or the brief of one batch, as package store makes them.
+// An Aid is the multiproof or the brief of one batch, as package store makes them.
 type Aid struct {
 	Shard   uint32
 	Batch   Position

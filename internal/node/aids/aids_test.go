@@ -24,7 +24,7 @@ func TestABriefNeedsTwoSenders(t *testing.T) {
 		"one sends twice":   {1, brief(batch, "a"), "", false},
 		"a stranger agrees": {4, brief(batch, "a"), "", false},
 		"for another batch": {2, brief(twin, "a"), "", false},
-		"as an extract":     {2, wire.Aid{Batch: batch, Data: []byte("a")}, "", false},
+		"as a multiproof":   {2, wire.Aid{Batch: batch, Data: []byte("a")}, "", false},
 	} {
 		var in Inbox
 		in.Add(1, brief(batch, "a"), 0)

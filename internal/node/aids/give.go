@@ -12,7 +12,7 @@ import (
 
 // This file gives aids to the backups that ask for them, and take.go takes them (R19, R20).
 //
-//	primary ── batch, then extract ──> backup ── attests
+//	primary ── batch, then multiproof ──> backup ── attests
 //	   │                                 │ brief
 //	   └────── batch, then brief ────> backup that stands by
 
@@ -62,8 +62,8 @@ func (x *Exchange) choosePromises(s *shards.Shard, batch *replica.Batch) {
 		var promise wire.Promise
 		if p := x.peers.Get(id); p == nil {
 			continue
-		} else if peers.Lists(p.Pulse.WantsExtracts, s.Shard()) && !x.peers.Silent(p) {
-			promise = wire.ExtractFollows
+		} else if peers.Lists(p.Pulse.WantsMultiproofs, s.Shard()) && !x.peers.Silent(p) {
+			promise = wire.MultiproofFollows
 		}
 		if id == briefed {
 			promise = wire.BriefsFollow
@@ -130,10 +130,10 @@ func (x *Exchange) send(s *shards.Shard, batches []*replica.Batch, uses []Use) {
 	for i, batch := range batches {
 		owed, given := x.owedAids(s, batch), false
 		for _, to := range owed {
-			p, aid := x.peers.Get(to.peer), wire.Aid{Shard: s.Shard(), Batch: batch.Position, Data: uses[i].Extract}
+			p, aid := x.peers.Get(to.peer), wire.Aid{Shard: s.Shard(), Batch: batch.Position, Data: uses[i].Multiproof}
 			// Each aid has bytes of its own, since Flush gives them away.
 			switch {
-			case p == nil || !to.Has(wire.ExtractFollows|wire.BriefsFollow):
+			case p == nil || !to.Has(wire.MultiproofFollows|wire.BriefsFollow):
 				continue
 			case to.Has(wire.BriefsFollow):
 				aid.IsBrief, aid.Data = true, spare.Copy(uses[i].Brief)

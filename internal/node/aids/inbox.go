@@ -36,8 +36,8 @@ func (in *Inbox) find(from wire.Peer, batch wire.Position, isBrief bool) *kept {
 	return nil
 }
 
-// Extract returns what the primary has sent as the extract of a batch, and whether it has.
-func (in *Inbox) Extract(batch wire.Position, primary wire.Peer) (extract []byte, came bool) {
+// Multiproof returns what the primary has sent as the multiproof of a batch, and whether it has.
+func (in *Inbox) Multiproof(batch wire.Position, primary wire.Peer) (multiproof []byte, came bool) {
 	if k := in.find(primary, batch, false); k != nil {
 		return k.Data, true
 	}

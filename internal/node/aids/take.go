@@ -19,16 +19,16 @@ import (
 const (
 	// An attestation reaches the sealers within one part in attestPart of an epoch.
 	attestPart = 16
-	// A link has no room for extracts if overtakingPulses pass one on its way.
+	// A link has no room for multiproofs if overtakingPulses pass one on its way.
 	overtakingPulses = 3
 )
 
 // aided is a backup's side of one shard's aids.
 type aided struct {
 	Inbox
-	briefed                bool // an unsealed batch may be
-	extractRest, briefRest Rest
-	awaited                *replica.Batch // the first that waits for aids, as of the last advance
+	briefed                   bool // an unsealed batch may be
+	multiproofRest, briefRest Rest
+	awaited                   *replica.Batch // the first that waits for aids, as of the last advance
 }
 
 // A Use is what a job applies one batch with, and what it makes of it.
@@ -56,8 +56,8 @@ func (x *Exchange) askFor(s *shards.Shard) {
 	if p == nil {
 		return
 	}
-	if !aidedOf(s).extractRest.Lasts(now) && !linkTo(p).extractRest.Lasts(now) {
-		p.Draft.WantsExtracts = append(p.Draft.WantsExtracts, s.Shard())
+	if !aidedOf(s).multiproofRest.Lasts(now) && !linkTo(p).multiproofRest.Lasts(now) {
+		p.Draft.WantsMultiproofs = append(p.Draft.WantsMultiproofs, s.Shard())
 	}
 	if s.Serves() && x.reliesOnOther(s) && x.StandsBy(s) {
 		p.Draft.WantsBriefs = append(p.Draft.WantsBriefs, s.Shard())
@@ -76,7 +76,7 @@ func (x *Exchange) Receive(from wire.Peer, m *wire.Aids) {
 		return
 	}
 	if p.Pulse.Count >= m.Pulses+overtakingPulses {
-		linkTo(p).extractRest.Begin(now, x.session.Interval())
+		linkTo(p).multiproofRest.Begin(now, x.session.Interval())
 	}
 	for _, aid := range m.List {
 		s := x.shards.Get(aid.Shard)
@@ -157,12 +157,12 @@ func (x *Exchange) relieve(s *shards.Shard) {
 
 // awaitsAids reports whether the aids that were promised for a batch are still worth waiting for.
 func (x *Exchange) awaitsAids(s *shards.Shard, batch *replica.Batch) bool {
-	if !batch.Promise.Has(wire.ExtractFollows | wire.BriefsFollow) {
+	if !batch.Promise.Has(wire.MultiproofFollows | wire.BriefsFollow) {
 		return false
 	}
 	state, now, epoch := s.State(), x.env.Now(), x.session.Interval()
-	_, came := aidedOf(s).Extract(batch.Position, state.Primary)
-	deadline, rest, hopeful := batch.LinkedAt()+epoch, &aidedOf(s).extractRest, true
+	_, came := aidedOf(s).Multiproof(batch.Position, state.Primary)
+	deadline, rest, hopeful := batch.LinkedAt()+epoch, &aidedOf(s).multiproofRest, true
 	if batch.Promise.Has(wire.BriefsFollow) {
 		_, came = aidedOf(s).Brief(batch.Position, state.Primary, x.otherBackup(s))
 		deadline, rest, hopeful = x.briefDeadline(s, batch), &aidedOf(s).briefRest, x.reliesOnOther(s)
@@ -178,7 +178,7 @@ func (x *Exchange) awaitsAids(s *shards.Shard, batch *replica.Batch) bool {
 	if batch.Promise.Has(wire.BriefsFollow) && batch.Seq > state.Cut.Seq {
 		x.relieve(s)
 	}
-	batch.Promise &^= wire.ExtractFollows | wire.BriefsFollow
+	batch.Promise &^= wire.MultiproofFollows | wire.BriefsFollow
 	x.counts.Failed++
 	return false
 }
@@ -200,12 +200,12 @@ func (x *Exchange) Plan(s *shards.Shard, batches []*replica.Batch) []Use {
 	for i, batch := range batches {
 		a := &uses[i]
 		for _, to := range x.owedAids(s, batch) {
-			a.WantsExtract, a.WantsBrief = a.WantsExtract || to.Has(wire.ExtractFollows), a.WantsBrief || to.Has(wire.BriefsFollow)
+			a.WantsMultiproof, a.WantsBrief = a.WantsMultiproof || to.Has(wire.MultiproofFollows), a.WantsBrief || to.Has(wire.BriefsFollow)
 		}
 		if s.Leads() {
 			continue
 		}
-		a.Given, _ = aidedOf(s).Extract(batch.Position, s.State().Primary)
+		a.Given, _ = aidedOf(s).Multiproof(batch.Position, s.State().Primary)
 		// Briefs that were given up on are still good once nothing is left to attest.
 		standsBy := batch.Promise.Has(wire.BriefsFollow) && x.reliesOnOther(s) || batch.Seq <= s.State().Cut.Seq
 		if standsBy && len(batch.Body.Parts()) == 0 {
@@ -238,9 +238,9 @@ func (x *Exchange) Finish(s *shards.Shard, batches []*replica.Batch, uses []Use)
 		case a.Agreed != nil:
 			x.aidFailed(&aidedOf(s).briefRest)
 		case a.Refused:
-			x.aidFailed(&aidedOf(s).extractRest)
+			x.aidFailed(&aidedOf(s).multiproofRest)
 		case len(a.Given) > 0:
-			x.counts.Extracted++
+			x.counts.WithMultiproof++
 		}
 		x.keptBytes -= aidedOf(s).Drop(batch.Position)
 		spare.Give(uses[i].Given)

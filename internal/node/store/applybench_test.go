@@ -21,7 +21,7 @@ import (
 
 var (
 	benchKeys = flag.String("keys", "random", "random, ascending, or a file of names, one a line")
-	benchWays = flag.String("ways", "cached,making,disk,extract,brief", "the ways to apply; the last two need making")
+	benchWays = flag.String("ways", "cached,making,disk,multiproof,brief", "the ways to apply; the last two need making")
 )
 
 // keyMaker returns the function that gives a shard's n'th key.
@@ -62,7 +62,7 @@ func BenchmarkApply(b *testing.B) {
 		// spent is in applying, and stored in the commits.
 		spent, stored time.Duration
 	}
-	ways := []way{{name: "cached", cached: true}, {name: "making", cached: true}, {name: "disk"}, {name: "extract"}, {name: "brief"}}
+	ways := []way{{name: "cached", cached: true}, {name: "making", cached: true}, {name: "disk"}, {name: "multiproof"}, {name: "brief"}}
 	ways = slices.DeleteFunc(ways, func(w way) bool { return !strings.Contains(*benchWays, w.name) })
 	for i := range ways {
 		w := &ways[i]
@@ -84,7 +84,7 @@ func BenchmarkApply(b *testing.B) {
 	const preloadEpochs = 10
 	random, keyOf, inserted := rand.New(rand.NewPCG(3, 4)), keyMaker(b), make([]uint64, *benchShards)
 	batches, aids := make([][]wire.Write, *benchShards), make([]store.Aids, *benchShards)
-	var writes, extractBytes, briefBytes int
+	var writes, multiproofBytes, briefBytes int
 	for epoch := uint64(1); epoch <= preloadEpochs+*benchWarmEpochs+*benchEpochs; epoch++ {
 		count, rolls, timed := *benchWrites, 100, epoch > preloadEpochs+*benchWarmEpochs
 		if epoch <= preloadEpochs {
@@ -114,10 +114,10 @@ func BenchmarkApply(b *testing.B) {
 					case epoch <= preloadEpochs || w.name == "cached" || w.name == "disk":
 						v, _, err = w.store.Apply(v, epoch, batches[shard])
 					case w.name == "making":
-						*made = store.Aids{WantsExtract: true, WantsBrief: true}
+						*made = store.Aids{WantsMultiproof: true, WantsBrief: true}
 						v, _, err = w.store.ApplyWith(made, v, epoch, batches[shard], nil)
-					case w.name == "extract":
-						v, _, err = w.store.ApplyWith(&store.Aids{Given: made.Extract, WantsBrief: true}, v, epoch, batches[shard], nil)
+					case w.name == "multiproof":
+						v, _, err = w.store.ApplyWith(&store.Aids{Given: made.Multiproof, WantsBrief: true}, v, epoch, batches[shard], nil)
 					default:
 						v, _, err = w.store.ApplyBrief(v, epoch, batches[shard], made.Brief)
 					}
@@ -138,13 +138,13 @@ func BenchmarkApply(b *testing.B) {
 			}
 		}
 		for shard := 0; timed && shard < len(aids); shard++ {
-			writes, extractBytes, briefBytes = writes+count, extractBytes+len(aids[shard].Extract), briefBytes+len(aids[shard].Brief)
+			writes, multiproofBytes, briefBytes = writes+count, multiproofBytes+len(aids[shard].Multiproof), briefBytes+len(aids[shard].Brief)
 		}
 	}
 	for _, w := range ways {
 		b.ReportMetric(float64(w.spent.Microseconds())/float64(writes), "us/"+w.name)
 	}
 	b.ReportMetric(float64(ways[len(ways)-1].stored.Microseconds())/float64(writes), "us/commit")
-	b.ReportMetric(float64(extractBytes/writes), "extract-B")
+	b.ReportMetric(float64(multiproofBytes/writes), "multiproof-B")
 	b.ReportMetric(float64(briefBytes/writes), "brief-B")
 }

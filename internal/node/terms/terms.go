@@ -45,7 +45,7 @@ func (u *Supply) Keeps(s *shards.Shard) bool {
 }
 
 // readSteadily reports whether a backup serves so many of a shard's reads, as it does of a hot one or in another site than
-// its primary, that terms of its own cost less. A backup without room for the shard's pages would lose its extracts.
+// its primary, that terms of its own cost less. A backup without room for the shard's pages would lose its multiproofs.
 func (u *Supply) readSteadily(s *shards.Shard) bool {
 	if s.Cold || s.Prover == nil || !s.Prover.WorthPreparing() {
 		return false

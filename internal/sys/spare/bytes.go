@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// This file lends out buffers of any size from one stock. A batch and its extract pass through several
+// This file lends out buffers of any size from one stock. A batch and its multiproof pass through several
 // on their way to a backup, all in one part of the epoch, so each takes what the stage before has given back.
 
 const (

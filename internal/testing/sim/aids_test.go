@@ -13,7 +13,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node"
 )
 
-// This file tests extracts and briefs (R19, R20), on nodes that have no memory for pages.
+// This file tests multiproofs and briefs (R19, R20), on nodes that have no memory for pages.
 
 const noRoomBytes = 2 << 10
 
@@ -78,19 +78,19 @@ func (c *cluster) counts() (sum node.Counts) {
 	for _, p := range c.nodes {
 		if n := p.node(); n != nil {
 			s := n.Status()
-			sum.ExtractedBatches, sum.BriefedBatches = sum.ExtractedBatches+s.ExtractedBatches, sum.BriefedBatches+s.BriefedBatches
+			sum.MultiproofBatches, sum.BriefedBatches = sum.MultiproofBatches+s.MultiproofBatches, sum.BriefedBatches+s.BriefedBatches
 			sum.FailedAids, sum.Damaged = sum.FailedAids+s.FailedAids, sum.Damaged+s.Damaged
 		}
 	}
 	return sum
 }
 
-// coldScenario is scenario without room for pages. In shard 0, node 2 gets extracts and node 3 briefs.
+// coldScenario is scenario without room for pages. In shard 0, node 2 gets multiproofs and node 3 briefs.
 func coldScenario(t *testing.T, l layout) *cluster {
 	l.memoryBytes = noRoomBytes
 	c := scenario(t, l)
 	for range 12 {
-		if c.nodes[1].node().Status().ExtractedBatches > 0 && c.nodes[2].node().Status().BriefedBatches > 0 {
+		if c.nodes[1].node().Status().MultiproofBatches > 0 && c.nodes[2].node().Status().BriefedBatches > 0 {
 			return c
 		}
 		c.putToEachShard()
@@ -120,11 +120,11 @@ func TestBackupsWithRoomGetNoAids(t *testing.T) {
 	}
 }
 
-func TestAFullLinkCarriesFewExtracts(t *testing.T) {
+func TestAFullLinkCarriesFewMultiproofs(t *testing.T) {
 	c := coldScenario(t, oneShard)
 	c.Narrow, c.QueueBytes = map[[2]wire.Peer]int{{1, 2}: 8 << 10}, 1<<20
-	extracts := func() uint64 { return c.nodes[1].node().Status().ExtractedBatches }
-	batches, before := c.shard().Cut.Seq, extracts()
+	multiproofs := func() uint64 { return c.nodes[1].node().Status().MultiproofBatches }
+	batches, before := c.shard().Cut.Seq, multiproofs()
 	sent := uint64(0)
 	c.onAid = func(_, to wire.Peer, aid *wire.Aid) bool {
 		if to == 2 && !aid.IsBrief {
@@ -136,7 +136,7 @@ func TestAFullLinkCarriesFewExtracts(t *testing.T) {
 		c.put(keys(0, 30)...)
 	}
 	if batches = c.shard().Cut.Seq - batches; sent > batches/2 {
-		t.Errorf("%d of %d batches had extracts, and %d were used", sent, batches, extracts()-before)
+		t.Errorf("%d of %d batches had multiproofs, and %d were used", sent, batches, multiproofs()-before)
 	}
 	c.Narrow = nil
 	c.finish()

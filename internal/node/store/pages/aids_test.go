@@ -75,7 +75,7 @@ func TestAidsGiveThePrimarysState(t *testing.T) {
 		refused := 0
 		for seq := uint64(1); seq <= 400; seq++ {
 			writes := tangledWrites(random, []int{2, 40}[seq%2], int(10+seq/100%2*80))
-			made := store.Aids{WantsExtract: true, WantsBrief: true}
+			made := store.Aids{WantsMultiproof: true, WantsBrief: true}
 			if seq%7 == 0 {
 				stores[0].Cache(0).Empty()
 			}
@@ -83,18 +83,18 @@ func TestAidsGiveThePrimarysState(t *testing.T) {
 			check(t, err)
 			at[0] = outcome{next, applied}
 			for range 4 {
-				lie := store.Aids{Given: slices.Clone(made.Extract)}
+				lie := store.Aids{Given: slices.Clone(made.Multiproof)}
 				lie.Given[random.IntN(len(lie.Given))] ^= 1 << random.IntN(8)
 				if !applyCold(t, stores[1], &lie, at[1].version, writes).equal(at[0]) {
-					t.Fatalf("%+v, batch %d: an extract with a flipped bit gave another state", c, seq)
+					t.Fatalf("%+v, batch %d: a multiproof with a flipped bit gave another state", c, seq)
 				}
 				if lie.Refused {
 					refused++
 				}
 			}
-			given := store.Aids{Given: made.Extract, WantsBrief: true}
+			given := store.Aids{Given: made.Multiproof, WantsBrief: true}
 			if at[1] = applyCold(t, stores[1], &given, at[1].version, writes); given.Refused || !at[1].exactly(at[0]) {
-				t.Fatalf("%+v, batch %d: the extract gave another state, or was refused: %v", c, seq, given.Refused)
+				t.Fatalf("%+v, batch %d: the multiproof gave another state, or was refused: %v", c, seq, given.Refused)
 			}
 			if !bytes.Equal(given.Brief, made.Brief) {
 				t.Fatalf("%+v, batch %d: the briefs differ", c, seq)
@@ -114,14 +114,14 @@ func TestAidsGiveThePrimarysState(t *testing.T) {
 			}
 		}
 		if refused < 400 {
-			t.Errorf("%+v: only %d of 1600 changed extracts were refused", c, refused)
+			t.Errorf("%+v: only %d of 1600 changed multiproofs were refused", c, refused)
 		}
 	}
 }
 
 // A shard that has no free slot lets pages overfill, and splits them in the batch that frees one. Where a page is
 // cut depends on whether its writes were appended, which the patches alone do not show.
-func TestExtractsGiveTheSameSplitsWhenSlotsComeFree(t *testing.T) {
+func TestMultiproofsGiveTheSameSplitsWhenSlotsComeFree(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 3))
 	s := openStore(t, vfs.NewMem(), testOptions(4, 8))
 	v := s.Empty(0, nil, nil)
@@ -130,17 +130,17 @@ func TestExtractsGiveTheSameSplitsWhenSlotsComeFree(t *testing.T) {
 		for i := range writes {
 			writes[i] = wire.Write{Key: numbered(random.IntN(70)), Delete: random.IntN(2) == 0}
 		}
-		made := store.Aids{WantsExtract: true}
+		made := store.Aids{WantsMultiproof: true}
 		want := applyCold(t, s, &made, v, writes)
-		if !applyCold(t, s, &store.Aids{Given: made.Extract}, v, writes).exactly(want) {
-			t.Fatalf("batch %d: the extract gave another state", seq+1)
+		if !applyCold(t, s, &store.Aids{Given: made.Multiproof}, v, writes).exactly(want) {
+			t.Fatalf("batch %d: the multiproof gave another state", seq+1)
 		}
 		// An honest primary leaves out a page that a transaction visits.
 		visited, err := s.ApplyVisiting(v, writes, len(writes)/2, nil)
 		check(t, err)
 		s.Cache(0).Empty()
-		if got, err := s.ApplyVisiting(v, writes, len(writes)/2, made.Extract); !errors.Is(err, pages.ErrBadExtract) && (err != nil || !got.Values().Equal(visited.Values())) {
-			t.Fatalf("batch %d: with visits, the extract gave another state, or %v", seq+1, err)
+		if got, err := s.ApplyVisiting(v, writes, len(writes)/2, made.Multiproof); !errors.Is(err, pages.ErrBadMultiproof) && (err != nil || !got.Values().Equal(visited.Values())) {
+			t.Fatalf("batch %d: with visits, the multiproof gave another state, or %v", seq+1, err)
 		}
 		v = want.version
 		check(t, s.Commit([]store.Step{{To: v, Epoch: seq + 1}}))
@@ -168,18 +168,18 @@ var mixedWrites = []wire.Write{
 
 func TestAidsSpareTheDisk(t *testing.T) {
 	s, v := coldShard(t)
-	made := store.Aids{WantsExtract: true, WantsBrief: true}
+	made := store.Aids{WantsMultiproof: true, WantsBrief: true}
 	applyCold(t, s, &made, v, mixedWrites)
 	before := s.Stats().PageReads
-	applyCold(t, s, &store.Aids{Given: made.Extract}, v, mixedWrites)
+	applyCold(t, s, &store.Aids{Given: made.Multiproof}, v, mixedWrites)
 	_, _, err := s.ApplyBrief(v, v.Seq()+1, mixedWrites, made.Brief)
 	if reads := s.Stats().PageReads - before; err != nil || reads > 0 || before == 0 {
 		t.Errorf("%d reads with aids and %d without, and %v", reads, before, err)
 	}
 }
 
-// Each of these extracts is true of the old page, and so passes the comparison with its slot.
-func TestAnExtractForOtherWritesIsRefused(t *testing.T) {
+// Each of these multiproofs is true of the old page, and so passes the comparison with its slot.
+func TestAMultiproofForOtherWritesIsRefused(t *testing.T) {
 	put := func(i int) wire.Write { return wire.Write{Key: numbered(i), Value: []byte("new")} }
 	remove := func(i int) wire.Write { return wire.Write{Key: numbered(i), Delete: true} }
 	for name, c := range map[string]struct{ shown, sent []wire.Write }{
@@ -188,21 +188,21 @@ func TestAnExtractForOtherWritesIsRefused(t *testing.T) {
 		"without the cell above": {[]wire.Write{put(16), put(18)}, []wire.Write{put(17), remove(18)}},
 	} {
 		s, v := coldShard(t)
-		made := store.Aids{WantsExtract: true}
+		made := store.Aids{WantsMultiproof: true}
 		applyCold(t, s, &made, v, c.shown)
-		lie := store.Aids{Given: made.Extract}
+		lie := store.Aids{Given: made.Multiproof}
 		if got := applyCold(t, s, &lie, v, c.sent); !lie.Refused || !got.exactly(applyCold(t, s, new(store.Aids), v, c.sent)) {
-			t.Errorf("%s: the state is wrong, or the extract was not refused: %v", name, lie.Refused)
+			t.Errorf("%s: the state is wrong, or the multiproof was not refused: %v", name, lie.Refused)
 		}
 	}
 }
 
 func TestALoadCorrectsAFalseLength(t *testing.T) {
 	s, v := coldShard(t)
-	writes, made := mixedWrites[1:2], store.Aids{WantsExtract: true}
+	writes, made := mixedWrites[1:2], store.Aids{WantsMultiproof: true}
 	want := applyCold(t, s, &made, v, writes)
-	made.Extract[bytes.LastIndex(made.Extract, writes[0].Key)-38] = 15 // The old value now has almost a MiB.
-	got := applyCold(t, s, &store.Aids{Given: made.Extract}, v, writes)
+	made.Multiproof[bytes.LastIndex(made.Multiproof, writes[0].Key)-38] = 15 // The old value now has almost a MiB.
+	got := applyCold(t, s, &store.Aids{Given: made.Multiproof}, v, writes)
 	if !got.equal(want) || got.version.Bytes() != 0 {
 		t.Fatalf("the state is wrong, or has %d bytes and not the least", got.version.Bytes())
 	}
@@ -223,13 +223,13 @@ func TestABriefIsRefusedForAKeyThatMemoryHasChanged(t *testing.T) {
 	}
 }
 
-func FuzzExtract(f *testing.F) {
+func FuzzMultiproof(f *testing.F) {
 	s, v := coldShard(f)
-	made := store.Aids{WantsExtract: true}
+	made := store.Aids{WantsMultiproof: true}
 	want := applyCold(f, s, &made, v, mixedWrites)
-	f.Add(made.Extract)
-	f.Fuzz(func(t *testing.T, extract []byte) {
-		if !applyCold(t, s, &store.Aids{Given: extract}, v, mixedWrites).equal(want) {
+	f.Add(made.Multiproof)
+	f.Fuzz(func(t *testing.T, multiproof []byte) {
+		if !applyCold(t, s, &store.Aids{Given: multiproof}, v, mixedWrites).equal(want) {
 			t.Error("it gave another state")
 		}
 	})

@@ -28,23 +28,23 @@ func (s *Memory) Apply(v *Version, seq uint64, writes []wire.Write) (*Version, [
 
 // Aids are what a replica is given to apply a batch with, and what it makes for the others.
 type Aids struct {
-	// Given is another replica's Extract, or nil. One that does not fit is not used, and sets Refused.
+	// Given is another replica's Multiproof, or nil. One that does not fit is not used, and sets Refused.
 	Given   []byte
 	Refused bool
-	// Extract and Brief are made if they are wanted.
-	WantsExtract, WantsBrief bool
-	Extract, Brief           []byte
+	// Multiproof and Brief are made if they are wanted.
+	WantsMultiproof, WantsBrief bool
+	Multiproof, Brief           []byte
 }
 
 // ApplyWith is Apply with aids, and for a batch of format 4 with its parts. It splits and merges the
 // pages that those would write, which later formats leave to TakeArranged.
 func (s *Memory) ApplyWith(aids *Aids, v *Version, seq uint64, writes []wire.Write, parts []wire.Txn) (*Version, []bool, error) {
-	how, all := manner{visitsFrom: len(writes), aids: aids, makesExtract: aids.WantsExtract}, withVisits(writes, parts)
-	if !how.makesExtract {
+	how, all := manner{visitsFrom: len(writes), aids: aids, makesMultiproof: aids.WantsMultiproof}, withVisits(writes, parts)
+	if !how.makesMultiproof {
 		how.given.rest = aids.Given
 	}
 	next, applied, err := s.apply(v, seq, all, how)
-	if aids.Refused = errors.Is(err, errBadExtract); aids.Refused {
+	if aids.Refused = errors.Is(err, errBadMultiproof); aids.Refused {
 		how.given.rest = nil
 		return s.apply(v, seq, all, how)
 	}
@@ -53,9 +53,9 @@ func (s *Memory) ApplyWith(aids *Aids, v *Version, seq uint64, writes []wire.Wri
 
 // A manner is what transactions and aids change about an Apply.
 type manner struct {
-	aids         *Aids // or nil
-	given        fieldReader
-	makesExtract bool
+	aids            *Aids // or nil
+	given           fieldReader
+	makesMultiproof bool
 	// The writes from visitsFrom on are visits. One changes no record, but has its page split or merged if that is due.
 	visitsFrom int
 	// keepsFences says that no page is split or merged, so that a write moves its own page's slot and no other.
@@ -74,8 +74,8 @@ func (s *Memory) apply(v *Version, seq uint64, writes []wire.Write, how manner) 
 	}
 	b := s.newApplication(v, seq)
 	defer b.end()
-	if b.manner, b.writes = how, writes; how.makesExtract {
-		b.extractor.pagesLeft = pagesBetween(v, writes, order)
+	if b.manner, b.writes = how, writes; how.makesMultiproof {
+		b.prover.pagesLeft = pagesBetween(v, writes, order)
 	}
 	b.applied, b.changes = make([]bool, how.visitsFrom), make([]rows.Change, 0, how.visitsFrom)
 	for len(order) > 0 {
@@ -89,8 +89,8 @@ func (s *Memory) apply(v *Version, seq uint64, writes []wire.Write, how manner) 
 	if err != nil {
 		return nil, nil, err
 	}
-	if how.makesExtract {
-		how.aids.Extract, b.extractor.out = b.extractor.out, nil
+	if how.makesMultiproof {
+		how.aids.Multiproof, b.prover.out = b.prover.out, nil
 	}
 	if how.aids != nil && how.aids.WantsBrief {
 		how.aids.Brief = b.encodeBrief()
@@ -141,9 +141,9 @@ type scratch struct {
 	read, edited entries
 	ahead        prefetch.Trickle // of the group's cached pages
 
-	extractor    extractor
-	sparse       *page.Sparse // gets the pages of the given extract
-	extracted    []uint32     // their slots
+	prover       prover
+	sparse       *page.Sparse // gets the pages of the given multiproof
+	proven       []uint32     // their slots
 	patched      []patchedCells
 	givenPatches []page.Patch
 	deciders     []uint32 // as in brief.changes
@@ -174,10 +174,10 @@ func (b *application) end() {
 	clear(b.pages)
 	clear(b.fresh)
 	clear(b.patched[:cap(b.patched)])
-	x := &b.extractor
+	x := &b.prover
 	x.out, x.noted, x.patches, x.encoded = nil, x.noted[:0], x.patches[:0], x.encoded[:0]
 	b.dirty, b.fresh, b.pages = b.dirty[:0], b.fresh[:0], b.pages[:0]
-	b.deciders, b.extracted = b.deciders[:0], b.extracted[:0]
+	b.deciders, b.proven = b.deciders[:0], b.proven[:0]
 	*b = application{scratch: b.scratch}
 	applications.Put(b)
 }
@@ -219,23 +219,23 @@ func (b *application) editGroup(g *pageGroup) error {
 	b.cache.mu.Unlock()
 	for _, i := range g.pages[:g.n] {
 		b.dirty = append(b.dirty, newDraft(v, i))
-		b.dirty[len(b.dirty)-1].extract = b.given.page()
+		b.dirty[len(b.dirty)-1].multiproof = b.given.page()
 	}
 	fetched := b.dirty[first:]
 	b.dirty = b.dirty[:first]
 	var refusal error
 	if b.given.failed {
-		return errBadExtract
+		return errBadMultiproof
 	}
 	err := b.fetch(fetched, func(k int, d *draft) {
 		changed := false
 		switch {
 		case refusal != nil:
-		case d.present || d.extract == nil:
-			d.extract, changed = nil, b.editWhole(d, g.orders[k])
+		case d.present || d.multiproof == nil:
+			d.multiproof, changed = nil, b.editWhole(d, g.orders[k])
 		default:
-			d.tree, b.extracted = len(b.extracted), append(b.extracted, d.slot)
-			changed, refusal = b.editExtracted(d, g.orders[k])
+			d.tree, b.proven = len(b.proven), append(b.proven, d.slot)
+			changed, refusal = b.editProven(d, g.orders[k])
 		}
 		if changed && len(b.dirty) == start+k {
 			b.dirty = b.dirty[:start+k+1] // It is in its place already.
@@ -244,32 +244,32 @@ func (b *application) editGroup(g *pageGroup) error {
 		}
 		// So many pages fill the lanes at every level, and still lie in the nearest cache.
 		left := g.n - 1 - k
-		if refusal == nil && (left == 0 || len(b.hasher.Sums)+2*len(b.extracted) >= page.Lanes && left >= page.Lanes/2) {
+		if refusal == nil && (left == 0 || len(b.hasher.Sums)+2*len(b.proven) >= page.Lanes && left >= page.Lanes/2) {
 			first, refusal = len(b.dirty), b.hash(b.dirty[first:])
 		}
 	})
 	return cmp.Or(err, refusal)
 }
 
-// hash checks the extracts that have been used since the last call, and gives the drafts since then their digests.
+// hash checks the multiproofs that have been used since the last call, and gives the drafts since then their digests.
 func (b *application) hash(drafts []draft) error {
 	v := b.from
 	oldAndNew := b.sparse.Digests(&b.memory.params, v.Shard())
-	for n, slot := range b.extracted {
+	for n, slot := range b.proven {
 		if oldAndNew[2*n] != v.Values().Get(slot) {
-			return errBadExtract
+			return errBadMultiproof
 		}
 	}
 	digests := b.hasher.Digests(&b.memory.params, v.Shard())
-	b.extractor.endGroup(b.hasher.Forest)
+	b.prover.endGroup(b.hasher.Forest)
 	b.cache.mu.Lock()
 	defer b.cache.mu.Unlock()
 	b.hasher.GiveLeaves()
 	b.hasher.Forest.SaveCrowns()
 	for k := range drafts {
 		switch d := &drafts[k]; {
-		case d.extract != nil:
-			d.digest, d.extract = oldAndNew[2*d.tree+1], nil
+		case d.multiproof != nil:
+			d.digest, d.multiproof = oldAndNew[2*d.tree+1], nil
 		case d.hashed && d.present:
 			d.digest = digests[d.tree]
 			if b.cache.set(d.slot, &d.cachedPage); !b.memory.cache.ample.Load() { // It may soon be pushed out.
@@ -282,18 +282,18 @@ func (b *application) hash(drafts []draft) error {
 	}
 	b.hasher.Reset()
 	b.sparse.Reset()
-	b.extracted = b.extracted[:0]
+	b.proven = b.proven[:0]
 	return nil
 }
 
 // editWhole is edit for a page that this replica has itself. It gives the new page to the hasher, unless it may be split.
 func (b *application) editWhole(d *draft, order []int32) (changed bool) {
 	before, first := d.digest, len(b.changes)
-	patched := b.makesExtract && b.notePatches(d, order)
+	patched := b.makesMultiproof && b.notePatches(d, order)
 	changed = b.edit(d, order)
 	b.ahead.Step()
 	d.hashed, d.tree = b.keepsItsFences(d), len(b.hasher.Sums)
-	if patched = patched && d.hashed && d.count > 0 && len(d.entries) < gather.LargeBytes; b.makesExtract {
+	if patched = patched && d.hashed && d.count > 0 && len(d.entries) < gather.LargeBytes; b.makesMultiproof {
 		b.endPatches(patched, b.changes[first:])
 	}
 	if !changed && !patched {
@@ -316,7 +316,7 @@ func (b *application) editWhole(d *draft, order []int32) (changed bool) {
 	return changed
 }
 
-// changesEveryPatch reports whether the changes have all the cells hashed again that the writes need in an extract.
+// changesEveryPatch reports whether the changes have all the cells hashed again that the writes need in a multiproof.
 func (b *application) changesEveryPatch(order []int32, changes []rows.Change) bool {
 	return len(changes) == len(order) || !slices.ContainsFunc(order, func(i int32) bool {
 		w, c := &b.writes[i], state.ChangesFrom(changes, b.writes[i].Key)

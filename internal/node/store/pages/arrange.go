@@ -18,9 +18,9 @@ type draft struct {
 	from, to int
 	slot     uint32
 	cachedPage
-	crown   *page.Crown // or nil
-	extract []byte      // its entry in the given extract, if any
-	tree    int         // its number in the hasher, or with an extract in the Sparse
+	crown      *page.Crown // or nil
+	multiproof []byte      // its entry in the given multiproof, if any
+	tree       int         // its number in the hasher, or with a multiproof in the Sparse
 	// hashed says that the digest is that of the new content. The entries are then gone, unless present.
 	hashed   bool
 	shrunk   bool // it has fewer records than before, or transactions may have left it so

@@ -12,7 +12,7 @@ import (
 
 const CrowdedPages, CrowdedMeans, EbbLeads = crowdedPages, crowdedMeans, ebbLeads
 
-var ErrBadExtract = errBadExtract
+var ErrBadMultiproof = errBadMultiproof
 
 func (s *Memory) Budget() *budget.Budget          { return s.cache.Budget }
 func (s *Memory) Cache(shard uint32) *ShardCache  { return s.cache.shard(shard) }
@@ -22,9 +22,9 @@ func (s *Memory) HasRoomForFavoured(sizeBytes int) bool {
 	return s.cache.hasRoomAt(favoured, sizeBytes)
 }
 
-// ApplyVisiting applies a batch whose writes from visitsFrom on are visits, with an extract unless that is nil.
-func (s *Memory) ApplyVisiting(v *Version, writes []wire.Write, visitsFrom int, extract []byte) (*Version, error) {
-	next, _, err := s.apply(v, v.Seq()+1, writes, manner{visitsFrom: visitsFrom, given: fieldReader{rest: extract}})
+// ApplyVisiting applies a batch whose writes from visitsFrom on are visits, with a multiproof unless that is nil.
+func (s *Memory) ApplyVisiting(v *Version, writes []wire.Write, visitsFrom int, multiproof []byte) (*Version, error) {
+	next, _, err := s.apply(v, v.Seq()+1, writes, manner{visitsFrom: visitsFrom, given: fieldReader{rest: multiproof}})
 	return next, err
 }
 

@@ -99,7 +99,7 @@ func (v *Version) Values() commitment.Vector { return v.values }
 // Records returns how many records the shard has.
 func (v *Version) Records() int64 { return v.totals.Records }
 
-// Bytes returns the total length of the shard's keys and values. False extracts can make it wrong until the next Load.
+// Bytes returns the total length of the shard's keys and values. False multiproofs can make it wrong until the next Load.
 func (v *Version) Bytes() int64 { return max(v.totals.Bytes, 0) }
 
 // SlotsUsed returns how many pages the shard has.

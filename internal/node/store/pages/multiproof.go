@@ -14,9 +14,9 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
-// This file makes and uses extracts, with which a backup applies a batch without its own pages (R19).
+// This file makes and uses multiproofs, with which a backup applies a batch without its own pages (R19).
 //
-// An extract has an entry for each page that the batch names, in key order. A field is a length
+// A multiproof has an entry for each page that the batch names, in key order. A field is a length
 // and so many bytes, and numbers are varints.
 //
 //	a page:  a field with its count of cells and its patches, and a field with the tops of its other subtrees;
@@ -28,13 +28,13 @@ import (
 // its own slot. It then edits the patches itself, and hashes the new tree. So it believes nothing
 // but the lengths of replaced values, which no hash covers, and which only estimates of room use.
 
-// MaxExtractBytes bounds an extract. Further pages are left out.
-const MaxExtractBytes = 8 << 20
+// MaxMultiproofBytes bounds a multiproof. Further pages are left out.
+const MaxMultiproofBytes = 8 << 20
 
-var errBadExtract = errors.New("the extract does not fit the batch")
+var errBadMultiproof = errors.New("the multiproof does not fit the batch")
 
-// An extractor is a primary's room for making an extract.
-type extractor struct {
+// A prover is a primary's room for making a multiproof.
+type prover struct {
 	out []byte
 	// pagesLeft bounds how many more it gets.
 	pagesLeft int
@@ -52,8 +52,8 @@ type notedPage struct {
 
 // notePatches chooses and encodes the patches of d before its writes, and reports whether it has any.
 func (b *application) notePatches(d *draft, order []int32) bool {
-	x, e := &b.extractor, d.entries
-	if len(e) == 0 || len(e) >= gather.LargeBytes || len(x.out)+len(x.encoded) > MaxExtractBytes/2 || b.visits(order) {
+	x, e := &b.prover, d.entries
+	if len(e) == 0 || len(e) >= gather.LargeBytes || len(x.out)+len(x.encoded) > MaxMultiproofBytes/2 || b.visits(order) {
 		return false
 	}
 	x.offsets = e.AppendOffsets(x.offsets[:0])
@@ -123,7 +123,7 @@ func countNew(patches []page.Patch, cells []patchedCells, changes []rows.Change)
 
 // endPatches follows the edit of each page. It has patches and is to be the hasher's next tree, or is left out.
 func (b *application) endPatches(patched bool, changes []rows.Change) {
-	x, last := &b.extractor, notedPage{}
+	x, last := &b.prover, notedPage{}
 	if len(x.noted) > 0 {
 		last = x.noted[len(x.noted)-1]
 	}
@@ -137,7 +137,7 @@ func (b *application) endPatches(patched bool, changes []rows.Change) {
 }
 
 // endGroup writes out the noted pages, whose new trees f has hashed.
-func (x *extractor) endGroup(f *page.Forest) {
+func (x *prover) endGroup(f *page.Forest) {
 	var last notedPage
 	for _, p := range x.noted {
 		// The tops are put together behind the patches, since their length goes first.
@@ -156,10 +156,10 @@ func (x *extractor) endGroup(f *page.Forest) {
 }
 
 // reserve makes room for one page's entry. If it must grow for that, it also makes room for the pages to come.
-func (x *extractor) reserve(sizeBytes int) {
+func (x *prover) reserve(sizeBytes int) {
 	const usualBytes = 900
 	if len(x.out)+sizeBytes > cap(x.out) {
-		old, more := x.out, min(max(x.pagesLeft*usualBytes, len(x.out)/4), MaxExtractBytes/2)
+		old, more := x.out, min(max(x.pagesLeft*usualBytes, len(x.out)/4), MaxMultiproofBytes/2)
 		x.out = append(spare.Take(len(old)+sizeBytes+more), old...)
 		spare.Give(old)
 	}
@@ -169,7 +169,7 @@ func appendField(dst, field []byte) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(field))), field...)
 }
 
-// A fieldReader takes an extract apart. After a fault it gives only zeros and empty fields.
+// A fieldReader takes a multiproof apart. After a fault it gives only zeros and empty fields.
 type fieldReader struct {
 	rest   []byte
 	failed bool
@@ -197,10 +197,10 @@ func (r *fieldReader) field(mostBytes int) (field []byte) {
 // page returns the entry of the next page, or nil if it has none.
 func (r *fieldReader) page() []byte {
 	start := r.rest
-	if len(start) == 0 || len(r.field(MaxExtractBytes)) == 0 {
+	if len(start) == 0 || len(r.field(MaxMultiproofBytes)) == 0 {
 		return nil
 	}
-	r.field(MaxExtractBytes)
+	r.field(MaxMultiproofBytes)
 	// Each length says where the next is, so without this they would be waited for one by one.
 	const aheadBytes = 4 << 10
 	size := len(start) - len(r.rest)
@@ -211,10 +211,10 @@ func (r *fieldReader) page() []byte {
 // patchedCells are the outer fences of a patch's old cells, and the keys of the first and the last.
 type patchedCells struct{ lo, hi, first, last []byte }
 
-// readPatches gives d the entries of its patches alone, and returns the rest of its extract.
+// readPatches gives d the entries of its patches alone, and returns the rest of its multiproof.
 func (b *application) readPatches(d *draft) (patches []page.Patch, tops []byte, ok bool) {
-	whole := fieldReader{rest: d.extract}
-	r := fieldReader{rest: whole.field(MaxExtractBytes)}
+	whole := fieldReader{rest: d.multiproof}
+	r := fieldReader{rest: whole.field(MaxMultiproofBytes)}
 	cells, end := r.number(page.MaxSparseCells), 0
 	patches, b.patched, b.read = b.givenPatches[:0], b.patched[:0], b.read[:0]
 	for len(r.rest) > 0 {
@@ -235,15 +235,15 @@ func (b *application) readPatches(d *draft) (patches []page.Patch, tops []byte, 
 		patches, b.patched, end = append(patches, p), append(b.patched, c), p.At+p.Old
 	}
 	d.entries, d.count, b.givenPatches = b.read, int32(cells), patches
-	return patches, whole.field(MaxExtractBytes), !r.failed && !whole.failed
+	return patches, whole.field(MaxMultiproofBytes), !r.failed && !whole.failed
 }
 
-// editExtracted is edit for a page that only the extract has. It gives b.sparse the old tree and the
+// editProven is edit for a page that only the multiproof has. It gives b.sparse the old tree and the
 // new. Nothing that it does may be kept unless the old digest then turns out to be the slot's.
-func (b *application) editExtracted(d *draft, order []int32) (changed bool, _ error) {
+func (b *application) editProven(d *draft, order []int32) (changed bool, _ error) {
 	patches, tops, ok := b.readPatches(d)
 	if !ok || !b.patchesHold(order) || b.visits(order) {
-		return false, errBadExtract
+		return false, errBadMultiproof
 	}
 	cells, first, e := int(d.count), len(b.changes), d.entries
 	for i, p := range patches {
@@ -260,12 +260,12 @@ func (b *application) editExtracted(d *draft, order []int32) (changed bool, _ er
 		// Deleting a cell moves the fences of its neighbours, so those must be in the patch too.
 		c := &b.patched[i]
 		if p.At > 0 && deletes(changes, c.first) || p.At+p.Old < cells && deletes(changes, c.last) {
-			return false, errBadExtract
+			return false, errBadMultiproof
 		}
 		e = b.addCells(e, p.New, c)
 	}
 	if d.hashed = true; !b.keepsItsFences(d) || !b.sparse.EndPage(d.slot, cells, patches, tops) {
-		return false, errBadExtract
+		return false, errBadMultiproof
 	}
 	return changed, nil
 }
