@@ -944,14 +944,14 @@ guard "the memory of a squeeze" internal/node/store/pages TestALimitThatRisesAnd
 guard "keeping whole pages out of a full cache of values" internal/node/store/pages TestAFullCacheOfValues \
 	internal/node/store/valuecache/valuecache.go 'v.Bytes()/holders <= sizeBytes' 'sizeBytes > holders'
 
-guard "the checksum of a brief" internal/node/store/pages TestABriefIsRefused \
-	internal/node/store/pages/brief.go ' || checksumOf(changes) != f.checksum' ''
+guard "the checksum of a state diff" internal/node/store/pages TestAStateDiffIsRefused \
+	internal/node/store/pages/statediff.go ' || checksumOf(changes) != f.checksum' ''
 
-guard "the second member's word for a brief" internal/testing/sim TestABriefFromOneMember \
+guard "the second member's word for a state diff" internal/testing/sim TestAStateDiffFromOneMember \
 	internal/node/aids/inbox.go 'bytes.Equal(a.Data, b.Data)' 'bytes.Equal(a.Data, a.Data)'
 
-guard "the silence of a briefed backup" internal/testing/sim TestABriefedBatchIsNotAttested \
-	internal/node/replica/replica.go '!b.computed() || b.Briefed' '!b.computed()'
+guard "the silence of a backup that gets state diffs" internal/testing/sim TestABatchFromAStateDiffIsNotAttested \
+	internal/node/replica/replica.go '!b.computed() || b.FromDiff' '!b.computed()'
 
 guard "interim seals for a backup that relieves another" internal/testing/sim TestTheDeathOfAnAttester \
 	internal/sealer/cadence/hurry.go 'if r.Relieves {' 'if false {'
@@ -959,8 +959,8 @@ guard "interim seals for a backup that relieves another" internal/testing/sim Te
 guard "a full link's rest from multiproofs" internal/testing/sim TestAFullLinkCarries \
 	internal/node/aids/take.go 'p.Pulse.Count >= m.Pulses+overtakingPulses' 'false'
 
-guard "computing a briefed batch that a seal has passed by" internal/testing/sim TestABackupThatBriefs \
-	internal/node/aids/take.go 'first.BriefedAt+epoch/attestPart < x.host.SealedAt()' 'false'
+guard "computing a batch from a state diff that a seal has passed by" internal/testing/sim TestABackupThatSendsStateDiffs \
+	internal/node/aids/take.go 'first.StateDiffAt+epoch/attestPart < x.host.SealedAt()' 'false'
 
 # The dishonest node is built from the checkout, and the honest ones lack the safeguard.
 judges=(./internal/testing/e2e -run TestDishonestNodes/one)

@@ -129,8 +129,8 @@ type Archive struct {
 	lists   *cache[listName, *volume.List]
 	openers *cache[uint32, *opener]
 
-	// Reads wait for briefed, until the sealers have said what expired while the archive was down, or have failed to.
-	briefed    context.Context
+	// Reads wait for informed, until the sealers have said what expired while the archive was down, or have failed to.
+	informed   context.Context
 	admitReads func()
 
 	proofs, storedEpochs, pulledBytes, scrubbedBytes, badReplies atomic.Uint64
@@ -158,7 +158,7 @@ func Open(cfg Config) (*Archive, error) {
 	a.key.Store(key)
 	a.statements = statements.Open(cfg.FS, cfg.Dir, cfg.Log)
 	a.storedStatement.Store(a.statements.Annexed())
-	a.briefed, a.admitReads = context.WithCancel(context.Background())
+	a.informed, a.admitReads = context.WithCancel(context.Background())
 	a.openLease()
 	saved, _ := a.savedLimits()
 	a.enforce(saved)

@@ -36,7 +36,7 @@ func (a *Archive) Address(p wire.Peer) (httpwire.Node, bool) {
 
 // Await returns the epoch that answers a read: the named one, or else the newest if the archive is following.
 func (a *Archive) Await(ctx context.Context, _ []byte, named httpwire.Optional, minEpoch uint64) (uint64, error) {
-	for _, asked := range []context.Context{a.briefed, a.lease.tried} {
+	for _, asked := range []context.Context{a.informed, a.lease.tried} {
 		select {
 		case <-asked.Done():
 		case <-ctx.Done():

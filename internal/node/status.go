@@ -14,8 +14,8 @@ type Counts struct {
 	Refused     uint64 // writes refused before they reached a batch
 	Batches     uint64 // batches closed
 	LateBatches uint64 // batches that missed the seal they were closed for
-	// Of other primaries' batches, so many were applied with a multiproof, from briefs, and without the aids that were promised.
-	MultiproofBatches, BriefedBatches, FailedAids uint64
+	// Of other primaries' batches, so many were applied with a multiproof, from state diffs, and without the aids that were promised.
+	MultiproofBatches, StateDiffBatches, FailedAids uint64
 }
 
 // Status is a node's state as of a moment ago.
@@ -49,7 +49,7 @@ func (n *Node) totals() Counts {
 	c.Sealed, c.Refused = n.intake.Answered()
 	c.Batches, c.LateBatches = n.schedule.Batches()
 	aided := n.aids.Counts()
-	c.MultiproofBatches, c.BriefedBatches, c.FailedAids = aided.WithMultiproof, aided.Briefed, aided.Failed
+	c.MultiproofBatches, c.StateDiffBatches, c.FailedAids = aided.WithMultiproof, aided.FromDiff, aided.Failed
 	return c
 }
 

@@ -27,8 +27,8 @@ var ErrNotHeld = errors.New("this slice of the opening key is not held here")
 // ErrUnavailable means that a Slice got a part neither from the disk nor from a peer. Try again later.
 var ErrUnavailable = errors.New("it cannot be read or fetched now")
 
-// ErrBrief means that a node's manifest was found where a whole key's is needed.
-var ErrBrief = errors.New("this is a node's part of an opening key, without the deed keys")
+// ErrAbridged means that a node's manifest was found where a whole key's is needed.
+var ErrAbridged = errors.New("this is a node's part of an opening key, without the deed keys")
 
 // A Fetch returns some bytes of a slice from an offset on, as a peer's Piece does.
 type Fetch func(shard uint32, offset uint64) ([]byte, error)
@@ -208,8 +208,8 @@ func (f *Folder) Piece(shard uint32, offset uint64) ([]byte, error) {
 
 // ShardKeys returns all of one shard number's keys, and never fetches.
 func (f *Folder) ShardKeys(shard uint32) (*ShardKeys, error) {
-	if f.manifest.IsBrief() {
-		return nil, ErrBrief
+	if f.manifest.IsAbridged() {
+		return nil, ErrAbridged
 	}
 	file, err := f.readSlice(shard)
 	if err != nil {

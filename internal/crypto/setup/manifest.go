@@ -32,7 +32,7 @@ const (
 )
 
 // A Manifest describes an opening key. It takes about 290 bytes for each shard
-// number, or 32 if it is brief.
+// number, or 32 if it is abridged.
 //
 // Its file is the fields in order, in the encoding of package codec, after a
 // version number and before the SHA-256 of all that.
@@ -41,7 +41,7 @@ type Manifest struct {
 	VerifyingKey scheme.VerifyingKey
 	// DeedKeys holds, for each shard number, g_s and then W for each top level.
 	// There is no tag or lower-level key for a g_s (condition 11).
-	// Only sealers need them, so a brief manifest has their hash instead.
+	// Only sealers need them, so an abridged manifest has their hash instead.
 	DeedKeys  []Point
 	deedsHash [sha256.Size]byte
 	// SliceHashes holds the SHA-256 of each slice's header.
@@ -56,7 +56,7 @@ func (m *Manifest) Walk(c *codec.C) {
 	codec.Each(c, &m.Params.Lower, codec.Int[int])
 	WalkG2(c, &m.VerifyingKey.B)
 	codec.Each(c, &m.VerifyingKey.A, WalkG2)
-	if codec.Each(c, &m.DeedKeys, (*codec.C).Point); m.IsBrief() {
+	if codec.Each(c, &m.DeedKeys, (*codec.C).Point); m.IsAbridged() {
 		c.Fixed(m.deedsHash[:])
 	}
 	codec.Hashes(c, &m.SliceHashes)
@@ -82,7 +82,7 @@ func (m *Manifest) validate() error {
 	if err := m.Params.Validate(); err != nil {
 		return err
 	}
-	if n := m.Params.Shards(); len(m.SliceHashes) != n || !m.IsBrief() && len(m.DeedKeys) != n*(1+len(m.Params.Top)) {
+	if n := m.Params.Shards(); len(m.SliceHashes) != n || !m.IsAbridged() && len(m.DeedKeys) != n*(1+len(m.Params.Top)) {
 		return errors.New("the lists do not fit the shape")
 	}
 	return m.VerifyingKey.Validate(m.Params.Shape)
@@ -95,12 +95,12 @@ func (m *Manifest) Bytes() []byte {
 	return append(b, sum[:]...)
 }
 
-// IsBrief reports whether m lacks the deed keys.
-func (m *Manifest) IsBrief() bool { return len(m.DeedKeys) == 0 }
+// IsAbridged reports whether m lacks the deed keys.
+func (m *Manifest) IsAbridged() bool { return len(m.DeedKeys) == 0 }
 
-// Brief returns m without its deed keys, which is all that a node needs.
-func (m *Manifest) Brief() *Manifest {
-	if m.IsBrief() {
+// Abridged returns m without its deed keys, which is all that a node needs.
+func (m *Manifest) Abridged() *Manifest {
+	if m.IsAbridged() {
 		return m
 	}
 	return &Manifest{
@@ -113,8 +113,8 @@ type pointList []Point
 
 func (l *pointList) Walk(c *codec.C) { codec.Each(c, (*[]Point)(l), (*codec.C).Point) }
 
-// Hash names the whole key: it is the SHA-256 that ends the brief manifest's file.
-func (m *Manifest) Hash() [sha256.Size]byte { return sha256.Sum256(codec.Append(nil, m.Brief())) }
+// Hash names the whole key: it is the SHA-256 that ends the abridged manifest's file.
+func (m *Manifest) Hash() [sha256.Size]byte { return sha256.Sum256(codec.Append(nil, m.Abridged())) }
 
 // ParseManifest is the inverse of Bytes.
 func ParseManifest(data []byte) (*Manifest, error) {

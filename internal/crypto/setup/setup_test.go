@@ -252,21 +252,21 @@ func BenchmarkShardKeys(b *testing.B) {
 	b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*params.Slots()), "us/slot")
 }
 
-func TestBriefManifestNamesTheSameKey(t *testing.T) {
+func TestAbridgedManifestNamesTheSameKey(t *testing.T) {
 	f := generate(t)
-	brief := must(ParseManifest(f.manifest.Brief().Bytes()))
-	if !brief.IsBrief() || brief.Hash() != f.manifest.Hash() {
-		t.Errorf("a brief manifest has %d deed keys and hash %x, want none and %x", len(brief.DeedKeys), brief.Hash(), f.manifest.Hash())
+	abridged := must(ParseManifest(f.manifest.Abridged().Bytes()))
+	if !abridged.IsAbridged() || abridged.Hash() != f.manifest.Hash() {
+		t.Errorf("an abridged manifest has %d deed keys and hash %x, want none and %x", len(abridged.DeedKeys), abridged.Hash(), f.manifest.Hash())
 	}
-	node := NewFolder(vfs.NewMem(), "", brief, f.Piece)
+	node := NewFolder(vfs.NewMem(), "", abridged, f.Piece)
 	if _, err := node.Slice(1); err != nil {
-		t.Errorf("fetch a slice with a brief manifest: %v", err)
+		t.Errorf("fetch a slice with an abridged manifest: %v", err)
 	}
-	if _, err := node.ShardKeys(1); !errors.Is(err, ErrBrief) {
-		t.Errorf("ShardKeys with a brief manifest: %v, want %v", err, ErrBrief)
+	if _, err := node.ShardKeys(1); !errors.Is(err, ErrAbridged) {
+		t.Errorf("ShardKeys with an abridged manifest: %v, want %v", err, ErrAbridged)
 	}
 	f.manifest.DeedKeys[0] = f.manifest.DeedKeys[1]
-	if f.manifest.Hash() == brief.Hash() {
+	if f.manifest.Hash() == abridged.Hash() {
 		t.Error("the hash does not cover the deed keys")
 	}
 }

@@ -10,8 +10,8 @@ type Promise uint8
 // The parts of a Promise.
 const (
 	MultiproofFollows Promise = 1 << iota // from the primary
-	BriefsFollow                          // from the primary and the other backup
-	BriefIsOwed                           // by the receiver, to the other backup
+	StateDiffsFollow                      // from the primary and the other backup
+	StateDiffIsOwed                       // by the receiver, to the other backup
 )
 
 // Has reports whether p includes any of the parts.
@@ -30,18 +30,18 @@ func (m *Aids) Walk(c *codec.C) {
 	codec.List(c, &m.List)
 }
 
-// An Aid is the multiproof or the brief of one batch, as package store makes them.
+// An Aid is the multiproof or the state diff of one batch, as package store makes them.
 type Aid struct {
-	Shard   uint32
-	Batch   Position
-	IsBrief bool
-	Data    []byte // empty if the sender has made none after all
+	Shard       uint32
+	Batch       Position
+	IsStateDiff bool
+	Data        []byte // empty if the sender has made none after all
 }
 
 // Walk implements codec.Walker.
 func (a *Aid) Walk(c *codec.C) {
 	codec.Uint(c, &a.Shard)
 	a.Batch.Walk(c)
-	c.Bool(&a.IsBrief)
+	c.Bool(&a.IsStateDiff)
 	c.SpareBytes(&a.Data)
 }

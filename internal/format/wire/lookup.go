@@ -309,8 +309,8 @@ type SliceReply struct{ Data []byte }
 func (r *SliceReply) Walk(c *codec.C) { c.Bytes(&r.Data) }
 
 // A ManifestRequest asks any peer for the opening key's manifest, which comes
-// in one SliceReply. Brief asks for it without the deed keys.
-type ManifestRequest struct{ Brief bool }
+// in one SliceReply. Abridged asks for it without the deed keys.
+type ManifestRequest struct{ Abridged bool }
 
 // Walk implements codec.Walker.
-func (r *ManifestRequest) Walk(c *codec.C) { c.Bool(&r.Brief) }
+func (r *ManifestRequest) Walk(c *codec.C) { c.Bool(&r.Abridged) }

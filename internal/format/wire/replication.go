@@ -56,7 +56,7 @@ type Pulse struct {
 	// MaxShardBytes is the memory that all its shards may take, or zero if there is no limit.
 	MaxShardBytes int64
 	// These list, ascending, the shards that the receiver leads and for which the sender asks for aids (R19, R20).
-	WantsMultiproofs, WantsBriefs []uint32
+	WantsMultiproofs, WantsStateDiffs []uint32
 	// Stutters says that it runs too seldom to lead.
 	Stutters bool
 }
@@ -92,7 +92,7 @@ func (p *Pulse) Walk(c *codec.C) {
 	codec.List(c, &p.Weights)
 	codec.Int(c, &p.MaxShardBytes)
 	codec.Each(c, &p.WantsMultiproofs, codec.Uint[uint32])
-	codec.Each(c, &p.WantsBriefs, codec.Uint[uint32])
+	codec.Each(c, &p.WantsStateDiffs, codec.Uint[uint32])
 	c.Bool(&p.Stutters)
 }
 

@@ -115,7 +115,7 @@ func (f *Fetcher) Assignment(m *wire.Assignment) {
 // Manifest asks for the manifest's file until accept takes one or ctx ends.
 func (f *Fetcher) Manifest(ctx context.Context, accept func(data []byte) error) error {
 	return f.retry(ctx, "the opening key's manifest", func() error {
-		return f.ask(f.inTurn(f.custodians(uint32(f.self.Number()))), &wire.ManifestRequest{Brief: !f.self.IsSealer()}, accept)
+		return f.ask(f.inTurn(f.custodians(uint32(f.self.Number()))), &wire.ManifestRequest{Abridged: !f.self.IsSealer()}, accept)
 	})
 }
 

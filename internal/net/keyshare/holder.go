@@ -31,15 +31,15 @@ type Holder struct {
 	*Fetcher
 	folder atomic.Pointer[setup.Folder]
 	// These return the manifest's file, encoded once for all who ask.
-	manifest, brief func() []byte
-	share           share
+	manifest, abridged func() []byte
+	share              share
 }
 
 // NewHolder returns a Holder that has nothing until Open.
 func NewHolder(self wire.Peer, call Call, log *slog.Logger) *Holder {
 	h := &Holder{Fetcher: NewFetcher(self, call, log)}
 	h.manifest = sync.OnceValue(func() []byte { return h.folder.Load().Manifest().Bytes() })
-	h.brief = sync.OnceValue(func() []byte { return h.folder.Load().Manifest().Brief().Bytes() })
+	h.abridged = sync.OnceValue(func() []byte { return h.folder.Load().Manifest().Abridged().Bytes() })
 	return h
 }
 
@@ -53,8 +53,8 @@ func (h *Holder) Open(ctx context.Context, fs vfs.FS, dir string, hash []byte) (
 		if got := m.Hash(); !bytes.Equal(got[:], hash) {
 			return nil, errors.New("the manifest is another key's")
 		}
-		if h.self.IsSealer() && m.IsBrief() {
-			return nil, setup.ErrBrief
+		if h.self.IsSealer() && m.IsAbridged() {
+			return nil, setup.ErrAbridged
 		}
 		return m, nil
 	}
@@ -85,8 +85,8 @@ func (h *Holder) Answer(from wire.Peer, request wire.Message) (wire.Message, err
 	}
 	slice, ok := request.(*wire.SliceRequest)
 	if !ok {
-		if m, _ := request.(*wire.ManifestRequest); m != nil && m.Brief {
-			return &wire.SliceReply{Data: h.brief()}, nil
+		if m, _ := request.(*wire.ManifestRequest); m != nil && m.Abridged {
+			return &wire.SliceReply{Data: h.abridged()}, nil
 		}
 		return &wire.SliceReply{Data: h.manifest()}, nil
 	}

@@ -1,5 +1,5 @@
 // Package aids lets a shard's backups share its work. One attests first, and the other stands by. One whose pages do
-// not fit in memory is sent multiproofs of them, and one that stands by is sent briefs of what each batch changes (R19, R20).
+// not fit in memory is sent multiproofs of them, and one that stands by is sent state diffs of what each batch changes (R19, R20).
 //
 // An [Exchange] is both sides of that. It belongs to the node's loop.
 package aids
@@ -27,8 +27,8 @@ type Host interface {
 }
 
 // Counts are of other primaries' batches, since the start. So many were applied
-// with a multiproof, from briefs, and without the aids that were promised.
-type Counts struct{ WithMultiproof, Briefed, Failed uint64 }
+// with a multiproof, from state diffs, and without the aids that were promised.
+type Counts struct{ WithMultiproof, FromDiff, Failed uint64 }
 
 // An Exchange gives aids to a node's backups, and takes those of its primaries.
 type Exchange struct {

@@ -8,10 +8,10 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
-func TestABriefNeedsTwoSenders(t *testing.T) {
+func TestAStateDiffNeedsTwoSenders(t *testing.T) {
 	batch, twin := wire.Position{Seq: 7}, wire.Position{Seq: 7, Hash: wire.Hash{1}}
-	brief := func(of wire.Position, text string) wire.Aid {
-		return wire.Aid{Batch: of, IsBrief: true, Data: []byte(text)}
+	stateDiff := func(of wire.Position, text string) wire.Aid {
+		return wire.Aid{Batch: of, IsStateDiff: true, Data: []byte(text)}
 	}
 	for name, c := range map[string]struct {
 		from   wire.Peer
@@ -19,20 +19,20 @@ func TestABriefNeedsTwoSenders(t *testing.T) {
 		want   string
 		came   bool
 	}{
-		"they agree":        {2, brief(batch, "a"), "a", true},
-		"they differ":       {2, brief(batch, "b"), "", true},
-		"one sends twice":   {1, brief(batch, "a"), "", false},
-		"a stranger agrees": {4, brief(batch, "a"), "", false},
-		"for another batch": {2, brief(twin, "a"), "", false},
+		"they agree":        {2, stateDiff(batch, "a"), "a", true},
+		"they differ":       {2, stateDiff(batch, "b"), "", true},
+		"one sends twice":   {1, stateDiff(batch, "a"), "", false},
+		"a stranger agrees": {4, stateDiff(batch, "a"), "", false},
+		"for another batch": {2, stateDiff(twin, "a"), "", false},
 		"as a multiproof":   {2, wire.Aid{Batch: batch, Data: []byte("a")}, "", false},
 	} {
 		var in Inbox
-		in.Add(1, brief(batch, "a"), 0)
+		in.Add(1, stateDiff(batch, "a"), 0)
 		in.Add(c.from, c.second, 0)
-		if got, came := in.Brief(batch, 1, 2); string(got) != c.want || came != c.came {
+		if got, came := in.StateDiff(batch, 1, 2); string(got) != c.want || came != c.came {
 			t.Errorf("%s: got %q, %v, want %q, %v", name, got, came, c.want, c.came)
 		}
-		if got, _ := in.Brief(batch, 1, 1); got != nil {
+		if got, _ := in.StateDiff(batch, 1, 1); got != nil {
 			t.Errorf("%s: one sender counts as two", name)
 		}
 	}

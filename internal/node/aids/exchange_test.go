@@ -54,13 +54,13 @@ func TestTheBusierBackupStandsBy(t *testing.T) {
 	}
 }
 
-func TestR20BriefsGoToOneBackupOnlyWhileTheOtherCanAttest(t *testing.T) {
-	asks := wire.Pulse{WantsBriefs: []uint32{0}}
+func TestR20StateDiffsGoToOneBackupOnlyWhileTheOtherCanAttest(t *testing.T) {
+	asks := wire.Pulse{WantsStateDiffs: []uint32{0}}
 	for name, test := range map[string]struct {
 		other wire.Pulse
 		want  [2]wire.Promise
 	}{
-		"the other is well": {wire.Pulse{}, [2]wire.Promise{wire.BriefsFollow, wire.BriefIsOwed}},
+		"the other is well": {wire.Pulse{}, [2]wire.Promise{wire.StateDiffsFollow, wire.StateDiffIsOwed}},
 		"its disk is slow":  {wire.Pulse{SlowDisk: true}, [2]wire.Promise{}},
 		"it asks too":       {asks, [2]wire.Promise{}},
 	} {

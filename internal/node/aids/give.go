@@ -13,19 +13,19 @@ import (
 // This file gives aids to the backups that ask for them, and take.go takes them (R19, R20).
 //
 //	primary ── batch, then multiproof ──> backup ── attests
-//	   │                                 │ brief
-//	   └────── batch, then brief ────> backup that stands by
+//	   │                                    │ state diff
+//	   └───── batch, then state diff ────> backup that stands by
 
-// A backup that was sent a brief gets pulses as from a primary for relianceEpochs, since it must soon notice a failure.
+// A backup that was sent a state diff gets pulses as from a primary for relianceEpochs, since it must soon notice a failure.
 const relianceEpochs = 8
 
 // promises are what a primary has said will follow its newest batch. It closes no other until that is computed.
 type promises struct {
 	batch wire.Position
 	to    []promised
-	// briefed is the backup that was last promised briefs, for the batch briefedSeq of briefedIn, a generation.
-	briefed               wire.Peer
-	briefedSeq, briefedIn uint64
+	// standby is the backup that was last promised state diffs, for the batch standbySeq of standbyIn, a generation.
+	standby               wire.Peer
+	standbySeq, standbyIn uint64
 }
 
 type promised struct {
@@ -54,9 +54,9 @@ func (x *Exchange) Promise(p *peers.Peer, s *shards.Shard, batch *replica.Batch)
 }
 
 func (x *Exchange) choosePromises(s *shards.Shard, batch *replica.Batch) {
-	ps, briefed := promisesOf(s), x.chooseBriefed(s, batch)
-	if ps.batch, ps.to = batch.Position, ps.to[:0]; briefed != 0 {
-		ps.briefed, ps.briefedSeq, ps.briefedIn = briefed, batch.Seq, batch.Body.Generation
+	ps, standby := promisesOf(s), x.chooseStandby(s, batch)
+	if ps.batch, ps.to = batch.Position, ps.to[:0]; standby != 0 {
+		ps.standby, ps.standbySeq, ps.standbyIn = standby, batch.Seq, batch.Body.Generation
 	}
 	for _, id := range s.State().Members {
 		var promise wire.Promise
@@ -65,10 +65,10 @@ func (x *Exchange) choosePromises(s *shards.Shard, batch *replica.Batch) {
 		} else if peers.Lists(p.Pulse.WantsMultiproofs, s.Shard()) && !x.peers.Silent(p) {
 			promise = wire.MultiproofFollows
 		}
-		if id == briefed {
-			promise = wire.BriefsFollow
-		} else if briefed != 0 {
-			promise |= wire.BriefIsOwed
+		if id == standby {
+			promise = wire.StateDiffsFollow
+		} else if standby != 0 {
+			promise |= wire.StateDiffIsOwed
 		}
 		if promise != 0 {
 			ps.to = append(ps.to, promised{id, promise})
@@ -76,14 +76,14 @@ func (x *Exchange) choosePromises(s *shards.Shard, batch *replica.Batch) {
 	}
 }
 
-// chooseBriefed returns the backup that is to get briefs of a batch, or zero. That one attests nothing more
+// chooseStandby returns the backup that is to get state diffs of a batch, or zero. That one attests nothing more
 // until the batch is sealed, so the other must be fit to. Parts are tried on whole pages, and
-// the sizes of large pages count against a node's memory, so a brief would not do for those.
-func (x *Exchange) chooseBriefed(s *shards.Shard, batch *replica.Batch) wire.Peer {
+// the sizes of large pages count against a node's memory, so a state diff would not do for those.
+func (x *Exchange) chooseStandby(s *shards.Shard, batch *replica.Batch) wire.Peer {
 	state, ps := s.State(), promisesOf(s)
 	asks := func(id wire.Peer) bool {
 		p := x.peers.Get(id)
-		return p != nil && peers.Lists(p.Pulse.WantsBriefs, s.Shard())
+		return p != nil && peers.Lists(p.Pulse.WantsStateDiffs, s.Shard())
 	}
 	i := slices.IndexFunc(state.Members, asks)
 	if i < 0 || len(batch.Body.Parts()) > 0 || x.store.LargestPageBytes(s.Shard()) > 0 {
@@ -92,7 +92,7 @@ func (x *Exchange) chooseBriefed(s *shards.Shard, batch *replica.Batch) wire.Pee
 	id := state.Members[i]
 	other := thirdMember(state, x.session.Self(), id)
 	if !x.peers.Able(id, s.Shard()) || !x.attestsInTime(other, s) || asks(other) ||
-		ps.briefed == other && ps.briefedIn == state.Generation && ps.briefedSeq > state.Cut.Seq {
+		ps.standby == other && ps.standbyIn == state.Generation && ps.standbySeq > state.Cut.Seq {
 		return 0
 	}
 	return id
@@ -119,8 +119,8 @@ func thirdMember(state *wire.ShardState, a, b wire.Peer) wire.Peer {
 func (x *Exchange) owedAids(s *shards.Shard, batch *replica.Batch) []promised {
 	if promisesOf(s).batch == batch.Position {
 		return promisesOf(s).to
-	} else if batch.Promise.Has(wire.BriefIsOwed) {
-		return []promised{{x.otherBackup(s), wire.BriefsFollow}}
+	} else if batch.Promise.Has(wire.StateDiffIsOwed) {
+		return []promised{{x.otherBackup(s), wire.StateDiffsFollow}}
 	}
 	return nil
 }
@@ -133,10 +133,10 @@ func (x *Exchange) send(s *shards.Shard, batches []*replica.Batch, uses []Use) {
 			p, aid := x.peers.Get(to.peer), wire.Aid{Shard: s.Shard(), Batch: batch.Position, Data: uses[i].Multiproof}
 			// Each aid has bytes of its own, since Flush gives them away.
 			switch {
-			case p == nil || !to.Has(wire.MultiproofFollows|wire.BriefsFollow):
+			case p == nil || !to.Has(wire.MultiproofFollows|wire.StateDiffsFollow):
 				continue
-			case to.Has(wire.BriefsFollow):
-				aid.IsBrief, aid.Data = true, spare.Copy(uses[i].Brief)
+			case to.Has(wire.StateDiffsFollow):
+				aid.IsStateDiff, aid.Data = true, spare.Copy(uses[i].StateDiff)
 				p.RelyUntil(x.env.Now() + relianceEpochs*x.session.Interval())
 			case given:
 				aid.Data = spare.Copy(aid.Data)
@@ -150,7 +150,7 @@ func (x *Exchange) send(s *shards.Shard, batches []*replica.Batch, uses []Use) {
 				x.Flush(p)
 			}
 		}
-		spare.Give(uses[i].Brief)
+		spare.Give(uses[i].StateDiff)
 	}
 }
 

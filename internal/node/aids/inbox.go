@@ -22,14 +22,14 @@ type kept struct {
 
 // Add keeps an aid, unless the inbox is full or has that sender's already.
 func (in *Inbox) Add(from wire.Peer, aid wire.Aid, now time.Duration) {
-	if len(in.kept) < maxKept && in.find(from, aid.Batch, aid.IsBrief) == nil {
+	if len(in.kept) < maxKept && in.find(from, aid.Batch, aid.IsStateDiff) == nil {
 		in.kept = append(in.kept, kept{aid, from, now})
 	}
 }
 
-func (in *Inbox) find(from wire.Peer, batch wire.Position, isBrief bool) *kept {
+func (in *Inbox) find(from wire.Peer, batch wire.Position, isStateDiff bool) *kept {
 	for i := range in.kept {
-		if k := &in.kept[i]; k.from == from && k.IsBrief == isBrief && k.Batch == batch {
+		if k := &in.kept[i]; k.from == from && k.IsStateDiff == isStateDiff && k.Batch == batch {
 			return k
 		}
 	}
@@ -44,8 +44,8 @@ func (in *Inbox) Multiproof(batch wire.Position, primary wire.Peer) (multiproof 
 	return nil, false
 }
 
-// Brief returns the brief of a batch if two different senders agree on it (R20), and whether both have sent theirs.
-func (in *Inbox) Brief(batch wire.Position, primary, other wire.Peer) (brief []byte, came bool) {
+// StateDiff returns the state diff of a batch if two different senders agree on it (R20), and whether both have sent theirs.
+func (in *Inbox) StateDiff(batch wire.Position, primary, other wire.Peer) (stateDiff []byte, came bool) {
 	a, b := in.find(primary, batch, true), in.find(other, batch, true)
 	if came = a != nil && b != nil; came && a != b && len(a.Data) > 0 && bytes.Equal(a.Data, b.Data) {
 		return a.Data, true
@@ -53,8 +53,8 @@ func (in *Inbox) Brief(batch wire.Position, primary, other wire.Peer) (brief []b
 	return nil, came
 }
 
-// BriefedAt returns when a sender's brief of a batch came, if it has.
-func (in *Inbox) BriefedAt(batch wire.Position, from wire.Peer) (at time.Duration, came bool) {
+// StateDiffAt returns when a sender's state diff of a batch came, if it has.
+func (in *Inbox) StateDiffAt(batch wire.Position, from wire.Peer) (at time.Duration, came bool) {
 	if k := in.find(from, batch, true); k != nil {
 		return k.at, true
 	}

@@ -26,15 +26,15 @@ const (
 // aided is a backup's side of one shard's aids.
 type aided struct {
 	Inbox
-	briefed                   bool // an unsealed batch may be
-	multiproofRest, briefRest Rest
-	awaited                   *replica.Batch // the first that waits for aids, as of the last advance
+	fromDiff                      bool // an unsealed batch may be
+	multiproofRest, stateDiffRest Rest
+	awaited                       *replica.Batch // the first that waits for aids, as of the last advance
 }
 
 // A Use is what a job applies one batch with, and what it makes of it.
 type Use struct {
 	store.Aids
-	Agreed []byte // the brief that both other members have sent
+	Agreed []byte // the state diff that both other members have sent
 }
 
 func (x *Exchange) otherBackup(s *shards.Shard) wire.Peer {
@@ -60,13 +60,13 @@ func (x *Exchange) askFor(s *shards.Shard) {
 		p.Draft.WantsMultiproofs = append(p.Draft.WantsMultiproofs, s.Shard())
 	}
 	if s.Serves() && x.reliesOnOther(s) && x.StandsBy(s) {
-		p.Draft.WantsBriefs = append(p.Draft.WantsBriefs, s.Shard())
+		p.Draft.WantsStateDiffs = append(p.Draft.WantsStateDiffs, s.Shard())
 	}
 }
 
 // reliesOnOther reports whether this backup may leave the attesting of a shard to the other.
 func (x *Exchange) reliesOnOther(s *shards.Shard) bool {
-	return !aidedOf(s).briefRest.Lasts(x.env.Now()) && x.attestsInTime(x.otherBackup(s), s)
+	return !aidedOf(s).stateDiffRest.Lasts(x.env.Now()) && x.attestsInTime(x.otherBackup(s), s)
 }
 
 // Receive keeps the aids that a member has sent.
@@ -98,7 +98,7 @@ func (x *Exchange) Review() {
 	before := x.env.Now() - max(2*x.session.Interval(), pace.HopelessLag) // A backup that lags needs them most.
 	for _, s := range x.shards.All() {
 		x.keptBytes += aidedOf(s).Expire(before)
-		if aidedOf(s).awaited != nil || firstBriefed(s) != nil && !x.reliesOnOther(s) {
+		if aidedOf(s).awaited != nil || firstFromDiff(s) != nil && !x.reliesOnOther(s) {
 			x.shards.Touch(s)
 		}
 	}
@@ -109,7 +109,7 @@ func (x *Exchange) MayCompute(s *shards.Shard) bool {
 	if aidedOf(s).awaited = nil; !s.Advances() {
 		return false
 	}
-	x.reviewBriefed(s)
+	x.reviewFromDiff(s)
 	if s.Head().Version != nil {
 		return false
 	}
@@ -124,26 +124,26 @@ func (x *Exchange) MayCompute(s *shards.Shard) bool {
 	return ready
 }
 
-// firstBriefed is FirstBriefed, without a walk along the chain for each of a node's many shards.
-func firstBriefed(s *shards.Shard) (first *replica.Batch) {
-	if aidedOf(s).briefed {
-		first = s.FirstBriefed()
-		aidedOf(s).briefed = first != nil
+// firstFromDiff is FirstFromDiff, without a walk along the chain for each of a node's many shards.
+func firstFromDiff(s *shards.Shard) (first *replica.Batch) {
+	if aidedOf(s).fromDiff {
+		first = s.FirstFromDiff()
+		aidedOf(s).fromDiff = first != nil
 	}
 	return first
 }
 
-// reviewBriefed has a shard's briefed batches computed after all, if the other backup does not get them sealed.
-func (x *Exchange) reviewBriefed(s *shards.Shard) {
-	first, epoch := firstBriefed(s), x.session.Interval()
+// reviewFromDiff has a shard's batches from state diffs computed after all, if the other backup does not get them sealed.
+func (x *Exchange) reviewFromDiff(s *shards.Shard) {
+	first, epoch := firstFromDiff(s), x.session.Interval()
 	if first == nil {
 		return
 	}
-	if first.BriefedAt+epoch/attestPart < x.host.SealedAt() {
-		aidedOf(s).briefRest.Begin(x.env.Now(), epoch)
+	if first.StateDiffAt+epoch/attestPart < x.host.SealedAt() {
+		aidedOf(s).stateDiffRest.Begin(x.env.Now(), epoch)
 	}
 	if s.Idle() && !x.reliesOnOther(s) {
-		x.counts.Failed += uint64(s.Unbrief())
+		x.counts.Failed += uint64(s.Recompute())
 		x.relieve(s)
 	}
 }
@@ -157,15 +157,15 @@ func (x *Exchange) relieve(s *shards.Shard) {
 
 // awaitsAids reports whether the aids that were promised for a batch are still worth waiting for.
 func (x *Exchange) awaitsAids(s *shards.Shard, batch *replica.Batch) bool {
-	if !batch.Promise.Has(wire.MultiproofFollows | wire.BriefsFollow) {
+	if !batch.Promise.Has(wire.MultiproofFollows | wire.StateDiffsFollow) {
 		return false
 	}
 	state, now, epoch := s.State(), x.env.Now(), x.session.Interval()
 	_, came := aidedOf(s).Multiproof(batch.Position, state.Primary)
 	deadline, rest, hopeful := batch.LinkedAt()+epoch, &aidedOf(s).multiproofRest, true
-	if batch.Promise.Has(wire.BriefsFollow) {
-		_, came = aidedOf(s).Brief(batch.Position, state.Primary, x.otherBackup(s))
-		deadline, rest, hopeful = x.briefDeadline(s, batch), &aidedOf(s).briefRest, x.reliesOnOther(s)
+	if batch.Promise.Has(wire.StateDiffsFollow) {
+		_, came = aidedOf(s).StateDiff(batch.Position, state.Primary, x.otherBackup(s))
+		deadline, rest, hopeful = x.stateDiffDeadline(s, batch), &aidedOf(s).stateDiffRest, x.reliesOnOther(s)
 	}
 	if came {
 		return false
@@ -175,17 +175,17 @@ func (x *Exchange) awaitsAids(s *shards.Shard, batch *replica.Batch) bool {
 	} else if hopeful && batch.Seq > state.Cut.Seq && x.peers.Able(state.Primary, s.Shard()) {
 		return true
 	}
-	if batch.Promise.Has(wire.BriefsFollow) && batch.Seq > state.Cut.Seq {
+	if batch.Promise.Has(wire.StateDiffsFollow) && batch.Seq > state.Cut.Seq {
 		x.relieve(s)
 	}
-	batch.Promise &^= wire.MultiproofFollows | wire.BriefsFollow
+	batch.Promise &^= wire.MultiproofFollows | wire.StateDiffsFollow
 	x.counts.Failed++
 	return false
 }
 
-// briefDeadline allows the primary an epoch for its brief, and then the other backup half of one.
-func (x *Exchange) briefDeadline(s *shards.Shard, batch *replica.Batch) time.Duration {
-	if at, came := aidedOf(s).BriefedAt(batch.Position, s.State().Primary); came {
+// stateDiffDeadline allows the primary an epoch for its state diff, and then the other backup half of one.
+func (x *Exchange) stateDiffDeadline(s *shards.Shard, batch *replica.Batch) time.Duration {
+	if at, came := aidedOf(s).StateDiffAt(batch.Position, s.State().Primary); came {
 		return at + x.session.Interval()/2
 	}
 	return batch.LinkedAt() + x.session.Interval()
@@ -200,19 +200,19 @@ func (x *Exchange) Plan(s *shards.Shard, batches []*replica.Batch) []Use {
 	for i, batch := range batches {
 		a := &uses[i]
 		for _, to := range x.owedAids(s, batch) {
-			a.WantsMultiproof, a.WantsBrief = a.WantsMultiproof || to.Has(wire.MultiproofFollows), a.WantsBrief || to.Has(wire.BriefsFollow)
+			a.WantsMultiproof, a.WantsStateDiff = a.WantsMultiproof || to.Has(wire.MultiproofFollows), a.WantsStateDiff || to.Has(wire.StateDiffsFollow)
 		}
 		if s.Leads() {
 			continue
 		}
 		a.Given, _ = aidedOf(s).Multiproof(batch.Position, s.State().Primary)
-		// Briefs that were given up on are still good once nothing is left to attest.
-		standsBy := batch.Promise.Has(wire.BriefsFollow) && x.reliesOnOther(s) || batch.Seq <= s.State().Cut.Seq
+		// State diffs that were given up on are still good once nothing is left to attest.
+		standsBy := batch.Promise.Has(wire.StateDiffsFollow) && x.reliesOnOther(s) || batch.Seq <= s.State().Cut.Seq
 		if standsBy && len(batch.Body.Parts()) == 0 {
 			var came bool
-			a.Agreed, came = aidedOf(s).Brief(batch.Position, s.State().Primary, x.otherBackup(s))
+			a.Agreed, came = aidedOf(s).StateDiff(batch.Position, s.State().Primary, x.otherBackup(s))
 			if came && a.Agreed == nil {
-				x.aidFailed(&aidedOf(s).briefRest)
+				x.aidFailed(&aidedOf(s).stateDiffRest)
 			}
 		}
 	}
@@ -228,15 +228,15 @@ func (x *Exchange) aidFailed(rest *Rest) {
 func (x *Exchange) Finish(s *shards.Shard, batches []*replica.Batch, uses []Use) {
 	for i, batch := range batches {
 		switch a := &uses[i]; {
-		case batch.Briefed:
+		case batch.FromDiff:
 			assert.That(len(batch.Body.Parts()) == 0, "parts are tried on the replica's own pages (R20)")
-			batch.BriefedAt, _ = aidedOf(s).BriefedAt(batch.Position, x.otherBackup(s))
-			at, _ := aidedOf(s).BriefedAt(batch.Position, s.State().Primary)
-			batch.BriefedAt = max(batch.BriefedAt, at)
-			aidedOf(s).briefed = true
-			x.counts.Briefed++
+			batch.StateDiffAt, _ = aidedOf(s).StateDiffAt(batch.Position, x.otherBackup(s))
+			at, _ := aidedOf(s).StateDiffAt(batch.Position, s.State().Primary)
+			batch.StateDiffAt = max(batch.StateDiffAt, at)
+			aidedOf(s).fromDiff = true
+			x.counts.FromDiff++
 		case a.Agreed != nil:
-			x.aidFailed(&aidedOf(s).briefRest)
+			x.aidFailed(&aidedOf(s).stateDiffRest)
 		case a.Refused:
 			x.aidFailed(&aidedOf(s).multiproofRest)
 		case len(a.Given) > 0:

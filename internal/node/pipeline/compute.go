@@ -193,8 +193,8 @@ func (c *Computer) apply(t *Task) (err error) {
 // applyWrites computes a batch without parts.
 func (c *Computer) applyWrites(r *replica.Computed, a *aids.Use, v *store.Version, seq uint64, writes []wire.Write) (err error) {
 	if a.Agreed != nil {
-		if r.Version, r.Applied, err = c.store.ApplyBrief(v, seq, writes, a.Agreed); err == nil {
-			r.Briefed = true
+		if r.Version, r.Applied, err = c.store.ApplyStateDiff(v, seq, writes, a.Agreed); err == nil {
+			r.FromDiff = true
 			return nil
 		}
 	}

@@ -24,9 +24,9 @@ type Batch struct {
 	Logged, Durable bool
 	Computed
 	Evidence Evidence
-	// Promise came with the batch. If it is Briefed, BriefedAt is when the later of its briefs came.
-	Promise   wire.Promise
-	BriefedAt time.Duration
+	// Promise came with the batch. If it is FromDiff, StateDiffAt is when the later of its state diffs came.
+	Promise     wire.Promise
+	StateDiffAt time.Duration
 
 	// least and greatest bound the keys of a parsed batch's writes, or are where it splits.
 	least, greatest []byte
@@ -78,8 +78,8 @@ type Computed struct {
 	Offers   *wire.Offers      // for the parts, unless this replica had no use for them
 	Child    *Computed         // the upper half, after a split
 	Absorbed *commitment.Point // of a merge: the commitment of its records, in the shard that they come from
-	// Briefed says that it rests on the word of the two other members, and may not be attested (R20).
-	Briefed bool
+	// FromDiff says that it rests on the word of the two other members, and may not be attested (R20).
+	FromDiff bool
 }
 
 // DecodedWriteBytes is what a Batch holds for each write, beside its encoding.

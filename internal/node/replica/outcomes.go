@@ -41,7 +41,7 @@ func (r *Replica) LogOutcomes(log func(*Outcomes)) {
 		log(&Outcomes{Shard: r.Shard(), At: r.base.Position, Chain: r.ids.chain})
 	}
 	for _, b := range r.chain {
-		if !b.computed() || b.Briefed || b.outcomesLogged {
+		if !b.computed() || b.FromDiff || b.outcomesLogged {
 			continue
 		}
 		if b.outcomesLogged, b.failed = true, b.failures(); len(b.failed) > 0 {

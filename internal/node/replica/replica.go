@@ -218,7 +218,7 @@ func (r *Replica) Attest(to []wire.Attestation) []wire.Attestation {
 		return to
 	}
 	for i, b := range r.chain {
-		if !b.Durable || !b.computed() || b.Briefed {
+		if !b.Durable || !b.computed() || b.FromDiff {
 			break
 		}
 		if b.attested {
@@ -242,27 +242,27 @@ func (r *Replica) Attest(to []wire.Attestation) []wire.Attestation {
 	return to
 }
 
-// FirstBriefed returns the first unsealed batch that was applied from a brief, or nil.
-func (r *Replica) FirstBriefed() *Batch {
+// FirstFromDiff returns the first unsealed batch that was applied from a state diff, or nil.
+func (r *Replica) FirstFromDiff() *Batch {
 	for _, b := range r.chain {
-		if b.Briefed && b.Seq > r.state.Cut.Seq {
+		if b.FromDiff && b.Seq > r.state.Cut.Seq {
 			return b
 		}
 	}
 	return nil
 }
 
-// Unbrief has that batch and all after it computed again, without briefs, so that they
-// can be attested. It returns how many had been briefed. No job may be computing the shard.
-func (r *Replica) Unbrief() (briefed int) {
-	for _, b := range r.After(r.FirstBriefed().Seq - 1) {
-		if b.Briefed {
-			briefed++
+// Recompute has that batch and all after it computed again, without state diffs, so that they
+// can be attested. It returns how many had come from state diffs. No job may be computing the shard.
+func (r *Replica) Recompute() (fromDiff int) {
+	for _, b := range r.After(r.FirstFromDiff().Seq - 1) {
+		if b.FromDiff {
+			fromDiff++
 		}
-		b.Computed, b.Promise = Computed{}, b.Promise&wire.BriefIsOwed
+		b.Computed, b.Promise = Computed{}, b.Promise&wire.StateDiffIsOwed
 	}
 	r.draft = draft{}
-	return briefed
+	return fromDiff
 }
 
 // Reattest makes Attest repeat itself, for sealers that may not have heard.

@@ -21,7 +21,7 @@ import (
 
 var (
 	benchKeys = flag.String("keys", "random", "random, ascending, or a file of names, one a line")
-	benchWays = flag.String("ways", "cached,making,disk,multiproof,brief", "the ways to apply; the last two need making")
+	benchWays = flag.String("ways", "cached,making,disk,multiproof,diff", "the ways to apply; the last two need making")
 )
 
 // keyMaker returns the function that gives a shard's n'th key.
@@ -62,7 +62,7 @@ func BenchmarkApply(b *testing.B) {
 		// spent is in applying, and stored in the commits.
 		spent, stored time.Duration
 	}
-	ways := []way{{name: "cached", cached: true}, {name: "making", cached: true}, {name: "disk"}, {name: "multiproof"}, {name: "brief"}}
+	ways := []way{{name: "cached", cached: true}, {name: "making", cached: true}, {name: "disk"}, {name: "multiproof"}, {name: "diff"}}
 	ways = slices.DeleteFunc(ways, func(w way) bool { return !strings.Contains(*benchWays, w.name) })
 	for i := range ways {
 		w := &ways[i]
@@ -84,7 +84,7 @@ func BenchmarkApply(b *testing.B) {
 	const preloadEpochs = 10
 	random, keyOf, inserted := rand.New(rand.NewPCG(3, 4)), keyMaker(b), make([]uint64, *benchShards)
 	batches, aids := make([][]wire.Write, *benchShards), make([]store.Aids, *benchShards)
-	var writes, multiproofBytes, briefBytes int
+	var writes, multiproofBytes, stateDiffBytes int
 	for epoch := uint64(1); epoch <= preloadEpochs+*benchWarmEpochs+*benchEpochs; epoch++ {
 		count, rolls, timed := *benchWrites, 100, epoch > preloadEpochs+*benchWarmEpochs
 		if epoch <= preloadEpochs {
@@ -114,12 +114,12 @@ func BenchmarkApply(b *testing.B) {
 					case epoch <= preloadEpochs || w.name == "cached" || w.name == "disk":
 						v, _, err = w.store.Apply(v, epoch, batches[shard])
 					case w.name == "making":
-						*made = store.Aids{WantsMultiproof: true, WantsBrief: true}
+						*made = store.Aids{WantsMultiproof: true, WantsStateDiff: true}
 						v, _, err = w.store.ApplyWith(made, v, epoch, batches[shard], nil)
 					case w.name == "multiproof":
-						v, _, err = w.store.ApplyWith(&store.Aids{Given: made.Multiproof, WantsBrief: true}, v, epoch, batches[shard], nil)
+						v, _, err = w.store.ApplyWith(&store.Aids{Given: made.Multiproof, WantsStateDiff: true}, v, epoch, batches[shard], nil)
 					default:
-						v, _, err = w.store.ApplyBrief(v, epoch, batches[shard], made.Brief)
+						v, _, err = w.store.ApplyStateDiff(v, epoch, batches[shard], made.StateDiff)
 					}
 					if err != nil {
 						b.Fatal(err)
@@ -138,7 +138,7 @@ func BenchmarkApply(b *testing.B) {
 			}
 		}
 		for shard := 0; timed && shard < len(aids); shard++ {
-			writes, multiproofBytes, briefBytes = writes+count, multiproofBytes+len(aids[shard].Multiproof), briefBytes+len(aids[shard].Brief)
+			writes, multiproofBytes, stateDiffBytes = writes+count, multiproofBytes+len(aids[shard].Multiproof), stateDiffBytes+len(aids[shard].StateDiff)
 		}
 	}
 	for _, w := range ways {
@@ -146,5 +146,5 @@ func BenchmarkApply(b *testing.B) {
 	}
 	b.ReportMetric(float64(ways[len(ways)-1].stored.Microseconds())/float64(writes), "us/commit")
 	b.ReportMetric(float64(multiproofBytes/writes), "multiproof-B")
-	b.ReportMetric(float64(briefBytes/writes), "brief-B")
+	b.ReportMetric(float64(stateDiffBytes/writes), "diff-B")
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node"
 )
 
-// This file tests multiproofs and briefs (R19, R20), on nodes that have no memory for pages.
+// This file tests multiproofs and state diffs (R19, R20), on nodes that have no memory for pages.
 
 const noRoomBytes = 2 << 10
 
@@ -61,8 +61,8 @@ func (c *cluster) misaid(liar wire.Peer, lie aidLie) {
 		if from != liar || passing {
 			return true
 		}
-		before := last[aid.IsBrief]
-		last[aid.IsBrief] = bytes.Clone(aid.Data)
+		before := last[aid.IsStateDiff]
+		last[aid.IsStateDiff] = bytes.Clone(aid.Data)
 		return lie(c, aid, before, func(wait time.Duration) {
 			c.After(wait, func() {
 				passing = true
@@ -78,19 +78,19 @@ func (c *cluster) counts() (sum node.Counts) {
 	for _, p := range c.nodes {
 		if n := p.node(); n != nil {
 			s := n.Status()
-			sum.MultiproofBatches, sum.BriefedBatches = sum.MultiproofBatches+s.MultiproofBatches, sum.BriefedBatches+s.BriefedBatches
+			sum.MultiproofBatches, sum.StateDiffBatches = sum.MultiproofBatches+s.MultiproofBatches, sum.StateDiffBatches+s.StateDiffBatches
 			sum.FailedAids, sum.Damaged = sum.FailedAids+s.FailedAids, sum.Damaged+s.Damaged
 		}
 	}
 	return sum
 }
 
-// coldScenario is scenario without room for pages. In shard 0, node 2 gets multiproofs and node 3 briefs.
+// coldScenario is scenario without room for pages. In shard 0, node 2 gets multiproofs and node 3 state diffs.
 func coldScenario(t *testing.T, l layout) *cluster {
 	l.memoryBytes = noRoomBytes
 	c := scenario(t, l)
 	for range 12 {
-		if c.nodes[1].node().Status().MultiproofBatches > 0 && c.nodes[2].node().Status().BriefedBatches > 0 {
+		if c.nodes[1].node().Status().MultiproofBatches > 0 && c.nodes[2].node().Status().StateDiffBatches > 0 {
 			return c
 		}
 		c.putToEachShard()
@@ -127,7 +127,7 @@ func TestAFullLinkCarriesFewMultiproofs(t *testing.T) {
 	batches, before := c.shard().Cut.Seq, multiproofs()
 	sent := uint64(0)
 	c.onAid = func(_, to wire.Peer, aid *wire.Aid) bool {
-		if to == 2 && !aid.IsBrief {
+		if to == 2 && !aid.IsStateDiff {
 			sent++
 		}
 		return true
@@ -164,44 +164,44 @@ func TestFalseAidsCostOnlyTime(t *testing.T) {
 }
 
 // Digests do not show whether a write that changed nothing has met its condition, or which write made a change.
-func TestABriefFromOneMemberIsNotBelieved(t *testing.T) {
+func TestAStateDiffFromOneMemberIsNotBelieved(t *testing.T) {
 	t.Parallel()
 	for _, liar := range []wire.Peer{1, 2} {
 		t.Run(fmt.Sprint(liar), func(t *testing.T) {
 			c := coldScenario(t, oneShard)
 			c.seals(1)
-			before := c.counts().BriefedBatches
+			before := c.counts().StateDiffBatches
 			c.misaid(liar, func(_ *cluster, aid *wire.Aid, _ []byte, _ func(time.Duration)) bool {
-				if aid.IsBrief {
+				if aid.IsStateDiff {
 					aid.Data = append([]byte{1, 0}, aid.Data[1:]...) // The first write has failed.
 				}
 				return true
 			})
 			c.submit(1, c.newWrite(keyName(0)))
 			c.put(keyName(0))
-			if c.seals(1); c.counts().BriefedBatches > before || c.counts().FailedAids == 0 {
-				t.Errorf("R20: the false brief was applied: %+v", c.counts())
+			if c.seals(1); c.counts().StateDiffBatches > before || c.counts().FailedAids == 0 {
+				t.Errorf("R20: the false state diff was applied: %+v", c.counts())
 			}
 			c.finish()
 		})
 	}
 }
 
-func TestABriefedBatchIsNotAttested(t *testing.T) {
+func TestABatchFromAStateDiffIsNotAttested(t *testing.T) {
 	c := coldScenario(t, oneShard)
-	before := c.counts().BriefedBatches
+	before := c.counts().StateDiffBatches
 	for range 4 {
 		if _, attested := c.put(keyName(0))[0].sealedBy.attested[3]; attested {
-			t.Fatal("R1: the backup that got briefs has attested")
+			t.Fatal("R1: the backup that got state diffs has attested")
 		}
 	}
-	if c.seals(1); c.counts().BriefedBatches < before+4 {
-		t.Errorf("only %d batches were briefed", c.counts().BriefedBatches-before)
+	if c.seals(1); c.counts().StateDiffBatches < before+4 {
+		t.Errorf("only %d batches came from state diffs", c.counts().StateDiffBatches-before)
 	}
 }
 
-// The liar's briefs are true, so the other backup finds out only when a seal passes it by.
-func TestABackupThatBriefsAndDoesNotAttestDelaysFewEpochs(t *testing.T) {
+// The liar's state diffs are true, so the other backup finds out only when a seal passes it by.
+func TestABackupThatSendsStateDiffsAndDoesNotAttestDelaysFewEpochs(t *testing.T) {
 	c := coldScenario(t, oneShard)
 	generation, late := c.shard().Generation, 0
 	c.onSend = func(from, _ wire.Peer, m wire.Message) {

@@ -75,7 +75,7 @@ func TestAidsGiveThePrimarysState(t *testing.T) {
 		refused := 0
 		for seq := uint64(1); seq <= 400; seq++ {
 			writes := tangledWrites(random, []int{2, 40}[seq%2], int(10+seq/100%2*80))
-			made := store.Aids{WantsMultiproof: true, WantsBrief: true}
+			made := store.Aids{WantsMultiproof: true, WantsStateDiff: true}
 			if seq%7 == 0 {
 				stores[0].Cache(0).Empty()
 			}
@@ -92,16 +92,16 @@ func TestAidsGiveThePrimarysState(t *testing.T) {
 					refused++
 				}
 			}
-			given := store.Aids{Given: made.Multiproof, WantsBrief: true}
+			given := store.Aids{Given: made.Multiproof, WantsStateDiff: true}
 			if at[1] = applyCold(t, stores[1], &given, at[1].version, writes); given.Refused || !at[1].exactly(at[0]) {
 				t.Fatalf("%+v, batch %d: the multiproof gave another state, or was refused: %v", c, seq, given.Refused)
 			}
-			if !bytes.Equal(given.Brief, made.Brief) {
-				t.Fatalf("%+v, batch %d: the briefs differ", c, seq)
+			if !bytes.Equal(given.StateDiff, made.StateDiff) {
+				t.Fatalf("%+v, batch %d: the state diffs differ", c, seq)
 			}
-			at[2].version, at[2].applied, err = stores[2].ApplyBrief(at[2].version, seq, writes, made.Brief)
+			at[2].version, at[2].applied, err = stores[2].ApplyStateDiff(at[2].version, seq, writes, made.StateDiff)
 			if err != nil || !at[2].exactly(at[0]) {
-				t.Fatalf("%+v, batch %d: the brief gave another state, or %v", c, seq, err)
+				t.Fatalf("%+v, batch %d: the state diff gave another state, or %v", c, seq, err)
 			}
 			for i, s := range stores {
 				check(t, s.Commit([]store.Step{{To: at[i].version, Epoch: seq}}))
@@ -168,11 +168,11 @@ var mixedWrites = []wire.Write{
 
 func TestAidsSpareTheDisk(t *testing.T) {
 	s, v := coldShard(t)
-	made := store.Aids{WantsMultiproof: true, WantsBrief: true}
+	made := store.Aids{WantsMultiproof: true, WantsStateDiff: true}
 	applyCold(t, s, &made, v, mixedWrites)
 	before := s.Stats().PageReads
 	applyCold(t, s, &store.Aids{Given: made.Multiproof}, v, mixedWrites)
-	_, _, err := s.ApplyBrief(v, v.Seq()+1, mixedWrites, made.Brief)
+	_, _, err := s.ApplyStateDiff(v, v.Seq()+1, mixedWrites, made.StateDiff)
 	if reads := s.Stats().PageReads - before; err != nil || reads > 0 || before == 0 {
 		t.Errorf("%d reads with aids and %d without, and %v", reads, before, err)
 	}
@@ -213,13 +213,13 @@ func TestALoadCorrectsAFalseLength(t *testing.T) {
 	}
 }
 
-func TestABriefIsRefusedForAKeyThatMemoryHasChanged(t *testing.T) {
+func TestAStateDiffIsRefusedForAKeyThatMemoryHasChanged(t *testing.T) {
 	s, v := coldShard(t)
-	writes, made := puts(20, 21, []byte("new")), store.Aids{WantsBrief: true}
+	writes, made := puts(20, 21, []byte("new")), store.Aids{WantsStateDiff: true}
 	applyCold(t, s, &made, v, writes)
 	writes[0].Key[len(writes[0].Key)-1] ^= 1
-	if _, _, err := s.ApplyBrief(v, v.Seq()+1, writes, made.Brief); !errors.Is(err, pages.ErrBadBrief) {
-		t.Errorf("got %v, want %v", err, pages.ErrBadBrief)
+	if _, _, err := s.ApplyStateDiff(v, v.Seq()+1, writes, made.StateDiff); !errors.Is(err, pages.ErrBadStateDiff) {
+		t.Errorf("got %v, want %v", err, pages.ErrBadStateDiff)
 	}
 }
 
@@ -235,18 +235,18 @@ func FuzzMultiproof(f *testing.F) {
 	})
 }
 
-// A brief is believed, but even a false one must leave a version that can be stored and read without a panic.
-func FuzzBrief(f *testing.F) {
+// A state diff is believed, but even a false one must leave a version that can be stored and read without a panic.
+func FuzzStateDiff(f *testing.F) {
 	s, v := coldShard(f)
 	writes := slices.Concat(mixedWrites, puts(1000, 1100, nil))
 	for _, some := range [][]wire.Write{mixedWrites, writes} {
-		made := store.Aids{WantsBrief: true}
+		made := store.Aids{WantsStateDiff: true}
 		applyCold(f, s, &made, v, some)
-		f.Add(made.Brief)
+		f.Add(made.StateDiff)
 	}
-	f.Fuzz(func(t *testing.T, brief []byte) {
-		next, _, err := s.ApplyBrief(v, v.Seq()+1, writes, brief)
-		if errors.Is(err, pages.ErrBadBrief) {
+	f.Fuzz(func(t *testing.T, stateDiff []byte) {
+		next, _, err := s.ApplyStateDiff(v, v.Seq()+1, writes, stateDiff)
+		if errors.Is(err, pages.ErrBadStateDiff) {
 			return
 		}
 		check(t, err)

@@ -31,9 +31,9 @@ type Aids struct {
 	// Given is another replica's Multiproof, or nil. One that does not fit is not used, and sets Refused.
 	Given   []byte
 	Refused bool
-	// Multiproof and Brief are made if they are wanted.
-	WantsMultiproof, WantsBrief bool
-	Multiproof, Brief           []byte
+	// Multiproof and StateDiff are made if they are wanted.
+	WantsMultiproof, WantsStateDiff bool
+	Multiproof, StateDiff           []byte
 }
 
 // ApplyWith is Apply with aids, and for a batch of format 4 with its parts. It splits and merges the
@@ -92,8 +92,8 @@ func (s *Memory) apply(v *Version, seq uint64, writes []wire.Write, how manner) 
 	if how.makesMultiproof {
 		how.aids.Multiproof, b.prover.out = b.prover.out, nil
 	}
-	if how.aids != nil && how.aids.WantsBrief {
-		how.aids.Brief = b.encodeBrief()
+	if how.aids != nil && how.aids.WantsStateDiff {
+		how.aids.StateDiff = b.encodeStateDiff()
 	}
 	assert.That(len(b.deciders) == len(b.changes), "each change has the write that decided it")
 	top := state.NewLayer(v.Shard(), &state.Delta{Seq: seq, Below: v.Top(), Changes: b.changes, GarbageBytes: b.garbageBytes})
@@ -123,7 +123,7 @@ type application struct {
 	changes      []rows.Change
 	garbageBytes int64
 	state.Totals
-	// These are for the brief. rearranged has the drafts if the directory has changed.
+	// These are for the state diff. rearranged has the drafts if the directory has changed.
 	replacedBytes int64
 	rearranged    []draft
 
@@ -146,7 +146,7 @@ type scratch struct {
 	proven       []uint32     // their slots
 	patched      []patchedCells
 	givenPatches []page.Patch
-	deciders     []uint32 // as in brief.changes
+	deciders     []uint32 // as in state diff.changes
 }
 
 var applications = spare.List[application]{New: func() *application {

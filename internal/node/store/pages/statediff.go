@@ -16,11 +16,11 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
-// ErrBadBrief means that a brief is none for the batch. Apply the batch instead.
-var ErrBadBrief = errors.New("the brief does not fit the batch")
+// ErrBadStateDiff means that a state diff is none for the batch. Apply the batch instead.
+var ErrBadStateDiff = errors.New("the state diff does not fit the batch")
 
-// A brief is all that applying a batch has found out. Every replica makes the same bytes of it (R20).
-type brief struct {
+// A stateDiff is all that applying a batch has found out. Every replica makes the same bytes of it (R20).
+type stateDiff struct {
 	failed []uint32 // the writes whose conditions did not hold
 	// changes has, in key order, twice the index of each write that left its key changed, and one more if the key had a record.
 	changes []uint32
@@ -39,7 +39,7 @@ var le = binary.LittleEndian
 type pageRun struct{ from, to int }
 
 // Walk implements codec.Walker.
-func (f *brief) Walk(c *codec.C) {
+func (f *stateDiff) Walk(c *codec.C) {
 	codec.Each(c, &f.failed, codec.Uint[uint32])
 	codec.Each(c, &f.changes, codec.Uint[uint32])
 	codec.Uint(c, &f.checksum)
@@ -63,9 +63,9 @@ func (f *brief) Walk(c *codec.C) {
 	})
 }
 
-// encodeBrief follows arrange.
-func (b *application) encodeBrief() []byte {
-	f := brief{changes: b.deciders, checksum: checksumOf(b.changes), replacedBytes: b.replacedBytes, pages: b.pages}
+// encodeStateDiff follows arrange.
+func (b *application) encodeStateDiff() []byte {
+	f := stateDiff{changes: b.deciders, checksum: checksumOf(b.changes), replacedBytes: b.replacedBytes, pages: b.pages}
 	for i := range b.rearranged {
 		f.runs = append(f.runs, pageRun{b.rearranged[i].from, b.rearranged[i].to})
 	}
@@ -96,18 +96,18 @@ func checksumOf(changes []rows.Change) (sum uint32) {
 	return crc32.Update(sum, castagnoli, data)
 }
 
-// ApplyBrief returns what Apply would, from the brief that other replicas have made of the same batch. It
-// needs no page, and believes the brief. Whatever that says, the new records are among the writes.
-func (s *Memory) ApplyBrief(v *Version, seq uint64, writes []wire.Write, encoded []byte) (*Version, []bool, error) {
-	var f brief
+// ApplyStateDiff returns what Apply would, from the state diff that other replicas have made of the same batch. It
+// needs no page, and believes the state diff. Whatever that says, the new records are among the writes.
+func (s *Memory) ApplyStateDiff(v *Version, seq uint64, writes []wire.Write, encoded []byte) (*Version, []bool, error) {
+	var f stateDiff
 	if seq <= v.Seq() || seq > rows.MaxSeq || codec.Decode(encoded, &f) != nil {
-		return nil, nil, ErrBadBrief
+		return nil, nil, ErrBadStateDiff
 	}
 	wire.PrefetchWrites(writes)
-	dir, totals := s.briefedDirectory(v, &f), v.Totals()
+	dir, totals := s.directoryAfter(v, &f), v.Totals()
 	applied, changes, ok := f.outcomes(v, seq, writes)
 	if !ok || dir == nil || checksumOf(changes) != f.checksum {
-		return nil, nil, ErrBadBrief
+		return nil, nil, ErrBadStateDiff
 	}
 	totals.Add(0, -f.replacedBytes)
 	garbageBytes := f.replacedBytes
@@ -125,7 +125,7 @@ func (s *Memory) ApplyBrief(v *Version, seq uint64, writes []wire.Write, encoded
 	return state.New(top, dir, state.WithPages(v.Values(), f.pages), totals), applied, nil
 }
 
-func (f *brief) outcomes(v *Version, seq uint64, writes []wire.Write) (applied []bool, changes []rows.Change, ok bool) {
+func (f *stateDiff) outcomes(v *Version, seq uint64, writes []wire.Write) (applied []bool, changes []rows.Change, ok bool) {
 	applied, changes = make([]bool, len(writes)), make([]rows.Change, len(f.changes))
 	for i := range applied {
 		applied[i] = true
@@ -149,8 +149,8 @@ func (f *brief) outcomes(v *Version, seq uint64, writes []wire.Write) (applied [
 	return applied, changes, last == nil || page.Within(changes[0].Key, lo, hi) && page.Below(last, hi)
 }
 
-// briefedDirectory returns v's directory after a brief, or nil if the brief's pages would not tile the shard.
-func (s *Memory) briefedDirectory(v *Version, f *brief) *state.Directory {
+// directoryAfter returns v's directory after a state diff, or nil if the state diff's pages would not tile the shard.
+func (s *Memory) directoryAfter(v *Version, f *stateDiff) *state.Directory {
 	freed := 0
 	for i := range f.pages {
 		if p := &f.pages[i]; int(p.Slot) >= s.params.Slots() || len(p.Lo) > page.MaxKeyBytes {
