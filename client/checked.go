@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -63,13 +64,17 @@ func (c *checkedRoots) check(key *verify.RegistryKey, data []byte) (*verify.Sign
 	return verify.ParseSignedRoot(checked)
 }
 
-// checkStatement returns a statement if the sealers signed it. The result is shared, and not to be changed.
+// checkStatement returns a statement if the present sealers signed it. The result is shared, and not to be changed.
 func (l *rootLog) checkStatement(data []byte) (*verify.SignedStatement, error) {
 	key, _ := l.trusted()
 	// A statement refers to its bytes, and those may be part of a large proof's frame.
 	s, err := statementChecks.do(key, data, func() (*verify.SignedStatement, error) { return key.CheckStatement(bytes.Clone(data)) })
 	if err != nil {
 		return nil, err
+	}
+	// Retired sealers can sign anything for an epoch of theirs, with any date.
+	if known := key.Successions(); len(known) > 0 && s.Epoch < known[len(known)-1].Epoch {
+		return nil, fmt.Errorf("%w: the statement of epoch %d is by sealers that have retired", ErrStale, s.Epoch)
 	}
 	routing.Raise(&l.signed, s.Epoch)
 	// A publisher may see no root for days, and must not go on believing sealers that have retired.

@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"context"
+	"crypto/ed25519"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -178,6 +180,22 @@ func TestAWriteForWhichNoNodeOpensAStreamIsRefusedUnsent(t *testing.T) {
 		if got := must(f.client(options).Put(t.Context(), []byte("k"), nil)); got.Outcome != client.Refused || got.Reason != want {
 			t.Errorf("with %s: got %+v, want refused as %s", code, got, want)
 		}
+	}
+}
+
+// The nodes have the keys of sealers that the config knows as retired, and go on with the log from before that.
+func TestRetiredSealersCanNeitherDateAWriteNorDecideOne(t *testing.T) {
+	t.Parallel()
+	f := newFake(t, nil)
+	f.stopped = true
+	heir, _, _ := ed25519.GenerateKey(nil) // It never fails.
+	next := verify.Succession{Epoch: 100, Sealers: []ed25519.PublicKey{heir}}
+	next.Signatures = []verify.Signature{{Bytes: [64]byte(ed25519.Sign(f.sealer, f.key.SuccessionText(next.Epoch, next.Sealers)))}}
+	f.config.RegistryKey = must(f.key.Succeed(next)).Bytes()
+	c := f.client(client.Options{WritePatience: -1})
+	c.TakeRoot(f.states[1].signed)
+	if got, err := c.Put(t.Context(), []byte("k"), nil); !errors.Is(err, client.ErrStale) {
+		t.Errorf("got %+v and %v, want ErrStale", got, err)
 	}
 }
 

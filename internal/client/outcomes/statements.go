@@ -1,8 +1,8 @@
 package outcomes
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"sync"
@@ -28,7 +28,7 @@ const (
 // Config is what the package needs of a client.
 type Config struct {
 	Asker *asking.Asker
-	// Check returns a statement if the sealers have signed it.
+	// Check returns a statement if the present sealers have signed it. One by retired sealers fails with remote.ErrStale.
 	Check func(signed []byte) (*verify.SignedStatement, error)
 	// AnyNodes returns first, and then some nodes to ask a question that each of them can answer.
 	AnyNodes func(first ...*remote.Node) []*remote.Node
@@ -44,7 +44,6 @@ type Statements struct {
 
 	mu     sync.Mutex
 	newest *verify.SignedStatement // nil until the first
-	signed []byte                  // its encoding
 	// It came at learnedAt, and nodes were last asked for a newer one at askedAt.
 	learnedAt, askedAt time.Duration
 	// skew is how old the last statement that was seen to follow another seemed on arrival. So a wrong clock stops no write.
@@ -71,12 +70,6 @@ func (s *Statements) date() Date {
 
 // take checks a statement, and keeps it if it is the newest. If it was awaited, it has probably just been signed.
 func (s *Statements) take(signed []byte, awaited bool) (*verify.SignedStatement, error) {
-	s.mu.Lock()
-	statement, known := s.newest, s.signed
-	s.mu.Unlock()
-	if statement != nil && bytes.Equal(signed, known) {
-		return statement, nil
-	}
 	statement, err := s.Check(signed)
 	if err != nil {
 		return nil, err
@@ -88,7 +81,7 @@ func (s *Statements) take(signed []byte, awaited bool) (*verify.SignedStatement,
 		if awaited && last != nil && at-s.askedAt <= freshTime && statement.Time.Sub(last.Time).Abs() <= freshTime {
 			s.skew = time.Since(statement.Time)
 		}
-		s.newest, s.signed, s.learnedAt, s.askedAt = statement, bytes.Clone(signed), at, at
+		s.newest, s.learnedAt, s.askedAt = statement, at, at
 	}
 	s.mu.Unlock()
 	if newer {
@@ -97,13 +90,15 @@ func (s *Statements) take(signed []byte, awaited bool) (*verify.SignedStatement,
 	return statement, nil
 }
 
-// Open returns what a node's proof shows, or nil if it is empty.
+// Open returns what a node's proof shows, or nil if it is empty or stale.
 func (s *Statements) Open(p httpwire.Proven) (*Proof, error) {
 	if len(p.Proof) == 0 {
 		return nil, nil
 	}
 	statement, err := s.take(p.Statement, true)
-	if err != nil {
+	if errors.Is(err, remote.ErrStale) {
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
 	shown, err := statement.CheckOutcomes(p.Proof)
@@ -121,7 +116,7 @@ type Proof struct {
 
 // Verdict returns what p shows of a request.
 func (p *Proof) Verdict(r verify.Request) verify.Verdict {
-	// Retired sealers can sign anything for an epoch of theirs, and those are all before the id's.
+	// Sealers that have retired without the client's knowing can sign anything for their own epochs.
 	if p == nil || p.epoch < r.IDEpoch {
 		return verify.Verdict{}
 	}
@@ -221,7 +216,9 @@ func (s *Statements) ask(ctx context.Context, epoch uint64, first []*remote.Node
 		},
 		Accept: func(_ context.Context, n *remote.Node, signed *[]byte) error {
 			statement, err := s.take(*signed, epoch > 0)
-			if err != nil {
+			if errors.Is(err, remote.ErrStale) {
+				return fmt.Errorf("%s: %w", n.URL, err)
+			} else if err != nil {
 				return remote.BadProof(n, err)
 			}
 			// A node that is cut off goes on serving its last, so others are asked too.
