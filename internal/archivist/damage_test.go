@@ -104,7 +104,8 @@ func TestDamageThatLooksLikeATornTailIsReportedAndKept(t *testing.T) {
 		"a bit early in a long log":     {10_000, func(m *member) { m.rewrite(".log", flipIn(5)) }, true},
 		"a log cut short":               {40, func(m *member) { m.rewrite(".log", func(data []byte) []byte { return data[:len(data)/2] }) }, false},
 		"no log":                        {40, func(m *member) { m.delete(".log") }, false},
-		"a byte at the manifest's end": {40, func(m *member) {
+		"a byte at the manifest's end, and a bit in a table": {40, func(m *member) {
+			m.rewrite(".sst", flipIn(5)) // Otherwise it would need no other archive.
 			m.rewrite("MANIFEST", func(data []byte) []byte {
 				if len(data) > 0 {
 					data[len(data)-1] ^= 0xff

@@ -182,8 +182,8 @@ func TestDamageIsRefusedAndReplaced(t *testing.T) {
 		"a flipped bit in its middle":    func(m *member) { m.rewrite(".sst", flipAt(50)) },
 		"a table cut short":              func(m *member) { m.rewrite(".sst", func(data []byte) []byte { return data[:len(data)/2] }) },
 		"a table deleted":                func(m *member) { m.delete(".sst") },
-		"the manifest deleted":           func(m *member) { m.delete("MANIFEST") },
-		"the manifest and the summary":   func(m *member) { m.delete("MANIFEST"); m.rewrite("summary", flipAt(50)) },
+		"a table and the manifest":       func(m *member) { m.delete(".sst"); m.delete("MANIFEST") },
+		"those and the summary":          func(m *member) { m.delete(".sst"); m.delete("MANIFEST"); m.rewrite("summary", flipAt(50)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

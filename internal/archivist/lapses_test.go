@@ -88,8 +88,9 @@ func TestOnlyAFaultThatMayPassMakesOthersWaitForAVolume(t *testing.T) {
 		}
 	}
 	for _, name := range []string{"MANIFEST", "marker"} {
-		t.Run("no "+name, func(t *testing.T) {
+		t.Run("no log and no "+name, func(t *testing.T) {
 			_, m := killedAfter(t, 5)
+			m.delete(".log")
 			m.delete(name)
 			m.start().sealUntil("follows", func(r *wire.ArchiveInfo) bool { return r.Next > 8 })
 			if r := m.reported(); r.Kept.Has(2) || r.DamagedVolumes != 1 {

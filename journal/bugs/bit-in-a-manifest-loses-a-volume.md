@@ -2,7 +2,7 @@
 State: fixed
 Kind: lost data
 Found by: a tester (a model) who tried the archives
-Test: `TestASoleArchiveOutlivesAFlippedBitInAManifest`, `TestAnyOneBitOfAManifestIsMended`, `TestAVolumeWhoseManifestIsMendedIsNotExtended`
+Test: `TestASoleArchiveOutlivesAFlippedBitInAManifest`, `TestAVolumeWhoseManifestIsMendedIsNotExtended`
 
 **How it showed.** An only archive was stopped, and a bit of its volume's `MANIFEST` was flipped. It reported the damage, and proved none of the volume's epochs again, though all their tables were sound.
 
@@ -11,6 +11,6 @@ Test: `TestASoleArchiveOutlivesAFlippedBitInAManifest`, `TestAnyOneBitOfAManifes
 **Fix.** A damaged volume is read with one flipped bit undone in each chunk, which the chunk's checksum locates. The archive then copies the volume from itself. No file is changed.
 The first version lost the volume for good in about one run of 50: the follower's checks passed on the mended manifest, and it then opened the real one for writing, which deletes the forgotten tables. No damaged volume is opened for writing now.
 
-Worse damage to a manifest still needs another archive, as any damage to a table does.
+That repair has since given way to [a manifest that is made from the tables](lost-table-costs-a-whole-volume.md), which covers any damage to it.
 
-**Cost.** None for a sound volume. A case of `TestDamageThatLooksLikeATornTailIsReportedAndKept` now spoils a whole byte, since one bit no longer waits for the second archive.
+**Cost.** None for a sound volume.

@@ -23,7 +23,7 @@ type ownFiles struct {
 }
 
 func isNeeded(name string) bool {
-	return strings.HasSuffix(name, logSuffix) || strings.HasSuffix(name, tableSuffix) || strings.HasPrefix(name, manifestPrefix) || strings.HasPrefix(name, "marker")
+	return strings.HasSuffix(name, logSuffix) || strings.HasSuffix(name, tableSuffix) || strings.HasPrefix(name, manifestPrefix) || strings.HasPrefix(name, markerPrefix)
 }
 
 func (v *Volume) ownFile(path string, f *patientFile) {

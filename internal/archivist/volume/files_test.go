@@ -1,14 +1,15 @@
 package volume
 
 import (
-	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
 func TestNoEpochIsCommittedToAFileThatWasCutShort(t *testing.T) {
@@ -39,33 +40,6 @@ func TestNoEpochIsCommittedToAFileThatWasCutShort(t *testing.T) {
 	}
 }
 
-func TestAnyOneBitOfAManifestIsMended(t *testing.T) {
-	var sound bytes.Buffer
-	w := record.NewWriter(&sound)
-	// The second leaves no room for a header in its block, and the last crosses one.
-	for _, size := range []int{100, logBlockBytes - 100 - 2*manifestHeaderBytes - 3, 50, logBlockBytes} {
-		if _, err := w.WriteRecord(bytes.Repeat([]byte{7}, size)); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if err := w.Close(); err != nil {
-		t.Fatal(err)
-	}
-	for _, from := range []int{0, logBlockBytes, 2 * logBlockBytes} {
-		for bit := 8 * from; bit < 8*(from+70); bit++ {
-			data := bytes.Clone(sound.Bytes())
-			if data[bit/8] ^= 1 << (bit % 8); !mendManifest(data) || !bytes.Equal(data, sound.Bytes()) {
-				t.Fatalf("bit %d is not mended", bit)
-			}
-		}
-	}
-	for _, end := range []int{0, 3, 50, 107, logBlockBytes + 20, sound.Len()} {
-		if mendManifest(bytes.Clone(sound.Bytes()[:end])) {
-			t.Errorf("the first %d bytes pass for damaged", end)
-		}
-	}
-}
-
 // Only the salvaged manifest names the tables, which opening the volume for writing would delete.
 func TestAVolumeWhoseManifestIsMendedIsNotExtended(t *testing.T) {
 	p := newOnePageOn(t, vfs.Default, t.TempDir())
@@ -82,4 +56,68 @@ func TestAVolumeWhoseManifestIsMendedIsNotExtended(t *testing.T) {
 	}
 	_, err = p.Page(0, p.lists[0], 0)
 	p.must(errors.Join(err, p.shelf.Close()))
+}
+
+// A copy takes each file at another moment, while tables are joined and logs are used again.
+func TestAFileByFileCopyKeepsTheEpochsOfTheFilesThatItGot(t *testing.T) {
+	p := newOnePage(t)
+	files, end := p.cfg.FS, 0
+	grow := func() {
+		p.commit(run(end, end+50, false), run(0, end+50, false))
+		end += 50
+	}
+	contents, named := map[string][]byte{}, []string(nil)
+	for round := range 4 {
+		grow()
+		if grow(); round < 3 {
+			p.must(p.db.Flush())
+			p.must(p.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+		}
+		names, err := files.List(p.dir)
+		p.must(err)
+		for _, name := range names {
+			if data, err := durable.ReadFile(files, p.path(name)); err == nil && (round == 0 || !strings.HasPrefix(name, manifestPrefix)) {
+				if contents[name] = data; round == 0 && strings.HasSuffix(name, tableSuffix) {
+					named = append(named, name)
+				}
+			}
+		}
+	}
+	p.must(p.shelf.Close())
+	// The copy has the first manifest, and every log and table but the one which that names.
+	for name, data := range contents {
+		p.must(durable.WriteFile(files, p.path(name), data))
+	}
+	for _, name := range named {
+		p.must(files.Remove(p.path(name)))
+	}
+	s, err := Open(p.cfg)
+	p.must(err)
+	defer s.Close()
+	v := s.All()[0]
+	if got := v.Epochs().End; got != uint64(len(p.lists)) {
+		t.Fatalf("got %d epochs, want %d", got, len(p.lists))
+	}
+	for epoch, list := range p.lists {
+		_, err := v.Page(uint64(epoch), list, 0)
+		p.must(err)
+	}
+}
+
+func TestAnOldLogDoesNotHideLaterEpochs(t *testing.T) {
+	p := newOnePageOn(t, vfs.Default, t.TempDir())
+	p.commit(run(0, 1, false), run(0, 1, false))
+	logs, _ := filepath.Glob(p.path("*" + logSuffix))
+	old, err := os.ReadFile(logs[0])
+	p.must(err)
+	p.commit(run(1, 2, false), run(0, 2, false))
+	p.must(errors.Join(p.Close(), p.shelf.Close(), os.WriteFile(logs[0], old, 0o600)))
+	manifests, _ := filepath.Glob(p.path(manifestPrefix + "*"))
+	p.must(errors.Join(os.Remove(manifests[0]), os.Remove(p.path(summaryFile))))
+	s, err := Open(p.cfg)
+	p.must(err)
+	defer s.Close()
+	if got := s.All()[0].Epochs().End; got != 2 {
+		t.Errorf("got %d epochs, want two", got)
+	}
 }

@@ -1,17 +1,13 @@
 package volume
 
 import (
-	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/batchrepr"
-	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/sys/durable"
@@ -84,66 +80,42 @@ func isCommit(record []byte) bool {
 	return ok && len(key) > 0 && key[0] == rootKind
 }
 
-// A salvagingFS shows Pebble each log with only its sound records, and a mended manifest. It changes no file.
+// A salvagingFS shows Pebble each log with only its sound records. It changes no file.
 type salvagingFS struct {
 	vfs.FS
-	volume *Volume
+	volume   *Volume
+	manifest []byte // unless nil, it stands in for the folder's own
 }
-
-type salvagedLog struct {
-	vfs.File
-	sound io.Reader
-}
-
-func (l salvagedLog) Read(p []byte) (int, error) { return l.sound.Read(p) }
 
 // List leaves out the file of options, which has no records. Pebble would refuse a volume in which that is damaged.
 func (s salvagingFS) List(dir string) ([]string, error) {
 	names, err := s.FS.List(dir)
-	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "OPTIONS") }), err
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return strings.HasPrefix(name, "OPTIONS") || s.manifest != nil && strings.HasPrefix(name, markerPrefix)
+	})
+	if s.manifest != nil {
+		names = append(names, madeMarkers...)
+	}
+	return names, err
 }
 
 func (s salvagingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	if strings.HasPrefix(s.PathBase(path), manifestPrefix) {
-		return s.openAs(path, options, func(data []byte) ([]byte, error) {
-			if mendManifest(data) {
-				_ = s.volume.Condemn(fmt.Errorf("%s has a flipped bit", s.PathBase(path)))
-			}
-			return data, nil
-		})
+	if s.manifest != nil && s.PathBase(path) == madeManifest {
+		return vfs.NewMemFile(s.manifest), nil
 	}
 	name, isLog := strings.CutSuffix(s.PathBase(path), logSuffix)
 	number, err := strconv.ParseUint(name, 10, 64)
 	if !isLog || err != nil {
 		return s.FS.Open(path, options...)
 	}
-	return s.openAs(path, options, func(data []byte) ([]byte, error) {
-		records, holed := soundRecords(data, uint32(number))
-		if holed {
-			_ = s.volume.Condemn(fmt.Errorf("%s has lost records", s.PathBase(path)))
-		}
-		var sound bytes.Buffer
-		w := record.NewWriter(&sound)
-		for i := 0; i < len(records) && err == nil; i++ {
-			_, err = w.WriteRecord(records[i])
-		}
-		err = errors.Join(err, w.Close())
-		return sound.Bytes(), err
-	})
-}
-
-// openAs opens a file that reads as what salvage makes of it.
-func (s salvagingFS) openAs(path string, options []vfs.OpenOption, salvage func([]byte) ([]byte, error)) (vfs.File, error) {
 	data, err := durable.ReadFile(s.FS, path)
-	if err == nil {
-		data, err = salvage(data)
-	}
 	if err != nil {
 		return nil, err
 	}
-	f, err := s.FS.Open(path, options...)
-	if err != nil {
-		return nil, err
+	records, holed := soundRecords(data, uint32(number))
+	if holed {
+		_ = s.volume.Condemn(fmt.Errorf("%s has lost records", s.PathBase(path)))
 	}
-	return salvagedLog{f, bytes.NewReader(data)}, nil
+	data, err = encodeRecords(records)
+	return vfs.NewMemFile(data), err
 }

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -77,7 +78,7 @@ type Volume struct {
 
 	mu       sync.RWMutex // held for reading to use db, and for writing to open or close it
 	db       *pebble.DB
-	salvaged bool // db was opened with a salvagingFS
+	salvaged bool // db was opened by salvage
 	deleted  bool
 }
 
@@ -193,14 +194,35 @@ func (v *Volume) loadSummary() error {
 // loadProgress takes the summary from the database.
 func (v *Volume) loadProgress() error {
 	return v.use(func(db *pebble.DB) error {
-		found := new(summary)
-		if err := get(db, []byte{progressKind}, found); err != nil {
+		found, err := v.findProgress(db)
+		if err != nil {
 			return err
 		}
 		found.DiskBytes = int64(db.Metrics().DiskSpaceUsage())
 		v.summary.Store(found)
 		return nil
 	})
+}
+
+// findProgress returns the summary that was stored with the last epoch. A salvaged volume may give an
+// older one, or none, and its last root then says how far it had come. Those further epochs may lack shards.
+func (v *Volume) findProgress(db *pebble.DB) (*summary, error) {
+	found := &summary{End: v.first}
+	err := get(db, []byte{progressKind}, found)
+	if !v.salvaged || MayPass(err) || errors.Is(err, codec.ErrVersion) {
+		return found, err
+	}
+	_ = iterate(db, v.upTo([]byte{rootKind}, v.first+maxEpochs), func(it *pebble.Iterator) error { // The roots may be lost too.
+		if !it.Last() {
+			return nil
+		}
+		if end := v.first + uint64(binary.BigEndian.Uint32(it.Key()[1:])) + 1; end > found.End {
+			found.Partial = wire.SetOf(append(found.Partial, wire.Epochs{First: found.End, End: end})...)
+			found.End, err = end, nil
+		}
+		return nil
+	})
+	return found, err
 }
 
 // setAside condemns a volume that has lost its last epochs, and notes up to which end it had them.
@@ -269,11 +291,12 @@ func (v *Volume) openToRead() (err error) {
 	}
 	for !v.isOpen() {
 		_ = v.close() // It was only read.
-		o := v.options(readOnly)
 		if v.salvaged = v.Damaged(); v.salvaged {
-			o.FS = salvagingFS{o.FS, v}
+			v.db, err = v.salvage()
+		} else {
+			v.db, err = pebble.Open(v.dir, v.options(readOnly))
 		}
-		if v.db, err = pebble.Open(v.dir, o); err != nil {
+		if err != nil {
 			if err = v.suspect(err); v.salvaged || !v.Damaged() {
 				return err
 			}
@@ -368,6 +391,7 @@ const (
 )
 
 const (
+	pebbleFormat           = pebble.FormatWALSyncChunks
 	blockBytes, tableBytes = 32 << 10, 32 << 20
 	// Each memtable has a log of its size, which stays on the disk to be used again.
 	minMemTableBytes, maxMemTableBytes, memTableShare = 1 << 20, 16 << 20, 16
@@ -380,7 +404,7 @@ func (v *Volume) options(how access) *pebble.Options {
 	log := &pebbleLog{volume: v, errors: rate.Sometimes{Interval: time.Minute}}
 	o := &pebble.Options{
 		FS: disk{cfg.FS, v}, Cache: v.shelf.cache, Logger: log, ReadOnly: how == readOnly, ErrorIfNotExists: how != create,
-		FormatMajorVersion: pebble.FormatWALSyncChunks, MaxOpenFiles: cfg.Files / (maxOpen + maxWriters), DisableTableStats: true,
+		FormatMajorVersion: pebbleFormat, MaxOpenFiles: cfg.Files / (maxOpen + maxWriters), DisableTableStats: true,
 		MemTableSize:  uint64(min(max(cfg.MemoryBytes/memTableShare, minMemTableBytes), maxMemTableBytes)),
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { _ = v.suspect(info.Details) }},
 		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{func() pebble.BlockPropertyCollector {

@@ -1,0 +1,174 @@
+package archivist
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/reads/readstest"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+// This file tests that a file which a volume has lost costs no more than the records in it.
+
+// tabledEpochs are sealed by inThreeTables.
+const tabledEpochs = 9
+
+// An uncompacted disk keeps Pebble from joining tables.
+type uncompacted struct{ vfs.FS }
+
+func (u uncompacted) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == "pebble-compaction" {
+		time.Sleep(10 * time.Millisecond) // It is tried again at once.
+		return nil, errDown
+	}
+	return u.FS.Create(path, category)
+}
+
+// inThreeTables returns stopped archives that each have epochs 0 to 3, 4 to 6 and 7 to 9 in a table.
+// If they are killed, the last three epochs are in a log instead. No node has any of them.
+func (w *world) inThreeTables(archives int, killed bool) (all []*member) {
+	for range archives {
+		all = append(all, w.joinKillable())
+	}
+	for range tabledEpochs {
+		w.sealNoise(40)
+		for _, m := range all {
+			if m.keeps(0, w.epoch()); w.epoch() == tabledEpochs && killed {
+				m.kill()
+			} else if w.epoch()%3 == 0 {
+				m.halt()
+			}
+			if w.epoch()%3 == 0 && w.epoch() < tabledEpochs {
+				files := m.fs
+				m.fs = uncompacted{files}
+				m.start().fs = files
+			}
+		}
+	}
+	w.seal()
+	w.closeWindow()
+	return all
+}
+
+// tableWith returns the path and the bytes of the table that has an epoch's record.
+func (m *member) tableWith(epoch int) (path string, data []byte) {
+	for path, data := range m.pebbleFiles() {
+		if strings.HasSuffix(path, ".sst") && strings.Contains(data, noise(epoch, 32)[8:24]) {
+			return path, []byte(data)
+		}
+	}
+	m.world.tb.Fatalf("no table has epoch %d", epoch)
+	return "", nil
+}
+
+func TestASoleArchiveLosesNothingWithAFileThatHasNoRecords(t *testing.T) {
+	cutTo := func(percent int) func([]byte) []byte {
+		return func(data []byte) []byte { return data[:len(data)*percent/100] }
+	}
+	for name, damage := range map[string]func(m *member){
+		"no manifest":        func(m *member) { m.delete("MANIFEST") },
+		"an empty manifest":  func(m *member) { m.rewrite("MANIFEST", cutTo(0)) },
+		"half a manifest":    func(m *member) { m.rewrite("MANIFEST", cutTo(50)) },
+		"most of a manifest": func(m *member) { m.rewrite("MANIFEST", cutTo(99)) },
+		"a byte at the manifest's end": func(m *member) {
+			m.rewrite("MANIFEST", func(data []byte) []byte {
+				if len(data) > 0 {
+					data[len(data)-1] ^= 0xff
+				}
+				return data
+			})
+		},
+		"no manifest and a bad summary": func(m *member) {
+			m.delete("MANIFEST")
+			m.world.must(durable.WriteFile(m.fs, m.fs.PathJoin(m.fs.PathDir(m.filesOf(".sst")[0]), "summary"), []byte("bad")))
+		},
+		"no marker of manifests": func(m *member) { m.delete("marker.manifest") },
+		"no marker of formats":   func(m *member) { m.delete("marker.format") },
+		"no options":             func(m *member) { m.delete("OPTIONS") },
+		"half the options":       func(m *member) { m.rewrite("OPTIONS", cutTo(50)) },
+		"nothing but the records": func(m *member) {
+			for _, path := range m.filesOf("") {
+				if !strings.HasSuffix(path, ".sst") && !strings.HasSuffix(path, ".log") {
+					m.world.must(m.fs.Remove(path))
+				}
+			}
+		},
+		// A copy that is made during a compaction has a manifest that names the inputs, and only the outputs.
+		"a table under another number": func(m *member) {
+			path, _ := m.tableWith(5)
+			m.world.must(m.fs.Rename(path, m.fs.PathJoin(m.fs.PathDir(path), "000900.sst")))
+		},
+	} {
+		for _, killed := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", killed ", killed), func(t *testing.T) {
+				t.Parallel()
+				m := newWorld(t, readstest.Options{}).inThreeTables(1, killed)[0]
+				damage(m)
+				m.start().isMended()
+				m.proves(0, tabledEpochs)
+			})
+		}
+	}
+}
+
+// tableFaults each cost all the records of a table. A nil result deletes it.
+var tableFaults = map[string]func(data []byte) []byte{
+	"zeros":     func(data []byte) []byte { return make([]byte, len(data)) },
+	"missing":   func([]byte) []byte { return nil },
+	"cut short": func(data []byte) []byte { return data[:len(data)/2] },
+	"too long":  func(data []byte) []byte { return slices.Concat(data, make([]byte, 4096)) },
+}
+
+func (m *member) loseTable(epoch int, fault func([]byte) []byte) {
+	path, data := m.tableWith(epoch)
+	if data = fault(data); data == nil {
+		m.world.must(m.fs.Remove(path))
+	} else {
+		m.world.must(durable.WriteFile(m.fs, path, data))
+	}
+}
+
+func TestALostTableCostsOnlyItsOwnRecords(t *testing.T) {
+	for name, fault := range tableFaults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newWorld(t, readstest.Options{}).inThreeTables(1, false)[0]
+			m.loseTable(5, fault)
+			m.start().sealUntil("reports the damage", func(r *wire.ArchiveInfo) bool { return r.DamagedVolumes == 1 })
+			m.proves(0, 3)
+			if _, err := m.Key(nil, 8, []byte("z")); err != nil {
+				t.Errorf("a sound shard of a later epoch: %v", err)
+			}
+			if _, err := m.Key(nil, 8, []byte("a005")); err == nil {
+				t.Error("it answers for the lost record")
+			}
+		})
+	}
+}
+
+func TestArchivesThatHaveLostDifferentTablesMendEachOther(t *testing.T) {
+	for name, fault := range tableFaults {
+		for _, lost := range [][2]int{{2, 5}, {5, 8}, {2, 8}} {
+			t.Run(fmt.Sprint(name, lost), func(t *testing.T) {
+				t.Parallel()
+				pair := newWorld(t, readstest.Options{}).inThreeTables(2, false)
+				for i, m := range pair {
+					m.loseTable(lost[i], fault)
+				}
+				for _, m := range pair {
+					m.start().scrubVolume(t.Context(), m.shelf.All()[0])
+				}
+				for _, m := range pair {
+					m.isMended()
+					m.proves(0, tabledEpochs)
+				}
+			})
+		}
+	}
+}
