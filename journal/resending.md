@@ -28,3 +28,20 @@ The importer's clock alone no longer expires an id, since ids go by epochs and s
 | The watch writes to the copy | Chosen. Its log already saves each step before printing it, so the only change is when a step counts as printed |
 
 A watch that waited for one seal for each step could never catch up. So it gathers steps for as long as its last wait took.
+
+## Confirming a pipe's steps
+
+Released manuals showed `watch --state S --json | import -`, so that had to become safe too. The first option above was taken up after all. Its input cannot choose a file to write,
+since `import` writes only to a file that already has the random name of this run of the watch.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where are steps confirmed? | In a file, which the next run reads too | A socket. Confirmations that come after the watch has ended or died would be lost, and each loss costs a minute's wait |
+| Does the watch wait for a confirmation? | No. It prints on, and only its durable mark lags | A wait for each step, or at the end, never ends behind a filter that buffers |
+| When is a reader one that will not confirm? | Once it has read past the start line, is still there, and has not registered a second later | What lies unread in the pipe tells that only without a filter: `tee` takes the first steps before `import` has started. To require confirmations for good, once a state has had one, would change what other readers see |
+| What does an `import` do that cannot reach the file? | It warns, and goes on | To refuse would lose the lines that `ssh` has taken by then, and the run with `--into` that follows would lack them |
+| Who keeps two runs' writes apart? | The new `import` waits for the old one's lock, and then for its writes, with the code of `--into` | A watch that waited for the lock would never start in a loop that feeds one `import` |
+
+A reader that confirms is always a step or two behind. The log was rewritten only when nothing was unprinted, and would have grown for ever, so it now carries those steps over.
+
+The first test killed the processes at random moments, and passed even while a bug kept `import` from confirming anything: with epochs of 100 ms it had nearly always sent all that it had read. The test now stalls it first.

@@ -7,11 +7,16 @@ Found by: a tester (a model)
 
 **Cause.** The watch moved its state once a pipe had taken the lines, and a pipe cannot say what its reader has done.
 
-**Fix.** The manual's way to keep a copy is now `watch --into`, which [writes the steps itself](../resending.md#keeping-a-copy) and moves its state only past those that are sealed. The pipe works as before, and still confirms nothing.
+**Fix.** `import` [confirms each step](../resending.md#confirming-a-pipes-steps) in a file beside the state once it is sealed, and the watch moves its state only past those.
+The first fix only added `watch --into`, which [writes the steps itself](../resending.md#keeping-a-copy), and left the pipe as it was.
 
-A second tester had a killed run's write arrive late, through a load balancer, over the next run's. So a run that finds unfinished steps first waits until the old ids have expired, and a signal lets the writes under way end.
+A second tester had a killed run's write arrive late, through a load balancer, over the next run's. So a run that finds unfinished steps first waits until the old writes can no longer be applied, and a signal lets the writes under way end.
 Saving the ids would spare that wait, but a long first load outlasts any that were saved. Conditions would miss a key that is put and deleted again.
 
-**Test.** `TestAKilledCopyLosesNoChange` and `TestACopyPassesNoChangeThatWasRefused`.
+**What a pipe cannot do.** An `import` on another machine, or in another container, cannot reach the file. It says so at its start, and names `--into`.
+A filter between the two may hold the start line back for over a second. The watch then passes steps as for any reader, and the next `import` that registers says so.
 
-**Cost.** Each group of steps waits for the copy's seal before the next is proven. After a kill the copy stands still for 135 s, and then the last group is written again, over anything that others wrote to its keys meanwhile.
+**Test.** `TestAKilledPipeLosesNoChange`, `TestAPipePassesNoChangeThatWasRefused`, `TestAPipeRepeatsWhatItsReaderMayHaveLost`, `TestAKilledCopyLosesNoChange` and `TestACopyPassesNoChangeThatWasRefused`.
+
+**Cost.** After a kill the copy stands still for about a minute, and then the unconfirmed steps are written again, over anything that others wrote to their keys meanwhile.
+With `--into`, each group of steps waits for the copy's seal before the next is proven. A watch whose pipe has another reader pauses once, for a second, after its first changes.

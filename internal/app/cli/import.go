@@ -15,6 +15,7 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/tools/importer"
+	"github.com/shardroot/shardroot/internal/tools/watchlog"
 )
 
 // importPatience rides out a slow failover, which a long import is likely to meet.
@@ -74,7 +75,11 @@ func (a *app) importFile(ctx context.Context, path string, options importer.Opti
 		return err
 	}
 	defer file.Close()
-	options.Piped = !isRegularFile(file)
+	if options.Piped = !isRegularFile(file); options.Piped {
+		confirmer := &watchlog.Confirmer{Waits: func() { a.warn("waiting for the import of the watch's last run to end") }}
+		defer confirmer.Close()
+		options.Register = a.registrar(ctx, c, confirmer)
+	}
 	source, err := importer.Open(file, options)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -82,7 +87,7 @@ func (a *app) importFile(ctx context.Context, path string, options importer.Opti
 	if feed, isFeed := source.(importer.Feed); isFeed && !options.Piped {
 		source = feed.Source // A file can be imported again.
 	} else if isFeed {
-		defer context.AfterFunc(ctx, func() { a.warn("importing until the watch ends; a second signal would lose its last changes") })()
+		defer context.AfterFunc(ctx, func() { a.warn("importing until the watch ends; a second signal ends that") })()
 		ctx = context.WithoutCancel(ctx)
 	}
 	log := &importLog{app: a, progress: a.progress("Records sealed")}

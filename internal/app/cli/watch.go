@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"slices"
@@ -40,9 +41,12 @@ type watch struct {
 	checkHistory   bool
 	client         *client.Client
 	copy           *client.Client // of --into, or nil
+	copied         bool           // an import has read the last run
 	versions       int            // that have been printed of the present step
 
 	log    *watchlog.Log
+	out    *watchlog.Output // It stands in for stdout.
+	file   *os.File         // stdout, if that is a regular file
 	saveAt time.Time
 }
 
@@ -101,6 +105,14 @@ func watchCommand(a *app) *cobra.Command {
 			return err
 		}
 		defer w.log.Close()
+		if file, ok := a.stdout.(*os.File); ok && isRegularFile(file) {
+			w.file = file
+		}
+		if w.out, err = w.log.OpenOutput(a.stdout, a.json && w.copy == nil && !w.options.RootsOnly); err != nil {
+			return err
+		}
+		defer func(stdout io.Writer) { w.out.Close(); a.stdout = stdout }(a.stdout)
+		a.stdout, w.copied = w.out, w.out.Confirmed
 		if err := w.checkSaved(); err != nil {
 			return err
 		}
@@ -125,7 +137,7 @@ func (w *watch) checkSaved() error {
 		return usageErrorf("%s has steps without values that are yet to be printed; run once more with --keys-only", w.statePath)
 	}
 	for _, s := range slices.Backward(w.log.Unprinted()) {
-		if w.copy != nil && s.Changes > 0 && s.To.Epoch > w.until {
+		if (w.copy != nil || w.copied) && s.Changes > 0 && s.To.Epoch > w.until {
 			return usageErrorf("the last run may have copied the changes of epoch %d, which is after --until", s.To.Epoch)
 		}
 	}
@@ -160,15 +172,17 @@ func (w *watch) run(ctx context.Context, saved *client.WatchState) error {
 			return err
 		}
 	}
-	if w.copy != nil && saved != nil {
-		if err := w.outlastEarlierRun(ctx); err != nil {
-			return err
-		}
+	repeats := false
+	if saved != nil {
+		repeats, err = w.repeatsChanges()
 	}
-	if err := w.log.Save(); err != nil {
+	if err == nil && repeats && w.copy != nil {
+		err = w.outlastEarlierRun(ctx, w.copy)
+	}
+	if err != nil {
 		return err
 	}
-	if err := w.showStart(); err != nil {
+	if err := w.out.Start(repeats, w.showStart); err != nil {
 		return err
 	}
 	if err := w.flush(ctx); err != nil {
@@ -180,10 +194,10 @@ func (w *watch) run(ctx context.Context, saved *client.WatchState) error {
 	if err := w.flush(ctx); err != nil {
 		return err
 	}
-	if err := w.log.Settle(); err != nil {
+	if err := w.out.Settle(); err != nil {
 		return err
 	}
-	if w.log.Printed().Signed.Epoch != w.until {
+	if w.log.Shown().Signed.Epoch != w.until {
 		return w.stoppedEarly()
 	}
 	return nil
@@ -313,7 +327,7 @@ func (w *watch) follow(ctx context.Context, c *client.Client) error {
 		}
 		switch {
 		case errors.Is(failure, client.ErrBadProof), errors.Is(failure, client.ErrWrongRegistry), errors.Is(failure, errGone):
-			return errors.Join(failure, w.log.Settle())
+			return errors.Join(failure, w.out.Settle())
 		case errors.Is(failure, client.ErrOutsideWindow) && w.bounded:
 			// If --until is sealed, the next try aims at it, and there is no later epoch to fall back on.
 			_, err := c.Root(ctx, client.AtEpoch(w.until))
@@ -353,7 +367,7 @@ func (w *watch) flush(ctx context.Context) error {
 	}
 	// Steps also share the wait for the copy's seal, or the watch could never catch up.
 	gather := max(saveInterval, time.Since(began))
-	err := w.log.Print(w.until, w.showChanges, w.endStep)
+	err := w.out.Print(w.until, w.showChanges, w.endStep)
 	w.saveAt = time.Now().Add(gather)
 	return err
 }
@@ -361,8 +375,8 @@ func (w *watch) flush(ctx context.Context) error {
 // endStep shows the end of a step. The log then records that it was printed, so a file must have it for good.
 func (w *watch) endStep(step *watchlog.Step) error {
 	err := w.showStep(step)
-	if file, ok := w.stdout.(*os.File); err == nil && ok && w.statePath != "" && isRegularFile(file) {
-		return file.Sync()
+	if err == nil && w.file != nil && w.statePath != "" {
+		return w.file.Sync()
 	}
 	return err
 }
@@ -372,16 +386,17 @@ type placeJSON struct {
 	Records  int    `json:"records"`
 	KeysOnly bool   `json:"keys_only,omitempty"`
 	basis
+	Confirm *watchlog.Offer `json:"confirm,omitempty"`
 }
 
-func (w *watch) showStart() error {
+func (w *watch) showStart(offer *watchlog.Offer) error {
 	place := w.log.Printed()
 	place.Records -= w.watcher.VersionsBy(place.Signed.Epoch)
 	at, what := basisOf(place.Signed.Root, place.Signed), "the roots"
 	if !w.options.RootsOnly {
 		what = count(place.Records, "record") + " under " + w.showKey(w.options.Prefix)
 	}
-	return w.print(placeJSON{"start", place.Records, w.options.KeysOnly, at}, "watching %s, starting %v", what, at)
+	return w.print(placeJSON{"start", place.Records, w.options.KeysOnly, at, offer}, "watching %s, starting %v", what, at)
 }
 
 func (w *watch) showChanges(step *watchlog.Step, changes []client.Change) error {
@@ -431,7 +446,7 @@ func (w *watch) showStep(step *watchlog.Step) error {
 	changes, versions := step.Changes-w.versions, w.versions
 	w.versions = 0
 	if at := basisOf(step.To.Root, step.To); step.Initial() {
-		return w.print(placeJSON{"initial", step.Changes, w.options.KeysOnly, at}, "%s proven to be all %v", count(step.Changes, "record"), at)
+		return w.print(placeJSON{"initial", step.Changes, w.options.KeysOnly, at, nil}, "%s proven to be all %v", count(step.Changes, "record"), at)
 	}
 	at, skipped := basisOf(step.To.Root, step.To), step.To.Epoch-step.From.Signed.Epoch-1
 	what := "the log has grown"

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -13,7 +15,8 @@ import (
 	"github.com/shardroot/shardroot/internal/tools/watchlog"
 )
 
-// This file writes a watch's steps into another registry, before they count as printed.
+// This file writes a watch's steps into another registry, before they count as printed. The watch does that itself with --into,
+// and otherwise an import at the end of its pipe.
 
 func (a *app) connectCopy(path string) (*client.Client, error) {
 	config, err := client.LoadConfig(path)
@@ -41,18 +44,42 @@ func (w *watch) checkCopy(c *client.Client) error {
 	return nil
 }
 
-// outlastEarlierRun waits for the writes that a run may have left on their way, which could land over this one's.
-func (w *watch) outlastEarlierRun(ctx context.Context) error {
-	unsettled := false
+// repeatsChanges reports whether an earlier run has left changes, which it may have begun to copy.
+func (w *watch) repeatsChanges() (repeats bool, _ error) {
 	err := w.eachChange(math.MaxUint64, func(*client.Change) error {
-		unsettled = true
+		repeats = true
 		return nil
 	})
-	if err != nil || !unsettled {
-		return err
+	return repeats, err
+}
+
+// outlastEarlierRun waits for the writes that a run may have left on their way to a copy, which could land over this one's.
+func (a *app) outlastEarlierRun(ctx context.Context, to *client.Client) error {
+	a.warn("the last run ended with writes under way; waiting about a minute, until they can no longer be applied")
+	return to.AwaitEarlierWrites(ctx)
+}
+
+// registrar returns the importer.Options.Register of an import that writes with c.
+func (a *app) registrar(ctx context.Context, c *client.Client, confirmer *watchlog.Confirmer) func(json.RawMessage) (func(uint64) error, error) {
+	return func(member json.RawMessage) (func(uint64) error, error) {
+		var offer watchlog.Offer
+		_ = json.Unmarshal(member, &offer) // Otherwise it names no file.
+		r, err := confirmer.Register(ctx, offer)
+		if errors.Is(err, watchlog.ErrUnreachable) {
+			// To stop here would lose the lines that the watch has passed by now.
+			a.warn("warning: %v. If this import is killed or fails, the copy will lack changes for good, and must be made anew. Use watch --into, which loses none", err)
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if r.Missed {
+			a.warn("warning: the watch has passed changes that no import has confirmed. Unless their import ended well, the copy lacks them, and must be made anew. Use watch --into if a filter delays the lines")
+		}
+		if r.Inherits {
+			err = a.outlastEarlierRun(ctx, c)
+		}
+		return r.Confirm, err
 	}
-	w.warn("the last run ended with writes under way; waiting about a minute, until they can no longer be applied")
-	return w.copy.AwaitEarlierWrites(ctx)
 }
 
 // copySteps returns nil once the copy has sealed every change that is yet to be printed.

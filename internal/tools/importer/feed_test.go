@@ -2,6 +2,7 @@ package importer
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -181,6 +182,50 @@ func TestALineInDoubtIsNeitherRefusedNorReplacedWhenNoMoreCanBeSent(t *testing.T
 			source, _ := Open(strings.NewReader("key,value\n"+lines), Options{})
 			if got, _, err := r.load(t.Context(), Feed{Source: source, GoesOn: true}); got != want || err == nil {
 				t.Errorf("%q: got %+v and %v, want %+v", lines, got, err, want)
+			}
+		})
+	}
+}
+
+func TestAStepIsConfirmedOnlyOnceItAndAllBeforeAreSealed(t *testing.T) {
+	for name, c := range map[string]struct {
+		third string
+		want  uint64
+	}{
+		"all is sealed":      {`{"event":"put","key":"c","value":"3"}`, 40},
+		"a line is refused":  {`{"event":"put","key":"forbidden","value":"3"}`, 2},
+		"a line is not read": {`{"event":"put","key":`, 2},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			lines := []string{`{"event":"start","epoch":0,"root":"","confirm":{}}`}
+			for epoch := 1; epoch <= 40; epoch++ {
+				if epoch == 3 {
+					lines = append(lines, c.third)
+				}
+				lines = append(lines, fmt.Sprintf(`{"event":"put","key":"k%d","value":"v"}`, epoch), fmt.Sprintf(`{"event":"epoch","epoch":%d,"root":""}`, epoch))
+			}
+			r := &registry{decide: func(w client.Write) client.Result {
+				if string(w.Key) == "forbidden" {
+					return client.Result{Outcome: client.Refused, Reason: client.Forbidden}
+				}
+				return sealed
+			}}
+			var confirmed uint64
+			source, err := Open(strings.NewReader(strings.Join(lines, "\n")), Options{Register: func(json.RawMessage) (func(uint64) error, error) {
+				return func(epoch uint64) error {
+					r.mu.Lock()
+					defer r.mu.Unlock()
+					if confirmed++; epoch != confirmed || r.records[fmt.Sprint("k", epoch)] == "" {
+						t.Errorf("%s: epoch %d was confirmed out of turn, or before its record was sealed", name, epoch)
+					}
+					return nil
+				}, nil
+			}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, _, _ = r.load(t.Context(), source); confirmed != c.want {
+				t.Errorf("%s: got epoch %d confirmed, want %d", name, confirmed, c.want)
 			}
 		})
 	}

@@ -95,6 +95,7 @@ func Run(ctx context.Context, w Writer, source Source, events Events) (Summary, 
 		if r.reading() && r.unfinishedBytes < maxUnfinishedBytes {
 			r.takeIn()
 		}
+		r.stop(r.steps.confirm())
 		r.send(ctx)
 		events.Progress(r.summary)
 	}
@@ -112,6 +113,7 @@ type run struct {
 	repeats         map[string]*repeat
 	ready, again    []Record // Those in again may have ids that are running out, so they never wait behind the others.
 	unfinishedBytes int
+	steps           steps
 	// hopedAt is when a record was last sealed, or the run began.
 	hopedAt time.Time
 	lately  tally // of the sealed records
@@ -140,6 +142,11 @@ func (r *run) takeIn() {
 	for _, line := range r.inbox.takeLines() {
 		bad, isBad := errors.AsType[*LineError](line.err)
 		switch {
+		case line.confirm != nil:
+			r.steps.end(line.Line, line.confirm)
+			if r.summary.BadLines > 0 {
+				r.stop(errors.New("the copy lacks a line that could not be read")) // No later step could be confirmed.
+			}
 		case line.err == nil:
 			r.lastLine = line.Line
 			r.admit(line.Record)
@@ -153,6 +160,7 @@ func (r *run) takeIn() {
 		default:
 			r.lastLine = bad.Line
 			r.summary.BadLines++
+			r.steps.unfinished++
 			r.events.BadLine(bad)
 		}
 	}
@@ -160,6 +168,7 @@ func (r *run) takeIn() {
 
 func (r *run) admit(record Record) {
 	r.unfinishedBytes += record.weight()
+	r.steps.unfinished++
 	next, busy := r.busy[string(record.Key)]
 	if !busy {
 		r.busy[string(record.Key)] = nil
@@ -168,6 +177,7 @@ func (r *run) admit(record Record) {
 	}
 	if next != nil {
 		r.unfinishedBytes -= next.weight()
+		r.steps.finish(next.Line)
 		r.summary.Replaced++
 	}
 	r.busy[string(record.Key)] = new(record)
@@ -217,14 +227,17 @@ func (r *run) end(ctx context.Context, e ending) {
 		r.hopedAt = time.Now()
 		r.lately.add(1)
 		r.summary.Sealed++
+		r.steps.finish(e.Line)
 		r.summary.Epoch = max(r.summary.Epoch, e.Epoch)
 	case e.Outcome != client.Unknown && next != nil:
 		r.summary.Replaced++
+		r.steps.finish(e.Line)
 	case e.Outcome == client.Superseded && !e.compared:
 		r.compare(ctx, e)
 		return
 	case e.Outcome == client.Superseded:
 		r.unsealed(e, &r.summary.Superseded)
+		r.steps.finish(e.Line) // The copy had it, and then somebody else's write.
 	case e.Outcome == client.Refused:
 		r.unsealed(e, &r.summary.Refused)
 	default:

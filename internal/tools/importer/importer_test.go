@@ -116,7 +116,7 @@ func TestLastLineWinsAcrossRetries(t *testing.T) {
 			time.Sleep(5 * time.Millisecond)
 			key, value := fmt.Sprint(rand.N(300)), fmt.Sprint(line)
 			want[key] = value
-			return Record{line, []byte(key), []byte(value), false}, nil
+			return Record{Line: line, Key: []byte(key), Value: []byte(value)}, nil
 		})
 		r := &registry{decide: func(client.Write) client.Result { return []client.Result{sealed, sealed, overloaded}[rand.N(3)] }}
 		s, named, err := r.load(t.Context(), source)
@@ -137,10 +137,10 @@ func TestARefusedRecordIsSentAgainWhileOthersAreSealed(t *testing.T) {
 			if line++; line > lines {
 				return Record{}, io.EOF
 			} else if line == 1 {
-				return Record{line, []byte("refused"), nil, false}, nil
+				return Record{Line: line, Key: []byte("refused")}, nil
 			}
 			time.Sleep(time.Second)
-			return Record{line, fmt.Append(nil, line), nil, false}, nil
+			return Record{Line: line, Key: fmt.Append(nil, line)}, nil
 		})
 		r := &registry{decide: func(w client.Write) client.Result {
 			if string(w.Key) != "refused" || time.Since(start) > refusedFor {
@@ -176,7 +176,7 @@ func TestBackpressureAndCancellation(t *testing.T) {
 		value, line := make([]byte, 1<<20), 0
 		endless := sourceFunc(func() (Record, error) {
 			line++
-			return Record{line, fmt.Append(nil, line), value, false}, nil
+			return Record{Line: line, Key: fmt.Append(nil, line), Value: value}, nil
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()

@@ -22,6 +22,7 @@ import (
 type jsonSource struct {
 	in *lines
 	Options
+	confirm func(epoch uint64) error // of the present run of a watch, or nil
 }
 
 // hashMember stands in the place of the value with --keys-only.
@@ -30,6 +31,8 @@ const hashMember = "value_hash"
 // A jsonLine has the JSON text of the members that matter, or nil.
 type jsonLine struct {
 	Key, KeyHex, Value, ValueHex json.RawMessage
+	// offer is that of a start line, and stepTo the epoch of a line that ends a step.
+	offer, stepTo json.RawMessage
 	// Only a line without a value can be one of these.
 	deletes, namesRoot, keysOnly, startsWatch bool
 }
@@ -47,6 +50,9 @@ func (s *jsonSource) Next() (Record, error) {
 		} else if err == nil && l.startsWatch && !l.keysOnly && names(hashMember, s.ValueColumn) {
 			return Record{}, fmt.Errorf("line %d: it starts a watch without --keys-only, or one of an earlier release, so its puts may have no %s to import", s.in.number, hashMember)
 		} else if err == nil && l.namesRoot {
+			if confirm, err := s.follow(&l); err != nil || confirm != nil {
+				return Record{Line: s.in.number, confirm: confirm}, err
+			}
 			continue
 		}
 		var key, value field
@@ -60,6 +66,21 @@ func (s *jsonSource) Next() (Record, error) {
 		record.Delete = l.deletes
 		return record, err
 	}
+}
+
+// follow takes note of a line that names a root. If that ends a step which is to be confirmed, it returns the way to.
+func (s *jsonSource) follow(l *jsonLine) (_ func() error, err error) {
+	if l.startsWatch {
+		if s.confirm = nil; l.offer != nil && s.Register != nil {
+			s.confirm, err = s.Register(l.offer)
+		}
+		return nil, err
+	}
+	confirm, epoch := s.confirm, uint64(0)
+	if confirm != nil && json.Unmarshal(l.stepTo, &epoch) == nil {
+		return func() error { return confirm(epoch) }, nil
+	}
+	return nil, nil
 }
 
 // afterTear returns the line with which a watch has started, if that follows the piece of one which an earlier
@@ -108,7 +129,12 @@ func (s *jsonSource) parseWhole(line []byte) (l jsonLine, err error) {
 		return l, err
 	}
 	event := member("event")
-	l.startsWatch = string(event) == `"start"`
+	switch string(event) {
+	case `"start"`:
+		l.startsWatch, l.offer = true, member("confirm")
+	case `"epoch"`, `"initial"`:
+		l.stepTo = member("epoch")
+	}
 	l.keysOnly = event != nil && (string(member("keys_only")) == "true" || member(hashMember) != nil)
 	if l.Key != nil || l.KeyHex != nil {
 		l.deletes = string(event) == `"delete"` || string(member("delete")) == "true"

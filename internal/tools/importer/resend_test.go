@@ -20,7 +20,7 @@ func TestABacklogThatOutlastsItsIDsIsSealed(t *testing.T) {
 			if line++; line > lines {
 				return Record{}, io.EOF
 			}
-			return Record{line, fmt.Append(nil, line), nil, false}, nil
+			return Record{Line: line, Key: fmt.Append(nil, line)}, nil
 		})
 		var sealedAt time.Time
 		r := &registry{decide: func(w client.Write) client.Result {
@@ -47,7 +47,7 @@ func TestARateLimitedImportSendsNoMoreThanItsIDsOutlast(t *testing.T) {
 			if line++; line > lines {
 				return Record{}, io.EOF
 			}
-			return Record{line, fmt.Append(nil, line), []byte{0}, false}, nil
+			return Record{Line: line, Key: fmt.Append(nil, line), Value: []byte{0}}, nil
 		})
 		var second time.Time
 		left := 0

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -40,6 +41,9 @@ type Options struct {
 	// Piped says that the input also ends if its producer dies, as a pipe does. A key or
 	// value that nothing follows, not even a line end, may then be a fragment.
 	Piped bool
+	// Register, unless nil, is given the member "confirm" of a watch's start line before any more is read. Unless
+	// it returns nil, Run calls the result with the epoch of each step whose lines are sealed, as all earlier ones are.
+	Register func(offer json.RawMessage) (confirm func(epoch uint64) error, err error)
 }
 
 // hexSuffix ends the name of a column that spells raw bytes in hex.
@@ -52,6 +56,8 @@ type Record struct {
 	Line       int // where it starts, counted from 1
 	Key, Value []byte
 	Delete     bool
+	// confirm is set if the line is no record, and ends a step.
+	confirm func() error
 }
 
 // A LineError describes a line that holds no usable record. Reading may go on.
@@ -80,14 +86,14 @@ func Open(r io.Reader, o Options) (Source, error) {
 	o.KeyColumn, o.ValueColumn = cmp.Or(trimName(o.KeyColumn), "key"), cmp.Or(trimName(o.ValueColumn), "value")
 	in, first, err := firstLine(r, o.Encoding)
 	if isEnd(err) {
-		return &jsonSource{in, o}, nil
+		return &jsonSource{in: in, Options: o}, nil
 	} else if err != nil {
 		return nil, err
 	}
 	start := bytes.TrimSpace(first)[0]
 	if o.Format == JSONL || o.Format == Auto && start == '{' {
 		in.unread()
-		s := &jsonSource{in, o}
+		s := &jsonSource{in: in, Options: o}
 		if l, err := s.parse(bytes.TrimSpace(first)); err == nil && l.namesRoot {
 			return Feed{Source: s}, nil
 		}

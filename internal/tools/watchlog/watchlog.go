@@ -9,8 +9,10 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"math"
 	"os"
 	"slices"
+	"sort"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/frame"
@@ -19,8 +21,12 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-// slackBytes is by how much a log may outgrow twice its state before it is written afresh.
-const slackBytes = 1 << 20
+const (
+	// slackBytes is by how much a log may outgrow twice what it needs before it is written afresh.
+	slackBytes = 1 << 20
+	// maxCarriedBytes bounds the memory of that. With more that is unprinted it waits.
+	maxCarriedBytes = 256 << 20
+)
 
 // A Place is an epoch, and how many records the prefix had in it.
 type Place struct {
@@ -59,6 +65,7 @@ type Log struct {
 
 	state     *client.WatchState
 	unprinted []Step // they lead to state, oldest first
+	shown     int    // how many of those this run has shown
 	marks     marks  // as they are in the file
 	// The steps end at recorded. After them lie the parts of the next one, up to end.
 	recorded, end int
@@ -104,9 +111,14 @@ func (l *Log) State() *client.WatchState { return l.state }
 func (l *Log) Unprinted() []Step { return l.unprinted }
 
 // Printed returns where a copy is that has had every printed step.
-func (l *Log) Printed() Place {
-	if len(l.unprinted) > 0 {
-		return l.unprinted[0].From
+func (l *Log) Printed() Place { return l.before(0) }
+
+// Shown is Printed, but counts the steps that wait for their reader.
+func (l *Log) Shown() Place { return l.before(l.shown) }
+
+func (l *Log) before(step int) Place {
+	if step < len(l.unprinted) {
+		return l.unprinted[step].From
 	}
 	return placeOf(l.state)
 }
@@ -233,28 +245,72 @@ func (l *Log) showParts(step *Step, part func(*Step, []client.Change) error) err
 // Print saves the steps, and shows those up to the epoch last: each part of a step, and then its end.
 // A crash may make it show the last of them again, which leaves a copy as it is.
 func (l *Log) Print(last uint64, part func(*Step, []client.Change) error, end func(*Step) error) error {
+	return l.show(last, part, end, func() error { return l.pass(l.shown, math.MaxUint64) })
+}
+
+// show is Print for the steps that have not been shown. It leaves it to after, which follows each, to pass them.
+func (l *Log) show(last uint64, part func(*Step, []client.Change) error, end func(*Step) error, after func() error) error {
 	if err := l.Save(); err != nil {
 		return err
 	}
-	for len(l.unprinted) > 0 && l.unprinted[0].To.Epoch <= last {
-		step := &l.unprinted[0]
+	for l.shown < len(l.unprinted) && l.unprinted[l.shown].To.Epoch <= last {
+		step := &l.unprinted[l.shown]
 		if err := l.showParts(step, part); err != nil {
 			return err
 		}
 		if err := end(step); err != nil {
 			return err
 		}
-		l.marks.printed = step.end + 1
-		l.unprinted = slices.Delete(l.unprinted, 0, 1)
-		if err := l.writeMarks(); err != nil {
+		l.shown++
+		if err := after(); err != nil {
 			return err
 		}
 	}
-	if l.file == nil || len(l.unprinted) > 0 || l.recorded <= 2*l.stateBytes+slackBytes {
+	return l.shrink()
+}
+
+// pass durably counts as printed those of the first n steps that lead to an epoch before end.
+func (l *Log) pass(n int, end uint64) error {
+	n = sort.Search(n, func(i int) bool { return l.unprinted[i].To.Epoch >= end })
+	if n == 0 {
 		return nil
 	}
+	l.marks.printed = l.unprinted[n-1].end + 1
+	l.unprinted, l.shown = slices.Delete(l.unprinted, 0, n), max(0, l.shown-n)
+	return l.writeMarks()
+}
+
+// shrink writes the log afresh once most of it is spent. A reader that confirms is always a step or two behind,
+// so those are carried over. All must be saved.
+func (l *Log) shrink() error {
+	carriedBytes := 0
+	for _, step := range l.unprinted {
+		carriedBytes += step.end - step.start
+	}
+	if l.file == nil || l.recorded <= 2*(l.stateBytes+carriedBytes)+slackBytes || carriedBytes > maxCarriedBytes {
+		return nil
+	}
+	if l.path == "" {
+		if len(l.unprinted) > 0 {
+			return nil
+		}
+		l.closeFile()
+		return l.create()
+	}
+	data, stateBytes := newLog(l.state)
+	data = slices.Grow(data, carriedBytes)
+	for i := range l.unprinted {
+		step, start := &l.unprinted[i], len(data)
+		data = append(data, make([]byte, step.end-step.start)...)
+		if _, err := l.file.ReadAt(data[start:], int64(step.start)); err != nil {
+			return err
+		}
+		step.start, step.end = start, len(data)
+		data = frame.Append(data, &entry{kind: kindStep, step: *step})
+	}
 	l.closeFile()
-	return l.create()
+	l.stateBytes = stateBytes
+	return l.replace(data)
 }
 
 // Settle leaves a file that client.ParseWatchState reads, unless steps are yet to be printed.
