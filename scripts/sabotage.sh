@@ -220,8 +220,8 @@ sabotage "the fsync of a table" "$lost" \
 sabotage "the fsync of a table's name" 'leave the table .* unnamed' \
 	internal/node/store/disk/write.go $'f.name = name\n\t\t\tw.syncName()' 'f.name = name'
 
-sabotage "rows before their step" "$lost" \
-	internal/node/store/versions/commit.go 'err := s.db.Put(runs);' 'err := errors.Join(s.writeSteps(halves), s.writeSteps(others), s.db.Put(runs));' \
+sabotage "rows before their version edit" "$lost" \
+	internal/node/store/versions/commit.go 'err := s.db.Put(runs);' 'err := errors.Join(s.writeEdits(halves), s.writeEdits(others), s.db.Put(runs));' \
 	internal/node/store/versions/commit.go 's.noteSaved(others)' 'halves, others = nil, nil'
 
 sabotage "a split's upper half before its parent" "$lost" \
@@ -230,7 +230,7 @@ sabotage "a split's upper half before its parent" "$lost" \
 sabotage "the end of writing after a failed fsync" 'failures told' \
 	internal/node/store/disk/write.go 'd.failure.CompareAndSwap(nil, &err)' 'true'
 
-sabotage "keeping a step that could not be copied" 'FAIL: TestCompactionsAndCleaning' \
+sabotage "keeping a version edit that could not be copied" 'FAIL: TestCompactionsAndCleaning' \
 	internal/node/store/versions/tidy.go 'needed[segment] > 0' 'len(needed) < 0'
 
 sabotage "the check of what replaces a damaged block" 'FAIL: TestABlockThatReadsWrong' \
@@ -312,7 +312,7 @@ guard "the hashes of values that are checked together" internal/node/store/value
 judges=(./internal/testing/fixtures -run 'OldRowsStay|ReadErrorsThatPass')
 
 sabotage "the check of a converted shard" 'FAIL: TestOldRowsStay' \
-	internal/node/upgrade/upgrade.go 'err = c.readBack(ctx, steps)' '_ = c.readBack(ctx, steps)'
+	internal/node/upgrade/upgrade.go 'err = c.readBack(ctx, edits)' '_ = c.readBack(ctx, steps)'
 
 sabotage "the conversion's stop at a failed read" 'FAIL: TestReadErrorsThatPass' \
 	internal/node/upgrade/pebble.go 'return it.Error()' 'return nil'
@@ -1110,14 +1110,14 @@ guard "a split's wait for the deletion of an old copy" internal/testing/sim Test
 guard "the deletion of old rows in a merged range" internal/node/store TestNoRecordReturnsOrGoes \
 	internal/node/store/pages/merge.go 'more := g.Set != nil' 'more := false'
 
-guard "the keeping of a merge's rows until its step" internal/node/store TestACompactionKeepsTheRowsOfAMerge \
+guard "the keeping of a merge's rows until its version edit" internal/node/store TestACompactionKeepsTheRowsOfAMerge \
 	internal/node/store/versions/commit.go 's.expectMerges(p)' ''
 
 guard "a repair's wait for compactions after a merge" internal/node/store TestARepairPastAMerge \
 	internal/node/store/versions/merge.go 'grows && h.set.Compacting()' 'grows && false'
 
-guard "the range of the step after a pin" internal/node/store TestNoRecordReturnsOrGoes \
-	internal/node/store/versions/backfill.go 'h.eraOf(h.steps[i+1].seq) == k' 'false'
+guard "the range of the version edit after a pin" internal/node/store TestNoRecordReturnsOrGoes \
+	internal/node/store/versions/backfill.go 'h.eraOf(h.edits[i+1].seq) == k' 'false'
 
 guard "the deletion of an unfinished repair under a reused number" internal/node/store TestAReusedNumberHasNothing \
 	internal/node/store/versions/commit.go 'if v.Reuses() {' 'if false {'

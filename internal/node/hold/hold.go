@@ -21,7 +21,7 @@ type Store interface {
 	CountDoubtful(store.Past) int64
 	HeldBytes(shard uint32) int64
 	GainBytes(garbageBytes int64) int64
-	SpareStepBytes() int64
+	SpareEditBytes() int64
 }
 
 // A Survey is what a node knows without asking its store.
@@ -92,7 +92,7 @@ func (m *Meter) Report(now *Survey) *wire.HoldCost {
 	}
 	cost := &wire.HoldCost{
 		Epochs: last.Epochs, FreeBytes: now.FreeBytes, Margins: now.Margins,
-		MostMemoryBytes: m.store.SpareStepBytes(), OutgrownBytes: now.OutgrownBytes,
+		MostMemoryBytes: m.store.SpareEditBytes(), OutgrownBytes: now.OutgrownBytes,
 	}
 	var pastBytes int64
 	for i, size := range last.sizes {

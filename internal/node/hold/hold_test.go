@@ -25,7 +25,7 @@ func (s *fakeStore) CountDoubtful(p store.Past) int64 {
 
 func (*fakeStore) HeldBytes(uint32) int64             { return 5000 }
 func (*fakeStore) GainBytes(garbageBytes int64) int64 { return garbageBytes }
-func (*fakeStore) SpareStepBytes() int64              { return 99 }
+func (*fakeStore) SpareEditBytes() int64              { return 99 }
 
 func TestAMeterReportsOnlyWhatItHasMeasured(t *testing.T) {
 	env, s := new(nodetest.Env), new(fakeStore)

@@ -71,7 +71,7 @@ func (s *Service) Review() {
 
 // Retired takes a sealed cut of a shard, and the upper half if that split it and is this node's.
 func (s *Service) Retired(sh *shards.Shard, r *replica.Retirement, upper *shards.Shard) {
-	if r.Steps[0].Note == nil {
+	if r.Edits[0].Note == nil {
 		Owe(sh)
 	} else if !sh.Mirrored() {
 		s.pool.Add(r)

@@ -67,7 +67,7 @@ func (b *bench) retire() {
 	for _, s := range b.Shards.All() {
 		if r, _ := s.Retire(); r != nil {
 			b.ids.Retired(s, r, nil)
-			notes = append(notes, r.Steps[0].Note)
+			notes = append(notes, r.Edits[0].Note)
 		}
 	}
 	if err := b.Store.Shelve(replica.ForShelf(notes)); err != nil {

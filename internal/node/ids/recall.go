@@ -92,7 +92,7 @@ func (d disk) recall(rc *replica.Recall, epochs uint64) bool {
 	return rc.Through.Epoch < from || recallNotes(d.NotesOf, rc, epochs)
 }
 
-// recallNotes is disk.recall for the notes of some steps.
+// recallNotes is disk.recall for the notes of some version edits.
 func recallNotes(notesOf func(lo []byte, firstEpoch, lastEpoch uint64) [][]byte, rc *replica.Recall, epochs uint64) bool {
 	last := rc.Through.Epoch
 	return !rc.Done() && rc.Add(notesOf(rc.Lo, max(rc.After, last-min(last, epochs))+1, last))

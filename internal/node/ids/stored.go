@@ -9,9 +9,9 @@ import (
 )
 
 // This file keeps one rule: a member's own disk has the ids and outcomes of all its shard's cuts, until they expire.
-// The WAL has those of the newest cuts, steps those that it stored itself, and the shelf all others.
+// The WAL has those of the newest cuts, version edits those that it stored itself, and the shelf all others.
 
-// maxRepairBytes bounds the ids that a repair waits for if a quorum waits for it, or if they go in its one step.
+// maxRepairBytes bounds the ids that a repair waits for if a quorum waits for it, or if they go in its one version edit.
 const maxRepairBytes = 8 << 20
 
 // A debt is the part of a shard's chain of ids that the disk may lack.
@@ -72,17 +72,17 @@ func (s *Service) gather(want *wire.WantIDs, sources []recovery.Source, mayGoOn 
 }
 
 // StoreSkipped runs in a job. It stores the ids of the cuts that a repair skips, before
-// the replica counts as a copy, and returns the note of the repair's step.
+// the replica counts as a copy, and returns the note of the repair's version edit.
 func (s *Service) StoreSkipped(state *wire.ShardState, after uint64, own [][]byte, sources []recovery.Source, patient func() bool) []byte {
 	want := wire.WantIDs{Lo: state.Lo, After: after, Through: state.IDChain()}
 	if s.disk.Shelve(replica.ForShelf(own)) != nil {
-		return s.noteOfRepair(&want, own, sources) // A step may use the room that is reserved.
+		return s.noteOfRepair(&want, own, sources) // A version edit may use the room that is reserved.
 	}
 	s.gather(&want, sources, func(fetchedBytes int) bool { return fetchedBytes < maxRepairBytes || patient() })
 	return nil
 }
 
-// noteOfRepair stands in for the shelf. It returns the newest ids that the shard's own steps lack.
+// noteOfRepair stands in for the shelf. It returns the newest ids that the shard's own version edits lack.
 func (s *Service) noteOfRepair(want *wire.WantIDs, own [][]byte, sources []recovery.Source) []byte {
 	rc := replica.NewRecall(want)
 	var note replica.Note

@@ -39,7 +39,7 @@ func newShard(t *testing.T, memoryBytes int64) *shard {
 	s.must(err)
 	t.Cleanup(func() { s.must(s.store.Close()) })
 	s.version = s.store.Empty(number, nil, nil)
-	s.must(s.store.Commit([]store.Step{{To: s.version}}))
+	s.must(s.store.Commit([]store.VersionEdit{{To: s.version}}))
 	return s
 }
 
@@ -80,7 +80,7 @@ func (s *shard) take(parts []wire.Txn, taken wire.Bitmap) {
 	}
 	v, err := take(s.version, s.version.Seq()+1, parts, taken)
 	s.must(err)
-	s.must(s.store.Commit([]store.Step{{To: v, Epoch: v.Seq()}}))
+	s.must(s.store.Commit([]store.VersionEdit{{To: v, Epoch: v.Seq()}}))
 	s.version = v
 }
 

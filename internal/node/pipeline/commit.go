@@ -113,7 +113,7 @@ func (c *Committer) Retire(s *shards.Shard) (_ *replica.Retirement, half *shards
 	if r == nil {
 		return nil, nil
 	}
-	r.Steps[0].Served = s.Leads()
+	r.Edits[0].Served = s.Leads()
 	q := retired{Retirement: r, shard: s, prover: s.Prover, at: c.env.Now()}
 	s.Commits++
 	if r.Child != nil {
@@ -124,7 +124,7 @@ func (c *Committer) Retire(s *shards.Shard) (_ *replica.Retirement, half *shards
 	c.queue = append(c.queue, q)
 	c.outstanding++
 	if q.overdueAt(c.session.Epoch()) {
-		c.store.Expect(q.Steps)
+		c.store.Expect(q.Edits)
 	}
 	c.bytes += r.Bytes
 	c.log.cuts = append(c.log.cuts, shardMark{s.Shard(), r.Mark, r.To})
@@ -146,7 +146,7 @@ func (c *Committer) adopt(parent *shards.Shard, r *replica.Retirement) *shards.S
 		c.shards.Reorder()
 	}
 	if child == nil || !c.recovery.Adopt(child.Copy, parent.Copy, r) {
-		r.Steps = r.Steps[:1]
+		r.Edits = r.Edits[:1]
 		return nil
 	}
 	return child
@@ -160,7 +160,7 @@ func (c *Committer) ExposeOverdue(epoch uint64) {
 	for _, list := range [...][]retired{c.committing, c.queue} {
 		for i := range list {
 			if list[i].overdueAt(epoch) {
-				c.store.Expect(list[i].Steps)
+				c.store.Expect(list[i].Edits)
 			}
 		}
 	}
@@ -202,14 +202,14 @@ func (c *Committer) commit() {
 	c.queue, c.committing, c.running = nil, queue, true
 	var err error
 	c.env.Go(machine.ClassFor(c.bytes+c.halfBytes), func() {
-		var steps []store.Step
+		var edits []store.VersionEdit
 		for _, q := range queue {
-			steps = append(steps, q.Steps...)
-			q.prover.Sealed(q.Steps[0].To.Seq())
+			edits = append(edits, q.Edits...)
+			q.prover.Sealed(q.Edits[0].To.Seq())
 		}
 		// A crash in here leaves each shard at one of its cuts, position included,
 		// and the WAL still has the batches after it (R9).
-		err = c.store.Commit(steps)
+		err = c.store.Commit(edits)
 	}, func() {
 		c.committing, c.running = nil, false
 		if err != nil {
@@ -258,7 +258,7 @@ func (c *Committer) Withdraw(s *shards.Shard) {
 		switch q := &c.queue[i]; s {
 		case q.child:
 			c.settleHalf(*q)
-			q.child, q.Steps = nil, q.Steps[:1]
+			q.child, q.Edits = nil, q.Edits[:1]
 		case q.shard:
 			if c.settle(*q); i < c.awaited {
 				c.awaited--

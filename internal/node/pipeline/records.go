@@ -49,7 +49,7 @@ func (e *epochEntry) Walk(c *codec.C) {
 }
 
 // A storedEntry says which batch the store had of each shard at a seal. A store
-// that has lost its newest steps cannot tell that from a crash by itself.
+// that has lost its newest version edits cannot tell that from a crash by itself.
 type storedEntry []storedShard
 
 type storedShard struct {

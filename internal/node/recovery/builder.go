@@ -109,7 +109,7 @@ func (b *Builder) giveWay(a *attempt) func(bytes int) {
 // build makes the attempts. What it builds is durable before anything can be attested
 // on top of it (R1).
 func (b *Builder) build(attempts []*attempt) error {
-	var founded []store.Step
+	var founded []store.VersionEdit
 	for _, a := range attempts {
 		a.stages.end("wait")
 		a.storedSeq, a.stored = b.Store.StoredSeq(a.state.Shard)
@@ -126,7 +126,7 @@ func (b *Builder) build(attempts []*attempt) error {
 			if a.err = b.found(a); a.err == nil {
 				// Without the start of the chain, no peer would believe the ids of the first cut.
 				meta := replica.Meta{IDChain: new(a.state.IDChain())}
-				founded = append(founded, store.Step{To: a.base.Version, Meta: codec.Append(nil, &meta)})
+				founded = append(founded, store.VersionEdit{To: a.base.Version, Meta: codec.Append(nil, &meta)})
 			}
 		}
 	}

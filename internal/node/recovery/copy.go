@@ -253,7 +253,7 @@ func (m *Manager) setBase(c *Copy, base *replica.Batch, ids replica.IDs) {
 }
 
 // noticeLoss follows an attempt, and tells if the store has less of the shard than before the start.
-// A store that has lost its newest steps cannot tell that from a crash by itself.
+// A store that has lost its newest version edits cannot tell that from a crash by itself.
 func (m *Manager) noticeLoss(c *Copy) {
 	if c.storedSeq < c.checkpointSeq {
 		m.host.Noticed(fmt.Errorf("it had shard %d as of batch %d, and has lost what came after batch %d",

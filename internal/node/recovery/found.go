@@ -45,7 +45,7 @@ func (m *Manager) Gone(c *Copy) bool {
 	if !m.informed {
 		return false // A shard is not listed until its members have answered.
 	} else if m.unread.kept && !c.listing.released {
-		return false // It may seem absent only because its steps could not be read, and the WAL may have its last batches.
+		return false // It may seem absent only because its version edits could not be read, and the WAL may have its last batches.
 	}
 	return !c.listed && c.disposable() && (c.Splits() == nil || !m.replays(c))
 }

@@ -36,7 +36,7 @@ func (m *Manager) mayTurnUp(c *Copy) bool {
 }
 
 // mayHave reports whether a replica that does not serve may have the cut of a batch. One that was found
-// damaged still knows which steps and batches it has, and a former holder is never repaired to learn more.
+// damaged still knows which version edits and batches it has, and a former holder is never repaired to learn more.
 func (m *Manager) mayHave(c *Copy, seq uint64) bool {
 	if _, stored := m.store.StoredSeq(c.Shard()); !stored || c.state != Unusable || !c.AtRest() || m.mayTurnUp(c) {
 		return true

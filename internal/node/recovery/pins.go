@@ -42,7 +42,7 @@ func cutOf(s *wire.SealedShard) *pinnedCut {
 
 func (p *pinnedCut) seq() uint64 { return p.state.Cut.Seq }
 
-// A standing is what is known of a pinned cut for which the store has a step.
+// A standing is what is known of a pinned cut for which the store has a version edit.
 type standing uint8
 
 const (

@@ -88,7 +88,7 @@ type Index interface {
 	StoredSeq(shard uint32) (seq uint64, ok bool)
 	Has(shard uint32, seq uint64) bool
 	Gaps(shard uint32, first uint64, gap func(first, last uint64)) (newest uint64)
-	StepEpoch(shard uint32, epoch uint64) uint64
+	EditEpoch(shard uint32, epoch uint64) uint64
 }
 
 // Counts are totals since the process started.

@@ -46,7 +46,7 @@ func (m *Manager) readableFrom(c *Copy) uint64 {
 	if since == 0 {
 		return 0
 	}
-	return m.store.StepEpoch(c.Shard(), since)
+	return m.store.EditEpoch(c.Shard(), since)
 }
 
 // FoundAside notes that a folder which is set aside has the shard. If nothing

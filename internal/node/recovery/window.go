@@ -21,7 +21,7 @@ type windowCut struct {
 	epochs wire.Epochs
 }
 
-// A past is what a copy knows of the window beyond the store's steps.
+// A past is what a copy knows of the window beyond the store's version edits.
 type past struct {
 	cuts []windowCut
 	// copying, unless nil, is the cut that the store is being given.
@@ -74,7 +74,7 @@ func (p *past) unplaced(epochs wire.Epochs) wire.EpochSet {
 	return p.epochsOf(func(*pinnedCut) bool { return true }).Lacks(epochs)
 }
 
-// filled returns the epochs that c proves, whatever gaps the store's steps seem to leave.
+// filled returns the epochs that c proves, whatever gaps the store's version edits seem to leave.
 func (m *Manager) filled(c *Copy) wire.EpochSet {
 	return c.past.epochsOf(func(p *pinnedCut) bool { return p == nil || p.standing == sound && m.store.Has(c.Shard(), p.seq()) })
 }
@@ -121,9 +121,9 @@ func (m *Manager) eachScarce(yield func(*Copy, wire.Epochs) bool) {
 	}
 }
 
-// mayHaveAny reports whether the store has a step of c that could be the cut in one of some epochs.
+// mayHaveAny reports whether the store has a version edit of c that could be the cut in one of some epochs.
 func (m *Manager) mayHaveAny(c *Copy, epochs wire.Epochs) bool {
-	return m.store.StepEpoch(c.Shard(), epochs.End-1) > 0
+	return m.store.EditEpoch(c.Shard(), epochs.End-1) > 0
 }
 
 // placeWindow asks the sealers for the cuts of the last scarce epoch whose cut is not known. Each answer says since when it holds.

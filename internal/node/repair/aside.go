@@ -228,7 +228,7 @@ func (a *Asides) refill(old *store.Store, shard uint32) error {
 	if err != nil {
 		return err
 	}
-	target := Target{Shard: shard, Seq: v.Seq(), Epoch: from.StepEpoch(shard, wire.NoEpoch), Meta: meta}
+	target := Target{Shard: shard, Seq: v.Seq(), Epoch: from.EditEpoch(shard, wire.NoEpoch), Meta: meta}
 	target.Lo, target.Hi = v.Range()
 	if _, err := Run(a.own, target, func(commitment.Vector) error { return nil }, a.callOf(old)); err != nil {
 		return err

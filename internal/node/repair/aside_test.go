@@ -73,7 +73,7 @@ func (b *bereft) appended(prefix string, count int) (writes []wire.Write) {
 func (b *bereft) seal(v *store.Version, writes []wire.Write) {
 	v, _, err := b.own.Apply(v, v.Seq()+1, writes)
 	b.must(err)
-	b.must(b.own.Commit([]store.Step{{To: v, Epoch: v.Seq()}}))
+	b.must(b.own.Commit([]store.VersionEdit{{To: v, Epoch: v.Seq()}}))
 }
 
 // copyOut repairs an empty store from the folder alone.

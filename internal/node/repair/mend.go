@@ -30,7 +30,7 @@ func (u *Unreplayed) mend(s *store.Store, shard uint32, sources []Call) error {
 	if err != nil {
 		return err
 	}
-	return u.complete(s, v, rebuild, s.StepEpoch(shard, wire.NoEpoch), meta, sources)
+	return u.complete(s, v, rebuild, s.EditEpoch(shard, wire.NoEpoch), meta, sources)
 }
 
 // MendPast is Mend for an earlier version, whose page list the store has. check is as for Run.

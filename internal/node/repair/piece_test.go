@@ -88,7 +88,7 @@ func TestAMemberThatWasRepairedPastASplitMendsTheUpperHalf(t *testing.T) {
 	v := ahead.seal(0, puts(0, 0, 100, "old"), puts(0, 80, 81, "lost"))
 	lower, upper, err := ahead.Split(v, 2, puts(0, 50, 51, "")[0].Key, 1)
 	must(t, err)
-	must(t, ahead.Commit([]store.Step{{To: upper, Epoch: 2}, {To: lower, Epoch: 2}}))
+	must(t, ahead.Commit([]store.VersionEdit{{To: upper, Epoch: 2}, {To: lower, Epoch: 2}}))
 	ahead.tidy()
 	must(t, behind.repair(lower, ahead.peer(nil)))
 	lo, hi := upper.Range()

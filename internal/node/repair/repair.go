@@ -38,12 +38,12 @@ type Target struct {
 	Lo, Hi []byte
 	Seq    uint64
 	Epoch  uint64 // an epoch in which it is the shard's cut, best the first
-	Meta   []byte // to store with it, as in store.Step
+	Meta   []byte // to store with it, as in store.VersionEdit
 	// Past says that the shard is at a later cut, and stays there. Such a target has no Note and no Supply.
 	Past bool
 	// Checked says that the stored shard has passed its check since the start (R10), and is not known to be damaged.
 	Checked bool
-	// Note, unless nil, is asked for the step's note once the pages have come.
+	// Note, unless nil, is asked for the version edit's note once the pages have come.
 	Note func() []byte
 	// Supply, unless nil, is asked for whole pages first. That is quicker for a
 	// replica that has nothing of the shard.
@@ -65,7 +65,7 @@ type Target struct {
 // throttle the repair.
 type Call = func(wire.Message) (wire.Message, error)
 
-// Run commits the target as the shard's next step, or as a past one, and returns it, durably.
+// Run commits the target as the shard's next version edit, or as a past one, and returns it, durably.
 // check must accept only the slot values that give
 // the sealed commitment. After an error the shard is where it was, and another
 // Run, toward any later cut and with any peer, reuses what this one fetched.

@@ -69,7 +69,7 @@ func (n node) seal(shard uint32, writes ...[]wire.Write) *store.Version {
 	must(n, err)
 	v, _, err = n.Apply(v, v.Seq()+1, slices.Concat(writes...))
 	must(n, err)
-	must(n, n.Commit([]store.Step{{To: v, Epoch: v.Seq()}}))
+	must(n, n.Commit([]store.VersionEdit{{To: v, Epoch: v.Seq()}}))
 	return v
 }
 

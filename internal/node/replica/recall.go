@@ -154,7 +154,7 @@ func (rc *Recall) Share() *wire.IDs {
 	return reply
 }
 
-// A Note holds the ids of the cuts that a repair skipped. The store keeps it with the repair's step.
+// A Note holds the ids of the cuts that a repair skipped. The store keeps it with the repair's version edit.
 type Note []cutIDs
 
 // noteVersion tells a Note from the note of one cut.

@@ -94,8 +94,8 @@ func (r *Replica) Replay(m Mark, retired wire.Position) {
 type Retirement struct {
 	Mark  Mark
 	To    wire.Position
-	Steps []store.Step // to commit together: the shard's, and after a split its child's
-	Raw   [][]byte     // its batches
+	Edits []store.VersionEdit // to commit together: the shard's, and after a split its child's
+	Raw   [][]byte            // its batches
 	// Bytes is the memory of those batches, as a replay would hold them.
 	Bytes int64
 	// After a split, the upper half starts from Child and ChildIDs.
@@ -169,12 +169,12 @@ func (r *Replica) Retire() (*Retirement, error) {
 	if r.known && r.base.Position == r.state.Cut {
 		r.learnChain()
 	}
-	out.Steps = []store.Step{storeStep(r.base, &r.ids, mark.Epoch, note)}
+	out.Edits = []store.VersionEdit{versionEdit(r.base, &r.ids, mark.Epoch, note)}
 	if last.Child != nil {
 		split := last.Body.Split()
 		out.Child = &Batch{Position: wire.ChildPosition(last.Position, split.To, split.FirstSeq), Computed: *last.Child}
 		out.ChildIDs = r.ids.split(mark.Epoch)
-		out.Steps = append(out.Steps, storeStep(out.Child, &out.ChildIDs, mark.Epoch, nil))
+		out.Edits = append(out.Edits, versionEdit(out.Child, &out.ChildIDs, mark.Epoch, nil))
 	}
 	r.chain = slices.Delete(r.chain, 0, len(batches))
 	return out, nil
@@ -190,9 +190,9 @@ func (r *Replica) decidesAsSealed(n int) bool {
 	return before.Next(r.state.CutEpoch, r.draftOf(n).sealedIn(r.state.CutEpoch).sum) == r.state.IDChain()
 }
 
-func storeStep(b *Batch, ids *IDs, epoch uint64, note []byte) store.Step {
+func versionEdit(b *Batch, ids *IDs, epoch uint64, note []byte) store.VersionEdit {
 	meta := Meta{Position: b.Position, Epoch: epoch, IDsFrom: ids.storedFrom, IDChain: ids.chain}
-	return store.Step{To: b.Version, Epoch: epoch, Meta: codec.Append(nil, &meta), Note: note}
+	return store.VersionEdit{To: b.Version, Epoch: epoch, Meta: codec.Append(nil, &meta), Note: note}
 }
 
 // decide answers the writes in one cut that are waited for, and returns its ids.

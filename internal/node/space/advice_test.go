@@ -68,7 +68,7 @@ func TestTheAdvisedDiskHoldsTheRecordsAndEveryReserve(t *testing.T) {
 			}
 			var err error
 			if v, _, err = s.Apply(v, v.Seq()+1, writes); err == nil {
-				err = s.Commit([]store.Step{{To: v, Epoch: v.Seq()}})
+				err = s.Commit([]store.VersionEdit{{To: v, Epoch: v.Seq()}})
 			}
 			s.Prune(0, max(v.Seq(), windowBatches)-windowBatches, nil)
 			for more := true; more && err == nil; more, err = s.Tidy() {

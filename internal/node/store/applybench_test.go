@@ -106,7 +106,7 @@ func BenchmarkApply(b *testing.B) {
 			}
 		}
 		for i := range ways {
-			w, steps := &ways[i], make([]store.Step, *benchShards)
+			w, edits := &ways[i], make([]store.VersionEdit, *benchShards)
 			applyAll := func() {
 				for shard, v := range w.versions {
 					var err error
@@ -124,10 +124,10 @@ func BenchmarkApply(b *testing.B) {
 					if err != nil {
 						b.Fatal(err)
 					}
-					w.versions[shard], steps[shard] = v, store.Step{To: v, Epoch: epoch, Served: w.cached}
+					w.versions[shard], edits[shard] = v, store.VersionEdit{To: v, Epoch: epoch, Served: w.cached}
 				}
 			}
-			spent, stored := timeOf(applyAll), timeOf(func() { check(b, w.store.Commit(steps)) })
+			spent, stored := timeOf(applyAll), timeOf(func() { check(b, w.store.Commit(edits)) })
 			if timed {
 				w.spent, w.stored = w.spent+spent, w.stored+stored
 			}

@@ -56,7 +56,7 @@ func TestEveryErrorOfADiskIsAFailedRead(t *testing.T) {
 	causes := []error{syscall.EIO, syscall.EBADMSG, syscall.ENODATA, syscall.ESTALE, syscall.ETIMEDOUT, syscall.ENXIO, syscall.Errno(117)}
 	for _, cause := range causes {
 		for _, kind := range []errorfs.OpKind{errorfs.OpFileReadAt, errorfs.OpOpen, errorfs.OpStat} {
-			for _, suffix := range []string{rows.TableSuffix, rows.LogSuffix, store.StepsSuffix} {
+			for _, suffix := range []string{rows.TableSuffix, rows.LogSuffix, store.EditsSuffix} {
 				sound := mem.CrashClone(vfs.CrashCloneCfg{})
 				fs := failing(sound, kind, cause, filesOf(t, mem, suffix)...)
 				if _, err := store.Open(fs, "store", smallFiles()); !errors.As(err, new(*store.ReadError)) {
@@ -83,7 +83,7 @@ func TestAnErrorOfTheProcessSetsNothingAside(t *testing.T) {
 
 func TestAPowerCutWhileTheStoreIsSetAsideLosesNothing(t *testing.T) {
 	mem, want := toldStore(t)
-	bad := []string{filesOf(t, mem, rows.TableSuffix)[0], slices.Max(filesOf(t, mem, store.StepsSuffix))}
+	bad := []string{filesOf(t, mem, rows.TableSuffix)[0], slices.Max(filesOf(t, mem, store.EditsSuffix))}
 	for n := 1; ; n++ {
 		disk := newCrashingDisk(mem.CrashClone(vfs.CrashCloneCfg{}))
 		disk.crashIn(n, rand.New(rand.NewPCG(uint64(n), 0)))
@@ -117,7 +117,7 @@ func TestAStoreThatCannotBeLinkedStaysAsItIs(t *testing.T) {
 		mem, want := toldStore(t)
 		table := filesOf(t, mem, rows.TableSuffix)[0]
 		fs := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpLink && strings.HasSuffix(op.Path, store.StepsSuffix) {
+			if op.Kind == errorfs.OpLink && strings.HasSuffix(op.Path, store.EditsSuffix) {
 				return cause
 			}
 			return nil

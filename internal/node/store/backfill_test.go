@@ -26,7 +26,7 @@ func (m *model) backfill(t *rapid.T) {
 	ok(t, err)
 	r, err := m.follower.Backfill(v)
 	if err != nil {
-		t.Skip() // It is no earlier cut, or one inside a step.
+		t.Skip() // It is no earlier cut, or one inside a version edit.
 	}
 	m.wanted[shard] = append(m.wanted[shard], v.Seq())
 	m.follower.Pin(shard, m.wanted[shard])
@@ -75,13 +75,13 @@ func (m *model) verifyFilled(t *rapid.T) {
 }
 
 // A replica that missed the notices of the epochs 2 to 5 dates their batches by the cut of epoch 6.
-func TestAPinKeepsAStepThatIsDatedLate(t *testing.T) {
+func TestAPinKeepsAnEditThatIsDatedLate(t *testing.T) {
 	for name, want := range map[string][]uint64{"by its epoch": {1, 2, 3, 4, 5}, "by its batch": {3}} {
 		s := openStore(t, vfs.NewMem(), testOptions(4, 32))
 		v := s.Empty(0, nil, nil)
 		for i, epoch := range []uint64{1, 6, 6, 6, 6, 6, 7, 8} {
 			v = apply(t, s, v, puts(0, 8, []byte{byte(i)}))
-			check(t, s.Commit([]store.Step{{To: v, Epoch: epoch}}))
+			check(t, s.Commit([]store.VersionEdit{{To: v, Epoch: epoch}}))
 		}
 		if name == "by its epoch" {
 			s.Prune(0, 8, []uint64{3})
@@ -227,7 +227,7 @@ func TestACompactionMergesNoRowsAroundABackfill(t *testing.T) {
 
 // A repair to batch 3 was cut short, and left a row that repeats the pin's. When a compaction has read
 // the two, one repair brings batch 2, and the next finds that it need not store that row again.
-func TestACompactionKeepsARepeatThatIsAheadOfTheLastStep(t *testing.T) {
+func TestACompactionKeepsARepeatThatIsAheadOfTheLastEdit(t *testing.T) {
 	var meanwhile func()
 	peer, usual := openStore(t, vfs.NewMem(), smallFiles()), make([]byte, 1500)
 	s := openStore(t, beforeTables(&meanwhile), smallFiles())

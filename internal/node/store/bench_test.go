@@ -88,7 +88,7 @@ func (l *registryLoad) writes(shard, n, insertPercent int) []wire.Write {
 
 // epoch runs one epoch, and returns the time that making its writes took.
 func (l *registryLoad) epoch(b *testing.B, s *store.Store, epoch uint64, n, insertPercent int) (making time.Duration) {
-	var steps []store.Step
+	var edits []store.VersionEdit
 	for shard, v := range l.versions {
 		start := time.Now()
 		writes := l.writes(shard, n, insertPercent)
@@ -99,9 +99,9 @@ func (l *registryLoad) epoch(b *testing.B, s *store.Store, epoch uint64, n, inse
 			_, err = s.PageAt(v, 0)
 			check(b, err)
 		}
-		steps = append(steps, store.Step{To: v, Epoch: epoch, Meta: make([]byte, 40), Note: make([]byte, 17*n)})
+		edits = append(edits, store.VersionEdit{To: v, Epoch: epoch, Meta: make([]byte, 40), Note: make([]byte, 17*n)})
 	}
-	check(b, s.Commit(steps))
+	check(b, s.Commit(edits))
 	const pruneEpochs = 16
 	for shard := int(epoch % pruneEpochs); shard < len(l.versions); shard += pruneEpochs {
 		s.Prune(uint32(shard), epoch-min(epoch, *benchWindow), nil)

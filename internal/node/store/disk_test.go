@@ -45,7 +45,7 @@ func newCrashingDisk(fs *vfs.MemFS) *crashingDisk {
 
 func (d *crashingDisk) crashIn(changes int, rng *rand.Rand) { d.left, d.rng = changes, rng }
 
-// A story is a fixed run of writes, compactions, a pin and a split, and what each step should hold.
+// A story is a fixed run of writes, compactions, a pin and a split, and what each version edit should hold.
 type story map[[2]uint64]map[string]string // by shard and seq
 
 const storyPin = 3
@@ -55,7 +55,7 @@ func (want story) tell(t *testing.T, s *store.Store, committed func(heads []*sto
 	rng, records := rand.New(rand.NewPCG(1, 1)), map[string]string{}
 	heads := []*store.Version{s.Empty(0, nil, nil)}
 	for epoch := uint64(1); epoch <= 16; epoch++ {
-		var steps []store.Step
+		var edits []store.VersionEdit
 		if epoch == 9 {
 			left, right, err := s.Split(heads[0], epoch, numbered(60), 1)
 			check(t, err)
@@ -77,9 +77,9 @@ func (want story) tell(t *testing.T, s *store.Store, committed func(heads []*sto
 			}
 			held := maps.Clone(records)
 			maps.DeleteFunc(held, func(key, _ string) bool { return outside(key) })
-			want[[2]uint64{uint64(i), epoch}], steps = held, append(steps, store.Step{To: heads[i], Epoch: epoch})
+			want[[2]uint64{uint64(i), epoch}], edits = held, append(edits, store.VersionEdit{To: heads[i], Epoch: epoch})
 		}
-		check(t, s.Commit(steps))
+		check(t, s.Commit(edits))
 		committed(heads)
 		for shard := range heads {
 			s.Prune(uint32(shard), epoch-min(epoch, 4), []uint64{storyPin})
@@ -259,7 +259,7 @@ func TestAFileOfALaterReleaseStopsTheStartUntouched(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	story{}.tell(t, openStore(t, fs, smallFiles()), func([]*store.Version) {})
 	check(t, durable.WriteFile(fs, "store/0"+rows.TableSuffix, []byte("a damaged one")))
-	for _, suffix := range []string{rows.TableSuffix, rows.LogSuffix, store.StepsSuffix} {
+	for _, suffix := range []string{rows.TableSuffix, rows.LogSuffix, store.EditsSuffix} {
 		later := fs.CrashClone(vfs.CrashCloneCfg{})
 		id := smallFiles().Params.ID
 		check(t, durable.WriteFile(later, "store/new"+suffix, frame.Append(nil, codec.Func(func(c *codec.C) {
@@ -321,10 +321,10 @@ func TestCallsOnAFullDiskCanBeRepeated(t *testing.T) {
 	disk := newSmallDisk(1 << 30)
 	s := openStore(t, disk, testOptions(8, 16))
 	v := seal(t, s, s.Empty(0, nil, nil), puts(0, 20, []byte("old")))
-	steps := []store.Step{{To: apply(t, s, v, puts(10, 30, []byte("x"))), Epoch: 2}, {To: s.Empty(1, nil, nil)}}
+	edits := []store.VersionEdit{{To: apply(t, s, v, puts(10, 30, []byte("x"))), Epoch: 2}, {To: s.Empty(1, nil, nil)}}
 	disk.sizeBytes.Store(0)
-	for _, step := range steps {
-		if err := s.Commit([]store.Step{step}); !errors.Is(err, store.ErrDiskFull) {
+	for _, edit := range edits {
+		if err := s.Commit([]store.VersionEdit{edit}); !errors.Is(err, store.ErrDiskFull) {
 			t.Errorf("got %v, want ErrDiskFull", err)
 		}
 	}
@@ -334,8 +334,8 @@ func TestCallsOnAFullDiskCanBeRepeated(t *testing.T) {
 		}
 	}
 	disk.sizeBytes.Store(1 << 30)
-	check(t, s.Commit(steps))
-	if got, _, err := s.Load(0); err != nil || !got.Values().Equal(steps[0].To.Values()) || len(s.Shards()) != 2 {
+	check(t, s.Commit(edits))
+	if got, _, err := s.Load(0); err != nil || !got.Values().Equal(edits[0].To.Values()) || len(s.Shards()) != 2 {
 		t.Errorf("the repeated call did not take effect (%v)", err)
 	}
 	disk.sizeBytes.Store(0)
@@ -381,12 +381,12 @@ func TestAFailedSyncEndsAllWriting(t *testing.T) {
 		})), options)
 		left.Store(n)
 		v := apply(t, s, s.Empty(0, nil, nil), puts(0, 50, []byte("value")))
-		err := s.Commit([]store.Step{{To: v}})
+		err := s.Commit([]store.VersionEdit{{To: v}})
 		_, tidyErr := s.Tidy()
 		if left.Load() > 0 {
 			return
 		}
-		again := s.Commit([]store.Step{{To: s.Empty(1, nil, nil)}})
+		again := s.Commit([]store.VersionEdit{{To: s.Empty(1, nil, nil)}})
 		if err == nil && tidyErr == nil || again == nil || errors.Is(again, store.ErrDiskFull) || failures.Load() != 1 {
 			t.Errorf("sync %d: got %v, %v and then %v, with %d failures told", n, err, tidyErr, again, failures.Load())
 		}

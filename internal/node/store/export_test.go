@@ -19,7 +19,7 @@ func (s *Store) DB() *rows.DB                         { return s.db }
 func (s *Store) Folder() *disk.Dir                    { return s.dir }
 func (s *Store) Gather(v *Version) gather.Gatherer    { return s.disk.Source().Gather(v) }
 func (s *Store) Set(shard uint32) *rows.Set           { return s.disk.Set(shard) }
-func (s *Store) Steps() *seglog.Log                   { return s.steps }
+func (s *Store) Edits() *seglog.Log                   { return s.edits }
 
 func (s *Store) Epoch() uint64 {
 	epoch, _ := s.disk.Window()

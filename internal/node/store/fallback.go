@@ -2,7 +2,7 @@ package store
 
 import "errors"
 
-// No repair brings back the past epochs whose rows or steps went with a file that was given up. So a read of
+// No repair brings back the past epochs whose rows or version edits went with a file that was given up. So a read of
 // one falls back on the folders that are set aside, and a failure that passes costs no epoch of the window.
 
 // FallBackOn gives the store a function that calls read with each such folder which may have a shard,

@@ -151,7 +151,7 @@ func TestWhatAStartFindsIsDurable(t *testing.T) {
 		v, err := s.Empty(0, nil, nil), error(nil)
 		for i := 0; i < 2 && err == nil; i++ {
 			v = apply(t, s, v, puts(5*i, 5*i+5, []byte("value")))
-			err = s.Commit([]store.Step{{To: v}})
+			err = s.Commit([]store.VersionEdit{{To: v}})
 		}
 		if err == nil {
 			return
@@ -191,7 +191,7 @@ func TestACompactionKeepsADeletionThatAnOlderRowMayFollow(t *testing.T) {
 	second := apply(t, s, first, puts(5, 6, []byte("x")))
 	check(t, s.PutRows(0, []rows.Change{{Record: page.Record{Key: numbered(5)}, Seq: 3, Deleted: true}}))
 	tidy(t, s)
-	check(t, s.Commit([]store.Step{{To: second}}))
+	check(t, s.Commit([]store.VersionEdit{{To: second}}))
 	r := s.DB().NewReader()
 	defer r.Release()
 	r.Want(s.Set(0), nil, nil, 3, rows.Heads)

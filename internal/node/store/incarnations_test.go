@@ -82,7 +82,7 @@ func (g *saga) start(hidden []string) {
 }
 
 func (g *saga) someFiles() (paths []string) {
-	for _, suffix := range []string{store.StepsSuffix, rows.LogSuffix, rows.TableSuffix} {
+	for _, suffix := range []string{store.EditsSuffix, rows.LogSuffix, rows.TableSuffix} {
 		thirds := g.rng.IntN(4)
 		paths = append(paths, slices.DeleteFunc(filesOf(g, g.disk, suffix), func(string) bool { return g.rng.IntN(3) >= thirds })...)
 	}
@@ -122,14 +122,14 @@ func (g *saga) replay(v *store.Version, committed func(*store.Version)) (err err
 		if err != nil {
 			return err
 		}
-		steps := []store.Step{{To: v, Epoch: v.Seq()}}
+		edits := []store.VersionEdit{{To: v, Epoch: v.Seq()}}
 		if half != nil && !slices.Contains(g.s.Shards(), half.Shard()) {
-			steps = append(steps, store.Step{To: half, Epoch: v.Seq()})
+			edits = append(edits, store.VersionEdit{To: half, Epoch: v.Seq()})
 		}
-		if err := g.s.Commit(steps); err != nil {
+		if err := g.s.Commit(edits); err != nil {
 			return err
 		}
-		for _, st := range steps {
+		for _, st := range edits {
 			committed(st.To)
 		}
 	}
@@ -209,18 +209,18 @@ func TestEveryVersionOutlastsStartsThatCannotReadSomeFiles(t *testing.T) {
 	}
 }
 
-func TestStepsThatBypassUnreadOnesAreAllKept(t *testing.T) {
+func TestEditsThatBypassUnreadOnesAreAllKept(t *testing.T) {
 	d := newAilingDisk(vfs.NewMem())
 	s := d.open(t)
 	seal(t, s, s.Empty(0, nil, nil), puts(0, 200, []byte("first")))
 	for _, seqs := range [][]uint64{{2, 3, 6}, {2, 4, 5, 7}} {
-		d.fail(syscall.EIO, filesOf(t, d, store.StepsSuffix)[1:]...)
+		d.fail(syscall.EIO, filesOf(t, d, store.EditsSuffix)[1:]...)
 		s = d.open(t)
 		v, _, err := s.Load(0)
 		check(t, err)
 		for seq := uint64(2); seq <= 7; seq++ {
 			if v = apply(t, s, v, puts(int(seq)*20, int(seq)*20+1, []byte("later"))); slices.Contains(seqs, seq) {
-				check(t, s.Commit([]store.Step{{To: v, Epoch: seq}}))
+				check(t, s.Commit([]store.VersionEdit{{To: v, Epoch: seq}}))
 			}
 		}
 	}
@@ -234,11 +234,11 @@ func TestStepsThatBypassUnreadOnesAreAllKept(t *testing.T) {
 	}
 }
 
-func TestUnreadStepsGoWithTheirFolder(t *testing.T) {
+func TestUnreadEditsGoWithTheirFolder(t *testing.T) {
 	d := newAilingDisk(vfs.NewMem())
 	s := d.open(t)
 	seal(t, s, s.Empty(0, nil, nil), nil)
-	d.fail(syscall.EIO, store.StepsSuffix)
+	d.fail(syscall.EIO, store.EditsSuffix)
 	check(t, d.open(t).Asides()[0].Delete())
 	clear(d.copies)
 	s = openStore(t, d, smallFiles())
@@ -288,7 +288,7 @@ func TestAnIdleCopyOnAFullDiskOutlastsAnUnreadDrop(t *testing.T) {
 		repairTo(t, s, source, v)
 		seal(t, s, s.Empty(1, nil, nil), puts(0, 1, []byte("keeps the log")))
 		check(t, d.open(t).Drop(0))
-		d.fail(syscall.EIO, slices.Max(filesOf(t, d, store.StepsSuffix)))
+		d.fail(syscall.EIO, slices.Max(filesOf(t, d, store.EditsSuffix)))
 		if full {
 			small.sizeBytes.Store(0)
 		}
@@ -307,7 +307,7 @@ func TestBatchesReplayedBelowAnUnreadRepairDoNotShowInIt(t *testing.T) {
 		v, passing := seal(t, source, source.Empty(0, nil, nil), puts(0, 5, []byte("first"))), puts(5, 6, []byte("passing"))
 		repairTo(t, d.open(t), source, v)
 		repairTo(t, d.open(t), source, seal(t, source, seal(t, source, v, passing), puts(5, 6, nil)))
-		d.fail(syscall.EIO, slices.Max(filesOf(t, d, store.StepsSuffix)))
+		d.fail(syscall.EIO, slices.Max(filesOf(t, d, store.EditsSuffix)))
 		s := d.open(t)
 		v, _, err := s.Load(0)
 		if check(t, err); replayed {
@@ -332,7 +332,7 @@ func TestBatchesReplayedPastAnUnreadRepairStayWhole(t *testing.T) {
 		d.fail(syscall.EIO, earlier...)
 		repairTo(t, d.open(t), source, second)
 		logs := slices.Sorted(slices.Values(filesOf(t, d, rows.LogSuffix)))
-		hidden := []string{slices.Max(filesOf(t, d, store.StepsSuffix))}
+		hidden := []string{slices.Max(filesOf(t, d, store.EditsSuffix))}
 		if rowsUnread {
 			hidden = append(hidden, logs[len(earlier):len(logs)-1]...)
 		}
@@ -360,7 +360,7 @@ func TestOfTwoIncarnationsAtOneBatchTheOneRepairedLastIsKept(t *testing.T) {
 			check(t, d.Remove(path))
 		}
 	}
-	d.fail(syscall.EIO, filesOf(t, d, store.StepsSuffix)[1:]...)
+	d.fail(syscall.EIO, filesOf(t, d, store.EditsSuffix)[1:]...)
 	repairTo(t, d.open(t), source, second)
 	d.bad = nil
 	check(t, d.open(t).Check(0, second.Seq()))

@@ -92,16 +92,16 @@ func (a *accordion) grow() {
 }
 
 func (a *accordion) follow() {
-	var steps []store.Step
+	var edits []store.VersionEdit
 	v := a.s.Newest(0)
 	for _, action := range a.actions[v.Seq()+1:] {
 		_, plain := action.(*wire.Requests)
 		if v = act(a.T, a.s, v, action); !plain || a.rng.IntN(3) > 0 {
-			steps, a.owed = append(steps, store.Step{To: v, Epoch: v.Seq()}), append(a.owed, v.Seq())
+			edits, a.owed = append(edits, store.VersionEdit{To: v, Epoch: v.Seq()}), append(a.owed, v.Seq())
 		}
 	}
 	a.has(v)
-	check(a, a.s.Commit(steps))
+	check(a, a.s.Commit(edits))
 }
 
 func (a *accordion) has(v *store.Version) {
@@ -191,27 +191,27 @@ func beforeTheMerge(t *testing.T, fs vfs.FS) (s *store.Store, merged *store.Vers
 	v := s.Empty(0, nil, nil)
 	for _, action := range splitAndMerge()[:2] {
 		v = act(t, s, v, action)
-		check(t, s.Commit([]store.Step{{To: v, Epoch: v.Seq()}}))
+		check(t, s.Commit([]store.VersionEdit{{To: v, Epoch: v.Seq()}}))
 	}
 	s.Prune(0, 2, nil)
 	return s, act(t, s, v, splitAndMerge()[2])
 }
 
-func TestACompactionKeepsTheRowsOfAMergeThatLacksItsStep(t *testing.T) {
+func TestACompactionKeepsTheRowsOfAMergeThatLacksItsEdit(t *testing.T) {
 	full := false
 	s, merged := beforeTheMerge(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if full && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.Contains(op.Path, store.StepsSuffix) {
+		if full && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.Contains(op.Path, store.EditsSuffix) {
 			return syscall.ENOSPC
 		}
 		return nil
 	})))
 	full = true
-	if err := s.Commit([]store.Step{{To: merged, Epoch: 3}}); !errors.Is(err, store.ErrDiskFull) {
+	if err := s.Commit([]store.VersionEdit{{To: merged, Epoch: 3}}); !errors.Is(err, store.ErrDiskFull) {
 		t.Fatalf("got %v, want ErrDiskFull", err)
 	}
 	full = false
 	compactAll(t, s)
-	check(t, s.Commit([]store.Step{{To: merged, Epoch: 3}}))
+	check(t, s.Commit([]store.VersionEdit{{To: merged, Epoch: 3}}))
 	check(t, s.Check(0, 3))
 }
 
@@ -233,6 +233,6 @@ func TestAReusedNumberHasNothingOfAnUnfinishedRepair(t *testing.T) {
 	check(t, err)
 	left, right, err := s.Split(seal(t, s, s.Empty(0, nil, nil), puts(0, 20, []byte("later"))), 2, numbered(10), 1)
 	check(t, err)
-	check(t, s.Commit([]store.Step{{To: left}, {To: right.Reusing(9)}}))
+	check(t, s.Commit([]store.VersionEdit{{To: left}, {To: right.Reusing(9)}}))
 	check(t, s.Check(1, 9))
 }

@@ -55,7 +55,7 @@ type model struct {
 	// wanted has the batches of the backfills that were begun, and filled the cuts of those that ended.
 	wanted map[uint32][]uint64
 	filled map[uint32][]*cut
-	// inserted has the cuts that a backfill has given a step, even if the power was cut meanwhile.
+	// inserted has the cuts that a backfill has given a version edit, even if the power was cut meanwhile.
 	inserted map[*cut]bool
 	// overlaid has the pruned cuts in which the rows of a backfill may show, with the number of starts before that.
 	overlaid map[*cut]int
@@ -181,9 +181,9 @@ func (m *model) follow(t *rapid.T, shard uint32) {
 	if !held {
 		return
 	}
-	var steps []store.Step
-	step := func(v *store.Version, c *cut) {
-		steps = append(steps, store.Step{To: v, Epoch: c.epoch, Meta: metaOf(c)})
+	var edits []store.VersionEdit
+	edit := func(v *store.Version, c *cut) {
+		edits = append(edits, store.VersionEdit{To: v, Epoch: c.epoch, Meta: metaOf(c)})
 		m.advance(v, c)
 	}
 	v, err := r.head, error(nil)
@@ -203,14 +203,14 @@ func (m *model) follow(t *rapid.T, shard uint32) {
 				ok(t, m.follower.Repack(v, right))
 			}
 			if _, held := m.replicas[right.Shard()]; !held && rapid.IntRange(0, 3).Draw(t, "disown") < 3 {
-				step(right, c.child)
+				edit(right, c.child)
 			}
 		}
-		if c == m.newest(shard) || c.child != nil || rapid.Bool().Draw(t, "step") {
-			step(v, c)
+		if c == m.newest(shard) || c.child != nil || rapid.Bool().Draw(t, "version edit") {
+			edit(v, c)
 		}
 	}
-	ok(t, m.follower.Commit(steps))
+	ok(t, m.follower.Commit(edits))
 }
 
 func (m *model) repair(t *rapid.T) {
@@ -292,7 +292,7 @@ func (m *model) open(t *rapid.T, fs *vfs.MemFS) {
 }
 
 // recover checks that, after a power cut in the last action, each shard comes back as it was
-// before that or at one of its steps, and that no split has lost its upper half.
+// before that or at one of its version edits, and that no split has lost its upper half.
 func (m *model) recover(t *rapid.T) {
 	ok(t, m.follower.Close())
 	m.open(t, m.disk.crashed)
@@ -375,7 +375,7 @@ func TestAgainstAMap(t *testing.T) {
 		first := &cut{records: map[string]string{}, version: m.leader.Empty(0, nil, nil)}
 		m.cuts = [][]*cut{{first}}
 		m.advance(m.follower.Empty(0, nil, nil), first)
-		ok(t, m.follower.Commit([]store.Step{{To: m.replicas[0].head, Meta: metaOf(first)}}))
+		ok(t, m.follower.Commit([]store.VersionEdit{{To: m.replicas[0].head, Meta: metaOf(first)}}))
 		t.Repeat(map[string]func(*rapid.T){
 			"write": m.write, "write again": m.write, "write more": m.write, "split": m.split,
 			"follow": func(t *rapid.T) { m.follow(t, m.anyShard(t)) },

@@ -29,7 +29,7 @@ type (
 type (
 	// A Change is a key with its value, or its deletion.
 	Change = versions.Change
-	// A Link says how a step came after the one before it.
+	// A Link says how a version edit came after the one before it.
 	Link = versions.Link
 	// A NoteName stands for a note's content.
 	NoteName = versions.NoteName
@@ -39,15 +39,15 @@ type (
 	PastSize = versions.PastSize
 	// A Rebuild brings a shard to a version of which only the page list is known.
 	Rebuild = versions.Rebuild
-	// A RestoredStep is a Step from another store.
-	RestoredStep = versions.RestoredStep
+	// A RestoredEdit is a VersionEdit from another store.
+	RestoredEdit = versions.RestoredEdit
 	// A ShelvedNote is a note that belongs to no shard.
 	ShelvedNote = versions.ShelvedNote
-	// A Step brings a shard's stored state to a sealed version.
-	Step = versions.Step
+	// A VersionEdit brings a shard's stored state to a sealed version.
+	VersionEdit = versions.VersionEdit
 )
 
-// Applied is the Link of a step whose batches were applied to the step before.
+// Applied is the Link of a version edit whose batches were applied to the version edit before.
 const Applied = versions.Applied
 
 // The errors of all three.

@@ -14,7 +14,7 @@ import (
 // lead is seal for a shard that the node leads.
 func lead(tb testing.TB, s *store.Store, v *store.Version, writes []wire.Write) *store.Version {
 	v = apply(tb, s, v, writes)
-	check(tb, s.Commit([]store.Step{{To: v, Epoch: v.Seq(), Served: true}}))
+	check(tb, s.Commit([]store.VersionEdit{{To: v, Epoch: v.Seq(), Served: true}}))
 	s.Lead(func(shard uint32) bool { return shard == v.Shard() })
 	return v
 }

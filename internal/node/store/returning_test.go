@@ -112,7 +112,7 @@ func TestAPastVersionIsNotCopiedBesideRowsThatMayComeBack(t *testing.T) {
 
 // The same, where the start could not read a record that batch 2 deletes.
 func TestAPastVersionIsNotCopiedBesideRowsThatAStartMissed(t *testing.T) {
-	for _, hidden := range [][]string{{rows.TableSuffix}, {rows.LogSuffix}, {rows.LogSuffix, store.StepsSuffix}} {
+	for _, hidden := range [][]string{{rows.TableSuffix}, {rows.LogSuffix}, {rows.LogSuffix, store.EditsSuffix}} {
 		d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
 		s := d.open(t)
 		seal(t, s, s.Empty(0, nil, nil), puts(0, 600, []byte("first")))
@@ -124,7 +124,7 @@ func TestAPastVersionIsNotCopiedBesideRowsThatAStartMissed(t *testing.T) {
 		if len(hidden) > 1 {
 			s = d.open(t)
 			seal(t, s, s.Empty(1, nil, nil), nil)
-			paths = append(paths, slices.Max(filesOf(t, d, hidden[1]))) // It has only the other shard's step.
+			paths = append(paths, slices.Max(filesOf(t, d, hidden[1]))) // It has only the other shard's version edit.
 		}
 		d.fail(syscall.EIO, paths...)
 		s = d.open(t)
@@ -227,7 +227,7 @@ func TestARepairBesideAnotherShardsUnreadFilesStoresOnlyWhatChanged(t *testing.T
 	tidy(t, s)
 	seal(t, s, other, puts(0, 1, nil))
 	d.fail(syscall.EIO, slices.DeleteFunc(filesOf(t, d, ""), func(path string) bool {
-		return slices.Contains(old, path) || strings.HasSuffix(path, store.StepsSuffix)
+		return slices.Contains(old, path) || strings.HasSuffix(path, store.EditsSuffix)
 	})...)
 	s = d.open(t)
 	before := s.Stats().PendingBytes
@@ -311,7 +311,7 @@ func TestARepairInPlaceStaysWholeIfAPartOfALogComesBack(t *testing.T) {
 	check(t, d.open(t).Check(0, 3))
 }
 
-// The step of batch 2 stays only for the page list of batch 3.
+// The version edit of batch 2 stays only for the page list of batch 3.
 func TestAPrunedVersionThatIsCopiedBesideUnreadRowsStaysWhole(t *testing.T) {
 	d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
 	s := d.open(t)
@@ -319,7 +319,7 @@ func TestAPrunedVersionThatIsCopiedBesideUnreadRowsStaysWhole(t *testing.T) {
 	pinned := seal(t, source, seal(t, source, source.Empty(0, nil, nil), puts(0, 600, []byte("first"))), done)
 	s = d.open(t)
 	seal(t, s, s.Empty(1, nil, nil), done)
-	d.fail(syscall.EIO, slices.Max(filesOf(t, d, rows.LogSuffix)), slices.Max(filesOf(t, d, store.StepsSuffix)))
+	d.fail(syscall.EIO, slices.Max(filesOf(t, d, rows.LogSuffix)), slices.Max(filesOf(t, d, store.EditsSuffix)))
 	s = d.open(t)
 	s.Prune(0, 3, nil)
 	s.Pin(0, []uint64{2})

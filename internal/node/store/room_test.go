@@ -39,7 +39,7 @@ func TestThinGarbageGoesInTimeThoughThereIsRoom(t *testing.T) {
 	const records, valueBytes = 6000, 400
 	for _, test := range []struct {
 		name           string
-		step, prunes   int
+		edit, prunes   int
 		value          []byte
 		keepsOnWriting bool
 	}{
@@ -53,9 +53,9 @@ func TestThinGarbageGoesInTimeThoughThereIsRoom(t *testing.T) {
 			options.MemoryBytes = 8 << 20
 			s := openStore(t, newSmallDisk(1<<30), options)
 			v := s.Empty(0, nil, nil)
-			write := func(first, step int, value []byte) {
+			write := func(first, edit int, value []byte) {
 				var writes []wire.Write
-				for i := first; i < records; i += step {
+				for i := first; i < records; i += edit {
 					writes = append(writes, puts(i, i+1, value)...)
 				}
 				v = seal(t, s, v, writes)
@@ -64,7 +64,7 @@ func TestThinGarbageGoesInTimeThoughThereIsRoom(t *testing.T) {
 			s.Prune(0, v.Seq(), nil)
 			tidy(t, s)
 			before := s.Stats().TableBytes
-			write(0, test.step, test.value)
+			write(0, test.edit, test.value)
 			for i := range test.prunes {
 				oldest := v.Seq()
 				if test.keepsOnWriting {
@@ -73,7 +73,7 @@ func TestThinGarbageGoesInTimeThoughThereIsRoom(t *testing.T) {
 				s.Prune(0, oldest, nil)
 				tidy(t, s)
 			}
-			if freed, want := before-s.Stats().TableBytes, int64(records/test.step*valueBytes*9/10); freed < want {
+			if freed, want := before-s.Stats().TableBytes, int64(records/test.edit*valueBytes*9/10); freed < want {
 				t.Errorf("%d bytes were freed, want %d", freed, want)
 			}
 		})

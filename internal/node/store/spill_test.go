@@ -86,8 +86,8 @@ func (s *spiller) write(batches int) {
 		d.Below = s.v.Top()
 		v := state.New(state.NewLayer(0, &d), s.led.Dir(), s.led.Values(), s.led.Totals())
 		s.v = v
-		check(s.t, s.primary.Commit([]store.Step{{To: s.led, Epoch: v.Seq()}}))
-		check(s.t, s.Commit([]store.Step{{To: s.v, Epoch: v.Seq()}}))
+		check(s.t, s.primary.Commit([]store.VersionEdit{{To: s.led, Epoch: v.Seq()}}))
+		check(s.t, s.Commit([]store.VersionEdit{{To: s.v, Epoch: v.Seq()}}))
 		s.Set(0).KeepOffsets(true)
 		tidy(s.t, s.Store)
 	}

@@ -29,10 +29,10 @@ func used(t *testing.T, registry byte, batches int) (*vfs.MemFS, store.Options) 
 	return fs, options
 }
 
-func TestStepsOfAnotherRegistryAreNotReplayed(t *testing.T) {
+func TestEditsOfAnotherRegistryAreNotReplayed(t *testing.T) {
 	earlier, _ := used(t, 1, 100)
 	fs, options := used(t, 0, 3)
-	path := filesOf(t, fs, store.StepsSuffix)[0]
+	path := filesOf(t, fs, store.EditsSuffix)[0]
 	stale, err := durable.ReadFile(earlier, path)
 	check(t, err)
 	editFile(t, fs, path, func(own []byte) []byte { return append(own, stale[len(own):]...) })
@@ -51,7 +51,7 @@ func TestOneLabelOfAnotherRegistryIsDamage(t *testing.T) {
 		check(t, err)
 		editFile(t, fs, path, func(own []byte) []byte { return append(bytes.Clone(stale[:labelBytes]), own[labelBytes:]...) })
 	}
-	spoil(store.StepsSuffix)
+	spoil(store.EditsSuffix)
 	check(t, openStore(t, fs, options).Check(0, 3))
 	spoil(rows.LogSuffix)
 	for _, fs := range []vfs.FS{fs, earlier} {
@@ -61,10 +61,10 @@ func TestOneLabelOfAnotherRegistryIsDamage(t *testing.T) {
 	}
 }
 
-// unstamp makes a log of steps what 4e21f80 would have written, and returns it with the offsets of its records.
+// unstamp makes a log of version edits what 4e21f80 would have written, and returns it with the offsets of its records.
 func unstamp(t *testing.T, fs vfs.FS, options store.Options) (data []byte, offsets []int) {
 	const headerBytes = 20
-	path, at := filesOf(t, fs, store.StepsSuffix)[0], int(openStore(t, fs, options).Folder().Start())
+	path, at := filesOf(t, fs, store.EditsSuffix)[0], int(openStore(t, fs, options).Folder().Start())
 	stamp := disk.Sum(slices.Concat([]byte(store.Label), options.Params.ID[:], []byte(fs.PathBase(path)))) | 1
 	editFile(t, fs, path, func(own []byte) []byte {
 		for data = own; at < len(data); at += headerBytes + int(binary.LittleEndian.Uint32(data[at+2:])) {
@@ -77,7 +77,7 @@ func unstamp(t *testing.T, fs vfs.FS, options store.Options) (data []byte, offse
 	return data, offsets
 }
 
-func TestUnstampedStepsOfAnotherRegistryAreNotReplayed(t *testing.T) {
+func TestUnstampedEditsOfAnotherRegistryAreNotReplayed(t *testing.T) {
 	earlier, itsOptions := used(t, 1, 100)
 	stale, offsets := unstamp(t, earlier, itsOptions)
 	check(t, openStore(t, earlier, itsOptions).Check(0, 100))
@@ -87,7 +87,7 @@ func TestUnstampedStepsOfAnotherRegistryAreNotReplayed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			fs, options := used(t, 0, 3)
-			editFile(t, fs, filesOf(t, fs, store.StepsSuffix)[0], spoil)
+			editFile(t, fs, filesOf(t, fs, store.EditsSuffix)[0], spoil)
 			if seq, _ := openStore(t, fs, options).StoredSeq(0); seq > 3 {
 				t.Errorf("the shard is at batch %d, and never got past 3", seq)
 			}

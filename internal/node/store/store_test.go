@@ -34,7 +34,7 @@ func TestBadCallsAreRefused(t *testing.T) {
 		"long key":    applying(3, "c"+string(make([]byte, wire.MaxKeyBytes))),
 		"split at lo": splitting("b", 1), "split at hi": splitting("m", 1),
 		"split to itself": splitting("c", 0), "split to no shard": splitting("c", 8),
-		"commit backwards": s.Commit([]store.Step{{To: first}}),
+		"commit backwards": s.Commit([]store.VersionEdit{{To: first}}),
 	} {
 		if err == nil {
 			t.Errorf("%s: got no error", name)
@@ -58,7 +58,7 @@ func TestCommittedChangesAreFreed(t *testing.T) {
 	first := apply(t, s, s.Empty(0, nil, nil), puts(0, 1, value[:]))
 	second := apply(t, s, first, puts(1, 2, []byte("x")))
 	third := apply(t, s, second, puts(2, 3, []byte("x")))
-	check(t, s.Commit([]store.Step{{To: second}}))
+	check(t, s.Commit([]store.VersionEdit{{To: second}}))
 	runtime.GC()
 	if alive.Value() != nil {
 		t.Error("a committed value is still referenced")
@@ -82,7 +82,7 @@ func TestReadsAndAppliesDuringCommits(t *testing.T) {
 	var wg sync.WaitGroup
 	wg.Go(func() {
 		for v := range sealed {
-			if err := s.Commit([]store.Step{{To: v, Epoch: v.Seq()}}); err != nil {
+			if err := s.Commit([]store.VersionEdit{{To: v, Epoch: v.Seq()}}); err != nil {
 				t.Error(err)
 			}
 			s.Prune(0, v.Seq()-min(v.Seq(), 9), nil)

@@ -34,9 +34,9 @@ func TestPeersGetTheSameOfAVersionBeforeThereIsRoomForIt(t *testing.T) {
 		s := openStore(t, disk, testOptions(8, 32))
 		v := seal(t, s, s.Empty(0, nil, nil), puts(10, 60, []byte("old")))
 		v = seal(t, s, v, slices.Concat(puts(20, 30, []byte("later")), puts(40, 45, nil)))
-		var steps []store.Step
+		var edits []store.VersionEdit
 		add := func(v *store.Version) {
-			steps = append(steps, store.Step{To: v, Epoch: v.Seq(), Note: []byte{byte(v.Seq())}})
+			edits = append(edits, store.VersionEdit{To: v, Epoch: v.Seq(), Note: []byte{byte(v.Seq())}})
 		}
 		for _, value := range [][]byte{[]byte("a"), nil, {}, []byte("b")} {
 			first := rng.IntN(60)
@@ -46,27 +46,27 @@ func TestPeersGetTheSameOfAVersionBeforeThereIsRoomForIt(t *testing.T) {
 		left, right, err := s.Split(v, v.Seq()+1, numbered(35), 1)
 		check(t, err)
 		add(left)
-		steps = append(steps, store.Step{To: right, Epoch: right.Seq()})
+		edits = append(edits, store.VersionEdit{To: right, Epoch: right.Seq()})
 		add(apply(t, s, right, puts(50, 55, []byte("c"))))
 
 		disk.sizeBytes.Store(0)
-		for _, count := range []int{2, len(steps), len(steps)} {
-			if err := s.Commit(steps[:count]); !errors.Is(err, store.ErrDiskFull) {
+		for _, count := range []int{2, len(edits), len(edits)} {
+			if err := s.Commit(edits[:count]); !errors.Is(err, store.ErrDiskFull) {
 				t.Fatalf("got %v, want ErrDiskFull", err)
 			}
 		}
 		var before [][]string
-		for _, st := range steps {
+		for _, st := range edits {
 			before = append(before, given(t, s, st.To.Shard(), st.To.Seq()))
 			if _, err := s.At(st.To.Shard(), st.To.Seq()); err == nil {
 				t.Fatalf("seed %d: batch %d passes for stored", seed, st.To.Seq())
 			}
 		}
 		disk.sizeBytes.Store(1 << 30)
-		check(t, s.Commit(steps))
-		for i, st := range steps {
+		check(t, s.Commit(edits))
+		for i, st := range edits {
 			if want := given(t, s, st.To.Shard(), st.To.Seq()); !slices.Equal(before[i], want) {
-				t.Fatalf("seed %d, step %d: got %q, want %q", seed, i, before[i], want)
+				t.Fatalf("seed %d, version edit %d: got %q, want %q", seed, i, before[i], want)
 			}
 		}
 	}

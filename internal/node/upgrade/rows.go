@@ -45,13 +45,13 @@ func parseRecord(key, value []byte) (c rows.Change, ok bool) {
 	return c, len(c.Key) <= page.MaxKeyBytes && len(c.Value) <= page.MaxValueBytes && c.Seq <= rows.MaxSeq
 }
 
-// stepRows returns the bounds of a shard's step rows.
-func stepRows(shard uint32) (start, end []byte) {
+// editRows returns the bounds of a shard's edit rows.
+func editRows(shard uint32) (start, end []byte) {
 	return binary.BigEndian.AppendUint32([]byte{stepRow}, shard), binary.BigEndian.AppendUint32([]byte{stepRow}, shard+1)
 }
 
-// An oldStep says how one commit changed a shard.
-type oldStep struct {
+// An oldEdit says how one commit changed a shard.
+type oldEdit struct {
 	seq, epoch     uint64
 	link           uint8
 	previousSeq    uint64
@@ -60,13 +60,13 @@ type oldStep struct {
 	// position was sealed by positionEpoch.
 	position      wire.Position
 	positionEpoch uint64
-	// pages encodes all the pages if whole, and otherwise the slots that changed since the step previousSeq.
+	// pages encodes all the pages if whole, and otherwise the slots that changed since the edit previousSeq.
 	whole bool
 	pages []byte
 }
 
-// parseStep decodes a step row. The result aliases value.
-func parseStep(key, value []byte) (s oldStep, ok bool) {
+// parseEdit decodes an edit row. The result aliases value.
+func parseEdit(key, value []byte) (s oldEdit, ok bool) {
 	const keyBytes = 1 + 4 + seqBytes
 	if len(key) != keyBytes {
 		return s, false
@@ -96,25 +96,25 @@ func parseStep(key, value []byte) (s oldStep, ok bool) {
 	})) == nil
 }
 
-// eachStep calls f with a shard's steps, oldest first. Each is valid during the call.
-func (o *oldStore) eachStep(shard uint32, f func(*oldStep) error) error {
-	start, end := stepRows(shard)
+// eachEdit calls f with a shard's edits, oldest first. Each is valid during the call.
+func (o *oldStore) eachEdit(shard uint32, f func(*oldEdit) error) error {
+	start, end := editRows(shard)
 	return o.scan(start, end, func(key, value []byte) error {
-		if step, ok := parseStep(key, value); ok {
-			return f(&step)
+		if edit, ok := parseEdit(key, value); ok {
+			return f(&edit)
 		}
-		return fmt.Errorf("the step %x is malformed", key)
+		return fmt.Errorf("the edit %x is malformed", key)
 	})
 }
 
-// A pageList follows a shard's pages through its steps.
+// A pageList follows a shard's pages through its edits.
 type pageList struct {
-	bySlot map[uint32]wire.PageInfo // nil until a whole list has been read, and after a lost step
+	bySlot map[uint32]wire.PageInfo // nil until a whole list has been read, and after a lost edit
 	seq    uint64
 }
 
-// follow returns the pages after a step in key order, or nil if they cannot be known.
-func (l *pageList) follow(s *oldStep) []wire.PageInfo {
+// follow returns the pages after an edit in key order, or nil if they cannot be known.
+func (l *pageList) follow(s *oldEdit) []wire.PageInfo {
 	if s.whole {
 		l.bySlot = map[uint32]wire.PageInfo{}
 	}

@@ -55,7 +55,7 @@ const (
 )
 
 // Run converts the old store in dataDir, if there is one, into the store in storeDir, and
-// deletes it. If it fails or is killed at any step, the next Run goes on from there.
+// deletes it. If it fails or is killed at any point, the next Run goes on from there.
 func Run(ctx context.Context, disk vfs.FS, dataDir, storeDir string, options store.Options) error {
 	from, spent := disk.PathJoin(dataDir, oldDir), disk.PathJoin(dataDir, spentDir)
 	dir, err := findDatabase(disk, from)
@@ -99,19 +99,19 @@ type shardList []uint32
 // Walk implements codec.Walker.
 func (l *shardList) Walk(c *codec.C) { codec.Each(c, (*[]uint32)(l), codec.Uint[uint32]) }
 
-// An oldShard is what a shard's steps need of the record rows.
+// An oldShard is what a shard's version edits need of the record rows.
 type oldShard struct {
 	number uint32
 	eras   []era
 	lo, hi []byte // cover all the eras
-	// mostBytes is the size of its records at the step that had the most.
+	// mostBytes is the size of its records at the version edit that had the most.
 	mostBytes int64
 	// flaw is why it did not pass its check.
 	flaw error
 }
 
 // An era is a range that a shard had, up to a batch. Later rows in that range are another
-// shard's, or ahead of the shard's last step, which the WAL will bring again.
+// shard's, or ahead of the shard's last version edit, which the WAL will bring again.
 type era struct {
 	lo, hi  []byte
 	lastSeq uint64
@@ -176,7 +176,7 @@ func (c *conversion) run(ctx context.Context, dir, storeDir string) (err error) 
 func (c *conversion) free(group, todo []*oldShard) {
 	for _, s := range group {
 		if s.flaw == nil {
-			c.old.free(stepRows(s.number))
+			c.old.free(editRows(s.number))
 		}
 	}
 	end := upperRow(nil)
@@ -214,7 +214,7 @@ func (o *oldStore) survey(params scheme.Params, done shardList) (todo []*oldShar
 		s := &oldShard{number: number}
 		if slices.Contains(done, number) {
 			continue
-		} else if err := o.eachStep(number, s.add); err != nil {
+		} else if err := o.eachEdit(number, s.add); err != nil {
 			return nil, err
 		} else if len(s.eras) > 0 {
 			todo = append(todo, s)
@@ -224,10 +224,10 @@ func (o *oldStore) survey(params scheme.Params, done shardList) (todo []*oldShar
 	return todo, nil
 }
 
-// add takes note of the shard's next step.
-func (s *oldShard) add(step *oldStep) error {
-	if n := len(s.eras); n == 0 || !bytes.Equal(s.eras[n-1].lo, step.lo) || !bytes.Equal(s.eras[n-1].hi, step.hi) {
-		e := era{lo: bytes.Clone(step.lo), hi: bytes.Clone(step.hi)}
+// add takes note of the shard's next version edit.
+func (s *oldShard) add(edit *oldEdit) error {
+	if n := len(s.eras); n == 0 || !bytes.Equal(s.eras[n-1].lo, edit.lo) || !bytes.Equal(s.eras[n-1].hi, edit.hi) {
+		e := era{lo: bytes.Clone(edit.lo), hi: bytes.Clone(edit.hi)}
 		if n == 0 || bytes.Compare(e.lo, s.lo) < 0 {
 			s.lo = e.lo
 		}
@@ -236,7 +236,7 @@ func (s *oldShard) add(step *oldStep) error {
 		}
 		s.eras = append(s.eras, e)
 	}
-	s.eras[len(s.eras)-1].lastSeq, s.mostBytes = step.seq, max(s.mostBytes, step.bytes)
+	s.eras[len(s.eras)-1].lastSeq, s.mostBytes = edit.seq, max(s.mostBytes, edit.bytes)
 	return nil
 }
 
@@ -272,11 +272,11 @@ func (c *conversion) convert(ctx context.Context, s *oldShard) error {
 	if err := c.store.Drop(s.number); err != nil {
 		return err
 	}
-	steps, err := c.readSteps(s)
-	if err != nil || len(steps) == 0 {
+	edits, err := c.readEdits(s)
+	if err != nil || len(edits) == 0 {
 		return err
 	}
-	newest := steps[len(steps)-1].To
+	newest := edits[len(edits)-1].To
 	var run []rows.Change
 	runBytes := 0
 	err = c.old.scan(lowerRow(s.lo), upperRow(s.hi), func(key, value []byte) error {
@@ -296,10 +296,10 @@ func (c *conversion) convert(ctx context.Context, s *oldShard) error {
 		err = c.restore(newest, run)
 	}
 	if err == nil {
-		err = c.store.RestoreSteps(steps)
+		err = c.store.RestoreEdits(edits)
 	}
 	if err == nil {
-		err = c.readBack(ctx, steps)
+		err = c.readBack(ctx, edits)
 	}
 	if errors.Is(err, store.ErrDamaged) {
 		s.flaw, err = err, nil
@@ -310,13 +310,13 @@ func (c *conversion) convert(ctx context.Context, s *oldShard) error {
 // readBack compares the new store with the digests that a shard's sealed commitments are made
 // of. It reads all of the newest version, values included. Of the first version, and of each
 // that a pin or a repair has left without its successor, it reads the pages that differ.
-func (c *conversion) readBack(ctx context.Context, steps []store.RestoredStep) error {
+func (c *conversion) readBack(ctx context.Context, edits []store.RestoredEdit) error {
 	var checked *store.Version
-	for i, step := range slices.Backward(steps) {
-		if checked != nil && i > 0 && steps[i+1].Link == store.Applied && steps[i+1].PreviousSeq == step.To.Seq() {
+	for i, edit := range slices.Backward(edits) {
+		if checked != nil && i > 0 && edits[i+1].Link == store.Applied && edits[i+1].PreviousSeq == edit.To.Seq() {
 			continue
 		}
-		v, err := c.store.At(step.To.Shard(), step.To.Seq())
+		v, err := c.store.At(edit.To.Shard(), edit.To.Seq())
 		if err == nil && checked == nil {
 			_, err = c.store.Scrub(v, nil, math.MaxInt)
 		}
@@ -342,22 +342,22 @@ func (c *conversion) restore(newest *store.Version, run []rows.Change) error {
 	return err
 }
 
-// readSteps returns the steps of a shard whose pages are known, oldest first.
-func (c *conversion) readSteps(shard *oldShard) (steps []store.RestoredStep, err error) {
+// readEdits returns the version edits of a shard whose pages are known, oldest first.
+func (c *conversion) readEdits(shard *oldShard) (edits []store.RestoredEdit, err error) {
 	var list pageList
-	err = c.old.eachStep(shard.number, func(s *oldStep) error {
+	err = c.old.eachEdit(shard.number, func(s *oldEdit) error {
 		version, err := c.store.Describe(shard.number, s.seq, bytes.Clone(s.lo), bytes.Clone(s.hi), list.follow(s))
 		if err != nil {
-			shard.flaw = err // A salvage has lost the step that this one builds on.
+			shard.flaw = err // A salvage has lost the version edit that this one builds on.
 			return nil
 		}
 		// Request ids are not carried over, so a write from before the upgrade is too old to be sent again (R7).
 		meta := replica.Meta{Position: s.position, Epoch: s.positionEpoch, IDsFrom: s.positionEpoch}
-		steps = append(steps, store.RestoredStep{
-			Step:    store.Step{To: version, Epoch: s.epoch, Meta: codec.Append(nil, &meta)},
-			Records: s.records, Bytes: s.bytes, Link: store.Link(s.link), PreviousSeq: s.previousSeq,
+		edits = append(edits, store.RestoredEdit{
+			VersionEdit: store.VersionEdit{To: version, Epoch: s.epoch, Meta: codec.Append(nil, &meta)},
+			Records:     s.records, Bytes: s.bytes, Link: store.Link(s.link), PreviousSeq: s.previousSeq,
 		})
 		return nil
 	})
-	return steps, err
+	return edits, err
 }

@@ -131,7 +131,7 @@ func TestAPositionOfALaterReleaseStopsTheNode(t *testing.T) {
 	Check(t, err)
 	v, _, err = s.Apply(v, v.Seq()+1, nil)
 	Check(t, err)
-	Check(t, errors.Join(s.Commit([]store.Step{{To: v, Meta: []byte{laterVersion}}}), s.Close()))
+	Check(t, errors.Join(s.Commit([]store.VersionEdit{{To: v, Meta: []byte{laterVersion}}}), s.Close()))
 	// The second start shows that the first did not repair the shard.
 	for range 2 {
 		wantFailure(t, 1, "format version", "node", "--dir", folder.Dir)

@@ -117,7 +117,7 @@ func (c *cluster) forge(p *process) {
 		lo, hi := v.Range()
 		forged, _, err := s.Apply(s.Empty(shard, lo, hi), v.Seq(), []wire.Write{{Key: append(slices.Clone(lo), 1)}})
 		c.must(errors.Join(err, s.Drop(shard)))
-		c.must(s.Commit([]store.Step{{To: forged, Epoch: c.epoch(), Meta: meta}}))
+		c.must(s.Commit([]store.VersionEdit{{To: forged, Epoch: c.epoch(), Meta: meta}}))
 		return
 	}
 }

@@ -310,7 +310,7 @@ func (c *Cluster) holders(state *wire.ShardState) (nodes []*Node) {
 func (c *Cluster) seal(changed []wire.ShardState) uint64 {
 	epoch := uint64(len(c.epochs))
 	var jobs []commitment.Job
-	steps := map[*Node][]store.Step{}
+	steps := map[*Node][]store.VersionEdit{}
 	for _, state := range changed {
 		for i, n := range c.holders(&state) {
 			head := n.Heads[state.Shard]
@@ -320,7 +320,7 @@ func (c *Cluster) seal(changed []wire.ShardState) uint64 {
 			if i == 0 {
 				jobs = append(jobs, commitment.Job{Prover: n.provers[state.Shard].Load(), Seq: head.Seq(), Values: head.Values()})
 			}
-			steps[n] = append(steps[n], store.Step{To: head, Epoch: epoch})
+			steps[n] = append(steps[n], store.VersionEdit{To: head, Epoch: epoch})
 		}
 	}
 	reports, err := commitment.Prepare(jobs)

@@ -1,4 +1,4 @@
-// Package budget is the one account of a store's memory, which cached pages, cached values, kept steps and rows share.
+// Package budget is the one account of a store's memory, which cached pages, cached values, kept version edits and rows share.
 package budget
 
 import "sync/atomic"
@@ -12,10 +12,10 @@ type Budget struct {
 	// Pages are the cached pages, which give way to all the rest.
 	Pages Meter
 	// History is what makes older versions cheap to read: the cached pages' pasts, and
-	// the steps that histories keep.
+	// the version edits that histories keep.
 	History           Meter
 	historyLimitBytes int64
-	// Indexes, of steps and of cached pages, cannot give way. Values is what cached values have taken beyond their own share.
+	// Indexes, of version edits and of cached pages, cannot give way. Values is what cached values have taken beyond their own share.
 	Indexes, Values Meter
 	// Rows cannot give way either. It is set once, when they have been opened.
 	Rows Rows
@@ -49,7 +49,7 @@ func (b *Budget) Bytes() int64 {
 	return b.Pages.Load() + b.History.Load() + b.Indexes.Load() + b.Values.Load() + pendingBytes + indexBytes
 }
 
-// ShortOfHistory reports whether the kept steps must shrink.
+// ShortOfHistory reports whether the kept version edits must shrink.
 func (b *Budget) ShortOfHistory() bool { return b.History.Load() > b.historyLimitBytes }
 
 // ShortOfPasts reports whether the cached pages' pasts must. They give way before any cached page is

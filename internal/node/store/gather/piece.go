@@ -5,7 +5,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store/seglog"
 )
 
-// A Piece is one step's digests for one run of slots. A bare version needs a few of them, which
+// A Piece is one version edit's digests for one run of slots. A bare version needs a few of them, which
 // are read in one round with its page.
 type Piece struct {
 	Data []byte

@@ -104,7 +104,7 @@ func TestAidsGiveThePrimarysState(t *testing.T) {
 				t.Fatalf("%+v, batch %d: the state diff gave another state, or %v", c, seq, err)
 			}
 			for i, s := range stores {
-				check(t, s.Commit([]store.Step{{To: at[i].version, Epoch: seq}}))
+				check(t, s.Commit([]store.VersionEdit{{To: at[i].version, Epoch: seq}}))
 			}
 		}
 		for i, s := range stores {
@@ -143,7 +143,7 @@ func TestMultiproofsGiveTheSameSplitsWhenSlotsComeFree(t *testing.T) {
 			t.Fatalf("batch %d: with visits, the multiproof gave another state, or %v", seq+1, err)
 		}
 		v = want.version
-		check(t, s.Commit([]store.Step{{To: v, Epoch: seq + 1}}))
+		check(t, s.Commit([]store.VersionEdit{{To: v, Epoch: seq + 1}}))
 	}
 }
 
@@ -206,7 +206,7 @@ func TestALoadCorrectsAFalseLength(t *testing.T) {
 	if !got.equal(want) || got.version.Bytes() != 0 {
 		t.Fatalf("the state is wrong, or has %d bytes and not the least", got.version.Bytes())
 	}
-	check(t, s.Commit([]store.Step{{To: got.version, Epoch: 2}}))
+	check(t, s.Commit([]store.VersionEdit{{To: got.version, Epoch: 2}}))
 	loaded, _, err := s.Load(0)
 	if check(t, err); loaded.Bytes() != want.version.Bytes() {
 		t.Errorf("%d bytes after a load, want %d", loaded.Bytes(), want.version.Bytes())
@@ -255,7 +255,7 @@ func FuzzStateDiff(f *testing.F) {
 				t.Fatalf("page %d is out of order, or shares its slot", i)
 			}
 		}
-		state.AppendEdits(state.WholeList(next), v, next)
+		state.AppendIncrement(state.WholeList(next), v, next)
 		for _, w := range mixedWrites {
 			if err := look(s, next, w.Key).Err; err != nil && !errors.Is(err, store.ErrDamaged) {
 				t.Fatal(err)

@@ -24,7 +24,7 @@ func (b *ShardCache) Committing(v *Version, deltas []*state.Delta, served bool) 
 	for _, d := range deltas {
 		writes += len(d.Changes)
 	}
-	read = b.noteStep(v.Seq(), writes, served)
+	read = b.noteEdit(v.Seq(), writes, served)
 	b.noteChanges(v, deltas)
 	return read
 }

@@ -99,9 +99,9 @@ func (s *Memory) LargestPageBytes(shard uint32) int64 {
 	return s.cache.shard(shard).sizes.LargestBytes()
 }
 
-// SpareStepBytes returns the most memory that the store can spare for the steps of a longer window. They cannot give way,
+// SpareEditBytes returns the most memory that the store can spare for the version edits of a longer window. They cannot give way,
 // so they are taken from cached pages and pending rows, which need the other half.
-func (s *Memory) SpareStepBytes() int64 { return s.cache.FullBytes / 2 }
+func (s *Memory) SpareEditBytes() int64 { return s.cache.FullBytes / 2 }
 
 // OutsideBytes returns the memory that the store holds outside Go's heap.
 func (s *Memory) OutsideBytes() int64 { return s.cache.arena.HeldBytes() }

@@ -385,8 +385,8 @@ func (b *ShardCache) noteRead() {
 	}
 }
 
-// noteStep is told of the writes in each committed step, and reports whether to keep their history.
-func (b *ShardCache) noteStep(seq uint64, writes int, served bool) (read bool) {
+// noteEdit is told of the writes in each committed version edit, and reports whether to keep their history.
+func (b *ShardCache) noteEdit(seq uint64, writes int, served bool) (read bool) {
 	if served {
 		b.servedAt.Store(seq + 1)
 	}

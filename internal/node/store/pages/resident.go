@@ -29,7 +29,7 @@ const (
 type demand struct {
 	// reads and writes are counted since the last Lead.
 	reads, writes atomic.Int64
-	// pageCount, records and entryBytes, which is their mean size in a head, are those of its newest step.
+	// pageCount, records and entryBytes, which is their mean size in a head, are those of its newest version edit.
 	pageCount, records, entryBytes atomic.Int64
 	// meanReads and meanWrites are for each call of Lead, and for that alone.
 	meanReads, meanWrites float64
@@ -75,7 +75,7 @@ func (d *demand) headBytes() int64 {
 	return d.records.Load()*d.entryBytes.Load()/20*21 + d.pageCount.Load()*int64(cachedPageBytes+growthBytes/2)
 }
 
-// noteChanges is told of each committed step.
+// noteChanges is told of each committed version edit.
 func (d *demand) noteChanges(v *Version, deltas []*state.Delta) {
 	var count, sizeBytes int64
 	for _, delta := range deltas {
@@ -84,7 +84,7 @@ func (d *demand) noteChanges(v *Version, deltas []*state.Delta) {
 		}
 	}
 	d.pageCount.Store(int64(v.SlotsUsed()))
-	// The records that were there count for no more than a few steps, or rounding would freeze the mean.
+	// The records that were there count for no more than a few version edits, or rounding would freeze the mean.
 	old := min(d.records.Swap(v.Records()), 3*count)
 	if d.writes.Add(count); count > 0 {
 		d.entryBytes.Store((old*d.entryBytes.Load() + sizeBytes) / (old + count))

@@ -206,7 +206,7 @@ func TestAStoreThatIsRefusedItsArenaSaysSoAndCachesInTheHeap(t *testing.T) {
 	options.StretchBytes, options.Log = 1<<60, slog.New(slog.NewTextHandler(&log, nil))
 	s := openStore(t, vfs.NewMem(), options)
 	v := apply(t, s, s.Empty(0, nil, nil), []wire.Write{{Key: numbered(1), Value: []byte("v")}})
-	check(t, s.Commit([]store.Step{{To: v}}))
+	check(t, s.Commit([]store.VersionEdit{{To: v}}))
 	if !strings.Contains(log.String(), "stay in the heap") || s.Cache(0).Len() == 0 {
 		t.Errorf("it caches %d pages, and logged %q", s.Cache(0).Len(), log.String())
 	}

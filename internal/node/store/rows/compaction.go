@@ -25,7 +25,7 @@ type Need struct {
 type Needs struct {
 	// Ranges ends with the one for the newest version, whose Last is MaxSeq.
 	Ranges []Need
-	// Floor is the batch at which the proof window starts. A step at or after it is
+	// Floor is the batch at which the proof window starts. A version at or after it is
 	// durable, so no restart can need an earlier version.
 	Floor uint64
 	// A row of one of the Pinned batches stands in for a next one that repeats it, up to the batch Newest. Rows
@@ -53,9 +53,9 @@ func (n *Needs) sum() uint32 {
 const (
 	// A block ends at the next key once it has blockRowBytes of rows, or a table's worth of values.
 	blockRowBytes = 32 << 10
-	// A compaction takes a page in pieces of at most stepBlocks old blocks and about stepRows pending rows.
-	stepBlocks = 16
-	stepRows   = 2048
+	// A compaction takes a page in pieces of at most pieceBlocks old blocks and about pieceRows pending rows.
+	pieceBlocks = 16
+	pieceRows   = 2048
 	// pendingItemBytes is what a compaction takes for each pending row of a round.
 	pendingItemBytes = int(unsafe.Sizeof(Row{}) + unsafe.Sizeof(Item{}))
 )
@@ -123,7 +123,7 @@ func (f *compaction) run() error {
 	for lo, done := f.lo, false; !done && f.err == nil; r.Reset() {
 		// Each round holds about a table in memory.
 		for sizeBytes := int64(0); !done && sizeBytes < f.db.tableBytes*5/4; {
-			hi, pending := f.stepEnd(lo), len(r.rows)
+			hi, pending := f.pieceEnd(lo), len(r.rows)
 			_, blockBytes := r.Want(f.set, lo, hi, MaxSeq, everything)
 			lo, done, sizeBytes = hi, bytes.Equal(hi, f.hi), sizeBytes+blockBytes+int64((len(r.rows)-pending)*pendingItemBytes)
 		}
@@ -164,8 +164,8 @@ func (f *compaction) borrowScratch() (giveBack func()) {
 	}
 }
 
-// stepEnd returns where the piece that starts at lo ends.
-func (f *compaction) stepEnd(lo []byte) (hi []byte) {
+// pieceEnd returns where the piece that starts at lo ends.
+func (f *compaction) pieceEnd(lo []byte) (hi []byte) {
 	if hi = f.hi; f.needs.FenceAfter != nil {
 		hi = page.MinBound(hi, f.needs.FenceAfter(lo))
 	}
@@ -182,7 +182,7 @@ func (s *Set) PieceEnd(lo, hi []byte) []byte {
 	at := s.find(PrefixOf(lo), lo)
 	if t := s.parts[at].table; t != nil {
 		i, sizeBytes := t.find(lo), int64(0)
-		for end := min(i+stepBlocks, len(t.blocks)); i < end && sizeBytes < s.db.tableBytes; i++ {
+		for end := min(i+pieceBlocks, len(t.blocks)); i < end && sizeBytes < s.db.tableBytes; i++ {
 			sizeBytes += t.blocks[i].bytes()
 		}
 		if i < len(t.blocks) {
@@ -190,11 +190,11 @@ func (s *Set) PieceEnd(lo, hi []byte) []byte {
 		}
 	}
 	for _, t := range s.parts[at].spills {
-		if i := t.find(lo) + stepBlocks; i < len(t.blocks) {
+		if i := t.find(lo) + pieceBlocks; i < len(t.blocks) {
 			hi = page.MinBound(hi, t.fence(i))
 		}
 	}
-	return page.MinBound(hi, s.parts[at].keyAfter(lo, stepRows))
+	return page.MinBound(hi, s.parts[at].keyAfter(lo, pieceRows))
 }
 
 // writeRound writes the blocks for all that r has read.

@@ -1,5 +1,5 @@
 // Package seglog is a log of records in numbered files, which are trimmed oldest
-// first. The store has two: one of rows, and one of steps.
+// first. The store has two: one of rows, and one of version edits.
 //
 // A record is a header, a body and a tail:
 //

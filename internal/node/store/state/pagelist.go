@@ -15,12 +15,12 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
-// This file is the encoding of a step's pages. A read of an old epoch replays thousands of
+// This file is the encoding of a version edit's pages. A read of an old epoch replays thousands of
 // entries, so they have fixed sizes, and digests are their four words in Montgomery form.
 //
 //	a whole list: the count of pages (4 bytes), each slot in use (4) and its digest (32); then in
 //	              key order each page's slot (4), where each fence ends (4), and the fences
-//	edits:        a count (4), each changed slot (4) and its digest, which is zero if it was
+//	an increment: a count (4), each changed slot (4) and its digest, which is zero if it was
 //	              freed; and for each page with a new lower fence, its slot (4), the fence's length (2) and the fence
 //
 // Digests are in the order of their slots. All numbers are little-endian.
@@ -31,8 +31,8 @@ const SlotDigestBytes = 4 + 32
 var (
 	le = binary.LittleEndian
 
-	// ErrBadStep means that the disk has lost a step, or changed it.
-	ErrBadStep = fmt.Errorf("%w: a step is missing or malformed", ErrDamaged)
+	// ErrBadEdit means that the disk has lost a version edit, or changed it.
+	ErrBadEdit = fmt.Errorf("%w: a version edit is missing or malformed", ErrDamaged)
 )
 
 func appendSlotDigest(dst []byte, slot uint32, digest *scheme.Scalar) []byte {
@@ -64,8 +64,8 @@ func WholeList(v *Version) []byte {
 	return append(dst, d.fences...)
 }
 
-// AppendEdits encodes how v differs from an earlier version with the same range.
-func AppendEdits(dst []byte, before, v *Version) []byte {
+// AppendIncrement encodes how v differs from an earlier version with the same range.
+func AppendIncrement(dst []byte, before, v *Version) []byte {
 	start := len(dst)
 	dst = le.AppendUint32(dst, 0)
 	for slot, digest := range before.values.Diff(v.values) {
@@ -94,7 +94,7 @@ func AppendEdits(dst []byte, before, v *Version) []byte {
 	return dst
 }
 
-// A replayer follows a page list through steps. Only values goes into the result.
+// A replayer follows a page list through version edits. Only values goes into the result.
 type replayer struct {
 	slots  int
 	values []scheme.Scalar // by slot
@@ -111,7 +111,7 @@ type addedPage struct {
 
 var replayers spare.List[replayer]
 
-// Replay returns the pages after a chain of count steps, the first of which has a whole list. list gives the pages of each.
+// Replay returns the pages after a chain of count version edits, the first of which has a whole list. list gives the pages of each.
 // A shard whose slots are all in use keeps its fences for long, so the result shares likely, unless that is nil or differs.
 func Replay(slots, count int, list func(i int) []byte, likely *Directory) (*Directory, commitment.Vector, error) {
 	r := replayers.Get()
@@ -126,14 +126,14 @@ func Replay(slots, count int, list func(i int) []byte, likely *Directory) (*Dire
 		ok = ok && r.follow(list(i))
 	}
 	if !ok {
-		return nil, commitment.Vector{}, ErrBadStep
+		return nil, commitment.Vector{}, ErrBadEdit
 	}
 	dir := likely
 	if dir == nil || !dir.Equal(&r.dir) || !r.unchanged() {
 		dir = r.directory()
 	}
 	if dir.Len() == 0 {
-		return nil, commitment.Vector{}, ErrBadStep
+		return nil, commitment.Vector{}, ErrBadEdit
 	}
 	return dir, commitment.VectorOf(r.values), nil
 }
@@ -193,12 +193,12 @@ func (r *replayer) follow(data []byte) bool {
 
 func (r *replayer) freed(slot uint32) bool { return r.values[slot].IsZero() }
 
-// unchanged reports whether the steps have left the fences of the whole list as they were.
+// unchanged reports whether the version edits have left the fences of the whole list as they were.
 func (r *replayer) unchanged() bool {
 	return len(r.added) == 0 && !slices.ContainsFunc(r.dir.slots, r.freed)
 }
 
-// directory returns the pages that remain of the whole list, with those that steps have added.
+// directory returns the pages that remain of the whole list, with those that version edits have added.
 func (r *replayer) directory() *Directory {
 	old, fenceBytes := &r.dir, len(r.dir.fences)
 	r.latest = append(r.latest[:0], make([]int32, len(r.values))...)
@@ -263,12 +263,12 @@ func WellFormed(p *page.Page) bool {
 	return true
 }
 
-// OnlyDigests reports whether edits are well formed, and neither add a page nor free one.
-func OnlyDigests(edits []byte) bool {
-	if len(edits) < 4 || uint64(len(edits)) != 4+uint64(le.Uint32(edits))*SlotDigestBytes {
+// OnlyDigests reports whether an increment is well formed, and neither adds a page nor frees one.
+func OnlyDigests(increment []byte) bool {
+	if len(increment) < 4 || uint64(len(increment)) != 4+uint64(le.Uint32(increment))*SlotDigestBytes {
 		return false
 	}
-	for e := range slices.Chunk(edits[4:], SlotDigestBytes) {
+	for e := range slices.Chunk(increment[4:], SlotDigestBytes) {
 		if digest := DigestOf(e); digest.IsZero() {
 			return false
 		}

@@ -13,9 +13,9 @@ import (
 func FuzzPageLists(f *testing.F) {
 	s := storetest.Open(f, vfs.NewMem(), storetest.Options(4, 16))
 	before := storetest.Apply(f, s, s.Empty(0, nil, nil), storetest.Puts(0, 9, []byte("x")))
-	f.Add(state.WholeList(before), state.AppendEdits(nil, before, storetest.Apply(f, s, before, storetest.Puts(9, 20, []byte("x")))))
-	f.Fuzz(func(_ *testing.T, whole, edits []byte) {
-		if dir, values, err := state.Replay(16, 2, func(i int) []byte { return [][]byte{whole, edits}[i] }, nil); err == nil {
+	f.Add(state.WholeList(before), state.AppendIncrement(nil, before, storetest.Apply(f, s, before, storetest.Puts(9, 20, []byte("x")))))
+	f.Fuzz(func(_ *testing.T, whole, increment []byte) {
+		if dir, values, err := state.Replay(16, 2, func(i int) []byte { return [][]byte{whole, increment}[i] }, nil); err == nil {
 			v := state.New(state.SavedLayer(0, 1), dir, values, state.Totals{})
 			v.Slot(storetest.Numbered(5))
 			v.PageList()

@@ -23,7 +23,7 @@ func CopyVersion(s *store.Store, begin func(*store.Version) (*store.Rebuild, err
 	return err
 }
 
-// CopyRows is CopyVersion without the step.
+// CopyRows is CopyVersion without the version edit.
 func CopyRows(s *store.Store, begin func(*store.Version) (*store.Rebuild, error), source *store.Store, v *store.Version) (*store.Rebuild, error) {
 	lo, hi := v.Range()
 	to, err := s.Describe(v.Shard(), v.Seq(), lo, hi, v.PageList())

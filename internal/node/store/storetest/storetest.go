@@ -111,7 +111,7 @@ func Apply(tb testing.TB, s *store.Store, v *store.Version, writes []wire.Write)
 // Seal applies and commits a batch, in the epoch that is its seq.
 func Seal(tb testing.TB, s *store.Store, v *store.Version, writes []wire.Write) *store.Version {
 	v = Apply(tb, s, v, writes)
-	Check(tb, s.Commit([]store.Step{{To: v, Epoch: v.Seq(), Note: []byte{byte(v.Seq())}}}))
+	Check(tb, s.Commit([]store.VersionEdit{{To: v, Epoch: v.Seq(), Note: []byte{byte(v.Seq())}}}))
 	return v
 }
 

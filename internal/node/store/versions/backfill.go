@@ -38,16 +38,16 @@ func (s *Disk) Backfill(to *Version) (*Rebuild, error) {
 	settled := false
 	s.withHistory(to.Shard(), func(h *history) {
 		i, found := h.search(to.Seq())
-		if h.rebuilding != nil && h.rebuilding.Seq() <= to.Seq() || i == len(h.steps) || !found && !h.steps[i].whole {
+		if h.rebuilding != nil && h.rebuilding.Seq() <= to.Seq() || i == len(h.edits) || !found && !h.edits[i].whole {
 			return
 		}
-		for i < len(h.steps) && (h.steps[i].seq == to.Seq() || h.steps[i].pruned) {
+		for i < len(h.edits) && (h.edits[i].seq == to.Seq() || h.edits[i].pruned) {
 			i++
 		}
-		if i == len(h.steps) {
+		if i == len(h.edits) {
 			return
 		}
-		f := &filling{to: to, nextSeq: h.steps[i].seq}
+		f := &filling{to: to, nextSeq: h.edits[i].seq}
 		f.settled = h.filling != nil && h.filling.settled && h.filling.to.Seq() == to.Seq()
 		h.filling, r.past, r.filling, settled = f, h, f, f.settled
 	})
@@ -174,22 +174,22 @@ func (r *Rebuild) finishPast(epoch uint64, meta []byte) (*Version, error) {
 		return nil, err
 	}
 	v = v.WithTotals(found)
-	record := storedStep{set: h.set.ID, seq: v.Seq(), epoch: epoch, link: Rebuilt, Totals: v.Totals(), meta: meta, whole: true, pages: state.WholeList(v)}
+	record := storedEdit{set: h.set.ID, seq: v.Seq(), epoch: epoch, link: Rebuilt, Totals: v.Totals(), meta: meta, whole: true, pages: state.WholeList(v)}
 	record.lo, record.hi = v.Range()
-	// A step that is only being mended keeps its place in the history.
-	err = s.readSteps(v.Shard(), func(h *history) []stepRef {
+	// An edit that is only being mended keeps its place in the history.
+	err = s.readEdits(v.Shard(), func(h *history) []editRef {
 		i, found := h.search(v.Seq())
-		if i < len(h.steps) {
-			record.epoch = min(record.epoch, h.steps[i].epoch)
+		if i < len(h.edits) {
+			record.epoch = min(record.epoch, h.edits[i].epoch)
 		}
 		if found {
-			record.epoch = h.steps[i].epoch
-			return h.steps[i : i+1]
+			record.epoch = h.edits[i].epoch
+			return h.edits[i : i+1]
 		} else if i > 0 {
-			record.epoch = max(record.epoch, h.steps[i-1].epoch)
+			record.epoch = max(record.epoch, h.edits[i-1].epoch)
 		}
 		return nil
-	}, func(_ []stepRef, stored []*storedStep) error {
+	}, func(_ []editRef, stored []*storedEdit) error {
 		if len(stored) > 0 && stored[0] != nil {
 			record.link, record.previousSeq, record.note = stored[0].link, stored[0].previousSeq, slices.Clone(stored[0].note)
 		}
@@ -198,49 +198,49 @@ func (r *Rebuild) finishPast(epoch uint64, meta []byte) (*Version, error) {
 	if err != nil && !errors.Is(err, state.ErrDamaged) {
 		return nil, v.Errorf("%w", err)
 	}
-	s.steps.Lock() // No Drop comes between the test and the step.
-	defer s.steps.Unlock()
+	s.edits.Lock() // No Drop comes between the test and the edit.
+	defer s.edits.Unlock()
 	if err := r.overtaken(); err != nil {
 		return nil, err
 	}
-	var written stepRef
+	var written editRef
 	body := codec.Append(nil, &record)
-	if err := s.steps.Append(func() { written = record.ref(s.steps.Put(body, 0), len(body)) }); err != nil {
+	if err := s.edits.Append(func() { written = record.ref(s.edits.Put(body, 0), len(body)) }); err != nil {
 		return nil, v.Errorf("%w", err)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// If the Backfill was ended just now, its rows may not have been kept.
 	written.pruned = h.filling != r.filling
-	s.insertStep(h, written, &record)
+	s.insertEdit(h, written, &record)
 	if h.filling = nil; written.pruned {
 		return nil, v.Errorf("%w", state.ErrNotKept)
 	}
 	return v, nil
 }
 
-// insertStep is addStep for a whole step that is not the newest. The caller holds mu.
-func (s *Disk) insertStep(h *history, st stepRef, r *storedStep) {
+// insertEdit is addEdit for a whole edit that is not the newest. The caller holds mu.
+func (s *Disk) insertEdit(h *history, st editRef, r *storedEdit) {
 	i, found := h.search(st.seq)
-	st.adjacent = i > 0 && st.link == Applied && r.previousSeq == h.steps[i-1].seq
-	if i < len(h.steps) {
-		st.bypassed, st.pastBytes = h.steps[i].bypassed, h.steps[i].pastBytes
+	st.adjacent = i > 0 && st.link == Applied && r.previousSeq == h.edits[i-1].seq
+	if i < len(h.edits) {
+		st.bypassed, st.pastBytes = h.edits[i].bypassed, h.edits[i].pastBytes
 	}
 	if s.account(&st, 1); found {
-		s.replace(h, h.steps[i], st.link)
-		h.steps[i] = st
+		s.replace(h, h.edits[i], st.link)
+		h.edits[i] = st
 		h.cutTrail(&s.budget.History, len(h.trail)) // It knows where the old record had its digests.
 	} else {
-		h.steps = slices.Insert(h.steps, i, st)
+		h.edits = slices.Insert(h.edits, i, st)
 	}
 	own := era{st.seq, slices.Clone(r.lo), slices.Clone(r.hi)}
 	switch k := h.eraOf(st.seq); {
 	case h.ranges[k].seq > st.seq:
 		h.ranges = slices.Insert(h.ranges, k, own)
 	case !bytes.Equal(h.ranges[k].hi, r.hi):
-		// After a split and a merge, the steps on both sides of it may have one range.
-		if i+1 < len(h.steps) && h.eraOf(h.steps[i+1].seq) == k {
-			h.ranges = slices.Insert(h.ranges, k+1, era{h.steps[i+1].seq, h.ranges[k].lo, h.ranges[k].hi})
+		// After a split and a merge, the edits on both sides of it may have one range.
+		if i+1 < len(h.edits) && h.eraOf(h.edits[i+1].seq) == k {
+			h.ranges = slices.Insert(h.ranges, k+1, era{h.edits[i+1].seq, h.ranges[k].lo, h.ranges[k].hi})
 		}
 		h.ranges = slices.Insert(h.ranges, k+1, own)
 	}
@@ -257,7 +257,7 @@ func (s *Disk) Pin(shard uint32, seqs []uint64) {
 
 // Has reports whether the store should have a version. It never waits for the disk.
 func (s *Disk) Has(shard uint32, seq uint64) (yes bool) {
-	s.viewHistory(shard, func(h *history) { yes = h.hasStep(seq) })
+	s.viewHistory(shard, func(h *history) { yes = h.hasEdit(seq) })
 	return yes
 }
 
@@ -274,11 +274,11 @@ func (s *Disk) Check(shard uint32, seq uint64) error {
 }
 
 // Gaps lends yield each run of epochs, from the given one on, in which the shard may have had a cut
-// that a repair skipped. It returns the epoch of the shard's last step, and never waits for the disk.
+// that a repair skipped. It returns the epoch of the shard's last edit, and never waits for the disk.
 func (s *Disk) Gaps(shard uint32, fromEpoch uint64, yield func(first, last uint64)) (newestEpoch uint64) {
 	s.viewHistory(shard, func(h *history) {
 		first := fromEpoch
-		for _, st := range h.steps[max(0, h.stepAt(fromEpoch)):] {
+		for _, st := range h.edits[max(0, h.editAt(fromEpoch)):] {
 			if st.link != Origin && !st.adjacent && first < st.epoch {
 				yield(first, st.epoch-1)
 			}
@@ -288,11 +288,11 @@ func (s *Disk) Gaps(shard uint32, fromEpoch uint64, yield func(first, last uint6
 	return newestEpoch
 }
 
-// StepEpoch returns the epoch of a shard's last step up to the given one, or 0. It never waits for the disk.
-func (s *Disk) StepEpoch(shard uint32, epoch uint64) (found uint64) {
+// EditEpoch returns the epoch of a shard's last edit up to the given one, or 0. It never waits for the disk.
+func (s *Disk) EditEpoch(shard uint32, epoch uint64) (found uint64) {
 	s.viewHistory(shard, func(h *history) {
-		if i := h.stepAt(epoch); i >= 0 {
-			found = h.steps[i].epoch
+		if i := h.editAt(epoch); i >= 0 {
+			found = h.edits[i].epoch
 		}
 	})
 	return found

@@ -82,7 +82,7 @@ func (r *Rebuild) caughtUp() (t state.Totals, ok bool) {
 
 // PutChanges stores changes[k] in the page first+k, if that makes the page right, and
 // returns the pages for which it does not. Like Load it hashes all their keys and
-// value hashes (R10), and leaves the values that a step vouches for to reads and the scrub.
+// value hashes (R10), and leaves the values that an edit vouches for to reads and the scrub.
 func (r *Rebuild) PutChanges(first int, changes [][]Change) (differing []uint32, err error) {
 	s, v, h, g := r.disk, r.to, gather.NewHasher(), r.disk.source.Gather(r.to)
 	defer h.Release()

@@ -94,15 +94,15 @@ func (s *Disk) KeepClues(shard uint32, ranges []wire.KeyRange) {
 	s.withHistory(shard, func(h *history) { h.toMend = ranges })
 }
 
-// lastWith yields, with its index, the last step of each era that has some of the keys. The caller holds mu.
-func (h *history) lastWith(keys wire.KeyRange) iter.Seq2[int, stepRef] {
-	return func(yield func(int, stepRef) bool) {
+// lastWith yields, with its index, the last edit of each era that has some of the keys. The caller holds mu.
+func (h *history) lastWith(keys wire.KeyRange) iter.Seq2[int, editRef] {
+	return func(yield func(int, editRef) bool) {
 		for k, e := range h.ranges {
-			end := len(h.steps)
+			end := len(h.edits)
 			if k+1 < len(h.ranges) {
 				end, _ = h.search(h.ranges[k+1].seq)
 			}
-			if end > 0 && h.eraOf(h.steps[end-1].seq) == k && keys.Overlaps(e.lo, e.hi) && !yield(end-1, h.steps[end-1]) {
+			if end > 0 && h.eraOf(h.edits[end-1].seq) == k && keys.Overlaps(e.lo, e.hi) && !yield(end-1, h.edits[end-1]) {
 				return
 			}
 		}

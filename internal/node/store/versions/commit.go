@@ -12,47 +12,47 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/assert"
 )
 
-// A Step brings a shard's stored state to a sealed version.
-type Step struct {
+// A VersionEdit brings a shard's stored state to a sealed version.
+type VersionEdit struct {
 	To    *Version
 	Epoch uint64 // the epoch that sealed it
-	Meta  []byte // returned by Load while this is the shard's last step
-	Note  []byte // returned by Notes while the step is kept
+	Meta  []byte // returned by Load while this is the shard's last edit
+	Note  []byte // returned by Notes while the edit is kept
 	// Served says that readers ask this replica first, so that its history is worth
 	// keeping in memory even before they do.
 	Served bool
 }
 
 const (
-	// The whole page list is stored again once the edits since are listEdits times as
-	// long, or after maxChainSteps. That weighs what At reads against what Commit writes.
-	listEdits     = 3
-	maxChainSteps = 64
+	// The whole page list is stored again once the increments since are listIncrements times as
+	// long, or after maxChainEdits. That weighs what At reads against what Commit writes.
+	listIncrements = 3
+	maxChainEdits  = 64
 )
 
-// A plan is a Step ready to be written.
+// A plan is a VersionEdit ready to be written.
 type plan struct {
-	to        *Version
-	history   *history
-	record    storedStep
-	trace     *trace
-	served    bool
-	editsLeft int
+	to             *Version
+	history        *history
+	record         storedEdit
+	trace          *trace
+	served         bool
+	incrementsLeft int
 	// splitOff says that the shard's rows are still its parent's.
 	splitOff bool
 	unsaved  []*state.Delta // the batches whose rows it needs
-	// replacedBytes is the size of the records that only earlier steps need.
+	// replacedBytes is the size of the records that only earlier edits need.
 	replacedBytes int64
 }
 
-// Commit durably stores everything from each shard's last committed version to its step's.
-// A shard's steps are given in order, and a step to where the shard already is does
-// nothing. After an error or a crash, each shard is at one of its steps, and a split's
+// Commit durably stores everything from each shard's last committed version to its edit's.
+// A shard's edits are given in order, and an edit to where the shard already is does
+// nothing. After an error or a crash, each shard is at one of its edits, and a split's
 // parent has passed the split only if its upper half is stored. The call may be repeated.
-func (s *Disk) Commit(steps []Step) error {
-	plans := make([]plan, 0, len(steps))
-	last := make(map[uint32]*plan, len(steps))
-	for _, st := range steps {
+func (s *Disk) Commit(edits []VersionEdit) error {
+	plans := make([]plan, 0, len(edits))
+	last := make(map[uint32]*plan, len(edits))
+	for _, st := range edits {
 		p, err := s.plan(st, last[st.To.Shard()])
 		if err != nil {
 			return err
@@ -63,7 +63,7 @@ func (s *Disk) Commit(steps []Step) error {
 		}
 	}
 	if err := s.commit(plans); err != nil {
-		s.Expect(steps)
+		s.Expect(edits)
 		return fmt.Errorf("store: committing: %w", err)
 	}
 	s.catchUp()
@@ -99,11 +99,11 @@ func (s *Disk) commit(plans []plan) error {
 	s.noteSaved(others)
 	// A crash here leaves rows of batches that their shard has not reached. They are sealed
 	// history, so they do no harm, and the WAL still has the batches (R9).
-	if err := s.writeSteps(halves); err != nil {
+	if err := s.writeEdits(halves); err != nil {
 		return err
 	}
 	// A crash here leaves a split's upper half stored, and its parent before the split.
-	return s.writeSteps(others)
+	return s.writeEdits(others)
 }
 
 // noteSaved keeps a Commit that is repeated from storing its rows again.
@@ -115,9 +115,9 @@ func (s *Disk) noteSaved(plans []*plan) {
 	}
 }
 
-// plan prepares a step that follows the plan previous, or if that is nil the
+// plan prepares an edit that follows the plan previous, or if that is nil the
 // shard's stored state.
-func (s *Disk) plan(st Step, previous *plan) (plan, error) {
+func (s *Disk) plan(st VersionEdit, previous *plan) (plan, error) {
 	v := st.To
 	if v.Reuses() {
 		if err := s.dropLeftovers(v); err != nil {
@@ -130,13 +130,13 @@ func (s *Disk) plan(st Step, previous *plan) (plan, error) {
 	var before *Version
 	var savedSeq uint64
 	if previous != nil {
-		before, savedSeq, p.editsLeft = previous.to, previous.to.Seq(), previous.editsLeft
+		before, savedSeq, p.incrementsLeft = previous.to, previous.to.Seq(), previous.incrementsLeft
 		p.record.link, p.record.previousSeq = Applied, previous.to.Seq()
 	}
 	s.viewHistory(v.Shard(), func(h *history) {
-		if savedSeq = max(savedSeq, h.savedSeq); previous == nil && len(h.steps) > 0 {
-			before, p.editsLeft = h.newest, h.editsLeft
-			p.record.link, p.record.previousSeq = Applied, h.steps[len(h.steps)-1].seq
+		if savedSeq = max(savedSeq, h.savedSeq); previous == nil && len(h.edits) > 0 {
+			before, p.incrementsLeft = h.newest, h.incrementsLeft
+			p.record.link, p.record.previousSeq = Applied, h.edits[len(h.edits)-1].seq
 		}
 	})
 	stored := p.record.link == Applied
@@ -166,12 +166,12 @@ func (s *Disk) plan(st Step, previous *plan) (plan, error) {
 
 func (s *Disk) newPlan(v *Version, epoch uint64, meta []byte) plan {
 	p := plan{to: v, history: s.historyOf(v.Shard())}
-	p.record = storedStep{set: p.history.set.ID, seq: v.Seq(), epoch: epoch, Totals: v.Totals(), meta: meta}
+	p.record = storedEdit{set: p.history.set.ID, seq: v.Seq(), epoch: epoch, Totals: v.Totals(), meta: meta}
 	p.record.lo, p.record.hi = v.Range()
 	return p
 }
 
-// setPages gives the step its edits of the version before, or else, and if that is nil, its whole page list.
+// setPages gives the edit its increment to the version before, or else, and if that is nil, its whole page list.
 func (p *plan) setPages(before *Version) {
 	v := p.to
 	if before != nil && state.SameRange(before, v) {
@@ -179,11 +179,11 @@ func (p *plan) setPages(before *Version) {
 		for _, d := range p.unsaved {
 			changes += len(d.Changes)
 		}
-		p.record.pages = state.AppendEdits(make([]byte, 0, 64+min(changes, v.Dir().Len())*state.SlotDigestBytes), before, v)
-		p.editsLeft -= max(len(p.record.pages), listEdits*state.WholeBytes(v)/maxChainSteps)
+		p.record.pages = state.AppendIncrement(make([]byte, 0, 64+min(changes, v.Dir().Len())*state.SlotDigestBytes), before, v)
+		p.incrementsLeft -= max(len(p.record.pages), listIncrements*state.WholeBytes(v)/maxChainEdits)
 	}
-	if p.record.pages == nil || p.editsLeft < 0 {
-		p.record.whole, p.record.pages, p.editsLeft = true, state.WholeList(v), listEdits*state.WholeBytes(v)
+	if p.record.pages == nil || p.incrementsLeft < 0 {
+		p.record.whole, p.record.pages, p.incrementsLeft = true, state.WholeList(v), listIncrements*state.WholeBytes(v)
 	}
 	p.trace = newTrace(&p.record, before, v)
 }
@@ -269,19 +269,19 @@ func (s *Disk) putRun(run rows.Run) error {
 	return nil
 }
 
-// writeSteps durably stores the plans' steps, whose rows are durable, and records them in memory.
-func (s *Disk) writeSteps(plans []*plan) error {
+// writeEdits durably stores the plans' edits, whose rows are durable, and records them in memory.
+func (s *Disk) writeEdits(plans []*plan) error {
 	if len(plans) == 0 {
 		return nil
 	}
-	s.steps.Lock()
-	defer s.steps.Unlock()
-	written := make([]stepRef, len(plans))
-	err := s.appendSteps(func() {
+	s.edits.Lock()
+	defer s.edits.Unlock()
+	written := make([]editRef, len(plans))
+	err := s.appendEdits(func() {
 		var body []byte
 		for i, p := range plans {
 			body = codec.Append(body[:0], &p.record)
-			written[i] = p.record.ref(s.steps.Put(body, 0), len(body))
+			written[i] = p.record.ref(s.edits.Put(body, 0), len(body))
 		}
 	})
 	if err != nil {
@@ -294,7 +294,7 @@ func (s *Disk) writeSteps(plans []*plan) error {
 }
 
 // record notes in memory that p has been written.
-func (s *Disk) record(p *plan, written stepRef) {
+func (s *Disk) record(p *plan, written editRef) {
 	v, h, b := p.to, p.history, s.cache(p.to.Shard())
 	assert.That(!v.Partial(), "only a whole version is stored")
 	read := b.Committing(v, p.unsaved, p.served)
@@ -303,11 +303,11 @@ func (s *Disk) record(p *plan, written stepRef) {
 	if written.pastBytes = p.replacedBytes; written.link == Rebuilt {
 		h.countedSeq = written.seq
 	}
-	s.addStep(h, written, p.record.previousSeq, p.record.lo, p.record.hi)
+	s.addEdit(h, written, p.record.previousSeq, p.record.lo, p.record.hi)
 	h.keep(s.budget, &p.record, read && p.trace == nil)
 	h.extendTrail(&s.budget.History, p)
-	h.newest, h.editsLeft, h.rebuilding = v, p.editsLeft, nil
-	h.unstored = slices.DeleteFunc(h.unstored, func(st Step) bool { return st.To.Seq() <= v.Seq() })
+	h.newest, h.incrementsLeft, h.rebuilding = v, p.incrementsLeft, nil
+	h.unstored = slices.DeleteFunc(h.unstored, func(st VersionEdit) bool { return st.To.Seq() <= v.Seq() })
 	s.mu.Unlock()
 	if otherRange := before != nil && !state.SameRange(before, v); otherRange || p.record.link != Applied {
 		b.Repaged(v, otherRange)

@@ -69,17 +69,17 @@ func (c Control) FindValue(seq uint64, record page.Record) ([]byte, error) {
 	return c.s.FindValue(seq, record)
 }
 
-// Window returns the latest epoch of any step, and the one at which the window starts.
+// Window returns the latest epoch of any edit, and the one at which the window starts.
 func (c Control) Window() (epoch, oldestEpoch uint64) {
 	c.s.mu.RLock()
 	defer c.s.mu.RUnlock()
 	return c.s.epoch, c.s.oldestEpoch
 }
 
-// Tidy cleans a segment of the log of steps and compacts some rows, if those are due. It reports whether there may be more to do.
+// Tidy cleans a segment of the log of edits and compacts some rows, if those are due. It reports whether there may be more to do.
 func (c Control) Tidy() (more bool, err error) {
 	// Each of these may make the room that the other lacks.
-	cleaned, cleanErr := c.s.cleanSteps()
+	cleaned, cleanErr := c.s.cleanEdits()
 	compacted, err := c.s.db.Tidy()
 	return cleaned || compacted, errors.Join(cleanErr, err)
 }

@@ -2,11 +2,11 @@
 // commits them, finds them again after a start, prunes them, checks them and repairs them. A version is stored as
 //
 //   - rows, which say what each changed key's record was from that batch on (package rows), and
-//   - a step, which says how the shard's page list changed.
+//   - a version edit, or edit for short, which says how the shard's page list changed.
 //
 // Only sealed history is written, so a row may be missing but is never false. Rows
-// are durable before their step is written, so a crash leaves each shard at one of
-// its steps, with at worst some rows to spare (R9).
+// are durable before their edit is written, so a crash leaves each shard at one of
+// its edits, with at worst some rows to spare (R9).
 //
 // The package applies no batch, and reads no cached page. It only tells a Cache what has happened.
 package versions
@@ -61,8 +61,8 @@ type Config struct {
 	Params scheme.Params
 	// Dir has the files, and Scratch those that a start does not need.
 	Dir, Scratch *disk.Dir
-	// Steps is the log of steps, which has not been replayed yet.
-	Steps *seglog.Log
+	// Edits is the log of edits, which has not been replayed yet.
+	Edits *seglog.Log
 	// Rows are the options for package rows, but for those that ask about shards.
 	Rows   rows.Options
 	Budget *budget.Budget
@@ -80,14 +80,14 @@ type Disk struct {
 	params  scheme.Params
 	dir     *disk.Dir
 	db      *rows.DB
-	steps   *seglog.Log
+	edits   *seglog.Log
 	source  gather.Source
 	budget  *budget.Budget
 	cache   func(shard uint32) Cache
 	damaged func(shard uint32, err error)
 	orAside func(err error, shard uint32, seq uint64, read func(old *Disk) error) error
 
-	// unmarked are the dropped incarnations whose marks have found no room yet. The lock of steps guards it.
+	// unmarked are the dropped incarnations whose marks have found no room yet. The lock of edits guards it.
 	unmarked []rows.SetID
 
 	// holding is held while a version is read to be held.
@@ -95,28 +95,28 @@ type Disk struct {
 	retracing atomic.Bool
 	mu        sync.RWMutex
 	shards    map[uint32]*history
-	shelf     map[NoteName]stepRef
-	// relics change only under the lock of steps too.
+	shelf     map[NoteName]editRef
+	// relics change only under the lock of edits too.
 	relics []relic
 	// lastIncarnation is the number after which those of new incarnations follow.
 	lastIncarnation uint32
-	// stepBytes is how much of each segment of the log of steps is still needed.
-	stepBytes map[uint32]int64
-	stepCount int
-	// cleanThrough is its last segment when steps were last let go. Cleaning its own copies would gain nothing.
+	// editBytes is how much of each segment of the log of edits is still needed.
+	editBytes map[uint32]int64
+	editCount int
+	// cleanThrough is its last segment when edits were last let go. Cleaning its own copies would gain nothing.
 	cleanThrough uint32
-	// epoch is the latest of any step, and oldestEpoch the start of the window.
+	// epoch is the latest of any edit, and oldestEpoch the start of the window.
 	epoch, oldestEpoch uint64
 }
 
 // Open reads what the folder holds of every shard, but for the records. It returns the Disk and its Control.
 func Open(c Config) (*Disk, Control, error) {
 	s := &Disk{
-		params: c.Params, dir: c.Dir, steps: c.Steps, budget: c.Budget, cache: c.Cache, damaged: c.Damaged, orAside: c.OrAside,
-		shards: map[uint32]*history{}, shelf: map[NoteName]stepRef{}, stepBytes: map[uint32]int64{},
+		params: c.Params, dir: c.Dir, edits: c.Edits, budget: c.Budget, cache: c.Cache, damaged: c.Damaged, orAside: c.OrAside,
+		shards: map[uint32]*history{}, shelf: map[NoteName]editRef{}, editBytes: map[uint32]int64{},
 	}
 	s.source = gather.Source{Params: c.Params, Index: Control{s}, Sizes: func(shard uint32) *gather.Sizes { return s.cache(shard).Sizes() }}
-	found, err := s.replaySteps(c.Rows.Noticed)
+	found, err := s.replayEdits(c.Rows.Noticed)
 	if err != nil {
 		return nil, Control{}, err
 	}
@@ -139,7 +139,7 @@ func Open(c Config) (*Disk, Control, error) {
 	}
 	s.source.DB = s.db
 	s.adopt(found)
-	s.cleanThrough = s.steps.Last().Segment()
+	s.cleanThrough = s.edits.Last().Segment()
 	return s, Control{s}, nil
 }
 
@@ -152,14 +152,14 @@ func (s *Disk) Files(shard uint32) (names []string) {
 	return h.set.Files()
 }
 
-// Settle makes the steps that Open found durable, if a full disk kept that from it. It must come before the WAL is trimmed.
+// Settle makes the edits that Open found durable, if a full disk kept that from it. It must come before the WAL is trimmed.
 func (s *Disk) Settle() error {
-	if !s.steps.Unsettled() {
+	if !s.edits.Unsettled() {
 		return nil
 	}
-	s.steps.Lock()
-	defer s.steps.Unlock()
-	return s.steps.Append(func() {})
+	s.edits.Lock()
+	defer s.edits.Unlock()
+	return s.edits.Append(func() {})
 }
 
 // Shards returns the shards that have a committed version, in ascending order.
@@ -167,7 +167,7 @@ func (s *Disk) Shards() []uint32 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.shards)), func(shard uint32) bool {
-		return len(s.shards[shard].steps) == 0
+		return len(s.shards[shard].edits) == 0
 	})
 }
 
@@ -177,7 +177,7 @@ func (s *Disk) Unfinished() []uint32 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.shards)), func(shard uint32) bool {
-		return len(s.shards[shard].steps) > 0
+		return len(s.shards[shard].edits) > 0
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store/state"
 )
 
-// This file finds a page by its digest, and a value by its hash. Neither needs a step, so a store that is
+// This file finds a page by its digest, and a value by its hash. Neither needs an edit, so a store that is
 // behind, ahead, damaged or on the other side of a split still gives whatever it has of another's version.
 
 var errNowhere = fmt.Errorf("store: no shard has it: %w", state.ErrNotKept)
@@ -61,7 +61,7 @@ func (s *Disk) search(lo, hi []byte, seq uint64, match func(*rows.Reader, []rows
 	s.mu.RLock()
 	for _, h := range s.shards {
 		if page.Below(lo, hi) && slices.ContainsFunc(h.ranges, func(e era) bool { return page.Within(lo, e.lo, e.hi) }) {
-			last := h.steps[len(h.steps)-1].seq
+			last := h.edits[len(h.edits)-1].seq
 			places = append(places, place{h.set, min(seq, last)}, place{h.set, last})
 		}
 	}

@@ -18,31 +18,31 @@ import (
 // Store.mu guards it.
 type history struct {
 	set    *rows.Set
-	steps  []stepRef // oldest first
-	ranges []era     // the key range of the steps, oldest first
+	edits  []editRef // oldest first
+	ranges []era     // the key range of the edits, oldest first
 	newest *Version
-	kept   []keptStep // the latest steps of a small shard that is read
+	kept   []keptEdit // the latest edits of a small shard that is read
 	trail  []*trace   // those of a large one
 	// retraced says that the trail reaches back as far as it ever will.
 	retraced bool
-	// editsLeft is how many more bytes of edits may be stored before the whole page list is again.
-	editsLeft int
-	// floor is the seq of the step in force when the window starts.
+	// incrementsLeft is how many more bytes of increments may be stored before the whole page list is again.
+	incrementsLeft int
+	// floor is the seq of the edit in force when the window starts.
 	floor uint64
 	holds []hold
-	// notesFrom, unless zero, is the epoch from which steps stay for their notes, outside the window too.
+	// notesFrom, unless zero, is the epoch from which edits stay for their notes, outside the window too.
 	notesFrom uint64
-	// replaced are steps that a repair wrote anew, and that stay for notes which it may have failed to read.
-	// They are never moved: a start takes the later of two records for the step.
-	replaced []stepRef
-	// savedSeq is the last batch whose rows a Commit has stored, even if its step then found no room.
+	// replaced are edits that a repair wrote anew, and that stay for notes which it may have failed to read.
+	// They are never moved: a start takes the later of two records for the edit.
+	replaced []editRef
+	// savedSeq is the last batch whose rows a Commit has stored, even if its edit then found no room.
 	savedSeq uint64
-	// countedSeq is the last step that Open found or a repair made. What those replaced is not known.
+	// countedSeq is the last edit that Open found or a repair made. What those replaced is not known.
 	countedSeq uint64
 	// mergeSeq is the last merge whose rows a Commit has begun to store.
 	mergeSeq uint64
-	// unstored are the later steps that a Commit has failed to store, oldest first.
-	unstored []Step
+	// unstored are the later edits that a Commit has failed to store, oldest first.
+	unstored []VersionEdit
 	// unchecked says that Open found it, and no Load or repair has read its pages since.
 	unchecked bool
 	// mayLack says that Open found it, and none has succeeded since. A lost row is then told from a deleted one only by its deletion.
@@ -54,7 +54,7 @@ type history struct {
 	// rebuilding is the target of an unfinished repair.
 	rebuilding *Version
 	filling    *filling
-	// pinned are the batches whose steps stay outside the window.
+	// pinned are the batches whose edits stay outside the window.
 	pinned []uint64
 	// toMend has the ranges of KeepClues.
 	toMend []wire.KeyRange
@@ -66,27 +66,27 @@ func setID(incarnation, shard uint32) rows.SetID {
 func incarnationOf(id rows.SetID) uint32 { return uint32(id >> 32) }
 func shardOf(id rows.SetID) uint32       { return uint32(id) }
 
-// A stepRef is where a storedStep lies, and what must be known of it without reading it.
-type stepRef struct {
+// An editRef is where a storedEdit lies, and what must be known of it without reading it.
+type editRef struct {
 	seq, epoch uint64
 	at         seglog.Position
 	length     uint32
 	link       Link
-	// adjacent says that the step before it in the history is the one that it was applied to.
+	// adjacent says that the edit before it in the history is the one that it was applied to.
 	adjacent bool
 	whole    bool // it has the whole page list
-	// pruned says that it stays only because a later step's page list builds on it, or for its note.
+	// pruned says that it stays only because a later edit's page list builds on it, or for its note.
 	pruned bool
-	// bypassed says that a later step builds on an earlier one. The start that wrote it had lost this one's.
+	// bypassed says that a later edit builds on an earlier one. The start that wrote it had lost this one's.
 	bypassed bool
-	// pastBytes is a running total of the steps' lengths, and of the records that they replaced.
+	// pastBytes is a running total of the edits' lengths, and of the records that they replaced.
 	pastBytes int64
 }
 
-// startsChain reports whether no page list from this step on builds on an earlier one.
-func (st *stepRef) startsChain() bool { return st.whole && !st.bypassed }
+// startsChain reports whether no page list from this edit on builds on an earlier one.
+func (st *editRef) startsChain() bool { return st.whole && !st.bypassed }
 
-const stepMemoryBytes = int(unsafe.Sizeof(stepRef{})) * 3 / 2
+const editMemoryBytes = int(unsafe.Sizeof(editRef{})) * 3 / 2
 
 // An era is a shard's range from one seq until the next era.
 type era struct {
@@ -100,42 +100,42 @@ type hold struct {
 	untilEpoch uint64
 }
 
-// addStep records a step, which is the shard's newest or replaces that. The caller holds mu.
-func (s *Disk) addStep(h *history, st stepRef, previousSeq uint64, lo, hi []byte) {
-	if n := len(h.steps); n > 0 {
-		st.pastBytes += h.steps[n-1].pastBytes + int64(st.length)
+// addEdit records an edit, which is the shard's newest or replaces that. The caller holds mu.
+func (s *Disk) addEdit(h *history, st editRef, previousSeq uint64, lo, hi []byte) {
+	if n := len(h.edits); n > 0 {
+		st.pastBytes += h.edits[n-1].pastBytes + int64(st.length)
 	}
-	if n := len(h.steps) - 1; n >= 0 && h.steps[n].seq == st.seq {
-		s.replace(h, h.steps[n], st.link)
-		h.steps = h.steps[:n]
+	if n := len(h.edits) - 1; n >= 0 && h.edits[n].seq == st.seq {
+		s.replace(h, h.edits[n], st.link)
+		h.edits = h.edits[:n]
 	}
-	n := len(h.steps)
-	st.adjacent = n > 0 && st.link == Applied && previousSeq == h.steps[n-1].seq
-	h.steps, s.epoch = append(h.steps, st), max(s.epoch, st.epoch)
+	n := len(h.edits)
+	st.adjacent = n > 0 && st.link == Applied && previousSeq == h.edits[n-1].seq
+	h.edits, s.epoch = append(h.edits, st), max(s.epoch, st.epoch)
 	s.account(&st, 1)
 	if n := len(h.ranges); n == 0 || !bytes.Equal(h.ranges[n-1].lo, lo) || !bytes.Equal(h.ranges[n-1].hi, hi) {
 		h.ranges = append(h.ranges, era{st.seq, slices.Clone(lo), slices.Clone(hi)})
 	}
 }
 
-// account counts a step in, or with a sign of -1 out. The caller holds mu.
-func (s *Disk) account(st *stepRef, sign int) {
-	s.stepCount += sign
-	assert.That(s.stepCount >= 0, "no more steps are let go than were counted")
-	s.budget.Indexes.Count(sign * stepMemoryBytes)
-	if s.stepBytes[st.at.Segment()] += int64(sign) * int64(st.length); s.stepBytes[st.at.Segment()] == 0 {
-		delete(s.stepBytes, st.at.Segment())
+// account counts an edit in, or with a sign of -1 out. The caller holds mu.
+func (s *Disk) account(st *editRef, sign int) {
+	s.editCount += sign
+	assert.That(s.editCount >= 0, "no more edits are let go than were counted")
+	s.budget.Indexes.Count(sign * editMemoryBytes)
+	if s.editBytes[st.at.Segment()] += int64(sign) * int64(st.length); s.editBytes[st.at.Segment()] == 0 {
+		delete(s.editBytes, st.at.Segment())
 	}
 }
 
-// release lets go of a step for good. The caller holds mu.
-func (s *Disk) release(st *stepRef) {
+// release lets go of an edit for good. The caller holds mu.
+func (s *Disk) release(st *editRef) {
 	s.account(st, -1)
-	s.cleanThrough = s.steps.Last().Segment()
+	s.cleanThrough = s.edits.Last().Segment()
 }
 
-// replace takes a step that gives way to one of the same batch. The caller holds mu.
-func (s *Disk) replace(h *history, old stepRef, by Link) {
+// replace takes an edit that gives way to one of the same batch. The caller holds mu.
+func (s *Disk) replace(h *history, old editRef, by Link) {
 	if by == Rebuilt {
 		h.replaced = append(h.replaced, old)
 	} else {
@@ -143,7 +143,7 @@ func (s *Disk) replace(h *history, old stepRef, by Link) {
 	}
 }
 
-// eraOf returns the index of the era that a step lies in.
+// eraOf returns the index of the era that an edit lies in.
 func (h *history) eraOf(seq uint64) int {
 	i := len(h.ranges) - 1
 	for i > 0 && h.ranges[i].seq > seq {
@@ -152,7 +152,7 @@ func (h *history) eraOf(seq uint64) int {
 	return i
 }
 
-// needs implements rows.Options.Needs. All steps are durable, so the floor's is too.
+// needs implements rows.Options.Needs. All edits are durable, so the floor's is too.
 func (s *Disk) needs(id rows.SetID) rows.Needs {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -166,11 +166,11 @@ func (h *history) needs() (n rows.Needs) {
 	if v := cmp.Or(h.rebuilding, h.newest); v != nil {
 		n.FenceAfter = v.Dir().FenceAfter
 	}
-	if len(h.steps) == 0 {
+	if len(h.edits) == 0 {
 		n.Ranges = []rows.Need{{Last: rows.MaxSeq}}
 		return n
 	}
-	for _, st := range h.steps {
+	for _, st := range h.edits {
 		if st.seq >= h.floor {
 			break
 		}
@@ -187,7 +187,7 @@ func (h *history) needs() (n rows.Needs) {
 		lo, hi := v.Range()
 		n.Ranges = append(n.Ranges, rows.Need{Lo: lo, Hi: hi, First: v.Seq(), Last: rows.MaxSeq})
 	}
-	if newest := h.steps[len(h.steps)-1].seq; newest < h.mergeSeq {
+	if newest := h.edits[len(h.edits)-1].seq; newest < h.mergeSeq {
 		n.Ranges = append(n.Ranges, rows.Need{First: newest + 1, Last: rows.MaxSeq})
 	}
 	for i := h.eraOf(h.floor); i < len(h.ranges); i++ {
@@ -198,7 +198,7 @@ func (h *history) needs() (n rows.Needs) {
 		n.Ranges = append(n.Ranges, rows.Need{Lo: e.lo, Hi: e.hi, First: max(e.seq, h.floor), Last: last})
 	}
 	n.Deletions = h.mayLack
-	n.Floor, n.Pinned, n.Newest = h.floor, h.pinned, h.steps[len(h.steps)-1].seq
+	n.Floor, n.Pinned, n.Newest = h.floor, h.pinned, h.edits[len(h.edits)-1].seq
 	return n
 }
 
@@ -210,7 +210,7 @@ func (s *Disk) keeps(base *state.Layer) (yes bool) {
 			return
 		}
 		i, found := h.search(base.Seq)
-		yes = base.Seq >= h.floor && i < len(h.steps) && (found || h.steps[i].adjacent)
+		yes = base.Seq >= h.floor && i < len(h.edits) && (found || h.edits[i].adjacent)
 	})
 	return yes || base.Seq == 0
 }
@@ -244,22 +244,22 @@ func (s *Disk) historyOf(shard uint32) *history {
 	return s.shards[shard]
 }
 
-func (s *Disk) head(shard uint32) (head stepRef, ok bool) {
+func (s *Disk) head(shard uint32) (head editRef, ok bool) {
 	s.viewHistory(shard, func(h *history) {
-		if ok = len(h.steps) > 0; ok {
-			head = h.steps[len(h.steps)-1]
+		if ok = len(h.edits) > 0; ok {
+			head = h.edits[len(h.edits)-1]
 		}
 	})
 	return head, ok
 }
 
 func (h *history) search(seq uint64) (int, bool) {
-	return slices.BinarySearchFunc(h.steps, seq, func(st stepRef, seq uint64) int { return cmp.Compare(st.seq, seq) })
+	return slices.BinarySearchFunc(h.edits, seq, func(st editRef, seq uint64) int { return cmp.Compare(st.seq, seq) })
 }
 
-func (h *history) hasStep(seq uint64) bool {
+func (h *history) hasEdit(seq uint64) bool {
 	i, ok := h.search(seq)
-	return ok && !h.steps[i].pruned
+	return ok && !h.edits[i].pruned
 }
 
 // inMemory returns a committed version that needs no reading, or nil.

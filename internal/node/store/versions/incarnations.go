@@ -13,45 +13,45 @@ import (
 )
 
 // This file tells a start which incarnation of each shard is the current one. Their numbers do not, since a start
-// that has lost some steps goes on with whichever it finds. Only sealed history is stored, so it is the one that has
+// that has lost some edits goes on with whichever it finds. Only sealed history is stored, so it is the one that has
 // reached the latest batch since the shard was last dropped, and of two such the one that said so last.
 
-// incarnations is what the log of steps says of a shard.
+// incarnations is what the log of edits says of a shard.
 type incarnations struct {
-	steps map[rows.SetID][]foundStep
+	edits map[rows.SetID][]foundEdit
 	// current has reached seq, or else is the incarnation that was dropped last.
 	current rows.SetID
 	seq     uint64
 	dropped bool
 }
 
-// A foundStep takes no more memory than stepMemoryBytes, so that a start fits the budget which the store ran with.
-type foundStep struct {
-	stepRef
+// A foundEdit takes no more memory than editMemoryBytes, so that a start fits the budget which the store ran with.
+type foundEdit struct {
+	editRef
 	previousSeq uint64
 	keys        *wire.KeyRange // shared with its neighbours
 }
 
-// add notes a step of the incarnation that it names.
-func (l *incarnations) add(r *storedStep, ref stepRef) {
-	steps := l.steps[r.set]
+// add notes an edit of the incarnation that it names.
+func (l *incarnations) add(r *storedEdit, ref editRef) {
+	edits := l.edits[r.set]
 	var keys *wire.KeyRange
-	if len(steps) > 0 {
-		keys = steps[len(steps)-1].keys
+	if len(edits) > 0 {
+		keys = edits[len(edits)-1].keys
 	}
 	if keys == nil || !bytes.Equal(keys.Lo, r.lo) || !bytes.Equal(keys.Hi, r.hi) {
 		keys = &wire.KeyRange{Lo: slices.Clone(r.lo), Hi: slices.Clone(r.hi)}
 	}
-	if len(steps) == cap(steps) { // All lists grow at once, so none may double.
-		steps = append(make([]foundStep, 0, len(steps)+len(steps)/8+1), steps...)
+	if len(edits) == cap(edits) { // All lists grow at once, so none may double.
+		edits = append(make([]foundEdit, 0, len(edits)+len(edits)/8+1), edits...)
 	}
-	l.steps[r.set] = append(steps, foundStep{ref, r.previousSeq, keys})
+	l.edits[r.set] = append(edits, foundEdit{ref, r.previousSeq, keys})
 }
 
-func (s *Disk) replaySteps(damaged func(error)) (map[uint32]*incarnations, error) {
+func (s *Disk) replayEdits(damaged func(error)) (map[uint32]*incarnations, error) {
 	found := map[uint32]*incarnations{}
-	return found, s.steps.Replay(func(at seglog.Position, body []byte) {
-		var r storedStep
+	return found, s.edits.Replay(func(at seglog.Position, body []byte) {
+		var r storedEdit
 		if err := codec.Decode(body, &r); err == nil && r.set == shelfSet && len(r.meta) == len(NoteName{}) {
 			s.replayRelic(&r)
 			s.putOnShelf(NoteName(r.meta), r.ref(at, len(body)))
@@ -61,7 +61,7 @@ func (s *Disk) replaySteps(damaged func(error)) (map[uint32]*incarnations, error
 		}
 		l := found[shardOf(r.set)]
 		if l == nil {
-			l = &incarnations{steps: map[rows.SetID][]foundStep{}}
+			l = &incarnations{edits: map[rows.SetID][]foundEdit{}}
 			found[shardOf(r.set)] = l
 		}
 		s.lastIncarnation = max(s.lastIncarnation, incarnationOf(r.set))
@@ -82,7 +82,7 @@ func (l *incarnations) ended(id rows.SetID) bool {
 	} else if id == l.current {
 		return l.dropped
 	}
-	return id < l.current || l.steps[id] != nil
+	return id < l.current || l.edits[id] != nil
 }
 
 // adopt makes the histories from what both logs and the tables hold.
@@ -92,7 +92,7 @@ func (s *Disk) adopt(found map[uint32]*incarnations) {
 		l := found[shardOf(r.id)]
 		return l != nil && l.current == r.id && !l.dropped
 	})
-	// An incarnation that has rows and no step is an unfinished repair, and ends only another such.
+	// An incarnation that has rows and no edit is an unfinished repair, and ends only another such.
 	sets := slices.SortedFunc(slices.Values(s.db.Sets()), func(a, b *rows.Set) int { return cmp.Compare(a.ID, b.ID) })
 	for _, set := range sets {
 		for i := range s.relics {
@@ -119,31 +119,31 @@ func (s *Disk) adopt(found map[uint32]*incarnations) {
 			s.shards[shard] = &history{set: s.db.NewSet(l.current)}
 		}
 		if h := s.shards[shard]; h != nil && h.set.ID == l.current {
-			s.adoptSteps(h, l.steps[l.current])
+			s.adoptEdits(h, l.edits[l.current])
 		}
-		// The rows keep a function that refers to found. It asks only which incarnations had steps.
-		for id := range l.steps {
-			l.steps[id] = []foundStep{}
+		// The rows keep a function that refers to found. It asks only which incarnations had edits.
+		for id := range l.edits {
+			l.edits[id] = []foundEdit{}
 		}
 	}
 }
 
-// adoptSteps gives h those of its incarnation's steps whose page lists can be made.
-func (s *Disk) adoptSteps(h *history, steps []foundStep) {
-	// Cleaning moves steps within the log. Of two with one seq, the later is a copy or a mend, and replaces the other.
-	slices.SortStableFunc(steps, func(a, b foundStep) int { return cmp.Compare(a.seq, b.seq) })
-	h.steps = slices.Grow(h.steps, len(steps))
-	for _, st := range steps {
+// adoptEdits gives h those of its incarnation's edits whose page lists can be made.
+func (s *Disk) adoptEdits(h *history, edits []foundEdit) {
+	// Cleaning moves edits within the log. Of two with one seq, the later is a copy or a mend, and replaces the other.
+	slices.SortStableFunc(edits, func(a, b foundEdit) int { return cmp.Compare(a.seq, b.seq) })
+	h.edits = slices.Grow(h.edits, len(edits))
+	for _, st := range edits {
 		if !st.whole {
 			base, ok := h.search(st.previousSeq)
 			if !ok || st.previousSeq >= st.seq {
 				continue
 			}
-			for i := base + 1; i < len(h.steps); i++ {
-				h.steps[i].bypassed = true
+			for i := base + 1; i < len(h.edits); i++ {
+				h.edits[i].bypassed = true
 			}
 		}
-		s.addStep(h, st.stepRef, st.previousSeq, st.keys.Lo, st.keys.Hi)
+		s.addEdit(h, st.editRef, st.previousSeq, st.keys.Lo, st.keys.Hi)
 		h.countedSeq = st.seq
 		// A restart forgets what was pruned, but not what compactions have thrown away.
 		h.floor = min(h.set.Floor(), st.seq)

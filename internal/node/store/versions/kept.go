@@ -9,20 +9,20 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store/budget"
 )
 
-// This file keeps the steps of small shards that are read in memory too, so that
+// This file keeps the edits of small shards that are read in memory too, so that
 // At need not read them from the disk.
 
-// A keptStep is a storedStep without its meta and note. A history's kept steps
+// A keptEdit is a storedEdit without its meta and note. A history's kept edits
 // follow each other, and the first has a whole page list.
-type keptStep struct {
+type keptEdit struct {
 	seq uint64
-	row storedStep
+	row storedEdit
 }
 
-func (k *keptStep) bytes() int { return int(unsafe.Sizeof(*k)) + cap(k.row.pages) }
+func (k *keptEdit) bytes() int { return int(unsafe.Sizeof(*k)) + cap(k.row.pages) }
 
-// keep is told of each step that the shard stores, and whether it is being read.
-func (h *history) keep(memory *budget.Budget, r *storedStep, read bool) {
+// keep is told of each edit that the shard stores, and whether it is being read.
+func (h *history) keep(memory *budget.Budget, r *storedEdit, read bool) {
 	room := &memory.History
 	if n := len(h.kept); n > 0 && (!read || r.link != Applied || r.previousSeq != h.kept[n-1].seq) {
 		h.forget(room, n)
@@ -37,12 +37,12 @@ func (h *history) keep(memory *budget.Budget, r *storedStep, read bool) {
 	if !read || len(h.kept) == 0 && !r.whole {
 		return
 	}
-	k := keptStep{r.seq, storedStep{Totals: r.Totals, whole: r.whole, pages: slices.Clone(r.pages)}}
+	k := keptEdit{r.seq, storedEdit{Totals: r.Totals, whole: r.whole, pages: slices.Clone(r.pages)}}
 	h.kept = append(h.kept, k)
 	room.Count(k.bytes())
 }
 
-// forget lets go of the first n kept steps.
+// forget lets go of the first n kept edits.
 func (h *history) forget(room *budget.Meter, n int) {
 	for i := range n {
 		room.Count(-h.kept[i].bytes())
@@ -50,7 +50,7 @@ func (h *history) forget(room *budget.Meter, n int) {
 	h.kept = slices.Delete(h.kept, 0, n)
 }
 
-// forgetBefore lets go of the kept steps and traces that no version from seq on needs.
+// forgetBefore lets go of the kept edits and traces that no version from seq on needs.
 func (h *history) forgetBefore(room *budget.Meter, seq uint64) {
 	n := 0
 	for i := 0; i < len(h.kept) && h.kept[i].seq <= seq; i++ {
@@ -68,18 +68,18 @@ func (h *history) forgetBefore(room *budget.Meter, seq uint64) {
 	h.cutTrail(room, n)
 }
 
-// keptChain returns the steps from a whole page list up to seq, or nil.
-func (s *Disk) keptChain(shard uint32, seq uint64) (chain []storedStep) {
+// keptChain returns the edits from a whole page list up to seq, or nil.
+func (s *Disk) keptChain(shard uint32, seq uint64) (chain []storedEdit) {
 	s.viewHistory(shard, func(h *history) {
-		last, ok := slices.BinarySearchFunc(h.kept, seq, func(k keptStep, seq uint64) int { return cmp.Compare(k.seq, seq) })
-		if !ok || !h.hasStep(seq) {
+		last, ok := slices.BinarySearchFunc(h.kept, seq, func(k keptEdit, seq uint64) int { return cmp.Compare(k.seq, seq) })
+		if !ok || !h.hasEdit(seq) {
 			return
 		}
 		first := last
 		for !h.kept[first].row.whole {
 			first--
 		}
-		chain = make([]storedStep, 0, last-first+1)
+		chain = make([]storedEdit, 0, last-first+1)
 		for i := first; i <= last; i++ {
 			chain = append(chain, h.kept[i].row)
 		}
@@ -87,7 +87,7 @@ func (s *Disk) keptChain(shard uint32, seq uint64) (chain []storedStep) {
 	return chain
 }
 
-// ShedKept lets go of kept steps while the store is over its limit. The disk has them too.
+// ShedKept lets go of kept edits while the store is over its limit. The disk has them too.
 func (c Control) ShedKept() {
 	s := c.s
 	over := func() bool { return s.budget.Bytes() > s.budget.LimitBytes.Load() }

@@ -19,7 +19,7 @@ func TestOlderVersionsAreReadFromMemory(t *testing.T) {
 		before := s.Stats()
 		for i, sealed := range all {
 			if !s.KeepsInMemory(0, sealed.Seq()) {
-				t.Fatalf("step %d is not in memory", sealed.Seq())
+				t.Fatalf("edit %d is not in memory", sealed.Seq())
 			}
 			v, err := s.At(0, sealed.Seq())
 			check(t, err)
@@ -60,7 +60,7 @@ func TestMemoryStaysInItsBudgetAndIsGivenBack(t *testing.T) {
 		}
 		before := s.Budget().History.Load()
 		s.Prune(0, head.Seq(), nil)
-		if got := s.Budget().History.Load(); got > before/2 && got > int64((versions.ListEdits+2)*state.WholeBytes(head)) {
+		if got := s.Budget().History.Load(); got > before/2 && got > int64((versions.ListIncrements+2)*state.WholeBytes(head)) {
 			t.Errorf("history takes %d bytes after the window has passed, and took %d", got, before)
 		}
 		check(t, s.Drop(0))

@@ -14,11 +14,11 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store"
 )
 
-func TestAStepThatIsMendedUnreadKeepsItsNote(t *testing.T) {
+func TestAnEditThatIsMendedUnreadKeepsItsNote(t *testing.T) {
 	var failing atomic.Bool
 	mem, options := vfs.NewCrashableMem(), testOptions(8, 16)
 	s := openStore(t, errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, store.StepsSuffix) {
+		if failing.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, store.EditsSuffix) {
 			return syscall.EIO
 		}
 		return nil
@@ -45,8 +45,8 @@ func TestAStepThatIsMendedUnreadKeepsItsNote(t *testing.T) {
 				t.Errorf("restarted %v: the notes after epoch %d are %v, want %v", s == restarted, expired, got, want)
 			}
 		}
-		if s.CountedSteps() != 1 {
-			t.Errorf("%d steps keep their room, want 1", s.CountedSteps())
+		if s.CountedEdits() != 1 {
+			t.Errorf("%d edits keep their room, want 1", s.CountedEdits())
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 // This file keeps old rows from showing when a shard's range grows, or its number serves again.
 // Rows outside a shard's range are garbage that waits for a compaction, so they may still be there.
 
-// expectMerges keeps compactions from taking the rows of a merge for garbage, until its step says that they are in range.
+// expectMerges keeps compactions from taking the rows of a merge for garbage, until its edit says that they are in range.
 func (s *Disk) expectMerges(p *plan) {
 	for _, d := range p.unsaved {
 		if d.Merges {
@@ -32,11 +32,11 @@ func (s *Disk) awaitCompactions(h *history, to *Version) error {
 	return nil
 }
 
-// dropLeftovers comes before such a half is stored. A repair of the earlier shard may have left rows without a step.
+// dropLeftovers comes before such a half is stored. A repair of the earlier shard may have left rows without an edit.
 func (s *Disk) dropLeftovers(half *Version) error {
 	var set *rows.Set
 	s.viewHistory(half.Shard(), func(h *history) {
-		if len(h.steps) == 0 && h.savedSeq < half.Seq() {
+		if len(h.edits) == 0 && h.savedSeq < half.Seq() {
 			set = h.set
 		}
 	})

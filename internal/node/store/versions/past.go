@@ -19,10 +19,10 @@ type Past struct {
 // A PastSize is what a Past takes.
 type PastSize struct {
 	// Unless it is Sure, DiskBytes is only a bound: a pin may keep the same records, or it is not known
-	// which of the steps replaced them.
+	// which of the edits replaced them.
 	DiskBytes int64
 	Sure      bool
-	// MemoryBytes is for the list of its steps.
+	// MemoryBytes is for the list of its edits.
 	MemoryBytes int64
 }
 
@@ -32,12 +32,12 @@ func (s *Disk) PastSize(p Past) PastSize {
 	var keptBytes int64
 	size := PastSize{Sure: true}
 	s.viewHistory(p.Shard, func(h *history) {
-		first, last := max(0, h.stepAt(p.FromEpoch)), h.stepAt(p.ToEpoch)
+		first, last := max(0, h.editAt(p.FromEpoch)), h.editAt(p.ToEpoch)
 		if last < 0 {
 			return
 		}
-		from, to, head := h.steps[first], h.steps[last], h.steps[len(h.steps)-1]
-		size.DiskBytes, size.MemoryBytes = to.pastBytes-from.pastBytes, int64((last-first)*stepMemoryBytes)
+		from, to, head := h.edits[first], h.edits[last], h.edits[len(h.edits)-1]
+		size.DiskBytes, size.MemoryBytes = to.pastBytes-from.pastBytes, int64((last-first)*editMemoryBytes)
 		if from.seq < min(to.seq, h.countedSeq) && h.newest != nil {
 			whole, keptBytes, size.Sure = h.set, h.newest.StoredBytes()+head.pastBytes-to.pastBytes, false
 		} else {
@@ -59,12 +59,12 @@ func (s *Disk) CountDoubtful(p Past) (sizeBytes int64) {
 	var set *rows.Set
 	var now, then rows.Needs
 	s.viewHistory(p.Shard, func(h *history) {
-		first, last := max(0, h.stepAt(p.FromEpoch)), h.stepAt(p.ToEpoch)
+		first, last := max(0, h.editAt(p.FromEpoch)), h.editAt(p.ToEpoch)
 		if last <= first {
 			return
 		}
 		set, now, then = h.set, h.needsFrom(first, p), h.needsFrom(last, p)
-		for _, st := range h.steps[first:last] {
+		for _, st := range h.edits[first:last] {
 			sizeBytes += int64(st.length)
 		}
 	})
@@ -74,12 +74,12 @@ func (s *Disk) CountDoubtful(p Past) (sizeBytes int64) {
 	return sizeBytes + set.SurplusBytes(now, then)
 }
 
-// needsFrom returns what h would need if the window started at the step with the index floor, and it had the pins of p.
+// needsFrom returns what h would need if the window started at the edit with the index floor, and it had the pins of p.
 func (h *history) needsFrom(floor int, p Past) rows.Needs {
 	then := *h
-	then.steps, then.pinned, then.floor = slices.Clone(h.steps), p.PinnedSeqs, max(h.floor, h.steps[floor].seq)
+	then.edits, then.pinned, then.floor = slices.Clone(h.edits), p.PinnedSeqs, max(h.floor, h.edits[floor].seq)
 	for i, wanted := range then.wanted(floor, p.PinnedEpochs) {
-		then.steps[i].pruned = then.steps[i].pruned || !wanted
+		then.edits[i].pruned = then.edits[i].pruned || !wanted
 	}
 	return then.needs()
 }

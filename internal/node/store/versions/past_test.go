@@ -10,7 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store"
 )
 
-// Each of four steps writes every record. The window is to start at the last.
+// Each of four edits writes every record. The window is to start at the last.
 func TestAPastCountsOnlyWhatNoPinKeeps(t *testing.T) {
 	for _, size := range []struct{ records, valueBytes int }{{300, 1000}, {3, 100_000}} { // The larger go to overflow files.
 		for _, stage := range []string{"pending", "compacted", "reopened"} {
@@ -31,13 +31,13 @@ func TestAPastCountsOnlyWhatNoPinKeeps(t *testing.T) {
 				}
 				for _, c := range []struct {
 					seqs, epochs []uint64
-					steps        int64
+					edits        int64
 				}{{[]uint64{4}, nil, 3}, {[]uint64{1}, nil, 2}, {[]uint64{1}, []uint64{3}, 1}, {[]uint64{1, 2, 3}, nil, 0}} {
 					p := store.Past{FromEpoch: 1, ToEpoch: 4, PinnedSeqs: c.seqs, PinnedEpochs: c.epochs}
-					stepBytes := int64(size.records * size.valueBytes)
+					editBytes := int64(size.records * size.valueBytes)
 					boundBytes := s.PastSize(p).DiskBytes
-					if got := s.CountDoubtful(p); got/stepBytes != c.steps || boundBytes/stepBytes < c.steps {
-						t.Errorf("%+v has %d bytes of at most %d, want %d times %d", p, got, boundBytes, c.steps, stepBytes)
+					if got := s.CountDoubtful(p); got/editBytes != c.edits || boundBytes/editBytes < c.edits {
+						t.Errorf("%+v has %d bytes of at most %d, want %d times %d", p, got, boundBytes, c.edits, editBytes)
 					}
 				}
 			})

@@ -16,8 +16,8 @@ const (
 	holdEpochs = 30
 	// maxHolds bounds the versions held of one shard.
 	maxHolds = 8
-	// A list of steps may always have room for minStepsRoom more.
-	minStepsRoom = 32
+	// A list of edits may always have room for minEditsRoom more.
+	minEditsRoom = 32
 )
 
 // ErrNotYet is the ErrNotKept of a version that is later than the shard's last. It may yet be committed.
@@ -63,10 +63,10 @@ func (s *Disk) Prune(shard uint32, oldestEpoch uint64, pinnedEpochs []uint64) {
 	s.withHistory(shard, func(h *history) {
 		s.moveWindow(oldestEpoch)
 		h.holds = slices.DeleteFunc(h.holds, func(x hold) bool { return x.untilEpoch < oldestEpoch })
-		if floor := h.stepAt(oldestEpoch); floor >= 0 {
-			s.pruneSteps(h, floor, pinnedEpochs)
+		if floor := h.editAt(oldestEpoch); floor >= 0 {
+			s.pruneEdits(h, floor, pinnedEpochs)
 			h.forgetBefore(&s.budget.History, h.floor)
-			set, needs, newestSeq = h.set, h.needs(), h.steps[len(h.steps)-1].seq
+			set, needs, newestSeq = h.set, h.needs(), h.edits[len(h.edits)-1].seq
 		}
 	})
 	if set != nil {
@@ -75,7 +75,7 @@ func (s *Disk) Prune(shard uint32, oldestEpoch uint64, pinnedEpochs []uint64) {
 	}
 }
 
-// KeepNotes has Prune leave a shard's notes from after an epoch. Their steps' rows go all the same.
+// KeepNotes has Prune leave a shard's notes from after an epoch. Their edits' rows go all the same.
 func (s *Disk) KeepNotes(shard uint32, afterEpoch uint64) {
 	s.withHistory(shard, func(h *history) { h.notesFrom = afterEpoch + 1 })
 }
@@ -93,25 +93,25 @@ func (s *Disk) moveWindow(oldestEpoch uint64) {
 	s.epoch = max(s.epoch, oldestEpoch)
 }
 
-// stepAt returns the index of the step in force at an epoch, or -1.
-func (h *history) stepAt(epoch uint64) int {
-	return sort.Search(len(h.steps), func(i int) bool { return h.steps[i].epoch > epoch }) - 1
+// editAt returns the index of the edit in force at an epoch, or -1.
+func (h *history) editAt(epoch uint64) int {
+	return sort.Search(len(h.edits), func(i int) bool { return h.edits[i].epoch > epoch }) - 1
 }
 
-// wanted reports for each step before the index floor whether it stays outside the window, for a pin or for its clues.
+// wanted reports for each edit before the index floor whether it stays outside the window, for a pin or for its clues.
 func (h *history) wanted(floor int, pinnedEpochs []uint64) []bool {
 	wanted := make([]bool, floor)
 	for _, epoch := range pinnedEpochs {
-		i := h.stepAt(epoch)
+		i := h.editAt(epoch)
 		if i >= 0 && i < floor {
 			wanted[i] = true
 		}
-		// A replica that missed notices dates several steps by the next cut that it heard of, which is the last of them.
-		for k := i + 1; k < floor && h.steps[k+1].epoch == h.steps[i+1].epoch; k++ {
+		// A replica that missed notices dates several edits by the next cut that it heard of, which is the last of them.
+		for k := i + 1; k < floor && h.edits[k+1].epoch == h.edits[i+1].epoch; k++ {
 			wanted[k] = true
 		}
 	}
-	for i, st := range h.steps[:floor] {
+	for i, st := range h.edits[:floor] {
 		wanted[i] = wanted[i] || slices.Contains(h.pinned, st.seq) || h.filling != nil && h.filling.nextSeq == st.seq
 	}
 	for _, keys := range h.toMend {
@@ -124,31 +124,31 @@ func (h *history) wanted(floor int, pinnedEpochs []uint64) []bool {
 	return wanted
 }
 
-// pruneSteps forgets the steps before the index floor that are neither pinned nor held,
+// pruneEdits forgets the edits before the index floor that are neither pinned nor held,
 // except those that a later page list builds on, or whose notes are kept. The caller holds mu.
-func (s *Disk) pruneSteps(h *history, floor int, pinnedEpochs []uint64) {
+func (s *Disk) pruneEdits(h *history, floor int, pinnedEpochs []uint64) {
 	wanted := h.wanted(floor, pinnedEpochs)
-	h.floor = max(h.floor, h.steps[floor].seq)
-	first := floor // of the steps that stay, which are moved up over the others
+	h.floor = max(h.floor, h.edits[floor].seq)
+	first := floor // of the edits that stay, which are moved up over the others
 	for i := floor - 1; i >= 0; i-- {
-		st := h.steps[i]
+		st := h.edits[i]
 		st.pruned = st.pruned || !wanted[i] && h.holdOf(st.seq) < 0
-		next := h.steps[first]
+		next := h.edits[first]
 		// Only the range before a split tells NotesOf that the split's note is the upper half's too.
 		beforeSplit := next.adjacent && h.keepsNote(next) && h.eraOf(st.seq) != h.eraOf(next.seq)
 		if st.pruned && next.startsChain() && !h.keepsNote(st) && !beforeSplit {
 			s.release(&st)
-			h.steps[first].adjacent = false
+			h.edits[first].adjacent = false
 			continue
 		}
 		first--
-		h.steps[first] = st
+		h.edits[first] = st
 	}
-	if h.steps = slices.Delete(h.steps, 0, first); cap(h.steps) > 2*len(h.steps)+minStepsRoom {
-		h.steps = slices.Clone(h.steps) // The window has shrunk, and the memory is counted as given back.
+	if h.edits = slices.Delete(h.edits, 0, first); cap(h.edits) > 2*len(h.edits)+minEditsRoom {
+		h.edits = slices.Clone(h.edits) // The window has shrunk, and the memory is counted as given back.
 	}
-	h.ranges = h.ranges[h.eraOf(h.steps[0].seq):]
-	h.replaced = slices.DeleteFunc(h.replaced, func(st stepRef) bool {
+	h.ranges = h.ranges[h.eraOf(h.edits[0].seq):]
+	h.replaced = slices.DeleteFunc(h.replaced, func(st editRef) bool {
 		if h.keepsNote(st) {
 			return false
 		}
@@ -157,19 +157,19 @@ func (s *Disk) pruneSteps(h *history, floor int, pinnedEpochs []uint64) {
 	})
 }
 
-func (h *history) keepsNote(st stepRef) bool { return h.notesFrom != 0 && st.epoch >= h.notesFrom }
+func (h *history) keepsNote(st editRef) bool { return h.notesFrom != 0 && st.epoch >= h.notesFrom }
 
 // Drop deletes a shard. It works on a full disk too, but a restart may then find a part
 // of the shard again, as a damaged one.
 func (s *Disk) Drop(shard uint32) error {
-	s.steps.Lock()
-	defer s.steps.Unlock()
+	s.edits.Lock()
+	defer s.edits.Unlock()
 	var gone *history
 	s.withHistory(shard, func(h *history) {
 		gone = h
 		s.makeRelics(h)
 		delete(s.shards, shard)
-		for _, st := range slices.Concat(h.steps, h.replaced) {
+		for _, st := range slices.Concat(h.edits, h.replaced) {
 			s.release(&st)
 		}
 		h.forget(&s.budget.History, len(h.kept))
@@ -178,9 +178,9 @@ func (s *Disk) Drop(shard uint32) error {
 	if gone == nil {
 		return nil
 	}
-	// The mark outlasts the shard's steps, since the log is cleaned oldest first.
+	// The mark outlasts the shard's edits, since the log is cleaned oldest first.
 	s.unmarked = append(s.unmarked, gone.set.ID)
-	err := s.appendSteps(func() {})
+	err := s.appendEdits(func() {})
 	if errors.Is(err, state.ErrDiskFull) {
 		err = nil
 	}
@@ -194,13 +194,13 @@ func (s *Disk) Drop(shard uint32) error {
 	return nil
 }
 
-// appendSteps is the log's Append, after the marks of dropped incarnations. The caller holds its lock.
-func (s *Disk) appendSteps(write func()) error {
-	relics := map[NoteName]stepRef{}
-	err := s.steps.Append(func() {
+// appendEdits is the log's Append, after the marks of dropped incarnations. The caller holds its lock.
+func (s *Disk) appendEdits(write func()) error {
+	relics := map[NoteName]editRef{}
+	err := s.edits.Append(func() {
 		for _, id := range s.unmarked {
 			s.putRelics(id, relics)
-			s.steps.Put(codec.Append(nil, &storedStep{set: id, link: dropped}), 0)
+			s.edits.Put(codec.Append(nil, &storedEdit{set: id, link: dropped}), 0)
 		}
 		write()
 	})

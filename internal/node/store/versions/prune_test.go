@@ -27,8 +27,8 @@ func TestDiskUseLevelsOff(t *testing.T) {
 			s.Prune(0, v.Seq()-min(v.Seq(), window), pins)
 			tidy(t, s)
 		}
-		if got, most := s.StepCount(0), window+2*versions.MaxChainSteps; got > most {
-			t.Errorf("pins %v: %d steps remain, want at most %d", pins, got, most)
+		if got, most := s.EditCount(0), window+2*versions.MaxChainEdits; got > most {
+			t.Errorf("pins %v: %d edits remain, want at most %d", pins, got, most)
 		}
 		if most := int64(2 * (2*records + window*perEpoch) * valueBytes); peak > most {
 			t.Errorf("pins %v: the files grew to %d bytes, want at most %d", pins, peak, most)
@@ -75,7 +75,7 @@ func TestPrunedVersionIsNotDamage(t *testing.T) {
 	_, readErr := contents(s, old)
 	check(t, s.Drop(0))
 	_, dropErr := contents(s, v)
-	for _, err := range []error{atErr, readErr, dropErr, s.Commit([]store.Step{{To: apply(t, s, v, nil)}})} {
+	for _, err := range []error{atErr, readErr, dropErr, s.Commit([]store.VersionEdit{{To: apply(t, s, v, nil)}})} {
 		if !errors.Is(err, store.ErrNotKept) {
 			t.Errorf("got %v, want ErrNotKept", err)
 		}

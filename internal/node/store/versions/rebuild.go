@@ -196,7 +196,7 @@ func (r *Rebuild) replaces(stored []rows.Item, key []byte) {
 	}
 }
 
-// leftOver reports whether no step vouches for a row. It is from a commit or a repair that was cut short.
+// leftOver reports whether no edit vouches for a row. It is from a commit or a repair that was cut short.
 func (r *Rebuild) leftOver(item rows.Item) bool { return item.Row.Seq() > r.headSeq }
 
 // PutPages checks and stores records[k] as the whole of page pages[k], where pages ascend. It hashes
@@ -322,7 +322,7 @@ func (r *Rebuild) check() (found state.Totals, err error) {
 	return found, err
 }
 
-// Finish checks the version's rows, and durably commits it as one step.
+// Finish checks the version's rows, and durably commits it as one edit.
 func (r *Rebuild) Finish(epoch uint64, meta, note []byte) (v *Version, err error) {
 	if r.past != nil {
 		return r.finishPast(epoch, meta)
@@ -336,7 +336,7 @@ func (r *Rebuild) Finish(epoch uint64, meta, note []byte) (v *Version, err error
 	p := s.newPlan(v, epoch, meta)
 	p.record.link, p.record.note = Rebuilt, note
 	p.setPages(nil)
-	// A step that is only being mended keeps its place in the history.
+	// An edit that is only being mended keeps its place in the history.
 	if _, old, err := s.readVersion(v.Shard(), v.Seq()); err == nil {
 		p.record.epoch, p.record.link, p.record.previousSeq, p.record.note = old.epoch, old.link, old.previousSeq, old.note
 	} else if !errors.Is(err, state.ErrDamaged) && !errors.Is(err, state.ErrNotKept) {
@@ -344,7 +344,7 @@ func (r *Rebuild) Finish(epoch uint64, meta, note []byte) (v *Version, err error
 	} else if head, ok := s.head(v.Shard()); ok && head.seq == v.Seq() {
 		p.record.epoch = head.epoch
 	}
-	if err := s.writeSteps([]*plan{&p}); err != nil {
+	if err := s.writeEdits([]*plan{&p}); err != nil {
 		return nil, v.Errorf("%w", err)
 	}
 	s.withHistory(v.Shard(), func(h *history) { h.unchecked, h.mayLack, h.badValue = false, false, h.badValue && !r.badValue })

@@ -32,7 +32,7 @@ func (r *relic) serves(toMend []wire.KeyRange) bool {
 }
 
 // replayRelic is given each record of the shelf.
-func (s *Disk) replayRelic(record *storedStep) {
+func (s *Disk) replayRelic(record *storedEdit) {
 	r := relic{rows.SetID(binary.BigEndian.Uint64(record.meta[len(relicLabel):])), wire.KeyRange{Lo: slices.Clone(record.lo), Hi: slices.Clone(record.hi)}, record.seq, nil}
 	if _, known := s.shelf[r.name()]; !known && r.name() == NoteName(record.meta) {
 		s.relics, s.lastIncarnation = append(s.relics, r), max(s.lastIncarnation, incarnationOf(r.id))
@@ -49,18 +49,18 @@ func (s *Disk) makeRelics(h *history) {
 	}
 }
 
-// isRelic needs mu, or the lock of steps.
+// isRelic needs mu, or the lock of edits.
 func (s *Disk) isRelic(id rows.SetID) bool {
 	return slices.ContainsFunc(s.relics, func(r relic) bool { return r.id == id })
 }
 
 // putRelics adds the records of an incarnation's relics to an Append.
-func (s *Disk) putRelics(id rows.SetID, written map[NoteName]stepRef) {
+func (s *Disk) putRelics(id rows.SetID, written map[NoteName]editRef) {
 	for _, r := range s.relics {
 		if name := r.name(); r.id == id {
-			record := storedStep{set: shelfSet, seq: r.seq, epoch: wire.NoEpoch, lo: r.keys.Lo, hi: r.keys.Hi, meta: name[:]}
+			record := storedEdit{set: shelfSet, seq: r.seq, epoch: wire.NoEpoch, lo: r.keys.Lo, hi: r.keys.Hi, meta: name[:]}
 			body := codec.Append(nil, &record)
-			written[name] = record.ref(s.steps.Put(body, 0), len(body))
+			written[name] = record.ref(s.edits.Put(body, 0), len(body))
 		}
 	}
 }
@@ -74,8 +74,8 @@ func (s *Disk) HasSpareClues(toMend []wire.KeyRange) bool {
 
 // ForgetClues deletes what is left of dropped shards, and the tables without an index, unless they may have keys of the ranges.
 func (s *Disk) ForgetClues(toMend []wire.KeyRange) error {
-	s.steps.Lock()
-	defer s.steps.Unlock()
+	s.edits.Lock()
+	defer s.edits.Unlock()
 	var gone []relic
 	s.mu.Lock()
 	s.relics = slices.DeleteFunc(s.relics, func(r relic) bool {

@@ -7,10 +7,10 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store/state"
 )
 
-// This file gives a large shard the trail of its steps from before the start, when one of those is first read.
-// That costs as much as a few reads without it, each of which replays up to 64 steps from the disk.
+// This file gives a large shard the trail of its edits from before the start, when one of those is first read.
+// That costs as much as a few reads without it, each of which replays up to 64 edits from the disk.
 
-// maxRetraceBytes bounds the steps that are read for that. The newest come first.
+// maxRetraceBytes bounds the edits that are read for that. The newest come first.
 const maxRetraceBytes = 4 << 20
 
 // retrace reports whether it has made the shard's trail longer. It tries once, and for one shard at a time.
@@ -23,24 +23,24 @@ func (s *Disk) retrace(shard uint32) (longer bool) {
 	defer s.retracing.Store(false)
 	s.withHistory(shard, func(h *history) { h.retraced = true })
 	// The reader meets any error again.
-	_ = s.readSteps(shard, (*history).untraced, func(steps []stepRef, stored []*storedStep) error {
+	_ = s.readEdits(shard, (*history).untraced, func(edits []editRef, stored []*storedEdit) error {
 		if traces := s.tracesOf(shard, stored); len(traces) > 1 {
-			s.withHistory(shard, func(h *history) { longer = h.prependTrail(&s.budget.History, steps, traces) })
+			s.withHistory(shard, func(h *history) { longer = h.prependTrail(&s.budget.History, edits, traces) })
 		}
 		return nil
 	})
 	return longer
 }
 
-// untraced returns steps that follow each other, from a whole page list to the start of the trail, or else to the newest.
-func (h *history) untraced() []stepRef {
-	last := len(h.steps) - 1
+// untraced returns edits that follow each other, from a whole page list to the start of the trail, or else to the newest.
+func (h *history) untraced() []editRef {
+	last := len(h.edits) - 1
 	if len(h.trail) > 0 {
 		last, _ = h.search(h.trail[0].seq)
 	}
 	first := last + 1
-	for i, sizeBytes := last, 0; i >= 0 && h.eraOf(h.steps[i].seq) == len(h.ranges)-1; i-- {
-		st := &h.steps[i]
+	for i, sizeBytes := last, 0; i >= 0 && h.eraOf(h.edits[i].seq) == len(h.ranges)-1; i-- {
+		st := &h.edits[i]
 		if sizeBytes += int(st.length); sizeBytes > maxRetraceBytes || st.bypassed {
 			break
 		}
@@ -51,12 +51,12 @@ func (h *history) untraced() []stepRef {
 			break
 		}
 	}
-	return h.steps[first : last+1]
+	return h.edits[first : last+1]
 }
 
-// tracesOf returns the traces of such steps, or nil if one has none.
-func (s *Disk) tracesOf(shard uint32, stored []*storedStep) (traces []*trace) {
-	var chain []storedStep
+// tracesOf returns the traces of such edits, or nil if one has none.
+func (s *Disk) tracesOf(shard uint32, stored []*storedEdit) (traces []*trace) {
+	var chain []storedEdit
 	var before *Version
 	for _, r := range stored {
 		if r == nil {
@@ -75,9 +75,9 @@ func (s *Disk) tracesOf(shard uint32, stored []*storedStep) (traces []*trace) {
 	return traces
 }
 
-// prependTrail takes the traces of some steps, unless those are no longer the untraced ones.
-func (h *history) prependTrail(room *budget.Meter, steps []stepRef, traces []*trace) bool {
-	if !slices.EqualFunc(steps, h.untraced(), func(a, b stepRef) bool { return a.at == b.at }) {
+// prependTrail takes the traces of some edits, unless those are no longer the untraced ones.
+func (h *history) prependTrail(room *budget.Meter, edits []editRef, traces []*trace) bool {
+	if !slices.EqualFunc(edits, h.untraced(), func(a, b editRef) bool { return a.at == b.at }) {
 		h.retraced = false
 		return false
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store/state"
 )
 
-// The shelf has the notes that belong to no step. They lie in the log of steps too, but stay
+// The shelf has the notes that belong to no edit. They lie in the log of edits too, but stay
 // whatever becomes of any shard, and are found by name.
 
 // shelfSet marks their records. It is no shard's.
@@ -42,15 +42,15 @@ func (s *Disk) Shelve(notes []ShelvedNote) error {
 	if s.dir.FreeBytes() < neededBytes {
 		return fmt.Errorf("store: shelving notes: %w", state.ErrDiskFull)
 	}
-	s.steps.Lock()
-	defer s.steps.Unlock()
-	written := make([]stepRef, len(notes))
-	err := s.appendSteps(func() {
+	s.edits.Lock()
+	defer s.edits.Unlock()
+	written := make([]editRef, len(notes))
+	err := s.appendEdits(func() {
 		var body []byte
 		for i, n := range notes {
-			record := storedStep{set: shelfSet, epoch: n.Epoch, meta: n.Name[:], note: n.Note}
+			record := storedEdit{set: shelfSet, epoch: n.Epoch, meta: n.Name[:], note: n.Note}
 			body = codec.Append(body[:0], &record)
-			written[i] = record.ref(s.steps.Put(body, 0), len(body))
+			written[i] = record.ref(s.edits.Put(body, 0), len(body))
 		}
 	})
 	if err != nil {
@@ -65,7 +65,7 @@ func (s *Disk) Shelve(notes []ShelvedNote) error {
 }
 
 // putOnShelf records where a note lies now. The caller holds mu.
-func (s *Disk) putOnShelf(name NoteName, at stepRef) {
+func (s *Disk) putOnShelf(name NoteName, at editRef) {
 	if old, ok := s.shelf[name]; ok {
 		s.account(&old, -1)
 	}
@@ -84,8 +84,8 @@ func (s *Disk) Shelved(name NoteName) []byte {
 	}
 	reads := disk.NewReadGroup()
 	defer reads.Release()
-	var record storedStep
-	bodies, err := s.steps.Bodies(reads, 1, func(int) (seglog.Position, int) { return at.at, int(at.length) })
+	var record storedEdit
+	bodies, err := s.edits.Bodies(reads, 1, func(int) (seglog.Position, int) { return at.at, int(at.length) })
 	if err != nil || codec.Decode(bodies[0], &record) != nil {
 		return nil
 	}
@@ -96,7 +96,7 @@ func (s *Disk) Shelved(name NoteName) []byte {
 func (s *Disk) ClearShelf(lastEpoch uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.shelf, func(_ NoteName, at stepRef) bool {
+	maps.DeleteFunc(s.shelf, func(_ NoteName, at editRef) bool {
 		if at.epoch <= lastEpoch {
 			s.release(&at)
 		}
@@ -115,7 +115,7 @@ func (s *Disk) shelvedIn(segment uint32) (names []NoteName) {
 	return names
 }
 
-func (s *Disk) moveOnShelf(names []NoteName, to []stepRef) {
+func (s *Disk) moveOnShelf(names []NoteName, to []editRef) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, name := range names {

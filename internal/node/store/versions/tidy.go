@@ -20,72 +20,72 @@ func (s *Disk) catchUp() {
 	}
 }
 
-// cleanSteps deletes the oldest segment of the log of steps if little of it is needed, or
-// little of the whole log. Those steps, which are pinned or of idle shards, are first appended again.
+// cleanEdits deletes the oldest segment of the log of edits if little of it is needed, or
+// little of the whole log. Those edits, which are pinned or of idle shards, are first appended again.
 // One that cannot be read stays where it is, and keeps its segment for as long as it is needed.
-func (s *Disk) cleanSteps() (cleaned bool, err error) {
-	if !s.worthCleaning() && !s.steps.Keeps() {
+func (s *Disk) cleanEdits() (cleaned bool, err error) {
+	if !s.worthCleaning() && !s.edits.Keeps() {
 		return false, nil
 	}
-	s.steps.Lock()
-	defer s.steps.Unlock()
+	s.edits.Lock()
+	defer s.edits.Unlock()
 	if !s.worthCleaning() {
-		s.trimSteps(0)
+		s.trimEdits(0)
 		return false, nil
 	}
-	oldest, _ := s.steps.Oldest()
-	if s.steps.Last().Segment() == oldest.Number {
-		s.steps.Roll()
+	oldest, _ := s.edits.Oldest()
+	if s.edits.Last().Segment() == oldest.Number {
+		s.edits.Roll()
 	}
-	if err := s.moveSteps(oldest.Number); err != nil {
+	if err := s.moveEdits(oldest.Number); err != nil {
 		return false, err
 	}
-	s.trimSteps(seglog.Start(oldest.Number + 1))
+	s.trimEdits(seglog.Start(oldest.Number + 1))
 	return true, nil
 }
 
-// moveSteps appends the steps in a segment to the log again, if they can be read. The caller holds its lock.
-func (s *Disk) moveSteps(segment uint32) error {
+// moveEdits appends the edits in a segment to the log again, if they can be read. The caller holds its lock.
+func (s *Disk) moveEdits(segment uint32) error {
 	var shards []uint32
-	var steps []stepRef
+	var edits []editRef
 	s.mu.RLock()
 	for _, shard := range slices.Sorted(maps.Keys(s.shards)) {
-		for _, st := range s.shards[shard].steps {
+		for _, st := range s.shards[shard].edits {
 			if st.at.Segment() == segment {
-				shards, steps = append(shards, shard), append(steps, st)
+				shards, edits = append(shards, shard), append(edits, st)
 			}
 		}
 	}
 	names := s.shelvedIn(segment)
 	for _, name := range names {
-		steps = append(steps, s.shelf[name])
+		edits = append(edits, s.shelf[name])
 	}
 	s.mu.RUnlock()
 	// Segments are deleted only under that lock, so they need no Visit.
 	reads := disk.NewReadGroup()
 	defer reads.Release()
-	bodies, err := s.steps.Bodies(reads, len(steps), func(i int) (seglog.Position, int) { return steps[i].at, int(steps[i].length) })
+	bodies, err := s.edits.Bodies(reads, len(edits), func(i int) (seglog.Position, int) { return edits[i].at, int(edits[i].length) })
 	if err != nil {
 		return err
 	}
-	err = s.steps.Append(func() {
+	err = s.edits.Append(func() {
 		for i, body := range bodies {
 			if body != nil {
-				steps[i].at = s.steps.Put(body, 0)
+				edits[i].at = s.edits.Put(body, 0)
 			}
 		}
 	})
 	if err != nil {
 		return err
 	}
-	// A crash here leaves each of those steps twice.
-	s.moveOnShelf(names, steps[len(shards):])
-	for i, moved := range steps[:len(shards)] {
+	// A crash here leaves each of those edits twice.
+	s.moveOnShelf(names, edits[len(shards):])
+	for i, moved := range edits[:len(shards)] {
 		s.withHistory(shards[i], func(h *history) {
 			if k, ok := h.search(moved.seq); ok {
-				s.account(&h.steps[k], -1)
-				h.steps[k].at = moved.at
-				s.account(&h.steps[k], 1)
+				s.account(&h.edits[k], -1)
+				h.edits[k].at = moved.at
+				s.account(&h.edits[k], 1)
 			}
 		})
 		if bodies[i] == nil && (i == 0 || bodies[i-1] != nil || shards[i-1] != shards[i]) {
@@ -97,40 +97,40 @@ func (s *Disk) moveSteps(segment uint32) error {
 	return nil
 }
 
-// trimSteps trims the log of steps before p, and keeps the segments that are needed. The caller holds its lock.
-func (s *Disk) trimSteps(p seglog.Position) {
+// trimEdits trims the log of edits before p, and keeps the segments that are needed. The caller holds its lock.
+func (s *Disk) trimEdits(p seglog.Position) {
 	s.mu.RLock()
-	needed := maps.Clone(s.stepBytes)
+	needed := maps.Clone(s.editBytes)
 	s.mu.RUnlock()
-	s.steps.Trim(p, func(segment uint32) bool { return needed[segment] > 0 })
+	s.edits.Trim(p, func(segment uint32) bool { return needed[segment] > 0 })
 }
 
-// stepHeaderBytes is more than the log adds to a step, apart from padding.
-const stepHeaderBytes = 32
+// editHeaderBytes is more than the log adds to an edit, apart from padding.
+const editHeaderBytes = 32
 
 func (s *Disk) worthCleaning() bool {
-	oldest, totalBytes := s.steps.Oldest()
+	oldest, totalBytes := s.edits.Oldest()
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if totalBytes < s.db.CompactionRoomBytes()/4 || oldest.Number > s.cleanThrough {
 		return false
 	}
 	var neededBytes int64
-	for _, sizeBytes := range s.stepBytes {
+	for _, sizeBytes := range s.editBytes {
 		neededBytes += sizeBytes
 	}
-	// Headers make a segment of small steps larger than they are, however clean it is.
-	neededBytes += int64(s.stepCount) * stepHeaderBytes
+	// Headers make a segment of small edits larger than they are, however clean it is.
+	neededBytes += int64(s.editCount) * editHeaderBytes
 	return totalBytes > 2*neededBytes+s.db.CompactionRoomBytes()/4+disk.PaddingBytes ||
-		4*s.stepBytes[oldest.Number] < oldest.File.Size() && s.steps.Last().Segment() != oldest.Number
+		4*s.editBytes[oldest.Number] < oldest.File.Size() && s.edits.Last().Segment() != oldest.Number
 }
 
 // checkNewest implements rows.Options.Check.
 func (s *Disk) checkNewest(r *rows.Reader, id rows.SetID, lo, hi []byte) error {
-	var head stepRef
+	var head editRef
 	s.viewHistory(shardOf(id), func(h *history) {
-		if h.set.ID == id && len(h.steps) > 0 {
-			head = h.steps[len(h.steps)-1]
+		if h.set.ID == id && len(h.edits) > 0 {
+			head = h.edits[len(h.edits)-1]
 		}
 	})
 	if head.seq == 0 {

@@ -15,30 +15,30 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store/state"
 )
 
-// This file finds one page of an old version of a large shard. A full-size shard's steps
+// This file finds one page of an old version of a large shard. A full-size shard's edits
 // take 6 MB a window, and replaying its page list 200 us, of which one key needs a sixteenth.
 
 const (
 	// A partial version has the digests of one run of runSlots slots, which is all that
 	// an opening needs of them.
 	runSlots = 256
-	// A shard is large with more pages than largePages. It then has a trail, and no kept steps.
+	// A shard is large with more pages than largePages. It then has a trail, and no kept edits.
 	largePages = 2 * runSlots
-	// A trace has its step's digests themselves up to traceBytes, as they do at low rates,
-	// when a page list builds on many steps.
+	// A trace has its edit's digests themselves up to traceBytes, as they do at low rates,
+	// when a page list builds on many edits.
 	traceBytes = 2 << 10
 )
 
-// A trace is what memory has of one step. A history's traces follow each other up to its
-// newest step, and the first is of a whole page list.
+// A trace is what memory has of one edit. A history's traces follow each other up to its
+// newest edit, and the first is of a whole page list.
 type trace struct {
 	seq   uint64
 	whole bool
-	// The step's slots and digests start tailBytes before the end of its record. runs cut them up.
+	// The edit's slots and digests start tailBytes before the end of its record. runs cut them up.
 	tailBytes uint32
 	runs      []slotRun
 	digests   []byte
-	// gone has the pages that the step split or merged. What lies between them has state.NoSlot.
+	// gone has the pages that the edit split or merged. What lies between them has state.NoSlot.
 	gone state.Directory
 }
 
@@ -50,8 +50,8 @@ func (t *trace) bytes() int {
 	return int(unsafe.Sizeof(*t)) + 8*cap(t.runs) + cap(t.digests) + t.gone.MemoryBytes()
 }
 
-// newTrace returns the trace of a step that leads from before to v, or nil for a small shard.
-func newTrace(r *storedStep, before, v *Version) *trace {
+// newTrace returns the trace of an edit that leads from before to v, or nil for a small shard.
+func newTrace(r *storedEdit, before, v *Version) *trace {
 	if v.Dir().Len() <= largePages {
 		return nil
 	}
@@ -72,7 +72,7 @@ func newTrace(r *storedStep, before, v *Version) *trace {
 	return t
 }
 
-// extendTrail is told of each step that the shard stores, before that becomes its newest.
+// extendTrail is told of each edit that the shard stores, before that becomes its newest.
 func (h *history) extendTrail(room *budget.Meter, p *plan) {
 	if n := len(h.trail); n > 0 && (p.trace == nil || p.record.link != Applied || p.record.previousSeq != h.trail[n-1].seq ||
 		p.record.seq == h.trail[n-1].seq || !state.SameRange(h.newest, p.to)) {
@@ -107,19 +107,19 @@ func (s *Disk) Around(shard uint32, seq uint64, key []byte) (*Version, error) {
 	return state.NewBare(shard, seq, dir), nil
 }
 
-// traceOf returns the place in the trail of a step that is kept.
+// traceOf returns the place in the trail of an edit that is kept.
 func (h *history) traceOf(seq uint64) (int, bool) {
 	i, ok := slices.BinarySearchFunc(h.trail, seq, func(t *trace, seq uint64) int { return cmp.Compare(t.seq, seq) })
-	return i, ok && h.hasStep(seq)
+	return i, ok && h.hasEdit(seq)
 }
 
-// pageAt returns the page that held key after the step seq, or nil.
+// pageAt returns the page that held key after the edit seq, or nil.
 func (h *history) pageAt(seq uint64, key []byte) *state.Directory {
 	at, ok := h.traceOf(seq)
 	if !ok || !h.newest.Dir().Covers(key) {
 		return nil
 	}
-	// The page is as the first later step to do away with it found it, or else it is still there.
+	// The page is as the first later edit to do away with it found it, or else it is still there.
 	d := h.newest.Dir()
 	for _, t := range h.trail[at+1:] {
 		if t.gone.Covers(key) && t.gone.Slot(t.gone.Find(key)) != state.NoSlot {
@@ -137,7 +137,7 @@ func (c Control) AskDigests(v *Version, reads *disk.ReadGroup) (pieces []gather.
 	s.viewHistory(v.Shard(), func(h *history) { pieces = h.piecesOf(v.Seq(), int(v.Dir().Slot(0)/runSlots)) })
 	for i := range pieces {
 		if p := &pieces[i]; p.Data == nil {
-			f := s.steps.File(p.At)
+			f := s.edits.File(p.At)
 			if f == nil {
 				return nil
 			}
@@ -160,7 +160,7 @@ func (c Control) GiveDigests(v *Version, pieces []gather.Piece, reads *disk.Read
 	return err
 }
 
-// piecesOf returns, oldest first, those from which a run's digests after the step seq follow.
+// piecesOf returns, oldest first, those from which a run's digests after the edit seq follow.
 func (h *history) piecesOf(seq uint64, run int) []gather.Piece {
 	last, ok := h.traceOf(seq)
 	if !ok {
@@ -171,7 +171,7 @@ func (h *history) piecesOf(seq uint64, run int) []gather.Piece {
 		first--
 	}
 	pieces := make([]gather.Piece, 0, last+1-first)
-	step, _ := h.search(h.trail[first].seq)
+	edit, _ := h.search(h.trail[first].seq)
 	for k, t := range h.trail[first : last+1] {
 		if run >= len(t.runs) {
 			continue
@@ -183,7 +183,7 @@ func (h *history) piecesOf(seq uint64, run int) []gather.Piece {
 		if t.digests != nil && start < end {
 			pieces = append(pieces, gather.Piece{Data: t.digests[start:end]})
 		} else if start < end {
-			at := h.steps[step+k].at + seglog.Position(h.steps[step+k].length-t.tailBytes+start)
+			at := h.edits[edit+k].at + seglog.Position(h.edits[edit+k].length-t.tailBytes+start)
 			pieces = append(pieces, gather.Piece{At: at, Length: int(end - start), Sum: t.runs[run].sum})
 		}
 	}

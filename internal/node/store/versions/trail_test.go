@@ -92,7 +92,7 @@ func TestAPartialVersionSurvivesAFlippedBit(t *testing.T) {
 	part, err := s.Around(0, old.Seq(), numbered(0))
 	check(t, err)
 	piece := s.Pieces(0, old.Seq(), 0)[0]
-	f, err := fs.OpenReadWrite(filesOf(t, fs, store.StepsSuffix)[0], vfs.WriteCategoryUnspecified)
+	f, err := fs.OpenReadWrite(filesOf(t, fs, store.EditsSuffix)[0], vfs.WriteCategoryUnspecified)
 	check(t, err)
 	_, err = f.WriteAt([]byte{byte(old.Values().Get(0)[0]) ^ 1}, piece.At.Offset()+4)
 	check(t, errors.Join(err, f.Close()))

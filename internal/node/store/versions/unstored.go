@@ -14,31 +14,31 @@ import (
 // This file lets readers and peers have the sealed versions that a Commit is late with, or had no room for.
 // All holders of a shard may be full, and then only a peer's copy lets it go on.
 
-// Expect makes the steps of a coming Commit known to Expected and Hold.
+// Expect makes the edits of a coming Commit known to Expected and Hold.
 // It never waits for the disk, and may run beside that Commit.
-func (s *Disk) Expect(steps []Step) {
-	for _, st := range steps {
+func (s *Disk) Expect(edits []VersionEdit) {
+	for _, st := range edits {
 		h := s.historyOf(st.To.Shard())
 		s.mu.Lock()
-		i, found := slices.BinarySearchFunc(h.unstored, st, func(a, b Step) int { return cmp.Compare(a.To.Seq(), b.To.Seq()) })
-		if !found && (len(h.steps) == 0 || h.steps[len(h.steps)-1].seq < st.To.Seq()) {
+		i, found := slices.BinarySearchFunc(h.unstored, st, func(a, b VersionEdit) int { return cmp.Compare(a.To.Seq(), b.To.Seq()) })
+		if !found && (len(h.edits) == 0 || h.edits[len(h.edits)-1].seq < st.To.Seq()) {
 			h.unstored = slices.Insert(h.unstored, i, st)
 		}
 		s.mu.Unlock()
 	}
 }
 
-// Expected returns the version of such a step, or nil once it is stored.
+// Expected returns the version of such an edit, or nil once it is stored.
 func (s *Disk) Expected(shard uint32, seq uint64) (v *Version) {
 	s.viewHistory(shard, func(h *history) {
-		if i := slices.IndexFunc(h.unstored, func(st Step) bool { return st.To.Seq() == seq }); i >= 0 {
+		if i := slices.IndexFunc(h.unstored, func(st VersionEdit) bool { return st.To.Seq() == seq }); i >= 0 {
 			v = h.unstored[i].To
 		}
 	})
 	return v
 }
 
-// unstoredNotes is NotesOf for such steps.
+// unstoredNotes is NotesOf for such edits.
 func (h *history) unstoredNotes(key []byte, firstEpoch, lastEpoch uint64) (notes [][]byte) {
 	var lo, hi []byte
 	for i, st := range h.unstored {

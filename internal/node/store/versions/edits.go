@@ -12,21 +12,21 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store/state"
 )
 
-// A Link says how a step came after the one before it.
+// A Link says how an edit came after the one before it.
 type Link uint8
 
 // The Links.
 const (
 	Origin  Link = iota // it is the shard's first: empty, or split off
-	Applied             // by batches applied to the step before
+	Applied             // by batches applied to the edit before
 	Rebuilt             // by a repair, which skips the batches between
-	dropped             // it is no step, but the end of the shard's incarnation here
-	// exposed is what release b9282241 stored for some steps that are Rebuilt.
+	dropped             // it is no edit, but the end of the shard's incarnation here
+	// exposed is what release b9282241 stored for some edits that are Rebuilt.
 	exposed
 )
 
-// A storedStep is a record of the log of steps.
-type storedStep struct {
+// A storedEdit is a record of the log of edits.
+type storedEdit struct {
 	set         rows.SetID
 	seq, epoch  uint64
 	link        Link
@@ -34,13 +34,13 @@ type storedStep struct {
 	lo, hi      []byte
 	state.Totals
 	meta, note []byte
-	// pages has all the pages if whole, and otherwise what changed since the step previousSeq.
+	// pages has all the pages if whole, and otherwise what changed since the edit previousSeq.
 	whole bool
 	pages []byte
 }
 
 // Walk implements codec.Walker.
-func (r *storedStep) Walk(c *codec.C) {
+func (r *storedEdit) Walk(c *codec.C) {
 	codec.Uint(c, &r.set)
 	codec.Uint(c, &r.seq)
 	codec.Uint(c, &r.epoch)
@@ -58,55 +58,55 @@ func (r *storedStep) Walk(c *codec.C) {
 	c.Bytes(&r.pages)
 }
 
-func (r *storedStep) ref(at seglog.Position, length int) stepRef {
-	return stepRef{seq: r.seq, epoch: r.epoch, at: at, length: uint32(length), link: r.link, whole: r.whole}
+func (r *storedEdit) ref(at seglog.Position, length int) editRef {
+	return editRef{seq: r.seq, epoch: r.epoch, at: at, length: uint32(length), link: r.link, whole: r.whole}
 }
 
-// readSteps reads the steps that choose returns of a shard's history, and lends them to use.
-func (s *Disk) readSteps(shard uint32, choose func(*history) []stepRef, use func(steps []stepRef, stored []*storedStep) error) error {
+// readEdits reads the edits that choose returns of a shard's history, and lends them to use.
+func (s *Disk) readEdits(shard uint32, choose func(*history) []editRef, use func(edits []editRef, stored []*storedEdit) error) error {
 	defer s.dir.Leave(s.dir.Visit())
-	var steps []stepRef
-	s.viewHistory(shard, func(h *history) { steps = slices.Clone(choose(h)) })
+	var edits []editRef
+	s.viewHistory(shard, func(h *history) { edits = slices.Clone(choose(h)) })
 	reads := disk.NewReadGroup()
 	defer reads.Release()
-	bodies, err := s.steps.Bodies(reads, len(steps), func(i int) (seglog.Position, int) { return steps[i].at, int(steps[i].length) })
+	bodies, err := s.edits.Bodies(reads, len(edits), func(i int) (seglog.Position, int) { return edits[i].at, int(edits[i].length) })
 	if err != nil {
 		return err
 	}
 	if err := reads.Failure(); err != nil {
-		return fmt.Errorf("%w: %w", state.ErrBadStep, err)
+		return fmt.Errorf("%w: %w", state.ErrBadEdit, err)
 	}
-	stored := make([]*storedStep, len(steps))
+	stored := make([]*storedEdit, len(edits))
 	for i, body := range bodies {
-		if r := new(storedStep); body != nil && codec.Decode(body, r) == nil {
+		if r := new(storedEdit); body != nil && codec.Decode(body, r) == nil {
 			stored[i] = r
 		}
 	}
-	return use(steps, stored)
+	return use(edits, stored)
 }
 
-// readVersion returns a committed version and its step without the pages. It reads no records.
-func (s *Disk) readVersion(shard uint32, seq uint64) (v *Version, last storedStep, err error) {
-	err = s.readSteps(shard, func(h *history) []stepRef {
+// readVersion returns a committed version and its edit without the pages. It reads no records.
+func (s *Disk) readVersion(shard uint32, seq uint64) (v *Version, last storedEdit, err error) {
+	err = s.readEdits(shard, func(h *history) []editRef {
 		end, ok := h.search(seq)
-		if !ok || h.steps[end].pruned {
+		if !ok || h.edits[end].pruned {
 			return nil
 		}
 		first := end
-		for !h.steps[end].whole && !h.steps[first].startsChain() {
+		for !h.edits[end].whole && !h.edits[first].startsChain() {
 			first--
 		}
-		return h.steps[first : end+1]
-	}, func(steps []stepRef, stored []*storedStep) (err error) {
-		if len(steps) == 0 {
+		return h.edits[first : end+1]
+	}, func(edits []editRef, stored []*storedEdit) (err error) {
+		if len(edits) == 0 {
 			return state.ErrNotKept
 		}
-		var chain []storedStep
+		var chain []storedEdit
 		for i, r := range slices.Backward(stored) {
-			if n := len(chain) - 1; n >= 0 && (chain[n].whole || chain[n].previousSeq < steps[i].seq) {
+			if n := len(chain) - 1; n >= 0 && (chain[n].whole || chain[n].previousSeq < edits[i].seq) {
 				continue
 			} else if r == nil {
-				return state.ErrBadStep
+				return state.ErrBadEdit
 			}
 			chain = append(chain, *r)
 		}
@@ -117,7 +117,7 @@ func (s *Disk) readVersion(shard uint32, seq uint64) (v *Version, last storedSte
 		return err
 	})
 	if err != nil {
-		return nil, storedStep{}, fmt.Errorf("store: shard %d at batch %d: %w", shard, seq, err)
+		return nil, storedEdit{}, fmt.Errorf("store: shard %d at batch %d: %w", shard, seq, err)
 	}
 	return v, last, nil
 }
@@ -144,13 +144,13 @@ func (s *Disk) at(shard uint32, seq uint64) (*Version, error) {
 	return v, err
 }
 
-// Head returns a shard's last committed version and the Meta of that step. It reads no records.
+// Head returns a shard's last committed version and the Meta of that edit. It reads no records.
 func (s *Disk) Head(shard uint32) (v *Version, meta []byte, err error) {
 	head, ok := s.head(shard)
 	if !ok {
 		return nil, nil, fmt.Errorf("store: shard %d: %w", shard, state.ErrNotFound)
 	}
-	v, step, err := s.readVersion(shard, head.seq)
+	v, edit, err := s.readVersion(shard, head.seq)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -159,11 +159,11 @@ func (s *Disk) Head(shard uint32) (v *Version, meta []byte, err error) {
 		return nil, nil, v.Errorf("%w: %w", state.ErrDamaged, err)
 	}
 	s.withHistory(shard, func(h *history) {
-		if h.steps[len(h.steps)-1].seq == v.Seq() {
+		if h.edits[len(h.edits)-1].seq == v.Seq() {
 			h.newest = cmp.Or(h.newest, v)
 		}
 	})
-	return v, step.meta, nil
+	return v, edit.meta, nil
 }
 
 // Load is Head, but also recomputes every page's digest from the stored keys and
@@ -188,16 +188,16 @@ func (s *Disk) Load(shard uint32) (v *Version, meta []byte, err error) {
 	return v, meta, nil
 }
 
-// Notes returns, oldest first, the notes of the shard's steps in sinceEpoch and
-// later. Steps may have been skipped by a repair, pruned or lost: no note is
+// Notes returns, oldest first, the notes of the shard's edits in sinceEpoch and
+// later. Edits may have been skipped by a repair, pruned or lost: no note is
 // missing from the epoch completeFrom on, which is at least sinceEpoch.
 func (s *Disk) Notes(shard uint32, sinceEpoch uint64) (notes [][]byte, completeFrom uint64, err error) {
 	completeFrom = sinceEpoch
-	err = s.readSteps(shard, func(h *history) []stepRef {
-		first, _ := slices.BinarySearchFunc(h.steps, sinceEpoch, func(st stepRef, epoch uint64) int { return cmp.Compare(st.epoch, epoch) })
-		return h.steps[first:]
-	}, func(steps []stepRef, stored []*storedStep) error {
-		for i, st := range steps {
+	err = s.readEdits(shard, func(h *history) []editRef {
+		first, _ := slices.BinarySearchFunc(h.edits, sinceEpoch, func(st editRef, epoch uint64) int { return cmp.Compare(st.epoch, epoch) })
+		return h.edits[first:]
+	}, func(edits []editRef, stored []*storedEdit) error {
+		for i, st := range edits {
 			if stored[i] == nil || st.link != Origin && !st.adjacent {
 				completeFrom = max(completeFrom, st.epoch+1)
 			}
@@ -222,8 +222,8 @@ func (s *Disk) atAside(failure error, shard uint32, seq uint64) (v *Version, err
 	return v, err
 }
 
-// replay returns the version after a chain of steps, the first of which has a whole list.
-func (s *Disk) replay(shard uint32, seq uint64, chain []storedStep) (*Version, error) {
+// replay returns the version after a chain of edits, the first of which has a whole list.
+func (s *Disk) replay(shard uint32, seq uint64, chain []storedEdit) (*Version, error) {
 	var likely *state.Directory
 	s.viewHistory(shard, func(h *history) {
 		if h.newest != nil {
@@ -239,6 +239,6 @@ func (s *Disk) replay(shard uint32, seq uint64, chain []storedStep) (*Version, e
 
 // Remembers reports whether At will probably need no disk.
 func (s *Disk) Remembers(shard uint32, seq uint64) (kept bool) {
-	s.viewHistory(shard, func(h *history) { kept = len(h.kept) > 0 && h.kept[0].seq <= seq && h.hasStep(seq) })
+	s.viewHistory(shard, func(h *history) { kept = len(h.kept) > 0 && h.kept[0].seq <= seq && h.hasEdit(seq) })
 	return kept || s.inMemory(shard, seq) != nil
 }
