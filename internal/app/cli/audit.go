@@ -48,13 +48,13 @@ func auditCommand(a *app) *cobra.Command {
 		progress := a.progress("Shards recomputed")
 		options.Progress = progress.set
 		var unpinned error
-		options.Hold = func(epoch uint64) (release func()) {
-			end := holdMeanwhile(cmd.Context(), func(ctx context.Context) (func(), error) {
+		options.Lease = func(epoch uint64) (release func()) {
+			end := leaseMeanwhile(cmd.Context(), func(ctx context.Context) (func(), error) {
 				op, err := a.operatorWithin(ctx, cmd)
 				if err != nil {
 					return nil, err
 				}
-				return op.Hold(ctx, epoch)
+				return op.LeaseEpoch(ctx, epoch)
 			})
 			return func() { unpinned = end() }
 		}
@@ -71,16 +71,16 @@ func auditCommand(a *app) *cobra.Command {
 	return withOperator(cmd)
 }
 
-// holdMeanwhile runs hold, and waits for it only briefly, since anyone may audit without a pin. It goes on
+// leaseMeanwhile runs lease, and waits for it only briefly, since anyone may audit without a pin. It goes on
 // trying until end is called, which releases what it got, or else says why it got nothing.
-func holdMeanwhile(ctx context.Context, hold func(context.Context) (release func(), _ error)) (end func() error) {
+func leaseMeanwhile(ctx context.Context, lease func(context.Context) (release func(), _ error)) (end func() error) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var release func()
 	var err error
 	tried := make(chan struct{})
 	go func() {
 		defer close(tried)
-		release, err = hold(ctx)
+		release, err = lease(ctx)
 	}()
 	select {
 	case <-tried:

@@ -13,7 +13,7 @@ func TestAnAuditGoesOnAskingForItsPin(t *testing.T) {
 	for lasts, wantPin := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
 		synctest.Test(t, func(t *testing.T) {
 			began, released := time.Now(), false
-			end := holdMeanwhile(t.Context(), func(ctx context.Context) (func(), error) {
+			end := leaseMeanwhile(t.Context(), func(ctx context.Context) (func(), error) {
 				wait.For(ctx, 10*time.Second)
 				return func() { released = true }, ctx.Err()
 			})

@@ -93,7 +93,7 @@ func exportCommand(a *app) *cobra.Command {
 func (a *app) pinForExport(cmd *cobra.Command, epoch uint64) (release func()) {
 	op, err := a.operator(cmd)
 	if err == nil {
-		release, err = op.Hold(context.WithoutCancel(cmd.Context()), epoch)
+		release, err = op.LeaseEpoch(context.WithoutCancel(cmd.Context()), epoch)
 	}
 	if err != nil {
 		a.warn("epoch %d is not pinned, so the export must end while it is in the proof window: %v", epoch, err)

@@ -216,9 +216,9 @@ func (o *Operator) Releases(ctx context.Context) (*wire.Releases, error) {
 	return ask[*wire.Releases](ctx, o, &wire.ReleasesRequest{})
 }
 
-// Hold keeps an epoch provable until release is called or ctx ends. If this
+// LeaseEpoch keeps an epoch provable until release is called or ctx ends. If this
 // process dies first, the sealers let the epoch go by themselves.
-func (o *Operator) Hold(ctx context.Context, epoch uint64) (release func(), err error) {
+func (o *Operator) LeaseEpoch(ctx context.Context, epoch uint64) (release func(), err error) {
 	holder := rand.Uint64() | 1
 	lease := func(ctx context.Context, epochs uint32) error {
 		_, err := o.Amend(ctx, wire.Amendment{Lease: &wire.Lease{Holder: holder, Epoch: epoch, Epochs: epochs}})

@@ -75,7 +75,7 @@ func newNode(b *testing.B, l load) *node {
 	n := &node{load: l, random: newRandom(1), registry: newFullScale(b, 16, 16, 16), budget: commitment.NewBudget(1 << 40)}
 	n.slice = n.registry.slice(0)
 	if l.used < 4096 { // Nodes with full shards have no memory for fixed-base tables.
-		n.budget.Hold(l.shards * l.used)
+		n.budget.SetSlots(l.shards * l.used)
 		n.budget.Spare(1 << 41)
 	}
 	for range l.shards {

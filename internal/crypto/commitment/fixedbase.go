@@ -47,8 +47,8 @@ type fixedBaseBudget struct {
 	ample                atomic.Bool
 }
 
-// Hold says how many slots the replicas that share b use in all.
-func (b *Budget) Hold(slots int) {
+// SetSlots says how many slots the replicas that share b use in all.
+func (b *Budget) SetSlots(slots int) {
 	ample := b.limitBytes >= int64(slots)*ampleSlotBytes
 	b.fixedBases.ample.Store(ample)
 	b.scarce.Store(!ample && curve.Lanes() > 1)

@@ -32,7 +32,7 @@ func newBusyShard(t *testing.T) *busyShard {
 		}
 		*p = commitment.NewProver(slice, s.budget)
 	}
-	s.budget.Hold(2 * busyUsed)
+	s.budget.SetSlots(2 * busyUsed)
 	s.budget.Spare(2 * busyLimitBytes)
 	return s
 }
@@ -78,8 +78,8 @@ func TestOnlyABusyShardWithAmpleMemoryKeepsFixedBases(t *testing.T) {
 		{"few writes again", func() {}, 3, 1, true},
 		{"pinched", func() { s.budget.Pinch(true) }, 1, 60, false},
 		{"no longer", func() { s.budget.Pinch(false) }, 1, 60, true},
-		{"many slots", func() { s.budget.Hold(1 << 20) }, 1, 60, false},
-		{"few again", func() { s.budget.Hold(1 << 10) }, 1, 60, true},
+		{"many slots", func() { s.budget.SetSlots(1 << 20) }, 1, 60, false},
+		{"few again", func() { s.budget.SetSlots(1 << 10) }, 1, 60, true},
 	} {
 		step.change()
 		if s.write(t, step.batches, step.writes); (s.budget.FixedBaseBytes() > 0) != step.want {
@@ -144,7 +144,7 @@ func TestScarceMemoryIsSpentOnlyOnTheOldStatesOfHotOrQuietShards(t *testing.T) {
 		{"scarce and quiet", 1 << 20, 0, 1, false, true},
 		{"scarce and hot", 1 << 20, 60, 10, false, true},
 	} {
-		s.budget.Hold(step.slots)
+		s.budget.SetSlots(step.slots)
 		for slot := range s.values.All() {
 			for range step.reads {
 				_, _ = s.primary.Open(s.seq, s.values, s.Data, slot)

@@ -55,7 +55,7 @@ func serve(s *store.Store, u *Unreplayed, request *wire.RepairRequest) (wire.Mes
 	case wire.CluesPart:
 		return serveClues(s, u, request)
 	}
-	v, err := s.Hold(request.Shard, request.Seq)
+	v, err := s.Retain(request.Shard, request.Seq)
 	if err != nil {
 		return nil, err
 	}

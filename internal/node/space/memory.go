@@ -68,7 +68,7 @@ func (m *Memory) ShortBytes() *atomic.Int64 { return &m.shortBytes }
 
 // Review fits the caches to the shards' pages, and lends the allowance what the store leaves.
 func (m *Memory) Review(pages Pages, allowance *pace.Allowance) {
-	m.terms.Hold(pages.Count)
+	m.terms.SetSlots(pages.Count)
 	for _, s := range m.shards.All() {
 		if s.Prover != nil {
 			s.Prover.ReviewFixedBases()

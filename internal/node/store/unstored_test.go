@@ -13,7 +13,7 @@ import (
 
 // given returns all that peers can get of a version.
 func given(t *testing.T, s *store.Store, shard uint32, seq uint64) (got []string) {
-	v, err := s.Hold(shard, seq)
+	v, err := s.Retain(shard, seq)
 	check(t, err)
 	endPage := func() bool { got = append(got, "end"); return true }
 	for _, first := range []int{0, v.SlotsUsed() / 2} {

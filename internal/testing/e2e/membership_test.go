@@ -77,7 +77,7 @@ func TestPinsKeepEpochsPastTheWindow(t *testing.T) {
 	Check(t, err)
 	held, pinned := abandoned+1, abandoned+2
 	awaitEpoch(t, c.Client, pinned)
-	release, err := op.Hold(t.Context(), held)
+	release, err := op.LeaseEpoch(t.Context(), held)
 	Check(t, err)
 	c.Run(t, "", "pin", fmt.Sprint(pinned)).want(t, 0, "is pinned")
 	c.Run(t, "", "pin", "1000000").want(t, exitRefused, "not sealed")

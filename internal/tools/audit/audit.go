@@ -26,8 +26,8 @@ const shardsPerCore = 3
 type Options struct {
 	Full     bool // recompute each commitment from the records
 	KeysOnly bool // with Full: take value hashes in place of values
-	// Hold, unless nil, keeps the epoch of a full audit provable until release is called.
-	Hold func(epoch uint64) (release func())
+	// Lease, unless nil, keeps the epoch of a full audit provable until release is called.
+	Lease func(epoch uint64) (release func())
 	// Progress, unless nil, is told of each shard that a full audit finishes.
 	Progress func(done, total int)
 }
@@ -52,8 +52,8 @@ func Run(ctx context.Context, c *client.Client, options Options, when ...client.
 	if err != nil || !options.Full {
 		return report, err
 	}
-	if options.Hold != nil {
-		defer options.Hold(report.Epoch)()
+	if options.Lease != nil {
+		defer options.Lease(report.Epoch)()
 	}
 	var mu sync.Mutex
 	done := 0

@@ -421,7 +421,7 @@ func (f *compaction) install() {
 	fresh := make([]*part, len(f.tables))
 	for i, t := range f.tables {
 		fresh[i] = &part{bound: boundOf(t.fence(0))}
-		s.hold(fresh[i], t)
+		s.setTable(fresh[i], t)
 	}
 	s.parts = slices.Replace(s.parts, first, first+len(f.parts), fresh...)
 	for i, p := range f.parts {

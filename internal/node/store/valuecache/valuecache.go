@@ -224,7 +224,7 @@ func (c *Cache) offer(hash *[sha256.Size]byte, value []byte, patient bool) {
 	l := s.list.Load()
 	x, tag := s.locate(hash)
 	if x.isFull() {
-		c.hold(s, x.rebuild(l.isLive))
+		c.charge(s, x.rebuild(l.isLive))
 	}
 	last := len(l.chunks) - 1
 	le.PutUint32(s.room, uint32(len(value)))
@@ -233,9 +233,9 @@ func (c *Cache) offer(hash *[sha256.Size]byte, value []byte, patient bool) {
 	s.room = s.room[size:]
 }
 
-// hold counts more memory for a stripe, or less, and charges the budget for what is not its own.
+// charge counts more memory for a stripe, or less, and charges the budget for what is not its own.
 // The caller holds the stripe's lock, as for addChunk and dropChunks.
-func (c *Cache) hold(s *valueStripe, bytes int) {
+func (c *Cache) charge(s *valueStripe, bytes int) {
 	before := max(s.heldBytes, c.stripeBytes)
 	s.heldBytes += bytes
 	c.budget.Values.Count(max(s.heldBytes, c.stripeBytes) - before)
@@ -250,14 +250,14 @@ func (c *Cache) addChunk(s *valueStripe, sizeBytes int) {
 	l := s.list.Load()
 	s.room = make([]byte, sizeBytes)
 	s.list.Store(&chunkList{append(l.chunks, s.room), l.first})
-	c.hold(s, sizeBytes)
+	c.charge(s, sizeBytes)
 }
 
 // dropChunks lets go of a stripe's oldest chunks, until it holds at most limitBytes and can number another.
 func (c *Cache) dropChunks(s *valueStripe, limitBytes int) {
 	l, n := s.list.Load(), 0
 	for ; n < len(l.chunks) && (s.heldBytes > limitBytes || len(l.chunks)-n >= mostChunks); n++ {
-		c.hold(s, -len(l.chunks[n]))
+		c.charge(s, -len(l.chunks[n]))
 	}
 	if n == len(l.chunks) {
 		s.room = nil
@@ -274,7 +274,7 @@ func (c *Cache) Shrink() (shrunk bool) {
 		if s.mu.Lock(); len(s.list.Load().chunks) > 0 && s.heldBytes > c.stripeBytes {
 			c.dropChunks(s, s.heldBytes-s.heldBytes/(4*len(s.index)))
 			// Each part takes its turn, since one that nothing is put into would never be rebuilt.
-			c.hold(s, s.index[s.shrinks%len(s.index)].rebuild(s.list.Load().isLive))
+			c.charge(s, s.index[s.shrinks%len(s.index)].rebuild(s.list.Load().isLive))
 			s.shrinks, shrunk = s.shrinks+1, true
 		}
 		s.mu.Unlock()

@@ -90,8 +90,8 @@ type Disk struct {
 	// unmarked are the dropped incarnations whose marks have found no room yet. The lock of edits guards it.
 	unmarked []rows.SetID
 
-	// holding is held while a version is read to be held.
-	holding   sync.Mutex
+	// retaining is held while a version is read to be retained.
+	retaining sync.Mutex
 	retracing atomic.Bool
 	mu        sync.RWMutex
 	shards    map[uint32]*history

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	HoldEpochs      = holdEpochs
+	RetainEpochs    = retainEpochs
 	ListIncrements  = listIncrements
 	MaxChainEdits   = maxChainEdits
 	MinEditsRoom    = minEditsRoom

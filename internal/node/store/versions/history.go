@@ -28,8 +28,8 @@ type history struct {
 	// incrementsLeft is how many more bytes of increments may be stored before the whole page list is again.
 	incrementsLeft int
 	// floor is the seq of the edit in force when the window starts.
-	floor uint64
-	holds []hold
+	floor    uint64
+	retained []retainedVersion
 	// notesFrom, unless zero, is the epoch from which edits stay for their notes, outside the window too.
 	notesFrom uint64
 	// replaced are edits that a repair wrote anew, and that stay for notes which it may have failed to read.
@@ -94,8 +94,8 @@ type era struct {
 	lo, hi []byte
 }
 
-// A hold keeps a version until the window starts after an epoch.
-type hold struct {
+// A retainedVersion is kept until the window starts after an epoch.
+type retainedVersion struct {
 	version    *Version
 	untilEpoch uint64
 }
@@ -267,13 +267,13 @@ func (s *Disk) inMemory(shard uint32, seq uint64) (v *Version) {
 	s.viewHistory(shard, func(h *history) {
 		if h.newest != nil && h.newest.Seq() == seq {
 			v = h.newest
-		} else if i := h.holdOf(seq); i >= 0 {
-			v = h.holds[i].version
+		} else if i := h.retainedAt(seq); i >= 0 {
+			v = h.retained[i].version
 		}
 	})
 	return v
 }
 
-func (h *history) holdOf(seq uint64) int {
-	return slices.IndexFunc(h.holds, func(x hold) bool { return x.version.Seq() == seq })
+func (h *history) retainedAt(seq uint64) int {
+	return slices.IndexFunc(h.retained, func(x retainedVersion) bool { return x.version.Seq() == seq })
 }

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// holdEpochs is how far the window may move before a Hold lapses.
-	holdEpochs = 30
-	// maxHolds bounds the versions held of one shard.
-	maxHolds = 8
+	// retainEpochs is how far the window may move before a Retain lapses.
+	retainEpochs = 30
+	// maxRetained bounds the versions retained of one shard.
+	maxRetained = 8
 	// A list of edits may always have room for minEditsRoom more.
 	minEditsRoom = 32
 )
@@ -23,10 +23,10 @@ const (
 // ErrNotYet is the ErrNotKept of a version that is later than the shard's last. It may yet be committed.
 var ErrNotYet = fmt.Errorf("%w yet", state.ErrNotKept)
 
-// Hold is At, and keeps the version from being pruned for a while. Calling it again
+// Retain is At, and keeps the version from being pruned for a while. Calling it again
 // is cheap and extends the time, so a repair that outlasts the proof window still finishes.
 // It also gives a version that a Commit has failed to store.
-func (s *Disk) Hold(shard uint32, seq uint64) (*Version, error) {
+func (s *Disk) Retain(shard uint32, seq uint64) (*Version, error) {
 	if v := s.Expected(shard, seq); v != nil {
 		return v, nil
 	}
@@ -36,20 +36,20 @@ func (s *Disk) Hold(shard uint32, seq uint64) (*Version, error) {
 	v := s.inMemory(shard, seq)
 	if v == nil {
 		// New mirrors all ask for one version at once, and one of them reads it.
-		s.holding.Lock()
-		defer s.holding.Unlock()
+		s.retaining.Lock()
+		defer s.retaining.Unlock()
 		var err error
 		if v, err = s.at(shard, seq); err != nil {
 			return nil, err
 		}
 	}
 	s.withHistory(v.Shard(), func(h *history) {
-		if i := h.holdOf(v.Seq()); i >= 0 {
-			h.holds = slices.Delete(h.holds, i, i+1)
-		} else if len(h.holds) == maxHolds {
-			h.holds = slices.Delete(h.holds, 0, 1)
+		if i := h.retainedAt(v.Seq()); i >= 0 {
+			h.retained = slices.Delete(h.retained, i, i+1)
+		} else if len(h.retained) == maxRetained {
+			h.retained = slices.Delete(h.retained, 0, 1)
 		}
-		h.holds = append(h.holds, hold{v, s.oldestEpoch + holdEpochs})
+		h.retained = append(h.retained, retainedVersion{v, s.oldestEpoch + retainEpochs})
 	})
 	return v, nil
 }
@@ -62,7 +62,7 @@ func (s *Disk) Prune(shard uint32, oldestEpoch uint64, pinnedEpochs []uint64) {
 	var newestSeq uint64
 	s.withHistory(shard, func(h *history) {
 		s.moveWindow(oldestEpoch)
-		h.holds = slices.DeleteFunc(h.holds, func(x hold) bool { return x.untilEpoch < oldestEpoch })
+		h.retained = slices.DeleteFunc(h.retained, func(x retainedVersion) bool { return x.untilEpoch < oldestEpoch })
 		if floor := h.editAt(oldestEpoch); floor >= 0 {
 			s.pruneEdits(h, floor, pinnedEpochs)
 			h.forgetBefore(&s.budget.History, h.floor)
@@ -84,8 +84,8 @@ func (s *Disk) KeepNotes(shard uint32, afterEpoch uint64) {
 func (s *Disk) moveWindow(oldestEpoch uint64) {
 	if s.oldestEpoch == 0 {
 		for _, h := range s.shards {
-			for i := range h.holds {
-				h.holds[i].untilEpoch = oldestEpoch + holdEpochs // taken before the window was known
+			for i := range h.retained {
+				h.retained[i].untilEpoch = oldestEpoch + retainEpochs // taken before the window was known
 			}
 		}
 	}
@@ -124,7 +124,7 @@ func (h *history) wanted(floor int, pinnedEpochs []uint64) []bool {
 	return wanted
 }
 
-// pruneEdits forgets the edits before the index floor that are neither pinned nor held,
+// pruneEdits forgets the edits before the index floor that are neither pinned nor retained,
 // except those that a later page list builds on, or whose notes are kept. The caller holds mu.
 func (s *Disk) pruneEdits(h *history, floor int, pinnedEpochs []uint64) {
 	wanted := h.wanted(floor, pinnedEpochs)
@@ -132,7 +132,7 @@ func (s *Disk) pruneEdits(h *history, floor int, pinnedEpochs []uint64) {
 	first := floor // of the edits that stay, which are moved up over the others
 	for i := floor - 1; i >= 0; i-- {
 		st := h.edits[i]
-		st.pruned = st.pruned || !wanted[i] && h.holdOf(st.seq) < 0
+		st.pruned = st.pruned || !wanted[i] && h.retainedAt(st.seq) < 0
 		next := h.edits[first]
 		// Only the range before a split tells NotesOf that the split's note is the upper half's too.
 		beforeSplit := next.adjacent && h.keepsNote(next) && h.eraOf(st.seq) != h.eraOf(next.seq)

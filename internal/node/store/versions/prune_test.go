@@ -61,7 +61,7 @@ func TestPrunedVersionIsNotDamage(t *testing.T) {
 	s := openStore(t, vfs.NewMem(), options)
 	old := seal(t, s, s.Empty(0, nil, nil), puts(0, 20, []byte("old")))
 	v := seal(t, s, old, puts(0, 20, []byte("new")))
-	if _, err := s.Hold(old.Shard(), old.Seq()); err != nil {
+	if _, err := s.Retain(old.Shard(), old.Seq()); err != nil {
 		t.Fatal(err)
 	}
 	s.Prune(0, 2, nil)
@@ -69,7 +69,7 @@ func TestPrunedVersionIsNotDamage(t *testing.T) {
 	if _, err := contents(s, old); err != nil {
 		t.Errorf("a held version gave %v", err)
 	}
-	s.Prune(0, 3+versions.HoldEpochs, nil)
+	s.Prune(0, 3+versions.RetainEpochs, nil)
 	tidy(t, s)
 	_, atErr := s.At(0, 1)
 	_, readErr := contents(s, old)

@@ -14,7 +14,7 @@ import (
 // This file lets readers and peers have the sealed versions that a Commit is late with, or had no room for.
 // All holders of a shard may be full, and then only a peer's copy lets it go on.
 
-// Expect makes the edits of a coming Commit known to Expected and Hold.
+// Expect makes the edits of a coming Commit known to Expected and Retain.
 // It never waits for the disk, and may run beside that Commit.
 func (s *Disk) Expect(edits []VersionEdit) {
 	for _, st := range edits {
