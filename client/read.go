@@ -343,7 +343,7 @@ func (r *read) conclude(answer *Answer, err error) (*Answer, error) {
 // epoch. An epoch that only the caller vouches for does not count.
 func (r *read) witness(key []byte, epoch uint64, whole bool) {
 	if r.root == nil || epoch <= r.client.log.signed.Load() {
-		r.client.router.Witness(key, epoch, whole)
+		r.client.router.NoteRead(key, epoch, whole)
 	}
 }
 

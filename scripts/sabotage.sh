@@ -292,7 +292,7 @@ sabotage "the check of a page against its digest" 'want ErrDamaged|Load gave' \
 	internal/node/store/gather/hasher.go 'if h.Matches(params, v, i, e) {' 'if h.Matches(params, v, i, e) || true {'
 
 sabotage "the check of a known page's leaves" 'want ErrDamaged' \
-	internal/node/store/pages/pagecache.go 'b.marks[slot] == digest[0]^leafSum' 'true'
+	internal/node/store/pages/pagecache.go 'b.leafSums[slot] == digest[0]^leafSum' 'true'
 
 sabotage "the checksum of a partial version's digests" 'wrong digest' \
 	internal/node/store/versions/trail.go ' || disk.Sum(p.Data) != p.Sum' ''

@@ -60,8 +60,8 @@ func (r *Router) FloorOf(key []byte) uint64 {
 	return r.highest.Load()
 }
 
-// Witness records that this client has read key at epoch, or with whole any of its shard's keys.
-func (r *Router) Witness(key []byte, epoch uint64, whole bool) {
+// NoteRead records that this client has read key at epoch, or with whole any of its shard's keys.
+func (r *Router) NoteRead(key []byte, epoch uint64, whole bool) {
 	r.swap.RLock()
 	defer r.swap.RUnlock()
 	Raise(&r.highest, epoch)

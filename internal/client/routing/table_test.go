@@ -64,7 +64,7 @@ func TestAnUpdateRemovesAbsorbedShards(t *testing.T) {
 		{[]wire.Route{{Shard: 1, Lo: m}, {Shard: 3, Lo: g, Hi: m}, {Hi: g}}, []uint32{0, 3, 1}},
 		{[]wire.Route{{}}, []uint32{0}},
 	} {
-		r.Witness([]byte("n"), uint64(i), false)
+		r.NoteRead([]byte("n"), uint64(i), false)
 		if err := r.install(r.current.Load(), &wire.Map{Version: uint64(i + 1), Routes: step.routes}, nil, d, 0); err != nil {
 			t.Fatalf("update %d: %v", i, err)
 		}

@@ -329,7 +329,7 @@ func (p *Prover) thinned(all []entry) entry {
 	}
 	if i := slices.IndexFunc(all[1:], func(e entry) bool { return e.isLive }); i >= 0 && v.checked.Load() {
 		if e.replaced = v.live.replacedBy(all[1+i].version.live, p.slice.checker.familySlots(), most); e.replaced != nil {
-			e.replacedBytes = int32(len(e.replaced.marks) * replacedTermBytes)
+			e.replacedBytes = int32(len(e.replaced.names) * replacedTermBytes)
 		}
 	}
 	return e

@@ -11,22 +11,22 @@ import (
 // need not multiply them again. A term is found by its slot and its value, never by
 // its place in the history, so any of them may be dropped and none can be misapplied.
 
-// A mark names a term: its slot, above the first markBits of its value. Values are
+// A termName stands for a term: its slot, above the first nameBits of its value. Values are
 // hashes, and a leaf with a term of another value would not add up.
-type mark uint64
+type termName uint64
 
-const markBits = 40
+const nameBits = 40
 
-func markOf(slot uint32, value *Scalar) mark {
-	return mark(slot)<<markBits | mark(value[0]&(1<<markBits-1))
+func nameOf(slot uint32, value *Scalar) termName {
+	return termName(slot)<<nameBits | termName(value[0]&(1<<nameBits-1))
 }
 
-func (m mark) slot() int { return int(m >> markBits) }
+func (m termName) slot() int { return int(m >> nameBits) }
 
 // replacedTerms are those of a state's slots that the next state changed.
 type replacedTerms struct {
-	marks  []mark  // ascending
-	points []Point // for each mark its U and its P
+	names  []termName // ascending
+	points []Point    // for each name its U and its P
 }
 
 const replacedTermBytes = 8 + 2*pointBytes
@@ -46,14 +46,14 @@ func (l *liveTerms) replacedBy(next *liveTerms, radix, most int) *replacedTerms 
 	if len(slots) > most {
 		return nil
 	}
-	marks := make([]mark, 0, len(slots))
+	names := make([]termName, 0, len(slots))
 	for _, slot := range slots {
 		if value := l.values.Get(slot); !value.IsZero() && l.leaves[int(slot)/radix] != nil {
-			marks = append(marks, markOf(slot, &value))
+			names = append(names, nameOf(slot, &value))
 		}
 	}
-	r := &replacedTerms{marks, make([]Point, 0, 2*len(marks))}
-	for _, m := range marks {
+	r := &replacedTerms{names, make([]Point, 0, 2*len(names))}
+	for _, m := range names {
 		t := split(l.leaves[m.slot()/radix])
 		r.points = append(r.points, t.u[m.slot()%radix], t.p[m.slot()%radix])
 	}
@@ -107,10 +107,10 @@ func (g *gathering) takeLive(l *liveTerms) {
 }
 
 func (g *gathering) takeReplaced(r *replacedTerms) {
-	i, _ := slices.BinarySearch(r.marks, mark(g.first)<<markBits)
-	for ; i < len(r.marks) && r.marks[i].slot() < g.first+len(g.leaf)/2; i++ {
-		slot := r.marks[i].slot()
-		if digit := slot - g.first; g.wanted>>digit&1 == 1 && r.marks[i] == markOf(uint32(slot), &g.values[digit]) {
+	i, _ := slices.BinarySearch(r.names, termName(g.first)<<nameBits)
+	for ; i < len(r.names) && r.names[i].slot() < g.first+len(g.leaf)/2; i++ {
+		slot := r.names[i].slot()
+		if digit := slot - g.first; g.wanted>>digit&1 == 1 && r.names[i] == nameOf(uint32(slot), &g.values[digit]) {
 			g.take(digit, &r.points[2*i], &r.points[2*i+1])
 		}
 	}

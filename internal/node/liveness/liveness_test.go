@@ -61,13 +61,13 @@ func TestOneThatGaveUpALivingPeerIsDoubtedForAWhile(t *testing.T) {
 }
 
 // No grace would have covered it, and more would only slow the next failover. The sealers' budget deals with such peers.
-func TestAnOutageEarnsNoPatienceAndItsWitnessNoDoubt(t *testing.T) {
-	var witness Peer
+func TestAnOutageEarnsNoPatienceAndItsObserverNoDoubt(t *testing.T) {
+	var observer Peer
 	r := &run{Peer: Meet(0)}
 	r.pulses(1, beat, wire.Pulse{Epoch: 1})
-	witness.GiveUp(&r.Peer)
+	observer.GiveUp(&r.Peer)
 	r.pulses(1, beat+maxPulseGrace, wire.Pulse{Epoch: 1})
-	if left, believed := r.Deadline()-r.now, witness.MayGiveUp(&r.Peer, r.now); left != beat+pulseGrace || !believed {
-		t.Errorf("it has %v left, and its witness is believed: %v", left, believed)
+	if left, believed := r.Deadline()-r.now, observer.MayGiveUp(&r.Peer, r.now); left != beat+pulseGrace || !believed {
+		t.Errorf("it has %v left, and its observer is believed: %v", left, believed)
 	}
 }

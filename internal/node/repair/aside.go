@@ -35,9 +35,9 @@ type Asides struct {
 
 type folder struct {
 	*store.Aside
-	// heads has the last batch of each shard, and gaps what could not be read, when it was last opened.
+	// heads has the last batch of each shard, and holes what could not be read, when it was last opened.
 	heads   map[uint32]uint64 // nil before that
-	gaps    []store.Gap
+	holes   []store.Hole
 	turn    int
 	probeAt time.Duration
 	// thinned has the shards whose tables have been deleted, and emptied says that all its files have been.
@@ -81,11 +81,11 @@ func (a *Asides) tryEach(likely func(*folder) bool, work func(old *store.Store) 
 func (f *folder) ensureOpen(now func() time.Duration) error {
 	if f.open == nil {
 		began := now()
-		s, gaps, err := f.Open()
+		s, holes, err := f.Open()
 		if err != nil {
 			return err
 		}
-		f.open, f.gaps, f.heads = &opened{Store: s, users: 1}, gaps, map[uint32]uint64{}
+		f.open, f.holes, f.heads = &opened{Store: s, users: 1}, holes, map[uint32]uint64{}
 		f.probeAt = now() + reopenRest*(now()-began)
 		for _, shard := range s.Shards() {
 			f.heads[shard], _ = s.StoredSeq(shard)
@@ -245,7 +245,7 @@ func (a *Asides) Review() (shards []uint32, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, f := range a.folders {
-		if f.turn++; f.heads == nil || len(f.gaps) > 0 && a.now() >= f.probeAt && f.ReadsAgain(f.gaps[f.turn%len(f.gaps)]) {
+		if f.turn++; f.heads == nil || len(f.holes) > 0 && a.now() >= f.probeAt && f.ReadsAgain(f.holes[f.turn%len(f.holes)]) {
 			f.shut()
 			err = errors.Join(err, f.ensureOpen(a.now))
 		} else if f.open != nil && f.open.users == 1 && a.now()-f.open.usedAt >= idleTime {

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxRootWitnesses is how many nodes are asked for each root.
-	maxRootWitnesses = 16
+	// maxRootSources is how many nodes are asked for each root.
+	maxRootSources = 16
 	// maxEpochLeap bounds the roots fetched because one node named a far epoch.
 	maxEpochLeap = 10_000
 	// auditWorkers is how many shards' pages are fetched at once.
@@ -80,7 +80,7 @@ func (r *Recorder) fetchMissingRoots(ctx context.Context) bool {
 		delete(b.missing, epoch)
 		b.mu.Unlock()
 		if r.ctx.Err() == nil {
-			for _, node := range sample(r.layout.Load().Nodes, maxRootWitnesses) {
+			for _, node := range sample(r.layout.Load().Nodes, maxRootSources) {
 				r.watching.Go(func() { r.askForRoots(node.URL, epoch) })
 			}
 		}

@@ -171,7 +171,7 @@ func TestAfterAFullStopEachShardIsServedAtTheNewestEpochThatAMemberHas(t *testin
 	c.finish()
 }
 
-func TestWithoutSealersALiarIsNoWitness(t *testing.T) {
+func TestWithoutSealersALiarIsNotBelieved(t *testing.T) {
 	for name, forge := range map[string]func(*wire.Notice){
 		"a later cut":      func(n *wire.Notice) { n.Shards[0].Cut.Seq += 100 },
 		"other members":    func(n *wire.Notice) { n.Shards[0].Members = []wire.Peer{1, 2} },

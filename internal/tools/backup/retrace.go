@@ -35,7 +35,7 @@ func (l layout) end(i int) []byte {
 	return l.hi
 }
 
-func (l layout) records(parts *shelf, i int) ([]page.Record, error) {
+func (l layout) records(parts *partReader, i int) ([]page.Record, error) {
 	return parts.records(l.pages[i].Lo, page.MinBound(l.end(i), l.recordsHi))
 }
 
@@ -58,7 +58,7 @@ func (l layout) narrow(lo, hi []byte) layout {
 }
 
 type retracer struct {
-	parts              *shelf
+	parts              *partReader
 	slots, pageRecords int
 }
 

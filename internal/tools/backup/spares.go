@@ -78,7 +78,7 @@ func (s *Spares) Repair(state *wire.ShardState, run func(repair.Call) error) boo
 
 // try offers each way in which the shard's pages may have come from those of the parts, until one is the sealed one.
 func (s *Spares) try(state *wire.ShardState, run func(repair.Call) error) error {
-	parts, err := openShelf(s.Dir, state.Shard, s.Params.Shape)
+	parts, err := newPartReader(s.Dir, state.Shard, s.Params.Shape)
 	if err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func (s *Spares) try(state *wire.ShardState, run func(repair.Call) error) error 
 }
 
 // offer runs a repair from a stand-in for a peer that has the parts' records in the given pages.
-func (s *Spares) offer(parts *shelf, shard uint32, l layout, run func(repair.Call) error) error {
+func (s *Spares) offer(parts *partReader, shard uint32, l layout, run func(repair.Call) error) error {
 	pages := slices.Clone(l.pages)
 	for i := range pages {
 		p := &pages[i]

@@ -15,20 +15,20 @@ import (
 type Salvage struct {
 	vfs.FS
 	mu sync.Mutex
-	// gaps are reads for which it gave zeros, since the last TakeGaps.
-	gaps  []Gap
+	// holes are reads for which it gave zeros, since the last TakeHoles.
+	holes []Hole
 	taken bool
 }
 
-// A Gap is a place in a file that a Salvage could not read.
-type Gap struct {
+// A Hole is a place in a file that a Salvage could not read.
+type Hole struct {
 	Path   string
 	At     int64
 	Length int
 }
 
 // ReadsAgain reports whether the disk now gives that place.
-func (g Gap) ReadsAgain(fs vfs.FS) bool {
+func (g Hole) ReadsAgain(fs vfs.FS) bool {
 	if _, err := fs.Stat(g.Path); err != nil {
 		return false
 	}
@@ -41,23 +41,23 @@ func (g Gap) ReadsAgain(fs vfs.FS) bool {
 	return n == g.Length
 }
 
-// TakeGaps returns the gaps so far. Later ones are not remembered.
-func (s *Salvage) TakeGaps() []Gap {
+// TakeHoles returns the holes so far. Later ones are not remembered.
+func (s *Salvage) TakeHoles() []Hole {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.taken = true
-	return slices.Clip(s.gaps)
+	return slices.Clip(s.holes)
 }
 
 // forgives reports whether err is a failed read, and if so notes its place.
-func (s *Salvage) forgives(err error, place Gap) bool {
+func (s *Salvage) forgives(err error, place Hole) bool {
 	if !IsFailedRead(err) {
 		return false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.taken {
-		s.gaps = append(s.gaps, place)
+		s.holes = append(s.holes, place)
 	}
 	return true
 }
@@ -79,7 +79,7 @@ func (s *Salvage) ReadFile(path string) ([]byte, error) {
 // Stat takes a file that the disk will not describe for an empty one.
 func (s *Salvage) Stat(path string) (vfs.FileInfo, error) {
 	info, err := s.FS.Stat(path)
-	if !errors.Is(err, os.ErrNotExist) && s.forgives(err, Gap{Path: path}) {
+	if !errors.Is(err, os.ErrNotExist) && s.forgives(err, Hole{Path: path}) {
 		return emptyInfo{}, nil
 	}
 	return info, err
@@ -177,7 +177,7 @@ func (f *salvagedFile) ReadAt(p []byte, at int64) (int, error) {
 		end := min(len(p), done+blockBytes-int(place%blockBytes))
 		if err := f.fill(p[done:end], place); err == nil {
 			badBytes = 0
-		} else if f.from.forgives(err, Gap{f.path, place, end - done}) {
+		} else if f.from.forgives(err, Hole{f.path, place, end - done}) {
 			end = min(len(p), end+badBytes/8/blockBytes*blockBytes)
 			clear(p[done:end])
 			badBytes += end - done

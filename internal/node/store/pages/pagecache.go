@@ -73,8 +73,8 @@ type ShardCache struct {
 	// missedAt has, by slot, the cache's count of misses when the page was last read from disk. It is
 	// odd if that came early.
 	missedAt []uint32
-	// marks has, by slot, a digest mixed with the sum of that page's leaves.
-	marks []uint64
+	// leafSums has, by slot, a digest mixed with the sum of that page's leaves.
+	leafSums []uint64
 	crownTable
 }
 
@@ -276,9 +276,9 @@ func (b *ShardCache) Empty() {
 	defer b.mu.Unlock()
 	if b.count == 0 {
 		b.dropCrowns()
-		b.cache.Indexes.Count(-cap(b.pages)*int(unsafe.Sizeof(new(cachedPage))) - cap(b.missedAt)*4 - cap(b.marks)*8)
+		b.cache.Indexes.Count(-cap(b.pages)*int(unsafe.Sizeof(new(cachedPage))) - cap(b.missedAt)*4 - cap(b.leafSums)*8)
 		b.cache.slots.Add(-int64(len(b.missedAt)))
-		b.pages, b.missedAt, b.marks = nil, nil, nil
+		b.pages, b.missedAt, b.leafSums = nil, nil, nil
 	}
 }
 
@@ -363,8 +363,8 @@ func (b *ShardCache) admits(slot uint32, sizeBytes int) bool {
 
 // remember notes the sum of the leaves from which a digest was computed. The caller holds mu.
 func (b *ShardCache) remember(slot uint32, digest *scheme.Scalar, leafSum uint64) {
-	b.marks = reach(b.marks, slot, &b.cache.Indexes)
-	b.marks[slot] = digest[0] ^ leafSum
+	b.leafSums = reach(b.leafSums, slot, &b.cache.Indexes)
+	b.leafSums[slot] = digest[0] ^ leafSum
 }
 
 // knows reports whether leaves with that sum have given the digest before, so that their tree
@@ -373,7 +373,7 @@ func (b *ShardCache) remember(slot uint32, digest *scheme.Scalar, leafSum uint64
 func (b *ShardCache) knows(slot uint32, digest *scheme.Scalar, leafSum uint64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return int(slot) < len(b.marks) && b.marks[slot] == digest[0]^leafSum
+	return int(slot) < len(b.leafSums) && b.leafSums[slot] == digest[0]^leafSum
 }
 
 func (b *ShardCache) noteRead() {

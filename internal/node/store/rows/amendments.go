@@ -14,7 +14,7 @@ import (
 // them to the pending rows, which needs no room on the disk, and has compactions make the result permanent.
 
 // These start a void, and the seq of a retraction. They are lengths of keys that no Row has.
-const voidMark, retractionMark = "\x00\x00", "\xff\xff"
+const voidTag, retractionTag = "\x00\x00", "\xff\xff"
 
 // A void deletes, in the batch seq, every record in [lo, hi) that has no row of that batch.
 type void struct {
@@ -35,11 +35,11 @@ func (v *void) Walk(c *codec.C) {
 // applies a retraction, and adds a void to those that are applied after the replay.
 func (s *Set) takeAmendment(at seglog.Position, body []byte, voids *[]void) bool {
 	at, body = at+seglog.Position(len(body)), body[recordRowsAt:]
-	if data, ok := bytes.CutPrefix(body, []byte(voidMark)); ok {
+	if data, ok := bytes.CutPrefix(body, []byte(voidTag)); ok {
 		if v := (void{set: s, at: at}); codec.Decode(slices.Clone(data), &v) == nil {
 			*voids = append(*voids, v)
 		}
-	} else if data, ok := bytes.CutPrefix(body, []byte(retractionMark)); ok && len(data) == 8 {
+	} else if data, ok := bytes.CutPrefix(body, []byte(retractionTag)); ok && len(data) == 8 {
 		after := binary.LittleEndian.Uint64(data)
 		s.retract(after)
 		*voids = slices.DeleteFunc(*voids, func(v void) bool { return v.set == s && v.seq > after })

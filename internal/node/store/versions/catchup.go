@@ -106,7 +106,7 @@ func (r *Rebuild) PutChanges(first int, changes [][]Change) (differing []uint32,
 			}
 			after, ok = h.MatchesAfresh(&s.params, v, i, e)
 		}
-		before, left := r.survey(h.Other, stored)
+		before, left := r.count(h.Other, stored)
 		if ok && len(left) > 0 {
 			var sound []rows.Item
 			sound, failure = g.SoundItems(left)
@@ -144,8 +144,8 @@ func lacked(changes []rows.Change, e entries) []rows.Change {
 	})
 }
 
-// survey counts the entries that were made of stored, and returns the rows that are left over.
-func (r *Rebuild) survey(e entries, stored []rows.Item) (t state.Totals, left []rows.Item) {
+// count counts the entries that were made of stored, and returns the rows that are left over.
+func (r *Rebuild) count(e entries, stored []rows.Item) (t state.Totals, left []rows.Item) {
 	for ; len(e) > 0; e = e.Rest() {
 		if t.Add(1, e.RecordBytes()); r.leftOver(rows.Item{Row: e.Row()}) {
 			item, _ := rows.Find(stored, e.Key())

@@ -87,8 +87,8 @@ type Disk struct {
 	damaged func(shard uint32, err error)
 	orAside func(err error, shard uint32, seq uint64, read func(old *Disk) error) error
 
-	// unmarked are the dropped incarnations whose marks have found no room yet. The lock of edits guards it.
-	unmarked []rows.SetID
+	// tombstones are those of dropped incarnations that have found no room yet. The lock of edits guards it.
+	tombstones []rows.SetID
 
 	// retaining is held while a version is read to be retained.
 	retaining sync.Mutex

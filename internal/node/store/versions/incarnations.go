@@ -87,7 +87,7 @@ func (l *incarnations) ended(id rows.SetID) bool {
 
 // adopt makes the histories from what both logs and the tables hold.
 func (s *Disk) adopt(found map[uint32]*incarnations) {
-	// A crash may have kept a Drop's mark from following the records of its relics.
+	// A crash may have kept a Drop's tombstone from following the records of its relics.
 	s.relics = slices.DeleteFunc(s.relics, func(r relic) bool {
 		l := found[shardOf(r.id)]
 		return l != nil && l.current == r.id && !l.dropped

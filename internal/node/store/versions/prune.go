@@ -178,8 +178,8 @@ func (s *Disk) Drop(shard uint32) error {
 	if gone == nil {
 		return nil
 	}
-	// The mark outlasts the shard's edits, since the log is cleaned oldest first.
-	s.unmarked = append(s.unmarked, gone.set.ID)
+	// The tombstone outlasts the shard's edits, since the log is cleaned oldest first.
+	s.tombstones = append(s.tombstones, gone.set.ID)
 	err := s.appendEdits(func() {})
 	if errors.Is(err, state.ErrDiskFull) {
 		err = nil
@@ -194,11 +194,11 @@ func (s *Disk) Drop(shard uint32) error {
 	return nil
 }
 
-// appendEdits is the log's Append, after the marks of dropped incarnations. The caller holds its lock.
+// appendEdits is the log's Append, after the tombstones of dropped incarnations. The caller holds its lock.
 func (s *Disk) appendEdits(write func()) error {
 	relics := map[NoteName]editRef{}
 	err := s.edits.Append(func() {
-		for _, id := range s.unmarked {
+		for _, id := range s.tombstones {
 			s.putRelics(id, relics)
 			s.edits.Put(codec.Append(nil, &storedEdit{set: id, link: dropped}), 0)
 		}
@@ -207,7 +207,7 @@ func (s *Disk) appendEdits(write func()) error {
 	if err != nil {
 		return err
 	}
-	s.unmarked = nil
+	s.tombstones = nil
 	for name, at := range relics {
 		s.mu.Lock()
 		s.putOnShelf(name, at)

@@ -17,7 +17,7 @@ import (
 // The shelf has the notes that belong to no edit. They lie in the log of edits too, but stay
 // whatever becomes of any shard, and are found by name.
 
-// shelfSet marks their records. It is no shard's.
+// shelfSet is the set of their records. It is no shard's.
 const shelfSet = ^rows.SetID(0)
 
 // A NoteName stands for a note's content.

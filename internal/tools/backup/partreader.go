@@ -23,19 +23,19 @@ var (
 	errLacksKeys = damaged(errors.New("the part lacks some of the shard's keys"))
 )
 
-// A shelf reads records from the parts in a folder, one segment at a time. It checks no proof.
-type shelf struct {
+// A partReader reads records from the parts in a folder, one segment at a time. It checks no proof.
+type partReader struct {
 	shape    scheme.Shape
 	own      string   // the path of the part under the shard's number
 	unopened []string // with own first
-	opened   []*shelved
+	opened   []*openedPart
 	lacking  error // what to say of a key that none of those has
 
 	loaded *segmentAt // the one in runs
 	runs   []proof.Run
 }
 
-type shelved struct {
+type openedPart struct {
 	verify.Shard
 	path  string
 	epoch uint64
@@ -49,9 +49,9 @@ type segmentAt struct {
 	offset int64
 }
 
-// openShelf prefers the part under the shard's number, though that may be of an earlier shard with other keys.
-func openShelf(dir string, shard uint32, shape scheme.Shape) (*shelf, error) {
-	s := &shelf{shape: shape, own: partPath(dir, shard), lacking: errNoPart}
+// newPartReader prefers the part under the shard's number, though that may be of an earlier shard with other keys.
+func newPartReader(dir string, shard uint32, shape scheme.Shape) (*partReader, error) {
+	s := &partReader{shape: shape, own: partPath(dir, shard), lacking: errNoPart}
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
 		if path := filepath.Join(dir, entry.Name()); path == s.own {
@@ -64,7 +64,7 @@ func openShelf(dir string, shard uint32, shape scheme.Shape) (*shelf, error) {
 }
 
 // find returns the first part whose range has key.
-func (s *shelf) find(key []byte) (*shelved, error) {
+func (s *partReader) find(key []byte) (*openedPart, error) {
 	for i := 0; ; i++ {
 		for i == len(s.opened) {
 			if err := s.openNext(); err != nil {
@@ -77,7 +77,7 @@ func (s *shelf) find(key []byte) (*shelved, error) {
 	}
 }
 
-func (s *shelf) openNext() error {
+func (s *partReader) openNext() error {
 	if len(s.unopened) == 0 {
 		return s.lacking
 	}
@@ -86,7 +86,7 @@ func (s *shelf) openNext() error {
 	err := withPart(path, func(p *part) error {
 		signed, err := verify.ParseSignedRoot(p.signedRoot)
 		if err == nil {
-			s.opened = append(s.opened, &shelved{Shard: p.shard, path: path, epoch: signed.Epoch})
+			s.opened = append(s.opened, &openedPart{Shard: p.shard, path: path, epoch: signed.Epoch})
 		}
 		return err
 	})
@@ -98,7 +98,7 @@ func (s *shelf) openNext() error {
 }
 
 // index notes where a part's segments and pages start.
-func (s *shelf) index(p *shelved) error {
+func (s *partReader) index(p *openedPart) error {
 	if p.pages != nil {
 		return nil
 	}
@@ -125,7 +125,7 @@ func (s *shelf) index(p *shelved) error {
 	})
 }
 
-func (s *shelf) read(p *part, offset int64) (runs []proof.Run, next int64, err error) {
+func (s *partReader) read(p *part, offset int64) (runs []proof.Run, next int64, err error) {
 	segment, next, err := readItem(p.file, offset)
 	if err == nil {
 		runs, err = proof.ParseRange(segment, s.shape)
@@ -135,7 +135,7 @@ func (s *shelf) read(p *part, offset int64) (runs []proof.Run, next int64, err e
 }
 
 // from returns the cells of one run, from that which holds key on.
-func (s *shelf) from(key []byte) ([]proof.Cell, error) {
+func (s *partReader) from(key []byte) ([]proof.Cell, error) {
 	p, err := s.find(key)
 	if err != nil {
 		return nil, err
@@ -160,7 +160,7 @@ func (s *shelf) from(key []byte) ([]proof.Cell, error) {
 }
 
 // records returns those in [lo, hi).
-func (s *shelf) records(lo, hi []byte) (records []page.Record, err error) {
+func (s *partReader) records(lo, hi []byte) (records []page.Record, err error) {
 	for key := lo; ; {
 		cells, err := s.from(key)
 		if err != nil {
@@ -180,7 +180,7 @@ func (s *shelf) records(lo, hi []byte) (records []page.Record, err error) {
 }
 
 // values returns those of the first few records, up to the end of a segment.
-func (s *shelf) values(records []page.Record) (wire.Message, error) {
+func (s *partReader) values(records []page.Record) (wire.Message, error) {
 	reply := new(wire.RepairValues)
 	for _, record := range records {
 		loaded := s.loaded
