@@ -3,53 +3,46 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (34)
-
-### Wrong answer
-
-- [After misdated roots, `--at` can choose the wrong root for a time when the clocks were right](bugs/at-misses-the-root-after-clocks-step-back.md)
-- [A node that was cut off made `--at` prove a wrong value](bugs/cut-off-node-hides-a-step-back.md)
-- [A liar that is a config's only seed or front can make a watch skip epochs](bugs/lone-liar-makes-a-watch-skip.md)
-- [In a small registry, old disks on all sealers and one emptied node can give an epoch two roots](bugs/old-sealers-and-one-empty-node-fork.md)
-
-### Security
-
-- [One of three sealers that has missed a retirement, and has nobody to ask, believes the retired sealer](bugs/emptied-sealer-believes-a-retired-one.md)
-- [Expired epochs came back with an archive that had been down](bugs/expired-epochs-come-back.md)
-- [A dishonest primary can drop writes for as long as it leads](bugs/primary-censors-for-ever.md)
-- [A dishonest primary can apply a write that it has called refused](bugs/refused-write-is-applied-later.md)
-- [One retired sealer can give false seats to a process that returns from a folder of format 4](bugs/retired-sealer-captures-first-folder.md)
-
-### Hang
-
-- [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
-- [`roll.sh` takes a replaced sealer's leftover folder for a sealer that is down](bugs/roll-waits-for-a-replaced-sealer.md)
+## Bugs: open (19)
 
 ### Broken promise
 
-- [Without the sealers' list, `--at` needs the header of every root since its time](bugs/at-needs-every-header-without-the-list.md)
-- [In format 4, `--at` refuses a client whose clock is over 10 s off, after an outage](bugs/at-refuses-after-an-outage.md)
 - [A burst of transactions can make another publisher's plain writes miss a seal](bugs/burst-of-transactions-delays-plain-writes.md)
 - [A transaction could take far longer than the manual's 54 s](bugs/commit-outlasts-its-patience.md)
 - [Copies after the loss of many machines make other writes late](bugs/copies-make-acknowledgements-late.md)
 - [A write port with more busy connections than places cuts writes off, and keeps newcomers waiting](bugs/crowded-write-port-cuts-writes.md)
-- [A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine](bugs/early-invitation-splits-a-machine.md)
 - [A write takes over 5 s when the leading sealer's site is cut off from two distant ones](bugs/far-leaders-site-holds-writes.md)
 - [At the full size, the limits do not return after a power cut everywhere while the load lasts](bugs/full-size-recovers-slowly.md)
 - [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
 - [At the full size, a hot shard's first mirrors and its splits delay the writes of other shards](bugs/hot-shard-delays-other-writes.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [A hot shard that is read at many epochs is not steady](bugs/hot-shard-unsteady-over-epochs.md)
-- [While no sealer is up, the last epochs may not be provable](bugs/last-epochs-need-a-sealer.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [Starved of CPU, nodes and sealers with thousands of shards pass their least budget](bugs/overload-passes-the-least-budget.md)
 - [A starved client's transactions end as `conflict`, because their parts keep missing each other](bugs/parts-fall-out-of-step.md)
-- [With a pin, added nodes do not end `memory_full`](bugs/pin-makes-added-nodes-useless.md)
 - [With few pages, plain writes to the keys of some transactions slow all transactions](bugs/plain-writes-slow-all-transactions.md)
+- [A dishonest primary can let through only the transactions that are appealed](bugs/primary-offers-only-appeals.md)
 - [With slow disks on all nodes, transactions nearly stopped](bugs/slow-disks-starve-transactions.md)
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [On shared cores, transactions make over 1% of reads late](bugs/transactions-make-reads-late.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
+
+## Bugs: limit (6)
+
+### Wrong answer
+
+- [Copies of most sealers, started while the originals run on unheard, give an epoch two roots](bugs/copied-majority-signs-twice.md)
+- [`--at` gives a misdated root if the log in reach shows no step that set the clocks right](bugs/cut-off-node-hides-a-step-back.md)
+- [Restored copies of all the disks that had the last epochs, or a false `--lost`, can give an epoch two roots](bugs/restored-copies-sign-again.md)
+- [A sealer that was put back with its memory can give an epoch two roots](bugs/sealer-put-back-with-its-memory.md)
+
+### Hang
+
+- [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
+
+### Broken promise
+
+- [While no sealer is up, the last epochs may not be provable](bugs/last-epochs-need-a-sealer.md)
 
 ## Bugs: not reproduced (9)
 
@@ -65,7 +58,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After faults, a backlog of transactions took about 30 s to drain](bugs/transaction-backlog-drains-slowly.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (633)
+## Bugs: fixed (662)
 
 ### Lost data
 
@@ -98,6 +91,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`remove --force` took a drained node that had the only copy of a shard's latest records](bugs/force-removes-last-copy.md)
 - [A former holder said that it lacked a pin which it had yet to replay or could not read, and was released with the last copy](bugs/former-holder-denies-a-pin-it-may-have.md)
 - [Starting a found disk's node, as the manual says for a lost shard, deleted the shard's last copy if that node had been replaced meanwhile](bugs/found-disk-is-erased.md)
+- [The hold ended for a shard that could not be released](bugs/hold-ends-for-a-shard-that-stays.md)
+- [Members whose stores were behind could make an archive give up a shard](bugs/holders-deny-a-cut-that-is-coming.md)
 - [`import` applied the deletes of `watch --keys-only`, and none of its puts](bugs/import-applies-deletes-without-puts.md)
 - [`import` took a closed connection for the end of its file, and could exit with 0 with nearly nothing imported](bugs/import-takes-eof-for-end.md)
 - [Nodes that lacked descriptors for a few seconds called intact replicas damaged, and threw away sealed batches](bugs/lack-of-descriptors-loses-shards.md)
@@ -110,12 +105,14 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A long bulk delete removed records that were written after it began](bugs/long-delete-takes-newer-records.md)
 - [Five minutes of failed reads destroyed the intact rows of a pinned epoch, and of the proof window](bugs/long-read-error-loses-a-pin.md)
 - [A store that had lost a record of its log kept a page from being pieced together](bugs/lost-log-record-defeats-piecing.md)
+- [One missing file made a whole volume of an archive unreadable](bugs/lost-table-costs-a-whole-volume.md)
 - [A mend ignored the stored batches in the WAL, and the node then deleted them](bugs/mend-ignores-stored-batches-in-the-wal.md)
 - [An export could not bring a lost shard back once that had merged, though nothing was written since](bugs/merge-spoils-export.md)
 - [A node that missed the seal of a batch dropped it, though it was one of two copies of that epoch](bugs/missed-seal-drops-attested-batch.md)
 - [A pinned shard that had left a short node ended the hold, and freed nothing](bugs/moved-pinned-shard-ends-the-hold.md)
 - [A sound table is deleted in place of a damaged one](bugs/new-table-is-deleted-with-a-wreck.md)
 - [Setting a store aside zeroed up to 256 KiB of readable data for one bad sector](bugs/one-bad-sector-zeroes-its-neighbours.md)
+- [`ready` let an archive go while another was still copying from it](bugs/one-budget-hides-anothers-copy.md)
 - [Sealers on old disks signed an epoch a second time, while the only nodes that knew of it were down](bugs/one-epoch-signed-twice-k1.md)
 - [Once no sealer had one old root, a new disk fetched no later one, so changing disks in turn lost the whole history](bugs/one-lost-root-loses-all-later-ones.md)
 - [One node that was short of room for another reason ended the hold](bugs/one-node-ends-the-hold.md)
@@ -162,11 +159,13 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Damage in different places on each member could lose a whole shard, though every record was sound on two disks](bugs/replayed-split-never-mends.md)
 - [`restore` ended a kept history without a word](bugs/restore-forgets-history.md)
 - [When failed reads come back, a node can keep the copy of a shard that lacks its pins](bugs/resumed-copy-ends-a-pin.md)
+- [An archive that returned within its hold ended that hold](bugs/returning-archive-ends-its-hold.md)
 - [Two members that had each lost a rewritten page did not mend each other once the old rows were freed](bugs/rewritten-pages-never-mend.md)
 - [A node goes on confirming writes in files that were deleted under it](bugs/running-node-misses-deleted-files.md)
 - [When running nodes' logs are replaced by exact copies, the next write is confirmed and then lost, with its shard](bugs/same-size-copy-loses-a-write.md)
 - [A `--save` that failed on a full disk destroyed the receipt that the file held](bugs/save-destroys-earlier-receipt.md)
 - [A scrub cleared a volume in which damage had just been found](bugs/scrub-acquits-later-damage.md)
+- [A sealer ended a hold that took next to none of its disk](bugs/sealer-ends-a-small-hold.md)
 - [A sealer that started on another registry's volume took its log for damage, and replaced it](bugs/sealer-replaces-another-registrys-log.md)
 - [With seven sealers, all three keepers of a slice could be replaced before any successor had it](bugs/seven-sealers-lose-opening-key.md)
 - [A pin that was copied beside unread rows and unread steps counted as a copy, and could go bad when they came back](bugs/skipped-pin-beside-unread-steps.md)
@@ -178,6 +177,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A member that reached the sealers but no peer was never replaced](bugs/stranded-member-counts-as-a-copy.md)
 - [A node that started on another node's `data/` deleted that node's shards at once, so swapped volumes lost every record](bugs/swapped-volumes-erase-shards.md)
 - [TypeScript's `deleteRange` deleted another range if its caller reused a bound's buffer](bugs/ts-delete-range-keeps-callers-buffer.md)
+- [Two archives on one machine counted as two copies](bugs/two-archives-on-one-machine.md)
 - [Two nodes ran on one `data/`, acknowledged writes, and lost them at the next clean restart](bugs/two-nodes-share-one-data-folder.md)
 - [Two starts that cannot read the store give their copies one life, which goes bad when the reads come back](bugs/two-unread-starts-share-a-life.md)
 - [A volume that could not be read at an archive's start counted as gone](bugs/unopened-volume-counts-as-gone.md)
@@ -198,6 +198,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A Go answer changed when its caller reused the key's buffer](bugs/answer-keeps-callers-key.md)
 - [`--at` gave a wrong root for a time that the clocks had jumped over](bugs/at-answers-in-a-jump.md)
 - [`--at` answered for a time in a jump of 10 s](bugs/at-answers-in-a-small-jump.md)
+- [After misdated roots, `--at` could choose the wrong root for a time when the clocks were right](bugs/at-misses-the-root-after-clocks-step-back.md)
 - [Behind a front with two cut-off nodes, `--at` took one's last root for a new one](bugs/at-wrong-behind-two-cut-off-nodes.md)
 - [Sealers that came back quickly from old disks showed a second root for the last epoch](bugs/bare-epoch-answers-the-roll-call.md)
 - [In a site that was cut off, a bulk delete succeeded and deleted nothing](bugs/bulk-delete-misses-acknowledged-records.md)
@@ -205,7 +206,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`shardroot_check` succeeded beside a wrong root or key](bugs/check-ignores-a-given-field.md)
 - [With bounds given as text, the TypeScript verifier took an unrelated proof to show that a range is empty](bugs/check-range-text-bounds-accept-any-proof.md)
 - [A transaction failed its condition on a value that no root ever had](bugs/condition-fails-between-plain-writes.md)
-- [Copies of most sealers, started while the originals run on unheard, give an epoch two roots](bugs/copied-majority-signs-twice.md)
 - [`watch --into --until E` succeeded while the copy held changes from after E](bugs/copy-is-past-until.md)
 - [Ctrl-C on `producer | shardroot import -` could replace a good record with half of its value](bugs/ctrl-c-seals-half-a-line.md)
 - [A table file that was visibly cut short overwrote a value with its fragment](bugs/cut-table-seals-a-fragment.md)
@@ -214,6 +214,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A feed's import called an applied write refused](bugs/feed-calls-applied-write-refused.md)
 - [`watch | import` drops the changes that come while its target is down](bugs/feed-drops-changes-in-an-outage.md)
 - [After `restore --fill-from`, a key and its history disagreed](bugs/filled-restore-splits-a-history.md)
+- [After every disk was lost, the manual's repair signed a second log under the same key](bugs/first-folders-restart-the-log.md)
 - [`--epoch 0_10` was read as 8, and some flags took the last of two values](bugs/flags-misread-padding-and-repeats.md)
 - [`join` could call a fresh invitation expired](bugs/fresh-invitation-called-expired.md)
 - [Reads with `FromNode` went back in time if the client had no shard map](bugs/from-node-reads-go-back.md)
@@ -228,15 +229,19 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Ctrl-C left the copy of `watch --state | import` wrong for good](bugs/interrupted-feed-loses-changes.md)
 - [A root that was dated in the future passed as the latest until long after sealing had stopped](bugs/k2-future-root-counts-as-latest.md)
 - [A killed `import` behind `watch --state` left the copy wrong for good](bugs/killed-import-leaves-a-copy-wrong.md)
+- [A liar that was a config's only seed or front could make a watch skip epochs](bugs/lone-liar-makes-a-watch-skip.md)
 - [`export` mended an old export, and reported it as a new backup](bugs/mended-export-passes-for-new.md)
 - [A replica with a flipped bit can call a refused write sealed](bugs/miscomputed-outcome-is-told.md)
 - [A restarted node reported a root age of -9.2e9 s, which silenced the alert](bugs/negative-root-age-silences-the-alert.md)
 - [Sealers on old disks signed an epoch a second time, which only a new node had shown](bugs/newcomer-roots-signed-twice.md)
 - [The next page of a listing showed versions as records](bugs/next-page-shows-versions.md)
+- [In a small registry, old disks on all sealers and one emptied node could give an epoch two roots](bugs/old-sealers-and-one-empty-node-fork.md)
+- [A maintenance page counted as a forged proof, and ended a watch](bugs/proxy-replies-pass-for-a-nodes.md)
 - [A range bound of 1,025 bytes got a proof that no verifier takes](bugs/range-bound-of-1025-bytes.md)
 - [The recipe for a whole release could publish an empty one, for good](bugs/recipe-publishes-empty-release.md)
 - [A `readdress` that was refused had moved the machine's sealer to the wrong address all the same](bugs/refused-readdress-moves-sealer.md)
 - [A restarted `watch --into` did not outwait the killed run's writes](bugs/restarted-copy-waits-too-little.md)
+- [After a restore, clients reported bad signatures](bugs/restore-looks-like-a-forgery.md)
 - [A `restore` that is run again at once can name an epoch that lacks the records](bugs/restore-names-too-early-an-epoch.md)
 - [A retry calls an applied transaction refused](bugs/retry-calls-applied-txn-refused.md)
 - [A retry calls an applied write withdrawn](bugs/retry-calls-applied-write-withdrawn.md)
@@ -244,7 +249,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`put --retry-of` exited with 4 and said "nothing was written" of a write that was in the registry](bugs/retry-of-exits-refused.md)
 - [`put --retry-of` printed `refused` for an applied write, if the credential had expired meanwhile](bugs/retry-of-expired-credential.md)
 - [A retried transaction named a later epoch if one of its shards was out of reach](bugs/retry-skips-a-dead-shard.md)
-- [A sealer that was put back with its memory could give an epoch two roots](bugs/sealer-put-back-with-its-memory.md)
 - [A second `export` into a folder spoiled the first, or reported its old epoch as a new backup](bugs/second-export-spoils-first.md)
 - [A dishonest peer could make an honest node serve proofs that do not verify](bugs/short-check-weights.md)
 - [A committee that had dropped its silent keepers let fewer faults give an epoch two roots](bugs/shrunken-committee-forks.md)
@@ -254,6 +258,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Seen from a site that is cut off, the status page says that sealing has stopped](bugs/status-page-in-a-minority.md)
 - [The status page of a node that was cut off said that sealing had stopped](bugs/status-page-says-sealing-stopped.md)
 - [The status page says that sealing has stopped when only the nodes are cut off from the sealers](bugs/status-page-without-sealers-in-reach.md)
+- [`status` shows the planner's weights as writes](bugs/status-shows-weights-as-writes.md)
 - [TypeScript's `checkDiff` proved a key that does not exist, given a held value hash of over 32 bytes](bugs/ts-diff-false-with-long-held-hash.md)
 - [The Node.js publisher dropped a condition that was undefined, and could call an applied write refused](bugs/ts-publisher-drops-conditions.md)
 - [After two sealers have gone back at once, one that was cut off can show a root that they have replaced](bugs/unkept-root-is-shown-late.md)
@@ -268,6 +273,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A backup that sent its refunds just early enough slowed its primaries' publishers for ever](bugs/backup-stays-just-short-of-hopeless.md)
 - [A renewal that had expired, or was another process's, replaced a good certificate in the folder](bugs/bad-renewal-replaces-a-good-certificate.md)
 - [A registry without the ceremony's key passed `ceremony verify` under `SHARDROOT_CONFIG`, and `dev --key` ignored the key](bugs/ceremony-key-silently-unused.md)
+- [One of three sealers that had missed a retirement, and had nobody to ask, believed the retired sealer](bugs/emptied-sealer-believes-a-retired-one.md)
+- [Expired epochs came back with an archive that had been down](bugs/expired-epochs-come-back.md)
 - [After one `issue` had met a full disk, `revoke NAME` and `credential list` failed for every credential](bugs/failed-issue-breaks-revoke.md)
 - [A retired sealer could win its seat back through a sealer that had missed its retirement](bugs/false-log-undoes-a-retirement.md)
 - [A false notice could give a node other ports for good](bugs/false-notice-changes-own-address.md)
@@ -281,10 +288,14 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A sealer that a retired one has misled passes the false seats to sealers that have no leader](bugs/misled-sealer-misleads-the-leaderless.md)
 - [A new leading sealer handed a censor its shards back](bugs/new-leader-forgets-a-censor.md)
 - [An anonymous reader could have all 128 mirrors made at once](bugs/one-reader-gets-all-mirrors.md)
+- [A dishonest primary can drop writes for as long as it leads](bugs/primary-censors-for-ever.md)
 - [Publishers' revocations used up the room to revoke an operator or remove a node](bugs/publishers-fill-the-room-for-operators.md)
 - [A purged value stayed in a front's cache for a year](bugs/purge-misses-a-front.md)
+- [A node could send clients to private addresses](bugs/referrals-lead-anywhere.md)
+- [A dishonest primary can apply a write that it has called refused](bugs/refused-write-is-applied-later.md)
 - [`credential accept` of a renewal silently removed the witnesses from a publisher's config](bugs/renewal-drops-publishers-witnesses.md)
 - [`restore --witness KEY` loaded an export that no witness had cosigned](bugs/restore-ignores-witness-flags.md)
+- [One retired sealer can give false seats to a process that returns from a folder of format 4](bugs/retired-sealer-captures-first-folder.md)
 - [Retired sealers' keys could forge the latest root for a client that knew of their retirement](bugs/retired-sealers-pass-as-latest.md)
 - [After 1,048,576 revocations no publisher can be revoked](bugs/revocations-never-end.md)
 - [A revoked operator's invitations still worked, and could take most of the sealers' seats](bugs/revoked-operators-invitations-live-on.md)
@@ -367,6 +378,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A watcher that resumed from outside the window could start over for ever](bugs/resumed-watch-never-catches-up.md)
 - [A dropped keeper that returned stayed out for five minutes, and two machines of five then stopped the roots](bugs/returned-keeper-stays-out.md)
 - [A sealer that returns beside a dead one waits for keepers that were removed](bugs/returning-sealer-waits-for-removed-keepers.md)
+- [`roll.sh` takes a sidecar's state for that of the pod's own container](bugs/roll-misreads-a-pod-with-a-sidecar.md)
+- [`roll.sh` takes a replaced sealer's leftover folder for a sealer that is down](bugs/roll-waits-for-a-replaced-sealer.md)
 - [A sealer that reached only the leader said that sealing waits, while roots came](bugs/sealer-apart-lacks-signatures.md)
 - [A sealer that was paused or cut off during a replacement stays out for as long as the successor leads](bugs/sealer-misses-a-replacement.md)
 - [A sealer whose disk hung stayed ready and up, so replacing another was allowed and stopped all roots](bugs/sealer-with-hung-disk-counts-as-up.md)
@@ -413,7 +426,9 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [An archived epoch could expire in the middle of an operator's export](bugs/archived-epoch-expires-under-export.md)
 - [`--at` failed behind a front that passes only `/v1/`](bugs/at-fails-behind-a-v1-front.md)
 - [`--at` failed if the only seed was an archive, whose handler panicked](bugs/at-fails-from-an-archive-alone.md)
+- [Without the sealers' list, `--at` needed the header of every root since its time](bugs/at-needs-every-header-without-the-list.md)
 - [`--at` failed if the first root was lost](bugs/at-needs-the-first-root.md)
+- [In format 4, `--at` refused a client whose clock was over 10 s off, after an outage](bugs/at-refuses-after-an-outage.md)
 - [One paused node made `--at` take 10 s](bugs/at-waits-for-a-paused-node.md)
 - [While the first sealer is cut off from the others, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-cut-off-sealer.md)
 - [While the first two sealers of five are silent, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-silent-sealers.md)
@@ -448,12 +463,15 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The deletion of the last folder that was set aside could stay unsynced](bugs/deleted-folder-stays-unsynced.md)
 - [A dial holds a socket for every silent address of a name](bugs/dial-holds-a-socket-for-every-address.md)
 - [A node with the advised disk ran short, and with small values could not take its records](bugs/disk-advice-too-small.md)
+- ["rack-1" and "Rack-1" were two failure domains, so one rack could hold a quorum](bugs/domain-in-two-spellings.md)
 - [A drain moved replicas out of their site when the site's other node was away for ten seconds](bugs/drain-beside-restart-shares-a-site.md)
 - [Against sealers of an earlier release, `export` waits 30 s to pin nothing, and other commands end with `EOF`](bugs/earlier-sealers-hang-up-on-an-operator.md)
+- [A second invitation for a new machine ignored the domain of the first, so shards got two replicas on that machine](bugs/early-invitation-splits-a-machine.md)
 - [A pulse that went out early could take a flood of reads to be over, and let its readers off for half a second](bugs/early-pulse-forgets-a-flood.md)
 - [A browser could not read the refusal of a node that was starting](bugs/early-refusal-lacks-cors.md)
 - [A new stream's wait for its echo upset `MaxCreditWait`](bugs/echo-upsets-max-credit-wait.md)
 - [A write with an empty Origin header was sealed](bugs/empty-origin-passes.md)
+- [A hold could fill a node's disk with files that nothing counted](bugs/epoch-files-fill-a-disk.md)
 - [Writes that a credential's expiry overtakes are refused with "may write any key"](bugs/expiry-in-mid-stream-is-misnamed.md)
 - [Once a page had grown past 1 MiB, a node read the whole page again for each of its values, so export timed out](bugs/export-fails-on-grown-pages.md)
 - [With every sealer silent, a few readers of old roots make `export` fail as `overloaded`](bugs/export-overloaded-beside-silent-sealers.md)
@@ -532,6 +550,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A leader gave way on a complaint about a partition that had ended](bugs/leader-gives-way-on-a-stale-complaint.md)
 - [Idle connections of publishers got every write over 16 KiB refused](bugs/light-writers-shut-out-large-values.md)
 - [`get --keys-from` drops U+FEFF from the start of any key, and proves another key absent](bugs/listed-key-loses-its-mark.md)
+- [While an archive was down, nodes grew past their memory budget](bugs/long-hold-fills-memory.md)
 - [A spare number whose slice of the opening key is lost keeps a full shard from ever splitting](bugs/lost-spare-slice-stops-splits.md)
 - [Two rivals who published the same release could both exit with 7, and publish nothing](bugs/manifest-rivals-both-lose.md)
 - [`get --keys-from` with `--node` overloads a small idle node by itself, and fails](bugs/many-keys-overload-an-idle-node.md)
@@ -572,6 +591,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A machine whose clock was years ahead refused its peers' valid certificates](bugs/peer-port-expires-by-its-own-clock.md)
 - [`pin` exited with 0 for an epoch that no node could prove any more](bugs/pin-accepts-an-epoch-without-a-copy.md)
 - [`pin` exited with 0 for an epoch that no node had, just after an election or with two members down](bugs/pin-is-confirmed-on-silence.md)
+- [With a pin, added nodes do not end `memory_full`](bugs/pin-makes-added-nodes-useless.md)
 - [Without sealers, a refusal may not name who keeps a pin from before a split](bugs/pin-referrals-assume-rising-numbers.md)
 - [`pin` exited with 0 for an epoch that only a dead node might have](bugs/pin-rests-on-a-dead-holder.md)
 - [Nodes that were all at their limit of peers never gave a shard to a new node](bugs/planner-stops-at-limit-of-peers.md)
@@ -586,6 +606,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Anonymous range reads of one shard took over half of the other shards' writes](bugs/range-flood-starves-other-writes.md)
 - [A segment of a Go client's range can take twice `ReadTimeout` to fail](bugs/range-segment-gets-two-timeouts.md)
 - [A publisher with several connections got more writes through one node than its rate](bugs/rate-limit-exceeded.md)
+- [A front's rate limit failed bulk reads, and the client answered it with a flood](bugs/rate-limited-front-fails-bulk-reads.md)
 - [`export`, `init` and `issue` fail on a volume that is mounted within a read-only system image](bugs/read-only-parent-fails-export.md)
 - [No process starts from a volume that is mounted within a read-only system image](bugs/read-only-parent-stops-every-start.md)
 - [`readdress` could put two replicas of a shard, or two sealers, on one machine](bugs/readdress-mixes-domains.md)
@@ -695,6 +716,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node invited onto a machine could count as another failure domain, so shards got two replicas on one machine](bugs/two-replicas-on-one-machine.md)
 - [Two small members of a shard copy a pin that larger nodes made, and take two to three times their --memory](bugs/two-small-nodes-copy-a-pin-past-memory.md)
 - [A node's probe, and the shares of the opening key, took two spellings of a host for two machines](bugs/two-spellings-hide-a-shared-machine.md)
+- [A sealer's volume that was not mounted kept the machine's nodes from starting](bugs/unmounted-sealer-volume-stops-the-machine.md)
 - [A sealer does not start if its `deputy.pem` cannot be opened](bugs/unopenable-deputy-stops-a-sealer.md)
 - [A node that has restarted a few times keeps its primaries for minutes after clients can no longer reach it](bugs/unreachable-node-waits-out-a-handback-gap.md)
 - [A node that could not read the export in its `restore` folder said nothing](bugs/unreadable-parts-ignored.md)
@@ -759,15 +781,18 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [What a dense write still costs, and large values](dense-memory.md)
 - [Dense nodes on real machines](dense.md)
 - [Who may go, and the window's copies](departures.md)
+- [Dividing the sealer into parts](dividing-the-sealer.md)
 - [How an archive learns what expired while it was down](expiring-while-down.md)
 - [Failed reads](failed-reads.md)
 - [Failover inside an epoch](failover.md)
 - [The final checks](final-check.md)
+- [A registry starts once](first-start.md)
 - [What a nearly idle node pays](fixed-costs.md)
 - [Credit from the socket to the store](flow-control.md)
 - [Who had a key at an old epoch, while no sealer can say](former-holders.md)
 - [Raft among boots: the sealers' side of the keepers](founding.md)
 - [Reading through one URL](front.md)
+- [What a client makes of a proxy's replies, and where nodes may send it](fronts.md)
 - [Toward 3 billion records](full-size.md)
 - [What a write still costs between its parsing and its fold](garbage-and-copies.md)
 - [Lone reads are gathered in the node](gathered-reads.md)
@@ -801,6 +826,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A newcomer's trial of the manual](newcomer.md)
 - [The node as a pipeline, with one window](node-pipeline.md)
 - [Seeing trouble](observability.md)
+- [Running only one format](one-format.md)
 - [A hot shard's mirrors come in one wave](one-wave.md)
 - [Opening terms: when to make them, and which to keep](opening-terms.md)
 - [Verifying from Python and C](other-languages.md)
@@ -813,6 +839,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Keeping acknowledgements in time on full cores](peak.md)
 - [Copies of the past](pins.md)
 - [Placement at 1,000 machines](placement.md)
+- [A write's outcome is proven, or it is unknown](proven-outcomes.md)
+- [How the Go client gets a proven outcome for each write](proven-writes.md)
 - [Publishers](publishers.md)
 - [Rakes: memory for additions, and what else the curve gave](rakes.md)
 - [What is left of a read's cost](read-floor.md)
@@ -847,6 +875,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Fewer bytes for each write](spills.md)
 - [One cure for four losses at a split](split-recovery.md)
 - [Splitting shards](splits.md)
+- [A statement with each root](statements.md)
 - [A hot shard needs no work ahead of the seal](steady-hot-shard.md)
 - [Storage](storage.md)
 - [The page store's rival: heads as rows of Pebble](store-rivals.md)
@@ -865,6 +894,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A clock for the TypeScript tests](typescript-test-clock.md)
 - [Upgrading from v0.1.0, and files from later releases](upgrade.md)
 - [A watch's cost goes with its changes](watch-log.md)
+- [Who ends the hold](who-ends-the-hold.md)
 - [A client that writes to thousands of nodes](wide-clients.md)
 - [Making a refusal true](withdrawals.md)
 - [Which key a witness trusts](witness-keys.md)
