@@ -12,7 +12,7 @@ type pageStore struct {
 	setting
 	store    *store.Store
 	versions []*store.Version
-	steps    []store.Step
+	steps    []store.VersionEdit
 }
 
 func openPages(s setting) *pageStore {
@@ -27,7 +27,7 @@ func openPages(s setting) *pageStore {
 func (p *pageStore) apply(epoch uint64, shard int, writes []wire.Write) {
 	v, _, err := p.store.Apply(p.versions[shard], epoch, writes)
 	check(err)
-	p.versions[shard], p.steps = v, append(p.steps, store.Step{To: v, Epoch: epoch, Served: shard%replicas == 0})
+	p.versions[shard], p.steps = v, append(p.steps, store.VersionEdit{To: v, Epoch: epoch, Served: shard%replicas == 0})
 }
 
 func (p *pageStore) commit(epoch uint64) {

@@ -30,7 +30,7 @@ type Lookup struct {
 	// The caller may give the Excerpt, if it has the page already.
 	Excerpt
 	// Value is that of the key's record, checked against its hash. It is nil if there is no
-	// record, and may be for a long or moved value, which Store.Value then gives. It must not be changed.
+	// record, and may be for a long or moved value, which Memory.Value then gives. It must not be changed.
 	Value []byte
 	Err   error
 	// These say what it cost: the size of the page, unless the caller gave it, and what came from the disk.
@@ -304,7 +304,7 @@ func (m *miss) finish(h *gather.Hasher, keeper *looker) (_ rows.Item, wanted boo
 	cache := &m.memory.values
 	if m.direct {
 		m.memory.valueReads.Add(1)
-		m.ValueRead = m.take(m.Group().Bytes(m.ticket)) // If the guess is wrong, Store.Value finds out why.
+		m.ValueRead = m.take(m.Group().Bytes(m.ticket)) // If the guess is wrong, Memory.Value finds out why.
 		return rows.Item{}, false
 	}
 	if m.neighbours {

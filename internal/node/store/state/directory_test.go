@@ -35,7 +35,7 @@ func TestDirectoriesFindKeysOfEveryKind(t *testing.T) {
 				key := [][]byte{anyKey(), d.Fence(rng.IntN(d.Len()))}[rng.IntN(2)]
 				i := d.Find(key)
 				if !page.Within(key, d.Fence(i), d.Fence(i+1)) || d.FindFrom(rng.IntN(i+1), key) != i {
-					t.Fatalf("kind %d, %d pages: %x is not in page %d, or findFrom differs", kind, pages, key, i)
+					t.Fatalf("kind %d, %d pages: %x is not in page %d, or FindFrom differs", kind, pages, key, i)
 				}
 			}
 		}

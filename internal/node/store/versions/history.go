@@ -15,7 +15,7 @@ import (
 
 // A history is what memory holds of one incarnation of a shard, which lasts from its first row here until
 // it is dropped. Files name the incarnation, so what is left of an earlier one is never read.
-// Store.mu guards it.
+// Disk.mu guards it.
 type history struct {
 	set    *rows.Set
 	edits  []editRef // oldest first
