@@ -90,7 +90,7 @@ func (n *Node) connectWrites(checker *signing.Checker) {
 	})
 	n.intake = intake.New(intake.Config{
 		Env: n.env, Session: n.session, Shards: n.shards, Signatures: n.signatures, Allowance: n.allowance, Room: n.room, Schedule: n.schedule,
-		Appealed:      func(a intake.Appeal) bool { return n.appeals.Hold(a) },
+		Appealed:      func(a intake.Appeal) bool { return n.appeals.Take(a) },
 		UnstoredBytes: n.commits.Bytes, MemoryBytes: n.shares.Batches,
 	})
 	n.appeals = appeals.New(appeals.Config{

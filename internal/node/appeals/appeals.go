@@ -159,8 +159,8 @@ func (d *Docket) FailedIn(s *shards.Shard) (ignored, overdue bool) {
 	return ignored, overdue
 }
 
-// Hold takes or refuses a valid write or part for a shard that another member leads.
-func (d *Docket) Hold(brought intake.Appeal) (taken bool) {
+// Take accepts or refuses a valid write or part for a shard that another member leads.
+func (d *Docket) Take(brought intake.Appeal) (taken bool) {
 	s, a := brought.Shard, &appeal{part: brought.Part, ticket: brought.Ticket, offered: brought.Offered}
 	reason := cmp.Or(brought.Busy, d.overRate(s, a.part))
 	switch _, known := s.Outcome(a.part); {

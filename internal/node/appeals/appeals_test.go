@@ -46,7 +46,7 @@ func (b *bench) appeal(publisher string, deadline uint64) uint32 {
 	w := b.Write("key")
 	w.Proof.Group.Signer.Certificate, w.Proof.Group.Deadline = []byte(publisher), deadline
 	b.tickets++
-	b.Hold(intake.Appeal{Shard: b.shard, Part: w.AsPart(), Ticket: replica.Ticket{Index: b.tickets}})
+	b.Take(intake.Appeal{Shard: b.shard, Part: w.AsPart(), Ticket: replica.Ticket{Index: b.tickets}})
 	return b.tickets
 }
 
