@@ -73,7 +73,7 @@ func TestTheFaultCasesOfBothClients(t *testing.T) {
 	if err := json.Unmarshal(must(os.ReadFile("../testdata/faults/writes.json")), &writes); err != nil {
 		t.Fatal(err)
 	}
-	for _, c := range append(slices.DeleteFunc(cases, func(c faultCase) bool { return c.Call != "root" }), writes...) {
+	for _, c := range append(cases, writes...) {
 		t.Run(c.Name, func(t *testing.T) {
 			t.Parallel()
 			f := newFake(t, nil)

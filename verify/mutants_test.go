@@ -127,3 +127,64 @@ func TestMutatedVectors(t *testing.T) {
 		}
 	}
 }
+
+// mutate returns c with a change to its evidence or to its questions.
+func (c outcomeVector) mutate(random *rand.Rand, other outcomeVector) outcomeVector {
+	switch random.IntN(8) {
+	case 0:
+		c.Statement = mutateBytes(random, c.Statement, other.Statement)
+	case 1:
+		c.Proof = other.Proof
+	case 2, 3:
+		c.Requests = slices.Concat(c.Requests, other.Requests)
+		for i := range c.Requests {
+			r := &c.Requests[i]
+			r.Key, r.IDEpoch, r.Deadline = hexBytes{byte('a' + random.IntN(26)/(1+random.IntN(4)))}, random.Uint64N(6), random.Uint64N(5)
+			if random.IntN(2) == 0 { // Its neighbours in a table are the closest misses.
+				r.Fingerprint = slices.Clone(r.Fingerprint)
+				r.Fingerprint[random.IntN(len(r.Fingerprint))] ^= 1 << random.IntN(8)
+			}
+		}
+	default:
+		c.Proof = mutateBytes(random, c.Proof, other.Proof)
+	}
+	return c
+}
+
+func randomTxnVector(random *rand.Rand, name string) txnVector {
+	// A shard alone never finds a transaction doomed.
+	outcomes := []verify.Outcome{verify.Unproven, verify.Pending, verify.Pending, verify.Expired, verify.ConditionFailed, verify.ConditionFailed, verify.Sealed}
+	c := txnVector{Name: name}
+	var keys []verify.Verdict
+	for range 1 + random.IntN(4) {
+		v := verify.Verdict{Outcome: outcomes[random.IntN(len(outcomes))]}
+		if v.Outcome != verify.Unproven {
+			v.Epoch = 1 + random.Uint64N(4)
+		}
+		keys, c.Keys, c.Conditional = append(keys, v), append(c.Keys, is(v.Outcome, v.Epoch)), append(c.Conditional, random.IntN(3) > 0)
+	}
+	want := verify.TxnVerdict(keys, c.Conditional)
+	c.Want = is(want.Outcome, want.Epoch)
+	return c
+}
+
+func TestMutatedOutcomes(t *testing.T) {
+	t.Parallel()
+	random, key, vectors := rand.New(rand.NewPCG(*mutantSeed, 0)), newHistory().key, outcomeVectors()
+	mutants := outcomeFile{RegistryKey: key.Bytes()}
+	for _, c := range vectors {
+		for i := range 3 * mutantsPerVector {
+			m := c.mutate(random, vectors[random.IntN(len(vectors))])
+			m.Name += ", mutant " + strconv.Itoa(i)
+			var err error
+			if m.Want, err = m.run(key); err != nil && !errors.Is(err, verify.ErrInvalid) {
+				t.Errorf("%s: error %q does not wrap ErrInvalid", m.Name, err)
+			}
+			mutants.Vectors, mutants.Transactions = append(mutants.Vectors, m), append(mutants.Transactions, randomTxnVector(random, m.Name))
+		}
+	}
+	if *mutantDir != "" {
+		must(0, os.MkdirAll(filepath.Join(*mutantDir, "outcomes"), 0o700))
+		must(0, os.WriteFile(filepath.Join(*mutantDir, "outcomes", "outcomes.json"), must(json.Marshal(mutants)), 0o600))
+	}
+}

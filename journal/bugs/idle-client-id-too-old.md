@@ -5,7 +5,7 @@ Found by: an independent tester of the Go client
 
 One caller polled for a root, and the others dated their ids by the one from before the pause. A new id after the refusal is no cure, since a dishonest primary could apply both copies.
 
-A write is now dated as it first leaves, by a recent signed root (`client/dating.go`, `js/src/epochs.ts`):
+A write is now dated as it first leaves, by a recent signed root (`client/dating.go`, `js/src/dates.ts`):
 
 - After a pause, every caller waits up to 2 s for the one poll. It needs the sealers' signatures, and no witness.
 - After a root that is dated over 10 s from now, other nodes are asked, and the newest counts.

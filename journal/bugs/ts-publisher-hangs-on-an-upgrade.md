@@ -10,4 +10,4 @@ So no verdict comes, the map is never doubted, and the request keeps its place i
 
 **Fix.** `post` also fails when its request closes, which every request does, whatever the reply.
 
-**Test.** "an upgrade in place of a reply ends the attempt" in `js/test/outcomes.test.js`. With the tester's script the put is sealed.
+**Test.** A case of "without a proof, only a write that never left is refused" in `js/test/outcomes.test.js`. With the tester's script the put is sealed.

@@ -1,54 +1,98 @@
-/// <reference types="node" />
-import { randomBytes } from "node:crypto";
-import type { Agent } from "node:https";
-import { setTimeout as sleep } from "node:timers/promises";
-import type { Inquest } from "./inquest.js";
-import { decides, post, type Routes, Upload, type Verdict } from "./primaries.js";
-import { SHORT_BYTES, type Signed, type Signer, sizeOf, type Statement } from "./signing.js";
+// Brings a write or a transaction that is about to fail to its shards' backups, which make the primaries
+// order it or have them replaced. One is enough for that, so few take this way.
+
+import { MOST_SPANS } from "./dates.js";
+import { post, type Routes, Upload, type WritePort } from "./primaries.js";
+import type { Content, Signed } from "./signing.js";
+import { signAll, type Ticket } from "./ticket.js";
+import { claims, type Verdict } from "./verdict.js";
 
 /** Backups that have not refused a part after this long are taken to hold it. */
 const HELD_AFTER_MS = 1500;
-/** A larger appeal lists its keys only once. A smaller one stays as nodes of format 4 take it, which hold less than this. */
-const LARGE_BYTES = 6 << 20;
+/** The least time from the end of an appeal to the next. */
+const GAP_MS = 1000;
 
-function ownOperations(signed: Signed | undefined): number[] {
-  const { first = 0, end = 0 } = signed?.statement.part ?? {};
-  return Array.from({ length: end - first }, (_, i) => first + i);
+/** What backups have said that proves nothing. */
+export interface Hearing {
+  /** Some backup has not refused it, so it may well be decided. */
+  taken: boolean;
+  /** Why the last one that was reached has refused it. */
+  refusal?: Verdict;
+}
+
+/** Lets one appeal run at a time. */
+export class Appeals {
+  private nextAt = 0;
+
+  constructor(private readonly port: WritePort) {}
+
+  /**
+   * Appeals a write, or the parts of a transaction, the first of which has failed. It returns nothing if it is too soon for another
+   * appeal. Otherwise it resolves once a backup has proven a decision, or all have answered, or after `waitMs`. One that is no
+   * longer awaited goes on, so that the backups still judge the primary.
+   */
+  start(ticket: Ticket, parts: () => Content[], routes: Routes, waitMs: number | undefined): Promise<Hearing> | undefined {
+    if (performance.now() < this.nextAt || !this.port.dates.now.fresh) return undefined;
+    const contents = parts();
+    if (routes.backupsOf((contents[0] as Content).key).length === 0) return undefined;
+    this.nextAt = Infinity;
+    const hearing: Hearing = { taken: false };
+    const ended = appeal(this.port, ticket, contents, routes, hearing).finally(() => (this.nextAt = performance.now() + GAP_MS));
+    return new Promise((resolve, reject) => {
+      const timer = waitMs === undefined ? undefined : setTimeout(resolve, waitMs, { taken: true });
+      void ended.then(() => hearing).then(resolve, reject).finally(() => {
+        clearTimeout(timer);
+      });
+    });
+  }
 }
 
 /**
- * Brings a write, or all parts of a transaction, to their shards' backups, which make the primaries order it or have
- * them replaced. It returns their first decision, and otherwise `refused` only if all have refused. The statement
- * that has failed goes first, and the others are spared if its backups refuse at once, as they do while its shard is down.
+ * It first goes only to the failed shard and keeps its deadline, so it costs no time and no other shard's work if those backups refuse
+ * at once, as they do while it is down. If one holds it or would take a later deadline, all parts go with one that outlasts a censor.
  */
-export function appeal(agent: Agent, signer: Signer, routes: Routes, statements: Statement[], failed: number, closed: AbortSignal, inquest?: Inquest): Promise<Verdict> {
-  const signed = signer.sign(statements, randomBytes(SHORT_BYTES));
-  return new Promise((decide, reject) => {
-    let outcome: Verdict["outcome"] = "refused";
-    const ask = async ([url, some]: [string, Signed[]]) => {
-      const heard = new Map<number, Verdict>();
-      for (const operation of some.flatMap(ownOperations)) inquest?.sent(operation);
-      const body = signer.encode(some, some.reduce((bytes, { statement }) => bytes + sizeOf(statement), 0) > LARGE_BYTES);
-      const rest = await post(agent, url, "appeals", new Upload(body, () => undefined), 0, closed, (verdicts) => {
-        for (const [i, verdict] of verdicts) {
-          heard.set(i, verdict);
-          const decision = inquest ? ownOperations(some[i]).map((operation) => inquest.heard(operation, verdict)).at(-1) : verdict;
-          if (decision && decides(decision)) decide(decision);
+function appeal(port: WritePort, ticket: Ticket, contents: Content[], routes: Routes, hearing: Hearing): Promise<void> {
+  return new Promise((resolve, reject) => {
+    let [open, earnest] = [0, false];
+    const end = () => {
+      clearTimeout(held);
+      resolve();
+    };
+    const ask = async (url: string, pleas: Signed[]) => {
+      let answers = 0;
+      const upload = new Upload(port.signer.encode(pleas, true), () => undefined);
+      const rest = await post(port, url, "appeals", upload, 0, (verdicts, openProof) => {
+        for (const answer of verdicts.values()) {
+          answers++;
+          if (answer.outcome !== "refused" || claims(answer)) hearing.taken = true;
+          else hearing.refusal = answer;
+          if (claims(ticket.weigh(answer, openProof))) end();
+          if (answer.reason === "expired") insist();
         }
       });
-      if (some.some((_, i) => (heard.get(i) ?? rest).outcome !== "refused")) outcome = "unknown";
+      hearing.taken ||= answers < pleas.length && rest.outcome !== "refused";
+      return rest.mayHaveLeft;
     };
-    const bring = (wanted: (i: number) => boolean) => {
+    const bring = async (some: Content[]) => {
+      open++;
       const byBackup = new Map<string, Signed[]>();
-      for (const [i, { key }] of statements.entries()) {
-        for (const url of wanted(i) ? routes.backupsOf(key) : []) byBackup.set(url, [...(byBackup.get(url) ?? []), signed[i] as Signed]);
+      for (const plea of signAll(port.signer, some.map((content) => ({ ticket, content })), port.dates.now)) {
+        for (const url of routes.backupsOf(plea.statement.key)) byBackup.set(url, [...(byBackup.get(url) ?? []), plea]);
       }
-      return Promise.all([...byBackup].map(ask));
+      const reached = (await Promise.all([...byBackup].map(([url, pleas]) => ask(url, pleas)))).includes(true);
+      some.forEach(() => {
+        ticket.arrive(reached);
+      });
+      if (--open === 0) end();
     };
-    const first = bring((i) => i === failed);
-    Promise.race([first.then(() => false), sleep(HELD_AFTER_MS, true, { ref: false })])
-      .then((held) => Promise.all([first, bring((i) => held && i !== failed)]))
-      .then(() => ({ outcome }))
-      .then(decide, reject);
+    const insist = () => {
+      if (earnest || ticket.frozen || ticket.decision) return;
+      earnest = true;
+      ticket.extend(port.dates.now, MOST_SPANS);
+      bring(contents).catch(reject);
+    };
+    const held = setTimeout(insist, HELD_AFTER_MS);
+    ticket.begin(port.dates.now);
+    bring(contents.slice(0, 1)).catch(reject);
   });
 }

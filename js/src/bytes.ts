@@ -113,6 +113,17 @@ export function within(key: Uint8Array, span: Span): boolean {
   return compare(span.lo, key) <= 0 && below(key, span.hi);
 }
 
+/** Returns the place of the last of some ascending ranges that starts at key or below it, or else 0. */
+export function placeOf(ranges: readonly { lo: Uint8Array }[], key: Uint8Array): number {
+  let [first, end] = [0, ranges.length];
+  while (end - first > 1) {
+    const middle = (first + end) >> 1;
+    if (compare(ranges[middle]?.lo ?? key, key) <= 0) first = middle;
+    else end = middle;
+  }
+  return first;
+}
+
 /** Returns the greater of two keys or lower bounds. */
 export function greatest(a: Uint8Array, b: Uint8Array): Uint8Array {
   return compare(a, b) < 0 ? b : a;

@@ -5,8 +5,8 @@ import { type BytesOrText, toBytes } from "./bytes.js";
 import type { Client, Proven } from "./client.js";
 import { stampOf } from "./history.js";
 import { type Kinds, parseOptions } from "./options.js";
-import { decides } from "./primaries.js";
 import type { Write, WriteResult } from "./publisher.js";
+import { claims } from "./verdict.js";
 
 /** Several groups are under way, since each waits for a seal. */
 const [GROUP_KEYS, GROUPS_AT_ONCE] = [4000, 12];
@@ -91,7 +91,7 @@ export async function deleteRange(client: Client, write: (writes: Write[]) => Pr
           const result = results[i] as WriteResult;
           // A config from before a prefix's history was kept lists versions. Only the nodes can tell them from keys that look the same.
           if (result.reason === "bad_input" && stampOf(toBytes(key))) continue;
-          if (decides(result)) counts[result.outcome === "sealed" ? "deleted" : "kept"]++;
+          if (claims(result)) counts[result.outcome === "sealed" ? "deleted" : "kept"]++;
           else if (!errors.some((e) => e instanceof DeleteError)) errors.push(new DeleteError(toBytes(key), result, counts));
         }
       }, (error: unknown) => errors.push(error)));

@@ -7,6 +7,7 @@ import type { Connection, Query, Reply } from "./http.js";
 import type { Nodes } from "./nodes.js";
 import type { Growth, Relays } from "./relays.js";
 import { checkConsistency } from "./rootlog.js";
+import type { SealedStatement } from "./statement.js";
 import type { Verifier } from "./verifier.js";
 
 const MAX_CACHED_ROOTS = 256;
@@ -25,7 +26,7 @@ export class Follower {
   head: TrustedRoot | undefined;
   /** When the head last moved, by a clock that nobody sets. Every root that is held was sealed before. */
   private grewAt = performance.now();
-  /** The newest epoch that `confirm` has seen signed. */
+  /** The newest epoch that a statement has shown. */
   private confirmed = 0;
   private readonly byEpoch = new Map<number, TrustedRoot>();
 
@@ -59,14 +60,15 @@ export class Follower {
     if (ageMs > maxAgeMs) throw new StaleRootError(`the root of epoch ${epoch} is ${seconds(ageMs)} s old by this device's clock`);
   }
 
-  /** Has node show that the sealers have reached an epoch, which raises the floor, and returns its newest header. It waits for no witness. */
-  async confirm(node: Connection, epoch: number): Promise<Header> {
-    const reply = await node.get("root", { min_epoch: epoch, local: 1 });
-    const { header, checkpoint } = this.verifier.sealedRoot(reply.base64("signed_root"));
-    const reached = checkpoint.size - 1;
-    this.confirmed = Math.max(this.confirmed, reached);
-    if (reached < epoch) throw new StaleRootError(`epoch ${reached} is older than ${epoch}`);
-    return header;
+  /**
+   * Checks a statement, which raises the floor, and waits for no witness. It also follows the changes of
+   * sealers in it: a publisher may see no root for days, and must not go on believing those that have retired.
+   */
+  checkStatement(signed: Uint8Array): SealedStatement {
+    const statement = this.verifier.checkStatement(signed);
+    this.verifier = this.verifier.after(statement);
+    this.confirmed = Math.max(this.confirmed, statement.epoch);
+    return statement;
   }
 
   /** Returns an epoch's root, from node unless it is known. It may have come with the reply to a request that named `have`. */

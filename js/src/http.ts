@@ -6,13 +6,14 @@ import { fetchByName, needsLookup } from "./dial.js";
 import type { Distances } from "./distances.js";
 import { Reader } from "./encoding.js";
 import { must, type NamedNode, ProxyError, RefusedError, VerificationError } from "./errors.js";
+import { type OfferedProof, readOfferedProof } from "./outcome.js";
 import { type Head, isDecoded, proxyError } from "./proxies.js";
 import type { Guard } from "./reach.js";
 import type { Throttle } from "./throttle.js";
 import type { Traffic } from "./traffic.js";
 
 /** The paths under /v1, each with room for its largest proof and signed root, and for its records again as escaped JSON text. */
-const MAX_BYTES = { consistency: 64 << 10, root: 4 << 20, cosigned: 4 << 20, key: 20 << 20, changes: 16 << 20, diff: 16 << 20, keys: 64 << 20, range: 64 << 20, annex: 16 << 20, map: 64 << 20, status: 64 << 20 };
+const MAX_BYTES = { consistency: 64 << 10, root: 4 << 20, cosigned: 4 << 20, key: 20 << 20, changes: 16 << 20, diff: 16 << 20, keys: 64 << 20, range: 64 << 20, annex: 16 << 20, statement: 4 << 20, outcomes: 19 << 20, map: 64 << 20, status: 64 << 20 };
 const MAX_REFUSAL_BYTES = 64 << 10;
 /** A parsed value takes many times its bytes. A segment of a range has about 5,000, and a map one for every 9 bytes or more. */
 const [MAX_VALUES, MAX_MAP_VALUES] = [1 << 14, 1 << 23];
@@ -25,7 +26,7 @@ const DIVISIBLE = ["changes", "diff", "keys", "range"];
 const [SILENCE_MS, LARGE_SILENCE_MS] = [500, 2000];
 const PING_TIMEOUT_MS = 2000;
 /** Other reads may be waiting for the replies from these paths. */
-const FOLLOW_UPS = ["root", "consistency", "map"];
+const FOLLOW_UPS = ["root", "consistency", "map", "statement"];
 /** The first byte of every binary reply. */
 const VERSION = 1;
 
@@ -71,7 +72,12 @@ export class Reply {
   }
 
   nodes(): NamedNode[] {
-    return this.list("nodes").map((item) => new Reply(item)).map((node) => ({ url: node.text("url"), site: node.has("site") ? node.text("site").slice(0, MAX_MESSAGE_CHARS) : "" }));
+    return this.list("nodes").map((item) => new Reply(item).node());
+  }
+
+  /** Reads an object that names one node. */
+  node(): NamedNode {
+    return { url: this.text("url"), site: this.has("site") ? this.text("site").slice(0, MAX_MESSAGE_CHARS) : "" };
   }
 
   hexList(name: string): Uint8Array[] {
@@ -147,6 +153,18 @@ function jsonOf(path: Path, body: Uint8Array): Reply | undefined {
   try {
     const reply = new Reply(JSON.parse(textOf(body)));
     return ["epoch", "signed_root", "consistency", "routes"].some((name) => reply.has(name)) ? reply : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
+/** Returns the reply to an inquiry, unless it is not as a node's would be. */
+function offeredProofOf(body: Uint8Array): OfferedProof | undefined {
+  try {
+    const r = new Reader(body, Infinity);
+    const offered = readOfferedProof(r);
+    r.end();
+    return offered;
   } catch {
     return undefined;
   }
@@ -236,6 +254,11 @@ export class Connection {
     return this.send(path, query, (reply) => (reply[0] === VERSION ? reply : undefined), body.slice());
   }
 
+  /** Asks what has become of some writes, under a statement of minEpoch or later. It throws as `get` does. */
+  inquire(inquiry: Uint8Array, minEpoch: number): Promise<OfferedProof> {
+    return this.send("outcomes", { min_epoch: minEpoch, local: 1 }, offeredProofOf, inquiry.slice());
+  }
+
   /** `recognize` returns nothing for a body that no node would send. */
   private async send<T>(path: Path, query: Query, recognize: (reply: Uint8Array) => T | undefined, body?: Uint8Array<ArrayBuffer>): Promise<T> {
     const { call, front, listener, url } = this;
@@ -247,7 +270,8 @@ export class Connection {
     // A node may call a lie immutable, so the browser keeps nothing. But fetch then tells every cache on the way
     // not to answer, so a front's first attempt is left alone; the next ones get past a lie that it kept.
     const cache = front && front.attempt === undefined ? "default" : "no-store";
-    const held = path === "cosigned" || Number(query.min_epoch ?? 0) > Number(query.have ?? 0);
+    // An inquiry names an epoch that has come.
+    const held = path === "cosigned" || (path !== "outcomes" && Number(query.min_epoch ?? 0) > Number(query.have ?? 0));
     const roundTripMs = call.distances.hasMet(url) ? call.distances.of(url) : 0;
     const plan = {
       origin: target.origin, signal: call.signal, urgent: call.sent, held, indivisible: !DIVISIBLE.includes(path),

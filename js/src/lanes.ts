@@ -1,10 +1,12 @@
 // Lets writes for one node share requests, so that thousands of calls take a few connections. It runs in Node.js only.
 
 /// <reference types="node" />
-import type { Agent } from "node:https";
-import { decides, type Path, post, type Routes, Upload, type Verdict, type Verdicts } from "./primaries.js";
-import { MAX_GROUP_WRITES, type Signed, type Signer, sizeOf } from "./signing.js";
-import { QUICK_MS, Uplink } from "./uplink.js";
+import { SPAN_MS } from "./dates.js";
+import { type Hearer, type Path, post, type Routes, Upload, type WritePort } from "./primaries.js";
+import { MAX_GROUP_WRITES, sizeOf } from "./signing.js";
+import { type Item, signAll } from "./ticket.js";
+import { type Passage, QUICK_MS, Uplink } from "./uplink.js";
+import { claims, NO_ROOT, type Verdict } from "./verdict.js";
 
 /** What a write may take beyond its key and value. */
 const PROOF_BYTES = 384;
@@ -12,42 +14,42 @@ const PROOF_BYTES = 384;
 const LINGER_MS = 100;
 /** It is enough for one request in each LINGER_MS, all through the wait for a seal. */
 const MAX_REQUESTS = 32;
-/** No request starts while the link has yet to take this much of the earlier ones. A write that has begun to leave has two minutes to arrive. */
+/** No request starts while the link has yet to take this much of the earlier ones. A write is signed as it leaves, and its deadline then runs. */
 const MAX_UNSENT_BYTES = 512 << 10;
-/** A write that has waited this long is handed back, to be signed anew before its id is too old. */
-const MAX_WAIT_MS = 30_000;
+/** On a link that is known to be slow, a deadline is at least so many spans ahead. */
+const SLOW_LINK_SPANS = 2;
 /** A link that no narrow lane has used for this long is no longer taken for slow. */
 const IDLE_MS = 50_000;
 /** If no narrow lane has had an answer for this long, it is not waiting for a turn that keeps their writes. */
 const DEAD_LINK_MS = 20_000;
 
 /** A write that is to be sent. */
-export interface Item extends Signed {
-  /** A node may hold a copy, so its id cannot be renewed, and it goes before those whose ids can. */
-  urgent: boolean;
+export interface Consignment extends Item {
+  /** It gets no later deadline, unless the link is slow. */
+  keeps: boolean;
 }
 
-/** How one attempt at a write ended. */
-export interface Ending {
-  write: Signed;
+/** How one attempt at a write ended. A verdict that claims a decision is proven. */
+export interface Ending<T> {
+  item: T;
   verdict: Verdict;
   /** How long it only waited for its turn. */
   excusedMs: number;
 }
 
-type Listener = (endings: Ending[]) => void;
+type Listener<T> = (endings: Ending<T>[]) => void;
 
 /** One write in a lane. */
 interface Parcel {
-  write: Signed;
+  item: Consignment;
   queuedAt: number;
   excusedMs: number;
-  hear: Listener;
+  hear: Listener<Consignment>;
 }
 
 interface Lane {
   url: string;
-  /** The urgent writes that wait, and the others, each in the order in which they came. */
+  /** The writes that wait, each in the order in which they came: first those whose ids are aging, since a node may hold a copy, and then the others. */
   queues: [Parcel[], Parcel[]];
   requests: Set<Upload>;
   link: Uplink;
@@ -76,9 +78,9 @@ function board(lane: Lane): [Parcel[], number] {
   let [total, bytes] = [0, 0];
   const parcels = lane.queues.flatMap((queue) => {
     let count = 0;
-    for (const { write: { statement } } of queue) {
+    for (const { item: { content } } of queue) {
       if (total === MAX_GROUP_WRITES || bytes >= lane.link.requestBytes) break;
-      [count, total, bytes] = [count + 1, total + 1, bytes + sizeOf(statement) + PROOF_BYTES];
+      [count, total, bytes] = [count + 1, total + 1, bytes + sizeOf(content) + PROOF_BYTES];
     }
     return queue.splice(0, count);
   });
@@ -86,8 +88,8 @@ function board(lane: Lane): [Parcel[], number] {
 }
 
 function report(ended: [Parcel, Verdict][]): void {
-  const byListener = new Map<Listener, Ending[]>();
-  for (const [{ write, excusedMs, hear }, verdict] of ended) (byListener.get(hear) ?? byListener.set(hear, []).get(hear))?.push({ write, verdict, excusedMs });
+  const byListener = new Map<Parcel["hear"], Ending<Consignment>[]>();
+  for (const [{ item, excusedMs, hear }, verdict] of ended) (byListener.get(hear) ?? byListener.set(hear, []).get(hear))?.push({ item, verdict, excusedMs });
   for (const [hear, endings] of byListener) hear(endings);
 }
 
@@ -99,7 +101,7 @@ function handBack(parcels: Parcel[], detail: string, until?: number): void {
 }
 
 /** The writes that wait for each node, or are on their way to it. */
-export class Lanes {
+export class Lanes<T extends Consignment> {
   private readonly lanes = new Map<string, Lane>();
   private readonly crowd = new Set<Uplink>();
   /** The narrow lanes that wait for the link, in the order of their turns. */
@@ -111,18 +113,16 @@ export class Lanes {
 
   constructor(
     private readonly path: Path,
-    private readonly agent: Agent,
-    private readonly signer: Signer,
-    private readonly closed: AbortSignal,
+    private readonly port: WritePort,
   ) {}
 
   /** Makes one attempt at some writes, and reports each one's end once, as soon as it is known. */
-  send(url: string, writes: readonly Item[], hear: Listener): void {
+  send(url: string, items: readonly T[], hear: Listener<T>): void {
     const now = performance.now();
     let lane = this.lanes.get(url);
     if (!lane) this.lanes.set(url, (lane = { url, queues: [[], []], requests: new Set(), link: new Uplink(this.crowd), decidedAt: 0 }));
     if (now - this.narrowAt > IDLE_MS && this.turns.size === 0) for (const way of this.crowd) way.resize(0);
-    for (const write of writes) lane.queues[write.urgent ? 0 : 1].push({ write, queuedAt: now, excusedMs: 0, hear });
+    for (const item of items) lane.queues[item.ticket.live ? 0 : 1].push({ item, queuedAt: now, excusedMs: 0, hear: hear as Parcel["hear"] });
     this.schedule(lane);
   }
 
@@ -130,7 +130,7 @@ export class Lanes {
   follow(routes: Routes): void {
     for (const lane of this.lanes.values()) {
       const moved: Parcel[] = [];
-      const stays = (parcel: Parcel) => routes.primaryOf(parcel.write.statement.key) === lane.url || !moved.push(parcel);
+      const stays = (parcel: Parcel) => routes.primaryOf(parcel.item.content.key) === lane.url || !moved.push(parcel);
       lane.queues = [lane.queues[0].filter(stays), lane.queues[1].filter(stays)];
       handBack(moved, "its shard has another primary");
     }
@@ -166,11 +166,18 @@ export class Lanes {
   }
 
   private drain(lane: Lane): void {
-    const [, renewable] = lane.queues;
-    const fresh = renewable.findIndex(({ queuedAt }) => performance.now() - queuedAt < MAX_WAIT_MS);
-    // Their patience starts anew, or the pauses between such waits would use it up.
-    handBack(renewable.splice(0, fresh < 0 ? Infinity : fresh), "the link had no room for it in time", Infinity);
+    if (!this.port.dates.now.fresh) report(excuse(empty(lane)).map((parcel) => [parcel, NO_ROOT]));
     while (waits(lane) && hasRoom(lane) && !this.full(lane)) void this.request(lane);
+  }
+
+  /** Signs and encodes the writes of a request that leaves now. */
+  private seal(items: Consignment[], { narrowBytes, uploadMs }: Passage): Uint8Array[] {
+    const { signer, dates: { now } } = this.port;
+    for (const { ticket, keeps } of items) {
+      if (narrowBytes > 0) ticket.extend(now, SLOW_LINK_SPANS + Math.floor(uploadMs / SPAN_MS));
+      else if (!keeps) ticket.extend(now, 1);
+    }
+    return signer.encode(signAll(signer, items, now));
   }
 
   private async request(lane: Lane): Promise<void> {
@@ -182,27 +189,30 @@ export class Lanes {
     let crossedMs = 0;
     const crossingMs = ({ outcome, reason }: Verdict) =>
       passage.narrowBytes > 0 && outcome === "refused" && reason !== "unreachable" ? (crossedMs = Math.max(0, performance.now() - sentAt - QUICK_MS)) : 0;
-    const hear = (verdicts: Verdicts) => {
+    const hear: Hearer = (verdicts, openProof) => {
       const ended: [Parcel, Verdict][] = [];
-      for (const [index, verdict] of verdicts) {
+      for (const [index, answer] of verdicts) {
         const parcel = owed.get(index);
         if (!parcel) continue;
         owed.delete(index);
+        parcel.item.ticket.arrive(true);
+        const verdict = parcel.item.ticket.weigh(answer, openProof);
         ended.push([parcel, verdict]);
         parcel.excusedMs += crossingMs(verdict);
-        if (decides(verdict)) lane.decidedAt = performance.now();
+        if (claims(verdict)) lane.decidedAt = performance.now();
       }
       report(ended);
     };
-    const upload = new Upload(this.signer.encode(parcels.map(({ write }) => write)), () => {
+    const upload = new Upload(this.seal(parcels.map(({ item }) => item), passage), () => {
       this.schedule(lane);
     });
     lane.requests.add(upload);
-    const rest = await post(this.agent, lane.url, this.path, upload, passage.uploadMs, this.closed, hear);
+    const rest = await post(this.port, lane.url, this.path, upload, passage.uploadMs, hear);
     lane.requests.delete(upload);
     const [answered, tookMs] = [owed.size < parcels.length || rest.reason !== "unreachable", performance.now() - sentAt];
     lane.link.leave(passage, answered);
     report(Array.from(owed, ([index, parcel]) => {
+      parcel.item.ticket.arrive(rest.mayHaveLeft && upload.began(index));
       parcel.excusedMs += crossingMs(rest);
       if (rest.outcome === "refused") return [parcel, rest];
       if (upload.began(index)) {

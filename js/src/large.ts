@@ -1,6 +1,11 @@
 // Gives large transactions their turns, so that those which wait for a dead shard hold up no others.
 
-import type { Verdict } from "./primaries.js";
+import type { Verdict } from "./verdict.js";
+
+/** Parts of this size take their turns apart. A few that wait for a dead shard could otherwise have all the room. */
+const LARGE_PART_BYTES = 16 << 10;
+
+export const isLargePart = (bytes: number) => bytes >= LARGE_PART_BYTES;
 
 /** A shard, or undefined without a map. */
 type Shard = number | undefined;

@@ -113,8 +113,9 @@ export class Nodes {
   /**
    * Runs attempt, which must verify what it fetches, on one node after another until it succeeds. A silent one is not waited for alone.
    * After the refusals in slowerWay the caller gets its proof by other questions, so then a node that is away is not waited for again.
+   * Any `holders` are asked before the seeds, in their order, unless there is a front.
    */
-  async ask<T>(signal: AbortSignal | undefined, attempt: (node: Connection) => Promise<T>, slowerWay: readonly string[] = []): Promise<T> {
+  async ask<T>(signal: AbortSignal | undefined, attempt: (node: Connection) => Promise<T>, slowerWay: readonly string[] = [], holders: readonly NamedNode[] = []): Promise<T> {
     signal?.throwIfAborted();
     const over = new AbortController();
     const unwatch = onAbort(signal, () => {
@@ -122,7 +123,7 @@ export class Nodes {
     });
     const rivalry = this.rivals.begin();
     try {
-      const result = await this.inRounds(this.newCall(over.signal), rivalry, attempt, slowerWay);
+      const result = await this.inRounds(this.newCall(over.signal), rivalry, attempt, slowerWay, holders);
       this.rivals.noteSuccess(rivalry);
       return result;
     } finally {
@@ -132,10 +133,10 @@ export class Nodes {
     }
   }
 
-  private async inRounds<T>(call: Call, rivalry: Rivalry, attempt: (node: Connection) => Promise<T>, slowerWay: readonly string[]): Promise<T> {
+  private async inRounds<T>(call: Call, rivalry: Rivalry, attempt: (node: Connection) => Promise<T>, slowerWay: readonly string[], holders: readonly NamedNode[]): Promise<T> {
     for (let round = 0, pauses = 0, easedAt = 0, throttled = 0; ; round++) {
       const failures: Failure[] = [];
-      const search = this.options.front ? this.throughFront(failures) : this.direct(failures, slowerWay);
+      const search = this.options.front ? this.throughFront(failures) : this.direct(failures, slowerWay, holders.length > 0 ? await this.allowed(holders, failures) : []);
       const outcome = await runRound(call, search, attempt);
       if (outcome) return outcome.result;
       // A round that waited for a timeout has been long enough.
@@ -205,6 +206,10 @@ export class Nodes {
     }
   }
 
+  get behindFront(): boolean {
+    return Boolean(this.options.front);
+  }
+
   /** Has a node asked after the others, until it answers well. */
   demote(url: string, forMs = SUSPECT_MS): void {
     const until = Math.max(this.suspects.get(url) ?? 0, performance.now() + forMs);
@@ -255,8 +260,8 @@ export class Nodes {
     return { next: () => ways.shift(), failed: (node, error) => void failures.push(this.failed(node, error)), answered: () => undefined };
   }
 
-  /** Goes through each seed, and then the nodes that it names. */
-  private direct(failures: Failure[], slowerWay: readonly string[]): Search {
+  /** Goes through each holder and each seed, and then the nodes that it names. */
+  private direct(failures: Failure[], slowerWay: readonly string[], holders: readonly string[]): Search {
     // A node is asked once. What it named counts again in a later seed's turn, which an earlier one thus cannot use up.
     const named = new Map<string, string[]>();
     const spent = new Set<string>();
@@ -266,9 +271,10 @@ export class Nodes {
       return this.away.has(url) && codes.length > 0 && codes.every((code) => slowerWay.includes(code));
     };
     const seeds = this.bestFirst(this.nearest && !this.suspects.has(this.nearest) ? [...this.seeds, this.nearest] : this.seeds);
+    const entries = [...holders.filter((url) => !this.away.has(url)), ...seeds, ...holders];
     return {
       next: (silent) => {
-        for (const seed of seeds) {
+        for (const seed of entries) {
           const visited = new Set<string>();
           for (let queue = [seed], url; visited.size <= MAX_REFERRALS && (url = queue.find((each) => !visited.has(each))); ) {
             visited.add(url);

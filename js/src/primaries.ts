@@ -8,14 +8,18 @@ import type { Socket } from "node:net";
 import type { Duplex } from "node:stream";
 import { setImmediate } from "node:timers/promises";
 import { TLSSocket } from "node:tls";
-import { compare, concat, EMPTY, fromHex, toBigInt } from "./bytes.js";
+import { compare, concat, fromHex, placeOf, toBigInt } from "./bytes.js";
+import type { Dates } from "./dates.js";
 import { connectFirst, headOf, USER_AGENT } from "./dial.js";
 import { lookUp } from "./lookup.js";
 import { Reader } from "./encoding.js";
-import { must, RefusedError } from "./errors.js";
+import { must, type NamedNode, RefusedError } from "./errors.js";
 import { refusal, Reply } from "./http.js";
 import type { Nodes } from "./nodes.js";
+import { type OfferedProof, type Outcomes, readOfferedProof } from "./outcome.js";
 import { type Guard, guarded } from "./reach.js";
+import { MAX_GROUP_WRITES, type Signer } from "./signing.js";
+import type { Verdict } from "./verdict.js";
 
 /** For each path, it runs from when a request has its connection, and outlasts the node's own wait for the seal. */
 const REQUEST_TIMEOUTS_MS = { writes: 12_000, txns: 22_000, appeals: 22_000 };
@@ -25,35 +29,27 @@ const HANDSHAKE_TIMEOUT_MS = 4000;
 /** A backup that is down delays a refusal by no more than this. */
 const APPEAL_HANDSHAKE_MS = 1000;
 const BACKUPS = 2;
-const MAX_REPLY_BYTES = 1 << 20;
+/** A frame has results, a statement and a proof. */
+const [MAX_FRAME_BYTES, MAX_REPLY_BYTES, MAX_REFUSAL_BYTES] = [20 << 20, 64 << 20, 1 << 20];
+const LENGTH_BYTES = 4;
 const PIECE_BYTES = 32 << 10;
 
-/** The API's errors that a node gives only before it has taken any of a request's writes. */
+/** The API's errors that an honest node gives only before it has taken any of a request's writes. */
 const REFUSALS = ["bad_input", "too_large", "forbidden", "overloaded", "recovering", "unavailable"];
 
 const OUTCOMES = ["unknown", "sealed", "superseded", "refused"] as const;
 const REASONS = [
   undefined, "not_primary", "no_quorum", "overloaded", "recovering", "disk_full",
-  "condition_failed", "bad_input", "forbidden", "rate_limited", "id_too_old", "timed_out", "memory_full", "conflict",
+  "condition_failed", "bad_input", "forbidden", "rate_limited", "id_too_old", "timed_out", "memory_full", "conflict", "expired",
 ];
 
-/** How a write, or one attempt at it, ended. */
-export interface Verdict {
-  /** Only `sealed` is an acknowledgement. Each is a node's word: a dishonest one can apply a `refused` write for about two minutes. */
-  outcome: (typeof OUTCOMES)[number];
-  /** With `sealed`, `superseded` and the reason `condition_failed`. */
-  epoch?: number;
-  /** With `refused` and `unknown`: a reason of the HTTP API, `unreachable`, `unconfirmed` or `canceled`. */
-  reason?: string;
-  /** More about the reason, for people. */
-  detail?: string;
+/** What a publisher needs to use the nodes' write ports. */
+export interface WritePort {
+  agent: Agent;
+  signer: Signer;
+  dates: Dates;
+  closed: AbortSignal;
 }
-
-/** Reports whether a verdict speaks for the request id, and so for every attempt. */
-export const decides = (v: Verdict) => v.outcome === "sealed" || v.outcome === "superseded" || (v.outcome === "refused" && v.reason === "condition_failed");
-
-/** Reports whether an attempt ended since the primary's name did not resolve. */
-export const lookupFailed = (v: Verdict) => v.reason === "unreachable" && v.detail?.startsWith("getaddrinfo ") === true;
 
 /** The shard map, which nobody vouches for. A wrong one only sends a write to a node that refuses it. */
 export class Routes {
@@ -63,7 +59,7 @@ export class Routes {
     /** The URL of the node that was asked for it. */
     readonly source: string,
     private readonly version: number,
-    private readonly shards: { lo: Uint8Array; url: string | undefined; backups: string[] }[],
+    private readonly shards: { lo: Uint8Array; url: string | undefined; backups: string[]; holders: NamedNode[] }[],
   ) {}
 
   /**
@@ -77,13 +73,15 @@ export class Routes {
       // A front may pass the two requests to different nodes, so there a root vouches only for the version that it names.
       if (last && node.front && version <= last.version && (!root || isBehind || version < root.integer("map_version"))) throw new Error("its shard map is old");
       if (last && isBehind && version < last.version) return new Routes(node.url, last.version, last.shards);
-      const writable = map.list("nodes").filter((item) => Object.hasOwn(Object(item) as object, "write_url"));
-      const urls = new Map(writable.map((item) => new Reply(item)).map((n) => [n.integer("id"), n.text("write_url")]));
-      const shards = map.list("routes").map((item) => new Reply(item)).map((r) => ({
-        lo: fromHex(r.text("lo_hex")),
-        url: urls.get(r.integer("primary")),
-        backups: r.list("members").filter((id) => id !== r.integer("primary")).slice(0, BACKUPS).flatMap((id) => urls.get(id as number) ?? []),
-      }));
+      const listed = map.list("nodes").map((item) => new Reply(item));
+      const urls = new Map(listed.filter((n) => n.has("write_url")).map((n) => [n.integer("id"), n.text("write_url")]));
+      const readers = new Map(listed.filter((n) => n.has("url")).map((n) => [n.integer("id"), n.node()]));
+      const shards = map.list("routes").map((item) => new Reply(item)).map((r) => {
+        const primary = r.integer("primary");
+        const others = r.list("members").filter((id) => id !== primary).slice(0, BACKUPS) as number[];
+        const holders = [primary, ...others].flatMap((id) => readers.get(id) ?? []);
+        return { lo: fromHex(r.text("lo_hex")), url: urls.get(primary), backups: others.flatMap((id) => urls.get(id) ?? []), holders };
+      });
       return new Routes(node.url, version, shards.sort((a, b) => compare(a.lo, b.lo)));
     });
   }
@@ -98,15 +96,14 @@ export class Routes {
     return this.shards[this.shardOf(key)]?.backups ?? [];
   }
 
+  /** Returns the members that take reads, with the primary first. */
+  holdersOf(key: Uint8Array): NamedNode[] {
+    return this.shards[this.shardOf(key)]?.holders ?? [];
+  }
+
   /** Returns the place of the key's shard, in the order of their keys. */
   shardOf(key: Uint8Array): number {
-    let [first, end] = [0, this.shards.length];
-    while (end - first > 1) {
-      const middle = (first + end) >> 1;
-      if (compare(this.shards[middle]?.lo ?? key, key) <= 0) first = middle;
-      else end = middle;
-    }
-    return first;
+    return placeOf(this.shards, key);
   }
 }
 
@@ -160,25 +157,64 @@ export function newAgent(ca: string, cert: string, key: string, guard: Guard): A
   }, guard);
 }
 
-/** Verdicts, by the index of each write in its request. */
+/** A node's answers, by the index of each write in its request. None of them is proven. */
 export type Verdicts = Map<number, Verdict>;
 
-/** Reports the verdicts in each whole frame at the start of body, and returns the bytes after them. */
-function readFrames(body: Uint8Array, hear: (verdicts: Verdicts) => void): Uint8Array {
-  while (body.length >= 4) {
-    const end = 4 + Number(toBigInt(body.subarray(0, 4)));
-    if (end > body.length) break;
-    const r = new Reader(body.subarray(4, end), MAX_REPLY_BYTES);
-    must(r.u8() === 1, "the reply is not of version 1");
-    r.varint("the epoch");
-    r.varint("the map's version");
-    hear(new Map(r.list("results", (): [number, Verdict] => {
-      const [index, outcome, reason, epoch] = [r.varint("an index"), OUTCOMES[r.u8()] ?? "unknown", REASONS[r.u8()], r.varint("an epoch")];
-      return [index, { outcome, ...(epoch > 0 && { epoch }), ...(reason !== undefined && { reason }) }];
-    })));
-    body = body.subarray(end);
+/** Hears the answers of one frame. `openProof` checks the proof that came with them, and returns nothing unless that is good. */
+export type Hearer = (verdicts: Verdicts, openProof: () => Outcomes | undefined) => void;
+
+/** Yields each whole frame of a reply, without its length. */
+async function* framesOf(response: AsyncIterable<Uint8Array>): AsyncGenerator<Uint8Array> {
+  let [chunks, held, needed, total] = [[] as Uint8Array[], 0, LENGTH_BYTES, 0];
+  for await (const chunk of response) {
+    must((total += chunk.length) <= MAX_REPLY_BYTES, "the reply is too large");
+    chunks.push(chunk);
+    if ((held += chunk.length) < needed) continue;
+    let rest = concat(chunks);
+    for (; ; rest = rest.subarray(needed)) {
+      needed = LENGTH_BYTES + (rest.length < LENGTH_BYTES ? 0 : Number(toBigInt(rest.subarray(0, LENGTH_BYTES))));
+      must(needed <= MAX_FRAME_BYTES, "a frame of the reply is too large");
+      if (rest.length < needed) break;
+      yield rest.subarray(LENGTH_BYTES, needed);
+    }
+    [chunks, held] = [[rest], rest.length];
   }
-  return body;
+}
+
+function readFrame(frame: Uint8Array): [Verdicts, OfferedProof] {
+  const r = new Reader(frame, MAX_FRAME_BYTES);
+  must(r.u8() === 1, "the reply is not of version 1");
+  r.varint("the epoch");
+  r.varint("the map's version");
+  const verdicts = r.list("results", (): [number, Verdict] => {
+    const [index, outcome, reason] = [r.varint("an index"), OUTCOMES[r.u8()] ?? "unknown", REASONS[r.u8()]];
+    r.varint("an epoch"); // Only the proof's counts.
+    return [index, { outcome, reason }];
+  }, MAX_GROUP_WRITES);
+  return [new Map(verdicts), readOfferedProof(r)];
+}
+
+/** Returns a function that checks a proof when it is first needed. A false one shows nothing. */
+function openerOf(dates: Dates, offered: OfferedProof): () => Outcomes | undefined {
+  let [opened, shown]: [boolean, Outcomes | undefined] = [false, undefined];
+  return () => {
+    try {
+      if (!opened) shown = dates.open(offered);
+    } catch {
+      // The answers that rest on it count as silence.
+    }
+    opened = true;
+    return shown;
+  };
+}
+
+async function refusalOf(response: IncomingMessage): Promise<Error> {
+  let [text, size] = ["", 0];
+  for await (const chunk of response.setEncoding("utf8") as AsyncIterable<string>) {
+    must((size += chunk.length) <= MAX_REFUSAL_BYTES, "the reply is too large");
+    text += chunk;
+  }
+  return refusal(headOf(response), text);
 }
 
 /** The body of a request. It leaves a piece at a time, so it is known which of its writes no node can have seen. */
@@ -218,12 +254,14 @@ export class Upload {
   }
 }
 
-/**
- * Makes one attempt at the writes in body, which has uploadMs more than usual. It reports
- * the node's verdicts as they come, and returns the one on all other writes that began to leave.
- */
-export async function post(agent: Agent, url: string, path: Path, body: Upload, uploadMs: number, closed: AbortSignal, hear: (verdicts: Verdicts) => void): Promise<Verdict> {
-  let unread = EMPTY;
+/** How a request ended for the writes that had no answer of their own. */
+export interface Rest extends Verdict {
+  /** If not, no node has seen any of the request. Nothing that a node says can clear this. */
+  mayHaveLeft: boolean;
+}
+
+/** Makes one attempt at the writes in body, which has uploadMs more than usual. It reports the node's answers as they come. */
+export async function post({ agent, dates, closed }: WritePort, url: string, path: Path, body: Upload, uploadMs: number, hear: Hearer): Promise<Rest> {
   let socket: unknown;
   let posted: ClientRequest | undefined;
   let timer: NodeJS.Timeout | undefined;
@@ -236,15 +274,11 @@ export async function post(agent: Agent, url: string, path: Path, body: Upload, 
   const mayHaveLeft = () => socket instanceof TLSSocket && socket.authorized;
   let rest: Verdict;
   const reasons = new Set<string | undefined>();
-  const note = (verdicts: Verdicts) => {
-    for (const { reason } of verdicts.values()) reasons.add(reason);
-    hear(verdicts);
-  };
   try {
     closed.throwIfAborted();
     const response = await new Promise<IncomingMessage>((resolve, reject) => {
       const headers = { "Content-Length": body.unsentBytes, "User-Agent": USER_AGENT };
-      const sent = (posted = request(`${url}/v1/${path}`, { method: "POST", agent, headers, signal: late.signal }, resolve));
+      const sent = (posted = request(`${url}/v1/${path}?proof=1`, { method: "POST", agent, headers, signal: late.signal }, resolve));
       sent.on("error", reject).on("socket", (given) => {
         socket = given;
         timer = setTimeout(giveUp, REQUEST_TIMEOUTS_MS[path] + uploadMs);
@@ -261,18 +295,17 @@ export async function post(agent: Agent, url: string, path: Path, body: Upload, 
         reject(new Error(`no handshake within ${APPEAL_HANDSHAKE_MS} ms`));
       }, APPEAL_HANDSHAKE_MS).unref();
     });
-    let size = 0;
-    for await (const chunk of response as AsyncIterable<Uint8Array>) {
-      must((size += chunk.length) <= MAX_REPLY_BYTES, "the reply is too large");
-      unread = concat([unread, chunk]);
-      if (response.statusCode === 200) unread = readFrames(unread, note);
+    if (response.statusCode !== 200) throw await refusalOf(response);
+    for await (const frame of framesOf(response)) {
+      const [verdicts, offered] = readFrame(frame);
+      for (const { reason } of verdicts.values()) reasons.add(reason);
+      hear(verdicts, openerOf(dates, offered));
     }
-    if (response.statusCode !== 200) throw refusal(headOf(response), new TextDecoder().decode(unread));
     rest = { outcome: "unknown", reason: "timed_out" };
   } catch (error) {
     const detail = error instanceof Error ? error.message : String(error);
     rest = { outcome: mayHaveLeft() ? "unknown" : "refused", reason: "unreachable", detail };
-    // A node sends a TLS alert about a certificate only in a handshake, and so has read no request.
+    // A node sends such an alert about a certificate that it does not accept.
     if (/^ERR_SSL_.*ALERT_.*(CERTIFICATE|UNKNOWN_CA)/.test((error as NodeJS.ErrnoException).code ?? "")) rest = { outcome: "refused", reason: "forbidden", detail };
     if (error instanceof RefusedError && REFUSALS.includes(error.code)) rest = { outcome: "refused", reason: error.code, detail };
   }
@@ -284,5 +317,5 @@ export async function post(agent: Agent, url: string, path: Path, body: Upload, 
     await setImmediate();
     Object.values(agent.freeSockets).flat().find((free) => free === socket)?.destroy();
   }
-  return rest;
+  return { ...rest, mayHaveLeft: mayHaveLeft() };
 }

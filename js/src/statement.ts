@@ -4,6 +4,7 @@ import type { Checkpoint } from "./answers.js";
 import { below, compare, concat, equal, hash, HASH_BYTES, type Span, toBytes } from "./bytes.js";
 import { Reader, varint, withLength } from "./encoding.js";
 import { must } from "./errors.js";
+import { Outcomes } from "./outcome.js";
 import { rootOfPath } from "./rootlog.js";
 import { type Lineage, readSignatures, readSuccessions } from "./sealers.js";
 
@@ -63,6 +64,9 @@ export class SealedStatement {
   /** The oldest epoch that the archives must prove. */
   readonly archivedFrom: number;
 
+  /** @internal The sealers that were known, with any changes that came with the statement. */
+  readonly lineage: Lineage;
+
   private readonly shardSlots: number;
   private readonly shards: Uint8Array;
   private readonly annex: Uint8Array;
@@ -91,7 +95,8 @@ export class SealedStatement {
     const text = concat([toBytes("shardroot statement 1\n"), id, r.since(start)]);
     const [signatures, successions] = [readSignatures(r), readSuccessions(r)];
     r.end();
-    known.extend(successions).checkSigned(epoch, text, signatures);
+    this.lineage = known.extend(successions);
+    this.lineage.checkSigned(epoch, text, signatures);
   }
 
   /** Throws a VerificationError unless path shows that leaf was a shard's in this epoch. */
@@ -100,6 +105,11 @@ export class SealedStatement {
     must(isCount(shard) && isCount(cutEpoch) && shard < this.shardSlots && ids.length === HASH_BYTES, "the statement has no such shard");
     const leaf = hash(Uint8Array.of(0), varint(shard), withLength(lo), withLength(hi), ids, varint(cutEpoch));
     must(equal(rootOfPath(leaf, shard, this.shardSlots, path), this.shards), `shard ${shard} is not so in the statement of epoch ${this.epoch}`);
+  }
+
+  /** Checks a proof of what has become of some writes. An old statement is as good as a new one, since it can only prove less. */
+  checkOutcomes(proof: Uint8Array): Outcomes {
+    return new Outcomes(this, proof);
   }
 
   /** Parses an annex, and throws a VerificationError unless it is this statement's. */

@@ -3,7 +3,7 @@
 import { type BytesOrText, compare, EMPTY, HASH_BYTES, isBytes, MAX_KEY_BYTES, toBytes, toHex } from "./bytes.js";
 import { type Kinds, parseOptions } from "./options.js";
 import type { Routes } from "./primaries.js";
-import { type Operation, operationOf, type Part, type Statement } from "./signing.js";
+import { type Content, type Operation, operationOf, type Part } from "./signing.js";
 
 const MAX_KEYS = 128;
 const MAX_BYTES = 2 << 20;
@@ -18,7 +18,7 @@ export interface Check {
 const CHECK: Kinds<Check> = { key: "bytes", ifAbsent: "boolean!", ifValueHash: "bytes!" };
 
 /** Returns the key and the condition of a write or check whose options have been parsed. */
-export function keyAndCondition({ key, ifAbsent, ifValueHash }: Check): Pick<Statement, "key" | "condition"> {
+export function keyAndCondition({ key, ifAbsent, ifValueHash }: Check): Pick<Content, "key" | "condition"> {
   key = toBytes(key);
   if (key.length < 1 || key.length > MAX_KEY_BYTES) throw new RangeError("a key is 1 to 1,024 bytes");
   if (ifValueHash !== undefined && (ifAbsent || !isBytes(ifValueHash) || ifValueHash.length !== HASH_BYTES)) {
@@ -27,10 +27,10 @@ export function keyAndCondition({ key, ifAbsent, ifValueHash }: Check): Pick<Sta
   return { key, condition: ifAbsent ? "absent" : ifValueHash && toBytes(ifValueHash) };
 }
 
-const spell = (condition: Statement["condition"]) => (condition instanceof Uint8Array ? toHex(condition) : condition);
+const spell = (condition: Content["condition"]) => (condition instanceof Uint8Array ? toHex(condition) : condition);
 
 /** Returns the operations in the order of their keys. A check of a written key becomes that write's condition. */
-export function operationsOf(writes: readonly Statement[], checks: readonly Check[]): Operation[] {
+export function operationsOf(writes: readonly Content[], checks: readonly Check[]): Operation[] {
   if (writes.length === 0) throw new RangeError("a transaction must write something");
   const operations = writes.map((write) => operationOf(write.value ? "put" : "delete", write));
   const written = new Map(operations.map((operation) => [toHex(operation.key), operation]));

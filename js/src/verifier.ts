@@ -98,6 +98,15 @@ export class Verifier {
     return new SealedStatement(this.scheme.id, this.lineage, statement);
   }
 
+  /** @internal Returns this verifier with the changes of sealers in a statement that it has checked. */
+  after({ lineage }: SealedStatement): Verifier {
+    return this.following(lineage);
+  }
+
+  private following(lineage: Lineage): Verifier {
+    return lineage === this.lineage ? this : new Verifier(this.scheme, lineage, this.witnesses, this.kept);
+  }
+
   /** Checks a record or absence proof for key under root. */
   checkKey(root: Uint8Array, key: BytesOrText, proof: Uint8Array): KeyAnswer {
     const { claim, answer } = readKeyProof(this.scheme, toBytes(key), proof);
@@ -179,7 +188,7 @@ export class Verifier {
   /** @internal It is checkSignedRoot, with the bytes to keep. */
   provenRoot(signedRoot: Uint8Array, witnesses = this.witnesses): ProvenRoot {
     const { lineage, ...root } = readSignedRoot(this.scheme.id, this.lineage, witnesses, signedRoot);
-    return { ...root, verifier: lineage === this.lineage ? this : new Verifier(this.scheme, lineage, this.witnesses, this.kept) };
+    return { ...root, verifier: this.following(lineage) };
   }
 
   /** @internal It is provenRoot for the sealers' signatures alone. */

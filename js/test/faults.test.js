@@ -3,13 +3,13 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
-import { test } from "node:test";
+import { describe, test } from "node:test";
 import { deflateSync, gzipSync } from "node:zlib";
 import { Client, Verifier } from "shardroot";
 import { REPOSITORY } from "./support/files.js";
 import { TestLog } from "./support/log.js";
 import { configOf, publisherOf, servePrimary, serveShards } from "./support/primary.js";
-import { bytesOf, serve } from "./support/server.js";
+import { bytesOf, serve, served } from "./support/server.js";
 import { simulate } from "./support/simulation.js";
 
 const STATUS = { future_epoch: 425, recovering: 503, stale: 503, wrong_registry: 421 };
@@ -57,28 +57,32 @@ function forge(signedRoot) {
   return bytes.toString("base64");
 }
 
-function parseVerdict(text) {
-  const [, outcome, reason, epoch] = /^(\w+) ?([a-z_]+)? ?(\d+)?$/.exec(text);
-  return { outcome, reason, epoch: Number(epoch ?? 0) };
-}
-
 async function write(t, log, c) {
   const ids = new Set();
-  const primaries = await Promise.all(c.scripts.map((script) => servePrimary(t, ({ epoch, nonce }, response) => {
+  log.provenShards = { none: [], "not of a": [1] }[c.proofs] ?? [0, 1];
+  const primaries = await Promise.all(c.scripts.map((script) => servePrimary(t, ({ epoch, nonce, writes }, response) => {
     ids.add(epoch.toString(16).padStart(16, "0") + nonce);
-    const reply = next(script);
-    return reply === "cut" ? void response.destroy() : parseVerdict(reply);
+    const [, manner, outcome, reason] = /^(false |hidden )?(\w+) ?(\w+)?$/.exec(next(script));
+    const verdict = { outcome, reason };
+    if (outcome === "cut") return void response.destroy();
+    if (manner === "false " || !(/sealed|superseded/.test(outcome) || reason === "condition_failed")) return verdict;
+    if (manner === "hidden ") return log.decide(writes, verdict) && { outcome: "refused", reason: "overloaded" };
+    return c.proofs === "none" ? log.decide(writes, verdict)[0] : { ...verdict, log };
   })));
-  const publisher = await publisherOf(t, configOf(log, [await serveShards(t, log, primaries)]), { patienceMs: c.once ? 0 : 3_600_000 });
+  const seed = await serveShards(t, log, primaries);
+  const front = c.reads && (await serveFor(t, (url, request) => PROXY_REPLIES[next(c.reads)] ?? served.get(seed)(url, request)));
+  const publisher = await publisherOf(t, { ...configOf(log, [seed]), front }, { patienceMs: c.once ? 0 : 3_600_000 });
   const [writes, retryOf] = [["a", "z"].map((key) => ({ key, value: "", ifAbsent: true })), c.retry ? "7".padStart(48, "0") : undefined];
   const { outcome, reason, epoch, id } = c.call === "put" ? (await publisher.write([{ ...writes[0], retryOf }]))[0] : await publisher.commit({ writes, retryOf });
-  assert.deepEqual([[...ids], (await publisher.client.root()).epoch], [[id], 4]);
+  assert.deepEqual([...ids], [id.slice(0, 48)]);
+  assert.ok((await publisher.client.root()).epoch >= (epoch ?? 0));
   return [outcome, reason, epoch].filter(Boolean).join(" ");
 }
 
-for (const c of load("cases.json")) {
-  test(c.name, async (t) => {
-    const log = new TestLog().seal(4).seal(1, Date.now() + (c.log === "dated ahead" ? 3_600_000 : 0));
-    assert.equal(await { root: readRoot, put: write, commit: write }[c.call](t, log, c), c.want);
-  });
-}
+const logFor = (c) => new TestLog().seal(4).seal(1, Date.now() + (c.log === "dated ahead" ? 3_600_000 : 0));
+
+for (const c of load("cases.json")) test(c.name, async (t) => assert.equal(await readRoot(t, logFor(c), c), c.want));
+
+describe("writes", { concurrency: true }, () => {
+  for (const c of load("writes.json")) test(c.name, async (t) => assert.equal(await write(t, logFor(c), c), c.want));
+});

@@ -12,7 +12,7 @@ import { answerVectors } from "./support/vectors.js";
 test("both verifiers agree on mutated vectors", async (t) => {
   const folder = scratchFolder();
   const seed = process.env.MUTANT_SEED ?? "1";
-  await run("go", ["test", "./verify", "-run=^TestMutatedVectors$", `-mutants=${folder}`, `-mutant-seed=${seed}`], { cwd: REPOSITORY });
+  await run("go", ["test", "./verify", "-run=^TestMutated", `-mutants=${folder}`, `-mutant-seed=${seed}`], { cwd: REPOSITORY });
   let [accepted, rejected] = [0, 0];
   for (const file of VECTOR_FILES) {
     await t.test(file, async () => {

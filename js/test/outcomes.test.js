@@ -5,8 +5,8 @@ import dns from "node:dns";
 import { test } from "node:test";
 import { Publisher } from "shardroot/publisher";
 import { TestLog } from "./support/log.js";
-import { configOf, publisherOf, scripted, seal, servePrimary, serveSeed } from "./support/primary.js";
-import { serve, serveWitness } from "./support/server.js";
+import { configOf, publisherOf, scripted, seal, serveMembers, servePrimary, serveSeed } from "./support/primary.js";
+import { serveWitness } from "./support/server.js";
 
 const ended = ({ outcome, reason }) => [outcome, reason];
 const once = { patienceMs: 0 };
@@ -41,17 +41,22 @@ test("a condition is never dropped", async (t) => {
   assert.equal((await publisher.put("k", "v", { ifAbsent: false, retryOf: undefined })).outcome, "sealed");
 });
 
-test("only a write that cannot have been applied is refused", async (t) => {
+test("without a proof, only a write that never left is refused", { concurrency: true }, async (t) => {
   const reply = (status, body) => (_, response) => void response.writeHead(status).end(body);
-  for (const [treat, want] of [
-    [reply(429, '{"error": "overloaded", "message": "", "epoch": 1}'), ["refused", "overloaded"]],
-    [reply(502, "<html>"), ["unknown", "unreachable"]],
-    [reply(500, '{"error": "condition_failed", "message": "alert: bad certificate", "epoch": 1}'), ["unknown", "unreachable"]],
-    [(_, response) => void response.destroy(), ["unknown", "unreachable"]],
-  ]) {
-    assert.deepEqual(ended(await (await scripted(t, treat, once)).publisher.put("k", "v")), want);
-  }
-  const { publisher, primary } = await scripted(t, seal, once);
+  await Promise.all([
+    [reply(429, '{"error": "overloaded", "message": "", "epoch": 1}'), "overloaded"],
+    [reply(502, "<html>"), "unreachable"],
+    [reply(500, '{"error": "condition_failed", "message": "alert: bad certificate", "epoch": 1}'), "unreachable"],
+    [(_, response) => void response.destroy(), "unreachable"],
+    [(_, response) => void response.socket.end("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: x\r\n\r\n"), "unreachable"],
+    [(_, response) => void response.end(Buffer.alloc(100, 0xff)), "unreachable"],
+  ].map(async ([treat, reason]) => {
+    const { log, publisher } = await scripted(t, treat, once);
+    log.provenShards = [];
+    assert.deepEqual(ended(await publisher.put("k", "v")), ["unknown", reason]);
+  }));
+  const { log, publisher, primary } = await scripted(t, seal, once);
+  log.provenShards = [];
   primary.server.close();
   assert.deepEqual(ended(await publisher.put("k", "v")), ["refused", "unreachable"]);
 });
@@ -73,16 +78,11 @@ test("close ends a write whose connection is being made", async (t) => {
   assert.deepEqual(ended(await publisher.put("k", "v")), ["refused", "canceled"]);
 });
 
-test("an upgrade in place of a reply ends the attempt", { timeout: 60_000 }, async (t) => {
-  const { publisher } = await scripted(t, (_, response) => void response.socket.end("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: x\r\n\r\n"), once);
-  assert.deepEqual(ended(await publisher.put("k", "v")), ["unknown", "unreachable"]);
-});
-
 test("a false acknowledgement blocks no read", async (t) => {
   for (const lie of [{ outcome: "sealed" }, { outcome: "superseded" }, { outcome: "refused", reason: "condition_failed" }]) {
-    const { publisher } = await scripted(t, () => ({ ...lie, epoch: 2 ** 40 }), once);
-    assert.deepEqual(ended(await publisher.put("k", "v")), ["unknown", "unconfirmed"]);
-    assert.equal((await publisher.client.root()).epoch, 1);
+    const { log, publisher } = await scripted(t, () => ({ ...lie, epoch: 2 ** 40 }), once);
+    assert.deepEqual(ended(await publisher.put("k", "v")), ["refused", "unconfirmed"]);
+    assert.equal((await publisher.client.root()).epoch, log.headers.length - 1);
   }
 });
 
@@ -97,18 +97,12 @@ test("no latest read is older than the publisher's acknowledged write", async (t
 
 for (const reason of ["forbidden", "bad_input"]) {
   for (const upheld of [true, false]) {
-    test(`${reason} is final only while backups uphold it: ${upheld}`, async (t) => {
-      const [log, objection, attempts] = [new TestLog().seal(2), { outcome: "refused", reason }, new Map()];
-      const primary = await servePrimary(t, ({ nonce }) => (attempts.set(nonce, (attempts.get(nonce) ?? 0) + 1).get(nonce) < 3 ? objection : seal(log)));
-      let meanwhile;
-      const backup = await servePrimary(t, async () => (upheld ? objection : (await (meanwhile ??= publisher.put("b", "")), seal(log))));
-      const nodes = [primary, backup].map(({ url }, i) => ({ id: i + 1, write_url: url }));
-      const seed = await serve((url) => (url.pathname === "/v1/map" ? { body: { version: 1, nodes, routes: [{ lo_hex: "", primary: 1, members: [1, 2] }] } } : log.answer(url)));
-      t.after(seed.close);
-      const publisher = await publisherOf(t, configOf(log, [seed.url]), { patienceMs: 3_600_000 });
-      const results = [await publisher.put("a", ""), await (meanwhile ?? publisher.put("b", "")), await publisher.commit({ writes: [{ key: "c", value: "" }] })];
-      assert.deepEqual(results.map(ended), Array(3).fill(upheld ? ended(objection) : ["sealed", undefined]));
-      assert.deepEqual([...attempts.values()], upheld ? [1, 1, 1] : [1, 3, 3]);
+    test(`${reason} is tried until its deadline, and stands only if backups uphold it: ${upheld}`, async (t) => {
+      const [log, objection, deadlines] = [new TestLog().seal(2), { outcome: "refused", reason }, new Set()];
+      const primary = await servePrimary(t, ({ deadline }) => deadlines.add(deadline) && log.passBeats(1) && objection);
+      const backup = await servePrimary(t, () => (upheld ? objection : seal(log)));
+      const publisher = await publisherOf(t, configOf(log, [await serveMembers(t, log, [primary, backup])]), { patienceMs: 3_600_000 });
+      assert.deepEqual([ended(await publisher.put("a", "")), deadlines.size], [upheld ? ended(objection) : ["sealed", undefined], 1]);
     });
   }
 }

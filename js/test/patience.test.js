@@ -100,7 +100,8 @@ describe("patience", { concurrency: true }, () => {
   });
 
   test("writes that the link never took are not in doubt", async (t) => {
-    const { publisher, primary } = await scripted(t, seal, { patienceMs: 0 });
+    const { log, publisher, primary } = await scripted(t, seal, { patienceMs: 0 });
+    log.provenShards = [];
     primary.server.removeAllListeners("request").on("request", (request) => request.socket.destroy());
     const results = await publisher.write(Array.from({ length: 32 }, (_, i) => ({ key: `k${i}`, value: "v".repeat(128 << 10) })));
     assert.deepEqual(outcomes(results), ["unknown", "refused"]);
@@ -113,22 +114,22 @@ describe("patience", { concurrency: true }, () => {
     const [accept] = primary.server.listeners("connection");
     primary.server.removeAllListeners("connection").on("connection", (socket) => socket.destroy());
     const [sign, nonces] = [publisher.signer.sign.bind(publisher.signer), new Map()];
-    publisher.signer.sign = (statements, salt) => {
+    publisher.signer.sign = (statements, ...rest) => {
       nonces.set(statements[0].epoch, Buffer.from(statements[0].nonce).toString("hex"));
       if (nonces.size === 1) log.seal(1);
       else primary.server.removeAllListeners("connection").on("connection", accept);
-      return sign(statements, salt);
+      return sign(statements, ...rest);
     };
     const { outcome, id } = await publisher.put("k", "v");
-    assert.deepEqual([outcome, id.slice(16)], ["sealed", ids[0].nonce]);
+    assert.deepEqual([outcome, id.slice(16, 48)], ["sealed", ids[0].nonce]);
     assert.equal(new Set(nonces.values()).size, nonces.size);
   });
 
   test("a refused write is tried again while another in its request is undecided", async (t) => {
     let first;
-    const { publisher } = await scripted(t, (log, response) => {
-      if (!first) return void (first = response).write(frameOf(limited, [0]));
-      if (!first.writableEnded) first.end(frameOf(seal(log), [1]));
+    const { publisher } = await scripted(t, (log, response, { writes }) => {
+      if (!first) return void (first = { response, writes }).response.write(frameOf(limited, [0]));
+      if (!first.response.writableEnded) first.response.end(frameOf(seal(log), [1], first.writes));
       return seal(log);
     });
     assert.deepEqual(outcomes(await publisher.write(two)), ["sealed"]);
@@ -150,7 +151,7 @@ describe("patience", { concurrency: true }, () => {
       await sleep(3500);
       response.destroy();
     }, { patienceMs: 2000 });
-    assert.deepEqual(outcomes(await publisher.write(records(2000))), ["unknown"]);
+    assert.deepEqual(outcomes(await publisher.write(records(2000))), ["refused"]);
     assert.ok(requests <= 20, `it made ${requests} requests`);
   });
 });
@@ -173,14 +174,14 @@ test("a write under a kept prefix that queued behind decided ones is sent again"
   const now = performance.now.bind(performance);
   t.mock.method(performance, "now", () => now() + skippedMs);
   for (const failure of [{ outcome: "refused", reason: "overloaded" }, { outcome: "unknown", reason: "timed_out" }]) {
-    for (const first of [{ outcome: "sealed", epoch: 1 }, failure]) {
-      const { config } = await scripted(t, (log, response, { count }) => {
+    for (const first of ["sealed", "refused"]) {
+      const { config } = await scripted(t, (log, response, { count, writes }) => {
         if (count === 1) return seal(log);
         skippedMs += 4e6;
-        response.end(Buffer.concat([frameOf(first, [0]), frameOf(failure, [1])]));
+        response.end(Buffer.concat([frameOf(first === "sealed" ? seal(log) : failure, [0], writes), frameOf(failure, [1])]));
       });
       const publisher = await publisherOf(t, { ...config, history: [{ prefix: "k", from_epoch: 1 }] }, { patienceMs: 1e6 });
-      assert.deepEqual(outcomes(await publisher.write(records(2))), [first.outcome]);
+      assert.deepEqual(outcomes(await publisher.write(records(2))), [first]);
     }
   }
 });

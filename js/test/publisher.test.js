@@ -15,22 +15,45 @@ import { serve } from "./support/server.js";
 
 const text = (bytes) => new TextDecoder().decode(bytes);
 
-test("signatures match the vectors", async () => {
+async function importSigning() {
   const outfile = join(scratchFolder(), "signing.mjs");
   await build({ entryPoints: [join(PACKAGE, "src", "signing.ts")], bundle: true, format: "esm", platform: "node", outfile });
-  const { Signer } = await import(outfile);
+  return import(outfile);
+}
+
+const statementOf = (w) => ({
+  epoch: w.epoch, nonce: fromHex(w.nonce), key: fromHex(w.key), value: w.delete ? undefined : fromHex(w.value),
+  condition: [undefined, "absent", fromHex(w.if_value_hash ?? "")][w.condition],
+});
+
+/** Node's ECDSA signatures are random, so the voucher alone may differ from a vector's. */
+const withoutVoucher = (request, { write_key: writeKey }, { salt }) => request.replace(new RegExp(`${writeKey}.*?${salt}`), "");
+
+test("signatures match the vectors", async () => {
+  const { Signer } = await importSigning();
   const vectors = readVectors(join("writes", "signed.json"));
   const signer = new Signer(vectors.authority, vectors.key_pair, vectors.key_pair);
   for (const group of vectors.groups) {
-    const signed = signer.sign(group.writes.map((w) => ({
-      epoch: w.epoch, nonce: fromHex(w.nonce), key: fromHex(w.key), value: w.delete ? undefined : fromHex(w.value),
-      condition: [undefined, "absent", fromHex(w.if_value_hash ?? "")][w.condition],
-    })), fromHex(group.salt));
-    // Node's ECDSA signatures are random, so the voucher alone may differ.
-    const withoutVoucher = (request) => request.replace(new RegExp(`${vectors.write_key}.*?${group.salt}`), "");
-    assert.equal(withoutVoucher(toHex(Buffer.concat(signer.encode(signed)))), withoutVoucher(group.request));
+    const signed = signer.sign(group.writes.map(statementOf), fromHex(group.salt));
+    assert.equal(withoutVoucher(toHex(Buffer.concat(signer.encode(signed))), vectors, group), withoutVoucher(group.request, vectors, group));
     assert.ok(toHex(Buffer.concat(signer.encode(signed))).includes(vectors.write_key));
   }
+});
+
+test("bound ids and deadlines match the vector", async () => {
+  const { Signer, digestOf, operationOf } = await importSigning();
+  const [keys, vector] = ["signed.json", "deadlines.json"].map((name) => readVectors(join("writes", name)));
+  const signer = new Signer(keys.authority, keys.key_pair, keys.key_pair);
+  const request = (signed) => withoutVoucher(toHex(Buffer.concat(signer.encode(signed))), keys, vector);
+  const writes = vector.writes.map((w) => ({ ...statementOf(w), bound: true }));
+  assert.equal(request(signer.sign(writes, fromHex(vector.salt), vector.deadline)), withoutVoucher(vector.request, keys, vector));
+  assert.ok(signer.owns(writes[0].nonce) && signer.owns(signer.newId(1).nonce) && !signer.owns(new Uint8Array(16)));
+
+  const operations = [operationOf("check", { key: Buffer.from("acme/a"), condition: "absent" }), operationOf("put", { key: Buffer.from("acme/z"), value: Buffer.from("v") })];
+  const [lower, upper] = [0, 1].map((first) => ({ ...writes[0], part: { operations, first, end: first + 1 } }));
+  const [signed] = signer.sign([lower], fromHex(vector.salt), vector.deadline);
+  assert.equal(toHex(digestOf(lower, lower)), vector.txn_digest);
+  assert.equal(request([signed, { ...signed, statement: upper }]), withoutVoucher(vector.txn_request, keys, vector));
 });
 
 let cluster, config, publisher;

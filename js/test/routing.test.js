@@ -221,7 +221,7 @@ test("a front's root does not vouch for another node's map", async (t) => {
   const seeds = [await serveSeed(t, () => log, newer.url, 2), await serveSeed(t, () => log, older.url)];
   const front = await serveFor(t, async (url) => {
     if (url.pathname === "/v1/map") return { body: await (await fetch(`${seeds[maps++ % 3 ? 1 : 0]}/v1/map`)).text() };
-    return { body: { ...log.answer(url).body, map_version: 2 } };
+    return url.pathname === "/v1/root" ? { body: { ...log.answer(url).body, map_version: 2 } } : log.answer(url);
   });
   const publisher = await publisherOf(t, { ...configOf(log, []), front }, { patienceMs: 0 });
   while (maps < 4) await publisher.put("k", "v");

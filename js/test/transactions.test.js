@@ -11,7 +11,7 @@ import { fromHex, toHex } from "shardroot";
 import { startCluster } from "./support/cluster.js";
 import { PACKAGE, readVectors, scratchFolder } from "./support/files.js";
 import { TestLog } from "./support/log.js";
-import { configOf, publisherOf, scripted, seal, servePrimary } from "./support/primary.js";
+import { configOf, publisherOf, scripted, seal, serveMembers, servePrimary, serveShards } from "./support/primary.js";
 import { serve } from "./support/server.js";
 
 const text = (bytes) => new TextDecoder().decode(bytes);
@@ -54,36 +54,47 @@ test("a bad transaction is rejected before anything is sent", async (t) => {
   assert.equal(requests, 0);
 });
 
-/** Serves two shards, whose primaries give one verdict for each attempt and repeat the last, or ask a function. One with neither has no node. */
+/** Serves two shards, whose primaries give one verdict for each attempt and repeat the last, or ask a function. Their decisions come true. One with neither has no node. */
 async function twoShards(t, lower, upper, epochs) {
   const [log, ids] = [new TestLog().seal(epochs), new Set()];
-  const primaries = await Promise.all([lower, upper].map((script) => servePrimary(t, ({ epoch, nonce, count }) => {
+  const primaries = await Promise.all([lower, upper].map((script) => servePrimary(t, async ({ epoch, nonce, count }) => {
     ids.add(epoch.toString(16).padStart(16, "0") + nonce);
-    if (typeof script === "function") return script(count);
-    return script.length > 1 ? script.shift() : script[0];
+    const verdict = await (typeof script === "function" ? script(count) : script.length > 1 ? script.shift() : script[0]);
+    return verdict.outcome === "sealed" || verdict.reason === "condition_failed" ? { ...verdict, log } : verdict;
   })));
   const seed = await serve((url) => (url.pathname !== "/v1/map" ? log.answer(url) : { body: {
     version: 1, nodes: primaries.map((primary, id) => ({ id, url: seed.url, write_url: primary.url })),
     routes: ["", "6d"].map((lo, id) => ({ lo_hex: lo, ...([lower, upper][id] ? { primary: id, members: [id] } : { primary: 9, members: [] }) })),
   } }));
   t.after(seed.close);
-  return { config: configOf(log, [seed.url]), ids };
+  return { log, config: configOf(log, [seed.url]), ids };
 }
 
 test("a retry names the first epoch in which a condition failed", { concurrency: true }, async (t) => {
   const [timedOut, noQuorum] = [{ outcome: "unknown", reason: "timed_out" }, { outcome: "refused", reason: "no_quorum" }];
-  const failed = (epoch) => ({ outcome: "refused", reason: "condition_failed", epoch });
+  const [failed, writes] = [{ outcome: "refused", reason: "condition_failed" }, puts("a", "z").map((w) => ({ ...w, ifAbsent: true }))];
+  // The upper shard records its failure in epoch 6. The lower one has done so in an epoch, or not at all.
   await Promise.all([
-    [[timedOut, noQuorum, failed(2)], ["refused", 2]],
-    [[failed(4)], ["refused", 3]],
-    [[timedOut, { outcome: "refused", reason: "conflict" }], ["refused", 3]],
-    [[noQuorum], ["unknown", undefined]],
-    [undefined, ["unknown", undefined]],
-  ].map(([lower, want], i) => t.test(`${i}: ${want}`, async (t) => {
-    const { config } = await twoShards(t, lower, [failed(3)], 5);
-    const publisher = await publisherOf(t, config, { patienceMs: want[1] ? 60_000 : 200 });
-    const { outcome, epoch } = await publisher.commit({ writes: puts("a", "z").map((w) => ({ ...w, ifAbsent: true })), retryOf: "7".padStart(48, "0") });
-    assert.deepEqual([outcome, epoch], want);
+    [[timedOut, noQuorum, failed], 5, [0, 1], ["condition_failed", 5]],
+    [[noQuorum], 7, [0, 1], ["condition_failed", 6]],
+    [[timedOut, { outcome: "refused", reason: "conflict" }], undefined, [0, 1], ["condition_failed", 6]],
+    [[noQuorum], 5, [1], ["no_quorum", undefined]],
+    [undefined, 5, [1], ["not_primary", undefined]],
+  ].map(([lower, failedIn, provenShards, want], i) => t.test(`${i}: ${want}`, async (t) => {
+    const { log, config } = await twoShards(t, lower, [failed], 5);
+    const [earlier, retryOf] = [await servePrimary(t, ({ writes: [part] }) => {
+      for (const epoch of [5, 6, 7]) {
+        const key = epoch === 6 ? "z" : epoch === failedIn ? "a" : undefined;
+        if (key) log.decide([{ ...part, keys: [key] }], failed);
+        else log.seal(1);
+      }
+      first.close();
+    }), "7".padStart(48, "0")];
+    const first = await publisherOf(t, configOf(log, [await serveShards(t, log, [earlier])]));
+    await first.commit({ writes, retryOf });
+    log.provenShards = provenShards;
+    const { outcome, reason, epoch } = await (await publisherOf(t, config)).commit({ writes, retryOf });
+    assert.deepEqual([outcome, reason, epoch], ["refused", ...want]);
   })));
 });
 
@@ -96,8 +107,9 @@ test("the attempts at two shards end in one outcome", async (t) => {
     [[conflict, sealed], [conflict, sealed], ["sealed", undefined]],
     [[conflict], [conflict], ["refused", "conflict"]],
     [[conflict], [refused("no_quorum")], ["refused", "no_quorum"]],
-    [[timedOut, conflict], [refused("no_quorum")], ["unknown", "no_quorum"]],
-    [[refused("forbidden"), sealed], [conflict], ["refused", "forbidden"]],
+    [[timedOut, conflict], [refused("no_quorum")], ["refused", "no_quorum"]],
+    [[refused("forbidden")], [conflict], ["refused", "forbidden"]],
+    [[refused("forbidden"), sealed], [conflict], ["sealed", undefined]],
   ].map(([lower, upper, want], i) => t.test(`${i}: ${want}`, async (t) => {
     // The patience runs only once the lower shard has given its last verdict, however slow the machine is.
     let [frozenAt, lostMs] = [performance.now(), 0];
@@ -111,7 +123,7 @@ test("the attempts at two shards end in one outcome", async (t) => {
     const { config, ids } = await twoShards(t, next, upper, 2);
     const publisher = await publisherOf(t, config, { patienceMs: want[0] === "sealed" ? 60_000 : 500 });
     const result = await publisher.commit({ writes: puts("z", "a", "b") });
-    assert.deepEqual([ended(result), [...ids]], [want, [result.id]]);
+    assert.deepEqual([ended(result), [...ids]], [want, [result.id.slice(0, 48)]]);
   })));
 });
 
@@ -145,7 +157,7 @@ test("a change of primary gives a transaction no more time than doubt does", asy
     skippedMs += 8e6;
     return ++attempts === 1 ? { outcome: "refused", reason: "not_primary" } : { outcome: "unknown", reason: "timed_out" };
   }, { patienceMs: 1e7 });
-  assert.deepEqual([(await publisher.commit({ writes: puts("a") })).outcome, attempts], ["unknown", 4]);
+  assert.deepEqual([(await publisher.commit({ writes: puts("a") })).outcome, attempts], ["refused", 4]);
 });
 
 test("an attempt that outlasts the patience shortens the wait for an appeal", async (t) => {
@@ -154,17 +166,14 @@ test("an attempt that outlasts the patience shortens the wait for an appeal", as
   t.mock.method(performance, "now", () => now() + skippedMs);
   const primary = await servePrimary(t, () => ((skippedMs += 60_000), { outcome: "unknown", reason: "timed_out" }));
   const backup = await servePrimary(t, (_, response) => void response.on("close", () => (abandoned = true)));
-  const nodes = [primary, backup].map(({ url }, i) => ({ id: i + 1, write_url: url }));
-  const seed = await serve((url) => (url.pathname === "/v1/map" ? { body: { version: 1, nodes, routes: [{ lo_hex: "", primary: 1, members: [1, 2] }] } } : log.answer(url)));
-  t.after(seed.close);
-  const publisher = await publisherOf(t, configOf(log, [seed.url]));
+  const publisher = await publisherOf(t, configOf(log, [await serveMembers(t, log, [primary, backup])]));
   const { outcome } = await publisher.commit({ writes: puts("a") });
   await sleep(100);
-  assert.deepEqual([outcome, abandoned], ["unknown", false]);
+  assert.deepEqual([outcome, abandoned], ["refused", false]);
 });
 
 test("a refusal of a wide transaction says why", async (t) => {
-  const { publisher } = await scripted(t, () => ({ outcome: "refused", reason: "bad_input" }));
+  const { publisher } = await scripted(t, () => ({ outcome: "refused", reason: "bad_input" }), { patienceMs: 0 });
   const keys = Array.from({ length: 128 }, (_, i) => String(i).padStart(1024, "0"));
   assert.match((await publisher.commit({ writes: puts(...keys) })).detail, /memory/);
   assert.equal((await publisher.commit({ writes: puts("a") })).detail, undefined);

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"maps"
@@ -51,6 +52,17 @@ func buildLiar(t *testing.T) string {
 		}
 	}
 	return buildWith(t, replace)
+}
+
+var liarPath = flag.String("liar", "", "where to put the lying program, for js/test/refusals.test.js")
+
+func TestBuildTheLiar(t *testing.T) {
+	if *liarPath == "" {
+		t.Skip("it builds a program for other tests, and needs -liar")
+	}
+	program, err := os.ReadFile(buildLiar(t))
+	Check(t, err)
+	Check(t, os.WriteFile(*liarPath, program, 0o700))
 }
 
 // A siege is a cluster of three nodes, so that a liar is a member of every shard.

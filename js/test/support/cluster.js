@@ -3,7 +3,7 @@
 import { execFile, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { openSync, readFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -62,10 +62,18 @@ export async function startCluster(...flags) {
     folder,
     command,
     nodes,
+    sealers: readJSON("processes.json").filter((p) => p.role === "sealer"),
+    /** That of a publisher who may write every key. */
+    config: readJSON("client.json"),
     urls: nodes.map((node) => node.url),
     registryKey: readJSON("client.json").registry_key,
     /** Writes records, and returns an epoch by which all were sealed. */
     load: async (records) => (await command(["import", "-"], records.map((r) => JSON.stringify(r) + "\n").join(""))).epoch,
+    /** Starts a process that has died, as the same program or another. */
+    restart: ({ command: [own, ...args], log }, other = own) => {
+      const child = spawn(other, args, { stdio: ["ignore", "ignore", openSync(log, "a")] });
+      running.push({ child, exited: once(child, "exit") });
+    },
     /** Starts a sealer in the place of an old one, and waits until it is ready. */
     replaceSealer: async (name) => {
       const invite = ["invite", "127.0.0.1", "--replace", name, "--port", `${await freePortPair()}`];

@@ -8,7 +8,7 @@ export const REPOSITORY = join(PACKAGE, "..");
 const VECTORS = join(REPOSITORY, "testdata", "vectors");
 
 /** The vector files that the public API can run. The other one holds intermediate values. */
-export const VECTOR_FILES = readdirSync(VECTORS).filter((name) => name.endsWith(".json") && name !== "values.json");
+export const VECTOR_FILES = [...readdirSync(VECTORS).filter((name) => name.endsWith(".json") && name !== "values.json"), "outcomes/outcomes.json"];
 
 export function readVectors(name) {
   return JSON.parse(readFileSync(join(VECTORS, name), "utf8"));

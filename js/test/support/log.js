@@ -1,15 +1,15 @@
 // A root log with sealers whose keys the tests hold, so that they can fork it and retire its sealers.
 
-import { createHash, sign } from "node:crypto";
+import { sign } from "node:crypto";
 import { readVectors } from "./files.js";
 import { newKeyPair } from "./keys.js";
+import { bytes, hash, list, TestShard, u64, varint, withLength } from "./outcomes.js";
 import { serve } from "./server.js";
 
-const bytes = (...parts) => Buffer.concat(parts.map((part) => Buffer.from(part)));
-const hash = (...parts) => createHash("sha256").update(bytes(...parts)).digest();
-const u64 = (n) => Buffer.from(n.toString(16).padStart(16, "0"), "hex");
-const varint = (n) => (n < 128 ? [n] : [(n % 128) + 128, ...varint(Math.floor(n / 128))]);
-const list = (items) => bytes(varint(items.length), ...items);
+/** For so many beats a batch can be sealed. */
+const LAG_BEATS = 4;
+/** Time stands still until somebody waits for the next statement. Then so many beats pass. */
+const LEAP_BEATS = 10;
 
 const newSealers = () => [0, 1, 2].map(newKeyPair);
 const encodeSealers = (sealers) => list(sealers.map((s) => s.publicKey));
@@ -46,16 +46,71 @@ export class TestLog {
   sealers = newSealers();
   founding = bytes(keyWithoutSealers(), encodeSealers(this.sealers));
   registryKey = bytes(this.founding, [0]);
+  /** They meet at "m", whatever a map says. */
+  shards = [new TestShard(0, "", "m"), new TestShard(1, "m", "")];
+  beat = 0;
+  oldestId = 0;
+  /** No beat passes. */
+  stopped = false;
+  /** Those of which an inquiry gets a proof. */
+  provenShards = [0, 1];
 
-  /** Returns a log with the same past and its own future. */
+  /** Returns a log with the same past and its own future, in which no beat passes. */
   fork() {
-    return Object.assign(new TestLog(), this, { headers: [...this.headers], successions: [...this.successions] });
+    return Object.assign(new TestLog(), this, { headers: [...this.headers], successions: [...this.successions], stopped: true });
   }
 
   /** Seals n epochs with random roots. */
   seal(n, timeMs = Date.now()) {
-    for (let i = 0; i < n; i++) this.headers.push({ root: crypto.getRandomValues(Buffer.alloc(32)), timeMs });
+    for (let i = 0; i < n; i++) {
+      for (const shard of this.shards) shard.seal(this.headers.length);
+      this.headers.push({ root: crypto.getRandomValues(Buffer.alloc(32)), timeMs });
+    }
     return this;
+  }
+
+  /** Seals n epochs that are beats. */
+  passBeats(n) {
+    this.beat += n;
+    return this.seal(n, Date.now() + (this.skewMs ?? 0));
+  }
+
+  /**
+   * Makes a verdict true for some writes or parts in the next epoch, and returns the verdict on each. One
+   * that has been decided stays so, and one whose deadline has passed is refused.
+   */
+  decide(writes, verdict) {
+    const [epoch, shardOf] = [this.headers.length, (key) => this.shards[key < "m" ? 0 : 1]];
+    const verdicts = writes.map(({ keys, fingerprint, deadline }) => {
+      if (!shardOf(keys[0]).decided.has(fingerprint) && deadline < this.beat) return { outcome: "refused", reason: "expired" };
+      const holds = shardOf(keys[0]).decide(fingerprint, verdict, epoch);
+      if (holds.outcome === "sealed") for (const key of keys) shardOf(key).decide(fingerprint, holds, epoch);
+      return holds;
+    });
+    if (this.shards.some(({ unsealed }) => unsealed.length > 0)) this.seal(1, Date.now() + (this.skewMs ?? 0));
+    return verdicts;
+  }
+
+  /** Returns the newest signed statement. It has no annex. */
+  statement() {
+    const [epoch, none] = [this.headers.length - 1, Buffer.alloc(32)];
+    const body = bytes(
+      [0], none, varint(epoch), varint(this.headers[epoch].timeMs), varint(epoch + 1), treeHash(this.leaves()),
+      varint(this.beat), varint(Math.max(0, this.beat - LAG_BEATS)), varint(this.oldestId),
+      varint(this.shards.length), treeHash(this.shardLeaves()), [0, 0, 0], none, [0],
+    );
+    const signatures = majority(this.sealers, bytes("shardroot statement 1\n", this.founding.subarray(16, 48), body));
+    return bytes([1], body, signatures, list(this.successions.map((s) => s.encoded)));
+  }
+
+  shardLeaves() {
+    return this.shards.map((shard) => hash([0], shard.leaf));
+  }
+
+  /** Returns the newest statement, and a proof of all that some shards have decided after an epoch. */
+  prove(after, numbers = [0, 1]) {
+    const shards = numbers.map((number) => this.shards[number].prove(auditPath(number, this.shardLeaves()), after));
+    return bytes(withLength(this.statement()), withLength(bytes([0x18], list(shards))));
   }
 
   /** Hands the log to new sealers from the next epoch on. */
@@ -85,10 +140,15 @@ export class TestLog {
     return from >= Math.min(to, this.headers.length) ? [] : subproof(from, this.leaves(to), true);
   }
 
-  /** Answers a request as a node would, but pays no heed to `min_epoch`. */
+  /** Answers a request as a node would, but heeds `min_epoch` only for a statement. */
   answer({ pathname, searchParams }) {
     const number = (name) => (searchParams.has(name) ? Number(searchParams.get(name)) : undefined);
     const proof = (from, to) => this.consistency(from, to).map((h) => h.toString("hex"));
+    if (pathname === "/v1/statement") {
+      if (number("min_epoch") >= this.headers.length && !this.stopped) this.passBeats(LEAP_BEATS);
+      return { body: { epoch: this.headers.length - 1, statement: this.statement().toString("base64") } };
+    }
+    if (pathname === "/v1/outcomes") return { body: this.prove(0, this.provenShards) };
     if (pathname === "/v1/consistency") return { body: { consistency: proof(number("old_size"), number("new_size")) } };
     const consistency = searchParams.has("have") ? proof(number("have") + 1, this.headers.length) : undefined;
     return { body: { epoch: number("epoch") ?? this.headers.length - 1, signed_root: this.signedRoot(number("epoch")).toString("base64"), consistency } };

@@ -1,4 +1,4 @@
-// A registry of one shard whose primary the tests script, with the credentials of the vectors.
+// A registry of one shard whose primary the tests script.
 
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
@@ -7,50 +7,47 @@ import { createServer } from "node:https";
 import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { Publisher } from "shardroot/publisher";
-import { readVectors, scratchFolder } from "./files.js";
+import { scratchFolder } from "./files.js";
 import { TestLog } from "./log.js";
+import { bytes, varint } from "./outcomes.js";
+import { readRequest } from "./requests.js";
 import { serve } from "./server.js";
 
-const varint = (n) => (n < 128 ? [n] : [(n % 128) + 128, ...varint(Math.floor(n / 128))]);
 const OUTCOMES = ["unknown", "sealed", "superseded", "refused"];
-const REASONS = [undefined, "not_primary", "no_quorum", "overloaded", "recovering", "disk_full", "condition_failed", "bad_input", "forbidden", "rate_limited", "id_too_old", "timed_out", "memory_full", "conflict"];
+const REASONS = [undefined, "not_primary", "no_quorum", "overloaded", "recovering", "disk_full", "condition_failed", "bad_input", "forbidden", "rate_limited", "id_too_old", "timed_out", "memory_full", "conflict", "expired"];
 
-/** A node's key, and a certificate that is its own authority. */
-const identity = (() => {
+/** Returns a key, and a certificate for a name that is its own authority. */
+export function credentialOf(uri, days = 2) {
   const [key, cert] = ["key", "cert"].map((name) => join(scratchFolder(), name));
-  const name = ["-subj", "/CN=node", "-addext", "subjectAltName=URI:shardroot://v1/node/1"];
-  execFileSync("openssl", ["req", "-x509", "-newkey", "ed25519", "-nodes", "-keyout", key, "-out", cert, ...name], { stdio: "ignore" });
+  const name = ["-subj", "/CN=test", "-addext", `subjectAltName=URI:shardroot://v1/${uri}`, "-days", `${days}`];
+  execFileSync("openssl", ["req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-keyout", key, "-out", cert, ...name], { stdio: "ignore" });
   return { key: readFileSync(key, "utf8"), cert: readFileSync(cert, "utf8") };
-})();
-
-/** Returns the number of writes in a request, and the epoch and nonce of the first one's id. */
-function readRequest(body) {
-  let at = 1;
-  const next = () => {
-    for (let [value, scale] = [0, 1]; ; scale *= 128) {
-      value += (body[at] & 127) * scale;
-      if (body[at++] < 128) return value;
-    }
-  };
-  return { count: next(), epoch: next(), nonce: body.toString("hex", at, at + 16) };
 }
 
-/** Encodes one verdict on the writes with some indexes. */
-export function frameOf(verdict, indexes) {
-  const results = Array.from(indexes, (i) => [...varint(i), OUTCOMES.indexOf(verdict.outcome), REASONS.indexOf(verdict.reason), ...varint(verdict.epoch ?? 0)]);
-  const frame = Buffer.from([1, ...varint(verdict.newest ?? 0), 0, ...varint(results.length), ...results.flat()]);
+const [identity, anyKeys] = [credentialOf("node/1"), credentialOf("publisher/test")];
+
+/**
+ * Encodes one verdict on those of a request's writes that have some indexes. If the verdict has a `log`, it comes true
+ * there and has its proof. Otherwise it is only the node's word, with any `proof` that it has.
+ */
+export function frameOf({ log, proof = [0, 0], ...verdict }, indexes, writes) {
+  const verdicts = log ? log.decide(indexes.map((i) => writes[i]), verdict) : indexes.map(() => verdict);
+  const results = verdicts.map((v, i) => [...varint(indexes[i]), OUTCOMES.indexOf(v.outcome), REASONS.indexOf(v.reason), ...varint(v.epoch ?? 0)]);
+  const epochs = new Set(verdicts.flatMap(({ epoch }) => epoch ?? []));
+  const shards = [0, 1].filter((shard) => indexes.some((i) => (writes?.[i].keys[0] < "m" ? 0 : 1) === shard));
+  const frame = bytes([1, 0, 0], varint(results.length), results.flat(), log && epochs.size > 0 ? log.prove(Math.min(...epochs) - 1, shards) : proof);
   return Buffer.concat([Buffer.from(frame.length.toString(16).padStart(8, "0"), "hex"), frame]);
 }
 
 /**
- * Serves a write port until test t ends. `treat` takes what readRequest gives, and the response. Unless it
- * returns nothing, it returns the verdict on every write.
+ * Serves a write port until test t ends. `treat` takes a request's first write, with the `count` and all the `writes`,
+ * and the response. Unless it returns nothing, it returns the verdict on every write.
  */
 export async function servePrimary(t, treat) {
   const server = createServer(identity, async (request, response) => {
-    const asked = readRequest(await buffer(request));
-    const verdict = await treat(asked, response);
-    if (verdict) response.end(frameOf(verdict, Array(asked.count).keys()));
+    const writes = readRequest(await buffer(request));
+    const verdict = await treat({ ...writes[0], count: writes.length, writes }, response);
+    if (verdict) response.end(frameOf(verdict, [...writes.keys()], writes));
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   t.after(() => server.close().closeAllConnections());
@@ -77,9 +74,17 @@ export async function serveShards(t, log, primaries) {
   return seed.url;
 }
 
-export function configOf(log, seeds) {
-  const { key_pair: pair } = readVectors(join("writes", "signed.json"));
-  return { version: 1, registry_key: log.registryKey.toString("base64"), seeds, ca: identity.cert, certificate: pair, key: pair };
+/** Serves a seed until test t ends, whose map has one shard with a primary and some backups. */
+export async function serveMembers(t, log, members) {
+  const nodes = members.map(({ url }, id) => ({ id, write_url: url }));
+  const map = { version: 1, nodes, routes: [{ lo_hex: "", primary: 0, members: nodes.map(({ id }) => id) }] };
+  const seed = await serve((url) => (url.pathname === "/v1/map" ? { body: map } : log.answer(url)));
+  t.after(seed.close);
+  return seed.url;
+}
+
+export function configOf(log, seeds, { cert, key } = anyKeys) {
+  return { version: 1, registry_key: log.registryKey.toString("base64"), seeds, ca: identity.cert, certificate: cert, key };
 }
 
 export async function publisherOf(t, config, options) {
@@ -97,4 +102,4 @@ export async function scripted(t, treat, options) {
 }
 
 /** The treatment of an honest primary. */
-export const seal = (log) => ({ outcome: "sealed", epoch: log.seal(1).headers.length - 1 });
+export const seal = (log) => ({ outcome: "sealed", log });

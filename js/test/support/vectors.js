@@ -6,7 +6,7 @@
  * so that its source can be sent to a browser.
  */
 export async function answerVectors(library, file) {
-  const { Verifier, VerificationError, checkConsistency, fromHex, toHex } = library;
+  const { Verifier, VerificationError, checkConsistency, fromHex, toHex, txnVerdict } = library;
   const hex = (text) => fromHex(text ?? "");
   // The vectors leave out whatever is empty, 0 or false, except `present`.
   const sparse = (object) =>
@@ -66,8 +66,17 @@ export async function answerVectors(library, file) {
   };
 
   const answers = [];
+  const rejected = (error) => (error instanceof VerificationError ? null : Promise.reject(error));
+  const verdictsOf = async (v) => {
+    const shown = shared.checkStatement(hex(v.statement)).checkOutcomes(hex(v.proof));
+    return v.requests.map((r) => shown.verdict({ key: hex(r.key), fingerprint: hex(r.fingerprint), idEpoch: r.id_epoch, deadline: r.deadline }));
+  };
+  for (const { name, keys, conditional, want } of file.transactions ?? []) answers.push({ name, got: txnVerdict(keys, conditional), want });
   for (const vector of file.vectors) {
-    const rejected = (error) => (error instanceof VerificationError ? null : Promise.reject(error));
+    if (vector.requests) {
+      answers.push({ name: vector.name, got: await verdictsOf(vector).catch(rejected), want: vector.want });
+      continue;
+    }
     const got = await answer(vector).then(sparse, rejected);
     answers.push({ name: vector.name, got, want: vector.want && sparse({ ...vector.want, answers: vector.want.answers?.map(sparse) }) });
   }

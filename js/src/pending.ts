@@ -1,0 +1,126 @@
+// A write that is under way, the rule for trying it again, and its result.
+
+import type { Moment } from "./dates.js";
+import { stampOf } from "./history.js";
+import type { Large } from "./large.js";
+import { isFinal } from "./outcome.js";
+import type { Patience } from "./patience.js";
+import type { Operation } from "./signing.js";
+import type { Ticket } from "./ticket.js";
+import type { Progress } from "./turns.js";
+import { claims, isEcho, isHopeless, mayHaveMoved, NO_ROOT, objects, passes, type Verdict } from "./verdict.js";
+
+/** A write that is under way, or one operation of a transaction. */
+export interface Pending {
+  ticket: Ticket;
+  /** How its last attempt ended. Only its reason reaches a result, since the ticket has all that is proven. */
+  last: Verdict;
+  /** An attempt has had no answer, or none that was a refusal. */
+  inDoubt: boolean;
+  /** It runs from when the write has its turn. */
+  patience?: Patience;
+  /** It has been refused as a primary that was replaced would refuse it. */
+  turnedAway?: boolean;
+  /** Its next attempt keeps the deadline. */
+  hopeless?: boolean;
+  /** Its present attempt has kept the deadline. */
+  kept?: boolean;
+  /** Its patience has not ended, but its id is too old for another deadline. */
+  outlastsId?: boolean;
+  /** Why its outcome is unknown, if that is not the last attempt's reason. */
+  doubt?: string;
+  /** The deletes of a range share this, and go on waiting for their turns as long as some are decided. */
+  bulk?: { decidedAt: number };
+  /** Under a kept prefix, that of its shard. A slow one seals few such writes in an epoch, so they wait for their turns at the node too. */
+  shard?: Progress;
+}
+
+/** A transaction that is under way. Each of its operations is retried as a write is, and they share one ticket and their doubt. */
+export interface Commit {
+  ticket: Ticket;
+  large: Large | undefined;
+  operations: Operation[];
+  pending: Pending[];
+  /** The operations that will have no further attempt. Once there is one, the others would wait for it in vain. */
+  finished: Pending[];
+  /** It is told once one shard's proof speaks for all, which need not be waited for then. */
+  decide?: () => void;
+  /** Makes room for another transaction, unless that has been done. */
+  makeRoom?: () => void;
+}
+
+export function pendingOf(ticket: Ticket): Pending {
+  return { ticket, last: { outcome: "refused" }, inDoubt: ticket.live };
+}
+
+/** Reports whether p's next attempt keeps its deadline. A transaction can only wait for a shard that is down, so then all its parts do. */
+export const keepsDeadline = (p: Pending, commit: Commit | undefined): boolean => (commit?.pending ?? [p]).some(({ hopeless }) => hopeless);
+
+/** Returns the operation whose failure says most about a transaction. */
+export function culpritOf({ finished, pending }: Commit): Pending {
+  const givenUp = finished.filter((p) => !claims(p.last));
+  return givenUp.find((p) => !isEcho(p.last)) ?? givenUp.find((p) => p.last.reason) ?? pending.find((p) => !claims(p.last)) ?? (pending[0] as Pending);
+}
+
+/** Notes the ends of attempts, each as its `last` says, and returns those that are to have another. */
+export function review(ended: Pending[], commit: Commit | undefined, now: Moment): Pending[] {
+  for (const p of ended) if (p.last !== NO_ROOT) p.hopeless = isHopeless(p.last);
+  const stalled = commit?.pending.some(({ hopeless }) => hopeless);
+  for (const p of ended) {
+    if (p.last.reason === "expired" && stalled) p.last = { outcome: "refused", reason: "conflict" };
+    const { outcome, reason } = p.last;
+    // An expiry shows that the write has waited, at the node or on the way. That of a kept deadline shows only that the shard is back.
+    const late = reason === "expired" && !p.kept;
+    if (late) p.ticket.expiries++;
+    if (late || (outcome === "unknown" && reason !== "id_too_old")) for (const each of commit?.pending ?? [p]) each.inDoubt = true;
+  }
+  return ended.filter((p) => goesOn(p, commit, now));
+}
+
+function goesOn(p: Pending, commit: Commit | undefined, now: Moment): boolean {
+  const [{ last, inDoubt, ticket, bulk }, patience] = [p, p.patience as Patience];
+  // The delete of a version is passed over, and has used up some of the rate as well.
+  const passedOver = bulk && last.reason === "bad_input" && stampOf(ticket.content.key);
+  if (bulk && (claims(last) || passedOver)) bulk.decidedAt = performance.now();
+  if (claims(last) || passedOver) return false;
+  // It may have waited long for its turn, which must not leave it without time for a split or a failover.
+  if (!p.turnedAway && !inDoubt && mayHaveMoved(last)) {
+    p.turnedAway = true;
+    // The other parts of a transaction can only wait for this one's shard.
+    if (commit ?? ticket.live) for (const each of commit?.pending ?? [p]) each.patience?.renew();
+  }
+  // Once a refusal can soon be proven, doubt is no reason to wait for a shard without a quorum. The appeal must come first.
+  const provable = last.reason === "no_quorum" && now.deadline(0) > ticket.deadline + now.span / 2;
+  const waitsItsTurn = bulk !== undefined && passes(last) && performance.now() - bulk.decidedAt < patience.spanMs(inDoubt);
+  const lasts = patience.lasts(inDoubt && !provable) || waitsItsTurn;
+  const lapses = last.reason === "expired" || now.isPast(ticket.deadline);
+  if (ticket.live && ((lapses && now.isAging(ticket.idEpoch)) || (last.reason === "id_too_old" && now.forgets(ticket.idEpoch)))) {
+    p.outlastsId = lasts && !commit && ticket.retryOf === undefined && !objects(last);
+    return false;
+  }
+  if (last.reason === "expired" && p.kept) return patience.spanMs(false) > 0;
+  // An objection may be a lie, so it is tried for as long as that puts off no refusal.
+  return lasts && !(objects(last) && (!ticket.live || now.isPast(ticket.deadline)));
+}
+
+/** Returns why the outcome of a ticket that was given up is unknown, if the last attempt's reason does not say so. */
+export function whyUnknown({ ticket, last }: Pending, lapsed: boolean, now: Moment): string | undefined {
+  if (lapsed && now.forgets(ticket.idEpoch)) return "id_too_old";
+  if (!now.fresh) return "no_root";
+  // Callers act on that reason, so a node's word is not enough.
+  return ticket.highest > 0 && last.reason === "id_too_old" ? "unconfirmed" : undefined;
+}
+
+/** Returns how a write ends, or the transaction of an operation. Its outcome rests only on proofs, and on what never left. */
+export function verdictOf({ ticket, last, doubt }: Pending): Verdict {
+  const { proven, decision } = ticket;
+  if (decision && isFinal(proven)) return decision;
+  const { reason, detail }: Partial<Verdict> = claims(last) ? {} : last;
+  if (proven.outcome === "doomed") {
+    // The reason `condition_failed` promises the epoch, which another call might find to be earlier.
+    return { outcome: "refused", reason: reason ?? doubt ?? "unreachable", detail: "a condition has failed, but some shard has not shown whether another did so earlier" };
+  }
+  const outcome = ticket.live && proven.outcome !== "expired" ? "unknown" : "refused";
+  if (outcome === "unknown" && doubt && doubt !== reason) return { outcome, reason: doubt, ...(reason && { detail: `its last attempt ended as ${reason}` }) };
+  return { outcome, ...(reason && { reason }), ...(detail && { detail }) };
+}
