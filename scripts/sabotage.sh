@@ -466,7 +466,7 @@ guard "leaving the tag off a reply that caches keep briefly" internal/node/api T
 	internal/node/api/conditions.go 'return !slices.Equal(' 'return true || !slices.Equal('
 
 guard "the verifier's limits on a range that is asked" internal/node/api TestEachRefusalHasItsCode \
-	internal/node/api/proofs.go 'verify.Question(question).Validate(); err != nil' 'verify.Question(question).Validate(); false' \
+	internal/node/api/read.go 'verify.Question(question).Validate(); err != nil' 'verify.Question(question).Validate(); false' \
 	internal/format/httpwire/query.go 'nil, name, value, wire.MaxKeyBytes)' 'nil, name, value, wire.MaxKeyBytes+1)'
 
 guard "the refusal of a root dated far ahead" client TestARootDatedFarAhead \

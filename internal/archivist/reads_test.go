@@ -11,7 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/api"
-	"github.com/shardroot/shardroot/internal/node/reads"
+	"github.com/shardroot/shardroot/internal/node/proving"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 	"github.com/shardroot/shardroot/internal/sys/line"
 	"github.com/shardroot/shardroot/verify"
@@ -71,15 +71,15 @@ func TestAnArchiveAnswersAsANodeDoes(t *testing.T) {
 			pages, next, err := p.Pages(epoch, shard, nil, keysOnly)
 			return []any{pages, next}, err
 		})
-		lookups := make([]reads.Lookup, 20)
+		lookups := make([]proving.Lookup, 20)
 		for i := range lookups {
-			lookups[i] = reads.Lookup{Epoch: w.random.Uint64N(epoch + 1), Key: w.randomKey()}
+			lookups[i] = proving.Lookup{Epoch: w.random.Uint64N(epoch + 1), Key: w.randomKey()}
 		}
 		same("a batch", epoch, func(p api.Prover) (any, error) {
 			answers := slices.Clone(lookups)
 			for i := range answers { // A slow machine may end a batch early.
 				p.Keys(nil, answers[i:], nil)
-				if !slices.ContainsFunc(answers, func(l reads.Lookup) bool { return l.Err != nil }) {
+				if !slices.ContainsFunc(answers, func(l proving.Lookup) bool { return l.Err != nil }) {
 					break
 				}
 				copy(answers[i+1:], lookups[i+1:])

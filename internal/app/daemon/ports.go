@@ -116,16 +116,16 @@ func (h *lateHandler) shortcut() (s server.Shortcut) {
 	return s
 }
 
-// ServeBrief implements server.Shortcut.
-func (h *lateHandler) ServeBrief(b *server.Brief) {
+// ServeShort implements server.Shortcut.
+func (h *lateHandler) ServeShort(r *server.ShortRequest) {
 	if s := h.shortcut(); s != nil {
-		s.ServeBrief(b)
+		s.ServeShort(r)
 	}
 }
 
-// ServeBriefs implements server.Shortcut. Nothing is gathered before ServeBrief has asked for it.
-func (h *lateHandler) ServeBriefs(briefs []*server.Brief, haste server.Haste) {
-	h.shortcut().ServeBriefs(briefs, haste)
+// ServeRound implements server.Shortcut. Nothing is gathered before ServeShort has asked for it.
+func (h *lateHandler) ServeRound(requests []*server.ShortRequest, haste server.Haste) {
+	h.shortcut().ServeRound(requests, haste)
 }
 
 // Cores implements server.Shortcut.

@@ -94,7 +94,7 @@ func (s *Server) sendProof(x *exchange, epoch uint64) (err error) {
 		return err
 	}
 	if x.q.Binary {
-		return s.sendAnswer(x, epoch)
+		return s.sendAnswer(x)
 	}
 	reply := httpwire.ShardJSON{Proof: x.proof}
 	if reply.RootJSON, err = s.headJSON(x, epoch); err != nil {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -21,9 +22,14 @@ import (
 // An exchange is one request and its reply. Exchanges are reused with their
 // buffers, so that a hot read allocates little.
 type exchange struct {
+	// A short request has neither w nor r.
 	w http.ResponseWriter
 	r *http.Request
-	q httpwire.Query
+
+	ctx    context.Context
+	q      httpwire.Query
+	posted bool
+	answer
 	// askedAt is when the whole request had come, with its body.
 	askedAt time.Time
 	// The exchange has heldBytes of replyBytes, which is all or none of neededBytes.
@@ -35,13 +41,11 @@ type exchange struct {
 	// conn is charged connBytes for the bodies that wait for the client.
 	conn      *conns.Conn
 	connBytes int64
-	// immutable says that the reply can never change, so caches may keep it.
-	immutable bool
 
 	// question is the body of a POST that another node could answer in this one's place.
 	question []byte
 
-	answer      httpwire.Answer
+	reply       httpwire.Answer
 	proof, body []byte
 	encoder     codec.Encoder
 	keyRoom     [128]byte
@@ -76,6 +80,7 @@ var (
 func (s *Server) newExchange(w http.ResponseWriter, r *http.Request) *exchange {
 	x := exchanges.Get().(*exchange)
 	x.w, x.r, x.replyBytes, x.conn = w, r, s.replyBytes, conns.FromContext(r.Context())
+	x.ctx, x.posted = r.Context(), r.Method == http.MethodPost
 	w.Header()["Access-Control-Allow-Origin"] = anyOrigin
 	return x
 }
@@ -196,21 +201,10 @@ func (x *exchange) sendJSON(status int, reply any) error {
 
 func (x *exchange) setCacheControl(answered bool) {
 	policy := cacheNever
-	if answered && x.r.Method != http.MethodPost {
+	if answered {
 		policy = x.answerPolicy()
 	}
 	x.w.Header()["Cache-Control"] = policy
-}
-
-// answerPolicy returns the Cache-Control of the answer to a GET.
-func (x *exchange) answerPolicy() []string {
-	switch {
-	case x.immutable && x.q.Attempt == 0:
-		return cacheMinutes
-	case x.q.Forward && x.q.Registry != "":
-		return cacheBriefly
-	}
-	return cacheNever
 }
 
 // send writes a whole reply. A slow client keeps it in memory, so its connection
@@ -218,7 +212,7 @@ func (x *exchange) answerPolicy() []string {
 func (x *exchange) send(status int, contentType []string, body []byte) error {
 	x.giveAllBack()
 	if err := x.reserve(int64(cap(x.proof)+max(cap(x.body), cap(body))), len(body) > smallBytes); err != nil {
-		x.proof, x.body, x.answer = nil, nil, httpwire.Answer{}
+		x.proof, x.body, x.answer, x.reply = nil, nil, answer{}, httpwire.Answer{}
 		return err
 	}
 	h := x.w.Header()

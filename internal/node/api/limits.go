@@ -51,8 +51,11 @@ func (x *exchange) hold(bytes int64) error {
 	return nil
 }
 
-// holdProof counts x.proof, which has just been made, and the copy of it that is sent.
-func (x *exchange) holdProof() error { return x.hold(2 * int64(len(x.proof))) }
+// proofCopies counts a proof, and the copy of it that is sent.
+const proofCopies = 2
+
+// holdProof counts x.proof, which has just been made.
+func (x *exchange) holdProof() error { return x.hold(proofCopies * int64(len(x.proof))) }
 
 // awaitTurn comes before a reply is built, and after any wait for an epoch.
 func (x *exchange) awaitTurn() error {

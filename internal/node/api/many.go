@@ -15,6 +15,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/proving"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -149,9 +150,9 @@ func (s *Server) many(x *exchange, inJSON bool) error {
 func (s *Server) proveOwn(x *exchange, g *gathering) (err error) {
 	var part verify.Part
 	var keys, proofs [][]byte
-	lookups := make([]reads.Lookup, len(g.keys))
+	lookups := make([]proving.Lookup, len(g.keys))
 	for i, key := range g.keys {
-		lookups[i] = reads.Lookup{Epoch: g.epoch, Key: key}
+		lookups[i] = proving.Lookup{Epoch: g.epoch, Key: key}
 	}
 	s.lookUp(x, lookups)
 	for i := range lookups {

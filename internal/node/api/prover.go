@@ -8,6 +8,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/proving"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/node/statements"
 	"github.com/shardroot/shardroot/verify"
@@ -26,8 +27,8 @@ type Prover interface {
 	StepsBack() (*wire.StepsBack, error)
 
 	AtHand(epoch uint64, key []byte) bool
-	Key(dst []byte, epoch uint64, key []byte) (reads.Found, error)
-	Keys(dst []byte, lookups []reads.Lookup, admit func(bytes int) error) []byte
+	Key(dst []byte, epoch uint64, key []byte) (proving.Found, error)
+	Keys(dst []byte, lookups []proving.Lookup, admit func(bytes int) error) []byte
 	Range(dst []byte, epoch uint64, q proof.Question) ([]byte, error)
 	Diff(dst []byte, since, epoch uint64, spans []proof.Span, keysOnly bool) ([]byte, error)
 

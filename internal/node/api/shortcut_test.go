@@ -22,7 +22,7 @@ func TestTheShortcutRepliesAsTheLongWayDoes(t *testing.T) {
 	for _, query := range []string{
 		"key=a/1", "key=a%2F2&have=0", "key=absent&signed=1", "key=a/1&epoch=1" + registry, "key=a/1&forward=1" + registry,
 		"key=a/long", "key=a/long&epoch=2" + registry, "key=h&local=1", "key=h&forward=1", "key=", "key=a&key=b", "key=a&limit=1",
-		"key=a/1&registry=0123456789abcdef", "key=a/1&epoch=99",
+		"key=a/1&registry=0123456789abcdef", "key=a/1&epoch=99", "key=h&forward=1&epoch=1" + registry,
 	} {
 		url := s.public[0].URL + "/v1/key?format=bin&" + query
 		before := s.Nodes[0].Reads.Counts().Proofs

@@ -17,6 +17,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/http1/server"
+	"github.com/shardroot/shardroot/internal/node/proving"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 )
@@ -124,9 +125,9 @@ func oneRecord(t *testing.T, valueBytes int) (*Server, *reads.Service) {
 	return New(Config{Self: c.Nodes[0].ID, Reads: c.Nodes[0].Reads}), c.Nodes[0].Reads
 }
 
-func briefOfKeys(key string, times int) *server.Brief {
+func briefOfKeys(key string, times int) *server.ShortRequest {
 	questions := httpwire.Questions{Items: slices.Repeat([]httpwire.Question{{Key: []byte(key)}}, times)}
-	return &server.Brief{Method: http.MethodPost, Path: httpwire.PathKeys, Query: "format=bin", ContentType: httpwire.TypeBinary, Body: codec.Append(nil, &questions)}
+	return &server.ShortRequest{Method: http.MethodPost, Path: httpwire.PathKeys, Query: "format=bin", ContentType: httpwire.TypeBinary, Body: codec.Append(nil, &questions)}
 }
 
 func TestALongReplyStaysCountedWhenItLeavesTheShortWay(t *testing.T) {
@@ -134,12 +135,12 @@ func TestALongReplyStaysCountedWhenItLeavesTheShortWay(t *testing.T) {
 	s, _ := oneRecord(t, valueBytes)
 	all := s.replyBytes.left.Load()
 	for _, sent := range []bool{false, true} {
-		for _, b := range []*server.Brief{
+		for _, b := range []*server.ShortRequest{
 			briefOfKeys("k", 2),
 			{Method: http.MethodGet, Path: httpwire.PathKey, Query: "format=bin&key=k"},
 			{Method: http.MethodGet, Path: httpwire.PathRange, Query: "format=bin&start=k"},
 		} {
-			if s.ServeBrief(b); all-s.replyBytes.left.Load() < valueBytes {
+			if s.ServeShort(b); all-s.replyBytes.left.Load() < valueBytes {
 				t.Fatalf("%s: %d bytes are counted", b.Path, all-s.replyBytes.left.Load())
 			}
 			if w := httptest.NewRecorder(); sent {
@@ -160,7 +161,7 @@ type watchedProver struct {
 	begins func()
 }
 
-func (p watchedProver) Keys(dst []byte, lookups []reads.Lookup, admit func(int) error) []byte {
+func (p watchedProver) Keys(dst []byte, lookups []proving.Lookup, admit func(int) error) []byte {
 	p.begins()
 	return p.Prover.Keys(dst, lookups, admit)
 }

@@ -1,12 +1,10 @@
 package reads
 
 import (
-	"crypto/sha256"
 	"slices"
 	"sync"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
-	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sys/line"
@@ -56,9 +54,6 @@ func (s *Service) Commitments(epoch uint64) ([]httpwire.ShardCommitment, error) 
 	return l.shards, nil
 }
 
-// maxPagesBytes is the size at which a reply takes no more records.
-const maxPagesBytes = 1 << 20
-
 // Pages returns some of a shard's pages at an epoch, with their records from
 // start on, and the start of the rest if there is more.
 func (s *Service) Pages(epoch uint64, shard uint32, start []byte, keysOnly bool) (pages []httpwire.Page, next []byte, err error) {
@@ -67,9 +62,13 @@ func (s *Service) Pages(epoch uint64, shard uint32, start []byte, keysOnly bool)
 		return nil, nil, err
 	}
 	err = s.inTurn(s.lines.slow, src, start, func(t *line.Turn) (err error) {
-		if err = s.checkState(t, src, start); err == nil {
-			pages, next, err = s.listPages(t, src, start, keysOnly)
+		if err = s.checkState(t, src, start); err != nil {
+			return err
 		}
+		r := s.newReader(t, src)
+		defer r.release()
+		pages, next, err = r.shard.Pages(start, keysOnly)
+		s.charge(t, r.shard.Read.Records, r.shard.Read.Bytes)
 		return err
 	})
 	return pages, next, err
@@ -115,48 +114,4 @@ func (s *Service) firstKey(epoch uint64, shard uint32) ([]byte, error) {
 		}
 	}
 	return nil, httpwire.Errorf(httpwire.NotFound, "there is no shard %d", shard)
-}
-
-// listPages loads as many pages as will probably fit, and then reads all their values together.
-func (s *Service) listPages(t *line.Turn, src source, from []byte, keysOnly bool) (pages []httpwire.Page, next []byte, err error) {
-	const overheadBytes = 48 // of a page or a record in memory
-	valueBytes := int(src.state.Bytes() / max(1, src.state.Records()))
-	if keysOnly {
-		valueBytes = sha256.Size
-	}
-	var records []page.Record
-	var ends []int
-	next = from
-	for size := 0; size < maxPagesBytes; {
-		o, err := s.loadPage(nil, src, next, false)
-		if err != nil {
-			return nil, nil, err
-		}
-		pages = append(pages, httpwire.Page{Slot: src.state.Slot(next), Lo: o.Lo, Hi: o.Hi})
-		for _, r := range o.Within(next, nil) {
-			records, size = append(records, r), size+len(r.Key)+valueBytes+overheadBytes
-		}
-		ends, size = append(ends, len(records)), size+len(o.Lo)+len(o.Hi)+overheadBytes
-		if next = o.Hi; len(next) == 0 || !page.Below(next, src.hi) {
-			next = nil
-			break
-		}
-	}
-	values, size, err := s.values(src, records, keysOnly, maxPagesBytes)
-	if err != nil {
-		return nil, nil, err
-	}
-	s.charge(t, len(records), size)
-	listed := make([]httpwire.Record, len(values))
-	for i, value := range values {
-		listed[i] = httpwire.Record{Key: records[i].Key, Value: value}
-	}
-	start := 0
-	for i, end := range ends {
-		if pages[i].Records = listed[start:min(end, len(listed))]; end > len(listed) {
-			return pages[:i+1], records[len(listed)].Key, nil
-		}
-		start = end
-	}
-	return pages, next, nil
 }

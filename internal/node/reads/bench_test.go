@@ -10,7 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/reads"
+	"github.com/shardroot/shardroot/internal/node/proving"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 )
 
@@ -77,9 +77,9 @@ func BenchmarkFullShard(b *testing.B) {
 		}
 	})
 	each("cold, 16 together", 2, func(*testing.B) {
-		lookups := make([]reads.Lookup, 16)
+		lookups := make([]proving.Lookup, 16)
 		for i := range lookups {
-			lookups[i] = reads.Lookup{Epoch: epoch, Key: numberedKey(r.IntN(2 * records))}
+			lookups[i] = proving.Lookup{Epoch: epoch, Key: numberedKey(r.IntN(2 * records))}
 		}
 		buf = service.Keys(buf[:0], lookups, nil)
 	})

@@ -85,18 +85,26 @@ func (s *Service) Await(ctx context.Context, key []byte, named httpwire.Optional
 	switch {
 	case v.empty():
 		return 0, s.elsewhere(key, nil, httpwire.Recovering, "this node has just started")
-	case named.Set && want <= v.epoch:
-		return want, nil
+	case named.Set && want <= v.epoch: // A node that is behind still has that.
 	case s.behind(v), want > v.epoch && want <= s.heard.Load():
 		return 0, s.elsewhere(key, nil, httpwire.Stale, "this node is at epoch %d, and the registry at %d", v.epoch, s.heard.Load())
 	case want > v.epoch:
 		return 0, futureEpoch(want)
-	case v.hearsay && len(key) > 0:
-		return s.lastKnown(v, key, want), nil
-	case want < v.epoch && s.late(v, key):
-		return v.epoch - 1, nil
 	}
-	return v.epoch, nil
+	return s.choose(v, key, named, minEpoch), nil
+}
+
+// choose returns the epoch that answers a read, given a view that has reached the one asked for.
+func (s *Service) choose(v *view, key []byte, named httpwire.Optional, minEpoch uint64) uint64 {
+	switch {
+	case named.Set:
+		return named.N
+	case v.hearsay && len(key) > 0:
+		return s.lastKnown(v, key, minEpoch)
+	case minEpoch < v.epoch && s.late(v, key):
+		return v.epoch - 1
+	}
+	return v.epoch
 }
 
 // late reports whether key's replica lacks the latest cut but has the one of the

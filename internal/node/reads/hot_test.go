@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/proving"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 )
@@ -17,9 +18,9 @@ import (
 func TestKeysAnswersEachLookupAsKeyDoes(t *testing.T) {
 	c, r := readstest.New(t, readstest.Options{}), rand.New(rand.NewPCG(5, 6))
 	history := churn(c, r, []map[string]string{{}}, 8)
-	n, lookups := c.Nodes[0], make([]reads.Lookup, 150)
+	n, lookups := c.Nodes[0], make([]proving.Lookup, 150)
 	for i := range lookups {
-		lookups[i] = reads.Lookup{Epoch: uint64(r.IntN(len(history) + 1)), Key: []byte(randomKey(r))}
+		lookups[i] = proving.Lookup{Epoch: uint64(r.IntN(len(history) + 1)), Key: []byte(randomKey(r))}
 	}
 	n.Reads.Keys(nil, lookups, nil)
 	for _, l := range lookups {
@@ -38,7 +39,7 @@ func TestKeysAnswersEachLookupAsKeyDoes(t *testing.T) {
 	}
 
 	for i := range lookups {
-		lookups[i] = reads.Lookup{Epoch: 1, Key: []byte("a")}
+		lookups[i] = proving.Lookup{Epoch: 1, Key: []byte("a")}
 	}
 	room := 70
 	n.Reads.Keys(nil, lookups, func(int) error {

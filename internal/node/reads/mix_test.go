@@ -8,7 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
-	"github.com/shardroot/shardroot/internal/node/reads"
+	"github.com/shardroot/shardroot/internal/node/proving"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 )
 
@@ -41,13 +41,13 @@ func benchmarkMix(b *testing.B, shards, shardRecords, pageRecords, shardWrites i
 	var latest, old, ranges timing
 	var buf []byte
 	keys := func(t *timing, count int, epoch func() uint64) {
-		lookups := make([]reads.Lookup, count)
+		lookups := make([]proving.Lookup, count)
 		for i := range lookups {
 			number := -1 - r.Int()
 			if r.IntN(98) < 58 {
 				number = int(popular.Uint64())
 			}
-			lookups[i] = reads.Lookup{Epoch: epoch(), Key: numberedKey(number)}
+			lookups[i] = proving.Lookup{Epoch: epoch(), Key: numberedKey(number)}
 		}
 		start := time.Now()
 		buf = service.Keys(buf[:0], lookups, nil)

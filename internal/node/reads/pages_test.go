@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/proving"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 )
@@ -25,8 +26,8 @@ func heatUp(t *testing.T, n *readstest.Node, key string) {
 }
 
 // gathered reads as a port's worker does.
-func gathered(n *readstest.Node, epoch uint64, key string) (reads.Found, error) {
-	l := []reads.Lookup{{Epoch: epoch, Key: []byte(key)}}
+func gathered(n *readstest.Node, epoch uint64, key string) (proving.Found, error) {
+	l := []proving.Lookup{{Epoch: epoch, Key: []byte(key)}}
 	if n.Reads.KeysAtOnce(nil, l); errors.Is(l[0].Err, reads.ErrSoon) {
 		l[0].Err = nil
 		n.Reads.KeysSoon(nil, l)
@@ -129,13 +130,13 @@ func TestAReadThatCannotWaitIsPutOff(t *testing.T) {
 	n, epoch := c.Nodes[0], c.Seal(put("short", "one"), put("empty", ""), put("long", string(make([]byte, 20_000))))
 	before := n.Store.Stats().DiskReads
 	for key, want := range map[string]error{"absent": nil, "empty": nil, "short": reads.ErrSoon, "long": reads.ErrAlone} {
-		l := []reads.Lookup{{Epoch: epoch, Key: []byte(key)}}
+		l := []proving.Lookup{{Epoch: epoch, Key: []byte(key)}}
 		if n.Reads.KeysAtOnce(nil, l); !errors.Is(l[0].Err, want) || n.Store.Stats().DiskReads != before {
 			t.Errorf("%s: got %v, want %v and no read of the disk", key, l[0].Err, want)
 		}
 	}
 	n.Reads.Pace(1000)
-	l := []reads.Lookup{{Epoch: epoch, Key: []byte("absent")}}
+	l := []proving.Lookup{{Epoch: epoch, Key: []byte("absent")}}
 	if n.Reads.KeysAtOnce(nil, l); !errors.Is(l[0].Err, reads.ErrSoon) {
 		t.Errorf("a paced read got %v, want ErrSoon", l[0].Err)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/node/proving"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/line"
 )
@@ -33,14 +34,10 @@ const (
 // has the epoch's root, and the proof from the reader's own.
 func (s *Service) AwaitAtOnce(q *httpwire.Query) (epoch uint64, ok bool) {
 	v := s.view.Load()
-	switch epoch = v.epoch; {
-	case s.behind(v) || v.hearsay || max(q.Epoch.N, q.MinEpoch) > v.epoch:
+	if s.behind(v) || v.hearsay || max(q.Epoch.N, q.MinEpoch) > v.epoch {
 		return 0, false
-	case q.Epoch.Set:
-		epoch = q.Epoch.N
-	case q.MinEpoch < v.epoch && s.late(v, q.Key):
-		epoch--
 	}
+	epoch = s.choose(v, q.Key, q.Epoch, q.MinEpoch)
 	state := v.state(epoch)
 	if ok = state != nil; ok && q.Have.Set && q.Have.N < epoch {
 		_, ok = s.recallConsistency(q.Have.N+1, state.root.LogSize)
@@ -50,13 +47,13 @@ func (s *Service) AwaitAtOnce(q *httpwire.Query) (epoch uint64, ok bool) {
 
 // KeysAtOnce is Keys for a caller that cannot wait. It refuses nothing, and keeps no key. A lookup
 // that it cannot answer gets ErrSoon or ErrAlone.
-func (s *Service) KeysAtOnce(dst []byte, lookups []Lookup) []byte {
+func (s *Service) KeysAtOnce(dst []byte, lookups []proving.Lookup) []byte {
 	return s.keys(dst, lookups, nil, noWait)
 }
 
 // KeysSoon is Keys for lookups that KeysAtOnce has given ErrSoon. It keeps no key. One that needs
 // terms derived, or has a long value, gets ErrAlone.
-func (s *Service) KeysSoon(dst []byte, lookups []Lookup) []byte {
+func (s *Service) KeysSoon(dst []byte, lookups []proving.Lookup) []byte {
 	for i := range lookups {
 		lookups[i].Key = bytes.Clone(lookups[i].Key) // A request to a sealer may outlast the call.
 	}

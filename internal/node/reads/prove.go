@@ -9,39 +9,25 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/node/proving"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/line"
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
-// This file proves records and absences.
-
-// A Found is the answer to a read of one key.
-type Found struct {
-	Proof   []byte
-	Present bool
-	Value   []byte
-}
-
-// A Lookup asks for one key at one epoch, and holds the answer or the refusal.
-type Lookup struct {
-	Epoch uint64
-	Key   []byte
-
-	Found
-	Err error
-}
+// This file proves records and absences. It is the fast twin of proving.Keys: it shares its waits and its
+// curve work among the keys of many shards, and loads only the cell of each.
 
 // keysPerTurn fill the vector lanes, and take a millisecond or two.
 const keysPerTurn, largestClass = 1 << largestClass, 6
 
 // Key appends to dst the proof of key's record, or of its absence, at epoch.
 // The Proof that it returns begins with dst. It does not keep key.
-func (s *Service) Key(dst []byte, epoch uint64, key []byte) (Found, error) {
-	one := []Lookup{{Epoch: epoch, Key: bytes.Clone(key)}} // A request to a sealer may outlast the call.
+func (s *Service) Key(dst []byte, epoch uint64, key []byte) (proving.Found, error) {
+	one := []proving.Lookup{{Epoch: epoch, Key: bytes.Clone(key)}} // A request to a sealer may outlast the call.
 	dst = s.Keys(dst, one, nil)
 	if one[0].Err != nil {
-		return Found{}, one[0].Err
+		return proving.Found{}, one[0].Err
 	}
 	one[0].Proof = dst
 	return one[0].Found, nil
@@ -52,11 +38,11 @@ func (s *Service) Key(dst []byte, epoch uint64, key []byte) (Found, error) {
 //
 // Unless it is nil, admit is told the size of each proof as it is made, and must not
 // block. Its error refuses that lookup and all that follow.
-func (s *Service) Keys(dst []byte, lookups []Lookup, admit func(bytes int) error) []byte {
+func (s *Service) Keys(dst []byte, lookups []proving.Lookup, admit func(bytes int) error) []byte {
 	return s.keys(dst, lookups, admit, anyWait)
 }
 
-func (s *Service) keys(dst []byte, lookups []Lookup, admit func(bytes int) error, waits patience) []byte {
+func (s *Service) keys(dst []byte, lookups []proving.Lookup, admit func(bytes int) error, waits patience) []byte {
 	pool := &keyBatches[sizeClass(len(lookups))]
 	b, _ := pool.Get().(*keyBatch)
 	if b == nil {
@@ -107,7 +93,7 @@ func ScratchBytes(keys int) int64 {
 
 // answer does some of the lookups in one turn. Finding a source and wording a
 // refusal may mean asking a sealer, so both are done outside it.
-func (b *keyBatch) answer(lookups []Lookup) {
+func (b *keyBatch) answer(lookups []proving.Lookup) {
 	s, wanted := b.service, b.wanted[:len(lookups)]
 	defer clear(wanted)
 	b.sizes = append(b.sizes, make([]int, len(lookups))...)
@@ -140,7 +126,7 @@ func (b *keyBatch) answer(lookups []Lookup) {
 			continue
 		}
 		if w.err != nil {
-			l.Found, l.Err = Found{}, s.failedWithin(b.waits, w.source, l.Key, w.err)
+			l.Found, l.Err = proving.Found{}, s.failedWithin(b.waits, w.source, l.Key, w.err)
 		}
 		if !isPutOff(l.Err) {
 			w.holding.countRead()
@@ -149,7 +135,7 @@ func (b *keyBatch) answer(lookups []Lookup) {
 }
 
 // proveAll is the part of answer that needs the turn.
-func (b *keyBatch) proveAll(t *line.Turn, lookups []Lookup) {
+func (b *keyBatch) proveAll(t *line.Turn, lookups []proving.Lookup) {
 	s, wanted, stored := b.service, b.wanted[:len(lookups)], b.stored[:len(lookups)]
 	defer clear(stored)
 	if b.refusal == nil {
@@ -183,7 +169,7 @@ func (b *keyBatch) proveAll(t *line.Turn, lookups []Lookup) {
 }
 
 // prove appends the proof for a lookup whose slot is open.
-func (b *keyBatch) prove(t *line.Turn, w *wantedSlot, stored *store.Lookup, l *Lookup) (err error) {
+func (b *keyBatch) prove(t *line.Turn, w *wantedSlot, stored *store.Lookup, l *proving.Lookup) (err error) {
 	if b.refusal == nil && t.Line() == nil {
 		b.refusal = line.ErrBusy // It was given up to derive terms, and did not come back.
 	}
@@ -200,7 +186,7 @@ func (b *keyBatch) prove(t *line.Turn, w *wantedSlot, stored *store.Lookup, l *L
 		}
 	}
 	opened := s.opened(w, nil, stored.Tree)
-	if sizeBytes := len(l.Value) + pageProofBytes; len(b.proofs) == 0 && len(l.Value) > max(cap(b.proofs), pageProofBytes) {
+	if sizeBytes := len(l.Value) + proving.PageProofBytes; len(b.proofs) == 0 && len(l.Value) > max(cap(b.proofs), proving.PageProofBytes) {
 		b.proofs = spare.Take(sizeBytes)
 	}
 	proofs := proof.AppendCell(b.proofs, &opened, stored.Index, stored.Cell, l.Key, l.Value)

@@ -12,6 +12,7 @@ import (
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/node/proving"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/tools/audit"
@@ -99,9 +100,9 @@ func (c *cluster) keyAt(epoch uint64, key []byte) reading {
 
 // keysAround asks for key together with others, of any shard and of earlier epochs too.
 func (c *cluster) keysAround(epoch uint64, key []byte) reading {
-	asked := []reads.Lookup{{Epoch: epoch, Key: key}, {Epoch: c.before(epoch), Key: key}}
+	asked := []proving.Lookup{{Epoch: epoch, Key: key}, {Epoch: c.before(epoch), Key: key}}
 	for range 3 {
-		asked = append(asked, reads.Lookup{Epoch: c.before(epoch), Key: keyName(c.Rand.IntN(keyCount))})
+		asked = append(asked, proving.Lookup{Epoch: c.before(epoch), Key: keyName(c.Rand.IntN(keyCount))})
 	}
 	return func(s *reads.Service) error {
 		lookups := slices.Clone(asked)
@@ -115,7 +116,7 @@ func (c *cluster) keysAround(epoch uint64, key []byte) reading {
 	}
 }
 
-func (c *cluster) checkKey(epoch uint64, key []byte, found reads.Found) {
+func (c *cluster) checkKey(epoch uint64, key []byte, found proving.Found) {
 	c.proofs++
 	e := c.epochs[epoch]
 	want, present := e.records[string(key)]

@@ -21,7 +21,7 @@ import (
 // but requests, unless it has stepped aside. Whatever else there is to do, it gives the connection back to its goroutine.
 
 const (
-	// MaxRound is the most Briefs that a Shortcut is given at once.
+	// MaxRound is the most ShortRequests that a Shortcut is given at once.
 	MaxRound = 32
 	// With several cores and no pauses, a round has at most sharedRound, which fills the vector lanes. A client has
 	// few requests under way, and full rounds would leave all of them to two or three cores (journal/hot-start.md).

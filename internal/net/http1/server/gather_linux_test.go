@@ -32,21 +32,21 @@ func (h *repeater) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_, _ = io.WriteString(w, r.URL.RawQuery)
 }
 
-func (h *repeater) ServeBrief(b *Brief) {
+func (h *repeater) ServeShort(b *ShortRequest) {
 	if b.Gather = b.Path != "/long"; b.Gather {
 		repeat(b)
 	}
 }
 
-func repeat(b *Brief) {
+func repeat(b *ShortRequest) {
 	if b.Fields, b.Reply = append(b.Fields, "A: b\r\n"...), append(b.Reply, b.Query...); b.Path == "/big" {
 		b.Reply = append(b.Reply, strings.Repeat(".", bigBytes)...)
 	}
 }
 
-func (h *repeater) ServeBriefs(briefs []*Brief, haste Haste) {
-	h.mostTogether.Store(max(h.mostTogether.Load(), int32(len(briefs))))
-	for _, b := range briefs {
+func (h *repeater) ServeRound(requests []*ShortRequest, haste Haste) {
+	h.mostTogether.Store(max(h.mostTogether.Load(), int32(len(requests))))
+	for _, b := range requests {
 		switch {
 		case b.Path == "/long" || b.Path == "/alone":
 		case b.Path == "/handler":

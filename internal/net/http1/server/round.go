@@ -13,8 +13,8 @@ import (
 // A round is one request from each of some connections, which it alone may use.
 type round struct {
 	*gatherer
-	briefs []*Brief // those that it has not finished
-	room   [MaxRound]Brief
+	requests []*ShortRequest // those that it has not finished
+	room     [MaxRound]ShortRequest
 }
 
 var rounds = sync.Pool{New: func() any { return new(round) }}
@@ -40,15 +40,15 @@ func (g *gatherer) runRound(events []epoll.Event, now time.Time, behind time.Dur
 			r.read(c, now)
 		}
 	}
-	for _, b := range r.briefs {
-		b.Behind = behind
+	for _, short := range r.requests {
+		short.Behind = behind
 	}
-	if r.answer(AtOnce); len(r.briefs) == 0 {
+	if r.answer(AtOnce); len(r.requests) == 0 {
 		r.release()
 		return nil
 	}
-	for _, b := range r.briefs {
-		b.conn.charge(RequestBytes(b.headBytes, 0))
+	for _, short := range r.requests {
+		short.conn.charge(RequestBytes(short.headBytes, 0))
 	}
 	return r
 }
@@ -63,7 +63,7 @@ func (r *round) release() {
 	rounds.Put(r)
 }
 
-// read adds c's request to the round, if it is a Brief.
+// read adds c's request to the round, if it is a ShortRequest.
 func (r *round) read(c *conn, now time.Time) {
 	c.hasty = true
 	_, err := c.in.Peek(1)
@@ -72,31 +72,31 @@ func (r *round) read(c *conn, now time.Time) {
 		return
 	}
 	c.broken = err != nil
-	b := &r.room[len(r.briefs)]
+	short := &r.room[len(r.requests)]
 	// A full buffer may have left bytes in the socket, of which the poller would not tell again.
-	if data, headBytes := c.buffered(); len(data) == c.in.Size() || !b.fill(c, data, headBytes, now) {
-		b.empty()
+	if data, headBytes := c.buffered(); len(data) == c.in.Size() || !short.fill(c, data, headBytes, now) {
+		short.empty()
 		c.giveBack()
 		return
 	}
 	c.account.Use(0)
-	r.briefs = append(r.briefs, b)
+	r.requests = append(r.requests, short)
 }
 
-// answer finishes the briefs, but for those that can be answered together with more patience.
+// answer finishes the requests, but for those that can be answered together with more patience.
 func (r *round) answer(haste Haste) {
-	if len(r.briefs) == 0 {
+	if len(r.requests) == 0 {
 		return
 	}
-	sound, left := r.ask(haste), r.briefs[:0]
-	for _, b := range r.briefs {
-		if b.conn.broken = !sound; sound && haste == AtOnce && b.Gather {
-			left = append(left, b)
+	sound, left := r.ask(haste), r.requests[:0]
+	for _, short := range r.requests {
+		if short.conn.broken = !sound; sound && haste == AtOnce && short.Gather {
+			left = append(left, short)
 		} else {
-			r.finish(b)
+			r.finish(short)
 		}
 	}
-	r.briefs = left
+	r.requests = left
 }
 
 func (r *round) ask(haste Haste) (sound bool) {
@@ -105,22 +105,22 @@ func (r *round) ask(haste Haste) (sound bool) {
 			r.server.Log.Error("a request's handler panicked", "cause", cause, "stack", string(debug.Stack()))
 		}
 	}()
-	r.shortcut.ServeBriefs(r.briefs, haste)
+	r.shortcut.ServeRound(r.requests, haste)
 	return true
 }
 
-// finish sends b's reply, if it has one, and lets go of its connection.
-func (r *round) finish(b *Brief) {
-	c, answered := b.conn, len(b.Fields) > 0 && !b.conn.broken
-	if c.next = b.Handler; answered {
+// finish sends short's reply, if it has one, and lets go of its connection.
+func (r *round) finish(short *ShortRequest) {
+	c, answered := short.conn, len(short.Fields) > 0 && !short.conn.broken
+	if c.next = short.Handler; answered {
 		c.weigh(true)
-		out := b.take()
+		out := short.take()
 		n, _ := c.socket.TryWrite(out) // The goroutine meets any error again.
-		if c.servedAt = b.Began; n < len(out) {
+		if c.servedAt = short.Began; n < len(out) {
 			c.unsent = bytes.Clone(out[n:])
 		}
 	}
-	b.empty()
+	short.empty()
 	if c.settle(); answered && c.unsent == nil && c.in.Buffered() == 0 {
 		r.offer(c)
 	} else {

@@ -57,7 +57,7 @@ type conn struct {
 	readBy, writeBy time.Time
 	// next, unless nil, is the Handler that a round has found for the request in the buffer.
 	next http.Handler
-	// done is the Brief.Done of the request in progress.
+	// done is the ShortRequest.Done of the request in progress.
 	done func()
 	loan
 }
@@ -100,7 +100,7 @@ func (c *conn) settle() {
 	c.requestBytes = 0
 }
 
-// finish calls the Done of the last Brief, unless that has been called.
+// finish calls the Done of the last ShortRequest, unless that has been called.
 func (c *conn) finish() {
 	if done := c.done; done != nil {
 		c.done = nil

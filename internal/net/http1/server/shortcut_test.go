@@ -21,7 +21,7 @@ func (*greeter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (h *greeter) ServeBrief(b *Brief) {
+func (h *greeter) ServeShort(b *ShortRequest) {
 	switch {
 	case b.Path == "/echo":
 		h.shortcuts++
@@ -35,8 +35,8 @@ func (h *greeter) ServeBrief(b *Brief) {
 	}
 }
 
-func (h *greeter) ServeBriefs([]*Brief, Haste) {}
-func (h *greeter) Cores() int                  { return 1 }
+func (h *greeter) ServeRound([]*ShortRequest, Haste) {}
+func (h *greeter) Cores() int                        { return 1 }
 
 func repliesOf(h http.Handler, sent string) []string {
 	s, c := testServer(), &script{in: strings.NewReader(sent)}
@@ -45,7 +45,7 @@ func repliesOf(h http.Handler, sent string) []string {
 	return replies(&c.out)
 }
 
-func TestOnlyABriefTakesTheShortcut(t *testing.T) {
+func TestOnlyAShortRequestTakesTheShortcut(t *testing.T) {
 	const start = "GET /?a=b HTTP/1.1\r\nHost: a\r\n"
 	for sent, want := range map[string]int{
 		start + "\r\n": 1,
@@ -98,8 +98,8 @@ func TestAConnectionIsLentOnlyWhileMostOfItsRequestsAreGathered(t *testing.T) {
 	}
 }
 
-func TestAPostThatNamesItsClientIsABrief(t *testing.T) {
-	if !new(Brief).parse("POST / HTTP/1.1\r\nUser-Agent: a\r\nHost: b\r\nContent-Type: c\r\nContent-Length: 1\r\n\r\n", []byte("d")) {
+func TestAPostThatNamesItsClientIsShort(t *testing.T) {
+	if !new(ShortRequest).parse("POST / HTTP/1.1\r\nUser-Agent: a\r\nHost: b\r\nContent-Type: c\r\nContent-Length: 1\r\n\r\n", []byte("d")) {
 		t.Error("the Go client's batches would go the long way")
 	}
 }

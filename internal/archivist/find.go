@@ -4,22 +4,16 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/archivist/volume"
-	"github.com/shardroot/shardroot/internal/crypto/commitment"
-	"github.com/shardroot/shardroot/internal/crypto/curve"
 	"github.com/shardroot/shardroot/internal/crypto/page"
-	"github.com/shardroot/shardroot/internal/crypto/proof"
-	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/sys/line"
 )
 
-// This file finds the state that answers a read, and opens its pages. As on a node (R15), the top opening is
-// checked against the signed root, the page list against the sealed data, and each page against the list.
+// This file finds the cut that answers a read, or the refusal. As on a node (R15), its top opening is checked against the signed root.
 
 // A cut is one shard at one epoch.
 type cut struct {
@@ -32,13 +26,6 @@ type cutName struct {
 	volume *volume.Volume
 	epoch  uint64
 	shard  uint32
-}
-
-// A listName lets the epochs in which a shard did not change share its list.
-type listName struct {
-	volume *volume.Volume // A damaged one may give another list.
-	shard  uint32
-	data   curve.Compressed
 }
 
 // cutOf returns the shard that had key at an epoch, or the refusal.
@@ -187,96 +174,17 @@ func (a *Archive) failed(err error, epoch uint64, key []byte) error {
 	return a.elsewhere(epoch, key, httpwire.Unavailable, "epoch %d: %v", epoch, err)
 }
 
-// inTurn runs work on a cut's list when a core is free, and returns the refusal for its error.
-func (a *Archive) inTurn(c *cut, work func(list *volume.List) error) error {
+// inTurn runs work on a reader of c when a core is free, and returns the refusal for its error.
+func (a *Archive) inTurn(c *cut, work func(*reader) error) error {
 	var turn line.Turn
 	defer turn.Leave()
 	err := turn.Enter(a.turns)
-	var list *volume.List
+	var r *reader
 	if err == nil {
-		list, err = a.list(c)
+		r, err = a.newReader(c)
 	}
 	if err == nil {
-		err = work(list)
+		err = work(r)
 	}
 	return a.failed(err, c.epoch, append([]byte{}, c.Lo...))
-}
-
-// list returns a cut's page list, which open checks.
-func (a *Archive) list(c *cut) (*volume.List, error) {
-	return a.lists.load(listName{c.volume, c.Shard, c.Data.Bytes()}, func() (*volume.List, int64, error) {
-		list, err := c.volume.List(c.epoch, &c.SealedShard)
-		if err != nil {
-			return nil, 0, err
-		}
-		return list, list.Bytes(), nil
-	})
-}
-
-// An opener opens one shard's slots.
-type opener struct {
-	*commitment.Prover
-	last atomic.Pointer[commitment.Vector] // of the last read
-}
-
-// isNear notes a read, and reports whether most pages are as in the last. Then terms are worth deriving, since
-// a reader of one epoch or of successive ones is at work, and each state's terms are a short way from the last's.
-func (o *opener) isNear(list *volume.List) bool {
-	last, changed := o.last.Swap(new(list.Values)), 0
-	if last == nil {
-		return false
-	}
-	for range last.Diff(list.Values) {
-		changed++
-	}
-	return 2*changed <= list.SlotsUsed()
-}
-
-// open returns the whole openings of some slots. The first of a cut costs tens of milliseconds.
-func (a *Archive) open(c *cut, list *volume.List, slots []uint32) (map[uint32]*proof.Opening, error) {
-	o, err := a.openers.load(c.Shard, func() (*opener, int64, error) {
-		const pointBytes = 64
-		slice, err := a.cfg.Keys.Slice(c.Shard)
-		if err != nil {
-			return nil, 0, err
-		}
-		return &opener{Prover: commitment.NewProver(slice, a.terms)}, int64(a.params.Slots() * (2 + a.params.Levels()) * pointBytes), nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	state := commitment.State{Prover: o.Prover, Seq: c.Cut.Seq, Data: c.Data}
-	r := commitment.Request{State: state, Values: list.Values, TopB: c.TopB, Slots: slices.Compact(slices.Sorted(slices.Values(slots)))}
-	if o.isNear(list) {
-		commitment.OpenSlowly(&r)
-	} else {
-		commitment.OpenOnce(&r)
-	}
-	if errors.Is(r.Err, commitment.ErrMismatch) {
-		a.lists.drop(listName{c.volume, c.Shard, c.Data.Bytes()})
-		return nil, c.volume.Condemn(r.Err)
-	} else if r.Err != nil {
-		return nil, r.Err
-	}
-	openings := make(map[uint32]*proof.Opening, len(r.Slots))
-	for i, slot := range r.Slots {
-		openings[slot] = new(proof.Compress(scheme.Opening{A: slices.Concat(c.TopA, r.Openings[i].A), B: r.Openings[i].B}))
-	}
-	return openings, nil
-}
-
-// checkList is open for the answers that carry no opening.
-func (a *Archive) checkList(c *cut, list *volume.List) error {
-	_, err := a.open(c, list, []uint32{list.PageInfo(0).Slot})
-	return err
-}
-
-// pageOf returns the page that holds key, without its opening.
-func (c *cut) pageOf(list *volume.List, key []byte) (*proof.Opened, error) {
-	i := list.Find(key)
-	p, err := c.volume.Page(c.epoch, list, i)
-	if err != nil {
-		return nil, err
-	}
-	return &proof.Opened{Shard: c.Shard, Slot: list.PageInfo(i).Slot, DeedLo: c.Lo, DeedHi: c.Hi, Page: p, Tree: p.Tree()}, nil
 }
