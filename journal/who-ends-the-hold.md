@@ -47,4 +47,13 @@ A store keeps 72 bytes for each epoch in which a replica was written. With 1,024
 | Keep the held steps' index on the disk | It is the only way to hold any length in any memory. The list is used in fifteen files of the store, under a lock that may not wait for a disk. Not built |
 | **End the hold when they take half of the store's cache** | Chosen. That node then ends it after 262 epochs. By the same figures, one with 96 written replicas and 2 GiB can hold for 24 hours |
 
+The run that had shown the bug was repeated once, on a busy machine: three nodes of 128 MiB, 1,024 shards, 1,500 writes a second, and the archive down.
+
+| | The largest node's resident MiB | After a restart | The hold |
+|---|--:|--:|---|
+| Before, for 46 minutes | 113, rising to 177 | 298 | Stayed |
+| After, for 55 minutes | 113 to 123 | 116 | Ended after about 262 epochs, and began again |
+
+So this trades epochs for memory. The old program kept about half an hour of them before it passed the advised limit.
+
 A start took five times the counted memory, since it copied each step's range and kept its whole list of findings for as long as the process ran.
