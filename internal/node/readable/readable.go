@@ -46,6 +46,9 @@ type publication struct {
 	notice   *wire.Notice
 	versions []*store.Version
 	hearsay  []*wire.Notice // if the epoch is known only by these
+	// lacked has the shards that were without their versions. The read path cannot take an offer
+	// for an epoch that it does not have yet, so they are offered again once it does.
+	lacked []*shards.Shard
 	// awaited has the places of the shards whose commit batches are being computed. The epoch waits for them
 	// until the given time, or its first readers would be turned away from all replicas at once.
 	awaited map[*shards.Shard]int
@@ -100,10 +103,14 @@ func (c *Control) Publish(m *wire.Notice) {
 	p.awaited, p.until = map[*shards.Shard]int{}, c.env.Now()+maxCommitWait
 	for i := range m.Shards {
 		s := c.shards.Get(m.Shards[i].Shard)
-		if !s.Ready() {
+		if s.Ready() {
+			p.versions[i] = s.SealedVersion()
+		}
+		if p.versions[i] != nil {
 			continue
 		}
-		if p.versions[i] = s.SealedVersion(); p.versions[i] == nil && s.AwaitsCommit() && s.State().CutEpoch == m.Epoch {
+		p.lacked = append(p.lacked, s)
+		if s.Ready() && s.AwaitsCommit() && s.State().CutEpoch == m.Epoch {
 			p.awaited[s] = i
 		}
 	}
@@ -145,6 +152,11 @@ func (c *Control) Start() {
 			}
 		}
 	}, func() {
+		for _, p := range queue {
+			for _, s := range p.lacked {
+				c.Offer(s)
+			}
+		}
 		c.publishing = false
 		c.Start()
 		c.published()

@@ -10,10 +10,13 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store"
 )
 
-// A service notes the epochs that it is given.
-type service struct{ epochs []uint64 }
+// A service notes the epochs that it is given, and how many it had at each offer.
+type service struct {
+	epochs    []uint64
+	offeredAt []int
+}
 
-func (*service) Offer(*store.Version)                {}
+func (s *service) Offer(*store.Version)              { s.offeredAt = append(s.offeredAt, len(s.epochs)) }
 func (*service) PublishHearsay([]*wire.Notice) error { return nil }
 
 func (s *service) Publish(m *wire.Notice, _ []*store.Version) error {
@@ -45,5 +48,20 @@ func TestR10ReadersFindAProverOnlyWhileItsShardIsOpen(t *testing.T) {
 	open := c.Prover(3)
 	if c.Close(s); before != nil || open != s.Prover || c.Prover(3) != nil || c.Prover(8) != nil {
 		t.Errorf("got %p before, %p while open and %p after, want only %p while open", before, open, c.Prover(3), s.Prover)
+	}
+}
+
+// A replica that is a moment late with a sealed batch finishes while the epoch is on its way to the read path.
+func TestAStateThatComesWhileItsEpochIsBeingPublishedIsServed(t *testing.T) {
+	n, got := nodetest.New(t), new(service)
+	c, s := New(n.Env, n.Shards, 8, got, func() {}), n.Serve(nodetest.State(3, 2))
+	held, ahead := *s.State(), *s.State()
+	ahead.Cut.Seq++
+	s.SetState(&ahead, n.Session.Epoch())
+	c.Publish(&wire.Notice{Epoch: 5, Shards: []wire.SealedShard{{ShardState: ahead}}})
+	s.SetState(&held, n.Session.Epoch()) // It has the sealed cut again.
+	c.Offer(s)
+	if n.Run(); !slices.Contains(got.offeredAt, 1) {
+		t.Errorf("the state was offered after %v epochs had been published, want once after 1", got.offeredAt)
 	}
 }
