@@ -57,3 +57,25 @@ The earlier round brought out two mistakes. A shard that was still applying a se
 **So the earlier round is not for every registry.** A node that has several publishers, and has taken a plain write in the last hour, keeps the usual round. At first it worked a backlog off only with what that had to spare.
 If the host then took half its cores, a load that it bore before was too much for it. In two pairs of runs side by side on such cores, with plain writes beside the transactions, the old program sealed 30% and 14%
 after a restart, and builds with part of these changes 44% and 26%. In a pair on quiet cores both recovered within 30 s. Such nodes now get [a second round](halved-epochs.md).
+
+## The round's lead follows its timing
+
+`TestT10ABacklogEndsBesideAnothersPlainWrites` passed with its own seed, and failed with most others. Its 110 transactions take 145 ms on the narrowest link, and a node reckoned its lead from its cores alone, which gave 150 ms.
+Whether that sufficed hung on a missed seal during the test's setup, which lengthens the lead for a while.
+
+The same fault kept a backlog coming back. The lead shrank by 5% of an epoch whenever there was any time to spare, even less than that, and did not grow when the leader found too little. So it shrank until a round was late, and that began the next backlog.
+
+Now the waiting parts get the lead that follows from the leader's timing of the last round. Without a timing, as in a first round or after a late one, they get the longest lead that keeps plain writes within their 40%.
+
+| | Seeds that failed |
+|---|--:|
+| Before | 6 of 10 |
+| Before, without the check of the first two rounds | 19 of 60 |
+| The timed lead | 11 of 60 |
+| With two ticks of slack, since a round begins at a tick and its parts may wait for another | 1 of 100 |
+
+The slack matters because a round that fills 85% of 170 ms has only 25 ms to spare.
+With seed 91 the backlog shrinks steadily, but ends one interval too late, and 11 of 220 transactions miss their seal. Only one node is pressed there, so no epoch is halved, and its limit grows past the leader's measure and loses a round.
+That growth was left, since it is also what lifts the limit of a node whose rounds are mostly fixed costs.
+
+Plain writes that just miss a round with parts wait as much longer as it has come forward, which is at most a quarter of an epoch. That was not measured on real processes.

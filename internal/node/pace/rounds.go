@@ -220,7 +220,7 @@ func (r *Rounds[S]) work() time.Duration {
 	return r.speed.timeFor(r.openBytes + int64(float64(r.deferred)*r.speed.WriteBytes()))
 }
 
-func (r *Rounds[S]) lead() time.Duration { return max(r.leadFor(r.work()), r.stretchedLead()) }
+func (r *Rounds[S]) lead() time.Duration { return max(r.leadFor(r.work()), r.partsLead()) }
 
 // leadFor returns how long before the seal a main round with so much work begins.
 func (r *Rounds[S]) leadFor(work time.Duration) time.Duration {
@@ -335,7 +335,7 @@ func (r *Rounds[S]) nextPhase(now time.Duration) {
 		r.phase++
 	case Midway:
 		r.lastStartAt = r.startAt
-		r.stretch.least = r.stretchedLead()
+		r.stretch.least, r.stretch.lead = r.stretchedLead(), r.nextSeal()-now
 		r.phase, r.shards, r.taken, r.startAt, r.spread = Closing, len(r.queue), 0, now, 0
 		r.ended = false
 		if r.restingLead = r.needed(); r.closedEarly || r.overfull() {

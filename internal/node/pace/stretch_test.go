@@ -53,3 +53,31 @@ func TestABacklogLengthensTheRoundUnlessOthersWritePlainly(t *testing.T) {
 		}
 	}
 }
+
+func TestPartsGetTheLeadThatTheirLastRoundWasTimedToNeed(t *testing.T) {
+	const interval = 2 * time.Second
+	r, sealedAt := NewRounds[int](NewSpeed(interval, 1)), time.Duration(0)
+	for _, round := range []struct {
+		name          string
+		work, timeFor int
+		want          time.Duration
+	}{
+		{"never timed", 100, 200, 800 * time.Millisecond},
+		{"half of what it had time for", 100, 80, 440 * time.Millisecond},
+		{"more than it had time for", 100, 300, 590 * time.Millisecond},
+		{"far less", 10, 0, 300 * time.Millisecond},
+		{"after a late round", 10, 0, 800 * time.Millisecond},
+		{"no parts", 0, 0, 300 * time.Millisecond},
+	} {
+		r.Defer(round.work)
+		sealedAt += interval
+		now := sealedAt
+		for r.Sealed(now); r.Phase() != Closing; r.Take(now, 0, func(int, bool) {}) {
+			now += time.Millisecond
+		}
+		if got := sealedAt + interval - now; (got - round.want).Abs() > 2*time.Millisecond {
+			t.Errorf("%s: the lead is %v, want %v", round.name, got, round.want)
+		}
+		r.Timed(round.timeFor)
+	}
+}

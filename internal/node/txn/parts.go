@@ -101,10 +101,15 @@ func (f *Flow) Sealed() (endsRound bool) {
 		unchecked := f.calls.Epoch == f.session.Epoch() && slices.Contains(f.calls.Unchecked, s.Shard())
 		return s.State().Cut.Seq >= partsOf(s).seq && !unchecked
 	}
+	offered := false
 	for _, s := range f.shards.Routes() {
 		if partsOf(s).seq != 0 && endsRound {
 			f.budget.Note(partsOf(s).work, timely(s))
+			offered = true
 		}
+	}
+	if offered && f.calls.Epoch == f.session.Epoch() {
+		f.rounds.Timed(int(f.calls.TimeFor))
 	}
 	// A node that has told of no part gets no calls.
 	if m := &f.calls; endsRound && (m.Epoch != f.session.Epoch() || f.budget.HadTimeFor(int(m.TimeFor))) {

@@ -25,6 +25,7 @@ type Rounds interface {
 	Defer(work int)
 	Called(work int, full bool)
 	Ease()
+	Timed(work int)
 }
 
 // Config describes a Flow.

@@ -206,7 +206,7 @@ func (b *backlog) measure(readyAt, dueAt time.Duration) (timeFor, room int) {
 		return timeFor, max(timeFor, int(b.LateRoom))
 	}
 	if lead := dueAt - b.heardAt; lead > 0 {
-		timeFor = int(min(float64(timeFor)*float64(lead)/float64(max(1, readyAt-b.heardAt)), float64(mostGrowth*b.timely)))
+		timeFor = int(float64(b.timely) * min(float64(lead*fillPercent/100)/float64(max(1, readyAt-b.heardAt)), mostGrowth))
 	}
 	return timeFor, max(timeFor, int(b.Room))
 }
