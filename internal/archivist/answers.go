@@ -44,7 +44,7 @@ func (a *Archive) fromAny(since, epoch uint64, answer func(*volume.Volume) (wire
 	if unopened, why := a.unopened(); unopened.Has(epoch) {
 		refusal, told = failureOf(why), true
 	}
-	all := slices.Concat(a.shelf.Having(since, epoch), a.shelf.Having(epoch, epoch))
+	all := slices.Concat(a.library.Having(since, epoch), a.library.Having(epoch, epoch))
 	for i, v := range all {
 		if slices.Contains(all[:i], v) {
 			continue

@@ -36,12 +36,12 @@ const defaultVolumeBytes = 1 << 30
 
 // The parts of Config.MemoryBytes, in sixteenths. The rest is for the followed shards' lists and keys.
 const (
-	shelfShare   = 4
+	libraryShare = 4
 	openersShare = 3
 	termsShare   = 1
 	listsShare   = 1
 	pullsShare   = 2
-	shardsShare  = 16 - shelfShare - openersShare - termsShare - listsShare - pullsShare
+	shardsShare  = 16 - libraryShare - openersShare - termsShare - listsShare - pullsShare
 )
 
 // followedShardBytes is what it takes to follow the smallest shard.
@@ -55,7 +55,7 @@ func OutsideBytes(memoryBytes int64) int64 {
 	if !volume.OutsideHeap {
 		return 0
 	}
-	return memoryBytes / 16 * shelfShare
+	return memoryBytes / 16 * libraryShare
 }
 
 // Config is what an Archive needs of its process. The functions are called from any goroutine.
@@ -95,7 +95,7 @@ type Archive struct {
 	params  scheme.Params
 	checker *commitment.Checker
 	key     atomic.Pointer[verify.RegistryKey]
-	shelf   *volume.Shelf
+	library *volume.Library
 	peers   peers
 
 	statements      *statements.Holder
@@ -162,8 +162,8 @@ func Open(cfg Config) (*Archive, error) {
 	a.openLease()
 	saved, _ := a.savedLimits()
 	a.enforce(saved)
-	a.shelf, err = volume.Open(volume.Config{
-		FS: cfg.FS, Dir: cfg.Dir, Params: a.params, MemoryBytes: part * shelfShare, Files: cfg.Files, Log: cfg.Log, Fail: cfg.Fail,
+	a.library, err = volume.Open(volume.Config{
+		FS: cfg.FS, Dir: cfg.Dir, Params: a.params, MemoryBytes: part * libraryShare, Files: cfg.Files, Log: cfg.Log, Fail: cfg.Fail,
 	})
 	return a, err
 }
@@ -181,7 +181,7 @@ func (a *Archive) Run(ctx context.Context) {
 			return
 		}
 	}
-	a.shelf.Expect(a.directory.Load().Find(a.cfg.Self).Kept)
+	a.library.Expect(a.directory.Load().Find(a.cfg.Self).Kept)
 	f, u := a.newFollower(), a.newUpkeep()
 	running.Go(func() { f.run(ctx) })
 	running.Go(func() { u.run(ctx) })
@@ -189,7 +189,7 @@ func (a *Archive) Run(ctx context.Context) {
 }
 
 // Close ends an Archive that no longer runs or serves.
-func (a *Archive) Close() error { return a.shelf.Close() }
+func (a *Archive) Close() error { return a.library.Close() }
 
 // pause is how long to wait for an epoch, or after a failure.
 func (a *Archive) pause() time.Duration {
@@ -200,7 +200,7 @@ func newWarnings() *rate.Sometimes { return &rate.Sometimes{Interval: time.Minut
 
 // end returns the epoch after the newest that is stored, or zero.
 func (a *Archive) end() uint64 {
-	if last := a.shelf.Last(); last != nil {
+	if last := a.library.Last(); last != nil {
 		return last.Epochs().End
 	}
 	return 0
@@ -218,7 +218,7 @@ func (a *Archive) InService() bool { return a.reported.Load() }
 // Ready returns why the archive could not stand in for another, or nil. While it has a lease, it serves what it has all the same.
 func (a *Archive) Ready() error {
 	switch d, end := a.directory.Load(), a.end(); {
-	case a.shelf.Room() != nil:
+	case a.library.Room() != nil:
 		return httpwire.Errorf(httpwire.Stale, "this archive's disk is full")
 	case d == nil || end == 0:
 		return httpwire.Errorf(httpwire.Recovering, "this archive has yet to hear from a sealer, or to copy its first epoch")
@@ -246,7 +246,7 @@ type Stats struct {
 func (a *Archive) Stats() Stats {
 	return Stats{
 		Serving: a.leaseRefusal() == nil,
-		Volumes: len(a.shelf.All()), Bytes: a.shelf.Bytes(), Proofs: a.proofs.Load(), StoredEpochs: a.storedEpochs.Load(),
+		Volumes: len(a.library.All()), Bytes: a.library.Bytes(), Proofs: a.proofs.Load(), StoredEpochs: a.storedEpochs.Load(),
 		PulledBytes: a.pulledBytes.Load(), ScrubbedBytes: a.scrubbedBytes.Load(), BadReplies: a.badReplies.Load(),
 	}
 }

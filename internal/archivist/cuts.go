@@ -141,7 +141,7 @@ func (a *Archive) archivedAt(epoch uint64, keys wire.KeyRange) (*sealed, error) 
 
 // archivesWith returns the archives that may have key at an epoch. This one comes first, even if its volume is damaged.
 func (a *Archive) archivesWith(key []byte, epoch uint64) (all []wire.Peer) {
-	if a.shelf.Find(epoch) != nil {
+	if a.library.Find(epoch) != nil {
 		all = append(all, a.cfg.Self)
 	}
 	if d := a.directory.Load(); d != nil {
@@ -156,7 +156,7 @@ func (a *Archive) archivesWith(key []byte, epoch uint64) (all []wire.Peer) {
 
 // sound returns a volume that has an epoch and is not known to be damaged, or nil.
 func (a *Archive) sound(epoch uint64) *volume.Volume {
-	if v := a.shelf.Find(epoch); v != nil && !v.Damaged() {
+	if v := a.library.Find(epoch); v != nil && !v.Damaged() {
 		return v
 	}
 	return nil

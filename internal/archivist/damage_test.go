@@ -207,8 +207,8 @@ func TestArchivesThatAreDamagedInDifferentPlacesMendEachOther(t *testing.T) {
 			w.seal()
 			w.closeWindow()
 			for _, m := range pair {
-				m.open().scrubVolume(t.Context(), m.shelf.All()[0])
-				if m.shelf.Expect(m.reported().Kept); m.prove(epochs) == nil {
+				m.open().scrubVolume(t.Context(), m.library.All()[0])
+				if m.library.Expect(m.reported().Kept); m.prove(epochs) == nil {
 					t.Fatalf("%v is not damaged", m.id)
 				}
 			}
@@ -250,7 +250,7 @@ func TestArchivesThatAreDamagedInNeighbouringBlocksMendEachOther(t *testing.T) {
 	w.seal()
 	w.closeWindow()
 	for _, m := range pair {
-		m.start().scrubVolume(t.Context(), m.shelf.All()[0])
+		m.start().scrubVolume(t.Context(), m.library.All()[0])
 	}
 	for _, m := range pair {
 		m.isMended()
@@ -269,7 +269,7 @@ func TestAnArchiveMendsFromOneThatHasOnlyTheDamagedKeys(t *testing.T) {
 	m.halt()
 	w.closeWindow()
 	m.rewrite(".sst", flipIn(2))
-	m.start().scrubVolume(t.Context(), m.shelf.All()[0])
+	m.start().scrubVolume(t.Context(), m.library.All()[0])
 	m.isMended()
 	m.proves(0, 4)
 }
@@ -296,7 +296,7 @@ func TestADamagedVolumeIsNotReplacedByACopyThatLacksMore(t *testing.T) {
 	w.startWithout(func(shard uint32) bool { return shard < 2 })
 	m := w.startWithout(func(shard uint32) bool { return shard < 1 })
 	w.closeWindow()
-	_ = m.shelf.All()[0].Condemn(errDown)
+	_ = m.library.All()[0].Condemn(errDown)
 	m.sealUntil("has replaced the volume", func(r *wire.ArchiveInfo) bool { return r.DamagedVolumes == 0 })
 	_, err := m.Key(nil, 4, []byte("h"))
 	w.must(err)
@@ -312,7 +312,7 @@ func TestTheBudgetDoesNotDeleteAVolumeForBeingDamaged(t *testing.T) {
 	m.halt()
 	w.closeWindow()
 	m.rewrite(".sst", flipIn(2))
-	m.open().scrubVolume(t.Context(), m.shelf.All()[0])
+	m.open().scrubVolume(t.Context(), m.library.All()[0])
 	m.halt()
 	w.edit(func(d *wire.Archives) { d.Retention.DiskBytes = 100_000 })
 	m.start().sealUntil("follows", func(r *wire.ArchiveInfo) bool { return r.Next > 20 })
@@ -382,7 +382,7 @@ func copyBesideLostSteps(t *testing.T, lost ...uint64) (err error) {
 	last := w.epoch()
 	for i, m := range pair {
 		m.keeps(0, last)
-		root, err := m.shelf.All()[0].SignedRoot(lost[i]) // It is in one record with the step.
+		root, err := m.library.All()[0].SignedRoot(lost[i]) // It is in one record with the step.
 		w.must(err)
 		m.kill()
 		m.rewrite(".log", func(data []byte) []byte { return bytes.Replace(data, root, make([]byte, len(root)), 1) })
@@ -390,8 +390,8 @@ func copyBesideLostSteps(t *testing.T, lost ...uint64) (err error) {
 	w.seal()
 	w.closeWindow()
 	for _, m := range pair {
-		m.open().scrubVolume(t.Context(), m.shelf.All()[0])
-		m.shelf.Expect(m.reported().Kept)
+		m.open().scrubVolume(t.Context(), m.library.All()[0])
+		m.library.Expect(m.reported().Kept)
 	}
 	third := w.join(wire.KeyRange{}).open()
 	third.directory.Store(w.listed())

@@ -63,8 +63,8 @@ func TestAPowerCutAtAnyWriteLosesNothingReported(t *testing.T) {
 	for i, c := range crashes {
 		m.fs = c.disk
 		m.open()
-		sound := m.shelf.Epochs(func(v *volume.Volume) bool { return !v.Damaged() })
-		if slices.ContainsFunc(m.shelf.All(), (*volume.Volume).Damaged) {
+		sound := m.library.Epochs(func(v *volume.Volume) bool { return !v.Damaged() })
+		if slices.ContainsFunc(m.library.All(), (*volume.Volume).Damaged) {
 			t.Fatalf("crash %d left a damaged volume:\n%v", i, c.disk)
 		}
 		for _, reported := range c.reported.Within(wire.Epochs{First: oldest, End: wire.NoEpoch}) {
@@ -198,7 +198,7 @@ func TestDamageIsRefusedAndReplaced(t *testing.T) {
 			damage(m)
 
 			// Alone, it goes on with the registry, and keeps what is left.
-			m.start().scrubVolume(t.Context(), m.shelf.All()[0])
+			m.start().scrubVolume(t.Context(), m.library.All()[0])
 			w.sealRandom(2)
 			w.eventually("it follows, and reports the damage", func() bool { return m.reported().Next == 13 && m.reported().DamagedVolumes == 1 })
 			m.proves(11, 12)
@@ -238,8 +238,8 @@ func TestReadsThatFailForAWhileLoseNothing(t *testing.T) {
 		t.Fatal("proved from a disk that gives nothing")
 	}
 	failing.Store(false)
-	m.scrubVolume(t.Context(), m.shelf.All()[0])
-	if m.proves(0, 5); m.shelf.All()[0].Damaged() {
+	m.scrubVolume(t.Context(), m.library.All()[0])
+	if m.proves(0, 5); m.library.All()[0].Damaged() {
 		t.Error("the volume still counts as damaged")
 	}
 }

@@ -131,9 +131,9 @@ func (u *upkeep) expire() error {
 // deleteVolumes deletes those that nothing needs, and then the oldest until the disk budget is met.
 func (u *upkeep) deleteVolumes(budgetBytes int64) error {
 	mayCut := true // Only the oldest epochs are given up.
-	for _, v := range u.shelf.All() {
+	for _, v := range u.library.All() {
 		u.enforce(u.limits)
-		if isLast := v == u.shelf.Last(); v.BeingWritten() || isLast && (!v.Damaged() || u.needs(v)) {
+		if isLast := v == u.library.Last(); v.BeingWritten() || isLast && (!v.Damaged() || u.needs(v)) {
 			mayCut = false
 			continue
 		} else if has := v.Epochs(); u.needs(v) {
@@ -143,7 +143,7 @@ func (u *upkeep) deleteVolumes(budgetBytes int64) error {
 			u.floor, u.cutForBytes = max(u.floor, has.End), budgetBytes
 			u.cfg.Log.Warn("deleting epochs within the retention, to meet the disk budget", "first", has.First, "last", has.End-1)
 		}
-		if err := u.shelf.Delete(v); err != nil {
+		if err := u.library.Delete(v); err != nil {
 			return err
 		}
 		u.filler.rescued.Delete(v)
@@ -157,14 +157,14 @@ func (u *upkeep) needs(v *volume.Volume) bool {
 	if has := v.Epochs(); has.First == has.End {
 		lost.End = u.startedAt + 1
 	}
-	only := wire.SetOf(slices.Concat(u.filler.onlyIn(v), u.shelf.Epochs(isSound).Lacks(lost))...)
+	only := wire.SetOf(slices.Concat(u.filler.onlyIn(v), u.library.Epochs(isSound).Lacks(lost))...)
 	return slices.ContainsFunc(u.due(), func(due wire.Epochs) bool { return len(only.Within(due)) > 0 })
 }
 
 // exceeds leaves out the damaged volumes. Otherwise the copy that mends one would cost the epochs that it is to save.
 func (u *upkeep) exceeds(budgetBytes int64) bool {
 	var bytes int64
-	for _, v := range u.shelf.All() {
+	for _, v := range u.library.All() {
 		if !v.Damaged() {
 			bytes += v.Bytes()
 		}

@@ -90,8 +90,8 @@ func (a *Archive) keptElsewhere(d *wire.Archives, keys wire.KeyRange) wire.Epoch
 
 // wanted returns the epochs that other archives or damaged volumes have more of than the sound volumes do.
 func (f *filler) wanted(o offers) wire.EpochSet {
-	all := slices.Concat(o.whole.Without(f.shelf.Complete(isSound)), o.stored.Without(f.shelf.Epochs(isSound)))
-	for _, v := range f.shelf.All() {
+	all := slices.Concat(o.whole.Without(f.library.Complete(isSound)), o.stored.Without(f.library.Epochs(isSound)))
+	for _, v := range f.library.All() {
 		if v.Damaged() {
 			all = append(all, f.onlyIn(v).Without(f.beyondItself.Without(o.some))...)
 		}
@@ -103,7 +103,7 @@ func (f *filler) wanted(o offers) wire.EpochSet {
 // Reports do not say which shards those are.
 func (f *filler) doubtful() map[wire.Peer]wire.EpochSet {
 	d, all := f.directory.Load(), map[wire.Peer]wire.EpochSet{}
-	partial := f.shelf.Epochs(isSound).Without(f.shelf.Complete(isSound))
+	partial := f.library.Epochs(isSound).Without(f.library.Complete(isSound))
 	for i := range d.All {
 		if other := &d.All[i]; other.ID != f.cfg.Self && d.Up(other) {
 			all[other.ID] = partial.Among(other.Kept).Without(f.attemptsMade().drained[other.ID])
@@ -114,7 +114,7 @@ func (f *filler) doubtful() map[wire.Peer]wire.EpochSet {
 
 // hasAllThereIs asks about a doubtful epoch.
 func (f *filler) hasAllThereIs(epoch uint64) bool {
-	d, volumes := f.directory.Load(), slices.DeleteFunc(f.shelf.Having(epoch, epoch), (*volume.Volume).Damaged)
+	d, volumes := f.directory.Load(), slices.DeleteFunc(f.library.Having(epoch, epoch), (*volume.Volume).Damaged)
 	for id, epochs := range f.doubtful() {
 		if other := d.Find(id); other != nil && epochs.Has(epoch) {
 			if !slices.ContainsFunc(volumes, func(v *volume.Volume) bool { return f.noneHasMore([]wire.ArchiveInfo{*other}, v, epoch) }) {
@@ -129,8 +129,8 @@ func (f *filler) hasAllThereIs(epoch uint64) bool {
 // onlyIn returns the epochs of which v may have something that no other sound volume has. Any goroutine may call it.
 func (f *filler) onlyIn(v *volume.Volume) wire.EpochSet {
 	others := func(other *volume.Volume) bool { return other != v && !other.Damaged() }
-	partial := f.shelf.Complete(others).Lacks(v.Epochs()).Without(f.rescuedFrom(v))
-	return wire.SetOf(slices.Concat(partial, f.shelf.Epochs(others).Lacks(v.Epochs()))...)
+	partial := f.library.Complete(others).Lacks(v.Epochs()).Without(f.rescuedFrom(v))
+	return wire.SetOf(slices.Concat(partial, f.library.Epochs(others).Lacks(v.Epochs()))...)
 }
 
 func (f *filler) rescuedFrom(v *volume.Volume) wire.EpochSet {
@@ -141,7 +141,7 @@ func (f *filler) rescuedFrom(v *volume.Volume) wire.EpochSet {
 
 // noteRescued compares an epoch's damaged volumes with a sound one, shard by shard. It reports whether that has all they have.
 func (f *filler) noteRescued(epoch uint64) bool {
-	volumes := f.shelf.Having(epoch, epoch)
+	volumes := f.library.Having(epoch, epoch)
 	all := slices.ContainsFunc(volumes, isSound)
 	for _, v := range volumes {
 		if !v.Damaged() {
@@ -177,7 +177,7 @@ func withEpochs(set wire.EpochSet, first, count uint64) wire.EpochSet {
 
 // beginStep has the epochs that were passed over wanted again, if it is time or another archive has come up.
 func (f *filler) beginStep(offered offers) {
-	f.stepAt, f.soundAtStep = time.Now(), slices.DeleteFunc(slices.Clone(f.shelf.All()), (*volume.Volume).Damaged)
+	f.stepAt, f.soundAtStep = time.Now(), slices.DeleteFunc(slices.Clone(f.library.All()), (*volume.Volume).Damaged)
 	again, before := f.puller == nil && time.Since(f.passedAt) > passEpochs*f.cfg.Settings.EpochInterval, f.up
 	f.up = nil
 	for _, other := range offered.from {
@@ -205,7 +205,7 @@ func (f *filler) step(ctx context.Context) (busy bool, err error) {
 	if len(wanted) == 0 {
 		// A source has yet to answer. To ask again for an epoch that could not be begun costs no copy.
 		if len(f.sources(f.withoutDown(f.directory.Load()))) > 0 {
-			f.passed = f.passed.Among(f.shelf.Epochs(isAny))
+			f.passed = f.passed.Among(f.library.Epochs(isAny))
 		}
 		return false, nil
 	}
@@ -266,7 +266,7 @@ func (f *filler) spares(p *puller, c *change, offered offers) bool {
 
 // gains reports whether p has got a shard of its epoch that no volume has.
 func (f *filler) gains(p *puller) bool {
-	volumes := f.shelf.Having(p.epoch, p.epoch)
+	volumes := f.library.Having(p.epoch, p.epoch)
 	return len(volumes) == 0 || slices.ContainsFunc(p.sealed.shards, func(s wire.SealedShard) bool {
 		c := p.changes[s.Shard]
 		return (c == nil || c.err == nil) && !slices.ContainsFunc(volumes, func(v *volume.Volume) bool {
@@ -319,7 +319,7 @@ func (f *filler) passOver(ctx context.Context, epoch uint64, wanted wire.EpochSe
 
 // canBegin reports whether no volume has an epoch, and its table of shards is to be had.
 func (f *filler) canBegin(epoch uint64, keys wire.KeyRange) bool {
-	if f.shelf.Find(epoch) != nil {
+	if f.library.Find(epoch) != nil {
 		return false
 	}
 	_, err := f.sealedAt(epoch, keys)

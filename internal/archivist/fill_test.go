@@ -123,7 +123,7 @@ func TestAnOnlyArchiveIsReadyWhileItSalvagesItsOwnVolume(t *testing.T) {
 	m.halt()
 	m.open().directory.Store(w.listed())
 	m.next.Store(11)
-	_ = m.shelf.All()[0].Condemn(errDown)
+	_ = m.library.All()[0].Condemn(errDown)
 	f := &filler{Archive: m.Archive}
 	defer f.leave()
 	if busy, _ := f.step(t.Context()); !busy || m.Ready() != nil {

@@ -40,7 +40,7 @@ func (a *Archive) numberedCut(epoch uint64, shard uint32) (*cut, error) {
 
 // findCut returns the wanted shard, with a top opening that has been checked. key is nil if it is wanted by its number.
 func (a *Archive) findCut(epoch uint64, key []byte, wanted func(wire.SealedShard) bool) (*cut, error) {
-	volumes := a.shelf.Having(epoch, epoch)
+	volumes := a.library.Having(epoch, epoch)
 	if len(volumes) == 0 || !a.serves(epoch) {
 		return nil, a.lacks(epoch, key)
 	}
@@ -132,7 +132,7 @@ func (a *Archive) cutIn(v *volume.Volume, epoch uint64, key []byte, wanted func(
 // lacks returns the refusal for an epoch that has expired, or at which no volume has key.
 func (a *Archive) lacks(epoch uint64, key []byte) error {
 	d := a.directory.Load()
-	if err := a.leaseRefusal(); err != nil && a.shelf.Find(epoch) != nil && a.due().Has(epoch) {
+	if err := a.leaseRefusal(); err != nil && a.library.Find(epoch) != nil && a.due().Has(epoch) {
 		return a.failed(err, epoch, key)
 	}
 	expired, doubt := a.statedExpiry(epoch)

@@ -52,9 +52,9 @@ func (a *Archive) newFollower() *follower {
 // that only a damaged volume has, and that are still in the window: there may be no other copy later.
 func (f *follower) resume() {
 	next := f.directory.Load().WindowStart
-	if last := f.shelf.Last(); last != nil {
+	if last := f.library.Last(); last != nil {
 		has := last.Epochs()
-		again := f.shelf.Epochs(isSound).Lacks(wire.Epochs{First: max(next, has.First), End: has.End})
+		again := f.library.Epochs(isSound).Lacks(wire.Epochs{First: max(next, has.First), End: has.End})
 		if next = has.End; again.Has(has.End - 1) {
 			next = again[len(again)-1].First
 		}

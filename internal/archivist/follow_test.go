@@ -312,7 +312,7 @@ func TestEpochsExpire(t *testing.T) {
 	w.closeWindow()
 	m.proves(w.epoch()-kept, w.epoch())
 	m.refuses(w.epoch()-kept-1, httpwire.OutsideWindow)
-	if first := m.shelf.All()[0].Epochs().First; first < w.epoch()-2*kept {
+	if first := m.library.All()[0].Epochs().First; first < w.epoch()-2*kept {
 		t.Errorf("the disk still has epoch %d of %d", first, w.epoch())
 	}
 

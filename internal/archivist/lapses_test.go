@@ -78,7 +78,7 @@ func TestOnlyAFaultThatMayPassMakesOthersWaitForAVolume(t *testing.T) {
 				m.keeps(0, 6)
 				m.kill()
 				m.failCalls(fault, func(op errorfs.Op) bool { return op.Kind == kind && strings.Contains(op.Path, name) })
-				if m.open().shelf.Find(2) != nil {
+				if m.open().library.Find(2) != nil {
 					return // It opens without that call.
 				}
 				if epochs, why := m.unopened(); !epochs.Has(2) || failureOf(why).Code != wire.Waiting {
@@ -155,7 +155,7 @@ func TestASoleArchiveOutlivesAFlippedBitInAManifest(t *testing.T) {
 				m.halt()
 				w.closeWindow()
 				m.rewrite("MANIFEST", flipAt(share))
-				m.start().scrubVolume(t.Context(), m.shelf.All()[0])
+				m.start().scrubVolume(t.Context(), m.library.All()[0])
 				m.isMended()
 				m.proves(0, 4)
 			})

@@ -162,7 +162,7 @@ func TestArchivesThatHaveLostDifferentTablesMendEachOther(t *testing.T) {
 					m.loseTable(lost[i], fault)
 				}
 				for _, m := range pair {
-					m.start().scrubVolume(t.Context(), m.shelf.All()[0])
+					m.start().scrubVolume(t.Context(), m.library.All()[0])
 				}
 				for _, m := range pair {
 					m.isMended()

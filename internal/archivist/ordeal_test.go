@@ -124,13 +124,13 @@ func TestWheneverTheCopiesTogetherHaveAnEpochItIsServedInTheEnd(t *testing.T) {
 				o.restartOne()
 			}
 			for _, m := range o.archives {
-				for _, v := range m.shelf.All() { // as the scrub would soon
+				for _, v := range m.library.All() { // as the scrub would soon
 					m.scrubVolume(t.Context(), v)
 				}
 			}
 			for _, m := range o.archives {
 				m.sealUntil("is mended", func(*wire.ArchiveInfo) bool {
-					return len(m.shelf.Complete(isSound).Lacks(wire.Epochs{First: first, End: ordealEpochs + 1})) == 0
+					return len(m.library.Complete(isSound).Lacks(wire.Epochs{First: first, End: ordealEpochs + 1})) == 0
 				})
 				if m.proves(first, ordealEpochs); first > 0 {
 					m.refuses(first-1, httpwire.OutsideWindow)

@@ -88,7 +88,7 @@ func (a *Archive) newPuller(epoch uint64) *puller {
 // pullerAt returns a puller for an epoch, which goes on with the volume that ends before it if there is a sound one.
 func (a *Archive) pullerAt(epoch uint64) (*puller, error) {
 	p := a.newPuller(epoch)
-	for _, v := range slices.Backward(a.shelf.All()) {
+	for _, v := range slices.Backward(a.library.All()) {
 		if has := v.Epochs(); has.End != epoch || has.First == epoch || v.Damaged() || v.BeingWritten() {
 			continue
 		}
@@ -114,7 +114,7 @@ func (p *puller) close() {
 
 // pull adds the next epoch. After an error it may be called again, and keeps what it has checked.
 func (p *puller) pull(ctx context.Context) error {
-	if err := p.shelf.Room(); err != nil {
+	if err := p.library.Room(); err != nil {
 		return err
 	}
 	s, err := p.sealedAt(p.epoch, p.keys)
@@ -130,7 +130,7 @@ func (p *puller) pull(ctx context.Context) error {
 		} else if err != nil { // One that has begun goes on, since a stop would leave a gap.
 			p.cfg.Log.Error("this archive may pass its memory budget", "err", err)
 		}
-		if p.writer, err = p.shelf.Create(p.epoch); err != nil {
+		if p.writer, err = p.library.Create(p.epoch); err != nil {
 			return err
 		}
 	}

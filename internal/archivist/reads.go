@@ -189,7 +189,7 @@ func (a *Archive) Pages(epoch uint64, shard uint32, start []byte, keysOnly bool)
 
 // Commitments implements api.Prover. It gathers from the other archives the shards that this one does not keep.
 func (a *Archive) Commitments(epoch uint64) ([]httpwire.ShardCommitment, error) {
-	if a.shelf.Find(epoch) == nil || !a.serves(epoch) {
+	if a.library.Find(epoch) == nil || !a.serves(epoch) {
 		return nil, a.lacks(epoch, []byte{})
 	}
 	a.listing.Lock()

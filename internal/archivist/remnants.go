@@ -20,7 +20,7 @@ func (a *Archive) answerRemnants(r *wire.RemnantsRequest) (wire.Message, error) 
 		return nil, wire.Failf(wire.Invalid, "no such range")
 	}
 	// One that ends just before the epoch has all that the epoch left alone.
-	all := slices.DeleteFunc(slices.Clone(a.shelf.All()), func(v *volume.Volume) bool {
+	all := slices.DeleteFunc(slices.Clone(a.library.All()), func(v *volume.Volume) bool {
 		has := v.Epochs()
 		return has.First == has.End || r.Epoch < has.First || r.Epoch > v.Lost().End
 	})

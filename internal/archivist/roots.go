@@ -106,7 +106,7 @@ func errOfSealers(err error, epoch uint64) error {
 }
 
 func (a *Archive) storedRoot(epoch uint64) (*verify.SignedRoot, error) {
-	v := a.shelf.Find(epoch)
+	v := a.library.Find(epoch)
 	if v == nil {
 		return nil, rootlog.ErrNotKept
 	}

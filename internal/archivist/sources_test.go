@@ -46,7 +46,7 @@ func TestAnArchiveIsNoLongerReadyOnceItHearsOfASource(t *testing.T) {
 	}
 	m.fillRound()
 	w.must(m.Ready())
-	if _ = m.shelf.All()[0].Condemn(errDown); m.Ready() == nil {
+	if _ = m.library.All()[0].Condemn(errDown); m.Ready() == nil {
 		t.Error("it is ready with a damaged past")
 	}
 }

@@ -89,7 +89,7 @@ func (u *upkeep) run(ctx context.Context) {
 	rest := settings.EpochInterval * time.Duration(min(max(settings.WindowEpochs/4, 1), wire.ReportEpochs))
 	reportedAt := u.startedAt
 	for warnings := newWarnings(); ctx.Err() == nil; {
-		u.shelf.Reopen(u.directory.Load().Find(u.cfg.Self).Kept)
+		u.library.Reopen(u.directory.Load().Find(u.cfg.Self).Kept)
 		if err := u.expire(); err != nil {
 			warnings.Do(func() { u.cfg.Log.Warn("cannot let epochs expire yet", "err", err) })
 		} else {
@@ -115,23 +115,23 @@ func (u *upkeep) run(ctx context.Context) {
 // unopened returns the epochs that may be in a volume which cannot be opened for now. They are no gap.
 func (a *Archive) unopened() (epochs wire.EpochSet, why error) {
 	if d := a.directory.Load(); d != nil {
-		return a.shelf.Unopened(d.Find(a.cfg.Self).Kept)
+		return a.library.Unopened(d.Find(a.cfg.Self).Kept)
 	}
-	return a.shelf.Unopened(wire.EpochSet{{End: wire.NoEpoch}})
+	return a.library.Unopened(wire.EpochSet{{End: wire.NoEpoch}})
 }
 
 func (u *upkeep) report() *wire.ArchiveReport {
 	r := &wire.ArchiveReport{
 		Next: u.next.Load(), Expired: u.expired, Oldest: u.oldest.Load(),
-		Bytes: u.shelf.Bytes(), Full: u.shelf.Room() != nil, OverBudget: u.overBudget.Load(),
+		Bytes: u.library.Bytes(), Full: u.library.Room() != nil, OverBudget: u.overBudget.Load(),
 		Lessors: u.lease.roll.Load().proposed,
 	}
 	r.Seen = max(u.directory.Load().Epoch, max(r.Next, 1)-1)
 	unopened, _ := u.unopened()
-	r.Kept = wire.SetOf(slices.Concat(unopened, u.shelf.Epochs(isAny))...).Among(u.due())
+	r.Kept = wire.SetOf(slices.Concat(unopened, u.library.Epochs(isAny))...).Among(u.due())
 	r.Kept = r.Kept[max(0, len(r.Kept)-wire.MaxReportedParts):]
-	r.Partial = r.Kept.Without(unopened).Without(u.shelf.Complete(isAny)).Joined(wire.MaxReportedParts)
-	for _, v := range u.shelf.All() {
+	r.Partial = r.Kept.Without(unopened).Without(u.library.Complete(isAny)).Joined(wire.MaxReportedParts)
+	for _, v := range u.library.All() {
 		if v.Damaged() || v.Unopened() != nil {
 			r.DamagedVolumes++
 		}
@@ -143,7 +143,7 @@ func (u *upkeep) report() *wire.ArchiveReport {
 func (a *Archive) scrub(ctx context.Context) {
 	for rest := firstScrubAfter; wait.For(ctx, rest); rest = scrubRest {
 		// A process that is often restarted would otherwise never reach the last ones.
-		all := slices.Clone(a.shelf.All())
+		all := slices.Clone(a.library.All())
 		rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 		for _, v := range all {
 			a.scrubVolume(ctx, v)

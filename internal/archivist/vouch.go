@@ -34,7 +34,7 @@ func (a *Archive) Vouch(r *wire.VouchRequest) (*wire.ArchiveReport, error) {
 	} else if v.err != nil {
 		return nil, wire.Failf(wire.Unavailable, "%v cannot read its volumes: %v", a.cfg.Self, v.err)
 	}
-	kept := wire.SetOf(slices.Concat(a.shelf.Complete(isSound), v.asGood.Among(a.shelf.Epochs(isSound)))...).Among(a.due())
+	kept := wire.SetOf(slices.Concat(a.library.Complete(isSound), v.asGood.Among(a.library.Epochs(isSound)))...).Among(a.due())
 	return &wire.ArchiveReport{Expired: a.expiredBefore.Load(), Kept: kept[max(0, len(kept)-wire.MaxReportedParts):]}, nil
 }
 
@@ -60,7 +60,7 @@ func (a *Archive) rereadWhenAsked(ctx context.Context) {
 // rereadVolumes succeeds if each volume has been found sound, or now counts as damaged. It returns
 // the epochs in which a sound one lacks only shards that no archive has.
 func (a *Archive) rereadVolumes(ctx context.Context) (asGood wire.EpochSet, _ error) {
-	for _, v := range a.shelf.All() {
+	for _, v := range a.library.All() {
 		if has := v.Epochs(); has.First == has.End || v.Damaged() {
 			continue
 		}

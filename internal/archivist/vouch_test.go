@@ -75,7 +75,7 @@ func TestAnArchiveVouchesOnlyForWhatItsDiskStillHas(t *testing.T) {
 				t.Fatalf("a sound archive vouches for %v", got)
 			}
 			m.proves(0, 5) // That fills its caches.
-			fs, spoiled := m.cfg.FS, m.shelf.All()[0]
+			fs, spoiled := m.cfg.FS, m.library.All()[0]
 			volumes, err := fs.List(m.cfg.Dir)
 			w.must(err)
 			for _, name := range slices.DeleteFunc(volumes, func(name string) bool {

@@ -117,8 +117,8 @@ func (v *Volume) withRoom(write func() error) {
 	if !durable.IsFull(write()) {
 		return
 	}
-	v.shelf.awaitingRoom.Add(1)
-	defer v.shelf.awaitingRoom.Add(-1)
+	v.library.awaitingRoom.Add(1)
+	defer v.library.awaitingRoom.Add(-1)
 	for full := true; full && v.patient.Load(); full = durable.IsFull(write()) {
 		time.Sleep(roomPoll)
 	}

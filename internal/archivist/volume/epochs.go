@@ -163,7 +163,7 @@ func (v *Volume) Fill(epoch uint64, shards []wire.SealedShard) error {
 				return err
 			}
 			at, found := slices.BinarySearchFunc(all, s.Shard, func(t top, shard uint32) int { return cmp.Compare(t.shard, shard) })
-			if !found || !fill(v.shelf.cfg.Params.Shape, s, all[at], last) {
+			if !found || !fill(v.library.cfg.Params.Shape, s, all[at], last) {
 				return fmt.Errorf("shard %d has no top opening at epoch %d", s.Shard, epoch)
 			}
 		}
@@ -194,7 +194,7 @@ func (v *Volume) Lacks(epoch uint64, shard uint32) (bool, error) {
 // List returns the pages that a shard of an epoch's Layout had, unchecked against its data. v must not lack the shard.
 func (v *Volume) List(epoch uint64, shard *wire.SealedShard) (l *List, err error) {
 	err = v.iterate(v.upTo(stepPrefix(shard.Shard), epoch), func(it *pebble.Iterator) error {
-		l, err = replay(v.shelf.cfg.Params.Shape, shard, func(yield func([]byte) bool) {
+		l, err = replay(v.library.cfg.Params.Shape, shard, func(yield func([]byte) bool) {
 			for ok := it.Last(); ok && yield(it.Value()); {
 				ok = it.Prev()
 			}

@@ -32,7 +32,7 @@ func (v *Volume) ownFile(path string, f *patientFile) {
 	if v.files.all == nil {
 		v.files.all = map[string]*patientFile{}
 	}
-	if isNeeded(v.shelf.cfg.FS.PathBase(path)) {
+	if isNeeded(v.library.cfg.FS.PathBase(path)) {
 		v.files.all[path] = f
 	}
 }
@@ -45,7 +45,7 @@ func (v *Volume) disownFile(path string) {
 
 // ownFolder comes before Pebble opens v for writing.
 func (v *Volume) ownFolder() error {
-	names, err := v.shelf.cfg.FS.List(v.dir)
+	names, err := v.library.cfg.FS.List(v.dir)
 	v.files.all = nil
 	for _, name := range names {
 		v.ownFile(v.path(name), nil)
@@ -81,7 +81,7 @@ func (f *patientFile) Close() error {
 
 // displaced returns the paths of the files that a start would not find.
 func (v *Volume) displaced() (paths []string) {
-	files := v.shelf.cfg.FS
+	files := v.library.cfg.FS
 	v.files.mu.Lock()
 	defer v.files.mu.Unlock()
 	names, err := files.List(v.dir)
@@ -112,6 +112,6 @@ func (w *Writer) checkFiles() error {
 	for _, path := range paths {
 		w.disownFile(path)
 	}
-	w.shelf.cfg.Log.Warn("a volume's logs were deleted, replaced or cut short while in use, and their epochs have been stored again", "logs", paths)
+	w.library.cfg.Log.Warn("a volume's logs were deleted, replaced or cut short while in use, and their epochs have been stored again", "logs", paths)
 	return nil
 }

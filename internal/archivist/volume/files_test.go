@@ -25,11 +25,11 @@ func TestNoEpochIsCommittedToAFileThatWasCutShort(t *testing.T) {
 				if err := p.checkFiles(); !errors.Is(err, ErrDamaged) {
 					t.Errorf("got %v, want damage", err)
 				}
-				p.must(p.shelf.Close())
+				p.must(p.library.Close())
 				return
 			}
 			p.commit(run(1, 2, false), run(0, 2, false))
-			p.must(p.shelf.Close()) // It flushes nothing, like a crash.
+			p.must(p.library.Close()) // It flushes nothing, like a crash.
 			s, err := Open(p.cfg)
 			p.must(err)
 			defer s.Close()
@@ -55,7 +55,7 @@ func TestAVolumeWhoseManifestIsMendedIsNotExtended(t *testing.T) {
 		t.Errorf("got %v, want damage", err)
 	}
 	_, err = p.Page(0, p.lists[0], 0)
-	p.must(errors.Join(err, p.shelf.Close()))
+	p.must(errors.Join(err, p.library.Close()))
 }
 
 // A copy takes each file at another moment, while tables are joined and logs are used again.
@@ -83,7 +83,7 @@ func TestAFileByFileCopyKeepsTheEpochsOfTheFilesThatItGot(t *testing.T) {
 			}
 		}
 	}
-	p.must(p.shelf.Close())
+	p.must(p.library.Close())
 	// The copy has the first manifest, and every log and table but the one which that names.
 	for name, data := range contents {
 		p.must(durable.WriteFile(files, p.path(name), data))
@@ -111,7 +111,7 @@ func TestAnOldLogDoesNotHideLaterEpochs(t *testing.T) {
 	old, err := os.ReadFile(logs[0])
 	p.must(err)
 	p.commit(run(1, 2, false), run(0, 2, false))
-	p.must(errors.Join(p.Close(), p.shelf.Close(), os.WriteFile(logs[0], old, 0o600)))
+	p.must(errors.Join(p.Close(), p.library.Close(), os.WriteFile(logs[0], old, 0o600)))
 	manifests, _ := filepath.Glob(p.path(manifestPrefix + "*"))
 	p.must(errors.Join(os.Remove(manifests[0]), os.Remove(p.path(summaryFile))))
 	s, err := Open(p.cfg)

@@ -45,7 +45,7 @@ func (v *Volume) Remnants(r *wire.RemnantsRequest) *wire.Remnants {
 	case wire.TopsRemnant:
 		addLast(openingsKind, nil)
 	case wire.StepRemnant:
-		for shard := range uint32(v.shelf.cfg.Params.Shards()) {
+		for shard := range uint32(v.library.cfg.Params.Shards()) {
 			if key := StepKeys(shard).Lo; r.Keys.Has(key) && reply.Next == nil {
 				addLast(stepKind, key)
 			}

@@ -28,8 +28,8 @@ func (v *Volume) Reread(ctx context.Context) error {
 	if v.mu.Unlock(); !written {
 		return v.readAll(ctx)
 	}
-	files := v.shelf.cfg.FS
-	twin := &Volume{shelf: v.shelf, dir: v.path(rereadDir), first: v.first}
+	files := v.library.cfg.FS
+	twin := &Volume{library: v.library, dir: v.path(rereadDir), first: v.first}
 	twin.summary.Store(v.summary.Load())
 	defer func() { _, _ = twin.close(), files.RemoveAll(twin.dir) }() // The next Reread removes what is left.
 	if err := v.linkInto(twin.dir); err != nil {
@@ -44,9 +44,9 @@ func (v *Volume) Reread(ctx context.Context) error {
 
 // linkInto makes a folder with the files that v has on the disk.
 func (v *Volume) linkInto(dir string) (err error) {
-	files := v.shelf.cfg.FS
+	files := v.library.cfg.FS
 	if _, err = files.Stat(v.dir); err == nil {
-		err = errors.Join(v.shelf.Room(), files.RemoveAll(dir))
+		err = errors.Join(v.library.Room(), files.RemoveAll(dir))
 	}
 	if err == nil {
 		unusable := v.use(func(db *pebble.DB) error {

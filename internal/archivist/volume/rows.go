@@ -236,7 +236,7 @@ func (v *Volume) checkedPage(epoch uint64, l *List, i int, like []scheme.Scalar)
 	switch {
 	case err != nil:
 		return nil, nil, err
-	case page.Digest(v.shelf.cfg.Params, l.Shard, info.Slot, p) == info.Digest:
+	case page.Digest(v.library.cfg.Params, l.Shard, info.Slot, p) == info.Digest:
 		return p, found, nil
 	case len(found) > 0 && len(like) > 0:
 		return v.checkedPage(epoch, l, i, nil)

@@ -59,9 +59,9 @@ func (s *summary) Walk(c *codec.C) {
 
 // A Volume is safe for concurrent use. It opens its database when that is needed.
 type Volume struct {
-	shelf *Shelf
-	dir   string
-	first uint64
+	library *Library
+	dir     string
+	first   uint64
 
 	summary                atomic.Pointer[summary]
 	unread, wrong, written atomic.Bool
@@ -109,23 +109,23 @@ func (v *Volume) Damaged() bool { return v.unread.Load() || v.wrong.Load() }
 // BeingWritten reports whether v has a Writer.
 func (v *Volume) BeingWritten() bool { return v.written.Load() }
 
-func (v *Volume) path(name string) string { return v.shelf.cfg.FS.PathJoin(v.dir, name) }
+func (v *Volume) path(name string) string { return v.library.cfg.FS.PathJoin(v.dir, name) }
 
 // mark durably makes an empty file.
 func (v *Volume) mark(name string) error {
-	f, err := v.shelf.cfg.FS.Create(v.path(name), vfs.WriteCategoryUnspecified)
+	f, err := v.library.cfg.FS.Create(v.path(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Close(), durable.SyncDir(v.shelf.cfg.FS, v.dir))
+	return errors.Join(f.Close(), durable.SyncDir(v.library.cfg.FS, v.dir))
 }
 
 // remove durably deletes a file, if it is there.
 func (v *Volume) remove(name string) error {
-	if err := v.shelf.cfg.FS.Remove(v.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := v.library.cfg.FS.Remove(v.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return durable.SyncDir(v.shelf.cfg.FS, v.dir)
+	return durable.SyncDir(v.library.cfg.FS, v.dir)
 }
 
 // Condemn records that v has given something false, and returns that as an ErrDamaged.
@@ -144,7 +144,7 @@ func (v *Volume) note(flag *atomic.Bool, file string, why error) error {
 		return why
 	}
 	if !flag.Swap(true) {
-		v.shelf.cfg.Log.Error("a volume is damaged, and stays until its epochs have been copied", "volume", v.dir, "err", why.Error())
+		v.library.cfg.Log.Error("a volume is damaged, and stays until its epochs have been copied", "volume", v.dir, "err", why.Error())
 		_ = v.mark(file) // Otherwise it is found again.
 	}
 	return fmt.Errorf("%w: %w", ErrDamaged, why)
@@ -173,7 +173,7 @@ func (v *Volume) Unopened() error {
 
 func (v *Volume) loadSummary() error {
 	found := new(summary)
-	data, err := durable.ReadFile(v.shelf.cfg.FS, v.path(summaryFile))
+	data, err := durable.ReadFile(v.library.cfg.FS, v.path(summaryFile))
 	if err == nil {
 		_, err = frame.Next(data, found)
 	}
@@ -232,13 +232,13 @@ func (v *Volume) setAside(end uint64) {
 	had.End = end
 	// Without the file, a restart lets the volume go once the epochs that it still has are copied.
 	if err := errors.Join(v.writeSummary(&had), v.loadProgress()); err != nil {
-		v.shelf.cfg.Log.Warn("a damaged volume could not be put in order", "volume", v.dir, "err", err)
+		v.library.cfg.Log.Warn("a damaged volume could not be put in order", "volume", v.dir, "err", err)
 	}
 }
 
 func (v *Volume) writeSummary(s *summary) error {
 	v.owedEnd.Store(s.End)
-	return durable.WriteFile(v.shelf.cfg.FS, v.path(summaryFile), frame.Append(nil, s))
+	return durable.WriteFile(v.library.cfg.FS, v.path(summaryFile), frame.Append(nil, s))
 }
 
 // checkEpochs condemns v if one of its epochs has no root. Pebble takes damage in a log or
@@ -264,10 +264,10 @@ func (v *Volume) use(read func(db *pebble.DB) error) error {
 		if err := v.openToRead(); err != nil {
 			return err
 		}
-		v.shelf.trim()
+		v.library.trim()
 	}
 	defer v.mu.RUnlock()
-	v.usedAt.Store(v.shelf.uses.Add(1))
+	v.usedAt.Store(v.library.uses.Add(1))
 	err := read(v.db)
 	if err == nil || errors.Is(err, codec.ErrVersion) {
 		return err
@@ -302,7 +302,7 @@ func (v *Volume) openToRead() (err error) {
 			}
 		}
 	}
-	v.usedAt.Store(v.shelf.uses.Add(1))
+	v.usedAt.Store(v.library.uses.Add(1))
 	return nil
 }
 
@@ -400,10 +400,10 @@ const (
 )
 
 func (v *Volume) options(how access) *pebble.Options {
-	cfg := &v.shelf.cfg
+	cfg := &v.library.cfg
 	log := &pebbleLog{volume: v, errors: rate.Sometimes{Interval: time.Minute}}
 	o := &pebble.Options{
-		FS: disk{cfg.FS, v}, Cache: v.shelf.cache, Logger: log, ReadOnly: how == readOnly, ErrorIfNotExists: how != create,
+		FS: disk{cfg.FS, v}, Cache: v.library.cache, Logger: log, ReadOnly: how == readOnly, ErrorIfNotExists: how != create,
 		FormatMajorVersion: pebbleFormat, MaxOpenFiles: cfg.Files / (maxOpen + maxWriters), DisableTableStats: true,
 		MemTableSize:  uint64(min(max(cfg.MemoryBytes/memTableShare, minMemTableBytes), maxMemTableBytes)),
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { _ = v.suspect(info.Details) }},
@@ -425,9 +425,9 @@ type pebbleLog struct {
 func (*pebbleLog) Infof(string, ...any) {}
 
 func (l *pebbleLog) Errorf(format string, args ...any) {
-	l.errors.Do(func() { l.volume.shelf.cfg.Log.Warn(fmt.Sprintf(format, args...), "volume", l.volume.dir) })
+	l.errors.Do(func() { l.volume.library.cfg.Log.Warn(fmt.Sprintf(format, args...), "volume", l.volume.dir) })
 }
 
 func (l *pebbleLog) Fatalf(format string, args ...any) {
-	l.volume.shelf.cfg.Fail(fmt.Errorf("%s: %s", l.volume.dir, fmt.Sprintf(format, args...)))
+	l.volume.library.cfg.Fail(fmt.Errorf("%s: %s", l.volume.dir, fmt.Sprintf(format, args...)))
 }

@@ -91,7 +91,7 @@ func (p *onePage) commit(written, live []wire.Written) {
 // coldReads returns how often the disk is read for the page of each epoch.
 func (p *onePage) coldReads() (reads []int64) {
 	p.must(p.Close())
-	p.must(p.shelf.Close())
+	p.must(p.library.Close())
 	for epoch, list := range p.lists {
 		s, err := Open(p.cfg)
 		p.must(err)
@@ -193,7 +193,7 @@ func TestABadBlockIsRefusedBeforePebbleSeesIt(t *testing.T) {
 	if _, err := p.Page(0, p.lists[0], 0); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "fails its checksum") {
 		t.Errorf("got %v, want the volume's own refusal of the block", err)
 	}
-	p.must(p.shelf.Close())
+	p.must(p.library.Close())
 }
 
 // A bad record of Pebble's manifest hides a table, which opening the volume for writing would delete.
@@ -207,7 +207,7 @@ func TestAVolumeThatHasForgottenAnEpochIsNotExtended(t *testing.T) {
 	if _, _, err := p.Extend(); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "1 of its epochs") {
 		t.Errorf("got %v, want damage", err)
 	}
-	p.must(p.shelf.Close())
+	p.must(p.library.Close())
 }
 
 func TestAScrubDoesNotAcquitWhatARereadHasFoundBehindIt(t *testing.T) {

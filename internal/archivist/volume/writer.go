@@ -47,7 +47,7 @@ type Writer struct {
 
 // Extend returns the one Writer of v, and the shards of its last epoch.
 func (v *Volume) Extend() (*Writer, []wire.SealedShard, error) {
-	if err := v.shelf.roomToOpen(); err != nil {
+	if err := v.library.roomToOpen(); err != nil {
 		return nil, nil, err
 	}
 	w, last := &Writer{Volume: v, lists: map[uint32]*List{}}, v.Epochs().End-1
@@ -141,7 +141,7 @@ func (b *rowBatch) flush() error {
 }
 
 func (w *Writer) addRows(add func(db *pebble.DB, b *rowBatch) error) error {
-	if err := w.shelf.Room(); err != nil {
+	if err := w.library.Room(); err != nil {
 		return err
 	}
 	return w.use(func(db *pebble.DB) error {
@@ -233,7 +233,7 @@ func encodeShards(shards []wire.SealedShard) (layoutBytes, topsBytes []byte) {
 // in the last epoch, and every page that is Unlike the last list's has passed Check. It has
 // nil for each shard that the epoch is to lack.
 func (w *Writer) Commit(signedRoot []byte, shards []wire.SealedShard, changed map[uint32]*List) error {
-	if err := w.shelf.Room(); err != nil {
+	if err := w.library.Room(); err != nil {
 		return err
 	}
 	epoch, next, lists := w.Next(), *w.summary.Load(), make(map[uint32]*List, len(shards))
@@ -288,11 +288,11 @@ func (w *Writer) Commit(signedRoot []byte, shards []wire.SealedShard, changed ma
 
 // Close ends the Writer. It deletes a volume that has no epoch. An error costs the next start only time.
 func (w *Writer) Close() error {
-	flushed := w.Next() > w.first && w.shelf.Room() == nil && !w.Damaged() && w.flush()
+	flushed := w.Next() > w.first && w.library.Room() == nil && !w.Damaged() && w.flush()
 	w.patient.Store(false)
 	if w.Next() == w.first {
 		w.written.Store(false)
-		return w.shelf.Delete(w.Volume)
+		return w.library.Delete(w.Volume)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -300,7 +300,7 @@ func (w *Writer) Close() error {
 	if err := w.close(); err != nil || !flushed {
 		return err
 	}
-	fs, closed := w.shelf.cfg.FS, *w.summary.Load()
+	fs, closed := w.library.cfg.FS, *w.summary.Load()
 	names, err := fs.List(w.dir)
 	closed.DiskBytes = 0
 	for _, name := range slices.Sorted(slices.Values(names)) {

@@ -41,7 +41,7 @@ const (
 // ErrFull means that the disk is short of room. Try again later.
 var ErrFull = errors.New("the disk is full")
 
-// Config is what a Shelf needs.
+// Config is what a Library needs.
 type Config struct {
 	FS          vfs.FS
 	Dir         string
@@ -53,8 +53,8 @@ type Config struct {
 	Fail func(error)
 }
 
-// A Shelf holds the volumes in one folder. It is safe for concurrent use.
-type Shelf struct {
+// A Library holds the volumes in one folder. It is safe for concurrent use.
+type Library struct {
 	cfg   Config
 	cache *pebble.Cache
 	uses  atomic.Int64 // orders the uses of volumes
@@ -70,7 +70,7 @@ type Shelf struct {
 }
 
 // Open finds the volumes in a folder. Of those that were closed it reads only the summaries.
-func Open(cfg Config) (*Shelf, error) {
+func Open(cfg Config) (*Library, error) {
 	if err := durable.MakeDir(cfg.FS, cfg.Dir); err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func Open(cfg Config) (*Shelf, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Shelf{cfg: cfg, cache: pebble.NewCache(cfg.MemoryBytes / 2)}
+	s := &Library{cfg: cfg, cache: pebble.NewCache(cfg.MemoryBytes / 2)}
 	for _, name := range names {
 		if err := s.load(name); err != nil {
 			return nil, errors.Join(fmt.Errorf("volume %s: %w", name, err), s.Close())
@@ -89,13 +89,13 @@ func Open(cfg Config) (*Shelf, error) {
 
 func nameOf(first uint64, number int) string { return fmt.Sprintf("%012d-%d", first, number) }
 
-func (s *Shelf) load(name string) error {
+func (s *Library) load(name string) error {
 	path := s.cfg.FS.PathJoin(s.cfg.Dir, name)
 	if strings.HasSuffix(name, deletedSuffix) {
 		return s.cfg.FS.RemoveAll(path)
 	}
 	var number int
-	v := &Volume{shelf: s, dir: path}
+	v := &Volume{library: s, dir: path}
 	if _, err := fmt.Sscanf(name, "%d-%d", &v.first, &number); err != nil || nameOf(v.first, number) != name {
 		return nil // It is somebody else's, such as lost+found.
 	}
@@ -114,7 +114,7 @@ func (s *Shelf) load(name string) error {
 	return nil
 }
 
-func (s *Shelf) add(v *Volume) {
+func (s *Library) add(v *Volume) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.volumes = append(slices.Clone(s.volumes), v)
@@ -122,14 +122,14 @@ func (s *Shelf) add(v *Volume) {
 }
 
 // All returns the volumes, by ascending first epoch. Their epochs may overlap.
-func (s *Shelf) All() []*Volume {
+func (s *Library) All() []*Volume {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.volumes
 }
 
 // Having returns the volumes that have all of some epochs. The undamaged come first, and among equals those that lack no shard.
-func (s *Shelf) Having(first, last uint64) []*Volume {
+func (s *Library) Having(first, last uint64) []*Volume {
 	var ranks [4][]*Volume
 	for _, v := range slices.Backward(s.All()) {
 		if has := v.Epochs(); !has.Has(first) || !has.Has(last) {
@@ -148,7 +148,7 @@ func (s *Shelf) Having(first, last uint64) []*Volume {
 }
 
 // Find returns the first volume Having an epoch, or nil.
-func (s *Shelf) Find(epoch uint64) *Volume {
+func (s *Library) Find(epoch uint64) *Volume {
 	if all := s.Having(epoch, epoch); len(all) > 0 {
 		return all[0]
 	}
@@ -158,7 +158,7 @@ func (s *Shelf) Find(epoch uint64) *Volume {
 // Expect is given the epochs that were reported before this start, and is called before a volume is extended.
 // Nothing on the disk tells a log that is damaged, cut short or gone from one that a power cut has torn, but a
 // torn one has all that was reported. So a volume that was left open, and is followed by missing epochs, is damaged.
-func (s *Shelf) Expect(reported wire.EpochSet) {
+func (s *Library) Expect(reported wire.EpochSet) {
 	for _, missing := range reported.Without(s.Epochs(func(*Volume) bool { return true })) {
 		var before *Volume
 		for _, v := range s.All() {
@@ -174,7 +174,7 @@ func (s *Shelf) Expect(reported wire.EpochSet) {
 }
 
 // Unopened returns those of the reported epochs that no volume is known to have, and that one which cannot be opened for now may.
-func (s *Shelf) Unopened(reported wire.EpochSet) (epochs wire.EpochSet, why error) {
+func (s *Library) Unopened(reported wire.EpochSet) (epochs wire.EpochSet, why error) {
 	for _, v := range slices.Backward(s.All()) {
 		if err := v.Unopened(); MayPass(err) {
 			epochs, why = reported.Within(wire.Epochs{First: v.first, End: wire.NoEpoch}), errors.Join(why, err)
@@ -184,7 +184,7 @@ func (s *Shelf) Unopened(reported wire.EpochSet) (epochs wire.EpochSet, why erro
 }
 
 // Reopen tries each volume again that did not open. reported is as for Expect.
-func (s *Shelf) Reopen(reported wire.EpochSet) {
+func (s *Library) Reopen(reported wire.EpochSet) {
 	for _, v := range s.All() {
 		if v.Unopened() != nil && v.load() == nil {
 			s.Expect(reported)
@@ -193,7 +193,7 @@ func (s *Shelf) Reopen(reported wire.EpochSet) {
 }
 
 // Epochs returns those of the volumes that count.
-func (s *Shelf) Epochs(counts func(*Volume) bool) wire.EpochSet {
+func (s *Library) Epochs(counts func(*Volume) bool) wire.EpochSet {
 	var all []wire.Epochs
 	for _, v := range s.All() {
 		if counts(v) {
@@ -204,7 +204,7 @@ func (s *Shelf) Epochs(counts func(*Volume) bool) wire.EpochSet {
 }
 
 // Complete is Epochs without those in which every such volume lacks a shard.
-func (s *Shelf) Complete(counts func(*Volume) bool) wire.EpochSet {
+func (s *Library) Complete(counts func(*Volume) bool) wire.EpochSet {
 	var all []wire.Epochs
 	for _, v := range s.All() {
 		if counts(v) {
@@ -215,7 +215,7 @@ func (s *Shelf) Complete(counts func(*Volume) bool) wire.EpochSet {
 }
 
 // Last returns the volume with the newest epoch, or nil if none has any.
-func (s *Shelf) Last() (last *Volume) {
+func (s *Library) Last() (last *Volume) {
 	for _, v := range s.All() {
 		if has := v.Epochs(); has.End > has.First && (last == nil || has.End >= last.Epochs().End) {
 			last = v
@@ -225,7 +225,7 @@ func (s *Shelf) Last() (last *Volume) {
 }
 
 // Bytes returns the room that the volumes take.
-func (s *Shelf) Bytes() (bytes int64) {
+func (s *Library) Bytes() (bytes int64) {
 	for _, v := range s.All() {
 		bytes += v.Bytes()
 	}
@@ -233,7 +233,7 @@ func (s *Shelf) Bytes() (bytes int64) {
 }
 
 // Room returns ErrFull while nothing may be written.
-func (s *Shelf) Room() error {
+func (s *Library) Room() error {
 	if s.awaitingRoom.Load() > 0 || s.refusesFiles.Load() && s.probe() { // A file system that cannot say, or that has a quota, is full when a write says so.
 		return ErrFull
 	}
@@ -245,7 +245,7 @@ func (s *Shelf) Room() error {
 
 // roomToOpen is Room before Pebble opens a volume for writing. It would hang or end the process if it
 // could make no files, and free bytes say nothing of inodes or quotas.
-func (s *Shelf) roomToOpen() error {
+func (s *Library) roomToOpen() error {
 	if s.probe() {
 		return ErrFull
 	}
@@ -253,7 +253,7 @@ func (s *Shelf) roomToOpen() error {
 }
 
 // probe reports whether the disk refuses as many new files as Pebble needs for that.
-func (s *Shelf) probe() (refused bool) {
+func (s *Library) probe() (refused bool) {
 	const files = 8
 	s.probing.Lock()
 	defer s.probing.Unlock()
@@ -272,13 +272,13 @@ func (s *Shelf) probe() (refused bool) {
 }
 
 // Create makes a volume whose first epoch is yet to be written. Until then a restart deletes it.
-func (s *Shelf) Create(first uint64) (*Writer, error) {
+func (s *Library) Create(first uint64) (*Writer, error) {
 	if err := s.roomToOpen(); err != nil {
 		return nil, err
 	}
 	s.mu.Lock()
 	s.made++
-	v := &Volume{shelf: s, first: first, dir: s.cfg.FS.PathJoin(s.cfg.Dir, nameOf(first, s.made))}
+	v := &Volume{library: s, first: first, dir: s.cfg.FS.PathJoin(s.cfg.Dir, nameOf(first, s.made))}
 	s.mu.Unlock()
 	v.summary.Store(&summary{End: first})
 	err := durable.MakeDir(s.cfg.FS, v.dir)
@@ -298,7 +298,7 @@ func (s *Shelf) Create(first uint64) (*Writer, error) {
 }
 
 // Delete removes a volume for good, unless it is being written.
-func (s *Shelf) Delete(v *Volume) error {
+func (s *Library) Delete(v *Volume) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.written.Load() || v.deleted {
@@ -313,7 +313,7 @@ func (s *Shelf) Delete(v *Volume) error {
 }
 
 // erase renames a folder first, so that a crash leaves nothing that looks like a damaged volume.
-func (s *Shelf) erase(dir string) error {
+func (s *Library) erase(dir string) error {
 	if err := s.cfg.FS.Rename(dir, dir+deletedSuffix); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -326,7 +326,7 @@ func (s *Shelf) erase(dir string) error {
 }
 
 // trim closes the volumes that were read longest ago, and are not being read now.
-func (s *Shelf) trim() {
+func (s *Library) trim() {
 	type use struct {
 		volume *Volume
 		at     int64
@@ -349,7 +349,7 @@ func (s *Shelf) trim() {
 }
 
 // Close closes every volume. No other call may overlap or follow it.
-func (s *Shelf) Close() (err error) {
+func (s *Library) Close() (err error) {
 	for _, v := range s.All() {
 		err = errors.Join(err, v.close())
 	}
