@@ -262,14 +262,14 @@ func (c *Client) StartGet(ctx context.Context, key []byte, done func(*Answer, er
 
 func (r *read) startGet(ctx context.Context, key []byte, done func(*Answer, error)) {
 	c := r.client
-	c.asker.Enter(ctx, r.subject(key), func(turn asking.Turn, err error) {
+	c.asker.Enter(ctx, r.subject(key), func(permit asking.Permit, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
 		a, answer := r.keyAsk(key, r.batchable())
 		quick := func(reply *httpwire.Answer) bool { return r.unchecked && c.log.get(reply.Epoch) != nil }
-		a.Launch(ctx, c.asker, turn, quick, func(err error) { done(r.conclude(answer, err)) })
+		a.Launch(ctx, c.asker, permit, quick, func(err error) { done(r.conclude(answer, err)) })
 	})
 }
 

@@ -483,7 +483,7 @@ guard "a second opinion on an old latest root" client TestANodeThatIsCutOffIsNot
 	client/cutoff.go '< suspectRootAge' '< 100*suspectRootAge'
 
 guard "the room that stalled shards leave for other reads" internal/client/asking TestACrowdTakesTurns \
-	internal/client/asking/turns.go 'q.underWay < l.width-l.underWay' 'l.underWay < l.width'
+	internal/client/asking/permits.go 'q.underWay < l.width-l.underWay' 'l.underWay < l.width'
 
 guard "the version of the map that a front's root vouches for" client TestAFrontsRoot \
 	internal/client/routing/sources.go 'm.Version < root.MapVersion' 'false'

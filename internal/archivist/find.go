@@ -90,11 +90,11 @@ var errLacked = errors.New("the volume lacks its records")
 
 // cutIn is findCut for one volume. If that lacks the shard's records, the error is a shardError.
 func (a *Archive) cutIn(v *volume.Volume, epoch uint64, key []byte, wanted func(wire.SealedShard) bool) (*cut, error) {
-	var turn line.Turn
-	if err := turn.Enter(a.finding); err != nil {
+	var permit line.Permit
+	if err := permit.Enter(a.finding); err != nil {
 		return nil, a.failed(err, epoch, key)
 	}
-	defer turn.Leave()
+	defer permit.Leave()
 	layout, err := v.Layout(epoch)
 	if err != nil {
 		return nil, a.failed(err, epoch, key)
@@ -176,9 +176,9 @@ func (a *Archive) failed(err error, epoch uint64, key []byte) error {
 
 // inTurn runs work on a reader of c when a core is free, and returns the refusal for its error.
 func (a *Archive) inTurn(c *cut, work func(*reader) error) error {
-	var turn line.Turn
-	defer turn.Leave()
-	err := turn.Enter(a.turns)
+	var permit line.Permit
+	defer permit.Leave()
+	err := permit.Enter(a.turns)
 	var r *reader
 	if err == nil {
 		r, err = a.newReader(c)

@@ -16,7 +16,7 @@ func TestAReadNeedsATurnToFindItsShard(t *testing.T) {
 	m := w.join(wire.KeyRange{}).start()
 	w.sealRandom(1)
 	m.keeps(0, 1)
-	var taken [2]line.Turn
+	var taken [2]line.Permit
 	for i := range taken {
 		w.must(taken[i].Enter(m.finding))
 	}

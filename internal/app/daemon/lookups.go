@@ -35,11 +35,11 @@ func (l *lookups) aside(forReader bool, work func()) error {
 	if forReader {
 		queue = l.readers
 	}
-	var turn line.Turn
-	if turn.Enter(queue) != nil {
+	var permit line.Permit
+	if permit.Enter(queue) != nil {
 		return errNoTurn
 	}
-	defer turn.Leave()
+	defer permit.Leave()
 	done := make(chan struct{})
 	l.yielding.Go(func() {
 		work()

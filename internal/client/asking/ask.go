@@ -119,13 +119,13 @@ func (a Ask[T]) Run(ctx context.Context, k *Asker) error {
 	if a.Pace == k.BulkPace || a.Pace == k.RangePace { // Even a short range may have large values.
 		return a.runBulk(ctx, k)
 	}
-	turn, err := k.lines[small].wait(ctx, a.subject())
+	permit, err := k.lines[small].wait(ctx, a.subject())
 	if err != nil {
 		return err
 	}
-	a.Spent += turn.spent
+	a.Spent += permit.spent
 	s, err := a.runOnce(ctx, k)
-	turn.leave(ctx, err)
+	permit.leave(ctx, err)
 	return s.orAsLarge(ctx, err)
 }
 

@@ -61,24 +61,24 @@ func (s *asking[T]) orAsLarge(ctx context.Context, err error) error {
 	return a.runBulk(ctx, s.asker)
 }
 
-// runBulk is run for a request whose reply may be large. Its time starts with its turn, and it is put
+// runBulk is run for a request whose reply may be large. Its time starts with its permit, and it is put
 // again if it chokes. A node that only trickles gains nothing, since it is then asked last.
 func (a Ask[T]) runBulk(ctx context.Context, k *Asker) error {
 	for tries, lone := 1, 0; ; tries++ {
-		turn, err := k.lines[large].wait(ctx, a.subject())
+		permit, err := k.lines[large].wait(ctx, a.subject())
 		if err != nil {
 			return err
 		}
-		a.sparing, a.Spent = turn.narrow(), a.Spent+turn.spent
+		a.sparing, a.Spent = permit.narrow(), a.Spent+permit.spent
 		s, err := a.runOnce(ctx, k)
 		took := remote.Now() - s.began
 		choked := s.failedForLink(ctx, err)
-		turn.fit(choked, err == nil && took < k.Timeout/4)
-		if turn.leave(ctx, err); !choked {
+		permit.fit(choked, err == nil && took < k.Timeout/4)
+		if permit.leave(ctx, err); !choked {
 			return err
 		}
 		s.shunWaiting()
-		if turn.width == 1 {
+		if permit.width == 1 {
 			lone++
 		}
 		if a.Spent = 0; a.Only != nil || tries == maxChokes || lone == maxLoneChokes {

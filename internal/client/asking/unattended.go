@@ -14,8 +14,8 @@ import (
 // than its request.
 type unattended[T any] struct {
 	asking[T]
-	ctx  context.Context
-	turn Turn
+	ctx    context.Context
+	permit Permit
 	// quick reports whether accept can take an answer without waiting or much work.
 	quick func(*T) bool
 	done  func(error)
@@ -27,16 +27,16 @@ type unattended[T any] struct {
 }
 
 // Enter calls begin once a small ask about the subject may be launched, or with the reason that
-// it never will. That may be at once. begin must not block, and must pass its turn to Launch.
-func (k *Asker) Enter(ctx context.Context, subject *Subject, begin func(Turn, error)) {
+// it never will. That may be at once. begin must not block, and must pass its permit to Launch.
+func (k *Asker) Enter(ctx context.Context, subject *Subject, begin func(Permit, error)) {
 	k.lines[small].enter(ctx, cmp.Or(subject, &k.KeyPace.subject), begin)
 }
 
 // Launch is Run that returns at once, and later calls done.
 // That ctx has ended may be noticed only at the time for a hedge.
-func (a Ask[T]) Launch(ctx context.Context, k *Asker, turn Turn, quick func(*T) bool, done func(error)) {
-	a.Spent += turn.spent
-	u := &unattended[T]{asking: asking[T]{Ask: a, asker: k, began: remote.Now() - a.Spent}, ctx: ctx, turn: turn, quick: quick, done: done}
+func (a Ask[T]) Launch(ctx context.Context, k *Asker, permit Permit, quick func(*T) bool, done func(error)) {
+	a.Spent += permit.spent
+	u := &unattended[T]{asking: asking[T]{Ask: a, asker: k, began: remote.Now() - a.Spent}, ctx: ctx, permit: permit, quick: quick, done: done}
 	u.deliver, u.patient = u.onReply, true
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -62,7 +62,7 @@ func (u *unattended[T]) onReply(r remote.Reply[T]) {
 	}
 	u.Subject.Readiness(r.From).Answered()
 	u.Pace.observe(remote.Now() - u.waiting[0].askedAt())
-	u.turn.leave(u.ctx, nil)
+	u.permit.leave(u.ctx, nil)
 	u.done(nil)
 }
 
@@ -93,7 +93,7 @@ func (u *unattended[T]) attend(wait time.Duration) {
 		err := orEnded(u.ctx, u.await(limited, wait))
 		cancel()
 		s, err := u.orAfterStop(u.ctx, err)
-		u.turn.leave(u.ctx, err)
+		u.permit.leave(u.ctx, err)
 		u.done(s.orAsLarge(u.ctx, err))
 	}()
 }

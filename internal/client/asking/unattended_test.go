@@ -49,7 +49,7 @@ func newRig(t *testing.T, timeout time.Duration) *rig {
 
 func (r *rig) launch(ctx context.Context) <-chan error {
 	ended := make(chan error, 1)
-	r.asker.Enter(ctx, r.subject(), func(turn Turn, err error) {
+	r.asker.Enter(ctx, r.subject(), func(turn Permit, err error) {
 		if err != nil {
 			ended <- err
 			return

@@ -36,12 +36,12 @@ type throttle struct {
 	gap, ceiling, pause time.Duration
 	nextAt, resumeAt    time.Duration // of the next request, and the end of the last pause
 	servedAt            time.Duration // zero unless it has served a request since that pause began
-	urgent, ordinary    []turn
+	urgent, ordinary    []waiter
 	releasing           bool // a timer will call release
 }
 
-// A turn is a request that waits.
-type turn struct {
+// A waiter is a request that waits.
+type waiter struct {
 	ctx     context.Context
 	granted chan struct{}
 }
@@ -54,7 +54,7 @@ func (t *throttle) wait(ctx context.Context, urgent bool) error {
 		t.mu.Unlock()
 		return nil
 	}
-	mine := turn{ctx, make(chan struct{})}
+	mine := waiter{ctx, make(chan struct{})}
 	if urgent {
 		t.urgent = append(t.urgent, mine)
 	} else {
@@ -80,7 +80,7 @@ func (t *throttle) release() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	at := Now()
-	for _, queue := range []*[]turn{&t.urgent, &t.ordinary} {
+	for _, queue := range []*[]waiter{&t.urgent, &t.ordinary} {
 		for ; len(*queue) > 0 && at >= t.nextAt; *queue = (*queue)[1:] {
 			if next := (*queue)[0]; next.ctx.Err() == nil {
 				close(next.granted)

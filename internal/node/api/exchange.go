@@ -37,7 +37,7 @@ type exchange struct {
 	replyBytes             *allowance
 	neededBytes, heldBytes int64
 	line                   *line.Line
-	turn                   line.Turn
+	permit                 line.Permit
 	// conn is charged connBytes for the bodies that wait for the client.
 	conn      *conns.Conn
 	connBytes int64

@@ -86,7 +86,7 @@ func (x *exchange) inOrderOfAttempt(nodes []httpwire.Node) []httpwire.Node {
 // names, or that theirs do. If none gives one it returns a refusal, which names nobody. A batch of keys has
 // no one holder, so its reader asks again and reaches another node.
 func (s *Server) forward(x *exchange, own httpwire.Error) error {
-	x.turn.Leave() // Two nodes that ask each other must not wait for each other's turns.
+	x.permit.Leave() // Two nodes that ask each other must not wait for each other's permits.
 	failure := httpwire.Errorf(own.Code, "%s", own.Message)
 	if x.r.Method == http.MethodPost && x.question == nil {
 		return failure

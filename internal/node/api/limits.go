@@ -62,7 +62,7 @@ func (x *exchange) awaitTurn() error {
 	if x.line == nil {
 		return nil
 	}
-	if err := x.turn.Enter(x.line); err != nil {
+	if err := x.permit.Enter(x.line); err != nil {
 		return httpwire.Errorf(httpwire.Overloaded, "%v", err)
 	}
 	return nil
@@ -71,7 +71,7 @@ func (x *exchange) awaitTurn() error {
 // giveAllBack comes before any wait for the client, so that one who stalls has nothing
 // that others need but its connection, which can be closed.
 func (x *exchange) giveAllBack() {
-	x.turn.Leave()
+	x.permit.Leave()
 	if x.neededBytes = 0; x.heldBytes > 0 {
 		x.replyBytes.left.Add(x.heldBytes)
 		x.heldBytes = 0

@@ -55,7 +55,7 @@ func TestOverloadIsRefusedAndPasses(t *testing.T) {
 	}
 
 	synctest.Test(t, func(t *testing.T) {
-		waiting := make([]line.Turn, routeTurns)
+		waiting := make([]line.Permit, routeTurns)
 		s.routes[httpwire.PathStatus].line = line.New(routeTurns)
 		for i := range waiting {
 			_ = waiting[i].Enter(s.routes[httpwire.PathStatus].line)

@@ -47,7 +47,7 @@ type Reads interface {
 	Paced() bool
 
 	Pace(perSecond float64)
-	Hold(holds bool, perSecond float64)
+	HoldBack(holds bool, perSecond float64)
 	// These return a job, or nil.
 	Warm(shard uint32) func()
 	Fill(idle func() bool) func()
@@ -247,7 +247,7 @@ func (h *Gauge) paceFlood(s pace.Sign) {
 }
 
 // paceReaders sets the pace of hot shards' reads by the jobs that are under way.
-func (h *Gauge) paceReaders() { h.reads.Hold(h.yield.Holds(), h.yield.Pace(h.env.Jobs())) }
+func (h *Gauge) paceReaders() { h.reads.HoldBack(h.yield.Holds(), h.yield.Pace(h.env.Jobs())) }
 
 // copyWaits reports whether a new mirror is copying s, given who last asked for a part of a shard.
 // A mirror's own readers never wait for that. It sends little of a copy, and if it held them back the shard

@@ -23,7 +23,7 @@ func (*hotReads) Hot(uint32) bool                                { return true }
 func (r *hotReads) Backlogged() bool                             { return r.backlogged }
 func (*hotReads) Paced() bool                                    { return false }
 func (*hotReads) Pace(float64)                                   {}
-func (*hotReads) Hold(bool, float64)                             {}
+func (*hotReads) HoldBack(bool, float64)                         {}
 func (*hotReads) Warm(uint32) func()                             { return nil }
 
 func TestAShardOverrunsANodeOnlyIfItsReadsAreMostOfTheWork(t *testing.T) {

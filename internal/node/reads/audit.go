@@ -61,7 +61,7 @@ func (s *Service) Pages(epoch uint64, shard uint32, start []byte, keysOnly bool)
 	if err != nil {
 		return nil, nil, err
 	}
-	err = s.inTurn(s.lines.slow, src, start, func(t *line.Turn) (err error) {
+	err = s.inTurn(s.lines.slow, src, start, func(t *line.Permit) (err error) {
 		if err = s.checkState(t, src, start); err != nil {
 			return err
 		}

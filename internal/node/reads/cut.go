@@ -299,8 +299,8 @@ func (s *Service) keepsUp(v *view, h *holding) bool {
 }
 
 // inTurn runs work on src in a turn of a line, and returns the refusal for its error.
-func (s *Service) inTurn(l *line.Line, src source, key []byte, work func(*line.Turn) error) error {
-	var t line.Turn
+func (s *Service) inTurn(l *line.Line, src source, key []byte, work func(*line.Permit) error) error {
+	var t line.Permit
 	takenBytes, err := s.large.take()
 	if err == nil {
 		err = t.Enter(l)

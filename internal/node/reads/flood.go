@@ -15,7 +15,7 @@ func (s *Service) Pace(perSecond float64) {
 const recordsPerRead, bytesPerRead = 16, 16 << 10
 
 // charge counts a turn's work beyond one read of a key, so that a pace holds back costly reads as it does many.
-func (s *Service) charge(t *line.Turn, records, bytes int) {
+func (s *Service) charge(t *line.Permit, records, bytes int) {
 	surplus := records/recordsPerRead + bytes/bytesPerRead
 	if t.Reads = 1 + surplus; t.Line() == s.lines.slow {
 		t.Reads = max(1, t.Reads/slowShare)

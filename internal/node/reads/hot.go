@@ -62,10 +62,10 @@ func (s *Service) TakeReadCounts(elapsed time.Duration) map[uint32]uint64 {
 	return counts
 }
 
-// Hold says whether the readers of hot shards are being held back, and how many to let through in
+// HoldBack says whether the readers of hot shards are being held back, and how many to let through in
 // a second just now, or with zero all. It has the caller of TakeReadCounts. Their clients
 // slow down, and nothing is refused unless its wait grows long.
-func (s *Service) Hold(paced bool, perSecond float64) {
+func (s *Service) HoldBack(paced bool, perSecond float64) {
 	s.heat.paced = paced
 	s.lines.hot.Pace(perSecond)
 }

@@ -126,10 +126,10 @@ func TestWhichShardsAreHot(t *testing.T) {
 	}
 
 	pulse(1000)
-	if service.Hold(true, 250); !service.Paced() || !pulse() {
+	if service.HoldBack(true, 250); !service.Paced() || !pulse() {
 		t.Error("a shard whose readers are held back does not stay hot")
 	}
-	if service.Hold(false, 0); service.Paced() || pulse() {
+	if service.HoldBack(false, 0); service.Paced() || pulse() {
 		t.Error("the pace outlasts the readers")
 	}
 }

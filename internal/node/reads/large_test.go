@@ -37,7 +37,7 @@ func TestReadsOfLargePagesShareTheirMemory(t *testing.T) {
 					s.large.give(taken)
 					return err
 				}
-				if err := s.inTurn(s.lines.usual, source{}, nil, func(*line.Turn) error { inner = read(left - 1); return nil }); err != nil {
+				if err := s.inTurn(s.lines.usual, source{}, nil, func(*line.Permit) error { inner = read(left - 1); return nil }); err != nil {
 					t.Fatal(err)
 				}
 				return inner

@@ -102,7 +102,7 @@ func (o *opener) ask() {
 
 // openSlots answers all of wanted that have values, and no answer or error yet, with one batch of curve
 // work. If terms have to be derived, it moves t to a line for that meanwhile.
-func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot, waits patience) {
+func (s *Service) openSlots(t *line.Permit, wanted []wantedSlot, waits patience) {
 	o := openers.Get().(*opener)
 	defer o.release()
 	for i := range wanted {
@@ -152,7 +152,7 @@ func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot, waits patience) {
 }
 
 // openSlowly answers a request whose terms must be derived, unless it returns a refusal.
-func (s *Service) openSlowly(t *line.Turn, src source, r *commitment.Request) (refusal error) {
+func (s *Service) openSlowly(t *line.Permit, src source, r *commitment.Request) (refusal error) {
 	open := func() {
 		if refusal = t.Enter(s.derivingLine(src.holding)); refusal == nil {
 			s.slowOpenings.Add(1)
@@ -222,7 +222,7 @@ func (s *Service) recallOpening(w *wantedSlot) bool {
 
 // checkState returns an error unless the slot values around key in src are the
 // sealed ones (R15). It is for answers that carry no opening, and makes one.
-func (s *Service) checkState(t *line.Turn, src source, key []byte) error {
+func (s *Service) checkState(t *line.Permit, src source, key []byte) error {
 	wanted := []wantedSlot{{source: src, slot: src.state.Slot(key)}}
 	s.openSlots(t, wanted, anyWait)
 	return wanted[0].err

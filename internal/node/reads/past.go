@@ -245,9 +245,9 @@ func readPast[T any](s *Service, read func() (T, error)) (none T, _ error) {
 	var value T
 	var err error
 	if !s.cfg.Within(pastTimeout, func() {
-		var turn line.Turn
-		if err = turn.Enter(s.past.line); err == nil {
-			defer turn.Leave()
+		var permit line.Permit
+		if err = permit.Enter(s.past.line); err == nil {
+			defer permit.Leave()
 			value, err = read()
 		}
 	}) {

@@ -96,7 +96,7 @@ func (s *Service) sourceWithin(waits patience, epoch uint64, key []byte) (source
 }
 
 // enterWithin takes a turn in a line, and room for large pages, which the caller gives back.
-func (s *Service) enterWithin(waits patience, t *line.Turn, l *line.Line) (takenBytes int64, err error) {
+func (s *Service) enterWithin(waits patience, t *line.Permit, l *line.Line) (takenBytes int64, err error) {
 	if waits == noWait {
 		if s.large.needBytes() > turnBytes || !t.TryEnter(l) {
 			return 0, ErrSoon

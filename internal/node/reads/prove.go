@@ -112,7 +112,7 @@ func (b *keyBatch) answer(lookups []proving.Lookup) {
 	if queue == nil {
 		return
 	}
-	t := line.Turn{Reads: len(lookups)}
+	t := line.Permit{Reads: len(lookups)}
 	var takenBytes int64
 	if b.refusal == nil {
 		takenBytes, b.refusal = s.enterWithin(b.waits, &t, queue)
@@ -135,7 +135,7 @@ func (b *keyBatch) answer(lookups []proving.Lookup) {
 }
 
 // proveAll is the part of answer that needs the turn.
-func (b *keyBatch) proveAll(t *line.Turn, lookups []proving.Lookup) {
+func (b *keyBatch) proveAll(t *line.Permit, lookups []proving.Lookup) {
 	s, wanted, stored := b.service, b.wanted[:len(lookups)], b.stored[:len(lookups)]
 	defer clear(stored)
 	if b.refusal == nil {
@@ -169,7 +169,7 @@ func (b *keyBatch) proveAll(t *line.Turn, lookups []proving.Lookup) {
 }
 
 // prove appends the proof for a lookup whose slot is open.
-func (b *keyBatch) prove(t *line.Turn, w *wantedSlot, stored *store.Lookup, l *proving.Lookup) (err error) {
+func (b *keyBatch) prove(t *line.Permit, w *wantedSlot, stored *store.Lookup, l *proving.Lookup) (err error) {
 	if b.refusal == nil && t.Line() == nil {
 		b.refusal = line.ErrBusy // It was given up to derive terms, and did not come back.
 	}

@@ -19,7 +19,7 @@ import (
 type reader struct {
 	shard   proving.Shard
 	service *Service
-	turn    *line.Turn
+	turn    *line.Permit
 	src     source
 
 	cached    bool  // its pages come from the cache, and go there if the shard is hot
@@ -34,7 +34,7 @@ type reader struct {
 var readers spare.List[reader]
 
 // newReader returns a reader of src that opens slots in t. The caller releases it.
-func (s *Service) newReader(t *line.Turn, src source) *reader {
+func (s *Service) newReader(t *line.Permit, src source) *reader {
 	r := readers.Get()
 	r.service, r.turn, r.src = s, t, src
 	r.shard = proving.Shard{
@@ -110,7 +110,7 @@ func (s *Service) Range(dst []byte, epoch uint64, q proof.Question) ([]byte, err
 	if q.Limit > proving.MaxShortRange {
 		queue = s.lines.slow
 	}
-	err = s.inTurn(queue, src, first, func(t *line.Turn) error {
+	err = s.inTurn(queue, src, first, func(t *line.Permit) error {
 		r := s.newReader(t, src)
 		defer r.release()
 		r.cached = true
@@ -144,7 +144,7 @@ func (s *Service) Diff(dst []byte, since, epoch uint64, spans []proof.Span, keys
 	}
 	before := s.newReader(nil, older)
 	defer before.release()
-	err = s.inTurn(s.lines.slow, newer, first, func(t *line.Turn) error {
+	err = s.inTurn(s.lines.slow, newer, first, func(t *line.Permit) error {
 		r := s.newReader(t, newer)
 		defer r.release()
 		if dst, err = r.shard.Diff(dst, &before.shard, spans, newer.hi, keysOnly); before.loadError != nil {
@@ -190,5 +190,5 @@ func (s *Service) Changes(dst []byte, since, epoch uint64, shard uint32) ([]byte
 
 // checkInTurn is checkState for a caller that has no turn.
 func (s *Service) checkInTurn(src source, key []byte) error {
-	return s.inTurn(s.lines.usual, src, key, func(t *line.Turn) error { return s.checkState(t, src, key) })
+	return s.inTurn(s.lines.usual, src, key, func(t *line.Permit) error { return s.checkState(t, src, key) })
 }

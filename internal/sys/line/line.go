@@ -1,4 +1,4 @@
-// Package line makes requests take turns, at a pace that can be set.
+// Package line makes requests wait for permits, at a pace that can be set.
 package line
 
 import (
@@ -8,29 +8,29 @@ import (
 )
 
 const (
-	// MaxWait is how long a request waits for a turn before it is refused, unless its line says otherwise.
+	// MaxWait is how long a request waits for a permit before it is refused, unless its line says otherwise.
 	MaxWait = time.Second
 	// minRest is the least that a paced request sleeps. Shorter rests add up until then.
 	minRest = time.Millisecond
 )
 
-// ErrBusy means that no turn came in time.
+// ErrBusy means that no permit came in time.
 var ErrBusy = errors.New("too many reads are waiting for a turn")
 
-// A Line gives out turns in the order of arrival.
+// A Line gives out permits in the order of arrival.
 type Line struct {
-	free chan time.Time // for each turn that nobody has, when it may next begin
+	free chan time.Time // for each permit that nobody has, when it may next begin
 	wait time.Duration
 	rest atomic.Int64 // the time that each read adds to that
 }
 
-// New returns a Line in which so many turns can be under way.
-func New(turns int) *Line { return NewWithWait(turns, MaxWait) }
+// New returns a Line in which so many permits can be under way.
+func New(permits int) *Line { return NewWithWait(permits, MaxWait) }
 
 // NewWithWait is New for a Line that refuses a request after another time.
-func NewWithWait(turns int, wait time.Duration) *Line {
-	l := &Line{free: make(chan time.Time, turns), wait: wait}
-	for range turns {
+func NewWithWait(permits int, wait time.Duration) *Line {
+	l := &Line{free: make(chan time.Time, permits), wait: wait}
+	for range permits {
 		l.free <- time.Time{}
 	}
 	return l
@@ -48,8 +48,8 @@ func (l *Line) Pace(perSecond float64) {
 // Paced reports whether the line has a pace.
 func (l *Line) Paced() bool { return l.rest.Load() != 0 }
 
-// A Turn is a request's right to work. The zero Turn is in no line.
-type Turn struct {
+// A Permit is a request's right to work. The zero Permit is in no line.
+type Permit struct {
 	Reads int // how many the request makes, for a line's pace
 
 	line *Line
@@ -57,7 +57,7 @@ type Turn struct {
 }
 
 // Enter gives up t's place in any other line, and waits for one in l.
-func (t *Turn) Enter(l *Line) error {
+func (t *Permit) Enter(l *Line) error {
 	if t.line == l {
 		return nil
 	}
@@ -83,8 +83,8 @@ func (t *Turn) Enter(l *Line) error {
 	return nil
 }
 
-// TryEnter gives a Turn that is in no line a place in l, and reports true, if that takes no wait.
-func (t *Turn) TryEnter(l *Line) bool {
+// TryEnter gives a Permit that is in no line a place in l, and reports true, if that takes no wait.
+func (t *Permit) TryEnter(l *Line) bool {
 	if l.Paced() {
 		return false
 	}
@@ -98,10 +98,10 @@ func (t *Turn) TryEnter(l *Line) bool {
 }
 
 // Line returns the line in which t has a place, or nil.
-func (t *Turn) Line() *Line { return t.line }
+func (t *Permit) Line() *Line { return t.line }
 
-// Leave ends the turn, if there is one.
-func (t *Turn) Leave() {
+// Leave ends the permit, if there is one.
+func (t *Permit) Leave() {
 	if l := t.line; l != nil {
 		if t.line = nil; !t.due.IsZero() {
 			t.due = t.due.Add(min(time.Duration(l.rest.Load())*time.Duration(max(1, t.Reads)), MaxWait/4))

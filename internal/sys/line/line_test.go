@@ -12,9 +12,9 @@ import (
 func TestAFullLineRefusesAfterItsWaitAndHoldsNoOtherUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		usual, slow := New(8), New(2)
-		enter := func(l *Line, wantErr error, wantWait time.Duration) *Turn {
+		enter := func(l *Line, wantErr error, wantWait time.Duration) *Permit {
 			t.Helper()
-			next, began := new(Turn), time.Now()
+			next, began := new(Permit), time.Now()
 			if err := next.Enter(l); !errors.Is(err, wantErr) || time.Since(began) != wantWait {
 				t.Errorf("got %v after %v, want %v after %v", err, time.Since(began), wantErr, wantWait)
 			}
@@ -26,7 +26,7 @@ func TestAFullLineRefusesAfterItsWaitAndHoldsNoOtherUp(t *testing.T) {
 		moved := enter(usual, nil, 0)
 		time.AfterFunc(MaxWait/2, func() {
 			if len(usual.free) != cap(usual.free) {
-				t.Error("a read that waits in one line keeps its turn in another")
+				t.Error("a read that waits in one line keeps its permit in another")
 			}
 			first.Leave()
 			first.Leave()
@@ -51,7 +51,7 @@ func TestAPacedLineLetsItsRateThrough(t *testing.T) {
 			end := time.Now().Add(time.Second)
 			for range 20 {
 				readers.Go(func() {
-					next := Turn{Reads: c.batch}
+					next := Permit{Reads: c.batch}
 					defer next.Leave()
 					for ; next.Enter(l) == nil && time.Now().Before(end); next.Leave() {
 						reads.Add(int64(c.batch))

@@ -43,10 +43,10 @@ type queue struct {
 type waiter struct {
 	ctx   context.Context
 	since time.Duration
-	begin func(Turn, error)
+	begin func(Permit, error)
 }
 
-// A line gives turns to the queues that have the fewest. A queue gets one only while it has
+// A line gives permits to the queues that have the fewest. A queue gets one only while it has
 // fewer than are free, so however many subjects stall, they leave room for the others.
 type line struct {
 	size    size
@@ -60,18 +60,18 @@ type line struct {
 	sweeping        bool
 }
 
-// A Turn lets one ask be under way.
-type Turn struct {
+// A Permit lets one ask be under way.
+type Permit struct {
 	line  *line
 	queue *queue
 	// spent is how long it waited while its subject got no answer.
 	spent time.Duration
-	// These are the line's, when the turn began.
+	// These are the line's, when the permit began.
 	width, narrowings int
 }
 
-// enter has begin called once, with a turn or the reason that there will be none. It must not block.
-func (l *line) enter(ctx context.Context, subject *Subject, begin func(Turn, error)) {
+// enter has begin called once, with a permit or the reason that there will be none. It must not block.
+func (l *line) enter(ctx context.Context, subject *Subject, begin func(Permit, error)) {
 	q := &subject.queues[l.size]
 	l.mu.Lock()
 	if len(q.waiting) == 0 && q.underWay == 0 {
@@ -116,15 +116,15 @@ func (l *line) sweep() {
 	}
 	l.mu.Unlock()
 	for _, w := range ended {
-		w.begin(Turn{}, w.ctx.Err())
+		w.begin(Permit{}, w.ctx.Err())
 	}
 }
 
-// wait is enter that returns the turn.
-func (l *line) wait(ctx context.Context, subject *Subject) (t Turn, err error) {
+// wait is enter that returns the permit.
+func (l *line) wait(ctx context.Context, subject *Subject) (t Permit, err error) {
 	var entered sync.WaitGroup
 	entered.Add(1)
-	l.enter(ctx, subject, func(given Turn, failure error) {
+	l.enter(ctx, subject, func(given Permit, failure error) {
 		t, err = given, failure
 		entered.Done()
 	})
@@ -136,10 +136,10 @@ func (l *line) hasRoom(q *queue) bool {
 	return q.underWay < l.width-l.underWay || q.underWay == 0 && l.width == l.most
 }
 
-func (l *line) give(q *queue, spent time.Duration) Turn {
+func (l *line) give(q *queue, spent time.Duration) Permit {
 	q.underWay++
 	l.underWay++
-	return Turn{l, q, spent, l.width, l.narrowings}
+	return Permit{l, q, spent, l.width, l.narrowings}
 }
 
 // limit leaves a line that has its whole width room for one ask.
@@ -151,11 +151,11 @@ func (l *line) limit() {
 	}
 }
 
-// narrow reports whether the link was known to be slow when the turn began.
-func (t Turn) narrow() bool { return t.width < t.line.most }
+// narrow reports whether the link was known to be slow when the permit began.
+func (t Permit) narrow() bool { return t.width < t.line.most }
 
 // fit narrows the line after an ask that choked, or widens it after a quick one. Those that choked together narrow it once.
-func (t Turn) fit(choked, quick bool) {
+func (t Permit) fit(choked, quick bool) {
 	l := t.line
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -170,8 +170,8 @@ func (t Turn) fit(choked, quick bool) {
 	}
 }
 
-// leave ends the turn of an ask that ended with err, and begins those that it makes room for.
-func (t Turn) leave(ctx context.Context, err error) {
+// leave ends the permit of an ask that ended with err, and begins those that it makes room for.
+func (t Permit) leave(ctx context.Context, err error) {
 	l, q := t.line, t.queue
 	at := remote.Now()
 	l.mu.Lock()
@@ -187,7 +187,7 @@ func (t Turn) leave(ctx context.Context, err error) {
 	for len(l.queues) > 0 && l.hasRoom(l.queues[0]) {
 		q = l.queues[0]
 		w := q.waiting[0]
-		var next Turn
+		var next Permit
 		var failure error
 		switch spent := at - max(w.since, q.movedAt); {
 		case w.ctx.Err() != nil:
@@ -214,7 +214,7 @@ func (t Turn) leave(ctx context.Context, err error) {
 	l.mu.Unlock()
 }
 
-// A queueHeap has first the queue with the fewest turns, and among those the one that has waited longest.
+// A queueHeap has first the queue with the fewest permits, and among those the one that has waited longest.
 type queueHeap []*queue
 
 func (h queueHeap) Len() int { return len(h) }
