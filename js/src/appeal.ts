@@ -91,7 +91,11 @@ function appeal(port: WritePort, ticket: Ticket, contents: Content[], routes: Ro
       ticket.extend(port.dates.now, MOST_SPANS);
       bring(contents).catch(reject);
     };
-    const held = setTimeout(insist, HELD_AFTER_MS);
+    const held = setTimeout(() => {
+      // Beside a backup that has no quorum, one that says nothing is down too.
+      if (!earnest && hearing.refusal?.reason === "no_quorum") end();
+      else insist();
+    }, HELD_AFTER_MS);
     ticket.begin(port.dates.now);
     bring(contents.slice(0, 1)).catch(reject);
   });

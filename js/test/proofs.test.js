@@ -149,6 +149,13 @@ describe("proofs", { concurrency: true }, () => {
     assert.deepEqual([ended(await publisher.put("k", "v")), deadlines, log.beat], [["refused", "no_quorum"], [4], 10]);
   });
 
+  test("nor does a silent backup beside one that has no quorum", async (t) => {
+    const [log, deadlines] = [new TestLog().seal(2), new Set()];
+    const [silent, left] = [await servePrimary(t, ({ deadline }) => void deadlines.add(deadline)), await servePrimary(t, () => refused("no_quorum"))];
+    const publisher = await publisherOf(t, configOf(log, [await serveMembers(t, log, [left, silent, left])]), { patienceMs: 1 });
+    assert.deepEqual([ended(await publisher.put("k", "v")), [...deadlines]], [["refused", "no_quorum"], [4]]);
+  });
+
   test("a primary that falsely calls writes sealed is appealed", async (t) => {
     const log = new TestLog().seal(2);
     const [primary, backup] = [await servePrimary(t, () => ({ outcome: "sealed", epoch: 1 })), await servePrimary(t, () => seal(log))];
