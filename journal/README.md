@@ -840,7 +840,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Copies of the past](pins.md)
 - [Placement at 1,000 machines](placement.md)
 - [A write's outcome is proven, or it is unknown](proven-outcomes.md)
-- [How the Go client gets a proven outcome for each write](proven-writes.md)
+- [How the clients get a proven outcome for each write](proven-writes.md)
 - [Publishers](publishers.md)
 - [Rakes: memory for additions, and what else the curve gave](rakes.md)
 - [What is left of a read's cost](read-floor.md)

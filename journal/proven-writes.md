@@ -1,4 +1,4 @@
-# How the Go client gets a proven outcome for each write
+# How the clients get a proven outcome for each write
 
 ## The problem
 
@@ -59,3 +59,44 @@ Both clients wrote to one cluster of this release, in turns, on a machine that w
 | The same, 99th percentile | 2,547, 2,448, 2,329 | 2,522, 2,352, 2,329 |
 
 By the profile, proofs take 14% of the publisher's time, or 0.7 µs a write. A quarter of that is hashing. The rest is cache misses in looking each write up.
+
+## The TypeScript publisher
+
+It follows the same rules, and runs the same table of faults. It differs in how it sends.
+
+**When it signs.** It used to sign a whole attempt at once, and the writes then waited in their lanes for up to 30 s. A deadline of 8 s does not survive that.
+Handing them back sooner would have signed each write several times on a slow link. So a write is now dated and signed as its request leaves, and the limit on waiting is gone.
+As a side effect, thousands of separate `put` calls share a few signatures.
+
+**What counts as never sent.** The Go client opens a stream first, so it knows that a node turned its certificate away before any write left. Here the request leaves with the end of the handshake.
+A TLS alert or an HTTP refusal is therefore only a node's word, and a revoked credential's write is refused after 18 s, by proof.
+
+**What went wrong.**
+
+- We copied the Go client's guard against retired sealers, which ignored a proof from before the id's epoch. A test then had retired sealers date the id too, and their forged `sealed` was believed. Both clients now take no statement from before the last change of sealers that they know.
+- A doubted map demoted its seed at once. The inquiry that followed acquitted that seed, so a false map was fetched from it for ever. The seed is now demoted when the next map is fetched.
+- We ported the search for the length of a beat, for registries with slow ones. No beat is longer than 2 s, so that went again.
+- A paused backup looked as if it held an appeal, which earned the far deadline. Beside a backup that says `no_quorum`, silence now ends the appeal.
+
+**Cost.** `js/scripts/bench-writes.js` ran each build in turns, against one cluster of three nodes, on a machine whose load was above its cores. The last column was measured in another series, so it has its own figures for before.
+
+| Measure | Before | With proofs | Before | With proofs, and small hashes in JavaScript |
+|---|---|---|---|---|
+| CPU for each of 150,000 writes in one call, in µs | 50.5, 49.7, 54.7 | 56.3, 60.2, 48.1 | 52.4, 56.0, 60.8 | 41.8, 49.8, 59.0 |
+| CPU for each of 10,000 calls of `put`, in µs | 177, 226, 245 | 228, 220, 209 | 231, 289, 254 | 121, 177, 208 |
+| From a root's date to a lone write's result, median in ms | 19, 21, 34 | 29, 43, 25 | 30, 43, 34 | 26, 27, 35 |
+
+The runs differ by more than the builds do, so all that they show is that a bulk write costs about the same. A write takes four hashes of one or two blocks to sign. A hash of one block took 3.4 µs through `createHash`, 2.3 µs through Node's one-shot `hash`, and 0.8 µs in JavaScript.
+
+**The time of a refusal.** These are single runs on three real nodes with beats of 2 s, of which two nodes failed.
+
+| The two nodes | The member that is left | A put | A transaction |
+|---|---|--:|--:|
+| Were killed | The primary, or a backup | 17.5 to 18.4 s, for both and 5,000 more writes together | |
+| Were paused before the publisher connected | The primary | 17.9 s | 17.9 s |
+| The same | A backup | 18.3 s | 14.7 s |
+| Were paused while it had connections to them | The primary | 18.0 s | 54 s |
+| The same | A backup | 32 s | 21 s |
+
+The last two rows miss the 20 s. There a node takes the request and says nothing, so the publisher cannot tell a dead shard from a slow failover or a censor, and gives it the time that those need.
+Asking a backup between attempts would probably mend the last row, and was not built.

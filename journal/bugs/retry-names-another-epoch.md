@@ -7,7 +7,7 @@ Found by: a model that tested the real system against its promises
 
 **Cause.** Each shard records only its own failure. A transaction with conditions in two shards can fail in both, in different epochs, and the first part to answer spoke for all.
 
-**Fix.** The first epoch counts. Once a part has failed, the Go and TypeScript clients hear out each other part that has a condition and may have reached its shard (`client/failures.go`, `js/src/inquest.ts`).
+**Fix.** The first epoch counts. Once a part has failed, the Go and TypeScript clients hear out each other part that has a condition and may have reached its shard. They now do that [by proofs](../proven-writes.md).
 A failure that is recorded after that has a later epoch. They wait for nothing if the failure is in the first epoch that the id allows, or if all conditions are in one shard.
 
 The sealers could instead record each failure for an id's life. At 10,000 a second that is over a million entries in the ledger, so it was not built.

@@ -232,5 +232,5 @@ test("many refusals take few inquiries, and none before their deadline has close
   const results = await publisher.write(Array.from({ length: 50_000 }, (_, i) => ({ key: `k${10_000 + i}`, value: "" })));
   assert.deepEqual(new Set(results.map((r) => `${ended(r)}`)), new Set(["refused,disk_full"]));
   const questionBytes = 1 + 6 + 1 + 16;
-  assert.ok(sizes.length <= 30 && most <= 8 && Math.max(...sizes) <= 3 + 4096 * questionBytes && !beats.has(0), `inquiries of ${sizes} bytes, ${most} at once`);
+  assert.ok(sizes.length >= 50_000 / 4096 && sizes.length <= 30 && most <= 8 && Math.max(...sizes) <= 3 + 4096 * questionBytes && !beats.has(0), `inquiries of ${sizes} bytes, ${most} at once`);
 });

@@ -75,6 +75,8 @@ describe("on real clusters", { concurrency: true }, () => {
     const [hasty, patient] = [await publisherOf(t, cluster.config, { patienceMs: 0 }), await publisherOf(t, cluster.config, { patienceMs: 60_000 })];
     do assert.equal((await patient.put("!", "")).outcome, "sealed");
     while ((await membersOf(cluster, "!", other.url))[0] !== primary);
+    // A first write also fetches a root and the map, and the next must reach the liar before its cue does.
+    await hasty.put("!", "");
     // The liar refuses and keeps the writes after one to "!keep". A write to K!revoked is its cue to order the one that it has kept for K!hold.
     const keep = async (key) => (await hasty.write([{ key: "!keep", value: "" }, { key: `${key}!hold`, value: "" }]))[1];
     const isPresent = async (key) => (await patient.client.get(key, { minEpoch: (await patient.put("z", "")).epoch })).present;
